@@ -1,0 +1,32 @@
+// Command spotkv runs every part of a spotkv cluster, and simulates one.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands has one line for each command. Each lives in a file of its own, and
+// its Run method may take a context that ends on SIGINT or SIGTERM.
+type commands struct {
+	// Running a cluster.
+
+	// Operating one.
+
+	// Trying one out.
+
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	cli := kong.Parse(&commands{},
+		kong.Name("spotkv"),
+		kong.Description("A replicated key-value store for machines that a cloud can take back."),
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	cli.FatalIfErrorf(cli.Run())
+}

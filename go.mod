@@ -1,0 +1,16 @@
+module github.com/spotkv/spotkv
+
+go 1.26.8
+
+require (
+	github.com/alecthomas/kong v1.17.0
+	github.com/cespare/xxhash/v2 v2.3.0
+	github.com/fxamacker/cbor/v2 v2.10.0
+	github.com/tidwall/btree v1.8.2
+	go.etcd.io/raft/v3 v3.7.0
+)
+
+require (
+	github.com/x448/float16 v0.8.4 // indirect
+	google.golang.org/protobuf v1.36.11 // indirect
+)

@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+)
+
+// Millis is a wall-clock time in milliseconds since 1970.
+type Millis int64
+
+// Add returns the time d after t.
+func (t Millis) Add(d time.Duration) Millis { return t + Millis(d.Milliseconds()) }
+
+// Sub returns the time from u to t.
+func (t Millis) Sub(u Millis) time.Duration { return time.Duration(t-u) * time.Millisecond }
+
+// Now is one reading of a process's two clocks. Drivers pass it to the state
+// machines, which never read a clock themselves.
+type Now struct {
+	// Mono never goes back and is above zero. All timeouts use it.
+	Mono time.Duration
+	// Wall is the machine's own opinion, and may jump either way.
+	Wall Millis
+}
+
+// clockPeers is how many peers have a say in the agreed time.
+const clockPeers = 6
+
+// Clock estimates the time that the cluster agrees on: the median of this
+// machine's wall clock and those of a few peers. One clock that jumps therefore
+// expires nothing. The zero value is ready for use.
+type Clock struct {
+	samples []clockSample
+}
+
+type clockSample struct {
+	peer   NodeID
+	offset Millis // the peer's wall clock less our monotonic one
+	heard  time.Duration
+}
+
+// Observe notes the wall clock that a peer put on a frame.
+func (c *Clock) Observe(now Now, peer NodeID, wall Millis) {
+	sample := clockSample{peer, wall.Add(-now.Mono), now.Mono}
+	stalest := 0
+	for i, s := range c.samples {
+		if s.peer == peer {
+			c.samples[i] = sample
+			return
+		}
+		if s.heard < c.samples[stalest].heard {
+			stalest = i
+		}
+	}
+	if len(c.samples) < clockPeers {
+		c.samples = append(c.samples, sample)
+	} else {
+		c.samples[stalest] = sample
+	}
+}
+
+// Time returns the agreed time. On a tie it takes the earlier reading, since
+// late expiry does less harm than early expiry.
+func (c *Clock) Time(now Now) Millis {
+	readings := append(make([]Millis, 0, clockPeers+1), now.Wall)
+	for _, s := range c.samples {
+		readings = append(readings, s.offset.Add(now.Mono))
+	}
+	slices.Sort(readings)
+	return readings[(len(readings)-1)/2]
+}

@@ -1,0 +1,147 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	// Copies is the number of voters in a healthy shard.
+	Copies = 5
+	// SavePools is the least number of pools that hold an acknowledged write.
+	SavePools = 3
+	// MaxMembers bounds a shard's voters and learners together.
+	MaxMembers = 12
+)
+
+// Role says in which halves of a configuration a member votes.
+type Role uint8
+
+// Incoming and Outgoing exist only in a joint configuration.
+const (
+	Learner  Role = 0
+	Incoming Role = 1
+	Outgoing Role = 2
+	Voter         = Incoming | Outgoing
+)
+
+// Member is one replica in a shard's configuration.
+type Member struct {
+	ID   ReplicaID `json:"id"`
+	Node NodeID    `json:"node"`
+	Pool PoolID    `json:"pool"`
+	Role Role      `json:"role"`
+	// Replaces is the voter that this learner takes over from once caught up.
+	Replaces ReplicaID `json:"replaces,omitempty"`
+	// Retired marks a member that was swapped out, and is about to be removed.
+	// A voter demoted by parking is not retired: it may be promoted again.
+	Retired bool `json:"retired,omitempty"`
+}
+
+// Config is a shard's membership. Only the shard's log changes it. Treat it as
+// immutable: its members are shared between copies.
+type Config struct {
+	// Version rises with every change, so a change can name what it expects.
+	Version uint64    `json:"version"`
+	Members []Member  `json:"members"`
+	NextID  ReplicaID `json:"next_id"`
+	// Sealed means that every write was saved before the shard was parked, so
+	// that it may serve reads with fewer than three voters.
+	Sealed bool `json:"sealed,omitempty"`
+}
+
+// NewConfig returns a shard's first configuration, with a voter on each machine.
+func NewConfig(shard ShardID, machines []Machine) Config {
+	c := Config{Version: 1, NextID: 1}
+	for i := range machines {
+		c.Members = append(c.Members, Member{ID: c.NextID, Node: machines[i].ID, Pool: MemberPool(shard, &machines[i]), Role: Voter})
+		c.NextID++
+	}
+	return c
+}
+
+// MemberPool returns the pool that a machine counts as in a shard. On-demand
+// machines are not reclaimed together, so for the directory each is its own.
+func MemberPool(shard ShardID, m *Machine) PoolID {
+	if shard == DirectoryShard {
+		return PoolID(m.ID.String())
+	}
+	return m.Pool
+}
+
+// Member returns the member with an id, or nil.
+func (c *Config) Member(id ReplicaID) *Member {
+	return c.find(func(m Member) bool { return m.ID == id })
+}
+
+// On returns the member on a node, or nil.
+func (c *Config) On(node NodeID) *Member {
+	return c.find(func(m Member) bool { return m.Node == node })
+}
+
+func (c *Config) find(match func(Member) bool) *Member {
+	if i := slices.IndexFunc(c.Members, match); i >= 0 {
+		return &c.Members[i]
+	}
+	return nil
+}
+
+// Removed reports whether id was once a member and no longer is.
+func (c *Config) Removed(id ReplicaID) bool { return id < c.NextID && c.Member(id) == nil }
+
+// Joint reports whether the voters are being changed.
+func (c *Config) Joint() bool {
+	return c.find(func(m Member) bool { return m.Role == Incoming || m.Role == Outgoing }) != nil
+}
+
+// Voters counts the voters in one half, Incoming or Outgoing. The halves are
+// the same unless the configuration is joint.
+func (c *Config) Voters(half Role) int {
+	n := 0
+	for i := range c.Members {
+		if c.Members[i].Role&half != 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// Parked reports whether there are too few voters to save a write.
+func (c *Config) Parked() bool {
+	return c.Voters(Incoming) < SavePools || c.Voters(Outgoing) < SavePools
+}
+
+// Next returns a copy to edit, one version on.
+func (c *Config) Next() Config {
+	next := *c
+	next.Version++
+	next.Members = slices.Clone(c.Members)
+	return next
+}
+
+// Validate says which rule of placement a configuration breaks.
+func (c *Config) Validate() error {
+	if len(c.Members) > MaxMembers {
+		return fmt.Errorf("%d members, over the limit of %d", len(c.Members), MaxMembers)
+	}
+	for _, half := range halves {
+		if n := c.Voters(half); n < 1 || n > Copies {
+			return fmt.Errorf("%d voters", n)
+		}
+	}
+	for i, m := range c.Members {
+		if m.ID == 0 || m.ID >= c.NextID || m.Role > Voter {
+			return fmt.Errorf("malformed member %d", m.ID)
+		}
+		for _, other := range c.Members[:i] {
+			if m.ID == other.ID || m.Node == other.Node {
+				return errors.New("two members share an id or a node")
+			}
+			if m.Pool == other.Pool && m.Role&other.Role != 0 {
+				return fmt.Errorf("two voters in pool %q", m.Pool)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package cluster
+
+// Machine is what a node says of itself to its cell. Only its owner raises
+// Version; others may only add Gone or Fenced.
+type Machine struct {
+	ID      NodeID `json:"id"`
+	Boot    BootID `json:"boot"`
+	Version uint64 `json:"version"`
+
+	Name     string `json:"name"`
+	Addr     string `json:"addr"`
+	Pool     PoolID `json:"pool"`
+	Zone     ZoneID `json:"zone"`
+	Family   string `json:"family,omitempty"`
+	OnDemand bool   `json:"on_demand,omitempty"`
+	Cell     CellID `json:"cell"`
+	// LinkRate is the machine's bandwidth each way, in bytes a second. Zero is unknown.
+	LinkRate int64 `json:"link_rate,omitempty"`
+	// Capacity is how many bytes of replicas the machine may hold. Zero is unlimited.
+	Capacity int64 `json:"capacity,omitempty"`
+
+	// Deadline is when the cloud takes the machine, in agreed time. Zero is never.
+	Deadline Millis `json:"deadline,omitempty"`
+	// AtRisk is a hint from the cloud: shed leaders and take no new replicas.
+	AtRisk bool `json:"at_risk,omitempty"`
+	// Draining means that an operator wants the machine emptied.
+	Draining bool `json:"draining,omitempty"`
+	// Ailing means that its disk is hung or full, so it makes nothing durable.
+	Ailing bool `json:"ailing,omitempty"`
+	// Gone means that it was long silent and holds nothing. It may come back.
+	Gone bool `json:"gone,omitempty"`
+	// Fenced means that an operator gave it up for lost. It may never come back.
+	Fenced bool `json:"fenced,omitempty"`
+}
+
+// Doomed reports whether the machine has a reclamation notice.
+func (m *Machine) Doomed() bool { return m.Deadline != 0 }
+
+// Leaving reports whether the machine's replicas should go elsewhere.
+func (m *Machine) Leaving() bool {
+	return m.Doomed() || m.Draining || m.Ailing || m.Gone || m.Fenced
+}
+
+// FitToLead reports whether the machine should hold any leadership.
+func (m *Machine) FitToLead() bool { return !m.Leaving() && !m.AtRisk }
+
+// Contact is enough to reach a node. Either half may be missing: a seed has no
+// id, and a gateway has no address, being answered on its own connection.
+type Contact struct {
+	ID   NodeID `json:"id"`
+	Addr string `json:"addr"`
+}
+
+// Contact returns the way to reach the machine.
+func (m *Machine) Contact() Contact { return Contact{m.ID, m.Addr} }
+
+// CellSummary is the directory's row for one cell.
+type CellSummary struct {
+	Cell CellID `json:"cell"`
+	// Contacts are a few of its machines, the steadiest first.
+	Contacts []Contact `json:"contacts"`
+	// Pools counts its machines that are staying, by pool.
+	Pools map[PoolID]int `json:"pools"`
+}
+
+// Atlas has a summary of every cell, indexed by CellID. Every node keeps a
+// copy, so gateways and new machines find their way while the directory is down.
+type Atlas []CellSummary

@@ -1,0 +1,45 @@
+package wire
+
+import "github.com/spotkv/spotkv/internal/cluster"
+
+// Ping asks any node for a Pong. A gateway may send one too.
+type Ping struct {
+	// Digest, from a watcher, sums up its table of machines. A node whose own
+	// differs answers with Machines as well.
+	Digest uint64 `cbor:"1,keyasint,omitempty"`
+}
+
+// Pong answers a Ping.
+type Pong struct{}
+
+// Suspect asks a node to check a machine that has stopped answering the sender.
+type Suspect struct{ Node cluster.NodeID }
+
+// Machines carries records for the receiver's table of its cell.
+type Machines struct{ List []cluster.Machine }
+
+// Join asks a seed for a place in its cluster. The first machine is the sender.
+// Until the cluster is created, the rest are those that asked the sender.
+type Join struct{ Machines []cluster.Machine }
+
+// Welcome answers a Join once there is a cluster.
+type Welcome struct {
+	Spec  cluster.Spec
+	Cell  cluster.CellID
+	Atlas cluster.Atlas
+	// Machines are those of Cell, if the sender knows them.
+	Machines []cluster.Machine
+	// Founding means that Machines are exactly the cell's founders, as they were
+	// at creation. Each computes the first placement from them.
+	Founding bool
+}
+
+// CellNews is a planner's summary of its cell, for the directory's leader.
+type CellNews struct{ Summary cluster.CellSummary }
+
+// AtlasNews carries the directory's contents to planners, and on to their cells.
+type AtlasNews struct {
+	// Index is the directory's log position. A higher one is newer.
+	Index uint64
+	Atlas cluster.Atlas
+}
