@@ -16,6 +16,7 @@ type commands struct {
 	// Running a cluster.
 
 	// Operating one.
+	Secret secretCommand `cmd:"" help:"Generate the secret that protects a cluster."`
 
 	// Trying one out.
 

@@ -1,0 +1,19 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spotkv/spotkv/internal/transport"
+)
+
+type secretCommand struct {
+	File string `arg:"" help:"File to create. It must not exist."`
+}
+
+func (c *secretCommand) Run() error {
+	if err := transport.WriteSecret(c.File); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s. Copy it to every node and gateway, and pass it as --secret-file.\n", c.File)
+	return nil
+}

@@ -1,0 +1,194 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+)
+
+const (
+	// dialTimeout is under the kernel's second SYN, whose back-off would keep a
+	// healed partition closed for seconds.
+	dialTimeout  = 900 * time.Millisecond
+	redialPause  = 50 * time.Millisecond
+	greetTimeout = 3 * time.Second
+	// stuckTimeout is how long sent bytes may go unacknowledged.
+	stuckTimeout = 2 * time.Second
+)
+
+// Both ends of a connection first send a preamble in the clear: the magic, the
+// version, the connection's purpose, and whether TLS follows.
+const (
+	magic           = "spotkv"
+	preambleVersion = 1
+	forFrames       = 'F'
+	forBulk         = 'B'
+)
+
+// ErrNeedsSecret refuses an address that is not loopback when there is no secret.
+var ErrNeedsSecret = errors.New("off loopback a secret is required: make one with `spotkv secret FILE` and pass --secret-file")
+
+// ErrMismatch reports a peer with another protocol, version or secret.
+var ErrMismatch = errors.New("incompatible peer")
+
+// prepareSocket runs once a name is resolved, before anything is bound or sent.
+func (t *Transport) prepareSocket(_, addr string, raw syscall.RawConn) error {
+	if at, _ := netip.ParseAddrPort(addr); t.keys == nil && !at.Addr().IsLoopback() {
+		return ErrNeedsSecret
+	}
+	return setStuckTimeout(raw)
+}
+
+func (t *Transport) dial(ctx context.Context, addr string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout, Control: t.prepareSocket}
+	return dialer.DialContext(ctx, "tcp", addr)
+}
+
+// dialAndServe dials for as long as there are frames for the peer.
+func (t *Transport) dialAndServe(c *conn, addr string) {
+	defer t.forget(c)
+	for {
+		err := t.dialOnce(c, addr)
+		if err == nil || t.ctx.Err() != nil {
+			return
+		}
+		t.mu.Lock()
+		t.trouble = err
+		t.mu.Unlock()
+		if errors.Is(err, ErrMismatch) || errors.Is(err, ErrNeedsSecret) {
+			t.warn(err)
+		}
+		c.dropWaiting()
+		time.Sleep(redialPause)
+		if !c.hasWaiting() {
+			return
+		}
+	}
+}
+
+// dialOnce returns nil when a connection that worked has ended.
+func (t *Transport) dialOnce(c *conn, addr string) error {
+	tcp, err := t.dial(t.ctx, addr)
+	if err != nil {
+		return err
+	}
+	s := newSocket(tcp)
+	stream, _, err := t.greet(t.ctx, s, forFrames)
+	if err == nil {
+		t.serve(c, s, stream)
+	}
+	return err
+}
+
+func (t *Transport) acceptUntilClosed(onBulk func(net.Conn)) {
+	slots := make(chan struct{}, maxInbound)
+	for t.ctx.Err() == nil {
+		tcp, err := t.listener.Accept()
+		if err != nil {
+			if t.ctx.Err() == nil {
+				t.warn(err)
+				time.Sleep(redialPause)
+			}
+			continue
+		}
+		select {
+		case slots <- struct{}{}:
+			go func() {
+				t.answer(newSocket(tcp), onBulk)
+				<-slots
+			}()
+		default:
+			tcp.Close()
+		}
+	}
+}
+
+func (t *Transport) answer(s *socket, onBulk func(net.Conn)) {
+	stream, purpose, err := t.greet(t.ctx, s, 0)
+	switch {
+	case errors.Is(err, ErrMismatch):
+		t.warn(err)
+	case err != nil:
+	case purpose == forFrames:
+		c := &conn{opened: time.Now()}
+		t.serve(c, s, stream)
+		t.forget(c)
+	default:
+		defer stream.Close()
+		defer context.AfterFunc(t.ctx, func() { s.Close() })()
+		if purpose == forBulk && onBulk != nil {
+			onBulk(stream)
+		}
+	}
+}
+
+// greet exchanges preambles and sets up TLS. The side that was dialled passes no
+// purpose, and learns it. On failure it closes the socket.
+func (t *Transport) greet(ctx context.Context, s net.Conn, purpose byte) (stream net.Conn, wanted byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	keep := context.AfterFunc(ctx, func() { s.Close() })
+	stream = s
+	wanted, err = t.exchangePreambles(s, purpose)
+	if err == nil && t.keys != nil {
+		stream, err = t.secure(s, purpose != 0)
+	}
+	if !keep() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		s.Close()
+		return nil, 0, fmt.Errorf("greet %s: %w", s.RemoteAddr(), err)
+	}
+	return stream, wanted, nil
+}
+
+func (t *Transport) exchangePreambles(s net.Conn, purpose byte) (byte, error) {
+	secured := byte(0)
+	if t.keys != nil {
+		secured = 1
+	}
+	preamble := append([]byte(magic), preambleVersion, purpose, secured)
+	if _, err := s.Write(preamble); err != nil {
+		return 0, err
+	}
+	if _, err := io.ReadFull(s, preamble); err != nil {
+		return 0, err
+	}
+	theirs := preamble[len(magic):]
+	switch {
+	case string(preamble[:len(magic)]) != magic:
+		return 0, fmt.Errorf("%w: it does not speak spotkv's cluster protocol", ErrMismatch)
+	case theirs[0] != preambleVersion:
+		return 0, fmt.Errorf("%w: it speaks version %d and this build speaks %d", ErrMismatch, theirs[0], preambleVersion)
+	case theirs[2] != secured:
+		return 0, fmt.Errorf("%w: only one side has a secret; give both the same --secret-file", ErrMismatch)
+	}
+	return theirs[1], nil
+}
+
+func (t *Transport) secure(s net.Conn, dialled bool) (net.Conn, error) {
+	t.reloadSecrets()
+	side := tls.Server
+	if dialled {
+		side = tls.Client
+	}
+	stream := side(s, t.keys.config())
+	return stream, stream.Handshake()
+}
+
+// reloadSecrets keeps the last good secrets if the file is being rewritten or is broken.
+func (t *Transport) reloadSecrets() {
+	if t.keys == nil {
+		return
+	}
+	if err := t.keys.reload(); err != nil {
+		t.warn(err)
+	}
+}

@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func setStuckTimeout(raw syscall.RawConn) error {
+	var refused error
+	err := raw.Control(func(fd uintptr) {
+		refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTimeout.Milliseconds()))
+	})
+	return errors.Join(err, os.NewSyscallError("set TCP_USER_TIMEOUT", refused))
+}
+
+// directIO reads and writes a non-blocking socket without telling Go's
+// scheduler, which in a mostly idle process wakes a monitor thread for each
+// system call. It allows one reader and one writer at a time.
+type directIO struct {
+	raw     syscall.RawConn
+	in, out transfer
+}
+
+// transfer is one system call's arguments and results, kept to save allocations.
+type transfer struct {
+	buf   []byte
+	n     uintptr
+	errno syscall.Errno
+	step  func(fd uintptr) (done bool)
+}
+
+func (t *transfer) call(trap, fd uintptr) {
+	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
+		t.n, _, t.errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.buf))), uintptr(len(t.buf)))
+	}
+}
+
+func newDirectIO(tcp *net.TCPConn) *directIO {
+	d := &directIO{}
+	d.raw, _ = tcp.SyscallConn() // fails only on a nil connection
+	d.in.step = func(fd uintptr) bool {
+		d.in.call(syscall.SYS_READ, fd)
+		return d.in.errno != syscall.EAGAIN
+	}
+	d.out.step = func(fd uintptr) bool {
+		d.out.call(syscall.SYS_WRITE, fd)
+		return true
+	}
+	return d
+}
+
+func (d *directIO) read(b []byte) (int, error) {
+	d.in.buf = b
+	err := d.raw.Read(d.in.step)
+	d.in.buf = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case d.in.errno != 0:
+		return 0, os.NewSyscallError("read", d.in.errno)
+	case d.in.n == 0 && len(b) > 0:
+		return 0, io.EOF
+	}
+	return int(d.in.n), nil
+}
+
+// tryWrite returns how much the kernel took. Errors show in the next blocking write.
+func (d *directIO) tryWrite(b []byte) int {
+	d.out.buf = b
+	err := d.raw.Write(d.out.step)
+	d.out.buf = nil
+	if err != nil || d.out.errno != 0 {
+		return 0
+	}
+	return int(d.out.n)
+}

@@ -1,0 +1,21 @@
+//go:build !linux
+
+package transport
+
+import (
+	"net"
+	"syscall"
+)
+
+// Nodes run on Linux. Elsewhere clients and commands work, but every write
+// goes through a goroutine and a stuck connection lasts until TCP gives up.
+
+func setStuckTimeout(syscall.RawConn) error { return nil }
+
+type directIO struct{ tcp *net.TCPConn }
+
+func newDirectIO(tcp *net.TCPConn) *directIO { return &directIO{tcp} }
+
+func (d *directIO) read(b []byte) (int, error) { return d.tcp.Read(b) }
+
+func (d *directIO) tryWrite([]byte) int { return 0 }

@@ -1,0 +1,143 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+)
+
+const (
+	minSecretChars     = 32
+	maxSecretFileBytes = 16 << 10
+)
+
+// WriteSecret creates a file that only its owner can read, holding a new secret.
+// It never replaces a file, since that could lock a cluster out of itself.
+func WriteSecret(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("create the secret file: %w", err)
+	}
+	_, err = fmt.Fprintln(file, rand.Text()+rand.Text())
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("write the secret file: %w", errors.Join(err, os.Remove(path)))
+	}
+	return nil
+}
+
+// keyring follows a secret file. Each line yields a key pair: a process proves
+// that it has the first, and accepts a peer that has any.
+type keyring struct {
+	path    string
+	current atomic.Pointer[keys]
+}
+
+type keys struct {
+	text     string
+	own      tls.Certificate
+	accepted []ed25519.PublicKey
+}
+
+func (k *keyring) reload() error {
+	file, err := os.Open(k.path)
+	if err != nil {
+		return fmt.Errorf("read the secret file: %w", err)
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxSecretFileBytes+1))
+	if err != nil {
+		return fmt.Errorf("read the secret file: %w", err)
+	}
+	if old := k.current.Load(); old != nil && old.text == string(text) {
+		return nil
+	}
+	fresh, err := parseSecrets(string(text))
+	if err != nil {
+		return fmt.Errorf("secret file %s: %w", k.path, err)
+	}
+	k.current.Store(fresh)
+	return nil
+}
+
+func parseSecrets(text string) (*keys, error) {
+	if len(text) > maxSecretFileBytes {
+		return nil, fmt.Errorf("it is over %d bytes", maxSecretFileBytes)
+	}
+	k := &keys{text: text}
+	for i, line := range strings.Split(text, "\n") {
+		secret := strings.TrimSpace(strings.TrimPrefix(line, "\ufeff"))
+		switch {
+		case secret == "" || secret[0] == '#':
+			continue
+		case strings.ContainsFunc(secret, func(r rune) bool { return r < ' ' || r > '~' }):
+			return nil, fmt.Errorf("line %d is not ASCII text: was it saved as UTF-16?", i+1)
+		case len(secret) < minSecretChars:
+			return nil, fmt.Errorf("line %d has under %d characters: make a secret with `spotkv secret FILE`", i+1, minSecretChars)
+		}
+		if err := k.add(secret); err != nil {
+			return nil, fmt.Errorf("derive a key from line %d: %w", i+1, err)
+		}
+	}
+	if len(k.accepted) == 0 {
+		return nil, errors.New("it holds no secret: make one with `spotkv secret FILE`")
+	}
+	return k, nil
+}
+
+func (k *keys) add(secret string) error {
+	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "spotkv cluster key 1", ed25519.SeedSize)
+	if err != nil {
+		return err
+	}
+	private := ed25519.NewKeyFromSeed(seed)
+	k.accepted = append(k.accepted, private.Public().(ed25519.PublicKey))
+	if len(k.accepted) > 1 {
+		return nil
+	}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+	k.own = tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}
+	return err
+}
+
+func (k *keyring) accepts(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(k.current.Load().accepted, func(a ed25519.PublicKey) bool { return a.Equal(key) })
+}
+
+// config serves either end. The key is the whole identity, so names, chains and
+// dates are not checked, and a wrong clock locks nobody out.
+func (k *keyring) config() *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{k.current.Load().own},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !k.accepts(peerKey(state)) {
+				return fmt.Errorf("%w: its secret is not in this side's secret file", ErrMismatch)
+			}
+			return nil
+		},
+	}
+}
+
+func peerKey(state tls.ConnectionState) ed25519.PublicKey {
+	if len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return key
+}
