@@ -1,0 +1,71 @@
+package command
+
+import (
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/codec"
+	"github.com/spotkv/spotkv/internal/resp"
+)
+
+// Watch returns a command whose reply is a token for a key's present state.
+// As a read it replies nil if the key is absent: send it again as a write. That
+// leaves a marker in the key's place, which any change to the key destroys.
+func Watch(key []byte) Args { return Args{[]byte("_watch"), key} }
+
+func watch(x *request, h head) error {
+	var until cluster.Millis
+	if !h.exists() {
+		if h.expiry < x.Now.Add(WatchLife) {
+			if !x.Writable {
+				return x.null()
+			}
+			renewed := h.expiry != 0
+			if h.expiry = x.Now.Add(2 * WatchLife); renewed {
+				x.putHead(&h) // with its old stamp, which others are watching
+			} else {
+				x.save(&h)
+			}
+		}
+		until = h.expiry
+	}
+	return x.bulk(codec.AppendUints(codec.AppendBytes(nil, h.name), h.stamp, uint64(until)))
+}
+
+// Transaction returns a command that replies as EXEC does. It takes the tokens
+// of watched keys, joined, and commands that were each encoded with Append.
+func Transaction(tokens []byte, commands [][]byte) Args {
+	return append(Args{[]byte("_exec"), tokens}, commands...)
+}
+
+func exec(x *request, args Args) error {
+	for r := codec.NewReader(args[1]); r.More(); {
+		key, stamp, until := r.Bytes(), r.Uint(), cluster.Millis(r.Uint())
+		if r.Err() != nil {
+			return errMalformed
+		}
+		h, err := x.load(key)
+		if err != nil {
+			return err
+		}
+		if gone := !h.exists() && h.expiry == 0; gone && x.expired(until) {
+			// Nil would claim a change, of which there is no trace either way.
+			return resp.Error("EXECABORT Transaction discarded because the WATCH on an absent key is too old")
+		} else if gone || h.stamp != stamp || h.exists() != (until == 0) {
+			x.out = x.proto.AppendNilArray(x.out)
+			return nil
+		}
+	}
+	x.out = resp.AppendArray(x.out, len(args)-2)
+	var queued Args
+	for _, encoded := range args[2:] {
+		var err error
+		r := codec.NewReader(encoded)
+		if queued, err = readArgs(&r, queued); err != nil {
+			return err
+		}
+		x.answer(Lookup(queued[0]), queued)
+		if err := x.exceeded(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
