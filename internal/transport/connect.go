@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"strconv"
 	"syscall"
 	"time"
 )
@@ -36,6 +37,20 @@ var ErrNeedsSecret = errors.New("off loopback a secret is required: make one wit
 
 // ErrMismatch reports a peer with another protocol, version or secret.
 var ErrMismatch = errors.New("incompatible peer")
+
+// CheckAddrs says why a list of seeds could never be dialled.
+func CheckAddrs(addrs []string) error {
+	if len(addrs) == 0 {
+		return errors.New("no seed: give the HOST:PORT of at least one node")
+	}
+	for _, addr := range addrs {
+		_, port, _ := net.SplitHostPort(addr)
+		if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+			return fmt.Errorf("seed %q is not HOST:PORT", addr)
+		}
+	}
+	return nil
+}
 
 // prepareSocket runs once a name is resolved, before anything is bound or sent.
 func (t *Transport) prepareSocket(_, addr string, raw syscall.RawConn) error {
