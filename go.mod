@@ -13,7 +13,8 @@ require (
 )
 
 require (
+	github.com/bits-and-blooms/bitset v1.30.3
 	github.com/x448/float16 v0.8.4 // indirect
-	golang.org/x/sync v0.25.0 // indirect
+	golang.org/x/sync v0.25.0
 	google.golang.org/protobuf v1.36.11 // indirect
 )

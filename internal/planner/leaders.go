@@ -1,0 +1,83 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/wire"
+)
+
+const (
+	// leaderMoves bounds the handovers ordered in one step of the sweep.
+	leaderMoves = 4
+	// leaderRest is how long a new leader is left alone, and its load left to settle.
+	leaderRest = 5 * time.Second
+	// probation is how long a new machine is given no leaders: young spot machines
+	// are the likeliest to be taken back.
+	probation = 30 * time.Second
+
+	// Leading a shard counts as countShare of an average shard's load, and at least
+	// minCountLoad requests a second, so that an idle cell is balanced by count.
+	countShare   = 0.2
+	minCountLoad = 0.25
+	// A machine sheds leaders above hotHeat times the mean, and draws them below
+	// coolHeat. A move must close a gap of heatSlack beyond the shard's own heat.
+	hotHeat   = 1.15
+	coolHeat  = 0.75
+	heatSlack = 0.1
+)
+
+// leaderRound balances leaders for one step of the sweep. A machine's heat is
+// the load of the shards that it leads, plus a little for each.
+type leaderRound struct {
+	p              *Planner
+	perShard, mean float64
+	moves          int
+}
+
+func (p *Planner) newLeaderRound() leaderRound {
+	var load, leaders, machines float64
+	for _, m := range p.machines {
+		// A machine with only the directory, or nothing, cannot take a share.
+		if m.cond == fit && m.replicas > 1 {
+			load, leaders, machines = load+m.load, leaders+float64(m.leaders), machines+1
+		}
+	}
+	perShard := max(countShare*load/max(leaders, 1), minCountLoad)
+	return leaderRound{p: p, perShard: perShard, mean: (load + perShard*leaders) / max(machines, 1)}
+}
+
+func (r *leaderRound) heat(m *machine) float64 { return m.load + r.perShard*float64(m.leaders) }
+
+// move reports whether a shard would be better led elsewhere, now or once a
+// machine has proved itself, and orders the handover if it can.
+func (r *leaderRound) move(s *shard) bool {
+	p := r.p
+	var to *machine
+	later := false
+	for _, m := range s.nodes {
+		switch {
+		case m == s.leader || !m.FitToLead() || m.group.waved || !r.worthwhile(s, m):
+		case m.joined != 0 && p.now-m.joined < probation:
+			later = true
+		case to == nil || r.heat(m) < r.heat(to):
+			to = m
+		}
+	}
+	if to == nil {
+		return later
+	}
+	if r.moves < leaderMoves && p.now-s.ledSince >= leaderRest {
+		r.moves++
+		p.send(s, order{action: wire.MoveLeader, to: to})
+	}
+	return true
+}
+
+func (r *leaderRound) worthwhile(s *shard, to *machine) bool {
+	if !s.leader.FitToLead() {
+		return true
+	}
+	here, there := r.heat(s.leader), r.heat(to)
+	uneven := here > hotHeat*r.mean || there < coolHeat*r.mean
+	return uneven && here-there > s.load+r.perShard+heatSlack*r.mean
+}
