@@ -14,9 +14,14 @@ import (
 // its Run method may take a context that ends on SIGINT or SIGTERM.
 type commands struct {
 	// Running a cluster.
+	Init initCommand `cmd:"" help:"Found a cluster of the nodes that wait at a seed."`
 
 	// Operating one.
-	Secret secretCommand `cmd:"" help:"Generate the secret that protects a cluster."`
+	Status  statusCommand  `cmd:"" help:"Show the state of the shards and machines."`
+	Locate  locateCommand  `cmd:"" help:"Show which machines hold a key."`
+	Drain   drainCommand   `cmd:"" help:"Move every replica off a machine."`
+	Recover recoverCommand `cmd:"" help:"Rebuild shards whose majority is lost for good."`
+	Secret  secretCommand  `cmd:"" help:"Generate the secret that protects a cluster."`
 
 	// Trying one out.
 

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spotkv/spotkv/internal/admin"
+)
+
+type recoverCommand struct {
+	operatorFlags
+	Lost           []string `arg:"" optional:"" help:"Names, ids or addresses of the machines that will never return."`
+	AllSilent      bool     `help:"Take every machine that does not answer to be lost."`
+	AcceptDataLoss bool     `help:"Rebuild shards even if a saved write could be missing."`
+	DryRun         bool     `help:"Print the plan and change nothing."`
+}
+
+func (c *recoverCommand) Run(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	var planned string
+	done, err := client.Recover(ctx, admin.RecoverOptions{
+		Lost: c.Lost, AllSilent: c.AllSilent, AcceptDataLoss: c.AcceptDataLoss, DryRun: c.DryRun,
+		Planned: func(plan *admin.Recovery) {
+			planned = plan.String()
+			fmt.Println(planned)
+		},
+	})
+	if done != nil && done.String() != planned {
+		fmt.Printf("After fencing, the plan became:\n%v\n", done)
+	}
+	if err == nil && !c.DryRun && len(done.Repairs) > 0 {
+		fmt.Println("Done. Each shard takes writes again once three pools hold a copy: see `spotkv status`.")
+	}
+	return err
+}
