@@ -9,12 +9,12 @@ require (
 	github.com/fxamacker/cbor/v2 v2.10.0
 	github.com/tidwall/btree v1.8.2
 	go.etcd.io/raft/v3 v3.7.0
+	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.51.0
 )
 
 require (
 	github.com/bits-and-blooms/bitset v1.30.3
 	github.com/x448/float16 v0.8.4 // indirect
-	golang.org/x/sync v0.25.0
 	google.golang.org/protobuf v1.36.11 // indirect
 )
