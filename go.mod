@@ -13,6 +13,8 @@ require (
 	golang.org/x/sys v0.51.0
 )
 
+require github.com/dustin/go-humanize v1.1.0
+
 require (
 	github.com/bits-and-blooms/bitset v1.30.3
 	github.com/x448/float16 v0.8.4 // indirect

@@ -18,13 +18,21 @@ const (
 	retryAfter      = 100 * time.Millisecond
 )
 
-// Preload writes this generator's share of the data. It expects none of the
-// generator's keys to exist.
+// Preload writes this generator's share of the data, and opens connections for
+// Run. It expects none of the generator's keys to exist.
 func (g *Generator) Preload(ctx context.Context) error {
 	skip := func(key keyID) bool { f := g.keys.family(key); return f == counter || f == probe }
 	missed, why := g.sweep(ctx, check.Write, skip, func(request, answer) {})
 	if missed > 0 {
 		return fmt.Errorf("preload: %d keys not written: %w", missed, why)
+	}
+	// With 50 ms of traffic's worth of connections open, a hiccup starts no storm of dials.
+	for range min(g.cfg.Rate/g.cfg.Count/20+1, g.cfg.Connections) {
+		c := &client{g: g}
+		if err := c.connect(); err != nil {
+			return fmt.Errorf("open connections for the traffic: %w", err)
+		}
+		g.warm = append(g.warm, c)
 	}
 	return nil
 }

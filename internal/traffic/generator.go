@@ -18,6 +18,7 @@ type Generator struct {
 	keys     *keyspace
 	epoch    time.Time // zero on the generator's clock
 	gateways []*gateway
+	warm     []*client
 	dials    atomic.Int64
 	lastID   atomic.Uint32
 	// orders has the value last seen in each order, which its next swap expects.
@@ -67,7 +68,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 		zipf     = loadgen.NewZipf(int(g.keys.active))
 		probes   = int(g.keys.recorded - g.keys.active)
 		rate     = g.cfg.Rate + min(probes, 1)*g.cfg.ProbeRate
-		workers  = newPool(g)
+		workers  = newPool(g, g.warm)
 		n, visit int
 	)
 	ctx, stop := context.WithCancel(ctx)

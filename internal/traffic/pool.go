@@ -7,11 +7,7 @@ import (
 	"github.com/spotkv/spotkv/internal/check"
 )
 
-const (
-	// warmConnections are opened before the first request falls due.
-	warmConnections = 128
-	maxBacklog      = 1 << 18
-)
+const maxBacklog = 1 << 18
 
 // job is a request that has fallen due.
 type job struct {
@@ -34,21 +30,14 @@ type pool struct {
 	closed  bool
 }
 
-func newPool(g *Generator) *pool {
-	p := &pool{g: g, workers: min(warmConnections, g.cfg.Connections)}
-	var warm sync.WaitGroup
-	for range p.workers {
+// newPool starts with the connections that are already open.
+func newPool(g *Generator, warm []*client) *pool {
+	p := &pool{g: g, workers: len(warm)}
+	for _, c := range warm {
 		inbox := make(chan job, 1)
 		p.idle = append(p.idle, inbox)
-		warm.Add(1)
-		p.running.Go(func() {
-			c := &client{g: g}
-			_ = c.connect() // the first job tries again, and reports the failure
-			warm.Done()
-			p.work(c, inbox)
-		})
+		p.running.Go(func() { p.work(c, inbox) })
 	}
-	warm.Wait()
 	return p
 }
 

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
@@ -59,6 +60,13 @@ type Finding struct {
 	Key    string          `json:"key"`
 	Shard  cluster.ShardID `json:"shard"`
 	Detail string          `json:"detail"`
+}
+
+func (f Finding) String() string {
+	if f.Key == "" {
+		return f.Detail
+	}
+	return fmt.Sprintf("key %s on shard %d: %s", f.Key, f.Shard, f.Detail)
 }
 
 // maxFindings bounds the findings that a result spells out. All are counted.

@@ -1,0 +1,113 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+)
+
+const (
+	unshapedNote = "Links were not shaped, so this run says nothing about bandwidth."
+	// textFindings is how many findings the summary spells out.
+	textFindings = 3
+)
+
+// number keeps three significant digits, and all of a whole number's.
+func number(v float64) string {
+	if v == 0 {
+		return "0"
+	}
+	digits := min(max(2-int(math.Floor(math.Log10(math.Abs(v)))), 0), 9)
+	scale := math.Pow10(digits)
+	return humanize.CommafWithDigits(math.Round(v*scale)/scale, digits)
+}
+
+// plain keeps a scenario's or a server's text from steering the terminal.
+func plain(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) && r != '\n' {
+			return ' '
+		}
+		return r
+	}, text)
+}
+
+func (r *Report) warnings() []string {
+	if r.Shaped {
+		return r.Notes
+	}
+	return append([]string{unshapedNote}, r.Notes...)
+}
+
+// outcome says in a few words how the limits fared.
+func (r *Report) outcome() string {
+	broken := 0
+	for _, v := range r.Verdicts {
+		if !v.Held {
+			broken++
+		}
+	}
+	if broken == 0 {
+		return fmt.Sprintf("all %d limits held", len(r.Verdicts))
+	}
+	return fmt.Sprintf("%d of %d limits did not hold", broken, len(r.Verdicts))
+}
+
+func (r *Report) errorLines() []string {
+	var lines []string
+	for _, kind := range slices.Sorted(maps.Keys(r.Traffic.Errors)) {
+		lines = append(lines, fmt.Sprintf("%s × %s, first: %s", number(float64(r.Traffic.Errors[kind])), kind, r.Traffic.ErrorSamples[kind]))
+	}
+	return lines
+}
+
+// Text returns a short summary for a terminal.
+func (r *Report) Text() string {
+	var text strings.Builder
+	h, t := &r.Headline, r.Traffic
+	w := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(w, "latency, ms\tp50\tp99\tp99.9\tmax\tworst 10 s p99\tcalm 10 s p99")
+	for _, s := range h.sides() {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.name, number(s.Overall.P50), number(s.Overall.P99),
+			number(s.Overall.P999), number(s.Overall.Max), number(s.Worst.P99), number(s.Calm.P99))
+	}
+	fmt.Fprintf(w, "\n%s operations, %s client errors, %s keys read back; generator lag p99 %s ms\n",
+		number(float64(h.Operations)), number(float64(h.ClientErrors)), number(float64(t.ReadBack)), number(h.GeneratorLag.P99))
+	fmt.Fprintf(w, "longest stall %s ms; back to five copies: %s; %s shard-seconds without writes\n\n",
+		number(h.StallMillis), r.fiveCopiesText(), number(h.RefusedShardSeconds))
+	for _, v := range r.Verdicts {
+		mark := "ok  "
+		if !v.Held {
+			mark = "FAIL"
+		}
+		fmt.Fprintf(w, "%s  %s\t%s\tlimit %s\n", mark, v.Name, v.MeasuredText(), v.LimitText())
+	}
+	_ = w.Flush() // a Builder cannot fail
+	for _, line := range r.errorLines() {
+		fmt.Fprintf(&text, "\nerrors: %s", line)
+	}
+	for _, f := range t.Findings[:min(len(t.Findings), textFindings)] {
+		fmt.Fprintf(&text, "\n%s", f)
+	}
+	for _, note := range r.warnings() {
+		fmt.Fprintf(&text, "\nnote: %s", note)
+	}
+	verdict := "FAIL"
+	if r.Passed {
+		verdict = "PASS"
+	}
+	return plain(fmt.Sprintf("%s\n\n%s: %s, seed %d: %s\n", strings.TrimRight(text.String(), "\n"), verdict, r.Scenario, r.Seed, r.outcome()))
+}
+
+func (r *Report) fiveCopiesText() string {
+	if r.Headline.FiveCopiesSeconds == nil {
+		return "not seen"
+	}
+	return quantity(*r.Headline.FiveCopiesSeconds, "s")
+}
