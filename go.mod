@@ -13,7 +13,11 @@ require (
 	golang.org/x/sys v0.51.0
 )
 
-require github.com/dustin/go-humanize v1.1.0
+require (
+	github.com/dustin/go-humanize v1.1.0
+	github.com/gammazero/deque v1.2.6
+	github.com/hashicorp/golang-lru/v2 v2.0.7
+)
 
 require (
 	github.com/bits-and-blooms/bitset v1.30.3

@@ -14,7 +14,8 @@ import (
 // its Run method may take a context that ends on SIGINT or SIGTERM.
 type commands struct {
 	// Running a cluster.
-	Init initCommand `cmd:"" help:"Found a cluster of the nodes that wait at a seed."`
+	Gateway gatewayCommand `cmd:"" help:"Serve a cluster to Redis clients."`
+	Init    initCommand    `cmd:"" help:"Found a cluster of the nodes that wait at a seed."`
 
 	// Operating one.
 	Status  statusCommand  `cmd:"" help:"Show the state of the shards and machines."`

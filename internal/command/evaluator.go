@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 
+	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/codec"
 	"github.com/spotkv/spotkv/internal/eval"
 	"github.com/spotkv/spotkv/internal/resp"
@@ -170,4 +171,11 @@ func (x *request) bulkOrNull(b []byte, ok bool) error {
 		return x.bulk(b)
 	}
 	return x.null()
+}
+
+// Answer returns the reply to a command that has no keys, and so needs no shard.
+func Answer(spec *Spec, args Args, proto resp.Proto, now cluster.Millis) []byte {
+	x := request{Call: &eval.Call{Now: now}, proto: proto}
+	x.answer(spec, args)
+	return x.out
 }

@@ -181,6 +181,9 @@ func (p *Place) AddKey(key []byte) bool {
 	return bytes.Equal(p.tag, cluster.Tag(key))
 }
 
+// Detach copies what Add kept, so that the arguments may be reused.
+func (p *Place) Detach() { p.tag = bytes.Clone(p.tag) }
+
 // Hash returns the keys' position. Commands without keys all get the same one.
 func (p *Place) Hash() uint64 {
 	// A tag is its own tag: it has no closing brace, or is a key without a tag.

@@ -6,11 +6,18 @@ import (
 	"github.com/spotkv/spotkv/internal/resp"
 )
 
-// Watch returns a command whose reply is a token for a key's present state.
-// As a read it replies nil if the key is absent: send it again as a write. That
-// leaves a marker in the key's place, which any change to the key destroys.
-func Watch(key []byte) Args { return Args{[]byte("_watch"), key} }
+// Watch returns a token for a key's present state, to pass to Transaction.
+func (k Keyspace) Watch(key []byte) ([]byte, error) {
+	shard, args := k.Spec.ShardOf(cluster.Hash(key)), Args{[]byte("_watch"), key}
+	v, err := k.Ask(shard, false, args)
+	if err == nil && v.Kind == resp.Nil {
+		v, err = k.Ask(shard, true, args)
+	}
+	return v.Text, err
+}
 
+// watch is "_watch key". In an absent key's place it leaves a marker, which any
+// change to the key destroys. If that takes a write and this is a read, it replies nil.
 func watch(x *request, h head) error {
 	var until cluster.Millis
 	if !h.exists() {

@@ -1,0 +1,168 @@
+package resp
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+)
+
+const (
+	// BufferBytes is the size of a Reader's buffer while commands are small.
+	BufferBytes = 16 << 10
+	maxLine     = 64 << 10
+	// Past these, a length is taken for garbage and not for a mistake.
+	saneBulk = 512 << 20
+	saneArgs = 1<<31 - 1
+)
+
+// ErrTooLarge reports a command past the limits. It is returned once, as soon as
+// that is known; the Reader then discards the rest and goes on with the next.
+var ErrTooLarge = errors.New("command too large")
+
+// Limits bound one command's words, and the sum of their lengths.
+type Limits struct{ Args, Bytes int }
+
+// Reader cuts a stream into commands, as arrays or inline. It never waits except
+// in Fill, so its user can handle all that one read brought as a batch.
+type Reader struct {
+	Limits Limits
+
+	buf        []byte
+	start, pos int // of the current command, and of what is not yet parsed
+
+	left       int // words still to come
+	pending    int // bytes still to come of a word whose length is known, with its CRLF
+	size       int
+	words      [][2]int // from start
+	discarding bool
+	args       [][]byte
+}
+
+// Size returns the memory that the Reader holds, or will after the next Fill.
+func (r *Reader) Size() int {
+	need := len(r.buf) - r.start + 1
+	if !r.discarding {
+		need = max(need, r.pos-r.start+r.pending)
+	}
+	switch {
+	case need <= BufferBytes:
+		return BufferBytes
+	case need <= cap(r.buf):
+		return cap(r.buf)
+	}
+	return max(need+BufferBytes, cap(r.buf)*3/2)
+}
+
+// Fill reads once. It ends the life of the words that Next has returned.
+func (r *Reader) Fill(src io.Reader) error {
+	if size := r.Size(); size != cap(r.buf) {
+		r.buf, r.args = append(make([]byte, 0, size), r.buf[r.start:]...), nil
+		if r.left == 0 {
+			r.words = nil
+		}
+	} else if r.start > 0 {
+		r.buf = append(r.buf[:0], r.buf[r.start:]...)
+	}
+	r.start, r.pos = 0, r.pos-r.start
+	n, err := src.Read(r.buf[len(r.buf):cap(r.buf)])
+	if r.buf = r.buf[:len(r.buf)+n]; n > 0 {
+		return nil
+	}
+	return err
+}
+
+// Next returns the next command, or nil if it needs Fill. After any error but
+// ErrTooLarge, the stream is beyond repair.
+func (r *Reader) Next() ([][]byte, error) {
+	for {
+		if r.left == 0 {
+			r.discarding = false
+		}
+		if r.left == 0 || r.discarding {
+			r.start, r.words = r.pos, r.words[:0]
+		}
+		if r.pending > 0 {
+			if !r.takeWord() {
+				return nil, nil
+			}
+			if r.left--; r.left == 0 && !r.discarding {
+				return r.collect(), nil
+			}
+			continue
+		}
+		end := bytes.IndexByte(r.buf[r.pos:], '\n')
+		if end > maxLine || (end < 0 && len(r.buf)-r.pos > maxLine) {
+			return nil, protocolError("too big inline request")
+		}
+		if end < 0 {
+			return nil, nil
+		}
+		line := bytes.TrimSuffix(r.buf[r.pos:r.pos+end], []byte{'\r'})
+		r.pos += end + 1
+		if args, err := r.takeLine(line); len(args) > 0 || err != nil {
+			return args, err
+		}
+	}
+}
+
+// takeLine takes in an inline command, or the length of an array or word.
+func (r *Reader) takeLine(line []byte) ([][]byte, error) {
+	switch {
+	case r.left > 0:
+		if len(line) == 0 || line[0] != '$' {
+			return nil, protocolError(fmt.Sprintf("expected '$', got '%.1s'", line))
+		}
+		n, ok := ParseInt(line[1:])
+		if !ok || n < 0 || n > saneBulk {
+			return nil, protocolError("invalid bulk length")
+		}
+		r.pending, r.size = int(n)+2, r.size+int(n)
+		return nil, r.refuseIf(r.size > r.Limits.Bytes)
+	case len(line) > 0 && line[0] == '*':
+		n, ok := ParseInt(line[1:])
+		if !ok || n > saneArgs {
+			return nil, protocolError("invalid multibulk length")
+		}
+		r.left, r.size = int(max(n, 0)), 0
+		return nil, r.refuseIf(r.left > r.Limits.Args)
+	}
+	args, err := splitInline(line)
+	if len(args) > r.Limits.Args || len(line) > r.Limits.Bytes {
+		return nil, ErrTooLarge
+	}
+	return args, err
+}
+
+func (r *Reader) refuseIf(tooLarge bool) error {
+	if !tooLarge || r.discarding {
+		return nil
+	}
+	r.discarding = true
+	return ErrTooLarge
+}
+
+// takeWord reports whether the pending word has arrived.
+func (r *Reader) takeWord() bool {
+	n := min(r.pending, len(r.buf)-r.pos)
+	if r.discarding {
+		r.start = r.pos + n
+	} else if n == r.pending {
+		r.words = append(r.words, [2]int{r.pos - r.start, r.pos - r.start + n - 2})
+	} else {
+		return false
+	}
+	r.pos, r.pending = r.pos+n, r.pending-n
+	return r.pending == 0
+}
+
+func (r *Reader) collect() [][]byte {
+	r.args = r.args[:0]
+	for _, w := range r.words {
+		r.args = append(r.args, r.buf[r.start+w[0]:r.start+w[1]:r.start+w[1]])
+	}
+	r.start = r.pos
+	return r.args
+}
+
+func protocolError(what string) error { return Error("ERR Protocol error: " + what) }
