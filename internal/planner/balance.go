@@ -50,20 +50,20 @@ func (p *Planner) balance() {
 	b.stepAt = p.now + balanceEvery
 	p.survey()
 	calm := p.repairs.copies == 0 && p.now-p.repairs.lastAt >= calmAfter
+	if calm {
+		p.admitGuests()
+	}
 	p.findReceivers()
 	leaders := p.newLeaderRound()
 	for range min(sweepBudget, len(p.shards)) {
 		s := &p.shards[b.next]
 		b.next = (b.next + 1) % len(p.shards)
 		b.left = max(b.left-1, 0)
-		if !s.atRest() || p.now < s.retryAt {
-			continue
-		}
 		// A move that has to wait keeps the sweep going.
-		if !calm || p.moveReplica(s) {
+		if s.atRest() && (p.now < s.retryAt || leaders.move(s)) {
 			b.stir(len(p.shards))
 		}
-		if !s.ordered() && leaders.move(s) {
+		if s.atRest() && p.now >= s.retryAt && (!calm || s.invited || p.moveReplica(s)) {
 			b.stir(len(p.shards))
 		}
 	}
@@ -90,8 +90,8 @@ func (s *shard) atRest() bool {
 	if len(s.nodes) != cluster.Copies || s.behind != 0 || s.short() || !s.orderable() {
 		return false
 	}
-	for _, m := range s.nodes {
-		if m.cond != fit {
+	for i, m := range s.nodes {
+		if m.cond != fit || !s.votes(i) {
 			return false
 		}
 	}
@@ -122,7 +122,7 @@ func (p *Planner) findReceivers() {
 }
 
 func (p *Planner) burden(m *machine) float64 {
-	if p.resting(m) {
+	if p.resting(m) || len(m.guests) > 0 {
 		return float64(m.weight) + weightSlack*p.mean.weight
 	}
 	return float64(m.weight)
@@ -155,13 +155,19 @@ func (p *Planner) moveReplica(s *shard) bool {
 	if to == nil {
 		return false
 	}
-	if p.resting(to) || p.balancer.copies >= maxRoutine {
-		return true
+	if len(to.guests) == 0 && !p.mustWait(to) {
+		p.invite(s, s.nodes[from], to)
+		p.startMove(s, from, to)
+		p.findReceivers()
 	}
+	return true
+}
+
+func (p *Planner) mustWait(to *machine) bool { return p.resting(to) || p.balancer.copies >= maxRoutine }
+
+func (p *Planner) startMove(s *shard, from int, to *machine) {
 	to.routineAt = p.now + max(routineGap, time.Duration(float64(to.timeFor(s.bytes))/routineShare))
 	p.send(s, order{action: wire.AddReplica, to: to, replica: s.config.Members[from].ID, safe: cluster.Copies})
-	p.findReceivers()
-	return true
 }
 
 // bestMove returns the voter to move and its destination, or a nil machine.
@@ -177,9 +183,9 @@ func (p *Planner) bestMove(s *shard) (from int, to *machine) {
 			}
 			continue
 		}
-		crowding := others.crowding(source.group.site)
+
 		for _, m := range p.balancer.receivers {
-			if g := p.gainOf(s, source, m, others, crowding); g.beats(best) && s.admits(m, only(i)) {
+			if g := p.gainOf(s, source, m, others, weightSlack); g.beats(best) && s.admits(m, only(i)) {
 				from, to, best = i, m, g
 			}
 		}
@@ -187,11 +193,13 @@ func (p *Planner) bestMove(s *shard) (from int, to *machine) {
 	return from, to
 }
 
-// gainOf returns zero for a move that is not worth making.
-func (p *Planner) gainOf(s *shard, from, to *machine, others company, crowding int) gain {
+// gainOf returns zero for a move that is not worth making: one that improves
+// nothing but the weights, and those by no more than some slack.
+func (p *Planner) gainOf(s *shard, from, to *machine, others company, slack float64) gain {
 	const handBack = 100 // above any gain in spread
 	gap := from.weight - to.weight - s.weight()
-	levels := float64(gap) > weightSlack*float64(from.weight)
+	levels := float64(gap) > slack*float64(from.weight)
+	crowding := others.crowding(from.group.site)
 	cramped := from.fill(0) > crampedFill
 	if !levels && !cramped && crowding == 0 && !from.OnDemand {
 		return gain{}
@@ -203,7 +211,7 @@ func (p *Planner) gainOf(s *shard, from, to *machine, others company, crowding i
 	switch {
 	case from.OnDemand:
 		return gain{handBack + spread, gap}
-	case spread < 0 || (to.group.shaken && !from.group.shaken):
+	case !cramped && (spread < 0 || (to.group.shaken && !from.group.shaken)):
 		return gain{}
 	case spread > 0 && float64(to.weight) < spreadCeiling*p.mean.weight:
 		return gain{spread, gap}

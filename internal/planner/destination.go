@@ -65,6 +65,7 @@ type means struct{ weight, load float64 }
 func (p *Planner) survey() {
 	var sum means
 	count := 0
+	p.linkRate = 0
 	for _, g := range p.groups {
 		g.intake = intake{maxFree: -1, fullAt: math.MaxInt}
 		var weights, squares float64
@@ -81,6 +82,7 @@ func (p *Planner) survey() {
 				count++
 			}
 		}
+		p.linkRate += g.rate
 		g.typical = squares / max(weights, 1)
 	}
 	n := float64(max(count, 1))
@@ -157,6 +159,9 @@ func (p *Planner) destination(s *shard, safe int) *machine {
 	others := s.company(make(company, 0, cluster.MaxMembers), s.staying)
 	options := p.options(make([]option, 0, 32), s, others)
 
+	if m := p.kinDestination(s, safe, options); m != nil {
+		return m
+	}
 	least, rate := math.MaxInt, 0.0
 	for _, o := range options {
 		if o.penalty < least {
@@ -166,7 +171,7 @@ func (p *Planner) destination(s *shard, safe int) *machine {
 			rate += o.rate
 		}
 	}
-	patient := float64(p.repairs.backlog) <= rate*spreadPatience.Seconds()
+	patient := !p.repairs.hurried && float64(p.repairs.backlog) <= rate*spreadPatience.Seconds()
 
 	var best *machine
 	bestPenalty, bestCost := math.MaxInt, 0.0

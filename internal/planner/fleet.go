@@ -64,6 +64,9 @@ type machine struct {
 	avoidUntil time.Duration
 	// routineAt is the earliest time for its next routine copy.
 	routineAt time.Duration
+	// guests are the shards that are to come to it next, from guestsFrom.
+	guests     []*shard
+	guestsFrom *machine
 
 	holds, leads bitset.BitSet
 	books
@@ -101,7 +104,9 @@ type fleet struct {
 	machines []*machine
 	groups   []*group
 	labels   labels
+	// mean and linkRate, the sum over the willing machines, are set by survey.
 	mean     means
+	linkRate float64
 	// tabled says that the table has been seen at least once.
 	tabled bool
 }
@@ -138,7 +143,7 @@ func (p *Planner) SetMachines(table []Machine) {
 			return false
 		}
 		m.SilentSince = cmp.Or(m.SilentSince, p.now)
-		if m.replicas > 0 || m.leaders > 0 || m.leads.Any() || p.now-m.SilentSince < waveMemory {
+		if m.replicas > 0 || m.leaders > 0 || len(m.guests) > 0 || m.leads.Any() || p.now-m.SilentSince < waveMemory {
 			return false
 		}
 		delete(p.byID, m.ID)
@@ -154,7 +159,7 @@ func (p *Planner) setMachine(m *machine, row *Machine) {
 		m.seq, m.synced = 0, false
 		p.resign(m, &m.leads)
 	}
-	if m.Deadline != row.Deadline {
+	if m.Deadline != row.Deadline || m.Pool != row.Pool {
 		p.markStale(&m.holds)
 	}
 	if row.Ailing && !m.Ailing {
@@ -193,6 +198,10 @@ func (p *Planner) review() {
 		if cond := p.conditionOf(m); cond != m.cond {
 			m.cond = cond
 			p.markStale(&m.holds)
+			p.stir()
+		}
+		if m.avoidUntil != 0 && p.now >= m.avoidUntil {
+			m.avoidUntil = 0
 			p.stir()
 		}
 		switch {

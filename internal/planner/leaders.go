@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/wire"
@@ -56,8 +57,8 @@ func (r *leaderRound) move(s *shard) bool {
 	later := false
 	for _, m := range s.nodes {
 		switch {
-		case m == s.leader || !m.FitToLead() || m.group.waved || !r.worthwhile(s, m):
-		case m.joined != 0 && p.now-m.joined < probation:
+		case m == s.leader || !m.eligible() || !r.worthwhile(s, m):
+		case p.young(m):
 			later = true
 		case to == nil || r.heat(m) < r.heat(to):
 			to = m
@@ -71,6 +72,23 @@ func (r *leaderRound) move(s *shard) bool {
 		p.send(s, order{action: wire.MoveLeader, to: to})
 	}
 	return true
+}
+
+// eligible reports whether a machine may be given leaders, once it is not young.
+func (m *machine) eligible() bool { return m.cond == fit && m.FitToLead() && !m.group.waved }
+
+func (p *Planner) young(m *machine) bool { return m.joined != 0 && p.now-m.joined < probation }
+
+// heir returns the voter that should take over from a leader whose replica is
+// being moved, or nil. Left to itself the leader might pick the new machine.
+func (p *Planner) heir(s *shard) (heir *machine) {
+	for i, m := range s.nodes {
+		if s.votes(i) && s.staying.Has(i) && !s.behind.Has(i) && m.eligible() && !p.young(m) &&
+			(heir == nil || cmp.Or(cmp.Compare(m.load, heir.load), cmp.Compare(m.leaders, heir.leaders)) < 0) {
+			heir = m
+		}
+	}
+	return heir
 }
 
 func (r *leaderRound) worthwhile(s *shard, to *machine) bool {

@@ -106,7 +106,8 @@ func (d *dealer) draw(set []*founder) (best *founder) {
 	}
 	var bestCost [4]int
 	for _, f := range d.founders {
-		if others.hasPool(f.pool) {
+		outdone := best != nil && bestCost[0]+bestCost[1] == 0 && f.replicas > best.replicas
+		if outdone || others.hasPool(f.pool) {
 			continue
 		}
 		_, family := others.sharing(f.site)

@@ -199,5 +199,6 @@ func (p *Planner) expireOrders() {
 			s.retryAt = p.now + min(time.Duration(s.ignored/2)*orderTimeout, maxRetryDelay)
 			s.ignored++
 		})
+		p.stir()
 	}
 }

@@ -22,15 +22,21 @@ type repairs struct {
 	line *btree.BTreeG[ticket]
 	// backlog is the weight of the copies that the line still needs.
 	backlog int64
-	// copies counts the repairs under way, and lastAt is when there last was one.
-	copies int
-	lastAt time.Duration
+	// copies counts the repairs under way. There have been some without a break
+	// from since to lastAt.
+	copies        int
+	since, lastAt time.Duration
+	// hurried says that in that time the backlog has been too large to be choosy.
+	hurried bool
 	// stirred says that something has changed since the line was last tried.
 	stirred bool
 	retryAt time.Duration
 	// resume is where the last pass beyond the head of the line ended.
 	resume ticket
 	batch  []ticket
+	// lastTo is the last destination chosen, for a shard of lastKin.
+	lastTo  *machine
+	lastKin uint64
 	// firstCome turns triage off, to measure what it is worth.
 	firstCome bool
 }
@@ -38,8 +44,8 @@ type repairs struct {
 // ticket is a shard's place in the line.
 type ticket struct {
 	wire.Urgency
-	// lot breaks ties, so that neighbours in the line need different destinations.
-	lot    uint32
+	// kin breaks ties, so that kin stand together and the rest in no order.
+	kin    uint64
 	weight int64
 	shard  *shard
 }
@@ -48,21 +54,23 @@ func (t ticket) before(u ticket) bool {
 	if c := t.Compare(u.Urgency); c != 0 {
 		return c < 0
 	}
-	return t.lot < u.lot
+	if t.kin != u.kin {
+		return t.kin < u.kin
+	}
+	return t.shard.id < u.shard.id
 }
 
 // enlist puts a shard in the line, moves it, or takes it out.
 func (r *repairs) enlist(s *shard) {
 	var t ticket
-	if (s.short() || s.useless != 0) && s.orderable() {
-		const scatter = 2654435761 // odd, so no two shards draw the same lot
-		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: s.deadline}, lot: uint32(s.id) * scatter, shard: s}
+	if (s.short() || s.useless != 0 || s.unseat) && s.orderable() {
+		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: s.deadline}, kin: s.kin, shard: s}
 		t.weight = s.weight() * int64(s.vacancies+bits.OnesCount16(uint16(s.failing)))
 		switch {
 		case r.firstCome:
 			t.Urgency = wire.Urgency{Safe: cluster.Copies - 1}
-		case s.useless != 0 || s.id == cluster.DirectoryShard:
-			t.Safe = 0 // neither takes a link's time
+		case s.useless != 0 || s.unseat || s.id == cluster.DirectoryShard:
+			t.Safe = 0 // none of these takes a link's time
 		}
 	}
 	if t == s.ticket {
@@ -85,12 +93,15 @@ func (p *Planner) repair() {
 	r := &p.repairs
 	if r.copies > 0 {
 		r.lastAt = p.now
+	} else {
+		r.since, r.hurried = p.now, false
 	}
 	if r.line.Len() == 0 || (!r.stirred && p.now < r.retryAt) {
 		return
 	}
 	r.stirred, r.retryAt = false, p.now+retryEvery
 	p.survey()
+	r.hurried = r.hurried || float64(r.backlog) > p.linkRate*spreadPatience.Seconds()
 	if headEnd, more := p.serve(ticket{Urgency: wire.Urgency{Safe: -1}}); more {
 		if r.resume.shard == nil || r.resume.before(headEnd) {
 			r.resume = headEnd
@@ -131,9 +142,14 @@ func (p *Planner) mend(s *shard) {
 	case s.useless != 0:
 		learner := bits.TrailingZeros16(uint16(s.useless))
 		p.send(s, order{action: wire.DropLearner, replica: s.config.Members[learner].ID})
+	case s.unseat:
+		if to := p.heir(s); to != nil {
+			p.send(s, order{action: wire.MoveLeader, to: to})
+		}
 	case len(s.nodes) < cluster.MaxMembers:
 		safe := min(s.ticket.Safe, cluster.Copies-1)
 		if to := p.destination(s, safe); to != nil {
+			p.repairs.lastTo, p.repairs.lastKin = to, s.kin
 			p.send(s, order{action: wire.AddReplica, to: to, replica: s.replacedBy(to), safe: safe})
 		}
 	}

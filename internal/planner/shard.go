@@ -43,6 +43,9 @@ type shard struct {
 	ignored int
 	retryAt time.Duration
 
+	// invited says that it is among some machine's guests.
+	invited bool
+
 	needs
 	// ticket is its place in the line for repair, if ticket.shard is set.
 	ticket ticket
@@ -71,6 +74,10 @@ type needs struct {
 	failing   cluster.MemberSet
 	// staying are the members that will be voters once the moves under way are done.
 	staying cluster.MemberSet
+	// kin is a digest of their machines.
+	kin uint64
+	// unseat says that the leader's own replica is being moved for balance.
+	unseat bool
 	// useless are the learners to drop.
 	useless cluster.MemberSet
 	// copying is the urgency of the copy that each member waits for.
@@ -87,16 +94,6 @@ func (s *shard) short() bool { return s.vacancies > 0 || s.failing != 0 }
 // orderable reports whether a shard's leader would act on an order.
 func (s *shard) orderable() bool {
 	return s.leader != nil && !s.leader.silent() && !s.ordered() && !s.config.Joint()
-}
-
-// position returns the index of a replica among the members, or -1.
-func (s *shard) position(id cluster.ReplicaID) int {
-	for i := range s.config.Members {
-		if s.config.Members[i].ID == id {
-			return i
-		}
-	}
-	return -1
 }
 
 // votes reports whether a member is a voter, or is once a joint configuration ends.
@@ -173,7 +170,7 @@ func (p *Planner) assess(s *shard) {
 		s.copying[i] = notCopying
 		switch member := &s.config.Members[i]; {
 		case member.Role != cluster.Learner || member.Retired:
-		case m.cond == dead || p.hopeless(s, i):
+		case m.cond == dead || p.hopeless(s, i) || s.misfiled(i):
 			s.useless = s.useless.With(i)
 		case m.cond != leaving:
 			learners = learners.With(i)
@@ -185,6 +182,7 @@ func (p *Planner) assess(s *shard) {
 	if learners != 0 {
 		s.assessLearners(learners)
 	}
+	s.kin = s.kinOf(s.staying)
 }
 
 func (p *Planner) assessVoters(s *shard) {
@@ -199,7 +197,7 @@ func (p *Planner) assessVoters(s *shard) {
 		}
 		s.vacancies--
 		switch {
-		case m.cond >= leaving || p.hopeless(s, i):
+		case m.cond >= leaving || p.hopeless(s, i) || s.misfiled(i):
 			s.failing = s.failing.With(i)
 		case m.cond == missing:
 			absent = absent.With(i)
@@ -243,7 +241,8 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 		return
 	}
 	s.staying &^= replaced
-	for i := range s.nodes {
+	for i, m := range s.nodes {
+		s.unseat = s.unseat || (m == s.leader && replaced.Has(i))
 		if routine.Has(i) {
 			s.expect(i, cluster.Copies)
 		}
@@ -275,6 +274,13 @@ func (s *shard) target(learner int) int {
 // hopeless reports whether a member has been behind for too long to wait for.
 func (p *Planner) hopeless(s *shard, i int) bool {
 	return s.behind.Has(i) && p.now-s.behindSince > lagTimeout+s.nodes[i].timeFor(lagCopies*s.bytes)
+}
+
+// misfiled reports whether a member's machine has since moved to another pool,
+// where the shard may have a replica already.
+func (s *shard) misfiled(i int) bool {
+	m := s.nodes[i]
+	return m.listed && s.id != cluster.DirectoryShard && m.Pool != s.config.Members[i].Pool
 }
 
 func only(i int) cluster.MemberSet { return cluster.MemberSet(0).With(i) }

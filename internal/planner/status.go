@@ -42,14 +42,20 @@ func (f finding) compare(g finding) int {
 	return cmp.Or(cmp.Compare(f.state, g.state), cmp.Compare(f.safe, g.safe), cmp.Compare(f.shard.id, g.shard.id))
 }
 
-func (p *Planner) examine(s *shard) finding {
-	f := finding{shard: s}
+// quorate reports whether a majority of a shard's voters answer.
+func (s *shard) quorate() bool {
 	var answering cluster.MemberSet
 	for i, m := range s.nodes {
-		if m.silent() || m.cond == dead {
-			continue
+		if !m.silent() && m.cond != dead {
+			answering = answering.With(i)
 		}
-		answering = answering.With(i)
+	}
+	return s.config.Quorum(answering)
+}
+
+func (p *Planner) examine(s *shard) finding {
+	f := finding{shard: s}
+	for i, m := range s.nodes {
 		if m.cond == fit && s.votes(i) && !s.behind.Has(i) {
 			f.safe++
 		}
@@ -58,7 +64,7 @@ func (p *Planner) examine(s *shard) finding {
 	case !p.vouched(s) || s.service == wire.ServesNothing:
 	case s.service == wire.ServesWrites && f.safe == cluster.Copies && !s.config.Joint():
 		f.state = healthy
-	case !s.config.Quorum(answering): // an idle leader may not have noticed
+	case !s.quorate(): // an idle leader may not have noticed
 	case s.service == wire.ServesReads:
 		f.state = parked
 	default:
@@ -114,16 +120,10 @@ func (p *Planner) Status() *wire.CellStatus {
 // why says what keeps a shard from being healthy.
 func (p *Planner) why(f finding) string {
 	s := f.shard
-	var answering cluster.MemberSet
-	for i, m := range s.nodes {
-		if !m.silent() && m.cond != dead {
-			answering = answering.With(i)
-		}
-	}
 	switch {
 	case !s.known():
 		return "no leader has reported it to this planner"
-	case !s.config.Quorum(answering):
+	case !s.quorate():
 		return "a majority of its voters do not answer: bring them back, or run spotkv recover"
 	case s.leader == nil:
 		return "it is electing a leader"
