@@ -22,5 +22,5 @@ require (
 require (
 	github.com/bits-and-blooms/bitset v1.30.3
 	github.com/x448/float16 v0.8.4 // indirect
-	google.golang.org/protobuf v1.36.11 // indirect
+	google.golang.org/protobuf v1.36.11
 )

@@ -35,7 +35,11 @@ type Welcome struct {
 }
 
 // CellNews is a planner's summary of its cell, for the directory's leader.
-type CellNews struct{ Summary cluster.CellSummary }
+type CellNews struct {
+	Summary cluster.CellSummary
+	// Hops counts the nodes that have passed it on.
+	Hops int
+}
 
 // AtlasNews carries the directory's contents to planners, and on to their cells.
 type AtlasNews struct {

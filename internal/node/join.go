@@ -1,0 +1,228 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/planner"
+	"github.com/spotkv/spotkv/internal/replica"
+	"github.com/spotkv/spotkv/internal/roster"
+	"github.com/spotkv/spotkv/internal/wire"
+)
+
+const (
+	joinInterval = 200 * time.Millisecond
+	// rejoinInterval is how often a member that hears few others tries its seeds.
+	rejoinInterval = time.Second
+	// waitingFor is how long a machine counts as waiting after its last Join.
+	waitingFor = 2 * time.Second
+	// foundingFor is how long the founders are remembered, for any that missed the news.
+	foundingFor = 10 * time.Minute
+	// leaveToFounderFor is how long other nodes leave it to the founding seed to
+	// answer machines that they do not know, which may be founders of other cells.
+	leaveToFounderFor = 10 * time.Second
+)
+
+// joining is a node's way into a cluster.
+type joining struct {
+	next, entered time.Duration
+	// waiting are the machines that asked this node before there was a cluster.
+	waiting []applicant
+	// founders are those of this cell, or on the founding seed those of all.
+	founders []cluster.Machine
+	founded  time.Duration
+}
+
+type applicant struct {
+	cluster.Machine
+	asked time.Duration
+}
+
+// applicants returns this machine and those that wait with it.
+func (n *Node) applicants() []cluster.Machine {
+	j := &n.joining
+	j.waiting = slices.DeleteFunc(j.waiting, func(a applicant) bool { return n.now.Mono-a.asked > waitingFor })
+	machines := []cluster.Machine{n.Self()}
+	for _, a := range j.waiting {
+		machines = append(machines, a.Machine)
+	}
+	return machines
+}
+
+func (n *Node) tickJoin() time.Duration {
+	j := &n.joining
+	if n.now.Mono < j.next {
+		return j.next
+	}
+	if j.founders != nil && n.now.Mono-j.founded > foundingFor {
+		j.founders, n.keeper.stale = nil, true
+	}
+	j.next = n.now.Mono.Truncate(rejoinInterval) + rejoinInterval
+	if n.host != nil && !n.roster.Isolated() {
+		return j.next
+	}
+	join := &wire.Join{Machines: n.applicants()}
+	for _, seed := range n.options.Seeds {
+		n.out.Control(cluster.Contact{Addr: seed}, join)
+	}
+	if n.host == nil {
+		j.next = n.now.Mono + joinInterval
+	} else if cell := int(n.Self().Cell); cell < len(n.directory.atlas) {
+		for _, contact := range n.directory.atlas[cell].Contacts {
+			n.out.Control(contact, join)
+		}
+	}
+	return j.next
+}
+
+// receiveUnjoined takes a frame before there is a cluster.
+func (n *Node) receiveUnjoined(f *wire.Frame) {
+	for _, c := range f.Control {
+		if n.host != nil {
+			n.receiveControl(&f.Header, c)
+			continue
+		}
+		switch c := c.(type) {
+		case *wire.Ping:
+			n.send(f.From, &wire.Pong{})
+		case *wire.Join:
+			if f.Cluster == 0 {
+				n.noteApplicants(c.Machines)
+			}
+		case *wire.Welcome:
+			n.onWelcome(c)
+		case *wire.Describe, *wire.StatusQuery:
+			n.send(f.From, n.describe())
+		case *wire.Create:
+			n.create(f.From, c.Spec)
+		}
+	}
+}
+
+func (n *Node) noteApplicants(machines []cluster.Machine) {
+	j := &n.joining
+	for _, m := range machines {
+		// A new node at an address has taken the place of the one before.
+		i := slices.IndexFunc(j.waiting, func(a applicant) bool { return a.ID == m.ID || a.Addr == m.Addr })
+		switch {
+		case m.ID == 0 || m.ID == n.Self().ID || m.Addr == n.Self().Addr:
+		case i < 0:
+			j.waiting = append(j.waiting, applicant{m, n.now.Mono})
+		case m.Version >= j.waiting[i].Version:
+			j.waiting[i] = applicant{m, n.now.Mono}
+		}
+	}
+}
+
+// create founds a cluster of the machines that are waiting.
+func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
+	founders := n.applicants()
+	err := spec.Validate()
+	if err == nil && spec.ID == 0 {
+		err = errors.New("a cluster needs an id")
+	}
+	if err == nil {
+		err = planner.Found(spec, founders)
+	}
+	if err != nil {
+		n.done(operator, 0, err)
+		return
+	}
+	n.spec = spec
+	for cell := range cluster.CellID(spec.Cells) {
+		n.directory.atlas = append(n.directory.atlas, n.summarize(cell, founders))
+	}
+	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == n.Self().ID })]
+	n.onWelcome(n.foundingWelcome(founders, self.Cell))
+	n.joining.founders = founders
+	n.save(func() {
+		for _, m := range founders {
+			if m.ID != self.ID {
+				n.out.Control(m.Contact(), n.foundingWelcome(founders, m.Cell))
+			}
+		}
+		n.done(operator, 0, nil)
+	})
+}
+
+func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluster.CellSummary {
+	p := planner.New(n.spec, cell, n.Self().ID, n.env.Rand)
+	p.Advance(n.now.Mono, n.time)
+	machines := make([]planner.Machine, len(founders))
+	for i, m := range founders {
+		machines[i].Machine = m
+	}
+	p.SetMachines(machines)
+	return p.Summary()
+}
+
+func (n *Node) foundingWelcome(founders []cluster.Machine, cell cluster.CellID) *wire.Welcome {
+	inCell := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
+	return &wire.Welcome{Spec: n.spec, Cell: cell, Atlas: n.directory.atlas, Machines: inCell, Founding: true}
+}
+
+// onJoin gives a machine its cell.
+func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
+	if len(join.Machines) == 0 || join.Machines[0].ID != h.From {
+		return
+	}
+	m, j := join.Machines[0], &n.joining
+	if h.Cluster == 0 {
+		if i := slices.IndexFunc(j.founders, func(f cluster.Machine) bool { return f.ID == m.ID }); i >= 0 {
+			n.out.Control(m.Contact(), n.foundingWelcome(j.founders, j.founders[i].Cell))
+			return
+		}
+		knowsAll := n.spec.Cells == 1 || slices.ContainsFunc(j.founders, func(f cluster.Machine) bool { return f.Cell != n.Self().Cell })
+		if !knowsAll && j.founders != nil && n.now.Mono-j.founded < leaveToFounderFor {
+			return
+		}
+		m.Cell = planner.ChooseCell(n.directory.atlas, &m)
+	} else {
+		n.roster.Merge([]cluster.Machine{m})
+	}
+	welcome := &wire.Welcome{Spec: n.spec, Cell: m.Cell, Atlas: n.directory.atlas}
+	if m.Cell == n.Self().Cell {
+		welcome.Machines = n.roster.Machines()
+	}
+	n.out.Control(m.Contact(), welcome)
+}
+
+func (n *Node) onWelcome(w *wire.Welcome) {
+	if w.Spec.ID == 0 || w.Spec.Validate() != nil || uint16(w.Cell) >= w.Spec.Cells {
+		return
+	}
+	n.directory.atlas = w.Atlas
+	n.enter(w.Spec, w.Cell, w.Machines)
+	if w.Founding {
+		n.joining.founders, n.joining.founded = w.Machines, n.now.Mono
+	}
+	n.save(nil)
+	// A founder that has restarted may be on an old disk, from before the shards
+	// took any write. It gets its replicas as copies instead.
+	self := n.Self()
+	if w.Founding && slices.ContainsFunc(w.Machines, func(m cluster.Machine) bool { return m.ID == self.ID && m.Boot == self.Boot }) {
+		for _, p := range planner.Place(w.Spec, w.Cell, w.Machines) {
+			n.host.Found(p.Shard, p.Config)
+		}
+	}
+}
+
+// enter makes the node a member of a cell.
+func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.Machine) {
+	self := n.Self()
+	self.Cell = cell
+	n.spec, n.out.Header.Cluster = spec, spec.ID
+	n.joining.waiting, n.joining.next, n.joining.entered = nil, 0, n.now.Mono
+	n.roster = roster.New(self, n.out, n.env.Rand, n.now.Mono)
+	n.roster.Merge(machines)
+	n.roster.Announce(func(*cluster.Machine) {})
+	n.host = replica.NewHost(replica.Env{
+		Spec: spec, Roster: n.roster, Out: n.out, Disk: n.env.Disk, Evaluator: n.env.Evaluator,
+		Rand: n.env.Rand, Log: n.env.Log, CheckpointBytes: n.options.CheckpointBytes,
+	}, n.now.Mono)
+	n.host.Advance(n.now.Mono, n.time)
+	n.spreadChanges()
+	n.env.Log.Info("in the cluster", "node", self.ID, "cell", cell, "machines", len(n.roster.Peers()))
+}

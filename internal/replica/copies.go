@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/eval"
+	"github.com/spotkv/spotkv/internal/wire"
+)
+
+// FetchInterval is how often a leader repeats that it wants a copy made.
+const FetchInterval = 300 * time.Millisecond
+
+// needCopy notes that the log alone cannot bring a follower up to date.
+func (l *leader) needCopy(f *follower) {
+	if f.copyFrom == 0 {
+		f.copyFrom, f.ordered = l.r.Applied(), 0
+	}
+	l.reconsider()
+}
+
+// orderCopies tells the followers that need a copy to fetch one.
+func (l *leader) orderCopies() {
+	wanting := l.members(func(f *follower) bool { return f.copyFrom != 0 && !f.peer.Silent() })
+	// A leader whose members have all moved on must not bring them back.
+	if wanting == 0 || !l.config().Quorum(l.members((*follower).present)) {
+		return
+	}
+	order := wire.Fetch{Shard: l.r.shard, Leader: l.r.ID(), Bytes: l.r.state.Ledger.Bytes}
+	for i := range l.followers {
+		f := &l.followers[i]
+		if !f.present() || f.copyFrom != 0 || f.match < l.first {
+			continue
+		}
+		order.Sources = append(order.Sources, f.peer.ID)
+		if !f.peer.Leaving() {
+			order.Urgency.Safe++
+		} else if l.config().Members[i].Role != cluster.Learner {
+			order.Urgency.Deadline = eval.Earliest(order.Urgency.Deadline, f.peer.Deadline)
+		}
+	}
+	for i := range l.followers {
+		f := &l.followers[i]
+		if !wanting.Has(i) {
+			continue
+		}
+		if f.ordered == 0 || l.r.now()-f.ordered >= FetchInterval {
+			f.ordered = l.r.now()
+			own := order
+			own.Replica, own.MinIndex = f.id, max(f.copyFrom, f.match, l.r.log.prevIndex)
+			l.r.host.Out.Control(f.peer.Contact(), &own)
+		}
+		if !f.peer.Leaving() {
+			order.Urgency.Safe++
+		}
+	}
+}

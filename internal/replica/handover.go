@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/roster"
+	"github.com/spotkv/spotkv/internal/wire"
+)
+
+const (
+	// handoverTimeout bounds each stage, and so how long writes wait on a bad successor.
+	handoverTimeout = 100 * time.Millisecond
+	// maxHandovers bounds a node's handovers at one time. Each pauses its shard
+	// for as long as the whole group takes, so small groups keep the pause short.
+	maxHandovers = 16
+)
+
+// handover passes leadership on in three stages. The successor is asked first,
+// while writes go on. Then writes are held until it has every entry. Then it is
+// told to campaign.
+type handover struct {
+	to    cluster.ReplicaID
+	stage handoverStage
+	until time.Duration
+}
+
+type handoverStage uint8
+
+const (
+	offered handoverStage = iota + 1
+	draining
+	passed
+)
+
+// pausing reports whether the leader must propose nothing.
+func (h *handover) pausing() bool { return h.stage >= draining }
+
+// standing ranks machines as leaders. A leader yields to any that stands higher.
+func standing(p *roster.Peer) cluster.Millis {
+	const fit = math.MaxInt64
+	switch {
+	case p.Ailing || p.Gone:
+		return 0
+	case p.Doomed():
+		return p.Deadline
+	case p.Draining:
+		return fit - 2
+	case p.AtRisk:
+		return fit - 1
+	}
+	return fit
+}
+
+// wantsSuccessor reports whether this replica should not be the one that leads.
+func (l *leader) wantsSuccessor() bool { return !l.r.host.self().FitToLead() || l.outgoing() }
+
+func (l *leader) outgoing() bool { return l.config().Member(l.r.ID()).Role&cluster.Incoming == 0 }
+
+// chooseSuccessor returns the best voter that would be a better leader, or nil.
+func (l *leader) chooseSuccessor() *follower {
+	h := l.r.host
+	floor := standing(h.self())
+	if l.outgoing() {
+		floor = -1
+	} else if h.self().Doomed() && !h.expiring(h.self()) {
+		floor = floor.Add(parkAhead) // one that is taken moments later is no gain
+	}
+	var best *follower
+	var bestLuck float64
+	for i := range l.followers {
+		f := &l.followers[i]
+		if !l.mayLead(i) || standing(f.peer) <= floor {
+			continue
+		}
+		luck := h.Rand.Float64()
+		if !f.peer.OnDemand && !h.Roster.UnderWave(f.peer.Pool) {
+			luck++
+		}
+		if best == nil || standing(f.peer) > standing(best.peer) || (standing(f.peer) == standing(best.peer) && luck > bestLuck) {
+			best, bestLuck = f, luck
+		}
+	}
+	return best
+}
+
+func (l *leader) mayLead(position int) bool {
+	f := &l.followers[position]
+	return f.id != l.r.ID() && l.config().Members[position].Role&cluster.Incoming != 0 && l.caughtUp(f) && !f.peer.Dubious(l.r.now())
+}
+
+// offerLead starts a handover, now or when the node has room for one more.
+func (l *leader) offerLead(f *follower) {
+	h := l.r.host
+	if h.handovers >= maxHandovers {
+		h.awaitHandover(l.r)
+		return
+	}
+	h.handovers++
+	l.handover = handover{f.id, offered, l.r.now() + handoverTimeout}
+	l.send(f, wire.Offer, 0)
+	l.r.wake()
+}
+
+// wouldLead is a follower's answer to an offer.
+func (r *Replica) wouldLead() bool {
+	return r.mayCampaign() && r.doubt == 0 && !r.host.self().Ailing
+}
+
+func (l *leader) onOfferReply(f *follower, accepted bool) {
+	if l.handover.stage == offered && l.handover.to == f.id && accepted {
+		l.handover = handover{f.id, draining, l.r.now() + handoverTimeout}
+		l.r.touch()
+	}
+}
+
+// passLead tells the successor to campaign, once every write has been answered.
+func (l *leader) passLead() {
+	if l.handover.stage != draining || l.r.Applied() < l.end() {
+		return
+	}
+	if f := l.follower(l.handover.to); f != nil && f.match >= l.last {
+		// It will not campaign with a committed configuration still to apply.
+		l.send(f, wire.Committed, 0)
+		l.send(f, wire.TimeoutNow, 0)
+		l.handover = handover{f.id, passed, l.r.now() + handoverTimeout}
+	}
+}
+
+func (l *leader) tickHandover() {
+	if l.handover.stage != 0 && l.r.now() >= l.handover.until {
+		l.endHandover()
+		l.r.retryHeld()
+		l.reconsider()
+	}
+}
+
+func (l *leader) endHandover() {
+	if l.handover.stage != 0 {
+		l.handover = handover{}
+		l.r.host.handovers--
+	}
+}

@@ -1,0 +1,250 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/eval"
+	"github.com/spotkv/spotkv/internal/rows"
+	"github.com/spotkv/spotkv/internal/wire"
+)
+
+const (
+	// fullEntryBytes is the size at which an entry takes no more writes.
+	fullEntryBytes = 256 << 10
+	// maxUnappliedBytes bounds what one shard has proposed and not applied.
+	maxUnappliedBytes = 32 << 20
+	// waitFor is how long a reply waits to be saved before the gateway is told to ask again.
+	waitFor = time.Second
+)
+
+// writes is a leader's state for writing. It evaluates each write at once, on
+// top of those it has proposed. That is sound because an entry commits only
+// with all the entries before it in this leader's log.
+type writes struct {
+	// tip is the ledger as of the last write evaluated, or nil until the leader is ready.
+	tip *ledger
+	// The rows proposed are newer over older over the applied ones. Older is
+	// dropped whole once olderUpTo is applied.
+	newer     *rows.Layer
+	older     rows.Overlay
+	olderUpTo uint64
+
+	// batch is the entry being gathered, which will be entry last+1.
+	batch     []byte
+	stamps    uint64
+	unapplied int
+
+	// saved is how far the applied log is durable on a majority in three pools.
+	// lastWrite is the last applied entry that may hold a client's write.
+	saved, lastWrite uint64
+	waiters          []waiter
+}
+
+// waiter is a request whose reply may leave once the log is saved up to an index.
+type waiter struct {
+	request
+	until uint64
+	// With again, the request is a read to evaluate anew. Otherwise Body is the reply.
+	again bool
+	index uint64
+}
+
+func (l *leader) write(q *request) {
+	l.account.requests++
+	known, abandoned := l.tip.recall(q.from, q.Seq)
+	switch {
+	case known != nil:
+		l.answerOnceSaved(q, known.Reply, known.Index)
+	case l.handover.pausing() || l.parking != 0:
+		l.r.hold(q)
+	case l.config().Parked():
+		l.r.refuse(q, wire.Parked)
+	case abandoned || q.Deadline < max(l.tip.Time, l.r.host.time):
+		l.r.host.reply(q, wire.Reply{Status: wire.Late, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
+	case l.unapplied > maxUnappliedBytes || l.r.host.journal.overloaded(1):
+		l.r.refuse(q, wire.Busy)
+	case len(l.batch) == 0 && !l.config().Saves(l.members((*follower).able)):
+		l.r.refuse(q, wire.Unsafe)
+	default:
+		call := l.beginWrite()
+		done := receipt{q.from, q.Seq, q.Floor, q.Deadline, l.r.host.Evaluator.Evaluate(call, q.Body)}
+		l.tip.record(done, l.last+1)
+		l.batch = appendReceipt(l.batch, &done)
+		l.answerOnceSaved(q, done.reply, l.last+1)
+		l.endWrite(call)
+	}
+}
+
+// openBatch makes sure that there is an entry to add to, and that it brings the
+// shard's time up to now.
+func (l *leader) openBatch() {
+	if now := l.r.host.time; len(l.batch) == 0 || now > l.tip.Time {
+		if len(l.batch) == 0 {
+			l.batch = l.r.host.takeBuffer()
+			l.r.touch()
+		}
+		l.tip.advance(now)
+		l.batch = appendTime(l.batch, l.tip.Time)
+	}
+}
+
+func (l *leader) beginWrite() *eval.Call {
+	l.openBatch()
+	if l.newer == nil {
+		l.newer = rows.NewLayer()
+	}
+	l.stamps++
+	call := l.r.beginCall(rows.Overlay{Top: l.newer, Base: &l.older}, l.tip)
+	// An entry holds fewer than 1<<16 writes, since each takes more than four bytes.
+	call.Writable, call.Stamp = true, (l.last+1)<<16+l.stamps
+	return call
+}
+
+func (l *leader) endWrite(call *eval.Call) {
+	l.tip.add(&call.Effects)
+	l.sweep.nextExpiry = eval.Earliest(l.sweep.nextExpiry, call.NextExpiry)
+	l.batch = appendChanges(l.batch, call.Tx.Changes(), &call.Effects)
+	if len(l.batch) >= fullEntryBytes {
+		l.proposeBatch()
+	}
+}
+
+func (r *Replica) beginCall(view rows.Overlay, at *ledger) *eval.Call {
+	call := &r.host.call
+	call.Tx.Begin(view)
+	call.Span, call.Now, call.Keys = r.span, at.Time, at.Keys
+	call.Writable, call.Stamp, call.Effects = false, 0, eval.Effects{}
+	return call
+}
+
+func (l *leader) proposeBatch() {
+	if len(l.batch) > 0 {
+		l.proposed(l.r.raft.Propose(l.batch), len(l.batch)) // Raft copies it
+		l.r.host.returnBuffer(l.batch)
+		l.batch, l.stamps = nil, 0
+	}
+}
+
+func (l *leader) proposeEmpty() {
+	l.proposeBatch()
+	l.proposed(l.r.raft.Propose(nil), 0)
+}
+
+func (l *leader) proposed(err error, bytes int) {
+	if err != nil {
+		// Later writes were evaluated on top of this one, so it cannot be skipped.
+		panic(fmt.Sprintf("shard %d: the leader's proposal was dropped: %v", l.r.shard, err))
+	}
+	if l.r.Applied() == l.last {
+		l.progressed = l.r.now()
+	}
+	l.last++
+	l.unapplied += entryOverhead + bytes
+	l.r.touch()
+	l.r.wake()
+}
+
+// end returns the index of the last entry, counting the one being gathered.
+func (l *leader) end() uint64 {
+	if len(l.batch) > 0 {
+		return l.last + 1
+	}
+	return l.last
+}
+
+// retireProposed drops the proposed rows that have been applied.
+func (l *leader) retireProposed() {
+	switch applied := l.r.Applied(); {
+	case applied == l.end():
+		l.newer, l.older.Top = nil, nil
+	case applied >= l.olderUpTo:
+		l.newer, l.older.Top, l.olderUpTo = nil, l.newer, l.end()
+	}
+}
+
+// answerOnceSaved sends a reply that reflects the log up to an index.
+func (l *leader) answerOnceSaved(q *request, reply []byte, index uint64) {
+	if index <= l.saved {
+		l.answer(q, reply, index)
+		return
+	}
+	w := waiter{request: *q, until: index, index: index}
+	w.Body = reply
+	l.wait(w)
+}
+
+func (l *leader) wait(w waiter) {
+	l.r.host.retain(&w.request)
+	l.waiters = append(l.waiters, w)
+	l.r.wake()
+}
+
+func (l *leader) answer(q *request, reply []byte, index uint64) {
+	l.r.host.reply(q, wire.Reply{Status: wire.OK, Term: l.term, Index: index, Body: reply})
+}
+
+// answerSaved is the gate on every acknowledgement. Raft's commit is not
+// enough: a small or changing configuration commits on two disks, or one.
+func (l *leader) answerSaved() {
+	if l.tip == nil {
+		return
+	}
+	applied := l.r.Applied()
+	if l.config().Sealed {
+		l.saved = applied // every write was saved before parking, and none came since
+	}
+	for i := 0; i < len(l.followers) && l.saved < applied; i++ {
+		index := min(l.followers[i].match, applied)
+		if index > l.saved && l.config().Saves(l.members(func(f *follower) bool { return f.match >= index })) {
+			l.saved = index
+		}
+	}
+	for len(l.waiters) > 0 && l.waiters[0].until <= l.saved {
+		w := l.waiters[0]
+		l.waiters = dropFront(l.waiters, 1)
+		l.r.host.release(&w.request)
+		if w.again {
+			l.evaluateRead(&w.request, l.r.state.Ledger.Time)
+		} else {
+			l.answer(&w.request, w.Body, w.index)
+		}
+	}
+}
+
+func (l *leader) expireWaiters() {
+	n := 0
+	for n < len(l.waiters) && l.r.now()-l.waiters[n].arrived >= waitFor {
+		n++
+	}
+	l.abandonWaiters(n)
+}
+
+// abandonWaiters tells the first n waiters to ask again.
+func (l *leader) abandonWaiters(n int) {
+	for i := range l.waiters[:n] {
+		q := &l.waiters[i].request
+		l.r.host.release(q)
+		if q.Write {
+			l.r.refuse(q, wire.Uncertain)
+		} else {
+			l.r.refuse(q, wire.Unsafe)
+		}
+	}
+	l.waiters = dropFront(l.waiters, n)
+}
+
+// Put sets a row on the node's own behalf, if this replica can take a write now.
+// Nobody is told whether it was saved.
+func (r *Replica) Put(key, value []byte) {
+	if l := r.leader; l != nil && l.takesOwnWrites() {
+		call := l.beginWrite()
+		call.Tx.Put(key, value)
+		l.endWrite(call)
+	}
+}
+
+func (l *leader) takesOwnWrites() bool {
+	return l.tip != nil && !l.handover.pausing() && l.parking == 0 && !l.config().Parked() &&
+		l.unapplied < maxUnappliedBytes && !l.r.host.journal.overloaded(1)
+}
