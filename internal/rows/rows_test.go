@@ -1,0 +1,58 @@
+package rows
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// TestLayersAgreeWithAMap writes, rolls back and stacks layers at random.
+func TestLayersAgreeWithAMap(t *testing.T) {
+	rnd := rand.New(rand.NewPCG(1, 2))
+	key := func() []byte { return []byte{byte('a' + rnd.IntN(20))} }
+	view, model := Overlay{Top: NewLayer(), Base: Empty{}}, map[string]string{}
+	var tx Tx
+	for step := range 2000 {
+		if step%300 == 299 {
+			below := view
+			view = Overlay{Top: NewLayer(), Base: &below}
+		}
+		tx.Begin(view)
+		keep := rnd.IntN(4)
+		for i := range 3 {
+			k, value, remove := key(), fmt.Sprint(step, i), rnd.IntN(3) == 0
+			if remove {
+				tx.Delete(k)
+			} else {
+				tx.Put(k, []byte(value))
+			}
+			if i < keep && remove {
+				delete(model, string(k))
+			} else if i < keep {
+				model[string(k)] = value
+			}
+		}
+		tx.Rollback(keep)
+
+		k := key()
+		if got, ok := view.Get(k); string(got) != model[string(k)] || ok != (model[string(k)] != "") {
+			t.Fatalf("step %d: Get(%s) = %q, %t; want %q", step, k, got, ok, model[string(k)])
+		}
+		span, limit := Span{key(), key()}, 1+rnd.IntN(12)
+		var got, want []string
+		view.Scan(span, func(k, v []byte) bool {
+			got = append(got, string(k)+string(v))
+			return len(got) < limit
+		})
+		for _, k := range slices.Sorted(maps.Keys(model)) {
+			if span.Contains([]byte(k)) && len(want) < limit {
+				want = append(want, k+model[k])
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("step %d: Scan(%s) = %q, want %q", step, span, got, want)
+		}
+	}
+}
