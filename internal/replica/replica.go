@@ -163,11 +163,12 @@ func (r *Replica) flush() {
 
 // onPeerChange reacts to news of a machine.
 func (r *Replica) onPeerChange(m *cluster.Member, restarted, returned bool) {
-	if r.leader != nil {
+	switch {
+	case r.leader != nil:
 		r.leader.onPeerChange(m, restarted || returned)
-	} else if m.ID == r.election.lead && (restarted || r.host.Roster.Get(m.Node).Silent()) {
+	case m.ID == r.election.lead && (restarted || r.host.Roster.Get(m.Node).Silent()):
 		r.loseLeader()
-	} else if r.election.lead == 0 && (restarted || returned) {
+	case r.election.lead == 0 && (restarted || returned):
 		r.hurryElection()
 	}
 }
