@@ -25,7 +25,7 @@ type commands struct {
 	Secret  secretCommand  `cmd:"" help:"Generate the secret that protects a cluster."`
 
 	// Trying one out.
-
+	Bench benchCommand `cmd:"" help:"Measure throughput and latency, checking every answer."`
 }
 
 func main() {

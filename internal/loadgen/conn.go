@@ -89,9 +89,6 @@ func (c *Conn) Flush() error {
 	return err
 }
 
-// Buffered reports whether some of the next reply has already arrived.
-func (c *Conn) Buffered() bool { return c.in.Buffered() > 0 }
-
 // Reply is one reply, or the head of an array, whose elements follow it.
 type Reply struct {
 	// Type is the protocol's first byte, or Nil.

@@ -25,7 +25,7 @@ func number(v float64) string {
 	}
 	digits := min(max(2-int(math.Floor(math.Log10(math.Abs(v)))), 0), 9)
 	scale := math.Pow10(digits)
-	return humanize.CommafWithDigits(math.Round(v*scale)/scale, digits)
+	return humanize.Commaf(math.Round(v*scale) / scale)
 }
 
 // plain keeps a scenario's or a server's text from steering the terminal.
