@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -189,9 +190,8 @@ func (w *world) jumpClock(m *machine) {
 	jump := w.between(0, pick(w, time.Second, time.Minute, 48*time.Hour))
 	if w.chance(0.5) {
 		jump = -jump
-	} else if n.fastClock == nil {
-		n.fastClock = h
 	} else {
+		n.fastClock = cmp.Or(n.fastClock, h)
 		h = n.fastClock
 	}
 	if len(w.machinesWhere(func(m *machine) bool { return m.jump != 0 })) < 2 {

@@ -12,9 +12,9 @@ import (
 const (
 	// healTime is how long a cluster may take to heal once the faults have stopped.
 	healTime = 120 * time.Second
-	// An idle cluster must come to a quietWindow with at most quietMessages between replicas.
-	quietWindow   = 2 * time.Second
-	quietMessages = 4
+	// A node audits one of its replicas each auditInterval, even when idle.
+	auditInterval = time.Second
+	quietWindow   = 2 * auditInterval
 )
 
 // heal ends the faults and requires the cluster to become whole.
@@ -137,14 +137,17 @@ func (w *world) reportedProblem() problem {
 	return problem{}
 }
 
+// awaitQuiet requires a window with no messages between replicas but those of
+// the audit, whose cost is per machine and not per shard.
 func (w *world) awaitQuiet() {
-	var sent int
+	n := &w.network
 	if !w.await(time.Minute, func() bool {
-		before := w.network.shardMessages
+		n.auditMessages, n.workMessages = 0, 0
 		w.pass(quietWindow)
-		sent = w.network.shardMessages - before
-		return sent <= quietMessages
+		// An audit is at most a heartbeat to each follower, and its reply.
+		hosts := len(w.machinesWhere(func(m *machine) bool { return len(m.replicas) > 0 }))
+		return n.workMessages == 0 && n.auditMessages <= hosts*int(quietWindow/auditInterval)*2*(cluster.Copies-1)
 	}) {
-		fail("an idle cluster keeps sending shard messages", "%d in the last %v", sent, quietWindow)
+		fail("an idle cluster keeps sending shard messages", "%d heartbeats and %d others in the last %v", n.auditMessages, n.workMessages, quietWindow)
 	}
 }

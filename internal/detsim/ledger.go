@@ -155,7 +155,7 @@ func (w *world) observeReplica(m *machine, r *replica.Replica) {
 		return
 	}
 	if before.term != s.term || before.version != s.version || before.leads != s.leads || before.doubtful != s.doubtful {
-		w.tracef(&m.host, r.Shard(), "is now %v", r)
+		w.traceReplica(m, r)
 	}
 	if s.leads && (!before.leads || before.term != s.term) {
 		w.checkElection(m, r, before.doubtful)

@@ -13,8 +13,8 @@ import (
 type network struct {
 	weather weather
 	cuts    []*cut
-	// shardMessages counts the messages between replicas so far.
-	shardMessages int
+	// The messages between replicas so far: those that an audit sends, and the rest.
+	auditMessages, workMessages int
 }
 
 // weather is the chance of each mishap for a frame.
@@ -52,7 +52,13 @@ func (p *process) Send(to cluster.Contact, f *wire.Frame) {
 	encoded := f.Append(make([]byte, 0, 128))
 	_, _ = w.hash.Write(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), uint64(w.now)))
 	_, _ = w.hash.Write(encoded)
-	w.network.shardMessages += len(f.Shard)
+	for i := range f.Shard {
+		if kind := f.Shard[i].Kind; kind == wire.AskLeader || kind == wire.Heartbeat || kind == wire.HeartbeatReply {
+			w.network.auditMessages++
+		} else {
+			w.network.workMessages++
+		}
+	}
 	if p.sent != nil {
 		p.sent(f)
 	}

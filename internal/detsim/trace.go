@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/replica"
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
@@ -186,6 +187,18 @@ func configText(c *cluster.Config) string {
 	return text
 }
 
+func (w *world) traceReplica(m *machine, r *replica.Replica) {
+	if w.trace.To != nil {
+		w.tracef(&m.host, r.Shard(), "is now %s", replicaText(r))
+	}
+}
+
+// replicaText is a replica's account of itself, with its configuration shortened.
+func replicaText(r *replica.Replica) string {
+	config := r.Config()
+	return strings.Replace(r.String(), fmt.Sprintf("%+v", config), configText(&config), 1)
+}
+
 // dump describes every machine and replica.
 func (w *world) dump() (text string) {
 	var b strings.Builder
@@ -202,7 +215,7 @@ func (w *world) dump() (text string) {
 		fmt.Fprintf(&b, "shard %s: %s\n", shardName(shard), configText(w.ledger(shard).newest()))
 		for _, m := range w.machines {
 			if s := m.replicas[shard]; s != nil {
-				fmt.Fprintf(&b, "  %-4s %v\n", m.name, s.replica)
+				fmt.Fprintf(&b, "  %-4s %s\n", m.name, replicaText(s.replica))
 			}
 		}
 	}
