@@ -213,7 +213,7 @@ func (c *Client) rebuild(ctx context.Context, cell *cellRecovery) error {
 		pending[cell.repairs[i].Shard()] = &cell.repairs[i]
 	}
 	var failures []error
-	err = s.converse(ctx, commandPatience*c.patience, c.patience, func() {
+	err = s.converse(ctx, commandPatience*c.patience, slowResend, func() {
 		for _, repair := range pending {
 			s.send(contacts[repair.Node], &repair.Rebuild)
 		}

@@ -101,7 +101,7 @@ func (r *Router) Submit(request Call) {
 	if c.Write {
 		s.writes.push(writeLink, c)
 	}
-	if l := s.lanes[c.kind()]; l != nil {
+	if l := s.lanes[c.kind()]; l != nil && l.calls.first != nil {
 		l.join(c)
 	} else {
 		r.send(c, nil)

@@ -153,7 +153,7 @@ func (r *Router) check(p *peer) {
 		return
 	}
 	p.owes = true
-	quiet := r.peers.attention - p.quietFrom - time.Duration(p.bytes)*timePerByte
+	quiet := r.quiet(p)
 	if !p.silent && quiet >= silentAfter {
 		r.markSilent(p)
 		r.probePool(p)
@@ -168,7 +168,18 @@ func (r *Router) check(p *peer) {
 	if quiet >= pingAfter {
 		r.ping(p, pingAfter)
 	}
+	if quiet >= silentAfter-pingAfter-watchInterval {
+		r.probeStandIns(p)
+	}
 	r.resendOverdue(p)
+}
+
+// quiet returns how long a peer has been overdue with any word at all.
+func (r *Router) quiet(p *peer) time.Duration {
+	if !p.owes {
+		return 0
+	}
+	return r.peers.attention - p.quietFrom - time.Duration(p.bytes)*timePerByte
 }
 
 // sendOrWait moves a call off a silent node. The first of each lane goes to
@@ -185,10 +196,32 @@ func (r *Router) sendOrWait(c *call) {
 // no call has to find that out.
 func (r *Router) probePool(silent *peer) {
 	for _, p := range r.cells[silent.Cell].peers {
-		if p.Pool == silent.Pool && !p.silent && !p.owes && r.now.Mono-p.heard >= silentAfter {
-			r.ping(p, 0)
-			r.watch(p)
+		if p.Pool == silent.Pool {
+			r.probe(p)
 		}
+	}
+}
+
+// probeStandIns pings the voters that would get a quiet node's calls, in time to
+// pass over one that is dead too.
+func (r *Router) probeStandIns(quiet *peer) {
+	for c := quiet.calls.first; c != nil; c = c.links[placeLink].next {
+		s := &r.shards[c.Shard]
+		for range s.voters {
+			if id := s.voters[s.turn]; id == quiet.ID || id == 0 {
+				s.nextTurn()
+			}
+		}
+		if p := r.peers.byID[s.voters[s.turn]]; p != nil {
+			r.probe(p)
+		}
+	}
+}
+
+func (r *Router) probe(p *peer) {
+	if !p.silent && !p.owes && r.now.Mono-p.heard >= pingAfter {
+		r.ping(p, 0)
+		r.watch(p)
 	}
 }
 

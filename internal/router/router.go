@@ -23,8 +23,9 @@ import (
 const (
 	// DefaultHold is how long a call is tried unless Options says otherwise.
 	DefaultHold = 4 * time.Second
-	// MaxCalls and MaxBytes bound the unfinished calls and their bodies.
+	// MaxCalls bounds the unfinished calls.
 	MaxCalls = 1 << 16
+	// MaxBytes bounds their bodies together.
 	MaxBytes = 256 << 20
 )
 

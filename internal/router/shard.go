@@ -43,9 +43,14 @@ func (r *Router) choose(s *shard, avoid *peer) (target *peer, suspect cluster.No
 	}
 	for range s.voters {
 		if p := r.peers.byID[s.voters[s.turn]]; p != nil && p != avoid && r.answers(p) {
-			return p, suspect
+			if target = p; r.quiet(p) < pingAfter {
+				break
+			}
 		}
 		s.nextTurn()
+	}
+	if target != nil {
+		return target, suspect
 	}
 	if avoid != nil && r.answers(avoid) {
 		return avoid, 0
