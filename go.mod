@@ -17,6 +17,9 @@ require (
 	github.com/dustin/go-humanize v1.1.0
 	github.com/gammazero/deque v1.2.6
 	github.com/hashicorp/golang-lru/v2 v2.0.7
+	github.com/vishvananda/netlink v1.3.1
+	github.com/vishvananda/netns v0.0.5
+	go.yaml.in/yaml/v3 v3.0.6
 )
 
 require (
