@@ -26,6 +26,8 @@ type commands struct {
 
 	// Trying one out.
 	Bench benchCommand `cmd:"" help:"Measure throughput and latency, checking every answer."`
+	Demo  demoCommand  `cmd:"" help:"Watch a small cluster serve traffic through a reclamation wave."`
+	Sim   simCommand   `cmd:"" help:"Run a cluster on a simulated cloud."`
 }
 
 func main() {

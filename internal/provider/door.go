@@ -48,4 +48,3 @@ func (d *door) open() error {
 	}
 	return nil
 }
-

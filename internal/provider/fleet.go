@@ -142,13 +142,21 @@ func (f *fleet) save() error {
 	return f.record.write(f.opts.Dir)
 }
 
-// shape puts the ordered limits on every link, and on those of later machines.
-func (f *fleet) shape() error {
-	f.shaping.Store(true)
-	return errors.Join(
-		f.net.LimitZones(int64(BytesPerSecond(f.opts.ZoneMbit))),
-		each(f.present(), func(m *machine) error { return m.limit(0) }))
+// shape turns the ordered limits on or off, for every link and those of later machines.
+func (f *fleet) shape(on bool) error {
+	f.shaping.Store(on)
+	return errors.Join(f.limitZones(), each(f.present(), func(m *machine) error { return m.limit(0) }))
 }
+
+// rate returns a limit in bytes a second, or none while links are not shaped.
+func (f *fleet) rate(mbit float64) int64 {
+	if !f.shaping.Load() {
+		return 0
+	}
+	return int64(BytesPerSecond(mbit))
+}
+
+func (f *fleet) limitZones() error { return f.net.LimitZones(f.rate(f.opts.ZoneMbit)) }
 
 func (f *fleet) ended(exit Exit) {
 	f.say("%s", exit)
@@ -178,4 +186,10 @@ func (f *fleet) stop() {
 		})
 	}
 	wg.Wait()
+}
+
+func (f *fleet) exitsSoFar() []Exit {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.exits)
 }

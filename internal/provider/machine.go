@@ -17,6 +17,7 @@ import (
 
 var (
 	errGone     = errors.New("it is gone")
+	errDown     = errors.New("its process is not running")
 	errStopping = errors.New("the simulation is stopping")
 )
 
@@ -94,10 +95,8 @@ func (m *machine) boot() error {
 	if err := m.fleet.net.Add(m.host); err != nil {
 		return err
 	}
-	if m.fleet.shaping.Load() {
-		if err := m.limit(0); err != nil {
-			return err
-		}
+	if err := m.limit(0); err != nil {
+		return err
 	}
 	if m.spec.Role != Gateway {
 		if err := m.fleet.net.Enter(m.host, m.serveMetadata); err != nil {
@@ -126,7 +125,7 @@ func (m *machine) limit(mbit float64) error {
 	if mbit > 0 {
 		in, out = mbit, mbit
 	}
-	return m.fleet.net.Limit(m.host, int64(BytesPerSecond(in)), int64(BytesPerSecond(out)))
+	return m.fleet.net.Limit(m.host, m.fleet.rate(in), m.fleet.rate(out))
 }
 
 func (m *machine) block(from, to []network.Host) error {

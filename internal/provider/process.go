@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -28,7 +27,7 @@ type process struct {
 
 func (m *machine) command() *exec.Cmd {
 	f := m.fleet
-	args := []string{"--secret-file", filepath.Join(f.opts.Dir, secretFile), "--seed", strings.Join(f.seeds, ",")}
+	args := []string{"--secret-file", f.secretPath(), "--seed", strings.Join(f.seeds, ",")}
 	if m.spec.Role == Gateway {
 		args = append(args, "--listen-fd", strconv.Itoa(firstExtraFD))
 		if f.opts.AllowFlush {
@@ -136,12 +135,9 @@ func (m *machine) kill() {
 	}
 }
 
-// ErrDown is the answer to a verb that needs a running process.
-var ErrDown = errors.New("its process is not running")
-
 func (m *machine) signal(signal syscall.Signal) error {
 	if m.process == nil || errors.Is(m.process.Signal(signal), os.ErrProcessDone) {
-		return ErrDown
+		return errDown
 	}
 	return nil
 }

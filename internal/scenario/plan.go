@@ -19,6 +19,8 @@ type Plan struct {
 	// Steps are in order of time, and none is after Duration.
 	Steps    []Step
 	Duration time.Duration
+
+	pools map[string]string // of every machine, replacements too
 }
 
 // Step is one thing for the provider to do.
@@ -65,7 +67,7 @@ func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 			t.newSpot(pool.Name, 0)
 		}
 	}
-	plan := &Plan{Duration: s.scaled(s.Duration)}
+	plan := &Plan{Duration: s.scaled(s.Duration), pools: map[string]string{}}
 	for _, u := range t.units {
 		plan.Machines = append(plan.Machines, u.Spec)
 	}
@@ -85,6 +87,9 @@ func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 	}
 	if len(t.units) > provider.MaxMachines {
 		return nil, s.mistake("duration", "this would start %d machines, over the limit of %d", len(t.units), provider.MaxMachines)
+	}
+	for _, u := range t.units {
+		plan.pools[u.ID] = u.Pool
 	}
 	slices.SortStableFunc(t.steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
 	plan.Steps = slices.DeleteFunc(t.steps, func(step Step) bool { return step.At > plan.Duration })
@@ -244,13 +249,13 @@ func (t *timetable) replace(e Event, units []*unit) {
 	}
 }
 
-// Sentence says what a step did to some machines.
-func (s *Step) Sentence(machines []provider.Spec) string {
-	var names, pools []string
-	for _, m := range machines {
-		names = append(names, m.ID)
-		if m.Pool != "" && !slices.Contains(pools, m.Pool) {
-			pools = append(pools, m.Pool)
+// Sentence says what a step did.
+func (p *Plan) Sentence(s Step) string {
+	names := s.Machines
+	var pools []string
+	for _, id := range names {
+		if pool := p.pools[id]; pool != "" && !slices.Contains(pools, pool) {
+			pools = append(pools, pool)
 		}
 	}
 	who := strings.Join(names, ", ")

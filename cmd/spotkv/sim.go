@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/spotkv/spotkv/internal/provider"
+)
+
+type simCommand struct {
+	Play     simRunCommand      `cmd:"" name:"run" help:"Play a scenario under traffic, and judge it."`
+	Up       simUpCommand       `cmd:"" help:"Start a cluster on this box, and keep it running."`
+	Machines simMachinesCommand `cmd:"" help:"List the machines."`
+	Status   simStatusCommand   `cmd:"" help:"Show the cluster's status."`
+	Locate   simLocateCommand   `cmd:"" help:"Show which machines hold a key."`
+	Reclaim  simReclaimCommand  `cmd:"" help:"Take back a machine or a pool, with its disk."`
+	Crash    simActCommand      `cmd:"" help:"Kill a machine's process, and keep its disk."`
+	Restart  simActCommand      `cmd:"" help:"Start a machine's process on whatever its directory holds."`
+	Pause    simActCommand      `cmd:"" help:"Freeze a machine's process."`
+	Resume   simActCommand      `cmd:"" help:"Wake a frozen process."`
+	Cut      simActCommand      `cmd:"" help:"Drop all of a machine's packets."`
+	CutIn    simActCommand      `cmd:"" help:"Drop the packets sent to a machine."`
+	CutOut   simActCommand      `cmd:"" help:"Drop the packets that a machine sends."`
+	Heal     simActCommand      `cmd:"" help:"End a machine's cuts."`
+	Provider simProviderCommand `cmd:"" hidden:""`
+}
+
+// simDir is the flag of the commands that talk to a running simulation.
+type simDir struct {
+	Dir string `required:"" placeholder:"DIR" help:"The simulation's directory."`
+}
+
+func (d simDir) with(f func(*provider.Client) error) error {
+	client, err := provider.Dial(d.Dir)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return f(client)
+}
+
+type simMachinesCommand struct {
+	simDir
+	JSON bool `help:"Print JSON."`
+}
+
+func (c *simMachinesCommand) Run() error {
+	return c.with(func(client *provider.Client) error {
+		snapshot, err := client.Snapshot()
+		if err != nil {
+			return err
+		} else if c.JSON {
+			return printJSON(snapshot.Machines)
+		}
+		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "ID\tROLE\tPOOL\tZONE\tSTATE\tPID")
+		for _, m := range snapshot.Machines {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\n", m.ID, m.Role, m.Pool, m.Zone, m.State, m.PID)
+		}
+		return table.Flush()
+	})
+}
+
+type simStatusCommand struct {
+	simDir
+	JSON bool `help:"Print JSON."`
+}
+
+func (c *simStatusCommand) Run() error {
+	return c.with(func(client *provider.Client) error {
+		status, err := client.Status(5 * time.Second)
+		if err != nil {
+			return err
+		}
+		return printStatus(status, c.JSON)
+	})
+}
+
+type simLocateCommand struct {
+	simDir
+	Key  string `required:"" help:"The key."`
+	JSON bool   `help:"Print JSON."`
+}
+
+func (c *simLocateCommand) Run() error {
+	return c.with(func(client *provider.Client) error {
+		location, err := client.Locate(c.Key)
+		if err != nil {
+			return err
+		} else if c.JSON {
+			return printJSON(location)
+		}
+		fmt.Printf("shard %d\nleader %s\nvoters %s\n", location.Shard, location.Leader, strings.Join(location.Voters, " "))
+		return nil
+	})
+}
+
+type simReclaimCommand struct {
+	simDir
+	Machine string        `required:"" xor:"target" placeholder:"ID" help:"The machine to take."`
+	Pool    string        `required:"" xor:"target" placeholder:"NAME" help:"The pool to take."`
+	Notice  time.Duration `required:"" help:"How long each machine has. 0s is a silent loss."`
+	Over    time.Duration `help:"Spread a pool's notices over this time."`
+}
+
+func (c *simReclaimCommand) Run() error {
+	return c.with(func(client *provider.Client) error {
+		return client.Reclaim(provider.Reclaim{Machine: c.Machine, Pool: c.Pool, Notice: c.Notice, Over: c.Over})
+	})
+}
+
+// simActCommand does to a machine the verb that is its own name.
+type simActCommand struct {
+	simDir
+	Machine string `required:"" placeholder:"ID" help:"The machine."`
+}
+
+func (c *simActCommand) Run(cli *kong.Context) error {
+	return c.with(func(client *provider.Client) error {
+		return client.Act(provider.Action{Do: provider.Verb(cli.Selected().Name), Machines: []string{c.Machine}})
+	})
+}
+
+type simProviderCommand struct{}
+
+func (simProviderCommand) Run(ctx context.Context) error {
+	return provider.Serve(ctx, os.Stdin, os.Stdout)
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/provider"
+)
+
+type simUpCommand struct {
+	Dir          string         `required:"" placeholder:"DIR" help:"Directory for disks and logs. A cluster left there is resumed."`
+	Port         uint16         `required:"" help:"The gateway's port on 127.0.0.1. 0 picks a free one."`
+	Nodes        int            `default:"12" help:"Spot nodes."`
+	Pools        int            `default:"6" help:"Pools that they are spread over, at least 5."`
+	Shards       uint32         `default:"256" help:"Shards."`
+	Cells        uint16         `default:"1" help:"Cells."`
+	LinkMbit     float64        `placeholder:"M" help:"Limit each spot node's link, each way."`
+	ZoneMbit     float64        `placeholder:"M" help:"Limit the link between each two zones, each way."`
+	ReplaceAfter *time.Duration `placeholder:"DURATION" help:"Start a new machine this long after one is reclaimed."`
+	AllowFlush   bool           `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
+	MemoryMB     int            `name:"memory-mb" placeholder:"N" help:"Each node's memory (default: 256)."`
+	CPUs         int            `name:"cpus" placeholder:"N" help:"Each node's processors (default: 2)."`
+	NoNamespaces bool           `help:"Run on plain loopback, with no link limits and no cuts."`
+}
+
+func (c *simUpCommand) check() error {
+	rate := func(mbit float64) bool { return mbit == 0 || (mbit >= 0.1 && mbit <= 1e6) }
+	switch most := provider.MaxMachines / 2; {
+	case c.Pools < cluster.Copies:
+		return fmt.Errorf("--pools is %d, but a shard's five copies need at least five pools", c.Pools)
+	case c.Nodes < c.Pools || c.Nodes > most:
+		return fmt.Errorf("--nodes is %d, but must be from %d, one for each pool, to %d", c.Nodes, c.Pools, most)
+	case !rate(c.LinkMbit) || !rate(c.ZoneMbit):
+		return errors.New("--link-mbit and --zone-mbit must be from 0.1 to 1000000")
+	case c.MemoryMB < 0 || c.CPUs < 0 || (c.ReplaceAfter != nil && *c.ReplaceAfter < 0):
+		return errors.New("--memory-mb, --cpus and --replace-after cannot be negative")
+	}
+	return cluster.Spec{Shards: c.Shards, Cells: c.Cells}.Validate()
+}
+
+func (c *simUpCommand) Run(ctx context.Context) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	machines := provider.SteadyMachines(1)
+	for i := range c.Nodes {
+		pool, zone := provider.EvenPool(i % c.Pools)
+		machines = append(machines, provider.Spec{
+			ID: provider.MachineID(provider.Spot, i+1), Role: provider.Spot, Pool: pool, Zone: zone, InMbit: c.LinkMbit, OutMbit: c.LinkMbit,
+		})
+	}
+	sim, err := provider.Launch(ctx, provider.Options{
+		Dir: c.Dir, Binary: binary, Machines: machines, Shards: c.Shards, Cells: c.Cells, Port: int(c.Port), AllowFlush: c.AllowFlush,
+		MemoryMB: c.MemoryMB, CPUs: c.CPUs, ZoneMbit: c.ZoneMbit, ReplaceAfter: c.ReplaceAfter, NoNamespaces: c.NoNamespaces,
+	}, printLine)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// The wait fails only when the simulation is over, and Stop then says why.
+	if sim.AwaitHealthy(ctx, printLine) == nil {
+		fmt.Printf("ready: every shard is healthy, and the gateway is on %s\n", sim.Gateways[0])
+	}
+	select {
+	case <-ctx.Done():
+	case <-sim.Done():
+	}
+	return sim.Stop()
+}
+
+func printLine(text string) { fmt.Println(text) }

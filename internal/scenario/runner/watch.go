@@ -1,0 +1,142 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/admin"
+	"github.com/spotkv/spotkv/internal/provider"
+	"github.com/spotkv/spotkv/internal/report"
+	"github.com/spotkv/spotkv/internal/wire"
+)
+
+const (
+	sampleEvery = 500 * time.Millisecond
+	statusWait  = time.Second
+	// steadyFor is how long the cluster must look healthy before a run ends, since
+	// a status may be up to 2 s old.
+	steadyFor = 3 * time.Second
+)
+
+// watch samples the fleet until played is closed and every shard is healthy, or
+// the time for healing is up.
+func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
+	before, err := r.sim.Snapshot()
+	if err != nil {
+		return err
+	}
+	beforeAt := time.Since(r.report.Start)
+	var told, unwell time.Duration
+	for due := time.Duration(0); r.sleepUntil(ctx, due); due = time.Since(r.report.Start).Truncate(sampleEvery) + sampleEvery {
+		at := time.Since(r.report.Start)
+		snapshot, err := r.sim.Snapshot()
+		if err != nil {
+			return err
+		}
+		status, _ := r.sim.Status(statusWait) // a cluster that gives none is part of the story
+		sample := newSample(at, snapshot, status)
+		sample.Links = linkUse(before, snapshot, at-beforeAt)
+		before, beforeAt = snapshot, at
+		r.record(sample, status)
+		recovered := provider.Healthy(status) && unwell > 0 && unwell == r.report.Samples[len(r.report.Samples)-2].At
+		if due >= told+tellEvery {
+			told = due.Truncate(tellEvery)
+			r.tell(sample)
+		} else if recovered {
+			r.say("  every shard is healthy again")
+		}
+		if !provider.Healthy(status) {
+			unwell = at
+		}
+		select {
+		case <-played:
+			if at >= max(unwell, r.lastStep())+steadyFor || at >= r.plan.Duration+r.HealWithin {
+				return nil
+			}
+		default:
+		}
+	}
+	return nil
+}
+
+func (r *run) lastStep() time.Duration {
+	if len(r.plan.Steps) == 0 {
+		return 0
+	}
+	return r.plan.Steps[len(r.plan.Steps)-1].At
+}
+
+func (r *run) record(sample report.Sample, status *admin.Status) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Samples = append(r.report.Samples, sample)
+	if status != nil {
+		r.status = status
+		if len(r.plan.Steps) > 0 && sample.At < r.plan.Steps[0].At {
+			r.calm = status
+		}
+	}
+}
+
+func machinesOf(status *admin.Status) (machines []wire.MachineStatus) {
+	if status != nil {
+		for _, cell := range status.Cells {
+			machines = append(machines, cell.Machines...)
+		}
+	}
+	return machines
+}
+
+func newSample(at time.Duration, snapshot provider.Snapshot, status *admin.Status) report.Sample {
+	sample := report.Sample{At: at, Machines: map[string]int{}}
+	for _, m := range snapshot.Machines {
+		if m.Role != provider.Gateway {
+			sample.Machines[string(m.State)]++
+		}
+	}
+	if status != nil {
+		s := status.Shards
+		sample.Shards = &report.Shards{Healthy: s.Healthy, Degraded: s.Degraded, Parked: s.Parked, Unavailable: s.Unavailable, BySafeCopies: s.BySafeCopies}
+	}
+	for _, m := range machinesOf(status) {
+		if m.Capacity > 0 {
+			sample.Fullest = max(sample.Fullest, float64(m.Bytes)/float64(m.Capacity))
+		}
+	}
+	return sample
+}
+
+func linkUse(before, now provider.Snapshot, elapsed time.Duration) report.Links {
+	rate := func(from, to int64) float64 { return float64(to-from) / elapsed.Seconds() }
+	links := report.Links{BetweenZones: rate(before.BetweenZones, now.BetweenZones)}
+	nodes := 0
+	for _, m := range now.Machines {
+		counters, linked := now.Links[m.ID]
+		if !linked || m.Role != provider.Spot {
+			continue
+		}
+		in, out := rate(before.Links[m.ID].In, counters.In), rate(before.Links[m.ID].Out, counters.Out)
+		links.Limit = provider.BytesPerSecond(max(m.InMbit, m.OutMbit))
+		links.Mean, links.MaxIn, links.MaxOut = links.Mean+in, max(links.MaxIn, in), max(links.MaxOut, out)
+		nodes++
+	}
+	links.Mean /= float64(max(nodes, 1))
+	return links
+}
+
+// tell says how things stand.
+func (r *run) tell(sample report.Sample) {
+	shards := "no status"
+	if s := sample.Shards; s != nil {
+		shards = fmt.Sprint(s.Healthy, " healthy")
+		for i, n := range []int{s.Degraded, s.Parked, s.Unavailable} {
+			if n > 0 {
+				shards += fmt.Sprint(", ", n, " ", []string{"degraded", "parked", "unavailable"}[i])
+			}
+		}
+	}
+	recent := r.generator.Recent(int(tellEvery.Seconds()))
+	ms := func(d time.Duration) float64 { return d.Seconds() * 1000 }
+	r.say("  p99 read %.1f ms, write %.1f ms, %d errors; shards: %s", ms(recent.Reads.Quantile(0.99)), ms(recent.Writes.Quantile(0.99)), recent.Errors, shards)
+}
