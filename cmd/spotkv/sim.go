@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -47,7 +46,7 @@ func (d simDir) with(f func(*provider.Client) error) error {
 
 type simMachinesCommand struct {
 	simDir
-	JSON bool `help:"Print JSON."`
+	JSON bool `name:"json" help:"Print JSON."`
 }
 
 func (c *simMachinesCommand) Run() error {
@@ -56,7 +55,7 @@ func (c *simMachinesCommand) Run() error {
 		if err != nil {
 			return err
 		} else if c.JSON {
-			return printJSON(snapshot.Machines)
+			return printIndented(snapshot.Machines)
 		}
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "ID\tROLE\tPOOL\tZONE\tSTATE\tPID")
@@ -69,7 +68,7 @@ func (c *simMachinesCommand) Run() error {
 
 type simStatusCommand struct {
 	simDir
-	JSON bool `help:"Print JSON."`
+	JSON bool `name:"json" help:"Print JSON."`
 }
 
 func (c *simStatusCommand) Run() error {
@@ -77,15 +76,17 @@ func (c *simStatusCommand) Run() error {
 		status, err := client.Status(5 * time.Second)
 		if err != nil {
 			return err
+		} else if c.JSON {
+			return printIndented(status)
 		}
-		return printStatus(status, c.JSON)
+		return status.WriteText(os.Stdout)
 	})
 }
 
 type simLocateCommand struct {
 	simDir
 	Key  string `required:"" help:"The key."`
-	JSON bool   `help:"Print JSON."`
+	JSON bool   `name:"json" help:"Print JSON."`
 }
 
 func (c *simLocateCommand) Run() error {
@@ -94,9 +95,9 @@ func (c *simLocateCommand) Run() error {
 		if err != nil {
 			return err
 		} else if c.JSON {
-			return printJSON(location)
+			return printIndented(location)
 		}
-		fmt.Printf("shard %d\nleader %s\nvoters %s\n", location.Shard, location.Leader, strings.Join(location.Voters, " "))
+		fmt.Println(location)
 		return nil
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/admin"
-	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/provider/network"
 )
 
@@ -27,13 +26,6 @@ type Snapshot struct {
 	Exits        []Exit
 }
 
-// Location is where a key is, by machine id.
-type Location struct {
-	Shard  cluster.ShardID `json:"shard"`
-	Leader string          `json:"leader"`
-	Voters []string        `json:"voters"`
-}
-
 // control is the provider's end of the control socket. Its methods match Client's.
 type control struct {
 	fleet    *fleet
@@ -45,11 +37,13 @@ func (c *control) Reclaim(r Reclaim, _ *struct{}) error { return c.fleet.reclaim
 func (c *control) Shape(on bool, _ *struct{}) error     { return c.fleet.shape(on) }
 
 func (c *control) Status(wait time.Duration, status *admin.Status) error {
-	return c.operator.status(wait, status)
+	return ask(c.operator, wait, status, (*admin.Client).Status)
 }
 
-func (c *control) Locate(key []byte, location *Location) error {
-	return c.operator.locate(key, location)
+func (c *control) Locate(key []byte, location *admin.Location) error {
+	return ask(c.operator, locateWithin, location, func(client *admin.Client, ctx context.Context) (*admin.Location, error) {
+		return client.Locate(ctx, key)
+	})
 }
 
 func (c *control) Snapshot(_ struct{}, s *Snapshot) error {
@@ -117,8 +111,8 @@ func (c *Client) Status(wait time.Duration) (*admin.Status, error) {
 }
 
 // Locate asks the cluster where a key is.
-func (c *Client) Locate(key string) (Location, error) {
-	return call[Location](c, "Locate", []byte(key))
+func (c *Client) Locate(key string) (*admin.Location, error) {
+	return call[*admin.Location](c, "Locate", []byte(key))
 }
 
 // Healthy reports whether a status shows every shard healthy.

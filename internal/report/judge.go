@@ -34,6 +34,9 @@ func (r *Report) Judge(limits Limits) {
 	r.judge("Keys with a lost write", when(checked, t.Lost), 0, "")
 	r.judge("Keys not read back", when(checked, t.Unread), 0, "")
 	r.judge("Keys with an unfinished check", when(checked, t.Inconclusive), 0, "")
+	if len(r.Crashes) > 0 {
+		r.judge("Processes that ended by themselves", when(true, len(r.Crashes)), 0, "")
+	}
 	if limits.ClientErrors != nil {
 		r.judge("Client errors", when(h.Operations > 0, h.ClientErrors), float64(*limits.ClientErrors), "")
 	}

@@ -29,6 +29,8 @@ type Report struct {
 	Notes   []string `json:"notes,omitempty"`
 	Events  []Event  `json:"events"`
 	Samples []Sample `json:"samples"`
+	// Crashes are the processes that ended with no cause. One fails any run.
+	Crashes []string `json:"crashes,omitempty"`
 	// CopyBound is the least time in which the links, at full rate, could
 	// restore five copies after the first fault. Zero is unknown.
 	CopyBound time.Duration `json:"copy_bound_ns,omitempty"`

@@ -77,7 +77,9 @@ func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 		case "chaos":
 			t.chaos(e)
 		case "replay":
-			t.replay(e)
+			if t.replay(e) == 0 {
+				return nil, s.mistake(fmt.Sprint("events.", i), "the trace loses too little in this time to take any machine: change from or speed")
+			}
 		default:
 			if chosen = t.choose(e, chosen); len(chosen) == 0 {
 				return nil, s.mistake(fmt.Sprint("events.", i), "no machine is left that fits this event")

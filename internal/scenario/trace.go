@@ -114,7 +114,8 @@ func (t *traceReader) finish() []change {
 
 // replay makes the event's machines lose the shares that the traced fleet lost,
 // and get them back when it did. They never grow beyond their first number.
-func (t *timetable) replay(window Event) {
+// It returns how many it reclaims.
+func (t *timetable) replay(window Event) (lost int) {
 	size := float64(len(t.choose(window, nil)))
 	var missing float64 // machines that should be missing, fractions included
 	var vacancies []string
@@ -136,9 +137,11 @@ func (t *timetable) replay(window Event) {
 		}
 		if units := t.choose(e, nil); len(units) > 0 {
 			t.reclaim(e, units)
+			lost += len(units)
 			for _, u := range units {
 				vacancies = append(vacancies, u.Pool)
 			}
 		}
 	}
+	return lost
 }

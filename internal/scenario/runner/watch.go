@@ -3,9 +3,11 @@ package runner
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/admin"
+	"github.com/spotkv/spotkv/internal/latency"
 	"github.com/spotkv/spotkv/internal/provider"
 	"github.com/spotkv/spotkv/internal/report"
 	"github.com/spotkv/spotkv/internal/wire"
@@ -34,7 +36,7 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 		if err != nil {
 			return err
 		}
-		status, _ := r.sim.Status(statusWait) // a cluster that gives none is part of the story
+		status := r.ask()
 		sample := newSample(at, snapshot, status)
 		sample.Links = linkUse(before, snapshot, at-beforeAt)
 		before, beforeAt = snapshot, at
@@ -79,13 +81,20 @@ func (r *run) record(sample report.Sample, status *admin.Status) {
 	}
 }
 
-func machinesOf(status *admin.Status) (machines []wire.MachineStatus) {
-	if status != nil {
-		for _, cell := range status.Cells {
-			machines = append(machines, cell.Machines...)
-		}
+// ask returns the cluster's status, or nil if some cell has no planner just now.
+func (r *run) ask() *admin.Status {
+	status, err := r.sim.Status(statusWait)
+	if err != nil || slices.ContainsFunc(status.Cells, func(c admin.CellStatus) bool { return c.Planner == 0 }) {
+		return nil
 	}
-	return machines
+	return status
+}
+
+func machinesOf(status *admin.Status) []wire.MachineStatus {
+	if status == nil {
+		return nil
+	}
+	return status.Machines
 }
 
 func newSample(at time.Duration, snapshot provider.Snapshot, status *admin.Status) report.Sample {
@@ -137,6 +146,5 @@ func (r *run) tell(sample report.Sample) {
 		}
 	}
 	recent := r.generator.Recent(int(tellEvery.Seconds()))
-	ms := func(d time.Duration) float64 { return d.Seconds() * 1000 }
-	r.say("  p99 read %.1f ms, write %.1f ms, %d errors; shards: %s", ms(recent.Reads.Quantile(0.99)), ms(recent.Writes.Quantile(0.99)), recent.Errors, shards)
+	r.say("  p99 read %.1f ms, write %.1f ms, %d errors; shards: %s", latency.Millis(recent.Reads.Quantile(0.99)), latency.Millis(recent.Writes.Quantile(0.99)), recent.Errors, shards)
 }

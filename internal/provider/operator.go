@@ -1,0 +1,80 @@
+package provider
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/admin"
+)
+
+const (
+	foundWithin  = 3 * time.Minute
+	locateWithin = 5 * time.Second
+)
+
+// operator does what a person with the admin commands would. It runs in the
+// provider because only that process is on the simulated network.
+type operator struct {
+	ctx   context.Context
+	fleet *fleet
+}
+
+// connect uses the first seeds if any of them is up, and otherwise other nodes that are.
+func (o *operator) connect() (*admin.Client, error) {
+	var seeds []string
+	for _, m := range o.fleet.nodes() {
+		if view := m.view.Load(); (view.State == Up || view.State == Doomed) && len(seeds) < OnDemandMachines {
+			seeds = append(seeds, view.Addr)
+		}
+	}
+	if len(seeds) == 0 {
+		seeds = o.fleet.seeds
+	}
+	return admin.Connect(seeds, o.fleet.secretPath())
+}
+
+// found creates the cluster. It gives up at once if a process ends meanwhile.
+func (o *operator) found() error {
+	f := o.fleet
+	client, err := admin.Connect(f.seeds[:1], f.secretPath())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(o.ctx, foundWithin)
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil && len(f.exitsSoFar()) == 0 {
+			time.Sleep(100 * time.Millisecond)
+		}
+		cancel()
+	}()
+	_, err = client.Init(ctx, admin.InitOptions{Shards: f.record.Shards, Cells: f.record.Cells, Machines: len(f.nodes())})
+	if exits := f.exitsSoFar(); len(exits) > 0 {
+		return fmt.Errorf("%s, which ends: %s", exits[0], lastLine(exits[0].Log))
+	}
+	return err
+}
+
+func lastLine(path string) string {
+	data, _ := os.ReadFile(path)
+	text := strings.TrimSpace(string(data))
+	return admin.Printable(text[strings.LastIndex(text, "\n")+1:])
+}
+
+// ask puts one question to the cluster.
+func ask[Answer any](o *operator, within time.Duration, answer *Answer, question func(*admin.Client, context.Context) (*Answer, error)) error {
+	client, err := o.connect()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(o.ctx, within)
+	defer cancel()
+	got, err := question(client, ctx)
+	if err == nil {
+		*answer = *got
+	}
+	return err
+}

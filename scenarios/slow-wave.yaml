@@ -1,0 +1,14 @@
+description: A quarter of the fleet goes over ten minutes (scaled to 150 s), then a second pool before any replacement.
+extends: [wave.yaml]
+duration: 240s
+events:
+  - {at: 20s, do: reclaim, pool: m6gd.a, notice: 30s, over: 150s}
+  - {at: 180s, do: reclaim, pool: m5d.b, notice: 30s, over: 15s}
+limits:
+  client_errors: 0
+  stall: 100ms
+  p99: 10ms
+  p999: 50ms
+  p99_over_calm: 2
+  healthy_at_end: true
+  majority_kept: true

@@ -1,0 +1,1 @@
+extends: [../bandwidth.yaml, _small.yaml]

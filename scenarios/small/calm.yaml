@@ -1,0 +1,1 @@
+extends: [../calm.yaml, _small.yaml]

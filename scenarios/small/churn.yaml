@@ -1,0 +1,1 @@
+extends: [../churn.yaml, _small.yaml]

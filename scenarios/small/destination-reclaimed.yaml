@@ -1,0 +1,1 @@
+extends: [../destination-reclaimed.yaml, _small.yaml]

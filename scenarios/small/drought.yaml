@@ -1,0 +1,1 @@
+extends: [../drought.yaml, _small.yaml]

@@ -1,0 +1,1 @@
+extends: [../false-alarms.yaml, _small.yaml]

@@ -1,0 +1,1 @@
+extends: [../fast-wave.yaml, _small.yaml]

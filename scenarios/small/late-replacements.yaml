@@ -1,0 +1,1 @@
+extends: [../late-replacements.yaml, _small.yaml]

@@ -1,0 +1,1 @@
+extends: [../metadata-faults.yaml, _small.yaml]

@@ -1,0 +1,1 @@
+extends: [../notice-lengths.yaml, _small.yaml]

@@ -1,0 +1,1 @@
+extends: [../one-machine.yaml, _small.yaml]

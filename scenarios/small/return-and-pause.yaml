@@ -1,0 +1,1 @@
+extends: [../return-and-pause.yaml, _small.yaml]

@@ -1,0 +1,1 @@
+extends: [../slow-wave.yaml, _small.yaml]

@@ -1,0 +1,2 @@
+extends: [../thin-zones.yaml, _small.yaml]
+links: {zone_mbit: 5}

@@ -1,0 +1,1 @@
+extends: [../three-pools-outage.yaml, _small.yaml]

@@ -1,0 +1,1 @@
+extends: [../three-pools.yaml, _small.yaml]

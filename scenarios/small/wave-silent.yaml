@@ -1,0 +1,1 @@
+extends: [../wave-silent.yaml, _small.yaml]

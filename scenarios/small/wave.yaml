@@ -1,0 +1,1 @@
+extends: [../wave.yaml, _small.yaml]

@@ -1,0 +1,1 @@
+extends: [../zone-outage.yaml, _small.yaml]

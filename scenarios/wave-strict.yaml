@@ -1,0 +1,11 @@
+description: The pool with a quarter of the machines goes at once, and clients must not notice.
+extends: [wave.yaml]
+limits:
+  client_errors: 0
+  stall: 100ms
+  p99: 10ms
+  p999: 50ms
+  p99_over_calm: 2
+  healthy_at_end: true
+  majority_kept: true
+  five_copies_over_bound: 1.5
