@@ -191,7 +191,8 @@ func (t *timetable) happen(e Event, units []*unit) {
 		fault(provider.Action{Do: provider.Hint}, report.Notice, "got a rebalance recommendation", provider.Withdraw, "had the recommendation withdrawn")
 	case "crash":
 		if e.Disk == "old" {
-			t.add(max(e.At-oldDiskAge, units[0].arrives), units, provider.Action{Do: provider.SaveDisk}, report.Fault, "froze while an image of the disk was taken")
+			youngest := slices.MaxFunc(units, func(a, b *unit) int { return cmp.Compare(a.arrives, b.arrives) })
+			t.add(max(e.At-oldDiskAge, youngest.arrives), units, provider.Action{Do: provider.SaveDisk}, report.Fault, "froze while an image of the disk was taken")
 		}
 		action, back := provider.Action{Do: provider.Crash}, "restarted"
 		if e.Disk != "" {
