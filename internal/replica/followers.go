@@ -175,11 +175,12 @@ func (l *leader) onAppendReply(f *follower, m *wire.ShardMessage, counts bool) {
 		return
 	}
 	if m.Reject {
-		if !counts && m.Index <= f.match {
-			l.needCopy(f) // it has lost entries, which Raft will not send twice
+		if m.Index > f.match {
+			l.urgent = true
+			l.r.step(toRaft(m))
+		} else if !counts {
+			l.needCopy(f) // it has lost entries, and Raft never goes back before them
 		}
-		l.urgent = true
-		l.r.step(toRaft(m))
 		return
 	}
 	if f.copyFrom != 0 && m.Index >= max(l.r.log.prevIndex, f.match) {
@@ -190,9 +191,10 @@ func (l *leader) onAppendReply(f *follower, m *wire.ShardMessage, counts bool) {
 		l.acknowledge(f, m.Index)
 		return
 	}
-	// Raft may hear of what is committed anyway, which keeps the entries flowing.
+	// Raft may hear of entries that are committed already or are from an earlier
+	// term. That commits nothing, and keeps the entries flowing.
 	f.trial.claimed = max(f.trial.claimed, m.Index)
-	l.acknowledge(f, min(m.Index, l.r.state.Hard.Commit))
+	l.acknowledge(f, min(m.Index, max(l.r.state.Hard.Commit, l.first-1)))
 	l.admit()
 }
 
