@@ -34,6 +34,8 @@ type balancer struct {
 	// next is the next shard, and left how many to visit before resting.
 	next, left int
 	stepAt     time.Duration
+	// restUntil is when the last destination is ready for another copy.
+	restUntil time.Duration
 	// copies counts the routine copies under way.
 	copies int
 	// receivers has the lightest machine of each group.
@@ -66,6 +68,9 @@ func (p *Planner) balance() {
 		if s.atRest() && p.now >= s.retryAt && (!calm || s.invited || p.moveReplica(s)) {
 			b.stir(len(p.shards))
 		}
+	}
+	if p.now < b.restUntil {
+		b.stir(len(p.shards)) // a lighter machine may have stood aside
 	}
 }
 
@@ -167,6 +172,7 @@ func (p *Planner) mustWait(to *machine) bool { return p.resting(to) || p.balance
 
 func (p *Planner) startMove(s *shard, from int, to *machine) {
 	to.routineAt = p.now + max(routineGap, time.Duration(float64(to.timeFor(s.bytes))/routineShare))
+	p.balancer.restUntil = max(p.balancer.restUntil, to.routineAt)
 	p.send(s, order{action: wire.AddReplica, to: to, replica: s.config.Members[from].ID, safe: cluster.Copies})
 }
 

@@ -109,7 +109,7 @@ func BenchmarkRepair(b *testing.B) {
 
 // BenchmarkTriage counts the majorities lost when three pools go at once.
 func BenchmarkTriage(b *testing.B) {
-	for _, size := range []int64{40, 200} {
+	for _, size := range []int64{40, 200, 1000} {
 		for _, policy := range []string{"first-come", "triage", "first-come+parking", "triage+parking"} {
 			b.Run(fmt.Sprintf("%dMB/%s", size, policy), func(b *testing.B) {
 				for b.Loop() {
