@@ -29,10 +29,11 @@ const (
 type conn struct {
 	opened  time.Time
 	dialled cluster.Contact // its route, if this side opened it
+	addr    string          // where it was dialled
 	peer    cluster.Contact // the sender of its frames; written by its reader under Transport.mu
 	peerKey ed25519.PublicKey
 	adopted atomic.Bool // it is the route to peer
-	heard   atomic.Bool // a frame came since the last sweep
+	used    atomic.Bool // a frame came or went since the last sweep
 
 	mu      sync.Mutex
 	socket  *socket  // nil until connected
@@ -45,6 +46,7 @@ type conn struct {
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 func (c *conn) send(f *wire.Frame) (err error) {
+	c.used.Store(true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.socket == nil {
@@ -94,6 +96,12 @@ func (c *conn) connected() bool {
 	return c.socket != nil
 }
 
+// misses reports whether a node has moved away from where c was dialled, and c
+// has not heard from it. Another node may be listening there now.
+func (c *conn) misses(to cluster.Contact) bool {
+	return to.Addr != c.addr && to.Addr != "" && c.addr != "" && !c.adopted.Load()
+}
+
 // supersedes reports whether c, on which a frame came, is a better way to its
 // sender than old. Of two that crossed, both ends keep the lower id's.
 func (c *conn) supersedes(old *conn, h wire.Header) bool {
@@ -114,6 +122,9 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 	if secured, ok := stream.(*tls.Conn); ok {
 		c.peerKey = peerKey(secured.ConnectionState())
 	}
+	if err := s.direct.setStuckTimeout(); err != nil {
+		t.warn(err)
+	}
 	s.stopBlocking()
 	c.mu.Lock()
 	c.socket, c.stream = s, stream
@@ -122,7 +133,7 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 	}
 	c.waiting = nil
 	c.mu.Unlock()
-	c.heard.Store(true)
+	c.used.Store(true)
 	t.mu.Lock()
 	t.conns[c] = struct{}{}
 	t.mu.Unlock()
@@ -136,7 +147,7 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 			}
 			return
 		}
-		c.heard.Store(true)
+		c.used.Store(true)
 		if f.From != 0 && (f.From != c.peer.ID || !c.adopted.Load()) {
 			t.adopt(c, f.Header)
 		}

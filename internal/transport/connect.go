@@ -19,7 +19,8 @@ const (
 	dialTimeout  = 900 * time.Millisecond
 	redialPause  = 50 * time.Millisecond
 	greetTimeout = 3 * time.Second
-	// stuckTimeout is how long sent bytes may go unacknowledged.
+	// stuckTimeout is how long sent frames may go unacknowledged. Copies have no
+	// such limit, since their reader may pause on purpose.
 	stuckTimeout = 2 * time.Second
 )
 
@@ -52,24 +53,24 @@ func CheckAddrs(addrs []string) error {
 	return nil
 }
 
-// prepareSocket runs once a name is resolved, before anything is bound or sent.
-func (t *Transport) prepareSocket(_, addr string, raw syscall.RawConn) error {
+// checkExposure runs once a name is resolved, before anything is bound or sent.
+func (t *Transport) checkExposure(_, addr string, _ syscall.RawConn) error {
 	if at, _ := netip.ParseAddrPort(addr); t.keys == nil && !at.Addr().IsLoopback() {
 		return ErrNeedsSecret
 	}
-	return setStuckTimeout(raw)
+	return nil
 }
 
 func (t *Transport) dial(ctx context.Context, addr string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, Control: t.prepareSocket}
+	dialer := net.Dialer{Timeout: dialTimeout, Control: t.checkExposure}
 	return dialer.DialContext(ctx, "tcp", addr)
 }
 
 // dialAndServe dials for as long as there are frames for the peer.
-func (t *Transport) dialAndServe(c *conn, addr string) {
+func (t *Transport) dialAndServe(c *conn) {
 	defer t.forget(c)
 	for {
-		err := t.dialOnce(c, addr)
+		err := t.dialOnce(c)
 		if err == nil || t.ctx.Err() != nil {
 			return
 		}
@@ -88,8 +89,8 @@ func (t *Transport) dialAndServe(c *conn, addr string) {
 }
 
 // dialOnce returns nil when a connection that worked has ended.
-func (t *Transport) dialOnce(c *conn, addr string) error {
-	tcp, err := t.dial(t.ctx, addr)
+func (t *Transport) dialOnce(c *conn) error {
+	tcp, err := t.dial(t.ctx, c.addr)
 	if err != nil {
 		return err
 	}

@@ -11,14 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func setStuckTimeout(raw syscall.RawConn) error {
-	var refused error
-	err := raw.Control(func(fd uintptr) {
-		refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTimeout.Milliseconds()))
-	})
-	return errors.Join(err, os.NewSyscallError("set TCP_USER_TIMEOUT", refused))
-}
-
 // directIO reads and writes a non-blocking socket without telling Go's
 // scheduler, which in a mostly idle process wakes a monitor thread for each
 // system call. It allows one reader and one writer at a time.
@@ -79,4 +71,12 @@ func (d *directIO) tryWrite(b []byte) int {
 		return 0
 	}
 	return int(d.out.n)
+}
+
+func (d *directIO) setStuckTimeout() error {
+	var refused error
+	err := d.raw.Control(func(fd uintptr) {
+		refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTimeout.Milliseconds()))
+	})
+	return errors.Join(err, os.NewSyscallError("set TCP_USER_TIMEOUT", refused))
 }

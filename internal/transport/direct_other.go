@@ -2,19 +2,16 @@
 
 package transport
 
-import (
-	"net"
-	"syscall"
-)
+import "net"
 
 // Nodes run on Linux. Elsewhere clients and commands work, but every write
 // goes through a goroutine and a stuck connection lasts until TCP gives up.
 
-func setStuckTimeout(syscall.RawConn) error { return nil }
-
 type directIO struct{ tcp *net.TCPConn }
 
 func newDirectIO(tcp *net.TCPConn) *directIO { return &directIO{tcp} }
+
+func (d *directIO) setStuckTimeout() error { return nil }
 
 func (d *directIO) read(b []byte) (int, error) { return d.tcp.Read(b) }
 

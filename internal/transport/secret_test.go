@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"syscall"
 	"testing"
 )
 
@@ -31,7 +30,7 @@ func echoes(t *testing.T, from, to *end) bool {
 func TestOffLoopbackNeedsASecret(t *testing.T) {
 	plain := newEnd(t, 1, "", "")
 	for _, addr := range []string{":7000", "0.0.0.0:7000", "[::]:7000", "192.0.2.1:7000", "[2001:db8::1]:7000"} {
-		if err := plain.prepareSocket("tcp", addr, syscall.RawConn(nil)); !errors.Is(err, ErrNeedsSecret) {
+		if err := plain.checkExposure("tcp", addr, nil); !errors.Is(err, ErrNeedsSecret) {
 			t.Errorf("%s: got %v", addr, err)
 		}
 	}

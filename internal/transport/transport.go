@@ -75,7 +75,7 @@ func Listen(addr string, options Options, onFrame func(*wire.Frame), onBulk func
 	if err != nil {
 		return nil, err
 	}
-	config := net.ListenConfig{Control: t.prepareSocket}
+	config := net.ListenConfig{Control: t.checkExposure}
 	config.SetMultipathTCP(false) // its sockets have no user timeout
 	if t.listener, err = config.Listen(t.ctx, "tcp", addr); err != nil {
 		t.stop()
@@ -94,7 +94,7 @@ func (t *Transport) Send(to cluster.Contact, f *wire.Frame) {
 	t.mu.RLock()
 	c := t.routes[routeKey(to)]
 	t.mu.RUnlock()
-	if c == nil && to.Addr != "" {
+	if (c == nil && to.Addr != "") || (c != nil && c.misses(to)) {
 		c = t.open(to)
 	}
 	if c == nil {
@@ -145,10 +145,10 @@ func (t *Transport) open(to cluster.Contact) *conn {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	key := routeKey(to)
-	if t.routes[key] == nil && t.ctx.Err() == nil {
-		c := &conn{dialled: key, opened: time.Now()}
+	if old := t.routes[key]; (old == nil || old.misses(to)) && t.ctx.Err() == nil {
+		c := &conn{dialled: key, addr: to.Addr, opened: time.Now()}
 		t.routes[key] = c
-		go t.dialAndServe(c, to.Addr)
+		go t.dialAndServe(c)
 	}
 	return t.routes[key]
 }
@@ -201,16 +201,14 @@ func (t *Transport) sweepUntilClosed() {
 	}
 }
 
-// sweep closes connections that were replaced and have fallen quiet, and those
+// sweep closes idle connections that were replaced or never answered, and those
 // whose secret has left the file. Keep-alives end those to peers that are gone.
 func (t *Transport) sweep() {
 	t.reloadSecrets()
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for c := range t.conns {
-		quiet := !c.heard.Swap(false)
-		replaced := t.routes[c.peer] != c && t.routes[c.dialled] != c
-		if (quiet && replaced) || (t.keys != nil && !t.keys.accepts(c.peerKey)) {
+		if idle := !c.used.Swap(false); (idle && t.routes[c.peer] != c) || (t.keys != nil && !t.keys.accepts(c.peerKey)) {
 			c.socket.Close()
 		}
 	}

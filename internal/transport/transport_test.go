@@ -160,6 +160,16 @@ func TestRedialsARestartedPeerAndForgetsADeadOne(t *testing.T) {
 	})
 }
 
+func TestFollowsANodeWhoseOldAddressWasTaken(t *testing.T) {
+	squatter, moved, sender := newEnd(t, 3, "127.0.0.1:0", ""), newEnd(t, 1, "127.0.0.1:0", ""), newEnd(t, 2, "", "")
+	sender.say(cluster.Contact{ID: 1, Addr: squatter.contact.Addr}, 0, nil)
+	squatter.hear(t)
+	sender.say(moved.contact, 5, nil)
+	if got := moved.hear(t); got.Seq != 5 {
+		t.Fatalf("got %+v", got)
+	}
+}
+
 func TestNewerConnectionReplacesOlder(t *testing.T) {
 	node, older, newer := newEnd(t, 1, "127.0.0.1:0", ""), newEnd(t, 2, "", ""), newEnd(t, 2, "", "")
 	for _, e := range []*end{older, newer, older} {
