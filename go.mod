@@ -22,6 +22,8 @@ require (
 	go.yaml.in/yaml/v3 v3.0.6
 )
 
+require github.com/yuin/gopher-lua v1.1.2
+
 require (
 	github.com/bits-and-blooms/bitset v1.30.3
 	github.com/x448/float16 v0.8.4 // indirect

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/codec"
+	"github.com/spotkv/spotkv/internal/command/script"
 	"github.com/spotkv/spotkv/internal/eval"
 	"github.com/spotkv/spotkv/internal/resp"
 )
@@ -29,7 +30,8 @@ type request struct {
 	// spills counts the hashes that this request moved into rows of their own.
 	spills uint32
 	// draws counts the random sources ever made.
-	draws uint64
+	draws   uint64
+	scripts *script.Engine // made on first use
 
 	args    Args
 	rowKey  []byte

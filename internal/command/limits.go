@@ -18,12 +18,11 @@ const (
 	MaxHashFields = 100_000
 	MaxHashBytes  = 16 << 20
 	// MaxArgs and MaxRequestBytes bound one command, or one whole transaction.
+	// Encoded, it must fit in wire.MaxRequestBytes.
 	MaxArgs         = 65_536
-	MaxRequestBytes = 16 << 20
+	MaxRequestBytes = 15 << 20
 	// MaxReplyBytes bounds the reply to a command or transaction.
 	MaxReplyBytes = 20 << 20
-	// MaxScriptBytes bounds a script's source.
-	MaxScriptBytes = 64 << 10
 	// MaxPatternBytes bounds a MATCH pattern.
 	MaxPatternBytes = 256
 	// WatchLife is how long a WATCH on an absent key is sure to hold.

@@ -197,16 +197,16 @@ func getex(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
+	expiry, err := o.expiry(x, "getex")
+	if err != nil {
+		return err
+	}
 	h, err := x.loadString(args[1])
 	if err != nil {
 		return err
 	}
 	if !h.exists() {
 		return x.null()
-	}
-	expiry, err := o.expiry(x, "getex")
-	if err != nil {
-		return err
 	}
 	value := h.payload
 	if expiry != 0 {

@@ -12,7 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/resp"
 )
 
-const maxLabel = 256
+const maxLabel = 1024
 
 // labels are what a client says of itself.
 type labels struct{ name, library, version string }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/codec"
 	"github.com/spotkv/spotkv/internal/command"
+	"github.com/spotkv/spotkv/internal/command/script"
 	"github.com/spotkv/spotkv/internal/resp"
 )
 
@@ -43,7 +44,7 @@ func (s *server) findScript(name []byte) ([]byte, error) {
 func (c *session) resolveScript(spec *command.Spec, args command.Args) (*command.Spec, command.Args, error) {
 	if !strings.HasPrefix(spec.Name, "evalsha") {
 		// Clients that fall back on EVAL do so for each gateway, so it need not be shared.
-		if sha := command.ScriptSHA(args[1]); len(args[1]) <= command.MaxScriptBytes && !c.server.scripts.Contains(sha) {
+		if sha := script.SHA(args[1]); len(args[1]) <= script.MaxSourceBytes && !c.server.scripts.Contains(sha) {
 			c.server.scripts.Add(sha, bytes.Clone(args[1]))
 		}
 		return spec, args, nil
