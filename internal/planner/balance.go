@@ -61,6 +61,10 @@ func (p *Planner) balance() {
 		s := &p.shards[b.next]
 		b.next = (b.next + 1) % len(p.shards)
 		b.left = max(b.left-1, 0)
+		if s.load != s.measured {
+			p.update(s, func() { p.settleLoad(s) })
+			b.stir(len(p.shards))
+		}
 		// A move that has to wait keeps the sweep going.
 		if s.atRest() && (p.now < s.retryAt || leaders.move(s)) {
 			b.stir(len(p.shards))

@@ -274,7 +274,7 @@ func (p *Planner) ready(m *machine) bool {
 // behind finished copies, and ours is too low while shards are unknown.
 func (m *machine) free() int64 {
 	free := int64(math.MaxInt64)
-	if m.reported && (m.room > 0 || m.Capacity > 0) {
+	if m.reported && (m.room != 0 || m.Capacity > 0) {
 		free = m.room - m.queued(cluster.Copies).bytes
 	}
 	if m.Capacity > 0 {

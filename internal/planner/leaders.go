@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/wire"
@@ -32,7 +33,9 @@ const (
 type leaderRound struct {
 	p              *Planner
 	perShard, mean float64
-	moves          int
+	// noise is about how far a machine's load strays by chance.
+	noise float64
+	moves int
 }
 
 func (p *Planner) newLeaderRound() leaderRound {
@@ -44,7 +47,8 @@ func (p *Planner) newLeaderRound() leaderRound {
 		}
 	}
 	perShard := max(countShare*load/max(leaders, 1), minCountLoad)
-	return leaderRound{p: p, perShard: perShard, mean: (load + perShard*leaders) / max(machines, 1)}
+	machines = max(machines, 1)
+	return leaderRound{p: p, perShard: perShard, mean: (load + perShard*leaders) / machines, noise: math.Sqrt(max(load, 0) / machines)}
 }
 
 func (r *leaderRound) heat(m *machine) float64 { return m.load + r.perShard*float64(m.leaders) }
@@ -74,6 +78,12 @@ func (r *leaderRound) move(s *shard) bool {
 	return true
 }
 
+func (p *Planner) settleLoad(s *shard) {
+	if s.measured > s.load || p.now-s.ledSince >= leaderRest {
+		s.load = s.measured
+	}
+}
+
 // eligible reports whether a machine may be given leaders, once it is not young.
 func (m *machine) eligible() bool { return m.cond == fit && m.FitToLead() && !m.group.waved }
 
@@ -96,6 +106,6 @@ func (r *leaderRound) worthwhile(s *shard, to *machine) bool {
 		return true
 	}
 	here, there := r.heat(s.leader), r.heat(to)
-	uneven := here > hotHeat*r.mean || there < coolHeat*r.mean
+	uneven := here > hotHeat*r.mean+r.noise || there < coolHeat*r.mean-r.noise
 	return uneven && here-there > s.load+r.perShard+heatSlack*r.mean
 }

@@ -121,10 +121,8 @@ func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
 			s.setLeader(from)
 			s.ledSince = p.now
 		}
-		// A new leader has had no time to measure the load.
-		if r.Load > 0 || !elected {
-			s.load = r.Load
-		}
+		s.measured = r.Load
+		p.settleLoad(s)
 		s.term, s.service, s.bytes = r.Term, r.Service, max(r.Bytes, 0)
 		behind := s.config.Select(func(m *cluster.Member) bool { return slices.Contains(r.Behind, m.ID) })
 		if behind != s.behind || reconfigured {

@@ -127,6 +127,35 @@ func TestLostOrderIsRepeated(t *testing.T) {
 	}
 }
 
+func TestFullDiskOfUnlimitedCapacityGetsNothing(t *testing.T) {
+	r := newRig(1)
+	r.table[4].Draining = true
+	r.SetMachines(r.table)
+	r.Observe(1, r.leads(1, 1, 1))
+	r.Observe(6, &wire.Report{Seq: 1, Full: true, Room: -1})
+	if orders := r.Plan(); orders != nil {
+		t.Errorf("orders %v", orders)
+	}
+}
+
+func TestNewLeaderInheritsTheLoad(t *testing.T) {
+	r := newRig(1)
+	report := func(from cluster.NodeID, seq, term uint64, load, want float64) {
+		t.Helper()
+		report := r.leads(seq, 1, term)
+		report.Shards[0].Load = load
+		r.Observe(from, report)
+		if got := r.Status().Machines[from-1].Load; got != want {
+			t.Errorf("load %v after a report of %v, want %v", got, load, want)
+		}
+	}
+	report(1, 1, 1, 100, 100)
+	report(2, 1, 2, 0, 100)
+	report(2, 2, 2, 50, 100)
+	r.wait(leaderRest)
+	report(2, 3, 2, 50, 50)
+}
+
 func TestRoutesComeInPagesThenAsChanges(t *testing.T) {
 	const shards = 2*routePage + 5
 	r := newRig(shards)

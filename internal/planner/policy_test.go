@@ -213,6 +213,21 @@ func TestHotShardsSpread(t *testing.T) {
 	atMost(t, "shards led with the hottest", m.leaders()(m.sets[0].leader), 1)
 }
 
+func TestNoisyLoadMovesFewLeaders(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, dozen)
+	m.settle(10 * time.Minute)
+	before := m.orders[wire.MoveLeader]
+	for range 120 {
+		for _, s := range m.sets {
+			s.load = max(2+0.8*m.rnd.NormFloat64(), 0)
+			m.touch(s)
+		}
+		m.run(time.Second)
+	}
+	atMost(t, "handovers in two minutes", m.orders[wire.MoveLeader]-before, 20)
+}
+
 func TestReplicaSetsStayFew(t *testing.T) {
 	t.Parallel()
 	m := newModel(t, forty)

@@ -34,7 +34,9 @@ type shard struct {
 	// behindSince is when behind last changed.
 	behindSince time.Duration
 	bytes       int64
-	load        float64
+	// load is the measured one, except that a new leader's figure may not lower it
+	// until that has had time to settle.
+	load, measured float64
 	// ledSince is when its leader last changed.
 	ledSince time.Duration
 
