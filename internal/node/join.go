@@ -16,6 +16,9 @@ const (
 	joinInterval = 200 * time.Millisecond
 	// rejoinInterval is how often a member that hears few others tries its seeds.
 	rejoinInterval = time.Second
+	// A member pings a seed once in so many of those intervals. If all seeds were
+	// replaced by empty nodes, that is how they find the cluster again.
+	visitSeedEvery = 20
 	// waitingFor is how long a machine counts as waiting after its last Join.
 	waitingFor = 2 * time.Second
 	// foundingFor is how long the founders are remembered, for any that missed the news.
@@ -61,6 +64,9 @@ func (n *Node) tickJoin() time.Duration {
 	}
 	j.next = n.now.Mono.Truncate(rejoinInterval) + rejoinInterval
 	if n.host != nil && !n.roster.Isolated() {
+		if len(n.options.Seeds) > 0 && n.env.Rand.IntN(visitSeedEvery) == 0 {
+			n.out.Control(cluster.Contact{Addr: n.options.Seeds[n.env.Rand.IntN(len(n.options.Seeds))]}, &wire.Ping{})
+		}
 		return j.next
 	}
 	join := &wire.Join{Machines: n.applicants()}
@@ -79,6 +85,9 @@ func (n *Node) tickJoin() time.Duration {
 
 // receiveUnjoined takes a frame before there is a cluster.
 func (n *Node) receiveUnjoined(f *wire.Frame) {
+	if f.Cluster != 0 && f.To == 0 {
+		n.send(f.From, &wire.Join{Machines: n.applicants()})
+	}
 	for _, c := range f.Control {
 		if n.host != nil {
 			n.receiveControl(&f.Header, c)

@@ -35,6 +35,9 @@ func (l *leader) service() wire.Service {
 }
 
 func (l *leader) updateAccount() {
+	if !l.ready() {
+		return
+	}
 	a := &l.account
 	version, service := l.config().Version, l.service()
 	behind := l.members(func(f *follower) bool { return !l.caughtUp(f) })

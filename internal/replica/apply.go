@@ -13,10 +13,10 @@ import (
 // apply applies committed entries and tells Raft.
 func (r *Replica) apply(m *raftpb.Message) {
 	for _, e := range m.Entries {
-		if e.GetType() == raftpb.EntryNormal {
-			r.applyNormal(e)
-		} else {
+		if isConfig(e) {
 			r.applyConfig(e)
+		} else {
+			r.applyNormal(e)
 		}
 		r.state.Applied, r.state.AppliedTerm, r.changed = e.GetIndex(), e.GetTerm(), true
 	}

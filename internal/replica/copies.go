@@ -19,6 +19,13 @@ func (l *leader) needCopy(f *follower) {
 	l.reconsider()
 }
 
+// awaitsCopy reports whether a voter is getting a copy that can be made without
+// a further commit. A leader may need that voter for its very first commit.
+func (l *leader) awaitsCopy() bool {
+	voters := l.config().Select(func(m *cluster.Member) bool { return m.Role != cluster.Learner })
+	return voters&l.members(func(f *follower) bool { return f.present() && f.copyFrom != 0 && f.match <= l.r.Applied() }) != 0
+}
+
 // orderCopies tells the followers that need a copy to fetch one.
 func (l *leader) orderCopies() {
 	wanting := l.members(func(f *follower) bool { return f.copyFrom != 0 && !f.peer.Silent() })
@@ -29,7 +36,7 @@ func (l *leader) orderCopies() {
 	order := wire.Fetch{Shard: l.r.shard, Leader: l.r.ID(), Bytes: l.r.state.Ledger.Bytes}
 	for i := range l.followers {
 		f := &l.followers[i]
-		if !f.present() || f.copyFrom != 0 || f.match < l.first {
+		if !f.present() || f.copyFrom != 0 {
 			continue
 		}
 		order.Sources = append(order.Sources, f.peer.ID)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
@@ -164,6 +165,10 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 		r.loseLeader()
 	}
 	r.step(toRaft(m))
+	settled := min(r.state.Hard.Commit, m.Index)
+	if term, ok := r.log.term(settled); ok && m.Kind == wire.PreVote && settled > m.Commit {
+		r.send(&wire.ShardMessage{Kind: wire.Settled, To: m.From, Term: r.Term(), Index: settled, LogTerm: term})
+	}
 	better := m.LogTerm > r.log.lastTerm() || (m.LogTerm == r.log.lastTerm() && m.Index > r.log.last())
 	same := m.LogTerm == r.log.lastTerm() && m.Index == r.log.last()
 	if m.Term > r.Term() && (better || same) {
@@ -172,6 +177,20 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 		if r.drain(); r.raft != nil && e.lead == 0 {
 			r.campaignIn(max(e.due-r.now(), retryTime+r.turn()))
 		}
+	}
+}
+
+// onSettled lets a candidate learn of a commit with no leader to tell it. It may
+// otherwise stay in a joint configuration that has ended, and wait for the vote
+// of a demoted member whose log is longer, and which cannot campaign itself.
+func (r *Replica) onSettled(m *wire.ShardMessage) {
+	if r.drain(); r.raft == nil || r.election.lead != 0 || m.Index <= r.state.Hard.Commit || !r.log.has(m.Index, m.LogTerm) {
+		return
+	}
+	if slices.ContainsFunc(r.log.after(r.Applied())[:m.Index-r.Applied()], isConfig) {
+		r.step(toRaft(&wire.ShardMessage{Kind: wire.Heartbeat, From: m.From, To: r.ID(), Term: r.Term(), Commit: m.Index}))
+		_ = r.raft.ForgetLeader()
+		r.campaignIn(r.turn())
 	}
 }
 

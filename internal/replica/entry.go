@@ -90,6 +90,8 @@ func configChange(next *cluster.Config) *raftpb.ConfChangeV2 {
 	return &raftpb.ConfChangeV2{Context: codec.Marshal(next)}
 }
 
+func isConfig(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal }
+
 func decodeConfig(e *raftpb.Entry) (next cluster.Config, err error) {
 	var change raftpb.ConfChangeV2
 	if err := proto.Unmarshal(e.Data, &change); err != nil {

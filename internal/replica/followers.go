@@ -251,15 +251,20 @@ func (l *leader) nudge(f *follower) {
 	})
 }
 
-// wantedFrom returns the index after which some follower still needs the log.
-func (l *leader) wantedFrom() uint64 {
-	from := l.last
+// wantedFrom returns the indexes after which the log is still needed, by the
+// followers that lag and by those that are getting a copy.
+func (l *leader) wantedFrom() (lagging, copying uint64) {
+	lagging, copying = l.last, l.last
 	for i := range l.followers {
-		if f := &l.followers[i]; f.copyFrom != 0 {
-			from = min(from, f.copyFrom)
-		} else if f.match >= l.r.log.prevIndex || !f.peer.Silent() {
-			from = min(from, f.match)
+		switch f := &l.followers[i]; {
+		case f.copyFrom != 0 && f.copyFrom < l.r.log.prevIndex:
+			f.copyFrom = l.r.Applied() // the log was cut after all, so it needs a newer copy
+			copying = min(copying, f.copyFrom)
+		case f.copyFrom != 0 && !f.peer.Silent():
+			copying = min(copying, f.copyFrom)
+		case f.match >= l.r.log.prevIndex || !f.peer.Silent():
+			lagging = min(lagging, f.match)
 		}
 	}
-	return from
+	return lagging, copying
 }

@@ -123,14 +123,21 @@ func (j *journal) checkpoint() {
 // trimLogs frees the entries from before the previous checkpoint. The rest lets
 // a new leader catch its followers up, and a leader keeps more while it is wanted.
 func (j *journal) trimLogs() {
-	total := 0
+	total, budget := 0, keptCheckpoints*j.host.CheckpointBytes
 	for _, r := range j.host.ordered {
 		total += r.log.bytes
 	}
 	for _, r := range j.host.ordered {
 		upTo := r.stored
-		if r.leader != nil && total <= keptCheckpoints*j.host.CheckpointBytes {
-			upTo = min(upTo, r.leader.wantedFrom())
+		if r.leader != nil {
+			lagging, copying := r.leader.wantedFrom()
+			if total <= budget {
+				upTo = min(upTo, lagging)
+			}
+			// Cutting the log under a copy wastes it, and the next would fare no better.
+			if total <= budget+max(budget, leastBacklog) {
+				upTo = min(upTo, copying)
+			}
 		}
 		before := r.log.bytes
 		r.log.trim(upTo)

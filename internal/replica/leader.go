@@ -94,7 +94,7 @@ func (l *leader) flush() {
 		l.proposeBarrier()
 	}
 	l.startRound()
-	if l.wantReview && l.ready() {
+	if l.wantReview {
 		l.wantReview = false
 		l.review()
 	}
@@ -102,7 +102,7 @@ func (l *leader) flush() {
 }
 
 func (l *leader) flushDue() bool {
-	return len(l.batch) > 0 || (l.wantBarrier && !l.handover.pausing()) || l.roundDue() || (l.wantReview && l.ready())
+	return len(l.batch) > 0 || (l.wantBarrier && !l.handover.pausing()) || l.roundDue() || l.wantReview
 }
 
 // onApplied acts on newly applied entries.
@@ -136,7 +136,7 @@ func (l *leader) tick() bool {
 		l.stepDown("no quorum answers")
 		return true
 	}
-	if now-l.progressed > stuckAfter {
+	if now-l.progressed > stuckAfter && !l.awaitsCopy() {
 		l.stepDown("nothing commits")
 		return true
 	}

@@ -47,6 +47,9 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 		return // onHeartbeat decides whether to answer
 	}
 	m := r.fromRaft(raftMessage)
+	if m.Kind == wire.PreVote {
+		m.Commit = r.state.Hard.Commit // see onSettled
+	}
 	if m.Kind != wire.Append || (r.leader != nil && r.leader.worthSending(&m)) {
 		r.send(&m)
 	}
@@ -102,6 +105,8 @@ func (r *Replica) handle(m *wire.ShardMessage) {
 		r.onVoteReply(m)
 	case wire.TimeoutNow:
 		r.onTimeoutNow(m)
+	case wire.Settled:
+		r.onSettled(m)
 	case wire.Admit:
 		r.onAdmit(m.Index)
 	default:

@@ -3,8 +3,6 @@ package replica
 import (
 	"errors"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/disk"
 	"github.com/spotkv/spotkv/internal/wire"
@@ -21,7 +19,7 @@ func (r *Replica) Facts() wire.ReplicaFacts {
 		Doubtful: r.doubt != 0, Damaged: r.doubt&blankBit != 0, HasLeader: r.liveLeader() != 0,
 	}
 	for _, e := range r.log.after(r.Applied()) {
-		if e.GetType() != raftpb.EntryNormal {
+		if isConfig(e) {
 			if later, err := decodeConfig(e); err == nil {
 				facts.Later = append(facts.Later, later)
 			}
@@ -55,7 +53,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	if old != nil {
 		old.close()
 		for _, e := range old.log.after(old.Applied()) {
-			if e.GetType() == raftpb.EntryNormal {
+			if !isConfig(e) {
 				old.applyNormal(e)
 			}
 		}

@@ -37,6 +37,8 @@ const (
 	Removed
 	// Missing says that the node has no such replica. With Reject it wants none.
 	Missing
+	// Settled tells a candidate that the entry at Index with LogTerm is committed.
+	Settled
 )
 
 // ShardMessage is a message between two replicas. Fields mean what they do in Raft.
