@@ -89,11 +89,12 @@ func simulate(rng *rand.Rand, n, width int, kinds []Kind, ttl int, deletes bool)
 		if op.Outcome == Unknown {
 			at += time.Duration(rng.IntN(40))
 		}
-		if op.Kind == Add {
+		switch {
+		case op.Kind == Add:
 			op.Arg = 1
-		} else if deletes && rng.IntN(5) == 0 {
+		case deletes && rng.IntN(5) == 0:
 			op.Arg = Absent
-		} else if ttl > 0 && op.Kind != Read {
+		case ttl > 0 && op.Kind != Read:
 			op.TTL = time.Duration(1 + ttl/2 + rng.IntN(ttl))
 		}
 		if op.Outcome == Done || (op.Outcome == Unknown && rng.IntN(2) == 0) {
@@ -173,6 +174,16 @@ func TestHotKeys(t *testing.T) {
 		ops = append(ops, read(500_000, 500_001, ops[50_000+old].Result))
 		if got := Key(ops, Options{}); got.Verdict != Violated || len(got.Ops) > 6 {
 			t.Fatalf("mix %v with a stale read: %v", kinds, got)
+		}
+	}
+}
+
+// A session in a long fault run: it often expires, and only an Unknown write explains some of its nils.
+func TestLongLivedSessions(t *testing.T) {
+	for seed := range uint64(30) {
+		ops := simulate(rand.New(rand.NewPCG(seed, 2)), 3000, 1, []Kind{Read, Read, Write}, 15, false)
+		if got := Key(ops, Options{Tolerance: 3}); got.Verdict != Linearizable {
+			t.Errorf("seed %d: %v", seed, got.Reason)
 		}
 	}
 }
