@@ -1,0 +1,10 @@
+package store
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// bypassCache asks for direct I/O. It is only a hint: a sync follows each write
+// either way.
+func bypassCache(f vfs.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
