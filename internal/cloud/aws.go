@@ -1,0 +1,85 @@
+package cloud
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
+)
+
+// maxItemBytes bounds an answer from a metadata service.
+const maxItemBytes = 256 << 10
+
+type amazon struct{ client *imds.Client }
+
+// AWS returns the instance metadata service at a URL, or at its usual address.
+func AWS(url string) Provider {
+	return amazon{imds.New(imds.Options{
+		Endpoint:          url,
+		ClientEnableState: imds.ClientEnabled,
+		// With the fallback, one slow answer turns tokens off for good.
+		EnableFallback: aws.FalseTernary,
+		Retryer:        aws.NopRetryer{}, // the next poll is the retry
+	})}
+}
+
+func (a amazon) get(ctx context.Context, path string) (item string, found bool, err error) {
+	out, err := a.client.GetMetadata(ctx, &imds.GetMetadataInput{Path: path})
+	if status(err) == http.StatusUnauthorized { // the client has dropped its token
+		out, err = a.client.GetMetadata(ctx, &imds.GetMetadataInput{Path: path})
+	}
+	if status(err) == http.StatusNotFound {
+		return "", false, nil
+	} else if err != nil {
+		return "", false, fmt.Errorf("read %s: %w", path, err)
+	}
+	defer out.Content.Close()
+	b, err := io.ReadAll(io.LimitReader(out.Content, maxItemBytes))
+	return string(b), true, err
+}
+
+func status(err error) int {
+	var response interface{ HTTPStatusCode() int }
+	if errors.As(err, &response) {
+		return response.HTTPStatusCode()
+	}
+	return 0
+}
+
+func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
+	action, doomed, err := a.get(ctx, "spot/instance-action")
+	if err != nil {
+		return word, err
+	}
+	var parsed struct{ Time time.Time }
+	_ = json.Unmarshal([]byte(action), &parsed) // a garbled notice is still a notice
+	word.Doomed, word.Deadline = doomed, parsed.Time
+	if doomed {
+		return word, nil // a hint adds nothing, and asking could delay the notice
+	}
+	hint, found, err := a.get(ctx, "events/recommendations/rebalance")
+	if err == nil {
+		if word.Hint = ""; found {
+			word.Hint = "rebalance " + hint
+		}
+	}
+	return word, err
+}
+
+func (a amazon) Describe(ctx context.Context) (Place, error) {
+	kind, _, err := a.get(ctx, "instance-type")
+	if err != nil {
+		return Place{}, err
+	}
+	// Unlike a zone's name, its id is the same in every account.
+	zone, _, err := a.get(ctx, "placement/availability-zone-id")
+	family, _, _ := strings.Cut(kind, ".")
+	return Place{kind, family, zone}, err
+}

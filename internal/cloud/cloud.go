@@ -1,0 +1,75 @@
+// Package cloud reads reclamation notices from a cloud's metadata service.
+package cloud
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/node"
+)
+
+const (
+	pollInterval = time.Second
+	pollTimeout  = 2 * time.Second
+)
+
+// Word is what a cloud says of this machine at one moment.
+type Word struct {
+	// Doomed means that the machine will be taken at Deadline. A zero Deadline,
+	// from a cloud that gave none or a garbled one, means now.
+	Doomed   bool
+	Deadline time.Time
+	// Hint is not empty while the cloud sees a raised risk, and differs for each warning.
+	Hint string
+}
+
+// Provider is one cloud's metadata service.
+type Provider interface {
+	// Poll returns the latest word. What it fails to learn stays as in last, so
+	// that an outage withdraws nothing.
+	Poll(ctx context.Context, last Word) (Word, error)
+	// Describe returns where the machine is.
+	Describe(ctx context.Context) (Place, error)
+}
+
+// Place is a machine's type and zone.
+type Place struct{ Type, Family, Zone string }
+
+// Pool names the machines of this type in this zone.
+func (p Place) Pool() string { return p.Type + "/" + p.Zone }
+
+// Watch polls until the context ends, and calls notify whenever the word changes.
+func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func(node.Notice)) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	var last Word
+	failing := false
+	for {
+		polling, cancel := context.WithTimeout(ctx, pollTimeout)
+		word, err := provider.Poll(polling, last)
+		cancel()
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil && !failing {
+			log.Warn("cannot read notices from the metadata service", "error", err)
+		} else if err == nil && failing {
+			log.Info("the metadata service answers again")
+		}
+		failing = err != nil
+		if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
+			notice := node.Notice{Doomed: word.Doomed, AtRisk: word.Hint != ""}
+			if word.Doomed {
+				notice.Left = max(time.Until(word.Deadline), 0)
+			}
+			notify(notice)
+			last = word
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package cloud
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"path"
+	"strings"
+	"time"
+)
+
+// gcpNotice is the most that Google allows after a preemption, by default.
+const gcpNotice = 30 * time.Second
+
+// service is a metadata service that needs only a header on each request.
+type service struct{ url, header, value string }
+
+// direct ignores any proxy, which could not reach a machine's own service.
+var direct = &http.Client{
+	Transport:     &http.Transport{},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+func (s service) get(ctx context.Context, path string) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(s.url, "/")+path, nil)
+	if err != nil {
+		return "", err
+	}
+	request.Header.Set(s.header, s.value)
+	response, err := direct.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return "", fmt.Errorf("read %s: %s", path, response.Status)
+	}
+	b, err := io.ReadAll(io.LimitReader(response.Body, maxItemBytes))
+	return strings.TrimSpace(string(b)), err
+}
+
+type google struct{ service }
+
+// GCP returns Compute Engine's metadata server at a URL, or at its usual address.
+func GCP(url string) Provider {
+	return google{service{cmp.Or(url, "http://metadata.google.internal"), "Metadata-Flavor", "Google"}}
+}
+
+func (g google) Poll(ctx context.Context, last Word) (Word, error) {
+	preempted, err := g.get(ctx, "/computeMetadata/v1/instance/preempted")
+	switch {
+	case err != nil:
+		return last, err
+	case preempted == "FALSE":
+		return Word{}, nil
+	case preempted != "TRUE":
+		return last, fmt.Errorf("preempted is %.40q", preempted)
+	case last.Doomed:
+		return last, nil
+	}
+	return Word{Doomed: true, Deadline: time.Now().Add(gcpNotice - pollInterval)}, nil
+}
+
+func (g google) Describe(ctx context.Context) (Place, error) {
+	kind, err := g.get(ctx, "/computeMetadata/v1/instance/machine-type")
+	if err != nil {
+		return Place{}, err
+	}
+	zone, err := g.get(ctx, "/computeMetadata/v1/instance/zone")
+	family, _, _ := strings.Cut(path.Base(kind), "-")
+	return Place{path.Base(kind), family, path.Base(zone)}, err
+}
