@@ -14,6 +14,7 @@ import (
 // its Run method may take a context that ends on SIGINT or SIGTERM.
 type commands struct {
 	// Running a cluster.
+	Node    nodeCommand    `cmd:"" help:"Run a storage node."`
 	Gateway gatewayCommand `cmd:"" help:"Serve a cluster to Redis clients."`
 	Init    initCommand    `cmd:"" help:"Found a cluster of the nodes that wait at a seed."`
 

@@ -1,0 +1,159 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/cloud"
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/command"
+	"github.com/spotkv/spotkv/internal/node"
+	"github.com/spotkv/spotkv/internal/server"
+)
+
+const (
+	// terminationNotice is what SIGTERM stands for.
+	terminationNotice = 30 * time.Second
+	// maxNodeThreads is more than a node can keep busy; further ones would only spin.
+	maxNodeThreads = 8
+	minMemoryMB    = 64
+	maxMB          = 1 << 32
+)
+
+var clouds = map[string]func(url string) cloud.Provider{"aws": cloud.AWS, "gcp": cloud.GCP, "azure": cloud.Azure}
+
+type nodeCommand struct {
+	Dir         string     `required:"" placeholder:"DIR" help:"Directory for the node's data. An empty one makes a new node."`
+	Listen      string     `required:"" placeholder:"HOST:PORT" help:"Address to listen on."`
+	Advertise   string     `placeholder:"HOST:PORT" help:"Address at which others reach this node, if not --listen."`
+	Name        string     `help:"Name to show in the status. Defaults to the address."`
+	Pool        string     `help:"Group of machines that tend to be reclaimed together. With --cloud, defaults to the machine's type and zone."`
+	Zone        string     `help:"Availability zone. With --cloud, defaults to the machine's."`
+	Family      string     `help:"Instance family, to spread replicas over."`
+	OnDemand    bool       `help:"This machine is not a spot machine."`
+	Seed        []string   `placeholder:"ADDR" help:"Nodes to join through. Without any, this node waits to be a seed."`
+	SecretFile  string     `placeholder:"FILE" help:"The cluster's secret, required off loopback."`
+	LinkMbit    float64    `placeholder:"M" help:"The machine's bandwidth each way, in Mbit/s. Copies stay below it."`
+	CapacityMB  int64      `name:"capacity-mb" placeholder:"N" help:"Most MiB of replicas to hold. Defaults to what the disk allows."`
+	MemoryMB    int64      `name:"memory-mb" default:"1024" help:"MiB of memory to aim to stay within."`
+	Cloud       string     `placeholder:"aws|gcp|azure" help:"Cloud whose metadata service gives reclamation notices."`
+	MetadataURL string     `name:"metadata-url" placeholder:"URL" help:"Address of the metadata service, if not the cloud's usual one."`
+	LogLevel    slog.Level `default:"info" help:"One of debug, info, warn and error."`
+}
+
+func (c *nodeCommand) check() error {
+	switch {
+	case c.Dir == "":
+		return errors.New("--dir must name a directory")
+	case c.MemoryMB < minMemoryMB || c.MemoryMB > maxMB:
+		return fmt.Errorf("--memory-mb must be from %d to %d", minMemoryMB, int64(maxMB))
+	case c.CapacityMB < 0 || c.CapacityMB > maxMB:
+		return fmt.Errorf("--capacity-mb must be from 0 to %d", int64(maxMB))
+	case c.LinkMbit != 0 && !(c.LinkMbit >= 0.1 && c.LinkMbit <= 1e7):
+		return errors.New("--link-mbit must be from 0.1 to 10000000")
+	case c.Cloud != "" && clouds[c.Cloud] == nil:
+		return fmt.Errorf("--cloud must be aws, gcp or azure, not %q", c.Cloud)
+	case c.Cloud == "" && c.MetadataURL != "":
+		return errors.New("--metadata-url needs --cloud")
+	case c.Cloud == "" && (c.Pool == "" || c.Zone == ""):
+		return errors.New("--pool and --zone are required without --cloud")
+	}
+	if u, err := url.Parse(c.MetadataURL); c.MetadataURL != "" && (err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https")) {
+		return fmt.Errorf("--metadata-url must look like http://HOST:PORT, not %q", c.MetadataURL)
+	}
+	reachedAt := cmp.Or(c.Advertise, c.Listen)
+	for _, addr := range append([]string{c.Listen, reachedAt}, c.Seed...) {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("%q is not HOST:PORT", addr)
+		}
+	}
+	if host, _, _ := net.SplitHostPort(reachedAt); host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("others cannot reach this node at %s: give its address with --advertise", reachedAt)
+	}
+	return nil
+}
+
+// describe fills in the pool, zone and family from the cloud, where they were not given.
+func (c *nodeCommand) describe(ctx context.Context, provider cloud.Provider) error {
+	if c.Pool != "" && c.Zone != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	place, err := provider.Describe(ctx)
+	if err == nil && (place.Type == "" || place.Zone == "") {
+		err = errors.New("it names no machine type or no zone")
+	}
+	if err != nil {
+		return fmt.Errorf("ask the metadata service for the pool and zone (or give --pool and --zone): %w", err)
+	}
+	c.Pool, c.Zone, c.Family = cmp.Or(c.Pool, place.Pool()), cmp.Or(c.Zone, place.Zone), cmp.Or(c.Family, place.Family)
+	return nil
+}
+
+// Run takes no context from main, because to a node SIGTERM is only a notice.
+func (c *nodeCommand) Run() error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
+	var provider cloud.Provider
+	if c.Cloud != "" {
+		provider = clouds[c.Cloud](c.MetadataURL)
+		if err := c.describe(ctx, provider); err != nil {
+			return err
+		}
+	}
+
+	// A quarter of the memory is the cache of rows, which lies outside Go's heap.
+	memory := c.MemoryMB << 20
+	debug.SetMemoryLimit(memory * 3 / 4)
+	debug.SetGCPercent(200)
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxNodeThreads))
+	s := server.New(server.Config{
+		Dir: c.Dir, Listen: c.Listen, SecretFile: c.SecretFile,
+		CacheBytes: memory / 4, Evaluator: command.NewEvaluator(), Log: log,
+		Node: node.Options{Seeds: c.Seed, CheckpointBytes: int(min(memory/32, 64<<20)), Machine: cluster.Machine{
+			Name: c.Name, Addr: c.Advertise, Pool: cluster.PoolID(c.Pool), Zone: cluster.ZoneID(c.Zone), Family: c.Family,
+			OnDemand: c.OnDemand, LinkRate: int64(c.LinkMbit * 1e6 / 8), Capacity: c.CapacityMB << 20,
+		}},
+	})
+	if provider != nil {
+		go cloud.Watch(ctx, provider, log, s.Notify)
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- s.Run(ctx) }()
+	var overdue <-chan time.Time
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-overdue:
+			return errors.New("the node did not stop in time; its disk may be hung or full")
+		case received := <-signals:
+			if received == os.Interrupt {
+				return nil // stopping at any moment is safe, and a hung disk must not delay it
+			}
+			if overdue == nil {
+				log.Info("terminating; handing over the replicas first", "within", terminationNotice)
+				s.Terminate(terminationNotice)
+				overdue = time.After(terminationNotice + 2*time.Second)
+			}
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/bulk"
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/node"
+	"github.com/spotkv/spotkv/internal/rows"
+	"github.com/spotkv/spotkv/internal/store"
+	"github.com/spotkv/spotkv/internal/transport"
+	"github.com/spotkv/spotkv/internal/wire"
+)
+
+// linger is how long a terminating node stays once empty, for its last frames to leave.
+const linger = 250 * time.Millisecond
+
+// life is one node, from opening its data to closing it.
+type life struct {
+	server  *Server
+	epoch   time.Time
+	inbox   *inbox
+	network *transport.Transport
+	store   *store.Store
+	node    machine
+	// ended is closed once the node's thread runs no more calls.
+	ended          chan struct{}
+	received, sent atomic.Int64
+
+	// stopAt, once the node is terminating, is when its time is up.
+	stopAt time.Time
+}
+
+func (s *Server) live(ctx context.Context, dir *store.Dir) error {
+	config := s.config
+	l := &life{server: s, epoch: time.Now().Add(-time.Second), inbox: newInbox(), ended: make(chan struct{})}
+	copier := bulk.New(bulk.Options{
+		LinkRate: config.Node.Machine.LinkRate, Received: l.received.Load, Sent: l.sent.Load,
+		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return l.network.DialBulk(ctx, addr) },
+		Post:  l.inbox.post,
+		Span:  func(shard cluster.ShardID) rows.Span { return l.node.Spec().Span(shard) },
+		Stage: func() bulk.Table { return l.store.Stage() },
+		Open:  l.openCopy,
+	})
+	var err error
+	l.network, err = transport.Listen(config.Listen, transport.Options{SecretFile: config.SecretFile, Log: config.Log}, l.deliver, copier.Serve)
+	if err != nil {
+		return err
+	}
+	defer l.close(copier)
+
+	opened, contents, err := dir.Open(store.Options{Post: l.inbox.post, CacheBytes: config.CacheBytes, Log: config.Log})
+	if err != nil {
+		return err
+	}
+	l.store = opened
+	if contents.LogDamaged {
+		config.Log.Warn("part of the log is missing; the replicas will catch up from their peers")
+	}
+	m := &config.Node.Machine
+	m.Addr = cmp.Or(m.Addr, l.network.Addr().String())
+	m.Name = cmp.Or(m.Name, m.Addr)
+	l.node, err = s.newNode(config.Node, node.Env{
+		Network: l, Disk: l.store, Copier: copier, Evaluator: config.Evaluator,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
+	}, contents, l.now(time.Now()))
+	if err != nil {
+		return cmp.Or(l.store.Err(), fmt.Errorf("start the node: %w", err))
+	}
+	config.Log.Info("serving", "node", l.node.Self().ID, "addr", m.Addr, "pool", m.Pool, "replicas", len(contents.States))
+	s.notices.update(func() { s.notices.changed = func() { l.inbox.post(l.notify) } })
+	return l.loop(ctx)
+}
+
+func (l *life) close(copier *bulk.Service) {
+	close(l.ended)
+	l.inbox.close()
+	err := l.network.Close()
+	copier.Close()
+	if l.store != nil {
+		err = errors.Join(err, l.store.Close())
+	}
+	if err != nil {
+		l.server.config.Log.Warn("did not close cleanly", "error", err)
+	}
+}
+
+func (l *life) now(t time.Time) cluster.Now {
+	return cluster.Now{Mono: t.Sub(l.epoch), Wall: cluster.Millis(t.UnixMilli())}
+}
+
+// loop is the node's thread. Each step handles all that came during the last,
+// which is what batches work across shards.
+func (l *life) loop(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { l.inbox.post(func() {}) })()
+	timer := time.AfterFunc(time.Hour, l.inbox.signal)
+	defer timer.Stop()
+	var m mail
+	var armed time.Duration
+	for {
+		m = l.inbox.swap(m)
+		if ctx.Err() != nil {
+			return nil
+		}
+		t := time.Now()
+		now := l.now(t)
+		l.node.Advance(now)
+		for _, call := range m.calls {
+			call()
+		}
+		for _, f := range m.frames {
+			l.node.Receive(f)
+		}
+		wake := l.node.Flush()
+		if err := cmp.Or(l.store.Err(), l.node.Err()); err != nil {
+			return err
+		}
+		if !l.stopAt.IsZero() {
+			if l.timeToStop(t) {
+				return nil
+			}
+			wake = min(wake, l.stopAt.Sub(l.epoch))
+		}
+		// A timer that is early costs only an idle step, so it is seldom moved.
+		if wake < armed || armed <= now.Mono {
+			armed = wake
+			timer.Reset(wake - time.Since(l.epoch))
+		}
+		<-l.inbox.wake
+	}
+}
+
+func (l *life) timeToStop(now time.Time) bool {
+	empty := l.node.Empty()
+	if soon := now.Add(linger); empty && soon.Before(l.stopAt) {
+		l.stopAt = soon
+	}
+	if now.Before(l.stopAt) {
+		return false
+	}
+	l.server.config.Log.Info("stopping", "emptied", empty)
+	return true
+}
+
+func (l *life) notify() {
+	notice, terminating := l.server.notices.current()
+	if terminating && l.stopAt.IsZero() {
+		l.stopAt = l.server.notices.terminate // never changes once set
+	}
+	l.node.Notify(notice)
+}
+
+// Send implements wire.Network. After a failed read, nothing may leave.
+func (l *life) Send(to cluster.Contact, f *wire.Frame) {
+	if l.store.Err() == nil {
+		l.sent.Add(int64(frameBytes(f)))
+		l.network.Send(to, f)
+	}
+}
+
+func (l *life) deliver(f *wire.Frame) {
+	bytes := frameBytes(f)
+	l.received.Add(int64(bytes))
+	l.inbox.deliver(f, bytes)
+}
+
+// openCopy asks the node for a shard, from another goroutine.
+func (l *life) openCopy(request wire.CopyRequest) (bulk.Image, error) {
+	var image node.Image
+	err := errors.New("the node has stopped")
+	opened := make(chan struct{})
+	l.inbox.post(func() {
+		image, err = l.node.OpenCopy(request)
+		close(opened)
+	})
+	select {
+	case <-opened:
+	case <-l.ended:
+	}
+	return bulk.Image{State: image.State, Span: image.Span, Rows: image.Rows}, err
+}

@@ -1,0 +1,61 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/node"
+)
+
+// notices merges the cloud's word with a request to terminate, and keeps both
+// for a node that starts afresh.
+type notices struct {
+	mu sync.Mutex
+	// cloud and terminate are deadlines, or zero.
+	cloud, terminate time.Time
+	atRisk           bool
+	// changed is called after each change.
+	changed func()
+}
+
+func (n *notices) update(change func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if change(); n.changed != nil {
+		n.changed()
+	}
+}
+
+// current returns the notice to give a node, and whether it was asked to terminate.
+func (n *notices) current() (notice node.Notice, terminating bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	notice.AtRisk = n.atRisk
+	for _, deadline := range []time.Time{n.cloud, n.terminate} {
+		if left := max(time.Until(deadline), 0); !deadline.IsZero() && (!notice.Doomed || left < notice.Left) {
+			notice.Doomed, notice.Left = true, left
+		}
+	}
+	return notice, !n.terminate.IsZero()
+}
+
+// Notify passes on the cloud's latest word. Any goroutine may call it.
+func (s *Server) Notify(notice node.Notice) {
+	n := &s.notices
+	n.update(func() {
+		if n.cloud, n.atRisk = (time.Time{}), notice.AtRisk; notice.Doomed {
+			n.cloud = time.Now().Add(notice.Left)
+		}
+	})
+}
+
+// Terminate gives the node a notice that cannot be withdrawn. Run returns once
+// the node holds no replica, or the time is up. Any goroutine may call it.
+func (s *Server) Terminate(left time.Duration) {
+	n := &s.notices
+	n.update(func() {
+		if n.terminate.IsZero() {
+			n.terminate = time.Now().Add(left)
+		}
+	})
+}
