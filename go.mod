@@ -17,10 +17,13 @@ require (
 	github.com/dustin/go-humanize v1.1.0
 	github.com/gammazero/deque v1.2.6
 	github.com/hashicorp/golang-lru/v2 v2.0.7
+	github.com/redis/go-redis/v9 v9.24.1
 	github.com/vishvananda/netlink v1.3.1
 	github.com/vishvananda/netns v0.0.5
 	go.yaml.in/yaml/v3 v3.0.6
 )
+
+require go.uber.org/atomic v1.12.0 // indirect
 
 require (
 	github.com/aws/aws-sdk-go-v2 v1.51.2
