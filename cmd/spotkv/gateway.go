@@ -22,7 +22,7 @@ const (
 
 type gatewayCommand struct {
 	Listen       string        `default:"127.0.0.1:6379" placeholder:"HOST:PORT" help:"Where clients connect."`
-	ListenFD     uintptr       `name:"listen-fd" placeholder:"N" help:"Serve an inherited listening socket instead."`
+	ListenFD     uint          `name:"listen-fd" placeholder:"N" help:"Serve an inherited listening socket instead."`
 	Seed         []string      `required:"" placeholder:"ADDR" help:"Addresses of nodes."`
 	SecretFile   string        `placeholder:"FILE" help:"The cluster's secret. Needed off loopback."`
 	PasswordFile string        `placeholder:"FILE" help:"The clients' password, unless it is in SPOTKV_PASSWORD. Needed off loopback."`
@@ -62,7 +62,7 @@ func (c *gatewayCommand) listen() (net.Listener, error) {
 	if c.ListenFD == 0 {
 		return net.Listen("tcp", c.Listen)
 	}
-	inherited := os.NewFile(c.ListenFD, "--listen-fd")
+	inherited := os.NewFile(uintptr(c.ListenFD), "--listen-fd")
 	defer inherited.Close()
 	return net.FileListener(inherited)
 }
