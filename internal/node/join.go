@@ -16,9 +16,12 @@ const (
 	joinInterval = 200 * time.Millisecond
 	// rejoinInterval is how often a member that hears few others tries its seeds.
 	rejoinInterval = time.Second
-	// A member pings a seed once in so many of those intervals. If all seeds were
-	// replaced by empty nodes, that is how they find the cluster again.
+	// Any member visits a seed once in so many of those intervals. That is how
+	// seeds replaced by empty nodes find the cluster again, and how two parts of a
+	// cell that have no machine in common meet.
 	visitSeedEvery = 20
+	// keptVisitors is how many of another cell's machines a seed remembers.
+	keptVisitors = 4
 	// waitingFor is how long a machine counts as waiting after its last Join.
 	waitingFor = 2 * time.Second
 	// foundingFor is how long the founders are remembered, for any that missed the news.
@@ -36,6 +39,8 @@ type joining struct {
 	// founders are those of this cell, or on the founding seed those of all.
 	founders []cluster.Machine
 	founded  time.Duration
+	// visitors are the last machines of each other cell to have sent a Join.
+	visitors map[cluster.CellID][]cluster.Machine
 }
 
 type applicant struct {
@@ -63,13 +68,13 @@ func (n *Node) tickJoin() time.Duration {
 		j.founders, n.keeper.stale = nil, true
 	}
 	j.next = n.now.Mono.Truncate(rejoinInterval) + rejoinInterval
+	join := &wire.Join{Machines: n.applicants()}
 	if n.host != nil && !n.roster.Isolated() {
 		if len(n.options.Seeds) > 0 && n.env.Rand.IntN(visitSeedEvery) == 0 {
-			n.out.Control(cluster.Contact{Addr: n.options.Seeds[n.env.Rand.IntN(len(n.options.Seeds))]}, &wire.Ping{})
+			n.out.Control(cluster.Contact{Addr: n.options.Seeds[n.env.Rand.IntN(len(n.options.Seeds))]}, join)
 		}
 		return j.next
 	}
-	join := &wire.Join{Machines: n.applicants()}
 	for _, seed := range n.options.Seeds {
 		n.out.Control(cluster.Contact{Addr: seed}, join)
 	}
@@ -194,6 +199,9 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 	welcome := &wire.Welcome{Spec: n.spec, Cell: m.Cell, Atlas: n.directory.atlas}
 	if m.Cell == n.Self().Cell {
 		welcome.Machines = n.roster.Machines()
+	} else if h.Cluster != 0 && uint16(m.Cell) < n.spec.Cells {
+		others := slices.DeleteFunc(slices.Clone(j.visitors[m.Cell]), func(v cluster.Machine) bool { return v.ID == m.ID })
+		welcome.Machines, j.visitors[m.Cell] = others, append(others[max(0, len(others)+1-keptVisitors):], m)
 	}
 	n.out.Control(m.Contact(), welcome)
 }
@@ -224,6 +232,7 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	self.Cell = cell
 	n.spec, n.out.Header.Cluster = spec, spec.ID
 	n.joining.waiting, n.joining.next, n.joining.entered = nil, 0, n.now.Mono
+	n.joining.visitors = map[cluster.CellID][]cluster.Machine{}
 	n.roster = roster.New(self, n.out, n.env.Rand, n.now.Mono)
 	n.roster.Merge(machines)
 	n.roster.Announce(func(*cluster.Machine) {})

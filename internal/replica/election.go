@@ -26,6 +26,8 @@ type election struct {
 	// since is when the replica was last left without a leader.
 	since  time.Duration
 	ballot ballot
+	// canvassed are the nodes that know of nothing later; see canvass.go.
+	canvassed []cluster.NodeID
 }
 
 // noteLeader follows Raft's opinion of who leads.
@@ -125,10 +127,13 @@ func (r *Replica) tickElection() {
 	}
 	r.host.Roster.Check(r.nodeOf(e.lead))
 	_ = r.raft.ForgetLeader()
-	if r.mayCampaign() {
+	switch {
+	case r.mustCanvass():
+		r.canvass()
+	case r.mayCampaign():
 		e.ballot = ballot{}
 		_ = r.raft.Campaign()
-	} else {
+	default:
 		r.askEveryone()
 	}
 	if r.drain(); r.raft != nil && r.leader == nil {

@@ -141,7 +141,7 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 		return
 	case m.Kind == wire.AskLeader:
 		l.noteDoubt(f, m.Doubt)
-		l.send(f, wire.Heartbeat, 0)
+		l.ping(f)
 		return
 	case m.Term != l.term:
 		return
@@ -155,9 +155,6 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 	case wire.AppendReply:
 		l.onAppendReply(f, m, counts)
 	case wire.HeartbeatReply:
-		if f.copyFrom != 0 && m.Index >= max(l.r.log.prevIndex, f.match) {
-			l.onAppendReply(f, &wire.ShardMessage{Index: m.Index}, counts)
-		}
 		l.urgent = true
 		l.r.step(toRaft(m))
 	case wire.ConfirmReply:
@@ -201,7 +198,7 @@ func (l *leader) onAppendReply(f *follower, m *wire.ShardMessage, counts bool) {
 // acknowledge counts a follower's log as durable up to an index.
 func (l *leader) acknowledge(f *follower, index uint64) {
 	if index > f.match {
-		if f.match < l.first || (f.owing != 0 && l.r.now()-f.owing >= behindAfter) {
+		if f.match < l.first || l.parking != 0 || (f.owing != 0 && l.r.now()-f.owing >= behindAfter) {
 			l.reconsider()
 		}
 		f.match, f.owing = index, 0
@@ -237,9 +234,20 @@ func (l *leader) tickFollowers() (busy bool) {
 	return busy
 }
 
-// nudge sends a heartbeat, whose answer has Raft resend what was lost.
+// ping sends a heartbeat, whose answer has Raft resend what was lost. A follower
+// that needed a copy is asked instead whether its log now meets the leader's.
+func (l *leader) ping(f *follower) {
+	if f.copyFrom == 0 {
+		l.send(f, wire.Heartbeat, 0)
+		return
+	}
+	index := max(l.r.log.prevIndex, f.match)
+	term, _ := l.r.log.term(index)
+	l.r.send(&wire.ShardMessage{Kind: wire.Append, To: f.id, Term: l.term, Index: index, LogTerm: term})
+}
+
 func (l *leader) nudge(f *follower) {
-	l.send(f, wire.Heartbeat, 0)
+	l.ping(f)
 	if f.copyFrom != 0 {
 		return
 	}

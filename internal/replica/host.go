@@ -44,6 +44,8 @@ type Host struct {
 	replicas map[cluster.ShardID]*Replica
 	ordered  []*Replica // by their rows' keys
 	journal  journal
+	// rebuilt remembers recoveries, so that a repeated order does nothing.
+	rebuilt map[cluster.ShardID]cluster.ReplicaID
 
 	touched, awake []*Replica
 	unreported     map[cluster.ShardID]struct{}
@@ -63,6 +65,7 @@ type Host struct {
 // NewHost returns a host with no replicas.
 func NewHost(env Env, now time.Duration) *Host {
 	h := &Host{Env: env, now: now, replicas: map[cluster.ShardID]*Replica{}, unreported: map[cluster.ShardID]struct{}{}}
+	h.rebuilt = map[cluster.ShardID]cluster.ReplicaID{}
 	h.journal = journal{host: h, open: 1}
 	return h
 }
@@ -124,8 +127,11 @@ func (h *Host) Receive(from cluster.NodeID, m *wire.ShardMessage) {
 	switch {
 	case r != nil && r.raft == nil:
 		return // it is about to start
-	case r != nil && r.state.Config.Removed(m.From) && m.Kind != wire.Removed && m.Kind != wire.Missing:
+	case r != nil && m.From != 0 && r.state.Config.Removed(m.From) && m.Kind != wire.Removed && m.Kind != wire.Missing:
 		answer.Kind = wire.Removed
+	case m.Kind == wire.Canvass:
+		h.answerCanvass(from, m)
+		return
 	case r != nil && r.ID() == m.To:
 		r.receive(from, m)
 		return

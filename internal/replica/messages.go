@@ -76,6 +76,10 @@ func (r *Replica) nodeOf(id cluster.ReplicaID) cluster.NodeID {
 
 // receive takes a message that names this replica.
 func (r *Replica) receive(from cluster.NodeID, m *wire.ShardMessage) {
+	if m.Kind == wire.CanvassReply {
+		r.onCanvassReply(from, m)
+		return
+	}
 	if sender := r.state.Config.Member(m.From); sender == nil {
 		r.stranger = cluster.Member{ID: m.From, Node: from}
 	} else if sender.Node != from || m.From == r.ID() {
@@ -163,10 +167,6 @@ func (r *Replica) onHeartbeat(m *wire.ShardMessage) {
 	case wire.Offer:
 		reply.Kind, reply.Reject = wire.OfferReply, !r.wouldLead()
 	default:
-		// Index is a position up to which the log is both committed and durable.
-		if reply.Index = r.stored; r.synced() {
-			reply.Index = r.state.Hard.Commit
-		}
 	}
 	r.send(&reply)
 }

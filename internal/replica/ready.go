@@ -81,9 +81,6 @@ func (r *Replica) writeRecord(entries []*raftpb.Entry) {
 	r.host.journal.add(r, r.record(entries))
 }
 
-// synced reports whether all that the replica has written is durable.
-func (r *Replica) synced() bool { return r.lastBatch <= r.host.journal.synced }
-
 // keepPromises releases what was waiting for the part of the log that is now durable.
 func (r *Replica) keepPromises() {
 	for len(r.afterSync) > 0 && r.afterSync[0].batch <= r.host.journal.synced {

@@ -80,23 +80,31 @@ func (l *leader) review() {
 		}
 	}
 	next, ok := nextConfig(l.config(), l.r.ID(), l.conditions())
-	parks := ok && next.Parked() && !l.config().Parked()
-	if !parks {
-		if l.parking != 0 {
-			l.parking = 0
-			l.r.retryHeld()
-		}
-	} else {
-		if l.parking == 0 {
-			l.parking = l.r.now()
-		}
-		l.proposeBatch()
-		next.Sealed = l.r.Applied() == l.last && l.saved >= l.lastWrite
-		ok = next.Sealed || l.r.now()-l.parking >= sealWait
+	if ok && next.Voters(cluster.Incoming) < l.config().Voters(cluster.Incoming) {
+		ok = l.prepareToPark(&next)
+	} else if l.parking != 0 {
+		l.parking = 0
+		l.r.retryHeld()
 	}
 	if ok {
 		l.proposeConfig(next)
 	}
+}
+
+// prepareToPark stops writes, and reports whether those in flight are done with.
+// The shard will depend on each of its few voters, so each must first show with
+// a fresh entry that it is alive.
+func (l *leader) prepareToPark(next *cluster.Config) bool {
+	if l.parking == 0 {
+		l.parking = l.r.now()
+		l.proposeEmpty()
+	}
+	staying := next.Select(func(m *cluster.Member) bool { return m.Role&cluster.Incoming != 0 })
+	if staying&^l.members(func(f *follower) bool { return f.match >= l.last }) != 0 {
+		return false
+	}
+	next.Sealed = next.Parked() && l.r.Applied() == l.last && l.saved >= l.lastWrite
+	return next.Sealed || l.r.now()-l.parking >= sealWait
 }
 
 // unsettled reports whether the mere passing of time may call for a step.
@@ -208,21 +216,21 @@ func promote(c *cluster.Config, conditions []condition) (surplus cluster.MemberS
 // park is the last resort before deadlines that would leave fewer than three
 // voters: those that will remain become the only ones, and so keep a majority.
 func park(c *cluster.Config, conditions []condition) {
-	remaining, threatened := 0, false
+	remaining, dependable, threatened := 0, false, false
 	for i, m := range c.Members {
 		if its := conditions[i]; m.Role&cluster.Incoming != 0 && its.able {
 			if its.expiring {
 				threatened = true
 			} else {
-				remaining++
+				remaining, dependable = remaining+1, dependable || its.caughtUp
 			}
 		}
 	}
-	if !threatened || remaining == 0 || remaining >= cluster.SavePools {
+	if !threatened || !dependable || remaining >= cluster.SavePools {
 		return
 	}
 	for i := range c.Members {
-		if m := &c.Members[i]; m.Role == cluster.Voter && (conditions[i].expiring || !conditions[i].able) {
+		if m := &c.Members[i]; m.Role == cluster.Voter && (conditions[i].expiring || !conditions[i].caughtUp) {
 			m.Role = cluster.Outgoing
 		}
 	}

@@ -16,7 +16,7 @@ const recoveryLeap = 1 << 20
 func (r *Replica) Facts() wire.ReplicaFacts {
 	facts := wire.ReplicaFacts{
 		Shard: r.shard, Replica: r.ID(), Term: r.Term(), LastTerm: r.log.lastTerm(), LastIndex: r.log.last(), Config: r.state.Config,
-		Doubtful: r.doubt != 0, Damaged: r.doubt&blankBit != 0, HasLeader: r.liveLeader() != 0,
+		Doubtful: r.doubt != 0, Damaged: r.doubt&blankBit != 0, Canvassing: r.mustCanvass(), HasLeader: r.liveLeader() != 0,
 	}
 	for _, e := range r.log.after(r.Applied()) {
 		if isConfig(e) {
@@ -42,7 +42,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 		return errors.New("no such shard")
 	case old != nil && old.raft == nil:
 		return ErrRebuilding
-	case old != nil && old.ID() == id:
+	case h.rebuilt[shard] == id:
 		return nil
 	case (old == nil) != (order.Replica.Replica == 0),
 		old != nil && (old.ID() != order.Replica.Replica || old.log.last() != order.Replica.LastIndex || old.log.lastTerm() != order.Replica.LastTerm):
@@ -64,6 +64,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	if old != nil {
 		r.recent.Top = old.recent.Top
 	}
+	r.doubt, h.rebuilt[shard] = 0, id // the operator has vouched for it
 	h.conceive(r)
 	return ErrRebuilding
 }
