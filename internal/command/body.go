@@ -80,6 +80,15 @@ func Replies(reply []byte) ([]resp.Value, error) {
 	return values, nil
 }
 
+// Reply parses the reply to a body of one command. An error reply is a resp.Error.
+func Reply(reply []byte) (resp.Value, error) {
+	v, _, err := resp.Parse(reply)
+	if err != nil {
+		return v, fmt.Errorf("parse the reply: %w", err)
+	}
+	return v, v.Err()
+}
+
 // readArgs reads what Append wrote, reusing the memory of args.
 func readArgs(r *codec.Reader, args Args) (Args, error) {
 	n := r.Count(1)

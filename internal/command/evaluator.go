@@ -80,16 +80,15 @@ func (x *request) runBody(body []byte) (err error) {
 		}
 		before := x.mark()
 		x.answer(lookup(x.args[0]), x.args)
-		if extent == Prefix {
-			if len(x.out) > PrefixReplyBytes || x.exceeded() != nil {
-				x.undo(before)
-				return nil
-			}
-			if x.work > prefixWork {
-				return nil
-			}
-		} else if err := x.exceeded(); err != nil {
-			return err
+		switch excess := x.exceeded(); {
+		case extent == Whole && excess != nil:
+			return excess
+		case extent == Whole:
+		case len(x.out) > PrefixReplyBytes || excess != nil:
+			x.undo(before)
+			return nil
+		case x.work > prefixWork:
+			return nil
 		}
 	}
 	return nil

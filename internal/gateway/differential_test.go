@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os/exec"
@@ -75,7 +76,8 @@ var (
 		},
 	}
 	unordered = []string{"hgetall", "hkeys", "hvals", "hscan", "hrandfield", "keys"}
-	timed     = []string{"ttl", "pttl", "expiretime", "pexpiretime"}
+	// Times below these came from a clock, and those above from the list U.
+	exactFrom = map[string]int64{"ttl": math.MaxInt64, "pttl": math.MaxInt64, "expiretime": 4e9, "pexpiretime": 4e12}
 	// The text of errors from Lua itself, and the place that follows any script error, differ.
 	scriptError = regexp.MustCompile(`(?s)(user_script|Error compiling| script: ).*`)
 )
@@ -133,7 +135,7 @@ func canonical(name string, v resp.Value) resp.Value {
 	switch {
 	case v.Kind == resp.Failure && (strings.HasPrefix(name, "eval") || name == "script"):
 		v.Text = scriptError.ReplaceAll(v.Text, nil)
-	case v.Kind == resp.Integer && v.Int > 0 && slices.Contains(timed, name) && (v.Int < 4e9 || v.Int%500 != 0 || name != "pexpiretime"):
+	case v.Kind == resp.Integer && v.Int > 0 && v.Int < exactFrom[name]:
 		v.Int = 1
 	case slices.Contains(unordered, name):
 		for i := range v.Items {

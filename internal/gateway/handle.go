@@ -128,11 +128,7 @@ func (s *server) keyspace() command.Keyspace {
 		if result.Err != nil {
 			return resp.Value{}, result.Err
 		}
-		v, _, err := resp.Parse(result.Body)
-		if err == nil {
-			err = v.Err()
-		}
-		return v, err
+		return command.Reply(result.Body)
 	}}
 }
 

@@ -58,7 +58,7 @@ func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
 		if len(l.ops) == 0 {
 			delete(p.lanes, l.hash)
 			keep(&p.spareLanes, l)
-		} else if next := l.ops[0] == p.ops.Front(); next || !l.ops[0].large {
+		} else if next := l.ops[0] == p.ops.Front() && !p.backedUp(); next || !l.ops[0].large {
 			body := l.takeRun(next)
 			calls = append(calls, router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Body: body, Done: l.done})
 		}
@@ -102,10 +102,10 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	} else {
 		p.fail(l, result.Err)
 	}
-	if p.refusal != nil {
+	if p.left {
 		for _, o := range l.ops {
 			if o.reply == nil {
-				p.answer(o, p.refusal)
+				p.answer(o, p.server.failure(errLeft))
 			}
 		}
 	}

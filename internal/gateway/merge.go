@@ -20,10 +20,9 @@ const (
 const (
 	errOverloaded resp.Error = notApplied + "the gateway is short of memory"
 	errBehind     resp.Error = notApplied + "an earlier command on this key could not be served"
+	errLeft       resp.Error = notApplied + "the connection was closed first"
 	errPartial    resp.Error = unknown + "the command may have changed some of its keys"
 )
-
-var disconnected = resp.AppendError(nil, resp.Error(notApplied+"the connection was closed first"))
 
 // failure returns the reply for an error. One that has no code yet is UNKNOWN,
 // unless the command is known to have had no effect.

@@ -45,15 +45,16 @@ type pipeline struct {
 	progress sync.Cond // wakes the reader, once there is room
 	output   sync.Cond // wakes the writer
 
-	ops   deque.Deque[*op] // unanswered, or answered out of turn
-	lanes map[uint64]*lane
-	ready []*lane // have ops to send and none in flight
-	merge merge
-	out   []byte
+	ops     deque.Deque[*op] // unanswered, or answered out of turn
+	lanes   map[uint64]*lane
+	ready   []*lane // have ops to send and none in flight
+	merge   merge
+	out     []byte
+	writing int // bytes that the writer has taken
 
 	held, reported int // bytes
-	// refusal, once set, answers every command that is not yet sent.
-	refusal []byte
+	// left means that the client has closed its end, so no more is sent for it.
+	left bool
 	// ended means that no more replies will come, and broken that none can be written.
 	ended, broken bool
 
@@ -77,10 +78,18 @@ func (p *pipeline) charge(bytes int) {
 	}
 }
 
-func (p *pipeline) crowded() bool {
-	held := p.held - len(p.merge.items) // which only more commands can free
-	return p.ops.Len() >= window || held > connectionBytes || (held > lightBytes && p.server.pressed())
+func (p *pipeline) tooMuch(bytes int) bool {
+	return bytes > connectionBytes || (bytes > lightBytes && p.server.pressed())
 }
+
+// crowded reports whether the reader should wait. A half-merged reply does not
+// count, since only more commands can complete it.
+func (p *pipeline) crowded() bool {
+	return p.ops.Len() >= window || p.tooMuch(p.held-len(p.merge.items))
+}
+
+// backedUp reports whether large replies should wait for the client to read.
+func (p *pipeline) backedUp() bool { return p.tooMuch(len(p.out) + p.writing) }
 
 // await sends what is ready and waits while the condition holds. It is for the reader.
 func (p *pipeline) await(condition func() bool) {
@@ -129,10 +138,12 @@ func (p *pipeline) add(o op) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.await(p.crowded)
-	if o.reply == nil {
-		if o.reply = p.refusal; o.reply == nil && p.server.full() {
-			o.reply = p.server.failure(errOverloaded)
-		}
+	switch {
+	case o.reply != nil:
+	case p.left:
+		o.reply = p.server.failure(errLeft)
+	case p.server.full():
+		o.reply = p.server.failure(errOverloaded)
 	}
 	queued := reuse(&p.spareOps)
 	*queued = o
@@ -154,7 +165,7 @@ func (p *pipeline) advance() {
 	for p.ops.Len() > 0 {
 		o := p.ops.Front()
 		if o.reply == nil {
-			if o.large {
+			if o.large && !p.backedUp() {
 				p.schedule(p.lanes[o.hash])
 			}
 			break
@@ -195,9 +206,9 @@ func (p *pipeline) push(message []byte) {
 func (p *pipeline) takeOutput(written []byte) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.charge(-len(written)); len(written) > 0 {
-		p.progress.Signal()
-	}
+	p.charge(-p.writing)
+	p.writing = 0
+	p.send()
 	if cap(written) > command.PrefixReplyBytes {
 		written = nil
 	}
@@ -208,7 +219,7 @@ func (p *pipeline) takeOutput(written []byte) []byte {
 		p.output.Wait()
 	}
 	out := p.out
-	p.out = written[:0]
+	p.out, p.writing = written[:0], len(out)
 	return out
 }
 
@@ -217,10 +228,10 @@ func (p *pipeline) takeOutput(written []byte) []byte {
 func (p *pipeline) abandon(broken bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.refusal, p.broken = disconnected, p.broken || broken
+	p.left, p.broken = true, p.broken || broken
 	for _, l := range p.lanes {
 		for _, o := range l.ops[l.sent:] {
-			p.answer(o, disconnected)
+			p.answer(o, p.server.failure(errLeft))
 		}
 		l.ops = l.ops[:l.sent]
 	}

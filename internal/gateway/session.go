@@ -105,6 +105,7 @@ func (c *session) readCommands() (left bool) {
 
 func (c *session) handleBuffered() {
 	var handled int64
+	defer func() { c.server.commands.Add(handled) }()
 	for ; !c.quitting; handled++ {
 		switch {
 		case !c.trusted:
@@ -115,15 +116,15 @@ func (c *session) handleBuffered() {
 			c.reader.Limits = userLimits
 		}
 		args, err := c.reader.Next()
-		if err != nil {
+		switch {
+		case err != nil:
 			c.refuseUnread(err)
-		} else if args == nil {
-			break
-		} else {
+		case args == nil:
+			return
+		default:
 			c.handle(args)
 		}
 	}
-	c.server.commands.Add(handled)
 }
 
 // refuseUnread answers input that did not become a command.

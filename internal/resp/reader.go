@@ -145,11 +145,12 @@ func (r *Reader) refuseIf(tooLarge bool) error {
 // takeWord reports whether the pending word has arrived.
 func (r *Reader) takeWord() bool {
 	n := min(r.pending, len(r.buf)-r.pos)
-	if r.discarding {
+	switch {
+	case r.discarding:
 		r.start = r.pos + n
-	} else if n == r.pending {
+	case n == r.pending:
 		r.words = append(r.words, [2]int{r.pos - r.start, r.pos - r.start + n - 2})
-	} else {
+	default:
 		return false
 	}
 	r.pos, r.pending = r.pos+n, r.pending-n

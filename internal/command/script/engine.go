@@ -94,25 +94,25 @@ func (e *Engine) Run(run Run) (reply []byte, steps int, err error) {
 	if err != nil {
 		return nil, len(run.Source), err
 	}
-	L := e.state
+	l := e.state
 	e.run, e.callError = run, ""
-	e.meter.start(L)
+	e.meter.start(l)
 	defer func() { e.run = Run{} }()
 
 	// Everything runs in protected mode, since anything may pass a limit.
-	L.Push(L.NewFunction(func(L *lua.LState) int {
-		script := L.NewFunctionFromProto(code)
-		script.Env = L.CreateTable(0, 3)
+	l.Push(l.NewFunction(func(l *lua.LState) int {
+		script := l.NewFunctionFromProto(code)
+		script.Env = l.CreateTable(0, 3)
 		script.Env.RawSetString("KEYS", e.list(run.Keys))
 		script.Env.RawSetString("ARGV", e.list(run.Args))
 		script.Env.RawSetString("_G", script.Env)
 		script.Env.Metatable = e.globals
-		L.Push(script)
-		L.Call(0, 1)
-		reply = e.appendReply(nil, L.Get(-1), maxNesting)
+		l.Push(script)
+		l.Call(0, 1)
+		reply = e.appendReply(nil, l.Get(-1), maxNesting)
 		return 0
 	}))
-	if err = L.PCall(0, 0, nil); err != nil || e.meter.err != nil {
+	if err = l.PCall(0, 0, nil); err != nil || e.meter.err != nil {
 		return nil, e.meter.steps, resp.Error(fmt.Sprintf("%.1024s script: %s", e.explain(err), SHA(run.Source)))
 	}
 	return reply, e.meter.steps, nil

@@ -23,43 +23,43 @@ var (
 // work, or return far more, than they were given.
 func (e *Engine) guards() map[string]func(*lua.LState) {
 	m := &e.meter
-	shift := func(L *lua.LState, args int) {
-		if L.GetTop() > args {
-			m.spend(L.CheckTable(1).Len()/64, 0)
+	shift := func(l *lua.LState, args int) {
+		if l.GetTop() > args {
+			m.spend(l.CheckTable(1).Len()/64, 0)
 		}
 	}
 	return map[string]func(*lua.LState){
-		"setmetatable": func(L *lua.LState) { L.CheckTable(1) }, // others share theirs between runs
-		"rawset":       func(L *lua.LState) { e.payForIndex(L.Get(1), L.Get(2)) },
-		"remove":       func(L *lua.LState) { shift(L, 1) },
-		"insert": func(L *lua.LState) {
-			if shift(L, 2); L.GetTop() > 2 {
-				e.payForIndex(L.Get(1), lua.LNumber(L.CheckInt(2)))
+		"setmetatable": func(l *lua.LState) { l.CheckTable(1) }, // others share theirs between runs
+		"rawset":       func(l *lua.LState) { e.payForIndex(l.Get(1), l.Get(2)) },
+		"remove":       func(l *lua.LState) { shift(l, 1) },
+		"insert": func(l *lua.LState) {
+			if shift(l, 2); l.GetTop() > 2 {
+				e.payForIndex(l.Get(1), lua.LNumber(l.CheckInt(2)))
 			}
 		},
-		"sort": func(L *lua.LState) {
-			n := L.CheckTable(1).Len()
+		"sort": func(l *lua.LState) {
+			n := l.CheckTable(1).Len()
 			m.spend(n*bits.Len(uint(n))*(1+m.longest/64), 0)
 		},
-		"concat": func(L *lua.LState) {
-			separator := len(L.OptString(2, ""))
-			L.CheckTable(1).ForEach(func(_, item lua.LValue) { m.spend(1, separator+len(lua.LVAsString(item))) })
+		"concat": func(l *lua.LState) {
+			separator := len(l.OptString(2, ""))
+			l.CheckTable(1).ForEach(func(_, item lua.LValue) { m.spend(1, separator+len(lua.LVAsString(item))) })
 		},
-		"rep": func(L *lua.LState) { m.spend(0, len(L.CheckString(1))*min(max(L.CheckInt(2), 0), MaxBytes+1)) },
-		"format": func(L *lua.LState) {
-			if strings.Contains(formatDirective.ReplaceAllString(L.CheckString(1), ""), "%") {
-				L.RaiseError("invalid option to 'format'")
+		"rep": func(l *lua.LState) { m.spend(0, len(l.CheckString(1))*min(max(l.CheckInt(2), 0), MaxBytes+1)) },
+		"format": func(l *lua.LState) {
+			if strings.Contains(formatDirective.ReplaceAllString(l.CheckString(1), ""), "%") {
+				l.RaiseError("invalid option to 'format'")
 			}
-			for i := 2; i <= L.GetTop(); i++ {
-				if !lua.LVCanConvToString(L.Get(i)) {
-					L.TypeError(i, lua.LTString)
+			for i := 2; i <= l.GetTop(); i++ {
+				if !lua.LVCanConvToString(l.Get(i)) {
+					l.TypeError(i, lua.LTString)
 				}
-				m.spend(1, 4*len(lua.LVAsString(L.Get(i)))) // %q may escape every byte
+				m.spend(1, 4*len(lua.LVAsString(l.Get(i)))) // %q may escape every byte
 			}
 		},
-		"find": func(L *lua.LState) {
-			if !L.ToBool(4) {
-				e.guardPattern(L)
+		"find": func(l *lua.LState) {
+			if !l.ToBool(4) {
+				e.guardPattern(l)
 			}
 		},
 		"match":  e.guardPattern,
@@ -70,8 +70,8 @@ func (e *Engine) guards() map[string]func(*lua.LState) {
 
 // guardPattern refuses a match that could backtrack for too long. Each repetition
 // with something after it, and the lack of an anchor, is one more place to choose.
-func (e *Engine) guardPattern(L *lua.LState) {
-	text, pattern := L.CheckString(1), L.CheckString(2)
+func (e *Engine) guardPattern(l *lua.LState) {
+	text, pattern := l.CheckString(1), l.CheckString(2)
 	e.meter.spend(len(text)/8+8*len(pattern), 0)
 	worst, choices := float64(len(pattern)), 0.0
 	choose := func() {
@@ -88,42 +88,42 @@ func (e *Engine) guardPattern(L *lua.LState) {
 		}
 	}
 	if worst > maxMatchSteps {
-		L.RaiseError("the pattern is too complex for a string of %d bytes", len(text))
+		l.RaiseError("the pattern is too complex for a string of %d bytes", len(text))
 	}
 	e.meter.spend(int(worst)/1024, 0)
 }
 
 // guardMatches is for the functions that find all matches at once.
-func (e *Engine) guardMatches(L *lua.LState) {
+func (e *Engine) guardMatches(l *lua.LState) {
 	const captureBytes = 32
-	e.guardPattern(L)
-	e.meter.spend(0, len(L.CheckString(1))*captureBytes*(1+strings.Count(L.CheckString(2), "(")))
+	e.guardPattern(l)
+	e.meter.spend(0, len(l.CheckString(1))*captureBytes*(1+strings.Count(l.CheckString(2), "(")))
 }
 
 // guardSubstitution pays for gsub, which copies its result anew for each match.
-func (e *Engine) guardSubstitution(L *lua.LState) {
-	e.guardMatches(L)
-	text := L.CheckString(1)
-	matches, _ := pm.Find(L.CheckString(2), []byte(text), 0, L.OptInt(4, -1)) // gsub reports the error
+func (e *Engine) guardSubstitution(l *lua.LState) {
+	e.guardMatches(l)
+	text := l.CheckString(1)
+	matches, _ := pm.Find(l.CheckString(2), []byte(text), 0, l.OptInt(4, -1)) // gsub reports the error
 	pay := func(size int) {
 		e.meter.spend(0, size)
 		e.meter.spend(len(matches)*size/(stepBytes/16), 0)
 	}
 	pay(len(text))
-	switch with := L.Get(3).(type) {
+	switch with := l.Get(3).(type) {
 	case lua.LString:
 		pay(len(matches)*len(with) + strings.Count(string(with), "%")*len(text))
 	case *lua.LTable:
-		L.Replace(3, L.NewFunction(func(L *lua.LState) int {
-			value := L.GetTable(with, L.Get(1))
+		l.Replace(3, l.NewFunction(func(l *lua.LState) int {
+			value := l.GetTable(with, l.Get(1))
 			pay(len(lua.LVAsString(value)))
-			return push(L, value)
+			return push(l, value)
 		}))
 	case *lua.LFunction:
-		L.Replace(3, L.NewFunction(func(L *lua.LState) int {
-			L.Insert(with, 1)
-			L.Call(L.GetTop()-1, 1)
-			pay(len(lua.LVAsString(L.Get(-1))))
+		l.Replace(3, l.NewFunction(func(l *lua.LState) int {
+			l.Insert(with, 1)
+			l.Call(l.GetTop()-1, 1)
+			pay(len(lua.LVAsString(l.Get(-1))))
 			return 1
 		}))
 	}

@@ -11,14 +11,14 @@ import (
 )
 
 // encodeJSON is cjson.encode.
-func (e *Engine) encodeJSON(L *lua.LState) int {
+func (e *Engine) encodeJSON(l *lua.LState) int {
 	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(e.toGo(L.CheckAny(1), maxNesting)); err != nil {
-		L.RaiseError("Cannot serialise: %v", err)
+	if err := encoder.Encode(e.toGo(l.CheckAny(1), maxNesting)); err != nil {
+		l.RaiseError("Cannot serialise: %v", err)
 	}
-	return push(L, e.text(bytes.TrimSpace(text.Bytes())))
+	return push(l, e.text(bytes.TrimSpace(text.Bytes())))
 }
 
 func (e *Engine) toGo(value lua.LValue, depth int) any {
@@ -71,14 +71,14 @@ func (e *Engine) tableToGo(table *lua.LTable, depth int) any {
 }
 
 // decodeJSON is cjson.decode.
-func (e *Engine) decodeJSON(L *lua.LState) int {
-	text := L.CheckString(1)
+func (e *Engine) decodeJSON(l *lua.LState) int {
+	text := l.CheckString(1)
 	e.meter.spend(len(text)/2, slotBytes*len(text))
 	var value any
 	if err := json.Unmarshal([]byte(text), &value); err != nil {
-		L.RaiseError("%v", err)
+		l.RaiseError("%v", err)
 	}
-	return push(L, e.fromGo(value))
+	return push(l, e.fromGo(value))
 }
 
 func (e *Engine) fromGo(value any) lua.LValue {

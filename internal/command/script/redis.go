@@ -18,36 +18,36 @@ const (
 
 func (e *Engine) redisLibrary() *lua.LTable {
 	return e.state.SetFuncs(e.state.NewTable(), functions{
-		"pcall": func(L *lua.LState) int { return push(L, e.toLua(e.call(L))) },
-		"call": func(L *lua.LState) int {
-			reply := e.call(L)
+		"pcall": func(l *lua.LState) int { return push(l, e.toLua(e.call(l))) },
+		"call": func(l *lua.LState) int {
+			reply := e.call(l)
 			if reply.Kind == resp.Failure {
 				e.callError = string(reply.Text)
-				L.Error(lua.LString(e.callError), 0)
+				l.Error(lua.LString(e.callError), 0)
 			}
-			return push(L, e.toLua(reply))
+			return push(l, e.toLua(reply))
 		},
-		"status_reply": func(L *lua.LState) int { return push(L, e.wrap("ok", L.CheckString(1))) },
-		"error_reply": func(L *lua.LState) int {
-			text := strings.TrimPrefix(L.CheckString(1), "-")
+		"status_reply": func(l *lua.LState) int { return push(l, e.wrap("ok", l.CheckString(1))) },
+		"error_reply": func(l *lua.LState) int {
+			text := strings.TrimPrefix(l.CheckString(1), "-")
 			if !strings.Contains(text, " ") {
 				text = "ERR " + text
 			}
-			return push(L, e.wrap("err", text))
+			return push(l, e.wrap("err", text))
 		},
-		"sha1hex": func(L *lua.LState) int {
-			e.meter.spend(len(L.CheckString(1))/32, 0)
-			return push(L, lua.LString(SHA([]byte(L.CheckString(1)))))
+		"sha1hex": func(l *lua.LState) int {
+			e.meter.spend(len(l.CheckString(1))/32, 0)
+			return push(l, lua.LString(SHA([]byte(l.CheckString(1)))))
 		},
 		// What is replicated is always the effects, as this asks.
-		"replicate_commands": func(L *lua.LState) int { return push(L, lua.LTrue) },
+		"replicate_commands": func(l *lua.LState) int { return push(l, lua.LTrue) },
 	})
 }
 
-func (e *Engine) call(L *lua.LState) resp.Value {
-	args := make([][]byte, L.GetTop())
+func (e *Engine) call(l *lua.LState) resp.Value {
+	args := make([][]byte, l.GetTop())
 	for i := range args {
-		switch arg := L.Get(i + 1).(type) {
+		switch arg := l.Get(i + 1).(type) {
 		case lua.LString:
 			e.meter.spend(1, len(arg))
 			args[i] = []byte(arg)
@@ -67,7 +67,7 @@ func (e *Engine) call(L *lua.LState) resp.Value {
 	e.meter.spend(callSteps, 0)
 	reply, _, err := resp.Parse(e.run.Call(args))
 	if err != nil {
-		L.RaiseError("%v", err)
+		l.RaiseError("%v", err)
 	}
 	return reply
 }

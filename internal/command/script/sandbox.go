@@ -13,16 +13,16 @@ type functions = map[string]lua.LGFunction
 // openLibraries builds the globals from a list of what is allowed. Scripts can
 // reach none of the tables that hold them.
 func (e *Engine) openLibraries() {
-	L := e.state
+	l := e.state
 	for _, open := range []lua.LGFunction{lua.OpenBase, lua.OpenString, lua.OpenTable, lua.OpenMath} {
-		L.Push(L.NewFunction(open))
-		L.Call(0, 0)
+		l.Push(l.NewFunction(open))
+		l.Call(0, 0)
 	}
 	guards := e.guards()
 	library := func(name, allowed string, own functions) *lua.LTable {
-		table := L.SetFuncs(L.NewTable(), own)
+		table := l.SetFuncs(l.NewTable(), own)
 		for member := range strings.FieldsSeq(allowed) {
-			value := L.GetField(L.GetGlobal(name), member)
+			value := l.GetField(l.GetGlobal(name), member)
 			if function, ok := value.(*lua.LFunction); ok {
 				e.meterFunction(function, guards[member])
 			}
@@ -33,8 +33,8 @@ func (e *Engine) openLibraries() {
 	base := library("_G", "assert error getmetatable setmetatable ipairs pairs next pcall xpcall rawequal rawget rawset select type unpack _VERSION",
 		functions{concatName: e.concat, tableName: e.newTable, indexName: e.index, "tostring": tostring, "tonumber": tonumber})
 	text := library("string", "byte char find format gmatch gsub len lower match rep reverse sub upper", nil)
-	e.null = L.NewUserData()
-	json := L.SetFuncs(L.NewTable(), functions{"encode": e.encodeJSON, "decode": e.decodeJSON})
+	e.null = l.NewUserData()
+	json := l.SetFuncs(l.NewTable(), functions{"encode": e.encodeJSON, "decode": e.decodeJSON})
 	json.RawSetString("null", e.null)
 	redis := e.redisLibrary()
 	for name, members := range map[string]*lua.LTable{
@@ -44,9 +44,9 @@ func (e *Engine) openLibraries() {
 	} {
 		base.RawSetString(name, &lua.LUserData{Metatable: e.readOnly(members)})
 	}
-	L.SetMetatable(lua.LString(""), e.readOnly(text))
-	base.Metatable = L.SetFuncs(L.NewTable(), functions{"__index": func(L *lua.LState) int {
-		L.RaiseError("Script attempted to access nonexistent global variable '%s'", L.ToString(2))
+	l.SetMetatable(lua.LString(""), e.readOnly(text))
+	base.Metatable = l.SetFuncs(l.NewTable(), functions{"__index": func(l *lua.LState) int {
+		l.RaiseError("Script attempted to access nonexistent global variable '%s'", l.ToString(2))
 		return 0
 	}})
 	e.globals = e.readOnly(base)
@@ -54,8 +54,8 @@ func (e *Engine) openLibraries() {
 
 // readOnly returns a metatable that shows a table's members and nothing more.
 func (e *Engine) readOnly(members *lua.LTable) *lua.LTable {
-	meta := e.state.SetFuncs(e.state.NewTable(), functions{"__newindex": func(L *lua.LState) int {
-		L.RaiseError("Attempt to modify a readonly table")
+	meta := e.state.SetFuncs(e.state.NewTable(), functions{"__newindex": func(l *lua.LState) int {
+		l.RaiseError("Attempt to modify a readonly table")
 		return 0
 	}})
 	meta.RawSetString("__index", members)
@@ -66,14 +66,14 @@ func (e *Engine) readOnly(members *lua.LTable) *lua.LTable {
 // meterFunction makes a library function ask its guard first, and pay for its results.
 func (e *Engine) meterFunction(function *lua.LFunction, guard func(*lua.LState)) {
 	inner := function.GFunction
-	function.GFunction = func(L *lua.LState) int {
+	function.GFunction = func(l *lua.LState) int {
 		if guard != nil {
-			guard(L)
+			guard(l)
 		}
-		results := inner(L)
+		results := inner(l)
 		e.meter.spend(results, 0)
 		for i := range results {
-			if text, ok := L.Get(-1 - i).(lua.LString); ok {
+			if text, ok := l.Get(-1 - i).(lua.LString); ok {
 				e.meter.newString(len(text))
 			}
 		}
@@ -81,8 +81,8 @@ func (e *Engine) meterFunction(function *lua.LFunction, guard func(*lua.LState))
 	}
 }
 
-func push(L *lua.LState, value lua.LValue) int {
-	L.Push(value)
+func push(l *lua.LState, value lua.LValue) int {
+	l.Push(value)
 	return 1
 }
 
@@ -95,68 +95,68 @@ func asText(value lua.LValue) (string, bool) {
 	return string(text), ok
 }
 
-func tostring(L *lua.LState) int {
-	if text, ok := asText(L.CheckAny(1)); ok {
-		return push(L, lua.LString(text))
+func tostring(l *lua.LState) int {
+	if text, ok := asText(l.CheckAny(1)); ok {
+		return push(l, lua.LString(text))
 	}
-	return push(L, L.ToStringMeta(L.Get(1)))
+	return push(l, l.ToStringMeta(l.Get(1)))
 }
 
 // tonumber replaces the library's, which cannot read "1e3".
-func tonumber(L *lua.LState) int {
-	text, isText := L.CheckAny(1).(lua.LString)
-	if L.Get(1).Type() == lua.LTNumber {
-		return push(L, L.Get(1))
+func tonumber(l *lua.LState) int {
+	text, isText := l.CheckAny(1).(lua.LString)
+	if l.Get(1).Type() == lua.LTNumber {
+		return push(l, l.Get(1))
 	}
-	digits, base := strings.ToLower(strings.TrimSpace(string(text))), L.OptInt(2, 10)
+	digits, base := strings.ToLower(strings.TrimSpace(string(text))), l.OptInt(2, 10)
 	if hex, ok := strings.CutPrefix(digits, "0x"); ok {
 		digits, base = hex, 16
 	}
 	if n, err := strconv.ParseFloat(digits, 64); isText && base == 10 && err == nil && !strings.Contains(digits, "_") {
-		return push(L, lua.LNumber(n))
+		return push(l, lua.LNumber(n))
 	}
 	if n, err := strconv.ParseInt(digits, base, 64); isText && err == nil {
-		return push(L, lua.LNumber(n))
+		return push(l, lua.LNumber(n))
 	}
-	return push(L, lua.LNil)
+	return push(l, lua.LNil)
 }
 
-func (e *Engine) random(L *lua.LState) int {
+func (e *Engine) random(l *lua.LState) int {
 	r, low := e.run.Random.Float64(), lua.LNumber(1)
-	if L.GetTop() == 0 {
-		return push(L, lua.LNumber(r))
+	if l.GetTop() == 0 {
+		return push(l, lua.LNumber(r))
 	}
-	if L.GetTop() > 1 {
-		low = L.CheckNumber(1)
+	if l.GetTop() > 1 {
+		low = l.CheckNumber(1)
 	}
-	high := L.CheckNumber(min(L.GetTop(), 2))
+	high := l.CheckNumber(min(l.GetTop(), 2))
 	if low > high {
-		L.ArgError(L.GetTop(), "interval is empty")
+		l.ArgError(l.GetTop(), "interval is empty")
 	}
-	return push(L, lua.LNumber(math.Floor(r*float64(high-low+1)))+low)
+	return push(l, lua.LNumber(math.Floor(r*float64(high-low+1)))+low)
 }
 
-func (e *Engine) concat(L *lua.LState) int {
-	parts, size := make([]string, L.GetTop()), 0
+func (e *Engine) concat(l *lua.LState) int {
+	parts, size := make([]string, l.GetTop()), 0
 	for i := range parts {
 		var ok bool
-		if parts[i], ok = asText(L.Get(i + 1)); !ok {
-			L.RaiseError("attempt to concatenate a %s value", L.Get(i+1).Type())
+		if parts[i], ok = asText(l.Get(i + 1)); !ok {
+			l.RaiseError("attempt to concatenate a %s value", l.Get(i+1).Type())
 		}
 		size += len(parts[i])
 	}
 	e.meter.newString(size)
-	return push(L, lua.LString(strings.Join(parts, "")))
+	return push(l, lua.LString(strings.Join(parts, "")))
 }
 
-func (e *Engine) newTable(L *lua.LState) int {
-	e.meter.spend(0, tableBytes+slotBytes*L.CheckTable(1).Len())
+func (e *Engine) newTable(l *lua.LState) int {
+	e.meter.spend(0, tableBytes+slotBytes*l.CheckTable(1).Len())
 	return 1
 }
 
-func (e *Engine) index(L *lua.LState) int {
-	e.payForIndex(L.Get(2), L.Get(1))
-	return push(L, L.Get(1))
+func (e *Engine) index(l *lua.LState) int {
+	e.payForIndex(l.Get(2), l.Get(1))
+	return push(l, l.Get(1))
 }
 
 // payForIndex counts the array slots that storing under a key may create.

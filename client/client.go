@@ -1,0 +1,173 @@
+// Package client talks to a spotkv cluster directly, without a gateway.
+//
+// A Client holds and retries each call while shards move, and applies each write
+// at most once. A call that still fails matches [ErrNotApplied] or [ErrUnknown],
+// or is a [*CommandError]. Keys and values are strings of any bytes.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/command"
+	"github.com/spotkv/spotkv/internal/dispatch"
+	"github.com/spotkv/spotkv/internal/resp"
+	"github.com/spotkv/spotkv/internal/router"
+)
+
+var (
+	// ErrNotApplied means that the call has had no effect and never will. Retrying is safe.
+	ErrNotApplied = router.ErrNotApplied
+	// ErrUnknown means that a write may have taken effect, or still may.
+	ErrUnknown = router.ErrUnknown
+	// ErrNotFound means that the key or field is certainly absent.
+	ErrNotFound = errors.New("not found")
+	// ErrConflict means that a watched key changed, so the transaction did not run.
+	ErrConflict = errors.New("a watched key changed")
+)
+
+// CommandError is a command's refusal. The command changed nothing.
+type CommandError struct {
+	// Code is Redis's: ERR, WRONGTYPE, CROSSSLOT and so on.
+	Code    string
+	Message string
+}
+
+func (e *CommandError) Error() string { return e.Code + " " + e.Message }
+
+// typed turns an error reply into a *CommandError.
+func typed(err error) error {
+	if text, ok := errors.AsType[resp.Error](err); ok {
+		code, message, _ := strings.Cut(string(text), " ")
+		return &CommandError{code, message}
+	}
+	return err
+}
+
+// Options say which cluster to use, and how.
+type Options struct {
+	// Seeds are addresses of nodes, as host:port. One that answers is enough.
+	Seeds []string
+	// SecretFile holds the cluster's secret. It is needed off loopback.
+	SecretFile string
+	// Hold is how long a call is retried. Zero means 4 seconds.
+	Hold time.Duration
+	// Log may be nil.
+	Log *slog.Logger
+}
+
+type backend interface {
+	Spec() cluster.Spec
+	Submit(calls ...router.Call)
+	Close() error
+}
+
+// Client is a session with a cluster. Share one between all goroutines: calls
+// made at the same time travel together.
+type Client struct{ backend backend }
+
+// Dial waits until a seed has described the cluster, or ctx ends.
+func Dial(ctx context.Context, o Options) (*Client, error) {
+	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{Seeds: o.Seeds, SecretFile: o.SecretFile, Hold: o.Hold, Log: o.Log})
+	if err != nil {
+		return nil, err
+	}
+	return &Client{dispatcher}, nil
+}
+
+// Close fails the calls in flight, and closes the connections.
+func (c *Client) Close() error { return c.backend.Close() }
+
+// Do runs any command on keys that share a hash tag. The reply is nil, an int64,
+// a string or a []any, as in RESP2.
+func (c *Client) Do(ctx context.Context, words ...string) (any, error) {
+	v, err := c.do(ctx, words...)
+	if err != nil {
+		return nil, err
+	}
+	return plain(v), nil
+}
+
+func (c *Client) do(ctx context.Context, words ...string) (resp.Value, error) {
+	var b batch
+	args, err := b.admit(words)
+	if err != nil {
+		return resp.Value{}, err
+	}
+	return c.run(ctx, &b, args)
+}
+
+// batch checks commands that are to run as one.
+type batch struct {
+	place command.Place
+	write bool
+}
+
+func (b *batch) admit(words []string) (command.Args, error) {
+	args := command.Words(words...)
+	spec, err := command.Find(args)
+	switch {
+	case err != nil:
+	case !spec.OnShard() || strings.HasPrefix(spec.Name, "evalsha"):
+		err = command.Errorf("'%s' works only through a gateway", spec.Name)
+	case !b.place.Add(spec, args):
+		err = command.ErrCrossSlot
+	default:
+		b.write = b.write || spec.Has(command.Write)
+	}
+	return args, typed(err)
+}
+
+func (c *Client) run(ctx context.Context, b *batch, args command.Args) (resp.Value, error) {
+	v, err := c.ask(ctx, c.backend.Spec().ShardOf(b.place.Hash()), b.write, args)
+	return v, typed(err)
+}
+
+func (c *Client) ask(ctx context.Context, shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	outcome := ErrNotApplied
+	if ctx.Err() == nil {
+		done := make(chan router.Result, 1)
+		c.backend.Submit(router.Call{Shard: shard, Write: write, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
+		select {
+		case result := <-done:
+			if result.Err != nil {
+				return resp.Value{}, result.Err
+			}
+			return command.Reply(result.Body)
+		case <-ctx.Done():
+			if write {
+				outcome = ErrUnknown
+			}
+		}
+	}
+	return resp.Value{}, fmt.Errorf("%w: %w", outcome, ctx.Err())
+}
+
+func (c *Client) keyspace(ctx context.Context) command.Keyspace {
+	return command.Keyspace{Spec: c.backend.Spec(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+		return c.ask(ctx, shard, write, args)
+	}}
+}
+
+func plain(v resp.Value) any {
+	switch v.Kind {
+	case resp.Nil:
+		return nil
+	case resp.Integer:
+		return v.Int
+	case resp.Failure:
+		return typed(v.Err())
+	case resp.Array:
+		items := make([]any, len(v.Items))
+		for i, item := range v.Items {
+			items[i] = plain(item)
+		}
+		return items
+	}
+	return string(v.Text)
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/command"
+	"github.com/spotkv/spotkv/internal/command/commandtest"
+	"github.com/spotkv/spotkv/internal/router"
+)
+
+// InMemory gives the examples a cluster.
+func InMemory() *Client { return &Client{commandtest.NewCluster(8)} }
+
+func TestAnEndedContextSaysWhatMayHaveHappened(t *testing.T) {
+	held := commandtest.NewCluster(1)
+	submitted := make(chan struct{})
+	held.Intercept = func(_ router.Call, apply func() router.Result) router.Result {
+		submitted <- struct{}{}
+		<-t.Context().Done()
+		return apply()
+	}
+	c := &Client{held}
+	for name, want := range map[string]error{"incr": ErrUnknown, "get": ErrNotApplied} {
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { <-submitted; cancel() }()
+		if _, err := c.Do(ctx, name, "k"); !errors.Is(err, want) || !errors.Is(err, context.Canceled) {
+			t.Errorf("%s in flight: got %v, want %v", name, err, want)
+		}
+		if _, err := c.Do(ctx, name, "k"); !errors.Is(err, ErrNotApplied) {
+			t.Errorf("%s never sent: got %v", name, err)
+		}
+	}
+}
+
+func TestAFailedReadIsNotAMissingKey(t *testing.T) {
+	down := commandtest.NewCluster(1)
+	down.Intercept = func(router.Call, func() router.Result) router.Result {
+		return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied}}
+	}
+	c := &Client{down}
+	if _, err := c.Get(t.Context(), "k"); !errors.Is(err, ErrNotApplied) || errors.Is(err, ErrNotFound) {
+		t.Errorf("Get: %v", err)
+	}
+	if cart, err := c.HGetAll(t.Context(), "k"); err == nil || cart != nil {
+		t.Errorf("HGetAll: %v, %v", cart, err)
+	}
+}
+
+func TestRefusalsAreCommandErrors(t *testing.T) {
+	c := InMemory()
+	if err := c.Set(t.Context(), "s", "text", time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	for _, tt := range []struct {
+		code  string
+		words []string
+	}{
+		{"WRONGTYPE", []string{"hget", "s", "f"}},
+		{"CROSSSLOT", []string{"mget", "a", "b"}},
+		{"ERR", nil},
+		{"ERR", []string{"multi"}},
+		{"ERR", []string{"_flush", ""}},
+		{"ERR", []string{"set", "k", strings.Repeat("v", command.MaxValueBytes+1)}},
+	} {
+		_, err := c.Do(t.Context(), tt.words...)
+		if refusal, ok := errors.AsType[*CommandError](err); !ok || refusal.Code != tt.code {
+			t.Errorf("%.20q: got %v, want %s", tt.words, err, tt.code)
+		}
+	}
+}
