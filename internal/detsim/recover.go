@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/admin"
 	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/replica"
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
@@ -37,6 +38,23 @@ func (w *world) recoverLostShards() {
 		}
 		for _, repair := range w.planRecovery(cell) {
 			w.rebuild(&repair)
+		}
+	}
+}
+
+// fenceForLoneVoters does what `spotkv recover` does for a lone voter that has
+// restarted: it fences the machines that were lost unannounced, and rebuilds nothing.
+func (w *world) fenceForLoneVoters() {
+	for _, m := range w.running() {
+		if !slices.ContainsFunc(m.node.Replicas(), func(r *replica.Replica) bool { return r.Facts().Canvassing }) {
+			continue
+		}
+		lost := slices.DeleteFunc(insist[*wire.Description](w, m, &wire.Describe{}).Silent, func(id cluster.NodeID) bool {
+			return w.homes[id].up() && w.homes[id].id == id
+		})
+		if len(lost) > 0 {
+			w.note("state: machines fenced for a lone voter", "%v for %s", lost, m.name)
+			w.order(m, &wire.Fence{Nodes: lost})
 		}
 	}
 }
