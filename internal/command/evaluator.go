@@ -80,18 +80,23 @@ func (x *request) runBody(body []byte) (err error) {
 		}
 		before := x.mark()
 		x.answer(lookup(x.args[0]), x.args)
-		switch excess := x.exceeded(); {
-		case extent == Whole && excess != nil:
-			return excess
-		case extent == Whole:
-		case len(x.out) > PrefixReplyBytes || excess != nil:
-			x.undo(before)
-			return nil
-		case x.work > prefixWork:
-			return nil
+		if extent == Prefix && x.stopsPrefix(before) {
+			break
+		}
+		if err := x.exceeded(); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// stopsPrefix reports whether a Prefix body ends here. It takes back a command that went too far.
+func (x *request) stopsPrefix(before mark) bool {
+	if len(x.out) > PrefixReplyBytes || x.exceeded() != nil {
+		x.undo(before)
+		return true
+	}
+	return x.work > prefixWork
 }
 
 // answer appends a command's reply. One that fails changes nothing.

@@ -23,6 +23,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the comparison with Valkey")
 	seeds     = flag.Uint64("seeds", 8, "how many seeds to compare with Valkey")
+	running   = flag.String("gateway", "", "compare the gateway at this address instead, DELETING ALL ITS KEYS")
 )
 
 // In a template, each capital stands for a word drawn from its list, and each
@@ -169,14 +170,18 @@ func startValkey(t *testing.T) *peer {
 
 func TestRepliesMatchValkey(t *testing.T) {
 	valkey := startValkey(t)
-	addr, _ := start(t, commandtest.NewCluster(16), Options{AllowFlush: true})
+	addr := *running
+	if addr == "" {
+		addr, _ = start(t, commandtest.NewCluster(16), Options{AllowFlush: true})
+	}
 	ours := dial(t, addr)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		for _, proto := range []string{"2", "3"} {
 			for _, p := range []*peer{valkey, ours} {
 				p.do("reset")
 				p.do("hello", proto)
-				p.do("flushall")
+				p.send("flushall")
+				p.expect("+OK")
 			}
 			if err := compare(rand.New(rand.NewPCG(seed, 0)), valkey, ours); err != nil {
 				t.Errorf("-seed %d, RESP%s: %v", seed, proto, err)

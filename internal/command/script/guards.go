@@ -83,7 +83,7 @@ func (e *Engine) guardPattern(l *lua.LState) {
 	}
 	elements := patternElement.FindAllString(strings.TrimRight(pattern, ")"), -1)
 	for i, element := range elements {
-		if (strings.Contains("*+-?", element) && i < len(elements)-1) || strings.HasPrefix(element, "%b") {
+		if (len(element) == 1 && strings.ContainsAny(element, "*+-?") && i < len(elements)-1) || strings.HasPrefix(element, "%b") {
 			choose()
 		}
 	}

@@ -1,0 +1,72 @@
+// Usage: node workloads.js NAME HOST:PORT. Prints "ready" after one round, and
+// repeats until its input ends. Any error or wrong answer is fatal.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { setTimeout } from "node:timers/promises";
+
+import { RedisStore } from "connect-redis";
+import express from "express";
+import session from "express-session";
+import Redis from "ioredis";
+import { createClient } from "redis";
+
+const [name, address] = process.argv.slice(2);
+const url = `redis://${address}`;
+
+// Each counter comes twice, so that order within a key is checked too.
+const counters = Array.from({ length: 64 }, (_, i) => `${name}:count:${i >> 1}`);
+const countsAfter = (round) => counters.map((_, i) => 2 * round - 1 + (i % 2));
+
+// Each returns a function that plays round 1, 2 and so on.
+const workloads = {
+  async "node-redis"() {
+    const client = await createClient({ url }).connect();
+    return async (round) => {
+      assert.deepEqual(await Promise.all(counters.map((key) => client.incr(key))), countsAfter(round));
+      const cart = `${name}:cart:${round}`;
+      await client.multi().hSet(cart, { tea: round }).expire(cart, 600).exec();
+      assert.deepEqual({ ...(await client.hGetAll(cart)) }, { tea: `${round}` });
+    };
+  },
+
+  async ioredis() {
+    const client = new Redis(url);
+    client.on("error", assert.ifError);
+    client.defineCommand("bump", { numberOfKeys: 1, lua: "return redis.call('incr', KEYS[1])" });
+    return async (round) => {
+      const replies = await client.pipeline(counters.map((key) => ["incr", key])).exec();
+      assert.deepEqual(replies, countsAfter(round).map((count) => [null, count]));
+      assert.deepEqual(await client.mget(counters), counters.map(() => `${2 * round}`));
+      assert.equal(await client.bump(`${name}:scripted`), round);
+    };
+  },
+
+  async "express-session"() {
+    const store = new RedisStore({ client: await createClient({ url }).connect() });
+    const app = express().use(session({ store, secret: "test", resave: false, saveUninitialized: false }));
+    app.post("/", (request, response) => response.json((request.session.items = (request.session.items ?? 0) + 1)));
+    const server = app.listen(0, "127.0.0.1");
+    await once(server, "listening");
+    const shoppers = Array.from({ length: 32 }, () => ({}));
+    return (round) =>
+      Promise.all(
+        shoppers.map(async (headers) => {
+          const response = await fetch(`http://127.0.0.1:${server.address().port}`, { method: "POST", headers });
+          headers.cookie ??= response.headers.get("set-cookie").split(";")[0];
+          assert.equal(await response.text(), `${round}`);
+        }),
+      );
+  },
+};
+
+let running = true;
+process.stdin.on("end", () => (running = false)).resume();
+const play = await workloads[name]();
+let round = 0;
+while (running) {
+  await play(++round);
+  if (round === 1) console.log("ready");
+  await setTimeout(20);
+}
+console.log(`${round} rounds`);
+process.exit();

@@ -1,0 +1,91 @@
+"""Usage: python workloads.py NAME HOST:PORT.
+
+Prints "ready" after one round, and repeats until its input ends. Any error or
+wrong answer is fatal. Each workload returns a function that plays round 1, 2
+and so on.
+"""
+
+import select
+import sys
+
+import django
+import redis
+from django.conf import settings
+from django.http import HttpResponse
+from django.test import Client
+from django.urls import path
+
+
+def expect(got, want):
+    if got != want:
+        raise AssertionError(f"got {got!r}, want {want!r}")
+
+
+def redis_py(url):
+    client = redis.from_url(url)
+
+    def add_one(pipe):
+        total = int(pipe.get("redis-py:watched") or 0)
+        pipe.multi()
+        pipe.set("redis-py:watched", total + 1, get=True)
+
+    def play(n):
+        pipe = client.pipeline(transaction=False)
+        for i in range(64):
+            pipe.incr(f"redis-py:count:{i // 2}")
+        expect(pipe.execute(), [2 * n - 1, 2 * n] * 32)
+
+        cart = f"redis-py:{{{n}}}:cart"
+        expect(client.pipeline().hset(cart, "tea", n).expire(cart, 600).hlen(cart).execute(), [1, True, 1])
+        expect(int(client.transaction(add_one, "redis-py:watched")[0] or 0), n - 1)
+
+        with client.lock(f"redis-py:lock:{n}", timeout=60) as lock:
+            expect(client.lock(lock.name).acquire(blocking=False), False)
+            lock.extend(60)
+
+    return play
+
+
+def add_to_cart(request):
+    request.session["items"] = request.session.get("items", 0) + 1
+    return HttpResponse(str(request.session["items"]))
+
+
+urlpatterns = [path("", add_to_cart)]
+
+
+def django_sessions(url):
+    settings.configure(
+        SECRET_KEY="test",
+        ALLOWED_HOSTS=["testserver"],
+        ROOT_URLCONF=__name__,
+        MIDDLEWARE=["django.contrib.sessions.middleware.SessionMiddleware"],
+        SESSION_ENGINE="django.contrib.sessions.backends.cache",
+        CACHES={"default": {"BACKEND": "django.core.cache.backends.redis.RedisCache", "LOCATION": url}},
+    )
+    django.setup()
+    from django.core.cache import cache
+
+    shoppers = [Client() for _ in range(32)]
+
+    def play(n):
+        # Django takes a failed read for a new session, so the count would start over.
+        expect([int(shopper.post("/").content) for shopper in shoppers], [n] * len(shoppers))
+        menu = {"{menu}:tea": n, "{menu}:rice": n}
+        cache.set_many(menu)
+        expect(cache.get_many(menu), menu)
+
+    return play
+
+
+def main(name, address):
+    play = {"redis-py": redis_py, "django": django_sessions}[name](f"redis://{address}")
+    play(n := 1)
+    print("ready", flush=True)
+    while not select.select([sys.stdin], [], [], 0.02)[0]:
+        play(n := n + 1)
+    print(n, "rounds")
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

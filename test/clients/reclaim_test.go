@@ -1,0 +1,176 @@
+// Package clients checks other people's Redis libraries, with their default
+// settings, against a real cluster. Start it with the script "run".
+package clients
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	notice = 30 * time.Second
+	// patience bounds each wait for the cluster.
+	patience = 3 * time.Minute
+)
+
+// A workload calls ready after its first round, and goes on until stop is closed.
+type workload func(t *testing.T, addr string, ready func(), stop <-chan struct{})
+
+func TestLibrariesRideOutAReclaimedPool(t *testing.T) {
+	sim := startSim(t)
+	workloads := map[string]workload{
+		"go-redis": rounds(goRedis), "valkey-go": rounds(valkeyGo), "redislock": rounds(locks), "redis_rate": rounds(rateLimits),
+		"cli-scan": rounds(scan), "benchmark": rounds(benchmark),
+	}
+	for _, name := range []string{"node-redis", "ioredis", "express-session"} {
+		workloads[name] = program("node", "node/workloads.js", name)
+	}
+	for _, name := range []string{"redis-py", "django"} {
+		workloads[name] = program("python", "python/workloads.py", name)
+	}
+
+	var starting, running sync.WaitGroup
+	stop := make(chan struct{})
+	finish := sync.OnceFunc(func() { close(stop); running.Wait() })
+	defer finish()
+	for name, work := range workloads {
+		starting.Add(1)
+		ready := sync.OnceFunc(starting.Done)
+		running.Go(func() {
+			defer ready()
+			t.Run(name, func(t *testing.T) { work(t, sim.addr, ready, stop) })
+		})
+	}
+	starting.Wait()
+	sim.reclaimPool()
+	finish()
+
+	t.Run("replies match Valkey's", func(t *testing.T) {
+		t.Log(output(t, "go", "-C", "../..", "test", "./internal/gateway", "-count=1", "-run=TestRepliesMatchValkey", "-seeds=1", "-gateway="+sim.addr))
+	})
+}
+
+// rounds makes a workload of a function that prepares to play round 1, 2 and so on.
+func rounds(prepare func(t *testing.T, addr string) func(round int64)) workload {
+	return func(t *testing.T, addr string, ready func(), stop <-chan struct{}) {
+		play := prepare(t, addr)
+		for round := int64(1); ; round++ {
+			play(round)
+			ready()
+			select {
+			case <-stop:
+				t.Log(round, "rounds")
+				return
+			case <-time.After(20 * time.Millisecond):
+			}
+		}
+	}
+}
+
+// program makes a workload of one that prints a line when ready, and runs until its input ends.
+func program(name string, args ...string) workload {
+	return func(t *testing.T, addr string, ready func(), stop <-chan struct{}) {
+		cmd := exec.CommandContext(t.Context(), name, append(args, addr)...)
+		cmd.Stderr = t.Output()
+		stdin, inErr := cmd.StdinPipe()
+		stdout, outErr := cmd.StdoutPipe()
+		check(t, errors.Join(inErr, outErr, cmd.Start()))
+		go func() { <-stop; stdin.Close() }()
+		for lines := bufio.NewScanner(stdout); lines.Scan(); ready() {
+			t.Log(lines.Text())
+		}
+		check(t, cmd.Wait())
+	}
+}
+
+type sim struct {
+	t                 *testing.T
+	binary, dir, addr string
+}
+
+func startSim(t *testing.T) *sim {
+	s := &sim{t: t, binary: filepath.Join(t.TempDir(), "spotkv"), dir: t.TempDir()}
+	output(t, "go", "-C", "../..", "build", "-o", s.binary, "./cmd/spotkv")
+	up := exec.CommandContext(t.Context(), s.binary, "sim", "up", "--dir", s.dir, "--port", "0", "--allow-flush")
+	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
+	up.Stderr = os.Stderr
+	stdout, err := up.StdoutPipe()
+	check(t, errors.Join(err, up.Start()))
+	t.Cleanup(func() { _ = up.Wait() })
+	for lines := bufio.NewScanner(stdout); lines.Scan(); {
+		if words := strings.Fields(lines.Text()); strings.HasPrefix(lines.Text(), "ready") {
+			s.addr = words[len(words)-1]
+			go func() { _, _ = io.Copy(os.Stdout, stdout) }()
+			return s
+		}
+	}
+	t.Fatal("the cluster did not start")
+	return nil
+}
+
+func (s *sim) query(verb string, answer any) {
+	check(s.t, json.Unmarshal([]byte(output(s.t, s.binary, "sim", verb, "--dir", s.dir, "--json")), answer))
+}
+
+// reclaimPool returns once a pool's machines are gone and every shard is healthy.
+func (s *sim) reclaimPool() {
+	type machine struct{ Role, Pool, State string }
+	var machines []machine
+	s.query("machines", &machines)
+	pool := machines[slices.IndexFunc(machines, func(m machine) bool { return m.Role == "spot" })].Pool
+	output(s.t, s.binary, "sim", "reclaim", "--dir", s.dir, "--pool", pool, "--notice", notice.String())
+	for began, good := time.Now(), 0; good < 3; time.Sleep(time.Second) { // a status may be 2 s old
+		var status struct{ Shards struct{ Total, Healthy int } }
+		s.query("machines", &machines)
+		s.query("status", &status)
+		left := slices.ContainsFunc(machines, func(m machine) bool { return m.Pool == pool && m.State != "gone" })
+		if good++; left || status.Shards.Healthy < status.Shards.Total {
+			good = 0
+		}
+		if time.Since(began) > patience {
+			s.t.Fatalf("the cluster did not heal: %+v, %+v", status, machines)
+		}
+	}
+}
+
+func output(t *testing.T, name string, args ...string) string {
+	t.Helper()
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(t.Context(), name, args...)
+	cmd.Stderr = &stderr
+	stdout, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s%s", cmd, err, stdout, &stderr)
+	}
+	return string(stdout)
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// expect returns a function that takes a call's results.
+func expect[T any](t *testing.T, want T) func(got T, err error) {
+	return func(got T, err error) {
+		t.Helper()
+		if check(t, err); fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Fatalf("got %.300v, want %.300v", fmt.Sprint(got), fmt.Sprint(want))
+		}
+	}
+}
