@@ -5,11 +5,12 @@ description: |
 fleet:
   pools:
     - {name: m6gd.a, zone: zone-a, family: m6gd, nodes: 3}
-    - {name: c6gd.a, zone: zone-a, family: c6gd, nodes: 2}
-    - {name: r6gd.b, zone: zone-b, family: r6gd, nodes: 2}
+    - {name: c6gd.a, zone: zone-a, family: c6gd, nodes: 1}
+    - {name: r6gd.a, zone: zone-a, family: r6gd, nodes: 2}
     - {name: m5d.b, zone: zone-b, family: m5d, nodes: 2}
-    - {name: c5d.c, zone: zone-c, family: c5d, nodes: 2}
-    - {name: r5d.c, zone: zone-c, family: r5d, nodes: 1}
+    - {name: c5d.b, zone: zone-b, family: c5d, nodes: 1}
+    - {name: m6id.c, zone: zone-c, family: m6id, nodes: 2}
+    - {name: c6id.c, zone: zone-c, family: c6id, nodes: 1}
 links: {node_mbit: 20}
 data: {replicas_per_node: 100, mb_per_node: 40}
 traffic: {rate: 500, keys: 10000}

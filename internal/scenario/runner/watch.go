@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/admin"
@@ -29,7 +30,8 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 		return err
 	}
 	beforeAt := time.Since(r.report.Start)
-	var told, unwell time.Duration
+	// When progress was last told, a shard was last unwell, and healing was last told.
+	var told, unwell, healed time.Duration
 	for due := time.Duration(0); r.sleepUntil(ctx, due); due = time.Since(r.report.Start).Truncate(sampleEvery) + sampleEvery {
 		at := time.Since(r.report.Start)
 		snapshot, err := r.sim.Snapshot()
@@ -41,19 +43,19 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 		sample.Links = linkUse(before, snapshot, at-beforeAt)
 		before, beforeAt = snapshot, at
 		r.record(sample, status)
-		recovered := provider.Healthy(status) && unwell > 0 && unwell == r.report.Samples[len(r.report.Samples)-2].At
 		if due >= told+tellEvery {
 			told = due.Truncate(tellEvery)
 			r.tell(sample)
-		} else if recovered {
-			r.say("  every shard is healthy again")
 		}
 		if !provider.Healthy(status) {
 			unwell = at
+		} else if step := r.stepBefore(at); step > healed && unwell > step {
+			healed = at
+			r.say("  every shard is healthy again")
 		}
 		select {
 		case <-played:
-			if at >= max(unwell, r.lastStep())+steadyFor || at >= r.plan.Duration+r.HealWithin {
+			if at >= max(unwell, r.stepBefore(at))+steadyFor || at >= r.plan.Duration+r.HealWithin {
 				return nil
 			}
 		default:
@@ -62,11 +64,13 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 	return nil
 }
 
-func (r *run) lastStep() time.Duration {
-	if len(r.plan.Steps) == 0 {
-		return 0
+// stepBefore returns the time of the last step up to some time, or zero.
+func (r *run) stepBefore(at time.Duration) time.Duration {
+	steps := r.plan.Steps
+	if n := sort.Search(len(steps), func(i int) bool { return steps[i].At > at }); n > 0 {
+		return steps[n-1].At
 	}
-	return r.plan.Steps[len(r.plan.Steps)-1].At
+	return 0
 }
 
 func (r *run) record(sample report.Sample, status *admin.Status) {
