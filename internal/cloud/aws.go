@@ -32,7 +32,8 @@ func AWS(url string) Provider {
 
 func (a amazon) get(ctx context.Context, path string) (item string, found bool, err error) {
 	out, err := a.client.GetMetadata(ctx, &imds.GetMetadataInput{Path: path})
-	if status(err) == http.StatusUnauthorized { // the client has dropped its token
+	// The client drops a rejected token, in an error that hides its status.
+	if err != nil && status(err) == 0 {
 		out, err = a.client.GetMetadata(ctx, &imds.GetMetadataInput{Path: path})
 	}
 	if status(err) == http.StatusNotFound {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -46,7 +47,15 @@ func (p *patientFS) retry(try func() error) error {
 }
 
 func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return p.open(category, func() (vfs.File, error) { return p.FS.Create(name, category) })
+	f, err := p.open(category, func() (vfs.File, error) { return p.FS.Create(name, category) })
+	if err == nil && strings.HasPrefix(p.PathBase(name), "MANIFEST-") {
+		// Pebble syncs a new manifest's name together with the marker that points
+		// to it, so a power loss could keep the marker alone.
+		if err := syncDir(p.FS, p.PathDir(name)); err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+	}
+	return f, err
 }
 
 func (p *patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {

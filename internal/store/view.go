@@ -10,7 +10,7 @@ import (
 )
 
 // view reads the rows as they were at its first use since the last release. It
-// keeps its iterators, since opening one costs more than a read. Unlike
+// keeps its iterators, which saves opening one for each read. Unlike
 // Pebble's snapshots, an iterator also keeps rows that are excised later.
 type view struct {
 	db   *pebble.DB

@@ -1,0 +1,40 @@
+# Pacing copies
+
+## The problem
+
+In a wave every survivor's link is full of copies, and requests wait in the same queue. Unpaced, four copies into a
+20 Mbit/s token bucket took a small request's p99 to 105 ms. A sender cannot cure that alone, as it does not know who else is
+sending to the same receiver. So the receiver grants each chunk.
+
+## Fixed against adaptive
+
+`BenchmarkShaped` (the command is in `docs/copies.md`): four copies at a time into each receiver, and a request every 2 ms,
+through one `tbf` queue of up to 100 ms. "Fixed" pins the path's rate at its ceiling, leaving 90% of the stated link;
+"unpaced" also lifts that and the window. One run of 3 s each, the three variants side by side in their own namespaces,
+on a machine with a load of 30 to 58 on 32 cores. Cells are the share of the link that carried rows, and the requests' p99.
+
+| Link, Mbit/s | Unpaced | Fixed | Adaptive |
+|---|---|---|---|
+| 20, shards of 100 KB | 92%, 105 ms | 89%, 0.2 ms | 87%, 0.2 ms |
+| 200, shards of 100 KB | 93%, 14 ms | 88%, 0.4 ms | 85%, 0.3 ms |
+| 200, shards of 1 MB | 94%, 25 ms | 89%, 0.3 ms | 86%, 0.3 ms |
+| 1,000, shards of 40 MB | 94%, 9.7 ms | 88%, 2.2 ms | 77%, 3.3 ms |
+| 20, rate not told | 91%, 106 ms | 93%, 104 ms | 84%, 2.3 ms |
+| 200, rate not told | 94%, 29 ms | 94%, 24 ms | 80%, 2.6 ms |
+| 1,000, rate not told | 94%, 7.8 ms | 94%, 7.9 ms | 75%, 2.9 ms |
+| 50, shared by 8 receivers that each have 50 | 88%, 102 ms | 94%, 73 ms | 84%, 3.0 ms |
+
+A fixed rate is best when it is right, because the bucket never empties and no queue forms. It is no use when the
+bottleneck is elsewhere. Watching delay must let a queue form to see it, which costs 2 to 3 ms at p99. So both apply: the
+stated rate is the ceiling, and delay lowers it. Where the ceiling was right, adapting cost 2 or 3 points, and 11 at 1 Gbit/s.
+Part of that is the slow start, which a 3 s run overstates; the rest, and the p99 at that speed, we did not separate from
+the machine's load.
+
+## Choices that were reasoned, not measured
+
+- **Round trips, not one-way delay.** They need no common clock, so one shortest trip serves a whole zone, and a copy that
+  starts behind a standing queue does not take that queue for the baseline.
+- **The best trip of a round.** A busy processor delays some chunks; a queue delays them all.
+- **Requests are subtracted from the ceiling.** On a 20 Mbit/s link they take about as much as the 10% left free.
+- **Unused grants are refunded.** A 100 KB copy is under three chunks at 200 Mbit/s, so the last one matters.
+- **Urgent copies bear more delay.** On a shared link they then crowd out other nodes' copies with no coordination.
