@@ -169,7 +169,24 @@ func (r *Report) fleetCharts(axis timeAxis) []chart {
 	for i, bands := range [][]series{machines, copies, states} {
 		charts[i].stack(axis, bands)
 	}
-	return charts
+	return append(charts, r.stragglerChart(axis))
+}
+
+// stragglerChart shows the last few shards, which are too thin a band to see among thousands.
+func (r *Report) stragglerChart(axis timeAxis) chart {
+	lines := []series{{Name: "under five safe copies", Class: "worse"}, {Name: "taking no writes", Class: "bad"}}
+	for _, s := range r.Samples {
+		if s.Shards != nil {
+			lines[0].add(s.At.Seconds(), float64(s.Shards.total()-s.Shards.BySafeCopies[cluster.Copies]))
+			lines[1].add(s.At.Seconds(), float64(s.Shards.Parked+s.Shards.Unavailable))
+		}
+	}
+	c := newChart("Shards in trouble", "down to the last one", 90)
+	_, highest := extent(lines)
+	y := c.logarithmic(0.1, highest)
+	c.YTicks[0].Label = "0" // the decade below one holds only zero
+	c.plot(axis, y, lines)
+	return c
 }
 
 func (r *Report) linkCharts(axis timeAxis) []chart {
