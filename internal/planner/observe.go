@@ -72,6 +72,9 @@ func (p *Planner) resigned(m *machine, r *wire.Report) *bitset.BitSet {
 	for _, id := range r.Resigned {
 		if s := p.shard(id); s != nil {
 			gone.Set(s.index)
+			if s.leader == m {
+				s.resignedAt = p.now
+			}
 		}
 	}
 	for i := range r.Shards {

@@ -24,6 +24,9 @@ type shard struct {
 	id    cluster.ShardID
 	index uint
 
+	// resignedAt is when its leader last said that it no longer leads.
+	resignedAt time.Duration
+
 	term   uint64
 	config cluster.Config
 	// nodes are the machines of config.Members.

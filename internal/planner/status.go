@@ -13,6 +13,9 @@ import (
 const (
 	maxTroubles = 20
 	maxContacts = 5
+	// successionTime is how long a report stands after its leader has resigned. A
+	// handover takes milliseconds, but the two leaders report separately.
+	successionTime = 250 * time.Millisecond
 	// forgetAfter is the silence after which an empty machine is taken to be gone.
 	forgetAfter = time.Minute
 )
@@ -54,15 +57,17 @@ func (s *shard) quorate() bool {
 }
 
 func (p *Planner) examine(s *shard) finding {
-	f := finding{shard: s}
+	f, outgoingFit := finding{shard: s}, true
 	for i, m := range s.nodes {
-		if m.cond == fit && s.votes(i) && !s.behind.Has(i) {
+		sound := m.cond == fit && !s.behind.Has(i)
+		if sound && s.votes(i) {
 			f.safe++
 		}
+		outgoingFit = outgoingFit && (sound || s.config.Members[i].Role != cluster.Outgoing)
 	}
 	switch {
 	case !p.vouched(s) || s.service == wire.ServesNothing:
-	case s.service == wire.ServesWrites && f.safe == cluster.Copies && !s.config.Joint():
+	case s.service == wire.ServesWrites && f.safe == cluster.Copies && outgoingFit && s.config.Voters(cluster.Outgoing) == cluster.Copies:
 		f.state = healthy
 	case !s.quorate(): // an idle leader may not have noticed
 	case s.service == wire.ServesReads:
@@ -76,7 +81,10 @@ func (p *Planner) examine(s *shard) finding {
 // vouched reports whether a shard's last report can still be believed.
 func (p *Planner) vouched(s *shard) bool {
 	m := s.leader
-	return m != nil && !m.silent() && m.cond != dead && m.currentAt != 0 && p.now-m.currentAt < reportTimeout
+	if m == nil {
+		return s.resignedAt != 0 && p.now-s.resignedAt < successionTime
+	}
+	return !m.silent() && m.cond != dead && m.currentAt != 0 && p.now-m.currentAt < reportTimeout
 }
 
 // Status returns the planner's view of its cell.

@@ -34,8 +34,14 @@ func (l *leader) service() wire.Service {
 	return wire.ServesNothing
 }
 
+// accountable reports whether a leader knows enough to report. A new one gives
+// its slower followers a moment, or it would call them behind after every election.
+func (l *leader) accountable() bool {
+	return l.ready() && (l.r.now()-l.since >= lazyInterval || l.members(func(f *follower) bool { return f.able() && f.match < l.first }) == 0)
+}
+
 func (l *leader) updateAccount() {
-	if !l.ready() {
+	if !l.accountable() {
 		return
 	}
 	a := &l.account
@@ -93,7 +99,7 @@ func (h *Host) Report(report *wire.Report) {
 	for _, shard := range shards {
 		if r := h.running(shard); r == nil || r.leader == nil {
 			report.Resigned = append(report.Resigned, shard)
-		} else if r.leader.ready() {
+		} else if r.leader.accountable() {
 			report.Shards = append(report.Shards, r.leader.report())
 		}
 	}

@@ -26,6 +26,7 @@ type leader struct {
 	followers []follower
 	// progressed is when it last applied an entry or had none to wait for.
 	progressed time.Duration
+	since      time.Duration
 
 	writes
 	reads
@@ -46,7 +47,7 @@ type leader struct {
 // lead starts a term in office. Raft has just appended its first entry.
 func (r *Replica) lead(term uint64) {
 	last := r.log.last()
-	l := &leader{r: r, term: term, first: last, last: last, cold: r.election.ballot.cold, progressed: r.now()}
+	l := &leader{r: r, term: term, first: last, last: last, cold: r.election.ballot.cold, progressed: r.now(), since: r.now()}
 	l.lastWrite, l.configIndex = last, last
 	r.leader = l
 	l.onConfig(&r.state.Config)
