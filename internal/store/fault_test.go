@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -97,6 +98,9 @@ func filesUnder(t *testing.T, fs vfs.FS, dir string) (paths []string) {
 	for _, name := range names {
 		path := fs.PathJoin(dir, name)
 		info, err := fs.Stat(path)
+		if errors.Is(err, os.ErrNotExist) {
+			continue // a running store deleted it
+		}
 		if must(t, err); info.IsDir() {
 			paths = append(paths, filesUnder(t, fs, path)...)
 		} else {
