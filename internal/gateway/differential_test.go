@@ -16,14 +16,12 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/command"
-	"github.com/spotkv/spotkv/internal/command/commandtest"
 	"github.com/spotkv/spotkv/internal/resp"
 )
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the comparison with Valkey")
 	seeds     = flag.Uint64("seeds", 8, "how many seeds to compare with Valkey")
-	running   = flag.String("gateway", "", "compare the gateway at this address instead, DELETING ALL ITS KEYS")
 )
 
 // In a template, each capital stands for a word drawn from its list, and each
@@ -170,11 +168,7 @@ func startValkey(t *testing.T) *peer {
 
 func TestRepliesMatchValkey(t *testing.T) {
 	valkey := startValkey(t)
-	addr := *running
-	if addr == "" {
-		addr, _ = start(t, commandtest.NewCluster(16), Options{AllowFlush: true})
-	}
-	ours := dial(t, addr)
+	ours := dial(t, target(t))
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		for _, proto := range []string{"2", "3"} {
 			for _, p := range []*peer{valkey, ours} {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"flag"
 	"io"
 	"net"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/command/commandtest"
 	"github.com/spotkv/spotkv/internal/resp"
 )
 
@@ -32,6 +34,17 @@ func start(t testing.TB, backend Backend, o Options) (addr string, stop func()) 
 	})
 	t.Cleanup(func() { cancel(); serving.Wait() })
 	return listener.Addr().String(), cancel
+}
+
+var running = flag.String("gateway", "", "compare and benchmark the gateway at this address, DESTROYING ITS KEYS")
+
+// target returns the gateway named by the flag, or one over a cluster in memory.
+func target(t testing.TB) string {
+	if *running != "" {
+		return *running
+	}
+	addr, _ := start(t, commandtest.NewCluster(256), Options{AllowFlush: true})
+	return addr
 }
 
 // peer is a client that shows replies as they are.

@@ -194,11 +194,11 @@ func TestAClientThatNeverReadsIsHeldBack(t *testing.T) {
 	eventually(t, "the memory freed", func() bool { return other.infoField("mem_clients_normal") == 0 })
 }
 
-// BenchmarkPipeline counts the evaluation and the client too, so it understates the gateway.
+// BenchmarkPipeline sends 70% reads on Zipf keys, over eight connections for each processor.
 func BenchmarkPipeline(b *testing.B) {
 	for _, depth := range []int{1, 32, 512} {
 		b.Run(fmt.Sprint("depth ", depth), func(b *testing.B) {
-			addr, _ := start(b, commandtest.NewCluster(256), Options{})
+			addr := target(b)
 			b.SetParallelism(8)
 			b.ReportAllocs()
 			b.RunParallel(func(pb *testing.PB) {
@@ -215,7 +215,9 @@ func BenchmarkPipeline(b *testing.B) {
 					}
 					p.write(packet)
 					for range n {
-						p.raw()
+						if reply := p.raw(); resp.Kind(reply[0]) == resp.Failure {
+							b.Errorf("%s", reply)
+						}
 					}
 				}
 			})
