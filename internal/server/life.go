@@ -22,6 +22,9 @@ import (
 // linger is how long a terminating node stays once empty, for its last frames to leave.
 const linger = 250 * time.Millisecond
 
+// slowStep is the length of a step that is worth a warning.
+const slowStep = 100 * time.Millisecond
+
 // life is one node, from opening its data to closing it.
 type life struct {
 	server  *Server
@@ -119,6 +122,9 @@ func (l *life) loop(ctx context.Context) error {
 			l.node.Receive(f)
 		}
 		wake := l.node.Flush()
+		if took := time.Since(t); took > slowStep {
+			l.server.config.Log.Warn("a step held up every shard", "took", took, "frames", len(m.frames), "calls", len(m.calls))
+		}
 		if err := cmp.Or(l.store.Err(), l.node.Err()); err != nil {
 			return err
 		}

@@ -126,6 +126,7 @@ func (r *run) fill(ctx context.Context) (err error) {
 	if err := r.withProgress(func() error { return r.generator.Preload(ctx) }); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
+	provider.Settle(ctx, r.opts.Dir)
 	if err := r.awaitHealthy(ctx); err != nil {
 		return err
 	}
