@@ -10,7 +10,9 @@ fleet:
     - {name: m6id.c, zone: zone-c, family: m6id, nodes: 2}
     - {name: c6id.c, zone: zone-c, family: c6id, nodes: 1}
     - {name: r6id.c, zone: zone-c, family: r6id, nodes: 1}
-data: {replicas_per_node: 25, mb_per_node: 4}
+# A notice of 30 s becomes 7.5 s, and emptying a node through its own link takes 4/3 of that.
+links: {node_mbit: 8}
+data: {replicas_per_node: 25, mb_per_node: 10}
 traffic: {rate: 200, keys: 2000}
 speed: 4
 heal_within: 90s
