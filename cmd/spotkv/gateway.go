@@ -2,23 +2,16 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"fmt"
-	"log/slog"
-	"net"
-	"os"
-	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/dispatch"
 	"github.com/spotkv/spotkv/internal/gateway"
+	"github.com/spotkv/spotkv/internal/monitor"
 )
 
-const (
-	passwordVariable = "SPOTKV_PASSWORD"
-	maxPassword      = 1024
-)
+const passwordVariable = "SPOTKV_PASSWORD"
 
 type gatewayCommand struct {
 	Listen       string        `default:"127.0.0.1:6379" placeholder:"HOST:PORT" help:"Where clients connect."`
@@ -33,6 +26,7 @@ type gatewayCommand struct {
 	Successor    string        `placeholder:"HOST:PORT" help:"Another gateway, to which willing clients are sent when this one stops."`
 	MaxClients   uint16        `default:"10000" help:"The most connections."`
 	MemoryMB     uint32        `name:"memory-mb" default:"1024" help:"The most memory for requests and unread replies."`
+	serviceFlags
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
@@ -40,7 +34,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := c.listen()
+	listener, err := listen(c.Listen, c.ListenFD)
 	if err != nil {
 		return err
 	}
@@ -48,62 +42,41 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err := options.Check(listener.Addr()); err != nil {
 		return err
 	}
+	var found atomic.Bool
+	metrics := monitor.NewRegistry(version())
+	options.Metrics = metrics
+	port, err := c.monitor(monitor.Process{
+		Metrics: metrics, Status: statusFrom(c.Seed, c.SecretFile), Healthy: func() error { return nil },
+		Ready: func() error {
+			if !found.Load() || ctx.Err() != nil {
+				return errors.New("the gateway is looking for the cluster, or stopping")
+			}
+			return nil
+		},
+	}, options.Log)
+	if err != nil {
+		return err
+	}
+	defer port.Close()
 	options.Log.Info("looking for the cluster", "seeds", c.Seed)
 	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{Seeds: c.Seed, SecretFile: c.SecretFile, Hold: c.Hold, Log: options.Log})
 	if err != nil {
 		return err
 	}
 	defer dispatcher.Close()
-	options.Log.Info("gateway ready", "addr", listener.Addr(), "shards", dispatcher.Spec().Shards)
+	found.Store(true)
+	options.Log.Info("gateway ready", "addr", listener.Addr().String(), "shards", dispatcher.Spec().Shards)
 	return gateway.Serve(ctx, listener, dispatcher, options)
-}
-
-func (c *gatewayCommand) listen() (net.Listener, error) {
-	if c.ListenFD == 0 {
-		return net.Listen("tcp", c.Listen)
-	}
-	inherited := os.NewFile(uintptr(c.ListenFD), "--listen-fd")
-	defer inherited.Close()
-	return net.FileListener(inherited)
 }
 
 func (c *gatewayCommand) options() (o gateway.Options, err error) {
 	o = gateway.Options{
-		Password: os.Getenv(passwordVariable), AllowFlush: c.AllowFlush, Successor: c.Successor,
-		MaxClients: int(c.MaxClients), Memory: int64(c.MemoryMB) << 20, Log: slog.Default(),
+		AllowFlush: c.AllowFlush, Successor: c.Successor,
+		MaxClients: int(c.MaxClients), Memory: int64(c.MemoryMB) << 20, Log: c.logger(),
 	}
-	if c.PasswordFile != "" {
-		if o.Password, err = readPassword(c.PasswordFile); err != nil {
-			return o, fmt.Errorf("read the password in %s: %w", c.PasswordFile, err)
-		}
+	if o.Password, err = password(c.PasswordFile, passwordVariable); err != nil {
+		return o, err
 	}
-	if len(o.Password) > maxPassword {
-		return o, fmt.Errorf("the password is longer than %d bytes", maxPassword)
-	}
-	if c.TLSCert != "" {
-		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
-		if err != nil {
-			return o, fmt.Errorf("load the TLS certificate: %w", err)
-		}
-		o.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
-	}
-	return o, nil
-}
-
-// readPassword ignores what editors add: a byte order mark and the last line's end.
-func readPassword(path string) (string, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return "", err
-	}
-	password := strings.TrimRight(strings.TrimPrefix(string(content), "\uFEFF"), "\r\n")
-	switch {
-	case password == "":
-		return "", errors.New("the file is empty")
-	case strings.Contains(password, "\x00"):
-		return "", errors.New("the file has zero bytes; save it as UTF-8, not UTF-16")
-	case strings.ContainsAny(password, "\r\n"):
-		return "", errors.New("the file has more than one line")
-	}
-	return password, nil
+	o.TLS, err = serverTLS(c.TLSCert, c.TLSKey)
+	return o, err
 }

@@ -21,9 +21,11 @@ type commands struct {
 	// Operating one.
 	Status  statusCommand  `cmd:"" help:"Show the state of the shards and machines."`
 	Locate  locateCommand  `cmd:"" help:"Show which machines hold a key."`
+	Wait    waitCommand    `cmd:"" help:"Wait until every shard is healthy."`
 	Drain   drainCommand   `cmd:"" help:"Move every replica off a machine."`
 	Recover recoverCommand `cmd:"" help:"Rebuild shards whose majority is lost for good."`
 	Secret  secretCommand  `cmd:"" help:"Generate the secret that protects a cluster."`
+	Version versionCommand `cmd:"" help:"Show the release."`
 
 	// Trying one out.
 	Bench benchCommand `cmd:"" help:"Measure throughput and latency, checking every answer."`

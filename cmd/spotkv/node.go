@@ -18,6 +18,7 @@ import (
 	"github.com/spotkv/spotkv/internal/cloud"
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/command"
+	"github.com/spotkv/spotkv/internal/monitor"
 	"github.com/spotkv/spotkv/internal/node"
 	"github.com/spotkv/spotkv/internal/server"
 )
@@ -25,6 +26,8 @@ import (
 const (
 	// terminationNotice is what SIGTERM stands for.
 	terminationNotice = 30 * time.Second
+	// stepDownLimit is how long SIGUSR1 waits for leadership to be handed over.
+	stepDownLimit = 5 * time.Second
 	// maxNodeThreads is more than a node can keep busy; further ones would only spin.
 	maxNodeThreads = 8
 	minMemoryMB    = 64
@@ -34,22 +37,22 @@ const (
 var clouds = map[string]func(url string) cloud.Provider{"aws": cloud.AWS, "gcp": cloud.GCP, "azure": cloud.Azure}
 
 type nodeCommand struct {
-	Dir         string     `required:"" placeholder:"DIR" help:"Directory for the node's data. An empty one makes a new node."`
-	Listen      string     `required:"" placeholder:"HOST:PORT" help:"Address to listen on."`
-	Advertise   string     `placeholder:"HOST:PORT" help:"Address at which others reach this node, if not --listen."`
-	Name        string     `help:"Name to show in the status. Defaults to the address."`
-	Pool        string     `help:"Group of machines that tend to be reclaimed together. With --cloud, defaults to the machine's type and zone."`
-	Zone        string     `help:"Availability zone. With --cloud, defaults to the machine's."`
-	Family      string     `help:"Instance family, to spread replicas over."`
-	OnDemand    bool       `help:"This machine is not a spot machine."`
-	Seed        []string   `placeholder:"ADDR" help:"Nodes to join through. Without any, this node waits to be a seed."`
-	SecretFile  string     `placeholder:"FILE" help:"The cluster's secret, required off loopback."`
-	LinkMbit    float64    `placeholder:"M" help:"The machine's bandwidth each way, in Mbit/s. Copies stay below it."`
-	CapacityMB  int64      `name:"capacity-mb" placeholder:"N" help:"Most MiB of replicas to hold. Defaults to what the disk allows."`
-	MemoryMB    int64      `name:"memory-mb" default:"1024" help:"MiB of memory to aim to stay within."`
-	Cloud       string     `placeholder:"aws|gcp|azure" help:"Cloud whose metadata service gives reclamation notices."`
-	MetadataURL string     `name:"metadata-url" placeholder:"URL" help:"Address of the metadata service, if not the cloud's usual one."`
-	LogLevel    slog.Level `default:"info" help:"One of debug, info, warn and error."`
+	Dir         string   `required:"" placeholder:"DIR" help:"Directory for the node's data. An empty one makes a new node."`
+	Listen      string   `required:"" placeholder:"HOST:PORT" help:"Address to listen on."`
+	Advertise   string   `placeholder:"HOST:PORT" help:"Address at which others reach this node, if not --listen."`
+	Name        string   `help:"Name to show in the status. Defaults to the address."`
+	Pool        string   `help:"Group of machines that tend to be reclaimed together. With --cloud, defaults to the machine's type and zone."`
+	Zone        string   `help:"Availability zone. With --cloud, defaults to the machine's."`
+	Family      string   `help:"Instance family, to spread replicas over."`
+	OnDemand    bool     `help:"This machine is not a spot machine."`
+	Seed        []string `placeholder:"ADDR" help:"Nodes to join through. Without any, this node waits to be a seed."`
+	SecretFile  string   `placeholder:"FILE" help:"The cluster's secret, required off loopback."`
+	LinkMbit    float64  `placeholder:"M" help:"The machine's bandwidth each way, in Mbit/s. Copies stay below it."`
+	CapacityMB  int64    `name:"capacity-mb" placeholder:"N" help:"Most MiB of replicas to hold. Defaults to what the disk allows."`
+	MemoryMB    int64    `name:"memory-mb" default:"1024" help:"MiB of memory to aim to stay within."`
+	Cloud       string   `placeholder:"aws|gcp|azure" help:"Cloud whose metadata service gives reclamation notices."`
+	MetadataURL string   `name:"metadata-url" placeholder:"URL" help:"Address of the metadata service, if not the cloud's usual one."`
+	serviceFlags
 }
 
 func (c *nodeCommand) check() error {
@@ -108,10 +111,10 @@ func (c *nodeCommand) Run() error {
 		return err
 	}
 	signals := make(chan os.Signal, 2)
-	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM, syscall.SIGUSR1)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
+	log := c.logger()
 	var provider cloud.Provider
 	if c.Cloud != "" {
 		provider = clouds[c.Cloud](c.MetadataURL)
@@ -133,9 +136,24 @@ func (c *nodeCommand) Run() error {
 			OnDemand: c.OnDemand, LinkRate: int64(c.LinkMbit * 1e6 / 8), Capacity: c.CapacityMB << 20,
 		}},
 	})
+	metrics := monitor.NewRegistry(version())
+	metrics.MustRegister(s)
+	port, err := c.monitor(monitor.Process{
+		Metrics: metrics, Healthy: s.Healthy, Ready: s.Ready,
+		Status: statusFrom(append([]string{cmp.Or(c.Advertise, c.Listen)}, c.Seed...), c.SecretFile),
+	}, log)
+	if err != nil {
+		return err
+	}
+	defer port.Close()
 	if provider != nil {
 		go cloud.Watch(ctx, provider, log, s.Notify)
 	}
+	return supervise(ctx, s, signals, log)
+}
+
+// supervise runs the server until it ends, or a signal ends it.
+func supervise(ctx context.Context, s *server.Server, signals <-chan os.Signal, log *slog.Logger) error {
 	ended := make(chan error, 1)
 	go func() { ended <- s.Run(ctx) }()
 	var overdue <-chan time.Time
@@ -146,10 +164,15 @@ func (c *nodeCommand) Run() error {
 		case <-overdue:
 			return errors.New("the node did not stop in time; its disk may be hung or full")
 		case received := <-signals:
-			if received == os.Interrupt {
+			switch {
+			case received == os.Interrupt:
 				return nil // stopping at any moment is safe, and a hung disk must not delay it
-			}
-			if overdue == nil {
+			case overdue != nil:
+			case received == syscall.SIGUSR1:
+				log.Info("stopping for a restart; handing over leadership first", "within", stepDownLimit)
+				s.StepDown(stepDownLimit)
+				overdue = time.After(stepDownLimit + 2*time.Second)
+			default:
 				log.Info("terminating; handing over the replicas first", "within", terminationNotice)
 				s.Terminate(terminationNotice)
 				overdue = time.After(terminationNotice + 2*time.Second)

@@ -58,9 +58,9 @@ func (c *simMachinesCommand) Run() error {
 			return printIndented(snapshot.Machines)
 		}
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "ID\tROLE\tPOOL\tZONE\tSTATE\tPID")
+		fmt.Fprintln(table, "ID\tROLE\tPOOL\tZONE\tSTATE\tPID\tHTTP")
 		for _, m := range snapshot.Machines {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\n", m.ID, m.Role, m.Pool, m.Zone, m.State, m.PID)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\n", m.ID, m.Role, m.Pool, m.Zone, m.State, m.PID, m.HTTP)
 		}
 		return table.Flush()
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
@@ -68,6 +69,10 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 	}
 	// The wait fails only when the simulation is over, and Stop then says why.
 	if sim.AwaitHealthy(ctx, printLine) == nil {
+		if snapshot, err := sim.Snapshot(); err == nil {
+			gateway := slices.IndexFunc(snapshot.Machines, func(m provider.Machine) bool { return m.Role == provider.Gateway })
+			fmt.Printf("status page: http://%s/\n", snapshot.Machines[gateway].HTTP)
+		}
 		fmt.Printf("ready: every shard is healthy, and the gateway is on %s\n", sim.Gateways[0])
 	}
 	select {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/command"
 	"github.com/spotkv/spotkv/internal/resp"
@@ -24,6 +25,7 @@ type lane struct {
 	sent      int  // how many of ops are in flight
 	write     bool // whether the call in flight is a write
 	scheduled bool
+	sentAt    time.Duration // since the server started
 	done      func(router.Result)
 }
 
@@ -53,13 +55,18 @@ func (p *pipeline) schedule(l *lane) {
 
 // takeCalls starts a call for each ready lane that has something to send.
 func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
+	var now time.Duration
 	for _, l := range p.ready {
 		l.scheduled = false
 		if len(l.ops) == 0 {
 			delete(p.lanes, l.hash)
 			keep(&p.spareLanes, l)
 		} else if next := l.ops[0] == p.ops.Front() && !p.backedUp(); next || !l.ops[0].large {
+			if now == 0 {
+				now = time.Since(p.server.started)
+			}
 			body := l.takeRun(next)
+			l.sentAt = now
 			calls = append(calls, router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Body: body, Done: l.done})
 		}
 	}
@@ -97,6 +104,7 @@ func (l *lane) takeRun(next bool) []byte {
 func (p *pipeline) finish(l *lane, result router.Result) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.server.callTimes.observe(l.write, time.Since(p.server.started)-l.sentAt)
 	if result.Err == nil {
 		p.distribute(l, result.Body)
 	} else {

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/router"
 )
@@ -55,6 +57,8 @@ type Options struct {
 	// half of it on, the heaviest clients wait; beyond it, commands are refused.
 	Memory int64
 	Log    *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
 }
 
 // Check says why the options do not suit a listening address.
@@ -79,9 +83,10 @@ type server struct {
 	started  time.Time
 	scripts  *scriptCache
 
-	held     atomic.Int64 // bytes, as the pipelines last reported them
-	commands atomic.Int64
-	failures [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
+	held      atomic.Int64 // bytes, as the pipelines last reported them
+	commands  atomic.Int64
+	failures  [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
+	callTimes callTimes
 
 	mu       sync.Mutex
 	sessions map[int64]*session
@@ -108,6 +113,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 		Options: o, backend: backend, spec: backend.Spec(), password: sha256.Sum256([]byte(o.Password)),
 		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{},
 	}
+	s.registerMetrics()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var running sync.WaitGroup
 	for {

@@ -15,9 +15,10 @@ const maxExits = 1000
 
 // fleet is every machine that the provider has started.
 type fleet struct {
-	opts  Options
-	net   network.Network
-	trash trash
+	opts   Options
+	net    network.Network
+	trash  trash
+	porter *porter
 	// seeds are the addresses of the first on-demand machines.
 	seeds []string
 	// say tells the user something.

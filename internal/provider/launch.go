@@ -21,7 +21,7 @@ var ServeArgs = []string{"sim", "provider"}
 // closes, which happens however its parent ends.
 type order struct {
 	Options
-	// Doors are the addresses of the listeners it inherits.
+	// Doors are the addresses of the listeners it inherits. The porter's socket follows them.
 	Doors    []string
 	Isolated bool
 }
@@ -104,8 +104,13 @@ func Launch(ctx context.Context, opts Options, say func(string)) (_ *Sim, err er
 func (s *Sim) start(ctx context.Context, o order, attr *syscall.SysProcAttr, doors []*os.File, say func(string)) error {
 	// Its own process group keeps a terminal's Ctrl-C from reaching the nodes.
 	attr.Setpgid = true
+	ports, err := servePorts()
+	if err != nil {
+		return err
+	}
+	defer ports.Close()
 	cmd := exec.Command(o.Binary, ServeArgs...)
-	cmd.SysProcAttr, cmd.ExtraFiles, cmd.Stderr = attr, doors, os.Stderr
+	cmd.SysProcAttr, cmd.ExtraFiles, cmd.Stderr = attr, append(doors, ports), os.Stderr
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
 		return err

@@ -72,7 +72,7 @@ func (m *machine) publish() {
 		view.State = Doomed
 	}
 	if m.process != nil {
-		view.PID = m.process.Pid
+		view.PID, view.HTTP = m.process.Pid, m.process.http
 	}
 	m.view.Store(&view)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -23,6 +24,7 @@ const (
 type process struct {
 	*os.Process
 	ended chan struct{}
+	http  string
 }
 
 func (m *machine) command() *exec.Cmd {
@@ -75,12 +77,21 @@ func (m *machine) start() error {
 			return err
 		}
 	}
+	port, http, err := m.fleet.porter.listen()
+	if err != nil {
+		return fmt.Errorf("get a port on the host: %w", err)
+	}
+	defer port.Close()
 	cmd := m.command()
+	cmd.Args = append(cmd.Args, "--http-fd", strconv.Itoa(firstExtraFD+len(cmd.ExtraFiles)))
+	cmd.ExtraFiles = append(cmd.ExtraFiles, port)
+	// The user's settings are for a real cluster.
+	cmd.Env = slices.DeleteFunc(cmd.Environ(), func(v string) bool { return strings.HasPrefix(v, "SPOTKV_") })
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dieWithParent()
 	if err := m.fleet.net.Enter(m.host, cmd.Start); err != nil {
 		return fmt.Errorf("start its process: %w", err)
 	}
-	p := &process{cmd.Process, make(chan struct{})}
+	p := &process{cmd.Process, make(chan struct{}), http}
 	m.process = p
 	go func() {
 		_ = cmd.Wait()

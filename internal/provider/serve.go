@@ -108,6 +108,9 @@ func (f *fleet) prepare(o order) (err error) {
 		syscall.CloseOnExec(firstExtraFD + i) // only its gateway is to have it
 		doors = append(doors, &door{addr, os.NewFile(uintptr(firstExtraFD+i), addr)})
 	}
+	if f.porter, err = newPorter(os.NewFile(uintptr(firstExtraFD+len(doors)), "porter")); err != nil {
+		return err
+	}
 	f.founded.Store(f.record.Founded)
 	if err := f.order(doors); err != nil || !f.record.Founded {
 		return err

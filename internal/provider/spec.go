@@ -105,6 +105,8 @@ type Machine struct {
 	Data string `json:"data"`
 	Log  string `json:"log"`
 	Addr string `json:"addr"`
+	// HTTP is where the host reaches the process's status page, metrics and profiles. It changes at each start.
+	HTTP string `json:"http,omitempty"`
 }
 
 // Options say what to start.

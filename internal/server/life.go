@@ -106,7 +106,8 @@ func (l *life) loop(ctx context.Context) error {
 	timer := time.AfterFunc(time.Hour, l.inbox.signal)
 	defer timer.Stop()
 	var m mail
-	var armed time.Duration
+	var armed, publishAt time.Duration
+	counts := &l.server.counts
 	for {
 		m = l.inbox.swap(m)
 		if ctx.Err() != nil {
@@ -119,6 +120,8 @@ func (l *life) loop(ctx context.Context) error {
 			call()
 		}
 		for _, f := range m.frames {
+			counts.framesIn++
+			counts.requests += uint64(len(f.Requests))
 			l.node.Receive(f)
 		}
 		wake := l.node.Flush()
@@ -128,6 +131,11 @@ func (l *life) loop(ctx context.Context) error {
 		if err := cmp.Or(l.store.Err(), l.node.Err()); err != nil {
 			return err
 		}
+		if now.Mono >= publishAt {
+			l.publish(t)
+			publishAt = now.Mono.Truncate(readingInterval) + readingInterval
+		}
+		wake = min(wake, publishAt)
 		if !l.stopAt.IsZero() {
 			if l.timeToStop(t) {
 				return nil
@@ -139,13 +147,15 @@ func (l *life) loop(ctx context.Context) error {
 			armed = wake
 			timer.Reset(wake - time.Since(l.epoch))
 		}
+		counts.busy += time.Since(t)
 		<-l.inbox.wake
 	}
 }
 
 func (l *life) timeToStop(now time.Time) bool {
 	empty := l.node.Empty()
-	if soon := now.Add(linger); empty && soon.Before(l.stopAt) {
+	done := empty || (l.server.notices.restarting() && l.node.Stats().Leaders == 0)
+	if soon := now.Add(linger); done && soon.Before(l.stopAt) {
 		l.stopAt = soon
 	}
 	if now.Before(l.stopAt) {
@@ -156,9 +166,9 @@ func (l *life) timeToStop(now time.Time) bool {
 }
 
 func (l *life) notify() {
-	notice, terminating := l.server.notices.current()
-	if terminating && l.stopAt.IsZero() {
-		l.stopAt = l.server.notices.terminate // never changes once set
+	notice, stopAt := l.server.notices.current()
+	if l.stopAt.IsZero() {
+		l.stopAt = stopAt
 	}
 	l.node.Notify(notice)
 }
@@ -166,6 +176,7 @@ func (l *life) notify() {
 // Send implements wire.Network. After a failed read, nothing may leave.
 func (l *life) Send(to cluster.Contact, f *wire.Frame) {
 	if l.store.Err() == nil {
+		l.server.counts.framesOut++
 		l.sent.Add(int64(frameBytes(f)))
 		l.network.Send(to, f)
 	}

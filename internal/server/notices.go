@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -11,9 +12,9 @@ import (
 // for a node that starts afresh.
 type notices struct {
 	mu sync.Mutex
-	// cloud and terminate are deadlines, or zero.
-	cloud, terminate time.Time
-	atRisk           bool
+	// These are deadlines, or zero. At most one of terminate and restart is set.
+	cloud, terminate, restart time.Time
+	atRisk                    bool
 	// changed is called after each change.
 	changed func()
 }
@@ -26,17 +27,23 @@ func (n *notices) update(change func()) {
 	}
 }
 
-// current returns the notice to give a node, and whether it was asked to terminate.
-func (n *notices) current() (notice node.Notice, terminating bool) {
+// current returns the notice to give a node, and when it must stop, if it must.
+func (n *notices) current() (notice node.Notice, stopAt time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	notice.AtRisk = n.atRisk
+	notice.AtRisk = n.atRisk || !n.restart.IsZero() // which sheds leadership and nothing else
 	for _, deadline := range []time.Time{n.cloud, n.terminate} {
 		if left := max(time.Until(deadline), 0); !deadline.IsZero() && (!notice.Doomed || left < notice.Left) {
 			notice.Doomed, notice.Left = true, left
 		}
 	}
-	return notice, !n.terminate.IsZero()
+	return notice, cmp.Or(n.terminate, n.restart)
+}
+
+func (n *notices) restarting() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.restart.IsZero()
 }
 
 // Notify passes on the cloud's latest word. Any goroutine may call it.
@@ -54,8 +61,19 @@ func (s *Server) Notify(notice node.Notice) {
 func (s *Server) Terminate(left time.Duration) {
 	n := &s.notices
 	n.update(func() {
-		if n.terminate.IsZero() {
+		if n.terminate.IsZero() && n.restart.IsZero() {
 			n.terminate = time.Now().Add(left)
+		}
+	})
+}
+
+// StepDown is for a node that will be back in moments with its data, and so
+// keeps its replicas. Run returns once it leads no shard, or the time is up.
+func (s *Server) StepDown(left time.Duration) {
+	n := &s.notices
+	n.update(func() {
+		if n.terminate.IsZero() && n.restart.IsZero() {
+			n.restart = time.Now().Add(left)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,6 +40,7 @@ type machine interface {
 	Empty() bool
 	Self() cluster.Machine
 	Spec() cluster.Spec
+	Stats() node.Stats
 }
 
 // Server runs one node after another in a directory: a new one takes over when
@@ -46,6 +48,8 @@ type machine interface {
 type Server struct {
 	config  Config
 	notices notices
+	counts  counts
+	reading atomic.Pointer[reading]
 
 	fs      vfs.FS
 	newNode func(node.Options, node.Env, disk.Contents, cluster.Now) (machine, error)

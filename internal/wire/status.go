@@ -42,6 +42,10 @@ type MachineStatus struct {
 	Leaders  int     `json:"leaders"`
 	Bytes    int64   `json:"bytes"`
 	Load     float64 `json:"load"`
+	// Room is how many more bytes it would take: zero if unknown, negative if none.
+	Room int64 `json:"room"`
+	// Incoming counts the copies that it has yet to receive.
+	Incoming int `json:"incoming"`
 }
 
 // Trouble says what ails a shard, and why it is not yet mended.

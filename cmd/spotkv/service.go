@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"sync"
+
+	"github.com/spotkv/spotkv/internal/admin"
+	"github.com/spotkv/spotkv/internal/monitor"
+)
+
+const (
+	httpPasswordVariable = "SPOTKV_HTTP_PASSWORD"
+	maxPassword          = 1024
+)
+
+// serviceFlags are the flags that a node and a gateway have in common.
+type serviceFlags struct {
+	LogLevel         slog.Level `default:"info" help:"One of debug, info, warn and error."`
+	LogFormat        string     `default:"text" enum:"text,json" help:"One of text and json."`
+	HTTP             string     `name:"http" placeholder:"HOST:PORT" help:"Serve the status page, metrics, health checks and profiles here."`
+	HTTPFD           uint       `name:"http-fd" placeholder:"N" help:"Serve them on an inherited listening socket instead."`
+	HTTPPasswordFile string     `name:"http-password-file" placeholder:"FILE" help:"Their password, unless it is in SPOTKV_HTTP_PASSWORD. Needed off loopback."`
+	HTTPTLSCert      string     `name:"http-tls-cert" and:"http-tls" placeholder:"FILE" help:"A PEM certificate chain, to serve them over TLS."`
+	HTTPTLSKey       string     `name:"http-tls-key" and:"http-tls" placeholder:"FILE" help:"That certificate's PEM key."`
+	sizingFlags
+}
+
+// sizingFlags decide the figure for machines wanted.
+type sizingFlags struct {
+	TargetFill float64 `default:"0.7" help:"For machines wanted: how full a machine may be once a whole pool is lost."`
+	TargetOps  float64 `default:"3000" help:"For machines wanted: how many operations a second it may then lead."`
+}
+
+func (f sizingFlags) sizing() admin.Sizing { return admin.Sizing{Fill: f.TargetFill, Ops: f.TargetOps} }
+
+func (f *serviceFlags) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	log := slog.New(slog.NewTextHandler(os.Stderr, options))
+	if f.LogFormat == "json" {
+		log = slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	slog.SetDefault(log) // for libraries
+	return log
+}
+
+// monitor opens the HTTP port, if one is wanted.
+func (f *serviceFlags) monitor(p monitor.Process, log *slog.Logger) (_ io.Closer, err error) {
+	if f.HTTP == "" && f.HTTPFD == 0 {
+		return io.NopCloser(nil), nil
+	}
+	options := monitor.Options{Sizing: f.sizing(), Log: log}
+	if err := options.Sizing.Check(); err != nil {
+		return nil, err
+	}
+	if options.Password, err = password(f.HTTPPasswordFile, httpPasswordVariable); err != nil {
+		return nil, err
+	}
+	if options.TLS, err = serverTLS(f.HTTPTLSCert, f.HTTPTLSKey); err != nil {
+		return nil, err
+	}
+	listener, err := listen(f.HTTP, f.HTTPFD)
+	if err != nil {
+		return nil, fmt.Errorf("open the --http port: %w", err)
+	}
+	port, err := monitor.Start(listener, p, options)
+	if err == nil {
+		log.Info("serving the status page and metrics", "addr", listener.Addr().String())
+	}
+	return port, err
+}
+
+// statusFrom returns a way to ask a cluster for its status.
+func statusFrom(seeds []string, secretFile string) func(context.Context) (*admin.Status, error) {
+	var mu sync.Mutex
+	var client *admin.Client // kept, since it learns of nodes that outlive the seeds
+	return func(ctx context.Context) (_ *admin.Status, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if client == nil {
+			if client, err = admin.Connect(seeds, secretFile); err != nil {
+				return nil, err
+			}
+		}
+		return client.Status(ctx)
+	}
+}
+
+// listen opens an address, or takes over an inherited socket if fd is not zero.
+func listen(addr string, fd uint) (net.Listener, error) {
+	if fd == 0 {
+		return net.Listen("tcp", addr)
+	}
+	inherited := os.NewFile(uintptr(fd), fmt.Sprint("descriptor ", fd))
+	defer inherited.Close()
+	return net.FileListener(inherited)
+}
+
+// serverTLS returns nil if there is no certificate.
+func serverTLS(certFile, keyFile string) (*tls.Config, error) {
+	if certFile == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("load the TLS certificate %s: %w", certFile, err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{certificate}}, nil
+}
+
+// password returns what is in a file, or if none is named, in a variable.
+func password(path, variable string) (text string, err error) {
+	if text = os.Getenv(variable); path != "" {
+		if text, err = readPassword(path); err != nil {
+			return "", fmt.Errorf("read the password in %s: %w", path, err)
+		}
+	}
+	if len(text) > maxPassword {
+		return "", fmt.Errorf("the password is longer than %d bytes", maxPassword)
+	}
+	return text, nil
+}
+
+// readPassword ignores what editors add: a byte order mark and the last line's end.
+func readPassword(path string) (string, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	password := strings.TrimRight(strings.TrimPrefix(string(content), "\uFEFF"), "\r\n")
+	switch {
+	case password == "":
+		return "", errors.New("the file is empty")
+	case strings.Contains(password, "\x00"):
+		return "", errors.New("the file has zero bytes; save it as UTF-8, not UTF-16")
+	case strings.ContainsAny(password, "\r\n"):
+		return "", errors.New("the file has more than one line")
+	}
+	return password, nil
+}

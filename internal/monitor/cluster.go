@@ -1,0 +1,67 @@
+package monitor
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// clusterMetrics describes the whole cluster. It has a path of its own because
+// each scrape asks every planner, so only a few processes should be scraped for it.
+type clusterMetrics struct{ view *view }
+
+// Describe promises nothing, so that registering does not ask the cluster.
+func (clusterMetrics) Describe(chan<- *prometheus.Desc) {}
+
+func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
+	gauge := func(name, help string, labels ...string) func(float64, ...string) {
+		desc := prometheus.NewDesc("spotkv_"+name, help, labels, nil)
+		return func(value float64, labels ...string) {
+			out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels...)
+		}
+	}
+	up := gauge("cluster_up", "1 if any node answered this process.")
+	s, err := c.view.current()
+	if err != nil {
+		up(0)
+		return
+	}
+	up(1)
+
+	shards := gauge("cluster_shards", "Shards, by state.", "state")
+	shards(float64(s.Shards.Healthy), "healthy")
+	shards(float64(s.Shards.Degraded), "degraded")
+	shards(float64(s.Shards.Parked), "parked")
+	shards(float64(s.Shards.Unavailable), "unavailable")
+	bySafeCopies := gauge("cluster_shards_by_safe_copies", "Shards, by their caught-up voters on machines that are staying.", "copies")
+	for copies, n := range s.Shards.BySafeCopies {
+		bySafeCopies(float64(n), strconv.Itoa(copies))
+	}
+	gauge("cluster_copies_in_flight", "Moves of replicas that are ordered and not finished.")(float64(s.Copies))
+	silent := 0
+	for _, cell := range s.Cells {
+		if cell.Planner == 0 {
+			silent++
+		}
+	}
+	gauge("cluster_cells_silent", "Cells whose planner did not answer.")(float64(silent))
+	writable := 0.0
+	if s.Directory == "healthy" || s.Directory == "degraded" {
+		writable = 1
+	}
+	gauge("cluster_directory_writable", "1 if the directory takes writes.")(writable)
+
+	machines := gauge("pool_machines", "A pool's machines, by state.", "pool", "state")
+	wanted := gauge("pool_machines_wanted", "How many staying machines a pool should have.", "pool")
+	bytes := gauge("pool_bytes", "Bytes of replicas in a pool.", "pool")
+	for _, p := range s.Pools {
+		name := string(p.Name)
+		machines(float64(p.Staying), name, "staying")
+		machines(float64(p.Leaving), name, "leaving")
+		machines(float64(p.Silent), name, "silent")
+		bytes(float64(p.Bytes), name)
+		if silent == 0 { // a part of the fleet would give too low a figure
+			wanted(float64(p.Wanted), name)
+		}
+	}
+}
