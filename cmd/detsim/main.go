@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,8 @@ import (
 )
 
 func main() {
-	var trace detsim.Trace
+	var options detsim.Options
+	trace := &options.Trace
 	seeds := flag.Uint64("seeds", 0, "run this many seeds (default 1000 without -for)")
 	length := flag.Duration("for", 0, "run seeds for this long")
 	from := flag.Uint64("from", 1, "the first seed")
@@ -32,6 +34,8 @@ func main() {
 	flag.StringVar(&trace.Shard, "shard", "", "with -trace: only this shard, such as 3 or dir")
 	flag.StringVar(&trace.Node, "node", "", "with -trace: only this process, such as m4 or g0")
 	flag.DurationVar(&trace.Since, "since", 0, "with -trace: start at this simulated time")
+	flag.BoolVar(&options.PromisesOnly, "promises", false, "check only the promises, not the replicas' inner workings")
+	until := flag.String("until", "", "end a sweep once a check with this text in its name has failed")
 	flag.Parse()
 	if flag.NArg() > 0 || (*tracing && *seed == 0) {
 		flag.Usage()
@@ -43,24 +47,24 @@ func main() {
 	var passed bool
 	switch {
 	case *seed != 0:
-		passed = replay(*seed, *tracing, trace)
+		passed = replay(*seed, *tracing, options)
 	case *length != 0:
-		passed = sweep(*from, cmp.Or(*seeds, math.MaxUint64), *length)
+		passed = sweep(*from, cmp.Or(*seeds, math.MaxUint64), *length, *until, options)
 	default:
-		passed = sweep(*from, cmp.Or(*seeds, 1000), math.MaxInt64)
+		passed = sweep(*from, cmp.Or(*seeds, 1000), math.MaxInt64, *until, options)
 	}
 	if !passed {
 		os.Exit(1)
 	}
 }
 
-func replay(seed uint64, tracing bool, trace detsim.Trace) (passed bool) {
+func replay(seed uint64, tracing bool, options detsim.Options) (passed bool) {
 	out := bufio.NewWriter(os.Stdout)
 	defer out.Flush()
 	if tracing {
-		trace.To = out
+		options.Trace.To = out
 	}
-	r := detsim.Run(seed, trace)
+	r := detsim.Run(seed, options)
 	fmt.Fprintf(out, "\nseed %d, %s\n", seed, r.Setup)
 	if r.Failure != nil {
 		fmt.Fprintf(out, "\n%s\nFAILED at %v: %s\n%s\n", r.Failure.State, r.Elapsed, r.Failure.Check, r.Failure.Detail)
@@ -70,14 +74,15 @@ func replay(seed uint64, tracing bool, trace detsim.Trace) (passed bool) {
 	return true
 }
 
-func sweep(from, count uint64, length time.Duration) (passed bool) {
+func sweep(from, count uint64, length time.Duration, until string, options detsim.Options) (passed bool) {
 	start, results := time.Now(), make(chan detsim.Result)
 	var taken atomic.Uint64
+	var found atomic.Bool
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := taken.Add(1); n <= count && time.Since(start) < length; n = taken.Add(1) {
-				results <- detsim.Run(from+n-1, detsim.Trace{})
+			for n := taken.Add(1); n <= count && time.Since(start) < length && !found.Load(); n = taken.Add(1) {
+				results <- detsim.Run(from+n-1, options)
 			}
 		})
 	}
@@ -88,6 +93,9 @@ func sweep(from, count uint64, length time.Duration) (passed bool) {
 
 	t := totals{times: map[string]int{}, seeds: map[string]int{}, failures: map[string][]failure{}}
 	for r := range results {
+		if until != "" && r.Failure != nil && strings.Contains(r.Failure.Check, until) {
+			found.Store(true)
+		}
 		if t.add(r); t.runs%10_000 == 0 {
 			fmt.Fprintf(os.Stderr, "%d seeds, %d failed\n", t.runs, t.failed)
 		}

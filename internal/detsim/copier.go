@@ -14,6 +14,8 @@ const (
 	// A copy gives up on a source that has been silent for copySilence.
 	copySilence = 2 * time.Second
 	copyPoll    = 100 * time.Millisecond
+	// maxInstalls bounds the copies of one shard that a machine installs once faults have stopped.
+	maxInstalls = 8
 )
 
 var (
@@ -37,6 +39,8 @@ type transfer struct {
 	// image is nil until the source has opened it, and left is the time it still needs.
 	image *node.Image
 	left  time.Duration
+	// checkpoints is how many the source had made by then.
+	checkpoints int
 }
 
 func (c copier) Fetch(source cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
@@ -66,6 +70,7 @@ func (t *transfer) open() {
 		w.after(w.setup.networkDelay, func() { t.finish(node.Copy{}, err) })
 		return
 	}
+	t.checkpoints = w.machineAt(t.source.host).drive.checkpoints
 	image.State = bytes.Clone(image.State)
 	t.image, t.left = &image, w.between(w.setup.copyTime/4, w.setup.copyTime)
 }
@@ -82,6 +87,7 @@ func (t *transfer) progress() {
 		t.finish(node.Copy{}, errSourceSilent)
 	case t.image != nil && t.left <= 0:
 		// The rows are read last, so a snapshot that is not a fixed view shows.
+		w.witnessCopy(t)
 		staged := newTable()
 		staged.replace(t.image.Span, t.image.Rows)
 		t.finish(node.Copy{State: t.image.State, Rows: staged}, t.image.Rows.Close())
@@ -106,4 +112,17 @@ func (t *transfer) finish(c node.Copy, err error) {
 		w.reached["state: copy to a new replica"]++
 	}
 	t.p.post(func() { done(c, err) })
+}
+
+type placement struct {
+	m     *machine
+	shard cluster.ShardID
+}
+
+func (w *world) checkInstalls(m *machine, shard cluster.ShardID) {
+	if installs, at := w.nemesis.installs, (placement{m, shard}); installs != nil {
+		if installs[at]++; installs[at] > maxInstalls {
+			fail("a machine installs copy after copy of one shard", "%s shard %s", m.name, shardName(shard))
+		}
+	}
 }

@@ -21,6 +21,14 @@ import (
 	"github.com/spotkv/spotkv/internal/cluster"
 )
 
+// Options say how to play a seed. They do not change what happens in it.
+type Options struct {
+	Trace Trace
+	// PromisesOnly leaves out the checks of the replicas' inner workings, so that
+	// a bug runs on until it breaks a promise.
+	PromisesOnly bool
+}
+
 // Trace says which events of a run to write, and where. The zero value writes nothing.
 type Trace struct {
 	To io.Writer
@@ -75,20 +83,22 @@ type world struct {
 	nemesis  nemesis
 	ledgers  map[cluster.ShardID]*ledger
 
-	trace   Trace
-	hash    *xxhash.Digest
-	reached map[string]int
+	promisesOnly bool
+	trace        Trace
+	hash         *xxhash.Digest
+	reached      map[string]int
 }
 
 // Run plays one seed to its end, or to the first broken check.
-func Run(seed uint64, trace Trace) (result Result) {
+func Run(seed uint64, options Options) (result Result) {
 	w := &world{
-		rand:    rand.New(rand.NewPCG(seed, 0)),
-		homes:   map[cluster.NodeID]*machine{},
-		ledgers: map[cluster.ShardID]*ledger{},
-		trace:   trace,
-		hash:    xxhash.New(),
-		reached: map[string]int{},
+		rand:         rand.New(rand.NewPCG(seed, 0)),
+		homes:        map[cluster.NodeID]*machine{},
+		ledgers:      map[cluster.ShardID]*ledger{},
+		trace:        options.Trace,
+		promisesOnly: options.PromisesOnly,
+		hash:         xxhash.New(),
+		reached:      map[string]int{},
 	}
 	w.setup = w.drawSetup()
 	defer func() {
@@ -104,7 +114,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 	w.startTraffic()
 	w.strike()
 	w.heal()
-	w.readBack()
+	w.useEveryKey()
 	w.checkHistory()
 	w.awaitQuiet()
 	return result
@@ -113,6 +123,13 @@ func Run(seed uint64, trace Trace) (result Result) {
 // fail ends the run. It unwinds through the code under test, which is not used again.
 func fail(check, format string, args ...any) {
 	panic(&Failure{Check: check, Detail: fmt.Sprintf(format, args...)})
+}
+
+// failInside ends the run over an invariant that no client could see yet.
+func (w *world) failInside(check, format string, args ...any) {
+	if !w.promisesOnly {
+		fail(check, format, args...)
+	}
 }
 
 var numbers = regexp.MustCompile(`\b[0-9a-f]{16}\b|0x[0-9a-f]+|\d+`)

@@ -51,14 +51,16 @@ func (t table) replace(span rows.Span, from rows.Reader) {
 type image struct {
 	disk.Contents
 	rows table
+	// harmed means that the node is right to find it damaged.
+	harmed bool
 }
 
 func emptyImage() *image {
-	return &image{disk.Contents{States: map[cluster.ShardID][]byte{}}, newTable()}
+	return &image{Contents: disk.Contents{States: map[cluster.ShardID][]byte{}}, rows: newTable()}
 }
 
 func (i *image) clone() *image {
-	c := &image{i.Contents, i.rows.clone()}
+	c := &image{i.Contents, i.rows.clone(), i.harmed}
 	c.States, c.Log = maps.Clone(i.States), nil
 	for _, r := range i.Log {
 		c.Log = append(c.Log, cloneRecord(r))
@@ -88,6 +90,10 @@ type drive struct {
 	// Positions count records from the start of the log as it was opened.
 	discarded, written int
 	changes            []*change
+	// last is the latest change to be done, at lastDone.
+	last        *change
+	lastDone    time.Duration
+	checkpoints int
 }
 
 type appended struct {
@@ -95,8 +101,20 @@ type appended struct {
 	done    func()
 }
 
+type changeKind string
+
+const (
+	checkpoint   changeKind = "a checkpoint"
+	install      changeKind = "an install"
+	deletion     changeKind = "a deletion"
+	identitySave changeKind = "a save of the identity"
+)
+
+func (k changeKind) moves() bool { return k == install || k == deletion }
+
 // change is one piece of work in the second queue.
 type change struct {
+	kind changeKind
 	// logged is the log position that must be durable first, and cut the one
 	// before which the log is discarded afterwards.
 	logged, cut int
@@ -179,7 +197,7 @@ func (d *drive) keepRecords(records []disk.LogRecord) {
 }
 
 func (d *drive) Checkpoint(carry []disk.LogRecord, shards []disk.ShardChanges, done func()) {
-	c := &change{cut: d.written, states: map[cluster.ShardID][]byte{}, done: done}
+	c := &change{kind: checkpoint, cut: d.written, states: map[cluster.ShardID][]byte{}, done: done}
 	d.Append(carry, nil)
 	c.logged = d.written
 	shards = slices.Clone(shards)
@@ -192,6 +210,7 @@ func (d *drive) Checkpoint(carry []disk.LogRecord, shards []disk.ShardChanges, d
 		}
 	}
 	d.p.w.reached["state: checkpoint"]++
+	d.checkpoints++
 	d.enqueue(c)
 }
 
@@ -200,7 +219,15 @@ func (d *drive) Install(shard cluster.ShardID, span rows.Span, state []byte, sta
 	if staged != nil {
 		from = staged.(table)
 	}
+	kind := install
+	if state == nil {
+		kind = deletion
+	} else {
+		d.p.w.checkInstalls(d.m, shard)
+	}
+	d.p.w.diskChanging(d.m, shard)
 	d.enqueue(&change{
+		kind:   kind,
 		states: map[cluster.ShardID][]byte{shard: bytes.Clone(state)},
 		rows:   func(t table) { t.replace(span, from) },
 		done:   done,
@@ -212,7 +239,7 @@ func (d *drive) Drop(shard cluster.ShardID, span rows.Span, done func()) {
 }
 
 func (d *drive) SaveIdentity(identity []byte, done func()) {
-	d.enqueue(&change{identity: bytes.Clone(identity), rows: func(table) {}, done: done})
+	d.enqueue(&change{kind: identitySave, identity: bytes.Clone(identity), rows: func(table) {}, done: done})
 }
 
 func (d *drive) enqueue(c *change) {
@@ -234,10 +261,11 @@ func (d *drive) showChange() {
 	d.later(func() {
 		d.keepChange(c)
 		d.later(func() {
-			if i := d.m.image; c.cut > d.discarded {
+			if i := d.m.image; c.kind == checkpoint {
 				i.Log, i.LogDamaged, d.discarded = i.Log[c.cut-d.discarded:], false, c.cut
 			}
 			d.finish(c.done)
+			d.last, d.lastDone = c, d.p.w.now
 			if d.changes = d.changes[1:]; len(d.changes) > 0 {
 				d.later(d.showChange)
 			}
@@ -257,7 +285,7 @@ func (d *drive) keepChange(c *change) {
 			delete(i.States, shard)
 		} else {
 			i.States[shard] = state
-			d.p.w.stateSynced(d.m, shard, state)
+			d.p.w.stateSynced(d.m, shard, c.kind, state)
 		}
 	}
 }
@@ -274,8 +302,11 @@ func (d *drive) losePower() {
 	if kept < len(unsynced) {
 		w.reached["state: unsynced records lost"]++
 	}
+	if d.last != nil && w.now-d.lastDone <= w.setup.syncTime {
+		w.reached[crashAfter+string(d.last.kind)]++
+	}
 	if len(d.changes) > 0 && d.changes[0].underway {
-		w.reached["state: crash during a checkpoint, install or drop"]++
+		w.reached[crashDuring+string(d.changes[0].kind)]++
 		if w.chance(0.5) {
 			d.keepChange(d.changes[0])
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/node"
 	"github.com/spotkv/spotkv/internal/wire"
 )
@@ -16,10 +17,11 @@ type fault func(w *world, m *machine)
 func allFaults() []fault {
 	return []fault{
 		(*world).restart, (*world).blackout, (*world).restartPlanner, (*world).restartOnDemand, (*world).restartGateway,
-		(*world).loseSilently, (*world).emptyDisk, (*world).oldDisk, (*world).damageLog, (*world).ailDisk,
+		(*world).loseSilently, (*world).emptyDisk, (*world).oldDisk, (*world).damageLog, (*world).damageStore, (*world).ailDisk,
 		(*world).isolate, (*world).partition, (*world).cutLink, (*world).badWeather,
 		(*world).pause, (*world).pauseGateway, (*world).jumpClock,
 		(*world).notice, (*world).wave, (*world).warn, (*world).drain,
+		(*world).misorder, (*world).readEverywhere,
 	}
 }
 
@@ -43,6 +45,16 @@ func (w *world) powerOff(what string, machines ...*machine) {
 
 func (w *world) restart(m *machine) { w.powerOff("fault: power loss", m) }
 func (w *world) blackout(*machine)  { w.powerOff("fault: power loss everywhere", w.running()...) }
+
+// restartThree takes two more members of one of the machine's shards down with it.
+func (w *world) restartThree(m *machine) {
+	three := []*machine{m}
+	if shard, ok := w.shardOn(m); ok {
+		others := slices.DeleteFunc(w.members(shard), func(other *machine) bool { return other == m })
+		three = append(three, others[:min(len(others), 2)]...)
+	}
+	w.powerOff("fault: power loss on three members", three...)
+}
 
 func (w *world) restartOnDemand(*machine) {
 	w.powerOff("fault: all on-demand machines killed", w.machinesWhere(func(m *machine) bool { return m.up() && m.facts.OnDemand })...)
@@ -78,17 +90,43 @@ func (w *world) emptyDisk(m *machine) {
 	}
 }
 
-// rollBack restarts a machine on a disk that has forgotten something. Half the
-// time others restart with it, so that its vote is needed.
-func (w *world) rollBack(what string, m *machine, spoil func()) {
-	if !w.mayRollBack() || !w.mayLose(m) {
+// damageStore has the store find harm, while running or in the identity at the next start.
+func (w *world) damageStore(m *machine) {
+	if m.image.Identity == nil || !w.mayLose(m) {
 		return
+	}
+	w.note("fault: damaged store", "%s", m.name)
+	w.crash(m)
+	m.image.harmed = true
+	if w.chance(0.5) {
+		w.nodeStopped(m, node.ErrDamaged)
+		return
+	}
+	m.image.Identity = m.image.Identity[:len(m.image.Identity)/2]
+	w.boot(m)
+	if m.up() {
+		fail("a node started on a truncated identity", "%s", m.name)
+	}
+}
+
+// restartSpoilt restarts a machine on a disk that has forgotten something, if the promise allows.
+func (w *world) restartSpoilt(what string, m *machine, spoil func()) (done bool) {
+	if !w.mayRollBack() || !w.mayLose(m) {
+		return false
 	}
 	w.note(what, "%s", m.name)
 	w.nemesis.everRolledBack = append(w.nemesis.everRolledBack, m)
 	w.crash(m)
 	spoil()
 	w.boot(m)
+	return true
+}
+
+// rollBack half the time has others restart with the spoilt machine, so that its vote is needed.
+func (w *world) rollBack(what string, m *machine, spoil func()) {
+	if !w.restartSpoilt(what, m, spoil) {
+		return
+	}
 	if other := w.victim(); other != nil && w.chance(0.5) {
 		pick(w, (*world).blackout, (*world).restart, (*world).isolate)(w, other)
 	}
@@ -136,9 +174,16 @@ func (w *world) addCut(what string, c *cut) {
 	w.note(what, "%v from %v for %v (inbound %t, outbound %t)", c.inside, c.outside, length, c.in, c.out)
 	w.network.cuts = append(w.network.cuts, c)
 	w.undoAfter(length, func() {
-		w.note("partition heals", "%v", c.inside)
-		w.network.cuts = slices.DeleteFunc(w.network.cuts, func(other *cut) bool { return other == c })
+		w.mend(c)
 	})
+}
+
+func (w *world) mend(c *cut) {
+	w.note("partition heals", "%v", c.inside)
+	if len(w.gateways[0].pending)+len(w.gateways[1].pending) > 0 {
+		w.reached[healedUnderLoad]++
+	}
+	w.network.cuts = slices.DeleteFunc(w.network.cuts, func(other *cut) bool { return other == c })
 }
 
 // isolate mostly leaves the machine one gateway, which goes on asking a deposed
@@ -271,4 +316,51 @@ func (w *world) drain(m *machine) {
 	w.note("fault: drain", "%s", m.name)
 	w.operator.send(m, &wire.Drain{})
 	w.undoAfter(2*w.outage(), func() { w.operator.send(m, &wire.Drain{Cancel: true}) })
+}
+
+// misorder gives a replica an order such as a stale or second planner might.
+func (w *world) misorder(m *machine) {
+	if shard, ok := w.shardOn(m); ok {
+		config := m.replicas[shard].replica.Config()
+		w.sendOrder(m, shard, pick(w, wire.AddReplica, wire.AddReplica, wire.DropLearner, wire.MoveLeader), pick(w, w.running()...).id, pick(w, config.Members...).ID)
+	}
+}
+
+// dropLearner calls off the moves to a machine.
+func (w *world) dropLearner(m *machine) {
+	for _, shard := range w.shards() {
+		if member, leader := w.ledger(shard).newest().On(m.id), w.leader(shard); member != nil && !votes(member) && leader != nil {
+			w.sendOrder(leader, shard, wire.DropLearner, m.id, member.ID)
+		}
+	}
+}
+
+func (w *world) sendOrder(to *machine, shard cluster.ShardID, action wire.Action, node cluster.NodeID, replica cluster.ReplicaID) {
+	if s := to.replicas[shard]; s != nil {
+		order := &wire.Order{Action: action, Shard: shard, Version: s.version, Node: node, Replica: replica}
+		w.note("fault: order from a second planner", "%s: %+v", to.name, order)
+		w.operator.send(to, order)
+	}
+}
+
+// readEverywhere asks every machine for a key, as gateways with old maps might.
+func (w *world) readEverywhere(*machine) {
+	shard := pick(w, w.shards()...)
+	w.note("fault: a read sent to every machine", "shard %s", shardName(shard))
+	for _, m := range w.running() {
+		w.readDirectly(m, shard)
+	}
+}
+
+// shardOn picks a shard of which a machine has a replica.
+func (w *world) shardOn(m *machine) (shard cluster.ShardID, ok bool) {
+	shards := slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return m.replicas[shard] == nil })
+	return pick(w, shards...), len(shards) > 0
+}
+
+// members returns the running machines in a shard's newest configuration, in random order.
+func (w *world) members(shard cluster.ShardID) []*machine {
+	members := w.machinesWhere(func(m *machine) bool { return m.up() && w.ledger(shard).newest().On(m.id) != nil })
+	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	return members
 }

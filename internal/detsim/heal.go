@@ -13,14 +13,14 @@ const (
 	// healTime is how long a cluster may take to heal once the faults have stopped.
 	healTime = 120 * time.Second
 	// A node audits one of its replicas each auditInterval, even when idle.
-	auditInterval = time.Second
-	quietWindow   = 2 * auditInterval
+	auditInterval = 2 * time.Second
 )
 
 // heal ends the faults and requires the cluster to become whole.
 func (w *world) heal() {
 	w.note("faults stop", "")
 	w.stopFaults()
+	w.nemesis.installs = map[placement]int{}
 	w.setup.copyTime = min(w.setup.copyTime, time.Second)
 	w.pass(w.between(0, time.Second))
 	w.traffic.stopped = w.chance(0.5) // idle shards must heal too
@@ -141,17 +141,42 @@ func (w *world) reportedProblem() problem {
 	return problem{}
 }
 
-// awaitQuiet requires a window with no messages between replicas but those of
-// the audit, whose cost is per machine and not per shard.
+// idleCount is what replicas sent each other in a window.
+type idleCount struct {
+	// audits counts, in heartbeats, the audits that each host began. A leader's
+	// is one to each follower. A follower's is a question, which gets one back.
+	audits         map[*host]int
+	beats, replies int
+	others         int
+}
+
+const auditBeats = cluster.Copies - 1
+
+func (c *idleCount) add(from, to *host, kind wire.ShardKind) {
+	switch kind {
+	case wire.AskLeader:
+		c.audits[from] += auditBeats
+		c.audits[to]--
+	case wire.Heartbeat:
+		c.audits[from]++
+		c.beats++
+	case wire.HeartbeatReply:
+		c.replies++
+	default:
+		c.others++
+	}
+}
+
+// awaitQuiet requires a window in which each node audits one replica at most,
+// however many it has, and replicas send nothing else.
 func (w *world) awaitQuiet() {
-	n := &w.network
+	var c idleCount
+	w.network.idle = &c
 	if !w.await(time.Minute, func() bool {
-		n.auditMessages, n.workMessages = 0, 0
-		w.pass(quietWindow)
-		// An audit is at most a heartbeat to each follower, and its reply.
-		hosts := len(w.machinesWhere(func(m *machine) bool { return len(m.replicas) > 0 }))
-		return n.workMessages == 0 && n.auditMessages <= hosts*int(quietWindow/auditInterval)*2*(cluster.Copies-1)
+		c = idleCount{audits: map[*host]int{}}
+		w.pass(auditInterval)
+		return c.others == 0 && c.replies <= c.beats && !slices.ContainsFunc(w.machines, func(m *machine) bool { return c.audits[&m.host] > auditBeats })
 	}) {
-		fail("an idle cluster keeps sending shard messages", "%d heartbeats and %d others in the last %v", n.auditMessages, n.workMessages, quietWindow)
+		fail("an idle cluster keeps sending shard messages", "%+v in the last %v", c, auditInterval)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/command"
 	"github.com/spotkv/spotkv/internal/router"
 )
 
@@ -44,6 +45,8 @@ type request struct {
 	field    int
 	// expires is a true time, or zero.
 	expires time.Duration
+	// bracketed puts a read on each side of a write, in one transaction as MULTI does.
+	bracketed bool
 }
 
 var fieldNames = [...]string{"a", "b"}
@@ -71,6 +74,21 @@ func (c request) words(key string) []string {
 	return words
 }
 
+// bracket returns the read that goes around a write.
+func (c request) bracket() request {
+	if c.verb == "HSET" || c.verb == "HDEL" {
+		return request{verb: "HMGET"}
+	}
+	return request{verb: "GET"}
+}
+
+func (c request) body(key string) []byte {
+	if read := c.bracket().words(key); c.bracketed {
+		return command.Body(read, c.words(key), read)
+	}
+	return command.Body(c.words(key))
+}
+
 func (k *key) read() request {
 	if k.kind == hash {
 		return request{verb: "HMGET"}
@@ -79,12 +97,17 @@ func (k *key) read() request {
 }
 
 func (w *world) drawCommand(k *key) request {
-	c := request{verb: "SET", value: fmt.Sprint("v", w.traffic.clock)}
-	switch {
-	case w.chance(0.45):
+	if w.chance(0.45) {
 		return k.read()
+	}
+	return w.drawWrite(k)
+}
+
+func (w *world) drawWrite(k *key) request {
+	c := request{verb: "SET", value: fmt.Sprint("v", w.traffic.clock), bracketed: k.kind != session && w.chance(0.15)}
+	switch {
 	case k.kind == counter:
-		return request{verb: "INCRBY", value: fmt.Sprint(1 + w.rand.IntN(1_000_000))}
+		return request{verb: "INCRBY", value: fmt.Sprint(1 + w.rand.IntN(1_000_000)), bracketed: c.bracketed}
 	case w.chance(0.1):
 		return request{verb: "DEL"}
 	case k.kind == hash:
@@ -130,6 +153,13 @@ const null = "nil"
 
 // apply returns what Redis would make of a command.
 func (v value) apply(c request) (next value, reply string) {
+	if c.bracketed {
+		c.bracketed = false
+		next, reply = v.apply(c)
+		_, before := v.apply(c.bracket())
+		_, after := next.apply(c.bracket())
+		return next, before + " " + reply + " " + after
+	}
 	count := func(yes bool) string { return map[bool]string{false: "0", true: "1"}[yes] }
 	switch c.verb {
 	case "GET":

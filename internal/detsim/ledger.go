@@ -13,6 +13,9 @@ import (
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
+// promisedPools is written out here, so that the check cannot follow a change to the product.
+const promisedPools = 3
+
 // ledger is the true history of one shard, kept outside its replicas and
 // across their restarts.
 type ledger struct {
@@ -99,12 +102,13 @@ func (w *world) recordSynced(m *machine, r *disk.LogRecord) {
 	}
 }
 
-func (w *world) stateSynced(m *machine, shard cluster.ShardID, encoded []byte) {
+func (w *world) stateSynced(m *machine, shard cluster.ShardID, kind changeKind, encoded []byte) {
 	state, err := replica.DecodeState(encoded)
 	if err != nil {
 		fail("a stored state does not decode", "%s shard %s: %v", m.name, shardName(shard), err)
 	}
 	l := w.ledger(shard)
+	w.reachedIf(kind == install && l.newest().Removed(state.Replica), installedAfterRemoval)
 	l.checkpointed[m.id] = max(l.checkpointed[m.id], state.Applied)
 }
 
@@ -112,7 +116,7 @@ func (w *world) stateSynced(m *machine, shard cluster.ShardID, encoded []byte) {
 func (w *world) checkRestart(m *machine) {
 	for _, r := range m.node.Replicas() {
 		if !r.Facts().Doubtful {
-			fail("a restarted replica trusts its disk", "%s: %v", m.name, r)
+			w.failInside("a restarted replica trusts its disk", "%s: %v", m.name, r)
 		}
 	}
 }
@@ -137,6 +141,7 @@ func (w *world) observe(m *machine) {
 	for _, a := range m.outbound.acks {
 		if shard, isWrite := w.traffic.writes[a.request]; isWrite {
 			w.checkSaved(m, shard, a.index)
+			w.traffic.acknowledgers[a.request] = m
 		}
 	}
 	m.outbound.votes, m.outbound.acks = m.outbound.votes[:0], m.outbound.acks[:0]
@@ -178,7 +183,7 @@ func (w *world) checkVote(m *machine, vote *wire.ShardMessage) {
 	case earlier.candidate == cast.candidate:
 		cast.doubtful = cast.doubtful && earlier.doubtful
 	case !slices.Contains(w.nemesis.everRolledBack, m):
-		fail("a replica voted twice in a term", "%s shard %s term %d: for %d and then %d", m.name, shardName(vote.Shard), vote.Term, earlier.candidate, vote.To)
+		w.failInside("a replica voted twice in a term", "%s shard %s term %d: for %d and then %d", m.name, shardName(vote.Shard), vote.Term, earlier.candidate, vote.To)
 	default:
 		// An old disk may forget its vote. Both count, for the check of each election.
 		l.ballots[ballotID{vote.Term, ^vote.From}] = earlier
@@ -190,7 +195,7 @@ func (w *world) checkVote(m *machine, vote *wire.ShardMessage) {
 func (w *world) checkElection(m *machine, r *replica.Replica, wasDoubtful bool) {
 	l, config, term := w.ledger(r.Shard()), r.Config(), r.Term()
 	if other := l.leaders[term]; other != nil && other != r {
-		fail("two leaders in one term", "%s: %v\nearlier: %v", m.name, r, other)
+		w.failInside("two leaders in one term", "%s: %v\nearlier: %v", m.name, r, other)
 	}
 	l.leaders[term] = r
 	voters := func(doubtful bool) cluster.MemberSet {
@@ -204,7 +209,7 @@ func (w *world) checkElection(m *machine, r *replica.Replica, wasDoubtful bool) 
 	}
 	sure, doubtful := voters(false), voters(true)
 	if !config.QuorumDespiteOne(sure, doubtful) {
-		fail("a leader was elected without enough sure votes", "%s: %v\nby position in %s: sure %b, doubtful %b", m.name, r, configText(&config), sure, doubtful)
+		w.failInside("a leader was elected without enough sure votes", "%s: %v\nby position in %s: sure %b, doubtful %b", m.name, r, configText(&config), sure, doubtful)
 	}
 	w.reached["state: election"]++
 	if !config.Quorum(sure) && len(l.leaders) > 1 {
@@ -246,6 +251,8 @@ func (w *world) checkConfig(m *machine, r *replica.Replica) {
 	if shard != cluster.DirectoryShard && before.Version > 0 && config.Parked() != before.Parked() {
 		w.reached[map[bool]string{true: "state: parked", false: "state: unparked"}[config.Parked()]]++
 	}
+	down := w.machinesWhere(func(m *machine) bool { return !m.up() })
+	w.reachedIf(len(config.Members) < len(before.Members) && len(w.network.cuts) > 0 && len(down) > 0, removalAmidFaults)
 	w.configChanged(m, &before, &config)
 }
 
@@ -257,7 +264,7 @@ func (w *world) checkAgreement(m *machine, r *replica.Replica, from uint64) {
 			break
 		}
 		if other, seen := l.terms[l.position(version, index)]; seen && other != term {
-			fail("replicas applied different entries at one index", "%s has term %d at index %d, and another had term %d: %v", m.name, term, index, other, r)
+			w.failInside("replicas applied different entries at one index", "%s has term %d at index %d, and another had term %d: %v", m.name, term, index, other, r)
 		}
 		l.terms[l.position(version, index)] = term
 	}
@@ -270,9 +277,9 @@ func (w *world) checkAgreement(m *machine, r *replica.Replica, from uint64) {
 	case !seen:
 		l.applied[l.position(version, applied)] = d
 	case first.rows != d.rows:
-		fail("replicas hold different rows at one index", "%s differs from %s at index %d: %v", m.name, first.by, applied, r)
+		w.failInside("replicas hold different rows at one index", "%s differs from %s at index %d: %v", m.name, first.by, applied, r)
 	case !bytes.Equal(first.config, d.config):
-		fail("replicas hold different configurations at one index", "%s differs from %s at index %d: %v", m.name, first.by, applied, r)
+		w.failInside("replicas hold different configurations at one index", "%s differs from %s at index %d: %v", m.name, first.by, applied, r)
 	}
 }
 
@@ -298,11 +305,11 @@ func (w *world) checkSaved(m *machine, shard cluster.ShardID, index uint64) {
 			pools = append(pools, pool)
 		}
 	}
-	if len(pools) < cluster.SavePools {
+	if len(pools) < promisedPools {
 		fail("a write was acknowledged before three pools had synced it", "%s shard %s index %d term %d (known: %t) is on %v, whose voters are in %v; %s",
 			m.name, shardName(shard), index, term, known, slices.Compact(holders), pools, configText(l.newest()))
 	}
-	if l.newest().Voters(cluster.Incoming) == cluster.SavePools {
+	if l.newest().Voters(cluster.Incoming) == promisedPools {
 		w.reached["state: write saved by three voters"]++
 	}
 	if index > l.acked.index {

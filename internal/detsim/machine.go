@@ -108,7 +108,7 @@ func (w *world) afterStep(m *machine) {
 
 // nodeStopped does what the real driver does with a node's error.
 func (w *world) nodeStopped(m *machine, err error) {
-	if !errors.Is(err, node.ErrFenced) && (!errors.Is(err, node.ErrDamaged) || !m.image.LogDamaged) {
+	if !errors.Is(err, node.ErrFenced) && (!errors.Is(err, node.ErrDamaged) || !m.image.harmed) {
 		fail("a node stopped: "+numbers.ReplaceAllString(err.Error(), "N"), "%s: %v", m.name, err)
 	}
 	w.note("state: a node set its data aside", "%s: %v", m.name, err)
@@ -121,6 +121,7 @@ func (w *world) nodeStopped(m *machine, err error) {
 // that was written happens to survive.
 func (w *world) crash(m *machine) {
 	if m.up() {
+		w.witnessCrash(m)
 		m.drive.losePower()
 		m.process = nil
 	}

@@ -20,6 +20,8 @@ type nemesis struct {
 	// fastClock is the one host whose clock may jump ahead. The agreed time
 	// keeps old samples, so several would add up to a majority.
 	fastClock *host
+	// installs counts the copies installed since faults stopped, and is nil before.
+	installs map[placement]int
 }
 
 // undoAfter ends a fault after d, or when all faults stop.
@@ -52,6 +54,8 @@ func (w *world) strike() {
 		w.keptWave(1, 30*time.Second)
 	case waves:
 		w.keptWave(1+w.rand.IntN(4), w.between(10*time.Second, 20*time.Second))
+	case scripted:
+		w.tellStories()
 	case mixed:
 		w.mixFaults(w.between(4*time.Second, 20*time.Second))
 	case beyond:
@@ -134,6 +138,15 @@ func (w *world) copyStarted(destination, source *machine) {
 	w.aimAt("fault: aimed at a copy", []*machine{destination, destination, source}, w.setup.copyTime+4*w.setup.syncTime)
 }
 
+// diskChanging reads from a replica that is being installed or deleted, and may aim a fault at it.
+func (w *world) diskChanging(m *machine, shard cluster.ShardID) {
+	within := 3 * w.setup.syncTime
+	if w.chance(0.3) {
+		w.after(w.between(0, within), func() { w.readDirectly(m, shard) })
+	}
+	w.aimAt("fault: aimed at an install or a deletion", []*machine{m}, within)
+}
+
 func (w *world) aimAt(what string, targets []*machine, within time.Duration) {
 	if !w.chance(w.nemesis.aim) {
 		return
@@ -141,7 +154,8 @@ func (w *world) aimAt(what string, targets []*machine, within time.Duration) {
 	w.after(pick(w, 0, w.between(0, within)), func() {
 		if m := pick(w, targets...); w.nemesis.aim > 0 && m != nil && m.up() {
 			w.note(what, "%s", m.name)
-			pick(w, (*world).restart, (*world).restart, (*world).loseSilently, (*world).isolate, (*world).pause, (*world).blackout)(w, m)
+			pick(w, (*world).restart, (*world).restart, (*world).loseSilently, (*world).isolate, (*world).pause, (*world).blackout,
+				(*world).restartThree, (*world).dropLearner)(w, m)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/router"
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
@@ -17,21 +18,47 @@ type operator struct {
 	id      cluster.NodeID
 	asked   cluster.NodeID
 	answers []wire.Control
+	// reads are those sent straight to a machine, by Seq less one.
+	reads []*operation
 }
 
 func (*operator) Advance(cluster.Now)  {}
 func (*operator) Flush() time.Duration { return math.MaxInt64 }
 
 func (o *operator) Receive(f *wire.Frame) {
+	for _, r := range f.Replies {
+		if op := o.reads[r.Seq-1]; r.Status == wire.OK && op.returned == 0 {
+			o.process.w.record(op, router.Result{Body: r.Body})
+			o.process.w.tracef(&o.host, op.key.shard, "returns %v, from %v", op, f.From)
+		}
+	}
 	if f.From == o.asked {
 		o.answers = append(o.answers, f.Control...)
 	}
 }
 
 func (o *operator) send(m *machine, c wire.Control) {
+	o.sendFrame(m, &wire.Frame{Control: []wire.Control{c}})
+}
+
+func (o *operator) sendFrame(m *machine, f *wire.Frame) {
 	p := o.process
-	header := wire.Header{Cluster: p.w.spec.ID, From: o.id, To: m.id, Wall: p.clocks().Wall}
-	p.Send(cluster.Contact{ID: m.id, Addr: m.facts.Addr}, &wire.Frame{Header: header, Control: []wire.Control{c}})
+	f.Header = wire.Header{Cluster: p.w.spec.ID, From: o.id, To: m.id, Wall: p.clocks().Wall}
+	p.Send(cluster.Contact{ID: m.id, Addr: m.facts.Addr}, f)
+}
+
+// readDirectly asks one machine for each key of a shard, whoever leads it. What
+// it answers is judged like any other read.
+func (w *world) readDirectly(m *machine, shard cluster.ShardID) {
+	o := &w.operator
+	for _, k := range w.traffic.keys {
+		if k.shard == shard && m.up() {
+			op := w.begin(o.name, o.id, k, k.read())
+			op.err = router.ErrUnknown
+			o.reads = append(o.reads, op)
+			o.sendFrame(m, &wire.Frame{Requests: []wire.Request{{Seq: uint64(len(o.reads)), Shard: shard, Body: op.body(k.name)}}})
+		}
+	}
 }
 
 // ask sends a question once, and lets time pass until an answer of type T comes.

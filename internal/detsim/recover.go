@@ -19,9 +19,9 @@ func (w *world) recoverLostShards() {
 		return
 	}
 	switch w.setup.profile {
-	case steady, waves:
+	case steady, waves, scripted:
 		shard := w.shards()[slices.IndexFunc(w.shards(), w.pastPromise)]
-		fail("an announced wave cost a shard its majority", "shard %s: %s", shardName(shard), configText(w.ledger(shard).newest()))
+		fail("faults within the promise cost a shard its majority", "shard %s: %s", shardName(shard), configText(w.ledger(shard).newest()))
 	case mixed:
 		w.note("state: a shard slipped past the promise", "")
 	case beyond:
@@ -49,9 +49,15 @@ func (w *world) fenceForLoneVoters() {
 		if !slices.ContainsFunc(m.node.Replicas(), func(r *replica.Replica) bool { return r.Facts().Canvassing }) {
 			continue
 		}
-		lost := slices.DeleteFunc(insist[*wire.Description](w, m, &wire.Describe{}).Silent, func(id cluster.NodeID) bool {
-			return w.homes[id].up() && w.homes[id].id == id
-		})
+		seen := insist[*wire.Description](w, m, &wire.Describe{})
+		var lost []cluster.NodeID
+		for _, peer := range seen.Machines {
+			// The voter must need no help with a machine that it knows to have been taken.
+			taken := peer.Gone || (peer.Doomed() && peer.Deadline <= epoch.Add(w.now))
+			if home := w.homes[peer.ID]; !taken && slices.Contains(seen.Silent, peer.ID) && (home.gone || home.id != peer.ID) {
+				lost = append(lost, peer.ID)
+			}
+		}
 		if len(lost) > 0 {
 			w.note("state: machines fenced for a lone voter", "%v for %s", lost, m.name)
 			w.order(m, &wire.Fence{Nodes: lost})

@@ -17,6 +17,8 @@ const (
 	waves profile = "waves"
 	// mixed has any fault, but never one that leaves a shard unable to elect.
 	mixed profile = "mixed"
+	// scripted plays a few stories, each on a healthy cluster.
+	scripted profile = "scripted"
 	// beyond is mixed, and then a shard loses its majority for good.
 	beyond profile = "beyond"
 )
@@ -34,7 +36,7 @@ type setup struct {
 func (w *world) drawSetup() setup {
 	const ms = time.Millisecond
 	s := setup{
-		profile:         pick(w, steady, waves, waves, beyond, mixed, mixed, mixed, mixed, mixed, mixed, mixed, mixed),
+		profile:         pick(w, steady, waves, waves, beyond, scripted, scripted, scripted, scripted, mixed, mixed, mixed, mixed, mixed, mixed, mixed, mixed),
 		pools:           5 + w.rand.IntN(3),
 		onDemand:        pick(w, 0, 1, 3, 3, 5),
 		shards:          1 + w.rand.IntN(6),

@@ -39,16 +39,19 @@ type requestID struct {
 
 // traffic is the clients' side of a run.
 type traffic struct {
-	keys    []*key
-	stopped bool
+	keys []*key
+	// Clients end once stopped, and skip their turns while resting.
+	stopped, resting bool
 	// clock orders calls and returns, even those at the same time.
 	clock int64
 	// writes has the shard of every write sent, and traced that of every request, when tracing.
 	writes, traced map[requestID]cluster.ShardID
+	// acknowledgers has the last machine to acknowledge each write.
+	acknowledgers map[requestID]*machine
 }
 
 func (w *world) startTraffic() {
-	w.traffic = traffic{writes: map[requestID]cluster.ShardID{}, traced: map[requestID]cluster.ShardID{}}
+	w.traffic = traffic{writes: map[requestID]cluster.ShardID{}, traced: map[requestID]cluster.ShardID{}, acknowledgers: map[requestID]*machine{}}
 	for i := range w.setup.keys {
 		k := &key{name: fmt.Sprint("k", w.rand.IntN(1000), "-", i), kind: keyKind(i % int(keyKinds))}
 		k.shard = w.spec.ShardOf(cluster.Hash([]byte(k.name)))
@@ -100,40 +103,51 @@ func (w *world) runClient(g *gateway, last *key) {
 		k, wait = pick(w, w.traffic.keys...), w.between(0, w.setup.thinkTime)
 	}
 	w.after(wait, func() {
-		if !w.traffic.stopped {
+		switch {
+		case w.traffic.stopped:
+		case w.traffic.resting:
+			w.runClient(g, nil)
+		default:
 			w.submit(g, k, w.drawCommand(k), func() { w.runClient(g, k) })
 		}
 	})
 }
 
-func (w *world) submit(g *gateway, k *key, c request, then func()) *operation {
+// begin enters a call in its key's history.
+func (w *world) begin(caller string, session cluster.NodeID, k *key, c request) *operation {
 	w.traffic.clock++
-	op := &operation{request: c, key: k, gateway: g.name, session: g.session, called: w.traffic.clock, start: w.now, then: then}
+	op := &operation{request: c, key: k, gateway: caller, session: session, called: w.traffic.clock, start: w.now}
 	k.history = append(k.history, op)
+	return op
+}
+
+func (w *world) submit(g *gateway, k *key, c request, then func()) *operation {
+	op := w.begin(g.name, g.session, k, c)
+	op.then = then
 	g.pending = append(g.pending, op)
 	w.tracef(&g.host, k.shard, "calls %v", c.words(k.name))
 	g.process.post(func() {
-		g.router.Submit(router.Call{Shard: k.shard, Write: c.writes(), Body: command.Body(c.words(k.name)), Done: func(r router.Result) {
+		g.router.Submit(router.Call{Shard: k.shard, Write: c.writes(), Body: c.body(k.name), Done: func(r router.Result) {
 			w.complete(g, op, r)
 		}})
 	})
 	return op
 }
 
-func (w *world) complete(g *gateway, op *operation, r router.Result) {
+// record enters a call's outcome in the history.
+func (w *world) record(op *operation, r router.Result) {
 	if op.returned != 0 {
 		fail("a call was answered twice", "%v", op)
 	}
 	w.traffic.clock++
 	op.returned, op.end, op.err = w.traffic.clock, w.now, r.Err
-	g.pending = slices.DeleteFunc(g.pending, func(other *operation) bool { return other == op })
 	switch {
 	case r.Err == nil:
 		replies, err := command.Replies(r.Body)
-		if err != nil || len(replies) != 1 {
+		if err != nil || len(replies) == 0 {
 			fail("a reply does not parse", "%v: %q", op, r.Body)
 		}
-		op.reply = replyText(replies[0])
+		op.reply = replyText(resp.Value{Kind: resp.Array, Items: replies})
 		w.reached["client: OK"]++
 	case errors.Is(r.Err, router.ErrNotApplied):
 		w.reached["client: NOTAPPLIED"]++
@@ -142,6 +156,11 @@ func (w *world) complete(g *gateway, op *operation, r router.Result) {
 	default:
 		fail("a call failed with neither NOTAPPLIED nor UNKNOWN", "%v", op)
 	}
+}
+
+func (w *world) complete(g *gateway, op *operation, r router.Result) {
+	w.record(op, r)
+	g.pending = slices.DeleteFunc(g.pending, func(other *operation) bool { return other == op })
 	w.tracef(&g.host, op.key.shard, "returns %v, index %d", op, r.Index)
 	if w.setup.profile == steady && r.Err != nil {
 		fail("a client saw an error in an announced wave of one pool", "shard %d: %v", op.key.shard, op)
@@ -176,17 +195,39 @@ func (w *world) awaitAnswers() {
 	}
 }
 
-// readBack reads every key through gateways that have lived through the faults.
-func (w *world) readBack() {
+// useEveryKey reads every key, and then writes it, through gateways that have lived through the faults.
+func (w *world) useEveryKey() {
 	w.awaitAnswers()
 	for _, k := range w.traffic.keys {
-		var last *operation
-		if !w.await(10*time.Second, func() bool {
-			last = w.submit(pick(w, w.gateways...), k, k.read(), func() {})
-			w.awaitAnswers()
-			return last.err == nil
-		}) {
-			fail("a key cannot be read from a healthy cluster", "shard %d: %v", k.shard, last)
+		w.mustServe("a key cannot be read from a healthy cluster", 10*time.Second, pick(w, w.gateways...), k, k.read)
+		w.mustServe("a key cannot be written to a healthy cluster", 10*time.Second, pick(w, w.gateways...), k, func() request { return w.drawWrite(k) })
+	}
+}
+
+// call makes one call and waits for its outcome.
+func (w *world) call(g *gateway, k *key, c request) *operation {
+	op := w.submit(g, k, c, func() {})
+	w.finish(op)
+	return op
+}
+
+func (w *world) finish(op *operation) {
+	for op.returned == 0 {
+		if w.now > op.start+2*hold {
+			fail("a gateway never answered a call", "%v", op)
 		}
+		w.pass(time.Millisecond)
+	}
+}
+
+// mustServe repeats a call until it succeeds, which must be within a limit.
+func (w *world) mustServe(check string, limit time.Duration, g *gateway, k *key, draw func() request) {
+	var last *operation
+	start := w.now
+	if !w.await(limit, func() bool {
+		last = w.call(g, k, draw())
+		return last.err == nil
+	}) || w.now-start > limit {
+		fail(check, "shard %d, after %v: %v", k.shard, w.now-start, last)
 	}
 }

@@ -1,0 +1,112 @@
+// Package mutants shows that the deterministic simulation bites: it plants one
+// bug at a time, through the compiler's overlay, and requires a broken promise.
+//
+//	go test ./test/mutants -plant -v
+package mutants
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "build and run each mutant")
+
+// maxSeeds is how many seeds a mutant may survive.
+const maxSeeds = "1000"
+
+// The checks of the promises, as the simulation names them.
+const (
+	notSaved        = "a write was acknowledged before three pools had synced it"
+	sharedPool      = "two voters in one pool"
+	notLinearizable = "a key's history is not linearizable"
+)
+
+// edit replaces the one occurrence of a text in a file under internal/.
+type edit struct{ file, old, new string }
+
+var mutants = []struct {
+	name, caughtBy string
+	edits          []edit
+}{
+	{"acknowledging before sync", notSaved, []edit{
+		{"replica/ready.go", " && r.afterSync[0].batch <= r.host.journal.synced", ""},
+	}},
+	{"acknowledging on two pools", notSaved, []edit{
+		{"cluster/quorum.go", "len(pools) < SavePools", "len(pools) < 2"},
+	}},
+	{"reading without confirming leadership", notLinearizable, []edit{
+		{"replica/reads.go", "return f.confirmed >= round ||", "return true || f.confirmed >= round ||"},
+	}},
+	{"no deduplication", notLinearizable, []edit{
+		{"replica/writes.go", "case known != nil:", "case known != nil && false:"},
+	}},
+	{"two voters in one pool", sharedPool, []edit{
+		{"cluster/config.go", "if m.Pool == other.Pool &&", "if false && m.Pool == other.Pool &&"},
+		{"replica/reconfigure.go", "return m.Pool == learner.Pool", "return false"},
+	}},
+	{"an old disk that votes", notLinearizable, []edit{
+		{"replica/install.go", "\t\t\th.put(r)\n\t\t\tr.start()", "\t\t\tif r.doubt&blankBit == 0 {\nr.doubt = 0\n}\nh.put(r)\nr.start()"},
+	}},
+	{"a lone voter that does not canvass", notLinearizable, []edit{
+		{"replica/election.go", "case r.mustCanvass():", "case false:"},
+	}},
+	{"answering nil before the expiry is in the log", notLinearizable, []edit{
+		{"replica/reads.go", "case call.Expired <= applied.Time:", "case true:"},
+	}},
+}
+
+// TestMutants without -plant only checks that each edit still fits the code.
+func TestMutants(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			overlay := writeOverlay(t, m.edits)
+			if !*plant {
+				return
+			}
+			program := filepath.Join(t.TempDir(), "detsim")
+			if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../../cmd/detsim").CombinedOutput(); err != nil {
+				t.Fatalf("build: %v\n%s", err, out)
+			}
+			out, err := exec.Command(program, "-promises", "-seeds", maxSeeds, "-until", m.caughtBy).CombinedOutput()
+			caught := regexp.MustCompile(`FAILED in \d+ seeds: ` + regexp.QuoteMeta(m.caughtBy) + `\n.*`).Find(out)
+			if caught == nil {
+				t.Fatalf("%s seeds never showed %q (%v):\n%s", maxSeeds, m.caughtBy, err, out)
+			}
+			t.Logf("%s\nof %s", caught, regexp.MustCompile(`\d+ seeds, \d+ failed;.*`).Find(out))
+		})
+	}
+}
+
+func writeOverlay(t *testing.T, edits []edit) (path string) {
+	dir, replace := t.TempDir(), map[string]string{}
+	for i, e := range edits {
+		original, err := filepath.Abs(filepath.Join("../../internal", e.file))
+		check(t, err)
+		text, err := os.ReadFile(original)
+		check(t, err)
+		if n := strings.Count(string(text), e.old); n != 1 {
+			t.Fatalf("internal/%s has %q %d times, not once: plant the same bug in the code as it is now", e.file, e.old, n)
+		}
+		replace[original] = filepath.Join(dir, fmt.Sprint(i, ".go"))
+		check(t, os.WriteFile(replace[original], []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o600))
+	}
+	encoded, err := json.Marshal(map[string]any{"Replace": replace})
+	check(t, err)
+	path = filepath.Join(dir, "overlay.json")
+	check(t, os.WriteFile(path, encoded, 0o600))
+	return path
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
