@@ -3,6 +3,7 @@ package scenarios
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,22 +14,24 @@ var binary string
 
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "spotkv-test-")
-	if err == nil {
-		defer os.RemoveAll(dir)
-		binary = filepath.Join(dir, "spotkv")
-		build := exec.Command("go", "build", "-o", binary, "../cmd/spotkv")
-		build.Stderr = os.Stderr
-		err = build.Run()
-	}
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "build spotkv:", err)
-		os.Exit(1)
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	binary = filepath.Join(dir, "spotkv")
+	if out, err := exec.Command("go", "build", "-o", binary, "../cmd/spotkv").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build spotkv: %v\n%s", err, out))
 	}
 	m.Run()
 }
 
 // workDir returns a directory that is kept if the test fails.
 func workDir(t *testing.T) string {
+	// Go reuses a test's result until something that it read changes, and it
+	// does not know that these tests depend on the whole program.
+	for _, source := range []string{"../cmd", "../internal"} {
+		_ = filepath.WalkDir(source, func(string, fs.DirEntry, error) error { return nil })
+	}
 	dir, err := os.MkdirTemp("", "spotkv-sim-")
 	if err != nil {
 		t.Fatal(err)
@@ -45,7 +48,7 @@ func workDir(t *testing.T) string {
 
 func TestSmallScenarios(t *testing.T) {
 	if os.Getenv("SPOTKV_SCENARIOS") != "1" {
-		t.Skip("these take about a quarter of an hour: set SPOTKV_SCENARIOS=1")
+		t.Skip("these take several minutes: set SPOTKV_SCENARIOS=1")
 	}
 	paths, _ := filepath.Glob("small/[a-z]*.yaml")
 	if len(paths) == 0 {
