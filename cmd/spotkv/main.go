@@ -24,6 +24,8 @@ type commands struct {
 	Wait    waitCommand    `cmd:"" help:"Wait until every shard is healthy."`
 	Drain   drainCommand   `cmd:"" help:"Move every replica off a machine."`
 	Recover recoverCommand `cmd:"" help:"Rebuild shards whose majority is lost for good."`
+	Backup  backupCommand  `cmd:"" help:"Copy a running cluster's data to a directory or to S3."`
+	Restore restoreCommand `cmd:"" help:"Check a backup, and write it into a cluster."`
 	Secret  secretCommand  `cmd:"" help:"Generate the secret that protects a cluster."`
 	Version versionCommand `cmd:"" help:"Show the release."`
 

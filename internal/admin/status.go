@@ -114,22 +114,10 @@ func (c *Client) Locate(ctx context.Context, key []byte) (*Location, error) {
 	defer v.close()
 	shard := v.spec.ShardOf(cluster.Hash(key))
 	cell := v.spec.CellOf(shard)
-	var query wire.MapQuery
 	var route *wire.Route
-	err = v.converse(ctx, c.patience, quickResend, func() { v.askCell(cell, &query) }, func(from cluster.NodeID, reply wire.Control) bool {
-		page, ok := reply.(*wire.MapReply)
-		if !ok || page.Cell != cell {
-			return false
-		}
-		v.learn(cell, page.Planner, page.Machines, page.Atlas)
-		if from != page.Planner || page.Since != query.Since {
-			return false
-		}
+	err = v.followMap(ctx, c.patience, cell, func(page *wire.MapReply) bool {
 		if i := slices.IndexFunc(page.Routes, func(r wire.Route) bool { return r.Shard == shard }); i >= 0 {
 			route = &page.Routes[i]
-		}
-		if query.Since = page.Cursor; page.More {
-			v.askPlanner(cell, &query)
 		}
 		return route != nil && route.Leader != 0
 	})

@@ -22,6 +22,9 @@ import (
 // ErrBusy means that a source has enough copies to send. Try another.
 var ErrBusy = errors.New("the source is busy")
 
+// ErrRefused means that a source answered, but has no such copy to give.
+var ErrRefused = errors.New("the source refused")
+
 // Image is a shard as a source serves it.
 type Image struct {
 	State []byte
@@ -29,10 +32,15 @@ type Image struct {
 	Rows  disk.Snapshot
 }
 
-// Table takes the rows of a copy as they arrive.
+// Sink takes the rows of a copy as they arrive, in order. It must keep neither slice.
+type Sink interface {
+	Add(key, value []byte) error
+}
+
+// Table is a Sink that a node can install.
 type Table interface {
 	disk.Staged
-	Add(key, value []byte) error
+	Sink
 	Finish() error
 }
 

@@ -29,7 +29,7 @@ func (s *Service) Fetch(source cluster.Machine, request wire.CopyRequest, done f
 		defer s.running.Done()
 		defer cancel()
 		table := s.options.Stage()
-		state, err := s.fetch(ctx, source, request, span, table)
+		state, err := s.Copy(ctx, source, request, span, table)
 		if err == nil {
 			err = table.Finish()
 		}
@@ -46,7 +46,9 @@ func (s *Service) Fetch(source cluster.Machine, request wire.CopyRequest, done f
 	return cancel
 }
 
-func (s *Service) fetch(ctx context.Context, source cluster.Machine, request wire.CopyRequest, span rows.Span, table Table) ([]byte, error) {
+// Copy receives a shard's rows and returns its state. Unlike Fetch it waits, and
+// needs no node. The rows are whole only if there is no error.
+func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire.CopyRequest, span rows.Span, table Sink) ([]byte, error) {
 	for {
 		c := s.pool.take(func(i idleConn) bool { return i.addr == source.Addr })
 		reused := c != nil
@@ -103,7 +105,7 @@ type inflow struct {
 	rows            int64
 }
 
-func (in *inflow) run(ctx context.Context, request wire.CopyRequest, span rows.Span, table Table) ([]byte, error) {
+func (in *inflow) run(ctx context.Context, request wire.CopyRequest, span rows.Span, table Sink) ([]byte, error) {
 	if err := in.conn.send(message{kind: kindRequest, body: codec.Marshal(request)}); err != nil {
 		return nil, err
 	}
@@ -195,7 +197,7 @@ func (in *inflow) next() error {
 		return ErrBusy
 	case kindRefusal:
 		in.ended = true
-		return fmt.Errorf("the source refused: %.200q", m.body)
+		return fmt.Errorf("%w: %.200q", ErrRefused, m.body)
 	default:
 		return fmt.Errorf("an unexpected message of kind %d", m.kind)
 	}

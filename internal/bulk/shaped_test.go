@@ -85,7 +85,7 @@ func (c counting) Add(key, value []byte) error {
 func refetch(s *Service, addr string, count int) {
 	for s.ctx.Err() == nil {
 		request := wire.CopyRequest{Shard: cluster.ShardID(count), Urgency: normal}
-		_, _ = s.fetch(s.ctx, cluster.Machine{Addr: addr}, request, testSpan, s.options.Stage())
+		_, _ = s.Copy(s.ctx, cluster.Machine{Addr: addr}, request, testSpan, s.options.Stage())
 	}
 }
 

@@ -39,7 +39,7 @@ func writeStream(w io.Writer, image Image) (count int64, err error) {
 }
 
 // readStream reads to the end, and adds rows that are in order and in the span.
-func readStream(r *bufio.Reader, span rows.Span, table Table) (state []byte, count int64, err error) {
+func readStream(r *bufio.Reader, span rows.Span, table Sink) (state []byte, count int64, err error) {
 	if state, err = readField(r, []byte{}, maxStateBytes); err != nil {
 		return nil, 0, err
 	}

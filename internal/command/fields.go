@@ -54,18 +54,23 @@ type fields struct {
 
 func (x *request) loadFields(key []byte) (fields, error) {
 	h, err := x.load(key)
-	f := fields{head: h, x: x}
 	switch {
 	case err != nil:
 	case h.kind == stringKind:
 		err = errWrongType
-	case h.kind == spilledHash:
+	case h.kind == absent:
+		h.record = record{} // not a marker's expiry
+	}
+	return x.fieldsOf(&h), err
+}
+
+func (x *request) fieldsOf(h *head) fields {
+	f := fields{head: *h, x: x}
+	if h.kind == spilledHash {
 		f.id = spillID(h.payload)
 		f.count, f.size = spillCounts(h.payload)
-	case h.kind == absent:
-		f.record = record{} // not a marker's expiry
 	}
-	return f, err
+	return f
 }
 
 func (f *fields) len() int {

@@ -12,6 +12,7 @@ import (
 type class byte
 
 const (
+	stagedRows  class = 0 // a head, named by the key that a restore is building a hash for
 	keyRows     class = 1 // a head, named by the user's key
 	scriptRows  class = 2 // a head, named by a script's SHA-1
 	garbageRows class = 3 // an expired head, named by the fields that it still owns

@@ -128,6 +128,8 @@ func table() []group {
 			def("_load", 2, internal|Write, none, putScript, "", ""),
 			def("_count", 1, internal, none, countStep, "", ""),
 			def("_flush", 2, internal|Write, none, flushStep, "", ""),
+			def("_restore", -3, internal|Write, none, restoreStep, "", ""),
+			def("_note", -1, internal, none, restoreNote, "", ""),
 		}},
 	}
 }

@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/logging"
+)
+
+const (
+	s3Attempts = 5
+	// A server has answerTime to begin its answer, and transferTime for a whole file.
+	answerTime   = time.Minute
+	transferTime = 30 * time.Minute
+)
+
+// S3Options says how to reach a bucket. Credentials come from where AWS's own
+// tools find them: the environment, or the shared files.
+type S3Options struct {
+	// Endpoint is the URL of a server other than Amazon's.
+	Endpoint string
+	Region   string
+	// MachineRole allows credentials from the instance's or container's metadata service.
+	MachineRole bool
+}
+
+type bucket struct {
+	client       *s3.Client
+	name, prefix string
+}
+
+// openBucket repeats no address in its errors, in case a secret was put in one.
+func openBucket(ctx context.Context, place string, options S3Options) (*bucket, error) {
+	name, prefix, _ := strings.Cut(place, "/")
+	if name == "" || strings.ContainsAny(name, ":@") {
+		return nil, errors.New("an S3 address is s3://BUCKET/PREFIX, with no host, port or credentials")
+	}
+	if u, err := url.Parse(options.Endpoint); options.Endpoint != "" && (err != nil || u.Host == "" || u.User != nil || (u.Scheme != "http" && u.Scheme != "https")) {
+		return nil, errors.New("an S3 endpoint is https://HOST[:PORT] or http://HOST[:PORT], with no credentials")
+	}
+	metadata := imds.ClientDisabled
+	if options.MachineRole {
+		metadata = imds.ClientDefaultEnableState
+	}
+	c, err := config.LoadDefaultConfig(ctx,
+		config.WithRegion(options.Region),
+		config.WithEC2IMDSClientEnableState(metadata),
+		config.WithDefaultsMode(aws.DefaultsModeStandard), // "auto" would ask the metadata service
+		config.WithRetryMaxAttempts(s3Attempts),
+		config.WithLogger(logging.Nop{}),
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithTimeout(transferTime).WithTransportOptions(func(t *http.Transport) {
+			t.ResponseHeaderTimeout = answerTime
+		})))
+	if err != nil {
+		return nil, fmt.Errorf("read the AWS configuration: %w", err)
+	}
+	if !options.MachineRole && fromMetadata(c.Credentials) {
+		return nil, errors.New("found no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, " +
+			"or put them in ~/.aws/credentials, or pass --s3-machine-role to ask the metadata service")
+	}
+	client := s3.NewFromConfig(c, func(o *s3.Options) {
+		if options.Endpoint != "" {
+			o.BaseEndpoint = &options.Endpoint
+		}
+		if o.BaseEndpoint != nil {
+			// Other servers seldom have a host name for each bucket, or take trailing checksums.
+			o.UsePathStyle, o.Region = true, cmp.Or(o.Region, "us-east-1")
+			o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+		}
+	})
+	if client.Options().Region == "" {
+		return nil, errors.New("the bucket's region is not known: pass --s3-region, or set AWS_REGION")
+	}
+	return &bucket{client, name, strings.Trim(prefix, "/")}, nil
+}
+
+// fromMetadata reports whether getting credentials would ask a metadata service.
+func fromMetadata(provider aws.CredentialsProvider) bool {
+	chain, ok := provider.(aws.CredentialProviderSource)
+	return !ok || slices.ContainsFunc(chain.ProviderSources(), func(s aws.CredentialSource) bool {
+		return s == aws.CredentialSourceIMDS || s == aws.CredentialSourceHTTP
+	})
+}
+
+func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) }
+
+func (b *bucket) key(name string) *string { return aws.String(path.Join(b.prefix, name)) }
+
+func (b *bucket) Put(ctx context.Context, name string, content io.ReadSeeker) error {
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: b.key(name), Body: content})
+	return err
+}
+
+func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name)})
+	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
+		return nil, fs.ErrNotExist
+	} else if err != nil {
+		return nil, err
+	}
+	return object.Body, nil
+}
