@@ -110,20 +110,20 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 		if err != nil {
 			return 0, nil, err
 		}
-		if len(v.Items) != 4 {
+		if len(v.Items) != 3 {
 			return 0, nil, resp.ErrMalformed
 		}
-		for _, key := range v.Items[3].Items {
+		for _, key := range v.Items[2].Items {
 			keys, size = append(keys, key.Text), size+len(key.Text)
 		}
 		if size > MaxReplyBytes {
 			return 0, nil, ErrReplySize
 		}
 		from, left = v.Items[0].Text, left-int(v.Items[1].Int)
-		if len(from) >= cluster.RowPrefixLen {
-			if next := rowHash(from); next > cursor && next != uint64(v.Items[2].Int) {
-				return next, keys, nil
-			}
+		if len(from) == cluster.RowPrefixLen {
+			return rowHash(from), keys, nil
+		}
+		if len(from) > 0 {
 			continue // in the middle of a tag
 		}
 		if shard++; uint32(shard) == k.Spec.Shards {

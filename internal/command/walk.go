@@ -21,17 +21,25 @@ const (
 
 func rowHash(rowKey []byte) uint64 { return binary.BigEndian.Uint64(rowKey[1:]) }
 
-// walk visits head rows in order from a row key on, until it has done limit
-// work. It returns the row key to go on from, or nil at the end of the shard.
+// afterHash returns the first row key of the next hash, or nil after the last.
+func afterHash(hash uint64) []byte {
+	if hash == math.MaxUint64 {
+		return nil
+	}
+	return cluster.AppendRowPrefix(nil, hash+1)
+}
+
+// walk visits head rows in order from one row key up to another, until it has
+// done limit work. It returns the row key to go on from, or nil if it got there.
 // The head is valid only during the visit, which must not write.
-func (x *request) walk(from []byte, limit int, visit func(*head)) (next []byte) {
+func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []byte) {
 	if bytes.Compare(from, x.Span.Lo) < 0 {
 		from = x.Span.Lo
 	}
 	stop := x.work + max(limit, 1)
 	var h head
-	for from != nil && bytes.Compare(from, x.Span.Hi) < 0 {
-		span, passed := rows.Span{Lo: from, Hi: x.Span.Hi}, 0
+	for from != nil && bytes.Compare(from, to) < 0 {
+		span, passed := rows.Span{Lo: from, Hi: to}, 0
 		from = nil
 		x.Tx.Scan(span, func(key, value []byte) bool {
 			if len(key) < nameOffset {
@@ -46,9 +54,7 @@ func (x *request) walk(from []byte, limit int, visit func(*head)) (next []byte) 
 				if passed++; passed < seekAfter {
 					return true
 				}
-				if h.hash < math.MaxUint64 {
-					from = cluster.AppendRowPrefix(nil, h.hash+1)
-				}
+				from = afterHash(h.hash)
 				return false
 			}
 			passed = 0
@@ -75,7 +81,7 @@ func (h *head) detach() head {
 // It deletes about limit rows at most.
 func (x *request) purge(from []byte, limit int, choose func(*head) bool) (next []byte) {
 	var chosen []head
-	next = x.walk(from, limit, func(h *head) {
+	next = x.walk(from, x.Span.Hi, limit, func(h *head) {
 		if choose(h) {
 			chosen = append(chosen, h.detach())
 		}
@@ -109,7 +115,8 @@ func flushStep(x *request, args Args) error {
 }
 
 // scanStep is "_scan from options...". It replies with where to go on, how many
-// keys it looked at, the hash of the last, and those that matched.
+// keys it looked at, and those that matched. Between two tags, the place to go on
+// is a bare row prefix.
 func scanStep(x *request, args Args) error {
 	o, err := parseScanOptions(args[2:], false)
 	if err != nil {
@@ -120,14 +127,25 @@ func scanStep(x *request, args Args) error {
 		items, seen int
 		last        uint64
 	)
-	next := x.walk(args[1], o.count, func(h *head) {
+	from, to := args[1], x.Span.Hi
+	if len(from) > cluster.RowPrefixLen { // within a tag, which a page must finish
+		o.count = stepKeys
+		if end := afterHash(rowHash(from)); end != nil && x.Span.Contains(end) {
+			to = end
+		}
+	}
+	next := x.walk(from, to, o.count, func(h *head) {
 		seen, last = seen+1, h.hash
 		if h.class == keyRows && h.exists() && (o.kind == nil || Is(o.kind, h.kind.String())) && x.match(o.pattern, h.name) {
 			found, items = resp.AppendBulk(found, h.name), items+1
 		}
 	})
-	x.out = resp.AppendBulk(resp.AppendArray(x.out, 4), next)
-	x.out = resp.AppendInt(resp.AppendInt(x.out, int64(seen)), int64(last))
+	if next == nil && x.Span.Contains(to) {
+		next = to
+	} else if next != nil && rowHash(next) != last {
+		next = next[:cluster.RowPrefixLen]
+	}
+	x.out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(x.out, 3), next), int64(seen))
 	x.out = append(resp.AppendArray(x.out, items), found...)
 	return nil
 }

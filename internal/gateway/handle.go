@@ -165,7 +165,7 @@ func (c *session) flushAll(args command.Args) ([]byte, error) {
 	}
 	c.pipe.settle()
 	if err := c.server.keyspace().Flush(); err != nil {
-		return nil, resp.Error(unknown + "some keys may be left: " + err.Error())
+		return nil, resp.Error(unknown + "some keys may be left: " + reason(err))
 	}
 	return okReply, nil
 }

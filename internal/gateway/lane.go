@@ -102,6 +102,7 @@ func (l *lane) takeRun(next bool) []byte {
 
 // finish takes in the result of a lane's call, on a dispatcher's goroutine.
 func (p *pipeline) finish(l *lane, result router.Result) {
+	p.server.calls.Add(-1)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.server.callTimes.observe(l.write, time.Since(p.server.started)-l.sentAt)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"github.com/spotkv/spotkv/internal/command"
 	"github.com/spotkv/spotkv/internal/resp"
@@ -31,9 +30,9 @@ func (s *server) failure(err error) []byte {
 	switch {
 	case ok:
 	case errors.Is(err, router.ErrNotApplied):
-		coded = resp.Error(notApplied + err.Error())
+		coded = resp.Error(notApplied + reason(err))
 	default:
-		coded = resp.Error(unknown + err.Error())
+		coded = resp.Error(unknown + reason(err))
 	}
 	reply := resp.AppendError(nil, coded)
 	for i, code := range [...]string{notApplied, unknown} {
@@ -44,6 +43,13 @@ func (s *server) failure(err error) []byte {
 	return reply
 }
 
+func reason(err error) string {
+	if routed, ok := errors.AsType[*router.Error](err); ok {
+		return routed.Reason
+	}
+	return err.Error()
+}
+
 func hasCode(reply []byte, code string) bool { return bytes.HasPrefix(reply[1:], []byte(code)) }
 
 // readFailure is the error for a command that changes nothing in any case.
@@ -51,7 +57,7 @@ func readFailure(err error) error {
 	if _, ok := errors.AsType[resp.Error](err); ok {
 		return err
 	}
-	return resp.Error(fmt.Sprint(notApplied, err))
+	return resp.Error(notApplied + reason(err))
 }
 
 // part marks an op as one key's share of a command.

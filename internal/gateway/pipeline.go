@@ -13,6 +13,9 @@ import (
 const (
 	// window is how many commands of a connection may be unanswered.
 	window = 1024
+	// With busyCalls in flight for all connections, the window is busyWindow. Deep
+	// pipelines then wait, where the dispatcher would refuse everybody.
+	busyCalls, busyWindow = router.MaxCalls / 4, 4
 	// connectionBytes bounds a connection's unanswered requests and unread replies.
 	// It is large because many clients write a whole pipeline before they read.
 	connectionBytes = 64 << 20
@@ -85,7 +88,8 @@ func (p *pipeline) tooMuch(bytes int) bool {
 // crowded reports whether the reader should wait. A half-merged reply does not
 // count, since only more commands can complete it.
 func (p *pipeline) crowded() bool {
-	return p.ops.Len() >= window || p.tooMuch(p.held-len(p.merge.items))
+	n := p.ops.Len()
+	return n >= window || (n >= busyWindow && p.server.calls.Load() > busyCalls) || p.tooMuch(p.held-len(p.merge.items))
 }
 
 // backedUp reports whether large replies should wait for the client to read.
@@ -105,6 +109,7 @@ func (p *pipeline) await(condition func() bool) {
 func (p *pipeline) send() {
 	p.advance()
 	if p.calls = p.takeCalls(p.calls[:0]); len(p.calls) > 0 {
+		p.server.calls.Add(int64(len(p.calls)))
 		p.server.backend.Submit(p.calls...)
 		clear(p.calls)
 	}

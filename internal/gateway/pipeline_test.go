@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -192,6 +193,61 @@ func TestAClientThatNeverReadsIsHeldBack(t *testing.T) {
 		}
 	}
 	eventually(t, "the memory freed", func() bool { return other.infoField("mem_clients_normal") == 0 })
+}
+
+func TestManyDeepPipelinesWaitRatherThanFloodTheDispatcher(t *testing.T) {
+	const clients = 4 * busyCalls / window
+	backend := &heldBackend{Cluster: commandtest.NewCluster(16)}
+	addr, _ := start(t, backend, Options{})
+	var commands []string
+	for i := range window / 2 {
+		commands = append(commands, fmt.Sprint("get ", i))
+	}
+	var peers []*peer
+	for range clients {
+		before, p := backend.count(), dial(t, addr)
+		p.send(commands...)
+		eventually(t, "calls", func() bool { return backend.count() > before })
+		peers = append(peers, p)
+	}
+	if n := backend.release(); n > busyCalls+2*window {
+		t.Errorf("%d calls were in flight", n)
+	}
+	for _, p := range peers {
+		p.expect(slices.Repeat([]string{"nil"}, len(commands))...)
+	}
+}
+
+// heldBackend keeps all calls until it is released.
+type heldBackend struct {
+	*commandtest.Cluster
+	mu       sync.Mutex
+	calls    []router.Call
+	released bool
+}
+
+func (b *heldBackend) Submit(calls ...router.Call) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.released {
+		b.Cluster.Submit(calls...)
+	} else {
+		b.calls = append(b.calls, calls...)
+	}
+}
+
+func (b *heldBackend) count() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.calls)
+}
+
+func (b *heldBackend) release() (held int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.released = true
+	b.Cluster.Submit(b.calls...)
+	return len(b.calls)
 }
 
 // BenchmarkPipeline sends 70% reads on Zipf keys, over eight connections for each processor.

@@ -83,6 +83,7 @@ type server struct {
 	started  time.Time
 	scripts  *scriptCache
 
+	calls     atomic.Int64 // in flight
 	held      atomic.Int64 // bytes, as the pipelines last reported them
 	commands  atomic.Int64
 	failures  [2]atomic.Int64 // NOTAPPLIED and UNKNOWN

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/command"
 	"github.com/spotkv/spotkv/internal/resp"
+	"github.com/spotkv/spotkv/internal/transport"
 )
 
 const (
@@ -57,9 +58,9 @@ type session struct {
 }
 
 func newSession(s *server, id int64, socket net.Conn) *session {
-	c := &session{server: s, id: id, opened: time.Now(), greeted: time.Now(), socket: socket, conn: socket, proto: resp.RESP2, trusted: s.Password == ""}
+	c := &session{server: s, id: id, opened: time.Now(), greeted: time.Now(), socket: socket, conn: transport.Direct(socket), proto: resp.RESP2, trusted: s.Password == ""}
 	if s.TLS != nil {
-		c.conn = tls.Server(socket, s.TLS)
+		c.conn = tls.Server(c.conn, s.TLS)
 	}
 	c.pipe.init(s)
 	return c
