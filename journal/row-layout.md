@@ -52,5 +52,7 @@ keys. Now a step that starts inside a tag takes up to 1,000 keys and stops at it
 ## What the comparison with Valkey found
 
 Written from knowledge of Redis, the commands differed from Valkey 9.1 in one place over 200 seeds, about 900,000
-commands: `GETEX` checks its expiry before it looks for the key. Floats agreed because `INCRBYFLOAT` computes with a 64-bit
+commands (besides a limit on client names): `GETEX` checks its expiry before it looks for the key.
+
+Floats agreed because `INCRBYFLOAT` computes with a 64-bit
 mantissa, like C's long double on x86; with float64, 0.1 + 0.2 would print differently.
