@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/spotkv/spotkv/internal/provider/network"
@@ -110,7 +111,7 @@ func (s *Sim) start(ctx context.Context, o order, attr *syscall.SysProcAttr, doo
 	}
 	defer ports.Close()
 	cmd := exec.Command(o.Binary, ServeArgs...)
-	cmd.SysProcAttr, cmd.ExtraFiles, cmd.Stderr = attr, append(doors, ports), os.Stderr
+	cmd.SysProcAttr, cmd.ExtraFiles, cmd.Stderr = attr, append(slices.Clone(doors), ports), os.Stderr
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
 		return err
