@@ -1,0 +1,158 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/command"
+	"github.com/spotkv/spotkv/internal/disk"
+	"github.com/spotkv/spotkv/internal/node"
+	"github.com/spotkv/spotkv/internal/router"
+	"github.com/spotkv/spotkv/internal/store"
+	"github.com/spotkv/spotkv/internal/wire"
+)
+
+// revived is a sample cluster on its real files, with its network in memory: the
+// files name ports that by now may be anyone's.
+type revived struct {
+	t      *testing.T
+	spec   cluster.Spec
+	nodes  []*node.Node
+	router *router.Router
+
+	mu     sync.Mutex
+	posted []func()
+	wake   chan struct{}
+}
+
+func sampleMachine(i int) cluster.Machine {
+	name := fmt.Sprint("node-", i)
+	return cluster.Machine{Name: name, Addr: name, Pool: cluster.PoolID(fmt.Sprint("pool-", i)), Zone: cluster.ZoneID(fmt.Sprint("zone-", i%3))}
+}
+
+// openSample opens one node's data until the test ends.
+func openSample(t *testing.T, disks string, i int, post func(func())) (*store.Store, disk.Contents) {
+	dir, err := store.Lock(vfs.Default, filepath.Join(disks, sampleMachine(i).Name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { dir.Close() })
+	opened, contents, err := dir.Open(store.Options{Post: post, CacheBytes: 1 << 20, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { opened.Close() })
+	if contents.LogDamaged {
+		t.Fatalf("the log of node %d is damaged", i)
+	}
+	return opened, contents
+}
+
+// revive starts the nodes of a sample with their clocks at a time.
+func revive(t *testing.T, disks string, at time.Time) *revived {
+	r, started := &revived{t: t, wake: make(chan struct{}, 1)}, time.Now()
+	now := func() cluster.Now {
+		passed := time.Since(started)
+		return cluster.Now{Mono: time.Second + passed, Wall: cluster.Millis(at.Add(passed).UnixMilli())}
+	}
+	for i := range sampleNodes {
+		opened, contents := openSample(t, disks, i, r.post)
+		n, err := node.New(node.Options{Machine: sampleMachine(i), CheckpointBytes: 1 << 20}, node.Env{
+			Network: r, Disk: opened, Copier: r, Evaluator: command.NewEvaluator(),
+			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler),
+		}, contents, now())
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.nodes, r.spec = append(r.nodes, n), n.Spec()
+	}
+	r.router = router.New(router.Options{Session: 1, Seeds: []string{sampleMachine(0).Addr}, Hold: patience}, r, rand.New(rand.NewPCG(2, 0)))
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	found := make(chan struct{})
+	find := sync.OnceFunc(func() { close(found) })
+	running.Go(func() {
+		for t.Context().Err() == nil {
+			if r.step(now()); r.router.Spec().ID != 0 {
+				find()
+			}
+			select {
+			case <-r.wake:
+			case <-time.After(time.Millisecond):
+			}
+		}
+	})
+	select {
+	case <-found:
+	case <-time.After(patience):
+		t.Fatal("the nodes are in no cluster")
+	}
+	return r
+}
+
+func (r *revived) step(now cluster.Now) {
+	r.mu.Lock()
+	posted := r.posted
+	r.posted = nil
+	r.mu.Unlock()
+	r.router.Advance(now)
+	for _, n := range r.nodes {
+		n.Advance(now)
+	}
+	for _, call := range posted {
+		call()
+	}
+	for _, n := range r.nodes {
+		n.Flush()
+	}
+	r.router.Flush()
+}
+
+func (r *revived) post(call func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.posted = append(r.posted, call)
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (r *revived) Send(to cluster.Contact, sent *wire.Frame) {
+	f, err := wire.Decode(sent.Append(nil))
+	if err != nil {
+		r.t.Error(err)
+		return
+	}
+	receive := r.router.Receive
+	for _, n := range r.nodes {
+		if self := n.Self(); to.ID == self.ID || (to.ID == 0 && to.Addr == self.Addr) {
+			receive = n.Receive
+		}
+	}
+	r.post(func() { receive(f) })
+}
+
+// Fetch fails the test, since each node should find all that it needs on its own disk.
+func (r *revived) Fetch(_ cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
+	r.t.Errorf("a node wanted a copy of shard %d", request.Shard)
+	r.post(func() { done(node.Copy{}, errors.ErrUnsupported) })
+	return func() {}
+}
+
+func (r *revived) Spec() cluster.Spec { return r.spec }
+
+func (r *revived) Submit(calls ...router.Call) {
+	for _, call := range calls {
+		r.post(func() { r.router.Submit(call) })
+	}
+}
