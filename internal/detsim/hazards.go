@@ -38,6 +38,7 @@ const (
 	loneVoterRolledBack   = "hazard: an old disk takes itself for the only voter"
 	expiryBeforeSetback   = "hazard: clocks go back after a key was seen to expire"
 	poolAndOneLost        = "fault: a pool and one more machine lost"
+	lastingCut            = "fault: a lasting cut around one member"
 	sidesGaveUp           = "hazard: a partition lasts until machines are given up"
 )
 

@@ -15,7 +15,7 @@ func allStories() []func(*stage) {
 		(*stage).returnRemovedMember, (*stage).forgetWrite, (*stage).rollBackLoneVoter, (*stage).divergeLog,
 		(*stage).noticeWithLaggards, (*stage).failIdleLeader, (*stage).evacuateIdle, (*stage).hangLeaderDisk,
 		(*stage).retryElsewhere, (*stage).setClocksBack, (*stage).partitionForLong,
-		(*stage).restartBetweenRivals, (*stage).cutPowerInMove, (*stage).losePoolAndOne,
+		(*stage).restartBetweenRivals, (*stage).cutPowerInMove, (*stage).losePoolAndOne, (*stage).serveAroundCut,
 	}
 }
 
@@ -313,4 +313,21 @@ func (s *stage) losePoolAndOne() {
 		s.destroy(m)
 	}
 	s.mustWrite("a shard stalled after losing a pool and a machine", hold)
+}
+
+// serveAroundCut requires service while a member stays partly cut off, since a majority can still talk.
+func (s *stage) serveAroundCut() {
+	c := &cut{inside: []*host{&pick(s.world, s.lead, s.lead, s.followers[0]).host}, in: s.chance(0.7)}
+	c.out = !c.in || s.chance(0.5)
+	for _, m := range s.followers[s.rand.IntN(len(s.followers)+1):] {
+		c.outside = append(c.outside, &m.host)
+	}
+	s.note(lastingCut, "%v from %v (inbound %t, outbound %t)", c.inside, c.outside, c.in, c.out)
+	s.network.cuts = append(s.network.cuts, c)
+	for range 10 {
+		s.mustWrite("a shard stalled though only one member was cut off", hold)
+		s.mustServe("a shard stalled though only one member was cut off", hold, s.near, s.key, s.key.read)
+		s.pass(time.Second)
+	}
+	s.mend(c)
 }
