@@ -9,22 +9,23 @@ import (
 )
 
 type initCommand struct {
-	Seed       string        `required:"" placeholder:"HOST:PORT" help:"The node that the others were given as their seed."`
+	Seed       []string      `required:"" placeholder:"HOST:PORT" help:"The node that the others were given as their seed. Of several, the first."`
 	SecretFile string        `placeholder:"FILE" help:"The cluster's secret. Required off loopback."`
 	Shards     uint32        `required:"" help:"Number of shards. It cannot change later."`
 	Cells      uint16        `default:"1" help:"Number of cells, one for about 128 machines. It cannot change later."`
 	Machines   uint16        `default:"5" help:"Wait until this many machines are at the seed, itself included."`
 	Timeout    time.Duration `default:"5m" help:"How long to wait for them."`
+	configFlag
 }
 
 func (c *initCommand) Run(ctx context.Context) error {
-	client, err := admin.Connect([]string{c.Seed}, c.SecretFile)
+	client, err := admin.Connect(c.Seed, c.SecretFile)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	fmt.Printf("Waiting for %d machines at %s.\n", c.Machines, c.Seed)
+	fmt.Printf("Waiting for %d machines at %s.\n", c.Machines, c.Seed[0])
 	spec, err := client.Init(ctx, admin.InitOptions{
 		Shards: c.Shards, Cells: c.Cells, Machines: int(c.Machines),
 		Waiting: func(n int) { fmt.Printf("%d of %d are there.\n", n, c.Machines) },

@@ -101,6 +101,9 @@ func (c *nodeCommand) describe(ctx context.Context, provider cloud.Provider) err
 	if err != nil {
 		return fmt.Errorf("ask the metadata service for the pool and zone (or give --pool and --zone): %w", err)
 	}
+	if c.OnDemand { // it does not go with the spot machines of its type
+		place.Type += "-on-demand"
+	}
 	c.Pool, c.Zone, c.Family = cmp.Or(c.Pool, place.Pool()), cmp.Or(c.Zone, place.Zone), cmp.Or(c.Family, place.Family)
 	return nil
 }
@@ -147,7 +150,7 @@ func (c *nodeCommand) Run() error {
 	}
 	defer port.Close()
 	if provider != nil {
-		go cloud.Watch(ctx, provider, log, s.Notify)
+		go cloud.Watch(ctx, cloud.Measured(provider, metrics), log, s.Notify)
 	}
 	return supervise(ctx, s, signals, log)
 }

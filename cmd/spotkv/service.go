@@ -31,6 +31,7 @@ type serviceFlags struct {
 	HTTPTLSCert      string     `name:"http-tls-cert" and:"http-tls" placeholder:"FILE" help:"A PEM certificate chain, to serve them over TLS."`
 	HTTPTLSKey       string     `name:"http-tls-key" and:"http-tls" placeholder:"FILE" help:"That certificate's PEM key."`
 	sizingFlags
+	configFlag
 }
 
 // sizingFlags decide the figure for machines wanted.

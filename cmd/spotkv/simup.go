@@ -25,6 +25,7 @@ type simUpCommand struct {
 	AllowFlush   bool           `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
 	MemoryMB     int            `name:"memory-mb" placeholder:"N" help:"Each node's memory (default: 256)."`
 	CPUs         int            `name:"cpus" placeholder:"N" help:"Each node's processors (default: 2)."`
+	Cloud        string         `default:"aws" enum:"aws,gcp,azure" help:"Whose format the notices have: aws, gcp or azure."`
 	NoNamespaces bool           `help:"Run on plain loopback, with no link limits and no cuts."`
 }
 
@@ -60,7 +61,7 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 	}
 	sim, err := provider.Launch(ctx, provider.Options{
 		Dir: c.Dir, Binary: binary, Machines: machines, Shards: c.Shards, Cells: c.Cells, Port: int(c.Port), AllowFlush: c.AllowFlush,
-		MemoryMB: c.MemoryMB, CPUs: c.CPUs, ZoneMbit: c.ZoneMbit, ReplaceAfter: c.ReplaceAfter, NoNamespaces: c.NoNamespaces,
+		MemoryMB: c.MemoryMB, CPUs: c.CPUs, Cloud: c.Cloud, ZoneMbit: c.ZoneMbit, ReplaceAfter: c.ReplaceAfter, NoNamespaces: c.NoNamespaces,
 	}, printLine)
 	if errors.Is(err, context.Canceled) {
 		return nil

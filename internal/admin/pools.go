@@ -44,15 +44,15 @@ type Pool struct {
 	space, measured float64
 }
 
-// Pools returns the spot pools and then the on-demand ones, each by name.
-func (s *Status) Pools(sizing Sizing) []Pool {
+// SumPools returns the spot pools and then the on-demand ones, each by name.
+func (s *Status) SumPools(sizing Sizing) []Pool {
 	byName := map[cluster.PoolID]Pool{}
 	var all Pool
 	var ops float64
 	for _, m := range s.Machines {
 		name := cluster.PoolID(strings.ToValidUTF8(string(m.Pool), "\uFFFD"))
-		p := byName[name]
-		p.Name, p.Zone, p.OnDemand = name, m.Zone, m.OnDemand
+		p, seen := byName[name]
+		p.Name, p.Zone, p.OnDemand = name, m.Zone, m.OnDemand && (p.OnDemand || !seen)
 		switch {
 		case m.Gone || m.Fenced:
 		case m.Silent:

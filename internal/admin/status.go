@@ -21,6 +21,8 @@ type Status struct {
 	Copies   int                  `json:"copies"`
 	Cells    []CellStatus         `json:"cells"`
 	Machines []wire.MachineStatus `json:"machines"`
+	// Pools is left to the caller, who knows the Sizing.
+	Pools []Pool `json:"pools,omitempty"`
 	// Troubles are some of the shards that are not healthy, the worst first.
 	Troubles []wire.Trouble `json:"troubles,omitempty"`
 }

@@ -22,6 +22,12 @@ func (s *Status) WriteText(w io.Writer) error {
 			fmt.Fprintf(out, "Cell %d does not answer, so its %d shards count as unavailable.\n", cell.Cell, cell.Shards.Total)
 		}
 	}
+	if len(s.Pools) > 0 {
+		fmt.Fprintln(out, "\nPOOL\tSTAYING\tLEAVING\tSILENT\tWANTED\tMB")
+	}
+	for _, p := range s.Pools {
+		fmt.Fprintf(out, "%s\t%d\t%d\t%d\t%d\t%.1f\n", Printable(p.Name), p.Staying, p.Leaving, p.Silent, p.Wanted, float64(p.Bytes)/1e6)
+	}
 	fmt.Fprintln(out, "\nMACHINE\tADDRESS\tCELL\tPOOL\tZONE\tREPLICAS\tLEADS\tMB\tOPS/S\tSTATE")
 	for _, m := range slices.SortedFunc(slices.Values(s.Machines), func(a, b wire.MachineStatus) int {
 		return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Name, b.Name))

@@ -51,14 +51,17 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("cluster_directory_writable", "1 if the directory takes writes.")(writable)
 
-	machines := gauge("pool_machines", "A pool's machines, by state.", "pool", "state")
+	machines := gauge("pool_machines", "A pool's machines, by state.", "pool", "market", "state")
 	wanted := gauge("pool_machines_wanted", "How many staying machines a pool should have.", "pool")
 	bytes := gauge("pool_bytes", "Bytes of replicas in a pool.", "pool")
 	for _, p := range s.Pools {
-		name := string(p.Name)
-		machines(float64(p.Staying), name, "staying")
-		machines(float64(p.Leaving), name, "leaving")
-		machines(float64(p.Silent), name, "silent")
+		name, market := string(p.Name), "spot"
+		if p.OnDemand {
+			market = "on-demand"
+		}
+		machines(float64(p.Staying), name, market, "staying")
+		machines(float64(p.Leaving), name, market, "leaving")
+		machines(float64(p.Silent), name, market, "silent")
 		bytes(float64(p.Bytes), name)
 		if silent == 0 { // a part of the fleet would give too low a figure
 			wanted(float64(p.Wanted), name)

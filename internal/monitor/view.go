@@ -21,7 +21,6 @@ const freshFor = 900 * time.Millisecond
 // snapshot is the cluster at one moment.
 type snapshot struct {
 	*admin.Status
-	Pools []admin.Pool `json:"pools"`
 	// Now lets the page count down without trusting the browser's clock.
 	Now cluster.Millis `json:"now"`
 }
@@ -42,12 +41,14 @@ func (v *view) current() (snapshot, error) {
 	defer v.mu.Unlock()
 	if time.Since(v.taken) > freshFor {
 		v.status, v.err = v.ask(context.Background()) // it gives up by itself
-		v.taken = time.Now()
+		if v.taken = time.Now(); v.err == nil {
+			v.status.Pools = v.status.SumPools(v.sizing)
+		}
 	}
 	if v.err != nil {
 		return snapshot{}, v.err
 	}
-	return snapshot{v.status, v.status.Pools(v.sizing), cluster.Millis(time.Now().UnixMilli())}, nil
+	return snapshot{v.status, cluster.Millis(time.Now().UnixMilli())}, nil
 }
 
 func (v *view) handler() http.Handler {

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -111,6 +112,7 @@ func (m *machine) serveMetadata() error {
 	if err != nil {
 		return err
 	}
+	m.metadata.Cloud = cmp.Or(m.fleet.opts.Cloud, metadata.AWS)
 	m.metadata.InstanceID, m.metadata.InstanceType = m.spec.ID, m.spec.Pool
 	m.metadata.Zone, m.metadata.OnDemand = m.spec.Zone, m.spec.Role == OnDemand
 	server := &http.Server{Addr: listener.Addr().String(), Handler: &m.metadata, ReadHeaderTimeout: 10 * time.Second}

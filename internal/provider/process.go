@@ -44,7 +44,7 @@ func (m *machine) command() *exec.Cmd {
 	}
 	args = append(args, "--dir", m.dataDir(), "--listen", m.addr(), "--name", m.spec.ID, "--pool", m.spec.Pool, "--zone", m.spec.Zone,
 		"--memory-mb", strconv.Itoa(cmp.Or(f.opts.MemoryMB, defaultMemoryMB)),
-		"--cloud", "aws", "--metadata-url", "http://"+m.metadataHTTP.Addr)
+		"--cloud", m.metadata.Cloud, "--metadata-url", "http://"+m.metadataHTTP.Addr)
 	if m.spec.Family != "" {
 		args = append(args, "--family="+m.spec.Family)
 	}

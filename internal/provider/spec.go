@@ -124,6 +124,8 @@ type Options struct {
 	// Port is the first gateway's, on the host's loopback. Zero picks a free one.
 	Port       int
 	AllowFlush bool
+	// Cloud is whose format the metadata services have. Empty is AWS.
+	Cloud string
 	// MemoryMB and CPUs are each node's. Zero suits a small machine.
 	MemoryMB, CPUs int
 	// ZoneMbit limits each direction between each pair of zones.

@@ -44,6 +44,8 @@ type Fleet struct {
 	Cells    int    `yaml:"cells"`
 	MemoryMB int    `yaml:"memory_mb"`
 	CPUs     int    `yaml:"cpus"`
+	// Cloud is whose format the notices have. Empty is AWS.
+	Cloud string `yaml:"cloud"`
 }
 
 // Pool is some machines of one type in one zone.

@@ -1,5 +1,5 @@
-// Package metadata serves one machine's instance metadata as EC2's IMDSv2 does,
-// and misbehaves on request as the real service is known to.
+// Package metadata serves one machine's instance metadata as AWS, Google Cloud
+// or Azure does, and misbehaves on request as the real services are known to.
 package metadata
 
 import (
@@ -11,6 +11,16 @@ import (
 	"sync"
 	"time"
 )
+
+// The clouds, by their names in a node's --cloud.
+const (
+	AWS   = "aws"
+	GCP   = "gcp"
+	Azure = "azure"
+)
+
+// Clouds lists them all.
+var Clouds = []string{AWS, GCP, Azure}
 
 // Fault is a way to misbehave. The empty one is none.
 type Fault string
@@ -44,6 +54,8 @@ const (
 
 // Service is one machine's endpoint. Set the exported fields before serving.
 type Service struct {
+	// Cloud is AWS if empty. Only AWS has tokens and hints.
+	Cloud                          string
 	InstanceID, InstanceType, Zone string
 	OnDemand                       bool
 
@@ -53,6 +65,7 @@ type Service struct {
 	hinted   time.Time
 	fault    Fault
 	requests int
+	changes  int
 }
 
 // SetDeadline gives notice. The zero time withdraws it.
@@ -68,6 +81,7 @@ func (s *Service) change(f func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f()
+	s.changes++
 }
 
 func (s *Service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -93,7 +107,11 @@ func (s *Service) answer(header http.Header, r *http.Request) (int, string) {
 		return 0, ""
 	case s.fault == Throttled && s.requests%2 == 0:
 		return http.StatusTooManyRequests, ""
-	case r.Method == http.MethodPut && r.URL.Path == "/latest/api/token":
+	case s.Cloud == GCP && r.Method == http.MethodGet:
+		return s.answerGCP(header, r)
+	case s.Cloud == Azure && r.Method == http.MethodGet:
+		return s.answerAzure(r)
+	case s.Cloud != GCP && s.Cloud != Azure && r.Method == http.MethodPut && r.URL.Path == "/latest/api/token":
 		return s.issueToken(header, r)
 	case r.Method != http.MethodGet:
 		return http.StatusMethodNotAllowed, ""
@@ -143,11 +161,11 @@ func (s *Service) item(path string) string {
 		return "spot"
 	case root + "spot/instance-action":
 		if !s.deadline.IsZero() {
-			return fmt.Sprintf(`{"action": "terminate", "time": %q}`, s.statedDeadline())
+			return fmt.Sprintf(`{"action": "terminate", "time": %q}`, s.statedDeadline(time.RFC3339))
 		}
 	case root + "spot/termination-time":
 		if !s.deadline.IsZero() {
-			return s.statedDeadline()
+			return s.statedDeadline(time.RFC3339)
 		}
 	case root + "events/recommendations/rebalance":
 		if !s.hinted.IsZero() {
@@ -157,14 +175,14 @@ func (s *Service) item(path string) string {
 	return ""
 }
 
-func (s *Service) statedDeadline() string {
+func (s *Service) statedDeadline(layout string) string {
 	switch s.fault {
 	case MalformedTime:
 		return "soon"
 	case PastTime:
-		return s.deadline.Add(-time.Hour).UTC().Format(time.RFC3339)
+		return s.deadline.Add(-time.Hour).UTC().Format(layout)
 	default:
-		return s.skewed(s.deadline).Format(time.RFC3339)
+		return s.skewed(s.deadline).Format(layout)
 	}
 }
 

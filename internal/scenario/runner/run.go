@@ -65,7 +65,7 @@ func Run(ctx context.Context, s *scenario.Scenario, opts Options) (*report.Repor
 		s.Fleet.Nodes(), len(s.Fleet.Pools), provider.OnDemandMachines, s.Shards(), opts.Seed)
 	r.sim, err = provider.Launch(ctx, provider.Options{
 		Dir: opts.Dir, Binary: opts.Binary, Machines: plan.Machines, Shards: uint32(s.Shards()), Cells: uint16(s.Fleet.Cells),
-		MemoryMB: s.Fleet.MemoryMB, CPUs: s.Fleet.CPUs, ZoneMbit: s.Links.ZoneMbit,
+		MemoryMB: s.Fleet.MemoryMB, CPUs: s.Fleet.CPUs, Cloud: s.Fleet.Cloud, ZoneMbit: s.Links.ZoneMbit,
 		Scratch: true, ShapeLater: true, Supervise: true, NoNamespaces: opts.NoNamespaces,
 	}, func(text string) { r.say("%s", text) })
 	if err != nil {

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"cmp"
+	"os"
+	"slices"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/spotkv/spotkv/internal/settings"
+)
+
+const configVariable = "SPOTKV_CONFIG"
+
+// configFlag is embedded by the commands that take settings from a file or the environment.
+type configFlag struct {
+	Config string `placeholder:"FILE" help:"A YAML file of settings, unless it is named in SPOTKV_CONFIG. Variables such as SPOTKV_SEED override it, and flags override those."`
+}
+
+// withSettings makes the command that was chosen read its settings, if it has a configFlag.
+func withSettings() kong.Option {
+	return kong.WithBeforeResolve(func(cli *kong.Context, path *kong.Path) error {
+		if path.Command == nil {
+			return nil
+		}
+		i := slices.IndexFunc(path.Command.Flags, func(f *kong.Flag) bool { return f.Name == "config" })
+		if i < 0 {
+			return nil
+		}
+		schema := settings.Schema{
+			Sections:  map[string][]*kong.Flag{},
+			Common:    []string{"seed", "secret-file", "log-level", "log-format", "http-password-file", "target-fill", "target-ops"},
+			Variables: []string{configVariable, passwordVariable, httpPasswordVariable},
+		}
+		for _, command := range cli.Model.Children {
+			if command.Name == "node" || command.Name == "gateway" {
+				schema.Sections[command.Name] = slices.DeleteFunc(slices.Clone(command.Flags), func(f *kong.Flag) bool { return f.Name == "config" })
+			}
+		}
+		file := cmp.Or(cli.FlagValue(path.Command.Flags[i]).(string), os.Getenv(configVariable))
+		values, err := schema.Load(path.Command.Name, file, os.Environ())
+		cli.AddResolver(values)
+		return err
+	})
+}

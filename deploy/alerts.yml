@@ -1,0 +1,83 @@
+# Prometheus alert rules. docs/monitoring.md has the scrape jobs that they expect,
+# and what to do about each. Several processes report the cluster, hence the max.
+groups:
+  - name: spotkv
+    rules:
+      - alert: SpotkvShardsUnavailable
+        expr: max by (cluster) (spotkv_cluster_shards{state="unavailable"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards take neither reads nor writes"
+      - alert: SpotkvShardsParked
+        expr: max by (cluster) (spotkv_cluster_shards{state="parked"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards refuse writes until three pools hold a copy"
+      - alert: SpotkvShardsAtRisk
+        expr: sum by (cluster) (max by (cluster, copies) (spotkv_cluster_shards_by_safe_copies{copies=~"[0-3]"})) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have three safe copies or fewer"
+      - alert: SpotkvShardsDegraded
+        expr: max by (cluster) (spotkv_cluster_shards{state="degraded"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards are not back to five copies"
+      - alert: SpotkvClusterUnreachable
+        expr: max by (cluster) (spotkv_cluster_up) == 0 or absent(spotkv_cluster_up)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No process can report the state of the cluster
+      - alert: SpotkvCommandsFailing
+        expr: sum by (cluster) (rate(spotkv_gateway_failures_total[2m])) > 0.001 * sum by (cluster) (rate(spotkv_gateway_commands_total[2m]))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize }} commands a second get NOTAPPLIED or UNKNOWN"
+      - alert: SpotkvSlow
+        expr: histogram_quantile(0.99, sum by (cluster, kind, le) (rate(spotkv_gateway_call_seconds_bucket[2m]))) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The p99 of {{ $labels.kind }}s is {{ $value | humanizeDuration }}"
+      - alert: SpotkvFewPools
+        expr: count by (cluster) (max by (cluster, pool) (spotkv_pool_machines{state="staying", market="spot"}) > 0) < 6
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Only {{ $value }} spot pools have machines, so the loss of one cannot be repaired on spot"
+      - alert: SpotkvPoolShort
+        expr: max by (cluster, pool) (spotkv_pool_machines_wanted) - max by (cluster, pool) (spotkv_pool_machines{state="staying"}) > 0
+        for: 20m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Pool {{ $labels.pool }} lacks {{ $value }} machines"
+      - alert: SpotkvDirectoryDown
+        expr: max by (cluster) (spotkv_cluster_directory_writable) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The directory takes no writes
+      - alert: SpotkvDiskAiling
+        expr: spotkv_node_ailing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is hung or full"
+      - alert: SpotkvNoticesUnreadable
+        expr: spotkv_node_metadata_up == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its notices, and would be lost without warning"
+      - alert: SpotkvNodeSaturated
+        expr: rate(spotkv_node_busy_seconds_total[5m]) > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The thread of {{ $labels.instance }} is {{ $value | humanizePercentage }} busy"

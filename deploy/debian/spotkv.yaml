@@ -1,0 +1,21 @@
+# Each key is a flag: see `spotkv node --help` and `spotkv gateway --help`.
+# Variables in node.env and gateway.env, such as SPOTKV_ADVERTISE, override this file.
+
+# The user spotkv must be able to read the files named here.
+#secret-file: /etc/spotkv/cluster.secret
+#http-password-file: /etc/spotkv/http.password
+#seed: [10.0.0.1:7000, 10.0.0.2:7000]
+log-format: json
+
+node:
+  dir: /var/lib/spotkv/data
+  listen: 127.0.0.1:7000
+  http: 127.0.0.1:7001
+  # Either name the cloud, or give the pool and zone.
+  #cloud: aws
+  #pool: m7gd.large/use1-az1
+  #zone: use1-az1
+
+gateway:
+  listen: 127.0.0.1:6379
+  http: 127.0.0.1:7002

@@ -1,0 +1,158 @@
+// Names come from operators and clouds, so they enter the page only as text nodes.
+
+const maxMachines = 50;
+const maxTroubles = 10;
+const directoryShard = 2 ** 32 - 1;
+
+// A machine is in the first state that fits. The order is also the tables'.
+const states = [
+  { name: "silent", tone: "bad", fits: (m) => m.silent },
+  { name: "doomed", tone: "bad", fits: (m) => m.deadline },
+  { name: "ailing", tone: "bad", fits: (m) => m.ailing },
+  { name: "draining", tone: "warn", fits: (m) => m.draining },
+  { name: "at risk", tone: "warn", fits: (m) => m.at_risk },
+  { name: "receiving", tone: "busy", fits: (m) => m.incoming > 0 },
+  { name: "up", tone: "", fits: () => true },
+];
+
+const $ = (selector) => document.querySelector(selector);
+const count = (n) => Math.round(n).toLocaleString("en");
+const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+const byName = new Intl.Collator("en", { numeric: true }).compare;
+
+function element(tag, className, ...children) {
+  const e = Object.assign(document.createElement(tag), { className });
+  e.append(...children);
+  return e;
+}
+
+const text = (value, tone = "") => Object.assign(element("td", tone, value), { title: value });
+const figure = (value, tone = "") => element("td", `n ${tone}`, value);
+const square = (state) => element("i", state.name.replace(" ", "-"));
+
+function fill(table, rows) {
+  table.hidden = rows.length === 0;
+  table.tBodies[0].replaceChildren(...rows.map((cells) => element("tr", "", ...cells)));
+}
+
+function bytes(n) {
+  const power = Math.min(Math.floor(Math.log10(Math.max(n, 1)) / 3), 5);
+  return `${(n / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
+}
+
+function countdown(deadline, now) {
+  if (!deadline) return "";
+  const left = Math.ceil((deadline - now) / 1000);
+  return left > 0 ? `${Math.floor(left / 60)}:${String(left % 60).padStart(2, "0")}` : "overdue";
+}
+
+function verdict({ shards, cells }) {
+  const silent = cells.filter((cell) => Number(cell.planner) === 0).length;
+  if (silent) return ["bad", `No answer from ${plural(silent, "cell")}`];
+  if (shards.unavailable) return ["bad", `${plural(shards.unavailable, "shard")} unavailable`];
+  if (shards.parked) return ["bad", `${plural(shards.parked, "shard")} refusing writes`];
+  if (shards.degraded) return ["warn", `Serving everything, with ${plural(shards.degraded, "shard")} degraded`];
+  return ["good", "Every shard is healthy"];
+}
+
+function showSummary(s, machines) {
+  const [tone, words] = verdict(s);
+  Object.assign($("#verdict"), { className: tone, textContent: words });
+  document.title = `spotkv: ${words}`;
+  $("#size").textContent = `${plural(s.shards.total, "shard")} on ${plural(machines.length, "machine")} in ` +
+    `${plural(s.cells.length, "cell")}. Directory: ${s.directory ?? "unknown"}.`;
+  $("#figures").replaceChildren(...[
+    ["healthy shards", s.shards.healthy, "good"],
+    ["degraded", s.shards.degraded, "warn"],
+    ["parked", s.shards.parked, "bad"],
+    ["unavailable", s.shards.unavailable, "bad"],
+    ["machines on notice", machines.filter((m) => m.state.name === "doomed").length, "bad"],
+    ["copies in flight", s.copies, "busy"],
+    ["operations a second", machines.reduce((sum, m) => sum + m.load, 0), ""],
+  ].map(([label, n, tone]) => element("div", "", element("b", n ? tone : "", count(n)), element("span", "", label))));
+  $("#copies").replaceChildren(...s.shards.by_safe_copies.map((n, copies) => element(
+    "div", n === 0 ? "" : copies === 5 ? "good" : copies >= 3 ? "warn" : "bad",
+    element("b", "", count(n)), element("span", "", `with ${copies}`),
+    Object.assign(document.createElement("progress"), { max: s.shards.total, value: n && Math.max(n, s.shards.total / 50) }),
+  )).reverse());
+}
+
+function showPools(s, machines) {
+  const members = Map.groupBy(machines, (m) => m.pool);
+  fill($("#pools"), (s.pools ?? []).map((pool) => {
+    const own = members.get(pool.name) ?? [];
+    const squares = own.map((m) => Object.assign(square(m.state), { title: `${m.name}: ${m.state.name}`, machine: m }));
+    return [
+      text(pool.name), text(pool.zone),
+      figure(count(pool.staying), pool.staying < pool.wanted ? "warn" : ""),
+      figure(pool.on_demand ? "on-demand" : count(pool.wanted)), figure(bytes(pool.bytes)),
+      figure(countdown(own.find((m) => m.state.name === "doomed")?.deadline, s.now), "bad"),
+      element("td", "wide", ...squares),
+    ];
+  }));
+}
+
+function showTroubles(s) {
+  const worst = (s.troubles ?? []).slice(0, maxTroubles);
+  $("#troubles-count").textContent = worst.length ? `the worst ${worst.length}` : "none reported";
+  fill($("#troubles"), worst.map((t) => [
+    text(t.shard === directoryShard ? "directory" : String(t.shard)), text(t.state, t.state === "degraded" ? "warn" : "bad"),
+    figure(t.safe_copies), element("td", "wide", t.why),
+  ]));
+}
+
+function showMachines(s, machines) {
+  const filter = $("#filter").value.trim().toLowerCase();
+  const found = machines.filter((m) => [m.name, m.addr, m.pool, m.zone, m.state.name].some((field) => field.toLowerCase().includes(filter)));
+  // The dead need nobody's attention, and after a wave they would fill the table.
+  const shown = found.toSorted((a, b) => Boolean(a.silent && !a.replicas) - Boolean(b.silent && !b.replicas)).slice(0, maxMachines);
+  $("#machines-count").textContent = `${count(shown.length)} of ${count(found.length)}, those in trouble first`;
+  fill($("#machines"), shown.map((m) => [
+    text(m.name), text(m.state.name, m.state.tone), figure(m.silent ? "" : countdown(m.deadline, s.now), "bad"), text(m.pool), text(m.addr),
+    ...[m.cell, m.replicas, m.leaders, m.incoming].map((n) => figure(count(n))), figure(bytes(m.bytes)), figure(count(m.load)),
+  ]));
+}
+
+function show(s) {
+  const machines = s.machines
+    .filter((m) => !m.gone && !m.fenced)
+    .map((m) => ({ ...m, state: states.find((state) => state.fits(m)) }))
+    .sort((a, b) => states.indexOf(a.state) - states.indexOf(b.state) || (a.deadline ?? 0) - (b.deadline ?? 0) || byName(a.name, b.name));
+  showSummary(s, machines);
+  showPools(s, machines);
+  showTroubles(s);
+  showMachines(s, machines);
+  $("#filter").oninput = () => showMachines(s, machines);
+  $("main").hidden = false;
+}
+
+let updated;
+
+async function refresh() {
+  let problem = "";
+  try {
+    // Built from parts, since fetch refuses an address that has a password in it.
+    const response = await fetch(new URL("status.json", location.origin + location.pathname), { signal: AbortSignal.timeout(10000) });
+    if (!response.ok) throw new Error(await response.text());
+    show(await response.json());
+    updated = new Date();
+  } catch (error) {
+    problem = `No status${updated ? ` since ${updated.toLocaleTimeString()}` : ""}: ${error.message}`;
+    Object.assign($("#verdict"), { className: "bad", textContent: "State unknown" });
+    document.title = "spotkv: state unknown";
+  }
+  Object.assign($("#problem"), { hidden: !problem, textContent: problem });
+  $("main").classList.toggle("stale", problem !== "");
+}
+
+$("#legend").append(...states.toReversed().map((state) => element("span", "", square(state), state.name)));
+$("#pools").onpointerdown = ({ target }) => {
+  if (!target.machine) return;
+  $("#filter").value = target.machine.addr;
+  $("#filter").oninput();
+  $("#filter").scrollIntoView();
+};
+
+for (;;) {
+  await Promise.all([refresh(), new Promise((resolve) => setTimeout(resolve, 1000))]);
+}

@@ -1,0 +1,1 @@
+extends: [../azure.yaml, _small.yaml]

@@ -1,0 +1,1 @@
+extends: [../gcp.yaml, _small.yaml]
