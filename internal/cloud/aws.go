@@ -59,11 +59,21 @@ func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
 	if err != nil {
 		return word, err
 	}
-	var parsed struct{ Time time.Time }
-	_ = json.Unmarshal([]byte(action), &parsed) // a garbled notice is still a notice
-	word.Doomed, word.Deadline = doomed, parsed.Time
 	if doomed {
-		return word, nil // a hint adds nothing, and asking could delay the notice
+		var parsed struct{ Time time.Time }
+		_ = json.Unmarshal([]byte(action), &parsed) // a garbled notice is still a notice
+		word.Doomed, word.Deadline = true, parsed.Time
+		return word, nil // the rest adds nothing, and asking could delay the notice
+	}
+	// An Auto Scaling group that removes a machine names no time. Its lifecycle hook is to allow this long.
+	state, _, err := a.get(ctx, "autoscaling/target-lifecycle-state")
+	switch {
+	case err != nil:
+		return word, err
+	case strings.TrimSpace(state) != "Terminated":
+		word.Doomed, word.Deadline = false, time.Time{}
+	case !word.Doomed:
+		word.Doomed, word.Deadline = true, time.Now().Add(longestNotice)
 	}
 	hint, found, err := a.get(ctx, "events/recommendations/rebalance")
 	if err == nil {

@@ -12,6 +12,10 @@ import (
 const (
 	pollInterval = time.Second
 	pollTimeout  = 2 * time.Second
+	// longestNotice is how long a machine may live after a notice without a usable time.
+	longestNotice = 2 * time.Minute
+	// A node takes a deadline that passed 5 s ago for a false alarm, so it is reminded sooner.
+	remindAfter = 2 * time.Second
 )
 
 // Word is what a cloud says of this machine at one moment.
@@ -40,10 +44,12 @@ type Place struct{ Type, Family, Zone string }
 func (p Place) Pool() string { return p.Type + "/" + p.Zone }
 
 // Watch polls until the context ends, and calls notify whenever the word changes.
+// A notice whose time is garbled or already past means "at any moment", and is repeated.
 func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func(node.Notice)) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	var last Word
+	var told, remindUntil time.Time
 	failing := false
 	for {
 		polling, cancel := context.WithTimeout(ctx, pollTimeout)
@@ -60,11 +66,16 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 		failing = err != nil
 		if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
 			notice := node.Notice{Doomed: word.Doomed, AtRisk: word.Hint != ""}
+			last, told, remindUntil = word, time.Now(), time.Time{}
 			if word.Doomed {
-				notice.Left = max(time.Until(word.Deadline), 0)
+				if notice.Left = max(time.Until(word.Deadline), 0); notice.Left == 0 {
+					remindUntil = told.Add(longestNotice)
+				}
 			}
 			notify(notice)
-			last = word
+		} else if now := time.Now(); now.Before(remindUntil) && now.Sub(told) >= remindAfter {
+			told = now
+			notify(node.Notice{Doomed: true})
 		}
 		select {
 		case <-ticker.C:

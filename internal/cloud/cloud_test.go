@@ -103,6 +103,15 @@ func TestAWS(t *testing.T) {
 	m.set(func() { m.items = map[string]string{root + "events/recommendations/rebalance": "x"} })
 	expect(t, p, noon, Word{Hint: "rebalance x"})
 
+	m.set(func() { m.items = map[string]string{root + "autoscaling/target-lifecycle-state": "InService"} })
+	expect(t, p, noon, Word{})
+	m.set(func() { m.items[root+"autoscaling/target-lifecycle-state"] = "Terminated" })
+	removed, err := p.Poll(t.Context(), Word{})
+	if err != nil || !removed.Doomed || time.Until(removed.Deadline) < time.Minute {
+		t.Fatal(removed, err)
+	}
+	expect(t, p, removed, removed)
+
 	tokenless := AWS(serve(t, &mock{status: http.StatusNotFound}))
 	if word, err := tokenless.Poll(t.Context(), noon); err == nil || word != noon {
 		t.Fatalf("a service without tokens withdrew a notice: %+v and %v", word, err)
@@ -166,11 +175,28 @@ func TestWatchTellsOnlyOfChanges(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var got []node.Notice
-		Watch(ctx, &script{words: []*Word{{}, {Hint: "a"}, {Hint: "a"}, doomed, nil, doomed, {}, past, {Doomed: true}}},
+		Watch(ctx, &script{words: []*Word{{}, {Hint: "a"}, {Hint: "a"}, doomed, nil, doomed, {}, past, {Doomed: true}, {}}},
 			slog.New(slog.DiscardHandler), func(n node.Notice) { got = append(got, n) })
-		want := []node.Notice{{AtRisk: true}, {Doomed: true, Left: 57 * time.Second}, {}, {Doomed: true}, {Doomed: true}}
+		want := []node.Notice{{AtRisk: true}, {Doomed: true, Left: 57 * time.Second}, {}, {Doomed: true}, {Doomed: true}, {}}
 		if !slices.Equal(got, want) {
 			t.Fatalf("got %+v", got)
+		}
+	})
+}
+
+func TestNoticeWithoutATimeOutlastsTheFalseAlarmDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		start, last := time.Now(), time.Now()
+		Watch(ctx, &script{words: []*Word{{Doomed: true}}}, slog.New(slog.DiscardHandler), func(n node.Notice) {
+			if !n.Doomed || time.Since(last) >= 5*time.Second {
+				t.Errorf("%+v after %v", n, time.Since(last))
+			}
+			last = time.Now()
+		})
+		if held := last.Sub(start); held > longestNotice || held < longestNotice-5*time.Second {
+			t.Errorf("reminded for %v", held)
 		}
 	})
 }

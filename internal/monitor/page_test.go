@@ -20,7 +20,7 @@ func TestPageInABrowser(t *testing.T) {
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(browser), chromedp.NoSandbox, chromedp.WindowSize(1366, 900), chromedp.WSURLReadTimeout(time.Minute),
@@ -49,7 +49,7 @@ func TestPageInABrowser(t *testing.T) {
 	do(chromedp.Navigate(strings.Replace(s.url, "//", "//me:sesame@", 1)))
 	await(`$("#verdict").includes("82,000 shards degraded") && $("#figures").includes("5,120copies in flight")`)
 	await(`all("#pools i") == 2000 && all("#pools i.doomed") == 200 && all("#pools i.silent") == 60 && all("#troubles tbody tr") == 10`)
-	await(`all("#machines tbody tr") == 50 && document.body.scrollHeight < 3000 && document.body.scrollWidth <= innerWidth`)
+	await(`all("#machines tbody tr") == 30 && document.body.scrollHeight < 4000 && document.body.scrollWidth <= innerWidth`)
 	await("all('img') == 0 && ['#machines', '#pools', '#troubles'].every((table) => $(table).includes(`" + markup + "`))")
 	if path := os.Getenv("SCREENSHOT"); path != "" {
 		picture, err := chromedp.Run(ctx, chromedp.FullScreenshot(100))

@@ -161,7 +161,7 @@ func (l *life) timeToStop(now time.Time) bool {
 	if now.Before(l.stopAt) {
 		return false
 	}
-	l.server.config.Log.Info("stopping", "emptied", empty)
+	l.server.config.Log.Info("stopping", "emptied", empty, "leaders", l.node.Stats().Leaders)
 	return true
 }
 

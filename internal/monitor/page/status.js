@@ -1,6 +1,6 @@
 // Names come from operators and clouds, so they enter the page only as text nodes.
 
-const maxMachines = 50;
+const maxMachines = 30;
 const maxTroubles = 10;
 const directoryShard = 2 ** 32 - 1;
 
@@ -79,7 +79,8 @@ function showSummary(s, machines) {
 
 function showPools(s, machines) {
   const members = Map.groupBy(machines, (m) => m.pool);
-  fill($("#pools"), (s.pools ?? []).map((pool) => {
+  const losing = (pool) => pool.leaving + pool.silent > 0;
+  fill($("#pools"), (s.pools ?? []).toSorted((a, b) => losing(b) - losing(a)).map((pool) => {
     const own = members.get(pool.name) ?? [];
     const squares = own.map((m) => Object.assign(square(m.state), { title: `${m.name}: ${m.state.name}`, machine: m }));
     return [
