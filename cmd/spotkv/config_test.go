@@ -70,7 +70,7 @@ func TestMistakesInSettingsAreNamed(t *testing.T) {
 		"listen: a:1":                  "line 1: listen belongs, indented, under gateway: or node:",
 		"accept-data-loss: true":       "is not a setting or section: there are gateway, ",
 		"seed: a:1\nseed: b:2":         "line 2: seed is already set on line 1",
-		"node:\n  dir:":                "line 2: dir needs one plain value",
+		"node:\n  dir:":                "line 2: dir has no value",
 		"node:\n  dir: [a, b]":         "line 2: dir needs one plain value",
 		"seed = a:1":                   "line 1: expected lines of the form",
 		"node:\n\tdir: a":              "line 2",

@@ -12,8 +12,9 @@ import (
 )
 
 type restoreCommand struct {
-	Seed       []string        `placeholder:"HOST:PORT" help:"Any nodes of the cluster to restore into. Not needed with --verify-only."`
-	SecretFile string          `placeholder:"FILE" help:"The cluster's secret. Required off loopback."`
+	Seed       []string `placeholder:"HOST:PORT" help:"Any nodes of the cluster to restore into. Not needed with --verify-only."`
+	SecretFile string   `placeholder:"FILE" help:"The cluster's secret. Required off loopback."`
+	configFlag
 	From       string          `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where the backup is."`
 	VerifyOnly bool            `help:"Read and check the whole backup, and touch no cluster."`
 	Existing   backup.Existing `default:"refuse" enum:"refuse,keep,overwrite" help:"If the cluster holds keys: refuse, keep them and add the rest, or overwrite those that the backup has too."`

@@ -78,7 +78,7 @@ func parse(path string) (*yaml.Node, error) {
 		case errors.Is(err, io.EOF):
 			return root, nil
 		case err != nil:
-			return nil, err
+			return nil, fmt.Errorf("%w (the usual causes are a tab, a no-break space, or text that is not YAML)", err)
 		case isNull(document.Content[0]):
 		case root != nil:
 			return nil, fmt.Errorf("line %d: a second YAML document starts here; remove the ---", document.Line)
@@ -117,7 +117,9 @@ func read(flag *kong.Flag, n *yaml.Node, values Values) error {
 	}
 	var texts []string
 	for _, item := range items {
-		if item.Kind != yaml.ScalarNode || isNull(item) {
+		if isNull(item) {
+			return fmt.Errorf("line %d: %s has no value", item.Line, flag.Name)
+		} else if item.Kind != yaml.ScalarNode {
 			return fmt.Errorf("line %d: %s needs one plain value; put quotes around an address such as \"[::1]:7000\"", item.Line, flag.Name)
 		}
 		texts = append(texts, item.Value)

@@ -182,7 +182,7 @@ func (t *Transport) exchangePreambles(s net.Conn, purpose byte) (byte, error) {
 	case string(preamble[:len(magic)]) != magic:
 		return 0, fmt.Errorf("%w: it does not speak spotkv's cluster protocol", ErrMismatch)
 	case theirs[0] != preambleVersion:
-		return 0, fmt.Errorf("%w: it speaks version %d and this build speaks %d", ErrMismatch, theirs[0], preambleVersion)
+		return 0, fmt.Errorf("%w: it speaks version %d and this build speaks %d; run the same release on both", ErrMismatch, theirs[0], preambleVersion)
 	case theirs[2] != secured:
 		return 0, fmt.Errorf("%w: only one side has a secret; give both the same --secret-file", ErrMismatch)
 	}

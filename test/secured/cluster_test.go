@@ -9,6 +9,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -48,6 +49,10 @@ func must[T any](value T, err error) T {
 
 func startCluster(t *testing.T) *cluster {
 	c := &cluster{dir: t.TempDir(), host: network.PickLoopback().String(), processes: map[int]*exec.Cmd{}}
+	// Go reuses a test's result until something that it read changes.
+	for _, source := range []string{"../../cmd", "../../internal"} {
+		_ = filepath.WalkDir(source, func(string, fs.DirEntry, error) error { return nil })
+	}
 	if out, err := exec.Command("go", "build", "-o", c.path("spotkv"), "../../cmd/spotkv").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
