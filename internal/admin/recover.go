@@ -54,8 +54,6 @@ type cellRecovery struct {
 	spec    cluster.Spec
 	lost    []cluster.NodeID
 	repairs []Repair
-	// canvassing means that a shard needs nothing but the fence.
-	canvassing bool
 }
 
 // Recover rebuilds the shards that cannot elect a leader without the lost
@@ -71,7 +69,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		}
 	}
 	// A cell whose shards all return by themselves is left alone.
-	cells = slices.DeleteFunc(cells, func(cell *cellRecovery) bool { return len(cell.repairs) == 0 && !cell.canvassing })
+	cells = slices.DeleteFunc(cells, func(cell *cellRecovery) bool { return len(cell.repairs) == 0 })
 	plan := summarize(cells)
 	if options.Planned != nil {
 		options.Planned(plan)
@@ -175,7 +173,6 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 			return fmt.Errorf("inspect %s: %w", Label(&m), errNoAnswer)
 		}
 		survivors = append(survivors, Survivor{m.ID, answers[m.ID].Replicas})
-		cell.canvassing = cell.canvassing || slices.ContainsFunc(answers[m.ID].Replicas, func(r wire.ReplicaFacts) bool { return r.Canvassing })
 	}
 	cell.repairs = Plan(shards, survivors)
 	for _, repair := range cell.repairs {

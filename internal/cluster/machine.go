@@ -57,6 +57,8 @@ func (m *Machine) Contact() Contact { return Contact{m.ID, m.Addr} }
 // CellSummary is the directory's row for one cell.
 type CellSummary struct {
 	Cell CellID `json:"cell"`
+	// Stamp rises whenever the rest changes.
+	Stamp Millis `json:"stamp"`
 	// Contacts are a few of its machines, the steadiest first.
 	Contacts []Contact `json:"contacts"`
 	// Pools counts its machines that are staying, by pool.

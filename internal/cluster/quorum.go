@@ -1,6 +1,9 @@
 package cluster
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 var halves = [...]Role{Incoming, Outgoing}
 
@@ -49,13 +52,22 @@ func (c *Config) Quorum(set MemberSet) bool {
 
 // Unanimous reports whether a set holds every voter.
 func (c *Config) Unanimous(set MemberSet) bool {
-	return c.Select(func(m *Member) bool { return m.Role != Learner })&^set == 0
+	return c.Voting()&^set == 0
+}
+
+// Voting returns the members that vote in either half.
+func (c *Config) Voting() MemberSet {
+	return c.Select(func(m *Member) bool { return m.Role != Learner })
 }
 
 // QuorumDespiteOne reports whether two sets together hold a majority of each
 // half even if one of the doubtful has forgotten its promises. A half that is
-// present in full needs no more, since there is nobody left to ask.
+// present in full needs no more, since there is nobody left to ask. But a doubtful
+// voter is never enough alone: its disk may be from before the shard grew again.
 func (c *Config) QuorumDespiteOne(sure, doubtful MemberSet) bool {
+	if voters := c.Voting(); bits.OnesCount16(uint16(voters)) == 1 {
+		return sure&voters != 0
+	}
 	for _, half := range halves {
 		trusted, all := c.count(sure, half)
 		others, _ := c.count(doubtful&^sure, half)

@@ -56,9 +56,6 @@ func TestQuorumDespiteOneMeetsEveryQuorumInAnHonestVoter(t *testing.T) {
 	rnd := rand.New(rand.NewPCG(2, 2))
 	for range 60 {
 		c := randomConfig(rnd)
-		if c.Voters(Incoming) < 2 || c.Voters(Outgoing) < 2 {
-			continue // a lone voter has nobody to be outvoted by
-		}
 		everySet(&c, func(present MemberSet) {
 			doubtful := present & MemberSet(rnd.Uint32())
 			if !c.QuorumDespiteOne(present&^doubtful, doubtful) {

@@ -34,7 +34,7 @@ type problem struct{ kind, detail string }
 
 func (w *world) awaitHealth(phase string, limit time.Duration) {
 	var p problem
-	supplied, fenced := w.now, w.now
+	supplied := w.now
 	if !w.await(limit, func() bool {
 		w.pass(100 * time.Millisecond)
 		for _, m := range w.running() {
@@ -45,10 +45,6 @@ func (w *world) awaitHealth(phase string, limit time.Duration) {
 		if w.spec.Cells > 1 && w.now > supplied+10*time.Second {
 			w.supplyMissingPools()
 			supplied = w.now
-		}
-		if w.now > fenced+operatorDelay {
-			w.fenceForLoneVoters()
-			fenced = w.now
 		}
 		if p = w.trueProblem(); p.kind == "" {
 			p = w.reportedProblem()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/admin"
 	"github.com/spotkv/spotkv/internal/cluster"
-	"github.com/spotkv/spotkv/internal/replica"
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
@@ -38,29 +37,6 @@ func (w *world) recoverLostShards() {
 		}
 		for _, repair := range w.planRecovery(cell) {
 			w.rebuild(&repair)
-		}
-	}
-}
-
-// fenceForLoneVoters does what `spotkv recover` does for a lone voter that has
-// restarted: it fences the machines that were lost unannounced, and rebuilds nothing.
-func (w *world) fenceForLoneVoters() {
-	for _, m := range w.running() {
-		if !slices.ContainsFunc(m.node.Replicas(), func(r *replica.Replica) bool { return r.Facts().Canvassing }) {
-			continue
-		}
-		seen := insist[*wire.Description](w, m, &wire.Describe{})
-		var lost []cluster.NodeID
-		for _, peer := range seen.Machines {
-			// The voter must need no help with a machine that it knows to have been taken.
-			taken := peer.Gone || (peer.Doomed() && peer.Deadline <= epoch.Add(w.now))
-			if home := w.homes[peer.ID]; !taken && slices.Contains(seen.Silent, peer.ID) && (home.gone || home.id != peer.ID) {
-				lost = append(lost, peer.ID)
-			}
-		}
-		if len(lost) > 0 {
-			w.note("state: machines fenced for a lone voter", "%v for %s", lost, m.name)
-			w.order(m, &wire.Fence{Nodes: lost})
 		}
 	}
 }

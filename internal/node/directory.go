@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 )
 
 // The directory is a shard with a row for each cell. Planners write their rows
-// and read the others', and pass them on to their cells. Nothing waits for it.
+// and read the others', and pass them on to their cells. They tell a seed as well,
+// and the later row always wins, so nothing waits for the directory.
 
 const (
 	newsInterval = 2 * time.Second
@@ -24,9 +26,18 @@ const (
 
 // directory is a node's copy of the directory.
 type directory struct {
+	// atlas is replaced, never changed, since queued messages share it.
 	atlas cluster.Atlas
-	index uint64
 	next  time.Duration
+	// spread is the digest of the atlas that this planner last told its cell.
+	spread uint64
+}
+
+func (d *directory) digest() (sum uint64) {
+	for _, row := range d.atlas {
+		sum += uint64(row.Stamp)
+	}
+	return sum
 }
 
 // tickDirectory sends a planner's summary of its cell to the directory.
@@ -37,59 +48,73 @@ func (n *Node) tickDirectory() {
 	}
 	d.next = n.now.Mono + newsInterval
 	news := &wire.CellNews{Summary: n.currentPlanner().Summary()}
-	if home := n.spec.CellOf(cluster.DirectoryShard); n.Self().Cell == home {
-		n.onCellNews(n.Self().ID, news)
-	} else if int(home) < len(d.atlas) && len(d.atlas[home].Contacts) > 0 {
-		contacts := d.atlas[home].Contacts
+	old, row := d.atlas[n.Self().Cell], &news.Summary
+	if row.Stamp = old.Stamp; !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools) {
+		row.Stamp = max(old.Stamp+1, n.time)
+	}
+	n.onCellNews(n.Self().ID, news)
+	if contacts := d.atlas[n.spec.CellOf(cluster.DirectoryShard)].Contacts; !n.inDirectoryCell() && len(contacts) > 0 {
 		n.out.Control(contacts[n.env.Rand.IntN(len(contacts))], news)
 	}
-	// One machine at a time hears the atlas again, in case it missed a broadcast.
-	peers := n.roster.Peers()
-	n.send(peers[n.env.Rand.IntN(len(peers))].ID, &wire.AtlasNews{Index: d.index, Atlas: d.atlas})
+	if seeds := n.options.Seeds; len(seeds) > 0 {
+		n.out.Control(cluster.Contact{Addr: seeds[n.env.Rand.IntN(len(seeds))]}, news)
+	}
+	if d.spread != d.digest() {
+		d.spread = d.digest()
+		n.roster.Broadcast(&wire.AtlasNews{Atlas: d.atlas})
+	} else {
+		// One machine at a time hears it again, in case it missed a broadcast.
+		peers := n.roster.Peers()
+		n.send(peers[n.env.Rand.IntN(len(peers))].ID, &wire.AtlasNews{Atlas: d.atlas})
+	}
 }
 
+func (n *Node) inDirectoryCell() bool { return n.Self().Cell == n.spec.CellOf(cluster.DirectoryShard) }
+
 func (n *Node) onCellNews(from cluster.NodeID, news *wire.CellNews) {
-	if uint16(news.Summary.Cell) >= n.spec.Cells {
-		return
-	}
+	n.send(from, &wire.AtlasNews{Atlas: n.directory.atlas})
+	n.mergeAtlas(cluster.Atlas{news.Summary})
 	next := n.reporting.to
 	if n.planning.planner != nil {
 		next = n.planning.directoryLeader
 	}
 	if r := n.host.Replica(cluster.DirectoryShard); r != nil && r.Leads() {
-		n.writeDirectory(r, &news.Summary)
+		n.syncDirectory(r)
 	} else if news.Hops < maxNewsHops && next != 0 {
 		n.send(next, &wire.CellNews{Summary: news.Summary, Hops: news.Hops + 1})
 	}
-	n.send(from, &wire.AtlasNews{Index: n.directory.index, Atlas: n.directory.atlas})
 }
 
-// writeDirectory proposes a cell's row if it has changed, and takes in the rows applied so far.
-func (n *Node) writeDirectory(r *replica.Replica, summary *cluster.CellSummary) {
-	span := n.spec.Span(cluster.DirectoryShard)
-	key, row := binary.BigEndian.AppendUint16(slices.Clone(span.Lo), uint16(summary.Cell)), codec.Marshal(summary)
-	if old, _ := r.Rows().Get(key); !bytes.Equal(old, row) {
-		r.Put(key, row)
-	}
-	news := wire.AtlasNews{Index: r.Applied(), Atlas: slices.Clone(n.directory.atlas)}
-	if news.Index <= n.directory.index {
-		return
-	}
-	r.Rows().Scan(span, func(_, row []byte) bool {
-		var s cluster.CellSummary
-		if codec.Unmarshal(row, &s) == nil && int(s.Cell) < len(news.Atlas) {
-			news.Atlas[s.Cell] = s
+// syncDirectory takes in the directory's rows, and proposes those that are later here.
+func (n *Node) syncDirectory(r *replica.Replica) {
+	prefix := n.spec.Span(cluster.DirectoryShard).Lo
+	for cell := range n.spec.Cells {
+		key := binary.BigEndian.AppendUint16(slices.Clone(prefix), cell)
+		stored, _ := r.Rows().Get(key)
+		var summary cluster.CellSummary
+		if codec.Unmarshal(stored, &summary) == nil {
+			n.mergeAtlas(cluster.Atlas{summary})
 		}
-		return true
-	})
-	n.onAtlasNews(&news)
+		if row := codec.Marshal(&n.directory.atlas[cell]); !bytes.Equal(stored, row) {
+			r.Put(key, row)
+		}
+	}
 }
 
-func (n *Node) onAtlasNews(news *wire.AtlasNews) {
-	if d := &n.directory; news.Index > d.index && len(news.Atlas) == int(n.spec.Cells) {
-		d.atlas, d.index, n.keeper.stale = news.Atlas, news.Index, true
-		if n.planning.planner != nil {
-			n.roster.Broadcast(news)
+// mergeAtlas takes in the rows that are later than this node's.
+func (n *Node) mergeAtlas(rows cluster.Atlas) {
+	d := &n.directory
+	for _, row := range rows {
+		if int(row.Cell) >= len(d.atlas) || row.Stamp <= d.atlas[row.Cell].Stamp {
+			continue
+		}
+		d.atlas, n.keeper.stale = slices.Clone(d.atlas), true
+		d.atlas[row.Cell] = row
+		// Strangers in this node's own cell are a part of it that it has lost touch with.
+		for _, contact := range row.Contacts {
+			if row.Cell == n.Self().Cell && n.roster.Get(contact.ID) == nil {
+				n.out.Control(contact, &wire.Join{Machines: n.applicants()})
+			}
 		}
 	}
 }

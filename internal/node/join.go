@@ -17,11 +17,8 @@ const (
 	// rejoinInterval is how often a member that hears few others tries its seeds.
 	rejoinInterval = time.Second
 	// Any member visits a seed once in so many of those intervals. That is how
-	// seeds replaced by empty nodes find the cluster again, and how two parts of a
-	// cell that have no machine in common meet.
+	// seeds replaced by empty nodes find the cluster again.
 	visitSeedEvery = 20
-	// keptVisitors is how many of another cell's machines a seed remembers.
-	keptVisitors = 4
 	// waitingFor is how long a machine counts as waiting after its last Join.
 	waitingFor = 2 * time.Second
 	// foundingFor is how long the founders are remembered, for any that missed the news.
@@ -39,8 +36,6 @@ type joining struct {
 	// founders are those of this cell, or on the founding seed those of all.
 	founders []cluster.Machine
 	founded  time.Duration
-	// visitors are the last machines of each other cell to have sent a Join.
-	visitors map[cluster.CellID][]cluster.Machine
 }
 
 type applicant struct {
@@ -80,8 +75,8 @@ func (n *Node) tickJoin() time.Duration {
 	}
 	if n.host == nil {
 		j.next = n.now.Mono + joinInterval
-	} else if cell := int(n.Self().Cell); cell < len(n.directory.atlas) {
-		for _, contact := range n.directory.atlas[cell].Contacts {
+	} else {
+		for _, contact := range n.directory.atlas[n.Self().Cell].Contacts {
 			n.out.Control(contact, join)
 		}
 	}
@@ -199,15 +194,12 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 	welcome := &wire.Welcome{Spec: n.spec, Cell: m.Cell, Atlas: n.directory.atlas}
 	if m.Cell == n.Self().Cell {
 		welcome.Machines = n.roster.Machines()
-	} else if h.Cluster != 0 && uint16(m.Cell) < n.spec.Cells {
-		others := slices.DeleteFunc(slices.Clone(j.visitors[m.Cell]), func(v cluster.Machine) bool { return v.ID == m.ID })
-		welcome.Machines, j.visitors[m.Cell] = others, append(others[max(0, len(others)+1-keptVisitors):], m)
 	}
 	n.out.Control(m.Contact(), welcome)
 }
 
 func (n *Node) onWelcome(w *wire.Welcome) {
-	if w.Spec.ID == 0 || w.Spec.Validate() != nil || uint16(w.Cell) >= w.Spec.Cells {
+	if w.Spec.ID == 0 || w.Spec.Validate() != nil || uint16(w.Cell) >= w.Spec.Cells || len(w.Atlas) != int(w.Spec.Cells) {
 		return
 	}
 	n.directory.atlas = w.Atlas
@@ -232,7 +224,6 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	self.Cell = cell
 	n.spec, n.out.Header.Cluster = spec, spec.ID
 	n.joining.waiting, n.joining.next, n.joining.entered = nil, 0, n.now.Mono
-	n.joining.visitors = map[cluster.CellID][]cluster.Machine{}
 	n.roster = roster.New(self, n.out, n.env.Rand, n.now.Mono)
 	n.roster.Merge(machines)
 	n.roster.Announce(func(*cluster.Machine) {})

@@ -135,10 +135,11 @@ func (n *Node) receiveControl(h *wire.Header, c wire.Control) {
 		n.onJoin(h, c)
 	case *wire.Welcome:
 		n.roster.Merge(c.Machines)
+		n.mergeAtlas(c.Atlas)
 	case *wire.CellNews:
 		n.onCellNews(h.From, c)
 	case *wire.AtlasNews:
-		n.onAtlasNews(c)
+		n.mergeAtlas(c.Atlas)
 	case *wire.Report:
 		n.onReport(h.From, c)
 	case *wire.ReportAck:

@@ -145,7 +145,7 @@ func (n *Node) tickPlanner() {
 func (n *Node) onMapQuery(from cluster.NodeID, query *wire.MapQuery) {
 	reply := &wire.MapReply{
 		Spec: n.spec, Cell: n.Self().Cell, Planner: n.reporting.to,
-		Digest: n.roster.Digest() + 2*n.directory.index, Since: query.Since, Cursor: query.Since,
+		Digest: n.roster.Digest() + 2*n.directory.digest(), Since: query.Since, Cursor: query.Since,
 	}
 	if reply.Digest != query.Digest {
 		reply.Machines, reply.Atlas = n.roster.Machines(), n.directory.atlas

@@ -20,7 +20,7 @@ func Settle(ctx context.Context, dir string) {
 	defer cancel()
 	for before := int64(-1); ctx.Err() == nil; time.Sleep(quietFor) {
 		syscall.Sync()
-		files, _ := filesUnder(filepath.Join(dir, "disks")) // a file may vanish meanwhile
+		files, _ := filesUnder(filepath.Join(dir, disksDir)) // a file may vanish meanwhile
 		size := int64(0)
 		for _, f := range files {
 			size += f.size

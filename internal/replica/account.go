@@ -37,7 +37,7 @@ func (l *leader) service() wire.Service {
 // accountable reports whether a leader knows enough to report. A new one gives
 // its slower followers a moment, or it would call them behind after every election.
 func (l *leader) accountable() bool {
-	return l.ready() && (l.r.now()-l.since >= lazyInterval || l.members(func(f *follower) bool { return f.able() && f.match < l.first }) == 0)
+	return l.account.version != 0 || l.ready() && (l.r.now()-l.since >= lazyInterval || l.members(func(f *follower) bool { return f.able() && f.match < l.first }) == 0)
 }
 
 func (l *leader) updateAccount() {

@@ -22,8 +22,7 @@ func (l *leader) needCopy(f *follower) {
 // awaitsCopy reports whether a voter is getting a copy that can be made without
 // a further commit. A leader may need that voter for its very first commit.
 func (l *leader) awaitsCopy() bool {
-	voters := l.config().Select(func(m *cluster.Member) bool { return m.Role != cluster.Learner })
-	return voters&l.members(func(f *follower) bool { return f.present() && f.copyFrom != 0 && f.match <= l.r.Applied() }) != 0
+	return l.config().Voting()&l.members(func(f *follower) bool { return f.present() && f.copyFrom != 0 && f.match <= l.r.Applied() }) != 0
 }
 
 // orderCopies tells the followers that need a copy to fetch one.

@@ -26,8 +26,6 @@ type election struct {
 	// since is when the replica was last left without a leader.
 	since  time.Duration
 	ballot ballot
-	// canvassed are the nodes that know of nothing later; see canvass.go.
-	canvassed []cluster.NodeID
 }
 
 // noteLeader follows Raft's opinion of who leads.
@@ -127,13 +125,10 @@ func (r *Replica) tickElection() {
 	}
 	r.host.Roster.Check(r.nodeOf(e.lead))
 	_ = r.raft.ForgetLeader()
-	switch {
-	case r.mustCanvass():
-		r.canvass()
-	case r.mayCampaign():
+	if r.mayCampaign() {
 		e.ballot = ballot{}
 		_ = r.raft.Campaign()
-	default:
+	} else {
 		r.askEveryone()
 	}
 	if r.drain(); r.raft != nil && r.leader == nil {

@@ -127,11 +127,8 @@ func (h *Host) Receive(from cluster.NodeID, m *wire.ShardMessage) {
 	switch {
 	case r != nil && r.raft == nil:
 		return // it is about to start
-	case r != nil && m.From != 0 && r.state.Config.Removed(m.From) && m.Kind != wire.Removed && m.Kind != wire.Missing:
+	case r != nil && r.state.Config.Removed(m.From) && m.Kind != wire.Removed && m.Kind != wire.Missing:
 		answer.Kind = wire.Removed
-	case m.Kind == wire.Canvass:
-		h.answerCanvass(from, m)
-		return
 	case r != nil && r.ID() == m.To:
 		r.receive(from, m)
 		return

@@ -76,10 +76,6 @@ func (r *Replica) nodeOf(id cluster.ReplicaID) cluster.NodeID {
 
 // receive takes a message that names this replica.
 func (r *Replica) receive(from cluster.NodeID, m *wire.ShardMessage) {
-	if m.Kind == wire.CanvassReply {
-		r.onCanvassReply(from, m)
-		return
-	}
 	if sender := r.state.Config.Member(m.From); sender == nil {
 		r.stranger = cluster.Member{ID: m.From, Node: from}
 	} else if sender.Node != from || m.From == r.ID() {

@@ -47,9 +47,6 @@ type ReplicaFacts struct {
 	Doubtful bool
 	// Damaged means that it is known to have lost part of its log.
 	Damaged bool
-	// Canvassing means that it is a lone voter that restarted, and waits to hear
-	// from every machine of the cell that is not fenced.
-	Canvassing bool
 	// HasLeader means that it leads, or follows a leader that answers.
 	HasLeader bool
 }

@@ -34,7 +34,7 @@ type Welcome struct {
 	Founding bool
 }
 
-// CellNews is a planner's summary of its cell, for the directory's leader.
+// CellNews is a planner's summary of its cell, for the directory's leader and the seeds.
 type CellNews struct {
 	Summary cluster.CellSummary
 	// Hops counts the nodes that have passed it on.
@@ -43,7 +43,5 @@ type CellNews struct {
 
 // AtlasNews carries the directory's contents to planners, and on to their cells.
 type AtlasNews struct {
-	// Index is the directory's log position. A higher one is newer.
-	Index uint64
 	Atlas cluster.Atlas
 }

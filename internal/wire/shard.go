@@ -39,10 +39,6 @@ const (
 	Missing
 	// Settled tells a candidate that the entry at Index with LogTerm is committed.
 	Settled
-	// Canvass asks any node how far it has applied the shard's log. The reply has
-	// that in Index, the digest of its machines in Hint, and the asker's Doubt.
-	Canvass
-	CanvassReply
 )
 
 // ShardMessage is a message between two replicas. Fields mean what they do in Raft.

@@ -54,8 +54,8 @@ var mutants = []struct {
 	{"an old disk that votes", notLinearizable, []edit{
 		{"replica/install.go", "\t\t\th.put(r)\n\t\t\tr.start()", "\t\t\tif r.doubt&blankBit == 0 {\nr.doubt = 0\n}\nh.put(r)\nr.start()"},
 	}},
-	{"a lone voter that does not canvass", notLinearizable, []edit{
-		{"replica/election.go", "case r.mustCanvass():", "case false:"},
+	{"a lone voter that elects itself after a restart", notLinearizable, []edit{
+		{"cluster/quorum.go", "return sure&voters != 0", "return (sure|doubtful)&voters != 0"},
 	}},
 	{"answering nil before the expiry is in the log", notLinearizable, []edit{
 		{"replica/reads.go", "case call.Expired <= applied.Time:", "case true:"},
