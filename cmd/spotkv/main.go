@@ -30,9 +30,10 @@ type commands struct {
 	Version versionCommand `cmd:"" help:"Show the release."`
 
 	// Trying one out.
-	Bench benchCommand `cmd:"" help:"Measure throughput and latency, checking every answer."`
-	Demo  demoCommand  `cmd:"" help:"Watch a small cluster serve traffic through a reclamation wave."`
-	Sim   simCommand   `cmd:"" help:"Run a cluster on a simulated cloud."`
+	Bench   benchCommand   `cmd:"" help:"Measure throughput and latency, checking every answer."`
+	Traffic trafficCommand `cmd:"" help:"Send an application's traffic to a running cluster, and check every answer."`
+	Demo    demoCommand    `cmd:"" help:"Watch a small cluster serve traffic through a reclamation wave."`
+	Sim     simCommand     `cmd:"" help:"Run a cluster on a simulated cloud."`
 }
 
 func main() {

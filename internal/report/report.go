@@ -23,6 +23,8 @@ type Report struct {
 	Start time.Time `json:"start"`
 	// Shaped says whether bandwidth limits were enforced.
 	Shaped bool `json:"shaped"`
+	// Outside says that the cluster was not simulated, so only the traffic is known.
+	Outside bool `json:"outside,omitempty"`
 	// Setup lists the fleet, data and links, and how each was scaled.
 	Setup []Fact `json:"setup"`
 	// Notes are warnings for the reader.

@@ -39,7 +39,7 @@ func plain(text string) string {
 }
 
 func (r *Report) warnings() []string {
-	if r.Shaped {
+	if r.Shaped || r.Outside {
 		return r.Notes
 	}
 	return append([]string{unshapedNote}, r.Notes...)

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/latency"
+	"github.com/spotkv/spotkv/internal/report"
+	"github.com/spotkv/spotkv/internal/traffic"
+)
+
+type trafficCommand struct {
+	Addr         []string      `required:"" placeholder:"HOST:PORT" help:"The gateways."`
+	PasswordFile string        `placeholder:"FILE" help:"The password, unless it is in SPOTKV_PASSWORD."`
+	Shards       uint32        `required:"" help:"The cluster's number of shards, so that each can be probed."`
+	Duration     time.Duration `default:"1m" help:"How long to send."`
+	Rate         int           `default:"2000" help:"Operations a second."`
+	ProbeRate    int           `help:"Probes a second, dealt round the shards (default: a tenth of the rate)."`
+	DataMB       uint32        `name:"data-mb" default:"20" help:"How much to write first. It is left behind."`
+	Report       string        `placeholder:"FILE" help:"Write a JSON report, with a page beside it."`
+	ClientErrors *int          `placeholder:"N" help:"Also fail if more requests than this fail."`
+	Stall        time.Duration `help:"Also fail if a shard stalls for longer."`
+}
+
+func (c *trafficCommand) Run(ctx context.Context) error {
+	if c.Duration <= 0 {
+		return fmt.Errorf("--duration must be positive, not %v", c.Duration)
+	}
+	password, err := password(c.PasswordFile, passwordVariable)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(c.Report), 0o755); err != nil {
+		return err
+	}
+	// The seed names the keys, which must be new, so it cannot be chosen.
+	r := &report.Report{
+		Scenario: "traffic", Description: "Checked traffic to " + strings.Join(c.Addr, ", "), Seed: rand.Uint64N(1 << 53), Outside: true,
+	}
+	generator, err := traffic.New(traffic.Config{
+		Workload: traffic.Workload{Rate: c.Rate, ProbeRate: c.ProbeRate}, Gateways: c.Addr, Password: password,
+		Spec: cluster.Spec{Shards: c.Shards, Cells: 1}, DataBytes: int64(c.DataMB) * 1e6, Seed: r.Seed,
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Loading %d MB\n", c.DataMB)
+	if err := generator.Preload(ctx); err != nil {
+		return err
+	}
+	r.Start = time.Now()
+	fmt.Printf("Sending %d operations a second for %s, from %s\n", c.Rate, c.Duration, r.Start.Format(time.RFC3339))
+	if err := c.send(ctx, generator, r.Start); err != nil {
+		return err
+	}
+	fmt.Println("Reading everything back")
+	if r.Traffic, err = generator.Finish(ctx); err != nil {
+		return err
+	}
+	r.Judge(report.Limits{ClientErrors: c.ClientErrors, Stall: c.Stall})
+	return present(r, c.Report)
+}
+
+func (c *trafficCommand) send(ctx context.Context, generator *traffic.Generator, start time.Time) error {
+	const tellEvery = 5
+	ctx, cancel := context.WithTimeout(ctx, c.Duration)
+	defer cancel()
+	done := make(chan error)
+	go func() { done <- generator.Run(ctx, start) }()
+	for tick := time.Tick(tellEvery * time.Second); ; {
+		select {
+		case err := <-done:
+			return err
+		case <-tick:
+			s := generator.Recent(tellEvery)
+			fmt.Printf("%5.0fs  %d answered, p99 read %.1f ms, write %.1f ms, %d errors\n", time.Since(start).Seconds(),
+				s.Reads.Total+s.Writes.Total, latency.Millis(s.Reads.Quantile(0.99)), latency.Millis(s.Writes.Quantile(0.99)), s.Errors)
+		}
+	}
+}
+
+// present prints a judged report, saves it if there is a path, and fails unless it passed.
+func present(r *report.Report, path string) error {
+	fmt.Printf("\n%s\n", r.Text())
+	if path != "" {
+		page, err := r.Save(path)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Report: %s and %s\n", path, page)
+	}
+	if !r.Passed {
+		return fmt.Errorf("a limit did not hold (seed %d)", r.Seed)
+	}
+	return nil
+}
