@@ -208,10 +208,8 @@ func (n *Node) onWelcome(w *wire.Welcome) {
 		n.joining.founders, n.joining.founded = w.Machines, n.now.Mono
 	}
 	n.save(nil)
-	// A founder that has restarted may be on an old disk, from before the shards
-	// took any write. It gets its replicas as copies instead.
-	self := n.Self()
-	if w.Founding && slices.ContainsFunc(w.Machines, func(m cluster.Machine) bool { return m.ID == self.ID && m.Boot == self.Boot }) {
+	// A founder that has restarted since has a new id, and so no part in the placement.
+	if w.Founding {
 		for _, p := range planner.Place(w.Spec, w.Cell, w.Machines) {
 			n.host.Found(p.Shard, p.Config)
 		}

@@ -44,7 +44,8 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 	}
 	self := options.Machine
 	self.ID, self.Cell, self.Draining = id.Self.ID, id.Self.Cell, id.Self.Draining
-	if self.ID == 0 {
+	if id.Spec.ID == 0 {
+		// An id is stored only with its cell, so it can never be seen in two.
 		self.ID = cluster.NodeID(env.Rand.Uint64() | 1)
 	}
 	if self.Name == "" {
@@ -58,7 +59,6 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 	n.roster = roster.New(self, n.out, env.Rand, now.Mono)
 	n.Advance(now)
 	if id.Spec.ID == 0 {
-		n.save(nil)
 		return n, nil
 	}
 	n.joining.founders, n.joining.founded, n.directory.atlas = id.Founders, now.Mono, id.Atlas

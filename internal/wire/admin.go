@@ -47,7 +47,7 @@ type ReplicaFacts struct {
 	Doubtful bool
 	// Damaged means that it is known to have lost part of its log.
 	Damaged bool
-	// HasLeader means that it leads, or follows a leader that answers.
+	// HasLeader means that it leads. A follower's word on that may be stale.
 	HasLeader bool
 }
 
