@@ -1,6 +1,6 @@
 # The baseline
 
-The first commit seen to pass `scenarios/wave.yaml`. Later versions are measured against it, on that scenario.
+Commit `c609a51` is the first seen to pass `scenarios/wave.yaml`. Later versions are measured against it, on that scenario.
 
 40 spot nodes of 500 replicas and 250 MB on 50 Mbit/s links, at 5,000 operations a second. A pool of 10 gets 30 s of notice.
 One run (seed 920549161), on 22 cores of an AMD EPYC box whose disk was shared with other work:
