@@ -110,6 +110,11 @@ func (s *simulation) checkStock() {
 
 func counter(writer int) string { return fmt.Sprintf("{writer%d}", writer) }
 
+func shardFiles(place string) []string {
+	files, _ := filepath.Glob(filepath.Join(place, "*", "shard-*"))
+	return files
+}
+
 func TestBackUpThroughReclamationsAndRestoreIntoAnotherShape(t *testing.T) {
 	from, place := up(t, workDir(t), "--no-namespaces"), filepath.Join(t.TempDir(), "backup")
 	from.stock()
@@ -136,10 +141,7 @@ func TestBackUpThroughReclamationsAndRestoreIntoAnotherShape(t *testing.T) {
 		promised[w] = acknowledged[w].Load()
 	}
 	from.must(backup.Start())
-	from.until("the backup is under way", func() bool {
-		files, _ := filepath.Glob(filepath.Join(place, "*", "shard-*"))
-		return len(files) > 0
-	})
+	from.until("the backup is under way", func() bool { return len(shardFiles(place)) > 0 })
 	// A paused machine sends no reset, like one that is reclaimed without notice.
 	from.do("pause", "--machine", "spot-3")
 	from.do("reclaim", "--machine", "spot-1", "--notice", "1s")
@@ -184,9 +186,8 @@ func TestBackUpThroughReclamationsAndRestoreIntoAnotherShape(t *testing.T) {
 		t.Errorf("%d keys were restored, and the counts add up to %d", keys, total)
 	}
 
-	files, _ := filepath.Glob(filepath.Join(place, "*", "shard-*"))
 	to.ends(to.operate("restore", "--from", place, "--verify-only"), 0, "Every file is whole")
-	to.must(os.Truncate(files[5], 10))
+	to.must(os.Truncate(shardFiles(place)[5], 10))
 	to.ends(to.operate("restore", "--from", place, "--verify-only"), 1, "shard-0000005.zst is cut short")
 }
 
@@ -198,4 +199,25 @@ func TestBackUpToS3AndRestore(t *testing.T) {
 	s.must(s.client.FlushAll(t.Context()).Err())
 	s.ends(s.operate("restore", "--from", place, "--s3-endpoint", server.Endpoint), 0, "Restored 401 keys")
 	s.checkStock()
+}
+
+func TestUnfinishedBackupIsNoBackup(t *testing.T) {
+	s, place := up(t, workDir(t), "--no-namespaces"), t.TempDir()
+	s.stock()
+	start := func(place string) *exec.Cmd {
+		backup := s.operate("backup", "--to", place, "--rate-mb", "0.5", "--parallel", "1", "--patience", "0s")
+		s.must(backup.Start())
+		s.until("the backup is under way", func() bool { return len(shardFiles(place)) > 0 })
+		return backup
+	}
+	interrupted := start(place)
+	s.must(interrupted.Process.Signal(os.Interrupt))
+	s.ends(interrupted, 1, "No backup was made")
+	s.ends(s.operate("restore", "--from", place, "--verify-only"), 1, "never finished")
+	s.ends(s.operate("backup", "--to", place), 0, "401 keys")
+	s.ends(s.operate("restore", "--from", place, "--verify-only"), 0, "Every file is whole")
+
+	orphaned := start(t.TempDir())
+	s.stop(syscall.SIGTERM)
+	s.ends(orphaned, 1, "gave up")
 }

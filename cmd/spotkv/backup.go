@@ -98,11 +98,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer session.Close()
-	source, err := backup.NewSource(session, c.Seed, c.SecretFile, cluster.ZoneID(c.Zone))
-	if err != nil {
-		return err
-	}
-	defer source.Close()
+	source := backup.Source{Cluster: session, Seeds: c.Seed, SecretFile: c.SecretFile, Zone: cluster.ZoneID(c.Zone)}
 	var manifest *backup.Manifest
 	err = c.showing(ctx, func(o backup.Options) (err error) {
 		manifest, err = backup.Write(ctx, source, storage, o)

@@ -13,22 +13,26 @@ import (
 
 // Write backs up a running cluster. Each shard is copied as of one moment, which
 // is after the call. A backup that fails has no manifest.
-func Write(ctx context.Context, from *Source, to Storage, o Options) (*Manifest, error) {
+func Write(ctx context.Context, from Source, to Storage, o Options) (*Manifest, error) {
 	if err := checkVacant(ctx, to); err != nil {
 		return nil, err
 	}
-	spec, now := from.cluster.Spec(), time.Now().UTC()
+	r, err := newReader(from, o.Rate)
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	spec, now := from.Cluster.Spec(), time.Now().UTC()
 	m := &Manifest{
 		ID:      fmt.Sprintf("%s-%08x", now.Format("20060102T150405Z"), rand.Uint32()),
 		Cluster: spec, Started: now, Shards: make([]ShardFile, spec.Shards),
 	}
-	pace := o.pacer()
-	err := o.eachShard(ctx, "copied", len(m.Shards), func(s spool) (worker, error) {
+	err = o.eachShard(ctx, "copied", len(m.Shards), func(s spool) (worker, error) {
 		w, err := newShardWriter(s)
 		return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
 			var index uint64
 			err := o.retry(ctx, func(err error) bool { return !isLocal(err) }, func() (err error) {
-				index, err = from.copyShard(ctx, shard, w, pace)
+				index, err = r.copyShard(ctx, shard, w)
 				return err
 			})
 			if err != nil {

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// burstBytes is how far a job may run ahead of its rate.
+	// burstBytes is how far a restore may run ahead of its rate.
 	burstBytes = 256 << 10
 	// The pause between two tries doubles from firstPause up to longestPause.
 	firstPause   = 10 * time.Millisecond
@@ -126,7 +126,7 @@ func unanswered(err error) bool {
 	return errors.Is(err, router.ErrNotApplied) || errors.Is(err, router.ErrUnknown)
 }
 
-// pacer holds all the workers of a job to one rate.
+// pacer holds all the workers of a restore to one rate.
 type pacer struct{ limiter *rate.Limiter }
 
 func (o *Options) pacer() pacer {

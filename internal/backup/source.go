@@ -30,6 +30,15 @@ const (
 
 // Source is a cluster to back up.
 type Source struct {
+	Cluster    Cluster
+	Seeds      []string
+	SecretFile string
+	// Zone, if set, is where to prefer replicas.
+	Zone cluster.ZoneID
+}
+
+// reader copies shards out of a Source.
+type reader struct {
 	cluster Cluster
 	zone    cluster.ZoneID
 	admin   *admin.Client
@@ -48,46 +57,44 @@ type cellMap struct {
 	stale    bool
 }
 
-// NewSource prepares to copy a cluster's shards, from replicas in a zone where it can.
-func NewSource(c Cluster, seeds []string, secretFile string, zone cluster.ZoneID) (*Source, error) {
-	s := &Source{cluster: c, zone: zone, cells: make([]cellMap, c.Spec().Cells), failed: map[cluster.NodeID]time.Time{}}
+func newReader(from Source, rate float64) (*reader, error) {
+	r := &reader{cluster: from.Cluster, zone: from.Zone, cells: make([]cellMap, from.Cluster.Spec().Cells), failed: map[cluster.NodeID]time.Time{}}
 	var err error
-	if s.admin, err = admin.Connect(seeds, secretFile); err != nil {
+	if r.admin, err = admin.Connect(from.Seeds, from.SecretFile); err != nil {
 		return nil, err
 	}
-	if s.network, err = transport.New(transport.Options{SecretFile: secretFile}, func(*wire.Frame) {}); err != nil {
+	if r.network, err = transport.New(transport.Options{SecretFile: from.SecretFile}, func(*wire.Frame) {}); err != nil {
 		return nil, err
 	}
 	none := func() int64 { return 0 }
-	s.copier = bulk.New(bulk.Options{Received: none, Sent: none, Dial: s.network.DialBulk})
-	return s, nil
+	r.copier = bulk.New(bulk.Options{LinkRate: bulk.LinkRateFor(rate), Received: none, Sent: none, Dial: r.network.DialBulk})
+	return r, nil
 }
 
-// Close closes the connections that copies used.
-func (s *Source) Close() error {
-	s.copier.Close()
-	return s.network.Close()
+func (r *reader) close() {
+	r.copier.Close()
+	r.network.Close()
 }
 
 // copyShard writes a shard, as of some moment after the call, with the first replica that will serve it.
-func (s *Source) copyShard(ctx context.Context, shard cluster.ShardID, w *shardWriter, pace pacer) (index uint64, err error) {
+func (r *reader) copyShard(ctx context.Context, shard cluster.ShardID, w *shardWriter) (index uint64, err error) {
 	// A linearizable read reflects every acknowledged write, and so does any
 	// replica that has applied as much.
-	_, least, err := ask(ctx, s.cluster, shard, false, command.Words("_count"))
+	_, least, err := ask(ctx, r.cluster, shard, false, command.Words("_count"))
 	if err != nil {
 		return 0, err
 	}
-	cell := &s.cells[s.cluster.Spec().CellOf(shard)]
-	holding, err := s.locate(ctx, cell, shard)
+	cell := &r.cells[r.cluster.Spec().CellOf(shard)]
+	holding, err := r.locate(ctx, cell, shard)
 	err = cmp.Or(err, errors.New("the planner knows of no replica"))
-	for _, m := range s.rank(holding) {
-		if index, err = s.copyFrom(ctx, m, shard, least, w, pace); err == nil || ctx.Err() != nil || isLocal(err) {
+	for _, m := range r.rank(holding) {
+		if index, err = r.copyFrom(ctx, m, shard, least, w); err == nil || ctx.Err() != nil || isLocal(err) {
 			return index, err
 		}
 		if !errors.Is(err, bulk.ErrBusy) && !errors.Is(err, bulk.ErrRefused) {
-			s.mu.Lock()
-			s.failed[m.ID] = time.Now()
-			s.mu.Unlock()
+			r.mu.Lock()
+			r.failed[m.ID] = time.Now()
+			r.mu.Unlock()
 		}
 		err = fmt.Errorf("from %s, the last replica tried: %w", admin.Label(m), err)
 	}
@@ -98,12 +105,12 @@ func (s *Source) copyShard(ctx context.Context, shard cluster.ShardID, w *shardW
 }
 
 // locate falls back on the last map, with an error, while a cell has no planner.
-func (s *Source) locate(ctx context.Context, cell *cellMap, shard cluster.ShardID) (holding admin.Holding, err error) {
+func (r *reader) locate(ctx context.Context, cell *cellMap, shard cluster.ShardID) (holding admin.Holding, err error) {
 	cell.mu.Lock()
 	defer cell.mu.Unlock()
 	if age := time.Since(cell.asked); age > mapLife || (cell.stale && age > staleMapLife) {
 		var holdings map[cluster.ShardID]admin.Holding
-		if holdings, err = s.admin.Holdings(ctx, s.cluster.Spec().CellOf(shard)); err == nil {
+		if holdings, err = r.admin.Holdings(ctx, r.cluster.Spec().CellOf(shard)); err == nil {
 			cell.holdings = holdings
 		}
 		cell.asked, cell.stale = time.Now(), false
@@ -112,14 +119,14 @@ func (s *Source) locate(ctx context.Context, cell *cellMap, shard cluster.ShardI
 }
 
 // rank puts the voters in the order in which to try them.
-func (s *Source) rank(holding admin.Holding) []*cluster.Machine {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (r *reader) rank(holding admin.Holding) []*cluster.Machine {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	now := time.Now()
 	cost := func(m *cluster.Machine) int {
 		cost := 0
 		// The worst drawback comes first.
-		for _, drawback := range []bool{m.Gone || now.Sub(s.failed[m.ID]) < shunFor, m.Leaving() || m.Ailing, m.Zone != s.zone, m.ID == holding.Leader} {
+		for _, drawback := range []bool{m.Gone || now.Sub(r.failed[m.ID]) < shunFor, m.Leaving() || m.Ailing, m.Zone != r.zone, m.ID == holding.Leader} {
 			if cost *= 2; drawback {
 				cost++
 			}
@@ -146,14 +153,14 @@ func local(err error) error {
 	return localError{fmt.Errorf("write a temporary file (TMPDIR says where): %w", err)}
 }
 
-func (s *Source) copyFrom(ctx context.Context, m *cluster.Machine, shard cluster.ShardID, least uint64, w *shardWriter, pace pacer) (index uint64, err error) {
+func (r *reader) copyFrom(ctx context.Context, m *cluster.Machine, shard cluster.ShardID, least uint64, w *shardWriter) (index uint64, err error) {
 	if err := w.begin(); err != nil {
 		return 0, local(err)
 	}
-	spec := s.cluster.Spec()
-	rows := &pacedRows{ctx: ctx, pace: pace, Exporter: command.Exporter{Emit: func(e *command.Entry) error { return local(w.add(e)) }}}
+	spec := r.cluster.Spec()
+	rows := &command.Exporter{Emit: func(e *command.Entry) error { return local(w.add(e)) }}
 	request := wire.CopyRequest{Cluster: spec.ID, Source: m.ID, Shard: shard, MinIndex: least, Urgency: wire.Urgency{Safe: cluster.Copies}}
-	encoded, err := s.copier.Copy(ctx, *m, request, spec.Span(shard), rows)
+	encoded, err := r.copier.Copy(ctx, *m, request, spec.Span(shard), rows)
 	if err == nil {
 		err = rows.Finish()
 	}
@@ -168,26 +175,4 @@ func (s *Source) copyFrom(ctx context.Context, m *cluster.Machine, shard cluster
 		return 0, fmt.Errorf("the copy has %d keys as of entry %d, and should have %d as of entry %d or later", w.contents.Keys, state.Applied, state.Ledger.Keys, least)
 	}
 	return state.Applied, nil
-}
-
-// pacedRows slows a copy by taking its rows slowly.
-type pacedRows struct {
-	command.Exporter
-	ctx    context.Context
-	pace   pacer
-	unpaid int
-}
-
-func (p *pacedRows) Add(key, value []byte) error {
-	if p.unpaid += len(key) + len(value); p.unpaid >= burstBytes/16 {
-		if err := p.pace.wait(p.ctx, p.unpaid); err != nil {
-			return err
-		}
-		p.unpaid = 0
-	}
-	return p.Exporter.Add(key, value)
-}
-
-func (p *pacedRows) Finish() error {
-	return errors.Join(p.pace.wait(p.ctx, p.unpaid), p.Exporter.Finish())
 }

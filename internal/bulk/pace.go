@@ -47,6 +47,9 @@ func costOf(bytes int, u wire.Urgency) int {
 	return bytes
 }
 
+// LinkRateFor returns the LinkRate at which routine copies alone reach a rate.
+func LinkRateFor(routineRate float64) int64 { return int64(routineRate * routineCost / linkShare) }
+
 // delayTarget is the queueing delay at which a copy yields. On a shared link
 // the copies that bear more crowd out the rest, which is triage across nodes.
 func delayTarget(u wire.Urgency) time.Duration {
