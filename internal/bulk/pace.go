@@ -11,9 +11,10 @@ import (
 // This file decides rates, in bytes a second. It reads no clock.
 
 const (
-	// chunkTime is how much of a link one chunk takes, and so about the longest
-	// that a request waits behind a copy.
-	chunkTime     = 1500 * time.Microsecond
+	// chunkTime is how much of a link one chunk takes, and so the longest that a
+	// request waits behind a copy. From 175 Mbit/s on, maxChunkBytes makes it less.
+	// Each chunk wakes several threads, so smaller ones cost more than they save.
+	chunkTime     = 6 * time.Millisecond
 	minChunkBytes = 1400
 	maxChunkBytes = 128 << 10
 

@@ -16,7 +16,7 @@ import (
 const (
 	// A sender refuses a copy that would stand behind maxAhead others, or behind
 	// maxAheadOfRoutine if it is routine. It never has more than maxSending.
-	maxAhead          = 6
+	maxAhead          = 3
 	maxAheadOfRoutine = 2
 	maxSending        = 24
 )

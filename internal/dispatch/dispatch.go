@@ -15,6 +15,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/router"
+	"github.com/spotkv/spotkv/internal/stepper"
 	"github.com/spotkv/spotkv/internal/transport"
 	"github.com/spotkv/spotkv/internal/wire"
 )
@@ -44,15 +45,12 @@ type Dispatcher struct {
 	started time.Time
 	spec    cluster.Spec
 	found   chan struct{} // closed once spec is set
-	kick    chan struct{} // hands the next step to the loop
-	stopped chan struct{}
+	stepper *stepper.Stepper
 
 	mu      sync.Mutex
 	drained sync.Cond
 	inbox   inbox
-	// stepping means that some goroutine has the right to step, and will see the inbox.
-	stepping bool
-	closed   bool
+	closed  bool
 
 	// These belong to the goroutine that is stepping.
 	router *router.Router
@@ -64,7 +62,6 @@ type Dispatcher struct {
 type inbox struct {
 	calls  []router.Call
 	frames []*wire.Frame
-	alarm  bool
 }
 
 // Dial waits until a seed has described the cluster, or ctx ends.
@@ -75,7 +72,8 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 	if options.Hold < 0 {
 		return nil, fmt.Errorf("the hold is negative: %v", options.Hold)
 	}
-	d := &Dispatcher{started: time.Now(), found: make(chan struct{}), kick: make(chan struct{}, 1), stopped: make(chan struct{})}
+	d := &Dispatcher{started: time.Now(), found: make(chan struct{})}
+	d.stepper = stepper.New(d.step)
 	d.drained.L = &d.mu
 	var err error
 	if d.network, err = transport.New(transport.Options{SecretFile: options.SecretFile, Log: options.Log}, d.receive); err != nil {
@@ -83,9 +81,8 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 	}
 	d.router = router.New(router.Options{Session: cluster.NodeID(rand.Uint64() | 1), Seeds: options.Seeds, Hold: options.Hold},
 		d.network, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	d.timer = time.AfterFunc(time.Hour, d.ring)
-	go d.loop()
-	d.ring()
+	d.timer = time.AfterFunc(time.Hour, d.stepper.Now)
+	go d.stepper.Run()
 	if err := d.awaitSpec(ctx); err != nil {
 		d.Close()
 		return nil, fmt.Errorf("find a cluster at %s: %w", strings.Join(options.Seeds, ", "), err)
@@ -128,7 +125,7 @@ func (d *Dispatcher) Submit(calls ...router.Call) {
 		go refuse(slices.Clone(calls), errBehind)
 	default:
 		d.inbox.calls = append(d.inbox.calls, calls...)
-		d.kickLocked()
+		d.stepper.Later()
 	}
 }
 
@@ -142,18 +139,11 @@ func refuse(calls []router.Call, err error) {
 func (d *Dispatcher) Close() error {
 	d.mu.Lock()
 	d.closed = true
-	d.kickLocked()
+	d.stepper.Later()
 	d.drained.Broadcast()
 	d.mu.Unlock()
-	<-d.stopped
+	<-d.stepper.Done()
 	return d.network.Close()
-}
-
-func (d *Dispatcher) kickLocked() {
-	if !d.stepping {
-		d.stepping = true
-		d.kick <- struct{}{}
-	}
 }
 
 func (d *Dispatcher) receive(f *wire.Frame) {
@@ -164,57 +154,24 @@ func (d *Dispatcher) receive(f *wire.Frame) {
 	if !d.closed {
 		d.inbox.frames = append(d.inbox.frames, f)
 	}
-	d.stepIfIdleAndUnlock()
-}
-
-func (d *Dispatcher) ring() {
-	d.mu.Lock()
-	d.inbox.alarm = true
-	d.stepIfIdleAndUnlock()
-}
-
-// stepIfIdleAndUnlock saves a hand-off by stepping on the caller's goroutine,
-// but only once, since that has a connection to read.
-func (d *Dispatcher) stepIfIdleAndUnlock() {
-	idle := !d.stepping
-	d.stepping = true
 	d.mu.Unlock()
-	if idle && d.step() {
-		d.kick <- struct{}{}
-	}
+	d.stepper.Now()
 }
 
-func (d *Dispatcher) loop() {
-	defer close(d.stopped)
-	for range d.kick {
-		for more := true; more; more = d.step() {
-			if d.finishIfClosed() {
-				return
-			}
-		}
-	}
-}
-
-// finishIfClosed keeps the right to step for good if it reports true.
-func (d *Dispatcher) finishIfClosed() bool {
+// step gives the router the inbox, and reports whether the dispatcher has closed.
+func (d *Dispatcher) step() (done bool) {
+	in := &d.taken
 	d.mu.Lock()
-	closed, calls := d.closed, d.inbox.calls
+	d.inbox, *in = *in, d.inbox
+	closed := d.closed
+	d.drained.Broadcast()
 	d.mu.Unlock()
 	if closed {
 		d.timer.Stop()
 		d.router.Close()
-		refuse(calls, errClosed)
+		refuse(in.calls, errClosed)
+		return true
 	}
-	return closed
-}
-
-// step gives the router the inbox. It gives up the right to step unless there is more.
-func (d *Dispatcher) step() (more bool) {
-	in := &d.taken
-	d.mu.Lock()
-	d.inbox, *in = *in, d.inbox
-	d.drained.Broadcast()
-	d.mu.Unlock()
 
 	now := time.Now()
 	mono := now.Sub(d.started) + time.Second
@@ -225,7 +182,7 @@ func (d *Dispatcher) step() (more bool) {
 	for _, c := range in.calls {
 		d.router.Submit(c)
 	}
-	if wake := d.router.Flush(); in.alarm || wake < d.armed {
+	if wake := d.router.Flush(); wake < d.armed || d.armed <= mono {
 		d.armed = wake
 		d.timer.Reset(wake - mono)
 	}
@@ -236,9 +193,5 @@ func (d *Dispatcher) step() (more bool) {
 	clear(in.calls)
 	clear(in.frames)
 	*in = inbox{calls: in.calls[:0], frames: in.frames[:0]}
-
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.stepping = d.closed || d.inbox.alarm || len(d.inbox.calls) > 0 || len(d.inbox.frames) > 0
-	return d.stepping
+	return false
 }

@@ -163,7 +163,10 @@ func (n *Node) chooseSource(f *fetch) (source cluster.Machine, ok bool) {
 		if p.Silent() || p == n.roster.Self() || slices.Contains(f.failed, id) {
 			continue
 		}
-		score := n.env.Rand.Float64()
+		score := n.env.Rand.Float64() / 2
+		if p.Doomed() {
+			score += 0.5 // its link has nothing better to do
+		}
 		if p.Zone == n.roster.Self().Zone {
 			score++
 		}

@@ -38,6 +38,9 @@ func (l *leader) orderCopies() {
 		if !f.present() || f.copyFrom != 0 {
 			continue
 		}
+		if f.id != l.r.ID() && f.told < min(f.match, l.r.Applied()) {
+			l.send(f, wire.Committed, 0) // or its copy would be too old
+		}
 		order.Sources = append(order.Sources, f.peer.ID)
 		if !f.peer.Leaving() {
 			order.Urgency.Safe++

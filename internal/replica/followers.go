@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -85,10 +86,11 @@ func (l *leader) onConfig(old *cluster.Config) {
 			followers[i].missing, followers[i].copyFrom = true, l.r.Applied()+1
 		}
 	}
-	l.followers, l.asked, l.urgent = followers, nil, true
-	if old.Joint() && !l.config().Joint() {
-		// Members learn that the joint state is over only from a later entry.
-		// Until then they cannot elect a leader without the old majority.
+	l.followers, l.asked = followers, nil
+	if old.Joint() && !slices.ContainsFunc(l.config().Members, func(m cluster.Member) bool { return m.Retired }) {
+		// Members learn that the joint state is over only from a later entry, which
+		// is usually the one that removes the retired. Until then they cannot elect a
+		// leader without the old majority.
 		l.wantBarrier = true
 	}
 	l.reconsider()

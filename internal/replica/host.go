@@ -55,8 +55,9 @@ type Host struct {
 	successions []*Replica
 
 	nextTick, nextLazy, nextSlow, nextSweep time.Duration
-	lazyTick                                bool
-	sweepAt, auditAt                        int
+	// lazyTick is true during a lazy tick, and alert while some replica wants the others too.
+	lazyTick, alert  bool
+	sweepAt, auditAt int
 
 	call    eval.Call
 	buffers [][]byte
@@ -177,8 +178,10 @@ func (h *Host) Flush() time.Duration {
 	}
 	h.journal.flush()
 	wake := min(h.nextSlow, h.nextSweep)
-	if len(h.awake) > 0 {
+	if h.alert {
 		wake = min(wake, h.nextTick)
+	} else if len(h.awake) > 0 {
+		wake = min(wake, h.nextLazy)
 	}
 	return wake
 }
@@ -189,19 +192,7 @@ func (h *Host) tick() {
 		if h.lazyTick = h.now >= h.nextLazy; h.lazyTick {
 			h.nextLazy = h.now.Truncate(lazyInterval) + lazyInterval
 		}
-		kept := 0
-		for i := 0; i < len(h.awake); i++ { // a tick may wake more
-			r := h.awake[i]
-			if r.raft != nil {
-				r.drain()
-			}
-			if r.awake = r.raft != nil && r.tick(); r.awake {
-				h.awake[kept] = r
-				kept++
-			}
-		}
-		clear(h.awake[kept:])
-		h.awake = h.awake[:kept]
+		h.tickAwake()
 	}
 	if h.now >= h.nextSweep {
 		h.tickSweep()
@@ -210,6 +201,24 @@ func (h *Host) tick() {
 		h.nextSlow = h.now.Truncate(slowInterval) + slowInterval
 		h.upkeep()
 	}
+}
+
+func (h *Host) tickAwake() {
+	kept, alert := 0, false
+	for i := 0; i < len(h.awake); i++ { // a tick may wake more
+		r := h.awake[i]
+		if h.lazyTick || !r.dozing {
+			if r.touched {
+				r.drain()
+			}
+			r.awake = r.raft != nil && r.tick()
+		}
+		if r.awake {
+			h.awake[kept], kept, alert = r, kept+1, alert || !r.dozing
+		}
+	}
+	clear(h.awake[kept:])
+	h.awake, h.alert = h.awake[:kept], alert
 }
 
 // upkeep measures the shards that this node leads, and audits one replica.

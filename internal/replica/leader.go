@@ -127,19 +127,20 @@ func (l *leader) onApplied(bytes int) {
 	}
 }
 
-// tick handles timeouts, and reports whether there is more to wait for.
-func (l *leader) tick() bool {
+// tick handles timeouts. It reports whether the leader waits for answers, or else
+// needs only the lazy ticks.
+func (l *leader) tick() (waiting, watching bool) {
 	now := l.r.now()
 	if l.r.Applied() == l.last {
 		l.progressed = now
 	}
 	if !l.config().Quorum(l.members((*follower).present)) {
 		l.stepDown("no quorum answers")
-		return true
+		return true, true
 	}
 	if now-l.progressed > stuckAfter && !l.awaitsCopy() {
 		l.stepDown("nothing commits")
-		return true
+		return true, true
 	}
 	busy := l.tickFollowers()
 	l.admit()
@@ -147,10 +148,12 @@ func (l *leader) tick() bool {
 	l.tickHandover()
 	l.expireWaiters()
 	if l.r.host.lazyTick {
-		l.reconsider()
+		l.wantReview = true
+		l.r.touch()
 	}
 	// Staying awake up to a lazy tick gives every change a last review.
-	return busy || !l.r.host.lazyTick || l.unsettled() || l.r.Applied() < l.last || len(l.unconfirmed)+len(l.waiters) > 0
+	watching = busy || !l.r.host.lazyTick || l.unsettled() || !l.accountable() || l.r.Applied() < l.last || len(l.waiters) > 0
+	return l.handover.stage != 0 || len(l.unconfirmed) > 0 || (l.r.Applied() < l.last && busy), watching
 }
 
 func (l *leader) String() string {

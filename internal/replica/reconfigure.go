@@ -109,7 +109,7 @@ func (l *leader) prepareToPark(next *cluster.Config) bool {
 
 // unsettled reports whether the mere passing of time may call for a step.
 func (l *leader) unsettled() bool {
-	return l.handover.stage != 0 || l.parking != 0 || l.config().Joint() || l.wantsSuccessor() ||
+	return l.parking != 0 || l.config().Joint() || l.wantsSuccessor() ||
 		slices.ContainsFunc(l.followers, func(f follower) bool { return !f.peer.Silent() && f.peer.Doomed() })
 }
 

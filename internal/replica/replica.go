@@ -50,7 +50,8 @@ type Replica struct {
 	// held are requests that wait for a leader, or for this one to be ready.
 	held []request
 
-	touched, awake bool
+	// An awake replica is ticked. One that dozes gets only the lazy ticks.
+	touched, awake, dozing bool
 }
 
 // Shard returns the replica's shard.
@@ -135,6 +136,7 @@ func (r *Replica) touch() {
 
 // wake has the replica ticked until it has nothing left to wait for.
 func (r *Replica) wake() {
+	r.dozing, r.host.alert = false, true
 	if !r.awake {
 		r.awake = true
 		r.host.awake = append(r.host.awake, r)
@@ -145,7 +147,9 @@ func (r *Replica) wake() {
 func (r *Replica) tick() bool {
 	r.expireHeld()
 	if r.leader != nil {
-		return r.leader.tick() || len(r.held) > 0
+		waiting, watching := r.leader.tick()
+		r.dozing = !waiting && len(r.held) == 0
+		return !r.dozing || watching
 	}
 	r.tickElection()
 	return r.election.due != 0 || len(r.held) > 0

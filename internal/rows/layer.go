@@ -2,6 +2,7 @@ package rows
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/tidwall/btree"
 )
@@ -10,27 +11,46 @@ import (
 // reads as empty. It keeps the slices it is given. One goroutine may use it,
 // or many that only read.
 type Layer struct {
-	tree *btree.BTreeG[Change]
+	tree *btree.BTreeG[item]
+}
+
+// item keeps the start of its key at hand. That decides most comparisons, which
+// would otherwise each miss the processor's cache.
+type item struct {
+	start uint64
+	Change
+}
+
+func itemOf(c Change) item {
+	var start [8]byte
+	copy(start[:], c.Key)
+	return item{binary.BigEndian.Uint64(start[:]), c}
 }
 
 // NewLayer returns an empty layer.
 func NewLayer() *Layer {
-	less := func(a, b Change) bool { return bytes.Compare(a.Key, b.Key) < 0 }
+	less := func(a, b item) bool {
+		return a.start < b.start || (a.start == b.start && bytes.Compare(a.Key, b.Key) < 0)
+	}
 	return &Layer{btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})}
 }
 
 // Set records a change, and returns the one it replaces.
-func (l *Layer) Set(c Change) (old Change, replaced bool) { return l.tree.Set(c) }
+func (l *Layer) Set(c Change) (old Change, replaced bool) {
+	was, replaced := l.tree.Set(itemOf(c))
+	return was.Change, replaced
+}
 
 // Forget takes a key's change out of the layer, uncovering what lies below.
-func (l *Layer) Forget(key []byte) { l.tree.Delete(Change{Key: key}) }
+func (l *Layer) Forget(key []byte) { l.tree.Delete(itemOf(Change{Key: key})) }
 
 // Get returns the change to a key.
 func (l *Layer) Get(key []byte) (Change, bool) {
 	if l.Len() == 0 {
 		return Change{}, false
 	}
-	return l.tree.Get(Change{Key: key})
+	found, ok := l.tree.Get(itemOf(Change{Key: key}))
+	return found.Change, ok
 }
 
 // Len counts the changes.
@@ -44,7 +64,7 @@ func (l *Layer) Len() int {
 // All visits the changes in key order.
 func (l *Layer) All(visit func(Change) bool) {
 	if l != nil {
-		l.tree.Scan(visit)
+		l.tree.Scan(func(i item) bool { return visit(i.Change) })
 	}
 }
 
@@ -79,7 +99,7 @@ func (o *Overlay) Scan(span Span, visit func(key, value []byte) bool) {
 	}
 	top := o.Top.tree.Iter()
 	defer top.Release()
-	more, wanted := top.Seek(Change{Key: span.Lo}), true
+	more, wanted := top.Seek(itemOf(Change{Key: span.Lo})), true
 	// visitTop visits the layer's rows that sort before limit.
 	visitTop := func(limit []byte) {
 		for ; wanted && more && bytes.Compare(top.Item().Key, limit) < 0; more = top.Next() {

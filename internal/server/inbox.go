@@ -3,6 +3,7 @@ package server
 import (
 	"sync"
 
+	"github.com/spotkv/spotkv/internal/stepper"
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
@@ -11,7 +12,7 @@ const maxInboxBytes = 16 << 20
 
 // inbox is all that waits for the node's thread.
 type inbox struct {
-	wake chan struct{}
+	stepper *stepper.Stepper
 
 	mu      sync.Mutex
 	room    sync.Cond
@@ -26,18 +27,28 @@ type mail struct {
 	frames []*wire.Frame
 }
 
-func newInbox() *inbox {
-	in := &inbox{wake: make(chan struct{}, 1)}
+func newInbox(step func() (done bool)) *inbox {
+	in := &inbox{stepper: stepper.New(step)}
 	in.room.L = &in.mu
 	return in
 }
 
 // post never blocks.
 func (in *inbox) post(call func()) {
+	in.add(call)
+	in.stepper.Later()
+}
+
+// run is post for a goroutine that has time to take the node's next step itself.
+func (in *inbox) run(call func()) {
+	in.add(call)
+	in.stepper.Now()
+}
+
+func (in *inbox) add(call func()) {
 	in.mu.Lock()
+	defer in.mu.Unlock()
 	in.waiting.calls = append(in.waiting.calls, call)
-	in.mu.Unlock()
-	in.signal()
 }
 
 // deliver blocks while the inbox is full, which holds up the frame's connection.
@@ -51,14 +62,7 @@ func (in *inbox) deliver(f *wire.Frame, bytes int) {
 		in.bytes += bytes
 	}
 	in.mu.Unlock()
-	in.signal()
-}
-
-func (in *inbox) signal() {
-	select {
-	case in.wake <- struct{}{}:
-	default:
-	}
+	in.stepper.Now()
 }
 
 // swap returns all that waits, and reuses the memory of mail that was handled.
@@ -67,10 +71,6 @@ func (in *inbox) swap(handled mail) mail {
 	clear(handled.frames)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	select {
-	case <-in.wake: // for mail that is taken here
-	default:
-	}
 	m := in.waiting
 	in.waiting, in.bytes = mail{handled.calls[:0], handled.frames[:0]}, 0
 	in.room.Broadcast()

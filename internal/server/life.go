@@ -37,13 +37,19 @@ type life struct {
 	ended          chan struct{}
 	received, sent atomic.Int64
 
+	// The rest belongs to whichever goroutine is taking a step.
+	mail             mail
+	timer            *time.Timer
+	armed, publishAt time.Duration
+	err              error
 	// stopAt, once the node is terminating, is when its time is up.
 	stopAt time.Time
 }
 
 func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	config := s.config
-	l := &life{server: s, epoch: time.Now().Add(-time.Second), inbox: newInbox(), ended: make(chan struct{})}
+	l := &life{server: s, epoch: time.Now().Add(-time.Second), ended: make(chan struct{})}
+	l.inbox = newInbox(func() bool { return ctx.Err() != nil || l.step() })
 	copier := bulk.New(bulk.Options{
 		LinkRate: config.Node.Machine.LinkRate, Received: l.received.Load, Sent: l.sent.Load,
 		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return l.network.DialBulk(ctx, addr) },
@@ -59,7 +65,7 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	}
 	defer l.close(copier)
 
-	opened, contents, err := dir.Open(store.Options{Post: l.inbox.post, CacheBytes: config.CacheBytes, Log: config.Log})
+	opened, contents, err := dir.Open(store.Options{Post: l.inbox.post, Run: l.inbox.run, CacheBytes: config.CacheBytes, Log: config.Log})
 	if err != nil {
 		return err
 	}
@@ -79,7 +85,11 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	}
 	config.Log.Info("serving", "node", l.node.Self().ID, "addr", m.Addr, "pool", m.Pool, "replicas", len(contents.States))
 	s.notices.update(func() { s.notices.changed = func() { l.inbox.post(l.notify) } })
-	return l.loop(ctx)
+	defer context.AfterFunc(ctx, l.inbox.stepper.Later)()
+	l.timer = time.AfterFunc(time.Hour, l.inbox.stepper.Now)
+	defer l.timer.Stop()
+	l.inbox.stepper.Run()
+	return l.err
 }
 
 func (l *life) close(copier *bulk.Service) {
@@ -99,57 +109,46 @@ func (l *life) now(t time.Time) cluster.Now {
 	return cluster.Now{Mono: t.Sub(l.epoch), Wall: cluster.Millis(t.UnixMilli())}
 }
 
-// loop is the node's thread. Each step handles all that came during the last,
-// which is what batches work across shards.
-func (l *life) loop(ctx context.Context) error {
-	defer context.AfterFunc(ctx, func() { l.inbox.post(func() {}) })()
-	timer := time.AfterFunc(time.Hour, l.inbox.signal)
-	defer timer.Stop()
-	var m mail
-	var armed, publishAt time.Duration
-	counts := &l.server.counts
-	for {
-		m = l.inbox.swap(m)
-		if ctx.Err() != nil {
-			return nil
-		}
-		t := time.Now()
-		now := l.now(t)
-		l.node.Advance(now)
-		for _, call := range m.calls {
-			call()
-		}
-		for _, f := range m.frames {
-			counts.framesIn++
-			counts.requests += uint64(len(f.Requests))
-			l.node.Receive(f)
-		}
-		wake := l.node.Flush()
-		if took := time.Since(t); took > slowStep {
-			l.server.config.Log.Warn("a step held up every shard", "took", took, "frames", len(m.frames), "calls", len(m.calls))
-		}
-		if err := cmp.Or(l.store.Err(), l.node.Err()); err != nil {
-			return err
-		}
-		if now.Mono >= publishAt {
-			l.publish(t)
-			publishAt = now.Mono.Truncate(readingInterval) + readingInterval
-		}
-		wake = min(wake, publishAt)
-		if !l.stopAt.IsZero() {
-			if l.timeToStop(t) {
-				return nil
-			}
-			wake = min(wake, l.stopAt.Sub(l.epoch))
-		}
-		// A timer that is early costs only an idle step, so it is seldom moved.
-		if wake < armed || armed <= now.Mono {
-			armed = wake
-			timer.Reset(wake - time.Since(l.epoch))
-		}
-		counts.busy += time.Since(t)
-		<-l.inbox.wake
+// step handles all that came during the last step, which is what batches work
+// across shards. It reports whether the node has ended.
+func (l *life) step() (done bool) {
+	l.mail = l.inbox.swap(l.mail)
+	counts, t := &l.server.counts, time.Now()
+	now := l.now(t)
+	l.node.Advance(now)
+	for _, call := range l.mail.calls {
+		call()
 	}
+	for _, f := range l.mail.frames {
+		counts.framesIn++
+		counts.requests += uint64(len(f.Requests))
+		l.node.Receive(f)
+	}
+	wake := l.node.Flush()
+	if l.err = cmp.Or(l.store.Err(), l.node.Err()); l.err != nil {
+		return true
+	}
+	if now.Mono >= l.publishAt {
+		l.publish(t)
+		l.publishAt = now.Mono.Truncate(readingInterval) + readingInterval
+	}
+	wake = min(wake, l.publishAt)
+	if !l.stopAt.IsZero() {
+		if l.timeToStop(t) {
+			return true
+		}
+		wake = min(wake, l.stopAt.Sub(l.epoch))
+	}
+	took := time.Since(t)
+	if counts.busy += took; took > slowStep {
+		l.server.config.Log.Warn("a step held up every shard", "took", took, "frames", len(l.mail.frames), "calls", len(l.mail.calls))
+	}
+	// A timer that is early costs only an idle step, so it is seldom moved.
+	if wake < l.armed || l.armed <= now.Mono {
+		l.armed = wake
+		l.timer.Reset(wake - now.Mono - took)
+	}
+	return false
 }
 
 func (l *life) timeToStop(now time.Time) bool {

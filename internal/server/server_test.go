@@ -159,7 +159,7 @@ func TestBadAddressIsNotDamage(t *testing.T) {
 
 func TestFullInboxHoldsUpReaders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in := newInbox()
+		in := newInbox(func() bool { return false })
 		go func() {
 			for range 5 {
 				in.deliver(&wire.Frame{}, maxInboxBytes/2)

@@ -36,6 +36,7 @@ func tryOpen(t testing.TB, fs vfs.FS, path string, options Options) (*opened, er
 	}
 	o := &opened{t: t, posted: make(chan func(), 1<<14)}
 	options.Post, options.Log = func(f func()) { o.posted <- f }, slog.New(slog.DiscardHandler)
+	options.Run = options.Post
 	if o.Store, o.contents, err = dir.Open(options); err != nil {
 		_ = dir.Close()
 		return nil, err

@@ -80,7 +80,11 @@ func (l *logWriter) run() {
 			return
 		}
 		if dones := b.dones; len(dones) > 0 {
-			l.store.options.Post(func() {
+			post := l.store.options.Post
+			if len(l.wake) == 0 && len(b.waiters) == 0 {
+				post = l.store.options.Run
+			}
+			post(func() {
 				for _, done := range dones {
 					done()
 				}

@@ -27,6 +27,8 @@ import (
 type Options struct {
 	// Post runs a function on the node's thread, in order. It must not block.
 	Post func(func())
+	// Run is Post for a goroutine that has nothing else to do. It may block while the node works.
+	Run func(func())
 	// CacheBytes bounds the cache of rows.
 	CacheBytes int64
 	Log        *slog.Logger
