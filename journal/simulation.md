@@ -42,17 +42,23 @@ A seed holds at the commit before its fix; see the history of `internal/replica`
 | 846 | A demoted learner with the longest log blocked voters that had not learnt that the joint state was over. |
 | 1410 | A busy shard's log was cut under every copy, so no copy ever finished. |
 | 323 | Seeds replaced by empty nodes never found the cluster. |
-| 261, 1705 | **Safety.** An old disk from when its shard was parked on it alone elected itself and forked the log. Such a voter now canvasses its cell. |
+| 261, 1705 | **Safety.** An old disk from when its shard was parked on it alone elected itself and forked the log. |
 | 3774 | A leader parked its shard onto a voter that had just died. |
 | 3937 | Two parts of a cell with no machine in common never met. |
 | 3889 | A repeated order to rebuild failed after the shard had moved on. |
 | 5512 | A follower whose acknowledgement was lost was sent copies that it refused, for ever. |
 | 4411 | A machine was listed in a cell that it had not chosen. |
+| 13344, 18537, before the stories | Cells lost each other. |
+| 15912, 4805, 6773, at `0ee5b1d` | `spotkv recover` passed over a lost shard, because a sleeping replica still believed in a leader that had stepped down. |
 
-Reading the canvass afterwards suggested two ways past it, and a story for each returned a stale value: in 81 of 104 runs
-when the voter heard only a machine as out of date as itself, and in 58 of 81 when the shard was parked on the same voter
-twice and the other copies were reclaimed. The canvass excuses a silent machine that is past its deadline, and in both cases such machines
-held the later writes. Both are listed as limits in `docs/guarantees.md`.
+### The first fix for the lone voter was wrong
+
+At `192c503` a restarted lone voter canvassed its cell, and campaigned if no machine held anything later. That passed
+6,000 seeds. But it had to excuse silent machines past their deadlines, and those are the ones that would know. Reading it
+suggested two stories, and both returned stale values: in 81 of 104 runs when the voter heard only a machine as out of date
+as itself, and in 58 of 81 when the shard was parked on the same voter twice and the other copies were reclaimed.
+In the second no machine is left that knows of the later writes, so no canvass can mend it. Since `c848b80` such a voter
+never elects itself, and the price is an operator whenever it restarts.
 
 ## Where the harness was wrong
 
@@ -61,8 +67,6 @@ held the later writes. Both are listed as limits in `docs/guarantees.md`.
   made blank a replica that had been readmitted. With only that mended, all eight passed without recovery.
 - **The idle check had gone slack.** It allowed 16 messages per machine in 2 s, summed over the fleet, which is more than
   a heartbeat for every shard would send in so small a cluster. It now allows each node one audit.
-- **The operator was too helpful.** For a lone voter it fenced every lost machine, which would have hidden a voter that waits
-  for a machine past its deadline. It now fences only those lost unannounced.
 - **A bound on events did not bound memory,** since a storm can grow inside a few frames. Messages are counted too.
 - **The check of three pools used the product's constant,** so lowering that would have lowered the check.
 
@@ -70,4 +74,4 @@ held the later writes. Both are listed as limits in `docs/guarantees.md`.
 
 Checks of inner workings fire first: an old disk that votes is stopped at its restart, before any client is harmed.
 That shows little about the checks of the promises, so planted bugs run with the inner checks off, and a panic does not count.
-All eight were caught within the first 66 seeds, in 30 s on 8 cores with their builds.
+At first count all eight were caught within 66 seeds, in 30 s on 8 cores with their builds.

@@ -55,7 +55,7 @@ var hazards = []string{
 	crashDuring + string(checkpoint), crashDuring + string(install), crashDuring + string(deletion),
 	crashAfter + string(checkpoint), crashAfter + string(install), installedAfterRemoval, copyOverDivergence, deposedInHandover,
 	healedUnderLoad, successorsLagged, copyOutlivedLog, idleFailover, idleEvacuation, leaderDiskHung, retryAtNewLeader,
-	loneVoterRolledBack, expiryBeforeSetback, sidesGaveUp, poolAndOneLost, lastingCut,
+	loneVoterRolledBack, staleWitness, lastCopyRolledBack, expiryBeforeSetback, sidesGaveUp, poolAndOneLost, lastingCut,
 	"state: unsynced records lost", "state: a node set its data aside", "state: cold election", "state: parked",
 	"fault: damaged log", "fault: damaged store", "fault: old disk", "fault: empty disk", "fault: power loss on three members",
 }

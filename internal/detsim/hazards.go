@@ -39,6 +39,8 @@ const (
 	expiryBeforeSetback   = "hazard: clocks go back after a key was seen to expire"
 	poolAndOneLost        = "fault: a pool and one more machine lost"
 	lastingCut            = "fault: a lasting cut around one member"
+	staleWitness          = "hazard: a lone voter's old disk hears only a machine as out of date as itself"
+	lastCopyRolledBack    = "fault: old disk under the last copy of a shard"
 	sidesGaveUp           = "hazard: a partition lasts until machines are given up"
 )
 

@@ -25,6 +25,10 @@ func (w *world) recoverLostShards() {
 		w.note("state: a shard slipped past the promise", "")
 	case beyond:
 	}
+	w.recoverCells()
+}
+
+func (w *world) recoverCells() {
 	for cell := range cluster.CellID(w.spec.Cells) {
 		var absent []cluster.NodeID
 		for _, repair := range w.planRecovery(cell) {

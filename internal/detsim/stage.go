@@ -21,7 +21,8 @@ type stage struct {
 }
 
 func (w *world) tellStories() {
-	for range 3 {
+	// A recovery that may lose writes stops the traffic, and with it the stories.
+	for told := 0; told < 3 && !w.traffic.stopped; told++ {
 		s := &stage{world: w, key: pick(w, w.traffic.keys...), near: w.gateways[0], far: w.gateways[1]}
 		w.traffic.resting = w.chance(0.5)
 		s.shard = s.key.shard

@@ -16,6 +16,7 @@ func allStories() []func(*stage) {
 		(*stage).noticeWithLaggards, (*stage).failIdleLeader, (*stage).evacuateIdle, (*stage).hangLeaderDisk,
 		(*stage).retryElsewhere, (*stage).setClocksBack, (*stage).partitionForLong,
 		(*stage).restartBetweenRivals, (*stage).cutPowerInMove, (*stage).losePoolAndOne, (*stage).serveAroundCut,
+		(*stage).rollBackBesideStaleWitness, (*stage).rollBackAfterSecondParking,
 	}
 }
 
@@ -109,36 +110,6 @@ func (s *stage) forgetWrite() {
 	spoilt := s.restartSpoilt("fault: old disk", forgetful, func() { forgetful.image = backup })
 	s.reachedIf(saved && spoilt, forgetfulVoter)
 	s.call(s.far, s.key, s.key.read())
-	mend()
-}
-
-// rollBackLoneVoter parks the shard on one voter, and brings that voter's disk
-// back once the shard has grown again and taken writes.
-func (s *stage) rollBackLoneVoter() {
-	lone, copyTime := s.lead, s.setup.copyTime
-	s.setup.copyTime = 15 * time.Second
-	for _, m := range s.followers {
-		s.announce(m, 4*time.Second)
-	}
-	parked := s.await(4*time.Second, func() bool {
-		config := s.ledger(s.shard).newest()
-		return !config.Joint() && config.Voters(cluster.Incoming) == 1 && votes(config.On(lone.id))
-	})
-	s.pass(200 * time.Millisecond)
-	backup := lone.image.clone()
-	s.setup.copyTime = copyTime
-	s.stopFaults()
-	s.awaitHealth("after notices were withdrawn", healTime)
-	// A machine with no replica cannot tell the voter that its disk is old.
-	inside := []*host{&lone.host, &s.operator.host}
-	if m := pick(s.world, s.machinesWhere(func(m *machine) bool { return m.replicas[s.shard] == nil })...); m != nil {
-		inside = append(inside, &m.host)
-	}
-	s.write(s.far)
-	mend := s.sever(inside...)
-	s.reachedIf(s.restartSpoilt("fault: old disk", lone, func() { lone.image = backup }) && parked, loneVoterRolledBack)
-	s.rest()
-	s.keepReading(lone, pick(s.world, 4*time.Second, 4*time.Second, 80*time.Second))
 	mend()
 }
 
