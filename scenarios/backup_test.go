@@ -205,7 +205,7 @@ func TestUnfinishedBackupIsNoBackup(t *testing.T) {
 	s, place := up(t, workDir(t), "--no-namespaces"), t.TempDir()
 	s.stock()
 	start := func(place string) *exec.Cmd {
-		backup := s.operate("backup", "--to", place, "--rate-mb", "0.5", "--parallel", "1", "--patience", "0s")
+		backup := s.operate("backup", "--to", place, "--rate-mb", "0.5", "--parallel", "1", "--patience", "1s")
 		s.must(backup.Start())
 		s.until("the backup is under way", func() bool { return len(shardFiles(place)) > 0 })
 		return backup

@@ -104,7 +104,9 @@ func (o *Options) retry(ctx context.Context, mayPass func(error) bool, step func
 	var failedAt time.Time
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		err := step()
-		if err == nil || ctx.Err() != nil || !mayPass(err) {
+		if err != nil && ctx.Err() != nil {
+			return ctx.Err() // the step's own error is only a symptom
+		} else if err == nil || !mayPass(err) {
 			return err
 		}
 		if failedAt.IsZero() {

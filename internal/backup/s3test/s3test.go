@@ -37,7 +37,7 @@ func Isolate(t *testing.T, url string) {
 
 // Start runs a server and puts its keys in the environment. It skips the test without rclone.
 func Start(t *testing.T) Server {
-	if _, err := exec.LookPath("rclone"); err != nil {
+	if help, _ := exec.Command("rclone", "serve", "s3", "--help").Output(); !strings.Contains(string(help), "--auth-key") {
 		t.Skip("this needs an S3 server: put rclone 1.65 or later on PATH")
 	}
 	const id, secret = "test-id", "test-secret"
