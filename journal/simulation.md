@@ -50,6 +50,7 @@ A seed holds at the commit before its fix; see the history of `internal/replica`
 | 4411 | A machine was listed in a cell that it had not chosen. |
 | 13344, 18537, before the stories | Cells lost each other. |
 | 15912, 4805, 6773, at `0ee5b1d` | `spotkv recover` passed over a lost shard, because a sleeping replica still believed in a leader that had stepped down. |
+| 2217, 6640, at `c848b80` | A node that lost power before it had stored its cell joined another under the same id. The first cell went on sending it copies. |
 
 ### The first fix for the lone voter was wrong
 
@@ -65,6 +66,7 @@ never elects itself, and the price is an operator whenever it restarts.
 - **Eight seeds in 6,000 "slipped past the promise",** which was put down to leaders relying on machines already lost. All
   eight were the fake disk's fault. A log cut to nothing stayed marked as damaged after its next checkpoint, so a later restart
   made blank a replica that had been readmitted. With only that mended, all eight passed without recovery.
+  Real slips are rarer: 3 in 21,608 seeds at `c848b80`, each a shard that parked onto, or promoted, a machine lost unannounced within the last 300 ms.
 - **The idle check had gone slack.** It allowed 16 messages per machine in 2 s, summed over the fleet, which is more than
   a heartbeat for every shard would send in so small a cluster. It now allows each node one audit.
 - **A bound on events did not bound memory,** since a storm can grow inside a few frames. Messages are counted too.
