@@ -14,6 +14,7 @@ import (
 
 type simCommand struct {
 	Play     simRunCommand      `cmd:"" name:"run" help:"Play a scenario under traffic, and judge it."`
+	Merge    simMergeCommand    `cmd:"" help:"Merge the parts of a run across boxes, and judge it."`
 	Up       simUpCommand       `cmd:"" help:"Start a cluster on this box, and keep it running."`
 	Machines simMachinesCommand `cmd:"" help:"List the machines."`
 	Status   simStatusCommand   `cmd:"" help:"Show the cluster's status."`

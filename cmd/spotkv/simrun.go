@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/provider"
+	"github.com/spotkv/spotkv/internal/report"
 	"github.com/spotkv/spotkv/internal/scenario"
 	"github.com/spotkv/spotkv/internal/scenario/runner"
 )
@@ -16,17 +18,19 @@ import (
 type simRunCommand struct {
 	Scenario     string        `arg:"" help:"The scenario file."`
 	Dir          string        `required:"" placeholder:"DIR" help:"Directory for disks and logs."`
-	Report       string        `placeholder:"FILE" help:"Where to write the JSON report, with a page beside it (default: DIR/report.json)."`
+	Report       string        `placeholder:"FILE" help:"Where to write the JSON report, with a page beside it (default: DIR/report.json). With --boxes, this box's part (default: DIR/part.json.gz)."`
 	Seed         *uint64       `help:"Decides the events' machines and the traffic (default: a fresh one)."`
 	Duration     time.Duration `help:"Replace the scenario's duration."`
+	Rate         int           `help:"Replace the scenario's operations a second."`
 	Trace        string        `placeholder:"FILE" help:"The trace that the scenario replays."`
 	Plan         bool          `help:"Only print the timetable."`
 	KeepDisks    bool          `help:"Keep the disks even if the run passes."`
 	NoNamespaces bool          `help:"Run on plain loopback, with no link limits and no cuts."`
+	boxFlags
 }
 
 func (c *simRunCommand) Run(ctx context.Context) error {
-	s, err := scenario.Load(c.Scenario, scenario.Overrides{Duration: c.Duration, Trace: c.Trace})
+	s, err := scenario.Load(c.Scenario, scenario.Overrides{Duration: c.Duration, Trace: c.Trace, Rate: c.Rate, Boxes: len(c.Boxes)})
 	if err != nil {
 		return err
 	}
@@ -35,9 +39,11 @@ func (c *simRunCommand) Run(ctx context.Context) error {
 
 func (c *simRunCommand) play(ctx context.Context, s *scenario.Scenario) (err error) {
 	// A fresh seed is small, to be easy to type and exact in any JSON reader.
-	opts := runner.Options{Dir: c.Dir, Seed: rand.Uint64N(1e9), KeepDisks: c.KeepDisks, NoNamespaces: c.NoNamespaces, Say: printLine}
+	opts := runner.Options{Dir: c.Dir, Seed: rand.Uint64N(1e9), NoNamespaces: c.NoNamespaces, Say: printLine}
 	if c.Seed != nil {
 		opts.Seed = *c.Seed
+	} else if len(c.Boxes) > 0 {
+		return errors.New("--boxes needs --seed, the same on every box")
 	}
 	if c.Plan {
 		return printPlan(s, opts.Seed)
@@ -45,29 +51,39 @@ func (c *simRunCommand) play(ctx context.Context, s *scenario.Scenario) (err err
 	if opts.Binary, err = os.Executable(); err != nil {
 		return err
 	}
-	if c.Report == "" {
+	if err := c.apply(ctx, &opts); err != nil {
+		return err
+	}
+	if c.Report == "" && len(c.Boxes) > 0 {
+		c.Report = filepath.Join(c.Dir, "part.json.gz")
+	} else if c.Report == "" {
 		c.Report = filepath.Join(c.Dir, "report.json")
 	}
 	// Better to learn now than after the run that the report has nowhere to go.
 	if err := os.MkdirAll(filepath.Dir(c.Report), 0o755); err != nil {
 		return err
 	}
-	report, err := runner.Run(ctx, s, opts)
+	part, err := runner.Run(ctx, s, opts)
 	if errors.Is(err, context.Canceled) {
 		return fmt.Errorf("interrupted; logs and disks are in %s", c.Dir)
 	} else if err != nil {
 		return err
 	}
-	page, err := report.Save(c.Report)
-	fmt.Printf("\n%s\n", report.Text())
+	if len(c.Boxes) > 0 {
+		fmt.Printf("This box's part goes to %s. Judge the run with `spotkv sim merge`.\n", c.Report)
+		return part.Save(c.Report)
+	}
+	whole, err := report.Merge([]*report.Part{part})
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Report: %s and %s\n", c.Report, page)
-	if !report.Passed {
-		return fmt.Errorf("a limit did not hold (--seed %d); logs and disks are in %s", opts.Seed, c.Dir)
+	if err := present(whole, c.Report); err != nil {
+		return fmt.Errorf("%w; logs and disks are in %s", err, c.Dir)
 	}
-	return nil
+	if c.KeepDisks {
+		return nil
+	}
+	return provider.Clean(c.Dir)
 }
 
 func printPlan(s *scenario.Scenario, seed uint64) error {

@@ -52,7 +52,7 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	machines := provider.SteadyMachines(1)
+	machines := provider.SteadyMachines(provider.OnDemandMachines, 1)
 	for i := range c.Nodes {
 		pool, zone := provider.EvenPool(i % c.Pools)
 		machines = append(machines, provider.Spec{

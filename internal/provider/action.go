@@ -129,13 +129,9 @@ func (m *machine) act(a Action) error {
 }
 
 func (f *fleet) partition(side []*machine, a Action) error {
-	others, err := f.find(a.Others)
+	far, err := f.hosts(a.Others)
 	if err != nil {
 		return err
-	}
-	far := make([]network.Host, len(others))
-	for i, m := range others {
-		far[i] = m.host
 	}
 	return each(side, func(m *machine) error {
 		self := []network.Host{m.host}

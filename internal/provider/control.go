@@ -46,6 +46,12 @@ func (c *control) Locate(key []byte, location *admin.Location) error {
 	})
 }
 
+func (c *control) LostMajorities(gone []string, lost *int) error {
+	return ask(c.operator, mapWithin, lost, func(client *admin.Client, ctx context.Context) (*int, error) {
+		return lostMajorities(ctx, client, c.fleet.record.Cells, gone)
+	})
+}
+
 func (c *control) Snapshot(_ struct{}, s *Snapshot) error {
 	usage, err := c.fleet.net.Usage()
 	s.Links = map[string]network.Counters{}
@@ -113,6 +119,11 @@ func (c *Client) Status(wait time.Duration) (*admin.Status, error) {
 // Locate asks the cluster where a key is.
 func (c *Client) Locate(key string) (*admin.Location, error) {
 	return call[*admin.Location](c, "Locate", []byte(key))
+}
+
+// LostMajorities counts the shards with half or more of their voters on some machines.
+func (c *Client) LostMajorities(gone []string) (int, error) {
+	return call[int](c, "LostMajorities", gone)
 }
 
 // Healthy reports whether a status shows every shard healthy.

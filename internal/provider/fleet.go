@@ -3,6 +3,7 @@ package provider
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,10 +46,16 @@ func (f *fleet) order(doors []*door) error {
 			m.door, doors = doors[0], doors[1:]
 		case m.spec.Role == Gateway:
 			return fmt.Errorf("%s has no port", m.spec.ID)
-		case m.spec.Role == OnDemand && !m.gone:
+		case m.spec.Role == OnDemand && !m.gone && len(f.seeds) < OnDemandMachines:
 			f.seeds = append(f.seeds, m.addr())
 		}
 		m.publish()
+	}
+	if boxes := f.opts.Boxes; boxes.Several() {
+		f.seeds = nil
+		for i := range OnDemandMachines {
+			f.seeds = append(f.seeds, f.addr(boxes.hostAt(i)))
+		}
 	}
 	if len(f.seeds) == 0 {
 		for _, m := range f.nodes() {
@@ -72,6 +79,12 @@ func (f *fleet) addLocked(spec Spec) (*machine, error) {
 		return nil, fmt.Errorf("there is already a machine %s", spec.ID)
 	}
 	m := &machine{fleet: f, spec: spec, host: network.Host{Zone: zone, Index: len(f.machines)}}
+	if f.opts.Boxes.Several() {
+		var err error
+		if m.host, err = f.opts.Boxes.host(spec.ID); err != nil {
+			return nil, err
+		}
+	}
 	m.publish()
 	f.machines = append(f.machines, m)
 	return m, nil
@@ -157,7 +170,14 @@ func (f *fleet) rate(mbit float64) int64 {
 	return int64(BytesPerSecond(mbit))
 }
 
-func (f *fleet) limitZones() error { return f.net.LimitZones(f.rate(f.opts.ZoneMbit)) }
+// limitZones gives each box an equal share of the links between zones.
+func (f *fleet) limitZones() error {
+	return f.net.LimitZones(f.rate(f.opts.ZoneMbit / float64(f.opts.Boxes.Count())))
+}
+
+func (f *fleet) addr(h network.Host) string {
+	return netip.AddrPortFrom(f.net.Addr(h), uint16(firstPort+h.Index)).String()
+}
 
 func (f *fleet) ended(exit Exit) {
 	f.say("%s", exit)

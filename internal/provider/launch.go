@@ -89,7 +89,11 @@ func Launch(ctx context.Context, opts Options, say func(string)) (_ *Sim, err er
 		if opts.NoNamespaces {
 			err = errors.New("network namespaces are turned off")
 		}
-		s.Unshaped = fmt.Sprintf("running unshaped on loopback, with no link limits and no cuts: %v", err)
+		where := "loopback"
+		if opts.Boxes.Several() {
+			where = "the boxes' own addresses"
+		}
+		s.Unshaped = fmt.Sprintf("running unshaped on %s, with no link limits and no cuts: %v", where, err)
 		say(s.Unshaped)
 		err = s.start(ctx, order{opts, s.Gateways, false}, &syscall.SysProcAttr{}, doors, say)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/netip"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -88,7 +87,7 @@ func (m *machine) addr() string {
 	if m.door != nil {
 		return m.door.addr
 	}
-	return netip.AddrPortFrom(m.fleet.net.Addr(m.host), uint16(firstPort+m.host.Index)).String()
+	return m.fleet.addr(m.host)
 }
 
 // boot puts a machine on the network and starts its process.

@@ -4,15 +4,18 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/admin"
+	"github.com/spotkv/spotkv/internal/cluster"
 )
 
 const (
 	foundWithin  = 3 * time.Minute
 	locateWithin = 5 * time.Second
+	mapWithin    = 20 * time.Second
 )
 
 // operator does what a person with the admin commands would. It runs in the
@@ -30,8 +33,8 @@ func (o *operator) connect() (*admin.Client, error) {
 			seeds = append(seeds, view.Addr)
 		}
 	}
-	if len(seeds) == 0 {
-		seeds = o.fleet.seeds
+	if len(seeds) == 0 || o.fleet.opts.Boxes.Several() {
+		seeds = append(seeds, o.fleet.seeds...)
 	}
 	return admin.Connect(seeds, o.fleet.secretPath())
 }
@@ -51,11 +54,33 @@ func (o *operator) found() error {
 		}
 		cancel()
 	}()
-	_, err = client.Init(ctx, admin.InitOptions{Shards: f.record.Shards, Cells: f.record.Cells, Machines: len(f.nodes())})
+	_, err = client.Init(ctx, admin.InitOptions{Shards: f.record.Shards, Cells: f.record.Cells, Machines: max(len(f.nodes()), f.opts.Boxes.Founders)})
 	if exits := f.exitsSoFar(); len(exits) > 0 {
 		return fmt.Errorf("%s, which ends: %s", exits[0], lastLine(exits[0].Log))
 	}
 	return err
+}
+
+// lostMajorities counts the shards that some machines' loss leaves without a majority of voters.
+func lostMajorities(ctx context.Context, client *admin.Client, cells uint16, gone []string) (*int, error) {
+	isGone, lost := map[string]bool{}, 0
+	for _, id := range gone {
+		isGone[id] = true
+	}
+	for cell := range cluster.CellID(cells) {
+		holdings, err := client.Holdings(ctx, cell)
+		if err != nil {
+			return nil, err
+		}
+		for _, h := range holdings {
+			all := len(h.Voters)
+			left := len(slices.DeleteFunc(h.Voters, func(m *cluster.Machine) bool { return isGone[m.Name] }))
+			if left < all && left <= min(all, cluster.Copies)/2 {
+				lost++
+			}
+		}
+	}
+	return &lost, nil
 }
 
 func lastLine(path string) string {

@@ -29,7 +29,10 @@ type process struct {
 
 func (m *machine) command() *exec.Cmd {
 	f := m.fleet
-	args := []string{"--secret-file", f.secretPath(), "--seed", strings.Join(f.seeds, ",")}
+	args := []string{"--secret-file", f.secretPath()}
+	if seeds := f.seedsFor(m); len(seeds) > 0 {
+		args = append(args, "--seed", strings.Join(seeds, ","))
+	}
 	if m.spec.Role == Gateway {
 		args = append(args, "--listen-fd", strconv.Itoa(firstExtraFD))
 		if f.opts.AllowFlush {
@@ -38,9 +41,6 @@ func (m *machine) command() *exec.Cmd {
 		cmd := exec.Command(f.opts.Binary, append([]string{"gateway"}, args...)...)
 		cmd.ExtraFiles = []*os.File{m.door.file}
 		return cmd
-	}
-	if m.addr() == f.seeds[0] && !f.founded.Load() {
-		args = args[:2] // the others gather at this one
 	}
 	args = append(args, "--dir", m.dataDir(), "--listen", m.addr(), "--name", m.spec.ID, "--pool", m.spec.Pool, "--zone", m.spec.Zone,
 		"--memory-mb", strconv.Itoa(cmp.Or(f.opts.MemoryMB, defaultMemoryMB)),

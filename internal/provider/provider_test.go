@@ -19,7 +19,7 @@ func must(t *testing.T, err error) {
 }
 
 func TestDirectoryIsResumedButNeverOverwritten(t *testing.T) {
-	opts := Options{Dir: t.TempDir(), Machines: SteadyMachines(1), Shards: 8}
+	opts := Options{Dir: t.TempDir(), Machines: SteadyMachines(OnDemandMachines, 1), Shards: 8}
 	precious := filepath.Join(opts.Dir, trashDir)
 	must(t, os.Mkdir(precious, 0o700))
 	if _, err := prepareDir(opts); err == nil {

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"net/netip"
 	"net/rpc"
 	"net/rpc/jsonrpc"
 	"os"
@@ -45,7 +47,7 @@ func Serve(ctx context.Context, in io.Reader, out io.Writer) error {
 	f.say = func(format string, args ...any) { tell(note{Text: fmt.Sprintf(format, args...)}) }
 	var err error
 	if o.Isolated {
-		f.net, err = network.New(len(Zones))
+		f.net, err = network.New(len(Zones), o.Boxes.span())
 	}
 	if err != nil {
 		tell(note{Failed: err.Error(), Refused: true})
@@ -73,7 +75,9 @@ func (f *fleet) run(ctx context.Context, o order, started func()) error {
 	}
 	defer stopControl()
 	if !f.founded.Load() {
-		if err := operator.found(); err != nil {
+		if o.Boxes.Index > 0 {
+			f.say("box 0 founds the cluster")
+		} else if err := operator.found(); err != nil {
 			return fmt.Errorf("found the cluster: %w", err)
 		}
 		f.founded.Store(true)
@@ -90,8 +94,10 @@ func (f *fleet) prepare(o order) (err error) {
 	if f.record, err = prepareDir(o.Options); err != nil {
 		return err
 	}
-	if !o.Isolated {
-		f.net = network.Loopback{Address: f.record.Loopback}
+	if !o.Isolated && o.Boxes.Several() {
+		f.net = network.Loopback{Span: o.Boxes.span()}
+	} else if !o.Isolated {
+		f.net = network.Loopback{Span: network.Span{Boxes: []netip.Addr{f.record.Loopback}}}
 	}
 	for _, name := range []string{disksDir, imagesDir, trashDir, logsDir} {
 		if err := os.MkdirAll(filepath.Join(o.Dir, name), 0o755); err != nil {
@@ -119,7 +125,9 @@ func (f *fleet) prepare(o order) (err error) {
 	return nil
 }
 
-func (f *fleet) secretPath() string { return filepath.Join(f.opts.Dir, secretFile) }
+func (f *fleet) secretPath() string {
+	return cmp.Or(f.opts.Boxes.SecretFile, filepath.Join(f.opts.Dir, secretFile))
+}
 
 func serveControl(dir string, c *control) (stop func(), err error) {
 	server := rpc.NewServer()

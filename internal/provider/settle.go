@@ -18,7 +18,7 @@ const (
 func Settle(ctx context.Context, dir string) {
 	ctx, cancel := context.WithTimeout(ctx, settleWithin)
 	defer cancel()
-	for before := int64(-1); ctx.Err() == nil; time.Sleep(quietFor) {
+	for before := int64(-1); ctx.Err() == nil; {
 		syscall.Sync()
 		files, _ := filesUnder(filepath.Join(dir, disksDir)) // a file may vanish meanwhile
 		size := int64(0)
@@ -29,5 +29,9 @@ func Settle(ctx context.Context, dir string) {
 			return
 		}
 		before = size
+		select {
+		case <-ctx.Done():
+		case <-time.After(quietFor):
+		}
 	}
 }

@@ -1,6 +1,6 @@
-// Package provider is a small cloud on one box. It starts node and gateway
-// processes, gives them notices, limits and cuts their links, damages their
-// disks and takes them away.
+// Package provider is a small cloud on one box, or its share of one on several.
+// It starts node and gateway processes, gives them notices, limits and cuts their
+// links, damages their disks and takes them away.
 //
 // The provider is a process of its own, so that it can live in namespaces of
 // its own. Launch starts it, Serve is its body, and a Client commands it.
@@ -84,9 +84,9 @@ func EvenPool(i int) (name, zone string) {
 
 // SteadyMachines returns those that are never reclaimed: the on-demand nodes,
 // in a pool for each zone, and the gateways.
-func SteadyMachines(gateways int) []Spec {
+func SteadyMachines(onDemand, gateways int) []Spec {
 	var specs []Spec
-	for i := range OnDemandMachines {
+	for i := range onDemand {
 		zone := Zones[i%len(Zones)]
 		specs = append(specs, Spec{ID: MachineID(OnDemand, i+1), Role: OnDemand, Pool: zone + "-on-demand", Zone: zone})
 	}
@@ -119,6 +119,8 @@ type Options struct {
 	Machines []Spec
 	Shards   uint32
 	Cells    uint16
+	// With several Boxes, Machines are only this box's.
+	Boxes Boxes
 	// Scratch marks a cluster that is never resumed.
 	Scratch bool
 	// Port is the first gateway's, on the host's loopback. Zero picks a free one.

@@ -52,6 +52,7 @@ func (r *Report) Judge(limits Limits) {
 	}
 	r.judgeIfSet("Time back to five copies", h.FiveCopiesSeconds, limits.FiveCopies.Seconds(), "s")
 	r.judgeIfSet("Time back to five copies over the links' bound", ratio(h.FiveCopiesSeconds, r.CopyBound.Seconds()), limits.FiveCopiesOverBound, "×")
+	r.judgeIfSet("Time to mend urgent shards over the time to mend all", h.UrgentShare, limits.UrgentFirst, "×")
 	if limits.HealthyAtEnd {
 		r.judge("Shards not healthy at the end", h.UnhealthyAtEnd, 0, "")
 	}

@@ -20,6 +20,8 @@ type Limits struct {
 	// safe copies for good; FiveCopiesOverBound, the same over Report.CopyBound.
 	FiveCopies          time.Duration `yaml:"five_copies"`
 	FiveCopiesOverBound float64       `yaml:"five_copies_over_bound"`
+	// UrgentFirst bounds Headline.UrgentShare.
+	UrgentFirst float64 `yaml:"urgent_first"`
 	// HealthyAtEnd wants every shard healthy in the last sample.
 	HealthyAtEnd bool `yaml:"healthy_at_end"`
 	// MajorityKept wants no sample with a shard that has lost its majority.

@@ -49,6 +49,9 @@ type Headline struct {
 	FiveCopiesSeconds *float64 `json:"five_copies_s"`
 	UnhealthyAtEnd    *float64 `json:"shards_unhealthy_at_end"`
 	MajorityLost      *float64 `json:"shards_majority_lost"`
+	// UrgentShare is the time that some shard had under four safe copies, over the
+	// time from then until all had five. Copying in order of arrival gives about 1.
+	UrgentShare *float64 `json:"urgent_share"`
 	// RefusedShardSeconds adds up the time that shards were parked or unavailable.
 	RefusedShardSeconds float64  `json:"refused_shard_seconds"`
 	BytesBetweenZones   float64  `json:"bytes_between_zones"`
@@ -88,7 +91,8 @@ func (r *Report) measure() {
 	h.FiveCopiesSeconds = fiveCopies(r.Samples, fault)
 	h.measureSamples(r.Samples)
 	h.measureBalance(r.Machines)
-	r.Headline = h
+	h.UrgentShare = urgentShare(r.Samples, fault, h.FiveCopiesSeconds)
+	r.Headline, r.Cost = h, r.cost()
 }
 
 func (r *Report) firstFault() (at time.Duration, found bool) {
@@ -136,6 +140,27 @@ func fiveCopies(samples []Sample, fault time.Duration) *float64 {
 		}
 	}
 	return since
+}
+
+func urgentShare(samples []Sample, fault time.Duration, fiveCopies *float64) *float64 {
+	var from, until time.Duration
+	seen, urgent := false, false
+	for _, s := range samples {
+		if s.Shards == nil || s.At < fault {
+			continue
+		}
+		if urgent {
+			until = s.At
+		}
+		urgent = s.Shards.BySafeCopies[cluster.Copies-1]+s.Shards.BySafeCopies[cluster.Copies] < s.Shards.total()
+		if urgent && !seen {
+			from, seen = s.At, true
+		}
+	}
+	if !seen || fiveCopies == nil {
+		return nil
+	}
+	return ratio(new((until - from).Seconds()), *fiveCopies-(from-fault).Seconds())
 }
 
 func (h *Headline) measureSamples(samples []Sample) {

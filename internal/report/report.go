@@ -36,6 +36,9 @@ type Report struct {
 	// CopyBound is the least time in which the links, at full rate, could
 	// restore five copies after the first fault. Zero is unknown.
 	CopyBound time.Duration `json:"copy_bound_ns,omitempty"`
+	// LostReplicas and LostBytes are what the reclaimed machines held before that.
+	LostReplicas int   `json:"lost_replicas,omitempty"`
+	LostBytes    int64 `json:"lost_bytes,omitempty"`
 	// Machines are the nodes that are up at the end.
 	Machines []Machine       `json:"machines"`
 	Traffic  *traffic.Result `json:"traffic"`
@@ -43,6 +46,7 @@ type Report struct {
 	// Judge fills in the rest.
 	Latency  []LatencyPoint `json:"latency"`
 	Headline Headline       `json:"headline"`
+	Cost     *Cost          `json:"cost,omitempty"`
 	Verdicts []Verdict      `json:"limits"`
 	Passed   bool           `json:"passed"`
 }
@@ -77,6 +81,7 @@ type Event struct {
 }
 
 // Sample is the state of the fleet at one time. Take one or two a second.
+// The first one's links are those of the idle fleet.
 type Sample struct {
 	At time.Duration `json:"at_ns"`
 	// Machines counts nodes by state: up, doomed, paused, cut, down or gone.
@@ -104,6 +109,8 @@ type Shards struct {
 type Links struct {
 	// Limit is a node's bandwidth each way. Zero is unlimited.
 	Limit float64 `json:"limit,omitempty"`
+	// Nodes counts the spot nodes.
+	Nodes int `json:"nodes,omitempty"`
 	// Mean is what the average node received; the others are the busiest nodes'.
 	Mean   float64 `json:"mean"`
 	MaxIn  float64 `json:"max_in"`

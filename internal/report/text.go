@@ -79,8 +79,12 @@ func (r *Report) Text() string {
 	}
 	fmt.Fprintf(w, "\n%s operations, %s client errors, %s keys read back; generator lag p99 %s ms\n",
 		number(float64(h.Operations)), number(float64(h.ClientErrors)), number(float64(t.ReadBack)), number(h.GeneratorLag.P99))
-	fmt.Fprintf(w, "longest stall %s ms; back to five copies: %s; %s shard-seconds without writes\n\n",
+	fmt.Fprintf(w, "longest stall %s ms; back to five copies: %s; %s shard-seconds without writes\n",
 		number(h.StallMillis), r.fiveCopiesText(), number(h.RefusedShardSeconds))
+	if r.Cost != nil {
+		fmt.Fprintln(w, strings.Join(r.Cost.Lines(), "\n"))
+	}
+	fmt.Fprintln(w)
 	for _, v := range r.Verdicts {
 		mark := "ok  "
 		if !v.Held {

@@ -15,6 +15,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/spotkv/spotkv/internal/provider"
 	"github.com/spotkv/spotkv/internal/report"
 )
 
@@ -27,7 +28,8 @@ const (
 type Overrides struct {
 	Duration time.Duration
 	// Trace is the file for every replay event.
-	Trace string
+	Trace       string
+	Rate, Boxes int
 }
 
 // Load reads and checks a scenario file. Errors name the file and line.
@@ -51,7 +53,7 @@ func Parse(name string, text []byte) (*Scenario, error) {
 func blank(path string) *Scenario {
 	return &Scenario{
 		Name:       strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)),
-		Fleet:      Fleet{Gateways: 1, Cells: 1},
+		Fleet:      Fleet{OnDemand: provider.OnDemandMachines, Gateways: 1, Cells: 1},
 		Data:       Data{ReplicasPerNode: fullReplicasPerNode},
 		HealWithin: time.Minute,
 		Speed:      1,
@@ -61,6 +63,8 @@ func blank(path string) *Scenario {
 
 func (s *Scenario) finish(overrides Overrides) error {
 	s.Duration = cmp.Or(overrides.Duration, s.Duration)
+	s.Traffic.Rate = cmp.Or(overrides.Rate, s.Traffic.Rate)
+	s.boxes = max(overrides.Boxes, 1)
 	if err := s.validate(); err != nil {
 		return err
 	}

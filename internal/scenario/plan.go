@@ -15,7 +15,8 @@ import (
 
 // Plan is a scenario with every choice made.
 type Plan struct {
-	Machines []provider.Spec
+	// Machines are there at the start. Roster has them, and then those that come later.
+	Machines, Roster []provider.Spec
 	// Steps are in order of time, and none is after Duration.
 	Steps    []Step
 	Duration time.Duration
@@ -59,7 +60,7 @@ type timetable struct {
 // Plan makes the choices that a seed decides.
 func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 	t := &timetable{Scenario: s, random: rand.New(rand.NewPCG(seed, 0))}
-	for _, spec := range provider.SteadyMachines(s.Fleet.Gateways) {
+	for _, spec := range provider.SteadyMachines(s.Fleet.OnDemand, s.Fleet.Gateways*s.boxes) {
 		t.units = append(t.units, &unit{Spec: s.equip(spec)})
 	}
 	for _, pool := range s.Fleet.Pools {
@@ -91,7 +92,7 @@ func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 		return nil, s.mistake("duration", "this would start %d machines, over the limit of %d", len(t.units), provider.MaxMachines)
 	}
 	for _, u := range t.units {
-		plan.pools[u.ID] = u.Pool
+		plan.pools[u.ID], plan.Roster = u.Pool, append(plan.Roster, u.Spec)
 	}
 	slices.SortStableFunc(t.steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
 	plan.Steps = slices.DeleteFunc(t.steps, func(step Step) bool { return step.At > plan.Duration })

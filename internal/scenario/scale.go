@@ -36,7 +36,9 @@ func (s *Scenario) Facts(plan *Plan) []report.Fact {
 	scaled("Spot nodes", "%.0f", nodes, fullNodes)
 	plain("Pools", "%d, the largest with %.0f%% of the nodes", len(s.Fleet.Pools),
 		100*float64(slices.MaxFunc(s.Fleet.Pools, func(a, b Pool) int { return a.Nodes - b.Nodes }).Nodes)/nodes)
-	plain("Other machines", "%d on-demand, %d for gateways", provider.OnDemandMachines, s.Fleet.Gateways)
+	plain("Other machines", "%d on-demand, %d for gateways", s.Fleet.OnDemand, s.Fleet.Gateways*s.boxes)
+	plain("Cells", "%d", s.Fleet.Cells)
+	plain("Boxes", "%d", s.boxes)
 	scaled("Shards", "%.0f", float64(s.Shards()), fullShards)
 	scaled("Replicas a node", "%.0f", replicas, fullReplicasPerNode)
 	scaled("Data a node", "%g MB", s.Data.MBPerNode, fullMBPerNode)
@@ -46,6 +48,7 @@ func (s *Scenario) Facts(plan *Plan) []report.Fact {
 	}
 	scaled("Operations a second", "%.0f", float64(s.Traffic.Rate), fullRate)
 	scaled("Operations a second a node", "%.0f", float64(s.Traffic.Rate)/nodes, fullRate/fullNodes)
+	plain("Each shard is probed", "every %.3g s", float64(s.Shards())/float64(s.Traffic.Probes()))
 	var notice time.Duration
 	for _, step := range plan.Steps {
 		notice = max(notice, step.Notice)

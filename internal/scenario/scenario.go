@@ -33,6 +33,8 @@ type Scenario struct {
 	Events       []Event       `yaml:"events"`
 	Limits       report.Limits `yaml:"limits"`
 
+	// boxes is how many it is played on.
+	boxes int
 	// where has "file:line" for each path that was set, such as "events.0.pool".
 	where map[string]string
 }
@@ -40,10 +42,12 @@ type Scenario struct {
 // Fleet is the spot machines at the start, and the gateways.
 type Fleet struct {
 	Pools    []Pool `yaml:"pools"`
-	Gateways int    `yaml:"gateways"`
-	Cells    int    `yaml:"cells"`
-	MemoryMB int    `yaml:"memory_mb"`
-	CPUs     int    `yaml:"cpus"`
+	OnDemand int    `yaml:"on_demand"`
+	// Gateways is how many each box has.
+	Gateways int `yaml:"gateways"`
+	Cells    int `yaml:"cells"`
+	MemoryMB int `yaml:"memory_mb"`
+	CPUs     int `yaml:"cpus"`
 	// Cloud is whose format the notices have. Empty is AWS.
 	Cloud string `yaml:"cloud"`
 }

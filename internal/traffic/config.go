@@ -70,6 +70,9 @@ func (w Workload) Validate() error {
 	return nil
 }
 
+// Probes returns ProbeRate, or its default.
+func (w Workload) Probes() int { return cmp.Or(w.ProbeRate, max(w.Rate/10, 1)) }
+
 // Config is what one generator needs.
 type Config struct {
 	Workload
@@ -109,7 +112,7 @@ func (c Config) withDefaults() (Config, error) {
 	c.Keys = cmp.Or(c.Keys, int(min(max(c.DataBytes/2/int64(c.ValueBytes), 1000), 100_000)))
 	c.SessionTTL = cmp.Or(c.SessionTTL, 20*time.Second)
 	c.ClockTolerance = cmp.Or(c.ClockTolerance, time.Second)
-	c.ProbeRate = cmp.Or(c.ProbeRate, max(c.Rate/10, 1))
+	c.ProbeRate = c.Probes()
 	c.Connections = cmp.Or(c.Connections, 2048)
 	c.Timeout = cmp.Or(c.Timeout, 10*time.Second)
 	if c.Dial == nil {

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// mtu is what EC2 offers inside a region.
-	mtu = 9001
+	// defaultMTU is what EC2 offers inside a region.
+	defaultMTU = 9001
 	// A bucket holds this long at its rate, but at least two of the kernel's
 	// 64 KiB super-packets, which it would otherwise have to cut up.
 	burstTime     = 2 * time.Millisecond
@@ -129,7 +129,7 @@ type port struct {
 }
 
 // connect makes a link between two ports.
-func connect(a, b *port) error {
+func connect(a, b *port, mtu int) error {
 	attrs := netlink.NewLinkAttrs()
 	attrs.Name, attrs.MTU, attrs.HardwareAddr = a.name, mtu, hardwareAddr
 	attrs.NumTxQueues, attrs.NumRxQueues = 1, 1

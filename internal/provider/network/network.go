@@ -4,6 +4,9 @@
 // is a namespace too. Routers have a link to each other and one to the calling
 // process. Limits are token buckets on those links, and cuts are routes that
 // lead nowhere, so a cut sends no reset and no ICMP error.
+//
+// Across boxes, each box has all the routers. A packet crosses between zones on
+// its sender's box, and then goes to the same zone's router on its receiver's.
 package network
 
 import (
@@ -16,6 +19,21 @@ var ErrNoNamespaces = errors.New("this needs network namespaces, which are not a
 
 // Host is a machine's place on the network. Indexes are unique across zones.
 type Host struct{ Zone, Index int }
+
+// OverlayPort is the UDP port on which boxes exchange their hosts' packets.
+const OverlayPort = 7999
+
+// Span is the boxes that a network spans. The zero value is this box alone.
+type Span struct {
+	// This one is Boxes[Box].
+	Boxes []netip.Addr
+	Box   int
+	// Hosts are all that any box will add.
+	Hosts []Host
+}
+
+// BoxOf returns the box that a host is on.
+func (s Span) BoxOf(h Host) int { return h.Index % len(s.Boxes) }
 
 // Counters are the bytes that a link has carried.
 type Counters struct{ In, Out int64 }
@@ -44,12 +62,12 @@ type Network interface {
 	Usage() (Usage, error)
 }
 
-// Loopback is the network where there are no namespaces. Its hosts share one
-// address, and nothing is limited or counted.
-type Loopback struct{ Address netip.Addr }
+// Loopback is the network where there are no namespaces. The hosts on a box
+// share its address, and nothing is limited or counted.
+type Loopback struct{ Span }
 
-// Addr returns the shared address.
-func (l Loopback) Addr(Host) netip.Addr { return l.Address }
+// Addr returns the address of a host's box.
+func (l Loopback) Addr(h Host) netip.Addr { return l.Boxes[l.BoxOf(h)] }
 
 // Add does nothing.
 func (Loopback) Add(Host) error { return nil }

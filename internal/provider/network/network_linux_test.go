@@ -19,7 +19,7 @@ const insideEnv = "SPOTKV_TEST_INSIDE_NAMESPACE"
 // Otherwise it runs the test again in one that has, and returns nil.
 func isolated(t *testing.T) Network {
 	if os.Getenv(insideEnv) != "" {
-		n, err := New(3)
+		n, err := New(3, Span{})
 		if err != nil {
 			t.Skip(err)
 		}

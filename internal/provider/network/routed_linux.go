@@ -12,12 +12,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var (
-	everywhere = netip.MustParsePrefix("10.0.0.0/8")
-	// ownAddr is the calling process's. It has a link to each router, so that
-	// watching the cluster loads no limited link between zones.
-	ownAddr = netip.MustParseAddr("10.255.0.1")
-)
+var everywhere = netip.MustParsePrefix("10.0.0.0/8")
+
+// ownAddr returns the address of the calling process on a box. It has a link to
+// each router, so that watching the cluster loads no limited link between zones.
+func ownAddr(box int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, 255, byte(box / 250), byte(box%250 + 1)})
+}
 
 const (
 	// firstTable is the first routing table used for blocks, above the kernel's own.
@@ -28,6 +29,8 @@ const (
 
 // routed is the network of namespaces.
 type routed struct {
+	span    Span
+	mtu     int
 	routers []*namespace
 	trunks  map[[2]int]*port
 
@@ -40,19 +43,34 @@ type hostLink struct{ inside, outside *port }
 
 // New builds a network with some zones. The process must have been started in
 // one of the ways that Isolations gives. All of it vanishes with the process.
-func New(zones int) (Network, error) {
+func New(zones int, span Span) (Network, error) {
 	self, err := adoptNamespace()
 	if err != nil {
 		return nil, err
 	}
-	n := &routed{trunks: map[[2]int]*port{}, hosts: map[Host]hostLink{}, nextTable: firstTable}
+	n := &routed{span: span, mtu: defaultMTU, trunks: map[[2]int]*port{}, hosts: map[Host]hostLink{}, nextTable: firstTable}
+	var boxes *overlay
+	if n.spread() {
+		if boxes, err = openOverlay(span); err != nil {
+			return nil, err
+		}
+		defer boxes.box.Close()
+		if n.mtu, err = boxes.mtu(); err != nil {
+			return nil, err
+		}
+	}
 	for zone := range zones {
-		if err := n.addZone(self, zone); err != nil {
+		if err = n.addZone(self, zone); err == nil && n.spread() {
+			err = boxes.join(n, n.routers[zone], zone)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return n, nil
 }
+
+func (n *routed) spread() bool { return len(n.span.Boxes) > 1 }
 
 func (n *routed) addZone(self *namespace, zone int) error {
 	router, err := newNamespace()
@@ -63,8 +81,8 @@ func (n *routed) addZone(self *namespace, zone int) error {
 	if err := router.RouteAdd(blackhole(everywhere, unix.RT_TABLE_MAIN)); err != nil {
 		return fmt.Errorf("add a route: %w", err)
 	}
-	own := &port{ns: self, name: zoneLink(zone), reaches: zonePrefix(zone), addr: ownAddr}
-	if err := connect(own, &port{ns: router, name: "provider", reaches: only(ownAddr)}); err != nil {
+	own := &port{ns: self, name: zoneLink(zone), reaches: zonePrefix(zone), addr: ownAddr(n.span.Box)}
+	if err := connect(own, &port{ns: router, name: "provider", reaches: only(own.addr)}, n.mtu); err != nil {
 		return err
 	}
 	// A kernel without token buckets should be found out now, not in mid-run.
@@ -74,7 +92,7 @@ func (n *routed) addZone(self *namespace, zone int) error {
 	for other, peer := range n.routers {
 		out := &port{ns: router, name: zoneLink(other), reaches: zonePrefix(other)}
 		back := &port{ns: peer, name: zoneLink(zone), reaches: zonePrefix(zone)}
-		if err := connect(out, back); err != nil {
+		if err := connect(out, back, n.mtu); err != nil {
 			return err
 		}
 		n.trunks[[2]int{zone, other}], n.trunks[[2]int{other, zone}] = out, back
@@ -108,7 +126,7 @@ func (n *routed) Add(h Host) error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if err := connect(link.outside, link.inside); err != nil {
+	if err := connect(link.outside, link.inside, n.mtu); err != nil {
 		return errors.Join(err, ns.close())
 	}
 	n.hosts[h] = link
@@ -192,7 +210,9 @@ func (n *routed) Block(from, to []Host) (func() error, error) {
 		return err
 	}
 	for zone, router := range n.routers {
-		senders := slices.DeleteFunc(n.prefixes(from), func(p netip.Prefix) bool { return !p.Overlaps(zonePrefix(zone)) })
+		// A packet from another box meets only its receiver's router here.
+		receives := n.spread() && slices.ContainsFunc(to, func(h Host) bool { return h.Zone == zone && n.span.BoxOf(h) == n.span.Box })
+		senders := slices.DeleteFunc(n.prefixes(from), func(p netip.Prefix) bool { return !receives && !p.Overlaps(zonePrefix(zone)) })
 		if len(senders) == 0 {
 			continue
 		}

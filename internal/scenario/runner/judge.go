@@ -1,38 +1,59 @@
 package runner
 
 import (
-	"math"
+	"fmt"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/provider"
 	"github.com/spotkv/spotkv/internal/report"
 )
 
-// judge fills in the fleet's side of the report, and judges it.
-func (r *run) judge() error {
+// countLostVoters asks where the shards are at the end, which is soon enough:
+// one that has lost its majority cannot change its voters.
+func (r *run) countLostVoters() {
+	gone := r.reclaimed()
+	if len(gone) == 0 || r.opts.Boxes.Index > 0 {
+		return
+	}
+	lost, err := r.sim.LostMajorities(gone)
+	if err != nil {
+		r.report.Notes = append(r.report.Notes, fmt.Sprintf("Lost majorities were counted only from the shards that stayed unavailable: %v.", err))
+	}
+	for _, sample := range slices.Backward(r.report.Samples) {
+		if sample.Shards != nil {
+			sample.Shards.MajorityLost = lost
+			return
+		}
+	}
+}
+
+func (r *run) reclaimed() (ids []string) {
+	for _, step := range r.plan.Steps {
+		if step.Do == provider.Destroy {
+			for _, id := range step.Machines {
+				ids = append(ids, r.resolve(id))
+			}
+		}
+	}
+	return ids
+}
+
+// part fills in the fleet's side of the report.
+func (r *run) part() (*report.Part, error) {
 	snapshot, err := r.sim.Snapshot()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	rep := r.report
-	if rep.Shaped = r.sim.Unshaped == ""; rep.Shaped {
-		held := map[string]int64{}
-		for _, m := range machinesOf(r.calm) {
-			held[m.Name] += m.Bytes
-		}
-		rep.CopyBound = r.plan.CopyBound(held)
-	} else {
+	part := &report.Part{Box: r.opts.Boxes.Index, Boxes: r.opts.Boxes.Count(), Report: rep, Limits: r.Limits}
+	if rep.Shaped = r.sim.Unshaped == ""; !rep.Shaped {
 		rep.Notes = append(rep.Notes, "This was "+r.sim.Unshaped+".")
 	}
-	for _, m := range machinesOf(r.status) {
-		up := slices.ContainsFunc(snapshot.Machines, func(p provider.Machine) bool { return p.ID == m.Name && p.State == provider.Up })
-		if up && !m.Silent && !m.Gone {
-			rep.Machines = append(rep.Machines, report.Machine{
-				Name: m.Name, Pool: string(m.Pool), OnDemand: m.OnDemand, Replicas: m.Replicas, Leaders: m.Leaders, Bytes: m.Bytes, Load: m.Load,
-			})
+	for _, m := range snapshot.Machines {
+		if m.State == provider.Up {
+			part.Up = append(part.Up, m.ID)
 		}
 	}
-	countLostMajorities(rep)
 	for _, exit := range snapshot.Exits {
 		if exit.Tampered {
 			rep.Notes = append(rep.Notes, "After its disk was damaged, "+exit.String())
@@ -40,18 +61,29 @@ func (r *run) judge() error {
 			rep.Crashes = append(rep.Crashes, exit.String())
 		}
 	}
-	rep.Judge(r.Limits)
-	return nil
+	if part.Box == 0 {
+		r.describeNodes()
+	}
+	return part, nil
 }
 
-// countLostMajorities counts the shards that went unavailable once a machine
-// was lost and never served again, since a lost majority waits for an operator.
-func countLostMajorities(rep *report.Report) {
-	lost := math.MaxInt
-	for _, sample := range slices.Backward(rep.Samples) {
-		if sample.Shards != nil && sample.Machines[string(provider.Gone)] > 0 {
-			lost = min(lost, sample.Shards.Unavailable)
-			sample.Shards.MajorityLost = lost
+// describeNodes adds what the cluster said that its nodes held, before and after.
+func (r *run) describeNodes() {
+	rep, held, gone := r.report, map[string]int64{}, r.reclaimed()
+	for _, m := range machinesOf(r.calm) {
+		held[m.Name] += m.Bytes
+		if slices.Contains(gone, m.Name) {
+			rep.LostReplicas, rep.LostBytes = rep.LostReplicas+m.Replicas, rep.LostBytes+m.Bytes
+		}
+	}
+	if rep.Shaped {
+		rep.CopyBound = r.plan.CopyBound(held)
+	}
+	for _, m := range machinesOf(r.status) {
+		if !m.Silent && !m.Gone {
+			rep.Machines = append(rep.Machines, report.Machine{
+				Name: m.Name, Pool: string(m.Pool), OnDemand: m.OnDemand, Replicas: m.Replicas, Leaders: m.Leaders, Bytes: m.Bytes, Load: m.Load,
+			})
 		}
 	}
 }

@@ -21,8 +21,8 @@ import (
 const (
 	// startWithin bounds each wait for a healthy cluster before the traffic.
 	startWithin = 2 * time.Minute
-	// headStart lets the traffic open its connections.
-	headStart = time.Second
+	// headStart is how long the idle fleet is watched before the traffic.
+	headStart = 2 * time.Second
 	tellEvery = 5 * time.Second
 )
 
@@ -31,8 +31,11 @@ type Options struct {
 	Dir, Binary  string
 	Seed         uint64
 	NoNamespaces bool
-	// KeepDisks keeps the disks of a run that passed. A failed run's are always kept.
-	KeepDisks bool
+	// With several Boxes the traffic begins at Start, and the machines stay up for
+	// Linger after it. The scenario must have been loaded for that many boxes.
+	Boxes  provider.Boxes
+	Start  time.Time
+	Linger time.Duration
 	// Say gets the story of the run, a line at a time.
 	Say func(string)
 }
@@ -43,6 +46,7 @@ type run struct {
 	plan      *scenario.Plan
 	sim       *provider.Sim
 	generator *traffic.Generator
+	local     map[string]bool // this box's machines
 
 	mu     sync.Mutex
 	report *report.Report
@@ -52,9 +56,9 @@ type run struct {
 	failures     []error
 }
 
-// Run plays a scenario. An error means that it could not be played to the end;
-// whether the limits held is in the report.
-func Run(ctx context.Context, s *scenario.Scenario, opts Options) (*report.Report, error) {
+// Run plays this box's share of a scenario, and leaves the disks. An error means
+// that it could not be played to the end; report.Merge says whether the limits held.
+func Run(ctx context.Context, s *scenario.Scenario, opts Options) (*report.Part, error) {
 	plan, err := s.Plan(opts.Seed)
 	if err != nil {
 		return nil, err
@@ -62,22 +66,26 @@ func Run(ctx context.Context, s *scenario.Scenario, opts Options) (*report.Repor
 	r := &run{Scenario: s, opts: opts, plan: plan, planners: map[string]string{}}
 	r.report = &report.Report{Version: report.Version, Scenario: s.Name, Description: s.Description, Seed: opts.Seed, Setup: s.Facts(plan)}
 	r.say("Starting %d spot nodes in %d pools, %d on-demand nodes and %d shards (seed %d)",
-		s.Fleet.Nodes(), len(s.Fleet.Pools), provider.OnDemandMachines, s.Shards(), opts.Seed)
-	r.sim, err = provider.Launch(ctx, provider.Options{
-		Dir: opts.Dir, Binary: opts.Binary, Machines: plan.Machines, Shards: uint32(s.Shards()), Cells: uint16(s.Fleet.Cells),
+		s.Fleet.Nodes(), len(s.Fleet.Pools), s.Fleet.OnDemand, s.Shards(), opts.Seed)
+	machines := r.deal()
+	preparing, cancel := r.preparing(ctx)
+	defer cancel()
+	r.sim, err = provider.Launch(preparing, provider.Options{
+		Dir: opts.Dir, Binary: opts.Binary, Machines: machines, Boxes: r.opts.Boxes, Shards: uint32(s.Shards()), Cells: uint16(s.Fleet.Cells),
 		MemoryMB: s.Fleet.MemoryMB, CPUs: s.Fleet.CPUs, Cloud: s.Fleet.Cloud, ZoneMbit: s.Links.ZoneMbit,
 		Scratch: true, ShapeLater: true, Supervise: true, NoNamespaces: opts.NoNamespaces,
 	}, func(text string) { r.say("%s", text) })
-	if err != nil {
-		return nil, err
+	var part *report.Part
+	if err == nil {
+		if err = r.fill(preparing); err == nil {
+			part, err = r.play(ctx)
+		}
+		err = errors.Join(err, r.sim.Stop())
 	}
-	if err := errors.Join(r.play(ctx), r.sim.Stop()); err != nil {
-		return nil, err
+	if err != nil && r.report.Start.IsZero() && errors.Is(preparing.Err(), context.DeadlineExceeded) {
+		err = fmt.Errorf("this box was not ready by --start: %w", err)
 	}
-	if r.report.Passed && !opts.KeepDisks {
-		err = provider.Clean(opts.Dir)
-	}
-	return r.report, err
+	return part, err
 }
 
 func (r *run) say(format string, args ...any) {
@@ -89,34 +97,38 @@ func (r *run) say(format string, args ...any) {
 	r.opts.Say(fmt.Sprintf(format, args...))
 }
 
-func (r *run) play(ctx context.Context) (err error) {
-	if err := r.fill(ctx); err != nil {
-		return err
-	}
-	r.say("Sending %d operations a second to %s for %s, and checking every answer", r.Traffic.Rate, r.sim.Gateways[0], r.plan.Duration)
+func (r *run) play(ctx context.Context) (*report.Part, error) {
 	if err := r.serve(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	if err := r.sim.Shape(false); err != nil {
-		return err
+		return nil, err
 	}
 	r.say("Reading everything back")
 	if err := r.withProgress(func() (err error) {
+		var counted sync.WaitGroup
+		defer counted.Wait()
+		counted.Go(r.countLostVoters)
 		r.report.Traffic, err = r.generator.Finish(ctx)
 		return err
 	}); err != nil {
-		return fmt.Errorf("read back: %w", err)
+		return nil, fmt.Errorf("read back: %w", err)
 	}
-	return r.judge()
+	part, err := r.part()
+	if err == nil && r.opts.Boxes.Several() {
+		r.linger(ctx)
+	}
+	return part, err
 }
 
-// fill loads the data at full speed, and then limits the links.
+// fill loads the data at full speed.
 func (r *run) fill(ctx context.Context) (err error) {
 	if err := r.awaitHealthy(ctx); err != nil {
 		return err
 	}
 	r.generator, err = traffic.New(traffic.Config{
 		Workload: r.Traffic, Gateways: r.sim.Gateways, DataBytes: r.DataBytes(), Seed: r.opts.Seed,
+		Index: r.opts.Boxes.Index, Count: r.opts.Boxes.Count(),
 		Spec: cluster.Spec{Shards: uint32(r.Shards()), Cells: uint16(r.Fleet.Cells)},
 	})
 	if err != nil {
@@ -127,13 +139,21 @@ func (r *run) fill(ctx context.Context) (err error) {
 		return fmt.Errorf("preload: %w", err)
 	}
 	provider.Settle(ctx, r.opts.Dir)
-	if err := r.awaitHealthy(ctx); err != nil {
-		return err
+	if r.opts.Boxes.Several() {
+		if time.Until(r.opts.Start) < headStart/2 {
+			return errors.New("its disk was still busy")
+		}
+		// Others may still be loading; the first sample shows how healthy the start was.
+		r.say("Ready %.0fs before the start", time.Until(r.opts.Start).Seconds())
+		return nil
 	}
-	return r.sim.Shape(true)
+	return r.awaitHealthy(ctx)
 }
 
 func (r *run) awaitHealthy(ctx context.Context) error {
+	if r.opts.Boxes.Index > 0 {
+		return r.awaitGateway(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, startWithin)
 	defer cancel()
 	if err := r.sim.AwaitHealthy(ctx, func(text string) { r.say("  %s", text) }); err != nil {
@@ -155,13 +175,23 @@ func (r *run) withProgress(work func() error) error {
 	}
 }
 
-// serve runs the traffic, the events and the sampling, until the events are
-// over and the cluster has healed or run out of time.
+// serve limits the links, and runs the traffic, the events and the sampling,
+// until the events are over and the cluster has healed or run out of time.
 func (r *run) serve(ctx context.Context) error {
 	start := time.Now().Add(headStart)
+	if r.opts.Boxes.Several() {
+		start = r.opts.Start
+	}
+	r.say("Sending %d operations a second to %s for %s, and checking every answer", r.Traffic.Rate, r.sim.Gateways[0], r.plan.Duration)
 	r.mu.Lock()
 	r.report.Start = start
 	r.mu.Unlock()
+	if !r.sleepUntil(ctx, -headStart) {
+		return ctx.Err()
+	}
+	if err := r.sim.Shape(true); err != nil {
+		return err
+	}
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var wg sync.WaitGroup

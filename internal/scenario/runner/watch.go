@@ -16,20 +16,22 @@ import (
 
 const (
 	sampleEvery = 500 * time.Millisecond
-	statusWait  = time.Second
+	// statusWait is for one cell. A status of many cells may take three times that.
+	statusWait = time.Second
 	// steadyFor is how long the cluster must look healthy before a run ends, since
 	// a status may be up to 2 s old.
 	steadyFor = 3 * time.Second
 )
 
 // watch samples the fleet until played is closed and every shard is healthy, or
-// the time for healing is up.
+// the time for healing is up. Several boxes always take all of that time.
 func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 	before, err := r.sim.Snapshot()
 	if err != nil {
 		return err
 	}
 	beforeAt := time.Since(r.report.Start)
+	polls := r.polls()
 	// When progress was last told, a shard was last unwell, and healing was last told.
 	var told, unwell, healed time.Duration
 	for due := time.Duration(0); r.sleepUntil(ctx, due); due = time.Since(r.report.Start).Truncate(sampleEvery) + sampleEvery {
@@ -38,7 +40,10 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 		if err != nil {
 			return err
 		}
-		status := r.ask()
+		var status *admin.Status
+		if polls {
+			status = r.ask()
+		}
 		sample := newSample(at, snapshot, status)
 		sample.Links = linkUse(before, snapshot, at-beforeAt)
 		before, beforeAt = snapshot, at
@@ -55,7 +60,8 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 		}
 		select {
 		case <-played:
-			if at >= max(unwell, r.stepBefore(at))+steadyFor || at >= r.plan.Duration+r.HealWithin {
+			steady := at >= max(unwell, r.stepBefore(at))+steadyFor
+			if (steady && !r.opts.Boxes.Several()) || at >= r.plan.Duration+r.HealWithin {
 				return nil
 			}
 		default:
@@ -87,7 +93,7 @@ func (r *run) record(sample report.Sample, status *admin.Status) {
 
 // ask returns the cluster's status, or nil if some cell has no planner just now.
 func (r *run) ask() *admin.Status {
-	status, err := r.sim.Status(statusWait)
+	status, err := r.sim.Status(statusWait * time.Duration(min(r.Fleet.Cells, 3)))
 	if err != nil || slices.ContainsFunc(status.Cells, func(c admin.CellStatus) bool { return c.Planner == 0 }) {
 		return nil
 	}
@@ -123,7 +129,6 @@ func newSample(at time.Duration, snapshot provider.Snapshot, status *admin.Statu
 func linkUse(before, now provider.Snapshot, elapsed time.Duration) report.Links {
 	rate := func(from, to int64) float64 { return float64(to-from) / elapsed.Seconds() }
 	links := report.Links{BetweenZones: rate(before.BetweenZones, now.BetweenZones)}
-	nodes := 0
 	for _, m := range now.Machines {
 		counters, linked := now.Links[m.ID]
 		if !linked || m.Role != provider.Spot {
@@ -132,9 +137,9 @@ func linkUse(before, now provider.Snapshot, elapsed time.Duration) report.Links 
 		in, out := rate(before.Links[m.ID].In, counters.In), rate(before.Links[m.ID].Out, counters.Out)
 		links.Limit = provider.BytesPerSecond(max(m.InMbit, m.OutMbit))
 		links.Mean, links.MaxIn, links.MaxOut = links.Mean+in, max(links.MaxIn, in), max(links.MaxOut, out)
-		nodes++
+		links.Nodes++
 	}
-	links.Mean /= float64(max(nodes, 1))
+	links.Mean /= float64(max(links.Nodes, 1))
 	return links
 }
 
