@@ -218,6 +218,7 @@ func (n *Node) onWelcome(w *wire.Welcome) {
 
 // enter makes the node a member of a cell.
 func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.Machine) {
+	n.out.Flush() // what was said before joining must not seem to come from a member
 	self := n.Self()
 	self.Cell = cell
 	n.spec, n.out.Header.Cluster = spec, spec.ID

@@ -126,7 +126,7 @@ func (n *Node) receiveControl(h *wire.Header, c wire.Control) {
 	case *wire.Ping:
 		n.roster.OnPing(h.From, c)
 	case *wire.Pong:
-		n.roster.OnPong(h.From)
+		n.roster.OnPong(h.From, c)
 	case *wire.Suspect:
 		n.onSuspect(c.Node)
 	case *wire.Machines:

@@ -90,7 +90,7 @@ func (r *Roster) OnSuspect(id cluster.NodeID) {
 
 // OnPing answers a ping, and a watcher whose table differs.
 func (r *Roster) OnPing(from cluster.NodeID, ping *wire.Ping) {
-	r.out.Control(r.Contact(from), &wire.Pong{})
+	r.out.Control(r.Contact(from), &wire.Pong{Cell: r.self.Cell})
 	if ping.Digest != 0 && ping.Digest != r.Digest() {
 		r.out.Control(r.Contact(from), &wire.Machines{List: r.Machines()})
 		if p := r.byID[from]; p == nil {
@@ -102,9 +102,9 @@ func (r *Roster) OnPing(from cluster.NodeID, ping *wire.Ping) {
 
 // OnPong clears a machine. Only a Pong does: other frames show that it can
 // send, but not that it can hear.
-func (r *Roster) OnPong(from cluster.NodeID) {
+func (r *Roster) OnPong(from cluster.NodeID, pong *wire.Pong) {
 	p := r.byID[from]
-	if p == nil {
+	if p == nil || pong.Cell != r.self.Cell {
 		return
 	}
 	p.answered, p.probe = r.now, probe{}

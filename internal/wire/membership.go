@@ -10,7 +10,10 @@ type Ping struct {
 }
 
 // Pong answers a Ping.
-type Pong struct{}
+type Pong struct {
+	// Cell shows up a machine that is listed in a cell which it did not join.
+	Cell cluster.CellID `cbor:"1,keyasint,omitempty"`
+}
 
 // Suspect asks a node to check a machine that has stopped answering the sender.
 type Suspect struct{ Node cluster.NodeID }
