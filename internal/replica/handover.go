@@ -64,7 +64,7 @@ func (l *leader) chooseSuccessor() *follower {
 	floor := standing(h.self())
 	if l.outgoing() {
 		floor = -1
-	} else if h.self().Doomed() && !h.expiring(h.self()) {
+	} else if h.self().Doomed() && !h.takenWithin(h.self(), parkAhead) {
 		floor = floor.Add(parkAhead) // one that is taken moments later is no gain
 	}
 	var best *follower

@@ -17,9 +17,9 @@ const (
 	sealWait = 500 * time.Millisecond
 )
 
-// expiring reports whether a machine is about to be taken.
-func (h *Host) expiring(p *roster.Peer) bool {
-	return p != nil && p.Doomed() && p.Deadline.Sub(h.time) <= parkAhead
+// takenWithin reports whether a machine's deadline is at most so far away.
+func (h *Host) takenWithin(p *roster.Peer, d time.Duration) bool {
+	return p != nil && p.Doomed() && p.Deadline.Sub(h.time) <= d
 }
 
 // Obey carries out a planner's order, if it still makes sense.
@@ -80,7 +80,7 @@ func (l *leader) review() {
 		}
 	}
 	next, ok := nextConfig(l.config(), l.r.ID(), l.conditions())
-	if ok && next.Voters(cluster.Incoming) < l.config().Voters(cluster.Incoming) {
+	if ok && next.Joint() && (next.Parked() || next.Voters(cluster.Incoming) < next.Voters(cluster.Outgoing)) {
 		ok = l.prepareToPark(&next)
 	} else if l.parking != 0 {
 		l.parking = 0
@@ -92,8 +92,8 @@ func (l *leader) review() {
 }
 
 // prepareToPark stops writes, and reports whether those in flight are done with.
-// The shard will depend on each of its few voters, so each must first show with
-// a fresh entry that it is alive.
+// The shard will depend on each of its few voters, also on the way back from
+// parking, so each must first show with a fresh entry that it is alive.
 func (l *leader) prepareToPark(next *cluster.Config) bool {
 	if l.parking == 0 {
 		l.parking = l.r.now()
@@ -103,8 +103,8 @@ func (l *leader) prepareToPark(next *cluster.Config) bool {
 	if staying&^l.members(func(f *follower) bool { return f.match >= l.last }) != 0 {
 		return false
 	}
-	next.Sealed = next.Parked() && l.r.Applied() == l.last && l.saved >= l.lastWrite
-	return next.Sealed || l.r.now()-l.parking >= sealWait
+	next.Sealed = next.Sealed || (next.Parked() && l.r.Applied() == l.last && l.saved >= l.lastWrite)
+	return next.Sealed || l.config().Parked() || l.r.now()-l.parking >= sealWait
 }
 
 // unsettled reports whether the mere passing of time may call for a step.
@@ -126,9 +126,13 @@ func (l *leader) conditions() []condition {
 	conditions := make([]condition, len(l.followers))
 	for i := range l.followers {
 		f := &l.followers[i]
+		ahead := parkAhead
+		if l.config().Members[i].Role == cluster.Learner {
+			ahead += time.Second // or jitter in the agreed time would promote it again
+		}
 		conditions[i] = condition{
 			able: f.able(), caughtUp: l.caughtUp(f), refused: f.refused,
-			leaving: f.peer.Silent() || f.peer.Leaving(), expiring: l.r.host.expiring(f.peer),
+			leaving: f.peer.Silent() || f.peer.Leaving(), expiring: l.r.host.takenWithin(f.peer, ahead),
 		}
 	}
 	return conditions
