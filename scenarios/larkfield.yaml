@@ -14,7 +14,8 @@ fleet:
   on_demand: 60
   cells: 16
 # Emptying a node through its own link takes 40 s, or 4/3 of the notice.
-links: {node_mbit: 50}
+# The planners' links are full size, because the maps that they send to gateways are.
+links: {node_mbit: 50, on_demand_mbit: 1000}
 data: {replicas_per_node: 500, mb_per_node: 250}
 traffic: {rate: 600000, keys: 10000000}
 duration: 60s

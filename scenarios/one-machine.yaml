@@ -1,5 +1,7 @@
 description: One machine holds more than its link can send in the notice.
 extends: [wave.yaml]
+# Each shard is probed every 0.8 s, so a stall that meets many cold shards meets some probes.
+traffic: {probe_rate: 5000}
 duration: 55s
 events:
   - {at: 20s, do: reclaim, pool: m5d.b, count: 1, notice: 30s}

@@ -1,5 +1,7 @@
 description: A quarter of the fleet goes over ten minutes (scaled to 150 s), then a second pool before any replacement.
 extends: [wave.yaml]
+# Each shard is probed every 0.8 s, so a stall that meets many cold shards meets some probes.
+traffic: {probe_rate: 5000}
 duration: 240s
 events:
   - {at: 20s, do: reclaim, pool: m6gd.a, notice: 30s, over: 150s}

@@ -1,5 +1,7 @@
 description: The pool with a quarter of the machines goes at once, and clients must not notice.
 extends: [wave.yaml]
+# Each shard is probed every 0.8 s, so a stall that meets many cold shards meets some probes.
+traffic: {probe_rate: 5000}
 limits:
   client_errors: 0
   stall: 100ms

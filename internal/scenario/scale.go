@@ -66,6 +66,9 @@ func (s *Scenario) Facts(plan *Plan) []report.Fact {
 			scaled("That over the longest notice", "%.2f", emptying/notice.Seconds(), fullEmptying/fullNotice.Seconds())
 		}
 	}
+	if s.Links.OnDemandMbit > 0 {
+		scaled("Link of an on-demand node", "%g Mbit/s", s.Links.OnDemandMbit, fullMbit)
+	}
 	if s.Links.ZoneMbit > 0 {
 		plain("Link between two zones", "%g Mbit/s", s.Links.ZoneMbit)
 	}

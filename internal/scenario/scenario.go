@@ -74,6 +74,8 @@ type Links struct {
 	NodeMbit float64 `yaml:"node_mbit"`
 	OutMbit  float64 `yaml:"out_mbit"`
 	ZoneMbit float64 `yaml:"zone_mbit"`
+	// OnDemandMbit, if set, replaces the first two for on-demand nodes.
+	OnDemandMbit float64 `yaml:"on_demand_mbit"`
 }
 
 // Data is what the average spot node holds at the start.
@@ -158,6 +160,9 @@ func (s *Scenario) equip(spec provider.Spec) provider.Spec {
 	spec.InMbit, spec.OutMbit = s.Links.NodeMbit, s.Links.NodeMbit
 	if s.Links.OutMbit > 0 {
 		spec.OutMbit = s.Links.OutMbit
+	}
+	if spec.Role == provider.OnDemand && s.Links.OnDemandMbit > 0 {
+		spec.InMbit, spec.OutMbit = s.Links.OnDemandMbit, s.Links.OnDemandMbit
 	}
 	if s.Data.DiskFull > 0 {
 		spec.CapacityMB = max(1, int(s.Data.MBPerNode*1e6/s.Data.DiskFull)>>20)
