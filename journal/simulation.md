@@ -51,6 +51,7 @@ A seed holds at the commit before its fix; see the history of `internal/replica`
 | 13344, 18537, before the stories | Cells lost each other. |
 | 15912, 4805, 6773, at `0ee5b1d` | `spotkv recover` passed over a lost shard, because a sleeping replica still believed in a leader that had stepped down. |
 | 2217, 6640, at `c848b80` | A node that lost power before it had stored its cell joined another under the same id. The first cell went on sending it copies. |
+| 9863, at `ffabcee` | A request to join, queued in the step in which the node entered one cell, listed it in another, which took it for its planner. |
 
 ### The first fix for the lone voter was wrong
 
@@ -76,4 +77,4 @@ never elects itself, and the price is an operator whenever it restarts.
 
 Checks of inner workings fire first: an old disk that votes is stopped at its restart, before any client is harmed.
 That shows little about the checks of the promises, so planted bugs run with the inner checks off, and a panic does not count.
-At first count all eight were caught within 66 seeds, in 30 s on 8 cores with their builds.
+At `ffabcee` all eight were caught within 170 seeds, in 34 s on 8 cores with their builds.
