@@ -14,6 +14,6 @@ func (c *secretCommand) Run() error {
 	if err := transport.WriteSecret(c.File); err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s. Copy it to every node and gateway, and pass it as --secret-file.\n", c.File)
+	fmt.Printf("Wrote %s. If it is for --secret-file, copy it to every node and gateway.\n", c.File)
 	return nil
 }
