@@ -46,10 +46,20 @@ func (f *serviceFlags) logger() *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	log := slog.New(slog.NewTextHandler(os.Stderr, options))
 	if f.LogFormat == "json" {
+		options.ReplaceAttr = asInText
 		log = slog.New(slog.NewJSONHandler(os.Stderr, options))
 	}
 	slog.SetDefault(log) // for libraries
 	return log
+}
+
+// asInText spells ids and durations as the text format does. Many readers of
+// JSON would round a 64-bit id.
+func asInText(_ []string, a slog.Attr) slog.Attr {
+	if s, ok := a.Value.Any().(fmt.Stringer); ok && a.Value.Kind() != slog.KindTime {
+		a.Value = slog.StringValue(s.String())
+	}
+	return a
 }
 
 // monitor opens the HTTP port, if one is wanted.

@@ -9,8 +9,8 @@ import (
 type versionCommand struct{}
 
 func (versionCommand) Run() error {
-	fmt.Printf("spotkv %s %s %s/%s\n", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	return nil
+	_, err := fmt.Printf("spotkv %s %s %s/%s\n", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return err
 }
 
 // version is what Go derived from the git tag or commit when it built the program.

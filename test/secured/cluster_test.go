@@ -82,12 +82,12 @@ gateway: {password-file: password, tls-cert: cert, tls-key: key, http-tls-cert: 
 	for i := range nodes + 1 {
 		c.start(t, i)
 	}
-	c.await(t, 0, "/readyz", http.StatusServiceUnavailable)
-	c.await(t, nodes, "/readyz", http.StatusServiceUnavailable)
+	c.awaitReadiness(t, 0, http.StatusServiceUnavailable)
+	c.awaitReadiness(t, nodes, http.StatusServiceUnavailable)
 	c.succeed(t, "init", "--shards", "24", "--machines", fmt.Sprint(nodes))
 	c.succeed(t, "wait", "--steady", "0s")
 	for i := range nodes + 1 {
-		c.await(t, i, "/readyz", http.StatusOK)
+		c.awaitReadiness(t, i, http.StatusOK)
 	}
 	return c
 }
@@ -168,13 +168,13 @@ func (c *cluster) get(i int, path, password string) (int, string) {
 	return response.StatusCode, string(body)
 }
 
-func (c *cluster) await(t *testing.T, i int, path string, want int) {
+func (c *cluster) awaitReadiness(t *testing.T, i, want int) {
 	t.Helper()
 	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if code, body := c.get(i, path, ""); code == want {
+		if code, body := c.get(i, "/readyz", ""); code == want {
 			return
 		} else if time.Since(start) > patience {
-			t.Fatalf("%s of %s: %d %s\n%s", path, name(i), code, body, must(os.ReadFile(c.path(name(i)+".log"))))
+			t.Fatalf("%s: %d %s\n%s", name(i), code, body, must(os.ReadFile(c.path(name(i)+".log"))))
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -40,8 +41,8 @@ func (c *cluster) strangersGetNowhere(t *testing.T) {
 	const wrongNode, bareNode = nodes + 1, nodes + 2
 	c.start(t, wrongNode, "--secret-file=other-secret")
 	c.start(t, bareNode, "--secret-file=")
-	c.await(t, wrongNode, "/readyz", http.StatusServiceUnavailable)
-	c.await(t, bareNode, "/readyz", http.StatusServiceUnavailable)
+	c.awaitReadiness(t, wrongNode, http.StatusServiceUnavailable)
+	c.awaitReadiness(t, bareNode, http.StatusServiceUnavailable)
 
 	var commands sync.WaitGroup
 	for _, secret := range []string{"--secret-file=other-secret", "--secret-file="} {
@@ -160,6 +161,11 @@ func (c *cluster) rollingRestart(t *testing.T) {
 
 func (c *cluster) logsAreClean(t *testing.T) {
 	secrets := []string{password, httpPassword, strings.TrimSpace(string(must(os.ReadFile(c.path("secret")))))}
+	if want := fmt.Sprintf(`"node":"%v"`, c.status(t).Cells[0].Planner); !slices.ContainsFunc(must(filepath.Glob(c.path("*.log"))), func(path string) bool {
+		return strings.Contains(string(must(os.ReadFile(path))), want)
+	}) {
+		t.Errorf("no log has %s", want)
+	}
 	for _, path := range must(filepath.Glob(c.path("*.log"))) {
 		for line := range strings.Lines(string(must(os.ReadFile(path)))) {
 			for _, secret := range secrets {
