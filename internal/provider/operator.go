@@ -54,7 +54,11 @@ func (o *operator) found() error {
 		}
 		cancel()
 	}()
-	_, err = client.Init(ctx, admin.InitOptions{Shards: f.record.Shards, Cells: f.record.Cells, Machines: max(len(f.nodes()), f.opts.Boxes.Founders)})
+	options := admin.InitOptions{Shards: f.record.Shards, Cells: f.record.Cells, Machines: max(len(f.nodes()), f.opts.Boxes.Founders)}
+	if f.opts.Boxes.Several() {
+		options.Waiting = func(n int) { f.say("  %d of %d nodes are at the seed", n, options.Machines) }
+	}
+	_, err = client.Init(ctx, options)
 	if exits := f.exitsSoFar(); len(exits) > 0 {
 		return fmt.Errorf("%s, which ends: %s", exits[0], lastLine(exits[0].Log))
 	}

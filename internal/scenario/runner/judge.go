@@ -70,6 +70,9 @@ func (r *run) part() (*report.Part, error) {
 // describeNodes adds what the cluster said that its nodes held, before and after.
 func (r *run) describeNodes() {
 	rep, held, gone := r.report, map[string]int64{}, r.reclaimed()
+	if r.calm != nil && !provider.Healthy(r.calm) {
+		rep.Notes = append(rep.Notes, fmt.Sprintf("Only %d of %d shards were healthy before the first event.", r.calm.Shards.Healthy, r.calm.Shards.Total))
+	}
 	for _, m := range machinesOf(r.calm) {
 		held[m.Name] += m.Bytes
 		if slices.Contains(gone, m.Name) {

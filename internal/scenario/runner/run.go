@@ -123,7 +123,11 @@ func (r *run) play(ctx context.Context) (*report.Part, error) {
 
 // fill loads the data at full speed.
 func (r *run) fill(ctx context.Context) (err error) {
-	if err := r.awaitHealthy(ctx); err != nil {
+	await := r.awaitHealthy
+	if r.opts.Boxes.Several() {
+		await = r.awaitGateway
+	}
+	if err := await(ctx); err != nil {
 		return err
 	}
 	r.generator, err = traffic.New(traffic.Config{
@@ -143,7 +147,6 @@ func (r *run) fill(ctx context.Context) (err error) {
 		if time.Until(r.opts.Start) < headStart/2 {
 			return errors.New("its disk was still busy")
 		}
-		// Others may still be loading; the first sample shows how healthy the start was.
 		r.say("Ready %.0fs before the start", time.Until(r.opts.Start).Seconds())
 		return nil
 	}
@@ -151,9 +154,6 @@ func (r *run) fill(ctx context.Context) (err error) {
 }
 
 func (r *run) awaitHealthy(ctx context.Context) error {
-	if r.opts.Boxes.Index > 0 {
-		return r.awaitGateway(ctx)
-	}
 	ctx, cancel := context.WithTimeout(ctx, startWithin)
 	defer cancel()
 	if err := r.sim.AwaitHealthy(ctx, func(text string) { r.say("  %s", text) }); err != nil {
