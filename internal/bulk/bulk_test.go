@@ -278,7 +278,7 @@ func TestPathFindsAThinLink(t *testing.T) {
 			now += time.Duration(float64(chunk) / p.rate * 1e9)
 			wait := max(drained-now, 0)
 			drained = now + wait + time.Duration(float64(chunk)/capacity*1e9)
-			p.observe(now, time.Millisecond+wait, chunk, normal, unknownRate)
+			p.observe(now, time.Millisecond+wait, time.Millisecond, chunk, normal, unknownRate)
 			bytes, chunks, waited = bytes+chunk, chunks+1, waited+wait
 		}
 		if share, mean := float64(bytes)/capacity/10, waited/time.Duration(chunks); share < 0.75 || mean > 5*time.Millisecond {

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -212,7 +213,9 @@ func (in *inflow) accept(m message) error {
 	s.mu.Lock()
 	now := s.now()
 	// The ceiling is above the link's budget so that only one gate holds chunks back.
-	in.zone.path.observe(now, now-m.stamp, len(m.body), in.turn.urgency, 1.25*s.in.rate(now, s.options.Received()))
+	trip := now - m.stamp
+	in.conn.shortest = min(cmp.Or(in.conn.shortest, trip), trip)
+	in.zone.path.observe(now, trip, in.conn.shortest, len(m.body), in.turn.urgency, 1.25*s.in.rate(now, s.options.Received()))
 	s.mu.Unlock()
 	signal(in.arrived)
 	return nil

@@ -33,6 +33,9 @@ const (
 	round = 10 * time.Millisecond
 	// After idleTime without a copy, what was learnt of a path is stale.
 	idleTime = 5 * time.Second
+	// maxDetour is how much further off than its zone's nearest a source may be.
+	// That is distance, not a queue, and slowing down would never shorten it.
+	maxDetour = 4 * time.Millisecond
 	// baseTime is how long the shortest round trip is remembered, at least.
 	baseTime = time.Minute
 )
@@ -111,8 +114,9 @@ func (p *path) resume(now time.Duration) {
 	}
 }
 
-// observe takes in a chunk that came after a round trip.
-func (p *path) observe(now, trip time.Duration, bytes int, u wire.Urgency, ceiling float64) {
+// observe takes in a chunk that came after a round trip, from a source whose
+// shortest is given.
+func (p *path) observe(now, trip, shortest time.Duration, bytes int, u wire.Urgency, ceiling float64) {
 	trip = max(trip, 1)
 	if p.base == 0 {
 		p.base, p.nextBase, p.baseSince = trip, trip, now
@@ -120,6 +124,7 @@ func (p *path) observe(now, trip time.Duration, bytes int, u wire.Urgency, ceili
 		p.base, p.nextBase, p.baseSince = p.nextBase, trip, now
 	}
 	p.base, p.nextBase, p.heard = min(p.base, trip), min(p.nextBase, trip), now
+	trip -= min(max(shortest-p.base, 0), maxDetour)
 	if p.samples == 0 || trip < p.best {
 		p.best = trip
 	}

@@ -56,6 +56,8 @@ type message struct {
 
 // conn carries messages. One goroutine may read while another writes.
 type conn struct {
+	// shortest is the least round trip that its receiving end has seen.
+	shortest time.Duration
 	net.Conn
 	reader  *bufio.Reader
 	in, out []byte
