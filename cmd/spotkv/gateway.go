@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err := options.Check(listener.Addr()); err != nil {
 		return err
 	}
+	// The live heap is small, so at Go's default the collector would run many times a second.
+	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(2 * options.Memory)
 	var found atomic.Bool
 	metrics := monitor.NewRegistry(version())
 	options.Metrics = metrics

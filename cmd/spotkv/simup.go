@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -23,8 +25,8 @@ type simUpCommand struct {
 	ZoneMbit     float64        `placeholder:"M" help:"Limit the link between each two zones, each way."`
 	ReplaceAfter *time.Duration `placeholder:"DURATION" help:"Start a new machine this long after one is reclaimed."`
 	AllowFlush   bool           `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
-	MemoryMB     int            `name:"memory-mb" placeholder:"N" help:"Each node's memory (default: 256)."`
-	CPUs         int            `name:"cpus" placeholder:"N" help:"Each node's processors (default: 2)."`
+	MemoryMB     int            `name:"memory-mb" placeholder:"N" help:"Each node's memory (default: its share of 768 for each of this box's processors, from 256 to 2048)."`
+	CPUs         int            `name:"cpus" placeholder:"N" help:"Each node's processors (default: twice its share of this box's, from 2 to 8)."`
 	Cloud        string         `default:"aws" enum:"aws,gcp,azure" help:"Whose format the notices have: aws, gcp or azure."`
 	NoNamespaces bool           `help:"Run on plain loopback, with no link limits and no cuts."`
 }
@@ -61,7 +63,8 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 	}
 	sim, err := provider.Launch(ctx, provider.Options{
 		Dir: c.Dir, Binary: binary, Machines: machines, Shards: c.Shards, Cells: c.Cells, Port: int(c.Port), AllowFlush: c.AllowFlush,
-		MemoryMB: c.MemoryMB, CPUs: c.CPUs, Cloud: c.Cloud, ZoneMbit: c.ZoneMbit, ReplaceAfter: c.ReplaceAfter, NoNamespaces: c.NoNamespaces,
+		MemoryMB: cmp.Or(c.MemoryMB, c.share(768, 256, 2048)), CPUs: cmp.Or(c.CPUs, c.share(2, 2, 8)),
+		Cloud: c.Cloud, ZoneMbit: c.ZoneMbit, ReplaceAfter: c.ReplaceAfter, NoNamespaces: c.NoNamespaces,
 	}, printLine)
 	if errors.Is(err, context.Canceled) {
 		return nil
@@ -84,3 +87,8 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 }
 
 func printLine(text string) { fmt.Println(text) }
+
+// share divides an amount for each processor of this box among the spot nodes.
+func (c *simUpCommand) share(perProcessor, least, most int) int {
+	return min(max(perProcessor*runtime.NumCPU()/max(c.Nodes, 1), least), most)
+}

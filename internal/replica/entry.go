@@ -28,14 +28,19 @@ func appendTime(entry []byte, now cluster.Millis) []byte {
 	return codec.AppendUints(entry, itemTime, uint64(now))
 }
 
-func appendChanges(entry []byte, changes []rows.Change, e *eval.Effects) []byte {
-	for _, c := range changes {
+func appendRows(entry []byte, changes *rows.Layer) []byte {
+	changes.All(func(c rows.Change) bool {
 		if c.Value == nil {
 			entry = codec.AppendBytes(append(entry, itemDelete), c.Key)
 		} else {
 			entry = codec.AppendBytes(codec.AppendBytes(append(entry, itemPut), c.Key), c.Value)
 		}
-	}
+		return true
+	})
+	return entry
+}
+
+func appendTotals(entry []byte, e *eval.Effects) []byte {
 	if e.AddedKeys != 0 || e.AddedBytes != 0 || e.NextExpiry != 0 {
 		entry = binary.AppendVarint(binary.AppendVarint(append(entry, itemTotals), e.AddedKeys), e.AddedBytes)
 		entry = codec.AppendUints(entry, uint64(e.NextExpiry))

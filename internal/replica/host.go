@@ -49,15 +49,16 @@ type Host struct {
 
 	touched, awake []*Replica
 	unreported     map[cluster.ShardID]struct{}
-	waitingBytes   int
+	// waitingBytes counts the requests that wait, and cachedBytes the replicas' caches.
+	waitingBytes, cachedBytes int
 	// handovers counts those in progress. More wait for their turn in successions.
 	handovers   int
 	successions []*Replica
 
 	nextTick, nextLazy, nextSlow, nextSweep time.Duration
 	// lazyTick is true during a lazy tick, and alert while some replica wants the others too.
-	lazyTick, alert  bool
-	sweepAt, auditAt int
+	lazyTick, alert           bool
+	sweepAt, auditAt, evictAt int
 
 	call    eval.Call
 	buffers [][]byte
@@ -262,7 +263,7 @@ func (h *Host) takeBuffer() []byte {
 }
 
 func (h *Host) returnBuffer(b []byte) {
-	if cap(b) <= 2*fullEntryBytes && len(h.buffers) < 64 {
+	if cap(b) <= fullEntryBytes/4 && len(h.buffers) < 256 {
 		h.buffers = append(h.buffers, b[:0])
 	}
 }

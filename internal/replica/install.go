@@ -20,7 +20,7 @@ import (
 func (h *Host) newReplica(shard cluster.ShardID, s State) *Replica {
 	r := &Replica{host: h, shard: shard, span: h.Spec.Span(shard), state: s, stored: s.Applied}
 	r.log = raftLog{prevIndex: s.Applied, prevTerm: s.AppliedTerm}
-	r.frozen.Base, r.recent.Base = h.Disk, &r.frozen
+	r.cache.host, r.frozen.Base, r.recent.Base = h, &r.cache, &r.frozen
 	r.doubt = h.draw(s.Life&blankBit != 0)
 	return r
 }

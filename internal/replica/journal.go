@@ -112,6 +112,7 @@ func (j *journal) checkpoint() {
 		j.checkpointing = false
 		j.trimLogs()
 		for i, r := range written {
+			r.cache.refresh(r.frozen.Top)
 			r.frozen.Top, r.stored = nil, applied[i]
 		}
 		for _, r := range unborn {

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/spotkv/spotkv/internal/cluster"
-	"github.com/spotkv/spotkv/internal/rows"
 )
 
 // stuckAfter is how long a leader that commits nothing clings to office.
@@ -57,6 +56,7 @@ func (r *Replica) lead(term uint64) {
 // resign ends the term. Requests that it has not acted on wait for the next leader.
 func (l *leader) resign() {
 	l.r.leader = nil
+	l.r.cache.clear()
 	l.endHandover()
 	l.abandonWaiters(len(l.waiters))
 	for i := range l.unconfirmed {
@@ -90,7 +90,9 @@ func (l *leader) reconsider() {
 
 // flush proposes what the step gathered, and starts its round of reads.
 func (l *leader) flush() {
-	l.proposeBatch()
+	if l.batchDue() {
+		l.proposeBatch()
+	}
 	if l.wantBarrier && !l.handover.pausing() {
 		l.proposeBarrier()
 	}
@@ -103,7 +105,7 @@ func (l *leader) flush() {
 }
 
 func (l *leader) flushDue() bool {
-	return len(l.batch) > 0 || (l.wantBarrier && !l.handover.pausing()) || l.roundDue() || l.wantReview
+	return l.batchDue() || (l.wantBarrier && !l.handover.pausing()) || l.roundDue() || l.wantReview
 }
 
 // onApplied acts on newly applied entries.
@@ -116,7 +118,6 @@ func (l *leader) onApplied(bytes int) {
 	}
 	if l.tip == nil {
 		l.tip = new(l.r.state.Ledger.clone())
-		l.older = rows.Overlay{Base: &l.r.recent}
 		l.reconsider()
 		l.r.retryHeld()
 	}

@@ -59,7 +59,7 @@ func (l *leader) proposeConfig(next cluster.Config) {
 		return
 	}
 	l.proposeBatch()
-	l.proposed(l.r.raft.ProposeConfChange(configChange(&next)), 0)
+	l.noteProposal(l.r.raft.ProposeConfChange(configChange(&next)), 0)
 	l.configIndex = l.last
 }
 

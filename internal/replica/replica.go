@@ -32,6 +32,7 @@ type Replica struct {
 
 	// The applied rows are recent over frozen over the disk. Frozen is being checkpointed.
 	recent, frozen rows.Overlay
+	cache          rowCache
 	// stored is the applied index on disk, and changed whether state is ahead of disk.
 	stored  uint64
 	changed bool
@@ -123,6 +124,7 @@ func (r *Replica) close() {
 		r.host.release(&r.held[i])
 		r.refuse(&r.held[i], wire.NotLeader)
 	}
+	r.cache.clear()
 	r.held, r.raft, r.afterSync = nil, nil, nil
 }
 

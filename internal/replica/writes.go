@@ -14,6 +14,8 @@ const (
 	fullEntryBytes = 256 << 10
 	// maxUnappliedBytes bounds what one shard has proposed and not applied.
 	maxUnappliedBytes = 32 << 20
+	// busyBytes of waiting requests, about a hundred, mark a node as under load.
+	busyBytes = 32 << 10
 	// waitFor is how long a reply waits to be saved before the gateway is told to ask again.
 	waitFor = time.Second
 )
@@ -24,21 +26,27 @@ const (
 type writes struct {
 	// tip is the ledger as of the last write evaluated, or nil until the leader is ready.
 	tip *ledger
-	// The rows proposed are newer over older over the applied ones. Older is
-	// dropped whole once olderUpTo is applied.
-	newer     *rows.Layer
-	older     rows.Overlay
-	olderUpTo uint64
+	// proposed has the rows of each entry that is not yet applied, oldest first,
+	// each on top of the one before.
+	proposed []*proposal
 
-	// batch is the entry being gathered, which will be entry last+1.
-	batch     []byte
-	stamps    uint64
-	unapplied int
+	// batch is the entry being gathered, which will be entry last+1. Its rows are
+	// added at the end, so that a row written many times is replicated once.
+	batch      []byte
+	batchRows  *rows.Layer
+	batchBytes int
+	stamps     uint64
+	unapplied  int
 
 	// saved is how far the applied log is durable on a majority in three pools.
 	// lastWrite is the last applied entry that may hold a client's write.
 	saved, lastWrite uint64
 	waiters          []waiter
+}
+
+type proposal struct {
+	rows.Overlay
+	index uint64
 }
 
 // waiter is a request whose reply may leave once the log is saved up to an index.
@@ -91,11 +99,11 @@ func (l *leader) openBatch() {
 
 func (l *leader) beginWrite() *eval.Call {
 	l.openBatch()
-	if l.newer == nil {
-		l.newer = rows.NewLayer()
+	if l.batchRows == nil {
+		l.batchRows = rows.NewLayer()
 	}
 	l.stamps++
-	call := l.r.beginCall(rows.Overlay{Top: l.newer, Base: &l.older}, l.tip)
+	call := l.r.beginCall(rows.Overlay{Top: l.batchRows, Base: l.proposedRows()}, l.tip)
 	// An entry holds fewer than 1<<16 writes, since each takes more than four bytes.
 	call.Writable, call.Stamp = true, (l.last+1)<<16+l.stamps
 	return call
@@ -104,8 +112,8 @@ func (l *leader) beginWrite() *eval.Call {
 func (l *leader) endWrite(call *eval.Call) {
 	l.tip.add(&call.Effects)
 	l.sweep.nextExpiry = eval.Earliest(l.sweep.nextExpiry, call.NextExpiry)
-	l.batch = appendChanges(l.batch, call.Tx.Changes(), &call.Effects)
-	if len(l.batch) >= fullEntryBytes {
+	l.batch = appendTotals(l.batch, &call.Effects)
+	if l.batchBytes += call.Tx.Size(); len(l.batch)+l.batchBytes >= fullEntryBytes {
 		l.proposeBatch()
 	}
 }
@@ -118,20 +126,38 @@ func (r *Replica) beginCall(view rows.Overlay, at *ledger) *eval.Call {
 	return call
 }
 
+// batchDue reports whether to propose the entry being gathered. Under load a
+// shard waits for its last entry first, since Raft's cost is mostly for each entry.
+func (l *leader) batchDue() bool {
+	return len(l.batch) > 0 && (l.r.Applied() == l.last || l.r.host.waitingBytes < busyBytes)
+}
+
 func (l *leader) proposeBatch() {
-	if len(l.batch) > 0 {
-		l.proposed(l.r.raft.Propose(l.batch), len(l.batch)) // Raft copies it
-		l.r.host.returnBuffer(l.batch)
-		l.batch, l.stamps = nil, 0
+	if len(l.batch) == 0 {
+		return
 	}
+	l.batch = appendRows(l.batch, l.batchRows)
+	l.noteProposal(l.r.raft.Propose(l.batch), len(l.batch)) // Raft copies it
+	if l.batchRows.Len() > 0 {
+		l.proposed = append(l.proposed, &proposal{rows.Overlay{Top: l.batchRows, Base: l.proposedRows()}, l.last})
+	}
+	l.r.host.returnBuffer(l.batch)
+	l.batch, l.batchRows, l.batchBytes, l.stamps = nil, nil, 0, 0
+}
+
+func (l *leader) proposedRows() rows.Reader {
+	if n := len(l.proposed); n > 0 {
+		return l.proposed[n-1]
+	}
+	return &l.r.recent
 }
 
 func (l *leader) proposeEmpty() {
 	l.proposeBatch()
-	l.proposed(l.r.raft.Propose(nil), 0)
+	l.noteProposal(l.r.raft.Propose(nil), 0)
 }
 
-func (l *leader) proposed(err error, bytes int) {
+func (l *leader) noteProposal(err error, bytes int) {
 	if err != nil {
 		// Later writes were evaluated on top of this one, so it cannot be skipped.
 		panic(fmt.Sprintf("shard %d: the leader's proposal was dropped: %v", l.r.shard, err))
@@ -155,11 +181,10 @@ func (l *leader) end() uint64 {
 
 // retireProposed drops the proposed rows that have been applied.
 func (l *leader) retireProposed() {
-	switch applied := l.r.Applied(); {
-	case applied == l.end():
-		l.newer, l.older.Top = nil, nil
-	case applied >= l.olderUpTo:
-		l.newer, l.older.Top, l.olderUpTo = nil, l.newer, l.end()
+	for len(l.proposed) > 0 && l.proposed[0].index <= l.r.Applied() {
+		if l.proposed = dropFront(l.proposed, 1); len(l.proposed) > 0 {
+			l.proposed[0].Base = &l.r.recent
+		}
 	}
 }
 

@@ -23,6 +23,9 @@ const (
 	// maxWaitingBytes is the same while dialling, when the peer may well be dead.
 	maxWaitingBytes = 4 << 20
 	readBufferBytes = 8 << 10
+	// A frame of busyItems or more is the sign of a loaded sender, which has better
+	// things to do than to encrypt and write it.
+	busyItems = 8
 )
 
 // conn is one connection for frames.
@@ -38,7 +41,8 @@ type conn struct {
 	mu      sync.Mutex
 	socket  *socket  // nil until connected
 	stream  net.Conn // the socket, or TLS over it
-	waiting []byte   // frames sent before that
+	waiting []byte   // frames sent before that, or left to a goroutine
+	writing bool     // that goroutine is running
 }
 
 // scratch lends the buffers that frames are encoded into, so that an idle
@@ -55,18 +59,43 @@ func (c *conn) send(f *wire.Frame) (err error) {
 		}
 		return err
 	}
-	if c.socket.queued.Load() >= maxQueuedBytes {
+	if c.socket.queued.Load()+int64(len(c.waiting)) >= maxQueuedBytes {
 		return nil
+	}
+	if c.writing || len(f.Shard)+len(f.Requests)+len(f.Replies) >= busyItems {
+		if c.waiting == nil {
+			c.waiting = (*scratch.Get().(*[]byte))[:0]
+		}
+		if c.waiting, err = appendFrame(c.waiting, f); !c.writing {
+			c.writing = true
+			go c.writeWaiting()
+		}
+		return err
 	}
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
 	if *buf, err = appendFrame((*buf)[:0], f); err == nil {
-		c.writeLocked(*buf)
+		c.write(*buf)
 	}
 	return err
 }
 
-func (c *conn) writeLocked(b []byte) {
+func (c *conn) writeWaiting() {
+	for {
+		c.mu.Lock()
+		frames := c.waiting
+		c.waiting, c.writing = nil, frames != nil
+		c.mu.Unlock()
+		if frames == nil {
+			return
+		}
+		c.write(frames)
+		scratch.Put(&frames)
+	}
+}
+
+// write is for the holder of the lock, or while writing is set, for writeWaiting.
+func (c *conn) write(b []byte) {
 	// TLS writes each record apart. Gathering them saves a system call for each.
 	gather := len(b) > 16<<10 && c.stream != net.Conn(c.socket)
 	if gather {
@@ -129,7 +158,7 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 	c.mu.Lock()
 	c.socket, c.stream = s, stream
 	if len(c.waiting) > 0 {
-		c.writeLocked(c.waiting)
+		c.write(c.waiting)
 	}
 	c.waiting = nil
 	c.mu.Unlock()
