@@ -14,6 +14,10 @@ fleet:
   cells: 2
   memory_mb: 128
   cpus: 1
-# Emptying a node through its own link takes 40 s, or 4/3 of the notice.
-links: {node_mbit: 8}
-data: {mb_per_node: 40}
+# Links are those of wave.yaml, because the hottest keys need as much in a fleet of any size.
+# So that the data fits one disk, time is scaled instead: emptying a node takes 8 s, or 4/3 of the notice.
+data: {mb_per_node: 50}
+events:
+  - {at: 20s, do: reclaim, pool: m6gd.a, notice: 6s}
+duration: 45s
+heal_within: 45s

@@ -155,5 +155,9 @@ func (r *run) tell(sample report.Sample) {
 		}
 	}
 	recent := r.generator.Recent(int(tellEvery.Seconds()))
+	if recent.Reads.Total+recent.Writes.Total == 0 {
+		r.say("  no recent request has been answered; shards: %s", shards)
+		return
+	}
 	r.say("  p99 read %.1f ms, write %.1f ms, %d errors; shards: %s", latency.Millis(recent.Reads.Quantile(0.99)), latency.Millis(recent.Writes.Quantile(0.99)), recent.Errors, shards)
 }
