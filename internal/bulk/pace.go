@@ -151,7 +151,12 @@ func (p *path) observe(now, trip, shortest time.Duration, bytes int, u wire.Urge
 		// A slow path gains more in proportion, so paths that share a link even out.
 		p.rate += 0.5 * math.Pow(p.rate, 0.75) * min(float64(elapsed)/float64(round), 4)
 	}
-	p.rate = max(min(p.rate, ceiling), leastRate)
+	// A machine whose jitter never lets up must still get its copies.
+	floor := float64(leastRate)
+	if ceiling < unknownRate {
+		floor = max(floor, ceiling/32)
+	}
+	p.rate = max(min(p.rate, ceiling), floor)
 	p.began, p.target, p.cost, p.samples = now, 0, 0, 0
 }
 

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// newsDelay gathers changes into fewer reports.
-	newsDelay = 10 * time.Millisecond
+	// Changes are gathered for a fraction of the patience, 10 ms in a cell that is well.
+	newsPerPatience = 15
 	// The planner runs often while it has work, and seldom otherwise.
 	busyPlanInterval = 10 * time.Millisecond
 	idlePlanInterval = 200 * time.Millisecond
@@ -68,10 +68,13 @@ func (n *Node) currentPlanner() *planner.Planner {
 
 func (n *Node) tickReport() time.Duration {
 	r := &n.reporting
+	if n.roster.Get(r.to).Silent() {
+		n.followPlanner()
+	}
 	due := r.sent.Truncate(idlePlanInterval) + 2*idlePlanInterval // within wire.ReportInterval
 	periodic := n.now.Mono >= due
 	if r.full || n.host.HasNews() {
-		due = r.sent + newsDelay
+		due = min(due, r.sent+n.roster.Patience()/newsPerPatience)
 	}
 	if n.now.Mono < due {
 		return due

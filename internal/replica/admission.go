@@ -21,9 +21,9 @@ import (
 // every quorum must stand even if one of them has an old disk. Blank replicas,
 // which are known to have forgotten, never count.
 
-// patience is how long doubtful replicas wait for sure ones before they count,
+// coldAfter is how long doubtful replicas wait for sure ones before they count,
 // unless every voter is present.
-const patience = 500 * time.Millisecond
+const coldAfter = 500 * time.Millisecond
 
 // ballot holds a campaign's doubtful votes until they are enough.
 type ballot struct {
@@ -67,7 +67,7 @@ func (r *Replica) onVoteReply(m *wire.ShardMessage) {
 	doubtful := config.Select(func(v *cluster.Member) bool {
 		return slices.ContainsFunc(b.doubtful, func(vote wire.ShardMessage) bool { return vote.From == v.ID })
 	})
-	if !config.Quorum(sure) && coldQuorum(config, sure, doubtful, r.now()-r.election.since >= patience) {
+	if !config.Quorum(sure) && coldQuorum(config, sure, doubtful, r.now()-r.election.since >= coldAfter) {
 		b.cold = true
 		for i := range b.doubtful {
 			r.step(toRaft(&b.doubtful[i]))
@@ -136,7 +136,7 @@ func (l *leader) barrierHolds(t *trial) bool {
 	}
 	sure := l.members(func(f *follower) bool { return f.match >= t.barrier })
 	doubtful := l.members(func(f *follower) bool { return f.trial.claimed >= t.barrier && f.trial.doubt&blankBit == 0 })
-	return coldQuorum(l.config(), sure, doubtful, l.cold || l.r.now()-t.since >= patience)
+	return coldQuorum(l.config(), sure, doubtful, l.cold || l.r.now()-t.since >= coldAfter)
 }
 
 func (l *leader) sendAdmit(f *follower) {

@@ -8,14 +8,8 @@ import (
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
-const (
-	// turnTime separates the voters' first tries, so that votes rarely split.
-	turnTime = 15 * time.Millisecond
-	// retryTime is the least time that a campaign or a questioned leader is given.
-	retryTime = 150 * time.Millisecond
-	// strayAfter is how long a replica is leaderless before the planner is asked about it.
-	strayAfter = 2 * time.Second
-)
+// strayAfter is how long a replica is leaderless before the planner is asked about it.
+const strayAfter = 2 * time.Second
 
 // election is a replica's side of finding a leader.
 type election struct {
@@ -36,7 +30,7 @@ func (r *Replica) noteLeader(lead cluster.ReplicaID) {
 	}
 	if e.lead = lead; lead == 0 {
 		e.since = r.now()
-		r.campaignIn(retryTime + r.turn())
+		r.campaignIn(r.patience() + r.turn())
 		return
 	}
 	e.due = 0
@@ -68,7 +62,7 @@ func (r *Replica) campaignIn(delay time.Duration) {
 func (r *Replica) seekLeader() {
 	r.election.since = r.now()
 	r.askEveryone()
-	r.campaignIn(retryTime + 10*r.turn())
+	r.campaignIn(r.patience() + 10*r.turn())
 }
 
 func (r *Replica) askEveryone() {
@@ -83,7 +77,7 @@ func (r *Replica) askEveryone() {
 func (r *Replica) questionLeader() {
 	if r.election.due == 0 {
 		r.send(&wire.ShardMessage{Kind: wire.AskLeader, To: r.election.lead, Term: r.Term()})
-		r.campaignIn(2*retryTime + r.turn())
+		r.campaignIn(2*r.patience() + r.turn())
 	}
 }
 
@@ -96,12 +90,13 @@ func (r *Replica) loseLeader() {
 
 // hurryElection cuts short a long wait between campaigns, when a voter is back.
 func (r *Replica) hurryElection() {
-	if soon := retryTime + r.turn(); r.election.due > r.now()+soon {
+	if soon := r.patience() + r.turn(); r.election.due > r.now()+soon {
 		r.campaignIn(soon)
 	}
 }
 
-// turn returns how long to leave the field to voters that should try first.
+// turn returns how long to leave the field to voters that should try first, so
+// that votes rarely split.
 func (r *Replica) turn() time.Duration {
 	selfFit, before, ahead := r.host.self().FitToLead(), true, 0
 	for _, m := range r.state.Config.Members {
@@ -112,13 +107,13 @@ func (r *Replica) turn() time.Duration {
 			ahead++
 		}
 	}
-	return time.Duration(ahead) * turnTime
+	return time.Duration(ahead) * r.patience() / 10
 }
 
 func (r *Replica) tickElection() {
 	e := &r.election
 	if e.due == 0 && r.liveLeader() == 0 {
-		r.campaignIn(retryTime)
+		r.campaignIn(r.patience())
 	}
 	if e.due == 0 || r.now() < e.due {
 		return
@@ -133,7 +128,7 @@ func (r *Replica) tickElection() {
 	}
 	if r.drain(); r.raft != nil && r.leader == nil {
 		// Waiting longer each time leaves room for slow disks and long links.
-		wait := min(retryTime+(r.now()-e.since)/4, time.Second)
+		wait := r.patience() + min((r.now()-e.since)/4, time.Second)
 		r.campaignIn(wait + time.Duration(r.host.Rand.Int64N(int64(wait))))
 	}
 }
@@ -175,7 +170,7 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 		// Of two that ask at once, one gives way.
 		e.ballot.yielded = e.ballot.yielded || better || m.From < r.ID()
 		if r.drain(); r.raft != nil && e.lead == 0 {
-			r.campaignIn(max(e.due-r.now(), retryTime+r.turn()))
+			r.campaignIn(max(e.due-r.now(), r.patience()+r.turn()))
 		}
 	}
 }

@@ -13,9 +13,7 @@ import (
 )
 
 const (
-	// nudgeAfter is how long a follower may owe an answer before it is asked again.
-	nudgeAfter = 100 * time.Millisecond
-	// behindAfter is how long it may owe one and still count as caught up.
+	// behindAfter is how long a follower may owe an answer and still count as caught up.
 	behindAfter = time.Second
 	// maxLag is how many entries it may trail by and still count as caught up.
 	maxLag = 1000
@@ -228,7 +226,7 @@ func (l *leader) tickFollowers() (busy bool) {
 		if f.owing == 0 {
 			f.owing = now
 		}
-		if f.id != l.r.ID() && now-max(f.owing, f.nudged) >= min(nudgeAfter+(now-f.owing)/8, time.Second) {
+		if f.id != l.r.ID() && now-max(f.owing, f.nudged) >= l.r.patience()*2/3+min((now-f.owing)/8, time.Second) {
 			f.nudged = now
 			l.nudge(f)
 		}

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// handoverTimeout bounds each stage, and so how long writes wait on a bad successor.
-	handoverTimeout = 100 * time.Millisecond
 	// maxHandovers bounds a node's handovers at one time. Each pauses its shard
 	// for as long as the whole group takes, so small groups keep the pause short.
 	maxHandovers = 16
@@ -36,6 +34,9 @@ const (
 
 // pausing reports whether the leader must propose nothing.
 func (h *handover) pausing() bool { return h.stage >= draining }
+
+// stageDeadline bounds each stage, and so how long writes wait on a bad successor.
+func (l *leader) stageDeadline() time.Duration { return l.r.now() + l.r.patience()*2/3 }
 
 // standing ranks machines as leaders. A leader yields to any that stands higher.
 func standing(p *roster.Peer) cluster.Millis {
@@ -98,7 +99,7 @@ func (l *leader) offerLead(f *follower) {
 		return
 	}
 	h.handovers++
-	l.handover = handover{f.id, offered, l.r.now() + handoverTimeout}
+	l.handover = handover{f.id, offered, l.stageDeadline()}
 	l.send(f, wire.Offer, 0)
 	l.r.wake()
 }
@@ -110,7 +111,7 @@ func (r *Replica) wouldLead() bool {
 
 func (l *leader) onOfferReply(f *follower, accepted bool) {
 	if l.handover.stage == offered && l.handover.to == f.id && accepted {
-		l.handover = handover{f.id, draining, l.r.now() + handoverTimeout}
+		l.handover = handover{f.id, draining, l.stageDeadline()}
 		l.r.touch()
 	}
 }
@@ -124,7 +125,7 @@ func (l *leader) passLead() {
 		// It will not campaign with a committed configuration still to apply.
 		l.send(f, wire.Committed, 0)
 		l.send(f, wire.TimeoutNow, 0)
-		l.handover = handover{f.id, passed, l.r.now() + handoverTimeout}
+		l.handover = handover{f.id, passed, l.stageDeadline()}
 	}
 }
 

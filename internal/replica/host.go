@@ -227,6 +227,9 @@ func (h *Host) upkeep() {
 	for _, r := range h.ordered {
 		if r.leader != nil {
 			r.leader.measure(slowInterval)
+			if r.leader.account.behind != 0 {
+				r.leader.reconsider()
+			}
 		}
 	}
 	if h.auditAt++; len(h.ordered) > 0 {

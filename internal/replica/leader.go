@@ -139,7 +139,7 @@ func (l *leader) tick() (waiting, watching bool) {
 		l.stepDown("no quorum answers")
 		return true, true
 	}
-	if now-l.progressed > stuckAfter && !l.awaitsCopy() {
+	if now-l.progressed > max(stuckAfter, 4*l.r.patience()) && !l.awaitsCopy() {
 		l.stepDown("nothing commits")
 		return true, true
 	}

@@ -152,7 +152,7 @@ func (l *leader) tickReads() {
 		l.r.refuse(&l.unconfirmed[0].request, wire.Unsafe)
 		l.unconfirmed = dropFront(l.unconfirmed, 1)
 	}
-	if len(l.unconfirmed) == 0 || now-l.lastAsked < askAllAfter || (l.askedAll && now-l.lastAsked < nudgeAfter/2) {
+	if len(l.unconfirmed) == 0 || now-l.lastAsked < askAllAfter || (l.askedAll && now-l.lastAsked < l.r.patience()/3) {
 		return
 	}
 	for n, i := range l.askingOrder() {

@@ -190,6 +190,9 @@ func (r *Replica) audit() {
 
 func (r *Replica) now() time.Duration { return r.host.now }
 
+// patience is the unit of the timeouts between replicas: 150 ms in a cell that is well.
+func (r *Replica) patience() time.Duration { return r.host.Roster.Patience() }
+
 // quietLogger drops the Raft library's commentary, and keeps its assertions.
 type quietLogger struct{}
 

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,24 +16,30 @@ import (
 const (
 	watchInterval = 400 * time.Millisecond
 	watched       = 2
-	// probeTimeout is how long a machine may leave pings unanswered.
-	probeTimeout = 150 * time.Millisecond
-	// A node tells the cell of a probe unanswered for alarmAfter, so that all
-	// reach their verdicts together.
-	alarmAfter = 50 * time.Millisecond
 	// firstContactTimeout leaves room for a connection and its handshake.
 	firstContactTimeout = 2 * time.Second
-	// busyTimeout is for a machine whose frames arrive but whose Pong does not.
-	busyTimeout  = 1500 * time.Millisecond
+	// A machine whose frames arrive, but not its Pong, gets so many times the patience.
+	busyPatience = 10
 	pingInterval = 25 * time.Millisecond
+	// replacedAfter is the least silence after which a machine may have lost replicas.
+	replacedAfter = time.Second
+	// plannerGrace is how long a planner may be silent and keep its place. Each
+	// change costs a full report from every node.
+	plannerGrace = 750 * time.Millisecond
 	// forgetAfter is how long a machine that is Gone stays in the table.
 	forgetAfter = 10 * time.Minute
 )
 
 type probe struct {
-	started, timeout, nextPing time.Duration
-	alarm                      bool // the cell is still to be told
+	started, nextPing time.Duration
+	// extra is added to the patience.
+	extra time.Duration
+	alarm bool // the cell is still to be told
 }
+
+// alarmAfter is when a node tells the cell of an unanswered probe, so that all
+// reach their verdicts together.
+func (r *Roster) alarmAfter() time.Duration { return r.Patience() / 3 }
 
 // Dubious reports whether the machine is silent or is keeping a probe waiting.
 func (p *Peer) Dubious(now time.Duration) bool {
@@ -66,8 +73,8 @@ func (r *Roster) Heard(id cluster.NodeID) *Peer {
 
 // Check probes a machine that has kept this node or a gateway waiting.
 func (r *Roster) Check(id cluster.NodeID) {
-	if p := r.byID[id]; p != nil && r.now-p.answered > pingInterval {
-		r.startProbe(p, probeTimeout, true)
+	if p := r.byID[id]; p != nil && r.now-p.answered > r.Patience()/6 {
+		r.startProbe(p, 0, true)
 	}
 }
 
@@ -75,7 +82,7 @@ func (r *Roster) Check(id cluster.NodeID) {
 func (r *Roster) CheckQuiet(quiet time.Duration) {
 	for _, p := range r.peers {
 		if r.now-p.heard > quiet {
-			r.startProbe(p, probeTimeout, true)
+			r.startProbe(p, 0, true)
 		}
 	}
 }
@@ -83,14 +90,14 @@ func (r *Roster) CheckQuiet(quiet time.Duration) {
 // OnSuspect checks a machine for itself, on another node's word.
 func (r *Roster) OnSuspect(id cluster.NodeID) {
 	if p := r.byID[id]; p != nil {
-		r.startProbe(p, probeTimeout-alarmAfter, false)
+		r.startProbe(p, -r.alarmAfter(), false)
 		p.probe.alarm = false
 	}
 }
 
 // OnPing answers a ping, and a watcher whose table differs.
 func (r *Roster) OnPing(from cluster.NodeID, ping *wire.Ping) {
-	r.out.Control(r.Contact(from), &wire.Pong{Cell: r.self.Cell})
+	r.out.Control(r.Contact(from), &wire.Pong{Cell: r.self.Cell, Sent: ping.Sent})
 	if ping.Digest != 0 && ping.Digest != r.Digest() {
 		r.out.Control(r.Contact(from), &wire.Machines{List: r.Machines()})
 		if p := r.byID[from]; p == nil {
@@ -107,20 +114,26 @@ func (r *Roster) OnPong(from cluster.NodeID, pong *wire.Pong) {
 	if p == nil || pong.Cell != r.self.Cell {
 		return
 	}
+	// A first contact includes a handshake, and says nothing of the load.
+	if trip := r.now - pong.Sent; p.answered != 0 && pong.Sent != 0 && trip > 0 && trip < mostPatience {
+		p.trip = min(cmp.Or(p.trip, trip), trip)
+	}
 	p.answered, p.probe = r.now, probe{}
 	if p.Silent() {
+		if r.now-p.SilentSince >= replacedAfter {
+			// It may have no other way to find out what it has lost.
+			r.out.Control(p.Contact(), &wire.Suspect{Node: from})
+		}
 		p.SilentSince = 0
 		r.changes = append(r.changes, Change{Node: from, Returned: true})
-		// It may have been replaced meanwhile, and have no other way to find out.
-		r.out.Control(p.Contact(), &wire.Suspect{Node: from})
 	}
 }
 
-func (r *Roster) startProbe(p *Peer, timeout time.Duration, alarm bool) {
+func (r *Roster) startProbe(p *Peer, extra time.Duration, alarm bool) {
 	if p == r.self || p.Silent() || p.probe.started != 0 {
 		return
 	}
-	p.probe = probe{started: r.now, timeout: timeout, nextPing: r.now, alarm: alarm}
+	p.probe = probe{started: r.now, extra: extra, nextPing: r.now, alarm: alarm}
 	r.wake = r.now
 }
 
@@ -131,6 +144,7 @@ func (r *Roster) Tick() time.Duration {
 		return r.wake
 	}
 	if r.now >= r.nextWatch {
+		r.weighTrips()
 		r.watch()
 		// Falling in with the clock lets all the node's periodic work share a wake-up.
 		r.nextWatch = r.now.Truncate(watchInterval) + watchInterval
@@ -170,27 +184,27 @@ func (r *Roster) watch() {
 }
 
 func (r *Roster) compare(p *Peer) {
-	r.out.Control(p.Contact(), &wire.Ping{Digest: r.Digest()})
-	if r.startProbe(p, probeTimeout, true); p.probe.started == r.now {
-		p.probe.nextPing = r.now + alarmAfter
+	r.out.Control(p.Contact(), &wire.Ping{Digest: r.Digest(), Sent: r.now})
+	if r.startProbe(p, 0, true); p.probe.started == r.now {
+		p.probe.nextPing = r.now + r.alarmAfter()
 	}
 }
 
 // pursue takes a probe one step on.
 func (r *Roster) pursue(p *Peer) {
 	waited, unheard := r.now-p.probe.started, r.now-max(p.probe.started, p.heard)
-	if unheard >= p.probe.timeout || waited >= max(p.probe.timeout, busyTimeout) {
+	if unheard >= r.Patience()+p.probe.extra || waited >= busyPatience*r.Patience()+p.probe.extra {
 		p.SilentSince, p.probe = r.now, probe{}
 		r.changes = append(r.changes, Change{Node: p.ID})
 		return
 	}
-	if p.probe.alarm && unheard >= alarmAfter {
+	if p.probe.alarm && unheard >= r.alarmAfter() {
 		p.probe.alarm = false
 		r.Broadcast(&wire.Suspect{Node: p.ID})
 	}
 	if r.now >= p.probe.nextPing {
-		r.out.Control(p.Contact(), &wire.Ping{})
-		p.probe.nextPing = r.now + max(pingInterval, waited/4)
+		r.out.Control(p.Contact(), &wire.Ping{Sent: r.now})
+		p.probe.nextPing = r.now + max(r.Patience()/6, waited/4)
 	}
 	r.wake = min(r.wake, p.probe.nextPing)
 }
@@ -202,8 +216,8 @@ func (r *Roster) recall(p *Peer) {
 		longest = 10 * time.Second
 	}
 	if r.now >= p.probe.nextPing {
-		r.out.Control(p.Contact(), &wire.Ping{})
-		p.probe.nextPing = r.now + min(max(pingInterval, (r.now-p.SilentSince)/4), longest)
+		r.out.Control(p.Contact(), &wire.Ping{Sent: r.now})
+		p.probe.nextPing = r.now + min(max(r.Patience()/6, (r.now-p.SilentSince)/4), longest)
 	}
 	if p.probe.nextPing-r.now < watchInterval/2 {
 		r.wake = min(r.wake, p.probe.nextPing)

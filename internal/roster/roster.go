@@ -23,6 +23,7 @@ type Peer struct {
 	SilentSince time.Duration
 
 	heard, answered time.Duration // its last frame, and its last Pong
+	trip            time.Duration // its fastest answer since the last watch
 	probe           probe
 }
 
@@ -50,6 +51,7 @@ type Roster struct {
 	digest  uint64 // zero when stale
 	changes []Change
 
+	slowTrip        time.Duration // see Patience
 	nextWatch, wake time.Duration
 }
 
@@ -215,7 +217,7 @@ func (r *Roster) Digest() uint64 {
 func (r *Roster) Planner() *Peer {
 	steadiness := func(p *Peer) int {
 		switch {
-		case p.Silent() || p.Gone:
+		case p.Gone || (p.Silent() && r.now-p.SilentSince >= plannerGrace):
 			return 0
 		case !p.FitToLead():
 			return 1

@@ -1,18 +1,25 @@
 package wire
 
-import "github.com/spotkv/spotkv/internal/cluster"
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/cluster"
+)
 
 // Ping asks any node for a Pong. A gateway may send one too.
 type Ping struct {
 	// Digest, from a watcher, sums up its table of machines. A node whose own
 	// differs answers with Machines as well.
 	Digest uint64 `cbor:"1,keyasint,omitempty"`
+	// Sent is the sender's own time, which the Pong echoes.
+	Sent time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
 // Pong answers a Ping.
 type Pong struct {
 	// Cell shows up a machine that is listed in a cell which it did not join.
 	Cell cluster.CellID `cbor:"1,keyasint,omitempty"`
+	Sent time.Duration  `cbor:"2,keyasint,omitempty"`
 }
 
 // Suspect asks a node to check a machine that has stopped answering the sender.

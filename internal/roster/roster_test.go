@@ -1,0 +1,86 @@
+package roster
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/wire"
+)
+
+// cell answers a roster's pings, each machine after its own delay, or never.
+type cell struct {
+	*Roster
+	out    *wire.Outbox
+	now    time.Duration
+	delays map[cluster.NodeID]time.Duration
+	pongs  map[time.Duration][]cluster.NodeID
+}
+
+func (c *cell) Send(to cluster.Contact, f *wire.Frame) {
+	for _, m := range f.Control {
+		if _, ping := m.(*wire.Ping); ping && c.delays[to.ID] > 0 {
+			c.pongs[c.now+c.delays[to.ID]] = append(c.pongs[c.now+c.delays[to.ID]], to.ID)
+		}
+	}
+}
+
+func newCell() *cell {
+	c := &cell{now: time.Second, delays: map[cluster.NodeID]time.Duration{}, pongs: map[time.Duration][]cluster.NodeID{}}
+	c.out = wire.NewOutbox(c)
+	c.Roster = New(cluster.Machine{ID: 1}, c.out, rand.New(rand.NewPCG(1, 1)), c.now)
+	for id := cluster.NodeID(2); id <= 8; id++ {
+		c.delays[id] = time.Millisecond
+		c.Merge([]cluster.Machine{{ID: id}})
+	}
+	c.run(time.Second)
+	return c
+}
+
+// run counts the verdicts of silence, while requests keep pointing at every machine.
+func (c *cell) run(d time.Duration) (verdicts int) {
+	for end := c.now + d; c.now < end; c.now += time.Millisecond {
+		c.Advance(c.now)
+		for _, id := range c.pongs[c.now] {
+			c.Heard(id)
+			c.OnPong(id, &wire.Pong{Sent: c.now - c.delays[id]})
+		}
+		for id := cluster.NodeID(2); id <= 8; id++ {
+			c.Check(id)
+		}
+		c.Tick()
+		c.out.Flush()
+		for _, change := range c.TakeChanges() {
+			if c.Get(change.Node).Silent() {
+				verdicts++
+			}
+		}
+	}
+	return verdicts
+}
+
+func TestADeadMachineIsFoundQuickly(t *testing.T) {
+	c := newCell()
+	c.delays[3] = 0
+	if got := c.run(220 * time.Millisecond); got != 1 || !c.Get(3).Silent() {
+		t.Errorf("%d verdicts, and the dead machine is silent: %t", got, c.Get(3).Silent())
+	}
+}
+
+func TestASlowCellStopsRaisingFalseAlarms(t *testing.T) {
+	c := newCell()
+	for id := range c.delays {
+		c.delays[id] = 400 * time.Millisecond
+	}
+	c.run(2 * time.Second)
+	if got := c.run(30 * time.Second); got != 0 {
+		t.Errorf("%d false alarms", got)
+	}
+	for id := range c.delays {
+		c.delays[id] = time.Millisecond
+	}
+	if c.run(12 * time.Second); c.Patience() != leastPatience {
+		t.Errorf("patience stays at %v", c.Patience())
+	}
+}
