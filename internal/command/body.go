@@ -89,6 +89,20 @@ func Reply(reply []byte) (resp.Value, error) {
 	return v, v.Err()
 }
 
+// ShortCommand appends the words of a body's first command to args, or returns nil
+// if they do not fit its capacity.
+func ShortCommand(body []byte, args Args) Args {
+	r := codec.NewReader(body[HeaderLen:])
+	n := r.Count(1)
+	if n > cap(args) {
+		return nil
+	}
+	for range n {
+		args = append(args, r.Bytes())
+	}
+	return args
+}
+
 // readArgs reads what Append wrote, reusing the memory of args.
 func readArgs(r *codec.Reader, args Args) (Args, error) {
 	n := r.Count(1)

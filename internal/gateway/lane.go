@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ import (
 const (
 	runOps   = 256
 	runBytes = 256 << 10
+	// echoBytes bounds a value that the gateway repeats to a GET by itself.
+	echoBytes = 4 << 10
 )
 
 // lane is a connection's unanswered commands on one hash tag. Calls in flight
@@ -94,7 +97,18 @@ func (l *lane) takeRun(next bool) []byte {
 		return first.body
 	}
 	body := command.AppendHeader(make([]byte, 0, size), first.proto, command.Prefix)
+	var words [3][]byte
+	var key, value []byte // of the last command sent, if it is a plain SET
 	for _, o := range l.ops[:l.sent] {
+		args := command.ShortCommand(o.body, words[:0])
+		if o.echo = nil; value != nil && len(args) == 2 && command.Is(args[0], "get") && bytes.Equal(args[1], key) {
+			// A call is atomic, so the answer is known. Asking would put it in the log.
+			o.echo = value
+			continue
+		}
+		if value = nil; len(args) == 3 && command.Is(args[0], "set") && len(args[2]) <= echoBytes {
+			key, value = args[1], args[2]
+		}
 		body = append(body, o.body[command.HeaderLen:]...)
 	}
 	return body
@@ -132,7 +146,15 @@ func (p *pipeline) distribute(l *lane, replies []byte) {
 		p.answer(first, replies)
 		return
 	}
+	var last []byte
 	for _, o := range l.ops[:l.sent] {
+		if o.echo != nil {
+			if bytes.Equal(last, okReply) {
+				last = resp.AppendBulk(nil, o.echo)
+			}
+			p.answer(o, last) // the value, or the SET's error
+			continue
+		}
 		if len(replies) == 0 {
 			return
 		}
@@ -141,7 +163,7 @@ func (p *pipeline) distribute(l *lane, replies []byte) {
 			reply, rest = p.server.failure(err), replies
 		}
 		p.answer(o, reply)
-		replies = rest
+		last, replies = reply, rest
 	}
 }
 

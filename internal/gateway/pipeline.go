@@ -35,6 +35,8 @@ type op struct {
 	write bool
 	// large means that the reply is too big to fetch before its turn.
 	large bool
+	// echo, on a GET, is the value that the SET just before it in the same call stores.
+	echo  []byte
 	part  part
 	reply []byte // nil until answered
 }

@@ -280,3 +280,22 @@ func BenchmarkPipeline(b *testing.B) {
 		})
 	}
 }
+
+func TestAGetAfterASetInOneCallIsNotSent(t *testing.T) {
+	var gets atomic.Int64
+	c, arrived, release := gated()
+	gate := c.Intercept
+	c.Intercept = func(call router.Call, apply applyFunc) router.Result {
+		gets.Add(int64(bytes.Count(call.Body, []byte("get"))))
+		return gate(call, apply)
+	}
+	addr, _ := start(t, c, Options{})
+	p := dial(t, addr)
+	p.send("set {a}slow 0")
+	<-arrived
+	p.send("set {a}k 1", "get {a}k", "get {a}k", "get {a}other", "get {a}k", "set {a}k 2 xx", "get {a}k", "set {a}k 3", "incr {a}k", "get {a}k")
+	close(release)
+	if p.expect("+OK", "+OK", "$1", "$1", "nil", "$1", "+OK", "$2", "+OK", "4", "$4"); gets.Load() > 4 {
+		t.Errorf("%d reads were sent", gets.Load())
+	}
+}
