@@ -169,9 +169,9 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 
 	in := bufio.NewReaderSize(stream, readBufferBytes)
 	for t.ctx.Err() == nil {
-		f, err := readFrame(in, s)
+		f, err := readFrame(in, s, &t.unfinished)
 		if err != nil {
-			if errors.Is(err, errMalformed) {
+			if errors.Is(err, errMalformed) || errors.Is(err, errNoRoom) {
 				t.warn(fmt.Errorf("read from %s: %w", s.RemoteAddr(), err))
 			}
 			return

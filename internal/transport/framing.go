@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/wire"
@@ -17,6 +18,10 @@ const (
 	prefixBytes = 8
 	// trustedBytes is the most that is allocated before any of it has arrived.
 	trustedBytes = 256 << 10
+	// maxUnfinishedBytes bounds the frames over smallBytes that are arriving, on all
+	// connections together. A connection that would pass it is closed.
+	maxUnfinishedBytes = 2 * wire.MaxFrameBytes
+	smallBytes         = 16 << 10
 	// largeFrameTimeout frees what was allocated for a frame that never ends.
 	largeFrameTimeout = time.Minute
 )
@@ -24,6 +29,7 @@ const (
 var (
 	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
 	errMalformed = errors.New("malformed frame")
+	errNoRoom    = errors.New("too many large frames are arriving at once")
 )
 
 func appendFrame(dst []byte, f *wire.Frame) ([]byte, error) {
@@ -40,7 +46,7 @@ func appendFrame(dst []byte, f *wire.Frame) ([]byte, error) {
 
 type deadliner interface{ SetReadDeadline(time.Time) error }
 
-func readFrame(in *bufio.Reader, source deadliner) (*wire.Frame, error) {
+func readFrame(in *bufio.Reader, source deadliner, unfinished *atomic.Int64) (*wire.Frame, error) {
 	prefix, err := in.Peek(prefixBytes)
 	if err != nil {
 		return nil, err
@@ -50,6 +56,12 @@ func readFrame(in *bufio.Reader, source deadliner) (*wire.Frame, error) {
 		return nil, fmt.Errorf("%w: %d bytes is over the limit of %d", errMalformed, size, wire.MaxFrameBytes)
 	}
 	_, _ = in.Discard(prefixBytes) // cannot fail after Peek
+	if size > smallBytes {
+		defer unfinished.Add(-int64(size))
+		if unfinished.Add(int64(size)) > maxUnfinishedBytes {
+			return nil, errNoRoom
+		}
+	}
 	if size > trustedBytes {
 		// If these fail the socket is closed, and so the next read fails too.
 		_ = source.SetReadDeadline(time.Now().Add(largeFrameTimeout))

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
@@ -41,6 +42,8 @@ type Transport struct {
 	listener net.Listener
 	ctx      context.Context
 	stop     context.CancelFunc
+	// unfinished counts the bytes of the large frames that are arriving.
+	unfinished atomic.Int64
 
 	mu      sync.RWMutex
 	routes  map[cluster.Contact]*conn // by routeKey

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -241,7 +242,7 @@ func TestLengthAloneAllocatesLittle(t *testing.T) {
 	claim := append(binary.LittleEndian.AppendUint32(nil, wire.MaxFrameBytes), "sum and a little"...)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, err := readFrame(bufio.NewReader(bytes.NewReader(claim)), noDeadline{})
+	_, err := readFrame(bufio.NewReader(bytes.NewReader(claim)), noDeadline{}, new(atomic.Int64))
 	runtime.ReadMemStats(&after)
 	if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > wire.MaxFrameBytes/8 {
 		t.Fatalf("allocated %d bytes, with error %v", spent, err)
@@ -252,7 +253,7 @@ func FuzzReadFrame(f *testing.F) {
 	good, _ := appendFrame(nil, &wire.Frame{Replies: []wire.Reply{{Body: []byte("x")}}})
 	f.Add(good)
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if frame, err := readFrame(bufio.NewReader(bytes.NewReader(b)), noDeadline{}); (frame == nil) == (err == nil) {
+		if frame, err := readFrame(bufio.NewReader(bytes.NewReader(b)), noDeadline{}, new(atomic.Int64)); (frame == nil) == (err == nil) {
 			t.Fatalf("got %v and %v", frame, err)
 		}
 	})
@@ -270,4 +271,16 @@ func BenchmarkRoundTrip(b *testing.B) {
 			<-gateway.frames
 		}
 	})
+}
+
+func TestUnfinishedFramesShareOneBudget(t *testing.T) {
+	var unfinished atomic.Int64
+	unfinished.Store(maxUnfinishedBytes - 1<<20)
+	claim := binary.LittleEndian.AppendUint64(nil, 2<<20)
+	if _, err := readFrame(bufio.NewReader(bytes.NewReader(claim)), noDeadline{}, &unfinished); !errors.Is(err, errNoRoom) {
+		t.Errorf("got %v", err)
+	}
+	if got := unfinished.Load(); got != maxUnfinishedBytes-1<<20 {
+		t.Errorf("%d bytes are still counted", got)
+	}
 }
