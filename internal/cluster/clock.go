@@ -26,6 +26,11 @@ type Now struct {
 // clockPeers is how many peers have a say in the agreed time.
 const clockPeers = 6
 
+// clockSlack is how far ahead of the median a clock may be and still be believed.
+// Peers' readings trail by the delay of their frames, and a lifetime counted from
+// a time that trails would end early.
+const clockSlack = 50 * time.Millisecond
+
 // Clock estimates the time that the cluster agrees on: the median of this
 // machine's wall clock and those of a few peers. One clock that jumps therefore
 // expires nothing. The zero value is ready for use.
@@ -67,5 +72,9 @@ func (c *Clock) Time(now Now) Millis {
 		readings = append(readings, s.offset.Add(now.Mono))
 	}
 	slices.Sort(readings)
-	return readings[(len(readings)-1)/2]
+	median := readings[(len(readings)-1)/2]
+	if now.Wall > median && now.Wall.Sub(median) <= clockSlack {
+		return now.Wall
+	}
+	return median
 }

@@ -42,3 +42,13 @@ func TestClockOutvotesOneJump(t *testing.T) {
 		t.Errorf("after a peer's clock jumped: %d", got)
 	}
 }
+
+func TestClockDoesNotTrailByTheDelayOfFrames(t *testing.T) {
+	var c Clock
+	now := Now{Mono: time.Second, Wall: 1000}
+	c.Observe(now, 1, 993)
+	c.Observe(now, 2, 995)
+	if got := c.Time(now); got != 1000 {
+		t.Errorf("got %d", got)
+	}
+}
