@@ -23,23 +23,27 @@ func (c *cluster) reclaim(notice string, pools ...string) {
 	}
 }
 
-// This test is not parallel, because it judges latency.
+// This test is not parallel, because it judges latency. A second cluster
+// gets no notice, and shows what the box alone does in the same seconds.
 func TestSteadyUnderNotice(t *testing.T) {
-	c := startCluster(t)
-	time.Sleep(7 * time.Second)
-	notice := c.now()
+	const span = 40 * time.Second
+	c, control := startCluster(t), startCluster(t)
+	notice, sameTime := c.now(), control.now()
 	c.reclaim("30s", "pool-1")
-	time.Sleep(40 * time.Second)
+	time.Sleep(span)
+	control.stop()
 	c.judge(nil)
-	calm, _, _ := c.between(0, notice)
-	p99, longest, failed := c.between(notice, notice+40*time.Second)
-	t.Logf("p99 %v before the notice and %v after; longest %v", calm, p99, longest)
+	calm, calmLongest, _ := control.between(sameTime, sameTime+span)
+	p99, longest, failed := c.between(notice, notice+span)
+	t.Logf("p99 %v and longest %v; without a notice, %v and %v", p99, longest, calm, calmLongest)
 	if len(failed) > 0 || longest > 2*time.Second || c.skipped.Load() > 0 {
 		t.Errorf("longest %v, %d not sent, %d failed: %v", longest, c.skipped.Load(), len(failed), failed[:min(5, len(failed))])
 	}
-	if limit := 50 * time.Millisecond; calm > limit {
-		t.Errorf("unfinished: this box is too busy to judge latency")
-	} else if p99 > limit {
+	switch limit := 50 * time.Millisecond; {
+	case p99 <= limit:
+	case calm > limit:
+		t.Error("unfinished: this box is too busy to judge latency")
+	default:
 		t.Errorf("p99 is over %v", limit)
 	}
 }
