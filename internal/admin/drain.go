@@ -105,6 +105,6 @@ func (c *Client) isEmpty(ctx context.Context, status *Status, m *wire.MachineSta
 		return true
 	}
 	// The planner cannot count the replicas of shards that it has not heard from.
-	answers, _ := askAll[wire.Inspection](ctx, c, status.Spec.ID, []cluster.Contact{m.Contact()}, c.patience, &wire.Inspect{Shards: shardsOf(status.Spec, m.Cell)})
+	answers, _ := askAll[wire.Inspection](ctx, c, status.Spec.ID, []cluster.Contact{m.Contact()}, c.patience, &wire.Inspect{Shards: status.Spec.ShardsIn(m.Cell)})
 	return answers[m.ID] != nil && len(answers[m.ID].Replicas) == 0
 }

@@ -162,7 +162,7 @@ func checkLost(cells []census, word string) error {
 }
 
 func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
-	shards := shardsOf(cell.spec, cell.cell)
+	shards := cell.spec.ShardsIn(cell.cell)
 	answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, cell.contacts(), commandPatience*c.patience, &wire.Inspect{Shards: shards})
 	if err != nil {
 		return fmt.Errorf("inspect cell %d: %w", cell.cell, err)

@@ -109,15 +109,3 @@ func (c *cellView) name(id cluster.NodeID) string {
 	}
 	return id.String()
 }
-
-// shardsOf lists a cell's shards, with the directory if the cell holds it.
-func shardsOf(spec cluster.Spec, cell cluster.CellID) []cluster.ShardID {
-	var shards []cluster.ShardID
-	for s := uint32(cell); s < spec.Shards; s += uint32(spec.Cells) {
-		shards = append(shards, cluster.ShardID(s))
-	}
-	if spec.CellOf(cluster.DirectoryShard) == cell {
-		shards = append(shards, cluster.DirectoryShard)
-	}
-	return shards
-}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/disk"
+	"github.com/spotkv/spotkv/internal/node"
 	"github.com/spotkv/spotkv/internal/rows"
 	"github.com/spotkv/spotkv/internal/wire"
 )
@@ -24,13 +25,6 @@ var ErrBusy = errors.New("the source is busy")
 
 // ErrRefused means that a source answered, but has no such copy to give.
 var ErrRefused = errors.New("the source refused")
-
-// Image is a shard as a source serves it.
-type Image struct {
-	State []byte
-	Span  rows.Span
-	Rows  disk.Snapshot
-}
 
 // Sink takes the rows of a copy as they arrive, in order. It must keep neither slice.
 type Sink interface {
@@ -57,7 +51,7 @@ type Options struct {
 	// Stage starts a table for a copy that is arriving.
 	Stage func() Table
 	// Open returns a shard for a copy that is leaving. It may block.
-	Open func(wire.CopyRequest) (Image, error)
+	Open func(wire.CopyRequest) (node.Image, error)
 }
 
 // Service fetches and serves a node's copies. It implements node.Copier.

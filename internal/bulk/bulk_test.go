@@ -68,8 +68,8 @@ func options(linkRate int64) Options {
 		Post:  func(f func()) { f() },
 		Span:  func(cluster.ShardID) rows.Span { return testSpan },
 		Stage: func() Table { return &table{} },
-		Open: func(r wire.CopyRequest) (Image, error) {
-			return Image{State: []byte("state"), Rows: source{count: int(r.Shard)}}, nil
+		Open: func(r wire.CopyRequest) (node.Image, error) {
+			return node.Image{State: []byte("state"), Rows: source{count: int(r.Shard)}}, nil
 		},
 	}
 }
@@ -241,7 +241,9 @@ func TestBadCopiesFail(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			sender := options(0)
 			c.source.count = 50
-			sender.Open = func(wire.CopyRequest) (Image, error) { return Image{State: []byte("state"), Rows: c.source}, c.open }
+			sender.Open = func(wire.CopyRequest) (node.Image, error) {
+				return node.Image{State: []byte("state"), Rows: c.source}, c.open
+			}
 			r := newRig(t, options(0), sender)
 			r.wrap = func(conn net.Conn) net.Conn { return &faulty{Conn: conn, fault: c.fault} }
 			o := <-r.start(0, 50, normal)
@@ -289,7 +291,7 @@ func TestPathFindsAThinLink(t *testing.T) {
 
 func FuzzStream(f *testing.F) {
 	var stream bytes.Buffer
-	if _, err := writeStream(&stream, Image{State: []byte("state"), Rows: source{count: 2}}); err != nil {
+	if _, err := writeStream(&stream, node.Image{State: []byte("state"), Rows: source{count: 2}}); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(stream.Bytes())

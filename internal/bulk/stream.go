@@ -11,6 +11,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/codec"
 	"github.com/spotkv/spotkv/internal/eval"
+	"github.com/spotkv/spotkv/internal/node"
 	"github.com/spotkv/spotkv/internal/rows"
 )
 
@@ -20,7 +21,7 @@ import (
 const maxStateBytes = 1 << 30
 
 // writeStream returns how many rows it wrote.
-func writeStream(w io.Writer, image Image) (count int64, err error) {
+func writeStream(w io.Writer, image node.Image) (count int64, err error) {
 	var length []byte
 	field := func(b []byte) bool {
 		length = codec.AppendUints(length[:0], uint64(len(b)))

@@ -70,6 +70,18 @@ func (s Spec) CellOf(shard ShardID) CellID {
 	return CellID(uint32(shard) % uint32(s.Cells))
 }
 
+// ShardsIn lists a cell's data shards in order, and then the directory if it is there.
+func (s Spec) ShardsIn(cell CellID) []ShardID {
+	var shards []ShardID
+	for shard := uint32(cell); shard < s.Shards; shard += uint32(s.Cells) {
+		shards = append(shards, ShardID(shard))
+	}
+	if cell == s.CellOf(DirectoryShard) {
+		shards = append(shards, DirectoryShard)
+	}
+	return shards
+}
+
 // Has reports whether the cluster has such a shard.
 func (s Spec) Has(shard ShardID) bool {
 	return uint32(shard) < s.Shards || (shard == DirectoryShard && s.Shards > 0)

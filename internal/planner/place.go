@@ -52,7 +52,7 @@ func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, p
 		}
 	}
 
-	shards := shardsOf(spec, cell)
+	shards := spec.ShardsIn(cell)
 	placements := make([]Placement, 0, len(shards))
 	perSet := max(len(shards)*cluster.Copies/max(len(machines)*perMachine, 1), 1)
 	var set []*founder

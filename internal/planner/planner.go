@@ -87,24 +87,12 @@ func New(spec cluster.Spec, cell cluster.CellID, self cluster.NodeID, rnd *rand.
 	p.byID = map[cluster.NodeID]*machine{}
 	p.routes.epoch = rnd.Uint64() | 1
 	p.repairs.line = btree.NewBTreeGOptions(ticket.before, btree.Options{NoLocks: true})
-	ids := shardsOf(spec, cell)
+	ids := spec.ShardsIn(cell)
 	p.shards = make([]shard, len(ids))
 	for i, id := range ids {
 		p.shards[i].id, p.shards[i].index = id, uint(i)
 	}
 	return p
-}
-
-// shardsOf lists a cell's shards, the directory last.
-func shardsOf(spec cluster.Spec, cell cluster.CellID) []cluster.ShardID {
-	var ids []cluster.ShardID
-	for id := uint32(cell); id < spec.Shards; id += uint32(spec.Cells) {
-		ids = append(ids, cluster.ShardID(id))
-	}
-	if cell == spec.CellOf(cluster.DirectoryShard) {
-		ids = append(ids, cluster.DirectoryShard)
-	}
-	return ids
 }
 
 // shard returns nil for a shard that is not this cell's.

@@ -2,8 +2,8 @@ package report
 
 import (
 	"fmt"
-	"time"
 
+	"github.com/spotkv/spotkv/internal/latency"
 	"github.com/spotkv/spotkv/internal/traffic"
 )
 
@@ -40,14 +40,14 @@ func (r *Report) Judge(limits Limits) {
 	if limits.ClientErrors != nil {
 		r.judge("Client errors", when(h.Operations > 0, h.ClientErrors), float64(*limits.ClientErrors), "")
 	}
-	r.judgeIfSet("Longest stall of any shard", when(h.Operations > 0, h.StallMillis), millis(limits.Stall), "ms")
+	r.judgeIfSet("Longest stall of any shard", when(h.Operations > 0, h.StallMillis), latency.Millis(limits.Stall), "ms")
 	for _, side := range h.sides() {
 		if side.Overall.Count == 0 && h.Operations > 0 {
 			continue // the workload has none
 		}
 		ran := side.Overall.Count > 0
-		r.judgeIfSet("Worst 10 s p99, "+side.name, when(ran, side.Worst.P99), millis(limits.P99), "ms")
-		r.judgeIfSet("Worst 10 s p99.9, "+side.name, when(ran, side.Worst.P999), millis(limits.P999), "ms")
+		r.judgeIfSet("Worst 10 s p99, "+side.name, when(ran, side.Worst.P99), latency.Millis(limits.P99), "ms")
+		r.judgeIfSet("Worst 10 s p99.9, "+side.name, when(ran, side.Worst.P999), latency.Millis(limits.P999), "ms")
 		r.judgeIfSet("Worst 10 s p99 over the calm's, "+side.name, ratio(&side.Worst.P99, side.Calm.P99), limits.P99OverCalm, "×")
 	}
 	r.judgeIfSet("Time back to five copies", h.FiveCopiesSeconds, limits.FiveCopies.Seconds(), "s")
@@ -89,8 +89,6 @@ func ratio(value *float64, base float64) *float64 {
 	}
 	return new(*value / base)
 }
-
-func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
 
 // MeasuredText returns the measured value with its unit.
 func (v Verdict) MeasuredText() string {

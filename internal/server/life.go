@@ -188,7 +188,7 @@ func (l *life) deliver(f *wire.Frame) {
 }
 
 // openCopy asks the node for a shard, from another goroutine.
-func (l *life) openCopy(request wire.CopyRequest) (bulk.Image, error) {
+func (l *life) openCopy(request wire.CopyRequest) (node.Image, error) {
 	var image node.Image
 	err := errors.New("the node has stopped")
 	opened := make(chan struct{})
@@ -200,5 +200,5 @@ func (l *life) openCopy(request wire.CopyRequest) (bulk.Image, error) {
 	case <-opened:
 	case <-l.ended:
 	}
-	return bulk.Image{State: image.State, Span: image.Span, Rows: image.Rows}, err
+	return image, err
 }
