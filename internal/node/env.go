@@ -20,6 +20,7 @@ import (
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/disk"
 	"github.com/spotkv/spotkv/internal/eval"
+	"github.com/spotkv/spotkv/internal/replica"
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
@@ -50,6 +51,9 @@ type Copier interface {
 	// if cancelled. It gives up by itself on a source that has fallen silent.
 	Fetch(source cluster.Machine, request wire.CopyRequest, done func(Copy, error)) (cancel func())
 }
+
+// Image is a fixed view of a replica. Its receiver must close its rows.
+type Image = replica.Image
 
 // Copy is a shard as it arrived from another node.
 type Copy struct {

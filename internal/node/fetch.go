@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -18,7 +17,6 @@ const (
 	fetchExpiry = 8 * replica.FetchInterval
 	// fetchRetry is the pause after every source has refused or failed.
 	fetchRetry = 20 * time.Millisecond
-	never      = time.Duration(1<<63 - 1)
 )
 
 // fetches is the node's queue of copies to receive.
@@ -35,17 +33,6 @@ type fetch struct {
 	// cancel is nil unless the copy is under way.
 	cancel    func()
 	cancelled bool
-}
-
-// Image is a fixed view of a replica. Its receiver must close its rows.
-type Image = replica.Image
-
-// OpenCopy serves another node's request for a copy.
-func (n *Node) OpenCopy(request wire.CopyRequest) (Image, error) {
-	if n.host == nil || request.Cluster != n.spec.ID || request.Source != n.Self().ID {
-		return Image{}, errors.New("the copy was asked of another node")
-	}
-	return n.host.Image(request.Shard, request.MinIndex)
 }
 
 // onFetch queues a copy, or brings its order up to date.

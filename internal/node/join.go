@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -19,8 +18,6 @@ const (
 	// Any member visits a seed once in so many of those intervals. That is how
 	// seeds replaced by empty nodes find the cluster again.
 	visitSeedEvery = 20
-	// waitingFor is how long a machine counts as waiting after its last Join.
-	waitingFor = 2 * time.Second
 	// foundingFor is how long the founders are remembered, for any that missed the news.
 	foundingFor = 10 * time.Minute
 	// leaveToFounderFor is how long other nodes leave it to the founding seed to
@@ -36,22 +33,6 @@ type joining struct {
 	// founders are those of this cell, or on the founding seed those of all.
 	founders []cluster.Machine
 	founded  time.Duration
-}
-
-type applicant struct {
-	cluster.Machine
-	asked time.Duration
-}
-
-// applicants returns this machine and those that wait with it.
-func (n *Node) applicants() []cluster.Machine {
-	j := &n.joining
-	j.waiting = slices.DeleteFunc(j.waiting, func(a applicant) bool { return n.now.Mono-a.asked > waitingFor })
-	machines := []cluster.Machine{n.Self()}
-	for _, a := range j.waiting {
-		machines = append(machines, a.Machine)
-	}
-	return machines
 }
 
 func (n *Node) tickJoin() time.Duration {
@@ -108,68 +89,6 @@ func (n *Node) receiveUnjoined(f *wire.Frame) {
 			n.create(f.From, c.Spec)
 		}
 	}
-}
-
-func (n *Node) noteApplicants(machines []cluster.Machine) {
-	j := &n.joining
-	for _, m := range machines {
-		// A new node at an address has taken the place of the one before.
-		i := slices.IndexFunc(j.waiting, func(a applicant) bool { return a.ID == m.ID || a.Addr == m.Addr })
-		switch {
-		case m.ID == 0 || m.ID == n.Self().ID || m.Addr == n.Self().Addr:
-		case i < 0:
-			j.waiting = append(j.waiting, applicant{m, n.now.Mono})
-		case m.Version >= j.waiting[i].Version:
-			j.waiting[i] = applicant{m, n.now.Mono}
-		}
-	}
-}
-
-// create founds a cluster of the machines that are waiting.
-func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
-	founders := n.applicants()
-	err := spec.Validate()
-	if err == nil && spec.ID == 0 {
-		err = errors.New("a cluster needs an id")
-	}
-	if err == nil {
-		err = planner.Found(spec, founders)
-	}
-	if err != nil {
-		n.done(operator, 0, err)
-		return
-	}
-	n.spec = spec
-	for cell := range cluster.CellID(spec.Cells) {
-		n.directory.atlas = append(n.directory.atlas, n.summarize(cell, founders))
-	}
-	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == n.Self().ID })]
-	n.onWelcome(n.foundingWelcome(founders, self.Cell))
-	n.joining.founders = founders
-	n.save(func() {
-		for _, m := range founders {
-			if m.ID != self.ID {
-				n.out.Control(m.Contact(), n.foundingWelcome(founders, m.Cell))
-			}
-		}
-		n.done(operator, 0, nil)
-	})
-}
-
-func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluster.CellSummary {
-	p := planner.New(n.spec, cell, n.Self().ID, n.env.Rand)
-	p.Advance(n.now.Mono, n.time)
-	machines := make([]planner.Machine, len(founders))
-	for i, m := range founders {
-		machines[i].Machine = m
-	}
-	p.SetMachines(machines)
-	return p.Summary()
-}
-
-func (n *Node) foundingWelcome(founders []cluster.Machine, cell cluster.CellID) *wire.Welcome {
-	inCell := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
-	return &wire.Welcome{Spec: n.spec, Cell: cell, Atlas: n.directory.atlas, Machines: inCell, Founding: true}
 }
 
 // onJoin gives a machine its cell.

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
@@ -10,6 +12,9 @@ import (
 	"github.com/spotkv/spotkv/internal/roster"
 	"github.com/spotkv/spotkv/internal/wire"
 )
+
+// never is the time to wake for work that nothing has asked for.
+const never = time.Duration(math.MaxInt64)
 
 // Node is one node's logic. See the package comment for how to drive it.
 type Node struct {
@@ -153,6 +158,14 @@ func (n *Node) receiveControl(h *wire.Header, c wire.Control) {
 	default:
 		n.receiveCommand(h.From, c)
 	}
+}
+
+// OpenCopy serves another node's request for a copy.
+func (n *Node) OpenCopy(request wire.CopyRequest) (Image, error) {
+	if n.host == nil || request.Cluster != n.spec.ID || request.Source != n.Self().ID {
+		return Image{}, errors.New("the copy was asked of another node")
+	}
+	return n.host.Image(request.Shard, request.MinIndex)
 }
 
 // send sends a control message to any node, this one included.

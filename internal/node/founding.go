@@ -1,0 +1,95 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/planner"
+	"github.com/spotkv/spotkv/internal/wire"
+)
+
+// Until there is a cluster, machines wait at a seed. An operator's Create makes
+// them its founders, and each then enters its cell as any machine that joins does.
+
+// waitingFor is how long a machine counts as waiting after its last Join.
+const waitingFor = 2 * time.Second
+
+type applicant struct {
+	cluster.Machine
+	asked time.Duration
+}
+
+// applicants returns this machine and those that wait with it.
+func (n *Node) applicants() []cluster.Machine {
+	j := &n.joining
+	j.waiting = slices.DeleteFunc(j.waiting, func(a applicant) bool { return n.now.Mono-a.asked > waitingFor })
+	machines := []cluster.Machine{n.Self()}
+	for _, a := range j.waiting {
+		machines = append(machines, a.Machine)
+	}
+	return machines
+}
+
+func (n *Node) noteApplicants(machines []cluster.Machine) {
+	j := &n.joining
+	for _, m := range machines {
+		// A new node at an address has taken the place of the one before.
+		i := slices.IndexFunc(j.waiting, func(a applicant) bool { return a.ID == m.ID || a.Addr == m.Addr })
+		switch {
+		case m.ID == 0 || m.ID == n.Self().ID || m.Addr == n.Self().Addr:
+		case i < 0:
+			j.waiting = append(j.waiting, applicant{m, n.now.Mono})
+		case m.Version >= j.waiting[i].Version:
+			j.waiting[i] = applicant{m, n.now.Mono}
+		}
+	}
+}
+
+// create founds a cluster of the machines that are waiting.
+func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
+	founders := n.applicants()
+	err := spec.Validate()
+	if err == nil && spec.ID == 0 {
+		err = errors.New("a cluster needs an id")
+	}
+	if err == nil {
+		err = planner.Found(spec, founders)
+	}
+	if err != nil {
+		n.done(operator, 0, err)
+		return
+	}
+	n.spec = spec
+	for cell := range cluster.CellID(spec.Cells) {
+		n.directory.atlas = append(n.directory.atlas, n.summarize(cell, founders))
+	}
+	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == n.Self().ID })]
+	n.onWelcome(n.foundingWelcome(founders, self.Cell))
+	n.joining.founders = founders
+	n.save(func() {
+		for _, m := range founders {
+			if m.ID != self.ID {
+				n.out.Control(m.Contact(), n.foundingWelcome(founders, m.Cell))
+			}
+		}
+		n.done(operator, 0, nil)
+	})
+}
+
+func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluster.CellSummary {
+	p := planner.New(n.spec, cell, n.Self().ID, n.env.Rand)
+	p.Advance(n.now.Mono, n.time)
+	machines := make([]planner.Machine, len(founders))
+	for i, m := range founders {
+		machines[i].Machine = m
+	}
+	p.SetMachines(machines)
+	return p.Summary()
+}
+
+func (n *Node) foundingWelcome(founders []cluster.Machine, cell cluster.CellID) *wire.Welcome {
+	inCell := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
+	return &wire.Welcome{Spec: n.spec, Cell: cell, Atlas: n.directory.atlas, Machines: inCell, Founding: true}
+}
