@@ -79,3 +79,29 @@ func ChooseCell(atlas cluster.Atlas, m *cluster.Machine) cluster.CellID {
 	}
 	return cluster.CellID(best)
 }
+
+// maxContacts is how many of a cell's machines its summary names.
+const maxContacts = 5
+
+// Summary returns the cell's row for the directory. A brief silence does not change it.
+func (p *Planner) Summary() cluster.CellSummary {
+	summary := cluster.CellSummary{Cell: p.cell, Pools: map[cluster.PoolID]int{}}
+	// Contacts are on-demand machines, then one of each spot pool, then the rest.
+	var ranks [3][]cluster.Contact
+	for _, m := range p.machines {
+		if !m.listed || m.cond >= leaving {
+			continue
+		}
+		rank := 2
+		if m.OnDemand {
+			rank = 0
+		} else if summary.Pools[m.Pool] == 0 {
+			rank = 1
+		}
+		ranks[rank] = append(ranks[rank], m.Contact())
+		summary.Pools[m.Pool]++
+	}
+	contacts := slices.Concat(ranks[:]...)
+	summary.Contacts = contacts[:min(len(contacts), maxContacts)]
+	return summary
+}

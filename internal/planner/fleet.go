@@ -24,6 +24,8 @@ const (
 	// A pool is under a wave while it has lost waveLosses machines within waveMemory.
 	waveLosses = 2
 	waveMemory = time.Minute
+	// forgetAfter is the silence after which an empty machine is taken to be gone.
+	forgetAfter = time.Minute
 	// defaultLinkRate, 1 Gbit/s, stands in for a rate that a machine does not state.
 	defaultLinkRate = 125e6
 )
@@ -253,6 +255,21 @@ func (p *Planner) findWaves() {
 	for _, g := range p.groups {
 		g.shaken = !g.onDemand && g.family != 0 && slices.ContainsFunc(waves, func(w site) bool { return w.family == g.family })
 	}
+}
+
+// Forgettable returns the machines to mark as gone: those that have long been
+// silent, or are silent past their deadline, and that no shard names.
+func (p *Planner) Forgettable() []cluster.NodeID {
+	if p.known < len(p.shards) {
+		return nil
+	}
+	var ids []cluster.NodeID
+	for _, m := range p.machines {
+		if m.listed && !m.Gone && m.replicas == 0 && m.silent() && (p.now-m.SilentSince >= forgetAfter || p.overdue(m)) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
 }
 
 func (p *Planner) overdue(m *machine) bool { return m.Doomed() && m.Deadline <= p.agreed }

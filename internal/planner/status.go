@@ -12,12 +12,9 @@ import (
 
 const (
 	maxTroubles = 20
-	maxContacts = 5
 	// successionTime is how long a report stands after its leader has resigned. A
 	// handover takes milliseconds, but the two leaders report separately.
 	successionTime = 250 * time.Millisecond
-	// forgetAfter is the silence after which an empty machine is taken to be gone.
-	forgetAfter = time.Minute
 )
 
 // state is what a shard can do, the worst first.
@@ -173,41 +170,3 @@ func (p *Planner) placeable(s *shard) bool {
 }
 
 func (m *machine) name() string { return cmp.Or(m.Name, m.ID.String()) }
-
-// Forgettable returns the machines to mark as gone: those that have long been
-// silent, or are silent past their deadline, and that no shard names.
-func (p *Planner) Forgettable() []cluster.NodeID {
-	if p.known < len(p.shards) {
-		return nil
-	}
-	var ids []cluster.NodeID
-	for _, m := range p.machines {
-		if m.listed && !m.Gone && m.replicas == 0 && m.silent() && (p.now-m.SilentSince >= forgetAfter || p.overdue(m)) {
-			ids = append(ids, m.ID)
-		}
-	}
-	return ids
-}
-
-// Summary returns the cell's row for the directory. A brief silence does not change it.
-func (p *Planner) Summary() cluster.CellSummary {
-	summary := cluster.CellSummary{Cell: p.cell, Pools: map[cluster.PoolID]int{}}
-	// Contacts are on-demand machines, then one of each spot pool, then the rest.
-	var ranks [3][]cluster.Contact
-	for _, m := range p.machines {
-		if !m.listed || m.cond >= leaving {
-			continue
-		}
-		rank := 2
-		if m.OnDemand {
-			rank = 0
-		} else if summary.Pools[m.Pool] == 0 {
-			rank = 1
-		}
-		ranks[rank] = append(ranks[rank], m.Contact())
-		summary.Pools[m.Pool]++
-	}
-	contacts := slices.Concat(ranks[:]...)
-	summary.Contacts = contacts[:min(len(contacts), maxContacts)]
-	return summary
-}
