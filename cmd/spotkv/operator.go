@@ -1,9 +1,6 @@
 package main
 
 import (
-	"encoding/json"
-	"os"
-
 	"github.com/spotkv/spotkv/internal/admin"
 )
 
@@ -15,9 +12,3 @@ type operatorFlags struct {
 }
 
 func (f *operatorFlags) connect() (*admin.Client, error) { return admin.Connect(f.Seed, f.SecretFile) }
-
-func printIndented(v any) error {
-	encoder := json.NewEncoder(os.Stdout)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(v)
-}

@@ -86,8 +86,6 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 	return sim.Stop()
 }
 
-func printLine(text string) { fmt.Println(text) }
-
 // share divides an amount for each processor of this box among the spot nodes.
 func (c *simUpCommand) share(perProcessor, least, most int) int {
 	return min(max(perProcessor*runtime.NumCPU()/max(c.Nodes, 1), least), most)
