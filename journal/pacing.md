@@ -11,7 +11,7 @@ sending to the same receiver. So the receiver grants each chunk.
 `BenchmarkShaped` (the command is in `docs/copies.md`): four copies at a time into each receiver, and a request every 2 ms,
 through one `tbf` queue of up to 100 ms. "Fixed" pins the path's rate at its ceiling, leaving 90% of the stated link;
 "unpaced" also lifts that and the window. One run of 3 s each, the three variants side by side in their own namespaces,
-on a machine with a load of 30 to 58 on 32 cores. Cells are the share of the link that carried rows, and the requests' p99.
+on a machine with a load of 30 to 58 on 32 cores. Chunks were then 1.5 ms of the link. Cells are the share of the link that carried rows, and the requests' p99.
 
 | Link, Mbit/s | Unpaced | Fixed | Adaptive |
 |---|---|---|---|
@@ -30,11 +30,22 @@ stated rate is the ceiling, and delay lowers it. Where the ceiling was right, ad
 Part of that is the slow start, which a 3 s run overstates; the rest, and the p99 at that speed, we did not separate from
 the machine's load.
 
+## What whole clusters changed
+
+The benchmark has two ends on one box. Three rules came from larger runs, and the table above was not measured again after them.
+
+| Seen | Change |
+|---|---|
+| Forty nodes in a wave filled 22 cores. Each chunk wakes several threads | Chunks went from 1.5 to 6 ms, and a sender lets 3 copies stand ahead of a new one, not 6. The price is that a request may wait that long behind a chunk. Other savings went into the same commit (`136f4ec`), so this one has no figure of its own |
+| On separate machines one near source set its zone's shortest round trip. The other sources' distance passed for a queue, and their copies slowed to a crawl | Each connection keeps its own shortest trip, and up to 4 ms of its excess over the zone's is forgiven. The bound matters, since a connection that opens behind a standing queue would otherwise take it all for distance |
+| In a cell short of processors, delay need never let up, and the rate could sink to 16 KiB/s | Where the link's rate is stated, a path keeps a 32nd of its ceiling |
+
 ## Choices that were reasoned, not measured
 
-- **Round trips, not one-way delay.** They need no common clock, so one shortest trip serves a whole zone, and a copy that
-  starts behind a standing queue does not take that queue for the baseline.
+- **Round trips, not one-way delay.** They need no common clock, so trips from a zone's sources compare, and a copy that
+  starts behind a standing queue does not take that queue for the baseline. We first assumed that one shortest trip would
+  do for a whole zone, which was wrong.
 - **The best trip of a round.** A busy processor delays some chunks; a queue delays them all.
 - **Requests are subtracted from the ceiling.** On a 20 Mbit/s link they take about as much as the 10% left free.
-- **Unused grants are refunded.** A 100 KB copy is under three chunks at 200 Mbit/s, so the last one matters.
+- **Unused grants are refunded.** A 100 KB copy is less than one chunk at 200 Mbit/s, so the last one matters.
 - **Urgent copies bear more delay.** On a shared link they then crowd out other nodes' copies with no coordination.

@@ -56,3 +56,9 @@ system calls. Reading and writing clients with raw system calls, as the transpor
 
 Writing replies on the dispatcher's goroutine would save a hand-off, but put every client's system calls on one core.
 It was not tried.
+
+## A read of the connection's own write
+
+On hot keys a deep pipeline mixes `SET`s and `GET`s in one run, so the `GET`s' replies were stored in the log of five
+replicas, and such a pipeline was slower than single requests. The gateway now answers a `GET` that follows a small, plain `SET` in the same
+call by itself. The table above is from before that.
