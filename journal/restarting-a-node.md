@@ -4,7 +4,7 @@
 
 A node had two ways to stop. SIGTERM is a reclamation notice, so it moves every replica away; and systemd sends SIGTERM
 for a restart too. A rolling upgrade would have copied the whole store twice, off each machine and back: 80 TB for
-Larkfield. SIGKILL moves nothing, but the node's shards wait for an election.
+2,000 nodes of 20 GB. SIGKILL moves nothing, but the node's shards wait for an election.
 
 ## Options
 

@@ -51,7 +51,6 @@ type Planner struct {
 	spec cluster.Spec
 	cell cluster.CellID
 	self cluster.NodeID
-	rnd  *rand.Rand
 
 	now, started time.Duration
 	agreed       cluster.Millis
@@ -83,7 +82,7 @@ type sentOrder struct {
 
 // New returns a planner that knows nothing of its cell yet.
 func New(spec cluster.Spec, cell cluster.CellID, self cluster.NodeID, rnd *rand.Rand) *Planner {
-	p := &Planner{spec: spec, cell: cell, self: self, rnd: rnd}
+	p := &Planner{spec: spec, cell: cell, self: self}
 	p.byID = map[cluster.NodeID]*machine{}
 	p.routes.epoch = rnd.Uint64() | 1
 	p.repairs.line = btree.NewBTreeGOptions(ticket.before, btree.Options{NoLocks: true})

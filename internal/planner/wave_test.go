@@ -9,7 +9,7 @@ import (
 // needs 40 s for a machine's 500 replicas.
 var forty = layout{pools: []int{10, 4, 4, 4, 4, 4, 4, 3, 3}, onDemand: 5, shards: 4000, bytes: mb / 5, linkRate: 20 * mbit}
 
-// larkfield is one cell of the fleet that the design is for.
+// larkfield is one cell of the fleet in scenarios/larkfield.yaml.
 var larkfield = layout{pools: []int{32, 9, 9, 9, 9, 9, 9, 9, 9, 8, 8, 8}, onDemand: 4, shards: 12500, bytes: 40 * mb, linkRate: 1000 * mbit}
 
 // dozen is the smallest fleet that can lose a pool.
