@@ -7,15 +7,20 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 )
 
 // maxItemBytes bounds an answer from a metadata service.
 const maxItemBytes = 256 << 10
+
+// removedStates are the targets of an Auto Scaling group that end or stop a machine.
+var removedStates = []string{"Terminated", "Warmed:Terminated", "Warmed:Stopped", "Warmed:Hibernated"}
 
 type amazon struct{ client *imds.Client }
 
@@ -23,11 +28,17 @@ type amazon struct{ client *imds.Client }
 func AWS(url string) Provider {
 	return amazon{imds.New(imds.Options{
 		Endpoint:          url,
+		HTTPClient:        unproxied(),
 		ClientEnableState: imds.ClientEnabled,
 		// With the fallback, one slow answer turns tokens off for good.
 		EnableFallback: aws.FalseTernary,
 		Retryer:        aws.NopRetryer{}, // the next poll is the retry
 	})}
+}
+
+// unproxied is the library's own client, which would otherwise obey HTTP_PROXY.
+func unproxied() *awshttp.BuildableClient {
+	return awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) { t.Proxy = nil })
 }
 
 func (a amazon) get(ctx context.Context, path string) (item string, found bool, err error) {
@@ -70,10 +81,12 @@ func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
 	switch {
 	case err != nil:
 		return word, err
-	case strings.TrimSpace(state) != "Terminated":
+	case !slices.Contains(removedStates, strings.TrimSpace(state)):
 		word.Doomed, word.Deadline = false, time.Time{}
 	case !word.Doomed:
 		word.Doomed, word.Deadline = true, time.Now().Add(longestNotice)
+	default:
+		word.Deadline = renewed(word.Deadline)
 	}
 	hint, found, err := a.get(ctx, "events/recommendations/rebalance")
 	if err == nil {

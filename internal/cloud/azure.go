@@ -64,6 +64,7 @@ func (a *azure) Poll(ctx context.Context, last Word) (Word, error) {
 			continue
 		}
 		deadline, _ := time.Parse(time.RFC1123, e.NotBefore) // empty once it has started
+		deadline = renewed(deadline)
 		if !word.Doomed || deadline.Before(word.Deadline) {
 			word = Word{Doomed: true, Deadline: deadline}
 		}

@@ -28,6 +28,15 @@ type Word struct {
 	Hint string
 }
 
+// renewed moves a deadline that has passed up to now. It is for one that is only
+// the earliest time, so that outliving it is not taken for a false alarm.
+func renewed(deadline time.Time) time.Time {
+	if now := time.Now(); deadline.Before(now) {
+		return now
+	}
+	return deadline
+}
+
 // Provider is one cloud's metadata service.
 type Provider interface {
 	// Poll returns the latest word. What it fails to learn stays as in last, so

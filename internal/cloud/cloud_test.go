@@ -142,7 +142,6 @@ func TestAzure(t *testing.T) {
 	expectPlace(t, p, Place{"Standard_D8s_v5", "Standard_Ds_v5", "westus-2"})
 	for event, want := range map[string]Word{
 		`"Preempt","Resources":["vm1"],"NotBefore":"Wed, 02 Jan 2030 12:00:00 GMT"`: noon,
-		`"Preempt","Resources":["vm1"],"NotBefore":""`:                              {Doomed: true},
 		`"Preempt","Resources":["vm2"]`:                                             {},
 		`"Freeze","Resources":["vm1"]`:                                              {},
 	} {
@@ -199,4 +198,38 @@ func TestNoticeWithoutATimeOutlastsTheFalseAlarmDelay(t *testing.T) {
 			t.Errorf("reminded for %v", held)
 		}
 	})
+}
+
+func TestOutlivingAnEarliestTimeIsNoFalseAlarm(t *testing.T) {
+	aws := func(state string) Provider {
+		return AWS(serve(t, &mock{header: "X-Aws-Ec2-Metadata-Token", value: "token", items: map[string]string{
+			"/latest/meta-data/autoscaling/target-lifecycle-state": state,
+		}}))
+	}
+	azure := func(notBefore string) Provider {
+		return Azure(serve(t, &mock{header: "Metadata", value: "true", items: map[string]string{
+			"/metadata/instance/compute": `{"name":"vm1"}`,
+			"/metadata/scheduledevents":  `{"Events":[{"EventType":"Preempt","Resources":["vm1"],"NotBefore":"` + notBefore + `"}]}`,
+		}}))
+	}
+	for name, p := range map[string]Provider{
+		"group":          aws("Terminated"),
+		"warm pool":      aws("Warmed:Stopped"),
+		"gcp":            GCP(serve(t, &mock{header: "Metadata-Flavor", value: "Google", items: map[string]string{"/computeMetadata/v1/instance/preempted": "TRUE"}})),
+		"azure, late":    azure("Mon, 11 Apr 2022 22:26:58 GMT"),
+		"azure, started": azure(""),
+	} {
+		before := time.Now()
+		word, err := p.Poll(t.Context(), Word{Doomed: true, Deadline: before.Add(-time.Minute)})
+		if err != nil || !word.Doomed || word.Deadline.Before(before) || word.Deadline.After(time.Now()) {
+			t.Errorf("%s: %+v and %v", name, word, err)
+		}
+	}
+}
+
+// Go never sends loopback traffic to a proxy, so a mock could not show this.
+func TestMetadataIsNotAskedThroughAProxy(t *testing.T) {
+	if unproxied().GetTransport().Proxy != nil || direct.Transport.(*http.Transport).Proxy != nil {
+		t.Fatal("a client obeys HTTP_PROXY")
+	}
 }

@@ -58,7 +58,7 @@ func (g google) Poll(ctx context.Context, last Word) (Word, error) {
 	case preempted != "TRUE":
 		return last, fmt.Errorf("preempted is %.40q", preempted)
 	case last.Doomed:
-		return last, nil
+		return Word{Doomed: true, Deadline: renewed(last.Deadline)}, nil
 	}
 	return Word{Doomed: true, Deadline: time.Now().Add(gcpNotice - pollInterval)}, nil
 }
