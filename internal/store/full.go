@@ -25,6 +25,7 @@ type patientFS struct {
 	vfs.FS
 	stopped <-chan struct{}
 	log     *slog.Logger
+	onFull  func()
 	warned  atomic.Int64 // in Unix seconds
 }
 
@@ -36,6 +37,7 @@ func (p *patientFS) retry(try func() error) error {
 		if !isFull(err) {
 			return err
 		}
+		p.onFull()
 		if now := time.Now().Unix(); now-p.warned.Load() >= 10 {
 			p.warned.Store(now)
 			p.log.Warn("the disk is full; waiting for space", "error", err)
@@ -91,6 +93,7 @@ func (f *patientFile) Write(b []byte) (written int, err error) {
 	if !f.expendable {
 		err = f.fs.retry(write)
 	} else if err = write(); isFull(err) {
+		f.fs.onFull()
 		pause(f.fs.stopped, fullPause) // Pebble starts it again at once
 	}
 	return written, err

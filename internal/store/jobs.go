@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,29 +37,9 @@ type job struct {
 	// An install or drop replaces a span by a table, or by nothing.
 	span  *rows.Span
 	table *Table
+	drop  bool
 	// How the span's old rows go, if it has any.
 	excise, tombstone bool
-}
-
-type jobQueue struct {
-	mu      sync.Mutex
-	waiting []*job
-	wake    chan struct{}
-}
-
-func (q *jobQueue) push(j *job) {
-	q.mu.Lock()
-	q.waiting = append(q.waiting, j)
-	q.mu.Unlock()
-	signal(q.wake)
-}
-
-func (q *jobQueue) takeAll() []*job {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	jobs := q.waiting
-	q.waiting = nil
-	return jobs
 }
 
 // Checkpoint implements disk.Disk.
@@ -85,7 +64,8 @@ func (s *Store) Install(shard cluster.ShardID, span rows.Span, state []byte, sta
 
 // Drop implements disk.Disk.
 func (s *Store) Drop(shard cluster.ShardID, span rows.Span, done func()) {
-	s.jobs.push(&job{done: done, span: &span, own: []ownRow{{key: stateKey(shard), deleted: true}}})
+	s.reserve.drops.Add(1)
+	s.jobs.push(&job{done: done, drop: true, span: &span, own: []ownRow{{key: stateKey(shard), deleted: true}}})
 }
 
 // SaveIdentity implements disk.Disk.
@@ -113,8 +93,11 @@ func (s *Store) work() {
 				return
 			}
 			s.options.Post(func() {
-				s.view.release()
+				s.renewView()
 				for _, j := range group {
+					if j.drop {
+						s.reserve.dropped()
+					}
 					if j.done != nil {
 						j.done()
 					}
@@ -136,7 +119,8 @@ func (s *Store) await(j *job) bool {
 	case <-s.stopped:
 		return false
 	}
-	for s.db.Metrics().Levels[0].Sublevels >= stallDepth {
+	// On a full disk compactions wait for the drops, which wait for this checkpoint.
+	for s.db.Metrics().Levels[0].Sublevels >= stallDepth && !s.reserve.needed.Load() {
 		if !pause(s.stopped, 10*time.Millisecond) {
 			return false
 		}
@@ -179,7 +163,7 @@ func (s *Store) chooseRemoval(v *view, j *job) {
 	}
 	size, err := s.db.EstimateDiskUsage(j.span.Lo, j.span.Hi)
 	v.ok(err)
-	j.excise = j.table != nil || size >= exciseBytes
+	j.excise = j.table != nil || size >= exciseBytes || s.reserve.needed.Load()
 	j.tombstone = !j.excise
 }
 

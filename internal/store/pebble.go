@@ -43,7 +43,7 @@ func (s *Store) openRows() error {
 				s.fail(fmt.Errorf("read %s: %w", info.Path, damage(info.Details)))
 			},
 			// The shared view would pin the tables that a compaction replaced.
-			CompactionEnd: func(pebble.CompactionInfo) { s.options.Post(s.view.release) },
+			CompactionEnd: func(pebble.CompactionInfo) { s.options.Post(s.renewView) },
 		},
 	}
 	o.TargetFileSizes[0], o.TargetFileSizes[1] = 16<<20, 16<<20

@@ -46,7 +46,9 @@ type Store struct {
 	tables  sstable.WriterOptions
 	log     *logWriter
 	view    view
-	jobs    jobQueue
+	jobs    queue[*job]
+	chores  queue[func()]
+	reserve reserve
 
 	stop    context.CancelFunc
 	stopped <-chan struct{}
@@ -68,8 +70,9 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	options.segmentBytes = cmp.Or(options.segmentBytes, defaultSegmentBytes)
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{dir: d, options: options, stop: stop, stopped: ctx.Done(), wedged: make(chan struct{})}
-	s.fs = &patientFS{FS: d.fs, stopped: s.stopped, log: options.Log}
-	s.jobs.wake = make(chan struct{}, 1)
+	s.fs = &patientFS{FS: d.fs, stopped: s.stopped, log: options.Log, onFull: s.reserve.onFull}
+	s.reserve.fs, s.reserve.path = d.fs, d.data(stagingName, reserveName)
+	s.jobs.wake, s.chores.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	var contents disk.Contents
 	if err := s.unlessWedged(func() (err error) { contents, err = s.open(); return err }); err != nil {
 		_ = s.Close() // the first error says more
@@ -79,6 +82,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	s.workers.Go(s.log.run)
 	s.workers.Go(s.log.keepSpare)
 	s.workers.Go(s.work)
+	s.workers.Go(s.tidy)
 	s.workers.Go(func() {
 		for pause(s.stopped, time.Second) {
 			s.measureFree()
@@ -134,6 +138,7 @@ func (s *Store) Close() error {
 			return nil
 		}
 		s.view.release()
+		s.doChores()
 		return s.db.Close()
 	})
 }
@@ -181,6 +186,7 @@ func (s *Store) measureFree() {
 	usage, err := s.fs.GetDiskUsage(s.dir.path)
 	if err == nil {
 		s.free.Store(int64(min(usage.AvailBytes, math.MaxInt64)))
+		s.reserve.refill(usage.AvailBytes)
 	}
 }
 

@@ -20,13 +20,14 @@ type Table struct {
 	writer  *sstable.Writer
 	options *sstable.WriterOptions
 	exists  bool
+	chores  *queue[func()]
 }
 
 // Stage starts a table for a copy that is arriving. It fails if the disk is full.
 func (s *Store) Stage() *Table { return s.newTable(s.dir.fs) }
 
 func (s *Store) newTable(fs vfs.FS) *Table {
-	return &Table{fs: fs, options: &s.tables, path: s.dir.data(stagingName, fmt.Sprintf("%d.sst", s.tableCount.Add(1)))}
+	return &Table{fs: fs, chores: &s.chores, options: &s.tables, path: s.dir.data(stagingName, fmt.Sprintf("%d.sst", s.tableCount.Add(1)))}
 }
 
 func (t *Table) write(add func(*sstable.Writer) error) error {
@@ -71,7 +72,7 @@ var _ disk.Staged = (*Table)(nil)
 func (t *Table) Discard() {
 	if _ = t.Finish(); t.exists {
 		t.exists = false
-		_ = t.fs.Remove(t.path)
+		t.chores.push(func() { _ = t.fs.Remove(t.path) })
 	}
 }
 

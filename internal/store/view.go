@@ -103,6 +103,15 @@ func (v *view) Close() error {
 	return v.err
 }
 
+// renewView has the next read see the latest rows. Closing an iterator takes
+// Pebble's main lock, which an excision holds while it reads the disk.
+func (s *Store) renewView() {
+	if old := s.view; old.points != nil {
+		s.view.points, s.view.idle = nil, nil
+		s.chores.push(old.release)
+	}
+}
+
 // Get implements rows.Reader.
 func (s *Store) Get(key []byte) ([]byte, bool) { return s.view.Get(key) }
 
