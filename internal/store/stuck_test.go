@@ -64,7 +64,7 @@ func TestHungDiskHoldsUpOnlyReads(t *testing.T) {
 	var hung, excising atomic.Bool
 	stuck, resume := make(chan struct{}), make(chan struct{})
 	noteStuck := sync.OnceFunc(func() { close(stuck) })
-	o := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	o := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
 		if excising.Load() && calledFrom("exciseTable") {
 			hung.Store(true)
 			noteStuck()
