@@ -12,9 +12,9 @@ import (
 
 const (
 	// chunkTime is how much of a link one chunk takes, and so the longest that a
-	// request waits behind a copy. From 175 Mbit/s on, maxChunkBytes makes it less.
+	// request waits behind a copy. From 260 Mbit/s on, maxChunkBytes makes it less.
 	// Each chunk wakes several threads, so smaller ones cost more than they save.
-	chunkTime     = 6 * time.Millisecond
+	chunkTime     = 4 * time.Millisecond
 	minChunkBytes = 1400
 	maxChunkBytes = 128 << 10
 
@@ -160,7 +160,8 @@ func (p *path) observe(now, trip, shortest time.Duration, bytes int, u wire.Urge
 	p.began, p.target, p.cost, p.samples = now, 0, 0, 0
 }
 
-// window bounds the bytes granted to one sender that have not yet arrived.
+// window bounds the bytes granted to one sender that have not yet arrived. Senders
+// that were held up deliver all theirs at once, and that burst queues at the receiver.
 func (p *path) window(rate float64) int {
-	return 2*chunkFor(rate) + int(rate*min(p.base, 200*time.Millisecond).Seconds())
+	return chunkFor(rate) + int(rate*min(p.base, 200*time.Millisecond).Seconds())
 }
