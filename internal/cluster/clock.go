@@ -78,3 +78,11 @@ func (c *Clock) Time(now Now) Millis {
 	}
 	return median
 }
+
+// Earliest returns the earlier of two times, where zero is never.
+func Earliest(a, b Millis) Millis {
+	if a == 0 || (b != 0 && b < a) {
+		return b
+	}
+	return a
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/command"
 	"github.com/spotkv/spotkv/internal/command/commandtest"
-	"github.com/spotkv/spotkv/internal/eval"
 	"github.com/spotkv/spotkv/internal/resp"
 	"github.com/spotkv/spotkv/internal/rows"
 	"github.com/spotkv/spotkv/internal/wire"
@@ -63,7 +62,7 @@ func (s *shard) sweep(limit int) (next cluster.Millis) {
 		if n := len(s.Last.Tx.Changes()); n > limit+600 {
 			s.t.Fatalf("a step of %d changed %d rows", limit, n)
 		}
-		if next = eval.Earliest(next, s.Last.NextExpiry); from == nil {
+		if next = cluster.Earliest(next, s.Last.NextExpiry); from == nil {
 			return next
 		}
 	}

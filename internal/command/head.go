@@ -5,7 +5,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/codec"
-	"github.com/spotkv/spotkv/internal/eval"
 )
 
 // A row's key is cluster.AppendRowPrefix, a class byte, and a name.
@@ -130,7 +129,7 @@ func (x *request) putHead(h *head) {
 	row = appendRowKey(row, h.hash, h.class, h.name)
 	row = codec.AppendBytes(codec.AppendUints(row, uint64(h.kind), h.stamp, uint64(h.expiry)), h.payload)
 	x.put(row[:keyLen:keyLen], row[keyLen:], h.size)
-	x.NextExpiry = eval.Earliest(x.NextExpiry, h.expiry)
+	x.NextExpiry = cluster.Earliest(x.NextExpiry, h.expiry)
 	h.payload = row[len(row)-len(h.payload):]
 	x.settle(h, len(row))
 }

@@ -102,7 +102,7 @@ func (x *request) purge(from []byte, limit int, choose func(*head) bool) (next [
 func (e *Evaluator) Sweep(c *eval.Call, from []byte, limit int) (next []byte) {
 	x := e.begin(c)
 	return x.purge(from, limit, func(h *head) bool {
-		x.NextExpiry = eval.Earliest(x.NextExpiry, h.expiry)
+		x.NextExpiry = cluster.Earliest(x.NextExpiry, h.expiry)
 		return x.expired(h.stored.expiry)
 	})
 }

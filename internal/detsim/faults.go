@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/disk"
 	"github.com/spotkv/spotkv/internal/node"
 	"github.com/spotkv/spotkv/internal/wire"
 )
@@ -99,7 +100,7 @@ func (w *world) damageStore(m *machine) {
 	w.crash(m)
 	m.image.harmed = true
 	if w.chance(0.5) {
-		w.nodeStopped(m, node.ErrDamaged)
+		w.nodeStopped(m, disk.ErrDamaged)
 		return
 	}
 	m.image.Identity = m.image.Identity[:len(m.image.Identity)/2]

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/command"
+	"github.com/spotkv/spotkv/internal/disk"
 	"github.com/spotkv/spotkv/internal/node"
 	"github.com/spotkv/spotkv/internal/wire"
 )
@@ -108,7 +109,7 @@ func (w *world) afterStep(m *machine) {
 
 // nodeStopped does what the real driver does with a node's error.
 func (w *world) nodeStopped(m *machine, err error) {
-	if !errors.Is(err, node.ErrFenced) && (!errors.Is(err, node.ErrDamaged) || !m.image.harmed) {
+	if !errors.Is(err, node.ErrFenced) && (!errors.Is(err, disk.ErrDamaged) || !m.image.harmed) {
 		fail("a node stopped: "+numbers.ReplaceAllString(err.Error(), "N"), "%s: %v", m.name, err)
 	}
 	w.note("state: a node set its data aside", "%s: %v", m.name, err)

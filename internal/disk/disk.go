@@ -7,6 +7,8 @@
 package disk
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/spotkv/spotkv/internal/cluster"
@@ -93,3 +95,7 @@ type Contents struct {
 	// missing. Log then holds only those before the damage.
 	LogDamaged bool
 }
+
+// ErrDamaged is wrapped by an error that says that stored data cannot be
+// trusted. The driver sets it aside and starts again as a new node.
+var ErrDamaged = errors.New("stored data is damaged")

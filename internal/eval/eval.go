@@ -55,11 +55,3 @@ type Effects struct {
 	// expired, or zero. A read is not answered until the log has passed that time.
 	Expired cluster.Millis
 }
-
-// Earliest returns the earlier of two expiry times, where zero is never.
-func Earliest(a, b cluster.Millis) cluster.Millis {
-	if a == 0 || (b != 0 && b < a) {
-		return b
-	}
-	return a
-}

@@ -74,7 +74,3 @@ type Notice struct {
 // ErrFenced is the node's Err once it learns that an operator gave it up for
 // lost. The driver sets its data aside and starts it again as a new node.
 var ErrFenced = errors.New("this node was fenced by a recovery")
-
-// ErrDamaged is wrapped by an error that says that stored data cannot be
-// trusted. The driver does the same as for ErrFenced.
-var ErrDamaged = errors.New("stored data is damaged")

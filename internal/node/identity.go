@@ -30,14 +30,14 @@ func loadIdentity(contents disk.Contents, machine cluster.Machine) (identity, er
 	var id identity
 	if contents.Identity != nil {
 		if err := codec.Unmarshal(contents.Identity, &id); err != nil {
-			return id, fmt.Errorf("%w: %w", ErrDamaged, err)
+			return id, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 		}
 		if id.Format != identityFormat {
 			return id, fmt.Errorf("the data directory has identity format %d and this build reads %d: run the release that wrote it", id.Format, identityFormat)
 		}
 	}
 	if id.Spec.ID == 0 && len(contents.States) > 0 {
-		return id, fmt.Errorf("%w: replicas of no cluster", ErrDamaged)
+		return id, fmt.Errorf("%w: replicas of no cluster", disk.ErrDamaged)
 	}
 	if id.Spec.ID != 0 && id.Self.Pool != machine.Pool {
 		return id, fmt.Errorf("the data directory belongs to pool %q, not %q: give that pool, or an empty directory", id.Self.Pool, machine.Pool)

@@ -97,7 +97,7 @@ func (h *Host) Report(report *wire.Report) {
 	}
 	slices.Sort(shards)
 	for _, shard := range shards {
-		if r := h.running(shard); r == nil || r.leader == nil {
+		if r := h.Replica(shard); r == nil || r.leader == nil {
 			report.Resigned = append(report.Resigned, shard)
 		} else if r.leader.accountable() {
 			report.Shards = append(report.Shards, r.leader.report())

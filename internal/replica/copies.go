@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
-	"github.com/spotkv/spotkv/internal/eval"
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
@@ -45,7 +44,7 @@ func (l *leader) orderCopies() {
 		if !f.peer.Leaving() {
 			order.Urgency.Safe++
 		} else if l.config().Members[i].Role != cluster.Learner {
-			order.Urgency.Deadline = eval.Earliest(order.Urgency.Deadline, f.peer.Deadline)
+			order.Urgency.Deadline = cluster.Earliest(order.Urgency.Deadline, f.peer.Deadline)
 		}
 	}
 	for i := range l.followers {

@@ -59,7 +59,7 @@ func appendSwept(entry []byte, nextExpiry cluster.Millis) []byte {
 func (l *ledger) add(e *eval.Effects) {
 	l.Keys += e.AddedKeys
 	l.Bytes += e.AddedBytes
-	l.NextExpiry = eval.Earliest(l.NextExpiry, e.NextExpiry)
+	l.NextExpiry = cluster.Earliest(l.NextExpiry, e.NextExpiry)
 }
 
 // applyItems applies a normal entry, and reports whether it held a client's write.

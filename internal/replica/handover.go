@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
@@ -76,7 +77,7 @@ func (l *leader) chooseSuccessor() *follower {
 			continue
 		}
 		luck := h.Rand.Float64()
-		if !f.peer.OnDemand && !h.Roster.UnderWave(f.peer.Pool) {
+		if !f.peer.OnDemand && !h.Roster.HasNotice(f.peer.Pool) {
 			luck++
 		}
 		if best == nil || standing(f.peer) > standing(best.peer) || (standing(f.peer) == standing(best.peer) && luck > bestLuck) {
@@ -141,5 +142,20 @@ func (l *leader) endHandover() {
 	if l.handover.stage != 0 {
 		l.handover = handover{}
 		l.r.host.handovers--
+	}
+}
+
+func (h *Host) awaitHandover(r *Replica) {
+	if !slices.Contains(h.successions, r) {
+		h.successions = append(h.successions, r)
+	}
+}
+
+func (h *Host) resumeHandovers() {
+	for room := maxHandovers - h.handovers; room > 0 && len(h.successions) > 0; room-- {
+		if l := h.successions[0].leader; l != nil {
+			l.reconsider()
+		}
+		h.successions = dropFront(h.successions, 1)
 	}
 }

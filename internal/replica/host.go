@@ -83,15 +83,13 @@ func (h *Host) Replicas() []*Replica {
 // Empty reports whether the node holds no replica.
 func (h *Host) Empty() bool { return len(h.ordered) == 0 }
 
-// Replica returns a shard's running replica, or nil.
-func (h *Host) Replica(shard cluster.ShardID) *Replica { return h.running(shard) }
-
 // Starting reports whether a shard's replica is waiting for its state to be durable.
 func (h *Host) Starting(shard cluster.ShardID) bool {
-	return h.replicas[shard] != nil && h.running(shard) == nil
+	return h.replicas[shard] != nil && h.Replica(shard) == nil
 }
 
-func (h *Host) running(shard cluster.ShardID) *Replica {
+// Replica returns a shard's running replica, or nil.
+func (h *Host) Replica(shard cluster.ShardID) *Replica {
 	if r := h.replicas[shard]; r != nil && r.raft != nil {
 		return r
 	}
@@ -236,37 +234,5 @@ func (h *Host) upkeep() {
 		if r := h.ordered[h.auditAt%len(h.ordered)]; r.raft != nil {
 			r.audit()
 		}
-	}
-}
-
-func (h *Host) awaitHandover(r *Replica) {
-	if !slices.Contains(h.successions, r) {
-		h.successions = append(h.successions, r)
-	}
-}
-
-func (h *Host) resumeHandovers() {
-	for room := maxHandovers - h.handovers; room > 0 && len(h.successions) > 0; room-- {
-		if l := h.successions[0].leader; l != nil {
-			l.reconsider()
-		}
-		h.successions = dropFront(h.successions, 1)
-	}
-}
-
-// takeBuffer lends memory for an entry, so that a quiet leader holds none.
-func (h *Host) takeBuffer() []byte {
-	n := len(h.buffers)
-	if n == 0 {
-		return make([]byte, 0, 2048)
-	}
-	b := h.buffers[n-1]
-	h.buffers = h.buffers[:n-1]
-	return b
-}
-
-func (h *Host) returnBuffer(b []byte) {
-	if cap(b) <= fullEntryBytes/4 && len(h.buffers) < 256 {
-		h.buffers = append(h.buffers, b[:0])
 	}
 }

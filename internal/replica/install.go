@@ -83,7 +83,7 @@ func (h *Host) Found(shard cluster.ShardID, config cluster.Config) {
 
 // Drop deletes a replica that its shard has removed.
 func (h *Host) Drop(shard cluster.ShardID, id cluster.ReplicaID) {
-	if r := h.running(shard); r != nil && r.ID() == id {
+	if r := h.Replica(shard); r != nil && r.ID() == id {
 		h.remove(shard)
 		h.Disk.Drop(shard, r.span, func() {})
 	}
@@ -106,7 +106,7 @@ func (s *layeredSnapshot) Close() error { return s.base.Close() }
 // Image returns a shard as applied here, if that is at least as far as an index.
 // Applied entries are committed, so any replica will do, even one in doubt.
 func (h *Host) Image(shard cluster.ShardID, minIndex uint64) (Image, error) {
-	r := h.running(shard)
+	r := h.Replica(shard)
 	if r == nil || r.Applied() < minIndex {
 		return Image{}, fmt.Errorf("no copy of shard %d as of entry %d here", shard, minIndex)
 	}
@@ -136,7 +136,7 @@ func (h *Host) Install(order *wire.Fetch, state []byte, staged disk.Staged) erro
 	}
 	s.Replica, s.Life = order.Replica, h.draw(true)
 	s.Hard = disk.HardState{Term: s.Hard.Term, Commit: s.Applied}
-	old := h.running(order.Shard)
+	old := h.Replica(order.Shard)
 	if old != nil {
 		old.drain()
 	}

@@ -50,8 +50,13 @@ func (j *journal) add(r *Replica, rec disk.LogRecord) {
 	}
 }
 
+// Followers bear more backlog than leaders, so that overload shows as refusals.
+const (
+	asLeader   = 1
+	asFollower = 2
+)
+
 // overloaded reports whether the disk is a number of times too far behind.
-// Leaders stop at one and followers at two, so that overload shows as refusals.
 func (j *journal) overloaded(times int) bool {
 	return max(j.bytes, j.unsyncedBytes)+j.openBytes > times*max(backlogCheckpoints*j.host.CheckpointBytes, leastBacklog)
 }

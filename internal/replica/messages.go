@@ -9,6 +9,9 @@ import (
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
+// maxTerm is far beyond any real term, and keeps a faulty peer from making one wrap.
+const maxTerm = 1 << 62
+
 var raftTypes = [...]raftpb.MessageType{
 	wire.Append: raftpb.MsgApp, wire.AppendReply: raftpb.MsgAppResp,
 	wire.Heartbeat: raftpb.MsgHeartbeat, wire.HeartbeatReply: raftpb.MsgHeartbeatResp,
@@ -83,7 +86,7 @@ func (r *Replica) receive(from cluster.NodeID, m *wire.ShardMessage) {
 	}
 	if m.Kind == wire.Removed {
 		r.host.Drop(r.shard, r.ID())
-	} else if m.Term != 0 || m.Kind == wire.Missing {
+	} else if (m.Term != 0 && m.Term < maxTerm) || m.Kind == wire.Missing {
 		r.handle(m)
 	}
 }
@@ -128,11 +131,13 @@ func (r *Replica) learnTerm(m *wire.ShardMessage) {
 }
 
 func (r *Replica) onAppend(m *wire.ShardMessage) {
-	if len(m.Entries) > 0 && (m.Entries[0].GetIndex() != m.Index+1 || r.host.journal.overloaded(2)) {
+	if len(m.Entries) > 0 && (m.Entries[0].GetIndex() != m.Index+1 || r.host.journal.overloaded(asFollower)) {
 		return // the leader sends them again
 	}
 	r.heardLeader(m)
-	r.step(toRaft(m))
+	if r.step(toRaft(m)); len(m.Entries) > 0 && m.Index < r.log.last() {
+		r.drain() // the log may have been cut, and the next heartbeat is checked against it
+	}
 }
 
 // onHeartbeat handles a leader's messages that carry no entries.

@@ -8,6 +8,9 @@ import (
 	"github.com/spotkv/spotkv/internal/disk"
 )
 
+// maxDeferred bounds the promises that wait on a hung disk. To Raft, more are lost messages.
+const maxDeferred = 4096
+
 // deferred is a promise, an acknowledgement or a vote, that must not leave
 // before a batch of the log is durable. With no message it ends the doubt.
 type deferred struct {
@@ -41,7 +44,7 @@ func (r *Replica) drain() {
 				// The entries can be read back from memory at once. So a leader applies
 				// what others have made durable without waiting for its own disk.
 				r.step(m)
-			} else {
+			} else if len(r.afterSync) < maxDeferred || m.GetTo() == uint64(r.ID()) {
 				r.afterSync = append(r.afterSync, deferred{r.lastBatch, m})
 			}
 		}

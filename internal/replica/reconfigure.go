@@ -5,26 +5,12 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
-	"github.com/spotkv/spotkv/internal/roster"
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
-const (
-	// parkAhead is how long before a deadline its machine is written off. Parking
-	// takes milliseconds, but a cloud's deadline is only approximate.
-	parkAhead = 3 * time.Second
-	// sealWait is how long parking waits for the writes in flight to be saved.
-	sealWait = 500 * time.Millisecond
-)
-
-// takenWithin reports whether a machine's deadline is at most so far away.
-func (h *Host) takenWithin(p *roster.Peer, d time.Duration) bool {
-	return p != nil && p.Doomed() && p.Deadline.Sub(h.time) <= d
-}
-
 // Obey carries out a planner's order, if it still makes sense.
 func (h *Host) Obey(o *wire.Order) {
-	r := h.running(o.Shard)
+	r := h.Replica(o.Shard)
 	if r == nil || r.leader == nil || !r.leader.mayChange() || r.state.Config.Version != o.Version || r.state.Config.Joint() {
 		return
 	}
@@ -89,22 +75,6 @@ func (l *leader) review() {
 	if ok {
 		l.proposeConfig(next)
 	}
-}
-
-// prepareToPark stops writes, and reports whether those in flight are done with.
-// The shard will depend on each of its few voters, also on the way back from
-// parking, so each must first show with a fresh entry that it is alive.
-func (l *leader) prepareToPark(next *cluster.Config) bool {
-	if l.parking == 0 {
-		l.parking = l.r.now()
-		l.proposeEmpty()
-	}
-	staying := next.Select(func(m *cluster.Member) bool { return m.Role&cluster.Incoming != 0 })
-	if staying&^l.members(func(f *follower) bool { return f.match >= l.last }) != 0 {
-		return false
-	}
-	next.Sealed = next.Sealed || (next.Parked() && l.r.Applied() == l.last && l.saved >= l.lastWrite)
-	return next.Sealed || l.config().Parked() || l.r.now()-l.parking >= sealWait
 }
 
 // unsettled reports whether the mere passing of time may call for a step.
@@ -180,7 +150,8 @@ func leaveJoint(c *cluster.Config) {
 }
 
 // promote makes voters of the learners that have caught up, each in the place
-// of a voter if need be. It returns those for which there is no place.
+// of a voter if need be, as planner.assessLearners foresees.
+// It returns those for which there is no place.
 func promote(c *cluster.Config, conditions []condition) (surplus cluster.MemberSet) {
 	voter := func(match func(int, cluster.Member) bool) *cluster.Member {
 		for i, m := range c.Members {
@@ -215,27 +186,4 @@ func promote(c *cluster.Config, conditions []condition) (surplus cluster.MemberS
 		learner.Role, learner.Replaces = cluster.Incoming, 0
 	}
 	return surplus
-}
-
-// park is the last resort before deadlines that would leave fewer than three
-// voters: those that will remain become the only ones, and so keep a majority.
-func park(c *cluster.Config, conditions []condition) {
-	remaining, dependable, threatened := 0, false, false
-	for i, m := range c.Members {
-		if its := conditions[i]; m.Role&cluster.Incoming != 0 && its.able {
-			if its.expiring {
-				threatened = true
-			} else {
-				remaining, dependable = remaining+1, dependable || its.caughtUp
-			}
-		}
-	}
-	if !threatened || !dependable || remaining >= cluster.SavePools {
-		return
-	}
-	for i := range c.Members {
-		if m := &c.Members[i]; m.Role == cluster.Voter && (conditions[i].expiring || !conditions[i].caughtUp) {
-			m.Role = cluster.Outgoing
-		}
-	}
 }

@@ -5,7 +5,7 @@
 // nothing; timeouts are this package's own, so that a seed replays them.
 //
 // A write is evaluated by the leader (writes.go), proposed as changed rows
-// (entry.go), applied (apply.go) and acknowledged once saved in three pools. A
+// (entry.go), applied (apply.go) and acknowledged once saved in three pools (saved.go). A
 // read waits for a round that confirms the leader (reads.go). A move is a series
 // of configurations (reconfigure.go) around a copy (copies.go, install.go).
 package replica
@@ -192,19 +192,3 @@ func (r *Replica) now() time.Duration { return r.host.now }
 
 // patience is the unit of the timeouts between replicas: 150 ms in a cell that is well.
 func (r *Replica) patience() time.Duration { return r.host.Roster.Patience() }
-
-// quietLogger drops the Raft library's commentary, and keeps its assertions.
-type quietLogger struct{}
-
-func (quietLogger) Debug(...any)              {}
-func (quietLogger) Debugf(string, ...any)     {}
-func (quietLogger) Info(...any)               {}
-func (quietLogger) Infof(string, ...any)      {}
-func (quietLogger) Warning(...any)            {}
-func (quietLogger) Warningf(string, ...any)   {}
-func (quietLogger) Error(...any)              {}
-func (quietLogger) Errorf(string, ...any)     {}
-func (quietLogger) Fatal(v ...any)            { panic(fmt.Sprint(v...)) }
-func (quietLogger) Fatalf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }
-func (quietLogger) Panic(v ...any)            { panic(fmt.Sprint(v...)) }
-func (quietLogger) Panicf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }

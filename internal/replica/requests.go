@@ -34,7 +34,7 @@ func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 	if q.Suspect != 0 {
 		h.Roster.Check(q.Suspect)
 	}
-	switch r := h.running(q.Shard); {
+	switch r := h.Replica(q.Shard); {
 	case r == nil:
 		h.reply(&q, wire.Reply{Status: wire.NotLeader})
 	case h.waitingBytes > maxWaitingBytes:

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"fmt"
-	"time"
 
+	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/eval"
 	"github.com/spotkv/spotkv/internal/rows"
 	"github.com/spotkv/spotkv/internal/wire"
@@ -16,8 +16,6 @@ const (
 	maxUnappliedBytes = 32 << 20
 	// busyBytes of waiting requests, about a hundred, mark a node as under load.
 	busyBytes = 32 << 10
-	// waitFor is how long a reply waits to be saved before the gateway is told to ask again.
-	waitFor = time.Second
 )
 
 // writes is a leader's state for writing. It evaluates each write at once, on
@@ -49,15 +47,6 @@ type proposal struct {
 	index uint64
 }
 
-// waiter is a request whose reply may leave once the log is saved up to an index.
-type waiter struct {
-	request
-	until uint64
-	// With again, the request is a read to evaluate anew. Otherwise Body is the reply.
-	again bool
-	index uint64
-}
-
 func (l *leader) write(q *request) {
 	l.account.requests++
 	known, abandoned := l.tip.recall(q.from, q.Seq)
@@ -70,7 +59,7 @@ func (l *leader) write(q *request) {
 		l.r.refuse(q, wire.Parked)
 	case abandoned || q.Deadline < max(l.tip.Time, l.r.host.time):
 		l.r.host.reply(q, wire.Reply{Status: wire.Late, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
-	case l.unapplied > maxUnappliedBytes || l.r.host.journal.overloaded(1):
+	case l.unapplied > maxUnappliedBytes || l.r.host.journal.overloaded(asLeader):
 		l.r.refuse(q, wire.Busy)
 	case len(l.batch) == 0 && !l.config().Saves(l.members((*follower).able)):
 		l.r.refuse(q, wire.Unsafe)
@@ -111,7 +100,7 @@ func (l *leader) beginWrite() *eval.Call {
 
 func (l *leader) endWrite(call *eval.Call) {
 	l.tip.add(&call.Effects)
-	l.sweep.nextExpiry = eval.Earliest(l.sweep.nextExpiry, call.NextExpiry)
+	l.sweep.nextExpiry = cluster.Earliest(l.sweep.nextExpiry, call.NextExpiry)
 	l.batch = appendTotals(l.batch, &call.Effects)
 	if l.batchBytes += call.Tx.Size(); len(l.batch)+l.batchBytes >= fullEntryBytes {
 		l.proposeBatch()
@@ -188,77 +177,6 @@ func (l *leader) retireProposed() {
 	}
 }
 
-// answerOnceSaved sends a reply that reflects the log up to an index.
-func (l *leader) answerOnceSaved(q *request, reply []byte, index uint64) {
-	if index <= l.saved {
-		l.answer(q, reply, index)
-		return
-	}
-	w := waiter{request: *q, until: index, index: index}
-	w.Body = reply
-	l.wait(w)
-}
-
-func (l *leader) wait(w waiter) {
-	l.r.host.retain(&w.request)
-	l.waiters = append(l.waiters, w)
-	l.r.wake()
-}
-
-func (l *leader) answer(q *request, reply []byte, index uint64) {
-	l.r.host.reply(q, wire.Reply{Status: wire.OK, Term: l.term, Index: index, Body: reply})
-}
-
-// answerSaved is the gate on every acknowledgement. Raft's commit is not
-// enough: a small or changing configuration commits on two disks, or one.
-func (l *leader) answerSaved() {
-	if l.tip == nil {
-		return
-	}
-	applied := l.r.Applied()
-	if l.config().Sealed {
-		l.saved = applied // every write was saved before parking, and none came since
-	}
-	for i := 0; i < len(l.followers) && l.saved < applied; i++ {
-		index := min(l.followers[i].match, applied)
-		if index > l.saved && l.config().Saves(l.members(func(f *follower) bool { return f.match >= index })) {
-			l.saved = index
-		}
-	}
-	for len(l.waiters) > 0 && l.waiters[0].until <= l.saved {
-		w := l.waiters[0]
-		l.waiters = dropFront(l.waiters, 1)
-		l.r.host.release(&w.request)
-		if w.again {
-			l.evaluateRead(&w.request, l.r.state.Ledger.Time)
-		} else {
-			l.answer(&w.request, w.Body, w.index)
-		}
-	}
-}
-
-func (l *leader) expireWaiters() {
-	n := 0
-	for n < len(l.waiters) && l.r.now()-l.waiters[n].arrived >= waitFor {
-		n++
-	}
-	l.abandonWaiters(n)
-}
-
-// abandonWaiters tells the first n waiters to ask again.
-func (l *leader) abandonWaiters(n int) {
-	for i := range l.waiters[:n] {
-		q := &l.waiters[i].request
-		l.r.host.release(q)
-		if q.Write {
-			l.r.refuse(q, wire.Uncertain)
-		} else {
-			l.r.refuse(q, wire.Unsafe)
-		}
-	}
-	l.waiters = dropFront(l.waiters, n)
-}
-
 // Put sets a row on the node's own behalf, if this replica can take a write now.
 // Nobody is told whether it was saved.
 func (r *Replica) Put(key, value []byte) {
@@ -271,5 +189,22 @@ func (r *Replica) Put(key, value []byte) {
 
 func (l *leader) takesOwnWrites() bool {
 	return l.tip != nil && !l.handover.pausing() && l.parking == 0 && !l.config().Parked() &&
-		l.unapplied < maxUnappliedBytes && !l.r.host.journal.overloaded(1)
+		l.unapplied < maxUnappliedBytes && !l.r.host.journal.overloaded(asLeader)
+}
+
+// takeBuffer lends memory for an entry, so that a quiet leader holds none.
+func (h *Host) takeBuffer() []byte {
+	n := len(h.buffers)
+	if n == 0 {
+		return make([]byte, 0, 2048)
+	}
+	b := h.buffers[n-1]
+	h.buffers = h.buffers[:n-1]
+	return b
+}
+
+func (h *Host) returnBuffer(b []byte) {
+	if cap(b) <= fullEntryBytes/4 && len(h.buffers) < 256 {
+		h.buffers = append(h.buffers, b[:0])
+	}
 }

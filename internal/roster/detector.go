@@ -20,7 +20,7 @@ const (
 	firstContactTimeout = 2 * time.Second
 	// A machine whose frames arrive, but not its Pong, gets so many times the patience.
 	busyPatience = 10
-	pingInterval = 25 * time.Millisecond
+	promptAnswer = 25 * time.Millisecond
 	// replacedAfter is the least silence after which a machine may have lost replicas.
 	replacedAfter = time.Second
 	// plannerGrace is how long a planner may be silent and keep its place. Each
@@ -43,13 +43,13 @@ func (r *Roster) alarmAfter() time.Duration { return r.Patience() / 3 }
 
 // Dubious reports whether the machine is silent or is keeping a probe waiting.
 func (p *Peer) Dubious(now time.Duration) bool {
-	return p.Silent() || (p.probe.started != 0 && now-max(p.probe.started, p.heard) > pingInterval/2)
+	return p.Silent() || (p.probe.started != 0 && now-max(p.probe.started, p.heard) > promptAnswer/2)
 }
 
 // Advance sets the time. Time in which this node itself did not run is not
 // held against the machines that it was probing.
 func (r *Roster) Advance(now time.Duration) {
-	if late := now - max(r.wake, r.now); late > pingInterval {
+	if late := now - max(r.wake, r.now); late > promptAnswer {
 		for _, p := range r.peers {
 			if p.probe.started != 0 {
 				p.probe.started += late
@@ -63,7 +63,7 @@ func (r *Roster) Advance(now time.Duration) {
 func (r *Roster) Heard(id cluster.NodeID) *Peer {
 	p := r.byID[id]
 	if p != nil {
-		if p.Silent() && r.now-p.heard > pingInterval {
+		if p.Silent() && r.now-p.heard > promptAnswer {
 			p.probe.nextPing, r.wake = r.now, r.now // it may be back
 		}
 		p.heard = r.now

@@ -229,8 +229,8 @@ func (r *Roster) Planner() *Peer {
 	return slices.MaxFunc(r.peers, func(a, b *Peer) int { return steadiness(a) - steadiness(b) })
 }
 
-// UnderWave reports whether any machine of a pool has a notice.
-func (r *Roster) UnderWave(pool cluster.PoolID) bool {
+// HasNotice reports whether any machine of a pool has a notice.
+func (r *Roster) HasNotice(pool cluster.PoolID) bool {
 	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Doomed() && !p.Gone && p.Pool == pool })
 }
 

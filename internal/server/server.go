@@ -76,7 +76,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var restarted time.Time
 	for {
 		cause := s.live(ctx, dir)
-		if !errors.Is(cause, node.ErrDamaged) && !errors.Is(cause, node.ErrFenced) {
+		if !errors.Is(cause, disk.ErrDamaged) && !errors.Is(cause, node.ErrFenced) {
 			return cause
 		}
 		aside, err := dir.SetAside()

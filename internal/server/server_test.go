@@ -152,7 +152,7 @@ func TestTerminate(t *testing.T) {
 
 func TestBadAddressIsNotDamage(t *testing.T) {
 	err := New(Config{Dir: t.TempDir(), Listen: "127.0.0.1:x", Log: slog.New(slog.DiscardHandler)}).Run(t.Context())
-	if err == nil || errors.Is(err, node.ErrDamaged) {
+	if err == nil || errors.Is(err, disk.ErrDamaged) {
 		t.Fatal(err)
 	}
 }

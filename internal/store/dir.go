@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/spotkv/spotkv/internal/node"
+	"github.com/spotkv/spotkv/internal/disk"
 )
 
 // Format is the version of everything in a data directory.
@@ -111,7 +111,7 @@ func (d *Dir) checkFormat() error {
 	}
 	var version, check int
 	if _, err := fmt.Sscanf(string(text), formatLine, &version, &check); err != nil || string(text) != string(formatText(version)) {
-		return fmt.Errorf("%w: %s is garbled", node.ErrDamaged, d.data(formatName))
+		return fmt.Errorf("%w: %s is garbled", disk.ErrDamaged, d.data(formatName))
 	}
 	if version != Format {
 		return fmt.Errorf("%s holds data in format %d and this release reads format %d: run the release that wrote it, "+

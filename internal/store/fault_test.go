@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/spotkv/spotkv/internal/node"
+	"github.com/spotkv/spotkv/internal/disk"
 )
 
 // guardedLinks keeps links and crashes apart, since MemFS deadlocks if they meet.
@@ -158,7 +158,7 @@ func TestHarmToAnyFile(t *testing.T) {
 				}
 				_ = o.Close()
 			}
-			if err != nil && !errors.Is(err, node.ErrDamaged) {
+			if err != nil && !errors.Is(err, disk.ErrDamaged) {
 				t.Fatalf("%s, trial %d: %v", path, trial, err)
 			}
 			outcomes[outcome]++
@@ -225,11 +225,11 @@ func TestCopyTakenWhileRunning(t *testing.T) {
 		}
 		o.close()
 		o, err := tryOpen(t, copied, testDir, smallStore)
-		if errors.Is(err, node.ErrDamaged) {
+		if errors.Is(err, disk.ErrDamaged) {
 			continue
 		}
 		must(t, err)
-		if err := w.explain(o, progress{jobsAsked: w.jobsAsked, recordsAsked: w.recordsAsked}); err != nil && !errors.Is(o.Err(), node.ErrDamaged) {
+		if err := w.explain(o, progress{jobsAsked: w.jobsAsked, recordsAsked: w.recordsAsked}); err != nil && !errors.Is(o.Err(), disk.ErrDamaged) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		_ = o.Close()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/disk"
-	"github.com/spotkv/spotkv/internal/node"
 	"github.com/spotkv/spotkv/internal/rows"
 )
 
@@ -50,7 +49,7 @@ func (s *Store) readOwnRows() (disk.Contents, logMark, error) {
 		case string(key) == logMarkKey && len(value) == 16:
 			mark = logMark{binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:])}
 		default:
-			return v.ok(fmt.Errorf("%w: unknown row %q", node.ErrDamaged, key))
+			return v.ok(fmt.Errorf("%w: unknown row %q", disk.ErrDamaged, key))
 		}
 		return true
 	})

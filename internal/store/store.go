@@ -20,7 +20,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/spotkv/spotkv/internal/disk"
-	"github.com/spotkv/spotkv/internal/node"
 )
 
 // Options says how to run a store.
@@ -65,7 +64,7 @@ type Store struct {
 var _ disk.Disk = (*Store)(nil)
 
 // Open opens the directory's data, creating it if there is none. An error that
-// wraps node.ErrDamaged means that the data should be set aside.
+// wraps disk.ErrDamaged means that the data should be set aside.
 func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	options.segmentBytes = cmp.Or(options.segmentBytes, defaultSegmentBytes)
 	ctx, stop := context.WithCancel(context.Background())
@@ -173,10 +172,10 @@ func (s *Store) fail(err error) {
 // such as a lack of permission or of file descriptors.
 func damage(err error) error {
 	var errno syscall.Errno
-	if errors.Is(err, node.ErrDamaged) || (errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO) {
+	if errors.Is(err, disk.ErrDamaged) || (errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO) {
 		return err
 	}
-	return fmt.Errorf("%w: %w", node.ErrDamaged, err)
+	return fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 }
 
 // Free implements disk.Disk.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/disk"
-	"github.com/spotkv/spotkv/internal/node"
 	"github.com/spotkv/spotkv/internal/rows"
 )
 
@@ -81,7 +80,7 @@ func TestDamagedRowStopsTheLog(t *testing.T) {
 	o = open(t, fs)
 	snapshot := o.Snapshot(testSpec.Span(1))
 	snapshot.Scan(testSpec.Span(1), func(_, _ []byte) bool { return true })
-	if err := snapshot.Close(); !errors.Is(err, node.ErrDamaged) || !errors.Is(o.Err(), node.ErrDamaged) {
+	if err := snapshot.Close(); !errors.Is(err, disk.ErrDamaged) || !errors.Is(o.Err(), disk.ErrDamaged) {
 		t.Fatalf("the snapshot says %v and the store %v", err, o.Err())
 	}
 	o.Append(record(1, 10), nil)
@@ -147,7 +146,7 @@ func TestRefusals(t *testing.T) {
 	}
 	o.close()
 	must(t, writeFile(fs, o.dir.data(formatName), formatText(Format+1)))
-	if _, err := tryOpen(t, fs, testDir, smallStore); err == nil || errors.Is(err, node.ErrDamaged) || !strings.Contains(err.Error(), "run the release") {
+	if _, err := tryOpen(t, fs, testDir, smallStore); err == nil || errors.Is(err, disk.ErrDamaged) || !strings.Contains(err.Error(), "run the release") {
 		t.Errorf("another format: %v", err)
 	}
 }
