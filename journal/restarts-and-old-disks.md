@@ -50,3 +50,6 @@ Because a replica that comes back by accident is blank, deleted replicas need no
 
 Two old disks in one shard while no sure majority answers. And three restarted voters of five, with the other two gone
 for good, wait for `spotkv recover`, though their disks are probably fine.
+
+Nor does a shard that is parked on one voter come back by itself if that voter restarts. The starting design resumed it
+("all, below three"), and the simulation forked its log that way; `simulation.md` has the story and the fix that failed.

@@ -12,6 +12,8 @@ import (
 const (
 	pollInterval = time.Second
 	pollTimeout  = 2 * time.Second
+	// azureFirstCall allows for the first request, which turns the service on.
+	azureFirstCall = 150 * time.Second
 	// longestNotice is how long a machine may live after a notice without a usable time.
 	longestNotice = 2 * time.Minute
 	// A node takes a deadline that passed 5 s ago for a false alarm, so it is reminded sooner.
@@ -59,9 +61,12 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 	defer ticker.Stop()
 	var last Word
 	var told, remindUntil time.Time
-	failing := false
+	failing, timeout := false, pollTimeout
+	if _, ok := provider.(*azure); ok {
+		timeout = azureFirstCall
+	}
 	for {
-		polling, cancel := context.WithTimeout(ctx, pollTimeout)
+		polling, cancel := context.WithTimeout(ctx, timeout)
 		word, err := provider.Poll(polling, last)
 		cancel()
 		if ctx.Err() != nil {
@@ -72,7 +77,9 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 		} else if err == nil && failing {
 			log.Info("the metadata service answers again")
 		}
-		failing = err != nil
+		if failing = err != nil; !failing {
+			timeout = pollTimeout
+		}
 		if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
 			notice := node.Notice{Doomed: word.Doomed, AtRisk: word.Hint != ""}
 			last, told, remindUntil = word, time.Now(), time.Time{}
