@@ -20,7 +20,7 @@ const (
 
 	// Copies and requests together get linkShare of a link. The rest is for
 	// packet headers and bursts. Copies get leastShare whatever requests use.
-	linkShare  = 0.9
+	linkShare  = 0.87
 	leastShare = 0.25
 	// routineCost makes the bytes of a routine copy count several times.
 	routineCost = 4
@@ -146,7 +146,7 @@ func (p *path) observe(now, trip, shortest time.Duration, bytes int, u wire.Urge
 	case achieved < p.rate/2 || delay > p.target/2:
 		// Something else is the limit, or a queue is forming.
 	case p.probing:
-		p.rate *= 1.5
+		p.rate *= 1.2 // in a wave every receiver starts at once, and all overshoot together
 	default:
 		// A slow path gains more in proportion, so paths that share a link even out.
 		p.rate += 0.5 * math.Pow(p.rate, 0.75) * min(float64(elapsed)/float64(round), 4)
