@@ -19,6 +19,7 @@ type benchCommand struct {
 	Reads          float64       `default:"0.7" help:"The share of requests that read."`
 	HotConnections int           `help:"More connections, which INCR one key as fast as they can."`
 	Keys           int           `default:"200000" help:"How many keys."`
+	Uniform        bool          `help:"Choose all keys equally often, instead of by Zipf 0.99."`
 	ValueBytes     int           `default:"1024" help:"The size of each value."`
 	Prefix         string        `default:"bench:" help:"The start of every key. Keys there are overwritten, and left behind."`
 	Warmup         time.Duration `default:"1s" help:"How long each run goes before it is measured."`
@@ -49,7 +50,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 			return fmt.Errorf("read the password in %s: %w", c.PasswordFile, err)
 		}
 	}
-	b, err := bench.New(bench.Redis(c.Addr, password), bench.Data{Prefix: c.Prefix, Keys: c.Keys, ValueBytes: c.ValueBytes})
+	b, err := bench.New(bench.Redis(c.Addr, password), bench.Data{Prefix: c.Prefix, Keys: c.Keys, ValueBytes: c.ValueBytes, Uniform: c.Uniform})
 	if err != nil {
 		return err
 	}

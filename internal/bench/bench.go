@@ -55,6 +55,8 @@ type Data struct {
 	Prefix     string
 	Keys       int
 	ValueBytes int
+	// Uniform chooses all keys equally often, so that no cache helps.
+	Uniform bool
 }
 
 // Standard is the data of the published comparison.

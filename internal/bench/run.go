@@ -61,6 +61,9 @@ type Result struct {
 	Writes       latency.Summary `json:"writes"`
 	HotPerSecond float64         `json:"hot_per_second,omitempty"`
 	Hot          latency.Summary `json:"hot,omitzero"`
+	// WorstReads and WorstWrites are the highest p99 of any ten seconds of an open loop.
+	WorstReads  float64 `json:"worst_10s_read_p99_ms,omitempty"`
+	WorstWrites float64 `json:"worst_10s_write_p99_ms,omitempty"`
 	// ServerCPU is the Meter's time for each operation.
 	ServerCPU time.Duration `json:"server_cpu_ns,omitempty"`
 	Errors    int           `json:"errors"`
@@ -72,6 +75,9 @@ type Result struct {
 func (r Result) String() string {
 	text := fmt.Sprintf("%4d connections × %-3d %3.0f%% reads: %7.0f a second, p50 %.2f ms, p99 %.2f ms, max %.0f ms",
 		r.Load.Connections, r.Load.Pipeline, 100*r.Load.ReadShare, r.PerSecond, r.All.P50, r.All.P99, r.All.Max)
+	if r.Load.Rate > 0 && r.Load.Duration > window*time.Second {
+		text += fmt.Sprintf("; worst 10 s p99 %.2f ms for reads, %.2f ms for writes", r.WorstReads, r.WorstWrites)
+	}
 	if r.Load.HotConnections > 0 {
 		text += fmt.Sprintf("; hot key %.0f INCR a second, p99 %.2f ms", r.HotPerSecond, r.Hot.P99)
 	}
@@ -136,6 +142,7 @@ type run struct {
 	load     Load
 	from, to time.Duration
 	due      chan time.Duration // nil in a closed loop
+	seconds  [Set + 1]seconds   // empty in a closed loop
 }
 
 // meter returns the servers' CPU time from the end of the warm-up until ctx ends.
@@ -181,6 +188,7 @@ func (r *run) sum(workers []*worker, cpu time.Duration) Result {
 	}
 	result.Problem = cmp.Or(wrong, failed)
 	result.Reads, result.Writes, result.Hot = byKind[Get].Summary(), byKind[Set].Summary(), byKind[Incr].Summary()
+	result.WorstReads, result.WorstWrites = r.seconds[Get].worstP99(), r.seconds[Set].worstP99()
 	byKind[Get].Merge(&byKind[Set])
 	result.All = byKind[Get].Summary()
 	result.PerSecond, result.HotPerSecond = float64(done)/r.load.Duration.Seconds(), float64(hotDone)/r.load.Duration.Seconds()

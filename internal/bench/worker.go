@@ -64,7 +64,7 @@ func (w *worker) next(due time.Duration) Op {
 	if w.hot {
 		return Op{Kind: Incr, Key: w.data.Prefix + "hot", due: due}
 	}
-	op := w.op(Get, w.zipf.Draw(w.rng))
+	op := w.op(Get, w.rank())
 	op.due = due
 	if w.rng.Float64() < w.load.ReadShare {
 		op.floor = w.fresh.floors[op.rank].Load()
@@ -74,10 +74,20 @@ func (w *worker) next(due time.Duration) Op {
 	return op
 }
 
+func (w *worker) rank() int {
+	if w.data.Uniform {
+		return w.rng.IntN(w.data.Keys)
+	}
+	return w.zipf.Draw(w.rng)
+}
+
 func (w *worker) reply(op *Op, value []byte, refusal error) {
 	ended := w.now()
 	if op.due >= w.from {
 		w.latency[op.Kind].Add(ended - op.due)
+		if w.load.Rate > 0 && !w.hot {
+			w.seconds[op.Kind].add(op.due-w.from, ended-op.due)
+		}
 	}
 	if refusal != nil {
 		w.errors++

@@ -1,0 +1,138 @@
+// Command families times each family of commands through a gateway and through
+// the Go client. Run it through bench/wide, which starts a cluster for it.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spotkv/spotkv/client"
+	"github.com/spotkv/spotkv/internal/latency"
+)
+
+type options struct {
+	Gateway    string        `required:"" placeholder:"HOST:PORT" help:"A gateway."`
+	Seed       string        `required:"" placeholder:"HOST:PORT" help:"A node, for the Go client."`
+	SecretFile string        `placeholder:"FILE" help:"The secret of the cluster."`
+	Callers    int           `default:"16" help:"Callers, each with one request in flight on keys of its own."`
+	Sample     time.Duration `default:"500ms" help:"How long each cell of the table is measured."`
+	Expiring   int           `default:"1000000" help:"How many keys expire together."`
+	Lead       time.Duration `default:"20s" help:"The time allowed for writing those keys."`
+}
+
+// A route runs one command, or several as a transaction.
+type route func(ctx context.Context, commands ...[]string) error
+
+func main() {
+	var o options
+	kong.Parse(&o, kong.Name("bench/wide")).FatalIfErrorf(o.run(context.Background()))
+}
+
+func (o *options) run(ctx context.Context) error {
+	gateway := redis.NewClient(&redis.Options{Addr: o.Gateway, PoolSize: o.Callers + 1, MaxRetries: -1, ReadTimeout: 30 * time.Second})
+	defer gateway.Close()
+	dialing, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	direct, err := client.Dial(dialing, client.Options{Seeds: []string{o.Seed}, SecretFile: o.SecretFile})
+	if err != nil {
+		return err
+	}
+	defer direct.Close()
+
+	fmt.Println("| Command | Gateway: a second | p50, ms | p99, ms | Go client: a second | p50, ms | p99, ms |\n|---|--:|--:|--:|--:|--:|--:|")
+	for _, w := range works() {
+		fmt.Printf("| %s |", w.name)
+		for _, send := range []route{viaGateway(gateway), viaClient(direct)} {
+			took, perSecond, err := o.measure(ctx, send, w, o.Sample)
+			if err != nil {
+				return fmt.Errorf("%s: %w", w.name, err)
+			}
+			fmt.Printf(" %.0f | %.2f | %.2f |", perSecond, took.P50, took.P99)
+		}
+		fmt.Println()
+	}
+	return o.expire(ctx, gateway)
+}
+
+func viaGateway(gateway *redis.Client) route {
+	return func(ctx context.Context, commands ...[]string) error {
+		if len(commands) == 1 {
+			return gateway.Do(ctx, args(commands[0])...).Err()
+		}
+		transaction := gateway.TxPipeline()
+		for _, command := range commands {
+			transaction.Do(ctx, args(command)...)
+		}
+		_, err := transaction.Exec(ctx)
+		return err
+	}
+}
+
+func args(command []string) []any {
+	all := make([]any, len(command))
+	for i, word := range command {
+		all[i] = word
+	}
+	return all
+}
+
+func viaClient(direct *client.Client) route {
+	return func(ctx context.Context, commands ...[]string) error {
+		if len(commands) == 1 {
+			reply, err := direct.Do(ctx, commands[0]...)
+			if err == nil && reply == nil {
+				return client.ErrNotFound
+			}
+			return err
+		}
+		replies, err := direct.Transaction(ctx, commands...)
+		for _, reply := range replies {
+			if refusal, refused := reply.(error); refused {
+				err = errors.Join(err, refusal)
+			}
+		}
+		return err
+	}
+}
+
+// measure repeats a work from every caller. An error or a nil reply ends it.
+func (o *options) measure(ctx context.Context, send route, w work, length time.Duration) (_ latency.Summary, perSecond float64, _ error) {
+	commands := make([][][]string, o.Callers)
+	for caller := range commands {
+		tag := "wide:" + strconv.FormatInt(time.Now().UnixNano(), 36)
+		if w.setup != nil {
+			if err := send(ctx, bind(w.setup, tag)); err != nil {
+				return latency.Summary{}, 0, err
+			}
+		}
+		for _, command := range w.commands {
+			commands[caller] = append(commands[caller], bind(command, tag))
+		}
+	}
+	var callers errgroup.Group
+	each, start := make([]latency.Histogram, o.Callers), time.Now()
+	for caller := range commands {
+		callers.Go(func() error {
+			for sent := time.Now(); sent.Sub(start) < length; sent = time.Now() {
+				if err := send(ctx, commands[caller]...); err != nil {
+					return err
+				}
+				each[caller].Add(time.Since(sent))
+			}
+			return nil
+		})
+	}
+	err := callers.Wait()
+	var all latency.Histogram
+	for i := range each {
+		all.Merge(&each[i])
+	}
+	return all.Summary(), float64(all.Total) / time.Since(start).Seconds(), err
+}
