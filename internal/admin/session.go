@@ -19,7 +19,9 @@ const (
 	slowResend  = time.Second
 	// commandPatience multiplies the patience where a node must write to disk.
 	commandPatience = 5
-	forever         = time.Duration(math.MaxInt64)
+	// createPatience does so where the seed must first welcome every founder.
+	createPatience = 40
+	forever        = time.Duration(math.MaxInt64)
 )
 
 var errNoAnswer = errors.New("no answer")

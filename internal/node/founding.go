@@ -16,6 +16,9 @@ import (
 // waitingFor is how long a machine counts as waiting after its last Join.
 const waitingFor = 2 * time.Second
 
+// welcomeCost is the share of a seed's time that each repeated Welcome may have.
+const welcomeCost = 5 * time.Millisecond
+
 type applicant struct {
 	cluster.Machine
 	asked time.Duration
@@ -92,4 +95,19 @@ func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluste
 func (n *Node) foundingWelcome(founders []cluster.Machine, cell cluster.CellID) *wire.Welcome {
 	inCell := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
 	return &wire.Welcome{Spec: n.spec, Cell: cell, Atlas: n.directory.atlas, Machines: inCell, Founding: true}
+}
+
+// welcomeAgain answers a founder that still asks to join. A Welcome is large, and
+// in a large fleet most such Joins left before the first one arrived, so the
+// gap between repeats grows with the fleet.
+func (n *Node) welcomeAgain(m cluster.Machine, cell cluster.CellID) {
+	j := &n.joining
+	if n.now.Mono-max(j.founded, j.welcomed[m.ID]) < time.Duration(len(j.founders))*welcomeCost {
+		return
+	}
+	if j.welcomed == nil {
+		j.welcomed = map[cluster.NodeID]time.Duration{}
+	}
+	j.welcomed[m.ID] = n.now.Mono
+	n.out.Control(m.Contact(), n.foundingWelcome(j.founders, cell))
 }

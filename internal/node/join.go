@@ -28,11 +28,14 @@ const (
 // joining is a node's way into a cluster.
 type joining struct {
 	next, entered time.Duration
+	asked         int
 	// waiting are the machines that asked this node before there was a cluster.
 	waiting []applicant
 	// founders are those of this cell, or on the founding seed those of all.
 	founders []cluster.Machine
 	founded  time.Duration
+	// welcomed is when each founder was last sent its Welcome again.
+	welcomed map[cluster.NodeID]time.Duration
 }
 
 func (n *Node) tickJoin() time.Duration {
@@ -41,7 +44,7 @@ func (n *Node) tickJoin() time.Duration {
 		return j.next
 	}
 	if j.founders != nil && n.now.Mono-j.founded > foundingFor {
-		j.founders, n.keeper.stale = nil, true
+		j.founders, j.welcomed, n.keeper.stale = nil, nil, true
 	}
 	j.next = n.now.Mono.Truncate(rejoinInterval) + rejoinInterval
 	join := &wire.Join{Machines: n.applicants()}
@@ -55,7 +58,9 @@ func (n *Node) tickJoin() time.Duration {
 		n.out.Control(cluster.Contact{Addr: seed}, join)
 	}
 	if n.host == nil {
-		j.next = n.now.Mono + joinInterval
+		// Thousands may wait at one seed.
+		j.asked++
+		j.next = n.now.Mono + min(joinInterval+time.Duration(j.asked)*joinInterval/20, waitingFor/4)
 	} else {
 		for _, contact := range n.directory.atlas[n.Self().Cell].Contacts {
 			n.out.Control(contact, join)
@@ -99,7 +104,7 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 	m, j := join.Machines[0], &n.joining
 	if h.Cluster == 0 {
 		if i := slices.IndexFunc(j.founders, func(f cluster.Machine) bool { return f.ID == m.ID }); i >= 0 {
-			n.out.Control(m.Contact(), n.foundingWelcome(j.founders, j.founders[i].Cell))
+			n.welcomeAgain(m, j.founders[i].Cell)
 			return
 		}
 		knowsAll := n.spec.Cells == 1 || slices.ContainsFunc(j.founders, func(f cluster.Machine) bool { return f.Cell != n.Self().Cell })

@@ -117,6 +117,8 @@ func (r *Replica) handle(m *wire.ShardMessage) {
 			r.learnTerm(m)
 		} else if r.leader != nil {
 			r.leader.onFollowerMessage(m)
+		} else if m.Kind == wire.AskLeader && m.From == r.election.lead && m.Term == r.Term() {
+			r.loseLeader() // it has stepped down, and as a learner cannot say so by campaigning
 		}
 	}
 	// Everything else in this package reads the term and the role from what drain recorded.

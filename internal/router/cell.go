@@ -15,6 +15,8 @@ const (
 	mapHurried   = 50 * time.Millisecond
 	mapTimeout   = 100 * time.Millisecond
 	seedInterval = 200 * time.Millisecond
+	// mostMapBackoff bounds the wait before a query to the planner is repeated.
+	mostMapBackoff = 3200 * time.Millisecond
 	// Every secondOpinion queries also go to a machine other than the planner,
 	// which may be cut off from its cell and yet answer.
 	secondOpinion = 8
@@ -35,6 +37,9 @@ type cell struct {
 	// unanswered counts the queries since the planner last answered.
 	unanswered int
 	turn       int
+	// Every repeat of a query costs the planner a page of the map. Repeats back
+	// off, or gateways would bury a planner that is already slow.
+	repeatAt, backoff time.Duration
 }
 
 func (r *Router) hurryMap(shard cluster.ShardID) {
@@ -78,7 +83,11 @@ func (r *Router) queryCell(c *cell) {
 	planner := r.peers.byID[c.planner]
 	reachable := planner != nil && r.answers(planner)
 	if reachable {
-		r.out.Control(planner.Contact(), query)
+		if r.now.Mono >= c.repeatAt {
+			r.out.Control(planner.Contact(), query)
+			c.backoff = min(max(mapTimeout, 2*c.backoff), mostMapBackoff)
+			c.repeatAt = r.now.Mono + c.backoff
+		}
 		r.watch(planner)
 	}
 	if c.queries++; !reachable || c.unanswered > 0 || c.queries%secondOpinion == 0 {
@@ -133,7 +142,7 @@ func (r *Router) takeMap(from cluster.NodeID, reply *wire.MapReply) {
 		c.planner, c.unanswered = from, 0
 		r.takeRoutes(c, reply)
 	} else if reply.Planner != 0 && reply.Planner != c.planner {
-		c.planner = reply.Planner
+		c.planner, c.repeatAt, c.backoff = reply.Planner, 0, 0
 		c.due = min(c.due, c.asked+mapHurried)
 		if c.cursor.Epoch == 0 && c.unanswered <= 1 {
 			c.due = r.now.Mono
@@ -193,6 +202,7 @@ func (r *Router) takeRoutes(c *cell, reply *wire.MapReply) {
 		return // an answer to an older query
 	}
 	c.cursor, c.due = reply.Cursor, r.now.Mono+mapInterval
+	c.repeatAt, c.backoff = 0, 0
 	if reply.More {
 		c.due = r.now.Mono
 	}

@@ -227,6 +227,15 @@ func TestMapOutlivesPlannerAndSeed(t *testing.T) {
 	w.call(true).want(t, nil, ms)
 }
 
+func TestSlowPlannerIsNotAskedAgainAndAgain(t *testing.T) {
+	w := newWorld(t, 4)
+	w.mapQueries, w.slowMap = 0, 3*time.Second
+	w.run(3 * time.Second)
+	if w.mapQueries == 0 || w.mapQueries > 6 {
+		t.Fatalf("%d queries while one answer was on its way", w.mapQueries)
+	}
+}
+
 func TestStrangersAreIgnored(t *testing.T) {
 	w := newWorld(t, 4)
 	w.machines[2].Fenced = true

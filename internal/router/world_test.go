@@ -34,11 +34,15 @@ type world struct {
 	dead            map[cluster.NodeID]bool
 	// delay is the time from a frame to its answer.
 	delay time.Duration
+	// slowMap is how long the planner's pages take, if longer.
+	slowMap time.Duration
 	// answer, if set, replaces the leader's part. A nil reply is none.
 	answer func(*wire.Request) *wire.Reply
 
 	inFlight []delivery
 	requests []wire.Request
+	// mapQueries counts those that reached the planner.
+	mapQueries int
 }
 
 type delivery struct {
@@ -136,7 +140,10 @@ func (w *world) Send(to cluster.Contact, sent *wire.Frame) {
 	}
 	out := &wire.Frame{Header: wire.Header{Cluster: w.spec.ID, From: id, To: f.From, Wall: w.clock().Wall}}
 	for _, c := range f.Control {
-		if q, ok := c.(*wire.MapQuery); ok {
+		if q, ok := c.(*wire.MapQuery); ok && id == w.planner && w.slowMap > 0 {
+			page := &wire.Frame{Header: out.Header, Control: []wire.Control{w.mapReply(id, q)}}
+			w.inFlight = append(w.inFlight, delivery{w.now + w.slowMap, page})
+		} else if ok {
 			out.Control = append(out.Control, w.mapReply(id, q))
 		} else {
 			out.Control = append(out.Control, &wire.Pong{})
@@ -175,6 +182,7 @@ func (w *world) mapReply(id cluster.NodeID, q *wire.MapQuery) *wire.MapReply {
 	if id != w.planner {
 		return reply
 	}
+	w.mapQueries++
 	if reply.Cursor = (wire.MapCursor{Epoch: uint64(id), Version: w.term}); reply.Cursor != q.Since {
 		for shard := range cluster.ShardID(w.spec.Shards + 1) {
 			// The last is the directory.
