@@ -40,7 +40,8 @@ func (m *machine) damageDisk(a Action) error {
 		if _, err := os.Stat(m.imageDir()); err != nil {
 			return fmt.Errorf("find the saved image: %w", err)
 		}
-		return errors.Join(m.fleet.trash.discard(m.dataDir()), os.Rename(m.imageDir(), m.dataDir()))
+		// The image stays, because two restores may follow two saves.
+		return errors.Join(m.fleet.trash.discard(m.dataDir()), os.CopyFS(m.dataDir(), os.DirFS(m.imageDir())))
 	default:
 		return m.fleet.trash.discard(m.dataDir())
 	}
