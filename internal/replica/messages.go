@@ -113,11 +113,12 @@ func (r *Replica) handle(m *wire.ShardMessage) {
 	case wire.Admit:
 		r.onAdmit(m.Index)
 	default:
-		if newTerm {
+		switch {
+		case newTerm:
 			r.learnTerm(m)
-		} else if r.leader != nil {
+		case r.leader != nil:
 			r.leader.onFollowerMessage(m)
-		} else if m.Kind == wire.AskLeader && m.From == r.election.lead && m.Term == r.Term() {
+		case m.Kind == wire.AskLeader && m.From == r.election.lead && m.Term == r.Term():
 			r.loseLeader() // it has stepped down, and as a learner cannot say so by campaigning
 		}
 	}
