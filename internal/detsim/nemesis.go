@@ -167,7 +167,9 @@ func (w *world) loseMajority() {
 	members = slices.DeleteFunc(members, func(m cluster.Member) bool { return !votes(&m) })
 	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	for _, member := range members[:min(pick(w, 3, 3, 4), len(members)-1)] {
-		if m := w.homes[member.Node]; !m.gone {
+		// With every machine gone there is no cluster left to recover, only a backup to restore.
+		last := len(w.machinesWhere(func(m *machine) bool { return m.up() && m.node.Spec().ID != 0 })) <= 1
+		if m := w.homes[member.Node]; !m.gone && !last {
 			w.note("fault: loss past the promise", "%s", m.name)
 			w.destroy(m)
 		}

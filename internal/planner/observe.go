@@ -30,7 +30,10 @@ const (
 func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	m := p.machine(from)
 	if m.seq != 0 && r.Seq <= m.seq && p.now-m.heardAt < renumberAfter {
-		return nil // a repeat, or so late that a full report was asked for
+		// A repeat or a late one, unless the count was last set by a late report from
+		// before a restart. Then this is news, which only a full report brings back.
+		m.synced = false
+		return nil
 	}
 	if !m.reported || r.Room > m.room || p.now-m.heardAt >= reportTimeout {
 		p.stir()

@@ -187,3 +187,12 @@ func TestRoutesComeInPagesThenAsChanges(t *testing.T) {
 		t.Errorf("changes: %+v", routes)
 	}
 }
+
+func TestLateReportFromBeforeARestartHidesNoNews(t *testing.T) {
+	r := newRig(1)
+	r.Observe(1, &wire.Report{Seq: 19, Full: true})
+	r.Observe(1, r.leads(7, 1, 2))
+	if ack := r.Observe(1, &wire.Report{Seq: 20}); ack == nil || !ack.WantFull {
+		t.Fatalf("a report was dropped, and the answer to the next is %+v", ack)
+	}
+}

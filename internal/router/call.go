@@ -141,7 +141,7 @@ func (r *Router) send(c *call, avoid *peer) {
 	request := wire.Request{Seq: c.seq, Attempt: c.attempt, Shard: c.Shard, Write: c.Write, Suspect: suspect, Body: c.Body}
 	if c.Write {
 		if !c.mayApply() {
-			c.deadline = (r.agreedTime() + s.lead).Add(c.expires - r.now.Mono + deadlineSlack)
+			c.deadline = max(r.agreedTime()+s.lead, r.latest).Add(c.expires - r.now.Mono + deadlineSlack)
 		}
 		request.Floor, request.Deadline = s.writes.first.seq, c.deadline
 	}

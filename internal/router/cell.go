@@ -79,6 +79,7 @@ func (r *Router) askSeeds(interval time.Duration) {
 }
 
 func (r *Router) queryCell(c *cell) {
+	r.latest = max(r.latest, r.agreedTime())
 	query := &wire.MapQuery{Since: c.cursor, Digest: c.digest}
 	planner := r.peers.byID[c.planner]
 	reachable := planner != nil && r.answers(planner)

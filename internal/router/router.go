@@ -88,6 +88,8 @@ type Router struct {
 	clock cluster.Clock
 	// agreed is the cluster's time in this step, or zero until it is needed.
 	agreed cluster.Millis
+	// latest is the furthest that it has been. Shards keep that time when clocks go back.
+	latest cluster.Millis
 
 	spec   cluster.Spec
 	shards []shard
