@@ -294,8 +294,11 @@ func TestAGetAfterASetInOneCallIsNotSent(t *testing.T) {
 	p.send("set {a}slow 0")
 	<-arrived
 	p.send("set {a}k 1", "get {a}k", "get {a}k", "get {a}other", "get {a}k", "set {a}k 2 xx", "get {a}k", "set {a}k 3", "incr {a}k", "get {a}k")
+	// Once this has reached its own shard, all before it wait in one call.
+	p.send("set quick-slow 0")
+	<-arrived
 	close(release)
-	if p.expect("+OK", "+OK", "$1", "$1", "nil", "$1", "+OK", "$2", "+OK", "4", "$4"); gets.Load() > 4 {
+	if p.expect("+OK", "+OK", "$1", "$1", "nil", "$1", "+OK", "$2", "+OK", "4", "$4", "+OK"); gets.Load() > 4 {
 		t.Errorf("%d reads were sent", gets.Load())
 	}
 }
