@@ -16,6 +16,8 @@ const (
 	// A search doubles the requests in flight from fewest to most.
 	fewestInFlight, mostInFlight = 128, 16384
 	pipelinedConnections         = 32
+	// mostConnections is the limit of a gateway, which closes any more.
+	mostConnections = 10_000
 )
 
 type store struct {
@@ -130,6 +132,9 @@ func (m *session) peak(readShare float64, pipelined bool) bench.Result {
 	)
 	defer func() { m.route = m.routes[0] }()
 	improves := func(n int) bool {
+		if !pipelined && n > mostConnections {
+			return false
+		}
 		r := try(n, m.sample)
 		if !acceptable(r) || r.PerSecond <= best {
 			return false
