@@ -168,7 +168,7 @@ func (w *world) loseMajority() {
 	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	for _, member := range members[:min(pick(w, 3, 3, 4), len(members)-1)] {
 		// With every machine gone there is no cluster left to recover, only a backup to restore.
-		last := len(w.machinesWhere(func(m *machine) bool { return m.up() && m.node.Spec().ID != 0 })) <= 1
+		last := len(w.machinesWhere(func(o *machine) bool { return o != w.homes[member.Node] && o.image.Identity != nil })) == 0
 		if m := w.homes[member.Node]; !m.gone && !last {
 			w.note("fault: loss past the promise", "%s", m.name)
 			w.destroy(m)
