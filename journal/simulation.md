@@ -52,6 +52,12 @@ A seed holds at the commit before its fix; see the history of `internal/replica`
 | 15912, 4805, 6773, at `0ee5b1d` | `spotkv recover` passed over a lost shard, because a sleeping replica still believed in a leader that had stepped down. |
 | 2217, 6640, at `c848b80` | A node that lost power before it had stored its cell joined another under the same id. The first cell went on sending it copies. |
 | 9863, at `ffabcee` | A request to join, queued in the step in which the node entered one cell, listed it in another, which took it for its planner. |
+| 364911, at `de405d9` | A demoted leader stepped down without a word. As a learner it could not campaign, so its idle followers kept waiting for it. |
+| 367397 | A late report from before a restart raised the planner's count for that node. The node's real reports were then dropped as repeats, and a shard showed as leaderless for ever. |
+| 380903, 207838 | After every clock went back, a gateway stamped a write with a deadline that the shard had already passed. The first attempt went to a dead leader, so a new stamp was not safe, and the write ended `UNKNOWN`. |
+
+The last three were each found once or twice in over 100,000 seeds, after sweeps of 2,000 had come out clean. At `4fb11a8`, seeds
+300,001 to 402,600 all pass: about 890 simulated hours, in under a minute on 240 cores.
 
 ### The first fix for the lone voter was wrong
 
@@ -68,6 +74,8 @@ never elects itself, and the price is an operator whenever it restarts.
   eight were the fake disk's fault. A log cut to nothing stayed marked as damaged after its next checkpoint, so a later restart
   made blank a replica that had been readmitted. With only that mended, all eight passed without recovery.
   Real slips are rarer: 3 in 21,608 seeds at `c848b80`, each a shard that parked onto, or promoted, a machine lost unannounced within the last 300 ms.
+- **Losses past the promise could take every machine** (seed 396794), and the replacements were still required to join. The last machine is now spared. A first version counted only running machines, and so
+  spared voters in 188 of 3,089 such seeds where three needed it; a model-made review caught that.
 - **The idle check had gone slack.** It allowed 16 messages per machine in 2 s, summed over the fleet, which is more than
   a heartbeat for every shard would send in so small a cluster. It now allows each node one audit.
 - **A bound on events did not bound memory,** since a storm can grow inside a few frames. Messages are counted too.
