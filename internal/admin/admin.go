@@ -3,7 +3,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,9 +117,7 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, e
 	case err != nil:
 		return cluster.Spec{}, err
 	case d.Spec.ID == 0:
-		seed := []cluster.Contact{{Addr: c.seeds[0]}}
-		answers, err := askAll[wire.Done](ctx, c, 0, seed, createPatience*c.patience, &wire.Create{Spec: spec})
-		if err := cmp.Or(err, refusal(answers[0])); err != nil {
+		if err := c.command(ctx, 0, cluster.Contact{Addr: c.seeds[0]}, createPatience*c.patience, &wire.Create{Spec: spec}); err != nil {
 			return cluster.Spec{}, fmt.Errorf("create the cluster: %w", err)
 		}
 		return spec, nil

@@ -91,7 +91,7 @@ func (c *Client) setDraining(ctx context.Context, machine string, draining bool)
 	case len(named) > 1:
 		return 0, fmt.Errorf("%d machines are called %q: give an id, such as %v", len(named), machine, named[0].ID)
 	}
-	if err := c.command(ctx, status.Spec.ID, named[0].Contact(), &wire.Drain{Cancel: !draining}); err != nil {
+	if err := c.command(ctx, status.Spec.ID, named[0].Contact(), commandPatience*c.patience, &wire.Drain{Cancel: !draining}); err != nil {
 		return 0, fmt.Errorf("tell machine %q: %w", machine, err)
 	}
 	return named[0].ID, nil

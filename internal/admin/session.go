@@ -129,8 +129,8 @@ func askAll[Answer any](ctx context.Context, c *Client, id cluster.ID, nodes []c
 }
 
 // command has one node carry out a command.
-func (c *Client) command(ctx context.Context, id cluster.ID, node cluster.Contact, command wire.Control) error {
-	answers, err := askAll[wire.Done](ctx, c, id, []cluster.Contact{node}, commandPatience*c.patience, command)
+func (c *Client) command(ctx context.Context, id cluster.ID, node cluster.Contact, patience time.Duration, command wire.Control) error {
+	answers, err := askAll[wire.Done](ctx, c, id, []cluster.Contact{node}, patience, command)
 	if err != nil {
 		return err
 	}
