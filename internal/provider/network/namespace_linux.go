@@ -25,6 +25,8 @@ const (
 	minBurstBytes = 140 << 10
 	// queueTime is how long a packet may wait for tokens before it is dropped.
 	queueTime = 50 * time.Millisecond
+	// carrierTimeout is far beyond the second for which the kernel may put off a link's news.
+	carrierTimeout = 30 * time.Second
 )
 
 // Every link has two ends and no other station, so all share one hardware
@@ -144,7 +146,19 @@ func connect(a, b *port, mtu int) error {
 		}
 	}
 	// Only now: a link that gains or loses its carrier forgets its neighbours.
-	return errors.Join(a.route(), b.route())
+	return errors.Join(a.awaitCarrier(), b.awaitCarrier(), a.route(), b.route())
+}
+
+// awaitCarrier returns once a port sends. The kernel acts on a new carrier in
+// the background, and until then drops the port's packets without a word.
+func (p *port) awaitCarrier() error {
+	for deadline := time.Now().Add(carrierTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		link, err := p.ns.LinkByName(p.name)
+		if err != nil || link.Attrs().OperState == netlink.OperUp {
+			return err
+		}
+	}
+	return fmt.Errorf("link %s did not come up in %v", p.name, carrierTimeout)
 }
 
 func (p *port) raise() (err error) {

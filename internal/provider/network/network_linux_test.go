@@ -51,6 +51,16 @@ const testPort = 9000
 
 func addrOf(n Network, h Host) netip.AddrPort { return netip.AddrPortFrom(n.Addr(h), testPort) }
 
+func addListener(t *testing.T, n Network, h Host) (socket *net.UDPConn) {
+	t.Helper()
+	must(t, n.Add(h))
+	must(t, n.Enter(h, func() (err error) {
+		socket, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(addrOf(n, h)))
+		return err
+	}))
+	return socket
+}
+
 func TestBlocksOverlapAndHaveDirection(t *testing.T) {
 	n := isolated(t)
 	if n == nil {
@@ -59,11 +69,7 @@ func TestBlocksOverlapAndHaveDirection(t *testing.T) {
 	a, b, c := Host{0, 0}, Host{0, 1}, Host{2, 2}
 	sockets := map[Host]*net.UDPConn{}
 	for _, h := range []Host{a, b, c} {
-		must(t, n.Add(h))
-		must(t, n.Enter(h, func() (err error) {
-			sockets[h], err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(addrOf(n, h)))
-			return err
-		}))
+		sockets[h] = addListener(t, n, h)
 	}
 	expect := func(from, to Host, arrives bool) {
 		t.Helper()
@@ -90,6 +96,24 @@ func TestBlocksOverlapAndHaveDirection(t *testing.T) {
 	expect(a, c, false)
 	must(t, undoPair())
 	expect(a, c, true)
+}
+
+func TestANewHostsFirstPacketArrives(t *testing.T) {
+	n := isolated(t)
+	if n == nil {
+		return
+	}
+	old := Host{0, 0}
+	from := addListener(t, n, old)
+	for i := 1; i <= 50; i++ {
+		h := Host{0, i}
+		to := addListener(t, n, h)
+		_, err := from.WriteToUDPAddrPort([]byte("x"), addrOf(n, h))
+		must(t, errors.Join(err, to.SetReadDeadline(time.Now().Add(10*time.Second))))
+		if _, err := to.Read(make([]byte, 1)); err != nil {
+			t.Fatalf("host %d: %v", i, err)
+		}
+	}
 }
 
 func TestCutAndRemovedHostsSendNoError(t *testing.T) {
