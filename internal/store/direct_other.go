@@ -4,4 +4,12 @@ package store
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func bypassCache(vfs.File) {}
+type directWriter struct{}
+
+func newDirectWriter() *directWriter { return nil }
+
+func bypassCache(vfs.File) bool { return false }
+
+func (*directWriter) write(vfs.File, []byte, int64) (bool, error) { return false, nil }
+
+func (*directWriter) close() {}

@@ -24,6 +24,8 @@ type logWriter struct {
 	// Only the writing goroutine uses current and spare.
 	current, spare *segment
 	segments       segmentPool
+	// direct is made for the first segment that can use it.
+	direct *directWriter
 }
 
 type batch struct {
@@ -141,5 +143,8 @@ func (l *logWriter) close() {
 		if s != nil {
 			_ = s.file.Close() // all that counts was synced
 		}
+	}
+	if l.direct != nil {
+		l.direct.close()
 	}
 }

@@ -25,6 +25,8 @@ type segment struct {
 	id        segmentID
 	file      vfs.File
 	size, end int
+	// direct is nil unless the file can be written without blocking a thread.
+	direct *directWriter
 	// buffer is aligned, and starts with the used part of the last block.
 	buffer []byte
 }
@@ -45,15 +47,24 @@ func (s *segment) write(h batchHeader, body []byte) error {
 	h.put(s.buffer[kept:])
 	copy(s.buffer[kept+batchHeaderBytes:], body)
 	clear(s.buffer[used:padded])
-	if _, err := s.file.WriteAt(s.buffer[:padded], int64(s.end-kept)); err != nil {
-		return err
-	}
-	if err := s.file.SyncData(); err != nil {
+	if err := s.writeDurably(s.buffer[:padded], int64(s.end-kept)); err != nil {
 		return err
 	}
 	s.end += used - kept
 	copy(s.buffer, s.buffer[used-used%blockBytes:used])
 	return nil
+}
+
+func (s *segment) writeDurably(blocks []byte, offset int64) error {
+	if s.direct != nil {
+		if done, err := s.direct.write(s.file, blocks, offset); done || err != nil {
+			return err
+		}
+	}
+	if _, err := s.file.WriteAt(blocks, offset); err != nil {
+		return err
+	}
+	return s.file.SyncData()
 }
 
 func alignedBuffer(n int) []byte {
@@ -127,8 +138,14 @@ func (l *logWriter) openSegment() (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	bypassCache(file)
-	return &segment{id: id, file: file, size: size}, nil
+	s := &segment{id: id, file: file, size: size}
+	if bypassCache(file) {
+		if l.direct == nil {
+			l.direct = newDirectWriter()
+		}
+		s.direct = l.direct
+	}
+	return s, nil
 }
 
 // keepSpare readies segments ahead of the writer, off the path of any request.
