@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/dispatch"
 	"github.com/spotkv/spotkv/internal/gateway"
 	"github.com/spotkv/spotkv/internal/monitor"
+	"github.com/spotkv/spotkv/internal/threads"
 )
 
 const passwordVariable = "SPOTKV_PASSWORD"
@@ -46,6 +48,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	// The live heap is small, so at Go's default the collector would run many times a second.
 	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(2 * options.Memory)
+	threads.Govern(runtime.GOMAXPROCS(0))
 	var found atomic.Bool
 	metrics := monitor.NewRegistry(version())
 	options.Metrics = metrics

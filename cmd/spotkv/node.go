@@ -21,6 +21,7 @@ import (
 	"github.com/spotkv/spotkv/internal/monitor"
 	"github.com/spotkv/spotkv/internal/node"
 	"github.com/spotkv/spotkv/internal/server"
+	"github.com/spotkv/spotkv/internal/threads"
 )
 
 const (
@@ -130,7 +131,7 @@ func (c *nodeCommand) Run() error {
 	memory := c.MemoryMB << 20
 	debug.SetMemoryLimit(memory * 3 / 4)
 	debug.SetGCPercent(200)
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxNodeThreads))
+	threads.Govern(min(runtime.GOMAXPROCS(0), maxNodeThreads))
 	s := server.New(server.Config{
 		Dir: c.Dir, Listen: c.Listen, SecretFile: c.SecretFile,
 		CacheBytes: memory / 4, Evaluator: command.NewEvaluator(), Log: log,

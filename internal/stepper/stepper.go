@@ -4,7 +4,11 @@
 // brings work to an idle machine may take the step itself.
 package stepper
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/spotkv/spotkv/internal/threads"
+)
 
 // Stepper calls one function, never twice at once, until it reports that it is done.
 type Stepper struct {
@@ -66,6 +70,7 @@ func (s *Stepper) stepOnce() (again bool) {
 	s.mu.Lock()
 	s.again = false
 	s.mu.Unlock()
+	threads.Observe()
 	if s.step() {
 		close(s.done) // the right to step is never given back
 		return false

@@ -14,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/cluster"
 	"github.com/spotkv/spotkv/internal/disk"
 	"github.com/spotkv/spotkv/internal/rows"
+	"github.com/spotkv/spotkv/internal/threads"
 )
 
 const (
@@ -81,6 +82,7 @@ func (s *Store) work() {
 			return
 		}
 		for jobs := s.jobs.takeAll(); len(jobs) > 0; {
+			threads.Need()
 			group, err := s.nextGroup(jobs)
 			if err == nil {
 				if !s.await(group[0]) || s.Err() != nil {

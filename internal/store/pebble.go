@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/spotkv/spotkv/internal/threads"
 )
 
 const (
@@ -42,6 +44,7 @@ func (s *Store) openRows() error {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				s.fail(fmt.Errorf("read %s: %w", info.Path, damage(info.Details)))
 			},
+			CompactionBegin: func(pebble.CompactionInfo) { threads.Need() },
 			// The shared view would pin the tables that a compaction replaced.
 			CompactionEnd: func(pebble.CompactionInfo) { s.options.Post(s.renewView) },
 		},

@@ -1,0 +1,75 @@
+// Package threads keeps a lightly loaded process on one of Go's processors.
+//
+// With more, each event also wakes a second thread to look for work, and every
+// hand-off between goroutines a third. That doubles the cost of a request.
+//
+// The number of processors belongs to the whole process, and so does this
+// package's state. Nothing happens until its main function calls Govern.
+package threads
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+var (
+	started = time.Now()
+	// due is when the load is next measured, or zero before Govern.
+	due     atomic.Int64
+	changed = make(chan struct{}, 1)
+
+	mu    sync.Mutex
+	state demand
+)
+
+// Govern has the process use either one processor or most, from now on.
+func Govern(most int) {
+	runtime.GOMAXPROCS(most)
+	Need()
+	due.Store(1)
+	// A change waits for the garbage collector, which no caller should.
+	go func() {
+		for range changed {
+			mu.Lock()
+			wanted := 1
+			if state.wide {
+				wanted = most
+			}
+			mu.Unlock()
+			runtime.GOMAXPROCS(wanted)
+		}
+	}()
+}
+
+// Observe is for the places that all load passes through. It is cheap.
+func Observe() {
+	at := due.Load()
+	if now := time.Since(started); at != 0 && int64(now) >= at && due.CompareAndSwap(at, int64(now+sampleTime)) {
+		used := processorTime()
+		update(func() { state.sample(now, used) })
+	}
+}
+
+// Need announces long work, which must not share one processor with requests.
+func Need() { update(func() { state.need(time.Since(started)) }) }
+
+func update(change func()) {
+	mu.Lock()
+	defer mu.Unlock()
+	was := state.wide
+	if change(); state.wide != was {
+		select {
+		case changed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
