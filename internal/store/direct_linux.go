@@ -79,7 +79,7 @@ func bypassCache(f vfs.File) bool {
 func (w *directWriter) write(f vfs.File, blocks []byte, offset int64) (done bool, err error) {
 	r := &w.request
 	r.fd, r.buffer, r.size, r.offset = uint32(f.Fd()), uint64(uintptr(unsafe.Pointer(&blocks[0]))), uint64(len(blocks)), uint64(offset)
-	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.requests))); errno != 0 {
+	if started, _, _ := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.requests))); started != 1 {
 		return false, nil
 	}
 	if err := w.poller.Read(w.collect); err != nil {
