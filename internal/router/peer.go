@@ -10,11 +10,7 @@ import (
 )
 
 const (
-	// A node that owes an answer and has sent nothing for pingAfter is pinged.
-	// After silentAfter its calls go to other voters.
-	pingAfter   = 25 * time.Millisecond
-	silentAfter = 80 * time.Millisecond
-	// timePerByte lengthens both waits while a ping is behind large requests.
+	// timePerByte lengthens the patience while a ping is behind large requests.
 	timePerByte   = 20 * time.Nanosecond
 	watchInterval = 10 * time.Millisecond
 	// maxAttentionStep is the most that one step counts as a peer's silence.
@@ -60,6 +56,7 @@ type peerTable struct {
 	// attention is a clock that nearly stands still while the router is not
 	// running, so that its own pause does not look like its peers' silence.
 	attention            time.Duration
+	patience             patience
 	watchDue, recheckDue time.Duration
 }
 
@@ -75,6 +72,9 @@ func (t *peerTable) wake() time.Duration {
 }
 
 func (r *Router) heardFrom(p *peer) {
+	if p.silent && p.owes {
+		r.peers.patience.noteFalseAlarm(p.ID, r.now.Mono, r.quiet(p))
+	}
 	p.heard, p.quietFrom = r.now.Mono, r.peers.attention
 	p.owes, p.silent = false, false
 }
@@ -104,7 +104,7 @@ func (r *Router) answers(p *peer) bool {
 		r.markSilent(p)
 	}
 	if p.silent {
-		r.ping(p, pingAfter)
+		r.ping(p, r.pingAfter())
 	}
 	return !p.silent
 }
@@ -154,9 +154,11 @@ func (r *Router) check(p *peer) {
 	}
 	p.owes = true
 	quiet := r.quiet(p)
-	if !p.silent && quiet >= silentAfter {
+	if !p.silent && quiet >= r.silentAfter() {
 		r.markSilent(p)
-		r.probePool(p)
+		if r.silentAfter() == leastPatience {
+			r.probePool(p)
+		}
 	}
 	if p.silent {
 		for c := p.calls.first; c != nil; c = p.calls.first {
@@ -165,10 +167,10 @@ func (r *Router) check(p *peer) {
 		}
 		return
 	}
-	if quiet >= pingAfter {
-		r.ping(p, pingAfter)
+	if quiet >= r.pingAfter() {
+		r.ping(p, r.pingAfter())
 	}
-	if quiet >= silentAfter-pingAfter-watchInterval {
+	if quiet >= r.silentAfter()-r.pingAfter()-watchInterval {
 		r.probeStandIns(p)
 	}
 	r.resendOverdue(p)
@@ -219,7 +221,7 @@ func (r *Router) probeStandIns(quiet *peer) {
 }
 
 func (r *Router) probe(p *peer) {
-	if !p.silent && !p.owes && r.now.Mono-p.heard >= pingAfter {
+	if !p.silent && !p.owes && r.now.Mono-p.heard >= r.pingAfter() {
 		r.ping(p, 0)
 		r.watch(p)
 	}
@@ -227,7 +229,7 @@ func (r *Router) probe(p *peer) {
 
 func (r *Router) resendOverdue(p *peer) {
 	p.budgetSpent = max(p.budgetSpent, r.now.Mono-resendBudget)
-	for c := p.calls.first; c != nil && r.now.Mono-c.sent >= resendAfter && p.budgetSpent < r.now.Mono; c = p.calls.first {
+	for c := p.calls.first; c != nil && r.now.Mono-c.sent >= max(resendAfter, 2*r.silentAfter()) && p.budgetSpent < r.now.Mono; c = p.calls.first {
 		p.budgetSpent += resendCost * time.Duration(1+len(c.Body)/resendUnit)
 		c.abandon()
 		if c.overdue++; c.overdue == 1 {

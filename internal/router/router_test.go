@@ -145,6 +145,39 @@ func TestFalseAlarmCostsOnlyAttempts(t *testing.T) {
 	w.call(true).want(t, nil, ms)
 }
 
+func TestASlowClusterStopsCausingFalseAlarms(t *testing.T) {
+	w := newWorld(t, 4)
+	w.delay = 200 * ms
+	for range 10 {
+		w.call(true)
+	}
+	w.requests = nil
+	for range 100 {
+		w.call(true).want(t, nil, 200*ms)
+	}
+	if len(w.requests) > 125 {
+		t.Errorf("%d attempts for 100 calls", len(w.requests))
+	}
+	w.delay = ms
+	w.run(10 * time.Second)
+	w.dead[1] = true
+	w.call(true).want(t, nil, 260*ms)
+}
+
+func TestOnePausedNodeDoesNotStretchThePatience(t *testing.T) {
+	w := newWorld(t, 4)
+	for range 3 {
+		w.dead[1] = true
+		w.submit(0, true)
+		w.run(120 * ms)
+		w.dead[1] = false
+		w.run(50 * ms)
+	}
+	if got := w.router.silentAfter(); got != leastPatience {
+		t.Errorf("the patience is %v", got)
+	}
+}
+
 func TestOwnPauseIsNoAlarm(t *testing.T) {
 	w := newWorld(t, 4)
 	e := w.submit(0, true)

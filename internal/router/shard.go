@@ -43,7 +43,7 @@ func (r *Router) choose(s *shard, avoid *peer) (target *peer, suspect cluster.No
 	}
 	for range s.voters {
 		if p := r.peers.byID[s.voters[s.turn]]; p != nil && p != avoid && r.answers(p) {
-			if target = p; r.quiet(p) < pingAfter {
+			if target = p; r.quiet(p) < r.pingAfter() {
 				break
 			}
 		}
