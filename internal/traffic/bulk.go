@@ -15,7 +15,10 @@ const (
 	bulkConnections = 16
 	batchKeys       = 128
 	batchBytes      = 512 << 10
-	retryAfter      = 100 * time.Millisecond
+	// A batch that takes longer than slowBatch is halved. More in flight would only
+	// fill queues, until nodes took each other for dead.
+	slowBatch  = 200 * time.Millisecond
+	retryAfter = 100 * time.Millisecond
 )
 
 // Preload writes this generator's share of the data, and opens connections for
@@ -62,7 +65,7 @@ func (g *Generator) sweep(ctx context.Context, kind check.Kind, skip func(keyID)
 	lastSuccess.Store(int64(g.now()))
 	g.done.Store(0)
 	g.total.Store(int64(g.keys.all))
-	batch := keyID(min(max(batchBytes/max(g.cfg.ValueBytes, g.cfg.ArchiveBytes), 1), batchKeys))
+	largest := keyID(min(max(batchBytes/max(g.cfg.ValueBytes, g.cfg.ArchiveBytes), 1), batchKeys))
 
 	var workers errgroup.Group
 	for range bulkConnections {
@@ -73,6 +76,7 @@ func (g *Generator) sweep(ctx context.Context, kind check.Kind, skip func(keyID)
 				failed   []keyID
 				requests []request
 				last     answer
+				batch    = max(largest/8, 1)
 			)
 			for ctx.Err() == nil {
 				// Failed keys ride along with fresh ones, so one dead shard hides no other.
@@ -96,7 +100,7 @@ func (g *Generator) sweep(ctx context.Context, kind check.Kind, skip func(keyID)
 					}
 					continue
 				}
-				before := len(failed)
+				before, began := len(failed), g.now()
 				c.exchange(requests, func(r request, a answer, sent, ended time.Duration) {
 					g.mu.Lock()
 					defer g.mu.Unlock()
@@ -111,6 +115,11 @@ func (g *Generator) sweep(ctx context.Context, kind check.Kind, skip func(keyID)
 					lastSuccess.Store(int64(ended))
 					succeeded(r, a)
 				})
+				if len(failed) == before && g.now()-began > slowBatch {
+					batch = max(batch/2, min(largest, 4))
+				} else {
+					batch = min(batch+batch/8+1, largest)
+				}
 				if len(failed)-before == len(requests) {
 					if g.now()-time.Duration(lastSuccess.Load()) > g.patience || last.failure == Unexpected {
 						return fmt.Errorf("%s: %s", last.failure, last.detail)
