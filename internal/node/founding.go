@@ -72,13 +72,31 @@ func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
 	n.onWelcome(n.foundingWelcome(founders, self.Cell))
 	n.joining.founders = founders
 	n.save(func() {
-		for _, m := range founders {
-			if m.ID != self.ID {
-				n.out.Control(m.Contact(), n.foundingWelcome(founders, m.Cell))
-			}
+		for cell := range cluster.CellID(spec.Cells) {
+			n.joining.unwelcomed = append(n.joining.unwelcomed, cell)
 		}
 		n.done(operator, 0, nil)
 	})
+}
+
+// tickWelcomes tells the founders, a cell at a time. For 2,000 of them it takes
+// 60 MB, which sent at once would stall the seed's connections until they broke.
+func (n *Node) tickWelcomes() time.Duration {
+	j := &n.joining
+	if len(j.unwelcomed) > 0 && n.now.Mono >= j.nextWelcome {
+		welcome := n.foundingWelcome(j.founders, j.unwelcomed[0])
+		for _, m := range welcome.Machines {
+			if m.ID != n.Self().ID {
+				n.out.Control(m.Contact(), welcome)
+			}
+		}
+		j.unwelcomed = j.unwelcomed[1:]
+		j.nextWelcome = n.now.Mono + time.Duration(len(welcome.Machines))*welcomeCost/2
+	}
+	if len(j.unwelcomed) == 0 {
+		return never
+	}
+	return j.nextWelcome
 }
 
 func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluster.CellSummary {

@@ -15,8 +15,8 @@ const (
 	joinInterval = 200 * time.Millisecond
 	// rejoinInterval is how often a member that hears few others tries its seeds.
 	rejoinInterval = time.Second
-	// Any member visits a seed once in so many of those intervals. That is how
-	// seeds replaced by empty nodes find the cluster again.
+	// Any member visits a seed once in so many of those intervals, times the number
+	// of cells. That is how seeds replaced by empty nodes find the cluster again.
 	visitSeedEvery = 20
 	// foundingFor is how long the founders are remembered, for any that missed the news.
 	foundingFor = 10 * time.Minute
@@ -34,6 +34,9 @@ type joining struct {
 	// founders are those of this cell, or on the founding seed those of all.
 	founders []cluster.Machine
 	founded  time.Duration
+	// unwelcomed are the cells whose founders have yet to hear of the founding.
+	unwelcomed  []cluster.CellID
+	nextWelcome time.Duration
 	// welcomed is when each founder was last sent its Welcome again.
 	welcomed map[cluster.NodeID]time.Duration
 }
@@ -49,7 +52,7 @@ func (n *Node) tickJoin() time.Duration {
 	j.next = n.now.Mono.Truncate(rejoinInterval) + rejoinInterval
 	join := &wire.Join{Machines: n.applicants()}
 	if n.host != nil && !n.roster.Isolated() {
-		if len(n.options.Seeds) > 0 && n.env.Rand.IntN(visitSeedEvery) == 0 {
+		if len(n.options.Seeds) > 0 && n.env.Rand.IntN(visitSeedEvery*int(n.spec.Cells)) == 0 {
 			n.out.Control(cluster.Contact{Addr: n.options.Seeds[n.env.Rand.IntN(len(n.options.Seeds))]}, join)
 		}
 		return j.next

@@ -202,7 +202,7 @@ func (n *Node) spreadChanges() {
 // Flush ends a step: it does what is due and sends what the step produced. It
 // returns the time, on the monotonic clock, by which to start another.
 func (n *Node) Flush() time.Duration {
-	wake := n.tickJoin()
+	wake := min(n.tickJoin(), n.tickWelcomes())
 	if n.host != nil && n.Err() == nil {
 		n.roster.Tick()
 		n.tickHealth()
