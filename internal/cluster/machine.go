@@ -68,3 +68,12 @@ type CellSummary struct {
 // Atlas has a summary of every cell, indexed by CellID. Every node keeps a
 // copy, so gateways and new machines find their way while the directory is down.
 type Atlas []CellSummary
+
+// Version rises whenever a row is replaced by a later one. It is never zero.
+func (a Atlas) Version() uint64 {
+	sum := uint64(1)
+	for i := range a {
+		sum += uint64(a[i].Stamp)
+	}
+	return sum
+}

@@ -29,15 +29,8 @@ type directory struct {
 	// atlas is replaced, never changed, since queued messages share it.
 	atlas cluster.Atlas
 	next  time.Duration
-	// spread is the digest of the atlas that this planner last told its cell.
+	// spread is the version of the atlas that this planner last told its cell.
 	spread uint64
-}
-
-func (d *directory) digest() (sum uint64) {
-	for _, row := range d.atlas {
-		sum += uint64(row.Stamp)
-	}
-	return sum
 }
 
 // tickDirectory sends a planner's summary of its cell to the directory.
@@ -59,8 +52,8 @@ func (n *Node) tickDirectory() {
 	if seeds := n.options.Seeds; len(seeds) > 0 {
 		n.out.Control(cluster.Contact{Addr: seeds[n.env.Rand.IntN(len(seeds))]}, news)
 	}
-	if d.spread != d.digest() {
-		d.spread = d.digest()
+	if d.spread != d.atlas.Version() {
+		d.spread = d.atlas.Version()
 		n.roster.Broadcast(&wire.AtlasNews{Atlas: d.atlas})
 	} else {
 		// One machine at a time hears it again, in case it missed a broadcast.

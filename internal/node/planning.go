@@ -103,10 +103,11 @@ func (n *Node) tickPlanner() {
 func (n *Node) onMapQuery(from cluster.NodeID, query *wire.MapQuery) {
 	reply := &wire.MapReply{
 		Spec: n.spec, Cell: n.Self().Cell, Planner: n.reporting.to,
-		Digest: n.roster.Digest() + 2*n.directory.digest(), Since: query.Since, Cursor: query.Since,
+		Digest: n.roster.Digest(), Since: query.Since, Cursor: query.Since,
 	}
-	if reply.Digest != query.Digest {
-		reply.Machines, reply.Atlas = n.roster.Machines(), n.directory.atlas
+	reply.Machines, reply.Partial = n.roster.Since(query.Digest)
+	if n.directory.atlas.Version() != query.Atlas {
+		reply.Atlas = n.directory.atlas
 	}
 	if p := n.currentPlanner(); p != nil {
 		reply.Routes, reply.Cursor, reply.More = p.Routes(query.Since)

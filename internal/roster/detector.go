@@ -35,6 +35,8 @@ type probe struct {
 	// extra is added to the patience.
 	extra time.Duration
 	alarm bool // the cell is still to be told
+	// told means that the cell has been, by this node or another.
+	told bool
 }
 
 // alarmAfter is when a node tells the cell of an unanswered probe, so that all
@@ -91,7 +93,7 @@ func (r *Roster) CheckQuiet(quiet time.Duration) {
 func (r *Roster) OnSuspect(id cluster.NodeID) {
 	if p := r.byID[id]; p != nil {
 		r.startProbe(p, -r.alarmAfter(), false)
-		p.probe.alarm = false
+		p.probe.alarm, p.probe.told = false, p.probe.started != 0
 	}
 }
 
@@ -99,7 +101,8 @@ func (r *Roster) OnSuspect(id cluster.NodeID) {
 func (r *Roster) OnPing(from cluster.NodeID, ping *wire.Ping) {
 	r.out.Control(r.Contact(from), &wire.Pong{Cell: r.self.Cell, Sent: ping.Sent})
 	if ping.Digest != 0 && ping.Digest != r.Digest() {
-		r.out.Control(r.Contact(from), &wire.Machines{List: r.Machines()})
+		news, _ := r.Since(ping.Digest)
+		r.out.Control(r.Contact(from), &wire.Machines{List: news})
 		if p := r.byID[from]; p == nil {
 			// It holds a record that this node lacks: its own.
 			r.out.Control(r.Contact(from), &wire.Ping{Digest: r.Digest()})
@@ -117,6 +120,9 @@ func (r *Roster) OnPong(from cluster.NodeID, pong *wire.Pong) {
 	// A first contact includes a handshake, and says nothing of the load.
 	if trip := r.now - pong.Sent; p.answered != 0 && pong.Sent != 0 && trip > 0 && trip < mostPatience {
 		p.trip = min(cmp.Or(p.trip, trip), trip)
+	}
+	if p.probe.told {
+		r.noteFalseAlarm()
 	}
 	p.answered, p.probe = r.now, probe{}
 	if p.Silent() {
@@ -168,6 +174,7 @@ func (r *Roster) watch() {
 		forget := p.Gone && !p.Fenced && p.Silent() && r.now-p.SilentSince > forgetAfter
 		if forget {
 			delete(r.byID, p.ID)
+			clear(r.past) // only a whole list tells a gateway to forget it too
 		}
 		return forget
 	})
@@ -193,14 +200,15 @@ func (r *Roster) compare(p *Peer) {
 // pursue takes a probe one step on.
 func (r *Roster) pursue(p *Peer) {
 	waited, unheard := r.now-p.probe.started, r.now-max(p.probe.started, p.heard)
-	if unheard >= r.Patience()+p.probe.extra || waited >= busyPatience*r.Patience()+p.probe.extra {
+	silent := unheard >= r.Patience()+p.probe.extra || waited >= busyPatience*r.Patience()+p.probe.extra
+	if p.probe.alarm && unheard >= r.alarmAfter() && (silent || !r.tiredOfAlarms()) {
+		p.probe.alarm, p.probe.told = false, true
+		r.Broadcast(&wire.Suspect{Node: p.ID})
+	}
+	if silent {
 		p.SilentSince, p.probe = r.now, probe{}
 		r.changes = append(r.changes, Change{Node: p.ID})
 		return
-	}
-	if p.probe.alarm && unheard >= r.alarmAfter() {
-		p.probe.alarm = false
-		r.Broadcast(&wire.Suspect{Node: p.ID})
 	}
 	if r.now >= p.probe.nextPing {
 		r.out.Control(p.Contact(), &wire.Ping{Sent: r.now})

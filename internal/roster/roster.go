@@ -15,6 +15,9 @@ import (
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
+// maxPast bounds the digests that a table remembers having had.
+const maxPast = 256
+
 // Peer is a machine as this node sees it. The pointer stays the same for as
 // long as the machine is in the table.
 type Peer struct {
@@ -25,6 +28,7 @@ type Peer struct {
 	heard, answered time.Duration // its last frame, and its last Pong
 	trip            time.Duration // its fastest answer since the last watch
 	probe           probe
+	edit            uint64 // the table's count of edits when the record last changed
 }
 
 // Silent reports whether the machine is taken for dead. An unknown one is.
@@ -50,7 +54,11 @@ type Roster struct {
 	byID    map[cluster.NodeID]*Peer
 	digest  uint64 // zero when stale
 	changes []Change
+	edits   uint64
+	// past has the count of edits at which the table had each of some digests.
+	past map[uint64]uint64
 
+	alarmsSpent     time.Duration // see noteFalseAlarm
 	slowTrip        time.Duration // see Patience
 	nextWatch, wake time.Duration
 }
@@ -58,7 +66,7 @@ type Roster struct {
 // New returns a table that holds only this node.
 func New(self cluster.Machine, out *wire.Outbox, rnd *rand.Rand, now time.Duration) *Roster {
 	me := &Peer{Machine: self}
-	return &Roster{out: out, rand: rnd, now: now, self: me, peers: []*Peer{me}, byID: map[cluster.NodeID]*Peer{self.ID: me}}
+	return &Roster{out: out, rand: rnd, now: now, self: me, peers: []*Peer{me}, byID: map[cluster.NodeID]*Peer{self.ID: me}, past: map[uint64]uint64{}}
 }
 
 // Self returns this node's own record. Change it only with Announce.
@@ -190,7 +198,8 @@ func (r *Roster) update(p *Peer, m cluster.Machine) {
 }
 
 func (r *Roster) changed(c Change) {
-	r.digest = 0
+	r.edits++
+	r.digest, r.byID[c.Node].edit = 0, r.edits
 	r.changes = append(r.changes, c)
 }
 
@@ -208,8 +217,27 @@ func (r *Roster) Digest() uint64 {
 			}
 		}
 		r.digest = xxhash.Sum64(b) | 1
+		if len(r.past) == maxPast {
+			clear(r.past)
+		}
+		r.past[r.digest] = r.edits
 	}
 	return r.digest
+}
+
+// Since returns the records that a table with some digest lacks. They are partial
+// if this table once had that digest, and otherwise all.
+func (r *Roster) Since(digest uint64) (list []cluster.Machine, partial bool) {
+	if digest == r.Digest() {
+		return nil, true
+	}
+	edits, partial := r.past[digest]
+	for _, p := range r.peers {
+		if !partial || p.edit > edits {
+			list = append(list, p.Machine)
+		}
+	}
+	return list, partial
 }
 
 // Planner returns the machine that this node takes for the cell's planner: the

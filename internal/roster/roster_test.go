@@ -2,6 +2,7 @@ package roster
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,10 +17,15 @@ type cell struct {
 	now    time.Duration
 	delays map[cluster.NodeID]time.Duration
 	pongs  map[time.Duration][]cluster.NodeID
+	// alarms counts the Suspect messages sent about each machine.
+	alarms map[cluster.NodeID]int
 }
 
 func (c *cell) Send(to cluster.Contact, f *wire.Frame) {
 	for _, m := range f.Control {
+		if s, ok := m.(*wire.Suspect); ok {
+			c.alarms[s.Node]++
+		}
 		if _, ping := m.(*wire.Ping); ping && c.delays[to.ID] > 0 {
 			c.pongs[c.now+c.delays[to.ID]] = append(c.pongs[c.now+c.delays[to.ID]], to.ID)
 		}
@@ -28,6 +34,7 @@ func (c *cell) Send(to cluster.Contact, f *wire.Frame) {
 
 func newCell() *cell {
 	c := &cell{now: time.Second, delays: map[cluster.NodeID]time.Duration{}, pongs: map[time.Duration][]cluster.NodeID{}}
+	c.alarms = map[cluster.NodeID]int{}
 	c.out = wire.NewOutbox(c)
 	c.Roster = New(cluster.Machine{ID: 1}, c.out, rand.New(rand.NewPCG(1, 1)), c.now)
 	for id := cluster.NodeID(2); id <= 8; id++ {
@@ -82,5 +89,42 @@ func TestASlowCellStopsRaisingFalseAlarms(t *testing.T) {
 	}
 	if c.run(12 * time.Second); c.Patience() != leastPatience {
 		t.Errorf("patience stays at %v", c.Patience())
+	}
+}
+
+func TestFalseAlarmsSpareTheCellEarlyOnesButNotVerdicts(t *testing.T) {
+	c := newCell()
+	hearFalseAlarms := func() {
+		for range 100 {
+			c.OnSuspect(2)
+			c.OnPong(2, &wire.Pong{})
+		}
+	}
+	hearFalseAlarms()
+	c.delays[3], c.delays[4] = 100*time.Millisecond, 0
+	if c.run(220 * time.Millisecond); c.alarms[3] != 0 || c.alarms[4] == 0 {
+		t.Errorf("told the cell of the slow machine %d times, and of the dead one %d", c.alarms[3], c.alarms[4])
+	}
+	c.delays[3] = time.Millisecond
+	c.run(2 * time.Second)
+	c.delays[5] = 0
+	if c.run(100 * time.Millisecond); c.alarms[5] == 0 {
+		t.Error("alarms stay late in a cell that is well again")
+	}
+}
+
+func TestSinceGivesOnlyWhatAKnownTableLacks(t *testing.T) {
+	c := newCell()
+	before := c.Digest()
+	doomed := cluster.Machine{ID: 3, Version: 1, Deadline: 99}
+	c.Merge([]cluster.Machine{doomed})
+	if list, partial := c.Since(before); !partial || !slices.Equal(list, []cluster.Machine{doomed}) {
+		t.Errorf("since an earlier table: %v, partial: %t", list, partial)
+	}
+	if list, _ := c.Since(c.Digest()); len(list) != 0 {
+		t.Errorf("since the same table: %v", list)
+	}
+	if list, partial := c.Since(before + 2); partial || !slices.Equal(list, c.Machines()) {
+		t.Errorf("since a strange table: %v, partial: %t", list, partial)
 	}
 }

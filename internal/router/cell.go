@@ -15,6 +15,9 @@ const (
 	mapHurried   = 50 * time.Millisecond
 	mapTimeout   = 100 * time.Millisecond
 	seedInterval = 200 * time.Millisecond
+	// pageInterval spaces the pages of a map that replaces a usable one. Every
+	// gateway wants a new planner's at the same moment.
+	pageInterval = 200 * time.Millisecond
 	// mostMapBackoff bounds the wait before a query to the planner is repeated.
 	mostMapBackoff = 3200 * time.Millisecond
 	// Every secondOpinion queries also go to a machine other than the planner,
@@ -27,10 +30,14 @@ const (
 // cell is how far the router has followed one cell's map.
 type cell struct {
 	peers    []*peer
-	contacts []cluster.Contact // from the atlas
+	contacts []cluster.Contact // from the atlas's row with this stamp
+	stamp    cluster.Millis
 	planner  cluster.NodeID
 	cursor   wire.MapCursor
 	digest   uint64
+	atlas    uint64
+	// mapped means that the whole map has arrived once.
+	mapped bool
 
 	asked, due time.Duration
 	queries    int
@@ -72,15 +79,11 @@ func (r *Router) askSeeds(interval time.Duration) {
 	for _, addr := range r.options.Seeds {
 		r.out.Control(cluster.Contact{Addr: addr}, &wire.MapQuery{})
 	}
-	// Without a digest every cell answers with its atlas, which may be newer.
-	for i := range r.cells {
-		r.cells[i].digest = 0
-	}
 }
 
 func (r *Router) queryCell(c *cell) {
 	r.latest = max(r.latest, r.agreedTime())
-	query := &wire.MapQuery{Since: c.cursor, Digest: c.digest}
+	query := &wire.MapQuery{Since: c.cursor, Digest: c.digest, Atlas: c.atlas}
 	planner := r.peers.byID[c.planner]
 	reachable := planner != nil && r.answers(planner)
 	if reachable {
@@ -130,15 +133,11 @@ func (r *Router) takeMap(from cluster.NodeID, reply *wire.MapReply) {
 	c := &r.cells[reply.Cell]
 	if len(reply.Machines) > 0 {
 		r.takeMachines(c, reply)
-		if from == reply.Planner {
+		if from == reply.Planner && !reply.Partial {
 			r.forgetAbsent(c, reply.Machines)
 		}
 	}
-	for _, summary := range reply.Atlas {
-		if int(summary.Cell) < len(r.cells) && len(summary.Contacts) > 0 {
-			r.cells[summary.Cell].contacts = summary.Contacts
-		}
-	}
+	r.takeAtlas(c, reply.Atlas)
 	if from == reply.Planner {
 		c.planner, c.unanswered = from, 0
 		r.takeRoutes(c, reply)
@@ -157,6 +156,19 @@ func (r *Router) adopt(spec cluster.Spec) {
 	r.cells = make([]cell, spec.Cells)
 	for i := range r.cells {
 		r.cells[i].turn = r.rand.IntN(1 << 16)
+	}
+}
+
+// takeAtlas keeps the latest contacts of every cell, from one cell's atlas.
+func (r *Router) takeAtlas(from *cell, atlas cluster.Atlas) {
+	if len(atlas) != len(r.cells) {
+		return
+	}
+	from.atlas = atlas.Version()
+	for i, row := range atlas {
+		if c := &r.cells[i]; row.Stamp >= c.stamp && len(row.Contacts) > 0 {
+			c.contacts, c.stamp = row.Contacts, row.Stamp
+		}
 	}
 }
 
@@ -204,7 +216,12 @@ func (r *Router) takeRoutes(c *cell, reply *wire.MapReply) {
 	}
 	c.cursor, c.due = reply.Cursor, r.now.Mono+mapInterval
 	c.repeatAt, c.backoff = 0, 0
-	if reply.More {
+	switch {
+	case !reply.More:
+		c.mapped = true
+	case c.mapped:
+		c.due = r.now.Mono + pageInterval
+	default:
 		c.due = r.now.Mono
 	}
 	for _, route := range reply.Routes {
