@@ -11,8 +11,8 @@ import (
 
 const (
 	identityFormat = 1
-	// saveInterval is the least time between saves of the table of machines.
-	saveInterval = 2 * time.Second
+	// saveWithin is how long a change to the table of machines may stay unsaved.
+	saveWithin = 2 * time.Second
 )
 
 // identity is what a node keeps beside its replicas: who it is, and enough of
@@ -49,12 +49,12 @@ func loadIdentity(contents disk.Contents, machine cluster.Machine) (identity, er
 type keeper struct {
 	stale  bool
 	saving int
-	next   time.Duration
+	due    time.Duration
 }
 
 // save writes the identity, and then calls done unless it is nil.
 func (n *Node) save(done func()) {
-	n.keeper = keeper{saving: n.keeper.saving + 1, next: n.now.Mono + saveInterval}
+	n.keeper = keeper{saving: n.keeper.saving + 1}
 	id := identity{identityFormat, n.Self(), n.spec, n.roster.Machines(), n.directory.atlas, n.joining.founders}
 	n.env.Disk.SaveIdentity(codec.Marshal(&id), func() {
 		if n.keeper.saving--; done != nil {
@@ -64,7 +64,12 @@ func (n *Node) save(done func()) {
 }
 
 func (n *Node) tickKeeper() {
-	if k := &n.keeper; k.stale && k.saving == 0 && n.now.Mono >= k.next {
+	switch k := &n.keeper; {
+	case !k.stale || k.saving > 0:
+	case k.due == 0:
+		// The whole cell hears of a change together, and should not write together.
+		k.due = n.now.Mono + time.Duration(n.env.Rand.Int64N(int64(saveWithin)))
+	case n.now.Mono >= k.due:
 		n.save(nil)
 	}
 }
