@@ -122,12 +122,15 @@ func (s *Store) await(j *job) bool {
 		return false
 	}
 	// On a full disk compactions wait for the drops, which wait for this checkpoint.
-	for s.db.Metrics().Levels[0].Sublevels >= stallDepth && !s.reserve.needed.Load() {
+	for {
+		depth := s.db.Metrics().Levels[0].Sublevels
+		if s.paced.depth.Store(depth); depth < stallDepth || s.reserve.needed.Load() {
+			return true
+		}
 		if !pause(s.stopped, 10*time.Millisecond) {
 			return false
 		}
 	}
-	return true
 }
 
 // nextGroup returns the leading jobs that one ingestion can carry out: a

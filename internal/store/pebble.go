@@ -25,8 +25,9 @@ const (
 // stays empty, so an ingestion is durable when it returns.
 func (s *Store) openRows() error {
 	yes := func() bool { return true }
+	s.paced.FS, s.paced.store = s.fs, s
 	o := &pebble.Options{
-		FS:                         s.fs,
+		FS:                         &s.paced,
 		Logger:                     pebbleLogger{s},
 		FormatMajorVersion:         pebbleFormat,
 		DisableWAL:                 true,
@@ -38,7 +39,7 @@ func (s *Store) openRows() error {
 		LBaseMaxBytes:              512 << 20,
 		MaxManifestFileSize:        4 << 20,
 		MaxOpenFiles:               4096,
-		TargetByteDeletionRate:     256 << 20,
+		TargetByteDeletionRate:     64 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {

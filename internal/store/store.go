@@ -40,6 +40,7 @@ type Options struct {
 type Store struct {
 	dir     *Dir
 	fs      vfs.FS // waits out a full disk
+	paced   pacedFS
 	options Options
 	db      *pebble.DB
 	tables  sstable.WriterOptions

@@ -1,0 +1,20 @@
+package store
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCompactionsHurryBeforeCheckpointsStall(t *testing.T) {
+	if got := compactionTime(gentleRate, 0); got != time.Second {
+		t.Errorf("a second's bytes take %v in a shallow store", got)
+	}
+	for depth := int32(compactDepth); depth < hurriedDepth; depth++ {
+		if here, deeper := compactionTime(1<<20, depth), compactionTime(1<<20, depth+1); here == 0 || deeper > here/2 {
+			t.Errorf("at depth %d a MiB takes %v, and %v at the next", depth, here, deeper)
+		}
+	}
+	if got := compactionTime(1<<20, stallDepth*3/4); got != 0 {
+		t.Errorf("near a stall a MiB still takes %v", got)
+	}
+}
