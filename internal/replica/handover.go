@@ -14,6 +14,8 @@ const (
 	// maxHandovers bounds a node's handovers at one time. Each pauses its shard
 	// for as long as the whole group takes, so small groups keep the pause short.
 	maxHandovers = 16
+	// maxHandoverGap is the most time that a doomed node leaves between two.
+	maxHandoverGap = 20 * time.Millisecond
 )
 
 // handover passes leadership on in three stages. The successor is asked first,
@@ -95,14 +97,30 @@ func (l *leader) mayLead(position int) bool {
 // offerLead starts a handover, now or when the node has room for one more.
 func (l *leader) offerLead(f *follower) {
 	h := l.r.host
-	if h.handovers >= maxHandovers {
+	// An outgoing leader holds up a move, and moves are spread out already.
+	if h.handovers >= maxHandovers || (h.now < h.nextHandover && !l.outgoing()) {
 		h.awaitHandover(l.r)
 		return
 	}
 	h.handovers++
+	if !l.outgoing() {
+		// Lazy ticks may be all that wakes an idle node.
+		h.nextHandover = max(h.nextHandover, h.now-lazyInterval) + h.handoverGap()
+	}
 	l.handover = handover{f.id, offered, l.stageDeadline()}
 	l.send(f, wire.Offer, 0)
 	l.r.wake()
+}
+
+// handoverGap spreads a doomed node's handovers over about a tenth of its spare
+// time, as it leads a fifth of its replicas. A whole pool's at once would keep
+// the cell's processors from requests.
+func (h *Host) handoverGap() time.Duration {
+	if !h.self().Doomed() {
+		return 0
+	}
+	spare := max(h.self().Deadline.Sub(h.time)-parkAhead, 0)
+	return min(spare/time.Duration(2*len(h.ordered)), maxHandoverGap)
 }
 
 // wouldLead is a follower's answer to an offer.
@@ -152,7 +170,7 @@ func (h *Host) awaitHandover(r *Replica) {
 }
 
 func (h *Host) resumeHandovers() {
-	for room := maxHandovers - h.handovers; room > 0 && len(h.successions) > 0; room-- {
+	for room := maxHandovers - h.handovers; room > 0 && len(h.successions) > 0 && h.now >= h.nextHandover; room-- {
 		if l := h.successions[0].leader; l != nil {
 			l.reconsider()
 		}

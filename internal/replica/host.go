@@ -54,6 +54,8 @@ type Host struct {
 	// handovers counts those in progress. More wait for their turn in successions.
 	handovers   int
 	successions []*Replica
+	// nextHandover is when a doomed node may start another.
+	nextHandover time.Duration
 
 	nextTick, nextLazy, nextSlow, nextSweep time.Duration
 	// lazyTick is true during a lazy tick, and alert while some replica wants the others too.
