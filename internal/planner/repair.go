@@ -15,6 +15,10 @@ const (
 	scanBudget = 512
 	// retryEvery is how often the line is tried although nothing has changed.
 	retryEvery = 200 * time.Millisecond
+	// Repairs start with firstOrders in a Plan, and one more for every orderRamp.
+	// Filling every window at once would keep the cell's processors from requests.
+	firstOrders = 4
+	orderRamp   = 10 * time.Millisecond
 )
 
 // repairs is the line of shards that wait for an order, the most urgent first.
@@ -123,8 +127,9 @@ func (p *Planner) serve(from ticket) (next ticket, more bool) {
 		r.batch = append(r.batch, t)
 		return true
 	})
+	gentle := firstOrders + int((p.now-r.since)/orderRamp)
 	for _, t := range r.batch {
-		if len(p.out) >= orderBudget {
+		if len(p.out) >= orderBudget || (len(p.out) >= gentle && t.Safe >= cluster.SavePools) {
 			return t, true
 		}
 		p.mend(t.shard)

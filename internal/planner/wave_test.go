@@ -3,6 +3,8 @@ package planner
 import (
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/wire"
 )
 
 // forty is the fleet of the wave scenarios: pool 0 is a quarter of it, and a link
@@ -192,4 +194,21 @@ func TestTakeoverMidWave(t *testing.T) {
 	atMost(t, "time over the links' bound", float64(bound/2+m.heal(10*bound))/float64(bound), 1.3)
 	atMost(t, "share on demand", m.onDemandShare(), 0)
 	m.checkWhole(t)
+}
+
+func TestOnlyUrgentRepairsStartAllAtOnce(t *testing.T) {
+	t.Parallel()
+	firstOrdered := func(pools ...int) int {
+		m := newModel(t, coarse)
+		clear(m.orders[:])
+		m.reclaim(30*time.Second, m.pool(pools...)...)
+		for m.orders[wire.AddReplica] == 0 {
+			m.step()
+		}
+		return m.orders[wire.AddReplica]
+	}
+	atMost(t, "first orders for fifth copies", firstOrdered(0), firstOrders)
+	if n := firstOrdered(0, 4, 5); n < 10*firstOrders {
+		t.Errorf("only %d first orders for shards that would lose their majority", n)
+	}
 }
