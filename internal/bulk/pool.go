@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	maxIdleConns = 64
+	// maxIdleConns leaves room for a whole cell.
+	maxIdleConns = 192
 	// A receiver keeps an idle connection for less time than a sender does.
 	keepIdle    = 20 * time.Second
 	servingIdle = 2 * keepIdle
@@ -16,7 +17,8 @@ const (
 // pool keeps connections between copies, since a handshake can take longer than
 // a small copy.
 type pool struct {
-	mu   sync.Mutex
+	mu sync.Mutex
+	// idle has the latest first, so that a second connection to one peer can expire.
 	idle []idleConn
 }
 
@@ -30,10 +32,12 @@ func (p *pool) put(addr string, c *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.idle) == maxIdleConns {
-		_ = c.Close()
-		return
+		oldest := p.idle[maxIdleConns-1]
+		oldest.expiry.Stop()
+		_ = oldest.conn.Close()
+		p.idle = p.idle[:maxIdleConns-1]
 	}
-	p.idle = append(p.idle, idleConn{addr, c, time.AfterFunc(keepIdle, func() {
+	p.idle = slices.Insert(p.idle, 0, idleConn{addr, c, time.AfterFunc(keepIdle, func() {
 		if p.take(func(i idleConn) bool { return i.conn == c }) != nil {
 			_ = c.Close()
 		}
