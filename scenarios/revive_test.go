@@ -149,6 +149,9 @@ func (r *revived) Fetch(_ cluster.Machine, request wire.CopyRequest, done func(n
 	return func() {}
 }
 
+func (r *revived) Limit(float64)  {}
+func (r *revived) Arrived() int64 { return 0 }
+
 func (r *revived) Spec() cluster.Spec { return r.spec }
 
 func (r *revived) Submit(calls ...router.Call) {

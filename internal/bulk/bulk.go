@@ -67,6 +67,7 @@ type Service struct {
 
 	mu      sync.Mutex
 	in, out budget
+	arrived int64
 	zones   map[cluster.ZoneID]*zone
 	sending []*turn
 }
@@ -81,6 +82,7 @@ type zone struct {
 func New(options Options) *Service {
 	s := &Service{options: options, epoch: time.Now(), zones: map[cluster.ZoneID]*zone{}}
 	s.in.link, s.out.link = float64(options.LinkRate), float64(options.LinkRate)
+	s.in.limit, s.out.limit = unknownRate, unknownRate
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
 }

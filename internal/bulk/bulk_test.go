@@ -306,3 +306,19 @@ func FuzzStream(f *testing.F) {
 		}
 	})
 }
+
+func TestLimitHoldsWhateverTheLink(t *testing.T) {
+	const limit, count = 2 << 20, 2048 // a second at the limit
+	for _, link := range []int64{0, 100 * limit} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, options(link), options(link))
+			r.receiver.Limit(limit)
+			if d := took(t, r.start(0, count, normal)); d < 950*time.Millisecond || d > 1500*time.Millisecond {
+				t.Errorf("link %d: the copy took %v", link, d)
+			}
+			if arrived := r.receiver.Arrived(); arrived < limit*9/10 || arrived > limit*11/10 {
+				t.Errorf("link %d: %d bytes arrived", link, arrived)
+			}
+		})
+	}
+}

@@ -47,6 +47,20 @@ func (s *Service) Fetch(source cluster.Machine, request wire.CopyRequest, done f
 	return cancel
 }
 
+// Limit implements node.Copier.
+func (s *Service) Limit(rate float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.in.limit = min(rate, unknownRate)
+}
+
+// Arrived implements node.Copier.
+func (s *Service) Arrived() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.arrived
+}
+
 // Copy receives a shard's rows and returns its state. Unlike Fetch it waits, and
 // needs no node. The rows are whole only if there is no error.
 func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire.CopyRequest, span rows.Span, table Sink) ([]byte, error) {
@@ -212,6 +226,7 @@ func (in *inflow) accept(m message) error {
 	s := in.service
 	s.mu.Lock()
 	now := s.now()
+	s.arrived += int64(costOf(len(m.body), in.turn.urgency))
 	// The ceiling is above the link's budget so that only one gate holds chunks back.
 	trip := now - m.stamp
 	in.conn.shortest = min(cmp.Or(in.conn.shortest, trip), trip)

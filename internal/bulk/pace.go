@@ -71,6 +71,8 @@ func delayTarget(u wire.Urgency) time.Duration {
 // budget is the rate that copies may use in one direction of a machine's link.
 type budget struct {
 	link float64 // zero if unknown
+	// limit is what the rest of the machine can bear.
+	limit float64
 	// used is the rate of all other traffic, from a count of its bytes.
 	used    float64
 	count   int64
@@ -79,14 +81,14 @@ type budget struct {
 
 func (b *budget) rate(now time.Duration, count int64) float64 {
 	if b.link == 0 {
-		return unknownRate
+		return b.limit
 	}
 	if elapsed := now - b.counted; elapsed >= 2*round {
 		weight := min(elapsed.Seconds()/0.1, 1)
 		b.used += weight * (float64(count-b.count)/elapsed.Seconds() - b.used)
 		b.count, b.counted = count, now
 	}
-	return max(b.link*linkShare-b.used, b.link*leastShare)
+	return min(max(b.link*linkShare-b.used, b.link*leastShare), b.limit)
 }
 
 // path is a receiver's rate from one zone. It rises while round trips stay

@@ -27,11 +27,17 @@ var (
 type copier struct {
 	m *machine
 	p *process
+	// limit is in bytes a second.
+	limit   float64
+	arrived int64
 }
+
+func (c *copier) Limit(rate float64) { c.limit = rate }
+func (c *copier) Arrived() int64     { return c.arrived }
 
 // transfer is one copy on its way.
 type transfer struct {
-	copier
+	*copier
 	request wire.CopyRequest
 	source  *process
 	done    func(node.Copy, error) // nil once called
@@ -43,7 +49,7 @@ type transfer struct {
 	checkpoints int
 }
 
-func (c copier) Fetch(source cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
+func (c *copier) Fetch(source cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
 	w := c.p.w
 	t := &transfer{copier: c, request: request, done: done, heard: w.now}
 	if h := c.p.resolve(source.Contact()); h != nil {
@@ -73,6 +79,7 @@ func (t *transfer) open() {
 	t.checkpoints = w.machineAt(t.source.host).drive.checkpoints
 	image.State = bytes.Clone(image.State)
 	t.image, t.left = &image, w.between(w.setup.copyTime/4, w.setup.copyTime)
+	t.left += time.Duration(float64(len(image.State)) / t.limit * float64(time.Second))
 }
 
 func (t *transfer) progress() {
@@ -88,6 +95,7 @@ func (t *transfer) progress() {
 	case t.image != nil && t.left <= 0:
 		// The rows are read last, so a snapshot that is not a fixed view shows.
 		w.witnessCopy(t)
+		t.arrived += int64(len(t.image.State))
 		staged := newTable()
 		staged.replace(t.image.Span, t.image.Rows)
 		t.finish(node.Copy{State: t.image.State, Rows: staged}, t.image.Rows.Close())

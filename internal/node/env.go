@@ -50,6 +50,10 @@ type Copier interface {
 	// Fetch returns at once. Later it calls done once, on the node's thread, also
 	// if cancelled. It gives up by itself on a source that has fallen silent.
 	Fetch(source cluster.Machine, request wire.CopyRequest, done func(Copy, error)) (cancel func())
+	// Limit bounds the bytes a second of all arriving copies together.
+	Limit(rate float64)
+	// Arrived returns the bytes so far, as they count against the limit.
+	Arrived() int64
 }
 
 // Image is a fixed view of a replica. Its receiver must close its rows.

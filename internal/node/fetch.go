@@ -23,6 +23,7 @@ const (
 type fetches struct {
 	queue []*fetch
 	next  time.Duration
+	yielding
 }
 
 type fetch struct {
@@ -65,6 +66,7 @@ func (n *Node) hasRoomFor(bytes int64) bool {
 // tickFetches keeps the most urgent copies running.
 func (n *Node) tickFetches() time.Duration {
 	q := &n.fetches
+	n.tickYield()
 	if n.now.Mono < q.next {
 		return q.next
 	}

@@ -27,6 +27,8 @@ type journal struct {
 	// unsynced has the batches in between, oldest first.
 	unsynced      []batch
 	unsyncedBytes int
+	// waited sums the time that the durable batches took.
+	waited time.Duration
 
 	// bytes counts the log since the last checkpoint began.
 	bytes, openBytes int
@@ -88,6 +90,7 @@ func (j *journal) onSynced() {
 	j.unsynced = dropFront(j.unsynced, 1)
 	j.unsyncedBytes -= done.bytes
 	j.synced++
+	j.waited += j.host.now - done.issued
 	for _, r := range done.writers {
 		r.keepPromises()
 	}

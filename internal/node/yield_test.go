@@ -1,0 +1,59 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/wire"
+)
+
+const (
+	usualWait = 500 * time.Microsecond
+	epoch     = cluster.Millis(1_000_000)
+)
+
+// drain copies bytes under a throttle, on a machine whose log waits as long as
+// the rate makes it. It returns the time taken and the mean wait.
+func drain(bytes float64, u wire.Urgency, waitAt func(rate float64) time.Duration) (took, mean time.Duration) {
+	t := throttle{limit: startRate, usual: usualWait}
+	var waited time.Duration
+	for ; bytes > 0; took += yieldRound {
+		wait := waitAt(t.limit)
+		bytes, waited = bytes-t.limit*yieldRound.Seconds(), waited+wait
+		var n need
+		n.add(int64(max(bytes, 0)), u, epoch.Add(took))
+		t.learn(wait, yieldRound, copyingMemory)
+		t.adjust(wait, t.limit, n)
+	}
+	return took, waited / (took / yieldRound)
+}
+
+func TestCopiesYieldAndKeepDeadlines(t *testing.T) {
+	const notice, mb = 30 * time.Second, 1 << 20
+	doomed := func(safe int) wire.Urgency { return wire.Urgency{Safe: safe, Deadline: epoch.Add(notice)} }
+	always := func(wait time.Duration) func(float64) time.Duration {
+		return func(float64) time.Duration { return wait }
+	}
+	// The disk queues from 20 MB a second on.
+	slowDisk := func(rate float64) time.Duration {
+		return usualWait + time.Duration(max(rate/(20*mb)-1, 0)*float64(10*time.Millisecond))
+	}
+	for name, c := range map[string]struct {
+		mb                float64
+		urgency           wire.Urgency
+		wait              func(float64) time.Duration
+		least, most, mean time.Duration
+	}{
+		"an idle machine copies fast":          {1000, doomed(4), always(usualWait), 0, 3 * time.Second, usualWait},
+		"a slow disk sets the rate":            {200, doomed(4), slowDisk, 8 * time.Second, 15 * time.Second, 3 * usualWait},
+		"strain uses the notice, and no more":  {200, doomed(4), always(3 * usualWait), notice / 2, notice + 10*time.Second, time.Second},
+		"overload comes before a fifth copy":   {200, doomed(4), always(50 * time.Millisecond), notice, 3 * time.Minute, time.Second},
+		"an urgent copy ends before parking":   {2000, doomed(3), always(50 * time.Millisecond), 0, notice - deadlineMargin, time.Second},
+		"a shard without writes does not wait": {2000, wire.Urgency{Safe: 2}, always(50 * time.Millisecond), 0, time.Second, time.Second},
+	} {
+		if took, mean := drain(c.mb*mb, c.urgency, c.wait); took < c.least || took > c.most || mean > c.mean {
+			t.Errorf("%s: it took %v, with a mean wait of %v", name, took, mean)
+		}
+	}
+}
