@@ -89,9 +89,8 @@ type world struct {
 	reached      map[string]int
 }
 
-// Run plays one seed to its end, or to the first broken check.
-func Run(seed uint64, options Options) (result Result) {
-	w := &world{
+func newWorld(seed uint64, options Options) *world {
+	return &world{
 		rand:         rand.New(rand.NewPCG(seed, 0)),
 		homes:        map[cluster.NodeID]*machine{},
 		ledgers:      map[cluster.ShardID]*ledger{},
@@ -100,6 +99,11 @@ func Run(seed uint64, options Options) (result Result) {
 		hash:         xxhash.New(),
 		reached:      map[string]int{},
 	}
+}
+
+// Run plays one seed to its end, or to the first broken check.
+func Run(seed uint64, options Options) (result Result) {
+	w := newWorld(seed, options)
 	w.setup = w.drawSetup()
 	defer func() {
 		result = Result{Seed: seed, Setup: w.setup.String(), Elapsed: w.now, Hash: w.hash.Sum64(), Reached: w.reached}
