@@ -90,6 +90,7 @@ func TestLosingAPlannerOrTheDirectoryCostsNoDeadline(t *testing.T) {
 					for _, m := range doomed {
 						w.reclaim(m)
 					}
+					w.traffic.stopped = true
 					w.useEveryKey()
 					w.checkHistory()
 				})
