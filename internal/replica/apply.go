@@ -45,7 +45,7 @@ func (r *Replica) setRow(c rows.Change) {
 	if r.recent.Top == nil {
 		r.recent.Top = rows.NewLayer()
 	}
-	r.recent.Top.Set(c)
+	r.recent.Top.Append(c)
 }
 
 // applyConfig moves to the next configuration. Every replica skips one that

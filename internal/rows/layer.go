@@ -3,6 +3,8 @@ package rows
 import (
 	"bytes"
 	"encoding/binary"
+	"sync"
+	"sync/atomic"
 
 	"github.com/tidwall/btree"
 )
@@ -12,7 +14,14 @@ import (
 // or many that only read.
 type Layer struct {
 	tree *btree.BTreeG[item]
+	// unsorted are later than all in the tree. The first reader puts them there.
+	unsorted    []Change
+	hasUnsorted atomic.Bool
+	sorting     sync.Mutex
 }
+
+// maxUnsorted bounds what a read may have to sort first, to a fraction of a millisecond.
+const maxUnsorted = 1024
 
 // item keeps the start of its key at hand. That decides most comparisons, which
 // would otherwise each miss the processor's cache.
@@ -32,24 +41,47 @@ func NewLayer() *Layer {
 	less := func(a, b item) bool {
 		return a.start < b.start || (a.start == b.start && bytes.Compare(a.Key, b.Key) < 0)
 	}
-	return &Layer{btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})}
+	return &Layer{tree: btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})}
+}
+
+// Append is Set for a layer that may not be read for a while, such as a follower's.
+func (l *Layer) Append(c Change) {
+	if l.unsorted = append(l.unsorted, c); len(l.unsorted) == 1 {
+		l.hasUnsorted.Store(true)
+	} else if len(l.unsorted) == maxUnsorted {
+		l.sorted()
+	}
+}
+
+func (l *Layer) sorted() *btree.BTreeG[item] {
+	if l.hasUnsorted.Load() {
+		l.sorting.Lock()
+		defer l.sorting.Unlock()
+		for _, c := range l.unsorted {
+			l.tree.Set(itemOf(c))
+		}
+		clear(l.unsorted)
+		l.unsorted = l.unsorted[:0]
+		l.hasUnsorted.Store(false)
+	}
+	return l.tree
 }
 
 // Set records a change, and returns the one it replaces.
 func (l *Layer) Set(c Change) (old Change, replaced bool) {
-	was, replaced := l.tree.Set(itemOf(c))
+	was, replaced := l.sorted().Set(itemOf(c))
 	return was.Change, replaced
 }
 
 // Forget takes a key's change out of the layer, uncovering what lies below.
-func (l *Layer) Forget(key []byte) { l.tree.Delete(itemOf(Change{Key: key})) }
+func (l *Layer) Forget(key []byte) { l.sorted().Delete(itemOf(Change{Key: key})) }
 
 // Get returns the change to a key.
 func (l *Layer) Get(key []byte) (Change, bool) {
 	if l.Len() == 0 {
 		return Change{}, false
 	}
-	found, ok := l.tree.Get(itemOf(Change{Key: key}))
+	found, ok := l.sorted().Get(itemOf(Change{Key: key}))
 	return found.Change, ok
 }
 
@@ -58,13 +90,13 @@ func (l *Layer) Len() int {
 	if l == nil {
 		return 0
 	}
-	return l.tree.Len()
+	return l.sorted().Len()
 }
 
 // All visits the changes in key order.
 func (l *Layer) All(visit func(Change) bool) {
 	if l != nil {
-		l.tree.Scan(func(i item) bool { return visit(i.Change) })
+		l.sorted().Scan(func(i item) bool { return visit(i.Change) })
 	}
 }
 
@@ -74,7 +106,7 @@ func (l *Layer) Clone() *Layer {
 	if l.Len() == 0 {
 		return nil
 	}
-	return &Layer{l.tree.Copy()}
+	return &Layer{tree: l.sorted().Copy()}
 }
 
 // Overlay reads a layer's changes on top of other rows.
@@ -97,7 +129,7 @@ func (o *Overlay) Scan(span Span, visit func(key, value []byte) bool) {
 		o.Base.Scan(span, visit)
 		return
 	}
-	top := o.Top.tree.Iter()
+	top := o.Top.sorted().Iter()
 	defer top.Release()
 	more, wanted := top.Seek(itemOf(Change{Key: span.Lo})), true
 	// visitTop visits the layer's rows that sort before limit.

@@ -35,6 +35,11 @@ func TestLayersAgreeWithAMap(t *testing.T) {
 			}
 		}
 		tx.Rollback(keep)
+		for i := range []int{0, 0, 0, 1, 3, maxUnsorted + 1}[rnd.IntN(6)] {
+			k, value := key(), fmt.Sprint(step, "+", i)
+			view.Top.Append(Change{k, []byte(value)})
+			model[string(k)] = value
+		}
 
 		k := key()
 		if got, ok := view.Get(k); string(got) != model[string(k)] || ok != (model[string(k)] != "") {
