@@ -10,7 +10,10 @@ import (
 const (
 	// BufferBytes is the size of a Reader's buffer while commands are small.
 	BufferBytes = 16 << 10
-	maxLine     = 64 << 10
+	// floodBytes is its size while they come faster than that holds. A deep
+	// pipeline that is read in few pieces has few calls for each of its hot keys.
+	floodBytes = 64 << 10
+	maxLine    = 64 << 10
 	// Past these, a length is taken for garbage and not for a mistake.
 	saneBulk = 512 << 20
 	saneArgs = 1<<31 - 1
@@ -30,6 +33,7 @@ type Reader struct {
 
 	buf        []byte
 	start, pos int // of the current command, and of what is not yet parsed
+	flooded    bool
 
 	left       int // words still to come
 	pending    int // bytes still to come of a word whose length is known, with its CRLF
@@ -45,9 +49,13 @@ func (r *Reader) Size() int {
 	if !r.discarding {
 		need = max(need, r.pos-r.start+r.pending)
 	}
+	least := BufferBytes
+	if r.flooded && r.Limits.Bytes > floodBytes && !r.discarding {
+		least = floodBytes
+	}
 	switch {
-	case need <= BufferBytes:
-		return BufferBytes
+	case need <= least:
+		return least
 	case need <= cap(r.buf):
 		return cap(r.buf)
 	}
@@ -66,7 +74,8 @@ func (r *Reader) Fill(src io.Reader) error {
 	}
 	r.start, r.pos = 0, r.pos-r.start
 	n, err := src.Read(r.buf[len(r.buf):cap(r.buf)])
-	if r.buf = r.buf[:len(r.buf)+n]; n > 0 {
+	r.buf = r.buf[:len(r.buf)+n]
+	if r.flooded = len(r.buf) == cap(r.buf) || (r.flooded && n > BufferBytes/8); n > 0 {
 		return nil
 	}
 	return err

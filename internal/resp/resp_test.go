@@ -101,3 +101,26 @@ func FuzzParseIntTakesOnlyCanonicalDecimals(f *testing.F) {
 		}
 	})
 }
+
+func TestTheBufferGrowsOnlyWhileATrustedClientFloodsIt(t *testing.T) {
+	for limit, want := range map[int]int{1 << 20: floodBytes, BufferBytes / 2: BufferBytes} {
+		r := Reader{Limits: Limits{Args: 10, Bytes: limit}}
+		sizeAfter := func(pings int) int {
+			for src := strings.NewReader(strings.Repeat("PING\r\n", pings)); r.Fill(src) == nil; {
+				for args, _ := r.Next(); args != nil; args, _ = r.Next() {
+					pings--
+				}
+				if src.Len() == 0 {
+					break
+				}
+			}
+			if pings != 0 {
+				t.Fatalf("%d commands were lost", pings)
+			}
+			return r.Size()
+		}
+		if flooded, calm := sizeAfter(BufferBytes), sizeAfter(1); flooded != want || calm != BufferBytes {
+			t.Errorf("with a limit of %d: %d bytes in a flood and %d after", limit, flooded, calm)
+		}
+	}
+}
