@@ -49,6 +49,8 @@ type session struct {
 	quitting   bool
 	tx         transaction
 
+	writeDeadline time.Time // the writing goroutine's
+
 	mu       sync.Mutex
 	labels   labels
 	stopAt   time.Time // when to stop reading, once the gateway is stopping
@@ -198,8 +200,12 @@ func (c *session) writeReplies() {
 
 func (c *session) write(out []byte) error {
 	for chunk := range slices.Chunk(out, writeBytes) {
-		if err := c.socket.SetWriteDeadline(time.Now().Add(patience)); err != nil {
-			return err
+		// Moving the deadline for every reply costs a thirtieth of the gateway.
+		if time.Until(c.writeDeadline) < patience {
+			c.writeDeadline = time.Now().Add(patience + time.Second)
+			if err := c.socket.SetWriteDeadline(c.writeDeadline); err != nil {
+				return err
+			}
 		}
 		if _, err := c.conn.Write(chunk); err != nil {
 			return err
