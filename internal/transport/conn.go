@@ -24,8 +24,8 @@ const (
 	maxWaitingBytes = 4 << 20
 	readBufferBytes = 8 << 10
 	// A frame of busyItems or more is the sign of a loaded sender, which has better
-	// things to do than to encrypt and write it.
-	busyItems = 8
+	// things to do than to encrypt and write it, and the next busyFrames.
+	busyItems, busyFrames = 8, 8
 )
 
 // conn is one connection for frames.
@@ -43,6 +43,7 @@ type conn struct {
 	stream  net.Conn // the socket, or TLS over it
 	waiting []byte   // frames sent before that, or left to a goroutine
 	writing bool     // that goroutine is running
+	busyFor int      // frames
 }
 
 // scratch lends the buffers that frames are encoded into, so that an idle
@@ -62,7 +63,10 @@ func (c *conn) send(f *wire.Frame) (err error) {
 	if c.socket.queued.Load()+int64(len(c.waiting)) >= maxQueuedBytes {
 		return nil
 	}
-	if c.writing || len(f.Shard)+len(f.Requests)+len(f.Replies) >= busyItems {
+	if c.busyFor = max(c.busyFor-1, 0); len(f.Shard)+len(f.Requests)+len(f.Replies) >= busyItems {
+		c.busyFor = busyFrames
+	}
+	if c.writing || c.busyFor > 0 {
 		if c.waiting == nil {
 			c.waiting = (*scratch.Get().(*[]byte))[:0]
 		}
