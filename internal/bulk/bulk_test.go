@@ -195,7 +195,7 @@ func TestUrgentCopyGoesFirst(t *testing.T) {
 func TestBusySenderStillTakesUrgentCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, options(0), options(1<<20))
-		for range maxAheadOfRoutine {
+		for range maxAhead {
 			r.start(0, 5000, normal)
 		}
 		time.Sleep(time.Second)

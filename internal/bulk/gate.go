@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,9 +12,6 @@ import (
 // by up to a millisecond.
 const slack = 1500 * time.Microsecond
 
-// loadMemory is about how far back a gate's load looks.
-const loadMemory = 50 * time.Millisecond
-
 // gate lets chunks through at a rate: the most urgent first, then the oldest
 // copy, since one whole copy is worth more than two halves.
 type gate struct {
@@ -23,9 +19,6 @@ type gate struct {
 	next    time.Time
 	waiting []*turn
 	timer   *time.Timer
-	// taken is the time of the chunks passed, as faded by fadedAt.
-	taken   float64
-	fadedAt time.Time
 }
 
 // turn is one copy's place at the gates. It waits at one gate at a time.
@@ -76,22 +69,8 @@ func (g *gate) refund(d time.Duration) {
 	g.admitLocked()
 }
 
-// load returns the share of the recent past that the gate was in use.
-func (g *gate) load() float64 {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.fadeLocked(time.Now())
-	return g.taken / loadMemory.Seconds()
-}
-
-func (g *gate) fadeLocked(now time.Time) {
-	g.taken *= math.Exp(-float64(now.Sub(g.fadedAt)) / float64(loadMemory))
-	g.fadedAt = now
-}
-
 func (g *gate) admitLocked() {
 	now := time.Now()
-	g.fadeLocked(now)
 	if earliest := now.Add(-slack); g.next.Before(earliest) {
 		g.next = earliest
 	}
@@ -99,7 +78,6 @@ func (g *gate) admitLocked() {
 		t := g.waiting[0]
 		g.waiting = slices.Delete(g.waiting, 0, 1)
 		g.next = g.next.Add(t.takes)
-		g.taken += t.takes.Seconds()
 		signal(t.passed)
 	}
 	switch {

@@ -16,7 +16,7 @@ import (
 const (
 	// A sender refuses a copy that would stand behind maxAhead others, or behind
 	// maxAheadOfRoutine if it is routine. It never has more than maxSending.
-	maxAhead          = 5
+	maxAhead          = 3
 	maxAheadOfRoutine = 2
 	maxSending        = 24
 )
@@ -71,7 +71,7 @@ func (s *Service) admit(t *turn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ahead, limit := 0, maxAhead
-	if t.urgency.Routine() || s.outGate.load() > 0.9 {
+	if t.urgency.Routine() {
 		limit = maxAheadOfRoutine
 	}
 	for _, other := range s.sending {
