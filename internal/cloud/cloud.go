@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	pollInterval = time.Second
+	// pollInterval is lost from the notice, and a pool's machines hear of theirs that far apart.
+	pollInterval = 500 * time.Millisecond
 	pollTimeout  = 2 * time.Second
 	// azureFirstCall allows for the first request, which turns the service on.
 	azureFirstCall = 150 * time.Second

@@ -176,7 +176,7 @@ func TestWatchTellsOnlyOfChanges(t *testing.T) {
 		var got []node.Notice
 		Watch(ctx, &script{words: []*Word{{}, {Hint: "a"}, {Hint: "a"}, doomed, nil, doomed, {}, past, {Doomed: true}, {}}},
 			slog.New(slog.DiscardHandler), func(n node.Notice) { got = append(got, n) })
-		want := []node.Notice{{AtRisk: true}, {Doomed: true, Left: 57 * time.Second}, {}, {Doomed: true}, {Doomed: true}, {}}
+		want := []node.Notice{{AtRisk: true}, {Doomed: true, Left: time.Minute - 3*pollInterval}, {}, {Doomed: true}, {Doomed: true}, {}}
 		if !slices.Equal(got, want) {
 			t.Fatalf("got %+v", got)
 		}
