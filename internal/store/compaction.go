@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/spotkv/spotkv/internal/threads"
 )
 
 const (
@@ -52,6 +54,7 @@ type pacedFile struct {
 
 func (f *pacedFile) Write(b []byte) (int, error) {
 	s := f.fs.store
+	threads.Need()
 	f.due = f.due.Add(compactionTime(len(b), f.fs.depth.Load()))
 	if early := time.Until(f.due); early >= leastPause && !s.reserve.needed.Load() {
 		pause(s.stopped, early)
