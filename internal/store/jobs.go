@@ -23,6 +23,8 @@ const (
 	// its space at once. A smaller one gets a tombstone, because excisions cannot
 	// share an ingestion, and each cancels the compactions that cross it.
 	exciseBytes = 8 << 20
+	// dropDelay lets drops share an ingestion and its four syncs. Nothing waits for them.
+	dropDelay = 200 * time.Millisecond
 )
 
 // job is one change in the second queue.
@@ -66,7 +68,7 @@ func (s *Store) Install(shard cluster.ShardID, span rows.Span, state []byte, sta
 // Drop implements disk.Disk.
 func (s *Store) Drop(shard cluster.ShardID, span rows.Span, done func()) {
 	s.reserve.drops.Add(1)
-	s.jobs.push(&job{done: done, drop: true, span: &span, own: []ownRow{{key: stateKey(shard), deleted: true}}})
+	s.jobs.pushWithin(&job{done: done, drop: true, span: &span, own: []ownRow{{key: stateKey(shard), deleted: true}}}, dropDelay)
 }
 
 // SaveIdentity implements disk.Disk.

@@ -1,6 +1,9 @@
 package store
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // queue hands work to one goroutine without ever waiting for it.
 type queue[T any] struct {
@@ -14,6 +17,15 @@ func (q *queue[T]) push(item T) {
 	q.waiting = append(q.waiting, item)
 	q.mu.Unlock()
 	signal(q.wake)
+}
+
+// pushWithin lets an item wait for company. Any later push takes it along.
+func (q *queue[T]) pushWithin(item T, delay time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.waiting = append(q.waiting, item); len(q.waiting) == 1 {
+		time.AfterFunc(delay, func() { signal(q.wake) })
+	}
 }
 
 func (q *queue[T]) takeAll() []T {
