@@ -104,8 +104,11 @@ func (l *leader) offerLead(f *follower) {
 	}
 	h.handovers++
 	if !l.outgoing() {
-		// Lazy ticks may be all that wakes an idle node.
-		h.nextHandover = max(h.nextHandover, h.now-lazyInterval) + h.handoverGap()
+		// An idle node wakes only for lazy ticks, and then catches up.
+		if h.now-h.nextHandover > lazyInterval {
+			h.nextHandover = h.now
+		}
+		h.nextHandover += h.handoverGap()
 	}
 	l.handover = handover{f.id, offered, l.stageDeadline()}
 	l.send(f, wire.Offer, 0)
