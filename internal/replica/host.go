@@ -227,7 +227,7 @@ func (h *Host) upkeep() {
 	for _, r := range h.ordered {
 		if r.leader != nil {
 			r.leader.measure(slowInterval)
-			if r.leader.account.behind != 0 {
+			if r.leader.account.behind != 0 || r.leader.nearDeadline() {
 				r.leader.reconsider()
 			}
 		}

@@ -79,8 +79,15 @@ func (l *leader) review() {
 
 // unsettled reports whether the mere passing of time may call for a step.
 func (l *leader) unsettled() bool {
-	return l.parking != 0 || l.config().Joint() || l.wantsSuccessor() ||
-		slices.ContainsFunc(l.followers, func(f follower) bool { return !f.peer.Silent() && f.peer.Doomed() })
+	return l.parking != 0 || l.config().Joint() || l.wantsSuccessor() || l.nearDeadline()
+}
+
+// nearDeadline reports whether a member may be written off before the next upkeep
+// or two. To watch from the notice on would keep every leader awake through a wave.
+func (l *leader) nearDeadline() bool {
+	return slices.ContainsFunc(l.followers, func(f follower) bool {
+		return !f.peer.Silent() && l.r.host.takenWithin(f.peer, parkAhead+2*slowInterval)
+	})
 }
 
 // condition is what matters about a member when choosing the next configuration.
