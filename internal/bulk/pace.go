@@ -20,7 +20,7 @@ const (
 
 	// Copies and requests together get linkShare of a link. The rest is for
 	// packet headers and bursts. Copies get leastShare whatever requests use.
-	linkShare  = 0.87
+	linkShare  = 0.91
 	leastShare = 0.25
 	// routineCost makes the bytes of a routine copy count several times.
 	routineCost = 4

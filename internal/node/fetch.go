@@ -12,7 +12,7 @@ import (
 const (
 	// maxFetches is how many copies a node receives at once. More would only
 	// share the same link, and so delay the most urgent.
-	maxFetches = 4
+	maxFetches = 3
 	// fetchExpiry is how long a copy stays wanted without word from a leader.
 	fetchExpiry = 8 * replica.FetchInterval
 	// fetchRetry is the pause after every source has refused or failed.
