@@ -183,6 +183,27 @@ func TestGatewaysHearOnlyOfTheMachinesThatChanged(t *testing.T) {
 	})
 }
 
+func TestLateFramesDoNotMakeADoomedMachineRepeatItself(t *testing.T) {
+	inFleet(t, 1, 12, 1, 4, func(w *world) {
+		w.found()
+		m := w.machines[10]
+		w.doom(m, time.Minute)
+		w.pass(5 * time.Second)
+		before := m.node.Self()
+		for range 20 {
+			for _, other := range w.machines[:6] {
+				late := wire.Header{Cluster: w.spec.ID, From: other.id, Wall: other.process.clocks().Wall.Add(-time.Second)}
+				other.process.Send(cluster.Contact{Addr: m.facts.Addr}, &wire.Frame{Header: late})
+			}
+			w.pass(10 * time.Millisecond)
+		}
+		w.pass(5 * time.Second)
+		if after := m.node.Self(); after.Deadline != before.Deadline || after.Version != before.Version {
+			t.Errorf("%+v became %+v", before, after)
+		}
+	})
+}
+
 func is[T wire.Control](c wire.Control) bool {
 	_, ok := c.(T)
 	return ok

@@ -13,6 +13,10 @@ const (
 	hintFor = 5 * time.Minute
 	// hungAfter is how long a write to the log may take.
 	hungAfter = 2 * time.Second
+	// driftFor is how long an announced deadline may be off because the agreed time
+	// has moved. That also trails while frames are late, and an overloaded cell can
+	// least afford a broadcast from every doomed machine.
+	driftFor = time.Second
 	// reserveBytes of the disk are kept for the log and for compactions.
 	reserveBytes = 64 << 20
 )
@@ -20,6 +24,8 @@ const (
 // health is what a node knows of its own prospects, on its monotonic clock.
 type health struct {
 	doomedAt, atRiskUntil time.Duration
+	// accurate is when the announced deadline was last right, or zero after a notice.
+	accurate time.Duration
 }
 
 // Notify takes the cloud's latest word on this machine.
@@ -47,11 +53,15 @@ func (n *Node) tickHealth() {
 	}
 	atRisk := n.now.Mono < h.atRiskUntil
 	ailing := n.host.DiskWait() > hungAfter || n.env.Disk.Free() < reserveBytes/4
-	if (deadline-self.Deadline).Sub(0).Abs() > time.Second/2 || atRisk != self.AtRisk || ailing != self.Ailing {
+	if deadline.Sub(self.Deadline).Abs() <= time.Second/2 {
+		h.accurate = n.now.Mono
+	}
+	if h.accurate == 0 || n.now.Mono-h.accurate >= driftFor || (deadline == 0 && self.Doomed()) || atRisk != self.AtRisk || ailing != self.Ailing {
 		if ailing != self.Ailing {
 			n.env.Log.Warn("disk health changed", "ailing", ailing, "waiting", n.host.DiskWait(), "free", n.env.Disk.Free())
 		}
 		n.roster.Announce(func(m *cluster.Machine) { m.Deadline, m.AtRisk, m.Ailing = deadline, atRisk, ailing })
+		h.accurate = n.now.Mono
 	}
 }
 
