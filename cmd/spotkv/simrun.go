@@ -63,6 +63,10 @@ func (c *simRunCommand) play(ctx context.Context, s *scenario.Scenario) (err err
 	if err := os.MkdirAll(filepath.Dir(c.Report), 0o755); err != nil {
 		return err
 	}
+	opts.Save = func(part *report.Part) error {
+		fmt.Printf("This box's part goes to %s. Judge the run with `spotkv sim merge`.\n", c.Report)
+		return part.Save(c.Report)
+	}
 	part, err := runner.Run(ctx, s, opts)
 	if errors.Is(err, context.Canceled) {
 		return fmt.Errorf("interrupted; logs and disks are in %s", c.Dir)
@@ -70,8 +74,7 @@ func (c *simRunCommand) play(ctx context.Context, s *scenario.Scenario) (err err
 		return err
 	}
 	if len(c.Boxes) > 0 {
-		fmt.Printf("This box's part goes to %s. Judge the run with `spotkv sim merge`.\n", c.Report)
-		return part.Save(c.Report)
+		return nil
 	}
 	whole, err := report.Merge([]*report.Part{part})
 	if err != nil {

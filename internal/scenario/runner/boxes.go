@@ -10,6 +10,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/loadgen"
 	"github.com/spotkv/spotkv/internal/provider"
+	"github.com/spotkv/spotkv/internal/report"
 	"github.com/spotkv/spotkv/internal/scenario"
 )
 
@@ -65,12 +66,16 @@ func (r *run) preparing(ctx context.Context) (context.Context, context.CancelFun
 	return context.WithDeadline(ctx, r.opts.Start.Add(-headStart))
 }
 
-// linger keeps this box's machines up for the boxes that are still reading back.
-func (r *run) linger(ctx context.Context) {
+// linger saves this box's part, and keeps its machines up for the boxes that are still reading back.
+func (r *run) linger(ctx context.Context, part *report.Part) error {
 	until := r.plan.Duration + r.HealWithin + r.opts.Linger
 	if r.report.Traffic.Unread > 0 && time.Since(r.report.Start) > until {
 		r.report.Notes = append(r.report.Notes, "Some boxes stopped while others were still reading back: raise --linger.")
 	}
+	if err := r.opts.Save(part); err != nil {
+		return err
+	}
 	r.say("Staying up until %.0fs, for the other boxes", until.Seconds())
 	r.sleepUntil(ctx, until)
+	return nil
 }

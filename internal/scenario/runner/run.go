@@ -36,6 +36,9 @@ type Options struct {
 	Boxes  provider.Boxes
 	Start  time.Time
 	Linger time.Duration
+	// Save gets a box's part before it lingers, so that the boxes may be stopped
+	// as soon as all have theirs.
+	Save func(*report.Part) error
 	// Say gets the story of the run, a line at a time.
 	Say func(string)
 }
@@ -116,7 +119,7 @@ func (r *run) play(ctx context.Context) (*report.Part, error) {
 	}
 	part, err := r.part()
 	if err == nil && r.opts.Boxes.Several() {
-		r.linger(ctx)
+		err = r.linger(ctx, part)
 	}
 	return part, err
 }
@@ -144,8 +147,8 @@ func (r *run) fill(ctx context.Context) (err error) {
 	}
 	provider.Settle(ctx, r.opts.Dir)
 	if r.opts.Boxes.Several() {
-		if time.Until(r.opts.Start) < headStart/2 {
-			return errors.New("its disk was still busy")
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			r.report.Notes = append(r.report.Notes, "Some boxes' disks were still busy with the loaded data at the start.")
 		}
 		r.say("Ready %.0fs before the start", time.Until(r.opts.Start).Seconds())
 		return nil
