@@ -22,7 +22,8 @@ type socket struct {
 }
 
 func newSocket(tcp net.Conn) *socket {
-	return &socket{Conn: tcp, direct: newDirectIO(tcp.(*net.TCPConn))}
+	conn := Direct(tcp).(*directConn)
+	return &socket{Conn: conn, direct: conn.direct}
 }
 
 func (s *socket) stopBlocking() {
@@ -30,8 +31,6 @@ func (s *socket) stopBlocking() {
 	defer s.mu.Unlock()
 	s.nonBlocking = true
 }
-
-func (s *socket) Read(b []byte) (int, error) { return s.direct.read(b) }
 
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()

@@ -110,11 +110,11 @@ func (t *Transport) Send(to cluster.Contact, f *wire.Frame) {
 
 // DialBulk opens a connection that the peer hands to its onBulk.
 func (t *Transport) DialBulk(ctx context.Context, addr string) (net.Conn, error) {
-	socket, err := t.dial(ctx, addr)
+	tcp, err := t.dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	stream, _, err := t.greet(ctx, socket, forBulk)
+	stream, _, err := t.greet(ctx, newSocket(tcp), forBulk)
 	return stream, err
 }
 
