@@ -79,8 +79,8 @@ func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
 	})
 }
 
-// tickWelcomes tells the founders, a cell at a time. For 2,000 of them it takes
-// 60 MB, which sent at once would stall the seed's connections until they broke.
+// tickWelcomes tells the founders, a cell at a time. For 2,000 of them that is
+// tens of MB, which would overrun the seed's link if sent at once.
 func (n *Node) tickWelcomes() time.Duration {
 	j := &n.joining
 	if len(j.unwelcomed) > 0 && n.now.Mono >= j.nextWelcome {
