@@ -45,7 +45,7 @@ func (o *options) expire(ctx context.Context, gateway *redis.Client) error {
 		name   string
 		length time.Duration
 	}{{"before", watchedBefore}, {"after", watchedAfter}} {
-		took, perSecond, err := o.measure(ctx, viaGateway(gateway), row("", nil, "INCR", key), phase.length)
+		took, perSecond, err := o.measure(ctx, viaGateway(gateway), row("", nil, counts, "INCR", key), phase.length)
 		if err != nil {
 			return fmt.Errorf("INCR %s the deadline: %w", phase.name, err)
 		}

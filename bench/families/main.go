@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -28,7 +27,7 @@ type options struct {
 }
 
 // A route runs one command, or several as a transaction.
-type route func(ctx context.Context, commands ...[]string) error
+type route func(ctx context.Context, commands ...[]string) (any, error)
 
 func main() {
 	var o options
@@ -62,16 +61,20 @@ func (o *options) run(ctx context.Context) error {
 }
 
 func viaGateway(gateway *redis.Client) route {
-	return func(ctx context.Context, commands ...[]string) error {
+	return func(ctx context.Context, commands ...[]string) (any, error) {
 		if len(commands) == 1 {
-			return gateway.Do(ctx, args(commands[0])...).Err()
+			return gateway.Do(ctx, args(commands[0])...).Result()
 		}
 		transaction := gateway.TxPipeline()
 		for _, command := range commands {
 			transaction.Do(ctx, args(command)...)
 		}
-		_, err := transaction.Exec(ctx)
-		return err
+		done, err := transaction.Exec(ctx)
+		replies := make([]any, len(done))
+		for i, command := range done {
+			replies[i] = command.(*redis.Cmd).Val()
+		}
+		return replies, err
 	}
 }
 
@@ -84,31 +87,21 @@ func args(command []string) []any {
 }
 
 func viaClient(direct *client.Client) route {
-	return func(ctx context.Context, commands ...[]string) error {
+	return func(ctx context.Context, commands ...[]string) (any, error) {
 		if len(commands) == 1 {
-			reply, err := direct.Do(ctx, commands[0]...)
-			if err == nil && reply == nil {
-				return client.ErrNotFound
-			}
-			return err
+			return direct.Do(ctx, commands[0]...)
 		}
-		replies, err := direct.Transaction(ctx, commands...)
-		for _, reply := range replies {
-			if refusal, refused := reply.(error); refused {
-				err = errors.Join(err, refusal)
-			}
-		}
-		return err
+		return direct.Transaction(ctx, commands...)
 	}
 }
 
-// measure repeats a work from every caller. An error or a nil reply ends it.
+// measure repeats a work from every caller. An error or a wrong reply ends it.
 func (o *options) measure(ctx context.Context, send route, w work, length time.Duration) (_ latency.Summary, perSecond float64, _ error) {
 	commands := make([][][]string, o.Callers)
 	for caller := range commands {
 		tag := "wide:" + strconv.FormatInt(time.Now().UnixNano(), 36)
 		if w.setup != nil {
-			if err := send(ctx, bind(w.setup, tag)); err != nil {
+			if _, err := send(ctx, bind(w.setup, tag)); err != nil {
 				return latency.Summary{}, 0, err
 			}
 		}
@@ -120,11 +113,16 @@ func (o *options) measure(ctx context.Context, send route, w work, length time.D
 	each, start := make([]latency.Histogram, o.Callers), time.Now()
 	for caller := range commands {
 		callers.Go(func() error {
-			for sent := time.Now(); sent.Sub(start) < length; sent = time.Now() {
-				if err := send(ctx, commands[caller]...); err != nil {
+			var words []string
+			for turn, sent := 1, time.Now(); sent.Sub(start) < length; turn, sent = turn+1, time.Now() {
+				reply, err := send(ctx, commands[caller]...)
+				if err != nil {
 					return err
 				}
 				each[caller].Add(time.Since(sent))
+				if words = appendWords(words[:0], reply); !w.right(turn, words) {
+					return fmt.Errorf("a wrong reply: %.200q", fmt.Sprint(words))
+				}
 			}
 			return nil
 		})
