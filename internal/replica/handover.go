@@ -115,15 +115,15 @@ func (l *leader) offerLead(f *follower) {
 	l.r.wake()
 }
 
-// handoverGap spreads a doomed node's handovers over about a tenth of its spare
-// time, as it leads a fifth of its replicas. A whole pool's at once would keep
-// the cell's processors from requests.
+// handoverGap spreads a doomed node's handovers over up to half of its spare time,
+// if it leads a fifth of its replicas. A whole pool's at once would keep the
+// cell's processors from requests.
 func (h *Host) handoverGap() time.Duration {
 	if !h.self().Doomed() {
 		return 0
 	}
 	spare := max(h.self().Deadline.Sub(h.time)-parkAhead, 0)
-	return min(spare/time.Duration(2*len(h.ordered)), maxHandoverGap)
+	return min(spare*cluster.Copies/2/time.Duration(len(h.ordered)), maxHandoverGap)
 }
 
 // wouldLead is a follower's answer to an offer.

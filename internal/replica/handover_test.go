@@ -17,7 +17,7 @@ func TestHandoversUseOnlySpareTime(t *testing.T) {
 		{0, 0, 0},
 		{now.Add(-time.Second), 0, 0},
 		{now.Add(parkAhead), 0, 0},
-		{now.Add(6 * time.Second), 100 * time.Millisecond, 600 * time.Millisecond},
+		{now.Add(6 * time.Second), time.Second, 1500 * time.Millisecond},
 		{now.Add(30 * time.Second), time.Second, 3 * time.Second},
 		{now.Add(time.Hour), time.Second, 3 * time.Second},
 	} {
