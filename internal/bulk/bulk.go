@@ -63,10 +63,11 @@ type Service struct {
 	running sync.WaitGroup
 	pool    pool
 
-	inGate, outGate gate
+	inGate, outGate, limitGate gate
 
 	mu      sync.Mutex
 	in, out budget
+	limit   float64
 	arrived int64
 	zones   map[cluster.ZoneID]*zone
 	sending []*turn
@@ -80,9 +81,8 @@ type zone struct {
 
 // New returns a service. It uses no goroutine until there is a copy to make.
 func New(options Options) *Service {
-	s := &Service{options: options, epoch: time.Now(), zones: map[cluster.ZoneID]*zone{}}
+	s := &Service{options: options, epoch: time.Now(), limit: unknownRate, zones: map[cluster.ZoneID]*zone{}}
 	s.in.link, s.out.link = float64(options.LinkRate), float64(options.LinkRate)
-	s.in.limit, s.out.limit = unknownRate, unknownRate
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -113,12 +113,11 @@ func (s *Service) now() time.Duration { return time.Since(s.epoch) }
 type waiter struct {
 	ctx  context.Context
 	conn *conn
-	beat *time.Ticker
+	// beat is nil while there is no peer yet.
+	beat <-chan time.Time
 }
 
-func newWaiter(ctx context.Context, c *conn) waiter {
-	return waiter{ctx, c, time.NewTicker(heartbeat)}
-}
+func newWaiter(ctx context.Context, c *conn) waiter { return waiter{ctx, c, time.Tick(heartbeat)} }
 
 func (w waiter) await(event <-chan struct{}) error {
 	for {
@@ -127,7 +126,7 @@ func (w waiter) await(event <-chan struct{}) error {
 			return nil
 		case <-w.ctx.Done():
 			return context.Cause(w.ctx)
-		case <-w.beat.C:
+		case <-w.beat:
 			if err := w.conn.send(message{kind: kindWaiting}); err != nil {
 				return err
 			}

@@ -322,3 +322,27 @@ func TestLimitHoldsWhateverTheLink(t *testing.T) {
 		})
 	}
 }
+
+func TestRaisedLimitAppliesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, options(0), options(0), options(0))
+		r.receiver.Limit(32 << 10)
+		r.start(0, 1000, wire.Urgency{Safe: cluster.Copies})
+		time.Sleep(time.Second)
+		r.receiver.Limit(100 << 20)
+		if d := took(t, r.start(1, 10, normal)); d > 100*time.Millisecond {
+			t.Errorf("behind a routine copy's slow turn, a copy took %v", d)
+		}
+	})
+}
+
+func TestSenderWithSlowReceiversTakesMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, options(1<<20), options(100<<20))
+		for range maxAhead {
+			r.start(0, 1000, normal)
+		}
+		time.Sleep(time.Second)
+		took(t, r.start(0, 1, normal))
+	})
+}

@@ -47,23 +47,15 @@ func (s *Service) Fetch(source cluster.Machine, request wire.CopyRequest, done f
 	return cancel
 }
 
-// Limit implements node.Copier.
-func (s *Service) Limit(rate float64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.in.limit = min(rate, unknownRate)
-}
-
-// Arrived implements node.Copier.
-func (s *Service) Arrived() int64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.arrived
-}
-
 // Copy receives a shard's rows and returns its state. Unlike Fetch it waits, and
 // needs no node. The rows are whole only if there is no error.
 func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire.CopyRequest, span rows.Span, table Sink) ([]byte, error) {
+	// A copy that must wait for the limit does so before it takes a sender's place.
+	a := &allowance{service: s, turn: newTurn(request.Urgency)}
+	defer a.refund()
+	if err := a.cover(1, waiter{ctx: ctx}.await); err != nil {
+		return nil, err
+	}
 	for {
 		c := s.pool.take(func(i idleConn) bool { return i.addr == source.Addr })
 		reused := c != nil
@@ -76,7 +68,7 @@ func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire
 			}
 			c = newConn(raw)
 		}
-		in := &inflow{service: s, conn: c, zone: s.zone(source.Zone), turn: newTurn(request.Urgency), arrived: make(chan struct{}, 1)}
+		in := &inflow{service: s, conn: c, zone: s.zone(source.Zone), turn: a.turn, allowance: a, arrived: make(chan struct{}, 1)}
 		disarm := context.AfterFunc(ctx, func() { _ = c.Close() })
 		state, err := in.run(ctx, request, span, table)
 		if disarm() && in.ended {
@@ -105,10 +97,11 @@ func (s *Service) zone(id cluster.ZoneID) *zone {
 
 // inflow is one copy that is arriving. It reads as the copy's stream.
 type inflow struct {
-	service *Service
-	conn    *conn
-	zone    *zone
-	turn    *turn
+	service   *Service
+	conn      *conn
+	zone      *zone
+	turn      *turn
+	allowance *allowance
 	// owed is the bytes granted that have not arrived.
 	owed    atomic.Int64
 	arrived chan struct{}
@@ -133,6 +126,7 @@ func (in *inflow) run(ctx context.Context, request wire.CopyRequest, span rows.S
 	state, count, err := readStream(bufio.NewReader(in), span, table)
 	stop()
 	<-granting
+	in.allowance.left += int(in.owed.Load())
 	linkRate, pathRate, _ := in.rates()
 	in.service.inGate.refund(in.turn.timeFor(int(in.owed.Load()), linkRate))
 	in.zone.gate.refund(in.turn.timeFor(int(in.owed.Load()), pathRate))
@@ -153,7 +147,6 @@ func (in *inflow) rates() (link, path float64, window int) {
 // grant allows the sender chunk after chunk, until the context ends.
 func (in *inflow) grant(ctx context.Context) error {
 	w := newWaiter(ctx, in.conn)
-	defer w.beat.Stop()
 	for {
 		linkRate, pathRate, window := in.rates()
 		chunk := chunkFor(min(linkRate, pathRate))
@@ -164,6 +157,9 @@ func (in *inflow) grant(ctx context.Context) error {
 			}
 			continue
 		}
+		if err := in.allowance.cover(chunk, w.await); err != nil {
+			return err
+		}
 		if err := in.zone.gate.pass(in.turn, chunk, pathRate, w.await); err != nil {
 			return err
 		}
@@ -172,6 +168,7 @@ func (in *inflow) grant(ctx context.Context) error {
 			return err
 		}
 		in.owed.Add(int64(chunk))
+		in.allowance.left -= chunk
 		if err := in.conn.send(message{kind: kindGrant, count: int64(chunk), stamp: in.service.now()}); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,9 @@ import (
 // by up to a millisecond.
 const slack = 1500 * time.Microsecond
 
+// loadMemory is about how far back a gate's load looks.
+const loadMemory = 50 * time.Millisecond
+
 // gate lets chunks through at a rate: the most urgent first, then the oldest
 // copy, since one whole copy is worth more than two halves.
 type gate struct {
@@ -19,6 +23,9 @@ type gate struct {
 	next    time.Time
 	waiting []*turn
 	timer   *time.Timer
+	// taken is the time of the chunks passed, as faded by fadedAt.
+	taken   float64
+	fadedAt time.Time
 }
 
 // turn is one copy's place at the gates. It waits at one gate at a time.
@@ -69,8 +76,35 @@ func (g *gate) refund(d time.Duration) {
 	g.admitLocked()
 }
 
+// stretch follows a change of rate at once. At a low one, a turn takes seconds.
+func (g *gate) stretch(factor float64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if left := time.Until(g.next); left > 0 {
+		g.next = g.next.Add(time.Duration(float64(left) * (factor - 1)))
+	}
+	for _, t := range g.waiting {
+		t.takes = time.Duration(float64(t.takes) * factor)
+	}
+	g.admitLocked()
+}
+
+// load returns the share of the recent past that the gate was in use.
+func (g *gate) load() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.fadeLocked(time.Now())
+	return g.taken / loadMemory.Seconds()
+}
+
+func (g *gate) fadeLocked(now time.Time) {
+	g.taken *= math.Exp(-float64(now.Sub(g.fadedAt)) / float64(loadMemory))
+	g.fadedAt = now
+}
+
 func (g *gate) admitLocked() {
 	now := time.Now()
+	g.fadeLocked(now)
 	if earliest := now.Add(-slack); g.next.Before(earliest) {
 		g.next = earliest
 	}
@@ -78,6 +112,7 @@ func (g *gate) admitLocked() {
 		t := g.waiting[0]
 		g.waiting = slices.Delete(g.waiting, 0, 1)
 		g.next = g.next.Add(t.takes)
+		g.taken += t.takes.Seconds()
 		signal(t.passed)
 	}
 	switch {

@@ -71,8 +71,6 @@ func delayTarget(u wire.Urgency) time.Duration {
 // budget is the rate that copies may use in one direction of a machine's link.
 type budget struct {
 	link float64 // zero if unknown
-	// limit is what the rest of the machine can bear.
-	limit float64
 	// used is the rate of all other traffic, from a count of its bytes.
 	used    float64
 	count   int64
@@ -81,14 +79,14 @@ type budget struct {
 
 func (b *budget) rate(now time.Duration, count int64) float64 {
 	if b.link == 0 {
-		return b.limit
+		return unknownRate
 	}
 	if elapsed := now - b.counted; elapsed >= 2*round {
 		weight := min(elapsed.Seconds()/0.1, 1)
 		b.used += weight * (float64(count-b.count)/elapsed.Seconds() - b.used)
 		b.count, b.counted = count, now
 	}
-	return min(max(b.link*linkShare-b.used, b.link*leastShare), b.limit)
+	return max(b.link*linkShare-b.used, b.link*leastShare)
 }
 
 // path is a receiver's rate from one zone. It rises while round trips stay
@@ -109,10 +107,13 @@ type path struct {
 	cost, samples int
 }
 
-// resume starts again from a low rate if the path has been idle.
+// resume starts again from a low rate if the path has long been idle. A shorter
+// pause between copies does not count against the rate achieved.
 func (p *path) resume(now time.Duration) {
-	if p.rate == 0 || now-p.heard > idleTime {
+	if idle := now - p.heard; p.rate == 0 || idle > idleTime {
 		*p = path{rate: firstRate, probing: true, base: p.base, nextBase: p.nextBase, baseSince: p.baseSince, heard: now, began: now}
+	} else if idle > 2*round {
+		p.began, p.heard = p.began+idle, now
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	maxAhead          = 3
 	maxAheadOfRoutine = 2
 	maxSending        = 24
+	// maxAheadIfIdle applies while half of its link is free: its receivers are the slow ones.
+	maxAheadIfIdle = 6
 )
 
 // Serve answers the requests on a connection until it fails, then closes it.
@@ -73,6 +75,8 @@ func (s *Service) admit(t *turn) bool {
 	ahead, limit := 0, maxAhead
 	if t.urgency.Routine() {
 		limit = maxAheadOfRoutine
+	} else if s.outGate.load() < 0.5 {
+		limit = maxAheadIfIdle
 	}
 	for _, other := range s.sending {
 		if other.urgency.Compare(t.urgency) <= 0 {
@@ -133,7 +137,6 @@ func (o *outflow) isOver() bool {
 // run returns an error if the connection is of no more use.
 func (o *outflow) run(ctx context.Context, request wire.CopyRequest) error {
 	o.waiter = newWaiter(ctx, o.conn)
-	defer o.waiter.beat.Stop()
 	last, err := o.copy(request)
 	if err != nil {
 		return err
