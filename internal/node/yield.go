@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
@@ -13,9 +14,10 @@ import (
 const (
 	// yieldRound is how often the limit on copies is decided.
 	yieldRound = 100 * time.Millisecond
-	// Copies start at startRate or at what their deadlines need, and start again
-	// after restartAfter without one.
-	startRate    = 8 << 20
+	// Copies start at startRate, which doubles each round up to modestRate or their
+	// need. They start again after restartAfter without one.
+	startRate    = 1 << 20
+	modestRate   = 8 << 20
 	restartAfter = 5 * time.Second
 	leastRate    = 64 << 10
 	// The usual wait follows the log over these times. It must move during copies
@@ -56,28 +58,43 @@ func (n *need) add(bytes int64, u wire.Urgency, now cluster.Millis) {
 type throttle struct {
 	limit float64
 	usual time.Duration
+	// pace is the most that copies have needed since the node was last overloaded.
+	// To follow the need down would drag the last copies out to the deadline.
+	pace float64
+	// starting means that the limit has met no strain yet, and grows faster.
+	starting bool
 }
 
-// learn takes in the mean wait of a round.
+func (t *throttle) start(need need) {
+	t.limit, t.pace, t.starting = max(startRate, need.urgent), need.all, true
+}
+
+// learn takes in the mean wait of a round. The usual wait rises slowly however
+// long that is, or the start of a wave would set it.
 func (t *throttle) learn(wait, elapsed, memory time.Duration) {
 	if t.usual == 0 {
 		t.usual = wait
 	}
-	t.usual += time.Duration(float64(wait-t.usual) * min(float64(elapsed)/float64(memory), 1))
+	t.usual += time.Duration(float64(min(wait-t.usual, t.usual)) * min(float64(elapsed)/float64(memory), 1))
 }
 
 // adjust sets the limit after a round of copying, given the rate achieved.
 func (t *throttle) adjust(wait time.Duration, achieved float64, need need) {
-	lower := max(min(t.limit, achieved), t.limit/4) * 0.7
+	overloaded, strained := wait > 2*t.usual+5*time.Millisecond, wait > t.usual*3/2+250*time.Microsecond
+	t.starting, t.pace = t.starting && !strained, max(t.pace, need.all)
+	// At a modest rate, what arrives in one round says little.
+	inUse := min(t.limit, max(achieved, modestRate))
 	switch {
-	case wait > 2*t.usual+5*time.Millisecond:
-		t.limit = max(lower, need.all*overloadedShare)
-	case wait > t.usual*3/2+250*time.Microsecond:
-		t.limit = max(lower, min(t.limit, need.all))
-	case t.limit < need.all:
-		t.limit = min(t.limit*1.5, need.all)
-	case achieved > t.limit/2:
+	case overloaded:
+		t.limit, t.pace = max(inUse/2, need.all*overloadedShare), need.all
+	case strained:
+		t.limit = max(inUse*0.7, min(t.limit*1.1, t.pace))
+	case t.starting && t.limit < max(t.pace, modestRate):
+		t.limit *= 2
+	case t.limit < t.pace || (t.starting && inUse > t.limit/2):
 		t.limit *= 1.2
+	case inUse > t.limit*2/3:
+		t.limit *= 1.1
 	}
 	t.limit = max(t.limit, need.urgent, leastRate)
 }
@@ -85,19 +102,20 @@ func (t *throttle) adjust(wait time.Duration, achieved float64, need need) {
 // yielding is the throttle, and the counts at the start of its round.
 type yielding struct {
 	throttle
-	began, copiedAt time.Duration
-	waited          time.Duration
-	writes          uint64
-	arrived         int64
+	began, waited time.Duration
+	writes        uint64
+	arrived       int64
+	// These are when the node last had any copy to receive, and one that was not routine.
+	copiedAt, repairedAt time.Duration
 }
 
 // tickYield ends a round if it is due. It asks for no step of its own.
 func (n *Node) tickYield() {
-	y, now := &n.fetches.yielding, n.now.Mono
-	copying := len(n.fetches.queue) > 0
-	starting := copying && (y.limit == 0 || now-y.copiedAt > restartAfter)
+	y, queue, now := &n.fetches.yielding, n.fetches.queue, n.now.Mono
+	copying, repairing := len(queue) > 0, slices.ContainsFunc(queue, func(f *fetch) bool { return !f.Urgency.Routine() })
+	first := (copying && (y.limit == 0 || now-y.copiedAt > restartAfter)) || (repairing && now-y.repairedAt > restartAfter)
 	elapsed := now - y.began
-	if elapsed < yieldRound && !starting {
+	if elapsed < yieldRound && !first {
 		return
 	}
 	waited, writes := n.host.LogWaits()
@@ -115,12 +133,14 @@ func (n *Node) tickYield() {
 		return
 	}
 	arrived := n.env.Copier.Arrived()
-	if need := n.need(); starting {
-		y.limit = max(startRate, need.all)
+	if need := n.need(); first {
+		y.start(need)
 	} else {
 		y.adjust(max(wait, n.host.DiskWait()), float64(arrived-y.arrived)/elapsed.Seconds(), need)
 	}
-	y.copiedAt, y.arrived = now, arrived
+	if y.copiedAt, y.arrived = now, arrived; repairing {
+		y.repairedAt = now
+	}
 	n.env.Copier.Limit(y.limit)
 }
 

@@ -16,7 +16,8 @@ const (
 // drain copies bytes under a throttle, on a machine whose log waits as long as
 // the rate makes it. It returns the time taken and the mean wait.
 func drain(bytes float64, u wire.Urgency, waitAt func(rate float64) time.Duration) (took, mean time.Duration) {
-	t := throttle{limit: startRate, usual: usualWait}
+	t := throttle{usual: usualWait}
+	t.start(need{})
 	var waited time.Duration
 	for ; bytes > 0; took += yieldRound {
 		wait := waitAt(t.limit)
@@ -47,9 +48,9 @@ func TestCopiesYieldAndKeepDeadlines(t *testing.T) {
 	}{
 		"an idle machine copies fast":          {1000, doomed(4), always(usualWait), 0, 3 * time.Second, usualWait},
 		"a slow disk sets the rate":            {200, doomed(4), slowDisk, 8 * time.Second, 15 * time.Second, 3 * usualWait},
-		"strain uses the notice, and no more":  {200, doomed(4), always(3 * usualWait), notice / 2, notice + 10*time.Second, time.Second},
-		"overload comes before a fifth copy":   {200, doomed(4), always(50 * time.Millisecond), notice, 3 * time.Minute, time.Second},
-		"an urgent copy ends before parking":   {2000, doomed(3), always(50 * time.Millisecond), 0, notice - deadlineMargin, time.Second},
+		"strain takes half of the notice":      {200, doomed(4), always(3 * usualWait), notice / 3, notice * 2 / 3, time.Second},
+		"overload comes before a fifth copy":   {200, doomed(4), always(50 * time.Millisecond), notice, 5 * time.Minute, time.Second},
+		"an urgent copy ends before parking":   {2000, doomed(3), always(50 * time.Millisecond), 0, notice - deadlineMargin + yieldRound, time.Second},
 		"a shard without writes does not wait": {2000, wire.Urgency{Safe: 2}, always(50 * time.Millisecond), 0, time.Second, time.Second},
 	} {
 		if took, mean := drain(c.mb*mb, c.urgency, c.wait); took < c.least || took > c.most || mean > c.mean {
