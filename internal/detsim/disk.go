@@ -138,6 +138,14 @@ func (d *drive) Free() int64 {
 	return 1 << 40
 }
 
+// WriteRate is low enough on a slow disk for some writes to wait, and some too long.
+func (d *drive) WriteRate() int64 {
+	if d.m.health.slow {
+		return 2000
+	}
+	return 0
+}
+
 // later runs work after one write's time, once the disk works, unless the node dies first.
 func (d *drive) later(work func()) {
 	w := d.p.w

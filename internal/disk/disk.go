@@ -42,6 +42,9 @@ type Disk interface {
 	Snapshot(span rows.Span) Snapshot
 	// Free returns a recent figure for the bytes left on the file system.
 	Free() int64
+	// WriteRate returns the bytes a second of new writes that the node's leaders
+	// should keep to, so that storage can catch up. Zero is no limit.
+	WriteRate() int64
 }
 
 // Snapshot is a fixed view of a span, for use on any one goroutine.

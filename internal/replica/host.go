@@ -44,6 +44,7 @@ type Host struct {
 	replicas map[cluster.ShardID]*Replica
 	ordered  []*Replica // by their rows' keys
 	journal  journal
+	throttle throttle
 	// rebuilt remembers recoveries, so that a repeated order does nothing.
 	rebuilt map[cluster.ShardID]cluster.ReplicaID
 
@@ -165,6 +166,7 @@ func (h *Host) AuditAll() {
 // Flush ends a step. It returns when to call it next.
 func (h *Host) Flush() time.Duration {
 	h.tick()
+	h.releaseWrites()
 	for len(h.touched) > 0 {
 		for i := 0; i < len(h.touched); i++ {
 			r := h.touched[i]
@@ -179,7 +181,7 @@ func (h *Host) Flush() time.Duration {
 	}
 	h.journal.flush()
 	wake := min(h.nextSlow, h.nextSweep)
-	if h.alert {
+	if h.alert || len(h.throttle.waiting) > 0 {
 		wake = min(wake, h.nextTick)
 	} else if len(h.awake) > 0 {
 		wake = min(wake, h.nextLazy)

@@ -42,7 +42,7 @@ func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 	case r.leader == nil && q.Suspect != 0 && q.Suspect == r.liveLeader():
 		r.questionLeader()
 		r.hold(&q)
-	default:
+	case !q.Write || r.leader == nil || h.admitWrite(&q):
 		r.dispatch(&q)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,10 @@ const (
 	// shallow. Each sublevel beyond compactDepth doubles it, up to hurriedDepth.
 	gentleRate   = 16 << 20
 	hurriedDepth = compactDepth + 5
+	// From throttledDepth on, new writes are held to mostWriteRate, which each two
+	// further sublevels halve. The rate thus settles where compaction keeps up.
+	throttledDepth = hurriedDepth + 3
+	mostWriteRate  = 128 << 20
 	// leastPause keeps the pauses few, since each wakes a thread.
 	leastPause = 4 * time.Millisecond
 )
@@ -23,7 +28,7 @@ const (
 type pacedFS struct {
 	vfs.FS
 	store *Store
-	// depth is the sublevels of level 0 at the last checkpoint.
+	// depth is the sublevels of level 0 at the last checkpoint or compaction.
 	depth atomic.Int32
 }
 
@@ -33,6 +38,22 @@ func compactionTime(bytes int, depth int32) time.Duration {
 		return 0
 	}
 	return time.Duration(bytes) * time.Second / gentleRate >> max(depth-compactDepth, 0)
+}
+
+func writeRate(depth int32) int64 {
+	if depth < throttledDepth {
+		return 0
+	}
+	return int64(mostWriteRate * math.Exp2(float64(throttledDepth-min(depth, stallDepth))/2))
+}
+
+// WriteRate implements disk.Disk.
+func (s *Store) WriteRate() int64 { return writeRate(s.paced.depth.Load()) }
+
+func (s *Store) measureDepth() int32 {
+	depth := s.db.Metrics().Levels[0].Sublevels
+	s.paced.depth.Store(depth)
+	return depth
 }
 
 func (p *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -18,3 +18,17 @@ func TestCompactionsHurryBeforeCheckpointsStall(t *testing.T) {
 		t.Errorf("near a stall a MiB still takes %v", got)
 	}
 }
+
+func TestWritesSlowDownLongBeforeCheckpointsStall(t *testing.T) {
+	if got := writeRate(hurriedDepth); got != 0 {
+		t.Errorf("writes are held to %d before compactions have had a chance at full speed", got)
+	}
+	for depth := int32(throttledDepth); depth < stallDepth; depth++ {
+		if here, deeper := writeRate(depth), writeRate(depth+1); deeper >= here || deeper < here/2 {
+			t.Errorf("the rate goes from %d at depth %d to %d", here, depth, deeper)
+		}
+	}
+	if got := writeRate(1000); got <= 0 || got > 1<<20 {
+		t.Errorf("the least rate is %d", got)
+	}
+}

@@ -125,8 +125,7 @@ func (s *Store) await(j *job) bool {
 	}
 	// On a full disk compactions wait for the drops, which wait for this checkpoint.
 	for {
-		depth := s.db.Metrics().Levels[0].Sublevels
-		if s.paced.depth.Store(depth); depth < stallDepth || s.reserve.needed.Load() {
+		if s.measureDepth() < stallDepth || s.reserve.needed.Load() {
 			return true
 		}
 		if !pause(s.stopped, 10*time.Millisecond) {

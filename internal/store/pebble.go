@@ -16,7 +16,7 @@ const (
 	// Each checkpoint adds a sublevel to level 0, and a scan seeks in them all.
 	// Compaction starts at compactDepth; at stallDepth checkpoints wait for it.
 	compactDepth = 6
-	stallDepth   = 20
+	stallDepth   = 32
 	// bytesPerSync trickles tables to the disk, so the log's syncs meet no burst.
 	bytesPerSync = 256 << 10
 )
@@ -46,8 +46,10 @@ func (s *Store) openRows() error {
 				s.fail(fmt.Errorf("read %s: %w", info.Path, damage(info.Details)))
 			},
 			CompactionBegin: func(pebble.CompactionInfo) { threads.Need() },
-			// The shared view would pin the tables that a compaction replaced.
-			CompactionEnd: func(pebble.CompactionInfo) { s.options.Post(s.renewView) },
+			CompactionEnd: func(pebble.CompactionInfo) {
+				s.options.Post(s.renewView) // or it would pin the tables that were replaced
+				s.chores.push(func() { s.measureDepth() })
+			},
 		},
 	}
 	o.TargetFileSizes[0], o.TargetFileSizes[1] = 16<<20, 16<<20
