@@ -127,9 +127,10 @@ func (c *nodeCommand) Run() error {
 		}
 	}
 
-	// A quarter of the memory is the cache of rows, which lies outside Go's heap.
+	// A quarter of the memory is the cache of rows, which lies outside Go's
+	// heap. An eighth is left for the program itself and the allocators' waste.
 	memory := c.MemoryMB << 20
-	debug.SetMemoryLimit(memory * 3 / 4)
+	debug.SetMemoryLimit(memory * 5 / 8)
 	debug.SetGCPercent(200)
 	threads.Govern(min(runtime.GOMAXPROCS(0), maxNodeThreads))
 	s := server.New(server.Config{
