@@ -24,9 +24,6 @@ const (
 	// too, or a lasting rise in load would hold them back for good.
 	idleMemory, copyingMemory = 3 * time.Second, time.Minute
 
-	// A log is busy if on average it has over busyWrites under way.
-	busyWrites = 1
-
 	// Copies aim to end deadlineMargin early, which is before their shards would park.
 	deadlineMargin = 5 * time.Second
 	// repairTime stands in for a deadline where there is none.
@@ -81,21 +78,12 @@ func (t *throttle) learn(wait, elapsed, memory time.Duration) {
 	t.usual += time.Duration(float64(min(wait-t.usual, t.usual)) * min(float64(elapsed)/float64(memory), 1))
 }
 
-// round is what a node saw while it copied.
-type round struct {
-	wait     time.Duration
-	achieved float64
-	// busy means that a repair met a log which was never idle. Any copy then slows
-	// requests, by more than the wait shows.
-	busy bool
-}
-
-// adjust sets the limit for the next round.
-func (t *throttle) adjust(r round, need need) {
-	overloaded, strained := r.wait > 2*t.usual+5*time.Millisecond, r.busy || r.wait > t.usual*3/2+250*time.Microsecond
+// adjust sets the limit after a round of copying, given the rate achieved.
+func (t *throttle) adjust(wait time.Duration, achieved float64, need need) {
+	overloaded, strained := wait > 2*t.usual+5*time.Millisecond, wait > t.usual*3/2+250*time.Microsecond
 	t.starting, t.pace = t.starting && !strained, max(t.pace, need.all)
 	// At a modest rate, what arrives in one round says little.
-	inUse := min(t.limit, max(r.achieved, modestRate))
+	inUse := min(t.limit, max(achieved, modestRate))
 	switch {
 	case overloaded:
 		t.limit, t.pace = max(inUse/2, need.all*overloadedShare), need.all
@@ -140,7 +128,6 @@ func (n *Node) tickYield() {
 			y.learn(wait, elapsed, idleMemory)
 		}
 	}
-	busy := repairing && waited-y.waited > busyWrites*elapsed
 	y.began, y.waited, y.writes = now, waited, writes
 	if !copying {
 		return
@@ -149,7 +136,7 @@ func (n *Node) tickYield() {
 	if need := n.need(); first {
 		y.start(need)
 	} else {
-		y.adjust(round{max(wait, n.host.DiskWait()), float64(arrived-y.arrived) / elapsed.Seconds(), busy}, need)
+		y.adjust(max(wait, n.host.DiskWait()), float64(arrived-y.arrived)/elapsed.Seconds(), need)
 	}
 	if y.copiedAt, y.arrived = now, arrived; repairing {
 		y.repairedAt = now

@@ -25,7 +25,7 @@ func drain(bytes float64, u wire.Urgency, waitAt func(rate float64) time.Duratio
 		var n need
 		n.add(int64(max(bytes, 0)), u, epoch.Add(took))
 		t.learn(wait, yieldRound, copyingMemory)
-		t.adjust(round{wait: wait, achieved: t.limit}, n)
+		t.adjust(wait, t.limit, n)
 	}
 	return took, waited / (took / yieldRound)
 }
@@ -55,19 +55,6 @@ func TestCopiesYieldAndKeepDeadlines(t *testing.T) {
 	} {
 		if took, mean := drain(c.mb*mb, c.urgency, c.wait); took < c.least || took > c.most || mean > c.mean {
 			t.Errorf("%s: it took %v, with a mean wait of %v", name, took, mean)
-		}
-	}
-}
-
-func TestBusyNodeCopiesAtItsPace(t *testing.T) {
-	for _, pace := range []float64{startRate / 4, 100 * startRate} {
-		th := throttle{usual: usualWait}
-		th.start(need{all: pace})
-		for range 100 {
-			th.adjust(round{usualWait, th.limit, true}, need{all: pace / 2})
-		}
-		if th.limit != pace {
-			t.Errorf("the limit is %.0f, and the pace %.0f", th.limit, pace)
 		}
 	}
 }
