@@ -34,7 +34,8 @@ type Disk interface {
 	Checkpoint(carry []LogRecord, shards []ShardChanges, done func())
 	// Install atomically replaces a shard's state and all rows in its span.
 	Install(shard cluster.ShardID, span rows.Span, state []byte, staged Staged, done func())
-	// Drop atomically removes a shard's state and all rows in its span.
+	// Drop atomically removes a shard's state and all rows in its span. With a nil
+	// done it may be put off for some seconds, though never past a later call.
 	Drop(shard cluster.ShardID, span rows.Span, done func())
 	// SaveIdentity atomically replaces the node's identity.
 	SaveIdentity(identity []byte, done func())

@@ -85,7 +85,11 @@ func (h *Host) Found(shard cluster.ShardID, config cluster.Config) {
 func (h *Host) Drop(shard cluster.ShardID, id cluster.ReplicaID) {
 	if r := h.Replica(shard); r != nil && r.ID() == id {
 		h.remove(shard)
-		h.Disk.Drop(shard, r.span, func() {})
+		var done func()
+		if h.Empty() { // the node may be about to stop, so the last drop is not put off
+			done = func() { h.Log.Info("dropped the last replica") }
+		}
+		h.Disk.Drop(shard, r.span, done)
 	}
 }
 

@@ -18,13 +18,14 @@ import (
 )
 
 const (
-	maxMergedJobs = 128
+	maxMergedJobs = 256
 	// exciseBytes is the size from which a dropped span is cut out, which frees
 	// its space at once. A smaller one gets a tombstone, because excisions cannot
 	// share an ingestion, and each cancels the compactions that cross it.
 	exciseBytes = 8 << 20
-	// dropDelay lets drops share an ingestion and its four syncs. Nothing waits for them.
-	dropDelay = 200 * time.Millisecond
+	// dropDelay lets drops share an ingestion. Each batch costs four syncs and a
+	// sublevel, so a node that is being emptied would otherwise compact without a break.
+	dropDelay = 5 * time.Second
 )
 
 // job is one change in the second queue.
@@ -68,7 +69,12 @@ func (s *Store) Install(shard cluster.ShardID, span rows.Span, state []byte, sta
 // Drop implements disk.Disk.
 func (s *Store) Drop(shard cluster.ShardID, span rows.Span, done func()) {
 	s.reserve.drops.Add(1)
-	s.jobs.pushWithin(&job{done: done, drop: true, span: &span, own: []ownRow{{key: stateKey(shard), deleted: true}}}, dropDelay)
+	j := &job{done: done, drop: true, span: &span, own: []ownRow{{key: stateKey(shard), deleted: true}}}
+	if done == nil && s.Free() >= reserveBelow {
+		s.jobs.pushWithin(j, dropDelay)
+	} else {
+		s.jobs.push(j)
+	}
 }
 
 // SaveIdentity implements disk.Disk.

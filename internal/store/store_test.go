@@ -150,3 +150,15 @@ func TestRefusals(t *testing.T) {
 		t.Errorf("another format: %v", err)
 	}
 }
+
+func TestDropThatIsPutOffGoesBeforeLaterWork(t *testing.T) {
+	o := open(t, vfs.NewMem())
+	defer o.close()
+	o.free.Store(reserveBelow)
+	o.do(func(done func()) { o.Install(1, testSpec.Span(1), nil, stage(o, 1, 1, []byte("old")), done) })
+	o.Drop(1, testSpec.Span(1), nil)
+	o.do(func(done func()) { o.SaveIdentity([]byte("me"), done) })
+	if value, ok := o.Get(rowKey(1, 0)); ok {
+		t.Errorf("the dropped shard still has %q", value)
+	}
+}
