@@ -50,3 +50,19 @@ func TestAnnouncedWorkWidensAnIdleProcess(t *testing.T) {
 		t.Fatal("stayed wide after the work")
 	}
 }
+
+func TestALoadJustTooLargeForOneProcessorIsSeldomTriedOnIt(t *testing.T) {
+	var p process
+	tries := 0
+	for p.now < time.Minute {
+		if !p.run(1, sampleTime) {
+			tries++
+		}
+	}
+	if tries < 2 || tries > maxDoublings+int(time.Minute/(calmTime<<maxDoublings)) {
+		t.Fatalf("%d tries in a minute", tries)
+	}
+	if p.run(0.3, time.Minute) || !p.run(1, sampleTime) || p.run(0.3, calmTime) {
+		t.Fatal("a later burst was still held against it")
+	}
+}
