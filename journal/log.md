@@ -20,6 +20,7 @@ journal, in a virtual machine.
 
 Appending suffers most from neighbours, since each sync also writes the file's size. We chose the third row. The fourth is
 as good within the noise, but with an explicit sync durability never rests on a flag, and the crash tests run the same code.
+That weighed only the calls. With what blocking in them costs Go's scheduler, [a write in the background](waking-threads.md) won later.
 
 Zeroing would double the bytes written, so segments are reused. They are small (1 MiB) to keep an idle node small, and are
 not renamed: order comes from batch numbers, so moving to the next segment touches no directory. Padding each batch to a

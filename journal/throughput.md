@@ -28,20 +28,34 @@ Timed in turn with its parent, three runs each, in thousands of operations a sec
 
 We did not separate the four. The last row is what they cost elsewhere: perhaps 5%, at the edge of the noise.
 
-## At light load: the cost is waking up
+## Then: compaction, and how a pipeline is read
 
-At 5,000 a second an operation takes about 0.9 ms of CPU, and two thirds of the nodes' share is in the kernel. Switching
-tasks and waking other processors are 40% by themselves, Go's monitor thread 15%, and sending 19%. All that a node decides is
-under 15%. An operation wakes about twelve threads across the cluster, and on this virtual machine each costs some 50 µs.
+The profile stayed flat, with the nodes' threads 70 to 80% busy and 12 of the 16 cores in use. So we switched one thing at a time, in
+six rounds on an otherwise idle machine, with 32 connections at depth 384:
 
-Letting the goroutine that brings a frame take the node's step itself (`internal/stepper`) removed one wake-up a frame. We
-expected that to halve the figure. No run showed a gain above the noise of a busy box.
+| Change | Thousands a second: median (range) | p99, ms | Kept |
+|---|---|--:|---|
+| None | 283 (229 to 291) | 70 to 125 | |
+| Compact half as often, which in so short a run is hardly at all | 327 (300 to 354) | 50 to 58 | Compactions are spread out instead (`a97d951`) |
+| The gateway reads 128 KiB at a time, not 16 | 305 (281 to 327) | 63 to 127 | As 64 KiB, and only while a client floods it (`425fe7e`) |
+| Every frame is written by another goroutine | 291 (274 to 320) | 66 to 77 | For a sender that was lately loaded (`bda47af`) |
+| A step serves its peers and sends, before it takes new requests | 277 (266 to 299) | 68 to 90 | No |
+| Huge pages for the nodes' heaps | 283 (262 to 291) | 73 to 85 | No |
+
+A pipeline that arrives in many pieces sends its hottest key's first commands alone, and the rest must wait for that call. Larger
+reads save a round trip.
+
+We expected longer steps to win, since they make fewer frames. On a faster and busier machine, two runs each, they did not: 512,000
+and 455,000 as it was, 490,000 and 418,000 with steps at least 0.5 ms apart, and 439,000 and 315,000 at 1 ms. A closed loop pays for the wait six
+times in each round trip. Putting off the sorting of a follower's rows until the checkpoint (`31a58f1`) took about a tenth of the work off a
+node's thread by the profile, and showed no gain beyond the noise.
+
+[Light load](waking-threads.md) and [sustained writes](slowing-writes.md) have their own pages.
 
 ## Not built
 
 | Design | Expected | Why not |
 |---|---|---|
-| Send an entry to two followers, and to the others in batches | Two fifths less work a write | A write then waits for the slowest of three disks, not the third of five, and p99 matters more |
-| Asynchronous direct I/O for the log, completing through the poller | A third of a node's CPU at light load | Linux only, and outside the file interface that the crash tests use. The best next step |
-| Several threads a node, each with a share of the shards | Would use the four or five cores that stay idle at peak | Smaller batches, and a spot machine has two cores |
+| Several threads a node, each with a share of the shards | Would use the four cores that stay idle at peak | Smaller batches, and a spot machine has two cores |
+| One confirmation for each peer, not for each shard | About 7% of a node's thread | A second argument for the safety of reads |
 | Leases for reads | No round to the followers | A paused machine cannot trust its clock |
