@@ -43,6 +43,25 @@ The benchmark has two ends on one box. Four rules came from larger runs, and the
 | On separate machines one near source set its zone's shortest round trip. The other sources' distance passed for a queue, and their copies slowed to a crawl | Each connection keeps its own shortest trip, and up to 4 ms of its excess over the zone's is forgiven. The bound matters, since a connection that opens behind a standing queue would otherwise take it all for distance |
 | In a cell short of processors, delay need never let up, and the rate could sink to 16 KiB/s | Where the link's rate is stated, a path keeps a 32nd of its ceiling |
 
+## How many copies at a time
+
+A trace of `wave.yaml` showed 5,000 refused copies a second for 285 that were made, and up to 600 TLS handshakes. Thirty receivers
+wanted four copies each, and forty senders had three places each, so nearly every place was always taken. The handshakes came from a pool of
+64 connections that filled with duplicates and then closed each new one. One short run each, with a share of 87%:
+
+| A receiver takes | A sender takes | Copied, MB/s | Refusals a second | Between zones, MB/s |
+|---|---|--:|--:|--:|
+| 4 | 3 | 142 | 5,000 | |
+| 4 | 5 | 132 | 150 | |
+| 4 | 5, or 2 if its link is full (`8779644`, removed) | 141 | 1,000 | 96 |
+| 3 | 3 | 137 | 500 | 60 |
+| **3, with a share of 91%** | **3** | 146 | 500 | 76 |
+
+Refusals are how load finds the idle senders, so having few costs throughput. Three senders also burst less into a receiver's bucket
+than four. With them 91% fills the busiest link to 95%, and nine in ten grants came back within 0.5 ms. So the runs at 61 ms above
+were probably not due to full links: see [the start of a wave](start-of-a-wave.md). Later a sender whose link is half idle was given six
+places, for receivers that [yield](yielding.md).
+
 ## Choices that were reasoned, not measured
 
 - **Round trips, not one-way delay.** They need no common clock, so trips from a zone's sources compare, and a copy that
