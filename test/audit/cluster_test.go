@@ -118,8 +118,8 @@ func await(t *testing.T, what string, patience time.Duration, holds func() bool)
 }
 
 type machine struct {
-	ID, Role, Pool, State, Data, Addr string
-	PID                               int
+	ID, Role, Pool, Zone, State, Data, Addr string
+	PID                                     int
 }
 
 type placement struct {
@@ -197,10 +197,10 @@ func (c *cluster) machine(id string) machine {
 	return all[slices.IndexFunc(all, func(m machine) bool { return m.ID == id })]
 }
 
-// ids lists the machines that have one of the roles or pools.
+// ids lists the remaining machines that have one of the roles or pools.
 func (c *cluster) ids(groups ...string) (ids []string) {
 	for _, m := range c.machines() {
-		if slices.Contains(groups, m.Role) || slices.Contains(groups, m.Pool) {
+		if m.State != "gone" && (slices.Contains(groups, m.Role) || slices.Contains(groups, m.Pool)) {
 			ids = append(ids, m.ID)
 		}
 	}

@@ -81,6 +81,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 func TestRealLossIsNoticed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
+	c.startBallast(10_000)
 	nodes, images := c.ids("spot", "on-demand"), t.TempDir()
 	for _, rollBack := range []bool{false, true} {
 		c.do("crash", nodes...)
@@ -96,7 +97,7 @@ func TestRealLossIsNoticed(t *testing.T) {
 		time.Sleep(3 * time.Second)
 	}
 	found := strings.Join(c.readBack(nil), "\n")
-	for _, want := range []string{"not linearizable", "saved write lost", "stale read"} {
+	for _, want := range []string{"not linearizable", "saved write lost", "stale read", "wrong value"} {
 		if !strings.Contains(found, want) {
 			t.Errorf("%q was not found", want)
 		}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -201,6 +202,32 @@ func TestEverythingKilled(t *testing.T) {
 		time.Sleep(3 * time.Second)
 	}
 	c.judge(nil)
+}
+
+// Planned work must fail no request. Kills may, but the two gateways must still agree.
+func TestRestartsAndDrain(t *testing.T) {
+	t.Parallel()
+	c := startOpenCluster(t)
+	roll := func(by os.Signal) {
+		for i := range c.nodes {
+			c.restart(fmt.Sprint("node", i), by)
+			c.operate("wait", "--machine", fmt.Sprint("node", i), "--steady", "1s")
+		}
+	}
+	roll(syscall.SIGUSR1)
+	c.operate("drain", "node5")
+	c.operate("drain", "node5", "--cancel")
+	c.restart("node4", syscall.SIGTERM)
+	c.operate("wait", "--machine", "node4")
+	planned := c.now()
+	roll(os.Kill)
+	c.restart("gateway2", syscall.SIGTERM)
+	time.Sleep(2 * time.Second)
+	c.judge()
+	p99, longest, failed := c.between(0, planned)
+	if t.Logf("planned work: p99 %v, longest %v", p99, longest); len(failed) > 0 || longest > 2*time.Second {
+		t.Errorf("%d failed: %v", len(failed), failed[:min(5, len(failed))])
+	}
 }
 
 func TestThreePoolsDownAndBack(t *testing.T) {

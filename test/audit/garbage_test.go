@@ -85,9 +85,13 @@ func throw(addr string, b []byte) bool {
 }
 
 // openCluster is started by hand and has no secret, so that garbage gets past any handshake.
+// Its traffic goes through two gateways.
 type openCluster struct {
+	*traffic
 	gateway      string
 	nodes, pages []string
+	operate      func(args ...string)
+	restart      func(name string, by os.Signal)
 	judge        func()
 }
 
@@ -95,11 +99,18 @@ func startOpenCluster(t *testing.T) openCluster {
 	needAudit(t)
 	dir, pids := workDir(t), map[string]int{}
 	var nodes, pages []string
+	restarts := map[string]func(os.Signal){}
 	start := func(name string, args ...string) string {
 		addr, page := nextAddr(), nextAddr()
-		pid, end := spawn(t, filepath.Join(dir, name+".log"), append(args, "--listen", addr, "--http", page)...)
+		end := func(os.Signal) {}
+		restarts[name] = func(by os.Signal) {
+			end(by)
+			log := filepath.Join(dir, fmt.Sprintf("%s-%d.log", name, time.Now().UnixNano()))
+			pids[name], end = spawn(t, log, append(args, "--listen", addr, "--http", page)...)
+		}
+		restarts[name](nil)
 		t.Cleanup(func() { end(os.Kill) })
-		pids[name], pages = pid, append(pages, page)
+		pages = append(pages, page)
 		return addr
 	}
 	for i := range 6 {
@@ -118,15 +129,17 @@ func startOpenCluster(t *testing.T) openCluster {
 	}
 	operate("init", "--shards", fmt.Sprint(shards), "--machines", "6")
 	gateway := start("gateway", "gateway", "--seed", strings.Join(nodes, ","))
-	await(t, "the gateway", time.Minute, func() bool { return once(gateway, "SET", "kept", "yes").ok() })
-	tr := startTraffic(t, gateway)
-	return openCluster{gateway, nodes, pages, func() {
+	second := start("gateway2", "gateway", "--seed", strings.Join(nodes, ","))
+	await(t, "the gateways", time.Minute, func() bool { return once(gateway, "SET", "kept", "yes").ok() && once(second, "GET", "kept").ok() })
+	tr := startTraffic(t, gateway, second)
+	restart := func(name string, by os.Signal) { restarts[name](by) }
+	return openCluster{tr, gateway, nodes, pages, operate, restart, func() {
 		operate("wait", "--timeout", "80s")
 		tr.finish(nil)
 		peaks := map[string]int{}
 		for name, pid := range pids {
 			budget := nodeMB
-			if name == "gateway" {
+			if strings.HasPrefix(name, "gateway") {
 				budget = gatewayMB
 			}
 			peaks[name] = checkMemory(t, name, pid, budget)

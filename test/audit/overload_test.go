@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// The default --memory-mb of a gateway and of a simulated node.
+// The default --memory-mb of a gateway, and what a node is given where its memory is judged.
 const gatewayMB, nodeMB = 1024, 256
 
 // checkMemory fails a process that has ended, or has ever held twice its --memory-mb.
@@ -31,10 +31,13 @@ func checkMemory(t *testing.T, name string, pid, budgetMB int) (peakMB int) {
 	return peakMB
 }
 
-func (c *cluster) checkMemory() {
+func (c *cluster) checkMemory(nodeBudgetMB int) {
 	peak := map[string]int{}
 	for _, m := range c.machines() {
-		budget := nodeMB
+		if m.State == "gone" {
+			continue
+		}
+		budget := nodeBudgetMB
 		if m.Role == "gateway" {
 			budget = gatewayMB
 		}
@@ -134,19 +137,19 @@ func (c *cluster) flood(name string, connections int, rate float64, span time.Du
 
 func TestTenTimesTheLoad(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startCluster(t, "--memory-mb", fmt.Sprint(nodeMB))
 	sustained := c.flood("steady", 500, 0, 5*time.Second)
 	// A backlog batches better, so the first flood finds a higher rate for the second to multiply.
 	sustained = c.flood("flood", 2000, 10*sustained, 3*time.Second)
 	c.flood("burst", 2000, 10*sustained, time.Second)
 	c.judge(nil)
-	c.checkMemory()
+	c.checkMemory(nodeMB)
 }
 
 // Clients ask for far more than the gateway may hold, and read none of it.
 func TestClientsThatNeverRead(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startCluster(t, "--memory-mb", fmt.Sprint(nodeMB))
 	const keys = 4
 	for i := range keys {
 		if r := once(c.addr, "SET", fmt.Sprint("big", i), strings.Repeat("v", 1<<20)); !r.ok() {
@@ -177,5 +180,5 @@ func TestClientsThatNeverRead(t *testing.T) {
 	c.judge(nil)
 	p99, _, failed := c.between(began, dropped)
 	t.Logf("dropped after %v; other clients had a p99 of %v and %d failures", dropped-began, p99, len(failed))
-	c.checkMemory()
+	c.checkMemory(nodeMB)
 }

@@ -26,27 +26,29 @@ func key(tag int, name string) string { return fmt.Sprintf("{t%d}:%s", tag, name
 // traffic starts actions on a timetable, however slow the earlier ones are, and records them.
 type traffic struct {
 	t       *testing.T
-	addr    string
+	addrs   []string // gateways, dialled in turn
+	dialled atomic.Int64
 	began   time.Time
 	serial  atomic.Int64
 	skipped atomic.Int64
 	idle    chan *conn
 	stop    func()
+	ballast *ballast // if any
 
 	mu      sync.Mutex
 	history []op
 }
 
-func startTraffic(t *testing.T, addr string) *traffic {
-	tr := &traffic{t: t, addr: addr, began: time.Now(), idle: make(chan *conn, maxActions)}
+func startTraffic(t *testing.T, addrs ...string) *traffic {
+	tr := &traffic{t: t, addrs: addrs, began: time.Now(), idle: make(chan *conn, maxActions)}
 	each(tags, func(tag int) {
 		words := cmd("MSET")
 		for _, name := range []string{"register", "a", "b", "x", "list"} {
 			words = append(words, key(tag, name), initial)
 		}
-		r := once(addr, words...)
+		r := once(addrs[0], words...)
 		for try := 0; r.is("NOTAPPLIED") && try < 5; try++ {
-			r = once(addr, words...)
+			r = once(addrs[0], words...)
 		}
 		if !r.ok() {
 			t.Errorf("loading: %+v", r)
@@ -98,7 +100,7 @@ func (tr *traffic) with(f func(*conn)) {
 	select {
 	case c = <-tr.idle:
 	default:
-		if c, err = dial(tr.addr); err != nil {
+		if c, err = dial(tr.addrs[int(tr.dialled.Add(1))%len(tr.addrs)]); err != nil {
 			tr.skipped.Add(1)
 			return
 		}
@@ -288,6 +290,10 @@ func (tr *traffic) finish(mayLose map[int]bool) {
 // readBack stops the traffic, reads every key, writes to every tag and checks the record.
 func (tr *traffic) readBack(mayLose map[int]bool) findings {
 	tr.stop()
+	var found findings
+	if tr.ballast != nil {
+		found = tr.ballast.readBack(mayLose)
+	}
 	deadline := time.Now().Add(time.Minute)
 	insist := func(try func(*conn) op) bool {
 		for ok := false; time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
@@ -328,7 +334,7 @@ func (tr *traffic) readBack(mayLose map[int]bool) findings {
 	if counts[done] < 5000 {
 		tr.t.Error("too few operations succeeded to judge")
 	}
-	return check(tr.history, mayLose)
+	return append(found, check(tr.history, mayLose)...)
 }
 
 // between returns the p99 and the longest of the operations sent in a span, and those that failed.
