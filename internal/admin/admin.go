@@ -33,6 +33,9 @@ type Client struct {
 	mu sync.Mutex
 	// known are the nodes last heard of, which outlive the seeds. The first answered.
 	known []cluster.Contact
+	// planners are those that last gave a status. Asking around for one costs
+	// several connections, and a list of its cell on each.
+	planners []cluster.Machine
 }
 
 // Connect checks the seeds and the secret. It sends nothing yet.

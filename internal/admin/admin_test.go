@@ -131,6 +131,22 @@ func TestInit(t *testing.T) {
 	wantError(t, err, "already in a cluster")
 }
 
+func TestStatusRemembersPlannersAndFollowsThem(t *testing.T) {
+	f := newFleet(t, twoCells)
+	wantPlanner := func(id cluster.NodeID) {
+		t.Helper()
+		if status, err := f.Status(t.Context()); err != nil || status.Cells[1].Planner != id {
+			t.Fatalf("got %+v, %v", status, err)
+		}
+	}
+	wantPlanner(7)
+	// The atlas names only m6, so nothing else leads to m7.
+	f.change(func() { f.dead = []cluster.NodeID{6} })
+	wantPlanner(7)
+	f.change(func() { f.dead, f.planners[1] = []cluster.NodeID{7}, 6 })
+	wantPlanner(6)
+}
+
 func TestStatusBeforeInit(t *testing.T) {
 	if _, err := newFleet(t, cluster.Spec{}).Status(t.Context()); !errors.Is(err, ErrNoCluster) {
 		t.Fatal(err)

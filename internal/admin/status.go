@@ -43,7 +43,12 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	}
 	defer v.close()
 	answers, answered := make([]*wire.CellStatus, len(v.cells)), make([]time.Time, len(v.cells))
+	round := 0
 	err = v.converse(ctx, c.patience, quickResend, func() {
+		// With many cells, answers are mostly late because this machine is busy with them.
+		if round++; round > 1 && round%(1+len(v.cells)/4) != 0 {
+			return
+		}
 		for cell := range cluster.CellID(v.spec.Cells) {
 			// An answer must not grow stale while another cell is awaited.
 			if time.Since(answered[cell]) > slowResend {
@@ -67,6 +72,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	if err != nil && !errors.Is(err, errNoAnswer) {
 		return nil, fmt.Errorf("ask the planners: %w", err)
 	}
+	c.rememberPlanners(answers)
 	return merge(v.spec, answers), nil
 }
 

@@ -37,6 +37,11 @@ func (c *Client) survey(ctx context.Context) (*view, error) {
 	for i := range v.cells {
 		v.cells[i].machines = map[cluster.NodeID]cluster.Machine{}
 	}
+	c.mu.Lock()
+	for _, m := range c.planners {
+		v.learn(m.Cell, m.ID, []cluster.Machine{m}, nil)
+	}
+	c.mu.Unlock()
 	v.learn(d.Self.Cell, d.Planner, machinesOf(d), d.Atlas)
 	return v, nil
 }
@@ -100,6 +105,19 @@ func (v *view) askCell(id cluster.CellID, question wire.Control) {
 		}
 	}
 	cell.asked++
+}
+
+func (c *Client) rememberPlanners(cells []*wire.CellStatus) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.planners = nil
+	for _, cell := range cells {
+		for i := 0; cell != nil && i < len(cell.Machines); i++ {
+			if m := cell.Machines[i].Machine; m.ID == cell.Planner {
+				c.planners = append(c.planners, m)
+			}
+		}
+	}
 }
 
 // name returns a machine's name, or its id if it has none or is unknown.

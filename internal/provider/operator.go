@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/admin"
@@ -23,10 +24,15 @@ const (
 type operator struct {
 	ctx   context.Context
 	fleet *fleet
+
+	mu sync.Mutex
+	// client is kept while its seeds are, for it remembers the planners.
+	client *admin.Client
+	seeds  []string
 }
 
 // connect uses the first seeds if any of them is up, and otherwise other nodes that are.
-func (o *operator) connect() (*admin.Client, error) {
+func (o *operator) connect() (_ *admin.Client, err error) {
 	var seeds []string
 	for _, m := range o.fleet.nodes() {
 		if view := m.view.Load(); (view.State == Up || view.State == Doomed) && len(seeds) < OnDemandMachines {
@@ -36,7 +42,13 @@ func (o *operator) connect() (*admin.Client, error) {
 	if len(seeds) == 0 || o.fleet.opts.Boxes.Several() {
 		seeds = append(seeds, o.fleet.seeds...)
 	}
-	return admin.Connect(seeds, o.fleet.secretPath())
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.client == nil || !slices.Equal(seeds, o.seeds) {
+		o.seeds = seeds
+		o.client, err = admin.Connect(seeds, o.fleet.secretPath())
+	}
+	return o.client, err
 }
 
 // found creates the cluster. It gives up at once if a process ends meanwhile.

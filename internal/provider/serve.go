@@ -68,7 +68,7 @@ func (f *fleet) run(ctx context.Context, o order, started func()) error {
 	if err := errors.Join(f.limitZones(), each(f.present(), (*machine).boot)); err != nil {
 		return err
 	}
-	operator := &operator{ctx, f}
+	operator := &operator{ctx: ctx, fleet: f}
 	stopControl, err := serveControl(o.Dir, &control{f, operator})
 	if err != nil {
 		return fmt.Errorf("open the control socket: %w", err)

@@ -15,7 +15,10 @@ import (
 )
 
 const (
-	sampleEvery = 500 * time.Millisecond
+	// A sample is taken every sampleTime, and as much again for each cellsPerSample
+	// cells: the box that asks them all has nodes of its own to run.
+	sampleTime     = 500 * time.Millisecond
+	cellsPerSample = 8
 	// statusWait is for one cell. A status of many cells may take three times that.
 	statusWait = time.Second
 	// steadyFor is how long the cluster must look healthy before a run ends, since
@@ -31,7 +34,7 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 		return err
 	}
 	beforeAt := time.Since(r.report.Start)
-	polls := r.polls()
+	polls, sampleEvery := r.polls(), sampleTime*time.Duration(1+r.Fleet.Cells/cellsPerSample)
 	// When progress was last told, a shard was last unwell, and healing was last told.
 	var told, unwell, healed time.Duration
 	for due := time.Duration(0); r.sleepUntil(ctx, due); due = time.Since(r.report.Start).Truncate(sampleEvery) + sampleEvery {
