@@ -65,7 +65,7 @@ func (r *Roster) Advance(now time.Duration) {
 func (r *Roster) Heard(id cluster.NodeID) *Peer {
 	p := r.byID[id]
 	if p != nil {
-		if p.Silent() && r.now-p.heard > promptAnswer {
+		if p.Silent() && r.now-p.heard > r.Patience() {
 			p.probe.nextPing, r.wake = r.now, r.now // it may be back
 		}
 		p.heard = r.now
@@ -212,9 +212,10 @@ func (r *Roster) pursue(p *Peer) {
 	}
 	if r.now >= p.probe.nextPing {
 		r.out.Control(p.Contact(), &wire.Ping{Sent: r.now})
-		p.probe.nextPing = r.now + max(r.Patience()/6, waited/4)
+		p.probe.nextPing = r.now + max(r.Patience()/6, waited)
 	}
-	r.wake = min(r.wake, p.probe.nextPing)
+	// Pings thin out, but alarms and verdicts keep their times.
+	r.wake = min(r.wake, p.probe.nextPing, r.now+r.Patience()/6)
 }
 
 // recall pings a silent machine, ever less often.
@@ -225,7 +226,7 @@ func (r *Roster) recall(p *Peer) {
 	}
 	if r.now >= p.probe.nextPing {
 		r.out.Control(p.Contact(), &wire.Ping{Sent: r.now})
-		p.probe.nextPing = r.now + min(max(r.Patience()/6, (r.now-p.SilentSince)/4), longest)
+		p.probe.nextPing = r.now + min(max(r.Patience(), r.now-p.SilentSince), longest)
 	}
 	if p.probe.nextPing-r.now < watchInterval/2 {
 		r.wake = min(r.wake, p.probe.nextPing)

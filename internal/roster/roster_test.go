@@ -17,8 +17,8 @@ type cell struct {
 	now    time.Duration
 	delays map[cluster.NodeID]time.Duration
 	pongs  map[time.Duration][]cluster.NodeID
-	// alarms counts the Suspect messages sent about each machine.
-	alarms map[cluster.NodeID]int
+	// These count the Suspect messages about each machine, and the pings to it.
+	alarms, pings map[cluster.NodeID]int
 }
 
 func (c *cell) Send(to cluster.Contact, f *wire.Frame) {
@@ -26,7 +26,11 @@ func (c *cell) Send(to cluster.Contact, f *wire.Frame) {
 		if s, ok := m.(*wire.Suspect); ok {
 			c.alarms[s.Node]++
 		}
-		if _, ping := m.(*wire.Ping); ping && c.delays[to.ID] > 0 {
+		_, ping := m.(*wire.Ping)
+		if ping {
+			c.pings[to.ID]++
+		}
+		if ping && c.delays[to.ID] > 0 {
 			c.pongs[c.now+c.delays[to.ID]] = append(c.pongs[c.now+c.delays[to.ID]], to.ID)
 		}
 	}
@@ -34,7 +38,7 @@ func (c *cell) Send(to cluster.Contact, f *wire.Frame) {
 
 func newCell() *cell {
 	c := &cell{now: time.Second, delays: map[cluster.NodeID]time.Duration{}, pongs: map[time.Duration][]cluster.NodeID{}}
-	c.alarms = map[cluster.NodeID]int{}
+	c.alarms, c.pings = map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	c.out = wire.NewOutbox(c)
 	c.Roster = New(cluster.Machine{ID: 1}, c.out, rand.New(rand.NewPCG(1, 1)), c.now)
 	for id := cluster.NodeID(2); id <= 8; id++ {
@@ -126,5 +130,18 @@ func TestSinceGivesOnlyWhatAKnownTableLacks(t *testing.T) {
 	}
 	if list, partial := c.Since(before + 2); partial || !slices.Equal(list, c.Machines()) {
 		t.Errorf("since a strange table: %v, partial: %t", list, partial)
+	}
+}
+
+// A whole cell pings a machine that is slow, and so must not be what keeps it slow.
+func TestPingsToAMachineThatDoesNotAnswerThinOut(t *testing.T) {
+	c := newCell()
+	c.delays[8], c.pings = 0, map[cluster.NodeID]int{}
+	if c.run(2 * time.Second); c.pings[8] > 12 {
+		t.Errorf("%d pings in 2 s", c.pings[8])
+	}
+	c.delays[8] = time.Millisecond
+	if c.run(1500 * time.Millisecond); c.Get(8).Silent() {
+		t.Error("its return went unnoticed")
 	}
 }

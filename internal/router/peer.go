@@ -104,7 +104,7 @@ func (r *Router) answers(p *peer) bool {
 		r.markSilent(p)
 	}
 	if p.silent {
-		r.ping(p, r.pingAfter())
+		r.ping(p, min(max(r.pingAfter(), r.now.Mono-p.silentSince), minRecheck))
 	}
 	return !p.silent
 }
