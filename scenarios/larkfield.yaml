@@ -1,5 +1,6 @@
-description: The full fleet, of 2,060 nodes and 200,000 shards, loses a pool of 500 nodes at peak load.
-# For 64 to 256 boxes. Nodes, shards and the rate are full size; data, links and time are not.
+description: The full fleet, of 2,060 nodes and 200,000 shards, loses a pool of 500 nodes.
+# For 256 boxes of 4 cores. Nodes, shards and time are full size, and data and links a hundredth.
+# The rate is what such boxes carry through the wave. Larkfield's peak is --rate 600000.
 fleet:
   pools:
     - {name: m6gd.a, zone: zone-a, family: m6gd, nodes: 500}
@@ -13,13 +14,13 @@ fleet:
     - {name: r6id.c, zone: zone-c, family: r6id, nodes: 200}
   on_demand: 60
   cells: 16
-# Emptying a node through its own link takes 40 s, or 4/3 of the notice.
+# Emptying a node through its own link takes 160 s, or 4/3 of the notice.
 # The planners' links are full size, because the maps that they send to gateways are.
-links: {node_mbit: 50, on_demand_mbit: 1000}
-data: {replicas_per_node: 500, mb_per_node: 250}
-traffic: {rate: 600000, keys: 10000000}
-duration: 60s
-heal_within: 30s
+links: {node_mbit: 10, on_demand_mbit: 1000}
+data: {replicas_per_node: 500, mb_per_node: 200}
+traffic: {rate: 96000, keys: 1600000, archive_bytes: 32768}
+duration: 135s
+heal_within: 10s
 events:
-  - {at: 20s, do: reclaim, pool: m6gd.a, notice: 30s}
+  - {at: 10s, do: reclaim, pool: m6gd.a, notice: 120s}
 limits: {client_errors: 0, stall: 2s, p99: 50ms, healthy_at_end: true, majority_kept: true}

@@ -18,6 +18,10 @@ import (
 // data before Options.Start, send for the scenario's longest time, and keep their
 // machines up for Options.Linger more, while all read back.
 
+// lull is the pause before reading back, which loads the fleet all it can. The
+// last requests and the last status of every box belong before that.
+const lull = 5 * time.Second
+
 // deal returns this box's share of the machines that are there at the start.
 func (r *run) deal() []provider.Spec {
 	boxes := &r.opts.Boxes
@@ -66,9 +70,20 @@ func (r *run) preparing(ctx context.Context) (context.Context, context.CancelFun
 	return context.WithDeadline(ctx, r.opts.Start.Add(-headStart))
 }
 
+// trafficEnds is when several boxes stop sending.
+func (r *run) trafficEnds() time.Duration { return r.plan.Duration + r.HealWithin }
+
+// sending returns a context that ends with the traffic, however long this box's last sample takes.
+func (r *run) sending(ctx context.Context) (context.Context, context.CancelFunc) {
+	if !r.opts.Boxes.Several() {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadline(ctx, r.opts.Start.Add(r.trafficEnds()))
+}
+
 // linger saves this box's part, and keeps its machines up for the boxes that are still reading back.
 func (r *run) linger(ctx context.Context, part *report.Part) error {
-	until := r.plan.Duration + r.HealWithin + r.opts.Linger
+	until := r.trafficEnds() + lull + r.opts.Linger
 	if r.report.Traffic.Unread > 0 && time.Since(r.report.Start) > until {
 		r.report.Notes = append(r.report.Notes, "Some boxes stopped while others were still reading back: raise --linger.")
 	}

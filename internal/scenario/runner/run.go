@@ -112,6 +112,9 @@ func (r *run) play(ctx context.Context) (*report.Part, error) {
 		var counted sync.WaitGroup
 		defer counted.Wait()
 		counted.Go(r.countLostVoters)
+		if r.opts.Boxes.Several() {
+			r.sleepUntil(ctx, r.trafficEnds()+lull)
+		}
 		r.report.Traffic, err = r.generator.Finish(ctx)
 		return err
 	}); err != nil {
@@ -200,8 +203,11 @@ func (r *run) serve(ctx context.Context) error {
 	var wg sync.WaitGroup
 	var trafficErr error
 	wg.Go(func() {
-		defer stop()
-		trafficErr = r.generator.Run(running, start)
+		sending, cancel := r.sending(running)
+		defer cancel()
+		if trafficErr = r.generator.Run(sending, start); trafficErr != nil {
+			stop()
+		}
 	})
 	played := make(chan struct{})
 	wg.Go(func() {
