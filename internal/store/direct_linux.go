@@ -42,9 +42,12 @@ type aioResult struct {
 const (
 	aioWrite       = 1
 	aioSignalEvent = 1
+	// noSuchFlag is a flag for writes that Linux does not define.
+	noSuchFlag = 1 << 31
 )
 
-// newDirectWriter returns nil where the kernel has no asynchronous writes to spare.
+// newDirectWriter returns nil where the kernel has no asynchronous writes to
+// spare, or would not sync them.
 func newDirectWriter() *directWriter {
 	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err != nil {
@@ -55,15 +58,26 @@ func newDirectWriter() *directWriter {
 		_ = w.events.Close()
 		return nil
 	}
-	w.poller, _ = w.events.SyscallConn() // fails only on a nil file
-	w.request = aioRequest{writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT, opcode: aioWrite, flags: aioSignalEvent, eventFD: uint32(fd)}
 	w.requests[0] = &w.request
+	// A kernel that ignores the flags, as gVisor does, would skip the sync and report success.
+	w.request = aioRequest{writeFlags: noSuchFlag, opcode: aioWrite, fd: uint32(fd)}
+	if _, errno := w.submit(); errno != unix.EOPNOTSUPP {
+		w.close()
+		return nil
+	}
+	w.request = aioRequest{writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT, opcode: aioWrite, flags: aioSignalEvent, eventFD: uint32(fd)}
+	w.poller, _ = w.events.SyscallConn() // fails only on a nil file
 	w.collect = func(uintptr) bool {
 		var noWait unix.Timespec
 		n, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, w.context, 0, 1, uintptr(unsafe.Pointer(&w.result)), uintptr(unsafe.Pointer(&noWait)), 0)
 		return n == 1
 	}
 	return w
+}
+
+func (w *directWriter) submit() (started bool, errno unix.Errno) {
+	n, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.requests)))
+	return n == 1, errno
 }
 
 // bypassCache asks for direct I/O, and reports whether the file has it.
@@ -79,7 +93,7 @@ func bypassCache(f vfs.File) bool {
 func (w *directWriter) write(f vfs.File, blocks []byte, offset int64) (done bool, err error) {
 	r := &w.request
 	r.fd, r.buffer, r.size, r.offset = uint32(f.Fd()), uint64(uintptr(unsafe.Pointer(&blocks[0]))), uint64(len(blocks)), uint64(offset)
-	if started, _, _ := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.requests))); started != 1 {
+	if started, _ := w.submit(); !started {
 		return false, nil
 	}
 	if err := w.poller.Read(w.collect); err != nil {
