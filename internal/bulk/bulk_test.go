@@ -346,3 +346,16 @@ func TestSenderWithSlowReceiversTakesMore(t *testing.T) {
 		took(t, r.start(0, 1, normal))
 	})
 }
+
+func TestATurnThatWasGivenUpOpensNoLaterGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g gate
+		turn, began := newTurn(normal), time.Now()
+		if g.pass(turn, 1000, 1000, func(<-chan struct{}) error { return context.Canceled }) == nil {
+			t.Fatal("it passed")
+		}
+		if err := g.pass(turn, 1000, 1000, waiter{ctx: t.Context()}.await); err != nil || time.Since(began) < time.Second-slack {
+			t.Errorf("the next chunk passed after %v, with error %v", time.Since(began), err)
+		}
+	})
+}

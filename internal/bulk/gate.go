@@ -64,6 +64,10 @@ func (g *gate) pass(t *turn, bytes int, rate float64, await func(<-chan struct{}
 		g.mu.Lock()
 		g.waiting = slices.DeleteFunc(g.waiting, func(w *turn) bool { return w == t })
 		g.mu.Unlock()
+		select {
+		case <-t.passed: // too late, and it must not open the copy's next gate
+		default:
+		}
 	}
 	return err
 }
