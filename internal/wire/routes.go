@@ -91,6 +91,10 @@ func (routes *Routes) UnmarshalBinary(b []byte) error {
 	*routes = readList(&r, func(route *Route, r *codec.Reader) {
 		route.Shard, route.Term = cluster.ShardID(r.Uint()), r.Uint()
 		first, n := len(voters), r.Count(1)
+		if n > cluster.MaxMembers {
+			r.Fail()
+			return
+		}
 		route.Leader = readNode()
 		for range n {
 			voters = append(voters, readNode())

@@ -32,8 +32,14 @@ func TestAPageOfRoutesIsSmall(t *testing.T) {
 	}
 }
 
-func TestRoutesRefuseANodeThatWasNeverSpelled(t *testing.T) {
-	if err := new(Routes).UnmarshalBinary([]byte{1, 0, 0, 0, 5, 0}); err == nil {
-		t.Error("accepted")
+func TestMalformedRoutesAreRefused(t *testing.T) {
+	crowded, _ := Routes{{Voters: make([]cluster.NodeID, cluster.MaxMembers+1)}}.MarshalBinary()
+	for name, b := range map[string][]byte{
+		"a node that was never spelled": {1, 0, 0, 0, 5, 0},
+		"more voters than a shard has":  crowded,
+	} {
+		if err := new(Routes).UnmarshalBinary(b); err == nil {
+			t.Errorf("accepted %s", name)
+		}
 	}
 }
