@@ -69,8 +69,8 @@ func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
 		n.directory.atlas = append(n.directory.atlas, n.summarize(cell, founders))
 	}
 	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == n.Self().ID })]
+	n.joining.founders, n.joining.founded = founders, n.now.Mono
 	n.onWelcome(n.foundingWelcome(founders, self.Cell))
-	n.joining.founders = founders
 	n.save(func() {
 		for cell := range cluster.CellID(spec.Cells) {
 			n.joining.unwelcomed = append(n.joining.unwelcomed, cell)

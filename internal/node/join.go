@@ -131,7 +131,7 @@ func (n *Node) onWelcome(w *wire.Welcome) {
 	}
 	n.directory.atlas = w.Atlas
 	n.enter(w.Spec, w.Cell, w.Machines)
-	if w.Founding {
+	if w.Founding && n.joining.founders == nil { // the founding seed has those of all cells
 		n.joining.founders, n.joining.founded = w.Machines, n.now.Mono
 	}
 	n.save(nil)
