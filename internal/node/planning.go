@@ -105,7 +105,10 @@ func (n *Node) onMapQuery(from cluster.NodeID, query *wire.MapQuery) {
 		Spec: n.spec, Cell: n.Self().Cell, Planner: n.reporting.to,
 		Digest: n.roster.Digest(), Since: query.Since, Cursor: query.Since,
 	}
-	reply.Machines, reply.Partial = n.roster.Since(query.Digest)
+	var partial bool
+	if reply.Machines, partial = n.roster.Since(query.Digest); partial {
+		reply.Base = query.Digest
+	}
 	if n.directory.atlas.Version() != query.Atlas {
 		reply.Atlas = n.directory.atlas
 	}

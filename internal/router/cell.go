@@ -131,9 +131,10 @@ func (r *Router) takeMap(from cluster.NodeID, reply *wire.MapReply) {
 		return
 	}
 	c := &r.cells[reply.Cell]
-	if len(reply.Machines) > 0 {
+	// Another node's answer may have replaced the table that this one adds to.
+	if whole := reply.Base == 0; len(reply.Machines) > 0 && (whole || reply.Base == c.digest) {
 		r.takeMachines(c, reply)
-		if from == reply.Planner && !reply.Partial {
+		if from == reply.Planner && whole {
 			r.forgetAbsent(c, reply.Machines)
 		}
 	}

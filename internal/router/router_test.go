@@ -336,3 +336,23 @@ func BenchmarkMapOf200000Shards(b *testing.B) {
 	}
 	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/1e6, "MB")
 }
+
+func TestLateNewsOfMachinesHidesNoneThatWasForgotten(t *testing.T) {
+	w := newWorld(t, 4)
+	c, newcomer := &w.router.cells[0], w.machines[5]
+	hear := func(from cluster.NodeID, reply wire.MapReply) {
+		reply.Spec, reply.Planner = w.spec, w.planner
+		w.router.takeMap(from, &reply)
+	}
+	hear(2, wire.MapReply{Digest: 11, Machines: w.machines})
+	// Both answer one query. The planner has yet to hear of the newcomer.
+	hear(w.planner, wire.MapReply{Digest: 13, Machines: w.machines[:5]})
+	hear(2, wire.MapReply{Base: 11, Digest: 15, Machines: w.machines[:1]})
+	if c.digest == 15 && w.router.peers.byID[newcomer.ID] == nil {
+		t.Error("the router claims a table with a machine that it has forgotten, so nobody will tell it again")
+	}
+	hear(w.planner, wire.MapReply{Base: 13, Digest: 15, Machines: []cluster.Machine{newcomer}})
+	if c.digest != 15 || w.router.peers.byID[newcomer.ID] == nil || len(c.peers) != len(w.machines) {
+		t.Errorf("after the planner's news it has digest %d and %d machines", c.digest, len(c.peers))
+	}
+}

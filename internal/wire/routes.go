@@ -26,10 +26,10 @@ type MapReply struct {
 	Spec    cluster.Spec
 	Cell    cluster.CellID
 	Planner cluster.NodeID
-	// Machines is the whole cell or, if Partial, what changed since the query's digest.
-	Digest   uint64
-	Machines []cluster.Machine
-	Partial  bool
+	// Machines turns a table whose digest is Base into one whose digest is Digest.
+	// If Base is zero it is the whole cell.
+	Base, Digest uint64
+	Machines     []cluster.Machine
 	// Atlas is sent if its version is not the query's.
 	Atlas cluster.Atlas
 	// Routes are the changes from Since to Cursor. A cursor from another epoch
