@@ -30,6 +30,8 @@ func (w *world) recoverLostShards() {
 
 func (w *world) recoverCells() {
 	for cell := range cluster.CellID(w.spec.Cells) {
+		// A cell that lost every machine has none to rebuild on until a replacement joins it.
+		w.await(healTime, func() bool { return len(w.inCell(cell)) > 0 })
 		var absent []cluster.NodeID
 		for _, repair := range w.planRecovery(cell) {
 			absent = append(absent, repair.Absent...)
