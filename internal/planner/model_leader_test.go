@@ -10,7 +10,7 @@ import (
 
 const (
 	parkBefore    = 2 * time.Second
-	fetchesAtOnce = 4
+	fetchesAtOnce = 3
 )
 
 // replicaSet is a shard of the model.
