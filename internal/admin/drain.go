@@ -14,7 +14,6 @@ import (
 // DrainProgress is what is left on a draining machine.
 type DrainProgress struct {
 	Replicas int
-	Bytes    int64
 	// Troubles are some of its shards, each with why it has not moved yet.
 	Troubles []wire.Trouble
 }
@@ -54,7 +53,7 @@ func (c *Client) Drain(ctx context.Context, machine string, progress func(DrainP
 				if c.isEmpty(ctx, status, m) {
 					return nil
 				}
-				left = DrainProgress{m.Replicas, m.Bytes, slices.DeleteFunc(status.Troubles, func(t wire.Trouble) bool { return !slices.Contains(t.Nodes, id) })}
+				left = DrainProgress{m.Replicas, slices.DeleteFunc(status.Troubles, func(t wire.Trouble) bool { return !slices.Contains(t.Nodes, id) })}
 				if progress != nil {
 					progress(left)
 				}

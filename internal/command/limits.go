@@ -22,7 +22,7 @@ const (
 	MaxArgs         = 65_536
 	MaxRequestBytes = 15 << 20
 	// MaxReplyBytes bounds the reply to a command or transaction.
-	MaxReplyBytes = 20 << 20
+	MaxReplyBytes = eval.MaxReplyBytes
 	// MaxPatternBytes bounds a MATCH pattern.
 	MaxPatternBytes = 256
 	// WatchLife is how long a WATCH on an absent key is sure to hold.

@@ -13,7 +13,7 @@ const (
 	// MaxChangeBytes bounds Tx.Size after one request.
 	MaxChangeBytes = 24 << 20
 	// MaxReplyBytes bounds one request's reply.
-	MaxReplyBytes = 24 << 20
+	MaxReplyBytes = 20 << 20
 )
 
 // Evaluator gives requests their meaning. It is called from one goroutine, and

@@ -60,7 +60,7 @@ func (n *Node) hasRoomFor(bytes int64) bool {
 	for _, f := range n.fetches.queue {
 		bytes += f.Bytes
 	}
-	return bytes <= n.room(n.host.Used())
+	return bytes <= n.room()
 }
 
 // tickFetches keeps the most urgent copies running.

@@ -65,12 +65,12 @@ func (n *Node) tickHealth() {
 	}
 }
 
-// room returns how many more bytes of replicas the node would take, given what it holds.
-func (n *Node) room(used int64) int64 {
+// room returns how many more bytes of replicas the node would take.
+func (n *Node) room() int64 {
 	// A copy takes its size twice until compaction has settled it.
 	room := (n.env.Disk.Free() - reserveBytes) / 2
 	if capacity := n.roster.Self().Capacity; capacity > 0 {
-		room = min(room, capacity-used)
+		room = min(room, capacity-n.host.Used())
 	}
 	return room
 }

@@ -33,8 +33,7 @@ func (n *Node) tickReport() time.Duration {
 		return due
 	}
 	r.seq++
-	used := n.host.Used()
-	report := &wire.Report{Seq: r.seq, Full: r.full, Used: used, Room: n.room(used)}
+	report := &wire.Report{Seq: r.seq, Full: r.full, Room: n.room()}
 	if report.Room <= 0 {
 		report.Room = -1 // zero would mean no limit
 	}

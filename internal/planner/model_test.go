@@ -342,7 +342,7 @@ func (m *model) deliver(h *host, report *wire.Report) {
 
 func (m *model) report(h *host) *wire.Report {
 	h.seq++
-	report := &wire.Report{Seq: h.seq, Full: h.full, Used: h.used, Room: max(h.Capacity-h.used, 0), Resigned: h.resigned}
+	report := &wire.Report{Seq: h.seq, Full: h.full, Room: max(h.Capacity-h.used, 0), Resigned: h.resigned}
 	sets := h.changed
 	if h.full {
 		sets = m.sets

@@ -15,8 +15,7 @@ type Report struct {
 	Seq uint64 `cbor:"1,keyasint"`
 	// Full means that Shards lists all that the node leads.
 	Full bool `cbor:"2,keyasint,omitempty"`
-	// Used is the bytes in its replicas, and Room how many more it would accept.
-	Used int64 `cbor:"3,keyasint,omitempty"`
+	// Room is how many more bytes of replicas it would accept.
 	Room int64 `cbor:"4,keyasint,omitempty"`
 	// Shards are shards that it leads, and Resigned those it no longer does.
 	Shards   []ShardReport     `cbor:"5,keyasint,omitempty"`
