@@ -125,26 +125,3 @@ func (h *Host) Used() int64 {
 	}
 	return used
 }
-
-// LogWaits returns how long all the writes to the log have taken, and their number.
-func (h *Host) LogWaits() (time.Duration, uint64) { return h.journal.waited, h.journal.synced }
-
-// Shortfall visits the shards that lack safe copies, with this node's part of
-// the bytes that they lack. The parts of a shard's safe voters add up to the whole.
-func (h *Host) Shortfall(visit func(bytes int64, u wire.Urgency)) {
-	for _, r := range h.ordered {
-		var u wire.Urgency
-		for _, m := range r.state.Config.Members {
-			switch p := h.Roster.Get(m.Node); {
-			case m.Role&cluster.Incoming == 0 || p.Silent():
-			case p.Leaving():
-				u.Deadline = cluster.Earliest(u.Deadline, p.Deadline)
-			default:
-				u.Safe++
-			}
-		}
-		if !u.Routine() {
-			visit(r.state.Ledger.Bytes*int64(cluster.Copies-u.Safe)/int64(max(u.Safe, 1)), u)
-		}
-	}
-}

@@ -27,6 +27,14 @@ type handover struct {
 	until time.Duration
 }
 
+// handovers paces those of a whole node.
+type handovers struct {
+	running int
+	waiting []*Replica
+	// next is when a doomed node may start another.
+	next time.Duration
+}
+
 type handoverStage uint8
 
 const (
@@ -96,19 +104,19 @@ func (l *leader) mayLead(position int) bool {
 
 // offerLead starts a handover, now or when the node has room for one more.
 func (l *leader) offerLead(f *follower) {
-	h := l.r.host
+	h, line := l.r.host, &l.r.host.handovers
 	// An outgoing leader holds up a move, and moves are spread out already.
-	if h.handovers >= maxHandovers || (h.now < h.nextHandover && !l.outgoing()) {
+	if line.running >= maxHandovers || (h.now < line.next && !l.outgoing()) {
 		h.awaitHandover(l.r)
 		return
 	}
-	h.handovers++
+	line.running++
 	if !l.outgoing() {
 		// An idle node wakes only for lazy ticks, and then catches up.
-		if h.now-h.nextHandover > lazyInterval {
-			h.nextHandover = h.now
+		if h.now-line.next > lazyInterval {
+			line.next = h.now
 		}
-		h.nextHandover += h.handoverGap()
+		line.next += h.handoverGap()
 	}
 	l.handover = handover{f.id, offered, l.stageDeadline()}
 	l.send(f, wire.Offer, 0)
@@ -162,21 +170,22 @@ func (l *leader) tickHandover() {
 func (l *leader) endHandover() {
 	if l.handover.stage != 0 {
 		l.handover = handover{}
-		l.r.host.handovers--
+		l.r.host.handovers.running--
 	}
 }
 
 func (h *Host) awaitHandover(r *Replica) {
-	if !slices.Contains(h.successions, r) {
-		h.successions = append(h.successions, r)
+	if !slices.Contains(h.handovers.waiting, r) {
+		h.handovers.waiting = append(h.handovers.waiting, r)
 	}
 }
 
 func (h *Host) resumeHandovers() {
-	for room := maxHandovers - h.handovers; room > 0 && len(h.successions) > 0 && h.now >= h.nextHandover; room-- {
-		if l := h.successions[0].leader; l != nil {
+	line := &h.handovers
+	for room := maxHandovers - line.running; room > 0 && len(line.waiting) > 0 && h.now >= line.next; room-- {
+		if l := line.waiting[0].leader; l != nil {
 			l.reconsider()
 		}
-		h.successions = dropFront(h.successions, 1)
+		line.waiting = dropFront(line.waiting, 1)
 	}
 }

@@ -41,10 +41,11 @@ type Host struct {
 	now  time.Duration
 	time cluster.Millis
 
-	replicas map[cluster.ShardID]*Replica
-	ordered  []*Replica // by their rows' keys
-	journal  journal
-	throttle throttle
+	replicas  map[cluster.ShardID]*Replica
+	ordered   []*Replica // by their rows' keys
+	journal   journal
+	throttle  throttle
+	handovers handovers
 	// rebuilt remembers recoveries, so that a repeated order does nothing.
 	rebuilt map[cluster.ShardID]cluster.ReplicaID
 
@@ -52,11 +53,6 @@ type Host struct {
 	unreported     map[cluster.ShardID]struct{}
 	// waitingBytes counts the requests that wait, and cachedBytes the replicas' caches.
 	waitingBytes, cachedBytes int
-	// handovers counts those in progress. More wait for their turn in successions.
-	handovers   int
-	successions []*Replica
-	// nextHandover is when a doomed node may start another.
-	nextHandover time.Duration
 
 	nextTick, nextLazy, nextSlow, nextSweep time.Duration
 	// lazyTick is true during a lazy tick, and alert while some replica wants the others too.

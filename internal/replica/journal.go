@@ -71,6 +71,9 @@ func (h *Host) DiskWait() time.Duration {
 	return h.now - h.journal.unsynced[0].issued
 }
 
+// LogWaits returns how long all the writes to the log have taken, and their number.
+func (h *Host) LogWaits() (time.Duration, uint64) { return h.journal.waited, h.journal.synced }
+
 func (j *journal) flush() {
 	if len(j.records) > 0 {
 		j.unsynced = append(j.unsynced, batch{j.writers, j.openBytes, j.host.now})
