@@ -39,10 +39,6 @@ type probe struct {
 	told bool
 }
 
-// alarmAfter is when a node tells the cell of an unanswered probe, so that all
-// reach their verdicts together.
-func (r *Roster) alarmAfter() time.Duration { return r.Patience() / 3 }
-
 // Dubious reports whether the machine is silent or is keeping a probe waiting.
 func (p *Peer) Dubious(now time.Duration) bool {
 	return p.Silent() || (p.probe.started != 0 && now-max(p.probe.started, p.heard) > promptAnswer/2)
@@ -86,14 +82,6 @@ func (r *Roster) CheckQuiet(quiet time.Duration) {
 		if r.now-p.heard > quiet {
 			r.startProbe(p, 0, true)
 		}
-	}
-}
-
-// OnSuspect checks a machine for itself, on another node's word.
-func (r *Roster) OnSuspect(id cluster.NodeID) {
-	if p := r.byID[id]; p != nil {
-		r.startProbe(p, -r.alarmAfter(), false)
-		p.probe.alarm, p.probe.told = false, p.probe.started != 0
 	}
 }
 

@@ -6,11 +6,6 @@ const (
 	// leastPatience is how long a machine may leave pings unanswered in a cell that is well.
 	leastPatience = 150 * time.Millisecond
 	mostPatience  = 3 * time.Second
-
-	// Each false alarm uses alarmCost for every machine that had to check, from a
-	// budget that refills with time.
-	alarmCost   = 4 * time.Millisecond
-	alarmBudget = time.Second
 )
 
 // Patience returns how long to wait for another machine before suspecting it.
@@ -32,13 +27,3 @@ func (r *Roster) weighTrips() {
 	}
 	r.slowTrip = min(max(second, r.slowTrip*3/4), mostPatience/2)
 }
-
-// noteFalseAlarm counts an alarm about a machine that then answered. Every node
-// hears every alarm, so the budget is the whole cell's.
-func (r *Roster) noteFalseAlarm() {
-	r.alarmsSpent = min(max(r.alarmsSpent, r.now)+alarmCost*time.Duration(len(r.peers)), r.now+2*alarmBudget)
-}
-
-// tiredOfAlarms reports whether to tell the cell only of verdicts. Alarms grow
-// with the cell, and so does the cost of each: unchecked, they fill its network.
-func (r *Roster) tiredOfAlarms() bool { return r.alarmsSpent-r.now > alarmBudget }
