@@ -53,10 +53,10 @@ func (n *need) add(bytes int64, u wire.Urgency, now cluster.Millis) {
 	}
 }
 
-// throttle limits copies by how long writes to the log take, as the node's
-// thread sees it. Every write waits that long, for the disk and for processors.
-type throttle struct {
-	limit float64
+// copyLimit sets the rate of copies by how long writes to the log take, as the
+// node's thread sees it. Every write waits that long, for the disk and for processors.
+type copyLimit struct {
+	rate  float64
 	usual time.Duration
 	// pace is the most that copies have needed since the node was last overloaded.
 	// To follow the need down would drag the last copies out to the deadline.
@@ -65,43 +65,43 @@ type throttle struct {
 	starting bool
 }
 
-func (t *throttle) start(need need) {
-	t.limit, t.pace, t.starting = max(startRate, need.urgent), need.all, true
+func (c *copyLimit) start(need need) {
+	c.rate, c.pace, c.starting = max(startRate, need.urgent), need.all, true
 }
 
 // learn takes in the mean wait of a round. The usual wait rises slowly however
 // long that is, or the start of a wave would set it.
-func (t *throttle) learn(wait, elapsed, memory time.Duration) {
-	if t.usual == 0 {
-		t.usual = wait
+func (c *copyLimit) learn(wait, elapsed, memory time.Duration) {
+	if c.usual == 0 {
+		c.usual = wait
 	}
-	t.usual += time.Duration(float64(min(wait-t.usual, t.usual)) * min(float64(elapsed)/float64(memory), 1))
+	c.usual += time.Duration(float64(min(wait-c.usual, c.usual)) * min(float64(elapsed)/float64(memory), 1))
 }
 
 // adjust sets the limit after a round of copying, given the rate achieved.
-func (t *throttle) adjust(wait time.Duration, achieved float64, need need) {
-	overloaded, strained := wait > 2*t.usual+5*time.Millisecond, wait > t.usual*3/2+250*time.Microsecond
-	t.starting, t.pace = t.starting && !strained, max(t.pace, need.all)
+func (c *copyLimit) adjust(wait time.Duration, achieved float64, need need) {
+	overloaded, strained := wait > 2*c.usual+5*time.Millisecond, wait > c.usual*3/2+250*time.Microsecond
+	c.starting, c.pace = c.starting && !strained, max(c.pace, need.all)
 	// At a modest rate, what arrives in one round says little.
-	inUse := min(t.limit, max(achieved, modestRate))
+	inUse := min(c.rate, max(achieved, modestRate))
 	switch {
 	case overloaded:
-		t.limit, t.pace = max(inUse/2, need.all*overloadedShare), need.all
+		c.rate, c.pace = max(inUse/2, need.all*overloadedShare), need.all
 	case strained:
-		t.limit = max(inUse*0.7, min(t.limit*1.1, t.pace))
-	case t.starting && t.limit < max(t.pace, modestRate):
-		t.limit *= 2
-	case t.limit < t.pace || (t.starting && inUse > t.limit/2):
-		t.limit *= 1.2
-	case inUse > t.limit*2/3:
-		t.limit *= 1.1
+		c.rate = max(inUse*0.7, min(c.rate*1.1, c.pace))
+	case c.starting && c.rate < max(c.pace, modestRate):
+		c.rate *= 2
+	case c.rate < c.pace || (c.starting && inUse > c.rate/2):
+		c.rate *= 1.2
+	case inUse > c.rate*2/3:
+		c.rate *= 1.1
 	}
-	t.limit = max(t.limit, need.urgent, leastRate)
+	c.rate = max(c.rate, need.urgent, leastRate)
 }
 
-// yielding is the throttle, and the counts at the start of its round.
+// yielding is the limit, and the counts at the start of its round.
 type yielding struct {
-	throttle
+	copyLimit
 	began, waited time.Duration
 	writes        uint64
 	arrived       int64
@@ -113,7 +113,7 @@ type yielding struct {
 func (n *Node) tickYield() {
 	y, queue, now := &n.fetches.yielding, n.fetches.queue, n.now.Mono
 	copying, repairing := len(queue) > 0, slices.ContainsFunc(queue, func(f *fetch) bool { return !f.Urgency.Routine() })
-	first := (copying && (y.limit == 0 || now-y.copiedAt > restartAfter)) || (repairing && now-y.repairedAt > restartAfter)
+	first := (copying && (y.rate == 0 || now-y.copiedAt > restartAfter)) || (repairing && now-y.repairedAt > restartAfter)
 	elapsed := now - y.began
 	if elapsed < yieldRound && !first {
 		return
@@ -122,11 +122,11 @@ func (n *Node) tickYield() {
 	var wait time.Duration
 	if writes > y.writes {
 		wait = (waited - y.waited) / time.Duration(writes-y.writes)
+		memory := idleMemory
 		if now-y.copiedAt < time.Second || copying {
-			y.learn(wait, elapsed, copyingMemory)
-		} else {
-			y.learn(wait, elapsed, idleMemory)
+			memory = copyingMemory
 		}
+		y.learn(wait, elapsed, memory)
 	}
 	y.began, y.waited, y.writes = now, waited, writes
 	if !copying {
@@ -141,7 +141,7 @@ func (n *Node) tickYield() {
 	if y.copiedAt, y.arrived = now, arrived; repairing {
 		y.repairedAt = now
 	}
-	n.env.Copier.Limit(y.limit)
+	n.env.Copier.Limit(y.rate)
 }
 
 // need is the greater of what the node's queue needs and its share of what the cell does.

@@ -13,19 +13,19 @@ const (
 	epoch     = cluster.Millis(1_000_000)
 )
 
-// drain copies bytes under a throttle, on a machine whose log waits as long as
+// drain copies bytes under a copyLimit, on a machine whose log waits as long as
 // the rate makes it. It returns the time taken and the mean wait.
 func drain(bytes float64, u wire.Urgency, waitAt func(rate float64) time.Duration) (took, mean time.Duration) {
-	t := throttle{usual: usualWait}
-	t.start(need{})
+	c := copyLimit{usual: usualWait}
+	c.start(need{})
 	var waited time.Duration
 	for ; bytes > 0; took += yieldRound {
-		wait := waitAt(t.limit)
-		bytes, waited = bytes-t.limit*yieldRound.Seconds(), waited+wait
+		wait := waitAt(c.rate)
+		bytes, waited = bytes-c.rate*yieldRound.Seconds(), waited+wait
 		var n need
 		n.add(int64(max(bytes, 0)), u, epoch.Add(took))
-		t.learn(wait, yieldRound, copyingMemory)
-		t.adjust(wait, t.limit, n)
+		c.learn(wait, yieldRound, copyingMemory)
+		c.adjust(wait, c.rate, n)
 	}
 	return took, waited / (took / yieldRound)
 }
