@@ -13,11 +13,31 @@ import (
 // Until there is a cluster, machines wait at a seed. An operator's Create makes
 // them its founders, and each then enters its cell as any machine that joins does.
 
-// waitingFor is how long a machine counts as waiting after its last Join.
-const waitingFor = 2 * time.Second
+const (
+	// waitingFor is how long a machine counts as waiting after its last Join.
+	waitingFor = 2 * time.Second
+	// welcomeCost is the share of a seed's time that each repeated Welcome may have.
+	welcomeCost = 5 * time.Millisecond
+	// foundingFor is how long the founders are remembered, for any that missed the news.
+	foundingFor = 10 * time.Minute
+	// leaveToFounderFor is how long other nodes leave it to the founding seed to
+	// answer machines that they do not know, which may be founders of other cells.
+	leaveToFounderFor = 10 * time.Second
+)
 
-// welcomeCost is the share of a seed's time that each repeated Welcome may have.
-const welcomeCost = 5 * time.Millisecond
+// founding is a node's part in the start of a cluster.
+type founding struct {
+	// waiting are the machines that asked this node before there was a cluster.
+	waiting []applicant
+	// founders are those of this cell, or on the founding seed those of all.
+	founders []cluster.Machine
+	at       time.Duration
+	// unwelcomed are the cells whose founders have yet to hear of the founding.
+	unwelcomed  []cluster.CellID
+	nextWelcome time.Duration
+	// welcomed is when each founder was last sent its Welcome again.
+	welcomed map[cluster.NodeID]time.Duration
+}
 
 type applicant struct {
 	cluster.Machine
@@ -26,26 +46,26 @@ type applicant struct {
 
 // applicants returns this machine and those that wait with it.
 func (n *Node) applicants() []cluster.Machine {
-	j := &n.joining
-	j.waiting = slices.DeleteFunc(j.waiting, func(a applicant) bool { return n.now.Mono-a.asked > waitingFor })
+	f := &n.founding
+	f.waiting = slices.DeleteFunc(f.waiting, func(a applicant) bool { return n.now.Mono-a.asked > waitingFor })
 	machines := []cluster.Machine{n.Self()}
-	for _, a := range j.waiting {
+	for _, a := range f.waiting {
 		machines = append(machines, a.Machine)
 	}
 	return machines
 }
 
 func (n *Node) noteApplicants(machines []cluster.Machine) {
-	j := &n.joining
+	f := &n.founding
 	for _, m := range machines {
 		// A new node at an address has taken the place of the one before.
-		i := slices.IndexFunc(j.waiting, func(a applicant) bool { return a.ID == m.ID || a.Addr == m.Addr })
+		i := slices.IndexFunc(f.waiting, func(a applicant) bool { return a.ID == m.ID || a.Addr == m.Addr })
 		switch {
 		case m.ID == 0 || m.ID == n.Self().ID || m.Addr == n.Self().Addr:
 		case i < 0:
-			j.waiting = append(j.waiting, applicant{m, n.now.Mono})
-		case m.Version >= j.waiting[i].Version:
-			j.waiting[i] = applicant{m, n.now.Mono}
+			f.waiting = append(f.waiting, applicant{m, n.now.Mono})
+		case m.Version >= f.waiting[i].Version:
+			f.waiting[i] = applicant{m, n.now.Mono}
 		}
 	}
 }
@@ -69,34 +89,37 @@ func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
 		n.directory.atlas = append(n.directory.atlas, n.summarize(cell, founders))
 	}
 	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == n.Self().ID })]
-	n.joining.founders, n.joining.founded = founders, n.now.Mono
+	n.founding.founders, n.founding.at = founders, n.now.Mono
 	n.onWelcome(n.foundingWelcome(founders, self.Cell))
 	n.save(func() {
 		for cell := range cluster.CellID(spec.Cells) {
-			n.joining.unwelcomed = append(n.joining.unwelcomed, cell)
+			n.founding.unwelcomed = append(n.founding.unwelcomed, cell)
 		}
 		n.done(operator, 0, nil)
 	})
 }
 
-// tickWelcomes tells the founders, a cell at a time. For 2,000 of them that is
+// tickFounding tells the founders, a cell at a time. For 2,000 of them that is
 // tens of MB, which would overrun the seed's link if sent at once.
-func (n *Node) tickWelcomes() time.Duration {
-	j := &n.joining
-	if len(j.unwelcomed) > 0 && n.now.Mono >= j.nextWelcome {
-		welcome := n.foundingWelcome(j.founders, j.unwelcomed[0])
+func (n *Node) tickFounding() time.Duration {
+	f := &n.founding
+	if f.founders != nil && n.now.Mono-f.at > foundingFor {
+		*f, n.keeper.stale = founding{}, true
+	}
+	if len(f.unwelcomed) > 0 && n.now.Mono >= f.nextWelcome {
+		welcome := n.foundingWelcome(f.founders, f.unwelcomed[0])
 		for _, m := range welcome.Machines {
 			if m.ID != n.Self().ID {
 				n.out.Control(m.Contact(), welcome)
 			}
 		}
-		j.unwelcomed = j.unwelcomed[1:]
-		j.nextWelcome = n.now.Mono + time.Duration(len(welcome.Machines))*welcomeCost/2
+		f.unwelcomed = f.unwelcomed[1:]
+		f.nextWelcome = n.now.Mono + time.Duration(len(welcome.Machines))*welcomeCost/2
 	}
-	if len(j.unwelcomed) == 0 {
+	if len(f.unwelcomed) == 0 {
 		return never
 	}
-	return j.nextWelcome
+	return f.nextWelcome
 }
 
 func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluster.CellSummary {
@@ -115,17 +138,29 @@ func (n *Node) foundingWelcome(founders []cluster.Machine, cell cluster.CellID) 
 	return &wire.Welcome{Spec: n.spec, Cell: cell, Atlas: n.directory.atlas, Machines: inCell, Founding: true}
 }
 
+// answerFounder deals with a new machine's Join, and reports true, if it is a
+// founder or could be one of another cell.
+func (n *Node) answerFounder(m cluster.Machine) bool {
+	f := &n.founding
+	if i := slices.IndexFunc(f.founders, func(founder cluster.Machine) bool { return founder.ID == m.ID }); i >= 0 {
+		n.welcomeAgain(m, f.founders[i].Cell)
+		return true
+	}
+	knowsAll := n.spec.Cells == 1 || slices.ContainsFunc(f.founders, func(founder cluster.Machine) bool { return founder.Cell != n.Self().Cell })
+	return !knowsAll && f.founders != nil && n.now.Mono-f.at < leaveToFounderFor
+}
+
 // welcomeAgain answers a founder that still asks to join. A Welcome is large, and
 // in a large fleet most such Joins left before the first one arrived, so the
 // gap between repeats grows with the fleet.
 func (n *Node) welcomeAgain(m cluster.Machine, cell cluster.CellID) {
-	j := &n.joining
-	if n.now.Mono-max(j.founded, j.welcomed[m.ID]) < time.Duration(len(j.founders))*welcomeCost {
+	f := &n.founding
+	if n.now.Mono-max(f.at, f.welcomed[m.ID]) < time.Duration(len(f.founders))*welcomeCost {
 		return
 	}
-	if j.welcomed == nil {
-		j.welcomed = map[cluster.NodeID]time.Duration{}
+	if f.welcomed == nil {
+		f.welcomed = map[cluster.NodeID]time.Duration{}
 	}
-	j.welcomed[m.ID] = n.now.Mono
-	n.out.Control(m.Contact(), n.foundingWelcome(j.founders, cell))
+	f.welcomed[m.ID] = n.now.Mono
+	n.out.Control(m.Contact(), n.foundingWelcome(f.founders, cell))
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/cluster"
@@ -18,36 +17,18 @@ const (
 	// Any member visits a seed once in so many of those intervals, times the number
 	// of cells. That is how seeds replaced by empty nodes find the cluster again.
 	visitSeedEvery = 20
-	// foundingFor is how long the founders are remembered, for any that missed the news.
-	foundingFor = 10 * time.Minute
-	// leaveToFounderFor is how long other nodes leave it to the founding seed to
-	// answer machines that they do not know, which may be founders of other cells.
-	leaveToFounderFor = 10 * time.Second
 )
 
 // joining is a node's way into a cluster.
 type joining struct {
 	next, entered time.Duration
 	asked         int
-	// waiting are the machines that asked this node before there was a cluster.
-	waiting []applicant
-	// founders are those of this cell, or on the founding seed those of all.
-	founders []cluster.Machine
-	founded  time.Duration
-	// unwelcomed are the cells whose founders have yet to hear of the founding.
-	unwelcomed  []cluster.CellID
-	nextWelcome time.Duration
-	// welcomed is when each founder was last sent its Welcome again.
-	welcomed map[cluster.NodeID]time.Duration
 }
 
 func (n *Node) tickJoin() time.Duration {
 	j := &n.joining
 	if n.now.Mono < j.next {
 		return j.next
-	}
-	if j.founders != nil && n.now.Mono-j.founded > foundingFor {
-		j.founders, j.welcomed, n.keeper.stale = nil, nil, true
 	}
 	j.next = n.now.Mono.Truncate(rejoinInterval) + rejoinInterval
 	join := &wire.Join{Machines: n.applicants()}
@@ -104,14 +85,9 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 	if len(join.Machines) == 0 || join.Machines[0].ID != h.From {
 		return
 	}
-	m, j := join.Machines[0], &n.joining
+	m := join.Machines[0]
 	if h.Cluster == 0 {
-		if i := slices.IndexFunc(j.founders, func(f cluster.Machine) bool { return f.ID == m.ID }); i >= 0 {
-			n.welcomeAgain(m, j.founders[i].Cell)
-			return
-		}
-		knowsAll := n.spec.Cells == 1 || slices.ContainsFunc(j.founders, func(f cluster.Machine) bool { return f.Cell != n.Self().Cell })
-		if !knowsAll && j.founders != nil && n.now.Mono-j.founded < leaveToFounderFor {
+		if n.answerFounder(m) {
 			return
 		}
 		m.Cell = planner.ChooseCell(n.directory.atlas, &m)
@@ -131,8 +107,8 @@ func (n *Node) onWelcome(w *wire.Welcome) {
 	}
 	n.directory.atlas = w.Atlas
 	n.enter(w.Spec, w.Cell, w.Machines)
-	if w.Founding && n.joining.founders == nil { // the founding seed has those of all cells
-		n.joining.founders, n.joining.founded = w.Machines, n.now.Mono
+	if w.Founding && n.founding.founders == nil { // the founding seed has those of all cells
+		n.founding.founders, n.founding.at = w.Machines, n.now.Mono
 	}
 	n.save(nil)
 	// A founder that has restarted since has a new id, and so no part in the placement.
@@ -149,7 +125,7 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	self := n.Self()
 	self.Cell = cell
 	n.spec, n.out.Header.Cluster = spec, spec.ID
-	n.joining.waiting, n.joining.next, n.joining.entered = nil, 0, n.now.Mono
+	n.founding.waiting, n.joining.next, n.joining.entered = nil, 0, n.now.Mono
 	n.roster = roster.New(self, n.out, n.env.Rand, n.now.Mono)
 	n.roster.Merge(machines)
 	n.roster.Announce(func(*cluster.Machine) {})

@@ -32,6 +32,7 @@ type Node struct {
 	host *replica.Host
 
 	keeper    keeper
+	founding  founding
 	joining   joining
 	health    health
 	fetches   fetches
@@ -66,7 +67,7 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 	if id.Spec.ID == 0 {
 		return n, nil
 	}
-	n.joining.founders, n.joining.founded, n.directory.atlas = id.Founders, now.Mono, id.Atlas
+	n.founding.founders, n.founding.at, n.directory.atlas = id.Founders, now.Mono, id.Atlas
 	n.enter(id.Spec, self.Cell, id.Machines)
 	if err := n.host.Open(contents); err != nil {
 		return nil, fmt.Errorf("open replicas: %w", err)
@@ -202,7 +203,7 @@ func (n *Node) spreadChanges() {
 // Flush ends a step: it does what is due and sends what the step produced. It
 // returns the time, on the monotonic clock, by which to start another.
 func (n *Node) Flush() time.Duration {
-	wake := min(n.tickJoin(), n.tickWelcomes())
+	wake := min(n.tickJoin(), n.tickFounding())
 	if n.host != nil && n.Err() == nil {
 		n.roster.Tick()
 		n.tickHealth()
