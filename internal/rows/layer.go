@@ -100,8 +100,8 @@ func (l *Layer) All(visit func(Change) bool) {
 	}
 }
 
-// Clone returns, in constant time, a copy that another goroutine may read
-// while this one is changed. It counts as a write.
+// Clone returns a cheap copy that another goroutine may read while this one is
+// changed. It counts as a write.
 func (l *Layer) Clone() *Layer {
 	if l.Len() == 0 {
 		return nil
