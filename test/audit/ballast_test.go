@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-const loaders, loadBatch, valueBytes = 64, 32, 1024
+const loaders, loadBatch = 64, 32
 
 // filler makes values that do not compress.
 var filler = sync.OnceValue(func() string { return string(noise(1 << 24)) })
@@ -31,30 +31,32 @@ func (s *slot) wrote(version int, r reply) {
 }
 
 // saw reports whether a read may return the value.
-func (s *slot) saw(name, value string) bool {
-	if value == content(name, s.saved) {
+func (s *slot) saw(name, value string, size int) bool {
+	if value == content(name, s.saved, size) {
 		return true
 	}
-	i := slices.IndexFunc(s.doubts, func(version int) bool { return value == content(name, version) })
+	i := slices.IndexFunc(s.doubts, func(version int) bool { return value == content(name, version, size) })
 	if i >= 0 {
-		s.saved, s.doubts = s.doubts[i], slices.Delete(s.doubts, i, i+1)
+		s.saved = s.doubts[i]
+		s.doubts = slices.Delete(s.doubts, i, i+1)
 	}
 	return i >= 0
 }
 
-func content(name string, version int) string {
+func content(name string, version, size int) string {
 	if version == 0 {
 		return absent
 	}
 	head := name + "=" + strconv.Itoa(version) + ";"
-	return head + filler()[version%(len(filler())-valueBytes):][:valueBytes-len(head)]
+	return head + filler()[version%(len(filler())-size):][:size-len(head)]
 }
 
-// ballast writes values of 1 KiB flat out. That is too much to record, so each key has
+// ballast writes values flat out. That is too much to record, so each key has
 // one writer, which judges every answer as it comes.
 type ballast struct {
 	c     *cluster
 	slots []slot
+	size  int          // of each value
 	rest  atomic.Int64 // how long each loader waits between batches
 	stop  func()
 
@@ -64,10 +66,12 @@ type ballast struct {
 	wrong map[int]string // the first finding on each tag
 }
 
-// startBallast returns once it has sent every key. It then goes on overwriting and deleting them.
-func (c *cluster) startBallast(keys int) *ballast {
+func (c *cluster) startBallast(keys int) *ballast { return c.startBallastOf(keys, 1024) }
+
+// startBallastOf returns once it has sent every key. It then goes on overwriting and deleting them.
+func (c *cluster) startBallastOf(keys, size int) *ballast {
 	share := keys / loaders / loadBatch * loadBatch
-	b := &ballast{c: c, slots: make([]slot, share*loaders), wrong: map[int]string{}}
+	b := &ballast{c: c, size: size, slots: make([]slot, share*loaders), wrong: map[int]string{}}
 	var filling, running sync.WaitGroup
 	var stopped atomic.Bool
 	filling.Add(loaders)
@@ -116,7 +120,7 @@ func (b *ballast) exchange(first int, read, write bool) (ok bool) {
 		s := &b.slots[n]
 		if read {
 			requests, judges = append(requests, get), append(judges, func(r reply) {
-				if r.ok() && !s.saw(name, r.value()) || r.is("UNKNOWN") {
+				if r.ok() && !s.saw(name, r.value(), b.size) || r.is("UNKNOWN") {
 					b.find(n, "%s is %.40q, not %+v", name, r.value(), *s)
 				}
 			})
@@ -125,7 +129,7 @@ func (b *ballast) exchange(first int, read, write bool) (ok bool) {
 			version, request := 0, del
 			if s.saved == 0 || rand.IntN(16) > 0 {
 				version = int(b.versions.Add(1))
-				request = append(set, content(name, version))
+				request = slices.Concat(set, cmd(content(name, version, b.size)))
 			}
 			requests, judges = append(requests, request), append(judges, func(r reply) {
 				if s.wrote(version, r); r.ok() {

@@ -77,6 +77,32 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 	}
 }
 
+func TestDoctoredBallastFails(t *testing.T) {
+	const size = 64
+	value := func(version int) string { return content("k", version, size) }
+	for name, c := range map[string]struct {
+		reads []string
+		legal bool
+	}{
+		"saved":                 {[]string{value(2)}, true},
+		"doubtful, and late":    {[]string{value(2), value(4), value(4)}, true},
+		"lost":                  {[]string{absent}, false},
+		"stale":                 {[]string{value(1)}, false},
+		"refused":               {[]string{value(3)}, false},
+		"doubtful, then undone": {[]string{value(4), value(2)}, false},
+		"cut short":             {[]string{value(2)[:size-1]}, false},
+		"another key's":         {[]string{content("j", 2, size)}, false},
+	} {
+		var s slot
+		for i, r := range []reply{{kind: '+'}, {kind: '+'}, refused, {}} {
+			s.wrote(i+1, r)
+		}
+		if legal := !slices.ContainsFunc(c.reads, func(v string) bool { return !s.saw("k", v, size) }); legal != c.legal {
+			t.Errorf("%s: legal is %v", name, legal)
+		}
+	}
+}
+
 // Rolling every disk back loses saved writes for real, which the checks must notice.
 func TestRealLossIsNoticed(t *testing.T) {
 	t.Parallel()
