@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,49 +11,89 @@ import (
 	"time"
 )
 
-// steady gives a pool 30 s, and judges the recorded traffic by its worst 10 s.
-func (c *cluster) steady(beforeJudging func()) {
-	const window, span = 10 * time.Second, 36 * time.Second
+// The limits of the promise Steady, and how long after a notice of 30 s they are watched.
+const steadyP99, steadyStall, steadySpan = 50 * time.Millisecond, 2 * time.Second, 36 * time.Second
+
+// steady gives a pool 30 s, and judges the recorded reads and writes, each by their worst 10 s.
+// It returns the time of the notice.
+func (c *cluster) steady(beforeJudging func()) (notice time.Duration) {
+	const window = 10 * time.Second
 	notice, unsent := c.now(), c.skipped.Load()
 	c.reclaim("30s", "pool-1")
-	time.Sleep(span)
+	time.Sleep(steadySpan)
+	if left := c.ids("pool-1"); len(left) > 0 {
+		c.t.Errorf("unfinished: %v outlived the notice", left)
+	}
 	beforeJudging()
 	c.judge(nil)
-	var worst, at time.Duration
-	for from := notice; from+window <= notice+span; from += time.Second {
-		if p99, _, _ := c.between(from, from+window); p99 > worst {
-			worst, at = p99, from-notice
+	for _, kind := range []string{"reads", "writes"} {
+		some := &traffic{t: c.t, history: slices.DeleteFunc(slices.Clone(c.history), func(o op) bool {
+			return (o.wrote == "") != (kind == "reads")
+		})}
+		var worst, at time.Duration
+		for from := notice; from+window <= notice+steadySpan; from += time.Second {
+			if p99, _, _ := some.between(from, from+window); p99 > worst {
+				worst, at = p99, from-notice
+			}
+		}
+		before, _, _ := some.between(notice-window/2, notice)
+		p99, longest, failed := some.between(notice, notice+steadySpan)
+		c.t.Logf("%s: p99 %v before the notice, %v after it, and %v in the 10 s from %v; longest %v", kind, before, p99, worst, at, longest)
+		if worst > steadyP99 || longest > steadyStall || len(failed) > 0 {
+			c.t.Errorf("%s are not steady: p99 %v, longest %v, %d failed: %v", kind, worst, longest, len(failed), failed[:min(5, len(failed))])
 		}
 	}
-	before, _, _ := c.between(notice-window/2, notice)
-	p99, longest, failed := c.between(notice, notice+span)
-	c.t.Logf("p99 %v before the notice, %v after it, and %v in the 10 s from %v; longest %v", before, p99, worst, at, longest)
-	if unsent = c.skipped.Load() - unsent; len(failed) > 0 || longest > 2*time.Second || unsent > 0 {
-		c.t.Errorf("longest %v, %d not sent, %d failed: %v", longest, unsent, len(failed), failed[:min(5, len(failed))])
+	if unsent = c.skipped.Load() - unsent; unsent > 0 {
+		c.t.Errorf("%d actions were not sent", unsent)
 	}
-	if limit := 50 * time.Millisecond; worst > limit {
-		c.t.Errorf("p99 is over %v", limit)
-	}
+	return notice
 }
 
-// The next two tests are not parallel, because they judge latency.
+// The next three tests are not parallel, because they judge latency.
 func TestSteadyBesideLoad(t *testing.T) {
+	const rate, duration = 40_000, 50 * time.Second
 	c := startCluster(t)
 	var bench sync.WaitGroup
 	defer bench.Wait()
+	var out string
+	var err error
+	var ended time.Duration
 	bench.Go(func() {
-		out, err := run(binary, "bench", "--addr", c.addr, "--rate", "40000", "--duration", "46s")
-		if t.Logf("%5.1fs bench: %s", c.now().Seconds(), out); err != nil {
-			t.Errorf("bench: %v", err)
-		}
+		out, err = run(binary, "bench", "--addr", c.addr, "--rate", fmt.Sprint(rate), "--duration", duration.String(), "--json")
+		ended = c.now()
 	})
 	time.Sleep(12 * time.Second)
-	c.steady(bench.Wait)
+	notice := c.steady(bench.Wait)
+	t.Logf("%5.1fs bench: %s", ended.Seconds(), out)
+	must(t, err) // a failed request or a wrong answer
+	var got struct {
+		PerSecond float64 `json:"per_second"`
+		Reads     float64 `json:"worst_10s_read_p99_ms"`
+		Writes    float64 `json:"worst_10s_write_p99_ms"`
+		All       struct {
+			Longest float64 `json:"max_ms"`
+		}
+	}
+	must(t, json.Unmarshal([]byte(out), &got))
+	if got.PerSecond < 0.95*rate || min(got.Reads, got.Writes) == 0 || ended-duration > notice || ended < notice+steadySpan {
+		t.Error("unfinished: the load fell short, or did not span the wave")
+	}
+	if max(got.Reads, got.Writes) > float64(steadyP99.Milliseconds()) || got.All.Longest > float64(steadyStall.Milliseconds()) {
+		t.Errorf("the load is not steady: %+v", got)
+	}
 }
 
 func TestSteadyAfterBulkLoad(t *testing.T) {
 	c := startCluster(t)
 	c.startBallast(1_000_000).stop()
+	c.steady(func() {})
+}
+
+// Every cell loses a machine, and the copies share thin links with the requests.
+func TestSteadyInCellsOnThinLinks(t *testing.T) {
+	c := startCells(t, "--link-mbit", "50")
+	c.startBallast(150_000).stop()
+	time.Sleep(5 * time.Second)
 	c.steady(func() {})
 }
 
@@ -83,6 +124,7 @@ func TestStorageBehind(t *testing.T) {
 				time.Sleep(4 * time.Second)
 			}
 			c.heal()
+			c.checkMemory(memoryMB) // a restart forgets the peak
 			c.bounce(time.Second, c.ids("spot", "on-demand")...)
 		},
 		"reclamations": func(c *cluster) {
@@ -100,6 +142,24 @@ func TestStorageBehind(t *testing.T) {
 			c.checkMemory(memoryMB)
 		})
 	}
+}
+
+// Clients keep 128 MiB of large values in flight, which is more than the nodes can take at once.
+func TestWritesOutrunStorage(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--nodes", "6", "--memory-mb", fmt.Sprint(nodeMB))
+	b := c.startBallastOf(16_384, 64<<10)
+	began := c.now()
+	time.Sleep(20 * time.Second)
+	b.stop()
+	ended := c.now()
+	c.judge(nil)
+	p99, longest, failed := c.between(began, ended)
+	t.Logf("other clients had a p99 of %v, waited up to %v and had %d failures", p99, longest, len(failed))
+	if longest < 200*time.Millisecond {
+		t.Error("unfinished: the writes did not queue")
+	}
+	c.checkMemory(nodeMB)
 }
 
 // A machine is killed around the start or the end of each burst.
@@ -122,7 +182,7 @@ func TestBurstsAndKills(t *testing.T) {
 	c.judge(nil)
 }
 
-// The links are too thin to copy a node's data within these notices.
+// A node's link needs over 3 s for its data, and the writes go on.
 func TestShortNotices(t *testing.T) {
 	t.Parallel()
 	start := func(t *testing.T) *cluster {
@@ -162,12 +222,23 @@ func TestZoneLost(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "--replace-after", "15s")
 	c.startBallast(50_000)
+	// A zone's loss is survived only by shards that have at most two voters in it.
 	zone := func(name string) (ids []string) {
 		for _, m := range c.machines() {
 			if m.Zone == name && m.Role != "gateway" {
 				ids = append(ids, m.ID)
 			}
 		}
+		await(t, "two voters at most in "+name, time.Minute, func() bool {
+			var crowded atomic.Bool
+			each(tags, func(tag int) {
+				var p placement
+				if !c.ask(&p, "locate", "--key", key(tag, "")) || len(slices.DeleteFunc(p.Voters, func(id string) bool { return !slices.Contains(ids, id) })) > 2 {
+					crowded.Store(true)
+				}
+			})
+			return !crowded.Load()
+		})
 		return ids
 	}
 	served := func(fault string) {
@@ -184,16 +255,6 @@ func TestZoneLost(t *testing.T) {
 	c.do("heal", cut...)
 	c.heal()
 	lost := zone("zone-a")
-	await(t, "two voters at most in the zone", time.Minute, func() bool {
-		var crowded atomic.Bool
-		each(tags, func(tag int) {
-			var p placement
-			if !c.ask(&p, "locate", "--key", key(tag, "")) || len(slices.DeleteFunc(p.Voters, func(id string) bool { return !slices.Contains(lost, id) })) > 2 {
-				crowded.Store(true)
-			}
-		})
-		return !crowded.Load()
-	})
 	c.do("cut", lost...) // so that all go at the same moment
 	for _, id := range lost {
 		c.sim("reclaim", "--machine", id, "--notice", "0s")
@@ -202,9 +263,19 @@ func TestZoneLost(t *testing.T) {
 	c.judge(nil)
 }
 
+// startCells starts three cells, each with one machine of every pool.
+func startCells(t *testing.T, flags ...string) *cluster {
+	c := startCluster(t, append(flags, "--cells", "3", "--nodes", "18")...)
+	var s struct{ Cells []struct{ Shards counts } }
+	if !c.ask(&s, "status") || len(s.Cells) != 3 {
+		t.Fatalf("the cells are %+v", s.Cells)
+	}
+	return c
+}
+
 func TestCells(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "--cells", "3", "--nodes", "18", "--replace-after", "3s")
+	c := startCells(t, "--replace-after", "3s")
 	c.startBallast(50_000)
 	c.poolAndCrash(0, 0)
 	c.poolAndCrash(1, 3*time.Second)
