@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -59,5 +60,26 @@ func TestLayersAgreeWithAMap(t *testing.T) {
 		if !slices.Equal(got, want) {
 			t.Fatalf("step %d: Scan(%s) = %q, want %q", step, span, got, want)
 		}
+	}
+}
+
+// A checkpoint, a copy and the node may all be the first to read a frozen layer.
+func TestManyMayReadALayerThatIsNotSortedYet(t *testing.T) {
+	const changes = maxUnsorted - 1
+	for range 20 {
+		layer := NewLayer()
+		for i := range changes {
+			layer.Append(Change{Key: fmt.Append(nil, i)})
+		}
+		var readers sync.WaitGroup
+		for range 3 {
+			readers.Go(func() {
+				seen := 0
+				if layer.All(func(Change) bool { seen++; return true }); seen != changes {
+					t.Errorf("a reader saw %d changes of %d", seen, changes)
+				}
+			})
+		}
+		readers.Wait()
 	}
 }

@@ -162,3 +162,25 @@ func TestDropThatIsPutOffGoesBeforeLaterWork(t *testing.T) {
 		t.Errorf("the dropped shard still has %q", value)
 	}
 }
+
+func TestDropThatIsPutOffSparesTheShardsNextCopy(t *testing.T) {
+	mem, span := vfs.NewCrashableMem(), testSpec.Span(1)
+	o := open(t, mem)
+	defer o.close()
+	afterCrash := func() image {
+		crashed := open(t, mem.CrashClone(vfs.CrashCloneCfg{}))
+		defer crashed.close()
+		return crashed.image()
+	}
+	o.free.Store(reserveBelow)
+	o.do(func(done func()) { o.Install(1, span, []byte("old"), stage(o, 1, 2, []byte("old")), done) })
+	whole := afterCrash()
+	o.Drop(1, span, nil)
+	if got := afterCrash(); len(got) > 0 && !maps.Equal(got, whole) {
+		t.Errorf("a crash while the drop waited left %q", got)
+	}
+	o.do(func(done func()) { o.Install(1, span, []byte("new"), stage(o, 1, 1, []byte("new")), done) })
+	if got, want := afterCrash(), (image{stateKey(1): "new", string(rowKey(1, 0)): "new"}); !maps.Equal(got, want) {
+		t.Errorf("the next copy is %q", got)
+	}
+}
