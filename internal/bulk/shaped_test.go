@@ -17,10 +17,11 @@ import (
 	"github.com/spotkv/spotkv/internal/wire"
 )
 
-var shaped = flag.Bool("shaped", false, "shape the loopback device, in a network namespace of its own: see journal/pacing.md")
+var shaped = flag.Bool("shaped", false, "shape the loopback device, in a network namespace of its own: see docs/copies.md")
 
 // BenchmarkShaped makes copies and small requests share one token bucket.
 func BenchmarkShaped(b *testing.B) {
+	const copiesAtOnce = 3 // as a node receives
 	if interfaces, _ := net.Interfaces(); !*shaped || slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&net.FlagUp != 0 }) {
 		b.Skip("needs -shaped and a fresh network namespace")
 	}
@@ -52,7 +53,7 @@ func BenchmarkShaped(b *testing.B) {
 			o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 				return (&net.Dialer{}).DialContext(ctx, "tcp", addr)
 			}
-			for range 4 * c.receivers {
+			for range copiesAtOnce * c.receivers {
 				s := New(o)
 				defer s.Close()
 				senders = append(senders, listen(b, s.Serve))
@@ -60,7 +61,7 @@ func BenchmarkShaped(b *testing.B) {
 			for r := range c.receivers {
 				s := New(o)
 				defer s.Close()
-				for _, addr := range senders[4*r : 4*r+4] {
+				for _, addr := range senders[copiesAtOnce*r:][:copiesAtOnce] {
 					go refetch(s, addr, c.rows)
 				}
 			}
