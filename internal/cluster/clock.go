@@ -26,16 +26,25 @@ type Now struct {
 // clockPeers is how many peers have a say in the agreed time.
 const clockPeers = 6
 
-// clockSlack is how far ahead of the median a clock may be and still be believed.
 // Peers' readings trail by the delay of their frames, and a lifetime counted from
-// a time that trails would end early.
-const clockSlack = 50 * time.Millisecond
+// a time that trails would end early. So a clock that is ahead of the median is
+// still believed if it is within clockSlack, or was so lately and has not jumped
+// since. Then it is the frames that are late, as they are under overload.
+const (
+	clockSlack = 50 * time.Millisecond
+	// These bound the harm from a clock that drifts, or that jumped with a majority.
+	vouchedFor, longestDelay = 10 * time.Minute, 30 * time.Second
+	// leastVouchers keeps a pair of wrong clocks from vouching for each other.
+	leastVouchers = 4
+)
 
 // Clock estimates the time that the cluster agrees on: the median of this
 // machine's wall clock and those of a few peers. One clock that jumps therefore
 // expires nothing. The zero value is ready for use.
 type Clock struct {
 	samples []clockSample
+	// vouched is when our clock was last within clockSlack of the median.
+	vouched Now
 }
 
 type clockSample struct {
@@ -73,10 +82,22 @@ func (c *Clock) Time(now Now) Millis {
 	}
 	slices.Sort(readings)
 	median := readings[(len(readings)-1)/2]
-	if now.Wall > median && now.Wall.Sub(median) <= clockSlack {
+	switch ahead := now.Wall.Sub(median); {
+	case ahead.Abs() <= clockSlack:
+		if len(c.samples) >= leastVouchers {
+			c.vouched = now
+		}
+		return max(now.Wall, median)
+	case ahead > 0 && ahead <= longestDelay && c.steady(now):
 		return now.Wall
 	}
 	return median
+}
+
+// steady reports whether our clock has kept pace since peers vouched for it.
+func (c *Clock) steady(now Now) bool {
+	elapsed := now.Mono - c.vouched.Mono
+	return c.vouched != Now{} && elapsed <= vouchedFor && now.Wall.Sub(c.vouched.Wall) <= elapsed+clockSlack
 }
 
 // Earliest returns the earlier of two times, where zero is never.

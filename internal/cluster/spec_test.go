@@ -52,3 +52,39 @@ func TestClockDoesNotTrailByTheDelayOfFrames(t *testing.T) {
 		t.Errorf("got %d", got)
 	}
 }
+
+func TestClockTellsLateFramesFromAJump(t *testing.T) {
+	at := func(d time.Duration) Now { return Now{Mono: d, Wall: Millis(1e6).Add(d)} }
+	const start = time.Second
+	for name, test := range map[string]struct {
+		peers             NodeID
+		after, jump, late time.Duration
+		believed          bool
+	}{
+		"late frames":            {peers: 6, after: time.Minute, late: 2 * time.Second, believed: true},
+		"a jump":                 {peers: 6, after: time.Minute, jump: 2 * time.Second},
+		"a jump and late frames": {peers: 6, after: time.Minute, jump: time.Second, late: time.Second},
+		"drift":                  {peers: 6, after: time.Hour, late: 2 * time.Second},
+		"peers far behind":       {peers: 6, after: time.Minute, late: time.Minute},
+		"too few peers":          {peers: 2, after: time.Minute, late: 2 * time.Second},
+	} {
+		var c Clock
+		hear := func(now Now, wall Millis) Millis {
+			for peer := range test.peers {
+				c.Observe(now, peer+1, wall)
+			}
+			return c.Time(now)
+		}
+		hear(at(start), at(start).Wall)
+		now := at(start + test.after)
+		reading := now.Wall.Add(-test.late)
+		now.Wall = now.Wall.Add(test.jump)
+		want := reading
+		if test.believed {
+			want = now.Wall
+		}
+		if got := hear(now, reading); got != want {
+			t.Errorf("%s: got %d, want %d", name, got, want)
+		}
+	}
+}
