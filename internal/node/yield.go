@@ -23,6 +23,8 @@ const (
 	// The usual wait follows the log over these times. It must move during copies
 	// too, or a lasting rise in load would hold them back for good.
 	idleMemory, copyingMemory = 3 * time.Second, time.Minute
+	// An overload that outlasts excuseAfter of giving way is not the copies' doing.
+	excuseAfter = 3 * time.Second
 
 	// Copies aim to end deadlineMargin early, which is before their shards would park.
 	deadlineMargin = 5 * time.Second
@@ -63,17 +65,23 @@ type copyLimit struct {
 	pace float64
 	// starting means that the limit has met no strain yet, and grows faster.
 	starting bool
+	// gaveWay is how long the present overload has lasted.
+	gaveWay time.Duration
 }
 
 func (c *copyLimit) start(need need) {
-	c.rate, c.pace, c.starting = max(startRate, need.urgent), need.all, true
+	c.rate, c.pace, c.starting, c.gaveWay = max(startRate, need.urgent), need.all, true, 0
 }
 
 // learn takes in the mean wait of a round. The usual wait rises slowly however
 // long that is, or the start of a wave would set it.
-func (c *copyLimit) learn(wait, elapsed, memory time.Duration) {
+func (c *copyLimit) learn(wait, elapsed time.Duration, copying bool) {
 	if c.usual == 0 {
 		c.usual = wait
+	}
+	memory := idleMemory
+	if copying && c.gaveWay < excuseAfter {
+		memory = copyingMemory
 	}
 	c.usual += time.Duration(float64(min(wait-c.usual, c.usual)) * min(float64(elapsed)/float64(memory), 1))
 }
@@ -82,6 +90,9 @@ func (c *copyLimit) learn(wait, elapsed, memory time.Duration) {
 func (c *copyLimit) adjust(wait time.Duration, achieved float64, need need) {
 	overloaded, strained := wait > 2*c.usual+5*time.Millisecond, wait > c.usual*3/2+250*time.Microsecond
 	c.starting, c.pace = c.starting && !strained, max(c.pace, need.all)
+	if c.gaveWay += yieldRound; !overloaded {
+		c.gaveWay = 0
+	}
 	// At a modest rate, what arrives in one round says little.
 	inUse := min(c.rate, max(achieved, modestRate))
 	switch {
@@ -122,11 +133,7 @@ func (n *Node) tickYield() {
 	var wait time.Duration
 	if writes > y.writes {
 		wait = (waited - y.waited) / time.Duration(writes-y.writes)
-		memory := idleMemory
-		if now-y.copiedAt < time.Second || copying {
-			memory = copyingMemory
-		}
-		y.learn(wait, elapsed, memory)
+		y.learn(wait, elapsed, copying || now-y.copiedAt < time.Second)
 	}
 	y.began, y.waited, y.writes = now, waited, writes
 	if !copying {

@@ -24,7 +24,7 @@ func drain(bytes float64, u wire.Urgency, waitAt func(rate float64) time.Duratio
 		bytes, waited = bytes-c.rate*yieldRound.Seconds(), waited+wait
 		var n need
 		n.add(int64(max(bytes, 0)), u, epoch.Add(took))
-		c.learn(wait, yieldRound, copyingMemory)
+		c.learn(wait, yieldRound, true)
 		c.adjust(wait, c.rate, n)
 	}
 	return took, waited / (took / yieldRound)
@@ -46,12 +46,13 @@ func TestCopiesYieldAndKeepDeadlines(t *testing.T) {
 		wait              func(float64) time.Duration
 		least, most, mean time.Duration
 	}{
-		"an idle machine copies fast":          {1000, doomed(4), always(usualWait), 0, 3 * time.Second, usualWait},
-		"a slow disk sets the rate":            {200, doomed(4), slowDisk, 8 * time.Second, 15 * time.Second, 3 * usualWait},
-		"strain takes half of the notice":      {200, doomed(4), always(3 * usualWait), notice / 3, notice * 2 / 3, time.Second},
-		"overload comes before a fifth copy":   {200, doomed(4), always(50 * time.Millisecond), notice, 5 * time.Minute, time.Second},
-		"an urgent copy ends before parking":   {2000, doomed(3), always(50 * time.Millisecond), 0, notice - deadlineMargin + yieldRound, time.Second},
-		"a shard without writes does not wait": {2000, wire.Urgency{Safe: 2}, always(50 * time.Millisecond), 0, time.Second, time.Second},
+		"an idle machine copies fast":           {1000, doomed(4), always(usualWait), 0, 3 * time.Second, usualWait},
+		"a slow disk sets the rate":             {200, doomed(4), slowDisk, 8 * time.Second, 15 * time.Second, 3 * usualWait},
+		"strain takes half of the notice":       {200, doomed(4), always(3 * usualWait), notice / 3, notice * 2 / 3, time.Second},
+		"overload comes before a fifth copy":    {200, doomed(4), always(50 * time.Millisecond), notice * 2 / 3, notice, time.Second},
+		"others' load does not starve a repair": {20, wire.Urgency{Safe: 4}, always(50 * time.Millisecond), repairTime / 2, repairTime * 3 / 2, time.Second},
+		"an urgent copy ends before parking":    {2000, doomed(3), always(50 * time.Millisecond), 0, notice - deadlineMargin + yieldRound, time.Second},
+		"a shard without writes does not wait":  {2000, wire.Urgency{Safe: 2}, always(50 * time.Millisecond), 0, time.Second, time.Second},
 	} {
 		if took, mean := drain(c.mb*mb, c.urgency, c.wait); took < c.least || took > c.most || mean > c.mean {
 			t.Errorf("%s: it took %v, with a mean wait of %v", name, took, mean)
