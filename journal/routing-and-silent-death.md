@@ -32,7 +32,9 @@ paused would wake on its timer, before reading its sockets, and accuse every nod
 If each held call backs off by itself, attempts grow with the calls held, which is worst under overload. Instead a shard's
 held reads, and its held writes, wait in a lane from which one goes ahead every 1 to 20 ms. A success or an election frees
 the rest. After `Busy` each success frees only two. Calls that a talking node leaves unanswered are mostly queued rather
-than lost, so they are resent from a budget of 2,000 a second for each node.
+than lost, so they are resent from a budget of 2,000 a second, or 4 MiB, for each node. At first it was 32 MiB. Under overload with values
+of 64 KiB, a gateway then had 278 MB queued for 100 MB of calls, and 1,373 calls failed in 25 s. With the smaller budget, and a bound on a
+node's unsaved writes, 61 did.
 
 | Attempts in the model | Every held call polls, no budget | Lanes and budget |
 |---|---|---|

@@ -51,8 +51,9 @@ type Host struct {
 
 	touched, awake []*Replica
 	unreported     map[cluster.ShardID]struct{}
-	// waitingBytes counts the requests that wait, and cachedBytes the replicas' caches.
-	waitingBytes, cachedBytes int
+	// waitingBytes counts the requests that wait, unsavedBytes the rows that they
+	// have written, and cachedBytes the replicas' caches.
+	waitingBytes, unsavedBytes, cachedBytes int
 
 	nextTick, nextLazy, nextSlow, nextSweep time.Duration
 	// lazyTick is true during a lazy tick, and alert while some replica wants the others too.

@@ -13,8 +13,8 @@ const (
 	holdFor = 200 * time.Millisecond
 	// requestOverhead is about what a waiting request takes beyond its body.
 	requestOverhead = 256
-	// maxWaitingBytes bounds all the requests and replies that wait on one node.
-	maxWaitingBytes = 64 << 20
+	// leastRoom lets the largest writes through however little memory a node has.
+	leastRoom = 8 << 20
 )
 
 // request is one attempt by a gateway.
@@ -22,22 +22,35 @@ type request struct {
 	wire.Request
 	from    cluster.NodeID
 	arrived time.Duration
+	// written is the size of a write's rows, once it is evaluated.
+	written int
 }
 
+// room bounds the rows that a node's leaders have written and not saved, which
+// four more nodes hold several times over. Twice that bounds the requests that wait.
+func (h *Host) room() int { return max(h.CheckpointBytes, leastRoom) }
+
 // retain and release count a request while it waits.
-func (h *Host) retain(q *request)  { h.waitingBytes += requestOverhead + len(q.Body) }
-func (h *Host) release(q *request) { h.waitingBytes -= requestOverhead + len(q.Body) }
+func (h *Host) retain(q *request) {
+	h.waitingBytes += requestOverhead + len(q.Body)
+	h.unsavedBytes += q.written
+}
+
+func (h *Host) release(q *request) {
+	h.waitingBytes -= requestOverhead + len(q.Body)
+	h.unsavedBytes -= q.written
+}
 
 // Serve takes a gateway's request.
 func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
-	q := request{*w, from, h.now}
+	q := request{Request: *w, from: from, arrived: h.now}
 	if q.Suspect != 0 {
 		h.Roster.Check(q.Suspect)
 	}
 	switch r := h.Replica(q.Shard); {
 	case r == nil:
 		h.reply(&q, wire.Reply{Status: wire.NotLeader})
-	case h.waitingBytes > maxWaitingBytes:
+	case h.waitingBytes > 2*h.room():
 		r.refuse(&q, wire.Busy)
 	case r.leader == nil && q.Suspect != 0 && q.Suspect == r.liveLeader():
 		r.questionLeader()

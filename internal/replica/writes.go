@@ -59,7 +59,7 @@ func (l *leader) write(q *request) {
 		l.r.refuse(q, wire.Parked)
 	case abandoned || q.Deadline < max(l.tip.Time, l.r.host.time):
 		l.r.host.reply(q, wire.Reply{Status: wire.Late, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
-	case l.unapplied > maxUnappliedBytes || l.r.host.journal.overloaded(asLeader):
+	case l.unapplied > maxUnappliedBytes || l.r.host.unsavedBytes > l.r.host.room() || l.r.host.journal.overloaded(asLeader):
 		l.r.refuse(q, wire.Busy)
 	case len(l.batch) == 0 && !l.config().Saves(l.members((*follower).able)):
 		l.r.refuse(q, wire.Unsafe)
@@ -68,6 +68,7 @@ func (l *leader) write(q *request) {
 		done := receipt{q.from, q.Seq, q.Floor, q.Deadline, l.r.host.Evaluator.Evaluate(call, q.Body)}
 		l.tip.record(done, l.last+1)
 		l.batch = appendReceipt(l.batch, &done)
+		q.written = call.Tx.Size()
 		l.answerOnceSaved(q, done.reply, l.last+1)
 		l.endWrite(call)
 	}

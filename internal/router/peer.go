@@ -25,7 +25,7 @@ const (
 	// Such calls are mostly queued, not lost, so resending is rationed: each
 	// costs resendCost for every resendUnit bytes, from a budget that refills with time.
 	resendCost   = 500 * time.Microsecond
-	resendUnit   = 16 << 10
+	resendUnit   = 2 << 10
 	resendBudget = 1024 * resendCost
 	// maxPeerBytes keeps the calls that await one node within the transport's queue.
 	maxPeerBytes = 16 << 20
