@@ -47,7 +47,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	// The live heap is small, so at Go's default the collector would run many times a second.
 	debug.SetGCPercent(800)
-	debug.SetMemoryLimit(options.Memory * 3 / 2)
+	limitHeap(options.Memory * 3 / 2)
 	threads.Govern(runtime.GOMAXPROCS(0))
 	var found atomic.Bool
 	metrics := monitor.NewRegistry(version())

@@ -21,6 +21,7 @@ import (
 	"github.com/spotkv/spotkv/internal/monitor"
 	"github.com/spotkv/spotkv/internal/node"
 	"github.com/spotkv/spotkv/internal/server"
+	"github.com/spotkv/spotkv/internal/store"
 	"github.com/spotkv/spotkv/internal/threads"
 )
 
@@ -127,15 +128,18 @@ func (c *nodeCommand) Run() error {
 		}
 	}
 
-	// A quarter of the memory is the cache of rows, which lies outside Go's
-	// heap. An eighth is left for the program itself and the allocators' waste.
+	// An eighth of the memory is left for the program itself and the allocators' waste.
 	memory := c.MemoryMB << 20
-	debug.SetMemoryLimit(memory * 5 / 8)
+	cache, heap := memory/4, memory*5/8
+	if store.CacheInHeap {
+		heap += cache
+	}
+	limitHeap(heap)
 	debug.SetGCPercent(200)
 	threads.Govern(min(runtime.GOMAXPROCS(0), maxNodeThreads))
 	s := server.New(server.Config{
 		Dir: c.Dir, Listen: c.Listen, SecretFile: c.SecretFile,
-		CacheBytes: memory / 4, Evaluator: command.NewEvaluator(), Log: log,
+		CacheBytes: cache, Evaluator: command.NewEvaluator(), Log: log,
 		Node: node.Options{Seeds: c.Seed, CheckpointBytes: int(min(memory/32, 64<<20)), Machine: cluster.Machine{
 			Name: c.Name, Addr: c.Advertise, Pool: cluster.PoolID(c.Pool), Zone: cluster.ZoneID(c.Zone), Family: c.Family,
 			OnDemand: c.OnDemand, LinkRate: int64(c.LinkMbit * 1e6 / 8), Capacity: c.CapacityMB << 20,
