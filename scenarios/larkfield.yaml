@@ -1,5 +1,5 @@
 description: The full fleet, of 2,060 nodes and 200,000 shards, loses a pool of 500 nodes.
-# For 256 boxes of 4 cores. Nodes, shards and time are full size, and data and links a hundredth.
+# For 256 boxes of 3 cores. Nodes, shards and time are full size, and data and links a hundredth.
 # The rate is what such boxes carry through the wave. Larkfield's peak is --rate 600000.
 fleet:
   pools:

@@ -15,7 +15,8 @@ const (
 	// yieldRound is how often the limit on copies is decided.
 	yieldRound = 100 * time.Millisecond
 	// Copies start at startRate, which doubles each round up to modestRate or their
-	// need. They start again after restartAfter without one.
+	// need. They start again after restartAfter without one. Only overload takes them
+	// below modestRate, since lesser strain at such a rate is mostly noise.
 	startRate    = 1 << 20
 	modestRate   = 8 << 20
 	restartAfter = 5 * time.Second
@@ -99,7 +100,7 @@ func (c *copyLimit) adjust(wait time.Duration, achieved float64, need need) {
 	case overloaded:
 		c.rate, c.pace = max(inUse/2, need.all*overloadedShare), need.all
 	case strained:
-		c.rate = max(inUse*0.7, min(c.rate*1.1, c.pace))
+		c.rate = max(inUse*0.7, min(c.rate*1.1, max(c.pace, modestRate)))
 	case c.starting && c.rate < max(c.pace, modestRate):
 		c.rate *= 2
 	case c.rate < c.pace || (c.starting && inUse > c.rate/2):
