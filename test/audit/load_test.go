@@ -52,6 +52,9 @@ func (c *cluster) steady(beforeJudging func()) (notice time.Duration) {
 // The next three tests are not parallel, because they judge latency.
 func TestSteadyBesideLoad(t *testing.T) {
 	const rate, duration = 40_000, 50 * time.Second
+	// A connection carries one request at a time. With fewer than this, the client could
+	// fall behind while every reply is within the limit, and the wait would count as latency.
+	const connections = int(rate * steadyP99 / time.Second)
 	c := startCluster(t)
 	var bench sync.WaitGroup
 	defer bench.Wait()
@@ -59,7 +62,8 @@ func TestSteadyBesideLoad(t *testing.T) {
 	var err error
 	var ended time.Duration
 	bench.Go(func() {
-		out, err = run(binary, "bench", "--addr", c.addr, "--rate", fmt.Sprint(rate), "--duration", duration.String(), "--json")
+		out, err = run(binary, "bench", "--addr", c.addr, "--rate", fmt.Sprint(rate), "--connections", fmt.Sprint(connections),
+			"--duration", duration.String(), "--json")
 		ended = c.now()
 	})
 	time.Sleep(12 * time.Second)
