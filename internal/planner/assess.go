@@ -104,7 +104,7 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 			s.failing &^= only(voter)
 		case s.vacancies > 0 && (voter < 0 || s.config.Members[voter].Pool != s.config.Members[i].Pool):
 			s.vacancies--
-		case voter >= 0 && s.staying.Has(voter) && !replaced.Has(voter):
+		case voter >= 0 && s.staying.Has(voter) && !replaced.Has(voter) && !s.worsens(voter, i):
 			routine, replaced = routine.With(i), replaced.With(voter)
 			continue
 		default:
@@ -126,6 +126,17 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 			s.expect(i, cluster.Copies)
 		}
 	}
+}
+
+// worsens reports whether a learner would be a worse place than the sound voter
+// that it is to replace, as a repair may be once the machine given up has returned.
+func (s *shard) worsens(voter, learner int) bool {
+	from, to := s.nodes[voter], s.nodes[learner]
+	if s.id == cluster.DirectoryShard || from.cond != fit || s.behind.Has(voter) || from.OnDemand || from.fill(0) > crampedFill {
+		return false
+	}
+	others := s.company(make(company, 0, cluster.Copies), s.staying&^only(voter))
+	return to.OnDemand || others.crowding(to.group.site) > others.crowding(from.group.site)
 }
 
 func (s *shard) expect(learner, safe int) {

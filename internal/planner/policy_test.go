@@ -44,6 +44,28 @@ func TestQuickRestartCostsNoCopy(t *testing.T) {
 	m.checkWhole(t)
 }
 
+func TestAZoneThatReturnsKeepsItsReplicas(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, dozen.with(func(l *layout) { l.bytes *= 100 }))
+	m.settle(time.Hour)
+	crowded := m.crowded()
+	zone := slices.DeleteFunc(slices.Clone(m.hosts), func(h *host) bool { return h.Zone != m.hosts[0].Zone })
+	before := m.orders[wire.AddReplica]
+	m.reclaim(0, zone...)
+	m.run(deadAfter - time.Second)
+	if m.orders[wire.AddReplica] == before {
+		t.Fatal("no repair began")
+	}
+	for _, h := range zone {
+		m.restart(h)
+	}
+	for range 60 {
+		m.run(time.Second)
+		atMost(t, "crowded shards", m.crowded(), crowded)
+	}
+	m.checkWhole(t)
+}
+
 func TestUnfitMachines(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
