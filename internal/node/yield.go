@@ -21,6 +21,8 @@ const (
 	modestRate   = 8 << 20
 	restartAfter = 5 * time.Second
 	leastRate    = 64 << 10
+	// Routine copies are too few to overload a cell, and restore its spread over zones.
+	routineRate = 4 << 20
 	// The usual wait follows the log over these times. It must move during copies
 	// too, or a lasting rise in load would hold them back for good.
 	idleMemory, copyingMemory = 3 * time.Second, time.Minute
@@ -66,7 +68,7 @@ type copyLimit struct {
 	pace float64
 	// starting means that the limit has met no strain yet, and grows faster.
 	starting bool
-	// gaveWay is how long the present overload has lasted.
+	// gaveWay is how long it has been overloaded of late.
 	gaveWay time.Duration
 }
 
@@ -91,8 +93,11 @@ func (c *copyLimit) learn(wait, elapsed time.Duration, copying bool) {
 func (c *copyLimit) adjust(wait time.Duration, achieved float64, need need) {
 	overloaded, strained := wait > 2*c.usual+5*time.Millisecond, wait > c.usual*3/2+250*time.Microsecond
 	c.starting, c.pace = c.starting && !strained, max(c.pace, need.all)
-	if c.gaveWay += yieldRound; !overloaded {
-		c.gaveWay = 0
+	// One round of overload undoes about eight of growth, so one in eight still adds up.
+	if overloaded {
+		c.gaveWay = min(c.gaveWay+yieldRound, 2*excuseAfter)
+	} else {
+		c.gaveWay = max(c.gaveWay-yieldRound/8, 0)
 	}
 	// At a modest rate, what arrives in one round says little.
 	inUse := min(c.rate, max(achieved, modestRate))
@@ -148,6 +153,9 @@ func (n *Node) tickYield() {
 	}
 	if y.copiedAt, y.arrived = now, arrived; repairing {
 		y.repairedAt = now
+	}
+	if !repairing {
+		y.rate = max(y.rate, routineRate)
 	}
 	n.env.Copier.Limit(y.rate)
 }

@@ -49,7 +49,7 @@ func TestCopiesYieldAndKeepDeadlines(t *testing.T) {
 		"an idle machine copies fast":           {1000, doomed(4), always(usualWait), 0, 3 * time.Second, usualWait},
 		"a slow disk sets the rate":             {200, doomed(4), slowDisk, 8 * time.Second, 15 * time.Second, 3 * usualWait},
 		"strain takes half of the notice":       {200, doomed(4), always(3 * usualWait), notice / 3, notice * 2 / 3, time.Second},
-		"overload comes before a fifth copy":    {200, doomed(4), always(50 * time.Millisecond), notice * 2 / 3, notice, time.Second},
+		"overload comes before a fifth copy":    {200, doomed(4), always(50 * time.Millisecond), notice / 2, notice, time.Second},
 		"others' load does not starve a repair": {20, wire.Urgency{Safe: 4}, always(50 * time.Millisecond), repairTime / 2, repairTime * 3 / 2, time.Second},
 		"an urgent copy ends before parking":    {2000, doomed(3), always(50 * time.Millisecond), 0, notice - deadlineMargin + yieldRound, time.Second},
 		"a shard without writes does not wait":  {2000, wire.Urgency{Safe: 2}, always(50 * time.Millisecond), 0, time.Second, time.Second},
