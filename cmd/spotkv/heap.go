@@ -14,6 +14,6 @@ const runtimeBytes = 24 << 20
 func limitHeap(share int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	debug.SetMemoryLimit(max(share, int64(live[0].Value.Uint64())*5/4+runtimeBytes))
+	debug.SetMemoryLimit(max(share, int64(live[0].Value.Uint64())*9/8+runtimeBytes))
 	runtime.AddCleanup(new(*byte), limitHeap, share) // again after the next collection
 }

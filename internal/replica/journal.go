@@ -9,9 +9,9 @@ import (
 
 const (
 	// backlogCheckpoints is how many checkpoints' worth of log may await one before writes are refused.
-	backlogCheckpoints = 4
+	backlogCheckpoints = 3
 	// leastBacklog leaves room for the largest writes however small checkpoints are.
-	leastBacklog = 32 << 20
+	leastBacklog = 24 << 20
 	// keptCheckpoints is how many checkpoints' worth of log a node keeps for followers that lag.
 	keptCheckpoints = 6
 )
@@ -126,6 +126,7 @@ func (j *journal) checkpoint() {
 			r.cache.refresh(r.frozen.Top)
 			r.frozen.Top, r.stored = nil, applied[i]
 		}
+		j.shedLogs()
 		for _, r := range unborn {
 			j.host.startIfCurrent(r)
 		}
@@ -135,10 +136,7 @@ func (j *journal) checkpoint() {
 // trimLogs frees the entries from before the previous checkpoint. The rest lets
 // a new leader catch its followers up, and a leader keeps more while it is wanted.
 func (j *journal) trimLogs() {
-	total, budget := 0, keptCheckpoints*j.host.CheckpointBytes
-	for _, r := range j.host.ordered {
-		total += r.log.bytes
-	}
+	total, budget := j.logBytes()
 	for _, r := range j.host.ordered {
 		upTo := r.stored
 		if r.leader != nil {
@@ -155,4 +153,23 @@ func (j *journal) trimLogs() {
 		r.log.trim(upTo)
 		total -= before - r.log.bytes
 	}
+}
+
+// shedLogs has followers free all that is stored, if the logs are over their
+// budget. Checkpoints are large then, and one more of them would not fit in memory.
+func (j *journal) shedLogs() {
+	if total, budget := j.logBytes(); total > max(budget, leastBacklog) {
+		for _, r := range j.host.ordered {
+			if r.leader == nil {
+				r.log.trim(r.stored)
+			}
+		}
+	}
+}
+
+func (j *journal) logBytes() (total, budget int) {
+	for _, r := range j.host.ordered {
+		total += r.log.bytes
+	}
+	return total, keptCheckpoints * j.host.CheckpointBytes
 }
