@@ -21,10 +21,18 @@ waited 200 ms is refused as busy.
 ## The rate
 
 A controller that searches for the sustainable rate would need tuning for each disk. Instead the rate is a function of level 0's
-depth alone, and halves with every two sublevels. A deeper level slows the writes that deepen it, so it settles by itself. In those
-runs it swung from no limit down to 4 MB/s a node during each compaction, and checkpoints never had to wait.
+depth alone. A deeper level slows the writes that deepen it, so it settles by itself.
+
+At first it halved with every two sublevels, down to depth 32. That was too steep where it mattered. A node sustains about 4 MB/s of its
+own writes here, and the depth swings by many sublevels in each compaction, so the rate fell to a fraction of that. With 1,024 writes in
+flight, the longest in ten minutes took 802 ms. The rate now falls as a power of the depth, by 8% a sublevel around 4 MB/s instead of 29%, and
+checkpoints wait only at 48. [Benchmarks](../docs/benchmarks.md#long-writes) has the result. The price is a deeper level 0 for reads while writes are flat out.
+
+The debt of a large write was first kept as a time. One of 4 MiB let in at the lowest rate then held the queue for 16 s, however the rate rose. It is now kept in bytes.
 
 ## What is left
+
+A write is charged the size of its request, so scripts and `SETRANGE` that write much more pass too easily, until the backlog refuses them.
 
 A node slows only the shards that it leads, which are a fifth of what it writes. One slow disk among fast ones therefore still reaches the
 limit, and its replicas fall behind and catch up by copy.

@@ -11,8 +11,10 @@ import (
 // replicas it is only more delay on the network.
 type throttle struct {
 	waiting []request
-	// next is when the writes let in so far have been paid for.
-	next time.Duration
+	// owed is the bytes let in that the rate had not yet covered at paidUntil. It is
+	// kept in bytes so that a rate that rises shortens the wait.
+	owed      float64
+	paidUntil time.Duration
 }
 
 // admitWrite reports whether a write may go ahead, and otherwise queues it.
@@ -29,12 +31,15 @@ func (h *Host) admitWrite(q *request) bool {
 func (h *Host) payFor(q *request) bool {
 	t, rate := &h.throttle, h.Disk.WriteRate()
 	if rate == 0 {
+		t.owed, t.paidUntil = 0, h.now
 		return true
 	}
-	if t.next > h.now {
+	// At most a tick's worth is saved up.
+	t.owed = max(t.owed-float64(rate)*(h.now-t.paidUntil).Seconds(), -float64(rate)*tickInterval.Seconds())
+	if t.paidUntil = h.now; t.owed > 0 {
 		return false
 	}
-	t.next = max(t.next, h.now-tickInterval) + time.Duration(int64(entryOverhead+len(q.Body))*int64(time.Second)/rate)
+	t.owed += float64(entryOverhead + len(q.Body))
 	return true
 }
 

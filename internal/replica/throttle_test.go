@@ -34,6 +34,7 @@ func TestTheThrottleKeepsOrderAndRateAndHoldsNothingForLong(t *testing.T) {
 		want  int
 	}{
 		{"a write every 10 ms", 100 * time.Millisecond, 100 * size, 10},
+		{"the limit rises", tickInterval, 1000 * size * int64(time.Second/tickInterval), writes - 1},
 		{"the limit is lifted", tickInterval, 0, writes - 1},
 		{"the rest have waited too long", holdFor, 100 * size, writes - 1},
 	} {

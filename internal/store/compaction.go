@@ -15,8 +15,9 @@ const (
 	// shallow. Each sublevel beyond compactDepth doubles it, up to hurriedDepth.
 	gentleRate   = 16 << 20
 	hurriedDepth = compactDepth + 5
-	// From throttledDepth on, new writes are held to mostWriteRate, which each two
-	// further sublevels halve. The rate thus settles where compaction keeps up.
+	// From throttledDepth on, new writes are held to mostWriteRate, and to less with
+	// each further sublevel. The rate thus settles where compaction keeps up. It falls
+	// ever more gently, because the depth swings by many sublevels in each compaction.
 	throttledDepth = hurriedDepth + 3
 	mostWriteRate  = 128 << 20
 	// leastPause keeps the pauses few, since each wakes a thread.
@@ -44,7 +45,7 @@ func writeRate(depth int32) int64 {
 	if depth < throttledDepth {
 		return 0
 	}
-	return int64(mostWriteRate * math.Exp2(float64(throttledDepth-min(depth, stallDepth))/2))
+	return int64(mostWriteRate / math.Pow(1+float64(min(depth, stallDepth)-throttledDepth)/2, 1.6))
 }
 
 // WriteRate implements disk.Disk.

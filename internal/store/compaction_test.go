@@ -28,7 +28,7 @@ func TestWritesSlowDownLongBeforeCheckpointsStall(t *testing.T) {
 			t.Errorf("the rate goes from %d at depth %d to %d", here, depth, deeper)
 		}
 	}
-	if got := writeRate(1000); got <= 0 || got > 1<<20 {
+	if got := writeRate(1000); got <= 0 || got > mostWriteRate/64 {
 		t.Errorf("the least rate is %d", got)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	// Each checkpoint adds a sublevel to level 0, and a scan seeks in them all.
 	// Compaction starts at compactDepth; at stallDepth checkpoints wait for it.
 	compactDepth = 6
-	stallDepth   = 32
+	stallDepth   = 48
 	// bytesPerSync trickles tables to the disk, so the log's syncs meet no burst.
 	bytesPerSync = 256 << 10
 )
