@@ -62,6 +62,11 @@ cell's row in the atlas, sent the whole cell and the atlas again, 28 KB. One slo
 A new planner still sends everything, so gateways that have a map space its pages by 200 ms. A query is repeated after 100 ms,
 doubling to 3.2 s: each repeat costs the planner a page, and at a fixed 100 ms gateways buried a planner that was already slow.
 
+## Afterwards
+
+The whole fleet then loaded in a minute and went through its wave: see [scale](../docs/scale.md). One cell had predicted a worst p99 of 20 ms, and
+sixteen gave 52. A cell is not all that we took it for: among 256 boxes some are much slower, and every gateway hears all sixteen planners at once.
+
 ## The load itself
 
 Each box kept 2,048 writes in flight whatever their latency, which only filled queues. A batch that takes over 200 ms is now halved.

@@ -39,6 +39,19 @@ One run each. `cell-256` is 256 nodes on 28 cores.
 Only overload takes a copy below its deadline's pace, and never an urgent one. A shard that keeps four safe copies loses just a source
 by being late, while latency is a promise.
 
+## Giving way for too long
+
+Yielding bought latency with repair time, and at first too much of it.
+
+| Seen | Cause | Change |
+|---|---|---|
+| `one-machine` took 6.5 to 11 s instead of 4, and `wave-strict` 17 to 21.5 s instead of 16 | On a noisy disk one round in five looks strained, which is enough to walk the limit down to the deadline's pace | Strain alone stops at 8 MiB/s (`d6f7377`) |
+| Under flat-out writes a few megabytes took 45 s to repair | The usual wait dated from before the load, and followed it by a factor of e a minute | An overload that 3 s of giving way has not ended is soon taken as usual (`3085213`), even if it flickers |
+| A zone cut off for 3.5 s left a third of the shards with three voters in another zone, for as long as the load lasted | The repairs begun meanwhile went on as routine copies, at 16 KiB/s, and held up the moves that would undo them | The planner calls off such a copy if it would worsen the shard, and routine copies have a floor |
+
+`cell-256` pays for this. It now makes 1,100 moves a second on 24 cores, and its p99 stays near 500 ms throughout. With the nodes at a lower
+priority than the gateway and the load it was still 100 to 280 ms, so that was not kept. We chose repairs that end over latency on a box with nine nodes to a core.
+
 ## What is left
 
 At 240,000 operations a second the calm cluster already has its disk at 800 MB/s and 13 of 16 cores busy. A wave adds about 5 ms to the
