@@ -15,6 +15,8 @@ node:
   #cloud: aws
   #pool: m7gd.large/use1-az1
   #zone: use1-az1
+  # Keep this under half of the machine's memory: an overloaded node can take nearly twice as much.
+  #memory-mb: 1024
 
 gateway:
   listen: 127.0.0.1:6379
