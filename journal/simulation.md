@@ -56,8 +56,8 @@ A seed holds at the commit before its fix; see the history of `internal/replica`
 | 367397 | A late report from before a restart raised the planner's count for that node. The node's real reports were then dropped as repeats, and a shard showed as leaderless for ever. |
 | 380903, 207838 | After every clock went back, a gateway stamped a write with a deadline that the shard had already passed. The first attempt went to a dead leader, so a new stamp was not safe, and the write ended `UNKNOWN`. |
 
-The last three were each found once or twice in over 100,000 seeds, after sweeps of 2,000 had come out clean. At `4fb11a8`, seeds
-300,001 to 402,600 all pass: about 890 simulated hours, in under a minute on 240 cores.
+The last three were each found once or twice in over 100,000 seeds, after sweeps of 2,000 had come out clean. At `2081cd1`, seeds
+500,001 to 600,000 all pass: about 860 simulated hours, in two minutes on 80 cores. In 11 of them a shard slipped past the promise and was recovered.
 
 ### The first fix for the lone voter was wrong
 
