@@ -20,14 +20,13 @@ const (
 	startRate    = 1 << 20
 	modestRate   = 8 << 20
 	restartAfter = 5 * time.Second
-	leastRate    = 64 << 10
+	// leastRate ends a repair even if the overload is not its doing, and lasts.
+	leastRate = 512 << 10
 	// Routine copies are too few to overload a cell, and restore its spread over zones.
 	routineRate = 4 << 20
 	// The usual wait follows the log over these times. It must move during copies
 	// too, or a lasting rise in load would hold them back for good.
 	idleMemory, copyingMemory = 3 * time.Second, time.Minute
-	// An overload that outlasts excuseAfter of giving way is not the copies' doing.
-	excuseAfter = 3 * time.Second
 
 	// Copies aim to end deadlineMargin early, which is before their shards would park.
 	deadlineMargin = 5 * time.Second
@@ -68,12 +67,10 @@ type copyLimit struct {
 	pace float64
 	// starting means that the limit has met no strain yet, and grows faster.
 	starting bool
-	// gaveWay is how long it has been overloaded of late.
-	gaveWay time.Duration
 }
 
 func (c *copyLimit) start(need need) {
-	c.rate, c.pace, c.starting, c.gaveWay = max(startRate, need.urgent), need.all, true, 0
+	c.rate, c.pace, c.starting = max(startRate, need.urgent), need.all, true
 }
 
 // learn takes in the mean wait of a round. The usual wait rises slowly however
@@ -83,7 +80,7 @@ func (c *copyLimit) learn(wait, elapsed time.Duration, copying bool) {
 		c.usual = wait
 	}
 	memory := idleMemory
-	if copying && c.gaveWay < excuseAfter {
+	if copying {
 		memory = copyingMemory
 	}
 	c.usual += time.Duration(float64(min(wait-c.usual, c.usual)) * min(float64(elapsed)/float64(memory), 1))
@@ -93,12 +90,6 @@ func (c *copyLimit) learn(wait, elapsed time.Duration, copying bool) {
 func (c *copyLimit) adjust(wait time.Duration, achieved float64, need need) {
 	overloaded, strained := wait > 2*c.usual+5*time.Millisecond, wait > c.usual*3/2+250*time.Microsecond
 	c.starting, c.pace = c.starting && !strained, max(c.pace, need.all)
-	// One round of overload undoes about eight of growth, so one in eight still adds up.
-	if overloaded {
-		c.gaveWay = min(c.gaveWay+yieldRound, 2*excuseAfter)
-	} else {
-		c.gaveWay = max(c.gaveWay-yieldRound/8, 0)
-	}
 	// At a modest rate, what arrives in one round says little.
 	inUse := min(c.rate, max(achieved, modestRate))
 	switch {

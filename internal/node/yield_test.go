@@ -40,6 +40,16 @@ func TestCopiesYieldAndKeepDeadlines(t *testing.T) {
 	slowDisk := func(rate float64) time.Duration {
 		return usualWait + time.Duration(max(rate/(20*mb)-1, 0)*float64(10*time.Millisecond))
 	}
+	// This one is overloaded by 2 MB a second, a quarter of what the deadline needs.
+	tinyDisk := func(rate float64) time.Duration {
+		return usualWait + time.Duration(max(rate/mb-1, 0)*float64(10*time.Millisecond))
+	}
+	// Another's load fills the disk in one round out of three.
+	rounds := 0
+	flickering := func(float64) time.Duration {
+		rounds++
+		return usualWait + time.Duration(rounds%3/2)*15*time.Millisecond
+	}
 	for name, c := range map[string]struct {
 		mb                float64
 		urgency           wire.Urgency
@@ -49,8 +59,10 @@ func TestCopiesYieldAndKeepDeadlines(t *testing.T) {
 		"an idle machine copies fast":           {1000, doomed(4), always(usualWait), 0, 3 * time.Second, usualWait},
 		"a slow disk sets the rate":             {200, doomed(4), slowDisk, 8 * time.Second, 15 * time.Second, 3 * usualWait},
 		"strain takes half of the notice":       {200, doomed(4), always(3 * usualWait), notice / 3, notice * 2 / 3, time.Second},
-		"overload comes before a fifth copy":    {200, doomed(4), always(50 * time.Millisecond), notice / 2, notice, time.Second},
+		"overload comes before a fifth copy":    {200, doomed(4), always(50 * time.Millisecond), notice, 5 * time.Minute, time.Second},
 		"others' load does not starve a repair": {20, wire.Urgency{Safe: 4}, always(50 * time.Millisecond), repairTime / 2, repairTime * 3 / 2, time.Second},
+		"copies do not keep a disk overloaded":  {200, doomed(4), tinyDisk, notice, 5 * time.Minute, 20 * time.Millisecond},
+		"a flickering load does not starve one": {20, wire.Urgency{Safe: 4}, flickering, 0, repairTime * 3 / 2, time.Second},
 		"an urgent copy ends before parking":    {2000, doomed(3), always(50 * time.Millisecond), 0, notice - deadlineMargin + yieldRound, time.Second},
 		"a shard without writes does not wait":  {2000, wire.Urgency{Safe: 2}, always(50 * time.Millisecond), 0, time.Second, time.Second},
 	} {
