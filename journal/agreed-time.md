@@ -17,10 +17,10 @@ seeded simulation could not see it: it sets absolute expiry times, and allows 10
 | The latest-looking reading of each peer over a window | Under lasting overload all are late, and a peer's jump would stay for the window |
 | Readings from pings, bounded by their round trips | Exact, but nodes ping few peers, and gateways almost none |
 | Never let the agreed time fall back | After a majority's jump was mended, a node whose own clock had been right would stay ahead for hours |
-| **Believe a clock that peers vouched for and that has not jumped since** | A jump shows locally, against the monotonic clock. If there was none, it is the frames that are late |
+| Believe a clock that peers vouched for and that has not jumped since (`dc3f6b8`) | A jump shows locally, against the monotonic clock. But Linux slews both clocks together, so a model-made review got one clock 30 s ahead in six minutes at chrony's default rate, and every key with it |
+| **Start lifetimes by such a clock, and end them by the median** | Late frames and a slewing clock look alike, and now both only make keys late |
 
-The belief ends after ten minutes without agreement, or 30 s ahead, which bounds the harm from drift and from a majority's jump. The audit's
-test has found no early expiry since.
+The belief ends after ten minutes without agreement, or 30 s ahead. The audit's test has found no early expiry since.
 
 ## What is left
 

@@ -51,7 +51,7 @@ type nodeCommand struct {
 	SecretFile  string   `placeholder:"FILE" help:"The cluster's secret, required off loopback."`
 	LinkMbit    float64  `placeholder:"M" help:"The machine's bandwidth each way, in Mbit/s. Copies stay below it."`
 	CapacityMB  int64    `name:"capacity-mb" placeholder:"N" help:"Most MiB of replicas to hold. Defaults to what the disk allows."`
-	MemoryMB    int64    `name:"memory-mb" default:"1024" help:"MiB of memory to aim to stay within."`
+	MemoryMB    int64    `name:"memory-mb" default:"1024" help:"MiB of memory to aim for. Leave room for twice that, which overload can come near."`
 	Cloud       string   `placeholder:"aws|gcp|azure" help:"Cloud whose metadata service gives reclamation notices."`
 	MetadataURL string   `name:"metadata-url" placeholder:"URL" help:"Address of the metadata service, if not the cloud's usual one."`
 	serviceFlags

@@ -26,13 +26,11 @@ type Now struct {
 // clockPeers is how many peers have a say in the agreed time.
 const clockPeers = 6
 
-// Peers' readings trail by the delay of their frames, and a lifetime counted from
-// a time that trails would end early. So a clock that is ahead of the median is
-// still believed if it is within clockSlack, or was so lately and has not jumped
-// since. Then it is the frames that are late, as they are under overload.
+// Peers' readings trail by the delay of their frames, so a clock that is at most
+// clockSlack ahead of the median is believed.
 const (
 	clockSlack = 50 * time.Millisecond
-	// These bound the harm from a clock that drifts, or that jumped with a majority.
+	// These bound how far a clock that drifts can lengthen a lifetime.
 	vouchedFor, longestDelay = 10 * time.Minute, 30 * time.Second
 	// leastVouchers keeps a pair of wrong clocks from vouching for each other.
 	leastVouchers = 4
@@ -82,16 +80,24 @@ func (c *Clock) Time(now Now) Millis {
 	}
 	slices.Sort(readings)
 	median := readings[(len(readings)-1)/2]
-	switch ahead := now.Wall.Sub(median); {
-	case ahead.Abs() <= clockSlack:
-		if len(c.samples) >= leastVouchers {
-			c.vouched = now
-		}
-		return max(now.Wall, median)
-	case ahead > 0 && ahead <= longestDelay && c.steady(now):
-		return now.Wall
+	if now.Wall.Sub(median).Abs() > clockSlack {
+		return median
 	}
-	return median
+	if len(c.samples) >= leastVouchers {
+		c.vouched = now
+	}
+	return max(now.Wall, median)
+}
+
+// Start returns the time from which to count a lifetime, given the agreed time.
+// Under overload that trails by more than clockSlack, and lifetimes would end
+// early. So they start by our own clock if it agreed lately and has not jumped
+// since. It may have drifted, which is why it never decides that one has ended.
+func (c *Clock) Start(now Now, agreed Millis) Millis {
+	if now.Wall.Sub(agreed) <= longestDelay && c.steady(now) {
+		return max(now.Wall, agreed)
+	}
+	return agreed
 }
 
 // steady reports whether our clock has kept pace since peers vouched for it.

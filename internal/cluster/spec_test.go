@@ -73,7 +73,7 @@ func TestClockTellsLateFramesFromAJump(t *testing.T) {
 			for peer := range test.peers {
 				c.Observe(now, peer+1, wall)
 			}
-			return c.Time(now)
+			return c.Start(now, c.Time(now))
 		}
 		hear(at(start), at(start).Wall)
 		now := at(start + test.after)
@@ -84,7 +84,11 @@ func TestClockTellsLateFramesFromAJump(t *testing.T) {
 			want = now.Wall
 		}
 		if got := hear(now, reading); got != want {
-			t.Errorf("%s: got %d, want %d", name, got, want)
+			t.Errorf("%s: a lifetime starts at %d, not %d", name, got, want)
+		}
+		// From here, late frames look just like a clock that is being slewed ahead.
+		if got := c.Time(now); got != reading {
+			t.Errorf("%s: the agreed time is %d, not the peers' %d", name, got, reading)
 		}
 	}
 }

@@ -34,6 +34,14 @@ func (u timeUnit) toTime(n int64, now cluster.Millis) (at cluster.Millis, ok boo
 	return cluster.Millis(n*u.millis + u.origin(now)), ok
 }
 
+// expiryOf reads a command's time. A lifetime of zero or less is over at once.
+func (x *request) expiryOf(n int64, u timeUnit) (at cluster.Millis, ok bool) {
+	if n <= 0 {
+		return u.toTime(n, x.Now)
+	}
+	return u.toTime(n, max(x.Now, x.Start))
+}
+
 func (u timeUnit) fromTime(at, now cluster.Millis) int64 {
 	return int64((uint64(int64(at)-u.origin(now)) + uint64(u.millis/2)) / uint64(u.millis))
 }
@@ -123,7 +131,7 @@ func expire(name string, unit timeUnit) func(*request, Args) error {
 		if err != nil {
 			return err
 		}
-		at, ok := unit.toTime(n, x.Now)
+		at, ok := x.expiryOf(n, unit)
 		if !ok {
 			return expireTimeError(name)
 		}

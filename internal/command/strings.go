@@ -130,7 +130,7 @@ func (o *setOptions) expiry(x *request, name string) (cluster.Millis, error) {
 	if err != nil {
 		return 0, err
 	}
-	at, ok := timeUnits[o.lifetime].toTime(n, x.Now)
+	at, ok := x.expiryOf(n, timeUnits[o.lifetime])
 	if !ok || n <= 0 {
 		return 0, expireTimeError(name)
 	}

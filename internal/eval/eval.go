@@ -36,6 +36,8 @@ type Call struct {
 	Writable bool
 	// Now is the shard's time.
 	Now cluster.Millis
+	// Start is when a lifetime begins, if that is after Now, which may trail.
+	Start cluster.Millis
 	// Stamp differs for every write to the shard, and only grows.
 	Stamp uint64
 	// Keys is the number of keys that the shard held before the request.

@@ -81,7 +81,7 @@ func (n *Node) Advance(now cluster.Now) {
 	n.out.Header.Wall = now.Wall
 	n.roster.Advance(now.Mono)
 	if n.host != nil {
-		n.host.Advance(now.Mono, n.time)
+		n.host.Advance(now.Mono, n.time, n.clock.Start(now, n.time))
 	}
 	if p := n.planning.planner; p != nil {
 		p.Advance(now.Mono, n.time)

@@ -40,6 +40,8 @@ type Host struct {
 	Env
 	now  time.Duration
 	time cluster.Millis
+	// start is when a lifetime that is set now begins.
+	start cluster.Millis
 
 	replicas  map[cluster.ShardID]*Replica
 	ordered   []*Replica // by their rows' keys
@@ -73,7 +75,9 @@ func NewHost(env Env, now time.Duration) *Host {
 }
 
 // Advance sets the time: this node's own, and the cluster's.
-func (h *Host) Advance(now time.Duration, agreed cluster.Millis) { h.now, h.time = now, agreed }
+func (h *Host) Advance(now time.Duration, agreed, start cluster.Millis) {
+	h.now, h.time, h.start = now, agreed, start
+}
 
 // Replicas returns the running replicas in the order of their rows.
 func (h *Host) Replicas() []*Replica {

@@ -111,7 +111,7 @@ func (l *leader) endWrite(call *eval.Call) {
 func (r *Replica) beginCall(view rows.Overlay, at *ledger) *eval.Call {
 	call := &r.host.call
 	call.Tx.Begin(view)
-	call.Span, call.Now, call.Keys = r.span, at.Time, at.Keys
+	call.Span, call.Now, call.Start, call.Keys = r.span, at.Time, r.host.start, at.Keys
 	call.Writable, call.Stamp, call.Effects = false, 0, eval.Effects{}
 	return call
 }

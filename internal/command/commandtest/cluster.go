@@ -19,6 +19,8 @@ type Shard struct {
 	Rows        *rows.Layer
 	Span        rows.Span
 	Keys, Bytes int64
+	// Start is given to every request.
+	Start cluster.Millis
 	// Last is what the latest request did.
 	Last eval.Call
 
@@ -33,7 +35,7 @@ func NewShard(spec cluster.Spec, id cluster.ShardID) *Shard {
 
 func (s *Shard) begin(now cluster.Millis, write bool) *eval.Call {
 	s.stamp++
-	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Now: now, Stamp: s.stamp, Keys: s.Keys}
+	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Now: now, Start: s.Start, Stamp: s.stamp, Keys: s.Keys}
 	s.Last.Tx.Begin(rows.Overlay{Top: s.Rows, Base: rows.Empty{}})
 	return &s.Last
 }
