@@ -43,7 +43,8 @@ func (m *machine) damageDisk(a Action) error {
 		// The image stays, because two restores may follow two saves.
 		return errors.Join(m.fleet.trash.discard(m.dataDir()), os.CopyFS(m.dataDir(), os.DirFS(m.imageDir())))
 	default:
-		return m.fleet.trash.discard(m.dataDir())
+		// An empty disk is still there, for an image or for more damage.
+		return errors.Join(m.fleet.trash.discard(m.dataDir()), os.Mkdir(m.dataDir(), 0o700))
 	}
 }
 
