@@ -76,7 +76,8 @@ never elects itself, and the price is an operator whenever it restarts.
   Real slips are rarer: 3 in 21,608 seeds at `c848b80`, each a shard that parked onto, or promoted, a machine lost unannounced within the last 300 ms.
 - **Losses past the promise could take every machine** (seed 396794), and the replacements were still required to join. The last machine is now spared. A first version counted only running machines, and so
   spared voters in 188 of 3,089 such seeds where three needed it; a model-made review caught that.
-- **The operator ran recovery once,** and in seed 807 before any replacement had joined a cell that had lost every machine. It now waits for one.
+- **The operator ran recovery once,** and in seed 807 before any replacement had joined a cell that had lost every machine. It now waits for one, and
+  since seed 683309, where all the replacements chose another cell, adds machines until one does.
 - **The idle check had gone slack.** It allowed 16 messages per machine in 2 s, summed over the fleet, which is more than
   a heartbeat for every shard would send in so small a cluster. It now allows each node one audit.
 - **A bound on events did not bound memory,** since a storm can grow inside a few frames. Messages are counted too.

@@ -30,8 +30,10 @@ func (w *world) recoverLostShards() {
 
 func (w *world) recoverCells() {
 	for cell := range cluster.CellID(w.spec.Cells) {
-		// A cell that lost every machine has none to rebuild on until a replacement joins it.
-		w.await(healTime, func() bool { return len(w.inCell(cell)) > 0 })
+		// A cell that lost every machine has none to rebuild on until a new one joins it.
+		for tries := 6; tries > 0 && !w.await(10*time.Second, func() bool { return len(w.inCell(cell)) > 0 }); tries-- {
+			w.supplyMissingPools()
+		}
 		var absent []cluster.NodeID
 		for _, repair := range w.planRecovery(cell) {
 			absent = append(absent, repair.Absent...)
