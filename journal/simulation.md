@@ -54,9 +54,10 @@ A seed holds at the commit before its fix; see the history of `internal/replica`
 | 9863, at `ffabcee` | A request to join, queued in the step in which the node entered one cell, listed it in another, which took it for its planner. |
 | 364911, at `de405d9` | A demoted leader stepped down without a word. As a learner it could not campaign, so its idle followers kept waiting for it. |
 | 367397 | A late report from before a restart raised the planner's count for that node. The node's real reports were then dropped as repeats, and a shard showed as leaderless for ever. |
+| 621275, at `f070eb1` | A new leader cut its log under a slow copy that the one before had ordered. The second copy came too late for a wave of four pools, and the shard lost its majority. |
 | 380903, 207838 | After every clock went back, a gateway stamped a write with a deadline that the shard had already passed. The first attempt went to a dead leader, so a new stamp was not safe, and the write ended `UNKNOWN`. |
 
-The last three were each found once or twice in over 100,000 seeds, after sweeps of 2,000 had come out clean. At `2081cd1`, seeds
+The last four were each found once or twice in over 100,000 seeds, after sweeps of 2,000 had come out clean. At `2081cd1`, seeds
 500,001 to 600,000 all pass: about 860 simulated hours, in two minutes on 80 cores. In 11 of them a shard slipped past the promise and was recovered.
 
 ### The first fix for the lone voter was wrong

@@ -62,7 +62,7 @@ var hazards = []string{
 
 // Each of these seeds is about one in 100,000, and failed before a fix.
 func TestRareSeeds(t *testing.T) {
-	for _, seed := range []uint64{207838, 364911, 367397, 380903, 396794, 683309} {
+	for _, seed := range []uint64{207838, 364911, 367397, 380903, 396794, 621275, 683309} {
 		if f := Run(seed, Options{}).Failure; f != nil {
 			t.Errorf("seed %d: %s\n%s", seed, f.Check, f.Detail)
 		}

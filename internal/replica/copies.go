@@ -13,7 +13,7 @@ const FetchInterval = 300 * time.Millisecond
 // needCopy notes that the log alone cannot bring a follower up to date.
 func (l *leader) needCopy(f *follower) {
 	if f.copyFrom == 0 {
-		f.copyFrom, f.ordered = l.r.Applied(), 0
+		f.copyFrom, f.keepFrom, f.ordered = l.r.Applied(), l.r.log.prevIndex, 0
 	}
 	l.reconsider()
 }

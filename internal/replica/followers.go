@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ type follower struct {
 
 	// copyFrom is not zero while it needs a copy, no older than that index.
 	copyFrom uint64
+	// keepFrom, if set, is older: an earlier leader may have ordered a copy that is still on its way.
+	keepFrom uint64
 	ordered  time.Duration
 	// missing means that its node has no replica, and refused that it wants none.
 	missing, refused bool
@@ -266,10 +269,10 @@ func (l *leader) wantedFrom() (lagging, copying uint64) {
 	for i := range l.followers {
 		switch f := &l.followers[i]; {
 		case f.copyFrom != 0 && f.copyFrom < l.r.log.prevIndex:
-			f.copyFrom = l.r.Applied() // the log was cut after all, so it needs a newer copy
+			f.copyFrom, f.keepFrom = l.r.Applied(), 0 // the log was cut after all, so it needs a newer copy
 			copying = min(copying, f.copyFrom)
 		case f.copyFrom != 0 && !f.peer.Silent():
-			copying = min(copying, f.copyFrom)
+			copying = min(copying, cmp.Or(f.keepFrom, f.copyFrom))
 		case f.match >= l.r.log.prevIndex || !f.peer.Silent():
 			lagging = min(lagging, f.match)
 		}
