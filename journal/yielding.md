@@ -53,7 +53,7 @@ We first had a node take an overload as its usual wait once 3 s of giving way ha
 asked for a case in which the copies themselves are the overload. In that model the usual wait ratcheted up, and writes waited 38 ms
 on average. A fixed floor cannot do that.
 
-`cell-256` pays for the floors. It now makes 1,100 moves a second on 24 cores, and its p99 stays near 500 ms throughout. With the nodes at a lower
+`cell-256` pays for the floors. It now makes 800 to 1,100 moves a second on 24 cores, and its p99 stays at 300 to 1,000 ms throughout. With the nodes at a lower
 priority than the gateway and the load it was still 100 to 280 ms, so that was not kept. We chose repairs that end over latency on a box with nine nodes to a core.
 
 ## What is left
