@@ -47,7 +47,7 @@ Yielding bought latency with repair time, and at first too much of it.
 |---|---|---|
 | `one-machine` took 6.5 to 11 s instead of 4, and `wave-strict` 17 to 21.5 s instead of 16 | On a noisy disk one round in five looks strained, which is enough to walk the limit down to the deadline's pace | Strain alone stops at 8 MiB/s (`d6f7377`) |
 | Under flat-out writes a few megabytes took 45 s to repair | The usual wait dated from before the load, and followed it by a factor of e a minute | The least rate went from 64 to 512 KiB/s |
-| A zone cut off for 3.5 s left a third of the shards with three voters in another zone, for as long as the load lasted | The repairs begun meanwhile went on as routine copies, at 16 KiB/s, and held up the moves that would undo them | The planner calls off such a copy if it would worsen the shard, and routine copies have a floor |
+| A zone cut off for 3.5 s left a third of the shards with three voters in another zone, for as long as the load lasted | The repairs begun meanwhile went on as routine copies, at 16 KiB/s, and held up the moves that would undo them | The planner calls off such a copy if it would worsen the shard, and routine copies have a floor. That was not enough: fast repairs end within the cut, and the audit failed again. The moves back were slowed by their paths, which took busy processors for a queue. With a floor there too they took 10 s instead of 18 |
 
 We first had a node take an overload as its usual wait once 3 s of giving way had not ended it (`3085213`, removed). A model-made review
 asked for a case in which the copies themselves are the overload. In that model the usual wait ratcheted up, and writes waited 38 ms

@@ -28,6 +28,9 @@ const (
 	leastRate   = 16 << 10
 	unknownRate = 4 << 30
 	firstRate   = 256 << 10
+	// leastRoutineRate is for links of unknown rate. Routine copies are few, and
+	// yield so readily that busy processors alone would stop them.
+	leastRoutineRate = routineCost * 2 << 20
 
 	// round is the shortest time over which a path is judged.
 	round = 10 * time.Millisecond
@@ -158,6 +161,8 @@ func (p *path) observe(now, trip, shortest time.Duration, bytes int, u wire.Urge
 	floor := float64(leastRate)
 	if ceiling < unknownRate {
 		floor = max(floor, ceiling/32)
+	} else if u.Routine() {
+		floor = leastRoutineRate
 	}
 	p.rate = max(min(p.rate, ceiling), floor)
 	p.began, p.target, p.cost, p.samples = now, 0, 0, 0

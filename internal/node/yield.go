@@ -23,7 +23,7 @@ const (
 	// leastRate ends a repair even if the overload is not its doing, and lasts.
 	leastRate = 512 << 10
 	// Routine copies are too few to overload a cell, and restore its spread over zones.
-	routineRate = 4 << 20
+	routineRate = 16 << 20
 	// The usual wait follows the log over these times. It must move during copies
 	// too, or a lasting rise in load would hold them back for good.
 	idleMemory, copyingMemory = 3 * time.Second, time.Minute
