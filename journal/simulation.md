@@ -59,6 +59,7 @@ A seed holds at the commit before its fix; see the history of `internal/replica`
 
 The last four were each found once or twice in over 100,000 seeds, after sweeps of 2,000 had come out clean. At `2081cd1`, seeds
 500,001 to 600,000 all pass: about 860 simulated hours, in two minutes on 80 cores. In 11 of them a shard slipped past the promise and was recovered.
+The next 100,000, at `f070eb1`, failed in 621275 and 683309. At `55e558b` those two and seeds 600,001 to 650,000 pass.
 
 ### The first fix for the lone voter was wrong
 
