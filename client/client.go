@@ -13,11 +13,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/cluster"
-	"github.com/spotkv/spotkv/internal/command"
-	"github.com/spotkv/spotkv/internal/dispatch"
-	"github.com/spotkv/spotkv/internal/resp"
-	"github.com/spotkv/spotkv/internal/router"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/driver/dispatch"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 var (

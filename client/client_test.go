@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/command"
-	"github.com/spotkv/spotkv/internal/command/commandtest"
-	"github.com/spotkv/spotkv/internal/router"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
 // InMemory gives the examples a cluster.

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/command"
-	"github.com/spotkv/spotkv/internal/resp"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 func text(v resp.Value, err error) (string, error) {

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
-	"github.com/spotkv/spotkv/internal/command"
-	"github.com/spotkv/spotkv/internal/resp"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 // Watch is the state that some keys had at one time. It needs no closing.

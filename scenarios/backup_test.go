@@ -18,8 +18,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/spotkv/spotkv/internal/backup/s3test"
-	"github.com/spotkv/spotkv/internal/provider"
+	"github.com/spotkv/spotkv/internal/lab/provider"
+	"github.com/spotkv/spotkv/internal/ops/backup/s3test"
 )
 
 const (

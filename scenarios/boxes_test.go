@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/report"
+	"github.com/spotkv/spotkv/internal/lab/report"
 )
 
 const twoBoxes = `

@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/backup"
-	"github.com/spotkv/spotkv/internal/cluster"
-	"github.com/spotkv/spotkv/internal/command"
-	"github.com/spotkv/spotkv/internal/command/commandtest"
-	"github.com/spotkv/spotkv/internal/command/script"
-	"github.com/spotkv/spotkv/internal/resp"
-	"github.com/spotkv/spotkv/internal/router"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
 // Each directory under testdata/formats was written by a release: the data

@@ -12,13 +12,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/spotkv/spotkv/internal/cluster"
-	"github.com/spotkv/spotkv/internal/command"
-	"github.com/spotkv/spotkv/internal/disk"
-	"github.com/spotkv/spotkv/internal/node"
-	"github.com/spotkv/spotkv/internal/router"
-	"github.com/spotkv/spotkv/internal/store"
-	"github.com/spotkv/spotkv/internal/wire"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/driver/store"
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 // revived is a sample cluster on its real files, with its network in memory: the

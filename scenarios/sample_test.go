@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/cluster"
-	"github.com/spotkv/spotkv/internal/command"
-	"github.com/spotkv/spotkv/internal/dispatch"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/driver/dispatch"
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 var sampleName = flag.String("write-sample", "", "write testdata/formats/`NAME` with this build's formats")

@@ -14,8 +14,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/spotkv/spotkv/internal/admin"
-	"github.com/spotkv/spotkv/internal/provider"
+	"github.com/spotkv/spotkv/internal/lab/provider"
+	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
 const patience = 90 * time.Second

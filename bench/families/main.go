@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/client"
-	"github.com/spotkv/spotkv/internal/latency"
+	"github.com/spotkv/spotkv/internal/lab/latency"
 )
 
 type options struct {

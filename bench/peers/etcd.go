@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/spotkv/spotkv/internal/bench"
-	"github.com/spotkv/spotkv/internal/loadgen"
+	"github.com/spotkv/spotkv/internal/lab/bench"
+	"github.com/spotkv/spotkv/internal/lab/loadgen"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/spotkv/spotkv/internal/bench"
+	"github.com/spotkv/spotkv/internal/lab/bench"
 )
 
 const (

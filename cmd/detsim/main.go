@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/detsim"
+	"github.com/spotkv/spotkv/internal/lab/detsim"
 )
 
 func main() {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/spotkv/spotkv/internal/backup"
-	"github.com/spotkv/spotkv/internal/cluster"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/backup"
 )
 
 type backupCommand struct {

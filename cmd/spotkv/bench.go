@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/bench"
+	"github.com/spotkv/spotkv/internal/lab/bench"
 )
 
 type benchCommand struct {

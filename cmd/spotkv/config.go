@@ -7,7 +7,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/spotkv/spotkv/internal/settings"
+	"github.com/spotkv/spotkv/internal/ops/settings"
 )
 
 const configVariable = "SPOTKV_CONFIG"

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/spotkv/spotkv/internal/scenario"
+	"github.com/spotkv/spotkv/internal/lab/scenario"
 )
 
 //go:embed demo.yaml

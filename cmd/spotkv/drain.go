@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/admin"
+	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
 // stuckAfter is how long a drain may stand still before its shards are listed.

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/dispatch"
-	"github.com/spotkv/spotkv/internal/gateway"
-	"github.com/spotkv/spotkv/internal/monitor"
-	"github.com/spotkv/spotkv/internal/threads"
+	"github.com/spotkv/spotkv/internal/driver/dispatch"
+	"github.com/spotkv/spotkv/internal/driver/gateway"
+	"github.com/spotkv/spotkv/internal/driver/threads"
+	"github.com/spotkv/spotkv/internal/ops/monitor"
 )
 
 const passwordVariable = "SPOTKV_PASSWORD"

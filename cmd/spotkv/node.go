@@ -15,14 +15,14 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/cloud"
-	"github.com/spotkv/spotkv/internal/cluster"
-	"github.com/spotkv/spotkv/internal/command"
-	"github.com/spotkv/spotkv/internal/monitor"
-	"github.com/spotkv/spotkv/internal/node"
-	"github.com/spotkv/spotkv/internal/server"
-	"github.com/spotkv/spotkv/internal/store"
-	"github.com/spotkv/spotkv/internal/threads"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/driver/cloud"
+	"github.com/spotkv/spotkv/internal/driver/server"
+	"github.com/spotkv/spotkv/internal/driver/store"
+	"github.com/spotkv/spotkv/internal/driver/threads"
+	"github.com/spotkv/spotkv/internal/ops/monitor"
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 const (

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"github.com/spotkv/spotkv/internal/admin"
+	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
 // operatorFlags are the flags of every command that operates a running cluster.

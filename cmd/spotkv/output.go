@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/spotkv/spotkv/internal/report"
+	"github.com/spotkv/spotkv/internal/lab/report"
 )
 
 func printIndented(v any) error {

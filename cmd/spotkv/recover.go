@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/spotkv/spotkv/internal/admin"
+	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
 type recoverCommand struct {

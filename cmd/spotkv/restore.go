@@ -7,8 +7,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/spotkv/spotkv/internal/backup"
-	"github.com/spotkv/spotkv/internal/command"
+	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 type restoreCommand struct {

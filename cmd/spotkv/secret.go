@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/spotkv/spotkv/internal/transport"
+	"github.com/spotkv/spotkv/internal/driver/transport"
 )
 
 type secretCommand struct {

@@ -9,8 +9,8 @@ import (
 	"os"
 	"sync"
 
-	"github.com/spotkv/spotkv/internal/admin"
-	"github.com/spotkv/spotkv/internal/monitor"
+	"github.com/spotkv/spotkv/internal/ops/admin"
+	"github.com/spotkv/spotkv/internal/ops/monitor"
 )
 
 const httpPasswordVariable = "SPOTKV_HTTP_PASSWORD"

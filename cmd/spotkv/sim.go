@@ -9,7 +9,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/spotkv/spotkv/internal/provider"
+	"github.com/spotkv/spotkv/internal/lab/provider"
 )
 
 type simCommand struct {

@@ -12,9 +12,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/provider"
-	"github.com/spotkv/spotkv/internal/report"
-	"github.com/spotkv/spotkv/internal/scenario/runner"
+	"github.com/spotkv/spotkv/internal/lab/provider"
+	"github.com/spotkv/spotkv/internal/lab/report"
+	"github.com/spotkv/spotkv/internal/lab/scenario/runner"
 )
 
 // boxFlags spread a run over several boxes. All but --box are the same on each.

@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/provider"
-	"github.com/spotkv/spotkv/internal/report"
-	"github.com/spotkv/spotkv/internal/scenario"
-	"github.com/spotkv/spotkv/internal/scenario/runner"
+	"github.com/spotkv/spotkv/internal/lab/provider"
+	"github.com/spotkv/spotkv/internal/lab/report"
+	"github.com/spotkv/spotkv/internal/lab/scenario"
+	"github.com/spotkv/spotkv/internal/lab/scenario/runner"
 )
 
 type simRunCommand struct {

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/cluster"
-	"github.com/spotkv/spotkv/internal/provider"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/lab/provider"
 )
 
 type simUpCommand struct {

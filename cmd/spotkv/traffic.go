@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/cluster"
-	"github.com/spotkv/spotkv/internal/latency"
-	"github.com/spotkv/spotkv/internal/report"
-	"github.com/spotkv/spotkv/internal/traffic"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/lab/latency"
+	"github.com/spotkv/spotkv/internal/lab/report"
+	"github.com/spotkv/spotkv/internal/lab/traffic"
 )
 
 type trafficCommand struct {

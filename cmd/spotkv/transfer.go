@@ -9,8 +9,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/spotkv/spotkv/internal/backup"
-	"github.com/spotkv/spotkv/internal/dispatch"
+	"github.com/spotkv/spotkv/internal/driver/dispatch"
+	"github.com/spotkv/spotkv/internal/ops/backup"
 )
 
 const (

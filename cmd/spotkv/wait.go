@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/admin"
+	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
 type waitCommand struct {

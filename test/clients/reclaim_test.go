@@ -59,7 +59,7 @@ func TestLibrariesRideOutAReclaimedPool(t *testing.T) {
 	finish()
 
 	t.Run("replies match Valkey's", func(t *testing.T) {
-		t.Log(output(t, "go", "-C", "../..", "test", "./internal/gateway", "-count=1", "-run=TestRepliesMatchValkey", "-seeds=1", "-gateway="+sim.addr))
+		t.Log(output(t, "go", "-C", "../..", "test", "./internal/driver/gateway", "-count=1", "-run=TestRepliesMatchValkey", "-seeds=1", "-gateway="+sim.addr))
 	})
 }
 

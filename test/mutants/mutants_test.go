@@ -36,29 +36,29 @@ var mutants = []struct {
 	edits          []edit
 }{
 	{"acknowledging before sync", notSaved, []edit{
-		{"replica/ready.go", " && r.afterSync[0].batch <= r.host.journal.synced", ""},
+		{"core/replica/ready.go", " && r.afterSync[0].batch <= r.host.journal.synced", ""},
 	}},
 	{"acknowledging on two pools", notSaved, []edit{
-		{"cluster/quorum.go", "len(pools) < SavePools", "len(pools) < 2"},
+		{"base/cluster/quorum.go", "len(pools) < SavePools", "len(pools) < 2"},
 	}},
 	{"reading without confirming leadership", notLinearizable, []edit{
-		{"replica/reads.go", "return f.confirmed >= round ||", "return true || f.confirmed >= round ||"},
+		{"core/replica/reads.go", "return f.confirmed >= round ||", "return true || f.confirmed >= round ||"},
 	}},
 	{"no deduplication", notLinearizable, []edit{
-		{"replica/writes.go", "case known != nil:", "case known != nil && false:"},
+		{"core/replica/writes.go", "case known != nil:", "case known != nil && false:"},
 	}},
 	{"two voters in one pool", sharedPool, []edit{
-		{"cluster/config.go", "if m.Pool == other.Pool &&", "if false && m.Pool == other.Pool &&"},
-		{"replica/reconfigure.go", "return m.Pool == learner.Pool", "return false"},
+		{"base/cluster/config.go", "if m.Pool == other.Pool &&", "if false && m.Pool == other.Pool &&"},
+		{"core/replica/reconfigure.go", "return m.Pool == learner.Pool", "return false"},
 	}},
 	{"an old disk that votes", notLinearizable, []edit{
-		{"replica/install.go", "\t\t\th.put(r)\n\t\t\tr.start()", "\t\t\tif r.doubt&blankBit == 0 {\nr.doubt = 0\n}\nh.put(r)\nr.start()"},
+		{"core/replica/install.go", "\t\t\th.put(r)\n\t\t\tr.start()", "\t\t\tif r.doubt&blankBit == 0 {\nr.doubt = 0\n}\nh.put(r)\nr.start()"},
 	}},
 	{"a lone voter that elects itself after a restart", notLinearizable, []edit{
-		{"cluster/quorum.go", "return sure&voters != 0", "return (sure|doubtful)&voters != 0"},
+		{"base/cluster/quorum.go", "return sure&voters != 0", "return (sure|doubtful)&voters != 0"},
 	}},
 	{"answering nil before the expiry is in the log", notLinearizable, []edit{
-		{"replica/reads.go", "case call.Expired <= applied.Time:", "case true:"},
+		{"core/replica/reads.go", "case call.Expired <= applied.Time:", "case true:"},
 	}},
 }
 

@@ -20,8 +20,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/spotkv/spotkv/internal/provider/metadata"
-	"github.com/spotkv/spotkv/internal/provider/network"
+	"github.com/spotkv/spotkv/internal/lab/provider/metadata"
+	"github.com/spotkv/spotkv/internal/lab/provider/network"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/spotkv/spotkv/internal/admin"
+	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
 func TestSecuredCluster(t *testing.T) {

@@ -1,0 +1,105 @@
+// Package disk is the contract between a node's logic and its storage. Package
+// store keeps it with real files, and the deterministic simulation with memory.
+//
+// A node has one log for all its shards, and one set of rows. Applied changes
+// collect in the node's memory until a checkpoint makes them durable as rows,
+// which frees the whole log up to that moment.
+package disk
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+// Disk is a node's storage. Its methods are called from the node's thread and,
+// but for reads, return at once. Each done is called later on that thread, once
+// the work is durable. Work that fails for want of space is retried until it
+// succeeds; any other failure stops the node.
+//
+// There are two queues, each worked in order: Append is one; Checkpoint,
+// Install, Drop and SaveIdentity are the other.
+type Disk interface {
+	// Reader reads the rows. A change in the second queue shows, atomically, at
+	// some moment between its call and its done.
+	rows.Reader
+	// Append adds records to the log. A crash keeps a prefix of whole records.
+	Append(records []LogRecord, done func())
+	// Checkpoint cuts the log at the moment of the call and appends carry. Once
+	// all that is durable it writes the shards, atomically, and then discards
+	// the log before the cut. The shards are in order of their row keys.
+	Checkpoint(carry []LogRecord, shards []ShardChanges, done func())
+	// Install atomically replaces a shard's state and all rows in its span.
+	Install(shard cluster.ShardID, span rows.Span, state []byte, staged Staged, done func())
+	// Drop atomically removes a shard's state and all rows in its span. With a nil
+	// done it may be put off for some seconds, though never past a later call.
+	Drop(shard cluster.ShardID, span rows.Span, done func())
+	// SaveIdentity atomically replaces the node's identity.
+	SaveIdentity(identity []byte, done func())
+	// Snapshot returns the rows of a span as they are now, whatever happens later.
+	Snapshot(span rows.Span) Snapshot
+	// Free returns a recent figure for the bytes left on the file system.
+	Free() int64
+	// WriteRate returns the bytes a second of new writes that the node's leaders
+	// should keep to, so that storage can catch up. Zero is no limit.
+	WriteRate() int64
+}
+
+// Snapshot is a fixed view of a span, for use on any one goroutine.
+type Snapshot interface {
+	rows.Reader
+	// Close releases the view. An error means that rows may have been left out.
+	Close() error
+}
+
+// Staged is the rows of a copy that has arrived and awaits Install.
+type Staged interface {
+	// Discard deletes rows that will not be installed.
+	Discard()
+}
+
+// HardState is what Raft must remember across a crash.
+type HardState struct {
+	Term   uint64
+	Vote   cluster.ReplicaID
+	Commit uint64
+}
+
+// LogRecord is one atomic addition to a shard's log. Its entries replace any
+// earlier ones from their first index on.
+type LogRecord struct {
+	Shard cluster.ShardID
+	// Life ties the record to one installed copy of the shard.
+	Life uint64
+	Hard HardState
+	// PrevTerm is the term of the entry before Entries.
+	PrevTerm uint64
+	Entries  []*raftpb.Entry
+}
+
+// ShardChanges is one shard's part of a checkpoint.
+type ShardChanges struct {
+	Shard cluster.ShardID
+	State []byte
+	// Rows no longer changes, and may be nil.
+	Rows *rows.Layer
+}
+
+// Contents is what a disk held when it was opened.
+type Contents struct {
+	// Identity is nil on an empty disk.
+	Identity []byte
+	States   map[cluster.ShardID][]byte
+	// Log may include records from before the last checkpoint.
+	Log []LogRecord
+	// LogDamaged means that records which had been durable are known to be
+	// missing. Log then holds only those before the damage.
+	LogDamaged bool
+}
+
+// ErrDamaged is wrapped by an error that says that stored data cannot be
+// trusted. The driver sets it aside and starts again as a new node.
+var ErrDamaged = errors.New("stored data is damaged")

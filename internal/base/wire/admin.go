@@ -1,0 +1,69 @@
+package wire
+
+import "github.com/spotkv/spotkv/internal/base/cluster"
+
+// An operator's commands send these messages. Each is safe to repeat.
+
+// Describe asks any node for a Description.
+type Describe struct{}
+
+// Description is a node's view. Before there is a cluster, Spec is zero and
+// Machines are those waiting for one.
+type Description struct {
+	Spec     cluster.Spec
+	Self     cluster.Machine
+	Planner  cluster.NodeID
+	Machines []cluster.Machine
+	// Silent are the machines that do not answer this node.
+	Silent []cluster.NodeID
+	Atlas  cluster.Atlas
+}
+
+// Create asks a seed to found a cluster of the machines waiting there. Done answers it.
+type Create struct{ Spec cluster.Spec }
+
+// Drain asks a node to give up its replicas, or to stop doing so. Done answers it.
+type Drain struct{ Cancel bool }
+
+// Fence tells a node that machines of its cell are lost for good. Done answers
+// it, once the node has that on disk.
+type Fence struct{ Nodes []cluster.NodeID }
+
+// Inspect asks a node for an Inspection of its replicas of some shards.
+type Inspect struct{ Shards []cluster.ShardID }
+
+// Inspection answers Inspect.
+type Inspection struct{ Replicas []ReplicaFacts }
+
+// ReplicaFacts is what recovery needs to know of one replica.
+type ReplicaFacts struct {
+	Shard                     cluster.ShardID
+	Replica                   cluster.ReplicaID
+	Term, LastTerm, LastIndex uint64
+	// Config is the applied configuration, and Later those still in its log.
+	Config cluster.Config
+	Later  []cluster.Config
+	// Doubtful means that it restarted and no leader has vouched for it since.
+	Doubtful bool
+	// Damaged means that it is known to have lost part of its log.
+	Damaged bool
+	// HasLeader means that it leads. A follower's word on that may be stale.
+	HasLeader bool
+}
+
+// Rebuild makes a replica the only voter of its shard, with its whole log taken
+// as committed. Done answers it, once that is durable.
+type Rebuild struct {
+	// Replica is as inspected. The node refuses if its log has changed since.
+	Replica ReplicaFacts
+	// Term, Version and NextID are the highest among all survivors.
+	Term, Version uint64
+	NextID        cluster.ReplicaID
+}
+
+// Done answers a command. Error is empty on success.
+type Done struct {
+	// Shard is the one named by a Rebuild.
+	Shard cluster.ShardID
+	Error string
+}

@@ -1,0 +1,135 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// ReportInterval is the longest time between a node's reports.
+const ReportInterval = 500 * time.Millisecond
+
+// Report tells a cell's planner what changed on a node since its last report.
+type Report struct {
+	// Seq rises by one with each report. After a gap the planner wants a full one.
+	Seq uint64 `cbor:"1,keyasint"`
+	// Full means that Shards lists all that the node leads.
+	Full bool `cbor:"2,keyasint,omitempty"`
+	// Room is how many more bytes of replicas it would accept.
+	Room int64 `cbor:"4,keyasint,omitempty"`
+	// Shards are shards that it leads, and Resigned those it no longer does.
+	Shards   []ShardReport     `cbor:"5,keyasint,omitempty"`
+	Resigned []cluster.ShardID `cbor:"6,keyasint,omitempty"`
+	// Strays are replicas on the node that have long been without a leader.
+	Strays []Stray `cbor:"7,keyasint,omitempty"`
+}
+
+// Service is what a shard can do for clients.
+type Service uint8
+
+// The levels of service, from least to most.
+const (
+	ServesNothing Service = iota
+	ServesReads
+	ServesWrites
+)
+
+// ShardReport is a leader's account of its shard.
+type ShardReport struct {
+	Shard   cluster.ShardID
+	Term    uint64
+	Config  cluster.Config
+	Service Service
+	// Behind are the members that are not caught up, not admitted or not answering.
+	Behind []cluster.ReplicaID
+	// Bytes and Load, in requests a second, are reported when they change much.
+	Bytes int64
+	Load  float64
+}
+
+// Stray names a replica without a leader.
+type Stray struct {
+	Shard   cluster.ShardID
+	Replica cluster.ReplicaID
+}
+
+// ReportAck is the planner's answer to a Report, sent only if it has something to say.
+type ReportAck struct {
+	// WantFull asks for a full report.
+	WantFull bool
+	// Removed are the strays that their shards' configurations have removed.
+	Removed []Stray
+}
+
+// Action is what an Order asks for.
+type Action uint8
+
+// The planner starts moves and the leader finishes them: it has the learner
+// fetch a copy, swaps it in once caught up, and removes the replica it replaced.
+const (
+	// AddReplica adds a learner on Node, to replace Replica, or with no Replica
+	// to become one more voter. If a voter shares the new pool, it must be Replica.
+	AddReplica Action = iota + 1
+	// DropLearner removes the learner Replica.
+	DropLearner
+	// MoveLeader hands leadership to the voter on Node.
+	MoveLeader
+)
+
+// Order is a planner's advice to a shard's leader, which ignores it if the
+// configuration is no longer at Version or is being changed. There is no reply
+// but the next report.
+type Order struct {
+	Action  Action
+	Shard   cluster.ShardID
+	Version uint64
+	Node    cluster.NodeID
+	Replica cluster.ReplicaID
+}
+
+// Urgency ranks copies for triage.
+type Urgency struct {
+	// Safe counts the shard's copies, made or ahead of this one in line, that are
+	// on machines which are staying. At cluster.Copies the copy is routine.
+	Safe int
+	// Deadline is the earliest of its machines' deadlines, or zero.
+	Deadline cluster.Millis
+}
+
+// Routine reports whether the copy only improves balance.
+func (u Urgency) Routine() bool { return u.Safe >= cluster.Copies }
+
+// Compare is negative if u goes first: fewest safe copies, then earliest deadline.
+func (u Urgency) Compare(other Urgency) int {
+	switch {
+	case u.Safe != other.Safe:
+		return u.Safe - other.Safe
+	case u.Deadline == other.Deadline:
+		return 0
+	case other.Deadline == 0 || (u.Deadline != 0 && u.Deadline < other.Deadline):
+		return -1
+	}
+	return 1
+}
+
+// Fetch tells a member's node to get a copy of the shard. The leader repeats it
+// for as long as the copy is wanted.
+type Fetch struct {
+	Shard           cluster.ShardID
+	Replica, Leader cluster.ReplicaID
+	// MinIndex is the oldest log position that would be of use.
+	MinIndex uint64
+	Bytes    int64
+	Urgency  Urgency
+	// Sources are the nodes that hold a current copy.
+	Sources []cluster.NodeID
+}
+
+// CopyRequest opens a bulk connection, asking a node for its copy of a shard.
+type CopyRequest struct {
+	Cluster  cluster.ID
+	Source   cluster.NodeID
+	Shard    cluster.ShardID
+	MinIndex uint64
+	Urgency  Urgency
+}

@@ -1,0 +1,96 @@
+package wire
+
+import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+)
+
+// MaxRequestBytes bounds a request's body.
+const MaxRequestBytes = 16 << 20
+
+// Request asks a shard's leader to evaluate a body. The frame's sender is the
+// session: a gateway draws a new id each time it starts.
+type Request struct {
+	// Seq names the request within its session, and only grows.
+	Seq uint64
+	// Attempt counts the sends of this request. The reply echoes it.
+	Attempt uint32
+	Shard   cluster.ShardID
+	Write   bool
+	// Floor, on a write, says that the session is done with all its writes to
+	// this shard below that Seq. The shard forgets their replies, and never
+	// applies one of them after this request.
+	Floor uint64
+	// Deadline, on a write, is the shard's time after which it must not be
+	// applied. The reply is remembered until then, so every attempt must carry
+	// the same deadline unless all earlier ones were refused.
+	Deadline cluster.Millis
+	// Suspect is a node that left an attempt unanswered, for the receiver to check.
+	Suspect cluster.NodeID
+	Body    []byte
+}
+
+// Status is the outcome of one attempt.
+type Status uint8
+
+// Every status but OK and Uncertain is a refusal: that attempt has no effect, ever.
+const (
+	// OK carries the request's reply.
+	OK Status = iota
+	// Uncertain means that the attempt may yet take effect. Send it again.
+	Uncertain
+	// NotLeader names the leader if the node knows one.
+	NotLeader
+	// Busy means that a queue is full.
+	Busy
+	// Unsafe means that too few pools can be reached just now.
+	Unsafe
+	// Parked means that the shard takes no writes until it has more copies.
+	Parked
+	// Late means that the write is past its Deadline, or below the session's Floor.
+	Late
+)
+
+// Reply answers one attempt at a request.
+type Reply struct {
+	Seq     uint64
+	Attempt uint32
+	Status  Status
+	// Leader, with NotLeader or Uncertain, is where to try next, or zero.
+	Leader cluster.NodeID
+	// Term is the answering replica's term, or zero if the node has no replica.
+	// Of two opinions about the leader, the one with the higher term is newer.
+	Term uint64
+	// Index, with OK, is a log position that the reply reflects.
+	Index uint64
+	// Time, with Late, is the shard's time.
+	Time cluster.Millis
+	Body []byte
+}
+
+func (q *Request) append(dst []byte) []byte {
+	dst = codec.AppendUints(dst, q.Seq, uint64(q.Attempt), uint64(q.Shard), codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Suspect))
+	return codec.AppendBytes(dst, q.Body)
+}
+
+func (q *Request) read(r *codec.Reader) {
+	*q = Request{
+		Seq: r.Uint(), Attempt: uint32(r.Uint()), Shard: cluster.ShardID(r.Uint()), Write: r.Bool(),
+		Floor: r.Uint(), Deadline: cluster.Millis(r.Uint()), Suspect: cluster.NodeID(r.Uint()), Body: r.Bytes(),
+	}
+	if len(q.Body) > MaxRequestBytes {
+		r.Fail()
+	}
+}
+
+func (p *Reply) append(dst []byte) []byte {
+	dst = codec.AppendUints(dst, p.Seq, uint64(p.Attempt), uint64(p.Status), uint64(p.Leader), p.Term, p.Index, uint64(p.Time))
+	return codec.AppendBytes(dst, p.Body)
+}
+
+func (p *Reply) read(r *codec.Reader) {
+	*p = Reply{
+		Seq: r.Uint(), Attempt: uint32(r.Uint()), Status: Status(r.Uint()), Leader: cluster.NodeID(r.Uint()),
+		Term: r.Uint(), Index: r.Uint(), Time: cluster.Millis(r.Uint()), Body: r.Bytes(),
+	}
+}

@@ -1,0 +1,58 @@
+package wire
+
+import "github.com/spotkv/spotkv/internal/base/cluster"
+
+// StatusQuery asks a cell's planner for a CellStatus. Any other node answers
+// with a Description, which names the planner.
+type StatusQuery struct{}
+
+// ShardCounts counts each shard once, by its state.
+type ShardCounts struct {
+	Total int `json:"total"`
+	// Healthy shards have five caught-up voters, none doomed or dead.
+	Healthy int `json:"healthy"`
+	// Degraded shards take writes, Parked ones only reads, Unavailable ones neither.
+	Degraded    int `json:"degraded"`
+	Parked      int `json:"parked"`
+	Unavailable int `json:"unavailable"`
+	// BySafeCopies counts shards by their caught-up voters on machines that are staying.
+	BySafeCopies [cluster.Copies + 1]int `json:"by_safe_copies"`
+}
+
+// CellStatus is a planner's view of its cell.
+type CellStatus struct {
+	Cell    cluster.CellID `json:"cell"`
+	Planner cluster.NodeID `json:"planner"`
+	// Shards leaves out the directory.
+	Shards ShardCounts `json:"shards"`
+	// Directory is the state of the directory's shard, from the cell that holds it.
+	Directory string          `json:"directory,omitempty"`
+	Machines  []MachineStatus `json:"machines"`
+	// Copies counts the moves in flight.
+	Copies int `json:"copies"`
+	// Troubles are some of the shards that are not healthy, the worst first.
+	Troubles []Trouble `json:"troubles,omitempty"`
+}
+
+// MachineStatus is a machine and what it holds.
+type MachineStatus struct {
+	cluster.Machine
+	Silent   bool    `json:"silent,omitempty"`
+	Replicas int     `json:"replicas"`
+	Leaders  int     `json:"leaders"`
+	Bytes    int64   `json:"bytes"`
+	Load     float64 `json:"load"`
+	// Room is how many more bytes it would take: zero if unknown, negative if none.
+	Room int64 `json:"room"`
+	// Incoming counts the copies that it has yet to receive.
+	Incoming int `json:"incoming"`
+}
+
+// Trouble says what ails a shard, and why it is not yet mended.
+type Trouble struct {
+	Shard      cluster.ShardID  `json:"shard"`
+	State      string           `json:"state"`
+	SafeCopies int              `json:"safe_copies"`
+	Nodes      []cluster.NodeID `json:"nodes"`
+	Why        string           `json:"why"`
+}

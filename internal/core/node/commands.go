@@ -1,0 +1,72 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
+)
+
+// receiveCommand answers an operator's message.
+func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
+	switch c := c.(type) {
+	case *wire.Describe:
+		n.send(from, n.describe())
+	case *wire.StatusQuery:
+		if p := n.currentPlanner(); p != nil {
+			n.send(from, p.Status())
+		} else {
+			n.send(from, n.describe())
+		}
+	case *wire.Create:
+		if c.Spec != n.spec {
+			n.done(from, 0, errors.New("this node is already in a cluster"))
+		} else if n.keeper.saving == 0 {
+			n.done(from, 0, nil)
+		}
+	case *wire.Drain:
+		n.roster.Announce(func(m *cluster.Machine) { m.Draining = !c.Cancel })
+		n.save(func() { n.done(from, 0, nil) })
+	case *wire.Fence:
+		n.env.Log.Warn("fencing machines", "nodes", c.Nodes)
+		n.roster.Condemn(c.Nodes, true)
+		n.save(func() { n.done(from, 0, nil) })
+	case *wire.Inspect:
+		inspection := &wire.Inspection{}
+		for _, shard := range c.Shards {
+			if r := n.host.Replica(shard); r != nil {
+				inspection.Replicas = append(inspection.Replicas, r.Facts())
+			} else if n.host.Starting(shard) {
+				return // the operator asks again, and must not take it for absent
+			}
+		}
+		n.send(from, inspection)
+	case *wire.Rebuild:
+		if err := n.host.Rebuild(c); !errors.Is(err, replica.ErrRebuilding) {
+			n.env.Log.Warn("rebuild of a shard", "shard", c.Replica.Shard, "error", err)
+			n.done(from, c.Replica.Shard, err)
+		}
+	}
+}
+
+func (n *Node) done(to cluster.NodeID, shard cluster.ShardID, err error) {
+	done := &wire.Done{Shard: shard}
+	if err != nil {
+		done.Error = err.Error()
+	}
+	n.send(to, done)
+}
+
+func (n *Node) describe() *wire.Description {
+	if n.host == nil {
+		return &wire.Description{Self: n.Self(), Machines: n.applicants()}
+	}
+	d := &wire.Description{Spec: n.spec, Self: n.Self(), Planner: n.reporting.to, Machines: n.roster.Machines(), Atlas: n.directory.atlas}
+	for _, p := range n.roster.Peers() {
+		if p.Silent() {
+			d.Silent = append(d.Silent, p.ID)
+		}
+	}
+	return d
+}

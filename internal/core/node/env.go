@@ -1,0 +1,80 @@
+// Package node is the logic of one node: its replicas, its view of the cell,
+// its copies in and out, and the planner when it is the node's turn.
+//
+// It does no I/O and starts no goroutine. A driver calls it from one thread:
+//
+//	n, err := node.New(options, env, contents, now)
+//	for {
+//		n.Advance(now)
+//		// Any number of n.Receive, n.Notify, n.OpenCopy and done callbacks.
+//		wake := n.Flush() // come back by then, even if nothing happens
+//	}
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
+)
+
+// Options is what an operator decides about a node.
+type Options struct {
+	// Machine gives Name, Addr, Pool, Zone, Family, OnDemand, LinkRate and Capacity.
+	Machine cluster.Machine
+	// Seeds are addresses of nodes to join through.
+	Seeds []string
+	// CheckpointBytes is how much log collects before a checkpoint. The node
+	// keeps a few times as much in memory.
+	CheckpointBytes int
+}
+
+// Env is the world outside a node.
+type Env struct {
+	Network   wire.Network
+	Disk      disk.Disk
+	Copier    Copier
+	Evaluator eval.Evaluator
+	Rand      *rand.Rand
+	Log       *slog.Logger
+}
+
+// Copier brings copies of shards from other nodes, which serve them with OpenCopy.
+type Copier interface {
+	// Fetch returns at once. Later it calls done once, on the node's thread, also
+	// if cancelled. It gives up by itself on a source that has fallen silent.
+	Fetch(source cluster.Machine, request wire.CopyRequest, done func(Copy, error)) (cancel func())
+	// Limit bounds the bytes a second of all arriving copies together.
+	Limit(rate float64)
+	// Arrived returns the bytes so far, as they count against the limit.
+	Arrived() int64
+}
+
+// Image is a fixed view of a replica. Its receiver must close its rows.
+type Image = replica.Image
+
+// Copy is a shard as it arrived from another node.
+type Copy struct {
+	State []byte
+	Rows  disk.Staged
+}
+
+// Notice is the cloud's latest word on this machine. The zero value withdraws
+// what was said before.
+type Notice struct {
+	// Doomed means that the machine will be taken when Left has passed.
+	Doomed bool
+	Left   time.Duration
+	// AtRisk is a hint that a notice may follow. The node lets it expire.
+	AtRisk bool
+}
+
+// ErrFenced is the node's Err once it learns that an operator gave it up for
+// lost. The driver sets its data aside and starts it again as a new node.
+var ErrFenced = errors.New("this node was fenced by a recovery")

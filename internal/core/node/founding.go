@@ -1,0 +1,166 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/planner"
+)
+
+// Until there is a cluster, machines wait at a seed. An operator's Create makes
+// them its founders, and each then enters its cell as any machine that joins does.
+
+const (
+	// waitingFor is how long a machine counts as waiting after its last Join.
+	waitingFor = 2 * time.Second
+	// welcomeCost is the share of a seed's time that each repeated Welcome may have.
+	welcomeCost = 5 * time.Millisecond
+	// foundingFor is how long the founders are remembered, for any that missed the news.
+	foundingFor = 10 * time.Minute
+	// leaveToFounderFor is how long other nodes leave it to the founding seed to
+	// answer machines that they do not know, which may be founders of other cells.
+	leaveToFounderFor = 10 * time.Second
+)
+
+// founding is a node's part in the start of a cluster.
+type founding struct {
+	// waiting are the machines that asked this node before there was a cluster.
+	waiting []applicant
+	// founders are those of this cell, or on the founding seed those of all.
+	founders []cluster.Machine
+	at       time.Duration
+	// unwelcomed are the cells whose founders have yet to hear of the founding.
+	unwelcomed  []cluster.CellID
+	nextWelcome time.Duration
+	// welcomed is when each founder was last sent its Welcome again.
+	welcomed map[cluster.NodeID]time.Duration
+}
+
+type applicant struct {
+	cluster.Machine
+	asked time.Duration
+}
+
+// applicants returns this machine and those that wait with it.
+func (n *Node) applicants() []cluster.Machine {
+	f := &n.founding
+	f.waiting = slices.DeleteFunc(f.waiting, func(a applicant) bool { return n.now.Mono-a.asked > waitingFor })
+	machines := []cluster.Machine{n.Self()}
+	for _, a := range f.waiting {
+		machines = append(machines, a.Machine)
+	}
+	return machines
+}
+
+func (n *Node) noteApplicants(machines []cluster.Machine) {
+	f := &n.founding
+	for _, m := range machines {
+		// A new node at an address has taken the place of the one before.
+		i := slices.IndexFunc(f.waiting, func(a applicant) bool { return a.ID == m.ID || a.Addr == m.Addr })
+		switch {
+		case m.ID == 0 || m.ID == n.Self().ID || m.Addr == n.Self().Addr:
+		case i < 0:
+			f.waiting = append(f.waiting, applicant{m, n.now.Mono})
+		case m.Version >= f.waiting[i].Version:
+			f.waiting[i] = applicant{m, n.now.Mono}
+		}
+	}
+}
+
+// create founds a cluster of the machines that are waiting.
+func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
+	founders := n.applicants()
+	err := spec.Validate()
+	if err == nil && spec.ID == 0 {
+		err = errors.New("a cluster needs an id")
+	}
+	if err == nil {
+		err = planner.Found(spec, founders)
+	}
+	if err != nil {
+		n.done(operator, 0, err)
+		return
+	}
+	n.spec = spec
+	for cell := range cluster.CellID(spec.Cells) {
+		n.directory.atlas = append(n.directory.atlas, n.summarize(cell, founders))
+	}
+	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == n.Self().ID })]
+	n.founding.founders, n.founding.at = founders, n.now.Mono
+	n.onWelcome(n.foundingWelcome(founders, self.Cell))
+	n.save(func() {
+		for cell := range cluster.CellID(spec.Cells) {
+			n.founding.unwelcomed = append(n.founding.unwelcomed, cell)
+		}
+		n.done(operator, 0, nil)
+	})
+}
+
+// tickFounding tells the founders, a cell at a time. For 2,000 of them that is
+// tens of MB, which would overrun the seed's link if sent at once.
+func (n *Node) tickFounding() time.Duration {
+	f := &n.founding
+	if f.founders != nil && n.now.Mono-f.at > foundingFor {
+		*f, n.keeper.stale = founding{}, true
+	}
+	if len(f.unwelcomed) > 0 && n.now.Mono >= f.nextWelcome {
+		welcome := n.foundingWelcome(f.founders, f.unwelcomed[0])
+		for _, m := range welcome.Machines {
+			if m.ID != n.Self().ID {
+				n.out.Control(m.Contact(), welcome)
+			}
+		}
+		f.unwelcomed = f.unwelcomed[1:]
+		f.nextWelcome = n.now.Mono + time.Duration(len(welcome.Machines))*welcomeCost/2
+	}
+	if len(f.unwelcomed) == 0 {
+		return never
+	}
+	return f.nextWelcome
+}
+
+func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluster.CellSummary {
+	p := planner.New(n.spec, cell, n.Self().ID, n.env.Rand)
+	p.Advance(n.now.Mono, n.time)
+	machines := make([]planner.Machine, len(founders))
+	for i, m := range founders {
+		machines[i].Machine = m
+	}
+	p.SetMachines(machines)
+	return p.Summary()
+}
+
+func (n *Node) foundingWelcome(founders []cluster.Machine, cell cluster.CellID) *wire.Welcome {
+	inCell := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
+	return &wire.Welcome{Spec: n.spec, Cell: cell, Atlas: n.directory.atlas, Machines: inCell, Founding: true}
+}
+
+// answerFounder deals with a new machine's Join, and reports true, if it is a
+// founder or could be one of another cell.
+func (n *Node) answerFounder(m cluster.Machine) bool {
+	f := &n.founding
+	if i := slices.IndexFunc(f.founders, func(founder cluster.Machine) bool { return founder.ID == m.ID }); i >= 0 {
+		n.welcomeAgain(m, f.founders[i].Cell)
+		return true
+	}
+	knowsAll := n.spec.Cells == 1 || slices.ContainsFunc(f.founders, func(founder cluster.Machine) bool { return founder.Cell != n.Self().Cell })
+	return !knowsAll && f.founders != nil && n.now.Mono-f.at < leaveToFounderFor
+}
+
+// welcomeAgain answers a founder that still asks to join. A Welcome is large, and
+// in a large fleet most such Joins left before the first one arrived, so the
+// gap between repeats grows with the fleet.
+func (n *Node) welcomeAgain(m cluster.Machine, cell cluster.CellID) {
+	f := &n.founding
+	if n.now.Mono-max(f.at, f.welcomed[m.ID]) < time.Duration(len(f.founders))*welcomeCost {
+		return
+	}
+	if f.welcomed == nil {
+		f.welcomed = map[cluster.NodeID]time.Duration{}
+	}
+	f.welcomed[m.ID] = n.now.Mono
+	n.out.Control(m.Contact(), n.foundingWelcome(f.founders, cell))
+}

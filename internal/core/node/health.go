@@ -1,0 +1,76 @@
+package node
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+const (
+	// outlivedAfter is how long past its deadline a machine takes the notice for a false alarm.
+	outlivedAfter = 5 * time.Second
+	// hintFor is how long a cloud's hint is heeded. Most lead nowhere.
+	hintFor = 5 * time.Minute
+	// hungAfter is how long a write to the log may take.
+	hungAfter = 2 * time.Second
+	// driftFor is how long an announced deadline may be off because the agreed time
+	// has moved. That also trails while frames are late, and an overloaded cell can
+	// least afford a broadcast from every doomed machine.
+	driftFor = time.Second
+	// reserveBytes of the disk are kept for the log and for compactions.
+	reserveBytes = 64 << 20
+)
+
+// health is what a node knows of its own prospects, on its monotonic clock.
+type health struct {
+	doomedAt, atRiskUntil time.Duration
+	// accurate is when the announced deadline was last right, or zero after a notice.
+	accurate time.Duration
+}
+
+// Notify takes the cloud's latest word on this machine.
+func (n *Node) Notify(notice Notice) {
+	n.env.Log.Info("notice", "doomed", notice.Doomed, "left", notice.Left, "at_risk", notice.AtRisk)
+	n.health = health{}
+	if notice.Doomed {
+		n.health.doomedAt = n.now.Mono + max(notice.Left, 0)
+	}
+	if notice.AtRisk {
+		n.health.atRiskUntil = n.now.Mono + hintFor
+	}
+}
+
+// tickHealth tells the cell of any change in the node's prospects. Its replicas
+// hear too, and hand their leadership on.
+func (n *Node) tickHealth() {
+	h, self := &n.health, n.roster.Self()
+	if h.doomedAt != 0 && n.now.Mono > h.doomedAt+outlivedAfter {
+		h.doomedAt = 0
+	}
+	deadline := cluster.Millis(0)
+	if h.doomedAt != 0 {
+		deadline = n.time.Add(h.doomedAt - n.now.Mono)
+	}
+	atRisk := n.now.Mono < h.atRiskUntil
+	ailing := n.host.DiskWait() > hungAfter || n.env.Disk.Free() < reserveBytes/4
+	if deadline.Sub(self.Deadline).Abs() <= time.Second/2 {
+		h.accurate = n.now.Mono
+	}
+	if h.accurate == 0 || n.now.Mono-h.accurate >= driftFor || (deadline == 0 && self.Doomed()) || atRisk != self.AtRisk || ailing != self.Ailing {
+		if ailing != self.Ailing {
+			n.env.Log.Warn("disk health changed", "ailing", ailing, "waiting", n.host.DiskWait(), "free", n.env.Disk.Free())
+		}
+		n.roster.Announce(func(m *cluster.Machine) { m.Deadline, m.AtRisk, m.Ailing = deadline, atRisk, ailing })
+		h.accurate = n.now.Mono
+	}
+}
+
+// room returns how many more bytes of replicas the node would take.
+func (n *Node) room() int64 {
+	// A copy takes its size twice until compaction has settled it.
+	room := (n.env.Disk.Free() - reserveBytes) / 2
+	if capacity := n.roster.Self().Capacity; capacity > 0 {
+		room = min(room, capacity-n.host.Used())
+	}
+	return room
+}

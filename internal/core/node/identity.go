@@ -1,0 +1,75 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/disk"
+)
+
+const (
+	identityFormat = 1
+	// saveWithin is how long a change to the table of machines may stay unsaved.
+	saveWithin = 2 * time.Second
+)
+
+// identity is what a node keeps beside its replicas: who it is, and enough of
+// the cluster to find the others after all have lost power.
+type identity struct {
+	Format   int
+	Self     cluster.Machine
+	Spec     cluster.Spec
+	Machines []cluster.Machine
+	Atlas    cluster.Atlas
+	Founders []cluster.Machine
+}
+
+func loadIdentity(contents disk.Contents, machine cluster.Machine) (identity, error) {
+	var id identity
+	if contents.Identity != nil {
+		if err := codec.Unmarshal(contents.Identity, &id); err != nil {
+			return id, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+		}
+		if id.Format != identityFormat {
+			return id, fmt.Errorf("the data directory has identity format %d and this build reads %d: run the release that wrote it", id.Format, identityFormat)
+		}
+	}
+	if id.Spec.ID == 0 && len(contents.States) > 0 {
+		return id, fmt.Errorf("%w: replicas of no cluster", disk.ErrDamaged)
+	}
+	if id.Spec.ID != 0 && id.Self.Pool != machine.Pool {
+		return id, fmt.Errorf("the data directory belongs to pool %q, not %q: give that pool, or an empty directory", id.Self.Pool, machine.Pool)
+	}
+	return id, nil
+}
+
+// keeper saves the identity, lazily where only the table of machines has changed.
+type keeper struct {
+	stale  bool
+	saving int
+	due    time.Duration
+}
+
+// save writes the identity, and then calls done unless it is nil.
+func (n *Node) save(done func()) {
+	n.keeper = keeper{saving: n.keeper.saving + 1}
+	id := identity{identityFormat, n.Self(), n.spec, n.roster.Machines(), n.directory.atlas, n.founding.founders}
+	n.env.Disk.SaveIdentity(codec.Marshal(&id), func() {
+		if n.keeper.saving--; done != nil {
+			done()
+		}
+	})
+}
+
+func (n *Node) tickKeeper() {
+	switch k := &n.keeper; {
+	case !k.stale || k.saving > 0:
+	case k.due == 0:
+		// The whole cell hears of a change together, and should not write together.
+		k.due = n.now.Mono + time.Duration(n.env.Rand.Int64N(int64(saveWithin)))
+	case n.now.Mono >= k.due:
+		n.save(nil)
+	}
+}

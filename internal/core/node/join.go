@@ -1,0 +1,139 @@
+package node
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/planner"
+	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/roster"
+)
+
+const (
+	joinInterval = 200 * time.Millisecond
+	// rejoinInterval is how often a member that hears few others tries its seeds.
+	rejoinInterval = time.Second
+	// Any member visits a seed once in so many of those intervals, times the number
+	// of cells. That is how seeds replaced by empty nodes find the cluster again.
+	visitSeedEvery = 20
+)
+
+// joining is a node's way into a cluster.
+type joining struct {
+	next, entered time.Duration
+	asked         int
+}
+
+func (n *Node) tickJoin() time.Duration {
+	j := &n.joining
+	if n.now.Mono < j.next {
+		return j.next
+	}
+	j.next = n.now.Mono.Truncate(rejoinInterval) + rejoinInterval
+	join := &wire.Join{Machines: n.applicants()}
+	if n.host != nil && !n.roster.Isolated() {
+		if len(n.options.Seeds) > 0 && n.env.Rand.IntN(visitSeedEvery*int(n.spec.Cells)) == 0 {
+			n.out.Control(cluster.Contact{Addr: n.options.Seeds[n.env.Rand.IntN(len(n.options.Seeds))]}, join)
+		}
+		return j.next
+	}
+	for _, seed := range n.options.Seeds {
+		n.out.Control(cluster.Contact{Addr: seed}, join)
+	}
+	if n.host == nil {
+		// Thousands may wait at one seed.
+		j.asked++
+		j.next = n.now.Mono + min(joinInterval+time.Duration(j.asked)*joinInterval/20, waitingFor/4)
+	} else {
+		for _, contact := range n.directory.atlas[n.Self().Cell].Contacts {
+			n.out.Control(contact, join)
+		}
+	}
+	return j.next
+}
+
+// receiveUnjoined takes a frame before there is a cluster.
+func (n *Node) receiveUnjoined(f *wire.Frame) {
+	if f.Cluster != 0 && f.To == 0 {
+		n.send(f.From, &wire.Join{Machines: n.applicants()})
+	}
+	for _, c := range f.Control {
+		if n.host != nil {
+			n.receiveControl(&f.Header, c)
+			continue
+		}
+		switch c := c.(type) {
+		case *wire.Ping:
+			n.send(f.From, &wire.Pong{})
+		case *wire.Join:
+			if f.Cluster == 0 {
+				n.noteApplicants(c.Machines)
+			}
+		case *wire.Welcome:
+			n.onWelcome(c)
+		case *wire.Describe, *wire.StatusQuery:
+			n.send(f.From, n.describe())
+		case *wire.Create:
+			n.create(f.From, c.Spec)
+		}
+	}
+}
+
+// onJoin gives a machine its cell.
+func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
+	if len(join.Machines) == 0 || join.Machines[0].ID != h.From {
+		return
+	}
+	m := join.Machines[0]
+	if h.Cluster == 0 {
+		if n.answerFounder(m) {
+			return
+		}
+		m.Cell = planner.ChooseCell(n.directory.atlas, &m)
+	} else {
+		n.roster.Merge([]cluster.Machine{m})
+	}
+	welcome := &wire.Welcome{Spec: n.spec, Cell: m.Cell, Atlas: n.directory.atlas}
+	if m.Cell == n.Self().Cell {
+		welcome.Machines = n.roster.Machines()
+	}
+	n.out.Control(m.Contact(), welcome)
+}
+
+func (n *Node) onWelcome(w *wire.Welcome) {
+	if w.Spec.ID == 0 || w.Spec.Validate() != nil || uint16(w.Cell) >= w.Spec.Cells || len(w.Atlas) != int(w.Spec.Cells) {
+		return
+	}
+	n.directory.atlas = w.Atlas
+	n.enter(w.Spec, w.Cell, w.Machines)
+	if w.Founding && n.founding.founders == nil { // the founding seed has those of all cells
+		n.founding.founders, n.founding.at = w.Machines, n.now.Mono
+	}
+	n.save(nil)
+	// A founder that has restarted since has a new id, and so no part in the placement.
+	if w.Founding {
+		for _, p := range planner.Place(w.Spec, w.Cell, w.Machines) {
+			n.host.Found(p.Shard, p.Config)
+		}
+	}
+}
+
+// enter makes the node a member of a cell.
+func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.Machine) {
+	n.out.Flush() // what was said before joining must not seem to come from a member
+	self := n.Self()
+	self.Cell = cell
+	n.spec, n.out.Header.Cluster = spec, spec.ID
+	n.founding.waiting, n.joining.next, n.joining.entered = nil, 0, n.now.Mono
+	n.roster = roster.New(self, n.out, n.env.Rand, n.now.Mono)
+	n.roster.Merge(machines)
+	n.roster.Announce(func(*cluster.Machine) {})
+	n.host = replica.NewHost(replica.Env{
+		Spec: spec, Roster: n.roster, Out: n.out, Disk: n.env.Disk, Evaluator: n.env.Evaluator,
+		Rand: n.env.Rand, Log: n.env.Log, CheckpointBytes: n.options.CheckpointBytes,
+	}, n.now.Mono)
+	n.host.Advance(n.now.Mono, n.time, n.time)
+	n.spreadChanges()
+	n.env.Log.Info("in the cluster", "node", self.ID, "cell", cell, "machines", len(n.roster.Peers()))
+}

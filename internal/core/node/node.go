@@ -1,0 +1,245 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/roster"
+)
+
+// never is the time to wake for work that nothing has asked for.
+const never = time.Duration(math.MaxInt64)
+
+// Node is one node's logic. See the package comment for how to drive it.
+type Node struct {
+	options Options
+	env     Env
+	out     *wire.Outbox
+	clock   cluster.Clock
+	now     cluster.Now
+	// time is the cluster's agreed time.
+	time cluster.Millis
+
+	spec   cluster.Spec
+	roster *roster.Roster
+	// host is nil until there is a cluster.
+	host *replica.Host
+
+	keeper    keeper
+	founding  founding
+	joining   joining
+	health    health
+	fetches   fetches
+	reporting reporting
+	planning  planning
+	directory directory
+	lastAudit time.Duration
+}
+
+// New starts a node on what its disk holds.
+func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*Node, error) {
+	id, err := loadIdentity(contents, options.Machine)
+	if err != nil {
+		return nil, err
+	}
+	self := options.Machine
+	self.ID, self.Cell, self.Draining = id.Self.ID, id.Self.Cell, id.Self.Draining
+	if id.Spec.ID == 0 {
+		// An id is stored only with its cell, so it can never be seen in two.
+		self.ID = cluster.NodeID(env.Rand.Uint64() | 1)
+	}
+	if self.Name == "" {
+		self.Name = self.ID.String()
+	}
+	// The clock usually beats the version on an old disk. If not, gossip corrects it.
+	self.Boot, self.Version = cluster.BootID(env.Rand.Uint64()), max(id.Self.Version+1, uint64(max(now.Wall, 0)))
+
+	n := &Node{options: options, env: env, out: wire.NewOutbox(env.Network)}
+	n.out.Header = wire.Header{From: self.ID, Boot: self.Boot}
+	n.roster = roster.New(self, n.out, env.Rand, now.Mono)
+	n.Advance(now)
+	if id.Spec.ID == 0 {
+		return n, nil
+	}
+	n.founding.founders, n.founding.at, n.directory.atlas = id.Founders, now.Mono, id.Atlas
+	n.enter(id.Spec, self.Cell, id.Machines)
+	if err := n.host.Open(contents); err != nil {
+		return nil, fmt.Errorf("open replicas: %w", err)
+	}
+	return n, nil
+}
+
+// Advance sets the time for the calls that follow.
+func (n *Node) Advance(now cluster.Now) {
+	n.now, n.time = now, n.clock.Time(now)
+	n.out.Header.Wall = now.Wall
+	n.roster.Advance(now.Mono)
+	if n.host != nil {
+		n.host.Advance(now.Mono, n.time, n.clock.Start(now, n.time))
+	}
+	if p := n.planning.planner; p != nil {
+		p.Advance(now.Mono, n.time)
+	}
+}
+
+// Receive takes a frame, and keeps its buffers.
+func (n *Node) Receive(f *wire.Frame) {
+	self := n.roster.Self()
+	if f.From == 0 || f.From == self.ID || (f.To != 0 && f.To != self.ID) || n.Err() != nil {
+		return
+	}
+	if n.host == nil {
+		n.receiveUnjoined(f)
+		return
+	}
+	if f.Cluster != 0 && f.Cluster != n.spec.ID {
+		return
+	}
+	if peer := n.roster.Heard(f.From); peer != nil {
+		if peer.Fenced {
+			n.out.Control(peer.Contact(), &wire.Machines{List: []cluster.Machine{peer.Machine}})
+			return
+		}
+		n.clock.Observe(n.now, f.From, f.Wall)
+		if n.now.Mono-n.joining.entered < time.Second {
+			n.Advance(n.now) // before this frame the clock may have had only our own word
+		}
+	}
+	for _, c := range f.Control {
+		n.receiveControl(&f.Header, c)
+	}
+	n.spreadChanges()
+	if f.Cluster == n.spec.ID {
+		for i := range f.Shard {
+			n.host.Receive(f.From, &f.Shard[i])
+		}
+	}
+	for i := range f.Requests {
+		if f.Requests[i].Shard != cluster.DirectoryShard {
+			n.host.Serve(f.From, &f.Requests[i])
+		}
+	}
+}
+
+func (n *Node) receiveControl(h *wire.Header, c wire.Control) {
+	switch c := c.(type) {
+	case *wire.Ping:
+		n.roster.OnPing(h.From, c)
+	case *wire.Pong:
+		n.roster.OnPong(h.From, c)
+	case *wire.Suspect:
+		n.onSuspect(c.Node)
+	case *wire.Machines:
+		n.roster.Merge(c.List)
+	case *wire.Join:
+		n.onJoin(h, c)
+	case *wire.Welcome:
+		n.roster.Merge(c.Machines)
+		n.mergeAtlas(c.Atlas)
+	case *wire.CellNews:
+		n.onCellNews(h.From, c)
+	case *wire.AtlasNews:
+		n.mergeAtlas(c.Atlas)
+	case *wire.Report:
+		n.onReport(h.From, c)
+	case *wire.ReportAck:
+		n.onReportAck(c)
+	case *wire.Order:
+		n.host.Obey(c)
+	case *wire.Fetch:
+		n.onFetch(h.From, c)
+	case *wire.MapQuery:
+		n.onMapQuery(h.From, c)
+	default:
+		n.receiveCommand(h.From, c)
+	}
+}
+
+// OpenCopy serves another node's request for a copy.
+func (n *Node) OpenCopy(request wire.CopyRequest) (Image, error) {
+	if n.host == nil || request.Cluster != n.spec.ID || request.Source != n.Self().ID {
+		return Image{}, errors.New("the copy was asked of another node")
+	}
+	return n.host.Image(request.Shard, request.MinIndex)
+}
+
+// send sends a control message to any node, this one included.
+func (n *Node) send(to cluster.NodeID, c wire.Control) {
+	if to == n.roster.Self().ID {
+		n.receiveControl(&n.out.Header, c)
+	} else {
+		n.out.Control(n.roster.Contact(to), c)
+	}
+}
+
+func (n *Node) onSuspect(id cluster.NodeID) {
+	if id != n.roster.Self().ID {
+		n.roster.OnSuspect(id)
+	} else if n.now.Mono-n.lastAudit > time.Second {
+		n.lastAudit = n.now.Mono
+		n.host.AuditAll()
+	}
+}
+
+// spreadChanges passes on what has changed in the table of machines.
+func (n *Node) spreadChanges() {
+	changes := n.roster.TakeChanges()
+	if len(changes) == 0 {
+		return
+	}
+	for _, c := range changes {
+		n.host.OnPeerChange(c)
+	}
+	n.keeper.stale = true
+	n.followPlanner()
+}
+
+// Flush ends a step: it does what is due and sends what the step produced. It
+// returns the time, on the monotonic clock, by which to start another.
+func (n *Node) Flush() time.Duration {
+	wake := min(n.tickJoin(), n.tickFounding())
+	if n.host != nil && n.Err() == nil {
+		n.roster.Tick()
+		n.tickHealth()
+		n.spreadChanges()
+		n.tickDirectory()
+		n.tickKeeper()
+		n.tickPlanner()
+		n.host.Flush()
+		// A planner on this very node may answer the report with more work.
+		wake = min(wake, n.tickReport(), n.tickFetches(), n.host.Flush(), n.planningWake(), n.roster.Tick())
+	}
+	n.out.Flush()
+	return wake
+}
+
+// Err says why the node must stop, if it must.
+func (n *Node) Err() error {
+	if n.roster.Self().Fenced {
+		return ErrFenced
+	}
+	return nil
+}
+
+// Self returns what the node says of itself.
+func (n *Node) Self() cluster.Machine { return n.roster.Self().Machine }
+
+// Spec returns the cluster's, or the zero value before there is one.
+func (n *Node) Spec() cluster.Spec { return n.spec }
+
+// Empty reports whether the node holds no replica.
+func (n *Node) Empty() bool { return n.host == nil || n.host.Empty() }
+
+// Replicas returns the running replicas.
+func (n *Node) Replicas() []*replica.Replica {
+	if n.host == nil {
+		return nil
+	}
+	return n.host.Replicas()
+}

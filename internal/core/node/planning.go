@@ -1,0 +1,119 @@
+package node
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/planner"
+)
+
+const (
+	// The planner runs often while it has work, and seldom otherwise.
+	busyPlanInterval = 10 * time.Millisecond
+	idlePlanInterval = 200 * time.Millisecond
+)
+
+// planning is the planner, on the node whose turn it is.
+type planning struct {
+	planner       *planner.Planner
+	planned, kept time.Duration
+	machinesStale bool
+	// directoryLeader is known to the planner of the directory's cell.
+	directoryLeader cluster.NodeID
+}
+
+// followPlanner notices a change of planner, and takes over or stands down.
+func (n *Node) followPlanner() {
+	p, self := n.roster.Planner(), n.roster.Self()
+	if r := &n.reporting; p.ID != r.to || p.Boot != r.boot {
+		r.to, r.boot, r.full = p.ID, p.Boot, true
+	}
+	if p != self {
+		n.planning = planning{}
+		return
+	}
+	if n.planning.planner == nil {
+		n.env.Log.Info("planning for the cell", "cell", self.Cell)
+		n.planning.planner = planner.New(n.spec, self.Cell, self.ID, n.env.Rand)
+		n.planning.planner.Advance(n.now.Mono, n.time)
+	}
+	n.planning.machinesStale = true
+}
+
+// currentPlanner returns this node's planner with its machines up to date, or nil.
+func (n *Node) currentPlanner() *planner.Planner {
+	p := &n.planning
+	if p.machinesStale {
+		p.machinesStale = false
+		machines := make([]planner.Machine, 0, len(n.roster.Peers()))
+		for _, peer := range n.roster.Peers() {
+			machines = append(machines, planner.Machine{Machine: peer.Machine, SilentSince: peer.SilentSince})
+		}
+		p.planner.SetMachines(machines)
+	}
+	return p.planner
+}
+
+func (n *Node) onReport(from cluster.NodeID, report *wire.Report) {
+	p := n.currentPlanner()
+	if p == nil {
+		return
+	}
+	for i := range report.Shards {
+		if report.Shards[i].Shard == cluster.DirectoryShard {
+			n.planning.directoryLeader = from
+		}
+	}
+	if ack := p.Observe(from, report); ack != nil {
+		n.send(from, ack)
+	}
+}
+
+func (n *Node) planningWake() time.Duration {
+	switch p := &n.planning; {
+	case p.planner == nil:
+		return never
+	case p.machinesStale || p.planner.Busy():
+		return p.planned + busyPlanInterval
+	default:
+		return p.planned.Truncate(idlePlanInterval) + idlePlanInterval
+	}
+}
+
+func (n *Node) tickPlanner() {
+	if n.now.Mono < n.planningWake() {
+		return
+	}
+	p := n.currentPlanner()
+	n.planning.planned = n.now.Mono
+	for _, order := range p.Plan() {
+		n.send(order.To, &order.Order)
+	}
+	if n.now.Mono-n.planning.kept >= wire.ReportInterval {
+		n.planning.kept = n.now.Mono
+		n.roster.CheckQuiet(2 * wire.ReportInterval)
+		if gone := p.Forgettable(); len(gone) > 0 {
+			n.roster.Condemn(gone, false)
+		}
+	}
+}
+
+// onMapQuery tells a gateway what has changed in this cell.
+func (n *Node) onMapQuery(from cluster.NodeID, query *wire.MapQuery) {
+	reply := &wire.MapReply{
+		Spec: n.spec, Cell: n.Self().Cell, Planner: n.reporting.to,
+		Digest: n.roster.Digest(), Since: query.Since, Cursor: query.Since,
+	}
+	var partial bool
+	if reply.Machines, partial = n.roster.Since(query.Digest); partial {
+		reply.Base = query.Digest
+	}
+	if n.directory.atlas.Version() != query.Atlas {
+		reply.Atlas = n.directory.atlas
+	}
+	if p := n.currentPlanner(); p != nil {
+		reply.Routes, reply.Cursor, reply.More = p.Routes(query.Since)
+	}
+	n.send(from, reply)
+}

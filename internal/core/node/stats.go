@@ -1,0 +1,49 @@
+package node
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// Stats is a node's state in figures, for monitoring.
+type Stats struct {
+	Self cluster.Machine
+	// Joined is false until there is a cluster, and Isolated means that it hears few of its cell.
+	Joined, Isolated, Planning bool
+	Replicas, Leaders          int
+	// CopiesWaiting and CopiesArriving count the copies that it is to receive.
+	CopiesWaiting, CopiesArriving int
+	SilentPeers                   int
+	UsedBytes, FreeBytes          int64
+	// DiskWait is how long the write to the log that is under way has taken.
+	DiskWait time.Duration
+}
+
+// Stats visits every replica, so it is not for every step.
+func (n *Node) Stats() Stats {
+	s := Stats{Self: n.Self(), FreeBytes: n.env.Disk.Free()}
+	if n.host == nil {
+		return s
+	}
+	s.Joined, s.Isolated, s.Planning = true, n.roster.Isolated(), n.planning.planner != nil
+	s.UsedBytes, s.DiskWait = n.host.Used(), n.host.DiskWait()
+	for _, r := range n.host.Replicas() {
+		if s.Replicas++; r.Leads() {
+			s.Leaders++
+		}
+	}
+	for _, f := range n.fetches.queue {
+		if f.cancel == nil {
+			s.CopiesWaiting++
+		} else {
+			s.CopiesArriving++
+		}
+	}
+	for _, p := range n.roster.Peers() {
+		if p.Silent() && !p.Gone && !p.Fenced {
+			s.SilentPeers++
+		}
+	}
+	return s
+}

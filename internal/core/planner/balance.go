@@ -1,0 +1,232 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// balanceEvery spaces the steps of the sweep, and sweepBudget bounds the shards in one.
+	balanceEvery = 50 * time.Millisecond
+	sweepBudget  = 256
+	// calmAfter is how long after a takeover or a repair replicas are left in place.
+	calmAfter = 3 * time.Second
+
+	// Routine copies take routineShare of a destination's link, and are at least
+	// routineGap apart there. A cell runs maxRoutine at once.
+	routineShare = 0.3
+	routineGap   = 40 * time.Millisecond
+	maxRoutine   = 32
+	// weightSlack is the difference between two machines that is not worth a move.
+	weightSlack = 0.05
+	// Routine copies fill a machine to routineFill of its capacity at most. Above
+	// crampedFill it gives replicas away even if others hold more.
+	routineFill = 0.85
+	crampedFill = 0.92
+)
+
+// balancer sweeps over the shards, making the moves that improve the cell. Each
+// lowers, in this order, the use of on-demand machines, the crowding of zones and
+// families, or the sum of the squares of the weights. So the moves come to an end.
+type balancer struct {
+	// next is the next shard, and left how many to visit before resting.
+	next, left int
+	stepAt     time.Duration
+	// restUntil is when the last destination is ready for another copy.
+	restUntil time.Duration
+	// copies counts the routine copies under way.
+	copies int
+	// receivers has the lightest machine of each group.
+	receivers []*machine
+}
+
+func (b *balancer) stir(shards int) { b.left = shards }
+
+func (p *Planner) balance() {
+	b := &p.balancer
+	if b.left == 0 || p.now < b.stepAt || p.anyStale || !p.informed() {
+		return
+	}
+	b.stepAt = p.now + balanceEvery
+	p.survey()
+	calm := p.repairs.copies == 0 && p.now-p.repairs.lastAt >= calmAfter
+	if calm {
+		p.admitGuests()
+	}
+	p.findReceivers()
+	leaders := p.newLeaderRound()
+	for range min(sweepBudget, len(p.shards)) {
+		s := &p.shards[b.next]
+		b.next = (b.next + 1) % len(p.shards)
+		b.left = max(b.left-1, 0)
+		if s.load != s.measured {
+			p.update(s, func() { p.settleLoad(s) })
+			b.stir(len(p.shards))
+		}
+		// A move that has to wait keeps the sweep going.
+		if s.atRest() && (p.now < s.retryAt || leaders.move(s)) {
+			b.stir(len(p.shards))
+		}
+		if s.atRest() && p.now >= s.retryAt && (!calm || s.invited || p.moveReplica(s)) {
+			b.stir(len(p.shards))
+		}
+	}
+	if p.now < b.restUntil {
+		b.stir(len(p.shards)) // a lighter machine may have stood aside
+	}
+}
+
+// informed reports whether the books can be trusted to compare machines.
+func (p *Planner) informed() bool {
+	if p.now-p.started < calmAfter {
+		return false
+	}
+	if p.known == len(p.shards) {
+		return true
+	}
+	for _, m := range p.machines {
+		if m.cond == fit && !m.synced {
+			return false
+		}
+	}
+	return true
+}
+
+// atRest reports whether a shard has five sound voters and nothing else going on.
+func (s *shard) atRest() bool {
+	if len(s.nodes) != cluster.Copies || s.behind != 0 || s.short() || !s.orderable() {
+		return false
+	}
+	for i, m := range s.nodes {
+		if m.cond != fit || !s.votes(i) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *Planner) findReceivers() {
+	b := &p.balancer
+	b.receivers = b.receivers[:0]
+	for _, g := range p.groups {
+		if g.resort() != spotResort {
+			continue
+		}
+		var lightest *machine
+		for _, m := range g.machines {
+			if !p.willing(m) || m.fill(0) >= routineFill {
+				continue
+			}
+			// One that is busy stands aside for another that is nearly as light.
+			if lightest == nil || p.burden(m) < p.burden(lightest) {
+				lightest = m
+			}
+		}
+		if lightest != nil {
+			b.receivers = append(b.receivers, lightest)
+		}
+	}
+}
+
+func (p *Planner) burden(m *machine) float64 {
+	if p.resting(m) || len(m.guests) > 0 {
+		return float64(m.weight) + weightSlack*p.mean.weight
+	}
+	return float64(m.weight)
+}
+
+// resting reports whether a machine must wait for its next routine copy.
+func (p *Planner) resting(m *machine) bool {
+	return !p.ready(m) || p.now < m.routineAt || m.queued(cluster.Copies).copies > 0
+}
+
+// fill returns the share of its capacity that a machine would use with more bytes.
+func (m *machine) fill(more int64) float64 {
+	if m.Capacity == 0 {
+		return 0
+	}
+	return float64(m.bytes+more) / float64(m.Capacity)
+}
+
+// gain is what a move improves, the more important first.
+type gain struct {
+	rank   int
+	weight int64
+}
+
+func (g gain) beats(h gain) bool { return g.rank > h.rank || (g.rank == h.rank && g.weight > h.weight) }
+
+// moveReplica reports whether a shard has a move worth making, and starts it if it can.
+func (p *Planner) moveReplica(s *shard) bool {
+	from, to := p.bestMove(s)
+	if to == nil {
+		return false
+	}
+	if len(to.guests) == 0 && !p.mustWait(to) {
+		p.invite(s, s.nodes[from], to)
+		p.startMove(s, from, to)
+		p.findReceivers()
+	}
+	return true
+}
+
+func (p *Planner) mustWait(to *machine) bool { return p.resting(to) || p.balancer.copies >= maxRoutine }
+
+func (p *Planner) startMove(s *shard, from int, to *machine) {
+	to.routineAt = p.now + max(routineGap, time.Duration(float64(to.timeFor(s.bytes))/routineShare))
+	p.balancer.restUntil = max(p.balancer.restUntil, to.routineAt)
+	p.send(s, order{action: wire.AddReplica, to: to, replica: s.config.Members[from].ID, safe: cluster.Copies})
+}
+
+// bestMove returns the voter to move and its destination, or a nil machine.
+func (p *Planner) bestMove(s *shard) (from int, to *machine) {
+	var best gain
+	for i, source := range s.nodes {
+		rest := s.staying &^ only(i)
+		others := s.company(make(company, 0, cluster.Copies), rest)
+		if s.id == cluster.DirectoryShard {
+			m, cost := p.directoryDestination(s, rest)
+			if g := (gain{rank: others.directoryCost(source.group.site) - cost}); m != nil && g.beats(best) {
+				from, to, best = i, m, g
+			}
+			continue
+		}
+
+		for _, m := range p.balancer.receivers {
+			if g := p.gainOf(s, source, m, others, weightSlack); g.beats(best) && s.admits(m, only(i)) {
+				from, to, best = i, m, g
+			}
+		}
+	}
+	return from, to
+}
+
+// gainOf returns zero for a move that is not worth making: one that improves
+// nothing but the weights, and those by no more than some slack.
+func (p *Planner) gainOf(s *shard, from, to *machine, others company, slack float64) gain {
+	const handBack = 100 // above any gain in spread
+	gap := from.weight - to.weight - s.weight()
+	levels := float64(gap) > slack*float64(from.weight)
+	crowding := others.crowding(from.group.site)
+	cramped := from.fill(0) > crampedFill
+	if !levels && !cramped && crowding == 0 && !from.OnDemand {
+		return gain{}
+	}
+	if others.hasPool(to.group.pool) || to.fill(s.bytes) > routineFill || to.free() < s.bytes {
+		return gain{}
+	}
+	spread := crowding - others.crowding(to.group.site)
+	switch {
+	case from.OnDemand:
+		return gain{handBack + spread, gap}
+	case !cramped && (spread < 0 || (to.group.shaken && !from.group.shaken)):
+		return gain{}
+	case spread > 0 && float64(to.weight) < spreadCeiling*p.mean.weight:
+		return gain{spread, gap}
+	case levels || cramped:
+		return gain{0, max(gap, 1)}
+	}
+	return gain{}
+}

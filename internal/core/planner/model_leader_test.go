@@ -1,0 +1,352 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	parkBefore    = 2 * time.Second
+	fetchesAtOnce = 3
+)
+
+// replicaSet is a shard of the model.
+type replicaSet struct {
+	id     cluster.ShardID
+	term   uint64
+	config cluster.Config
+	leader *host
+	bytes  int64
+	load   float64
+	// empty are the learners that have no copy yet.
+	empty  []cluster.ReplicaID
+	behind []cluster.ReplicaID
+	awake  bool
+}
+
+// fetch is a copy that a host has to make.
+type fetch struct {
+	set     *replicaSet
+	replica cluster.ReplicaID
+	left    float64
+	source  *host
+	urgency wire.Urgency
+}
+
+func (m *model) wake(s *replicaSet) {
+	if !s.awake {
+		s.awake, m.active = true, append(m.active, s)
+	}
+}
+
+func (m *model) touch(s *replicaSet) {
+	if h := s.leader; h != nil && !slices.Contains(h.changed, s) {
+		h.changed = append(h.changed, s)
+	}
+	m.wake(s)
+}
+
+// holders returns the members that are up and have a copy.
+func (m *model) holders(s *replicaSet) cluster.MemberSet {
+	return s.config.Select(func(r *cluster.Member) bool { return m.byID[r.Node].up() && !slices.Contains(s.empty, r.ID) })
+}
+
+func (m *model) quorate(s *replicaSet) bool { return s.config.Quorum(m.holders(s)) }
+
+func (h *host) staying() bool { return h.up() && h.diesAt == 0 && !h.Leaving() }
+
+func (m *model) safe(s *replicaSet) (n int) {
+	for _, r := range s.config.Members {
+		if r.Role&cluster.Incoming != 0 && m.byID[r.Node].staying() {
+			n++
+		}
+	}
+	return n
+}
+
+func (m *model) shardReport(s *replicaSet) wire.ShardReport {
+	report := wire.ShardReport{Shard: s.id, Term: s.term, Config: s.config, Bytes: s.bytes, Load: s.load, Behind: m.behind(s)}
+	if holders := m.holders(s); s.config.Saves(holders) {
+		report.Service = wire.ServesWrites
+	} else if s.config.Quorum(holders) {
+		report.Service = wire.ServesReads
+	}
+	return report
+}
+
+func (m *model) behind(s *replicaSet) (ids []cluster.ReplicaID) {
+	holders := m.holders(s)
+	for i, r := range s.config.Members {
+		if !holders.Has(i) {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}
+
+func (m *model) elect(s *replicaSet, h *host) {
+	if s.leader != nil {
+		s.leader.resigned = append(s.leader.resigned, s.id)
+	}
+	s.leader = h
+	s.term++
+	m.touch(s)
+}
+
+func (m *model) commit(s *replicaSet, next cluster.Config) {
+	if err := next.Validate(); err != nil {
+		m.tb.Fatalf("shard %d: %v: %+v", s.id, err, next)
+	}
+	for _, r := range s.config.Members {
+		if next.Member(r.ID) != nil {
+			continue
+		}
+		h := m.byID[r.Node]
+		if !slices.Contains(s.empty, r.ID) {
+			h.used -= s.bytes
+		}
+		s.empty = slices.DeleteFunc(s.empty, func(id cluster.ReplicaID) bool { return id == r.ID })
+		h.fetches = slices.DeleteFunc(h.fetches, func(f *fetch) bool { return f.set == s })
+	}
+	s.config = next
+	m.touch(s)
+}
+
+func (m *model) remove(s *replicaSet, id cluster.ReplicaID) {
+	next := s.config.Next()
+	next.Members = slices.DeleteFunc(next.Members, func(r cluster.Member) bool { return r.ID == id })
+	m.commit(s, next)
+}
+
+// obey carries out an order, and fails the test if it breaks a rule.
+func (m *model) obey(o Order) {
+	s := m.sets[m.planner.shard(o.Shard).index]
+	if s.leader == nil || s.leader.ID != o.To || s.config.Version != o.Version || !m.quorate(s) {
+		return
+	}
+	switch o.Action {
+	case wire.MoveLeader:
+		if r := s.config.On(o.Node); r == nil || r.Role != cluster.Voter {
+			m.tb.Fatalf("leadership of %+v sent to %v", s.config, o.Node)
+		}
+		m.elect(s, m.byID[o.Node])
+	case wire.DropLearner:
+		if s.config.Member(o.Replica).Role != cluster.Learner {
+			m.tb.Fatalf("voter %d of %+v dropped", o.Replica, s.config)
+		}
+		m.remove(s, o.Replica)
+	case wire.AddReplica:
+		m.addLearner(s, m.byID[o.Node], o.Replica)
+	}
+}
+
+func (m *model) addLearner(s *replicaSet, h *host, replaces cluster.ReplicaID) {
+	pool := cluster.MemberPool(s.id, &h.Machine)
+	for _, r := range s.config.Members {
+		if r.Pool == pool && (r.Role == cluster.Learner || r.ID != replaces) {
+			m.tb.Fatalf("a learner in %s to replace %d in %+v", pool, replaces, s.config)
+		}
+	}
+	if h.Leaving() || h.AtRisk || (replaces == 0 && s.config.Voters(cluster.Incoming) == cluster.Copies) {
+		m.tb.Fatalf("a learner on %+v to replace %d in %+v", h.Machine, replaces, s.config)
+	}
+	next := s.config.Next()
+	id := next.NextID
+	next.Members = append(next.Members, cluster.Member{ID: id, Node: h.ID, Pool: pool, Replaces: replaces})
+	next.NextID++
+	m.commit(s, next)
+	s.empty = append(s.empty, id)
+	h.fetches = append(h.fetches, &fetch{set: s, replica: id, left: float64(s.bytes)})
+	if h.refusing {
+		m.remove(s, id)
+	}
+}
+
+// lead gives each shard that may have something to do one step.
+func (m *model) lead() {
+	active := m.active
+	m.active = nil
+	for _, s := range active {
+		s.awake = false
+		if behind := m.behind(s); !slices.Equal(behind, s.behind) {
+			s.behind = behind
+			m.touch(s)
+		}
+		if s.leader != nil && !s.leader.up() {
+			s.leader = nil
+		}
+		if !m.quorate(s) {
+			continue
+		}
+		if s.leader == nil || s.leader.Leaving() || s.config.On(s.leader.ID).Role&cluster.Incoming == 0 {
+			m.handOver(s)
+		}
+		if s.config.Parked() {
+			m.parkedTime += tick
+			m.wake(s)
+		}
+		if !m.finishSwap(s) && !m.promote(s) {
+			m.park(s)
+		}
+	}
+}
+
+func (m *model) handOver(s *replicaSet) {
+	var heir *host
+	for _, i := range m.rnd.Perm(len(s.config.Members)) {
+		r := s.config.Members[i]
+		if h := m.byID[r.Node]; r.Role&cluster.Incoming != 0 && h.up() && (heir == nil || heir.Leaving()) {
+			heir = h
+		}
+	}
+	if s.leader == nil || !heir.Leaving() || s.config.On(s.leader.ID).Role&cluster.Incoming == 0 {
+		m.elect(s, heir)
+	}
+}
+
+func (m *model) finishSwap(s *replicaSet) bool {
+	if s.config.Joint() {
+		next := s.config.Next()
+		for i := range next.Members {
+			switch r := &next.Members[i]; r.Role {
+			case cluster.Incoming:
+				r.Role = cluster.Voter
+			case cluster.Outgoing:
+				r.Role, r.Retired = cluster.Learner, true
+			}
+		}
+		m.commit(s, next)
+		return true
+	}
+	for _, r := range s.config.Members {
+		if r.Retired {
+			m.remove(s, r.ID)
+			return true
+		}
+	}
+	return false
+}
+
+func (m *model) promote(s *replicaSet) bool {
+	for i, learner := range s.config.Members {
+		if h := m.byID[learner.Node]; learner.Role != cluster.Learner || !h.up() || h.Leaving() || slices.Contains(s.empty, learner.ID) {
+			continue
+		}
+		old := slices.IndexFunc(s.config.Members, func(r cluster.Member) bool { return r.Role == cluster.Voter && r.Pool == learner.Pool })
+		if old < 0 && s.config.Voters(cluster.Incoming) == cluster.Copies {
+			old = slices.IndexFunc(s.config.Members, func(r cluster.Member) bool { return r.Role == cluster.Voter && r.ID == learner.Replaces })
+			if old < 0 {
+				continue
+			}
+		}
+		next := s.config.Next()
+		next.Members[i].Role, next.Members[i].Replaces = cluster.Incoming, 0
+		if old >= 0 {
+			next.Members[old].Role = cluster.Outgoing
+		}
+		m.commit(s, next)
+		return true
+	}
+	return false
+}
+
+// park demotes the doomed voters just before they would take the majority.
+func (m *model) park(s *replicaSet) {
+	lasting := s.config.Select(func(r *cluster.Member) bool { h := m.byID[r.Node]; return h.up() && !h.Doomed() })
+	if m.noParking || s.config.Quorum(lasting) || m.safe(s) == 0 {
+		return
+	}
+	m.wake(s)
+	if !slices.ContainsFunc(s.config.Members, func(r cluster.Member) bool {
+		h := m.byID[r.Node]
+		return r.Role == cluster.Voter && h.Doomed() && h.diesAt-m.now < parkBefore
+	}) {
+		return
+	}
+	next := s.config.Next()
+	for i := range next.Members {
+		if !lasting.Has(i) {
+			next.Members[i].Role = cluster.Learner
+		}
+	}
+	m.commit(s, next)
+}
+
+func (m *model) urgency(f *fetch) wire.Urgency {
+	u := wire.Urgency{Safe: m.safe(f.set)}
+	for _, r := range f.set.config.Members {
+		h := m.byID[r.Node]
+		if r.Role == cluster.Learner && !r.Retired && r.ID < f.replica && h.staying() {
+			u.Safe++
+		}
+		if h.up() && h.Doomed() && (u.Deadline == 0 || h.Deadline < u.Deadline) {
+			u.Deadline = h.Deadline
+		}
+	}
+	return u
+}
+
+// copy moves every running fetch on by a tick. Each link is shared evenly.
+func (m *model) copy() {
+	for _, h := range m.hosts {
+		h.sending = 0
+	}
+	for _, h := range m.hosts {
+		if h.up() {
+			m.schedule(h)
+		}
+	}
+	for _, h := range m.hosts {
+		if !h.up() {
+			continue
+		}
+		running := h.fetches[:min(len(h.fetches), fetchesAtOnce)]
+		budget := float64(h.LinkRate) * tick.Seconds()
+		for i, f := range running {
+			if f.source == nil || h.stalled {
+				continue
+			}
+			sent := min(f.left, budget/float64(len(running)-i), float64(f.source.LinkRate)*tick.Seconds()/float64(f.source.sending))
+			f.left, budget = f.left-sent, budget-sent
+		}
+		h.fetches = slices.DeleteFunc(h.fetches, func(f *fetch) bool { return f.left == 0 && m.land(h, f) })
+	}
+}
+
+func (m *model) schedule(h *host) {
+	if !m.firstCome && len(h.fetches) > fetchesAtOnce {
+		for _, f := range h.fetches {
+			f.urgency = m.urgency(f)
+		}
+		slices.SortStableFunc(h.fetches, func(a, b *fetch) int { return a.urgency.Compare(b.urgency) })
+	}
+	for _, f := range h.fetches[:min(len(h.fetches), fetchesAtOnce)] {
+		if f.source == nil || !f.source.up() {
+			f.source, f.left = nil, float64(f.set.bytes)
+			holders := m.holders(f.set)
+			for i, r := range f.set.config.Members {
+				if from := m.byID[r.Node]; holders.Has(i) && (f.source == nil || from.sending < f.source.sending) {
+					f.source = from
+				}
+			}
+		}
+		if f.source != nil {
+			f.source.sending++
+		}
+	}
+}
+
+func (m *model) land(h *host, f *fetch) bool {
+	s := f.set
+	s.empty = slices.DeleteFunc(s.empty, func(id cluster.ReplicaID) bool { return id == f.replica })
+	h.used += s.bytes
+	m.copied += s.bytes
+	if h.Capacity > 0 && h.used > h.Capacity {
+		m.tb.Fatalf("%s overfilled: %d bytes of %d", h.Pool, h.used, h.Capacity)
+	}
+	m.touch(s)
+	return true
+}

@@ -1,0 +1,121 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// Measurements of the model, taken from its own state and not the planner's.
+
+func (m *model) survivors() []*host {
+	return slices.DeleteFunc(slices.Clone(m.hosts), func(h *host) bool { return h.OnDemand || !h.staying() })
+}
+
+// bound returns the time that the survivors' links need for the lost replicas.
+func (m *model) bound() time.Duration {
+	var bytes, rate float64
+	for _, s := range m.sets {
+		bytes += float64(s.bytes) * float64(cluster.Copies-m.safe(s))
+	}
+	for _, h := range m.survivors() {
+		rate += float64(h.LinkRate)
+	}
+	return time.Duration(bytes / rate * float64(time.Second))
+}
+
+func (m *model) count(match func(*replicaSet) bool) (n int) {
+	for _, s := range m.sets {
+		if match(s) {
+			n++
+		}
+	}
+	return n
+}
+
+func (m *model) lost() int { return m.count(func(s *replicaSet) bool { return !m.quorate(s) }) }
+
+// crowded counts the data shards with a majority in one zone or one family.
+func (m *model) crowded() int {
+	return m.count(func(s *replicaSet) bool {
+		together := map[string]int{}
+		for _, r := range s.config.Members {
+			if r.Role&cluster.Incoming == 0 {
+				continue
+			}
+			together[string(m.byID[r.Node].Zone)]++
+			if len(m.layout.pools) > 6 { // two families cannot help it
+				together[m.byID[r.Node].Family]++
+			}
+		}
+		for _, n := range together {
+			if n > maxTogether {
+				return s.id != cluster.DirectoryShard
+			}
+		}
+		return false
+	})
+}
+
+// peak returns the highest of some machines' values over their mean.
+func peak(hosts []*host, value func(*host) float64) float64 {
+	var sum, most float64
+	for _, h := range hosts {
+		sum, most = sum+value(h), max(most, value(h))
+	}
+	return most * float64(len(hosts)) / sum
+}
+
+func used(h *host) float64 { return float64(h.used) }
+
+// poolSkew returns the most that a survivor holds over its pool's mean.
+func (m *model) poolSkew() (skew float64) {
+	for pool := range m.layout.pools {
+		if hosts := slices.DeleteFunc(m.pool(pool), func(h *host) bool { return !h.staying() }); len(hosts) > 0 {
+			skew = max(skew, peak(hosts, used))
+		}
+	}
+	return skew
+}
+
+func (m *model) led(value func(*replicaSet) float64) func(*host) float64 {
+	sums := map[*host]float64{}
+	for _, s := range m.sets {
+		sums[s.leader] += value(s)
+	}
+	return func(h *host) float64 { return sums[h] }
+}
+
+func (m *model) loadSkew() float64 {
+	return peak(m.survivors(), m.led(func(s *replicaSet) float64 { return s.load }))
+}
+
+func (m *model) leaders() func(*host) float64 { return m.led(func(*replicaSet) float64 { return 1 }) }
+
+func (m *model) onDemandShare() float64 {
+	var share, all float64
+	for _, h := range m.hosts {
+		if h.up() {
+			all += used(h)
+		}
+		if h.OnDemand {
+			share += used(h)
+		}
+	}
+	return share / all
+}
+
+// zipf spreads a total load over the shards, the nth hottest taking n^-exponent.
+func (m *model) zipf(total, exponent float64) {
+	var sum float64
+	for rank, i := range m.rnd.Perm(m.layout.shards) {
+		m.sets[i].load = math.Pow(float64(rank+1), -exponent)
+		sum += m.sets[i].load
+	}
+	for _, s := range m.sets {
+		s.load *= total / sum
+		m.touch(s)
+	}
+}

@@ -1,0 +1,182 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// askAgainAfter spaces requests for a full report.
+	askAgainAfter = 200 * time.Millisecond
+	// renumberAfter is how long reports must seem old before the planner concludes
+	// that the node has started counting again.
+	renumberAfter = wire.ReportInterval * 3 / 2
+
+	// A machine that refuses a copy is avoided for refusalRest, doubling each time.
+	refusalRest    = 500 * time.Millisecond
+	maxRefusalRest = 16 * time.Second
+	// After patientRefusals in a row, shards no longer wait for it.
+	patientRefusals = 3
+)
+
+// Observe takes in a node's report, and returns the answer if one is needed. The
+// planner keeps the report's configurations, which must not be changed.
+func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
+	m := p.machine(from)
+	if m.seq != 0 && r.Seq <= m.seq && p.now-m.heardAt < renumberAfter {
+		// A repeat or a late one, unless the count was last set by a late report from
+		// before a restart. Then this is news, which only a full report brings back.
+		m.synced = false
+		return nil
+	}
+	if !m.reported || r.Room > m.room || p.now-m.heardAt >= reportTimeout {
+		p.stir()
+	}
+	m.synced = r.Full || (m.synced && r.Seq == m.seq+1)
+	m.seq, m.heardAt, m.reported, m.room = r.Seq, p.now, true, r.Room
+	if m.synced {
+		m.currentAt = p.now
+	}
+
+	if r.Full || len(r.Resigned) > 0 {
+		p.resign(m, p.resigned(m, r))
+	}
+	for i := range r.Shards {
+		p.observeShard(m, &r.Shards[i])
+	}
+
+	var ack wire.ReportAck
+	if !m.synced && (m.askedAt == 0 || p.now-m.askedAt >= askAgainAfter) {
+		ack.WantFull, m.askedAt = true, p.now
+	}
+	for _, stray := range r.Strays {
+		if s := p.shard(stray.Shard); s != nil && s.config.Removed(stray.Replica) {
+			ack.Removed = append(ack.Removed, stray)
+		}
+	}
+	if !ack.WantFull && ack.Removed == nil {
+		return nil
+	}
+	return new(ack)
+}
+
+// resigned returns the shards that a report says its node does not lead.
+func (p *Planner) resigned(m *machine, r *wire.Report) *bitset.BitSet {
+	gone := &bitset.BitSet{}
+	if r.Full {
+		gone = m.leads.Clone()
+	}
+	for _, id := range r.Resigned {
+		if s := p.shard(id); s != nil {
+			gone.Set(s.index)
+			if s.leader == m {
+				s.resignedAt = p.now
+			}
+		}
+	}
+	for i := range r.Shards {
+		if s := p.shard(r.Shards[i].Shard); s != nil {
+			gone.Clear(s.index)
+		}
+	}
+	return gone
+}
+
+func (p *Planner) resign(m *machine, shards *bitset.BitSet) {
+	for i, ok := shards.NextSet(0); ok; i, ok = shards.NextSet(i + 1) {
+		if s := &p.shards[i]; s.leader == m {
+			p.update(s, func() { s.setLeader(nil) })
+		}
+	}
+}
+
+func (s *shard) setLeader(m *machine) {
+	if s.leader != nil {
+		s.leader.leads.Clear(s.index)
+	}
+	if s.leader = m; m != nil {
+		m.leads.Set(s.index)
+	}
+}
+
+func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
+	s := p.shard(r.Shard)
+	if s == nil || cmp.Or(cmp.Compare(r.Config.Version, s.config.Version), cmp.Compare(r.Term, s.term)) < 0 {
+		return
+	}
+	reconfigured := r.Config.Version != s.config.Version || !s.known()
+	if reconfigured && r.Config.Validate() != nil {
+		return
+	}
+	elected := r.Term != s.term || s.leader != from
+	rerouted := elected || (reconfigured && !slices.Equal(voters(&s.config), voters(&r.Config)))
+	p.update(s, func() {
+		if reconfigured {
+			p.reconfigure(s, &r.Config)
+		}
+		if reconfigured || elected {
+			s.order, s.ignored, s.retryAt = order{}, 0, 0
+		}
+		if elected {
+			s.setLeader(from)
+			s.ledSince = p.now
+		}
+		s.measured = r.Load
+		p.settleLoad(s)
+		s.term, s.service, s.bytes = r.Term, r.Service, max(r.Bytes, 0)
+		behind := s.config.Select(func(m *cluster.Member) bool { return slices.Contains(r.Behind, m.ID) })
+		if behind != s.behind || reconfigured {
+			s.behind, s.behindSince = behind, p.now
+		}
+	})
+	p.lagging.SetTo(s.index, s.behind != 0)
+	if rerouted {
+		p.routes.record(s, len(p.shards))
+	}
+	p.stir()
+}
+
+// reconfigure moves a shard to a later configuration, and notes which of its
+// destinations took their copies and which turned them down.
+func (p *Planner) reconfigure(s *shard, next *cluster.Config) {
+	if !s.known() {
+		p.known++
+	}
+	for i, m := range s.nodes {
+		m.holds.Clear(s.index)
+		old := &s.config.Members[i]
+		if old.Role != cluster.Learner || old.Retired {
+			continue
+		}
+		switch now := next.Member(old.ID); {
+		case now != nil && now.Role != cluster.Learner:
+			m.refusals = 0
+		case now == nil && (s.staying.Has(i) || p.hopeless(s, i)):
+			p.refused(m)
+		}
+	}
+	// One report may cover both the adding of a learner and its removal.
+	if o := s.order; o.action == wire.AddReplica && next.Removed(s.config.NextID) && next.On(o.to.ID) == nil {
+		p.refused(o.to)
+	}
+	s.config, s.nodes = *next, s.nodes[:0]
+	for i := range next.Members {
+		m := p.machine(next.Members[i].Node)
+		m.holds.Set(s.index)
+		s.nodes = append(s.nodes, m)
+	}
+}
+
+func (p *Planner) refused(m *machine) {
+	if p.now < m.avoidUntil {
+		return // the rest of a window that was sent before the first refusal
+	}
+	m.avoidUntil = p.now + min(refusalRest<<min(m.refusals, 8), maxRefusalRest)
+	m.refusals++
+}

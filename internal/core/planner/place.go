@@ -1,0 +1,147 @@
+package planner
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// setsPerMachine is about how many distinct replica sets a machine starts in.
+// Fewer make it rarer that chance failures meet in one shard; more give a lost
+// machine's replicas more sources.
+const setsPerMachine = 32
+
+// Placement is a shard's first configuration. Its first member leads it.
+type Placement struct {
+	Shard  cluster.ShardID
+	Config cluster.Config
+}
+
+// Place returns the first placement of a cell's shards on those of the founders
+// that are in it, whatever their order. It returns nil if they lack five pools.
+func Place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine) []Placement {
+	return place(spec, cell, founders, setsPerMachine)
+}
+
+// founder is a machine and what it has been dealt.
+type founder struct {
+	*cluster.Machine
+	site
+	replicas, leaders int
+}
+
+type dealer struct {
+	founders []*founder
+	rnd      *rand.Rand
+	// mean is the replicas that a spot machine has so far.
+	mean float64
+}
+
+func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, perMachine int) []Placement {
+	machines := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
+	slices.SortFunc(machines, func(a, b cluster.Machine) int { return cmp.Compare(a.ID, b.ID) })
+	d := dealer{rnd: rand.New(rand.NewPCG(uint64(spec.ID), uint64(cell)))}
+	var names labels
+	spot := 0
+	for i := range machines {
+		d.founders = append(d.founders, &founder{Machine: &machines[i], site: names.site(&machines[i])})
+		if !machines[i].OnDemand {
+			spot++
+		}
+	}
+
+	shards := spec.ShardsIn(cell)
+	placements := make([]Placement, 0, len(shards))
+	perSet := max(len(shards)*cluster.Copies/max(len(machines)*perMachine, 1), 1)
+	var set []*founder
+	for i, id := range shards {
+		if id == cluster.DirectoryShard {
+			placements = append(placements, Placement{id, cluster.NewConfig(id, directoryHosts(machines))})
+			continue
+		}
+		if i%perSet == 0 {
+			d.mean = float64((i+perSet)*cluster.Copies) / float64(max(spot, 1))
+			if set = d.deal(); set == nil {
+				return nil
+			}
+		}
+		slices.SortStableFunc(set, func(a, b *founder) int { return cmp.Compare(a.leaders, b.leaders) })
+		set[0].leaders++
+		var hosts [cluster.Copies]cluster.Machine
+		for j, f := range set {
+			f.replicas++
+			hosts[j] = *f.Machine
+		}
+		placements = append(placements, Placement{id, cluster.NewConfig(id, hosts[:])})
+	}
+	return placements
+}
+
+// deal draws a replica set, or returns nil if there are too few pools.
+func (d *dealer) deal() []*founder {
+	d.rnd.Shuffle(len(d.founders), func(i, j int) { d.founders[i], d.founders[j] = d.founders[j], d.founders[i] })
+	var set []*founder
+	// The second round draws each again in view of the other four, since an early
+	// choice can leave the last one no way to keep the spread.
+	for range 2 * cluster.Copies {
+		if len(set) == cluster.Copies {
+			set = set[1:]
+		}
+		f := d.draw(set)
+		if f == nil {
+			return nil
+		}
+		set = append(set, f)
+	}
+	return set
+}
+
+// draw returns the best machine to add to a set.
+func (d *dealer) draw(set []*founder) (best *founder) {
+	others := make(company, 0, cluster.Copies)
+	for _, f := range set {
+		others = append(others, f.site)
+	}
+	var bestCost [4]int
+	for _, f := range d.founders {
+		outdone := best != nil && bestCost[0]+bestCost[1] == 0 && f.replicas > best.replicas
+		if outdone || others.hasPool(f.pool) {
+			continue
+		}
+		_, family := others.sharing(f.site)
+		cost := [...]int{0, others.crowding(f.site), f.replicas, family}
+		switch {
+		case f.Leaving():
+			cost[0] = 3
+		case f.OnDemand:
+			cost[0] = 2
+		case float64(f.replicas) >= spreadCeiling*d.mean:
+			cost[0] = 1
+		}
+		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
+			best, bestCost = f, cost
+		}
+	}
+	return best
+}
+
+// directoryHosts picks the directory's first machines, the earlier among equals.
+func directoryHosts(machines []cluster.Machine) []cluster.Machine {
+	var names labels
+	var hosts []cluster.Machine
+	var others company
+	rest := slices.Clone(machines)
+	for len(hosts) < cluster.Copies && len(rest) > 0 {
+		best, bestCost := -1, 0
+		for i := range rest {
+			if cost := others.directoryCost(names.site(&rest[i])); best < 0 || cost < bestCost {
+				best, bestCost = i, cost
+			}
+		}
+		hosts, others = append(hosts, rest[best]), append(others, names.site(&rest[best]))
+		rest = slices.Delete(rest, best, best+1)
+	}
+	return hosts
+}

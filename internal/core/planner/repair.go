@@ -1,0 +1,188 @@
+package planner
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// scanBudget bounds the tickets looked at in one pass over the line.
+	scanBudget = 512
+	// retryEvery is how often the line is tried although nothing has changed.
+	retryEvery = 200 * time.Millisecond
+	// Repairs start with firstOrders in a Plan, and one more for every orderRamp.
+	// Filling every window at once would keep the cell's processors from requests.
+	firstOrders = 4
+	orderRamp   = 10 * time.Millisecond
+)
+
+// repairs is the line of shards that wait for an order, the most urgent first.
+type repairs struct {
+	line *btree.BTreeG[ticket]
+	// backlog is the weight of the copies that the line still needs.
+	backlog int64
+	// copies counts the repairs under way. There have been some without a break
+	// from since to lastAt.
+	copies        int
+	since, lastAt time.Duration
+	// hurried says that in that time the backlog has been too large to be choosy.
+	hurried bool
+	// stirred says that something has changed since the line was last tried.
+	stirred bool
+	retryAt time.Duration
+	// resume is where the last pass beyond the head of the line ended.
+	resume ticket
+	batch  []ticket
+	// lastTo is the last destination chosen, for a shard of lastKin.
+	lastTo  *machine
+	lastKin uint64
+	// firstCome turns triage off, to measure what it is worth.
+	firstCome bool
+}
+
+// ticket is a shard's place in the line.
+type ticket struct {
+	wire.Urgency
+	// kin breaks ties, so that kin stand together and the rest in no order.
+	kin    uint64
+	weight int64
+	shard  *shard
+}
+
+func (t ticket) before(u ticket) bool {
+	if c := t.Compare(u.Urgency); c != 0 {
+		return c < 0
+	}
+	if t.kin != u.kin {
+		return t.kin < u.kin
+	}
+	return t.shard.id < u.shard.id
+}
+
+// enlist puts a shard in the line, moves it, or takes it out.
+func (r *repairs) enlist(s *shard) {
+	var t ticket
+	if (s.short() || s.useless != 0 || s.unseat) && s.orderable() {
+		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: s.deadline}, kin: s.kin, shard: s}
+		t.weight = s.weight() * int64(s.vacancies+bits.OnesCount16(uint16(s.failing)))
+		switch {
+		case r.firstCome:
+			t.Urgency = wire.Urgency{Safe: cluster.Copies - 1}
+		case s.useless != 0 || s.unseat || s.id == cluster.DirectoryShard:
+			t.Safe = 0 // none of these takes a link's time
+		}
+	}
+	if t == s.ticket {
+		return
+	}
+	if s.ticket.shard != nil {
+		r.line.Delete(s.ticket)
+	}
+	if t.shard != nil {
+		r.line.Set(t)
+		r.stirred = true
+	}
+	r.backlog += t.weight - s.ticket.weight
+	s.ticket = t
+}
+
+// repair serves the head of the line. So that shards which are stuck there leave
+// no link idle, it then serves a stretch further back, a different one each time.
+func (p *Planner) repair() {
+	r := &p.repairs
+	if r.copies > 0 {
+		r.lastAt = p.now
+	} else {
+		r.since, r.hurried = p.now, false
+	}
+	if r.line.Len() == 0 || (!r.stirred && p.now < r.retryAt) {
+		return
+	}
+	r.stirred, r.retryAt = false, p.now+retryEvery
+	p.survey()
+	r.hurried = r.hurried || float64(r.backlog) > p.linkRate*spreadPatience.Seconds()
+	if headEnd, more := p.serve(ticket{Urgency: wire.Urgency{Safe: -1}}); more {
+		if r.resume.shard == nil || r.resume.before(headEnd) {
+			r.resume = headEnd
+		}
+		r.resume, _ = p.serve(r.resume)
+	}
+	r.stirred = r.stirred || len(p.out) > 0
+}
+
+// serve gives orders to a stretch of the line, and returns the ticket after it.
+func (p *Planner) serve(from ticket) (next ticket, more bool) {
+	r := &p.repairs
+	r.batch = r.batch[:0]
+	r.line.Ascend(from, func(t ticket) bool {
+		if len(r.batch) == scanBudget {
+			next = t
+			return false
+		}
+		r.batch = append(r.batch, t)
+		return true
+	})
+	gentle := firstOrders + int((p.now-r.since)/orderRamp)
+	for _, t := range r.batch {
+		if len(p.out) >= orderBudget || (len(p.out) >= gentle && t.Safe >= cluster.SavePools) {
+			return t, true
+		}
+		p.mend(t.shard)
+	}
+	return next, next.shard != nil
+}
+
+// mend gives a shard its next order, if it can have one now.
+func (p *Planner) mend(s *shard) {
+	if p.stale.Test(s.index) {
+		p.update(s, func() {})
+	}
+	switch {
+	case s.ticket.shard == nil || p.now < s.retryAt:
+	case s.useless != 0:
+		learner := bits.TrailingZeros16(uint16(s.useless))
+		p.send(s, order{action: wire.DropLearner, replica: s.config.Members[learner].ID})
+	case s.unseat:
+		if to := p.heir(s); to != nil {
+			p.send(s, order{action: wire.MoveLeader, to: to})
+		}
+	case len(s.nodes) < cluster.MaxMembers:
+		safe := min(s.ticket.Safe, cluster.Copies-1)
+		if to := p.destination(s, safe); to != nil {
+			p.repairs.lastTo, p.repairs.lastKin = to, s.kin
+			p.send(s, order{action: wire.AddReplica, to: to, replica: s.replacedBy(to), safe: safe})
+		}
+	}
+}
+
+// replacedBy returns the voter that a new learner on a machine should replace:
+// the one in its pool, else none if one is lacking, else the first to be lost.
+func (s *shard) replacedBy(to *machine) cluster.ReplicaID {
+	pool := cluster.MemberPool(s.id, &to.Machine.Machine)
+	worst := -1
+	for i, m := range s.nodes {
+		switch {
+		case !s.failing.Has(i):
+		case s.config.Members[i].Pool == pool:
+			return s.config.Members[i].ID
+		case worst < 0 || lostSooner(m, s.nodes[worst]):
+			worst = i
+		}
+	}
+	if s.vacancies > 0 {
+		return 0
+	}
+	return s.config.Members[worst].ID
+}
+
+func lostSooner(a, b *machine) bool {
+	if a.silent() != b.silent() {
+		return a.silent()
+	}
+	return wire.Urgency{Deadline: a.Deadline}.Compare(wire.Urgency{Deadline: b.Deadline}) < 0
+}

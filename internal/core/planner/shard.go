@@ -1,0 +1,135 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// replicaOverhead is added to a replica's bytes when weighing it, so that empty
+// shards are balanced by their number.
+const replicaOverhead = 32 << 10
+
+// shard is the latest report of a shard, and what the planner makes of it.
+type shard struct {
+	id    cluster.ShardID
+	index uint
+
+	// resignedAt is when its leader last said that it no longer leads.
+	resignedAt time.Duration
+
+	term   uint64
+	config cluster.Config
+	// nodes are the machines of config.Members.
+	nodes   []*machine
+	leader  *machine
+	service wire.Service
+	behind  cluster.MemberSet
+	// behindSince is when behind last changed.
+	behindSince time.Duration
+	bytes       int64
+	// load is the measured one, except that a new leader's figure may not lower it
+	// until that has had time to settle.
+	load, measured float64
+	// ledSince is when its leader last changed.
+	ledSince time.Duration
+
+	order order
+	// ignored counts the orders in a row that came to nothing.
+	ignored int
+	retryAt time.Duration
+
+	// invited says that it is among some machine's guests.
+	invited bool
+
+	needs
+	// ticket is its place in the line for repair, if ticket.shard is set.
+	ticket ticket
+	// routeVersion is its latest entry in the route log.
+	routeVersion uint64
+}
+
+// order is an unanswered order.
+type order struct {
+	action  wire.Action
+	to      *machine
+	replica cluster.ReplicaID
+	// safe is the urgency of the copy that an AddReplica starts.
+	safe int
+	at   time.Duration
+}
+
+func (s *shard) known() bool   { return len(s.nodes) > 0 }
+func (s *shard) ordered() bool { return s.order.action != 0 }
+func (s *shard) weight() int64 { return s.bytes + replicaOverhead }
+
+// short reports whether a shard needs another learner.
+func (s *shard) short() bool { return s.vacancies > 0 || s.failing != 0 }
+
+// orderable reports whether a shard's leader would act on an order.
+func (s *shard) orderable() bool {
+	return s.leader != nil && !s.leader.silent() && !s.ordered() && !s.config.Joint()
+}
+
+// votes reports whether a member is a voter, or is once a joint configuration ends.
+func (s *shard) votes(i int) bool { return s.config.Members[i].Role&cluster.Incoming != 0 }
+
+// company appends the sites of some members to c.
+func (s *shard) company(c company, members cluster.MemberSet) company {
+	for i, m := range s.nodes {
+		if members.Has(i) {
+			c = append(c, m.group.site)
+		}
+	}
+	return c
+}
+
+// update is the only way to change a shard: it keeps the machines' books and the
+// line for repair in step with it.
+func (p *Planner) update(s *shard, change func()) {
+	p.book(s, -1)
+	change()
+	p.assess(s)
+	p.book(s, +1)
+	p.stale.Clear(s.index)
+	p.repairs.enlist(s)
+}
+
+// book adds a shard to its machines' books, or with a sign of -1 takes it out.
+func (p *Planner) book(s *shard, sign int) {
+	bytes, weight := int64(sign)*s.bytes, int64(sign)*s.weight()
+	expect := func(m *machine, safe int) {
+		m.inbound[safe].copies += sign
+		m.inbound[safe].bytes += bytes
+		if safe < cluster.Copies {
+			p.repairs.copies += sign
+		} else {
+			p.balancer.copies += sign
+		}
+	}
+	adding := s.order.action == wire.AddReplica
+	for i, m := range s.nodes {
+		m.replicas += sign
+		m.bytes += bytes
+		if s.staying.Has(i) && (!adding || s.config.Members[i].ID != s.order.replica) {
+			m.weight += weight
+		}
+		if s.copying[i] != notCopying {
+			expect(m, int(s.copying[i]))
+		}
+	}
+	if m := s.order.to; adding {
+		m.bytes += bytes
+		m.weight += weight
+		expect(m, s.order.safe)
+	}
+	leader := s.leader
+	if s.order.action == wire.MoveLeader {
+		leader = s.order.to
+	}
+	if leader != nil {
+		leader.leaders += sign
+		leader.load += float64(sign) * s.load
+	}
+}

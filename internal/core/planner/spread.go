@@ -1,0 +1,90 @@
+package planner
+
+import "github.com/spotkv/spotkv/internal/base/cluster"
+
+const (
+	// maxTogether is how many of a shard's replicas may share a zone or a family
+	// without its loss taking the majority.
+	maxTogether = cluster.Copies / 2
+	// spreadCeiling is the most that a machine holds, against the cell's mean, for
+	// the sake of spread. Past that the fleet does not allow it.
+	spreadCeiling = 2.0
+)
+
+// label stands for the name of a pool, zone or family. Zero is no name.
+type label int32
+
+type labels map[string]label
+
+func (l *labels) of(name string) label {
+	if name == "" {
+		return 0
+	}
+	if *l == nil {
+		*l = labels{}
+	}
+	if (*l)[name] == 0 {
+		(*l)[name] = label(len(*l) + 1)
+	}
+	return (*l)[name]
+}
+
+// site is what a machine shares its fate with.
+type site struct {
+	pool, zone, family label
+	onDemand           bool
+}
+
+func (l *labels) site(m *cluster.Machine) site {
+	s := site{pool: l.of(string(m.Pool)), zone: l.of(string(m.Zone)), onDemand: m.OnDemand}
+	if !m.OnDemand { // a shortage in a family takes only its spot machines
+		s.family = l.of(m.Family)
+	}
+	return s
+}
+
+// company is the sites of a shard's other replicas.
+type company []site
+
+func (c company) hasPool(pool label) bool {
+	for i := range c {
+		if c[i].pool == pool {
+			return true
+		}
+	}
+	return false
+}
+
+// sharing counts the replicas in the zone and in the family of a site.
+func (c company) sharing(at site) (zone, family int) {
+	for i := range c {
+		if at.zone != 0 && c[i].zone == at.zone {
+			zone++
+		}
+		if at.family != 0 && c[i].family == at.family {
+			family++
+		}
+	}
+	return zone, family
+}
+
+// crowding is what one more replica at a site costs in spread: zero if neither
+// its zone nor its family is full. A zone counts for more than any family.
+func (c company) crowding(at site) int {
+	zone, family := c.sharing(at)
+	return cluster.Copies*max(zone+1-maxTogether, 0) + max(family+1-maxTogether, 0)
+}
+
+// directoryCost ranks a site for the directory, which wants on-demand machines,
+// and failing that distinct pools. Lower is better.
+func (c company) directoryCost(at site) int {
+	const samePool, spot = 100, 1000
+	cost := c.crowding(at)
+	if !at.onDemand {
+		cost += spot
+		if c.hasPool(at.pool) {
+			cost += samePool
+		}
+	}
+	return cost
+}

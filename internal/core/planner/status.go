@@ -1,0 +1,172 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	maxTroubles = 20
+	// successionTime is how long a report stands after its leader has resigned. A
+	// handover takes milliseconds, but the two leaders report separately.
+	successionTime = 250 * time.Millisecond
+)
+
+// state is what a shard can do, the worst first.
+type state int
+
+const (
+	unavailable state = iota
+	parked
+	degraded
+	healthy
+)
+
+func (s state) String() string {
+	return [...]string{"unavailable", "parked", "degraded", "healthy"}[s]
+}
+
+// finding is a shard's state and its caught-up voters on machines that are staying.
+type finding struct {
+	shard *shard
+	state state
+	safe  int
+}
+
+func (f finding) compare(g finding) int {
+	return cmp.Or(cmp.Compare(f.state, g.state), cmp.Compare(f.safe, g.safe), cmp.Compare(f.shard.id, g.shard.id))
+}
+
+// quorate reports whether a majority of a shard's voters answer.
+func (s *shard) quorate() bool {
+	var answering cluster.MemberSet
+	for i, m := range s.nodes {
+		if !m.silent() && m.cond != dead {
+			answering = answering.With(i)
+		}
+	}
+	return s.config.Quorum(answering)
+}
+
+func (p *Planner) examine(s *shard) finding {
+	f, outgoingFit := finding{shard: s}, true
+	for i, m := range s.nodes {
+		sound := m.cond == fit && !s.behind.Has(i)
+		if sound && s.votes(i) {
+			f.safe++
+		}
+		outgoingFit = outgoingFit && (sound || s.config.Members[i].Role != cluster.Outgoing)
+	}
+	switch {
+	case !p.vouched(s) || s.service == wire.ServesNothing:
+	case s.service == wire.ServesWrites && f.safe == cluster.Copies && outgoingFit && s.config.Voters(cluster.Outgoing) == cluster.Copies:
+		f.state = healthy
+	case !s.quorate(): // an idle leader may not have noticed
+	case s.service == wire.ServesReads:
+		f.state = parked
+	default:
+		f.state = degraded
+	}
+	return f
+}
+
+// vouched reports whether a shard's last report can still be believed.
+func (p *Planner) vouched(s *shard) bool {
+	m := s.leader
+	if m == nil {
+		return s.resignedAt != 0 && p.now-s.resignedAt < successionTime
+	}
+	return !m.silent() && m.cond != dead && m.currentAt != 0 && p.now-m.currentAt < reportTimeout
+}
+
+// Status returns the planner's view of its cell.
+func (p *Planner) Status() *wire.CellStatus {
+	status := &wire.CellStatus{Cell: p.cell, Planner: p.self, Copies: p.repairs.copies + p.balancer.copies}
+	counts := &status.Shards
+	byState := [...]*int{&counts.Unavailable, &counts.Parked, &counts.Degraded, &counts.Healthy}
+	var worst []finding
+	for i := range p.shards {
+		f := p.examine(&p.shards[i])
+		if f.shard.id == cluster.DirectoryShard {
+			status.Directory = f.state.String()
+		} else {
+			counts.Total++
+			counts.BySafeCopies[f.safe]++
+			*byState[f.state]++
+		}
+		if f.state != healthy && (len(worst) < maxTroubles || f.compare(worst[maxTroubles-1]) < 0) {
+			at, _ := slices.BinarySearchFunc(worst, f, finding.compare)
+			worst = slices.Insert(worst, at, f)
+			worst = worst[:min(len(worst), maxTroubles)]
+		}
+	}
+	p.survey()
+	for _, f := range worst {
+		status.Troubles = append(status.Troubles, wire.Trouble{
+			Shard: f.shard.id, State: f.state.String(), SafeCopies: f.safe, Nodes: voters(&f.shard.config), Why: p.why(f),
+		})
+	}
+	for _, m := range p.machines {
+		if m.listed {
+			status.Machines = append(status.Machines, wire.MachineStatus{
+				Machine: m.Machine.Machine, Silent: m.silent(),
+				Replicas: m.replicas, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.Copies).bytes, Load: max(m.load, 0),
+				Room: m.room, Incoming: m.queued(cluster.Copies).copies,
+			})
+		}
+	}
+	return status
+}
+
+// why says what keeps a shard from being healthy.
+func (p *Planner) why(f finding) string {
+	s := f.shard
+	switch {
+	case !s.known():
+		return "no leader has reported it to this planner"
+	case !s.quorate():
+		return "a majority of its voters do not answer: bring them back, or run spotkv recover"
+	case s.leader == nil:
+		return "it is electing a leader"
+	case !p.vouched(s):
+		return fmt.Sprintf("its leader, %s, is not reporting", s.leader.name())
+	case s.config.Joint():
+		return "it is swapping a voter"
+	case s.ignored > 1:
+		return fmt.Sprintf("its leader, %s, has ignored %d orders", s.leader.name(), s.ignored)
+	case s.short() && !s.ordered() && !p.placeable(s):
+		return "no machine in a pool that it lacks can take a replica: add machines or disk space"
+	}
+	for i, m := range s.nodes {
+		if s.copying[i] != notCopying {
+			return "it is being copied to " + m.name()
+		}
+	}
+	if s.short() {
+		return "it is waiting its turn for a copy"
+	}
+	for i, m := range s.nodes {
+		switch {
+		case s.votes(i) && m.cond != fit:
+			return fmt.Sprintf("its voter on %s is silent, ailing or leaving", m.name())
+		case s.votes(i) && s.behind.Has(i):
+			return fmt.Sprintf("its voter on %s is catching up", m.name())
+		}
+	}
+	return "its leader cannot save writes yet"
+}
+
+func (p *Planner) placeable(s *shard) bool {
+	if s.id == cluster.DirectoryShard {
+		to, _ := p.directoryDestination(s, s.staying)
+		return to != nil
+	}
+	return len(p.options(nil, s, nil)) > 0
+}
+
+func (m *machine) name() string { return cmp.Or(m.Name, m.ID.String()) }

@@ -1,0 +1,214 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// forty is the fleet of the wave scenarios: pool 0 is a quarter of it, and a link
+// needs 40 s for a machine's 500 replicas.
+var forty = layout{pools: []int{10, 4, 4, 4, 4, 4, 4, 3, 3}, onDemand: 5, shards: 4000, bytes: mb / 5, linkRate: 20 * mbit}
+
+// larkfield is one cell of the fleet in scenarios/larkfield.yaml.
+var larkfield = layout{pools: []int{32, 9, 9, 9, 9, 9, 9, 9, 9, 8, 8, 8}, onDemand: 4, shards: 12500, bytes: 40 * mb, linkRate: 1000 * mbit}
+
+// dozen is the smallest fleet that can lose a pool.
+var dozen = layout{pools: []int{2, 2, 2, 2, 2, 2}, onDemand: 5, shards: 256, bytes: mb, linkRate: 1000 * mbit}
+
+func (l layout) with(change func(*layout)) layout {
+	change(&l)
+	return l
+}
+
+// coarse is forty with a quarter of the replicas, to keep long runs short.
+var coarse = forty.with(func(l *layout) { l.shards, l.bytes = l.shards/4, l.bytes*4 })
+
+func atMost[T int | float64 | time.Duration](t *testing.T, what string, got, limit T) {
+	t.Helper()
+	t.Logf("%s: %v (limit %v)", what, got, limit)
+	if got > limit {
+		t.Errorf("%s is %v, over %v", what, got, limit)
+	}
+}
+
+// checkWhole checks what must hold once any event is over.
+func (m *model) checkWhole(t *testing.T) {
+	t.Helper()
+	m.run(2 * time.Second)
+	atMost(t, "lost majorities", m.lost(), 0)
+	if status := m.planner.Status(); status.Shards.Healthy != m.layout.shards || status.Directory != "healthy" {
+		t.Errorf("status %+v, directory %s: %+v", status.Shards, status.Directory, status.Troubles)
+	}
+}
+
+func TestPoolAtOnce(t *testing.T) {
+	for name, l := range map[string]layout{
+		"small replicas": forty,
+		"large replicas": coarse.with(func(l *layout) { l.bytes, l.linkRate = 200*mb, 1000*mbit }),
+		"fast links":     forty.with(func(l *layout) { l.bytes, l.linkRate = 4*mb, 1000*mbit }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, l)
+			m.reclaim(30*time.Second, m.pool(0)...)
+			bound := m.bound()
+			atMost(t, "time over the links' bound", float64(m.heal(10*bound))/float64(bound), 1.3)
+			atMost(t, "bytes over the pool's mean", m.poolSkew(), 1.15)
+			atMost(t, "share on demand", m.onDemandShare(), 0)
+			m.checkWhole(t)
+		})
+	}
+}
+
+func TestUnequalLinksAreAllKeptFull(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, forty)
+	for _, h := range m.pool(4, 5) {
+		h.LinkRate /= 4
+	}
+	m.reclaim(30*time.Second, m.pool(0)...)
+	bound := m.bound()
+	atMost(t, "time over the links' bound", float64(m.heal(10*bound))/float64(bound), 1.5)
+}
+
+func TestOneMachineIsReplacedByMany(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, forty)
+	h := m.pool(1)[0]
+	own := time.Duration(used(h) / float64(h.LinkRate) * float64(time.Second))
+	m.reclaim(30*time.Second, h)
+	atMost(t, "time to replace it", m.heal(own), own/15)
+	m.checkWhole(t)
+}
+
+func TestSlowWaveThenSecondPool(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, coarse)
+	for _, pool := range []int{0, 1} {
+		for i, h := range m.pool(pool) {
+			m.reclaim(30*time.Second, h)
+			before := map[*host]int64{}
+			for _, h := range m.pool(pool) {
+				before[h] = h.used
+			}
+			m.run(15 * time.Second)
+			for h, bytes := range before {
+				if i >= waveLosses && h.used > bytes {
+					t.Fatalf("a machine of a pool under a wave got %d more bytes", h.used-bytes)
+				}
+			}
+		}
+	}
+	m.heal(time.Minute)
+	atMost(t, "time parked", m.parkedTime, 0)
+	atMost(t, "bytes over the pool's mean", m.poolSkew(), 1.15)
+	m.checkWhole(t)
+}
+
+func TestPoolAndOneMoreSilently(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, forty)
+	m.reclaim(0, append(m.pool(0), m.pool(4)[0])...)
+	bound := m.bound()
+	m.run(deadAfter)
+	atMost(t, "shards still down to three", m.count(func(s *replicaSet) bool { return m.safe(s) <= 3 }), 0)
+	atMost(t, "time after the verdict", m.heal(10*bound), bound*3/2)
+	m.checkWhole(t)
+}
+
+// threePools takes three pools of one zone and two families, and returns the model
+// after the deadline.
+func threePools(tb testing.TB, l layout, triage, parking bool) *model {
+	m := newModel(tb, l)
+	m.firstCome, m.planner.repairs.firstCome, m.noParking = !triage, !triage, !parking
+	m.reclaim(30*time.Second, m.pool(0, 4, 5)...)
+	m.run(31 * time.Second)
+	return m
+}
+
+func TestThreePoolsAtOnce(t *testing.T) {
+	t.Parallel()
+	if threePools(t, coarse, false, false).lost() == 0 {
+		t.Error("first come, first served lost no majority, so the wave is too mild to test triage")
+	}
+	atMost(t, "lost with triage alone", threePools(t, coarse, true, false).lost(), 0)
+
+	m := threePools(t, coarse.with(func(l *layout) { l.bytes *= 10 }), true, true)
+	if m.planner.Status().Shards.Parked == 0 {
+		t.Error("no shard is parked, so the wave is too mild to test parking")
+	}
+	m.heal(20 * time.Minute)
+	m.checkWhole(t)
+	atMost(t, "shards with a leftover learner", m.count(func(s *replicaSet) bool { return len(s.config.Members) > 5 }), 0)
+}
+
+func TestDrought(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, coarse.with(func(l *layout) { l.fill = 0.6 }))
+	m.zipf(5000, 0.5)
+	m.reclaim(30*time.Second, m.pool(0)...)
+	m.heal(time.Minute)
+	for range 8 {
+		atMost(t, "bytes over the pool's mean", m.poolSkew(), 1.15)
+		m.run(time.Minute)
+		atMost(t, "load over the mean", m.loadSkew(), 1.5)
+	}
+	young := m.join(0, 10)
+	m.run(probation - time.Second)
+	for _, h := range young {
+		if h.used == 0 || m.leaders()(h) > 0 {
+			t.Errorf("a young machine holds %d bytes and leads %v shards", h.used, m.leaders()(h))
+		}
+	}
+	m.settle(20 * time.Minute)
+	atMost(t, "bytes over the pool's mean", m.poolSkew(), 1.15)
+	atMost(t, "bytes over the cell's mean", peak(m.survivors(), used), 1.2)
+	atMost(t, "load over the mean", m.loadSkew(), 1.5)
+	atMost(t, "crowded shards", m.crowded(), 0)
+	m.checkWhole(t)
+}
+
+func TestFullDisksSpillToOnDemandAndBack(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, coarse.with(func(l *layout) { l.fill = 0.92 }))
+	m.reclaim(30*time.Second, m.pool(0)...)
+	m.heal(2 * time.Minute)
+	if m.onDemandShare() == 0 {
+		t.Error("nothing spilt, so the disks are too large to test it")
+	}
+	m.join(0, 12)
+	m.settle(20 * time.Minute)
+	atMost(t, "share on demand", m.onDemandShare(), 0)
+	m.checkWhole(t)
+}
+
+func TestTakeoverMidWave(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, forty)
+	m.reclaim(30*time.Second, m.pool(0)...)
+	bound := m.bound()
+	m.run(bound / 2)
+	m.takeOver()
+	atMost(t, "time over the links' bound", float64(bound/2+m.heal(10*bound))/float64(bound), 1.3)
+	atMost(t, "share on demand", m.onDemandShare(), 0)
+	m.checkWhole(t)
+}
+
+func TestOnlyUrgentRepairsStartAllAtOnce(t *testing.T) {
+	t.Parallel()
+	firstOrdered := func(pools ...int) int {
+		m := newModel(t, coarse)
+		clear(m.orders[:])
+		m.reclaim(30*time.Second, m.pool(pools...)...)
+		for m.orders[wire.AddReplica] == 0 {
+			m.step()
+		}
+		return m.orders[wire.AddReplica]
+	}
+	atMost(t, "first orders for fifth copies", firstOrdered(0), firstOrders)
+	if n := firstOrdered(0, 4, 5); n < 10*firstOrders {
+		t.Errorf("only %d first orders for shards that would lose their majority", n)
+	}
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// account is what a leader last had to say of its shard, kept to notice changes.
+type account struct {
+	version uint64
+	service wire.Service
+	behind  cluster.MemberSet
+	bytes   int64
+	load    float64
+
+	requests int
+	measured float64 // requests a second, smoothed
+}
+
+func (l *leader) service() wire.Service {
+	able := l.members((*follower).able)
+	switch c := l.config(); {
+	case !c.Quorum(able) || l.saved < l.first:
+		return wire.ServesNothing
+	case c.Saves(able):
+		return wire.ServesWrites
+	case l.saved >= l.lastWrite:
+		return wire.ServesReads
+	}
+	return wire.ServesNothing
+}
+
+// accountable reports whether a leader knows enough to report. A new one gives
+// its slower followers a moment, or it would call them behind after every election.
+func (l *leader) accountable() bool {
+	return l.account.version != 0 || l.ready() && (l.r.now()-l.since >= lazyInterval || l.members(func(f *follower) bool { return f.able() && f.match < l.first }) == 0)
+}
+
+func (l *leader) updateAccount() {
+	if !l.accountable() {
+		return
+	}
+	a := &l.account
+	version, service := l.config().Version, l.service()
+	behind := l.members(func(f *follower) bool { return !l.caughtUp(f) })
+	if version != a.version || service != a.service || behind != a.behind {
+		a.version, a.service, a.behind = version, service, behind
+		l.r.host.noteChange(l.r)
+	}
+}
+
+// measure notes the size and load, and has them reported if they have changed much.
+func (l *leader) measure(elapsed time.Duration) {
+	a := &l.account
+	a.measured += (float64(a.requests)/elapsed.Seconds() - a.measured) / 2
+	a.requests = 0
+	bytes := l.r.state.Ledger.Bytes
+	if math.Abs(a.measured-a.load) > 2+a.load/4 || math.Abs(float64(bytes-a.bytes)) > 1024+float64(a.bytes)/20 {
+		l.r.host.noteChange(l.r)
+	}
+}
+
+func (l *leader) report() wire.ShardReport {
+	l.updateAccount()
+	a := &l.account
+	a.bytes, a.load = l.r.state.Ledger.Bytes, a.measured
+	report := wire.ShardReport{Shard: l.r.shard, Term: l.term, Config: *l.config(), Service: a.service, Bytes: a.bytes, Load: a.load}
+	for i := range l.followers {
+		if a.behind.Has(i) {
+			report.Behind = append(report.Behind, l.followers[i].id)
+		}
+	}
+	return report
+}
+
+func (h *Host) noteChange(r *Replica) { h.unreported[r.shard] = struct{}{} }
+
+// HasNews reports whether Report would list any shard.
+func (h *Host) HasNews() bool { return len(h.unreported) > 0 }
+
+// Report fills in the shards that have changed since the last report, or all if it is full.
+func (h *Host) Report(report *wire.Report) {
+	if report.Full {
+		for _, r := range h.ordered {
+			if r.leader != nil {
+				h.noteChange(r)
+			}
+		}
+	}
+	shards := make([]cluster.ShardID, 0, len(h.unreported))
+	for shard := range h.unreported {
+		shards = append(shards, shard)
+	}
+	slices.Sort(shards)
+	for _, shard := range shards {
+		if r := h.Replica(shard); r == nil || r.leader == nil {
+			report.Resigned = append(report.Resigned, shard)
+		} else if r.leader.accountable() {
+			report.Shards = append(report.Shards, r.leader.report())
+		}
+	}
+	clear(h.unreported)
+}
+
+// Strays lists the replicas that have long been without a leader.
+func (h *Host) Strays() []wire.Stray {
+	var strays []wire.Stray
+	for _, r := range h.awake {
+		if r.raft != nil && r.election.lead == 0 && h.now-r.election.since > strayAfter {
+			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID()})
+		}
+	}
+	return strays
+}
+
+// Used returns the bytes in all replicas.
+func (h *Host) Used() int64 {
+	used := int64(0)
+	for _, r := range h.ordered {
+		used += r.state.Ledger.Bytes
+	}
+	return used
+}

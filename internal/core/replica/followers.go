@@ -1,0 +1,281 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/roster"
+)
+
+const (
+	// behindAfter is how long a follower may owe an answer and still count as caught up.
+	behindAfter = time.Second
+	// maxLag is how many entries it may trail by and still count as caught up.
+	maxLag = 1000
+)
+
+// follower is a leader's record of one member.
+type follower struct {
+	id   cluster.ReplicaID
+	peer *roster.Peer // nil if its machine is unknown
+	// match is how far its log is durable and the same as the leader's. Told is
+	// the commit index that it has been sent.
+	match, told uint64
+	// confirmed is the last round of reads that it has confirmed.
+	confirmed uint64
+	trial     trial
+	// unverified means that it has not answered since its machine was out of touch.
+	unverified bool
+	// owing is since when it has been due to answer, or zero.
+	owing, nudged time.Duration
+
+	// copyFrom is not zero while it needs a copy, no older than that index.
+	copyFrom uint64
+	// keepFrom, if set, is older: an earlier leader may have ordered a copy that is still on its way.
+	keepFrom uint64
+	ordered  time.Duration
+	// missing means that its node has no replica, and refused that it wants none.
+	missing, refused bool
+}
+
+// present reports whether there is a replica that may answer.
+func (f *follower) present() bool { return !f.peer.Silent() && !f.missing }
+
+// able reports whether it could acknowledge a new entry.
+func (f *follower) able() bool { return f.present() && f.copyFrom == 0 && !f.trial.pending() }
+
+func (l *leader) caughtUp(f *follower) bool {
+	return f.able() && f.trial.doubt == 0 && !f.unverified && f.match >= l.first && f.match+maxLag >= l.last &&
+		(f.owing == 0 || l.r.now()-f.owing < behindAfter)
+}
+
+func (l *leader) follower(id cluster.ReplicaID) *follower {
+	for i := range l.followers {
+		if l.followers[i].id == id {
+			return &l.followers[i]
+		}
+	}
+	return nil
+}
+
+func (l *leader) members(keep func(*follower) bool) cluster.MemberSet {
+	var set cluster.MemberSet
+	for i := range l.followers {
+		if keep(&l.followers[i]) {
+			set = set.With(i)
+		}
+	}
+	return set
+}
+
+// onConfig lines the followers up with a newly applied configuration.
+func (l *leader) onConfig(old *cluster.Config) {
+	followers := make([]follower, len(l.config().Members))
+	for i, m := range l.config().Members {
+		if f := l.follower(m.ID); f != nil {
+			followers[i] = *f
+			continue
+		}
+		followers[i] = follower{id: m.ID, peer: l.r.host.Roster.Get(m.Node)}
+		if old.Member(m.ID) == nil {
+			followers[i].missing, followers[i].copyFrom = true, l.r.Applied()+1
+		}
+	}
+	l.followers, l.asked = followers, nil
+	if old.Joint() && !slices.ContainsFunc(l.config().Members, func(m cluster.Member) bool { return m.Retired }) {
+		// Members learn that the joint state is over only from a later entry, which
+		// is usually the one that removes the retired. Until then they cannot elect a
+		// leader without the old majority.
+		l.wantBarrier = true
+	}
+	l.reconsider()
+}
+
+func (l *leader) onPeerChange(m *cluster.Member, outOfTouch bool) {
+	f := l.follower(m.ID)
+	f.peer = l.r.host.Roster.Get(m.Node)
+	f.unverified = f.unverified || (outOfTouch && m.ID != l.r.ID())
+	l.asked = nil
+	l.reconsider()
+}
+
+func (l *leader) verifyFollowers() {
+	for i := range l.followers {
+		if f := &l.followers[i]; f.id != l.r.ID() && !f.peer.Silent() {
+			l.send(f, wire.Heartbeat, 0)
+		}
+	}
+}
+
+// send sends a follower a message that also tells it the commit index.
+func (l *leader) send(f *follower, kind wire.ShardKind, index uint64) {
+	commit := min(f.match, l.r.state.Hard.Commit)
+	if kind != wire.Admit && kind != wire.TimeoutNow {
+		f.told = max(f.told, commit)
+	}
+	l.r.send(&wire.ShardMessage{Kind: kind, To: f.id, Term: l.term, Commit: commit, Index: index})
+}
+
+// worthSending drops the appends that only announce a commit, which would
+// double the messages for each write. The next append or a lazy tick tells it.
+func (l *leader) worthSending(m *wire.ShardMessage) bool {
+	f := l.follower(m.To)
+	if f == nil || !f.present() || (len(m.Entries) == 0 && !l.urgent) {
+		return false
+	}
+	f.told = max(f.told, min(m.Commit, m.Index+uint64(len(m.Entries))))
+	return true
+}
+
+func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
+	f := l.follower(m.From)
+	switch {
+	case f == nil:
+		return
+	case m.Kind == wire.Missing:
+		f.missing, f.refused = true, m.Reject
+		l.needCopy(f)
+		return
+	case m.Kind == wire.AskLeader:
+		l.noteDoubt(f, m.Doubt)
+		l.ping(f)
+		return
+	case m.Term != l.term:
+		return
+	}
+	counts := l.noteDoubt(f, m.Doubt)
+	if f.unverified || f.missing {
+		f.unverified, f.missing, f.refused = false, false, false
+		l.reconsider()
+	}
+	switch m.Kind {
+	case wire.AppendReply:
+		l.onAppendReply(f, m, counts)
+	case wire.HeartbeatReply:
+		l.urgent = true
+		l.r.step(toRaft(m))
+	case wire.ConfirmReply:
+		if counts {
+			l.onConfirmed(f, m.Index)
+		}
+	case wire.OfferReply:
+		l.onOfferReply(f, counts && !m.Reject)
+	default:
+	}
+}
+
+func (l *leader) onAppendReply(f *follower, m *wire.ShardMessage, counts bool) {
+	if m.Index > l.last {
+		return
+	}
+	if m.Reject {
+		if m.Index > f.match {
+			l.urgent = true
+			l.r.step(toRaft(m))
+		} else if !counts {
+			l.needCopy(f) // it has lost entries, and Raft never goes back before them
+		}
+		return
+	}
+	if f.copyFrom != 0 && m.Index >= max(l.r.log.prevIndex, f.match) {
+		f.copyFrom = 0
+		l.reconsider()
+	}
+	if counts {
+		l.acknowledge(f, m.Index)
+		return
+	}
+	// Raft may hear of entries that are committed already or are from an earlier
+	// term. That commits nothing, and keeps the entries flowing.
+	f.trial.claimed = max(f.trial.claimed, m.Index)
+	l.acknowledge(f, min(m.Index, max(l.r.state.Hard.Commit, l.first-1)))
+	l.admit()
+}
+
+// acknowledge counts a follower's log as durable up to an index.
+func (l *leader) acknowledge(f *follower, index uint64) {
+	if index > f.match {
+		if f.match < l.first || l.parking != 0 || (f.owing != 0 && l.r.now()-f.owing >= behindAfter) {
+			l.reconsider()
+		}
+		f.match, f.owing = index, 0
+	}
+	l.r.step(toRaft(&wire.ShardMessage{Kind: wire.AppendReply, From: f.id, To: l.r.ID(), Term: l.term, Index: index}))
+	l.answerSaved()
+}
+
+// tickFollowers chases the followers that owe an answer, and reports whether any does.
+func (l *leader) tickFollowers() (busy bool) {
+	now := l.r.now()
+	for i := range l.followers {
+		f := &l.followers[i]
+		if f.peer.Silent() {
+			continue
+		}
+		if f.match >= l.last && f.trial.doubt == 0 && !f.unverified && f.copyFrom == 0 {
+			f.owing = 0
+			if l.r.host.lazyTick && f.id != l.r.ID() && f.told < l.r.state.Hard.Commit {
+				l.send(f, wire.Committed, 0)
+			}
+			continue
+		}
+		busy = true
+		if f.owing == 0 {
+			f.owing = now
+		}
+		if f.id != l.r.ID() && now-max(f.owing, f.nudged) >= l.r.patience()*2/3+min((now-f.owing)/8, time.Second) {
+			f.nudged = now
+			l.nudge(f)
+		}
+	}
+	return busy
+}
+
+// ping sends a heartbeat, whose answer has Raft resend what was lost. A follower
+// that needed a copy is asked instead whether its log now meets the leader's.
+func (l *leader) ping(f *follower) {
+	if f.copyFrom == 0 {
+		l.send(f, wire.Heartbeat, 0)
+		return
+	}
+	index := max(l.r.log.prevIndex, f.match)
+	term, _ := l.r.log.term(index)
+	l.r.send(&wire.ShardMessage{Kind: wire.Append, To: f.id, Term: l.term, Index: index, LogTerm: term})
+}
+
+func (l *leader) nudge(f *follower) {
+	l.ping(f)
+	if f.copyFrom != 0 {
+		return
+	}
+	l.r.host.Roster.Check(f.peer.ID)
+	l.r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(f.id) && p.Next <= l.r.log.prevIndex {
+			l.needCopy(f)
+		}
+	})
+}
+
+// wantedFrom returns the indexes after which the log is still needed, by the
+// followers that lag and by those that are getting a copy.
+func (l *leader) wantedFrom() (lagging, copying uint64) {
+	lagging, copying = l.last, l.last
+	for i := range l.followers {
+		switch f := &l.followers[i]; {
+		case f.copyFrom != 0 && f.copyFrom < l.r.log.prevIndex:
+			f.copyFrom, f.keepFrom = l.r.Applied(), 0 // the log was cut after all, so it needs a newer copy
+			copying = min(copying, f.copyFrom)
+		case f.copyFrom != 0 && !f.peer.Silent():
+			copying = min(copying, cmp.Or(f.keepFrom, f.copyFrom))
+		case f.match >= l.r.log.prevIndex || !f.peer.Silent():
+			lagging = min(lagging, f.match)
+		}
+	}
+	return lagging, copying
+}

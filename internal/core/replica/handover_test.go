@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/roster"
+)
+
+func TestHandoversUseOnlySpareTime(t *testing.T) {
+	const now, replicas = cluster.Millis(1_000_000), 500
+	for _, c := range []struct {
+		deadline    cluster.Millis
+		least, most time.Duration
+	}{
+		{0, 0, 0},
+		{now.Add(-time.Second), 0, 0},
+		{now.Add(parkAhead), 0, 0},
+		{now.Add(6 * time.Second), time.Second, 1500 * time.Millisecond},
+		{now.Add(30 * time.Second), time.Second, 3 * time.Second},
+		{now.Add(time.Hour), time.Second, 3 * time.Second},
+	} {
+		h := NewHost(Env{Roster: roster.New(cluster.Machine{ID: 1, Deadline: c.deadline}, nil, nil, 0)}, 0)
+		h.time, h.ordered = now, make([]*Replica, replicas)
+		if all := h.handoverGap() * replicas / cluster.Copies; all < c.least || all > c.most {
+			t.Errorf("with the deadline at %v, handing over takes %v", c.deadline.Sub(now), all)
+		}
+	}
+}

@@ -1,0 +1,243 @@
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/roster"
+)
+
+const (
+	// tickInterval is the grain of timeouts while any replica is awake.
+	tickInterval = 5 * time.Millisecond
+	// lazyInterval is the grain of work that gains from being done for all shards at once.
+	lazyInterval = 100 * time.Millisecond
+	// slowInterval is the grain of upkeep, which goes on while all are asleep.
+	slowInterval = 2 * time.Second
+)
+
+// Env is what a node lends its replicas.
+type Env struct {
+	Spec            cluster.Spec
+	Roster          *roster.Roster
+	Out             *wire.Outbox
+	Disk            disk.Disk
+	Evaluator       eval.Evaluator
+	Rand            *rand.Rand
+	Log             *slog.Logger
+	CheckpointBytes int
+}
+
+// Host holds all of a node's replicas.
+type Host struct {
+	Env
+	now  time.Duration
+	time cluster.Millis
+	// start is when a lifetime that is set now begins.
+	start cluster.Millis
+
+	replicas  map[cluster.ShardID]*Replica
+	ordered   []*Replica // by their rows' keys
+	journal   journal
+	throttle  throttle
+	handovers handovers
+	// rebuilt remembers recoveries, so that a repeated order does nothing.
+	rebuilt map[cluster.ShardID]cluster.ReplicaID
+
+	touched, awake []*Replica
+	unreported     map[cluster.ShardID]struct{}
+	// waitingBytes counts the requests that wait, unsavedBytes the rows that they
+	// have written, and cachedBytes the replicas' caches.
+	waitingBytes, unsavedBytes, cachedBytes int
+
+	nextTick, nextLazy, nextSlow, nextSweep time.Duration
+	// lazyTick is true during a lazy tick, and alert while some replica wants the others too.
+	lazyTick, alert           bool
+	sweepAt, auditAt, evictAt int
+
+	call    eval.Call
+	buffers [][]byte
+}
+
+// NewHost returns a host with no replicas.
+func NewHost(env Env, now time.Duration) *Host {
+	h := &Host{Env: env, now: now, replicas: map[cluster.ShardID]*Replica{}, unreported: map[cluster.ShardID]struct{}{}}
+	h.rebuilt = map[cluster.ShardID]cluster.ReplicaID{}
+	h.journal = journal{host: h, open: 1}
+	return h
+}
+
+// Advance sets the time: this node's own, and the cluster's.
+func (h *Host) Advance(now time.Duration, agreed, start cluster.Millis) {
+	h.now, h.time, h.start = now, agreed, start
+}
+
+// Replicas returns the running replicas in the order of their rows.
+func (h *Host) Replicas() []*Replica {
+	return slices.DeleteFunc(slices.Clone(h.ordered), func(r *Replica) bool { return r.raft == nil })
+}
+
+// Empty reports whether the node holds no replica.
+func (h *Host) Empty() bool { return len(h.ordered) == 0 }
+
+// Starting reports whether a shard's replica is waiting for its state to be durable.
+func (h *Host) Starting(shard cluster.ShardID) bool {
+	return h.replicas[shard] != nil && h.Replica(shard) == nil
+}
+
+// Replica returns a shard's running replica, or nil.
+func (h *Host) Replica(shard cluster.ShardID) *Replica {
+	if r := h.replicas[shard]; r != nil && r.raft != nil {
+		return r
+	}
+	return nil
+}
+
+func (h *Host) self() *roster.Peer { return h.Roster.Self() }
+
+func (h *Host) position(shard cluster.ShardID) int {
+	// Adding one wraps the directory round to the front, where its rows are.
+	at, _ := slices.BinarySearchFunc(h.ordered, shard+1, func(r *Replica, s cluster.ShardID) int { return cmp.Compare(r.shard+1, s) })
+	return at
+}
+
+// put adds a replica that has not started, in the place of any other of its shard.
+func (h *Host) put(r *Replica) {
+	h.remove(r.shard)
+	h.replicas[r.shard] = r
+	h.ordered = slices.Insert(h.ordered, h.position(r.shard), r)
+}
+
+func (h *Host) remove(shard cluster.ShardID) {
+	if r := h.replicas[shard]; r != nil {
+		r.close()
+		delete(h.replicas, shard)
+		at := h.position(shard)
+		h.ordered = slices.Delete(h.ordered, at, at+1)
+	}
+}
+
+// Receive takes a message from a replica on another node.
+func (h *Host) Receive(from cluster.NodeID, m *wire.ShardMessage) {
+	r := h.replicas[m.Shard]
+	answer := wire.ShardMessage{Shard: m.Shard, From: m.To, To: m.From}
+	switch {
+	case r != nil && r.raft == nil:
+		return // it is about to start
+	case r != nil && r.state.Config.Removed(m.From) && m.Kind != wire.Removed && m.Kind != wire.Missing:
+		answer.Kind = wire.Removed
+	case r != nil && r.ID() == m.To:
+		r.receive(from, m)
+		return
+	case m.Kind == wire.Append || m.Kind == wire.Heartbeat:
+		answer.Kind = wire.Missing
+	default:
+		return
+	}
+	h.send(from, &answer)
+}
+
+func (h *Host) send(to cluster.NodeID, m *wire.ShardMessage) {
+	h.Out.Shard(h.Roster.Contact(to), m)
+}
+
+// OnPeerChange tells the replicas that have a member on a machine of its news.
+func (h *Host) OnPeerChange(c roster.Change) {
+	for _, r := range h.Replicas() {
+		if m := r.state.Config.On(c.Node); m != nil && r.raft != nil {
+			r.onPeerChange(m, c.Restarted, c.Returned)
+		}
+	}
+}
+
+// AuditAll has every replica check its place, after others took this node for dead.
+func (h *Host) AuditAll() {
+	for _, r := range h.Replicas() {
+		r.audit()
+	}
+}
+
+// Flush ends a step. It returns when to call it next.
+func (h *Host) Flush() time.Duration {
+	h.tick()
+	h.releaseWrites()
+	for len(h.touched) > 0 {
+		for i := 0; i < len(h.touched); i++ {
+			r := h.touched[i]
+			r.flush()
+			r.touched = false
+			if l := r.leader; l != nil && l.flushDue() {
+				r.touch()
+			}
+		}
+		h.touched = dropFront(h.touched, len(h.touched))
+		h.resumeHandovers()
+	}
+	h.journal.flush()
+	wake := min(h.nextSlow, h.nextSweep)
+	if h.alert || len(h.throttle.waiting) > 0 {
+		wake = min(wake, h.nextTick)
+	} else if len(h.awake) > 0 {
+		wake = min(wake, h.nextLazy)
+	}
+	return wake
+}
+
+func (h *Host) tick() {
+	if h.now >= h.nextTick {
+		h.nextTick = h.now.Truncate(tickInterval) + tickInterval
+		if h.lazyTick = h.now >= h.nextLazy; h.lazyTick {
+			h.nextLazy = h.now.Truncate(lazyInterval) + lazyInterval
+		}
+		h.tickAwake()
+	}
+	if h.now >= h.nextSweep {
+		h.tickSweep()
+	}
+	if h.now >= h.nextSlow {
+		h.nextSlow = h.now.Truncate(slowInterval) + slowInterval
+		h.upkeep()
+	}
+}
+
+func (h *Host) tickAwake() {
+	kept, alert := 0, false
+	for i := 0; i < len(h.awake); i++ { // a tick may wake more
+		r := h.awake[i]
+		if h.lazyTick || !r.dozing {
+			if r.touched {
+				r.drain()
+			}
+			r.awake = r.raft != nil && r.tick()
+		}
+		if r.awake {
+			h.awake[kept], kept, alert = r, kept+1, alert || !r.dozing
+		}
+	}
+	clear(h.awake[kept:])
+	h.awake, h.alert = h.awake[:kept], alert
+}
+
+// upkeep measures the shards that this node leads, and audits one replica.
+func (h *Host) upkeep() {
+	for _, r := range h.ordered {
+		if r.leader != nil {
+			r.leader.measure(slowInterval)
+			if r.leader.account.behind != 0 || r.leader.nearDeadline() {
+				r.leader.reconsider()
+			}
+		}
+	}
+	if h.auditAt++; len(h.ordered) > 0 {
+		if r := h.ordered[h.auditAt%len(h.ordered)]; r.raft != nil {
+			r.audit()
+		}
+	}
+}

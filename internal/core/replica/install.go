@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A replica comes into being in four ways: from disk, at the cluster's founding,
+// from a copy, or by recovery. Each starts in doubt, so an id that comes back by
+// accident can do no harm, and a deleted replica needs no tombstone.
+
+func (h *Host) newReplica(shard cluster.ShardID, s State) *Replica {
+	r := &Replica{host: h, shard: shard, span: h.Spec.Span(shard), state: s, stored: s.Applied}
+	r.log = raftLog{prevIndex: s.Applied, prevTerm: s.AppliedTerm}
+	r.cache.host, r.frozen.Base, r.recent.Base = h, &r.cache, &r.frozen
+	r.doubt = h.draw(s.Life&blankBit != 0)
+	return r
+}
+
+// draw returns a new life or doubt, which is never zero.
+func (h *Host) draw(blank bool) uint64 {
+	return (h.Rand.Uint64()|2)&^blankBit | codec.Flag(blank)
+}
+
+// conceive adds a replica that starts after the next checkpoint.
+func (h *Host) conceive(r *Replica) {
+	r.changed = true
+	h.put(r)
+	h.journal.unborn = append(h.journal.unborn, r)
+}
+
+func (h *Host) startIfCurrent(r *Replica) {
+	if h.replicas[r.shard] == r {
+		r.start()
+	}
+}
+
+// Open starts the replicas that a disk holds.
+func (h *Host) Open(contents disk.Contents) error {
+	records := map[cluster.ShardID][]disk.LogRecord{}
+	for _, rec := range contents.Log {
+		records[rec.Shard] = append(records[rec.Shard], rec)
+		h.journal.bytes += entryBytes(rec.Entries)
+	}
+	for _, shard := range slices.Sorted(maps.Keys(contents.States)) {
+		s, err := DecodeState(contents.States[shard])
+		if err != nil || !h.Spec.Has(shard) {
+			return fmt.Errorf("state of shard %d: %w", shard, errors.Join(err, codec.ErrMalformed))
+		}
+		log, gap := replay(&s, records[shard])
+		damaged := gap || contents.LogDamaged
+		if damaged {
+			s.Life = h.draw(true)
+		}
+		r := h.newReplica(shard, s)
+		r.log, r.changed = log, len(records[shard]) > 0
+		if damaged {
+			h.conceive(r)
+		} else {
+			h.put(r)
+			r.start()
+		}
+	}
+	return nil
+}
+
+// Found creates this node's replica of a new shard, if it has one.
+func (h *Host) Found(shard cluster.ShardID, config cluster.Config) {
+	if m := config.On(h.self().ID); m != nil {
+		s := firstState(m.ID, config)
+		s.Life = h.draw(false)
+		h.conceive(h.newReplica(shard, s))
+	}
+}
+
+// Drop deletes a replica that its shard has removed.
+func (h *Host) Drop(shard cluster.ShardID, id cluster.ReplicaID) {
+	if r := h.Replica(shard); r != nil && r.ID() == id {
+		h.remove(shard)
+		var done func()
+		if h.Empty() { // the node may be about to stop, so the last drop is not put off
+			done = func() { h.Log.Info("dropped the last replica") }
+		}
+		h.Disk.Drop(shard, r.span, done)
+	}
+}
+
+// Image is a fixed view of a replica, for sending to another node.
+type Image struct {
+	State []byte
+	Span  rows.Span
+	Rows  disk.Snapshot
+}
+
+type layeredSnapshot struct {
+	rows.Overlay
+	base disk.Snapshot
+}
+
+func (s *layeredSnapshot) Close() error { return s.base.Close() }
+
+// Image returns a shard as applied here, if that is at least as far as an index.
+// Applied entries are committed, so any replica will do, even one in doubt.
+func (h *Host) Image(shard cluster.ShardID, minIndex uint64) (Image, error) {
+	r := h.Replica(shard)
+	if r == nil || r.Applied() < minIndex {
+		return Image{}, fmt.Errorf("no copy of shard %d as of entry %d here", shard, minIndex)
+	}
+	base := h.Disk.Snapshot(r.span)
+	layers := rows.Overlay{Top: r.recent.Top.Clone(), Base: &rows.Overlay{Top: r.frozen.Top, Base: base}}
+	return Image{codec.Marshal(&r.state), r.span, &layeredSnapshot{layers, base}}, nil
+}
+
+// Wants reports whether a copy of a shard would be of use to the member named in an order.
+func (h *Host) Wants(order *wire.Fetch) bool {
+	r := h.replicas[order.Shard]
+	if r == nil {
+		return h.Spec.Has(order.Shard)
+	}
+	// A node holds one member at a time, so a higher id means that this one was removed.
+	return r.raft != nil && (r.ID() < order.Replica || (r.ID() == order.Replica && r.leader == nil && r.Applied() < order.MinIndex))
+}
+
+// Install makes a copy this node's replica. On an error the caller keeps the rows.
+func (h *Host) Install(order *wire.Fetch, state []byte, staged disk.Staged) error {
+	s, err := DecodeState(state)
+	if err != nil {
+		return err
+	}
+	if m := s.Config.Member(order.Replica); m == nil || m.Node != h.self().ID || !h.Wants(order) {
+		return errors.New("the copy is no longer wanted")
+	}
+	s.Replica, s.Life = order.Replica, h.draw(true)
+	s.Hard = disk.HardState{Term: s.Hard.Term, Commit: s.Applied}
+	old := h.Replica(order.Shard)
+	if old != nil {
+		old.drain()
+	}
+	inherits := old != nil && old.raft != nil && old.ID() == order.Replica
+	if inherits {
+		// Its log may go on past the copy, with entries that it has acknowledged.
+		if s.Applied <= old.Applied() || old.log.has(s.Applied, s.AppliedTerm) {
+			return errors.New("the replica already has all that the copy does")
+		}
+		s.Life, s.Hard = h.draw(old.state.Life&blankBit != 0), laterHardState(s.Hard, old.state.Hard)
+	}
+	r := h.newReplica(order.Shard, s)
+	if inherits && old.doubt == 0 {
+		r.doubt = 0 // it has forgotten nothing
+	}
+	h.put(r)
+	h.Disk.Install(r.shard, r.span, codec.Marshal(&r.state), staged, func() { h.startIfCurrent(r) })
+	return nil
+}

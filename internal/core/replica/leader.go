@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// stuckAfter is how long a leader that commits nothing clings to office.
+const stuckAfter = 3 * time.Second
+
+// leader is what a replica holds for one term in office.
+type leader struct {
+	r    *Replica
+	term uint64
+	// first and last are the indexes of its first and latest entries.
+	first, last uint64
+	// cold means that it was elected with doubtful votes.
+	cold bool
+	// followers has the configuration's members in order, this one included.
+	followers []follower
+	// progressed is when it last applied an entry or had none to wait for.
+	progressed time.Duration
+	since      time.Duration
+
+	writes
+	reads
+	handover handover
+	sweep    sweep
+	account  account
+
+	// configIndex is the entry of its latest configuration change.
+	configIndex uint64
+	// parking is when it stopped taking writes in order to park, or zero.
+	parking time.Duration
+
+	wantBarrier, wantReview bool
+	// urgent lets this step's appends out even if they carry only a commit index.
+	urgent bool
+}
+
+// lead starts a term in office. Raft has just appended its first entry.
+func (r *Replica) lead(term uint64) {
+	last := r.log.last()
+	l := &leader{r: r, term: term, first: last, last: last, cold: r.election.ballot.cold, progressed: r.now(), since: r.now()}
+	l.lastWrite, l.configIndex = last, last
+	r.leader = l
+	l.onConfig(&r.state.Config)
+	l.noteDoubt(l.follower(r.ID()), r.doubt)
+}
+
+// resign ends the term. Requests that it has not acted on wait for the next leader.
+func (l *leader) resign() {
+	l.r.leader = nil
+	l.r.cache.clear()
+	l.endHandover()
+	l.abandonWaiters(len(l.waiters))
+	for i := range l.unconfirmed {
+		l.r.host.release(&l.unconfirmed[i].request)
+		l.r.hold(&l.unconfirmed[i].request)
+	}
+	l.r.host.noteChange(l.r)
+}
+
+// stepDown gives up office with no successor. Raft does so when two checks in a
+// row find no follower active.
+func (l *leader) stepDown(why string) {
+	l.r.host.Log.Debug("stepping down", "shard", l.r.shard, "why", why)
+	for range 2 {
+		l.r.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+	l.r.drain()
+}
+
+func (l *leader) config() *cluster.Config { return &l.r.state.Config }
+
+// ready reports whether it has applied everything from earlier terms.
+func (l *leader) ready() bool { return l.r.Applied() >= l.first }
+
+// reconsider has the membership and the report looked at again in this step.
+func (l *leader) reconsider() {
+	l.wantReview = true
+	l.r.touch()
+	l.r.wake()
+}
+
+// flush proposes what the step gathered, and starts its round of reads.
+func (l *leader) flush() {
+	if l.batchDue() {
+		l.proposeBatch()
+	}
+	if l.wantBarrier && !l.handover.pausing() {
+		l.proposeBarrier()
+	}
+	l.startRound()
+	if l.wantReview {
+		l.wantReview = false
+		l.review()
+	}
+	l.passLead()
+}
+
+func (l *leader) flushDue() bool {
+	return l.batchDue() || (l.wantBarrier && !l.handover.pausing()) || l.roundDue() || l.wantReview
+}
+
+// onApplied acts on newly applied entries.
+func (l *leader) onApplied(bytes int) {
+	l.progressed = l.r.now()
+	l.unapplied = max(0, l.unapplied-bytes)
+	l.admit()
+	if !l.ready() {
+		return
+	}
+	if l.tip == nil {
+		l.tip = new(l.r.state.Ledger.clone())
+		l.reconsider()
+		l.r.retryHeld()
+	}
+	l.retireProposed()
+	l.answerSaved()
+	if l.parking != 0 || l.r.Applied() == l.configIndex {
+		l.reconsider()
+	}
+}
+
+// tick handles timeouts. It reports whether the leader waits for answers, or else
+// needs only the lazy ticks.
+func (l *leader) tick() (waiting, watching bool) {
+	now := l.r.now()
+	if l.r.Applied() == l.last {
+		l.progressed = now
+	}
+	if !l.config().Quorum(l.members((*follower).present)) {
+		l.stepDown("no quorum answers")
+		return true, true
+	}
+	if now-l.progressed > max(stuckAfter, 4*l.r.patience()) && !l.awaitsCopy() {
+		l.stepDown("nothing commits")
+		return true, true
+	}
+	busy := l.tickFollowers()
+	l.admit()
+	l.tickReads()
+	l.tickHandover()
+	l.expireWaiters()
+	if l.r.host.lazyTick {
+		l.wantReview = true
+		l.r.touch()
+	}
+	// Staying awake up to a lazy tick gives every change a last review.
+	watching = busy || !l.r.host.lazyTick || l.unsettled() || !l.accountable() || l.r.Applied() < l.last || len(l.waiters) > 0
+	return l.handover.stage != 0 || len(l.unconfirmed) > 0 || (l.r.Applied() < l.last && busy), watching
+}
+
+func (l *leader) String() string {
+	s := fmt.Sprintf(" LEADER first %d last %d saved %d waiters %d reads %d parking %v handover %+v",
+		l.first, l.last, l.saved, len(l.waiters), len(l.unconfirmed), l.parking, l.handover)
+	for i := range l.followers {
+		f := &l.followers[i]
+		s += fmt.Sprintf(" [%d match %d silent %t unverified %t missing %t copy %d trial %+v]", f.id, f.match, f.peer.Silent(), f.unverified, f.missing, f.copyFrom, f.trial)
+	}
+	return s
+}

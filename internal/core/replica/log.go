@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// entryOverhead is about what an entry takes in memory beyond its data.
+const entryOverhead = 160
+
+// raftLog is the part of a shard's log that is still wanted. It is all in
+// memory: the log on disk is read only at start.
+type raftLog struct {
+	// prevIndex and prevTerm are those of the entry before the first.
+	prevIndex, prevTerm uint64
+	entries             []*raftpb.Entry
+	bytes               int
+}
+
+func entryBytes(entries []*raftpb.Entry) int {
+	size := 0
+	for _, e := range entries {
+		size += entryOverhead + len(e.Data)
+	}
+	return size
+}
+
+func (l *raftLog) last() uint64 { return l.prevIndex + uint64(len(l.entries)) }
+
+func (l *raftLog) term(index uint64) (term uint64, ok bool) {
+	switch {
+	case index < l.prevIndex || index > l.last():
+		return 0, false
+	case index == l.prevIndex:
+		return l.prevTerm, true
+	}
+	return l.entries[index-l.prevIndex-1].GetTerm(), true
+}
+
+func (l *raftLog) lastTerm() uint64 {
+	term, _ := l.term(l.last())
+	return term
+}
+
+func (l *raftLog) has(index, term uint64) bool {
+	found, ok := l.term(index)
+	return ok && found == term
+}
+
+// after returns the entries after an index that the log holds.
+func (l *raftLog) after(index uint64) []*raftpb.Entry { return l.entries[index-l.prevIndex:] }
+
+// append adds entries, replacing any from their first index on.
+func (l *raftLog) append(entries []*raftpb.Entry) {
+	if keep := entries[0].GetIndex() - l.prevIndex - 1; keep < uint64(len(l.entries)) {
+		l.bytes -= entryBytes(l.entries[keep:])
+		l.entries = slices.Clip(l.entries[:keep]) // queued messages may share the old tail
+	}
+	l.entries = append(l.entries, entries...)
+	l.bytes += entryBytes(entries)
+}
+
+// trim forgets the entries up to an index.
+func (l *raftLog) trim(index uint64) {
+	if index > l.prevIndex {
+		term, _ := l.term(index)
+		kept := append([]*raftpb.Entry(nil), l.after(index)...)
+		*l = raftLog{index, term, kept, entryBytes(kept)}
+	}
+}
+
+// replay rebuilds a replica's log from its records on disk, and brings the
+// state's hard state and life up to date. It reports whether records are missing.
+func replay(s *State, records []disk.LogRecord) (l raftLog, gap bool) {
+	l = raftLog{prevIndex: s.Applied, prevTerm: s.AppliedTerm}
+	for _, rec := range records {
+		if rec.Life|blankBit != s.Life|blankBit {
+			continue
+		}
+		s.Life &= rec.Life
+		s.Hard = laterHardState(s.Hard, rec.Hard)
+		if len(rec.Entries) == 0 {
+			continue
+		}
+		if prev := rec.Entries[0].GetIndex() - 1; !l.has(prev, rec.PrevTerm) {
+			l = raftLog{prevIndex: prev, prevTerm: rec.PrevTerm}
+		}
+		l.append(rec.Entries)
+	}
+	if !l.has(s.Applied, s.AppliedTerm) {
+		gap = l.prevIndex > s.Applied
+		l = raftLog{prevIndex: s.Applied, prevTerm: s.AppliedTerm}
+		s.Hard.Commit = s.Applied
+	}
+	gap = gap || s.Hard.Commit > l.last()
+	s.Hard.Commit = max(s.Applied, min(s.Hard.Commit, l.last()))
+	return l, gap
+}
+
+// raftStorage shows a replica to the Raft library.
+type raftStorage struct{ r *Replica }
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	h := s.r.state.Hard
+	return &raftpb.HardState{Term: &h.Term, Vote: new(uint64(h.Vote)), Commit: &h.Commit}, confState(&s.r.state.Config), nil
+}
+
+func (s raftStorage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= s.r.log.prevIndex {
+		return nil, raft.ErrCompacted
+	}
+	entries := s.r.log.after(lo - 1)[:min(hi-lo, wire.MaxEntries)]
+	size := uint64(0)
+	for i, e := range entries {
+		if size += uint64(len(e.Data)) + 16; size > maxSize && i > 0 {
+			return entries[:i:i], nil
+		}
+	}
+	return slices.Clip(entries), nil
+}
+
+func (s raftStorage) Term(index uint64) (uint64, error) {
+	term, ok := s.r.log.term(index)
+	switch {
+	case ok:
+		return term, nil
+	case index < s.r.log.prevIndex:
+		return 0, raft.ErrCompacted
+	}
+	return 0, raft.ErrUnavailable
+}
+
+func (s raftStorage) LastIndex() (uint64, error)  { return s.r.log.last(), nil }
+func (s raftStorage) FirstIndex() (uint64, error) { return s.r.log.prevIndex + 1, nil }
+
+// Snapshot never has one: a member that needs a copy fetches it from any replica.
+func (raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/roster"
+)
+
+const (
+	// parkAhead is how long before a deadline its machine is written off. Parking
+	// takes milliseconds, but a cloud's deadline is only approximate.
+	parkAhead = 3 * time.Second
+	// sealWait is how long parking waits for the writes in flight to be saved.
+	sealWait = 500 * time.Millisecond
+)
+
+// takenWithin reports whether a machine's deadline is at most so far away.
+func (h *Host) takenWithin(p *roster.Peer, d time.Duration) bool {
+	return p != nil && p.Doomed() && p.Deadline.Sub(h.time) <= d
+}
+
+// park is the last resort before deadlines that would leave fewer than three
+// voters: those that will remain become the only ones, and so keep a majority.
+func park(c *cluster.Config, conditions []condition) {
+	remaining, dependable, threatened := 0, false, false
+	for i, m := range c.Members {
+		if its := conditions[i]; m.Role&cluster.Incoming != 0 && its.able {
+			if its.expiring {
+				threatened = true
+			} else {
+				remaining, dependable = remaining+1, dependable || its.caughtUp
+			}
+		}
+	}
+	if !threatened || !dependable || remaining >= cluster.SavePools {
+		return
+	}
+	for i := range c.Members {
+		if m := &c.Members[i]; m.Role == cluster.Voter && (conditions[i].expiring || !conditions[i].caughtUp) {
+			m.Role = cluster.Outgoing
+		}
+	}
+}
+
+// prepareToPark stops writes, and reports whether those in flight are done with.
+// The shard will depend on each of its few voters, also on the way back from
+// parking, so each must first show with a fresh entry that it is alive.
+func (l *leader) prepareToPark(next *cluster.Config) bool {
+	if l.parking == 0 {
+		l.parking = l.r.now()
+		l.proposeEmpty()
+	}
+	staying := next.Select(func(m *cluster.Member) bool { return m.Role&cluster.Incoming != 0 })
+	if staying&^l.members(func(f *follower) bool { return f.match >= l.last }) != 0 {
+		return false
+	}
+	next.Sealed = next.Sealed || (next.Parked() && l.r.Applied() == l.last && l.saved >= l.lastWrite)
+	return next.Sealed || l.config().Parked() || l.r.now()-l.parking >= sealWait
+}

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// A member is written as its pool, its role (Voter, Learner, In, Out), and marks:
+// ! expiring, ~ leaving, x dead, . still copying, r retired. The first one leads,
+// and learners replace the last voter.
+func parseMembers(text string) (c cluster.Config, conditions []condition) {
+	roles := map[byte]cluster.Role{'V': cluster.Voter, 'L': cluster.Learner, 'I': cluster.Incoming, 'O': cluster.Outgoing}
+	var lastVoter cluster.ReplicaID
+	for i, word := range strings.Fields(text) {
+		has := func(marks string) bool { return strings.ContainsAny(word[2:], marks) }
+		m := cluster.Member{ID: cluster.ReplicaID(i + 1), Node: cluster.NodeID(i + 1), Pool: cluster.PoolID(word[:1]), Role: roles[word[1]], Retired: has("r")}
+		if m.Role == cluster.Learner {
+			m.Replaces = lastVoter
+		} else {
+			lastVoter = m.ID
+		}
+		c.Members, c.NextID = append(c.Members, m), m.ID+1
+		conditions = append(conditions, condition{able: !has("x."), caughtUp: !has("x."), leaving: has("!~x"), expiring: has("!")})
+	}
+	return c, conditions
+}
+
+func TestNextConfig(t *testing.T) {
+	for _, c := range []struct{ story, from, to string }{
+		{"a healthy shard rests", "aV bV cV dV eV", ""},
+		{"a dead voter is not demoted", "aV bV cV dV eVx", ""},
+		{"a learner waits for its copy", "aV bV cV dV eV~ fL.", ""},
+		{"a learner is swapped in", "aV bV cV dV eV~ fL", "aV bV cV dV eOr fI"},
+		{"it takes the place of its own pool's voter", "aV bV cV dV eV~ bL", "aV bOr cV dV eV bI"},
+		{"a doomed learner is not", "aV bV cV dV eV~ fL~", ""},
+		{"the joint state is left", "aV bV cV dV eOr fI", "aV bV cV dV eLr fV"},
+		{"but not by a leader that would be removed", "aOr bV cV dV eV fI", ""},
+		{"the retired are removed", "aV bV cV dV fV eLr", "aV bV cV dV fV"},
+		{"three that remain need no parking", "aV bV cV dV! eV!", ""},
+		{"two that remain park", "aV bV cV! dV! eV!", "aV bV cO dO eO"},
+		{"the dead are demoted with the doomed", "aV bV cVx dV! eV!", "aV bV cO dO eO"},
+		{"a shard with no survivor never parks", "aV! bV! cV! dV! eV!", ""},
+		{"nor one that has lost its majority", "aV bV! cVx dVx eVx", ""},
+		{"a copy just in time avoids parking", "aV bV cV! dV! eV! fL", "aV bV cV dV eOr fI"},
+		{"machines that outlive their notice vote again", "aV bV cL dL eL!", "aV bV cI dI eL"},
+	} {
+		from, conditions := parseMembers(c.from)
+		got, ok := nextConfig(&from, 1, conditions)
+		want, _ := parseMembers(c.to)
+		same := ok == (c.to != "") && (!ok || len(got.Members) == len(want.Members))
+		for i := 0; same && i < len(want.Members); i++ {
+			g, w := got.Members[i], want.Members[i]
+			same = g.Pool == w.Pool && g.Role == w.Role && g.Retired == w.Retired
+		}
+		if !same {
+			t.Errorf("%s: got %+v, %t", c.story, got.Members, ok)
+		}
+		if err := checkSuccessor(&from, &got); ok && err != nil {
+			t.Errorf("%s: %v", c.story, err)
+		}
+	}
+}
+
+func TestApplyRefusesUnsafeSteps(t *testing.T) {
+	for _, c := range [][2]string{
+		{"aV bV cV dV eV fL", "aV bV cV dV eL fV"},
+		{"aV bV cV dV eV aL", "aV bV cV dV eO aI"},
+		{"aV bV cV dV eV fL", "aV bV cV dV eV fI"},
+		{"aV bV cV dV eO fI", "aV bV cV dV eV fL"},
+	} {
+		from, _ := parseMembers(c[0])
+		to, _ := parseMembers(c[1])
+		if to.Version++; checkSuccessor(&from, &to) == nil {
+			t.Errorf("%q may follow %q", c[1], c[0])
+		}
+	}
+}

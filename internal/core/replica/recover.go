@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// recoveryLeap puts a rebuilt shard's term, version and ids beyond any that the
+// lost machines may have reached.
+const recoveryLeap = 1 << 20
+
+// Facts returns what an operator's recovery needs to know of the replica.
+func (r *Replica) Facts() wire.ReplicaFacts {
+	facts := wire.ReplicaFacts{
+		Shard: r.shard, Replica: r.ID(), Term: r.Term(), LastTerm: r.log.lastTerm(), LastIndex: r.log.last(), Config: r.state.Config,
+		Doubtful: r.doubt != 0, Damaged: r.doubt&blankBit != 0, HasLeader: r.leader != nil && r.leader.ready(),
+	}
+	for _, e := range r.log.after(r.Applied()) {
+		if isConfig(e) {
+			if later, err := decodeConfig(e); err == nil {
+				facts.Later = append(facts.Later, later)
+			}
+		}
+	}
+	return facts
+}
+
+// ErrRebuilding means that a rebuild has begun and is not durable yet.
+var ErrRebuilding = errors.New("the shard is being rebuilt")
+
+// Rebuild makes this node the only voter of a shard, with its whole log taken as
+// committed. The shard serves nothing until three pools hold it again. It returns
+// ErrRebuilding until a repeat of the order finds the work done.
+func (h *Host) Rebuild(order *wire.Rebuild) error {
+	shard, id := order.Replica.Shard, order.NextID+recoveryLeap
+	old := h.replicas[shard]
+	switch {
+	case !h.Spec.Has(shard):
+		return errors.New("no such shard")
+	case old != nil && old.raft == nil:
+		return ErrRebuilding
+	case h.rebuilt[shard] == id:
+		return nil
+	case (old == nil) != (order.Replica.Replica == 0),
+		old != nil && (old.ID() != order.Replica.Replica || old.log.last() != order.Replica.LastIndex || old.log.lastTerm() != order.Replica.LastTerm):
+		return errors.New("the replica has changed since it was inspected")
+	}
+	self := cluster.Member{ID: id, Node: h.self().ID, Pool: cluster.MemberPool(shard, &h.self().Machine), Role: cluster.Voter}
+	s := firstState(id, cluster.Config{Version: order.Version + recoveryLeap, Members: []cluster.Member{self}, NextID: id + 1})
+	if old != nil {
+		old.close()
+		for _, e := range old.log.after(old.Applied()) {
+			if !isConfig(e) {
+				old.applyNormal(e)
+			}
+		}
+		s.Ledger, s.Applied, s.AppliedTerm = old.state.Ledger, old.log.last(), old.log.lastTerm()
+	}
+	s.Life, s.Hard = h.draw(false), disk.HardState{Term: order.Term + recoveryLeap, Commit: s.Applied}
+	r := h.newReplica(shard, s)
+	if old != nil {
+		r.recent.Top = old.recent.Top
+	}
+	r.doubt, h.rebuilt[shard] = 0, id // the operator has vouched for it
+	h.conceive(r)
+	return ErrRebuilding
+}

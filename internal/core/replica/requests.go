@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// holdFor is how long a request waits for a leader before it is refused. A
+	// held request is served or redirected the moment there is one.
+	holdFor = 200 * time.Millisecond
+	// requestOverhead is about what a waiting request takes beyond its body.
+	requestOverhead = 256
+	// leastRoom lets the largest writes through however little memory a node has.
+	leastRoom = 8 << 20
+)
+
+// request is one attempt by a gateway.
+type request struct {
+	wire.Request
+	from    cluster.NodeID
+	arrived time.Duration
+	// written is the size of a write's rows, once it is evaluated.
+	written int
+}
+
+// room bounds the rows that a node's leaders have written and not saved, which
+// four more nodes hold several times over. Twice that bounds the requests that wait.
+func (h *Host) room() int { return max(h.CheckpointBytes, leastRoom) }
+
+// retain and release count a request while it waits.
+func (h *Host) retain(q *request) {
+	h.waitingBytes += requestOverhead + len(q.Body)
+	h.unsavedBytes += q.written
+}
+
+func (h *Host) release(q *request) {
+	h.waitingBytes -= requestOverhead + len(q.Body)
+	h.unsavedBytes -= q.written
+}
+
+// Serve takes a gateway's request.
+func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
+	q := request{Request: *w, from: from, arrived: h.now}
+	if q.Suspect != 0 {
+		h.Roster.Check(q.Suspect)
+	}
+	switch r := h.Replica(q.Shard); {
+	case r == nil:
+		h.reply(&q, wire.Reply{Status: wire.NotLeader})
+	case h.waitingBytes > 2*h.room():
+		r.refuse(&q, wire.Busy)
+	case r.leader == nil && q.Suspect != 0 && q.Suspect == r.liveLeader():
+		r.questionLeader()
+		r.hold(&q)
+	case !q.Write || r.leader == nil || h.admitWrite(&q):
+		r.dispatch(&q)
+	}
+}
+
+func (r *Replica) dispatch(q *request) {
+	switch l := r.leader; {
+	case l == nil && r.liveLeader() != 0:
+		if q.Attempt > 2 {
+			r.questionLeader() // the gateway may have been sent away by that very leader
+		}
+		r.refuse(q, wire.NotLeader)
+	case l == nil || l.tip == nil:
+		r.hold(q)
+	case q.Write:
+		l.write(q)
+	default:
+		l.read(q)
+	}
+}
+
+func (r *Replica) hold(q *request) {
+	r.host.retain(q)
+	r.held = append(r.held, *q)
+	r.wake()
+}
+
+// retryHeld dispatches the held requests again, after what held them has changed.
+func (r *Replica) retryHeld() {
+	held := r.held
+	r.held = nil
+	for i := range held {
+		r.host.release(&held[i])
+		r.dispatch(&held[i])
+	}
+}
+
+func (r *Replica) expireHeld() {
+	status := wire.NotLeader
+	if r.leader != nil {
+		status = wire.Unsafe
+	}
+	for len(r.held) > 0 && r.now()-r.held[0].arrived >= holdFor {
+		r.host.release(&r.held[0])
+		r.refuse(&r.held[0], status)
+		r.held = dropFront(r.held, 1)
+	}
+}
+
+// refuse answers with a status and no body.
+func (r *Replica) refuse(q *request, status wire.Status) {
+	reply := wire.Reply{Status: status, Term: r.Term()}
+	if leader := r.liveLeader(); leader != r.host.self().ID {
+		reply.Leader = leader
+	}
+	r.host.reply(q, reply)
+}
+
+func (h *Host) reply(q *request, reply wire.Reply) {
+	reply.Seq, reply.Attempt = q.Seq, q.Attempt
+	h.Out.Reply(cluster.Contact{ID: q.from}, &reply)
+}

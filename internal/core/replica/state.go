@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/disk"
+)
+
+// stateFormat is the version of State and of the log entries that follow it.
+const stateFormat = 1
+
+// blankBit is set in a Life, and in a doubt, while the replica is known to lack
+// something that it may once have promised: it was made from a copy, or lost
+// part of its log. Log records written after its admission have the bit clear.
+const blankBit = 1
+
+// State is all of a replica but its rows and log, as of one log position. It is
+// stored with each checkpoint, and heads each copy.
+type State struct {
+	Format  int
+	Life    uint64
+	Replica cluster.ReplicaID
+	Hard    disk.HardState
+
+	Applied, AppliedTerm uint64
+	Config               cluster.Config
+	Ledger               ledger
+}
+
+// DecodeState parses a stored or copied state.
+func DecodeState(b []byte) (State, error) {
+	var s State
+	if err := codec.Unmarshal(b, &s); err != nil {
+		return State{}, err
+	}
+	if s.Format != stateFormat {
+		return State{}, fmt.Errorf("replica format %d, but this build reads %d: run the release that wrote it", s.Format, stateFormat)
+	}
+	if s.Applied == 0 || s.AppliedTerm == 0 {
+		return State{}, fmt.Errorf("replica at no log position: %w", codec.ErrMalformed)
+	}
+	return s, s.Config.Validate()
+}
+
+// firstState returns a shard before any write.
+func firstState(id cluster.ReplicaID, config cluster.Config) State {
+	return State{Format: stateFormat, Replica: id, Hard: disk.HardState{Term: 1, Commit: 1}, Applied: 1, AppliedTerm: 1, Config: config}
+}
+
+// laterHardState merges two hard states of one replica.
+func laterHardState(a, b disk.HardState) disk.HardState {
+	commit := max(a.Commit, b.Commit)
+	if b.Term > a.Term || (b.Term == a.Term && b.Vote != 0) {
+		a = b
+	}
+	a.Commit = commit
+	return a
+}

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// slowNode is the disk and network of a host with no replicas, which therefore
+// answers each write the moment that the throttle lets go of it.
+type slowNode struct {
+	disk.Disk
+	rate     int64
+	answered []uint64
+}
+
+func (n *slowNode) WriteRate() int64 { return n.rate }
+
+func (n *slowNode) Send(_ cluster.Contact, f *wire.Frame) {
+	for _, reply := range f.Replies {
+		n.answered = append(n.answered, reply.Seq)
+	}
+}
+
+func TestTheThrottleKeepsOrderAndRateAndHoldsNothingForLong(t *testing.T) {
+	const size, writes = 1000, 100
+	for _, c := range []struct {
+		name  string
+		after time.Duration
+		rate  int64
+		want  int
+	}{
+		{"a write every 10 ms", 100 * time.Millisecond, 100 * size, 10},
+		{"the limit rises", tickInterval, 1000 * size * int64(time.Second/tickInterval), writes - 1},
+		{"the limit is lifted", tickInterval, 0, writes - 1},
+		{"the rest have waited too long", holdFor, 100 * size, writes - 1},
+	} {
+		node, start := &slowNode{rate: 100 * size}, time.Second
+		h := NewHost(Env{Disk: node, Out: wire.NewOutbox(node)}, start)
+		for seq := range uint64(writes) {
+			q := request{Request: wire.Request{Seq: seq, Write: true, Body: make([]byte, size-entryOverhead)}, arrived: start}
+			if admitted := h.admitWrite(&q); admitted != (seq == 0) {
+				t.Fatalf("write %d: admitted is %t", seq, admitted)
+			}
+		}
+		for node.rate = c.rate; h.now < start+c.after; {
+			h.Advance(h.now+tickInterval, 0, 0)
+			h.releaseWrites()
+			h.Out.Flush()
+		}
+		if len(node.answered) != c.want || h.waitingBytes != (writes-1-c.want)*(requestOverhead+size-entryOverhead) {
+			t.Errorf("%s: %d let go, with %d bytes still waiting", c.name, len(node.answered), h.waitingBytes)
+		}
+		for i, seq := range node.answered {
+			if seq != uint64(i+1) {
+				t.Fatalf("%s: out of order: %v", c.name, node.answered)
+			}
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// fullEntryBytes is the size at which an entry takes no more writes.
+	fullEntryBytes = 256 << 10
+	// maxUnappliedBytes bounds what one shard has proposed and not applied.
+	maxUnappliedBytes = 32 << 20
+	// busyBytes of waiting requests, about a hundred, mark a node as under load.
+	busyBytes = 32 << 10
+)
+
+// writes is a leader's state for writing. It evaluates each write at once, on
+// top of those it has proposed. That is sound because an entry commits only
+// with all the entries before it in this leader's log.
+type writes struct {
+	// tip is the ledger as of the last write evaluated, or nil until the leader is ready.
+	tip *ledger
+	// proposed has the rows of each entry that is not yet applied, oldest first,
+	// each on top of the one before.
+	proposed []*proposal
+
+	// batch is the entry being gathered, which will be entry last+1. Its rows are
+	// added at the end, so that a row written many times is replicated once.
+	batch      []byte
+	batchRows  *rows.Layer
+	batchBytes int
+	stamps     uint64
+	unapplied  int
+
+	// saved is how far the applied log is durable on a majority in three pools.
+	// lastWrite is the last applied entry that may hold a client's write.
+	saved, lastWrite uint64
+	waiters          []waiter
+}
+
+type proposal struct {
+	rows.Overlay
+	index uint64
+}
+
+func (l *leader) write(q *request) {
+	l.account.requests++
+	known, abandoned := l.tip.recall(q.from, q.Seq)
+	switch {
+	case known != nil:
+		l.answerOnceSaved(q, known.Reply, known.Index)
+	case l.handover.pausing() || l.parking != 0:
+		l.r.hold(q)
+	case l.config().Parked():
+		l.r.refuse(q, wire.Parked)
+	case abandoned || q.Deadline < max(l.tip.Time, l.r.host.time):
+		l.r.host.reply(q, wire.Reply{Status: wire.Late, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
+	case l.unapplied > maxUnappliedBytes || l.r.host.unsavedBytes > l.r.host.room() || l.r.host.journal.overloaded(asLeader):
+		l.r.refuse(q, wire.Busy)
+	case len(l.batch) == 0 && !l.config().Saves(l.members((*follower).able)):
+		l.r.refuse(q, wire.Unsafe)
+	default:
+		call := l.beginWrite()
+		done := receipt{q.from, q.Seq, q.Floor, q.Deadline, l.r.host.Evaluator.Evaluate(call, q.Body)}
+		l.tip.record(done, l.last+1)
+		l.batch = appendReceipt(l.batch, &done)
+		q.written = call.Tx.Size()
+		l.answerOnceSaved(q, done.reply, l.last+1)
+		l.endWrite(call)
+	}
+}
+
+// openBatch makes sure that there is an entry to add to, and that it brings the
+// shard's time up to now.
+func (l *leader) openBatch() {
+	if now := l.r.host.time; len(l.batch) == 0 || now > l.tip.Time {
+		if len(l.batch) == 0 {
+			l.batch = l.r.host.takeBuffer()
+			l.r.touch()
+		}
+		l.tip.advance(now)
+		l.batch = appendTime(l.batch, l.tip.Time)
+	}
+}
+
+func (l *leader) beginWrite() *eval.Call {
+	l.openBatch()
+	if l.batchRows == nil {
+		l.batchRows = rows.NewLayer()
+	}
+	l.stamps++
+	call := l.r.beginCall(rows.Overlay{Top: l.batchRows, Base: l.proposedRows()}, l.tip)
+	// An entry holds fewer than 1<<16 writes, since each takes more than four bytes.
+	call.Writable, call.Stamp = true, (l.last+1)<<16+l.stamps
+	return call
+}
+
+func (l *leader) endWrite(call *eval.Call) {
+	l.tip.add(&call.Effects)
+	l.sweep.nextExpiry = cluster.Earliest(l.sweep.nextExpiry, call.NextExpiry)
+	l.batch = appendTotals(l.batch, &call.Effects)
+	if l.batchBytes += call.Tx.Size(); len(l.batch)+l.batchBytes >= fullEntryBytes {
+		l.proposeBatch()
+	}
+}
+
+func (r *Replica) beginCall(view rows.Overlay, at *ledger) *eval.Call {
+	call := &r.host.call
+	call.Tx.Begin(view)
+	call.Span, call.Now, call.Start, call.Keys = r.span, at.Time, r.host.start, at.Keys
+	call.Writable, call.Stamp, call.Effects = false, 0, eval.Effects{}
+	return call
+}
+
+// batchDue reports whether to propose the entry being gathered. Under load a
+// shard waits for its last entry first, since Raft's cost is mostly for each entry.
+func (l *leader) batchDue() bool {
+	return len(l.batch) > 0 && (l.r.Applied() == l.last || l.r.host.waitingBytes < busyBytes)
+}
+
+func (l *leader) proposeBatch() {
+	if len(l.batch) == 0 {
+		return
+	}
+	l.batch = appendRows(l.batch, l.batchRows)
+	l.noteProposal(l.r.raft.Propose(l.batch), len(l.batch)) // Raft copies it
+	if l.batchRows.Len() > 0 {
+		l.proposed = append(l.proposed, &proposal{rows.Overlay{Top: l.batchRows, Base: l.proposedRows()}, l.last})
+	}
+	l.r.host.returnBuffer(l.batch)
+	l.batch, l.batchRows, l.batchBytes, l.stamps = nil, nil, 0, 0
+}
+
+func (l *leader) proposedRows() rows.Reader {
+	if n := len(l.proposed); n > 0 {
+		return l.proposed[n-1]
+	}
+	return &l.r.recent
+}
+
+func (l *leader) proposeEmpty() {
+	l.proposeBatch()
+	l.noteProposal(l.r.raft.Propose(nil), 0)
+}
+
+func (l *leader) noteProposal(err error, bytes int) {
+	if err != nil {
+		// Later writes were evaluated on top of this one, so it cannot be skipped.
+		panic(fmt.Sprintf("shard %d: the leader's proposal was dropped: %v", l.r.shard, err))
+	}
+	if l.r.Applied() == l.last {
+		l.progressed = l.r.now()
+	}
+	l.last++
+	l.unapplied += entryOverhead + bytes
+	l.r.touch()
+	l.r.wake()
+}
+
+// end returns the index of the last entry, counting the one being gathered.
+func (l *leader) end() uint64 {
+	if len(l.batch) > 0 {
+		return l.last + 1
+	}
+	return l.last
+}
+
+// retireProposed drops the proposed rows that have been applied.
+func (l *leader) retireProposed() {
+	for len(l.proposed) > 0 && l.proposed[0].index <= l.r.Applied() {
+		if l.proposed = dropFront(l.proposed, 1); len(l.proposed) > 0 {
+			l.proposed[0].Base = &l.r.recent
+		}
+	}
+}
+
+// Put sets a row on the node's own behalf, if this replica can take a write now.
+// Nobody is told whether it was saved.
+func (r *Replica) Put(key, value []byte) {
+	if l := r.leader; l != nil && l.takesOwnWrites() {
+		call := l.beginWrite()
+		call.Tx.Put(key, value)
+		l.endWrite(call)
+	}
+}
+
+func (l *leader) takesOwnWrites() bool {
+	return l.tip != nil && !l.handover.pausing() && l.parking == 0 && !l.config().Parked() &&
+		l.unapplied < maxUnappliedBytes && !l.r.host.journal.overloaded(asLeader)
+}
+
+// takeBuffer lends memory for an entry, so that a quiet leader holds none.
+func (h *Host) takeBuffer() []byte {
+	n := len(h.buffers)
+	if n == 0 {
+		return make([]byte, 0, 2048)
+	}
+	b := h.buffers[n-1]
+	h.buffers = h.buffers[:n-1]
+	return b
+}
+
+func (h *Host) returnBuffer(b []byte) {
+	if cap(b) <= fullEntryBytes/4 && len(h.buffers) < 256 {
+		h.buffers = append(h.buffers, b[:0])
+	}
+}

@@ -1,0 +1,234 @@
+// Package roster is a node's table of the machines in its cell: what each says
+// of itself, spread by gossip, and whether each answers this node.
+package roster
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// Peer is a machine as this node sees it. The pointer stays the same for as
+// long as the machine is in the table.
+type Peer struct {
+	cluster.Machine
+	// SilentSince is when it stopped answering, or zero if it answers.
+	SilentSince time.Duration
+
+	heard, answered time.Duration // its last frame, and its last Pong
+	trip            time.Duration // its fastest answer since the last watch
+	probe           probe
+	edit            uint64 // the table's count of edits when the record last changed
+}
+
+// Silent reports whether the machine is taken for dead. An unknown one is.
+func (p *Peer) Silent() bool { return p == nil || p.SilentSince != 0 }
+
+// Change says that a machine's record or silence has changed.
+type Change struct {
+	Node cluster.NodeID
+	// Restarted means that it has lost all that it held in memory.
+	Restarted bool
+	// Returned means that it answers again, and may have missed messages.
+	Returned bool
+}
+
+// Roster is the table. It sends through the node's outbox.
+type Roster struct {
+	out  *wire.Outbox
+	rand *rand.Rand
+	now  time.Duration
+
+	self    *Peer
+	peers   []*Peer // in id order, with self
+	byID    map[cluster.NodeID]*Peer
+	digest  uint64 // zero when stale
+	changes []Change
+	edits   uint64
+	// past has the count of edits at which the table had each of some digests.
+	past map[uint64]uint64
+
+	alarmsSpent     time.Duration // see noteFalseAlarm
+	slowTrip        time.Duration // see Patience
+	nextWatch, wake time.Duration
+}
+
+// New returns a table that holds only this node.
+func New(self cluster.Machine, out *wire.Outbox, rnd *rand.Rand, now time.Duration) *Roster {
+	me := &Peer{Machine: self}
+	return &Roster{out: out, rand: rnd, now: now, self: me, peers: []*Peer{me}, byID: map[cluster.NodeID]*Peer{self.ID: me}, past: map[uint64]uint64{}}
+}
+
+// Self returns this node's own record. Change it only with Announce.
+func (r *Roster) Self() *Peer { return r.self }
+
+// Get returns a machine, or nil.
+func (r *Roster) Get(id cluster.NodeID) *Peer { return r.byID[id] }
+
+// Peers returns every machine, this one included, in id order.
+func (r *Roster) Peers() []*Peer { return r.peers }
+
+// Machines returns a copy of every record.
+func (r *Roster) Machines() []cluster.Machine {
+	list := make([]cluster.Machine, len(r.peers))
+	for i, p := range r.peers {
+		list[i] = p.Machine
+	}
+	return list
+}
+
+// Contact returns the way to reach a node, which need not be in the table.
+func (r *Roster) Contact(id cluster.NodeID) cluster.Contact {
+	if p := r.byID[id]; p != nil {
+		return p.Contact()
+	}
+	return cluster.Contact{ID: id}
+}
+
+// TakeChanges returns the changes since it was last called.
+func (r *Roster) TakeChanges() []Change {
+	changes := r.changes
+	r.changes = nil
+	return changes
+}
+
+// Announce edits this node's record and tells the cell.
+func (r *Roster) Announce(edit func(*cluster.Machine)) {
+	edit(&r.self.Machine)
+	r.self.Version++
+	r.changed(Change{Node: r.self.ID})
+	r.Broadcast(&wire.Machines{List: []cluster.Machine{r.self.Machine}})
+}
+
+// Broadcast sends a message to every other machine that is not given up.
+func (r *Roster) Broadcast(c wire.Control) {
+	for _, p := range r.peers {
+		if p != r.self && !p.Gone && !p.Fenced {
+			r.out.Control(p.Contact(), c)
+		}
+	}
+}
+
+// Condemn marks other machines Gone or Fenced, and tells the cell.
+func (r *Roster) Condemn(ids []cluster.NodeID, fence bool) {
+	var list []cluster.Machine
+	for _, id := range ids {
+		m := cluster.Machine{ID: id, Cell: r.self.Cell}
+		if p := r.byID[id]; p != nil {
+			m = p.Machine
+		}
+		m.Gone, m.Fenced = true, m.Fenced || fence
+		list = append(list, m)
+	}
+	r.Merge(list)
+	r.Broadcast(&wire.Machines{List: list})
+}
+
+// Merge takes in whichever of the records are news.
+func (r *Roster) Merge(list []cluster.Machine) {
+	for _, m := range list {
+		switch p := r.byID[m.ID]; {
+		case m.ID == 0 || m.Cell != r.self.Cell:
+		case p == r.self:
+			r.refute(m)
+		case p == nil:
+			r.add(m)
+		default:
+			r.update(p, m)
+		}
+	}
+}
+
+// refute outbids a record of this node that it did not write in this run.
+func (r *Roster) refute(m cluster.Machine) {
+	if m.Fenced {
+		r.self.Fenced = true
+	} else if m.Version >= r.self.Version && m != r.self.Machine {
+		r.Announce(func(self *cluster.Machine) { self.Version = m.Version })
+	}
+}
+
+func (r *Roster) add(m cluster.Machine) {
+	if m.Gone && !m.Fenced {
+		return // or nodes would keep teaching each other what they had just forgotten
+	}
+	p := &Peer{Machine: m}
+	at, _ := slices.BinarySearchFunc(r.peers, m.ID, func(p *Peer, id cluster.NodeID) int { return cmp.Compare(p.ID, id) })
+	r.peers = slices.Insert(r.peers, at, p)
+	r.byID[m.ID] = p
+	if m.Fenced {
+		p.SilentSince = r.now
+	} else {
+		r.startProbe(p, firstContactTimeout, false)
+	}
+	r.changed(Change{Node: m.ID, Returned: true})
+}
+
+func (r *Roster) update(p *Peer, m cluster.Machine) {
+	next := p.Machine
+	if m.Version > p.Version && !p.Fenced {
+		next = m
+	}
+	// The far side of a partition gives up machines that are well.
+	next.Gone = (next.Gone || (m.Gone && m.Version == next.Version)) && (p.Silent() || p.Gone)
+	if m.Fenced {
+		next.Gone, next.Fenced = true, true
+	}
+	if next == p.Machine {
+		return
+	}
+	restarted := next.Boot != p.Boot
+	p.Machine = next
+	if p.Silent() {
+		r.out.Control(p.Contact(), &wire.Ping{})
+	} else if p.Fenced {
+		p.SilentSince = r.now
+	}
+	r.changed(Change{Node: p.ID, Restarted: restarted})
+}
+
+func (r *Roster) changed(c Change) {
+	r.edits++
+	r.digest, r.byID[c.Node].edit = 0, r.edits
+	r.changes = append(r.changes, c)
+}
+
+// Planner returns the machine that this node takes for the cell's planner: the
+// first that answers among the steadiest kind.
+func (r *Roster) Planner() *Peer {
+	steadiness := func(p *Peer) int {
+		switch {
+		case p.Gone || (p.Silent() && r.now-p.SilentSince >= plannerGrace):
+			return 0
+		case !p.FitToLead():
+			return 1
+		case !p.OnDemand:
+			return 2
+		}
+		return 3
+	}
+	return slices.MaxFunc(r.peers, func(a, b *Peer) int { return steadiness(a) - steadiness(b) })
+}
+
+// HasNotice reports whether any machine of a pool has a notice.
+func (r *Roster) HasNotice(pool cluster.PoolID) bool {
+	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Doomed() && !p.Gone && p.Pool == pool })
+}
+
+// Isolated reports whether this node hears from no more than half of its cell.
+func (r *Roster) Isolated() bool {
+	known, silent := 0, 0
+	for _, p := range r.peers {
+		if p != r.self && !p.Gone {
+			known++
+			if p.Silent() {
+				silent++
+			}
+		}
+	}
+	return 2*silent >= known
+}

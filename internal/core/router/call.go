@@ -1,0 +1,287 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// deadlineSlack keeps a write's reply remembered for all of its hold, even if
+// the shard's time runs somewhat ahead.
+const deadlineSlack = time.Second
+
+// call is an unfinished Call. It awaits a peer, or waits in a lane, or is in
+// neither place because no further attempt could succeed.
+type call struct {
+	Call
+	seq      uint64
+	expires  time.Duration
+	deadline cluster.Millis
+	links    [linkKinds]link
+	peer     *peer
+	lane     *lane
+
+	attempt uint32 // the latest
+	sent    time.Duration
+	// abandoned are the attempts that it stopped waiting for, and that nobody has refused.
+	abandoned []uint32
+	uncertain bool
+	// obstacle is what last stood in its way.
+	obstacle obstacle
+	// hops counts the hints that it followed at once, and waits its stays in a lane.
+	hops, waits int
+	overdue     int
+}
+
+// mayApply reports whether some attempt at a write was not definitely refused.
+func (c *call) mayApply() bool {
+	return c.Write && (c.peer != nil || c.uncertain || len(c.abandoned) > 0)
+}
+
+// kind indexes what a shard keeps apart for reads and writes.
+func (c *call) kind() uint64 { return codec.Flag(c.Write) }
+
+type obstacle uint8
+
+const (
+	unanswered obstacle = iota
+	noRoute
+	noVoter
+	noLeader
+	silentLeader
+	busy
+	unsafe
+	parked
+	late
+)
+
+func (o obstacle) describe(shard cluster.ShardID) string {
+	return fmt.Sprintf("shard %d %s", shard, [...]string{
+		unanswered:   "did not answer",
+		noRoute:      "is not on the cluster's map yet",
+		noVoter:      "has no replica that answers",
+		noLeader:     "has no leader",
+		silentLeader: "has a leader that does not answer",
+		busy:         "is overloaded",
+		unsafe:       "cannot reach enough of its replicas",
+		parked:       "takes no writes until it has more copies",
+		late:         "has a clock that is past this write's deadline",
+	}[o])
+}
+
+var (
+	errNoCluster  = &Error{ErrNotApplied, "no seed has answered yet"}
+	errNoShard    = &Error{ErrNotApplied, "the cluster has no such shard"}
+	errTooLarge   = &Error{ErrNotApplied, fmt.Sprintf("the request is over the limit of %d bytes", wire.MaxRequestBytes)}
+	errOverloaded = &Error{ErrNotApplied, "too many requests are in flight"}
+)
+
+// Submit starts a call.
+func (r *Router) Submit(request Call) {
+	if err := r.admit(&request); err != nil {
+		r.finished = append(r.finished, outcome{request.Done, Result{Err: err}})
+		return
+	}
+	var c *call
+	if n := len(r.spare); n > 0 {
+		c, r.spare = r.spare[n-1], r.spare[:n-1]
+	} else {
+		c = new(call)
+	}
+	r.lastSeq++
+	c.Call, c.seq, c.expires = request, r.lastSeq, r.now.Mono+r.options.Hold
+	r.calls[c.seq] = c
+	r.byAge.push(ageLink, c)
+	r.bytes += len(c.Body)
+	s := &r.shards[c.Shard]
+	if c.Write {
+		s.writes.push(writeLink, c)
+	}
+	if l := s.lanes[c.kind()]; l != nil && l.calls.first != nil {
+		l.join(c)
+	} else {
+		r.send(c, nil)
+	}
+}
+
+func (r *Router) admit(c *Call) error {
+	switch {
+	case r.spec.ID == 0:
+		return errNoCluster
+	case uint32(c.Shard) >= r.spec.Shards:
+		return errNoShard
+	case len(c.Body) > wire.MaxRequestBytes:
+		return errTooLarge
+	case len(r.calls) >= MaxCalls || r.bytes+len(c.Body) > MaxBytes:
+		return errOverloaded
+	}
+	return nil
+}
+
+// send makes an attempt, at another node than avoid if there is one.
+func (r *Router) send(c *call, avoid *peer) {
+	s := &r.shards[c.Shard]
+	p, suspect := r.choose(s, avoid)
+	switch {
+	case p == nil && s.voters[0] == 0:
+		r.hold(c, noRoute)
+		return
+	case p == nil:
+		r.hold(c, noVoter)
+		return
+	case p.bytes > maxPeerBytes:
+		r.hold(c, busy)
+		return
+	}
+	c.attempt++
+	request := wire.Request{Seq: c.seq, Attempt: c.attempt, Shard: c.Shard, Write: c.Write, Suspect: suspect, Body: c.Body}
+	if c.Write {
+		if !c.mayApply() {
+			c.deadline = max(r.agreedTime()+s.lead, r.latest).Add(c.expires - r.now.Mono + deadlineSlack)
+		}
+		request.Floor, request.Deadline = s.writes.first.seq, c.deadline
+	}
+	r.out.Request(p.Contact(), &request)
+	c.peer, c.sent = p, r.now.Mono
+	p.calls.push(placeLink, c)
+	p.bytes += len(c.Body)
+	r.watch(p)
+}
+
+// detach takes a call from its peer or lane.
+func (c *call) detach() {
+	switch {
+	case c.peer != nil:
+		c.peer.calls.remove(placeLink, c)
+		c.peer.bytes -= len(c.Body)
+	case c.lane != nil:
+		c.lane.calls.remove(placeLink, c)
+	}
+	c.peer, c.lane = nil, nil
+}
+
+// abandon stops waiting for the latest attempt, which may still be answered.
+func (c *call) abandon() {
+	c.abandoned = append(c.abandoned, c.attempt)
+	c.obstacle = unanswered
+	c.detach()
+}
+
+func (r *Router) takeReply(from *peer, reply *wire.Reply) {
+	c := r.calls[reply.Seq]
+	if c == nil {
+		return
+	}
+	s := &r.shards[c.Shard]
+	if reply.Status == wire.OK {
+		r.succeed(c, from, reply)
+		return
+	}
+	latest := c.peer != nil && reply.Attempt == c.attempt
+	if latest {
+		c.detach()
+	} else if i := slices.Index(c.abandoned, reply.Attempt); i >= 0 {
+		c.abandoned = slices.Delete(c.abandoned, i, i+1)
+	} else {
+		return // a repeated reply
+	}
+	// A status from a later version is not known to be a refusal.
+	c.uncertain = c.uncertain || reply.Status == wire.Uncertain || reply.Status > wire.Late
+	switch reply.Status {
+	case wire.NotLeader, wire.Uncertain:
+		r.takeHint(s, from.ID, reply)
+	case wire.Late:
+		s.lead = reply.Time - r.agreedTime()
+	}
+	if c.peer == nil && c.lane == nil {
+		r.retry(c, from, reply.Status)
+	}
+}
+
+// retry decides what follows an attempt that did not succeed.
+func (r *Router) retry(c *call, from *peer, status wire.Status) {
+	// Hints that are followed without a pause. More than these make a loop.
+	const maxHops = 3
+	s := &r.shards[c.Shard]
+	switch status {
+	case wire.Busy:
+		r.hold(c, busy)
+	case wire.Unsafe:
+		r.hold(c, unsafe)
+	case wire.Parked:
+		r.hold(c, parked)
+	case wire.Late:
+		c.obstacle, c.hops = late, c.hops+1
+		switch {
+		case c.mayApply():
+			// A new deadline could apply it twice, and the old one is spent. Only
+			// the answer to an earlier attempt can help now.
+		case c.hops <= maxHops:
+			r.send(c, nil)
+		default:
+			r.hold(c, late)
+		}
+	default:
+		switch leader := r.peers.byID[s.leader]; {
+		case leader != nil && !r.answers(leader):
+			r.hold(c, silentLeader)
+		case leader != nil && leader != from && c.hops < maxHops:
+			c.hops++
+			r.send(c, nil)
+		default:
+			r.hold(c, noLeader)
+		}
+	}
+}
+
+func (r *Router) succeed(c *call, from *peer, reply *wire.Reply) {
+	s, kind := &r.shards[c.Shard], c.kind()
+	r.finish(c, Result{Body: reply.Body, Index: reply.Index})
+	s.served[kind], s.failingUntil[kind] = r.now.Mono, 0
+	if s.leader != from.ID || reply.Term > s.term {
+		r.learnLeader(s, reply.Term, from.ID)
+	}
+	if l := s.lanes[kind]; l != nil {
+		r.resume(l)
+	}
+}
+
+// expireCalls fails the calls whose hold has run out, in the order of their Seq.
+func (r *Router) expireCalls() {
+	for c := r.byAge.first; c != nil && c.expires <= r.now.Mono; c = r.byAge.first {
+		s := &r.shards[c.Shard]
+		// After a pause of the router's own, the shard is not to blame.
+		if punctual := r.now.Mono-c.expires < r.options.Hold/4; punctual && s.served[c.kind()] <= c.expires-r.options.Hold {
+			s.failingUntil[c.kind()] = r.now.Mono + failingMemory
+		}
+		if c.lane != nil {
+			c.obstacle = c.lane.obstacle
+		}
+		r.fail(c, fmt.Sprintf("%s; gave up after %v", c.obstacle.describe(c.Shard), r.options.Hold))
+	}
+}
+
+func (r *Router) fail(c *call, reason string) {
+	err := &Error{ErrNotApplied, reason}
+	if c.mayApply() {
+		err.Outcome = ErrUnknown
+	}
+	r.finish(c, Result{Err: err})
+}
+
+func (r *Router) finish(c *call, result Result) {
+	r.finished = append(r.finished, outcome{c.Done, result})
+	c.detach()
+	if c.Write {
+		r.shards[c.Shard].writes.remove(writeLink, c)
+	}
+	r.byAge.remove(ageLink, c)
+	delete(r.calls, c.seq)
+	r.bytes -= len(c.Body)
+	*c = call{}
+	r.spare = append(r.spare, c)
+}

@@ -1,0 +1,150 @@
+package router
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+const (
+	minBackoff = time.Millisecond
+	maxBackoff = 20 * time.Millisecond
+	// electionBackoff is the longest pause while a new leader is expected.
+	electionBackoff = 8 * time.Millisecond
+	// failingMemory is how long a shard that nobody calls is still taken to be failing.
+	failingMemory = 30 * time.Second
+)
+
+// lane holds a shard's reads, or its writes, while the shard cannot take them.
+// One call at a time goes ahead, so polling costs the same however many wait.
+type lane struct {
+	shard    cluster.ShardID
+	kind     uint64
+	calls    queue
+	obstacle obstacle
+	// hopeless means that a call has been failed early since the last poll.
+	hopeless bool
+	polls    int
+	due      time.Duration
+}
+
+func (l *lane) join(c *call) {
+	c.lane = l
+	c.waits++
+	l.calls.push(placeLink, c)
+}
+
+// hold makes a call wait, or fails it if waiting is known to be useless.
+func (r *Router) hold(c *call, why obstacle) {
+	s, kind := &r.shards[c.Shard], c.kind()
+	c.obstacle = why
+	if why != busy && why != parked {
+		r.hurryMap(c.Shard)
+	}
+	failing := s.failingUntil[kind] > r.now.Mono
+	if failing {
+		s.failingUntil[kind] = r.now.Mono + failingMemory
+	}
+	hopeless := failing || why == parked
+	l := s.lanes[kind]
+	if hopeless && !c.mayApply() {
+		r.fail(c, why.describe(c.Shard))
+	} else {
+		if l == nil {
+			l = &lane{shard: c.Shard, kind: kind, obstacle: why, polls: c.waits}
+			s.lanes[kind] = l
+			r.schedule(l)
+		}
+		l.join(c)
+	}
+	if l != nil {
+		l.obstacle, l.hopeless = why, hopeless
+	}
+}
+
+func (r *Router) schedule(l *lane) {
+	longest := maxBackoff
+	if l.obstacle == noLeader || l.obstacle == silentLeader {
+		longest = electionBackoff
+	}
+	l.due = r.now.Mono + min(minBackoff<<min(l.polls, 8), longest)
+	heap.Push(&r.lanes, l)
+}
+
+// pollLanes sends one call from each lane that is due.
+func (r *Router) pollLanes() {
+	for len(r.lanes) > 0 && r.lanes[0].due <= r.now.Mono {
+		l := heap.Pop(&r.lanes).(*lane)
+		s := &r.shards[l.shard]
+		l.polls++
+		// A leader that is cut off may have been replaced without knowing it.
+		var avoid *peer
+		if l.obstacle == unsafe && l.polls%4 == 0 {
+			avoid = r.peers.byID[s.leader]
+		}
+		if l.hopeless {
+			r.failWaiting(l)
+		}
+		if c := l.calls.first; c != nil {
+			c.detach()
+			r.send(c, avoid)
+		}
+		if l.calls.first != nil {
+			r.schedule(l)
+		} else if s.lanes[l.kind] == l {
+			s.lanes[l.kind] = nil
+		}
+	}
+}
+
+func (r *Router) failWaiting(l *lane) {
+	l.hopeless = false
+	reason := l.obstacle.describe(l.shard)
+	for c := l.calls.first; c != nil; {
+		next := c.links[placeLink].next
+		if !c.mayApply() {
+			r.fail(c, reason)
+		}
+		c = next
+	}
+}
+
+// resume follows a success. An overloaded shard gets two calls for each that it
+// finishes, so that its backlog returns no faster than it can be served.
+func (r *Router) resume(l *lane) {
+	l.hopeless = false
+	for range 2 {
+		if c := l.calls.first; c != nil && l.obstacle == busy {
+			c.detach()
+			r.send(c, nil)
+		}
+	}
+	if l.obstacle != busy || l.calls.first == nil {
+		r.release(l)
+	}
+}
+
+// release sends all of a lane's calls. The empty lane leaves the heap when due.
+func (r *Router) release(l *lane) {
+	r.shards[l.shard].lanes[l.kind] = nil
+	for c := l.calls.first; c != nil; c = l.calls.first {
+		c.detach()
+		r.send(c, nil)
+	}
+}
+
+// laneHeap orders lanes by when they are due.
+type laneHeap []*lane
+
+func (h laneHeap) Len() int           { return len(h) }
+func (h laneHeap) Less(i, j int) bool { return h[i].due < h[j].due }
+func (h laneHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *laneHeap) Push(l any)        { *h = append(*h, l.(*lane)) }
+
+func (h *laneHeap) Pop() any {
+	last := len(*h) - 1
+	l := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return l
+}

@@ -1,0 +1,244 @@
+package router
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// timePerByte lengthens the patience while a ping is behind large requests.
+	timePerByte   = 20 * time.Nanosecond
+	watchInterval = 10 * time.Millisecond
+	// maxAttentionStep is the most that one step counts as a peer's silence.
+	maxAttentionStep = 15 * time.Millisecond
+	// checkPatience is how long one voter is left to replace a silent leader.
+	checkPatience = 250 * time.Millisecond
+	// A silent node that no call needs is pinged at a hundredth of its silence, within these.
+	minRecheck, maxRecheck = 250 * time.Millisecond, 2 * time.Second
+
+	// resendAfter is how long a node that talks may leave a call unanswered.
+	resendAfter = 300 * time.Millisecond
+	// Such calls are mostly queued, not lost, so resending is rationed: each
+	// costs resendCost for every resendUnit bytes, from a budget that refills with time.
+	resendCost   = 500 * time.Microsecond
+	resendUnit   = 2 << 10
+	resendBudget = 1024 * resendCost
+	// maxPeerBytes keeps the calls that await one node within the transport's queue.
+	maxPeerBytes = 16 << 20
+)
+
+// peer is a machine, and how it has been answering.
+type peer struct {
+	cluster.Machine
+	calls queue // in the order sent
+	bytes int
+
+	heard time.Duration
+	// owes means that it was asked something after it was last heard.
+	owes, watched bool
+	// quietFrom is on the attention clock.
+	quietFrom time.Duration
+	pinged    time.Duration
+
+	silent      bool
+	silentSince time.Duration
+	// budgetSpent is the time up to which the budget for resends is used.
+	budgetSpent time.Duration
+}
+
+type peerTable struct {
+	byID            map[cluster.NodeID]*peer
+	watched, silent []*peer
+	// attention is a clock that nearly stands still while the router is not
+	// running, so that its own pause does not look like its peers' silence.
+	attention            time.Duration
+	patience             patience
+	watchDue, recheckDue time.Duration
+}
+
+func (t *peerTable) wake() time.Duration {
+	wake := time.Duration(math.MaxInt64)
+	if len(t.watched) > 0 {
+		wake = t.watchDue
+	}
+	if len(t.silent) > 0 {
+		wake = min(wake, t.recheckDue)
+	}
+	return wake
+}
+
+func (r *Router) heardFrom(p *peer) {
+	if p.silent && p.owes {
+		r.peers.patience.noteFalseAlarm(p.ID, r.now.Mono, r.quiet(p))
+	}
+	p.heard, p.quietFrom = r.now.Mono, r.peers.attention
+	p.owes, p.silent = false, false
+}
+
+// watch notes that a peer has been asked something.
+func (r *Router) watch(p *peer) {
+	t := &r.peers
+	if !p.owes {
+		p.owes, p.quietFrom = true, t.attention
+	}
+	if !p.watched {
+		if len(t.watched) == 0 {
+			t.watchDue = r.now.Mono + watchInterval
+		}
+		p.watched = true
+		t.watched = append(t.watched, p)
+	}
+}
+
+// answers reports whether a peer is worth a call, and pings one that is not.
+func (r *Router) answers(p *peer) bool {
+	if p.Fenced {
+		return false
+	}
+	// A machine is presumed dead at its deadline, until it is heard after that.
+	if p.Doomed() && !p.silent && r.agreedTime() >= p.Deadline && r.agreedTime().Add(p.heard-r.now.Mono) < p.Deadline {
+		r.markSilent(p)
+	}
+	if p.silent {
+		r.ping(p, min(max(r.pingAfter(), r.now.Mono-p.silentSince), minRecheck))
+	}
+	return !p.silent
+}
+
+func (r *Router) ping(p *peer, interval time.Duration) {
+	if r.now.Mono-p.pinged >= interval {
+		p.pinged = r.now.Mono
+		r.out.Control(p.Contact(), &wire.Ping{})
+	}
+}
+
+func (r *Router) markSilent(p *peer) {
+	if p.silent {
+		return
+	}
+	p.silent, p.silentSince = true, r.now.Mono
+	if !slices.Contains(r.peers.silent, p) {
+		r.peers.silent = append(r.peers.silent, p)
+	}
+}
+
+func (r *Router) watchPeers() {
+	t := &r.peers
+	if len(t.watched) > 0 && r.now.Mono >= t.watchDue {
+		t.watchDue = r.now.Mono + watchInterval
+		// Checking may add to the list. Those wait for the next round.
+		for _, p := range t.watched {
+			r.check(p)
+		}
+		t.watched = slices.DeleteFunc(t.watched, func(p *peer) bool {
+			p.watched = p.calls.first != nil || (p.owes && !p.silent)
+			return !p.watched
+		})
+	}
+	if len(t.silent) > 0 && r.now.Mono >= t.recheckDue {
+		t.recheckDue = r.now.Mono + minRecheck
+		t.silent = slices.DeleteFunc(t.silent, func(p *peer) bool { return !p.silent || p.Gone || p.Fenced || t.byID[p.ID] != p })
+		for _, p := range t.silent {
+			r.ping(p, min(max((r.now.Mono-p.silentSince)/100, minRecheck), maxRecheck))
+		}
+	}
+}
+
+func (r *Router) check(p *peer) {
+	if !p.owes && p.calls.first == nil {
+		return
+	}
+	p.owes = true
+	quiet := r.quiet(p)
+	if !p.silent && quiet >= r.silentAfter() {
+		r.markSilent(p)
+		if r.silentAfter() == leastPatience {
+			r.probePool(p)
+		}
+	}
+	if p.silent {
+		for c := p.calls.first; c != nil; c = p.calls.first {
+			c.abandon()
+			r.sendOrWait(c)
+		}
+		return
+	}
+	if quiet >= r.pingAfter() {
+		r.ping(p, r.pingAfter())
+	}
+	if quiet >= r.silentAfter()-r.pingAfter()-watchInterval {
+		r.probeStandIns(p)
+	}
+	r.resendOverdue(p)
+}
+
+// quiet returns how long a peer has been overdue with any word at all.
+func (r *Router) quiet(p *peer) time.Duration {
+	if !p.owes {
+		return 0
+	}
+	return r.peers.attention - p.quietFrom - time.Duration(p.bytes)*timePerByte
+}
+
+// sendOrWait moves a call off a silent node. The first of each lane goes to
+// another voter at the next poll, and the rest wait for what it learns.
+func (r *Router) sendOrWait(c *call) {
+	if leader := r.peers.byID[r.shards[c.Shard].leader]; leader != nil && r.answers(leader) {
+		r.send(c, nil)
+	} else {
+		r.hold(c, silentLeader)
+	}
+}
+
+// probePool pings the machines that may have died with a silent one, so that
+// no call has to find that out.
+func (r *Router) probePool(silent *peer) {
+	for _, p := range r.cells[silent.Cell].peers {
+		if p.Pool == silent.Pool {
+			r.probe(p)
+		}
+	}
+}
+
+// probeStandIns pings the voters that would get a quiet node's calls, in time to
+// pass over one that is dead too.
+func (r *Router) probeStandIns(quiet *peer) {
+	for c := quiet.calls.first; c != nil; c = c.links[placeLink].next {
+		s := &r.shards[c.Shard]
+		for range s.voters {
+			if id := s.voters[s.turn]; id == quiet.ID || id == 0 {
+				s.nextTurn()
+			}
+		}
+		if p := r.peers.byID[s.voters[s.turn]]; p != nil {
+			r.probe(p)
+		}
+	}
+}
+
+func (r *Router) probe(p *peer) {
+	if !p.silent && !p.owes && r.now.Mono-p.heard >= r.pingAfter() {
+		r.ping(p, 0)
+		r.watch(p)
+	}
+}
+
+func (r *Router) resendOverdue(p *peer) {
+	p.budgetSpent = max(p.budgetSpent, r.now.Mono-resendBudget)
+	for c := p.calls.first; c != nil && r.now.Mono-c.sent >= max(resendAfter, 2*r.silentAfter()) && p.budgetSpent < r.now.Mono; c = p.calls.first {
+		p.budgetSpent += resendCost * time.Duration(1+len(c.Body)/resendUnit)
+		c.abandon()
+		if c.overdue++; c.overdue == 1 {
+			r.send(c, nil)
+			continue
+		}
+		// Another voter will name the same leader if it still leads.
+		c.hops = 0
+		r.hurryMap(c.Shard)
+		r.send(c, p)
+	}
+}

@@ -1,0 +1,204 @@
+// Package router takes calls to the leaders of their shards. It holds and
+// repeats them through elections and moves, so that each write applies once.
+//
+// It does no I/O and starts no goroutine. A driver calls it from one thread:
+//
+//	for {
+//		r.Advance(now)
+//		// Any number of r.Submit and r.Receive.
+//		wake := r.Flush() // come back by then, even if nothing happens
+//	}
+package router
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// DefaultHold is how long a call is tried unless Options says otherwise.
+	DefaultHold = 4 * time.Second
+	// MaxCalls bounds the unfinished calls.
+	MaxCalls = 1 << 16
+	// MaxBytes bounds their bodies together.
+	MaxBytes = 256 << 20
+)
+
+// Every failure matches one of these.
+var (
+	// ErrNotApplied means that the call has had no effect and never will.
+	ErrNotApplied = errors.New("not applied")
+	// ErrUnknown means that a write may have taken effect, or still may.
+	ErrUnknown = errors.New("outcome unknown")
+)
+
+// Error is the type of every failure.
+type Error struct {
+	// Outcome is ErrNotApplied or ErrUnknown.
+	Outcome error
+	// Reason says what stood in the way, for a person.
+	Reason string
+}
+
+func (e *Error) Error() string { return e.Outcome.Error() + ": " + e.Reason }
+
+func (e *Error) Unwrap() error { return e.Outcome }
+
+// Options configures a router.
+type Options struct {
+	// Session must be random and new for each router.
+	Session cluster.NodeID
+	// Seeds are addresses of nodes to learn the cluster from.
+	Seeds []string
+	// Hold is how long a call is tried. Zero means DefaultHold.
+	Hold time.Duration
+}
+
+// Call is one request to a shard. Calls in flight together apply in any order.
+type Call struct {
+	Shard cluster.ShardID
+	Write bool
+	// Body must not change until Done is called.
+	Body []byte
+	// Done is called once, from Flush or Close. It may call Submit.
+	Done func(Result)
+}
+
+// Result is how a call ended.
+type Result struct {
+	// Body shares a buffer with other replies: copy it to keep it for long.
+	Body []byte
+	// Index is a log position that the reply reflects.
+	Index uint64
+	Err   error
+}
+
+// Router is one session with a cluster.
+type Router struct {
+	options Options
+	out     *wire.Outbox
+	rand    *rand.Rand
+
+	now   cluster.Now
+	clock cluster.Clock
+	// agreed is the cluster's time in this step, or zero until it is needed.
+	agreed cluster.Millis
+	// latest is the furthest that it has been. Shards keep that time when clocks go back.
+	latest cluster.Millis
+
+	spec   cluster.Spec
+	shards []shard
+	cells  []cell
+	// seedsDue is when the seeds may next be asked for the map.
+	seedsDue time.Duration
+	peers    peerTable
+
+	lastSeq  uint64
+	calls    map[uint64]*call
+	byAge    queue
+	bytes    int
+	lanes    laneHeap
+	finished []outcome
+	spare    []*call
+}
+
+type outcome struct {
+	done   func(Result)
+	result Result
+}
+
+// New returns a router that starts looking for its cluster at the first Flush.
+func New(options Options, network wire.Network, random *rand.Rand) *Router {
+	options.Hold = cmp.Or(options.Hold, DefaultHold)
+	r := &Router{options: options, out: wire.NewOutbox(network), rand: random, calls: map[uint64]*call{}}
+	r.peers.byID = map[cluster.NodeID]*peer{}
+	r.out.Header.From = options.Session
+	return r
+}
+
+// Spec returns the cluster's spec, which is zero until a seed has answered.
+func (r *Router) Spec() cluster.Spec { return r.spec }
+
+// Advance begins a step.
+func (r *Router) Advance(now cluster.Now) {
+	r.peers.attention += min(now.Mono-r.now.Mono, maxAttentionStep)
+	r.now, r.agreed = now, 0
+	r.out.Header.Wall = now.Wall
+}
+
+func (r *Router) agreedTime() cluster.Millis {
+	if r.agreed == 0 {
+		r.agreed = r.clock.Time(r.now)
+	}
+	return r.agreed
+}
+
+// Receive takes a frame from the network.
+func (r *Router) Receive(f *wire.Frame) {
+	p := r.peers.byID[f.From]
+	foreign := r.spec.ID != 0 && f.Cluster != r.spec.ID
+	if foreign || f.Cluster == 0 || f.To != r.options.Session || (p != nil && p.Fenced) {
+		return
+	}
+	r.clock.Observe(r.now, f.From, f.Wall)
+	r.agreed = 0
+	for _, c := range f.Control {
+		if reply, ok := c.(*wire.MapReply); ok && reply.Spec.ID == f.Cluster {
+			r.takeMap(f.From, reply)
+			p = r.peers.byID[f.From]
+		}
+	}
+	if p == nil || p.Fenced {
+		return
+	}
+	r.heardFrom(p)
+	for i := range f.Replies {
+		r.takeReply(p, &f.Replies[i])
+	}
+}
+
+// Flush ends a step: it sends what is due and reports finished calls. It returns
+// the time on the monotonic clock by which it wants the next step.
+func (r *Router) Flush() (wake time.Duration) {
+	for {
+		r.expireCalls()
+		r.watchPeers()
+		r.pollLanes()
+		wake = r.followMap()
+		// Only after this may a caller reuse a body.
+		r.out.Flush()
+		if len(r.finished) == 0 {
+			break
+		}
+		r.report()
+	}
+	if c := r.byAge.first; c != nil {
+		wake = min(wake, c.expires)
+	}
+	if len(r.lanes) > 0 {
+		wake = min(wake, r.lanes[0].due)
+	}
+	return min(wake, r.peers.wake())
+}
+
+func (r *Router) report() {
+	// Done may submit a call that is refused, and so lengthen the list.
+	for i := 0; i < len(r.finished); i++ {
+		r.finished[i].done(r.finished[i].result)
+	}
+	clear(r.finished)
+	r.finished = r.finished[:0]
+}
+
+// Close fails every unfinished call. The router must not be used afterwards.
+func (r *Router) Close() {
+	for r.byAge.first != nil {
+		r.fail(r.byAge.first, "the connection to the cluster was closed")
+	}
+	r.report()
+}

@@ -1,0 +1,99 @@
+package router
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// shard is what the router knows of one shard.
+type shard struct {
+	// leader is the best opinion so far, or zero. It was given in term.
+	leader cluster.NodeID
+	term   uint64
+	// ledTerm is the highest term known to have had a leader.
+	ledTerm uint64
+	// voters has room for a swap in progress, and ends with zeros.
+	voters [cluster.Copies + 1]cluster.NodeID
+	// turn is the position of the voter to ask when the leader will not do.
+	turn uint8
+	// lead is how far the shard's time was last seen ahead of the agreed time.
+	lead   cluster.Millis
+	writes queue
+
+	// These are kept for reads and for writes.
+	lanes        [2]*lane
+	served       [2]time.Duration
+	failingUntil [2]time.Duration
+}
+
+// choose returns the node to ask, or nil, and the leader that it is asked in place of.
+func (r *Router) choose(s *shard, avoid *peer) (target *peer, suspect cluster.NodeID) {
+	leader := r.peers.byID[s.leader]
+	leaderAnswers := leader != nil && r.answers(leader)
+	if leaderAnswers && leader != avoid {
+		return leader, 0
+	}
+	if leader != nil {
+		suspect = leader.ID
+	}
+	if avoid != nil {
+		s.nextTurn()
+	}
+	for range s.voters {
+		if p := r.peers.byID[s.voters[s.turn]]; p != nil && p != avoid && r.answers(p) {
+			if target = p; r.quiet(p) < r.pingAfter() {
+				break
+			}
+		}
+		s.nextTurn()
+	}
+	if target != nil {
+		return target, suspect
+	}
+	if avoid != nil && r.answers(avoid) {
+		return avoid, 0
+	}
+	return nil, 0
+}
+
+func (s *shard) nextTurn() { s.turn = (s.turn + 1) % uint8(len(s.voters)) }
+
+// takeHint weighs what a node that does not lead says of the leader.
+func (r *Router) takeHint(s *shard, from cluster.NodeID, reply *wire.Reply) {
+	switch {
+	case reply.Term > s.term || (reply.Term == s.term && reply.Leader != 0):
+		r.learnLeader(s, reply.Term, reply.Leader)
+	case s.leader == from || s.leader == 0:
+		// Any opinion is better than none, even an old one.
+		s.leader = 0
+		if reply.Leader != 0 {
+			r.learnLeader(s, reply.Term, reply.Leader)
+		}
+	}
+	// A voter that is checking a silent leader will be the first to know more.
+	leader := r.peers.byID[reply.Leader]
+	checking := leader != nil && leader.silent && r.now.Mono-leader.silentSince < checkPatience
+	if s.voters[s.turn] == from && !checking {
+		s.nextTurn()
+	}
+}
+
+// learnLeader takes an opinion unless the router has a newer one.
+func (r *Router) learnLeader(s *shard, term uint64, leader cluster.NodeID) {
+	if term < s.term && s.leader != 0 {
+		return
+	}
+	s.leader, s.term = leader, term
+	if leader == 0 || term <= s.ledTerm {
+		return
+	}
+	// Only an election frees all that wait: hints within a term may form a loop.
+	s.ledTerm, s.failingUntil = term, [2]time.Duration{}
+	for _, l := range s.lanes {
+		if l != nil {
+			r.release(l)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+// Package bulk copies shards between nodes, on connections of their own and
+// paced so that requests on the same links hardly notice.
+//
+// The receiver is in charge: it grants a sender one small chunk at a time, so
+// any number of senders stay within its link, and it slows down when the round
+// trips of its grants grow. A sender paces all its copies to its own link.
+package bulk
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
+)
+
+// ErrBusy means that a source has enough copies to send. Try another.
+var ErrBusy = errors.New("the source is busy")
+
+// ErrRefused means that a source answered, but has no such copy to give.
+var ErrRefused = errors.New("the source refused")
+
+// Sink takes the rows of a copy as they arrive, in order. It must keep neither slice.
+type Sink interface {
+	Add(key, value []byte) error
+}
+
+// Table is a Sink that a node can install.
+type Table interface {
+	disk.Staged
+	Sink
+	Finish() error
+}
+
+// Options connects a Service to its node.
+type Options struct {
+	// LinkRate is the machine's bandwidth each way, in bytes a second, or zero.
+	LinkRate int64
+	// Received and Sent count the bytes of all other traffic on the link.
+	Received, Sent func() int64
+	Dial           func(ctx context.Context, addr string) (net.Conn, error)
+	// Post runs a function on the node's thread. Span is called on that thread.
+	Post func(func())
+	Span func(cluster.ShardID) rows.Span
+	// Stage starts a table for a copy that is arriving.
+	Stage func() Table
+	// Open returns a shard for a copy that is leaving. It may block.
+	Open func(wire.CopyRequest) (node.Image, error)
+}
+
+// Service fetches and serves a node's copies. It implements node.Copier.
+type Service struct {
+	options Options
+	epoch   time.Time
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	pool    pool
+
+	inGate, outGate, limitGate gate
+
+	mu      sync.Mutex
+	in, out budget
+	limit   float64
+	arrived int64
+	zones   map[cluster.ZoneID]*zone
+	sending []*turn
+}
+
+// zone is the way in from one zone, where a link may be shared with others.
+type zone struct {
+	path path // guarded by Service.mu
+	gate gate
+}
+
+// New returns a service. It uses no goroutine until there is a copy to make.
+func New(options Options) *Service {
+	s := &Service{options: options, epoch: time.Now(), limit: unknownRate, zones: map[cluster.ZoneID]*zone{}}
+	s.in.link, s.out.link = float64(options.LinkRate), float64(options.LinkRate)
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Close ends all copies, and waits until they have let go of the disk.
+func (s *Service) Close() {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	s.running.Wait()
+	s.pool.close()
+}
+
+// enter counts a task for Close to wait for, unless it is too late.
+func (s *Service) enter() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.running.Add(1)
+	return true
+}
+
+func (s *Service) now() time.Duration { return time.Since(s.epoch) }
+
+// waiter waits for events, and meanwhile tells the peer that this end is alive.
+type waiter struct {
+	ctx  context.Context
+	conn *conn
+	// beat is nil while there is no peer yet.
+	beat <-chan time.Time
+}
+
+func newWaiter(ctx context.Context, c *conn) waiter { return waiter{ctx, c, time.Tick(heartbeat)} }
+
+func (w waiter) await(event <-chan struct{}) error {
+	for {
+		select {
+		case <-event:
+			return nil
+		case <-w.ctx.Done():
+			return context.Cause(w.ctx)
+		case <-w.beat:
+			if err := w.conn.send(message{kind: kindWaiting}); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,361 @@
+package bulk
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
+)
+
+var (
+	testSpan = rows.Span{Lo: []byte("a"), Hi: []byte("b")}
+	normal   = wire.Urgency{Safe: 4}
+)
+
+// source is a shard of rows of 1 KiB.
+type source struct {
+	rows.Empty
+	count   int
+	key     func(int) string
+	closing error
+}
+
+func (s source) Scan(_ rows.Span, visit func(key, value []byte) bool) {
+	for i := range s.count {
+		key := fmt.Sprintf("a%09d", i)
+		if s.key != nil {
+			key = s.key(i)
+		}
+		if !visit([]byte(key), bytes.Repeat([]byte{byte(i)}, 1011)) {
+			return
+		}
+	}
+}
+
+func (s source) Close() error { return s.closing }
+
+type table struct {
+	rows     int
+	finished bool
+}
+
+func (t *table) Add(_, value []byte) error {
+	if t.rows++; !bytes.Equal(value, bytes.Repeat([]byte{byte(t.rows - 1)}, 1011)) {
+		return errors.New("wrong value")
+	}
+	return nil
+}
+func (t *table) Finish() error { t.finished = true; return nil }
+func (t *table) Discard()      {}
+
+// options serves shards that have as many rows as their number.
+func options(linkRate int64) Options {
+	none := func() int64 { return 0 }
+	return Options{
+		LinkRate: linkRate, Received: none, Sent: none,
+		Post:  func(f func()) { f() },
+		Span:  func(cluster.ShardID) rows.Span { return testSpan },
+		Stage: func() Table { return &table{} },
+		Open: func(r wire.CopyRequest) (node.Image, error) {
+			return node.Image{State: []byte("state"), Rows: source{count: int(r.Shard)}}, nil
+		},
+	}
+}
+
+// rig joins a receiver to senders by pipes, for use on synctest's clock.
+type rig struct {
+	receiver *Service
+	senders  map[string]*Service
+	dials    atomic.Int64
+	wrap     func(net.Conn) net.Conn // the sender's end
+}
+
+func newRig(t *testing.T, receiver Options, senders ...Options) *rig {
+	r := &rig{senders: map[string]*Service{}, wrap: func(c net.Conn) net.Conn { return c }}
+	for i, o := range senders {
+		r.senders[fmt.Sprint(i)] = New(o)
+	}
+	receiver.Dial = func(_ context.Context, addr string) (net.Conn, error) {
+		r.dials.Add(1)
+		near, far := net.Pipe()
+		go r.senders[addr].Serve(r.wrap(far))
+		return near, nil
+	}
+	r.receiver = New(receiver)
+	t.Cleanup(func() {
+		r.receiver.Close()
+		for _, s := range r.senders {
+			s.Close()
+		}
+	})
+	return r
+}
+
+type outcome struct {
+	err  error
+	took time.Duration
+}
+
+func fetch(s *Service, source cluster.Machine, count int, u wire.Urgency) (<-chan outcome, func()) {
+	result, began := make(chan outcome, 1), time.Now()
+	return result, s.Fetch(source, wire.CopyRequest{Shard: cluster.ShardID(count), Urgency: u}, func(c node.Copy, err error) {
+		if err == nil && (string(c.State) != "state" || *c.Rows.(*table) != table{count, true}) {
+			err = fmt.Errorf("wrong copy: %q, %+v", c.State, c.Rows)
+		}
+		result <- outcome{err, time.Since(began)}
+	})
+}
+
+func (r *rig) start(sender, count int, u wire.Urgency) <-chan outcome {
+	result, _ := fetch(r.receiver, cluster.Machine{Addr: fmt.Sprint(sender)}, count, u)
+	return result
+}
+
+func took(t *testing.T, result <-chan outcome) time.Duration {
+	t.Helper()
+	o := <-result
+	if o.err != nil {
+		t.Fatal(o.err)
+	}
+	return o.took
+}
+
+func TestCopiesShareAConnectionUntilItBreaks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, options(0), options(0))
+		for _, count := range []int{0, 1, 500, 3} {
+			took(t, r.start(0, count, normal))
+		}
+		r.senders["0"].Close()
+		r.senders["0"] = New(options(0))
+		if took(t, r.start(0, 9, normal)); r.dials.Load() != 2 {
+			t.Fatalf("%d connections", r.dials.Load())
+		}
+	})
+}
+
+func TestRates(t *testing.T) {
+	const link, count = 2 << 20, 2048 // a second of the link
+	for name, c := range map[string]struct {
+		in, out, foreground int64
+		senders             int
+		urgency             wire.Urgency
+		share               float64
+	}{
+		"four senders, one receiver": {in: link, out: link, senders: 4, urgency: normal, share: linkShare},
+		"a slow sender":              {in: 10 * link, out: link, senders: 1, urgency: normal, share: linkShare},
+		"routine":                    {in: link, out: link, senders: 2, urgency: wire.Urgency{Safe: 5}, share: linkShare / routineCost},
+		"requests take their part":   {in: link, out: link, foreground: link / 2, senders: 4, urgency: normal, share: linkShare - 0.5},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			in, began := options(c.in), time.Now()
+			in.Received = func() int64 { return int64(time.Since(began).Seconds() * float64(c.foreground)) }
+			r := newRig(t, in, options(c.out), options(c.out), options(c.out), options(c.out))
+			var results []<-chan outcome
+			for i := range c.senders {
+				results = append(results, r.start(i, count, c.urgency))
+			}
+			for _, result := range results {
+				took(t, result)
+			}
+			if share := float64(c.senders) / time.Since(began).Seconds(); share > c.share*1.02 || share < c.share*0.9 {
+				t.Errorf("%s: %.2f of the link, want %.2f", name, share, c.share)
+			}
+		})
+	}
+}
+
+// The copy that yields waits longer than any timeout, and still arrives.
+func TestUrgentCopyGoesFirst(t *testing.T) {
+	for _, links := range [][2]int64{{1 << 18, 0}, {0, 1 << 18}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, options(links[0]), options(links[1]))
+			slow := r.start(0, 3000, normal)
+			time.Sleep(time.Second)
+			if urgent := took(t, r.start(0, 3000, wire.Urgency{Safe: 1})); urgent > 15*time.Second {
+				t.Errorf("links %v: the urgent copy took %v, and would take 13 s alone", links, urgent)
+			}
+			took(t, slow)
+		})
+	}
+}
+
+func TestBusySenderStillTakesUrgentCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, options(0), options(1<<20))
+		for range maxAhead {
+			r.start(0, 5000, normal)
+		}
+		time.Sleep(time.Second)
+		if o := <-r.start(0, 1, normal); !errors.Is(o.err, ErrBusy) {
+			t.Errorf("one more: %v", o.err)
+		}
+		took(t, r.start(0, 1, wire.Urgency{Safe: 2}))
+	})
+}
+
+// faulty changes what a sender writes, from its fifth message on.
+type faulty struct {
+	net.Conn
+	writes int
+	fault  func(net.Conn, []byte) []byte
+}
+
+func (f *faulty) Write(b []byte) (int, error) {
+	if f.writes++; f.writes >= 5 && f.fault != nil {
+		if b = f.fault(f.Conn, bytes.Clone(b)); b == nil {
+			return 0, nil
+		}
+	}
+	return f.Conn.Write(b)
+}
+
+func TestBadCopiesFail(t *testing.T) {
+	for want, c := range map[string]struct {
+		source source
+		open   error
+		fault  func(net.Conn, []byte) []byte
+	}{
+		"no such shard":     {open: errors.New("no such shard")},
+		"bad block":         {source: source{closing: errors.New("bad block")}},
+		"out of order":      {source: source{key: func(int) string { return "aa" }}},
+		"outside the shard": {source: source{key: func(i int) string { return fmt.Sprint("b", i) }}},
+		"checksum":          {fault: func(_ net.Conn, b []byte) []byte { b[40] ^= 1; return b }},
+		"same release":      {fault: func(_ net.Conn, b []byte) []byte { b[0]++; return b }},
+		"over the limit":    {fault: func(_ net.Conn, b []byte) []byte { b[5] = 1; return b }},
+		"timeout":           {fault: func(net.Conn, []byte) []byte { return nil }},
+		"unexpected EOF":    {fault: func(c net.Conn, b []byte) []byte { _ = c.Close(); return b }},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			sender := options(0)
+			c.source.count = 50
+			sender.Open = func(wire.CopyRequest) (node.Image, error) {
+				return node.Image{State: []byte("state"), Rows: c.source}, c.open
+			}
+			r := newRig(t, options(0), sender)
+			r.wrap = func(conn net.Conn) net.Conn { return &faulty{Conn: conn, fault: c.fault} }
+			o := <-r.start(0, 50, normal)
+			if o.err == nil || !strings.Contains(strings.Replace(o.err.Error(), "io: read/write on closed pipe", "unexpected EOF", 1), want) {
+				t.Errorf("want %q, got %v", want, o.err)
+			}
+		})
+	}
+}
+
+func TestCancelFreesTheSender(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, options(1<<20), options(0))
+		for range 2 * maxSending {
+			result, cancel := fetch(r.receiver, cluster.Machine{Addr: "0"}, 5000, normal)
+			time.Sleep(50 * time.Millisecond)
+			cancel()
+			if o := <-result; !errors.Is(o.err, context.Canceled) {
+				t.Fatal(o.err)
+			}
+		}
+	})
+}
+
+// A path meets a queue that drains at a fixed rate, unknown to it.
+func TestPathFindsAThinLink(t *testing.T) {
+	for _, capacity := range []float64{200e3, 2.5e6, 100e6} {
+		var p path
+		p.resume(0)
+		var now, drained, waited time.Duration
+		bytes, chunks := 0, 0
+		for now < 10*time.Second {
+			chunk := chunkFor(p.rate)
+			now += time.Duration(float64(chunk) / p.rate * 1e9)
+			wait := max(drained-now, 0)
+			drained = now + wait + time.Duration(float64(chunk)/capacity*1e9)
+			p.observe(now, time.Millisecond+wait, time.Millisecond, chunk, normal, unknownRate)
+			bytes, chunks, waited = bytes+chunk, chunks+1, waited+wait
+		}
+		if share, mean := float64(bytes)/capacity/10, waited/time.Duration(chunks); share < 0.75 || mean > 5*time.Millisecond {
+			t.Errorf("at %.0f bytes a second: %.2f of the link, and a mean wait of %v", capacity, share, mean)
+		}
+	}
+}
+
+func FuzzStream(f *testing.F) {
+	var stream bytes.Buffer
+	if _, err := writeStream(&stream, node.Image{State: []byte("state"), Rows: source{count: 2}}); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(stream.Bytes())
+	f.Fuzz(func(t *testing.T, input []byte) {
+		var got table
+		if _, count, err := readStream(bufio.NewReader(bytes.NewReader(input)), testSpan, &got); err == nil && count != int64(got.rows) {
+			t.Fatalf("counted %d rows of %d", count, got.rows)
+		}
+		c := conn{reader: bufio.NewReader(bytes.NewReader(input))}
+		if m, err := c.parse(); err == nil && len(m.body) > len(input) {
+			t.Fatal("a body longer than its message")
+		}
+	})
+}
+
+func TestLimitHoldsWhateverTheLink(t *testing.T) {
+	const limit, count = 2 << 20, 2048 // a second at the limit
+	for _, link := range []int64{0, 100 * limit} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, options(link), options(link))
+			r.receiver.Limit(limit)
+			if d := took(t, r.start(0, count, normal)); d < 950*time.Millisecond || d > 1500*time.Millisecond {
+				t.Errorf("link %d: the copy took %v", link, d)
+			}
+			if arrived := r.receiver.Arrived(); arrived < limit*9/10 || arrived > limit*11/10 {
+				t.Errorf("link %d: %d bytes arrived", link, arrived)
+			}
+		})
+	}
+}
+
+func TestRaisedLimitAppliesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, options(0), options(0), options(0))
+		r.receiver.Limit(32 << 10)
+		r.start(0, 1000, wire.Urgency{Safe: cluster.Copies})
+		time.Sleep(time.Second)
+		r.receiver.Limit(100 << 20)
+		if d := took(t, r.start(1, 10, normal)); d > 100*time.Millisecond {
+			t.Errorf("behind a routine copy's slow turn, a copy took %v", d)
+		}
+	})
+}
+
+func TestSenderWithSlowReceiversTakesMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, options(1<<20), options(100<<20))
+		for range maxAhead {
+			r.start(0, 1000, normal)
+		}
+		time.Sleep(time.Second)
+		took(t, r.start(0, 1, normal))
+	})
+}
+
+func TestATurnThatWasGivenUpOpensNoLaterGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g gate
+		turn, began := newTurn(normal), time.Now()
+		if g.pass(turn, 1000, 1000, func(<-chan struct{}) error { return context.Canceled }) == nil {
+			t.Fatal("it passed")
+		}
+		if err := g.pass(turn, 1000, 1000, waiter{ctx: t.Context()}.await); err != nil || time.Since(began) < time.Second-slack {
+			t.Errorf("the next chunk passed after %v, with error %v", time.Since(began), err)
+		}
+	})
+}

@@ -1,0 +1,228 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// A sender refuses a copy that would stand behind maxAhead others, or behind
+	// maxAheadOfRoutine if it is routine. It never has more than maxSending.
+	maxAhead          = 3
+	maxAheadOfRoutine = 2
+	maxSending        = 24
+	// maxAheadIfIdle applies while half of its link is free: its receivers are the slow ones.
+	maxAheadIfIdle = 6
+)
+
+// Serve answers the requests on a connection until it fails, then closes it.
+func (s *Service) Serve(raw net.Conn) {
+	defer raw.Close()
+	if !s.enter() {
+		return
+	}
+	defer s.running.Done()
+	ctx, cancel := context.WithCancel(s.ctx)
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	defer cancel()
+
+	c := newConn(raw)
+	var out *outflow
+	for {
+		patience := servingIdle
+		if out != nil && !out.isOver() {
+			patience = receiverSilence
+		}
+		m, err := c.receive(patience)
+		if err != nil {
+			return
+		}
+		switch {
+		case m.kind == kindRequest && (out == nil || out.isOver()):
+			var request wire.CopyRequest
+			if codec.Unmarshal(m.body, &request) != nil {
+				return
+			}
+			sending.Wait() // for the last word on the previous copy to be written
+			out = &outflow{service: s, conn: c, turn: newTurn(request.Urgency), granted: make(chan struct{}, 1)}
+			current := out
+			sending.Go(func() {
+				if current.run(ctx, request) != nil {
+					cancel()
+				}
+			})
+		case m.kind == kindGrant && out != nil && m.count > 0 && m.count <= maxChunkBytes:
+			out.grant(m)
+		case m.kind != kindWaiting:
+			return
+		}
+	}
+}
+
+func (s *Service) admit(t *turn) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ahead, limit := 0, maxAhead
+	if t.urgency.Routine() {
+		limit = maxAheadOfRoutine
+	} else if s.outGate.load() < 0.5 {
+		limit = maxAheadIfIdle
+	}
+	for _, other := range s.sending {
+		if other.urgency.Compare(t.urgency) <= 0 {
+			ahead++
+		}
+	}
+	if ahead >= limit || len(s.sending) >= maxSending {
+		return false
+	}
+	s.sending = append(s.sending, t)
+	return true
+}
+
+func (s *Service) dismiss(t *turn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sending = slices.DeleteFunc(s.sending, func(other *turn) bool { return other == t })
+}
+
+func (s *Service) outRate() float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.out.rate(s.now(), s.options.Sent())
+}
+
+// outflow is one copy that is leaving. The copy's stream is written to it.
+type outflow struct {
+	service *Service
+	conn    *conn
+	turn    *turn
+	waiter  waiter
+	granted chan struct{}
+	// chunk is being filled, up to room bytes.
+	chunk []byte
+	room  int
+
+	mu     sync.Mutex
+	credit int64
+	// lag is the last grant's stamp less our clock when it came.
+	lag  time.Duration
+	over bool
+}
+
+func (o *outflow) grant(m message) {
+	o.mu.Lock()
+	o.credit += m.count
+	o.lag = m.stamp - o.service.now()
+	o.mu.Unlock()
+	signal(o.granted)
+}
+
+func (o *outflow) isOver() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.over
+}
+
+// run returns an error if the connection is of no more use.
+func (o *outflow) run(ctx context.Context, request wire.CopyRequest) error {
+	o.waiter = newWaiter(ctx, o.conn)
+	last, err := o.copy(request)
+	if err != nil {
+		return err
+	}
+	o.mu.Lock()
+	o.over = true
+	o.mu.Unlock()
+	if err := o.conn.SetReadDeadline(time.Now().Add(servingIdle)); err != nil {
+		return err
+	}
+	return o.conn.send(last)
+}
+
+// copy sends the stream, and returns the message that ends it.
+func (o *outflow) copy(request wire.CopyRequest) (message, error) {
+	if !o.service.admit(o.turn) {
+		return message{kind: kindBusy}, nil
+	}
+	defer o.service.dismiss(o.turn)
+	image, err := o.service.options.Open(request)
+	if err != nil {
+		return refusal(err), nil
+	}
+	count, err := writeStream(o, image)
+	if closing := image.Rows.Close(); err == nil && closing != nil {
+		return refusal(closing), nil
+	}
+	if err != nil {
+		return message{}, err
+	}
+	return message{kind: kindEnd, count: count}, o.flush()
+}
+
+func refusal(reason error) message {
+	if errors.Is(reason, ErrBusy) {
+		return message{kind: kindBusy}
+	}
+	return message{kind: kindRefusal, body: fmt.Appendf(nil, "%.200v", reason)}
+}
+
+func (o *outflow) Write(b []byte) (int, error) {
+	for rest := b; len(rest) > 0; {
+		if o.room == 0 {
+			if err := o.takeCredit(); err != nil {
+				return 0, err
+			}
+		}
+		n := min(len(rest), o.room-len(o.chunk))
+		o.chunk, rest = append(o.chunk, rest[:n]...), rest[n:]
+		if len(o.chunk) == o.room {
+			if err := o.flush(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(b), nil
+}
+
+func (o *outflow) takeCredit() error {
+	for {
+		// Up to a quarter more, so that a grant a little larger than our own chunk
+		// leaves no sliver.
+		limit := min(chunkFor(o.service.outRate())*5/4, maxChunkBytes)
+		o.mu.Lock()
+		o.room = int(min(o.credit, int64(limit)))
+		o.credit -= int64(o.room)
+		o.mu.Unlock()
+		if o.room > 0 {
+			return nil
+		}
+		if err := o.waiter.await(o.granted); err != nil {
+			return err
+		}
+	}
+}
+
+func (o *outflow) flush() error {
+	chunk := o.chunk
+	if o.chunk, o.room = o.chunk[:0], 0; len(chunk) == 0 {
+		return nil
+	}
+	if err := o.service.outGate.pass(o.turn, len(chunk), o.service.outRate(), o.waiter.await); err != nil {
+		return err
+	}
+	o.mu.Lock()
+	stamp := o.service.now() + o.lag
+	o.mu.Unlock()
+	return o.conn.send(message{kind: kindData, stamp: stamp, body: chunk})
+}

@@ -1,0 +1,103 @@
+// Package cloud reads reclamation notices from a cloud's metadata service.
+package cloud
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/core/node"
+)
+
+const (
+	// pollInterval is lost from the notice, and a pool's machines hear of theirs that far apart.
+	pollInterval = 500 * time.Millisecond
+	pollTimeout  = 2 * time.Second
+	// azureFirstCall allows for the first request, which turns the service on.
+	azureFirstCall = 150 * time.Second
+	// longestNotice is how long a machine may live after a notice without a usable time.
+	longestNotice = 2 * time.Minute
+	// A node takes a deadline that passed 5 s ago for a false alarm, so it is reminded sooner.
+	remindAfter = 2 * time.Second
+)
+
+// Word is what a cloud says of this machine at one moment.
+type Word struct {
+	// Doomed means that the machine will be taken at Deadline. A zero Deadline,
+	// from a cloud that gave none or a garbled one, means now.
+	Doomed   bool
+	Deadline time.Time
+	// Hint is not empty while the cloud sees a raised risk, and differs for each warning.
+	Hint string
+}
+
+// renewed moves a deadline that has passed up to now. It is for one that is only
+// the earliest time, so that outliving it is not taken for a false alarm.
+func renewed(deadline time.Time) time.Time {
+	if now := time.Now(); deadline.Before(now) {
+		return now
+	}
+	return deadline
+}
+
+// Provider is one cloud's metadata service.
+type Provider interface {
+	// Poll returns the latest word. What it fails to learn stays as in last, so
+	// that an outage withdraws nothing.
+	Poll(ctx context.Context, last Word) (Word, error)
+	// Describe returns where the machine is.
+	Describe(ctx context.Context) (Place, error)
+}
+
+// Place is a machine's type and zone.
+type Place struct{ Type, Family, Zone string }
+
+// Pool names the machines of this type in this zone.
+func (p Place) Pool() string { return p.Type + "/" + p.Zone }
+
+// Watch polls until the context ends, and calls notify whenever the word changes.
+// A notice whose time is garbled or already past means "at any moment", and is repeated.
+func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func(node.Notice)) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	var last Word
+	var told, remindUntil time.Time
+	failing, timeout := false, pollTimeout
+	if _, ok := provider.(*azure); ok {
+		timeout = azureFirstCall
+	}
+	for {
+		polling, cancel := context.WithTimeout(ctx, timeout)
+		word, err := provider.Poll(polling, last)
+		cancel()
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil && !failing {
+			log.Warn("cannot read notices from the metadata service", "error", err)
+		} else if err == nil && failing {
+			log.Info("the metadata service answers again")
+		}
+		if failing = err != nil; !failing {
+			timeout = pollTimeout
+		}
+		if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
+			notice := node.Notice{Doomed: word.Doomed, AtRisk: word.Hint != ""}
+			last, told, remindUntil = word, time.Now(), time.Time{}
+			if word.Doomed {
+				if notice.Left = max(time.Until(word.Deadline), 0); notice.Left == 0 {
+					remindUntil = told.Add(longestNotice)
+				}
+			}
+			notify(notice)
+		} else if now := time.Now(); now.Before(remindUntil) && now.Sub(told) >= remindAfter {
+			told = now
+			notify(node.Notice{Doomed: true})
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,235 @@
+package cloud
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/core/node"
+)
+
+// mock is a metadata service on loopback.
+type mock struct {
+	mu    sync.Mutex
+	items map[string]string
+	// header must have this value on every GET. A PUT hands it out as a token.
+	header, value string
+	status        int // answers everything, if set
+	hang          bool
+}
+
+func (m *mock) set(change func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change()
+}
+
+func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	m.mu.Lock()
+	item, found := m.items[r.URL.Path]
+	value, status, hang := m.value, m.status, m.hang
+	m.mu.Unlock()
+	switch {
+	case hang:
+		<-r.Context().Done()
+	case status != 0:
+		w.WriteHeader(status)
+	case r.Method == http.MethodPut:
+		w.Header().Set("X-Aws-Ec2-Metadata-Token-Ttl-Seconds", "300")
+		fmt.Fprint(w, value)
+	case r.Header.Get(m.header) != value:
+		w.WriteHeader(http.StatusUnauthorized)
+	case !found:
+		w.WriteHeader(http.StatusNotFound)
+	default:
+		fmt.Fprint(w, item)
+	}
+}
+
+func serve(t *testing.T, m *mock) string {
+	server := httptest.NewServer(m)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func expect(t *testing.T, p Provider, last, want Word) {
+	t.Helper()
+	got, err := p.Poll(t.Context(), last)
+	if err != nil || got.Doomed != want.Doomed || !got.Deadline.Equal(want.Deadline) || got.Hint != want.Hint {
+		t.Fatalf("got %+v and %v, want %+v", got, err, want)
+	}
+}
+
+func expectPlace(t *testing.T, p Provider, want Place) {
+	t.Helper()
+	if got, err := p.Describe(t.Context()); err != nil || got != want {
+		t.Fatalf("got %+v and %v, want %+v", got, err, want)
+	}
+}
+
+var noon = Word{Doomed: true, Deadline: time.Date(2030, 1, 2, 12, 0, 0, 0, time.UTC)}
+
+func TestAWS(t *testing.T) {
+	const root = "/latest/meta-data/"
+	m := &mock{header: "X-Aws-Ec2-Metadata-Token", value: "first", items: map[string]string{
+		root + "instance-type": "m6i.large", root + "placement/availability-zone-id": "use1-az2",
+	}}
+	p := AWS(serve(t, m))
+	expectPlace(t, p, Place{"m6i.large", "m6i", "use1-az2"})
+	expect(t, p, Word{}, Word{})
+	m.set(func() { m.items[root+"spot/instance-action"] = `{"action":"terminate","time":"2030-01-02T12:00:00Z"}` })
+	expect(t, p, Word{}, noon)
+	m.set(func() { m.value = "second" })
+	expect(t, p, Word{}, noon)
+
+	for _, status := range []int{http.StatusTooManyRequests, http.StatusForbidden, http.StatusServiceUnavailable, 0} {
+		m.set(func() { m.status, m.hang = status, status == 0 })
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		if word, err := p.Poll(ctx, noon); err == nil || word != noon {
+			t.Fatalf("status %d: %+v and %v", status, word, err)
+		}
+		cancel()
+	}
+	m.set(func() { m.hang, m.items[root+"spot/instance-action"] = false, `{"time":"soon"` })
+	expect(t, p, noon, Word{Doomed: true})
+	m.set(func() { m.items = map[string]string{root + "events/recommendations/rebalance": "x"} })
+	expect(t, p, noon, Word{Hint: "rebalance x"})
+
+	m.set(func() { m.items = map[string]string{root + "autoscaling/target-lifecycle-state": "InService"} })
+	expect(t, p, noon, Word{})
+	m.set(func() { m.items[root+"autoscaling/target-lifecycle-state"] = "Terminated" })
+	removed, err := p.Poll(t.Context(), Word{})
+	if err != nil || !removed.Doomed || time.Until(removed.Deadline) < time.Minute {
+		t.Fatal(removed, err)
+	}
+	expect(t, p, removed, removed)
+
+	tokenless := AWS(serve(t, &mock{status: http.StatusNotFound}))
+	if word, err := tokenless.Poll(t.Context(), noon); err == nil || word != noon {
+		t.Fatalf("a service without tokens withdrew a notice: %+v and %v", word, err)
+	}
+}
+
+func TestGCP(t *testing.T) {
+	const root = "/computeMetadata/v1/instance/"
+	m := &mock{header: "Metadata-Flavor", value: "Google", items: map[string]string{
+		root + "preempted": "FALSE", root + "zone": "projects/1/zones/us-west1-b", root + "machine-type": "projects/1/machineTypes/n2-standard-8",
+	}}
+	p := GCP(serve(t, m))
+	expectPlace(t, p, Place{"n2-standard-8", "n2", "us-west1-b"})
+	expect(t, p, noon, Word{})
+	m.set(func() { m.items[root+"preempted"] = "TRUE\n" })
+	word, err := p.Poll(t.Context(), Word{})
+	if err != nil || !word.Doomed || time.Until(word.Deadline) > gcpNotice || word.Deadline.IsZero() {
+		t.Fatal(word, err)
+	}
+	expect(t, p, word, word)
+}
+
+func TestAzure(t *testing.T) {
+	m := &mock{header: "Metadata", value: "true", items: map[string]string{
+		"/metadata/instance/compute": `{"name":"vm1","vmSize":"Standard_D8s_v5","location":"westus","zone":"2"}`,
+	}}
+	p := Azure(serve(t, m))
+	expectPlace(t, p, Place{"Standard_D8s_v5", "Standard_Ds_v5", "westus-2"})
+	for event, want := range map[string]Word{
+		`"Preempt","Resources":["vm1"],"NotBefore":"Wed, 02 Jan 2030 12:00:00 GMT"`: noon,
+		`"Preempt","Resources":["vm2"]`:                                             {},
+		`"Freeze","Resources":["vm1"]`:                                              {},
+	} {
+		m.set(func() { m.items["/metadata/scheduledevents"] = `{"Events":[{"EventType":` + event + `}]}` })
+		expect(t, p, Word{}, want)
+	}
+}
+
+// script is a provider that gives one word at each poll, and fails for nil.
+type script struct {
+	Provider
+	words []*Word
+}
+
+func (s *script) Poll(_ context.Context, last Word) (Word, error) {
+	if len(s.words) == 0 {
+		return last, nil
+	}
+	word := s.words[0]
+	if s.words = s.words[1:]; word == nil {
+		return last, errors.New("throttled")
+	}
+	return *word, nil
+}
+
+func TestWatchTellsOnlyOfChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		doomed := &Word{Doomed: true, Deadline: time.Now().Add(time.Minute)}
+		past := &Word{Doomed: true, Deadline: time.Now().Add(-time.Hour)}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var got []node.Notice
+		Watch(ctx, &script{words: []*Word{{}, {Hint: "a"}, {Hint: "a"}, doomed, nil, doomed, {}, past, {Doomed: true}, {}}},
+			slog.New(slog.DiscardHandler), func(n node.Notice) { got = append(got, n) })
+		want := []node.Notice{{AtRisk: true}, {Doomed: true, Left: time.Minute - 3*pollInterval}, {}, {Doomed: true}, {Doomed: true}, {}}
+		if !slices.Equal(got, want) {
+			t.Fatalf("got %+v", got)
+		}
+	})
+}
+
+func TestNoticeWithoutATimeOutlastsTheFalseAlarmDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		start, last := time.Now(), time.Now()
+		Watch(ctx, &script{words: []*Word{{Doomed: true}}}, slog.New(slog.DiscardHandler), func(n node.Notice) {
+			if !n.Doomed || time.Since(last) >= 5*time.Second {
+				t.Errorf("%+v after %v", n, time.Since(last))
+			}
+			last = time.Now()
+		})
+		if held := last.Sub(start); held > longestNotice || held < longestNotice-5*time.Second {
+			t.Errorf("reminded for %v", held)
+		}
+	})
+}
+
+func TestOutlivingAnEarliestTimeIsNoFalseAlarm(t *testing.T) {
+	aws := func(state string) Provider {
+		return AWS(serve(t, &mock{header: "X-Aws-Ec2-Metadata-Token", value: "token", items: map[string]string{
+			"/latest/meta-data/autoscaling/target-lifecycle-state": state,
+		}}))
+	}
+	azure := func(notBefore string) Provider {
+		return Azure(serve(t, &mock{header: "Metadata", value: "true", items: map[string]string{
+			"/metadata/instance/compute": `{"name":"vm1"}`,
+			"/metadata/scheduledevents":  `{"Events":[{"EventType":"Preempt","Resources":["vm1"],"NotBefore":"` + notBefore + `"}]}`,
+		}}))
+	}
+	for name, p := range map[string]Provider{
+		"group":          aws("Terminated"),
+		"warm pool":      aws("Warmed:Stopped"),
+		"gcp":            GCP(serve(t, &mock{header: "Metadata-Flavor", value: "Google", items: map[string]string{"/computeMetadata/v1/instance/preempted": "TRUE"}})),
+		"azure, late":    azure("Mon, 11 Apr 2022 22:26:58 GMT"),
+		"azure, started": azure(""),
+	} {
+		before := time.Now()
+		word, err := p.Poll(t.Context(), Word{Doomed: true, Deadline: before.Add(-time.Minute)})
+		if err != nil || !word.Doomed || word.Deadline.Before(before) || word.Deadline.After(time.Now()) {
+			t.Errorf("%s: %+v and %v", name, word, err)
+		}
+	}
+}
+
+// Go never sends loopback traffic to a proxy, so a mock could not show this.
+func TestMetadataIsNotAskedThroughAProxy(t *testing.T) {
+	if unproxied().GetTransport().Proxy != nil || direct.Transport.(*http.Transport).Proxy != nil {
+		t.Fatal("a client obeys HTTP_PROXY")
+	}
+}

@@ -1,0 +1,204 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const maxLabel = 1024
+
+// labels are what a client says of itself.
+type labels struct{ name, library, version string }
+
+func (c *session) setLabel(label *string, what string, value []byte) error {
+	if slices.ContainsFunc(value, func(b byte) bool { return b < '!' || b > '~' }) {
+		return command.Errorf("%s cannot contain spaces, newlines or special characters.", what)
+	}
+	if len(value) > maxLabel {
+		return command.Errorf("%s cannot exceed %d bytes.", what, maxLabel)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	*label = string(value)
+	return nil
+}
+
+func (c *session) setMovable(movable bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.movable = movable
+}
+
+func (c *session) logIn(user, password []byte) error {
+	// Comparing digests hides the password's length too.
+	digest := sha256.Sum256(password)
+	right := subtle.ConstantTimeCompare(digest[:], c.server.password[:]) == 1 || c.server.Password == ""
+	if !right || string(user) != "default" {
+		return resp.Error("WRONGPASS invalid username-password pair or user is disabled.")
+	}
+	c.trusted = true
+	return nil
+}
+
+func (c *session) auth(args command.Args) ([]byte, error) {
+	switch {
+	case len(args) > 3:
+		return nil, command.ErrSyntax
+	case len(args) == 3:
+		return okReply, c.logIn(args[1], args[2])
+	case c.server.Password == "":
+		return nil, command.Errorf("AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+	}
+	return okReply, c.logIn([]byte("default"), args[1])
+}
+
+func (c *session) hello(args command.Args) ([]byte, error) {
+	proto := c.proto
+	if len(args) > 1 {
+		n, ok := resp.ParseInt(args[1])
+		if !ok {
+			return nil, command.Errorf("Protocol version is not an integer or out of range")
+		}
+		if n != 2 && n != 3 {
+			return nil, resp.Error("NOPROTO unsupported protocol version")
+		}
+		proto = resp.Proto(n)
+	}
+	var login, name command.Args
+	for rest := args[min(len(args), 2):]; len(rest) > 0; {
+		switch {
+		case command.Is(rest[0], "auth") && len(rest) >= 3:
+			login, rest = rest[1:3], rest[3:]
+		case command.Is(rest[0], "setname") && len(rest) >= 2:
+			name, rest = rest[1:2], rest[2:]
+		default:
+			return nil, command.Errorf("Syntax error in HELLO option '%.128s'", rest[0])
+		}
+	}
+	if login != nil {
+		if err := c.logIn(login[0], login[1]); err != nil {
+			return nil, err
+		}
+	}
+	if !c.trusted {
+		return nil, resp.Error("NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> AUTH <user> <pass> option can be used to authenticate the client and select the RESP protocol version at the same time")
+	}
+	if name != nil {
+		if err := c.setLabel(&c.labels.name, "Client names", name[0]); err != nil {
+			return nil, err
+		}
+	}
+	if c.proto = proto; proto == resp.RESP2 {
+		c.setMovable(false)
+	}
+	out := appendBulks(proto.AppendMap(nil, 7), "server", "redis", "version", redisVersion, "proto")
+	out = resp.AppendInt(appendBulks(resp.AppendInt(out, int64(proto)), "id"), c.id)
+	return resp.AppendArray(appendBulks(out, "mode", "standalone", "role", "master", "modules"), 0), nil
+}
+
+func appendBulks(dst []byte, texts ...string) []byte {
+	for _, text := range texts {
+		dst = resp.AppendBulk(dst, text)
+	}
+	return dst
+}
+
+func (c *session) reset(command.Args) ([]byte, error) {
+	c.endTransaction()
+	c.setMovable(false)
+	c.proto, c.trusted, c.greeted = resp.RESP2, c.server.Password == "", time.Now()
+	return resp.AppendSimple(nil, "RESET"), c.setLabel(&c.labels.name, "", nil)
+}
+
+func (c *session) quit(command.Args) ([]byte, error) {
+	c.quitting = true
+	return okReply, nil
+}
+
+// clientArity is the number of words in each subcommand, as in command.Spec.
+var clientArity = map[string]int{
+	"id": 2, "getname": 2, "setname": 3, "setinfo": 4, "info": 2, "list": -2,
+	"tracking": -3, "caching": 3, "maint_notifications": -3,
+}
+
+// subcommand returns the second word in lower case, if it is known and has the right arguments.
+func subcommand(args command.Args, arities map[string]int) (string, error) {
+	name, sub := strings.ToLower(string(args[0])), strings.ToLower(string(args[1]))
+	arity, ok := arities[sub]
+	if !ok {
+		return "", command.Errorf("unknown subcommand '%.128s'. spotkv supports %s %s", args[1], strings.ToUpper(name), command.Lookup(args[0]).Syntax)
+	}
+	if (arity > 0 && len(args) != arity) || len(args) < -arity {
+		return "", command.ArityError(name + "|" + sub)
+	}
+	return sub, nil
+}
+
+func (c *session) client(args command.Args) ([]byte, error) {
+	sub, err := subcommand(args, clientArity)
+	switch sub {
+	case "id":
+		return resp.AppendInt(nil, c.id), nil
+	case "getname":
+		if c.labels.name == "" {
+			return c.proto.AppendNil(nil), nil
+		}
+		return resp.AppendBulk(nil, c.labels.name), nil
+	case "setname":
+		return okReply, c.setLabel(&c.labels.name, "Client names", args[2])
+	case "setinfo":
+		if command.Is(args[2], "lib-name") {
+			return okReply, c.setLabel(&c.labels.library, string(args[2]), args[3])
+		} else if command.Is(args[2], "lib-ver") {
+			return okReply, c.setLabel(&c.labels.version, string(args[2]), args[3])
+		}
+		return nil, command.Errorf("Unrecognized option '%.128s'", args[2])
+	case "info":
+		return c.proto.AppendVerbatim(nil, c.describeClient()), nil
+	case "list":
+		if len(args) > 2 {
+			return nil, command.Errorf("CLIENT LIST takes no filters in spotkv")
+		}
+		var lines []string
+		c.server.eachSession(func(other *session) { lines = append(lines, other.describeClient()) })
+		slices.Sort(lines)
+		return c.proto.AppendVerbatim(nil, strings.Join(lines, "")), nil
+	case "tracking":
+		// OPTIN tracks nothing until CLIENT CACHING, so accepting it promises nothing.
+		if (len(args) == 3 && command.Is(args[2], "off")) || (len(args) == 4 && command.Is(args[2], "on") && command.Is(args[3], "optin")) {
+			return okReply, nil
+		}
+		return nil, errNoCaching
+	case "caching":
+		// The cached read follows in a transaction, which would otherwise succeed and never be invalidated.
+		c.tx.doomed = true
+		return nil, errNoCaching
+	case "maint_notifications":
+		on := command.Is(args[2], "on")
+		if !on && !command.Is(args[2], "off") {
+			return nil, command.ErrSyntax
+		}
+		if on && (c.server.Successor == "" || c.proto != resp.RESP3) {
+			return nil, command.Errorf("maintenance notifications need RESP3 and a gateway with --successor")
+		}
+		c.setMovable(on)
+		return okReply, nil
+	}
+	return nil, err
+}
+
+const errNoCaching resp.Error = "ERR spotkv does not support client-side caching"
+
+func (c *session) describeClient() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=0 user=default lib-name=%s lib-ver=%s\n",
+		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.labels.name, time.Since(c.opened)/time.Second, c.labels.library, c.labels.version)
+}

@@ -1,0 +1,253 @@
+package gateway
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed of the comparison with Valkey")
+	seeds     = flag.Uint64("seeds", 8, "how many seeds to compare with Valkey")
+)
+
+// In a template, each capital stands for a word drawn from its list, and each
+// ?-prefixed word is left out half the time. Times are past or far off, so that
+// no key expires between the two servers.
+var (
+	templates = []string{
+		"get K", "get K", "set K V", "set K V", "set K V O ?O", "setex K T V", "psetex K T V", "setnx K V", "getset K V",
+		"getdel K", "getex K ?O", "delifeq K V", "mget A A ?A", "mset A V A V", "msetnx K V K V",
+		"incr K", "decr K", "incrby K N", "decrby K N", "incrbyfloat K D", "append K V", "strlen K", "getrange K I I", "setrange K I V",
+		"hset K F V", "hset K F V F V F V", "hmset K F V F V", "hsetnx K F V", "hget K F", "hmget K F F", "hgetall K", "hkeys K", "hvals K",
+		"hdel K F ?F ?F", "hlen K", "hexists K F", "hstrlen K F", "hincrby K F N", "hincrbyfloat K F D",
+		"hscan K 0 count 1000 ?M ?novalues", "hscan K nonsense", "hrandfield K 100 ?withvalues", "hrandfield {t}none ?I",
+		"del A ?A", "unlink A A", "exists A A A", "touch A A", "type K", "expire K T ?C ?C", "pexpire K T ?C",
+		"expireat K U ?C", "pexpireat K U ?C", "ttl K", "pttl K", "expiretime K", "pexpiretime K", "persist K", "rename K K", "renamenx K K",
+		"multi", "multi", "exec", "exec", "exec", "discard", "watch K ?K", "watch K", "unwatch",
+		"eval S 1 K V", "eval S I K K", "eval_ro S 1 K V", "evalsha nosuchscript 0", "evalsha_ro nosuchscript 0",
+		"ping ?V", "echo V", "select 0", "select x", "nosuchcommand ?V ?V",
+	}
+	// These are refused in a transaction, where Valkey queues them.
+	outsideTemplates = []string{
+		"keys P", "dbsize", "scan nonsense", "scan 0 count 0", "scan 0 type nonsense", "scan 0 nonsense match", "script load S", "script exists nosuchscript",
+		"client setname V", "client getname", "client setinfo lib-name V", "auth V ?V", "hello 4 setname V", "hello x auth", "cluster shards",
+		"command getkeys mset K V K V", "config get databases", "flushall x", "flushdb x",
+	}
+	words = map[string][]string{
+		"K": {"{t}a", "{t}b", "{t}c", "{t}\x00\r\n", "t"},
+		"A": {"{t}a", "{t}b", "{t}c", "x", "y", "", "{}z"},
+		"F": {"f", "g", "h", "", "\xff\x00"},
+		"V": {"", "v", "w", "1", "-7", "10.5", "007", " 1", "a b\r\n", "9223372036854775807", "-9223372036854775808", strings.Repeat("long", 150)},
+		"N": {"1", "-1", "0", "42", "x", "+1", "1.0", "9223372036854775807", "-9223372036854775808", "9223372036854775808"},
+		"D": {"0.5", "-1.25", "3", "0.1", "1e3", "5.0e-3", "inf", "nan", "x", "", " 1"},
+		"I": {"0", "1", "2", "-1", "-3", "5", "-100", "100", "x"},
+		"T": {"100000000", "0", "-5", "x", "9223372036854775807"},
+		"U": {"4000000000000", "4000000000499", "4000000000500", "5000000000000", "1", "0", "-1", "x", "9223372036854775807"},
+		"C": {"nx", "XX", "gt", "lt", "zz"},
+		"O": {"nx", "xx", "GET", "get", "keepttl", "persist", "ifeq V", "ifeq V", "ex T", "px T", "exat U", "pxat U", "ex", "zz"},
+		"M": {"match P"},
+		"P": {"*", "?", "{t}*", "*[a-b]", "[^f]", "\\{t}?", "*t*b", "[", "f*"},
+		"S": {
+			"return redis.call('get', KEYS[1])", "return redis.call('hlen', KEYS[1])", "return redis.pcall('incrby', KEYS[1], 2.0)",
+			"return redis.call('set', KEYS[1], ARGV[1], 'nx')", "return redis.call('set', KEYS[1], 1e15 / 3)",
+			"if redis.call('get', KEYS[1]) == ARGV[1] then return redis.call('del', KEYS[1]) end return 0",
+			"return {1, 2.9, 'x', {true, false}, nil, 5}", "return {KEYS, ARGV, #ARGV}", "return redis.status_reply('FINE')",
+			"return redis.error_reply('MY own')", "return redis.error_reply('word')", "return {err = 'RAW text'}", "error('boom')", "return nosuch", "x = 1", "return (",
+			"return tostring(1 / 3) .. ' ' .. 10 / 2 .. ' ' .. 2^53 .. ' ' .. 1e100", "return {tonumber('1e3'), tonumber('0x10'), tonumber(' 5 '), tonumber('z')}",
+			"return string.format('%d %5.2f %s', 3, 1.005, 'x') .. ('ab'):rep(2):upper()", "return {string.gsub('a,b,c', '[^,]+', '<%0>')}",
+			"local t = {} for w in ('c a b'):gmatch('%a') do t[#t + 1] = w end table.sort(t) return table.concat(t, '-')",
+			"return cjson.encode({a = {1, 'two', false}}) .. cjson.decode('{\"n\":[4]}').n[1]", "return redis.sha1hex('')",
+			"return {pcall(redis.call, 'hget', KEYS[1], 'f')}", "return redis.call('nosuch')", "return redis.call('get', {})",
+		},
+	}
+	unordered = []string{"hgetall", "hkeys", "hvals", "hscan", "hrandfield", "keys"}
+	// Times below these came from a clock, and those above from the list U.
+	exactFrom = map[string]int64{"ttl": math.MaxInt64, "pttl": math.MaxInt64, "expiretime": 4e9, "pexpiretime": 4e12}
+	// The text of errors from Lua itself, and the place that follows any script error, differ.
+	scriptError = regexp.MustCompile(`(?s)(user_script|Error compiling| script: ).*`)
+)
+
+func expand(random *rand.Rand, template string, inTransaction bool) (args []string) {
+	for word := range strings.FieldsSeq(template) {
+		word, optional := strings.CutPrefix(word, "?")
+		if optional && random.IntN(2) == 0 {
+			continue
+		}
+		if word == "A" && inTransaction {
+			word = "K"
+		}
+		switch choices := words[word]; {
+		case choices == nil:
+			args = append(args, word)
+		case word == "O" || word == "M":
+			args = append(args, expand(random, choices[random.IntN(len(choices))], inTransaction)...)
+		default:
+			args = append(args, choices[random.IntN(len(choices))])
+		}
+	}
+	return args
+}
+
+// draw returns a command, now and then with a word missing.
+func draw(random *rand.Rand, inTransaction bool) []string {
+	from := templates
+	if !inTransaction && random.IntN(10) == 0 {
+		from = outsideTemplates
+	}
+	args := expand(random, from[random.IntN(len(from))], inTransaction)
+	if len(args) > 1 && random.IntN(50) == 0 {
+		args = args[:len(args)-1]
+	}
+	return args
+}
+
+// repeatable reports whether a command has one right reply. Not so a random
+// field, a comparison of relative times, or a script on a key it does not declare.
+func repeatable(args []string) bool {
+	switch args[0] {
+	case "hrandfield":
+		return len(args) != 2 || args[1] == "{t}none"
+	case "expire", "pexpire":
+		return !slices.Contains(args, "gt") && !slices.Contains(args, "lt")
+	case "eval":
+		return len(args) < 4 || args[2] != "0"
+	}
+	return true
+}
+
+// canonical removes from a reply what may differ: order within a hash, and the clock.
+func canonical(name string, v resp.Value) resp.Value {
+	switch {
+	case v.Kind == resp.Failure && (strings.HasPrefix(name, "eval") || name == "script"):
+		v.Text = scriptError.ReplaceAll(v.Text, nil)
+	case v.Kind == resp.Integer && v.Int > 0 && v.Int < exactFrom[name]:
+		v.Int = 1
+	case slices.Contains(unordered, name):
+		for i := range v.Items {
+			v.Items[i] = canonical(name, v.Items[i])
+		}
+		slices.SortFunc(v.Items, func(a, b resp.Value) int { return strings.Compare(a.String(), b.String()) })
+	}
+	return v
+}
+
+func startValkey(t *testing.T) *peer {
+	program, err := exec.LookPath("valkey-server")
+	if err != nil {
+		t.Skip("the comparison needs valkey-server 9 on PATH")
+	}
+	dir := t.TempDir()
+	socket := filepath.Join(dir, "s")
+	server := exec.CommandContext(t.Context(), program, "--port", "0", "--unixsocket", socket, "--save", "", "--databases", "1", "--dir", dir)
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = server.Wait() })
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if conn, err := net.Dial("unix", socket); err == nil {
+			return &peer{t: t, Conn: conn}
+		} else if time.Since(began) > patient {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestRepliesMatchValkey(t *testing.T) {
+	valkey := startValkey(t)
+	ours := dial(t, target(t))
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		for _, proto := range []string{"2", "3"} {
+			for _, p := range []*peer{valkey, ours} {
+				p.do("reset")
+				p.do("hello", proto)
+				p.send("flushall")
+				p.expect("+OK")
+			}
+			if err := compare(rand.New(rand.NewPCG(seed, 0)), valkey, ours); err != nil {
+				t.Errorf("-seed %d, RESP%s: %v", seed, proto, err)
+			}
+		}
+	}
+}
+
+// compare asks Valkey one command at a time, and us in pipelines.
+func compare(random *rand.Rand, valkey, ours *peer) error {
+	type exchange struct {
+		args, queued []string
+		want         []byte
+	}
+	var history, queued []string
+	inTransaction := false
+	for range 150 {
+		var batch []exchange
+		var packet []byte
+		for range 1 + random.IntN(30) {
+			args := draw(random, inTransaction)
+			if !repeatable(args) {
+				continue
+			}
+			encoded := resp.AppendCommand(nil, args...)
+			valkey.write(encoded)
+			x := exchange{args: args, want: valkey.raw()}
+			switch {
+			case bytes.Equal(x.want, queuedReply):
+				queued = append(queued, args[0])
+			case args[0] == "multi":
+				inTransaction = true
+			case args[0] == "exec" || args[0] == "discard":
+				x.queued, queued, inTransaction = queued, nil, false
+			}
+			batch, packet = append(batch, x), append(packet, encoded...)
+		}
+		ours.write(packet)
+		var mismatch error
+		for _, x := range batch {
+			history = append(history, fmt.Sprintf("%.60q", x.args))
+			got := ours.raw()
+			if mismatch == nil && !agree(x.args[0], x.queued, got, x.want) {
+				mismatch = fmt.Errorf("after\n%s\ngot  %.1000q\nwant %.1000q", strings.Join(history[max(len(history)-12, 0):], "\n"), got, x.want)
+			}
+		}
+		if mismatch != nil {
+			return mismatch
+		}
+	}
+	return nil
+}
+
+func agree(name string, queued []string, got, want []byte) bool {
+	show := func(reply []byte) string {
+		v, _, _ := resp.Parse(reply)
+		for i := range min(len(queued), len(v.Items)) {
+			v.Items[i] = canonical(queued[i], v.Items[i])
+		}
+		return fmt.Sprint(reply[0], canonical(name, v)) // the first byte tells the kinds of nil apart
+	}
+	return show(got) == show(want)
+}
+
+func TestEveryDataCommandIsCompared(t *testing.T) {
+	for _, spec := range command.All() {
+		drawn := slices.ContainsFunc(slices.Concat(templates, outsideTemplates), func(s string) bool { return strings.Fields(s)[0] == spec.Name })
+		if !drawn && spec.Group != "connection" && spec.Group != "server" {
+			t.Errorf("no template draws %s", spec.Name)
+		}
+		if _, own := handlers[spec.Name]; !own && !spec.OnShard() {
+			t.Errorf("nothing answers %s", spec.Name)
+		}
+	}
+}

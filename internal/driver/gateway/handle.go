@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const errNoAuth resp.Error = "NOAUTH Authentication required."
+
+var okReply = []byte(resp.OK)
+
+// handler answers a command at the gateway. It returns no reply if it has queued one.
+type handler func(*session, command.Args) ([]byte, error)
+
+var handlers = map[string]handler{
+	"hello": (*session).hello, "auth": (*session).auth, "client": (*session).client,
+	"reset": (*session).reset, "quit": (*session).quit,
+	"multi": (*session).multi, "exec": (*session).exec, "discard": (*session).discard,
+	"watch": (*session).watch, "unwatch": (*session).unwatch,
+	"scan": (*session).scan, "keys": (*session).keys, "dbsize": (*session).dbsize,
+	"flushdb": (*session).flushAll, "flushall": (*session).flushAll,
+	"info": (*session).info, "command": (*session).describe, "config": (*session).config,
+	"cluster": (*session).cluster, "script": (*session).script,
+}
+
+var (
+	beforeAuth = []string{"auth", "hello", "quit", "reset"}
+	notQueued  = []string{"exec", "discard", "quit", "reset"}
+)
+
+func (c *session) handle(args command.Args) {
+	spec, err := command.Find(args)
+	switch {
+	case spec == nil && (command.Is(args[0], "post") || command.Is(args[0], "host:")):
+		// A web page can make a browser send commands to loopback, inside an HTTP request.
+		c.quitting = true
+	case err != nil:
+	case !c.trusted && !slices.Contains(beforeAuth, spec.Name):
+		err = errNoAuth
+	case spec.Has(command.Guarded) && !c.server.AllowFlush:
+		err = command.Errorf("%s is turned off; start the gateway with --allow-flush", strings.ToUpper(spec.Name))
+	case spec.Has(command.Script):
+		if spec, args, err = c.resolveScript(spec, args); err == nil {
+			err = c.route(spec, args)
+		}
+	default:
+		err = c.route(spec, args)
+	}
+	if err != nil {
+		c.refuse(err)
+	}
+}
+
+func (c *session) route(spec *command.Spec, args command.Args) error {
+	if c.tx.open && !slices.Contains(notQueued, spec.Name) {
+		return c.queue(spec, args)
+	}
+	if spec.OnShard() && (spec.Keys.First > 0 || spec.Has(command.Script)) {
+		return c.forward(spec, args)
+	}
+	own, ok := handlers[spec.Name]
+	if !ok {
+		c.reply(command.Answer(spec, args, c.proto, cluster.Millis(time.Now().UnixMilli())))
+		return nil
+	}
+	reply, err := own(c, args)
+	if err == nil && reply != nil {
+		c.reply(reply)
+	}
+	return err
+}
+
+func (c *session) reply(reply []byte) { c.pipe.add(op{reply: reply}) }
+
+// refuse answers with an error, which also dooms an open transaction.
+func (c *session) refuse(err error) {
+	if c.tx.open {
+		c.tx.doomed = true
+	}
+	c.reply(c.server.failure(err))
+}
+
+// forward queues a command for the shard of its keys, or for several.
+func (c *session) forward(spec *command.Spec, args command.Args) error {
+	var place command.Place
+	if place.Add(spec, args) {
+		c.submit(place.Hash(), spec.Has(command.Write), args, part{})
+		return nil
+	}
+	if !spec.Has(command.Spans) {
+		return command.ErrCrossSlot
+	}
+	keys, step := spec.KeysIn(args)
+	if len(keys)%step != 0 {
+		return command.ArityError(spec.Name)
+	}
+	kind := summed
+	switch spec.Name {
+	case "mget":
+		kind = listed
+	case "mset":
+		kind = agreed
+	}
+	one := append(make(command.Args, 0, 1+step), args[0])
+	for i := 0; i < len(keys); i += step {
+		c.submit(cluster.Hash(keys[i]), spec.Has(command.Write), append(one, keys[i:i+step]...), part{kind, i+step == len(keys)})
+	}
+	return nil
+}
+
+func (c *session) submit(hash uint64, write bool, args command.Args, p part) {
+	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), c.proto, command.Prefix)
+	c.pipe.add(op{body: command.Append(body, args...), proto: c.proto, hash: hash, write: write, part: p})
+}
+
+// keyspace asks shards directly and waits. To keep order, settle the pipeline first.
+func (s *server) keyspace() command.Keyspace {
+	return command.Keyspace{Spec: s.spec, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+		done := make(chan router.Result, 1)
+		s.backend.Submit(router.Call{Shard: shard, Write: write, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
+		result := <-done
+		if result.Err != nil {
+			return resp.Value{}, result.Err
+		}
+		return command.Reply(result.Body)
+	}}
+}
+
+func (c *session) scan(args command.Args) ([]byte, error) {
+	c.pipe.settle()
+	cursor, keys, err := c.server.keyspace().Scan(args[1:])
+	if err != nil {
+		return nil, readFailure(err)
+	}
+	return command.AppendPage(nil, cursor, keys), nil
+}
+
+func (c *session) keys(args command.Args) ([]byte, error) {
+	c.pipe.settle()
+	keys, err := c.server.keyspace().Keys(args[1])
+	if err != nil {
+		return nil, readFailure(err)
+	}
+	return resp.AppendCommand(nil, keys...), nil
+}
+
+func (c *session) dbsize(command.Args) ([]byte, error) {
+	c.pipe.settle()
+	n, err := c.server.keyspace().Count()
+	if err != nil {
+		return nil, readFailure(err)
+	}
+	return resp.AppendInt(nil, n), nil
+}
+
+func (c *session) flushAll(args command.Args) ([]byte, error) {
+	if len(args) > 2 || (len(args) == 2 && !command.Is(args[1], "sync") && !command.Is(args[1], "async")) {
+		return nil, command.ErrSyntax
+	}
+	c.pipe.settle()
+	if err := c.server.keyspace().Flush(); err != nil {
+		return nil, resp.Error(unknown + "some keys may be left: " + reason(err))
+	}
+	return okReply, nil
+}

@@ -1,0 +1,185 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// runOps and runBytes bound the commands that travel in one call.
+const (
+	runOps   = 256
+	runBytes = 256 << 10
+	// echoBytes bounds a value that the gateway repeats to a GET by itself.
+	echoBytes = 4 << 10
+)
+
+// lane is a connection's unanswered commands on one hash tag. Calls in flight
+// together have no order, so a lane has one at a time, which carries all the
+// commands that queued up behind the last.
+type lane struct {
+	hash      uint64
+	ops       []*op
+	sent      int  // how many of ops are in flight
+	write     bool // whether the call in flight is a write
+	scheduled bool
+	sentAt    time.Duration // since the server started
+	done      func(router.Result)
+}
+
+func (p *pipeline) enqueue(o *op) {
+	l := p.lanes[o.hash]
+	if l == nil {
+		l = p.newLane(o.hash)
+	}
+	l.ops = append(l.ops, o)
+	p.schedule(l)
+}
+
+func (p *pipeline) newLane(hash uint64) *lane {
+	l := reuse(&p.spareLanes)
+	if l.done == nil {
+		l.done = func(result router.Result) { p.finish(l, result) }
+	}
+	l.hash, p.lanes[hash] = hash, l
+	return l
+}
+
+func (p *pipeline) schedule(l *lane) {
+	if l.sent == 0 && !l.scheduled {
+		l.scheduled, p.ready = true, append(p.ready, l)
+	}
+}
+
+// takeCalls starts a call for each ready lane that has something to send.
+func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
+	var now time.Duration
+	for _, l := range p.ready {
+		l.scheduled = false
+		if len(l.ops) == 0 {
+			delete(p.lanes, l.hash)
+			keep(&p.spareLanes, l)
+		} else if next := l.ops[0] == p.ops.Front() && !p.backedUp(); next || !l.ops[0].large {
+			if now == 0 {
+				now = time.Since(p.server.started)
+			}
+			body := l.takeRun(next)
+			l.sentAt = now
+			calls = append(calls, router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Body: body, Done: l.done})
+		}
+	}
+	p.ready = p.ready[:0]
+	return calls
+}
+
+// takeRun marks the first commands as sent, and returns their body. Only the
+// command that is next to be answered may have a reply of any size; else a
+// client could ask for gigabytes with one packet.
+func (l *lane) takeRun(next bool) []byte {
+	first := l.ops[0]
+	size := len(first.body)
+	l.sent, l.write = 1, first.write
+	for _, o := range l.ops[1:min(len(l.ops), runOps)] {
+		if first.large || o.proto != first.proto || size+len(o.body) > runBytes {
+			break
+		}
+		l.sent, l.write, size = l.sent+1, l.write || o.write, size+len(o.body)
+	}
+	if l.sent == 1 {
+		if next {
+			command.AppendHeader(first.body[:0], first.proto, command.Whole)
+		}
+		return first.body
+	}
+	body := command.AppendHeader(make([]byte, 0, size), first.proto, command.Prefix)
+	var words [3][]byte
+	var key, value []byte // of the last command sent, if it is a plain SET
+	for _, o := range l.ops[:l.sent] {
+		args := command.ShortCommand(o.body, words[:0])
+		if o.echo = nil; value != nil && len(args) == 2 && command.Is(args[0], "get") && bytes.Equal(args[1], key) {
+			// A call is atomic, so the answer is known. Asking would put it in the log.
+			o.echo = value
+			continue
+		}
+		if value = nil; len(args) == 3 && command.Is(args[0], "set") && len(args[2]) <= echoBytes {
+			key, value = args[1], args[2]
+		}
+		body = append(body, o.body[command.HeaderLen:]...)
+	}
+	return body
+}
+
+// finish takes in the result of a lane's call, on a dispatcher's goroutine.
+func (p *pipeline) finish(l *lane, result router.Result) {
+	p.server.calls.Add(-1)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.server.callTimes.observe(l.write, time.Since(p.server.started)-l.sentAt)
+	if result.Err == nil {
+		p.distribute(l, result.Body)
+	} else {
+		p.fail(l, result.Err)
+	}
+	if p.left {
+		for _, o := range l.ops {
+			if o.reply == nil {
+				p.answer(o, p.server.failure(errLeft))
+			}
+		}
+	}
+	l.ops, l.sent = slices.DeleteFunc(l.ops, func(o *op) bool { return o.reply != nil }), 0
+	p.schedule(l)
+	p.send()
+}
+
+// distribute hands out a call's replies. Commands past the last were not run.
+func (p *pipeline) distribute(l *lane, replies []byte) {
+	if first := l.ops[0]; len(replies) == 0 {
+		first.large = true
+		return
+	} else if l.sent == 1 {
+		p.answer(first, replies)
+		return
+	}
+	var last []byte
+	for _, o := range l.ops[:l.sent] {
+		if o.echo != nil {
+			if bytes.Equal(last, okReply) {
+				last = resp.AppendBulk(nil, o.echo)
+			}
+			p.answer(o, last) // the value, or the SET's error
+			continue
+		}
+		if len(replies) == 0 {
+			return
+		}
+		reply, rest, err := resp.Cut(replies)
+		if err != nil {
+			reply, rest = p.server.failure(err), replies
+		}
+		p.answer(o, reply)
+		last, replies = reply, rest
+	}
+}
+
+// fail answers a lane whose call failed. The commands behind it fail too, since
+// they have been held about as long. But reads that only shared the fate of a
+// refused write get a call of their own: a parked shard still serves them.
+func (p *pipeline) fail(l *lane, err error) {
+	refused := errors.Is(err, router.ErrNotApplied)
+	for i, o := range l.ops {
+		switch {
+		case i >= l.sent && (o.write || !l.write):
+			p.answer(o, p.server.failure(errBehind))
+		case o.write:
+			p.answer(o, p.server.failure(err))
+		case !l.write || (i < l.sent && !refused):
+			p.answer(o, p.server.failure(readFailure(err)))
+		}
+	}
+}

@@ -1,0 +1,271 @@
+package gateway
+
+import (
+	"sync"
+
+	"github.com/gammazero/deque"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const (
+	// window is how many commands of a connection may be unanswered.
+	window = 1024
+	// With busyCalls in flight for all connections, the window is busyWindow. Deep
+	// pipelines then wait, where the dispatcher would refuse everybody.
+	busyCalls, busyWindow = router.MaxCalls / 4, 4
+	// connectionBytes bounds a connection's unanswered requests and unread replies.
+	// It is large because many clients write a whole pipeline before they read.
+	connectionBytes = 64 << 20
+	// lightBytes is what a connection may hold while the gateway is short of memory.
+	lightBytes = 64 << 10
+	// opBytes is what a command costs beside its body and reply.
+	opBytes = 256
+	// spareOps is how many ops and lanes a connection keeps for reuse.
+	spareOps = 128
+)
+
+// op is one command, or one key's part of a command that spans shards.
+type op struct {
+	body  []byte // a whole request of this command alone
+	proto resp.Proto
+	hash  uint64
+	write bool
+	// large means that the reply is too big to fetch before its turn.
+	large bool
+	// echo, on a GET, is the value that the SET just before it in the same call stores.
+	echo  []byte
+	part  part
+	reply []byte // nil until answered
+}
+
+// pipeline holds one connection's commands from when they are read until their
+// replies are written. Commands on different tags run concurrently; see lane.
+type pipeline struct {
+	server *server
+
+	mu       sync.Mutex
+	progress sync.Cond // wakes the reader, once there is room
+	output   sync.Cond // wakes the writer
+
+	ops     deque.Deque[*op] // unanswered, or answered out of turn
+	lanes   map[uint64]*lane
+	ready   []*lane // have ops to send and none in flight
+	merge   merge
+	out     []byte
+	writing int // bytes that the writer has taken
+
+	held, reported int // bytes
+	// left means that the client has closed its end, so no more is sent for it.
+	left bool
+	// ended means that no more replies will come, and broken that none can be written.
+	ended, broken bool
+
+	spareOps   []*op
+	spareLanes []*lane
+	calls      []router.Call
+}
+
+func (p *pipeline) init(s *server) {
+	p.server, p.lanes = s, map[uint64]*lane{}
+	p.ops.SetBaseCap(spareOps)
+	p.progress.L, p.output.L = &p.mu, &p.mu
+}
+
+// charge counts memory. The shared total moves in large steps, to stay uncontended.
+func (p *pipeline) charge(bytes int) {
+	p.held += bytes
+	if change := p.held - p.reported; change > lightBytes/2 || change < -lightBytes/2 || (p.held == 0 && change != 0) {
+		p.server.held.Add(int64(change))
+		p.reported = p.held
+	}
+}
+
+func (p *pipeline) tooMuch(bytes int) bool {
+	return bytes > connectionBytes || (bytes > lightBytes && p.server.pressed())
+}
+
+// crowded reports whether the reader should wait. A half-merged reply does not
+// count, since only more commands can complete it.
+func (p *pipeline) crowded() bool {
+	n := p.ops.Len()
+	return n >= window || (n >= busyWindow && p.server.calls.Load() > busyCalls) || p.tooMuch(p.held-len(p.merge.items))
+}
+
+// backedUp reports whether large replies should wait for the client to read.
+func (p *pipeline) backedUp() bool { return p.tooMuch(len(p.out) + p.writing) }
+
+// await sends what is ready and waits while the condition holds. It is for the reader.
+func (p *pipeline) await(condition func() bool) {
+	if !condition() {
+		return
+	}
+	for p.send(); condition(); {
+		p.progress.Wait()
+	}
+}
+
+// send passes on the replies whose turn has come, and submits the ready lanes.
+func (p *pipeline) send() {
+	p.advance()
+	if p.calls = p.takeCalls(p.calls[:0]); len(p.calls) > 0 {
+		p.server.calls.Add(int64(len(p.calls)))
+		p.server.backend.Submit(p.calls...)
+		clear(p.calls)
+	}
+}
+
+// flush sends all that was added, and starts the writing of replies.
+func (p *pipeline) flush() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.send()
+}
+
+// settle waits until every command so far is answered.
+func (p *pipeline) settle() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.await(func() bool { return p.ops.Len() > 0 })
+}
+
+// awaitWritten waits until every reply is written, so that a client who has not
+// authenticated cannot pile them up.
+func (p *pipeline) awaitWritten() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.await(func() bool { return p.held > 0 })
+}
+
+// add queues a command for a shard, or if it has a reply, only that.
+// It waits while the connection holds too much.
+func (p *pipeline) add(o op) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.await(p.crowded)
+	switch {
+	case o.reply != nil:
+	case p.left:
+		o.reply = p.server.failure(errLeft)
+	case p.server.full():
+		o.reply = p.server.failure(errOverloaded)
+	}
+	queued := reuse(&p.spareOps)
+	*queued = o
+	p.charge(opBytes + len(o.body) + len(o.reply))
+	p.ops.PushBack(queued)
+	if o.reply == nil {
+		p.enqueue(queued)
+	}
+}
+
+func (p *pipeline) answer(o *op, reply []byte) {
+	o.reply = reply
+	p.charge(len(reply))
+}
+
+// advance moves the replies whose turn has come to the output.
+func (p *pipeline) advance() {
+	before := len(p.out) + len(p.merge.items)
+	for p.ops.Len() > 0 {
+		o := p.ops.Front()
+		if o.reply == nil {
+			if o.large && !p.backedUp() {
+				p.schedule(p.lanes[o.hash])
+			}
+			break
+		}
+		if o.part.kind == whole {
+			p.out = append(p.out, o.reply...)
+		} else {
+			p.out = p.merge.add(p.out, o)
+		}
+		p.charge(-opBytes - len(o.body) - len(o.reply))
+		p.ops.PopFront()
+		*o = op{}
+		keep(&p.spareOps, o)
+	}
+	if p.broken {
+		p.out = nil
+	}
+	p.charge(len(p.out) + len(p.merge.items) - before)
+	if len(p.out) > 0 {
+		p.output.Signal()
+	}
+	if p.ops.Len() <= window*3/4 { // so that the reader works in batches
+		p.progress.Signal()
+	}
+}
+
+// push writes a message that answers no command.
+func (p *pipeline) push(message []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.out = append(p.out, message...)
+	p.charge(len(message))
+	p.output.Signal()
+}
+
+// takeOutput waits for replies, and returns them in exchange for the buffer that
+// was last taken and has been written. It returns nil at the end.
+func (p *pipeline) takeOutput(written []byte) []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.charge(-p.writing)
+	p.writing = 0
+	p.send()
+	if cap(written) > command.PrefixReplyBytes {
+		written = nil
+	}
+	for len(p.out) == 0 {
+		if p.ended {
+			return nil
+		}
+		p.output.Wait()
+	}
+	out := p.out
+	p.out, p.writing = written[:0], len(out)
+	return out
+}
+
+// abandon refuses all commands that were not sent. The client has left, and may
+// already have sent them again on another connection.
+func (p *pipeline) abandon(broken bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.left, p.broken = true, p.broken || broken
+	for _, l := range p.lanes {
+		for _, o := range l.ops[l.sent:] {
+			p.answer(o, p.server.failure(errLeft))
+		}
+		l.ops = l.ops[:l.sent]
+	}
+	p.advance()
+}
+
+// end lets the writer finish, once every command is answered.
+func (p *pipeline) end() {
+	p.settle()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.ended = true
+	p.output.Signal()
+}
+
+func reuse[T any](spares *[]*T) *T {
+	n := len(*spares)
+	if n == 0 {
+		return new(T)
+	}
+	item := (*spares)[n-1]
+	*spares = (*spares)[:n-1]
+	return item
+}
+
+func keep[T any](spares *[]*T, item *T) {
+	if len(*spares) < spareOps {
+		*spares = append(*spares, item)
+	}
+}

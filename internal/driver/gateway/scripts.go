@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"bytes"
+	"strings"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/script"
+)
+
+const cachedScripts = 1024
+
+// scriptCache maps a SHA-1 to its script. A shard is always sent the source, so
+// a script runs wherever its keys are.
+type scriptCache = lru.Cache[string, []byte]
+
+func newScriptCache() *scriptCache {
+	cache, _ := lru.New[string, []byte](cachedScripts) // fails only on a bad size
+	return cache
+}
+
+// findScript returns a script's source, or nil if no gateway has loaded it.
+func (s *server) findScript(name []byte) ([]byte, error) {
+	sha := strings.ToLower(string(name))
+	if source, ok := s.scripts.Get(sha); ok {
+		return source, nil
+	}
+	source, err := s.keyspace().Script(sha)
+	if err != nil {
+		return nil, readFailure(err)
+	}
+	if source != nil {
+		s.scripts.Add(sha, bytes.Clone(source))
+	}
+	return source, nil
+}
+
+// resolveScript turns EVALSHA into EVAL. An unknown script is left for the
+// shard to refuse, so that in a transaction the error comes in its turn.
+func (c *session) resolveScript(spec *command.Spec, args command.Args) (*command.Spec, command.Args, error) {
+	if !strings.HasPrefix(spec.Name, "evalsha") {
+		// Clients that fall back on EVAL do so for each gateway, so it need not be shared.
+		if sha := script.SHA(args[1]); len(args[1]) <= script.MaxSourceBytes && !c.server.scripts.Contains(sha) {
+			c.server.scripts.Add(sha, bytes.Clone(args[1]))
+		}
+		return spec, args, nil
+	}
+	source, err := c.server.findScript(args[1])
+	if source != nil {
+		args[0], args[1] = []byte(strings.Replace(spec.Name, "sha", "", 1)), source
+	}
+	return command.Lookup(args[0]), args, err
+}
+
+func (c *session) script(args command.Args) ([]byte, error) {
+	sub, err := subcommand(args, map[string]int{"load": 3, "exists": -3})
+	if err != nil {
+		return nil, err
+	}
+	c.pipe.flush()
+	if sub == "load" {
+		sha, err := c.server.keyspace().LoadScript(args[2])
+		if err == nil {
+			c.server.scripts.Add(sha, bytes.Clone(args[2]))
+		}
+		return resp.AppendBulk(nil, sha), err
+	}
+	// Only stored scripts count: the answer must hold on every gateway.
+	out := resp.AppendArray(nil, len(args)-2)
+	for _, name := range args[2:] {
+		source, err := c.server.keyspace().Script(strings.ToLower(string(name)))
+		if err != nil {
+			return nil, readFailure(err)
+		}
+		out = resp.AppendInt(out, int64(codec.Flag(source != nil)))
+	}
+	return out, nil
+}

@@ -1,0 +1,178 @@
+// Package gateway makes a cluster look like one standalone Redis. It keeps no
+// durable state: it reads commands, sends each to its shard, and copies the replies.
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+)
+
+// Defaults for Options.
+const (
+	DefaultMaxClients = 10_000
+	DefaultMemory     = 1 << 30
+)
+
+const (
+	// drainLimit is how long a stopping gateway waits for its clients.
+	drainLimit = 15 * time.Second
+	// moveGrace is how long clients get to switch to the successor.
+	moveGrace   = 5 * time.Second
+	acceptPause = 50 * time.Millisecond
+)
+
+// Backend carries calls to shards. A *dispatch.Dispatcher is one.
+type Backend interface {
+	Spec() cluster.Spec
+	// Submit neither blocks nor calls Done itself.
+	Submit(calls ...router.Call)
+}
+
+// Options configure a gateway.
+type Options struct {
+	// Password is what clients must give. It may be empty only on loopback.
+	Password string
+	// TLS, if set, encrypts clients' connections.
+	TLS *tls.Config
+	// AllowFlush turns on FLUSHALL, FLUSHDB and KEYS.
+	AllowFlush bool
+	// Successor is the address that clients who ask are sent to when this gateway stops.
+	Successor  string
+	MaxClients int
+	// Memory bounds the bytes of requests and replies held for all clients. From
+	// half of it on, the heaviest clients wait; beyond it, commands are refused.
+	Memory int64
+	Log    *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Check says why the options do not suit a listening address.
+func (o *Options) Check(addr net.Addr) error {
+	if tcp, ok := addr.(*net.TCPAddr); ok && !tcp.IP.IsLoopback() && o.Password == "" {
+		return fmt.Errorf("%s is not a loopback address, so it needs a password: give --password-file or set SPOTKV_PASSWORD", addr)
+	}
+	if o.Successor != "" {
+		if _, _, err := net.SplitHostPort(o.Successor); err != nil {
+			return fmt.Errorf("successor: %w", err)
+		}
+	}
+	return nil
+}
+
+type server struct {
+	Options
+	backend  Backend
+	spec     cluster.Spec
+	password [sha256.Size]byte
+	addr     net.Addr
+	started  time.Time
+	scripts  *scriptCache
+
+	calls     atomic.Int64 // in flight
+	held      atomic.Int64 // bytes, as the pipelines last reported them
+	commands  atomic.Int64
+	failures  [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
+	callTimes callTimes
+
+	mu       sync.Mutex
+	sessions map[int64]*session
+	lastID   int64
+}
+
+// Serve answers clients until the context ends. It then finishes the commands
+// that it has read, and returns once their replies are out.
+func Serve(ctx context.Context, listener net.Listener, backend Backend, o Options) error {
+	defer listener.Close()
+	if err := o.Check(listener.Addr()); err != nil {
+		return err
+	}
+	if o.MaxClients <= 0 {
+		o.MaxClients = DefaultMaxClients
+	}
+	if o.Memory <= 0 {
+		o.Memory = DefaultMemory
+	}
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &server{
+		Options: o, backend: backend, spec: backend.Spec(), password: sha256.Sum256([]byte(o.Password)),
+		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{},
+	}
+	s.registerMetrics()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	var running sync.WaitGroup
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			break
+		}
+		if err != nil { // out of descriptors, most likely
+			s.Log.Warn("cannot accept a client", "error", err)
+			time.Sleep(acceptPause)
+		} else if c := s.admit(conn); c != nil {
+			running.Go(c.serve)
+		}
+	}
+	s.drain(&running)
+	return nil
+}
+
+func (s *server) admit(conn net.Conn) *session {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.sessions) >= s.MaxClients {
+		// A new socket has room for this much.
+		_, _ = io.WriteString(conn, "-ERR max number of clients reached\r\n")
+		conn.Close()
+		return nil
+	}
+	s.lastID++
+	c := newSession(s, s.lastID, conn)
+	s.sessions[c.id] = c
+	return c
+}
+
+func (s *server) forget(c *session) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.sessions, c.id)
+}
+
+func (s *server) eachSession(visit func(*session)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.sessions {
+		visit(c)
+	}
+}
+
+func (s *server) drain(running *sync.WaitGroup) {
+	s.eachSession((*session).stop)
+	cutOff := time.AfterFunc(drainLimit, func() {
+		s.eachSession(func(c *session) { c.socket.Close() })
+	})
+	defer cutOff.Stop()
+	running.Wait()
+}
+
+// pressed reports whether heavy clients should wait.
+func (s *server) pressed() bool { return s.held.Load() > s.Memory/2 }
+
+// full reports whether commands should be refused.
+func (s *server) full() bool { return s.held.Load() > s.Memory }

@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/driver/transport"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const (
+	// patience is how long a client may take to authenticate, to send more of a
+	// large command, or to read the next writeBytes of its replies.
+	patience   = 30 * time.Second
+	writeBytes = 256 << 10
+	// linger is how long a closing connection waits for the client to close its end.
+	linger = time.Second
+)
+
+var (
+	userLimits     = resp.Limits{Args: command.MaxArgs, Bytes: command.MaxRequestBytes}
+	pressedLimits  = resp.Limits{Args: lightBytes / 16, Bytes: lightBytes}
+	strangerLimits = resp.Limits{Args: 10, Bytes: resp.BufferBytes / 2}
+)
+
+// session is one client's connection. One goroutine reads and handles its
+// commands, and another writes the replies.
+type session struct {
+	server *server
+	id     int64
+	opened time.Time
+	socket net.Conn
+	conn   net.Conn // the socket, or TLS over it
+	pipe   pipeline
+
+	// These belong to the reading goroutine.
+	reader     resp.Reader
+	readerHeld int
+	proto      resp.Proto
+	trusted    bool
+	greeted    time.Time // when the wait for a password began
+	quitting   bool
+	tx         transaction
+
+	writeDeadline time.Time // the writing goroutine's
+
+	mu       sync.Mutex
+	labels   labels
+	stopAt   time.Time // when to stop reading, once the gateway is stopping
+	deadline time.Time // of reads, as last set
+	// movable means that the client wants to be told of a successor.
+	movable bool
+}
+
+func newSession(s *server, id int64, socket net.Conn) *session {
+	c := &session{server: s, id: id, opened: time.Now(), greeted: time.Now(), socket: socket, conn: transport.Direct(socket), proto: resp.RESP2, trusted: s.Password == ""}
+	if s.TLS != nil {
+		c.conn = tls.Server(c.conn, s.TLS)
+	}
+	c.pipe.init(s)
+	return c
+}
+
+func (c *session) serve() {
+	defer c.server.forget(c)
+	defer c.socket.Close()
+	var writer sync.WaitGroup
+	writer.Go(c.writeReplies)
+	left := c.readCommands()
+	if left {
+		c.pipe.abandon(false)
+	}
+	c.holdReader(0)
+	c.endTransaction()
+	c.pipe.end()
+	writer.Wait()
+	// Closing with input unread resets the connection, and can destroy replies on their way.
+	if half, ok := c.conn.(interface{ CloseWrite() error }); ok && !left && half.CloseWrite() == nil {
+		_ = c.socket.SetReadDeadline(time.Now().Add(linger))
+		_, _ = io.Copy(io.Discard, c.socket)
+	}
+}
+
+// readCommands returns when there will be no more, and says if the client left.
+func (c *session) readCommands() (left bool) {
+	for {
+		c.handleBuffered()
+		if c.pipe.flush(); c.quitting {
+			return false
+		}
+		if !c.trusted {
+			c.pipe.awaitWritten()
+		}
+		c.holdReader(max(c.reader.Size()-lightBytes, 0))
+		c.limitWait()
+		if err := c.reader.Fill(c.conn); err != nil {
+			return !errors.Is(err, os.ErrDeadlineExceeded)
+		}
+	}
+}
+
+func (c *session) handleBuffered() {
+	var handled int64
+	defer func() { c.server.commands.Add(handled) }()
+	for ; !c.quitting; handled++ {
+		switch {
+		case !c.trusted:
+			c.reader.Limits = strangerLimits
+		case c.server.pressed() && c.readerHeld == 0, c.server.full():
+			c.reader.Limits = pressedLimits
+		default:
+			c.reader.Limits = userLimits
+		}
+		args, err := c.reader.Next()
+		switch {
+		case err != nil:
+			c.refuseUnread(err)
+		case args == nil:
+			return
+		default:
+			c.handle(args)
+		}
+	}
+}
+
+// refuseUnread answers input that did not become a command.
+func (c *session) refuseUnread(err error) {
+	switch {
+	case !errors.Is(err, resp.ErrTooLarge):
+		c.quitting = true
+	case !c.trusted:
+		err = errNoAuth
+	case c.reader.Limits == pressedLimits:
+		err = errOverloaded
+	default:
+		err = command.ErrRequestSize
+	}
+	c.refuse(err)
+}
+
+// holdReader counts the memory of a command that is still arriving.
+func (c *session) holdReader(bytes int) {
+	if bytes != c.readerHeld {
+		c.server.held.Add(int64(bytes - c.readerHeld))
+		c.readerHeld = bytes
+	}
+}
+
+// limitWait sets the deadline for the next read. An idle client has none.
+func (c *session) limitWait() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	deadline := c.stopAt
+	switch {
+	case !deadline.IsZero():
+	case !c.trusted:
+		deadline = c.greeted.Add(patience)
+	case c.readerHeld > 0:
+		deadline = time.Now().Add(patience)
+	}
+	if !deadline.Equal(c.deadline) {
+		c.deadline = deadline
+		_ = c.socket.SetReadDeadline(deadline) // on failure, so will the read
+	}
+}
+
+// stop ends the reading of commands. Those already read are still answered.
+func (c *session) stop() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stopAt = time.Now(); c.movable {
+		c.stopAt = c.stopAt.Add(moveGrace)
+		notice := resp.AppendBulk([]byte(">4\r\n"), "MOVING")
+		notice = resp.AppendInt(resp.AppendInt(notice, c.server.started.UnixMilli()), int64(moveGrace/time.Second))
+		c.pipe.push(resp.AppendBulk(notice, c.server.Successor))
+	}
+	_ = c.socket.SetReadDeadline(c.stopAt)
+}
+
+func (c *session) writeReplies() {
+	var err error
+	for out := c.pipe.takeOutput(nil); out != nil; out = c.pipe.takeOutput(out) {
+		if err != nil {
+			continue
+		}
+		if err = c.write(out); err != nil {
+			c.server.Log.Debug("dropping a client", "addr", c.socket.RemoteAddr(), "error", err)
+			c.pipe.abandon(true)
+			c.socket.Close()
+		}
+	}
+}
+
+func (c *session) write(out []byte) error {
+	for chunk := range slices.Chunk(out, writeBytes) {
+		// Moving the deadline for every reply costs a thirtieth of the gateway.
+		if time.Until(c.writeDeadline) < patience {
+			c.writeDeadline = time.Now().Add(patience + time.Second)
+			if err := c.socket.SetWriteDeadline(c.writeDeadline); err != nil {
+				return err
+			}
+		}
+		if _, err := c.conn.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}

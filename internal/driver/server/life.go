@@ -1,0 +1,204 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/driver/bulk"
+	"github.com/spotkv/spotkv/internal/driver/store"
+	"github.com/spotkv/spotkv/internal/driver/transport"
+)
+
+// linger is how long a terminating node stays once empty, for its last frames to leave.
+const linger = 250 * time.Millisecond
+
+// slowStep is the length of a step that is worth a warning.
+const slowStep = 100 * time.Millisecond
+
+// life is one node, from opening its data to closing it.
+type life struct {
+	server  *Server
+	epoch   time.Time
+	inbox   *inbox
+	network *transport.Transport
+	store   *store.Store
+	node    machine
+	// ended is closed once the node's thread runs no more calls.
+	ended          chan struct{}
+	received, sent atomic.Int64
+
+	// The rest belongs to whichever goroutine is taking a step.
+	mail             mail
+	timer            *time.Timer
+	armed, publishAt time.Duration
+	err              error
+	// stopAt, once the node is terminating, is when its time is up.
+	stopAt time.Time
+}
+
+func (s *Server) live(ctx context.Context, dir *store.Dir) error {
+	config := s.config
+	l := &life{server: s, epoch: time.Now().Add(-time.Second), ended: make(chan struct{})}
+	l.inbox = newInbox(func() bool { return ctx.Err() != nil || l.step() })
+	copier := bulk.New(bulk.Options{
+		LinkRate: config.Node.Machine.LinkRate, Received: l.received.Load, Sent: l.sent.Load,
+		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return l.network.DialBulk(ctx, addr) },
+		Post:  l.inbox.post,
+		Span:  func(shard cluster.ShardID) rows.Span { return l.node.Spec().Span(shard) },
+		Stage: func() bulk.Table { return l.store.Stage() },
+		Open:  l.openCopy,
+	})
+	var err error
+	l.network, err = transport.Listen(config.Listen, transport.Options{SecretFile: config.SecretFile, Log: config.Log}, l.deliver, copier.Serve)
+	if err != nil {
+		return err
+	}
+	defer l.close(copier)
+
+	opened, contents, err := dir.Open(store.Options{Post: l.inbox.post, Run: l.inbox.run, CacheBytes: config.CacheBytes, Log: config.Log})
+	if err != nil {
+		return err
+	}
+	l.store = opened
+	if contents.LogDamaged {
+		config.Log.Warn("part of the log is missing; the replicas will catch up from their peers")
+	}
+	m := &config.Node.Machine
+	m.Addr = cmp.Or(m.Addr, l.network.Addr().String())
+	m.Name = cmp.Or(m.Name, m.Addr)
+	l.node, err = s.newNode(config.Node, node.Env{
+		Network: l, Disk: l.store, Copier: copier, Evaluator: config.Evaluator,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
+	}, contents, l.now(time.Now()))
+	if err != nil {
+		return cmp.Or(l.store.Err(), fmt.Errorf("start the node: %w", err))
+	}
+	config.Log.Info("serving", "node", l.node.Self().ID, "addr", m.Addr, "pool", m.Pool, "replicas", len(contents.States))
+	s.notices.update(func() { s.notices.changed = func() { l.inbox.post(l.notify) } })
+	defer context.AfterFunc(ctx, l.inbox.stepper.Later)()
+	l.timer = time.AfterFunc(time.Hour, l.inbox.stepper.Now)
+	defer l.timer.Stop()
+	l.inbox.stepper.Run()
+	return l.err
+}
+
+func (l *life) close(copier *bulk.Service) {
+	close(l.ended)
+	l.inbox.close()
+	err := l.network.Close()
+	copier.Close()
+	if l.store != nil {
+		err = errors.Join(err, l.store.Close())
+	}
+	if err != nil {
+		l.server.config.Log.Warn("did not close cleanly", "error", err)
+	}
+}
+
+func (l *life) now(t time.Time) cluster.Now {
+	return cluster.Now{Mono: t.Sub(l.epoch), Wall: cluster.Millis(t.UnixMilli())}
+}
+
+// step handles all that came during the last step, which is what batches work
+// across shards. It reports whether the node has ended.
+func (l *life) step() (done bool) {
+	l.mail = l.inbox.swap(l.mail)
+	counts, t := &l.server.counts, time.Now()
+	now := l.now(t)
+	l.node.Advance(now)
+	for _, call := range l.mail.calls {
+		call()
+	}
+	for _, f := range l.mail.frames {
+		counts.framesIn++
+		counts.requests += uint64(len(f.Requests))
+		l.node.Receive(f)
+	}
+	wake := l.node.Flush()
+	if l.err = cmp.Or(l.store.Err(), l.node.Err()); l.err != nil {
+		return true
+	}
+	if now.Mono >= l.publishAt {
+		l.publish(t)
+		l.publishAt = now.Mono.Truncate(readingInterval) + readingInterval
+	}
+	wake = min(wake, l.publishAt)
+	if !l.stopAt.IsZero() {
+		if l.timeToStop(t) {
+			return true
+		}
+		wake = min(wake, l.stopAt.Sub(l.epoch))
+	}
+	took := time.Since(t)
+	if counts.busy += took; took > slowStep {
+		l.server.config.Log.Warn("a step held up every shard", "took", took, "frames", len(l.mail.frames), "calls", len(l.mail.calls))
+	}
+	// A timer that is early costs only an idle step, so it is seldom moved.
+	if wake < l.armed || l.armed <= now.Mono {
+		l.armed = wake
+		l.timer.Reset(wake - now.Mono - took)
+	}
+	return false
+}
+
+func (l *life) timeToStop(now time.Time) bool {
+	empty := l.node.Empty()
+	done := empty || (l.server.notices.restarting() && l.node.Stats().Leaders == 0)
+	if soon := now.Add(linger); done && soon.Before(l.stopAt) {
+		l.stopAt = soon
+	}
+	if now.Before(l.stopAt) {
+		return false
+	}
+	l.server.config.Log.Info("stopping", "emptied", empty, "leaders", l.node.Stats().Leaders)
+	return true
+}
+
+func (l *life) notify() {
+	notice, stopAt := l.server.notices.current()
+	if l.stopAt.IsZero() {
+		l.stopAt = stopAt
+	}
+	l.node.Notify(notice)
+}
+
+// Send implements wire.Network. After a failed read, nothing may leave.
+func (l *life) Send(to cluster.Contact, f *wire.Frame) {
+	if l.store.Err() == nil {
+		l.server.counts.framesOut++
+		l.sent.Add(int64(frameBytes(f)))
+		l.network.Send(to, f)
+	}
+}
+
+func (l *life) deliver(f *wire.Frame) {
+	bytes := frameBytes(f)
+	l.received.Add(int64(bytes))
+	l.inbox.deliver(f, bytes)
+}
+
+// openCopy asks the node for a shard, from another goroutine.
+func (l *life) openCopy(request wire.CopyRequest) (node.Image, error) {
+	var image node.Image
+	err := errors.New("the node has stopped")
+	opened := make(chan struct{})
+	l.inbox.post(func() {
+		image, err = l.node.OpenCopy(request)
+		close(opened)
+	})
+	select {
+	case <-opened:
+	case <-l.ended:
+	}
+	return image, err
+}

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/spotkv/spotkv/internal/core/node"
+)
+
+const (
+	readingInterval = time.Second
+	// stuckAfter is how old the last reading may be. It exceeds restartPause.
+	stuckAfter = 15 * time.Second
+)
+
+// reading is what the node's thread last published of itself, so that looking
+// at a node never waits for that thread or adds to its work.
+type reading struct {
+	node.Stats
+	counts
+	taken time.Time
+}
+
+// counts belong to the node's thread.
+type counts struct {
+	requests, framesIn, framesOut uint64
+	busy                          time.Duration
+}
+
+func (l *life) publish(now time.Time) {
+	l.server.reading.Store(&reading{l.node.Stats(), l.server.counts, now})
+}
+
+// Healthy fails if the node's thread is stuck.
+func (s *Server) Healthy() error {
+	if r := s.reading.Load(); r != nil && time.Since(r.taken) > stuckAfter {
+		return errors.New("the node's thread is stuck")
+	}
+	return nil
+}
+
+// Ready fails unless the node is a working member of a cluster, and is staying.
+func (s *Server) Ready() error {
+	switch r := s.reading.Load(); {
+	case r == nil:
+		return errors.New("the node is opening its data")
+	case !r.Joined:
+		return errors.New("the node is not in a cluster yet")
+	case r.Isolated:
+		return errors.New("the node hears too few of its cell")
+	case r.Self.Leaving():
+		return errors.New("the node is doomed, draining or ailing")
+	}
+	return s.Healthy()
+}
+
+// Describe promises nothing, since there are no metrics before the first reading.
+func (s *Server) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (s *Server) Collect(out chan<- prometheus.Metric) {
+	r := s.reading.Load()
+	if r == nil {
+		return
+	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	flag := map[bool]float64{true: 1}
+	for _, m := range []struct {
+		kind       prometheus.ValueType
+		name, help string
+		value      float64
+	}{
+		{gauge, "ready", "1 if /readyz succeeds.", flag[s.Ready() == nil]},
+		{gauge, "doomed", "1 if the machine has a reclamation notice.", flag[r.Self.Doomed()]},
+		{gauge, "ailing", "1 if the disk is hung or full.", flag[r.Self.Ailing]},
+		{gauge, "planning", "1 if the node is its cell's planner.", flag[r.Planning]},
+		{gauge, "replicas", "Replicas that the node holds.", float64(r.Replicas)},
+		{gauge, "leaders", "Shards that the node leads.", float64(r.Leaders)},
+		{gauge, "copies_waiting", "Copies that the node is to receive and has not started.", float64(r.CopiesWaiting)},
+		{gauge, "copies_arriving", "Copies that the node is receiving.", float64(r.CopiesArriving)},
+		{gauge, "silent_peers", "Machines of the cell that do not answer.", float64(r.SilentPeers)},
+		{gauge, "replica_bytes", "Bytes of replicas that the node holds.", float64(r.UsedBytes)},
+		{gauge, "disk_free_bytes", "Free bytes on the data directory's disk.", float64(r.FreeBytes)},
+		{gauge, "log_wait_seconds", "How long the write to the log that is under way has taken.", r.DiskWait.Seconds()},
+		{counter, "requests_total", "Requests received from gateways, retries included.", float64(r.requests)},
+		{counter, "frames_received_total", "Frames received. Each carries a batch of messages.", float64(r.framesIn)},
+		{counter, "frames_sent_total", "Frames sent.", float64(r.framesOut)},
+		{counter, "busy_seconds_total", "Time that the node's one thread spent working. A rate of 1 is saturation.", r.busy.Seconds()},
+	} {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("spotkv_node_"+m.name, m.help, nil, nil), m.kind, m.value)
+	}
+}

@@ -1,0 +1,94 @@
+// Package server runs a node on real sockets, files and clocks. It owns the
+// node's thread, and decides nothing.
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/driver/store"
+)
+
+// Config says how to run a node.
+type Config struct {
+	Dir, Listen, SecretFile string
+	// Node.Machine.Addr defaults to the address that was bound, and Name to Addr.
+	Node       node.Options
+	CacheBytes int64
+	Evaluator  eval.Evaluator
+	Log        *slog.Logger
+}
+
+// machine is what the server needs of a node.Node.
+type machine interface {
+	Advance(cluster.Now)
+	Receive(*wire.Frame)
+	Notify(node.Notice)
+	OpenCopy(wire.CopyRequest) (node.Image, error)
+	Flush() time.Duration
+	Err() error
+	Empty() bool
+	Self() cluster.Machine
+	Spec() cluster.Spec
+	Stats() node.Stats
+}
+
+// Server runs one node after another in a directory: a new one takes over when
+// the data is damaged or the node is fenced.
+type Server struct {
+	config  Config
+	notices notices
+	counts  counts
+	reading atomic.Pointer[reading]
+
+	fs      vfs.FS
+	newNode func(node.Options, node.Env, disk.Contents, cluster.Now) (machine, error)
+}
+
+// New returns a server that has not started.
+func New(config Config) *Server {
+	return &Server{config: config, fs: vfs.Default,
+		newNode: func(o node.Options, env node.Env, c disk.Contents, now cluster.Now) (machine, error) {
+			return node.New(o, env, c, now)
+		}}
+}
+
+// restartPause keeps a disk that damages everything from flooding the cell with new nodes.
+const restartPause = 10 * time.Second
+
+// Run serves until the context ends, Terminate has run its course, or something fails.
+func (s *Server) Run(ctx context.Context) error {
+	dir, err := store.Lock(s.fs, s.config.Dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	var restarted time.Time
+	for {
+		cause := s.live(ctx, dir)
+		if !errors.Is(cause, disk.ErrDamaged) && !errors.Is(cause, node.ErrFenced) {
+			return cause
+		}
+		aside, err := dir.SetAside()
+		if err != nil {
+			return errors.Join(cause, err)
+		}
+		s.config.Log.Error("set the data aside; starting again as a new node", "cause", cause, "path", aside)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Until(restarted.Add(restartPause))):
+			restarted = time.Now()
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// watched is a real node whose test hears of its notices, and can overrule it.
+type watched struct {
+	machine
+	*harness
+	fenced bool
+}
+
+func (w *watched) Notify(n node.Notice) {
+	w.notices <- n
+	w.machine.Notify(n)
+}
+
+func (w *watched) Empty() bool { return !w.holding }
+
+func (w *watched) Flush() time.Duration {
+	select {
+	case <-w.fence:
+		w.fenced = true
+	default:
+	}
+	return w.machine.Flush()
+}
+
+func (w *watched) Err() error {
+	if w.fenced {
+		return node.ErrFenced
+	}
+	return w.machine.Err()
+}
+
+type harness struct {
+	*Server
+	holding bool
+	started chan cluster.NodeID
+	notices chan node.Notice
+	fence   chan struct{}
+	ended   chan error
+	cancel  func()
+}
+
+func start(t *testing.T, dir string, holding bool) *harness {
+	h := &harness{holding: holding, started: make(chan cluster.NodeID, 9), notices: make(chan node.Notice, 99), fence: make(chan struct{}, 1), ended: make(chan error, 1)}
+	h.Server = New(Config{
+		Dir: dir, Listen: "127.0.0.1:0", CacheBytes: 1 << 20, Evaluator: command.NewEvaluator(), Log: slog.New(slog.DiscardHandler),
+		Node: node.Options{Machine: cluster.Machine{Pool: "p", Zone: "z"}, CheckpointBytes: 1 << 20},
+	})
+	newNode := h.newNode
+	h.newNode = func(o node.Options, env node.Env, c disk.Contents, now cluster.Now) (machine, error) {
+		m, err := newNode(o, env, c, now)
+		if err == nil {
+			// This is done after any identity that the node asked to save.
+			env.Disk.Drop(0, cluster.Spec{Shards: 1}.Span(0), func() { h.started <- m.Self().ID })
+		}
+		return &watched{machine: m, harness: h}, err
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	h.cancel = cancel
+	go func() { h.ended <- h.Run(ctx) }()
+	return h
+}
+
+func next[T any](t *testing.T, c <-chan T) T {
+	t.Helper()
+	select {
+	case v := <-c:
+		return v
+	case <-time.After(time.Minute):
+		t.Fatal("nothing happened")
+		panic("unreachable")
+	}
+}
+
+func (h *harness) stop(t *testing.T) {
+	t.Helper()
+	if h.cancel(); next(t, h.ended) != nil {
+		t.Fatal("it stopped with an error")
+	}
+}
+
+func TestFencedNodeStartsAfreshAndKeepsItsNotice(t *testing.T) {
+	dir := t.TempDir()
+	h := start(t, dir, true)
+	defer h.stop(t)
+	first := next(t, h.started)
+	next(t, h.notices)
+	h.fence <- struct{}{}
+	h.Notify(node.Notice{Doomed: true, Left: time.Hour})
+	if next(t, h.started) == first {
+		t.Error("the new node has the old id")
+	}
+	var latest node.Notice
+	for len(h.notices) > 0 {
+		latest = <-h.notices
+	}
+	if !latest.Doomed {
+		t.Error("the new node was not told of the notice")
+	}
+	if _, err := os.Stat(filepath.Join(dir, "replicas.aside", "FORMAT")); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestDamagedDataIsSetAside(t *testing.T) {
+	dir := t.TempDir()
+	for range 3 {
+		h := start(t, dir, true)
+		next(t, h.started)
+		h.stop(t)
+		if err := os.WriteFile(filepath.Join(dir, "replicas", "FORMAT"), []byte("garbage"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if kept, _ := filepath.Glob(filepath.Join(dir, "*aside*")); len(kept) != 1 {
+		t.Fatalf("set aside: %v", kept)
+	}
+}
+
+func TestTerminate(t *testing.T) {
+	for holding, left := range map[bool]time.Duration{false: time.Hour, true: time.Second} {
+		h := start(t, t.TempDir(), holding)
+		next(t, h.started)
+		began := time.Now()
+		h.Terminate(left)
+		h.Notify(node.Notice{})
+		if err := next(t, h.ended); err != nil || (holding && time.Since(began) < left) {
+			t.Fatalf("holding %v: stopped after %v with %v", holding, time.Since(began), err)
+		}
+		if notice, _ := h.Server.notices.current(); !notice.Doomed {
+			t.Fatal("the cloud withdrew a termination")
+		}
+	}
+}
+
+func TestBadAddressIsNotDamage(t *testing.T) {
+	err := New(Config{Dir: t.TempDir(), Listen: "127.0.0.1:x", Log: slog.New(slog.DiscardHandler)}).Run(t.Context())
+	if err == nil || errors.Is(err, disk.ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func TestFullInboxHoldsUpReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := newInbox(func() bool { return false })
+		go func() {
+			for range 5 {
+				in.deliver(&wire.Frame{}, maxInboxBytes/2)
+			}
+		}()
+		for _, want := range []int{2, 2, 1} {
+			synctest.Wait()
+			in.post(func() {})
+			if m := in.swap(mail{}); len(m.frames) != want || len(m.calls) != 1 {
+				t.Fatalf("%d frames and %d calls", len(m.frames), len(m.calls))
+			}
+		}
+	})
+}

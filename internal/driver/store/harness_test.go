@@ -1,0 +1,236 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+const testDir = "/node"
+
+var testSpec = cluster.Spec{ID: 1, Shards: 64, Cells: 1}
+
+// opened is a store whose node's thread is the test's.
+type opened struct {
+	*Store
+	t        testing.TB
+	contents disk.Contents
+	posted   chan func()
+}
+
+func tryOpen(t testing.TB, fs vfs.FS, path string, options Options) (*opened, error) {
+	dir, err := Lock(fs, path)
+	if err != nil {
+		return nil, err
+	}
+	o := &opened{t: t, posted: make(chan func(), 1<<14)}
+	options.Post, options.Log = func(f func()) { o.posted <- f }, slog.New(slog.DiscardHandler)
+	options.Run = options.Post
+	if o.Store, o.contents, err = dir.Open(options); err != nil {
+		_ = dir.Close()
+		return nil, err
+	}
+	return o, nil
+}
+
+var smallStore = Options{CacheBytes: 1 << 20, segmentBytes: 2 * blockBytes}
+
+func open(t testing.TB, fs vfs.FS) *opened {
+	t.Helper()
+	o, err := tryOpen(t, fs, testDir, smallStore)
+	must(t, err)
+	return o
+}
+
+func (o *opened) close() {
+	o.t.Helper()
+	must(o.t, o.Close())
+	must(o.t, o.dir.Close())
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (o *opened) until(happened func() bool) {
+	o.t.Helper()
+	timeout := time.After(time.Minute)
+	for !happened() {
+		select {
+		case f := <-o.posted:
+			f()
+			must(o.t, o.Err())
+		case <-timeout:
+			o.t.Fatal("the store did not finish")
+		}
+	}
+}
+
+func (o *opened) do(start func(done func())) {
+	o.t.Helper()
+	finished := false
+	start(func() { finished = true })
+	o.until(func() bool { return finished })
+}
+
+func record(index uint64, size int) []disk.LogRecord {
+	term := uint64(2)
+	return []disk.LogRecord{{
+		Shard: 3, Life: 9, Hard: disk.HardState{Term: term, Vote: 4, Commit: index}, PrevTerm: 1,
+		Entries: []*raftpb.Entry{{Index: &index, Term: &term, Data: bytes.Repeat([]byte{byte(index)}, size)}},
+	}}
+}
+
+func rowKey(shard cluster.ShardID, n int) []byte {
+	return fmt.Appendf(cluster.AppendRowPrefix(nil, testSpec.FirstHash(shard)), "%06d", n)
+}
+
+// image is all that a store holds but its log, as one map.
+type image map[string]string
+
+func (o *opened) image() image {
+	found := image{}
+	o.Scan(rows.Span{Lo: []byte{1}, Hi: []byte{9}}, func(key, value []byte) bool {
+		found[string(key)] = string(value)
+		return true
+	})
+	for shard, state := range o.contents.States {
+		found[stateKey(shard)] = string(state)
+	}
+	if o.contents.Identity != nil {
+		found[identityKey] = string(o.contents.Identity)
+	}
+	return found
+}
+
+// progress counts the work of each queue that was asked for and that was done.
+type progress struct{ jobsAsked, jobsDone, recordsAsked, recordsDone int }
+
+// workload drives a store at random, and knows what it holds after each job.
+type workload struct {
+	random *rand.Rand
+	progress
+	images []image
+	// cuts has, for each image, how many records its last checkpoint let go.
+	cuts []int
+}
+
+func newWorkload(seed uint64) *workload {
+	return &workload{random: rand.New(rand.NewPCG(seed, 0)), images: []image{{}}, cuts: []int{0}}
+}
+
+func (w *workload) nextRecord() []disk.LogRecord {
+	w.recordsAsked++
+	return record(uint64(w.recordsAsked), w.random.IntN(6000))
+}
+
+// plan returns the next piece of work, having noted it as asked for.
+func (w *workload) plan(o *opened, finish func(func())) func() {
+	if w.random.IntN(2) == 0 {
+		records, n := w.nextRecord(), w.recordsAsked
+		return func() { o.Append(records, func() { finish(func() { w.recordsDone = n }) }) }
+	}
+	next, cut := maps.Clone(w.images[w.jobsAsked]), w.cuts[w.jobsAsked]
+	w.jobsAsked++
+	done := func() { finish(func() { w.jobsDone++ }) }
+	shard := cluster.ShardID(w.random.IntN(4))
+	span, stamp := testSpec.Span(shard), fmt.Sprint("job ", w.jobsAsked)
+	empty := func() { maps.DeleteFunc(next, func(key, _ string) bool { return span.Contains([]byte(key)) }) }
+	var start func()
+	switch w.random.IntN(7) {
+	case 0:
+		next[identityKey] = stamp
+		start = func() { o.SaveIdentity([]byte(stamp), done) }
+	case 1:
+		empty()
+		delete(next, stateKey(shard))
+		start = func() { o.Drop(shard, span, done) }
+	case 2, 3, 4:
+		empty()
+		next[stateKey(shard)] = stamp
+		count := w.random.IntN(5)
+		for i := range count {
+			next[string(rowKey(shard, i))] = stamp
+		}
+		start = func() {
+			table := o.Stage()
+			for i := range count {
+				must(o.t, table.Add(rowKey(shard, i), []byte(stamp)))
+			}
+			must(o.t, table.Finish())
+			o.Install(shard, span, []byte(stamp), table, done)
+		}
+	default:
+		var shards []disk.ShardChanges
+		for s := shard; s < 4; s++ {
+			layer := rows.NewLayer()
+			set, gone := rowKey(s, w.random.IntN(4)), rowKey(s, 4-w.random.IntN(2)*4)
+			layer.Set(rows.Change{Key: gone})
+			layer.Set(rows.Change{Key: set, Value: []byte(stamp)})
+			delete(next, string(gone))
+			next[string(set)], next[stateKey(s)] = stamp, stamp
+			shards = append(shards, disk.ShardChanges{Shard: s, State: []byte(stamp), Rows: layer})
+		}
+		cut = w.recordsAsked
+		carry := w.nextRecord()
+		start = func() { o.Checkpoint(carry, shards, done) }
+	}
+	w.images, w.cuts = append(w.images, next), append(w.cuts, cut)
+	return start
+}
+
+// run does steps of work in bursts. Each change to progress goes through guard.
+func (w *workload) run(o *opened, steps int, guard func(func())) {
+	for i := range steps {
+		var start func()
+		guard(func() { start = w.plan(o, guard) })
+		if start(); i%6 == 5 || i == steps-1 {
+			o.do(func(done func()) { o.Append(nil, done) })
+			o.until(func() bool { return w.jobsDone == w.jobsAsked })
+		}
+	}
+}
+
+func unguarded(f func()) { f() }
+
+// explain says why a store holds no state that a crash at some point could leave.
+func (w *workload) explain(o *opened, at progress) error {
+	found, job := o.image(), at.jobsDone
+	for job <= at.jobsAsked && !maps.Equal(found, w.images[job]) {
+		job++
+	}
+	if job > at.jobsAsked {
+		return fmt.Errorf("the rows match no job from %d to %d: %q", at.jobsDone, at.jobsAsked, found)
+	}
+	first, last := w.cuts[job]+1, w.cuts[job]
+	for i, r := range o.contents.Log {
+		index := int(r.Entries[0].GetIndex())
+		if i == 0 {
+			first = index
+		} else if index != last+1 {
+			return fmt.Errorf("record %d follows %d", index, last)
+		}
+		last = index
+		if want := record(uint64(index), len(r.Entries[0].Data)); !bytes.Equal(appendRecord(nil, &r), appendRecord(nil, &want[0])) {
+			return fmt.Errorf("record %d changed", index)
+		}
+	}
+	if first > w.cuts[job]+1 || last > at.recordsAsked || (last < at.recordsDone && !o.contents.LogDamaged) {
+		return fmt.Errorf("the log has records %d to %d, cut after %d, at %+v", first, last, w.cuts[job], at)
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+func TestRealFilesMatchTheModel(t *testing.T) {
+	path, w := t.TempDir(), newWorkload(1)
+	for range 3 {
+		o, err := tryOpen(t, vfs.Default, path, smallStore)
+		must(t, err)
+		must(t, w.explain(o, w.progress))
+		if o.contents.LogDamaged || o.Free() <= 0 {
+			t.Fatalf("damaged %v, free %d", o.contents.LogDamaged, o.Free())
+		}
+		for range 8 {
+			w.run(o, 6, unguarded)
+			want := w.images[w.jobsDone]
+			for i := range 20 {
+				key := rowKey(cluster.ShardID(i/5), i%5)
+				if value, ok := o.Get(key); string(value) != want[string(key)] || ok != (len(value) > 0) {
+					t.Fatalf("%q is %q, want %q", key, value, want[string(key)])
+				}
+			}
+		}
+		o.close()
+	}
+}
+
+func stage(o *opened, shard cluster.ShardID, count int, value []byte) *Table {
+	table := o.Stage()
+	for i := range count {
+		must(o.t, table.Add(rowKey(shard, i), value))
+	}
+	must(o.t, table.Finish())
+	return table
+}
+
+func TestSnapshotOutlivesItsShard(t *testing.T) {
+	o := open(t, vfs.NewMem())
+	defer o.close()
+	span := testSpec.Span(1)
+	for _, size := range []int{0, exciseBytes / 8} { // a tombstone, then an excision
+		o.do(func(done func()) { o.Install(1, span, nil, stage(o, 1, 10, make([]byte, size)), done) })
+		snapshot := o.Snapshot(span)
+		o.do(func(done func()) { o.Drop(1, span, done) })
+		seen := 0
+		snapshot.Scan(span, func(key, value []byte) bool {
+			if again, ok := snapshot.Get(key); ok && value != nil && again != nil && len(again) == size {
+				seen++
+			}
+			return true
+		})
+		if must(t, snapshot.Close()); seen != 10 || len(o.image()) != 0 {
+			t.Fatalf("the snapshot has %d rows and the store %d", seen, len(o.image()))
+		}
+	}
+}
+
+func TestDamagedRowStopsTheLog(t *testing.T) {
+	fs := vfs.NewMem()
+	o := open(t, fs)
+	o.do(func(done func()) { o.Install(1, testSpec.Span(1), nil, stage(o, 1, 100, make([]byte, 1000)), done) })
+	o.close()
+	for _, path := range filesUnder(t, fs, testDir) {
+		if content := must2(readFile(fs, path)); strings.HasSuffix(path, ".sst") && len(content) > 100_000 {
+			content[50_000] ^= 1
+			must(t, writeFile(fs, path, content))
+		}
+	}
+	o = open(t, fs)
+	snapshot := o.Snapshot(testSpec.Span(1))
+	snapshot.Scan(testSpec.Span(1), func(_, _ []byte) bool { return true })
+	if err := snapshot.Close(); !errors.Is(err, disk.ErrDamaged) || !errors.Is(o.Err(), disk.ErrDamaged) {
+		t.Fatalf("the snapshot says %v and the store %v", err, o.Err())
+	}
+	o.Append(record(1, 10), nil)
+	o.close()
+	if o = open(t, fs); len(o.contents.Log) != 0 {
+		t.Fatal("a record was written after the damage")
+	}
+	must(t, o.Close())
+	must2(o.dir.SetAside())
+	must(t, o.dir.Close())
+	if o = open(t, fs); len(o.image()) != 0 {
+		t.Fatal("data is left after setting it aside")
+	}
+	o.close()
+}
+
+func TestLogStaysSmall(t *testing.T) {
+	fs := vfs.NewMem()
+	o := open(t, fs)
+	defer o.close()
+	for i := range uint64(200) {
+		o.do(func(done func()) { o.Append(record(i, 4000), done) })
+		if i > 100 && i%4 == 0 {
+			o.do(func(done func()) { o.Checkpoint(nil, nil, done) })
+		}
+	}
+	if files := filesUnder(t, fs, o.dir.data(logName)); len(files) > 10 {
+		t.Fatalf("%d segments", len(files))
+	}
+}
+
+func TestManyShardsInOneWave(t *testing.T) {
+	o := open(t, vfs.NewMem())
+	defer o.close()
+	want, left := image{}, 0
+	for wave := range 3 {
+		tables := map[cluster.ShardID]disk.Staged{}
+		for shard := range cluster.ShardID(64) {
+			delete(want, string(rowKey(shard, 0)))
+			if (int(shard)/3+wave)%2 == 0 {
+				tables[shard], want[string(rowKey(shard, 0))] = stage(o, shard, 1, []byte{byte(wave)}), string(rune(wave))
+			}
+		}
+		for shard := range cluster.ShardID(64) {
+			if left++; tables[shard] != nil {
+				o.Install(shard, testSpec.Span(shard), nil, tables[shard], func() { left-- })
+			} else {
+				o.Drop(shard, testSpec.Span(shard), func() { left-- })
+			}
+		}
+		if o.until(func() bool { return left == 0 }); !maps.Equal(o.image(), want) {
+			t.Fatalf("wave %d left %q", wave, o.image())
+		}
+	}
+	o.Scan(rows.Span{Lo: []byte{9}, Hi: []byte{1}}, func(_, _ []byte) bool { t.Error("a row in an empty span"); return true })
+}
+
+func TestRefusals(t *testing.T) {
+	fs := vfs.NewMem()
+	o := open(t, fs)
+	if _, err := Lock(fs, testDir); err == nil || !strings.Contains(err.Error(), "another node") {
+		t.Errorf("a second lock: %v", err)
+	}
+	o.close()
+	must(t, writeFile(fs, o.dir.data(formatName), formatText(Format+1)))
+	if _, err := tryOpen(t, fs, testDir, smallStore); err == nil || errors.Is(err, disk.ErrDamaged) || !strings.Contains(err.Error(), "run the release") {
+		t.Errorf("another format: %v", err)
+	}
+}
+
+func TestDropThatIsPutOffGoesBeforeLaterWork(t *testing.T) {
+	o := open(t, vfs.NewMem())
+	defer o.close()
+	o.free.Store(reserveBelow)
+	o.do(func(done func()) { o.Install(1, testSpec.Span(1), nil, stage(o, 1, 1, []byte("old")), done) })
+	o.Drop(1, testSpec.Span(1), nil)
+	o.do(func(done func()) { o.SaveIdentity([]byte("me"), done) })
+	if value, ok := o.Get(rowKey(1, 0)); ok {
+		t.Errorf("the dropped shard still has %q", value)
+	}
+}
+
+func TestDropThatIsPutOffSparesTheShardsNextCopy(t *testing.T) {
+	mem, span := vfs.NewCrashableMem(), testSpec.Span(1)
+	o := open(t, mem)
+	defer o.close()
+	afterCrash := func() image {
+		crashed := open(t, mem.CrashClone(vfs.CrashCloneCfg{}))
+		defer crashed.close()
+		return crashed.image()
+	}
+	o.free.Store(reserveBelow)
+	o.do(func(done func()) { o.Install(1, span, []byte("old"), stage(o, 1, 2, []byte("old")), done) })
+	whole := afterCrash()
+	o.Drop(1, span, nil)
+	if got := afterCrash(); len(got) > 0 && !maps.Equal(got, whole) {
+		t.Errorf("a crash while the drop waited left %q", got)
+	}
+	o.do(func(done func()) { o.Install(1, span, []byte("new"), stage(o, 1, 1, []byte("new")), done) })
+	if got, want := afterCrash(), (image{stateKey(1): "new", string(rowKey(1, 0)): "new"}); !maps.Equal(got, want) {
+		t.Errorf("the next copy is %q", got)
+	}
+}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+// nearlyFull is a file system with little room left.
+type nearlyFull struct{ vfs.FS }
+
+func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: reserveBelow / 2}, nil
+}
+
+// oneRowEach is a checkpoint's changes to shards 0, 1 and 2.
+func oneRowEach() (shards []disk.ShardChanges) {
+	for shard := range cluster.ShardID(3) {
+		layer := rows.NewLayer()
+		layer.Set(rows.Change{Key: rowKey(shard, 0), Value: []byte("value")})
+		shards = append(shards, disk.ShardChanges{Shard: shard, State: []byte("state"), Rows: layer})
+	}
+	return shards
+}
+
+func TestDropGoesThroughOnAFullDisk(t *testing.T) {
+	var full atomic.Bool
+	refused := make(chan struct{})
+	o := open(t, nearlyFull{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, reserveName) {
+			full.Store(false)
+		} else if full.Load() && (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite) {
+			signal(refused)
+			return syscall.ENOSPC
+		}
+		return nil
+	}))})
+	defer o.close()
+	full.Store(true)
+	o.Checkpoint(nil, oneRowEach(), nil)
+	<-refused
+	<-refused // so a checkpoint alone does not get the reserve
+	o.do(func(done func()) { o.Drop(1, testSpec.Span(1), done) })
+	if found := o.image(); len(found) != 2 || found[string(rowKey(1, 0))] != "" {
+		t.Fatalf("the rows are %q", found)
+	}
+	o.measureFree()
+	_, err := o.fs.Stat(o.reserve.path)
+	must(t, err)
+}
+
+// If the node's thread waits for the disk, this test never ends.
+func TestHungDiskHoldsUpOnlyReads(t *testing.T) {
+	var hung, excising atomic.Bool
+	stuck, resume := make(chan struct{}), make(chan struct{})
+	noteStuck := sync.OnceFunc(func() { close(stuck) })
+	o := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		if excising.Load() && calledFrom("exciseTable") {
+			hung.Store(true)
+			noteStuck()
+		}
+		if hung.Load() {
+			<-resume
+		}
+		return nil
+	})))
+	defer o.close()
+	stage := func() *Table {
+		table := o.Stage()
+		must(t, table.Add(rowKey(1, 1), []byte("copy")))
+		must(t, table.Finish())
+		return table
+	}
+	o.do(func(done func()) { o.Checkpoint(nil, oneRowEach(), done) })
+	unwanted, installed := stage(), false
+	o.Get(rowKey(0, 0))
+	// The shared view is now the last to hold its tables, as after a compaction.
+	must(t, o.commit([]*job{{own: []ownRow{{key: identityKey, value: []byte("id")}}}}))
+	excising.Store(true)
+	o.Install(1, testSpec.Span(1), []byte("state"), stage(), func() { installed = true })
+	<-stuck
+
+	o.renewView()
+	snapshot := o.Snapshot(testSpec.Span(0))
+	o.Free()
+	unwanted.Discard()
+	o.Append(record(1, 10), nil)
+
+	close(resume)
+	o.until(func() bool { return installed })
+	if value, _ := snapshot.Get(rowKey(0, 0)); string(value) != "value" {
+		t.Errorf("the snapshot has %q", value)
+	}
+	must(t, snapshot.Close())
+}
+
+func calledFrom(function string) bool { return strings.Contains(string(debug.Stack()), function) }

@@ -1,0 +1,286 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const patience = 20 * time.Second
+
+// end is a transport and the frames that it has received.
+type end struct {
+	*Transport
+	contact cluster.Contact
+	frames  chan *wire.Frame
+}
+
+// newEnd listens if it is given an address. Its bulk connections echo.
+func newEnd(t testing.TB, id cluster.NodeID, addr, secretFile string) *end {
+	e := &end{contact: cluster.Contact{ID: id}, frames: make(chan *wire.Frame, 64)}
+	onFrame := func(f *wire.Frame) {
+		select {
+		case e.frames <- f:
+		case <-t.Context().Done():
+		}
+	}
+	var err error
+	if addr == "" {
+		e.Transport, err = New(Options{SecretFile: secretFile}, onFrame)
+	} else if e.Transport, err = Listen(addr, Options{SecretFile: secretFile}, onFrame, func(c net.Conn) { _, _ = io.Copy(c, c) }); err == nil {
+		e.contact.Addr = e.Addr().String()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { e.Close() })
+	return e
+}
+
+func (e *end) say(to cluster.Contact, seq uint64, body []byte) {
+	e.Send(to, &wire.Frame{Header: wire.Header{From: e.contact.ID, To: to.ID}, Replies: []wire.Reply{{Seq: seq, Body: body}}})
+}
+
+func (e *end) hear(t testing.TB) wire.Reply {
+	t.Helper()
+	select {
+	case f := <-e.frames:
+		return f.Replies[0]
+	case <-time.After(patience):
+		t.Fatal("no frame came")
+		panic("unreachable")
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for start := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Since(start) > patience {
+			t.Fatal("never happened: " + what)
+		}
+	}
+}
+
+func secretFile(t testing.TB) string {
+	path := filepath.Join(t.TempDir(), "secret")
+	if err := WriteSecret(path); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func plainAndSecured[T interface {
+	testing.TB
+	Run(string, func(T)) bool
+}](t T, run func(t T, secret string)) {
+	t.Run("plain", func(t T) { run(t, "") })
+	t.Run("tls", func(t T) { run(t, secretFile(t)) })
+}
+
+func TestFramesOfEverySizeArriveInOrder(t *testing.T) {
+	plainAndSecured(t, func(t *testing.T, secret string) {
+		node, gateway := newEnd(t, 1, "127.0.0.1:0", secret), newEnd(t, 2, "", secret)
+		gateway.say(cluster.Contact{Addr: node.contact.Addr}, 0, nil)
+		node.hear(t)
+		sizes := []int{1, 20 << 10, 9 << 20, 3, trustedBytes, wire.MaxFrameBytes - 100}
+		for i, size := range sizes {
+			node.say(gateway.contact, uint64(i), bytes.Repeat([]byte{byte(i)}, size))
+		}
+		for i, size := range sizes {
+			if got := gateway.hear(t); got.Seq != uint64(i) || len(got.Body) != size || bytes.Count(got.Body, []byte{byte(i)}) != size {
+				t.Fatalf("frame %d: got frame %d of %d bytes", i, got.Seq, len(got.Body))
+			}
+		}
+		// The seed is now known by its id, on the same connection.
+		gateway.say(cluster.Contact{ID: 1}, 7, nil)
+		if got := node.hear(t); got.Seq != 7 {
+			t.Fatalf("got %+v", got)
+		}
+	})
+}
+
+func TestBulkConnection(t *testing.T) {
+	plainAndSecured(t, func(t *testing.T, secret string) {
+		c, err := newEnd(t, 2, "", secret).DialBulk(t.Context(), newEnd(t, 1, "127.0.0.1:0", secret).contact.Addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		sent, echo := bytes.Repeat([]byte("copy"), 2<<20), make([]byte, 8<<20)
+		go func() { _, _ = c.Write(sent) }()
+		if _, err := io.ReadFull(c, echo); err != nil || !bytes.Equal(echo, sent) {
+			t.Fatalf("the echo differs: %v", err)
+		}
+	})
+}
+
+func TestCrossedDialsSettleOnOneConnection(t *testing.T) {
+	a, b := newEnd(t, 1, "127.0.0.1:0", ""), newEnd(t, 2, "127.0.0.1:0", "")
+	eventually(t, "one connection is left", func() bool {
+		for range 3 {
+			a.say(b.contact, 0, nil)
+			b.say(a.contact, 0, nil)
+			a.hear(t)
+			b.hear(t)
+		}
+		a.sweep()
+		a.mu.RLock()
+		defer a.mu.RUnlock()
+		return len(a.conns) == 1
+	})
+}
+
+func TestRedialsARestartedPeerAndForgetsADeadOne(t *testing.T) {
+	old, sender := newEnd(t, 1, "127.0.0.1:0", ""), newEnd(t, 2, "", "")
+	sender.say(old.contact, 0, nil)
+	old.hear(t)
+	old.Close()
+	restarted := newEnd(t, 1, old.contact.Addr, "")
+	eventually(t, "a frame reaches the new process", func() bool {
+		sender.say(old.contact, 0, nil)
+		return len(restarted.frames) > 0
+	})
+	restarted.Close()
+	sender.say(old.contact, 0, nil)
+	eventually(t, "the peer is forgotten", func() bool {
+		sender.mu.RLock()
+		defer sender.mu.RUnlock()
+		return len(sender.routes)+len(sender.conns) == 0
+	})
+}
+
+func TestFollowsANodeWhoseOldAddressWasTaken(t *testing.T) {
+	squatter, moved, sender := newEnd(t, 3, "127.0.0.1:0", ""), newEnd(t, 1, "127.0.0.1:0", ""), newEnd(t, 2, "", "")
+	sender.say(cluster.Contact{ID: 1, Addr: squatter.contact.Addr}, 0, nil)
+	squatter.hear(t)
+	sender.say(moved.contact, 5, nil)
+	if got := moved.hear(t); got.Seq != 5 {
+		t.Fatalf("got %+v", got)
+	}
+}
+
+func TestNewerConnectionReplacesOlder(t *testing.T) {
+	node, older, newer := newEnd(t, 1, "127.0.0.1:0", ""), newEnd(t, 2, "", ""), newEnd(t, 2, "", "")
+	for _, e := range []*end{older, newer, older} {
+		e.say(node.contact, 0, nil)
+		node.hear(t)
+	}
+	node.say(newer.contact, 5, nil)
+	if got := newer.hear(t); got.Seq != 5 {
+		t.Fatalf("got %+v", got)
+	}
+}
+
+func TestPeerThatNeverReadsCostsBoundedMemory(t *testing.T) {
+	deaf, sender := newEnd(t, 1, "127.0.0.1:0", ""), newEnd(t, 2, "", "")
+	for range cap(deaf.frames) + 1 {
+		sender.say(deaf.contact, 0, nil)
+	}
+	eventually(t, "its handler blocks", func() bool { return len(deaf.frames) == cap(deaf.frames) })
+	sender.mu.RLock()
+	c := sender.routes[cluster.Contact{ID: 1}]
+	sender.mu.RUnlock()
+	body := make([]byte, 1<<20)
+	for range 200 {
+		sender.say(deaf.contact, 0, body)
+	}
+	if queued := c.socket.queued.Load(); queued > maxQueuedBytes+2<<20 {
+		t.Fatalf("%d bytes are queued", queued)
+	}
+	if runtime.GOOS == "linux" {
+		eventually(t, "the stuck connection is dropped", func() bool {
+			sender.mu.RLock()
+			defer sender.mu.RUnlock()
+			return sender.routes[cluster.Contact{ID: 1}] != c
+		})
+	}
+}
+
+func TestBadInputClosesTheConnection(t *testing.T) {
+	node := newEnd(t, 1, "127.0.0.1:0", "")
+	greeting := magic + string([]byte{preambleVersion, forFrames, 0})
+	good, _ := appendFrame(nil, &wire.Frame{})
+	good[len(good)-9] ^= 1
+	for name, input := range map[string]string{
+		"other protocol": "GET / HTTP/1.1\r\n\r\n",
+		"later version":  magic + string([]byte{preambleVersion + 1, forFrames, 0}),
+		"other purpose":  magic + string([]byte{preambleVersion, 'X', 0}),
+		"oversized":      greeting + "\xff\xff\xff\xff\x00\x00\x00\x00",
+		"empty frame":    greeting + "\x00\x00\x00\x00\x00\x00\x00\x00",
+		"flipped bit":    greeting + string(good),
+	} {
+		c, err := net.Dial("tcp", node.contact.Addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = c.SetDeadline(time.Now().Add(patience))
+		_, _ = io.WriteString(c, input)
+		if _, err := io.Copy(io.Discard, c); errors.Is(err, os.ErrDeadlineExceeded) || len(node.frames) > 0 {
+			t.Errorf("%s: the connection stayed open, or a frame was delivered", name)
+		}
+		c.Close()
+	}
+}
+
+type noDeadline struct{}
+
+func (noDeadline) SetReadDeadline(time.Time) error { return nil }
+
+func TestLengthAloneAllocatesLittle(t *testing.T) {
+	claim := append(binary.LittleEndian.AppendUint32(nil, wire.MaxFrameBytes), "sum and a little"...)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := readFrame(bufio.NewReader(bytes.NewReader(claim)), noDeadline{}, new(atomic.Int64))
+	runtime.ReadMemStats(&after)
+	if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > wire.MaxFrameBytes/8 {
+		t.Fatalf("allocated %d bytes, with error %v", spent, err)
+	}
+}
+
+func FuzzReadFrame(f *testing.F) {
+	good, _ := appendFrame(nil, &wire.Frame{Replies: []wire.Reply{{Body: []byte("x")}}})
+	f.Add(good)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if frame, err := readFrame(bufio.NewReader(bytes.NewReader(b)), noDeadline{}, new(atomic.Int64)); (frame == nil) == (err == nil) {
+			t.Fatalf("got %v and %v", frame, err)
+		}
+	})
+}
+
+func BenchmarkRoundTrip(b *testing.B) {
+	plainAndSecured(b, func(b *testing.B, secret string) {
+		node, gateway := newEnd(b, 1, "127.0.0.1:0", secret), newEnd(b, 2, "", secret)
+		body := make([]byte, 200)
+		b.ReportAllocs()
+		for b.Loop() {
+			gateway.say(node.contact, 0, body)
+			<-node.frames
+			node.say(gateway.contact, 0, body)
+			<-gateway.frames
+		}
+	})
+}
+
+func TestUnfinishedFramesShareOneBudget(t *testing.T) {
+	var unfinished atomic.Int64
+	unfinished.Store(maxUnfinishedBytes - 1<<20)
+	claim := binary.LittleEndian.AppendUint64(nil, 2<<20)
+	if _, err := readFrame(bufio.NewReader(bytes.NewReader(claim)), noDeadline{}, &unfinished); !errors.Is(err, errNoRoom) {
+		t.Errorf("got %v", err)
+	}
+	if got := unfinished.Load(); got != maxUnfinishedBytes-1<<20 {
+		t.Errorf("%d bytes are still counted", got)
+	}
+}

@@ -1,0 +1,136 @@
+package detsim
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
+)
+
+const (
+	// A copy gives up on a source that has been silent for copySilence.
+	copySilence = 2 * time.Second
+	copyPoll    = 100 * time.Millisecond
+	// maxInstalls bounds the copies of one shard that a machine installs once faults have stopped.
+	maxInstalls = 8
+)
+
+var (
+	errCopyCancelled = errors.New("copy cancelled")
+	errSourceSilent  = errors.New("the source fell silent")
+)
+
+// copier implements node.Copier for one run of a node.
+type copier struct {
+	m *machine
+	p *process
+	// limit is in bytes a second.
+	limit   float64
+	arrived int64
+}
+
+func (c *copier) Limit(rate float64) { c.limit = rate }
+func (c *copier) Arrived() int64     { return c.arrived }
+
+// transfer is one copy on its way.
+type transfer struct {
+	*copier
+	request wire.CopyRequest
+	source  *process
+	done    func(node.Copy, error) // nil once called
+	heard   time.Duration
+	// image is nil until the source has opened it, and left is the time it still needs.
+	image *node.Image
+	left  time.Duration
+	// checkpoints is how many the source had made by then.
+	checkpoints int
+}
+
+func (c *copier) Fetch(source cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
+	w := c.p.w
+	t := &transfer{copier: c, request: request, done: done, heard: w.now}
+	if h := c.p.resolve(source.Contact()); h != nil {
+		t.source = h.process
+	}
+	w.tracef(&c.m.host, request.Shard, "fetches a copy from %v at index %d or later", source.ID, request.MinIndex)
+	if t.connected() {
+		w.after(w.setup.networkDelay, func() { t.source.post(t.open) })
+	}
+	w.after(min(copyPoll, w.setup.copyTime), t.progress)
+	w.copyStarted(c.m, w.homes[source.ID])
+	return func() { t.finish(node.Copy{}, errCopyCancelled) }
+}
+
+func (t *transfer) connected() bool {
+	n := &t.p.w.network
+	return t.source != nil && t.source.alive() && n.open(t.p.host, t.source.host) && n.open(t.source.host, t.p.host)
+}
+
+func (t *transfer) open() {
+	w := t.p.w
+	image, err := t.source.logic.(*node.Node).OpenCopy(t.request)
+	if err != nil {
+		w.after(w.setup.networkDelay, func() { t.finish(node.Copy{}, err) })
+		return
+	}
+	t.checkpoints = w.machineAt(t.source.host).drive.checkpoints
+	image.State = bytes.Clone(image.State)
+	t.image, t.left = &image, w.between(w.setup.copyTime/4, w.setup.copyTime)
+	t.left += time.Duration(float64(len(image.State)) / t.limit * float64(time.Second))
+}
+
+func (t *transfer) progress() {
+	w := t.p.w
+	interval := min(copyPoll, w.setup.copyTime)
+	if t.image != nil && t.connected() && !t.source.paused && !t.p.paused {
+		t.heard, t.left = w.now, t.left-interval
+	}
+	switch {
+	case t.done == nil || !t.p.alive():
+	case w.now-t.heard > copySilence:
+		t.finish(node.Copy{}, errSourceSilent)
+	case t.image != nil && t.left <= 0:
+		// The rows are read last, so a snapshot that is not a fixed view shows.
+		w.witnessCopy(t)
+		t.arrived += int64(len(t.image.State))
+		staged := newTable()
+		staged.replace(t.image.Span, t.image.Rows)
+		t.finish(node.Copy{State: t.image.State, Rows: staged}, t.image.Rows.Close())
+	default:
+		w.after(interval, t.progress)
+	}
+}
+
+func (t *transfer) finish(c node.Copy, err error) {
+	w, done := t.p.w, t.done
+	if done == nil {
+		return
+	}
+	t.done = nil
+	w.tracef(&t.m.host, t.request.Shard, "copy ends, error: %v", err)
+	switch held := t.m.replicas[t.request.Shard]; {
+	case err != nil:
+		w.reached["state: copy failed or cancelled"]++
+	case held != nil && votes(w.ledger(t.request.Shard).newest().Member(held.replica.ID())):
+		w.reached["state: copy to a lagging voter"]++
+	default:
+		w.reached["state: copy to a new replica"]++
+	}
+	t.p.post(func() { done(c, err) })
+}
+
+type placement struct {
+	m     *machine
+	shard cluster.ShardID
+}
+
+func (w *world) checkInstalls(m *machine, shard cluster.ShardID) {
+	if installs, at := w.nemesis.installs, (placement{m, shard}); installs != nil {
+		if installs[at]++; installs[at] > maxInstalls {
+			fail("a machine installs copy after copy of one shard", "%s shard %s", m.name, shardName(shard))
+		}
+	}
+}

@@ -1,0 +1,184 @@
+// Package detsim runs the production node, planner, router and command logic in
+// one thread, on a fake clock, network and disks. One seed picks the fleet, the
+// traffic and the faults, and replays exactly.
+//
+// A run founds a cluster, sends traffic while faults strike, ends the faults,
+// and then requires every shard to heal. The promises are checked from outside
+// the replicas throughout, and against the clients' history at the end.
+package detsim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"regexp"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// Options say how to play a seed. They do not change what happens in it.
+type Options struct {
+	Trace Trace
+	// PromisesOnly leaves out the checks of the replicas' inner workings, so that
+	// a bug runs on until it breaks a promise.
+	PromisesOnly bool
+}
+
+// Trace says which events of a run to write, and where. The zero value writes nothing.
+type Trace struct {
+	To io.Writer
+	// Shard and Node keep only the lines about one shard ("3", "dir") or one
+	// process ("m4", "g0"). Faults and phases always show.
+	Shard, Node string
+	// Since hides what happens before that simulated time.
+	Since time.Duration
+	// Messages adds what is sent between processes, and Chatter also the pings,
+	// empty reports and map queries that never stop.
+	Messages, Chatter bool
+}
+
+// Result is the outcome of one seed.
+type Result struct {
+	Seed uint64
+	// Setup describes what the seed picked.
+	Setup string
+	// Elapsed is simulated time.
+	Elapsed time.Duration
+	// Hash sums up every frame and fault, with its time.
+	Hash uint64
+	// Reached counts the faults that struck and the states that they led to.
+	Reached map[string]int
+	// Failure is nil if every check held.
+	Failure *Failure
+}
+
+// Failure is a broken check.
+type Failure struct {
+	// Check is the same for all failures of a kind.
+	Check  string
+	Detail string
+	// State shows every machine and replica at that moment.
+	State string
+}
+
+// world is everything in one run.
+type world struct {
+	timeline
+	rand  *rand.Rand
+	setup setup
+	spec  cluster.Spec
+
+	machines []*machine
+	// homes has the machine of every node that ever ran.
+	homes    map[cluster.NodeID]*machine
+	gateways []*gateway
+	operator operator
+	network  network
+	traffic  traffic
+	nemesis  nemesis
+	ledgers  map[cluster.ShardID]*ledger
+
+	promisesOnly bool
+	trace        Trace
+	hash         *xxhash.Digest
+	reached      map[string]int
+}
+
+func newWorld(seed uint64, options Options) *world {
+	return &world{
+		rand:         rand.New(rand.NewPCG(seed, 0)),
+		homes:        map[cluster.NodeID]*machine{},
+		ledgers:      map[cluster.ShardID]*ledger{},
+		trace:        options.Trace,
+		promisesOnly: options.PromisesOnly,
+		hash:         xxhash.New(),
+		reached:      map[string]int{},
+	}
+}
+
+// Run plays one seed to its end, or to the first broken check.
+func Run(seed uint64, options Options) (result Result) {
+	w := newWorld(seed, options)
+	w.setup = w.drawSetup()
+	defer func() {
+		result = Result{Seed: seed, Setup: w.setup.String(), Elapsed: w.now, Hash: w.hash.Sum64(), Reached: w.reached}
+		if cause := recover(); cause != nil {
+			f := asFailure(cause)
+			f.Detail, f.State = w.withNames(f.Detail), w.withNames(w.dump())
+			result.Failure = f
+		}
+	}()
+	w.note("setup", "%v", &w.setup)
+	w.found()
+	w.startTraffic()
+	w.strike()
+	w.heal()
+	w.useEveryKey()
+	w.checkHistory()
+	w.awaitQuiet()
+	return result
+}
+
+// fail ends the run. It unwinds through the code under test, which is not used again.
+func fail(check, format string, args ...any) {
+	panic(&Failure{Check: check, Detail: fmt.Sprintf(format, args...)})
+}
+
+// failInside ends the run over an invariant that no client could see yet.
+func (w *world) failInside(check, format string, args ...any) {
+	if !w.promisesOnly {
+		fail(check, format, args...)
+	}
+}
+
+var numbers = regexp.MustCompile(`\b[0-9a-f]{16}\b|0x[0-9a-f]+|\d+`)
+
+// asFailure must be called while the panic unwinds, to see its stack.
+func asFailure(cause any) *Failure {
+	if f, ok := cause.(*Failure); ok {
+		return f
+	}
+	stack := string(debug.Stack())
+	stack = stack[strings.LastIndex(stack, "\npanic(")+1:]
+	_, place, _ := strings.Cut(stack, "spotkv/internal/")
+	place, _, _ = strings.Cut(place, "\n")
+	place = place[:max(strings.LastIndex(place, "("), 0)]
+	message, _, _ := strings.Cut(fmt.Sprint(cause), "\n")
+	return &Failure{
+		Check:  fmt.Sprintf("panic in %s: %.100s", place, numbers.ReplaceAllString(message, "N")),
+		Detail: fmt.Sprintf("%v\n%s", cause, stack),
+	}
+}
+
+// shards lists the data shards and then the directory.
+func (w *world) shards() []cluster.ShardID {
+	var shards []cluster.ShardID
+	for shard := range cluster.ShardID(w.spec.Shards) {
+		shards = append(shards, shard)
+	}
+	return append(shards, cluster.DirectoryShard)
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+
+func (w *world) between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(w.rand.Int64N(int64(hi-lo)+1))
+}
+
+// newRand gives a process its own stream, so that its draws do not shift the faults.
+func (w *world) newRand() *rand.Rand {
+	return rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64()))
+}
+
+// pick returns one of the choices, or the zero value if there is none.
+func pick[T any](w *world, choices ...T) (choice T) {
+	if len(choices) > 0 {
+		choice = choices[w.rand.IntN(len(choices))]
+	}
+	return choice
+}

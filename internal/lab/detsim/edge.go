@@ -1,0 +1,107 @@
+package detsim
+
+import (
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// harm is a fault that is being considered: machines that would lose their
+// data, and machines that would restart.
+type harm struct{ lost, restarted []*machine }
+
+// withinPromise reports whether every shard could still elect a leader after
+// some harm, whichever of its configurations turned out to be in force.
+func (w *world) withinPromise(h harm) bool {
+	for _, shard := range w.shards() {
+		for _, config := range w.configsFrom(shard, w.oldestInForce(shard, h)) {
+			if !w.canElect(shard, &config, h) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// pastPromise reports whether a shard needs an operator. Despite withinPromise
+// it can happen, when a leader comes to rely on a machine that is already lost.
+func (w *world) pastPromise(shard cluster.ShardID) bool {
+	return slices.ContainsFunc(w.configsFrom(shard, w.ledger(shard).newest().Version), func(c cluster.Config) bool {
+		return !w.canElect(shard, &c, harm{})
+	})
+}
+
+// oldestInForce returns the oldest version that a surviving voter may go by.
+func (w *world) oldestInForce(shard cluster.ShardID, h harm) uint64 {
+	newest := w.ledger(shard).newest()
+	oldest := newest.Version
+	for _, member := range newest.Members {
+		m, s := w.survivor(shard, &member, h)
+		if s == nil || !votes(&member) {
+			continue
+		}
+		oldest = min(oldest, s.version)
+		if s.version > 0 && (!m.up() || slices.Contains(h.restarted, m)) {
+			// That its last change committed need not be on its disk.
+			oldest = min(oldest, s.version-1)
+		}
+	}
+	return oldest
+}
+
+// configsFrom returns the applied configurations from a version on, and those
+// that wait in a log.
+func (w *world) configsFrom(shard cluster.ShardID, version uint64) []cluster.Config {
+	configs := slices.Clone(w.ledger(shard).configs)
+	for _, m := range w.machines {
+		if s := m.replicas[shard]; s != nil {
+			configs = append(configs, s.replica.Facts().Later...)
+		}
+	}
+	return slices.DeleteFunc(configs, func(c cluster.Config) bool { return c.Version < version })
+}
+
+// survivor returns a member's machine and replica, if these outlast some harm.
+func (w *world) survivor(shard cluster.ShardID, member *cluster.Member, h harm) (*machine, *sighting) {
+	m := w.homes[member.Node]
+	s := m.replicas[shard]
+	if s == nil || m.id != member.Node || s.replica.ID() != member.ID || slices.Contains(h.lost, m) || s.replica.Facts().Damaged {
+		return nil, nil
+	}
+	if _, stored := m.image.States[shard]; !stored {
+		return nil, nil
+	}
+	return m, s
+}
+
+func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) bool {
+	var sure, doubtful cluster.MemberSet
+	for i := range config.Members {
+		switch m, s := w.survivor(shard, &config.Members[i], h); {
+		case s == nil:
+		case s.doubtful || !m.up() || slices.Contains(h.restarted, m):
+			doubtful = doubtful.With(i)
+		default:
+			sure = sure.With(i)
+		}
+	}
+	return config.QuorumDespiteOne(sure, doubtful)
+}
+
+// mayRollBack reports whether the last old or damaged disk has been readmitted
+// to all its shards, or dropped from them. The promise covers one at a time.
+func (w *world) mayRollBack() bool {
+	rolled := w.nemesis.everRolledBack
+	if len(rolled) == 0 {
+		return true
+	}
+	m := rolled[len(rolled)-1]
+	return m.gone || !slices.ContainsFunc(w.shards(), func(shard cluster.ShardID) bool {
+		member := w.ledger(shard).newest().On(m.id)
+		if member == nil {
+			return false
+		}
+		_, s := w.survivor(shard, member, harm{})
+		return s == nil || s.doubtful
+	})
+}

@@ -1,0 +1,178 @@
+package detsim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// healTime is how long a cluster may take to heal once the faults have stopped.
+	healTime = 120 * time.Second
+	// A node audits one of its replicas each auditInterval, even when idle.
+	auditInterval = 2 * time.Second
+)
+
+// heal ends the faults and requires the cluster to become whole.
+func (w *world) heal() {
+	w.note("faults stop", "")
+	w.stopFaults()
+	w.nemesis.installs = map[placement]int{}
+	w.setup.copyTime = min(w.setup.copyTime, time.Second)
+	w.pass(w.between(0, time.Second))
+	w.traffic.stopped = w.traffic.stopped || w.chance(0.5) // idle shards must heal too
+	w.recoverLostShards()
+	w.awaitHealth("after the faults", healTime)
+	w.traffic.stopped = true
+}
+
+// problem is a reason why the cluster is not whole. The zero value is none.
+type problem struct{ kind, detail string }
+
+func (w *world) awaitHealth(phase string, limit time.Duration) {
+	var p problem
+	supplied := w.now
+	if !w.await(limit, func() bool {
+		w.pass(100 * time.Millisecond)
+		for _, m := range w.running() {
+			if m.node.Self().Draining {
+				w.operator.send(m, &wire.Drain{Cancel: true})
+			}
+		}
+		if w.spec.Cells > 1 && w.now > supplied+10*time.Second {
+			w.supplyMissingPools()
+			supplied = w.now
+		}
+		if p = w.trueProblem(); p.kind == "" {
+			p = w.reportedProblem()
+		}
+		return p.kind == ""
+	}) {
+		fail(phase+": "+p.kind, "still so after %v: %s\nthe planner's view: %s", limit, p.detail, w.reportedProblem().detail)
+	}
+	w.note("healthy", "%s", phase)
+}
+
+func (w *world) inCell(cell cluster.CellID) []*machine {
+	return w.machinesWhere(func(m *machine) bool { return m.up() && m.node.Spec().ID != 0 && m.node.Self().Cell == cell })
+}
+
+// supplyMissingPools adds machines for a cell whose replacements went to another.
+func (w *world) supplyMissingPools() {
+	for cell := range cluster.CellID(w.spec.Cells) {
+		for pool := range w.setup.pools {
+			facts := spotMachine(pool)
+			if !slices.ContainsFunc(w.inCell(cell), func(m *machine) bool { return m.facts.Pool == facts.Pool }) {
+				w.note("state: a cell was left without a pool", "cell %d, %s", cell, facts.Pool)
+				w.addMachine(facts)
+			}
+		}
+	}
+}
+
+// trueProblem looks at the replicas themselves.
+func (w *world) trueProblem() problem {
+	for _, m := range w.machinesWhere(func(m *machine) bool { return !m.up() || m.node.Spec().ID == 0 }) {
+		return problem{"a machine has not joined", m.name}
+	}
+	for _, shard := range w.shards() {
+		config, what := w.ledger(shard).newest(), "a shard"
+		if shard == cluster.DirectoryShard {
+			what = "the directory"
+		}
+		detail := fmt.Sprintf("shard %s: %s", shardName(shard), configText(config))
+		switch {
+		case w.leader(shard) == nil:
+			return problem{what + " has no leader", detail}
+		case config.Joint():
+			return problem{what + " stays joint", detail}
+		case config.Voters(cluster.Incoming) < cluster.Copies:
+			return problem{what + " has too few voters", detail}
+		}
+		for _, member := range config.Members {
+			if _, s := w.survivor(shard, &member, harm{}); !votes(&member) {
+				return problem{what + " keeps a learner", detail}
+			} else if s == nil {
+				return problem{what + " keeps a voter that has no replica", fmt.Sprint(member.Node, " in ", detail)}
+			} else if s.doubtful {
+				return problem{what + " keeps a doubtful voter", fmt.Sprint(member.Node, " in ", detail)}
+			}
+		}
+		for _, m := range w.running() {
+			if _, stored := m.image.States[shard]; (stored || m.replicas[shard] != nil) && config.On(m.id) == nil {
+				return problem{"a stray replica remains", m.name + " is not in " + detail}
+			}
+		}
+	}
+	return problem{}
+}
+
+// reportedProblem asks the planners, as the status command does.
+func (w *world) reportedProblem() problem {
+	total := 0
+	for cell := range cluster.CellID(w.spec.Cells) {
+		m := pick(w, w.inCell(cell)...)
+		if m == nil {
+			return problem{"a cell has no machine", fmt.Sprint("cell ", cell)}
+		}
+		d, ok := ask[*wire.Description](w, m, &wire.Describe{})
+		if !ok || w.homes[d.Planner] == nil {
+			return problem{"a node names no planner", fmt.Sprintf("%s says %+v", m.name, d)}
+		}
+		status, ok := ask[*wire.CellStatus](w, w.homes[d.Planner], &wire.StatusQuery{})
+		if !ok {
+			return problem{"the planner gives no status", fmt.Sprint(m.name, " names ", d.Planner)}
+		}
+		if status.Shards.Healthy != status.Shards.Total {
+			return problem{"the planner reports a shard that is not healthy", fmt.Sprintf("%v says %+v, %d copies, %+v", d.Planner, status.Shards, status.Copies, status.Troubles)}
+		}
+		total += status.Shards.Total
+	}
+	if total != w.setup.shards {
+		return problem{"the planners miscount the shards", fmt.Sprint(total, " of ", w.setup.shards)}
+	}
+	return problem{}
+}
+
+// idleCount is what replicas sent each other in a window.
+type idleCount struct {
+	// audits counts, in heartbeats, the audits that each host began. A leader's
+	// is one to each follower. A follower's is a question, which gets one back.
+	audits         map[*host]int
+	beats, replies int
+	others         int
+}
+
+const auditBeats = cluster.Copies - 1
+
+func (c *idleCount) add(from, to *host, kind wire.ShardKind) {
+	switch kind {
+	case wire.AskLeader:
+		c.audits[from] += auditBeats
+		c.audits[to]--
+	case wire.Heartbeat:
+		c.audits[from]++
+		c.beats++
+	case wire.HeartbeatReply:
+		c.replies++
+	default:
+		c.others++
+	}
+}
+
+// awaitQuiet requires a window in which each node audits one replica at most,
+// however many it has, and replicas send nothing else.
+func (w *world) awaitQuiet() {
+	var c idleCount
+	w.network.idle = &c
+	if !w.await(time.Minute, func() bool {
+		c = idleCount{audits: map[*host]int{}}
+		w.pass(auditInterval)
+		return c.others == 0 && c.replies <= c.beats && !slices.ContainsFunc(w.machines, func(m *machine) bool { return c.audits[&m.host] > auditBeats })
+	}) {
+		fail("an idle cluster keeps sending shard messages", "%+v in the last %v", c, auditInterval)
+	}
+}

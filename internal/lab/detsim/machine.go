@@ -1,0 +1,185 @@
+package detsim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// seedMachines is how many of the first machines have addresses that stay in
+// use, as an operator's seed addresses would.
+const seedMachines = 3
+
+// machine is a computer that runs a node, as the cloud knows it.
+type machine struct {
+	host
+	facts  cluster.Machine
+	image  *image
+	health diskHealth
+	// backups are earlier images of the disk.
+	backups []*image
+	// deadline is the true time named by its notice, or zero.
+	deadline time.Duration
+	gone     bool
+
+	// These belong to the latest run of its node, and stay while that is down.
+	id       cluster.NodeID
+	node     *node.Node
+	drive    *drive
+	replicas map[cluster.ShardID]*sighting
+	outbound outbound
+}
+
+func (m *machine) up() bool { return m.process != nil }
+
+// addMachine boots a new machine. It gets a new address unless facts has one.
+func (w *world) addMachine(facts cluster.Machine) {
+	facts.Name = fmt.Sprint("m", len(w.machines))
+	if facts.Addr == "" {
+		facts.Addr = facts.Name + ":7000"
+	}
+	m := &machine{host: w.newHost(facts.Name), facts: facts, image: emptyImage()}
+	w.machines = append(w.machines, m)
+	w.boot(m)
+}
+
+func (w *world) machinesWhere(keep func(*machine) bool) []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.gone || !keep(m) })
+}
+
+func (w *world) running() []*machine { return w.machinesWhere((*machine).up) }
+
+func (w *world) seedAddrs() []string {
+	if w.spec.ID == 0 {
+		return []string{w.machines[0].facts.Addr}
+	}
+	var addrs []string
+	for _, m := range w.machines[:seedMachines] {
+		addrs = append(addrs, m.facts.Addr)
+	}
+	// Someone must answer even if all the seeds were lost together.
+	members := w.machinesWhere(func(m *machine) bool { return m.up() && m.deadline == 0 && len(m.replicas) > 0 })
+	for range min(len(members), 3) {
+		if addr := pick(w, members...).facts.Addr; !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+func (w *world) boot(m *machine) {
+	if m.gone || m.up() {
+		return
+	}
+	seeds := slices.DeleteFunc(w.seedAddrs(), func(addr string) bool { return addr == m.facts.Addr })
+	p := w.newProcess(&m.host)
+	p.sent, p.stepped = m.outbound.collect, func() { w.afterStep(m) }
+	m.node, m.drive, m.replicas, m.outbound = nil, newDrive(m), map[cluster.ShardID]*sighting{}, outbound{}
+	n, err := node.New(
+		node.Options{Machine: m.facts, Seeds: seeds, CheckpointBytes: w.setup.checkpointBytes},
+		node.Env{Network: p, Disk: m.drive, Copier: &copier{m: m, p: p}, Evaluator: command.NewEvaluator(), Rand: w.newRand(), Log: w.logger(&m.host)},
+		m.image.clone().Contents, p.clocks())
+	if err != nil {
+		w.nodeStopped(m, err)
+		return
+	}
+	m.node, m.id, p.logic = n, n.Self().ID, n
+	w.homes[m.id] = m
+	w.note("boot", "%s in %s, with %d replicas and %d log records", m.name, m.facts.Pool, len(m.image.States), len(m.image.Log))
+	w.checkRestart(m)
+	if m.deadline != 0 {
+		w.notify(m)
+	}
+	p.step()
+}
+
+func (w *world) afterStep(m *machine) {
+	w.observe(m)
+	if err := m.node.Err(); err != nil {
+		w.nodeStopped(m, err)
+	}
+}
+
+// nodeStopped does what the real driver does with a node's error.
+func (w *world) nodeStopped(m *machine, err error) {
+	if !errors.Is(err, node.ErrFenced) && (!errors.Is(err, disk.ErrDamaged) || !m.image.harmed) {
+		fail("a node stopped: "+numbers.ReplaceAllString(err.Error(), "N"), "%s: %v", m.name, err)
+	}
+	w.note("state: a node set its data aside", "%s: %v", m.name, err)
+	w.crash(m)
+	m.wipe()
+	w.after(100*time.Millisecond, func() { w.boot(m) })
+}
+
+// crash cuts a machine's power. Killing its process is the case where all
+// that was written happens to survive.
+func (w *world) crash(m *machine) {
+	if m.up() {
+		w.witnessCrash(m)
+		m.drive.losePower()
+		m.process = nil
+	}
+}
+
+func (m *machine) wipe() {
+	m.image, m.backups, m.replicas = emptyImage(), nil, nil
+}
+
+// destroy takes a machine away for good, and orders its replacement.
+func (w *world) destroy(m *machine) {
+	w.crash(m)
+	m.wipe()
+	m.gone = true
+	facts := m.facts
+	isSeed := slices.ContainsFunc(w.machines[:seedMachines], func(s *machine) bool { return s.facts.Addr == facts.Addr })
+	if !isSeed && w.chance(0.7) {
+		facts.Addr = ""
+	}
+	w.undoAfter(w.between(w.setup.replaceTime/4, w.setup.replaceTime), func() { w.addMachine(facts) })
+}
+
+// notify tells a node the cloud's latest word.
+func (w *world) notify(m *machine) {
+	if !m.up() {
+		return
+	}
+	m.process.post(func() {
+		var notice node.Notice
+		if m.deadline != 0 {
+			notice = node.Notice{Doomed: true, Left: max(m.deadline-w.now, 0)}
+		}
+		m.node.Notify(notice)
+	})
+}
+
+// outbound is what left a node during a step and has yet to be checked.
+type outbound struct {
+	votes []wire.ShardMessage
+	acks  []ack
+}
+
+// ack is an OK reply to a request.
+type ack struct {
+	request requestID
+	index   uint64
+}
+
+func (o *outbound) collect(f *wire.Frame) {
+	for i := range f.Shard {
+		if m := &f.Shard[i]; m.Kind == wire.VoteReply && !m.Reject {
+			o.votes = append(o.votes, *m)
+		}
+	}
+	for i := range f.Replies {
+		if r := &f.Replies[i]; r.Status == wire.OK {
+			o.acks = append(o.acks, ack{requestID{f.To, r.Seq}, r.Index})
+		}
+	}
+}

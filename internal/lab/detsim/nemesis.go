@@ -1,0 +1,178 @@
+package detsim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// nemesis decides when faults strike.
+type nemesis struct {
+	// faults are those that this seed draws from. There are none once faults have stopped.
+	faults []fault
+	// aim is the chance that a step of a move draws a fault on those who take part.
+	aim float64
+	// undos end the faults so far. Each acts once.
+	undos []func()
+	// everRolledBack are the machines that got an old or damaged disk, in order.
+	everRolledBack []*machine
+	// fastClock is the one host whose clock may jump ahead. The agreed time
+	// keeps old samples, so several would add up to a majority.
+	fastClock *host
+	// installs counts the copies installed since faults stopped, and is nil before.
+	installs map[placement]int
+}
+
+// undoAfter ends a fault after d, or when all faults stop.
+func (w *world) undoAfter(d time.Duration, undo func()) {
+	pending := true
+	once := func() {
+		if pending {
+			pending = false
+			undo()
+		}
+	}
+	w.nemesis.undos = append(w.nemesis.undos, once)
+	w.after(d, once)
+}
+
+func (w *world) stopFaults() {
+	n := &w.nemesis
+	n.faults, n.aim = nil, 0
+	for i := 0; i < len(n.undos); i++ {
+		n.undos[i]()
+	}
+	n.undos = nil
+}
+
+// strike plays the seed's faults.
+func (w *world) strike() {
+	w.pass(w.between(0, time.Second))
+	switch w.setup.profile {
+	case steady:
+		w.keptWave(1, 30*time.Second)
+	case waves:
+		w.keptWave(1+w.rand.IntN(4), w.between(10*time.Second, 20*time.Second))
+	case scripted:
+		w.tellStories()
+	case mixed:
+		w.mixFaults(w.between(4*time.Second, 20*time.Second))
+	case beyond:
+		w.mixFaults(w.between(0, 6*time.Second))
+		w.loseMajority()
+	}
+}
+
+// keptWave reclaims whole pools after a notice, whatever they still hold.
+func (w *world) keptWave(pools int, notice time.Duration) {
+	spread := pick(w, 0, 0, 3*time.Second)
+	for _, m := range w.inPools(pools) {
+		w.after(w.between(0, spread), func() {
+			w.doom(m, notice)
+			w.after(notice, func() { w.reclaim(m) })
+		})
+	}
+	w.pass(spread + notice + w.between(time.Second, 6*time.Second))
+}
+
+func (w *world) inPools(count int) []*machine {
+	var pools []cluster.PoolID
+	for _, pool := range w.rand.Perm(w.setup.pools)[:count] {
+		pools = append(pools, spotMachine(pool).Pool)
+	}
+	return w.machinesWhere(func(m *machine) bool { return slices.Contains(pools, m.facts.Pool) })
+}
+
+// mixFaults draws from a random part of all faults. Leaving most out lets the
+// rest strike often enough to meet each other.
+func (w *world) mixFaults(length time.Duration) {
+	n := &w.nemesis
+	share := pick(w, 0.15, 0.4, 1)
+	n.faults = append(slices.DeleteFunc(allFaults(), func(fault) bool { return !w.chance(share) }), pick(w, allFaults()...))
+	n.aim = pick(w, 0, 0.05, 0.3)
+	if n.aim > 0 {
+		n.faults = append(n.faults, (*world).drain, (*world).notice)
+	}
+	gap := pick(w, 300*time.Millisecond, time.Second, 3*time.Second)
+	for end := w.now + length; w.now < end; w.pass(w.between(0, 2*gap)) {
+		if m := pick(w, w.running()...); m != nil && m.image.Identity != nil {
+			m.backups = append(m.backups, m.image.clone())
+		}
+		if victim := w.victim(); victim != nil {
+			pick(w, n.faults...)(w, victim)
+		}
+	}
+}
+
+// victim picks a running machine, with a liking for leaders.
+func (w *world) victim() *machine {
+	if m := w.leader(pick(w, w.shards()...)); m != nil && w.chance(0.5) {
+		return m
+	}
+	return pick(w, w.running()...)
+}
+
+// leader returns the running machine that leads a shard in the highest term, or nil.
+func (w *world) leader(shard cluster.ShardID) (leader *machine) {
+	for _, m := range w.machines {
+		if s := m.replicas[shard]; m.up() && s != nil && s.leads && (leader == nil || s.term > leader.replicas[shard].term) {
+			leader = m
+		}
+	}
+	return leader
+}
+
+// configChanged may aim a fault at the step of a move that a machine has just applied.
+func (w *world) configChanged(first *machine, before, after *cluster.Config) {
+	targets := []*machine{first, first, w.homes[pick(w, after.Members...).Node]}
+	for _, member := range after.Members {
+		if old := before.Member(member.ID); old == nil || old.Role != member.Role {
+			targets = append(targets, w.homes[member.Node])
+		}
+	}
+	w.aimAt("fault: aimed at a configuration change", targets, 2*(w.setup.networkDelay+w.setup.syncTime))
+}
+
+func (w *world) copyStarted(destination, source *machine) {
+	w.aimAt("fault: aimed at a copy", []*machine{destination, destination, source}, w.setup.copyTime+4*w.setup.syncTime)
+}
+
+// diskChanging reads from a replica that is being installed or deleted, and may aim a fault at it.
+func (w *world) diskChanging(m *machine, shard cluster.ShardID) {
+	within := 3 * w.setup.syncTime
+	if w.chance(0.3) {
+		w.after(w.between(0, within), func() { w.readDirectly(m, shard) })
+	}
+	w.aimAt("fault: aimed at an install or a deletion", []*machine{m}, within)
+}
+
+func (w *world) aimAt(what string, targets []*machine, within time.Duration) {
+	if !w.chance(w.nemesis.aim) {
+		return
+	}
+	w.after(pick(w, 0, w.between(0, within)), func() {
+		if m := pick(w, targets...); w.nemesis.aim > 0 && m != nil && m.up() {
+			w.note(what, "%s", m.name)
+			pick(w, (*world).restart, (*world).restart, (*world).loseSilently, (*world).isolate, (*world).pause, (*world).blackout,
+				(*world).restartThree, (*world).dropLearner)(w, m)
+		}
+	})
+}
+
+// loseMajority destroys three or four voters of a shard at once, unannounced.
+func (w *world) loseMajority() {
+	w.nemesis.aim = 0
+	members := slices.Clone(w.ledger(cluster.ShardID(w.rand.IntN(w.setup.shards))).newest().Members)
+	members = slices.DeleteFunc(members, func(m cluster.Member) bool { return !votes(&m) })
+	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	for _, member := range members[:min(pick(w, 3, 3, 4), len(members)-1)] {
+		// With every machine gone there is no cluster left to recover, only a backup to restore.
+		last := len(w.machinesWhere(func(o *machine) bool { return o != w.homes[member.Node] && o.image.Identity != nil })) == 0
+		if m := w.homes[member.Node]; !m.gone && !last {
+			w.note("fault: loss past the promise", "%s", m.name)
+			w.destroy(m)
+		}
+	}
+	w.pass(w.between(time.Second, 6*time.Second))
+}

@@ -1,0 +1,124 @@
+package detsim
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// maxSkew bounds the error of a wall clock that has not jumped.
+	maxSkew = 100 * time.Millisecond
+	// A process notices its input after a delay, so that steps have batches.
+	minStepDelay = 20 * time.Microsecond
+	maxStepDelay = 200 * time.Microsecond
+)
+
+// host is the part of a computer that outlives its processes.
+type host struct {
+	name       string
+	skew, jump time.Duration
+	// process is nil while nothing runs.
+	process *process
+}
+
+func (w *world) newHost(name string) host {
+	return host{name: name, skew: w.between(-maxSkew, maxSkew)}
+}
+
+// logic is a state machine under test: a node or a router.
+type logic interface {
+	Advance(cluster.Now)
+	Receive(*wire.Frame)
+	Flush() (wake time.Duration)
+}
+
+// process drives one run of a state machine, as its real driver would.
+type process struct {
+	w     *world
+	host  *host
+	logic logic
+	// sent sees each frame that leaves, and stepped runs after each step. Either may be nil.
+	sent    func(*wire.Frame)
+	stepped func()
+	// callers can be answered without an address, on the connection that they opened.
+	callers map[cluster.NodeID]*process
+
+	origin time.Duration // the true time at which Mono was zero
+	paused bool
+	inbox  []func()
+	wake   time.Duration // on the Mono clock
+	alarm  time.Duration // the true time of the one event that will look at wake
+}
+
+func (w *world) newProcess(h *host) *process {
+	h.process = &process{w: w, host: h, origin: w.now - w.between(1, time.Hour), callers: map[cluster.NodeID]*process{}}
+	return h.process
+}
+
+func (p *process) alive() bool { return p.host.process == p }
+
+func (p *process) clocks() cluster.Now {
+	return cluster.Now{Mono: p.w.now - p.origin, Wall: epoch.Add(p.w.now + p.host.skew + p.host.jump)}
+}
+
+// post has the process run work in its next step, unless it dies first.
+func (p *process) post(work func()) {
+	if p.inbox = append(p.inbox, work); len(p.inbox) == 1 {
+		p.w.after(p.w.between(minStepDelay, maxStepDelay), func() {
+			if len(p.inbox) > 0 {
+				p.step()
+			}
+		})
+	}
+}
+
+func (p *process) step() {
+	if !p.alive() || p.paused {
+		return
+	}
+	inbox := p.inbox
+	p.inbox = nil
+	p.logic.Advance(p.clocks())
+	for _, work := range inbox {
+		work()
+	}
+	p.wake = p.logic.Flush()
+	p.setAlarm()
+	if p.stepped != nil {
+		p.stepped()
+	}
+}
+
+// setAlarm never causes a step before the wake time, which would hide a forgotten timer.
+func (p *process) setAlarm() {
+	wait := min(max(p.wake-p.clocks().Mono, minStepDelay), time.Hour)
+	at := p.w.now + wait
+	if p.alarm > p.w.now && p.alarm <= at {
+		return
+	}
+	p.alarm = at
+	p.w.after(wait, func() {
+		switch {
+		case p.alarm != at || !p.alive():
+		case p.clocks().Mono >= p.wake:
+			p.step()
+		default:
+			p.setAlarm()
+		}
+	})
+}
+
+// pause freezes the process. With hibernate its Mono clock stands still too.
+func (p *process) pause(hibernate bool) (resume func()) {
+	p.paused = true
+	since := p.w.now
+	return func() {
+		if hibernate {
+			p.origin += p.w.now - since
+		}
+		p.paused = false
+		p.step()
+	}
+}

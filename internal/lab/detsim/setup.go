@@ -1,0 +1,81 @@
+package detsim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// profile is the kind of trouble that a seed brings, and so what it may require.
+type profile string
+
+const (
+	// steady has announced waves of one pool. Clients must see no error and no stall.
+	steady profile = "steady"
+	// waves has announced waves of up to four pools, and every deadline is kept.
+	waves profile = "waves"
+	// mixed has any fault, but never one that leaves a shard unable to elect.
+	mixed profile = "mixed"
+	// scripted plays a few stories, each on a healthy cluster.
+	scripted profile = "scripted"
+	// beyond is mixed, and then a shard loses its majority for good.
+	beyond profile = "beyond"
+)
+
+// setup is what a seed picks before anything runs.
+type setup struct {
+	profile                      profile
+	spot, onDemand, pools        int
+	shards, cells, keys, clients int
+	checkpointBytes              int
+	// These are upper bounds, in the absence of faults.
+	networkDelay, syncTime, copyTime, thinkTime, replaceTime time.Duration
+}
+
+func (w *world) drawSetup() setup {
+	const ms = time.Millisecond
+	s := setup{
+		profile:         pick(w, steady, waves, waves, beyond, scripted, scripted, scripted, scripted, mixed, mixed, mixed, mixed, mixed, mixed, mixed, mixed),
+		pools:           5 + w.rand.IntN(3),
+		onDemand:        pick(w, 0, 1, 3, 3, 5),
+		shards:          1 + w.rand.IntN(6),
+		cells:           1,
+		clients:         2 + w.rand.IntN(5),
+		checkpointBytes: pick(w, 256, 1<<10, 4<<10, 32<<10),
+		networkDelay:    pick(w, ms/2, 2*ms, 5*ms),
+		syncTime:        pick(w, ms, 4*ms, 20*ms),
+		copyTime:        pick(w, 20*ms, 300*ms, 2000*ms),
+		thinkTime:       pick(w, 200*ms, 600*ms, 2000*ms),
+		replaceTime:     pick(w, 2000*ms, 8000*ms, 30000*ms),
+	}
+	s.spot = max(s.pools+w.rand.IntN(3), 6-s.onDemand)
+	if s.shards > 1 && w.chance(0.12) {
+		s.cells, s.pools, s.spot, s.onDemand = 2, 5, 10, min(s.onDemand, 4)
+	}
+	if s.profile == waves && w.chance(0.6) {
+		// Copies that outlast the notice leave nothing but parking.
+		s.copyTime = 15 * time.Second
+	}
+	s.keys = 3 + s.shards + w.rand.IntN(6)
+	return s
+}
+
+func (s *setup) String() string {
+	return fmt.Sprintf("%s: %d spot machines in %d pools, %d on-demand, %d shards in %d cells, %d clients on %d keys, "+
+		"checkpoint at %d bytes; at most %v a hop, %v a sync, %v a copy, %v a replacement",
+		s.profile, s.spot, s.pools, s.onDemand, s.shards, s.cells, s.clients, s.keys,
+		s.checkpointBytes, s.networkDelay, s.syncTime, s.copyTime, s.replaceTime)
+}
+
+const zones = 3
+
+func spotMachine(pool int) cluster.Machine {
+	zone, family := fmt.Sprint("z", pool%zones), fmt.Sprint("f", pool/2)
+	return cluster.Machine{Pool: cluster.PoolID(fmt.Sprint("p", pool)), Zone: cluster.ZoneID(zone), Family: family}
+}
+
+func onDemandMachine(i int) cluster.Machine {
+	zone := fmt.Sprint("z", i%zones)
+	return cluster.Machine{Pool: cluster.PoolID("od-" + zone), Zone: cluster.ZoneID(zone), OnDemand: true}
+}

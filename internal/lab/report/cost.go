@@ -1,0 +1,100 @@
+package report
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/lab/traffic"
+)
+
+// The estimate is for this fleet, at AWS's list prices in us-east-1, in dollars.
+const (
+	costSpotNodes, costOnDemandNodes = 2000, 60
+	costRate                         = 300_000 // operations a second, on average
+	costBytesPerNode                 = 20e9
+	costChurn                        = 0.03 // of the spot nodes, an hour
+	hoursPerMonth                    = 730
+
+	spotPrice, onDemandPrice = 0.033, 0.0904 // an hour of m6gd.large
+	crossingPrice            = 0.02 / 1e9    // a byte between zones, both ends
+)
+
+var costBasis = fmt.Sprintf("Projected to %d spot and %d on-demand nodes of %g GB, %s operations a second and %g%% of spot nodes lost an hour, "+
+	"at $%g and $%g a node-hour and $%g a GB between zones. Gateways' machines and their clients' traffic are left out.",
+	costSpotNodes, costOnDemandNodes, costBytesPerNode/1e9, number(costRate), 100*costChurn, spotPrice, onDemandPrice, crossingPrice*1e9)
+
+// Cost is the bytes that crossed between zones, headers included, by cause.
+type Cost struct {
+	// IdlePerNode is a second's, between the loading and the traffic.
+	IdlePerNode float64 `json:"idle_bytes_per_node_second"`
+	// PerOperation is what the calm added to that. It includes the probes' bytes.
+	PerOperation float64 `json:"bytes_per_operation"`
+	// PerMove is what the rest of the run added to the calm, for each replica on a
+	// reclaimed machine, and PerByteMoved for each of their bytes. Nil is none reclaimed.
+	PerMove      *float64 `json:"bytes_per_move"`
+	PerByteMoved *float64 `json:"bytes_per_byte_moved"`
+	Monthly      Bill     `json:"monthly_dollars"`
+	Basis        string   `json:"basis"`
+}
+
+// Bill is a month of the full-size fleet. Moves is zero if the run had none.
+type Bill struct {
+	Machines   float64 `json:"machines"`
+	Idle       float64 `json:"idle"`
+	Operations float64 `json:"operations"`
+	Moves      float64 `json:"moves"`
+	Total      float64 `json:"total"`
+}
+
+// cost returns nil if links were not counted, or the run had no calm.
+func (r *Report) cost() *Cost {
+	if !r.Shaped || len(r.Samples) == 0 {
+		return nil
+	}
+	fault, faulted := r.firstFault()
+	var calm, rest struct{ bytes, seconds float64 }
+	for i, s := range r.Samples[1:] {
+		period, elapsed := &calm, (s.At - r.Samples[i].At).Seconds()
+		if faulted && s.At > fault {
+			period = &rest
+		}
+		period.bytes, period.seconds = period.bytes+s.Links.BetweenZones*elapsed, period.seconds+elapsed
+	}
+	whole := min(int(calm.seconds), len(r.Traffic.Seconds))
+	served, nodes := traffic.Sum(r.Traffic.Seconds[:whole]), 0
+	for _, n := range r.Samples[0].Machines {
+		nodes += n
+	}
+	operations := float64(served.Reads.Total + served.Writes.Total)
+	if operations == 0 || nodes == 0 {
+		return nil
+	}
+	idle, calmRate := r.Samples[0].Links.BetweenZones, calm.bytes/calm.seconds
+	c := &Cost{IdlePerNode: idle / float64(nodes), PerOperation: max(calmRate-idle, 0) * float64(whole) / operations, Basis: costBasis}
+	copied := max(rest.bytes-calmRate*rest.seconds, 0)
+	c.PerMove, c.PerByteMoved = ratio(&copied, float64(r.LostReplicas)), ratio(&copied, float64(r.LostBytes))
+
+	b, month := &c.Monthly, (hoursPerMonth * time.Hour).Seconds()
+	b.Machines = hoursPerMonth * (costSpotNodes*spotPrice + costOnDemandNodes*onDemandPrice)
+	b.Idle = c.IdlePerNode * (costSpotNodes + costOnDemandNodes) * month * crossingPrice
+	b.Operations = c.PerOperation * costRate * month * crossingPrice
+	if c.PerByteMoved != nil {
+		b.Moves = *c.PerByteMoved * costChurn * costSpotNodes * costBytesPerNode * hoursPerMonth * crossingPrice
+	}
+	b.Total = b.Machines + b.Idle + b.Operations + b.Moves
+	return c
+}
+
+// Lines returns the cost in words.
+func (c *Cost) Lines() []string {
+	b := c.Monthly
+	perMove, moves := "", "moves not measured"
+	if c.PerMove != nil && c.PerByteMoved != nil {
+		perMove, moves = fmt.Sprintf(", %s a move (%s a byte moved)", number(*c.PerMove), number(*c.PerByteMoved)), "moves $"+number(b.Moves)
+	}
+	return []string{
+		fmt.Sprintf("bytes between zones: %s an operation%s, %s a second for an idle node", number(c.PerOperation), perMove, number(c.IdlePerNode)),
+		fmt.Sprintf("a month at full size: $%s (machines $%s, operations $%s, %s, idle $%s)",
+			number(b.Total), number(b.Machines), number(b.Operations), moves, number(b.Idle)),
+	}
+}

@@ -1,0 +1,206 @@
+package report
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/lab/latency"
+	"github.com/spotkv/spotkv/internal/lab/traffic"
+)
+
+// window is the number of seconds over which the worst percentiles are taken.
+const window = 10
+
+// LatencyPoint is one second of the traffic.
+type LatencyPoint struct {
+	Second      int             `json:"second"`
+	Reads       latency.Summary `json:"reads"`
+	Writes      latency.Summary `json:"writes"`
+	Errors      int             `json:"errors"`
+	StallMillis float64         `json:"stall_ms"`
+}
+
+// Worst is the highest percentiles of any ten seconds in a row.
+type Worst struct {
+	P99  float64 `json:"p99_ms"`
+	P999 float64 `json:"p999_ms"`
+	// From is the first second of the ten with the highest p99.
+	From int `json:"p99_from_second"`
+}
+
+// Side is the latency of reads, or of writes.
+type Side struct {
+	Overall latency.Summary `json:"overall"`
+	Worst   Worst           `json:"worst_10s"`
+	// Calm is the same before the first fault.
+	Calm Worst `json:"calm_10s"`
+}
+
+// Headline is the figures that matter most. A nil one was not seen: the shards
+// never got back to five copies, say, or the cluster gave no status.
+type Headline struct {
+	Operations   uint64          `json:"operations"`
+	Reads        Side            `json:"reads"`
+	Writes       Side            `json:"writes"`
+	ClientErrors int             `json:"client_errors"`
+	StallMillis  float64         `json:"longest_stall_ms"`
+	GeneratorLag latency.Summary `json:"generator_lag"`
+
+	FiveCopiesSeconds *float64 `json:"five_copies_s"`
+	UnhealthyAtEnd    *float64 `json:"shards_unhealthy_at_end"`
+	MajorityLost      *float64 `json:"shards_majority_lost"`
+	// UrgentShare is the time that some shard had under four safe copies, over the
+	// time from then until all had five. Copying in order of arrival gives about 1.
+	UrgentShare *float64 `json:"urgent_share"`
+	// RefusedShardSeconds adds up the time that shards were parked or unavailable.
+	RefusedShardSeconds float64  `json:"refused_shard_seconds"`
+	BytesBetweenZones   float64  `json:"bytes_between_zones"`
+	BytesOverMean       *float64 `json:"bytes_over_pool_mean"`
+	LoadOverMean        *float64 `json:"load_over_mean"`
+	Fullest             float64  `json:"fullest_disk"`
+}
+
+type namedSide struct {
+	name string
+	Side
+}
+
+func (h *Headline) sides() []namedSide { return []namedSide{{"reads", h.Reads}, {"writes", h.Writes}} }
+
+func (r *Report) measure() {
+	t := r.Traffic
+	r.Latency = make([]LatencyPoint, len(t.Seconds))
+	for i, s := range t.Seconds {
+		r.Latency[i] = LatencyPoint{i, s.Reads.Summary(), s.Writes.Summary(), s.Errors, latency.Millis(s.Stall)}
+	}
+	calm := t.Seconds
+	fault, faulted := r.firstFault()
+	if faulted {
+		calm = calm[:min(max(int(fault/time.Second), 0), len(calm))]
+	}
+	all := traffic.Sum(t.Seconds)
+	h := Headline{
+		Operations:   all.Reads.Total + all.Writes.Total,
+		ClientErrors: t.ErrorCount(),
+		StallMillis:  latency.Millis(t.Stall.Length),
+		GeneratorLag: t.Lag.Summary(),
+	}
+	h.Reads.Overall, h.Writes.Overall = all.Reads.Summary(), all.Writes.Summary()
+	h.Reads.Worst, h.Writes.Worst = worst(t.Seconds)
+	h.Reads.Calm, h.Writes.Calm = worst(calm)
+	h.FiveCopiesSeconds = fiveCopies(r.Samples, fault)
+	h.measureSamples(r.Samples)
+	h.measureBalance(r.Machines)
+	h.UrgentShare = urgentShare(r.Samples, fault, h.FiveCopiesSeconds)
+	r.Headline, r.Cost = h, r.cost()
+}
+
+func (r *Report) firstFault() (at time.Duration, found bool) {
+	for _, e := range r.Events {
+		if e.Kind != Arrival && e.Kind != Remark && (!found || e.At < at) {
+			at, found = e.At, true
+		}
+	}
+	return at, found
+}
+
+// worst slides a window over the seconds. Fewer than ten make one window.
+func worst(seconds []traffic.Second) (reads, writes Worst) {
+	for from := range max(len(seconds)-window+1, 1) {
+		sum := traffic.Sum(seconds[from:min(from+window, len(seconds))])
+		reads.note(from, sum.Reads.Summary())
+		writes.note(from, sum.Writes.Summary())
+	}
+	return reads, writes
+}
+
+func (w *Worst) note(from int, s latency.Summary) {
+	if s.P99 > w.P99 {
+		w.P99, w.From = s.P99, from
+	}
+	w.P999 = max(w.P999, s.P999)
+}
+
+func (s *Shards) total() int { return s.Healthy + s.Degraded + s.Parked + s.Unavailable }
+
+// fiveCopies returns the seconds from the fault to the first sample that shows
+// five safe copies of every shard, with no later one showing fewer.
+func fiveCopies(samples []Sample, fault time.Duration) *float64 {
+	var since *float64
+	dipped := false
+	for _, s := range samples {
+		switch {
+		case s.Shards == nil || s.At < fault:
+		case s.Shards.total() == 0 || s.Shards.BySafeCopies[cluster.Copies] < s.Shards.total():
+			since, dipped = nil, true
+		case since == nil && dipped:
+			since = new((s.At - fault).Seconds())
+		case since == nil:
+			since = new(0.0)
+		}
+	}
+	return since
+}
+
+func urgentShare(samples []Sample, fault time.Duration, fiveCopies *float64) *float64 {
+	var from, until time.Duration
+	seen, urgent := false, false
+	for _, s := range samples {
+		if s.Shards == nil || s.At < fault {
+			continue
+		}
+		if urgent {
+			until = s.At
+		}
+		urgent = s.Shards.BySafeCopies[cluster.Copies-1]+s.Shards.BySafeCopies[cluster.Copies] < s.Shards.total()
+		if urgent && !seen {
+			from, seen = s.At, true
+		}
+	}
+	if !seen || fiveCopies == nil {
+		return nil
+	}
+	return ratio(new((until - from).Seconds()), *fiveCopies-(from-fault).Seconds())
+}
+
+func (h *Headline) measureSamples(samples []Sample) {
+	for i, s := range samples {
+		elapsed := (s.At - samples[max(i-1, 0)].At).Seconds()
+		h.BytesBetweenZones += s.Links.BetweenZones * elapsed
+		h.Fullest = max(h.Fullest, s.Fullest)
+		h.UnhealthyAtEnd = nil
+		if s.Shards == nil || s.Shards.total() == 0 {
+			continue
+		}
+		h.UnhealthyAtEnd = new(float64(s.Shards.total() - s.Shards.Healthy))
+		h.RefusedShardSeconds += float64(s.Shards.Parked+s.Shards.Unavailable) * elapsed
+		if lost := float64(s.Shards.MajorityLost); h.MajorityLost == nil || lost > *h.MajorityLost {
+			h.MajorityLost = &lost
+		}
+	}
+}
+
+func (h *Headline) measureBalance(machines []Machine) {
+	pools := map[string][]float64{}
+	var loads []float64
+	for _, m := range machines {
+		if !m.OnDemand {
+			pools[m.Pool] = append(pools[m.Pool], float64(m.Bytes))
+			loads = append(loads, m.Load)
+		}
+	}
+	h.LoadOverMean = maxOverMean(loads)
+	for _, bytes := range pools {
+		if skew := maxOverMean(bytes); skew != nil && (h.BytesOverMean == nil || *skew > *h.BytesOverMean) {
+			h.BytesOverMean = skew
+		}
+	}
+}
+
+func maxOverMean(values []float64) *float64 {
+	var highest, sum float64
+	for _, v := range values {
+		highest, sum = max(highest, v), sum+v
+	}
+	return ratio(new(highest*float64(len(values))), sum)
+}

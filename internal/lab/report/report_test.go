@@ -1,0 +1,159 @@
+package report
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/lab/traffic"
+)
+
+var strict = Limits{
+	ClientErrors: new(0), Stall: 100 * time.Millisecond, P99: 10 * time.Millisecond, P999: 50 * time.Millisecond,
+	P99OverCalm: 2, FiveCopies: time.Minute, FiveCopiesOverBound: 1.5, HealthyAtEnd: true, MajorityKept: true,
+	BytesOverMean: 1.15, LoadOverMean: 1.5, DiskUse: 0.9,
+}
+
+// wave is a made-up run that holds the strict limits: notices from 20 s, and five copies again at 60 s.
+func wave() *Report {
+	rng := rand.New(rand.NewPCG(1, 1))
+	r := &Report{
+		Scenario: "wave", Description: "A quarter of the fleet is reclaimed with 30 s of notice.", Seed: 7, Shaped: true,
+		Start: time.Date(2027, 1, 2, 3, 4, 5, 0, time.UTC), CopyBound: 30 * time.Second,
+		Setup:    []Fact{{"Spot machines", "40", "2,000", 0.02}, {"Data a node", "500 MB", "20 GB", 0.025}, {Name: "Pools", Value: "8"}},
+		Machines: []Machine{{Pool: "a", Bytes: 100, Load: 5}, {Pool: "a", Bytes: 110, Load: 6}, {Pool: "b", Bytes: 500, Load: 5}, {Pool: "a", OnDemand: true}},
+		Traffic:  &traffic.Result{Checked: 1000, ReadBack: 100, Seconds: make([]traffic.Second, 100), Stall: traffic.Stall{Length: 20 * time.Millisecond}},
+	}
+	for i := range 10 {
+		at := time.Duration(20+i) * time.Second
+		r.Events = append(r.Events, Event{at, Notice, fmt.Sprint("notice to ", i)}, Event{at + 30*time.Second, Loss, "taken"}, Event{at + time.Minute, Arrival, "came"})
+	}
+	for i := range r.Traffic.Seconds {
+		short, s := 0, &r.Traffic.Seconds[i]
+		if i >= 20 && i < 60 {
+			short = min(i-19, (62-i)/3) * 300
+		}
+		for range 500 {
+			wait := time.Duration((500 + rng.ExpFloat64()*float64(300+short/20)) * 1000)
+			s.Reads.Add(wait)
+			s.Writes.Add(2 * wait)
+		}
+		s.Stall = s.Writes.Max
+		noticed, taken, came := min(max(i-19, 0), 10), min(max(i-49, 0), 10), min(max(i-79, 0), 10)
+		r.Samples = append(r.Samples, Sample{
+			At: time.Duration(i) * time.Second, Fullest: 0.5,
+			Machines: map[string]int{"up": 40 - noticed + came, "doomed": noticed - taken, "gone": taken},
+			Shards:   &Shards{Healthy: 4000 - short, Degraded: short, BySafeCopies: [6]int{4: short, 5: 4000 - short}},
+			Links:    Links{Limit: 4e6, Mean: 2e5 + float64(short)*700, MaxIn: 4e5 + float64(short)*900, MaxOut: 5e5 + float64(short)*800, BetweenZones: 1e6},
+		})
+	}
+	return r
+}
+
+func slow(r *Report, second, n int, wait time.Duration) {
+	for range n {
+		r.Traffic.Seconds[second].Writes.Add(wait)
+	}
+}
+
+func TestEachLimitCanFail(t *testing.T) {
+	for want, spoil := range map[string]func(*Report){
+		"":                              func(*Report) {},
+		"Keys with a violation":         func(r *Report) { r.Traffic.Violations = 1 },
+		"Keys with a lost write":        func(r *Report) { r.Traffic.Lost = 1 },
+		"Keys not read back":            func(r *Report) { r.Traffic.Unread = 1 },
+		"Keys with an unfinished check": func(r *Report) { r.Traffic.Inconclusive = 1 },
+		"Client errors":                 func(r *Report) { r.Traffic.Errors = map[traffic.ErrorKind]int{traffic.Unknown: 1} },
+		"Longest stall of any shard":    func(r *Report) { r.Traffic.Stall.Length = 101 * time.Millisecond },
+		// Only a sliding window holds both seconds.
+		"Worst 10 s p99, writes; Worst 10 s p99 over the calm's, writes": func(r *Report) {
+			slow(r, 75, 30, 20*time.Millisecond)
+			slow(r, 84, 30, 20*time.Millisecond)
+		},
+		"Worst 10 s p99.9, writes":                       func(r *Report) { slow(r, 75, 8, 60*time.Millisecond) },
+		"Worst 10 s p99 over the calm's, writes":         func(r *Report) { slow(r, 75, 100, 9*time.Millisecond) },
+		"Time back to five copies over the links' bound": func(r *Report) { r.Samples[70].Shards.BySafeCopies[5]-- },
+		"Time back to five copies; Time back to five copies over the links' bound": func(r *Report) {
+			r.Samples[99].Shards.BySafeCopies[5]--
+		},
+		"Shards not healthy at the end":             func(r *Report) { r.Samples[99].Shards = nil },
+		"Shards that lost their majority":           func(r *Report) { r.Samples[30].Shards.MajorityLost = 1 },
+		"Most bytes on a node over its pool's mean": func(r *Report) { r.Machines[0].Bytes = 160 },
+		"Most load on a node over the mean":         func(r *Report) { r.Machines[0].Load = 12 },
+		"Fullest disk":                              func(r *Report) { r.Samples[50].Fullest = 0.95 },
+	} {
+		r := wave()
+		spoil(r)
+		r.Judge(strict)
+		var broken []string
+		for _, v := range r.Verdicts {
+			if !v.Held {
+				broken = append(broken, v.Name)
+			}
+		}
+		if got := strings.Join(broken, "; "); got != want || r.Passed != (want == "") {
+			t.Errorf("want %q broken, got:\n%s", want, r.Text())
+		}
+	}
+}
+
+func TestFigures(t *testing.T) {
+	r := wave()
+	r.Samples[30].Shards.Parked, r.Samples[31].Shards.Unavailable = 7, 2
+	r.Judge(strict)
+	if h := r.Headline; *h.FiveCopiesSeconds != 40 || h.RefusedShardSeconds != 9 || h.BytesBetweenZones != 99e6 || h.Operations != 100_000 {
+		t.Errorf("got %+v", h)
+	}
+}
+
+func TestEmptyRunFails(t *testing.T) {
+	var r Report
+	r.Judge(Limits{})
+	if _, err := r.Save(filepath.Join(t.TempDir(), "r")); err != nil || r.Passed || !strings.Contains(r.Text(), unshapedNote) {
+		t.Errorf("error %v, summary:\n%s", err, r.Text())
+	}
+}
+
+func TestSaveAndLoad(t *testing.T) {
+	r := wave()
+	r.Judge(strict)
+	path := filepath.Join(t.ArtifactDir(), "wave.json")
+	if _, err := r.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	if loaded, err := Load(path); err != nil || !reflect.DeepEqual(loaded, r) {
+		t.Errorf("the report changed, or failed to load: %v", err)
+	}
+	if err := os.WriteFile(path, []byte(`{"version": 2}`), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(path); err == nil {
+		t.Error("loaded an unknown version")
+	}
+}
+
+func TestTextStaysText(t *testing.T) {
+	const text = "\"></title><script>\x1b[2J"
+	r := wave()
+	r.Scenario, r.Description, r.Notes, r.Setup[0].Name = text, text, []string{text}, text
+	r.Events[0].Text, r.Events[1].Kind, r.Samples[0].Machines[text] = text, text, 1
+	r.Traffic.Findings = []traffic.Finding{{Key: text, Detail: text}}
+	r.Judge(strict)
+	var page strings.Builder
+	if err := r.WriteHTML(&page); err != nil {
+		t.Fatal(err)
+	}
+	for _, unwanted := range []string{"<script", "ZgotmplZ", "NaN", "http://", "https://"} {
+		if strings.Contains(page.String(), unwanted) {
+			t.Errorf("the page has %q", unwanted)
+		}
+	}
+	if strings.Contains(r.Text(), "\x1b") {
+		t.Error("the summary has an escape sequence")
+	}
+}

@@ -1,0 +1,171 @@
+// Package scenario reads scenario files, and turns one and a seed into a fleet
+// and a timetable. That is a pure function, so separate boxes can each work it
+// out and carry out their share without talking to each other.
+package scenario
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/lab/provider"
+	"github.com/spotkv/spotkv/internal/lab/provider/metadata"
+	"github.com/spotkv/spotkv/internal/lab/report"
+	"github.com/spotkv/spotkv/internal/lab/traffic"
+)
+
+// Scenario is a file's content. docs/simulator.md explains each field.
+type Scenario struct {
+	Name string `yaml:"-"`
+	// Extends names files, relative to this one, that it is laid over in order.
+	Extends     []string         `yaml:"extends"`
+	Description string           `yaml:"description"`
+	Fleet       Fleet            `yaml:"fleet"`
+	Links       Links            `yaml:"links"`
+	Data        Data             `yaml:"data"`
+	Traffic     traffic.Workload `yaml:"traffic"`
+	// Duration is how long events happen. Traffic then goes on until every shard
+	// is healthy, for at most HealWithin.
+	Duration   time.Duration `yaml:"duration"`
+	HealWithin time.Duration `yaml:"heal_within"`
+	// Speed plays the timetable that many times faster, notices included.
+	Speed        float64       `yaml:"speed"`
+	Replacements Replacements  `yaml:"replacements"`
+	Events       []Event       `yaml:"events"`
+	Limits       report.Limits `yaml:"limits"`
+
+	// boxes is how many it is played on.
+	boxes int
+	// where has "file:line" for each path that was set, such as "events.0.pool".
+	where map[string]string
+}
+
+// Fleet is the spot machines at the start, and the gateways.
+type Fleet struct {
+	Pools    []Pool `yaml:"pools"`
+	OnDemand int    `yaml:"on_demand"`
+	// Gateways is how many each box has.
+	Gateways int `yaml:"gateways"`
+	Cells    int `yaml:"cells"`
+	MemoryMB int `yaml:"memory_mb"`
+	CPUs     int `yaml:"cpus"`
+	// Cloud is whose format the notices have. Empty is AWS.
+	Cloud string `yaml:"cloud"`
+}
+
+// Pool is some machines of one type in one zone.
+type Pool struct {
+	Name   string `yaml:"name"`
+	Zone   string `yaml:"zone"`
+	Family string `yaml:"family"`
+	Nodes  int    `yaml:"nodes"`
+}
+
+// Nodes counts the spot machines.
+func (f Fleet) Nodes() (n int) {
+	for _, pool := range f.Pools {
+		n += pool.Nodes
+	}
+	return n
+}
+
+// Links are bandwidth limits. Zero is unlimited.
+type Links struct {
+	// NodeMbit is every node's, each way. OutMbit, if set, replaces it outbound.
+	NodeMbit float64 `yaml:"node_mbit"`
+	OutMbit  float64 `yaml:"out_mbit"`
+	ZoneMbit float64 `yaml:"zone_mbit"`
+	// OnDemandMbit, if set, replaces the first two for on-demand nodes.
+	OnDemandMbit float64 `yaml:"on_demand_mbit"`
+}
+
+// Data is what the average spot node holds at the start.
+type Data struct {
+	ReplicasPerNode int     `yaml:"replicas_per_node"`
+	MBPerNode       float64 `yaml:"mb_per_node"`
+	// DiskFull is the share of a node's capacity that this takes. Zero is unlimited capacity.
+	DiskFull float64 `yaml:"disk_full"`
+}
+
+// Replacements says when a new machine follows a reclaimed one.
+type Replacements struct {
+	// Each comes between After and UpTo after the loss. With no After, none comes.
+	After time.Duration `yaml:"after"`
+	UpTo  time.Duration `yaml:"up_to"`
+	// Pool, if set, is where they come, in place of the pool that lost a machine.
+	Pool string `yaml:"pool"`
+}
+
+// Event is something that happens to some machines.
+type Event struct {
+	At time.Duration `yaml:"at"`
+	Do string        `yaml:"do"`
+
+	// These narrow down the machines, which are all the spot ones unless Role says otherwise.
+	Role      string   `yaml:"role"`
+	Pool      string   `yaml:"pool"`
+	Pools     []string `yaml:"pools"`
+	NotInPool string   `yaml:"not_in_pool"`
+	Family    string   `yaml:"family"`
+	Zone      string   `yaml:"zone"`
+	Machine   string   `yaml:"machine"`
+	// Same takes the machines of the event before.
+	Same bool `yaml:"same"`
+	// Count or Share picks some of them at random.
+	Count int     `yaml:"count"`
+	Share float64 `yaml:"share"`
+
+	// Over spreads the event over its machines. For is how long it lasts for each.
+	Over time.Duration `yaml:"over"`
+	For  time.Duration `yaml:"for"`
+
+	Notice    time.Duration  `yaml:"notice"`
+	KillAfter time.Duration  `yaml:"kill_after"`
+	Sigterm   bool           `yaml:"sigterm"`
+	Disk      string         `yaml:"disk"`
+	OneWay    bool           `yaml:"one_way"`
+	Mbit      float64        `yaml:"mbit"`
+	Fault     metadata.Fault `yaml:"fault"`
+	// Every is the mean time between random faults.
+	Every time.Duration `yaml:"every"`
+	// Trace is a file to replay, From some time into it, Speed times faster.
+	Trace string        `yaml:"trace"`
+	From  time.Duration `yaml:"from"`
+	Speed float64       `yaml:"speed"`
+
+	changes []change // the trace's content
+}
+
+// Values of Event.Role, besides the provider's.
+const (
+	rolePlanner = "planner"
+	roleNew     = "new" // spot machines that came as replacements
+	roleAll     = "all"
+)
+
+// Shards returns the number of shards that gives each node its replicas.
+func (s *Scenario) Shards() int {
+	return max(1, s.Fleet.Nodes()*s.Data.ReplicasPerNode/cluster.Copies)
+}
+
+// DataBytes returns the size of the data, counted once.
+func (s *Scenario) DataBytes() int64 {
+	return int64(s.Data.MBPerNode * 1e6 * float64(s.Fleet.Nodes()) / cluster.Copies)
+}
+
+// equip gives a node its link and disk.
+func (s *Scenario) equip(spec provider.Spec) provider.Spec {
+	if spec.Role == provider.Gateway {
+		return spec
+	}
+	spec.InMbit, spec.OutMbit = s.Links.NodeMbit, s.Links.NodeMbit
+	if s.Links.OutMbit > 0 {
+		spec.OutMbit = s.Links.OutMbit
+	}
+	if spec.Role == provider.OnDemand && s.Links.OnDemandMbit > 0 {
+		spec.InMbit, spec.OutMbit = s.Links.OnDemandMbit, s.Links.OnDemandMbit
+	}
+	if s.Data.DiskFull > 0 {
+		spec.CapacityMB = max(1, int(s.Data.MBPerNode*1e6/s.Data.DiskFull)>>20)
+	}
+	return spec
+}

@@ -1,0 +1,186 @@
+package traffic
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/lab/check"
+	"github.com/spotkv/spotkv/internal/lab/loadgen"
+)
+
+// Generator is one source of traffic, with keys of its own.
+type Generator struct {
+	cfg      Config
+	keys     *keyspace
+	epoch    time.Time // zero on the generator's clock
+	gateways []*gateway
+	warm     []*client
+	dials    atomic.Int64
+	lastID   atomic.Uint32
+	// orders has the value last seen in each order, which its next swap expects.
+	orders      []atomic.Uint32
+	done, total atomic.Int64
+	// patience is how long Preload and Finish go on trying without any success.
+	patience time.Duration
+
+	mu      sync.Mutex
+	start   time.Duration
+	history history
+	stalls  stalls
+	result  Result
+}
+
+// New checks a configuration. It opens no connection.
+func New(cfg Config) (*Generator, error) {
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return nil, fmt.Errorf("traffic: %w", err)
+	}
+	g := &Generator{cfg: cfg, epoch: time.Now(), patience: 3 * cfg.Timeout, stalls: stalls{}}
+	g.result = Result{Workload: cfg.Workload, Errors: map[ErrorKind]int{}}
+	if g.keys, err = newKeyspace(&g.cfg); err != nil {
+		return nil, fmt.Errorf("traffic: %w", err)
+	}
+	g.orders = make([]atomic.Uint32, g.keys.active)
+	for _, addr := range cfg.Gateways {
+		g.gateways = append(g.gateways, &gateway{addr: addr})
+	}
+	return g, nil
+}
+
+func (g *Generator) now() time.Duration { return time.Since(g.epoch) }
+
+// Run sends traffic from start, which may be in the future, until ctx ends, and
+// then waits for the requests in flight. Failed requests are no error of Run's.
+func (g *Generator) Run(ctx context.Context, start time.Time) error {
+	// A start that came from another box has no monotonic reading.
+	start = time.Now().Add(time.Until(start))
+	g.mu.Lock()
+	g.start = start.Sub(g.epoch)
+	g.mu.Unlock()
+
+	var (
+		rng      = rand.New(rand.NewPCG(g.cfg.Seed, uint64(g.cfg.Index)))
+		zipf     = loadgen.NewZipf(int(g.keys.active))
+		probes   = int(g.keys.recorded - g.keys.active)
+		rate     = g.cfg.Rate + min(probes, 1)*g.cfg.ProbeRate
+		workers  = newPool(g, g.warm)
+		n, visit int
+	)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	loadgen.Pace(ctx, start, float64(rate)/float64(g.cfg.Count), rng, func(due time.Time) {
+		j := job{due: due.Sub(g.epoch), kind: check.Read}
+		if n++; visit*rate < n*(rate-g.cfg.Rate) {
+			// Each round reads half of the shards and writes the others, in turn.
+			j.key = g.keys.active + keyID(visit%probes)
+			if (visit%probes+visit/probes)%2 == 0 {
+				j.kind = check.Write
+			}
+			visit++
+		} else if j.key = keyID(zipf.Draw(rng)); rng.Float64() >= *g.cfg.ReadShare {
+			j.kind = [...]check.Kind{cart: check.Write, session: check.Write, order: check.Swap, counter: check.Add}[g.keys.family(j.key)]
+		}
+		if !workers.offer(j) {
+			g.drop(j)
+		}
+		if n == maxOperations {
+			stop()
+		}
+	})
+	workers.drain()
+	if n == maxOperations {
+		return fmt.Errorf("traffic: one generator records at most %d operations; shorten the run or add generators", maxOperations)
+	}
+	return nil
+}
+
+func (g *Generator) newRequest(key keyID, kind check.Kind) request {
+	r := request{key: key, kind: kind}
+	switch {
+	case kind == check.Read:
+	case kind == check.Add, g.keys.family(key) == archive:
+		r.value = 1
+	default:
+		r.value = valueID(g.lastID.Add(1))
+	}
+	if kind == check.Swap {
+		// Before any value is known, expect one that cannot match.
+		if r.expect = valueID(g.orders[key].Load()); r.expect == absent {
+			r.expect = garbled - 1
+		}
+	}
+	return r
+}
+
+func (g *Generator) serve(c *client, j job) {
+	if g.now()-j.due > g.cfg.Timeout {
+		g.drop(j)
+		return
+	}
+	c.exchange([]request{g.newRequest(j.key, j.kind)}, func(r request, a answer, sent, ended time.Duration) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.recordLocked(r, a, sent, ended)
+		g.measureLocked(j, a, ended)
+		g.result.Lag.Add(sent - j.due)
+	})
+}
+
+// drop gives up a job that found no connection. It counts as having timed out.
+func (g *Generator) drop(j job) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.measureLocked(j, answer{failure: Dropped, detail: "every connection was busy"}, max(g.now(), j.due+g.cfg.Timeout))
+}
+
+func (g *Generator) recordLocked(r request, a answer, sent, ended time.Duration) {
+	g.history.add(r, a, sent, ended)
+	if a.failure == "" && g.keys.family(r.key) == order {
+		holds := a.result
+		if r.kind == check.Write || (r.kind == check.Swap && a.result == r.expect) {
+			holds = r.value
+		}
+		g.orders[r.key].Store(uint32(holds))
+	}
+}
+
+func (g *Generator) measureLocked(j job, a answer, ended time.Duration) {
+	due, ended := j.due-g.start, ended-g.start
+	second := g.result.second(int(due / time.Second))
+	switch {
+	case j.key >= g.keys.active:
+		g.result.Probes++
+	case j.kind == check.Read:
+		second.Reads.Add(ended - due)
+	default:
+		second.Writes.Add(ended - due)
+	}
+	if a.failure != "" {
+		second.Errors++
+		g.result.countErrors(a.failure, 1, a.detail)
+	}
+	stall := g.stalls.observe(lane{g.keys.shardOf(g.keys.name(j.key)), j.kind == check.Read}, due, ended, a.failure != "")
+	second.Stall = max(second.Stall, stall.Length)
+	if stall.Length > g.result.Stall.Length {
+		g.result.Stall = stall
+	}
+}
+
+// Recent returns the last n whole seconds of Run as one. Any goroutine may call it.
+func (g *Generator) Recent(n int) Second {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	end := max(int((g.now()-g.start)/time.Second), 0)
+	have := len(g.result.Seconds)
+	return Sum(g.result.Seconds[min(max(end-n, 0), have):min(end, have)])
+}
+
+// Progress returns how much of Preload or Finish is done, from 0 to 1. Any goroutine may call it.
+func (g *Generator) Progress() float64 {
+	return float64(g.done.Load()) / float64(max(g.total.Load(), 1))
+}

@@ -1,0 +1,154 @@
+package traffic
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/lab/latency"
+)
+
+// ErrorKind is a way for a request to fail.
+type ErrorKind string
+
+// The first three are a definite no. After the others a write may have happened.
+const (
+	NotApplied  ErrorKind = "not_applied"
+	Unreachable ErrorKind = "unreachable" // no gateway took a connection
+	Dropped     ErrorKind = "dropped"     // the generator's own queue was full
+	Unknown     ErrorKind = "unknown"
+	Timeout     ErrorKind = "timeout"
+	Broken      ErrorKind = "broken_connection"
+	Unexpected  ErrorKind = "unexpected_reply"
+)
+
+// Second holds the requests that fell due in one second of a run. Latency runs
+// from then to the reply or failure. Probes count only in Errors and Stall.
+type Second struct {
+	Reads  latency.Histogram `json:"reads"`
+	Writes latency.Histogram `json:"writes"`
+	Errors int               `json:"errors,omitempty"`
+	Stall  time.Duration     `json:"stall_ns,omitempty"`
+}
+
+func (s *Second) merge(other *Second) {
+	s.Reads.Merge(&other.Reads)
+	s.Writes.Merge(&other.Writes)
+	s.Errors += other.Errors
+	s.Stall = max(s.Stall, other.Stall)
+}
+
+// Sum merges some seconds into one.
+func Sum(seconds []Second) Second {
+	var sum Second
+	for i := range seconds {
+		sum.merge(&seconds[i])
+	}
+	return sum
+}
+
+// Stall is the wait of one request, or a run of failed reads or of failed
+// writes on one shard, from when the first fell due until the last ended.
+type Stall struct {
+	Shard  cluster.ShardID `json:"shard"`
+	At     time.Duration   `json:"at_ns"`
+	Length time.Duration   `json:"length_ns"`
+}
+
+// Finding is a key whose history did not pass.
+type Finding struct {
+	Key    string          `json:"key"`
+	Shard  cluster.ShardID `json:"shard"`
+	Detail string          `json:"detail"`
+}
+
+func (f Finding) String() string {
+	if f.Key == "" {
+		return f.Detail
+	}
+	return fmt.Sprintf("key %s on shard %d: %s", f.Key, f.Shard, f.Detail)
+}
+
+// maxFindings bounds the findings that a result spells out. All are counted.
+const maxFindings = 20
+
+// Result is all that a run showed. Times count from the start given to Run.
+type Result struct {
+	// Workload has its defaults filled in.
+	Workload Workload          `json:"workload"`
+	Seconds  []Second          `json:"seconds"`
+	Errors   map[ErrorKind]int `json:"errors"`
+	// ErrorSamples has the text of the first error of each kind.
+	ErrorSamples map[ErrorKind]string `json:"error_samples,omitempty"`
+	Stall        Stall                `json:"longest_stall"`
+	// Lag is how late requests were sent. It is part of their latency.
+	Lag    latency.Histogram `json:"lag"`
+	Probes int               `json:"probes"`
+
+	// Checked counts the operations whose answers were checked.
+	Checked int `json:"operations_checked"`
+	// The rest count keys. Lost is those violations that the writes and the
+	// final read show by themselves; Unread keys never answered that read.
+	ReadBack     int       `json:"keys_read_back"`
+	Unread       int       `json:"keys_unread"`
+	Violations   int       `json:"keys_violated"`
+	Lost         int       `json:"keys_lost"`
+	Inconclusive int       `json:"keys_inconclusive"`
+	Findings     []Finding `json:"findings,omitempty"`
+}
+
+// ErrorCount returns the number of failed requests, probes included.
+func (r *Result) ErrorCount() int {
+	total := 0
+	for _, n := range r.Errors {
+		total += n
+	}
+	return total
+}
+
+// Merge adds the result of another generator that had the same start.
+func (r *Result) Merge(other *Result) {
+	r.Workload = other.Workload
+	for i := range other.Seconds {
+		r.second(i).merge(&other.Seconds[i])
+	}
+	for kind, n := range other.Errors {
+		r.countErrors(kind, n, other.ErrorSamples[kind])
+	}
+	if other.Stall.Length > r.Stall.Length {
+		r.Stall = other.Stall
+	}
+	r.Lag.Merge(&other.Lag)
+	r.Probes += other.Probes
+	r.Checked += other.Checked
+	r.ReadBack += other.ReadBack
+	r.Unread += other.Unread
+	r.Violations += other.Violations
+	r.Lost += other.Lost
+	r.Inconclusive += other.Inconclusive
+	r.addFindings(other.Findings...)
+}
+
+func (r *Result) second(i int) *Second {
+	for len(r.Seconds) <= i {
+		r.Seconds = append(r.Seconds, Second{})
+	}
+	return &r.Seconds[i]
+}
+
+func (r *Result) countErrors(kind ErrorKind, n int, sample string) {
+	if r.Errors == nil {
+		r.Errors = map[ErrorKind]int{}
+	}
+	if r.ErrorSamples == nil {
+		r.ErrorSamples = map[ErrorKind]string{}
+	}
+	if r.Errors[kind] == 0 {
+		r.ErrorSamples[kind] = sample
+	}
+	r.Errors[kind] += n
+}
+
+func (r *Result) addFindings(findings ...Finding) {
+	r.Findings = append(r.Findings, findings[:min(len(findings), max(maxFindings-len(r.Findings), 0))]...)
+}

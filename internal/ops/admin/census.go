@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// census is every machine that anyone in a cell knows of, by whether it answers.
+type census struct {
+	cell             cluster.CellID
+	answering, quiet []cluster.Machine
+}
+
+// takeCensus asks every machine directly, since a planner may be among the lost.
+func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
+	asked, answered := map[cluster.Contact]bool{}, map[cluster.NodeID]bool{}
+	for {
+		var fresh []cluster.Contact
+		for i := range v.cells {
+			contacts := slices.Clone(v.cells[i].contacts)
+			for _, m := range v.cells[i].machines {
+				contacts = append(contacts, m.Contact())
+			}
+			for _, contact := range contacts {
+				if !asked[contact] && !v.cells[i].machines[contact.ID].Fenced {
+					asked[contact] = true
+					fresh = append(fresh, contact)
+				}
+			}
+		}
+		if len(fresh) == 0 {
+			break
+		}
+		answers, err := askAll[wire.Description](ctx, c, v.spec.ID, fresh, c.patience, &wire.Describe{})
+		if err != nil {
+			return nil, fmt.Errorf("ask every machine: %w", err)
+		}
+		for id, d := range answers {
+			answered[id] = true
+			v.learn(d.Self.Cell, d.Planner, machinesOf(d), d.Atlas)
+		}
+	}
+	cells := make([]census, len(v.cells))
+	for i := range cells {
+		cell := &cells[i]
+		cell.cell = cluster.CellID(i)
+		for _, m := range slices.SortedFunc(maps.Values(v.cells[i].machines), func(a, b cluster.Machine) int { return cmp.Compare(a.ID, b.ID) }) {
+			if answered[m.ID] && !m.Fenced {
+				cell.answering = append(cell.answering, m)
+			} else {
+				cell.quiet = append(cell.quiet, m)
+			}
+		}
+	}
+	return cells, nil
+}
+
+func (c *census) contacts() []cluster.Contact {
+	contacts := make([]cluster.Contact, len(c.answering))
+	for i := range c.answering {
+		contacts[i] = c.answering[i].Contact()
+	}
+	return contacts
+}

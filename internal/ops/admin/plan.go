@@ -1,0 +1,184 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// Survivor is a live node of a cell, with its answer to an Inspect.
+type Survivor struct {
+	Node     cluster.NodeID
+	Replicas []wire.ReplicaFacts
+}
+
+// Loss says whether a rebuilt shard could lack a saved write, and why.
+type Loss uint8
+
+// The kinds of loss, from best to worst.
+const (
+	// NoLoss means that every quorum includes a survivor whose log can be trusted.
+	NoLoss Loss = iota
+	// UnknownConfig means that the other voters were a majority without those survivors.
+	UnknownConfig
+	// SavedElsewhere means that they were even enough to save a write.
+	SavedElsewhere
+	// AllLost means that there is no copy, so that the shard is recreated empty.
+	AllLost
+)
+
+func (l Loss) String() string {
+	return [...]string{
+		NoLoss:         "no saved write is missing",
+		UnknownConfig:  "a saved write COULD BE MISSING: the lost or doubtful voters could have changed the membership by themselves",
+		SavedElsewhere: "a saved write COULD BE MISSING: the lost or doubtful voters could have saved one by themselves",
+		AllLost:        "ALL ITS DATA IS LOST: no copy survives",
+	}[l]
+}
+
+// Repair is how to bring back one shard.
+type Repair struct {
+	// Rebuild is to be sent to Node.
+	Node    cluster.NodeID
+	Rebuild wire.Rebuild
+	Loss    Loss
+	// Absent are the shard's members that are not on a survivor. Fence them first.
+	Absent []cluster.NodeID
+}
+
+// Shard returns the shard that is repaired.
+func (r *Repair) Shard() cluster.ShardID { return r.Rebuild.Replica.Shard }
+
+// held is a replica on a survivor.
+type held struct {
+	node cluster.NodeID
+	wire.ReplicaFacts
+}
+
+// Plan decides which of a cell's shards cannot return by themselves, and how to
+// rebuild each. survivors must be every node of the cell that is not lost.
+func Plan(shards []cluster.ShardID, survivors []Survivor) []Repair {
+	if len(survivors) == 0 {
+		return nil
+	}
+	byShard, alive := map[cluster.ShardID][]held{}, map[cluster.NodeID]bool{}
+	for _, s := range survivors {
+		alive[s.Node] = true
+		for _, facts := range s.Replicas {
+			byShard[facts.Shard] = append(byShard[facts.Shard], held{s.Node, facts})
+		}
+	}
+	var repairs []Repair
+	for _, shard := range shards {
+		replicas := byShard[shard]
+		if slices.ContainsFunc(replicas, func(h held) bool { return h.HasLeader }) {
+			continue
+		}
+		repair := Repair{Rebuild: highest(shard, replicas), Loss: AllLost}
+		// A replica that is still waiting for its first copy has no configuration.
+		copies := slices.DeleteFunc(slices.Clone(replicas), func(h held) bool { return len(h.Config.Members) == 0 })
+		if len(copies) == 0 {
+			repair.Node = host(survivors, replicas, len(repairs))
+			repairs = append(repairs, repair)
+			continue
+		}
+		best := slices.MaxFunc(copies, compareLogs)
+		if canElect(best, copies, replicas) {
+			continue
+		}
+		repair.Node, repair.Rebuild.Replica = best.node, best.ReplicaFacts
+		repair.Loss, repair.Absent = judge(copies, alive)
+		repairs = append(repairs, repair)
+	}
+	return repairs
+}
+
+// compareLogs orders replicas as an election would. Of equal logs it prefers a whole one.
+func compareLogs(a, b held) int {
+	whole := func(h held) int {
+		if h.Damaged {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), whole(a)-whole(b), cmp.Compare(b.node, a.node))
+}
+
+func (h *held) configs() []cluster.Config { return append([]cluster.Config{h.Config}, h.Later...) }
+
+func highest(shard cluster.ShardID, replicas []held) wire.Rebuild {
+	r := wire.Rebuild{Replica: wire.ReplicaFacts{Shard: shard}}
+	for _, h := range replicas {
+		r.Term = max(r.Term, h.Term, h.LastTerm)
+		for _, c := range h.configs() {
+			r.Version, r.NextID = max(r.Version, c.Version), max(r.NextID, c.NextID)
+		}
+	}
+	return r
+}
+
+// host spreads empty shards over the survivors, away from their leftover replicas.
+func host(survivors []Survivor, leftovers []held, turn int) cluster.NodeID {
+	for i := range survivors {
+		node := survivors[(turn+i)%len(survivors)].Node
+		if !slices.ContainsFunc(leftovers, func(h held) bool { return h.node == node }) {
+			return node
+		}
+	}
+	return survivors[turn%len(survivors)].Node
+}
+
+// present returns the members of a configuration that survive undamaged.
+func present(c *cluster.Config, replicas []held, doubtful bool) cluster.MemberSet {
+	return c.Select(func(m *cluster.Member) bool {
+		return slices.ContainsFunc(replicas, func(h held) bool {
+			return h.node == m.Node && h.Replica == m.ID && !h.Damaged && h.Doubtful == doubtful
+		})
+	})
+}
+
+// canElect reports whether the survivors make a quorum in the newest applied
+// configuration, and in those that the best log would then take them through.
+func canElect(best held, copies, replicas []held) bool {
+	newest := slices.MaxFunc(copies, func(a, b held) int { return cmp.Compare(a.Config.Version, b.Config.Version) }).Config
+	for _, c := range append([]cluster.Config{newest}, best.Later...) {
+		if c.Version >= newest.Version && !c.QuorumDespiteOne(present(&c, replicas, false), present(&c, replicas, true)) {
+			return false
+		}
+	}
+	return true
+}
+
+// judge looks at each configuration that may have been in force since the newest
+// that a whole log has applied. If the voters that cannot vouch for their logs
+// were no quorum in any, every committed entry is in the best surviving log.
+func judge(copies []held, alive map[cluster.NodeID]bool) (loss Loss, absent []cluster.NodeID) {
+	var applied uint64
+	for _, h := range copies {
+		if !h.Damaged {
+			applied = max(applied, h.Config.Version)
+		}
+	}
+	for _, h := range copies {
+		for _, c := range h.configs() {
+			if c.Version < applied {
+				continue
+			}
+			switch others := ^present(&c, copies, false); {
+			case c.Saves(others):
+				loss = SavedElsewhere
+			case c.Quorum(others):
+				loss = max(loss, UnknownConfig)
+			}
+			for _, m := range c.Members {
+				if !alive[m.Node] {
+					absent = append(absent, m.Node)
+				}
+			}
+		}
+	}
+	slices.Sort(absent)
+	return loss, slices.Compact(absent)
+}

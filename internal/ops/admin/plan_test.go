@@ -1,0 +1,78 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// config has a member for each role, on the node with the same number.
+func config(version uint64, roles ...cluster.Role) cluster.Config {
+	c := cluster.Config{Version: version, NextID: cluster.ReplicaID(len(roles) + 1)}
+	for i, role := range roles {
+		c.Members = append(c.Members, cluster.Member{ID: cluster.ReplicaID(i + 1), Node: cluster.NodeID(i + 1), Pool: cluster.PoolID(fmt.Sprint(i)), Role: role})
+	}
+	return c
+}
+
+func voters(n int) cluster.Config {
+	return config(1, slices.Repeat([]cluster.Role{cluster.Voter}, n)...)
+}
+
+func TestPlan(t *testing.T) {
+	const v, in, out, learner = cluster.Voter, cluster.Incoming, cluster.Outgoing, cluster.Learner
+	type facts = []wire.ReplicaFacts
+	for _, c := range []struct {
+		name   string
+		config cluster.Config
+		// Replica i survives on node i. Only those in alive are given.
+		alive facts
+		from  cluster.NodeID // zero if it needs no rebuilding
+		loss  Loss
+	}{
+		{"a majority survives", voters(5), facts{{}, {}, {}}, 0, NoLoss},
+		{"it has a leader", voters(5), facts{{HasLeader: true}}, 0, NoLoss},
+		{"two of five", voters(5), facts{{LastTerm: 1, LastIndex: 9}, {LastTerm: 2, LastIndex: 5}}, 2, SavedElsewhere},
+		{"two of four", voters(4), facts{{LastIndex: 9}, {LastIndex: 5}}, 1, NoLoss},
+		{"one of three", voters(3), facts{{}}, 1, UnknownConfig},
+		{"one of two", voters(2), facts{{}}, 1, NoLoss},
+		{"three, one of them restarted", voters(5), facts{{}, {}, {Doubtful: true, LastIndex: 1}}, 3, SavedElsewhere},
+		{"four, all restarted", voters(5), slices.Repeat(facts{{Doubtful: true}}, 4), 0, NoLoss},
+		{"three, one of them damaged", voters(5), facts{{Damaged: true}, {}, {}}, 2, SavedElsewhere},
+		{"only a learner", config(1, learner, v, v, v), facts{{}}, 1, SavedElsewhere},
+		{"one half of a joint configuration", config(1, out, v, v, v, v, in), facts{{}, {}, {}}, 1, NoLoss},
+		{"a change in the log", voters(4), facts{{Later: []cluster.Config{config(2, v, v, v, v, v)}}, {}}, 1, SavedElsewhere},
+		{"a change that would strand them", voters(3), facts{{Later: []cluster.Config{config(2, v, v, v, v)}}, {}}, 1, NoLoss},
+		{"a newer applied configuration", voters(5), facts{{}, {LastIndex: 3, Config: config(4, v, v, v)}}, 0, NoLoss},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			var survivors []Survivor
+			for i, f := range c.alive {
+				if f.Replica = cluster.ReplicaID(i + 1); f.Config.Version == 0 {
+					f.Config = c.config
+				}
+				survivors = append(survivors, Survivor{cluster.NodeID(i + 1), facts{f}})
+			}
+			repairs := append(Plan([]cluster.ShardID{0}, survivors), Repair{})
+			if got := repairs[0]; got.Node != c.from || got.Loss != c.loss {
+				t.Fatalf("from node %d with %q, want node %d with %q", got.Node, got.Loss, c.from, c.loss)
+			}
+		})
+	}
+}
+
+func TestPlanOutbidsEverySurvivor(t *testing.T) {
+	repairs := Plan([]cluster.ShardID{3, 4}, []Survivor{
+		{1, []wire.ReplicaFacts{{Shard: 3, Replica: 1, Term: 2, LastTerm: 2, Config: voters(5)}, {Shard: 4, Replica: 8, Term: 6}}},
+		{2, []wire.ReplicaFacts{{Shard: 3, Replica: 2, Term: 7, LastTerm: 1, Config: voters(5), Later: []cluster.Config{{Version: 2, NextID: 9}}}}},
+	})
+	if r := repairs[0]; r.Node != 1 || r.Rebuild.Term != 7 || r.Rebuild.Version != 2 || r.Rebuild.NextID != 9 || !slices.Equal(r.Absent, []cluster.NodeID{3, 4, 5}) {
+		t.Errorf("shard 3: %+v", r)
+	}
+	if r := repairs[1]; r.Node != 2 || r.Loss != AllLost || r.Shard() != 4 || r.Rebuild.Replica.Replica != 0 || r.Rebuild.Term != 6 {
+		t.Errorf("shard 4, of which only an empty replica survives: %+v", r)
+	}
+}

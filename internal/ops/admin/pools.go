@@ -1,0 +1,105 @@
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// Sizing is how much a spot machine should carry after the loss of a whole pool.
+type Sizing struct {
+	// Fill is a share of the bytes that it could hold.
+	Fill float64
+	// Ops is operations a second, in the shards that it leads.
+	Ops float64
+}
+
+// Check says why the figures make no sense.
+func (z Sizing) Check() error {
+	if z.Fill >= 0.01 && z.Fill <= 1 && z.Ops >= 1 {
+		return nil
+	}
+	return errors.New("--target-fill must be from 0.01 to 1, and --target-ops at least 1")
+}
+
+// Pool sums up a pool's machines, but for those that are gone or fenced.
+type Pool struct {
+	Name     cluster.PoolID `json:"name"`
+	Zone     cluster.ZoneID `json:"zone"`
+	OnDemand bool           `json:"on_demand,omitempty"`
+	// A machine is silent, or else leaving (doomed, draining or ailing), or else staying.
+	Staying int `json:"staying"`
+	Leaving int `json:"leaving"`
+	Silent  int `json:"silent"`
+	// Wanted is how many should be staying.
+	Wanted int   `json:"wanted"`
+	Bytes  int64 `json:"bytes"`
+
+	// space is what the measured machines could hold.
+	space, measured float64
+}
+
+// SumPools returns the spot pools and then the on-demand ones, each by name.
+func (s *Status) SumPools(sizing Sizing) []Pool {
+	byName := map[cluster.PoolID]Pool{}
+	var all Pool
+	var ops float64
+	for _, m := range s.Machines {
+		name := cluster.PoolID(strings.ToValidUTF8(string(m.Pool), "\uFFFD"))
+		p, seen := byName[name]
+		p.Name, p.Zone, p.OnDemand = name, m.Zone, m.OnDemand && (p.OnDemand || !seen)
+		switch {
+		case m.Gone || m.Fenced:
+		case m.Silent:
+			p.Silent++
+		case m.Leaving():
+			p.Leaving++
+		default:
+			p.Staying++
+			if space := float64(m.Bytes + m.Room); m.Room != 0 && space > 0 && !m.OnDemand {
+				p.space, p.measured = p.space+space, p.measured+1
+				all.space, all.measured = all.space+space, all.measured+1
+			}
+		}
+		p.Bytes, all.Bytes, ops = p.Bytes+m.Bytes, all.Bytes+m.Bytes, ops+m.Load
+		byName[name] = p
+	}
+	pools := slices.AppendSeq([]Pool{}, maps.Values(byName))
+	rank := map[bool]int{true: 1}
+	slices.SortFunc(pools, func(a, b Pool) int { return cmp.Or(rank[a.OnDemand]-rank[b.OnDemand], cmp.Compare(a.Name, b.Name)) })
+
+	// A pool with nobody staying may be dry for hours, so the others must do without it.
+	live := 0
+	for _, p := range pools {
+		if !p.OnDemand && p.Staying > 0 {
+			live++
+		}
+	}
+	// A pool holds at most one replica of a shard, however few pools are left.
+	share := 1 / float64(max(live-1, cluster.Copies))
+	least := int(s.Spec.Cells)
+	if live <= cluster.Copies {
+		least *= 2 // a replica can only move within its pool
+	}
+	for i := range pools {
+		p := &pools[i]
+		if p.OnDemand {
+			p.Wanted = p.Staying + p.Leaving + p.Silent
+			continue
+		}
+		need, like := ops*share/sizing.Ops, p
+		if p.measured == 0 {
+			like = &all
+		}
+		if like.measured > 0 {
+			need = max(need, float64(all.Bytes)*share/(sizing.Fill*like.space/like.measured))
+		}
+		p.Wanted = max(int(math.Ceil(need)), least)
+	}
+	return pools
+}

@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+func TestMachinesWanted(t *testing.T) {
+	firstPool := func(change func(*wire.MachineStatus)) func(*wire.MachineStatus) {
+		return func(m *wire.MachineStatus) {
+			if m.Pool == "0" {
+				change(m)
+			}
+		}
+	}
+	// Ten machines a pool hold 60 of 100 each, and should be half full without a pool.
+	for name, c := range map[string]struct {
+		pools       int
+		change      func(*wire.MachineStatus)
+		first, rest int
+	}{
+		"by bytes":            {7, func(*wire.MachineStatus) {}, 14, 14},
+		"by load":             {7, func(m *wire.MachineStatus) { m.Load = 3000 }, 35, 35},
+		"bigger machines":     {7, firstPool(func(m *wire.MachineStatus) { m.Room = 140 }), 7, 14},
+		"a pool is going":     {7, firstPool(func(m *wire.MachineStatus) { m.Deadline = 1 }), 17, 17},
+		"five pools":          {5, func(*wire.MachineStatus) {}, 12, 12},
+		"empty":               {7, func(m *wire.MachineStatus) { m.Bytes = 0 }, 1, 1},
+		"empty, five pools":   {5, func(m *wire.MachineStatus) { m.Bytes = 0 }, 2, 2},
+		"full":                {7, func(m *wire.MachineStatus) { m.Room = -1 }, 24, 24},
+		"a pool is unmetered": {7, firstPool(func(m *wire.MachineStatus) { m.Room = 0 }), 14, 14},
+	} {
+		status := Status{Spec: cluster.Spec{Cells: 1}}
+		for i := range 10 * c.pools {
+			m := wire.MachineStatus{Machine: cluster.Machine{Pool: cluster.PoolID(fmt.Sprint(i / 10))}, Bytes: 60, Room: 40}
+			c.change(&m)
+			status.Machines = append(status.Machines, m)
+		}
+		if pools := status.SumPools(Sizing{Fill: 0.5, Ops: 1000}); pools[0].Wanted != c.first || pools[1].Wanted != c.rest {
+			t.Errorf("%s: wanted %d and %d, not %d and %d", name, pools[0].Wanted, pools[1].Wanted, c.first, c.rest)
+		}
+	}
+}
+
+func TestGoal(t *testing.T) {
+	for want, change := range map[string]func(*Status){
+		"":              func(*Status) {},
+		"1 of 2 shards": func(s *Status) { s.Shards.Healthy = 1 },
+		"the directory": func(s *Status) { s.Directory = "parked" },
+		`machine "a"`:   func(s *Status) { s.Machines[0].Silent = true },
+	} {
+		status := Status{Shards: wire.ShardCounts{Total: 2, Healthy: 2}, Directory: "healthy", Machines: []wire.MachineStatus{{Machine: cluster.Machine{Name: "a"}}}}
+		change(&status)
+		if got := (Goal{Machine: "a"}).unmet(&status); !strings.HasPrefix(got, want) || (got == "") != (want == "") {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

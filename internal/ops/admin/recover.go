@@ -1,0 +1,245 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// ErrDataLoss stops a recovery that could lose a saved write without leave to.
+var ErrDataLoss = errors.New("a saved write could be missing: wait for the machines to return, or pass --accept-data-loss")
+
+// RecoverOptions says which machines are lost for good.
+type RecoverOptions struct {
+	// Lost are names, ids or addresses. AllSilent adds every machine that does not answer.
+	Lost      []string
+	AllSilent bool
+	// AcceptDataLoss allows rebuilding a shard that could lack a saved write.
+	AcceptDataLoss bool
+	// DryRun stops after the plan.
+	DryRun bool
+	// Planned, if set, is shown the plan before anything changes.
+	Planned func(*Recovery)
+}
+
+// Recovery is what a recovery will do, or did.
+type Recovery struct {
+	Fenced  []cluster.NodeID
+	Repairs []Repair
+	// Names labels the machines.
+	Names map[cluster.NodeID]string
+}
+
+// Risky reports whether any shard could lack a saved write.
+func (r *Recovery) Risky() bool {
+	return slices.ContainsFunc(r.Repairs, func(repair Repair) bool { return repair.Loss != NoLoss })
+}
+
+// Name labels a machine.
+func (r *Recovery) Name(id cluster.NodeID) string {
+	if name, ok := r.Names[id]; ok {
+		return name
+	}
+	return id.String()
+}
+
+// cellRecovery is one cell's part.
+type cellRecovery struct {
+	census
+	spec    cluster.Spec
+	lost    []cluster.NodeID
+	repairs []Repair
+}
+
+// Recover rebuilds the shards that cannot elect a leader without the lost
+// machines. It is safe to run again after a failure.
+func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery, error) {
+	cells, err := c.findLost(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	for _, cell := range cells {
+		if err := c.inspect(ctx, cell); err != nil {
+			return nil, err
+		}
+	}
+	// A cell whose shards all return by themselves is left alone.
+	cells = slices.DeleteFunc(cells, func(cell *cellRecovery) bool { return len(cell.repairs) == 0 })
+	plan := summarize(cells)
+	if options.Planned != nil {
+		options.Planned(plan)
+	}
+	if options.DryRun {
+		return plan, nil
+	}
+	if plan.Risky() && !options.AcceptDataLoss {
+		return plan, ErrDataLoss
+	}
+	for _, cell := range cells {
+		if err := c.fence(ctx, cell); err != nil {
+			return plan, err
+		}
+	}
+	// Only now can the lost machines no longer add to a survivor's log.
+	for _, cell := range cells {
+		fenced := len(cell.lost)
+		if err := c.inspect(ctx, cell); err != nil {
+			return plan, err
+		}
+		if len(cell.lost) > fenced {
+			return plan, fmt.Errorf("the membership in cell %d changed meanwhile: run this again", cell.cell)
+		}
+	}
+	if plan = summarize(cells); plan.Risky() && !options.AcceptDataLoss {
+		return plan, ErrDataLoss
+	}
+	for _, cell := range cells {
+		err = errors.Join(err, c.rebuild(ctx, cell))
+	}
+	return plan, err
+}
+
+// findLost returns the cells to look at. In each, every machine is a survivor or lost.
+func (c *Client) findLost(ctx context.Context, options RecoverOptions) ([]*cellRecovery, error) {
+	if len(options.Lost) == 0 && !options.AllSilent {
+		return nil, errors.New("name the lost machines, or pass --all-silent")
+	}
+	v, err := c.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	all, err := c.takeCensus(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	for _, word := range options.Lost {
+		if err := checkLost(all, word); err != nil {
+			return nil, err
+		}
+	}
+	var cells []*cellRecovery
+	for _, census := range all {
+		cell := &cellRecovery{census: census, spec: v.spec}
+		var unnamed []string
+		for _, m := range census.quiet {
+			idle := m.Gone || m.Fenced
+			if slices.ContainsFunc(options.Lost, func(word string) bool { return called(&m, word) }) || (options.AllSilent && !idle) {
+				cell.lost = append(cell.lost, m.ID)
+			} else if !idle {
+				unnamed = append(unnamed, Label(&m))
+			}
+		}
+		switch {
+		case len(cell.lost) == 0 && !options.AllSilent:
+		case len(census.answering) == 0:
+			return nil, fmt.Errorf("no machine of cell %d answers, so there is nowhere to rebuild its shards", census.cell)
+		case len(unnamed) > 0:
+			return nil, fmt.Errorf("these machines do not answer either, and may hold newer copies: %s. Bring them back, or name them too", strings.Join(unnamed, ", "))
+		default:
+			cells = append(cells, cell)
+		}
+	}
+	return cells, nil
+}
+
+// checkLost refuses a name that no quiet machine has. A machine that came back
+// with an empty disk answers under its old name, and its past self is still lost.
+func checkLost(cells []census, word string) error {
+	match := func(m cluster.Machine) bool { return called(&m, word) }
+	switch {
+	case slices.ContainsFunc(cells, func(c census) bool { return slices.ContainsFunc(c.quiet, match) }):
+		return nil
+	case slices.ContainsFunc(cells, func(c census) bool { return slices.ContainsFunc(c.answering, match) }):
+		return fmt.Errorf("machine %q answers, so it is not lost", word)
+	}
+	return fmt.Errorf("there is no machine %q", word)
+}
+
+func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
+	shards := cell.spec.ShardsIn(cell.cell)
+	answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, cell.contacts(), commandPatience*c.patience, &wire.Inspect{Shards: shards})
+	if err != nil {
+		return fmt.Errorf("inspect cell %d: %w", cell.cell, err)
+	}
+	var survivors []Survivor
+	for _, m := range cell.answering {
+		if answers[m.ID] == nil {
+			return fmt.Errorf("inspect %s: %w", Label(&m), errNoAnswer)
+		}
+		survivors = append(survivors, Survivor{m.ID, answers[m.ID].Replicas})
+	}
+	cell.repairs = Plan(shards, survivors)
+	for _, repair := range cell.repairs {
+		cell.lost = append(cell.lost, repair.Absent...)
+	}
+	slices.Sort(cell.lost)
+	cell.lost = slices.Compact(cell.lost)
+	return nil
+}
+
+func (c *Client) fence(ctx context.Context, cell *cellRecovery) error {
+	answers, err := askAll[wire.Done](ctx, c, cell.spec.ID, cell.contacts(), commandPatience*c.patience, &wire.Fence{Nodes: cell.lost})
+	if err != nil {
+		return fmt.Errorf("fence in cell %d: %w", cell.cell, err)
+	}
+	for _, m := range cell.answering {
+		if err := refusal(answers[m.ID]); err != nil {
+			return fmt.Errorf("fence on %s: %w", Label(&m), err)
+		}
+	}
+	return nil
+}
+
+func (c *Client) rebuild(ctx context.Context, cell *cellRecovery) error {
+	if len(cell.repairs) == 0 {
+		return nil
+	}
+	s, err := c.open(cell.spec.ID)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	contacts, pending := map[cluster.NodeID]cluster.Contact{}, map[cluster.ShardID]*Repair{}
+	for _, contact := range cell.contacts() {
+		contacts[contact.ID] = contact
+	}
+	for i := range cell.repairs {
+		pending[cell.repairs[i].Shard()] = &cell.repairs[i]
+	}
+	var failures []error
+	err = s.converse(ctx, commandPatience*c.patience, slowResend, func() {
+		for _, repair := range pending {
+			s.send(contacts[repair.Node], &repair.Rebuild)
+		}
+	}, func(from cluster.NodeID, reply wire.Control) bool {
+		if done, ok := reply.(*wire.Done); ok && pending[done.Shard] != nil && pending[done.Shard].Node == from {
+			delete(pending, done.Shard)
+			if err := refusal(done); err != nil {
+				failures = append(failures, fmt.Errorf("%s: %w", ShardLabel(done.Shard), err))
+			}
+		}
+		return len(pending) == 0
+	})
+	if err = errors.Join(append(failures, err)...); err != nil {
+		return fmt.Errorf("%d shards of cell %d are not known to be rebuilt, so run this again: %w", len(pending)+len(failures), cell.cell, err)
+	}
+	return nil
+}
+
+func summarize(cells []*cellRecovery) *Recovery {
+	r := &Recovery{Names: map[cluster.NodeID]string{}}
+	for _, cell := range cells {
+		r.Fenced = append(r.Fenced, cell.lost...)
+		r.Repairs = append(r.Repairs, cell.repairs...)
+		for _, m := range slices.Concat(cell.answering, cell.quiet) {
+			r.Names[m.ID] = Label(&m)
+		}
+	}
+	return r
+}

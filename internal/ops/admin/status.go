@@ -1,0 +1,143 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// Status is the state of a whole cluster.
+type Status struct {
+	Spec cluster.Spec `json:"spec"`
+	// Shards counts those of an unreachable cell as unavailable.
+	Shards    wire.ShardCounts `json:"shards"`
+	Directory string           `json:"directory,omitempty"`
+	// Copies counts the moves in flight.
+	Copies   int                  `json:"copies"`
+	Cells    []CellStatus         `json:"cells"`
+	Machines []wire.MachineStatus `json:"machines"`
+	// Pools is left to the caller, who knows the Sizing.
+	Pools []Pool `json:"pools,omitempty"`
+	// Troubles are some of the shards that are not healthy, the worst first.
+	Troubles []wire.Trouble `json:"troubles,omitempty"`
+}
+
+// CellStatus is one cell's part of a Status.
+type CellStatus struct {
+	Cell cluster.CellID `json:"cell"`
+	// Planner is zero if none answered.
+	Planner cluster.NodeID   `json:"planner"`
+	Shards  wire.ShardCounts `json:"shards"`
+}
+
+// Status asks the planner of every cell.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	v, err := c.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	answers, answered := make([]*wire.CellStatus, len(v.cells)), make([]time.Time, len(v.cells))
+	round := 0
+	err = v.converse(ctx, c.patience, quickResend, func() {
+		// With many cells, answers are mostly late because this machine is busy with them.
+		if round++; round > 1 && round%(1+len(v.cells)/4) != 0 {
+			return
+		}
+		for cell := range cluster.CellID(v.spec.Cells) {
+			// An answer must not grow stale while another cell is awaited.
+			if time.Since(answered[cell]) > slowResend {
+				v.askCell(cell, &wire.StatusQuery{})
+			}
+		}
+	}, func(from cluster.NodeID, reply wire.Control) bool {
+		switch reply := reply.(type) {
+		case *wire.Description:
+			if v.learn(reply.Self.Cell, reply.Planner, machinesOf(reply), reply.Atlas) && v.cells[reply.Self.Cell].asked <= 1 {
+				v.askPlanner(reply.Self.Cell, &wire.StatusQuery{})
+			}
+		case *wire.CellStatus:
+			if int(reply.Cell) < len(answers) {
+				reply.Planner = from
+				answers[reply.Cell], answered[reply.Cell] = reply, time.Now()
+			}
+		}
+		return !slices.Contains(answers, nil)
+	})
+	if err != nil && !errors.Is(err, errNoAnswer) {
+		return nil, fmt.Errorf("ask the planners: %w", err)
+	}
+	c.rememberPlanners(answers)
+	return merge(v.spec, answers), nil
+}
+
+func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
+	status := &Status{Spec: spec, Machines: []wire.MachineStatus{}}
+	for i, cell := range cells {
+		if cell == nil {
+			n := (int(spec.Shards) - i + len(cells) - 1) / len(cells)
+			cell = &wire.CellStatus{Shards: wire.ShardCounts{Total: n, Unavailable: n}}
+			cell.Shards.BySafeCopies[0] = n
+		}
+		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards})
+		sum := &status.Shards
+		sum.Total += cell.Shards.Total
+		sum.Healthy += cell.Shards.Healthy
+		sum.Degraded += cell.Shards.Degraded
+		sum.Parked += cell.Shards.Parked
+		sum.Unavailable += cell.Shards.Unavailable
+		for copies, n := range cell.Shards.BySafeCopies {
+			sum.BySafeCopies[copies] += n
+		}
+		if cell.Directory != "" {
+			status.Directory = cell.Directory
+		}
+		status.Copies += cell.Copies
+		status.Machines = append(status.Machines, cell.Machines...)
+		status.Troubles = append(status.Troubles, cell.Troubles...)
+	}
+	slices.SortStableFunc(status.Troubles, func(a, b wire.Trouble) int { return a.SafeCopies - b.SafeCopies })
+	return status
+}
+
+// Location says where a key is, by the names of machines.
+type Location struct {
+	Shard cluster.ShardID `json:"shard"`
+	// Leader is empty if the shard has none.
+	Leader string   `json:"leader"`
+	Voters []string `json:"voters"`
+}
+
+// Locate asks the planner of a key's cell.
+func (c *Client) Locate(ctx context.Context, key []byte) (*Location, error) {
+	v, err := c.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	shard := v.spec.ShardOf(cluster.Hash(key))
+	cell := v.spec.CellOf(shard)
+	var route *wire.Route
+	err = v.followMap(ctx, c.patience, cell, func(page *wire.MapReply) bool {
+		if i := slices.IndexFunc(page.Routes, func(r wire.Route) bool { return r.Shard == shard }); i >= 0 {
+			route = &page.Routes[i]
+		}
+		return route != nil && route.Leader != 0
+	})
+	if route == nil {
+		return nil, fmt.Errorf("find shard %d, which the planner of cell %d may not have heard from: %w", shard, cell, err)
+	}
+	location := &Location{Shard: shard, Voters: []string{}}
+	if route.Leader != 0 {
+		location.Leader = v.cells[cell].name(route.Leader)
+	}
+	for _, id := range route.Voters {
+		location.Voters = append(location.Voters, v.cells[cell].name(id))
+	}
+	return location, nil
+}

@@ -1,0 +1,88 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// WriteText writes the status for a terminal.
+func (s *Status) WriteText(w io.Writer) error {
+	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	n := s.Shards
+	fmt.Fprintf(out, "%d shards: %d healthy, %d degraded, %d parked, %d unavailable\n", n.Total, n.Healthy, n.Degraded, n.Parked, n.Unavailable)
+	fmt.Fprintf(out, "Copies in flight: %d. Directory: %s.\n", s.Copies, Printable(cmp.Or(s.Directory, "unknown")))
+	for _, cell := range s.Cells {
+		if cell.Planner == 0 {
+			fmt.Fprintf(out, "Cell %d does not answer, so its %d shards count as unavailable.\n", cell.Cell, cell.Shards.Total)
+		}
+	}
+	if len(s.Pools) > 0 {
+		fmt.Fprintln(out, "\nPOOL\tSTAYING\tLEAVING\tSILENT\tWANTED\tMB")
+	}
+	for _, p := range s.Pools {
+		fmt.Fprintf(out, "%s\t%d\t%d\t%d\t%d\t%.1f\n", Printable(p.Name), p.Staying, p.Leaving, p.Silent, p.Wanted, float64(p.Bytes)/1e6)
+	}
+	fmt.Fprintln(out, "\nMACHINE\tADDRESS\tCELL\tPOOL\tZONE\tREPLICAS\tLEADS\tMB\tOPS/S\tSTATE")
+	for _, m := range slices.SortedFunc(slices.Values(s.Machines), func(a, b wire.MachineStatus) int {
+		return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Name, b.Name))
+	}) {
+		fmt.Fprintf(out, "%s\t%s\t%d\t%s\t%s\t%d\t%d\t%.1f\t%.0f\t%s\n", Label(&m.Machine), Printable(m.Addr), m.Cell,
+			Printable(m.Pool), Printable(m.Zone), m.Replicas, m.Leaders, float64(m.Bytes)/1e6, m.Load, s.state(&m))
+	}
+	if len(s.Troubles) > 0 {
+		fmt.Fprintln(out, "\nWORST SHARDS\tSTATE\tSAFE COPIES\tWHY")
+	}
+	for _, t := range s.Troubles[:min(len(s.Troubles), 20)] {
+		fmt.Fprintf(out, "%s\t%s\t%d\t%s\n", ShardLabel(t.Shard), Printable(t.State), t.SafeCopies, Printable(t.Why))
+	}
+	return out.Flush()
+}
+
+func (s *Status) state(m *wire.MachineStatus) string {
+	var words []string
+	for _, flag := range []struct {
+		set  bool
+		word string
+	}{
+		{!m.Silent && !m.Gone && !m.Fenced, "up"}, {m.Silent, "silent"}, {m.Gone, "gone"}, {m.Fenced, "fenced"},
+		{m.Doomed(), "doomed"}, {m.AtRisk, "at risk"}, {m.Draining, "draining"}, {m.Ailing, "ailing"}, {m.OnDemand, "on-demand"},
+		{slices.ContainsFunc(s.Cells, func(c CellStatus) bool { return c.Planner == m.ID }), "planner"},
+	} {
+		if flag.set {
+			words = append(words, flag.word)
+		}
+	}
+	return strings.Join(words, ", ")
+}
+
+func (l *Location) String() string {
+	return fmt.Sprintf("shard   %d\nleader  %s\nvoters  %s", l.Shard, Printable(cmp.Or(l.Leader, "none")), Printable(strings.Join(l.Voters, ", ")))
+}
+
+func (r *Recovery) String() string {
+	if len(r.Repairs) == 0 {
+		return "No shard needs rebuilding: each has a leader or can elect one."
+	}
+	var lines, fenced []string
+	for _, id := range r.Fenced {
+		fenced = append(fenced, r.Name(id))
+	}
+	if len(fenced) > 0 {
+		lines = append(lines, "Fence for good: "+strings.Join(fenced, ", "))
+	}
+	for _, repair := range r.Repairs {
+		from := repair.Rebuild.Replica
+		how := fmt.Sprintf("Rebuild %s from %s (term %d, index %d)", ShardLabel(from.Shard), r.Name(repair.Node), from.LastTerm, from.LastIndex)
+		if repair.Loss == AllLost {
+			how = fmt.Sprintf("Recreate %s empty on %s", ShardLabel(from.Shard), r.Name(repair.Node))
+		}
+		lines = append(lines, fmt.Sprintf("%s; %v.", how, repair.Loss))
+	}
+	return strings.Join(lines, "\n")
+}

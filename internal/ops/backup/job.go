@@ -1,0 +1,167 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const (
+	// burstBytes is how far a restore may run ahead of its rate.
+	burstBytes = 256 << 10
+	// The pause between two tries doubles from firstPause up to longestPause.
+	firstPause   = 10 * time.Millisecond
+	longestPause = time.Second
+)
+
+// Options says how hard a backup or a restore works.
+type Options struct {
+	// Parallel is how many shards are under way at once, at least one.
+	Parallel int
+	// Rate bounds the bytes a second to or from the cluster. Zero is no bound.
+	Rate float64
+	// Patience is how long one shard may keep failing before the job does.
+	Patience time.Duration
+	// Progress, if set, is told of each step, one at a time. It must not block.
+	Progress func(Progress)
+}
+
+// Progress is how far one pass over the shards has got.
+type Progress struct {
+	// Pass is "copied", "verified" or "restored".
+	Pass string
+	// Shards of AllShards are done, and Contents is what they hold.
+	Shards, AllShards int
+	Contents
+}
+
+// Cluster takes requests to shards, as a dispatch.Dispatcher does.
+type Cluster interface {
+	Spec() cluster.Spec
+	Submit(calls ...router.Call)
+}
+
+// worker does one shard after another, and says what each holds.
+type worker func(ctx context.Context, shard cluster.ShardID) (Contents, error)
+
+// eachShard makes one pass over the shards, and stops at the first failure.
+func (o *Options) eachShard(ctx context.Context, pass string, shards int, hire func(spool) (worker, error)) error {
+	var mu sync.Mutex
+	progress := Progress{Pass: pass, AllShards: shards}
+	report := func(done int, contents Contents) {
+		mu.Lock()
+		defer mu.Unlock()
+		progress.Shards += done
+		if progress.add(contents); o.Progress != nil {
+			o.Progress(progress)
+		}
+	}
+	report(0, Contents{})
+	var taken atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(max(o.Parallel, 1), shards) {
+		group.Go(func() error {
+			s, err := newSpool()
+			if err != nil {
+				return err
+			}
+			defer s.Close()
+			work, err := hire(s)
+			for err == nil && ctx.Err() == nil {
+				shard := taken.Add(1) - 1
+				if shard >= int64(shards) {
+					return nil
+				}
+				var contents Contents
+				if contents, err = work(ctx, cluster.ShardID(shard)); err == nil {
+					report(1, contents)
+				}
+			}
+			if err != nil {
+				return err
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
+
+// retry repeats a step while it fails in a way that may pass, until Patience
+// after its first failure.
+func (o *Options) retry(ctx context.Context, mayPass func(error) bool, step func() error) error {
+	var failedAt time.Time
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		err := step()
+		if err != nil && ctx.Err() != nil {
+			return ctx.Err() // the step's own error is only a symptom
+		} else if err == nil || !mayPass(err) {
+			return err
+		}
+		if failedAt.IsZero() {
+			failedAt = time.Now()
+		}
+		if time.Since(failedAt) >= o.Patience {
+			return fmt.Errorf("gave up after %v: %w", o.Patience, err)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pause/2 + rand.N(pause/2)):
+		}
+	}
+}
+
+// unanswered reports whether a request failed on its way, as opposed to being refused by a command.
+func unanswered(err error) bool {
+	return errors.Is(err, router.ErrNotApplied) || errors.Is(err, router.ErrUnknown)
+}
+
+// pacer holds all the workers of a restore to one rate.
+type pacer struct{ limiter *rate.Limiter }
+
+func (o *Options) pacer() pacer {
+	if o.Rate == 0 {
+		return pacer{rate.NewLimiter(rate.Inf, burstBytes)}
+	}
+	return pacer{rate.NewLimiter(rate.Limit(o.Rate), burstBytes)}
+}
+
+func (p pacer) wait(ctx context.Context, bytes int) error {
+	for ; bytes > 0; bytes -= burstBytes {
+		if err := p.limiter.WaitN(ctx, min(bytes, burstBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ask runs one command on a shard, and returns a log position that its reply reflects.
+func ask(ctx context.Context, c Cluster, shard cluster.ShardID, write bool, args command.Args) (resp.Value, uint64, error) {
+	if err := ctx.Err(); err != nil {
+		return resp.Value{}, 0, err
+	}
+	done := make(chan router.Result, 1)
+	c.Submit(router.Call{Shard: shard, Write: write, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
+	select {
+	case <-ctx.Done():
+		return resp.Value{}, 0, ctx.Err()
+	case result := <-done:
+		if result.Err != nil {
+			return resp.Value{}, 0, result.Err
+		}
+		v, err := command.Reply(result.Body)
+		return v, result.Index, err
+	}
+}

@@ -1,0 +1,137 @@
+// Package backup copies a running cluster's keys to a directory or to S3, and
+// back into any cluster. docs/backup.md describes the format.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// Format is the version of everything in a backup.
+const Format = 1
+
+const (
+	manifestName = "manifest.json"
+	// maxManifestBytes has room for cluster.MaxShards.
+	maxManifestBytes = 1 << 30
+)
+
+// ErrDamaged means that a file of a backup is missing or is not as it was written.
+var ErrDamaged = errors.New("the backup is damaged")
+
+// Manifest lists a whole backup. It is written last.
+type Manifest struct {
+	// ID also names the directory of the shards' files, so that two backups
+	// aimed at one place cannot spoil each other.
+	ID      string       `json:"id"`
+	Cluster cluster.Spec `json:"cluster"`
+	// The backup holds every write acknowledged before Started.
+	Started  time.Time `json:"started"`
+	Finished time.Time `json:"finished"`
+	// Shards are in order.
+	Shards []ShardFile `json:"shards"`
+}
+
+// ShardFile describes one shard's file.
+type ShardFile struct {
+	// Index is the position in the shard's log at which it was copied.
+	Index uint64 `json:"index"`
+	Contents
+	Size   int64  `json:"size"`
+	SHA256 string `json:"sha256"`
+}
+
+// Contents counts what some part of a backup holds.
+type Contents struct {
+	Keys    int64 `json:"keys"`
+	Scripts int64 `json:"scripts"`
+	// Bytes counts names and values, before compression.
+	Bytes int64 `json:"bytes"`
+}
+
+func (c *Contents) add(other Contents) {
+	c.Keys, c.Scripts, c.Bytes = c.Keys+other.Keys, c.Scripts+other.Scripts, c.Bytes+other.Bytes
+}
+
+// Total sums the shards, and gives the size of their files.
+func (m *Manifest) Total() (total Contents, size int64) {
+	for i := range m.Shards {
+		total.add(m.Shards[i].Contents)
+		size += m.Shards[i].Size
+	}
+	return total, size
+}
+
+func (m *Manifest) fileName(shard cluster.ShardID) string {
+	return fmt.Sprintf("%s/shard-%07d.zst", m.ID, shard)
+}
+
+// envelope is the manifest's file. The checksum is of Backup without white
+// space, so it survives a change of line ends.
+type envelope struct {
+	Format int             `json:"format"`
+	SHA256 string          `json:"sha256"`
+	Backup json.RawMessage `json:"backup"`
+}
+
+func checksum(b []byte) string {
+	sum := sha256.Sum256(b)
+	return hex.EncodeToString(sum[:])
+}
+
+func (m *Manifest) write(ctx context.Context, to Storage) error {
+	body, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	text, err := json.MarshalIndent(envelope{Format, checksum(body), body}, "", " ")
+	if err != nil {
+		return err
+	}
+	return to.Put(ctx, manifestName, bytes.NewReader(append(text, '\n')))
+}
+
+// ReadManifest reads and checks a backup's manifest, but none of its other files.
+func ReadManifest(ctx context.Context, from Storage) (*Manifest, error) {
+	file, err := from.Open(ctx, manifestName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s: there is no backup there, or it never finished", from, manifestName)
+	} else if err != nil {
+		return nil, fmt.Errorf("open %s: %w", manifestName, err)
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxManifestBytes))
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", manifestName, err)
+	}
+	return parseManifest(text)
+}
+
+func parseManifest(text []byte) (*Manifest, error) {
+	var e envelope
+	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), &e); err != nil {
+		return nil, fmt.Errorf("%w: %s is not JSON in UTF-8: %w", ErrDamaged, manifestName, err)
+	}
+	if e.Format > Format {
+		return nil, fmt.Errorf("the backup has format %d and this release reads up to format %d: use a newer release", e.Format, Format)
+	}
+	var body bytes.Buffer
+	if e.Format < 1 || json.Compact(&body, e.Backup) != nil || checksum(body.Bytes()) != e.SHA256 {
+		return nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, manifestName)
+	}
+	var m Manifest
+	if json.Unmarshal(e.Backup, &m) != nil || !fs.ValidPath(m.ID) || m.Cluster.Validate() != nil || len(m.Shards) != int(m.Cluster.Shards) {
+		return nil, fmt.Errorf("%w: %s does not describe a whole cluster", ErrDamaged, manifestName)
+	}
+	return &m, nil
+}

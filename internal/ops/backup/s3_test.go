@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/ops/backup/s3test"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+)
+
+func TestS3(t *testing.T) {
+	server := s3test.Start(t)
+	open := func(place string) Storage {
+		storage, err := OpenStorage(t.Context(), place, S3Options{Endpoint: server.Endpoint})
+		must(t, err)
+		return storage
+	}
+	storage := open("s3://" + s3test.Bucket + "/nightly/a b/")
+	must(t, checkVacant(t.Context(), storage))
+	m := sample(t, storage, "b")
+	wantError(t, checkVacant(t.Context(), storage), "already holds a backup")
+	target := commandtest.NewCluster(3)
+	_, err := restoreFrom(t.Context(), storage, target, Refuse)
+	must(t, err)
+	checkSample(t, target)
+
+	_, err = ReadManifest(t.Context(), open("s3://"+s3test.Bucket+"/typo"))
+	wantError(t, err, "there is no backup there")
+	wantError(t, checkVacant(t.Context(), open("s3://typo/nightly")), "NoSuchBucket")
+	must(t, os.Remove(filepath.Join(server.Dir, s3test.Bucket, "nightly/a b", m.fileName(2))))
+	wantError(t, m.Verify(t.Context(), storage, testOptions), "shard-0000002.zst is missing")
+
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "mistyped-secret")
+	_, err = ReadManifest(t.Context(), open("s3://"+s3test.Bucket+"/nightly/a b"))
+	if wantError(t, err, "SignatureDoesNotMatch"); strings.Contains(err.Error(), "mistyped-secret") {
+		t.Errorf("the secret is in %q", err)
+	}
+}
+
+func TestMetadataServiceIsAskedOnlyWhenAllowed(t *testing.T) {
+	var asked atomic.Int64
+	mock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	defer mock.Close()
+	for name, c := range map[string]struct{ variable, value, config string }{
+		"instance":  {"AWS_DEFAULTS_MODE", "auto", ""},
+		"container": {"AWS_CONTAINER_CREDENTIALS_FULL_URI", mock.URL, ""},
+		"role":      {"AWS_PROFILE", "p", "[profile p]\nrole_arn = arn:aws:iam::123456789012:role/r\ncredential_source = Ec2InstanceMetadata\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s3test.Isolate(t, mock.URL)
+			t.Setenv(c.variable, c.value)
+			must(t, os.WriteFile(os.Getenv("AWS_CONFIG_FILE"), []byte(c.config), 0o600))
+			asked.Store(0)
+			_, err := openBucket(t.Context(), "bucket", S3Options{Endpoint: mock.URL})
+			if wantError(t, err, "--s3-machine-role"); asked.Load() != 0 {
+				t.Fatal("the metadata service was asked")
+			}
+			b, err := openBucket(t.Context(), "bucket", S3Options{Endpoint: mock.URL, MachineRole: true})
+			must(t, err)
+			if _, err := b.client.Options().Credentials.Retrieve(t.Context()); err == nil || asked.Load() == 0 {
+				t.Fatalf("the metadata service was not asked: %v", err)
+			}
+		})
+	}
+	t.Run("keys in a file", func(t *testing.T) {
+		s3test.Isolate(t, mock.URL)
+		must(t, os.WriteFile(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), []byte("[default]\r\naws_access_key_id = id\r\naws_secret_access_key = secret\r\n"), 0o600))
+		b, err := openBucket(t.Context(), "bucket", S3Options{Endpoint: mock.URL})
+		must(t, err)
+		if keys, err := b.client.Options().Credentials.Retrieve(t.Context()); err != nil || keys.SecretAccessKey != "secret" {
+			t.Fatalf("the keys were not read: %v", err)
+		}
+	})
+}
+
+func TestBadPlaces(t *testing.T) {
+	for _, c := range []struct{ place, endpoint, want string }{
+		{"", "", "name a directory"},
+		{"gs://bucket", "", `not a "gs" URL`},
+		{"s3://", "", "s3://BUCKET/PREFIX"},
+		{"s3://id:hunter2@bucket/x", "", "no host, port or credentials"},
+		{"s3://bucket", "http://id:hunter2@127.0.0.1", "with no credentials"},
+		{"s3://bucket", "127.0.0.1", "an S3 endpoint is"},
+		{"s3:/bucket", "", "both slashes"},
+		{"bucket/prefix", "http://127.0.0.1", "is a directory"},
+	} {
+		_, err := OpenStorage(context.Background(), c.place, S3Options{Endpoint: c.endpoint})
+		if wantError(t, err, c.want); strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("a secret is in %q", err)
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/driver/bulk"
+	"github.com/spotkv/spotkv/internal/driver/transport"
+	"github.com/spotkv/spotkv/internal/ops/admin"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+const (
+	// A cell's map is asked for again once it is mapLife old, or staleMapLife
+	// after a shard could not be copied with it.
+	mapLife      = 30 * time.Second
+	staleMapLife = 500 * time.Millisecond
+	// shunFor is how long a machine that failed is tried last. A dead one costs seconds a try.
+	shunFor = 30 * time.Second
+)
+
+// Source is a cluster to back up.
+type Source struct {
+	Cluster    Cluster
+	Seeds      []string
+	SecretFile string
+	// Zone, if set, is where to prefer replicas.
+	Zone cluster.ZoneID
+}
+
+// reader copies shards out of a Source.
+type reader struct {
+	cluster Cluster
+	zone    cluster.ZoneID
+	admin   *admin.Client
+	network *transport.Transport
+	copier  *bulk.Service
+	cells   []cellMap
+
+	mu     sync.Mutex
+	failed map[cluster.NodeID]time.Time
+}
+
+type cellMap struct {
+	mu       sync.Mutex
+	holdings map[cluster.ShardID]admin.Holding
+	asked    time.Time
+	stale    bool
+}
+
+func newReader(from Source, rate float64) (*reader, error) {
+	r := &reader{cluster: from.Cluster, zone: from.Zone, cells: make([]cellMap, from.Cluster.Spec().Cells), failed: map[cluster.NodeID]time.Time{}}
+	var err error
+	if r.admin, err = admin.Connect(from.Seeds, from.SecretFile); err != nil {
+		return nil, err
+	}
+	if r.network, err = transport.New(transport.Options{SecretFile: from.SecretFile}, func(*wire.Frame) {}); err != nil {
+		return nil, err
+	}
+	none := func() int64 { return 0 }
+	r.copier = bulk.New(bulk.Options{LinkRate: bulk.LinkRateFor(rate), Received: none, Sent: none, Dial: r.network.DialBulk})
+	return r, nil
+}
+
+func (r *reader) close() {
+	r.copier.Close()
+	r.network.Close()
+}
+
+// copyShard writes a shard, as of some moment after the call, with the first replica that will serve it.
+func (r *reader) copyShard(ctx context.Context, shard cluster.ShardID, w *shardWriter) (index uint64, err error) {
+	// A linearizable read reflects every acknowledged write, and so does any
+	// replica that has applied as much.
+	_, least, err := ask(ctx, r.cluster, shard, false, command.Words("_count"))
+	if err != nil {
+		return 0, err
+	}
+	cell := &r.cells[r.cluster.Spec().CellOf(shard)]
+	holding, err := r.locate(ctx, cell, shard)
+	err = cmp.Or(err, errors.New("the planner knows of no replica"))
+	for _, m := range r.rank(holding) {
+		if index, err = r.copyFrom(ctx, m, shard, least, w); err == nil || ctx.Err() != nil || isLocal(err) {
+			return index, err
+		}
+		if !errors.Is(err, bulk.ErrBusy) && !errors.Is(err, bulk.ErrRefused) {
+			r.mu.Lock()
+			r.failed[m.ID] = time.Now()
+			r.mu.Unlock()
+		}
+		err = fmt.Errorf("from %s, the last replica tried: %w", admin.Label(m), err)
+	}
+	cell.mu.Lock()
+	defer cell.mu.Unlock()
+	cell.stale = true
+	return 0, err
+}
+
+// locate falls back on the last map, with an error, while a cell has no planner.
+func (r *reader) locate(ctx context.Context, cell *cellMap, shard cluster.ShardID) (holding admin.Holding, err error) {
+	cell.mu.Lock()
+	defer cell.mu.Unlock()
+	if age := time.Since(cell.asked); age > mapLife || (cell.stale && age > staleMapLife) {
+		var holdings map[cluster.ShardID]admin.Holding
+		if holdings, err = r.admin.Holdings(ctx, r.cluster.Spec().CellOf(shard)); err == nil {
+			cell.holdings = holdings
+		}
+		cell.asked, cell.stale = time.Now(), false
+	}
+	return cell.holdings[shard], err
+}
+
+// rank puts the voters in the order in which to try them.
+func (r *reader) rank(holding admin.Holding) []*cluster.Machine {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	cost := func(m *cluster.Machine) int {
+		cost := 0
+		// The worst drawback comes first.
+		for _, drawback := range []bool{m.Gone || now.Sub(r.failed[m.ID]) < shunFor, m.Leaving() || m.Ailing, m.Zone != r.zone, m.ID == holding.Leader} {
+			if cost *= 2; drawback {
+				cost++
+			}
+		}
+		return cost
+	}
+	voters := slices.Clone(holding.Voters)
+	rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	slices.SortStableFunc(voters, func(a, b *cluster.Machine) int { return cost(a) - cost(b) })
+	return voters
+}
+
+// localError is a failure on this machine, which no other replica would cure.
+type localError struct{ error }
+
+func (e localError) Unwrap() error { return e.error }
+
+func isLocal(err error) bool { return errors.As(err, new(localError)) }
+
+func local(err error) error {
+	if err == nil {
+		return nil
+	}
+	return localError{fmt.Errorf("write a temporary file (TMPDIR says where): %w", err)}
+}
+
+func (r *reader) copyFrom(ctx context.Context, m *cluster.Machine, shard cluster.ShardID, least uint64, w *shardWriter) (index uint64, err error) {
+	if err := w.begin(); err != nil {
+		return 0, local(err)
+	}
+	spec := r.cluster.Spec()
+	rows := &command.Exporter{Emit: func(e *command.Entry) error { return local(w.add(e)) }}
+	request := wire.CopyRequest{Cluster: spec.ID, Source: m.ID, Shard: shard, MinIndex: least, Urgency: wire.Urgency{Safe: cluster.Copies}}
+	encoded, err := r.copier.Copy(ctx, *m, request, spec.Span(shard), rows)
+	if err == nil {
+		err = rows.Finish()
+	}
+	if err != nil {
+		return 0, err
+	}
+	state, err := replica.DecodeState(encoded)
+	if err != nil {
+		return 0, err
+	}
+	if state.Applied < least || state.Ledger.Keys != w.contents.Keys {
+		return 0, fmt.Errorf("the copy has %d keys as of entry %d, and should have %d as of entry %d or later", w.contents.Keys, state.Applied, state.Ledger.Keys, least)
+	}
+	return state.Applied, nil
+}

@@ -1,0 +1,132 @@
+// Package monitor is the HTTP port of a node or gateway: health, metrics,
+// profiles and the status page. Nothing on it changes the cluster.
+package monitor
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+
+	"github.com/spotkv/spotkv/internal/ops/admin"
+)
+
+const maxConnections = 256
+
+// Process is what the port tells about.
+type Process struct {
+	// Metrics are the process's own.
+	Metrics prometheus.Gatherer
+	// Healthy fails when a restart would help, and Ready while the process should get no work.
+	Healthy, Ready func() error
+	// Status asks the cluster.
+	Status func(context.Context) (*admin.Status, error)
+}
+
+// Options configure the port.
+type Options struct {
+	// Password guards all but health and readiness. It may be empty only on loopback.
+	Password string
+	TLS      *tls.Config
+	Sizing   admin.Sizing
+	Log      *slog.Logger
+}
+
+// NewRegistry returns a registry with the metrics that every process has.
+func NewRegistry(version string) *prometheus.Registry {
+	build := prometheus.NewGauge(prometheus.GaugeOpts{
+		Name: "spotkv_build_info", Help: "Always 1, with the release as a label.", ConstLabels: prometheus.Labels{"version": version},
+	})
+	build.Set(1)
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(build, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// Start serves on a listener, which it then owns, until the result is closed.
+func Start(listener net.Listener, p Process, o Options) (io.Closer, error) {
+	if tcp, ok := listener.Addr().(*net.TCPAddr); o.Password == "" && (!ok || !tcp.IP.IsLoopback()) {
+		listener.Close()
+		return nil, fmt.Errorf("%s is not a loopback address, so it needs a password: give --http-password-file or set SPOTKV_HTTP_PASSWORD", listener.Addr())
+	}
+	listener = netutil.LimitListener(listener, maxConnections)
+	if o.TLS != nil {
+		listener = tls.NewListener(listener, o.TLS)
+	}
+	server := &http.Server{
+		Handler: Handler(p, o), MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug),
+		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
+	}
+	go server.Serve(listener) //nolint:errcheck // it ends when it is closed
+	return server, nil
+}
+
+// Handler answers every path of the port.
+func Handler(p Process, o Options) http.Handler {
+	view := &view{ask: p.Status, sizing: o.Sizing}
+	whole := prometheus.NewRegistry()
+	whole.MustRegister(clusterMetrics{view})
+
+	private := http.NewServeMux()
+	private.Handle("GET /", page())
+	private.Handle("GET /status.json", view.handler())
+	private.Handle("GET /metrics", promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{}))
+	private.Handle("GET /metrics/cluster", promhttp.HandlerFor(whole, promhttp.HandlerOpts{}))
+	private.HandleFunc("GET /debug/pprof/", pprof.Index)
+	private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /healthz", probe(p.Healthy))
+	mux.Handle("GET /readyz", probe(p.Ready))
+	mux.Handle("/", guard(o.Password, private))
+	return mux
+}
+
+func probe(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}
+}
+
+// guard takes the password by basic authentication, with any user, or as a bearer token.
+func guard(password string, next http.Handler) http.HandlerFunc {
+	want := sha256.Sum256([]byte(password))
+	return func(w http.ResponseWriter, r *http.Request) {
+		_, given, basic := r.BasicAuth()
+		if token, bearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); !basic && bearer {
+			given = token
+		}
+		digest := sha256.Sum256([]byte(given))
+		host := (&url.URL{Host: r.Host}).Hostname()
+		switch {
+		case password != "" && subtle.ConstantTimeCompare(digest[:], want[:]) != 1:
+			w.Header().Set("WWW-Authenticate", `Basic realm="spotkv", charset="UTF-8"`)
+			http.Error(w, "the password is missing or wrong", http.StatusUnauthorized)
+		case password == "" && host != "localhost" && !net.ParseIP(host).IsLoopback():
+			// Any web site can point a name of its own at a visitor's loopback.
+			http.Error(w, "without a password, this port answers only to localhost or a loopback address", http.StatusForbidden)
+		default:
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			next.ServeHTTP(w, r)
+		}
+	}
+}

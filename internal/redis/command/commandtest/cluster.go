@@ -1,0 +1,104 @@
+// Package commandtest stands in for a cluster in tests of what lies above one.
+package commandtest
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// Shard is one shard's rows in memory, with the totals that a replica keeps.
+type Shard struct {
+	Rows        *rows.Layer
+	Span        rows.Span
+	Keys, Bytes int64
+	// Start is given to every request.
+	Start cluster.Millis
+	// Last is what the latest request did.
+	Last eval.Call
+
+	evaluator *command.Evaluator
+	stamp     uint64
+}
+
+// NewShard returns an empty shard.
+func NewShard(spec cluster.Spec, id cluster.ShardID) *Shard {
+	return &Shard{Rows: rows.NewLayer(), Span: spec.Span(id), evaluator: command.NewEvaluator()}
+}
+
+func (s *Shard) begin(now cluster.Millis, write bool) *eval.Call {
+	s.stamp++
+	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Now: now, Start: s.Start, Stamp: s.stamp, Keys: s.Keys}
+	s.Last.Tx.Begin(rows.Overlay{Top: s.Rows, Base: rows.Empty{}})
+	return &s.Last
+}
+
+func (s *Shard) end() { s.Keys, s.Bytes = s.Keys+s.Last.AddedKeys, s.Bytes+s.Last.AddedBytes }
+
+// Evaluate runs a request.
+func (s *Shard) Evaluate(now cluster.Millis, write bool, body []byte) []byte {
+	defer s.end()
+	return s.evaluator.Evaluate(s.begin(now, write), body)
+}
+
+// Sweep runs one step of a sweep.
+func (s *Shard) Sweep(now cluster.Millis, from []byte, limit int) []byte {
+	defer s.end()
+	return s.evaluator.Sweep(s.begin(now, true), from, limit)
+}
+
+// Cluster has a dispatcher's methods. As with a real one, calls that are in
+// flight together run in no particular order.
+type Cluster struct {
+	// Intercept, if set before use, decides each call's result. It may wait, and
+	// may call apply once. It runs on a goroutine for each call.
+	Intercept func(call router.Call, apply func() router.Result) router.Result
+
+	spec   cluster.Spec
+	shards []*Shard
+	locks  []sync.Mutex
+}
+
+// NewCluster returns an empty cluster.
+func NewCluster(shards int) *Cluster {
+	c := &Cluster{spec: cluster.Spec{ID: 1, Shards: uint32(shards), Cells: 1}, locks: make([]sync.Mutex, shards)}
+	for id := range shards {
+		c.shards = append(c.shards, NewShard(c.spec, cluster.ShardID(id)))
+	}
+	return c
+}
+
+// Spec returns the cluster's shape.
+func (c *Cluster) Spec() cluster.Spec { return c.spec }
+
+// Close does nothing.
+func (c *Cluster) Close() error { return nil }
+
+// Submit starts calls.
+func (c *Cluster) Submit(calls ...router.Call) {
+	if c.Intercept != nil {
+		for _, call := range calls {
+			go func() { call.Done(c.Intercept(call, func() router.Result { return c.apply(call) })) }()
+		}
+		return
+	}
+	batch := slices.Clone(calls)
+	go func() {
+		for _, call := range slices.Backward(batch) {
+			call.Done(c.apply(call))
+		}
+	}()
+}
+
+func (c *Cluster) apply(call router.Call) router.Result {
+	c.locks[call.Shard].Lock()
+	defer c.locks[call.Shard].Unlock()
+	return router.Result{Body: c.shards[call.Shard].Evaluate(cluster.Millis(time.Now().UnixMilli()), call.Write, bytes.Clone(call.Body))}
+}

@@ -1,0 +1,187 @@
+package command
+
+import (
+	"bytes"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/script"
+)
+
+// prefixWork is the work after which a Prefix body lets other requests have a turn.
+const prefixWork = 2000
+
+// Evaluator runs request bodies against a shard's rows. One goroutine may use it.
+type Evaluator struct{ x request }
+
+var _ eval.Evaluator = (*Evaluator)(nil)
+
+// NewEvaluator returns an Evaluator, which can serve any number of shards.
+func NewEvaluator() *Evaluator { return &Evaluator{} }
+
+// request is the state of one evaluation, and buffers that outlive it.
+type request struct {
+	*eval.Call
+	proto resp.Proto
+	out   []byte
+	work  int
+	// spills counts the hashes that this request moved into rows of their own.
+	spills uint32
+	// draws counts the random sources ever made.
+	draws   uint64
+	scripts *script.Engine // made on first use
+
+	args    Args
+	rowKey  []byte
+	payload []byte
+}
+
+func (e *Evaluator) begin(c *eval.Call) *request {
+	x := &e.x
+	x.Call, x.out, x.work, x.spills = c, x.out[:0], 0, 0
+	return x
+}
+
+// Evaluate implements eval.Evaluator.
+func (e *Evaluator) Evaluate(c *eval.Call, body []byte) []byte {
+	x := e.begin(c)
+	start := x.mark()
+	if err := x.runBody(body); err != nil {
+		x.undo(start)
+		x.out = resp.AppendError(x.out, err)
+	}
+	reply := x.out
+	if cap(reply) > 2*PrefixReplyBytes {
+		x.out, x.args, x.payload = nil, nil, nil
+		if len(reply) > cap(reply)/2 {
+			return reply
+		}
+	}
+	return bytes.Clone(reply)
+}
+
+func (x *request) runBody(body []byte) (err error) {
+	if len(body) <= HeaderLen {
+		return errMalformed
+	}
+	if body[0] != bodyVersion {
+		return Errorf("request version %d is unknown to this node", body[0])
+	}
+	x.proto = resp.Proto(body[1])
+	extent := Extent(body[2])
+	if (x.proto != resp.RESP2 && x.proto != resp.RESP3) || extent > Prefix {
+		return errMalformed
+	}
+	for r := codec.NewReader(body[HeaderLen:]); r.More(); {
+		if x.args, err = readArgs(&r, x.args); err != nil {
+			return err
+		}
+		before := x.mark()
+		x.answer(lookup(x.args[0]), x.args)
+		if extent == Prefix && x.stopsPrefix(before) {
+			break
+		}
+		if err := x.exceeded(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stopsPrefix reports whether a Prefix body ends here. It takes back a command that went too far.
+func (x *request) stopsPrefix(before mark) bool {
+	if len(x.out) > PrefixReplyBytes || x.exceeded() != nil {
+		x.undo(before)
+		return true
+	}
+	return x.work > prefixWork
+}
+
+// answer appends a command's reply. One that fails changes nothing.
+func (x *request) answer(spec *Spec, args Args) {
+	before := x.mark()
+	if err := x.run(spec, args); err != nil {
+		x.undo(before)
+		x.out = resp.AppendError(x.out, err)
+	}
+}
+
+func (x *request) run(spec *Spec, args Args) error {
+	x.work++
+	if err := spec.check(args); err != nil {
+		return err
+	}
+	if !spec.OnShard() {
+		return Errorf("'%s' needs a gateway, and cannot be part of a transaction or script", spec.Name)
+	}
+	if spec.Has(Write) && !x.Writable {
+		return errReadOnly
+	}
+	return spec.run(x, args)
+}
+
+// exceeded says which limit on a whole request has been passed.
+func (x *request) exceeded() error {
+	if len(x.out) > MaxReplyBytes {
+		return ErrReplySize
+	}
+	if x.work > maxWork || x.Tx.Size() > eval.MaxChangeBytes {
+		return errWork
+	}
+	return nil
+}
+
+// mark is a point that a request can go back to.
+type mark struct {
+	changes, out int
+	effects      eval.Effects
+}
+
+func (x *request) mark() mark { return mark{len(x.Tx.Changes()), len(x.out), x.Effects} }
+
+func (x *request) undo(m mark) {
+	x.Tx.Rollback(m.changes)
+	// An error, too, can reveal that a key has expired.
+	m.effects.Expired = x.Expired
+	x.Effects, x.out = m.effects, x.out[:m.out]
+}
+
+// The reply methods return nil, so that a command can end with one.
+
+func (x *request) ok() error {
+	x.out = append(x.out, resp.OK...)
+	return nil
+}
+
+func (x *request) integer(n int64) error {
+	x.out = resp.AppendInt(x.out, n)
+	return nil
+}
+
+func (x *request) boolean(b bool) error { return x.integer(int64(codec.Flag(b))) }
+
+func (x *request) bulk(b []byte) error {
+	x.out = resp.AppendBulk(x.out, b)
+	return nil
+}
+
+func (x *request) null() error {
+	x.out = x.proto.AppendNil(x.out)
+	return nil
+}
+
+func (x *request) bulkOrNull(b []byte, ok bool) error {
+	if ok {
+		return x.bulk(b)
+	}
+	return x.null()
+}
+
+// Answer returns the reply to a command that has no keys, and so needs no shard.
+func Answer(spec *Spec, args Args, proto resp.Proto, now cluster.Millis) []byte {
+	x := request{Call: &eval.Call{Now: now}, proto: proto}
+	x.answer(spec, args)
+	return x.out
+}

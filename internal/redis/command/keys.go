@@ -1,0 +1,216 @@
+package command
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// timeUnit is one of the four ways in which commands spell a time.
+type timeUnit struct {
+	millis   int64
+	absolute bool
+}
+
+var (
+	seconds     = timeUnit{1000, false}
+	millis      = timeUnit{1, false}
+	unixSeconds = timeUnit{1000, true}
+	unixMillis  = timeUnit{1, true}
+)
+
+func (u timeUnit) origin(now cluster.Millis) int64 {
+	if u.absolute {
+		return 0
+	}
+	return int64(now)
+}
+
+func (u timeUnit) toTime(n int64, now cluster.Millis) (at cluster.Millis, ok bool) {
+	ok = n >= math.MinInt64/u.millis && n <= (math.MaxInt64-u.origin(now))/u.millis
+	return cluster.Millis(n*u.millis + u.origin(now)), ok
+}
+
+// expiryOf reads a command's time. A lifetime of zero or less is over at once.
+func (x *request) expiryOf(n int64, u timeUnit) (at cluster.Millis, ok bool) {
+	if n <= 0 {
+		return u.toTime(n, x.Now)
+	}
+	return u.toTime(n, max(x.Now, x.Start))
+}
+
+func (u timeUnit) fromTime(at, now cluster.Millis) int64 {
+	return int64((uint64(int64(at)-u.origin(now)) + uint64(u.millis/2)) / uint64(u.millis))
+}
+
+func expireTimeError(name string) error { return Errorf("invalid expire time in '%s' command", name) }
+
+// onKey adapts a command whose first argument is a key of any type.
+func onKey(run func(*request, head) error) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		h, err := x.load(args[1])
+		if err != nil {
+			return err
+		}
+		return run(x, h)
+	}
+}
+
+// countKeys returns EXISTS, or DEL.
+func countKeys(remove bool) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		var n int64
+		for _, key := range args[1:] {
+			h, err := x.load(key)
+			if err != nil {
+				return err
+			}
+			if h.exists() {
+				if n++; remove {
+					x.remove(&h)
+				}
+			}
+		}
+		return x.integer(n)
+	}
+}
+
+func typeOf(x *request, h head) error {
+	x.out = resp.AppendSimple(x.out, h.kind.String())
+	return nil
+}
+
+func ttl(unit timeUnit) func(*request, Args) error {
+	return onKey(func(x *request, h head) error {
+		switch {
+		case !h.exists():
+			return x.integer(-2)
+		case h.expiry == 0:
+			return x.integer(-1)
+		}
+		return x.integer(unit.fromTime(h.expiry, x.Now))
+	})
+}
+
+func persist(x *request, h head) error {
+	expires := h.exists() && h.expiry != 0
+	if expires {
+		h.expiry = 0
+		x.save(&h)
+	}
+	return x.boolean(expires)
+}
+
+func expire(name string, unit timeUnit) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		var nx, xx, gt, lt bool
+		for _, arg := range args[3:] {
+			switch {
+			case Is(arg, "nx"):
+				nx = true
+			case Is(arg, "xx"):
+				xx = true
+			case Is(arg, "gt"):
+				gt = true
+			case Is(arg, "lt"):
+				lt = true
+			default:
+				return Errorf("Unsupported option %.128s", arg)
+			}
+		}
+		if nx && (xx || gt || lt) {
+			return Errorf("NX and XX, GT or LT options at the same time are not compatible")
+		}
+		if gt && lt {
+			return Errorf("GT and LT options at the same time are not compatible")
+		}
+		n, err := parseInt(args[2])
+		if err != nil {
+			return err
+		}
+		at, ok := x.expiryOf(n, unit)
+		if !ok {
+			return expireTimeError(name)
+		}
+		h, err := x.load(args[1])
+		if err != nil {
+			return err
+		}
+		expires := h.expiry != 0
+		if !h.exists() || (nx && expires) || ((xx || gt) && !expires) || (gt && at <= h.expiry) || (lt && expires && at >= h.expiry) {
+			return x.integer(0)
+		}
+		x.saveUntil(&h, at)
+		return x.integer(1)
+	}
+}
+
+func rename(x *request, args Args) error {
+	if _, err := x.move(args[1], args[2], true); err != nil {
+		return err
+	}
+	return x.ok()
+}
+
+func renamenx(x *request, args Args) error {
+	moved, err := x.move(args[1], args[2], false)
+	if err != nil {
+		return err
+	}
+	return x.boolean(moved)
+}
+
+func (x *request) move(fromKey, toKey []byte, overwrite bool) (moved bool, err error) {
+	if !bytes.Equal(cluster.Tag(fromKey), cluster.Tag(toKey)) {
+		return false, ErrCrossSlot
+	}
+	from, err := x.load(fromKey)
+	if err != nil {
+		return false, err
+	}
+	if !from.exists() {
+		return false, Errorf("no such key")
+	}
+	to, err := x.load(toKey)
+	if err != nil || bytes.Equal(fromKey, toKey) || (to.exists() && !overwrite) {
+		return false, err
+	}
+	to.record = from.record
+	x.save(&to)
+	x.removeHead(&from)
+	return true, nil
+}
+
+// The commands below have no key. Shards know them for the sake of transactions and scripts.
+
+func ping(x *request, args Args) error {
+	switch len(args) {
+	case 1:
+		x.out = resp.AppendSimple(x.out, "PONG")
+		return nil
+	case 2:
+		return x.bulk(args[1])
+	}
+	return ArityError("ping")
+}
+
+func echo(x *request, args Args) error { return x.bulk(args[1]) }
+
+func acknowledge(x *request, _ Args) error { return x.ok() }
+
+func selectDB(x *request, args Args) error {
+	if n, err := parseInt(args[1]); err != nil {
+		return err
+	} else if n != 0 {
+		return Errorf("DB index is out of range")
+	}
+	return x.ok()
+}
+
+func timeNow(x *request, _ Args) error {
+	x.out = resp.AppendCommand(x.out, strconv.FormatInt(int64(x.Now/1000), 10), strconv.FormatInt(int64(x.Now%1000*1000), 10))
+	return nil
+}

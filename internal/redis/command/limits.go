@@ -1,0 +1,72 @@
+package command
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// The limits that users meet. Most exist because a request holds up its node.
+const (
+	// MaxKeyBytes bounds a key, and a hash's field name.
+	MaxKeyBytes = 16 << 10
+	// MaxValueBytes bounds a string, a field's value and any other argument.
+	MaxValueBytes = 4 << 20
+	// MaxHashFields and MaxHashBytes bound one hash.
+	MaxHashFields = 100_000
+	MaxHashBytes  = 16 << 20
+	// MaxArgs and MaxRequestBytes bound one command, or one whole transaction.
+	// Encoded, it must fit in wire.MaxRequestBytes.
+	MaxArgs         = 65_536
+	MaxRequestBytes = 15 << 20
+	// MaxReplyBytes bounds the reply to a command or transaction.
+	MaxReplyBytes = eval.MaxReplyBytes
+	// MaxPatternBytes bounds a MATCH pattern.
+	MaxPatternBytes = 256
+	// WatchLife is how long a WATCH on an absent key is sure to hold.
+	WatchLife = 5 * time.Minute
+
+	// maxWork bounds what one request reads and writes, in rows. A row counts
+	// once more for each workBytes in it.
+	maxWork   = 250_000
+	workBytes = 512
+)
+
+// Errors that more than one command or package gives. Clients match on some of
+// the wording, which follows Valkey's.
+const (
+	ErrSyntax    resp.Error = "ERR syntax error"
+	ErrNotInt    resp.Error = "ERR value is not an integer or out of range"
+	ErrCrossSlot resp.Error = "CROSSSLOT Keys in request don't share a hash tag"
+
+	errWrongType resp.Error = "WRONGTYPE Operation against a key holding the wrong kind of value"
+	errNotFloat  resp.Error = "ERR value is not a valid float"
+	errOverflow  resp.Error = "ERR increment or decrement would overflow"
+	errMalformed resp.Error = "ERR malformed request"
+	errMisrouted resp.Error = "ERR the key belongs to another shard"
+	errReadOnly  resp.Error = "ERR a write came in a read-only request"
+	errBadRow    resp.Error = "ERR the key is stored in a format that this version cannot read"
+)
+
+// Errors for input past a limit.
+var (
+	ErrReplySize   = Errorf("the reply exceeds the limit of %d bytes", MaxReplyBytes)
+	ErrRequestSize = Errorf("the request exceeds the limit of %d arguments or %d bytes", MaxArgs, MaxRequestBytes)
+
+	errKeySize   = Errorf("the key or field exceeds the limit of %d bytes", MaxKeyBytes)
+	errValueSize = Errorf("string exceeds maximum allowed size of %d bytes", MaxValueBytes)
+	errHashSize  = Errorf("the hash would exceed the limit of %d fields or %d bytes", MaxHashFields, MaxHashBytes)
+	errWork      = Errorf("the request exceeds the limit of %d rows touched or %d bytes written", maxWork, eval.MaxChangeBytes)
+)
+
+// Errorf returns an error reply with the generic code.
+func Errorf(format string, args ...any) error {
+	return resp.Error("ERR " + fmt.Sprintf(format, args...))
+}
+
+// ArityError says that a command has too many or too few arguments.
+func ArityError(name string) error {
+	return Errorf("wrong number of arguments for '%s' command", name)
+}

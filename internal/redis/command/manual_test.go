@@ -1,0 +1,79 @@
+package command
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/script"
+)
+
+var update = flag.Bool("update", false, "rewrite docs/commands.md")
+
+const preface = `# Commands
+
+<!-- Generated from internal/redis/command/table.go: go test ./internal/redis/command -update -->
+
+Arguments, replies and error texts follow Valkey 9. Any other command gets ~ERR unknown command~.
+[Clients](clients.md) lists what differs.
+
+The keys of one command must share a hash tag, as ~{u7}:cart~ and ~{u7}:order~ do, unless the command is marked
+*any keys*. That kind is atomic for keys that share a tag, and otherwise key by key.
+A gateway refuses the commands marked *off by default* unless it has ~--allow-flush~.
+
+## Limits
+
+Input past a limit gets an error and changes nothing. The connection stays open.
+
+| What | Limit |
+|---|---|
+| Key or field name | %d KiB |
+| String, field value or other argument | %d MiB |
+| Hash | %d fields and %d MiB |
+| Command or transaction | %d words and %d MiB |
+| Reply | %d MiB |
+| Work of a transaction or script | %d rows touched (a row counts again for each %d bytes) and %d MiB written |
+| ~MATCH~ pattern | %d bytes |
+| Script source | %d KiB |
+| Script run | %d steps, %d MiB allocated and %v |
+| ~WATCH~ on an absent key | at least %v; later, ~EXEC~ may get ~EXECABORT~ |
+`
+
+func manual() string {
+	page := fmt.Sprintf(preface, MaxKeyBytes>>10, MaxValueBytes>>20, MaxHashFields, MaxHashBytes>>20, MaxArgs, MaxRequestBytes>>20,
+		MaxReplyBytes>>20, maxWork, workBytes, eval.MaxChangeBytes>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
+		script.MaxSteps, script.MaxBytes>>20, script.MaxTime, WatchLife)
+	titles := map[string]string{"string": "Strings", "hash": "Hashes", "generic": "Keys", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}
+	group := ""
+	for _, spec := range All() {
+		if spec.Group != group {
+			group = spec.Group
+			page += "\n## " + titles[group] + "\n\n| Command | What it does |\n|---|---|\n"
+		}
+		summary := spec.Summary
+		if spec.Has(Spans) {
+			summary += " *Any keys.*"
+		}
+		if spec.Has(Guarded) {
+			summary += " *Off by default.*"
+		}
+		usage := strings.TrimSpace(strings.ToUpper(spec.Name) + " " + strings.ReplaceAll(spec.Syntax, "|", `\|`))
+		page += fmt.Sprintf("| ~%s~ | %s |\n", usage, summary)
+	}
+	return strings.ReplaceAll(page, "~", "`")
+}
+
+func TestManualIsCurrent(t *testing.T) {
+	const path = "../../../docs/commands.md"
+	if *update {
+		if err := os.WriteFile(path, []byte(manual()), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if page, err := os.ReadFile(path); err != nil || strings.ReplaceAll(string(page), "\r\n", "\n") != manual() {
+		t.Errorf("%s is out of date (%v): run go test ./internal/redis/command -update", path, err)
+	}
+}

@@ -1,0 +1,66 @@
+package command
+
+import (
+	"bytes"
+	"math/big"
+
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// Valkey adds floats as C long doubles, which on x86 have this shape.
+const (
+	floatPrecision   = 64
+	floatMaxExponent = 16384
+	floatMaxText     = 5 << 10
+	// floatWork is the cost of parsing and printing one, counted in rows.
+	floatWork = 20
+)
+
+// addInt adds to a stored number. A missing one is zero.
+func addInt(stored []byte, exists bool, by int64, notInt error) (int64, error) {
+	if !exists {
+		return by, nil
+	}
+	n, ok := resp.ParseInt(stored)
+	if !ok {
+		return 0, notInt
+	}
+	if sum := n + by; (sum > n) == (by > 0) {
+		return sum, nil
+	}
+	return 0, errOverflow
+}
+
+func parseFloat(text []byte) (*big.Float, bool) {
+	if len(text) >= floatMaxText {
+		return nil, false
+	}
+	f, _, err := big.ParseFloat(string(text), 10, floatPrecision, big.ToNearestEven)
+	return f, err == nil && inFloatRange(f)
+}
+
+func inFloatRange(f *big.Float) bool {
+	exponent := f.MantExp(nil)
+	return -floatMaxExponent < exponent && exponent <= floatMaxExponent
+}
+
+// addFloat is addInt for decimals.
+func (x *request) addFloat(stored []byte, exists bool, by *big.Float, notFloat error) ([]byte, error) {
+	if !exists {
+		stored = []byte("0")
+	}
+	sum, ok := parseFloat(stored)
+	if !ok {
+		return nil, notFloat
+	}
+	if sum.IsInf() || by.IsInf() || !inFloatRange(sum.Add(sum, by)) {
+		return nil, Errorf("increment would produce NaN or Infinity")
+	}
+	exponent := sum.MantExp(nil)
+	x.work += floatWork + max(exponent, -exponent)
+	text := bytes.TrimSuffix(bytes.TrimRight(sum.Append(nil, 'f', 17), "0"), []byte("."))
+	if string(text) == "-0" {
+		text = text[1:]
+	}
+	return text, nil
+}

@@ -1,0 +1,145 @@
+package command_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// export returns a shard's entries by name, after checking its totals against its rows.
+func (s *shard) export() map[string]command.Entry {
+	s.t.Helper()
+	entries := map[string]command.Entry{}
+	var keys, size int64
+	exporter := command.Exporter{Emit: func(e *command.Entry) error {
+		kept := command.Entry{Kind: e.Kind, Name: bytes.Clone(e.Name), Expiry: e.Expiry}
+		for _, v := range e.Values {
+			kept.Values = append(kept.Values, bytes.Clone(v))
+		}
+		if entries[string(e.Name)] = kept; e.Kind != command.ScriptEntry {
+			keys++
+		}
+		return nil
+	}}
+	var err error
+	s.do("ping")
+	s.Last.Tx.Scan(s.Span, func(key, value []byte) bool {
+		size += int64(len(key) + len(value))
+		err = exporter.Add(key, value)
+		return err == nil
+	})
+	if err = errors.Join(err, exporter.Finish()); err != nil || keys != s.Keys || size != s.Bytes {
+		s.t.Fatalf("the rows have %d keys in %d bytes, and the totals %d in %d: %v", keys, size, s.Keys, s.Bytes, err)
+	}
+	return entries
+}
+
+func (s *shard) fillHash(key string, fields, valueBytes int) {
+	for i := 0; i < fields; {
+		words := []string{"hset", key}
+		for stop := min(i+1000, fields); i < stop; i++ {
+			words = append(words, fmt.Sprintf("%06d", i), strings.Repeat("v", valueBytes))
+		}
+		if reply := s.do(words...); strings.Contains(reply, "ERR") {
+			s.t.Fatal(reply)
+		}
+	}
+}
+
+func (s *shard) sweepAfter(d time.Duration) {
+	s.now = s.now.Add(d)
+	for range 2 { // the first pass may leave fields as garbage
+		for from := s.Sweep(s.now, nil, 1000); from != nil; {
+			from = s.Sweep(s.now, from, 1000)
+		}
+	}
+}
+
+func TestExportAndRestore(t *testing.T) {
+	from, to := newShard(t), newShard(t)
+	from.do("mset", "", "empty key", "empty value", "", "big", strings.Repeat("b", command.MaxValueBytes))
+	from.do("set", "session", "s", "ex", "100000")
+	from.do("set", "brief", "s", "ex", "1")
+	from.do("hset", "cart", "tea", "1", "", "")
+	from.fillHash("{t}a", 100, 50)
+	from.fillHash("{t}b", 2000, 50)
+	from.fillHash("{t}deleted", 1000, 5)
+	from.do("rename", "{t}a", "{t}z")
+	from.do("expire", "{t}b", "100000")
+	from.do("del", "{t}deleted")
+	// With the lengths of its fields, this is more than one request can hold.
+	from.fillHash("largest", command.MaxHashFields, command.MaxHashBytes/command.MaxHashFields-6)
+	_, watched := from.keyspace().Watch([]byte("absent"))
+	sha, loaded := from.keyspace().LoadScript([]byte("return 1"))
+	if err := errors.Join(watched, loaded, from.keyspace().SetRestoreNote("note")); err != nil {
+		t.Fatal(err)
+	}
+	want := from.export()
+	if len(want) != 10 || string(want[sha].Values[0]) != "return 1" {
+		t.Fatalf("exported %q", slices.Sorted(maps.Keys(want)))
+	}
+	delete(want, sha)
+
+	to.now += 5000
+	to.fillHash("cart", 1000, 5)
+	to.fillHash("{t}b", 500, 5)
+	to.do("set", "largest", "a string", "ex", "10")
+	keyspace := to.keyspace()
+	keyspace.Ask = func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+		if size := len(command.Body(args)); size > wire.MaxRequestBytes {
+			t.Fatalf("a request of %d bytes", size)
+		}
+		return to.ask(shard, write, args)
+	}
+	keys := slices.Collect(maps.Values(want))
+	delete(want, "brief")
+	for _, run := range []struct {
+		overwrite bool
+		want      command.Tally
+	}{{false, command.Tally{Written: 5, Kept: 3, Expired: 1}}, {true, command.Tally{Written: 8, Expired: 1}}} {
+		if tally, err := keyspace.Restore(0, keys, run.overwrite); err != nil || tally != run.want {
+			t.Fatalf("with overwrite %v: %+v, %v", run.overwrite, tally, err)
+		}
+	}
+	to.sweepAfter(2 * time.Hour)
+	from.sweepAfter(2 * time.Hour)
+	if !maps.EqualFunc(to.export(), want, func(a, b command.Entry) bool {
+		return a.Kind == b.Kind && a.Expiry == b.Expiry && slices.EqualFunc(a.Values, b.Values, bytes.Equal)
+	}) {
+		t.Error("the restored keys differ")
+	}
+	if extra := to.Bytes - from.Bytes; extra > 0 {
+		t.Errorf("the restore left %d bytes more than the original", extra)
+	}
+}
+
+func TestHalfRestoredHashIsUnseenAndSwept(t *testing.T) {
+	from, to := newShard(t), newShard(t)
+	from.fillHash("h", 3000, 10)
+	keyspace, requests := to.keyspace(), 0
+	keyspace.Ask = func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+		if requests++; requests > 3 {
+			return resp.Value{}, errors.New("interrupted")
+		}
+		return to.ask(shard, write, args)
+	}
+	if _, err := keyspace.Restore(0, []command.Entry{from.export()["h"]}, false); err == nil || to.Bytes == 0 {
+		t.Fatalf("%d bytes were written: %v", to.Bytes, err)
+	}
+	if listed, err := to.keyspace().Keys([]byte("*")); err != nil || len(listed) != 0 || len(to.export()) != 0 || to.do("exists", "h") != "0" {
+		t.Errorf("part of a hash shows: %q, %v", listed, err)
+	}
+	if to.sweepAfter(2 * time.Hour); to.Bytes != 0 {
+		t.Errorf("%d bytes are left", to.Bytes)
+	}
+}

@@ -1,0 +1,115 @@
+package command
+
+import (
+	"cmp"
+	"crypto/sha1"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/script"
+)
+
+// stepsPerWork is how many of a script's steps take as long as touching a row.
+const stepsPerWork = 8
+
+// LoadScript checks a script and stores it, hidden from users, for all gateways.
+func (k Keyspace) LoadScript(source []byte) (sha string, err error) {
+	sha = script.SHA(source)
+	_, err = k.Ask(k.Spec.ShardOf(cluster.Hash([]byte(sha))), true, Args{[]byte("_load"), source})
+	return sha, err
+}
+
+// Script returns a stored script, or nil.
+func (k Keyspace) Script(sha string) ([]byte, error) {
+	if len(sha) != 2*sha1.Size {
+		return nil, nil
+	}
+	v, err := k.Ask(k.Spec.ShardOf(cluster.Hash([]byte(sha))), false, Words("_script", sha))
+	if v.Kind != resp.Bulk {
+		return nil, err
+	}
+	return v.Text, err
+}
+
+// putScript is "_load source".
+func putScript(x *request, args Args) error {
+	x.work += len(args[1]) / stepsPerWork
+	if err := x.engine().Check(args[1]); err != nil {
+		return err
+	}
+	h, err := x.loadRow(scriptRows, []byte(script.SHA(args[1])))
+	if err != nil {
+		return err
+	}
+	if !h.exists() {
+		x.replace(&h, args[1])
+	}
+	return x.ok()
+}
+
+// getScript is "_script sha".
+func getScript(x *request, args Args) error {
+	h, err := x.loadRow(scriptRows, args[1])
+	if err != nil {
+		return err
+	}
+	return get(x, h, nil)
+}
+
+// unknownScript is EVALSHA, which reaches a shard only if the gateway found no source.
+func unknownScript(*request, Args) error { return resp.Error("NOSCRIPT No matching script.") }
+
+func (x *request) engine() *script.Engine {
+	if x.scripts == nil {
+		x.scripts = script.NewEngine()
+	}
+	return x.scripts
+}
+
+func evalScript(mayWrite bool) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		keys, rest, err := scriptArgs(args)
+		if err != nil {
+			return err
+		}
+		var place Place
+		if !place.Add(lookup(args[0]), args) {
+			return ErrCrossSlot
+		}
+		start, proto := len(x.out), x.proto
+		x.proto = resp.RESP2
+		reply, steps, err := x.engine().Run(script.Run{
+			Source: args[1], Keys: keys, Args: rest, Proto: proto, Random: x.random(),
+			Call: func(call Args) []byte {
+				x.out = x.out[:start]
+				spec, err := findForScript(call, place, mayWrite)
+				if err = cmp.Or(err, x.exceeded()); err != nil {
+					return resp.AppendError(nil, err)
+				}
+				x.answer(spec, call)
+				return x.out[start:]
+			},
+		})
+		x.out, x.proto = append(x.out[:start], reply...), proto
+		x.work += steps / stepsPerWork
+		return err
+	}
+}
+
+// findForScript is Find, for a script whose declared keys are in a place.
+func findForScript(args Args, place Place, mayWrite bool) (*Spec, error) {
+	spec, err := Find(args)
+	switch {
+	case spec == nil:
+		return nil, Errorf("Unknown command called from script")
+	case err != nil:
+		return nil, err
+	case !spec.OnShard() || spec.Has(Script):
+		return nil, Errorf("This command is not allowed from script")
+	case spec.Has(Write) && !mayWrite:
+		return nil, Errorf("Write commands are not allowed from read-only scripts.")
+	case spec.Keys.First > 0 && (!place.set || !place.Add(spec, args)):
+		return nil, resp.Error("CROSSSLOT A script may use only keys that share a hash tag with those in KEYS")
+	}
+	return spec, nil
+}

@@ -1,0 +1,241 @@
+// Package command gives requests their meaning. It defines every Redis command
+// that spotkv knows, the encoding of requests, and how keys are kept in rows.
+// It does no I/O and reads no clock.
+package command
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// Args is a command: its name, then its arguments.
+type Args = [][]byte
+
+// Flags are a command's traits.
+type Flags uint8
+
+const (
+	// Write marks a command that may change keys.
+	Write Flags = 1 << iota
+	// Spans marks a command whose keys may lie anywhere. A gateway splits it by key.
+	Spans
+	// Script marks a command whose third word counts the keys that follow.
+	Script
+	// Guarded marks a command that an operator has to turn on.
+	Guarded
+	// internal marks a command that only gateways and the Go client send.
+	internal
+)
+
+// KeyRange says which arguments are keys. A negative Last counts from the end,
+// and a zero First means none.
+type KeyRange struct{ First, Last, Step int }
+
+// Spec defines one command.
+type Spec struct {
+	Name string
+	// Arity counts the words, name included. If negative, it is the least number.
+	Arity   int
+	Flags   Flags
+	Keys    KeyRange
+	Group   string
+	Syntax  string
+	Summary string
+
+	run func(*request, Args) error // nil if a gateway answers
+}
+
+// Has reports whether the command has any of the flags.
+func (s *Spec) Has(f Flags) bool { return s.Flags&f != 0 }
+
+// OnShard reports whether a shard can evaluate the command.
+func (s *Spec) OnShard() bool { return s.run != nil }
+
+var (
+	byName = map[string]*Spec{}
+	public []*Spec
+)
+
+func init() {
+	for _, group := range table() {
+		for i := range group.specs {
+			spec := &group.specs[i]
+			spec.Group, byName[spec.Name] = group.name, spec
+			if !spec.Has(internal) {
+				public = append(public, spec)
+			}
+		}
+	}
+}
+
+// All returns the commands that users can send, in the manual's order.
+func All() []*Spec { return slices.Clone(public) }
+
+func lookup(name []byte) *Spec {
+	var lower [16]byte
+	if len(name) > len(lower) {
+		return nil
+	}
+	for i, b := range name {
+		lower[i] = toLower(b)
+	}
+	return byName[string(lower[:len(name)])]
+}
+
+// Lookup returns the command that users know by a name, or nil.
+func Lookup(name []byte) *Spec {
+	if spec := lookup(name); spec != nil && !spec.Has(internal) {
+		return spec
+	}
+	return nil
+}
+
+// Find returns a user's command, after checking the number and size of its arguments.
+func Find(args Args) (*Spec, error) {
+	if len(args) == 0 {
+		return nil, errMalformed
+	}
+	spec := Lookup(args[0])
+	return spec, spec.check(args)
+}
+
+func (s *Spec) check(args Args) error {
+	if s == nil {
+		var shown []byte
+		for _, arg := range args[1:] {
+			if len(shown) < 128 {
+				shown = fmt.Appendf(shown, "'%.*s' ", 128-len(shown), arg)
+			}
+		}
+		return Errorf("unknown command '%.128s', with args beginning with: %s", args[0], shown)
+	}
+	if (s.Arity > 0 && len(args) != s.Arity) || len(args) < -s.Arity {
+		return ArityError(s.Name)
+	}
+	if s.Has(internal) {
+		return nil
+	}
+	size := 0
+	for _, arg := range args {
+		if size += len(arg); len(arg) > MaxValueBytes {
+			return errValueSize
+		}
+	}
+	if len(args) > MaxArgs || size > MaxRequestBytes {
+		return ErrRequestSize
+	}
+	keys, step := s.KeysIn(args)
+	for i := 0; i < len(keys); i += step {
+		if len(keys[i]) > MaxKeyBytes {
+			return errKeySize
+		}
+	}
+	return nil
+}
+
+// KeysIn returns the run of arguments in which every step'th is a key. The
+// arguments must have passed Find.
+func (s *Spec) KeysIn(args Args) (keys Args, step int) {
+	switch k := s.Keys; {
+	case s.Has(Script):
+		keys, _, _ = scriptArgs(args)
+		return keys, 1
+	case k.First == 0:
+		return nil, 1
+	case k.Last < 0:
+		return args[k.First:], k.Step
+	default:
+		return args[k.First : k.Last+1], k.Step
+	}
+}
+
+// Place gathers the keys of commands that must run as one. It goes by tag and
+// not by shard, so that what works in one cluster works in all.
+type Place struct {
+	tag []byte
+	set bool
+}
+
+// Add takes in a command's keys, and reports whether all so far share a tag.
+// It keeps part of the first key.
+func (p *Place) Add(spec *Spec, args Args) bool {
+	keys, step := spec.KeysIn(args)
+	for i := 0; i < len(keys); i += step {
+		if !p.AddKey(keys[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// AddKey is Add for one key.
+func (p *Place) AddKey(key []byte) bool {
+	if !p.set {
+		p.tag, p.set = cluster.Tag(key), true
+		return true
+	}
+	return bytes.Equal(p.tag, cluster.Tag(key))
+}
+
+// Detach copies what Add kept, so that the arguments may be reused.
+func (p *Place) Detach() { p.tag = bytes.Clone(p.tag) }
+
+// Hash returns the keys' position. Commands without keys all get the same one.
+func (p *Place) Hash() uint64 {
+	// A tag is its own tag: it has no closing brace, or is a key without a tag.
+	return cluster.Hash(p.tag)
+}
+
+func toLower(b byte) byte {
+	if 'A' <= b && b <= 'Z' {
+		return b + 'a' - 'A'
+	}
+	return b
+}
+
+// Is reports whether an argument spells a lower-case word, in any case.
+func Is(arg []byte, word string) bool {
+	if len(arg) != len(word) {
+		return false
+	}
+	for i, b := range arg {
+		if toLower(b) != word[i] {
+			return false
+		}
+	}
+	return true
+}
+
+// Words turns strings into a command.
+func Words(words ...string) Args {
+	args := make(Args, len(words))
+	for i, word := range words {
+		args[i] = []byte(word)
+	}
+	return args
+}
+
+func parseInt(arg []byte) (int64, error) {
+	if n, ok := resp.ParseInt(arg); ok {
+		return n, nil
+	}
+	return 0, ErrNotInt
+}
+
+// scriptArgs splits what follows a script into keys and other arguments.
+func scriptArgs(args Args) (keys, rest Args, err error) {
+	n, err := parseInt(args[2])
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case n < 0:
+		return nil, nil, Errorf("Number of keys can't be negative")
+	case n > int64(len(args)-3):
+		return nil, nil, Errorf("Number of keys can't be greater than number of args")
+	}
+	return args[3 : 3+n], args[3+n:], nil
+}

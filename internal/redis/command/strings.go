@@ -1,0 +1,358 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+func (x *request) loadString(key []byte) (head, error) {
+	h, err := x.load(key)
+	if err == nil && h.exists() && h.kind != stringKind {
+		err = errWrongType
+	}
+	return h, err
+}
+
+// replace makes a key a string that never expires.
+func (x *request) replace(h *head, value []byte) {
+	h.record = record{kind: stringKind, payload: value}
+	x.save(h)
+}
+
+// update makes a key a string, and keeps its expiry if it exists.
+func (x *request) update(h *head, value []byte) {
+	if !h.exists() {
+		h.expiry = 0
+	}
+	h.kind, h.payload = stringKind, value
+	x.save(h)
+}
+
+// onString adapts a command whose first argument is a string's key.
+func onString(run func(*request, head, Args) error) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		h, err := x.loadString(args[1])
+		if err != nil {
+			return err
+		}
+		return run(x, h, args)
+	}
+}
+
+func get(x *request, h head, _ Args) error { return x.bulkOrNull(h.payload, h.exists()) }
+
+func strlen(x *request, h head, _ Args) error { return x.integer(int64(len(h.payload))) }
+
+func getdel(x *request, h head, _ Args) error {
+	if !h.exists() {
+		return x.null()
+	}
+	value := h.payload
+	x.remove(&h)
+	return x.bulk(value)
+}
+
+func getset(x *request, h head, args Args) error {
+	old := h
+	x.replace(&h, args[2])
+	return get(x, old, nil)
+}
+
+func delifeq(x *request, h head, args Args) error {
+	equal := h.exists() && bytes.Equal(h.payload, args[2])
+	if equal {
+		x.remove(&h)
+	}
+	return x.boolean(equal)
+}
+
+func appendTo(x *request, h head, args Args) error {
+	if len(h.payload)+len(args[2]) > MaxValueBytes {
+		return errValueSize
+	}
+	x.update(&h, slices.Concat(h.payload, args[2]))
+	return strlen(x, h, nil)
+}
+
+// setOptions are the words that may follow SET and GETEX. Each of the three
+// groups takes one choice, which may be repeated.
+type setOptions struct {
+	condition, lifetime string
+	expected, time      []byte
+	get                 bool
+}
+
+var (
+	setWords   = []string{"nx", "xx", "ifeq", "get", "keepttl", "ex", "px", "exat", "pxat"}
+	getexWords = []string{"persist", "ex", "px", "exat", "pxat"}
+	timeUnits  = map[string]timeUnit{"ex": seconds, "px": millis, "exat": unixSeconds, "pxat": unixMillis}
+)
+
+func parseSetOptions(args Args, allowed []string) (o setOptions, err error) {
+	for i := 0; i < len(args); i++ {
+		at := slices.IndexFunc(allowed, func(word string) bool { return Is(args[i], word) })
+		if at < 0 {
+			return o, ErrSyntax
+		}
+		word, group, value := allowed[at], &o.lifetime, &o.time
+		switch word {
+		case "get":
+			o.get = true
+			continue
+		case "nx", "xx":
+			group, value = &o.condition, nil
+		case "ifeq":
+			group, value = &o.condition, &o.expected
+		case "keepttl", "persist":
+			value = nil
+		}
+		if (*group != "" && (*group != word || word == "ifeq")) || (value != nil && i+1 == len(args)) {
+			return o, ErrSyntax
+		}
+		if *group = word; value != nil {
+			i++
+			*value = args[i]
+		}
+	}
+	return o, nil
+}
+
+// expiry returns the time that the options name, or zero.
+func (o *setOptions) expiry(x *request, name string) (cluster.Millis, error) {
+	if o.time == nil {
+		return 0, nil
+	}
+	n, err := parseInt(o.time)
+	if err != nil {
+		return 0, err
+	}
+	at, ok := x.expiryOf(n, timeUnits[o.lifetime])
+	if !ok || n <= 0 {
+		return 0, expireTimeError(name)
+	}
+	return at, nil
+}
+
+func set(x *request, args Args) error {
+	o, err := parseSetOptions(args[3:], setWords)
+	if err != nil {
+		return err
+	}
+	return x.set("set", args[1], args[2], &o)
+}
+
+func setex(name, unit string) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		return x.set(name, args[1], args[3], &setOptions{lifetime: unit, time: args[2]})
+	}
+}
+
+func (x *request) set(name string, key, value []byte, o *setOptions) error {
+	expiry, err := o.expiry(x, name)
+	if err != nil {
+		return err
+	}
+	load := x.load
+	if o.get || o.condition == "ifeq" {
+		load = x.loadString
+	}
+	h, err := load(key)
+	if err != nil {
+		return err
+	}
+	old, met := h, true
+	switch o.condition {
+	case "nx":
+		met = !h.exists()
+	case "xx":
+		met = h.exists()
+	case "ifeq":
+		met = h.exists() && bytes.Equal(h.payload, o.expected)
+	}
+	switch {
+	case !met:
+	case o.lifetime == "keepttl":
+		x.update(&h, value)
+	case expiry == 0:
+		x.replace(&h, value)
+	default:
+		h.kind, h.payload = stringKind, value
+		x.saveUntil(&h, expiry)
+	}
+	switch {
+	case o.get:
+		return get(x, old, nil)
+	case met:
+		return x.ok()
+	}
+	return x.null()
+}
+
+func getex(x *request, args Args) error {
+	o, err := parseSetOptions(args[2:], getexWords)
+	if err != nil {
+		return err
+	}
+	expiry, err := o.expiry(x, "getex")
+	if err != nil {
+		return err
+	}
+	h, err := x.loadString(args[1])
+	if err != nil {
+		return err
+	}
+	if !h.exists() {
+		return x.null()
+	}
+	value := h.payload
+	if expiry != 0 {
+		x.saveUntil(&h, expiry)
+	} else if o.lifetime == "persist" && h.expiry != 0 {
+		x.replace(&h, value)
+	}
+	return x.bulk(value)
+}
+
+func mget(x *request, args Args) error {
+	x.out = resp.AppendArray(x.out, len(args)-1)
+	for _, key := range args[1:] {
+		h, err := x.load(key)
+		if err != nil {
+			return err
+		}
+		_ = x.bulkOrNull(h.payload, h.kind == stringKind)
+	}
+	return nil
+}
+
+func (x *request) setPairs(pairs Args) error {
+	for pair := range slices.Chunk(pairs, 2) {
+		h, err := x.load(pair[0])
+		if err != nil {
+			return err
+		}
+		x.replace(&h, pair[1])
+	}
+	return nil
+}
+
+func mset(x *request, args Args) error {
+	if len(args)%2 == 0 {
+		return ArityError("mset")
+	}
+	if err := x.setPairs(args[1:]); err != nil {
+		return err
+	}
+	return x.ok()
+}
+
+// msetnx is also SETNX.
+func msetnx(x *request, args Args) error {
+	if len(args)%2 == 0 {
+		return ArityError("msetnx")
+	}
+	for pair := range slices.Chunk(args[1:], 2) {
+		if h, err := x.load(pair[0]); err != nil {
+			return err
+		} else if h.exists() {
+			return x.integer(0)
+		}
+	}
+	if err := x.setPairs(args[1:]); err != nil {
+		return err
+	}
+	return x.integer(1)
+}
+
+// incr returns INCR or INCRBY, by the number of arguments, or with a sign of -1 their opposites.
+func incr(sign int64) func(*request, Args) error {
+	return func(x *request, args Args) (err error) {
+		by := int64(1)
+		if len(args) > 2 {
+			if by, err = parseInt(args[2]); err != nil {
+				return err
+			}
+			if sign < 0 && by < 0 && by == -by {
+				return Errorf("decrement would overflow")
+			}
+		}
+		h, err := x.loadString(args[1])
+		if err != nil {
+			return err
+		}
+		sum, err := addInt(h.payload, h.exists(), sign*by, ErrNotInt)
+		if err != nil {
+			return err
+		}
+		x.payload = strconv.AppendInt(x.payload[:0], sum, 10)
+		x.update(&h, x.payload)
+		return x.integer(sum)
+	}
+}
+
+func incrbyfloat(x *request, h head, args Args) error {
+	by, ok := parseFloat(args[2])
+	if !ok {
+		return errNotFloat
+	}
+	sum, err := x.addFloat(h.payload, h.exists(), by, errNotFloat)
+	if err != nil {
+		return err
+	}
+	x.update(&h, sum)
+	return x.bulk(sum)
+}
+
+func getrange(x *request, args Args) error {
+	start, ok := resp.ParseInt(args[2])
+	end, ok2 := resp.ParseInt(args[3])
+	if !ok || !ok2 {
+		return ErrNotInt
+	}
+	h, err := x.loadString(args[1])
+	if err != nil {
+		return err
+	}
+	if start < 0 && end < 0 && start > end {
+		return x.bulk(nil)
+	}
+	size := int64(len(h.payload))
+	if start < 0 {
+		start = max(size+start, 0)
+	}
+	if end < 0 {
+		end = max(size+end, 0)
+	}
+	if end = min(end, size-1); start > end {
+		return x.bulk(nil)
+	}
+	return x.bulk(h.payload[start : end+1])
+}
+
+func setrange(x *request, args Args) error {
+	offset, err := parseInt(args[2])
+	if err != nil {
+		return err
+	}
+	if offset < 0 {
+		return Errorf("offset is out of range")
+	}
+	h, err := x.loadString(args[1])
+	if err != nil {
+		return err
+	}
+	if patch := args[3]; len(patch) > 0 {
+		if offset > int64(MaxValueBytes-len(patch)) {
+			return errValueSize
+		}
+		value := make([]byte, max(len(h.payload), int(offset)+len(patch)))
+		copy(value, h.payload)
+		copy(value[offset:], patch)
+		x.update(&h, value)
+	}
+	return strlen(x, h, nil)
+}

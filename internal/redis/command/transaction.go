@@ -1,0 +1,78 @@
+package command
+
+import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// Watch returns a token for a key's present state, to pass to Transaction.
+func (k Keyspace) Watch(key []byte) ([]byte, error) {
+	shard, args := k.Spec.ShardOf(cluster.Hash(key)), Args{[]byte("_watch"), key}
+	v, err := k.Ask(shard, false, args)
+	if err == nil && v.Kind == resp.Nil {
+		v, err = k.Ask(shard, true, args)
+	}
+	return v.Text, err
+}
+
+// watch is "_watch key". In an absent key's place it leaves a marker, which any
+// change to the key destroys. If that takes a write and this is a read, it replies nil.
+func watch(x *request, h head) error {
+	var until cluster.Millis
+	if !h.exists() {
+		if h.expiry < x.Now.Add(WatchLife) {
+			if !x.Writable {
+				return x.null()
+			}
+			renewed := h.expiry != 0
+			if h.expiry = x.Now.Add(2 * WatchLife); renewed {
+				x.putHead(&h) // with its old stamp, which others are watching
+			} else {
+				x.save(&h)
+			}
+		}
+		until = h.expiry
+	}
+	return x.bulk(codec.AppendUints(codec.AppendBytes(nil, h.name), h.stamp, uint64(until)))
+}
+
+// Transaction returns a command that replies as EXEC does. It takes the tokens
+// of watched keys, joined, and commands that were each encoded with Append.
+func Transaction(tokens []byte, commands [][]byte) Args {
+	return append(Args{[]byte("_exec"), tokens}, commands...)
+}
+
+func exec(x *request, args Args) error {
+	for r := codec.NewReader(args[1]); r.More(); {
+		key, stamp, until := r.Bytes(), r.Uint(), cluster.Millis(r.Uint())
+		if r.Err() != nil {
+			return errMalformed
+		}
+		h, err := x.load(key)
+		if err != nil {
+			return err
+		}
+		if gone := !h.exists() && h.expiry == 0; gone && x.expired(until) {
+			// Nil would claim a change, of which there is no trace either way.
+			return resp.Error("EXECABORT Transaction discarded because the WATCH on an absent key is too old")
+		} else if gone || h.stamp != stamp || h.exists() != (until == 0) {
+			x.out = x.proto.AppendNilArray(x.out)
+			return nil
+		}
+	}
+	x.out = resp.AppendArray(x.out, len(args)-2)
+	var queued Args
+	for _, encoded := range args[2:] {
+		var err error
+		r := codec.NewReader(encoded)
+		if queued, err = readArgs(&r, queued); err != nil {
+			return err
+		}
+		x.answer(Lookup(queued[0]), queued)
+		if err := x.exceeded(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const (
+	// stepKeys and scanBytes bound one step of a walk over a shard.
+	stepKeys  = 1000
+	scanBytes = 1 << 20
+	// seekAfter is how many field rows are stepped over before a seek is cheaper.
+	seekAfter = 16
+)
+
+func rowHash(rowKey []byte) uint64 { return binary.BigEndian.Uint64(rowKey[1:]) }
+
+// afterHash returns the first row key of the next hash, or nil after the last.
+func afterHash(hash uint64) []byte {
+	if hash == math.MaxUint64 {
+		return nil
+	}
+	return cluster.AppendRowPrefix(nil, hash+1)
+}
+
+// walk visits head rows in order from one row key up to another, until it has
+// done limit work. It returns the row key to go on from, or nil if it got there.
+// The head is valid only during the visit, which must not write.
+func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []byte) {
+	if bytes.Compare(from, x.Span.Lo) < 0 {
+		from = x.Span.Lo
+	}
+	stop := x.work + max(limit, 1)
+	var h head
+	for from != nil && bytes.Compare(from, to) < 0 {
+		span, passed := rows.Span{Lo: from, Hi: to}, 0
+		from = nil
+		x.Tx.Scan(span, func(key, value []byte) bool {
+			if len(key) < nameOffset {
+				return true
+			}
+			if x.work >= stop {
+				next = bytes.Clone(key)
+				return false
+			}
+			h = head{hash: rowHash(key), class: class(key[nameOffset-1]), name: key[nameOffset:]}
+			if h.class >= fieldRows {
+				if passed++; passed < seekAfter {
+					return true
+				}
+				from = afterHash(h.hash)
+				return false
+			}
+			passed = 0
+			x.work += 1 + len(key)/workBytes
+			if x.fill(&h, value) == nil {
+				visit(&h)
+			}
+			return true
+		})
+	}
+	return next
+}
+
+// detach copies what remove needs, so that a head outlives its visit.
+func (h *head) detach() head {
+	c := head{hash: h.hash, class: h.class, name: bytes.Clone(h.name), size: h.size, stored: record{kind: h.stored.kind}}
+	if h.stored.kind == spilledHash {
+		c.stored.payload = bytes.Clone(h.stored.payload)
+	}
+	return c
+}
+
+// purge removes the heads that a step of a walk chooses, with their fields.
+// It deletes about limit rows at most.
+func (x *request) purge(from []byte, limit int, choose func(*head) bool) (next []byte) {
+	var chosen []head
+	next = x.walk(from, x.Span.Hi, limit, func(h *head) {
+		if choose(h) {
+			chosen = append(chosen, h.detach())
+		}
+	})
+	stop := x.work + max(limit, eagerFields)
+	for i := range chosen {
+		h := &chosen[i]
+		garbage := h.class == garbageRows && len(h.name) == idLen
+		if x.work >= stop || x.Tx.Size() > scanBytes || (garbage && !x.deleteFields(h.hash, hashID(h.name), eagerFields)) {
+			return appendRowKey(nil, h.hash, h.class, h.name)
+		}
+		x.remove(h)
+	}
+	return next
+}
+
+// Sweep implements eval.Evaluator.
+func (e *Evaluator) Sweep(c *eval.Call, from []byte, limit int) (next []byte) {
+	x := e.begin(c)
+	return x.purge(from, limit, func(h *head) bool {
+		x.NextExpiry = cluster.Earliest(x.NextExpiry, h.expiry)
+		return x.expired(h.stored.expiry)
+	})
+}
+
+// flushStep is "_flush from". It replies with where to go on, or an empty string.
+func flushStep(x *request, args Args) error {
+	return x.bulk(x.purge(args[1], stepKeys, func(h *head) bool {
+		return h.class == keyRows && h.stored.kind != absent
+	}))
+}
+
+// scanStep is "_scan from options...". It replies with where to go on, how many
+// keys it looked at, and those that matched. Between two tags, the place to go on
+// is a bare row prefix.
+func scanStep(x *request, args Args) error {
+	o, err := parseScanOptions(args[2:], false)
+	if err != nil {
+		return err
+	}
+	var (
+		found       []byte
+		items, seen int
+		last        uint64
+	)
+	from, to := args[1], x.Span.Hi
+	if len(from) > cluster.RowPrefixLen { // within a tag, which a page must finish
+		o.count = stepKeys
+		if end := afterHash(rowHash(from)); end != nil && x.Span.Contains(end) {
+			to = end
+		}
+	}
+	next := x.walk(from, to, o.count, func(h *head) {
+		seen, last = seen+1, h.hash
+		if h.class == keyRows && h.exists() && (o.kind == nil || Is(o.kind, h.kind.String())) && x.match(o.pattern, h.name) {
+			found, items = resp.AppendBulk(found, h.name), items+1
+		}
+	})
+	if next == nil && x.Span.Contains(to) {
+		next = to
+	} else if next != nil && rowHash(next) != last {
+		next = next[:cluster.RowPrefixLen]
+	}
+	x.out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(x.out, 3), next), int64(seen))
+	x.out = append(resp.AppendArray(x.out, items), found...)
+	return nil
+}
+
+// countStep is "_count".
+func countStep(x *request, _ Args) error { return x.integer(x.Keys + x.AddedKeys) }
