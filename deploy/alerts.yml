@@ -57,12 +57,6 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Pool {{ $labels.pool }} lacks {{ $value }} machines"
-      - alert: SpotkvDirectoryDown
-        expr: max by (cluster) (spotkv_cluster_directory_writable) == 0
-        for: 10m
-        labels: {severity: ticket}
-        annotations:
-          summary: The directory takes no writes
       - alert: SpotkvDiskAiling
         expr: spotkv_node_ailing == 1
         for: 5m

@@ -52,22 +52,13 @@ type Config struct {
 }
 
 // NewConfig returns a shard's first configuration, with a voter on each machine.
-func NewConfig(shard ShardID, machines []Machine) Config {
+func NewConfig(machines []Machine) Config {
 	c := Config{Version: 1, NextID: 1}
 	for i := range machines {
-		c.Members = append(c.Members, Member{ID: c.NextID, Node: machines[i].ID, Pool: MemberPool(shard, &machines[i]), Role: Voter})
+		c.Members = append(c.Members, Member{ID: c.NextID, Node: machines[i].ID, Pool: machines[i].Pool, Role: Voter})
 		c.NextID++
 	}
 	return c
-}
-
-// MemberPool returns the pool that a machine counts as in a shard. On-demand
-// machines are not reclaimed together, so for the directory each is its own.
-func MemberPool(shard ShardID, m *Machine) PoolID {
-	if shard == DirectoryShard {
-		return PoolID(m.ID.String())
-	}
-	return m.Pool
 }
 
 // Member returns the member with an id, or nil.

@@ -19,9 +19,6 @@ type BootID uint64
 // ShardID numbers the shards from zero, in hash order.
 type ShardID uint32
 
-// DirectoryShard is the shard that holds the directory instead of users' keys.
-const DirectoryShard ShardID = 1<<32 - 1
-
 // ReplicaID names a member of one shard, and is never used twice in it.
 type ReplicaID uint64
 

@@ -64,34 +64,26 @@ func (s Spec) FirstHash(shard ShardID) uint64 {
 
 // CellOf returns the cell whose machines hold a shard.
 func (s Spec) CellOf(shard ShardID) CellID {
-	if shard == DirectoryShard {
-		return 0
-	}
 	return CellID(uint32(shard) % uint32(s.Cells))
 }
 
-// ShardsIn lists a cell's data shards in order, and then the directory if it is there.
+// ShardsIn lists a cell's shards in order.
 func (s Spec) ShardsIn(cell CellID) []ShardID {
 	var shards []ShardID
 	for shard := uint32(cell); shard < s.Shards; shard += uint32(s.Cells) {
 		shards = append(shards, ShardID(shard))
-	}
-	if cell == s.CellOf(DirectoryShard) {
-		shards = append(shards, DirectoryShard)
 	}
 	return shards
 }
 
 // Has reports whether the cluster has such a shard.
 func (s Spec) Has(shard ShardID) bool {
-	return uint32(shard) < s.Shards || (shard == DirectoryShard && s.Shards > 0)
+	return uint32(shard) < s.Shards
 }
 
-// The first byte of a row's key. Zero is left to the store for its own rows.
-const (
-	directoryRows = 1
-	dataRows      = 2
-)
+// dataRows is the first byte of a row's key. Zero is left to the store for its
+// own rows, and one was used by the first release.
+const dataRows = 2
 
 // RowPrefixLen is the length of what AppendRowPrefix adds.
 const RowPrefixLen = 9
@@ -103,9 +95,6 @@ func AppendRowPrefix(dst []byte, hash uint64) []byte {
 
 // Span returns the range of row keys that a shard owns.
 func (s Spec) Span(shard ShardID) rows.Span {
-	if shard == DirectoryShard {
-		return rows.Span{Lo: []byte{directoryRows}, Hi: []byte{directoryRows + 1}}
-	}
 	span := rows.Span{Lo: AppendRowPrefix(nil, s.FirstHash(shard)), Hi: []byte{dataRows + 1}}
 	if uint32(shard)+1 < s.Shards {
 		span.Hi = AppendRowPrefix(nil, s.FirstHash(shard+1))

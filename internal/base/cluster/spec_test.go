@@ -15,7 +15,7 @@ func TestSpansCoverTheHashesOfTheirShards(t *testing.T) {
 		}
 		for _, hash := range hashes {
 			shard, row := s.ShardOf(hash), AppendRowPrefix(nil, hash)
-			if !s.Span(shard).Contains(row) || s.Span(DirectoryShard).Contains(row) || (shard > 0 && s.Span(shard-1).Contains(row)) {
+			if !s.Span(shard).Contains(row) || (shard > 0 && s.Span(shard-1).Contains(row)) {
 				t.Fatalf("%d shards: hash %x is not in the span of shard %d alone", shards, hash, shard)
 			}
 		}

@@ -16,7 +16,7 @@ func fullFrame() *Frame {
 	f := &Frame{
 		Header: Header{Cluster: 1, From: 1 << 63, Boot: 3, To: 4, Wall: 1_800_000_000_000},
 		Shard: []ShardMessage{{
-			Kind: Append, Reject: true, Shard: cluster.DirectoryShard, From: 1, To: 2, Doubt: 3, Term: 4, LogTerm: 5, Index: 6, Commit: 7, Hint: 8,
+			Kind: Append, Reject: true, Shard: 1<<32 - 1, From: 1, To: 2, Doubt: 3, Term: 4, LogTerm: 5, Index: 6, Commit: 7, Hint: 8,
 			Entries: []*raftpb.Entry{
 				{Index: new(uint64(7)), Term: new(uint64(4)), Type: new(raftpb.EntryNormal), Data: []byte("a")},
 				{Index: new(uint64(8)), Term: new(uint64(5)), Type: new(raftpb.EntryConfChangeV2), Data: []byte("b")},

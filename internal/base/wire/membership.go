@@ -44,14 +44,14 @@ type Welcome struct {
 	Founding bool
 }
 
-// CellNews is a planner's summary of its cell, for the directory's leader and the seeds.
+// CellNews is a planner's summary of its cell, for other cells and the seeds.
 type CellNews struct {
 	Summary cluster.CellSummary
 	// Hops counts the nodes that have passed it on.
 	Hops int
 }
 
-// AtlasNews carries the directory's contents to planners, and on to their cells.
+// AtlasNews carries the sender's table of cells.
 type AtlasNews struct {
 	Atlas cluster.Atlas
 }

@@ -14,7 +14,7 @@ func TestAPageOfRoutesIsSmall(t *testing.T) {
 	for i := range nodes {
 		nodes[i] = cluster.NodeID(random.Uint64())
 	}
-	page := Routes{{Shard: cluster.DirectoryShard}}
+	page := Routes{{Shard: 1<<32 - 1}}
 	for shard := range cluster.ShardID(2047) {
 		route := Route{Shard: 97 * shard, Term: 3}
 		for _, i := range random.Perm(len(nodes))[:cluster.Copies] {

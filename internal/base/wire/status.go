@@ -21,13 +21,10 @@ type ShardCounts struct {
 
 // CellStatus is a planner's view of its cell.
 type CellStatus struct {
-	Cell    cluster.CellID `json:"cell"`
-	Planner cluster.NodeID `json:"planner"`
-	// Shards leaves out the directory.
-	Shards ShardCounts `json:"shards"`
-	// Directory is the state of the directory's shard, from the cell that holds it.
-	Directory string          `json:"directory,omitempty"`
-	Machines  []MachineStatus `json:"machines"`
+	Cell     cluster.CellID  `json:"cell"`
+	Planner  cluster.NodeID  `json:"planner"`
+	Shards   ShardCounts     `json:"shards"`
+	Machines []MachineStatus `json:"machines"`
 	// Copies counts the moves in flight.
 	Copies int `json:"copies"`
 	// Troubles are some of the shards that are not healthy, the worst first.

@@ -62,7 +62,7 @@ func (n *Node) describe() *wire.Description {
 	if n.host == nil {
 		return &wire.Description{Self: n.Self(), Machines: n.applicants()}
 	}
-	d := &wire.Description{Spec: n.spec, Self: n.Self(), Planner: n.reporting.to, Machines: n.roster.Machines(), Atlas: n.directory.atlas}
+	d := &wire.Description{Spec: n.spec, Self: n.Self(), Planner: n.reporting.to, Machines: n.roster.Machines(), Atlas: n.cells.atlas}
 	for _, p := range n.roster.Peers() {
 		if p.Silent() {
 			d.Silent = append(d.Silent, p.ID)

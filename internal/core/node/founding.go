@@ -86,7 +86,7 @@ func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
 	}
 	n.spec = spec
 	for cell := range cluster.CellID(spec.Cells) {
-		n.directory.atlas = append(n.directory.atlas, n.summarize(cell, founders))
+		n.cells.atlas = append(n.cells.atlas, n.summarize(cell, founders))
 	}
 	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == n.Self().ID })]
 	n.founding.founders, n.founding.at = founders, n.now.Mono
@@ -135,7 +135,7 @@ func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluste
 
 func (n *Node) foundingWelcome(founders []cluster.Machine, cell cluster.CellID) *wire.Welcome {
 	inCell := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
-	return &wire.Welcome{Spec: n.spec, Cell: cell, Atlas: n.directory.atlas, Machines: inCell, Founding: true}
+	return &wire.Welcome{Spec: n.spec, Cell: cell, Atlas: n.cells.atlas, Machines: inCell, Founding: true}
 }
 
 // answerFounder deals with a new machine's Join, and reports true, if it is a

@@ -55,7 +55,7 @@ type keeper struct {
 // save writes the identity, and then calls done unless it is nil.
 func (n *Node) save(done func()) {
 	n.keeper = keeper{saving: n.keeper.saving + 1}
-	id := identity{identityFormat, n.Self(), n.spec, n.roster.Machines(), n.directory.atlas, n.founding.founders}
+	id := identity{identityFormat, n.Self(), n.spec, n.roster.Machines(), n.cells.atlas, n.founding.founders}
 	n.env.Disk.SaveIdentity(codec.Marshal(&id), func() {
 		if n.keeper.saving--; done != nil {
 			done()

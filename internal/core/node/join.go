@@ -46,7 +46,7 @@ func (n *Node) tickJoin() time.Duration {
 		j.asked++
 		j.next = n.now.Mono + min(joinInterval+time.Duration(j.asked)*joinInterval/20, waitingFor/4)
 	} else {
-		for _, contact := range n.directory.atlas[n.Self().Cell].Contacts {
+		for _, contact := range n.cells.atlas[n.Self().Cell].Contacts {
 			n.out.Control(contact, join)
 		}
 	}
@@ -90,11 +90,11 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 		if n.answerFounder(m) {
 			return
 		}
-		m.Cell = planner.ChooseCell(n.directory.atlas, &m)
+		m.Cell = planner.ChooseCell(n.cells.atlas, &m)
 	} else {
 		n.roster.Merge([]cluster.Machine{m})
 	}
-	welcome := &wire.Welcome{Spec: n.spec, Cell: m.Cell, Atlas: n.directory.atlas}
+	welcome := &wire.Welcome{Spec: n.spec, Cell: m.Cell, Atlas: n.cells.atlas}
 	if m.Cell == n.Self().Cell {
 		welcome.Machines = n.roster.Machines()
 	}
@@ -105,7 +105,7 @@ func (n *Node) onWelcome(w *wire.Welcome) {
 	if w.Spec.ID == 0 || w.Spec.Validate() != nil || uint16(w.Cell) >= w.Spec.Cells || len(w.Atlas) != int(w.Spec.Cells) {
 		return
 	}
-	n.directory.atlas = w.Atlas
+	n.cells.atlas = w.Atlas
 	n.enter(w.Spec, w.Cell, w.Machines)
 	if w.Founding && n.founding.founders == nil { // the founding seed has those of all cells
 		n.founding.founders, n.founding.at = w.Machines, n.now.Mono

@@ -38,7 +38,7 @@ type Node struct {
 	fetches   fetches
 	reporting reporting
 	planning  planning
-	directory directory
+	cells     cells
 	lastAudit time.Duration
 }
 
@@ -67,7 +67,7 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 	if id.Spec.ID == 0 {
 		return n, nil
 	}
-	n.founding.founders, n.founding.at, n.directory.atlas = id.Founders, now.Mono, id.Atlas
+	n.founding.founders, n.founding.at, n.cells.atlas = id.Founders, now.Mono, id.Atlas
 	n.enter(id.Spec, self.Cell, id.Machines)
 	if err := n.host.Open(contents); err != nil {
 		return nil, fmt.Errorf("open replicas: %w", err)
@@ -121,9 +121,7 @@ func (n *Node) Receive(f *wire.Frame) {
 		}
 	}
 	for i := range f.Requests {
-		if f.Requests[i].Shard != cluster.DirectoryShard {
-			n.host.Serve(f.From, &f.Requests[i])
-		}
+		n.host.Serve(f.From, &f.Requests[i])
 	}
 }
 
@@ -208,7 +206,7 @@ func (n *Node) Flush() time.Duration {
 		n.roster.Tick()
 		n.tickHealth()
 		n.spreadChanges()
-		n.tickDirectory()
+		n.tickCells()
 		n.tickKeeper()
 		n.tickPlanner()
 		n.host.Flush()

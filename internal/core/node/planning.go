@@ -19,8 +19,6 @@ type planning struct {
 	planner       *planner.Planner
 	planned, kept time.Duration
 	machinesStale bool
-	// directoryLeader is known to the planner of the directory's cell.
-	directoryLeader cluster.NodeID
 }
 
 // followPlanner notices a change of planner, and takes over or stands down.
@@ -59,11 +57,6 @@ func (n *Node) onReport(from cluster.NodeID, report *wire.Report) {
 	p := n.currentPlanner()
 	if p == nil {
 		return
-	}
-	for i := range report.Shards {
-		if report.Shards[i].Shard == cluster.DirectoryShard {
-			n.planning.directoryLeader = from
-		}
 	}
 	if ack := p.Observe(from, report); ack != nil {
 		n.send(from, ack)
@@ -109,8 +102,8 @@ func (n *Node) onMapQuery(from cluster.NodeID, query *wire.MapQuery) {
 	if reply.Machines, partial = n.roster.Since(query.Digest); partial {
 		reply.Base = query.Digest
 	}
-	if n.directory.atlas.Version() != query.Atlas {
-		reply.Atlas = n.directory.atlas
+	if n.cells.atlas.Version() != query.Atlas {
+		reply.Atlas = n.cells.atlas
 	}
 	if p := n.currentPlanner(); p != nil {
 		reply.Routes, reply.Cursor, reply.More = p.Routes(query.Since)

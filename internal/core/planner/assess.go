@@ -132,7 +132,7 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 // that it is to replace, as a repair may be once the machine given up has returned.
 func (s *shard) worsens(voter, learner int) bool {
 	from, to := s.nodes[voter], s.nodes[learner]
-	if s.id == cluster.DirectoryShard || from.cond != fit || s.behind.Has(voter) || from.OnDemand || from.fill(0) > crampedFill {
+	if from.cond != fit || s.behind.Has(voter) || from.OnDemand || from.fill(0) > crampedFill {
 		return false
 	}
 	others := s.company(make(company, 0, cluster.Copies), s.staying&^only(voter))
@@ -170,7 +170,7 @@ func (p *Planner) hopeless(s *shard, i int) bool {
 // where the shard may have a replica already.
 func (s *shard) misfiled(i int) bool {
 	m := s.nodes[i]
-	return m.listed && s.id != cluster.DirectoryShard && m.Pool != s.config.Members[i].Pool
+	return m.listed && m.Pool != s.config.Members[i].Pool
 }
 
 func only(i int) cluster.MemberSet { return cluster.MemberSet(0).With(i) }

@@ -186,14 +186,6 @@ func (p *Planner) bestMove(s *shard) (from int, to *machine) {
 	for i, source := range s.nodes {
 		rest := s.staying &^ only(i)
 		others := s.company(make(company, 0, cluster.Copies), rest)
-		if s.id == cluster.DirectoryShard {
-			m, cost := p.directoryDestination(s, rest)
-			if g := (gain{rank: others.directoryCost(source.group.site) - cost}); m != nil && g.beats(best) {
-				from, to, best = i, m, g
-			}
-			continue
-		}
-
 		for _, m := range p.balancer.receivers {
 			if g := p.gainOf(s, source, m, others, weightSlack); g.beats(best) && s.admits(m, only(i)) {
 				from, to, best = i, m, g

@@ -11,8 +11,7 @@ import (
 )
 
 // Found deals a new cluster's machines over its cells, setting each one's Cell.
-// Every pool is dealt evenly, except that cell 0 first gets the on-demand
-// machines for the directory. On an error the machines are left as they were.
+// Every pool is dealt evenly. On an error the machines are left as they were.
 func Found(spec cluster.Spec, machines []cluster.Machine) error {
 	if err := spec.Validate(); err != nil {
 		return err
@@ -20,29 +19,13 @@ func Found(spec cluster.Spec, machines []cluster.Machine) error {
 	dealt := slices.Clone(machines)
 	slices.SortFunc(dealt, func(a, b cluster.Machine) int { return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.ID, b.ID)) })
 	cellOf := map[cluster.NodeID]cluster.CellID{}
-	for _, m := range directoryHosts(dealt) {
-		if m.OnDemand {
-			cellOf[m.ID] = 0
-		}
-	}
 	pools := make([]map[cluster.PoolID]int, spec.Cells)
 	for cell := range pools {
 		pools[cell] = map[cluster.PoolID]int{}
 	}
-	for _, m := range dealt {
-		if _, placed := cellOf[m.ID]; placed {
-			pools[0][m.Pool]++
-		}
-	}
 	// Going on from where the last pool ended evens out the cells' sizes too.
 	next := 0
 	for _, m := range dealt {
-		if _, placed := cellOf[m.ID]; placed {
-			continue
-		}
-		if next == 0 && len(pools) > 1 && pools[0][m.Pool] > pools[1][m.Pool] {
-			next++ // cell 0 is ahead in this pool
-		}
 		cellOf[m.ID] = cluster.CellID(next)
 		pools[next][m.Pool]++
 		next = (next + 1) % len(pools)
@@ -83,7 +66,7 @@ func ChooseCell(atlas cluster.Atlas, m *cluster.Machine) cluster.CellID {
 // maxContacts is how many of a cell's machines its summary names.
 const maxContacts = 5
 
-// Summary returns the cell's row for the directory. A brief silence does not change it.
+// Summary returns the cell's row for the atlas. A brief silence does not change it.
 func (p *Planner) Summary() cluster.CellSummary {
 	summary := cluster.CellSummary{Cell: p.cell, Pools: map[cluster.PoolID]int{}}
 	// Contacts are on-demand machines, then one of each spot pool, then the rest.

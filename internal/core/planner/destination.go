@@ -103,7 +103,7 @@ func (s *shard) barred(c company) company {
 // admits checks a machine against the configuration itself, which is what the
 // leader goes by, whatever the table says of its members.
 func (s *shard) admits(m *machine, replaceable cluster.MemberSet) bool {
-	pool := cluster.MemberPool(s.id, &m.Machine.Machine)
+	pool := m.Pool
 	for i := range s.config.Members {
 		if member := &s.config.Members[i]; member.Node == m.ID || (member.Pool == pool && !replaceable.Has(i)) {
 			return false
@@ -152,10 +152,6 @@ func (p *Planner) hasStranger(g *group, s *shard) bool {
 
 // destination returns the machine for a shard's next copy, or nil if it must wait.
 func (p *Planner) destination(s *shard, safe int) *machine {
-	if s.id == cluster.DirectoryShard {
-		to, _ := p.directoryDestination(s, s.staying)
-		return to
-	}
 	others := s.company(make(company, 0, cluster.MaxMembers), s.staying)
 	options := p.options(make([]option, 0, 32), s, others)
 
@@ -254,24 +250,4 @@ func (s *shard) hasSourceIn(zone label) bool {
 		}
 	}
 	return false
-}
-
-// directoryDestination returns the best machine to join some of the directory's
-// members, and its cost. The directory is too small to need a window.
-func (p *Planner) directoryDestination(s *shard, members cluster.MemberSet) (best *machine, bestCost int) {
-	const waved = 500
-	others := s.company(nil, members)
-	for _, m := range p.machines {
-		if !p.ready(m) || m.free() < s.bytes || m.holds.Test(s.index) {
-			continue
-		}
-		cost := others.directoryCost(m.group.site)
-		if m.group.waved {
-			cost += waved
-		}
-		if best == nil || cost < bestCost {
-			best, bestCost = m, cost
-		}
-	}
-	return best, bestCost
 }

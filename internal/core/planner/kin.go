@@ -56,7 +56,7 @@ func (p *Planner) kinDestination(s *shard, safe int, options []option) *machine 
 func (p *Planner) invite(s *shard, from, to *machine) {
 	to.guestsFrom = from
 	for i, ok := from.holds.NextSet(0); ok && len(to.guests) < kinWindow; i, ok = from.holds.NextSet(i + 1) {
-		if kin := &p.shards[i]; kin != s && kin.kin == s.kin && !kin.invited && kin.id != cluster.DirectoryShard {
+		if kin := &p.shards[i]; kin != s && kin.kin == s.kin && !kin.invited {
 			kin.invited = true
 			to.guests = append(to.guests, kin)
 		}

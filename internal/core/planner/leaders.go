@@ -41,7 +41,7 @@ type leaderRound struct {
 func (p *Planner) newLeaderRound() leaderRound {
 	var load, leaders, machines float64
 	for _, m := range p.machines {
-		// A machine with only the directory, or nothing, cannot take a share.
+		// A machine with one replica, or none, cannot take a share.
 		if m.cond == fit && m.replicas > 1 {
 			load, leaders, machines = load+m.load, leaders+float64(m.leaders), machines+1
 		}

@@ -52,7 +52,7 @@ func (m *model) crowded() int {
 		}
 		for _, n := range together {
 			if n > maxTogether {
-				return s.id != cluster.DirectoryShard
+				return true
 			}
 		}
 		return false

@@ -134,9 +134,7 @@ func newCellModel(tb testing.TB, l layout, cell cluster.CellID, cells int) *mode
 	}
 	for _, placed := range place(m.spec, cell, founders, l.sets) {
 		s := &replicaSet{id: placed.Shard, term: 1, config: placed.Config, leader: m.byID[placed.Config.Members[0].Node]}
-		if s.id != cluster.DirectoryShard {
-			s.bytes = int64(float64(l.bytes) * (0.8 + 0.4*m.rnd.Float64()))
-		}
+		s.bytes = int64(float64(l.bytes) * (0.8 + 0.4*m.rnd.Float64()))
 		for _, member := range s.config.Members {
 			m.byID[member.Node].used += s.bytes
 		}

@@ -24,7 +24,7 @@ func newRig(shards uint32) *rig {
 		machines = append(machines, dozen.machine(cluster.NodeID(i+1), i))
 		r.table = append(r.table, Machine{Machine: machines[i]})
 	}
-	r.config = cluster.NewConfig(0, machines[:5])
+	r.config = cluster.NewConfig(machines[:5])
 	r.wait(time.Second)
 	r.SetMachines(r.table)
 	return r

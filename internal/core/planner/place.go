@@ -57,10 +57,6 @@ func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, p
 	perSet := max(len(shards)*cluster.Copies/max(len(machines)*perMachine, 1), 1)
 	var set []*founder
 	for i, id := range shards {
-		if id == cluster.DirectoryShard {
-			placements = append(placements, Placement{id, cluster.NewConfig(id, directoryHosts(machines))})
-			continue
-		}
 		if i%perSet == 0 {
 			d.mean = float64((i+perSet)*cluster.Copies) / float64(max(spot, 1))
 			if set = d.deal(); set == nil {
@@ -74,7 +70,7 @@ func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, p
 			f.replicas++
 			hosts[j] = *f.Machine
 		}
-		placements = append(placements, Placement{id, cluster.NewConfig(id, hosts[:])})
+		placements = append(placements, Placement{id, cluster.NewConfig(hosts[:])})
 	}
 	return placements
 }
@@ -125,23 +121,4 @@ func (d *dealer) draw(set []*founder) (best *founder) {
 		}
 	}
 	return best
-}
-
-// directoryHosts picks the directory's first machines, the earlier among equals.
-func directoryHosts(machines []cluster.Machine) []cluster.Machine {
-	var names labels
-	var hosts []cluster.Machine
-	var others company
-	rest := slices.Clone(machines)
-	for len(hosts) < cluster.Copies && len(rest) > 0 {
-		best, bestCost := -1, 0
-		for i := range rest {
-			if cost := others.directoryCost(names.site(&rest[i])); best < 0 || cost < bestCost {
-				best, bestCost = i, cost
-			}
-		}
-		hosts, others = append(hosts, rest[best]), append(others, names.site(&rest[best]))
-		rest = slices.Delete(rest, best, best+1)
-	}
-	return hosts
 }

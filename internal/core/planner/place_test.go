@@ -29,9 +29,6 @@ func TestFoundDealsPoolsEvenly(t *testing.T) {
 			counts[pool][m.Cell]++
 		}
 	}
-	if counts["on demand"][0] < cluster.Copies {
-		t.Errorf("on-demand machines by cell: %v", counts["on demand"])
-	}
 	for pool, cells := range counts {
 		if limit := map[cluster.PoolID]int{"all": 2, "on demand": 2}[pool]; slices.Max(cells)-slices.Min(cells) > 1+limit {
 			t.Errorf("%s by cell: %v", pool, cells)
@@ -81,7 +78,7 @@ func TestPlaceInAnyFleetOfFivePools(t *testing.T) {
 		}
 		spec := cluster.Spec{ID: 1, Shards: 1 + rnd.Uint32N(40), Cells: 1}
 		placed := Place(spec, 0, l.founders(rnd))
-		if len(placed) != int(spec.Shards)+1 || placed[spec.Shards].Shard != cluster.DirectoryShard {
+		if len(placed) != int(spec.Shards) {
 			t.Fatalf("%+v: %d placements", l, len(placed))
 		}
 		for _, p := range placed {

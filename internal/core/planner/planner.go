@@ -56,7 +56,7 @@ type Planner struct {
 	agreed       cluster.Millis
 
 	fleet
-	// shards has the cell's data shards in order, and then the directory if it is here.
+	// shards has the cell's shards in order.
 	shards []shard
 	known  int
 	routes routeLog
@@ -96,11 +96,8 @@ func New(spec cluster.Spec, cell cluster.CellID, self cluster.NodeID, rnd *rand.
 
 // shard returns nil for a shard that is not this cell's.
 func (p *Planner) shard(id cluster.ShardID) *shard {
-	switch {
-	case !p.spec.Has(id) || p.spec.CellOf(id) != p.cell:
+	if !p.spec.Has(id) || p.spec.CellOf(id) != p.cell {
 		return nil
-	case id == cluster.DirectoryShard:
-		return &p.shards[len(p.shards)-1]
 	}
 	return &p.shards[uint32(id)/uint32(p.spec.Cells)]
 }

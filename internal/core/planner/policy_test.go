@@ -101,7 +101,7 @@ func TestMachineThatChangesPool(t *testing.T) {
 	m.settle(10 * time.Minute)
 	atMost(t, "shards with a replica filed under the wrong pool", m.count(func(s *replicaSet) bool {
 		return slices.ContainsFunc(s.config.Members, func(r cluster.Member) bool {
-			return r.Pool != cluster.MemberPool(s.id, &m.byID[r.Node].Machine)
+			return r.Pool != m.byID[r.Node].Pool
 		})
 	}), 0)
 }
@@ -194,24 +194,6 @@ func TestWavedPoolIsBetterThanNoCopy(t *testing.T) {
 	}
 	if summary := m.planner.Summary(); summary.Pools[poolName(0)] != 1 || len(summary.Contacts) != 5 {
 		t.Errorf("summary %+v", summary)
-	}
-}
-
-func TestDirectoryReturnsToOnDemand(t *testing.T) {
-	t.Parallel()
-	m := newModel(t, dozen)
-	directory := m.sets[len(m.sets)-1]
-	onDemand := func() int {
-		return len(slices.DeleteFunc(voters(&directory.config), func(id cluster.NodeID) bool { return !m.byID[id].OnDemand || !m.byID[id].up() }))
-	}
-	h := m.hosts[len(m.hosts)-1]
-	m.reclaim(0, h)
-	if m.heal(time.Minute); onDemand() != 4 {
-		t.Errorf("%d voters on demand after losing one", onDemand())
-	}
-	m.restart(h)
-	if m.settle(10 * time.Minute); onDemand() != 5 {
-		t.Errorf("%d voters on demand after its return", onDemand())
 	}
 }
 

@@ -73,8 +73,8 @@ func (r *repairs) enlist(s *shard) {
 		switch {
 		case r.firstCome:
 			t.Urgency = wire.Urgency{Safe: cluster.Copies - 1}
-		case s.useless != 0 || s.unseat || s.id == cluster.DirectoryShard:
-			t.Safe = 0 // none of these takes a link's time
+		case s.useless != 0 || s.unseat:
+			t.Safe = 0 // neither takes a link's time
 		}
 	}
 	if t == s.ticket {
@@ -163,7 +163,7 @@ func (p *Planner) mend(s *shard) {
 // replacedBy returns the voter that a new learner on a machine should replace:
 // the one in its pool, else none if one is lacking, else the first to be lost.
 func (s *shard) replacedBy(to *machine) cluster.ReplicaID {
-	pool := cluster.MemberPool(s.id, &to.Machine.Machine)
+	pool := to.Pool
 	worst := -1
 	for i, m := range s.nodes {
 		switch {

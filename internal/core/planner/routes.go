@@ -33,8 +33,8 @@ func (l *routeLog) record(s *shard, shards int) {
 	l.entries = append(l.entries, routeEntry{l.version, s})
 }
 
-// Routes returns a page of the routes that changed after since, the directory's
-// among them. A cursor from another planner gets them all.
+// Routes returns a page of the routes that changed after since. A cursor from
+// another planner gets them all.
 func (p *Planner) Routes(since wire.MapCursor) (routes []wire.Route, cursor wire.MapCursor, more bool) {
 	l := &p.routes
 	if since.Epoch != l.epoch {

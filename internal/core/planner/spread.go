@@ -74,17 +74,3 @@ func (c company) crowding(at site) int {
 	zone, family := c.sharing(at)
 	return cluster.Copies*max(zone+1-maxTogether, 0) + max(family+1-maxTogether, 0)
 }
-
-// directoryCost ranks a site for the directory, which wants on-demand machines,
-// and failing that distinct pools. Lower is better.
-func (c company) directoryCost(at site) int {
-	const samePool, spot = 100, 1000
-	cost := c.crowding(at)
-	if !at.onDemand {
-		cost += spot
-		if c.hasPool(at.pool) {
-			cost += samePool
-		}
-	}
-	return cost
-}

@@ -92,13 +92,9 @@ func (p *Planner) Status() *wire.CellStatus {
 	var worst []finding
 	for i := range p.shards {
 		f := p.examine(&p.shards[i])
-		if f.shard.id == cluster.DirectoryShard {
-			status.Directory = f.state.String()
-		} else {
-			counts.Total++
-			counts.BySafeCopies[f.safe]++
-			*byState[f.state]++
-		}
+		counts.Total++
+		counts.BySafeCopies[f.safe]++
+		*byState[f.state]++
 		if f.state != healthy && (len(worst) < maxTroubles || f.compare(worst[maxTroubles-1]) < 0) {
 			at, _ := slices.BinarySearchFunc(worst, f, finding.compare)
 			worst = slices.Insert(worst, at, f)
@@ -162,10 +158,6 @@ func (p *Planner) why(f finding) string {
 }
 
 func (p *Planner) placeable(s *shard) bool {
-	if s.id == cluster.DirectoryShard {
-		to, _ := p.directoryDestination(s, s.staying)
-		return to != nil
-	}
 	return len(p.options(nil, s, nil)) > 0
 }
 

@@ -38,8 +38,8 @@ func (m *model) checkWhole(t *testing.T) {
 	t.Helper()
 	m.run(2 * time.Second)
 	atMost(t, "lost majorities", m.lost(), 0)
-	if status := m.planner.Status(); status.Shards.Healthy != m.layout.shards || status.Directory != "healthy" {
-		t.Errorf("status %+v, directory %s: %+v", status.Shards, status.Directory, status.Troubles)
+	if status := m.planner.Status(); status.Shards.Healthy != m.layout.shards {
+		t.Errorf("status %+v: %+v", status.Shards, status.Troubles)
 	}
 }
 

@@ -103,8 +103,7 @@ func (h *Host) Replica(shard cluster.ShardID) *Replica {
 func (h *Host) self() *roster.Peer { return h.Roster.Self() }
 
 func (h *Host) position(shard cluster.ShardID) int {
-	// Adding one wraps the directory round to the front, where its rows are.
-	at, _ := slices.BinarySearchFunc(h.ordered, shard+1, func(r *Replica, s cluster.ShardID) int { return cmp.Compare(r.shard+1, s) })
+	at, _ := slices.BinarySearchFunc(h.ordered, shard, func(r *Replica, s cluster.ShardID) int { return cmp.Compare(r.shard, s) })
 	return at
 }
 

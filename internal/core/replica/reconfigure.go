@@ -18,7 +18,7 @@ func (h *Host) Obey(o *wire.Order) {
 	switch o.Action {
 	case wire.AddReplica:
 		if p := h.Roster.Get(o.Node); !p.Silent() {
-			next.Members = append(next.Members, cluster.Member{ID: next.NextID, Node: o.Node, Pool: cluster.MemberPool(o.Shard, &p.Machine), Replaces: o.Replica})
+			next.Members = append(next.Members, cluster.Member{ID: next.NextID, Node: o.Node, Pool: p.Pool, Replaces: o.Replica})
 			next.NextID++
 			l.proposeConfig(next)
 		}

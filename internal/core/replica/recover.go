@@ -48,7 +48,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 		old != nil && (old.ID() != order.Replica.Replica || old.log.last() != order.Replica.LastIndex || old.log.lastTerm() != order.Replica.LastTerm):
 		return errors.New("the replica has changed since it was inspected")
 	}
-	self := cluster.Member{ID: id, Node: h.self().ID, Pool: cluster.MemberPool(shard, &h.self().Machine), Role: cluster.Voter}
+	self := cluster.Member{ID: id, Node: h.self().ID, Pool: h.self().Pool, Role: cluster.Voter}
 	s := firstState(id, cluster.Config{Version: order.Version + recoveryLeap, Members: []cluster.Member{self}, NextID: id + 1})
 	if old != nil {
 		old.close()

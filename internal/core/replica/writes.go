@@ -178,16 +178,6 @@ func (l *leader) retireProposed() {
 	}
 }
 
-// Put sets a row on the node's own behalf, if this replica can take a write now.
-// Nobody is told whether it was saved.
-func (r *Replica) Put(key, value []byte) {
-	if l := r.leader; l != nil && l.takesOwnWrites() {
-		call := l.beginWrite()
-		call.Tx.Put(key, value)
-		l.endWrite(call)
-	}
-}
-
 func (l *leader) takesOwnWrites() bool {
 	return l.tip != nil && !l.handover.pausing() && l.parking == 0 && !l.config().Parked() &&
 		l.unapplied < maxUnappliedBytes && !l.r.host.journal.overloaded(asLeader)

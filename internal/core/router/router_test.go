@@ -234,7 +234,7 @@ func TestOverloadCausesNoStorm(t *testing.T) {
 func TestLimits(t *testing.T) {
 	w := newWorld(t, 4)
 	w.submit(4, true).want(t, ErrNotApplied, 0)
-	w.submit(cluster.DirectoryShard, true).want(t, ErrNotApplied, 0)
+	w.submit(1<<32-1, true).want(t, ErrNotApplied, 0)
 	w.script(lost)
 	unknown := 0
 	w.step(func() {

@@ -185,7 +185,7 @@ func (w *world) mapReply(id cluster.NodeID, q *wire.MapQuery) *wire.MapReply {
 	w.mapQueries++
 	if reply.Cursor = (wire.MapCursor{Epoch: uint64(id), Version: w.term}); reply.Cursor != q.Since {
 		for shard := range cluster.ShardID(w.spec.Shards + 1) {
-			// The last is the directory.
+			// One of these is no shard of the cluster.
 			reply.Routes = append(reply.Routes, wire.Route{Shard: shard - 1, Term: w.term, Leader: w.leader, Voters: []cluster.NodeID{1, 2, 3, 4, 5}})
 		}
 	}

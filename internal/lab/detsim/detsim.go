@@ -155,13 +155,13 @@ func asFailure(cause any) *Failure {
 	}
 }
 
-// shards lists the data shards and then the directory.
+// shards lists every shard.
 func (w *world) shards() []cluster.ShardID {
 	var shards []cluster.ShardID
 	for shard := range cluster.ShardID(w.spec.Shards) {
 		shards = append(shards, shard)
 	}
-	return append(shards, cluster.DirectoryShard)
+	return shards
 }
 
 func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }

@@ -55,12 +55,11 @@ func (w *world) unmoved(cell cluster.CellID) (left, unplanned int) {
 	return left, unplanned
 }
 
-func TestLosingAPlannerOrTheDirectoryCostsNoDeadline(t *testing.T) {
+func TestLosingAPlannerCostsNoDeadline(t *testing.T) {
 	const notice = 30 * time.Second
 	for name, victims := range map[string]func(*world) []*machine{
-		"every planner":          func(w *world) []*machine { return []*machine{w.plannerOf(0), w.plannerOf(1)} },
-		"the directory's leader": func(w *world) []*machine { return []*machine{w.leader(cluster.DirectoryShard)} },
-		"the whole directory":    func(w *world) []*machine { return w.members(cluster.DirectoryShard) },
+		"every planner":           func(w *world) []*machine { return []*machine{w.plannerOf(0), w.plannerOf(1)} },
+		"every on-demand machine": func(w *world) []*machine { return w.machinesWhere(func(m *machine) bool { return m.facts.OnDemand }) },
 	} {
 		for seed := uint64(1); seed <= 2; seed++ {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {

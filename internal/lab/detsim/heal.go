@@ -79,26 +79,23 @@ func (w *world) trueProblem() problem {
 		return problem{"a machine has not joined", m.name}
 	}
 	for _, shard := range w.shards() {
-		config, what := w.ledger(shard).newest(), "a shard"
-		if shard == cluster.DirectoryShard {
-			what = "the directory"
-		}
+		config := w.ledger(shard).newest()
 		detail := fmt.Sprintf("shard %s: %s", shardName(shard), configText(config))
 		switch {
 		case w.leader(shard) == nil:
-			return problem{what + " has no leader", detail}
+			return problem{"a shard has no leader", detail}
 		case config.Joint():
-			return problem{what + " stays joint", detail}
+			return problem{"a shard stays joint", detail}
 		case config.Voters(cluster.Incoming) < cluster.Copies:
-			return problem{what + " has too few voters", detail}
+			return problem{"a shard has too few voters", detail}
 		}
 		for _, member := range config.Members {
 			if _, s := w.survivor(shard, &member, harm{}); !votes(&member) {
-				return problem{what + " keeps a learner", detail}
+				return problem{"a shard keeps a learner", detail}
 			} else if s == nil {
-				return problem{what + " keeps a voter that has no replica", fmt.Sprint(member.Node, " in ", detail)}
+				return problem{"a shard keeps a voter that has no replica", fmt.Sprint(member.Node, " in ", detail)}
 			} else if s.doubtful {
-				return problem{what + " keeps a doubtful voter", fmt.Sprint(member.Node, " in ", detail)}
+				return problem{"a shard keeps a doubtful voter", fmt.Sprint(member.Node, " in ", detail)}
 			}
 		}
 		for _, m := range w.running() {

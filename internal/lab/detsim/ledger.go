@@ -221,17 +221,13 @@ func (w *world) checkElection(m *machine, r *replica.Replica, wasDoubtful bool) 
 }
 
 // truePool is the pool that a node's machine counts as, whatever the node says.
-func (w *world) truePool(shard cluster.ShardID, id cluster.NodeID) cluster.PoolID {
-	facts := w.homes[id].facts
-	facts.ID = id
-	return cluster.MemberPool(shard, &facts)
-}
+func (w *world) truePool(id cluster.NodeID) cluster.PoolID { return w.homes[id].facts.Pool }
 
 func (w *world) checkConfig(m *machine, r *replica.Replica) {
 	shard, config := r.Shard(), r.Config()
 	for i, a := range config.Members {
 		for _, b := range config.Members[:i] {
-			if a.Role&b.Role != 0 && w.truePool(shard, a.Node) == w.truePool(shard, b.Node) {
+			if a.Role&b.Role != 0 && w.truePool(a.Node) == w.truePool(b.Node) {
 				fail("two voters in one pool", "shard %s: %s", shardName(shard), configText(&config))
 			}
 		}
@@ -248,7 +244,7 @@ func (w *world) checkConfig(m *machine, r *replica.Replica) {
 	if config.Joint() {
 		w.reached["state: joint configuration"]++
 	}
-	if shard != cluster.DirectoryShard && before.Version > 0 && config.Parked() != before.Parked() {
+	if before.Version > 0 && config.Parked() != before.Parked() {
 		w.reached[map[bool]string{true: "state: parked", false: "state: unparked"}[config.Parked()]]++
 	}
 	down := w.machinesWhere(func(m *machine) bool { return !m.up() })
@@ -301,7 +297,7 @@ func (w *world) checkSaved(m *machine, shard cluster.ShardID, index uint64) {
 	slices.Sort(holders)
 	var pools []cluster.PoolID
 	for _, id := range holders {
-		if pool := w.truePool(shard, id); (votes(l.newest().On(id)) || l.votedUntil[id] >= index) && !slices.Contains(pools, pool) {
+		if pool := w.truePool(id); (votes(l.newest().On(id)) || l.votedUntil[id] >= index) && !slices.Contains(pools, pool) {
 			pools = append(pools, pool)
 		}
 	}

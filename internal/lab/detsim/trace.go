@@ -13,15 +13,12 @@ import (
 )
 
 // noShard marks a line that is about no shard in particular.
-const noShard = cluster.DirectoryShard - 1
+const noShard cluster.ShardID = 1<<32 - 1
 
 func (h *host) String() string { return h.name }
 
 func shardName(shard cluster.ShardID) string {
-	switch shard {
-	case cluster.DirectoryShard:
-		return "dir"
-	case noShard:
+	if shard == noShard {
 		return "-"
 	}
 	return fmt.Sprint(shard)

@@ -83,7 +83,7 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 	case *wire.Inspect:
 		return &wire.Inspection{Replicas: []wire.ReplicaFacts{
 			{Replica: cluster.ReplicaID(self.ID), LastIndex: uint64(self.ID), Config: voters(5)},
-			{Shard: 1, HasLeader: true}, {Shard: cluster.DirectoryShard, HasLeader: true},
+			{Shard: 1, HasLeader: true},
 		}}
 	case *wire.Create:
 		f.spec = q.Spec

@@ -30,9 +30,6 @@ func (p DrainProgress) String() string {
 
 // ShardLabel names a shard for a person.
 func ShardLabel(shard cluster.ShardID) string {
-	if shard == cluster.DirectoryShard {
-		return "the directory"
-	}
 	return fmt.Sprintf("shard %d", shard)
 }
 

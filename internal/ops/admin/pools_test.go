@@ -49,10 +49,9 @@ func TestGoal(t *testing.T) {
 	for want, change := range map[string]func(*Status){
 		"":              func(*Status) {},
 		"1 of 2 shards": func(s *Status) { s.Shards.Healthy = 1 },
-		"the directory": func(s *Status) { s.Directory = "parked" },
 		`machine "a"`:   func(s *Status) { s.Machines[0].Silent = true },
 	} {
-		status := Status{Shards: wire.ShardCounts{Total: 2, Healthy: 2}, Directory: "healthy", Machines: []wire.MachineStatus{{Machine: cluster.Machine{Name: "a"}}}}
+		status := Status{Shards: wire.ShardCounts{Total: 2, Healthy: 2}, Machines: []wire.MachineStatus{{Machine: cluster.Machine{Name: "a"}}}}
 		change(&status)
 		if got := (Goal{Machine: "a"}).unmet(&status); !strings.HasPrefix(got, want) || (got == "") != (want == "") {
 			t.Errorf("got %q, want %q", got, want)

@@ -15,8 +15,9 @@ import (
 type Status struct {
 	Spec cluster.Spec `json:"spec"`
 	// Shards counts those of an unreachable cell as unavailable.
-	Shards    wire.ShardCounts `json:"shards"`
-	Directory string           `json:"directory,omitempty"`
+	Shards wire.ShardCounts `json:"shards"`
+	// Directory is "healthy" if every cell was found and answered, or else "degraded".
+	Directory string `json:"directory,omitempty"`
 	// Copies counts the moves in flight.
 	Copies   int                  `json:"copies"`
 	Cells    []CellStatus         `json:"cells"`
@@ -77,7 +78,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 }
 
 func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
-	status := &Status{Spec: spec, Machines: []wire.MachineStatus{}}
+	status := &Status{Spec: spec, Directory: "healthy", Machines: []wire.MachineStatus{}}
 	for i, cell := range cells {
 		if cell == nil {
 			n := (int(spec.Shards) - i + len(cells) - 1) / len(cells)
@@ -94,8 +95,8 @@ func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
 		for copies, n := range cell.Shards.BySafeCopies {
 			sum.BySafeCopies[copies] += n
 		}
-		if cell.Directory != "" {
-			status.Directory = cell.Directory
+		if cell.Planner == 0 {
+			status.Directory = "degraded"
 		}
 		status.Copies += cell.Copies
 		status.Machines = append(status.Machines, cell.Machines...)

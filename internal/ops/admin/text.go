@@ -16,7 +16,7 @@ func (s *Status) WriteText(w io.Writer) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	n := s.Shards
 	fmt.Fprintf(out, "%d shards: %d healthy, %d degraded, %d parked, %d unavailable\n", n.Total, n.Healthy, n.Degraded, n.Parked, n.Unavailable)
-	fmt.Fprintf(out, "Copies in flight: %d. Directory: %s.\n", s.Copies, Printable(cmp.Or(s.Directory, "unknown")))
+	fmt.Fprintf(out, "Copies in flight: %d.\n", s.Copies)
 	for _, cell := range s.Cells {
 		if cell.Planner == 0 {
 			fmt.Fprintf(out, "Cell %d does not answer, so its %d shards count as unavailable.\n", cell.Cell, cell.Shards.Total)

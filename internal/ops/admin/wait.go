@@ -30,10 +30,6 @@ func (g Goal) unmet(s *Status) string {
 	if s.Shards.Healthy < s.Shards.Total {
 		return fmt.Sprintf("%d of %d shards are healthy%s", s.Shards.Healthy, s.Shards.Total, why)
 	}
-	// With few on-demand machines, degraded is the best that it gets.
-	if s.Directory != "healthy" && s.Directory != "degraded" {
-		return "the directory takes no writes" + why
-	}
 	return ""
 }
 

@@ -45,11 +45,6 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	gauge("cluster_cells_silent", "Cells whose planner did not answer.")(float64(silent))
-	writable := 0.0
-	if s.Directory == "healthy" || s.Directory == "degraded" {
-		writable = 1
-	}
-	gauge("cluster_directory_writable", "1 if the directory takes writes.")(writable)
 
 	machines := gauge("pool_machines", "A pool's machines, by state.", "pool", "market", "state")
 	wanted := gauge("pool_machines_wanted", "How many staying machines a pool should have.", "pool")

@@ -2,7 +2,6 @@
 
 const maxMachines = 30;
 const maxTroubles = 10;
-const directoryShard = 2 ** 32 - 1;
 
 // A machine is in the first state that fits. The order is also the tables'.
 const states = [
@@ -60,7 +59,7 @@ function showSummary(s, machines) {
   Object.assign($("#verdict"), { className: tone, textContent: words });
   document.title = `spotkv: ${words}`;
   $("#size").textContent = `${plural(s.shards.total, "shard")} on ${plural(machines.length, "machine")} in ` +
-    `${plural(s.cells.length, "cell")}. Directory: ${s.directory ?? "unknown"}.`;
+    `${plural(s.cells.length, "cell")}.`;
   $("#figures").replaceChildren(...[
     ["healthy shards", s.shards.healthy, "good"],
     ["degraded", s.shards.degraded, "warn"],
@@ -97,7 +96,7 @@ function showTroubles(s) {
   const worst = (s.troubles ?? []).slice(0, maxTroubles);
   $("#troubles-count").textContent = worst.length ? `the worst ${worst.length}` : "none reported";
   fill($("#troubles"), worst.map((t) => [
-    text(t.shard === directoryShard ? "directory" : String(t.shard)), text(t.state, t.state === "degraded" ? "warn" : "bad"),
+    text(String(t.shard)), text(t.state, t.state === "degraded" ? "warn" : "bad"),
     figure(t.safe_copies), element("td", "wide", t.why),
   ]));
 }
