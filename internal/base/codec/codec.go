@@ -56,10 +56,7 @@ func (r *Reader) Uint() uint64 {
 }
 
 // Int reads a signed varint.
-func (r *Reader) Int() int64 {
-	u := r.Uint()
-	return int64(u>>1) ^ -int64(u&1)
-}
+func (r *Reader) Int() int64 { return unsigned(r.Uint()) }
 
 // Bool reads what Flag wrote.
 func (r *Reader) Bool() bool { return r.Uint() != 0 }
@@ -88,6 +85,9 @@ func (r *Reader) Count(itemSize int) int {
 	}
 	return int(n)
 }
+
+// Len returns the bytes that are left.
+func (r *Reader) Len() int { return len(r.rest) }
 
 // More reports whether any input is left.
 func (r *Reader) More() bool { return len(r.rest) > 0 }

@@ -4,24 +4,35 @@
 //
 // The network may lose, delay and reorder frames. It may also repeat any
 // message but a Request, which only its sender repeats.
+//
+// Every message can grow: see codec.Record for fields, and Versions for the rest.
 package wire
 
 import (
-	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
 const (
-	// Version is the version of the frame format.
-	Version = 1
 	// MaxFrameBytes bounds an encoded frame.
 	MaxFrameBytes = 64 << 20
 	// maxFrameItems bounds each list in a frame, and so what decoding allocates.
 	maxFrameItems = 1 << 14
-	headerBytes   = 1 + 5*8
+)
+
+// A frame is its header's record, then a section for each list that is not empty.
+// A section starts with a varint: its kind in the lowest sectionBits, and its count
+// above them. The items of a new kind must be records, so that they can be skipped.
+const (
+	shardSection = iota
+	requestSection
+	replySection
+	controlSection
+
+	sectionBits = 4
 )
 
 // Header says who sent a frame to whom.
@@ -45,52 +56,89 @@ type Frame struct {
 	Control  []Control
 }
 
-// Append appends the frame's encoding to dst.
-func (f *Frame) Append(dst []byte) []byte {
-	dst = append(dst, Version)
-	for _, v := range [...]uint64{uint64(f.Cluster), uint64(f.From), uint64(f.Boot), uint64(f.To), uint64(f.Wall)} {
-		dst = binary.LittleEndian.AppendUint64(dst, v)
-	}
-	dst = appendList(dst, f.Shard, (*ShardMessage).append)
-	dst = appendList(dst, f.Requests, (*Request).append)
-	dst = appendList(dst, f.Replies, (*Reply).append)
-	return appendList(dst, f.Control, appendControl)
+// Append appends an encoding of the frame that stands alone.
+func (f *Frame) Append(dst []byte) []byte { return new(Stream).Append(dst, f) }
+
+// Decode parses what Frame.Append wrote. The frame keeps b, which must not change afterwards.
+func Decode(b []byte) (*Frame, error) { return new(Stream).Decode(b) }
+
+// Stream encodes or decodes one direction of a connection. Each header is written
+// as its difference from the one before, so what stays the same is said once. Frames
+// must be decoded in the order in which they were encoded, and none left out.
+type Stream struct{ last Header }
+
+// Append appends the encoding of the stream's next frame.
+func (s *Stream) Append(dst []byte, f *Frame) []byte {
+	h, last := &f.Header, &s.last
+	dst = codec.AppendRecord(dst, []uint64{
+		codec.Signed(int64(h.Wall - last.Wall)),
+		uint64(h.Cluster ^ last.Cluster), uint64(h.From ^ last.From), uint64(h.Boot ^ last.Boot), uint64(h.To ^ last.To),
+	})
+	s.last = *h
+	dst = appendSection(dst, shardSection, f.Shard, (*ShardMessage).append)
+	dst = appendSection(dst, requestSection, f.Requests, (*Request).append)
+	dst = appendSection(dst, replySection, f.Replies, (*Reply).append)
+	return appendSection(dst, controlSection, f.Control, appendControl)
 }
 
-// Decode parses a frame. The frame keeps b, which must not change afterwards.
-func Decode(b []byte) (*Frame, error) {
-	if len(b) < headerBytes {
-		return nil, fmt.Errorf("frame header: %w", codec.ErrMalformed)
+// Decode parses the stream's next frame, which keeps b. Messages of kinds that this
+// build does not know are left out. After an error the stream is of no more use.
+func (s *Stream) Decode(b []byte) (*Frame, error) {
+	r := codec.NewReader(b)
+	h, change := &s.last, r.Record()
+	h.Wall += cluster.Millis(change.Int())
+	h.Cluster ^= cluster.ID(change.Uint())
+	h.From ^= cluster.NodeID(change.Uint())
+	h.Boot ^= cluster.BootID(change.Uint())
+	h.To ^= cluster.NodeID(change.Uint())
+	change.End()
+
+	f := &Frame{Header: *h}
+	for next := uint64(0); r.More(); {
+		head := r.Uint()
+		kind, n := head&(1<<sectionBits-1), head>>sectionBits
+		if kind < next {
+			r.Fail() // repeated sections would get round the limit on items
+		}
+		switch next = kind + 1; kind {
+		case shardSection:
+			f.Shard = slices.DeleteFunc(readItems(&r, n, (*ShardMessage).read), func(m ShardMessage) bool { return m.Kind == 0 })
+		case requestSection:
+			f.Requests = readItems(&r, n, (*Request).read)
+		case replySection:
+			f.Replies = readItems(&r, n, (*Reply).read)
+		case controlSection:
+			f.Control = slices.DeleteFunc(readItems(&r, n, readControl), func(c Control) bool { return c == nil })
+		default:
+			readItems(&r, n, func(_ *struct{}, r *codec.Reader) {
+				unknown := r.Record()
+				unknown.End()
+			})
+		}
 	}
-	if b[0] != Version {
-		return nil, fmt.Errorf("the peer speaks protocol version %d and this build speaks %d: run the same release on both", b[0], Version)
-	}
-	word := func(i int) uint64 { return binary.LittleEndian.Uint64(b[1+8*i:]) }
-	f := &Frame{Header: Header{
-		cluster.ID(word(0)), cluster.NodeID(word(1)), cluster.BootID(word(2)), cluster.NodeID(word(3)), cluster.Millis(word(4)),
-	}}
-	r := codec.NewReader(b[headerBytes:])
-	f.Shard = readList(&r, (*ShardMessage).read)
-	f.Requests = readList(&r, (*Request).read)
-	f.Replies = readList(&r, (*Reply).read)
-	f.Control = readList(&r, readControl)
-	if r.Err() != nil || r.More() {
-		return nil, fmt.Errorf("frame body: %w", codec.ErrMalformed)
+	if r.Err() != nil {
+		return nil, fmt.Errorf("decode a frame: %w", r.Err())
 	}
 	return f, nil
 }
 
-func appendList[T any](dst []byte, list []T, appendOne func(*T, []byte) []byte) []byte {
-	dst = codec.AppendUints(dst, uint64(len(list)))
+func appendSection[T any](dst []byte, kind uint64, list []T, appendOne func(*T, []byte) []byte) []byte {
+	if len(list) > 0 {
+		dst = codec.AppendUints(dst, uint64(len(list))<<sectionBits|kind)
+	}
 	for i := range list {
 		dst = appendOne(&list[i], dst)
 	}
 	return dst
 }
 
+// readList reads a list behind its count.
 func readList[T any](r *codec.Reader, readOne func(*T, *codec.Reader)) []T {
-	n := r.Count(2)
-	if n > maxFrameItems {
+	return readItems(r, r.Uint(), readOne)
+}
+
+func readItems[T any](r *codec.Reader, n uint64, readOne func(*T, *codec.Reader)) []T {
+	if n > uint64(min(maxFrameItems, r.Len())) {
 		r.Fail()
 	}
 	if n == 0 || r.Err() != nil {

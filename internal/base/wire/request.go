@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"math"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
@@ -69,28 +71,35 @@ type Reply struct {
 }
 
 func (q *Request) append(dst []byte) []byte {
-	dst = codec.AppendUints(dst, q.Seq, uint64(q.Attempt), uint64(q.Shard), codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Suspect))
-	return codec.AppendBytes(dst, q.Body)
+	return codec.AppendRecord(dst, []uint64{
+		q.Seq, uint64(q.Attempt), uint64(q.Shard), codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Suspect),
+	}, q.Body)
 }
 
 func (q *Request) read(r *codec.Reader) {
+	f := r.Record()
 	*q = Request{
-		Seq: r.Uint(), Attempt: uint32(r.Uint()), Shard: cluster.ShardID(r.Uint()), Write: r.Bool(),
-		Floor: r.Uint(), Deadline: cluster.Millis(r.Uint()), Suspect: cluster.NodeID(r.Uint()), Body: r.Bytes(),
+		Seq: f.Uint(), Attempt: uint32(f.Uint()), Shard: cluster.ShardID(f.Uint()), Write: f.Bool(),
+		Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()),
+		Body: f.Bytes(),
 	}
-	if len(q.Body) > MaxRequestBytes {
+	if f.End(); len(q.Body) > MaxRequestBytes {
 		r.Fail()
 	}
 }
 
 func (p *Reply) append(dst []byte) []byte {
-	dst = codec.AppendUints(dst, p.Seq, uint64(p.Attempt), uint64(p.Status), uint64(p.Leader), p.Term, p.Index, uint64(p.Time))
-	return codec.AppendBytes(dst, p.Body)
+	return codec.AppendRecord(dst, []uint64{
+		p.Seq, uint64(p.Attempt), p.Term, p.Index, uint64(p.Status), uint64(p.Leader), uint64(p.Time),
+	}, p.Body)
 }
 
 func (p *Reply) read(r *codec.Reader) {
+	f := r.Record()
 	*p = Reply{
-		Seq: r.Uint(), Attempt: uint32(r.Uint()), Status: Status(r.Uint()), Leader: cluster.NodeID(r.Uint()),
-		Term: r.Uint(), Index: r.Uint(), Time: cluster.Millis(r.Uint()), Body: r.Bytes(),
+		Seq: f.Uint(), Attempt: uint32(f.Uint()), Term: f.Uint(), Index: f.Uint(),
+		Status: Status(min(f.Uint(), math.MaxUint8)), Leader: cluster.NodeID(f.Uint()), Time: cluster.Millis(f.Uint()),
+		Body: f.Bytes(),
 	}
+	f.End()
 }

@@ -39,6 +39,9 @@ const (
 	Missing
 	// Settled tells a candidate that the entry at Index with LogTerm is committed.
 	Settled
+
+	// Add kinds above this line. A build drops those from here on unread.
+	unknownShardKind
 )
 
 // ShardMessage is a message between two replicas. Fields mean what they do in Raft.
@@ -55,18 +58,44 @@ type ShardMessage struct {
 }
 
 func (m *ShardMessage) append(dst []byte) []byte {
-	dst = codec.AppendUints(dst, uint64(m.Kind), codec.Flag(m.Reject), uint64(m.Shard), uint64(m.From), uint64(m.To),
-		m.Doubt, m.Term, m.LogTerm, m.Index, m.Commit, m.Hint)
-	return AppendEntries(dst, m.Entries)
+	dst = codec.BeginRecord(dst, []uint64{
+		uint64(m.Kind), uint64(m.Shard), uint64(m.From), uint64(m.To), m.Term, m.Index, m.Commit, m.LogTerm,
+		codec.Flag(m.Reject), m.Hint, m.Doubt,
+	}, min(len(m.Entries), 1))
+	if len(m.Entries) == 0 {
+		return dst
+	}
+	return AppendEntries(codec.AppendUints(dst, uint64(entriesSize(m.Entries))), m.Entries)
 }
 
+// read leaves Kind zero if this build does not know it.
 func (m *ShardMessage) read(r *codec.Reader) {
+	f := r.Record()
+	kind := f.Uint()
 	*m = ShardMessage{
-		Kind: ShardKind(r.Uint()), Reject: r.Bool(), Shard: cluster.ShardID(r.Uint()),
-		From: cluster.ReplicaID(r.Uint()), To: cluster.ReplicaID(r.Uint()),
-		Doubt: r.Uint(), Term: r.Uint(), LogTerm: r.Uint(), Index: r.Uint(), Commit: r.Uint(), Hint: r.Uint(),
-		Entries: ReadEntries(r),
+		Shard: cluster.ShardID(f.Uint()), From: cluster.ReplicaID(f.Uint()), To: cluster.ReplicaID(f.Uint()),
+		Term: f.Uint(), Index: f.Uint(), Commit: f.Uint(), LogTerm: f.Uint(),
+		Reject: f.Bool(), Hint: f.Uint(), Doubt: f.Uint(),
 	}
+	entries := codec.NewReader(f.Bytes())
+	if f.End(); kind >= uint64(unknownShardKind) {
+		return
+	}
+	if m.Kind = ShardKind(kind); entries.More() {
+		m.Entries = ReadEntries(&entries)
+	}
+	if entries.Err() != nil {
+		r.Fail()
+	}
+}
+
+// entriesSize returns the bytes that AppendEntries writes for one entry or more.
+func entriesSize(entries []*raftpb.Entry) int {
+	size := codec.UintSize(uint64(len(entries))) + codec.UintSize(entries[0].GetIndex())
+	for _, e := range entries {
+		size += codec.UintSize(e.GetTerm()) + codec.UintSize(uint64(e.GetType())) + codec.UintSize(uint64(len(e.Data))) + len(e.Data)
+	}
+	return size
 }
 
 // AppendEntries encodes consecutive log entries, for the wire or the log.

@@ -39,6 +39,7 @@ type conn struct {
 	used    atomic.Bool // a frame came or went since the last sweep
 
 	mu      sync.Mutex
+	out     wire.Stream
 	socket  *socket  // nil until connected
 	stream  net.Conn // the socket, or TLS over it
 	waiting []byte   // frames sent before that, or left to a goroutine
@@ -56,7 +57,7 @@ func (c *conn) send(f *wire.Frame) (err error) {
 	defer c.mu.Unlock()
 	if c.socket == nil {
 		if len(c.waiting) < maxWaitingBytes {
-			c.waiting, err = appendFrame(c.waiting, f)
+			c.waiting, err = appendFrame(c.waiting, &c.out, f)
 		}
 		return err
 	}
@@ -70,7 +71,7 @@ func (c *conn) send(f *wire.Frame) (err error) {
 		if c.waiting == nil {
 			c.waiting = (*scratch.Get().(*[]byte))[:0]
 		}
-		if c.waiting, err = appendFrame(c.waiting, f); !c.writing {
+		if c.waiting, err = appendFrame(c.waiting, &c.out, f); !c.writing {
 			c.writing = true
 			go c.writeWaiting()
 		}
@@ -78,7 +79,7 @@ func (c *conn) send(f *wire.Frame) (err error) {
 	}
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
-	if *buf, err = appendFrame((*buf)[:0], f); err == nil {
+	if *buf, err = appendFrame((*buf)[:0], &c.out, f); err == nil {
 		c.write(*buf)
 	}
 	return err
@@ -114,7 +115,7 @@ func (c *conn) write(b []byte) {
 func (c *conn) dropWaiting() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.waiting = nil
+	c.waiting, c.out = nil, wire.Stream{}
 }
 
 func (c *conn) hasWaiting() bool {
@@ -171,9 +172,10 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 	t.conns[c] = struct{}{}
 	t.mu.Unlock()
 
+	var frames wire.Stream
 	in := bufio.NewReaderSize(stream, readBufferBytes)
 	for t.ctx.Err() == nil {
-		f, err := readFrame(in, s, &t.unfinished)
+		f, err := readFrame(in, &frames, s, &t.unfinished)
 		if err != nil {
 			if errors.Is(err, errMalformed) || errors.Is(err, errNoRoom) {
 				t.warn(fmt.Errorf("read from %s: %w", s.RemoteAddr(), err))

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 const (
@@ -24,13 +26,13 @@ const (
 	stuckTimeout = 2 * time.Second
 )
 
-// Both ends of a connection first send a preamble in the clear: the magic, the
-// version, the connection's purpose, and whether TLS follows.
+// Both ends of a connection first send a preamble in the clear: the magic, then a
+// byte each for the newest version spoken, the connection's purpose, whether TLS
+// follows, and the oldest version spoken.
 const (
-	magic           = "spotkv"
-	preambleVersion = 1
-	forFrames       = 'F'
-	forBulk         = 'B'
+	magic     = "spotkv"
+	forFrames = 'F'
+	forBulk   = 'B'
 )
 
 // ErrNeedsSecret refuses an address that is not loopback when there is no secret.
@@ -170,23 +172,32 @@ func (t *Transport) exchangePreambles(s net.Conn, purpose byte) (byte, error) {
 	if t.keys != nil {
 		secured = 1
 	}
-	preamble := append([]byte(magic), preambleVersion, purpose, secured)
+	preamble := append([]byte(magic), wire.Spoken.Newest, purpose, secured, wire.Spoken.Oldest)
 	if _, err := s.Write(preamble); err != nil {
 		return 0, err
 	}
-	if _, err := io.ReadFull(s, preamble); err != nil {
+	// What may rule a peer out is judged before more is asked of it.
+	start, rest := preamble[:len(magic)+1], preamble[len(magic)+1:]
+	if _, err := io.ReadFull(s, start); err != nil {
 		return 0, err
 	}
-	theirs := preamble[len(magic):]
-	switch {
-	case string(preamble[:len(magic)]) != magic:
+	if string(start[:len(magic)]) != magic {
 		return 0, fmt.Errorf("%w: it does not speak spotkv's cluster protocol", ErrMismatch)
-	case theirs[0] != preambleVersion:
-		return 0, fmt.Errorf("%w: it speaks version %d and this build speaks %d; run the same release on both", ErrMismatch, theirs[0], preambleVersion)
-	case theirs[2] != secured:
+	}
+	theirs := wire.Versions{Newest: start[len(magic)]}
+	if theirs.Newest >= wire.Spoken.Oldest {
+		if _, err := io.ReadFull(s, rest); err != nil {
+			return 0, err
+		}
+		theirs.Oldest = rest[2]
+	}
+	if _, err := wire.Spoken.Agree(theirs); err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrMismatch, err)
+	}
+	if rest[1] != secured {
 		return 0, fmt.Errorf("%w: only one side has a secret; give both the same --secret-file", ErrMismatch)
 	}
-	return theirs[1], nil
+	return rest[0], nil
 }
 
 func (t *Transport) secure(s net.Conn, dialled bool) (net.Conn, error) {

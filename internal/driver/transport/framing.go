@@ -32,11 +32,12 @@ var (
 	errNoRoom    = errors.New("too many large frames are arriving at once")
 )
 
-func appendFrame(dst []byte, f *wire.Frame) ([]byte, error) {
-	start := len(dst)
-	dst = f.Append(append(dst, make([]byte, prefixBytes)...))
+func appendFrame(dst []byte, out *wire.Stream, f *wire.Frame) ([]byte, error) {
+	start, before := len(dst), *out
+	dst = out.Append(append(dst, make([]byte, prefixBytes)...), f)
 	body := dst[start+prefixBytes:]
 	if len(body) > wire.MaxFrameBytes {
+		*out = before
 		return dst[:start], fmt.Errorf("a frame of %d bytes is over the limit of %d", len(body), wire.MaxFrameBytes)
 	}
 	binary.LittleEndian.PutUint32(dst[start:], uint32(len(body)))
@@ -46,7 +47,7 @@ func appendFrame(dst []byte, f *wire.Frame) ([]byte, error) {
 
 type deadliner interface{ SetReadDeadline(time.Time) error }
 
-func readFrame(in *bufio.Reader, source deadliner, unfinished *atomic.Int64) (*wire.Frame, error) {
+func readFrame(in *bufio.Reader, stream *wire.Stream, source deadliner, unfinished *atomic.Int64) (*wire.Frame, error) {
 	prefix, err := in.Peek(prefixBytes)
 	if err != nil {
 		return nil, err
@@ -74,7 +75,7 @@ func readFrame(in *bufio.Reader, source deadliner, unfinished *atomic.Int64) (*w
 	if crc32.Checksum(body, castagnoli) != sum {
 		return nil, fmt.Errorf("%w: wrong checksum", errMalformed)
 	}
-	f, err := wire.Decode(body)
+	f, err := stream.Decode(body)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errMalformed, err)
 	}

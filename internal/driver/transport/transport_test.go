@@ -210,13 +210,14 @@ func TestPeerThatNeverReadsCostsBoundedMemory(t *testing.T) {
 
 func TestBadInputClosesTheConnection(t *testing.T) {
 	node := newEnd(t, 1, "127.0.0.1:0", "")
-	greeting := magic + string([]byte{preambleVersion, forFrames, 0})
-	good, _ := appendFrame(nil, &wire.Frame{})
-	good[len(good)-9] ^= 1
+	greeting := magic + string([]byte{wire.Spoken.Newest, forFrames, 0, wire.Spoken.Oldest})
+	good, _ := appendFrame(nil, new(wire.Stream), &wire.Frame{})
+	good[len(good)-1] ^= 1
 	for name, input := range map[string]string{
 		"other protocol": "GET / HTTP/1.1\r\n\r\n",
-		"later version":  magic + string([]byte{preambleVersion + 1, forFrames, 0}),
-		"other purpose":  magic + string([]byte{preambleVersion, 'X', 0}),
+		"later version":  magic + string([]byte{wire.Spoken.Newest + 1, forFrames, 0, wire.Spoken.Newest + 1}),
+		"first release":  magic + "\x01F\x00",
+		"other purpose":  magic + string([]byte{wire.Spoken.Newest, 'X', 0, wire.Spoken.Oldest}),
 		"oversized":      greeting + "\xff\xff\xff\xff\x00\x00\x00\x00",
 		"empty frame":    greeting + "\x00\x00\x00\x00\x00\x00\x00\x00",
 		"flipped bit":    greeting + string(good),
@@ -242,7 +243,7 @@ func TestLengthAloneAllocatesLittle(t *testing.T) {
 	claim := append(binary.LittleEndian.AppendUint32(nil, wire.MaxFrameBytes), "sum and a little"...)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, err := readFrame(bufio.NewReader(bytes.NewReader(claim)), noDeadline{}, new(atomic.Int64))
+	_, err := readFrame(bufio.NewReader(bytes.NewReader(claim)), new(wire.Stream), noDeadline{}, new(atomic.Int64))
 	runtime.ReadMemStats(&after)
 	if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > wire.MaxFrameBytes/8 {
 		t.Fatalf("allocated %d bytes, with error %v", spent, err)
@@ -250,10 +251,10 @@ func TestLengthAloneAllocatesLittle(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	good, _ := appendFrame(nil, &wire.Frame{Replies: []wire.Reply{{Body: []byte("x")}}})
+	good, _ := appendFrame(nil, new(wire.Stream), &wire.Frame{Replies: []wire.Reply{{Body: []byte("x")}}})
 	f.Add(good)
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if frame, err := readFrame(bufio.NewReader(bytes.NewReader(b)), noDeadline{}, new(atomic.Int64)); (frame == nil) == (err == nil) {
+		if frame, err := readFrame(bufio.NewReader(bytes.NewReader(b)), new(wire.Stream), noDeadline{}, new(atomic.Int64)); (frame == nil) == (err == nil) {
 			t.Fatalf("got %v and %v", frame, err)
 		}
 	})
@@ -277,7 +278,7 @@ func TestUnfinishedFramesShareOneBudget(t *testing.T) {
 	var unfinished atomic.Int64
 	unfinished.Store(maxUnfinishedBytes - 1<<20)
 	claim := binary.LittleEndian.AppendUint64(nil, 2<<20)
-	if _, err := readFrame(bufio.NewReader(bytes.NewReader(claim)), noDeadline{}, &unfinished); !errors.Is(err, errNoRoom) {
+	if _, err := readFrame(bufio.NewReader(bytes.NewReader(claim)), new(wire.Stream), noDeadline{}, &unfinished); !errors.Is(err, errNoRoom) {
 		t.Errorf("got %v", err)
 	}
 	if got := unfinished.Load(); got != maxUnfinishedBytes-1<<20 {
