@@ -55,6 +55,8 @@ type nodeCommand struct {
 	Cloud       string   `placeholder:"aws|gcp|azure" help:"Cloud whose metadata service gives reclamation notices."`
 	MetadataURL string   `name:"metadata-url" placeholder:"URL" help:"Address of the metadata service, if not the cloud's usual one."`
 	serviceFlags
+
+	DiskReadDelay time.Duration `hidden:"" help:"Added to every read that the node's own caches miss, to simulate a slow disk."`
 }
 
 func (c *nodeCommand) check() error {
@@ -139,7 +141,7 @@ func (c *nodeCommand) Run() error {
 	threads.Govern(min(runtime.GOMAXPROCS(0), maxNodeThreads))
 	s := server.New(server.Config{
 		Dir: c.Dir, Listen: c.Listen, SecretFile: c.SecretFile,
-		CacheBytes: cache, Evaluator: command.NewEvaluator(), Log: log,
+		CacheBytes: cache, ReadDelay: c.DiskReadDelay, Evaluator: command.NewEvaluator(), Log: log,
 		Node: node.Options{Seeds: c.Seed, CheckpointBytes: int(min(memory/32, 64<<20)), Machine: cluster.Machine{
 			Name: c.Name, Addr: c.Advertise, Pool: cluster.PoolID(c.Pool), Zone: cluster.ZoneID(c.Zone), Family: c.Family,
 			OnDemand: c.OnDemand, LinkRate: int64(c.LinkMbit * 1e6 / 8), Capacity: c.CapacityMB << 20,

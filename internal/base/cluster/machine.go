@@ -25,7 +25,10 @@ type Machine struct {
 	AtRisk bool `json:"at_risk,omitempty"`
 	// Draining means that an operator wants the machine emptied.
 	Draining bool `json:"draining,omitempty"`
-	// Ailing means that its disk is hung or full, so it makes nothing durable.
+	// Full means that it is at its Capacity or down to its disk's reserve. Its shards
+	// refuse writes that would grow them, and do all else.
+	Full bool `json:"full,omitempty"`
+	// Ailing means that its disk is hung or has no space at all, so it makes nothing durable.
 	Ailing bool `json:"ailing,omitempty"`
 	// Gone means that it was long silent and holds nothing. It may come back.
 	Gone bool `json:"gone,omitempty"`

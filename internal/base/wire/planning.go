@@ -17,6 +17,10 @@ type Report struct {
 	Full bool `cbor:"2,keyasint,omitempty"`
 	// Room is how many more bytes of replicas it would accept.
 	Room int64 `cbor:"4,keyasint,omitempty"`
+	// Space is how many bytes of replicas it could hold in all, or zero if unknown.
+	Space int64 `cbor:"20,keyasint,omitempty"`
+	// DiskFree is the bytes left on its file system.
+	DiskFree int64 `cbor:"21,keyasint,omitempty"`
 	// Shards are shards that it leads, and Resigned those it no longer does.
 	Shards   []ShardReport     `cbor:"5,keyasint,omitempty"`
 	Resigned []cluster.ShardID `cbor:"6,keyasint,omitempty"`

@@ -51,6 +51,8 @@ const (
 	Parked
 	// Late means that the write is past its Deadline, or below the session's Floor.
 	Late
+	// Full means that the write would grow a shard that has a replica on a full machine.
+	Full
 )
 
 // Reply answers one attempt at a request.

@@ -41,6 +41,8 @@ type MachineStatus struct {
 	Load     float64 `json:"load"`
 	// Room is how many more bytes it would take: zero if unknown, negative if none.
 	Room int64 `json:"room"`
+	// DiskFree is the bytes left on its file system, as it last reported.
+	DiskFree int64 `json:"disk_free"`
 	// Incoming counts the copies that it has yet to receive.
 	Incoming int `json:"incoming"`
 }

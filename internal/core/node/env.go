@@ -33,6 +33,9 @@ type Options struct {
 	// CheckpointBytes is how much log collects before a checkpoint. The node
 	// keeps a few times as much in memory.
 	CheckpointBytes int
+	// ReserveBytes of the disk are kept free for the log and checkpoints. Zero picks
+	// a figure that suits CheckpointBytes.
+	ReserveBytes int64
 }
 
 // Env is the world outside a node.

@@ -17,8 +17,6 @@ const (
 	// has moved. That also trails while frames are late, and an overloaded cell can
 	// least afford a broadcast from every doomed machine.
 	driftFor = time.Second
-	// reserveBytes of the disk are kept for the log and for compactions.
-	reserveBytes = 64 << 20
 )
 
 // health is what a node knows of its own prospects, on its monotonic clock.
@@ -52,7 +50,8 @@ func (n *Node) tickHealth() {
 		deadline = n.time.Add(h.doomedAt - n.now.Mono)
 	}
 	atRisk := n.now.Mono < h.atRiskUntil
-	ailing := n.host.DiskWait() > hungAfter || n.env.Disk.Free() < reserveBytes/4
+	n.tickSpace()
+	ailing := n.host.DiskWait() > hungAfter || n.outOfSpace()
 	if deadline.Sub(self.Deadline).Abs() <= time.Second/2 {
 		h.accurate = n.now.Mono
 	}
@@ -63,14 +62,4 @@ func (n *Node) tickHealth() {
 		n.roster.Announce(func(m *cluster.Machine) { m.Deadline, m.AtRisk, m.Ailing = deadline, atRisk, ailing })
 		h.accurate = n.now.Mono
 	}
-}
-
-// room returns how many more bytes of replicas the node would take.
-func (n *Node) room() int64 {
-	// A copy takes its size twice until compaction has settled it.
-	room := (n.env.Disk.Free() - reserveBytes) / 2
-	if capacity := n.roster.Self().Capacity; capacity > 0 {
-		room = min(room, capacity-n.host.Used())
-	}
-	return room
 }

@@ -35,6 +35,7 @@ type Node struct {
 	founding  founding
 	joining   joining
 	health    health
+	space     space
 	fetches   fetches
 	reporting reporting
 	planning  planning

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -21,7 +22,7 @@ const (
 	maxRoutine   = 32
 	// weightSlack is the difference between two machines that is not worth a move.
 	weightSlack = 0.05
-	// Routine copies fill a machine to routineFill of its capacity at most. Above
+	// Routine copies fill a machine to routineFill of its space at most. Above
 	// crampedFill it gives replicas away even if others hold more.
 	routineFill = 0.85
 	crampedFill = 0.92
@@ -142,13 +143,16 @@ func (p *Planner) resting(m *machine) bool {
 	return !p.ready(m) || p.now < m.routineAt || m.queued(cluster.Copies).copies > 0
 }
 
-// fill returns the share of its capacity that a machine would use with more bytes.
+// fill returns the share of its space that a machine would use with more bytes.
 func (m *machine) fill(more int64) float64 {
-	if m.Capacity == 0 {
+	space := cmp.Or(m.space, m.Capacity)
+	if space == 0 {
 		return 0
 	}
-	return float64(m.bytes+more) / float64(m.Capacity)
+	return float64(m.bytes+more) / float64(space)
 }
+
+func (m *machine) cramped() bool { return m.Full || m.fill(0) > crampedFill }
 
 // gain is what a move improves, the more important first.
 type gain struct {
@@ -202,7 +206,7 @@ func (p *Planner) gainOf(s *shard, from, to *machine, others company, slack floa
 	gap := from.weight - to.weight - s.weight()
 	levels := float64(gap) > slack*float64(from.weight)
 	crowding := others.crowding(from.group.site)
-	cramped := from.fill(0) > crampedFill
+	cramped := from.cramped()
 	if !levels && !cramped && crowding == 0 && !from.OnDemand {
 		return gain{}
 	}

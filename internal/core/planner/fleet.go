@@ -59,7 +59,7 @@ type machine struct {
 	seq                         uint64
 	heardAt, currentAt, askedAt time.Duration
 	reported, synced            bool
-	room                        int64
+	room, space, diskFree       int64
 
 	// refusals counts the copies that it turned down in a row.
 	refusals   int

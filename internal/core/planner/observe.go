@@ -40,6 +40,10 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	}
 	m.synced = r.Full || (m.synced && r.Seq == m.seq+1)
 	m.seq, m.heardAt, m.reported, m.room = r.Seq, p.now, true, r.Room
+	wasCramped := m.cramped()
+	if m.space, m.diskFree = r.Space, r.DiskFree; m.cramped() && !wasCramped {
+		p.stir()
+	}
 	if m.synced {
 		m.currentAt = p.now
 	}

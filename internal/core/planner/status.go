@@ -112,7 +112,7 @@ func (p *Planner) Status() *wire.CellStatus {
 			status.Machines = append(status.Machines, wire.MachineStatus{
 				Machine: m.Machine.Machine, Silent: m.silent(),
 				Replicas: m.replicas, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.Copies).bytes, Load: max(m.load, 0),
-				Room: m.room, Incoming: m.queued(cluster.Copies).copies,
+				Room: m.room, DiskFree: m.diskFree, Incoming: m.queued(cluster.Copies).copies,
 			})
 		}
 	}

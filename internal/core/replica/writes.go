@@ -66,6 +66,9 @@ func (l *leader) write(q *request) {
 	default:
 		call := l.beginWrite()
 		done := receipt{q.from, q.Seq, q.Floor, q.Deadline, l.r.host.Evaluator.Evaluate(call, q.Body)}
+		if l.refusesGrowth(q, call) {
+			return
+		}
 		l.tip.record(done, l.last+1)
 		l.batch = appendReceipt(l.batch, &done)
 		q.written = call.Tx.Size()

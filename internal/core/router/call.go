@@ -57,6 +57,7 @@ const (
 	unsafe
 	parked
 	late
+	full
 )
 
 func (o obstacle) describe(shard cluster.ShardID) string {
@@ -70,6 +71,7 @@ func (o obstacle) describe(shard cluster.ShardID) string {
 		unsafe:       "cannot reach enough of its replicas",
 		parked:       "takes no writes until it has more copies",
 		late:         "has a clock that is past this write's deadline",
+		full:         "has a replica on a full disk: delete keys or add machines",
 	}[o])
 }
 
@@ -190,7 +192,7 @@ func (r *Router) takeReply(from *peer, reply *wire.Reply) {
 		return // a repeated reply
 	}
 	// A status from a later version is not known to be a refusal.
-	c.uncertain = c.uncertain || reply.Status == wire.Uncertain || reply.Status > wire.Late
+	c.uncertain = c.uncertain || reply.Status == wire.Uncertain || reply.Status > wire.Full
 	switch reply.Status {
 	case wire.NotLeader, wire.Uncertain:
 		r.takeHint(s, from.ID, reply)
@@ -214,6 +216,13 @@ func (r *Router) retry(c *call, from *peer, status wire.Status) {
 		r.hold(c, unsafe)
 	case wire.Parked:
 		r.hold(c, parked)
+	case wire.Full:
+		// Held, it would keep the deletes that can make room waiting behind it.
+		if c.mayApply() {
+			r.hold(c, full)
+		} else {
+			r.fail(c, full.describe(c.Shard))
+		}
 	case wire.Late:
 		c.obstacle, c.hops = late, c.hops+1
 		switch {

@@ -33,7 +33,7 @@ func TestOutcomes(t *testing.T) {
 		{"always refused", true, []wire.Status{wire.Unsafe}, ErrNotApplied, DefaultHold},
 		{"once uncertain", true, []wire.Status{wire.Uncertain, wire.Unsafe}, ErrUnknown, DefaultHold},
 		{"once unanswered", true, []wire.Status{lost, wire.Busy}, ErrUnknown, DefaultHold},
-		{"status from a later version", true, []wire.Status{wire.Late + 1, wire.Busy}, ErrUnknown, DefaultHold},
+		{"status from a later version", true, []wire.Status{wire.Status(255), wire.Busy}, ErrUnknown, DefaultHold},
 		{"unanswered read", false, []wire.Status{lost}, ErrNotApplied, DefaultHold},
 		{"parked", true, []wire.Status{wire.Parked}, ErrNotApplied, ms},
 		{"uncertain, then parked", true, []wire.Status{wire.Uncertain, wire.Parked}, ErrUnknown, DefaultHold},

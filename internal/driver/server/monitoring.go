@@ -74,7 +74,8 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 	}{
 		{gauge, "ready", "1 if /readyz succeeds.", flag[s.Ready() == nil]},
 		{gauge, "doomed", "1 if the machine has a reclamation notice.", flag[r.Self.Doomed()]},
-		{gauge, "ailing", "1 if the disk is hung or full.", flag[r.Self.Ailing]},
+		{gauge, "full", "1 if the node's shards refuse writes that would grow them, for want of space on it.", flag[r.Self.Full]},
+		{gauge, "ailing", "1 if the disk is hung or has no space at all.", flag[r.Self.Ailing]},
 		{gauge, "planning", "1 if the node is its cell's planner.", flag[r.Planning]},
 		{gauge, "replicas", "Replicas that the node holds.", float64(r.Replicas)},
 		{gauge, "leaders", "Shards that the node leads.", float64(r.Leaders)},

@@ -25,8 +25,10 @@ type Config struct {
 	// Node.Machine.Addr defaults to the address that was bound, and Name to Addr.
 	Node       node.Options
 	CacheBytes int64
-	Evaluator  eval.Evaluator
-	Log        *slog.Logger
+	// ReadDelay is added to every read that the store's cache misses, to simulate a slow disk.
+	ReadDelay time.Duration
+	Evaluator eval.Evaluator
+	Log       *slog.Logger
 }
 
 // machine is what the server needs of a node.Node.
@@ -57,7 +59,7 @@ type Server struct {
 
 // New returns a server that has not started.
 func New(config Config) *Server {
-	return &Server{config: config, fs: vfs.Default,
+	return &Server{config: config, fs: store.DelayReads(vfs.Default, config.ReadDelay),
 		newNode: func(o node.Options, env node.Env, c disk.Contents, now cluster.Now) (machine, error) {
 			return node.New(o, env, c, now)
 		}}

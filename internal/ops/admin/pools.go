@@ -61,10 +61,11 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 			p.Leaving++
 		default:
 			p.Staying++
-			if space := float64(m.Bytes + m.Room); m.Room != 0 && space > 0 && !m.OnDemand {
-				p.space, p.measured = p.space+space, p.measured+1
-				all.space, all.measured = all.space+space, all.measured+1
-			}
+		}
+		// Ailing machines count too: when every disk has run out, they are all there is to go by.
+		if space := float64(m.Bytes + m.Room); m.Room != 0 && space > 0 && !m.OnDemand && !m.Gone && !m.Fenced && !m.Silent {
+			p.space, p.measured = p.space+space, p.measured+1
+			all.space, all.measured = all.space+space, all.measured+1
 		}
 		p.Bytes, all.Bytes, ops = p.Bytes+m.Bytes, all.Bytes+m.Bytes, ops+m.Load
 		byName[name] = p

@@ -31,6 +31,7 @@ func TestMachinesWanted(t *testing.T) {
 		"empty":               {7, func(m *wire.MachineStatus) { m.Bytes = 0 }, 1, 1},
 		"empty, five pools":   {5, func(m *wire.MachineStatus) { m.Bytes = 0 }, 2, 2},
 		"full":                {7, func(m *wire.MachineStatus) { m.Room = -1 }, 24, 24},
+		"out of space":        {7, func(m *wire.MachineStatus) { m.Room, m.Ailing = -1, true }, 29, 29},
 		"a pool is unmetered": {7, firstPool(func(m *wire.MachineStatus) { m.Room = 0 }), 14, 14},
 	} {
 		status := Status{Spec: cluster.Spec{Cells: 1}}

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// Deleting a key, or giving it a lifetime, can add a few bytes before it frees any.
+const (
+	deletedKeyBytes = 64
+	lifetimeBytes   = 8
+)
+
+// grows reports whether a write leaves its shard with more to store.
+func grows(e *eval.Effects) bool {
+	switch {
+	case e.AddedKeys < 0:
+		return e.AddedBytes > -e.AddedKeys*deletedKeyBytes
+	case e.AddedKeys == 0 && e.NextExpiry != 0:
+		return e.AddedBytes > lifetimeBytes
+	}
+	return e.AddedBytes > 0
+}
+
+// lacksSpace reports whether the shard must not grow. One full member is enough,
+// since left behind it could never catch up: the deletes come after the growth.
+// A member that is ailing too stores nothing anyway, and is being replaced.
+func (l *leader) lacksSpace() bool {
+	full := l.members(func(f *follower) bool { return f.present() && f.peer.Full })
+	if full == 0 {
+		return false
+	}
+	storing := l.members(func(f *follower) bool { return f.present() && !f.peer.Ailing })
+	return full&storing != 0 || !l.config().Saves(storing)
+}
+
+// Sizes returns the bytes in all replicas, and in the largest.
+func (h *Host) Sizes() (sum, largest int64) {
+	for _, r := range h.ordered {
+		sum, largest = sum+r.state.Ledger.Bytes, max(largest, r.state.Ledger.Bytes)
+	}
+	return sum, largest
+}
+
+// CheckpointSoon has changed rows written without waiting for the log to grow.
+// The disk frees a deleted row's space only after that.
+func (h *Host) CheckpointSoon() {
+	for _, r := range h.ordered {
+		if r.recent.Top != nil {
+			h.journal.bytes = max(h.journal.bytes, h.CheckpointBytes)
+			return
+		}
+	}
+}
+
+// refusesGrowth takes back a write that was just evaluated, if there is no space for it.
+func (l *leader) refusesGrowth(q *request, call *eval.Call) bool {
+	if !grows(&call.Effects) || !l.lacksSpace() {
+		return false
+	}
+	call.Tx.Rollback(0)
+	l.stamps--
+	l.r.refuse(q, wire.Full)
+	return true
+}
