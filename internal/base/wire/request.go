@@ -29,7 +29,9 @@ type Request struct {
 	Deadline cluster.Millis
 	// Suspect is a node that left an attempt unanswered, for the receiver to check.
 	Suspect cluster.NodeID
-	Body    []byte
+	// Start, on a write, is the gateway's agreed time. No lifetime begins before it.
+	Start cluster.Millis
+	Body  []byte
 }
 
 // Status is the outcome of one attempt.
@@ -74,7 +76,7 @@ type Reply struct {
 
 func (q *Request) append(dst []byte) []byte {
 	return codec.AppendRecord(dst, []uint64{
-		q.Seq, uint64(q.Attempt), uint64(q.Shard), codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Suspect),
+		q.Seq, uint64(q.Attempt), uint64(q.Shard), codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Suspect), uint64(q.Start),
 	}, q.Body)
 }
 
@@ -82,7 +84,7 @@ func (q *Request) read(r *codec.Reader) {
 	f := r.Record()
 	*q = Request{
 		Seq: f.Uint(), Attempt: uint32(f.Uint()), Shard: cluster.ShardID(f.Uint()), Write: f.Bool(),
-		Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()),
+		Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()), Start: cluster.Millis(f.Uint()),
 		Body: f.Bytes(),
 	}
 	if f.End(); len(q.Body) > MaxRequestBytes {

@@ -133,7 +133,7 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 		Spec: spec, Roster: n.roster, Out: n.out, Disk: n.env.Disk, Evaluator: n.env.Evaluator,
 		Rand: n.env.Rand, Log: n.env.Log, CheckpointBytes: n.options.CheckpointBytes,
 	}, n.now.Mono)
-	n.host.Advance(n.now.Mono, n.time, n.time)
+	n.host.Advance(n.now.Mono, n.time)
 	n.spreadChanges()
 	n.env.Log.Info("in the cluster", "node", self.ID, "cell", cell, "machines", len(n.roster.Peers()))
 }

@@ -82,7 +82,7 @@ func (n *Node) Advance(now cluster.Now) {
 	n.out.Header.Wall = now.Wall
 	n.roster.Advance(now.Mono)
 	if n.host != nil {
-		n.host.Advance(now.Mono, n.time, n.clock.Start(now, n.time))
+		n.host.Advance(now.Mono, n.time)
 	}
 	if p := n.planning.planner; p != nil {
 		p.Advance(now.Mono, n.time)
@@ -122,7 +122,9 @@ func (n *Node) Receive(f *wire.Frame) {
 		}
 	}
 	for i := range f.Requests {
-		n.host.Serve(f.From, &f.Requests[i])
+		q := &f.Requests[i]
+		q.Start = cluster.LifetimeStart(q.Start, f.Wall, n.now.Wall)
+		n.host.Serve(f.From, q)
 	}
 }
 

@@ -40,7 +40,7 @@ type Host struct {
 	Env
 	now  time.Duration
 	time cluster.Millis
-	// start is when a lifetime that is set now begins.
+	// start is the Start of the write being dispatched.
 	start cluster.Millis
 
 	replicas  map[cluster.ShardID]*Replica
@@ -75,8 +75,8 @@ func NewHost(env Env, now time.Duration) *Host {
 }
 
 // Advance sets the time: this node's own, and the cluster's.
-func (h *Host) Advance(now time.Duration, agreed, start cluster.Millis) {
-	h.now, h.time, h.start = now, agreed, start
+func (h *Host) Advance(now time.Duration, agreed cluster.Millis) {
+	h.now, h.time = now, agreed
 }
 
 // Replicas returns the running replicas in the order of their rows.

@@ -70,6 +70,7 @@ func (r *Replica) dispatch(q *request) {
 	case l == nil || l.tip == nil:
 		r.hold(q)
 	case q.Write:
+		r.host.start = q.Start
 		l.write(q)
 	default:
 		l.read(q)

@@ -47,7 +47,7 @@ func TestTheThrottleKeepsOrderAndRateAndHoldsNothingForLong(t *testing.T) {
 			}
 		}
 		for node.rate = c.rate; h.now < start+c.after; {
-			h.Advance(h.now+tickInterval, 0, 0)
+			h.Advance(h.now+tickInterval, 0)
 			h.releaseWrites()
 			h.Out.Flush()
 		}

@@ -145,7 +145,7 @@ func (r *Router) send(c *call, avoid *peer) {
 		if !c.mayApply() {
 			c.deadline = max(r.agreedTime()+s.lead, r.latest).Add(c.expires - r.now.Mono + deadlineSlack)
 		}
-		request.Floor, request.Deadline = s.writes.first.seq, c.deadline
+		request.Floor, request.Deadline, request.Start = s.writes.first.seq, c.deadline, r.agreedTime()
 	}
 	r.out.Request(p.Contact(), &request)
 	c.peer, c.sent = p, r.now.Mono

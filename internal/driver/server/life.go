@@ -29,6 +29,7 @@ const slowStep = 100 * time.Millisecond
 type life struct {
 	server  *Server
 	epoch   time.Time
+	slew    slew
 	inbox   *inbox
 	network *transport.Transport
 	store   *store.Store
@@ -106,7 +107,8 @@ func (l *life) close(copier *bulk.Service) {
 }
 
 func (l *life) now(t time.Time) cluster.Now {
-	return cluster.Now{Mono: t.Sub(l.epoch), Wall: cluster.Millis(t.UnixMilli())}
+	mono := t.Sub(l.epoch)
+	return cluster.Now{Mono: mono, Wall: cluster.Millis(t.UnixMilli()), Slewed: l.slew.at(l.epoch, mono)}
 }
 
 // step handles all that came during the last step, which is what batches work

@@ -1,0 +1,124 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+)
+
+func TestClockOutvotesOneJump(t *testing.T) {
+	var c Clock
+	now := Now{Mono: time.Second, Wall: 1000}
+	c.Observe(now, 1, 1000)
+	if got := c.Time(Now{Mono: 2 * time.Second, Wall: 9e9}); got != 2000 {
+		t.Errorf("after its own clock jumped: %d", got)
+	}
+	c.Observe(now, 2, 9e9)
+	if got := c.Time(now); got != 1000 {
+		t.Errorf("after a peer's clock jumped: %d", got)
+	}
+}
+
+func TestClockDoesNotTrailByTheDelayOfFrames(t *testing.T) {
+	var c Clock
+	now := Now{Mono: time.Second, Wall: 1000}
+	c.Observe(now, 1, 993)
+	c.Observe(now, 2, 995)
+	if got := c.Time(now); got != 1000 {
+		t.Errorf("got %d", got)
+	}
+}
+
+// watch is a Clock on a machine whose clocks can go wrong, and the true time.
+type watch struct {
+	Clock
+	elapsed time.Duration
+	// jumped moves the wall clock alone, slewed both, and slept is lost to Mono.
+	jumped, slewed, slept time.Duration
+}
+
+func (w *watch) truth() Millis { return Millis(1e12).Add(w.elapsed) }
+
+func (w *watch) now() Now {
+	return Now{Mono: time.Second + w.elapsed + w.slewed - w.slept, Wall: w.truth().Add(w.jumped + w.slewed), Slewed: w.slewed}
+}
+
+// hear takes a frame from each of the peers first to last, whose readings are off by so much.
+func (w *watch) hear(first, last NodeID, off time.Duration) {
+	for peer := first; peer <= last; peer++ {
+		w.Observe(w.now(), peer, w.truth().Add(off))
+	}
+}
+
+// run calls each once a second.
+func (w *watch) run(length time.Duration, each func()) {
+	for range length / time.Second {
+		w.elapsed += time.Second
+		each()
+		w.Time(w.now())
+	}
+}
+
+func TestAgreedTimeIsNeitherEarlyNorLate(t *testing.T) {
+	const hour = time.Hour
+	for name, story := range map[string]func(w *watch){
+		"frames are late": func(w *watch) { w.run(5*time.Minute, func() { w.hear(1, 4, -2*time.Second) }) },
+		"frames grow late by degrees": func(w *watch) {
+			w.run(5*time.Minute, func() { w.hear(1, 4, -w.elapsed/100) })
+		},
+		"our clock jumps while frames are late": func(w *watch) {
+			w.jumped = hour
+			w.run(time.Minute, func() { w.hear(1, 4, -2*time.Second) })
+		},
+		"our clock goes back": func(w *watch) { w.jumped = -hour },
+		"a daemon slews our clock ahead": func(w *watch) {
+			w.run(hour, func() { w.slewed += time.Second / 12; w.hear(1, 4, 0) })
+		},
+		"a daemon slews our clock while we are cut off": func(w *watch) { w.run(hour, func() { w.slewed += time.Second / 12 }) },
+		"the last peers heard are wrong, as we are, but most are right": func(w *watch) {
+			w.hear(1, 20, 0)
+			w.jumped = hour
+			w.hear(21, 30, hour)
+		},
+		"wrong peers die, and more go wrong": func(w *watch) {
+			w.hear(5, 6, hour)
+			w.run(time.Minute, func() { w.hear(1, 4, 0) })
+			w.hear(1, 2, hour)
+		},
+		"most clocks jump and are mended, and then ours jumps": func(w *watch) {
+			w.run(time.Minute, func() { w.hear(1, 4, hour) })
+			w.run(time.Second, func() { w.hear(1, 4, 0) })
+			w.jumped = hour
+		},
+		"we restart with a wrong clock, and first hear from another": func(w *watch) {
+			w.Clock, w.jumped = Clock{}, hour
+			w.hear(1, 1, hour)
+			w.hear(2, 2, 0)
+		},
+		"we wake from a suspend, and hear from two": func(w *watch) {
+			w.elapsed, w.slept = w.elapsed+hour, hour
+			w.hear(1, 2, 0)
+		},
+	} {
+		w := &watch{}
+		w.run(time.Second, func() { w.hear(1, 4, 0) })
+		story(w)
+		if off := w.Time(w.now()).Sub(w.truth()); off.Abs() > clockSlack+2*time.Millisecond {
+			t.Errorf("%s: the agreed time is off by %v", name, off)
+		}
+	}
+}
+
+func TestLifetimeStartsWhenTheWriteWasSent(t *testing.T) {
+	const sent, stale, wild = 1000, 10, 9000
+	for name, times := range map[string][3]Millis{
+		"the leader's clock stood still":      {sent, sent, stale},
+		"the leader's clock jumped":           {sent, sent, wild},
+		"the gateway's clock jumped":          {sent, wild, sent},
+		"the gateway's clock went back":       {sent, stale, sent},
+		"the gateway has only stale readings": {stale, sent, sent},
+	} {
+		if got := LifetimeStart(times[0], times[1], times[2]); got != sent {
+			t.Errorf("%s: it starts at %d", name, got)
+		}
+	}
+}
