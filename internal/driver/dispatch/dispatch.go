@@ -66,7 +66,8 @@ type inbox struct {
 
 // Dial waits until a seed has described the cluster, or ctx ends.
 func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
-	if err := transport.CheckAddrs(options.Seeds); err != nil {
+	var err error
+	if options.Seeds, err = transport.ParseSeeds(options.Seeds); err != nil {
 		return nil, err
 	}
 	if options.Hold < 0 {
@@ -75,7 +76,6 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 	d := &Dispatcher{started: time.Now(), found: make(chan struct{})}
 	d.stepper = stepper.New(d.step)
 	d.drained.L = &d.mu
-	var err error
 	if d.network, err = transport.New(transport.Options{SecretFile: options.SecretFile, Log: options.Log}, d.receive); err != nil {
 		return nil, err
 	}

@@ -124,31 +124,6 @@ func (c *conn) hasWaiting() bool {
 	return len(c.waiting) > 0
 }
 
-func (c *conn) connected() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.socket != nil
-}
-
-// misses reports whether a node has moved away from where c was dialled, and c
-// has not heard from it. Another node may be listening there now.
-func (c *conn) misses(to cluster.Contact) bool {
-	return to.Addr != c.addr && to.Addr != "" && c.addr != "" && !c.adopted.Load()
-}
-
-// supersedes reports whether c, on which a frame came, is a better way to its
-// sender than old. Of two that crossed, both ends keep the lower id's.
-func (c *conn) supersedes(old *conn, h wire.Header) bool {
-	if !old.connected() {
-		return true
-	}
-	ours, oldOurs := c.dialled != cluster.Contact{}, old.dialled != cluster.Contact{}
-	if ours != oldOurs && h.To != 0 && c.opened.Sub(old.opened).Abs() < crossedDials {
-		return ours == (h.To < h.From)
-	}
-	return c.opened.After(old.opened)
-}
-
 // serve sends what was waiting, then delivers frames until the connection ends.
 func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 	defer s.Close()

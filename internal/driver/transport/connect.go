@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -40,20 +39,6 @@ var ErrNeedsSecret = errors.New("off loopback a secret is required: make one wit
 
 // ErrMismatch reports a peer with another protocol, version or secret.
 var ErrMismatch = errors.New("incompatible peer")
-
-// CheckAddrs says why a list of seeds could never be dialled.
-func CheckAddrs(addrs []string) error {
-	if len(addrs) == 0 {
-		return errors.New("no seed: give the HOST:PORT of at least one node")
-	}
-	for _, addr := range addrs {
-		_, port, _ := net.SplitHostPort(addr)
-		if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
-			return fmt.Errorf("seed %q is not HOST:PORT", addr)
-		}
-	}
-	return nil
-}
 
 // checkExposure runs once a name is resolved, before anything is bound or sent.
 func (t *Transport) checkExposure(_, addr string, _ syscall.RawConn) error {

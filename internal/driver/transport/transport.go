@@ -21,9 +21,6 @@ const (
 	maxInbound = 8192
 	// sweepInterval is how often unused and revoked connections are closed.
 	sweepInterval = 5 * time.Second
-	// crossedDials is the age up to which two connections between the same
-	// processes are taken to have been opened at the same moment.
-	crossedDials = time.Second
 )
 
 // Options configures a transport.
@@ -36,18 +33,20 @@ type Options struct {
 
 // Transport implements wire.Network. It is safe for concurrent use.
 type Transport struct {
-	log      *slog.Logger
-	keys     *keyring // nil without a secret
-	onFrame  func(*wire.Frame)
-	listener net.Listener
-	ctx      context.Context
-	stop     context.CancelFunc
+	log        *slog.Logger
+	keys       *keyring // nil without a secret
+	onFrame    func(*wire.Frame)
+	listener   net.Listener
+	lookupHost func(context.Context, string) ([]string, error)
+	ctx        context.Context
+	stop       context.CancelFunc
 	// unfinished counts the bytes of the large frames that are arriving.
 	unfinished atomic.Int64
 
 	mu      sync.RWMutex
 	routes  map[cluster.Contact]*conn // by routeKey
 	conns   map[*conn]struct{}
+	names   map[string]seedName
 	trouble error
 	warned  time.Time
 }
@@ -57,6 +56,7 @@ type Transport struct {
 // connection alone, and may still be running when Close returns.
 func New(options Options, onFrame func(*wire.Frame)) (*Transport, error) {
 	t := &Transport{log: options.Log, onFrame: onFrame, routes: map[cluster.Contact]*conn{}, conns: map[*conn]struct{}{}}
+	t.names, t.lookupHost = map[string]seedName{}, net.DefaultResolver.LookupHost
 	if t.log == nil {
 		t.log = slog.New(slog.DiscardHandler)
 	}
@@ -94,12 +94,17 @@ func (t *Transport) Addr() net.Addr { return t.listener.Addr() }
 // Send queues a frame and never blocks. It drops the frame if the peer's queue
 // is full, or if there is neither a connection nor an address.
 func (t *Transport) Send(to cluster.Contact, f *wire.Frame) {
-	t.mu.RLock()
-	c := t.routes[routeKey(to)]
-	t.mu.RUnlock()
-	if (c == nil && to.Addr != "") || (c != nil && c.misses(to)) {
-		c = t.open(to)
+	if to.ID != 0 {
+		t.sendTo(to, f)
+		return
 	}
+	for _, addr := range t.seedAddrs(to.Addr) {
+		t.sendTo(cluster.Contact{Addr: addr}, f)
+	}
+}
+
+func (t *Transport) sendTo(to cluster.Contact, f *wire.Frame) {
+	c := t.route(to)
 	if c == nil {
 		return
 	}
@@ -133,62 +138,6 @@ func (t *Transport) Close() error {
 		return nil
 	}
 	return t.listener.Close()
-}
-
-// routeKey names a peer by its id, or a seed by its address.
-func routeKey(to cluster.Contact) cluster.Contact {
-	if to.ID != 0 {
-		to.Addr = ""
-	}
-	return to
-}
-
-// open returns a connection that queues frames while it is being dialled.
-func (t *Transport) open(to cluster.Contact) *conn {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	key := routeKey(to)
-	if old := t.routes[key]; (old == nil || old.misses(to)) && t.ctx.Err() == nil {
-		c := &conn{dialled: key, addr: to.Addr, opened: time.Now()}
-		t.routes[key] = c
-		go t.dialAndServe(c)
-	}
-	return t.routes[key]
-}
-
-// adopt makes c the way to the sender of a frame, unless there is a better one.
-func (t *Transport) adopt(c *conn, h wire.Header) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	key := cluster.Contact{ID: h.From}
-	if key != c.peer {
-		t.unroute(c.peer, c)
-		c.peer = key
-	}
-	old := t.routes[key]
-	if old != nil && old != c {
-		if !c.supersedes(old, h) {
-			return
-		}
-		old.adopted.Store(false)
-	}
-	t.routes[key] = c
-	c.adopted.Store(true)
-}
-
-func (t *Transport) unroute(key cluster.Contact, c *conn) {
-	if t.routes[key] == c {
-		delete(t.routes, key)
-	}
-}
-
-// forget drops every trace of a connection that has ended.
-func (t *Transport) forget(c *conn) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.unroute(c.dialled, c)
-	t.unroute(c.peer, c)
-	delete(t.conns, c)
 }
 
 func (t *Transport) sweepUntilClosed() {

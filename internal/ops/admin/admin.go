@@ -40,7 +40,8 @@ type Client struct {
 
 // Connect checks the seeds and the secret. It sends nothing yet.
 func Connect(seeds []string, secretFile string) (*Client, error) {
-	if err := transport.CheckAddrs(seeds); err != nil {
+	seeds, err := transport.ParseSeeds(seeds)
+	if err != nil {
 		return nil, err
 	}
 	c := &Client{seeds: seeds, secretFile: secretFile, patience: 3 * time.Second}
