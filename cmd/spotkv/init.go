@@ -3,13 +3,14 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
 type initCommand struct {
-	Seed       []string      `required:"" placeholder:"HOST:PORT" help:"The node that the others were given as their seed. Of several, the first."`
+	Seed       []string      `required:"" placeholder:"HOST:PORT" help:"The seeds that the nodes were given."`
 	SecretFile string        `placeholder:"FILE" help:"The cluster's secret. Required off loopback."`
 	Shards     uint32        `required:"" help:"Number of shards. It cannot change later."`
 	Cells      uint16        `default:"1" help:"Number of cells, one for about 128 machines. It cannot change later."`
@@ -25,7 +26,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	fmt.Printf("Waiting for %d machines at %s.\n", c.Machines, c.Seed[0])
+	fmt.Printf("Waiting for %d machines at %s.\n", c.Machines, strings.Join(client.Seeds(), ", "))
 	spec, err := client.Init(ctx, admin.InitOptions{
 		Shards: c.Shards, Cells: c.Cells, Machines: int(c.Machines),
 		Waiting: func(n int) { fmt.Printf("%d of %d are there.\n", n, c.Machines) },

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +21,9 @@ import (
 // ErrNoCluster means that the seed is still waiting for Init.
 var ErrNoCluster = errors.New("there is no cluster yet: run `spotkv init`")
 
+// maxKnown bounds the nodes that Follow keeps from before, while none answers.
+const maxKnown = 256
+
 // Client reaches one cluster. It is safe for concurrent use, and holds no
 // connection between operations.
 type Client struct {
@@ -31,6 +33,8 @@ type Client struct {
 	patience time.Duration
 
 	mu sync.Mutex
+	// cluster is the only one whose nodes are believed, unless it is zero.
+	cluster cluster.ID
 	// known are the nodes last heard of, which outlive the seeds. The first answered.
 	known []cluster.Contact
 	// planners are those that last gave a status. Asking around for one costs
@@ -53,10 +57,24 @@ func Connect(seeds []string, secretFile string) (*Client, error) {
 	return c, nil
 }
 
+// Seeds returns the addresses that the client was given, tidied.
+func (c *Client) Seeds() []string { return c.seeds }
+
+// Follow binds the client to one cluster, and gives it some nodes that were
+// lately heard from, for when the seeds and the nodes that it knew are gone.
+func (c *Client) Follow(id cluster.ID, nodes []cluster.Contact) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cluster = id
+	rest := slices.DeleteFunc(slices.Clone(c.known), func(known cluster.Contact) bool { return slices.Contains(nodes, known) })
+	c.known = slices.Concat(nodes, rest[:min(len(rest), maxKnown)])
+}
+
 // describe returns the view of the first node to answer from within a cluster.
 func (c *Client) describe(ctx context.Context, s *session) (*wire.Description, error) {
 	c.mu.Lock()
 	nodes := slices.Clone(c.known)
+	s.cluster = c.cluster
 	c.mu.Unlock()
 	var seeds []cluster.Contact
 	for _, addr := range c.seeds {
@@ -96,68 +114,6 @@ func (c *Client) describe(ctx context.Context, s *session) (*wire.Description, e
 	c.known = known
 	c.mu.Unlock()
 	return found, nil
-}
-
-// InitOptions describes a new cluster.
-type InitOptions struct {
-	Shards uint32
-	// Cells is one if zero.
-	Cells uint16
-	// Machines is how many must be waiting at the seed, itself included.
-	Machines int
-	// Waiting, if set, is told each time their number changes.
-	Waiting func(machines int)
-}
-
-// Init founds a cluster of the machines that wait at the first seed. If that
-// cluster exists already with the same counts, it changes nothing.
-func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, error) {
-	spec := cluster.Spec{ID: cluster.ID(rand.Uint64() | 1), Shards: options.Shards, Cells: max(options.Cells, 1)}
-	if err := spec.Validate(); err != nil {
-		return cluster.Spec{}, err
-	}
-	d, err := c.awaitMachines(ctx, options)
-	switch {
-	case err != nil:
-		return cluster.Spec{}, err
-	case d.Spec.ID == 0:
-		if err := c.command(ctx, 0, cluster.Contact{Addr: c.seeds[0]}, createPatience*c.patience, &wire.Create{Spec: spec}); err != nil {
-			return cluster.Spec{}, fmt.Errorf("create the cluster: %w", err)
-		}
-		return spec, nil
-	case d.Spec.Shards != spec.Shards || d.Spec.Cells != spec.Cells:
-		return cluster.Spec{}, fmt.Errorf("%s is already in a cluster of %d shards in %d cells, and that cannot change", c.seeds[0], d.Spec.Shards, d.Spec.Cells)
-	}
-	return d.Spec, nil
-}
-
-func (c *Client) awaitMachines(ctx context.Context, options InitOptions) (*wire.Description, error) {
-	s, err := c.open(0)
-	if err != nil {
-		return nil, err
-	}
-	defer s.close()
-	var latest *wire.Description
-	waiting := 0
-	err = s.converse(ctx, forever, quickResend, func() {
-		s.send(cluster.Contact{Addr: c.seeds[0]}, &wire.Describe{})
-	}, func(_ cluster.NodeID, reply wire.Control) bool {
-		d, ok := reply.(*wire.Description)
-		if !ok {
-			return false
-		}
-		latest = d
-		if n := len(machinesOf(d)); n != waiting && d.Spec.ID == 0 {
-			if waiting = n; options.Waiting != nil {
-				options.Waiting(n)
-			}
-		}
-		return d.Spec.ID != 0 || waiting >= options.Machines
-	})
-	if err != nil {
-		return nil, fmt.Errorf("wait at %s, with %d of %d machines there: %w", c.seeds[0], waiting, options.Machines, err)
-	}
-	return latest, nil
 }
 
 // machinesOf returns the machines in a description, its author among them.

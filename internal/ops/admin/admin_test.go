@@ -29,6 +29,10 @@ type fleet struct {
 
 func newFleet(t *testing.T, spec cluster.Spec, dead ...cluster.NodeID) *fleet {
 	t.Parallel()
+	return startFleet(t, spec, dead...)
+}
+
+func startFleet(t *testing.T, spec cluster.Spec, dead ...cluster.NodeID) *fleet {
 	f := &fleet{spec: spec, planners: [2]cluster.NodeID{5, 7}, dead: dead, replicas: 1}
 	f.mu.Lock()
 	defer f.mu.Unlock()
