@@ -11,6 +11,9 @@ import (
 // Copies yield to a busy disk and busy processors here, and to a full link in
 // package bulk. Rates are in bytes a second.
 
+// RoutineCost is how many times the bytes of a routine copy count against a limit.
+const RoutineCost = 4
+
 const (
 	// yieldRound is how often the limit on copies is decided.
 	yieldRound = 100 * time.Millisecond
@@ -107,6 +110,15 @@ func (c *copyLimit) adjust(wait time.Duration, achieved float64, need need) {
 	c.rate = max(c.rate, need.urgent, leastRate)
 }
 
+// limit returns the rate for the Copier. Routine copies pay in full only above
+// routineRate, and never move more bytes than a repair would in their place.
+func (c *copyLimit) limit(repairing bool) float64 {
+	if repairing {
+		return c.rate
+	}
+	return max(c.rate, min(RoutineCost*c.rate, routineRate))
+}
+
 // yielding is the limit, and the counts at the start of its round.
 type yielding struct {
 	copyLimit
@@ -145,10 +157,7 @@ func (n *Node) tickYield() {
 	if y.copiedAt, y.arrived = now, arrived; repairing {
 		y.repairedAt = now
 	}
-	if !repairing {
-		y.rate = max(y.rate, routineRate)
-	}
-	n.env.Copier.Limit(y.rate)
+	n.env.Copier.Limit(y.limit(repairing))
 }
 
 // need is the greater of what the node's queue needs and its share of what the cell does.

@@ -71,3 +71,26 @@ func TestCopiesYieldAndKeepDeadlines(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoreUrgentCopyNeverGetsALowerLimit(t *testing.T) {
+	for _, wait := range []time.Duration{usualWait, 3 * usualWait, 50 * time.Millisecond} {
+		last := 0.0
+		for safe := cluster.Copies; safe >= 1; safe-- {
+			u, c := wire.Urgency{Safe: safe}, copyLimit{usual: usualWait}
+			var n need
+			n.add(20<<20, u, epoch)
+			c.start(n)
+			for range 50 {
+				c.adjust(wait, c.rate, n)
+			}
+			rate := c.limit(!u.Routine())
+			if u.Routine() {
+				rate /= RoutineCost
+			}
+			if rate < last {
+				t.Errorf("with a wait of %v, %d safe copies get %.0f bytes a second, and %d get %.0f", wait, safe, rate, safe+1, last)
+			}
+			last = rate
+		}
+	}
+}

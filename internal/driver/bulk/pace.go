@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
 )
 
 // This file decides rates, in bytes a second. It reads no clock.
@@ -20,17 +21,17 @@ const (
 
 	// Copies and requests together get linkShare of a link. The rest is for
 	// packet headers and bursts. Copies get leastShare whatever requests use.
-	linkShare  = 0.91
-	leastShare = 0.25
-	// routineCost makes the bytes of a routine copy count several times.
-	routineCost = 4
+	linkShare   = 0.91
+	leastShare  = 0.25
+	routineCost = node.RoutineCost
 
 	leastRate   = 16 << 10
 	unknownRate = 4 << 30
 	firstRate   = 256 << 10
-	// leastRoutineRate is for links of unknown rate. Routine copies are few, and
-	// yield so readily that busy processors alone would stop them.
-	leastRoutineRate = routineCost * 2 << 20
+	// A delay that lasts down to thinnestLink is not the copy's doing: busy processors
+	// cause it too. On a link of unknown rate, copies of any urgency then keep blindRate.
+	thinnestLink = 64 << 10
+	blindRate    = 2 << 20
 
 	// round is the shortest time over which a path is judged.
 	round = 10 * time.Millisecond
@@ -99,6 +100,8 @@ type path struct {
 	rate float64
 	// probing means that it has met no queue yet, and grows fast.
 	probing bool
+	// blind means that slowing down did not end its delay.
+	blind bool
 
 	base, nextBase time.Duration
 	baseSince      time.Duration
@@ -161,8 +164,8 @@ func (p *path) observe(now, trip, shortest time.Duration, bytes int, u wire.Urge
 	floor := float64(leastRate)
 	if ceiling < unknownRate {
 		floor = max(floor, ceiling/32)
-	} else if u.Routine() {
-		floor = leastRoutineRate
+	} else if p.blind = p.blind || p.rate < float64(costOf(thinnestLink, u)); p.blind {
+		floor = float64(costOf(blindRate, u))
 	}
 	p.rate = max(min(p.rate, ceiling), floor)
 	p.began, p.target, p.cost, p.samples = now, 0, 0, 0
