@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -66,7 +67,7 @@ func revive(t *testing.T, disks string, at time.Time) *revived {
 	}
 	for i := range sampleNodes {
 		opened, contents := openSample(t, disks, i, r.post)
-		n, err := node.New(node.Options{Machine: sampleMachine(i), CheckpointBytes: 1 << 20}, node.Env{
+		n, err := node.New(node.Options{Machine: sampleMachine(i), Memory: budget.ForNode(32 << 20)}, node.Env{
 			Network: r, Disk: opened, Copier: r, Evaluator: command.NewEvaluator(),
 			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler),
 		}, contents, now())

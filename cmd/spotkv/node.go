@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/driver/cloud"
@@ -51,7 +52,7 @@ type nodeCommand struct {
 	SecretFile  string   `placeholder:"FILE" help:"The cluster's secret, required off loopback."`
 	LinkMbit    float64  `placeholder:"M" help:"The machine's bandwidth each way, in Mbit/s. Copies stay below it."`
 	CapacityMB  int64    `name:"capacity-mb" placeholder:"N" help:"Most MiB of replicas to hold. Defaults to what the disk allows."`
-	MemoryMB    int64    `name:"memory-mb" default:"1024" help:"MiB of memory to aim for. Leave room for twice that, which overload can come near."`
+	MemoryMB    int64    `name:"memory-mb" default:"1024" help:"MiB of memory to use. From 256 up, overload takes at most a quarter more."`
 	Cloud       string   `placeholder:"aws|gcp|azure" help:"Cloud whose metadata service gives reclamation notices."`
 	MetadataURL string   `name:"metadata-url" placeholder:"URL" help:"Address of the metadata service, if not the cloud's usual one."`
 	serviceFlags
@@ -130,19 +131,18 @@ func (c *nodeCommand) Run() error {
 		}
 	}
 
-	// An eighth of the memory is left for the program itself and the allocators' waste.
-	memory := c.MemoryMB << 20
-	cache, heap := memory/4, memory*5/8
+	memory := budget.ForNode(int(c.MemoryMB << 20))
+	heap := memory.Heap
 	if store.CacheInHeap {
-		heap += cache
+		heap += memory.BlockCache
 	}
-	limitHeap(heap)
+	limitHeap(int64(heap))
 	debug.SetGCPercent(200)
 	threads.Govern(min(runtime.GOMAXPROCS(0), maxNodeThreads))
 	s := server.New(server.Config{
 		Dir: c.Dir, Listen: c.Listen, SecretFile: c.SecretFile,
-		CacheBytes: cache, ReadDelay: c.DiskReadDelay, Evaluator: command.NewEvaluator(), Log: log,
-		Node: node.Options{Seeds: c.Seed, CheckpointBytes: int(min(memory/32, 64<<20)), Machine: cluster.Machine{
+		ReadDelay: c.DiskReadDelay, Evaluator: command.NewEvaluator(), Log: log,
+		Node: node.Options{Seeds: c.Seed, Memory: memory, Machine: cluster.Machine{
 			Name: c.Name, Addr: c.Advertise, Pool: cluster.PoolID(c.Pool), Zone: cluster.ZoneID(c.Zone), Family: c.Family,
 			OnDemand: c.OnDemand, LinkRate: int64(c.LinkMbit * 1e6 / 8), Capacity: c.CapacityMB << 20,
 		}},

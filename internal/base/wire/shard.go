@@ -55,12 +55,14 @@ type ShardMessage struct {
 	Doubt                              uint64
 	Term, LogTerm, Index, Commit, Hint uint64
 	Entries                            []*raftpb.Entry
+	// Keep, from a leader, is the index after which a member that is catching up needs the log, or zero.
+	Keep uint64
 }
 
 func (m *ShardMessage) append(dst []byte) []byte {
 	dst = codec.BeginRecord(dst, []uint64{
 		uint64(m.Kind), uint64(m.Shard), uint64(m.From), uint64(m.To), m.Term, m.Index, m.Commit, m.LogTerm,
-		codec.Flag(m.Reject), m.Hint, m.Doubt,
+		codec.Flag(m.Reject), m.Hint, m.Doubt, m.Keep,
 	}, min(len(m.Entries), 1))
 	if len(m.Entries) == 0 {
 		return dst
@@ -75,7 +77,7 @@ func (m *ShardMessage) read(r *codec.Reader) {
 	*m = ShardMessage{
 		Shard: cluster.ShardID(f.Uint()), From: cluster.ReplicaID(f.Uint()), To: cluster.ReplicaID(f.Uint()),
 		Term: f.Uint(), Index: f.Uint(), Commit: f.Uint(), LogTerm: f.Uint(),
-		Reject: f.Bool(), Hint: f.Uint(), Doubt: f.Uint(),
+		Reject: f.Bool(), Hint: f.Uint(), Doubt: f.Uint(), Keep: f.Uint(),
 	}
 	entries := codec.NewReader(f.Bytes())
 	if f.End(); kind >= uint64(unknownShardKind) {

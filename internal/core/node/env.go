@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/eval"
@@ -30,11 +31,10 @@ type Options struct {
 	Machine cluster.Machine
 	// Seeds are addresses of nodes to join through.
 	Seeds []string
-	// CheckpointBytes is how much log collects before a checkpoint. The node
-	// keeps a few times as much in memory.
-	CheckpointBytes int
+	// Memory has the limits on all that the node keeps in memory.
+	Memory budget.Node
 	// ReserveBytes of the disk are kept free for the log and checkpoints. Zero picks
-	// a figure that suits CheckpointBytes.
+	// a figure that suits Memory.
 	ReserveBytes int64
 }
 
@@ -42,6 +42,7 @@ type Options struct {
 type Env struct {
 	Network   wire.Network
 	Disk      disk.Disk
+	Spool     disk.Spool
 	Copier    Copier
 	Evaluator eval.Evaluator
 	Rand      *rand.Rand

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -37,7 +38,7 @@ func TestASeedThatCrashesWhileFoundingWelcomesEveryCell(t *testing.T) {
 	const applicants = 11
 	start := func(w *seedWorld, identity []byte) *Node {
 		env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
-		options := Options{Machine: cluster.Machine{Addr: "seed", Pool: "0"}, CheckpointBytes: 1 << 20}
+		options := Options{Machine: cluster.Machine{Addr: "seed", Pool: "0"}, Memory: budget.ForNode(32 << 20)}
 		n, err := New(options, env, disk.Contents{Identity: identity}, cluster.Now{Mono: time.Second, Wall: epoch})
 		if err != nil {
 			t.Fatal(err)

@@ -131,7 +131,7 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	n.roster.Announce(func(*cluster.Machine) {})
 	n.host = replica.NewHost(replica.Env{
 		Spec: spec, Roster: n.roster, Out: n.out, Disk: n.env.Disk, Evaluator: n.env.Evaluator,
-		Rand: n.env.Rand, Log: n.env.Log, CheckpointBytes: n.options.CheckpointBytes,
+		Rand: n.env.Rand, Log: n.env.Log, Spool: n.env.Spool, Memory: n.options.Memory, CheckpointBytes: n.options.Memory.Checkpoint,
 	}, n.now.Mono)
 	n.host.Advance(n.now.Mono, n.time)
 	n.spreadChanges()

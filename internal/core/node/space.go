@@ -28,7 +28,7 @@ type space struct {
 }
 
 func (n *Node) reserve() int64 {
-	return cmp.Or(n.options.ReserveBytes, max(3*int64(n.options.CheckpointBytes), leastReserve))
+	return cmp.Or(n.options.ReserveBytes, max(3*int64(n.options.Memory.Checkpoint), leastReserve))
 }
 
 // outOfSpace reports whether the next write to the disk may fail. Something other

@@ -46,6 +46,7 @@ func (r *Replica) setRow(c rows.Change) {
 		r.recent.Top = rows.NewLayer()
 	}
 	r.recent.Top.Append(c)
+	r.host.journal.rows++
 }
 
 // applyConfig moves to the next configuration. Every replica skips one that

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -40,6 +39,7 @@ type follower struct {
 	// keepFrom, if set, is older: an earlier leader may have ordered a copy that is still on its way.
 	keepFrom uint64
 	ordered  time.Duration
+	catchUp  catchUp
 	// missing means that its node has no replica, and refused that it wants none.
 	missing, refused bool
 }
@@ -260,22 +260,4 @@ func (l *leader) nudge(f *follower) {
 			l.needCopy(f)
 		}
 	})
-}
-
-// wantedFrom returns the indexes after which the log is still needed, by the
-// followers that lag and by those that are getting a copy.
-func (l *leader) wantedFrom() (lagging, copying uint64) {
-	lagging, copying = l.last, l.last
-	for i := range l.followers {
-		switch f := &l.followers[i]; {
-		case f.copyFrom != 0 && f.copyFrom < l.r.log.prevIndex:
-			f.copyFrom, f.keepFrom = l.r.Applied(), 0 // the log was cut after all, so it needs a newer copy
-			copying = min(copying, f.copyFrom)
-		case f.copyFrom != 0 && !f.peer.Silent():
-			copying = min(copying, cmp.Or(f.keepFrom, f.copyFrom))
-		case f.match >= l.r.log.prevIndex || !f.peer.Silent():
-			lagging = min(lagging, f.match)
-		}
-	}
-	return lagging, copying
 }

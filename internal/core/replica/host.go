@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/eval"
@@ -32,6 +33,8 @@ type Env struct {
 	Evaluator       eval.Evaluator
 	Rand            *rand.Rand
 	Log             *slog.Logger
+	Spool           disk.Spool
+	Memory          budget.Node
 	CheckpointBytes int
 }
 
@@ -227,7 +230,9 @@ func (h *Host) tickAwake() {
 // upkeep measures the shards that this node leads, and audits one replica.
 func (h *Host) upkeep() {
 	for _, r := range h.ordered {
+		r.tidySpool()
 		if r.leader != nil {
+			r.leader.forgetReplies()
 			r.leader.measure(slowInterval)
 			if r.leader.account.behind != 0 || r.leader.nearDeadline() {
 				r.leader.reconsider()

@@ -7,14 +7,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/disk"
 )
 
-const (
-	// backlogCheckpoints is how many checkpoints' worth of log may await one before writes are refused.
-	backlogCheckpoints = 3
-	// leastBacklog leaves room for the largest writes however small checkpoints are.
-	leastBacklog = 24 << 20
-	// keptCheckpoints is how many checkpoints' worth of log a node keeps for followers that lag.
-	keptCheckpoints = 6
-)
+// rowOverhead is about what a recent row takes beyond its part of a log entry.
+const rowOverhead = 96
 
 // journal batches the replicas' records into the node's one log, and frees that
 // log with checkpoints.
@@ -25,43 +19,49 @@ type journal struct {
 	records      []disk.LogRecord
 	writers      []*Replica
 	// unsynced has the batches in between, oldest first.
-	unsynced      []batch
-	unsyncedBytes int
+	unsynced []batch
 	// waited sums the time that the durable batches took.
 	waited time.Duration
 
-	// bytes counts the log since the last checkpoint began.
-	bytes, openBytes int
-	checkpointing    bool
+	// bytes counts the log since the last checkpoint began, and rows the rows applied
+	// since. Storing is the memory of both that the checkpoint under way will free.
+	bytes, rows, storing int
+	checkpointing        bool
+	// kept is the memory of the stored entries that the last trim left.
+	kept int
+	// spilling and loaded count the entries on their way to the spool, and back from it.
+	spilling, loaded int
 	// unborn replicas start once a checkpoint has made their state durable.
 	unborn []*Replica
 }
 
 type batch struct {
 	writers []*Replica
-	bytes   int
 	issued  time.Duration
 }
 
 func (j *journal) add(r *Replica, rec disk.LogRecord) {
 	j.records = append(j.records, rec)
-	j.openBytes += entryOverhead + entryBytes(rec.Entries)
+	j.bytes += entryOverhead + entryBytes(rec.Entries)
 	if r.lastBatch != j.open {
 		r.lastBatch = j.open
 		j.writers = append(j.writers, r)
 	}
 }
 
-// Followers bear more backlog than leaders, so that overload shows as refusals.
-const (
-	asLeader   = 1
-	asFollower = 2
-)
+// fresh is the memory that the next checkpoint would free.
+func (j *journal) fresh() int { return j.bytes + j.rows*rowOverhead }
 
-// overloaded reports whether the disk is a number of times too far behind.
-func (j *journal) overloaded(times int) bool {
-	return max(j.bytes, j.unsyncedBytes)+j.openBytes > times*max(backlogCheckpoints*j.host.CheckpointBytes, leastBacklog)
-}
+// backlog is the memory that only the disk can free.
+func (j *journal) backlog() int { return j.fresh() + j.storing + j.spilling }
+
+// takesAppends reports whether a follower has room for entries. It bears more
+// backlog than a leader, so that overload shows as refusals and not as resends.
+func (j *journal) takesAppends() bool { return j.backlog() < int(j.host.Memory.Backlog)*4/3 }
+
+const asLeader = 1
+
+func (j *journal) overloaded(int) bool { return !j.host.Memory.Backlog.Admits(j.backlog(), 0) }
 
 // DiskWait returns how long the oldest write to the log has been waiting.
 func (h *Host) DiskWait() time.Duration {
@@ -76,22 +76,23 @@ func (h *Host) LogWaits() (time.Duration, uint64) { return h.journal.waited, h.j
 
 func (j *journal) flush() {
 	if len(j.records) > 0 {
-		j.unsynced = append(j.unsynced, batch{j.writers, j.openBytes, j.host.now})
-		j.bytes += j.openBytes
-		j.unsyncedBytes += j.openBytes
+		j.unsynced = append(j.unsynced, batch{j.writers, j.host.now})
 		j.host.Disk.Append(j.records, j.onSynced)
-		j.records, j.writers, j.openBytes = nil, nil, 0
+		j.records, j.writers = nil, nil
 		j.open++
 	}
-	if !j.checkpointing && (j.bytes >= j.host.CheckpointBytes || len(j.unborn) > 0) {
+	memory := &j.host.Memory
+	if !j.checkpointing && (j.bytes >= memory.Checkpoint || j.fresh() >= int(memory.Backlog)*3/8 || len(j.unborn) > 0) {
 		j.checkpoint()
+	}
+	if j.kept > 0 && j.kept+j.backlog() > memory.Log {
+		j.trimLogs(true)
 	}
 }
 
 func (j *journal) onSynced() {
 	done := j.unsynced[0]
 	j.unsynced = dropFront(j.unsynced, 1)
-	j.unsyncedBytes -= done.bytes
 	j.synced++
 	j.waited += j.host.now - done.issued
 	for _, r := range done.writers {
@@ -118,58 +119,40 @@ func (j *journal) checkpoint() {
 		}
 	}
 	unborn := j.unborn
-	j.unborn, j.bytes, j.checkpointing = nil, 0, true
+	j.storing = j.fresh()
+	j.unborn, j.bytes, j.rows, j.checkpointing = nil, 0, 0, true
 	j.host.Disk.Checkpoint(carry, shards, func() {
-		j.checkpointing = false
-		j.trimLogs()
+		for _, r := range j.host.ordered {
+			r.storedBefore = r.stored
+		}
 		for i, r := range written {
 			r.cache.refresh(r.frozen.Top)
 			r.frozen.Top, r.stored = nil, applied[i]
 		}
-		j.shedLogs()
+		j.storing, j.checkpointing = 0, false
+		j.trimLogs(false)
 		for _, r := range unborn {
 			j.host.startIfCurrent(r)
 		}
 	})
 }
 
-// trimLogs frees the entries from before the previous checkpoint. The rest lets
-// a new leader catch its followers up, and a leader keeps more while it is wanted.
-func (j *journal) trimLogs() {
-	total, budget := j.logBytes()
+// trimLogs frees the entries from before the previous checkpoint, but for those
+// that a leader's followers lack. The rest lets a new leader catch its followers
+// up. When memory is short, all that is stored goes. Either way the spool takes
+// what a member is going to need.
+func (j *journal) trimLogs(short bool) {
+	left := 0
 	for _, r := range j.host.ordered {
-		upTo := r.stored
-		if r.leader != nil {
-			lagging, copying := r.leader.wantedFrom()
-			if total <= budget {
-				upTo = min(upTo, lagging)
-			}
-			// Cutting the log under a copy wastes it, and the next would fare no better.
-			if total <= budget+max(budget, leastBacklog) {
-				upTo = min(upTo, copying)
-			}
+		lagging, keep := r.wantedFrom()
+		upTo := min(r.storedBefore, lagging)
+		if short {
+			upTo = r.stored
 		}
-		before := r.log.bytes
-		r.log.trim(upTo)
-		total -= before - r.log.bytes
+		r.trimLog(upTo, keep)
+		left += r.log.bytes
 	}
-}
-
-// shedLogs has followers free all that is stored, if the logs are over their
-// budget. Checkpoints are large then, and one more of them would not fit in memory.
-func (j *journal) shedLogs() {
-	if total, budget := j.logBytes(); total > max(budget, leastBacklog) {
-		for _, r := range j.host.ordered {
-			if r.leader == nil {
-				r.log.trim(r.stored)
-			}
-		}
+	if j.kept = max(left-j.bytes, 0); short {
+		j.kept = 0
 	}
-}
-
-func (j *journal) logBytes() (total, budget int) {
-	for _, r := range j.host.ordered {
-		total += r.log.bytes
-	}
-	return total, keptCheckpoints * j.host.CheckpointBytes
 }

@@ -38,6 +38,10 @@ type leader struct {
 	// parking is when it stopped taking writes in order to park, or zero.
 	parking time.Duration
 
+	// While pacing, writes wait once the log has reached the allowance; see catchup.go.
+	pacing    bool
+	allowance int64
+
 	wantBarrier, wantReview bool
 	// urgent lets this step's appends out even if they carry only a commit index.
 	urgent bool
@@ -145,6 +149,7 @@ func (l *leader) tick() (waiting, watching bool) {
 	}
 	busy := l.tickFollowers()
 	l.admit()
+	l.tickCatchUps()
 	l.tickReads()
 	l.tickHandover()
 	l.expireWaiters()

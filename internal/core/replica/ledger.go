@@ -17,6 +17,8 @@ type ledger struct {
 	// NextExpiry is no later than the first expiry of any key, or zero.
 	NextExpiry cluster.Millis
 	Sessions   map[cluster.NodeID]*session
+	// remembered is the memory of the sessions' outcomes.
+	remembered int
 }
 
 // session remembers the writes that one gateway may still send again.
@@ -31,6 +33,17 @@ type outcome struct {
 	_          struct{} `cbor:",toarray"`
 	Seq, Index uint64
 	Reply      []byte
+}
+
+// outcomeOverhead is about what an outcome takes beyond its reply.
+const outcomeOverhead = 64
+
+func outcomeBytes(outcomes []outcome) int {
+	size := 0
+	for i := range outcomes {
+		size += outcomeOverhead + len(outcomes[i].Reply)
+	}
+	return size
 }
 
 // receipt is the log's record that a write was evaluated.
@@ -55,7 +68,12 @@ func (l *ledger) clone() ledger {
 func (l *ledger) advance(now cluster.Millis) {
 	const second = cluster.Millis(time.Second / time.Millisecond)
 	if now/second > l.Time/second {
-		maps.DeleteFunc(l.Sessions, func(_ cluster.NodeID, s *session) bool { return s.Deadline < now })
+		maps.DeleteFunc(l.Sessions, func(_ cluster.NodeID, s *session) bool {
+			if s.Deadline < now {
+				l.remembered -= outcomeBytes(s.Outcomes)
+			}
+			return s.Deadline < now
+		})
 	}
 	l.Time = max(l.Time, now)
 }
@@ -92,7 +110,22 @@ func (l *ledger) record(r receipt, index uint64) {
 	for done < len(s.Outcomes) && s.Outcomes[done].Seq < s.Floor {
 		done++
 	}
+	l.remembered += outcomeOverhead + len(r.reply) - outcomeBytes(s.Outcomes[:done])
 	s.Outcomes = append(dropFront(s.Outcomes, done), outcome{Seq: r.seq, Index: index, Reply: r.reply})
+}
+
+// forgetReplies moves a quiet shard's time on, if that would free much. Otherwise
+// all five replicas would keep its last replies until its next write.
+func (l *leader) forgetReplies() {
+	if !l.takesOwnWrites() || l.tip.remembered <= int(l.r.host.Memory.Remembered)/2/len(l.r.host.ordered) {
+		return
+	}
+	for _, s := range l.tip.Sessions {
+		if s.Deadline < l.r.host.time {
+			l.openBatch()
+			return
+		}
+	}
 }
 
 // dropFront removes the first n items of a queue, keeping its memory if that empties it.

@@ -13,13 +13,19 @@ import (
 // entryOverhead is about what an entry takes in memory beyond its data.
 const entryOverhead = 160
 
-// raftLog is the part of a shard's log that is still wanted. It is all in
-// memory: the log on disk is read only at start.
+// raftLog is the part of a shard's log that is still wanted: runs in the spool,
+// if any, and then entries in memory. The node's log on disk is read only at start.
 type raftLog struct {
 	// prevIndex and prevTerm are those of the entry before the first.
 	prevIndex, prevTerm uint64
+	spilled             []*run
 	entries             []*raftpb.Entry
-	bytes               int
+	spilledBytes, bytes int
+	// appended counts the bytes ever added.
+	appended int64
+	// keepFrom, if not zero, is the index after which a member that is catching up
+	// needs the log. Followers have it from their leader, in case they succeed it.
+	keepFrom uint64
 }
 
 func entryBytes(entries []*raftpb.Entry) int {
@@ -30,7 +36,15 @@ func entryBytes(entries []*raftpb.Entry) int {
 	return size
 }
 
-func (l *raftLog) last() uint64 { return l.prevIndex + uint64(len(l.entries)) }
+// base returns the index of the entry before the first in memory.
+func (l *raftLog) base() uint64 {
+	if n := len(l.spilled); n > 0 {
+		return l.spilled[n-1].last
+	}
+	return l.prevIndex
+}
+
+func (l *raftLog) last() uint64 { return l.base() + uint64(len(l.entries)) }
 
 func (l *raftLog) term(index uint64) (term uint64, ok bool) {
 	switch {
@@ -38,8 +52,10 @@ func (l *raftLog) term(index uint64) (term uint64, ok bool) {
 		return 0, false
 	case index == l.prevIndex:
 		return l.prevTerm, true
+	case index <= l.base():
+		return l.spilled[l.runAt(index)].term, true
 	}
-	return l.entries[index-l.prevIndex-1].GetTerm(), true
+	return l.entries[index-l.base()-1].GetTerm(), true
 }
 
 func (l *raftLog) lastTerm() uint64 {
@@ -52,26 +68,24 @@ func (l *raftLog) has(index, term uint64) bool {
 	return ok && found == term
 }
 
-// after returns the entries after an index that the log holds.
-func (l *raftLog) after(index uint64) []*raftpb.Entry { return l.entries[index-l.prevIndex:] }
+// after returns the entries after an index, which must be base or later.
+func (l *raftLog) after(index uint64) []*raftpb.Entry { return l.entries[index-l.base():] }
 
 // append adds entries, replacing any from their first index on.
 func (l *raftLog) append(entries []*raftpb.Entry) {
-	if keep := entries[0].GetIndex() - l.prevIndex - 1; keep < uint64(len(l.entries)) {
+	if keep := entries[0].GetIndex() - l.base() - 1; keep < uint64(len(l.entries)) {
 		l.bytes -= entryBytes(l.entries[keep:])
 		l.entries = slices.Clip(l.entries[:keep]) // queued messages may share the old tail
 	}
 	l.entries = append(l.entries, entries...)
-	l.bytes += entryBytes(entries)
+	size := entryBytes(entries)
+	l.bytes, l.appended = l.bytes+size, l.appended+int64(size)
 }
 
-// trim forgets the entries up to an index.
-func (l *raftLog) trim(index uint64) {
-	if index > l.prevIndex {
-		term, _ := l.term(index)
-		kept := append([]*raftpb.Entry(nil), l.after(index)...)
-		*l = raftLog{index, term, kept, entryBytes(kept)}
-	}
+// cut takes the entries up to an index out of memory. The caller must move base there.
+func (l *raftLog) cut(index uint64) {
+	l.entries = append([]*raftpb.Entry(nil), l.after(index)...)
+	l.bytes = entryBytes(l.entries)
 }
 
 // replay rebuilds a replica's log from its records on disk, and brings the
@@ -111,10 +125,16 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 }
 
 func (s raftStorage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
-	if lo <= s.r.log.prevIndex {
-		return nil, raft.ErrCompacted
+	var entries []*raftpb.Entry
+	if lo > s.r.log.base() {
+		entries = s.r.log.after(lo - 1)
+	} else if lo > s.r.log.prevIndex {
+		entries = s.r.spilledFrom(lo)
 	}
-	entries := s.r.log.after(lo - 1)[:min(hi-lo, wire.MaxEntries)]
+	if entries == nil {
+		return nil, raft.ErrCompacted // Raft sends nothing, and asks again at the follower's next answer
+	}
+	entries = entries[:min(hi-lo, uint64(len(entries)), wire.MaxEntries)]
 	size := uint64(0)
 	for i, e := range entries {
 		if size += uint64(len(e.Data)) + 16; size > maxSize && i > 0 {

@@ -61,6 +61,9 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 // send fills in the sender and sends a message to replica m.To.
 func (r *Replica) send(m *wire.ShardMessage) {
 	m.Shard, m.From, m.Doubt = r.shard, r.ID(), r.doubt
+	if m.Kind == wire.Append || m.Kind == wire.Heartbeat {
+		m.Keep = r.log.keepFrom
+	}
 	if node := r.nodeOf(m.To); node != 0 {
 		r.host.send(node, m)
 	}
@@ -97,6 +100,9 @@ func (r *Replica) handle(m *wire.ShardMessage) {
 		return
 	}
 	newTerm := m.Term > r.Term()
+	if (m.Kind == wire.Append || m.Kind == wire.Heartbeat) && m.Term >= r.Term() {
+		r.log.keepFrom = m.Keep
+	}
 	switch m.Kind {
 	case wire.Append:
 		r.onAppend(m)
@@ -134,7 +140,7 @@ func (r *Replica) learnTerm(m *wire.ShardMessage) {
 }
 
 func (r *Replica) onAppend(m *wire.ShardMessage) {
-	if len(m.Entries) > 0 && (m.Entries[0].GetIndex() != m.Index+1 || r.host.journal.overloaded(asFollower)) {
+	if len(m.Entries) > 0 && (m.Entries[0].GetIndex() != m.Index+1 || !r.host.journal.takesAppends()) {
 		return // the leader sends them again
 	}
 	r.heardLeader(m)

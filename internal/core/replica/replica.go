@@ -33,9 +33,10 @@ type Replica struct {
 	// The applied rows are recent over frozen over the disk. Frozen is being checkpointed.
 	recent, frozen rows.Overlay
 	cache          rowCache
-	// stored is the applied index on disk, and changed whether state is ahead of disk.
-	stored  uint64
-	changed bool
+	// stored is the applied index on disk, storedBefore that of the checkpoint
+	// before, and changed whether state is ahead of disk.
+	stored, storedBefore uint64
+	changed              bool
 
 	// doubt is not zero until a leader admits the replica; see admission.go.
 	doubt uint64
@@ -125,6 +126,7 @@ func (r *Replica) close() {
 		r.refuse(&r.held[i], wire.NotLeader)
 	}
 	r.cache.clear()
+	r.dropRuns(len(r.log.spilled))
 	r.held, r.raft, r.afterSync = nil, nil, nil
 }
 

@@ -13,8 +13,6 @@ const (
 	holdFor = 200 * time.Millisecond
 	// requestOverhead is about what a waiting request takes beyond its body.
 	requestOverhead = 256
-	// leastRoom lets the largest writes through however little memory a node has.
-	leastRoom = 8 << 20
 )
 
 // request is one attempt by a gateway.
@@ -26,9 +24,7 @@ type request struct {
 	written int
 }
 
-// room bounds the rows that a node's leaders have written and not saved, which
-// four more nodes hold several times over. Twice that bounds the requests that wait.
-func (h *Host) room() int { return max(h.CheckpointBytes, leastRoom) }
+func (h *Host) room() int { return int(h.Memory.Unsaved) }
 
 // retain and release count a request while it waits.
 func (h *Host) retain(q *request) {
@@ -50,7 +46,7 @@ func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 	switch r := h.Replica(q.Shard); {
 	case r == nil:
 		h.reply(&q, wire.Reply{Status: wire.NotLeader})
-	case h.waitingBytes > 2*h.room():
+	case !h.Memory.Waiting.Admits(h.waitingBytes, len(q.Body)):
 		r.refuse(&q, wire.Busy)
 	case r.leader == nil && q.Suspect != 0 && q.Suspect == r.liveLeader():
 		r.questionLeader()
@@ -67,7 +63,7 @@ func (r *Replica) dispatch(q *request) {
 			r.questionLeader() // the gateway may have been sent away by that very leader
 		}
 		r.refuse(q, wire.NotLeader)
-	case l == nil || l.tip == nil:
+	case l == nil || l.tip == nil || (q.Write && l.paced()):
 		r.hold(q)
 	case q.Write:
 		r.host.start = q.Start
@@ -96,7 +92,9 @@ func (r *Replica) retryHeld() {
 func (r *Replica) expireHeld() {
 	status := wire.NotLeader
 	if r.leader != nil {
-		status = wire.Unsafe
+		if status = wire.Unsafe; r.leader.paced() {
+			status = wire.Busy
+		}
 	}
 	for len(r.held) > 0 && r.now()-r.held[0].arrived >= holdFor {
 		r.host.release(&r.held[0])

@@ -41,6 +41,12 @@ func DecodeState(b []byte) (State, error) {
 	if s.Applied == 0 || s.AppliedTerm == 0 {
 		return State{}, fmt.Errorf("replica at no log position: %w", codec.ErrMalformed)
 	}
+	for _, session := range s.Ledger.Sessions {
+		if session == nil {
+			return State{}, fmt.Errorf("replica with an empty session: %w", codec.ErrMalformed)
+		}
+		s.Ledger.remembered += outcomeBytes(session.Outcomes)
+	}
 	return s, s.Config.Validate()
 }
 

@@ -7,12 +7,11 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/stepper"
 )
 
-// maxInboxBytes bounds the frames that wait for the node, but for the last one in.
-const maxInboxBytes = 16 << 20
-
 // inbox is all that waits for the node's thread.
 type inbox struct {
 	stepper *stepper.Stepper
+	// limit bounds the bytes of the frames that wait, but for the last one in.
+	limit int
 
 	mu      sync.Mutex
 	room    sync.Cond
@@ -27,8 +26,8 @@ type mail struct {
 	frames []*wire.Frame
 }
 
-func newInbox(step func() (done bool)) *inbox {
-	in := &inbox{stepper: stepper.New(step)}
+func newInbox(limit int, step func() (done bool)) *inbox {
+	in := &inbox{stepper: stepper.New(step), limit: limit}
 	in.room.L = &in.mu
 	return in
 }
@@ -54,7 +53,7 @@ func (in *inbox) add(call func()) {
 // deliver blocks while the inbox is full, which holds up the frame's connection.
 func (in *inbox) deliver(f *wire.Frame, bytes int) {
 	in.mu.Lock()
-	for in.bytes >= maxInboxBytes && !in.closed {
+	for in.bytes >= in.limit && !in.closed {
 		in.room.Wait()
 	}
 	if !in.closed {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/driver/bulk"
+	"github.com/spotkv/spotkv/internal/driver/spool"
 	"github.com/spotkv/spotkv/internal/driver/store"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 )
@@ -50,7 +52,7 @@ type life struct {
 func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	config := s.config
 	l := &life{server: s, epoch: time.Now().Add(-time.Second), ended: make(chan struct{})}
-	l.inbox = newInbox(func() bool { return ctx.Err() != nil || l.step() })
+	l.inbox = newInbox(config.Node.Memory.Inbox, func() bool { return ctx.Err() != nil || l.step() })
 	copier := bulk.New(bulk.Options{
 		LinkRate: config.Node.Machine.LinkRate, Received: l.received.Load, Sent: l.sent.Load,
 		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return l.network.DialBulk(ctx, addr) },
@@ -66,11 +68,16 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	}
 	defer l.close(copier)
 
-	opened, contents, err := dir.Open(store.Options{Post: l.inbox.post, Run: l.inbox.run, CacheBytes: config.CacheBytes, Log: config.Log})
+	opened, contents, err := dir.Open(store.Options{Post: l.inbox.post, Run: l.inbox.run, CacheBytes: int64(config.Node.Memory.BlockCache), Log: config.Log})
 	if err != nil {
 		return err
 	}
 	l.store = opened
+	spilled, err := spool.Open(filepath.Join(config.Dir, "spool"), l.inbox.post, config.Log)
+	if err != nil {
+		return err
+	}
+	defer spilled.Close()
 	if contents.LogDamaged {
 		config.Log.Warn("part of the log is missing; the replicas will catch up from their peers")
 	}
@@ -78,7 +85,7 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	m.Addr = cmp.Or(m.Addr, l.network.Addr().String())
 	m.Name = cmp.Or(m.Name, m.Addr)
 	l.node, err = s.newNode(config.Node, node.Env{
-		Network: l, Disk: l.store, Copier: copier, Evaluator: config.Evaluator,
+		Network: l, Disk: l.store, Spool: spilled, Copier: copier, Evaluator: config.Evaluator,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
 	}, contents, l.now(time.Now()))
 	if err != nil {

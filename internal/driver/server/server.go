@@ -23,8 +23,7 @@ import (
 type Config struct {
 	Dir, Listen, SecretFile string
 	// Node.Machine.Addr defaults to the address that was bound, and Name to Addr.
-	Node       node.Options
-	CacheBytes int64
+	Node node.Options
 	// ReadDelay is added to every read that the store's cache misses, to simulate a slow disk.
 	ReadDelay time.Duration
 	Evaluator eval.Evaluator

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -60,8 +61,8 @@ type harness struct {
 func start(t *testing.T, dir string, holding bool) *harness {
 	h := &harness{holding: holding, started: make(chan cluster.NodeID, 9), notices: make(chan node.Notice, 99), fence: make(chan struct{}, 1), ended: make(chan error, 1)}
 	h.Server = New(Config{
-		Dir: dir, Listen: "127.0.0.1:0", CacheBytes: 1 << 20, Evaluator: command.NewEvaluator(), Log: slog.New(slog.DiscardHandler),
-		Node: node.Options{Machine: cluster.Machine{Pool: "p", Zone: "z"}, CheckpointBytes: 1 << 20},
+		Dir: dir, Listen: "127.0.0.1:0", Evaluator: command.NewEvaluator(), Log: slog.New(slog.DiscardHandler),
+		Node: node.Options{Machine: cluster.Machine{Pool: "p", Zone: "z"}, Memory: budget.ForNode(32 << 20)},
 	})
 	newNode := h.newNode
 	h.newNode = func(o node.Options, env node.Env, c disk.Contents, now cluster.Now) (machine, error) {
@@ -159,7 +160,8 @@ func TestBadAddressIsNotDamage(t *testing.T) {
 
 func TestFullInboxHoldsUpReaders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in := newInbox(func() bool { return false })
+		const maxInboxBytes = 16 << 20
+	in := newInbox(maxInboxBytes, func() bool { return false })
 		go func() {
 			for range 5 {
 				in.deliver(&wire.Frame{}, maxInboxBytes/2)

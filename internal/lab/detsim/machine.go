@@ -83,8 +83,8 @@ func (w *world) boot(m *machine) {
 	p.sent, p.stepped = m.outbound.collect, func() { w.afterStep(m) }
 	m.node, m.drive, m.replicas, m.outbound = nil, newDrive(m), map[cluster.ShardID]*sighting{}, outbound{}
 	n, err := node.New(
-		node.Options{Machine: m.facts, Seeds: seeds, CheckpointBytes: w.setup.checkpointBytes},
-		node.Env{Network: p, Disk: m.drive, Copier: &copier{m: m, p: p}, Evaluator: command.NewEvaluator(), Rand: w.newRand(), Log: w.logger(&m.host)},
+		node.Options{Machine: m.facts, Seeds: seeds, Memory: w.setup.memory()},
+		node.Env{Network: p, Disk: m.drive, Spool: m.drive, Copier: &copier{m: m, p: p}, Evaluator: command.NewEvaluator(), Rand: w.newRand(), Log: w.logger(&m.host)},
 		m.image.clone().Contents, p.clocks())
 	if err != nil {
 		w.nodeStopped(m, err)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
@@ -66,6 +67,13 @@ func (s *setup) String() string {
 		"checkpoint at %d bytes; at most %v a hop, %v a sync, %v a copy, %v a replacement",
 		s.profile, s.spot, s.pools, s.onDemand, s.shards, s.cells, s.clients, s.keys,
 		s.checkpointBytes, s.networkDelay, s.syncTime, s.copyTime, s.replaceTime)
+}
+
+// memory scales the log in memory down with the checkpoints. The other limits stay out of reach.
+func (s *setup) memory() budget.Node {
+	m := budget.ForNode(256 << 20)
+	m.Checkpoint, m.Log, m.RowCache = s.checkpointBytes, 6*s.checkpointBytes, 2*s.checkpointBytes
+	return m
 }
 
 const zones = 3

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// A snapshot is of use only with the log that follows it, and only if its
+// receiver then takes that log faster than it grows. So every replica keeps the
+// log for a member that is catching up, on disk if need be (spill.go), and the
+// shard's writers get a fixed allowance plus half of what that member
+// acknowledges. What they write is then finite, and the member gets there.
+
+const (
+	// stalledWriteRate is the bytes a second that writers get, once their allowance
+	// is spent, while the member acknowledges nothing. It is half of the least rate of a copy.
+	stalledWriteRate = 1 << 20
+	// silenceBorne is how long the log is kept for a member that has fallen silent.
+	silenceBorne = 10 * time.Second
+)
+
+// catchUp is a leader's record of a new member, or one that needs a snapshot,
+// until it has nearly all of the log. It is zero for any other.
+type catchUp struct {
+	// allowance is the value of raftLog.appended at which writers must wait.
+	allowance int64
+	// match is the member's as of counted. Heard is when it was last not silent,
+	// and gained when its match last rose.
+	match                  uint64
+	counted, heard, gained time.Duration
+}
+
+// followCatchUps brings up to date what the log is kept for, and how much writers may add to it.
+func (l *leader) followCatchUps() {
+	log := &l.r.log
+	keep, allowance := uint64(math.MaxUint64), int64(math.MaxInt64)
+	for i := range l.followers {
+		f := &l.followers[i]
+		if f.copyFrom != 0 && f.copyFrom < log.prevIndex {
+			f.copyFrom, f.keepFrom = l.r.Applied(), 0 // the log was lost after all, so it needs a newer snapshot
+		}
+		switch l.countCatchUp(f, &l.config().Members[i]); {
+		case f.catchUp.allowance != 0 && f.copyFrom != 0:
+			keep = min(keep, cmp.Or(f.keepFrom, f.copyFrom))
+		case f.catchUp.allowance != 0:
+			keep = min(keep, max(f.match, 1))
+		case f.match == 0 && log.keepFrom != 0 && !f.peer.Silent():
+			keep = min(keep, log.keepFrom) // the last leader may have kept it for this one
+		}
+		if f.catchUp.allowance != 0 && !f.peer.Silent() {
+			allowance = min(allowance, f.catchUp.allowance)
+		}
+	}
+	if log.keepFrom = keep; keep == math.MaxUint64 {
+		log.keepFrom = 0
+	}
+	l.pacing, l.allowance = allowance != math.MaxInt64, allowance
+}
+
+// tickCatchUps lets waiting writes go on as the allowance rises.
+func (l *leader) tickCatchUps() {
+	wasPacing := l.pacing
+	if l.followCatchUps(); wasPacing && !l.paced() {
+		l.r.retryHeld()
+	}
+}
+
+func (l *leader) countCatchUp(f *follower, m *cluster.Member) {
+	c, log, now := &f.catchUp, &l.r.log, l.r.now()
+	switch {
+	case f.peer.Silent():
+		if now-c.heard > silenceBorne {
+			*c = catchUp{}
+		}
+		return
+	case m.Retired || (l.caughtUp(f) && f.match >= log.base()):
+		*c = catchUp{}
+		return
+	case c.allowance == 0 && (f.copyFrom != 0 || m.Role == cluster.Learner):
+		*c = catchUp{allowance: log.appended + l.r.worthReplaying(), counted: now}
+	case c.allowance == 0:
+		return
+	}
+	if c.match != 0 && f.match > c.match {
+		mean := int64(log.bytes+log.spilledBytes) / int64(max(log.last()-log.prevIndex, 1))
+		c.allowance, c.gained = c.allowance+int64(f.match-c.match)*mean/2, now
+	} else if now-c.gained >= behindAfter && c.allowance < log.appended+stalledWriteRate {
+		c.allowance += int64((now - c.counted).Seconds() * stalledWriteRate)
+	}
+	c.match, c.counted, c.heard = f.match, now, now
+}
+
+// worthReplaying is the bytes of log beyond which a snapshot is the cheaper way to catch up.
+func (r *Replica) worthReplaying() int64 {
+	return max(r.state.Ledger.Bytes, 4*int64(r.host.Memory.Log))
+}
+
+// paced reports whether writes must wait for a member that is catching up.
+func (l *leader) paced() bool {
+	return l.pacing && l.r.log.appended+int64(l.batchBytes) >= l.allowance
+}
+
+// wantedFrom returns the indexes after which other members need the log: lagging
+// for any that does, and keep for those that it is worth the spool.
+func (r *Replica) wantedFrom() (lagging, keep uint64) {
+	if r.leader != nil {
+		r.leader.followCatchUps()
+	}
+	last := r.log.last()
+	lagging, keep = last, cmp.Or(r.log.keepFrom, last)
+	if l := r.leader; l != nil {
+		for i := range l.followers {
+			f := &l.followers[i]
+			if f.copyFrom != 0 || (f.match < r.log.prevIndex && f.peer.Silent()) {
+				continue
+			}
+			if lagging = min(lagging, f.match); !f.peer.Silent() && int64(r.log.spilledBytes) < r.worthReplaying() {
+				keep = min(keep, f.match)
+			}
+		}
+	}
+	if r.host.Disk.Free() < int64(r.host.Memory.Log) {
+		return min(lagging, keep), last
+	}
+	return min(lagging, keep), keep
+}
