@@ -152,8 +152,8 @@ func (p *path) observe(now, trip, shortest time.Duration, bytes int, u wire.Urge
 		excess := float64(delay-p.target) / float64(delay)
 		p.rate = min(p.rate, max(achieved, p.rate*0.8)) * (0.95 - 0.25*excess)
 		p.probing = false
-	case achieved < p.rate/2 || delay > p.target/2:
-		// Something else is the limit, or a queue is forming.
+	case achieved < p.rate/2 || (delay > p.target/2 && (!p.probing || p.rate >= blindRate)):
+		// Something else is the limit, or a queue is forming. A delay that is there from the start says neither.
 	case p.probing:
 		p.rate *= 1.2 // in a wave every receiver starts at once, and all overshoot together
 	default:
