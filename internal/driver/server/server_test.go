@@ -161,7 +161,7 @@ func TestBadAddressIsNotDamage(t *testing.T) {
 func TestFullInboxHoldsUpReaders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxInboxBytes = 16 << 20
-	in := newInbox(maxInboxBytes, func() bool { return false })
+		in := newInbox(maxInboxBytes, func() bool { return false })
 		go func() {
 			for range 5 {
 				in.deliver(&wire.Frame{}, maxInboxBytes/2)
