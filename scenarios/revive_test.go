@@ -15,6 +15,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -68,7 +69,7 @@ func revive(t *testing.T, disks string, at time.Time) *revived {
 	for i := range sampleNodes {
 		opened, contents := openSample(t, disks, i, r.post)
 		n, err := node.New(node.Options{Machine: sampleMachine(i), Memory: budget.ForNode(32 << 20)}, node.Env{
-			Network: r, Disk: opened, Copier: r, Evaluator: command.NewEvaluator(),
+			Network: r, Disk: opened, Copier: r, Evaluator: workers{command.NewEvaluator(), r},
 			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler),
 		}, contents, now())
 		if err != nil {
@@ -116,6 +117,19 @@ func (r *revived) step(now cluster.Now) {
 		n.Flush()
 	}
 	r.router.Flush()
+}
+
+// workers evaluates a node's jobs in a later step.
+type workers struct {
+	eval.Evaluator
+	r *revived
+}
+
+func (w workers) Go(_ eval.Lane, work func(eval.Evaluator), done func()) {
+	w.r.post(func() {
+		work(w.Evaluator)
+		done()
+	})
 }
 
 func (r *revived) post(call func()) {

@@ -58,7 +58,7 @@ var mutants = []struct {
 		{"base/cluster/quorum.go", "return sure&voters != 0", "return (sure|doubtful)&voters != 0"},
 	}},
 	{"answering nil before the expiry is in the log", notLinearizable, []edit{
-		{"core/replica/reads.go", "case call.Expired <= applied.Time:", "case true:"},
+		{"core/replica/reads.go", "case call.Expired <= t.logTime:", "case true:"},
 	}},
 }
 

@@ -16,12 +16,48 @@ const (
 	MaxReplyBytes = 20 << 20
 )
 
-// Evaluator gives requests their meaning. It is called from one goroutine, and
-// holds up every shard of its node while it runs.
+// Lane says where a request is evaluated, and how much it may do there. Each
+// request starts inline, and moves on if it needs more. So quick requests never
+// wait behind slow ones, and few at a time take much memory.
+type Lane uint8
+
+// The lanes, in the order in which a request may pass through them.
+const (
+	// Inline is the event loop: rows in memory only, no scripts, and about a millisecond.
+	Inline Lane = iota
+	// Light may also read the disk, and run a script for about a millisecond.
+	Light
+	// Large allows commands their full limits.
+	Large
+	// Long allows scripts theirs too.
+	Long
+	// Lanes is their number.
+	Lanes
+)
+
+const (
+	lightWorkers = 16
+	// MaxWorkers is how many requests a node evaluates at once off its event loop.
+	MaxWorkers = lightWorkers + 2
+)
+
+// Workers returns how many requests may run at once in a lane.
+func (l Lane) Workers() int { return [Lanes]int{Light: lightWorkers, Large: 1, Long: 1}[l] }
+
+// Pool is a node's evaluators: one for its event loop, and those of its workers.
+type Pool interface {
+	Evaluator
+	// Go returns at once, and runs work on another goroutine with an evaluator of its
+	// own. Then it calls done on the event loop. At most MaxWorkers are under way.
+	Go(lane Lane, work func(Evaluator), done func())
+}
+
+// Evaluator gives requests their meaning. One goroutine may use it at a time.
 type Evaluator interface {
 	// Evaluate runs one request atomically and returns its reply, which the
 	// caller keeps. The body is untrusted, stays valid, and may be kept in rows.
-	// It must touch no row outside Span, and write none unless Writable.
+	// It must touch no row outside Span, and write none unless Writable. It must
+	// not panic, and may be called any number of times for one request.
 	Evaluate(c *Call, body []byte) (reply []byte)
 	// Sweep deletes expired keys, looking at about limit keys from the row key
 	// from on. It returns where to go on, or nil at the end of the shard. It
@@ -42,9 +78,25 @@ type Call struct {
 	Stamp uint64
 	// Keys is the number of keys that the shard held before the request.
 	Keys int64
+	// Due is no later than the first expiry in the shard before the request, or zero.
+	Due  cluster.Millis
+	Lane Lane
+
+	// Unfinished means that the request needs at least the lane in Needs. Its
+	// changes, effects and reply are then worthless.
+	Unfinished bool
+	Needs      Lane
+	// Unexpired is the earliest expiry time of anything that the request took for
+	// alive, or zero. From that time on it would have gone another way.
+	Unexpired cluster.Millis
+	// Panic describes a bug that failed the request, for the log.
+	Panic string
 
 	Effects
 }
+
+// Defer gives the request up, to be evaluated again in a later lane.
+func (c *Call) Defer(lane Lane) { c.Unfinished, c.Needs = true, max(c.Needs, lane) }
 
 // Effects is what an Evaluator reports beside the changed rows.
 type Effects struct {

@@ -1,19 +1,50 @@
 package rows
 
-// Tx writes into the top of an overlay, and remembers its changes so that they
-// can be replicated or undone. With a nil Top it can only read.
+import (
+	"bytes"
+	"slices"
+)
+
+// Tx writes into the top of an overlay. It remembers its changes, so that they
+// can be replicated or undone, and what it has read, so that it can be checked
+// against changes made meanwhile. With a nil Top it can only read.
 type Tx struct {
-	Overlay
+	view    Overlay
 	changes []Change
 	undo    []Change // what each change replaced in Top; no Key if nothing
 	size    int
+
+	// gotKeys has the keys given to Get, one after another, and gotEnds where each ends.
+	gotKeys []byte
+	gotEnds []int
+	scanned []Span
 }
 
 // Begin starts a transaction on an overlay, reusing the last one's memory.
 func (t *Tx) Begin(o Overlay) {
 	clear(t.changes)
 	clear(t.undo)
-	*t = Tx{Overlay: o, changes: t.changes[:0], undo: t.undo[:0]}
+	*t = Tx{view: o, changes: t.changes[:0], undo: t.undo[:0], gotKeys: t.gotKeys[:0], gotEnds: t.gotEnds[:0]}
+}
+
+// Get implements Reader.
+func (t *Tx) Get(key []byte) ([]byte, bool) {
+	t.gotKeys = append(t.gotKeys, key...)
+	t.gotEnds = append(t.gotEnds, len(t.gotKeys))
+	return t.view.Get(key)
+}
+
+// Scan implements Reader.
+func (t *Tx) Scan(span Span, visit func(key, value []byte) bool) {
+	seen := Span{Lo: bytes.Clone(span.Lo), Hi: bytes.Clone(span.Hi)}
+	t.view.Scan(span, func(key, value []byte) bool {
+		more := visit(key, value)
+		if !more {
+			seen.Hi = append(bytes.Clone(key), 0)
+		}
+		return more
+	})
+	t.scanned = append(t.scanned, seen)
 }
 
 // Put sets a row. It keeps both slices, which must not change afterwards.
@@ -28,7 +59,7 @@ func (t *Tx) Put(key, value []byte) {
 func (t *Tx) Delete(key []byte) { t.change(Change{Key: key}) }
 
 func (t *Tx) change(c Change) {
-	old, _ := t.Top.Set(c)
+	old, _ := t.view.Top.Set(c)
 	t.changes = append(t.changes, c)
 	t.undo = append(t.undo, old)
 	t.size += c.Size()
@@ -40,15 +71,55 @@ func (t *Tx) Changes() []Change { return t.changes }
 // Size returns the bytes in Changes.
 func (t *Tx) Size() int { return t.size }
 
-// Rollback undoes all but the first keep changes.
+// Rollback undoes all but the first keep changes. What was read stays read.
 func (t *Tx) Rollback(keep int) {
 	for i := len(t.changes) - 1; i >= keep; i-- {
 		if old := t.undo[i]; old.Key != nil {
-			t.Top.Set(old)
+			t.view.Top.Set(old)
 		} else {
-			t.Top.Forget(t.changes[i].Key)
+			t.view.Top.Forget(t.changes[i].Key)
 		}
 		t.size -= t.changes[i].Size()
 	}
 	t.changes, t.undo = t.changes[:keep], t.undo[:keep]
+}
+
+// FirstRead returns the key of the first Get, or nil. It is valid until the next Begin.
+func (t *Tx) FirstRead() []byte {
+	if len(t.gotEnds) == 0 {
+		return nil
+	}
+	return t.gotKeys[:t.gotEnds[0]]
+}
+
+// Footprint is a set of rows, present or not.
+type Footprint struct {
+	keys  [][]byte // sorted
+	spans []Span
+}
+
+// Written returns the rows that the transaction has changed.
+func (t *Tx) Written() Footprint { return t.footprint(nil, nil) }
+
+// Touched returns the rows that it has read or changed. It is valid until the next Begin.
+func (t *Tx) Touched() Footprint {
+	keys, start := make([][]byte, 0, len(t.gotEnds)+len(t.changes)), 0
+	for _, end := range t.gotEnds {
+		keys, start = append(keys, t.gotKeys[start:end]), end
+	}
+	return t.footprint(keys, t.scanned)
+}
+
+func (t *Tx) footprint(keys [][]byte, spans []Span) Footprint {
+	for _, c := range t.changes {
+		keys = append(keys, c.Key)
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return Footprint{keys, spans}
+}
+
+// Contains reports whether a row is in the set.
+func (f *Footprint) Contains(key []byte) bool {
+	_, found := slices.BinarySearchFunc(f.keys, key, bytes.Compare)
+	return found || slices.ContainsFunc(f.spans, func(s Span) bool { return s.Contains(key) })
 }

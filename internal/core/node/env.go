@@ -44,7 +44,7 @@ type Env struct {
 	Disk      disk.Disk
 	Spool     disk.Spool
 	Copier    Copier
-	Evaluator eval.Evaluator
+	Evaluator eval.Pool
 	Rand      *rand.Rand
 	Log       *slog.Logger
 }

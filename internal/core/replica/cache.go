@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
@@ -17,27 +18,31 @@ type rowCache struct {
 	bytes int
 }
 
-// Get implements rows.Reader.
+// Get implements rows.Reader for the event loop. A miss defers the request being evaluated.
 func (c *rowCache) Get(key []byte) ([]byte, bool) {
-	if value, ok := c.rows[string(key)]; ok {
-		return value, value != nil
+	value, cached := c.rows[string(key)]
+	if !cached {
+		c.host.call.Defer(eval.Light)
 	}
-	value, ok := c.host.Disk.Get(key)
-	if ok && value == nil {
-		value = []byte{}
-	}
-	c.host.makeRoomInCaches()
-	if c.rows == nil {
-		c.rows = map[string][]byte{}
-	}
-	c.rows[string(key)] = value
-	c.grow(cachedRowOverhead + len(key) + len(value))
-	return value, ok
+	return value, value != nil
 }
 
-// Scan implements rows.Reader.
-func (c *rowCache) Scan(span rows.Span, visit func(key, value []byte) bool) {
-	c.host.Disk.Scan(span, visit)
+// Scan implements rows.Reader. The cache cannot tell which rows a span has, so this always misses.
+func (c *rowCache) Scan(rows.Span, func(key, value []byte) bool) { c.host.call.Defer(eval.Light) }
+
+// fill takes rows as they are on disk now.
+func (c *rowCache) fill(stored []rows.Change) {
+	for _, row := range stored {
+		if _, cached := c.rows[string(row.Key)]; cached {
+			continue
+		}
+		c.host.makeRoomInCaches()
+		if c.rows == nil {
+			c.rows = map[string][]byte{}
+		}
+		c.rows[string(row.Key)] = row.Value
+		c.grow(cachedRowOverhead + row.Size())
+	}
 }
 
 // refresh follows changes that have reached the disk.

@@ -30,7 +30,7 @@ type Env struct {
 	Roster          *roster.Roster
 	Out             *wire.Outbox
 	Disk            disk.Disk
-	Evaluator       eval.Evaluator
+	Evaluator       eval.Pool
 	Rand            *rand.Rand
 	Log             *slog.Logger
 	Spool           disk.Spool
@@ -43,14 +43,13 @@ type Host struct {
 	Env
 	now  time.Duration
 	time cluster.Millis
-	// start is the Start of the write being dispatched.
-	start cluster.Millis
 
 	replicas  map[cluster.ShardID]*Replica
 	ordered   []*Replica // by their rows' keys
 	journal   journal
 	throttle  throttle
 	handovers handovers
+	lanes     lanes
 	// rebuilt remembers recoveries, so that a repeated order does nothing.
 	rebuilt map[cluster.ShardID]cluster.ReplicaID
 
@@ -170,7 +169,7 @@ func (h *Host) AuditAll() {
 func (h *Host) Flush() time.Duration {
 	h.tick()
 	h.releaseWrites()
-	for len(h.touched) > 0 {
+	for h.startJobs(); len(h.touched) > 0; h.startJobs() {
 		for i := 0; i < len(h.touched); i++ {
 			r := h.touched[i]
 			r.flush()

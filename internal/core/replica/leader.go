@@ -62,6 +62,7 @@ func (l *leader) resign() {
 	l.r.leader = nil
 	l.r.cache.clear()
 	l.endHandover()
+	l.cancelJobs()
 	l.abandonWaiters(len(l.waiters))
 	for i := range l.unconfirmed {
 		l.r.host.release(&l.unconfirmed[i].request)

@@ -122,7 +122,7 @@ func (l *leader) forgetReplies() {
 	}
 	for _, s := range l.tip.Sessions {
 		if s.Deadline < l.r.host.time {
-			l.openBatch()
+			l.openBatch(l.r.host.time)
 			return
 		}
 	}

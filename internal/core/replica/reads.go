@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -118,27 +119,75 @@ func (l *leader) answerConfirmed() {
 		l.lastAsked, l.askedAll = l.r.now(), false
 		l.unconfirmed = dropFront(l.unconfirmed, 1)
 		l.r.host.release(&next.request)
-		l.evaluateRead(&next.request, max(l.r.host.time, l.r.state.Ledger.Time))
+		l.evaluateRead(&next.request, l.r.host.time)
 	}
 }
 
 // evaluateRead answers a confirmed read from the applied rows, which hold every
 // write that any leader has acknowledged.
 func (l *leader) evaluateRead(q *request, now cluster.Millis) {
-	applied := &l.r.state.Ledger
-	call := l.r.beginCall(rows.Overlay{Base: &l.r.recent}, applied)
-	call.Now = now
-	reply := l.r.host.Evaluator.Evaluate(call, q.Body)
-	switch {
-	case call.Expired <= applied.Time:
-		l.answerOnceSaved(q, reply, l.lastWrite)
+	t, call := readTask{leader: l, request: *q, now: now}, l.r.host.inlineCall()
+	t.look(call)
+	call.Tx.Begin(rows.Overlay{Base: &l.r.recent})
+	t.evaluate(l.r.host.Evaluator, call)
+	t.conclude(call)
+}
+
+// readTask is a confirmed read.
+type readTask struct {
+	leader *leader
+	request
+	now cluster.Millis
+	// logTime and lastWrite are those of the rows that it sees.
+	logTime   cluster.Millis
+	lastWrite uint64
+	reply     []byte
+}
+
+func (t *readTask) look(call *eval.Call) {
+	applied := &t.leader.r.state.Ledger
+	t.leader.r.prepareCall(call, applied, t.now)
+	t.logTime, t.lastWrite = applied.Time, t.leader.lastWrite
+}
+
+func (t *readTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
+	if r := t.leader.r; r.now()-t.arrived >= waitFor {
+		r.host.release(&t.request)
+		r.refuse(&t.request, wire.Busy)
+		return nil, false
+	}
+	t.look(call)
+	return nil, true
+}
+
+func (t *readTask) evaluate(e eval.Evaluator, call *eval.Call) { t.reply = e.Evaluate(call, t.Body) }
+
+func (t *readTask) finish(call *eval.Call) {
+	t.leader.r.host.release(&t.request)
+	t.conclude(call)
+	t.leader.answerSaved() // the log may have passed an expiry meanwhile
+}
+
+func (t *readTask) cancel() {
+	t.leader.r.host.release(&t.request)
+	t.leader.r.hold(&t.request)
+}
+
+func (t *readTask) conclude(call *eval.Call) {
+	switch l, q := t.leader, &t.request; {
+	case call.Unfinished:
+		l.r.host.retain(q)
+		l.offload(&readTask{leader: l, request: *q, now: t.now}, call.Needs)
+	case call.Expired <= t.logTime:
+		l.r.logPanic(call)
+		l.answerOnceSaved(q, t.reply, t.lastWrite)
 	case l.handover.pausing():
 		l.r.hold(q)
 	default:
 		// Until the log has passed the expiry, a leader with a slower clock could
 		// bring the key back, and so could a write already proposed.
 		if l.tip.Time < call.Expired {
-			l.openBatch()
+			l.openBatch(call.Now)
 		}
 		l.wait(waiter{request: *q, until: l.end(), again: true})
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -22,6 +23,9 @@ type request struct {
 	arrived time.Duration
 	// written is the size of a write's rows, once it is evaluated.
 	written int
+	// lane is the latest that a write has needed, and rows are those that it latches there.
+	lane eval.Lane
+	rows []string
 }
 
 func (h *Host) room() int { return int(h.Memory.Unsaved) }
@@ -66,7 +70,6 @@ func (r *Replica) dispatch(q *request) {
 	case l == nil || l.tip == nil || (q.Write && l.paced()):
 		r.hold(q)
 	case q.Write:
-		r.host.start = q.Start
 		l.write(q)
 	default:
 		l.read(q)

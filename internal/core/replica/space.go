@@ -59,7 +59,6 @@ func (l *leader) refusesGrowth(q *request, call *eval.Call) bool {
 		return false
 	}
 	call.Tx.Rollback(0)
-	l.stamps--
 	l.r.refuse(q, wire.Full)
 	return true
 }

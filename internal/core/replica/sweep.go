@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
 // Expired keys read as missing at once. Sweeping only frees their space, so it
@@ -22,6 +24,8 @@ type sweep struct {
 	// nextExpiry is the earliest seen or written since the pass began.
 	nextExpiry cluster.Millis
 	finished   time.Duration
+	// running means that a step is with a worker.
+	running bool
 }
 
 func (l *leader) sweepDue() bool {
@@ -32,31 +36,70 @@ func (l *leader) sweepDue() bool {
 	return l.sweep.from != nil || (expired && l.r.now()-l.sweep.finished >= sweepRest)
 }
 
-// sweepSome takes the pass one step on, and reports whether that freed much.
-func (l *leader) sweepSome() bool {
+// sweepTask is one step of a pass, as a job.
+type sweepTask struct {
+	leader  *leader
+	from    []byte
+	since   int
+	written rows.Footprint
+}
+
+func (l *leader) sweepSome() {
 	if l.sweep.from == nil {
 		l.sweep = sweep{from: l.r.span.Lo}
 	}
-	call := l.beginWrite()
-	l.sweep.from = l.r.host.Evaluator.Sweep(call, l.sweep.from, sweepKeys)
-	l.endWrite(call)
-	if l.sweep.from == nil {
-		l.openBatch()
+	l.sweep.running = true
+	l.offload(&sweepTask{leader: l, from: l.sweep.from}, eval.Light)
+}
+
+func (t *sweepTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
+	l := t.leader
+	if l.sweep.running = l.takesOwnWrites(); !l.sweep.running {
+		return nil, false
+	}
+	l.prepareWrite(call)
+	call.Lane = eval.Large // a step bounds itself
+	t.since = l.watch()
+	return l.unappliedRows(), true
+}
+
+func (t *sweepTask) evaluate(e eval.Evaluator, call *eval.Call) {
+	t.from = e.Sweep(call, t.from, sweepKeys)
+	t.written = call.Tx.Written()
+}
+
+// finish keeps a step unless a key that it removes has changed. Those that it
+// leaves may have: every write lowers nextExpiry for itself.
+func (t *sweepTask) finish(call *eval.Call) {
+	l, h := t.leader, t.leader.r.host
+	l.sweep.running = false
+	if l.conflict(t.since, &t.written) != nil || !l.takesOwnWrites() {
+		return
+	}
+	l.addChanges(call)
+	if l.sweep.from = t.from; t.from == nil {
 		l.tip.NextExpiry, l.sweep.finished = l.sweep.nextExpiry, l.r.now()
 		l.batch = appendSwept(l.batch, l.tip.NextExpiry)
 	}
-	return len(call.Tx.Changes()) >= sweepKeys/4
+	l.proposeIfFull()
+	if len(call.Tx.Changes()) >= sweepKeys/4 {
+		h.nextSweep = min(h.nextSweep, h.now+tickInterval)
+	}
 }
+
+func (*sweepTask) cancel() {}
 
 // tickSweep sweeps the first shard that is due, going round in turn.
 func (h *Host) tickSweep() {
 	h.nextSweep = h.now + slowInterval
 	for range h.ordered {
 		h.sweepAt %= len(h.ordered)
-		if l := h.ordered[h.sweepAt].leader; l != nil && l.sweepDue() {
-			if h.nextSweep = h.now + sweepInterval; l.sweepSome() {
-				h.nextSweep = h.now + tickInterval
-			}
+		if l := h.ordered[h.sweepAt].leader; l != nil && l.sweep.running {
+			h.nextSweep = h.now + sweepInterval
+			return
+		} else if l != nil && l.sweepDue() {
+			h.nextSweep = h.now + sweepInterval
+			l.sweepSome()
 			return
 		}
 		h.sweepAt++

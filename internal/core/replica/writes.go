@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
@@ -33,13 +35,19 @@ type writes struct {
 	batch      []byte
 	batchRows  *rows.Layer
 	batchBytes int
-	stamps     uint64
-	unapplied  int
+	// stamps counts those given out since the last entry.
+	stamps    uint16
+	unapplied int
 
 	// saved is how far the applied log is durable on a majority in three pools.
 	// lastWrite is the last applied entry that may hold a client's write.
 	saved, lastWrite uint64
 	waiters          []waiter
+
+	concurrency
+	// jobs has the place in line of each job that is queued or running.
+	jobs       map[*job]uint64
+	jobsQueued uint64
 }
 
 type proposal struct {
@@ -47,8 +55,26 @@ type proposal struct {
 	index uint64
 }
 
+// write tries a write on the event loop, and passes it to a worker if it needs one.
 func (l *leader) write(q *request) {
 	l.account.requests++
+	if !l.admitsWrite(q) {
+		return
+	}
+	call := l.r.host.inlineCall()
+	l.prepareWrite(call)
+	call.Start = q.Start
+	call.Tx.Begin(rows.Overlay{Top: l.gatheredRows(), Base: l.proposedRows()})
+	if reply := l.r.host.Evaluator.Evaluate(call, q.Body); call.Unfinished {
+		call.Tx.Rollback(0)
+		l.offloadWrite(q, call.Needs, call.Tx.FirstRead())
+	} else {
+		l.finishWrite(q, call, reply)
+	}
+}
+
+// admitsWrite reports whether a write may enter the log now, and otherwise answers or holds it.
+func (l *leader) admitsWrite(q *request) bool {
 	known, abandoned := l.tip.recall(q.from, q.Seq)
 	switch {
 	case known != nil:
@@ -64,23 +90,35 @@ func (l *leader) write(q *request) {
 	case len(l.batch) == 0 && !l.config().Saves(l.members((*follower).able)):
 		l.r.refuse(q, wire.Unsafe)
 	default:
-		call := l.beginWrite()
-		done := receipt{q.from, q.Seq, q.Floor, q.Deadline, l.r.host.Evaluator.Evaluate(call, q.Body)}
-		if l.refusesGrowth(q, call) {
-			return
-		}
-		l.tip.record(done, l.last+1)
-		l.batch = appendReceipt(l.batch, &done)
-		q.written = call.Tx.Size()
-		l.answerOnceSaved(q, done.reply, l.last+1)
-		l.endWrite(call)
+		return true
 	}
+	return false
+}
+
+// finishWrite adds an evaluated write to the entry being gathered, unless it must wait for a latch.
+func (l *leader) finishWrite(q *request, call *eval.Call, reply []byte) {
+	if row := l.latched(call.Tx.Changes()); row != nil {
+		call.Tx.Rollback(0)
+		l.offloadWrite(q, eval.Light, row)
+		return
+	}
+	if l.refusesGrowth(q, call) {
+		return
+	}
+	l.r.logPanic(call)
+	l.addChanges(call)
+	done := receipt{q.from, q.Seq, q.Floor, q.Deadline, reply}
+	l.tip.record(done, l.last+1)
+	l.batch = appendReceipt(l.batch, &done)
+	q.written = call.Tx.Size()
+	l.answerOnceSaved(q, reply, l.last+1)
+	l.proposeIfFull()
 }
 
 // openBatch makes sure that there is an entry to add to, and that it brings the
-// shard's time up to now.
-func (l *leader) openBatch() {
-	if now := l.r.host.time; len(l.batch) == 0 || now > l.tip.Time {
+// shard's time up to a moment.
+func (l *leader) openBatch(now cluster.Millis) {
+	if len(l.batch) == 0 || now > l.tip.Time {
 		if len(l.batch) == 0 {
 			l.batch = l.r.host.takeBuffer()
 			l.r.touch()
@@ -90,33 +128,69 @@ func (l *leader) openBatch() {
 	}
 }
 
-func (l *leader) beginWrite() *eval.Call {
-	l.openBatch()
+// prepareWrite sets up a call that is to see the end of the log.
+func (l *leader) prepareWrite(call *eval.Call) {
+	// A stamp names the next entry, which no later leader can replace once a write
+	// with that stamp has committed, in it or after it.
+	if l.stamps == math.MaxUint16 {
+		l.proposeEmpty()
+	}
+	l.stamps++
+	l.r.prepareCall(call, l.tip, l.r.host.time)
+	call.Writable, call.Stamp = true, (l.last+1)<<16+uint64(l.stamps)
+}
+
+func (r *Replica) prepareCall(call *eval.Call, at *ledger, now cluster.Millis) {
+	call.Span, call.Now, call.Keys, call.Due = r.span, max(at.Time, now), at.Keys, at.NextExpiry
+}
+
+// inlineCall returns the event loop's one call, cleared.
+func (h *Host) inlineCall() *eval.Call {
+	h.call = eval.Call{Tx: h.call.Tx}
+	return &h.call
+}
+
+func (r *Replica) logPanic(call *eval.Call) {
+	if call.Panic != "" {
+		r.host.Log.Error("a request failed on a bug", "shard", r.shard, "panic", call.Panic)
+	}
+}
+
+func (l *leader) gatheredRows() *rows.Layer {
 	if l.batchRows == nil {
 		l.batchRows = rows.NewLayer()
 	}
-	l.stamps++
-	call := l.r.beginCall(rows.Overlay{Top: l.batchRows, Base: l.proposedRows()}, l.tip)
-	// An entry holds fewer than 1<<16 writes, since each takes more than four bytes.
-	call.Writable, call.Stamp = true, (l.last+1)<<16+l.stamps
-	return call
+	return l.batchRows
 }
 
-func (l *leader) endWrite(call *eval.Call) {
+// unappliedRows returns a fixed view of the rows that are written and not applied, newest first.
+func (l *leader) unappliedRows() []*rows.Layer {
+	layers := []*rows.Layer{l.batchRows.Clone()}
+	for _, p := range slices.Backward(l.proposed) {
+		layers = append(layers, p.Top)
+	}
+	return layers
+}
+
+// addChanges puts what a call did in the entry being gathered.
+func (l *leader) addChanges(call *eval.Call) {
+	l.openBatch(call.Now)
+	if call.Lane != eval.Inline { // which wrote there directly
+		for _, c := range call.Tx.Changes() {
+			l.gatheredRows().Set(c)
+		}
+	}
+	l.noteChanges(call.Tx.Changes())
 	l.tip.add(&call.Effects)
 	l.sweep.nextExpiry = cluster.Earliest(l.sweep.nextExpiry, call.NextExpiry)
 	l.batch = appendTotals(l.batch, &call.Effects)
-	if l.batchBytes += call.Tx.Size(); len(l.batch)+l.batchBytes >= fullEntryBytes {
-		l.proposeBatch()
-	}
+	l.batchBytes += call.Tx.Size()
 }
 
-func (r *Replica) beginCall(view rows.Overlay, at *ledger) *eval.Call {
-	call := &r.host.call
-	call.Tx.Begin(view)
-	call.Span, call.Now, call.Start, call.Keys = r.span, at.Time, r.host.start, at.Keys
-	call.Writable, call.Stamp, call.Effects = false, 0, eval.Effects{}
-	return call
+func (l *leader) proposeIfFull() {
+	if len(l.batch)+l.batchBytes >= fullEntryBytes {
+		l.proposeBatch()
+	}
 }
 
 // batchDue reports whether to propose the entry being gathered. Under load a
@@ -135,7 +209,7 @@ func (l *leader) proposeBatch() {
 		l.proposed = append(l.proposed, &proposal{rows.Overlay{Top: l.batchRows, Base: l.proposedRows()}, l.last})
 	}
 	l.r.host.returnBuffer(l.batch)
-	l.batch, l.batchRows, l.batchBytes, l.stamps = nil, nil, 0, 0
+	l.batch, l.batchRows, l.batchBytes = nil, nil, 0
 }
 
 func (l *leader) proposedRows() rows.Reader {
@@ -159,6 +233,7 @@ func (l *leader) noteProposal(err error, bytes int) {
 		l.progressed = l.r.now()
 	}
 	l.last++
+	l.stamps = 0
 	l.unapplied += entryOverhead + bytes
 	l.r.touch()
 	l.r.wake()

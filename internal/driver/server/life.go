@@ -73,6 +73,8 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 		return err
 	}
 	l.store = opened
+	workers := startWorkers(config.NewEvaluator, l.inbox.post)
+	defer workers.close()
 	spilled, err := spool.Open(filepath.Join(config.Dir, "spool"), l.inbox.post, config.Log)
 	if err != nil {
 		return err
@@ -85,7 +87,7 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	m.Addr = cmp.Or(m.Addr, l.network.Addr().String())
 	m.Name = cmp.Or(m.Name, m.Addr)
 	l.node, err = s.newNode(config.Node, node.Env{
-		Network: l, Disk: l.store, Spool: spilled, Copier: copier, Evaluator: config.Evaluator,
+		Network: l, Disk: l.store, Spool: spilled, Copier: copier, Evaluator: workers,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
 	}, contents, l.now(time.Now()))
 	if err != nil {

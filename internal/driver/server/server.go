@@ -25,9 +25,9 @@ type Config struct {
 	// Node.Machine.Addr defaults to the address that was bound, and Name to Addr.
 	Node node.Options
 	// ReadDelay is added to every read that the store's cache misses, to simulate a slow disk.
-	ReadDelay time.Duration
-	Evaluator eval.Evaluator
-	Log       *slog.Logger
+	ReadDelay    time.Duration
+	NewEvaluator func() eval.Evaluator
+	Log          *slog.Logger
 }
 
 // machine is what the server needs of a node.Node.

@@ -61,7 +61,7 @@ type harness struct {
 func start(t *testing.T, dir string, holding bool) *harness {
 	h := &harness{holding: holding, started: make(chan cluster.NodeID, 9), notices: make(chan node.Notice, 99), fence: make(chan struct{}, 1), ended: make(chan error, 1)}
 	h.Server = New(Config{
-		Dir: dir, Listen: "127.0.0.1:0", Evaluator: command.NewEvaluator(), Log: slog.New(slog.DiscardHandler),
+		Dir: dir, Listen: "127.0.0.1:0", NewEvaluator: command.New, Log: slog.New(slog.DiscardHandler),
 		Node: node.Options{Machine: cluster.Machine{Pool: "p", Zone: "z"}, Memory: budget.ForNode(32 << 20)},
 	})
 	newNode := h.newNode

@@ -10,7 +10,6 @@ import (
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
-	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 // seedMachines is how many of the first machines have addresses that stay in
@@ -84,7 +83,7 @@ func (w *world) boot(m *machine) {
 	m.node, m.drive, m.replicas, m.outbound = nil, newDrive(m), map[cluster.ShardID]*sighting{}, outbound{}
 	n, err := node.New(
 		node.Options{Machine: m.facts, Seeds: seeds, Memory: w.setup.memory()},
-		node.Env{Network: p, Disk: m.drive, Spool: m.drive, Copier: &copier{m: m, p: p}, Evaluator: command.NewEvaluator(), Rand: w.newRand(), Log: w.logger(&m.host)},
+		node.Env{Network: p, Disk: m.drive, Spool: m.drive, Copier: &copier{m: m, p: p}, Evaluator: newWorkers(m), Rand: w.newRand(), Log: w.logger(&m.host)},
 		m.image.clone().Contents, p.clocks())
 	if err != nil {
 		w.nodeStopped(m, err)

@@ -2,6 +2,8 @@ package command
 
 import (
 	"bytes"
+	"fmt"
+	"runtime/debug"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -13,6 +15,19 @@ import (
 // prefixWork is the work after which a Prefix body lets other requests have a turn.
 const prefixWork = 2000
 
+// What a request may do before the large lane: about a millisecond's worth, and
+// enough that no Prefix body needs more.
+const (
+	lightWork  = 2 * prefixWork
+	lightBytes = 1 << 20
+)
+
+const (
+	// errDeferred unwinds a request that needs a later lane. No client sees it.
+	errDeferred resp.Error = "ERR deferred"
+	errPanic    resp.Error = "ERR internal error; the request changed nothing"
+)
+
 // Evaluator runs request bodies against a shard's rows. One goroutine may use it.
 type Evaluator struct{ x request }
 
@@ -20,6 +35,9 @@ var _ eval.Evaluator = (*Evaluator)(nil)
 
 // NewEvaluator returns an Evaluator, which can serve any number of shards.
 func NewEvaluator() *Evaluator { return &Evaluator{} }
+
+// New is NewEvaluator, for a driver that knows only the contract.
+func New() eval.Evaluator { return NewEvaluator() }
 
 // request is the state of one evaluation, and buffers that outlive it.
 type request struct {
@@ -63,8 +81,16 @@ func (e *Evaluator) Evaluate(c *eval.Call, body []byte) []byte {
 }
 
 func (x *request) runBody(body []byte) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			x.Panic, x.scripts, err = fmt.Sprintf("%v\n%s", cause, debug.Stack()), nil, errPanic
+		}
+	}()
 	if len(body) <= HeaderLen {
 		return errMalformed
+	}
+	if len(body) > lightBytes && x.Lane < eval.Large {
+		return x.needs(eval.Large)
 	}
 	if body[0] != bodyVersion {
 		return Errorf("request version %d is unknown to this node", body[0])
@@ -80,10 +106,13 @@ func (x *request) runBody(body []byte) (err error) {
 		}
 		before := x.mark()
 		x.answer(lookup(x.args[0]), x.args)
+		if x.Unfinished {
+			return errDeferred
+		}
 		if extent == Prefix && x.stopsPrefix(before) {
 			break
 		}
-		if err := x.exceeded(); err != nil {
+		if err := x.overLimit(); err != nil {
 			return err
 		}
 	}
@@ -92,7 +121,7 @@ func (x *request) runBody(body []byte) (err error) {
 
 // stopsPrefix reports whether a Prefix body ends here. It takes back a command that went too far.
 func (x *request) stopsPrefix(before mark) bool {
-	if len(x.out) > PrefixReplyBytes || x.exceeded() != nil {
+	if len(x.out) > PrefixReplyBytes || x.overLimit() != nil {
 		x.undo(before)
 		return true
 	}
@@ -119,11 +148,34 @@ func (x *request) run(spec *Spec, args Args) error {
 	if spec.Has(Write) && !x.Writable {
 		return errReadOnly
 	}
+	if x.Lane == eval.Inline && (spec.Has(Script) || spec.Name == "_load") {
+		if keys, _ := spec.KeysIn(args); len(keys) > 0 {
+			_, _ = x.load(keys[0]) // other writes queue behind the first row that a request reads
+		}
+		return x.needs(eval.Light)
+	}
 	return spec.run(x, args)
 }
 
-// exceeded says which limit on a whole request has been passed.
+// needs gives the request up for a later lane.
+func (x *request) needs(lane eval.Lane) error {
+	x.Defer(lane)
+	return errDeferred
+}
+
+// exceeded returns an error if the request must not go on. Every loop that is not short calls it.
 func (x *request) exceeded() error {
+	switch {
+	case x.Unfinished:
+		return errDeferred
+	case x.Lane < eval.Large && (x.work > lightWork || len(x.out)+x.Tx.Size() > lightBytes):
+		return x.needs(eval.Large)
+	}
+	return x.overLimit()
+}
+
+// overLimit says which limit on a whole request has been passed.
+func (x *request) overLimit() error {
 	if len(x.out) > MaxReplyBytes {
 		return ErrReplySize
 	}
@@ -181,7 +233,7 @@ func (x *request) bulkOrNull(b []byte, ok bool) error {
 
 // Answer returns the reply to a command that has no keys, and so needs no shard.
 func Answer(spec *Spec, args Args, proto resp.Proto, now cluster.Millis) []byte {
-	x := request{Call: &eval.Call{Now: now}, proto: proto}
+	x := request{Call: &eval.Call{Now: now, Lane: eval.Long}, proto: proto}
 	x.answer(spec, args)
 	return x.out
 }

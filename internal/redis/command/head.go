@@ -108,6 +108,7 @@ func (x *request) get(rowKey []byte) ([]byte, bool) {
 // expired reports whether a time has come, and notes that the reply relies on it.
 func (x *request) expired(expiry cluster.Millis) bool {
 	if expiry == 0 || expiry > x.Now {
+		x.Unexpired = cluster.Earliest(x.Unexpired, expiry)
 		return false
 	}
 	x.Expired = max(x.Expired, expiry)

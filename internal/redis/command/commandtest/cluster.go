@@ -33,25 +33,33 @@ func NewShard(spec cluster.Spec, id cluster.ShardID) *Shard {
 	return &Shard{Rows: rows.NewLayer(), Span: spec.Span(id), evaluator: command.NewEvaluator()}
 }
 
-func (s *Shard) begin(now cluster.Millis, write bool) *eval.Call {
+func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call {
 	s.stamp++
-	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Now: now, Start: s.Start, Stamp: s.stamp, Keys: s.Keys}
+	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Now: now, Start: s.Start, Stamp: s.stamp, Keys: s.Keys, Lane: lane}
 	s.Last.Tx.Begin(rows.Overlay{Top: s.Rows, Base: rows.Empty{}})
 	return &s.Last
 }
 
 func (s *Shard) end() { s.Keys, s.Bytes = s.Keys+s.Last.AddedKeys, s.Bytes+s.Last.AddedBytes }
 
-// Evaluate runs a request.
+// Evaluate runs a request, in one lane after another as a leader does.
 func (s *Shard) Evaluate(now cluster.Millis, write bool, body []byte) []byte {
 	defer s.end()
-	return s.evaluator.Evaluate(s.begin(now, write), body)
+	for lane := eval.Inline; ; lane = s.Last.Needs {
+		reply := s.evaluator.Evaluate(s.begin(now, write, lane), body)
+		if s.Last.Panic != "" {
+			panic(s.Last.Panic)
+		}
+		if !s.Last.Unfinished {
+			return reply
+		}
+	}
 }
 
 // Sweep runs one step of a sweep.
 func (s *Shard) Sweep(now cluster.Millis, from []byte, limit int) []byte {
 	defer s.end()
-	return s.evaluator.Sweep(s.begin(now, true), from, limit)
+	return s.evaluator.Sweep(s.begin(now, true, eval.Large), from, limit)
 }
 
 // Cluster has a dispatcher's methods. As with a real one, calls that are in

@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A write that a worker evaluates is optimistic: other writes to its shard go on
+// meanwhile. It takes its place in the log when it returns, and only if it would
+// have done the same there: no row that it touched has changed, and no key that
+// it found alive has expired. Otherwise it runs again. That is all that safety needs.
+//
+// Latches make sure that it ends. A job holds the first row that it read, and any
+// row over which it has had to run again. Other writes that would change those
+// rows queue behind it. Reads never do. A job waits only while it holds no latch,
+// so there is no deadlock.
+
+// concurrency is a leader's record of the writes that are with workers.
+type concurrency struct {
+	// latches has a queue of waiting writes for each row that is held.
+	latches map[string]*latch
+	// changed has the keys of the rows written since the oldest running job began,
+	// and dropped counts those before. Watchers are the positions at which the
+	// running jobs began, in order.
+	changed  [][]byte
+	dropped  int
+	watchers []int
+}
+
+type latch struct {
+	held    bool
+	waiting []request
+}
+
+// watch starts to record changes, and returns the position to pass to conflict.
+func (c *concurrency) watch() int {
+	c.watchers = append(c.watchers, c.dropped+len(c.changed))
+	return c.dropped + len(c.changed)
+}
+
+func (c *concurrency) noteChanges(changes []rows.Change) {
+	if len(c.watchers) > 0 {
+		for _, change := range changes {
+			c.changed = append(c.changed, change.Key)
+		}
+	}
+}
+
+// conflict ends a watch, and returns a row in a footprint that has changed during it, or nil.
+func (c *concurrency) conflict(since int, touched *rows.Footprint) (row []byte) {
+	if i := slices.IndexFunc(c.changed[since-c.dropped:], touched.Contains); i >= 0 {
+		row = c.changed[since-c.dropped+i]
+	}
+	at := slices.Index(c.watchers, since)
+	c.watchers = slices.Delete(c.watchers, at, at+1)
+	oldest := c.dropped + len(c.changed)
+	if len(c.watchers) > 0 {
+		oldest = c.watchers[0]
+	}
+	c.changed, c.dropped = dropFront(c.changed, oldest-c.dropped), oldest
+	return row
+}
+
+// latched returns a row among some changes that a job holds, or nil.
+func (c *concurrency) latched(changes []rows.Change) []byte {
+	if len(c.latches) > 0 {
+		for _, change := range changes {
+			if latch := c.latches[string(change.Key)]; latch != nil && latch.held {
+				return change.Key
+			}
+		}
+	}
+	return nil
+}
+
+// acquire takes all of a request's rows, or else queues it behind one that is held.
+func (c *concurrency) acquire(q *request) bool {
+	for _, row := range q.rows {
+		if latch := c.latches[row]; latch != nil && latch.held {
+			latch.waiting = append(latch.waiting, *q)
+			return false
+		}
+	}
+	if c.latches == nil {
+		c.latches = map[string]*latch{}
+	}
+	for _, row := range q.rows {
+		if c.latches[row] == nil {
+			c.latches[row] = &latch{}
+		}
+		c.latches[row].held = true
+	}
+	return true
+}
+
+// unlatch frees rows. First goes ahead of the writes that wait, which resume
+// until one of them takes the row again.
+func (c *concurrency) unlatch(held []string, first func(), resume func(*request)) {
+	for _, row := range held {
+		c.latches[row].held = false
+	}
+	first()
+	for _, row := range held {
+		latch := c.latches[row]
+		for !latch.held && len(latch.waiting) > 0 {
+			q := latch.waiting[0]
+			latch.waiting = dropFront(latch.waiting, 1)
+			resume(&q)
+		}
+		if !latch.held {
+			delete(c.latches, row)
+		}
+	}
+}
+
+// offloadWrite has a worker evaluate a write, in at least a lane and holding one more row.
+func (l *leader) offloadWrite(q *request, lane eval.Lane, row []byte) {
+	if q.lane = max(q.lane, lane); row != nil && !slices.Contains(q.rows, string(row)) {
+		q.rows = append(slices.Clip(q.rows), string(row))
+	}
+	l.r.host.retain(q)
+	if l.acquire(q) {
+		l.offload(&writeTask{leader: l, request: *q}, q.lane)
+	}
+}
+
+// writeTask is a client's write as a job.
+type writeTask struct {
+	leader *leader
+	request
+	since   int
+	reply   []byte
+	touched rows.Footprint
+}
+
+func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
+	l := t.leader
+	if l.r.now()-t.arrived >= waitFor {
+		t.end(func() { l.r.refuse(&t.request, wire.Busy) })
+		return nil, false
+	}
+	if l.handover.pausing() {
+		t.cancel()
+		return nil, false
+	}
+	l.prepareWrite(call)
+	call.Start = t.Start
+	t.since = l.watch()
+	return l.unappliedRows(), true
+}
+
+func (t *writeTask) evaluate(e eval.Evaluator, call *eval.Call) {
+	t.reply = e.Evaluate(call, t.Body)
+	t.touched = call.Tx.Touched()
+}
+
+func (t *writeTask) finish(call *eval.Call) {
+	l, q := t.leader, &t.request
+	row := l.conflict(t.since, &t.touched)
+	t.end(func() {
+		switch {
+		case !l.admitsWrite(q):
+		case call.Unfinished || row != nil || expiredBy(call, l.tip.Time):
+			l.offloadWrite(q, call.Needs, row)
+		default:
+			l.finishWrite(q, call, t.reply)
+		}
+	})
+}
+
+func (t *writeTask) cancel() { t.end(func() { t.leader.r.hold(&t.request) }) }
+
+// end lets go of the request and its rows, and then decides what becomes of it.
+func (t *writeTask) end(decide func()) {
+	l, r := t.leader, t.leader.r
+	r.host.release(&t.request)
+	l.unlatch(t.rows, decide, func(q *request) {
+		if r.host.release(q); r.leader == l {
+			l.write(q)
+		} else {
+			r.hold(q)
+		}
+	})
+}
+
+// expiredBy reports whether a key that a call found alive has expired by a time.
+func expiredBy(call *eval.Call, now cluster.Millis) bool {
+	return call.Unexpired != 0 && call.Unexpired <= now
+}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/gammazero/deque"
+
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+// The event loop never waits for a disk or a script. It tries each request on
+// the rows in memory, and one that needs more becomes a job: it is evaluated
+// again by a worker, on a snapshot. For a read that is the end of it. A write
+// counts only if it is still valid when it returns; see concurrency.go.
+
+const (
+	// lightScanBytes is how much a job in the light lane may scan.
+	lightScanBytes = 1 << 20
+	// maxFetched bounds the rows that one job adds to the cache.
+	maxFetched = 64
+)
+
+// task is the part of a job that differs between reads, writes and sweeps.
+type task interface {
+	// prepare sets the call up when a worker is free, and returns the layers of
+	// rows, newest first, that lie over the applied ones. If it reports false, the
+	// task is over.
+	prepare(call *eval.Call) (over []*rows.Layer, ok bool)
+	// evaluate runs on the worker, and may touch nothing but the task and the call.
+	evaluate(e eval.Evaluator, call *eval.Call)
+	// finish takes the result, on the event loop.
+	finish(call *eval.Call)
+	// cancel is called instead of what is left, if the leader's term ends.
+	cancel()
+}
+
+type job struct {
+	task
+	leader *leader
+	lane   eval.Lane
+}
+
+// lanes is a node's jobs, by the lane that they run in.
+type lanes [eval.Lanes]struct {
+	running int
+	waiting deque.Deque[*job]
+}
+
+// offload queues a task for a worker.
+func (l *leader) offload(t task, lane eval.Lane) {
+	j := &job{t, l, lane}
+	if l.jobs == nil {
+		l.jobs = map[*job]uint64{}
+	}
+	l.jobsQueued++
+	l.jobs[j] = l.jobsQueued
+	l.r.host.lanes[lane].waiting.PushBack(j)
+}
+
+// endJob forgets a job, and reports false if it was cancelled before.
+func (l *leader) endJob(j *job) bool {
+	_, current := l.jobs[j]
+	delete(l.jobs, j)
+	return current
+}
+
+// cancelJobs ends the jobs of a term, in the order in which they were queued.
+func (l *leader) cancelJobs() {
+	jobs := slices.SortedFunc(maps.Keys(l.jobs), func(a, b *job) int { return cmp.Compare(l.jobs[a], l.jobs[b]) })
+	l.jobs = nil
+	for _, j := range jobs {
+		j.cancel()
+	}
+}
+
+// startJobs gives work to every worker that is free.
+func (h *Host) startJobs() {
+	for i := range h.lanes {
+		lane := &h.lanes[i]
+		for lane.waiting.Len() > 0 && lane.running < eval.Lane(i).Workers() {
+			if j := lane.waiting.PopFront(); j.leader.jobs[j] != 0 {
+				h.startJob(j)
+			}
+		}
+	}
+}
+
+func (h *Host) startJob(j *job) {
+	r, call := j.leader.r, &eval.Call{Lane: j.lane}
+	over, ok := j.prepare(call)
+	if !ok {
+		j.leader.endJob(j)
+		return
+	}
+	stored, storedIndex := &storedRows{Snapshot: h.Disk.Snapshot(r.span), call: call}, r.stored
+	view := r.appliedOver(stored)
+	for _, layer := range slices.Backward(over) {
+		view = &rows.Overlay{Top: layer, Base: view}
+	}
+	var err error
+	h.lanes[j.lane].running++
+	h.Evaluator.Go(j.lane, func(e eval.Evaluator) {
+		own := rows.Overlay{Base: view}
+		if call.Writable {
+			own.Top = rows.NewLayer()
+		}
+		call.Tx.Begin(own)
+		j.evaluate(e, call)
+		err = stored.Close()
+	}, func() {
+		h.lanes[j.lane].running--
+		if err != nil || !j.leader.endJob(j) {
+			return // a failed read stops the node
+		}
+		if r.stored == storedIndex { // or a checkpoint may have changed the rows since
+			r.cache.fill(stored.fetched)
+		}
+		j.finish(call)
+	})
+}
+
+// appliedOver returns a fixed view of the applied rows, given one of those on disk.
+func (r *Replica) appliedOver(stored rows.Reader) rows.Reader {
+	return &rows.Overlay{Top: r.recent.Top.Clone(), Base: &rows.Overlay{Top: r.frozen.Top, Base: stored}}
+}
+
+// storedRows is a job's view of the disk.
+type storedRows struct {
+	disk.Snapshot
+	call *eval.Call
+	// fetched has the first rows that were got, with nil values for missing ones.
+	fetched []rows.Change
+	scanned int
+}
+
+func (s *storedRows) Get(key []byte) ([]byte, bool) {
+	value, ok := s.Snapshot.Get(key)
+	if ok && value == nil {
+		value = []byte{}
+	}
+	if len(s.fetched) < maxFetched {
+		s.fetched = append(s.fetched, rows.Change{Key: slices.Clone(key), Value: value})
+	}
+	return value, ok
+}
+
+func (s *storedRows) Scan(span rows.Span, visit func(key, value []byte) bool) {
+	s.Snapshot.Scan(span, func(key, value []byte) bool {
+		if s.scanned > lightScanBytes && s.call.Lane == eval.Light {
+			s.call.Defer(eval.Large)
+			return false
+		}
+		s.scanned += len(key) + len(value)
+		return visit(key, value)
+	})
+}
