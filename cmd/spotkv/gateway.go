@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/driver/dispatch"
 	"github.com/spotkv/spotkv/internal/driver/gateway"
 	"github.com/spotkv/spotkv/internal/driver/threads"
@@ -27,8 +28,8 @@ type gatewayCommand struct {
 	AllowFlush   bool          `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
 	Hold         time.Duration `default:"4s" help:"How long a command is retried before it gets NOTAPPLIED or UNKNOWN."`
 	Successor    string        `placeholder:"HOST:PORT" help:"Another gateway, to which willing clients are sent when this one stops."`
-	MaxClients   uint16        `default:"10000" help:"The most connections."`
-	MemoryMB     uint32        `name:"memory-mb" default:"1024" help:"The most memory for requests and unread replies."`
+	MaxClients   uint16        `default:"10000" help:"The most connections. Memory may allow fewer."`
+	MemoryMB     uint32        `name:"memory-mb" default:"1024" help:"MiB of memory to use. From 256 up, overload takes at most a quarter more."`
 	serviceFlags
 }
 
@@ -47,7 +48,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	// The live heap is small, so at Go's default the collector would run many times a second.
 	debug.SetGCPercent(800)
-	limitHeap(options.Memory * 3 / 2)
+	limitHeap(int64(options.Memory.Heap))
 	threads.Govern(runtime.GOMAXPROCS(0))
 	var found atomic.Bool
 	metrics := monitor.NewRegistry(version())
@@ -66,7 +67,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	defer port.Close()
 	options.Log.Info("looking for the cluster", "seeds", c.Seed)
-	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{Seeds: c.Seed, SecretFile: c.SecretFile, Hold: c.Hold, Log: options.Log})
+	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{Seeds: c.Seed, SecretFile: c.SecretFile, Hold: c.Hold, Memory: options.Memory.Network, Log: options.Log})
 	if err != nil {
 		return err
 	}
@@ -79,7 +80,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 func (c *gatewayCommand) options() (o gateway.Options, err error) {
 	o = gateway.Options{
 		AllowFlush: c.AllowFlush, Successor: c.Successor,
-		MaxClients: int(c.MaxClients), Memory: int64(c.MemoryMB) << 20, Log: c.logger(),
+		MaxClients: int(c.MaxClients), Memory: budget.ForGateway(int(c.MemoryMB) << 20), Log: c.logger(),
 	}
 	if o.Password, err = password(c.PasswordFile, passwordVariable); err != nil {
 		return o, err

@@ -3,6 +3,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -20,8 +22,8 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/transport"
 )
 
-// maxQueuedFrames is the backlog at which connections stop being read.
-const maxQueuedFrames = 1024
+// defaultMemory is the memory of a process whose Options give none.
+const defaultMemory = 1 << 30
 
 var (
 	errClosed = &router.Error{Outcome: router.ErrNotApplied, Reason: "the connection to the cluster is closed"}
@@ -35,6 +37,8 @@ type Options struct {
 	SecretFile string
 	// Hold is how long a call is tried. Zero means router.DefaultHold.
 	Hold time.Duration
+	// Memory bounds the frames that it holds. It may be zero.
+	Memory budget.Network
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -46,6 +50,7 @@ type Dispatcher struct {
 	spec    cluster.Spec
 	found   chan struct{} // closed once spec is set
 	stepper *stepper.Stepper
+	memory  budget.Network
 
 	mu      sync.Mutex
 	drained sync.Cond
@@ -62,6 +67,7 @@ type Dispatcher struct {
 type inbox struct {
 	calls  []router.Call
 	frames []*wire.Frame
+	bytes  int // of the frames
 }
 
 // Dial waits until a seed has described the cluster, or ctx ends.
@@ -74,6 +80,7 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 		return nil, fmt.Errorf("the hold is negative: %v", options.Hold)
 	}
 	d := &Dispatcher{started: time.Now(), found: make(chan struct{})}
+	d.memory = cmp.Or(options.Memory, budget.ForGateway(defaultMemory).Network)
 	d.stepper = stepper.New(d.step)
 	d.drained.L = &d.mu
 	if d.network, err = transport.New(transport.Options{SecretFile: options.SecretFile, Log: options.Log}, d.receive); err != nil {
@@ -148,11 +155,11 @@ func (d *Dispatcher) Close() error {
 
 func (d *Dispatcher) receive(f *wire.Frame) {
 	d.mu.Lock()
-	for len(d.inbox.frames) >= maxQueuedFrames && !d.closed {
+	for d.inbox.bytes >= d.memory.Inbox && !d.closed {
 		d.drained.Wait()
 	}
 	if !d.closed {
-		d.inbox.frames = append(d.inbox.frames, f)
+		d.inbox.frames, d.inbox.bytes = append(d.inbox.frames, f), d.inbox.bytes+f.Size()
 	}
 	d.mu.Unlock()
 	d.stepper.Now()

@@ -19,6 +19,8 @@ const (
 	echoBytes = 4 << 10
 )
 
+var errReplyDropped = &router.Error{Outcome: router.ErrUnknown, Reason: "the gateway had no memory for the reply"}
+
 // lane is a connection's unanswered commands on one hash tag. Calls in flight
 // together have no order, so a lane has one at a time, which carries all the
 // commands that queued up behind the last.
@@ -68,7 +70,7 @@ func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
 			if now == 0 {
 				now = time.Since(p.server.started)
 			}
-			body := l.takeRun(next)
+			body := l.takeRun(next && (l.ops[0].large || p.server.finishes(lightBytes)))
 			l.sentAt = now
 			calls = append(calls, router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Body: body, Done: l.done})
 		}
@@ -78,9 +80,9 @@ func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
 }
 
 // takeRun marks the first commands as sent, and returns their body. Only the
-// command that is next to be answered may have a reply of any size; else a
-// client could ask for gigabytes with one packet.
-func (l *lane) takeRun(next bool) []byte {
+// command that is next to be answered may be whole, with a reply of any size; else
+// a client could ask for gigabytes with one packet.
+func (l *lane) takeRun(whole bool) []byte {
 	first := l.ops[0]
 	size := len(first.body)
 	l.sent, l.write = 1, first.write
@@ -91,7 +93,7 @@ func (l *lane) takeRun(next bool) []byte {
 		l.sent, l.write, size = l.sent+1, l.write || o.write, size+len(o.body)
 	}
 	if l.sent == 1 {
-		if next {
+		if whole {
 			command.AppendHeader(first.body[:0], first.proto, command.Whole)
 		}
 		return first.body
@@ -120,10 +122,17 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.server.callTimes.observe(l.write, time.Since(p.server.started)-l.sentAt)
-	if result.Err == nil {
-		p.distribute(l, result.Body)
-	} else {
+	switch size := len(result.Body); {
+	case result.Err != nil:
 		p.fail(l, result.Err)
+	case !p.server.pressed():
+		p.distribute(l, result.Body)
+	case size == 0 && !p.server.finishes(lightBytes), size > opBytes && !l.write && !p.server.finishes(size):
+		p.putOff(l)
+	case size > opBytes && !p.server.finishes(0):
+		p.fail(l, errReplyDropped)
+	default:
+		p.distribute(l, bytes.Clone(result.Body)) // or it would pin its whole frame
 	}
 	if p.left {
 		for _, o := range l.ops {
@@ -135,6 +144,16 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	l.ops, l.sent = slices.DeleteFunc(l.ops, func(o *op) bool { return o.reply != nil }), 0
 	p.schedule(l)
 	p.send()
+}
+
+// putOff handles a call that had no effect, and whose reply there is no room for.
+// Its first command is tried again alone in its turn, and refused if that is now.
+func (p *pipeline) putOff(l *lane) {
+	if first := l.ops[0]; first == p.ops.Front() {
+		p.answer(first, p.server.failure(errOverloaded))
+	} else {
+		first.large = true
+	}
 }
 
 // distribute hands out a call's replies. Commands past the last were not run.

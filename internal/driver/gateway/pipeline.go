@@ -63,6 +63,10 @@ type pipeline struct {
 	// ended means that no more replies will come, and broken that none can be written.
 	ended, broken bool
 
+	// A lean connection keeps little for reuse. Deepest is the most ops that it has had since slim.
+	lean    bool
+	deepest int
+
 	spareOps   []*op
 	spareLanes []*lane
 	calls      []router.Call
@@ -77,7 +81,11 @@ func (p *pipeline) init(s *server) {
 // charge counts memory. The shared total moves in large steps, to stay uncontended.
 func (p *pipeline) charge(bytes int) {
 	p.held += bytes
-	if change := p.held - p.reported; change > lightBytes/2 || change < -lightBytes/2 || (p.held == 0 && change != 0) {
+	step := lightBytes / 2
+	if p.lean {
+		step = leanOutput
+	}
+	if change := p.held - p.reported; change > step || change < -step || (p.held == 0 && change != 0) {
 		p.server.held.Add(int64(change))
 		p.reported = p.held
 	}
@@ -149,13 +157,14 @@ func (p *pipeline) add(o op) {
 	case o.reply != nil:
 	case p.left:
 		o.reply = p.server.failure(errLeft)
-	case p.server.full():
+	case !p.server.finishes(len(o.body)):
 		o.reply = p.server.failure(errOverloaded)
 	}
 	queued := reuse(&p.spareOps)
 	*queued = o
 	p.charge(opBytes + len(o.body) + len(o.reply))
 	p.ops.PushBack(queued)
+	p.deepest = max(p.deepest, p.ops.Len())
 	if o.reply == nil {
 		p.enqueue(queued)
 	}
@@ -216,7 +225,7 @@ func (p *pipeline) takeOutput(written []byte) []byte {
 	p.charge(-p.writing)
 	p.writing = 0
 	p.send()
-	if cap(written) > command.PrefixReplyBytes {
+	if p.slim(); cap(written) > command.PrefixReplyBytes || (p.lean && cap(written) > leanOutput) {
 		written = nil
 	}
 	for len(p.out) == 0 {

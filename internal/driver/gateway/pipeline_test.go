@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
@@ -173,7 +174,7 @@ func TestStoppingFinishesWhatWasRead(t *testing.T) {
 
 func TestAClientThatNeverReadsIsHeldBack(t *testing.T) {
 	const memory, valueBytes = 16 << 20, 1 << 20
-	addr, _ := start(t, commandtest.NewCluster(16), Options{Memory: memory})
+	addr, _ := start(t, commandtest.NewCluster(16), Options{Memory: budget.Gateway{Heap: 4 * memory, Connections: memory, Commands: memory}})
 	deaf, other := dial(t, addr), dial(t, addr)
 	other.do("set", "big", strings.Repeat("v", valueBytes))
 	const asked = 100

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 )
@@ -53,9 +54,8 @@ type Options struct {
 	// Successor is the address that clients who ask are sent to when this gateway stops.
 	Successor  string
 	MaxClients int
-	// Memory bounds the bytes of requests and replies held for all clients. From
-	// half of it on, the heaviest clients wait; beyond it, commands are refused.
-	Memory int64
+	// Memory bounds the connections, and what is held for them. It may lower MaxClients.
+	Memory budget.Gateway
 	Log    *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
@@ -92,6 +92,8 @@ type server struct {
 	mu       sync.Mutex
 	sessions map[int64]*session
 	lastID   int64
+	// roomyLeft is how many more connections need not be lean.
+	roomyLeft int
 }
 
 // Serve answers clients until the context ends. It then finishes the commands
@@ -104,14 +106,19 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	if o.MaxClients <= 0 {
 		o.MaxClients = DefaultMaxClients
 	}
-	if o.Memory <= 0 {
-		o.Memory = DefaultMemory
+	if o.Memory.Heap == 0 {
+		o.Memory = budget.ForGateway(DefaultMemory)
 	}
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
+	most, roomy := connectionLimits(&o)
+	if most < o.MaxClients {
+		o.MaxClients = most
+		o.Log.Info("memory limits the number of clients", "max_clients", most)
+	}
 	s := &server{
-		Options: o, backend: backend, spec: backend.Spec(), password: sha256.Sum256([]byte(o.Password)),
+		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), password: sha256.Sum256([]byte(o.Password)),
 		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{},
 	}
 	s.registerMetrics()
@@ -144,6 +151,9 @@ func (s *server) admit(conn net.Conn) *session {
 	}
 	s.lastID++
 	c := newSession(s, s.lastID, conn)
+	if c.pipe.lean = s.roomyLeft == 0; !c.pipe.lean {
+		s.roomyLeft--
+	}
 	s.sessions[c.id] = c
 	return c
 }
@@ -152,6 +162,9 @@ func (s *server) forget(c *session) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.sessions, c.id)
+	if !c.pipe.lean {
+		s.roomyLeft++
+	}
 }
 
 func (s *server) eachSession(visit func(*session)) {
@@ -170,9 +183,3 @@ func (s *server) drain(running *sync.WaitGroup) {
 	defer cutOff.Stop()
 	running.Wait()
 }
-
-// pressed reports whether heavy clients should wait.
-func (s *server) pressed() bool { return s.held.Load() > s.Memory/2 }
-
-// full reports whether commands should be refused.
-func (s *server) full() bool { return s.held.Load() > s.Memory }

@@ -98,7 +98,11 @@ func (c *session) readCommands() (left bool) {
 		if !c.trusted {
 			c.pipe.awaitWritten()
 		}
-		c.holdReader(max(c.reader.Size()-lightBytes, 0))
+		if c.pipe.lean {
+			c.holdReader(c.reader.Size() - resp.BufferBytes)
+		} else {
+			c.holdReader(max(c.reader.Size()-lightBytes, 0))
+		}
 		c.limitWait()
 		if err := c.reader.Fill(c.conn); err != nil {
 			return !errors.Is(err, os.ErrDeadlineExceeded)
@@ -113,7 +117,7 @@ func (c *session) handleBuffered() {
 		switch {
 		case !c.trusted:
 			c.reader.Limits = strangerLimits
-		case c.server.pressed() && c.readerHeld == 0, c.server.full():
+		case c.server.pressed() && (c.readerHeld == 0 || !c.server.finishes(lightBytes)):
 			c.reader.Limits = pressedLimits
 		default:
 			c.reader.Limits = userLimits

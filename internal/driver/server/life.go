@@ -187,13 +187,13 @@ func (l *life) notify() {
 func (l *life) Send(to cluster.Contact, f *wire.Frame) {
 	if l.store.Err() == nil {
 		l.server.counts.framesOut++
-		l.sent.Add(int64(frameBytes(f)))
+		l.sent.Add(int64(f.Size()))
 		l.network.Send(to, f)
 	}
 }
 
 func (l *life) deliver(f *wire.Frame) {
-	bytes := frameBytes(f)
+	bytes := f.Size()
 	l.received.Add(int64(bytes))
 	l.inbox.deliver(f, bytes)
 }
