@@ -54,7 +54,13 @@ type Frame struct {
 	Requests []Request
 	Replies  []Reply
 	Control  []Control
+	// Arriving marks a frame that only says that a large message from the sender is
+	// coming in. The receiving transport makes it, and its Wall may be old.
+	Arriving bool
 }
+
+// Empty reports whether the frame has no message.
+func (f *Frame) Empty() bool { return len(f.Shard)+len(f.Requests)+len(f.Replies)+len(f.Control) == 0 }
 
 // Append appends an encoding of the frame that stands alone.
 func (f *Frame) Append(dst []byte) []byte { return new(Stream).Append(dst, f) }

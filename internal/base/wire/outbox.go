@@ -9,7 +9,7 @@ type Network interface {
 }
 
 // fullFrameBytes is the payload at which a frame leaves without waiting for Flush.
-const fullFrameBytes = 512 << 10
+const fullFrameBytes = 128 << 10
 
 // Outbox gathers the messages of one step into a frame for each peer.
 type Outbox struct {
@@ -34,11 +34,7 @@ func NewOutbox(network Network) *Outbox {
 
 // Shard queues a message between replicas.
 func (o *Outbox) Shard(to cluster.Contact, m *ShardMessage) {
-	size := 0
-	for _, e := range m.Entries {
-		size += len(e.Data)
-	}
-	f := o.frameFor(to, size)
+	f := o.frameFor(to, m.payload())
 	f.Shard = append(f.Shard, *m)
 }
 

@@ -10,8 +10,8 @@ import (
 // MaxRequestBytes bounds a request's body.
 const MaxRequestBytes = 16 << 20
 
-// Request asks a shard's leader to evaluate a body. The frame's sender is the
-// session: a gateway draws a new id each time it starts.
+// Request asks a shard's leader to evaluate a body. Its session is the origin of
+// its Trail, or else the frame's sender: a gateway draws a new id each time it starts.
 type Request struct {
 	// Seq names the request within its session, and only grows.
 	Seq uint64
@@ -28,16 +28,24 @@ type Request struct {
 	// the same deadline unless all earlier ones were refused.
 	Deadline cluster.Millis
 	// Suspect is a node that left an attempt unanswered, for the receiver to check.
+	// If it still leads, the receiver passes the request on to it.
 	Suspect cluster.NodeID
 	// Start, on a write, is the gateway's agreed time. No lifetime begins before it.
 	Start cluster.Millis
-	Body  []byte
+	// Inquiry asks only whether the node is still working on this Seq. It has no body, is
+	// no attempt of its own, and is answered NotHeld or not at all.
+	Inquiry bool
+	// Casualty is the second node in a row to go silent while it had this request. If it
+	// is silent to the leader too, the request may be to blame, and is refused as Harmful.
+	Casualty cluster.NodeID
+	Trail    Trail
+	Body     []byte
 }
 
 // Status is the outcome of one attempt.
 type Status uint8
 
-// Every status but OK and Uncertain is a refusal: that attempt has no effect, ever.
+// Every status but OK, Uncertain and NotHeld is a refusal: that attempt has no effect, ever.
 const (
 	// OK carries the request's reply.
 	OK Status = iota
@@ -51,6 +59,11 @@ const (
 	Unsafe
 	// Parked means that the shard takes no writes until it has more copies.
 	Parked
+	// Harmful means that nodes seem to fail on this request: see Request.Casualty.
+	Harmful
+	// NotHeld answers an Inquiry, and says nothing of the attempt's effect. Any reply to
+	// that attempt has come first, or is lost.
+	NotHeld
 	// Late means that the write is past its Deadline, or below the session's Floor.
 	Late
 	// Full means that the write would grow a shard that has a replica on a full machine.
@@ -71,12 +84,16 @@ type Reply struct {
 	Index uint64
 	// Time, with Late, is the shard's time.
 	Time cluster.Millis
-	Body []byte
+	// Trail is the rest of the way back. From is the node that answered, if another sent the frame.
+	Trail Trail
+	From  cluster.NodeID
+	Body  []byte
 }
 
 func (q *Request) append(dst []byte) []byte {
 	return codec.AppendRecord(dst, []uint64{
 		q.Seq, uint64(q.Attempt), uint64(q.Shard), codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Suspect), uint64(q.Start),
+		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualty),
 	}, q.Body)
 }
 
@@ -85,6 +102,7 @@ func (q *Request) read(r *codec.Reader) {
 	*q = Request{
 		Seq: f.Uint(), Attempt: uint32(f.Uint()), Shard: cluster.ShardID(f.Uint()), Write: f.Bool(),
 		Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()), Start: cluster.Millis(f.Uint()),
+		Inquiry: f.Bool(), Trail: readTrail(&f), Casualty: cluster.NodeID(f.Uint()),
 		Body: f.Bytes(),
 	}
 	if f.End(); len(q.Body) > MaxRequestBytes {
@@ -95,6 +113,7 @@ func (q *Request) read(r *codec.Reader) {
 func (p *Reply) append(dst []byte) []byte {
 	return codec.AppendRecord(dst, []uint64{
 		p.Seq, uint64(p.Attempt), p.Term, p.Index, uint64(p.Status), uint64(p.Leader), uint64(p.Time),
+		uint64(p.From), uint64(p.Trail[0]), uint64(p.Trail[1]), uint64(p.Trail[2]),
 	}, p.Body)
 }
 
@@ -103,6 +122,7 @@ func (p *Reply) read(r *codec.Reader) {
 	*p = Reply{
 		Seq: f.Uint(), Attempt: uint32(f.Uint()), Term: f.Uint(), Index: f.Uint(),
 		Status: Status(min(f.Uint(), math.MaxUint8)), Leader: cluster.NodeID(f.Uint()), Time: cluster.Millis(f.Uint()),
+		From: cluster.NodeID(f.Uint()), Trail: readTrail(&f),
 		Body: f.Bytes(),
 	}
 	f.End()

@@ -59,7 +59,27 @@ type ShardMessage struct {
 	Keep uint64
 }
 
+// payload returns the bytes of the entries' data.
+func (m *ShardMessage) payload() (size int) {
+	for _, e := range m.Entries {
+		size += len(e.Data)
+	}
+	return size
+}
+
+func lastData(entries []*raftpb.Entry) []byte {
+	if len(entries) == 0 {
+		return nil
+	}
+	return entries[len(entries)-1].Data
+}
+
 func (m *ShardMessage) append(dst []byte) []byte {
+	return append(m.appendButLastData(dst), lastData(m.Entries)...)
+}
+
+// appendButLastData leaves off the bytes that end the encoding, which a Sender shares with the log.
+func (m *ShardMessage) appendButLastData(dst []byte) []byte {
 	dst = codec.BeginRecord(dst, []uint64{
 		uint64(m.Kind), uint64(m.Shard), uint64(m.From), uint64(m.To), m.Term, m.Index, m.Commit, m.LogTerm,
 		codec.Flag(m.Reject), m.Hint, m.Doubt, m.Keep,
@@ -67,7 +87,7 @@ func (m *ShardMessage) append(dst []byte) []byte {
 	if len(m.Entries) == 0 {
 		return dst
 	}
-	return AppendEntries(codec.AppendUints(dst, uint64(entriesSize(m.Entries))), m.Entries)
+	return appendEntriesButLastData(codec.AppendUints(dst, uint64(entriesSize(m.Entries))), m.Entries)
 }
 
 // read leaves Kind zero if this build does not know it.
@@ -102,12 +122,18 @@ func entriesSize(entries []*raftpb.Entry) int {
 
 // AppendEntries encodes consecutive log entries, for the wire or the log.
 func AppendEntries(dst []byte, entries []*raftpb.Entry) []byte {
+	return append(appendEntriesButLastData(dst, entries), lastData(entries)...)
+}
+
+func appendEntriesButLastData(dst []byte, entries []*raftpb.Entry) []byte {
 	dst = codec.AppendUints(dst, uint64(len(entries)))
 	if len(entries) > 0 {
 		dst = codec.AppendUints(dst, entries[0].GetIndex())
 	}
-	for _, e := range entries {
-		dst = codec.AppendBytes(codec.AppendUints(dst, e.GetTerm(), uint64(e.GetType())), e.Data)
+	for i, e := range entries {
+		if dst = codec.AppendUints(dst, e.GetTerm(), uint64(e.GetType()), uint64(len(e.Data))); i < len(entries)-1 {
+			dst = append(dst, e.Data...)
+		}
 	}
 	return dst
 }

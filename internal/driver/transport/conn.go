@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -17,15 +16,9 @@ import (
 )
 
 const (
-	// maxQueuedBytes is the backlog beyond which frames to a peer are dropped.
-	// The frame that crosses it is still taken, whatever its size.
-	maxQueuedBytes = 32 << 20
-	// maxWaitingBytes is the same while dialling, when the peer may well be dead.
-	maxWaitingBytes = 4 << 20
 	readBufferBytes = 8 << 10
-	// A frame of busyItems or more is the sign of a loaded sender, which has better
-	// things to do than to encrypt and write it, and the next busyFrames.
-	busyItems, busyFrames = 8, 8
+	// arrivingInterval spaces the frames that say that a large message is coming in.
+	arrivingInterval = 10 * time.Millisecond
 )
 
 // conn is one connection for frames.
@@ -37,130 +30,73 @@ type conn struct {
 	peerKey ed25519.PublicKey
 	adopted atomic.Bool // it is the route to peer
 	used    atomic.Bool // a frame came or went since the last sweep
+	// unfinished means that a message has begun to arrive in pieces.
+	unfinished atomic.Bool
+	heard      atomic.Bool   // a packet came since the last sweep
+	closed     atomic.Uint32 // a cause
 
-	mu      sync.Mutex
-	out     wire.Stream
-	socket  *socket  // nil until connected
-	stream  net.Conn // the socket, or TLS over it
-	waiting []byte   // frames sent before that, or left to a goroutine
-	writing bool     // that goroutine is running
-	busyFor int      // frames
-}
-
-// scratch lends the buffers that frames are encoded into, so that an idle
-// connection holds none.
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
-
-func (c *conn) send(f *wire.Frame) (err error) {
-	c.used.Store(true)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.socket == nil {
-		if len(c.waiting) < maxWaitingBytes {
-			c.waiting, err = appendFrame(c.waiting, &c.out, f)
-		}
-		return err
-	}
-	if c.socket.queued.Load()+int64(len(c.waiting)) >= maxQueuedBytes {
-		return nil
-	}
-	if c.busyFor = max(c.busyFor-1, 0); len(f.Shard)+len(f.Requests)+len(f.Replies) >= busyItems {
-		c.busyFor = busyFrames
-	}
-	if c.writing || c.busyFor > 0 {
-		if c.waiting == nil {
-			c.waiting = (*scratch.Get().(*[]byte))[:0]
-		}
-		if c.waiting, err = appendFrame(c.waiting, &c.out, f); !c.writing {
-			c.writing = true
-			go c.writeWaiting()
-		}
-		return err
-	}
-	buf := scratch.Get().(*[]byte)
-	defer scratch.Put(buf)
-	if *buf, err = appendFrame((*buf)[:0], &c.out, f); err == nil {
-		c.write(*buf)
-	}
-	return err
-}
-
-func (c *conn) writeWaiting() {
-	for {
-		c.mu.Lock()
-		frames := c.waiting
-		c.waiting, c.writing = nil, frames != nil
-		c.mu.Unlock()
-		if frames == nil {
-			return
-		}
-		c.write(frames)
-		scratch.Put(&frames)
-	}
-}
-
-// write is for the holder of the lock, or while writing is set, for writeWaiting.
-func (c *conn) write(b []byte) {
-	// TLS writes each record apart. Gathering them saves a system call for each.
-	gather := len(b) > 16<<10 && c.stream != net.Conn(c.socket)
-	if gather {
-		c.socket.gather()
-		defer c.socket.release()
-	}
-	if _, err := c.stream.Write(b); err != nil {
-		c.socket.Close()
-	}
-}
-
-func (c *conn) dropWaiting() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.waiting, c.out = nil, wire.Stream{}
-}
-
-func (c *conn) hasWaiting() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.waiting) > 0
+	mu     sync.Mutex
+	socket *socket  // nil until connected
+	stream net.Conn // the socket, or TLS over it
+	// The queue is the packets that are ready, or nil, and the large messages in out.
+	ready   *[]byte
+	out     wire.Sender
+	counted int  // bytes of out that are in Transport.sending
+	writing bool // a goroutine has the turn at writing
+	busyFor int  // frames
+	ended   bool
 }
 
 // serve sends what was waiting, then delivers frames until the connection ends.
 func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
-	defer s.Close()
+	defer c.dropWaiting(&t.sending, true)
 	defer context.AfterFunc(t.ctx, func() { s.Close() })()
 	if secured, ok := stream.(*tls.Conn); ok {
 		c.peerKey = peerKey(secured.ConnectionState())
+		s.keep(nil)
 	}
-	if err := s.direct.setStuckTimeout(); err != nil {
+	if err := s.direct.tuneForFrames(); err != nil {
 		t.warn(err)
 	}
-	s.stopBlocking()
 	c.mu.Lock()
 	c.socket, c.stream = s, stream
-	if len(c.waiting) > 0 {
-		c.write(c.waiting)
-	}
-	c.waiting = nil
+	c.startWriting(&t.sending)
 	c.mu.Unlock()
 	c.used.Store(true)
 	t.mu.Lock()
 	t.conns[c] = struct{}{}
 	t.mu.Unlock()
 
-	var frames wire.Stream
-	in := bufio.NewReaderSize(stream, readBufferBytes)
+	err := t.deliverAll(c)
+	why := causeOf(err)
+	if why == malformed || why == noRoom {
+		t.warn(fmt.Errorf("read from %s: %w", s.RemoteAddr(), err))
+	}
+	c.close(why)
+	t.closes[c.closed.Load()].Add(1)
+}
+
+func (t *Transport) deliverAll(c *conn) error {
+	in, packets := bufio.NewReaderSize(c.stream, readBufferBytes), wire.Receiver{Room: &t.receiving}
+	defer packets.Close()
+	var told time.Time
 	for t.ctx.Err() == nil {
-		f, err := readFrame(in, &frames, s, &t.unfinished)
+		f, err := packets.Next(in)
 		if err != nil {
-			if errors.Is(err, errMalformed) || errors.Is(err, errNoRoom) {
-				t.warn(fmt.Errorf("read from %s: %w", s.RemoteAddr(), err))
-			}
-			return
+			return err
 		}
 		c.used.Store(true)
+		c.heard.Store(true)
+		c.unfinished.Store(packets.Unfinished())
 		if f.From != 0 && (f.From != c.peer.ID || !c.adopted.Load()) {
 			t.adopt(c, f.Header)
 		}
-		t.onFrame(f)
+		if f.Arriving && time.Since(told) >= arrivingInterval {
+			told = time.Now()
+			t.onFrame(f)
+		} else if !f.Empty() {
+			t.onFrame(f)
+		}
 	}
+	return t.ctx.Err()
 }

@@ -56,6 +56,7 @@ func (t *Transport) dial(ctx context.Context, addr string) (net.Conn, error) {
 // dialAndServe dials for as long as there are frames for the peer.
 func (t *Transport) dialAndServe(c *conn) {
 	defer t.forget(c)
+	defer c.dropWaiting(&t.sending, true)
 	for {
 		err := t.dialOnce(c)
 		if err == nil || t.ctx.Err() != nil {
@@ -67,7 +68,7 @@ func (t *Transport) dialAndServe(c *conn) {
 		if errors.Is(err, ErrMismatch) || errors.Is(err, ErrNeedsSecret) {
 			t.warn(err)
 		}
-		c.dropWaiting()
+		c.dropWaiting(&t.sending, false)
 		time.Sleep(redialPause)
 		if !c.hasWaiting() {
 			return

@@ -62,21 +62,25 @@ func (d *directIO) read(b []byte) (int, error) {
 	return int(d.in.n), nil
 }
 
-// tryWrite returns how much the kernel took. Errors show in the next blocking write.
-func (d *directIO) tryWrite(b []byte) int {
+// tryWrite returns how much the kernel took without waiting.
+func (d *directIO) tryWrite(b []byte) (int, error) {
 	d.out.buf = b
 	err := d.raw.Write(d.out.step)
 	d.out.buf = nil
-	if err != nil || d.out.errno != 0 {
-		return 0
+	switch {
+	case err != nil || d.out.errno == syscall.EAGAIN:
+		return 0, err
+	case d.out.errno != 0:
+		return 0, os.NewSyscallError("write", d.out.errno)
 	}
-	return int(d.out.n)
+	return int(d.out.n), nil
 }
 
-func (d *directIO) setStuckTimeout() error {
-	var refused error
+func (d *directIO) tuneForFrames() error {
+	var timeout, unsent error
 	err := d.raw.Control(func(fd uintptr) {
-		refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTimeout.Milliseconds()))
+		timeout = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTimeout.Milliseconds()))
+		unsent = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
 	})
-	return errors.Join(err, os.NewSyscallError("set TCP_USER_TIMEOUT", refused))
+	return errors.Join(err, os.NewSyscallError("set TCP_USER_TIMEOUT", timeout), os.NewSyscallError("set TCP_NOTSENT_LOWAT", unsent))
 }

@@ -11,8 +11,8 @@ type directIO struct{ tcp *net.TCPConn }
 
 func newDirectIO(tcp *net.TCPConn) *directIO { return &directIO{tcp} }
 
-func (d *directIO) setStuckTimeout() error { return nil }
+func (d *directIO) tuneForFrames() error { return nil }
 
 func (d *directIO) read(b []byte) (int, error) { return d.tcp.Read(b) }
 
-func (d *directIO) tryWrite([]byte) int { return 0 }
+func (d *directIO) tryWrite([]byte) (int, error) { return 0, nil }

@@ -19,9 +19,9 @@ type directConn struct {
 func (c *directConn) Read(b []byte) (int, error) { return c.direct.read(b) }
 
 func (c *directConn) Write(b []byte) (int, error) {
-	n := c.direct.tryWrite(b)
-	if n == len(b) {
-		return n, nil
+	n, err := c.direct.tryWrite(b)
+	if n == len(b) || err != nil {
+		return n, err
 	}
 	rest, err := c.TCPConn.Write(b[n:])
 	return n + rest, err

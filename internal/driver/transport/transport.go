@@ -4,6 +4,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -27,21 +28,25 @@ const (
 type Options struct {
 	// SecretFile turns on TLS. Without it only loopback addresses are allowed.
 	SecretFile string
+	// SendBytes and ReceiveBytes bound the large messages that wait to leave, and those that
+	// are arriving, on all connections together. One message may cross each. More are lost, and
+	// small ones still pass. Zero means 128 MiB.
+	SendBytes, ReceiveBytes int
 	// Log may be nil.
 	Log *slog.Logger
 }
 
 // Transport implements wire.Network. It is safe for concurrent use.
 type Transport struct {
-	log        *slog.Logger
-	keys       *keyring // nil without a secret
-	onFrame    func(*wire.Frame)
-	listener   net.Listener
-	lookupHost func(context.Context, string) ([]string, error)
-	ctx        context.Context
-	stop       context.CancelFunc
-	// unfinished counts the bytes of the large frames that are arriving.
-	unfinished atomic.Int64
+	log                *slog.Logger
+	keys               *keyring // nil without a secret
+	onFrame            func(*wire.Frame)
+	listener           net.Listener
+	lookupHost         func(context.Context, string) ([]string, error)
+	ctx                context.Context
+	stop               context.CancelFunc
+	sending, receiving room
+	closes             [causes]atomic.Uint64
 
 	mu      sync.RWMutex
 	routes  map[cluster.Contact]*conn // by routeKey
@@ -57,6 +62,7 @@ type Transport struct {
 func New(options Options, onFrame func(*wire.Frame)) (*Transport, error) {
 	t := &Transport{log: options.Log, onFrame: onFrame, routes: map[cluster.Contact]*conn{}, conns: map[*conn]struct{}{}}
 	t.names, t.lookupHost = map[string]seedName{}, net.DefaultResolver.LookupHost
+	t.sending.limit, t.receiving.limit = int64(cmp.Or(options.SendBytes, defaultRoom)), int64(cmp.Or(options.ReceiveBytes, defaultRoom))
 	if t.log == nil {
 		t.log = slog.New(slog.DiscardHandler)
 	}
@@ -104,12 +110,8 @@ func (t *Transport) Send(to cluster.Contact, f *wire.Frame) {
 }
 
 func (t *Transport) sendTo(to cluster.Contact, f *wire.Frame) {
-	c := t.route(to)
-	if c == nil {
-		return
-	}
-	if err := c.send(f); err != nil {
-		t.warn(fmt.Errorf("send to %v: %w", to, err))
+	if c := t.route(to); c != nil {
+		c.send(f, &t.sending)
 	}
 }
 
@@ -153,15 +155,21 @@ func (t *Transport) sweepUntilClosed() {
 	}
 }
 
-// sweep closes idle connections that were replaced or never answered, and those
-// whose secret has left the file. Keep-alives end those to peers that are gone.
+// sweep closes idle connections that were replaced or never answered, those whose
+// secret has left the file, and those that hold room for a message that has stopped
+// arriving. Keep-alives end those to peers that are gone.
 func (t *Transport) sweep() {
 	t.reloadSecrets()
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for c := range t.conns {
-		if idle := !c.used.Swap(false); (idle && t.routes[c.peer] != c) || (t.keys != nil && !t.keys.accepts(c.peerKey)) {
-			c.socket.Close()
+		switch used, heard := c.used.Swap(false), c.heard.Swap(false); {
+		case t.keys != nil && !t.keys.accepts(c.peerKey):
+			c.close(revoked)
+		case !used && t.routes[c.peer] != c:
+			c.close(idle)
+		case !heard && c.unfinished.Load():
+			c.close(stuck)
 		}
 	}
 }

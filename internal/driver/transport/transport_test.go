@@ -1,9 +1,7 @@
 package transport
 
 import (
-	"bufio"
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -23,14 +21,19 @@ const patience = 20 * time.Second
 // end is a transport and the frames that it has received.
 type end struct {
 	*Transport
-	contact cluster.Contact
-	frames  chan *wire.Frame
+	contact  cluster.Contact
+	frames   chan *wire.Frame
+	arriving atomic.Int64
 }
 
 // newEnd listens if it is given an address. Its bulk connections echo.
 func newEnd(t testing.TB, id cluster.NodeID, addr, secretFile string) *end {
 	e := &end{contact: cluster.Contact{ID: id}, frames: make(chan *wire.Frame, 64)}
 	onFrame := func(f *wire.Frame) {
+		if f.Arriving {
+			e.arriving.Add(1)
+			return
+		}
 		select {
 		case e.frames <- f:
 		case <-t.Context().Done():
@@ -89,19 +92,22 @@ func plainAndSecured[T interface {
 	t.Run("tls", func(t T) { run(t, secretFile(t)) })
 }
 
-func TestFramesOfEverySizeArriveInOrder(t *testing.T) {
+func TestRepliesOfEverySizeToOneRequestArriveInOrder(t *testing.T) {
 	plainAndSecured(t, func(t *testing.T, secret string) {
 		node, gateway := newEnd(t, 1, "127.0.0.1:0", secret), newEnd(t, 2, "", secret)
 		gateway.say(cluster.Contact{Addr: node.contact.Addr}, 0, nil)
 		node.hear(t)
-		sizes := []int{1, 20 << 10, 9 << 20, 3, trustedBytes, wire.MaxFrameBytes - 100}
+		sizes := []int{1, 20 << 10, 9 << 20, 3, 256 << 10, wire.MaxFrameBytes - 100}
 		for i, size := range sizes {
-			node.say(gateway.contact, uint64(i), bytes.Repeat([]byte{byte(i)}, size))
+			node.say(gateway.contact, 0, bytes.Repeat([]byte{byte(i)}, size))
 		}
 		for i, size := range sizes {
-			if got := gateway.hear(t); got.Seq != uint64(i) || len(got.Body) != size || bytes.Count(got.Body, []byte{byte(i)}) != size {
-				t.Fatalf("frame %d: got frame %d of %d bytes", i, got.Seq, len(got.Body))
+			if got := gateway.hear(t); len(got.Body) != size || bytes.Count(got.Body, []byte{byte(i)}) != size {
+				t.Fatalf("frame %d: got %d bytes", i, len(got.Body))
 			}
+		}
+		if gateway.arriving.Load() == 0 {
+			t.Error("nothing said that the large ones were arriving")
 		}
 		// The seed is now known by its id, on the same connection.
 		gateway.say(cluster.Contact{ID: 1}, 7, nil)
@@ -196,7 +202,10 @@ func TestPeerThatNeverReadsCostsBoundedMemory(t *testing.T) {
 	for range 200 {
 		sender.say(deaf.contact, 0, body)
 	}
-	if queued := c.socket.queued.Load(); queued > maxQueuedBytes+2<<20 {
+	c.mu.Lock()
+	queued, _ := c.out.Backlog()
+	c.mu.Unlock()
+	if queued > maxQueuedBytes+2<<20 {
 		t.Fatalf("%d bytes are queued", queued)
 	}
 	if runtime.GOOS == "linux" {
@@ -205,13 +214,16 @@ func TestPeerThatNeverReadsCostsBoundedMemory(t *testing.T) {
 			defer sender.mu.RUnlock()
 			return sender.routes[cluster.Contact{ID: 1}] != c
 		})
+		if closes, held := sender.Closes(), sender.sending.used.Load(); closes["stuck"] != 1 || held != 0 {
+			t.Errorf("closes are %v, and %d bytes are still counted", closes, held)
+		}
 	}
 }
 
 func TestBadInputClosesTheConnection(t *testing.T) {
 	node := newEnd(t, 1, "127.0.0.1:0", "")
 	greeting := magic + string([]byte{wire.Spoken.Newest, forFrames, 0, wire.Spoken.Oldest})
-	good, _ := appendFrame(nil, new(wire.Stream), &wire.Frame{})
+	good := new(wire.Sender).Append(nil, &wire.Frame{Replies: []wire.Reply{{Seq: 1}}}, nil)
 	good[len(good)-1] ^= 1
 	for name, input := range map[string]string{
 		"other protocol": "GET / HTTP/1.1\r\n\r\n",
@@ -235,29 +247,44 @@ func TestBadInputClosesTheConnection(t *testing.T) {
 	}
 }
 
-type noDeadline struct{}
-
-func (noDeadline) SetReadDeadline(time.Time) error { return nil }
-
-func TestLengthAloneAllocatesLittle(t *testing.T) {
-	claim := append(binary.LittleEndian.AppendUint32(nil, wire.MaxFrameBytes), "sum and a little"...)
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	_, err := readFrame(bufio.NewReader(bytes.NewReader(claim)), new(wire.Stream), noDeadline{}, new(atomic.Int64))
-	runtime.ReadMemStats(&after)
-	if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > wire.MaxFrameBytes/8 {
-		t.Fatalf("allocated %d bytes, with error %v", spent, err)
-	}
-}
-
-func FuzzReadFrame(f *testing.F) {
-	good, _ := appendFrame(nil, new(wire.Stream), &wire.Frame{Replies: []wire.Reply{{Body: []byte("x")}}})
-	f.Add(good)
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if frame, err := readFrame(bufio.NewReader(bytes.NewReader(b)), new(wire.Stream), noDeadline{}, new(atomic.Int64)); (frame == nil) == (err == nil) {
-			t.Fatalf("got %v and %v", frame, err)
+func TestASmallFramePassesALargeOne(t *testing.T) {
+	plainAndSecured(t, func(t *testing.T, secret string) {
+		node, gateway := newEnd(t, 1, "127.0.0.1:0", secret), newEnd(t, 2, "", secret)
+		// The node reads nothing more until all is queued, as if its link were slow.
+		for range cap(node.frames) + 1 {
+			gateway.say(node.contact, 0, nil)
+		}
+		eventually(t, "its handler blocks", func() bool { return len(node.frames) == cap(node.frames) })
+		gateway.say(node.contact, 1, make([]byte, 24<<20))
+		gateway.say(node.contact, 2, make([]byte, 100<<10))
+		gateway.say(node.contact, 3, nil)
+		for range cap(node.frames) + 1 {
+			node.hear(t)
+		}
+		if order := []uint64{node.hear(t).Seq, node.hear(t).Seq, node.hear(t).Seq}; order[2] != 1 {
+			t.Fatalf("they came in the order %v", order)
+		}
+		if sending, receiving := gateway.sending.used.Load(), node.receiving.used.Load(); sending != 0 || receiving != 0 {
+			t.Errorf("%d and %d bytes are still counted", sending, receiving)
 		}
 	})
+}
+
+func TestAMessageThatStopsArrivingGivesUpItsRoom(t *testing.T) {
+	node := newEnd(t, 1, "127.0.0.1:0", "")
+	c, err := net.Dial("tcp", node.contact.Addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	var out wire.Sender
+	b := append([]byte(magic), wire.Spoken.Newest, forFrames, 0, wire.Spoken.Oldest)
+	b = out.Append(b, &wire.Frame{Header: wire.Header{From: 2}, Replies: []wire.Reply{{Body: make([]byte, 1<<20)}}}, func(int) bool { return true })
+	_, _ = c.Write(out.AppendPieces(b, 1))
+	eventually(t, "it begins to arrive", func() bool { return node.arriving.Load() > 0 && node.receiving.used.Load() > 0 })
+	node.sweep()
+	node.sweep()
+	eventually(t, "it is given up", func() bool { return node.Closes()["stuck"] == 1 && node.receiving.used.Load() == 0 })
 }
 
 func BenchmarkRoundTrip(b *testing.B) {
@@ -272,16 +299,4 @@ func BenchmarkRoundTrip(b *testing.B) {
 			<-gateway.frames
 		}
 	})
-}
-
-func TestUnfinishedFramesShareOneBudget(t *testing.T) {
-	var unfinished atomic.Int64
-	unfinished.Store(maxUnfinishedBytes - 1<<20)
-	claim := binary.LittleEndian.AppendUint64(nil, 2<<20)
-	if _, err := readFrame(bufio.NewReader(bytes.NewReader(claim)), new(wire.Stream), noDeadline{}, &unfinished); !errors.Is(err, errNoRoom) {
-		t.Errorf("got %v", err)
-	}
-	if got := unfinished.Load(); got != maxUnfinishedBytes-1<<20 {
-		t.Errorf("%d bytes are still counted", got)
-	}
 }

@@ -1,0 +1,56 @@
+package transport
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// cause is why a connection for frames ended.
+type cause uint32
+
+const (
+	stillOpen cause = iota
+	closedByPeer
+	stuck
+	malformed
+	noRoom
+	idle
+	revoked
+	causes
+)
+
+// ClosesHelp explains the keys of Closes, for a metric.
+const ClosesHelp = "Cluster connections that ended: closed by the peer, stuck with bytes unacknowledged or a frame unfinished, " +
+	"malformed, with no_room for a frame, idle after being replaced, or with a revoked secret."
+
+var causeNames = [causes]string{closedByPeer: "peer", stuck: "stuck", malformed: "malformed", noRoom: "no_room", idle: "idle", revoked: "revoked"}
+
+// Closes returns how many connections have ended, by cause.
+func (t *Transport) Closes() map[string]uint64 {
+	counts := map[string]uint64{}
+	for why := closedByPeer; why < causes; why++ {
+		counts[causeNames[why]] = t.closes[why].Load()
+	}
+	return counts
+}
+
+func causeOf(err error) cause {
+	switch {
+	case errors.Is(err, syscall.ETIMEDOUT), errors.Is(err, syscall.EHOSTUNREACH), errors.Is(err, syscall.ENETUNREACH):
+		return stuck // when it gives up, the kernel reports the last routing error if it saw one
+	case errors.Is(err, codec.ErrMalformed):
+		return malformed
+	case errors.Is(err, wire.ErrNoRoom):
+		return noRoom
+	}
+	return closedByPeer
+}
+
+// close ends a connection that is being served, and keeps the first cause that is given.
+func (c *conn) close(why cause) {
+	c.closed.CompareAndSwap(uint32(stillOpen), uint32(why))
+	c.socket.Close()
+}
