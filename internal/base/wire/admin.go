@@ -33,7 +33,11 @@ type Fence struct{ Nodes []cluster.NodeID }
 type Inspect struct{ Shards []cluster.ShardID }
 
 // Inspection answers Inspect.
-type Inspection struct{ Replicas []ReplicaFacts }
+type Inspection struct {
+	Replicas []ReplicaFacts
+	// Time is the node's agreed time.
+	Time cluster.Millis
+}
 
 // ReplicaFacts is what recovery needs to know of one replica.
 type ReplicaFacts struct {
@@ -56,7 +60,8 @@ type ReplicaFacts struct {
 type Rebuild struct {
 	// Replica is as inspected. The node refuses if its log has changed since.
 	Replica ReplicaFacts
-	// Term, Version and NextID are the highest among all survivors.
+	// Term, Version and NextID are the highest among all survivors, and no
+	// lower than those of any earlier recovery.
 	Term, Version uint64
 	NextID        cluster.ReplicaID
 }

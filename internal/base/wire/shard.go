@@ -33,7 +33,8 @@ const (
 	// Offer asks a follower whether it would take over now.
 	Offer
 	OfferReply
-	// Removed says that the receiver is no longer a member, for good.
+	// Removed says that the receiver is no longer a member, for good. With Reject
+	// it is to keep its rows, since the shard is short of copies.
 	Removed
 	// Missing says that the node has no such replica. With Reject it wants none.
 	Missing

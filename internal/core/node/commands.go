@@ -33,7 +33,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 		n.roster.Condemn(c.Nodes, true)
 		n.save(func() { n.done(from, 0, nil) })
 	case *wire.Inspect:
-		inspection := &wire.Inspection{}
+		inspection := &wire.Inspection{Time: n.time}
 		for _, shard := range c.Shards {
 			if r := n.host.Replica(shard); r != nil {
 				inspection.Replicas = append(inspection.Replicas, r.Facts())

@@ -59,8 +59,9 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	if !m.synced && (m.askedAt == 0 || p.now-m.askedAt >= askAgainAfter) {
 		ack.WantFull, m.askedAt = true, p.now
 	}
+	// A stray is kept while its shard takes no writes: a recovery may need it.
 	for _, stray := range r.Strays {
-		if s := p.shard(stray.Shard); s != nil && s.config.Removed(stray.Replica) {
+		if s := p.shard(stray.Shard); s != nil && s.config.Removed(stray.Replica) && p.examine(s).state >= degraded {
 			ack.Removed = append(ack.Removed, stray)
 		}
 	}

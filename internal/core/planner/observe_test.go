@@ -102,6 +102,19 @@ func TestOnlyRemovedStraysAreConfirmed(t *testing.T) {
 	}
 }
 
+func TestStraysAreKeptWhileTheirShardTakesNoWrites(t *testing.T) {
+	for _, service := range []wire.Service{wire.ServesNothing, wire.ServesReads} {
+		r := newRig(1)
+		r.config.NextID = 8
+		report := r.leads(1, 3, 1)
+		report.Shards[0].Service = service
+		r.Observe(1, report)
+		if ack := r.Observe(6, &wire.Report{Seq: 1, Full: true, Strays: []wire.Stray{{Replica: 7}}}); ack != nil {
+			t.Errorf("at service %d, removed: %v", service, ack.Removed)
+		}
+	}
+}
+
 func TestMalformedReportsAreIgnored(t *testing.T) {
 	r := newRig(1)
 	twins := r.config.Next()

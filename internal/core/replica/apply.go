@@ -7,7 +7,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/rows"
-	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // apply applies committed entries and tells Raft.
@@ -24,7 +23,7 @@ func (r *Replica) apply(m *raftpb.Message) {
 		r.step(done)
 	}
 	if r.state.Config.Removed(r.ID()) {
-		r.host.Drop(r.shard, r.ID())
+		r.onOwnRemoval()
 	} else if r.leader != nil {
 		r.leader.onApplied(entryBytes(m.Entries))
 	}
@@ -68,12 +67,12 @@ func (r *Replica) applyConfig(e *raftpb.Entry) {
 	if r.noteRole(); r.leader == nil {
 		return
 	}
+	r.leader.onConfig(&old)
 	for _, m := range old.Members {
 		if next.Member(m.ID) == nil {
-			r.host.send(m.Node, &wire.ShardMessage{Kind: wire.Removed, Shard: r.shard, From: r.ID(), To: m.ID})
+			r.host.send(m.Node, r.removalNotice(m.ID))
 		}
 	}
-	r.leader.onConfig(&old)
 }
 
 // checkSuccessor allows three steps: changing learners, entering a joint

@@ -133,7 +133,8 @@ func (h *Host) Receive(from cluster.NodeID, m *wire.ShardMessage) {
 	case r != nil && r.raft == nil:
 		return // it is about to start
 	case r != nil && r.state.Config.Removed(m.From) && m.Kind != wire.Removed && m.Kind != wire.Missing:
-		answer.Kind = wire.Removed
+		answer = *r.removalNotice(m.From)
+		answer.From = m.To // the sender knows this node by that id
 	case r != nil && r.ID() == m.To:
 		r.receive(from, m)
 		return

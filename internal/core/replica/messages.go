@@ -88,7 +88,7 @@ func (r *Replica) receive(from cluster.NodeID, m *wire.ShardMessage) {
 		return
 	}
 	if m.Kind == wire.Removed {
-		r.host.Drop(r.shard, r.ID())
+		r.onRemoved(m.Reject)
 	} else if (m.Term != 0 && m.Term < maxTerm) || m.Kind == wire.Missing {
 		r.handle(m)
 	}

@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,6 +12,11 @@ import (
 
 // operatorDelay is how long a shard seems lost before the operator steps in.
 const operatorDelay = 6 * time.Second
+
+const (
+	lossAfterRecovery = "hazard: a recovered shard loses its only voter"
+	repeatedRecovery  = "hazard: a recovered shard loses every replica"
+)
 
 // recoverLostShards does what `spotkv recover` does, if a shard is past the promise.
 func (w *world) recoverLostShards() {
@@ -24,8 +30,72 @@ func (w *world) recoverLostShards() {
 	case mixed:
 		w.note("state: a shard slipped past the promise", "")
 	case beyond:
+		shard := w.shards()[slices.IndexFunc(w.shards(), w.pastPromise)]
+		pick(w, (*world).recoverOnce, (*world).recoverAndLoseTheCopy, (*world).recoverAndLoseAll)(w, shard)
+		return
 	}
 	w.recoverCells()
+}
+
+func (w *world) recoverOnce(cluster.ShardID) { w.recoverCells() }
+
+// recoverAndLoseTheCopy loses the replica that a shard was rebuilt from before
+// any copy of it ends. The next recovery must find what the other survivors held.
+func (w *world) recoverAndLoseTheCopy(shard cluster.ShardID) {
+	held := map[*machine]entryID{}
+	for _, m := range w.running() {
+		if s := m.replicas[shard]; s != nil && votes(w.ledger(shard).newest().On(m.id)) {
+			held[m] = entryID{s.replica.Facts().LastIndex, s.replica.Facts().LastTerm}
+		}
+	}
+	copyTime := w.setup.copyTime
+	w.setup.copyTime = time.Minute
+	w.recoverCells()
+	w.pass(w.between(3*time.Second, 6*time.Second))
+	w.setup.copyTime = copyTime
+	chosen := w.leader(shard)
+	if chosen == nil || !w.ledger(shard).newest().Parked() || !w.loseForGood(shard, chosen) {
+		return
+	}
+	var found entryID
+	for _, repair := range w.planRecovery(w.spec.CellOf(shard)) {
+		if repair.Shard() == shard {
+			found = entryID{repair.Rebuild.Replica.LastIndex, repair.Rebuild.Replica.LastTerm}
+		}
+	}
+	for _, m := range w.running() {
+		had, ok := held[m]
+		w.reachedIf(ok, lossAfterRecovery)
+		if ok && cmp.Or(cmp.Compare(found.term, had.term), cmp.Compare(found.index, had.index)) < 0 {
+			fail("a copy was dropped while its shard needed it", "%s held shard %s up to %+v, and a recovery finds %+v", m.name, shardName(shard), had, found)
+		}
+	}
+	w.recoverCells()
+}
+
+// recoverAndLoseAll loses every replica of a shard that has healed, so that the next
+// recovery finds no trace of the first. The planner and the gateways remember it.
+func (w *world) recoverAndLoseAll(shard cluster.ShardID) {
+	w.recoverCells()
+	w.awaitHealth("after a recovery", healTime)
+	if w.loseForGood(shard, w.members(shard)...) {
+		w.reached[repeatedRecovery]++
+		w.recoverCells()
+	}
+}
+
+// loseForGood destroys some machines and waits for the operator, unless that would empty a shard's cell.
+func (w *world) loseForGood(shard cluster.ShardID, lost ...*machine) bool {
+	if len(w.inCell(w.spec.CellOf(shard))) <= len(lost) {
+		return false
+	}
+	for _, m := range lost {
+		w.note("fault: loss after a recovery", "%s", m.name)
+		w.destroy(m)
+	}
+	w.stopFaults()
+	w.pass(operatorDelay)
+	return true
 }
 
 func (w *world) recoverCells() {
@@ -53,7 +123,7 @@ func (w *world) planRecovery(cell cluster.CellID) []admin.Repair {
 	shards := slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return w.spec.CellOf(shard) != cell })
 	var survivors []admin.Survivor
 	for _, m := range w.inCell(cell) {
-		survivors = append(survivors, admin.Survivor{Node: m.id, Replicas: insist[*wire.Inspection](w, m, &wire.Inspect{Shards: shards}).Replicas})
+		survivors = append(survivors, admin.Survivor{Node: m.id, Inspection: *insist[*wire.Inspection](w, m, &wire.Inspect{Shards: shards})})
 	}
 	return admin.Plan(shards, survivors)
 }

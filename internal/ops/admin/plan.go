@@ -10,8 +10,8 @@ import (
 
 // Survivor is a live node of a cell, with its answer to an Inspect.
 type Survivor struct {
-	Node     cluster.NodeID
-	Replicas []wire.ReplicaFacts
+	Node cluster.NodeID
+	wire.Inspection
 }
 
 // Loss says whether a rebuilt shard could lack a saved write, and why.
@@ -70,13 +70,14 @@ func Plan(shards []cluster.ShardID, survivors []Survivor) []Repair {
 			byShard[facts.Shard] = append(byShard[facts.Shard], held{s.Node, facts})
 		}
 	}
+	floor := numberingFloor(survivors)
 	var repairs []Repair
 	for _, shard := range shards {
 		replicas := byShard[shard]
 		if slices.ContainsFunc(replicas, func(h held) bool { return h.HasLeader }) {
 			continue
 		}
-		repair := Repair{Rebuild: highest(shard, replicas), Loss: AllLost}
+		repair := Repair{Rebuild: highest(shard, replicas, floor), Loss: AllLost}
 		// A replica that is still waiting for its first copy has no configuration.
 		copies := slices.DeleteFunc(slices.Clone(replicas), func(h held) bool { return len(h.Config.Members) == 0 })
 		if len(copies) == 0 {
@@ -108,8 +109,21 @@ func compareLogs(a, b held) int {
 
 func (h *held) configs() []cluster.Config { return append([]cluster.Config{h.Config}, h.Later...) }
 
-func highest(shard cluster.ShardID, replicas []held) wire.Rebuild {
-	r := wire.Rebuild{Replica: wire.ReplicaFacts{Shard: shard}}
+// numberingFloor returns a term, version and id above those of every earlier
+// recovery, which planners and gateways remember although no replica may. It comes
+// from the time, and rises much faster than a shard can use numbers up.
+func numberingFloor(survivors []Survivor) uint64 {
+	const perMillisecond = 1 << 10
+	times := make([]cluster.Millis, len(survivors))
+	for i := range survivors {
+		times[i] = survivors[i].Time
+	}
+	slices.Sort(times)
+	return uint64(max(times[(len(times)-1)/2], 0)) * perMillisecond
+}
+
+func highest(shard cluster.ShardID, replicas []held, floor uint64) wire.Rebuild {
+	r := wire.Rebuild{Replica: wire.ReplicaFacts{Shard: shard}, Term: floor, Version: floor, NextID: cluster.ReplicaID(floor)}
 	for _, h := range replicas {
 		r.Term = max(r.Term, h.Term, h.LastTerm)
 		for _, c := range h.configs() {

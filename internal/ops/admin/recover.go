@@ -172,7 +172,7 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 		if answers[m.ID] == nil {
 			return fmt.Errorf("inspect %s: %w", Label(&m), errNoAnswer)
 		}
-		survivors = append(survivors, Survivor{m.ID, answers[m.ID].Replicas})
+		survivors = append(survivors, Survivor{m.ID, *answers[m.ID]})
 	}
 	cell.repairs = Plan(shards, survivors)
 	for _, repair := range cell.repairs {

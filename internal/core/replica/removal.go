@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A removed replica is deleted only once its shard can save writes without it.
+// Until then, as after a recovery or while the shard is parked, its rows may be
+// the last that a further loss leaves, and so it is kept for a recovery to find.
+
+// removalNotice tells a former member that it has been removed, and whether to keep its rows.
+func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
+	spare := r.leader != nil && r.state.Config.Saves(r.leader.members((*follower).able))
+	return &wire.ShardMessage{Kind: wire.Removed, Shard: r.shard, From: r.ID(), To: to, Reject: !spare}
+}
+
+func (r *Replica) onRemoved(keep bool) {
+	if !keep {
+		r.host.Drop(r.shard, r.ID())
+		return
+	}
+	r.setAside()
+	if r.drain(); r.raft != nil && r.leader != nil {
+		r.learnTerm(&wire.ShardMessage{Term: r.Term() + 1})
+		r.drain()
+	}
+}
+
+// onOwnRemoval follows the applying of a configuration that leaves this replica out.
+func (r *Replica) onOwnRemoval() {
+	if !r.state.Config.Parked() {
+		r.host.Drop(r.shard, r.ID())
+		return
+	}
+	r.setAside()
+	r.questionLeader() // and on, as a stray, until it may go
+}
+
+// setAside makes a kept replica blank: it never votes, and a recovery does not
+// take it for a witness that no write is missing.
+func (r *Replica) setAside() {
+	if r.doubt&blankBit == 0 {
+		r.doubt = r.host.draw(true)
+	}
+}
