@@ -9,7 +9,8 @@ type StatusQuery struct{}
 // ShardCounts counts each shard once, by its state.
 type ShardCounts struct {
 	Total int `json:"total"`
-	// Healthy shards have five caught-up voters, none doomed or dead.
+	// Healthy shards have five caught-up voters, none doomed or dead, and no three
+	// in a zone that the fleet could spread better.
 	Healthy int `json:"healthy"`
 	// Degraded shards take writes, Parked ones only reads, Unavailable ones neither.
 	Degraded    int `json:"degraded"`
@@ -27,6 +28,8 @@ type CellStatus struct {
 	Machines []MachineStatus `json:"machines"`
 	// Copies counts the moves in flight.
 	Copies int `json:"copies"`
+	// Stuck counts the shards that wait for their machines or for an operator.
+	Stuck int `json:"stuck"`
 	// Troubles are some of the shards that are not healthy, the worst first.
 	Troubles []Trouble `json:"troubles,omitempty"`
 }
@@ -54,4 +57,9 @@ type Trouble struct {
 	SafeCopies int              `json:"safe_copies"`
 	Nodes      []cluster.NodeID `json:"nodes"`
 	Why        string           `json:"why"`
+	// Command is what an operator must run if its machines do not return, or empty.
+	Command string `json:"command,omitempty"`
 }
+
+// RecoverCommand brings back the shards that cannot elect a leader.
+const RecoverCommand = "spotkv recover --all-silent"

@@ -152,6 +152,10 @@ func (m *machine) fill(more int64) float64 {
 	return float64(m.bytes+more) / float64(space)
 }
 
+func (m *machine) hasRoutineRoom(s *shard) bool {
+	return m.fill(s.bytes) <= routineFill && m.free() >= s.bytes
+}
+
 func (m *machine) cramped() bool { return m.Full || m.fill(0) > crampedFill }
 
 // gain is what a move improves, the more important first.
@@ -210,7 +214,7 @@ func (p *Planner) gainOf(s *shard, from, to *machine, others company, slack floa
 	if !levels && !cramped && crowding == 0 && !from.OnDemand {
 		return gain{}
 	}
-	if others.hasPool(to.group.pool) || to.fill(s.bytes) > routineFill || to.free() < s.bytes {
+	if others.hasPool(to.group.pool) || !to.hasRoutineRoom(s) {
 		return gain{}
 	}
 	spread := crowding - others.crowding(to.group.site)
@@ -219,7 +223,7 @@ func (p *Planner) gainOf(s *shard, from, to *machine, others company, slack floa
 		return gain{handBack + spread, gap}
 	case !cramped && (spread < 0 || (to.group.shaken && !from.group.shaken)):
 		return gain{}
-	case spread > 0 && float64(to.weight) < spreadCeiling*p.mean.weight:
+	case spread > 0 && p.belowCeiling(to):
 		return gain{spread, gap}
 	case levels || cramped:
 		return gain{0, max(gap, 1)}

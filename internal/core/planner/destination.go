@@ -15,7 +15,7 @@ const (
 	maxWindow  = 8
 	windowTime = 2 * time.Second
 	// spreadPatience is how long repair may take for the sake of zones and families.
-	// Past that every link is used, and the spread is mended afterwards.
+	// Past that every link that keepSpread allows is used, and the spread is mended afterwards.
 	spreadPatience = time.Second
 	// poolSlack is how far above the rest of its pool a destination may be.
 	poolSlack = 1.06
@@ -32,6 +32,7 @@ type resort int
 
 const (
 	spotResort resort = iota
+	thinningResort
 	onDemandResort
 	wavedResort
 	noResort
@@ -43,6 +44,8 @@ func (g *group) resort() resort {
 		return onDemandResort
 	case g.waved:
 		return wavedResort
+	case g.thinning:
+		return thinningResort
 	}
 	return spotResort
 }
@@ -153,7 +156,7 @@ func (p *Planner) hasStranger(g *group, s *shard) bool {
 // destination returns the machine for a shard's next copy, or nil if it must wait.
 func (p *Planner) destination(s *shard, safe int) *machine {
 	others := s.company(make(company, 0, cluster.MaxMembers), s.staying)
-	options := p.options(make([]option, 0, 32), s, others)
+	options := p.keepSpread(p.options(make([]option, 0, 32), s, others), s, others)
 
 	if m := p.kinDestination(s, safe, options); m != nil {
 		return m

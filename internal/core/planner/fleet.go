@@ -21,9 +21,6 @@ const (
 	ailingAfter = 3 * time.Second
 	// reportTimeout is how long a node's last report is believed.
 	reportTimeout = 3 * wire.ReportInterval
-	// A pool is under a wave while it has lost waveLosses machines within waveMemory.
-	waveLosses = 2
-	waveMemory = time.Minute
 	// forgetAfter is the silence after which an empty machine is taken to be gone.
 	forgetAfter = time.Minute
 	// defaultLinkRate, 1 Gbit/s, stands in for a rate that a machine does not state.
@@ -50,9 +47,7 @@ type machine struct {
 	cond   condition
 	// joined is when it appeared, or zero if it was here before the planner.
 	joined, ailingSince time.Duration
-	// lostAt is the last time at which it was a sign of a wave, if lost is set.
-	lost   bool
-	lostAt time.Duration
+	loss
 
 	// seq and heardAt belong to its last report. While synced, none has been
 	// missed, and currentAt is the last time that was so.
@@ -94,8 +89,8 @@ type transfers struct {
 type group struct {
 	site
 	machines []*machine
-	// waved says that its pool is under a wave, and shaken that its family is.
-	waved, shaken bool
+	// thinning and waved are as in waves.go. Shaken says that a pool of its family is thinning.
+	thinning, waved, shaken bool
 	intake
 }
 
@@ -206,14 +201,7 @@ func (p *Planner) review() {
 			m.avoidUntil = 0
 			p.stir()
 		}
-		switch {
-		case m.Doomed():
-			m.lost, m.lostAt = true, p.now+min(m.Deadline.Sub(p.agreed), 0)
-		case m.cond == dead && m.SilentSince != 0 && !m.Draining && !m.Gone:
-			m.lost, m.lostAt = true, m.SilentSince
-		case m.cond != dead:
-			m.lost = false
-		}
+		p.noteLoss(m)
 	}
 	p.findWaves()
 }
@@ -233,28 +221,6 @@ func (p *Planner) conditionOf(m *machine) condition {
 		return suspect
 	}
 	return fit
-}
-
-func (p *Planner) findWaves() {
-	var waves []site
-	for _, g := range p.groups {
-		losses := 0
-		for _, m := range g.machines {
-			if m.lost && !m.OnDemand && p.now-m.lostAt < waveMemory {
-				losses++
-			}
-		}
-		if waved := losses >= waveLosses; waved != g.waved {
-			g.waved = waved
-			p.stir()
-		}
-		if g.waved {
-			waves = append(waves, g.site)
-		}
-	}
-	for _, g := range p.groups {
-		g.shaken = !g.onDemand && g.family != 0 && slices.ContainsFunc(waves, func(w site) bool { return w.family == g.family })
-	}
 }
 
 // Forgettable returns the machines to mark as gone: those that have long been

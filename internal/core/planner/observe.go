@@ -97,6 +97,7 @@ func (p *Planner) resign(m *machine, shards *bitset.BitSet) {
 	for i, ok := shards.NextSet(0); ok; i, ok = shards.NextSet(i + 1) {
 		if s := &p.shards[i]; s.leader == m {
 			p.update(s, func() { s.setLeader(nil) })
+			s.ledUntil = p.now
 		}
 	}
 }

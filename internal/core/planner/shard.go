@@ -32,8 +32,10 @@ type shard struct {
 	// load is the measured one, except that a new leader's figure may not lower it
 	// until that has had time to settle.
 	load, measured float64
-	// ledSince is when its leader last changed.
-	ledSince time.Duration
+	// ledSince is when its leader last changed, and ledUntil when it was last left without one.
+	ledSince, ledUntil time.Duration
+	// shortSince is when it last had five safe copies, or zero while it has.
+	shortSince time.Duration
 
 	order order
 	// ignored counts the orders in a row that came to nothing.
@@ -91,6 +93,11 @@ func (p *Planner) update(s *shard, change func()) {
 	p.book(s, -1)
 	change()
 	p.assess(s)
+	if !s.known() || s.safe >= cluster.Copies {
+		s.shortSince = 0
+	} else if s.shortSince == 0 {
+		s.shortSince = p.now
+	}
 	p.book(s, +1)
 	p.stale.Clear(s.index)
 	p.repairs.enlist(s)

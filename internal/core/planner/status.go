@@ -90,8 +90,15 @@ func (p *Planner) Status() *wire.CellStatus {
 	counts := &status.Shards
 	byState := [...]*int{&counts.Unavailable, &counts.Parked, &counts.Degraded, &counts.Healthy}
 	var worst []finding
+	p.survey()
 	for i := range p.shards {
 		f := p.examine(&p.shards[i])
+		if f.state == healthy && p.badlySpread(f.shard) {
+			f.state = degraded
+		}
+		if p.stuck(f) {
+			status.Stuck++
+		}
 		counts.Total++
 		counts.BySafeCopies[f.safe]++
 		*byState[f.state]++
@@ -101,11 +108,12 @@ func (p *Planner) Status() *wire.CellStatus {
 			worst = worst[:min(len(worst), maxTroubles)]
 		}
 	}
-	p.survey()
 	for _, f := range worst {
-		status.Troubles = append(status.Troubles, wire.Trouble{
-			Shard: f.shard.id, State: f.state.String(), SafeCopies: f.safe, Nodes: voters(&f.shard.config), Why: p.why(f),
-		})
+		trouble := wire.Trouble{Shard: f.shard.id, State: f.state.String(), SafeCopies: f.safe, Nodes: voters(&f.shard.config), Why: p.why(f)}
+		if p.stuck(f) {
+			trouble.Command = wire.RecoverCommand
+		}
+		status.Troubles = append(status.Troubles, trouble)
 	}
 	for _, m := range p.machines {
 		if m.listed {
@@ -123,10 +131,10 @@ func (p *Planner) Status() *wire.CellStatus {
 func (p *Planner) why(f finding) string {
 	s := f.shard
 	switch {
+	case p.stuck(f):
+		return p.whyStuck(s)
 	case !s.known():
 		return "no leader has reported it to this planner"
-	case !s.quorate():
-		return "a majority of its voters do not answer: bring them back, or run spotkv recover"
 	case s.leader == nil:
 		return "it is electing a leader"
 	case !p.vouched(s):
@@ -136,7 +144,11 @@ func (p *Planner) why(f finding) string {
 	case s.ignored > 1:
 		return fmt.Sprintf("its leader, %s, has ignored %d orders", s.leader.name(), s.ignored)
 	case s.short() && !s.ordered() && !p.placeable(s):
-		return "no machine in a pool that it lacks can take a replica: add machines or disk space"
+		return "no machine in a pool that it lacks can take a replica: add machines (`spotkv node`) or disk space"
+	case s.short() && !s.ordered() && p.awaitsZone(s):
+		return "its fifth copy would be the third in one zone, so it waits up to two minutes for a silent machine in another"
+	case f.safe == cluster.Copies && p.badlySpread(s):
+		return "three of its voters are in one zone, until a routine move spreads them"
 	}
 	for i, m := range s.nodes {
 		if s.copying[i] != notCopying {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
+
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -38,8 +40,13 @@ func (m *model) checkWhole(t *testing.T) {
 	t.Helper()
 	m.run(2 * time.Second)
 	atMost(t, "lost majorities", m.lost(), 0)
-	if status := m.planner.Status(); status.Shards.Healthy != m.layout.shards {
-		t.Errorf("status %+v: %+v", status.Shards, status.Troubles)
+	status := m.planner.Status()
+	if n := status.Shards; n.BySafeCopies[cluster.Copies] != m.layout.shards || n.Healthy+n.Degraded != m.layout.shards || n.Degraded > m.crowded() {
+		t.Errorf("with %d crowded, status %+v: %+v", m.crowded(), n, status.Troubles)
+	}
+	if status.Shards.Degraded > 0 { // a hurried repair crowds zones, which routine moves must mend
+		m.settle(time.Hour)
+		atMost(t, "shards that are not healthy at rest", m.layout.shards-m.planner.Status().Shards.Healthy, 0)
 	}
 }
 

@@ -1,0 +1,47 @@
+package planner
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// stuckAfter is far longer than an election or a change of planner takes.
+const stuckAfter = 10 * time.Second
+
+// stuck reports whether a shard is down until its machines return or an operator recovers it.
+func (p *Planner) stuck(f finding) bool {
+	s := f.shard
+	switch {
+	case f.state != unavailable:
+		return false
+	case s.known() && !s.quorate():
+		return true
+	case s.leader == nil:
+		return p.now-max(s.ledUntil, p.started) >= stuckAfter
+	}
+	return s.leader.silent() && p.now-s.leader.SilentSince >= stuckAfter
+}
+
+func (p *Planner) whyStuck(s *shard) string {
+	var down []string
+	for _, id := range voters(&s.config) {
+		if m := p.byID[id]; m.silent() && !m.Fenced {
+			down = append(down, m.name())
+		}
+	}
+	remedy := "if that lasts"
+	if len(down) > 0 {
+		remedy = fmt.Sprintf("bring back %s, or if that cannot be done", strings.Join(down, ", "))
+	}
+	cause := "its voters answer, but too few can vouch for their disks to elect a leader"
+	switch {
+	case !s.known():
+		cause, remedy = "no leader has reported it to this planner", "bring back the silent machines, or if that cannot be done"
+	case !s.quorate():
+		cause = "a majority of its voters do not answer"
+	}
+	return fmt.Sprintf("%s: %s, run `%s`", cause, remedy, wire.RecoverCommand)
+}

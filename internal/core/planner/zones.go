@@ -1,0 +1,74 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// zoneWait is how long a fifth copy waits for an absent zone. Four copies in two
+// zones outlast any one machine, and a third in one zone has to be moved again.
+const zoneWait = 2 * time.Minute
+
+// crowds reports whether one more replica at a site would be a majority in its zone.
+func (c company) crowds(at site) bool {
+	zone, _ := c.sharing(at)
+	return zone >= maxTogether
+}
+
+// keepSpread leaves out the options that would crowd a zone, if there are others
+// or the shard can wait for them. One that has a doomed member, or fewer than three
+// copies, takes any link that it can get.
+func (p *Planner) keepSpread(options []option, s *shard, others company) []option {
+	crowds := func(o option) bool { return others.crowds(o.site) }
+	switch {
+	case s.deadline != 0 || s.safe < cluster.SavePools:
+		return options
+	case slices.ContainsFunc(options, func(o option) bool { return !crowds(o) }), p.mayAwaitZone(s, others):
+		return slices.DeleteFunc(options, crowds)
+	}
+	return options
+}
+
+// mayAwaitZone reports whether a shard lacks only its fifth copy, and a silent
+// machine could hold that without crowding a zone if it came back.
+func (p *Planner) mayAwaitZone(s *shard, others company) bool {
+	if s.safe < cluster.Copies-1 || p.now-s.shortSince >= zoneWait {
+		return false
+	}
+	absent := func(m *machine) bool { return m.silent() && !m.Doomed() && !m.Draining && !m.Fenced && !m.Gone }
+	return slices.ContainsFunc(p.groups, func(g *group) bool {
+		return !others.crowds(g.site) && !others.hasPool(g.pool) && slices.ContainsFunc(g.machines, absent)
+	})
+}
+
+// awaitsZone reports whether only an absent zone keeps a shard from its next copy.
+func (p *Planner) awaitsZone(s *shard) bool {
+	others := s.company(nil, s.staying)
+	options := p.options(nil, s, others)
+	return len(options) > 0 && len(p.keepSpread(options, s, others)) == 0
+}
+
+// badlySpread reports whether a shard has a majority of its voters in one zone,
+// and a routine move will take one of them to a zone with fewer. It needs a survey.
+func (p *Planner) badlySpread(s *shard) bool {
+	voters := s.config.Select(func(m *cluster.Member) bool { return m.Role&cluster.Incoming != 0 })
+	for i, from := range s.nodes {
+		others := s.company(make(company, 0, cluster.MaxMembers), voters&^only(i))
+		if !voters.Has(i) || !others.crowds(from.group.site) {
+			continue
+		}
+		takes := func(m *machine) bool {
+			return m.cond == fit && !m.AtRisk && m.hasRoutineRoom(s) && p.belowCeiling(m)
+		}
+		return slices.ContainsFunc(p.groups, func(g *group) bool {
+			return !g.onDemand && !others.crowds(g.site) && !others.hasPool(g.pool) && slices.ContainsFunc(g.machines, takes)
+		})
+	}
+	return false
+}
+
+func (p *Planner) belowCeiling(m *machine) bool {
+	return float64(m.weight) < spreadCeiling*p.mean.weight
+}

@@ -1,0 +1,91 @@
+package planner
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// loseZone silences a zone of a cell at rest, and returns its machines.
+func loseZone(t *testing.T) (*model, []*host) {
+	m := newModel(t, dozen)
+	m.settle(time.Hour)
+	zone := slices.DeleteFunc(slices.Clone(m.hosts), func(h *host) bool { return h.Zone != m.hosts[0].Zone })
+	m.reclaim(0, zone...)
+	return m, zone
+}
+
+func TestFifthCopyWaitsForAnAbsentZone(t *testing.T) {
+	t.Parallel()
+	m, zone := loseZone(t)
+	m.run(zoneWait - 10*time.Second)
+	atMost(t, "shards without four copies", m.count(func(s *replicaSet) bool { return m.safe(s) != 4 }), 0)
+	atMost(t, "crowded shards", m.crowded(), 0)
+	if why := m.planner.Status().Troubles[0].Why; !strings.Contains(why, "zone") {
+		t.Errorf("the status says %q", why)
+	}
+	for _, h := range zone {
+		m.restart(h)
+	}
+	m.heal(time.Minute)
+	atMost(t, "crowded shards after the return", m.crowded(), 0)
+}
+
+func TestCrowdedShardsAreNotHealthyOnceTheZoneIsBack(t *testing.T) {
+	t.Parallel()
+	m, zone := loseZone(t)
+	m.run(zoneWait)
+	m.heal(2 * time.Minute)
+	m.run(5 * time.Second)
+	if counts := m.planner.Status().Shards; counts.Healthy != counts.Total || m.crowded() != counts.Total {
+		t.Fatalf("with two zones left, %d are crowded and the counts are %+v", m.crowded(), counts)
+	}
+	for _, h := range zone {
+		m.restart(h)
+	}
+	for m.run(time.Second); m.crowded() > 0 && m.now < time.Hour; m.run(time.Second) {
+		counts := m.planner.Status().Shards
+		atMost(t, "healthy shards", counts.Healthy, counts.Total-m.crowded())
+	}
+	m.settle(time.Hour)
+	if counts := m.planner.Status().Shards; counts.Healthy != counts.Total {
+		t.Errorf("at rest the counts are %+v", counts)
+	}
+}
+
+func TestDoomedVoterEndsTheWaitForAZone(t *testing.T) {
+	t.Parallel()
+	m, zone := loseZone(t)
+	doomed := zone[0]
+	m.restart(doomed)
+	m.run(30 * time.Second)
+	held := slices.DeleteFunc(slices.Clone(m.sets), func(s *replicaSet) bool { return s.config.On(doomed.ID) == nil || !m.done(s) })
+	m.reclaim(time.Minute, doomed)
+	m.run(55 * time.Second)
+	if len(held) == 0 || slices.ContainsFunc(held, func(s *replicaSet) bool { return m.safe(s) != cluster.Copies }) {
+		t.Errorf("some of the doomed machine's %d shards lack a fifth copy", len(held))
+	}
+}
+
+func TestShrinkingOneAtATimeSparesOnDemandMachines(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(*model, *host){
+		"signalled": func(m *model, h *host) { m.reclaim(30*time.Second, h) },
+		"drained":   func(m *model, h *host) { h.Draining = true; m.changed() },
+	} {
+		m := newModel(t, dozen.with(func(l *layout) { l.pools, l.shards, l.bytes = []int{3, 3, 3, 3, 3, 3}, 128, 1000 }))
+		m.settle(time.Hour)
+		for i := range 12 {
+			h := m.pool(i % 6)[i/6]
+			stop(m, h)
+			m.heal(time.Minute)
+			m.run(time.Second)
+			m.reclaim(time.Second, h)
+			m.run(time.Second)
+			atMost(t, name+": share on on-demand machines", m.onDemandShare(), 0)
+		}
+	}
+}
