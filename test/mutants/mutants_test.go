@@ -57,6 +57,12 @@ var mutants = []struct {
 	{"a lone voter that elects itself after a restart", notLinearizable, []edit{
 		{"base/cluster/quorum.go", "return sure&voters != 0", "return (sure|doubtful)&voters != 0"},
 	}},
+	{"keeping a script whose rows have changed", notLinearizable, []edit{
+		{"core/replica/concurrency.go", "|| row != nil ||", "||"},
+	}},
+	{"keeping a script whose key has expired", notLinearizable, []edit{
+		{"core/replica/concurrency.go", " || expiredBy(call, l.tip.Time)", ""},
+	}},
 	{"answering nil before the expiry is in the log", notLinearizable, []edit{
 		{"core/replica/reads.go", "case call.Expired <= t.logTime:", "case true:"},
 	}},

@@ -11,8 +11,9 @@ const (
 	outlivedAfter = 5 * time.Second
 	// hintFor is how long a cloud's hint is heeded. Most lead nowhere.
 	hintFor = 5 * time.Minute
-	// hungAfter is how long a write to the log may take.
-	hungAfter = 2 * time.Second
+	// hungAfter is how long a read, or a write to the log, may take. It leaves time to
+	// hand over before a shard has been away for 2 s.
+	hungAfter = time.Second
 	// driftFor is how long an announced deadline may be off because the agreed time
 	// has moved. That also trails while frames are late, and an overloaded cell can
 	// least afford a broadcast from every doomed machine.
@@ -51,7 +52,7 @@ func (n *Node) tickHealth() {
 	}
 	atRisk := n.now.Mono < h.atRiskUntil
 	n.tickSpace()
-	ailing := n.host.DiskWait() > hungAfter || n.outOfSpace()
+	ailing := max(n.host.DiskWait(), n.host.ReadWait()) > hungAfter || n.outOfSpace()
 	if deadline.Sub(self.Deadline).Abs() <= time.Second/2 {
 		h.accurate = n.now.Mono
 	}

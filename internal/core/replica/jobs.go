@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gammazero/deque"
 
@@ -40,19 +41,20 @@ type task interface {
 
 type job struct {
 	task
-	leader *leader
-	lane   eval.Lane
+	leader  *leader
+	lane    eval.Lane
+	started time.Duration
 }
 
 // lanes is a node's jobs, by the lane that they run in.
 type lanes [eval.Lanes]struct {
-	running int
+	running []*job // oldest first
 	waiting deque.Deque[*job]
 }
 
 // offload queues a task for a worker.
 func (l *leader) offload(t task, lane eval.Lane) {
-	j := &job{t, l, lane}
+	j := &job{task: t, leader: l, lane: lane}
 	if l.jobs == nil {
 		l.jobs = map[*job]uint64{}
 	}
@@ -81,7 +83,7 @@ func (l *leader) cancelJobs() {
 func (h *Host) startJobs() {
 	for i := range h.lanes {
 		lane := &h.lanes[i]
-		for lane.waiting.Len() > 0 && lane.running < eval.Lane(i).Workers() {
+		for lane.waiting.Len() > 0 && len(lane.running) < eval.Lane(i).Workers() {
 			if j := lane.waiting.PopFront(); j.leader.jobs[j] != 0 {
 				h.startJob(j)
 			}
@@ -102,7 +104,8 @@ func (h *Host) startJob(j *job) {
 		view = &rows.Overlay{Top: layer, Base: view}
 	}
 	var err error
-	h.lanes[j.lane].running++
+	lane := &h.lanes[j.lane]
+	j.started, lane.running = h.now, append(lane.running, j)
 	h.Evaluator.Go(j.lane, func(e eval.Evaluator) {
 		own := rows.Overlay{Base: view}
 		if call.Writable {
@@ -112,7 +115,7 @@ func (h *Host) startJob(j *job) {
 		j.evaluate(e, call)
 		err = stored.Close()
 	}, func() {
-		h.lanes[j.lane].running--
+		lane.running = slices.DeleteFunc(lane.running, func(other *job) bool { return other == j })
 		if err != nil || !j.leader.endJob(j) {
 			return // a failed read stops the node
 		}
@@ -121,6 +124,14 @@ func (h *Host) startJob(j *job) {
 		}
 		j.finish(call)
 	})
+}
+
+// ReadWait returns how long the oldest light job has run. Those take long only if the disk does.
+func (h *Host) ReadWait() time.Duration {
+	if running := h.lanes[eval.Light].running; len(running) > 0 {
+		return h.now - running[0].started
+	}
+	return 0
 }
 
 // appliedOver returns a fixed view of the applied rows, given one of those on disk.

@@ -68,6 +68,9 @@ type Failure struct {
 
 // world is everything in one run.
 type world struct {
+	// workTime is added to the time that each worker takes.
+	workTime time.Duration
+
 	timeline
 	rand  *rand.Rand
 	setup setup

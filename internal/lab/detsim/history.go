@@ -47,6 +47,9 @@ type request struct {
 	expires time.Duration
 	// bracketed puts a read on each side of a write, in one transaction as MULTI does.
 	bracketed bool
+	// scripted has a script make the call. It declares another key of the same tag, so
+	// that no latch keeps other writes from the key while it runs.
+	scripted bool
 }
 
 var fieldNames = [...]string{"a", "b"}
@@ -64,6 +67,8 @@ func (c request) words(key string) []string {
 		words = append(words, fieldNames[c.field])
 	case "HMGET":
 		words = append(words, fieldNames[:]...)
+	case "PEXPIREAT":
+		return append(words, fmt.Sprint(epoch.Add(c.expires)))
 	}
 	if c.expected != "" {
 		words = append(words, "IFEQ", c.expected)
@@ -86,6 +91,9 @@ func (c request) body(key string) []byte {
 	if read := c.bracket().words(key); c.bracketed {
 		return command.Body(read, c.words(key), read)
 	}
+	if c.scripted {
+		return command.Body(append([]string{"EVAL", "return redis.call(unpack(ARGV))", "1", "{" + key + "}other"}, c.words(key)...))
+	}
 	return command.Body(c.words(key))
 }
 
@@ -104,6 +112,12 @@ func (w *world) drawCommand(k *key) request {
 }
 
 func (w *world) drawWrite(k *key) request {
+	c := w.drawPlainWrite(k)
+	c.scripted = !c.bracketed && w.chance(0.2)
+	return c
+}
+
+func (w *world) drawPlainWrite(k *key) request {
 	c := request{verb: "SET", value: fmt.Sprint("v", w.traffic.clock), bracketed: k.kind != session && w.chance(0.15)}
 	switch {
 	case k.kind == counter:
@@ -114,6 +128,7 @@ func (w *world) drawWrite(k *key) request {
 		c.verb, c.field = pick(w, "HSET", "HSET", "HDEL"), w.rand.IntN(len(fieldNames))
 	case k.kind == session:
 		c.expires = w.now + w.between(time.Millisecond, pick(w, 300*time.Millisecond, 3*time.Second, time.Hour))
+		c.verb = pick(w, "SET", "SET", "PEXPIREAT")
 	case w.chance(0.5):
 		c.expected = pick(w, k.offered[max(len(k.offered)-2, 0):]...)
 	}
@@ -168,6 +183,12 @@ func (v value) apply(c request) (next value, reply string) {
 		return v, cmp.Or(v.fields[0], null) + " " + cmp.Or(v.fields[1], null)
 	case "DEL":
 		return value{}, count(v != value{})
+	case "PEXPIREAT":
+		if v == (value{}) {
+			return v, "0"
+		}
+		v.expires = c.expires
+		return v, "1"
 	case "INCRBY":
 		sum, _ := strconv.Atoi(v.fields[0])
 		amount, _ := strconv.Atoi(c.value)

@@ -14,7 +14,7 @@ func allStories() []func(*stage) {
 		(*stage).wakeDeposedLeader, (*stage).readAtFreshLeader, (*stage).delayHandover, (*stage).deposeInHandover,
 		(*stage).returnRemovedMember, (*stage).forgetWrite, (*stage).rollBackLoneVoter, (*stage).divergeLog,
 		(*stage).noticeWithLaggards, (*stage).failIdleLeader, (*stage).evacuateIdle, (*stage).hangLeaderDisk,
-		(*stage).retryElsewhere, (*stage).setClocksBack, (*stage).partitionForLong,
+		(*stage).retryElsewhere, (*stage).renewAcrossExpiry, (*stage).setClocksBack, (*stage).partitionForLong,
 		(*stage).restartBetweenRivals, (*stage).cutPowerInMove, (*stage).losePoolAndOne, (*stage).serveAroundCut,
 		(*stage).rollBackBesideStaleWitness, (*stage).rollBackAfterSecondParking,
 	}

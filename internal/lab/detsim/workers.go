@@ -1,6 +1,8 @@
 package detsim
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/eval"
@@ -18,7 +20,7 @@ func newWorkers(m *machine) *workers { return &workers{command.NewEvaluator(), m
 
 func (s *workers) Go(_ eval.Lane, work func(eval.Evaluator), done func()) {
 	w := s.p.w
-	delay := w.between(0, pick(w, 100*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond))
+	delay := w.workTime + w.between(0, pick(w, 100*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond))
 	if s.m.health.slow {
 		delay += w.between(0, 700*time.Millisecond)
 	}
@@ -35,4 +37,25 @@ func (s *workers) Go(_ eval.Lane, work func(eval.Evaluator), done func()) {
 		}
 	}
 	w.after(delay, try)
+}
+
+// renewAcrossExpiry has a slow script renew a key, which is read as expired before the script returns.
+func (s *stage) renewAcrossExpiry() {
+	i := slices.IndexFunc(s.traffic.keys, func(k *key) bool { return k.kind == session })
+	if i < 0 {
+		return
+	}
+	s.rest()
+	s.key, s.shard = s.traffic.keys[i], s.traffic.keys[i].shard
+	const life = 200 * time.Millisecond
+	s.call(s.near, s.key, request{verb: "SET", value: fmt.Sprint("v", s.traffic.clock), expires: s.now + maxSkew + life})
+	s.workTime = 2 * (maxSkew + life)
+	renewal := s.start(s.near, request{verb: "PEXPIREAT", expires: s.now + time.Hour, scripted: true})
+	s.pass(life / 2)
+	s.workTime = 0
+	for renewal.returned == 0 {
+		s.call(s.far, s.key, s.key.read())
+		s.pass(life / 10)
+	}
+	s.call(s.far, s.key, s.key.read())
 }
