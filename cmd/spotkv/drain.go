@@ -13,9 +13,9 @@ const stuckAfter = 5 * time.Second
 
 type drainCommand struct {
 	operatorFlags
-	Machine string        `arg:"" help:"The machine's name, id or address."`
-	Cancel  bool          `help:"Let the machine hold replicas again."`
-	Timeout time.Duration `default:"1h" help:"How long to wait. The machine goes on draining afterwards."`
+	Machines []string      `arg:"" name:"machine" help:"Names, ids or addresses of the machines."`
+	Cancel   bool          `help:"Let the machines hold replicas again."`
+	Timeout  time.Duration `default:"1h" help:"How long to wait. The machines go on draining afterwards."`
 }
 
 func (c *drainCommand) Run(ctx context.Context) error {
@@ -24,16 +24,16 @@ func (c *drainCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Cancel {
-		if err := client.CancelDrain(ctx, c.Machine); err != nil {
+		if err := client.CancelDrain(ctx, c.Machines); err != nil {
 			return err
 		}
-		fmt.Println("The machine is not draining.")
+		fmt.Println(c.subject(), "not draining.")
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	left, moved, shown := -1, time.Now(), ""
-	err = client.Drain(ctx, c.Machine, func(p admin.DrainProgress) {
+	err = client.Drain(ctx, c.Machines, func(p admin.DrainProgress) {
 		if p.Replicas != left {
 			left, moved = p.Replicas, time.Now()
 		}
@@ -48,6 +48,13 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Println("The machine is empty, and can be stopped.")
+	fmt.Println(c.subject(), "empty, and can be stopped.")
 	return nil
+}
+
+func (c *drainCommand) subject() string {
+	if len(c.Machines) == 1 {
+		return "The machine is"
+	}
+	return "The machines are"
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 type initCommand struct {
 	Seed       []string      `required:"" placeholder:"HOST:PORT" help:"The seeds that the nodes were given."`
 	SecretFile string        `placeholder:"FILE" help:"The cluster's secret. Required off loopback."`
-	Shards     uint32        `required:"" help:"Number of shards. It cannot change later."`
+	Shards     uint32        `required:"" help:"Number of shards, about 100 for each spot machine that you expect. It cannot change later."`
 	Cells      uint16        `default:"1" help:"Number of cells, one for about 128 machines. It cannot change later."`
 	Machines   uint16        `default:"5" help:"Wait until this many machines are at the seed, itself included."`
 	Timeout    time.Duration `default:"5m" help:"How long to wait for them."`
@@ -27,13 +28,21 @@ func (c *initCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	fmt.Printf("Waiting for %d machines at %s.\n", c.Machines, strings.Join(client.Seeds(), ", "))
+	machines := int(c.Machines)
 	spec, err := client.Init(ctx, admin.InitOptions{
 		Shards: c.Shards, Cells: c.Cells, Machines: int(c.Machines),
-		Waiting: func(n int) { fmt.Printf("%d of %d are there.\n", n, c.Machines) },
+		Waiting: func(n int) {
+			machines = max(machines, n)
+			fmt.Printf("%d of %d are there.\n", n, c.Machines)
+		},
 	})
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Cluster %016x is founded. Shards: %d. Cells: %d.\n", uint64(spec.ID), spec.Shards, spec.Cells)
+	if int(spec.Shards) < admin.FewShardsPerMachine*machines {
+		fmt.Fprintf(os.Stderr, "Warning: so few shards cannot be spread evenly over %d machines, and their number cannot change. About %d would suit them. "+
+			"To choose again, stop the nodes, empty their directories and start over.\n", machines, admin.ShardsPerMachine*machines)
+	}
 	return nil
 }

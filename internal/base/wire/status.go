@@ -37,6 +37,8 @@ type CellStatus struct {
 // MachineStatus is a machine and what it holds.
 type MachineStatus struct {
 	cluster.Machine
+	// IDText is ID for readers of JSON that round large numbers. The asker fills it in.
+	IDText   string  `json:"id_str" cbor:"-"`
 	Silent   bool    `json:"silent,omitempty"`
 	Replicas int     `json:"replicas"`
 	Leaders  int     `json:"leaders"`
@@ -56,7 +58,9 @@ type Trouble struct {
 	State      string           `json:"state"`
 	SafeCopies int              `json:"safe_copies"`
 	Nodes      []cluster.NodeID `json:"nodes"`
-	Why        string           `json:"why"`
+	// NodeTexts is to Nodes as MachineStatus.IDText is to its ID.
+	NodeTexts []string `json:"nodes_str" cbor:"-"`
+	Why       string   `json:"why"`
 	// Command is what an operator must run if its machines do not return, or empty.
 	Command string `json:"command,omitempty"`
 }

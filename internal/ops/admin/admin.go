@@ -124,9 +124,14 @@ func machinesOf(d *wire.Description) []cluster.Machine {
 	return append(slices.Clip(d.Machines), d.Self)
 }
 
-// called reports whether an operator could mean a machine by a word.
+// called reports whether an operator could mean a machine by a word. An id may be
+// the JSON's decimal number, even after a tool has rounded that to a double.
 func called(m *cluster.Machine, word string) bool {
-	return word != "" && (word == m.Name || word == m.Addr || word == m.ID.String())
+	bare := strings.TrimSpace(word)
+	if number, err := strconv.ParseFloat(bare, 64); err == nil && number == float64(m.ID) {
+		return true
+	}
+	return bare != "" && (word == m.Name || bare == m.Name || bare == m.Addr || bare == m.ID.String())
 }
 
 // Label names a machine for a terminal.

@@ -189,12 +189,30 @@ func TestLocateInAnotherCell(t *testing.T) {
 
 func TestDrain(t *testing.T) {
 	f := newFleet(t, twoCells)
-	wantError(t, f.Drain(t.Context(), "m9", nil), "m9")
+	draining := func() (names []string) {
+		f.change(func() {
+			for _, m := range f.machines {
+				if m.Draining {
+					names = append(names, m.Name)
+				}
+			}
+		})
+		return names
+	}
+	if wantError(t, f.Drain(t.Context(), []string{"m2", "m9"}, nil), "m9"); draining() != nil {
+		t.Fatalf("after a refusal, %v are draining", draining())
+	}
 	short, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	wantError(t, f.Drain(short, "m2", func(DrainProgress) { cancel() }), "shard 0: no pool has room")
-	if err := f.Drain(t.Context(), "m2", func(DrainProgress) { f.change(func() { f.replicas = 0 }) }); err != nil {
+	wantError(t, f.Drain(short, []string{"m2"}, func(DrainProgress) { cancel() }), "shard 0: no pool has room")
+	if err := f.Drain(t.Context(), []string{"m2", "m6", "m2"}, func(DrainProgress) { f.change(func() { f.replicas = 0 }) }); err != nil {
 		t.Fatal(err)
+	}
+	if got := draining(); !slices.Equal(got, []string{"m2", "m6"}) {
+		t.Fatalf("%v are draining", got)
+	}
+	if err := f.CancelDrain(t.Context(), []string{"m6", "m2"}); err != nil || draining() != nil {
+		t.Fatalf("%v are still draining: %v", draining(), err)
 	}
 }
 
@@ -231,4 +249,15 @@ func TestRecover(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRecoverGoesOnPastADeadCell(t *testing.T) {
+	f := newFleet(t, twoCells, 3, 4, 5, 6, 7)
+	_, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true, AcceptDataLoss: true})
+	wantError(t, err, "no machine of cell 1 answers")
+	f.change(func() {
+		if !slices.Contains(f.commands, "m2 rebuilds") {
+			t.Errorf("cell 0 got %q", f.commands)
+		}
+	})
 }

@@ -50,6 +50,12 @@ func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 	for i := range cells {
 		cell := &cells[i]
 		cell.cell = cluster.CellID(i)
+		// Newcomers to a cell that lost every machine know those only from the atlas.
+		for _, contact := range v.cells[i].contacts {
+			if _, known := v.cells[i].machines[contact.ID]; !known && !answered[contact.ID] {
+				v.cells[i].machines[contact.ID] = cluster.Machine{ID: contact.ID, Addr: contact.Addr, Cell: cell.cell}
+			}
+		}
 		for _, m := range slices.SortedFunc(maps.Values(v.cells[i].machines), func(a, b cluster.Machine) int { return cmp.Compare(a.ID, b.ID) }) {
 			if answered[m.ID] && !m.Fenced {
 				cell.answering = append(cell.answering, m)

@@ -11,10 +11,10 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// DrainProgress is what is left on a draining machine.
+// DrainProgress is what is left on the draining machines.
 type DrainProgress struct {
 	Replicas int
-	// Troubles are some of its shards, each with why it has not moved yet.
+	// Troubles are some of their shards, each with why it has not moved yet.
 	Troubles []wire.Trouble
 }
 
@@ -33,11 +33,11 @@ func ShardLabel(shard cluster.ShardID) string {
 	return fmt.Sprintf("shard %d", shard)
 }
 
-// Drain has a machine, given by name, id or address, give up its replicas, and
-// waits until it has none. If ctx ends first the machine goes on draining, and
-// the error says what is stuck. progress may be nil.
-func (c *Client) Drain(ctx context.Context, machine string, progress func(DrainProgress)) error {
-	id, err := c.setDraining(ctx, machine, true)
+// Drain has some machines, given by name, id or address, give up their replicas,
+// and waits until they have none. If ctx ends first they go on draining, and the
+// error says what is stuck. progress may be nil.
+func (c *Client) Drain(ctx context.Context, machines []string, progress func(DrainProgress)) error {
+	ids, err := c.setDraining(ctx, machines, true)
 	if err != nil {
 		return err
 	}
@@ -45,52 +45,81 @@ func (c *Client) Drain(ctx context.Context, machine string, progress func(DrainP
 	for {
 		// Draining goes on through a change of planner, or an outage.
 		if status, err := c.Status(ctx); err == nil {
-			if i := slices.IndexFunc(status.Machines, func(m wire.MachineStatus) bool { return m.ID == id }); i >= 0 {
-				m := &status.Machines[i]
-				if c.isEmpty(ctx, status, m) {
-					return nil
+			left = DrainProgress{}
+			for i := range status.Machines {
+				switch m := &status.Machines[i]; {
+				case !slices.Contains(ids, m.ID):
+				case c.isEmpty(ctx, status, m):
+					ids = slices.DeleteFunc(ids, func(id cluster.NodeID) bool { return id == m.ID })
+				default:
+					left.Replicas += m.Replicas
 				}
-				left = DrainProgress{m.Replicas, slices.DeleteFunc(status.Troubles, func(t wire.Trouble) bool { return !slices.Contains(t.Nodes, id) })}
-				if progress != nil {
-					progress(left)
-				}
+			}
+			if len(ids) == 0 {
+				return nil
+			}
+			left.Troubles = slices.DeleteFunc(status.Troubles, func(t wire.Trouble) bool {
+				return !slices.ContainsFunc(t.Nodes, func(id cluster.NodeID) bool { return slices.Contains(ids, id) })
+			})
+			if progress != nil && (left.Replicas > 0 || !status.anyCellSilent()) {
+				progress(left)
 			}
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("%w while %s is still draining: %v", ctx.Err(), Printable(machine), left)
+			return fmt.Errorf("%w while still draining %s: %v", ctx.Err(), Printable(strings.Join(machines, ", ")), left)
 		case <-time.After(wire.ReportInterval):
 		}
 	}
 }
 
-// CancelDrain lets a machine hold replicas again.
-func (c *Client) CancelDrain(ctx context.Context, machine string) error {
-	_, err := c.setDraining(ctx, machine, false)
+func (s *Status) anyCellSilent() bool {
+	return slices.ContainsFunc(s.Cells, func(c CellStatus) bool { return c.Planner == 0 })
+}
+
+// CancelDrain lets some machines hold replicas again.
+func (c *Client) CancelDrain(ctx context.Context, machines []string) error {
+	_, err := c.setDraining(ctx, machines, false)
 	return err
 }
 
-func (c *Client) setDraining(ctx context.Context, machine string, draining bool) (cluster.NodeID, error) {
+// setDraining tells no machine unless it finds them all.
+func (c *Client) setDraining(ctx context.Context, words []string, draining bool) ([]cluster.NodeID, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	named := slices.DeleteFunc(status.Machines, func(m wire.MachineStatus) bool { return !called(&m.Machine, machine) })
+	machines := make([]*cluster.Machine, len(words))
+	for i, word := range words {
+		if machines[i], err = status.answering(word); err != nil {
+			return nil, err
+		}
+	}
+	var ids []cluster.NodeID
+	for i, m := range machines {
+		if err := c.command(ctx, status.Spec.ID, m.Contact(), commandPatience*c.patience, &wire.Drain{Cancel: !draining}); err != nil {
+			return nil, fmt.Errorf("tell machine %q, after %d others were told: %w", words[i], i, err)
+		}
+		ids = append(ids, m.ID)
+	}
+	return ids, nil
+}
+
+// answering returns the one live machine that a word names.
+func (s *Status) answering(word string) (*cluster.Machine, error) {
+	named := slices.DeleteFunc(slices.Clone(s.Machines), func(m wire.MachineStatus) bool { return !called(&m.Machine, word) })
 	if len(named) == 0 {
-		return 0, fmt.Errorf("no cell that answers has a machine %q: see `spotkv status`", machine)
+		return nil, fmt.Errorf("no cell that answers has a machine %q: see `spotkv status`", word)
 	}
 	// A machine that came back with an empty disk shares a name with its past self.
 	named = slices.DeleteFunc(named, func(m wire.MachineStatus) bool { return m.Silent || m.Gone || m.Fenced })
 	switch {
 	case len(named) == 0:
-		return 0, fmt.Errorf("machine %q does not answer; its replicas are replaced without a drain", machine)
+		return nil, fmt.Errorf("machine %q does not answer; its replicas are replaced without a drain", word)
 	case len(named) > 1:
-		return 0, fmt.Errorf("%d machines are called %q: give an id, such as %v", len(named), machine, named[0].ID)
+		return nil, fmt.Errorf("%d machines are called %q: give an id, such as %v", len(named), word, named[0].ID)
 	}
-	if err := c.command(ctx, status.Spec.ID, named[0].Contact(), commandPatience*c.patience, &wire.Drain{Cancel: !draining}); err != nil {
-		return 0, fmt.Errorf("tell machine %q: %w", machine, err)
-	}
-	return named[0].ID, nil
+	return &named[0].Machine, nil
 }
 
 func (c *Client) isEmpty(ctx context.Context, status *Status, m *wire.MachineStatus) bool {

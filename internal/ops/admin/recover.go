@@ -63,19 +63,27 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 	if err != nil {
 		return nil, err
 	}
+	// A cell without a machine must not hold up the others.
+	var unfinished error
 	for _, cell := range cells {
-		if err := c.inspect(ctx, cell); err != nil {
+		if len(cell.answering) == 0 {
+			unfinished = errors.Join(unfinished, fmt.Errorf("no machine of cell %d answers, so there is nowhere to rebuild its shards: "+
+				"bring one back, or start new nodes, which join that cell, and run this again", cell.cell))
+		} else if err := c.inspect(ctx, cell); err != nil {
 			return nil, err
 		}
 	}
 	// A cell whose shards all return by themselves is left alone.
 	cells = slices.DeleteFunc(cells, func(cell *cellRecovery) bool { return len(cell.repairs) == 0 })
+	if len(cells) == 0 && unfinished != nil {
+		return nil, unfinished
+	}
 	plan := summarize(cells)
 	if options.Planned != nil {
 		options.Planned(plan)
 	}
 	if options.DryRun {
-		return plan, nil
+		return plan, unfinished
 	}
 	if plan.Risky() && !options.AcceptDataLoss {
 		return plan, ErrDataLoss
@@ -99,9 +107,9 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		return plan, ErrDataLoss
 	}
 	for _, cell := range cells {
-		err = errors.Join(err, c.rebuild(ctx, cell))
+		unfinished = errors.Join(unfinished, c.rebuild(ctx, cell))
 	}
-	return plan, err
+	return plan, unfinished
 }
 
 // findLost returns the cells to look at. In each, every machine is a survivor or lost.
@@ -137,9 +145,7 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) ([]*cellR
 		}
 		switch {
 		case len(cell.lost) == 0 && !options.AllSilent:
-		case len(census.answering) == 0:
-			return nil, fmt.Errorf("no machine of cell %d answers, so there is nowhere to rebuild its shards", census.cell)
-		case len(unnamed) > 0:
+		case len(unnamed) > 0 && len(census.answering) > 0:
 			return nil, fmt.Errorf("these machines do not answer either, and may hold newer copies: %s. Bring them back, or name them too", strings.Join(unnamed, ", "))
 		default:
 			cells = append(cells, cell)
@@ -158,7 +164,7 @@ func checkLost(cells []census, word string) error {
 	case slices.ContainsFunc(cells, func(c census) bool { return slices.ContainsFunc(c.answering, match) }):
 		return fmt.Errorf("machine %q answers, so it is not lost", word)
 	}
-	return fmt.Errorf("there is no machine %q", word)
+	return fmt.Errorf("there is no machine %q. If its whole cell is lost, so are the names: give addresses, or pass --all-silent", word)
 }
 
 func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {

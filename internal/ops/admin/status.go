@@ -26,6 +26,10 @@ type Status struct {
 	Pools []Pool `json:"pools,omitempty"`
 	// Troubles are some of the shards that are not healthy, the worst first.
 	Troubles []wire.Trouble `json:"troubles,omitempty"`
+	// Stuck counts the shards that wait for their machines or for an operator.
+	Stuck int `json:"stuck"`
+	// Advice has a sentence or two, with the command, for each thing that needs an operator.
+	Advice []string `json:"advice,omitempty"`
 }
 
 // CellStatus is one cell's part of a Status.
@@ -34,6 +38,8 @@ type CellStatus struct {
 	// Planner is zero if none answered.
 	Planner cluster.NodeID   `json:"planner"`
 	Shards  wire.ShardCounts `json:"shards"`
+	// PlannerText is Planner for readers of JSON that round large numbers.
+	PlannerText string `json:"planner_str"`
 }
 
 // Status asks the planner of every cell.
@@ -85,7 +91,7 @@ func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
 			cell = &wire.CellStatus{Shards: wire.ShardCounts{Total: n, Unavailable: n}}
 			cell.Shards.BySafeCopies[0] = n
 		}
-		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards})
+		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards, cell.Planner.String()})
 		sum := &status.Shards
 		sum.Total += cell.Shards.Total
 		sum.Healthy += cell.Shards.Healthy
@@ -99,10 +105,21 @@ func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
 			status.Directory = "degraded"
 		}
 		status.Copies += cell.Copies
+		status.Stuck += cell.Stuck
 		status.Machines = append(status.Machines, cell.Machines...)
 		status.Troubles = append(status.Troubles, cell.Troubles...)
 	}
 	slices.SortStableFunc(status.Troubles, func(a, b wire.Trouble) int { return a.SafeCopies - b.SafeCopies })
+	for i := range status.Machines {
+		status.Machines[i].IDText = status.Machines[i].ID.String()
+	}
+	for i := range status.Troubles {
+		t := &status.Troubles[i]
+		for _, id := range t.Nodes {
+			t.NodeTexts = append(t.NodeTexts, id.String())
+		}
+	}
+	status.Advice = status.advise()
 	return status
 }
 

@@ -17,10 +17,8 @@ func (s *Status) WriteText(w io.Writer) error {
 	n := s.Shards
 	fmt.Fprintf(out, "%d shards: %d healthy, %d degraded, %d parked, %d unavailable\n", n.Total, n.Healthy, n.Degraded, n.Parked, n.Unavailable)
 	fmt.Fprintf(out, "Copies in flight: %d.\n", s.Copies)
-	for _, cell := range s.Cells {
-		if cell.Planner == 0 {
-			fmt.Fprintf(out, "Cell %d does not answer, so its %d shards count as unavailable.\n", cell.Cell, cell.Shards.Total)
-		}
+	for _, advice := range s.Advice {
+		fmt.Fprintln(out, advice)
 	}
 	if len(s.Pools) > 0 {
 		fmt.Fprintln(out, "\nPOOL\tSTAYING\tLEAVING\tSILENT\tWANTED\tMB")

@@ -24,7 +24,8 @@ const markup = `<img src=x onerror="document.title='run'">`
 // wave is 2,000 machines in 12 pools, of which one with a quarter of them is being reclaimed.
 func wave(deadline time.Time) *admin.Status {
 	s := &admin.Status{
-		Spec: cluster.Spec{ID: 1, Shards: 200_000, Cells: 16}, Directory: "healthy", Copies: 5120,
+		Advice: []string{"run spotkv recover " + markup},
+		Spec:   cluster.Spec{ID: 1, Shards: 200_000, Cells: 16}, Directory: "healthy", Copies: 5120,
 		Shards: wire.ShardCounts{Total: 200_000, Healthy: 118_000, Degraded: 82_000, BySafeCopies: [...]int{0, 0, 0, 312, 81_688, 118_000}},
 	}
 	for cell := range cluster.CellID(16) {

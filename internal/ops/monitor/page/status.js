@@ -60,6 +60,7 @@ function showSummary(s, machines) {
   document.title = `spotkv: ${words}`;
   $("#size").textContent = `${plural(s.shards.total, "shard")} on ${plural(machines.length, "machine")} in ` +
     `${plural(s.cells.length, "cell")}.`;
+  $("#advice").replaceChildren(...(s.advice ?? []).map((words) => element("p", "", words)));
   $("#figures").replaceChildren(...[
     ["healthy shards", s.shards.healthy, "good"],
     ["degraded", s.shards.degraded, "warn"],
