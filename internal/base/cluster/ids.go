@@ -7,6 +7,8 @@ import "fmt"
 // ID names one cluster. It is drawn at random when the cluster is created.
 type ID uint64
 
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
 // NodeID names one data directory, or one run of a gateway or command. It is
 // drawn at random, so an empty disk is a new node. Zero is nobody.
 type NodeID uint64

@@ -1,5 +1,7 @@
 package cluster
 
+import "github.com/spotkv/spotkv/internal/base/codec"
+
 // Machine is what a node says of itself to its cell. Only its owner raises
 // Version; others may only add Gone or Fenced.
 type Machine struct {
@@ -18,6 +20,13 @@ type Machine struct {
 	LinkRate int64 `json:"link_rate,omitempty"`
 	// Capacity is how many bytes of replicas the machine may hold. Zero is unlimited.
 	Capacity int64 `json:"capacity,omitempty"`
+
+	// Release names the program that it runs, and Formats what that can work in.
+	Release string  `json:"release,omitempty"`
+	Formats Formats `json:"formats,omitzero"`
+	// Later is where a later release puts the fields that it adds, encoded. Gossip
+	// and disks keep it whole, while they would strip any field that they do not know.
+	Later codec.Opaque `json:"-" cbor:"later,omitempty"`
 
 	// Deadline is when the cloud takes the machine, in agreed time. Zero is never.
 	Deadline Millis `json:"deadline,omitempty"`
@@ -56,27 +65,3 @@ type Contact struct {
 
 // Contact returns the way to reach the machine.
 func (m *Machine) Contact() Contact { return Contact{m.ID, m.Addr} }
-
-// CellSummary is the directory's row for one cell.
-type CellSummary struct {
-	Cell CellID `json:"cell"`
-	// Stamp rises whenever the rest changes.
-	Stamp Millis `json:"stamp"`
-	// Contacts are a few of its machines, the steadiest first.
-	Contacts []Contact `json:"contacts"`
-	// Pools counts its machines that are staying, by pool.
-	Pools map[PoolID]int `json:"pools"`
-}
-
-// Atlas has a summary of every cell, indexed by CellID. Every node keeps a
-// copy, so gateways and new machines find their way while the directory is down.
-type Atlas []CellSummary
-
-// Version rises whenever a row is replaced by a later one. It is never zero.
-func (a Atlas) Version() uint64 {
-	sum := uint64(1)
-	for i := range a {
-		sum += uint64(a[i].Stamp)
-	}
-	return sum
-}

@@ -109,6 +109,9 @@ var (
 	cborDecoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 20}.DecMode()
 )
 
+// Opaque is bytes that are passed on unread. Unlike a slice, it can be compared.
+type Opaque = cbor.ByteString
+
 // Marshal encodes one of our own types as CBOR. Fields go by name, so later
 // versions may add some.
 func Marshal(v any) []byte {

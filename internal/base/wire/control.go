@@ -14,7 +14,7 @@ type Control any
 // controlTypes gives each type its number on the wire. Add only at the end.
 var controlTypes = []Control{
 	(*Ping)(nil), (*Pong)(nil), (*Suspect)(nil), (*Machines)(nil), (*Join)(nil), (*Welcome)(nil),
-	(*CellNews)(nil), (*AtlasNews)(nil),
+	(*AtlasQuery)(nil), (*AtlasNews)(nil),
 	(*Report)(nil), (*ReportAck)(nil), (*Order)(nil), (*Fetch)(nil),
 	(*MapQuery)(nil), (*MapReply)(nil),
 	(*Describe)(nil), (*Description)(nil), (*Create)(nil), (*StatusQuery)(nil), (*CellStatus)(nil),

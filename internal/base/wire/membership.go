@@ -30,12 +30,17 @@ type Machines struct{ List []cluster.Machine }
 
 // Join asks a seed for a place in its cluster. The first machine is the sender.
 // Until the cluster is created, the rest are those that asked the sender.
-type Join struct{ Machines []cluster.Machine }
+type Join struct {
+	Machines []cluster.Machine
+	// Stamps are those of the atlas, from a sender that is a member already.
+	Stamps []cluster.Millis `cbor:",omitempty"`
+}
 
 // Welcome answers a Join once there is a cluster.
 type Welcome struct {
-	Spec  cluster.Spec
-	Cell  cluster.CellID
+	Spec cluster.Spec
+	Cell cluster.CellID
+	// Atlas has every row for a newcomer, and for a member those that it lacks.
 	Atlas cluster.Atlas
 	// Machines are those of Cell, if the sender knows them.
 	Machines []cluster.Machine
@@ -44,14 +49,16 @@ type Welcome struct {
 	Founding bool
 }
 
-// CellNews is a planner's summary of its cell, for other cells and the seeds.
-type CellNews struct {
-	Summary cluster.CellSummary
-	// Hops counts the nodes that have passed it on.
-	Hops int
-}
+// AtlasQuery asks for the rows that are later than the sender's.
+type AtlasQuery struct{ Stamps []cluster.Millis }
 
-// AtlasNews carries the sender's table of cells.
+// AtlasNews answers an AtlasQuery, or an AtlasNews with Stamps.
 type AtlasNews struct {
-	Atlas cluster.Atlas
+	// Cell is the sender's.
+	Cell cluster.CellID        `cbor:"1,keyasint,omitempty"`
+	Rows []cluster.CellSummary `cbor:"2,keyasint,omitempty"`
+	// Stamps are the sender's, if the query showed that it lacks rows too.
+	Stamps []cluster.Millis `cbor:"3,keyasint,omitempty"`
+	// Silent are the cells that do not answer the sender's planner.
+	Silent []cluster.CellID `cbor:"4,keyasint,omitempty"`
 }

@@ -9,75 +9,176 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// The atlas has a row for each cell. Planners write their own rows, read the
-// others', and pass them on to their cells. The later row always wins.
+// The atlas spreads by one exchange: a node sends the stamps of its rows, and
+// each side then sends the rows that the other lacks. Every node has it with its
+// planner, and every planner with one machine of each other cell and with a seed.
+// A row lists all of a cell's machines, so cells stay in touch whichever survive.
 
 const (
-	newsInterval = 2 * time.Second
-	// maxNewsHops lets news go from a contact to its planner, and no further.
-	maxNewsHops = 1
+	atlasInterval = 2 * time.Second
+	// rowCost spaces a row's routine changes, for each contact in it. Every node of
+	// the cluster is sent each change, and in a wave there are several a second.
+	rowCost = 250 * time.Millisecond
+	// maxAsked bounds the machines of a cell that are asked at once, while none answers.
+	maxAsked = 16
+	// silentAfter is the number of unanswered rounds after which a cell counts as dead.
+	silentAfter = 5
+	// maxContacts bounds a row that keeps the machines which its author never met.
+	maxContacts = 1024
 )
 
 // cells is what a node knows of all cells.
 type cells struct {
 	// atlas is replaced, never changed, since queued messages share it.
 	atlas cluster.Atlas
-	next  time.Duration
-	// spread is the version of the atlas that this planner last told its cell.
-	spread uint64
+	// silent are the cells that do not answer this node's planner. That is no fact
+	// for a row, as it may be this cell that is cut off.
+	silent []cluster.CellID
+	next   time.Duration
+
+	// links is nil unless this node was its cell's planner in the last round too. A
+	// newcomer, which is its own planner for a moment, so never writes a row.
+	links  []link
+	rowDue time.Duration
 }
 
-// tickCells sends a planner's summary of its cell to cell 0 and a seed.
+// link is a planner's way to another cell.
+type link struct {
+	// turn is the index of the contact to ask, and missed counts the rounds since an answer.
+	turn, missed int
+}
+
 func (n *Node) tickCells() {
-	d := &n.cells
-	if n.now.Mono < d.next || n.planning.planner == nil {
+	c := &n.cells
+	if n.now.Mono < c.next {
 		return
 	}
-	d.next = n.now.Mono + newsInterval
-	news := &wire.CellNews{Summary: n.currentPlanner().Summary()}
-	old, row := d.atlas[n.Self().Cell], &news.Summary
-	if row.Stamp = old.Stamp; !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools) {
-		row.Stamp = max(old.Stamp+1, n.time)
-	}
-	n.onCellNews(n.Self().ID, news)
-	if contacts := d.atlas[0].Contacts; n.Self().Cell != 0 && len(contacts) > 0 {
-		n.out.Control(contacts[n.env.Rand.IntN(len(contacts))], news)
-	}
-	if seeds := n.options.Seeds; len(seeds) > 0 {
-		n.out.Control(cluster.Contact{Addr: seeds[n.env.Rand.IntN(len(seeds))]}, news)
-	}
-	if d.spread != d.atlas.Version() {
-		d.spread = d.atlas.Version()
-		n.roster.Broadcast(&wire.AtlasNews{Atlas: d.atlas})
-	} else {
-		// One machine at a time hears it again, in case it missed a broadcast.
-		peers := n.roster.Peers()
-		n.send(peers[n.env.Rand.IntN(len(peers))].ID, &wire.AtlasNews{Atlas: d.atlas})
+	c.next = n.now.Mono.Truncate(atlasInterval) + atlasInterval
+	switch {
+	case n.planning.planner == nil:
+		c.links = nil
+		n.send(n.reporting.to, n.atlasQuery())
+	case c.links == nil:
+		c.links, c.next = make([]link, len(c.atlas)), n.now.Mono+atlasInterval
+	default:
+		n.meetStrangers()
+		n.writeRow()
+		n.askCells()
 	}
 }
 
-func (n *Node) onCellNews(from cluster.NodeID, news *wire.CellNews) {
-	n.send(from, &wire.AtlasNews{Atlas: n.cells.atlas})
-	n.mergeAtlas(cluster.Atlas{news.Summary})
-	if next := n.reporting.to; news.Hops < maxNewsHops && next != 0 && n.planning.planner == nil {
-		n.send(next, &wire.CellNews{Summary: news.Summary, Hops: news.Hops + 1})
+func (n *Node) atlasQuery() *wire.AtlasQuery {
+	return &wire.AtlasQuery{Stamps: n.cells.atlas.Stamps()}
+}
+
+// strangers returns the machines in this cell's row that this node does not know.
+func (n *Node) strangers() []cluster.Contact {
+	return slices.DeleteFunc(slices.Clone(n.cells.atlas[n.Self().Cell].Contacts), func(c cluster.Contact) bool { return n.roster.Get(c.ID) != nil })
+}
+
+// meetStrangers joins up two parts of a cell that have lost touch, or never had it.
+func (n *Node) meetStrangers() {
+	strangers := n.strangers()
+	n.env.Rand.Shuffle(len(strangers), func(i, j int) { strangers[i], strangers[j] = strangers[j], strangers[i] })
+	for _, contact := range strangers[:min(len(strangers), maxAsked)] {
+		n.out.Control(contact, n.join())
+	}
+}
+
+// writeRow brings this cell's row up to date.
+func (n *Node) writeRow() {
+	c := &n.cells
+	old, row := c.atlas[n.Self().Cell], n.currentPlanner().Summary()
+	if row.Leaderless {
+		// The shards may be on the strangers, and this row the only way to them.
+		row.Contacts = append(row.Contacts, n.strangers()...)
+		row.Contacts = row.Contacts[:min(len(row.Contacts), maxContacts)]
+		row.Readable = min(row.Readable, max(old.Readable, 1))
+	}
+	row.Required = max(c.atlas.RequiredFormat(), min(c.atlas.ReadableFormat(), row.Readable))
+	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) ||
+		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required
+	changed := !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
+	if urgent || (changed && n.now.Mono >= c.rowDue) {
+		row.Stamp, c.rowDue = max(old.Stamp+1, n.time), n.now.Mono+time.Duration(len(row.Contacts))*rowCost
+		n.mergeAtlas([]cluster.CellSummary{row})
+	}
+}
+
+// askCells starts an exchange with every other cell, and with a seed. That is
+// also how a seed that was replaced by an empty node finds the cluster.
+func (n *Node) askCells() {
+	c, query := &n.cells, n.atlasQuery()
+	c.silent = nil
+	for cell, row := range c.atlas {
+		if row.Cell == n.Self().Cell {
+			continue
+		}
+		l := &c.links[cell]
+		if l.missed >= silentAfter {
+			c.silent = append(c.silent, row.Cell)
+		}
+		for range min(1<<min(2*l.missed, 8), maxAsked, len(row.Contacts)) {
+			if l.missed > 0 {
+				l.turn++
+			}
+			n.out.Control(row.Contacts[l.turn%len(row.Contacts)], query)
+		}
+		l.missed++
+	}
+	if seeds := n.options.Seeds; len(seeds) > 0 {
+		n.out.Control(cluster.Contact{Addr: seeds[n.env.Rand.IntN(len(seeds))]}, query)
+	}
+}
+
+func (n *Node) onAtlasQuery(from cluster.NodeID, query *wire.AtlasQuery) {
+	c := &n.cells
+	news := &wire.AtlasNews{Cell: n.Self().Cell, Rows: c.atlas.Since(query.Stamps), Silent: c.silent}
+	if c.atlas.Lacks(query.Stamps) {
+		news.Stamps = c.atlas.Stamps()
+	}
+	n.send(from, news)
+}
+
+func (n *Node) onAtlasNews(from cluster.NodeID, news *wire.AtlasNews) {
+	c := &n.cells
+	n.mergeAtlas(news.Rows)
+	if from == n.reporting.to {
+		c.silent = news.Silent
+	}
+	if int(news.Cell) < len(c.links) && c.links[news.Cell].missed > 0 {
+		// The first to answer in a round is asked in the next.
+		turn := slices.IndexFunc(c.atlas[news.Cell].Contacts, func(contact cluster.Contact) bool { return contact.ID == from })
+		c.links[news.Cell] = link{turn: max(turn, 0)}
+	}
+	if news.Stamps != nil {
+		n.send(from, &wire.AtlasNews{Cell: n.Self().Cell, Rows: c.atlas.Since(news.Stamps), Silent: c.silent})
 	}
 }
 
 // mergeAtlas takes in the rows that are later than this node's.
-func (n *Node) mergeAtlas(rows cluster.Atlas) {
-	d := &n.cells
+func (n *Node) mergeAtlas(rows []cluster.CellSummary) {
+	c := &n.cells
 	for _, row := range rows {
-		if int(row.Cell) >= len(d.atlas) || row.Stamp <= d.atlas[row.Cell].Stamp {
+		if int(row.Cell) >= len(c.atlas) || row.Stamp <= c.atlas[row.Cell].Stamp {
 			continue
 		}
-		d.atlas, n.keeper.stale = slices.Clone(d.atlas), true
-		d.atlas[row.Cell] = row
-		// Strangers in this node's own cell are a part of it that it has lost touch with.
-		for _, contact := range row.Contacts {
-			if row.Cell == n.Self().Cell && n.roster.Get(contact.ID) == nil {
-				n.out.Control(contact, &wire.Join{Machines: n.applicants()})
-			}
+		row.Required = max(row.Required, c.atlas[row.Cell].Required)
+		c.atlas, n.keeper.stale = slices.Clone(c.atlas), true
+		c.atlas[row.Cell] = row
+		n.joining.refusal = n.Self().Formats.Check(c.atlas)
+	}
+}
+
+// Format returns the newest format that this node's leaders may write: every
+// machine of the cluster reads it, and no machine that does not can get in.
+func (n *Node) Format() cluster.Format {
+	format := n.cells.atlas.ActiveFormat()
+	for _, p := range n.roster.Peers() {
+		// One may have slipped in while its cell closed the door. It will soon stop.
+		if !p.Gone && !p.Fenced {
+			format = min(format, max(p.Formats.Newest, 1))
 		}
 	}
+	return format
 }

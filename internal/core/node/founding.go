@@ -88,6 +88,9 @@ func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
 	for cell := range cluster.CellID(spec.Cells) {
 		n.cells.atlas = append(n.cells.atlas, n.summarize(cell, founders))
 	}
+	for cell := range n.cells.atlas {
+		n.cells.atlas[cell].Required = n.cells.atlas.ReadableFormat()
+	}
 	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == n.Self().ID })]
 	n.founding.founders, n.founding.at = founders, n.now.Mono
 	n.onWelcome(n.foundingWelcome(founders, self.Cell))
@@ -130,7 +133,10 @@ func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluste
 		machines[i].Machine = m
 	}
 	p.SetMachines(machines)
-	return p.Summary()
+	// Thousands of Welcomes carry the row. The cell's own planner soon fills it in.
+	row := p.Summary().Brief()
+	row.Leaderless = false
+	return row
 }
 
 func (n *Node) foundingWelcome(founders []cluster.Machine, cell cluster.CellID) *wire.Welcome {

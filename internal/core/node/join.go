@@ -17,12 +17,33 @@ const (
 	// Any member visits a seed once in so many of those intervals, times the number
 	// of cells. That is how seeds replaced by empty nodes find the cluster again.
 	visitSeedEvery = 20
+	// greetings is how often a member pings all its seeds when it starts, to learn of any in another cluster.
+	greetings = 3
+	// pingEvery is how many of a waiting machine's Joins go with one Ping, whose answer shows that a seed is up.
+	pingEvery = 8
 )
 
 // joining is a node's way into a cluster.
 type joining struct {
 	next, entered time.Duration
-	asked         int
+	// asked counts the rounds of asking seeds, and turn the contacts that were tried.
+	asked, turn      int
+	nextIntroduction time.Duration
+	// seedAnsweredAt is when a seed that is in no cluster last answered, and foreignAt one in the cluster foreign.
+	seedAnsweredAt, foreignAt time.Duration
+	foreign                   cluster.ID
+	// refusal says why this release cannot be in the cluster.
+	refusal error
+}
+
+func (n *Node) join() *wire.Join {
+	return &wire.Join{Machines: n.applicants(), Stamps: n.cells.atlas.Stamps()}
+}
+
+func (n *Node) tellSeeds(c wire.Control) {
+	for _, seed := range n.options.Seeds {
+		n.out.Control(cluster.Contact{Addr: seed}, c)
+	}
 }
 
 func (n *Node) tickJoin() time.Duration {
@@ -31,24 +52,26 @@ func (n *Node) tickJoin() time.Duration {
 		return j.next
 	}
 	j.next = n.now.Mono.Truncate(rejoinInterval) + rejoinInterval
-	join := &wire.Join{Machines: n.applicants()}
-	if n.host != nil && !n.roster.Isolated() {
-		if len(n.options.Seeds) > 0 && n.env.Rand.IntN(visitSeedEvery*int(n.spec.Cells)) == 0 {
-			n.out.Control(cluster.Contact{Addr: n.options.Seeds[n.env.Rand.IntN(len(n.options.Seeds))]}, join)
+	j.asked++
+	switch seeds := n.options.Seeds; {
+	case n.host == nil:
+		n.tellSeeds(n.join())
+		if j.asked%pingEvery == 2 {
+			n.tellSeeds(&wire.Ping{})
 		}
-		return j.next
-	}
-	for _, seed := range n.options.Seeds {
-		n.out.Control(cluster.Contact{Addr: seed}, join)
-	}
-	if n.host == nil {
 		// Thousands may wait at one seed.
-		j.asked++
 		j.next = n.now.Mono + min(joinInterval+time.Duration(j.asked)*joinInterval/20, waitingFor/4)
-	} else {
-		for _, contact := range n.cells.atlas[n.Self().Cell].Contacts {
-			n.out.Control(contact, join)
+	case n.roster.Isolated():
+		n.tellSeeds(n.join())
+		contacts := n.cells.atlas[n.Self().Cell].Contacts
+		for range min(len(contacts), cluster.BriefContacts) {
+			n.out.Control(contacts[j.turn%len(contacts)], n.join())
+			j.turn++
 		}
+	case j.asked <= greetings:
+		n.tellSeeds(&wire.Ping{})
+	case len(seeds) > 0 && n.env.Rand.IntN(visitSeedEvery*int(n.spec.Cells)) == 0:
+		n.out.Control(cluster.Contact{Addr: seeds[n.env.Rand.IntN(len(seeds))]}, n.join())
 	}
 	return j.next
 }
@@ -56,7 +79,7 @@ func (n *Node) tickJoin() time.Duration {
 // receiveUnjoined takes a frame before there is a cluster.
 func (n *Node) receiveUnjoined(f *wire.Frame) {
 	if f.Cluster != 0 && f.To == 0 {
-		n.send(f.From, &wire.Join{Machines: n.applicants()})
+		n.send(f.From, n.join())
 	}
 	for _, c := range f.Control {
 		if n.host != nil {
@@ -66,6 +89,8 @@ func (n *Node) receiveUnjoined(f *wire.Frame) {
 		switch c := c.(type) {
 		case *wire.Ping:
 			n.send(f.From, &wire.Pong{})
+		case *wire.Pong:
+			n.joining.seedAnsweredAt = n.now.Mono
 		case *wire.Join:
 			if f.Cluster == 0 {
 				n.noteApplicants(c.Machines)
@@ -90,11 +115,11 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 		if n.answerFounder(m) {
 			return
 		}
-		m.Cell = planner.ChooseCell(n.cells.atlas, &m)
+		m.Cell = planner.ChooseCell(n.cells.atlas, n.cells.silent, &m)
 	} else {
 		n.roster.Merge([]cluster.Machine{m})
 	}
-	welcome := &wire.Welcome{Spec: n.spec, Cell: m.Cell, Atlas: n.cells.atlas}
+	welcome := &wire.Welcome{Spec: n.spec, Cell: m.Cell, Atlas: n.cells.atlas.Since(join.Stamps)}
 	if m.Cell == n.Self().Cell {
 		welcome.Machines = n.roster.Machines()
 	}
@@ -103,6 +128,9 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 
 func (n *Node) onWelcome(w *wire.Welcome) {
 	if w.Spec.ID == 0 || w.Spec.Validate() != nil || uint16(w.Cell) >= w.Spec.Cells || len(w.Atlas) != int(w.Spec.Cells) {
+		return
+	}
+	if n.joining.refusal = n.Self().Formats.Check(w.Atlas); n.joining.refusal != nil {
 		return
 	}
 	n.cells.atlas = w.Atlas

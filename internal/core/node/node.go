@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -55,6 +56,7 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 		// An id is stored only with its cell, so it can never be seen in two.
 		self.ID = cluster.NodeID(env.Rand.Uint64() | 1)
 	}
+	self.Formats = cmp.Or(self.Formats, cluster.BuildFormats)
 	if self.Name == "" {
 		self.Name = self.ID.String()
 	}
@@ -67,6 +69,9 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 	n.Advance(now)
 	if id.Spec.ID == 0 {
 		return n, nil
+	}
+	if err := self.Formats.Check(id.Atlas); err != nil {
+		return nil, err
 	}
 	n.founding.founders, n.founding.at, n.cells.atlas = id.Founders, now.Mono, id.Atlas
 	n.enter(id.Spec, self.Cell, id.Machines)
@@ -92,14 +97,15 @@ func (n *Node) Advance(now cluster.Now) {
 // Receive takes a frame, and keeps its buffers.
 func (n *Node) Receive(f *wire.Frame) {
 	self := n.roster.Self()
-	if f.From == 0 || f.From == self.ID || (f.To != 0 && f.To != self.ID) || n.Err() != nil {
+	if f.From == 0 || f.From == self.ID || n.Err() != nil {
+		return
+	}
+	if (f.To != 0 && f.To != self.ID) || (n.host != nil && f.Cluster != 0 && f.Cluster != n.spec.ID) {
+		n.receiveMisdirected(f)
 		return
 	}
 	if n.host == nil {
 		n.receiveUnjoined(f)
-		return
-	}
-	if f.Cluster != 0 && f.Cluster != n.spec.ID {
 		return
 	}
 	if peer := n.roster.Heard(f.From); peer != nil {
@@ -143,10 +149,10 @@ func (n *Node) receiveControl(h *wire.Header, c wire.Control) {
 	case *wire.Welcome:
 		n.roster.Merge(c.Machines)
 		n.mergeAtlas(c.Atlas)
-	case *wire.CellNews:
-		n.onCellNews(h.From, c)
+	case *wire.AtlasQuery:
+		n.onAtlasQuery(h.From, c)
 	case *wire.AtlasNews:
-		n.mergeAtlas(c.Atlas)
+		n.onAtlasNews(h.From, c)
 	case *wire.Report:
 		n.onReport(h.From, c)
 	case *wire.ReportAck:
@@ -225,7 +231,7 @@ func (n *Node) Err() error {
 	if n.roster.Self().Fenced {
 		return ErrFenced
 	}
-	return nil
+	return n.joining.refusal
 }
 
 // Self returns what the node says of itself.

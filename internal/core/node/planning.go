@@ -103,7 +103,7 @@ func (n *Node) onMapQuery(from cluster.NodeID, query *wire.MapQuery) {
 		reply.Base = query.Digest
 	}
 	if n.cells.atlas.Version() != query.Atlas {
-		reply.Atlas = n.cells.atlas
+		reply.Atlas = n.cells.atlas.Brief()
 	}
 	if p := n.currentPlanner(); p != nil {
 		reply.Routes, reply.Cursor, reply.More = p.Routes(query.Since)

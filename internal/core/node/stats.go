@@ -9,9 +9,12 @@ import (
 // Stats is a node's state in figures, for monitoring.
 type Stats struct {
 	Self cluster.Machine
-	// Joined is false until there is a cluster, and Isolated means that it hears few of its cell.
-	Joined, Isolated, Planning bool
-	Replicas, Leaders          int
+	// Trouble says why the node is no working part of a cluster, if it is not.
+	Trouble error
+	// Format is the newest that its leaders may write, or zero outside a cluster.
+	Format            cluster.Format
+	Planning          bool
+	Replicas, Leaders int
 	// CopiesWaiting and CopiesArriving count the copies that it is to receive.
 	CopiesWaiting, CopiesArriving int
 	SilentPeers                   int
@@ -22,11 +25,11 @@ type Stats struct {
 
 // Stats visits every replica, so it is not for every step.
 func (n *Node) Stats() Stats {
-	s := Stats{Self: n.Self(), FreeBytes: n.env.Disk.Free()}
+	s := Stats{Self: n.Self(), Trouble: n.trouble(), FreeBytes: n.env.Disk.Free()}
 	if n.host == nil {
 		return s
 	}
-	s.Joined, s.Isolated, s.Planning = true, n.roster.Isolated(), n.planning.planner != nil
+	s.Format, s.Planning = n.Format(), n.planning.planner != nil
 	s.UsedBytes, s.DiskWait = n.host.Used(), n.host.DiskWait()
 	for _, r := range n.host.Replicas() {
 		if s.Replicas++; r.Leads() {

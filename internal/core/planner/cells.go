@@ -43,19 +43,30 @@ func Found(spec cluster.Spec, machines []cluster.Machine) error {
 }
 
 // ChooseCell returns the cell for a new machine. Cells are drawn by how far they
-// are short of its pool, with its id as the seed, so that a burst of machines
-// that see the same atlas spreads out.
-func ChooseCell(atlas cluster.Atlas, m *cluster.Machine) cluster.CellID {
-	most := 0
-	for i := range atlas {
-		most = max(most, atlas[i].Pools[m.Pool])
+// are short of its pool and of machines, with its id as the seed, so that a burst
+// of machines that see the same atlas spreads out. A silent cell counts as empty.
+func ChooseCell(atlas cluster.Atlas, silent []cluster.CellID, m *cluster.Machine) cluster.CellID {
+	type tally struct{ own, all, pools int }
+	tallies, most := make([]tally, len(atlas)), tally{pools: 1}
+	for i, row := range atlas {
+		if slices.Contains(silent, cluster.CellID(i)) {
+			continue
+		}
+		t := tally{own: row.Pools[m.Pool], pools: len(row.Pools)}
+		for _, machines := range row.Pools {
+			t.all += machines
+		}
+		tallies[i], most = t, tally{max(most.own, t.own), max(most.all, t.all), max(most.pools, t.pools)}
 	}
 	// A cell that is not short keeps a small chance, for bursts beyond the shortfall.
 	const levelShare = 0.1
 	rnd := rand.New(rand.NewPCG(uint64(m.ID), 0))
 	best, soonest := 0, math.Inf(1)
-	for i := range atlas {
-		need := float64(most-atlas[i].Pools[m.Pool]) + levelShare
+	for i, t := range tallies {
+		need := float64(most.own-t.own) + float64(most.all-t.all)/float64(most.pools) + levelShare
+		if t.own == 0 {
+			need += float64(max(cluster.Copies-t.pools, 0)) // each missing pool costs every shard a copy
+		}
 		if draw := rnd.ExpFloat64() / need; draw < soonest {
 			best, soonest = i, draw
 		}
@@ -63,28 +74,35 @@ func ChooseCell(atlas cluster.Atlas, m *cluster.Machine) cluster.CellID {
 	return cluster.CellID(best)
 }
 
-// maxContacts is how many of a cell's machines its summary names.
-const maxContacts = 5
-
 // Summary returns the cell's row for the atlas. A brief silence does not change it.
 func (p *Planner) Summary() cluster.CellSummary {
-	summary := cluster.CellSummary{Cell: p.cell, Pools: map[cluster.PoolID]int{}}
-	// Contacts are on-demand machines, then one of each spot pool, then the rest.
-	var ranks [3][]cluster.Contact
+	summary := cluster.CellSummary{Cell: p.cell, Pools: map[cluster.PoolID]int{}, Leaderless: p.known == 0}
+	// The first contacts must not die together, so each pool has one before any has two.
+	const self, firstOfSpotPool, firstOfPool, staying, other = 0, 1, 2, 3, 4
+	var ranks [other + 1][]cluster.Contact
 	for _, m := range p.machines {
-		if !m.listed || m.cond >= leaving {
+		if !m.listed || m.Gone || m.Fenced {
 			continue
 		}
-		rank := 2
-		if m.OnDemand {
-			rank = 0
-		} else if summary.Pools[m.Pool] == 0 {
-			rank = 1
+		rank := staying
+		switch {
+		case m.ID == p.self:
+			rank = self
+		case m.cond >= leaving:
+			rank = other
+		case summary.Pools[m.Pool] == 0 && !m.OnDemand:
+			rank = firstOfSpotPool
+		case summary.Pools[m.Pool] == 0:
+			rank = firstOfPool
 		}
 		ranks[rank] = append(ranks[rank], m.Contact())
-		summary.Pools[m.Pool]++
+		if m.cond < leaving {
+			summary.Pools[m.Pool]++
+		}
+		if newest := max(m.Formats.Newest, 1); summary.Readable == 0 || newest < summary.Readable {
+			summary.Readable = newest
+		}
 	}
-	contacts := slices.Concat(ranks[:]...)
-	summary.Contacts = contacts[:min(len(contacts), maxContacts)]
+	summary.Contacts = slices.Concat(ranks[:]...)
 	return summary
 }

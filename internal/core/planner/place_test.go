@@ -94,19 +94,28 @@ func TestJoinersGoWhereTheirPoolIsShort(t *testing.T) {
 	for _, n := range []int{30, 0, 15, 30} {
 		atlas = append(atlas, cluster.CellSummary{Pools: map[cluster.PoolID]int{"a": n}})
 	}
+	var silent []cluster.CellID
 	joined := func(pool cluster.PoolID) (cells [4]int) {
 		for id := range cluster.NodeID(900) {
-			cells[ChooseCell(atlas, &cluster.Machine{ID: id, Pool: pool})]++
+			cells[ChooseCell(atlas, silent, &cluster.Machine{ID: id, Pool: pool})]++
 		}
 		return cells
 	}
 	if cells := joined("a"); cells[0]+cells[3] > 20 || cells[1] < 550 || cells[2] < 250 {
 		t.Errorf("a pool that two cells are short of: %v", cells)
 	}
+	if cells := joined("new"); cells[1] < 450 || cells[2] < 225 {
+		t.Errorf("a new pool, where two cells are short of machines: %v", cells)
+	}
+	atlas[1], atlas[2], silent = atlas[0], atlas[0], []cluster.CellID{3}
+	if cells := joined("a"); cells[3] < 880 {
+		t.Errorf("where one cell is dead: %v", cells)
+	}
+	silent = nil
 	if cells := joined("new"); slices.Min(cells[:]) < 180 {
 		t.Errorf("a new pool: %v", cells)
 	}
-	if cell := ChooseCell(nil, &cluster.Machine{}); cell != 0 {
+	if cell := ChooseCell(nil, nil, &cluster.Machine{}); cell != 0 {
 		t.Errorf("with no atlas, cell %d", cell)
 	}
 }

@@ -192,7 +192,7 @@ func TestWavedPoolIsBetterThanNoCopy(t *testing.T) {
 	if ids := m.planner.Forgettable(); len(ids) != 2 || !slices.Contains(ids, doomed[0].ID) || !slices.Contains(ids, doomed[1].ID) {
 		t.Errorf("forgettable are %v", ids)
 	}
-	if summary := m.planner.Summary(); summary.Pools[poolName(0)] != 1 || len(summary.Contacts) != 5 {
+	if summary := m.planner.Summary(); summary.Pools[poolName(0)] != 1 || len(summary.Contacts) != len(m.hosts) {
 		t.Errorf("summary %+v", summary)
 	}
 }

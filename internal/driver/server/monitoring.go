@@ -30,7 +30,10 @@ type counts struct {
 }
 
 func (l *life) publish(now time.Time) {
-	l.server.reading.Store(&reading{l.node.Stats(), l.server.counts, now})
+	stats := l.node.Stats()
+	stats.Trouble = l.network.Explain(stats.Trouble)
+	l.server.trouble.Note(l.server.config.Log, now, stats.Trouble)
+	l.server.reading.Store(&reading{stats, l.server.counts, now})
 }
 
 // Healthy fails if the node's thread is stuck.
@@ -46,10 +49,8 @@ func (s *Server) Ready() error {
 	switch r := s.reading.Load(); {
 	case r == nil:
 		return errors.New("the node is opening its data")
-	case !r.Joined:
-		return errors.New("the node is not in a cluster yet")
-	case r.Isolated:
-		return errors.New("the node hears too few of its cell")
+	case r.Trouble != nil:
+		return r.Trouble
 	case r.Self.Leaving():
 		return errors.New("the node is doomed, draining or ailing")
 	}
@@ -77,6 +78,7 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 		{gauge, "full", "1 if the node's shards refuse writes that would grow them, for want of space on it.", flag[r.Self.Full]},
 		{gauge, "ailing", "1 if the disk is hung or has no space at all.", flag[r.Self.Ailing]},
 		{gauge, "planning", "1 if the node is its cell's planner.", flag[r.Planning]},
+		{gauge, "format", "The newest format that every machine of the cluster reads, and so may be written.", float64(r.Format)},
 		{gauge, "replicas", "Replicas that the node holds.", float64(r.Replicas)},
 		{gauge, "leaders", "Shards that the node leads.", float64(r.Leaders)},
 		{gauge, "copies_waiting", "Copies that the node is to receive and has not started.", float64(r.CopiesWaiting)},

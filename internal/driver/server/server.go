@@ -17,6 +17,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/driver/store"
+	"github.com/spotkv/spotkv/internal/driver/transport"
 )
 
 // Config says how to run a node.
@@ -51,6 +52,7 @@ type Server struct {
 	notices notices
 	counts  counts
 	reading atomic.Pointer[reading]
+	trouble transport.TroubleLog
 
 	fs      vfs.FS
 	newNode func(node.Options, node.Env, disk.Contents, cluster.Now) (machine, error)

@@ -1,0 +1,77 @@
+package cluster
+
+import "slices"
+
+// BriefContacts is how many contacts of each cell a brief atlas has.
+const BriefContacts = 8
+
+// CellSummary is the atlas's row for one cell. The cell's planner writes it.
+type CellSummary struct {
+	Cell CellID `json:"cell"`
+	// Stamp rises whenever the rest changes.
+	Stamp Millis `json:"stamp"`
+	// Contacts are all of its machines, so that any one survivor leads to it. The
+	// first few are the planner and a spread over the pools.
+	Contacts []Contact `json:"contacts"`
+	// Pools counts its machines that are staying, by pool.
+	Pools map[PoolID]int `json:"pools"`
+	// Leaderless means that no shard's leader has reported to the row's author.
+	// The author may be a newcomer that has yet to find the rest of the cell.
+	Leaderless bool `json:"leaderless,omitempty"`
+	// Readable is the newest format that all its machines read.
+	Readable Format `json:"readable,omitempty"`
+	// Required is the format that a machine must read to be in it. It never falls.
+	Required Format `json:"required,omitempty"`
+}
+
+// Brief returns the row with only its first contacts.
+func (s CellSummary) Brief() CellSummary {
+	s.Contacts = s.Contacts[:min(len(s.Contacts), BriefContacts)]
+	return s
+}
+
+// Atlas has a summary of every cell, indexed by CellID. Every node keeps a copy
+// on its disk. Of two rows for a cell, the one with the later stamp wins.
+type Atlas []CellSummary
+
+// Version rises whenever a row is replaced by a later one. It is never zero.
+func (a Atlas) Version() uint64 {
+	sum := uint64(1)
+	for i := range a {
+		sum += uint64(a[i].Stamp)
+	}
+	return sum
+}
+
+// Brief returns a small copy, for gateways and commands. They can ask again if
+// all its contacts for a cell are dead, since the cell then rewrites its row.
+func (a Atlas) Brief() Atlas {
+	brief := make(Atlas, len(a))
+	for i := range a {
+		brief[i] = a[i].Brief()
+	}
+	return brief
+}
+
+// Stamps returns the stamp of each row.
+func (a Atlas) Stamps() []Millis {
+	stamps := make([]Millis, len(a))
+	for i := range a {
+		stamps[i] = a[i].Stamp
+	}
+	return stamps
+}
+
+// Since returns the rows that an atlas with some stamps lacks: all, if there are none.
+func (a Atlas) Since(stamps []Millis) []CellSummary {
+	return slices.DeleteFunc(slices.Clone(a), func(row CellSummary) bool {
+		return int(row.Cell) < len(stamps) && row.Stamp <= stamps[row.Cell]
+	})
+}
+
+// Lacks reports whether an atlas with some stamps has a later row than this one.
+func (a Atlas) Lacks(stamps []Millis) bool {
+	return slices.ContainsFunc(a, func(row CellSummary) bool {
+		return int(row.Cell) < len(stamps) && row.Stamp < stamps[row.Cell]
+	})
+}

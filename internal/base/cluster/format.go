@@ -1,0 +1,60 @@
+package cluster
+
+import "fmt"
+
+// Format numbers the kinds of log entry, row and rule that replicas share. A
+// release that adds one raises BuildFormats.Newest, and writes it only once the
+// node's Format has reached that number. Zero, in older records, means one.
+type Format uint16
+
+// Formats is the range that a release can work in.
+type Formats struct {
+	Oldest Format `json:"oldest"`
+	Newest Format `json:"newest"`
+}
+
+// BuildFormats is this release's range.
+var BuildFormats = Formats{Oldest: 1, Newest: 1}
+
+// A cluster moves to a format in two steps. When every cell can read it, each
+// cell requires it, which turns older machines away. When every cell requires it,
+// it may be written. A silent machine or cell holds up both steps.
+
+// RequiredFormat returns the format that a machine must read to be in the cluster.
+func (a Atlas) RequiredFormat() Format {
+	required := Format(1)
+	for i := range a {
+		required = max(required, a[i].Required)
+	}
+	return required
+}
+
+// ReadableFormat returns the newest format that every machine of every cell reads.
+func (a Atlas) ReadableFormat() Format {
+	return a.lowest(func(row *CellSummary) Format { return row.Readable })
+}
+
+// ActiveFormat returns the newest format that every cell requires.
+func (a Atlas) ActiveFormat() Format {
+	return a.lowest(func(row *CellSummary) Format { return row.Required })
+}
+
+func (a Atlas) lowest(of func(*CellSummary) Format) (lowest Format) {
+	for i := range a {
+		if f := of(&a[i]); i == 0 || f < lowest {
+			lowest = f
+		}
+	}
+	return max(lowest, 1)
+}
+
+// Check says why a release with this range cannot be in a cluster.
+func (f Formats) Check(a Atlas) error {
+	switch required := a.RequiredFormat(); {
+	case f.Newest < required:
+		return fmt.Errorf("the cluster has moved to format %d, and this release reads only up to %d: run a newer release", required, f.Newest)
+	case f.Oldest > required:
+		return fmt.Errorf("the cluster is at format %d, and this release needs at least %d: first upgrade every machine to a release that has both", required, f.Oldest)
+	}
+	return nil
+}
