@@ -1,0 +1,108 @@
+package detsim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	onDemandReplaced = "fault: several cells lose their on-demand machines for good"
+	addressesSwapped = "fault: machines restart at each other's addresses"
+	// meetTime is how long the machines of a cell may take to find each other.
+	meetTime = 30 * time.Second
+)
+
+// seeding is what newcomers and gateways are given as seeds.
+type seeding struct {
+	// fixed are addresses that stay in use, as an operator's seeds would.
+	fixed []string
+	// only leaves out the few random members that are otherwise added.
+	only bool
+}
+
+// swapAddresses restarts some machines on their own disks, each at the address of the next.
+func (w *world) swapAddresses(m *machine) {
+	share := pick(w, 0.2, 0.2, 1)
+	moved := w.machinesWhere(func(other *machine) bool { return other == m || (other.up() && w.chance(share)) })
+	if len(moved) > 1 && w.withinPromise(harm{restarted: moved}) {
+		w.powerOff(addressesSwapped, moved...)
+		w.rotateAddresses(moved)
+	}
+}
+
+func (w *world) rotateAddresses(machines []*machine) {
+	w.rand.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
+	for i := 1; i < len(machines); i++ {
+		a, b := &machines[i-1].facts, &machines[i].facts
+		a.Addr, b.Addr = b.Addr, a.Addr
+	}
+}
+
+// replaceOnDemand takes away every on-demand machine at once. The replacements have
+// new addresses and are given one live node of any cell. They are the seeds from
+// then on, and gateways that know no other must reach every key.
+func (w *world) replaceOnDemand() {
+	lost := w.machinesWhere(func(m *machine) bool { return m.facts.OnDemand })
+	if len(lost) == 0 || !w.withinPromise(harm{lost: lost}) {
+		return
+	}
+	w.note(onDemandReplaced, "%v", lost)
+	w.vanish(lost...)
+	w.pass(w.between(0, 6*time.Second))
+	w.seeds.fixed = w.addThrough(pick(w, w.running()...), max(len(lost), seedMachines), onDemandMachine)
+	w.awaitWholeCells()
+	w.seeds.only = true
+	for _, g := range w.gateways {
+		w.bootGateway(g)
+	}
+	w.seeds.only = false
+	for _, k := range w.traffic.keys {
+		w.mustServe(cellOrphaned, meetTime, pick(w, w.gateways...), k, k.read)
+	}
+}
+
+// vanish takes machines away for good, with their addresses.
+func (w *world) vanish(machines ...*machine) {
+	for _, m := range machines {
+		w.crash(m)
+		m.wipe()
+		m.gone = true
+	}
+}
+
+// addThrough starts machines with one seed, and returns their addresses.
+func (w *world) addThrough(seed *machine, count int, facts func(int) cluster.Machine) (addrs []string) {
+	defer func(before seeding) { w.seeds = before }(w.seeds)
+	w.seeds = seeding{fixed: []string{seed.facts.Addr}, only: true}
+	for i := range count {
+		w.addMachine(facts(i))
+		addrs = append(addrs, w.machines[len(w.machines)-1].facts.Addr)
+	}
+	return addrs
+}
+
+const cellOrphaned = "a cell was orphaned or split in two"
+
+// awaitWholeCells requires every running machine to be in a cell, and to know all
+// the others of that cell at their present addresses.
+func (w *world) awaitWholeCells() {
+	var apart *machine
+	if !w.await(meetTime, func() bool {
+		w.pass(500 * time.Millisecond)
+		for _, apart = range w.running() {
+			d, ok := ask[*wire.Description](w, apart, &wire.Describe{})
+			if !ok || d.Spec.ID == 0 || slices.ContainsFunc(w.inCell(d.Self.Cell), func(other *machine) bool {
+				return slices.Contains(d.Silent, other.id) ||
+					!slices.ContainsFunc(d.Machines, func(m cluster.Machine) bool { return m.ID == other.id && m.Addr == other.facts.Addr })
+			}) {
+				return false
+			}
+		}
+		return true
+	}) {
+		fail(cellOrphaned, "%s does not hear all of %v", apart.name, w.inCell(apart.node.Self().Cell))
+	}
+}
