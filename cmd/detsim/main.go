@@ -31,7 +31,7 @@ func main() {
 	tracing := flag.Bool("trace", false, "with -seed: show faults, calls, log lines and changes of replicas")
 	flag.BoolVar(&trace.Messages, "messages", false, "with -trace: also show messages")
 	flag.BoolVar(&trace.Chatter, "chatter", false, "with -messages: also show pings, empty reports and map queries")
-	flag.StringVar(&trace.Shard, "shard", "", "with -trace: only this shard, such as 3 or dir")
+	flag.StringVar(&trace.Shard, "shard", "", "with -trace: only this shard, such as 3")
 	flag.StringVar(&trace.Node, "node", "", "with -trace: only this process, such as m4 or g0")
 	flag.DurationVar(&trace.Since, "since", 0, "with -trace: start at this simulated time")
 	flag.BoolVar(&options.PromisesOnly, "promises", false, "check only the promises, not the replicas' inner workings")

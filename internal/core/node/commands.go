@@ -62,7 +62,14 @@ func (n *Node) describe() *wire.Description {
 	if n.host == nil {
 		return &wire.Description{Self: n.Self(), Machines: n.applicants()}
 	}
-	d := &wire.Description{Spec: n.spec, Self: n.Self(), Planner: n.reporting.to, Machines: n.roster.Machines(), Atlas: n.cells.atlas}
+	d := &wire.Description{Spec: n.spec, Self: n.Self(), Planner: n.reporting.to, Machines: n.roster.Machines(), Atlas: n.cells.atlas.Brief()}
+	if n.cells.atlas[d.Self.Cell].Leaderless {
+		// They may hold the cell's shards, so a recovery must ask them, and fence them.
+		for _, c := range n.strangers() {
+			d.Machines = append(d.Machines, cluster.Machine{ID: c.ID, Addr: c.Addr, Name: c.Addr, Cell: d.Self.Cell})
+			d.Silent = append(d.Silent, c.ID)
+		}
+	}
 	for _, p := range n.roster.Peers() {
 		if p.Silent() {
 			d.Silent = append(d.Silent, p.ID)

@@ -79,6 +79,12 @@ func (r *Router) askSeeds(interval time.Duration) {
 	for _, addr := range r.options.Seeds {
 		r.out.Control(cluster.Contact{Addr: addr}, &wire.MapQuery{})
 	}
+	// Any address that a node had is as good as a seed, whoever has it now.
+	if len(r.cells) > 0 {
+		if peers := r.cells[r.rand.IntN(len(r.cells))].peers; len(peers) > 0 {
+			r.out.Control(cluster.Contact{Addr: peers[r.rand.IntN(len(peers))].Addr}, &wire.MapQuery{})
+		}
+	}
 }
 
 func (r *Router) queryCell(c *cell) {
@@ -116,7 +122,9 @@ func (r *Router) nextInformant(c *cell) (cluster.Contact, bool) {
 		} else {
 			contact = c.contacts[c.turn-len(c.peers)]
 		}
-		if p := r.peers.byID[contact.ID]; contact.ID != c.planner && (p == nil || r.answers(p)) {
+		p := r.peers.byID[contact.ID]
+		moved := p != nil && !p.Fenced && p.Addr != contact.Addr // its silence was at the other address
+		if moved || (contact.ID != c.planner && (p == nil || r.answers(p))) {
 			return contact, true
 		}
 	}

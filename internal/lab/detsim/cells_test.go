@@ -30,13 +30,10 @@ func TestCellsOutliveTheirOnDemandMachines(t *testing.T) {
 	for via := range cluster.CellID(3) {
 		inFleet(t, 1, 36, 3, 6, func(w *world) {
 			w.foundAndSettle()
-			w.startTraffic()
 			w.vanish(w.machinesWhere(func(m *machine) bool { return m.facts.OnDemand })...)
 			w.seeds = seeding{fixed: w.addThrough(w.inCell(via)[0], 12, onDemandMachine), only: true}
 			w.awaitWholeCells()
-			for _, g := range w.gateways {
-				w.bootGateway(g)
-			}
+			w.startTraffic()
 			w.traffic.stopped = true
 			w.useEveryKey()
 		})

@@ -32,7 +32,7 @@ type Options struct {
 // Trace says which events of a run to write, and where. The zero value writes nothing.
 type Trace struct {
 	To io.Writer
-	// Shard and Node keep only the lines about one shard ("3", "dir") or one
+	// Shard and Node keep only the lines about one shard ("3") or one
 	// process ("m4", "g0"). Faults and phases always show.
 	Shard, Node string
 	// Since hides what happens before that simulated time.
@@ -81,6 +81,7 @@ type world struct {
 	homes    map[cluster.NodeID]*machine
 	gateways []*gateway
 	operator operator
+	seeds    seeding
 	network  network
 	traffic  traffic
 	nemesis  nemesis

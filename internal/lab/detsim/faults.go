@@ -18,6 +18,7 @@ type fault func(w *world, m *machine)
 func allFaults() []fault {
 	return []fault{
 		(*world).restart, (*world).blackout, (*world).restartPlanner, (*world).restartOnDemand, (*world).restartGateway,
+		(*world).swapAddresses,
 		(*world).loseSilently, (*world).emptyDisk, (*world).oldDisk, (*world).damageLog, (*world).damageStore, (*world).ailDisk,
 		(*world).isolate, (*world).partition, (*world).cutLink, (*world).badWeather,
 		(*world).pause, (*world).pauseGateway, (*world).jumpClock,

@@ -59,9 +59,9 @@ func (w *world) seedAddrs() []string {
 	if w.spec.ID == 0 {
 		return []string{w.machines[0].facts.Addr}
 	}
-	var addrs []string
-	for _, m := range w.machines[:seedMachines] {
-		addrs = append(addrs, m.facts.Addr)
+	addrs := slices.Clone(w.seeds.fixed)
+	if w.seeds.only {
+		return addrs
 	}
 	// Someone must answer even if all the seeds were lost together.
 	members := w.machinesWhere(func(m *machine) bool { return m.up() && m.deadline == 0 && len(m.replicas) > 0 })
@@ -133,12 +133,9 @@ func (m *machine) wipe() {
 
 // destroy takes a machine away for good, and orders its replacement.
 func (w *world) destroy(m *machine) {
-	w.crash(m)
-	m.wipe()
-	m.gone = true
+	w.vanish(m)
 	facts := m.facts
-	isSeed := slices.ContainsFunc(w.machines[:seedMachines], func(s *machine) bool { return s.facts.Addr == facts.Addr })
-	if !isSeed && w.chance(0.7) {
+	if !slices.Contains(w.seeds.fixed, facts.Addr) && w.chance(0.7) {
 		facts.Addr = ""
 	}
 	w.undoAfter(w.between(w.setup.replaceTime/4, w.setup.replaceTime), func() { w.addMachine(facts) })

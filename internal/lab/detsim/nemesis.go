@@ -49,6 +49,9 @@ func (w *world) stopFaults() {
 // strike plays the seed's faults.
 func (w *world) strike() {
 	w.pass(w.between(0, time.Second))
+	if p := w.setup.profile; w.spec.Cells > 1 && p != steady && p != waves && w.chance(0.6) {
+		w.replaceOnDemand()
+	}
 	switch w.setup.profile {
 	case steady:
 		w.keptWave(1, 30*time.Second)

@@ -137,7 +137,7 @@ func (p *process) resolve(to cluster.Contact) *host {
 	}
 	// A replacement may have taken over the address.
 	for _, m := range slices.Backward(p.w.machines) {
-		if m.facts.Addr == to.Addr {
+		if m.facts.Addr == to.Addr && !m.gone {
 			return &m.host
 		}
 	}

@@ -116,5 +116,8 @@ func (w *world) found() {
 	w.note("create", "%+v", spec)
 	w.order(w.machines[0], &wire.Create{Spec: spec})
 	w.spec = spec
+	for _, m := range w.machines[:seedMachines] {
+		w.seeds.fixed = append(w.seeds.fixed, m.facts.Addr)
+	}
 	w.awaitHealth("a new cluster", 20*time.Second)
 }

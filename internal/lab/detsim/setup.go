@@ -52,7 +52,8 @@ func (w *world) drawSetup() setup {
 	}
 	s.spot = max(s.pools+w.rand.IntN(3), 6-s.onDemand)
 	if s.shards > 1 && w.chance(0.12) {
-		s.cells, s.pools, s.spot, s.onDemand = 2, 5, 10, min(s.onDemand, 4)
+		s.cells = min(s.shards, pick(w, 2, 2, 3))
+		s.pools, s.spot = 5, 5*s.cells
 	}
 	if s.profile == waves && w.chance(0.6) {
 		// Copies that outlast the notice leave nothing but parking.
