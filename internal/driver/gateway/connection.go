@@ -112,6 +112,7 @@ func appendBulks(dst []byte, texts ...string) []byte {
 
 func (c *session) reset(command.Args) ([]byte, error) {
 	c.endTransaction()
+	c.tx.selection = selection{}
 	c.setMovable(false)
 	c.proto, c.trusted, c.greeted = resp.RESP2, c.server.Password == "", time.Now()
 	return resp.AppendSimple(nil, "RESET"), c.setLabel(&c.labels.name, "", nil)
@@ -142,6 +143,10 @@ func subcommand(args command.Args, arities map[string]int) (string, error) {
 }
 
 func (c *session) client(args command.Args) ([]byte, error) {
+	if command.Is(args[1], "caching") {
+		// The cached read follows in a transaction, which would otherwise succeed and never be invalidated.
+		c.tx.doomed = true
+	}
 	sub, err := subcommand(args, clientArity)
 	switch sub {
 	case "id":
@@ -177,8 +182,6 @@ func (c *session) client(args command.Args) ([]byte, error) {
 		}
 		return nil, errNoCaching
 	case "caching":
-		// The cached read follows in a transaction, which would otherwise succeed and never be invalidated.
-		c.tx.doomed = true
 		return nil, errNoCaching
 	case "maint_notifications":
 		on := command.Is(args[2], "on")

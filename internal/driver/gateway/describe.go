@@ -34,6 +34,14 @@ func (c *session) info(args command.Args) ([]byte, error) {
 		{"Replication", "role", "master"},
 		{"Cluster", "cluster_enabled", 0},
 	}
+	// Clients send a plain INFO as they connect, which must not depend on every shard.
+	if slices.ContainsFunc(args[1:], func(arg []byte) bool { return command.Is(arg, "keyspace") }) {
+		section, err := c.keyspaceSection()
+		if err != nil {
+			return nil, err
+		}
+		sections = append(sections, section)
+	}
 	var texts []string
 	for _, section := range sections {
 		title := fmt.Sprint(section[0])

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -24,6 +23,7 @@ var handlers = map[string]handler{
 	"multi": (*session).multi, "exec": (*session).exec, "discard": (*session).discard,
 	"watch": (*session).watch, "unwatch": (*session).unwatch,
 	"scan": (*session).scan, "keys": (*session).keys, "dbsize": (*session).dbsize,
+	"randomkey": (*session).randomKey, "select": (*session).selectDB,
 	"flushdb": (*session).flushAll, "flushall": (*session).flushAll,
 	"info": (*session).info, "command": (*session).describe, "config": (*session).config,
 	"cluster": (*session).cluster, "script": (*session).script,
@@ -43,6 +43,8 @@ func (c *session) handle(args command.Args) {
 	case err != nil:
 	case !c.trusted && !slices.Contains(beforeAuth, spec.Name):
 		err = errNoAuth
+	case c.tx.unselected && spec.UsesDatabase():
+		err = errUnselected
 	case spec.Has(command.Guarded) && !c.server.AllowFlush:
 		err = command.Errorf("%s is turned off; start the gateway with --allow-flush", strings.ToUpper(spec.Name))
 	case spec.Has(command.Script):
@@ -78,10 +80,19 @@ func (c *session) route(spec *command.Spec, args command.Args) error {
 
 func (c *session) reply(reply []byte) { c.pipe.add(op{reply: reply}) }
 
-// refuse answers with an error, which also dooms an open transaction.
+// refuse answers the command last read with an error. Clients send on without
+// waiting, or ignore the reply, so whatever relied on that command is refused too.
 func (c *session) refuse(err error) {
-	if c.tx.open {
+	name := c.reader.Name()
+	if c.tx.open || command.Is(name, "watch") {
 		c.tx.doomed = true
+	}
+	if command.Is(name, "select") {
+		c.tx.unselected = true
+	}
+	if c.tx.open && command.Is(name, "exec") {
+		c.endTransaction()
+		err = resp.Error("EXECABORT Transaction discarded because of: " + strings.TrimPrefix(err.Error(), "ERR "))
 	}
 	c.reply(c.server.failure(err))
 }
@@ -117,55 +128,4 @@ func (c *session) forward(spec *command.Spec, args command.Args) error {
 func (c *session) submit(hash uint64, write bool, args command.Args, p part) {
 	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), c.proto, command.Prefix)
 	c.pipe.add(op{body: command.Append(body, args...), proto: c.proto, hash: hash, write: write, part: p})
-}
-
-// keyspace asks shards directly and waits. To keep order, settle the pipeline first.
-func (s *server) keyspace() command.Keyspace {
-	return command.Keyspace{Spec: s.spec, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
-		done := make(chan router.Result, 1)
-		s.backend.Submit(router.Call{Shard: shard, Write: write, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
-		result := <-done
-		if result.Err != nil {
-			return resp.Value{}, result.Err
-		}
-		return command.Reply(result.Body)
-	}}
-}
-
-func (c *session) scan(args command.Args) ([]byte, error) {
-	c.pipe.settle()
-	cursor, keys, err := c.server.keyspace().Scan(args[1:])
-	if err != nil {
-		return nil, readFailure(err)
-	}
-	return command.AppendPage(nil, cursor, keys), nil
-}
-
-func (c *session) keys(args command.Args) ([]byte, error) {
-	c.pipe.settle()
-	keys, err := c.server.keyspace().Keys(args[1])
-	if err != nil {
-		return nil, readFailure(err)
-	}
-	return resp.AppendCommand(nil, keys...), nil
-}
-
-func (c *session) dbsize(command.Args) ([]byte, error) {
-	c.pipe.settle()
-	n, err := c.server.keyspace().Count()
-	if err != nil {
-		return nil, readFailure(err)
-	}
-	return resp.AppendInt(nil, n), nil
-}
-
-func (c *session) flushAll(args command.Args) ([]byte, error) {
-	if len(args) > 2 || (len(args) == 2 && !command.Is(args[1], "sync") && !command.Is(args[1], "async")) {
-		return nil, command.ErrSyntax
-	}
-	c.pipe.settle()
-	if err := c.server.keyspace().Flush(); err != nil {
-		return nil, resp.Error(unknown + "some keys may be left: " + reason(err))
-	}
-	return okReply, nil
 }

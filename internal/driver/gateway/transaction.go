@@ -9,6 +9,8 @@ var queuedReply = resp.AppendSimple(nil, "QUEUED")
 
 // transaction gathers what EXEC sends to a shard as one command.
 type transaction struct {
+	selection // outlasts the transaction
+
 	open bool
 	// doomed means that a command or a WATCH failed, so EXEC must not go ahead.
 	doomed   bool
@@ -38,7 +40,7 @@ func (c *session) grow(words, bytes int) error {
 func (c *session) endTransaction() transaction {
 	t := c.tx
 	c.server.held.Add(int64(-t.bytes))
-	c.tx = transaction{}
+	c.tx = transaction{selection: t.selection}
 	return t
 }
 
@@ -50,6 +52,12 @@ func (c *session) multi(command.Args) ([]byte, error) {
 func (c *session) queue(spec *command.Spec, args command.Args) error {
 	if !spec.OnShard() {
 		return command.Errorf("Command '%s' not allowed inside a transaction", spec.Name)
+	}
+	if spec.Name == "select" {
+		// Queued, it would fail by itself and leave the rest to run in the wrong database.
+		if _, err := command.ParseDB(args[1]); err != nil {
+			return err
+		}
 	}
 	together := c.tx.place.Add(spec, args)
 	if c.tx.place.Detach(); !together {
@@ -89,11 +97,8 @@ func (c *session) unwatch(command.Args) ([]byte, error) {
 }
 
 func (c *session) watch(args command.Args) ([]byte, error) {
-	c.pipe.settle()
 	for _, key := range args[1:] {
 		if err := c.watchKey(key); err != nil {
-			// A pipelined EXEC may be on its way, and must not run unguarded.
-			c.tx.doomed = true
 			return nil, readFailure(err)
 		}
 	}
@@ -105,7 +110,7 @@ func (c *session) watchKey(key []byte) error {
 	if c.tx.place.Detach(); !together {
 		return command.ErrCrossSlot
 	}
-	token, err := c.server.keyspace().Watch(key)
+	token, err := c.keyspace().Watch(key)
 	if err == nil {
 		err = c.grow(1, len(token))
 	}

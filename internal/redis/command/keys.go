@@ -201,11 +201,24 @@ func echo(x *request, args Args) error { return x.bulk(args[1]) }
 
 func acknowledge(x *request, _ Args) error { return x.ok() }
 
+// Databases is how many numbered databases there are.
+const Databases = 1
+
+// DB is a database's number.
+type DB uint8
+
+// ParseDB reads SELECT's argument.
+func ParseDB(arg []byte) (DB, error) {
+	n, err := parseInt(arg)
+	if err == nil && (n < 0 || n >= Databases) {
+		return 0, Errorf("DB index is out of range")
+	}
+	return DB(n), err
+}
+
 func selectDB(x *request, args Args) error {
-	if n, err := parseInt(args[1]); err != nil {
+	if _, err := ParseDB(args[1]); err != nil {
 		return err
-	} else if n != 0 {
-		return Errorf("DB index is out of range")
 	}
 	return x.ok()
 }

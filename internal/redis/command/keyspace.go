@@ -2,8 +2,10 @@ package command
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +18,21 @@ const (
 	scanShards = 256
 	// shardsAtOnce is how many shards a command over all of them asks together.
 	shardsAtOnce = 64
+
+	// A SCAN cursor is the top cursorBits of a hash. Clients keep it in a signed long
+	// or a double, and some print that with 14 digits. The hashes that share a cursor
+	// are a slot, and a page ends only between slots.
+	cursorBits = 46
+	slotBits   = 64 - cursorBits
 )
+
+func slotOf(rowKey []byte) uint64 { return rowHash(rowKey) >> slotBits }
+
+func slotStart(slot uint64) []byte { return cluster.AppendRowPrefix(nil, slot<<slotBits) }
+
+func startsSlot(rowKey []byte) bool {
+	return len(rowKey) == cluster.RowPrefixLen && rowHash(rowKey)%(1<<slotBits) == 0
+}
 
 // Keyspace carries out the commands that visit every shard, in bounded steps.
 type Keyspace struct {
@@ -25,6 +41,8 @@ type Keyspace struct {
 	// error, and must be safe for concurrent use.
 	Ask func(shard cluster.ShardID, write bool, args Args) (resp.Value, error)
 }
+
+const errCursor resp.Error = "ERR invalid cursor"
 
 type scanOptions struct {
 	pattern, kind []byte
@@ -35,7 +53,7 @@ type scanOptions struct {
 func parseCursor(arg []byte) (uint64, error) {
 	cursor, err := strconv.ParseUint(string(arg), 10, 64)
 	if err != nil {
-		return 0, Errorf("invalid cursor")
+		return 0, errCursor
 	}
 	return cursor, nil
 }
@@ -103,7 +121,10 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	shard, from := k.Spec.ShardOf(cursor), cluster.AppendRowPrefix(nil, cursor)
+	if cursor >= 1<<cursorBits {
+		return 0, nil, errCursor
+	}
+	shard, from := k.Spec.ShardOf(cursor<<slotBits), slotStart(cursor)
 	for first, left, size := shard, o.count, 0; ; {
 		step := slices.Concat(Args{[]byte("_scan"), from}, args[1:])
 		v, err := k.Ask(shard, false, step)
@@ -120,19 +141,38 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 			return 0, nil, ErrReplySize
 		}
 		from, left = v.Items[0].Text, left-int(v.Items[1].Int)
-		if len(from) == cluster.RowPrefixLen {
-			return rowHash(from), keys, nil
+		if len(from) == 0 {
+			if shard++; uint32(shard) == k.Spec.Shards {
+				return 0, keys, nil
+			}
+			// A slot may lie across two shards.
+			if from = k.Spec.Span(shard).Lo; left > 0 && shard-first < scanShards {
+				from = slotStart(slotOf(from))
+				continue
+			}
 		}
-		if len(from) > 0 {
-			continue // in the middle of a tag
-		}
-		if shard++; uint32(shard) == k.Spec.Shards {
-			return 0, keys, nil
-		}
-		if left <= 0 || shard-first == scanShards {
-			return k.Spec.FirstHash(shard), keys, nil
+		if startsSlot(from) {
+			return slotOf(from), keys, nil
 		}
 	}
+}
+
+// RandomKey returns some key, or nil if there is none.
+func (k Keyspace) RandomKey(random *rand.Rand) ([]byte, error) {
+	start := random.Uint64N(1 << cursorBits)
+	for cursor, wrapped := start, false; !wrapped || cursor <= start; {
+		next, keys, err := k.Scan(Words(strconv.FormatUint(cursor, 10)))
+		switch {
+		case err != nil:
+			return nil, err
+		case len(keys) > 0:
+			return keys[random.IntN(len(keys))], nil
+		case next == 0 && wrapped:
+			return nil, nil
+		}
+		cursor, wrapped = next, wrapped || next == 0
+	}
+	return nil, nil
 }
 
 // Keys returns every key that fits a pattern.
@@ -152,16 +192,41 @@ func (k Keyspace) Keys(pattern []byte) (all Args, err error) {
 	}
 }
 
-// Count returns the number of keys, including expired ones that are not yet swept.
-func (k Keyspace) Count() (total int64, err error) {
-	counts := make([]int64, k.Spec.Shards)
+// Census counts the keys that a read would find, and those of them that have an expiry.
+type Census [Databases]struct{ Keys, Expiring int64 }
+
+// Census returns each database's Keys, and if asked its Expiring. It has to look at
+// every key of a shard that holds an expired one, or for Expiring one with an expiry.
+func (k Keyspace) Census(expiring bool) (total Census, err error) {
+	var mu sync.Mutex
 	err = k.eachShard(func(shard cluster.ShardID) error {
-		v, err := k.Ask(shard, false, Words("_count"))
-		counts[shard] = v.Int
-		return err
+		for from := []byte(nil); ; {
+			v, err := k.Ask(shard, false, Args{[]byte("_census"), from, strconv.AppendBool(nil, expiring)})
+			if err != nil {
+				return err
+			}
+			if len(v.Items) != 1+2*Databases {
+				return resp.ErrMalformed
+			}
+			mu.Lock()
+			for db := range total {
+				total[db].Keys += v.Items[1+2*db].Int
+				total[db].Expiring += v.Items[2+2*db].Int
+			}
+			mu.Unlock()
+			if from = v.Items[0].Text; len(from) == 0 {
+				return nil
+			}
+		}
 	})
-	for _, n := range counts {
-		total += n
+	return total, err
+}
+
+// Count returns the number of keys in all databases.
+func (k Keyspace) Count() (total int64, err error) {
+	census, err := k.Census(false)
+	for _, db := range census {
+		total += db.Keys
 	}
 	return total, err
 }

@@ -52,6 +52,11 @@ type Spec struct {
 // Has reports whether the command has any of the flags.
 func (s *Spec) Has(f Flags) bool { return s.Flags&f != 0 }
 
+// UsesDatabase reports whether the command reads or changes keys.
+func (s *Spec) UsesDatabase() bool {
+	return s.Keys.First > 0 || s.Has(Write|Script) || s.Group == "generic" || s.Name == "dbsize"
+}
+
 // OnShard reports whether a shard can evaluate the command.
 func (s *Spec) OnShard() bool { return s.run != nil }
 

@@ -82,6 +82,7 @@ func table() []group {
 			def("rename", 3, Write, two, rename, "key newkey", "Renames a key."),
 			def("renamenx", 3, Write, two, renamenx, "key newkey", "Renames a key if the new name is free."),
 			def("scan", -2, 0, none, nil, "cursor [MATCH pattern] [COUNT n] [TYPE type]", "Lists keys a page at a time. A cursor works on any gateway."),
+			def("randomkey", 1, 0, none, nil, "", "Returns some key."),
 			def("keys", 2, Guarded, none, nil, "pattern", "Lists all keys that fit a pattern."),
 		}},
 		{"transactions", []Spec{
@@ -111,7 +112,7 @@ func table() []group {
 			def("quit", -1, 0, none, nil, "", "Closes the connection after earlier replies."),
 		}},
 		{"server", []Spec{
-			def("info", -1, 0, none, nil, "[section ...]", "Describes this gateway."),
+			def("info", -1, 0, none, nil, "[section ...]", "Describes this gateway. The section keyspace, which asks every shard, comes only if it is named."),
 			def("command", -1, 0, none, nil, "[COUNT | LIST | INFO [name ...] | DOCS [name ...] | GETKEYS command ...]", "Describes commands."),
 			def("config", -2, 0, none, nil, "GET pattern [pattern ...]", "Returns the few settings that tools ask for."),
 			def("cluster", -2, 0, none, nil, "subcommand", "Fails, which tells clients to use standalone mode."),
@@ -126,7 +127,8 @@ func table() []group {
 			def("_scan", -2, internal, none, scanStep, "", ""),
 			def("_script", 2, internal, none, getScript, "", ""),
 			def("_load", 2, internal|Write, none, putScript, "", ""),
-			def("_count", 1, internal, none, countStep, "", ""),
+			def("_count", 1, internal, none, countStored, "", ""),
+			def("_census", 3, internal, none, censusStep, "", ""),
 			def("_flush", 2, internal|Write, none, flushStep, "", ""),
 			def("_restore", -3, internal|Write, none, restoreStep, "", ""),
 			def("_note", -1, internal, none, restoreNote, "", ""),

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -15,6 +16,8 @@ const (
 	// stepKeys and scanBytes bound one step of a walk over a shard.
 	stepKeys  = 1000
 	scanBytes = 1 << 20
+	// countKeysAtOnce bounds a step that only counts.
+	countKeysAtOnce = 3000
 	// seekAfter is how many field rows are stepped over before a seek is cheaper.
 	seekAfter = 16
 )
@@ -114,9 +117,9 @@ func flushStep(x *request, args Args) error {
 	}))
 }
 
-// scanStep is "_scan from options...". It replies with where to go on, how many
-// keys it looked at, and those that matched. Between two tags, the place to go on
-// is a bare row prefix.
+// scanStep is "_scan from options...". It replies with where to go on, or an empty
+// string at the shard's end, how many keys it looked at, and those that matched.
+// From within a slot, it goes no further than that slot's end.
 func scanStep(x *request, args Args) error {
 	o, err := parseScanOptions(args[2:], false)
 	if err != nil {
@@ -128,9 +131,9 @@ func scanStep(x *request, args Args) error {
 		last        uint64
 	)
 	from, to := args[1], x.Span.Hi
-	if len(from) > cluster.RowPrefixLen { // within a tag, which a page must finish
+	if len(from) >= cluster.RowPrefixLen && !startsSlot(from) {
 		o.count = stepKeys
-		if end := afterHash(rowHash(from)); end != nil && x.Span.Contains(end) {
+		if end := slotStart(slotOf(from) + 1); bytes.Compare(from, end) < 0 && x.Span.Contains(end) {
 			to = end
 		}
 	}
@@ -142,13 +145,36 @@ func scanStep(x *request, args Args) error {
 	})
 	if next == nil && x.Span.Contains(to) {
 		next = to
-	} else if next != nil && rowHash(next) != last {
-		next = next[:cluster.RowPrefixLen]
+	} else if next != nil && slotOf(next) != last>>slotBits {
+		next = slotStart(slotOf(next))
 	}
 	x.out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(x.out, 3), next), int64(seen))
 	x.out = append(resp.AppendArray(x.out, items), found...)
 	return nil
 }
 
-// countStep is "_count".
-func countStep(x *request, _ Args) error { return x.integer(x.Keys + x.AddedKeys) }
+// countStored is "_count". It includes expired keys that are not yet swept.
+func countStored(x *request, _ Args) error { return x.integer(x.Keys + x.AddedKeys) }
+
+// censusStep is "_census from expiring". It replies with where to go on, or an empty
+// string, and then its share of a Census.
+func censusStep(x *request, args Args) error {
+	var c Census
+	var next []byte
+	due := cluster.Earliest(x.Due, x.NextExpiry)
+	if len(args[1]) == 0 && (due == 0 || (due > x.Now && !Is(args[2], "true"))) {
+		c[0].Keys = x.Keys + x.AddedKeys
+	} else {
+		next = x.walk(args[1], x.Span.Hi, countKeysAtOnce, func(h *head) {
+			if h.class == keyRows && h.exists() {
+				c[0].Keys++
+				c[0].Expiring += int64(codec.Flag(h.expiry != 0))
+			}
+		})
+	}
+	x.out = resp.AppendBulk(resp.AppendArray(x.out, 1+2*Databases), next)
+	for _, db := range c {
+		x.out = resp.AppendInt(resp.AppendInt(x.out, db.Keys), db.Expiring)
+	}
+	return nil
+}

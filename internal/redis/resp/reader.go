@@ -20,7 +20,8 @@ const (
 )
 
 // ErrTooLarge reports a command past the limits. It is returned once, as soon as
-// that is known; the Reader then discards the rest and goes on with the next.
+// that and the command's name are known; the Reader then discards the rest and goes
+// on with the next.
 var ErrTooLarge = errors.New("command too large")
 
 // Limits bound one command's words, and the sum of their lengths.
@@ -40,8 +41,14 @@ type Reader struct {
 	size       int
 	words      [][2]int // from start
 	discarding bool
+	tooMany    bool // words, which is not reported until the first has come
 	args       [][]byte
+	name       []byte
 }
+
+// Name returns the first word of the command that Next last returned or refused,
+// or nil if that word was itself too large. It is valid until Fill.
+func (r *Reader) Name() []byte { return r.name }
 
 // Size returns the memory that the Reader holds, or will after the next Fill.
 func (r *Reader) Size() int {
@@ -65,7 +72,7 @@ func (r *Reader) Size() int {
 // Fill reads once. It ends the life of the words that Next has returned.
 func (r *Reader) Fill(src io.Reader) error {
 	if size := r.Size(); size != cap(r.buf) {
-		r.buf, r.args = append(make([]byte, 0, size), r.buf[r.start:]...), nil
+		r.buf, r.args, r.name = append(make([]byte, 0, size), r.buf[r.start:]...), nil, nil
 		if r.left == 0 {
 			r.words = nil
 		}
@@ -97,6 +104,9 @@ func (r *Reader) Next() ([][]byte, error) {
 			}
 			if r.left--; r.left == 0 && !r.discarding {
 				return r.collect(), nil
+			}
+			if err := r.refuseIf(r.tooMany); err != nil {
+				return nil, err
 			}
 			continue
 		}
@@ -134,9 +144,13 @@ func (r *Reader) takeLine(line []byte) ([][]byte, error) {
 			return nil, protocolError("invalid multibulk length")
 		}
 		r.left, r.size = int(max(n, 0)), 0
-		return nil, r.refuseIf(r.left > r.Limits.Args)
+		r.tooMany = r.left > r.Limits.Args
+		return nil, nil
 	}
 	args, err := splitInline(line)
+	if len(args) > 0 {
+		r.name = args[0]
+	}
 	if len(args) > r.Limits.Args || len(line) > r.Limits.Bytes {
 		return nil, ErrTooLarge
 	}
@@ -147,7 +161,9 @@ func (r *Reader) refuseIf(tooLarge bool) error {
 	if !tooLarge || r.discarding {
 		return nil
 	}
-	r.discarding = true
+	if r.discarding, r.name = true, nil; len(r.words) > 0 {
+		r.name = r.word(r.words[0])
+	}
 	return ErrTooLarge
 }
 
@@ -166,12 +182,14 @@ func (r *Reader) takeWord() bool {
 	return r.pending == 0
 }
 
+func (r *Reader) word(w [2]int) []byte { return r.buf[r.start+w[0] : r.start+w[1] : r.start+w[1]] }
+
 func (r *Reader) collect() [][]byte {
 	r.args = r.args[:0]
 	for _, w := range r.words {
-		r.args = append(r.args, r.buf[r.start+w[0]:r.start+w[1]:r.start+w[1]])
+		r.args = append(r.args, r.word(w))
 	}
-	r.start = r.pos
+	r.start, r.name = r.pos, r.args[0]
 	return r.args
 }
 

@@ -26,6 +26,7 @@ type Shard struct {
 
 	evaluator *command.Evaluator
 	stamp     uint64
+	due       cluster.Millis
 }
 
 // NewShard returns an empty shard.
@@ -35,12 +36,15 @@ func NewShard(spec cluster.Spec, id cluster.ShardID) *Shard {
 
 func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call {
 	s.stamp++
-	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Now: now, Start: s.Start, Stamp: s.stamp, Keys: s.Keys, Lane: lane}
+	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Now: now, Start: s.Start, Stamp: s.stamp, Keys: s.Keys, Due: s.due, Lane: lane}
 	s.Last.Tx.Begin(rows.Overlay{Top: s.Rows, Base: rows.Empty{}})
 	return &s.Last
 }
 
-func (s *Shard) end() { s.Keys, s.Bytes = s.Keys+s.Last.AddedKeys, s.Bytes+s.Last.AddedBytes }
+func (s *Shard) end() {
+	s.Keys, s.Bytes = s.Keys+s.Last.AddedKeys, s.Bytes+s.Last.AddedBytes
+	s.due = cluster.Earliest(s.due, s.Last.NextExpiry)
+}
 
 // Evaluate runs a request, in one lane after another as a leader does.
 func (s *Shard) Evaluate(now cluster.Millis, write bool, body []byte) []byte {
