@@ -100,6 +100,13 @@ func (l *Layer) All(visit func(Change) bool) {
 	}
 }
 
+// From is All, starting at a key.
+func (l *Layer) From(key []byte, visit func(Change) bool) {
+	if l != nil {
+		l.sorted().Ascend(itemOf(Change{Key: key}), func(i item) bool { return visit(i.Change) })
+	}
+}
+
 // Clone returns a cheap copy that another goroutine may read while this one is
 // changed. It counts as a write.
 func (l *Layer) Clone() *Layer {

@@ -3,77 +3,126 @@ package replica
 import (
 	"bytes"
 
+	"github.com/gammazero/deque"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
-// cachedRowOverhead is about what a cached row takes beyond its key and value.
-const cachedRowOverhead = 80
+const (
+	// cachedRowOverhead is about what a cached row takes beyond its key and value.
+	cachedRowOverhead = 128
+	// maxReprieves bounds the used rows that one eviction passes over.
+	maxReprieves = 32
+)
 
 // rowCache keeps rows that a replica has read from disk, missing ones too. Even
 // from its own cache, the storage engine takes many times longer to find a row.
 type rowCache struct {
-	host  *Host
-	rows  map[string][]byte
+	host *Host
+	rows map[string]*cachedRow
+}
+
+type cachedRow struct {
+	key   string
+	value []byte // nil if there is no such row
+	// in is the map that it was put in.
+	in   map[string]*cachedRow
+	used bool
+}
+
+// cachedRows is the rows in all of a node's caches, oldest first, for eviction by
+// the CLOCK rule. A row stays here, and counts, after its cache has let go of it.
+type cachedRows struct {
+	order deque.Deque[*cachedRow]
 	bytes int
 }
 
 // Get implements rows.Reader for the event loop. A miss defers the request being evaluated.
 func (c *rowCache) Get(key []byte) ([]byte, bool) {
-	value, cached := c.rows[string(key)]
-	if !cached {
+	row := c.rows[string(key)]
+	if row == nil {
 		c.host.call.Defer(eval.Light)
+		return nil, false
 	}
-	return value, value != nil
+	row.used = true
+	return row.value, row.value != nil
 }
 
 // Scan implements rows.Reader. The cache cannot tell which rows a span has, so this always misses.
 func (c *rowCache) Scan(rows.Span, func(key, value []byte) bool) { c.host.call.Defer(eval.Light) }
 
+// fits reports whether a value is worth the rows that it would push out.
+func (c *rowCache) fits(value []byte) bool {
+	return len(value) <= max(c.host.Memory.RowCache/32, budget.SmallBytes)
+}
+
 // fill takes rows as they are on disk now.
 func (c *rowCache) fill(stored []rows.Change) {
-	for _, row := range stored {
-		if _, cached := c.rows[string(row.Key)]; cached {
+	all := &c.host.cached
+	for _, s := range stored {
+		if c.rows[string(s.Key)] != nil || !c.fits(s.Value) {
 			continue
 		}
-		c.host.makeRoomInCaches()
 		if c.rows == nil {
-			c.rows = map[string][]byte{}
+			c.rows = map[string]*cachedRow{}
 		}
-		c.rows[string(row.Key)] = row.Value
-		c.grow(cachedRowOverhead + row.Size())
+		row := &cachedRow{key: string(s.Key), value: s.Value, in: c.rows}
+		c.rows[row.key] = row
+		all.order.PushBack(row)
+		all.bytes += cachedRowOverhead + len(row.key) + len(row.value)
 	}
+	all.evict(c.host.Memory.RowCache)
 }
 
-// refresh follows changes that have reached the disk.
-func (c *rowCache) refresh(changes *rows.Layer) {
+// refresh follows changes that have reached the disk, from a key on, until it has
+// used up some work. It returns the key to go on from, or nil at the end.
+func (c *rowCache) refresh(changes *rows.Layer, from []byte, work *int) (next []byte) {
 	if len(c.rows) == 0 {
-		return
+		return nil
 	}
-	changes.All(func(change rows.Change) bool {
-		if old, ok := c.rows[string(change.Key)]; ok {
-			c.rows[string(change.Key)] = bytes.Clone(change.Value) // or it would pin its log entry
-			c.grow(len(change.Value) - len(old))
+	all := &c.host.cached
+	changes.From(from, func(change rows.Change) bool {
+		if *work <= 0 {
+			next = change.Key
+			return false
 		}
+		*work--
+		row := c.rows[string(change.Key)]
+		if row == nil {
+			return true
+		}
+		all.bytes -= len(row.value)
+		if row.value = nil; !c.fits(change.Value) {
+			delete(c.rows, row.key)
+			return true
+		}
+		row.value = bytes.Clone(change.Value) // or it would pin its log entry
+		all.bytes += len(row.value)
+		*work -= len(row.value) >> 10
 		return true
 	})
+	all.evict(c.host.Memory.RowCache)
+	return next
 }
 
-func (c *rowCache) grow(bytes int) {
-	c.bytes += bytes
-	c.host.cachedBytes += bytes
-}
+func (c *rowCache) clear() { c.rows = nil }
 
-func (c *rowCache) clear() {
-	c.grow(-c.bytes)
-	c.rows = nil
-}
-
-// makeRoomInCaches empties the replicas' caches in turn, while they are over
-// their share of memory. A hot row is back at its next read.
-func (h *Host) makeRoomInCaches() {
-	for h.cachedBytes > 2*h.CheckpointBytes {
-		h.evictAt = (h.evictAt + 1) % len(h.ordered)
-		h.ordered[h.evictAt].cache.clear()
+// evict frees rows down to a limit. One that was used since it last came up goes to the back instead.
+func (all *cachedRows) evict(limit int) {
+	for reprieves := 0; all.bytes > limit; {
+		row := all.order.PopFront()
+		if row.used && reprieves < maxReprieves {
+			row.used = false
+			all.order.PushBack(row)
+			reprieves++
+			continue
+		}
+		if row.in[row.key] == row {
+			delete(row.in, row.key)
+		}
+		all.bytes -= cachedRowOverhead + len(row.key) + len(row.value)
+		reprieves = 0
 	}
 }

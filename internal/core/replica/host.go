@@ -26,16 +26,15 @@ const (
 
 // Env is what a node lends its replicas.
 type Env struct {
-	Spec            cluster.Spec
-	Roster          *roster.Roster
-	Out             *wire.Outbox
-	Disk            disk.Disk
-	Evaluator       eval.Pool
-	Rand            *rand.Rand
-	Log             *slog.Logger
-	Spool           disk.Spool
-	Memory          budget.Node
-	CheckpointBytes int
+	Spec      cluster.Spec
+	Roster    *roster.Roster
+	Out       *wire.Outbox
+	Disk      disk.Disk
+	Evaluator eval.Pool
+	Rand      *rand.Rand
+	Log       *slog.Logger
+	Spool     disk.Spool
+	Memory    budget.Node
 }
 
 // Host holds all of a node's replicas.
@@ -55,14 +54,14 @@ type Host struct {
 
 	touched, awake []*Replica
 	unreported     map[cluster.ShardID]struct{}
-	// waitingBytes counts the requests that wait, unsavedBytes the rows that they
-	// have written, and cachedBytes the replicas' caches.
-	waitingBytes, unsavedBytes, cachedBytes int
+	// waitingBytes counts the requests that wait, and unsavedBytes the rows that they have written.
+	waitingBytes, unsavedBytes int
+	cached                     cachedRows
 
 	nextTick, nextLazy, nextSlow, nextSweep time.Duration
 	// lazyTick is true during a lazy tick, and alert while some replica wants the others too.
-	lazyTick, alert           bool
-	sweepAt, auditAt, evictAt int
+	lazyTick, alert  bool
+	sweepAt, auditAt int
 
 	call    eval.Call
 	buffers [][]byte
@@ -188,6 +187,9 @@ func (h *Host) Flush() time.Duration {
 		wake = min(wake, h.nextTick)
 	} else if len(h.awake) > 0 {
 		wake = min(wake, h.nextLazy)
+	}
+	if len(h.journal.thawing) > 0 {
+		return h.now
 	}
 	return wake
 }

@@ -7,8 +7,13 @@ import (
 	"github.com/spotkv/spotkv/internal/base/disk"
 )
 
-// rowOverhead is about what a recent row takes beyond its part of a log entry.
-const rowOverhead = 96
+const (
+	// rowOverhead is about what a recent row takes beyond its part of a log entry.
+	rowOverhead = 96
+	// thawWork is how many rows, or KiB of them, one step brings into the caches:
+	// a fraction of a millisecond.
+	thawWork = 1024
+)
 
 // journal batches the replicas' records into the node's one log, and frees that
 // log with checkpoints.
@@ -27,6 +32,10 @@ type journal struct {
 	// since. Storing is the memory of both that the checkpoint under way will free.
 	bytes, rows, storing int
 	checkpointing        bool
+	// thawing has the replicas whose frozen rows are stored, but must go on hiding
+	// their caches until those are refreshed. The first is done up to thawFrom.
+	thawing  []*Replica
+	thawFrom []byte
 	// kept is the memory of the stored entries that the last trim left.
 	kept int
 	// spilling and loaded count the entries on their way to the spool, and back from it.
@@ -59,10 +68,6 @@ func (j *journal) backlog() int { return j.fresh() + j.storing + j.spilling }
 // backlog than a leader, so that overload shows as refusals and not as resends.
 func (j *journal) takesAppends() bool { return j.backlog() < int(j.host.Memory.Backlog)*4/3 }
 
-const asLeader = 1
-
-func (j *journal) overloaded(int) bool { return !j.host.Memory.Backlog.Admits(j.backlog(), 0) }
-
 // DiskWait returns how long the oldest write to the log has been waiting.
 func (h *Host) DiskWait() time.Duration {
 	if len(h.journal.unsynced) == 0 {
@@ -80,6 +85,9 @@ func (j *journal) flush() {
 		j.host.Disk.Append(j.records, j.onSynced)
 		j.records, j.writers = nil, nil
 		j.open++
+	}
+	if len(j.thawing) > 0 {
+		j.thaw()
 	}
 	memory := &j.host.Memory
 	if !j.checkpointing && (j.bytes >= memory.Checkpoint || j.fresh() >= int(memory.Backlog)*3/8 || len(j.unborn) > 0) {
@@ -126,15 +134,27 @@ func (j *journal) checkpoint() {
 			r.storedBefore = r.stored
 		}
 		for i, r := range written {
-			r.cache.refresh(r.frozen.Top)
-			r.frozen.Top, r.stored = nil, applied[i]
+			r.stored = applied[i]
 		}
-		j.storing, j.checkpointing = 0, false
-		j.trimLogs(false)
+		j.thawing = written
+		j.thaw()
 		for _, r := range unborn {
 			j.host.startIfCurrent(r)
 		}
 	})
+}
+
+// thaw takes the end of a checkpoint one step on.
+func (j *journal) thaw() {
+	for work := thawWork; len(j.thawing) > 0; j.thawing = dropFront(j.thawing, 1) {
+		r := j.thawing[0]
+		if j.thawFrom = r.cache.refresh(r.frozen.Top, j.thawFrom, &work); j.thawFrom != nil {
+			return
+		}
+		r.frozen.Top = nil
+	}
+	j.storing, j.checkpointing = 0, false
+	j.trimLogs(false)
 }
 
 // trimLogs frees the entries from before the previous checkpoint, but for those

@@ -104,7 +104,7 @@ func (r *Replica) start() {
 		DisableProposalForwarding:   true,
 		DisableConfChangeValidation: true, // applyConfig checks more, and on every replica
 		MaxSizePerMsg:               fullEntryBytes,
-		MaxCommittedSizePerReady:    maxUnappliedBytes,
+		MaxCommittedSizePerReady:    uint64(r.host.Memory.Unsaved),
 		MaxInflightMsgs:             512,
 		MaxInflightBytes:            8 << 20,
 		Logger:                      quietLogger{},

@@ -28,8 +28,6 @@ type request struct {
 	rows []string
 }
 
-func (h *Host) room() int { return int(h.Memory.Unsaved) }
-
 // retain and release count a request while it waits.
 func (h *Host) retain(q *request) {
 	h.waitingBytes += requestOverhead + len(q.Body)

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -22,6 +23,10 @@ type waiter struct {
 func (l *leader) answerOnceSaved(q *request, reply []byte, index uint64) {
 	if index <= l.saved {
 		l.answer(q, reply, index)
+		return
+	}
+	if h := l.r.host; !q.Write && len(reply) > budget.SmallBytes && !h.Memory.Waiting.Admits(h.waitingBytes, len(reply)) {
+		l.r.refuse(q, wire.Busy)
 		return
 	}
 	w := waiter{request: *q, until: index, index: index}

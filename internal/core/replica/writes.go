@@ -14,8 +14,6 @@ import (
 const (
 	// fullEntryBytes is the size at which an entry takes no more writes.
 	fullEntryBytes = 256 << 10
-	// maxUnappliedBytes bounds what one shard has proposed and not applied.
-	maxUnappliedBytes = 32 << 20
 	// busyBytes of waiting requests, about a hundred, mark a node as under load.
 	busyBytes = 32 << 10
 )
@@ -85,7 +83,7 @@ func (l *leader) admitsWrite(q *request) bool {
 		l.r.refuse(q, wire.Parked)
 	case abandoned || q.Deadline < max(l.tip.Time, l.r.host.time):
 		l.r.host.reply(q, wire.Reply{Status: wire.Late, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
-	case l.unapplied > maxUnappliedBytes || l.r.host.unsavedBytes > l.r.host.room() || l.r.host.journal.overloaded(asLeader):
+	case !l.hasRoom(len(q.Body)):
 		l.r.refuse(q, wire.Busy)
 	case len(l.batch) == 0 && !l.config().Saves(l.members((*follower).able)):
 		l.r.refuse(q, wire.Unsafe)
@@ -102,7 +100,7 @@ func (l *leader) finishWrite(q *request, call *eval.Call, reply []byte) {
 		l.offloadWrite(q, eval.Light, row)
 		return
 	}
-	if l.refusesGrowth(q, call) {
+	if l.refusesGrowth(q, call) || l.refusesSize(q, call, reply) {
 		return
 	}
 	l.r.logPanic(call)
@@ -257,8 +255,7 @@ func (l *leader) retireProposed() {
 }
 
 func (l *leader) takesOwnWrites() bool {
-	return l.tip != nil && !l.handover.pausing() && l.parking == 0 && !l.config().Parked() &&
-		l.unapplied < maxUnappliedBytes && !l.r.host.journal.overloaded(asLeader)
+	return l.tip != nil && !l.handover.pausing() && l.parking == 0 && !l.config().Parked() && l.hasRoom(0)
 }
 
 // takeBuffer lends memory for an entry, so that a quiet leader holds none.
