@@ -23,6 +23,8 @@ const (
 	maxAsked = 16
 	// silentAfter is the number of unanswered rounds after which a cell counts as dead.
 	silentAfter = 5
+	// plannerRounds is the number after which a node that no planner answers probes its whole cell.
+	plannerRounds = 2
 	// maxContacts bounds a row that keeps the machines which its author never met.
 	maxContacts = 1024
 )
@@ -35,6 +37,8 @@ type cells struct {
 	// for a row, as it may be this cell that is cut off.
 	silent []cluster.CellID
 	next   time.Duration
+	// unanswered counts the rounds since the planner answered.
+	unanswered int
 
 	// links is nil unless this node was its cell's planner in the last round too. A
 	// newcomer, which is its own planner for a moment, so never writes a row.
@@ -57,7 +61,7 @@ func (n *Node) tickCells() {
 	switch {
 	case n.planning.planner == nil:
 		c.links = nil
-		n.send(n.reporting.to, n.atlasQuery())
+		n.askPlanner()
 	case c.links == nil:
 		c.links, c.next = make([]link, len(c.atlas)), n.now.Mono+atlasInterval
 	default:
@@ -65,6 +69,17 @@ func (n *Node) tickCells() {
 		n.writeRow()
 		n.askCells()
 	}
+}
+
+// askPlanner starts an exchange with the planner. When most of a cell dies at once,
+// so do the machines that watch it and its successors, and only this shows it.
+func (n *Node) askPlanner() {
+	c := &n.cells
+	if c.unanswered++; c.unanswered > plannerRounds {
+		c.unanswered = 1
+		n.roster.CheckQuiet(atlasInterval)
+	}
+	n.send(n.reporting.to, n.atlasQuery())
 }
 
 func (n *Node) atlasQuery() *wire.AtlasQuery {
@@ -144,7 +159,7 @@ func (n *Node) onAtlasNews(from cluster.NodeID, news *wire.AtlasNews) {
 	c := &n.cells
 	n.mergeAtlas(news.Rows)
 	if from == n.reporting.to {
-		c.silent = news.Silent
+		c.silent, c.unanswered = news.Silent, 0
 	}
 	if int(news.Cell) < len(c.links) && c.links[news.Cell].missed > 0 {
 		// The first to answer in a round is asked in the next.

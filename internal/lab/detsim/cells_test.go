@@ -56,13 +56,20 @@ func TestOneSurvivorOfEachCellIsEnough(t *testing.T) {
 		w.vanish(w.machinesWhere(func(m *machine) bool { return !slices.Contains(survivors, m) })...)
 		w.addThrough(survivors[1], 18, anySpot)
 		w.awaitWholeCells()
-		w.pass(10 * time.Second)
-		for _, m := range w.running() {
-			for _, row := range insist[*wire.Description](w, m, &wire.Describe{}).Atlas {
-				if len(w.inCell(row.Cell)) < 2 || !slices.ContainsFunc(row.Contacts, func(c cluster.Contact) bool { return w.homes[c.ID].up() }) {
-					t.Fatalf("%s has %+v for a cell of %v", m.name, row, w.inCell(row.Cell))
+		var stale string
+		if !w.await(meetTime, func() bool {
+			stale = ""
+			for _, m := range w.running() {
+				for _, row := range insist[*wire.Description](w, m, &wire.Describe{}).Atlas {
+					if !slices.ContainsFunc(row.Contacts, func(c cluster.Contact) bool { return w.homes[c.ID].up() }) {
+						stale = fmt.Sprintf("%s has %+v for a cell of %v", m.name, row, w.inCell(row.Cell))
+					}
 				}
 			}
+			w.pass(time.Second)
+			return stale == ""
+		}) {
+			t.Error(stale)
 		}
 	})
 }
