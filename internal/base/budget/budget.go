@@ -68,7 +68,7 @@ func ForNode(memory int) Node {
 		Log: 12 * part, Backlog: Limit(9 * part), Checkpoint: min(2*part, maxCheckpoint), RowCache: 4 * part,
 		Waiting: Limit(4 * part), Unsaved: Limit(4 * part), Remembered: Limit(3 * part),
 		Evaluation: 8 * part,
-		Network:    Network{Receive: 4 * part, Inbox: 2 * part, Send: 4 * part},
+		Network:    Network{Receive: 6 * part, Inbox: 1 * part, Send: 3 * part},
 	}
 }
 
@@ -87,7 +87,7 @@ type Gateway struct {
 func ForGateway(memory int) Gateway {
 	part := memory / 64
 	return Gateway{
-		Heap: 64 * part, Connections: 26 * part, Commands: Limit(20 * part),
-		Network: Network{Receive: 4 * part, Inbox: 2 * part, Send: 4 * part},
+		Heap: 64 * part, Connections: 26 * part, Commands: Limit(16 * part),
+		Network: Network{Receive: 4 * part, Inbox: 1 * part, Send: 9 * part},
 	}
 }

@@ -83,7 +83,8 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 	d.memory = cmp.Or(options.Memory, budget.ForGateway(defaultMemory).Network)
 	d.stepper = stepper.New(d.step)
 	d.drained.L = &d.mu
-	if d.network, err = transport.New(transport.Options{SecretFile: options.SecretFile, Log: options.Log}, d.receive); err != nil {
+	network := transport.Options{SecretFile: options.SecretFile, Log: options.Log, SendBytes: d.memory.Send, ReceiveBytes: d.memory.Receive}
+	if d.network, err = transport.New(network, d.receive); err != nil {
 		return nil, err
 	}
 	d.router = router.New(router.Options{Session: cluster.NodeID(rand.Uint64() | 1), Seeds: options.Seeds, Hold: options.Hold},

@@ -90,6 +90,7 @@ func (c *session) serve() {
 
 // readCommands returns when there will be no more, and says if the client left.
 func (c *session) readCommands() (left bool) {
+	c.reader.Lean = c.pipe.lean
 	for {
 		c.handleBuffered()
 		if c.pipe.flush(); c.quitting {

@@ -62,7 +62,9 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 		Open:  l.openCopy,
 	})
 	var err error
-	l.network, err = transport.Listen(config.Listen, transport.Options{SecretFile: config.SecretFile, Log: config.Log}, l.deliver, copier.Serve)
+	l.network, err = transport.Listen(config.Listen, transport.Options{
+		SecretFile: config.SecretFile, Log: config.Log, SendBytes: config.Node.Memory.Send, ReceiveBytes: config.Node.Memory.Receive,
+	}, l.deliver, copier.Serve)
 	if err != nil {
 		return err
 	}

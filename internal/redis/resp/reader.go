@@ -31,6 +31,8 @@ type Limits struct{ Args, Bytes int }
 // in Fill, so its user can handle all that one read brought as a batch.
 type Reader struct {
 	Limits Limits
+	// Lean keeps the buffer small even for a deep pipeline.
+	Lean bool
 
 	buf        []byte
 	start, pos int // of the current command, and of what is not yet parsed
@@ -57,7 +59,7 @@ func (r *Reader) Size() int {
 		need = max(need, r.pos-r.start+r.pending)
 	}
 	least := BufferBytes
-	if r.flooded && r.Limits.Bytes > floodBytes && !r.discarding {
+	if r.flooded && !r.Lean && r.Limits.Bytes > floodBytes && !r.discarding {
 		least = floodBytes
 	}
 	switch {
