@@ -52,10 +52,10 @@ var mutants = []struct {
 		{"core/replica/reconfigure.go", "return m.Pool == learner.Pool", "return false"},
 	}},
 	{"an old disk that votes", notLinearizable, []edit{
-		{"core/replica/install.go", "\t\t\th.put(r)\n\t\t\tr.start()", "\t\t\tif r.doubt&blankBit == 0 {\nr.doubt = 0\n}\nh.put(r)\nr.start()"},
+		{"core/replica/install.go", "h.Resume(last); resumed > 0 {", "h.Resume(last); resumed >= 0 {\nfor _, r := range h.ordered {\nr.endDoubt(func(uint64) bool { return true })\n}"},
 	}},
 	{"a lone voter that elects itself after a restart", notLinearizable, []edit{
-		{"base/cluster/quorum.go", "return sure&voters != 0", "return (sure|doubtful)&voters != 0"},
+		{"base/cluster/tally.go", "return t.Admitted&voters != 0", "return (t.Admitted|t.Doubtful)&voters != 0"},
 	}},
 	{"keeping a script whose rows have changed", notLinearizable, []edit{
 		{"core/replica/concurrency.go", "|| row != nil ||", "||"},

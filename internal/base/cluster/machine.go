@@ -8,6 +8,8 @@ type Machine struct {
 	ID      NodeID `json:"id"`
 	Boot    BootID `json:"boot"`
 	Version uint64 `json:"version"`
+	// Outbid is the last other boot of this node whose record it replaced while it ran.
+	Outbid BootID `json:"outbid,omitempty"`
 
 	Name     string `json:"name"`
 	Addr     string `json:"addr"`

@@ -1,9 +1,6 @@
 package cluster
 
-import (
-	"math/bits"
-	"slices"
-)
+import "slices"
 
 var halves = [...]Role{Incoming, Outgoing}
 
@@ -50,32 +47,15 @@ func (c *Config) Quorum(set MemberSet) bool {
 	return true
 }
 
-// Unanimous reports whether a set holds every voter.
-func (c *Config) Unanimous(set MemberSet) bool {
-	return c.Voting()&^set == 0
-}
-
 // Voting returns the members that vote in either half.
 func (c *Config) Voting() MemberSet {
 	return c.Select(func(m *Member) bool { return m.Role != Learner })
 }
 
-// QuorumDespiteOne reports whether two sets together hold a majority of each
-// half even if one of the doubtful has forgotten its promises. A half that is
-// present in full needs no more, since there is nobody left to ask. But a doubtful
-// voter is never enough alone: its disk may be from before the shard grew again.
+// QuorumDespiteOne reports whether two sets together can elect a leader in the
+// end, once the doubtful have waited for the absent.
 func (c *Config) QuorumDespiteOne(sure, doubtful MemberSet) bool {
-	if voters := c.Voting(); bits.OnesCount16(uint16(voters)) == 1 {
-		return sure&voters != 0
-	}
-	for _, half := range halves {
-		trusted, all := c.count(sure, half)
-		others, _ := c.count(doubtful&^sure, half)
-		if trusted+others < all && 2*(trusted+max(others-1, 0)) <= all {
-			return false
-		}
-	}
-	return true
+	return c.Carries(Tally{Admitted: sure, Doubtful: doubtful, Waited: doubtful})
 }
 
 // Saves reports whether a write that is durable on a set may be acknowledged:

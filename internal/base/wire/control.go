@@ -19,6 +19,7 @@ var controlTypes = []Control{
 	(*MapQuery)(nil), (*MapReply)(nil),
 	(*Describe)(nil), (*Description)(nil), (*Create)(nil), (*StatusQuery)(nil), (*CellStatus)(nil),
 	(*Drain)(nil), (*Fence)(nil), (*Inspect)(nil), (*Inspection)(nil), (*Rebuild)(nil), (*Done)(nil),
+	(*Progress)(nil), (*Recollection)(nil), (*Claim)(nil), (*ClaimReply)(nil),
 }
 
 var controlNumbers = func() map[reflect.Type]uint64 {

@@ -26,8 +26,8 @@ const (
 	// Confirm asks whether Term is still current, for the reads of round Index.
 	Confirm
 	ConfirmReply
-	// Admit ends the doubt named in Index.
-	Admit
+	// Superseded says that the receiver's Token is older than its member's latest admission, at Index.
+	Superseded
 	// AskLeader asks a leader to show that it still leads.
 	AskLeader
 	// Offer asks a follower whether it would take over now.
@@ -51,9 +51,12 @@ type ShardMessage struct {
 	Reject   bool
 	Shard    cluster.ShardID
 	From, To cluster.ReplicaID
-	// Doubt is not zero while the sender may have forgotten its promises. It is
-	// drawn at random each time the replica is opened.
-	Doubt                              uint64
+	// Doubt is the sender's nonce while it may have forgotten its promises, and
+	// Standing says what its word is worth then. Once it is admitted both are zero,
+	// and Token is the index of its admission.
+	Doubt, Token uint64
+	Standing     cluster.Standing
+	// In a Vote and its reply, Hint is the candidate's run. In a message that is like a Heartbeat, LogTerm is that of entry Commit.
 	Term, LogTerm, Index, Commit, Hint uint64
 	Entries                            []*raftpb.Entry
 	// Keep, from a leader, is the index after which a member that is catching up needs the log, or zero.
@@ -83,7 +86,7 @@ func (m *ShardMessage) append(dst []byte) []byte {
 func (m *ShardMessage) appendButLastData(dst []byte) []byte {
 	dst = codec.BeginRecord(dst, []uint64{
 		uint64(m.Kind), uint64(m.Shard), uint64(m.From), uint64(m.To), m.Term, m.Index, m.Commit, m.LogTerm,
-		codec.Flag(m.Reject), m.Hint, m.Doubt, m.Keep,
+		codec.Flag(m.Reject), m.Hint, m.Doubt, m.Keep, m.Token, uint64(m.Standing),
 	}, min(len(m.Entries), 1))
 	if len(m.Entries) == 0 {
 		return dst
@@ -99,6 +102,7 @@ func (m *ShardMessage) read(r *codec.Reader) {
 		Shard: cluster.ShardID(f.Uint()), From: cluster.ReplicaID(f.Uint()), To: cluster.ReplicaID(f.Uint()),
 		Term: f.Uint(), Index: f.Uint(), Commit: f.Uint(), LogTerm: f.Uint(),
 		Reject: f.Bool(), Hint: f.Uint(), Doubt: f.Uint(), Keep: f.Uint(),
+		Token: f.Uint(), Standing: cluster.Standing(f.Uint()),
 	}
 	entries := codec.NewReader(f.Bytes())
 	if f.End(); kind >= uint64(unknownShardKind) {

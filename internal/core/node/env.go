@@ -47,6 +47,8 @@ type Env struct {
 	Evaluator eval.Pool
 	Rand      *rand.Rand
 	Log       *slog.Logger
+	// Marks is nil on a machine that has no memory to outlive a process.
+	Marks replica.MarkStore
 }
 
 // Copier brings copies of shards from other nodes, which serve them with OpenCopy.

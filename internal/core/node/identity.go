@@ -24,6 +24,10 @@ type identity struct {
 	Machines []cluster.Machine
 	Atlas    cluster.Atlas
 	Founders []cluster.Machine
+	// Stop and OldDisk are about this disk, and Testimony about others'; see restart.go.
+	Stop      *stopRecord `cbor:",omitempty"`
+	OldDisk   bool        `cbor:",omitempty"`
+	Testimony testimony
 }
 
 func loadIdentity(contents disk.Contents, machine cluster.Machine) (identity, error) {
@@ -50,12 +54,15 @@ type keeper struct {
 	stale  bool
 	saving int
 	due    time.Duration
+	// progressDue is when other nodes' progress makes it stale, or zero.
+	progressDue time.Duration
 }
 
 // save writes the identity, and then calls done unless it is nil.
 func (n *Node) save(done func()) {
 	n.keeper = keeper{saving: n.keeper.saving + 1}
-	id := identity{identityFormat, n.Self(), n.spec, n.roster.Machines(), n.cells.atlas, n.founding.founders}
+	id := identity{Format: identityFormat, Self: n.Self(), Spec: n.spec, Machines: n.roster.Machines(), Atlas: n.cells.atlas, Founders: n.founding.founders}
+	id.Stop, id.OldDisk, id.Testimony = n.restart.stop, n.restart.oldDisk, n.currentTestimony()
 	n.env.Disk.SaveIdentity(codec.Marshal(&id), func() {
 		if n.keeper.saving--; done != nil {
 			done()
@@ -65,7 +72,7 @@ func (n *Node) save(done func()) {
 
 func (n *Node) tickKeeper() {
 	switch k := &n.keeper; {
-	case !k.stale || k.saving > 0:
+	case !k.stale && (k.progressDue == 0 || n.now.Mono < k.progressDue), k.saving > 0:
 	case k.due == 0:
 		// The whole cell hears of a change together, and should not write together.
 		k.due = n.now.Mono + time.Duration(n.env.Rand.Int64N(int64(saveWithin)))

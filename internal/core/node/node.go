@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -33,6 +32,8 @@ type Node struct {
 	host *replica.Host
 
 	keeper    keeper
+	restart   restart
+	testimony testimony
 	founding  founding
 	joining   joining
 	health    health
@@ -75,8 +76,8 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 	}
 	n.founding.founders, n.founding.at, n.cells.atlas = id.Founders, now.Mono, id.Atlas
 	n.enter(id.Spec, self.Cell, id.Machines)
-	if err := n.host.Open(contents); err != nil {
-		return nil, fmt.Errorf("open replicas: %w", err)
+	if err := n.openReplicas(&id, contents); err != nil {
+		return nil, err
 	}
 	return n, nil
 }
@@ -97,7 +98,7 @@ func (n *Node) Advance(now cluster.Now) {
 // Receive takes a frame, and keeps its buffers.
 func (n *Node) Receive(f *wire.Frame) {
 	self := n.roster.Self()
-	if f.From == 0 || f.From == self.ID || n.Err() != nil {
+	if f.From == 0 || f.From == self.ID || n.Err() != nil || n.restart.stopped {
 		return
 	}
 	if (f.To != 0 && f.To != self.ID) || (n.host != nil && f.Cluster != 0 && f.Cluster != n.spec.ID) {
@@ -124,7 +125,10 @@ func (n *Node) Receive(f *wire.Frame) {
 	n.spreadChanges()
 	if f.Cluster == n.spec.ID {
 		for i := range f.Shard {
-			n.host.Receive(f.From, &f.Shard[i])
+			// A run that the cell has seen replaced must not ask to be admitted in its successor's place.
+			if p := n.roster.Get(f.From); f.Shard[i].Doubt == 0 || p == nil || p.Boot == f.Boot {
+				n.host.Receive(f.From, &f.Shard[i])
+			}
 		}
 	}
 	for i := range f.Requests {
@@ -164,7 +168,9 @@ func (n *Node) receiveControl(h *wire.Header, c wire.Control) {
 	case *wire.MapQuery:
 		n.onMapQuery(h.From, c)
 	default:
-		n.receiveCommand(h.From, c)
+		if !n.receiveRestart(h.From, c) {
+			n.receiveCommand(h.From, c)
+		}
 	}
 }
 
@@ -196,6 +202,7 @@ func (n *Node) onSuspect(id cluster.NodeID) {
 
 // spreadChanges passes on what has changed in the table of machines.
 func (n *Node) spreadChanges() {
+	n.settleTwin()
 	changes := n.roster.TakeChanges()
 	if len(changes) == 0 {
 		return
@@ -210,12 +217,16 @@ func (n *Node) spreadChanges() {
 // Flush ends a step: it does what is due and sends what the step produced. It
 // returns the time, on the monotonic clock, by which to start another.
 func (n *Node) Flush() time.Duration {
+	if n.restart.stopped {
+		return never
+	}
 	wake := min(n.tickJoin(), n.tickFounding())
 	if n.host != nil && n.Err() == nil {
 		n.roster.Tick()
 		n.tickHealth()
 		n.spreadChanges()
 		n.tickCells()
+		wake = min(wake, n.tickRestart())
 		n.tickKeeper()
 		n.tickPlanner()
 		n.host.Flush()
@@ -231,7 +242,7 @@ func (n *Node) Err() error {
 	if n.roster.Self().Fenced {
 		return ErrFenced
 	}
-	return n.joining.refusal
+	return cmp.Or(n.restart.twin, n.joining.refusal)
 }
 
 // Self returns what the node says of itself.

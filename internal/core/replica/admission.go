@@ -1,171 +1,106 @@
 package replica
 
 import (
-	"slices"
-	"time"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Any restart may bring an old disk, which looks valid from inside. So a
-// replica starts in doubt, and marks its messages with a number drawn for this
-// start. It follows a leader as usual, but counts in no quorum.
-//
-// A leader that sees a new doubt appends an entry, the barrier. Once that has
-// committed without the replica, no candidate can still win with a vote that the
-// replica has forgotten. Once the replica holds the barrier, it holds all that it
-// ever acknowledged and that still matters. Then the leader admits it.
-//
-// Where too many have restarted for that, doubtful replicas do count, less one:
-// every quorum must stand even if one of them has an old disk. Blank replicas,
-// which are known to have forgotten, never count.
+// This file is a leader's side of admission, and doubt.go is a replica's own.
+// The rules, and why they hold, are in docs/replication.md.
 
-// coldAfter is how long doubtful replicas wait for sure ones before they count,
-// unless every voter is present.
-const coldAfter = 500 * time.Millisecond
-
-// ballot holds a campaign's doubtful votes until they are enough.
-type ballot struct {
-	kind     wire.ShardKind
-	term     uint64
-	sure     []cluster.ReplicaID
-	doubtful []wire.ShardMessage
-	// yielded means that a rival should win instead.
-	yielded bool
-	// cold means that doubtful votes were counted.
-	cold bool
-}
-
-func (r *Replica) onVoteReply(m *wire.ShardMessage) {
-	b := &r.election.ballot
-	current := m.Term == r.Term()+1
-	if m.Kind == wire.VoteReply {
-		current = m.Term == r.Term()
-	}
-	if m.Reject || m.Term > r.Term()+1 {
-		r.step(toRaft(m))
-		return
-	}
-	if !current || r.leader != nil || (b.yielded && m.Kind == wire.PreVoteReply) {
-		return
-	}
-	if b.kind != m.Kind || b.term != m.Term {
-		if m.Kind == wire.PreVoteReply && b.kind == wire.VoteReply {
-			return
-		}
-		*b = ballot{kind: m.Kind, term: m.Term}
-	}
-	if m.Doubt == 0 {
-		b.sure = append(b.sure, m.From)
-		r.step(toRaft(m))
-	} else if m.Doubt&blankBit == 0 {
-		b.doubtful = append(b.doubtful, *m)
-	}
-	config := &r.state.Config
-	sure := config.Select(func(v *cluster.Member) bool { return slices.Contains(b.sure, v.ID) })
-	doubtful := config.Select(func(v *cluster.Member) bool {
-		return slices.ContainsFunc(b.doubtful, func(vote wire.ShardMessage) bool { return vote.From == v.ID })
-	})
-	if !config.Quorum(sure) && coldQuorum(config, sure, doubtful, r.now()-r.election.since >= coldAfter) {
-		b.cold = true
-		for i := range b.doubtful {
-			r.step(toRaft(&b.doubtful[i]))
-		}
-		b.doubtful = nil
-	}
-}
-
-func coldQuorum(c *cluster.Config, sure, doubtful cluster.MemberSet, waited bool) bool {
-	return (waited || c.Unanimous(sure|doubtful)) && c.QuorumDespiteOne(sure, doubtful)
-}
-
-// trial is a leader's record of a follower's doubt.
+// trial is a leader's record of a follower's doubt. The zero value is no doubt.
 type trial struct {
-	doubt uint64
-	since time.Duration
-	// barrier is zero until the entry is proposed. Claimed is what the follower has acknowledged.
-	barrier, claimed uint64
-	admitted         bool
+	doubt    uint64
+	standing cluster.Standing
+	// entry is the index of its admission entry, or zero until that is proposed.
+	// Claimed is what the follower has acknowledged.
+	entry, claimed uint64
+	// admitted means that the leader counts it, and told that it was sent the entry's commit.
+	admitted, told bool
 }
 
-// pending reports whether the follower is still in doubt.
+// pending reports whether the follower does not count yet.
 func (t *trial) pending() bool { return t.doubt != 0 && !t.admitted }
 
-// noteDoubt takes in the mark on a follower's message, and reports whether the message counts.
-func (l *leader) noteDoubt(f *follower, doubt uint64) bool {
-	switch {
-	case doubt == f.trial.doubt && !f.trial.admitted:
-	case doubt == f.trial.doubt:
-		l.sendAdmit(f)
-	default:
-		f.trial = trial{doubt: doubt, since: l.r.now()}
-		l.wantBarrier = l.wantBarrier || doubt != 0
+// noteDoubt takes in which incarnation a follower's message is from, and reports whether the message counts.
+func (l *leader) noteDoubt(f *follower, m *wire.ShardMessage) bool {
+	if m.Doubt != f.trial.doubt {
+		f.trial = trial{doubt: m.Doubt}
+		l.reconsider()
+	}
+	if m.Standing != f.trial.standing {
+		f.trial.standing = m.Standing
 		l.reconsider()
 	}
 	return !f.trial.pending()
 }
 
-// proposeBarrier appends one entry for all the doubts that have none.
-func (l *leader) proposeBarrier() {
-	l.wantBarrier = false
-	l.proposeEmpty()
-	for i := range l.followers {
-		if t := &l.followers[i].trial; t.doubt != 0 && t.barrier == 0 {
-			t.barrier = l.last
-		}
-	}
+func (l *leader) noteOwnDoubt() {
+	var own wire.ShardMessage
+	l.r.sign(&own)
+	l.noteDoubt(l.follower(l.r.ID()), &own)
 }
 
-// admit ends the doubts that the barriers have settled.
+// tally counts the followers that agree, as they stand.
+func (l *leader) tally(agrees func(*follower) bool) (t cluster.Tally) {
+	for i := range l.followers {
+		switch f := &l.followers[i]; {
+		case !agrees(f):
+		case f.trial.pending():
+			t.AddDoubtful(i, f.trial.standing)
+		default:
+			t.Admitted = t.Admitted.With(i)
+		}
+	}
+	return t
+}
+
+// proposeAdmissions appends one entry for all the doubts that have none. The entry
+// silences their earlier incarnations, which may be alive and needed, so it
+// waits until the voters that answer can commit it.
+func (l *leader) proposeAdmissions() {
+	waiting := l.members(func(f *follower) bool {
+		return f.trial.pending() && f.trial.entry == 0 && f.trial.standing != cluster.Resuming
+	})
+	if waiting == 0 || l.handover.pausing() || !l.config().Carries(l.tally((*follower).present)) {
+		return
+	}
+	l.proposeBatch()
+	var entry []byte
+	for i := range l.followers {
+		if f := &l.followers[i]; waiting.Has(i) {
+			entry, f.trial.entry = appendAdmission(entry, f.id, f.trial.doubt), l.last+1
+		}
+	}
+	l.noteProposal(l.r.raft.Propose(entry), len(entry))
+	// Raft hands the entry to the log only later, and no acknowledgement may slip in between.
+	l.r.admissions = l.r.admissions.after(&raftpb.Entry{Index: new(l.last), Data: entry})
+}
+
+// admit counts the followers whose admission entries are safe, and tells them once these have committed.
 func (l *leader) admit() {
+	if l.r.doubt != 0 {
+		l.noteOwnDoubt()
+	}
 	for i := range l.followers {
 		f := &l.followers[i]
-		if t := &f.trial; t.pending() && t.barrier != 0 && t.claimed >= t.barrier && l.barrierHolds(t) {
+		t := &f.trial
+		if t.pending() && t.entry != 0 && t.claimed >= t.entry && l.holds(t.entry) {
 			t.admitted = true
 			l.acknowledge(f, t.claimed)
-			l.sendAdmit(f)
 			l.reconsider()
+		}
+		if t.admitted && !t.told && l.r.state.Hard.Commit >= t.entry && f.id != l.r.ID() {
+			t.told = true
+			l.send(f, wire.Committed, 0)
 		}
 	}
 }
 
-func (l *leader) barrierHolds(t *trial) bool {
-	if l.r.state.Hard.Commit >= t.barrier {
-		return true
-	}
-	sure := l.members(func(f *follower) bool { return f.match >= t.barrier })
-	doubtful := l.members(func(f *follower) bool { return f.trial.claimed >= t.barrier && f.trial.doubt&blankBit == 0 })
-	return coldQuorum(l.config(), sure, doubtful, l.cold || l.r.now()-t.since >= coldAfter)
-}
-
-func (l *leader) sendAdmit(f *follower) {
-	if f.id == l.r.ID() {
-		l.r.onAdmit(f.trial.doubt)
-	} else {
-		l.send(f, wire.Admit, f.trial.doubt)
-	}
-}
-
-func (r *Replica) onAdmit(doubt uint64) {
-	switch {
-	case doubt != r.doubt || doubt == 0:
-	case doubt&blankBit == 0:
-		r.endDoubt()
-	case r.state.Life&blankBit != 0:
-		// Were it promoted first, a power loss could leave a voter that may never vote.
-		r.state.Life &^= blankBit
-		r.changed = true
-		r.writeRecord(nil)
-		r.afterSync = append(r.afterSync, deferred{batch: r.lastBatch})
-	}
-}
-
-func (r *Replica) endDoubt() {
-	r.doubt = 0
-	if l := r.leader; l != nil {
-		l.noteDoubt(l.follower(r.ID()), 0)
-	} else {
-		r.send(&wire.ShardMessage{Kind: wire.HeartbeatReply, To: r.election.lead, Term: r.Term()})
-	}
+// holds reports whether an admission entry has committed, or may by the word of doubtful voters.
+func (l *leader) holds(entry uint64) bool {
+	return l.r.state.Hard.Commit >= entry ||
+		l.config().Carries(l.tally(func(f *follower) bool { return max(f.match, f.trial.claimed) >= entry }))
 }

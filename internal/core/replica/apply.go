@@ -30,6 +30,10 @@ func (r *Replica) apply(m *raftpb.Message) {
 }
 
 func (r *Replica) applyNormal(e *raftpb.Entry) {
+	if isAdmission(e) {
+		r.applyAdmission(e)
+		return
+	}
 	write, err := applyItems(e, &r.state.Ledger, r.setRow)
 	if err != nil {
 		// The entry passed its checksums, so this is a bug, and going on would diverge.
@@ -63,7 +67,7 @@ func (r *Replica) applyConfig(e *raftpb.Entry) {
 	for _, step := range raftSteps(&old, &next) {
 		r.raft.ApplyConfChange(step)
 	}
-	r.state.Config = next
+	r.state.Config, r.state.Admissions = next, r.state.Admissions.within(&next)
 	if r.noteRole(); r.leader == nil {
 		return
 	}

@@ -20,6 +20,10 @@ type election struct {
 	// since is when the replica was last left without a leader.
 	since  time.Duration
 	ballot ballot
+	// asker is the run of the candidate whose request for a vote is being answered.
+	asker uint64
+	// vetoedUntil is when a voter with a longer log stops holding back doubtful votes.
+	vetoedUntil time.Duration
 }
 
 // noteLeader follows Raft's opinion of who leads.
@@ -149,8 +153,9 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 		if m.Term == r.Term() && r.state.Hard.Vote == m.From {
 			return
 		}
+		e.asker = m.Hint
 	case r.leader != nil:
-		r.leader.onFollowerMessage(&wire.ShardMessage{Kind: wire.AskLeader, From: m.From, Term: r.Term(), Doubt: m.Doubt})
+		r.leader.onFollowerMessage(&wire.ShardMessage{Kind: wire.AskLeader, From: m.From, Term: r.Term(), Doubt: m.Doubt, Standing: m.Standing, Token: m.Token})
 		return
 	case m.From != e.lead && r.liveLeader() != 0:
 		// One follower's trouble is no reason to depose a leader, but one to look.

@@ -116,10 +116,11 @@ func (l *leader) verifyFollowers() {
 // send sends a follower a message that also tells it the commit index.
 func (l *leader) send(f *follower, kind wire.ShardKind, index uint64) {
 	commit := min(f.match, l.r.state.Hard.Commit)
-	if kind != wire.Admit && kind != wire.TimeoutNow {
+	if kind != wire.TimeoutNow {
 		f.told = max(f.told, commit)
 	}
-	l.r.send(&wire.ShardMessage{Kind: kind, To: f.id, Term: l.term, Commit: commit, Index: index})
+	term, _ := l.r.log.term(commit)
+	l.r.send(&wire.ShardMessage{Kind: kind, To: f.id, Term: l.term, Commit: commit, LogTerm: term, Index: index})
 }
 
 // worthSending drops the appends that only announce a commit, which would
@@ -142,14 +143,16 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 		f.missing, f.refused = true, m.Reject
 		l.needCopy(f)
 		return
+	case l.r.fenced(m):
+		return
 	case m.Kind == wire.AskLeader:
-		l.noteDoubt(f, m.Doubt)
+		l.noteDoubt(f, m)
 		l.ping(f)
 		return
 	case m.Term != l.term:
 		return
 	}
-	counts := l.noteDoubt(f, m.Doubt)
+	counts := l.noteDoubt(f, m)
 	if f.unverified || f.missing {
 		f.unverified, f.missing, f.refused = false, false, false
 		l.reconsider()

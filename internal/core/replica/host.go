@@ -35,11 +35,18 @@ type Env struct {
 	Log       *slog.Logger
 	Spool     disk.Spool
 	Memory    budget.Node
+	// Marks is nil on a machine that has no memory to outlive a process.
+	Marks MarkStore
+	Boot  cluster.BootID
 }
 
 // Host holds all of a node's replicas.
 type Host struct {
 	Env
+	// Inquiry is for the node to keep current.
+	Inquiry Inquiry
+	marks   marks
+
 	now  time.Duration
 	time cluster.Millis
 
@@ -71,6 +78,7 @@ type Host struct {
 func NewHost(env Env, now time.Duration) *Host {
 	h := &Host{Env: env, now: now, replicas: map[cluster.ShardID]*Replica{}, unreported: map[cluster.ShardID]struct{}{}}
 	h.rebuilt = map[cluster.ShardID]cluster.ReplicaID{}
+	h.marks = newMarks(env.Marks, uint64(env.Boot))
 	h.journal = journal{host: h, open: 1}
 	return h
 }

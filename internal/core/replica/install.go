@@ -21,11 +21,12 @@ func (h *Host) newReplica(shard cluster.ShardID, s State) *Replica {
 	r := &Replica{host: h, shard: shard, span: h.Spec.Span(shard), state: s, stored: s.Applied}
 	r.log = raftLog{prevIndex: s.Applied, prevTerm: s.AppliedTerm}
 	r.cache.host, r.frozen.Base, r.recent.Base = h, &r.cache, &r.frozen
-	r.doubt = h.draw(s.Life&blankBit != 0)
+	r.admissions = s.Admissions
+	r.beginDoubt(s.Life&blankBit != 0)
 	return r
 }
 
-// draw returns a new life or doubt, which is never zero.
+// draw returns a new life, which is never zero.
 func (h *Host) draw(blank bool) uint64 {
 	return (h.Rand.Uint64()|2)&^blankBit | codec.Flag(blank)
 }
@@ -49,6 +50,7 @@ const retiredDirectory cluster.ShardID = 1<<32 - 1
 
 // Open starts the replicas that a disk holds.
 func (h *Host) Open(contents disk.Contents) error {
+	last := h.marks.open(contents.Log)
 	records := map[cluster.ShardID][]disk.LogRecord{}
 	for _, rec := range contents.Log {
 		records[rec.Shard] = append(records[rec.Shard], rec)
@@ -70,10 +72,18 @@ func (h *Host) Open(contents disk.Contents) error {
 		}
 		r := h.newReplica(shard, s)
 		r.log, r.changed = log, len(records[shard]) > 0
+		r.readAdmissions()
 		if damaged {
 			h.conceive(r)
 		} else {
 			h.put(r)
+		}
+	}
+	if resumed := h.Resume(last); resumed > 0 {
+		h.Log.Info("resumed after the last process on this machine", "replicas", resumed)
+	}
+	for _, r := range h.ordered {
+		if !slices.Contains(h.journal.unborn, r) {
 			r.start()
 		}
 	}
@@ -161,7 +171,9 @@ func (h *Host) Install(order *wire.Fetch, state []byte, staged disk.Staged) erro
 		s.Life, s.Hard = h.draw(old.state.Life&blankBit != 0), laterHardState(s.Hard, old.state.Hard)
 	}
 	r := h.newReplica(order.Shard, s)
-	if inherits && old.doubt == 0 {
+	if inherits && old.doubt != 0 {
+		r.doubtSince = old.doubtSince
+	} else if inherits && r.admissions[r.ID()] == old.admissions[r.ID()] {
 		r.doubt = 0 // it has forgotten nothing
 	}
 	h.put(r)

@@ -82,7 +82,7 @@ func (h *Host) LogWaits() (time.Duration, uint64) { return h.journal.waited, h.j
 func (j *journal) flush() {
 	if len(j.records) > 0 {
 		j.unsynced = append(j.unsynced, batch{j.writers, j.host.now})
-		j.host.Disk.Append(j.records, j.onSynced)
+		j.host.Disk.Append(append(j.records, j.host.marks.next(j.host.time)), j.onSynced)
 		j.records, j.writers = nil, nil
 		j.open++
 	}
@@ -102,6 +102,7 @@ func (j *journal) onSynced() {
 	done := j.unsynced[0]
 	j.unsynced = dropFront(j.unsynced, 1)
 	j.synced++
+	j.host.marks.onSynced()
 	j.waited += j.host.now - done.issued
 	for _, r := range done.writers {
 		r.keepPromises()
@@ -111,7 +112,7 @@ func (j *journal) onSynced() {
 // checkpoint writes every changed replica's rows and state. Entries that are
 // not applied yet are carried past the cut, so a quiet shard pins no old log.
 func (j *journal) checkpoint() {
-	var carry []disk.LogRecord
+	carry := j.host.marks.carry()
 	var shards []disk.ShardChanges
 	var written []*Replica
 	var applied []uint64

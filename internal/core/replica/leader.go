@@ -19,8 +19,6 @@ type leader struct {
 	term uint64
 	// first and last are the indexes of its first and latest entries.
 	first, last uint64
-	// cold means that it was elected with doubtful votes.
-	cold bool
 	// followers has the configuration's members in order, this one included.
 	followers []follower
 	// progressed is when it last applied an entry or had none to wait for.
@@ -50,11 +48,11 @@ type leader struct {
 // lead starts a term in office. Raft has just appended its first entry.
 func (r *Replica) lead(term uint64) {
 	last := r.log.last()
-	l := &leader{r: r, term: term, first: last, last: last, cold: r.election.ballot.cold, progressed: r.now(), since: r.now()}
+	l := &leader{r: r, term: term, first: last, last: last, progressed: r.now(), since: r.now()}
 	l.lastWrite, l.configIndex = last, last
 	r.leader = l
 	l.onConfig(&r.state.Config)
-	l.noteDoubt(l.follower(r.ID()), r.doubt)
+	l.noteOwnDoubt()
 }
 
 // resign ends the term. Requests that it has not acted on wait for the next leader.
@@ -99,11 +97,13 @@ func (l *leader) flush() {
 		l.proposeBatch()
 	}
 	if l.wantBarrier && !l.handover.pausing() {
-		l.proposeBarrier()
+		l.wantBarrier = false
+		l.proposeEmpty()
 	}
 	l.startRound()
 	if l.wantReview {
 		l.wantReview = false
+		l.proposeAdmissions()
 		l.review()
 	}
 	l.passLead()

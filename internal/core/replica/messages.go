@@ -50,6 +50,9 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 		return // onHeartbeat decides whether to answer
 	}
 	m := r.fromRaft(raftMessage)
+	if m.Kind == wire.Vote {
+		m.Hint = r.host.marks.run
+	}
 	if m.Kind == wire.PreVote {
 		m.Commit = r.state.Hard.Commit // see onSettled
 	}
@@ -60,7 +63,8 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 
 // send fills in the sender and sends a message to replica m.To.
 func (r *Replica) send(m *wire.ShardMessage) {
-	m.Shard, m.From, m.Doubt = r.shard, r.ID(), r.doubt
+	m.Shard, m.From = r.shard, r.ID()
+	r.sign(m)
 	if m.Kind == wire.Append || m.Kind == wire.Heartbeat {
 		m.Keep = r.log.keepFrom
 	}
@@ -116,8 +120,8 @@ func (r *Replica) handle(m *wire.ShardMessage) {
 		r.onTimeoutNow(m)
 	case wire.Settled:
 		r.onSettled(m)
-	case wire.Admit:
-		r.onAdmit(m.Index)
+	case wire.Superseded:
+		r.onSuperseded(m.Index)
 	default:
 		switch {
 		case newTerm:
@@ -156,10 +160,9 @@ func (r *Replica) onHeartbeat(m *wire.ShardMessage) {
 		r.send(&reply)
 		return
 	}
-	// The leader vouches for the log up to Commit from earlier acknowledgements,
-	// which say nothing of a log that may have been rolled back since.
-	commit := min(m.Commit, r.log.last())
-	if r.doubt != 0 {
+	// The leader goes by earlier acknowledgements, which may be another incarnation's.
+	commit := m.Commit
+	if !r.log.has(commit, m.LogTerm) {
 		commit = 0
 	}
 	r.heardLeader(m)

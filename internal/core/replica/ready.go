@@ -45,6 +45,9 @@ func (r *Replica) drain() {
 				// what others have made durable without waiting for its own disk.
 				r.step(m)
 			} else if len(r.afterSync) < maxDeferred || m.GetTo() == uint64(r.ID()) {
+				if m.GetType() == raftpb.MsgVoteResp {
+					m.RejectHint = new(r.election.asker)
+				}
 				r.afterSync = append(r.afterSync, deferred{r.lastBatch, m})
 			}
 		}
@@ -62,7 +65,9 @@ func (r *Replica) store(ready *raft.Ready) {
 		r.changed = true
 	}
 	if len(ready.Entries) > 0 {
+		cut := ready.Entries[0].GetIndex() <= r.log.last()
 		r.log.append(ready.Entries)
+		r.trackAdmissions(ready.Entries, cut)
 	}
 	if ready.MustSync {
 		r.writeRecord(ready.Entries)
@@ -96,10 +101,10 @@ func (r *Replica) keepPromises() {
 func (r *Replica) keepPromise(m *raftpb.Message) {
 	switch {
 	case m == nil:
-		r.endDoubt()
+		r.endDoubt(func(nonce uint64) bool { return nonce == r.doubt })
 	case m.GetTo() == uint64(r.ID()):
 		own := r.fromRaft(m)
-		own.Doubt = r.doubt
+		r.sign(&own)
 		r.handle(&own)
 	default:
 		r.sendRaft(m)

@@ -64,7 +64,8 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	if old != nil {
 		r.recent.Top = old.recent.Top
 	}
-	r.doubt, h.rebuilt[shard] = 0, id // the operator has vouched for it
+	r.admitAtBirth()
+	h.rebuilt[shard] = id
 	h.conceive(r)
 	return ErrRebuilding
 }

@@ -41,6 +41,6 @@ func (r *Replica) onOwnRemoval() {
 // take it for a witness that no write is missing.
 func (r *Replica) setAside() {
 	if r.doubt&blankBit == 0 {
-		r.doubt = r.host.draw(true)
+		r.beginDoubt(true)
 	}
 }

@@ -38,8 +38,11 @@ type Replica struct {
 	stored, storedBefore uint64
 	changed              bool
 
-	// doubt is not zero until a leader admits the replica; see admission.go.
-	doubt uint64
+	// doubt is this incarnation's nonce until it is admitted, and then zero; see doubt.go.
+	doubt      uint64
+	doubtSince time.Duration
+	// admissions are as of the end of the log.
+	admissions admissions
 	// lastBatch is the host's log batch with this replica's latest record.
 	lastBatch uint64
 	afterSync []deferred
@@ -113,6 +116,7 @@ func (r *Replica) start() {
 		panic(err)
 	}
 	r.raft = node
+	r.writeRecord(nil) // so that its promises wait for a mark that covers the state it starts from
 	r.touch()
 	r.seekLeader()
 }

@@ -26,6 +26,7 @@ type State struct {
 
 	Applied, AppliedTerm uint64
 	Config               cluster.Config
+	Admissions           admissions `cbor:",omitempty"`
 	Ledger               ledger
 }
 

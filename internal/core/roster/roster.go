@@ -48,6 +48,7 @@ type Roster struct {
 	byID    map[cluster.NodeID]*Peer
 	digest  uint64 // zero when stale
 	changes []Change
+	twin    cluster.Machine // see TakeTwin
 	edits   uint64
 	// past has the count of edits at which the table had each of some digests.
 	past map[uint64]uint64
@@ -140,15 +141,6 @@ func (r *Roster) Merge(list []cluster.Machine) {
 		default:
 			r.update(p, m)
 		}
-	}
-}
-
-// refute outbids a record of this node that it did not write in this run.
-func (r *Roster) refute(m cluster.Machine) {
-	if m.Fenced {
-		r.self.Fenced = true
-	} else if m.Version >= r.self.Version && m != r.self.Machine {
-		r.Announce(func(self *cluster.Machine) { self.Version = m.Version })
 	}
 }
 

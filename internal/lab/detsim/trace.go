@@ -79,7 +79,7 @@ func (w *world) withNames(text string) string {
 }
 
 var kindNames = strings.Fields(`? Append AppendReply Heartbeat HeartbeatReply PreVote PreVoteReply Vote VoteReply TimeoutNow
-	Committed Confirm ConfirmReply Admit AskLeader Offer OfferReply Removed Missing`)
+	Committed Confirm ConfirmReply Superseded AskLeader Offer OfferReply Removed Missing`)
 
 var statusNames = strings.Fields("OK Uncertain NotLeader Busy Unsafe Parked Late")
 

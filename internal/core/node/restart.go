@@ -1,0 +1,226 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/roster"
+)
+
+// This file is how a node finds out what its disk is worth after a start, and
+// witness.go is the other machines' side. See docs/replication.md.
+
+const (
+	// maxWitnesses lets a claim succeed with two of them away.
+	maxWitnesses = 6
+	// inquireFor is how long doubtful replicas wait for the cell's answers. Later ones still count.
+	inquireFor = time.Second
+	// progressInterval is how often witnesses hear how far a busy log is durable.
+	progressInterval = 5 * time.Second
+)
+
+// ErrTwin is wrapped by the node's Err once it has given way to another process
+// that runs on a copy of its data. The driver sets its data aside and starts it again as a new node.
+var ErrTwin = errors.New("another process is running as this node, from a copy of its data directory")
+
+// stopRecord is what a graceful stop leaves on the disk.
+type stopRecord struct {
+	Mark      replica.Mark
+	Witnesses []cluster.NodeID
+}
+
+// grantsNeeded is so many of some witnesses that two claims would share two. One of those may be on an old disk.
+func grantsNeeded(witnesses int) int { return (witnesses + 3) / 2 }
+
+// restart is a node's inquiry into its disk.
+type restart struct {
+	// stop is the record that is being claimed, or that Stop has made. Granted and refused are witnesses.
+	stop             *stopRecord
+	granted, refused []cluster.NodeID
+	// oldDisk means that the disk was found to be old, and some replica has not been admitted since.
+	oldDisk bool
+	// asking is true until every replica is admitted, and answered has the machines that need no more asking.
+	asking   bool
+	answered map[cluster.NodeID]bool
+
+	began, nextAsk, nextProgress time.Duration
+	reported                     uint64
+	stopped                      bool
+	// twin is the node's Err, once it has given way.
+	twin error
+}
+
+// openReplicas starts the replicas, and the inquiry.
+func (n *Node) openReplicas(id *identity, contents disk.Contents) error {
+	s := &n.restart
+	*s = restart{oldDisk: id.OldDisk, asking: true, answered: map[cluster.NodeID]bool{}, began: n.now.Mono}
+	if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {
+		s.stop = id.Stop
+	}
+	n.testimony = id.Testimony
+	n.host.Inquiry = replica.Inquiry{Checking: true, Claiming: s.stop != nil, Old: s.oldDisk}
+	if err := n.host.Open(contents); err != nil {
+		return fmt.Errorf("open replicas: %w", err)
+	}
+	return nil
+}
+
+// witnesses returns the machines that are likeliest to be there after this node's next start.
+func (n *Node) witnesses() []cluster.NodeID {
+	self := n.roster.Self()
+	peers := slices.DeleteFunc(slices.Clone(n.roster.Peers()), func(p *roster.Peer) bool { return p == self || p.Silent() || p.Leaving() })
+	slices.SortFunc(peers, func(a, b *roster.Peer) int {
+		return cmp.Or(cmp.Compare(codec.Flag(b.OnDemand), codec.Flag(a.OnDemand)), cmp.Compare(a.ID-self.ID, b.ID-self.ID))
+	})
+	var ids []cluster.NodeID
+	for _, p := range peers[:min(len(peers), maxWitnesses)] {
+		ids = append(ids, p.ID)
+	}
+	return ids
+}
+
+// Stop ends the node's work for a graceful restart, which may include a reboot.
+// It calls done once the process may end. Ending it earlier is safe too.
+func (n *Node) Stop(done func()) {
+	s := &n.restart
+	witnesses := n.witnesses()
+	// Otherwise the mark in the machine's memory is the better proof, or a claim is still open.
+	record := n.host != nil && !s.stopped && s.stop == nil && !n.Self().Ailing && !n.Empty() && grantsNeeded(len(witnesses)) <= len(witnesses)
+	if s.stopped = true; !record {
+		done()
+		return
+	}
+	s.stop = &stopRecord{n.host.Stop(), witnesses}
+	n.save(done)
+}
+
+func (n *Node) tickRestart() time.Duration {
+	s, now := &n.restart, n.now.Mono
+	run, batch := n.host.Progress()
+	if now >= s.nextProgress && batch != s.reported {
+		s.nextProgress, s.reported = now+progressInterval, batch
+		for _, id := range n.witnesses() {
+			n.send(id, &wire.Progress{Run: run, Batch: batch})
+		}
+	}
+	if !s.asking {
+		return never
+	}
+	if now >= s.nextAsk {
+		n.inquire(&wire.Progress{Run: run, Batch: batch, Ask: true})
+	}
+	return s.nextAsk
+}
+
+// inquire asks the machines that have not answered, ever less often.
+func (n *Node) inquire(ask *wire.Progress) {
+	s, waited := &n.restart, n.now.Mono-n.restart.began
+	if !n.host.Doubtful() {
+		n.keeper.stale = n.keeper.stale || s.oldDisk || s.stop != nil
+		s.asking, s.oldDisk, s.stop, s.answered = false, false, nil, nil
+	} else {
+		s.nextAsk = n.now.Mono + min(max(waited, inquireFor/4), 2*time.Second)
+		for _, p := range n.unanswered() {
+			n.send(p.ID, ask)
+		}
+	}
+	if s.stop != nil {
+		claim := n.claim()
+		for _, id := range s.stop.Witnesses {
+			if !slices.Contains(s.granted, id) && !slices.Contains(s.refused, id) {
+				n.send(id, &claim)
+			}
+		}
+	}
+	n.updateInquiry()
+}
+
+func (n *Node) unanswered() []*roster.Peer {
+	return slices.DeleteFunc(slices.Clone(n.roster.Peers()), func(p *roster.Peer) bool {
+		return p == n.roster.Self() || p.Gone || n.restart.answered[p.ID]
+	})
+}
+
+func (n *Node) claim() wire.Claim {
+	return wire.Claim{Batch: n.restart.stop.Mark.Batch, Claimant: n.host.Lineage()}
+}
+
+func (n *Node) updateInquiry() {
+	s := &n.restart
+	early := s.asking && n.now.Mono-s.began < inquireFor
+	n.host.Inquiry = replica.Inquiry{Checking: early && len(n.unanswered()) > 0, Claiming: early && s.stop != nil, Old: s.oldDisk}
+}
+
+func (n *Node) onRecollection(from cluster.NodeID, r *wire.Recollection) {
+	s := &n.restart
+	if run, _ := n.host.Progress(); r.Run != run || !s.asking {
+		return
+	}
+	s.answered[from] = true
+	if n.host.Behind(r.Batch) && !s.oldDisk {
+		n.env.Log.Warn("this disk is old: another machine remembers later writes of this node; its replicas will catch up before they count", "witness", from)
+		s.oldDisk = true
+		n.save(nil)
+	}
+	n.updateInquiry()
+}
+
+func (n *Node) onClaimReply(from cluster.NodeID, r *wire.ClaimReply) {
+	s := &n.restart
+	if s.stop == nil || r.Claim != n.claim() || !slices.Contains(s.stop.Witnesses, from) || slices.Contains(s.granted, from) || slices.Contains(s.refused, from) {
+		return
+	}
+	if r.Granted {
+		s.granted = append(s.granted, from)
+	} else {
+		s.refused = append(s.refused, from)
+	}
+	switch all := len(s.stop.Witnesses); {
+	case len(s.granted) >= grantsNeeded(all):
+		n.env.Log.Info("resumed after a graceful stop", "replicas", n.host.Resume(s.stop.Mark))
+	case len(s.refused) > all-grantsNeeded(all):
+		n.env.Log.Warn("this disk has been started before, since its graceful stop; its replicas will catch up before they count")
+	default:
+		return
+	}
+	s.stop, n.keeper.stale = nil, true
+	n.updateInquiry()
+}
+
+// settleTwin gives way to a process that has outbid this one, unless a shard needs this one's voice.
+func (n *Node) settleTwin() {
+	twin, found := n.roster.TakeTwin()
+	switch {
+	case !found:
+	case n.host.Needed():
+		n.env.Log.Warn("another process is running as this node; this one stays, since a shard needs it", "other", twin.Addr)
+		n.roster.Outbid(twin)
+	default:
+		n.restart.twin = fmt.Errorf("%w, at %s", ErrTwin, twin.Addr)
+	}
+}
+
+// receiveRestart takes the messages of inquiries, this node's and others', and reports whether c was one.
+func (n *Node) receiveRestart(from cluster.NodeID, c wire.Control) bool {
+	switch c := c.(type) {
+	case *wire.Progress:
+		n.onProgress(from, c)
+	case *wire.Recollection:
+		n.onRecollection(from, c)
+	case *wire.Claim:
+		n.onClaim(from, c)
+	case *wire.ClaimReply:
+		n.onClaimReply(from, c)
+	default:
+		return false
+	}
+	return true
+}

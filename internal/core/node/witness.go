@@ -1,0 +1,96 @@
+package node
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// maxClaims bounds the nodes whose last claim a witness remembers.
+	maxClaims = 1024
+	// saveProgressWithin is how long other nodes' progress may stay unsaved. It
+	// changes all the time, and an older figure only shows up fewer old disks.
+	saveProgressWithin = 30 * time.Second
+)
+
+// testimony is what a node remembers of others' disks. It is stored with its identity.
+type testimony struct {
+	Progress map[cluster.NodeID]progress
+	// Claims has each node's last granted claim. None is granted at or below
+	// Floor, the latest batch of any that was forgotten.
+	Claims map[cluster.NodeID]wire.Claim
+	Floor  uint64
+}
+
+// progress is the batch that a node last reported, and the latest from any of its other runs.
+type progress struct {
+	_                   struct{} `cbor:",toarray"`
+	Run, Batch, Earlier uint64
+}
+
+// note takes in a report, and returns the latest batch of the node's other runs.
+func (t *testimony) note(node cluster.NodeID, run, batch uint64) (earlier uint64) {
+	p := t.Progress[node]
+	if p.Run != run {
+		p = progress{Run: run, Earlier: max(p.Earlier, p.Batch)}
+	}
+	if p.Batch = max(p.Batch, batch); t.Progress == nil {
+		t.Progress = map[cluster.NodeID]progress{}
+	}
+	t.Progress[node] = p
+	return p.Earlier
+}
+
+// grant reports whether a claim is the first on its stop. A repeat is granted again.
+func (t *testimony) grant(node cluster.NodeID, claim wire.Claim) bool {
+	last, known := t.Claims[node]
+	if known && claim == last {
+		return true
+	}
+	if claim.Batch <= max(last.Batch, t.Floor) {
+		return false
+	}
+	if t.Claims == nil {
+		t.Claims = map[cluster.NodeID]wire.Claim{}
+	}
+	if t.Claims[node] = claim; len(t.Claims) > maxClaims {
+		oldest := slices.MinFunc(slices.Collect(maps.Keys(t.Claims)), func(a, b cluster.NodeID) int {
+			return cmp.Or(cmp.Compare(t.Claims[a].Batch, t.Claims[b].Batch), cmp.Compare(a, b))
+		})
+		t.Floor = max(t.Floor, t.Claims[oldest].Batch)
+		delete(t.Claims, oldest)
+	}
+	return true
+}
+
+func (n *Node) onProgress(from cluster.NodeID, p *wire.Progress) {
+	if n.roster.Get(from) == nil {
+		return
+	}
+	earlier := n.testimony.note(from, p.Run, p.Batch)
+	if p.Ask {
+		n.send(from, &wire.Recollection{Run: p.Run, Batch: earlier})
+	} else if n.keeper.progressDue == 0 {
+		n.keeper.progressDue = n.now.Mono + saveProgressWithin
+	}
+}
+
+func (n *Node) onClaim(from cluster.NodeID, claim *wire.Claim) {
+	switch {
+	case !n.testimony.grant(from, *claim):
+		n.send(from, &wire.ClaimReply{Claim: *claim})
+	case n.keeper.saving < 2: // or the claimant asks again
+		n.save(func() { n.send(from, &wire.ClaimReply{Claim: *claim, Granted: true}) })
+	}
+}
+
+// currentTestimony leaves out the progress of machines that the cell has forgotten.
+func (n *Node) currentTestimony() testimony {
+	maps.DeleteFunc(n.testimony.Progress, func(id cluster.NodeID, _ progress) bool { return n.roster.Get(id) == nil })
+	return n.testimony
+}

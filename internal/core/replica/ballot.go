@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// vetoFor is how long a voter with a longer log keeps a candidate from winning
+// without it on doubtful votes. It spans at least two campaigns.
+const vetoFor = 10 * time.Second
+
+// ballot is the votes that one round of a campaign has been granted.
+type ballot struct {
+	kind  wire.ShardKind
+	term  uint64
+	votes []wire.ShardMessage
+	// yielded means that a rival should win instead.
+	yielded bool
+}
+
+func (b *ballot) tally(c *cluster.Config) (t cluster.Tally) {
+	for i, m := range c.Members {
+		switch at := slices.IndexFunc(b.votes, func(vote wire.ShardMessage) bool { return vote.From == m.ID }); {
+		case at < 0:
+		case b.votes[at].Doubt == 0:
+			t.Admitted = t.Admitted.With(i)
+		default:
+			t.AddDoubtful(i, b.votes[at].Standing)
+		}
+	}
+	return t
+}
+
+// onVoteReply hands Raft an admitted voter's vote at once, and doubtful ones only when they carry.
+func (r *Replica) onVoteReply(m *wire.ShardMessage) {
+	e, config := &r.election, &r.state.Config
+	if m.Reject || m.Term > r.Term()+1 {
+		if m.Kind == wire.PreVoteReply && m.Term <= r.Term() {
+			r.onOutranked(m.From)
+		}
+		r.step(toRaft(m))
+		return
+	}
+	current := m.Term == r.Term()+1 && !e.ballot.yielded
+	if m.Kind == wire.VoteReply {
+		// A twin may be running for the same term, with another log.
+		current = m.Term == r.Term() && (m.From == r.ID() || m.Hint == r.host.marks.run)
+	}
+	if !current || r.leader != nil || r.fenced(m) {
+		return
+	}
+	b := &e.ballot
+	if b.kind != m.Kind || b.term != m.Term {
+		if m.Kind == wire.PreVoteReply && b.kind == wire.VoteReply {
+			return
+		}
+		*b = ballot{kind: m.Kind, term: m.Term}
+	}
+	b.votes = append(slices.DeleteFunc(b.votes, func(vote wire.ShardMessage) bool { return vote.From == m.From }), *m)
+	if m.Doubt == 0 {
+		r.step(toRaft(m))
+	}
+	t := b.tally(config)
+	if r.now() < e.vetoedUntil {
+		t.Waited = 0
+	}
+	if !config.Quorum(t.Admitted) && config.Carries(t) {
+		for i := range b.votes {
+			if b.votes[i].Standing&cluster.Checked != 0 {
+				r.step(toRaft(&b.votes[i]))
+			}
+		}
+	}
+}
+
+// onOutranked leaves the election to a voter whose log is longer. That voter may
+// not know of its own promotion, so it is told what has committed.
+func (r *Replica) onOutranked(by cluster.ReplicaID) {
+	if m := r.state.Config.Member(by); m != nil && m.Role != cluster.Learner {
+		r.election.vetoedUntil = r.now() + vetoFor
+		term, _ := r.log.term(r.Applied())
+		r.send(&wire.ShardMessage{Kind: wire.Settled, To: by, Term: r.Term(), Index: r.Applied(), LogTerm: term})
+	}
+}

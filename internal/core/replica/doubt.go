@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// This file is a replica's own side of admission, and admission.go is its
+// leader's. The rules, and why they hold, are in docs/replication.md.
+
+// absentFor is how long doubtful voters wait for absent ones, which may have the
+// only good disk. It is the minute that is promised, and time to connect and campaign.
+const absentFor = 65 * time.Second
+
+// Inquiry is how far a node has come in asking its cell about its disk. It
+// decides the standing of the node's doubtful replicas.
+type Inquiry struct {
+	// Checking means that machines may yet say that the disk is old, and Old that one has.
+	Checking, Old bool
+	// Claiming means that witnesses may yet prove it current.
+	Claiming bool
+}
+
+// beginDoubt starts a new incarnation. Its nonce has the node's lineage in the high half.
+func (r *Replica) beginDoubt(blank bool) {
+	r.doubt = uint64(r.host.marks.lineage())<<32 | uint64(r.host.Rand.Uint32()|2)&^blankBit | codec.Flag(blank)
+	r.doubtSince = r.now()
+}
+
+func (r *Replica) standing() (s cluster.Standing) {
+	inquiry := r.host.Inquiry
+	switch {
+	case r.doubt == 0 || r.doubt&blankBit != 0:
+		return 0
+	case inquiry.Claiming:
+		return cluster.Resuming
+	case inquiry.Checking:
+		return 0
+	case inquiry.Old:
+		s = cluster.OldDisk
+	}
+	if r.now()-r.doubtSince >= absentFor {
+		s |= cluster.Waited
+	}
+	return s | cluster.Checked
+}
+
+// sign says on a message which incarnation sends it.
+func (r *Replica) sign(m *wire.ShardMessage) {
+	if m.Doubt, m.Standing, m.Token = r.doubt, r.standing(), 0; r.doubt == 0 {
+		m.Token = r.admissions[r.ID()].Token
+	}
+}
+
+// fenced reports whether a message is from an incarnation that this replica's
+// log has superseded, and if so tells its sender. The log counts, committed or
+// not: a candidate may hold an admission without knowing that it has committed.
+func (r *Replica) fenced(m *wire.ShardMessage) bool {
+	if m.Doubt != 0 || !r.admissions.supersede(m.From, m.Token) {
+		return false
+	}
+	r.send(&wire.ShardMessage{Kind: wire.Superseded, To: m.From, Term: r.Term(), Index: r.admissions[m.From].Token})
+	return true
+}
+
+func (r *Replica) onSuperseded(token uint64) {
+	if r.doubt == 0 && r.leader == nil && token > r.admissions[r.ID()].Token {
+		r.loseVoice()
+	}
+}
+
+func (r *Replica) loseVoice() {
+	r.host.Log.Warn("another process was admitted in this replica's place; it asks to be admitted again", "shard", r.shard)
+	r.beginDoubt(false)
+	r.election.ballot = ballot{}
+}
+
+// trackAdmissions keeps r.admissions true of the log, to which entries have just been
+// added. Cut means that they replaced others.
+func (r *Replica) trackAdmissions(entries []*raftpb.Entry, cut bool) {
+	if !cut && !slices.ContainsFunc(entries, isAdmission) {
+		return
+	}
+	own := r.admissions[r.ID()]
+	if r.readAdmissions(); r.doubt == 0 && r.admissions[r.ID()] != own {
+		r.loseVoice()
+	}
+}
+
+func (r *Replica) readAdmissions() {
+	r.admissions = r.state.Admissions.after(r.log.after(r.Applied())...)
+}
+
+// applyAdmission applies an admission entry. If that names this incarnation, the
+// doubt ends once the log says so durably, so that a run which resumes finds it there.
+func (r *Replica) applyAdmission(e *raftpb.Entry) {
+	r.state.Admissions = r.state.Admissions.after(e)
+	if r.doubt != 0 && r.state.Admissions[r.ID()].Nonce == r.doubt && r.raft != nil {
+		r.state.Life &^= blankBit
+		r.writeRecord(nil)
+		r.afterSync = append(r.afterSync, deferred{batch: r.lastBatch})
+	}
+}
+
+// endDoubt makes the replica count, if its latest admission is committed and names a nonce that is its own.
+func (r *Replica) endDoubt(own func(nonce uint64) bool) {
+	latest := r.admissions[r.ID()]
+	if r.doubt == 0 || r.state.Life&blankBit != 0 || latest.Token > r.state.Hard.Commit || !own(latest.Nonce) {
+		return
+	}
+	r.doubt = 0
+	if l := r.leader; l != nil {
+		l.noteOwnDoubt()
+	} else if r.election.lead != 0 {
+		r.send(&wire.ShardMessage{Kind: wire.HeartbeatReply, To: r.election.lead, Term: r.Term()})
+	}
+}
+
+// admitAtBirth makes a replica count that is about to be stored for the first time, on an operator's word.
+func (r *Replica) admitAtBirth() {
+	r.state.Admissions = r.state.Admissions.with(r.ID(), admission{Token: r.Applied(), Nonce: r.doubt})
+	r.admissions, r.doubt = r.state.Admissions, 0
+}
+
+// Doubtful reports whether any replica waits to be admitted, other than a blank one.
+func (h *Host) Doubtful() bool {
+	return slices.ContainsFunc(h.ordered, func(r *Replica) bool { return r.doubt != 0 && r.doubt&blankBit == 0 })
+}
+
+// Needed reports whether some shard would have no majority without this process.
+func (h *Host) Needed() bool {
+	return slices.ContainsFunc(h.ordered, func(r *Replica) bool {
+		c := &r.state.Config
+		return r.doubt == 0 && !c.Quorum(c.Select(func(m *cluster.Member) bool { return m.ID != r.ID() && !h.Roster.Lost(m.Node) }))
+	})
+}

@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/disk"
+)
+
+// MarkStore is a few bytes that outlive a process but not its machine, and that no
+// image of a disk includes. One process at a time has them.
+type MarkStore interface {
+	// Load returns what was last stored, or nil.
+	Load() []byte
+	// Store replaces that atomically, and keeps nothing of its argument.
+	Store([]byte)
+}
+
+// markShard is no shard. A record of it ends each batch of the log, with the
+// run as its Life and the batch's number as its commit index.
+const markShard cluster.ShardID = math.MaxUint32 - 1
+
+// Mark names a batch of a node's log. Every promise that the node has made rests on that batch or an earlier one.
+type Mark struct {
+	// Run is random for each process. Batch rises across runs, and roughly follows the time.
+	Run, Batch uint64
+	// Lineages are those whose admissions the node may use. A lineage is a series
+	// of runs that each resumed the last. The first is the one in new nonces.
+	Lineages []uint32
+}
+
+// HeldBy reports whether a log has the batch, or a later one of the same run.
+func (m *Mark) HeldBy(log []disk.LogRecord) bool {
+	return len(m.Lineages) > 0 && slices.ContainsFunc(log, func(rec disk.LogRecord) bool {
+		return rec.Shard == markShard && rec.Life == m.Run && rec.Hard.Commit >= m.Batch
+	})
+}
+
+func (m *Mark) append(dst []byte) []byte {
+	dst = codec.AppendUints(dst, m.Run, m.Batch)
+	for _, lineage := range m.Lineages {
+		dst = codec.AppendUints(dst, uint64(lineage))
+	}
+	return dst
+}
+
+func decodeMark(b []byte) Mark {
+	r := codec.NewReader(b)
+	m := Mark{Run: r.Uint(), Batch: r.Uint()}
+	for r.More() {
+		m.Lineages = append(m.Lineages, uint32(r.Uint()))
+	}
+	return m
+}
+
+func markRecord(run, batch uint64) disk.LogRecord {
+	return disk.LogRecord{Shard: markShard, Life: run, Hard: disk.HardState{Commit: batch}}
+}
+
+// marks numbers the log's batches, and keeps the last durable one in the machine's memory.
+type marks struct {
+	memory MarkStore // nil if there is none, or after a stop
+	run    uint64
+	// synced is the last durable batch, which at first is an earlier run's.
+	synced Mark
+	// found is the last batch that the disk held at the start, and issued the last one written.
+	found, issued uint64
+	unsynced      []uint64
+	buffer        []byte
+}
+
+func newMarks(memory MarkStore, run uint64) marks {
+	return marks{memory: memory, run: run, synced: Mark{Lineages: []uint32{uint32(run>>32) | 1}}}
+}
+
+func (m *marks) lineage() uint32 { return m.synced.Lineages[0] }
+
+// open takes in the log of earlier runs. If that has every batch that the last
+// run relied on, it carries on that run's lineage and returns its mark.
+func (m *marks) open(log []disk.LogRecord) (last Mark) {
+	for _, rec := range log {
+		if rec.Shard == markShard && rec.Hard.Commit > m.found {
+			m.synced.Run, m.synced.Batch, m.found, m.issued = rec.Life, rec.Hard.Commit, rec.Hard.Commit, rec.Hard.Commit
+		}
+	}
+	if m.memory != nil {
+		last = decodeMark(m.memory.Load())
+	}
+	if !last.HeldBy(log) {
+		return Mark{}
+	}
+	m.synced = Mark{last.Run, last.Batch, []uint32{last.Lineages[0]}}
+	return last
+}
+
+// next returns the record that ends a new batch.
+func (m *marks) next(now cluster.Millis) disk.LogRecord {
+	m.issued = max(m.issued+1, uint64(max(now, 0))<<8)
+	m.unsynced = append(m.unsynced, m.issued)
+	return markRecord(m.run, m.issued)
+}
+
+// carry returns the records that a checkpoint must keep: any mark until the next batch is held by one of them.
+func (m *marks) carry() []disk.LogRecord {
+	records := []disk.LogRecord{markRecord(m.synced.Run, m.synced.Batch)}
+	if len(m.unsynced) > 0 {
+		records = append(records, markRecord(m.run, m.unsynced[len(m.unsynced)-1]))
+	}
+	return records
+}
+
+// onSynced must run before any promise that rests on the oldest unsynced batch leaves.
+func (m *marks) onSynced() {
+	m.synced.Run, m.synced.Batch = m.run, m.unsynced[0]
+	m.unsynced = dropFront(m.unsynced, 1)
+	m.store()
+}
+
+func (m *marks) store() {
+	if m.memory != nil {
+		m.buffer = m.synced.append(m.buffer[:0])
+		m.memory.Store(m.buffer)
+	}
+}
+
+// Resume continues a run whose every promise the disk holds, and that has no
+// other successor. The replicas that it had got admitted count again. It returns how many.
+func (h *Host) Resume(last Mark) (resumed int) {
+	own := &h.marks.synced
+	for _, r := range h.ordered {
+		r.endDoubt(func(nonce uint64) bool {
+			lineage := uint32(nonce >> 32)
+			if !slices.Contains(last.Lineages, lineage) {
+				return false
+			}
+			if resumed++; !slices.Contains(own.Lineages, lineage) {
+				own.Lineages = append(own.Lineages, lineage)
+			}
+			return true
+		})
+	}
+	if own.Run == h.marks.run {
+		h.marks.store() // otherwise the first batch will
+	}
+	return resumed
+}
+
+// Stop ends the node's promises, and returns their mark. The machine's memory no
+// longer has it, so it is for the caller to give it to one successor at most.
+// The host must not be flushed or sent anything afterwards.
+func (h *Host) Stop() Mark {
+	for _, r := range h.ordered {
+		r.afterSync = nil
+	}
+	if m := &h.marks; m.memory != nil {
+		m.memory.Store(nil)
+		m.memory = nil
+	}
+	return h.marks.synced
+}
+
+// Progress returns this process's run, and the last batch that is durable.
+func (h *Host) Progress() (run, batch uint64) { return h.marks.run, h.marks.synced.Batch }
+
+// Lineage names this run and those that it has resumed from the machine's memory.
+func (h *Host) Lineage() uint32 { return h.marks.lineage() }
+
+// Behind reports whether the disk lacked a batch that an earlier run is known to
+// have synced. New batches are then numbered past it, so that it is held against the disk only once.
+func (h *Host) Behind(batch uint64) bool {
+	h.marks.issued = max(h.marks.issued, batch)
+	return batch > h.marks.found
+}

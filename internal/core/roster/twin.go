@@ -1,0 +1,49 @@
+package roster
+
+import "github.com/spotkv/spotkv/internal/base/cluster"
+
+// refute deals with a record of this node that it did not write in this run. One
+// that has outbid this very boot was written while this process ran, so it is a
+// twin's. Any other may be an earlier run's, whose clock was ahead.
+func (r *Roster) refute(m cluster.Machine) {
+	switch self := r.self; {
+	case m.Fenced:
+		self.Fenced = true
+	case m.Version < self.Version || m == self.Machine:
+	case m.Outbid == self.Boot && (m.Version > self.Version || m.Boot > self.Boot):
+		r.twin = m
+	default:
+		r.Outbid(m)
+	}
+}
+
+// Outbid has the cell take this node's record in the place of another of it.
+func (r *Roster) Outbid(m cluster.Machine) {
+	r.Announce(func(self *cluster.Machine) {
+		if self.Version = max(self.Version, m.Version); m.Boot != self.Boot {
+			self.Outbid = m.Boot
+		}
+	})
+}
+
+// TakeTwin returns the record of a live process with this node's id that has
+// outbid this one. The caller must stop, or call Outbid.
+func (r *Roster) TakeTwin() (twin cluster.Machine, found bool) {
+	twin, r.twin = r.twin, cluster.Machine{}
+	return twin, twin.ID != 0
+}
+
+// Lost reports whether a machine fell silent while others still answered this
+// node. Once a twin has taken the node's place, all fall silent, though they are well.
+func (r *Roster) Lost(id cluster.NodeID) bool {
+	p := r.byID[id]
+	if p == nil || !p.Silent() {
+		return p == nil
+	}
+	for _, other := range r.peers {
+		if other.answered > p.SilentSince {
+			return true
+		}
+	}
+	return false
+}
