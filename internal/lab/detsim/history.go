@@ -43,8 +43,9 @@ type request struct {
 	// expected is the value for IFEQ.
 	expected string
 	field    int
-	// expires is a true time, or zero.
-	expires time.Duration
+	// expires is a true time, or zero. With a lifetime it is that long after the
+	// call, and the command gives only the lifetime.
+	expires, lifetime time.Duration
 	// bracketed puts a read on each side of a write, in one transaction as MULTI does.
 	bracketed bool
 	// scripted has a script make the call. It declares another key of the same tag, so
@@ -73,7 +74,9 @@ func (c request) words(key string) []string {
 	if c.expected != "" {
 		words = append(words, "IFEQ", c.expected)
 	}
-	if c.expires != 0 {
+	if c.lifetime != 0 {
+		words = append(words, "PX", fmt.Sprint(c.lifetime.Milliseconds()))
+	} else if c.expires != 0 {
 		words = append(words, "PXAT", fmt.Sprint(epoch.Add(c.expires)))
 	}
 	return words
@@ -129,6 +132,9 @@ func (w *world) drawPlainWrite(k *key) request {
 	case k.kind == session:
 		c.expires = w.now + w.between(time.Millisecond, pick(w, 300*time.Millisecond, 3*time.Second, time.Hour))
 		c.verb = pick(w, "SET", "SET", "PEXPIREAT")
+		if c.verb == "SET" && w.chance(0.5) {
+			c.lifetime = c.expires - w.now
+		}
 	case w.chance(0.5):
 		c.expected = pick(w, k.offered[max(len(k.offered)-2, 0):]...)
 	}
@@ -148,6 +154,8 @@ type operation struct {
 	reply            string
 	err              error
 	then             func()
+	// punctual says that it must not see a key that has expired.
+	punctual bool
 }
 
 func (op *operation) String() string {
@@ -160,19 +168,19 @@ func (op *operation) String() string {
 
 // value is the model of one key. A string is in the first field.
 type value struct {
-	fields  [len(fieldNames)]string
-	expires time.Duration
+	fields [len(fieldNames)]string
+	expiry expiry
 }
 
 const null = "nil"
 
-// apply returns what Redis would make of a command.
-func (v value) apply(c request) (next value, reply string) {
+// apply returns what Redis would make of a command, which gives the key an expiry if it sets one.
+func (v value) apply(c request, set expiry) (next value, reply string) {
 	if c.bracketed {
 		c.bracketed = false
-		next, reply = v.apply(c)
-		_, before := v.apply(c.bracket())
-		_, after := next.apply(c.bracket())
+		next, reply = v.apply(c, set)
+		_, before := v.apply(c.bracket(), set)
+		_, after := next.apply(c.bracket(), set)
 		return next, before + " " + reply + " " + after
 	}
 	count := func(yes bool) string { return map[bool]string{false: "0", true: "1"}[yes] }
@@ -187,7 +195,7 @@ func (v value) apply(c request) (next value, reply string) {
 		if v == (value{}) {
 			return v, "0"
 		}
-		v.expires = c.expires
+		v.expiry = set
 		return v, "1"
 	case "INCRBY":
 		sum, _ := strconv.Atoi(v.fields[0])
@@ -204,23 +212,25 @@ func (v value) apply(c request) (next value, reply string) {
 	if c.expected != "" && c.expected != v.fields[0] {
 		return v, null
 	}
-	return value{[2]string{c.value}, c.expires}, "OK"
+	return value{[2]string{c.value}, set}, "OK"
 }
 
-// model lets a key expire at any moment from its time on, and lets a write
+// model lets a key expire at any moment within its expiry, and lets a write
 // with an unknown outcome apply or not.
 var model = porcupine.NondeterministicModel{
 	Init: func() []any { return []any{value{}} },
 	Step: func(state, input, _ any) (next []any) {
 		op, starts := input.(*operation), []value{state.(value)}
-		if expires := starts[0].expires; expires != 0 && op.end >= expires-maxSkew-2*time.Millisecond {
+		if e := starts[0].expiry; op.punctual && e.latest != 0 && op.start > e.latest {
+			starts[0] = value{}
+		} else if e.earliest != 0 && op.end >= e.earliest {
 			starts = append(starts, value{})
 		}
 		if op.err != nil {
 			next = append(next, state)
 		}
 		for _, start := range starts {
-			if after, reply := start.apply(op.request); op.err != nil || reply == op.reply {
+			if after, reply := start.apply(op.request, op.expiry()); op.err != nil || reply == op.reply {
 				next = append(next, after)
 			}
 		}

@@ -42,6 +42,8 @@ type traffic struct {
 	keys []*key
 	// Clients end once stopped, and skip their turns while resting.
 	stopped, resting bool
+	// punctual is set by a story in which no key may expire late.
+	punctual bool
 	// clock orders calls and returns, even those at the same time.
 	clock int64
 	// writes has the shard of every write sent, and traced that of every request, when tracing.
@@ -116,7 +118,7 @@ func (w *world) runClient(g *gateway, last *key) {
 // begin enters a call in its key's history.
 func (w *world) begin(caller string, session cluster.NodeID, k *key, c request) *operation {
 	w.traffic.clock++
-	op := &operation{request: c, key: k, gateway: caller, session: session, called: w.traffic.clock, start: w.now}
+	op := &operation{request: c, key: k, gateway: caller, session: session, called: w.traffic.clock, start: w.now, punctual: w.punctual()}
 	k.history = append(k.history, op)
 	return op
 }

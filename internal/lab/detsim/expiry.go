@@ -1,0 +1,146 @@
+package detsim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// These stories upset the agreed time while most clocks are right. The model of a
+// key judges them against the true time: see expiry.
+
+const (
+	expiryUnderOverload = "hazard: a key expires while all frames are late"
+	lifetimeAtWakening  = "hazard: a lifetime starts as its leader wakes from a suspend"
+	expiryUnderSlew     = "hazard: a key expires while its leader's clock is slewed"
+)
+
+// expiry is the span of true time in which a key expires. Zero is never, or not known.
+type expiry struct{ earliest, latest time.Duration }
+
+// expiry returns that of the key which a call writes. Right clocks are off by
+// maxSkew, and a lifetime is begun by one and ended by another.
+func (op *operation) expiry() expiry {
+	const rounding, hop = 2 * time.Millisecond, 20 * time.Millisecond
+	switch {
+	case op.expires == 0:
+		return expiry{}
+	case op.lifetime == 0:
+		return expiry{max(op.expires-maxSkew-rounding, 1), op.expires + maxSkew + hop}
+	case op.err != nil:
+		return expiry{earliest: max(op.expires-2*maxSkew-2*rounding, 1)}
+	}
+	return expiry{max(op.expires-2*maxSkew-2*rounding, 1), op.end + op.lifetime + 2*maxSkew + hop}
+}
+
+// punctual reports whether keys must expire on time. They may be late after a
+// restart or a suspend, or while clocks are behind, but never early.
+func (w *world) punctual() bool {
+	return w.setup.profile == steady || w.setup.profile == waves || w.traffic.punctual
+}
+
+// useSessionKey turns the story to a key that may expire, and returns a write for it.
+func (s *stage) useSessionKey(lifetime time.Duration) (write func() request, ok bool) {
+	i := slices.IndexFunc(s.traffic.keys, func(k *key) bool { return k.kind == session })
+	if i < 0 {
+		return nil, false
+	}
+	s.rest()
+	s.key, s.shard = s.traffic.keys[i], s.traffic.keys[i].shard
+	s.call(s.near, s.key, request{verb: "DEL"})
+	return func() request {
+		return request{verb: "SET", value: fmt.Sprint("v", s.traffic.clock), expires: s.now + lifetime, lifetime: lifetime}
+	}, true
+}
+
+// delayAmongNodes holds each frame between two nodes for as long as lag then says.
+func (s *stage) delayAmongNodes(lag *time.Duration) (end func()) {
+	queue := &snare{}
+	queue.match = func(from, to *host, _ *wire.Frame) bool {
+		if s.machineAt(from) == nil || s.machineAt(to) == nil {
+			return false
+		}
+		s.after(*lag, func() {
+			arrive := queue.held[0]
+			queue.held = queue.held[1:]
+			arrive()
+		})
+		return true
+	}
+	s.network.snares = append(s.network.snares, queue)
+	return func() {
+		s.network.snares = slices.DeleteFunc(s.network.snares, func(other *snare) bool { return other == queue })
+	}
+}
+
+// expireUnderOverload has frames grow late, and deletes a key just after its time.
+func (s *stage) expireUnderOverload() {
+	write, ok := s.useSessionKey(4 * time.Second)
+	if !ok {
+		return
+	}
+	lag := time.Millisecond
+	defer s.delayAmongNodes(&lag)()
+	for ; lag < 400*time.Millisecond; lag += 10 * time.Millisecond {
+		s.pass(300 * time.Millisecond)
+	}
+	absolute := write()
+	absolute.lifetime = 0
+	set := s.call(s.near, s.key, absolute)
+	s.pass(max(set.expiry().latest+time.Millisecond-s.now, 0))
+	s.traffic.punctual = true
+	deleted := s.call(s.near, s.key, request{verb: "DEL"})
+	s.traffic.punctual = false
+	s.reachedIf(set.err == nil && deleted.err == nil, expiryUnderOverload)
+}
+
+// wakeToALifetime suspends every node, so that none elects another leader. A write
+// waits for them, and then they know only what their peers' clocks said long ago.
+func (s *stage) wakeToALifetime() {
+	write, ok := s.useSessionKey(10 * time.Second)
+	if !ok {
+		return
+	}
+	s.pass(200 * time.Millisecond)
+	s.note("fault: every node is suspended", "")
+	var resumes []func()
+	for _, m := range s.running() {
+		resumes = append(resumes, m.process.pause(true))
+	}
+	s.pass(20 * time.Second)
+	set := s.start(s.near, write())
+	s.pass(2 * s.setup.networkDelay)
+	for _, resume := range resumes {
+		resume()
+	}
+	s.finish(set)
+	s.reachedIf(set.err == nil, lifetimeAtWakening)
+	s.readUntil(set.expires)
+}
+
+// slewLeaderClock has a time daemon run both of a leader's clocks a twelfth fast, as chrony can.
+func (s *stage) slewLeaderClock() {
+	write, ok := s.useSessionKey(10 * time.Second)
+	m := s.leader(s.shard)
+	if !ok || m == nil {
+		return
+	}
+	set := s.call(s.near, s.key, write())
+	s.note("fault: slewed clock", "%s", m.name)
+	s.undoAfter(time.Hour, func() { m.jump = 0 })
+	for s.now < set.expires+time.Second {
+		const step = 20 * time.Millisecond
+		m.jump, m.process.origin, m.process.slewed = m.jump+step, m.process.origin-step, m.process.slewed+step
+		s.readUntil(s.now + 12*step)
+	}
+	s.reachedIf(set.err == nil, expiryUnderSlew)
+}
+
+func (s *stage) readUntil(end time.Duration) {
+	for s.now < end {
+		s.call(s.near, s.key, s.key.read())
+		s.pass(240 * time.Millisecond)
+	}
+}
