@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/dispatch"
 	"github.com/spotkv/spotkv/internal/driver/gateway"
 	"github.com/spotkv/spotkv/internal/driver/threads"
+	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/ops/monitor"
 )
 
@@ -50,16 +51,22 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	debug.SetGCPercent(800)
 	limitHeap(int64(options.Memory.Heap))
 	threads.Govern(runtime.GOMAXPROCS(0))
-	var found atomic.Bool
+	var found atomic.Pointer[dispatch.Dispatcher]
 	metrics := monitor.NewRegistry(version())
 	options.Metrics = metrics
 	port, err := c.monitor(monitor.Process{
-		Metrics: metrics, Status: statusFrom(c.Seed, c.SecretFile), Healthy: func() error { return nil },
+		Metrics: metrics, Healthy: func() error { return nil },
+		Status: statusFrom(c.Seed, c.SecretFile, func(client *admin.Client) {
+			if d := found.Load(); d != nil {
+				client.Follow(d.Spec().ID, d.Reach().Nodes)
+			}
+		}),
 		Ready: func() error {
-			if !found.Load() || ctx.Err() != nil {
+			d := found.Load()
+			if d == nil || ctx.Err() != nil {
 				return errors.New("the gateway is looking for the cluster, or stopping")
 			}
-			return nil
+			return d.Reach().CutOff
 		},
 	}, options.Log)
 	if err != nil {
@@ -72,7 +79,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer dispatcher.Close()
-	found.Store(true)
+	found.Store(dispatcher)
 	options.Log.Info("gateway ready", "addr", listener.Addr().String(), "shards", dispatcher.Spec().Shards)
 	return gateway.Serve(ctx, listener, dispatcher, options)
 }

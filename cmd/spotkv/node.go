@@ -22,6 +22,8 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/server"
 	"github.com/spotkv/spotkv/internal/driver/store"
 	"github.com/spotkv/spotkv/internal/driver/threads"
+	"github.com/spotkv/spotkv/internal/driver/transport"
+	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/ops/monitor"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -80,8 +82,13 @@ func (c *nodeCommand) check() error {
 	if u, err := url.Parse(c.MetadataURL); c.MetadataURL != "" && (err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https")) {
 		return fmt.Errorf("--metadata-url must look like http://HOST:PORT, not %q", c.MetadataURL)
 	}
+	seeds, err := transport.ParseSeeds(c.Seed)
+	if err != nil && !errors.Is(err, transport.ErrNoSeed) {
+		return err
+	}
+	c.Seed = seeds
 	reachedAt := cmp.Or(c.Advertise, c.Listen)
-	for _, addr := range append([]string{c.Listen, reachedAt}, c.Seed...) {
+	for _, addr := range []string{c.Listen, reachedAt} {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return fmt.Errorf("%q is not HOST:PORT", addr)
 		}
@@ -144,14 +151,16 @@ func (c *nodeCommand) Run() error {
 		ReadDelay: c.DiskReadDelay, NewEvaluator: command.New, Log: log,
 		Node: node.Options{Seeds: c.Seed, Memory: memory, Machine: cluster.Machine{
 			Name: c.Name, Addr: c.Advertise, Pool: cluster.PoolID(c.Pool), Zone: cluster.ZoneID(c.Zone), Family: c.Family,
-			OnDemand: c.OnDemand, LinkRate: int64(c.LinkMbit * 1e6 / 8), Capacity: c.CapacityMB << 20,
+			OnDemand: c.OnDemand, LinkRate: int64(c.LinkMbit * 1e6 / 8), Capacity: c.CapacityMB << 20, Release: version(),
 		}},
 	})
 	metrics := monitor.NewRegistry(version())
 	metrics.MustRegister(s)
 	port, err := c.monitor(monitor.Process{
 		Metrics: metrics, Healthy: s.Healthy, Ready: s.Ready,
-		Status: statusFrom(append([]string{cmp.Or(c.Advertise, c.Listen)}, c.Seed...), c.SecretFile),
+		Status: statusFrom(append([]string{cmp.Or(c.Advertise, c.Listen)}, c.Seed...), c.SecretFile, func(client *admin.Client) {
+			client.Follow(s.Cluster(), nil)
+		}),
 	}, log)
 	if err != nil {
 		return err

@@ -82,8 +82,9 @@ func (f *serviceFlags) monitor(p monitor.Process, log *slog.Logger) (_ io.Closer
 	return port, err
 }
 
-// statusFrom returns a way to ask a cluster for its status.
-func statusFrom(seeds []string, secretFile string) func(context.Context) (*admin.Status, error) {
+// statusFrom returns a way to ask a cluster for its status. Each time, steer may
+// first tell the client what the process itself knows of the cluster.
+func statusFrom(seeds []string, secretFile string, steer func(*admin.Client)) func(context.Context) (*admin.Status, error) {
 	var mu sync.Mutex
 	var client *admin.Client // kept, since it learns of nodes that outlive the seeds
 	return func(ctx context.Context) (_ *admin.Status, err error) {
@@ -94,6 +95,7 @@ func statusFrom(seeds []string, secretFile string) func(context.Context) (*admin
 				return nil, err
 			}
 		}
+		steer(client)
 		return client.Status(ctx)
 	}
 }

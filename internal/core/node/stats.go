@@ -9,6 +9,8 @@ import (
 // Stats is a node's state in figures, for monitoring.
 type Stats struct {
 	Self cluster.Machine
+	// Cluster is zero until there is one.
+	Cluster cluster.ID
 	// Trouble says why the node is no working part of a cluster, if it is not.
 	Trouble error
 	// Format is the newest that its leaders may write, or zero outside a cluster.
@@ -25,7 +27,7 @@ type Stats struct {
 
 // Stats visits every replica, so it is not for every step.
 func (n *Node) Stats() Stats {
-	s := Stats{Self: n.Self(), Trouble: n.trouble(), FreeBytes: n.env.Disk.Free()}
+	s := Stats{Self: n.Self(), Cluster: n.spec.ID, Trouble: n.trouble(), FreeBytes: n.env.Disk.Free()}
 	if n.host == nil {
 		return s
 	}

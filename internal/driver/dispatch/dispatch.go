@@ -50,6 +50,7 @@ type Dispatcher struct {
 	spec    cluster.Spec
 	found   chan struct{} // closed once spec is set
 	stepper *stepper.Stepper
+	reach   reachWatch
 	memory  budget.Network
 
 	mu      sync.Mutex
@@ -83,6 +84,7 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 	d.memory = cmp.Or(options.Memory, budget.ForGateway(defaultMemory).Network)
 	d.stepper = stepper.New(d.step)
 	d.drained.L = &d.mu
+	d.reach.log = cmp.Or(options.Log, slog.New(slog.DiscardHandler))
 	network := transport.Options{SecretFile: options.SecretFile, Log: options.Log, SendBytes: d.memory.Send, ReceiveBytes: d.memory.Receive}
 	if d.network, err = transport.New(network, d.receive); err != nil {
 		return nil, err
@@ -194,6 +196,7 @@ func (d *Dispatcher) step() (done bool) {
 		d.armed = wake
 		d.timer.Reset(wake - mono)
 	}
+	d.watchReach(now, in.frames)
 	if d.spec.ID == 0 && d.router.Spec().ID != 0 {
 		d.spec = d.router.Spec()
 		close(d.found)

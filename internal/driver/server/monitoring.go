@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/node"
 )
 
@@ -34,6 +35,14 @@ func (l *life) publish(now time.Time) {
 	stats.Trouble = l.network.Explain(stats.Trouble)
 	l.server.trouble.Note(l.server.config.Log, now, stats.Trouble)
 	l.server.reading.Store(&reading{stats, l.server.counts, now})
+}
+
+// Cluster returns the id of the node's cluster, or zero while it has none.
+func (s *Server) Cluster() cluster.ID {
+	if r := s.reading.Load(); r != nil {
+		return r.Cluster
+	}
+	return 0
 }
 
 // Healthy fails if the node's thread is stuck.

@@ -22,6 +22,9 @@ const (
 	steadyAddrs = 4
 )
 
+// ErrNoSeed refuses an empty list of seeds.
+var ErrNoSeed = errors.New("no seed: give the HOST:PORT of at least one node")
+
 // ParseSeeds returns a list of seeds without its stray white space and empty
 // items, or says why it could never be dialled.
 func ParseSeeds(list []string) ([]string, error) {
@@ -30,7 +33,7 @@ func ParseSeeds(list []string) ([]string, error) {
 		seeds = append(seeds, strings.FieldsFunc(item, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })...)
 	}
 	if len(seeds) == 0 {
-		return nil, errors.New("no seed: give the HOST:PORT of at least one node")
+		return nil, ErrNoSeed
 	}
 	for _, seed := range seeds {
 		_, port, _ := net.SplitHostPort(seed)

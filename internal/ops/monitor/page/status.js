@@ -110,7 +110,7 @@ function showMachines(s, machines) {
   $("#machines-count").textContent = `${count(shown.length)} of ${count(found.length)}, those in trouble first`;
   fill($("#machines"), shown.map((m) => [
     text(m.name), text(m.state.name, m.state.tone), figure(m.silent ? "" : countdown(m.deadline, s.now), "bad"), text(m.pool), text(m.addr),
-    ...[m.cell, m.replicas, m.leaders, m.incoming].map((n) => figure(count(n))), figure(bytes(m.bytes)), figure(count(m.load)),
+    ...[m.cell, m.replicas, m.leaders, m.incoming].map((n) => figure(count(n))), figure(bytes(m.bytes)), figure(count(m.load)), text(m.release ?? ""),
   ]));
 }
 
