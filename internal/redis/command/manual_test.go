@@ -38,14 +38,14 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 | Work of a transaction or script | %d rows touched (a row counts again for each %d bytes) and %d MiB written |
 | ~MATCH~ pattern | %d bytes |
 | Script source | %d KiB |
-| Script run | %d steps, %d MiB allocated and %v |
+| Script run | %d steps, of about 10 ns, and %d MiB allocated |
 | ~WATCH~ on an absent key | at least %v; later, ~EXEC~ may get ~EXECABORT~ |
 `
 
 func manual() string {
 	page := fmt.Sprintf(preface, MaxKeyBytes>>10, MaxValueBytes>>20, MaxHashFields, MaxHashBytes>>20, MaxArgs, MaxRequestBytes>>20,
 		MaxReplyBytes>>20, maxWork, workBytes, eval.MaxChangeBytes>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
-		script.MaxSteps, script.MaxBytes>>20, script.MaxTime, WatchLife)
+		script.MaxSteps, script.MaxBytes>>20, WatchLife)
 	titles := map[string]string{"string": "Strings", "hash": "Hashes", "generic": "Keys", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}
 	group := ""
 	for _, spec := range All() {

@@ -3,14 +3,17 @@ package command
 import (
 	"cmp"
 	"crypto/sha1"
+	"errors"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
-// stepsPerWork is how many of a script's steps take as long as touching a row.
-const stepsPerWork = 8
+// These take about as long as touching a row: so many of a script's steps, and so
+// many bytes of its source, which must be looked up and now and then compiled.
+const stepsPerWork, sourceBytesPerWork = 128, 64
 
 // LoadScript checks a script and stores it, hidden from users, for all gateways.
 func (k Keyspace) LoadScript(source []byte) (sha string, err error) {
@@ -33,8 +36,8 @@ func (k Keyspace) Script(sha string) ([]byte, error) {
 
 // putScript is "_load source".
 func putScript(x *request, args Args) error {
-	x.work += len(args[1]) / stepsPerWork
-	if err := x.engine().Check(args[1]); err != nil {
+	x.work += len(args[1]) / sourceBytesPerWork
+	if err := script.Check(args[1]); err != nil {
 		return err
 	}
 	h, err := x.loadRow(scriptRows, []byte(script.SHA(args[1])))
@@ -76,22 +79,28 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		if !place.Add(lookup(args[0]), args) {
 			return ErrCrossSlot
 		}
+		x.work += len(args[1]) / sourceBytesPerWork
+		if err := x.exceeded(); err != nil {
+			return err
+		}
 		start, proto := len(x.out), x.proto
-		x.proto = resp.RESP2
 		reply, steps, err := x.engine().Run(script.Run{
-			Source: args[1], Keys: keys, Args: rest, Proto: proto, Random: x.random(),
-			Call: func(call Args) []byte {
-				x.out = x.out[:start]
-				spec, err := findForScript(call, place, mayWrite)
+			Source: args[1], Keys: keys, Args: rest, Proto: proto, Random: x.random(), Light: x.Lane < eval.Long,
+			Call: func(call script.Command) []byte {
+				x.out, x.proto = x.out[:start], call.Proto
+				spec, err := findForScript(call.Args, place, mayWrite && !call.NoWrites)
 				if err = cmp.Or(err, x.exceeded()); err != nil {
 					return resp.AppendError(nil, err)
 				}
-				x.answer(spec, call)
+				x.answer(spec, call.Args)
 				return x.out[start:]
 			},
 		})
 		x.out, x.proto = append(x.out[:start], reply...), proto
 		x.work += steps / stepsPerWork
+		if errors.Is(err, script.ErrNotLight) {
+			return x.needs(eval.Long)
+		}
 		return err
 	}
 }

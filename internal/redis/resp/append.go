@@ -99,8 +99,33 @@ func (p Proto) AppendNilArray(dst []byte) []byte {
 
 // AppendVerbatim appends text meant for people.
 func (p Proto) AppendVerbatim(dst []byte, text string) []byte {
+	return p.AppendVerbatimAs(dst, "txt", text)
+}
+
+// AppendVerbatimAs appends text in a format, whose name has three bytes.
+func (p Proto) AppendVerbatimAs(dst []byte, format, text string) []byte {
 	if p == RESP3 {
-		return append(append(append(appendHeader(dst, Verbatim, int64(len(text)+4)), "txt:"...), text...), '\r', '\n')
+		return append(append(append(appendHeader(dst, Verbatim, int64(len(text)+4)), format+":"...), text...), '\r', '\n')
+	}
+	return AppendBulk(dst, text)
+}
+
+// AppendBool appends a boolean, which RESP2 gives as 1 or 0.
+func (p Proto) AppendBool(dst []byte, b bool) []byte {
+	n := 0
+	if b {
+		n = 1
+	}
+	if p == RESP3 {
+		return append(dst, byte(Boolean), "ft"[n], '\r', '\n')
+	}
+	return AppendInt(dst, int64(n))
+}
+
+// AppendNumeral appends a Double or a BigNumber, which RESP2 gives as a string.
+func (p Proto) AppendNumeral(dst []byte, kind Kind, text string) []byte {
+	if p == RESP3 {
+		return appendLine(dst, kind, text)
 	}
 	return AppendBulk(dst, text)
 }

@@ -13,15 +13,18 @@ type Kind byte
 
 // The kinds that spotkv sends. RESP2's missing strings and arrays read as Nil.
 const (
-	Simple   Kind = '+'
-	Failure  Kind = '-'
-	Integer  Kind = ':'
-	Bulk     Kind = '$'
-	Array    Kind = '*'
-	Nil      Kind = '_'
-	Map      Kind = '%'
-	Set      Kind = '~'
-	Verbatim Kind = '='
+	Simple    Kind = '+'
+	Failure   Kind = '-'
+	Integer   Kind = ':'
+	Bulk      Kind = '$'
+	Array     Kind = '*'
+	Nil       Kind = '_'
+	Map       Kind = '%'
+	Set       Kind = '~'
+	Verbatim  Kind = '='
+	Boolean   Kind = '#'
+	Double    Kind = ','
+	BigNumber Kind = '('
 )
 
 const maxDepth = 64
@@ -33,7 +36,7 @@ var ErrMalformed = errors.New("malformed reply")
 type Value struct {
 	Kind Kind
 	Int  int64
-	// Text is a string or an error's message. It is part of the parsed bytes.
+	// Text is a string, an error's message, or how a Boolean, Double or BigNumber is spelled. It is part of the parsed bytes.
 	Text []byte
 	// Items are an array's or set's members, or a map's keys and values in turn.
 	Items []Value
@@ -105,7 +108,7 @@ func token(b []byte) (v Value, items int, rest []byte, err error) {
 	}
 	line, rest := b[1:end-1], b[end+1:]
 	v.Kind = Kind(b[0])
-	if v.Kind == Simple || v.Kind == Failure || v.Kind == Nil {
+	if v.Kind == Simple || v.Kind == Failure || v.Kind == Nil || v.Kind == Boolean || v.Kind == Double || v.Kind == BigNumber {
 		v.Text = line
 		return v, 0, rest, nil
 	}

@@ -1,122 +1,109 @@
 package script
 
 import (
-	"bytes"
-	"reflect"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
 
-	lua "github.com/yuin/gopher-lua"
-	"github.com/yuin/gopher-lua/ast"
-	"github.com/yuin/gopher-lua/parse"
+	lru "github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/script/lua"
 )
 
-// The interpreter has no limit on memory, and three of its instructions can
-// allocate any amount. So scripts are rewritten to do those things through
-// functions that count first, under names that are no identifiers.
-const (
-	concatName = "(concat)" // a .. b
-	tableName  = "(table)"  // {...}
-	indexName  = "(index)"  // t[n] = v, which fills the array up to n
-)
+// CacheBytes bounds the compiled scripts that a process keeps.
+const CacheBytes = 4 << 20
 
-func init() {
-	// Else every call of a vararg function builds a table that nothing counts.
-	lua.CompatVarArg = false
+type compiled struct {
+	program  *lua.Program
+	noWrites bool
+	bytes    int
 }
 
-func compile(source []byte) (*lua.FunctionProto, error) {
-	const name = "user_script"
-	chunk, err := parse.Parse(bytes.NewReader(source), name)
-	if err != nil {
-		return nil, err
+func compile(source string) (*compiled, error) {
+	c := &compiled{bytes: len(source)}
+	if strings.HasPrefix(source, "#!") {
+		end := strings.IndexByte(source, '\n')
+		if end < 0 {
+			return nil, resp.Error("ERR Invalid script shebang")
+		}
+		if err := c.readShebang(source[:end]); err != nil {
+			return nil, err
+		}
+		source = source[end:] // with the line break, so that lines keep their numbers
 	}
-	rewrite(reflect.ValueOf(chunk))
-	return lua.Compile(chunk, name)
-}
-
-// rewrite visits a syntax tree from the leaves up. The library has no visitor.
-func rewrite(node reflect.Value) {
-	switch node.Kind() {
-	case reflect.Slice:
-		for i := range node.Len() {
-			rewrite(node.Index(i))
-		}
-	case reflect.Pointer:
-		rewrite(node.Elem())
-	case reflect.Struct:
-		for i := range node.NumField() {
-			rewrite(node.Field(i))
-		}
-	case reflect.Interface:
-		if node.IsNil() {
-			return
-		}
-		rewrite(node.Elem())
-		if metered := meterNode(node.Interface()); metered != nil {
-			node.Set(reflect.ValueOf(metered))
-		}
+	var err error
+	if c.program, err = lua.Compile("user_script", source); err != nil {
+		return nil, resp.Error("ERR Error compiling script (new function): " + err.Error())
 	}
+	c.bytes += c.program.Size()
+	return c, nil
 }
 
-// meterNode edits a node, or returns one to put in its place.
-func meterNode(node any) ast.Expr {
-	switch n := node.(type) {
-	case *ast.StringConcatOpExpr:
-		if chain, ok := n.Rhs.(*ast.FuncCallExpr); ok {
-			if name, ok := chain.Func.(*ast.IdentExpr); ok && name.Value == concatName {
-				chain.Args = append([]ast.Expr{n.Lhs}, chain.Args...)
-				return chain
-			}
+// readShebang reads a line such as "#!lua flags=no-writes".
+func (c *compiled) readShebang(line string) error {
+	words := strings.Fields(line)
+	if engine := words[0][len("#!"):]; !strings.EqualFold(engine, "lua") {
+		return resp.Error(fmt.Sprintf("ERR Could not find scripting engine '%.100s'", engine))
+	}
+	for _, option := range words[1:] {
+		flags, ok := strings.CutPrefix(option, "flags=")
+		if !ok {
+			return resp.Error(fmt.Sprintf("ERR Unknown lua shebang option: %.100s", option))
 		}
-		return call(concatName, n.Lhs, n.Rhs)
-	case *ast.TableExpr:
-		for i, field := range n.Fields {
-			// Positional fields are stored later, so the array may be empty yet.
-			n.Fields[i].Key = meterIndex(nil, field.Key)
+		if flags == "" {
+			continue
 		}
-		return call(tableName, n)
-	case *ast.AssignStmt:
-		for _, target := range n.Lhs {
-			if entry, ok := target.(*ast.AttrGetExpr); ok {
-				entry.Key = meterIndex(entry.Object, entry.Key)
+		for flag := range strings.SplitSeq(flags, ",") {
+			switch flag {
+			case "no-writes":
+				c.noWrites = true
+			case "allow-oom", "allow-stale", "no-cluster", "allow-cross-slot-keys": // about states that spotkv has not
+			default:
+				return resp.Error(fmt.Sprintf("ERR Unexpected flag in script shebang: %.100s", flag))
 			}
 		}
 	}
 	return nil
 }
 
-// meterIndex wraps a key that is assigned to. If the table cannot be named twice
-// without effect, it is counted as empty.
-func meterIndex(table, key ast.Expr) ast.Expr {
-	if _, named := key.(*ast.StringExpr); named || key == nil {
-		return key
-	}
-	if !isPath(table) {
-		return call(indexName, key)
-	}
-	return call(indexName, key, table)
+// cache holds compiled scripts by source, for all Engines.
+type cache struct {
+	mu      sync.Mutex
+	scripts *lru.LRU[string, *compiled]
+	bytes   int
 }
 
-func isPath(e ast.Expr) bool {
-	if entry, ok := e.(*ast.AttrGetExpr); ok {
-		_, named := entry.Key.(*ast.StringExpr)
-		return named && isPath(entry.Object)
-	}
-	_, ok := e.(*ast.IdentExpr)
-	return ok
-}
+var programs = newCache()
 
-func call(name string, args ...ast.Expr) ast.Expr {
-	switch last := args[len(args)-1].(type) { // an operand is one value
-	case *ast.FuncCallExpr:
-		last.AdjustRet = true
-	case *ast.Comma3Expr:
-		last.AdjustRet = true
-	}
-	function := &ast.IdentExpr{Value: name}
-	c := &ast.FuncCallExpr{Func: function, Args: args, AdjustRet: true}
-	for _, e := range []ast.Expr{function, c} {
-		e.SetLine(args[0].Line())
-		e.SetLastLine(args[0].Line())
-	}
+func newCache() *cache {
+	c := &cache{}
+	c.scripts, _ = lru.NewLRU(math.MaxInt, func(_ string, old *compiled) { c.bytes -= old.bytes }) // fails only on a bad size
 	return c
+}
+
+func (c *cache) load(text []byte) (*compiled, error) {
+	if len(text) > MaxSourceBytes {
+		return nil, resp.Error(fmt.Sprintf("ERR the script exceeds the limit of %d bytes", MaxSourceBytes))
+	}
+	source := string(text)
+	c.mu.Lock()
+	script, ok := c.scripts.Get(source)
+	c.mu.Unlock()
+	if ok {
+		return script, nil
+	}
+	script, err := compile(source)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.scripts.Remove(source) // another Engine may have compiled it meanwhile
+	c.scripts.Add(source, script)
+	for c.bytes += script.bytes; c.bytes > CacheBytes; {
+		c.scripts.RemoveOldest()
+	}
+	return script, nil
 }

@@ -1,29 +1,41 @@
-// Package script runs Lua 5.1 as Redis's EVAL does, cut off from the machine
-// and within limits on steps, memory and time.
+// Package script runs Lua as Valkey's EVAL does, cut off from the machine and
+// within limits on work and memory.
 package script
 
 import (
-	"cmp"
 	"crypto/sha1"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 
-	lru "github.com/hashicorp/golang-lru/v2/simplelru"
-	lua "github.com/yuin/gopher-lua"
-
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/script/library"
+	"github.com/spotkv/spotkv/internal/redis/script/lua"
 )
 
-// MaxSourceBytes bounds a script.
-const MaxSourceBytes = 64 << 10
-
+// The limits on one script. None depends on a clock, so a run can be replayed.
 const (
-	cachedScripts = 256
-	maxCallDepth  = 200
-	maxStackSlots = 32 << 10
+	// MaxSourceBytes bounds its text.
+	MaxSourceBytes = library.MaxSourceBytes
+	// MaxSteps counts instructions, and all other work at about their cost of 10 ns.
+	MaxSteps = 20_000_000
+	// MaxBytes counts all that it allocates, whether or not it keeps it.
+	MaxBytes = 64 << 20
+
+	// maxErrorBytes bounds the text of a raised error in its reply.
+	maxErrorBytes = 4096
 )
+
+// A Light run's limits: about a millisecond's work, or two with compiling.
+const (
+	lightSourceBytes = 16 << 10
+	lightSteps       = 100_000
+	lightBytes       = 1 << 20
+)
+
+// ErrNotLight says that a Light run was given up. Without Light it may succeed.
+var ErrNotLight = errors.New("the script needs its full limits")
 
 // SHA returns the name by which EVALSHA knows a script.
 func SHA(source []byte) string {
@@ -37,113 +49,109 @@ type Run struct {
 	Keys, Args [][]byte
 	Proto      resp.Proto
 	Random     *rand.Rand
-	// Call runs a command and returns its reply in RESP2.
-	Call func(args [][]byte) []byte
+	// Light sets small limits, so that many runs can go on at once.
+	Light bool
+	// Call runs a command and returns its reply, which need last only until the next call.
+	Call func(Command) []byte
+}
+
+// Command is what a script asks for with redis.call. Its Args are not used again.
+type Command struct {
+	Args  [][]byte
+	Proto resp.Proto
+	// NoWrites says that the script has declared itself read-only.
+	NoWrites bool
 }
 
 // Engine runs scripts, one at a time. No script can leave anything for the next.
 type Engine struct {
-	state    *lua.LState
-	globals  *lua.LTable // the metatable of each run's own environment
-	null     lua.LValue
-	compiled *lru.LRU[string, *lua.FunctionProto]
+	state    *lua.State
+	settings *library.Settings
 
-	run       Run
-	meter     meter
-	callError string // the latest error that redis.call raised
+	run    Run
+	script *compiled
+	proto  resp.Proto // as redis.setresp has set it
 }
+
+var globalKeys, globalArgs = lua.Constant("KEYS"), lua.Constant("ARGV")
 
 // NewEngine returns an Engine.
 func NewEngine() *Engine {
-	e := &Engine{state: lua.NewState(lua.Options{
-		SkipOpenLibs: true, CallStackSize: maxCallDepth,
-		RegistrySize: 1024, RegistryGrowStep: 4096, RegistryMaxSize: maxStackSlots,
-	})}
-	e.compiled, _ = lru.NewLRU[string, *lua.FunctionProto](cachedScripts, nil) // fails only on a bad size
-	e.meter.start(e.state)
-	e.openLibraries()
-	e.state.SetContext(&e.meter)
+	e := &Engine{}
+	e.state = lua.NewState(func(l *lua.State) {
+		redis := e.redisLibrary(l)
+		e.settings = library.Open(l, library.Fields{"redis": redis, "server": redis, "KEYS": lua.False, "ARGV": lua.False})
+	})
 	return e
 }
 
 // Check says why a script cannot be compiled.
-func (e *Engine) Check(source []byte) error {
-	_, err := e.load(source)
+func Check(source []byte) error {
+	_, err := programs.load(source)
 	return err
 }
 
-func (e *Engine) load(source []byte) (*lua.FunctionProto, error) {
-	if len(source) > MaxSourceBytes {
-		return nil, resp.Error(fmt.Sprintf("ERR the script exceeds the limit of %d bytes", MaxSourceBytes))
-	}
-	if code, ok := e.compiled.Get(string(source)); ok {
-		return code, nil
-	}
-	code, err := compile(source)
-	if err != nil {
-		return nil, resp.Error(fmt.Sprintf("ERR Error compiling script (new function): %.256v", err))
-	}
-	e.compiled.Add(string(source), code)
-	return code, nil
-}
-
-// Run returns a script's reply, and the steps that it took. After an error,
-// the caller should undo the script's calls.
+// Run returns a script's reply, and the steps that it took, without compiling.
+// After an error, the caller should undo the script's calls. A panic in
+// run.Call passes through, and leaves the Engine fit for use.
 func (e *Engine) Run(run Run) (reply []byte, steps int, err error) {
-	code, err := e.load(run.Source)
-	if err != nil {
-		return nil, len(run.Source), err
-	}
-	l := e.state
-	e.run, e.callError = run, ""
-	e.meter.start(l)
-	defer func() { e.run = Run{} }()
-
-	// Everything runs in protected mode, since anything may pass a limit.
-	l.Push(l.NewFunction(func(l *lua.LState) int {
-		script := l.NewFunctionFromProto(code)
-		script.Env = l.CreateTable(0, 3)
-		script.Env.RawSetString("KEYS", e.list(run.Keys))
-		script.Env.RawSetString("ARGV", e.list(run.Args))
-		script.Env.RawSetString("_G", script.Env)
-		script.Env.Metatable = e.globals
-		l.Push(script)
-		l.Call(0, 1)
-		reply = e.appendReply(nil, l.Get(-1), maxNesting)
-		return 0
-	}))
-	if err = l.PCall(0, 0, nil); err != nil || e.meter.err != nil {
-		return nil, e.meter.steps, resp.Error(fmt.Sprintf("%.1024s script: %s", e.explain(err), SHA(run.Source)))
-	}
-	return reply, e.meter.steps, nil
-}
-
-// explain returns the text of the error reply for a script that failed.
-func (e *Engine) explain(err error) string {
-	raised, ok := errors.AsType[*lua.ApiError](err)
-	if e.meter.err != nil || !ok {
-		return fmt.Sprint("ERR ", cmp.Or(e.meter.err, err))
-	}
-	if table, ok := raised.Object.(*lua.LTable); ok {
-		if text, ok := table.RawGetString("err").(lua.LString); ok {
-			return string(text)
+	limits := lua.Limits{Steps: MaxSteps, Bytes: MaxBytes}
+	if run.Light {
+		if limits = (lua.Limits{Steps: lightSteps, Bytes: lightBytes}); len(run.Source) > lightSourceBytes {
+			return nil, 0, ErrNotLight
 		}
 	}
-	if text := raised.Object.String(); text == e.callError {
-		return text
+	if e.script, err = programs.load(run.Source); err != nil {
+		return nil, 0, err
 	}
-	return "ERR " + raised.Object.String()
+	e.run, e.proto = run, resp.RESP2
+	e.settings.Reset(run.Random.Uint64())
+	defer e.finish()
+	l, failure := e.state, ""
+	limit := l.Run(limits, func() {
+		raised, failed := l.Protect(func() {
+			l.Rebind(globalKeys, e.list(run.Keys))
+			l.Rebind(globalArgs, e.list(run.Args))
+			reply = e.encodeReply(l.Call(l.Load(e.script.program)))
+		})
+		if failed {
+			failure = e.explain(raised) + " "
+		}
+	})
+	if steps = l.Steps(); limit != nil && run.Light {
+		return nil, steps, ErrNotLight
+	} else if limit != nil {
+		failure = "ERR " + limit.Error() + " "
+	}
+	if failure != "" {
+		return nil, steps, resp.Error(fmt.Sprintf("%sscript: %s", failure, SHA(run.Source)))
+	}
+	return reply, steps, nil
 }
 
-func (e *Engine) list(texts [][]byte) *lua.LTable {
-	table := e.state.CreateTable(len(texts), 0)
+// finish lets go of all that a run held.
+func (e *Engine) finish() {
+	e.state.Rebind(globalKeys, lua.False)
+	e.state.Rebind(globalArgs, lua.False)
+	e.run, e.script = Run{}, nil
+}
+
+// explain returns the text of the error reply for what a script raised.
+func (e *Engine) explain(raised lua.Value) string {
+	l, code, text := e.state, "ERR ", "unknown error"
+	if t := raised.Table(); t == nil {
+		text = l.Describe(raised)
+	} else if s, ok := l.ToText(l.RawGet(t, fieldErr)); ok {
+		code, text = "", s
+	}
+	return code + l.BeforeNUL(text[:min(len(text), maxErrorBytes)])
+}
+
+func (e *Engine) list(texts [][]byte) lua.Value {
+	l := e.state
+	t := l.NewTable(len(texts), 0)
 	for i, text := range texts {
-		table.RawSetInt(i+1, e.text(text))
+		l.RawSet(t, lua.Int(i+1), l.Bytes(text))
 	}
-	return table
-}
-
-func (e *Engine) text(b []byte) lua.LString {
-	e.meter.newString(len(b))
-	return lua.LString(b)
+	return t.Value()
 }

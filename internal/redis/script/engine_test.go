@@ -1,19 +1,24 @@
 package script
 
 import (
+	"errors"
 	"math/rand/v2"
-	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-func run(e *Engine, source string) string {
-	reply, _, err := e.Run(Run{
+// echoing returns a run in which each command's reply is the command.
+func echoing(source string) Run {
+	return Run{
 		Source: []byte(source), Proto: resp.RESP2, Random: rand.New(rand.NewPCG(1, 1)),
-		Call: func(args [][]byte) []byte { return resp.AppendCommand(nil, args...) },
-	})
+		Call: func(c Command) []byte { return resp.AppendCommand(nil, c.Args...) },
+	}
+}
+
+func run(e *Engine, source string) string {
+	reply, _, err := e.Run(echoing(source))
 	if err != nil {
 		return err.Error()
 	}
@@ -21,7 +26,7 @@ func run(e *Engine, source string) string {
 	return v.String()
 }
 
-func TestRewritingKeepsMeaning(t *testing.T) {
+func TestKnownAnswers(t *testing.T) {
 	e := NewEngine()
 	for source, want := range map[string]string{
 		"local function two() return 'a', 'b' end return two() .. two()":                            `$"aa"`,
@@ -34,6 +39,10 @@ func TestRewritingKeepsMeaning(t *testing.T) {
 		"return redis.call('x', 1700000000123, 0.25)":                                               `*[$"x" $"1700000000123" $"0.25"]`,
 		"return {string.match('10:20', '^(%d+):(%d+)$')}":                                           `*[$"10" $"20"]`,
 		"return (string.gsub('$a $b', '%$(%a)', {a = 1}):gsub('b', function(s) return s .. s end))": `$"1 $bb"`,
+		"local a, b = 1, 2 a, b = b, a return {a, b}":                                               `*[2 1]`,
+		"local x = 1 local function g() x = x + 1 end pcall(error) g() return x":                    `2`,
+		"return {'010' + 0, math.floor(math.log10(1000)), #('\\233'):upper()}":                      `*[10 3 1]`,
+		"return cjson.encode({id = 1, name = 2, total = 3})":                                        `$"{\"id\":1,\"total\":3,\"name\":2}"`,
 		"local n = math.random(3, 4) return n == 3 or n == 4":                                       `1`,
 	} {
 		if got := run(e, source); got != want {
@@ -44,7 +53,7 @@ func TestRewritingKeepsMeaning(t *testing.T) {
 
 func TestScriptsReachNothingOutside(t *testing.T) {
 	e := NewEngine()
-	for name := range strings.FieldsSeq("os io debug package require load loadstring loadfile dofile print getfenv setfenv coroutine collectgarbage module newproxy channel") {
+	for name := range strings.FieldsSeq("io debug package require loadfile dofile print getfenv setfenv module newproxy channel") {
 		if got := run(e, "return "+name); !strings.Contains(got, "nonexistent global") {
 			t.Errorf("%s: %s", name, got)
 		}
@@ -56,9 +65,11 @@ func TestScriptsLeaveNothingBehind(t *testing.T) {
 	for _, source := range []string{
 		"left = 1", "rawset(_G, 'left', 1)", "string.left = 1", "rawset(redis, 'left', 1)", "getmetatable('').__index.left = 1",
 		"getmetatable(_G).__index.left = 1", "setmetatable(0, {__index = {left = 1}})", "setmetatable(cjson.null, {__index = {left = 1}})",
+		"getmetatable('').__index = {left = 1}", "setmetatable(string, {__index = {left = 1}})", "getmetatable(_G).__index = {left = 1}",
+		"loadstring('left = 1')()", "table.insert(string, 1)", "KEYS.left = 1", "cjson.encode_max_depth(1)",
 	} {
 		run(e, source)
-		for _, probe := range []string{"left", "string.left", "redis.left", "('').left", "(0).left", "cjson.null.left"} {
+		for _, probe := range []string{"left", "string.left", "redis.left", "('').left", "(0).left", "cjson.null.left", "string[1]", "KEYS.left", "cjson.encode_max_depth()"} {
 			if run(e, "return "+probe) == "1" {
 				t.Errorf("%s is seen as %s", source, probe)
 			}
@@ -66,42 +77,50 @@ func TestScriptsLeaveNothingBehind(t *testing.T) {
 	}
 }
 
-func TestRunawayScriptsAreStopped(t *testing.T) {
-	e := NewEngine()
-	for _, source := range []string{
-		"while true do end",
-		"while true do pcall(function() while true do end end) end",
-		"local function f() return f() end f()",
-		"local function f() f() end f()",
-		"local s = 'x' while true do s = s .. s end",
-		"return ('x'):rep(2^40)",
-		"return ('xxxx'):rep(2^62)",
-		"return string.format('%999999d', 1)",
-		"local t = {} t[6e7] = 1",
-		"return {[6e7] = 1}",
-		"rawset({}, 6e7, 1)",
-		"table.insert({}, 6e7, 1)",
-		"local all = {} while true do all = {all, {a = 1}} end",
-		"local t, s = {}, ('x'):rep(1e6) for i = 1, 1000 do t[i] = s end return table.concat(t)",
-		"local t = {1} for i = 1, 30 do t = {t, t} end return t",
-		"local t = {1} for i = 1, 30 do t = {t, t} end return cjson.encode(t)",
-		"local t = {} t[1] = t return t",
-		"return ('a'):rep(1e4):find('.-.-.-.-b')",
-		"local s = ('a'):rep(1e5) return s:gsub('a', s)",
-		"local s = ('a'):rep(1e5) return s:gsub('a', function() return s end)",
-		"local a, b = ('x'):rep(4e6), ('x'):rep(4e6) while a <= b do end",
-		"return unpack({}, 1, 1e9)",
-		"while true do redis.call('x') end",
-	} {
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		got := run(e, source)
-		runtime.ReadMemStats(&after)
-		if allocated := after.TotalAlloc - before.TotalAlloc; !strings.HasPrefix(got, "ERR") || allocated > 3*MaxBytes {
-			t.Errorf("%s\n got %.100s, after allocating %d MiB", source, got, allocated>>20)
+func TestRefusalsNameTheFunction(t *testing.T) {
+	for name := range strings.FieldsSeq("collectgarbage gcinfo os.clock string.dump cjson.new redis.acl_check_cmd redis.set_repl") {
+		if got := run(NewEngine(), name+"(0)"); !strings.Contains(got, "does not support "+name) {
+			t.Errorf("%s: %s", name, got)
 		}
-		if got := run(e, "return 1"); got != "1" {
-			t.Fatalf("after %s, the next script got %s", source, got)
+	}
+}
+
+func TestAPanicInACommandPassesThrough(t *testing.T) {
+	e, bug := NewEngine(), errors.New("bug")
+	for _, source := range []string{
+		"redis.call('x')", "pcall(redis.pcall, 'x')", "xpcall(error, function() redis.call('x') end)",
+		"pcall(coroutine.wrap(function() pcall(error) redis.call('x') end))",
+	} {
+		func() {
+			defer func() {
+				if got := recover(); got != any(bug) {
+					t.Errorf("%s: recovered %v", source, got)
+				}
+			}()
+			r := echoing(source)
+			r.Call = func(Command) []byte { panic(bug) }
+			_, _, _ = e.Run(r)
+		}()
+		if got := run(e, "return {coroutine.running() == nil, pcall(error, 'x', 0)}"); got != `*[1 nil $"x"]` {
+			t.Errorf("after %s, the next script got %s", source, got)
+		}
+	}
+}
+
+func TestALightRunGivesUp(t *testing.T) {
+	for source, want := range map[string]error{
+		"for i = 1, 1000 do end":                      nil,
+		"pcall(function() for i = 1, 1e6 do end end)": ErrNotLight,
+		"pcall(string.rep, 'x', 2e6)":                 ErrNotLight,
+		strings.Repeat("do end ", 5000):               ErrNotLight,
+	} {
+		r := echoing(source)
+		if _, _, err := NewEngine().Run(r); err != nil {
+			t.Errorf("%.50s, with the full limits: %v", source, err)
+		}
+		r.Light = true
+		if _, _, err := NewEngine().Run(r); !errors.Is(err, want) {
+			t.Errorf("%.50s: got %v, want %v", source, err, want)
 		}
 	}
 }

@@ -1,141 +1,185 @@
 package script
 
 import (
-	"math"
-	"strconv"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
-
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/script/library"
+	"github.com/spotkv/spotkv/internal/redis/script/lua"
+)
+
+// callSteps is what a command costs a script. The caller limits the rows that commands touch.
+const callSteps = 200
+
+// The fields of the tables that stand for typed replies.
+var (
+	fieldErr, fieldOK, fieldMap, fieldSet = lua.Constant("err"), lua.Constant("ok"), lua.Constant("map"), lua.Constant("set")
+	fieldDouble, fieldBigNumber           = lua.Constant("double"), lua.Constant("big_number")
+	fieldVerbatim                         = lua.Constant("verbatim_string")
+	fieldFormat, fieldString              = lua.Constant("format"), lua.Constant("string")
+	fieldCounted                          = lua.Constant("ignore_error_stats_update")
 )
 
 const (
-	maxNesting = 32
-	// callSteps is what a command costs a script.
-	callSteps = 50
+	replicateAll = 3
+	logWarning   = 3
 )
 
-func (e *Engine) redisLibrary() *lua.LTable {
-	return e.state.SetFuncs(e.state.NewTable(), functions{
-		"pcall": func(l *lua.LState) int { return push(l, e.toLua(e.call(l))) },
-		"call": func(l *lua.LState) int {
-			reply := e.call(l)
-			if reply.Kind == resp.Failure {
-				e.callError = string(reply.Text)
-				l.Error(lua.LString(e.callError), 0)
+func (e *Engine) redisLibrary(l *lua.State) lua.Value {
+	return library.Seal(l, library.Functions{
+		"pcall": func(c lua.Call) int {
+			reply, _ := e.call(c)
+			return c.Push(reply)
+		},
+		"call": func(c lua.Call) int {
+			reply, failed := e.call(c)
+			if failed {
+				c.Raise(reply)
 			}
-			return push(l, e.toLua(reply))
+			return c.Push(reply)
 		},
-		"status_reply": func(l *lua.LState) int { return push(l, e.wrap("ok", l.CheckString(1))) },
-		"error_reply": func(l *lua.LState) int {
-			text := strings.TrimPrefix(l.CheckString(1), "-")
-			if !strings.Contains(text, " ") {
-				text = "ERR " + text
+		"status_reply": e.replyMaker(func(s string) lua.Value { return e.wrap(fieldOK, l.Share(s)) }),
+		"error_reply":  e.replyMaker(func(s string) lua.Value { return e.errorTable(l.BeforeNUL(s)) }),
+		"sha1hex":      e.sha1hex, "setresp": e.setProto, "log": e.log,
+		// What is replicated is always all of the effects.
+		"replicate_commands": func(c lua.Call) int { return c.Push(lua.True) },
+		"set_repl": func(c lua.Call) int {
+			if e.require(c.N == 1, "server.set_repl() requires one argument."); c.Int(1) != replicateAll {
+				return library.Refuse("redis.set_repl, but for REPL_ALL")(c)
 			}
-			return push(l, e.wrap("err", text))
+			return 0
 		},
-		"sha1hex": func(l *lua.LState) int {
-			e.meter.spend(len(l.CheckString(1))/32, 0)
-			return push(l, lua.LString(SHA([]byte(l.CheckString(1)))))
-		},
-		// What is replicated is always the effects, as this asks.
-		"replicate_commands": func(l *lua.LState) int { return push(l, lua.LTrue) },
+		"acl_check_cmd": library.Refuse("redis.acl_check_cmd"),
+		// These do nothing in Valkey either, outside its debugger.
+		"debug":      func(lua.Call) int { return 0 },
+		"breakpoint": func(c lua.Call) int { return c.Push(lua.False) },
+	}, library.Fields{
+		"LOG_DEBUG": lua.Int(0), "LOG_VERBOSE": lua.Int(1), "LOG_NOTICE": lua.Int(2), "LOG_WARNING": lua.Int(logWarning),
+		"REPL_NONE": lua.Int(0), "REPL_AOF": lua.Int(1), "REPL_SLAVE": lua.Int(2), "REPL_REPLICA": lua.Int(2), "REPL_ALL": lua.Int(replicateAll),
+		"REDIS_VERSION": lua.Constant("7.2.4"), "REDIS_VERSION_NUM": lua.Int(0x070204), "SERVER_NAME": lua.Constant("spotkv"),
 	})
 }
 
-func (e *Engine) call(l *lua.LState) resp.Value {
-	args := make([][]byte, l.GetTop())
-	for i := range args {
-		switch arg := l.Get(i + 1).(type) {
-		case lua.LString:
-			e.meter.spend(1, len(arg))
-			args[i] = []byte(arg)
-		case lua.LNumber:
-			format := byte('g')
-			if size := math.Abs(float64(arg)); size >= 1e-6 && size < 1e21 {
-				format = 'f'
-			}
-			args[i] = strconv.AppendFloat(nil, float64(arg), format, -1, 64)
-		default:
-			return resp.Value{Kind: resp.Failure, Text: []byte("ERR Command arguments must be strings or integers")}
+func (e *Engine) wrap(field, value lua.Value) lua.Value {
+	t := e.state.NewTable(0, 1)
+	e.state.RawSet(t, field, value)
+	return t.Value()
+}
+
+// errorTable returns {err = "CODE message"}. One word alone is a message.
+func (e *Engine) errorTable(text string) lua.Value {
+	code, message, found := strings.Cut(strings.TrimPrefix(text, "-"), " ")
+	if !found {
+		code, message = "ERR", code
+	}
+	e.state.Spend(len(text) / lua.ScanBytesPerStep)
+	b := e.state.Buffer()
+	b.Grow(len(code) + 1 + len(message))
+	b.Add(code)
+	b.Add(" ")
+	b.Add(strings.Trim(message, "\r\n"))
+	return e.wrap(fieldErr, b.Value())
+}
+
+func (e *Engine) require(ok bool, problem string) {
+	if !ok {
+		e.state.Raise(e.errorTable("ERR " + problem))
+	}
+}
+
+func (e *Engine) replyMaker(build func(string) lua.Value) lua.Native {
+	return func(c lua.Call) int {
+		if s, ok := c.Arg(1).Text(); ok && c.N == 1 {
+			return c.Push(build(s))
 		}
+		return c.Push(e.errorTable("ERR wrong number or type of arguments"))
 	}
-	if len(args) == 0 {
-		return resp.Value{Kind: resp.Failure, Text: []byte("ERR Please specify at least one argument for this call")}
+}
+
+func (e *Engine) sha1hex(c lua.Call) int {
+	e.require(c.N == 1, "wrong number of arguments")
+	s, _ := c.ToText(c.Arg(1))
+	c.Spend(30 + len(s)/lua.ScanBytesPerStep)
+	c.Reallocate(len(s), len(s)) // the copy that is hashed
+	return c.Push(c.String(SHA([]byte(s))))
+}
+
+func (e *Engine) setProto(c lua.Call) int {
+	e.require(c.N == 1, "server.setresp() requires one argument.")
+	n, _ := c.ToNumber(c.Arg(1))
+	e.require(n >= 2 && n < 4, "RESP version must be 2 or 3.")
+	e.proto = resp.Proto(n)
+	return 0
+}
+
+// log checks its arguments and drops the line: a client may not write to a node's log.
+func (e *Engine) log(c lua.Call) int {
+	e.require(c.N >= 2, "server.log() requires two arguments or more.")
+	level, ok := c.ToNumber(c.Arg(1))
+	e.require(ok, "First argument must be a number (log level).")
+	e.require(level > -1 && level < logWarning+1, "Invalid log level.")
+	return 0
+}
+
+// call runs a command, and returns its reply or an error table.
+func (e *Engine) call(c lua.Call) (reply lua.Value, failed bool) {
+	const sliceBytes = 24
+	if c.N == 0 {
+		return e.errorTable("ERR Please specify at least one argument for this call"), true
 	}
-	e.meter.spend(callSteps, 0)
-	reply, _, err := resp.Parse(e.run.Call(args))
+	c.Spend(callSteps)
+	// The arguments are garbage once the command has run, and cost a run nothing after that.
+	held := c.N * sliceBytes
+	c.Allocate(held)
+	defer func() { c.Free(held) }()
+	args := make([][]byte, c.N)
+	for i, arg := range c.From(1) {
+		s, ok := arg.Text()
+		if n, isNumber := arg.Number(); isNumber {
+			c.Spend(doubleSteps)
+			s = formatDouble(n)
+		} else if !ok {
+			return e.errorTable("ERR Command arguments must be strings or integers"), true
+		}
+		c.Allocate(len(s))
+		args[i], held = []byte(s), held+len(s)
+	}
+	v, _, err := resp.Parse(e.run.Call(Command{Args: args, Proto: e.proto, NoWrites: e.script.noWrites}))
 	if err != nil {
-		l.RaiseError("%v", err)
+		c.Errorf("%v", err)
 	}
-	return reply
+	return e.toLua(v), v.Kind == resp.Failure
 }
 
-func (e *Engine) wrap(field, text string) *lua.LTable {
-	e.meter.spend(0, tableBytes/4+len(text))
-	table := e.state.CreateTable(0, 1)
-	table.RawSetString(field, lua.LString(text))
-	return table
-}
-
-func (e *Engine) toLua(v resp.Value) lua.LValue {
+func (e *Engine) toLua(v resp.Value) lua.Value {
+	l := e.state
 	switch v.Kind {
 	case resp.Integer:
-		return lua.LNumber(v.Int)
+		return lua.Number(float64(v.Int))
 	case resp.Bulk:
-		return e.text(v.Text)
+		return l.Bytes(v.Text)
 	case resp.Simple:
-		return e.wrap("ok", string(v.Text))
+		return e.wrap(fieldOK, l.Bytes(v.Text))
 	case resp.Failure:
-		return e.wrap("err", string(v.Text))
-	case resp.Array:
-		e.meter.spend(4*len(v.Items), slotBytes*len(v.Items))
-		table := e.state.CreateTable(len(v.Items), 0)
-		for i, item := range v.Items {
-			table.RawSetInt(i+1, e.toLua(item))
+		failure := e.errorTable(string(v.Text))
+		l.RawSet(failure.Table(), fieldCounted, lua.True)
+		return failure
+	case resp.Nil:
+		if e.proto == resp.RESP2 {
+			return lua.False
 		}
-		return table
+		return lua.Nil
 	}
-	return lua.LFalse
-}
-
-func (e *Engine) appendReply(out []byte, value lua.LValue, depth int) []byte {
-	e.meter.spend(1, 0)
-	switch v := value.(type) {
-	case lua.LNumber:
-		return resp.AppendInt(out, int64(v))
-	case lua.LString:
-		e.meter.spend(0, len(v))
-		return resp.AppendBulk(out, v)
-	case *lua.LTable:
-		return e.appendTable(out, v, depth)
+	// No command that a script may call replies with a set or a verbatim string.
+	t := l.NewTable(0, 0)
+	if v.Kind == resp.Map {
+		for i := 0; i < len(v.Items); i += 2 {
+			l.RawSet(t, e.toLua(v.Items[i]), e.toLua(v.Items[i+1]))
+		}
+		return e.wrap(fieldMap, t.Value())
 	}
-	if value == lua.LTrue {
-		return resp.AppendInt(out, 1)
+	for i, item := range v.Items {
+		l.RawSet(t, lua.Int(i+1), e.toLua(item))
 	}
-	return e.run.Proto.AppendNil(out)
-}
-
-func (e *Engine) appendTable(out []byte, table *lua.LTable, depth int) []byte {
-	if text, ok := table.RawGetString("err").(lua.LString); ok {
-		e.meter.spend(0, len(text))
-		return resp.AppendError(out, resp.Error(text))
-	}
-	if text, ok := table.RawGetString("ok").(lua.LString); ok {
-		e.meter.spend(0, len(text))
-		return resp.AppendSimple(out, string(text))
-	}
-	if depth == 0 {
-		e.state.RaiseError("the reply is nested more than %d deep", maxNesting)
-	}
-	n := 0
-	for table.RawGetInt(n+1) != lua.LNil {
-		n++
-	}
-	out = resp.AppendArray(out, n)
-	for i := range n {
-		out = e.appendReply(out, table.RawGetInt(i+1), depth-1)
-	}
-	return out
+	return t.Value()
 }
