@@ -15,7 +15,9 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/driver/bulk"
+	"github.com/spotkv/spotkv/internal/driver/mark"
 	"github.com/spotkv/spotkv/internal/driver/spool"
 	"github.com/spotkv/spotkv/internal/driver/store"
 	"github.com/spotkv/spotkv/internal/driver/transport"
@@ -23,6 +25,9 @@ import (
 
 // linger is how long a terminating node stays once empty, for its last frames to leave.
 const linger = 250 * time.Millisecond
+
+// recordWithin is how long a node that is stopping waits for its disk to take the stop record.
+const recordWithin = time.Second
 
 // slowStep is the length of a step that is worth a warning.
 const slowStep = 100 * time.Millisecond
@@ -47,6 +52,8 @@ type life struct {
 	err              error
 	// stopAt, once the node is terminating, is when its time is up.
 	stopAt time.Time
+	// stopping means that the node is writing its stop record, and stopped that it is done.
+	stopping, stopped bool
 }
 
 func (s *Server) live(ctx context.Context, dir *store.Dir) error {
@@ -88,7 +95,15 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	m := &config.Node.Machine
 	m.Addr = cmp.Or(m.Addr, l.network.Addr().String())
 	m.Name = cmp.Or(m.Name, m.Addr)
+	var marks replica.MarkStore
+	if file, err := mark.Open(mark.Shared, config.Dir); err != nil {
+		config.Log.Warn("no mark in the machine's memory, so a crash of this process will count as a power loss", "error", err)
+	} else {
+		marks = file
+		defer file.Close()
+	}
 	l.node, err = s.newNode(config.Node, node.Env{
+		Marks:   marks,
 		Network: l, Disk: l.store, Spool: spilled, Copier: copier, Evaluator: workers,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
 	}, contents, l.now(time.Now()))
@@ -165,6 +180,9 @@ func (l *life) step() (done bool) {
 }
 
 func (l *life) timeToStop(now time.Time) bool {
+	if l.stopping {
+		return l.stopped || !now.Before(l.stopAt)
+	}
 	empty := l.node.Empty()
 	done := empty || (l.server.notices.restarting() && l.node.Stats().Leaders == 0)
 	if soon := now.Add(linger); done && soon.Before(l.stopAt) {
@@ -174,7 +192,9 @@ func (l *life) timeToStop(now time.Time) bool {
 		return false
 	}
 	l.server.config.Log.Info("stopping", "emptied", empty, "leaders", l.node.Stats().Leaders)
-	return true
+	l.stopping, l.stopAt = true, now.Add(recordWithin)
+	l.node.Stop(func() { l.stopped = true })
+	return l.stopped
 }
 
 func (l *life) notify() {

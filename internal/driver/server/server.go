@@ -38,6 +38,7 @@ type machine interface {
 	Notify(node.Notice)
 	OpenCopy(wire.CopyRequest) (node.Image, error)
 	Flush() time.Duration
+	Stop(done func())
 	Err() error
 	Empty() bool
 	Self() cluster.Machine
@@ -46,7 +47,7 @@ type machine interface {
 }
 
 // Server runs one node after another in a directory: a new one takes over when
-// the data is damaged or the node is fenced.
+// the data is damaged or the node is fenced or gives way to a twin.
 type Server struct {
 	config  Config
 	notices notices
@@ -79,7 +80,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var restarted time.Time
 	for {
 		cause := s.live(ctx, dir)
-		if !errors.Is(cause, disk.ErrDamaged) && !errors.Is(cause, node.ErrFenced) {
+		if !errors.Is(cause, disk.ErrDamaged) && !errors.Is(cause, node.ErrFenced) && !errors.Is(cause, node.ErrTwin) {
 			return cause
 		}
 		aside, err := dir.SetAside()
