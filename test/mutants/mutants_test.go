@@ -26,6 +26,7 @@ const (
 	notSaved        = "a write was acknowledged before three pools had synced it"
 	sharedPool      = "two voters in one pool"
 	notLinearizable = "a key's history is not linearizable"
+	copyDropped     = "a copy was dropped while its shard needed it"
 )
 
 // edit replaces the one occurrence of a text in a file under internal/.
@@ -62,6 +63,24 @@ var mutants = []struct {
 	}},
 	{"keeping a script whose key has expired", notLinearizable, []edit{
 		{"core/replica/concurrency.go", " || expiredBy(call, l.tip.Time)", ""},
+	}},
+	{"deleting the copies that a recovery did not choose", copyDropped, []edit{
+		{"core/replica/removal.go", "Reject: !spare", "Reject: !spare && false"},
+	}},
+	{"a planner that has strays deleted while their shard takes no writes", copyDropped, []edit{
+		{"core/planner/observe.go", " && p.examine(s).state >= degraded", ""},
+	}},
+	{"numbering a recovery below an earlier one", "after the faults: the planner reports a shard that is not healthy", []edit{
+		{"ops/admin/plan.go", "perMillisecond = 1 << 10", "perMillisecond = 0"},
+	}},
+	{"starting a lifetime by the leader's readings alone", notLinearizable, []edit{
+		{"base/cluster/clock.go", "return max(gatewayAgreed, min(gatewayWall, ownWall))", "return 0"},
+	}},
+	{"a time that falls back when frames are late", notLinearizable, []edit{
+		{"base/cluster/clock.go", "agreed = max(heard, min(own, c.held))", "agreed = heard"},
+	}},
+	{"holding the time by a clock that a daemon slews", notLinearizable, []edit{
+		{"base/cluster/clock.go", "return n.Mono - n.Slewed", "return n.Mono"},
 	}},
 	{"answering nil before the expiry is in the log", notLinearizable, []edit{
 		{"core/replica/reads.go", "case call.Expired <= t.logTime:", "case true:"},

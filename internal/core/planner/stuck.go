@@ -36,7 +36,7 @@ func (p *Planner) whyStuck(s *shard) string {
 	if len(down) > 0 {
 		remedy = fmt.Sprintf("bring back %s, or if that cannot be done", strings.Join(down, ", "))
 	}
-	cause := "its voters answer, but too few can vouch for their disks to elect a leader"
+	cause := "too few of its voters can vouch for their disks (restarted ones wait 65 s for the absent, and may then elect)"
 	switch {
 	case !s.known():
 		cause, remedy = "no leader has reported it to this planner", "bring back the silent machines, or if that cannot be done"

@@ -57,6 +57,7 @@ var hazards = []string{
 	healedUnderLoad, successorsLagged, copyOutlivedLog, idleFailover, idleEvacuation, leaderDiskHung, retryAtNewLeader,
 	loneVoterRolledBack, staleWitness, lastCopyRolledBack, expiryBeforeSetback, sidesGaveUp, poolAndOneLost, lastingCut,
 	onDemandReplaced, addressesSwapped,
+	lossAfterRecovery, repeatedRecovery, expiryUnderOverload, lifetimeAtWakening, expiryUnderSlew,
 	"state: unsynced records lost", "state: a node set its data aside", "state: cold election", "state: parked",
 	"fault: damaged log", "fault: damaged store", "fault: old disk", "fault: empty disk", "fault: power loss on three members",
 }

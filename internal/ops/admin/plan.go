@@ -144,13 +144,21 @@ func host(survivors []Survivor, leftovers []held, turn int) cluster.NodeID {
 	return survivors[turn%len(survivors)].Node
 }
 
-// present returns the members of a configuration that survive undamaged.
-func present(c *cluster.Config, replicas []held, doubtful bool) cluster.MemberSet {
-	return c.Select(func(m *cluster.Member) bool {
-		return slices.ContainsFunc(replicas, func(h held) bool {
-			return h.node == m.Node && h.Replica == m.ID && !h.Damaged && h.Doubtful == doubtful
-		})
-	})
+// tally counts the members of a configuration that survive undamaged, as an
+// election will once they have given up on the absent.
+func tally(c *cluster.Config, replicas []held) (t cluster.Tally) {
+	for i, m := range c.Members {
+		switch at := slices.IndexFunc(replicas, func(h held) bool { return h.node == m.Node && h.Replica == m.ID }); {
+		case at < 0 || replicas[at].Damaged:
+		case !replicas[at].Doubtful:
+			t.Admitted = t.Admitted.With(i)
+		case replicas[at].OldDisk:
+			t.AddDoubtful(i, cluster.Checked|cluster.Waited|cluster.OldDisk)
+		default:
+			t.AddDoubtful(i, cluster.Checked|cluster.Waited)
+		}
+	}
+	return t
 }
 
 // canElect reports whether the survivors make a quorum in the newest applied
@@ -158,7 +166,7 @@ func present(c *cluster.Config, replicas []held, doubtful bool) cluster.MemberSe
 func canElect(best held, copies, replicas []held) bool {
 	newest := slices.MaxFunc(copies, func(a, b held) int { return cmp.Compare(a.Config.Version, b.Config.Version) }).Config
 	for _, c := range append([]cluster.Config{newest}, best.Later...) {
-		if c.Version >= newest.Version && !c.QuorumDespiteOne(present(&c, replicas, false), present(&c, replicas, true)) {
+		if c.Version >= newest.Version && !c.Carries(tally(&c, replicas)) {
 			return false
 		}
 	}
@@ -180,7 +188,7 @@ func judge(copies []held, alive map[cluster.NodeID]bool) (loss Loss, absent []cl
 			if c.Version < applied {
 				continue
 			}
-			switch others := ^present(&c, copies, false); {
+			switch others := ^tally(&c, copies).Admitted; {
 			case c.Saves(others):
 				loss = SavedElsewhere
 			case c.Quorum(others):

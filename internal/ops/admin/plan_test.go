@@ -25,6 +25,7 @@ func voters(n int) cluster.Config {
 func TestPlan(t *testing.T) {
 	const v, in, out, learner = cluster.Voter, cluster.Incoming, cluster.Outgoing, cluster.Learner
 	type facts = []wire.ReplicaFacts
+	old := wire.ReplicaFacts{Doubtful: true, OldDisk: true}
 	for _, c := range []struct {
 		name   string
 		config cluster.Config
@@ -46,6 +47,8 @@ func TestPlan(t *testing.T) {
 		{"one half of a joint configuration", config(1, out, v, v, v, v, in), facts{{}, {}, {}}, 1, NoLoss},
 		{"a change in the log", voters(4), facts{{Later: []cluster.Config{config(2, v, v, v, v, v)}}, {}}, 1, SavedElsewhere},
 		{"a change that would strand them", voters(3), facts{{Later: []cluster.Config{config(2, v, v, v, v)}}, {}}, 1, NoLoss},
+		{"all restarted, two on old disks", voters(5), facts{old, old, {Doubtful: true}, {Doubtful: true}, {Doubtful: true}}, 0, NoLoss},
+		{"all restarted, three on old disks", voters(5), facts{old, old, old, {Doubtful: true, LastIndex: 1}, {Doubtful: true}}, 4, SavedElsewhere},
 		{"a newer applied configuration", voters(5), facts{{}, {LastIndex: 3, Config: config(4, v, v, v)}}, 0, NoLoss},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -115,6 +115,7 @@ func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
 	}
 	for i := range status.Troubles {
 		t := &status.Troubles[i]
+		t.NodeTexts = make([]string, 0, len(t.Nodes))
 		for _, id := range t.Nodes {
 			t.NodeTexts = append(t.NodeTexts, id.String())
 		}

@@ -65,7 +65,7 @@ func (l *Location) String() string {
 
 func (r *Recovery) String() string {
 	if len(r.Repairs) == 0 {
-		return "No shard needs rebuilding: each has a leader or can elect one."
+		return "No shard needs rebuilding: each has a leader or can elect one. Restarted voters first wait up to 65 s for absent ones."
 	}
 	var lines, fenced []string
 	for _, id := range r.Fenced {
