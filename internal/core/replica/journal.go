@@ -36,10 +36,9 @@ type journal struct {
 	// their caches until those are refreshed. The first is done up to thawFrom.
 	thawing  []*Replica
 	thawFrom []byte
+	spool    spool
 	// kept is the memory of the stored entries that the last trim left.
 	kept int
-	// spilling and loaded count the entries on their way to the spool, and back from it.
-	spilling, loaded int
 	// unborn replicas start once a checkpoint has made their state durable.
 	unborn []*Replica
 }
@@ -62,7 +61,7 @@ func (j *journal) add(r *Replica, rec disk.LogRecord) {
 func (j *journal) fresh() int { return j.bytes + j.rows*rowOverhead }
 
 // backlog is the memory that only the disk can free.
-func (j *journal) backlog() int { return j.fresh() + j.storing + j.spilling }
+func (j *journal) backlog() int { return j.fresh() + j.storing + j.spool.spilling }
 
 // takesAppends reports whether a follower has room for entries. It bears more
 // backlog than a leader, so that overload shows as refusals and not as resends.
@@ -89,6 +88,7 @@ func (j *journal) flush() {
 	if len(j.thawing) > 0 {
 		j.thaw()
 	}
+	j.host.loadRuns()
 	memory := &j.host.Memory
 	if !j.checkpointing && (j.bytes >= memory.Checkpoint || j.fresh() >= int(memory.Backlog)*3/8 || len(j.unborn) > 0) {
 		j.checkpoint()

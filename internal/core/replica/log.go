@@ -125,23 +125,25 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 }
 
 func (s raftStorage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
-	var entries []*raftpb.Entry
-	if lo > s.r.log.base() {
-		entries = s.r.log.after(lo - 1)
-	} else if lo > s.r.log.prevIndex {
-		entries = s.r.spilledFrom(lo)
+	take := func(entries []*raftpb.Entry) []*raftpb.Entry {
+		entries = entries[:min(hi-lo, uint64(len(entries)), wire.MaxEntries)]
+		size := uint64(0)
+		for i, e := range entries {
+			if size += uint64(len(e.Data)) + 16; size > maxSize && i > 0 {
+				return entries[:i:i]
+			}
+		}
+		return slices.Clip(entries)
 	}
-	if entries == nil {
-		return nil, raft.ErrCompacted // Raft sends nothing, and asks again at the follower's next answer
-	}
-	entries = entries[:min(hi-lo, uint64(len(entries)), wire.MaxEntries)]
-	size := uint64(0)
-	for i, e := range entries {
-		if size += uint64(len(e.Data)) + 16; size > maxSize && i > 0 {
-			return entries[:i:i], nil
+	switch l := &s.r.log; {
+	case lo > l.base():
+		return take(l.after(lo - 1)), nil
+	case lo > l.prevIndex:
+		if entries := s.r.readSpilled(lo, take); entries != nil {
+			return entries, nil
 		}
 	}
-	return slices.Clip(entries), nil
+	return nil, raft.ErrCompacted // Raft sends nothing, and asks again at the follower's next answer
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/gammazero/deque"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
@@ -18,10 +19,27 @@ type run struct {
 	prevIndex, last, term uint64
 	bytes                 int
 	file                  disk.Spilled
-	// entries is not nil while the run is loaded. From when loading begins until
-	// it is unloaded, the run is charged to journal.loaded.
+	owner                 *Replica
+	state                 runState
+	// entries is not nil while the run is loaded.
 	entries []*raftpb.Entry
-	charged bool
+}
+
+type runState uint8
+
+// A run counts in spool.loaded while it is loading or loaded.
+const (
+	onDisk runState = iota
+	queued
+	loading
+	loaded
+)
+
+// spool is a node's account of the runs that take memory, in bytes.
+type spool struct {
+	spilling, loaded int
+	// queue has the runs that are wanted, and wait for room.
+	queue deque.Deque[*run]
 }
 
 // runAt returns the position of the first run that ends at an index or later.
@@ -32,7 +50,7 @@ func (l *raftLog) runAt(index uint64) int {
 // trimLog frees the memory of the entries up to an index, which must be applied.
 // Those after keep go to the spool, and the rest are forgotten.
 func (r *Replica) trimLog(index, keep uint64) {
-	l, j := &r.log, &r.host.journal
+	l, s := &r.log, &r.host.journal.spool
 	r.dropRuns(l.runAt(keep + 1))
 	if forget := min(index, keep); forget > l.base() {
 		l.prevTerm, _ = l.term(forget)
@@ -45,13 +63,13 @@ func (r *Replica) trimLog(index, keep uint64) {
 	rest := l.entries[:index-l.base()]
 	l.cut(index)
 	for len(rest) > 0 {
-		next, n := &run{prevIndex: rest[0].GetIndex() - 1, term: rest[0].GetTerm()}, 0
+		next, n := &run{owner: r, prevIndex: rest[0].GetIndex() - 1, term: rest[0].GetTerm()}, 0
 		for ; n < len(rest) && next.bytes < runBytes && rest[n].GetTerm() == next.term; n++ {
 			next.bytes += entryBytes(rest[n : n+1])
 		}
 		next.last = next.prevIndex + uint64(n)
-		j.spilling += next.bytes
-		next.file = r.host.Spool.Spill(slices.Clone(rest[:n]), func() { j.spilling -= next.bytes })
+		s.spilling += next.bytes
+		next.file = r.host.Spool.Spill(slices.Clone(rest[:n]), func() { s.spilling -= next.bytes })
 		l.spilled, l.spilledBytes, rest = append(l.spilled, next), l.spilledBytes+next.bytes, rest[n:]
 	}
 }
@@ -60,54 +78,59 @@ func (r *Replica) trimLog(index, keep uint64) {
 func (r *Replica) dropRuns(n int) {
 	l := &r.log
 	for _, old := range l.spilled[:n] {
-		r.unload(old)
+		old.unload()
 		old.file.Discard()
 		l.prevIndex, l.prevTerm, l.spilledBytes = old.last, old.term, l.spilledBytes-old.bytes
 	}
 	l.spilled = dropFront(l.spilled, n)
 }
 
-// spilledFrom returns a run's entries from an index on, or nil if they are not
-// loaded yet. It starts loading that run and the next.
-func (r *Replica) spilledFrom(index uint64) []*raftpb.Entry {
-	at := r.log.runAt(index)
-	if at > 0 {
-		r.unload(r.log.spilled[at-1])
-	}
-	for _, wanted := range r.log.spilled[at:min(at+2, len(r.log.spilled))] {
-		r.load(wanted)
-	}
-	if found := r.log.spilled[at]; found.entries != nil {
-		return found.entries[index-found.prevIndex-1:]
-	}
-	return nil
-}
-
-// load reads a run back if there is room. Otherwise a follower's next nudge asks again.
-func (r *Replica) load(wanted *run) {
-	j := &r.host.journal
-	if wanted.charged || j.loaded > r.host.Memory.Log/4 {
-		return
-	}
-	wanted.charged, j.loaded = true, j.loaded+wanted.bytes
-	wanted.file.Load(func(entries []*raftpb.Entry) {
-		switch {
-		case !wanted.charged:
-		case entries == nil:
-			r.dropRuns(r.log.runAt(wanted.last + 1))
-		default:
-			if wanted.entries = entries; r.leader != nil {
-				r.leader.pingBefore(wanted.last)
-			}
+// readSpilled returns entries of one run from an index on, as many as take picks,
+// or nil if they must be loaded first. It reads one run ahead, and a run leaves
+// memory with its last entry.
+func (r *Replica) readSpilled(index uint64, take func([]*raftpb.Entry) []*raftpb.Entry) (entries []*raftpb.Entry) {
+	h, runs := r.host, r.log.spilled[r.log.runAt(index):]
+	for _, wanted := range runs[:min(2, len(runs))] {
+		if wanted.state == onDisk {
+			wanted.state = queued
+			h.journal.spool.queue.PushBack(wanted)
 		}
-	})
+	}
+	if found := runs[0]; found.state == loaded {
+		if entries = take(found.entries[index-found.prevIndex-1:]); index+uint64(len(entries)) > found.last {
+			found.unload()
+		}
+	}
+	return entries
 }
 
-func (r *Replica) unload(old *run) {
-	if old.charged {
-		old.entries, old.charged = nil, false
-		r.host.journal.loaded -= old.bytes
+// loadRuns starts to read the queued runs that there is room for.
+func (h *Host) loadRuns() {
+	for s := &h.journal.spool; s.queue.Len() > 0 && s.loaded <= max(h.Memory.Log/4, runBytes); {
+		if next := s.queue.PopFront(); next.state == queued {
+			next.state, s.loaded = loading, s.loaded+next.bytes
+			next.file.Load(next.onLoaded)
+		}
 	}
+}
+
+func (run *run) onLoaded(entries []*raftpb.Entry) {
+	switch r := run.owner; {
+	case run.state != loading: // it was dropped meanwhile
+	case entries == nil:
+		r.dropRuns(r.log.runAt(run.last + 1))
+	default:
+		if run.state, run.entries = loaded, entries; r.leader != nil {
+			r.leader.pingBefore(run.last)
+		}
+	}
+}
+
+func (run *run) unload() {
+	if run.state >= loading {
+		run.owner.host.journal.spool.loaded -= run.bytes
+	}
+	run.state, run.entries = onDisk, nil
 }
 
 // pingBefore has Raft send again to the followers that lack an entry.
@@ -128,8 +151,8 @@ func (r *Replica) tidySpool() {
 	_, keep := r.wantedFrom()
 	r.dropRuns(r.log.runAt(keep + 1))
 	for _, kept := range r.log.spilled {
-		if kept.entries != nil {
-			r.unload(kept)
+		if kept.state == loaded {
+			kept.unload()
 		}
 	}
 }
