@@ -105,7 +105,7 @@ func TestNewcomersToACellThatIsCutOffFindItLater(t *testing.T) {
 }
 
 func TestEveryAddressIsDealtAfreshAndNoSeedIsLeft(t *testing.T) {
-	inFleet(t, 1, 36, 3, 6, func(w *world) {
+	inFleet(t, 1, 60, 10, 10, func(w *world) {
 		w.foundAndSettle()
 		w.seeds.only = true
 		w.startTraffic()
@@ -123,7 +123,7 @@ func TestEveryAddressIsDealtAfreshAndNoSeedIsLeft(t *testing.T) {
 		}
 		w.awaitWholeCells()
 		w.awaitHealth("after the move", healTime)
-		w.pass(10 * time.Second)
+		w.pass(5 * time.Second)
 		w.useEveryKey()
 	})
 }
