@@ -86,6 +86,7 @@ func New(spec cluster.Spec, cell cluster.CellID, self cluster.NodeID, rnd *rand.
 	p.byID = map[cluster.NodeID]*machine{}
 	p.routes.epoch = rnd.Uint64() | 1
 	p.repairs.line = btree.NewBTreeGOptions(ticket.before, btree.Options{NoLocks: true})
+	p.repairs.backlogBy = map[fullZones]int64{}
 	ids := spec.ShardsIn(cell)
 	p.shards = make([]shard, len(ids))
 	for i, id := range ids {

@@ -26,6 +26,8 @@ type repairs struct {
 	line *btree.BTreeG[ticket]
 	// backlog is the weight of the copies that the line still needs.
 	backlog int64
+	// backlogBy splits it by the zones that those copies should avoid.
+	backlogBy map[fullZones]int64
 	// copies counts the repairs under way. There have been some without a break
 	// from since to lastAt.
 	copies        int
@@ -51,6 +53,7 @@ type ticket struct {
 	// kin breaks ties, so that kin stand together and the rest in no order.
 	kin    uint64
 	weight int64
+	full   fullZones
 	shard  *shard
 }
 
@@ -68,7 +71,7 @@ func (t ticket) before(u ticket) bool {
 func (r *repairs) enlist(s *shard) {
 	var t ticket
 	if (s.short() || s.useless != 0 || s.unseat) && s.orderable() {
-		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: s.deadline}, kin: s.kin, shard: s}
+		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: s.deadline}, kin: s.kin, full: s.fullZones(), shard: s}
 		t.weight = s.weight() * int64(s.vacancies+bits.OnesCount16(uint16(s.failing)))
 		switch {
 		case r.firstCome:
@@ -88,6 +91,8 @@ func (r *repairs) enlist(s *shard) {
 		r.stirred = true
 	}
 	r.backlog += t.weight - s.ticket.weight
+	r.backlogBy[s.ticket.full] -= s.ticket.weight
+	r.backlogBy[t.full] += t.weight
 	s.ticket = t
 }
 

@@ -17,24 +17,43 @@ func (c company) crowds(at site) bool {
 	return zone >= maxTogether
 }
 
-// keepSpread leaves out the options that would crowd a zone, if there are others
-// or the shard can wait for them. One that has a doomed member, or fewer than three
-// copies, takes any link that it can get.
+// fullZones are the zones in which a shard has all the replicas that it should, in rising order.
+type fullZones [2]label
+
+func (s *shard) fullZones() (full fullZones) {
+	others := s.company(make(company, 0, cluster.MaxMembers), s.staying)
+	for _, at := range others {
+		if others.crowds(at) && at.zone != full[0] && at.zone != full[1] {
+			full = fullZones{min(full[1], at.zone), max(full[1], at.zone)}
+		}
+	}
+	return full
+}
+
+// keepSpread leaves out the options that would crowd a zone, if the others will do
+// or the shard can wait for more. With under three safe copies it takes any link.
 func (p *Planner) keepSpread(options []option, s *shard, others company) []option {
 	crowds := func(o option) bool { return others.crowds(o.site) }
-	switch {
-	case s.deadline != 0 || s.safe < cluster.SavePools:
-		return options
-	case slices.ContainsFunc(options, func(o option) bool { return !crowds(o) }), p.mayAwaitZone(s, others):
+	spreading := slices.IndexFunc(options, func(o option) bool { return !crowds(o) })
+	rate := 0.0
+	for _, g := range p.groups {
+		if spreading >= 0 && g.resort() == options[spreading].resort() && !others.crowds(g.site) {
+			rate += g.rate
+		}
+	}
+	// The shards with the same full zones share those links, and should be done in
+	// half of the time left. Each that is sent elsewhere brings the rest nearer to that.
+	inTime := s.deadline == 0 || 2*float64(p.repairs.backlogBy[s.ticket.full]) <= rate*s.deadline.Sub(p.agreed).Seconds()
+	if s.safe >= cluster.SavePools && ((spreading >= 0 && inTime) || p.mayAwaitZone(s, others)) {
 		return slices.DeleteFunc(options, crowds)
 	}
 	return options
 }
 
-// mayAwaitZone reports whether a shard lacks only its fifth copy, and a silent
-// machine could hold that without crowding a zone if it came back.
+// mayAwaitZone reports whether a shard lacks only its fifth copy and has no doomed member, and a
+// silent machine could hold that without crowding a zone if it came back.
 func (p *Planner) mayAwaitZone(s *shard, others company) bool {
-	if s.safe < cluster.Copies-1 || p.now-s.shortSince >= zoneWait {
+	if s.safe < cluster.Copies-1 || s.deadline != 0 || p.now-s.shortSince >= zoneWait {
 		return false
 	}
 	absent := func(m *machine) bool { return m.silent() && !m.Doomed() && !m.Draining && !m.Fenced && !m.Gone }

@@ -89,3 +89,22 @@ func TestShrinkingOneAtATimeSparesOnDemandMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaveCrowdsZonesOnlyToMeetItsDeadline(t *testing.T) {
+	t.Parallel()
+	const notice = 30 * time.Second
+	for name, c := range map[string]struct {
+		pools    []int
+		degraded int
+	}{
+		"even zones":                     {forty.pools, 0},
+		"too few links left in its zone": {[]int{10, 6, 6, 2, 6, 6, 1, 1, 1}, forty.shards / 2},
+	} {
+		m := newModel(t, forty.with(func(l *layout) { l.pools = c.pools }))
+		m.settle(time.Hour)
+		m.reclaim(notice, m.pool(0)...)
+		atMost(t, name+": time to five copies", m.heal(time.Hour), notice)
+		m.run(time.Second)
+		atMost(t, name+": degraded shards", m.planner.Status().Shards.Degraded, c.degraded)
+	}
+}

@@ -81,6 +81,7 @@ func (w *world) recoverAndLoseAll(shard cluster.ShardID) {
 	if w.loseForGood(shard, w.members(shard)...) {
 		w.reached[repeatedRecovery]++
 		w.recoverCells()
+		w.awaitHealth("after a second recovery", healTime)
 	}
 }
 
