@@ -80,6 +80,10 @@ func TestEveryNumberIsEncoded(t *testing.T) {
 				field.SetInt(int64(i + 1))
 			case field.Kind() == reflect.Bool:
 				field.SetBool(true)
+			case field.Kind() == reflect.Array:
+				for j := range field.Len() {
+					field.Index(j).SetUint(uint64(100*i + j))
+				}
 			}
 		}
 	}

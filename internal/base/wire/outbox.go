@@ -34,7 +34,7 @@ func NewOutbox(network Network) *Outbox {
 
 // Shard queues a message between replicas.
 func (o *Outbox) Shard(to cluster.Contact, m *ShardMessage) {
-	f := o.frameFor(to, m.payload())
+	f := o.frameFor(to, m.Payload())
 	f.Shard = append(f.Shard, *m)
 }
 

@@ -35,11 +35,11 @@ type Request struct {
 	// Inquiry asks only whether the node is still working on this Seq. It has no body, is
 	// no attempt of its own, and is answered NotHeld or not at all.
 	Inquiry bool
-	// Casualty is the second node in a row to go silent while it had this request. If it
-	// is silent to the leader too, the request may be to blame, and is refused as Harmful.
-	Casualty cluster.NodeID
-	Trail    Trail
-	Body     []byte
+	// Casualties are two nodes that went silent in turn while they had this request, or zeros.
+	// If both are silent to the leader too, the request may be to blame, and is refused as Harmful.
+	Casualties [2]cluster.NodeID
+	Trail      Trail
+	Body       []byte
 }
 
 // Status is the outcome of one attempt.
@@ -59,7 +59,7 @@ const (
 	Unsafe
 	// Parked means that the shard takes no writes until it has more copies.
 	Parked
-	// Harmful means that nodes seem to fail on this request: see Request.Casualty.
+	// Harmful means that nodes seem to fail on this request: see Request.Casualties.
 	Harmful
 	// NotHeld answers an Inquiry, and says nothing of the attempt's effect. Any reply to
 	// that attempt has come first, or is lost.
@@ -93,7 +93,7 @@ type Reply struct {
 func (q *Request) append(dst []byte) []byte {
 	return codec.AppendRecord(dst, []uint64{
 		q.Seq, uint64(q.Attempt), uint64(q.Shard), codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Suspect), uint64(q.Start),
-		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualty),
+		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualties[0]), uint64(q.Casualties[1]),
 	}, q.Body)
 }
 
@@ -102,7 +102,7 @@ func (q *Request) read(r *codec.Reader) {
 	*q = Request{
 		Seq: f.Uint(), Attempt: uint32(f.Uint()), Shard: cluster.ShardID(f.Uint()), Write: f.Bool(),
 		Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()), Start: cluster.Millis(f.Uint()),
-		Inquiry: f.Bool(), Trail: readTrail(&f), Casualty: cluster.NodeID(f.Uint()),
+		Inquiry: f.Bool(), Trail: readTrail(&f), Casualties: [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())},
 		Body: f.Bytes(),
 	}
 	if f.End(); len(q.Body) > MaxRequestBytes {

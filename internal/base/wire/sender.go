@@ -71,10 +71,10 @@ func (s *Sender) Append(dst []byte, f *Frame, hasRoom func(copied int) bool) []b
 	small := Frame{Header: f.Header, Control: f.Control}
 	small.Shard = divert(f.Shard, func(m *ShardMessage) bool {
 		key := flowKey{shardSection, uint64(m.Shard), 0}
-		if m.Kind != Append || !s.mustWait(key, m.payload()) {
+		if m.Kind != Append || !s.mustWait(key, m.Payload()) {
 			return false
 		}
-		if hasRoom(m.payload() - len(lastData(m.Entries))) {
+		if hasRoom(m.Payload() - len(lastData(m.Entries))) {
 			own := codec.AppendUints((&Frame{Header: f.Header}).Append(nil), 1<<sectionBits+shardSection)
 			s.queue(key, m.appendButLastData(own), lastData(m.Entries))
 		}

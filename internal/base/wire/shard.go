@@ -63,8 +63,8 @@ type ShardMessage struct {
 	Keep uint64
 }
 
-// payload returns the bytes of the entries' data.
-func (m *ShardMessage) payload() (size int) {
+// Payload returns the bytes of the entries' data.
+func (m *ShardMessage) Payload() (size int) {
 	for _, e := range m.Entries {
 		size += len(e.Data)
 	}

@@ -109,7 +109,13 @@ func (n *Node) Receive(f *wire.Frame) {
 		n.receiveUnjoined(f)
 		return
 	}
-	if peer := n.roster.Heard(f.From); peer != nil {
+	peer := n.roster.Heard(f.From)
+	if f.Arriving {
+		// The sender's pings may be slow to get out past that message, so this is taken for one.
+		n.roster.OnPing(f.From, &wire.Ping{})
+		return
+	}
+	if peer != nil {
 		if peer.Fenced {
 			n.out.Control(peer.Contact(), &wire.Machines{List: []cluster.Machine{peer.Machine}})
 			return
@@ -129,6 +135,9 @@ func (n *Node) Receive(f *wire.Frame) {
 			if p := n.roster.Get(f.From); f.Shard[i].Doubt == 0 || p == nil || p.Boot == f.Boot {
 				n.host.Receive(f.From, &f.Shard[i])
 			}
+		}
+		for i := range f.Replies {
+			n.host.PassBack(f.From, &f.Replies[i])
 		}
 	}
 	for i := range f.Requests {

@@ -130,6 +130,7 @@ func (l *leader) worthSending(m *wire.ShardMessage) bool {
 	if f == nil || !f.present() || (len(m.Entries) == 0 && !l.urgent) {
 		return false
 	}
+	l.lightenProbe(m)
 	f.told = max(f.told, min(m.Commit, m.Index+uint64(len(m.Entries))))
 	return true
 }

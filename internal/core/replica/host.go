@@ -54,6 +54,7 @@ type Host struct {
 	ordered   []*Replica // by their rows' keys
 	journal   journal
 	throttle  throttle
+	large     largeRequests
 	handovers handovers
 	lanes     lanes
 	// rebuilt remembers recoveries, so that a repeated order does nothing.

@@ -144,7 +144,7 @@ func (l *leader) tick() (waiting, watching bool) {
 		l.stepDown("no quorum answers")
 		return true, true
 	}
-	if now-l.progressed > max(stuckAfter, 4*l.r.patience()) && !l.awaitsCopy() {
+	if now-l.progressed > max(stuckAfter, 4*l.r.patience()) && !l.awaitsCopy() && !l.awaitsLargeWrite() {
 		l.stepDown("nothing commits")
 		return true, true
 	}

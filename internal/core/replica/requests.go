@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -19,8 +20,9 @@ const (
 // request is one attempt by a gateway.
 type request struct {
 	wire.Request
-	from    cluster.NodeID
-	arrived time.Duration
+	// from is its session, and sender the process that it came from, which may have passed it on.
+	from, sender cluster.NodeID
+	arrived      time.Duration
 	// written is the size of a write's rows, once it is evaluated.
 	written int
 	// lane is the latest that a write has needed, and rows are those that it latches there.
@@ -32,20 +34,25 @@ type request struct {
 func (h *Host) retain(q *request) {
 	h.waitingBytes += requestOverhead + len(q.Body)
 	h.unsavedBytes += q.written
+	h.large.add(q, 1)
 }
 
 func (h *Host) release(q *request) {
 	h.waitingBytes -= requestOverhead + len(q.Body)
 	h.unsavedBytes -= q.written
+	h.large.add(q, -1)
 }
 
-// Serve takes a gateway's request.
+// Serve takes a gateway's request, from that gateway or from a node that passes it on.
 func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
-	q := request{Request: *w, from: from, arrived: h.now}
+	q := request{Request: *w, from: cmp.Or(w.Trail.Origin(), from), sender: from, arrived: h.now}
 	if q.Suspect != 0 {
 		h.Roster.Check(q.Suspect)
 	}
 	switch r := h.Replica(q.Shard); {
+	case h.large.has(&q):
+	case q.Inquiry:
+		h.answerInquiry(&q)
 	case r == nil:
 		h.reply(&q, wire.Reply{Status: wire.NotLeader})
 	case !h.Memory.Waiting.Admits(h.waitingBytes, len(q.Body)):
@@ -60,6 +67,7 @@ func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 
 func (r *Replica) dispatch(q *request) {
 	switch l := r.leader; {
+	case l == nil && r.host.forward(q, r.detour(q)):
 	case l == nil && r.liveLeader() != 0:
 		if q.Attempt > 2 {
 			r.questionLeader() // the gateway may have been sent away by that very leader
@@ -67,6 +75,8 @@ func (r *Replica) dispatch(q *request) {
 		r.refuse(q, wire.NotLeader)
 	case l == nil || l.tip == nil || (q.Write && l.paced()):
 		r.hold(q)
+	case r.host.blamed(q):
+		r.refuse(q, wire.Harmful)
 	case q.Write:
 		l.write(q)
 	default:
@@ -114,6 +124,6 @@ func (r *Replica) refuse(q *request, status wire.Status) {
 }
 
 func (h *Host) reply(q *request, reply wire.Reply) {
-	reply.Seq, reply.Attempt = q.Seq, q.Attempt
-	h.Out.Reply(cluster.Contact{ID: q.from}, &reply)
+	reply.Seq, reply.Attempt, reply.Trail = q.Seq, q.Attempt, q.Trail
+	h.sendReply(q.sender, &reply)
 }

@@ -74,7 +74,7 @@ func (l *leader) answerSaved() {
 
 func (l *leader) expireWaiters() {
 	n := 0
-	for n < len(l.waiters) && l.r.now()-l.waiters[n].arrived >= waitFor {
+	for n < len(l.waiters) && l.r.now()-l.waiters[n].arrived >= waitFor && !l.carrying(&l.waiters[n]) {
 		n++
 	}
 	l.abandonWaiters(n)

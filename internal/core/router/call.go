@@ -1,10 +1,12 @@
 package router
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -35,6 +37,11 @@ type call struct {
 	// hops counts the hints that it followed at once, and waits its stays in a lane.
 	hops, waits int
 	overdue     int
+	// suspect is the leader that the latest attempt went round, and searching means that it
+	// went to a machine that may have no replica.
+	suspect    cluster.NodeID
+	searching  bool
+	casualties casualties
 }
 
 // mayApply reports whether some attempt at a write was not definitely refused.
@@ -58,6 +65,7 @@ const (
 	parked
 	late
 	full
+	harmed
 )
 
 func (o obstacle) describe(shard cluster.ShardID) string {
@@ -72,6 +80,7 @@ func (o obstacle) describe(shard cluster.ShardID) string {
 		parked:       "takes no writes until it has more copies",
 		late:         "has a clock that is past this write's deadline",
 		full:         "has a replica on a full disk: delete keys or add machines",
+		harmed:       "lost two nodes in turn while they had this request, so no third was given it",
 	}[o])
 }
 
@@ -128,6 +137,13 @@ func (r *Router) admit(c *Call) error {
 func (r *Router) send(c *call, avoid *peer) {
 	s := &r.shards[c.Shard]
 	p, suspect := r.choose(s, avoid)
+	var other *peer
+	if p == nil || p.ID != s.leader {
+		other = r.search(c.Shard, p != nil)
+	}
+	if c.searching = other != nil; c.searching {
+		p, suspect = other, s.leader
+	}
 	switch {
 	case p == nil && s.voters[0] == 0:
 		r.hold(c, noRoute)
@@ -135,12 +151,15 @@ func (r *Router) send(c *call, avoid *peer) {
 	case p == nil:
 		r.hold(c, noVoter)
 		return
-	case p.bytes > maxPeerBytes:
+	case !maxPeerBytes.Admits(p.bytes, len(c.Body)):
 		r.hold(c, busy)
 		return
 	}
 	c.attempt++
 	request := wire.Request{Seq: c.seq, Attempt: c.attempt, Shard: c.Shard, Write: c.Write, Suspect: suspect, Body: c.Body}
+	if c.casualties.nodes[1] != 0 {
+		request.Casualties = c.casualties.nodes
+	}
 	if c.Write {
 		if !c.mayApply() {
 			c.deadline = max(r.agreedTime()+s.lead, r.latest).Add(c.expires - r.now.Mono + deadlineSlack)
@@ -148,7 +167,7 @@ func (r *Router) send(c *call, avoid *peer) {
 		request.Floor, request.Deadline, request.Start = s.writes.first.seq, c.deadline, r.agreedTime()
 	}
 	r.out.Request(p.Contact(), &request)
-	c.peer, c.sent = p, r.now.Mono
+	c.peer, c.sent, c.suspect = p, r.now.Mono, suspect
 	p.calls.push(placeLink, c)
 	p.bytes += len(c.Body)
 	r.watch(p)
@@ -173,17 +192,32 @@ func (c *call) abandon() {
 	c.detach()
 }
 
+// takeReply takes a reply that came from a peer, which may only have passed it on.
 func (r *Router) takeReply(from *peer, reply *wire.Reply) {
-	c := r.calls[reply.Seq]
-	if c == nil {
+	c, author := r.calls[reply.Seq], cmp.Or(reply.From, from.ID)
+	var beyond *peer // the author, if another
+	if author != from.ID {
+		beyond = r.peers.byID[author]
+	}
+	if c == nil || (beyond != nil && beyond.Fenced) {
 		return
 	}
 	s := &r.shards[c.Shard]
-	if reply.Status == wire.OK {
-		r.succeed(c, from, reply)
+	latest := c.peer != nil && reply.Attempt&^inquiryMark == c.attempt
+	if reply.Attempt&inquiryMark != 0 {
+		// An answer that came round by another node may have overtaken the reply.
+		if latest && (beyond == nil || r.now.Mono >= beyond.arrivingUntil) {
+			r.resend(c)
+		}
 		return
 	}
-	latest := c.peer != nil && reply.Attempt == c.attempt
+	if latest {
+		r.noteGuide(s, c, from, reply)
+	}
+	if reply.Status == wire.OK {
+		r.succeed(c, author, reply)
+		return
+	}
 	if latest {
 		c.detach()
 	} else if i := slices.Index(c.abandoned, reply.Attempt); i >= 0 {
@@ -216,6 +250,8 @@ func (r *Router) retry(c *call, from *peer, status wire.Status) {
 		r.hold(c, unsafe)
 	case wire.Parked:
 		r.hold(c, parked)
+	case wire.Harmful:
+		r.fail(c, harmed.describe(c.Shard))
 	case wire.Full:
 		// Held, it would keep the deletes that can make room waiting behind it.
 		if c.mayApply() {
@@ -247,12 +283,16 @@ func (r *Router) retry(c *call, from *peer, status wire.Status) {
 	}
 }
 
-func (r *Router) succeed(c *call, from *peer, reply *wire.Reply) {
+func (r *Router) succeed(c *call, author cluster.NodeID, reply *wire.Reply) {
 	s, kind := &r.shards[c.Shard], c.kind()
+	if c.Write && len(reply.Body) > budget.SmallBytes {
+		// An empty write changes nothing, but its Floor lets five replicas forget this reply.
+		defer r.Submit(Call{Shard: c.Shard, Write: true, Done: func(Result) {}})
+	}
 	r.finish(c, Result{Body: reply.Body, Index: reply.Index})
 	s.served[kind], s.failingUntil[kind] = r.now.Mono, 0
-	if s.leader != from.ID || reply.Term > s.term {
-		r.learnLeader(s, reply.Term, from.ID)
+	if s.leader != author || reply.Term > s.term {
+		r.learnLeader(s, reply.Term, author)
 	}
 	if l := s.lanes[kind]; l != nil {
 		r.resume(l)

@@ -240,6 +240,7 @@ func (r *Router) takeRoutes(c *cell, reply *wire.MapReply) {
 		s := &r.shards[route.Shard]
 		if len(route.Voters) > 0 {
 			clear(s.voters[copy(s.voters[:], route.Voters):])
+			s.routed = true
 		}
 		// Within a term, what the replicas said is fresher than the planner's word.
 		if route.Leader != 0 && (route.Term > s.term || s.leader == 0) {

@@ -5,12 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 const (
-	// timePerByte lengthens the patience while a ping is behind large requests.
+	// timePerByte lengthens the patience by the steps that a node takes over large requests.
 	timePerByte   = 20 * time.Nanosecond
 	watchInterval = 10 * time.Millisecond
 	// maxAttentionStep is the most that one step counts as a peer's silence.
@@ -20,15 +21,8 @@ const (
 	// A silent node that no call needs is pinged at a hundredth of its silence, within these.
 	minRecheck, maxRecheck = 250 * time.Millisecond, 2 * time.Second
 
-	// resendAfter is how long a node that talks may leave a call unanswered.
-	resendAfter = 300 * time.Millisecond
-	// Such calls are mostly queued, not lost, so resending is rationed: each
-	// costs resendCost for every resendUnit bytes, from a budget that refills with time.
-	resendCost   = 500 * time.Microsecond
-	resendUnit   = 2 << 10
-	resendBudget = 1024 * resendCost
 	// maxPeerBytes keeps the calls that await one node within the transport's queue.
-	maxPeerBytes = 16 << 20
+	maxPeerBytes budget.Limit = 32 << 20
 )
 
 // peer is a machine, and how it has been answering.
@@ -43,6 +37,9 @@ type peer struct {
 	// quietFrom is on the attention clock.
 	quietFrom time.Duration
 	pinged    time.Duration
+
+	// arrivingUntil is how long a large reply from it is taken to be on its way.
+	arrivingUntil time.Duration
 
 	silent      bool
 	silentSince time.Duration
@@ -161,10 +158,7 @@ func (r *Router) check(p *peer) {
 		}
 	}
 	if p.silent {
-		for c := p.calls.first; c != nil; c = p.calls.first {
-			c.abandon()
-			r.sendOrWait(c)
-		}
+		r.moveCalls(p)
 		return
 	}
 	if quiet >= r.pingAfter() {
@@ -173,7 +167,7 @@ func (r *Router) check(p *peer) {
 	if quiet >= r.silentAfter()-r.pingAfter()-watchInterval {
 		r.probeStandIns(p)
 	}
-	r.resendOverdue(p)
+	r.chaseOverdue(p)
 }
 
 // quiet returns how long a peer has been overdue with any word at all.
@@ -182,6 +176,22 @@ func (r *Router) quiet(p *peer) time.Duration {
 		return 0
 	}
 	return r.peers.attention - p.quietFrom - time.Duration(p.bytes)*timePerByte
+}
+
+// moveCalls takes the calls from a silent node. A large one fills that node's link, and so may be
+// the very cause of the silence. It is costly to send again, so it gets the longest patience.
+func (r *Router) moveCalls(p *peer) {
+	for c := p.calls.first; c != nil; {
+		next := c.links[placeLink].next
+		if len(c.Body) < wire.LargeBytes || r.quiet(p) >= mostPatience {
+			c.casualties.note(p, r.silentAfter())
+			c.abandon()
+			r.sendOrWait(c)
+		} else {
+			r.ping(p, r.pingAfter())
+		}
+		c = next
+	}
 }
 
 // sendOrWait moves a call off a silent node. The first of each lane goes to
@@ -224,21 +234,5 @@ func (r *Router) probe(p *peer) {
 	if !p.silent && !p.owes && r.now.Mono-p.heard >= r.pingAfter() {
 		r.ping(p, 0)
 		r.watch(p)
-	}
-}
-
-func (r *Router) resendOverdue(p *peer) {
-	p.budgetSpent = max(p.budgetSpent, r.now.Mono-resendBudget)
-	for c := p.calls.first; c != nil && r.now.Mono-c.sent >= max(resendAfter, 2*r.silentAfter()) && p.budgetSpent < r.now.Mono; c = p.calls.first {
-		p.budgetSpent += resendCost * time.Duration(1+len(c.Body)/resendUnit)
-		c.abandon()
-		if c.overdue++; c.overdue == 1 {
-			r.send(c, nil)
-			continue
-		}
-		// Another voter will name the same leader if it still leads.
-		c.hops = 0
-		r.hurryMap(c.Shard)
-		r.send(c, p)
 	}
 }

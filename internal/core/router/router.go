@@ -145,6 +145,13 @@ func (r *Router) Receive(f *wire.Frame) {
 	if foreign || f.Cluster == 0 || f.To != r.options.Session || (p != nil && p.Fenced) {
 		return
 	}
+	if f.Arriving {
+		if p != nil {
+			r.heardFrom(p)
+			p.arrivingUntil = r.now.Mono + resendAfter
+		}
+		return
+	}
 	r.clock.Observe(r.now, f.From, f.Wall)
 	r.agreed = 0
 	for _, c := range f.Control {

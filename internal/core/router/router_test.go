@@ -33,7 +33,7 @@ func TestOutcomes(t *testing.T) {
 		{"always refused", true, []wire.Status{wire.Unsafe}, ErrNotApplied, DefaultHold},
 		{"once uncertain", true, []wire.Status{wire.Uncertain, wire.Unsafe}, ErrUnknown, DefaultHold},
 		{"once unanswered", true, []wire.Status{lost, wire.Busy}, ErrUnknown, DefaultHold},
-		{"status from a later version", true, []wire.Status{wire.Status(255), wire.Busy}, ErrUnknown, DefaultHold},
+		{"status from a later version", true, []wire.Status{lost - 1, wire.Busy}, ErrUnknown, DefaultHold},
 		{"unanswered read", false, []wire.Status{lost}, ErrNotApplied, DefaultHold},
 		{"parked", true, []wire.Status{wire.Parked}, ErrNotApplied, ms},
 		{"uncertain, then parked", true, []wire.Status{wire.Uncertain, wire.Parked}, ErrUnknown, DefaultHold},
@@ -290,6 +290,9 @@ func TestRandomFaults(t *testing.T) {
 		random, w := rand.New(rand.NewPCG(seed, 0)), newWorld(t, 3)
 		applied := map[uint64]cluster.Millis{}
 		w.answer = func(q *wire.Request) *wire.Reply {
+			if q.Inquiry {
+				return &wire.Reply{Status: wire.NotHeld}
+			}
 			if deadline, ok := applied[q.Seq]; ok && deadline != q.Deadline {
 				t.Fatalf("seed %d: write %d was restamped after it applied", seed, q.Seq)
 			}

@@ -18,6 +18,11 @@ type shard struct {
 	voters [cluster.Copies + 1]cluster.NodeID
 	// turn is the position of the voter to ask when the leader will not do.
 	turn uint8
+	// leaderless counts the answers in a row that named no leader, and searched the
+	// machines that were asked for want of a route. routed means that a planner gave one.
+	leaderless uint8
+	searched   uint16
+	routed     bool
 	// lead is how far the shard's time was last seen ahead of the agreed time.
 	lead   cluster.Millis
 	writes queue

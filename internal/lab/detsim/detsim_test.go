@@ -56,6 +56,7 @@ var hazards = []string{
 	crashAfter + string(checkpoint), crashAfter + string(install), installedAfterRemoval, copyOverDivergence, deposedInHandover,
 	healedUnderLoad, successorsLagged, copyOutlivedLog, idleFailover, idleEvacuation, leaderDiskHung, retryAtNewLeader,
 	loneVoterRolledBack, staleWitness, lastCopyRolledBack, expiryBeforeSetback, sidesGaveUp, poolAndOneLost, lastingCut,
+	largeValueCarried, servedByDetour,
 	onDemandReplaced, addressesSwapped,
 	lossAfterRecovery, repeatedRecovery, expiryUnderOverload, lifetimeAtWakening, expiryUnderSlew,
 	"state: unsynced records lost", "state: a node set its data aside", "state: cold election", "state: parked",

@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -174,8 +175,8 @@ func (o *outbound) collect(f *wire.Frame) {
 		}
 	}
 	for i := range f.Replies {
-		if r := &f.Replies[i]; r.Status == wire.OK {
-			o.acks = append(o.acks, ack{requestID{f.To, r.Seq}, r.Index})
+		if r := &f.Replies[i]; r.Status == wire.OK && r.From == 0 {
+			o.acks = append(o.acks, ack{requestID{cmp.Or(r.Trail.Origin(), f.To), r.Seq}, r.Index})
 		}
 	}
 }

@@ -50,6 +50,8 @@ type network struct {
 	weather weather
 	cuts    []*cut
 	snares  []*snare
+	// links is nil unless they are limited.
+	links *links
 	// messages counts all that was sent, a log entry as one more.
 	messages int
 	// idle is not nil while the messages of an idle cluster are being counted.
@@ -99,6 +101,10 @@ func (p *process) Send(to cluster.Contact, f *wire.Frame) {
 	w.network.count(p.host, dest, f)
 	if dest == nil || !w.network.open(p.host, dest) || w.chance(weather.loss) || (len(f.Replies) > 0 && w.chance(weather.replyLoss)) {
 		w.traceFrame(p.host, dest, f, "LOST")
+		return
+	}
+	if links := w.network.links; links != nil && dest.process != nil {
+		links.send(p, dest.process, f)
 		return
 	}
 	delay := w.between(w.setup.networkDelay/4, w.setup.networkDelay)

@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"regexp"
@@ -81,7 +82,7 @@ func (w *world) withNames(text string) string {
 var kindNames = strings.Fields(`? Append AppendReply Heartbeat HeartbeatReply PreVote PreVoteReply Vote VoteReply TimeoutNow
 	Committed Confirm ConfirmReply Superseded AskLeader Offer OfferReply Removed Missing`)
 
-var statusNames = strings.Fields("OK Uncertain NotLeader Busy Unsafe Parked Late")
+var statusNames = strings.Fields("OK Uncertain NotLeader Busy Unsafe Parked Harmful NotHeld Late Full")
 
 func nameOf(names []string, number uint8) string {
 	if int(number) < len(names) {
@@ -111,7 +112,7 @@ func (w *world) traceFrame(from, to *host, f *wire.Frame, remark string) {
 		show(r.Shard, "Request seq=%d attempt=%d write=%t floor=%d deadline=%v suspect=%v", r.Seq, r.Attempt, r.Write, r.Floor, max(r.Deadline, epoch).Sub(epoch), r.Suspect)
 	}
 	for _, r := range f.Replies {
-		show(w.traffic.traced[requestID{f.To, r.Seq}], "Reply seq=%d attempt=%d %s leader=%v term=%d index=%d", r.Seq, r.Attempt, nameOf(statusNames, uint8(r.Status)), r.Leader, r.Term, r.Index)
+		show(w.traffic.traced[requestID{cmp.Or(r.Trail.Origin(), f.To), r.Seq}], "Reply seq=%d attempt=%d %s leader=%v term=%d index=%d", r.Seq, r.Attempt, nameOf(statusNames, uint8(r.Status)), r.Leader, r.Term, r.Index)
 	}
 	for _, c := range f.Control {
 		shard, chatter := noShard, false

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A large message may take seconds to cross a link, which is longer than the timeouts that
+// have a message sent again. These rules see to it that it crosses once.
+
+// large reports whether a request's body, its rows or its waiting reply travel in pieces.
+func (q *request) large() bool { return max(len(q.Body), q.written) >= wire.LargeBytes }
+
+type requestID struct {
+	session cluster.NodeID
+	seq     uint64
+}
+
+// largeRequests counts the large requests that a node holds. While one is there, an
+// Inquiry or a repeat of it gets no answer of its own.
+type largeRequests map[requestID]int
+
+func (held *largeRequests) add(q *request, n int) {
+	if !q.large() {
+		return
+	}
+	if *held == nil {
+		*held = largeRequests{}
+	}
+	id := requestID{q.from, q.Seq}
+	if (*held)[id] += n; (*held)[id] == 0 {
+		delete(*held, id)
+	}
+}
+
+func (held largeRequests) has(q *request) bool { return held[requestID{q.from, q.Seq}] > 0 }
+
+// carrying reports whether a waiter is a large write that its gateway still waits for.
+// To give up on it would only have it sent again.
+func (l *leader) carrying(w *waiter) bool {
+	return w.Write && w.large() && l.r.host.time <= w.Deadline
+}
+
+// awaitsLargeWrite reports whether such a write is all that keeps the log from committing.
+func (l *leader) awaitsLargeWrite() bool {
+	return len(l.waiters) > 0 && l.waiters[0].until <= l.r.Applied()+1 && l.carrying(&l.waiters[0])
+}
+
+// lightenProbe takes large entries off an append that only looks for the end of a follower's
+// log. Raft repeats those at every heartbeat, and sends the entries once one is accepted.
+func (l *leader) lightenProbe(m *wire.ShardMessage) {
+	if m.Payload() < wire.LargeBytes {
+		return
+	}
+	l.r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(m.To) && p.State == tracker.StateProbe {
+			m.Entries = nil
+		}
+	})
+}

@@ -1,0 +1,73 @@
+package router
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// resendAfter is how long a node that talks may leave a call unanswered.
+	resendAfter = 300 * time.Millisecond
+	// Such calls are mostly queued, not lost, so resending is rationed: each
+	// costs resendCost for every resendUnit bytes, from a budget that refills with time.
+	resendCost   = 500 * time.Microsecond
+	resendUnit   = 2 << 10
+	resendBudget = 1024 * resendCost
+
+	// inquiryMark is set in the Attempt of an inquiry, so that no answer to one can pass for
+	// the refusal of the attempt itself.
+	inquiryMark = 1 << 31
+)
+
+// chaseOverdue repeats the calls that a talking node has not answered. Where the request or
+// its reply may be large and still on its way, it only inquires. An inquiry keeps its place
+// behind both, so the answer NotHeld shows that one of them was lost.
+func (r *Router) chaseOverdue(p *peer) {
+	p.budgetSpent = max(p.budgetSpent, r.now.Mono-resendBudget)
+	for c := p.calls.first; c != nil && r.now.Mono-c.sent >= max(resendAfter, 2*r.silentAfter()) && p.budgetSpent < r.now.Mono; c = p.calls.first {
+		p.budgetSpent += resendCost
+		// Of a reply that another node is passing on, nothing shows here until that has all of it.
+		if len(c.Body) >= wire.LargeBytes || r.now.Mono < p.arrivingUntil || c.suspect != 0 {
+			r.out.Request(p.Contact(), &wire.Request{Seq: c.seq, Attempt: c.attempt | inquiryMark, Shard: c.Shard, Suspect: c.suspect, Inquiry: true})
+			c.sent = r.now.Mono
+			p.calls.remove(placeLink, c)
+			p.calls.push(placeLink, c)
+			continue
+		}
+		p.budgetSpent += resendCost * time.Duration(len(c.Body)/resendUnit)
+		r.resend(c)
+	}
+}
+
+// resend replaces an attempt that seems lost. From the second time on it takes another way.
+func (r *Router) resend(c *call) {
+	p := c.peer
+	c.abandon()
+	if c.overdue++; c.overdue == 1 {
+		r.send(c, nil)
+		return
+	}
+	c.hops = 0
+	r.hurryMap(c.Shard)
+	r.send(c, p)
+}
+
+// casualties are the nodes that went silent in turn while they had a call. With two, the
+// call may be what ends them, and a third would take the shard's majority. But the gateway
+// may only be cut off from them, so the next leader is the judge: see wire.Request.
+type casualties struct {
+	nodes [2]cluster.NodeID
+	// firstAt is about when the first was last known to be running.
+	firstAt time.Duration
+}
+
+// note takes in a node's silence. One that was not heard since the first may have died with it.
+func (v *casualties) note(p *peer, patience time.Duration) {
+	if v.nodes[0] == 0 {
+		v.nodes[0], v.firstAt = p.ID, p.silentSince-patience/2
+	} else if p.ID != v.nodes[0] && p.heard > v.firstAt {
+		v.nodes[1] = p.ID
+	}
+}

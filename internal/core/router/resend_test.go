@@ -1,0 +1,101 @@
+package router
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+func (w *world) submitWrite(size int) *ended {
+	e, start := &ended{}, w.now
+	w.step(func() {
+		w.router.Submit(Call{Write: true, Body: make([]byte, size), Done: func(r Result) { *e = ended{r, true, w.now - start} }})
+	})
+	return e
+}
+
+// attempts leaves out the inquiries.
+func (w *world) attempts() []wire.Request {
+	return slices.DeleteFunc(slices.Clone(w.requests), func(q wire.Request) bool { return q.Inquiry })
+}
+
+// hear delivers a frame from a node at once.
+func (w *world) hear(from cluster.NodeID, f wire.Frame) {
+	f.Header = wire.Header{Cluster: w.spec.ID, From: from, To: session, Wall: w.clock().Wall}
+	w.step(func() { w.router.Receive(&f) })
+}
+
+func TestALargeRequestIsSentAgainOnlyOnceKnownLost(t *testing.T) {
+	w := newWorld(t, 4)
+	w.script(lost)
+	e := w.submitWrite(1 << 20)
+	w.run(2 * time.Second)
+	if n := len(w.attempts()); n != 1 || len(w.requests) < 5 {
+		t.Fatalf("%d attempts among %d requests", n, len(w.requests))
+	}
+	w.script(wire.NotHeld, wire.Unsafe)
+	w.run(DefaultHold)
+	// The first attempt was never refused.
+	if e.want(t, ErrUnknown, DefaultHold); len(w.attempts()) < 2 {
+		t.Fatal("it was not sent again")
+	}
+}
+
+func TestAnArrivingReplyIsASignOfLifeAndIsNotAskedForAgain(t *testing.T) {
+	w := newWorld(t, 4)
+	w.dead[1] = true // its pongs are behind the reply
+	e := w.submit(0, false)
+	for range 100 {
+		w.run(20 * ms)
+		w.hear(1, wire.Frame{Arriving: true})
+	}
+	w.hear(1, wire.Frame{Replies: []wire.Reply{{Seq: 1, Attempt: 1, Term: 1}}})
+	if e.want(t, nil, 2*time.Second); len(w.attempts()) != 1 {
+		t.Fatalf("attempts: %+v", w.attempts())
+	}
+}
+
+func TestLargeRequestsLeaveRoomForSmallOnes(t *testing.T) {
+	w := newWorld(t, 4)
+	w.script(lost, lost, wire.OK)
+	w.submitWrite(12 << 20)
+	w.submitWrite(12 << 20)
+	w.call(false).want(t, nil, ms)
+}
+
+func TestAReplyThatWasPassedOnNamesItsLeader(t *testing.T) {
+	w := newWorld(t, 4)
+	w.machines[3].Fenced = true
+	w.run(time.Second)
+	w.script(lost)
+	e := w.submit(0, true)
+	if w.hear(2, wire.Frame{Replies: []wire.Reply{{Seq: 1, Attempt: 1, Term: 2, From: 4}}}); e.done {
+		t.Fatal("took a fenced node's reply")
+	}
+	w.hear(2, wire.Frame{Replies: []wire.Reply{{Seq: 1, Attempt: 1, Term: 2, From: 3}}})
+	if e.want(t, nil, 0); w.router.shards[0].leader != 3 {
+		t.Fatalf("the leader is taken to be %v", w.router.shards[0].leader)
+	}
+}
+
+func TestNodesThatDiedTogetherAreNotBlamedOnACall(t *testing.T) {
+	w := newWorld(t, 4)
+	w.dead[1], w.dead[2], w.dead[3], w.dead[4] = true, true, true, true
+	w.call(true).want(t, nil, time.Second)
+	if slices.ContainsFunc(w.requests, func(q wire.Request) bool { return q.Casualties[1] != 0 }) {
+		t.Fatalf("attempts: %+v", w.requests)
+	}
+}
+
+func TestAWritesLargeReplyIsReleasedAtOnce(t *testing.T) {
+	w := newWorld(t, 4)
+	w.submitWrite(budget.SmallBytes + 1) // the model echoes it
+	w.run(time.Second)
+	if len(w.requests) != 2 || w.requests[1].Floor != 2 || len(w.requests[1].Body) != 0 {
+		t.Fatalf("%d requests", len(w.requests))
+	}
+}

@@ -1,0 +1,45 @@
+package router
+
+import (
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// Routes come from the planner. A gateway that is cut off from it, or whose planner is cut
+// off from a leader, finds a shard by asking the machines of its cell in turn.
+
+// search returns the next machine to ask for a shard, or nil if the route is the better guide.
+func (r *Router) search(id cluster.ShardID, voterAnswers bool) *peer {
+	s, c := &r.shards[id], &r.cells[r.spec.CellOf(id)]
+	if voterAnswers && int(s.leaderless) < len(s.voters) {
+		return nil
+	}
+	if plannerAnswers := c.unanswered <= 1; plannerAnswers && (s.routed || !c.mapped) {
+		return nil
+	}
+	for range c.peers {
+		s.searched++
+		if p := c.peers[(uint(id)+uint(s.searched))%uint(len(c.peers))]; !p.Gone && r.answers(p) {
+			return p
+		}
+	}
+	return nil
+}
+
+// noteGuide takes in whether the node that was asked knew the way.
+func (r *Router) noteGuide(s *shard, c *call, asked *peer, reply *wire.Reply) {
+	if reply.Status == wire.NotLeader && reply.Leader == 0 {
+		s.leaderless = min(s.leaderless+1, uint8(len(s.voters)))
+		return
+	}
+	s.leaderless = 0
+	if !c.searching || slices.Contains(s.voters[:], asked.ID) {
+		return
+	}
+	if i := slices.Index(s.voters[:], 0); i >= 0 {
+		s.turn = uint8(i)
+	}
+	s.voters[s.turn] = asked.ID
+}

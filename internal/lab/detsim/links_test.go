@@ -1,0 +1,123 @@
+package detsim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+)
+
+// onStage plays a story on a healthy cell, with a shard that the planner has no part in.
+// Its outcome must not depend on the seed, so it is played on several.
+func onStage(t *testing.T, play func(s *stage, planner *machine)) {
+	for seed := uint64(1); seed <= 3; seed++ {
+		inFleet(t, seed, 12, 1, 8, func(w *world) {
+			w.found()
+			w.setup.profile = scripted
+			w.startTraffic()
+			w.awaitHealth("before a story", healTime)
+			planner := w.plannerOf(0)
+			k := w.traffic.keys[slices.IndexFunc(w.traffic.keys, func(k *key) bool { return !slices.Contains(w.members(k.shard), planner) })]
+			s := &stage{world: w, key: k, shard: k.shard, lead: w.leader(k.shard), near: w.gateways[0], far: w.gateways[1]}
+			s.followers = slices.DeleteFunc(w.members(s.shard), func(m *machine) bool { return m == s.lead })
+			play(s, planner)
+			w.heal()
+			w.useEveryKey()
+			w.checkHistory()
+		})
+	}
+}
+
+func TestALargeValueCrossesEachLinkOnce(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		if s.carryAt(slowestLink); s.reached[largeValueCarried] == 0 {
+			t.Error("the links were not slow")
+		}
+	})
+}
+
+func TestAPartialPartitionCostsNoRequest(t *testing.T) {
+	// Hosts are the gateway, the leader, the planner, and the followers 0 to 3. Each word
+	// cuts its first host from the rest.
+	for name, words := range map[string][]string{
+		"gateway from the leader":                       {"gL"},
+		"gateway from all voters but one":               {"gL012"},
+		"gateway from the planner and the leader":       {"gPL"},
+		"leader from two followers":                     {"L01"},
+		"leader from the majority":                      {"L012"},
+		"leader from the planner and the gateway":       {"LPg"},
+		"the one voter in reach is cut from the leader": {"gL012", "L3"},
+	} {
+		for _, way := range []cut{{in: true, out: true}, {in: true}, {out: true}} {
+			t.Run(fmt.Sprintf("%s/in %t out %t", name, way.in, way.out), func(t *testing.T) {
+				t.Parallel()
+				onStage(t, func(s *stage, planner *machine) {
+					hosts := map[rune]*host{'g': &s.near.host, 'L': &s.lead.host, 'P': &planner.host}
+					for i, m := range s.followers {
+						hosts['0'+rune(i)] = &m.host
+					}
+					var cuts []*cut
+					for _, word := range words {
+						c := &cut{inside: []*host{hosts[rune(word[0])]}, in: way.in, out: way.out}
+						for _, other := range word[1:] {
+							c.outside = append(c.outside, hosts[other])
+						}
+						cuts = append(cuts, c)
+					}
+					start := s.now
+					if s.serveDespite(cuts, 10*time.Second); s.now-start < 10*time.Second {
+						t.Error("the shard was out of reach")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAGatewayThatNeverHeardThePlannerFindsEveryShard(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, planner *machine) {
+		c := &cut{inside: []*host{&s.near.host}, outside: []*host{&planner.host}, in: true, out: true}
+		s.network.cuts = append(s.network.cuts, c)
+		s.bootGateway(s.near)
+		s.await(time.Second, func() bool { return s.near.router.Spec() == s.spec })
+		for _, k := range s.traffic.keys {
+			if op := s.call(s.near, k, s.drawWrite(k)); op.err != nil {
+				t.Error(op)
+			}
+		}
+		s.mend(c)
+	})
+}
+
+func TestARequestThatEndsLeadersStopsAtTwo(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		s.rest()
+		// Whichever leader would replicate the write dies instead.
+		var dead []*machine
+		release := s.ensnare(func(from, _ *host, f *wire.Frame) bool {
+			fatal := slices.ContainsFunc(f.Shard, func(m wire.ShardMessage) bool { return m.Payload() > 4000 })
+			m := s.machineAt(from)
+			if fatal && !slices.Contains(dead, m) {
+				dead = append(dead, m)
+				s.after(0, func() { s.crash(m) })
+			}
+			return slices.Contains(dead, m)
+		})
+		op := s.call(s.near, s.key, request{verb: "SET", value: fmt.Sprintf("%05000d", 1)})
+		if len(dead) != 2 || !errors.Is(op.err, router.ErrUnknown) || op.end-op.start > 2*time.Second {
+			t.Errorf("%d machines died, and the call ended after %v with %v", len(dead), op.end-op.start, op.err)
+		}
+		s.mustWrite("the shard is down", time.Second)
+		release(false)
+		for _, m := range dead {
+			s.boot(m)
+		}
+	})
+}
