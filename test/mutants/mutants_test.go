@@ -45,6 +45,9 @@ var mutants = []struct {
 	{"reading without confirming leadership", notLinearizable, []edit{
 		{"core/replica/reads.go", "return f.confirmed >= round ||", "return true || f.confirmed >= round ||"},
 	}},
+	{"a cell known only by its on-demand machines", "a cell was orphaned or split in two", []edit{
+		{"core/planner/cells.go", "slices.Concat(ranks[:]...)", "slices.Concat(ranks[self], ranks[firstOfPool])"},
+	}},
 	{"no deduplication", notLinearizable, []edit{
 		{"core/replica/writes.go", "case known != nil:", "case known != nil && false:"},
 	}},
