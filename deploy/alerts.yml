@@ -26,7 +26,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} shards are not back to five copies"
+          summary: "{{ $value }} shards are not back to five copies, well spread over zones"
       - alert: SpotkvClusterUnreachable
         expr: max by (cluster) (spotkv_cluster_up) == 0 or absent(spotkv_cluster_up)
         for: 1m

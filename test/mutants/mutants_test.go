@@ -73,7 +73,7 @@ var mutants = []struct {
 	{"a planner that has strays deleted while their shard takes no writes", copyDropped, []edit{
 		{"core/planner/observe.go", " && p.examine(s).state >= degraded", ""},
 	}},
-	{"numbering a recovery below an earlier one", "after a second recovery: a shard has too few voters", []edit{
+	{"numbering a recovery below an earlier one", "after a second recovery: a shard keeps a voter that has no replica", []edit{
 		{"ops/admin/plan.go", "perMillisecond = 1 << 10", "perMillisecond = 0"},
 	}},
 	{"starting a lifetime by the leader's readings alone", notLinearizable, []edit{
