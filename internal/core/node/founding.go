@@ -16,6 +16,8 @@ import (
 const (
 	// waitingFor is how long a machine counts as waiting after its last Join.
 	waitingFor = 2 * time.Second
+	// rememberedFor is how long it is then kept unlisted, so that another seed's word cannot revive it.
+	rememberedFor = 15 * waitingFor
 	// welcomeCost is the share of a seed's time that each repeated Welcome may have.
 	welcomeCost = 5 * time.Millisecond
 	// foundingFor is how long the founders are remembered, for any that missed the news.
@@ -47,10 +49,12 @@ type applicant struct {
 // applicants returns this machine and those that wait with it.
 func (n *Node) applicants() []cluster.Machine {
 	f := &n.founding
-	f.waiting = slices.DeleteFunc(f.waiting, func(a applicant) bool { return n.now.Mono-a.asked > waitingFor })
+	f.waiting = slices.DeleteFunc(f.waiting, func(a applicant) bool { return n.now.Mono-a.asked > rememberedFor })
 	machines := []cluster.Machine{n.Self()}
 	for _, a := range f.waiting {
-		machines = append(machines, a.Machine)
+		if n.now.Mono-a.asked <= waitingFor {
+			machines = append(machines, a.Machine)
+		}
 	}
 	return machines
 }
@@ -64,7 +68,7 @@ func (n *Node) noteApplicants(machines []cluster.Machine) {
 		case m.ID == 0 || m.ID == n.Self().ID || m.Addr == n.Self().Addr:
 		case i < 0:
 			f.waiting = append(f.waiting, applicant{m, n.now.Mono})
-		case m.Version >= f.waiting[i].Version:
+		case m.Version > f.waiting[i].Version:
 			f.waiting[i] = applicant{m, n.now.Mono}
 		}
 	}

@@ -55,6 +55,8 @@ func (n *Node) tickJoin() time.Duration {
 	j.asked++
 	switch seeds := n.options.Seeds; {
 	case n.host == nil:
+		// Seeds pass on who waits, perhaps in a ring. Only a new version shows that it still does.
+		n.roster.Self().Version++
 		n.tellSeeds(n.join())
 		if j.asked%pingEvery == 2 {
 			n.tellSeeds(&wire.Ping{})
