@@ -126,10 +126,11 @@ func (c *Client) isEmpty(ctx context.Context, status *Status, m *wire.MachineSta
 	if !m.Draining || m.Replicas > 0 || int(m.Cell) >= len(status.Cells) {
 		return false
 	}
-	if status.Cells[m.Cell].Shards.Unavailable == 0 {
+	if shards := status.Cells[m.Cell].Shards; shards.Unavailable+shards.Parked == 0 {
 		return true
 	}
-	// The planner cannot count the replicas of shards that it has not heard from.
+	// The planner cannot count the replicas of shards that it has not heard from, nor
+	// the removed ones that are kept for a shard which takes no writes.
 	answers, _ := askAll[wire.Inspection](ctx, c, status.Spec.ID, []cluster.Contact{m.Contact()}, c.patience, &wire.Inspect{Shards: status.Spec.ShardsIn(m.Cell)})
 	return answers[m.ID] != nil && len(answers[m.ID].Replicas) == 0
 }
