@@ -52,8 +52,9 @@ type restart struct {
 	answered map[cluster.NodeID]bool
 
 	began, nextAsk, nextProgress time.Duration
-	reported                     uint64
-	stopped                      bool
+	// reported is the last batch that witnesses were told, and stamped the node's version at the last Host.Stamp.
+	reported, stamped uint64
+	stopped           bool
 	// twin is the node's Err, once it has given way.
 	twin error
 }
@@ -62,6 +63,7 @@ type restart struct {
 func (n *Node) openReplicas(id *identity, contents disk.Contents) error {
 	s := &n.restart
 	*s = restart{oldDisk: id.OldDisk, asking: true, answered: map[cluster.NodeID]bool{}, began: n.now.Mono}
+	s.nextProgress = s.began + progressInterval
 	if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {
 		s.stop = id.Stop
 	}
@@ -105,7 +107,12 @@ func (n *Node) Stop(done func()) {
 func (n *Node) tickRestart() time.Duration {
 	s, now := &n.restart, n.now.Mono
 	run, batch := n.host.Progress()
-	if now >= s.nextProgress && batch != s.reported {
+	if self := n.roster.Self(); self.Outbid != 0 && self.Version != s.stamped {
+		s.stamped = self.Version
+		n.host.Stamp()
+	}
+	// An old disk reports nothing, so that the right one can still be put back.
+	if now >= s.nextProgress && batch != s.reported && !s.oldDisk {
 		s.nextProgress, s.reported = now+progressInterval, batch
 		for _, id := range n.witnesses() {
 			n.send(id, &wire.Progress{Run: run, Batch: batch})
@@ -115,7 +122,7 @@ func (n *Node) tickRestart() time.Duration {
 		return never
 	}
 	if now >= s.nextAsk {
-		n.inquire(&wire.Progress{Run: run, Batch: batch, Ask: true})
+		n.inquire(&wire.Progress{Run: run, Ask: true})
 	}
 	return s.nextAsk
 }
@@ -156,7 +163,13 @@ func (n *Node) claim() wire.Claim {
 func (n *Node) updateInquiry() {
 	s := &n.restart
 	early := s.asking && n.now.Mono-s.began < inquireFor
-	n.host.Inquiry = replica.Inquiry{Checking: early && len(n.unanswered()) > 0, Claiming: early && s.stop != nil, Old: s.oldDisk}
+	checking := early && len(n.unanswered()) > 0
+	// The witnesses may all be on images as old as this one, so the rest of the cell has its say first.
+	if s.stop != nil && len(s.granted) >= grantsNeeded(len(s.stop.Witnesses)) && !checking {
+		n.env.Log.Info("resumed after a graceful stop", "replicas", n.host.Resume(s.stop.Mark))
+		s.stop, n.keeper.stale = nil, true
+	}
+	n.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: early && s.stop != nil, Old: s.oldDisk}
 }
 
 func (n *Node) onRecollection(from cluster.NodeID, r *wire.Recollection) {
@@ -165,9 +178,9 @@ func (n *Node) onRecollection(from cluster.NodeID, r *wire.Recollection) {
 		return
 	}
 	s.answered[from] = true
-	if n.host.Behind(r.Batch) && !s.oldDisk {
+	if n.host.Behind(r.Batch) && (!s.oldDisk || s.stop != nil) {
 		n.env.Log.Warn("this disk is old: another machine remembers later writes of this node; its replicas will catch up before they count", "witness", from)
-		s.oldDisk = true
+		s.oldDisk, s.stop = true, nil
 		n.save(nil)
 	}
 	n.updateInquiry()
@@ -183,15 +196,10 @@ func (n *Node) onClaimReply(from cluster.NodeID, r *wire.ClaimReply) {
 	} else {
 		s.refused = append(s.refused, from)
 	}
-	switch all := len(s.stop.Witnesses); {
-	case len(s.granted) >= grantsNeeded(all):
-		n.env.Log.Info("resumed after a graceful stop", "replicas", n.host.Resume(s.stop.Mark))
-	case len(s.refused) > all-grantsNeeded(all):
+	if all := len(s.stop.Witnesses); len(s.refused) > all-grantsNeeded(all) {
 		n.env.Log.Warn("this disk has been started before, since its graceful stop; its replicas will catch up before they count")
-	default:
-		return
+		s.stop, n.keeper.stale = nil, true
 	}
-	s.stop, n.keeper.stale = nil, true
 	n.updateInquiry()
 }
 

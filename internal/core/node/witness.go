@@ -69,8 +69,8 @@ func (t *testimony) grant(node cluster.NodeID, claim wire.Claim) bool {
 }
 
 func (n *Node) onProgress(from cluster.NodeID, p *wire.Progress) {
-	if n.roster.Get(from) == nil {
-		return
+	if peer := n.roster.Get(from); peer == nil || (uint64(peer.Boot) != p.Run && !p.Ask) {
+		return // it may be a twin that has been outbid
 	}
 	earlier := n.testimony.note(from, p.Run, p.Batch)
 	if p.Ask {

@@ -128,6 +128,9 @@ func (r *Replica) admitAtBirth() {
 	r.admissions, r.doubt = r.state.Admissions, 0
 }
 
+// Doubtful reports whether the replica waits to be admitted.
+func (r *Replica) Doubtful() bool { return r.doubt != 0 }
+
 // Doubtful reports whether any replica waits to be admitted, other than a blank one.
 func (h *Host) Doubtful() bool {
 	return slices.ContainsFunc(h.ordered, func(r *Replica) bool { return r.doubt != 0 && r.doubt&blankBit == 0 })

@@ -161,6 +161,9 @@ func (h *Host) Stop() Mark {
 	return h.marks.synced
 }
 
+// Stamp writes a batch, so that the disk is ahead of whatever a twin has reported until now.
+func (h *Host) Stamp() { h.journal.records = append(h.journal.records, h.marks.carry()...) }
+
 // Progress returns this process's run, and the last batch that is durable.
 func (h *Host) Progress() (run, batch uint64) { return h.marks.run, h.marks.synced.Batch }
 

@@ -59,6 +59,7 @@ var hazards = []string{
 	largeValueCarried, servedByDetour,
 	onDemandReplaced, addressesSwapped,
 	lossAfterRecovery, repeatedRecovery, expiryUnderOverload, lifetimeAtWakening, expiryUnderSlew,
+	twinStarted, twinGaveWay, processKilled, gracefulStop,
 	"state: unsynced records lost", "state: a node set its data aside", "state: cold election", "state: parked",
 	"fault: damaged log", "fault: damaged store", "fault: old disk", "fault: empty disk", "fault: power loss on three members",
 }

@@ -65,7 +65,8 @@ func (w *world) configsFrom(shard cluster.ShardID, version uint64) []cluster.Con
 func (w *world) survivor(shard cluster.ShardID, member *cluster.Member, h harm) (*machine, *sighting) {
 	m := w.homes[member.Node]
 	s := m.replicas[shard]
-	if s == nil || m.id != member.Node || s.replica.ID() != member.ID || slices.Contains(h.lost, m) || s.replica.Facts().Damaged {
+	// Either twin may be the one that goes.
+	if s == nil || m.twinned() || m.id != member.Node || s.replica.ID() != member.ID || slices.Contains(h.lost, m) || s.replica.Facts().Damaged {
 		return nil, nil
 	}
 	if _, stored := m.image.States[shard]; !stored {
@@ -79,7 +80,7 @@ func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) 
 	for i := range config.Members {
 		switch m, s := w.survivor(shard, &config.Members[i], h); {
 		case s == nil:
-		case s.doubtful || !m.up() || slices.Contains(h.restarted, m):
+		case s.doubtful || !m.up() || m.stopping || slices.Contains(h.restarted, m):
 			doubtful = doubtful.With(i)
 		default:
 			sure = sure.With(i)
@@ -92,11 +93,11 @@ func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) 
 // to all its shards, or dropped from them. The promise covers one at a time.
 func (w *world) mayRollBack() bool {
 	rolled := w.nemesis.everRolledBack
-	if len(rolled) == 0 {
-		return true
-	}
-	m := rolled[len(rolled)-1]
-	return m.gone || !slices.ContainsFunc(w.shards(), func(shard cluster.ShardID) bool {
+	return !slices.ContainsFunc(rolled[max(len(rolled)-2, 0):], w.catchingUp) // twins come in pairs
+}
+
+func (w *world) catchingUp(m *machine) bool {
+	return !m.gone && slices.ContainsFunc(w.shards(), func(shard cluster.ShardID) bool {
 		member := w.ledger(shard).newest().On(m.id)
 		if member == nil {
 			return false

@@ -23,6 +23,7 @@ func allFaults() []fault {
 		(*world).isolate, (*world).partition, (*world).cutLink, (*world).badWeather,
 		(*world).pause, (*world).pauseGateway, (*world).jumpClock,
 		(*world).notice, (*world).wave, (*world).warn, (*world).drain,
+		(*world).killProcess, (*world).stopGracefully, (*world).startTwin,
 		(*world).misorder, (*world).readEverywhere,
 	}
 }
@@ -118,7 +119,7 @@ func (w *world) restartSpoilt(what string, m *machine, spoil func()) (done bool)
 	}
 	w.note(what, "%s", m.name)
 	w.nemesis.everRolledBack = append(w.nemesis.everRolledBack, m)
-	w.crash(m)
+	pick(w, w.crash, w.kill)(m)
 	spoil()
 	w.boot(m)
 	return true

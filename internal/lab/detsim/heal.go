@@ -75,6 +75,9 @@ func (w *world) supplyMissingPools() {
 
 // trueProblem looks at the replicas themselves.
 func (w *world) trueProblem() problem {
+	for _, m := range w.machinesWhere((*machine).twinned) {
+		return problem{"two machines run as one node", m.name}
+	}
 	for _, m := range w.machinesWhere(func(m *machine) bool { return !m.up() || m.node.Spec().ID == 0 }) {
 		return problem{"a machine has not joined", m.name}
 	}

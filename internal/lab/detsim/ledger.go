@@ -112,10 +112,10 @@ func (w *world) stateSynced(m *machine, shard cluster.ShardID, kind changeKind, 
 	l.checkpointed[m.id] = max(l.checkpointed[m.id], state.Applied)
 }
 
-// checkRestart holds a node that has just opened its disk to doubting it.
+// checkRestart holds a node that has just opened its disk to doubting it, unless its machine has kept a mark.
 func (w *world) checkRestart(m *machine) {
 	for _, r := range m.node.Replicas() {
-		if !r.Facts().Doubtful {
+		if !r.Doubtful() && len(m.marks.mark) == 0 {
 			w.failInside("a restarted replica trusts its disk", "%s: %v", m.name, r)
 		}
 	}
@@ -155,7 +155,7 @@ func (w *world) observeReplica(m *machine, r *replica.Replica) {
 	}
 	before := *s
 	s.applied, s.term, s.version, s.leads = r.Applied(), r.Term(), r.Config().Version, r.Leads()
-	s.doubtful = s.doubtful && r.Facts().Doubtful
+	s.doubtful = r.Doubtful()
 	if *s == before {
 		return
 	}

@@ -23,6 +23,9 @@ type machine struct {
 	facts  cluster.Machine
 	image  *image
 	health diskHealth
+	marks  markStore
+	// twin is a machine that was started from its disk, or the other way round.
+	twin *machine
 	// backups are earlier images of the disk.
 	backups []*image
 	// deadline is the true time named by its notice, or zero.
@@ -35,6 +38,7 @@ type machine struct {
 	drive    *drive
 	replicas map[cluster.ShardID]*sighting
 	outbound outbound
+	stopping bool
 }
 
 func (m *machine) up() bool { return m.process != nil }
@@ -84,13 +88,13 @@ func (w *world) boot(m *machine) {
 	m.node, m.drive, m.replicas, m.outbound = nil, newDrive(m), map[cluster.ShardID]*sighting{}, outbound{}
 	n, err := node.New(
 		node.Options{Machine: m.facts, Seeds: seeds, Memory: w.setup.memory()},
-		node.Env{Network: p, Disk: m.drive, Spool: m.drive, Copier: &copier{m: m, p: p}, Evaluator: newWorkers(m), Rand: w.newRand(), Log: w.logger(&m.host)},
+		node.Env{Marks: &m.marks, Network: p, Disk: m.drive, Spool: m.drive, Copier: &copier{m: m, p: p}, Evaluator: newWorkers(m), Rand: w.newRand(), Log: w.logger(&m.host)},
 		m.image.clone().Contents, p.clocks())
 	if err != nil {
 		w.nodeStopped(m, err)
 		return
 	}
-	m.node, m.id, p.logic = n, n.Self().ID, n
+	m.node, m.id, m.stopping, p.logic = n, n.Self().ID, false, n
 	w.homes[m.id] = m
 	w.note("boot", "%s in %s, with %d replicas and %d log records", m.name, m.facts.Pool, len(m.image.States), len(m.image.Log))
 	w.checkRestart(m)
@@ -101,6 +105,9 @@ func (w *world) boot(m *machine) {
 }
 
 func (w *world) afterStep(m *machine) {
+	if m.twin != nil && !m.twinned() {
+		w.homes[m.id] = m
+	}
 	w.observe(m)
 	if err := m.node.Err(); err != nil {
 		w.nodeStopped(m, err)
@@ -109,7 +116,9 @@ func (w *world) afterStep(m *machine) {
 
 // nodeStopped does what the real driver does with a node's error.
 func (w *world) nodeStopped(m *machine, err error) {
-	if !errors.Is(err, node.ErrFenced) && (!errors.Is(err, disk.ErrDamaged) || !m.image.harmed) {
+	if errors.Is(err, node.ErrTwin) && m.twin != nil {
+		w.reached[twinGaveWay]++
+	} else if !errors.Is(err, node.ErrFenced) && (!errors.Is(err, disk.ErrDamaged) || !m.image.harmed) {
 		fail("a node stopped: "+numbers.ReplaceAllString(err.Error(), "N"), "%s: %v", m.name, err)
 	}
 	w.note("state: a node set its data aside", "%s: %v", m.name, err)
@@ -118,9 +127,9 @@ func (w *world) nodeStopped(m *machine, err error) {
 	w.after(100*time.Millisecond, func() { w.boot(m) })
 }
 
-// crash cuts a machine's power. Killing its process is the case where all
-// that was written happens to survive.
+// crash cuts a machine's power.
 func (w *world) crash(m *machine) {
+	m.marks = markStore{}
 	if m.up() {
 		w.witnessCrash(m)
 		m.drive.losePower()

@@ -23,21 +23,25 @@ type stage struct {
 func (w *world) tellStories() {
 	// A recovery that may lose writes stops the traffic, and with it the stories.
 	for told := 0; told < 3 && !w.traffic.stopped; told++ {
-		s := &stage{world: w, key: pick(w, w.traffic.keys...), near: w.gateways[0], far: w.gateways[1]}
-		w.traffic.resting = w.chance(0.5)
-		s.shard = s.key.shard
-		s.write(s.near)
-		w.awaitHealth("before a story", healTime)
-		s.lead = w.leader(s.shard)
-		s.followers = slices.DeleteFunc(w.members(s.shard), func(m *machine) bool { return m == s.lead })
-		if s.lead == nil || len(s.followers) != cluster.Copies-1 {
-			continue // the planner has just begun to rebalance
-		}
-		w.note("story", "%s of shard %d, led by %s, followed by %v", s.key.name, s.shard, s.lead.name, s.followers)
-		pick(w, allStories()...)(s)
-		w.stopFaults()
+		w.tell(pick(w, allStories()...))
 	}
-	w.traffic.resting = false
+}
+
+func (w *world) tell(story func(*stage)) {
+	defer func() { w.traffic.resting = false }()
+	s := &stage{world: w, key: pick(w, w.traffic.keys...), near: w.gateways[0], far: w.gateways[1]}
+	w.traffic.resting = w.chance(0.5)
+	s.shard = s.key.shard
+	s.write(s.near)
+	w.awaitHealth("before a story", healTime)
+	s.lead = w.leader(s.shard)
+	s.followers = slices.DeleteFunc(w.members(s.shard), func(m *machine) bool { return m == s.lead })
+	if s.lead == nil || len(s.followers) != cluster.Copies-1 {
+		return // the planner has just begun to rebalance
+	}
+	w.note("story", "%s of shard %d, led by %s, followed by %v", s.key.name, s.shard, s.lead.name, s.followers)
+	story(s)
+	w.stopFaults()
 }
 
 func (s *stage) write(g *gateway) (saved bool) {

@@ -10,7 +10,7 @@ import (
 )
 
 func allStories() []func(*stage) {
-	return []func(*stage){
+	return append([]func(*stage){
 		(*stage).wakeDeposedLeader, (*stage).readAtFreshLeader, (*stage).delayHandover, (*stage).deposeInHandover,
 		(*stage).returnRemovedMember, (*stage).forgetWrite, (*stage).rollBackLoneVoter, (*stage).divergeLog,
 		(*stage).noticeWithLaggards, (*stage).failIdleLeader, (*stage).evacuateIdle, (*stage).hangLeaderDisk,
@@ -19,7 +19,7 @@ func allStories() []func(*stage) {
 		(*stage).rollBackBesideStaleWitness, (*stage).rollBackAfterSecondParking,
 		(*stage).carryLargeValue, (*stage).cutAtRandom,
 		(*stage).expireUnderOverload, (*stage).wakeToALifetime, (*stage).slewLeaderClock,
-	}
+	}, voiceStories()...)
 }
 
 // wakeDeposedLeader pauses a leader in the middle of a read. It wakes to the
