@@ -26,8 +26,11 @@ func (t *trial) pending() bool { return t.doubt != 0 && !t.admitted }
 
 // noteDoubt takes in which incarnation a follower's message is from, and reports whether the message counts.
 func (l *leader) noteDoubt(f *follower, m *wire.ShardMessage) bool {
-	if m.Doubt != f.trial.doubt {
+	if was := f.trial; m.Doubt != was.doubt {
 		f.trial = trial{doubt: m.Doubt}
+		if m.Doubt == 0 && was.claimed > f.match && l.r.admissions[f.id].Nonce == was.doubt {
+			l.acknowledge(f, was.claimed) // it was admitted by an earlier leader's entry, and may not say this again
+		}
 		l.reconsider()
 	}
 	if m.Standing != f.trial.standing {
