@@ -42,8 +42,13 @@ func (s *stage) readAll(length time.Duration, machines ...*machine) {
 	}
 }
 
-// overwrite saves a value that no earlier read can have seen.
-func (s *stage) overwrite() bool { return s.write(s.near) && s.write(s.near) && s.write(s.near) }
+// overwrite writes a few times, since one write may leave the key as it was.
+func (s *stage) overwrite() (saved bool) {
+	for range 3 {
+		saved = s.write(s.near)
+	}
+	return saved
+}
 
 // holdCopies keeps repair from changing the cast until the story ends.
 func (s *stage) holdCopies() {
