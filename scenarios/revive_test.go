@@ -52,7 +52,7 @@ func openSample(t *testing.T, disks string, i int, post func(func())) (*store.St
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { opened.Close() })
+	t.Cleanup(opened.Close)
 	if contents.LogDamaged {
 		t.Fatalf("the log of node %d is damaged", i)
 	}

@@ -19,6 +19,8 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
+const sampleShards = 4
+
 var sampleName = flag.String("write-sample", "", "write testdata/formats/`NAME` with this build's formats")
 
 // TestWriteSample makes what TestEveryReleasesFilesStillOpen reads.
@@ -35,7 +37,7 @@ func TestWriteSample(t *testing.T) {
 			t.Fatalf("%s: %v\n%s", args[0], err, text)
 		}
 	}
-	operate("init", "--shards", "4")
+	operate("init", "--shards", fmt.Sprint(sampleShards))
 	session, err := dispatch.Dial(t.Context(), dispatch.Options{Seeds: []string{seed}, Hold: patience})
 	s.must(err)
 	defer session.Close()
@@ -116,8 +118,14 @@ func checkWhereKeysAre(t *testing.T, disks string, i int) {
 		checkpointed[string(e.Name)] = true
 		return nil
 	}}
-	all := cluster.Spec{Shards: 1}.Span(0)
-	opened.Scan(all, func(key, value []byte) bool { return exporter.Add(key, value) == nil })
+	for shard := range cluster.ShardID(sampleShards) {
+		span := cluster.Spec{Shards: sampleShards}.Span(shard)
+		snapshot := opened.Snapshot(span)
+		snapshot.Scan(span, func(key, value []byte) bool { return exporter.Add(key, value) == nil })
+		if err := snapshot.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
 	for _, part := range []string{inRows, inLog} {
 		for name := range sampleKeys(part) {
 			if checkpointed[name] != (part == inRows) {

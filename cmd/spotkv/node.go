@@ -20,7 +20,6 @@ import (
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/driver/cloud"
 	"github.com/spotkv/spotkv/internal/driver/server"
-	"github.com/spotkv/spotkv/internal/driver/store"
 	"github.com/spotkv/spotkv/internal/driver/threads"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 	"github.com/spotkv/spotkv/internal/ops/admin"
@@ -139,11 +138,7 @@ func (c *nodeCommand) Run() error {
 	}
 
 	memory := budget.ForNode(int(c.MemoryMB << 20))
-	heap := memory.Heap
-	if store.CacheInHeap {
-		heap += memory.BlockCache
-	}
-	limitHeap(int64(heap))
+	limitHeap(int64(memory.Heap + memory.BlockCache))
 	debug.SetGCPercent(200)
 	threads.Govern(min(runtime.GOMAXPROCS(0), maxNodeThreads))
 	s := server.New(server.Config{

@@ -87,9 +87,12 @@ func (f *Record) Bytes() []byte {
 	return nil
 }
 
+// More reports whether any field is left that is not zero.
+func (f *Record) More() bool { return f.present != 0 || f.strings != 0 }
+
 // End skips the fields that are left.
 func (f *Record) End() {
-	for f.present != 0 || f.strings != 0 {
+	for f.More() {
 		f.Bytes()
 	}
 }

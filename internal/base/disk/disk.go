@@ -15,17 +15,14 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
-// Disk is a node's storage. Its methods are called from the node's thread and,
-// but for reads, return at once. Each done is called later on that thread, once
+// Disk is a node's storage. Its methods are called from the node's thread and
+// return at once. Each done is called later on that thread, once
 // the work is durable. Work that fails for want of space is retried until it
 // succeeds; any other failure stops the node.
 //
 // There are two queues, each worked in order: Append is one; Checkpoint,
 // Install, Drop and SaveIdentity are the other.
 type Disk interface {
-	// Reader reads the rows. A change in the second queue shows, atomically, at
-	// some moment between its call and its done.
-	rows.Reader
 	// Append adds records to the log. A crash keeps a prefix of whole records.
 	Append(records []LogRecord, done func())
 	// Checkpoint cuts the log at the moment of the call and appends carry. Once
@@ -39,7 +36,9 @@ type Disk interface {
 	Drop(shard cluster.ShardID, span rows.Span, done func())
 	// SaveIdentity atomically replaces the node's identity.
 	SaveIdentity(identity []byte, done func())
-	// Snapshot returns the rows of a span as they are now, whatever happens later.
+	// Snapshot returns the rows of one shard's span as they are now, whatever happens
+	// later. A change in the second queue shows, atomically, at some moment between its
+	// call and its done.
 	Snapshot(span rows.Span) Snapshot
 	// Free returns a recent figure for the bytes left on the file system.
 	Free() int64
@@ -83,7 +82,11 @@ type LogRecord struct {
 // ShardChanges is one shard's part of a checkpoint.
 type ShardChanges struct {
 	Shard cluster.ShardID
+	Span  rows.Span
 	State []byte
+	// RowBytes sums the keys and values of all its rows, as changed. The disk tells
+	// from it how much of what it holds is garbage.
+	RowBytes int64
 	// Rows no longer changes, and may be nil.
 	Rows *rows.Layer
 }

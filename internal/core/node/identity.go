@@ -33,7 +33,8 @@ type identity struct {
 func loadIdentity(contents disk.Contents, machine cluster.Machine) (identity, error) {
 	var id identity
 	if contents.Identity != nil {
-		if err := codec.Unmarshal(contents.Identity, &id); err != nil {
+		// Another format's fields may not fit these, and that is no damage.
+		if err := codec.Unmarshal(contents.Identity, &id); err != nil && (id.Format == 0 || id.Format == identityFormat) {
 			return id, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 		}
 		if id.Format != identityFormat {

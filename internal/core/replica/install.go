@@ -44,10 +44,6 @@ func (h *Host) startIfCurrent(r *Replica) {
 	}
 }
 
-// retiredDirectory is a shard in which the first release mirrored the atlas. It
-// holds no user's key, so Open deletes it.
-const retiredDirectory cluster.ShardID = 1<<32 - 1
-
 // Open starts the replicas that a disk holds.
 func (h *Host) Open(contents disk.Contents) error {
 	last := h.marks.open(contents.Log)
@@ -57,10 +53,6 @@ func (h *Host) Open(contents disk.Contents) error {
 		h.journal.bytes += entryBytes(rec.Entries)
 	}
 	for _, shard := range slices.Sorted(maps.Keys(contents.States)) {
-		if shard == retiredDirectory {
-			h.Disk.Drop(shard, rows.Span{Lo: []byte{1}, Hi: []byte{2}}, nil)
-			continue
-		}
 		s, err := DecodeState(contents.States[shard])
 		if err != nil || !h.Spec.Has(shard) {
 			return fmt.Errorf("state of shard %d: %w", shard, errors.Join(err, codec.ErrMalformed))

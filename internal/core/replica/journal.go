@@ -123,7 +123,9 @@ func (j *journal) checkpoint() {
 		if r.changed {
 			r.changed = false
 			r.frozen.Top, r.recent.Top = r.recent.Top, nil
-			shards = append(shards, disk.ShardChanges{Shard: r.shard, State: codec.Marshal(&r.state), Rows: r.frozen.Top})
+			shards = append(shards, disk.ShardChanges{
+				Shard: r.shard, Span: r.span, State: codec.Marshal(&r.state), RowBytes: r.state.Ledger.Bytes, Rows: r.frozen.Top,
+			})
 			written, applied = append(written, r), append(applied, r.Applied())
 		}
 	}

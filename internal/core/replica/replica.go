@@ -80,9 +80,8 @@ func (r *Replica) Term() uint64 { return r.state.Hard.Term }
 // EntryTerm returns the term of an entry, if the log still has it.
 func (r *Replica) EntryTerm(index uint64) (uint64, bool) { return r.log.term(index) }
 
-// Rows returns the applied rows, for tests: it reads the disk on the calling thread.
-// Only those in the shard's span are its own.
-func (r *Replica) Rows() rows.Reader { return r.appliedOver(r.host.Disk) }
+// Rows returns the applied rows, for tests on a disk in memory, whose snapshots need no closing.
+func (r *Replica) Rows() rows.Reader { return r.appliedOver(r.host.Disk.Snapshot(r.span)) }
 
 func (r *Replica) String() string {
 	s := fmt.Sprintf("shard %d replica %d term %d lead %d log %d..%d commit %d applied %d doubt %x held %d config %+v",

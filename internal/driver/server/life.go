@@ -125,7 +125,7 @@ func (l *life) close(copier *bulk.Service) {
 	err := l.network.Close()
 	copier.Close()
 	if l.store != nil {
-		err = errors.Join(err, l.store.Close())
+		l.store.Close()
 	}
 	if err != nil {
 		l.server.config.Log.Warn("did not close cleanly", "error", err)

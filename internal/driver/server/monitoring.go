@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/driver/store"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 type reading struct {
 	node.Stats
 	counts
+	store store.Stats
 	taken time.Time
 }
 
@@ -34,7 +36,7 @@ func (l *life) publish(now time.Time) {
 	stats := l.node.Stats()
 	stats.Trouble = l.network.Explain(stats.Trouble)
 	l.server.trouble.Note(l.server.config.Log, now, stats.Trouble)
-	l.server.reading.Store(&reading{stats, l.server.counts, now})
+	l.server.reading.Store(&reading{stats, l.server.counts, l.store.Stats(), now})
 }
 
 // Cluster returns the id of the node's cluster, or zero while it has none.
@@ -96,6 +98,10 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 		{gauge, "replica_bytes", "Bytes of replicas that the node holds.", float64(r.UsedBytes)},
 		{gauge, "disk_free_bytes", "Free bytes on the data directory's disk.", float64(r.FreeBytes)},
 		{gauge, "log_wait_seconds", "How long the write to the log that is under way has taken.", r.DiskWait.Seconds()},
+		{gauge, "garbage_bytes", "Bytes of rows on disk that were overwritten or deleted, and await compaction.", float64(r.store.GarbageBytes)},
+		{counter, "compacted_bytes_total", "Bytes that compaction has written.", float64(r.store.CompactedBytes)},
+		{counter, "log_writes_total", "Synced writes to the log.", float64(r.store.LogWrites)},
+		{counter, "log_blocking_writes_total", "Writes to the log that the kernel would not do in the background. They cost more CPU.", float64(r.store.BlockingLogWrites)},
 		{counter, "requests_total", "Requests received from gateways, retries included.", float64(r.requests)},
 		{counter, "frames_received_total", "Frames received. Each carries a batch of messages.", float64(r.framesIn)},
 		{counter, "frames_sent_total", "Frames sent.", float64(r.framesOut)},

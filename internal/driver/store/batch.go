@@ -4,11 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
-
-	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/codec"
-	"github.com/spotkv/spotkv/internal/base/disk"
-	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -66,22 +61,4 @@ func scanBatches(segment []byte, salt uint64, visit func(h batchHeader, body []b
 		visit(h, segment[:h.size], true)
 		segment = segment[h.size:]
 	}
-}
-
-func appendRecord(dst []byte, r *disk.LogRecord) []byte {
-	dst = codec.AppendUints(dst, uint64(r.Shard), r.Life, r.Hard.Term, uint64(r.Hard.Vote), r.Hard.Commit, r.PrevTerm)
-	return wire.AppendEntries(dst, r.Entries)
-}
-
-// readRecords appends a batch's records to dst. They keep the body.
-func readRecords(dst []disk.LogRecord, body []byte) ([]disk.LogRecord, error) {
-	r := codec.NewReader(body)
-	for r.More() {
-		dst = append(dst, disk.LogRecord{
-			Shard: cluster.ShardID(r.Uint()), Life: r.Uint(),
-			Hard:     disk.HardState{Term: r.Uint(), Vote: cluster.ReplicaID(r.Uint()), Commit: r.Uint()},
-			PrevTerm: r.Uint(), Entries: wire.ReadEntries(&r),
-		})
-	}
-	return dst, r.Err()
 }

@@ -20,60 +20,60 @@ func openReal(b *testing.B) *opened {
 	return o
 }
 
-func randomKey() []byte { return rowKey(cluster.ShardID(rand.IntN(64)), rand.IntN(benchRows)) }
-
-// checkpoint writes about 32 MiB of rows at random, and returns the bytes.
-func checkpoint(o *opened) (bytes int) {
-	layer, value := rows.NewLayer(), make([]byte, 1<<10)
-	for range 32 << 10 {
-		layer.Set(rows.Change{Key: randomKey(), Value: value})
+// checkpoint writes 32 MiB of rows at random, and returns the bytes that are left of them.
+func checkpoint(o *opened) (bytes int64) {
+	shards, value := make([]disk.ShardChanges, testSpec.Shards), make([]byte, 1<<10)
+	for i := range shards {
+		shard, layer := cluster.ShardID(i), rows.NewLayer()
+		for range 512 {
+			layer.Set(rows.Change{Key: rowKey(shard, rand.IntN(benchRows)), Value: value})
+		}
+		size := int64(len(rowKey(0, 0)) + len(value))
+		shards[i] = disk.ShardChanges{Shard: shard, Span: testSpec.Span(shard), RowBytes: benchRows * size, Rows: layer}
+		bytes += int64(layer.Len()) * size
 	}
-	o.do(func(done func()) { o.Checkpoint(nil, []disk.ShardChanges{{Rows: layer}}, done) })
-	return layer.Len() << 10
+	o.do(func(done func()) { o.Checkpoint(nil, shards, done) })
+	return bytes
 }
 
 func BenchmarkRows(b *testing.B) {
 	o := openReal(b)
 	b.Run("checkpoints", func(b *testing.B) {
-		bytes := 0
+		bytes := int64(0)
 		for b.Loop() {
 			for range 60 {
 				bytes += checkpoint(o)
 			}
 		}
-		m := o.db.Metrics()
 		b.ReportMetric(float64(bytes)/1e6/b.Elapsed().Seconds(), "MB/s")
-		b.ReportMetric(1+float64(m.Total().TableBytesCompacted)/float64(bytes), "write-amp")
-		b.ReportMetric(float64(m.Levels[0].Sublevels), "sublevels")
+		b.ReportMetric(1+float64(o.Stats().CompactedBytes)/float64(bytes), "write-amp")
+		b.ReportMetric(float64(len(o.view.versions[0].tables)), "tables")
 	})
 	b.Run("deep", func(b *testing.B) { benchReads(b, o) })
-	must(b, o.db.Compact(b.Context(), []byte{0}, []byte{9}, true))
-	o.view.release()
+	o.settle()
 	b.Run("compacted", func(b *testing.B) { benchReads(b, o) })
 }
 
 func benchReads(b *testing.B, o *opened) {
-	b.Run("get", func(b *testing.B) {
-		for b.Loop() {
-			o.Get(randomKey())
-		}
-	})
-	b.Run("get-cached", func(b *testing.B) {
-		for b.Loop() {
-			o.Get(rowKey(cluster.ShardID(rand.IntN(64)), rand.IntN(100)))
-		}
-	})
-	b.Run("get-cached-new-iterator", func(b *testing.B) {
-		for b.Loop() {
-			o.Get(rowKey(cluster.ShardID(rand.IntN(64)), rand.IntN(100)))
-			o.view.release()
-		}
-	})
-	b.Run("scan-5-cached", func(b *testing.B) {
-		for b.Loop() {
-			shard, n := cluster.ShardID(rand.IntN(64)), rand.IntN(100)
-			o.Scan(rows.Span{Lo: rowKey(shard, n), Hi: rowKey(shard, n+5)}, func(_, _ []byte) bool { return true })
-		}
+	spans := make([]rows.Span, testSpec.Shards)
+	for i := range spans {
+		spans[i] = testSpec.Span(cluster.ShardID(i))
+	}
+	read := func(name string, among int, read func(disk.Snapshot, cluster.ShardID, int)) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				shard := cluster.ShardID(rand.IntN(len(spans)))
+				snapshot := o.Snapshot(spans[shard])
+				read(snapshot, shard, rand.IntN(among))
+				must(b, snapshot.Close())
+			}
+		})
+	}
+	get := func(s disk.Snapshot, shard cluster.ShardID, n int) { s.Get(rowKey(shard, n)) }
+	read("get", benchRows, get)
+	read("get-cached", 100, get)
+	read("scan-5-cached", 100, func(s disk.Snapshot, shard cluster.ShardID, n int) {
+		s.Scan(rows.Span{Lo: rowKey(shard, n), Hi: rowKey(shard, n+5)}, func(_, _ []byte) bool { return true })
 	})
 }
 

@@ -1,87 +1,155 @@
 package store
 
 import (
-	"math"
-	"sync/atomic"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/spotkv/spotkv/internal/driver/table"
 	"github.com/spotkv/spotkv/internal/driver/threads"
 )
 
 const (
-	// gentleRate is the bytes a second that a compaction writes while level 0 is
-	// shallow. Each sublevel beyond compactDepth doubles it, up to hurriedDepth.
-	gentleRate   = 16 << 20
-	hurriedDepth = compactDepth + 5
-	// From throttledDepth on, new writes are held to mostWriteRate, and to less with
-	// each further sublevel. The rate thus settles where compaction keeps up. It falls
-	// ever more gently, because the depth swings by many sublevels in each compaction.
-	throttledDepth = hurriedDepth + 3
-	mostWriteRate  = 128 << 20
-	// leastPause keeps the pauses few, since each wakes a thread.
-	leastPause = 4 * time.Millisecond
+	// batchBytes is how much of small merges shares a file and a commit.
+	batchBytes = 16 << 20
+	// paceBytes is how much a merge writes between two calls of Options.Pace.
+	paceBytes = 256 << 10
 )
 
-// pacedFS spreads compactions out. At full speed one fills the disk's queue, and
-// the log's syncs wait behind it.
-type pacedFS struct {
-	vfs.FS
-	store *Store
-	// depth is the sublevels of level 0 at the last checkpoint or compaction.
-	depth atomic.Int32
+// errAbandoned ends a merge whose replica is gone, or whose store is closing.
+var errAbandoned = errors.New("the merge is no longer wanted")
+
+// compactor is one of the workers that merge tables.
+type compactor struct {
+	wake chan struct{}
+	// urgency is that of the most urgent merge that waits for it.
+	urgency atomicFloat
 }
 
-// compactionTime returns how long a compaction should take to write some bytes.
-func compactionTime(bytes int, depth int32) time.Duration {
-	if depth >= hurriedDepth {
-		return 0
+// survey finds the merges that are due. The catalog must be locked.
+func (s *Store) survey() survey {
+	found := surveyor{busy: s.busy, free: s.Free(), now: time.Now()}.survey(slices.Collect(maps.Values(s.catalog.shards)))
+	s.depth.Store(int32(found.depth))
+	s.counters.garbage.Store(found.garbage)
+	for i, merges := range found.merges {
+		urgency := 0.0
+		for _, m := range merges {
+			urgency = max(urgency, m.urgency)
+		}
+		s.compactors[i].urgency.Store(urgency)
 	}
-	return time.Duration(bytes) * time.Second / gentleRate >> max(depth-compactDepth, 0)
+	return found
 }
 
-func writeRate(depth int32) int64 {
-	if depth < throttledDepth {
-		return 0
+// review wakes the compactors that have work. The catalog must be locked.
+func (s *Store) review() {
+	for i, merges := range s.survey().merges {
+		if len(merges) > 0 {
+			signal(s.compactors[i].wake)
+		}
 	}
-	return int64(mostWriteRate / math.Pow(1+float64(min(depth, stallDepth)-throttledDepth)/2, 1.6))
 }
 
-// WriteRate implements disk.Disk.
-func (s *Store) WriteRate() int64 { return writeRate(s.paced.depth.Load()) }
-
-func (s *Store) measureDepth() int32 {
-	depth := s.db.Metrics().Levels[0].Sublevels
-	s.paced.depth.Store(depth)
-	return depth
-}
-
-func (p *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := p.FS.Create(name, category)
-	if err != nil || category != compactionCategory {
-		return f, err
+func (s *Store) compact(worker int) {
+	for s.wait(s.compactors[worker].wake) {
+		for batch := s.takeMerges(worker); len(batch) > 0; batch = s.takeMerges(worker) {
+			err := s.runMerges(batch, &s.compactors[worker])
+			s.returnMerges(batch)
+			if isFull(err) {
+				s.reserve.onFull()
+				break // until the next review
+			}
+			if err != nil {
+				s.fail(fmt.Errorf("compact rows: %w", err))
+				return
+			}
+		}
 	}
-	return &pacedFile{f, p, time.Now()}, nil
 }
 
-func (p *pacedFS) Unwrap() vfs.FS { return p.FS }
-
-type pacedFile struct {
-	vfs.File
-	fs *pacedFS
-	// due is when the bytes so far should have been written.
-	due time.Time
-}
-
-func (f *pacedFile) Write(b []byte) (int, error) {
-	s := f.fs.store
-	threads.Need()
-	f.due = f.due.Add(compactionTime(len(b), f.fs.depth.Load()))
-	if early := time.Until(f.due); early >= leastPause && !s.reserve.needed.Load() {
-		pause(s.stopped, early)
-	} else if early.Abs() >= leastPause {
-		f.due = time.Now() // time that was lost must not come back as a burst
+// takeMerges claims a worker's next batch, which has each shard once.
+func (s *Store) takeMerges(worker int) (batch []merge) {
+	s.catalog.mu.Lock()
+	defer s.catalog.mu.Unlock()
+	if s.stopping() {
+		return nil
 	}
-	return f.File.Write(b)
+	size := int64(0)
+	for _, m := range s.survey().merges[worker] {
+		if size += m.tables.Size(); len(batch) > 0 && size > min(batchBytes, s.Free()/2) {
+			break
+		}
+		if slices.ContainsFunc(batch, func(other merge) bool { return other.of == m.of }) {
+			continue
+		}
+		for _, t := range m.tables {
+			s.busy[t] = true
+		}
+		m.of.retain()
+		batch = append(batch, m)
+	}
+	return batch
+}
+
+func (s *Store) returnMerges(batch []merge) {
+	s.catalog.mu.Lock()
+	defer s.catalog.mu.Unlock()
+	for _, m := range batch {
+		for _, t := range m.tables {
+			delete(s.busy, t)
+		}
+		m.of.release()
+	}
+}
+
+func (s *Store) runMerges(batch []merge, worker *compactor) error {
+	// On a full disk a merge had better give its space back than wait for more.
+	out := output{store: s, fs: s.dir.fs}
+	defer out.release()
+	unpaced := 0
+	merged := make([]table.Stack, len(batch))
+	for i, m := range batch {
+		var err error
+		merged[i], err = out.write(m.size(), func(w *table.Writer) error {
+			whole := m.whole()
+			writeErr, readErr := m.tables.All(func(key, value []byte) error {
+				if value == nil && whole {
+					return nil
+				}
+				if unpaced += len(key) + len(value); unpaced >= paceBytes {
+					threads.Need()
+					if s.pace(unpaced, max(m.urgency, worker.urgency.Load())); s.stopping() || m.of.gone.Load() {
+						return errAbandoned
+					}
+					unpaced = 0
+				}
+				return w.Add(key, value)
+			})
+			if readErr != nil {
+				return s.failRead(m.of, readErr)
+			}
+			return writeErr
+		})
+		if s.counters.compacted.Add(merged[i].Size()); s.stopping() {
+			return nil
+		} else if err != nil && !errors.Is(err, errAbandoned) {
+			return err
+		}
+	}
+	if err := out.finish(); err != nil {
+		return err
+	}
+	return s.commit(true, func(c *change) {
+		for i, m := range batch {
+			if !m.of.gone.Load() {
+				// Only this merge could have taken its tables away.
+				next := *s.catalog.shards[m.of.shard]
+				at := slices.Index(next.tables, m.tables[0])
+				next.tables = slices.Concat(next.tables[:at], merged[i], next.tables[at+len(m.tables):])
+				c.shards[next.shard] = &next
+			}
+		}
+	}, func() {})
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // DelayReads returns a file system on which every read of rows takes longer, as
@@ -21,7 +22,14 @@ type delayedFS struct {
 }
 
 func (d delayedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	f, err := d.FS.Open(name, options...)
+	return d.wrap(d.FS.Open(name, options...))
+}
+
+func (d delayedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.wrap(d.FS.Create(name, category))
+}
+
+func (d delayedFS) wrap(f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -34,6 +42,10 @@ type delayedFile struct {
 }
 
 func (f delayedFile) ReadAt(b []byte, offset int64) (int, error) {
-	time.Sleep(f.delay)
+	// A real read holds its thread, which time.Sleep would not.
+	for end := time.Now().Add(f.delay); time.Now().Before(end); {
+		timeout := unix.NsecToTimeval(max(time.Until(end), 0).Nanoseconds())
+		_, _ = unix.Select(0, nil, nil, nil, &timeout) // a signal only ends it early
+	}
 	return f.File.ReadAt(b, offset)
 }

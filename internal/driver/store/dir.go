@@ -13,15 +13,15 @@ import (
 )
 
 // Format is the version of everything in a data directory.
-const Format = 1
+const Format = 2
 
 const (
-	dataName    = "replicas"
-	asideName   = "replicas.aside"
-	formatName  = "FORMAT"
-	logName     = "log"
-	rowsName    = "rows"
-	stagingName = "staging"
+	dataName     = "replicas"
+	asideName    = "replicas.aside"
+	formatName   = "FORMAT"
+	logName      = "log"
+	manifestName = "MANIFEST"
+	tablesName   = "tables"
 
 	formatLine = "spotkv data format %d check %08x\n"
 )
@@ -66,37 +66,39 @@ func (d *Dir) data(names ...string) string {
 	return d.fs.PathJoin(append([]string{d.path, dataName}, names...)...)
 }
 
-// prepare checks the format and lays out the subdirectories.
-func (d *Dir) prepare() error {
+// prepare creates the data if there is none, and returns its format.
+func (d *Dir) prepare() (format int, err error) {
 	if _, err := d.fs.Stat(d.data()); errors.Is(err, os.ErrNotExist) {
 		if err := d.create(); err != nil {
-			return fmt.Errorf("create %s: %w", d.data(), err)
+			return 0, fmt.Errorf("create %s: %w", d.data(), err)
 		}
 	}
-	if err := d.checkFormat(); err != nil {
-		return err
-	}
-	if err := d.fs.RemoveAll(d.data(stagingName)); err != nil {
-		return fmt.Errorf("delete unfinished copies: %w", err)
-	}
-	for _, name := range []string{logName, rowsName, stagingName} {
-		if err := d.fs.MkdirAll(d.data(name), 0o700); err != nil {
-			return fmt.Errorf("lay out the data: %w", err)
-		}
-	}
-	return errors.Join(syncDir(d.fs, d.data()), syncDir(d.fs, d.path), syncDir(d.fs, d.fs.PathDir(d.fs.PathJoin(d.path))))
+	return d.readFormat()
 }
 
-// create makes the data's directory appear with its format already inside.
+// create makes the data's directory appear with its format and manifest already inside.
 func (d *Dir) create() error {
-	draft := d.data() + ".new"
+	draft := d.data() + draftSuffix
 	if err := d.fs.MkdirAll(draft, 0o700); err != nil {
+		return err
+	}
+	if err := writeEmptyManifest(d.fs, d.fs.PathJoin(draft, manifestName)); err != nil {
 		return err
 	}
 	if err := writeFile(d.fs, d.fs.PathJoin(draft, formatName), formatText(Format)); err != nil {
 		return err
 	}
-	return d.fs.Rename(draft, d.data())
+	return publish(d.fs, d.data())
+}
+
+// layOut makes the subdirectories, and makes the way to them durable.
+func (d *Dir) layOut() error {
+	for _, name := range []string{logName, tablesName} {
+		if err := d.fs.MkdirAll(d.data(name), 0o700); err != nil {
+			return err
+		}
+	}
+	return errors.Join(syncDir(d.fs, d.data()), syncDir(d.fs, d.path), syncDir(d.fs, d.fs.PathDir(d.fs.PathJoin(d.path))))
 }
 
 // formatText has a checksum so that a flipped bit is not taken for another version.
@@ -104,57 +106,24 @@ func formatText(version int) []byte {
 	return fmt.Appendf(nil, formatLine, version, crc32.Checksum(fmt.Append(nil, version), castagnoli))
 }
 
-func (d *Dir) checkFormat() error {
+func (d *Dir) readFormat() (int, error) {
 	text, err := readFile(d.fs, d.data(formatName))
 	if err != nil {
-		return fmt.Errorf("read the data's format: %w", damage(err))
+		return 0, fmt.Errorf("read the data's format: %w", damage(err))
 	}
 	var version, check int
 	if _, err := fmt.Sscanf(string(text), formatLine, &version, &check); err != nil || string(text) != string(formatText(version)) {
-		return fmt.Errorf("%w: %s is garbled", disk.ErrDamaged, d.data(formatName))
+		return 0, fmt.Errorf("%w: %s is garbled", disk.ErrDamaged, d.data(formatName))
 	}
-	if version != Format {
-		return fmt.Errorf("%s holds data in format %d and this release reads format %d: run the release that wrote it, "+
-			"or start with an empty directory and the node will join as a new one", d.path, version, Format)
+	if version < 1 || version > Format {
+		return 0, unknown(fmt.Errorf("%s is in format %d, and the latest known is %d", d.path, version, Format))
 	}
-	return nil
+	return version, nil
 }
 
-func readFile(fs vfs.FS, path string) ([]byte, error) {
-	f, err := fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil || info.Size() == 0 {
-		return nil, err
-	}
-	b := make([]byte, info.Size())
-	_, err = io.ReadFull(f, b)
-	return b, err
-}
-
-// writeFile makes a file durable, and its name too.
-func writeFile(fs vfs.FS, path string, content []byte) error {
-	f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if _, err := f.Write(content); err != nil {
-		return err
-	}
-	if err := f.Sync(); err != nil {
-		return err
-	}
-	return syncDir(fs, fs.PathDir(path))
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return fmt.Errorf("sync %s: %w", path, err)
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+// unknown is for what passed its checksum and makes no sense. That is not damage, which
+// would have the data set aside: another release may read it.
+func unknown(what error) error {
+	return fmt.Errorf("the data has something that this release does not know (%w): run the release that wrote it, "+
+		"or start with an empty directory and the node will join as a new one", what)
 }

@@ -13,14 +13,20 @@ import (
 // the end through Go's poller. A thread that blocks in those calls sets off some
 // ten others' wake-ups in Go's scheduler, which cost more than the write.
 type directWriter struct {
-	context uintptr
-	events  *os.File
-	poller  syscall.RawConn
+	kernel
 	// These are fields so that they stay put while the kernel has them.
-	request  aioRequest
-	requests [1]*aioRequest
-	result   aioResult
-	collect  func(uintptr) bool
+	request aioRequest
+	result  aioResult
+}
+
+// kernel is the system calls, which the crash tests play on a disk in memory.
+type kernel interface {
+	// takes asks for direct I/O, and reports whether the file has it.
+	takes(vfs.File) bool
+	// submit starts a request to write blocks to a file, or declines to.
+	submit(r *aioRequest, f vfs.File, blocks []byte) (started bool)
+	await(*aioResult) error
+	close()
 }
 
 // aioRequest and aioResult are Linux's iocb and io_event, on little-endian processors.
@@ -46,57 +52,14 @@ const (
 	noSuchFlag = 1 << 31
 )
 
-// newDirectWriter returns nil where the kernel has no asynchronous writes to
-// spare, or would not sync them.
-func newDirectWriter() *directWriter {
-	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err != nil {
-		return nil
-	}
-	w := &directWriter{events: os.NewFile(uintptr(fd), "log events")}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0); errno != 0 {
-		_ = w.events.Close()
-		return nil
-	}
-	w.requests[0] = &w.request
-	// A kernel that ignores the flags, as gVisor does, would skip the sync and report success.
-	w.request = aioRequest{writeFlags: noSuchFlag, opcode: aioWrite, fd: uint32(fd)}
-	if _, errno := w.submit(); errno != unix.EOPNOTSUPP {
-		w.close()
-		return nil
-	}
-	w.request = aioRequest{writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT, opcode: aioWrite, flags: aioSignalEvent, eventFD: uint32(fd)}
-	w.poller, _ = w.events.SyscallConn() // fails only on a nil file
-	w.collect = func(uintptr) bool {
-		var noWait unix.Timespec
-		n, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, w.context, 0, 1, uintptr(unsafe.Pointer(&w.result)), uintptr(unsafe.Pointer(&noWait)), 0)
-		return n == 1
-	}
-	return w
-}
-
-func (w *directWriter) submit() (started bool, errno unix.Errno) {
-	n, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.requests)))
-	return n == 1, errno
-}
-
-// bypassCache asks for direct I/O, and reports whether the file has it.
-func bypassCache(f vfs.File) bool {
-	// The kernel starts no write in the background over pages that it has cached.
-	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
-	_, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	return err == nil
-}
-
 // write makes blocks durable in a file with direct I/O. It declines a write that
 // would have to wait for a lock or for space, which is then for a thread to do.
 func (w *directWriter) write(f vfs.File, blocks []byte, offset int64) (done bool, err error) {
-	r := &w.request
-	r.fd, r.buffer, r.size, r.offset = uint32(f.Fd()), uint64(uintptr(unsafe.Pointer(&blocks[0]))), uint64(len(blocks)), uint64(offset)
-	if started, _ := w.submit(); !started {
+	w.request = aioRequest{writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT, opcode: aioWrite, size: uint64(len(blocks)), offset: uint64(offset)}
+	if !w.submit(&w.request, f, blocks) {
 		return false, nil
 	}
-	if err := w.poller.Read(w.collect); err != nil {
+	if err := w.await(&w.result); err != nil {
 		return false, err
 	}
 	if errno := unix.Errno(-w.result.written); w.result.written < 0 && errno != unix.EAGAIN && errno != unix.EOPNOTSUPP && !isFull(errno) {
@@ -105,7 +68,68 @@ func (w *directWriter) write(f vfs.File, blocks []byte, offset int64) (done bool
 	return w.result.written == int64(len(blocks)), nil
 }
 
-func (w *directWriter) close() {
-	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, w.context, 0, 0)
-	_ = w.events.Close()
+// linuxAIO has one request under way at a time.
+type linuxAIO struct {
+	context  uintptr
+	events   *os.File
+	eventFD  uint32
+	poller   syscall.RawConn
+	requests [1]*aioRequest
+	result   *aioResult
+	collect  func(uintptr) bool
+}
+
+// newDirectWriter returns nil where the kernel has no asynchronous writes to
+// spare, or would not sync them.
+func newDirectWriter() *directWriter {
+	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil
+	}
+	k := &linuxAIO{events: os.NewFile(uintptr(fd), "log events"), eventFD: uint32(fd)}
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&k.context)), 0); errno != 0 {
+		_ = k.events.Close()
+		return nil
+	}
+	// A kernel that ignores the flags, as gVisor does, would skip the sync and report success.
+	if _, errno := k.start(&aioRequest{writeFlags: noSuchFlag, opcode: aioWrite, fd: uint32(fd)}); errno != unix.EOPNOTSUPP {
+		k.close()
+		return nil
+	}
+	k.poller, _ = k.events.SyscallConn() // fails only on a nil file
+	k.collect = func(uintptr) bool {
+		var noWait unix.Timespec
+		n, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, k.context, 0, 1, uintptr(unsafe.Pointer(k.result)), uintptr(unsafe.Pointer(&noWait)), 0)
+		return n == 1
+	}
+	return &directWriter{kernel: k}
+}
+
+func (k *linuxAIO) start(r *aioRequest) (started bool, errno unix.Errno) {
+	k.requests[0] = r
+	n, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, k.context, 1, uintptr(unsafe.Pointer(&k.requests)))
+	return n == 1, errno
+}
+
+func (*linuxAIO) takes(f vfs.File) bool {
+	// The kernel starts no write in the background over pages that it has cached.
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+	_, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
+}
+
+func (k *linuxAIO) submit(r *aioRequest, f vfs.File, blocks []byte) bool {
+	r.fd, r.buffer, r.flags, r.eventFD = uint32(f.Fd()), uint64(uintptr(unsafe.Pointer(&blocks[0]))), aioSignalEvent, k.eventFD
+	started, _ := k.start(r)
+	return started
+}
+
+func (k *linuxAIO) await(result *aioResult) error {
+	k.result = result
+	return k.poller.Read(k.collect)
+}
+
+func (k *linuxAIO) close() {
+	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, k.context, 0, 0)
+	_ = k.events.Close()
 }

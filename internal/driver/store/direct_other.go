@@ -8,7 +8,7 @@ type directWriter struct{}
 
 func newDirectWriter() *directWriter { return nil }
 
-func bypassCache(vfs.File) bool { return false }
+func (*directWriter) takes(vfs.File) bool { return false }
 
 func (*directWriter) write(vfs.File, []byte, int64) (bool, error) { return false, nil }
 

@@ -19,51 +19,51 @@ import (
 	"github.com/spotkv/spotkv/internal/base/disk"
 )
 
-// guardedLinks keeps links and crashes apart, since MemFS deadlocks if they meet.
-type guardedLinks struct {
-	vfs.FS
-	guard func(func())
-}
-
-func (g guardedLinks) Link(from, to string) (err error) {
-	g.guard(func() { err = g.FS.Link(from, to) })
-	return err
-}
-
 func TestPowerLossAtEveryFileOperation(t *testing.T) {
+	for seed := range uint64(2) {
+		if stats := losePowerAtEveryFileOperation(t, seed, smallStore); stats.CompactedBytes == 0 {
+			t.Errorf("seed %d: no tables were merged", seed)
+		}
+	}
+}
+
+func losePowerAtEveryFileOperation(t *testing.T, seed uint64, options Options) Stats {
 	type crash struct {
 		fs *vfs.MemFS
 		at progress
 		op errorfs.Op
 	}
-	for seed := range uint64(2) {
-		var mu sync.Mutex
-		var crashes []crash
-		mem, w, random := vfs.NewCrashableMem(), newWorkload(seed), rand.New(rand.NewPCG(seed, 1))
-		guard := func(f func()) { mu.Lock(); defer mu.Unlock(); f() }
-		o := open(t, errorfs.Wrap(guardedLinks{mem, guard}, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				guard(func() {
-					kept := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}
-					crashes = append(crashes, crash{mem.CrashClone(kept), w.progress, op})
-				})
-			}
-			return nil
-		})))
-		w.run(o, 60, guard)
-		o.close()
-		for i, c := range crashes {
-			o, err := tryOpen(t, c.fs, testDir, smallStore)
-			if err != nil {
-				t.Fatalf("seed %d, crash %d before %+v: %v", seed, i, c.op, err)
-			}
-			if err := w.explain(o, c.at); err != nil || o.contents.LogDamaged {
-				t.Fatalf("seed %d, crash %d before %+v: damaged %v, %v", seed, i, c.op, o.contents.LogDamaged, err)
-			}
-			o.close()
+	var mu sync.Mutex
+	var crashes []crash
+	mem, w, random := vfs.NewCrashableMem(), newWorkload(seed), rand.New(rand.NewPCG(seed, 1))
+	guard := func(f func()) { mu.Lock(); defer mu.Unlock(); f() }
+	o, err := tryOpen(t, errorfs.Wrap(roomy{mem}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			guard(func() {
+				kept := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}
+				crashes = append(crashes, crash{mem.CrashClone(kept), w.progress, op})
+			})
 		}
-		t.Logf("seed %d: %d crashes", seed, len(crashes))
+		return nil
+	})), testDir, options)
+	must(t, err)
+	for range 4 {
+		w.run(o, 30, guard)
+		o.settle()
 	}
+	o.close()
+	for i, c := range crashes {
+		o, err := tryOpen(t, c.fs, testDir, smallStore)
+		if err != nil {
+			t.Fatalf("seed %d, crash %d before %+v: %v", seed, i, c.op, err)
+		}
+		if err := w.explain(o, c.at); err != nil || o.contents.LogDamaged {
+			t.Fatalf("seed %d, crash %d before %+v: damaged %v, %v", seed, i, c.op, o.contents.LogDamaged, err)
+		}
+		o.close()
+	}
+	t.Logf("seed %d: %d crashes", seed, len(crashes))
+	return o.Stats()
 }
 
 func TestPowerLossWhileRecovering(t *testing.T) {
@@ -144,7 +144,7 @@ func TestHarmToAnyFile(t *testing.T) {
 				must(t, writeFile(fs, path, content))
 			}
 			at := progress{jobsAsked: w.jobsAsked, recordsAsked: w.recordsAsked}
-			if !strings.Contains(path, "MANIFEST") && !strings.Contains(path, "marker") {
+			if !strings.Contains(path, "MANIFEST") {
 				at.jobsDone, at.recordsDone = w.jobsAsked, w.recordsAsked
 			}
 			o, err := tryOpen(t, fs, testDir, smallStore)
@@ -156,7 +156,7 @@ func TestHarmToAnyFile(t *testing.T) {
 				} else if err == nil {
 					outcome = map[bool]string{false: "valid", true: "log damaged"}[o.contents.LogDamaged]
 				}
-				_ = o.Close()
+				o.Close()
 			}
 			if err != nil && !errors.Is(err, disk.ErrDamaged) {
 				t.Fatalf("%s, trial %d: %v", path, trial, err)
@@ -232,18 +232,18 @@ func TestCopyTakenWhileRunning(t *testing.T) {
 		if err := w.explain(o, progress{jobsAsked: w.jobsAsked, recordsAsked: w.recordsAsked}); err != nil && !errors.Is(o.Err(), disk.ErrDamaged) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		_ = o.Close()
+		o.Close()
 	}
 }
 
 func TestFullDiskIsWaitedOut(t *testing.T) {
-	for _, where := range []string{"/log/", "/staging/", "MANIFEST", "/rows/0"} {
+	for _, where := range []string{"/log/", "/tables/", "MANIFEST"} {
 		var full atomic.Bool
 		var refused atomic.Int64
 		mem := vfs.NewMem()
 		o := open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			needsSpace := slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt}, op.Kind)
-			if full.Load() && ((needsSpace && strings.Contains(op.Path, where)) || (op.Kind == errorfs.OpLink && where == "/rows/0")) {
+			if full.Load() && needsSpace && strings.Contains(op.Path, where) {
 				refused.Add(1)
 				return syscall.ENOSPC
 			}
@@ -251,7 +251,7 @@ func TestFullDiskIsWaitedOut(t *testing.T) {
 		})))
 		full.Store(true)
 		finished := false
-		o.Checkpoint(record(1, 10), nil, func() { finished = true })
+		o.Checkpoint(record(1, 10), oneRowEach(), func() { finished = true })
 		for refused.Load() < 2 && o.Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
@@ -269,7 +269,7 @@ func TestFullDiskIsWaitedOut(t *testing.T) {
 }
 
 func TestFailedSyncStopsTheStore(t *testing.T) {
-	for _, where := range []string{".seg", "MANIFEST"} {
+	for _, where := range []string{".seg", ".tables", "MANIFEST"} {
 		var broken atomic.Bool
 		o := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if broken.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.Contains(op.Path, where) {
@@ -278,17 +278,17 @@ func TestFailedSyncStopsTheStore(t *testing.T) {
 			return nil
 		})))
 		broken.Store(true)
-		o.Checkpoint(record(1, 10), nil, func() { t.Error("done without a sync") })
+		o.Checkpoint(record(1, 10), oneRowEach(), func() { t.Error("done without a sync") })
 		for o.Err() == nil {
 			(<-o.posted)()
 		}
-		_ = o.Close() // must return, even with Pebble stuck
+		o.Close()
 	}
 }
 
 func FuzzSegment(f *testing.F) {
 	body := appendRecord(nil, &record(1, 20)[0])
-	s := segment{file: must2(vfs.NewMem().Create("f", ""))}
+	s := segment{file: must2(vfs.NewMem().Create("f", "")), counters: new(counters)}
 	must(f, s.write(batchHeader{salt: 7, seq: 1, size: uint32(len(body))}, body))
 	f.Add(s.buffer[:s.end])
 	f.Add(body)

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"log/slog"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -11,14 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	fullPause = 100 * time.Millisecond
-	// compactionCategory is how Pebble labels the files that compactions write.
-	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
-)
+const fullPause = 100 * time.Millisecond
 
-// patientFS repeats writes that fail for want of space. That has to happen
-// below Pebble, which cannot go on after a failed write to its manifest.
+// patientFS repeats writes that fail for want of space.
 //
 // A failed sync is never repeated: the kernel may have dropped the pages.
 type patientFS struct {
@@ -49,30 +43,22 @@ func (p *patientFS) retry(try func() error) error {
 }
 
 func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := p.open(category, func() (vfs.File, error) { return p.FS.Create(name, category) })
-	if err == nil && strings.HasPrefix(p.PathBase(name), "MANIFEST-") {
-		// Pebble syncs a new manifest's name together with the marker that points
-		// to it, so a power loss could keep the marker alone.
-		if err := syncDir(p.FS, p.PathDir(name)); err != nil {
-			return nil, errors.Join(err, f.Close())
-		}
-	}
-	return f, err
+	return p.open(func() (vfs.File, error) { return p.FS.Create(name, category) })
 }
 
 func (p *patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return p.open(category, func() (vfs.File, error) { return p.FS.OpenReadWrite(name, category, options...) })
+	return p.open(func() (vfs.File, error) { return p.FS.OpenReadWrite(name, category, options...) })
 }
 
-func (p *patientFS) open(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (f vfs.File, err error) {
+func (p *patientFS) open(open func() (vfs.File, error)) (f vfs.File, err error) {
 	if err := p.retry(func() error { f, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	return &patientFile{f, p, category == compactionCategory}, nil
+	return &patientFile{f, p}, nil
 }
 
-func (p *patientFS) Link(from, to string) error {
-	return p.retry(func() error { return p.FS.Link(from, to) })
+func (p *patientFS) Rename(from, to string) error {
+	return p.retry(func() error { return p.FS.Rename(from, to) })
 }
 
 func (p *patientFS) Unwrap() vfs.FS { return p.FS }
@@ -80,22 +66,14 @@ func (p *patientFS) Unwrap() vfs.FS { return p.FS }
 type patientFile struct {
 	vfs.File
 	fs *patientFS
-	// expendable marks a compaction's output, which had better give its space back.
-	expendable bool
 }
 
 func (f *patientFile) Write(b []byte) (written int, err error) {
-	write := func() error {
+	err = f.fs.retry(func() error {
 		n, err := f.File.Write(b[written:])
 		written += n
 		return err
-	}
-	if !f.expendable {
-		err = f.fs.retry(write)
-	} else if err = write(); isFull(err) {
-		f.fs.onFull()
-		pause(f.fs.stopped, fullPause) // Pebble starts it again at once
-	}
+	})
 	return written, err
 }
 

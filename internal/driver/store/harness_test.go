@@ -37,6 +37,9 @@ func tryOpen(t testing.TB, fs vfs.FS, path string, options Options) (*opened, er
 	o := &opened{t: t, posted: make(chan func(), 1<<14)}
 	options.Post, options.Log = func(f func()) { o.posted <- f }, slog.New(slog.DiscardHandler)
 	options.Run = options.Post
+	if options.newDirect == nil && fs != vfs.Default {
+		options.newDirect = func() *directWriter { return nil } // closing a real one takes the kernel 50 ms
+	}
 	if o.Store, o.contents, err = dir.Open(options); err != nil {
 		_ = dir.Close()
 		return nil, err
@@ -55,7 +58,7 @@ func open(t testing.TB, fs vfs.FS) *opened {
 
 func (o *opened) close() {
 	o.t.Helper()
-	must(o.t, o.Close())
+	o.Close()
 	must(o.t, o.dir.Close())
 }
 
@@ -87,6 +90,35 @@ func (o *opened) do(start func(done func())) {
 	o.until(func() bool { return finished })
 }
 
+// settle waits until no merge is due or under way, and what was let go is deleted.
+func (o *opened) settle() {
+	o.t.Helper()
+	for start := time.Now(); ; time.Sleep(time.Millisecond) {
+		o.catalog.mu.Lock()
+		o.review()
+		due := o.survey().merges
+		idle := len(due[0])+len(due[1])+len(o.busy) == 0
+		o.catalog.mu.Unlock()
+		for len(o.posted) > 0 {
+			(<-o.posted)()
+		}
+		if must(o.t, o.Err()); idle {
+			break
+		}
+		if time.Since(start) > time.Minute {
+			o.t.Fatal("the merges did not end")
+		}
+	}
+	o.do(func(done func()) { o.chores.push(func() { o.posted <- done }) })
+}
+
+// roomy is a file system with plenty of space.
+type roomy struct{ vfs.FS }
+
+func (roomy) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 40}, nil
+}
+
 func record(index uint64, size int) []disk.LogRecord {
 	term := uint64(2)
 	return []disk.LogRecord{{
@@ -102,12 +134,26 @@ func rowKey(shard cluster.ShardID, n int) []byte {
 // image is all that a store holds but its log, as one map.
 type image map[string]string
 
+const identityKey = "identity"
+
+func stateKey(shard cluster.ShardID) string { return fmt.Sprint("state ", shard) }
+
+func (o *opened) get(shard cluster.ShardID, n int) ([]byte, bool) {
+	snapshot := o.Snapshot(testSpec.Span(shard))
+	defer snapshot.Close()
+	return snapshot.Get(rowKey(shard, n))
+}
+
 func (o *opened) image() image {
 	found := image{}
-	o.Scan(rows.Span{Lo: []byte{1}, Hi: []byte{9}}, func(key, value []byte) bool {
-		found[string(key)] = string(value)
-		return true
-	})
+	for shard := range cluster.ShardID(testSpec.Shards) {
+		snapshot := o.Snapshot(testSpec.Span(shard))
+		snapshot.Scan(testSpec.Span(shard), func(key, value []byte) bool {
+			found[string(key)] = string(value)
+			return true
+		})
+		_ = snapshot.Close() // the store has the error too
+	}
 	for shard, state := range o.contents.States {
 		found[stateKey(shard)] = string(state)
 	}
@@ -179,11 +225,13 @@ func (w *workload) plan(o *opened, finish func(func())) func() {
 		for s := shard; s < 4; s++ {
 			layer := rows.NewLayer()
 			set, gone := rowKey(s, w.random.IntN(4)), rowKey(s, 4-w.random.IntN(2)*4)
+			// The long key makes enough garbage for merges to run amid the other work.
+			layer.Set(rows.Change{Key: append(rowKey(s, 9), make([]byte, leastGarbageBytes/2)...)})
 			layer.Set(rows.Change{Key: gone})
 			layer.Set(rows.Change{Key: set, Value: []byte(stamp)})
 			delete(next, string(gone))
 			next[string(set)], next[stateKey(s)] = stamp, stamp
-			shards = append(shards, disk.ShardChanges{Shard: s, State: []byte(stamp), Rows: layer})
+			shards = append(shards, disk.ShardChanges{Shard: s, Span: testSpec.Span(s), State: []byte(stamp), Rows: layer})
 		}
 		cut = w.recordsAsked
 		carry := w.nextRecord()

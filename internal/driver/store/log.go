@@ -24,7 +24,7 @@ type logWriter struct {
 	// Only the writing goroutine uses current and spare.
 	current, spare *segment
 	segments       segmentPool
-	// direct is made for the first segment that can use it.
+	// direct is nil where the kernel cannot write in the background.
 	direct *directWriter
 }
 
@@ -37,7 +37,7 @@ type batch struct {
 }
 
 func newLogWriter(s *Store, salt uint64) *logWriter {
-	l := &logWriter{store: s, salt: salt, wake: make(chan struct{}, 1)}
+	l := &logWriter{store: s, salt: salt, direct: s.options.newDirect(), wake: make(chan struct{}, 1)}
 	l.segments.ready = make(chan *segment)
 	return l
 }
@@ -63,12 +63,7 @@ func (l *logWriter) append(records []disk.LogRecord, done func(), durable chan s
 
 func (l *logWriter) run() {
 	var buffer []byte
-	for {
-		select {
-		case <-l.wake:
-		case <-l.store.stopped:
-			return
-		}
+	for l.store.wait(l.wake) {
 		b, ok := l.take(buffer)
 		if !ok {
 			continue

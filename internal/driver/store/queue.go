@@ -38,13 +38,9 @@ func (q *queue[T]) takeAll() []T {
 
 // tidy does the chores, which may wait for the disk and so are kept off the node's thread.
 func (s *Store) tidy() {
-	for {
-		select {
-		case <-s.chores.wake:
-			s.doChores()
-		case <-s.stopped:
-			return
-		}
+	for s.wait(s.chores.wake) {
+		s.doChores()
+		s.measureFree()
 	}
 }
 

@@ -1,10 +1,7 @@
 package store
 
 import (
-	"errors"
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
 )
@@ -30,18 +27,18 @@ func (l *logWriter) recover(start uint64) (foundLog, error) {
 	found := foundLog{next: start, highest: start}
 	names, err := l.store.fs.List(l.store.dir.data(logName))
 	if err != nil {
-		return found, err
+		return found, damage(err)
 	}
 	batches := map[uint64]foundBatch{}
 	intact := map[segmentID]bool{}
 	for _, name := range names {
-		var id segmentID
-		if _, err := fmt.Sscanf(name, segmentName, &id); err != nil || name != fmt.Sprintf(segmentName, id) {
+		id, ok := numbered[segmentID](name, segmentName)
+		if !ok {
 			continue
 		}
 		content, err := l.readSegment(id)
 		if err != nil {
-			return found, err
+			return found, damage(err)
 		}
 		intact[id] = len(content) >= l.store.options.segmentBytes && len(content)%blockBytes == 0
 		var last uint64
@@ -63,7 +60,7 @@ func (l *logWriter) recover(start uint64) (foundLog, error) {
 	var last foundBatch
 	for b, ok := batches[start]; ok; b, ok = batches[found.next] {
 		if found.records, err = readRecords(found.records, b.body); err != nil {
-			return found, fmt.Errorf("batch %d: %w", found.next, err)
+			return found, unknown(fmt.Errorf("batch %d: %w", found.next, err))
 		}
 		last = b
 		found.next++
@@ -76,11 +73,7 @@ func (l *logWriter) recover(start uint64) (foundLog, error) {
 // readSegment also syncs, since the process may have died between a write and
 // its sync, and the node will now count on what it reads.
 func (l *logWriter) readSegment(id segmentID) ([]byte, error) {
-	file, err := l.store.fs.OpenReadWrite(l.path(id), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(file.SyncData(), file.Close()); err != nil {
+	if err := syncFile(l.store.fs, l.path(id)); err != nil {
 		return nil, err
 	}
 	return readFile(l.store.fs, l.path(id))

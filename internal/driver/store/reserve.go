@@ -11,8 +11,9 @@ import (
 const (
 	reserveName  = "reserve"
 	reserveBytes = 64 << 20
-	// The reserve is taken only once less than reserveBelow is free.
-	reserveBelow = 512 << 20
+	// With less than tightBelow free, a node is full or soon will be. The store then takes
+	// the reserve, and frees space as soon as it can.
+	tightBelow = 512 << 20
 )
 
 // reserve is a file whose space is given up when a drop meets a full disk. A drop
@@ -32,7 +33,7 @@ type reserve struct {
 func (r *reserve) refill(free uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.held || r.drops.Load() > 0 || free >= reserveBelow || free < 2*reserveBytes {
+	if r.held || r.drops.Load() > 0 || free >= tightBelow || free < 2*reserveBytes {
 		return
 	}
 	if f, err := r.fs.Create(r.path, vfs.WriteCategoryUnspecified); err == nil {

@@ -28,7 +28,8 @@ type segment struct {
 	// direct is nil unless the file can be written without blocking a thread.
 	direct *directWriter
 	// buffer is aligned, and starts with the used part of the last block.
-	buffer []byte
+	buffer   []byte
+	counters *counters
 }
 
 func (s *segment) fits(n int) bool { return s.end+n <= s.size }
@@ -56,11 +57,12 @@ func (s *segment) write(h batchHeader, body []byte) error {
 }
 
 func (s *segment) writeDurably(blocks []byte, offset int64) error {
-	if s.direct != nil {
+	if s.counters.logWrites.Add(1); s.direct != nil {
 		if done, err := s.direct.write(s.file, blocks, offset); done || err != nil {
 			return err
 		}
 	}
+	s.counters.blockingLogWrites.Add(1)
 	if _, err := s.file.WriteAt(blocks, offset); err != nil {
 		return err
 	}
@@ -138,11 +140,8 @@ func (l *logWriter) openSegment() (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &segment{id: id, file: file, size: size}
-	if bypassCache(file) {
-		if l.direct == nil {
-			l.direct = newDirectWriter()
-		}
+	s := &segment{id: id, file: file, size: size, counters: &l.store.counters}
+	if l.direct != nil && l.direct.takes(file) {
 		s.direct = l.direct
 	}
 	return s, nil

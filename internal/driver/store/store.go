@@ -1,5 +1,6 @@
-// Package store keeps a node's data in real files: one group-committed log,
-// and rows in Pebble. docs/storage.md describes the formats.
+// Package store keeps a node's data in real files: one group-committed log, a few
+// tables of rows for each shard, and a manifest that says which those are.
+// docs/storage.md describes the formats.
 package store
 
 import (
@@ -15,11 +16,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
 // Options says how to run a store.
@@ -28,88 +28,134 @@ type Options struct {
 	Post func(func())
 	// Run is Post for a goroutine that has nothing else to do. It may block while the node works.
 	Run func(func())
-	// CacheBytes bounds the cache of rows.
+	// CacheBytes bounds the cache of rows and their indexes, which is in Go's heap.
 	CacheBytes int64
-	Log        *slog.Logger
+	// Pace meters compaction, the store's only work that can wait. Up to two goroutines
+	// call it, each for every 256 KiB that it writes, and it blocks until that one may go on or
+	// stopped is closed. Urgency rises from zero with the backlog; see FullUrgency.
+	// The default starts at a gentle rate, and doubles it with each step of urgency.
+	Pace func(stopped <-chan struct{}, bytes int, urgency float64)
+	Log  *slog.Logger
 
-	segmentBytes int // for tests
+	// These are for tests.
+	segmentBytes   int
+	migrationBytes int64
+	newDirect      func() *directWriter
 }
 
-// Store implements disk.Disk. Err and Stage may be called from any goroutine,
+// Store implements disk.Disk. Err, Stage and Stats may be called from any goroutine,
 // and the rest only from the node's thread.
 type Store struct {
 	dir     *Dir
 	fs      vfs.FS // waits out a full disk
-	paced   pacedFS
 	options Options
-	db      *pebble.DB
-	tables  sstable.WriterOptions
+	// post is Options.Post, once there is a node's thread.
+	post func(func())
+
 	log     *logWriter
+	catalog catalog
 	view    view
-	jobs    queue[*job]
-	chores  queue[func()]
+	cache   *table.Cache
+	// openFiles has each *file with a handle as a key.
+	openFiles sync.Map
+	lastFile  atomic.Uint64
+
+	jobs       queue[*job]
+	chores     queue[func()]
+	compactors [2]compactor
+	// busy has the tables that are being merged. The catalog's lock guards it.
+	busy map[*table.Table]bool
+	// depth is that of the last survey.
+	depth   atomic.Int32
 	reserve reserve
 
 	stop    context.CancelFunc
 	stopped <-chan struct{}
 	workers sync.WaitGroup
-	// wedged is closed when Pebble gives up. Calls into it may then never return.
-	wedged    chan struct{}
-	wedgeOnce sync.Once
 
-	err        atomic.Pointer[error]
-	free       atomic.Int64
-	tableCount atomic.Uint64
+	err      atomic.Pointer[error]
+	free     atomic.Int64
+	counters counters
 }
 
 var _ disk.Disk = (*Store)(nil)
 
-// Open opens the directory's data, creating it if there is none. An error that
-// wraps disk.ErrDamaged means that the data should be set aside.
+// Open opens the directory's data, creating it if there is none and migrating it if it
+// is old. An error that wraps disk.ErrDamaged means that the data should be set aside.
 func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	options.segmentBytes = cmp.Or(options.segmentBytes, defaultSegmentBytes)
+	options.migrationBytes = cmp.Or(options.migrationBytes, defaultMigrationBytes)
+	if options.Pace == nil {
+		options.Pace = new(pacer).wait
+	}
+	if options.newDirect == nil {
+		options.newDirect = newDirectWriter
+	}
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Store{dir: d, options: options, stop: stop, stopped: ctx.Done(), wedged: make(chan struct{})}
+	s := &Store{
+		dir: d, options: options, post: func(f func()) { f() }, stop: stop, stopped: ctx.Done(),
+		cache: table.NewCache(options.CacheBytes), busy: map[*table.Table]bool{},
+	}
 	s.fs = &patientFS{FS: d.fs, stopped: s.stopped, log: options.Log, onFull: s.reserve.onFull}
-	s.reserve.fs, s.reserve.path = d.fs, d.data(stagingName, reserveName)
+	s.reserve.fs, s.reserve.path = d.fs, d.data(reserveName)
 	s.jobs.wake, s.chores.wake = make(chan struct{}, 1), make(chan struct{}, 1)
-	var contents disk.Contents
-	if err := s.unlessWedged(func() (err error) { contents, err = s.open(); return err }); err != nil {
-		_ = s.Close() // the first error says more
+	contents, err := s.open()
+	if err != nil {
+		s.Close()
 		return nil, disk.Contents{}, err
 	}
+	s.post = options.Post
 	s.measureFree()
+	for i := range s.compactors {
+		s.compactors[i].wake = make(chan struct{}, 1)
+		s.workers.Go(func() { s.compact(i) })
+	}
 	s.workers.Go(s.log.run)
 	s.workers.Go(s.log.keepSpare)
 	s.workers.Go(s.work)
 	s.workers.Go(s.tidy)
 	s.workers.Go(func() {
 		for pause(s.stopped, time.Second) {
-			s.measureFree()
+			// A commit may be waiting for space, and the figure for that must go on.
+			if s.measureFree(); s.catalog.mu.TryLock() {
+				s.review()
+				s.catalog.mu.Unlock()
+			}
 		}
 	})
 	return s, contents, nil
 }
 
-func (s *Store) open() (disk.Contents, error) {
-	if err := s.dir.prepare(); err != nil {
-		return disk.Contents{}, err
-	}
-	if err := s.openRows(); err != nil {
-		return disk.Contents{}, fmt.Errorf("open the rows: %w", damage(err))
-	}
-	contents, mark, err := s.readOwnRows()
+func (s *Store) open() (contents disk.Contents, err error) {
+	format, err := s.dir.prepare()
 	if err != nil {
-		return contents, fmt.Errorf("read the shards' states: %w", err)
+		return contents, err
 	}
+	if format < Format {
+		if err := s.beginMigration(); err != nil {
+			return contents, fmt.Errorf("migrate the data: %w", err)
+		}
+	}
+	// Without the reserve there is room to start, however full the disk.
+	if err := errors.Join(s.fs.RemoveAll(s.reserve.path), s.dir.layOut()); err != nil {
+		return contents, fmt.Errorf("lay out the data: %w", err)
+	}
+	if err := s.openCatalog(); err != nil {
+		return contents, err
+	}
+	if err := s.finishMigration(); err != nil {
+		return contents, fmt.Errorf("migrate the data: %w", err)
+	}
+	contents = s.catalog.contents()
+	mark := s.catalog.mark
 	fresh := mark == logMark{}
 	if fresh {
-		mark = logMark{salt: rand.Uint64(), start: 1}
+		mark = logMark{Salt: rand.Uint64(), Start: 1}
 	}
-	s.log = newLogWriter(s, mark.salt)
-	found, err := s.log.recover(mark.start)
+	s.log = newLogWriter(s, mark.Salt)
+	found, err := s.log.recover(mark.Start)
 	if err != nil {
-		return contents, fmt.Errorf("read the log: %w", damage(err))
+		return contents, fmt.Errorf("read the log: %w", err)
 	}
 	if !fresh {
 		contents.Log, contents.LogDamaged = found.records, found.damaged
@@ -118,39 +164,42 @@ func (s *Store) open() (disk.Contents, error) {
 		return contents, fmt.Errorf("start the log: %w", err)
 	}
 	if fresh {
-		if err := s.commit([]*job{{own: []ownRow{mark.row()}}}); err != nil {
-			return contents, fmt.Errorf("mark the start of the log: %w", err)
-		}
+		err = s.commit(false, func(c *change) { c.mark = &mark }, func() {})
 	}
-	return contents, nil
+	return contents, err
 }
 
 // Close stops all work, whether done or not, as a crash would. Every Snapshot
 // must have been closed.
-func (s *Store) Close() error {
+func (s *Store) Close() {
 	s.stop()
-	return s.unlessWedged(func() error {
-		s.workers.Wait()
-		if s.log != nil {
-			s.log.close()
-		}
-		if s.db == nil {
-			return nil
-		}
-		s.view.release()
-		s.doChores()
-		return s.db.Close()
-	})
+	s.workers.Wait()
+	if s.log != nil {
+		s.log.close()
+	}
+	s.catalog.manifest.close()
+	s.doChores()
+	for f := range s.openFiles.Range {
+		_ = f.(*file).handle.Close() // all that counts was synced
+	}
 }
 
-func (s *Store) unlessWedged(call func() error) error {
-	result := make(chan error, 1)
-	go func() { result <- call() }()
+// wait waits for an event, and reports false if the store stops first.
+func (s *Store) wait(event <-chan struct{}) bool {
 	select {
-	case err := <-result:
-		return err
-	case <-s.wedged:
-		return s.Err()
+	case <-event:
+		return true
+	case <-s.stopped:
+		return false
+	}
+}
+
+func (s *Store) stopping() bool {
+	select {
+	case <-s.stopped:
+		return true
+	default:
+		return false
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
-	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
 func TestRealFilesMatchTheModel(t *testing.T) {
@@ -27,7 +26,7 @@ func TestRealFilesMatchTheModel(t *testing.T) {
 			want := w.images[w.jobsDone]
 			for i := range 20 {
 				key := rowKey(cluster.ShardID(i/5), i%5)
-				if value, ok := o.Get(key); string(value) != want[string(key)] || ok != (len(value) > 0) {
+				if value, ok := o.get(cluster.ShardID(i/5), i%5); string(value) != want[string(key)] || ok != (len(value) > 0) {
 					t.Fatalf("%q is %q, want %q", key, value, want[string(key)])
 				}
 			}
@@ -36,7 +35,7 @@ func TestRealFilesMatchTheModel(t *testing.T) {
 	}
 }
 
-func stage(o *opened, shard cluster.ShardID, count int, value []byte) *Table {
+func stage(o *opened, shard cluster.ShardID, count int, value []byte) *Staged {
 	table := o.Stage()
 	for i := range count {
 		must(o.t, table.Add(rowKey(shard, i), value))
@@ -49,10 +48,11 @@ func TestSnapshotOutlivesItsShard(t *testing.T) {
 	o := open(t, vfs.NewMem())
 	defer o.close()
 	span := testSpec.Span(1)
-	for _, size := range []int{0, exciseBytes / 8} { // a tombstone, then an excision
+	for _, size := range []int{0, ownFileBytes} {
 		o.do(func(done func()) { o.Install(1, span, nil, stage(o, 1, 10, make([]byte, size)), done) })
 		snapshot := o.Snapshot(span)
 		o.do(func(done func()) { o.Drop(1, span, done) })
+		o.settle()
 		seen := 0
 		snapshot.Scan(span, func(key, value []byte) bool {
 			if again, ok := snapshot.Get(key); ok && value != nil && again != nil && len(again) == size {
@@ -72,7 +72,7 @@ func TestDamagedRowStopsTheLog(t *testing.T) {
 	o.do(func(done func()) { o.Install(1, testSpec.Span(1), nil, stage(o, 1, 100, make([]byte, 1000)), done) })
 	o.close()
 	for _, path := range filesUnder(t, fs, testDir) {
-		if content := must2(readFile(fs, path)); strings.HasSuffix(path, ".sst") && len(content) > 100_000 {
+		if content := must2(readFile(fs, path)); strings.HasSuffix(path, ".tables") && len(content) > 100_000 {
 			content[50_000] ^= 1
 			must(t, writeFile(fs, path, content))
 		}
@@ -88,7 +88,7 @@ func TestDamagedRowStopsTheLog(t *testing.T) {
 	if o = open(t, fs); len(o.contents.Log) != 0 {
 		t.Fatal("a record was written after the damage")
 	}
-	must(t, o.Close())
+	o.Close()
 	must2(o.dir.SetAside())
 	must(t, o.dir.Close())
 	if o = open(t, fs); len(o.image()) != 0 {
@@ -135,7 +135,6 @@ func TestManyShardsInOneWave(t *testing.T) {
 			t.Fatalf("wave %d left %q", wave, o.image())
 		}
 	}
-	o.Scan(rows.Span{Lo: []byte{9}, Hi: []byte{1}}, func(_, _ []byte) bool { t.Error("a row in an empty span"); return true })
 }
 
 func TestRefusals(t *testing.T) {
@@ -154,11 +153,11 @@ func TestRefusals(t *testing.T) {
 func TestDropThatIsPutOffGoesBeforeLaterWork(t *testing.T) {
 	o := open(t, vfs.NewMem())
 	defer o.close()
-	o.free.Store(reserveBelow)
+	o.free.Store(tightBelow)
 	o.do(func(done func()) { o.Install(1, testSpec.Span(1), nil, stage(o, 1, 1, []byte("old")), done) })
 	o.Drop(1, testSpec.Span(1), nil)
 	o.do(func(done func()) { o.SaveIdentity([]byte("me"), done) })
-	if value, ok := o.Get(rowKey(1, 0)); ok {
+	if value, ok := o.get(1, 0); ok {
 		t.Errorf("the dropped shard still has %q", value)
 	}
 }
@@ -172,7 +171,7 @@ func TestDropThatIsPutOffSparesTheShardsNextCopy(t *testing.T) {
 		defer crashed.close()
 		return crashed.image()
 	}
-	o.free.Store(reserveBelow)
+	o.free.Store(tightBelow)
 	o.do(func(done func()) { o.Install(1, span, []byte("old"), stage(o, 1, 2, []byte("old")), done) })
 	whole := afterCrash()
 	o.Drop(1, span, nil)

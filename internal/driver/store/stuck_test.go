@@ -1,7 +1,6 @@
 package store
 
 import (
-	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,7 +19,7 @@ import (
 type nearlyFull struct{ vfs.FS }
 
 func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: reserveBelow / 2}, nil
+	return vfs.DiskUsage{AvailBytes: tightBelow / 2}, nil
 }
 
 // oneRowEach is a checkpoint's changes to shards 0, 1 and 2.
@@ -28,7 +27,7 @@ func oneRowEach() (shards []disk.ShardChanges) {
 	for shard := range cluster.ShardID(3) {
 		layer := rows.NewLayer()
 		layer.Set(rows.Change{Key: rowKey(shard, 0), Value: []byte("value")})
-		shards = append(shards, disk.ShardChanges{Shard: shard, State: []byte("state"), Rows: layer})
+		shards = append(shards, disk.ShardChanges{Shard: shard, Span: testSpec.Span(shard), State: []byte("state"), Rows: layer})
 	}
 	return shards
 }
@@ -61,11 +60,11 @@ func TestDropGoesThroughOnAFullDisk(t *testing.T) {
 
 // If the node's thread waits for the disk, this test never ends.
 func TestHungDiskHoldsUpOnlyReads(t *testing.T) {
-	var hung, excising atomic.Bool
+	var hung, installing atomic.Bool
 	stuck, resume := make(chan struct{}), make(chan struct{})
 	noteStuck := sync.OnceFunc(func() { close(stuck) })
-	o := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
-		if excising.Load() && calledFrom("exciseTable") {
+	o := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if installing.Load() && strings.Contains(op.Path, manifestName) {
 			hung.Store(true)
 			noteStuck()
 		}
@@ -75,24 +74,19 @@ func TestHungDiskHoldsUpOnlyReads(t *testing.T) {
 		return nil
 	})))
 	defer o.close()
-	stage := func() *Table {
-		table := o.Stage()
-		must(t, table.Add(rowKey(1, 1), []byte("copy")))
-		must(t, table.Finish())
-		return table
-	}
 	o.do(func(done func()) { o.Checkpoint(nil, oneRowEach(), done) })
-	unwanted, installed := stage(), false
-	o.Get(rowKey(0, 0))
-	// The shared view is now the last to hold its tables, as after a compaction.
-	must(t, o.commit([]*job{{own: []ownRow{{key: identityKey, value: []byte("id")}}}}))
-	excising.Store(true)
-	o.Install(1, testSpec.Span(1), []byte("state"), stage(), func() { installed = true })
+	o.do(func(done func()) { o.Install(5, testSpec.Span(5), nil, stage(o, 5, 1, []byte("copy")), done) })
+	last := o.Snapshot(testSpec.Span(5)) // to hold its file
+	o.do(func(done func()) { o.Drop(5, testSpec.Span(5), done) })
+	unwanted, installed := stage(o, 1, 1, []byte("copy")), false
+	installing.Store(true)
+	o.Install(1, testSpec.Span(1), []byte("state"), stage(o, 1, 1, []byte("copy")), func() { installed = true })
 	<-stuck
 
-	o.renewView()
 	snapshot := o.Snapshot(testSpec.Span(0))
+	must(t, last.Close())
 	o.Free()
+	o.WriteRate()
 	unwanted.Discard()
 	o.Append(record(1, 10), nil)
 
@@ -103,5 +97,3 @@ func TestHungDiskHoldsUpOnlyReads(t *testing.T) {
 	}
 	must(t, snapshot.Close())
 }
-
-func calledFrom(function string) bool { return strings.Contains(string(debug.Stack()), function) }

@@ -1,125 +1,87 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
+	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
-// view reads the rows as they were at its first use since the last release. It
-// keeps its iterators, which saves opening one for each read. Unlike
-// Pebble's snapshots, an iterator also keeps rows that are excised later.
-type view struct {
-	db   *pebble.DB
-	fail func(error)
-	err  error
-	// points serves Get. Scans use clones of it, since a visit may read too.
-	points *pebble.Iterator
-	idle   []*pebble.Iterator
+// view is the version of each shard that the node's thread sees, in the order of their rows.
+type view struct{ versions []*version }
+
+func (w *view) find(lo []byte) (at int, found bool) {
+	return slices.BinarySearchFunc(w.versions, lo, func(v *version, lo []byte) int { return bytes.Compare(v.span.Lo, lo) })
 }
 
-func (v *view) ok(err error) bool {
-	if err != nil && v.err == nil {
-		v.err = fmt.Errorf("read rows: %w", damage(err))
-		v.fail(v.err)
-	}
-	return err == nil
-}
-
-func (v *view) open() bool {
-	if v.points == nil && v.err == nil {
-		var err error
-		v.points, err = v.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-		v.ok(err)
-	}
-	return v.err == nil
-}
-
-func (v *view) clone() *pebble.Iterator {
-	if !v.open() {
-		return nil
-	}
-	it, err := v.points.Clone(pebble.CloneOptions{})
-	v.ok(err)
-	return it
-}
-
-func (v *view) Get(key []byte) ([]byte, bool) {
-	if !v.open() {
-		return nil, false
-	}
-	if !v.points.SeekPrefixGE(key) {
-		v.ok(v.points.Error())
-		return nil, false
-	}
-	value, err := v.points.ValueAndErr()
-	if !v.ok(err) {
-		return nil, false
-	}
-	return append([]byte{}, value...), true
-}
-
-func (v *view) Scan(span rows.Span, visit func(key, value []byte) bool) {
-	if v.err != nil || string(span.Lo) >= string(span.Hi) {
-		return
-	}
-	var it *pebble.Iterator
-	if n := len(v.idle); n > 0 {
-		it, v.idle = v.idle[n-1], v.idle[:n-1]
-	} else if it = v.clone(); it == nil {
-		return
-	}
-	it.SetBounds(span.Lo, span.Hi)
-	for more := it.SeekGE(span.Lo); more; more = it.Next() {
-		value, err := it.ValueAndErr()
-		if value == nil {
-			value = []byte{} // nil would read as a deletion
+func (w *view) show(next *change) {
+	w.versions = slices.DeleteFunc(w.versions, func(old *version) bool {
+		_, changed := next.shards[old.shard]
+		if changed {
+			old.release()
 		}
-		if !v.ok(err) || !visit(it.Key(), value) {
-			break
+		return changed
+	})
+	for _, v := range next.shards {
+		if v != nil {
+			w.versions = append(w.versions, v)
 		}
 	}
-	v.ok(it.Error())
-	v.idle = append(v.idle, it)
+	slices.SortFunc(w.versions, func(a, b *version) int { return bytes.Compare(a.span.Lo, b.span.Lo) })
 }
 
-func (v *view) release() {
-	if v.points == nil {
-		return
+// Snapshot implements disk.Disk. It takes no lock and reads nothing.
+func (s *Store) Snapshot(span rows.Span) disk.Snapshot {
+	snapshot := &Snapshot{store: s}
+	if at, found := s.view.find(span.Lo); found {
+		snapshot.version = s.view.versions[at]
+		snapshot.tables = snapshot.version.tables
+		snapshot.version.retain()
 	}
-	for _, it := range v.idle {
-		v.ok(it.Close())
-	}
-	v.ok(v.points.Close())
-	v.points, v.idle = nil, v.idle[:0]
+	return snapshot
 }
 
-// Close implements disk.Snapshot.
-func (v *view) Close() error {
-	v.release()
-	return v.err
+// Snapshot implements disk.Snapshot. A read that fails stops the store.
+type Snapshot struct {
+	store *Store
+	// version is nil if the store does not have the shard.
+	version *version
+	tables  table.Stack
+	err     error
 }
 
-// renewView has the next read see the latest rows. Closing an iterator takes
-// Pebble's main lock, which an excision holds while it reads the disk.
-func (s *Store) renewView() {
-	if old := s.view; old.points != nil {
-		s.view.points, s.view.idle = nil, nil
-		s.chores.push(old.release)
+func (s *Snapshot) note(err error) {
+	if err != nil && s.err == nil {
+		s.err = s.store.failRead(s.version, err)
 	}
+}
+
+func (s *Store) failRead(v *version, err error) error {
+	err = fmt.Errorf("read the rows of shard %d: %w", v.shard, damage(err))
+	s.fail(err)
+	return err
 }
 
 // Get implements rows.Reader.
-func (s *Store) Get(key []byte) ([]byte, bool) { return s.view.Get(key) }
+func (s *Snapshot) Get(key []byte) ([]byte, bool) {
+	value, err := s.tables.Get(key)
+	s.note(err)
+	return value, value != nil
+}
 
 // Scan implements rows.Reader.
-func (s *Store) Scan(span rows.Span, visit func(key, value []byte) bool) { s.view.Scan(span, visit) }
+func (s *Snapshot) Scan(span rows.Span, visit func(key, value []byte) bool) {
+	s.note(s.tables.Scan(span, visit))
+}
 
-// Snapshot implements disk.Disk.
-func (s *Store) Snapshot(rows.Span) disk.Snapshot {
-	points := s.view.clone()
-	return &view{fail: s.fail, points: points, err: s.Err()}
+// Close implements disk.Snapshot.
+func (s *Snapshot) Close() error {
+	if s.version != nil {
+		s.version.release()
+		s.version, s.tables = nil, nil
+	}
+	return s.err
 }

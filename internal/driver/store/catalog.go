@@ -1,0 +1,227 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/driver/table"
+)
+
+// catalog is all that the store holds but its log, as the manifest has it. Its lock
+// is held across writes to the disk, so the node's thread never takes it.
+type catalog struct {
+	mu       sync.Mutex
+	manifest manifest
+	identity []byte
+	mark     logMark
+	shards   map[cluster.ShardID]*version
+}
+
+// logMark says where the log starts. It moves atomically with a checkpoint.
+type logMark struct {
+	Salt  uint64 `cbor:"1,keyasint"`
+	Start uint64 `cbor:"2,keyasint"`
+}
+
+// version is one shard at one moment. It keeps its tables' files while it has refs:
+// one until the node's thread sees the next version, and one for each reader.
+type version struct {
+	shard cluster.ShardID
+	span  rows.Span
+	state []byte
+	// rowBytes sums the keys and values that a reader would find. What the tables
+	// hold beyond that is garbage.
+	rowBytes int64
+	tables   table.Stack
+	// gone is shared by the versions of one replica, and set once it is dropped or replaced.
+	gone *atomic.Bool
+	refs *atomic.Int32
+}
+
+func (v *version) retain() { v.refs.Add(1) }
+
+func (v *version) release() {
+	if v.refs.Add(-1) == 0 {
+		for _, t := range v.tables {
+			fileOf(t).release()
+		}
+	}
+}
+
+// change is an atomic change to the catalog.
+type change struct {
+	// identity and mark are nil to leave them alone.
+	identity []byte
+	mark     *logMark
+	// shards has the next version of each shard that changes, or nil to drop it.
+	shards map[cluster.ShardID]*version
+}
+
+// commit makes a change durable, then shows it to the node's thread and calls done there.
+// The catalog is locked while build fills in the change. Its new files must be finished.
+func (s *Store) commit(newFiles bool, build func(*change), done func()) error {
+	if newFiles {
+		if err := syncDir(s.fs, s.dir.data(tablesName)); err != nil {
+			return err
+		}
+	}
+	c, next := &s.catalog, change{shards: map[cluster.ShardID]*version{}}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// Rows may come of a failed read, and nothing may follow a failed write.
+	if err := s.Err(); err != nil {
+		return err
+	}
+	build(&next)
+	err := c.manifest.append(c.editFor(&next))
+	if err != nil {
+		// It may be durable all the same, so its files must stay.
+		for _, v := range next.shards {
+			v.adopt()
+		}
+	} else if c.apply(&next); c.manifest.bloated() {
+		err = c.manifest.rewrite(c.whole())
+	}
+	if err != nil {
+		s.fail(fmt.Errorf("write the manifest: %w", err))
+		return s.Err()
+	}
+	s.post(func() {
+		s.view.show(&next)
+		done()
+	})
+	return nil
+}
+
+// adopt gives a new version its first reference. It does nothing to nil.
+func (v *version) adopt() {
+	if v == nil {
+		return
+	}
+	v.refs = new(atomic.Int32)
+	v.retain()
+	for _, t := range v.tables {
+		fileOf(t).refs.Add(1)
+		fileOf(t).used += t.Size()
+	}
+}
+
+func (c *catalog) apply(next *change) {
+	if next.identity != nil {
+		c.identity = next.identity
+	}
+	if next.mark != nil {
+		c.mark = *next.mark
+	}
+	for shard, v := range next.shards {
+		v.adopt()
+		if old := c.shards[shard]; old != nil {
+			old.retire(v)
+		}
+		if c.shards[shard] = v; v == nil {
+			delete(c.shards, shard)
+		}
+	}
+}
+
+// retire takes a version out of the books, in favour of the next if there is one.
+func (v *version) retire(next *version) {
+	if next == nil || next.gone != v.gone {
+		v.gone.Store(true)
+	}
+	for _, t := range v.tables {
+		f := fileOf(t)
+		if f.used -= t.Size(); next == nil || !slices.Contains(next.tables, t) {
+			f.shrunk = time.Now()
+			t.Forget()
+		}
+	}
+}
+
+// openCatalog reads the manifest, opens the files that it names, and deletes all others.
+func (s *Store) openCatalog() error {
+	c := &s.catalog
+	c.shards, c.manifest = map[cluster.ShardID]*version{}, manifest{fs: s.fs, path: s.dir.data(manifestName)}
+	whole, err := c.manifest.read()
+	if err != nil {
+		return fmt.Errorf("read the manifest: %w", err)
+	}
+	files := map[fileID]*file{}
+	all := change{identity: whole.Identity, mark: whole.Mark, shards: map[cluster.ShardID]*version{}}
+	for shard, e := range whole.Shards {
+		v := &version{shard: shard, span: rows.Span{Lo: e.Lo, Hi: e.Hi}, state: e.State, rowBytes: e.RowBytes, gone: new(atomic.Bool)}
+		for _, ref := range e.Tables {
+			if files[ref.File] == nil {
+				if files[ref.File], err = s.openFile(ref.File); err != nil {
+					return fmt.Errorf("open the tables of shard %d: %w", shard, damage(err))
+				}
+			}
+			t := &table.Table{Layout: *ref.Layout, File: files[ref.File], Offset: ref.Offset, Cache: s.cache}
+			if t.Offset+t.Size() > fileOf(t).size {
+				return fmt.Errorf("%w: %s is cut short", disk.ErrDamaged, fileOf(t).path())
+			}
+			v.tables = append(v.tables, t)
+		}
+		all.shards[shard] = v
+	}
+	c.apply(&all)
+	s.view.show(&all)
+	// The process may have died between a write and its sync. Until what was read is
+	// durable, the files that it lets go may still be needed.
+	if err := c.manifest.sync(); err != nil {
+		return fmt.Errorf("sync the manifest: %w", err)
+	}
+	if err := s.deleteStrays(files); err != nil {
+		return fmt.Errorf("delete unfinished tables: %w", err)
+	}
+	return c.manifest.rewrite(c.whole())
+}
+
+func (s *Store) openFile(id fileID) (_ *file, err error) {
+	f := &file{store: s, id: id}
+	if f.handle, err = s.fs.Open(f.path()); err != nil {
+		return nil, err
+	}
+	s.openFiles.Store(f, nil)
+	info, err := f.handle.Stat()
+	if err != nil {
+		return nil, err
+	}
+	f.size = info.Size()
+	return f, nil
+}
+
+func (s *Store) deleteStrays(wanted map[fileID]*file) error {
+	names, err := s.fs.List(s.dir.data(tablesName))
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		id, ok := numbered[fileID](name, fileName)
+		if !ok {
+			continue
+		}
+		if s.lastFile.Store(max(s.lastFile.Load(), uint64(id))); wanted[id] == nil {
+			if err := s.fs.Remove(s.dir.data(tablesName, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *catalog) contents() disk.Contents {
+	contents := disk.Contents{Identity: c.identity, States: map[cluster.ShardID][]byte{}}
+	for shard, v := range c.shards {
+		contents.States[shard] = v.state
+	}
+	return contents
+}

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"bufio"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/spotkv/spotkv/internal/driver/table"
+)
+
+const (
+	fileName = "%08d.tables"
+	// bytesPerSync trickles a file to the disk, so the log's syncs meet no burst.
+	bytesPerSync = 256 << 10
+	// ownFileBytes is the size from which a table gets a file to itself, so that its
+	// space is free once it goes. For smaller ones that would take too many syncs.
+	ownFileBytes = 1 << 20
+)
+
+type fileID uint64
+
+// file holds tables. It is written once, and deleted when nothing refers to it.
+type file struct {
+	store *Store
+	id    fileID
+	// fs and buffer are for writing. The first write opens handle.
+	fs     vfs.FS
+	buffer *bufio.Writer
+	handle vfs.File
+	size   int64
+	// refs counts its tables in every version, and one for whoever is writing it.
+	refs atomic.Int32
+
+	// The catalog's lock guards used, the bytes of the tables in the catalog, and
+	// shrunk, when that last fell.
+	used   int64
+	shrunk time.Time
+}
+
+func fileOf(t *table.Table) *file { return t.File.(*file) }
+
+func (f *file) path() string { return f.store.dir.data(tablesName, fmt.Sprintf(fileName, f.id)) }
+
+func (s *Store) newFile(fs vfs.FS) *file {
+	f := &file{store: s, fs: fs, id: fileID(s.lastFile.Add(1))}
+	f.refs.Store(1)
+	return f
+}
+
+var fileBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bytesPerSync) }}
+
+func (f *file) Write(b []byte) (int, error) {
+	if f.handle == nil {
+		created, err := f.fs.Create(f.path(), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return 0, err
+		}
+		f.handle, f.buffer = created, fileBuffers.Get().(*bufio.Writer)
+		f.buffer.Reset(vfs.NewSyncingFile(created, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync}))
+		f.store.openFiles.Store(f, nil)
+	}
+	f.size += int64(len(b))
+	return f.buffer.Write(b)
+}
+
+// finish makes the content durable and readable. The name is not durable yet.
+func (f *file) finish() error {
+	if f.buffer == nil {
+		return nil
+	}
+	err := f.buffer.Flush()
+	fileBuffers.Put(f.buffer)
+	if f.buffer = nil; err != nil {
+		return err
+	}
+	return f.handle.SyncData()
+}
+
+func (f *file) ReadAt(b []byte, offset int64) (int, error) { return f.handle.ReadAt(b, offset) }
+
+// release never waits for the disk. A file that fails to be deleted goes at the next Open.
+func (f *file) release() {
+	if f.refs.Add(-1) == 0 && f.handle != nil {
+		f.store.chores.push(func() {
+			f.store.openFiles.Delete(f)
+			_, _ = f.handle.Close(), f.store.dir.fs.Remove(f.path())
+		})
+	}
+}
+
+// output writes the tables of one change to the catalog.
+type output struct {
+	store *Store
+	fs    vfs.FS
+	files []*file
+	// shared takes the small tables.
+	shared *table.Writer
+}
+
+func (o *output) newFile() (*file, *table.Writer) {
+	f := o.store.newFile(o.fs)
+	o.files = append(o.files, f)
+	return f, table.NewWriter(f, o.store.cache)
+}
+
+// write returns a table of about some size with the rows that fill adds, or none without any.
+func (o *output) write(size int64, fill func(*table.Writer) error) (table.Stack, error) {
+	var own *file
+	w := o.shared
+	if size >= ownFileBytes {
+		own, w = o.newFile()
+	} else if w == nil {
+		_, w = o.newFile()
+		o.shared = w
+	}
+	err := fill(w)
+	// Ended even after an error, so that a shared file can take the next table.
+	tables, ending := w.End(nil)
+	if err == nil {
+		err = ending
+	}
+	if err == nil && own != nil {
+		err = own.finish() // now, or the ends of many files would reach the disk together
+	}
+	return tables, err
+}
+
+func (o *output) finish() error {
+	for _, f := range o.files {
+		if err := f.finish(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// release deletes the files that the catalog has not taken.
+func (o *output) release() {
+	for _, f := range o.files {
+		f.release()
+	}
+}

@@ -1,0 +1,207 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/driver/table"
+)
+
+// The manifest is written anew once it has grown to manifestGrowth times its first
+// batch, and by leastManifestBytes.
+const (
+	manifestGrowth     = 8
+	leastManifestBytes = 1 << 20
+)
+
+// manifest is the catalog on disk: batches as in the log, each with one edit. The
+// first has the whole catalog.
+type manifest struct {
+	fs   vfs.FS
+	path string
+	file vfs.File
+
+	salt, seq   uint64
+	first, size int
+}
+
+// edit is a change as it is stored. Fields may be added under new numbers.
+type edit struct {
+	Identity []byte   `cbor:"1,keyasint,omitempty"`
+	Mark     *logMark `cbor:"2,keyasint,omitempty"`
+	// Shards has nil for one that is dropped.
+	Shards map[cluster.ShardID]*shardEdit `cbor:"3,keyasint,omitempty"`
+}
+
+type shardEdit struct {
+	Lo       []byte     `cbor:"1,keyasint"`
+	Hi       []byte     `cbor:"2,keyasint"`
+	State    []byte     `cbor:"3,keyasint"`
+	RowBytes int64      `cbor:"4,keyasint"`
+	Tables   []tableRef `cbor:"5,keyasint"`
+}
+
+type tableRef struct {
+	File   fileID `cbor:"1,keyasint"`
+	Offset int64  `cbor:"2,keyasint"`
+	// Layout is left out for a table that the shard had before.
+	Layout *table.Layout `cbor:"3,keyasint,omitempty"`
+}
+
+// editDecoder refuses a field that it does not know, which the next rewrite would lose.
+var editDecoder, _ = cbor.DecOptions{
+	ExtraReturnErrors: cbor.ExtraDecErrorUnknownField, MaxArrayElements: 1 << 24, MaxMapPairs: cluster.MaxShards,
+}.DecMode()
+
+func (v *version) edit(known table.Stack) *shardEdit {
+	e := &shardEdit{Lo: v.span.Lo, Hi: v.span.Hi, State: v.state, RowBytes: v.rowBytes}
+	for _, t := range v.tables {
+		ref := tableRef{File: fileOf(t).id, Offset: t.Offset}
+		if !slices.Contains(known, t) {
+			ref.Layout = &t.Layout
+		}
+		e.Tables = append(e.Tables, ref)
+	}
+	return e
+}
+
+func (c *catalog) editFor(next *change) *edit {
+	e := &edit{Identity: next.identity, Mark: next.mark, Shards: map[cluster.ShardID]*shardEdit{}}
+	for shard, v := range next.shards {
+		switch old := c.shards[shard]; {
+		case v == nil:
+			e.Shards[shard] = nil
+		case old == nil:
+			e.Shards[shard] = v.edit(nil)
+		default:
+			e.Shards[shard] = v.edit(old.tables)
+		}
+	}
+	return e
+}
+
+func (c *catalog) whole() *edit {
+	return new(catalog).editFor(&change{c.identity, &c.mark, c.shards})
+}
+
+// add folds a later edit into one that has a whole catalog.
+func (e *edit) add(later *edit) error {
+	if later.Identity != nil {
+		e.Identity = later.Identity
+	}
+	if later.Mark != nil {
+		e.Mark = later.Mark
+	}
+	for shard, next := range later.Shards {
+		if next == nil {
+			delete(e.Shards, shard)
+			continue
+		}
+		for i := range next.Tables {
+			ref := &next.Tables[i]
+			if ref.Layout == nil {
+				ref.Layout = e.Shards[shard].layoutOf(ref)
+			}
+			if ref.Layout == nil || ref.Layout.Check() != nil {
+				return fmt.Errorf("shard %d has a table without a layout", shard)
+			}
+		}
+		e.Shards[shard] = next
+	}
+	return nil
+}
+
+func (e *shardEdit) layoutOf(wanted *tableRef) *table.Layout {
+	if e != nil {
+		for _, ref := range e.Tables {
+			if ref.File == wanted.File && ref.Offset == wanted.Offset {
+				return ref.Layout
+			}
+		}
+	}
+	return nil
+}
+
+// read returns the whole catalog. The last batch alone may be torn.
+func (m *manifest) read() (*edit, error) {
+	content, err := readFile(m.fs, m.path)
+	if err != nil {
+		return nil, damage(err)
+	}
+	first, _ := readBatchHeader(content)
+	var bodies [][]byte
+	highest := uint64(0)
+	scanBatches(content, first.salt, func(h batchHeader, body []byte, whole bool) {
+		if highest = max(highest, h.seq); whole && h.seq == uint64(len(bodies))+1 {
+			bodies = append(bodies, body)
+		}
+	})
+	if len(bodies) == 0 || highest > uint64(len(bodies))+1 {
+		return nil, fmt.Errorf("%w: batch %d of %s fails its checksum", disk.ErrDamaged, len(bodies)+1, m.path)
+	}
+	whole := &edit{Shards: map[cluster.ShardID]*shardEdit{}}
+	for _, body := range bodies {
+		var e edit
+		if err = editDecoder.Unmarshal(body, &e); err == nil {
+			err = whole.add(&e)
+		}
+		if err != nil {
+			return nil, unknown(err)
+		}
+	}
+	return whole, nil
+}
+
+func (m *manifest) sync() error {
+	return errors.Join(syncFile(m.fs, m.path), syncDir(m.fs, m.fs.PathDir(m.path)))
+}
+
+func (m *manifest) append(e *edit) error {
+	body := codec.Marshal(e)
+	m.seq++
+	batch := make([]byte, batchHeaderBytes, batchHeaderBytes+len(body))
+	batchHeader{salt: m.salt, seq: m.seq, size: uint32(len(body)), check: crc32.Checksum(body, castagnoli)}.put(batch)
+	m.size += cap(batch)
+	if _, err := m.file.Write(append(batch, body...)); err != nil {
+		return err
+	}
+	return m.file.SyncData()
+}
+
+func (m *manifest) bloated() bool { return m.size > manifestGrowth*m.first+leastManifestBytes }
+
+// rewrite atomically replaces the manifest by one with a single edit.
+func (m *manifest) rewrite(whole *edit) (err error) {
+	m.close()
+	if m.file, err = m.fs.Create(m.path+draftSuffix, vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	m.salt, m.seq, m.size = rand.Uint64(), 0, 0
+	if err := m.append(whole); err != nil {
+		return err
+	}
+	m.first = m.size
+	return publish(m.fs, m.path)
+}
+
+func (m *manifest) close() {
+	if m.file != nil {
+		_ = m.file.Close() // all that counts was synced
+		m.file = nil
+	}
+}
+
+func writeEmptyManifest(fs vfs.FS, path string) error {
+	m := manifest{fs: fs, path: path}
+	defer m.close()
+	return m.rewrite(&edit{})
+}

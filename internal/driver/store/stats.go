@@ -1,0 +1,22 @@
+package store
+
+import "sync/atomic"
+
+// Stats is a store's work in figures, for monitoring.
+type Stats struct {
+	// BlockingLogWrites are those of LogWrites that took a thread, at more cost in CPU,
+	// because the kernel would not do them in the background.
+	LogWrites, BlockingLogWrites int64
+	// CompactedBytes is what merges have written.
+	CompactedBytes int64
+	// GarbageBytes is the rows on disk that were overwritten or deleted.
+	GarbageBytes int64
+}
+
+type counters struct{ logWrites, blockingLogWrites, compacted, garbage atomic.Int64 }
+
+// Stats never waits.
+func (s *Store) Stats() Stats {
+	c := &s.counters
+	return Stats{c.logWrites.Load(), c.blockingLogWrites.Load(), c.compacted.Load(), c.garbage.Load()}
+}

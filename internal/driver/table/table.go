@@ -1,0 +1,157 @@
+// Package table reads and writes tables: sorted rows that never change once
+// written. A table's bytes mean the same at any offset of any file, so many can
+// share a file, and one moves between machines as it is.
+//
+// A table is a series of parts. A part is some blocks of rows, and then a block
+// with their index. Every block has a checksum. docs/storage.md has the bytes.
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"sort"
+)
+
+// ErrCorrupt is wrapped by an error that says that a table is not as it was written.
+var ErrCorrupt = errors.New("a table is corrupt")
+
+// Table is one table in a file. Any number of goroutines may read it.
+type Table struct {
+	Layout
+	File   io.ReaderAt
+	Offset int64
+	// Cache may be nil.
+	Cache *Cache
+}
+
+// Layout is what a reader must know of a table. It is kept outside the table's
+// bytes, so opening one reads nothing.
+type Layout struct {
+	// RowBytes sums the keys and values, those of deletions included.
+	RowBytes int64  `cbor:"1,keyasint"`
+	Parts    []Part `cbor:"2,keyasint"`
+}
+
+// Part locates a part, which starts where the one before ends.
+type Part struct {
+	_ struct{} `cbor:",toarray"`
+	// From is above every key of earlier parts, and above none of this one.
+	From []byte
+	// Index and End are where its index starts and ends, from the start of the table.
+	Index, End int64
+}
+
+// Size returns the table's length in its file.
+func (l *Layout) Size() int64 { return l.start(len(l.Parts)) }
+
+func (l *Layout) start(part int) int64 {
+	if part == 0 {
+		return 0
+	}
+	return l.Parts[part-1].End
+}
+
+// maxPartBytes is far above what a Writer makes. It bounds what a reader allocates.
+const maxPartBytes = 1 << 30
+
+// Check says why no table can have this layout.
+func (l *Layout) Check() error {
+	for i, p := range l.Parts {
+		if start := l.start(i); p.Index <= start || p.End <= p.Index || p.End-start > maxPartBytes {
+			return fmt.Errorf("%w: part %d has no place in it", ErrCorrupt, i)
+		}
+	}
+	if len(l.Parts) == 0 {
+		return fmt.Errorf("%w: it has no parts", ErrCorrupt)
+	}
+	return nil
+}
+
+// partFor returns the only part that may hold a key.
+func (l *Layout) partFor(key []byte) int {
+	return sort.Search(len(l.Parts)-1, func(i int) bool { return bytes.Compare(l.Parts[i+1].From, key) > 0 })
+}
+
+// A block is its content's length, the content, and a checksum of both.
+const (
+	lengthBytes = 4
+	frameBytes  = lengthBytes + crc32.Size
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	le         = binary.LittleEndian
+)
+
+// unframe returns the content of a block that was read at an offset.
+func unframe(block []byte, at int64) ([]byte, error) {
+	end := len(block) - crc32.Size
+	if end < lengthBytes || le.Uint32(block[end:]) != crc32.Checksum(block[:end], castagnoli) {
+		return nil, badBlock(at)
+	}
+	return block[lengthBytes:end], nil
+}
+
+func badBlock(at int64) error {
+	return fmt.Errorf("%w: the block at %d fails its check", ErrCorrupt, at)
+}
+
+func (t *Table) read(b []byte, at int64) error {
+	if n, err := t.File.ReadAt(b, t.Offset+at); n < len(b) {
+		return fmt.Errorf("read a table: %w", err)
+	}
+	return nil
+}
+
+// load reads the content of the block between two offsets into new memory.
+func (t *Table) load(at, end int64) ([]byte, error) {
+	block := make([]byte, end-at)
+	if err := t.read(block, at); err != nil {
+		return nil, err
+	}
+	return unframe(block, at)
+}
+
+// rows returns the content of a block of rows, through the cache.
+func (t *Table) rows(at, end int64) (content []byte, err error) {
+	if content = t.Cache.get(t, at); content == nil {
+		if content, err = t.load(at, end); err == nil {
+			t.Cache.put(t, at, content, rowLives)
+		}
+	}
+	return content, err
+}
+
+// index returns a part's index, through the cache.
+func (t *Table) index(part int) (index, error) {
+	p := &t.Parts[part]
+	if content := t.Cache.get(t, p.Index); content != nil {
+		return content, nil
+	}
+	content, err := t.load(p.Index, p.End)
+	if err != nil {
+		return nil, err
+	}
+	return content, t.keepIndex(part, content)
+}
+
+// keepIndex checks a part's index, and offers it to the cache.
+func (t *Table) keepIndex(part int, x index) error {
+	at := t.Parts[part].Index
+	if !x.covers(at - t.start(part)) {
+		return badBlock(at)
+	}
+	t.Cache.put(t, at, x, indexLives)
+	return nil
+}
+
+// Forget takes the table's indexes out of the cache, where they would long outlast it.
+func (t *Table) Forget() {
+	for _, p := range t.Parts {
+		t.Cache.forget(t, p.Index)
+	}
+}

@@ -1,0 +1,164 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+const (
+	// blockBytes is the most that a block takes, unless it has a single row.
+	blockBytes = 8 << 10
+	// A part ends once its index has indexBytes, or its blocks partBytes.
+	indexBytes = 4 << 10
+	partBytes  = 4 << 20
+)
+
+// File is where a Writer puts tables. What is written need be readable only
+// once the Writer's owner has finished with it.
+type File interface {
+	io.Writer
+	io.ReaderAt
+}
+
+// Writer appends tables to an empty file. After an error it is of no more use.
+type Writer struct {
+	file  File
+	cache *Cache
+	size  int64
+
+	// table is nil until it has a row. Its last part is open while partOpen.
+	table    *Table
+	partOpen bool
+	// block has the rows that are not written yet, and last the key of the last.
+	block, last []byte
+	index       indexBuilder
+	frame       [frameBytes]byte
+}
+
+// NewWriter returns a writer that leaves the indexes of its tables in a cache,
+// so that the first reads of them cost no more than later ones.
+func NewWriter(file File, cache *Cache) *Writer { return &Writer{file: file, cache: cache} }
+
+// Size returns the bytes written so far.
+func (w *Writer) Size() int64 { return w.size }
+
+// Add appends a row to the current table, or a deletion if value is nil. Keys must
+// ascend. It keeps neither slice.
+func (w *Writer) Add(key, value []byte) error {
+	if bytes.Compare(w.last, key) >= 0 {
+		return errors.New("a row is out of order")
+	}
+	if w.table == nil {
+		w.table = &Table{File: w.file, Offset: w.size, Cache: w.cache}
+	}
+	if len(w.block) > 0 && len(w.block)+len(key)+len(value)+2*frameBytes > blockBytes {
+		if err := w.endBlock(nil); err != nil {
+			return err
+		}
+	}
+	if len(w.block) == 0 {
+		w.beginBlock(key)
+	}
+	tag := uint64(0)
+	if value != nil {
+		tag = uint64(len(value)) + 1
+	}
+	w.block = binary.AppendUvarint(binary.AppendUvarint(w.block, uint64(len(key))), tag)
+	w.block = append(w.block, key...)
+	w.index.addKey(key, w.last)
+	w.last = append(w.last[:0], key...)
+	w.table.RowBytes += int64(len(key) + len(value))
+	if len(value) >= blockBytes {
+		return w.endBlock(value) // which spares a copy
+	}
+	w.block = append(w.block, value...)
+	return nil
+}
+
+// AddLayer adds all of a layer's changes.
+func (w *Writer) AddLayer(changes *rows.Layer) (err error) {
+	changes.All(func(c rows.Change) bool {
+		err = w.Add(c.Key, c.Value)
+		return err == nil
+	})
+	return err
+}
+
+func (w *Writer) beginBlock(key []byte) {
+	shared := 0
+	for shared < len(w.last) && w.last[shared] == key[shared] {
+		shared++
+	}
+	from := key[:shared+1]
+	if !w.partOpen {
+		w.table.Parts, w.partOpen = append(w.table.Parts, Part{From: bytes.Clone(from)}), true
+	}
+	w.index.bounds = append(w.index.bounds, from...)
+}
+
+// endBlock writes the block with a tail, and then the index if the part is full.
+func (w *Writer) endBlock(tail []byte) error {
+	head := w.block
+	w.block = w.block[:0]
+	if err := w.writeBlock(head, tail); err != nil {
+		return err
+	}
+	inPart := w.size - w.table.Offset - w.table.start(len(w.table.Parts)-1)
+	if w.index.endBlock(inPart); w.index.size() < indexBytes && inPart < partBytes {
+		return nil
+	}
+	return w.endPart()
+}
+
+func (w *Writer) endPart() error {
+	t, part := w.table, len(w.table.Parts)-1
+	x := w.index.finish(make([]byte, 0, w.index.size()))
+	t.Parts[part].Index, w.partOpen = w.size-t.Offset, false
+	if err := w.writeBlock(nil, x); err != nil {
+		return err
+	}
+	t.Parts[part].End = w.size - t.Offset
+	return t.keepIndex(part, x)
+}
+
+// writeBlock frames a content that is in two pieces.
+func (w *Writer) writeBlock(head, tail []byte) error {
+	length, check := w.frame[:lengthBytes], w.frame[lengthBytes:]
+	le.PutUint32(length, uint32(len(head)+len(tail)))
+	sum := uint32(0)
+	for _, piece := range [...][]byte{length, head, tail} {
+		if err := w.write(piece); err != nil {
+			return err
+		}
+		sum = crc32.Update(sum, castagnoli, piece)
+	}
+	le.PutUint32(check, sum)
+	return w.write(check)
+}
+
+func (w *Writer) write(b []byte) error {
+	n, err := w.file.Write(b)
+	w.size += int64(n)
+	return err
+}
+
+// End finishes the current table, and appends it to dst unless it has no rows.
+func (w *Writer) End(dst Stack) (Stack, error) {
+	if w.table == nil {
+		return dst, nil
+	}
+	var err error
+	if len(w.block) > 0 {
+		err = w.endBlock(nil)
+	}
+	if err == nil && w.partOpen {
+		err = w.endPart()
+	}
+	dst, w.table, w.last = append(dst, w.table), nil, w.last[:0]
+	return dst, err
+}
