@@ -18,6 +18,8 @@ type MapQuery struct {
 	// Digest and Atlas are the digest of the machines, and the version of the
 	// atlas, that last came from this cell.
 	Digest, Atlas uint64
+	// SkipAtlas means that the sender is in touch with every cell, and has no use for it.
+	SkipAtlas bool `cbor:",omitempty"`
 }
 
 // MapReply answers a MapQuery, once there is a cluster. Only the cell's planner

@@ -102,7 +102,7 @@ func (n *Node) onMapQuery(from cluster.NodeID, query *wire.MapQuery) {
 	if reply.Machines, partial = n.roster.Since(query.Digest); partial {
 		reply.Base = query.Digest
 	}
-	if n.cells.atlas.Version() != query.Atlas {
+	if !query.SkipAtlas && n.cells.atlas.Version() != query.Atlas {
 		reply.Atlas = n.cells.atlas.Brief()
 	}
 	if p := n.currentPlanner(); p != nil {

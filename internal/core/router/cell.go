@@ -90,6 +90,7 @@ func (r *Router) askSeeds(interval time.Duration) {
 func (r *Router) queryCell(c *cell) {
 	r.latest = max(r.latest, r.agreedTime())
 	query := &wire.MapQuery{Since: c.cursor, Digest: c.digest, Atlas: c.atlas}
+	query.SkipAtlas = !slices.ContainsFunc(r.cells, func(c cell) bool { return !c.mapped || c.unanswered > secondOpinion })
 	planner := r.peers.byID[c.planner]
 	reachable := planner != nil && r.answers(planner)
 	if reachable {

@@ -108,15 +108,16 @@ func TestEveryAddressIsDealtAfreshAndNoSeedIsLeft(t *testing.T) {
 	inFleet(t, 1, 60, 10, 10, func(w *world) {
 		w.foundAndSettle()
 		w.seeds.only = true
+		w.setup.profile, w.setup.keys, w.setup.clients = mixed, 60, 60 // so that the gateways find every node silent
 		w.startTraffic()
-		w.traffic.stopped = true
-		w.useEveryKey()
+		w.pass(time.Second)
 		w.vanish(w.machinesWhere(func(m *machine) bool { return m.facts.OnDemand })...)
 		moved := w.running()
 		for _, m := range moved {
 			w.crash(m)
 		}
-		w.pass(5 * time.Second)
+		w.pass(20 * time.Second)
+		w.traffic.stopped = true
 		w.rotateAddresses(moved)
 		for _, m := range moved {
 			w.boot(m)
@@ -131,10 +132,14 @@ func TestEveryAddressIsDealtAfreshAndNoSeedIsLeft(t *testing.T) {
 func TestTheAtlasCostsLittleAtRestAndInAWave(t *testing.T) {
 	inFleet(t, 1, 240, 4, 4, func(w *world) {
 		w.foundAndSettle()
+		w.startTraffic()
+		w.pass(time.Second)
 		rows := 0
 		w.watchControl(func(_, _ *host, c wire.Control) {
 			if news, ok := c.(*wire.AtlasNews); ok {
 				rows += len(news.Rows)
+			} else if reply, ok := c.(*wire.MapReply); ok && reply.Atlas != nil {
+				t.Errorf("a gateway that hears every cell was sent the atlas at %v", w.now)
 			}
 		})
 		if w.pass(20 * time.Second); rows > 0 {
@@ -147,6 +152,24 @@ func TestTheAtlasCostsLittleAtRestAndInAWave(t *testing.T) {
 		// Each cell changed 10 times in those 40 s.
 		if each := float64(rows) / float64(len(w.machines)*4); each < 1 || each > 6 {
 			t.Errorf("each node was sent each row %.1f times", each)
+		}
+	})
+}
+
+func TestSeedsThatListEachOtherForgetAMachineThatLeft(t *testing.T) {
+	inFleet(t, 1, 0, 1, 1, func(w *world) {
+		w.operator = operator{host: w.newHost("op"), id: 1}
+		w.newProcess(&w.operator.host).logic = &w.operator
+		w.seeds = seeding{fixed: []string{"m0:7000", "m1:7000"}, only: true}
+		for i := range 3 {
+			w.addMachine(spotMachine(i))
+		}
+		for _, want := range []int{3, 2} {
+			w.pass(10 * time.Second)
+			if seen := insist[*wire.Description](w, w.machines[0], &wire.Describe{}); len(seen.Machines) != want {
+				t.Errorf("%d machines are listed, and %d wait", len(seen.Machines), want)
+			}
+			w.crash(w.machines[2])
 		}
 	})
 }

@@ -61,7 +61,7 @@ func (w *world) machinesWhere(keep func(*machine) bool) []*machine {
 func (w *world) running() []*machine { return w.machinesWhere((*machine).up) }
 
 func (w *world) seedAddrs() []string {
-	if w.spec.ID == 0 {
+	if w.seeds.fixed == nil {
 		return []string{w.machines[0].facts.Addr}
 	}
 	addrs := slices.Clone(w.seeds.fixed)
