@@ -37,6 +37,9 @@ type Member struct {
 	// Retired marks a member that was swapped out, and is about to be removed.
 	// A voter demoted by parking is not retired: it may be promoted again.
 	Retired bool `json:"retired,omitempty"`
+	// TieBreaker marks a doomed voter that a parked shard keeps beside the two that
+	// stay, in case one of those has just died. It votes, but saves no write.
+	TieBreaker bool `json:"tie_breaker,omitempty"`
 }
 
 // Config is a shard's membership. Only the shard's log changes it. Treat it as
@@ -98,9 +101,15 @@ func (c *Config) Voters(half Role) int {
 	return n
 }
 
+// Savers counts the voters in one half that can save a write.
+func (c *Config) Savers(half Role) int {
+	n, _ := c.count(c.Select(func(m *Member) bool { return !m.TieBreaker }), half)
+	return n
+}
+
 // Parked reports whether there are too few voters to save a write.
 func (c *Config) Parked() bool {
-	return c.Voters(Incoming) < SavePools || c.Voters(Outgoing) < SavePools
+	return c.Savers(Incoming) < SavePools || c.Savers(Outgoing) < SavePools
 }
 
 // Next returns a copy to edit, one version on.

@@ -64,7 +64,7 @@ func (c *Config) Saves(set MemberSet) bool {
 	for _, half := range halves {
 		pools := make([]PoolID, 0, MaxMembers)
 		for i := range c.Members {
-			if m := &c.Members[i]; set.Has(i) && m.Role&half != 0 && !slices.Contains(pools, m.Pool) {
+			if m := &c.Members[i]; set.Has(i) && m.Role&half != 0 && !m.TieBreaker && !slices.Contains(pools, m.Pool) {
 				pools = append(pools, m.Pool)
 			}
 		}

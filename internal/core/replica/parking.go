@@ -22,22 +22,33 @@ func (h *Host) takenWithin(p *roster.Peer, d time.Duration) bool {
 
 // park is the last resort before deadlines that would leave fewer than three
 // voters: those that will remain become the only ones, and so keep a majority.
+// Two would each be needed, so a doomed voter breaks their tie for as long as it answers.
 func park(c *cluster.Config, conditions []condition) {
-	remaining, dependable, threatened := 0, false, false
-	for i, m := range c.Members {
-		if its := conditions[i]; m.Role&cluster.Incoming != 0 && its.able {
-			if its.expiring {
-				threatened = true
-			} else {
-				remaining, dependable = remaining+1, dependable || its.caughtUp
+	remaining, staying, threatened, tieBreaker := 0, 0, false, -1
+	for i := range c.Members {
+		m, its := &c.Members[i], conditions[i]
+		was := m.TieBreaker
+		switch m.TieBreaker = false; {
+		case m.Role&cluster.Incoming == 0:
+		case !its.able:
+			threatened = threatened || was
+		case its.expiring:
+			if threatened = true; was || (tieBreaker < 0 && its.caughtUp) {
+				tieBreaker = i
 			}
+		case its.caughtUp:
+			remaining, staying = remaining+1, staying+1
+		default:
+			remaining++
 		}
 	}
-	if !threatened || !dependable || remaining >= cluster.SavePools {
+	if !threatened || staying == 0 || remaining >= cluster.SavePools {
 		return
 	}
 	for i := range c.Members {
-		if m := &c.Members[i]; m.Role == cluster.Voter && (conditions[i].expiring || !conditions[i].caughtUp) {
+		if m := &c.Members[i]; i == tieBreaker && staying == 2 {
+			m.TieBreaker = true
+		} else if m.Role == cluster.Voter && (conditions[i].expiring || !conditions[i].caughtUp) {
 			m.Role = cluster.Outgoing
 		}
 	}
@@ -51,7 +62,7 @@ func (l *leader) prepareToPark(next *cluster.Config) bool {
 		l.parking = l.r.now()
 		l.proposeEmpty()
 	}
-	staying := next.Select(func(m *cluster.Member) bool { return m.Role&cluster.Incoming != 0 })
+	staying := next.Select(func(m *cluster.Member) bool { return m.Role&cluster.Incoming != 0 && !m.TieBreaker })
 	if staying&^l.members(func(f *follower) bool { return f.match >= l.last }) != 0 {
 		return false
 	}

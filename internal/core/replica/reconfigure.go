@@ -66,7 +66,8 @@ func (l *leader) review() {
 		}
 	}
 	next, ok := nextConfig(l.config(), l.r.ID(), l.conditions())
-	if ok && next.Joint() && (next.Parked() || next.Voters(cluster.Incoming) < next.Voters(cluster.Outgoing)) {
+	shrinks := next.Voters(cluster.Incoming) < next.Voters(cluster.Outgoing)
+	if ok && (shrinks || (next.Parked() && (next.Joint() || !l.config().Parked()))) {
 		ok = l.prepareToPark(&next)
 	} else if l.parking != 0 {
 		l.parking = 0
@@ -124,13 +125,14 @@ func nextConfig(c *cluster.Config, leader cluster.ReplicaID, conditions []condit
 	}
 	surplus := promote(&next, conditions)
 	park(&next, conditions)
+	next.Sealed = next.Sealed && next.Parked()
 	var able cluster.MemberSet
 	for i := range conditions {
 		if conditions[i].able {
 			able = able.With(i)
 		}
 	}
-	if next.Joint() && next.Quorum(able) {
+	if !slices.Equal(next.Members, c.Members) && next.Quorum(able) {
 		return next, true
 	}
 	next = c.Next()
@@ -170,7 +172,7 @@ func promote(c *cluster.Config, conditions []condition) (surplus cluster.MemberS
 	}
 	for i := range c.Members {
 		learner, its := &c.Members[i], conditions[i]
-		needed := c.Voters(cluster.Incoming) < cluster.SavePools
+		needed := c.Savers(cluster.Incoming) < cluster.SavePools
 		if learner.Role != cluster.Learner || learner.Retired || !its.caughtUp || its.expiring || (its.leaving && !needed) {
 			continue
 		}

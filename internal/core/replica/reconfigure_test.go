@@ -8,14 +8,14 @@ import (
 )
 
 // A member is written as its pool, its role (Voter, Learner, In, Out), and marks:
-// ! expiring, ~ leaving, x dead, . still copying, r retired. The first one leads,
+// ! expiring, ~ leaving, x dead, . still copying, r retired, t tie-breaker. The first one leads,
 // and learners replace the last voter.
 func parseMembers(text string) (c cluster.Config, conditions []condition) {
 	roles := map[byte]cluster.Role{'V': cluster.Voter, 'L': cluster.Learner, 'I': cluster.Incoming, 'O': cluster.Outgoing}
 	var lastVoter cluster.ReplicaID
 	for i, word := range strings.Fields(text) {
 		has := func(marks string) bool { return strings.ContainsAny(word[2:], marks) }
-		m := cluster.Member{ID: cluster.ReplicaID(i + 1), Node: cluster.NodeID(i + 1), Pool: cluster.PoolID(word[:1]), Role: roles[word[1]], Retired: has("r")}
+		m := cluster.Member{ID: cluster.ReplicaID(i + 1), Node: cluster.NodeID(i + 1), Pool: cluster.PoolID(word[:1]), Role: roles[word[1]], Retired: has("r"), TieBreaker: has("t")}
 		if m.Role == cluster.Learner {
 			m.Replaces = lastVoter
 		} else {
@@ -39,8 +39,15 @@ func TestNextConfig(t *testing.T) {
 		{"but not by a leader that would be removed", "aOr bV cV dV eV fI", ""},
 		{"the retired are removed", "aV bV cV dV fV eLr", "aV bV cV dV fV"},
 		{"three that remain need no parking", "aV bV cV dV! eV!", ""},
-		{"two that remain park", "aV bV cV! dV! eV!", "aV bV cO dO eO"},
-		{"the dead are demoted with the doomed", "aV bV cVx dV! eV!", "aV bV cO dO eO"},
+		{"two that remain park", "aV bV cV! dV! eV!", "aV bV cVt dO eO"},
+		{"also if they need to demote nobody", "aV bV cV!", "aV bV cVt"},
+		{"the tie-breaker stays while it answers", "aV bV cV!t dL! eL!", ""},
+		{"and no longer", "aV bV cVxt dLx eLx", "aV bV cO dL eL"},
+		{"with it, one that remains does without the other", "aV bVx cV!t", "aV bO cO"},
+		{"it saves writes again if it outlives its notice", "aV bV cVt", "aV bV cV"},
+		{"or if a third voter comes", "aV bV cV!t fL", "aV bV cV fI"},
+		{"one that remains needs none", "aV bV! cV! dV! eV!", "aV bO cO dO eO"},
+		{"the dead are demoted with the doomed", "aV bV cVx dV! eV!", "aV bV cO dVt eO"},
 		{"a shard with no survivor never parks", "aV! bV! cV! dV! eV!", ""},
 		{"nor one that has lost its majority", "aV bV! cVx dVx eVx", ""},
 		{"a copy just in time avoids parking", "aV bV cV! dV! eV! fL", "aV bV cV dV eOr fI"},
@@ -52,7 +59,7 @@ func TestNextConfig(t *testing.T) {
 		same := ok == (c.to != "") && (!ok || len(got.Members) == len(want.Members))
 		for i := 0; same && i < len(want.Members); i++ {
 			g, w := got.Members[i], want.Members[i]
-			same = g.Pool == w.Pool && g.Role == w.Role && g.Retired == w.Retired
+			same = g.Pool == w.Pool && g.Role == w.Role && g.Retired == w.Retired && g.TieBreaker == w.TieBreaker
 		}
 		if !same {
 			t.Errorf("%s: got %+v, %t", c.story, got.Members, ok)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -17,13 +18,14 @@ const (
 	oldDiskUnderMark = "hazard: an old disk is started where the last process left its mark"
 	stopReplayed     = "hazard: an image from after a graceful stop is started again"
 	thirdResumed     = "hazard: the third of three voters restarts"
+	parkedOnTheDead  = "hazard: a machine dies as its shard parks on it"
 	loneVoterResumed = "hazard: a parked shard's only voter restarts on its own disk"
 )
 
 func voiceStories() []func(*stage) {
 	return []func(*stage){
 		(*stage).wakeBesideTwin, (*stage).cloneNeededVoter, (*stage).returnTwoOldDisks, (*stage).outwaitGoodDisk, (*stage).returnThreeOldDisks,
-		(*stage).rollBackUnderMark, (*stage).replayStop, (*stage).restartThirdVoter, (*stage).restartLoneVoter,
+		(*stage).rollBackUnderMark, (*stage).replayStop, (*stage).restartThirdVoter, (*stage).restartLoneVoter, (*stage).parkOnDyingMachine,
 	}
 }
 
@@ -268,4 +270,27 @@ func (s *stage) restartLoneVoter() {
 		fail("a parked shard stayed down after a restart", "shard %d", s.shard)
 	}
 	mend()
+}
+
+// parkOnDyingMachine leaves two voters, and loses one of them when it has just shown that it is alive.
+func (s *stage) parkOnDyingMachine() {
+	s.rest()
+	s.holdCopies()
+	dying, doomed := s.followers[0], s.followers[1:]
+	for _, m := range doomed {
+		s.announce(m, parkingNotice)
+	}
+	for end := s.now + parkingNotice/2; !slices.ContainsFunc(s.configsFrom(s.shard, s.ledger(s.shard).newest().Version), func(c cluster.Config) bool { return c.Parked() }); {
+		if s.pass(s.setup.networkDelay / 4); s.now > end || s.leader(s.shard) != s.lead {
+			return
+		}
+	}
+	lost := s.sever(&dying.host)
+	s.reached[parkedOnTheDead]++
+	s.pass(doomed[0].deadline - s.now)
+	taken := s.sever(&doomed[0].host, &doomed[1].host, &doomed[2].host)
+	s.pass(time.Second)
+	s.mustServe("a shard parked on a dead machine", hold, s.far, s.key, s.key.read)
+	lost()
+	taken()
 }

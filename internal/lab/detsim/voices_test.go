@@ -12,16 +12,17 @@ func TestOneVoice(t *testing.T) {
 		story  func(*stage)
 		hazard string
 	}{
-		"woken beside its twin":     {(*stage).wakeBesideTwin, wokenBesideTwin},
-		"twin of a needed voter":    {(*stage).cloneNeededVoter, neededTwin},
-		"two old disks":             {(*stage).returnTwoOldDisks, twoOldDisks},
-		"a longer log vetoes":       {(*stage).outwaitGoodDisk, twoOldDisks},
-		"three old disks":           {(*stage).returnThreeOldDisks, threeOldDisks},
-		"old disk under the mark":   {(*stage).rollBackUnderMark, oldDiskUnderMark},
-		"stop record used twice":    {(*stage).replayStop, stopReplayed},
-		"third of three restarts":   {(*stage).restartThirdVoter, thirdResumed},
-		"parked voter restarts":     {(*stage).restartLoneVoter, loneVoterResumed},
-		"power returns to all five": {(*stage).blackOutBriefly, "state: cold election"},
+		"woken beside its twin":      {(*stage).wakeBesideTwin, wokenBesideTwin},
+		"twin of a needed voter":     {(*stage).cloneNeededVoter, neededTwin},
+		"two old disks":              {(*stage).returnTwoOldDisks, twoOldDisks},
+		"a longer log vetoes":        {(*stage).outwaitGoodDisk, twoOldDisks},
+		"three old disks":            {(*stage).returnThreeOldDisks, threeOldDisks},
+		"old disk under the mark":    {(*stage).rollBackUnderMark, oldDiskUnderMark},
+		"stop record used twice":     {(*stage).replayStop, stopReplayed},
+		"third of three restarts":    {(*stage).restartThirdVoter, thirdResumed},
+		"parked voter restarts":      {(*stage).restartLoneVoter, loneVoterResumed},
+		"parking on a dying machine": {(*stage).parkOnDyingMachine, parkedOnTheDead},
+		"power returns to all five":  {(*stage).blackOutBriefly, "state: cold election"},
 	} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
