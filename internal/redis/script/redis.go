@@ -71,13 +71,15 @@ func (e *Engine) errorTable(text string) lua.Value {
 	code, message, found := strings.Cut(strings.TrimPrefix(text, "-"), " ")
 	if !found {
 		code, message = "ERR", code
+	} else {
+		message = strings.Trim(message, "\r\n")
 	}
 	e.state.Spend(len(text) / lua.ScanBytesPerStep)
 	b := e.state.Buffer()
 	b.Grow(len(code) + 1 + len(message))
 	b.Add(code)
 	b.Add(" ")
-	b.Add(strings.Trim(message, "\r\n"))
+	b.Add(message)
 	return e.wrap(fieldErr, b.Value())
 }
 
@@ -171,13 +173,14 @@ func (e *Engine) toLua(v resp.Value) lua.Value {
 		return lua.Nil
 	}
 	// No command that a script may call replies with a set or a verbatim string.
-	t := l.NewTable(0, 0)
 	if v.Kind == resp.Map {
+		t := l.NewTable(0, len(v.Items)/2)
 		for i := 0; i < len(v.Items); i += 2 {
 			l.RawSet(t, e.toLua(v.Items[i]), e.toLua(v.Items[i+1]))
 		}
 		return e.wrap(fieldMap, t.Value())
 	}
+	t := l.NewTable(len(v.Items), 0)
 	for i, item := range v.Items {
 		l.RawSet(t, lua.Int(i+1), e.toLua(item))
 	}

@@ -78,7 +78,7 @@ func (w *replyWriter) typedScalar(t *lua.Table) bool {
 	l, proto := w.state, w.run.Proto
 	if s, ok := w.line(t, fieldErr); ok {
 		if w.writes(len(s)) {
-			w.out = resp.AppendError(w.out, resp.Error(l.BeforeNUL(s)))
+			w.out = resp.AppendError(w.out, resp.Error(strings.TrimRight(l.BeforeNUL(s), "\r\n")))
 		}
 		return true
 	}
@@ -92,8 +92,12 @@ func (w *replyWriter) typedScalar(t *lua.Table) bool {
 		if l.Spend(doubleSteps); math.IsNaN(n) {
 			n = math.Abs(n)
 		}
-		if w.writes(0) {
-			w.out = proto.AppendNumeral(w.out, resp.Double, formatDouble(n))
+		text := formatDouble(n)
+		if n == 0 && math.Signbit(n) {
+			text = "-0"
+		}
+		if w.writes(len(text)) {
+			w.out = proto.AppendNumeral(w.out, resp.Double, text)
 		}
 		return true
 	}

@@ -182,7 +182,7 @@ func (u *unpacker) value(depth int) lua.Value {
 	case first == packFloat64:
 		return lua.Number(math.Float64frombits(u.integer(8)))
 	case first-packUint8 < 4:
-		return lua.Number(float64(u.integer(1 << (first - packUint8))))
+		return lua.Number(float64(int64(u.integer(1 << (first - packUint8))))) // the C library's is signed, too
 	case first-packInt8 < 4:
 		size := 1 << (first - packInt8)
 		return lua.Number(signed(u.integer(size), size))

@@ -13,6 +13,8 @@ type layout struct {
 	rest      string
 	bigEndian bool
 	maxAlign  int
+	// lenient skips unknown letters and digits, as struct.size does.
+	lenient bool
 
 	// The option that next has read, and its size in bytes.
 	option byte
@@ -62,7 +64,9 @@ func (f *layout) next() bool {
 			}
 		case ' ':
 		default:
-			f.Check(false, 1, "invalid format option '"+string([]byte{f.option})+"'")
+			if !f.lenient || lua.DigitValue(f.option) == 36 {
+				f.Check(false, 1, "invalid format option '"+string([]byte{f.option})+"'")
+			}
 		}
 	}
 	return false
@@ -188,7 +192,7 @@ func structUnpack(c lua.Call) int {
 
 func structSize(c lua.Call) int {
 	f, total := newLayout(c), 0
-	for f.next() {
+	for f.lenient = true; f.next(); {
 		c.Check(f.option != 's', 1, "option 's' has no fixed size")
 		c.Check(f.option != 'c' || f.size > 0, 1, "option 'c0' has no fixed size")
 		total += f.padding(total) + f.size

@@ -163,13 +163,10 @@ func (x *lexer) longString(level int) string {
 			x.at += level + 2
 			return string(s)
 		}
-		switch c := x.peek(0); {
-		case level == 0 && c == '[' && x.peek(1) == '[':
-			x.fail("nesting of [[...]] is deprecated")
-		case isNewline(c):
+		if c := x.peek(0); isNewline(c) {
 			x.skipNewline()
 			s = append(s, '\n')
-		default:
+		} else {
 			x.at++
 			s = append(s, c)
 		}

@@ -7,14 +7,15 @@ import (
 	"slices"
 )
 
-// The reference interpreter's limits, whose errors a program can catch.
+// Limits whose errors a program can catch.
 const (
 	// maxFrames bounds a coroutine's calls in progress.
 	maxFrames = 20_000
 	// maxReentries bounds calls from Go into Lua, and so the goroutine's stack.
 	maxReentries = 200
-	// MaxValues bounds the arguments and results of a native function.
-	MaxValues = 8000
+	// MaxValues bounds the arguments and results of a native function. Valkey's
+	// is 8,000; this one lets unpack fill the longest command.
+	MaxValues = 1 << 16
 
 	// idleSlots is the size of the stack that is kept between runs.
 	idleSlots = 128

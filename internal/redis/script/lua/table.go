@@ -8,7 +8,7 @@ import (
 // Table is a Lua table: an array for the keys from 1, and a chained scatter
 // table for the rest. Programs see the layout, in the order of next and in the
 // length of a table with holes. So the hashes, the choice of a free node and
-// the sizes after growth must all stay those of Lua 5.1.
+// the sizes after growth must all stay those of Valkey's Lua.
 type Table struct {
 	array []Value
 	nodes []node // none, or a power of two
@@ -40,12 +40,23 @@ func (l *State) NewTable(items, keys int) *Table {
 	return t
 }
 
+// hashText is MurmurHash3's 32 bits, seeded with the length, as in Valkey 9.
 func hashText(s string) uint32 {
-	h := uint32(len(s))
-	for i := len(s) - 1; i >= 0; i-- {
-		h ^= h<<5 + h>>2 + uint32(s[i])
+	scramble := func(word string) (k uint32) {
+		for i := range len(word) {
+			k |= uint32(word[i]) << (8 * i)
+		}
+		return bits.RotateLeft32(k*0xcc9e2d51, 15) * 0x1b873593
 	}
-	return h
+	size := uint32(len(s))
+	h := size
+	for ; len(s) >= 4; s = s[4:] {
+		h = bits.RotateLeft32(h^scramble(s[:4]), 13)*5 + 0xe6546b64
+	}
+	h ^= scramble(s) ^ size
+	h = (h ^ h>>16) * 0x85ebca6b
+	h = (h ^ h>>13) * 0xc2b2ae35
+	return h ^ h>>16
 }
 
 // home returns the node at which a key's chain starts.
