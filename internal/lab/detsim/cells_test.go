@@ -129,6 +129,30 @@ func TestEveryAddressIsDealtAfreshAndNoSeedIsLeft(t *testing.T) {
 	})
 }
 
+// The gateways' seed is in another cell, so only the atlas tells them the new addresses.
+func TestAWholeCellComesBackAtNewAddresses(t *testing.T) {
+	inFleet(t, 1, 12, 2, 4, func(w *world) {
+		w.foundAndSettle()
+		w.seeds = seeding{fixed: []string{w.inCell(0)[0].facts.Addr}, only: true}
+		w.setup.profile, w.setup.keys, w.setup.clients = mixed, 30, 30
+		w.startTraffic()
+		w.pass(time.Second)
+		moved := w.inCell(1)
+		for _, m := range moved {
+			w.crash(m)
+			m.facts.Addr = "new-" + m.facts.Addr
+		}
+		w.pass(20 * time.Second)
+		w.traffic.stopped = true
+		for _, m := range moved {
+			w.boot(m)
+		}
+		w.awaitWholeCells()
+		w.awaitHealth("after the move", healTime)
+		w.useEveryKey()
+	})
+}
+
 func TestTheAtlasCostsLittleAtRestAndInAWave(t *testing.T) {
 	inFleet(t, 1, 240, 4, 4, func(w *world) {
 		w.foundAndSettle()
