@@ -91,7 +91,8 @@ func (s *Sender) Append(dst []byte, f *Frame, hasRoom func(copied int) bool) []b
 	small.Replies = divert(f.Replies, func(p *Reply) bool {
 		key := flowKey{replySection, uint64(p.Trail.Origin()), p.Seq}
 		waits := s.mustWait(key, len(p.Body))
-		if waits && hasRoom(len(p.Body)) {
+		// A request that was repeated just as its large reply set out gets that one only.
+		if again := len(p.Body) >= LargeBytes && s.byKey[key] != nil; waits && !again && hasRoom(len(p.Body)) {
 			s.queue(key, (&Frame{Header: f.Header, Replies: []Reply{*p}}).Append(nil), nil)
 		}
 		return waits

@@ -110,6 +110,12 @@ func TestAStreamOfLesserMessagesStarvesNone(t *testing.T) {
 	}
 }
 
+func TestALargeReplyThatIsOnItsWayIsNotQueuedAgain(t *testing.T) {
+	if got, _ := carry(t, 4<<20, replyOf(1, 1<<20), replyOf(1, 1<<20)); len(got) != 1 {
+		t.Fatalf("it came %d times", len(got))
+	}
+}
+
 func TestAnEntryIsNotCopiedForEachFollower(t *testing.T) {
 	var out Sender
 	out.Append(nil, appendOf(1, 0, 1<<20), always)

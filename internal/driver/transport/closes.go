@@ -22,10 +22,6 @@ const (
 	causes
 )
 
-// ClosesHelp explains the keys of Closes, for a metric.
-const ClosesHelp = "Cluster connections that ended: closed by the peer, stuck with bytes unacknowledged or a frame unfinished, " +
-	"malformed, with no_room for a frame, idle after being replaced, or with a revoked secret."
-
 var causeNames = [causes]string{closedByPeer: "peer", stuck: "stuck", malformed: "malformed", noRoom: "no_room", idle: "idle", revoked: "revoked"}
 
 // Closes returns how many connections have ended, by cause.

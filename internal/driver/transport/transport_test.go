@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -58,9 +60,14 @@ func (e *end) say(to cluster.Contact, seq uint64, body []byte) {
 
 func (e *end) hear(t testing.TB) wire.Reply {
 	t.Helper()
+	return e.next(t).Replies[0]
+}
+
+func (e *end) next(t testing.TB) *wire.Frame {
+	t.Helper()
 	select {
 	case f := <-e.frames:
-		return f.Replies[0]
+		return f
 	case <-time.After(patience):
 		t.Fatal("no frame came")
 		panic("unreachable")
@@ -92,18 +99,19 @@ func plainAndSecured[T interface {
 	t.Run("tls", func(t T) { run(t, secretFile(t)) })
 }
 
-func TestRepliesOfEverySizeToOneRequestArriveInOrder(t *testing.T) {
+func TestAShardsAppendsOfEverySizeArriveInOrder(t *testing.T) {
 	plainAndSecured(t, func(t *testing.T, secret string) {
 		node, gateway := newEnd(t, 1, "127.0.0.1:0", secret), newEnd(t, 2, "", secret)
 		gateway.say(cluster.Contact{Addr: node.contact.Addr}, 0, nil)
 		node.hear(t)
 		sizes := []int{1, 20 << 10, 9 << 20, 3, 256 << 10, wire.MaxFrameBytes - 100}
 		for i, size := range sizes {
-			node.say(gateway.contact, 0, bytes.Repeat([]byte{byte(i)}, size))
+			entry := &raftpb.Entry{Data: bytes.Repeat([]byte{byte(i)}, size)}
+			node.Send(gateway.contact, &wire.Frame{Header: wire.Header{From: 1, To: 2}, Shard: []wire.ShardMessage{{Kind: wire.Append, Entries: []*raftpb.Entry{entry}}}})
 		}
 		for i, size := range sizes {
-			if got := gateway.hear(t); len(got.Body) != size || bytes.Count(got.Body, []byte{byte(i)}) != size {
-				t.Fatalf("frame %d: got %d bytes", i, len(got.Body))
+			if got := gateway.next(t).Shard[0].Entries[0].Data; len(got) != size || bytes.Count(got, []byte{byte(i)}) != size {
+				t.Fatalf("frame %d: got %d bytes", i, len(got))
 			}
 		}
 		if gateway.arriving.Load() == 0 {
@@ -199,8 +207,8 @@ func TestPeerThatNeverReadsCostsBoundedMemory(t *testing.T) {
 	c := sender.routes[cluster.Contact{ID: 1}]
 	sender.mu.RUnlock()
 	body := make([]byte, 1<<20)
-	for range 200 {
-		sender.say(deaf.contact, 0, body)
+	for seq := range uint64(200) {
+		sender.say(deaf.contact, seq, body)
 	}
 	c.mu.Lock()
 	queued, _ := c.out.Backlog()
