@@ -27,9 +27,18 @@ func (s *stage) carryLargeValue() {
 // make nobody look dead, and keep no other shard waiting.
 func (s *stage) carryAt(rate int) {
 	s.rest()
+	if !s.await(15*time.Second, func() bool { return !s.liveMachineIsSilent() }) {
+		fail("a live machine is still taken for dead after the faults", "")
+	}
 	// The key is outside the history, whose values are short enough to print.
 	name, value := "{"+s.key.name+"}large", strings.Repeat("v", largeValueBytes)
-	term, version := s.lead.replicas[s.shard].term, s.ledger(s.shard).newest().Version
+	place := func() (term, version uint64) {
+		if lead := s.leader(s.shard); lead != nil {
+			term = lead.replicas[s.shard].term
+		}
+		return term, s.ledger(s.shard).newest().Version
+	}
+	term, version := place()
 	links, lift := s.limitLinks(rate)
 	for _, c := range []struct {
 		write     bool
@@ -47,7 +56,7 @@ func (s *stage) carryAt(rate int) {
 				fail("a large value made a machine look dead", "%s at %d bytes a second", c.words[0], rate)
 			}
 		}
-		if lead := s.lead.replicas[s.shard]; lead == nil || lead.term != term || s.ledger(s.shard).newest().Version != version {
+		if t, v := place(); t != term || v != version {
 			break // the planner has moved the shard, which may cost another crossing
 		}
 		s.reachedIf(s.now-start > time.Second, largeValueCarried)
