@@ -48,7 +48,7 @@ func openSample(t *testing.T, disks string, i int, post func(func())) (*store.St
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { dir.Close() })
-	opened, contents, err := dir.Open(store.Options{Post: post, Run: post, CacheBytes: 1 << 20, Log: slog.New(slog.DiscardHandler)})
+	opened, contents, err := dir.Open(store.Options{Post: post, CacheBytes: 1 << 20, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}

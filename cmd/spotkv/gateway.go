@@ -80,6 +80,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	defer dispatcher.Close()
 	found.Store(dispatcher)
+	metrics.MustRegister(monitor.Closes(dispatcher.Closes))
 	options.Log.Info("gateway ready", "addr", listener.Addr().String(), "shards", dispatcher.Spec().Shards)
 	return gateway.Serve(ctx, listener, dispatcher, options)
 }

@@ -150,7 +150,7 @@ func (c *nodeCommand) Run() error {
 		}},
 	})
 	metrics := monitor.NewRegistry(version())
-	metrics.MustRegister(s)
+	metrics.MustRegister(s, monitor.Closes(s.Closes))
 	port, err := c.monitor(monitor.Process{
 		Metrics: metrics, Healthy: s.Healthy, Ready: s.Ready,
 		Status: statusFrom(append([]string{cmp.Or(c.Advertise, c.Listen)}, c.Seed...), c.SecretFile, func(client *admin.Client) {

@@ -11,14 +11,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
-	"github.com/spotkv/spotkv/internal/driver/stepper"
+	"github.com/spotkv/spotkv/internal/driver/loop"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 )
 
@@ -49,26 +47,10 @@ type Dispatcher struct {
 	started time.Time
 	spec    cluster.Spec
 	found   chan struct{} // closed once spec is set
-	stepper *stepper.Stepper
+	stopped chan struct{} // closed once every call has been told
+	loop    *loop.Loop[router.Call]
 	reach   reachWatch
-	memory  budget.Network
-
-	mu      sync.Mutex
-	drained sync.Cond
-	inbox   inbox
-	closed  bool
-
-	// These belong to the goroutine that is stepping.
-	router *router.Router
-	taken  inbox
-	timer  *time.Timer
-	armed  time.Duration
-}
-
-type inbox struct {
-	calls  []router.Call
-	frames []*wire.Frame
-	bytes  int // of the frames
+	router  *router.Router // belongs to the loop
 }
 
 // Dial waits until a seed has described the cluster, or ctx ends.
@@ -80,19 +62,17 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 	if options.Hold < 0 {
 		return nil, fmt.Errorf("the hold is negative: %v", options.Hold)
 	}
-	d := &Dispatcher{started: time.Now(), found: make(chan struct{})}
-	d.memory = cmp.Or(options.Memory, budget.ForGateway(defaultMemory).Network)
-	d.stepper = stepper.New(d.step)
-	d.drained.L = &d.mu
+	d := &Dispatcher{started: time.Now().Add(-time.Second), found: make(chan struct{}), stopped: make(chan struct{})}
+	memory := cmp.Or(options.Memory, budget.ForGateway(defaultMemory).Network)
+	d.loop = loop.New[router.Call](memory.Inbox)
 	d.reach.log = cmp.Or(options.Log, slog.New(slog.DiscardHandler))
-	network := transport.Options{SecretFile: options.SecretFile, Log: options.Log, SendBytes: d.memory.Send, ReceiveBytes: d.memory.Receive}
-	if d.network, err = transport.New(network, d.receive); err != nil {
+	network := transport.Options{SecretFile: options.SecretFile, Log: options.Log, SendBytes: memory.Send, ReceiveBytes: memory.Receive}
+	if d.network, err = transport.New(network, d.loop.Deliver); err != nil {
 		return nil, err
 	}
 	d.router = router.New(router.Options{Session: cluster.NodeID(rand.Uint64() | 1), Seeds: options.Seeds, Hold: options.Hold},
 		d.network, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	d.timer = time.AfterFunc(time.Hour, d.stepper.Now)
-	go d.stepper.Run()
+	go d.run()
 	if err := d.awaitSpec(ctx); err != nil {
 		d.Close()
 		return nil, fmt.Errorf("find a cluster at %s: %w", strings.Join(options.Seeds, ", "), err)
@@ -123,19 +103,16 @@ func (d *Dispatcher) awaitSpec(ctx context.Context) error {
 // Spec returns what is fixed about the cluster.
 func (d *Dispatcher) Spec() cluster.Spec { return d.spec }
 
+// Closes returns how many cluster connections have ended, by cause.
+func (d *Dispatcher) Closes() map[string]uint64 { return d.network.Closes() }
+
 // Submit starts calls and never blocks. Each Done runs on one of the
 // dispatcher's goroutines, never on the caller's. It must not block or call Close.
 func (d *Dispatcher) Submit(calls ...router.Call) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	switch {
-	case d.closed:
+	if taken, closed := d.loop.Offer(router.MaxCalls, calls...); closed {
 		go refuse(slices.Clone(calls), errClosed)
-	case len(d.inbox.calls) >= router.MaxCalls:
+	} else if !taken {
 		go refuse(slices.Clone(calls), errBehind)
-	default:
-		d.inbox.calls = append(d.inbox.calls, calls...)
-		d.stepper.Later()
 	}
 }
 
@@ -147,62 +124,31 @@ func refuse(calls []router.Call, err error) {
 
 // Close fails the unfinished calls, and returns once each has been told.
 func (d *Dispatcher) Close() error {
-	d.mu.Lock()
-	d.closed = true
-	d.stepper.Later()
-	d.drained.Broadcast()
-	d.mu.Unlock()
-	<-d.stepper.Done()
+	d.loop.Close()
+	<-d.stopped
 	return d.network.Close()
 }
 
-func (d *Dispatcher) receive(f *wire.Frame) {
-	d.mu.Lock()
-	for d.inbox.bytes >= d.memory.Inbox && !d.closed {
-		d.drained.Wait()
-	}
-	if !d.closed {
-		d.inbox.frames, d.inbox.bytes = append(d.inbox.frames, f), d.inbox.bytes+f.Size()
-	}
-	d.mu.Unlock()
-	d.stepper.Now()
+func (d *Dispatcher) run() {
+	left := d.loop.Run(d.step)
+	d.router.Close()
+	refuse(left, errClosed)
+	close(d.stopped)
 }
 
-// step gives the router the inbox, and reports whether the dispatcher has closed.
-func (d *Dispatcher) step() (done bool) {
-	in := &d.taken
-	d.mu.Lock()
-	d.inbox, *in = *in, d.inbox
-	closed := d.closed
-	d.drained.Broadcast()
-	d.mu.Unlock()
-	if closed {
-		d.timer.Stop()
-		d.router.Close()
-		refuse(in.calls, errClosed)
-		return true
-	}
-
-	now := time.Now()
-	mono := now.Sub(d.started) + time.Second
-	d.router.Advance(cluster.Now{Mono: mono, Wall: cluster.Millis(now.UnixMilli())})
-	for _, f := range in.frames {
+func (d *Dispatcher) step(now time.Time, mail *loop.Mail[router.Call]) time.Time {
+	d.router.Advance(cluster.Now{Mono: now.Sub(d.started), Wall: cluster.Millis(now.UnixMilli())})
+	for _, f := range mail.Frames {
 		d.router.Receive(f)
 	}
-	for _, c := range in.calls {
+	for _, c := range mail.Calls {
 		d.router.Submit(c)
 	}
-	if wake := d.router.Flush(); wake < d.armed || d.armed <= mono {
-		d.armed = wake
-		d.timer.Reset(wake - mono)
-	}
-	d.watchReach(now, in.frames)
+	wake := d.router.Flush()
+	d.watchReach(now, mail.Frames)
 	if d.spec.ID == 0 && d.router.Spec().ID != 0 {
 		d.spec = d.router.Spec()
 		close(d.found)
 	}
-	clear(in.calls)
-	clear(in.frames)
-	*in = inbox{calls: in.calls[:0], frames: in.frames[:0]}
-	return false
+	return d.started.Add(wake)
 }

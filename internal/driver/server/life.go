@@ -17,6 +17,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/driver/bulk"
+	"github.com/spotkv/spotkv/internal/driver/loop"
 	"github.com/spotkv/spotkv/internal/driver/mark"
 	"github.com/spotkv/spotkv/internal/driver/spool"
 	"github.com/spotkv/spotkv/internal/driver/store"
@@ -37,7 +38,7 @@ type life struct {
 	server  *Server
 	epoch   time.Time
 	slew    slew
-	inbox   *inbox
+	loop    *loop.Loop[func()]
 	network *transport.Transport
 	store   *store.Store
 	node    machine
@@ -45,11 +46,9 @@ type life struct {
 	ended          chan struct{}
 	received, sent atomic.Int64
 
-	// The rest belongs to whichever goroutine is taking a step.
-	mail             mail
-	timer            *time.Timer
-	armed, publishAt time.Duration
-	err              error
+	// The rest belongs to the loop.
+	publishAt time.Duration
+	err       error
 	// stopAt, once the node is terminating, is when its time is up.
 	stopAt time.Time
 	// stopping means that the node is writing its stop record, and stopped that it is done.
@@ -59,11 +58,11 @@ type life struct {
 func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	config := s.config
 	l := &life{server: s, epoch: time.Now().Add(-time.Second), ended: make(chan struct{})}
-	l.inbox = newInbox(config.Node.Memory.Inbox, func() bool { return ctx.Err() != nil || l.step() })
+	l.loop = loop.New[func()](config.Node.Memory.Inbox)
 	copier := bulk.New(bulk.Options{
 		LinkRate: config.Node.Machine.LinkRate, Received: l.received.Load, Sent: l.sent.Load,
 		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return l.network.DialBulk(ctx, addr) },
-		Post:  l.inbox.post,
+		Post:  l.loop.Post,
 		Span:  func(shard cluster.ShardID) rows.Span { return l.node.Spec().Span(shard) },
 		Stage: func() bulk.Table { return l.store.Stage() },
 		Open:  l.openCopy,
@@ -77,14 +76,14 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	}
 	defer l.close(copier)
 
-	opened, contents, err := dir.Open(store.Options{Post: l.inbox.post, Run: l.inbox.run, CacheBytes: int64(config.Node.Memory.BlockCache), Log: config.Log})
+	opened, contents, err := dir.Open(store.Options{Post: l.loop.Post, CacheBytes: int64(config.Node.Memory.BlockCache), Log: config.Log})
 	if err != nil {
 		return err
 	}
 	l.store = opened
-	workers := startWorkers(config.NewEvaluator, l.inbox.post)
+	workers := startWorkers(config.NewEvaluator, l.loop.Post)
 	defer workers.close()
-	spilled, err := spool.Open(filepath.Join(config.Dir, "spool"), l.inbox.post, config.Log)
+	spilled, err := spool.Open(filepath.Join(config.Dir, "spool"), l.loop.Post, config.Log)
 	if err != nil {
 		return err
 	}
@@ -111,17 +110,15 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 		return cmp.Or(l.store.Err(), fmt.Errorf("start the node: %w", err))
 	}
 	config.Log.Info("serving", "node", l.node.Self().ID, "addr", m.Addr, "pool", m.Pool, "replicas", len(contents.States))
-	s.notices.update(func() { s.notices.changed = func() { l.inbox.post(l.notify) } })
-	defer context.AfterFunc(ctx, l.inbox.stepper.Later)()
-	l.timer = time.AfterFunc(time.Hour, l.inbox.stepper.Now)
-	defer l.timer.Stop()
-	l.inbox.stepper.Run()
+	s.notices.update(func() { s.notices.changed = func() { l.loop.Post(l.notify) } })
+	defer context.AfterFunc(ctx, l.loop.Close)()
+	l.loop.Run(l.step)
 	return l.err
 }
 
 func (l *life) close(copier *bulk.Service) {
 	close(l.ended)
-	l.inbox.close()
+	l.loop.Close()
 	err := l.network.Close()
 	copier.Close()
 	if l.store != nil {
@@ -137,24 +134,23 @@ func (l *life) now(t time.Time) cluster.Now {
 	return cluster.Now{Mono: mono, Wall: cluster.Millis(t.UnixMilli()), Slewed: l.slew.at(l.epoch, mono)}
 }
 
-// step handles all that came during the last step, which is what batches work
-// across shards. It reports whether the node has ended.
-func (l *life) step() (done bool) {
-	l.mail = l.inbox.swap(l.mail)
-	counts, t := &l.server.counts, time.Now()
+// step closes the loop once the node has ended.
+func (l *life) step(t time.Time, mail *loop.Mail[func()]) time.Time {
+	counts := &l.server.counts
 	now := l.now(t)
 	l.node.Advance(now)
-	for _, call := range l.mail.calls {
+	for _, call := range mail.Calls {
 		call()
 	}
-	for _, f := range l.mail.frames {
+	for _, f := range mail.Frames {
 		counts.framesIn++
 		counts.requests += uint64(len(f.Requests))
 		l.node.Receive(f)
 	}
 	wake := l.node.Flush()
 	if l.err = cmp.Or(l.store.Err(), l.node.Err()); l.err != nil {
-		return true
+		l.loop.Close()
+		return t
 	}
 	if now.Mono >= l.publishAt {
 		l.publish(t)
@@ -163,20 +159,15 @@ func (l *life) step() (done bool) {
 	wake = min(wake, l.publishAt)
 	if !l.stopAt.IsZero() {
 		if l.timeToStop(t) {
-			return true
+			l.loop.Close()
 		}
 		wake = min(wake, l.stopAt.Sub(l.epoch))
 	}
 	took := time.Since(t)
 	if counts.busy += took; took > slowStep {
-		l.server.config.Log.Warn("a step held up every shard", "took", took, "frames", len(l.mail.frames), "calls", len(l.mail.calls))
+		l.server.config.Log.Warn("a step held up every shard", "took", took, "frames", len(mail.Frames), "calls", len(mail.Calls))
 	}
-	// A timer that is early costs only an idle step, so it is seldom moved.
-	if wake < l.armed || l.armed <= now.Mono {
-		l.armed = wake
-		l.timer.Reset(wake - now.Mono - took)
-	}
-	return false
+	return l.epoch.Add(wake)
 }
 
 func (l *life) timeToStop(now time.Time) bool {
@@ -215,9 +206,8 @@ func (l *life) Send(to cluster.Contact, f *wire.Frame) {
 }
 
 func (l *life) deliver(f *wire.Frame) {
-	bytes := f.Size()
-	l.received.Add(int64(bytes))
-	l.inbox.deliver(f, bytes)
+	l.received.Add(int64(f.Size()))
+	l.loop.Deliver(f)
 }
 
 // openCopy asks the node for a shard, from another goroutine.
@@ -225,7 +215,7 @@ func (l *life) openCopy(request wire.CopyRequest) (node.Image, error) {
 	var image node.Image
 	err := errors.New("the node has stopped")
 	opened := make(chan struct{})
-	l.inbox.post(func() {
+	l.loop.Post(func() {
 		image, err = l.node.OpenCopy(request)
 		close(opened)
 	})

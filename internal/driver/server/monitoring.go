@@ -22,8 +22,9 @@ const (
 type reading struct {
 	node.Stats
 	counts
-	store store.Stats
-	taken time.Time
+	store  store.Stats
+	closes map[string]uint64
+	taken  time.Time
 }
 
 // counts belong to the node's thread.
@@ -36,7 +37,7 @@ func (l *life) publish(now time.Time) {
 	stats := l.node.Stats()
 	stats.Trouble = l.network.Explain(stats.Trouble)
 	l.server.trouble.Note(l.server.config.Log, now, stats.Trouble)
-	l.server.reading.Store(&reading{stats, l.server.counts, l.store.Stats(), now})
+	l.server.reading.Store(&reading{stats, l.server.counts, l.store.Stats(), l.network.Closes(), now})
 }
 
 // Cluster returns the id of the node's cluster, or zero while it has none.
@@ -45,6 +46,14 @@ func (s *Server) Cluster() cluster.ID {
 		return r.Cluster
 	}
 	return 0
+}
+
+// Closes returns how many cluster connections have ended, by cause.
+func (s *Server) Closes() map[string]uint64 {
+	if r := s.reading.Load(); r != nil {
+		return r.closes
+	}
+	return nil
 }
 
 // Healthy fails if the node's thread is stuck.

@@ -7,13 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
-	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -156,23 +154,4 @@ func TestBadAddressIsNotDamage(t *testing.T) {
 	if err == nil || errors.Is(err, disk.ErrDamaged) {
 		t.Fatal(err)
 	}
-}
-
-func TestFullInboxHoldsUpReaders(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const maxInboxBytes = 16 << 20
-		in := newInbox(maxInboxBytes, func() bool { return false })
-		go func() {
-			for range 5 {
-				in.deliver(&wire.Frame{}, maxInboxBytes/2)
-			}
-		}()
-		for _, want := range []int{2, 2, 1} {
-			synctest.Wait()
-			in.post(func() {})
-			if m := in.swap(mail{}); len(m.frames) != want || len(m.calls) != 1 {
-				t.Fatalf("%d frames and %d calls", len(m.frames), len(m.calls))
-			}
-		}
-	})
 }

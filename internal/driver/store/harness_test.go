@@ -36,7 +36,6 @@ func tryOpen(t testing.TB, fs vfs.FS, path string, options Options) (*opened, er
 	}
 	o := &opened{t: t, posted: make(chan func(), 1<<14)}
 	options.Post, options.Log = func(f func()) { o.posted <- f }, slog.New(slog.DiscardHandler)
-	options.Run = options.Post
 	if options.newDirect == nil && fs != vfs.Default {
 		options.newDirect = func() *directWriter { return nil } // closing a real one takes the kernel 50 ms
 	}

@@ -77,11 +77,7 @@ func (l *logWriter) run() {
 			return
 		}
 		if dones := b.dones; len(dones) > 0 {
-			post := l.store.options.Post
-			if len(l.wake) == 0 && len(b.waiters) == 0 {
-				post = l.store.options.Run
-			}
-			post(func() {
+			l.store.options.Post(func() {
 				for _, done := range dones {
 					done()
 				}

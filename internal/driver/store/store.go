@@ -26,8 +26,6 @@ import (
 type Options struct {
 	// Post runs a function on the node's thread, in order. It must not block.
 	Post func(func())
-	// Run is Post for a goroutine that has nothing else to do. It may block while the node works.
-	Run func(func())
 	// CacheBytes bounds the cache of rows and their indexes, which is in Go's heap.
 	CacheBytes int64
 	// Pace meters compaction, the store's only work that can wait. Up to two goroutines

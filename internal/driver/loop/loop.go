@@ -1,0 +1,111 @@
+// Package loop runs a state machine's steps on one goroutine, for drivers. Each step
+// takes all that came during the one before, which is what batches work.
+package loop
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/driver/threads"
+)
+
+// Mail is the input of one step. Its slices are reused afterwards.
+type Mail[T any] struct {
+	Calls  []T
+	Frames []*wire.Frame
+}
+
+// Loop is a state machine's inbox and timer. It is safe for concurrent use.
+type Loop[T any] struct {
+	// frameLimit bounds the bytes of the frames that wait, but for the last one in.
+	frameLimit int
+	due        chan struct{}
+
+	mu         sync.Mutex
+	room       sync.Cond
+	waiting    Mail[T]
+	frameBytes int
+	closed     bool
+}
+
+// New returns a loop that takes mail at once, and steps when Run is called.
+func New[T any](frameLimit int) *Loop[T] {
+	l := &Loop[T]{frameLimit: frameLimit, due: make(chan struct{}, 1)}
+	l.room.L = &l.mu
+	return l
+}
+
+// Offer queues calls, unless the loop is closed or has a limit's worth waiting. It never blocks.
+func (l *Loop[T]) Offer(limit int, calls ...T) (taken, closed bool) {
+	l.mu.Lock()
+	if closed = l.closed; !closed && len(l.waiting.Calls) < limit {
+		l.waiting.Calls, taken = append(l.waiting.Calls, calls...), true
+	}
+	l.mu.Unlock()
+	l.wake()
+	return taken, closed
+}
+
+// Post is Offer for calls that are bounded by the work that the machine itself has started.
+func (l *Loop[T]) Post(call T) { l.Offer(math.MaxInt, call) }
+
+// Deliver queues a frame. It blocks while the inbox is full, which holds up the frame's connection.
+func (l *Loop[T]) Deliver(f *wire.Frame) {
+	bytes := f.Size()
+	l.mu.Lock()
+	for l.frameBytes >= l.frameLimit && !l.closed {
+		l.room.Wait()
+	}
+	if !l.closed {
+		l.waiting.Frames, l.frameBytes = append(l.waiting.Frames, f), l.frameBytes+bytes
+	}
+	l.mu.Unlock()
+	l.wake()
+}
+
+func (l *Loop[T]) wake() {
+	select {
+	case l.due <- struct{}{}:
+	default:
+	}
+}
+
+// Close makes Run return after the step that is under way. No more mail is taken.
+func (l *Loop[T]) Close() {
+	l.mu.Lock()
+	l.closed = true
+	l.room.Broadcast()
+	l.mu.Unlock()
+	l.wake()
+}
+
+// Run takes a step at once, and then whenever there is mail or the time that the last one
+// asked for has come. Once closed, it returns the calls that no step has taken.
+func (l *Loop[T]) Run(step func(now time.Time, mail *Mail[T]) (wake time.Time)) (left []T) {
+	timer := time.AfterFunc(time.Hour, l.wake)
+	defer timer.Stop()
+	var mail Mail[T]
+	for armed := (time.Time{}); l.swap(&mail); <-l.due {
+		threads.Observe()
+		now := time.Now()
+		// A timer that is early costs only an idle step, so it is seldom moved.
+		if wake := step(now, &mail); wake.Before(armed) || !armed.After(now) {
+			armed = wake
+			timer.Reset(time.Until(wake))
+		}
+		clear(mail.Calls)
+		clear(mail.Frames)
+	}
+	return mail.Calls
+}
+
+// swap trades mail that was handled for all that waits, and reports whether the loop is open.
+func (l *Loop[T]) swap(mail *Mail[T]) (open bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	*mail, l.waiting, l.frameBytes = l.waiting, Mail[T]{mail.Calls[:0], mail.Frames[:0]}, 0
+	l.room.Broadcast()
+	return !l.closed
+}
