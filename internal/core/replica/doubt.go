@@ -131,6 +131,11 @@ func (r *Replica) admitAtBirth() {
 // Doubtful reports whether the replica waits to be admitted.
 func (r *Replica) Doubtful() bool { return r.doubt != 0 }
 
+// Supersedes reports whether this replica's log has a later admission than another member goes by.
+func (r *Replica) Supersedes(other *Replica) bool {
+	return r.admissions.supersede(other.ID(), other.admissions[other.ID()].Token)
+}
+
 // Doubtful reports whether any replica waits to be admitted, other than a blank one.
 func (h *Host) Doubtful() bool {
 	return slices.ContainsFunc(h.ordered, func(r *Replica) bool { return r.doubt != 0 && r.doubt&blankBit == 0 })

@@ -80,7 +80,7 @@ func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) 
 	for i := range config.Members {
 		switch m, s := w.survivor(shard, &config.Members[i], h); {
 		case s == nil:
-		case s.doubtful || !m.up() || m.stopping || slices.Contains(h.restarted, m):
+		case s.doubtful || w.superseded(shard, s) || !m.up() || m.stopping || slices.Contains(h.restarted, m):
 			doubtful = doubtful.With(i)
 		default:
 			sure = sure.With(i)
@@ -104,5 +104,12 @@ func (w *world) catchingUp(m *machine) bool {
 		}
 		_, s := w.survivor(shard, member, harm{})
 		return s == nil || s.doubtful
+	})
+}
+
+// superseded reports whether a replica is about to learn that a twin was admitted in its place.
+func (w *world) superseded(shard cluster.ShardID, s *sighting) bool {
+	return slices.ContainsFunc(w.machines, func(m *machine) bool {
+		return m.replicas[shard] != nil && m.replicas[shard].replica.Supersedes(s.replica)
 	})
 }

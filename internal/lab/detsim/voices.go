@@ -44,10 +44,13 @@ func (s *stage) readAll(length time.Duration, machines ...*machine) {
 	}
 }
 
-// overwrite writes a few times, since one write may leave the key as it was.
-func (s *stage) overwrite() (saved bool) {
-	for range 3 {
-		saved = s.write(s.near)
+// overwrite writes every key of the shard, since one write may leave its key as it was.
+func (s *stage) overwrite() bool {
+	saved := s.write(s.near)
+	for _, k := range s.traffic.keys {
+		if k.shard == s.shard && saved {
+			saved = s.call(s.near, k, s.drawWrite(k)).err == nil
+		}
 	}
 	return saved
 }

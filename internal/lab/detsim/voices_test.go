@@ -29,6 +29,7 @@ func TestOneVoice(t *testing.T) {
 				t.Parallel()
 				inFleet(t, seed, 7, 1, 2, func(w *world) {
 					w.setup.profile, w.setup.copyTime = scripted, 100*time.Millisecond
+					w.promisesOnly = seed > 0 // so that a planted bug runs on until a client sees it
 					w.foundAndSettle()
 					w.startTraffic()
 					w.tell(c.story)

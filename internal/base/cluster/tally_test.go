@@ -1,0 +1,58 @@
+package cluster
+
+import (
+	"math/bits"
+	"testing"
+)
+
+func fiveVoters() Config {
+	var c Config
+	for id := range ReplicaID(5) {
+		c.Members = append(c.Members, Member{ID: id + 1, Role: Voter})
+	}
+	return c
+}
+
+// Each letter is a voter: Admitted, doubtful, Waited, old, Old and waited, blank, or absent.
+func tallyOf(voters string) (t Tally) {
+	standings := map[rune]Standing{'d': Checked, 'W': Checked | Waited, 'o': Checked | OldDisk, 'O': Checked | OldDisk | Waited, 'r': Resuming}
+	for i, letter := range voters {
+		if letter == 'A' {
+			t.Admitted = t.Admitted.With(i)
+		} else {
+			t.AddDoubtful(i, standings[letter])
+		}
+	}
+	return t
+}
+
+func TestCarries(t *testing.T) {
+	for voters, want := range map[string]bool{
+		"AAA--": true, "AAd--": false, "AAW--": false, "ddddd": true, "dddd-": false, "AAdd-": false, "ddddb": false, "ddddr": false,
+		"WWWW-": true, "AAWW-": true, "WWWd-": false, "WWWO-": true, "WWOO-": false, "dddoo": true, "AAooo": false, "AAOOO": false,
+		"A": true, "W": false, "dd": true, "Ao": true, "oo": false, "Ab": false, "ddd": true, "AW-": false,
+	} {
+		c := fiveVoters()
+		c.Members = c.Members[:len(voters)]
+		if got := c.Carries(tallyOf(voters)); got != want {
+			t.Errorf("%s carries: %t, want %t", voters, got, want)
+		}
+	}
+}
+
+// Until the doubtful have waited, whatever carries meets every majority in a voter that has forgotten nothing.
+func TestTwoOldDisksCannotCarryAtOnce(t *testing.T) {
+	c := fiveVoters()
+	for present := range MemberSet(32) {
+		for doubtful := range MemberSet(32) {
+			if !c.Carries(Tally{Admitted: present &^ doubtful, Doubtful: present & doubtful}) {
+				continue
+			}
+			for old := range MemberSet(32) {
+				if old&^doubtful == 0 && bits.OnesCount16(uint16(old)) <= 2 && c.Quorum(31&^(present&^old)) {
+					t.Fatalf("%05b carry, though without the old disks %05b they miss a majority", present, old)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/roster"
+)
+
+// loneNode is the machine of replica 1 of five. A test plays the other four.
+type loneNode struct {
+	*Host
+	logDisk
+	mark []byte
+	sent []wire.ShardMessage
+}
+
+func (n *loneNode) Load() []byte                          { return n.mark }
+func (n *loneNode) Store(mark []byte)                     { n.mark = slices.Clone(mark) }
+func (n *loneNode) Send(_ cluster.Contact, f *wire.Frame) { n.sent = append(n.sent, f.Shard...) }
+
+// logDisk has only a log.
+type logDisk struct {
+	disk.Disk
+	log     []disk.LogRecord
+	syncing []func()
+}
+
+func (n *logDisk) Append(records []disk.LogRecord, done func()) {
+	n.log, n.syncing = append(n.log, records...), append(n.syncing, done)
+}
+
+func startLoneNode(t *testing.T, boot cluster.BootID, log []disk.LogRecord, mark []byte) *loneNode {
+	t.Helper()
+	n, random := &loneNode{logDisk: logDisk{log: slices.Clone(log)}, mark: mark}, rand.New(rand.NewPCG(uint64(boot), 0))
+	var machines []cluster.Machine
+	for id := range cluster.NodeID(5) {
+		machines = append(machines, cluster.Machine{ID: id + 1, Pool: cluster.PoolID((id + 1).String())})
+	}
+	out := wire.NewOutbox(n)
+	table := roster.New(machines[0], out, random, time.Second)
+	table.Merge(machines)
+	n.Host = NewHost(Env{
+		Spec: cluster.Spec{Shards: 1, Cells: 1}, Roster: table, Out: out, Disk: &n.logDisk, Marks: n, Boot: boot << 40,
+		Rand: random, Log: slog.New(slog.DiscardHandler), Memory: budget.ForNode(256 << 20),
+	}, time.Second)
+	state := firstState(1, cluster.NewConfig(machines))
+	if err := n.Open(disk.Contents{States: map[cluster.ShardID][]byte{0: codec.Marshal(&state)}, Log: log}); err != nil {
+		t.Fatal(err)
+	}
+	n.settle()
+	return n
+}
+
+func (n *loneNode) settle() {
+	for n.Flush(); len(n.syncing) > 0; n.Flush() {
+		done := n.syncing[0]
+		n.syncing = n.syncing[1:]
+		done()
+	}
+	n.Out.Flush()
+}
+
+func (n *loneNode) hear(m wire.ShardMessage) *Replica {
+	m.To = 1
+	n.Receive(cluster.NodeID(m.From), &m)
+	n.settle()
+	return n.Replica(0)
+}
+
+// hearAdmission has the leader of term 2 append an entry that names a member's nonce.
+func (n *loneNode) hearAdmission(id cluster.ReplicaID, nonce, commit uint64) *Replica {
+	log := &n.Replica(0).log
+	entry := &raftpb.Entry{Index: new(log.last() + 1), Term: new(uint64(2)), Data: appendAdmission(nil, id, nonce)}
+	return n.hear(wire.ShardMessage{Kind: wire.Append, From: 5, Term: 2, Index: log.last(), LogTerm: log.lastTerm(), Commit: commit, Entries: []*raftpb.Entry{entry}})
+}
+
+// campaign brings the replica to ask for votes in term 3.
+func (n *loneNode) campaign(t *testing.T) (request wire.ShardMessage) {
+	t.Helper()
+	n.hear(wire.ShardMessage{Kind: wire.TimeoutNow, From: 5, Term: 2})
+	if request = n.sent[len(n.sent)-1]; request.Kind != wire.Vote {
+		t.Fatalf("the replica sends %+v, want a Vote", request)
+	}
+	return request
+}
+
+func admittedLoneNode(t *testing.T) *loneNode {
+	t.Helper()
+	n := startLoneNode(t, 1, nil, nil)
+	if r := n.hearAdmission(1, n.Replica(0).doubt, 1); !r.Doubtful() {
+		t.Fatalf("an entry that has not committed admits %v", r)
+	}
+	if r := n.hear(wire.ShardMessage{Kind: wire.Committed, From: 5, Term: 2, Commit: 2, LogTerm: 2}); r.Doubtful() {
+		t.Fatalf("its committed entry does not admit %v", r)
+	}
+	return n
+}
+
+func TestCandidateFencesByItsLog(t *testing.T) {
+	n := admittedLoneNode(t)
+	n.hearAdmission(2, 0xbeef0, 2)
+	vote := wire.ShardMessage{Kind: wire.VoteReply, Term: 3, Hint: n.campaign(t).Hint}
+	vote.From = 3
+	n.hear(vote)
+	if vote.From, vote.Token = 2, 2; n.hear(vote).Leads() {
+		t.Fatal("a superseded incarnation's vote counted")
+	}
+	if last := n.sent[len(n.sent)-1]; last.Kind != wire.Superseded || last.To != 2 || last.Index != 3 {
+		t.Errorf("it is sent %+v, want Superseded at 3", last)
+	}
+	if vote.Token = 3; !n.hear(vote).Leads() {
+		t.Error("its successor's vote did not count")
+	}
+}
+
+func TestVotesForATwinDoNotCount(t *testing.T) {
+	n := admittedLoneNode(t)
+	own := n.campaign(t).Hint
+	for _, run := range []uint64{own + 1, own} {
+		n.hear(wire.ShardMessage{Kind: wire.VoteReply, From: 2, Term: 3, Hint: run})
+		if r := n.hear(wire.ShardMessage{Kind: wire.VoteReply, From: 3, Term: 3, Hint: run}); r.Leads() != (run == own) {
+			t.Errorf("with votes for run %x, run %x leads: %t", run, own, r.Leads())
+		}
+	}
+}
+
+func TestCommitThatRestsOnATwinsLogIsIgnored(t *testing.T) {
+	n := admittedLoneNode(t)
+	n.hearAdmission(2, 0xbeef0, 2)
+	if r := n.hear(wire.ShardMessage{Kind: wire.Heartbeat, From: 4, Term: 3, Commit: 3, LogTerm: 3}); r.Applied() != 2 {
+		t.Errorf("entry 3 of term 2 was applied for one of term 3: %v", r)
+	}
+}
+
+func TestLaterAdmissionEndsAVoice(t *testing.T) {
+	n := admittedLoneNode(t)
+	if r := n.hearAdmission(1, 0xbeef0, 2); !r.Doubtful() {
+		t.Errorf("it still counts with its twin's admission in its log: %v", r)
+	}
+	if r := startLoneNode(t, 2, n.log, n.mark).Replica(0); !r.Doubtful() {
+		t.Errorf("a mark overrode a later admission: %v", r)
+	}
+}
+
+func TestMarkVouchesOnlyForACompleteDisk(t *testing.T) {
+	n := admittedLoneNode(t)
+	image := slices.Clone(n.log)
+	n.hearAdmission(2, 0xbeef0, 2)
+	next := startLoneNode(t, 2, n.log, n.mark)
+	doubter := startLoneNode(t, 3, n.log, nil)
+	for _, c := range []struct {
+		start   string
+		log     []disk.LogRecord
+		mark    []byte
+		resumes bool
+	}{
+		{"a crash", n.log, n.mark, true},
+		{"a second crash", next.log, next.mark, true},
+		{"a power loss", n.log, nil, false},
+		{"a power loss and then a crash", doubter.log, doubter.mark, false},
+		{"an image from earlier in the run", image, n.mark, false},
+		{"an image from before its successor", n.log, next.mark, false},
+	} {
+		if r := startLoneNode(t, 9, c.log, c.mark).Replica(0); r.Doubtful() == c.resumes {
+			t.Errorf("after %s it resumes: %t, want %t", c.start, !c.resumes, c.resumes)
+		}
+	}
+	if n.Stop(); len(n.mark) != 0 {
+		t.Error("a stop left the mark in memory, so its run could have two successors")
+	}
+}

@@ -1,0 +1,60 @@
+package mutants
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// These bugs need a series of faults too exact for chance, so each names the story of TestOneVoice that must catch it.
+var voiceMutants = []struct {
+	name, story, caughtBy string
+	edits                 []edit
+}{
+	{"no fence", "woken_beside_its_twin", notLinearizable, []edit{
+		{"core/replica/admissions.go", "return a[id].Token > token", "return false"},
+	}},
+	{"a fence that waits for its entry to be applied", "woken_beside_its_twin", notLinearizable, []edit{
+		{"core/replica/doubt.go", "!r.admissions.supersede(m.From, m.Token)", "!r.state.Admissions.supersede(m.From, m.Token)"},
+	}},
+	{"admitting a twin that cannot be admitted", "twin_of_a_needed_voter", "a twin silenced a voter that its shard needs", []edit{
+		{"core/replica/admission.go", " || !l.config().Carries(l.tally((*follower).present))", ""},
+	}},
+	{"no wait for the fifth voter", "two_old_disks", notLinearizable, []edit{
+		{"core/replica/doubt.go", "absentFor = 65 * time.Second", "absentFor = time.Second / 2"},
+	}},
+	{"no veto by a longer log", "a_longer_log_vetoes", notLinearizable, []edit{
+		{"core/replica/ballot.go", "vetoFor = 10 * time.Second", "vetoFor = 0 * time.Second"},
+	}},
+	{"witnesses that remember nothing", "three_old_disks", notLinearizable, []edit{
+		{"core/node/witness.go", "return p.Earlier", "return 0"},
+	}},
+	{"a mark that vouches for any disk of its run", "old_disk_under_the_mark", notLinearizable, []edit{
+		{"core/replica/marks.go", " && rec.Hard.Commit >= m.Batch", ""},
+	}},
+	{"a stop record that is granted twice", "stop_record_used_twice", notLinearizable, []edit{
+		{"core/node/witness.go", "claim.Batch <= max(last.Batch, t.Floor)", "claim.Batch < max(last.Batch, t.Floor)"},
+	}},
+	{"never resuming", "third_of_three_restarts", "a restart on an intact disk left a needed voter in doubt", []edit{
+		{"core/replica/marks.go", "if !slices.Contains(last.Lineages, lineage) {", "if true {"},
+	}},
+	{"parking with no tie-breaker", "parking_on_a_dying_machine", "a shard parked on a dead machine", []edit{
+		{"core/replica/parking.go", "i == tieBreaker && staying == 2", "i == tieBreaker && false"},
+	}},
+}
+
+func TestVoiceMutants(t *testing.T) {
+	for _, m := range voiceMutants {
+		t.Run(m.name, func(t *testing.T) {
+			overlay := writeOverlay(t, m.edits)
+			if !*plant {
+				return
+			}
+			out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestOneVoice/"+m.story, "../../internal/lab/detsim").CombinedOutput()
+			if !strings.Contains(string(out), m.caughtBy) {
+				t.Fatalf("the story never showed %q (%v):\n%.3000s", m.caughtBy, err, out)
+			}
+			t.Logf("caught in %d runs", strings.Count(string(out), m.caughtBy))
+		})
+	}
+}
