@@ -31,7 +31,8 @@ var (
 	ErrConflict = errors.New("a watched key changed")
 )
 
-// CommandError is a command's refusal. The command changed nothing.
+// CommandError is a command's refusal. The command changed nothing, unless it
+// is a script that chose to return the error.
 type CommandError struct {
 	// Code is Redis's: ERR, WRONGTYPE, CROSSSLOT and so on.
 	Code    string

@@ -1,30 +1,63 @@
-# Bounding Lua
+# A Lua interpreter of our own
 
 ## Problem
 
-Locks and rate limiters need `EVAL`, and a script runs on the thread that serves all of a node's shards. Redis scripts
-are Lua 5.1, where `10 / 2` prints as `5`. That leaves gopher-lua, which can be cancelled but has no limit on memory:
-`s = s .. s` reaches a gigabyte in 30 rounds, and `t[6e7] = 1` fills an array of that size in one instruction.
+Locks and rate limiters need `EVAL`, and what a script computes gets stored. The first release used gopher-lua 1.1.2, with its syntax tree
+rewritten to count memory, guards around library functions, and a clock behind a count of steps. It was neither right nor bounded:
+
+- Of 192 scripts that a model aimed at weak spots, 81 answered differently from Valkey, most with no error. `a, b = b, a` stored one value twice.
+- One `EVAL` ended three nodes, through a panic in the interpreter's stack trace. Another froze five, since `#t` was one step however long it took.
+- The bound on a pattern was a guess made before matching. It refused `^%s*(.-)%s*$` on 300 bytes.
 
 ## Options
 
 | Option | Verdict |
 |---|---|
-| A Lua 5.4 interpreter with quotas | Numbers print differently, which changes what scripts store. Not tried |
-| Watch the process's heap | Counts other goroutines' allocations, and sees one large one too late |
-| A timeout alone | A paused machine would fail a three-line lock script, and one instruction can still allocate any amount |
-| Count before allocating | Chosen |
+| gopher-lua as released | 1,892 of 2,000 generated programs differ from Valkey 9.1, some for want of `bit` or `struct`, or by the order of keys |
+| gopher-lua, mended from outside | Not built. Swaps are wrong in its compiler, closures after a caught error in its VM, and `#` and sparse keys in its table. With new string, table and JSON libraries too, little but the parser would be left |
+| Shopify's go-lua (5.2), arnodel's golua (5.4), modernc's transpiled reference (5.5) | Not run: none is 5.1. From 5.3 on, `10 / 2` prints as `5.0` |
+| The reference 5.1 in wazero | We found no Go module that ships it, only builds of 5.4 and 5.5. Our own build would put others' code in the repo, and C code such as the pattern matcher would still need a meter |
+| cgo | The binary must stay static |
+| **Write one** | 0 of 100,000 differ. About 6,000 lines with the libraries, which are ours to maintain |
 
-The interpreter asks its context before each instruction, so a context that counts gives a limit on steps. Concatenation,
-table constructors and stores under computed keys are rewritten in the syntax tree into calls that count first. Library
-functions that can return much more than they are given have guards. A pattern match cannot be interrupted, so its worst
-case is estimated from its repetitions, which refuses some matches that would have been quick.
+Only the first and last were measured. Writing an interpreter is normally the wrong answer, but Lua 5.1 is small and frozen, and Valkey is an oracle for all of it.
 
-Counting underrates some instructions, such as comparing long strings, so a clock backs it up at 250 ms. It starts only
-after 2,048 steps, which lock scripts never reach.
+## Design
+
+**Registers, not a tree of closures.** Calls between Lua functions then use no Go stack, so recursion is paid for as memory, and a coroutine is a slice and
+not a goroutine. It also gives the reference's order of evaluation for free: in `a + f()`, the local is read after the call.
+
+**Pay first, and use no clock.** Each instruction, link of a hash chain, byte tried by a pattern and allocation is paid for before it happens. A limit is a Go panic
+that no `pcall` recovers. So is a bug's: `pcall` calls `recover` only when a flag says that the panic is a Lua error. A run costs the same whatever the engine did before,
+which the simulation needs in order to replay.
+
+**Memory is what was allocated, not what is live.** Counting live memory needs a collector of our own. The cost is that a loop of `s = s .. x` reaches the limit early, as it did in the first release.
+
+**The same table layout as Valkey's.** The language leaves the order of keys open, but `cjson.encode` stores it, and applications compare and hash the text. So hashes, collisions,
+growth and the unstable sort all make the reference's choices.
+
+## What the comparison found
+
+The engine answered all 33 known cases at its first run. The generator then found what reading had not:
+
+- We assumed Lua's own string hash. Valkey 9.1 uses MurmurHash3, and about a third of the programs showed it. The order of keys is therefore not the same in every Redis and Valkey; we follow this one.
+- A command's array reply is allocated at its full size, which decides `#` when it holds a nil.
+- `cmsgpack` reads a 64-bit unsigned integer as signed, `struct.size` skips unknown letters, `[[` may appear inside `[[ ]]`, and error lines lose trailing line breaks.
+- The generator's first version was itself a fault: 41% of its programs ended in an error, which hid all that they had computed. The test now fails above 5%.
+
+Go's `math` was not good enough: its `Log10(1000)` is under 3, so `math.floor` of it is wrong. Functions computed to about 100 bits and rounded once differ from glibc's in 2 to 18 of 10,000 results,
+by two units in the last place at most. For `log10` and the hyperbolic functions, where glibc is looser, it is 905 to 2,595. Copying one C library's errors would not make us agree with the next, so these are listed instead.
 
 ## Result
 
-Each of the 23 runaway scripts in `TestRunawayScriptsAreStopped` ends in an error having allocated under 192 MiB in all.
-A lock's release script takes 5 µs, against 0.6 µs for a `GET`, since one interpreter is reused and scripts can write to
-none of its tables.
+| On a busy machine, medians of three | First release | Now |
+|---|---|---|
+| A lock's renewal | 5.9 µs | 5.0 µs |
+| A token bucket | 17.2 µs | 13.5 µs |
+
+The new figures include the pass on the event loop that hands a script to a worker.
+
+Ten clients sent ten kinds of runaway script for 20 s to one shard of nodes with `--memory-mb 256`. All 360 got an error of their own. The largest node reached 274 MiB,
+and the longest read of another key took 0.2 s.
+
+A process-wide lock for scripts that hold over 4 MiB was written and dropped before it was used: the lanes of [evaluating off the loop](evaluating-off-the-loop.md) do that job without blocking a worker.

@@ -96,6 +96,9 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 				return x.out[start:]
 			},
 		})
+		if len(reply) > MaxReplyBytes { // before it is copied
+			reply, err = nil, ErrReplySize
+		}
 		x.out, x.proto = append(x.out[:start], reply...), proto
 		x.work += steps / stepsPerWork
 		if errors.Is(err, script.ErrNotLight) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -109,10 +110,11 @@ func TestAPanicInACommandPassesThrough(t *testing.T) {
 
 func TestALightRunGivesUp(t *testing.T) {
 	for source, want := range map[string]error{
-		"for i = 1, 1000 do end":                      nil,
-		"pcall(function() for i = 1, 1e6 do end end)": ErrNotLight,
-		"pcall(string.rep, 'x', 2e6)":                 ErrNotLight,
-		strings.Repeat("do end ", 5000):               ErrNotLight,
+		"for i = 1, 1000 do end":                                 nil,
+		"pcall(function() for i = 1, 1e6 do end end)":            ErrNotLight,
+		"return cmsgpack.unpack(('\\145'):rep(3000) .. 1) and 1": ErrNotLight,
+		"pcall(string.rep, 'x', 2e6)":                            ErrNotLight,
+		strings.Repeat("do end ", 5000):                          ErrNotLight,
 	} {
 		r := echoing(source)
 		if _, _, err := NewEngine().Run(r); err != nil {
@@ -122,5 +124,24 @@ func TestALightRunGivesUp(t *testing.T) {
 		if _, _, err := NewEngine().Run(r); !errors.Is(err, want) {
 			t.Errorf("%.50s: got %v, want %v", source, err, want)
 		}
+	}
+}
+
+func TestEnginesShareCompiledScripts(t *testing.T) {
+	var engines sync.WaitGroup
+	for range 4 {
+		engines.Go(func() {
+			e := NewEngine()
+			for i := range 200 {
+				source := "local t = {key = 'value'} t[t.key] = 1 return t.value" + strings.Repeat(" ", 300*i)
+				if got := run(e, source); got != "1" {
+					t.Errorf("got %s", got)
+				}
+			}
+		})
+	}
+	engines.Wait()
+	if programs.bytes > CacheBytes || programs.bytes < CacheBytes/2 {
+		t.Errorf("the cache holds %d bytes", programs.bytes)
 	}
 }

@@ -94,6 +94,9 @@ func TestRunawayScriptsAreStopped(t *testing.T) {
 		if allocated := after.TotalAlloc - before.TotalAlloc; !strings.HasPrefix(got, "ERR") || allocated > 3*MaxBytes {
 			t.Errorf("%s\n got %.100s, after allocating %d MiB", tail(source), got, allocated>>20)
 		}
+		if strings.Contains(source, " do ") && strings.HasSuffix(source, " end") && !strings.Contains(got, "exceeded the limit") {
+			t.Errorf("%s\n was not stopped by a limit, but by %.100s", tail(source), got)
+		}
 		if got := run(e, "return 1"); got != "1" {
 			t.Fatalf("after %s, the next script got %s", tail(source), got)
 		}

@@ -184,7 +184,7 @@ func (e *jsonEncoder) arrayLength(t *lua.Table) int {
 }
 
 func (e *jsonEncoder) table(t *lua.Table, depth int) {
-	if depth > min(e.encodeMaxDepth, maxJSONDepth) {
+	if e.Recurse(depth); depth > min(e.encodeMaxDepth, maxJSONDepth) {
 		e.Errorf("Cannot serialise, excessive nesting (%d)", depth)
 	}
 	if n := e.arrayLength(t); n > 0 {

@@ -196,6 +196,7 @@ func (u *unpacker) value(depth int) lua.Value {
 }
 
 func (u *unpacker) table(n uint64, isMap bool, depth int) lua.Value {
+	u.Recurse(depth)
 	t := u.NewTable(0, 0)
 	for i := range n {
 		key := lua.Number(float64(i + 1))

@@ -41,7 +41,7 @@ func (m *matcher) cutAnchor() (found bool) {
 // matchAt returns the end of a match that starts at an offset, or noMatch.
 func (m *matcher) matchAt(start int) int {
 	m.captures = m.captures[:0]
-	end := m.match(start, m.pattern, maxChoices)
+	end := m.match(start, m.pattern, 0)
 	if end != noMatch {
 		m.whole = m.subject[start:end]
 	}
@@ -50,16 +50,17 @@ func (m *matcher) matchAt(start int) int {
 
 // match matches the rest of the pattern, p, from an offset.
 func (m *matcher) match(at int, p string, depth int) int {
-	if m.Spend(1); depth == 0 {
+	m.Spend(1)
+	if m.Recurse(depth); depth == maxChoices {
 		m.Errorf("pattern too complex")
 	}
 	for p != "" && at != noMatch {
 		m.Spend(1)
 		switch {
 		case p[0] == '(':
-			return m.openCapture(at, p[1:], depth-1)
+			return m.openCapture(at, p[1:], depth+1)
 		case p[0] == ')':
-			return m.closeCapture(at, p[1:], depth-1)
+			return m.closeCapture(at, p[1:], depth+1)
 		case p == "$":
 			if at < len(m.subject) {
 				return noMatch
@@ -72,10 +73,10 @@ func (m *matcher) match(at int, p string, depth int) int {
 		class := m.class(p)
 		if p = p[len(class):]; p != "" && (p[0] == '*' || p[0] == '+' || p[0] == '-' || p[0] == '?') {
 			if p[0] != '?' {
-				return m.repetition(at, class, p[0], p[1:], depth-1)
+				return m.repetition(at, class, p[0], p[1:], depth+1)
 			}
 			if p = p[1:]; m.accepts(class, at) {
-				if end := m.match(at+1, p, depth-1); end != noMatch {
+				if end := m.match(at+1, p, depth+1); end != noMatch {
 					return end
 				}
 			}

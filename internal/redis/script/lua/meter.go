@@ -47,6 +47,7 @@ type meter struct {
 	limits    Limits
 	stepsLeft int
 	bytes     int
+	deepest   int // of any native function's recursion
 	exceeded  bool
 }
 
@@ -82,6 +83,15 @@ func (m *meter) Allocate(bytes int) {
 func (m *meter) Reallocate(oldBytes, newBytes int) {
 	m.Allocate(newBytes)
 	m.Free(oldBytes)
+}
+
+// Recurse pays for the goroutine's stack, when a native function calls itself at that depth.
+func (m *meter) Recurse(depth int) {
+	const levelBytes = 1024
+	if depth > m.deepest {
+		m.Allocate((depth - m.deepest) * levelBytes)
+		m.deepest = depth
+	}
 }
 
 // Free gives back memory that nothing can reach any more.
