@@ -46,6 +46,7 @@ func (l *leader) answer(q *request, reply []byte, index uint64) {
 
 // answerSaved is the gate on every acknowledgement. Raft's commit is not
 // enough: a small or changing configuration commits on two disks, or one.
+// A doubtful member does not count, since its match may be an earlier incarnation's.
 func (l *leader) answerSaved() {
 	if l.tip == nil {
 		return
@@ -56,7 +57,7 @@ func (l *leader) answerSaved() {
 	}
 	for i := 0; i < len(l.followers) && l.saved < applied; i++ {
 		index := min(l.followers[i].match, applied)
-		if index > l.saved && l.config().Saves(l.members(func(f *follower) bool { return f.match >= index })) {
+		if index > l.saved && l.config().Saves(l.members(func(f *follower) bool { return f.match >= index && !f.trial.pending() })) {
 			l.saved = index
 		}
 	}
