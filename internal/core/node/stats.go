@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/replica"
 )
 
 // Stats is a node's state in figures, for monitoring.
@@ -21,6 +22,7 @@ type Stats struct {
 	CopiesWaiting, CopiesArriving int
 	SilentPeers                   int
 	UsedBytes, FreeBytes          int64
+	Memory                        replica.Usage
 	// DiskWait is how long the write to the log that is under way has taken.
 	DiskWait time.Duration
 }
@@ -33,6 +35,7 @@ func (n *Node) Stats() Stats {
 	}
 	s.Format, s.Planning = n.Format(), n.planning.planner != nil
 	s.UsedBytes, s.DiskWait = n.host.Used(), n.host.DiskWait()
+	s.Memory = n.host.Usage()
 	for _, r := range n.host.Replicas() {
 		if s.Replicas++; r.Leads() {
 			s.Leaders++

@@ -14,6 +14,10 @@ const FetchInterval = 300 * time.Millisecond
 func (l *leader) needCopy(f *follower) {
 	if f.copyFrom == 0 {
 		f.copyFrom, f.keepFrom, f.ordered = l.r.Applied(), l.r.log.prevIndex, 0
+		if kept := l.r.log.keepFrom; kept != 0 && f.match == 0 {
+			// To ask for a newer copy than the last leader did would have it made twice.
+			f.copyFrom = min(f.copyFrom, max(kept, f.keepFrom))
+		}
 	}
 	l.reconsider()
 }

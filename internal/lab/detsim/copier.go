@@ -80,6 +80,12 @@ func (t *transfer) open() {
 	image.State = bytes.Clone(image.State)
 	t.image, t.left = &image, w.between(w.setup.copyTime/4, w.setup.copyTime)
 	t.left += time.Duration(float64(len(image.State)) / t.limit * float64(time.Second))
+	if rate := w.setup.copyRate; rate != 0 {
+		image.Rows.Scan(image.Span, func(key, value []byte) bool {
+			t.left += time.Duration(len(key)+len(value)) * time.Second / time.Duration(rate)
+			return true
+		})
+	}
 }
 
 func (t *transfer) progress() {

@@ -30,6 +30,8 @@ type setup struct {
 	spot, onDemand, pools        int
 	shards, cells, keys, clients int
 	checkpointBytes              int
+	// copyRate, if not zero, is the bytes a second at which the rows of a copy travel.
+	copyRate int
 	// These are upper bounds, in the absence of faults.
 	networkDelay, syncTime, copyTime, thinkTime, replaceTime time.Duration
 }
@@ -70,9 +72,9 @@ func (s *setup) String() string {
 		s.checkpointBytes, s.networkDelay, s.syncTime, s.copyTime, s.replaceTime)
 }
 
-// memory scales the log in memory down with the checkpoints. The other limits stay out of reach.
+// memory scales the log in memory down with the checkpoints. Only stories reach the other limits.
 func (s *setup) memory() budget.Node {
-	m := budget.ForNode(256 << 20)
+	m := budget.ForNode(32 << 20)
 	m.Checkpoint, m.Log, m.RowCache = s.checkpointBytes, 6*s.checkpointBytes, 2*s.checkpointBytes
 	return m
 }

@@ -1,0 +1,61 @@
+package detsim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// onQuietStage plays a story on a healthy cluster of one shard, which must then heal and fall idle.
+func onQuietStage(t *testing.T, hazard string, story func(*stage)) {
+	t.Helper()
+	t.Parallel()
+	for seed := range uint64(3) {
+		inFleet(t, seed, 6, 1, 1, func(w *world) {
+			w.setup.onDemand, w.setup.copyTime = 0, 100*time.Millisecond
+			w.found()
+			w.startTraffic()
+			s := &stage{world: w, key: w.traffic.keys[0], near: w.gateways[0], far: w.gateways[1], lead: w.leader(0)}
+			s.followers = slices.DeleteFunc(w.members(0), func(m *machine) bool { return m == s.lead })
+			if story(s); hazard != "" && w.reached[hazard] == 0 {
+				t.Errorf("seed %d did not reach %q", seed, hazard)
+			}
+			w.heal()
+			w.checkHistory()
+			w.awaitEmptyQueues()
+		})
+	}
+}
+
+func TestABusyShardIsMovedWithOneCopy(t *testing.T) {
+	onQuietStage(t, busyShardMoved, func(s *stage) { s.moveBusy(false) })
+}
+
+func TestACopyOutlivesItsLeader(t *testing.T) {
+	onQuietStage(t, copyOutlivedLead, func(s *stage) { s.moveBusy(true) })
+}
+
+func TestLargeWritesStayInTheBudgetAndLetSmallOnesThrough(t *testing.T) {
+	onQuietStage(t, memoryFilled, (*stage).floodWithLargeWrites)
+}
+
+// The gateway dies before it can release the reply, and the shard is never written again.
+func TestAQuietShardForgetsALargeReply(t *testing.T) {
+	onQuietStage(t, "", func(s *stage) {
+		s.rest()
+		b := &ballast{stage: s, value: strings.Repeat("v", int(s.setup.memory().Remembered)), keys: 1}
+		b.send(func() {}, "SET", b.name(0), b.value)
+		b.settle()
+		b.send(func() {}, "GETDEL", b.name(0))
+		holds := func(m *machine) bool { return m.node.Stats().Memory.Remembered >= len(b.value) }
+		if !s.await(time.Second, func() bool { return holds(s.lead) }) {
+			fail("the reply was never remembered", "")
+		}
+		s.bootGateway(s.far)
+		s.pass(hold + 4*time.Second)
+		if holders := s.machinesWhere(holds); len(holders) > 0 {
+			fail("a quiet shard keeps a large reply", "on %v", holders)
+		}
+	})
+}
