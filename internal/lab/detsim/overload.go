@@ -99,7 +99,17 @@ func (s *stage) thinLinks(spared []*machine) (lift func()) {
 	}
 }
 
-func (s *stage) moveBusyShard() { s.moveBusy(s.chance(0.5)) }
+// overload plays one of this file's stories. They take ten times as long as a whole seed, so it often skips.
+func (s *stage) overload() {
+	switch s.rand.IntN(6) {
+	case 0, 1:
+		s.moveBusy(false)
+	case 2:
+		s.moveBusy(true)
+	case 3:
+		s.floodWithLargeWrites()
+	}
+}
 
 // moveBusy replaces a follower of a shard that is far larger than the log in
 // memory, and is written faster than the new member's link. That member must

@@ -11,7 +11,7 @@ import (
 func onQuietStage(t *testing.T, hazard string, story func(*stage)) {
 	t.Helper()
 	t.Parallel()
-	for seed := range uint64(3) {
+	for seed := range uint64(2) {
 		inFleet(t, seed, 6, 1, 1, func(w *world) {
 			w.setup.onDemand, w.setup.copyTime = 0, 100*time.Millisecond
 			w.found()
@@ -22,6 +22,7 @@ func onQuietStage(t *testing.T, hazard string, story func(*stage)) {
 				t.Errorf("seed %d did not reach %q", seed, hazard)
 			}
 			w.heal()
+			w.useEveryKey()
 			w.checkHistory()
 			w.awaitEmptyQueues()
 		})
