@@ -48,6 +48,9 @@ var mutants = []struct {
 	{"a cell known only by its on-demand machines", "a cell was orphaned or split in two", []edit{
 		{"core/planner/cells.go", "slices.Concat(ranks[:]...)", "slices.Concat(ranks[self], ranks[firstOfPool])"},
 	}},
+	{"cutting the log under a copy", "a busy shard was copied again", []edit{
+		{"core/replica/catchup.go", "return min(lagging, keep), keep", "return min(lagging, keep), last"},
+	}},
 	{"no deduplication", notLinearizable, []edit{
 		{"core/replica/writes.go", "case known != nil:", "case known != nil && false:"},
 	}},

@@ -125,6 +125,7 @@ func Run(seed uint64, options Options) (result Result) {
 	w.useEveryKey()
 	w.checkHistory()
 	w.awaitQuiet()
+	w.awaitEmptyQueues()
 	return result
 }
 

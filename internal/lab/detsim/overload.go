@@ -60,7 +60,7 @@ func (b *ballast) keepWriting(verb string, i int, period time.Duration) {
 
 func (b *ballast) settle() { b.await(2*hold, func() bool { return b.running == 0 }) }
 
-// remove stops the writers and deletes their keys.
+// remove stops the writers, deletes their keys, and waits until every member has done so.
 func (b *ballast) remove() {
 	b.stopped = true
 	b.settle()
@@ -70,6 +70,21 @@ func (b *ballast) remove() {
 	}
 	b.send(func() {}, words...)
 	b.settle()
+	applied := b.furthestApplied()
+	if !b.await(30*time.Second, func() bool {
+		return !slices.ContainsFunc(b.members(b.shard), func(m *machine) bool { return m.replicas[b.shard] == nil || m.replicas[b.shard].applied < applied })
+	}) {
+		fail("a member stayed behind after heavy writes", "shard %d", b.shard)
+	}
+}
+
+func (s *stage) furthestApplied() (index uint64) {
+	for _, m := range s.running() {
+		if r := m.replicas[s.shard]; r != nil {
+			index = max(index, r.applied)
+		}
+	}
+	return index
 }
 
 // thinLinks makes copies, and the shard's entries to all but some machines, travel at thinLink.
@@ -99,16 +114,11 @@ func (s *stage) thinLinks(spared []*machine) (lift func()) {
 	}
 }
 
-// overload plays one of this file's stories. They take ten times as long as a whole seed, so it often skips.
-func (s *stage) overload() {
-	switch s.rand.IntN(6) {
-	case 0, 1:
-		s.moveBusy(false)
-	case 2:
-		s.moveBusy(true)
-	case 3:
-		s.floodWithLargeWrites()
-	}
+// These stories take ten times as long as a whole seed, so only some seeds end with one.
+const overloadChance = 0.1
+
+func overloadStories() []func(*stage) {
+	return []func(*stage){func(s *stage) { s.moveBusy(false) }, func(s *stage) { s.moveBusy(true) }, (*stage).floodWithLargeWrites}
 }
 
 // moveBusy replaces a follower of a shard that is far larger than the log in
@@ -151,12 +161,7 @@ func (s *stage) moveBusy(changeLeader bool) {
 
 // newcomerKeepsUp reports whether a machine other than some gets all that is applied now within half a second.
 func (s *stage) newcomerKeepsUp(old []*machine) bool {
-	applied := uint64(0)
-	for _, m := range old {
-		if r := m.replicas[s.shard]; r != nil {
-			applied = max(applied, r.applied)
-		}
-	}
+	applied := s.furthestApplied()
 	keepsUp := func() bool {
 		return slices.ContainsFunc(s.running(), func(m *machine) bool {
 			if s.nemesis.installs[placement{m, s.shard}] > 1 {

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // onQuietStage plays a story on a healthy cluster of one shard, which must then heal and fall idle.
@@ -48,12 +50,14 @@ func TestAQuietShardForgetsALargeReply(t *testing.T) {
 		b := &ballast{stage: s, value: strings.Repeat("v", int(s.setup.memory().Remembered)), keys: 1}
 		b.send(func() {}, "SET", b.name(0), b.value)
 		b.settle()
+		release := s.ensnare(func(_, to *host, f *wire.Frame) bool { return to == &s.far.host && len(f.Replies) > 0 })
 		b.send(func() {}, "GETDEL", b.name(0))
 		holds := func(m *machine) bool { return m.node.Stats().Memory.Remembered >= len(b.value) }
 		if !s.await(time.Second, func() bool { return holds(s.lead) }) {
 			fail("the reply was never remembered", "")
 		}
 		s.bootGateway(s.far)
+		release(false)
 		s.pass(hold + 4*time.Second)
 		if holders := s.machinesWhere(holds); len(holders) > 0 {
 			fail("a quiet shard keeps a large reply", "on %v", holders)

@@ -25,6 +25,9 @@ func (w *world) tellStories() {
 	for told := 0; told < 3 && !w.traffic.stopped; told++ {
 		w.tell(pick(w, allStories()...))
 	}
+	if !w.traffic.stopped && w.chance(overloadChance) {
+		w.tell(pick(w, overloadStories()...))
+	}
 }
 
 func (w *world) tell(story func(*stage)) {
