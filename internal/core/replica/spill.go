@@ -10,8 +10,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/disk"
 )
 
-// runBytes is the size from which a run takes no more entries.
-const runBytes = 1 << 20
+// runBytes is the size from which a run takes no more entries: about one message.
+const runBytes = fullEntryBytes
 
 // run is consecutive entries of one term that have left memory for the spool.
 // They are applied, so only another replica can still want them.
