@@ -13,10 +13,10 @@ const (
 	spaceInterval = 10 * time.Millisecond
 	// leastReserve has room for the largest write, in the log and as rows.
 	leastReserve = 64 << 20
-	// A margin is this part of a machine's space. One lies between Capacity and
-	// Full, for the writes under way while the news spreads. Another lies between
-	// Full and the end of room, so that an arriving copy never stops writes.
-	marginsInSpace = 32
+	// A machine is full this part short of its Capacity, for the writes that are under
+	// way while the news spreads.
+	slacksInCapacity = 16
+	marginsInSpace   = 32
 	// fullCheckpointInterval is how long a delete's space stays taken on a full machine.
 	fullCheckpointInterval = time.Second
 )
@@ -35,20 +35,28 @@ func (n *Node) reserve() int64 {
 // than this node must have taken the reserve.
 func (n *Node) outOfSpace() bool { return n.env.Disk.Free() < n.reserve()/8 }
 
+// diskSpare leaves room to compact the largest replica, which takes its size again for a moment.
+func (n *Node) diskSpare() int64 { return n.env.Disk.Free() - n.reserve() - n.space.largest }
+
 // spare returns how many bytes the replicas may grow by before the machine is full.
 func (n *Node) spare() int64 {
-	// Compacting a replica takes its size again, for a moment.
-	spare := n.env.Disk.Free() - n.reserve() - n.space.largest
 	if capacity := n.roster.Self().Capacity; capacity > 0 {
-		spare = min(spare, capacity-capacity/marginsInSpace-n.space.used)
+		return min(n.diskSpare(), capacity-capacity/slacksInCapacity-n.space.used)
 	}
-	return spare
+	return n.diskSpare()
 }
 
+// margin lies between being full and taking no more copies, so that no copy stops writes.
 func (n *Node) margin() int64 { return max(n.space.used+n.spare(), 0) / marginsInSpace }
 
-// room returns how many more bytes of replicas the node would take as copies.
-func (n *Node) room() int64 { return n.spare() - n.margin() }
+// limit returns how many bytes of replicas the node would hold in all.
+func (n *Node) limit() int64 { return n.space.used + n.spare() - n.margin() }
+
+// room returns how many bytes of copies the node would take now. They may be of one
+// replica, and what that has beyond the largest so far counts twice.
+func (n *Node) room() int64 {
+	return min(n.limit()-n.space.used, (n.diskSpare()-n.margin()+n.space.largest)/2)
+}
 
 // tickSpace tells the cell when the machine becomes full, and when it no longer is.
 func (n *Node) tickSpace() {

@@ -39,8 +39,8 @@ type balancer struct {
 	restUntil time.Duration
 	// copies counts the routine copies under way.
 	copies int
-	// receivers has the lightest machine of each group.
-	receivers []*machine
+	// roomy are the machines that could take a routine copy, and receivers the lightest of each group.
+	roomy, receivers []*machine
 }
 
 func (b *balancer) stir(shards int) { b.left = shards }
@@ -110,7 +110,7 @@ func (s *shard) atRest() bool {
 
 func (p *Planner) findReceivers() {
 	b := &p.balancer
-	b.receivers = b.receivers[:0]
+	b.roomy, b.receivers = b.roomy[:0], b.receivers[:0]
 	for _, g := range p.groups {
 		if g.resort() != spotResort {
 			continue
@@ -120,6 +120,7 @@ func (p *Planner) findReceivers() {
 			if !p.willing(m) || m.fill(0) >= routineFill {
 				continue
 			}
+			b.roomy = append(b.roomy, m)
 			// One that is busy stands aside for another that is nearly as light.
 			if lightest == nil || p.burden(m) < p.burden(lightest) {
 				lightest = m
@@ -194,7 +195,11 @@ func (p *Planner) bestMove(s *shard) (from int, to *machine) {
 	for i, source := range s.nodes {
 		rest := s.staying &^ only(i)
 		others := s.company(make(company, 0, cluster.Copies), rest)
-		for _, m := range p.balancer.receivers {
+		receivers := p.balancer.receivers
+		if source.Full {
+			receivers = p.balancer.roomy // its shards take no writes, and the lightest may be too small
+		}
+		for _, m := range receivers {
 			if g := p.gainOf(s, source, m, others, weightSlack); g.beats(best) && s.admits(m, only(i)) {
 				from, to, best = i, m, g
 			}

@@ -120,7 +120,7 @@ func (p *Planner) Status() *wire.CellStatus {
 			status.Machines = append(status.Machines, wire.MachineStatus{
 				Machine: m.Machine.Machine, Silent: m.silent(),
 				Replicas: m.replicas, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.Copies).bytes, Load: max(m.load, 0),
-				Room: m.room, DiskFree: m.diskFree, Incoming: m.queued(cluster.Copies).copies,
+				Room: m.roomInAll(), DiskFree: m.diskFree, Incoming: m.queued(cluster.Copies).copies,
 			})
 		}
 	}
@@ -174,3 +174,11 @@ func (p *Planner) placeable(s *shard) bool {
 }
 
 func (m *machine) name() string { return cmp.Or(m.Name, m.ID.String()) }
+
+// roomInAll can be more than a machine would take at once.
+func (m *machine) roomInAll() int64 {
+	if m.room <= 0 {
+		return m.room
+	}
+	return max(m.room, m.space-m.bytes+m.queued(cluster.Copies).bytes)
+}

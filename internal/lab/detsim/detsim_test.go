@@ -56,7 +56,7 @@ var hazards = []string{
 	crashAfter + string(checkpoint), crashAfter + string(install), installedAfterRemoval, copyOverDivergence, deposedInHandover,
 	healedUnderLoad, successorsLagged, copyOutlivedLog, idleFailover, idleEvacuation, leaderDiskHung, retryAtNewLeader,
 	loneVoterRolledBack, staleWitness, lastCopyRolledBack, expiryBeforeSetback, sidesGaveUp, poolAndOneLost, lastingCut,
-	largeValueCarried, servedByDetour,
+	largeValueCarried, servedByDetour, disksFilled,
 	onDemandReplaced, addressesSwapped,
 	lossAfterRecovery, repeatedRecovery, expiryUnderOverload, lifetimeAtWakening, expiryUnderSlew,
 	twinStarted, twinGaveWay, processKilled, gracefulStop,

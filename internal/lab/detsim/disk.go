@@ -75,7 +75,12 @@ func cloneRecord(r disk.LogRecord) disk.LogRecord {
 }
 
 // diskHealth is what ails a machine's disk. It outlasts a restart.
-type diskHealth struct{ slow, hung, full bool }
+type diskHealth struct {
+	// Another program has left a tight disk only the node's reserve, and a full one nothing.
+	slow, hung, tight, full bool
+	// size is the bytes that the disk holds. Zero is plenty.
+	size int64
+}
 
 // stallPoll is how often a disk that is hung or full tries again.
 const stallPoll = 50 * time.Millisecond
@@ -131,12 +136,7 @@ func newDrive(m *machine) *drive {
 
 func (d *drive) Snapshot(rows.Span) disk.Snapshot { return d.clone() }
 
-func (d *drive) Free() int64 {
-	if d.m.health.full {
-		return 0
-	}
-	return 1 << 40
-}
+func (d *drive) Free() int64 { return d.m.free() }
 
 // WriteRate is low enough on a slow disk for some writes to wait, and some too long.
 func (d *drive) WriteRate() int64 {
@@ -157,7 +157,7 @@ func (d *drive) later(work func()) {
 	try = func() {
 		switch {
 		case !d.p.alive():
-		case d.m.health.hung || d.m.health.full:
+		case d.m.health.hung || d.outOfSpace():
 			w.after(stallPoll, try)
 		default:
 			work()

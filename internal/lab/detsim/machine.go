@@ -87,7 +87,7 @@ func (w *world) boot(m *machine) {
 	p.sent, p.stepped = m.outbound.collect, func() { w.afterStep(m) }
 	m.node, m.drive, m.replicas, m.outbound = nil, newDrive(m), map[cluster.ShardID]*sighting{}, outbound{}
 	n, err := node.New(
-		node.Options{Machine: m.facts, Seeds: seeds, Memory: w.setup.memory()},
+		node.Options{Machine: m.facts, Seeds: seeds, Memory: w.setup.memory(), ReserveBytes: diskReserve},
 		node.Env{Marks: &m.marks, Network: p, Disk: m.drive, Spool: m.drive, Copier: &copier{m: m, p: p}, Evaluator: newWorkers(m), Rand: w.newRand(), Log: w.logger(&m.host)},
 		m.image.clone().Contents, p.clocks())
 	if err != nil {

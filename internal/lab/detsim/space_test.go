@@ -1,0 +1,72 @@
+package detsim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+func TestFullMachinesRefuseGrowthAndComeBack(t *testing.T) {
+	const capacity = 4 * spareBytes
+	limits := map[string]func(*stage) (overrun func(*machine) bool){
+		"disks": func(s *stage) func(*machine) bool {
+			s.shrinkDisks(s.running())
+			return func(m *machine) bool { return m.free() < diskReserve/2 }
+		},
+		"capacity": func(s *stage) func(*machine) bool {
+			for _, m := range s.running() {
+				m.facts.Capacity = capacity
+				s.restartNow(m)
+				s.awaitHealth("after a restart", healTime)
+				m.facts.Capacity = 0 // for the machines that join
+			}
+			return func(m *machine) bool { return m.node.Stats().UsedBytes > capacity }
+		},
+	}
+	remedies := map[string]func(*stage, []*key){
+		"deletes":      (*stage).deleteAll,
+		"new machines": func(s *stage, _ []*key) { s.addEmptyMachines() },
+		"expiry": func(s *stage, keys []*key) {
+			for _, k := range keys {
+				if op := s.call(s.far, k, request{verb: "PEXPIREAT", expires: s.now + time.Second}); op.reply != "1" {
+					fail("a full machine refused a lifetime", "%v", op)
+				}
+			}
+		},
+	}
+	for limitName, limit := range limits {
+		for remedyName, remedy := range remedies {
+			t.Run(limitName+"/"+remedyName, func(t *testing.T) {
+				t.Parallel()
+				onStage(t, func(s *stage, _ *machine) {
+					saved := s.overfill(limit(s))
+					if _, err := s.grow(); err == nil || !strings.Contains(err.Error(), "full disk") {
+						t.Errorf("after %d keys a write gives %v", len(saved), err)
+					}
+					remedy(s, saved)
+					s.mustGrow("writes stay refused", time.Minute)
+				})
+			})
+		}
+	}
+}
+
+func TestAFullFollowerStopsGrowthUntilItsReplicasHaveMoved(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		full := s.followers[0]
+		full.health.tight = true
+		s.await(time.Second, func() bool { return full.node.Self().Full })
+		s.pass(2 * s.setup.networkDelay)
+		if _, err := s.grow(); err == nil {
+			t.Error("the leader took a write that a follower has no room for")
+		}
+		s.mustGrow("writes stay refused though other machines have room", time.Minute)
+		if voters := s.ledger(s.shard).newest().Voters(cluster.Incoming); voters != cluster.Copies {
+			t.Errorf("the shard has %d voters", voters)
+		}
+		full.health.tight = false
+	})
+}
