@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,7 +22,9 @@ func onStage(t *testing.T, play func(s *stage, planner *machine)) {
 			w.startTraffic()
 			w.awaitHealth("before a story", healTime)
 			planner := w.plannerOf(0)
-			k := w.traffic.keys[slices.IndexFunc(w.traffic.keys, func(k *key) bool { return !slices.Contains(w.members(k.shard), planner) })]
+			k := w.traffic.keys[slices.IndexFunc(w.traffic.keys, func(k *key) bool {
+				return k.kind == register && !slices.Contains(w.members(k.shard), planner)
+			})]
 			s := &stage{world: w, key: k, shard: k.shard, lead: w.leader(k.shard), near: w.gateways[0], far: w.gateways[1]}
 			s.followers = slices.DeleteFunc(w.members(s.shard), func(m *machine) bool { return m == s.lead })
 			play(s, planner)
@@ -118,6 +121,40 @@ func TestARequestThatEndsLeadersStopsAtTwo(t *testing.T) {
 		release(false)
 		for _, m := range dead {
 			s.boot(m)
+		}
+	})
+}
+
+// Nothing commits for longer than a leader would otherwise stay in office.
+func TestALeaderOutlastsALargeWrite(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		s.rest()
+		release, term := s.starve(s.followers...), s.lead.replicas[s.shard].term
+		op := s.start(s.near, request{verb: "SET", value: strings.Repeat("v", wire.LargeBytes)})
+		s.pass(hold - 500*time.Millisecond)
+		release(true)
+		if s.finish(op); op.err != nil || s.lead.replicas[s.shard].term != term {
+			t.Errorf("the call ended with %v, and term %d became %d", op.err, term, s.lead.replicas[s.shard].term)
+		}
+	})
+}
+
+// Raft repeats its probe of a follower that has missed entries at every heartbeat.
+func TestAFollowerThatMissedALargeEntryIsSentItOnce(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		s.rest()
+		s.write(s.near)
+		late := s.followers[0]
+		release := s.starve(late)
+		s.call(s.near, s.key, request{verb: "SET", value: strings.Repeat("v", largeValueBytes)})
+		release(false)
+		links, lift := s.limitLinks(slowestLink)
+		s.pass(3 * time.Second)
+		lift()
+		if got, want := late.replicas[s.shard].applied, s.lead.replicas[s.shard].applied; got != want || links.carried/largeValueBytes != 1 {
+			t.Errorf("it applied %d of %d entries, for %d bytes", got, want, links.carried)
 		}
 	})
 }
