@@ -45,7 +45,9 @@ So `internal/threads` switches between one and all, going by the process's CPU t
 ## Wrong guesses
 
 - **That stepping on the goroutine that brings a frame would halve the cost** (`internal/stepper`). It removed one hand-off and showed no
-  gain, since the second thread was woken anyway.
+  gain, since the second thread was woken anyway. It was measured once more before `cf25c2e` removed it: four alternating runs of 4 s at 5,000
+  operations a second, on a machine busy with other work. It took 2.35 to 3.32 cores (mean 2.91) with a p99 of 6 to 15 ms, and a plain loop
+  2.52 to 3.53 (mean 2.90) with 6 to 14 ms. The noise could hide a tenth, which would not pay for letting a socket's reader run the whole node.
 - **That one threshold would do for both directions.** On a slower host the gateway needed 0.48 of a core on one processor and 0.9 on
   many, so it never came back below 0.8. It now tries one processor below 1.4, and waits twice as long after each try that fails.
   That took the cluster there from 3.1 cores to 2.7, in six runs each.

@@ -12,7 +12,7 @@ Sizes are counted from the encodings, for a `Confirm` with seven small numbers. 
 
 | Encoding | Bytes for the message | Why not |
 |---|--:|---|
-| As it was, behind a length | 14 | Trailing fields can be skipped, but each one added costs a byte in every message for ever. The length must be patched in afterwards |
+| As it was, behind a length | 13 | Trailing fields can be skipped, but each one added costs a byte in every message for ever. The length must be patched in afterwards |
 | A tag on each field, as in Protocol Buffers | 15 | Half of it is tags |
 | CBOR, as for control messages | 15 | The same, and reflection on every request's path |
 | A bitmap of the fields that are not zero | 9 | Chosen |
@@ -29,7 +29,7 @@ frame of a new stream.
 
 The price is that a frame cannot be dropped once it is encoded. The transport decides on drops first.
 
-That `Confirm` now takes 16 bytes with its frame and checksum, or 17 if the clock has moved, where it took 66.
+That `Confirm` now takes 16 bytes with its frame and checksum, or 17 if the clock has moved, where it took 65.
 
 ## Left
 

@@ -54,6 +54,9 @@ var mutants = []struct {
 	{"no deduplication", notLinearizable, []edit{
 		{"core/replica/writes.go", "case known != nil:", "case known != nil && false:"},
 	}},
+	{"a request that takes the session of the node that passed it on", notLinearizable, []edit{
+		{"core/replica/requests.go", "from: cmp.Or(w.Trail.Origin(), from)", "from: cmp.Or(from, w.Trail.Origin())"},
+	}},
 	{"two voters in one pool", sharedPool, []edit{
 		{"base/cluster/config.go", "if m.Pool == other.Pool &&", "if false && m.Pool == other.Pool &&"},
 		{"core/replica/reconfigure.go", "return m.Pool == learner.Pool", "return false"},

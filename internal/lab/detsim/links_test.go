@@ -158,3 +158,19 @@ func TestAFollowerThatMissedALargeEntryIsSentItOnce(t *testing.T) {
 		}
 	})
 }
+
+// The sender's own pings may wait in its kernel behind the message.
+func TestANodeAnswersAMessageThatIsArriving(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		to, answered := s.followers[0], false
+		s.watchControl(func(from, dest *host, c wire.Control) {
+			pong, ok := c.(*wire.Pong)
+			answered = answered || (ok && pong.Sent == 0 && from == &to.host && dest == &s.lead.host)
+		})
+		s.lead.process.deliver(to.process, &wire.Frame{Header: wire.Header{Cluster: s.spec.ID, From: s.lead.id, To: to.id}, Arriving: true}, "")
+		if s.pass(time.Millisecond); !answered {
+			t.Error("no pong came")
+		}
+	})
+}
