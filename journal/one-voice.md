@@ -1,0 +1,73 @@
+# One node has one voice
+
+## The problem
+
+The first release doubted a process that starts, and nobody else. Four scripts on real processes showed what that left:
+
+- A node froze, a copy of its disk was started and admitted, and the original woke. It had never been doubted, so it voted with its old log, and a saved write was gone.
+- After a power loss, four doubtful voters elected a leader once the fifth was 500 ms late. With two old disks among them, that lost a saved write.
+- With two voters lost, a restart of the third needed `recover --accept-data-loss`. So did any restart of a parked shard's only voter.
+
+The simulation passed all of these, because it never ran two processes on one disk, used one old disk at a time, and treated every stop as a power loss.
+The rules that came out are in `docs/replication.md`. Only the chosen options were built; the others were ruled out by reasoning.
+
+## Twins
+
+| Option | Outcome |
+|---|---|
+| Drop frames whose boot is not the one in the gossip | Gossip is not agreed. The voters that missed the write can also have missed the twin |
+| The admission entry names the boot, and each message carries it | Sound, but 10 bytes on every message, and a resumed process has a new boot |
+| **The entry names a nonce, and its index is a fencing token** | 1 to 4 bytes, ordered, and inside the message, so a relay can pass it on |
+
+The entry was there already, as an empty barrier. Naming the nonce in it also removed the `Admit` message: a replica is admitted when it applies its own entry.
+
+What working it through added:
+
+- **The fence must hold from the log.** Planted as "from the applied state", it loses a write in the story `wakeBesideTwin`.
+- **That makes an entry that cannot commit harmful.** With three voters left, a twin's entry would silence the original for good. So a leader proposes one only when the voters that answer can commit it.
+- **Two twins can run for one term,** and a vote for one log can arrive at the other. Votes echo the candidate's run.
+- **A heartbeat's commit index rested on the other twin's acknowledgements.** It now comes with the entry's term. That also replaced the rule that doubtful replicas ignore it.
+
+### Which twin goes
+
+The first idea was that the superseded one stops. But each shard decides alone, so both could be superseded somewhere, and the winner may have died since. So a superseded
+replica only asks again, and the choice is made for the node, in gossip. "The higher version wins" was dropped too: an earlier run whose clock was ahead
+looks the same, and a lone node would wipe itself. Only a record that names *this* boot as outbid proves a live twin.
+
+A model-made review of the design then pointed out that the loser might be the admitted one. So a twin stays while some shard has no majority without it. To a twin that has been
+outbid every machine seems silent, which would make both stay for ever. It therefore counts as lost only the machines that fell silent while others still answered.
+
+On six loopback nodes on a busy host, a clone of a running node gave way after 0.3 s, all 16 shards were healthy at 0.6 s, and no request failed (one run).
+
+## Old disks
+
+All voters present need no wait, since the longest log wins. Otherwise doubtful voters now wait 65 s and not 500 ms. That is the price: a shard with one voter gone and two
+that lost power is down for 65 s, and so is a new cluster's shard if a founder dies before its first election. With all five back, six loopback nodes served 0.3 s after they were started (one run).
+
+The first plan counted a disk that peers know to be old as empty. Then two such disks leave three doubtful voters, which never suffice, although two old disks are meant to be survived.
+Such a voter now completes "all are present", and counts for nothing else. A fresh copy still does not: deleting a replica is no fault, so two re-created ones and one old disk would be enough for a deposed leader.
+
+## Proving a disk current
+
+| Option | Outcome |
+|---|---|
+| Voters without rows, to keep a parked shard's quorum at five | Does nothing for three voters left of five, so a proof is needed anyway. It would let a parked shard outlive one of its two machines, which remains open |
+| A mark in memory alone | Does not survive a reboot, or a container's restart |
+| Hand the mark to peers' memory at a graceful stop | Lost when the whole cluster stops |
+| Keep both the mark and a stop record | Unsound: one successor could use each |
+| **The mark after a crash; after a graceful stop, a record on the disk that witnesses grant once** | The disk proves that it is complete, so witnesses need no deposit, only a durable "used" |
+
+The mark costs a record of about 27 bytes in each batch of the log, and one write to tmpfs for each sync. Its effect on latency was not measured.
+
+## Parking on a machine that has just died
+
+A fresh acknowledgement only moves the window: the machine can die just after it. Letting the old majority undo a joint configuration moves it again, to the entry that leaves it. A doomed
+third voter closes it for as long as any doomed voter lives, and costs one flag. A shard that grows back from one voter to two still depends on both.
+
+## What the simulation found in the new code
+
+| Seed | Bug |
+|---|---|
+| 32, and a dozen more of the first 300 | An old disk that needed a copy began its 65 s again with each one, so its shard never came back |
+| 380903 | A leader admitted by its predecessor's entry dropped its own acknowledgements, and showed as catching up for ever |
+| 1186 | The harness took a superseded original for a sure voter, and did not call the operator after three real losses |
