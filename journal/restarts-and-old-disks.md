@@ -53,3 +53,5 @@ for good, wait for `spotkv recover`, though their disks are probably fine.
 
 Nor does a shard that is parked on one voter come back by itself if that voter restarts. The starting design resumed it
 ("all, below three"), and the simulation forked its log that way; `simulation.md` has the story and the fix that failed.
+
+Twins, two old disks and restarts on an intact disk were taken up later, in `one-voice.md`.
