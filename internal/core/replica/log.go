@@ -143,7 +143,7 @@ func (s raftStorage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 			return entries, nil
 		}
 	}
-	return nil, raft.ErrCompacted // Raft sends nothing, and asks again at the follower's next answer
+	return nil, raft.ErrCompacted // Raft sends nothing, and is asked again once the run is loaded
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {

@@ -20,7 +20,7 @@ type Usage struct {
 func (h *Host) Usage() Usage {
 	j := &h.journal
 	u := Usage{
-		Waiting: h.waitingBytes, Unsaved: h.unsavedBytes, Spooling: h.journal.spool.spilling + h.journal.spool.loaded,
+		Waiting: h.waitingBytes, Unsaved: h.unsavedBytes, Spooling: h.journal.spool.spilling + h.journal.spool.loading,
 		Backlog: j.backlog(), RowCache: h.cached.bytes, Remembered: h.remembered(),
 	}
 	for _, r := range h.ordered {

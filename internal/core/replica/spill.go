@@ -5,9 +5,12 @@ import (
 	"sort"
 
 	"github.com/gammazero/deque"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // runBytes is the size from which a run takes no more entries: about one message.
@@ -16,30 +19,24 @@ const runBytes = fullEntryBytes
 // run is consecutive entries of one term that have left memory for the spool.
 // They are applied, so only another replica can still want them.
 type run struct {
+	owner                 *Replica
 	prevIndex, last, term uint64
 	bytes                 int
 	file                  disk.Spilled
-	owner                 *Replica
-	state                 runState
-	// entries is not nil while the run is loaded.
-	entries []*raftpb.Entry
+	// wanted is true from when Raft asks for the run until it has been loaded.
+	wanted bool
 }
 
-type runState uint8
-
-// A run counts in spool.loaded while it is loading or loaded.
-const (
-	onDisk runState = iota
-	queued
-	loading
-	loaded
-)
-
-// spool is a node's account of the runs that take memory, in bytes.
+// spool is a node's account of the runs that are in memory.
 type spool struct {
-	spilling, loaded int
+	// spilling and loading are the bytes on their way to the disk, and back.
+	spilling, loading int
 	// queue has the runs that are wanted, and wait for room.
 	queue deque.Deque[*run]
+	// open is the run that Raft is being fed, with its entries. Raft has taken them up to served.
+	open    *run
+	entries []*raftpb.Entry
+	served  uint64
 }
 
 // runAt returns the position of the first run that ends at an index or later.
@@ -78,81 +75,79 @@ func (r *Replica) trimLog(index, keep uint64) {
 func (r *Replica) dropRuns(n int) {
 	l := &r.log
 	for _, old := range l.spilled[:n] {
-		old.unload()
+		old.wanted = false
 		old.file.Discard()
 		l.prevIndex, l.prevTerm, l.spilledBytes = old.last, old.term, l.spilledBytes-old.bytes
 	}
 	l.spilled = dropFront(l.spilled, n)
 }
 
-// readSpilled returns entries of one run from an index on, as many as take picks,
-// or nil if they must be loaded first. It reads one run ahead, and a run leaves
-// memory with its last entry.
-func (r *Replica) readSpilled(index uint64, take func([]*raftpb.Entry) []*raftpb.Entry) (entries []*raftpb.Entry) {
-	h, runs := r.host, r.log.spilled[r.log.runAt(index):]
-	for _, wanted := range runs[:min(2, len(runs))] {
-		if wanted.state == onDisk {
-			wanted.state = queued
-			h.journal.spool.queue.PushBack(wanted)
-		}
+// readSpilled returns entries of one run from an index on, as many as take picks.
+// Unless the run is being fed to Raft it returns nil, and has the run loaded.
+func (r *Replica) readSpilled(index uint64, take func([]*raftpb.Entry) []*raftpb.Entry) []*raftpb.Entry {
+	s, found := &r.host.journal.spool, r.log.spilled[r.log.runAt(index)]
+	if found == s.open {
+		entries := take(s.entries[index-found.prevIndex-1:])
+		s.served = index + uint64(len(entries)) - 1
+		return entries
 	}
-	if found := runs[0]; found.state == loaded {
-		if entries = take(found.entries[index-found.prevIndex-1:]); index+uint64(len(entries)) > found.last {
-			found.unload()
-		}
+	if !found.wanted {
+		found.wanted = true
+		s.queue.PushBack(found)
 	}
-	return entries
+	return nil
 }
 
-// loadRuns starts to read the queued runs that there is room for.
+// loadRuns starts to read the wanted runs that there is room for.
 func (h *Host) loadRuns() {
-	for s := &h.journal.spool; s.queue.Len() > 0 && s.loaded <= max(h.Memory.Log/4, runBytes); {
-		if next := s.queue.PopFront(); next.state == queued {
-			next.state, s.loaded = loading, s.loaded+next.bytes
+	for s := &h.journal.spool; s.queue.Len() > 0 && s.loading <= h.Memory.Log/4; {
+		if next := s.queue.PopFront(); next.wanted {
+			s.loading += next.bytes
 			next.file.Load(next.onLoaded)
 		}
 	}
 }
 
+// onLoaded sends a run to the followers that can take it now, and keeps nothing.
+// A cache of runs would fill with those that were read for a follower that stalled.
 func (run *run) onLoaded(entries []*raftpb.Entry) {
-	switch r := run.owner; {
-	case run.state != loading: // it was dropped meanwhile
+	r, s, wanted := run.owner, &run.owner.host.journal.spool, run.wanted
+	run.wanted, s.loading = false, s.loading-run.bytes
+	switch {
+	case !wanted: // it was dropped meanwhile
 	case entries == nil:
 		r.dropRuns(r.log.runAt(run.last + 1))
-	default:
-		if run.state, run.entries = loaded, entries; r.leader != nil {
-			r.leader.pingBefore(run.last)
+	case r.leader != nil:
+		s.open, s.entries = run, entries
+		for i := range r.leader.followers {
+			if f := &r.leader.followers[i]; f.id != r.ID() && f.present() && f.copyFrom == 0 && f.match < run.last {
+				r.leader.feed(f)
+			}
+		}
+		s.open, s.entries = nil, nil
+	}
+}
+
+// feed has Raft send a follower all that it will of the open run, and ask for the
+// next. Raft sends one append for each answer to a heartbeat.
+func (l *leader) feed(f *follower) {
+	s, probing := &l.r.host.journal.spool, false
+	l.r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		probing = probing || (id == uint64(f.id) && p.State == tracker.StateProbe)
+	})
+	for s.served = 0; ; {
+		before := s.served
+		l.r.step(toRaft(&wire.ShardMessage{Kind: wire.HeartbeatReply, From: f.id, To: l.r.ID(), Term: l.term}))
+		if probing || s.served <= before {
+			return
 		}
 	}
 }
 
-func (run *run) unload() {
-	if run.state >= loading {
-		run.owner.host.journal.spool.loaded -= run.bytes
-	}
-	run.state, run.entries = onDisk, nil
-}
-
-// pingBefore has Raft send again to the followers that lack an entry.
-func (l *leader) pingBefore(index uint64) {
-	for i := range l.followers {
-		if f := &l.followers[i]; f.id != l.r.ID() && f.present() && f.copyFrom == 0 && f.match < index {
-			l.ping(f)
-		}
-	}
-}
-
-// tidySpool unloads the runs that a reader may have left behind, and forgets
-// those that nobody wants any more.
+// tidySpool forgets the runs that nobody wants any more.
 func (r *Replica) tidySpool() {
-	if len(r.log.spilled) == 0 {
-		return
-	}
-	_, keep := r.wantedFrom()
-	r.dropRuns(r.log.runAt(keep + 1))
-	for _, kept := range r.log.spilled {
-		if kept.state == loaded {
-			kept.unload()
-		}
+	if len(r.log.spilled) > 0 {
+		_, keep := r.wantedFrom()
+		r.dropRuns(r.log.runAt(keep + 1))
 	}
 }
