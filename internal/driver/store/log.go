@@ -3,22 +3,30 @@ package store
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"sync"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
 )
 
-// keptBufferBytes bounds the buffers that are kept from one batch to the next.
-const keptBufferBytes = 4 << 20
+const (
+	// keptBufferBytes bounds the buffers that are kept from one batch to the next.
+	keptBufferBytes = 4 << 20
+	// fullBatchBytes of entries close a batch. Only the batch being written is
+	// encoded, so this bounds the writer's copies however far the disk is behind.
+	fullBatchBytes = 2 << 20
+)
 
 // logWriter group-commits the log: all that was queued during one write goes
-// out in the next.
+// out in the next, up to a full batch.
 type logWriter struct {
 	store *Store
 	salt  uint64
 	wake  chan struct{}
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	// full batches go before the pending one.
+	full    []batch
 	pending batch
 
 	// Only the writing goroutine uses current and spare.
@@ -29,8 +37,9 @@ type logWriter struct {
 }
 
 type batch struct {
-	seq  uint64
-	body []byte
+	seq     uint64
+	records []disk.LogRecord
+	bytes   int
 	// Once it is durable, dones are posted to the node and waiters are closed.
 	dones   []func()
 	waiters []chan struct{}
@@ -42,12 +51,21 @@ func newLogWriter(s *Store, salt uint64) *logWriter {
 	return l
 }
 
-// append queues records, and returns the number of the batch they will be in.
+// append queues records, and returns the number of the batch that the first will be in.
 func (l *logWriter) append(records []disk.LogRecord, done func(), durable chan struct{}) uint64 {
 	l.mu.Lock()
-	b := &l.pending
-	for i := range records {
-		b.body = appendRecord(b.body, &records[i])
+	b, seq := &l.pending, l.pending.seq
+	for i, r := range records {
+		if b.bytes >= fullBatchBytes {
+			l.full, *b = append(l.full, *b), batch{seq: b.seq + 1}
+		}
+		if i == 0 {
+			seq = b.seq
+		}
+		b.records = append(b.records, r)
+		for _, e := range r.Entries {
+			b.bytes += len(e.Data)
+		}
 	}
 	if done != nil {
 		b.dones = append(b.dones, done)
@@ -55,7 +73,6 @@ func (l *logWriter) append(records []disk.LogRecord, done func(), durable chan s
 	if durable != nil {
 		b.waiters = append(b.waiters, durable)
 	}
-	seq := b.seq
 	l.mu.Unlock()
 	signal(l.wake)
 	return seq
@@ -64,7 +81,7 @@ func (l *logWriter) append(records []disk.LogRecord, done func(), durable chan s
 func (l *logWriter) run() {
 	var buffer []byte
 	for l.store.wait(l.wake) {
-		b, ok := l.take(buffer)
+		b, ok := l.take()
 		if !ok {
 			continue
 		}
@@ -72,7 +89,11 @@ func (l *logWriter) run() {
 		if l.store.Err() != nil {
 			return
 		}
-		if err := l.write(b.seq, b.body); err != nil {
+		body := slices.Grow(buffer, b.bytes+b.bytes/16)
+		for i := range b.records {
+			body = appendRecord(body, &b.records[i])
+		}
+		if err := l.write(b.seq, body); err != nil {
 			l.store.fail(fmt.Errorf("write the log: %w", err))
 			return
 		}
@@ -86,21 +107,27 @@ func (l *logWriter) run() {
 		for _, durable := range b.waiters {
 			close(durable)
 		}
-		if buffer = b.body[:0]; cap(buffer) > keptBufferBytes {
+		if buffer = body[:0]; cap(buffer) > keptBufferBytes {
 			buffer = nil
 		}
 	}
 }
 
-// take swaps the pending batch for one that fills a buffer, unless it is empty.
-func (l *logWriter) take(buffer []byte) (batch, bool) {
+// take returns the oldest batch, unless that is empty.
+func (l *logWriter) take() (batch, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if len(l.full) > 0 {
+		b := l.full[0]
+		l.full = slices.Delete(l.full, 0, 1)
+		signal(l.wake)
+		return b, true
+	}
 	b := l.pending
-	if len(b.body)+len(b.dones)+len(b.waiters) == 0 {
+	if len(b.records)+len(b.dones)+len(b.waiters) == 0 {
 		return batch{}, false
 	}
-	l.pending = batch{seq: b.seq + 1, body: buffer}
+	l.pending = batch{seq: b.seq + 1}
 	return b, true
 }
 

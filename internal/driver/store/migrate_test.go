@@ -147,10 +147,12 @@ func TestWhatIsUnknownRefusesToStartAndIsNotDamage(t *testing.T) {
 			must2(m.file.Write(batch))
 		}),
 		"a field of the log": current(func(o *opened) {
+			o.do(func(done func()) { o.Append(nil, done) }) // so the writer is idle
 			o.log.mu.Lock()
-			o.log.pending.body = append(codec.AppendRecord(recordsMark[:2:2], []uint64{30: 1}), 0)
-			o.log.mu.Unlock()
-			o.do(func(done func()) { o.Append(nil, done) })
+			defer o.log.mu.Unlock()
+			if err := o.log.write(o.log.pending.seq, append(codec.AppendRecord(recordsMark[:2:2], []uint64{30: 1}), 0)); err != nil {
+				t.Error(err)
+			}
 		}),
 	} {
 		format := fmt.Sprint(readFile(on, path.Join(testDir, dataName, formatName)))

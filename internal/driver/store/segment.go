@@ -42,7 +42,7 @@ func (s *segment) write(h batchHeader, body []byte) error {
 	padded := (used + blockBytes - 1) / blockBytes * blockBytes
 	if padded > len(s.buffer) || len(s.buffer) > max(padded, keptBufferBytes) {
 		old := s.buffer
-		s.buffer = alignedBuffer(padded + padded/2)
+		s.buffer = alignedBuffer(padded + min(padded/2, fullBatchBytes/2))
 		copy(s.buffer, old[:kept])
 	}
 	h.put(s.buffer[kept:])
