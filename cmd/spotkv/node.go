@@ -38,24 +38,23 @@ const (
 	maxMB          = 1 << 32
 )
 
-var clouds = map[string]func(url string) cloud.Provider{"aws": cloud.AWS, "gcp": cloud.GCP, "azure": cloud.Azure}
-
 type nodeCommand struct {
-	Dir         string   `required:"" placeholder:"DIR" help:"Directory for the node's data. An empty one makes a new node."`
-	Listen      string   `required:"" placeholder:"HOST:PORT" help:"Address to listen on."`
-	Advertise   string   `placeholder:"HOST:PORT" help:"Address at which others reach this node, if not --listen."`
-	Name        string   `help:"Name to show in the status. Defaults to the address."`
-	Pool        string   `help:"Group of machines that tend to be reclaimed together. With --cloud, defaults to the machine's type and zone."`
-	Zone        string   `help:"Availability zone. With --cloud, defaults to the machine's."`
-	Family      string   `help:"Instance family, to spread replicas over."`
-	OnDemand    bool     `help:"This machine is not a spot machine."`
-	Seed        []string `placeholder:"ADDR" help:"Nodes to join through. Without any, this node waits to be a seed."`
-	SecretFile  string   `placeholder:"FILE" help:"The cluster's secret, required off loopback."`
-	LinkMbit    float64  `placeholder:"M" help:"The machine's bandwidth each way, in Mbit/s. Copies stay below it."`
-	CapacityMB  int64    `name:"capacity-mb" placeholder:"N" help:"Most MiB of replicas to hold. Defaults to what the disk allows."`
-	MemoryMB    int64    `name:"memory-mb" default:"1024" help:"MiB of memory to use. From 256 up, overload takes at most a quarter more."`
-	Cloud       string   `placeholder:"aws|gcp|azure" help:"Cloud whose metadata service gives reclamation notices."`
-	MetadataURL string   `name:"metadata-url" placeholder:"URL" help:"Address of the metadata service, if not the cloud's usual one."`
+	Dir         string        `required:"" placeholder:"DIR" help:"Directory for the node's data. An empty one makes a new node."`
+	Listen      string        `required:"" placeholder:"HOST:PORT" help:"Address to listen on."`
+	Advertise   string        `placeholder:"HOST:PORT" help:"Address at which others reach this node, if not --listen."`
+	Name        string        `help:"Name to show in the status. Defaults to the address."`
+	Pool        string        `help:"Group of machines that tend to be reclaimed together. With --cloud, defaults to the machine's type and zone."`
+	Zone        string        `help:"Availability zone. With --cloud, defaults to the machine's."`
+	Family      string        `help:"Instance family, to spread replicas over."`
+	OnDemand    bool          `help:"This machine is not a spot machine."`
+	Seed        []string      `placeholder:"ADDR" help:"Nodes to join through. Without any, this node waits to be a seed."`
+	SecretFile  string        `placeholder:"FILE" help:"The cluster's secret, required off loopback."`
+	LinkMbit    float64       `placeholder:"M" help:"The machine's bandwidth each way, in Mbit/s. Copies stay below it."`
+	CapacityMB  int64         `name:"capacity-mb" placeholder:"N" help:"Most MiB of replicas to hold. Defaults to what the disk allows."`
+	MemoryMB    int64         `name:"memory-mb" default:"1024" help:"MiB of memory to use. From 256 up, overload takes at most a quarter more."`
+	Cloud       string        `placeholder:"aws|gcp|azure" help:"Cloud whose metadata service gives reclamation notices."`
+	MetadataURL string        `name:"metadata-url" placeholder:"URL" help:"Address of the metadata service, if not the cloud's usual one."`
+	GCPNotice   time.Duration `name:"gcp-notice" placeholder:"DURATION" help:"Length of a notice on Google Cloud, if not 30s: 120s where the machine's preemptionNoticeDuration is set."`
 	serviceFlags
 
 	DiskReadDelay time.Duration `hidden:"" help:"Added to every read that the node's own caches miss, to simulate a slow disk."`
@@ -71,8 +70,12 @@ func (c *nodeCommand) check() error {
 		return fmt.Errorf("--capacity-mb must be from 0 to %d", int64(maxMB))
 	case c.LinkMbit != 0 && !(c.LinkMbit >= 0.1 && c.LinkMbit <= 1e7):
 		return errors.New("--link-mbit must be from 0.1 to 10000000")
-	case c.Cloud != "" && clouds[c.Cloud] == nil:
+	case c.Cloud != "" && c.provider() == nil:
 		return fmt.Errorf("--cloud must be aws, gcp or azure, not %q", c.Cloud)
+	case c.GCPNotice != 0 && c.Cloud != "gcp":
+		return errors.New("--gcp-notice needs --cloud gcp")
+	case c.GCPNotice != 0 && (c.GCPNotice < time.Second || c.GCPNotice > time.Hour):
+		return errors.New("--gcp-notice must be from 1s to 1h")
 	case c.Cloud == "" && c.MetadataURL != "":
 		return errors.New("--metadata-url needs --cloud")
 	case c.Cloud == "" && (c.Pool == "" || c.Zone == ""):
@@ -94,6 +97,19 @@ func (c *nodeCommand) check() error {
 	}
 	if host, _, _ := net.SplitHostPort(reachedAt); host == "" || net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("others cannot reach this node at %s: give its address with --advertise", reachedAt)
+	}
+	return nil
+}
+
+// provider returns nil unless --cloud names one.
+func (c *nodeCommand) provider() cloud.Provider {
+	switch c.Cloud {
+	case "aws":
+		return cloud.AWS(c.MetadataURL)
+	case "gcp":
+		return cloud.GCP(c.MetadataURL, c.GCPNotice)
+	case "azure":
+		return cloud.Azure(c.MetadataURL)
 	}
 	return nil
 }
@@ -129,9 +145,8 @@ func (c *nodeCommand) Run() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	log := c.logger()
-	var provider cloud.Provider
-	if c.Cloud != "" {
-		provider = clouds[c.Cloud](c.MetadataURL)
+	provider := c.provider()
+	if provider != nil {
 		if err := c.describe(ctx, provider); err != nil {
 			return err
 		}

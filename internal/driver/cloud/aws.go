@@ -66,6 +66,8 @@ func status(err error) int {
 }
 
 func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
 	action, doomed, err := a.get(ctx, "spot/instance-action")
 	if err != nil {
 		return word, err
@@ -88,13 +90,32 @@ func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
 	default:
 		word.Deadline = renewed(word.Deadline)
 	}
-	hint, found, err := a.get(ctx, "events/recommendations/rebalance")
+	hint, err := a.hint(ctx)
 	if err == nil {
-		if word.Hint = ""; found {
-			word.Hint = "rebalance " + hint
-		}
+		word.Hint = hint
 	}
 	return word, err
+}
+
+// hint tells of a retirement, stop or reboot that is near, or else of a rebalance recommendation.
+func (a amazon) hint(ctx context.Context) (string, error) {
+	scheduled, _, err := a.get(ctx, "events/maintenance/scheduled")
+	if err != nil {
+		return "", err
+	}
+	var events []struct{ Code, State, NotBefore string }
+	_ = json.Unmarshal([]byte(scheduled), &events) // a garbled list announces nothing
+	for _, e := range events {
+		notBefore, err := time.Parse("2 Jan 2006 15:04:05 MST", e.NotBefore)
+		if hint := maintenanceHint(e.Code, notBefore); hint != "" && err == nil && e.State == "active" {
+			return hint, nil
+		}
+	}
+	recommendation, found, err := a.get(ctx, "events/recommendations/rebalance")
+	if !found {
+		return "", err
+	}
+	return "rebalance " + recommendation, err
 }
 
 func (a amazon) Describe(ctx context.Context) (Place, error) {

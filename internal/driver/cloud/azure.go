@@ -11,14 +11,19 @@ import (
 	"time"
 )
 
+// azureFirstCall allows for the first request for events, which turns that service on.
+const azureFirstCall = 150 * time.Second
+
 type azure struct {
 	service
 	name string // this machine's, once known
+	// timeout bounds a poll.
+	timeout time.Duration
 }
 
 // Azure returns the instance metadata service at a URL, or at its usual address.
 func Azure(url string) Provider {
-	return &azure{service: service{cmp.Or(url, "http://169.254.169.254"), "Metadata", "true"}}
+	return &azure{service: service{cmp.Or(url, "http://169.254.169.254"), "Metadata", "true"}, timeout: azureFirstCall}
 }
 
 type azureCompute struct{ Name, VMSize, Location, Zone string }
@@ -41,6 +46,8 @@ func (a *azure) compute(ctx context.Context) (c azureCompute, err error) {
 
 // Poll never acknowledges an event, since that gives up the time that is left.
 func (a *azure) Poll(ctx context.Context, last Word) (Word, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
 	if a.name == "" {
 		c, err := a.compute(ctx)
 		if err != nil {
@@ -57,16 +64,20 @@ func (a *azure) Poll(ctx context.Context, last Word) (Word, error) {
 	if err := a.decode(ctx, "/metadata/scheduledevents?api-version=2020-07-01", &document); err != nil {
 		return last, err
 	}
+	a.timeout = pollTimeout
 	var word Word
 	for _, e := range document.Events {
-		ours := slices.ContainsFunc(e.Resources, func(name string) bool { return strings.EqualFold(name, a.name) })
-		if !ours || !slices.Contains([]string{"Preempt", "Terminate", "Redeploy"}, e.EventType) {
+		if !slices.ContainsFunc(e.Resources, func(name string) bool { return strings.EqualFold(name, a.name) }) {
 			continue
 		}
-		deadline, _ := time.Parse(time.RFC1123, e.NotBefore) // empty once it has started
-		deadline = renewed(deadline)
-		if !word.Doomed || deadline.Before(word.Deadline) {
-			word = Word{Doomed: true, Deadline: deadline}
+		notBefore, _ := time.Parse(time.RFC1123, e.NotBefore) // empty once it has started
+		switch e.EventType {
+		case "Freeze", "Reboot":
+			word.Hint = cmp.Or(word.Hint, maintenanceHint(e.EventType, notBefore))
+		case "Preempt", "Terminate", "Redeploy": // a redeployed machine loses its local disk
+			if deadline := renewed(notBefore); !word.Doomed || deadline.Before(word.Deadline) {
+				word.Doomed, word.Deadline = true, deadline
+			}
 		}
 	}
 	return word, nil

@@ -13,8 +13,8 @@ const (
 	// pollInterval is lost from the notice, and a pool's machines hear of theirs that far apart.
 	pollInterval = 500 * time.Millisecond
 	pollTimeout  = 2 * time.Second
-	// azureFirstCall allows for the first request, which turns the service on.
-	azureFirstCall = 150 * time.Second
+	// hintAhead is how long before announced maintenance its hint begins. It may be announced weeks ahead.
+	hintAhead = 2 * time.Minute
 	// longestNotice is how long a machine may live after a notice without a usable time.
 	longestNotice = 2 * time.Minute
 	// A node takes a deadline that passed 5 s ago for a false alarm, so it is reminded sooner.
@@ -40,10 +40,19 @@ func renewed(deadline time.Time) time.Time {
 	return deadline
 }
 
+// maintenanceHint returns the hint for an event that may begin at some time, or "" if that is
+// far off. It changes every minute, since a node lets a hint expire and the event may be late.
+func maintenanceHint(kind string, notBefore time.Time) string {
+	if time.Until(notBefore) > hintAhead {
+		return ""
+	}
+	return kind + " " + time.Now().Format("15:04")
+}
+
 // Provider is one cloud's metadata service.
 type Provider interface {
 	// Poll returns the latest word. What it fails to learn stays as in last, so
-	// that an outage withdraws nothing.
+	// that an outage withdraws nothing. It limits its own time.
 	Poll(ctx context.Context, last Word) (Word, error)
 	// Describe returns where the machine is.
 	Describe(ctx context.Context) (Place, error)
@@ -62,14 +71,9 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 	defer ticker.Stop()
 	var last Word
 	var told, remindUntil time.Time
-	failing, timeout := false, pollTimeout
-	if _, ok := provider.(*azure); ok {
-		timeout = azureFirstCall
-	}
+	failing := false
 	for {
-		polling, cancel := context.WithTimeout(ctx, timeout)
-		word, err := provider.Poll(polling, last)
-		cancel()
+		word, err := provider.Poll(ctx, last)
 		if ctx.Err() != nil {
 			return
 		}
@@ -78,9 +82,7 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 		} else if err == nil && failing {
 			log.Info("the metadata service answers again")
 		}
-		if failing = err != nil; !failing {
-			timeout = pollTimeout
-		}
+		failing = err != nil
 		if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
 			notice := node.Notice{Doomed: word.Doomed, AtRisk: word.Hint != ""}
 			last, told, remindUntil = word, time.Now(), time.Time{}

@@ -123,7 +123,7 @@ func TestGCP(t *testing.T) {
 	m := &mock{header: "Metadata-Flavor", value: "Google", items: map[string]string{
 		root + "preempted": "FALSE", root + "zone": "projects/1/zones/us-west1-b", root + "machine-type": "projects/1/machineTypes/n2-standard-8",
 	}}
-	p := GCP(serve(t, m))
+	p := GCP(serve(t, m), 0)
 	expectPlace(t, p, Place{"n2-standard-8", "n2", "us-west1-b"})
 	expect(t, p, noon, Word{})
 	m.set(func() { m.items[root+"preempted"] = "TRUE\n" })
@@ -143,10 +143,42 @@ func TestAzure(t *testing.T) {
 	for event, want := range map[string]Word{
 		`"Preempt","Resources":["vm1"],"NotBefore":"Wed, 02 Jan 2030 12:00:00 GMT"`: noon,
 		`"Preempt","Resources":["vm2"]`:                                             {},
-		`"Freeze","Resources":["vm1"]`:                                              {},
+		`"Freeze","Resources":["vm1"],"NotBefore":"Wed, 02 Jan 2030 12:00:00 GMT"`:  {},
 	} {
 		m.set(func() { m.items["/metadata/scheduledevents"] = `{"Events":[{"EventType":` + event + `}]}` })
 		expect(t, p, Word{}, want)
+	}
+}
+
+func TestAnnouncedMaintenanceIsAHintOnceItIsNear(t *testing.T) {
+	aws := func(state string, in time.Duration) Provider {
+		at := time.Now().Add(in).UTC().Format("2 Jan 2006 15:04:05 GMT")
+		return AWS(serve(t, &mock{header: "X-Aws-Ec2-Metadata-Token", value: "token", items: map[string]string{
+			"/latest/meta-data/events/maintenance/scheduled": `[{"Code":"instance-retirement","State":"` + state + `","NotBefore":"` + at + `"}]`,
+		}}))
+	}
+	azure := func(kind string, in time.Duration) Provider {
+		at := time.Now().Add(in).UTC().Format(http.TimeFormat)
+		return Azure(serve(t, &mock{header: "Metadata", value: "true", items: map[string]string{
+			"/metadata/instance/compute": `{"name":"vm1"}`,
+			"/metadata/scheduledevents":  `{"Events":[{"EventType":"` + kind + `","Resources":["vm1"],"NotBefore":"` + at + `"}]}`,
+		}}))
+	}
+	for name, c := range map[string]struct {
+		provider Provider
+		hinted   bool
+	}{
+		"retirement in a minute": {aws("active", time.Minute), true},
+		"retirement overdue":     {aws("active", -time.Hour), true},
+		"retirement in a week":   {aws("active", 7*24*time.Hour), false},
+		"retirement cancelled":   {aws("canceled", time.Minute), false},
+		"freeze in a minute":     {azure("Freeze", time.Minute), true},
+		"reboot in a minute":     {azure("Reboot", time.Minute), true},
+		"reboot in 15 minutes":   {azure("Reboot", 15*time.Minute), false},
+	} {
+		if word, err := c.provider.Poll(t.Context(), Word{}); err != nil || word.Doomed || (word.Hint != "") != c.hinted {
+			t.Errorf("%s: got %+v and %v, want a hint: %v", name, word, err, c.hinted)
+		}
 	}
 }
 
@@ -215,7 +247,7 @@ func TestOutlivingAnEarliestTimeIsNoFalseAlarm(t *testing.T) {
 	for name, p := range map[string]Provider{
 		"group":          aws("Terminated"),
 		"warm pool":      aws("Warmed:Stopped"),
-		"gcp":            GCP(serve(t, &mock{header: "Metadata-Flavor", value: "Google", items: map[string]string{"/computeMetadata/v1/instance/preempted": "TRUE"}})),
+		"gcp":            GCP(serve(t, &mock{header: "Metadata-Flavor", value: "Google", items: map[string]string{"/computeMetadata/v1/instance/preempted": "TRUE"}}), 0),
 		"azure, late":    azure("Mon, 11 Apr 2022 22:26:58 GMT"),
 		"azure, started": azure(""),
 	} {

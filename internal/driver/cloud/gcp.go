@@ -41,14 +41,20 @@ func (s service) get(ctx context.Context, path string) (string, error) {
 	return strings.TrimSpace(string(b)), err
 }
 
-type google struct{ service }
+type google struct {
+	service
+	notice time.Duration
+}
 
-// GCP returns Compute Engine's metadata server at a URL, or at its usual address.
-func GCP(url string) Provider {
-	return google{service{cmp.Or(url, "http://metadata.google.internal"), "Metadata-Flavor", "Google"}}
+// GCP returns Compute Engine's metadata server at a URL, or at its usual address. The server does
+// not say how long a notice is, so the caller does, or passes zero for Google's default.
+func GCP(url string, notice time.Duration) Provider {
+	return google{service{cmp.Or(url, "http://metadata.google.internal"), "Metadata-Flavor", "Google"}, cmp.Or(notice, gcpNotice)}
 }
 
 func (g google) Poll(ctx context.Context, last Word) (Word, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
 	preempted, err := g.get(ctx, "/computeMetadata/v1/instance/preempted")
 	switch {
 	case err != nil:
@@ -60,7 +66,7 @@ func (g google) Poll(ctx context.Context, last Word) (Word, error) {
 	case last.Doomed:
 		return Word{Doomed: true, Deadline: renewed(last.Deadline)}, nil
 	}
-	return Word{Doomed: true, Deadline: time.Now().Add(gcpNotice - pollInterval)}, nil
+	return Word{Doomed: true, Deadline: time.Now().Add(g.notice - pollInterval)}, nil
 }
 
 func (g google) Describe(ctx context.Context) (Place, error) {

@@ -9,7 +9,8 @@ import (
 )
 
 func TestNodesUnderstandEveryCloud(t *testing.T) {
-	for name, open := range map[string]func(string) cloud.Provider{AWS: cloud.AWS, GCP: cloud.GCP, Azure: cloud.Azure} {
+	gcp := func(url string) cloud.Provider { return cloud.GCP(url, 0) }
+	for name, open := range map[string]func(string) cloud.Provider{AWS: cloud.AWS, GCP: gcp, Azure: cloud.Azure} {
 		t.Run(name, func(t *testing.T) {
 			service := &Service{Cloud: name, InstanceID: "spot-1", InstanceType: "big", Zone: "zone-a"}
 			server := httptest.NewServer(service)
