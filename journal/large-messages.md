@@ -49,4 +49,12 @@ Real processes behind `tbf` queues, on a machine that was busy with other work. 
 
 That is about the time that the entry needs to reach four followers, which a small write to the same shard must wait for.
 
-A sign of life is a whole piece. Below about 10 Mbit/s a piece to each of four followers takes longer than a third of the patience, so false alarms should return.
+Nearer the limit, three rounds each, with the bytes that all nodes sent as a multiple of the value. Four is right for `SET`, one for `GET` and five for `GETDEL`.
+
+| Value and links | `SET` | `GET` | `GETDEL` | Errors |
+|---|--:|--:|--:|--:|
+| 4 MiB at 50 Mbit/s | 4.2, in 3.3 s | 1.1 | 5.2, in 3.4 s | 0 |
+| 1 MiB at 12 Mbit/s | 4.8 to 9.0 | 1.3 to 4.1 | 5.8 to 10.0 | 0 |
+
+The excess at 12 Mbit/s is not explained. A piece to each of four followers takes 44 ms there, and TCP needs 200 ms to resend after a timeout, so the guess is
+that false alarms return.
