@@ -68,6 +68,6 @@ third voter closes it for as long as any doomed voter lives, and costs one flag.
 
 | Seed | Bug |
 |---|---|
-| 32, and a dozen more of the first 300 | An old disk that needed a copy began its 65 s again with each one, so its shard never came back |
+| 32, and at least eleven more of the first 300 | An old disk that needed a copy began its 65 s again with each one, so its shard never came back |
 | 380903 | A leader admitted by its predecessor's entry dropped its own acknowledgements, and showed as catching up for ever |
 | 1186 | The harness took a superseded original for a sure voter, and did not call the operator after three real losses |

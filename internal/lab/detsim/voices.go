@@ -86,8 +86,9 @@ func (s *stage) wakeBesideTwin() {
 	release(false)
 	resume()
 	s.reachedIf(saved, wokenBesideTwin)
-	s.readAll(5*time.Second, original, informed, ignorant)
+	s.readAll(3*time.Second, original, informed, ignorant)
 	mend()
+	s.readAll(3*time.Second, original, informed, ignorant) // a wrongly elected leader may need the others to serve
 }
 
 // leaveThree cuts two followers off, for longer than it takes to notice.

@@ -33,6 +33,9 @@ func TestOneVoice(t *testing.T) {
 					w.foundAndSettle()
 					w.startTraffic()
 					w.tell(c.story)
+					w.traffic.stopped = true
+					w.awaitAnswers()
+					w.checkHistory() // a forked shard may never heal
 					w.heal()
 					w.useEveryKey()
 					w.checkHistory()
