@@ -142,16 +142,23 @@ func TestEveryReleasesFilesStillOpen(t *testing.T) {
 			checkSample(t, keyspaceOf(target))
 		})
 		t.Run(release.Name()+"/nodes", func(t *testing.T) {
-			archive, err := zip.OpenReader(filepath.Join(dir, "nodes.zip"))
-			if err != nil {
-				t.Fatal(err)
+			r := revive(t, unzip(t, filepath.Join(dir, "nodes.zip")), sampleNodes, manifest.Finished.Add(time.Hour))
+			if checkSample(t, keyspaceOf(r)); r.copies.Load() > 0 {
+				t.Error("a node wanted a copy, though it should find all that it needs on its own disk")
 			}
-			defer archive.Close()
-			disks := t.TempDir()
-			if err := os.CopyFS(disks, archive); err != nil {
-				t.Fatal(err)
-			}
-			checkSample(t, keyspaceOf(revive(t, disks, manifest.Finished.Add(time.Hour))))
 		})
 	}
+}
+
+func unzip(t *testing.T, path string) (dir string) {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	dir = t.TempDir()
+	if err := os.CopyFS(dir, archive); err != nil {
+		t.Fatal(err)
+	}
+	return dir
 }

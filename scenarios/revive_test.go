@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +32,7 @@ type revived struct {
 	spec   cluster.Spec
 	nodes  []*node.Node
 	router *router.Router
+	copies atomic.Int64
 
 	mu     sync.Mutex
 	posted []func()
@@ -38,6 +41,7 @@ type revived struct {
 
 func sampleMachine(i int) cluster.Machine {
 	name := fmt.Sprint("node-", i)
+	i %= sampleNodes // a further one stands in for one of those
 	return cluster.Machine{Name: name, Addr: name, Pool: cluster.PoolID(fmt.Sprint("pool-", i)), Zone: cluster.ZoneID(fmt.Sprint("zone-", i%3))}
 }
 
@@ -60,16 +64,16 @@ func openSample(t *testing.T, disks string, i int, post func(func())) (*store.St
 }
 
 // revive starts the nodes of a sample with their clocks at a time.
-func revive(t *testing.T, disks string, at time.Time) *revived {
+func revive(t *testing.T, disks string, nodes int, at time.Time) *revived {
 	r, started := &revived{t: t, wake: make(chan struct{}, 1)}, time.Now()
 	now := func() cluster.Now {
 		passed := time.Since(started)
 		return cluster.Now{Mono: time.Second + passed, Wall: cluster.Millis(at.Add(passed).UnixMilli())}
 	}
-	for i := range sampleNodes {
+	for i := range nodes {
 		opened, contents := openSample(t, disks, i, r.post)
 		n, err := node.New(node.Options{Machine: sampleMachine(i), Memory: budget.ForNode(32 << 20)}, node.Env{
-			Network: r, Disk: opened, Copier: r, Evaluator: workers{command.NewEvaluator(), r},
+			Network: r, Disk: opened, Copier: copier{r, opened}, Evaluator: workers{command.NewEvaluator(), r},
 			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler),
 		}, contents, now())
 		if err != nil {
@@ -157,15 +161,33 @@ func (r *revived) Send(to cluster.Contact, sent *wire.Frame) {
 	r.post(func() { receive(f) })
 }
 
-// Fetch fails the test, since each node should find all that it needs on its own disk.
-func (r *revived) Fetch(_ cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
-	r.t.Errorf("a node wanted a copy of shard %d", request.Shard)
-	r.post(func() { done(node.Copy{}, errors.ErrUnsupported) })
+// copier takes a copy straight from another node's store into its own.
+type copier struct {
+	r     *revived
+	store *store.Store
+}
+
+func (c copier) Fetch(source cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
+	c.r.copies.Add(1)
+	c.r.post(func() {
+		from := c.r.nodes[slices.IndexFunc(c.r.nodes, func(n *node.Node) bool { return n.Self().ID == source.ID })]
+		image, err := from.OpenCopy(request)
+		if err != nil {
+			done(node.Copy{}, err)
+			return
+		}
+		staged := c.store.Stage()
+		image.Rows.Scan(image.Span, func(key, value []byte) bool {
+			err = staged.Add(key, value)
+			return err == nil
+		})
+		done(node.Copy{State: image.State, Rows: staged}, errors.Join(err, image.Rows.Close(), staged.Finish()))
+	})
 	return func() {}
 }
 
-func (r *revived) Limit(float64)  {}
-func (r *revived) Arrived() int64 { return 0 }
+func (copier) Limit(float64)  {}
+func (copier) Arrived() int64 { return 0 }
 
 func (r *revived) Spec() cluster.Spec { return r.spec }
 
