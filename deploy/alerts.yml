@@ -57,12 +57,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Pool {{ $labels.pool }} lacks {{ $value }} machines"
+      - alert: SpotkvMachineFull
+        expr: spotkv_node_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is full, and its shards refuse new data"
       - alert: SpotkvDiskAiling
         expr: spotkv_node_ailing == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is hung or full"
+          summary: "The disk of {{ $labels.instance }} is hung or has no space at all"
       - alert: SpotkvNoticesUnreadable
         expr: spotkv_node_metadata_up == 0
         for: 5m

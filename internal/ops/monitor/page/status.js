@@ -8,6 +8,7 @@ const states = [
   { name: "silent", tone: "bad", fits: (m) => m.silent },
   { name: "doomed", tone: "bad", fits: (m) => m.deadline },
   { name: "ailing", tone: "bad", fits: (m) => m.ailing },
+  { name: "full", tone: "bad", fits: (m) => m.full },
   { name: "draining", tone: "warn", fits: (m) => m.draining },
   { name: "at risk", tone: "warn", fits: (m) => m.at_risk },
   { name: "receiving", tone: "busy", fits: (m) => m.incoming > 0 },
@@ -110,7 +111,7 @@ function showMachines(s, machines) {
   $("#machines-count").textContent = `${count(shown.length)} of ${count(found.length)}, those in trouble first`;
   fill($("#machines"), shown.map((m) => [
     text(m.name), text(m.state.name, m.state.tone), figure(m.silent ? "" : countdown(m.deadline, s.now), "bad"), text(m.pool), text(m.addr),
-    ...[m.cell, m.replicas, m.leaders, m.incoming].map((n) => figure(count(n))), figure(bytes(m.bytes)), figure(count(m.load)), text(m.release ?? ""),
+    ...[m.cell, m.replicas, m.leaders, m.incoming].map((n) => figure(count(n))), figure(bytes(m.bytes)), figure(bytes(m.disk_free)), figure(count(m.load)), text(m.release ?? ""),
   ]));
 }
 
