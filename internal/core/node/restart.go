@@ -47,7 +47,7 @@ type restart struct {
 	granted, refused []cluster.NodeID
 	// oldDisk means that the disk was found to be old, and some replica has not been admitted since.
 	oldDisk bool
-	// asking is true until every replica is admitted, and answered has the machines that need no more asking.
+	// asking is true until the cell has had its say and every replica is admitted, and answered has the machines that need no more asking.
 	asking   bool
 	answered map[cluster.NodeID]bool
 
@@ -130,7 +130,7 @@ func (n *Node) tickRestart() time.Duration {
 // inquire asks the machines that have not answered, ever less often.
 func (n *Node) inquire(ask *wire.Progress) {
 	s, waited := &n.restart, n.now.Mono-n.restart.began
-	if !n.host.Doubtful() {
+	if !n.host.Doubtful() && !n.host.Inquiry.Checking {
 		n.keeper.stale = n.keeper.stale || s.oldDisk || s.stop != nil
 		s.asking, s.oldDisk, s.stop, s.answered = false, false, nil, nil
 	} else {

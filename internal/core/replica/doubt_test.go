@@ -180,3 +180,17 @@ func TestMarkVouchesOnlyForACompleteDisk(t *testing.T) {
 		t.Error("a stop left the mark in memory, so its run could have two successors")
 	}
 }
+
+// A majority that was down during a recovery must hear that it is fenced before it can elect a leader.
+func TestResumedReplicaWaitsForItsCellBeforeItCampaigns(t *testing.T) {
+	before := admittedLoneNode(t)
+	n := startLoneNode(t, 2, before.log, before.mark)
+	for i, checking := range []bool{true, false} {
+		n.Inquiry.Checking = checking
+		n.Advance(time.Duration(i+1)*time.Minute, 0)
+		n.settle()
+		if campaigns := slices.ContainsFunc(n.sent, func(m wire.ShardMessage) bool { return m.Kind == wire.PreVote }); campaigns == checking {
+			t.Errorf("while checking is %t it campaigns: %t", checking, campaigns)
+		}
+	}
+}

@@ -137,9 +137,10 @@ func (r *Replica) tickElection() {
 	}
 }
 
+// mayCampaign is false until the cell has had its say after a start: a recovery may have fenced the node meanwhile.
 func (r *Replica) mayCampaign() bool {
 	self := r.state.Config.Member(r.ID())
-	return self != nil && self.Role != cluster.Learner && r.doubt&blankBit == 0
+	return self != nil && self.Role != cluster.Learner && r.doubt&blankBit == 0 && !r.host.Inquiry.Checking
 }
 
 func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
