@@ -32,3 +32,26 @@ but by constants that together were more than such a node has.
 
 The price is that overload is refused sooner. Small writes of other clients share the lanes of the large ones, and in that test some
 wait the whole 4 s and fail, where their p99 had been 1.3 s.
+
+## One budget
+
+That was not the end. Three workloads within the limits took nodes of 256 MiB to 2.6 to 3.3 times that. There were 12 limits in a node and 5 in a
+gateway, five of them constants. We gave each a share of one budget, and expected that to be most of the cure. It was not: with only the log and
+the waiting requests under it, the three took 530, 645 and 889 MiB. Most of the memory was in places that no limit covered.
+
+| Found | Size | Remedy |
+|---|---|---|
+| Cached rows that were overwritten by larger ones | The first workload | Evict on refresh too. Rows now go by the CLOCK rule, and a checkpoint refreshes 1,024 in a step, hidden under its frozen rows |
+| The last reply of each quiet shard, on five replicas | The second | The gateway releases it with an empty write, and the leader by time. Time alone would have held `GETDEL` to a few MB a second for each node |
+| Pebble's blocks of 4 MiB, in C's allocator | About 220 MiB, by subtraction from 475 | Gone with Pebble |
+| The log's writer: all that the disk was behind by, encoded, and again aligned | 96 MB in a heap profile | Queue records by reference, and encode 2 MiB at a time |
+| The program's own pages, which Go's limit leaves out | About 30 MiB; a gateway reached 339 | Take them off the limit |
+
+| Ways to refuse | Verdict |
+|---|---|
+| One counter of all memory in use | Caches, garbage and a follower's log would refuse a leader's reads, and every allocation would need a hook |
+| A guaranteed part for each size | Entries batch small writes into large ones, so the log cannot tell what it holds for which |
+| **Named reservations, of which large items may start to fill only half** | Needs only a queue's total. A flood of small requests can starve large ones, which we accept |
+
+A gateway cannot know a reply's size beforehand. Reserving the largest, 20 MiB, would allow three calls at a time. So it judges a reply on arrival:
+a read's is dropped and asked for again in its turn, or refused. A write is sent so that a large reply has no effect while memory is short.

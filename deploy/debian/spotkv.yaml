@@ -15,7 +15,7 @@ node:
   #cloud: aws
   #pool: m7gd.large/use1-az1
   #zone: use1-az1
-  # Keep this under half of the machine's memory: an overloaded node can take nearly twice as much.
+  # Keep this under three fifths of the machine's memory: an overloaded node can take a quarter more.
   #memory-mb: 1024
 
 gateway:

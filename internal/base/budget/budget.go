@@ -87,7 +87,7 @@ type Gateway struct {
 func ForGateway(memory int) Gateway {
 	part := memory / 64
 	return Gateway{
-		Heap: 64 * part, Connections: 26 * part, Commands: Limit(16 * part),
-		Network: Network{Receive: 4 * part, Inbox: 1 * part, Send: 9 * part},
+		Heap: 64 * part, Connections: 27 * part, Commands: Limit(16 * part),
+		Network: Network{Receive: 4 * part, Inbox: 1 * part, Send: 8 * part},
 	}
 }

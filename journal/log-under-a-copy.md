@@ -1,0 +1,43 @@
+# The log under a copy
+
+A shard of 280 MB, overwritten at 8 MB a second on nodes of 64 MiB, never got its fifth copy back. A copy is of use only with
+the log that follows it. That log was in memory, and was cut once it passed twice its budget, so each copy arrived too old.
+The simulation had missed it because its copies took a fixed time and its shards held a few hundred bytes.
+
+## Options
+
+Only the last was built. The rest fell to arithmetic or to reading.
+
+| Option | Verdict |
+|---|---|
+| Slow the writers so that the log fits in memory | They get the copy's rate times log over shard: 4% of it in that case, and 0.6% for 10 GB on a node of 512 MiB. A copy that only queues would slow them too |
+| Keep the node's shared log on disk | Pins every shard's writes for one shard's sake, and needs an index into it |
+| Copy again, but only the rows that changed | Needs the changed keys, which are unbounded for small values, and an install that merges |
+| Copy range by range while the new member follows the log | No log to keep, but a half-filled replica that must never vote, serve or be a source |
+| The source sends the log beside the rows | Survives leaders, but changes the copy's stream and the install, which are to become plain file copies |
+| **Every replica spools the entries that a member needs** | Scratch files, never synced. Losing one costs a copy and nothing else, so it adds nothing to the safety argument |
+
+The leader puts the index to keep on its appends, so its successor has the log too. With the spool, that shard has five copies
+8 to 9 s after the notice, and its writers keep their 8 MB a second.
+
+## Ending
+
+A kept log is not enough if it grows faster than the member takes it. Writers get an allowance *A*, the larger of the shard's size and
+four times the log's reservation, plus half of what the member acknowledges. If it starts *D* behind, they write *W* ≤ *A* + (*D* + *W*)/2,
+so *W* ≤ 2*A* + *D*, and the move ends. No rate is estimated, and most moves never spend *A*. While the member acknowledges nothing they get
+1 MiB a second, so a stuck copy stops no shard. A voter that merely lags slows nobody, until it needs a copy.
+
+## What went wrong
+
+- **A new leader had the copy made twice,** with the whole log at hand. It ordered one no older than its own applied index, so the node
+  installed the first and at once fetched another. The simulated story found it on its first run.
+- **A cache of loaded runs failed twice.** With a limit, a run that found no room waited for the next nudge: four entries a second, in 3 of
+  3,000 seeds. With a queue as well, runs read ahead for a follower that then fell back held the room until a sweep every 2 s. So the cache
+  went: a run is fed to Raft when it is loaded, and dropped. A follower whose window is full costs a second read from the page cache.
+
+## Urgency
+
+With 10 ms of standing delay on a link of unknown rate, a routine copy kept 2 MiB/s and one for a shard with two safe copies 16 KiB/s.
+Giving all the routine floor flooded a link of 200 kB/s tenfold in the model. The floor now starts only once a path has slowed to 64 KiB/s
+and the delay is still there. The test of that order then found a second inversion: a delay between half the target and the target held an urgent
+copy at its first rate for good, while a less urgent one fell through to the floor.
