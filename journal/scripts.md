@@ -43,6 +43,8 @@ The engine answered all 33 known cases at its first run. The generator then foun
 - We assumed Lua's own string hash. Valkey 9.1 uses MurmurHash3, and about a third of the programs showed it. The order of keys is therefore not the same in every Redis and Valkey; we follow this one.
 - A command's array reply is allocated at its full size, which decides `#` when it holds a nil.
 - `cmsgpack` reads a 64-bit unsigned integer as signed, `struct.size` skips unknown letters, `[[` may appear inside `[[ ]]`, and error lines lose trailing line breaks.
+- One program in 360,000 had no one answer. It removed a key and set it again, and Valkey ordered the table in two ways: ours, and another if a collection
+  was forced at any of 198 points. The programs now hold off Valkey's collector.
 - The generator's first version was itself a fault: 41% of its programs ended in an error, which hid all that they had computed. The test now fails above 5%.
 
 Go's `math` was not good enough: its `Log10(1000)` is under 3, so `math.floor` of it is wrong. Functions computed to about 100 bits and rounded once differ from glibc's in 2 to 18 of 10,000 results,

@@ -85,10 +85,10 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		}
 		start, proto := len(x.out), x.proto
 		reply, steps, err := x.engine().Run(script.Run{
-			Source: args[1], Keys: keys, Args: rest, Proto: proto, Random: x.random(), Light: x.Lane < eval.Long,
+			Source: args[1], Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
 			Call: func(call script.Command) []byte {
 				x.out, x.proto = x.out[:start], call.Proto
-				spec, err := findForScript(call.Args, place, mayWrite && !call.NoWrites)
+				spec, err := findForScript(call.Args, place, !call.NoWrites)
 				if err = cmp.Or(err, x.exceeded()); err != nil {
 					return resp.AppendError(nil, err)
 				}

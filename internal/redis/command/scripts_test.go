@@ -50,6 +50,8 @@ func TestShebangLines(t *testing.T) {
 	} {
 		s.expect(want, "eval", line+"\nreturn redis.call('set', KEYS[1], 1)", "1", "k")
 	}
+	s.expect("-ERR Can not execute a script with write flag", "eval_ro", "#!lua\nreturn 1", "0")
+	s.expect("1", "eval_ro", "#!lua flags=no-writes\r\nreturn 1", "0")
 	s.expect("-ERR Invalid script shebang", "eval", "#!lua", "0")
 	s.expect("-ERR user_script:2: x", "eval", "#!lua\nerror('x')", "0")
 }

@@ -2,27 +2,20 @@ package script
 
 import (
 	"fmt"
-	"math"
 	"strings"
-	"sync"
-
-	lru "github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/script/lua"
 )
 
-// CacheBytes bounds the compiled scripts that a process keeps.
-const CacheBytes = 4 << 20
-
 type compiled struct {
-	program  *lua.Program
-	noWrites bool
-	bytes    int
+	program *lua.Program
+	// A script with a shebang line has declared one of these.
+	noWrites, writes bool
 }
 
 func compile(source string) (*compiled, error) {
-	c := &compiled{bytes: len(source)}
+	c := &compiled{}
 	if strings.HasPrefix(source, "#!") {
 		end := strings.IndexByte(source, '\n')
 		if end < 0 {
@@ -31,13 +24,13 @@ func compile(source string) (*compiled, error) {
 		if err := c.readShebang(source[:end]); err != nil {
 			return nil, err
 		}
+		c.writes = !c.noWrites
 		source = source[end:] // with the line break, so that lines keep their numbers
 	}
 	var err error
 	if c.program, err = lua.Compile("user_script", source); err != nil {
 		return nil, resp.Error("ERR Error compiling script (new function): " + err.Error())
 	}
-	c.bytes += c.program.Size()
 	return c, nil
 }
 
@@ -68,42 +61,20 @@ func (c *compiled) readShebang(line string) error {
 	return nil
 }
 
-// cache holds compiled scripts by source, for all Engines.
-type cache struct {
-	mu      sync.Mutex
-	scripts *lru.LRU[string, *compiled]
-	bytes   int
-}
+// programs holds compiled scripts by source, for all Engines.
+var programs = NewCache[*compiled]()
 
-var programs = newCache()
-
-func newCache() *cache {
-	c := &cache{}
-	c.scripts, _ = lru.NewLRU(math.MaxInt, func(_ string, old *compiled) { c.bytes -= old.bytes }) // fails only on a bad size
-	return c
-}
-
-func (c *cache) load(text []byte) (*compiled, error) {
+func load(text []byte) (*compiled, error) {
 	if len(text) > MaxSourceBytes {
 		return nil, resp.Error(fmt.Sprintf("ERR the script exceeds the limit of %d bytes", MaxSourceBytes))
 	}
 	source := string(text)
-	c.mu.Lock()
-	script, ok := c.scripts.Get(source)
-	c.mu.Unlock()
-	if ok {
+	if script, ok := programs.Get(source); ok {
 		return script, nil
 	}
 	script, err := compile(source)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		programs.Add(source, script, script.program.Size())
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.scripts.Remove(source) // another Engine may have compiled it meanwhile
-	c.scripts.Add(source, script)
-	for c.bytes += script.bytes; c.bytes > CacheBytes; {
-		c.scripts.RemoveOldest()
-	}
-	return script, nil
+	return script, err
 }

@@ -49,6 +49,8 @@ type Run struct {
 	Keys, Args [][]byte
 	Proto      resp.Proto
 	Random     *rand.Rand
+	// ReadOnly is for EVAL_RO.
+	ReadOnly bool
 	// Light sets small limits, so that many runs can go on at once.
 	Light bool
 	// Call runs a command and returns its reply, which need last only until the next call.
@@ -59,7 +61,7 @@ type Run struct {
 type Command struct {
 	Args  [][]byte
 	Proto resp.Proto
-	// NoWrites says that the script has declared itself read-only.
+	// NoWrites says that the run is read-only, or the script has declared itself so.
 	NoWrites bool
 }
 
@@ -87,7 +89,7 @@ func NewEngine() *Engine {
 
 // Check says why a script cannot be compiled.
 func Check(source []byte) error {
-	_, err := programs.load(source)
+	_, err := load(source)
 	return err
 }
 
@@ -101,8 +103,11 @@ func (e *Engine) Run(run Run) (reply []byte, steps int, err error) {
 			return nil, 0, ErrNotLight
 		}
 	}
-	if e.script, err = programs.load(run.Source); err != nil {
+	if e.script, err = load(run.Source); err != nil {
 		return nil, 0, err
+	}
+	if run.ReadOnly && e.script.writes {
+		return nil, 0, resp.Error("ERR Can not execute a script with write flag using *_ro command.")
 	}
 	e.run, e.proto = run, resp.RESP2
 	e.settings.Reset(run.Random.Uint64())

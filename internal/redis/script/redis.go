@@ -146,7 +146,7 @@ func (e *Engine) call(c lua.Call) (reply lua.Value, failed bool) {
 		c.Allocate(len(s))
 		args[i], held = []byte(s), held+len(s)
 	}
-	v, _, err := resp.Parse(e.run.Call(Command{Args: args, Proto: e.proto, NoWrites: e.script.noWrites}))
+	v, _, err := resp.Parse(e.run.Call(Command{Args: args, Proto: e.proto, NoWrites: e.run.ReadOnly || e.script.noWrites}))
 	if err != nil {
 		c.Errorf("%v", err)
 	}

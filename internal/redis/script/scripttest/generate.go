@@ -11,7 +11,11 @@ import (
 // prelude gives a program its variables, and the means to report values: all
 // that it shows is part of its reply. Of an error, only what the program itself
 // raised is shown, since the interpreter's own wording may differ.
-const prelude = `local out, fuel = {}, 200
+//
+// It also holds off Valkey's garbage collector. That retires removed keys, so
+// the order of a table that gets such a key again depends on when it ran.
+const prelude = `pcall(collectgarbage, 'step', 300) pcall(collectgarbage, 'stop')
+local out, fuel = {}, 200
 local function text(v, depth)
   if type(v) == 'string' then return '"' .. v end
   if type(v) == 'number' then return string.format('%.17g', v) end

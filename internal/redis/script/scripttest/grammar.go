@@ -42,6 +42,10 @@ var grammar = map[string]rule{
 		<mutation>; | <mutation>; | <mutation> show(t, u, m) | <command> | <command> | <coroutine> | <metatable> | <failure> | <wrongcall> | <rough>
 		<nvar> = <number> | <svar> = cut(<string>) | <tvar> = <list> | m = <map> | local <nvar> = <number> | local <svar>, <nvar> = <string>, <number>, <any> | local <tvar> = <list>
 		a, b, c = <nvar>, <number>, <nvar> | a, t[a], b = <small>, b, a | t[1], a, t[a] = <number>, <small>, c | m.x, m = <number>, <map> | a, m.x = id(<number>, <any>)
+		local x, i = {}, <small>; x[i], i, x.k, x[i] = <values>; show(x, i) | local x = {} local y = x; x.k, x, y[1] = <any>, <any>, <any>; show(x, y)
+		local x = {} for i = 1, <small> do x[{}], x[function() end] = i, i end x[id], x[t] = 1, nil local n = 0 for _, v in pairs(x) do n = n + v end show(n, x[id], x[{}])
+		show(#{<thirty>, <thirty>, <field> = 1, <values>}, select(<digits> % 130 + 1, unpack({<thirty>, <thirty>, <thirty>, <thirty>, <values>})) or 0)
+		try(loadstring('local x = [[\r\na\r\n\n\rb]]\r\n\r\nif ... then error("own!") end\r\nreturn x', <chunk>), <test>) | show(coroutine.running(), table.foreachi(<list>, id))
 		local x, y, z = <values>; show(x, y, z) | local x, y; x, y = <values>; show(x, y) | local x, y = 1, 2; x, y, x = y, x, <any>; show(x, y)
 		do <block> end | if <test> then <block> end | if <test> then <block> else <block> end | if <test> then <block> elseif <test> then <block> else <block> end
 		for a = 1, <small> do if not burn() then break end <block> end | for b = <number>, <number>, <number> do if not burn() then break end show(b) b = 0 end
@@ -64,6 +68,8 @@ var grammar = map[string]rule{
 	"mutation": leaves(`t[#t + 1] = <number> | u[#u + 1] = <word2> | <tvar>[<small>] = <scalar> | t[#t] = nil | m.<field> = <scalar> | m[<key>] = <scalar> | m.<field> = nil
 		table.insert(<tvar>, <scalar>) | table.insert(<tvar>, <small>, <scalar>) | show(table.remove(<tvar>)) | show(table.remove(<tvar>, <small>)) | rawset(m, <key>, <scalar>)
 		for i = <small>, <small> * 4, <step> do <tvar>[i] = i end | for i = 1, <small> * 3 do m[<word2> .. i] = i end | for i = 1, <small> do m[i * <fraction>] = i end`),
+	"thirty":   leaves(`1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, <scalar>, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, <scalar>`),
+	"chunk":    leaves(`nil | '=name' | '@file' | '<word>'`),
 	"step":     leaves(`1 | 1 | 2 | 3`),
 	"fraction": leaves(`0.5 | 1000 | (-1) | 1.1 | 4294967296`),
 	"word2":    leaves(`'<word>' | 'k' | ''`),
@@ -86,7 +92,7 @@ var grammar = map[string]rule{
 		bit.lshift(<number>, <small>) | bit.rshift(<number>, <small>) | bit.arshift(<number>, <number>) | bit.rol(<number>, <small>) | bit.ror(<number>, <small>)`),
 	"numeral": leaves(`r | ARGV[1] | '<digits>' | '<decimal>' | '010' | ' -<digits> ' | '0x1F' | '0x.8p1' | '1e' | '1e+2' | '.5' | '5.' | '+3' | '\t7\n' | '1e999' | '1e-320' | '-0' | '<digits>.<digits>'
 		'<digits>' | '12' | '0x<digits>' | <oddnumeral>`),
-	"oddnumeral": leaves(`'' | ' ' | '0x' | '1_000' | '1 2' | '1\0x' | 'inf' | '-Infinity' | 'nan' | 'infx' | '0b1' | '- 1' | '1f' | '.' | 'e1' | '1,5' | '0x1p' | 'z' | '-ff'`),
+	"oddnumeral": leaves(`'' | ' ' | '0x' | '1_000' | '1 2' | '1\0x' | 'inf' | '-Infinity' | 'nan' | 'infx' | '0b1' | '- 1' | '1f' | '.' | 'e1' | '1,5' | '0x1p' | 'z' | '-ff' | 'nan(1_)' | 'nan('`),
 	"rough": leaves(`rough(math.exp(<number>)) | rough(math.log(<number>)) | rough(math.log10(<number>)) | rough(<number> ^ <number>) | rough(math.pow(<number>, <small>))
 		rough(math.sin(<number>)) | rough(math.cos(<number>)) | rough(math.tan(<number>)) | rough(math.asin(<number>)) | rough(math.acos(<number>)) | rough(math.atan(<number>))
 		rough(math.atan2(<number>, <number>)) | rough(math.sinh(<number>)) | rough(math.cosh(<number>)) | rough(math.tanh(<number>))
@@ -98,10 +104,11 @@ var grammar = map[string]rule{
 		string.sub(<string>, <small>, <small>) | (<string>):sub(<number>) | string.rep(cut(<string>), <small>) | string.char(<small> + 70, <digits> % 256) | (string.gsub(cut(<string>), <pattern>, <template>))
 		<format> | <format> | table.concat(<numbers>, <word2>) | bit.tohex(<number>) | bit.tohex(<number>, <small>) | redis.sha1hex(<string>) | cjson.encode(<data>) | cmsgpack.pack(<data>)`),
 	"format": leaves(`string.format('%<flags><width><precision><intverb>', <number>) | string.format('a%<flags><width><precision><floatverb>%%', <number>) | string.format('%<width><precision>s|%-5s', <string>, <number>)
-		string.format('%q', <string>) | string.format('%<width>c', <small> * 13) | string.format('%d %.2f %x', <numeral>, <numeral>, <numeral>)`),
+		string.format('%q', <string>) | string.format('%<badformat>', <number>) | string.format('%<width><precision>s', cut(<string>):rep(9)) | string.format('%<width>c', <small> * 13) | string.format('%d %.2f %x', <numeral>, <numeral>, <numeral>)`),
 	"flags":     leaves(`∅ | ∅ | - | + | 0 | # | -0 | +0 | #0 | \032`),
 	"width":     leaves(`∅ | ∅ | 1 | 5 | 12 | 30`),
 	"precision": leaves(`∅ | ∅ | . | .0 | .1 | .3 | .14 | .17 | .40`),
+	"badformat": leaves(`∅ | z | a | F | ld | 100d | .100f | ------d | *d | 5%`),
 	"intverb":   leaves(`d | d | i | u | o | x | X`),
 	"floatverb": leaves(`f | f | g | G | e | E`),
 	"pattern":   leaves(`'<items>' | '<items>' | '^<items>' | '<items>$' | '^%s*(.-)%s*$' | '(%w+)=(%w+)' | ''`),
