@@ -41,8 +41,8 @@ On six loopback nodes on a busy host, a clone of a running node gave way after 0
 
 ## Old disks
 
-All voters present need no wait, since the longest log wins. Otherwise doubtful voters now wait 65 s and not 500 ms. That is the price: a shard with one voter gone and two
-that lost power is down for 65 s, and so is a new cluster's shard if a founder dies before its first election. With all five back, six loopback nodes served 0.3 s after they were started (one run).
+All voters present need not wait, since the longest log wins. Otherwise doubtful voters now wait 65 s and not 500 ms. That is the price: a shard with one voter gone and two
+that lost power is down for 65 s, and so is a new cluster's shard if a founder dies before its first election. With all five back it takes the second for which a node asks its cell, and an election.
 
 The first plan counted a disk that peers know to be old as empty. Then two such disks leave three doubtful voters, which never suffice, although two old disks are meant to be survived.
 Such a voter now completes "all are present", and counts for nothing else. A fresh copy still does not: deleting a replica is no fault, so two re-created ones and one old disk would be enough for a deposed leader.
@@ -71,3 +71,8 @@ third voter closes it for as long as any doomed voter lives, and costs one flag.
 | 32, and at least eleven more of the first 300 | An old disk that needed a copy began its 65 s again with each one, so its shard never came back |
 | 380903 | A leader admitted by its predecessor's entry dropped its own acknowledgements, and showed as catching up for ever |
 | 1186 | The harness took a superseded original for a sure voter, and did not call the operator after three real losses |
+| 42447 | An old disk stopped waiting once every machine in its table had answered, and that table was empty. It was noticed half a second late, after an election. The inquiry now always takes a second |
+| 45180 | As 380903, for a leader that resumed |
+
+Reading the rules for quorum reads against these showed one more: three processes that were down during a recovery now come back as a majority, where they used to be doubtful.
+So no replica campaigns during that second, in which a fenced node hears of it and stops.

@@ -22,6 +22,7 @@ const (
 	// maxWitnesses lets a claim succeed with two of them away.
 	maxWitnesses = 6
 	// inquireFor is how long doubtful replicas wait for the cell's answers. Later ones still count.
+	// They wait all of it, since an old disk's table need not list the machines that know better.
 	inquireFor = time.Second
 	// progressInterval is how often witnesses hear how far a busy log is durable.
 	progressInterval = 5 * time.Second
@@ -134,9 +135,11 @@ func (n *Node) inquire(ask *wire.Progress) {
 		n.keeper.stale = n.keeper.stale || s.oldDisk || s.stop != nil
 		s.asking, s.oldDisk, s.stop, s.answered = false, false, nil, nil
 	} else {
-		s.nextAsk = n.now.Mono + min(max(waited, inquireFor/4), 2*time.Second)
-		for _, p := range n.unanswered() {
-			n.send(p.ID, ask)
+		s.nextAsk = n.now.Mono + min(max(waited-inquireFor, inquireFor/5), 2*time.Second)
+		for _, p := range n.roster.Peers() {
+			if p != n.roster.Self() && !p.Gone && !s.answered[p.ID] {
+				n.send(p.ID, ask)
+			}
 		}
 	}
 	if s.stop != nil {
@@ -150,26 +153,19 @@ func (n *Node) inquire(ask *wire.Progress) {
 	n.updateInquiry()
 }
 
-func (n *Node) unanswered() []*roster.Peer {
-	return slices.DeleteFunc(slices.Clone(n.roster.Peers()), func(p *roster.Peer) bool {
-		return p == n.roster.Self() || p.Gone || n.restart.answered[p.ID]
-	})
-}
-
 func (n *Node) claim() wire.Claim {
 	return wire.Claim{Batch: n.restart.stop.Mark.Batch, Claimant: n.host.Lineage()}
 }
 
 func (n *Node) updateInquiry() {
 	s := &n.restart
-	early := s.asking && n.now.Mono-s.began < inquireFor
-	checking := early && len(n.unanswered()) > 0
+	checking := s.asking && n.now.Mono-s.began < inquireFor
 	// The witnesses may all be on images as old as this one, so the rest of the cell has its say first.
 	if s.stop != nil && len(s.granted) >= grantsNeeded(len(s.stop.Witnesses)) && !checking {
 		n.env.Log.Info("resumed after a graceful stop", "replicas", n.host.Resume(s.stop.Mark))
 		s.stop, n.keeper.stale = nil, true
 	}
-	n.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: early && s.stop != nil, Old: s.oldDisk}
+	n.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: checking && s.stop != nil, Old: s.oldDisk}
 }
 
 func (n *Node) onRecollection(from cluster.NodeID, r *wire.Recollection) {

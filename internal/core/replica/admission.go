@@ -28,8 +28,8 @@ func (t *trial) pending() bool { return t.doubt != 0 && !t.admitted }
 func (l *leader) noteDoubt(f *follower, m *wire.ShardMessage) bool {
 	if was := f.trial; m.Doubt != was.doubt {
 		f.trial = trial{doubt: m.Doubt}
-		if m.Doubt == 0 && was.claimed > f.match && l.r.admissions[f.id].Nonce == was.doubt {
-			l.acknowledge(f, was.claimed) // it was admitted by an earlier leader's entry, and may not say this again
+		if m.Doubt == 0 && was.claimed > f.match && (f.id == l.r.ID() || l.r.admissions[f.id].Nonce == was.doubt) {
+			l.acknowledge(f, was.claimed) // it resumed, or an earlier leader's entry admitted it, and it may not say this again
 		}
 		l.reconsider()
 	}

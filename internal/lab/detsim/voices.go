@@ -60,7 +60,7 @@ func (s *stage) holdCopies() {
 	release := s.ensnare(func(_, _ *host, f *wire.Frame) bool {
 		return slices.ContainsFunc(f.Control, func(c wire.Control) bool {
 			order, ok := c.(*wire.Fetch)
-			return ok && order.Shard == s.shard
+			return ok && order.Shard == s.shard && !votes(s.ledger(s.shard).newest().Member(order.Replica))
 		})
 	})
 	s.undoAfter(time.Hour, func() { release(false) })

@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // Each story must reach its hazard and keep every promise, whatever the seed draws.
@@ -48,9 +52,42 @@ func TestOneVoice(t *testing.T) {
 	}
 }
 
+// An old disk's table of machines is old too, so it need not list the ones that know better.
+func TestOldDiskAsksMachinesThatItDoesNotKnow(t *testing.T) {
+	inFleet(t, 1, 7, 1, 1, func(w *world) {
+		w.foundAndSettle()
+		m := w.members(0)[0]
+		backup, id := m.image.clone(), m.id
+		var identity map[string]any
+		if err := codec.Unmarshal(backup.Identity, &identity); err != nil || identity["Machines"] == nil {
+			t.Fatalf("the identity has no table of machines (%v)", err)
+		}
+		delete(identity, "Machines") // as if it had given them all up
+		backup.Identity = codec.Marshal(identity)
+		w.startTraffic()
+		w.pass(10 * time.Second)
+		// With no entries the replica stays doubtful, and so keeps saying how it stands.
+		w.ensnare(func(_, to *host, f *wire.Frame) bool {
+			return to == &m.host && len(f.Shard) > 0 && len(f.Control) == 0
+		})
+		w.ensnare(func(from, _ *host, f *wire.Frame) bool {
+			for _, message := range f.Shard {
+				if from == &m.host && message.Standing&(cluster.Checked|cluster.OldDisk) == cluster.Checked {
+					t.Fatalf("the old disk of %v lets itself be counted: %+v", id, message)
+				}
+			}
+			return false
+		})
+		w.crash(m)
+		m.image = backup
+		w.boot(m)
+		w.pass(3 * time.Second)
+	})
+}
+
 func (s *stage) blackOutBriefly() {
 	for _, m := range s.running() {
 		s.restartNow(m)
 	}
-	s.mustWrite("a shard was slow to return after a power loss", time.Second)
+	s.mustWrite("a shard was slow to return after a power loss", maxStall)
 }
