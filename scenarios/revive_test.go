@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -176,12 +177,11 @@ func (c copier) Fetch(source cluster.Machine, request wire.CopyRequest, done fun
 			done(node.Copy{}, err)
 			return
 		}
-		staged := c.store.Stage()
-		image.Rows.Scan(image.Span, func(key, value []byte) bool {
-			err = staged.Add(key, value)
-			return err == nil
-		})
-		done(node.Copy{State: image.State, Rows: staged}, errors.Join(err, image.Rows.Close(), staged.Finish()))
+		var stream bytes.Buffer
+		out, staged := store.NewOutgoing(image.Stored, image.State, image.RowBytes, image.Newer), c.store.Stage()
+		sending := errors.Join(out.Send(&stream), out.Close())
+		state, err := staged.Receive(&stream)
+		done(node.Copy{State: state, Rows: staged}, errors.Join(sending, err))
 	})
 	return func() {}
 }

@@ -107,15 +107,21 @@ func (h *Host) Drop(shard cluster.ShardID, id cluster.ReplicaID) {
 type Image struct {
 	State []byte
 	Span  rows.Span
-	Rows  disk.Snapshot
+	// Stored is the rows on disk, and Newer the changes above them, the newest first.
+	Stored disk.Snapshot
+	Newer  []*rows.Layer
+	// RowBytes sums the keys and values that they show together.
+	RowBytes int64
 }
 
-type layeredSnapshot struct {
-	rows.Overlay
-	base disk.Snapshot
+// Rows reads the image as a whole.
+func (i *Image) Rows() rows.Reader {
+	var all rows.Reader = i.Stored
+	for _, layer := range slices.Backward(i.Newer) {
+		all = &rows.Overlay{Top: layer, Base: all}
+	}
+	return all
 }
-
-func (s *layeredSnapshot) Close() error { return s.base.Close() }
 
 // Image returns a shard as applied here, if that is at least as far as an index.
 // Applied entries are committed, so any replica will do, even one in doubt.
@@ -124,9 +130,10 @@ func (h *Host) Image(shard cluster.ShardID, minIndex uint64) (Image, error) {
 	if r == nil || r.Applied() < minIndex {
 		return Image{}, fmt.Errorf("no copy of shard %d as of entry %d here", shard, minIndex)
 	}
-	base := h.Disk.Snapshot(r.span)
-	layers := rows.Overlay{Top: r.recent.Top.Clone(), Base: &rows.Overlay{Top: r.frozen.Top, Base: base}}
-	return Image{codec.Marshal(&r.state), r.span, &layeredSnapshot{layers, base}}, nil
+	return Image{
+		State: codec.Marshal(&r.state), Span: r.span, RowBytes: r.state.Ledger.Bytes,
+		Stored: h.Disk.Snapshot(r.span), Newer: []*rows.Layer{r.recent.Top.Clone(), r.frozen.Top},
+	}, nil
 }
 
 // Wants reports whether a copy of a shard would be of use to the member named in an order.

@@ -9,15 +9,14 @@ package bulk
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
-	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
-	"github.com/spotkv/spotkv/internal/core/node"
 )
 
 // ErrBusy means that a source has enough copies to send. Try another.
@@ -26,16 +25,24 @@ var ErrBusy = errors.New("the source is busy")
 // ErrRefused means that a source answered, but has no such copy to give.
 var ErrRefused = errors.New("the source refused")
 
-// Sink takes the rows of a copy as they arrive, in order. It must keep neither slice.
-type Sink interface {
-	Add(key, value []byte) error
+// Source is a copy that is leaving. To this package it is only bytes.
+type Source interface {
+	// Send writes the copy, and returns only the writer's errors.
+	Send(io.Writer) error
+	// Close releases the copy. An error means that part of it may have been left out.
+	Close() error
 }
 
-// Table is a Sink that a node can install.
-type Table interface {
+// Sink takes a copy as it arrives.
+type Sink interface {
+	// Receive reads to io.EOF, which comes only after a whole copy, and returns the shard's state.
+	Receive(io.Reader) (state []byte, err error)
+}
+
+// Staged is a Sink that a node can install.
+type Staged interface {
 	disk.Staged
 	Sink
-	Finish() error
 }
 
 // Options connects a Service to its node.
@@ -45,13 +52,12 @@ type Options struct {
 	// Received and Sent count the bytes of all other traffic on the link.
 	Received, Sent func() int64
 	Dial           func(ctx context.Context, addr string) (net.Conn, error)
-	// Post runs a function on the node's thread. Span is called on that thread.
+	// Post runs a function on the node's thread.
 	Post func(func())
-	Span func(cluster.ShardID) rows.Span
-	// Stage starts a table for a copy that is arriving.
-	Stage func() Table
+	// Stage makes a place for a copy that is arriving.
+	Stage func() Staged
 	// Open returns a shard for a copy that is leaving. It may block.
-	Open func(wire.CopyRequest) (node.Image, error)
+	Open func(wire.CopyRequest) (Source, error)
 }
 
 // Service fetches and serves a node's copies. It implements node.Copier.

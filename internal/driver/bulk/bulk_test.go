@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -14,34 +15,25 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 )
 
-var (
-	testSpan = rows.Span{Lo: []byte("a"), Hi: []byte("b")}
-	normal   = wire.Urgency{Safe: 4}
-)
+var normal = wire.Urgency{Safe: 4}
 
 // source is a shard of rows of 1 KiB.
 type source struct {
-	rows.Empty
 	count   int
-	key     func(int) string
 	closing error
 }
 
-func (s source) Scan(_ rows.Span, visit func(key, value []byte) bool) {
-	for i := range s.count {
-		key := fmt.Sprintf("a%09d", i)
-		if s.key != nil {
-			key = s.key(i)
-		}
-		if !visit([]byte(key), bytes.Repeat([]byte{byte(i)}, 1011)) {
-			return
-		}
+func row(i int) []byte { return bytes.Repeat([]byte{byte(i)}, 1024) }
+
+func (s source) Send(w io.Writer) (err error) {
+	for i := 0; i < s.count && err == nil; i++ {
+		_, err = w.Write(row(i))
 	}
+	return err
 }
 
 func (s source) Close() error { return s.closing }
@@ -51,14 +43,21 @@ type table struct {
 	finished bool
 }
 
-func (t *table) Add(_, value []byte) error {
-	if t.rows++; !bytes.Equal(value, bytes.Repeat([]byte{byte(t.rows - 1)}, 1011)) {
-		return errors.New("wrong value")
+func (t *table) Receive(r io.Reader) ([]byte, error) {
+	for got := row(0); ; t.rows++ {
+		switch _, err := io.ReadFull(r, got); {
+		case errors.Is(err, io.EOF):
+			t.finished = true
+			return []byte("state"), nil
+		case err != nil:
+			return nil, err
+		case !bytes.Equal(got, row(t.rows)):
+			return nil, errors.New("wrong value")
+		}
 	}
-	return nil
 }
-func (t *table) Finish() error { t.finished = true; return nil }
-func (t *table) Discard()      {}
+
+func (t *table) Discard() {}
 
 // options serves shards that have as many rows as their number.
 func options(linkRate int64) Options {
@@ -66,11 +65,8 @@ func options(linkRate int64) Options {
 	return Options{
 		LinkRate: linkRate, Received: none, Sent: none,
 		Post:  func(f func()) { f() },
-		Span:  func(cluster.ShardID) rows.Span { return testSpan },
-		Stage: func() Table { return &table{} },
-		Open: func(r wire.CopyRequest) (node.Image, error) {
-			return node.Image{State: []byte("state"), Rows: source{count: int(r.Shard)}}, nil
-		},
+		Stage: func() Staged { return &table{} },
+		Open:  func(r wire.CopyRequest) (Source, error) { return source{count: int(r.Shard)}, nil },
 	}
 }
 
@@ -228,22 +224,18 @@ func TestBadCopiesFail(t *testing.T) {
 		open   error
 		fault  func(net.Conn, []byte) []byte
 	}{
-		"no such shard":     {open: errors.New("no such shard")},
-		"bad block":         {source: source{closing: errors.New("bad block")}},
-		"out of order":      {source: source{key: func(int) string { return "aa" }}},
-		"outside the shard": {source: source{key: func(i int) string { return fmt.Sprint("b", i) }}},
-		"checksum":          {fault: func(_ net.Conn, b []byte) []byte { b[40] ^= 1; return b }},
-		"same release":      {fault: func(_ net.Conn, b []byte) []byte { b[0]++; return b }},
-		"over the limit":    {fault: func(_ net.Conn, b []byte) []byte { b[5] = 1; return b }},
-		"timeout":           {fault: func(net.Conn, []byte) []byte { return nil }},
-		"unexpected EOF":    {fault: func(c net.Conn, b []byte) []byte { _ = c.Close(); return b }},
+		"no such shard":  {open: errors.New("no such shard")},
+		"bad block":      {source: source{closing: errors.New("bad block")}},
+		"checksum":       {fault: func(_ net.Conn, b []byte) []byte { b[40] ^= 1; return b }},
+		"same release":   {fault: func(_ net.Conn, b []byte) []byte { b[0]++; return b }},
+		"over the limit": {fault: func(_ net.Conn, b []byte) []byte { b[5] = 1; return b }},
+		"timeout":        {fault: func(net.Conn, []byte) []byte { return nil }},
+		"unexpected EOF": {fault: func(c net.Conn, b []byte) []byte { _ = c.Close(); return b }},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			sender := options(0)
 			c.source.count = 50
-			sender.Open = func(wire.CopyRequest) (node.Image, error) {
-				return node.Image{State: []byte("state"), Rows: c.source}, c.open
-			}
+			sender.Open = func(wire.CopyRequest) (Source, error) { return c.source, c.open }
 			r := newRig(t, options(0), sender)
 			r.wrap = func(conn net.Conn) net.Conn { return &faulty{Conn: conn, fault: c.fault} }
 			o := <-r.start(0, 50, normal)
@@ -289,17 +281,9 @@ func TestPathFindsAThinLink(t *testing.T) {
 	}
 }
 
-func FuzzStream(f *testing.F) {
-	var stream bytes.Buffer
-	if _, err := writeStream(&stream, node.Image{State: []byte("state"), Rows: source{count: 2}}); err != nil {
-		f.Fatal(err)
-	}
-	f.Add(stream.Bytes())
+func FuzzMessage(f *testing.F) {
+	f.Add(append([]byte{Version, byte(kindData), 2}, make([]byte, headerBytes+3)...))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		var got table
-		if _, count, err := readStream(bufio.NewReader(bytes.NewReader(input)), testSpan, &got); err == nil && count != int64(got.rows) {
-			t.Fatalf("counted %d rows of %d", count, got.rows)
-		}
 		c := conn{reader: bufio.NewReader(bytes.NewReader(input))}
 		if m, err := c.parse(); err == nil && len(m.body) > len(input) {
 			t.Fatal("a body longer than its message")

@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
-	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 )
@@ -22,21 +20,17 @@ var _ node.Copier = (*Service)(nil)
 // Fetch implements node.Copier.
 func (s *Service) Fetch(source cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
 	ctx, cancel := context.WithCancel(s.ctx)
-	span := s.options.Span(request.Shard)
 	if !s.enter() {
 		return cancel // the node has stopped, and runs no callbacks
 	}
 	go func() {
 		defer s.running.Done()
 		defer cancel()
-		table := s.options.Stage()
-		state, err := s.Copy(ctx, source, request, span, table)
-		if err == nil {
-			err = table.Finish()
-		}
-		result := node.Copy{State: state, Rows: table}
+		staged := s.options.Stage()
+		state, err := s.Copy(ctx, source, request, staged)
+		result := node.Copy{State: state, Rows: staged}
 		if err != nil {
-			table.Discard()
+			staged.Discard()
 			if ctx.Err() != nil {
 				err = ctx.Err()
 			}
@@ -49,7 +43,7 @@ func (s *Service) Fetch(source cluster.Machine, request wire.CopyRequest, done f
 
 // Copy receives a shard's rows and returns its state. Unlike Fetch it waits, and
 // needs no node. The rows are whole only if there is no error.
-func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire.CopyRequest, span rows.Span, table Sink) ([]byte, error) {
+func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire.CopyRequest, sink Sink) ([]byte, error) {
 	// A copy that must wait for the limit does so before it takes a sender's place.
 	a := &allowance{service: s, turn: newTurn(request.Urgency)}
 	defer a.refund()
@@ -70,7 +64,7 @@ func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire
 		}
 		in := &inflow{service: s, conn: c, zone: s.zone(source.Zone), turn: a.turn, allowance: a, arrived: make(chan struct{}, 1)}
 		disarm := context.AfterFunc(ctx, func() { _ = c.Close() })
-		state, err := in.run(ctx, request, span, table)
+		state, err := in.run(ctx, request, sink)
 		if disarm() && in.ended {
 			s.pool.put(source.Addr, c)
 			return state, err
@@ -110,10 +104,11 @@ type inflow struct {
 	err    error
 	// answered means that the sender said anything, and ended that it said its last.
 	answered, ended bool
-	rows            int64
+	// bytes counts the stream so far.
+	bytes int64
 }
 
-func (in *inflow) run(ctx context.Context, request wire.CopyRequest, span rows.Span, table Sink) ([]byte, error) {
+func (in *inflow) run(ctx context.Context, request wire.CopyRequest, sink Sink) ([]byte, error) {
 	if err := in.conn.send(message{kind: kindRequest, body: codec.Marshal(request)}); err != nil {
 		return nil, err
 	}
@@ -123,16 +118,13 @@ func (in *inflow) run(ctx context.Context, request wire.CopyRequest, span rows.S
 		defer close(granting)
 		_ = in.grant(ctx) // a broken connection fails the read too
 	}()
-	state, count, err := readStream(bufio.NewReader(in), span, table)
+	state, err := sink.Receive(in)
 	stop()
 	<-granting
 	in.allowance.left += int(in.owed.Load())
 	linkRate, pathRate, _ := in.rates()
 	in.service.inGate.refund(in.turn.timeFor(int(in.owed.Load()), linkRate))
 	in.zone.gate.refund(in.turn.timeFor(int(in.owed.Load()), pathRate))
-	if err == nil && count != in.rows {
-		err = fmt.Errorf("%d rows arrived of %d", count, in.rows)
-	}
 	return state, err
 }
 
@@ -202,7 +194,9 @@ func (in *inflow) next() error {
 	case kindData:
 		return in.accept(m)
 	case kindEnd:
-		in.ended, in.rows = true, m.count
+		if in.ended = true; m.count != in.bytes {
+			return fmt.Errorf("%d bytes arrived of %d", in.bytes, m.count)
+		}
 		return io.EOF
 	case kindBusy:
 		in.ended = true
@@ -219,7 +213,7 @@ func (in *inflow) accept(m message) error {
 	if in.owed.Add(-int64(len(m.body))) < 0 {
 		return errors.New("the source sent more than it was granted")
 	}
-	in.unread = m.body
+	in.unread, in.bytes = m.body, in.bytes+int64(len(m.body))
 	s := in.service
 	s.mu.Lock()
 	now := s.now()

@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the version of the bulk protocol. Every message carries it.
-const Version = 1
+const Version = 2
 
 type kind uint8
 
@@ -24,7 +24,7 @@ const (
 	kindRequest kind = iota + 1
 	kindGrant
 	// From the sender: data is the next part of the stream, and its Stamp is the
-	// last grant's plus the time since that arrived. An end counts the rows. A
+	// last grant's plus the time since that arrived. An end counts its bytes. A
 	// refusal says why there is no copy, or no whole one; busy is one kind of it.
 	kindData
 	kindEnd

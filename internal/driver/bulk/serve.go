@@ -112,6 +112,8 @@ type outflow struct {
 	// chunk is being filled, up to room bytes.
 	chunk []byte
 	room  int
+	// bytes counts the stream so far.
+	bytes int64
 
 	mu     sync.Mutex
 	credit int64
@@ -156,18 +158,18 @@ func (o *outflow) copy(request wire.CopyRequest) (message, error) {
 		return message{kind: kindBusy}, nil
 	}
 	defer o.service.dismiss(o.turn)
-	image, err := o.service.options.Open(request)
+	source, err := o.service.options.Open(request)
 	if err != nil {
 		return refusal(err), nil
 	}
-	count, err := writeStream(o, image)
-	if closing := image.Rows.Close(); err == nil && closing != nil {
+	err = source.Send(o)
+	if closing := source.Close(); err == nil && closing != nil {
 		return refusal(closing), nil
 	}
 	if err != nil {
 		return message{}, err
 	}
-	return message{kind: kindEnd, count: count}, o.flush()
+	return message{kind: kindEnd, count: o.bytes}, o.flush()
 }
 
 func refusal(reason error) message {
@@ -192,6 +194,7 @@ func (o *outflow) Write(b []byte) (int, error) {
 			}
 		}
 	}
+	o.bytes += int64(len(b))
 	return len(b), nil
 }
 

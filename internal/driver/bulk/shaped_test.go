@@ -49,7 +49,7 @@ func BenchmarkShaped(b *testing.B) {
 			var copied atomic.Int64
 			var senders []string
 			o := options(int64(c.told) * 125_000)
-			o.Stage = func() Table { return counting{&table{}, &copied} }
+			o.Stage = func() Staged { return counting{&table{}, &copied} }
 			o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 				return (&net.Dialer{}).DialContext(ctx, "tcp", addr)
 			}
@@ -74,19 +74,24 @@ func BenchmarkShaped(b *testing.B) {
 }
 
 type counting struct {
-	Table
+	Staged
 	bytes *atomic.Int64
 }
 
-func (c counting) Add(key, value []byte) error {
-	c.bytes.Add(int64(len(key) + len(value)))
-	return nil
+func (c counting) Receive(r io.Reader) ([]byte, error) {
+	_, err := io.Copy(c, r)
+	return nil, err
+}
+
+func (c counting) Write(b []byte) (int, error) {
+	c.bytes.Add(int64(len(b)))
+	return len(b), nil
 }
 
 func refetch(s *Service, addr string, count int) {
 	for s.ctx.Err() == nil {
 		request := wire.CopyRequest{Shard: cluster.ShardID(count), Urgency: normal}
-		_, _ = s.Copy(s.ctx, cluster.Machine{Addr: addr}, request, testSpan, s.options.Stage())
+		_, _ = s.Copy(s.ctx, cluster.Machine{Addr: addr}, request, s.options.Stage())
 	}
 }
 

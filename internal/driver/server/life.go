@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/core/replica"
@@ -63,8 +62,7 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 		LinkRate: config.Node.Machine.LinkRate, Received: l.received.Load, Sent: l.sent.Load,
 		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return l.network.DialBulk(ctx, addr) },
 		Post:  l.loop.Post,
-		Span:  func(shard cluster.ShardID) rows.Span { return l.node.Spec().Span(shard) },
-		Stage: func() bulk.Table { return l.store.Stage() },
+		Stage: func() bulk.Staged { return l.store.Stage() },
 		Open:  l.openCopy,
 	})
 	var err error
@@ -211,9 +209,9 @@ func (l *life) deliver(f *wire.Frame) {
 }
 
 // openCopy asks the node for a shard, from another goroutine.
-func (l *life) openCopy(request wire.CopyRequest) (node.Image, error) {
+func (l *life) openCopy(request wire.CopyRequest) (bulk.Source, error) {
 	var image node.Image
-	err := errors.New("the node has stopped")
+	var err error
 	opened := make(chan struct{})
 	l.loop.Post(func() {
 		image, err = l.node.OpenCopy(request)
@@ -222,6 +220,10 @@ func (l *life) openCopy(request wire.CopyRequest) (node.Image, error) {
 	select {
 	case <-opened:
 	case <-l.ended:
+		return nil, errors.New("the node has stopped")
 	}
-	return image, err
+	if err != nil {
+		return nil, err
+	}
+	return store.NewOutgoing(image.Stored, image.State, image.RowBytes, image.Newer), nil
 }

@@ -42,7 +42,6 @@ type machine interface {
 	Err() error
 	Empty() bool
 	Self() cluster.Machine
-	Spec() cluster.Spec
 	Stats() node.Stats
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
 const testDir = "/node"
@@ -130,6 +132,31 @@ func rowKey(shard cluster.ShardID, n int) []byte {
 	return fmt.Appendf(cluster.AppendRowPrefix(nil, testSpec.FirstHash(shard)), "%06d", n)
 }
 
+// stage has a shard arrive, with its first row newer than its table.
+func stage(o *opened, shard cluster.ShardID, count int, value []byte) *Staged {
+	var stored storedBytes
+	w, newer := table.NewWriter(&stored, nil), rows.NewLayer()
+	for i := range count {
+		if i == 0 {
+			newer.Set(rows.Change{Key: rowKey(shard, i), Value: value})
+		} else {
+			must(o.t, w.Add(rowKey(shard, i), value))
+		}
+	}
+	var stream bytes.Buffer
+	snapshot := table.Snapshot{RowBytes: int64(count * (len(rowKey(shard, 0)) + len(value))), Newer: []*rows.Layer{newer}, Tables: must2(w.End(nil))}
+	must(o.t, errors.Join(snapshot.Send(&stream)))
+	staged := o.Stage()
+	must2(staged.Receive(&stream))
+	return staged
+}
+
+type storedBytes struct{ bytes.Buffer }
+
+func (s *storedBytes) ReadAt(b []byte, at int64) (int, error) {
+	return bytes.NewReader(s.Bytes()).ReadAt(b, at)
+}
+
 // image is all that a store holds but its log, as one map.
 type image map[string]string
 
@@ -211,14 +238,7 @@ func (w *workload) plan(o *opened, finish func(func())) func() {
 		for i := range count {
 			next[string(rowKey(shard, i))] = stamp
 		}
-		start = func() {
-			table := o.Stage()
-			for i := range count {
-				must(o.t, table.Add(rowKey(shard, i), []byte(stamp)))
-			}
-			must(o.t, table.Finish())
-			o.Install(shard, span, []byte(stamp), table, done)
-		}
+		start = func() { o.Install(shard, span, []byte(stamp), stage(o, shard, count, []byte(stamp)), done) }
 	default:
 		var shards []disk.ShardChanges
 		for s := shard; s < 4; s++ {

@@ -45,7 +45,7 @@ func (s *Store) Install(shard cluster.ShardID, span rows.Span, state []byte, sta
 	j := &job{done: done, shard: shard, next: &version{shard: shard, span: span, state: state, gone: new(atomic.Bool)}}
 	if staged != nil {
 		arrived := staged.(*Staged)
-		j.staged, j.next.tables, j.next.rowBytes = arrived.file, arrived.tables, arrived.rowBytes
+		j.staged, j.next.tables, j.next.rowBytes = arrived.file, arrived.content.Tables, arrived.content.RowBytes
 	}
 	s.jobs.push(j)
 }

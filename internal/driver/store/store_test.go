@@ -35,15 +35,6 @@ func TestRealFilesMatchTheModel(t *testing.T) {
 	}
 }
 
-func stage(o *opened, shard cluster.ShardID, count int, value []byte) *Staged {
-	table := o.Stage()
-	for i := range count {
-		must(o.t, table.Add(rowKey(shard, i), value))
-	}
-	must(o.t, table.Finish())
-	return table
-}
-
 func TestSnapshotOutlivesItsShard(t *testing.T) {
 	o := open(t, vfs.NewMem())
 	defer o.close()

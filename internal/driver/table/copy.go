@@ -12,8 +12,8 @@ import (
 
 var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readAhead) }}
 
-// Send writes the table's bytes as they are. It stops short of the end of a corrupt block.
-func (t *Table) Send(w io.Writer) (writeErr, readErr error) {
+// send writes the table's bytes as they are. It stops short of the end of a corrupt block.
+func (t *Table) send(w io.Writer) (writeErr, readErr error) {
 	r := readers.Get().(*bufio.Reader)
 	defer readers.Put(r)
 	r.Reset(io.NewSectionReader(t.File, t.Offset, t.Size()))
@@ -27,8 +27,8 @@ func (t *Table) Send(w io.Writer) (writeErr, readErr error) {
 	return nil, err
 }
 
-// Receive appends a table that was written by Send, between two tables of rows.
-func (w *Writer) Receive(layout Layout, r *bufio.Reader) (*Table, error) {
+// receiveTable appends what send wrote.
+func (w *Writer) receiveTable(layout Layout, r *bufio.Reader) (*Table, error) {
 	if err := layout.Check(); err != nil {
 		return nil, err
 	}

@@ -118,8 +118,8 @@ func TestStacksReadAsTheirRowsDoHereAndAfterAMove(t *testing.T) {
 		receiver := NewWriter(&memFile{}, cache)
 		for _, table := range stack {
 			var sent bytes.Buffer
-			writeErr, readErr := table.Send(&sent)
-			arrived, err := receiver.Receive(table.Layout, bufio.NewReader(&sent))
+			writeErr, readErr := table.send(&sent)
+			arrived, err := receiver.receiveTable(table.Layout, bufio.NewReader(&sent))
 			must(t, writeErr, readErr, err)
 			moved = append(moved, arrived)
 		}
@@ -138,8 +138,8 @@ func TestNoFlippedBitIsReadSentOrReceived(t *testing.T) {
 	for at := range file.content {
 		bit := byte(1) << (at % 8)
 		file.content[at] ^= bit
-		_, sending := table.Send(&bytes.Buffer{})
-		_, receiving := NewWriter(&memFile{}, nil).Receive(table.Layout, bufio.NewReader(bytes.NewReader(file.content)))
+		_, sending := table.send(&bytes.Buffer{})
+		_, receiving := NewWriter(&memFile{}, nil).receiveTable(table.Layout, bufio.NewReader(bytes.NewReader(file.content)))
 		_, merging := Stack{table}.All(func(_, _ []byte) error { return nil })
 		scanning := Stack{table}.Scan(rows.Span{Hi: []byte{9}}, func(_, _ []byte) bool { return true })
 		for _, err := range []error{sending, receiving, merging, scanning} {

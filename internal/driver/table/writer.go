@@ -64,12 +64,7 @@ func (w *Writer) Add(key, value []byte) error {
 	if len(w.block) == 0 {
 		w.beginBlock(key)
 	}
-	tag := uint64(0)
-	if value != nil {
-		tag = uint64(len(value)) + 1
-	}
-	w.block = binary.AppendUvarint(binary.AppendUvarint(w.block, uint64(len(key))), tag)
-	w.block = append(w.block, key...)
+	w.block = appendRowStart(w.block, key, value)
 	w.index.addKey(key, w.last)
 	w.last = append(w.last[:0], key...)
 	w.table.RowBytes += int64(len(key) + len(value))
@@ -78,6 +73,15 @@ func (w *Writer) Add(key, value []byte) error {
 	}
 	w.block = append(w.block, value...)
 	return nil
+}
+
+// appendRowStart appends all of a row but its value.
+func appendRowStart(dst, key, value []byte) []byte {
+	tag := uint64(0)
+	if value != nil {
+		tag = uint64(len(value)) + 1
+	}
+	return append(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(len(key))), tag), key...)
 }
 
 // AddLayer adds all of a layer's changes.

@@ -81,7 +81,7 @@ func (t *transfer) open() {
 	t.image, t.left = &image, w.between(w.setup.copyTime/4, w.setup.copyTime)
 	t.left += time.Duration(float64(len(image.State)) / t.limit * float64(time.Second))
 	if rate := w.setup.copyRate; rate != 0 {
-		image.Rows.Scan(image.Span, func(key, value []byte) bool {
+		image.Rows().Scan(image.Span, func(key, value []byte) bool {
 			t.left += time.Duration(len(key)+len(value)) * time.Second / time.Duration(rate)
 			return true
 		})
@@ -103,8 +103,8 @@ func (t *transfer) progress() {
 		w.witnessCopy(t)
 		t.arrived += int64(len(t.image.State))
 		staged := newTable()
-		staged.replace(t.image.Span, t.image.Rows)
-		t.finish(node.Copy{State: t.image.State, Rows: staged}, t.image.Rows.Close())
+		staged.replace(t.image.Span, t.image.Rows())
+		t.finish(node.Copy{State: t.image.State, Rows: staged}, t.image.Stored.Close())
 	default:
 		w.after(interval, t.progress)
 	}

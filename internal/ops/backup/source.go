@@ -160,7 +160,7 @@ func (r *reader) copyFrom(ctx context.Context, m *cluster.Machine, shard cluster
 	spec := r.cluster.Spec()
 	rows := &command.Exporter{Emit: func(e *command.Entry) error { return local(w.add(e)) }}
 	request := wire.CopyRequest{Cluster: spec.ID, Source: m.ID, Shard: shard, MinIndex: least, Urgency: wire.Urgency{Safe: cluster.Copies}}
-	encoded, err := r.copier.Copy(ctx, *m, request, spec.Span(shard), rows)
+	encoded, err := r.copier.Copy(ctx, *m, request, sink{rows.Add})
 	if err == nil {
 		err = rows.Finish()
 	}

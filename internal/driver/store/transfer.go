@@ -1,0 +1,59 @@
+package store
+
+import (
+	"io"
+
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/driver/table"
+)
+
+// Outgoing is a snapshot that is leaving. Close tells of a failure to read it.
+type Outgoing struct {
+	*Snapshot
+	content table.Snapshot
+}
+
+// NewOutgoing joins what a store's Snapshot returned to the state and the newer rows of
+// the same moment. All rows together sum to rowBytes.
+func NewOutgoing(stored disk.Snapshot, state []byte, rowBytes int64, newer []*rows.Layer) Outgoing {
+	s := stored.(*Snapshot)
+	return Outgoing{s, table.Snapshot{State: state, RowBytes: rowBytes, Newer: newer, Tables: s.tables}}
+}
+
+// Send writes what Staged.Receive reads, and returns only the writer's errors.
+func (o Outgoing) Send(w io.Writer) error {
+	writeErr, readErr := o.content.Send(w)
+	o.note(readErr)
+	return writeErr
+}
+
+// Staged is a snapshot that is arriving. Its tables are written to the one file in
+// which they will stay, so installing it moves no byte.
+type Staged struct {
+	file    *file
+	content table.Snapshot
+}
+
+var _ disk.Staged = (*Staged)(nil)
+
+// Stage may be called from any goroutine.
+func (s *Store) Stage() *Staged { return &Staged{file: s.newFile(s.dir.fs)} }
+
+// Receive checks a snapshot and makes it durable, ready for Install. It fails if the disk is full.
+func (s *Staged) Receive(r io.Reader) (state []byte, err error) {
+	content, err := table.NewWriter(s.file, s.file.store.cache).Receive(r)
+	if err != nil {
+		return nil, err
+	}
+	s.content = *content
+	return content.State, s.file.finish()
+}
+
+// Discard implements disk.Staged.
+func (s *Staged) Discard() {
+	for _, t := range s.content.Tables {
+		t.Forget()
+	}
+	s.file.release()
+}
