@@ -58,6 +58,8 @@ type Options struct {
 	SecretFile string
 	// Hold is how long a call is retried. Zero means 4 seconds.
 	Hold time.Duration
+	// Zone is the availability zone in which to read. If it is empty, the nearest is found by round trips.
+	Zone string
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -74,7 +76,7 @@ type Client struct{ backend backend }
 
 // Dial waits until a seed has described the cluster, or ctx ends.
 func Dial(ctx context.Context, o Options) (*Client, error) {
-	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{Seeds: o.Seeds, SecretFile: o.SecretFile, Hold: o.Hold, Log: o.Log})
+	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{Seeds: o.Seeds, SecretFile: o.SecretFile, Hold: o.Hold, Zone: o.Zone, Log: o.Log})
 	if err != nil {
 		return nil, err
 	}

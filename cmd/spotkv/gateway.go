@@ -3,12 +3,16 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/driver/dispatch"
 	"github.com/spotkv/spotkv/internal/driver/gateway"
 	"github.com/spotkv/spotkv/internal/driver/threads"
@@ -31,6 +35,8 @@ type gatewayCommand struct {
 	Successor    string        `placeholder:"HOST:PORT" help:"Another gateway, to which willing clients are sent when this one stops."`
 	MaxClients   uint16        `default:"10000" help:"The most connections. Memory may allow fewer."`
 	MemoryMB     uint32        `name:"memory-mb" default:"1024" help:"MiB of memory to use. From 256 up, overload takes at most a quarter more."`
+	Zone         string        `help:"Availability zone, in which reads are then served. With --cloud, defaults to the machine's. Without either, the nearest is found by round trips."`
+	cloudFlags
 	serviceFlags
 }
 
@@ -38,6 +44,13 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	options, err := c.options()
 	if err != nil {
 		return err
+	}
+	if provider := c.provider(0); provider != nil && c.Zone == "" {
+		place, err := askPlace(ctx, provider)
+		if err != nil {
+			return fmt.Errorf("ask the metadata service for the zone (or give --zone): %w", err)
+		}
+		c.Zone = place.Zone
 	}
 	listener, err := listen(c.Listen, c.ListenFD)
 	if err != nil {
@@ -74,21 +87,40 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	defer port.Close()
 	options.Log.Info("looking for the cluster", "seeds", c.Seed)
-	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{Seeds: c.Seed, SecretFile: c.SecretFile, Hold: c.Hold, Memory: options.Memory.Network, Log: options.Log})
+	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{
+		Seeds: c.Seed, SecretFile: c.SecretFile, Hold: c.Hold, Zone: c.Zone, Memory: options.Memory.Network, Log: options.Log,
+	})
 	if err != nil {
 		return err
 	}
 	defer dispatcher.Close()
 	found.Store(dispatcher)
 	metrics.MustRegister(monitor.Closes(dispatcher.Closes))
+	countReads(metrics, dispatcher)
 	options.Log.Info("gateway ready", "addr", listener.Addr().String(), "shards", dispatcher.Spec().Shards)
 	return gateway.Serve(ctx, listener, dispatcher, options)
+}
+
+func countReads(metrics prometheus.Registerer, d *dispatch.Dispatcher) {
+	for path, count := range map[string]func(router.Counts) uint64{
+		"quorum": func(c router.Counts) uint64 { return c.Polled },
+		"hedged": func(c router.Counts) uint64 { return c.Hedged },
+		"leader": func(c router.Counts) uint64 { return c.AtLeader },
+	} {
+		metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "spotkv_gateway_quorum_reads_total", ConstLabels: prometheus.Labels{"path": path},
+			Help: "Quorum reads that were settled, that needed a second try, and that went on to the leader.",
+		}, func() float64 { return float64(count(d.Reach().Reads)) }))
+	}
 }
 
 func (c *gatewayCommand) options() (o gateway.Options, err error) {
 	o = gateway.Options{
 		AllowFlush: c.AllowFlush, Successor: c.Successor,
 		MaxClients: int(c.MaxClients), Memory: budget.ForGateway(int(c.MemoryMB) << 20), Log: c.logger(),
+	}
+	if err := c.checkCloud(); err != nil {
+		return o, err
 	}
 	if o.Password, err = password(c.PasswordFile, passwordVariable); err != nil {
 		return o, err

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/url"
 	"os"
 	"os/signal"
 	"runtime"
@@ -39,28 +38,30 @@ const (
 )
 
 type nodeCommand struct {
-	Dir         string        `required:"" placeholder:"DIR" help:"Directory for the node's data. An empty one makes a new node."`
-	Listen      string        `required:"" placeholder:"HOST:PORT" help:"Address to listen on."`
-	Advertise   string        `placeholder:"HOST:PORT" help:"Address at which others reach this node, if not --listen."`
-	Name        string        `help:"Name to show in the status. Defaults to the address."`
-	Pool        string        `help:"Group of machines that tend to be reclaimed together. With --cloud, defaults to the machine's type and zone."`
-	Zone        string        `help:"Availability zone. With --cloud, defaults to the machine's."`
-	Family      string        `help:"Instance family, to spread replicas over."`
-	OnDemand    bool          `help:"This machine is not a spot machine."`
-	Seed        []string      `placeholder:"ADDR" help:"Nodes to join through. Without any, this node waits to be a seed."`
-	SecretFile  string        `placeholder:"FILE" help:"The cluster's secret, required off loopback."`
-	LinkMbit    float64       `placeholder:"M" help:"The machine's bandwidth each way, in Mbit/s. Copies stay below it."`
-	CapacityMB  int64         `name:"capacity-mb" placeholder:"N" help:"Most MiB of replicas to hold. Defaults to what the disk allows."`
-	MemoryMB    int64         `name:"memory-mb" default:"1024" help:"MiB of memory to use. From 256 up, overload takes at most a quarter more."`
-	Cloud       string        `placeholder:"aws|gcp|azure" help:"Cloud whose metadata service gives reclamation notices."`
-	MetadataURL string        `name:"metadata-url" placeholder:"URL" help:"Address of the metadata service, if not the cloud's usual one."`
-	GCPNotice   time.Duration `name:"gcp-notice" placeholder:"DURATION" help:"Length of a notice on Google Cloud, if not 30s: 120s where the machine's preemptionNoticeDuration is set."`
+	Dir        string   `required:"" placeholder:"DIR" help:"Directory for the node's data. An empty one makes a new node."`
+	Listen     string   `required:"" placeholder:"HOST:PORT" help:"Address to listen on."`
+	Advertise  string   `placeholder:"HOST:PORT" help:"Address at which others reach this node, if not --listen."`
+	Name       string   `help:"Name to show in the status. Defaults to the address."`
+	Pool       string   `help:"Group of machines that tend to be reclaimed together. With --cloud, defaults to the machine's type and zone."`
+	Zone       string   `help:"Availability zone. With --cloud, defaults to the machine's."`
+	Family     string   `help:"Instance family, to spread replicas over."`
+	OnDemand   bool     `help:"This machine is not a spot machine."`
+	Seed       []string `placeholder:"ADDR" help:"Nodes to join through. Without any, this node waits to be a seed."`
+	SecretFile string   `placeholder:"FILE" help:"The cluster's secret, required off loopback."`
+	LinkMbit   float64  `placeholder:"M" help:"The machine's bandwidth each way, in Mbit/s. Copies stay below it."`
+	CapacityMB int64    `name:"capacity-mb" placeholder:"N" help:"Most MiB of replicas to hold. Defaults to what the disk allows."`
+	MemoryMB   int64    `name:"memory-mb" default:"1024" help:"MiB of memory to use. From 256 up, overload takes at most a quarter more."`
+	cloudFlags
+	GCPNotice time.Duration `name:"gcp-notice" placeholder:"DURATION" help:"Length of a notice on Google Cloud, if not 30s: 120s where the machine's preemptionNoticeDuration is set."`
 	serviceFlags
 
 	DiskReadDelay time.Duration `hidden:"" help:"Added to every read that the node's own caches miss, to simulate a slow disk."`
 }
 
 func (c *nodeCommand) check() error {
+	if err := c.checkCloud(); err != nil {
+		return err
+	}
 	switch {
 	case c.Dir == "":
 		return errors.New("--dir must name a directory")
@@ -70,19 +71,12 @@ func (c *nodeCommand) check() error {
 		return fmt.Errorf("--capacity-mb must be from 0 to %d", int64(maxMB))
 	case c.LinkMbit != 0 && !(c.LinkMbit >= 0.1 && c.LinkMbit <= 1e7):
 		return errors.New("--link-mbit must be from 0.1 to 10000000")
-	case c.Cloud != "" && c.provider() == nil:
-		return fmt.Errorf("--cloud must be aws, gcp or azure, not %q", c.Cloud)
 	case c.GCPNotice != 0 && c.Cloud != "gcp":
 		return errors.New("--gcp-notice needs --cloud gcp")
 	case c.GCPNotice != 0 && (c.GCPNotice < time.Second || c.GCPNotice > time.Hour):
 		return errors.New("--gcp-notice must be from 1s to 1h")
-	case c.Cloud == "" && c.MetadataURL != "":
-		return errors.New("--metadata-url needs --cloud")
 	case c.Cloud == "" && (c.Pool == "" || c.Zone == ""):
 		return errors.New("--pool and --zone are required without --cloud")
-	}
-	if u, err := url.Parse(c.MetadataURL); c.MetadataURL != "" && (err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https")) {
-		return fmt.Errorf("--metadata-url must look like http://HOST:PORT, not %q", c.MetadataURL)
 	}
 	seeds, err := transport.ParseSeeds(c.Seed)
 	if err != nil && !errors.Is(err, transport.ErrNoSeed) {
@@ -101,30 +95,12 @@ func (c *nodeCommand) check() error {
 	return nil
 }
 
-// provider returns nil unless --cloud names one.
-func (c *nodeCommand) provider() cloud.Provider {
-	switch c.Cloud {
-	case "aws":
-		return cloud.AWS(c.MetadataURL)
-	case "gcp":
-		return cloud.GCP(c.MetadataURL, c.GCPNotice)
-	case "azure":
-		return cloud.Azure(c.MetadataURL)
-	}
-	return nil
-}
-
 // describe fills in the pool, zone and family from the cloud, where they were not given.
 func (c *nodeCommand) describe(ctx context.Context, provider cloud.Provider) error {
 	if c.Pool != "" && c.Zone != "" {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	place, err := provider.Describe(ctx)
-	if err == nil && (place.Type == "" || place.Zone == "") {
-		err = errors.New("it names no machine type or no zone")
-	}
+	place, err := askPlace(ctx, provider)
 	if err != nil {
 		return fmt.Errorf("ask the metadata service for the pool and zone (or give --pool and --zone): %w", err)
 	}
@@ -145,7 +121,7 @@ func (c *nodeCommand) Run() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	log := c.logger()
-	provider := c.provider()
+	provider := c.provider(c.GCPNotice)
 	if provider != nil {
 		if err := c.describe(ctx, provider); err != nil {
 			return err

@@ -93,6 +93,9 @@ func AppendRowPrefix(dst []byte, hash uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(dst, dataRows), hash)
 }
 
+// RowHash returns the hash that AppendRowPrefix put in a row key.
+func RowHash(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
 // Span returns the range of row keys that a shard owns.
 func (s Spec) Span(shard ShardID) rows.Span {
 	span := rows.Span{Lo: AppendRowPrefix(nil, s.FirstHash(shard)), Hi: []byte{dataRows + 1}}

@@ -92,6 +92,21 @@ func (t *Tx) FirstRead() []byte {
 	return t.gotKeys[:t.gotEnds[0]]
 }
 
+// ReadWithin reports whether every row that was read, present or not, has a key whose
+// first n bytes are accepted.
+func (t *Tx) ReadWithin(n int, accept func(prefix []byte) bool) bool {
+	start := 0
+	for _, end := range t.gotEnds {
+		if end-start < n || !accept(t.gotKeys[start:start+n]) {
+			return false
+		}
+		start = end
+	}
+	return !slices.ContainsFunc(t.scanned, func(s Span) bool {
+		return len(s.Lo) < n || !bytes.HasPrefix(s.Hi, s.Lo[:n]) || !accept(s.Lo[:n])
+	})
+}
+
 // Footprint is a set of rows, present or not.
 type Footprint struct {
 	keys  [][]byte // sorted

@@ -39,7 +39,9 @@ type Request struct {
 	// If both are silent to the leader too, the request may be to blame, and is refused as Harmful.
 	Casualties [2]cluster.NodeID
 	Trail      Trail
-	Body       []byte
+	// Poll is set in a quorum read, whose Attempt is zero.
+	Poll Poll
+	Body []byte
 }
 
 // Status is the outcome of one attempt.
@@ -68,6 +70,11 @@ const (
 	Late
 	// Full means that the write would grow a shard that has a replica on a full machine.
 	Full
+	// Attested answers a poll, and Declined says that this voter's word would not count.
+	Attested
+	Declined
+	// LeaderOnly says that no poll can settle the read.
+	LeaderOnly
 )
 
 // Reply answers one attempt at a request.
@@ -85,14 +92,17 @@ type Reply struct {
 	// Time, with Late, is the shard's time.
 	Time cluster.Millis
 	// Trail is the rest of the way back. From is the node that answered, if another sent the frame.
-	Trail Trail
-	From  cluster.NodeID
-	Body  []byte
+	Trail       Trail
+	From        cluster.NodeID
+	Attestation Attestation
+	Body        []byte
 }
 
 func (q *Request) append(dst []byte) []byte {
 	return codec.AppendRecord(dst, []uint64{
-		q.Seq, uint64(q.Attempt), uint64(q.Shard), codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Suspect), uint64(q.Start),
+		q.Seq, uint64(q.Shard), uint64(q.Attempt),
+		uint64(q.Poll.Want), uint64(q.Poll.Bucket), uint64(q.Poll.Server), q.Poll.Committed.Term, q.Poll.Committed.Index,
+		codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Start), uint64(q.Suspect),
 		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualties[0]), uint64(q.Casualties[1]),
 	}, q.Body)
 }
@@ -100,8 +110,9 @@ func (q *Request) append(dst []byte) []byte {
 func (q *Request) read(r *codec.Reader) {
 	f := r.Record()
 	*q = Request{
-		Seq: f.Uint(), Attempt: uint32(f.Uint()), Shard: cluster.ShardID(f.Uint()), Write: f.Bool(),
-		Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()), Start: cluster.Millis(f.Uint()),
+		Seq: f.Uint(), Shard: cluster.ShardID(f.Uint()), Attempt: uint32(f.Uint()),
+		Poll:  Poll{Want(f.Uint()), Bucket(f.Uint()), uint16(f.Uint()), Position{f.Uint(), f.Uint()}},
+		Write: f.Bool(), Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Start: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()),
 		Inquiry: f.Bool(), Trail: readTrail(&f), Casualties: [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())},
 		Body: f.Bytes(),
 	}
@@ -111,9 +122,11 @@ func (q *Request) read(r *codec.Reader) {
 }
 
 func (p *Reply) append(dst []byte) []byte {
+	a := &p.Attestation
 	return codec.AppendRecord(dst, []uint64{
-		p.Seq, uint64(p.Attempt), p.Term, p.Index, uint64(p.Status), uint64(p.Leader), uint64(p.Time),
-		uint64(p.From), uint64(p.Trail[0]), uint64(p.Trail[1]), uint64(p.Trail[2]),
+		p.Seq, uint64(p.Attempt), p.Term, p.Index, uint64(p.Status),
+		a.Epoch.Version, a.Epoch.Token, uint64(a.Voters), a.Written, uint64(a.Time), codec.Flag(a.Leads), uint64(a.Unexpired),
+		uint64(p.Leader), uint64(p.Time), uint64(p.From), uint64(p.Trail[0]), uint64(p.Trail[1]), uint64(p.Trail[2]),
 	}, p.Body)
 }
 
@@ -121,7 +134,9 @@ func (p *Reply) read(r *codec.Reader) {
 	f := r.Record()
 	*p = Reply{
 		Seq: f.Uint(), Attempt: uint32(f.Uint()), Term: f.Uint(), Index: f.Uint(),
-		Status: Status(min(f.Uint(), math.MaxUint8)), Leader: cluster.NodeID(f.Uint()), Time: cluster.Millis(f.Uint()),
+		Status:      Status(min(f.Uint(), math.MaxUint8)),
+		Attestation: Attestation{Epoch{f.Uint(), f.Uint()}, uint8(f.Uint()), f.Uint(), cluster.Millis(f.Uint()), f.Bool(), cluster.Millis(f.Uint())},
+		Leader:      cluster.NodeID(f.Uint()), Time: cluster.Millis(f.Uint()),
 		From: cluster.NodeID(f.Uint()), Trail: readTrail(&f),
 		Body: f.Bytes(),
 	}

@@ -124,7 +124,7 @@ func (l *leader) offloadWrite(q *request, lane eval.Lane, row []byte) {
 	}
 	l.r.host.retain(q)
 	if l.acquire(q) {
-		l.offload(&writeTask{leader: l, request: *q}, q.lane)
+		l.r.offload(&l.jobs, &writeTask{leader: l, request: *q}, q.lane)
 	}
 }
 

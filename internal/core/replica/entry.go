@@ -62,31 +62,59 @@ func (l *ledger) add(e *eval.Effects) {
 	l.NextExpiry = cluster.Earliest(l.NextExpiry, e.NextExpiry)
 }
 
-// applyItems applies a normal entry, and reports whether it held a client's write.
-// The rows keep parts of the entry.
-func applyItems(e *raftpb.Entry, l *ledger, setRow func(rows.Change)) (write bool, err error) {
-	r := codec.NewReader(e.Data)
+// items says what to do with each kind of item. Any may be nil.
+type items struct {
+	time    func(cluster.Millis)
+	row     func(rows.Change)
+	totals  func(eval.Effects)
+	receipt func(receipt)
+	swept   func(nextExpiry cluster.Millis)
+}
+
+// readItems visits a normal entry's items, which keep parts of it.
+func readItems(entry []byte, visit items) error {
+	r := codec.NewReader(entry)
 	for r.More() {
 		switch r.Uint() {
 		case itemTime:
-			l.advance(cluster.Millis(r.Uint()))
+			give(visit.time, cluster.Millis(r.Uint()))
 		case itemPut:
-			setRow(rows.Change{Key: r.Bytes(), Value: r.Bytes()})
+			give(visit.row, rows.Change{Key: r.Bytes(), Value: r.Bytes()})
 		case itemDelete:
-			setRow(rows.Change{Key: r.Bytes()})
+			give(visit.row, rows.Change{Key: r.Bytes()})
 		case itemTotals:
-			l.add(&eval.Effects{AddedKeys: r.Int(), AddedBytes: r.Int(), NextExpiry: cluster.Millis(r.Uint())})
+			give(visit.totals, eval.Effects{AddedKeys: r.Int(), AddedBytes: r.Int(), NextExpiry: cluster.Millis(r.Uint())})
 		case itemReceipt:
-			// A quiet shard keeps its last reply for long, so that must not pin the frame it came in.
-			l.record(receipt{cluster.NodeID(r.Uint()), r.Uint(), r.Uint(), cluster.Millis(r.Uint()), bytes.Clone(r.Bytes())}, e.GetIndex())
-			write = true
+			give(visit.receipt, receipt{cluster.NodeID(r.Uint()), r.Uint(), r.Uint(), cluster.Millis(r.Uint()), r.Bytes()})
 		case itemSwept:
-			l.NextExpiry = cluster.Millis(r.Uint())
+			give(visit.swept, cluster.Millis(r.Uint()))
 		default:
 			r.Fail()
 		}
 	}
-	return write, r.Err()
+	return r.Err()
+}
+
+func give[T any](to func(T), item T) {
+	if to != nil {
+		to(item)
+	}
+}
+
+// applyItems applies a normal entry, and reports whether it held a client's write.
+// The rows keep parts of the entry.
+func applyItems(e *raftpb.Entry, l *ledger, setRow func(rows.Change)) (write bool, err error) {
+	err = readItems(e.Data, items{
+		time: l.advance, row: setRow,
+		totals: func(e eval.Effects) { l.add(&e) },
+		swept:  func(next cluster.Millis) { l.NextExpiry = next },
+		receipt: func(r receipt) {
+			// A quiet shard keeps its last reply for long, so that must not pin the frame it came in.
+			r.reply, write = bytes.Clone(r.reply), true
+			l.record(r, e.GetIndex())
+		},
+	})
+	return write, err
 }
 
 // A configuration entry holds the whole next configuration. The steps that Raft

@@ -35,13 +35,14 @@ type task interface {
 	evaluate(e eval.Evaluator, call *eval.Call)
 	// finish takes the result, on the event loop.
 	finish(call *eval.Call)
-	// cancel is called instead of what is left, if the leader's term ends.
+	// cancel is called instead of what is left, if the job's owner ends.
 	cancel()
 }
 
 type job struct {
 	task
-	leader  *leader
+	r       *Replica
+	owner   *jobs
 	lane    eval.Lane
 	started time.Duration
 }
@@ -52,29 +53,36 @@ type lanes [eval.Lanes]struct {
 	waiting deque.Deque[*job]
 }
 
-// offload queues a task for a worker.
-func (l *leader) offload(t task, lane eval.Lane) {
-	j := &job{task: t, leader: l, lane: lane}
-	if l.jobs == nil {
-		l.jobs = map[*job]uint64{}
-	}
-	l.jobsQueued++
-	l.jobs[j] = l.jobsQueued
-	l.r.host.lanes[lane].waiting.PushBack(j)
+// jobs are those of a replica, or of one term in office, that are queued or running.
+type jobs struct {
+	// places has the order in which they were queued, from 1.
+	places map[*job]uint64
+	queued uint64
 }
 
-// endJob forgets a job, and reports false if it was cancelled before.
-func (l *leader) endJob(j *job) bool {
-	_, current := l.jobs[j]
-	delete(l.jobs, j)
+// offload queues a task for a worker.
+func (r *Replica) offload(owner *jobs, t task, lane eval.Lane) {
+	j := &job{task: t, r: r, owner: owner, lane: lane}
+	if owner.places == nil {
+		owner.places = map[*job]uint64{}
+	}
+	owner.queued++
+	owner.places[j] = owner.queued
+	r.host.lanes[lane].waiting.PushBack(j)
+}
+
+// end forgets a job, and reports false if it was cancelled before.
+func (j *job) end() bool {
+	_, current := j.owner.places[j]
+	delete(j.owner.places, j)
 	return current
 }
 
-// cancelJobs ends the jobs of a term, in the order in which they were queued.
-func (l *leader) cancelJobs() {
-	jobs := slices.SortedFunc(maps.Keys(l.jobs), func(a, b *job) int { return cmp.Compare(l.jobs[a], l.jobs[b]) })
-	l.jobs = nil
-	for _, j := range jobs {
+// cancel ends every job, in the order in which they were queued.
+func (s *jobs) cancel() {
+	ordered := slices.SortedFunc(maps.Keys(s.places), func(a, b *job) int { return cmp.Compare(s.places[a], s.places[b]) })
+	s.places = nil
+	for _, j := range ordered {
 		j.cancel()
 	}
 }
@@ -84,7 +92,7 @@ func (h *Host) startJobs() {
 	for i := range h.lanes {
 		lane := &h.lanes[i]
 		for lane.waiting.Len() > 0 && len(lane.running) < eval.Lane(i).Workers() {
-			if j := lane.waiting.PopFront(); j.leader.jobs[j] != 0 {
+			if j := lane.waiting.PopFront(); j.owner.places[j] != 0 {
 				h.startJob(j)
 			}
 		}
@@ -92,10 +100,10 @@ func (h *Host) startJobs() {
 }
 
 func (h *Host) startJob(j *job) {
-	r, call := j.leader.r, &eval.Call{Lane: j.lane}
+	r, call := j.r, &eval.Call{Lane: j.lane}
 	over, ok := j.prepare(call)
 	if !ok {
-		j.leader.endJob(j)
+		j.end()
 		return
 	}
 	stored, storedIndex := &storedRows{Snapshot: h.Disk.Snapshot(r.span), call: call}, r.stored
@@ -116,7 +124,7 @@ func (h *Host) startJob(j *job) {
 		err = stored.Close()
 	}, func() {
 		lane.running = slices.DeleteFunc(lane.running, func(other *job) bool { return other == j })
-		if err != nil || !j.leader.endJob(j) {
+		if err != nil || !j.end() {
 			return // a failed read stops the node
 		}
 		if r.stored == storedIndex { // or a checkpoint may have changed the rows since

@@ -58,9 +58,8 @@ func (r *Replica) lead(term uint64) {
 // resign ends the term. Requests that it has not acted on wait for the next leader.
 func (l *leader) resign() {
 	l.r.leader = nil
-	l.r.cache.clear()
 	l.endHandover()
-	l.cancelJobs()
+	l.jobs.cancel()
 	l.abandonWaiters(len(l.waiters))
 	for i := range l.unconfirmed {
 		l.r.host.release(&l.unconfirmed[i].request)

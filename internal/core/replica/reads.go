@@ -177,7 +177,7 @@ func (t *readTask) conclude(call *eval.Call) {
 	switch l, q := t.leader, &t.request; {
 	case call.Unfinished:
 		l.r.host.retain(q)
-		l.offload(&readTask{leader: l, request: *q, now: t.now}, call.Needs)
+		l.r.offload(&l.jobs, &readTask{leader: l, request: *q, now: t.now}, call.Needs)
 	case call.Expired <= t.logTime:
 		l.r.logPanic(call)
 		l.answerOnceSaved(q, t.reply, t.lastWrite)

@@ -68,6 +68,7 @@ func (r *Replica) store(ready *raft.Ready) {
 		cut := ready.Entries[0].GetIndex() <= r.log.last()
 		r.log.append(ready.Entries)
 		r.trackAdmissions(ready.Entries, cut)
+		r.trackSummary(ready.Entries, cut)
 	}
 	if ready.MustSync {
 		r.writeRecord(ready.Entries)

@@ -54,6 +54,9 @@ type Replica struct {
 	stranger cluster.Member
 	// held are requests that wait for a leader, or for this one to be ready.
 	held []request
+	// logSummary is nil until the replica is polled, and jobs are the polls that need the disk.
+	logSummary *logSummary
+	jobs       jobs
 
 	// An awake replica is ticked. One that dozes gets only the lazy ticks.
 	touched, awake, dozing bool
@@ -129,6 +132,7 @@ func (r *Replica) close() {
 		r.host.release(&r.held[i])
 		r.refuse(&r.held[i], wire.NotLeader)
 	}
+	r.jobs.cancel()
 	r.cache.clear()
 	r.dropRuns(len(r.log.spilled))
 	r.held, r.raft, r.afterSync = nil, nil, nil

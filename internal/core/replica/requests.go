@@ -57,6 +57,8 @@ func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 		h.reply(&q, wire.Reply{Status: wire.NotLeader})
 	case !h.Memory.Waiting.Admits(h.waitingBytes, len(q.Body)):
 		r.refuse(&q, wire.Busy)
+	case q.Poll.Want != 0:
+		r.answerPoll(&q)
 	case r.leader == nil && q.Suspect != 0 && q.Suspect == r.liveLeader():
 		r.questionLeader()
 		r.hold(&q)

@@ -49,7 +49,7 @@ func (l *leader) sweepSome() {
 		l.sweep = sweep{from: l.r.span.Lo}
 	}
 	l.sweep.running = true
-	l.offload(&sweepTask{leader: l, from: l.sweep.from}, eval.Light)
+	l.r.offload(&l.jobs, &sweepTask{leader: l, from: l.sweep.from}, eval.Light)
 }
 
 func (t *sweepTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {

@@ -43,9 +43,7 @@ type writes struct {
 	waiters          []waiter
 
 	concurrency
-	// jobs has the place in line of each job that is queued or running.
-	jobs       map[*job]uint64
-	jobsQueued uint64
+	jobs jobs
 }
 
 type proposal struct {

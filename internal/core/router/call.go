@@ -16,8 +16,8 @@ import (
 // the shard's time runs somewhat ahead.
 const deadlineSlack = time.Second
 
-// call is an unfinished Call. It awaits a peer, or waits in a lane, or is in
-// neither place because no further attempt could succeed.
+// call is an unfinished Call. It is being polled, awaits a peer, or waits in a lane, or
+// is in no place because no further attempt could succeed.
 type call struct {
 	Call
 	seq      uint64
@@ -26,6 +26,8 @@ type call struct {
 	links    [linkKinds]link
 	peer     *peer
 	lane     *lane
+	polling  *queue
+	poll     poll
 
 	attempt uint32 // the latest
 	sent    time.Duration
@@ -112,7 +114,14 @@ func (r *Router) Submit(request Call) {
 	if c.Write {
 		s.writes.push(writeLink, c)
 	}
-	if l := s.lanes[c.kind()]; l != nil && l.calls.first != nil {
+	if !r.startPoll(c) {
+		r.route(c)
+	}
+}
+
+// route sends a call to its shard's leader, unless others already wait for one.
+func (r *Router) route(c *call) {
+	if l := r.shards[c.Shard].lanes[c.kind()]; l != nil && l.calls.first != nil {
 		l.join(c)
 	} else {
 		r.send(c, nil)
@@ -181,8 +190,10 @@ func (c *call) detach() {
 		c.peer.bytes -= len(c.Body)
 	case c.lane != nil:
 		c.lane.calls.remove(placeLink, c)
+	case c.polling != nil:
+		c.polling.remove(placeLink, c)
 	}
-	c.peer, c.lane = nil, nil
+	c.peer, c.lane, c.polling = nil, nil, nil
 }
 
 // abandon stops waiting for the latest attempt, which may still be answered.
@@ -200,6 +211,10 @@ func (r *Router) takeReply(from *peer, reply *wire.Reply) {
 		beyond = r.peers.byID[author]
 	}
 	if c == nil || (beyond != nil && beyond.Fenced) {
+		return
+	}
+	if reply.Attempt == 0 {
+		r.takeAnswer(c, from, reply)
 		return
 	}
 	s := &r.shards[c.Shard]
@@ -289,6 +304,10 @@ func (r *Router) succeed(c *call, author cluster.NodeID, reply *wire.Reply) {
 		// An empty write changes nothing, but its Floor lets five replicas forget this reply.
 		defer r.Submit(Call{Shard: c.Shard, Write: true, Done: func(Result) {}})
 	}
+	if !c.Write && len(reply.Body) >= wire.LargeBytes {
+		s.leaderOnlyUntil = r.now.Mono + leaderOnlyFor
+	}
+	s.noteCommitted(reply.Term, reply.Index)
 	r.finish(c, Result{Body: reply.Body, Index: reply.Index})
 	s.served[kind], s.failingUntil[kind] = r.now.Mono, 0
 	if s.leader != author || reply.Term > s.term {
@@ -331,6 +350,7 @@ func (r *Router) finish(c *call, result Result) {
 	r.byAge.remove(ageLink, c)
 	delete(r.calls, c.seq)
 	r.bytes -= len(c.Body)
-	*c = call{}
+	clear(c.poll.answers)
+	*c = call{poll: poll{asked: c.poll.asked[:0], tally: tally{c.poll.answers[:0]}}}
 	r.spare = append(r.spare, c)
 }

@@ -57,12 +57,18 @@ type Options struct {
 	Seeds []string
 	// Hold is how long a call is tried. Zero means DefaultHold.
 	Hold time.Duration
+	// Zone is where reads are served if they can be. If it is empty, the nearest is found by round trips.
+	Zone cluster.ZoneID
 }
 
 // Call is one request to a shard. Calls in flight together apply in any order.
 type Call struct {
 	Shard cluster.ShardID
 	Write bool
+	// Bucket is that of a read's one hash tag, if it has one. Writes to other tags then do not delay it.
+	Bucket wire.Bucket
+	// AtLeader skips the quorum read, for a call that is known to be too large for one.
+	AtLeader bool
 	// Body must not change until Done is called.
 	Body []byte
 	// Done is called once, from Flush or Close. It may call Submit.
@@ -103,6 +109,8 @@ type Router struct {
 	byAge    queue
 	bytes    int
 	lanes    laneHeap
+	polls    polls
+	counts   Counts
 	finished []outcome
 	spare    []*call
 }
@@ -123,6 +131,15 @@ func New(options Options, network wire.Network, random *rand.Rand) *Router {
 
 // Spec returns the cluster's spec, which is zero until a seed has answered.
 func (r *Router) Spec() cluster.Spec { return r.spec }
+
+// Counts says how reads have gone since the router began.
+type Counts struct {
+	// Polled were settled by a quorum read, Hedged needed a second try, and AtLeader gave the poll up.
+	Polled, Hedged, AtLeader uint64
+}
+
+// Counts returns the counts so far.
+func (r *Router) Counts() Counts { return r.counts }
 
 // Advance begins a step.
 func (r *Router) Advance(now cluster.Now) {
@@ -176,7 +193,8 @@ func (r *Router) Flush() (wake time.Duration) {
 		r.expireCalls()
 		r.watchPeers()
 		r.pollLanes()
-		wake = r.followMap()
+		wake = r.hurryPolls()
+		wake = min(wake, r.followMap())
 		// Only after this may a caller reuse a body.
 		r.out.Flush()
 		if len(r.finished) == 0 {

@@ -26,6 +26,9 @@ type shard struct {
 	// lead is how far the shard's time was last seen ahead of the agreed time.
 	lead   cluster.Millis
 	writes queue
+	// committed is the latest position that any reply has shown.
+	committed       wire.Position
+	leaderOnlyUntil time.Duration
 
 	// These are kept for reads and for writes.
 	lanes        [2]*lane

@@ -39,6 +39,9 @@ type world struct {
 	// answer, if set, replaces the leader's part. A nil reply is none.
 	answer func(*wire.Request) *wire.Reply
 
+	// lagging are the voters that lack the last write.
+	lagging []cluster.NodeID
+
 	inFlight []delivery
 	requests []wire.Request
 	// mapQueries counts those that reached the planner.
@@ -109,7 +112,7 @@ func (w *world) step(do func()) {
 func (w *world) submit(shard cluster.ShardID, write bool) *ended {
 	e, start := &ended{}, w.now
 	w.step(func() {
-		w.router.Submit(Call{Shard: shard, Write: write, Body: []byte("body"), Done: func(r Result) {
+		w.router.Submit(Call{Shard: shard, Write: write, AtLeader: true, Body: []byte("body"), Done: func(r Result) {
 			if e.done {
 				w.t.Error("Done was called twice")
 			}
@@ -169,6 +172,8 @@ func (w *world) reply(id cluster.NodeID, q *wire.Request) *wire.Reply {
 		}
 	}
 	switch {
+	case q.Poll.Want != 0:
+		return w.attest(id, q)
 	case id != w.leader:
 		return &wire.Reply{Status: wire.NotLeader, Leader: w.leader, Term: w.term}
 	case w.answer != nil:

@@ -35,6 +35,8 @@ type Options struct {
 	SecretFile string
 	// Hold is how long a call is tried. Zero means router.DefaultHold.
 	Hold time.Duration
+	// Zone is where reads are served if they can be. It may be empty.
+	Zone string
 	// Memory bounds the frames that it holds. It may be zero.
 	Memory budget.Network
 	// Log may be nil.
@@ -70,7 +72,7 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 	if d.network, err = transport.New(network, d.loop.Deliver); err != nil {
 		return nil, err
 	}
-	d.router = router.New(router.Options{Session: cluster.NodeID(rand.Uint64() | 1), Seeds: options.Seeds, Hold: options.Hold},
+	d.router = router.New(router.Options{Session: cluster.NodeID(rand.Uint64() | 1), Seeds: options.Seeds, Hold: options.Hold, Zone: cluster.ZoneID(options.Zone)},
 		d.network, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	go d.run()
 	if err := d.awaitSpec(ctx); err != nil {

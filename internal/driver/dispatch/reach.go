@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 )
 
@@ -25,6 +26,7 @@ type Reach struct {
 	CutOff error
 	// Nodes are some that answered lately.
 	Nodes []cluster.Contact
+	Reads router.Counts
 }
 
 // reachWatch keeps the Reach, and logs what is wrong with it. All but latest
@@ -70,7 +72,7 @@ func (d *Dispatcher) watchReach(now time.Time, frames []*wire.Frame) {
 	}
 	trouble = d.network.Explain(trouble)
 	w.trouble.Note(w.log, now, trouble)
-	reach := &Reach{Nodes: nodes}
+	reach := &Reach{Nodes: nodes, Reads: d.router.Counts()}
 	if len(lost) == int(d.router.Spec().Cells) {
 		reach.CutOff = trouble
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -72,7 +73,7 @@ func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
 			}
 			body := l.takeRun(next && (l.ops[0].large || p.server.finishes(lightBytes)))
 			l.sentAt = now
-			calls = append(calls, router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Body: body, Done: l.done})
+			calls = append(calls, router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Bucket: wire.BucketOf(l.hash), Body: body, Done: l.done})
 		}
 	}
 	p.ready = p.ready[:0]

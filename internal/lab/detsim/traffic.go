@@ -81,7 +81,7 @@ func (w *world) bootGateway(g *gateway) {
 	}
 	p := w.newProcess(&g.host)
 	g.session = cluster.NodeID(w.rand.Uint64())
-	g.router = router.New(router.Options{Session: g.session, Seeds: w.seedAddrs(), Hold: hold}, p, w.newRand())
+	g.router = router.New(router.Options{Session: g.session, Seeds: w.seedAddrs(), Hold: hold, Zone: pick(w, "", pick(w, w.machines...).facts.Zone)}, p, w.newRand())
 	p.logic = g.router
 	p.sent = func(f *wire.Frame) {
 		for i := range f.Requests {
@@ -129,7 +129,7 @@ func (w *world) submit(g *gateway, k *key, c request, then func()) *operation {
 	g.pending = append(g.pending, op)
 	w.tracef(&g.host, k.shard, "calls %v", c.words(k.name))
 	g.process.post(func() {
-		g.router.Submit(router.Call{Shard: k.shard, Write: c.writes(), Body: c.body(k.name), Done: func(r router.Result) {
+		g.router.Submit(router.Call{Shard: k.shard, Write: c.writes(), Bucket: wire.BucketOf(cluster.Hash([]byte(k.name))), Body: c.body(k.name), Done: func(r router.Result) {
 			w.complete(g, op, r)
 		}})
 	})

@@ -153,7 +153,7 @@ func ask(ctx context.Context, c Cluster, shard cluster.ShardID, write bool, args
 		return resp.Value{}, 0, err
 	}
 	done := make(chan router.Result, 1)
-	c.Submit(router.Call{Shard: shard, Write: write, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
+	c.Submit(router.Call{Shard: shard, Write: write, AtLeader: true, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
 	select {
 	case <-ctx.Done():
 		return resp.Value{}, 0, ctx.Err()

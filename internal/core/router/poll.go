@@ -1,0 +1,200 @@
+package router
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A read first polls a majority of its shard's voters, and then, if that is late or
+// settles nothing, all of them. Only if that fails too does it go to the leader as a write does.
+
+const (
+	// maxPollBytes bounds the body of a read that is worth sending to several voters.
+	maxPollBytes = 4 << 10
+	// A second try follows after hedgeFactor times the median read, and leastHedge at least.
+	hedgeFactor = 3
+	leastHedge  = 2 * time.Millisecond
+	// The second try gets giveUpFactor times as long.
+	giveUpFactor = 10
+	// leaderOnlyFor is how long a shard is read at its leader after a reply too large for a poll.
+	leaderOnlyFor = time.Second
+)
+
+// poll is the state of a call's quorum read.
+type poll struct {
+	// tries is zero unless the call is being polled.
+	tries      uint8
+	began, due time.Duration
+	asked      []cluster.NodeID
+	unanswered int
+	tally
+}
+
+// polls is the router's side of all quorum reads.
+type polls struct {
+	// waiting has the calls in their first try and in their second, each nearly in the order in which they fall due.
+	waiting [2]queue
+	typical median
+	zones   zones
+}
+
+func (p *polls) hedgeAfter() time.Duration { return max(hedgeFactor*p.typical.value, leastHedge) }
+
+// startPoll makes the first try at a read, or reports that it must go to the leader.
+func (r *Router) startPoll(c *call) bool {
+	s := &r.shards[c.Shard]
+	if c.Write || c.AtLeader || len(c.Body) > maxPollBytes || r.now.Mono < s.leaderOnlyUntil {
+		return false
+	}
+	voters := r.votersByPreference(c.Shard, make([]*peer, 0, len(s.voters)))
+	if len(voters) <= cluster.Copies/2 {
+		return false
+	}
+	c.poll.began = r.now.Mono
+	r.awaitPoll(c, r.polls.hedgeAfter())
+	server := voters[0]
+	r.ask(c, server, wire.WantValue, 0)
+	if at := slices.IndexFunc(voters, func(p *peer) bool { return p.ID == s.leader }); at > 0 {
+		r.ask(c, voters[at], wire.WantValueIfStale, server.ID)
+		voters = slices.Delete(voters, at, at+1)
+	}
+	for _, p := range voters[1:] {
+		if len(c.poll.asked) <= cluster.Copies/2 {
+			r.ask(c, p, wire.WantAttestation, 0)
+		}
+	}
+	return true
+}
+
+// votersByPreference appends the voters that answer: prompt ones first, then those in
+// the gateway's zone, then the leader, and then as cluster.CompareInZone has it.
+func (r *Router) votersByPreference(id cluster.ShardID, voters []*peer) []*peer {
+	s, home := &r.shards[id], r.homeZone()
+	for _, node := range s.voters {
+		if p := r.peers.byID[node]; p != nil && r.answers(p) {
+			voters = append(voters, p)
+		}
+	}
+	rank := func(p *peer) (rank int) {
+		for _, drawback := range [...]bool{p.Ailing || r.quiet(p) > r.pingAfter(), p.Zone != home, p.ID != s.leader} {
+			if rank <<= 1; drawback {
+				rank++
+			}
+		}
+		return rank
+	}
+	slices.SortFunc(voters, func(a, b *peer) int {
+		if d := rank(a) - rank(b); d != 0 {
+			return d
+		}
+		return cluster.CompareInZone(id, &a.Machine, &b.Machine)
+	})
+	return voters
+}
+
+func (r *Router) awaitPoll(c *call, wait time.Duration) {
+	tries := c.poll.tries
+	c.detach()
+	c.poll.tries, c.poll.due, c.polling = tries+1, r.now.Mono+wait, &r.polls.waiting[tries]
+	c.polling.push(placeLink, c)
+}
+
+func (r *Router) ask(c *call, p *peer, want wire.Want, server cluster.NodeID) {
+	s := &r.shards[c.Shard]
+	q := wire.Request{Seq: c.seq, Shard: c.Shard, Poll: wire.Poll{Want: want, Bucket: c.Bucket, Server: uint16(server)}}
+	if want != wire.WantAttestation {
+		q.Body, q.Poll.Committed = c.Body, s.committed
+	}
+	r.out.Request(p.Contact(), &q)
+	c.poll.asked = append(c.poll.asked, p.ID)
+	c.poll.unanswered++
+	r.watch(p)
+}
+
+// retryPoll asks every voter for what the first try lacks, or gives up after the second.
+func (r *Router) retryPoll(c *call) {
+	s, p := &r.shards[c.Shard], &c.poll
+	if p.tries > 1 {
+		r.readAtLeader(c)
+		return
+	}
+	r.counts.Hedged++
+	r.awaitPoll(c, giveUpFactor*r.polls.hedgeAfter())
+	leaderHeard := p.heard(s.leader)
+	for _, voter := range r.votersByPreference(c.Shard, make([]*peer, 0, len(s.voters))) {
+		// A leader's value needs the least of the others. Without it, any voter's may be the newest.
+		wantValue := !p.valueFrom(voter.ID) && (!leaderHeard || voter.ID == s.leader)
+		asked := slices.Contains(p.asked, voter.ID)
+		switch {
+		case wantValue && (!asked || p.heard(voter.ID)):
+			r.ask(c, voter, wire.WantValue, 0)
+		case !asked:
+			r.ask(c, voter, wire.WantAttestation, 0)
+		}
+	}
+	if p.unanswered == 0 {
+		r.readAtLeader(c)
+	}
+}
+
+func (r *Router) readAtLeader(c *call) {
+	c.detach()
+	r.counts.AtLeader++
+	r.route(c)
+}
+
+// takeAnswer takes a voter's answer to a poll.
+func (r *Router) takeAnswer(c *call, from *peer, reply *wire.Reply) {
+	s, p := &r.shards[c.Shard], &c.poll
+	if c.polling == nil {
+		return
+	}
+	if reply.Leader != 0 {
+		r.learnLeader(s, reply.Term, reply.Leader)
+	}
+	p.unanswered--
+	switch reply.Status {
+	case wire.Attested:
+		if p.tries == 1 && reply.Body == nil {
+			r.polls.zones.observe(from.Zone, r.now.Mono-p.began)
+		}
+		if v := p.add(answer{from.ID, reply.Attestation, reply.Term, reply.Index, reply.Body}); v != nil {
+			r.polls.typical.observe(r.now.Mono - p.began)
+			r.counts.Polled++
+			s.noteCommitted(v.term, v.index)
+			r.finish(c, Result{Body: v.value, Index: v.index})
+			return
+		}
+	case wire.LeaderOnly:
+		r.readAtLeader(c)
+		return
+	}
+	if p.unanswered == 0 {
+		r.retryPoll(c)
+	}
+}
+
+func (s *shard) noteCommitted(term, index uint64) {
+	if was := s.committed; term > was.Term || (term == was.Term && index > was.Index) {
+		s.committed = wire.Position{Term: term, Index: index}
+	}
+}
+
+// hurryPolls moves on the polls that are overdue, and returns when the next one will be.
+func (r *Router) hurryPolls() (wake time.Duration) {
+	wake = math.MaxInt64
+	for i := range r.polls.waiting {
+		q := &r.polls.waiting[i]
+		for q.first != nil && q.first.poll.due <= r.now.Mono {
+			r.retryPoll(q.first)
+		}
+		if q.first != nil {
+			wake = min(wake, q.first.poll.due)
+		}
+	}
+	return wake
+}
