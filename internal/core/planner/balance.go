@@ -39,7 +39,7 @@ type balancer struct {
 	restUntil time.Duration
 	// copies counts the routine copies under way.
 	copies int
-	// roomy are the machines that could take a routine copy, and receivers the lightest of each group.
+	// roomy are the machines that could take a routine copy, and receivers the lightest of each spot group.
 	roomy, receivers []*machine
 }
 
@@ -112,7 +112,7 @@ func (p *Planner) findReceivers() {
 	b := &p.balancer
 	b.roomy, b.receivers = b.roomy[:0], b.receivers[:0]
 	for _, g := range p.groups {
-		if g.resort() != spotResort {
+		if g.resort() > onDemandResort {
 			continue
 		}
 		var lightest *machine
@@ -126,7 +126,7 @@ func (p *Planner) findReceivers() {
 				lightest = m
 			}
 		}
-		if lightest != nil {
+		if lightest != nil && !g.onDemand {
 			b.receivers = append(b.receivers, lightest)
 		}
 	}
@@ -224,6 +224,10 @@ func (p *Planner) gainOf(s *shard, from, to *machine, others company, slack floa
 	}
 	spread := crowding - others.crowding(to.group.site)
 	switch {
+	case to.OnDemand && from.OnDemand && from.Full:
+		return gain{0, 1} // only for want of a spot machine
+	case to.OnDemand:
+		return gain{} // their space is kept for waves
 	case from.OnDemand:
 		return gain{handBack + spread, gap}
 	case !cramped && (spread < 0 || (to.group.shaken && !from.group.shaken)):

@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,5 +69,20 @@ func TestAFullFollowerStopsGrowthUntilItsReplicasHaveMoved(t *testing.T) {
 			t.Errorf("the shard has %d voters", voters)
 		}
 		full.health.tight = false
+	})
+}
+
+func TestAFullOnDemandMachineHandsOverToAnotherForWantOfSpotMachines(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 1, cluster.Copies, 1, 1, func(w *world) {
+		w.found()
+		w.setup.profile = scripted
+		w.startTraffic()
+		w.destroy(w.members(0)[0])
+		s := &stage{world: w, key: w.traffic.keys[0], near: w.gateways[0], far: w.gateways[1]}
+		s.pass(20 * time.Second)
+		s.members(0)[slices.IndexFunc(s.members(0), func(m *machine) bool { return m.facts.OnDemand })].health.tight = true
+		s.pass(time.Second)
+		s.mustGrow("writes stay refused though another on-demand machine has room", time.Minute)
 	})
 }
