@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,6 +16,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/driver/mark"
 	"github.com/spotkv/spotkv/internal/lab/provider"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 )
@@ -123,6 +127,17 @@ func (s *simulation) stop(signal syscall.Signal) {
 	s.until("every process has ended", func() bool {
 		return !slices.ContainsFunc(running, func(m provider.Machine) bool { return syscall.Kill(m.PID, 0) == nil })
 	})
+	s.until("no mark is left", func() bool { return !slices.ContainsFunc(running, hasMark) })
+}
+
+// hasMark reports whether a node has left something in its machine's memory, where it names its directory.
+func hasMark(m provider.Machine) bool {
+	paths, _ := filepath.Glob(mark.Shared + "/spotkv-*/*")
+	return slices.ContainsFunc(paths, func(path string) bool {
+		content, _ := os.ReadFile(path)
+		header := codec.NewReader(content)
+		return string(header.Bytes()) == m.Data
+	})
 }
 
 func TestRedisClientWorksThroughAWaveAndAResume(t *testing.T) {
@@ -168,10 +183,23 @@ func TestCommandsOnPlainLoopback(t *testing.T) {
 		s.expect("spot-2", step.state)
 		s.shop(i)
 	}
+	third := s.machines(func(m provider.Machine) bool { return m.ID == "spot-3" })[0]
+	if s.do("crash", "--machine", third.ID); runtime.GOOS == "linux" && !hasMark(third) {
+		t.Error("a crash of the process lost its mark")
+	}
+	if s.do("power-off", "--machine", third.ID); hasMark(third) {
+		t.Error("a mark outlived the power")
+	}
+	s.do("restart", "--machine", third.ID)
+	s.do("slow", "--machine", third.ID, "--cpu", "0.05")
+	if slow := s.machines(func(m provider.Machine) bool { return m.Slow != nil }); len(slow) != 1 || slow[0].Slow.CPU != 0.05 {
+		t.Errorf("the slow machines are %+v", slow)
+	}
 	s.do("restart", "--machine", "gateway-1")
 	s.checkCarts(4)
 	for want, args := range map[string][]string{
 		"needs network namespaces": {"cut", "--machine", "spot-2"},
+		"--slow-disk spot-2":       {"slow", "--machine", "spot-2", "--disk-pause", "100ms"},
 		"there is no machine":      {"crash", "--machine", "spot-99"},
 		"no machine is in a pool":  {"reclaim", "--pool", "typo", "--notice", "0s"},
 		"at least five pools":      {"up", "--port", "0", "--pools", "4"},

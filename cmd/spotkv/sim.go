@@ -21,6 +21,7 @@ type simCommand struct {
 	Locate   simLocateCommand   `cmd:"" help:"Show which machines hold a key."`
 	Reclaim  simReclaimCommand  `cmd:"" help:"Take back a machine or a pool, with its disk."`
 	Crash    simActCommand      `cmd:"" help:"Kill a machine's process, and keep its disk."`
+	PowerOff simActCommand      `cmd:"" help:"Crash a machine so that its next start is a reboot."`
 	Restart  simActCommand      `cmd:"" help:"Start a machine's process on whatever its directory holds."`
 	Pause    simActCommand      `cmd:"" help:"Freeze a machine's process."`
 	Resume   simActCommand      `cmd:"" help:"Wake a frozen process."`
@@ -28,6 +29,7 @@ type simCommand struct {
 	CutIn    simActCommand      `cmd:"" help:"Drop the packets sent to a machine."`
 	CutOut   simActCommand      `cmd:"" help:"Drop the packets that a machine sends."`
 	Heal     simActCommand      `cmd:"" help:"End a machine's cuts."`
+	Slow     simSlowCommand     `cmd:"" help:"Make a machine slow, or with no way given end that."`
 	Provider simProviderCommand `cmd:"" hidden:""`
 }
 
@@ -126,6 +128,26 @@ type simActCommand struct {
 func (c *simActCommand) Run(cli *kong.Context) error {
 	return c.with(func(client *provider.Client) error {
 		return client.Act(provider.Action{Do: provider.Verb(cli.Selected().Name), Machines: []string{c.Machine}})
+	})
+}
+
+type simSlowCommand struct {
+	simActCommand
+	Delay     time.Duration `help:"How late the packets that it sends are."`
+	Loss      float64       `placeholder:"SHARE" help:"The share of them that is lost, such as 0.05."`
+	CPU       float64       `name:"cpu" placeholder:"SHARE" help:"The share of the time that its process runs."`
+	DiskDelay time.Duration `help:"Added to each read and sync."`
+	DiskIOPS  int           `name:"disk-iops" placeholder:"N" help:"Reads and syncs a second."`
+	DiskPause time.Duration `help:"How long reads and syncs stop at a time."`
+	Every     time.Duration `help:"From one pause's start to the next (default: twice the pause)."`
+}
+
+func (c *simSlowCommand) Run() error {
+	return c.with(func(client *provider.Client) error {
+		return client.Act(provider.Action{Do: provider.Slow, Machines: []string{c.Machine}, Slowness: provider.Slowness{
+			Delay: c.Delay, Loss: c.Loss, CPU: c.CPU,
+			Disk: provider.DiskSlowness{Delay: c.DiskDelay, IOPS: c.DiskIOPS, Pause: c.DiskPause, Every: c.Every},
+		}})
 	})
 }
 

@@ -15,20 +15,23 @@ import (
 )
 
 type simUpCommand struct {
-	Dir          string         `required:"" placeholder:"DIR" help:"Directory for disks and logs. A cluster left there is resumed."`
-	Port         uint16         `required:"" help:"The gateway's port on 127.0.0.1. 0 picks a free one."`
-	Nodes        int            `default:"12" help:"Spot nodes."`
-	Pools        int            `default:"6" help:"Pools that they are spread over, at least 5."`
-	Shards       uint32         `default:"256" help:"Shards."`
-	Cells        uint16         `default:"1" help:"Cells."`
-	LinkMbit     float64        `placeholder:"M" help:"Limit each spot node's link, each way."`
-	ZoneMbit     float64        `placeholder:"M" help:"Limit the link between each two zones, each way."`
-	ReplaceAfter *time.Duration `placeholder:"DURATION" help:"Start a new machine this long after one is reclaimed."`
-	AllowFlush   bool           `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
-	MemoryMB     int            `name:"memory-mb" placeholder:"N" help:"Each node's memory (default: its share of 768 for each of this box's processors, from 256 to 2048)."`
-	CPUs         int            `name:"cpus" placeholder:"N" help:"Each node's processors (default: twice its share of this box's, from 2 to 8)."`
-	Cloud        string         `default:"aws" enum:"aws,gcp,azure" help:"Whose format the notices have: aws, gcp or azure."`
-	NoNamespaces bool           `help:"Run on plain loopback, with no link limits and no cuts."`
+	Dir           string         `required:"" placeholder:"DIR" help:"Directory for disks and logs. A cluster left there is resumed."`
+	Port          uint16         `required:"" help:"The gateway's port on 127.0.0.1. 0 picks a free one."`
+	Nodes         int            `default:"12" help:"Spot nodes."`
+	Pools         int            `default:"6" help:"Pools that they are spread over, at least 5."`
+	Shards        uint32         `default:"256" help:"Shards."`
+	Cells         uint16         `default:"1" help:"Cells."`
+	LinkMbit      float64        `placeholder:"M" help:"Limit each spot node's link, each way."`
+	ZoneMbit      float64        `placeholder:"M" help:"Limit the link between each two zones, each way."`
+	ZoneDelay     time.Duration  `help:"Delay each packet from one zone to another."`
+	DiskReadDelay time.Duration  `help:"Add this to every read that a node's own caches miss."`
+	SlowDisk      []string       `placeholder:"ID" help:"Machines whose disks sim slow may slow. Each read and sync of theirs costs a little more."`
+	ReplaceAfter  *time.Duration `placeholder:"DURATION" help:"Start a new machine this long after one is reclaimed."`
+	AllowFlush    bool           `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
+	MemoryMB      int            `name:"memory-mb" placeholder:"N" help:"Each node's memory (default: its share of 768 for each of this box's processors, from 256 to 2048)."`
+	CPUs          int            `name:"cpus" placeholder:"N" help:"Each node's processors (default: twice its share of this box's, from 2 to 8)."`
+	Cloud         string         `default:"aws" enum:"aws,gcp,azure" help:"Whose format the notices have: aws, gcp or azure."`
+	NoNamespaces  bool           `help:"Run on plain loopback, with no link limits and no cuts."`
 }
 
 func (c *simUpCommand) check() error {
@@ -42,6 +45,8 @@ func (c *simUpCommand) check() error {
 		return errors.New("--link-mbit and --zone-mbit must be from 0.1 to 1000000")
 	case c.MemoryMB < 0 || c.CPUs < 0 || (c.ReplaceAfter != nil && *c.ReplaceAfter < 0):
 		return errors.New("--memory-mb, --cpus and --replace-after cannot be negative")
+	case min(c.ZoneDelay, c.DiskReadDelay) < 0 || max(c.ZoneDelay, c.DiskReadDelay) > time.Second:
+		return errors.New("--zone-delay and --disk-read-delay must be from 0s to 1s")
 	}
 	return cluster.Spec{Shards: c.Shards, Cells: c.Cells}.Validate()
 }
@@ -65,6 +70,7 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 		Dir: c.Dir, Binary: binary, Machines: machines, Shards: c.Shards, Cells: c.Cells, Port: int(c.Port), AllowFlush: c.AllowFlush,
 		MemoryMB: cmp.Or(c.MemoryMB, c.share(768, 256, 2048)), CPUs: cmp.Or(c.CPUs, c.share(2, 2, 8)),
 		Cloud: c.Cloud, ZoneMbit: c.ZoneMbit, ReplaceAfter: c.ReplaceAfter, NoNamespaces: c.NoNamespaces,
+		ZoneDelay: c.ZoneDelay, DiskReadDelay: c.DiskReadDelay, SlowDisks: c.SlowDisk,
 	}, printLine)
 	if errors.Is(err, context.Canceled) {
 		return nil

@@ -30,21 +30,16 @@ type File struct {
 // Open takes a data directory's mark under root, for this process alone. It also
 // deletes the marks of directories that no longer exist.
 func Open(root, dataDir string) (*File, error) {
-	// With the kernel's boot in its name, a file that is restored or outlives a reboot is never read.
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	dataDir, err := filepath.Abs(dataDir)
 	if err != nil {
 		return nil, err
 	}
-	if dataDir, err = filepath.Abs(dataDir); err != nil {
-		return nil, err
-	}
-	dir, err := ownDir(root)
+	path, err := pathOf(root, dataDir)
 	if err != nil {
 		return nil, err
 	}
-	prune(dir)
-	name := sha256.Sum256(append(boot, dataDir...))
-	f, err := lock(filepath.Join(dir, fmt.Sprintf("%x", name[:16])))
+	prune(filepath.Dir(path))
+	f, err := lock(path)
 	if err != nil {
 		return nil, err
 	}
@@ -54,6 +49,30 @@ func Open(root, dataDir string) (*File, error) {
 		return nil, errors.Join(err, f.file.Close())
 	}
 	return f, nil
+}
+
+// Erase does to the mark of a data directory, named by its absolute path, what a
+// reboot would. No process may have it open.
+func Erase(root, dataDir string) error {
+	path, err := pathOf(root, dataDir)
+	if err != nil {
+		return nil //nolint:nilerr // no process could have left a mark either
+	}
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func pathOf(root, dataDir string) (string, error) {
+	// With the kernel's boot in its name, a file that is restored or outlives a reboot is never read.
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return "", err
+	}
+	dir, err := ownDir(root)
+	name := sha256.Sum256(append(boot, dataDir...))
+	return filepath.Join(dir, fmt.Sprintf("%x", name[:16])), err
 }
 
 // ownDir returns a directory in which nobody else can have put a mark.

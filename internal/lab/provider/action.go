@@ -23,6 +23,7 @@ const (
 	Destroy     Verb = "destroy"  // cut the network, kill the process, delete the disk
 	Arrive      Verb = "arrive"   // start the new machine Spec
 	Crash       Verb = "crash"
+	PowerOff    Verb = "power-off" // a crash after which the machine boots again
 	Restart     Verb = "restart"
 	Pause       Verb = "pause"
 	Resume      Verb = "resume"
@@ -32,6 +33,8 @@ const (
 	Partition   Verb = "partition" // separate the machines from Others, or if OneWay only silence them
 	Heal        Verb = "heal"      // end every cut and partition that was aimed at the machine
 	Throttle    Verb = "throttle"  // limit the link to Mbit, or with zero as ordered
+	Slow        Verb = "slow"      // replace its Slowness
+	Backup      Verb = "backup"    // back the cluster up from the machine, and return when that is done
 	Misbehave   Verb = "metadata"  // give the metadata service Fault
 	SaveDisk    Verb = "save-disk" // take an image of the disk, even while it runs
 	RestoreDisk Verb = "restore-disk"
@@ -51,6 +54,7 @@ type Action struct {
 	Mbit     float64
 	Fault    metadata.Fault
 	Seed     uint64
+	Slowness Slowness
 }
 
 func (f *fleet) act(a Action) error {
@@ -63,6 +67,9 @@ func (f *fleet) act(a Action) error {
 	}
 	if a.Do == Partition {
 		return f.partition(targets, a)
+	}
+	if a.Do == Backup && len(targets) == 1 {
+		return f.backUp(targets[0])
 	}
 	return each(targets, func(m *machine) error { return m.act(a) })
 }
@@ -99,6 +106,10 @@ func (m *machine) act(a Action) error {
 		return m.destroy()
 	case Crash:
 		m.kill()
+	case PowerOff:
+		return m.powerOff()
+	case Slow:
+		return m.slow(a.Slowness)
 	case Restart:
 		m.kill()
 		return m.start()
@@ -119,7 +130,9 @@ func (m *machine) act(a Action) error {
 		return m.limit(a.Mbit)
 	case SaveDisk:
 		return m.saveDisk()
-	case RestoreDisk, WipeDisk, FlipBits, Truncate:
+	case RestoreDisk, WipeDisk: // a machine gets another disk only by booting from it
+		return errors.Join(m.powerOff(), m.damageDisk(a))
+	case FlipBits, Truncate:
 		m.kill()
 		return m.damageDisk(a)
 	default:

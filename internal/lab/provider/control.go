@@ -23,7 +23,16 @@ type Snapshot struct {
 	// those that crossed from one zone to another.
 	Links        map[string]network.Counters
 	BetweenZones int64
-	Exits        []Exit
+	// Work is that of each running process, by its PID.
+	Work  map[int]Work
+	Exits []Exit
+}
+
+// Work is what a process has used.
+type Work struct {
+	CPU time.Duration
+	// Written is the bytes that it has sent, or left, for the disk to write.
+	Written int64
 }
 
 // control is the provider's end of the control socket. Its methods match Client's.
@@ -54,9 +63,13 @@ func (c *control) LostMajorities(gone []string, lost *int) error {
 
 func (c *control) Snapshot(_ struct{}, s *Snapshot) error {
 	usage, err := c.fleet.net.Usage()
-	s.Links = map[string]network.Counters{}
+	s.Links, s.Work = map[string]network.Counters{}, map[int]Work{}
 	for _, m := range c.fleet.all() {
-		s.Machines = append(s.Machines, *m.view.Load())
+		view := m.view.Load()
+		s.Machines = append(s.Machines, *view)
+		if view.PID != 0 {
+			s.Work[view.PID] = workOf(view.PID)
+		}
 		if counters, ok := usage.Hosts[m.host]; ok {
 			s.Links[m.spec.ID] = counters
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/lab/provider/network"
 )
@@ -170,9 +171,13 @@ func (f *fleet) rate(mbit float64) int64 {
 	return int64(BytesPerSecond(mbit))
 }
 
-// limitZones gives each box an equal share of the links between zones.
+// limitZones gives each box an equal share of the links between zones, and their delay.
 func (f *fleet) limitZones() error {
-	return f.net.LimitZones(f.rate(f.opts.ZoneMbit / float64(f.opts.Boxes.Count())))
+	var delay time.Duration
+	if f.shaping.Load() {
+		delay = f.opts.ZoneDelay
+	}
+	return errors.Join(f.net.LimitZones(f.rate(f.opts.ZoneMbit/float64(f.opts.Boxes.Count()))), f.net.DelayZones(delay))
 }
 
 func (f *fleet) addr(h network.Host) string {
@@ -195,7 +200,7 @@ func (f *fleet) complain(err error) {
 	}
 }
 
-// stop kills every process. SIGTERM would be a notice, and SIGKILL is always safe.
+// stop powers every machine off. SIGTERM would be a notice, and SIGKILL is always safe.
 func (f *fleet) stop() {
 	f.stopping.Store(true)
 	var wg sync.WaitGroup
@@ -203,7 +208,7 @@ func (f *fleet) stop() {
 		wg.Go(func() {
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			m.kill()
+			f.complain(m.powerOff())
 		})
 	}
 	wg.Wait()

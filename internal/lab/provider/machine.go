@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/driver/mark"
 	"github.com/spotkv/spotkv/internal/lab/provider/metadata"
 	"github.com/spotkv/spotkv/internal/lab/provider/network"
 )
@@ -34,6 +35,8 @@ type machine struct {
 	door         *door // a gateway's listener on the host
 	metadata     metadata.Service
 	metadataHTTP *http.Server
+	slowness     *Slowness // nil at full speed
+	disk         slowDisk
 	unblock      []func() error
 	deadline     time.Time // when a Reclaim takes it
 	// tampered means that its disk was damaged, so its process may rightly end.
@@ -58,7 +61,7 @@ func (m *machine) change(work func() error) error {
 }
 
 func (m *machine) publish() {
-	view := Machine{Spec: m.spec, State: Up, Data: m.dataDir(), Log: m.logFile(), Addr: m.addr()}
+	view := Machine{Spec: m.spec, State: Up, Data: m.dataDir(), Log: m.logFile(), Addr: m.addr(), Slow: m.slowness}
 	switch {
 	case m.gone:
 		view.State = Gone
@@ -103,7 +106,13 @@ func (m *machine) boot() error {
 			return fmt.Errorf("serve metadata: %w", err)
 		}
 	}
-	return m.start()
+	return errors.Join(m.powerOff(), m.start()) // in case a provider was killed in this directory
+}
+
+// powerOff kills the process, and loses what a node keeps in its machine's memory.
+func (m *machine) powerOff() error {
+	m.kill()
+	return mark.Erase(mark.Shared, m.dataDir())
 }
 
 func (m *machine) serveMetadata() error {
@@ -150,12 +159,12 @@ func (m *machine) destroy() error {
 	if err := m.act(Action{Do: CutBoth}); err != nil && !errors.Is(err, network.ErrNoNamespaces) {
 		return err
 	}
-	m.kill()
+	err := m.powerOff()
 	m.gone = true
 	m.publish()
 	if m.metadataHTTP != nil {
 		_ = m.metadataHTTP.Close()
 	}
 	f := m.fleet
-	return errors.Join(f.trash.discard(m.dataDir()), f.trash.discard(m.imageDir()), f.save(), f.net.Remove(m.host), m.heal())
+	return errors.Join(err, f.trash.discard(m.dataDir()), f.trash.discard(m.imageDir()), f.save(), f.net.Remove(m.host), m.heal())
 }

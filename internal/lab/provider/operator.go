@@ -72,7 +72,8 @@ func (o *operator) found() error {
 	}
 	_, err = client.Init(ctx, options)
 	if exits := f.exitsSoFar(); len(exits) > 0 {
-		return fmt.Errorf("%s, which ends: %s", exits[0], lastLine(exits[0].Log))
+		log, _ := os.ReadFile(exits[0].Log)
+		return fmt.Errorf("%s, which ends: %s", exits[0], lastLine(log))
 	}
 	return err
 }
@@ -99,8 +100,7 @@ func lostMajorities(ctx context.Context, client *admin.Client, cells uint16, gon
 	return &lost, nil
 }
 
-func lastLine(path string) string {
-	data, _ := os.ReadFile(path)
+func lastLine(data []byte) string {
 	text := strings.TrimSpace(string(data))
 	return admin.Printable(text[strings.LastIndex(text, "\n")+1:])
 }

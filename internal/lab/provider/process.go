@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,7 +40,7 @@ func (m *machine) command() *exec.Cmd {
 			args = append(args, "--allow-flush")
 		}
 		cmd := exec.Command(f.opts.Binary, append([]string{"gateway"}, args...)...)
-		cmd.ExtraFiles = []*os.File{m.door.file}
+		cmd.Env, cmd.ExtraFiles = append(cleanEnviron(), "SPOTKV_ZONE="+m.spec.Zone), []*os.File{m.door.file}
 		return cmd
 	}
 	args = append(args, "--dir", m.dataDir(), "--listen", m.addr(), "--name", m.spec.ID, "--pool", m.spec.Pool, "--zone", m.spec.Zone,
@@ -57,9 +58,17 @@ func (m *machine) command() *exec.Cmd {
 	if m.spec.CapacityMB > 0 {
 		args = append(args, "--capacity-mb", strconv.Itoa(m.spec.CapacityMB))
 	}
+	if f.opts.DiskReadDelay > 0 {
+		args = append(args, "--disk-read-delay", f.opts.DiskReadDelay.String())
+	}
 	cmd := exec.Command(f.opts.Binary, append([]string{"node"}, args...)...)
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cmp.Or(f.opts.CPUs, defaultCPUs)))
+	cmd.Env = append(cleanEnviron(), fmt.Sprint("GOMAXPROCS=", cmp.Or(f.opts.CPUs, defaultCPUs)))
 	return cmd
+}
+
+// cleanEnviron leaves out the user's settings, which are for a real cluster.
+func cleanEnviron() []string {
+	return slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SPOTKV_") })
 }
 
 // start runs the machine's program on whatever its disk holds.
@@ -85,25 +94,43 @@ func (m *machine) start() error {
 	cmd := m.command()
 	cmd.Args = append(cmd.Args, "--http-fd", strconv.Itoa(firstExtraFD+len(cmd.ExtraFiles)))
 	cmd.ExtraFiles = append(cmd.ExtraFiles, port)
-	// The user's settings are for a real cluster.
-	cmd.Env = slices.DeleteFunc(cmd.Environ(), func(v string) bool { return strings.HasPrefix(v, "SPOTKV_") })
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dieWithParent()
-	if err := m.fleet.net.Enter(m.host, cmd.Start); err != nil {
-		return fmt.Errorf("start its process: %w", err)
-	}
-	p := &process{cmd.Process, make(chan struct{}), http}
-	m.process = p
+	p, started := &process{ended: make(chan struct{}), http: http}, make(chan error)
 	go func() {
-		_ = cmd.Wait()
+		// The process inherits from this thread and dies with it. The thread is never
+		// unlocked, so that it ends with the goroutine and runs no other.
+		runtime.LockOSThread()
+		err := m.confine(p.ended)
+		if err == nil {
+			err = m.fleet.net.Enter(m.host, cmd.Start)
+		}
+		if started <- err; err == nil {
+			_ = cmd.Wait()
+		}
 		close(p.ended)
-		_ = m.change(func() error {
+		go m.change(func() error { //nolint:errcheck // it fails only if the machine is gone
 			if m.process == p {
 				m.endedByItself(cmd.ProcessState)
 			}
 			return nil
 		})
 	}()
+	if err := <-started; err != nil {
+		return fmt.Errorf("start its process: %w", err)
+	}
+	p.Process, m.process = cmd.Process, p
 	return nil
+}
+
+// confine gives the calling thread the machine's processors and disk, for a process that runs until ended.
+func (m *machine) confine(ended <-chan struct{}) (err error) {
+	if cores := m.fleet.opts.Cores; cores > 0 && m.spec.Role != Gateway {
+		err = keepToCores(cores)
+	}
+	if err == nil && m.hasSlowDisk() {
+		err = m.disk.intercept(ended)
+	}
+	return err
 }
 
 func (m *machine) endedByItself(how *os.ProcessState) {

@@ -2,7 +2,11 @@ package provider
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,4 +17,33 @@ func awaitStop(pid int) {
 	for errors.Is(unix.Waitid(unix.P_PID, pid, &unix.Siginfo{}, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
 		continue
 	}
+}
+
+// keepToCores leaves the calling thread only the last n of its processors.
+func keepToCores(n int) error {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return err
+	}
+	if set.Count() < n {
+		return fmt.Errorf("the nodes are to share %d cores, but this box has %d", n, set.Count())
+	}
+	for cpu := 0; set.Count() > n; cpu++ {
+		set.Clear(cpu)
+	}
+	return unix.SchedSetaffinity(0, &set)
+}
+
+// workOf returns what a process has used so far, or nothing if it has ended.
+func workOf(pid int) (w Work) {
+	// This is clock_getcpuclockid: the process's clock of scheduled time.
+	const scheduledTime = 2
+	var spent unix.Timespec
+	if unix.ClockGettime(int32(^pid<<3|scheduledTime), &spent) == nil {
+		w.CPU = time.Duration(spent.Nano())
+	}
+	counters, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
+	_, written, _ := strings.Cut(string(counters), "\nwrite_bytes:")
+	_, _ = fmt.Sscan(written, &w.Written)
+	return w
 }

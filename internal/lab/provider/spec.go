@@ -107,6 +107,8 @@ type Machine struct {
 	Addr string `json:"addr"`
 	// HTTP is where the host reaches the process's status page, metrics and profiles. It changes at each start.
 	HTTP string `json:"http,omitempty"`
+	// Slow is nil at full speed.
+	Slow *Slowness `json:"slow,omitempty"`
 }
 
 // Options say what to start.
@@ -130,8 +132,15 @@ type Options struct {
 	Cloud string
 	// MemoryMB and CPUs are each node's. Zero suits a small machine.
 	MemoryMB, CPUs int
-	// ZoneMbit limits each direction between each pair of zones.
-	ZoneMbit float64
+	// Cores, if not zero, is how many of the box's processors all the nodes share.
+	Cores int
+	// DiskReadDelay is added to every read that a node's own caches miss.
+	DiskReadDelay time.Duration
+	// SlowDisks are the machines that a Slowness of the disk may meet.
+	SlowDisks []string
+	// ZoneMbit and ZoneDelay are for each direction between each pair of zones.
+	ZoneMbit  float64
+	ZoneDelay time.Duration
 	// ShapeLater leaves links unlimited until Client.Shape.
 	ShapeLater bool
 	// ReplaceAfter is how long after Client.Reclaim takes a machine another comes. Nil is never.

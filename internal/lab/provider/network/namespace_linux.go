@@ -128,6 +128,8 @@ type port struct {
 	// addr is the end's own address. Routers have none.
 	addr netip.Addr
 	link netlink.Link
+	// lane is nil until the packets that enter here are first impaired.
+	lane *lane
 }
 
 // connect makes a link between two ports.

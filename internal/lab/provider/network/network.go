@@ -12,6 +12,7 @@ package network
 import (
 	"errors"
 	"net/netip"
+	"time"
 )
 
 // ErrNoNamespaces is the answer to anything that loopback cannot do.
@@ -35,8 +36,15 @@ type Span struct {
 // BoxOf returns the box that a host is on.
 func (s Span) BoxOf(h Host) int { return h.Index % len(s.Boxes) }
 
-// Counters are the bytes that a link has carried.
-type Counters struct{ In, Out int64 }
+// Counters are the bytes that a link has carried, and the packets that its host has sent.
+type Counters struct{ In, Out, Packets int64 }
+
+// Impairment is what happens to packets on their way. The zero value is nothing.
+type Impairment struct {
+	Delay time.Duration
+	// Loss is the share of them that is dropped, at random.
+	Loss float64
+}
 
 // Usage is a reading of every link's counters.
 type Usage struct {
@@ -57,6 +65,10 @@ type Network interface {
 	Limit(h Host, in, out int64) error
 	// LimitZones limits each direction between each pair of zones.
 	LimitZones(rate int64) error
+	// Impair replaces what happens to the packets that a host sends.
+	Impair(Host, Impairment) error
+	// DelayZones delays each packet that goes from one zone to another.
+	DelayZones(time.Duration) error
 	// Block drops packets from some hosts to others until undo is called. Nil is everybody.
 	Block(from, to []Host) (undo func() error, err error)
 	Usage() (Usage, error)
@@ -83,6 +95,17 @@ func (Loopback) Limit(Host, int64, int64) error { return nil }
 
 // LimitZones does nothing.
 func (Loopback) LimitZones(int64) error { return nil }
+
+// Impair fails with ErrNoNamespaces, unless there is nothing to do.
+func (Loopback) Impair(_ Host, i Impairment) error {
+	if i != (Impairment{}) {
+		return ErrNoNamespaces
+	}
+	return nil
+}
+
+// DelayZones does nothing.
+func (Loopback) DelayZones(time.Duration) error { return nil }
 
 // Block fails with ErrNoNamespaces.
 func (Loopback) Block(_, _ []Host) (func() error, error) { return nil, ErrNoNamespaces }

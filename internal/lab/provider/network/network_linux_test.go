@@ -209,3 +209,62 @@ func TestLimitsHoldAndBytesAreCounted(t *testing.T) {
 		}
 	}
 }
+
+func TestImpairedPacketsAreLateOrLost(t *testing.T) {
+	n := isolated(t)
+	if n == nil {
+		return
+	}
+	const delay = 200 * time.Millisecond
+	a, b, c := Host{0, 0}, Host{0, 1}, Host{1, 2}
+	sockets := map[Host]*net.UDPConn{}
+	for _, h := range []Host{a, b, c} {
+		sockets[h] = addListener(t, n, h)
+	}
+	send := func(from, to Host, b byte) {
+		_, err := sockets[from].WriteToUDPAddrPort([]byte{b}, addrOf(n, to))
+		must(t, err)
+	}
+	receive := func(at Host) byte {
+		got := make([]byte, 1)
+		must(t, sockets[at].SetReadDeadline(time.Now().Add(10*time.Second)))
+		_, err := sockets[at].Read(got)
+		must(t, err)
+		return got[0]
+	}
+	late := func(from, to Host, least time.Duration) {
+		t.Helper()
+		start := time.Now()
+		send(from, to, 0)
+		if receive(to); time.Since(start) < least {
+			t.Errorf("from %v to %v took %s, under %s", from, to, time.Since(start), least)
+		}
+	}
+	if err := n.Impair(a, Impairment{Delay: delay}); errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
+		t.Skip(err)
+	}
+	late(a, b, delay)
+	must(t, n.DelayZones(delay))
+	late(c, b, delay)
+	late(a, c, 2*delay)
+
+	// A lane keeps order, so the last packet comes after all that were not lost.
+	const sent = 100
+	must(t, n.Impair(a, Impairment{Loss: 0.5}))
+	for range sent {
+		send(a, b, 0)
+	}
+	for range 40 {
+		send(a, b, 1)
+	}
+	arrived := 0
+	for receive(b) == 0 {
+		arrived++
+	}
+	if arrived < sent/5 || arrived > sent*4/5 {
+		t.Errorf("%d of %d packets arrived", arrived, sent)
+	}
+	must(t, errors.Join(n.Impair(a, Impairment{Loss: 1}), n.Impair(a, Impairment{}), n.DelayZones(0)))
+	late(a, c, 0)
+	must(t, errors.Join(n.Impair(a, Impairment{Loss: 1}), n.Remove(a)))
+}

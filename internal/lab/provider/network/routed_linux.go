@@ -21,7 +21,7 @@ func ownAddr(box int) netip.Addr {
 }
 
 const (
-	// firstTable is the first routing table used for blocks, above the kernel's own.
+	// firstTable is the first routing table used for blocks and lanes, above the kernel's own.
 	firstTable = 1000
 	// blockPriority puts blocks ahead of the main routing table.
 	blockPriority = 100
@@ -150,9 +150,12 @@ func (n *routed) Remove(h Host) error {
 	}
 	n.mu.Lock()
 	delete(n.hosts, h)
+	if lane := link.outside.lane; lane != nil {
+		err = errors.Join(n.impairLocked(link.outside, Impairment{}), lane.device.Close())
+	}
 	n.mu.Unlock()
 	// Sockets that linger in the namespace would keep its link up for minutes.
-	return errors.Join(link.inside.ns.LinkDel(link.inside.link), link.inside.ns.close())
+	return errors.Join(err, link.inside.ns.LinkDel(link.inside.link), link.inside.ns.close())
 }
 
 func (n *routed) Enter(h Host, f func() error) error {
@@ -259,7 +262,7 @@ func (n *routed) Usage() (Usage, error) {
 	usage := Usage{Hosts: map[Host]Counters{}, Zones: map[[2]int]int64{}}
 	for h, link := range n.hosts {
 		if s := stats[end{link.outside.ns, link.outside.name}]; s != nil {
-			usage.Hosts[h] = Counters{In: int64(s.TxBytes), Out: int64(s.RxBytes)}
+			usage.Hosts[h] = Counters{In: int64(s.TxBytes), Out: int64(s.RxBytes), Packets: int64(s.RxPackets)}
 		}
 	}
 	for zones, trunk := range n.trunks {
