@@ -2,12 +2,13 @@ description: The pool with a quarter of the machines goes at once, and clients m
 extends: [wave.yaml]
 # Each shard is probed every 0.8 s, so a stall that meets many cold shards meets some probes.
 traffic: {probe_rate: 5000}
+aftermath: 1m
 limits:
   client_errors: 0
   stall: 100ms
   p99: 10ms
   p999: 50ms
-  p99_over_calm: 2
+  p99_over_calm: 1.5
   healthy_at_end: true
   majority_kept: true
   five_copies_over_bound: 1.5

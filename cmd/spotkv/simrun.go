@@ -21,6 +21,7 @@ type simRunCommand struct {
 	Report       string        `placeholder:"FILE" help:"Where to write the JSON report, with a page beside it (default: DIR/report.json). With --boxes, this box's part (default: DIR/part.json.gz)."`
 	Seed         *uint64       `help:"Decides the events' machines and the traffic (default: a fresh one)."`
 	Duration     time.Duration `help:"Replace the scenario's duration."`
+	Aftermath    time.Duration `help:"Replace how long the run goes on after its last event. The calm before the first shrinks or grows with it."`
 	Rate         int           `help:"Replace the scenario's operations a second."`
 	Trace        string        `placeholder:"FILE" help:"The trace that the scenario replays."`
 	Plan         bool          `help:"Only print the timetable."`
@@ -30,7 +31,7 @@ type simRunCommand struct {
 }
 
 func (c *simRunCommand) Run(ctx context.Context) error {
-	s, err := scenario.Load(c.Scenario, scenario.Overrides{Duration: c.Duration, Trace: c.Trace, Rate: c.Rate, Boxes: len(c.Boxes)})
+	s, err := scenario.Load(c.Scenario, scenario.Overrides{Duration: c.Duration, Aftermath: c.Aftermath, Trace: c.Trace, Rate: c.Rate, Boxes: len(c.Boxes)})
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,9 @@ type trafficCommand struct {
 	Duration     time.Duration `default:"1m" help:"How long to send."`
 	Rate         int           `default:"2000" help:"Operations a second."`
 	ProbeRate    int           `help:"Probes a second, dealt round the shards (default: a tenth of the rate)."`
+	Uniform      bool          `help:"Choose all keys equally often, instead of by Zipf 0.99."`
+	HotReads     float64       `placeholder:"SHARE" help:"The share of reads that go to one key, which is reported apart."`
+	JSONValues   bool          `name:"json-values" help:"Write JSON like a cart's, which compresses, instead of noise."`
 	DataMB       uint32        `name:"data-mb" default:"20" help:"How much to write first. It is left behind."`
 	Report       string        `placeholder:"FILE" help:"Write a JSON report, with a page beside it."`
 	ClientErrors *int          `placeholder:"N" help:"Also fail if more requests than this fail."`
@@ -44,7 +47,8 @@ func (c *trafficCommand) Run(ctx context.Context) error {
 		Scenario: "traffic", Description: "Checked traffic to " + strings.Join(c.Addr, ", "), Seed: rand.Uint64N(1 << 53), Outside: true,
 	}
 	generator, err := traffic.New(traffic.Config{
-		Workload: traffic.Workload{Rate: c.Rate, ProbeRate: c.ProbeRate}, Gateways: c.Addr, Password: password,
+		Workload: traffic.Workload{Rate: c.Rate, ProbeRate: c.ProbeRate, Uniform: c.Uniform, HotReads: c.HotReads, JSONValues: c.JSONValues},
+		Gateways: c.Addr, Password: password,
 		Spec: cluster.Spec{Shards: c.Shards, Cells: 1}, DataBytes: int64(c.DataMB) * 1e6, Seed: r.Seed,
 	})
 	if err != nil {
@@ -80,7 +84,7 @@ func (c *trafficCommand) send(ctx context.Context, generator *traffic.Generator,
 		case <-tick:
 			s := generator.Recent(tellEvery)
 			fmt.Printf("%5.0fs  %d answered, p99 read %.1f ms, write %.1f ms, %d errors\n", time.Since(start).Seconds(),
-				s.Reads.Total+s.Writes.Total, latency.Millis(s.Reads.Quantile(0.99)), latency.Millis(s.Writes.Quantile(0.99)), s.Errors)
+				s.Operations(), latency.Millis(s.Reads.Quantile(0.99)), latency.Millis(s.Writes.Quantile(0.99)), s.Errors)
 		}
 	}
 }

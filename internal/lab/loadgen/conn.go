@@ -76,9 +76,12 @@ func (c *Conn) Text(word string) *Conn {
 }
 
 // Value adds a word made by AppendValue.
-func (c *Conn) Value(salt, id uint64, size int) *Conn {
+func (c *Conn) Value(salt, id uint64, size int) *Conn { return c.Formatted(Noise, salt, id, size) }
+
+// Formatted adds a value in some format.
+func (c *Conn) Formatted(f Format, salt, id uint64, size int) *Conn {
 	c.header('$', size)
-	c.out = append(AppendValue(c.out, salt, id, size), '\r', '\n')
+	c.out = append(f.Append(c.out, salt, id, size), '\r', '\n')
 	return c
 }
 

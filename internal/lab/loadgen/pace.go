@@ -8,11 +8,11 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/spotkv/spotkv/internal/lab/precise"
 )
 
-// timerSlack is how late Linux wakes a sleeper, on purpose.
-const timerSlack = 50 * time.Microsecond
+// longestSleep is how late Pace may see that its context has ended.
+const longestSleep = 20 * time.Millisecond
 
 // Pace calls emit at random times from start, rate times a second on average,
 // until ctx ends. The times do not depend on how long emit takes: when it falls
@@ -26,9 +26,7 @@ func Pace(ctx context.Context, start time.Time, rate float64, rng *rand.Rand, em
 			runtime.Gosched()
 		}
 		for wait := time.Until(due); wait > 0 && ctx.Err() == nil; wait = time.Until(due) {
-			// Go's own timers wake up to a millisecond late in an idle process.
-			timeout := unix.NsecToTimeval(int64(min(max(wait-timerSlack, time.Microsecond), 20*time.Millisecond)))
-			_, _ = unix.Select(0, nil, nil, nil, &timeout) // an early return goes round again
+			precise.SleepUntil(due.Add(-max(wait-longestSleep, 0)))
 		}
 		if ctx.Err() != nil {
 			return

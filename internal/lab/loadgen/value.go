@@ -9,6 +9,17 @@ import (
 // MinValueBytes leaves room for an id, and for enough noise to tell keys apart.
 const MinValueBytes = 16
 
+// Format is a way to make values of an exact size that follow from an id and a
+// salt for the key. So a value can be checked without having been kept.
+type Format struct {
+	Append func(dst []byte, salt, id uint64, size int) []byte
+	// ID returns a value's id, if it is exactly what Append makes.
+	ID func(value []byte, salt uint64, size int) (id uint64, ok bool)
+}
+
+// Noise does not compress.
+var Noise = Format{AppendValue, ValueID}
+
 // noise is a stream of incompressible words (wyrand).
 type noise uint64
 
@@ -27,7 +38,7 @@ func Mix(x uint64) uint64 {
 }
 
 // AppendValue appends size bytes: the id, then noise that follows from the id
-// and a salt for the key. So a value can be checked without having been kept.
+// and a salt for the key.
 func AppendValue(dst []byte, salt, id uint64, size int) []byte {
 	end := len(dst) + size
 	dst = binary.LittleEndian.AppendUint64(slices.Grow(dst, size+8), id)

@@ -35,3 +35,11 @@ func (z Zipf) Draw(rng *rand.Rand) int {
 	}
 	return int(min(z.n*math.Pow(z.eta*(u-1)+1, 1/(1-skew)), z.n-1))
 }
+
+// Popularity returns a way to draw one of n keys: by Zipf, or all equally often.
+func Popularity(n int, uniform bool) func(*rand.Rand) int {
+	if uniform {
+		return func(rng *rand.Rand) int { return rng.IntN(n) }
+	}
+	return NewZipf(n).Draw
+}

@@ -23,7 +23,8 @@ var costBasis = fmt.Sprintf("Projected to %d spot and %d on-demand nodes of %g G
 	"at $%g and $%g a node-hour and $%g a GB between zones. Gateways' machines and their clients' traffic are left out.",
 	costSpotNodes, costOnDemandNodes, costBytesPerNode/1e9, number(costRate), 100*costChurn, spotPrice, onDemandPrice, crossingPrice*1e9)
 
-// Cost is the bytes that crossed between zones, headers included, by cause.
+// Cost is what operations and moves took. Bytes are those that crossed between
+// zones, headers included, unless a name says written.
 type Cost struct {
 	// IdlePerNode is a second's, between the loading and the traffic.
 	IdlePerNode float64 `json:"idle_bytes_per_node_second"`
@@ -33,8 +34,19 @@ type Cost struct {
 	// reclaimed machine, and PerByteMoved for each of their bytes. Nil is none reclaimed.
 	PerMove      *float64 `json:"bytes_per_move"`
 	PerByteMoved *float64 `json:"bytes_per_byte_moved"`
-	Monthly      Bill     `json:"monthly_dollars"`
-	Basis        string   `json:"basis"`
+	// These are the same excess, of CPU and of bytes to disk.
+	CPUMillisPerMove    *float64 `json:"cpu_ms_per_move"`
+	CPUMillisPerMBMoved *float64 `json:"cpu_ms_per_mb_moved"`
+	WrittenPerMove      *float64 `json:"written_per_move"`
+	WrittenPerByteMoved *float64 `json:"written_per_byte_moved"`
+	// These are all that nodes and gateways used in the calm, idle upkeep and probes included.
+	PacketsPerOperation   float64 `json:"packets_per_operation"`
+	CPUMicrosPerOperation float64 `json:"cpu_us_per_operation"`
+	WrittenPerOperation   float64 `json:"written_per_operation"`
+	CalmNodeCores         float64 `json:"calm_node_cores"`
+
+	Monthly Bill   `json:"monthly_dollars"`
+	Basis   string `json:"basis"`
 }
 
 // Bill is a month of the full-size fleet. Moves is zero if the run had none.
@@ -52,20 +64,24 @@ func (r *Report) cost() *Cost {
 		return nil
 	}
 	fault, faulted := r.firstFault()
-	var calm, rest struct{ bytes, seconds float64 }
+	var calm, rest struct {
+		bytes, seconds float64
+		Use
+	}
 	for i, s := range r.Samples[1:] {
 		period, elapsed := &calm, (s.At - r.Samples[i].At).Seconds()
 		if faulted && s.At > fault {
 			period = &rest
 		}
 		period.bytes, period.seconds = period.bytes+s.Links.BetweenZones*elapsed, period.seconds+elapsed
+		period.add(s.Use, elapsed)
 	}
 	whole := min(int(calm.seconds), len(r.Traffic.Seconds))
 	served, nodes := traffic.Sum(r.Traffic.Seconds[:whole]), 0
 	for _, n := range r.Samples[0].Machines {
 		nodes += n
 	}
-	operations := float64(served.Reads.Total + served.Writes.Total)
+	operations := float64(served.Operations())
 	if operations == 0 || nodes == 0 {
 		return nil
 	}
@@ -73,6 +89,15 @@ func (r *Report) cost() *Cost {
 	c := &Cost{IdlePerNode: idle / float64(nodes), PerOperation: max(calmRate-idle, 0) * float64(whole) / operations, Basis: costBasis}
 	copied := max(rest.bytes-calmRate*rest.seconds, 0)
 	c.PerMove, c.PerByteMoved = ratio(&copied, float64(r.LostReplicas)), ratio(&copied, float64(r.LostBytes))
+
+	calmOperations := operations / float64(whole) * calm.seconds
+	c.PacketsPerOperation, c.WrittenPerOperation = calm.Packets/calmOperations, calm.Written/calmOperations
+	c.CPUMicrosPerOperation, c.CalmNodeCores = 1e6*(calm.NodeCores+calm.GatewayCores)/calmOperations, calm.NodeCores/calm.seconds
+	excess := rest.Use
+	excess.add(calm.Use, -rest.seconds/calm.seconds)
+	millis, written := 1000*max(excess.NodeCores+excess.GatewayCores, 0), max(excess.Written, 0)
+	c.CPUMillisPerMove, c.CPUMillisPerMBMoved = ratio(&millis, float64(r.LostReplicas)), ratio(&millis, float64(r.LostBytes)/1e6)
+	c.WrittenPerMove, c.WrittenPerByteMoved = ratio(&written, float64(r.LostReplicas)), ratio(&written, float64(r.LostBytes))
 
 	b, month := &c.Monthly, (hoursPerMonth * time.Hour).Seconds()
 	b.Machines = hoursPerMonth * (costSpotNodes*spotPrice + costOnDemandNodes*onDemandPrice)
@@ -92,9 +117,15 @@ func (c *Cost) Lines() []string {
 	if c.PerMove != nil && c.PerByteMoved != nil {
 		perMove, moves = fmt.Sprintf(", %s a move (%s a byte moved)", number(*c.PerMove), number(*c.PerByteMoved)), "moves $"+number(b.Moves)
 	}
-	return []string{
+	lines := []string{fmt.Sprintf("an operation in the calm: %s packets, %s µs of CPU, %s bytes to disk; the nodes used %s cores",
+		number(c.PacketsPerOperation), number(c.CPUMicrosPerOperation), number(c.WrittenPerOperation), number(c.CalmNodeCores))}
+	if c.CPUMillisPerMove != nil && c.CPUMillisPerMBMoved != nil {
+		lines = append(lines, fmt.Sprintf("a move: %s ms of CPU (%s a MB), %s bytes to disk (%s a byte moved)",
+			number(*c.CPUMillisPerMove), number(*c.CPUMillisPerMBMoved), number(*c.WrittenPerMove), number(*c.WrittenPerByteMoved)))
+	}
+	return append(lines,
 		fmt.Sprintf("bytes between zones: %s an operation%s, %s a second for an idle node", number(c.PerOperation), perMove, number(c.IdlePerNode)),
 		fmt.Sprintf("a month at full size: $%s (machines $%s, operations $%s, %s, idle $%s)",
 			number(b.Total), number(b.Machines), number(b.Operations), moves, number(b.Idle)),
-	}
+	)
 }

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spotkv/spotkv/internal/lab/latency"
@@ -24,7 +25,7 @@ func (r *Report) Judge(limits Limits) {
 		r.Traffic = &traffic.Result{}
 	}
 	r.Version = Version
-	r.measure()
+	r.measure(limits.Grace)
 	r.Verdicts, r.Passed = nil, true
 	h, t := &r.Headline, r.Traffic
 
@@ -41,6 +42,8 @@ func (r *Report) Judge(limits Limits) {
 		r.judge("Client errors", when(h.Operations > 0, h.ClientErrors), float64(*limits.ClientErrors), "")
 	}
 	r.judgeIfSet("Longest stall of any shard", when(h.Operations > 0, h.StallMillis), latency.Millis(limits.Stall), "ms")
+	r.judgeIfSet("Longest wait of a read with no write pending", when(h.ReadWaitMillis > 0, h.ReadWaitMillis), latency.Millis(limits.ReadWait), "ms")
+	r.judgeIfSet("Longest wait of a write", when(h.WriteWaitMillis > 0, h.WriteWaitMillis), latency.Millis(limits.WriteWait), "ms")
 	for _, side := range h.sides() {
 		if side.Overall.Count == 0 && h.Operations > 0 {
 			continue // the workload has none
@@ -48,11 +51,15 @@ func (r *Report) Judge(limits Limits) {
 		ran := side.Overall.Count > 0
 		r.judgeIfSet("Worst 10 s p99, "+side.name, when(ran, side.Worst.P99), latency.Millis(limits.P99), "ms")
 		r.judgeIfSet("Worst 10 s p99.9, "+side.name, when(ran, side.Worst.P999), latency.Millis(limits.P999), "ms")
-		r.judgeIfSet("Worst 10 s p99 over the calm's, "+side.name, ratio(&side.Worst.P99, side.Calm.P99), limits.P99OverCalm, "×")
+		r.judgeIfSet("Worst 10 s p99 over the calm's, "+side.name, ratio(when(side.Disturbed.P99 > 0, side.Disturbed.P99), side.Calm.P99), limits.P99OverCalm, "×")
 	}
 	r.judgeIfSet("Time back to five copies", h.FiveCopiesSeconds, limits.FiveCopies.Seconds(), "s")
 	r.judgeIfSet("Time back to five copies over the links' bound", ratio(h.FiveCopiesSeconds, r.CopyBound.Seconds()), limits.FiveCopiesOverBound, "×")
 	r.judgeIfSet("Time to mend urgent shards over the time to mend all", h.UrgentShare, limits.UrgentFirst, "×")
+	r.judgeIfSet("Time to mend urgent shards", h.UrgentSeconds, limits.UrgentWithin.Seconds(), "s")
+	if limits.RefusedShardSeconds != nil {
+		r.judge("Shard-seconds without writes", when(h.MajorityLost != nil, h.RefusedShardSeconds), *limits.RefusedShardSeconds, "")
+	}
 	if limits.HealthyAtEnd {
 		r.judge("Shards not healthy at the end", h.UnhealthyAtEnd, 0, "")
 	}
@@ -62,6 +69,19 @@ func (r *Report) Judge(limits Limits) {
 	r.judgeIfSet("Most bytes on a node over its pool's mean", h.BytesOverMean, limits.BytesOverMean, "×")
 	r.judgeIfSet("Most load on a node over the mean", h.LoadOverMean, limits.LoadOverMean, "×")
 	r.judgeIfSet("Fullest disk", when(h.Fullest > 0, 100*h.Fullest), 100*limits.DiskUse, "%")
+	r.judgeCost(limits)
+}
+
+func (r *Report) judgeCost(limits Limits) {
+	c, known := cmp.Or(r.Cost, &Cost{}), r.Cost != nil
+	r.judgeIfSet("Bytes between zones for an operation", when(known, c.PerOperation), limits.BytesPerOperation, "")
+	r.judgeIfSet("Packets for an operation", when(known, c.PacketsPerOperation), limits.PacketsPerOperation, "")
+	r.judgeIfSet("CPU for an operation", when(known, c.CPUMicrosPerOperation/1000), latency.Millis(limits.CPUPerOperation), "ms")
+	r.judgeIfSet("Bytes between zones for a byte moved", c.PerByteMoved, limits.BytesPerByteMoved, "")
+	r.judgeIfSet("CPU for a move", c.CPUMillisPerMove, latency.Millis(limits.CPUPerMove), "ms")
+	r.judgeIfSet("CPU for a MB moved", c.CPUMillisPerMBMoved, latency.Millis(limits.CPUPerMBMoved), "ms")
+	r.judgeIfSet("Bytes written for a byte moved", c.WrittenPerByteMoved, limits.WrittenPerByteMoved, "")
+	r.judgeIfSet("Idle share of the nodes' cores in the calm", when(known && r.Cores > 0, 100*(1-c.CalmNodeCores/float64(r.Cores))), 100*limits.CalmIdle, "%")
 }
 
 func (r *Report) judge(name string, measured *float64, limit float64, unit string) {

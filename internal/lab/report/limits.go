@@ -13,15 +13,22 @@ type Limits struct {
 	// P99 and P999 bound the worst ten seconds, for reads and for writes.
 	P99  time.Duration `yaml:"p99"`
 	P999 time.Duration `yaml:"p999"`
-	// P99OverCalm bounds the same p99 as a multiple of the worst ten seconds
-	// before the first fault.
-	P99OverCalm float64 `yaml:"p99_over_calm"`
+	// ReadWait and WriteWait bound traffic.Second's, from the first fault on.
+	ReadWait  time.Duration `yaml:"read_wait"`
+	WriteWait time.Duration `yaml:"write_wait"`
+	// P99OverCalm bounds Side.Disturbed's p99 as a multiple of Side.Calm's. Grace
+	// is the whole seconds after the first fault that it leaves out.
+	P99OverCalm float64       `yaml:"p99_over_calm"`
+	Grace       time.Duration `yaml:"grace"`
 	// FiveCopies bounds the time from the first fault until every shard has five
 	// safe copies for good; FiveCopiesOverBound, the same over Report.CopyBound.
 	FiveCopies          time.Duration `yaml:"five_copies"`
 	FiveCopiesOverBound float64       `yaml:"five_copies_over_bound"`
 	// UrgentFirst bounds Headline.UrgentShare.
 	UrgentFirst float64 `yaml:"urgent_first"`
+	// UrgentWithin bounds Headline.UrgentSeconds, and RefusedShardSeconds its namesake.
+	UrgentWithin        time.Duration `yaml:"urgent_within"`
+	RefusedShardSeconds *float64      `yaml:"refused_shard_seconds"`
 	// HealthyAtEnd wants every shard healthy in the last sample.
 	HealthyAtEnd bool `yaml:"healthy_at_end"`
 	// MajorityKept wants no sample with a shard that has lost its majority.
@@ -32,4 +39,15 @@ type Limits struct {
 	LoadOverMean  float64 `yaml:"load_over_mean"`
 	// DiskUse bounds the share of its capacity that any node ever uses.
 	DiskUse float64 `yaml:"disk_use"`
+	// These bound the figures of Cost.
+	BytesPerOperation   float64       `yaml:"zone_bytes_per_operation"`
+	PacketsPerOperation float64       `yaml:"packets_per_operation"`
+	CPUPerOperation     time.Duration `yaml:"cpu_per_operation"`
+	BytesPerByteMoved   float64       `yaml:"zone_bytes_per_byte_moved"`
+	CPUPerMove          time.Duration `yaml:"cpu_per_move"`
+	CPUPerMBMoved       time.Duration `yaml:"cpu_per_mb_moved"`
+	WrittenPerByteMoved float64       `yaml:"written_per_byte_moved"`
+	// CalmIdle bounds the share of Report.Cores that the nodes left unused in the
+	// calm, so that a run on busy cores cannot pass on idle ones.
+	CalmIdle float64 `yaml:"calm_idle"`
 }

@@ -32,19 +32,25 @@ type Worst struct {
 type Side struct {
 	Overall latency.Summary `json:"overall"`
 	Worst   Worst           `json:"worst_10s"`
-	// Calm is the same before the first fault.
-	Calm Worst `json:"calm_10s"`
+	// Disturbed is the same from the first fault on, and Calm in at most as long a time before it.
+	Disturbed Worst `json:"disturbed_10s"`
+	Calm      Worst `json:"calm_10s"`
 }
 
 // Headline is the figures that matter most. A nil one was not seen: the shards
 // never got back to five copies, say, or the cluster gave no status.
 type Headline struct {
-	Operations   uint64          `json:"operations"`
-	Reads        Side            `json:"reads"`
-	Writes       Side            `json:"writes"`
-	ClientErrors int             `json:"client_errors"`
-	StallMillis  float64         `json:"longest_stall_ms"`
-	GeneratorLag latency.Summary `json:"generator_lag"`
+	Operations uint64 `json:"operations"`
+	Reads      Side   `json:"reads"`
+	Writes     Side   `json:"writes"`
+	// HotKey is its requests, which are in neither side.
+	HotKey latency.Summary `json:"hot_key,omitzero"`
+	// These are the longest of traffic.Second's from the first fault on.
+	ReadWaitMillis  float64         `json:"read_wait_ms"`
+	WriteWaitMillis float64         `json:"write_wait_ms"`
+	ClientErrors    int             `json:"client_errors"`
+	StallMillis     float64         `json:"longest_stall_ms"`
+	GeneratorLag    latency.Summary `json:"generator_lag"`
 
 	FiveCopiesSeconds *float64 `json:"five_copies_s"`
 	UnhealthyAtEnd    *float64 `json:"shards_unhealthy_at_end"`
@@ -52,6 +58,8 @@ type Headline struct {
 	// UrgentShare is the time that some shard had under four safe copies, over the
 	// time from then until all had five. Copying in order of arrival gives about 1.
 	UrgentShare *float64 `json:"urgent_share"`
+	// UrgentSeconds is that first time.
+	UrgentSeconds *float64 `json:"urgent_s"`
 	// RefusedShardSeconds adds up the time that shards were parked or unavailable.
 	RefusedShardSeconds float64  `json:"refused_shard_seconds"`
 	BytesBetweenZones   float64  `json:"bytes_between_zones"`
@@ -67,31 +75,37 @@ type namedSide struct {
 
 func (h *Headline) sides() []namedSide { return []namedSide{{"reads", h.Reads}, {"writes", h.Writes}} }
 
-func (r *Report) measure() {
+func (r *Report) measure(grace time.Duration) {
 	t := r.Traffic
 	r.Latency = make([]LatencyPoint, len(t.Seconds))
 	for i, s := range t.Seconds {
 		r.Latency[i] = LatencyPoint{i, s.Reads.Summary(), s.Writes.Summary(), s.Errors, latency.Millis(s.Stall)}
 	}
-	calm := t.Seconds
+	// The calm is the seconds from calmFrom to calmEnd, and the disturbance those from disturbedFrom.
+	calmFrom, calmEnd, disturbedFrom := 0, len(t.Seconds), 0
 	fault, faulted := r.firstFault()
 	if faulted {
-		calm = calm[:min(max(int(fault/time.Second), 0), len(calm))]
+		calmEnd = min(max(int(fault/time.Second), 0), len(t.Seconds))
+		calmFrom, disturbedFrom = max(2*calmEnd-len(t.Seconds), 0), min(calmEnd+int(grace/time.Second), len(t.Seconds))
 	}
 	all := traffic.Sum(t.Seconds)
 	h := Headline{
-		Operations:   all.Reads.Total + all.Writes.Total,
+		Operations:   all.Operations(),
+		HotKey:       all.Hot.Summary(),
 		ClientErrors: t.ErrorCount(),
 		StallMillis:  latency.Millis(t.Stall.Length),
 		GeneratorLag: t.Lag.Summary(),
 	}
 	h.Reads.Overall, h.Writes.Overall = all.Reads.Summary(), all.Writes.Summary()
-	h.Reads.Worst, h.Writes.Worst = worst(t.Seconds)
-	h.Reads.Calm, h.Writes.Calm = worst(calm)
+	h.Reads.Worst, h.Writes.Worst = worst(t.Seconds, 0)
+	h.Reads.Calm, h.Writes.Calm = worst(t.Seconds[:calmEnd], calmFrom)
+	h.Reads.Disturbed, h.Writes.Disturbed = worst(t.Seconds, disturbedFrom)
+	disturbed := traffic.Sum(t.Seconds[min(calmEnd, disturbedFrom):])
+	h.ReadWaitMillis, h.WriteWaitMillis = latency.Millis(disturbed.ReadWait), latency.Millis(disturbed.WriteWait)
 	h.FiveCopiesSeconds = fiveCopies(r.Samples, fault)
 	h.measureSamples(r.Samples)
 	h.measureBalance(r.Machines)
-	h.UrgentShare = urgentShare(r.Samples, fault, h.FiveCopiesSeconds)
+	h.UrgentSeconds, h.UrgentShare = urgency(r.Samples, fault, h.FiveCopiesSeconds)
 	r.Headline, r.Cost = h, r.cost()
 }
 
@@ -104,9 +118,9 @@ func (r *Report) firstFault() (at time.Duration, found bool) {
 	return at, found
 }
 
-// worst slides a window over the seconds. Fewer than ten make one window.
-func worst(seconds []traffic.Second) (reads, writes Worst) {
-	for from := range max(len(seconds)-window+1, 1) {
+// worst slides a window over the seconds from first. Fewer than ten make one window.
+func worst(seconds []traffic.Second, first int) (reads, writes Worst) {
+	for from := first; from <= max(len(seconds)-window, first); from++ {
 		sum := traffic.Sum(seconds[from:min(from+window, len(seconds))])
 		reads.note(from, sum.Reads.Summary())
 		writes.note(from, sum.Writes.Summary())
@@ -142,7 +156,7 @@ func fiveCopies(samples []Sample, fault time.Duration) *float64 {
 	return since
 }
 
-func urgentShare(samples []Sample, fault time.Duration, fiveCopies *float64) *float64 {
+func urgency(samples []Sample, fault time.Duration, fiveCopies *float64) (seconds, share *float64) {
 	var from, until time.Duration
 	seen, urgent := false, false
 	for _, s := range samples {
@@ -158,9 +172,10 @@ func urgentShare(samples []Sample, fault time.Duration, fiveCopies *float64) *fl
 		}
 	}
 	if !seen || fiveCopies == nil {
-		return nil
+		return nil, nil
 	}
-	return ratio(new((until - from).Seconds()), *fiveCopies-(from-fault).Seconds())
+	seconds = new((until - from).Seconds())
+	return seconds, ratio(seconds, *fiveCopies-(from-fault).Seconds())
 }
 
 func (h *Headline) measureSamples(samples []Sample) {

@@ -152,6 +152,7 @@ func addSamples(into, from []Sample) {
 		crossed, covered := 0.0, from[min(first+1, next):next+1]
 		for _, c := range covered {
 			crossed += c.Links.BetweenZones / float64(len(covered))
+			s.Use.add(c.Use, 1/float64(len(covered)))
 		}
 		l, o := &s.Links, other.Links
 		l.Mean = (l.Mean*float64(l.Nodes) + o.Mean*float64(o.Nodes)) / float64(max(l.Nodes+o.Nodes, 1))

@@ -71,11 +71,13 @@ func TestCostSeparatesIdleOperationsAndMoves(t *testing.T) {
 	r := wave() // 40 nodes, and 1,000 operations a second
 	r.LostReplicas, r.LostBytes = 100, 20e6
 	for i := range r.Samples {
+		r.Samples[i].Use = Use{Packets: 9000, NodeCores: 0.375, GatewayCores: 0.125, Written: 2e6}
 		switch links := &r.Samples[i].Links; {
 		case i == 0:
 			links.BetweenZones = 4000
 		case i > 20 && i <= 30:
 			links.BetweenZones = 4000 + 2e6 + 1e6
+			r.Samples[i].Use.add(Use{NodeCores: 0.25, Written: 3e6}, 1)
 		default:
 			links.BetweenZones = 4000 + 2e6
 		}
@@ -84,6 +86,19 @@ func TestCostSeparatesIdleOperationsAndMoves(t *testing.T) {
 	c := r.Cost
 	if c.IdlePerNode != 100 || c.PerOperation != 2000 || *c.PerMove != 1e5 || *c.PerByteMoved != 0.5 {
 		t.Errorf("got %v", c.Lines())
+	}
+	if c.PacketsPerOperation != 9 || c.CPUMicrosPerOperation != 500 || math.Round(*c.CPUMillisPerMove) != 25 ||
+		math.Round(*c.CPUMillisPerMBMoved) != 125 || math.Round(*c.WrittenPerMove) != 3e5 {
+		t.Errorf("got %v", c.Lines())
+	}
+	r.Cores = 1
+	for _, limits := range []Limits{
+		{BytesPerOperation: 1999}, {PacketsPerOperation: 8}, {CPUPerOperation: 499 * time.Microsecond}, {BytesPerByteMoved: 0.4},
+		{CPUPerMove: 24 * time.Millisecond}, {CPUPerMBMoved: 124 * time.Millisecond}, {WrittenPerByteMoved: 1.4}, {CalmIdle: 0.6},
+	} {
+		if r.Judge(limits); r.Passed {
+			t.Errorf("%+v held", limits)
+		}
 	}
 	// 600 MB a second for 730 hours, at $0.02 a GB.
 	if math.Abs(c.Monthly.Operations-31536) > 1 {

@@ -27,6 +27,8 @@ type Report struct {
 	Outside bool `json:"outside,omitempty"`
 	// Setup lists the fleet, data and links, and how each was scaled.
 	Setup []Fact `json:"setup"`
+	// Cores is how many processors the nodes were kept to, or zero.
+	Cores int `json:"cores,omitempty"`
 	// Notes are warnings for the reader.
 	Notes   []string `json:"notes,omitempty"`
 	Events  []Event  `json:"events"`
@@ -69,6 +71,7 @@ const (
 	Notice  EventKind = "notice"  // a machine was told that it will be reclaimed
 	Loss    EventKind = "loss"    // a machine was taken, with or without notice
 	Fault   EventKind = "fault"   // a crash, pause, cut or the like
+	Work    EventKind = "work"    // the cluster got more to do: new machines to fill, a backup, a hot key
 	Arrival EventKind = "arrival" // a replacement came, or a machine came back
 	Remark  EventKind = "remark"
 )
@@ -89,6 +92,7 @@ type Sample struct {
 	// Shards is nil if the cluster gave no status.
 	Shards *Shards `json:"shards"`
 	Links  Links   `json:"links"`
+	Use    Use     `json:"use"`
 	// Fullest is the greatest share of its capacity that any node uses.
 	Fullest float64 `json:"fullest,omitempty"`
 }
@@ -117,6 +121,23 @@ type Links struct {
 	MaxOut float64 `json:"max_out"`
 	// BetweenZones is the sum of all that crossed from one zone to another.
 	BetweenZones float64 `json:"between_zones"`
+}
+
+// Use is what all nodes and gateways used since the sample before, a second.
+type Use struct {
+	// Packets are those that they sent to each other.
+	Packets      float64 `json:"packets"`
+	NodeCores    float64 `json:"node_cores"`
+	GatewayCores float64 `json:"gateway_cores"`
+	// Written is bytes to disk.
+	Written float64 `json:"written"`
+}
+
+func (u *Use) add(other Use, weight float64) {
+	u.Packets += other.Packets * weight
+	u.NodeCores += other.NodeCores * weight
+	u.GatewayCores += other.GatewayCores * weight
+	u.Written += other.Written * weight
 }
 
 // Machine is what one node holds.

@@ -17,6 +17,7 @@ var strict = Limits{
 	ClientErrors: new(0), Stall: 100 * time.Millisecond, P99: 10 * time.Millisecond, P999: 50 * time.Millisecond,
 	P99OverCalm: 2, FiveCopies: time.Minute, FiveCopiesOverBound: 1.5, HealthyAtEnd: true, MajorityKept: true,
 	BytesOverMean: 1.15, LoadOverMean: 1.5, DiskUse: 0.9,
+	ReadWait: 20 * time.Millisecond, WriteWait: 250 * time.Millisecond, RefusedShardSeconds: new(10.0),
 }
 
 // wave is a made-up run that holds the strict limits: notices from 20 s, and five copies again at 60 s.
@@ -43,7 +44,7 @@ func wave() *Report {
 			s.Reads.Add(wait)
 			s.Writes.Add(2 * wait)
 		}
-		s.Stall = s.Writes.Max
+		s.Stall, s.ReadWait, s.WriteWait = s.Writes.Max, s.Reads.Max, s.Writes.Max
 		noticed, taken, came := min(max(i-19, 0), 10), min(max(i-49, 0), 10), min(max(i-79, 0), 10)
 		r.Samples = append(r.Samples, Sample{
 			At: time.Duration(i) * time.Second, Fullest: 0.5,
@@ -74,6 +75,11 @@ func TestEachLimitCanFail(t *testing.T) {
 		"Worst 10 s p99, writes; Worst 10 s p99 over the calm's, writes": func(r *Report) {
 			slow(r, 75, 30, 20*time.Millisecond)
 			slow(r, 84, 30, 20*time.Millisecond)
+		},
+		"Longest wait of a read with no write pending": func(r *Report) { r.Traffic.Seconds[25].ReadWait = 21 * time.Millisecond },
+		"Longest wait of a write":                      func(r *Report) { r.Traffic.Seconds[25].WriteWait = 251 * time.Millisecond },
+		"Shard-seconds without writes": func(r *Report) {
+			r.Samples[30].Shards.Parked, r.Samples[30].Shards.Degraded = 11, r.Samples[30].Shards.Degraded-11
 		},
 		"Worst 10 s p99.9, writes":                       func(r *Report) { slow(r, 75, 8, 60*time.Millisecond) },
 		"Worst 10 s p99 over the calm's, writes":         func(r *Report) { slow(r, 75, 100, 9*time.Millisecond) },
@@ -108,6 +114,31 @@ func TestFigures(t *testing.T) {
 	r.Judge(strict)
 	if h := r.Headline; *h.FiveCopiesSeconds != 40 || h.RefusedShardSeconds != 9 || h.BytesBetweenZones != 99e6 || h.Operations != 100_000 {
 		t.Errorf("got %+v", h)
+	}
+}
+
+func TestCalmIsAsLongAsTheDisturbance(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		slow   []int // seconds with slow writes, around a fault at 70 s of 100
+		grace  time.Duration
+		passes bool
+	}{
+		{"the wave's first second counts", []int{70}, 0, false},
+		{"its last second counts", []int{99}, 0, false},
+		{"grace forgives the first second", []int{70}, time.Second, true},
+		{"but not the next", []int{71}, time.Second, false},
+		{"the calm was as bad", []int{40, 80}, 0, true},
+		{"but too long before", []int{39, 80}, 0, false},
+	} {
+		r := wave()
+		r.Events = []Event{{At: 70 * time.Second, Kind: Work}}
+		for _, second := range c.slow {
+			slow(r, second, 100, time.Second)
+		}
+		if r.Judge(Limits{P99OverCalm: 1.5, Grace: c.grace}); r.Passed != c.passes {
+			t.Errorf("%s:\n%s", c.name, r.Text())
+		}
 	}
 }
 

@@ -31,6 +31,7 @@ type mishap struct {
 var mishaps = []mishap{
 	{weight: 6, Event: Event{Do: "crash", Count: 1}},
 	{weight: 2, Event: Event{Do: "crash"}, wide: true},
+	{weight: 2, Event: Event{Do: "power-off", Count: 1}},
 	{weight: 4, Event: Event{Do: "pause", Count: 1}},
 	{weight: 3, Event: Event{Do: "cut", Count: 1}},
 	{weight: 3, Event: Event{Do: "cut", Count: 1, OneWay: true}},

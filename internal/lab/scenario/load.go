@@ -26,7 +26,7 @@ const (
 
 // Overrides replace parts of a scenario. Zero fields replace nothing.
 type Overrides struct {
-	Duration time.Duration
+	Duration, Aftermath time.Duration
 	// Trace is the file for every replay event.
 	Trace       string
 	Rate, Boxes int
@@ -63,6 +63,7 @@ func blank(path string) *Scenario {
 
 func (s *Scenario) finish(overrides Overrides) error {
 	s.Duration = cmp.Or(overrides.Duration, s.Duration)
+	s.Aftermath = cmp.Or(overrides.Aftermath, s.Aftermath)
 	s.Traffic.Rate = cmp.Or(overrides.Rate, s.Traffic.Rate)
 	s.boxes = max(overrides.Boxes, 1)
 	if err := s.validate(); err != nil {

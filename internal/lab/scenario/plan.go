@@ -37,6 +37,9 @@ type Step struct {
 // when the stand-in is first used. It is the one choice that a seed cannot make.
 const PlannerPrefix = "planner#"
 
+// HotKey is the one verb that is the traffic's to carry out, and not the provider's.
+const HotKey provider.Verb = "hot-key"
+
 // oldDiskAge is how long before a crash an old disk's image is taken.
 const oldDiskAge = 10 * time.Second
 
@@ -77,6 +80,12 @@ func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 		switch e.Do {
 		case "chaos":
 			t.chaos(e)
+		case "arrive":
+			t.grow(e)
+		case "backup":
+			t.add(e.At, t.gateways()[:1], provider.Action{Do: provider.Backup}, report.Work, "began a backup")
+		case "hot-key":
+			t.add(e.At, t.gateways(), provider.Action{Do: HotKey}, report.Work, fmt.Sprintf("began to get %.0f%% of the reads for one key", 100*s.Traffic.HotReads))
 		case "replay":
 			if t.replay(e) == 0 {
 				return nil, s.mistake(fmt.Sprint("events.", i), "the trace loses too little in this time to take any machine: change from or speed")
@@ -96,7 +105,54 @@ func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 	}
 	slices.SortStableFunc(t.steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
 	plan.Steps = slices.DeleteFunc(t.steps, func(step Step) bool { return step.At > plan.Duration })
+	if s.Aftermath > 0 && len(plan.Steps) > 0 {
+		plan.centre(s.scaled(s.Aftermath))
+	}
 	return plan, nil
+}
+
+// centre moves the steps so that they and their aftermath are the second half of the plan.
+func (p *Plan) centre(aftermath time.Duration) {
+	first := p.Steps[0].At
+	half := p.Steps[len(p.Steps)-1].At - first + aftermath
+	for i := range p.Steps {
+		p.Steps[i].At += half - first
+	}
+	p.Duration = 2 * half
+}
+
+// SlowDisks returns the machines whose disks some step slows.
+func (p *Plan) SlowDisks() (ids []string) {
+	for _, step := range p.Steps {
+		if step.Slowness.Disk != (provider.DiskSlowness{}) {
+			ids = append(ids, step.Machines...)
+		}
+	}
+	return ids
+}
+
+// HotFrom returns when the traffic's hot key, if it has one, becomes hot.
+func (p *Plan) HotFrom() time.Duration {
+	if i := slices.IndexFunc(p.Steps, func(s Step) bool { return s.Do == HotKey }); i >= 0 {
+		return p.Steps[i].At
+	}
+	return 0
+}
+
+func (t *timetable) gateways() []*unit {
+	return slices.DeleteFunc(slices.Clone(t.units), func(u *unit) bool { return u.Role != provider.Gateway })
+}
+
+// grow deals new machines round the event's pools.
+func (t *timetable) grow(e Event) {
+	pools := e.Pools
+	if e.Pool != "" {
+		pools = []string{e.Pool}
+	}
+	for i := range e.Count {
+		t.arrive(pools[i%len(pools)], e.At+provider.Spread(e.Over, i, e.Count))
+		t.steps[len(t.steps)-1].Kind = report.Work
+	}
 }
 
 func (s *Scenario) scaled(d time.Duration) time.Duration {
@@ -200,6 +256,10 @@ func (t *timetable) happen(e Event, units []*unit) {
 			action, back = provider.Action{Do: diskFaults[e.Disk], Seed: t.random.Uint64()}, "restarted, disk "+e.Disk
 		}
 		fault(action, report.Fault, "crashed", provider.Restart, back)
+	case "power-off":
+		fault(provider.Action{Do: provider.PowerOff}, report.Fault, "lost power", provider.Restart, "rebooted")
+	case "slow":
+		fault(provider.Action{Do: provider.Slow, Slowness: e.slowness()}, report.Fault, "became slow: "+e.slowness().String(), provider.Slow, "stopped being slow")
 	case "pause":
 		fault(provider.Action{Do: provider.Pause}, report.Fault, "froze", provider.Resume, "woke")
 	case "cut":

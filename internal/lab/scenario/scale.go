@@ -72,6 +72,18 @@ func (s *Scenario) Facts(plan *Plan) []report.Fact {
 	if s.Links.ZoneMbit > 0 {
 		plain("Link between two zones", "%g Mbit/s", s.Links.ZoneMbit)
 	}
+	if s.Links.ZoneDelay > 0 {
+		plain("Delay between two zones", "%s each way", s.Links.ZoneDelay)
+	}
+	if s.Fleet.MemoryMB > 0 {
+		plain("Memory a node", "%d MiB", s.Fleet.MemoryMB)
+	}
+	if s.Fleet.DiskReadDelay > 0 {
+		plain("A read that misses the caches", "takes %s more", s.Fleet.DiskReadDelay)
+	}
+	if s.Fleet.Cores > 0 {
+		plain("Cores that a box's nodes share", "%d", s.Fleet.Cores)
+	}
 	if s.Replacements.After > 0 {
 		scaled("Earliest replacement", "%g s", s.scaled(s.Replacements.After).Seconds(), fullReplacement.Seconds())
 	}

@@ -27,6 +27,9 @@ type Scenario struct {
 	// is healthy, for at most HealWithin.
 	Duration   time.Duration `yaml:"duration"`
 	HealWithin time.Duration `yaml:"heal_within"`
+	// Aftermath, if set, ends the events that long after the last of them, and
+	// moves them all so that the calm before the first is as long as the rest.
+	Aftermath time.Duration `yaml:"aftermath"`
 	// Speed plays the timetable that many times faster, notices included.
 	Speed        float64       `yaml:"speed"`
 	Replacements Replacements  `yaml:"replacements"`
@@ -48,6 +51,10 @@ type Fleet struct {
 	Cells    int `yaml:"cells"`
 	MemoryMB int `yaml:"memory_mb"`
 	CPUs     int `yaml:"cpus"`
+	// Cores, if set, is how many of a box's processors all its nodes share.
+	Cores int `yaml:"cores"`
+	// DiskReadDelay is added to every read that a node's own caches miss.
+	DiskReadDelay time.Duration `yaml:"disk_read_delay"`
 	// Cloud is whose format the notices have. Empty is AWS.
 	Cloud string `yaml:"cloud"`
 }
@@ -74,6 +81,8 @@ type Links struct {
 	NodeMbit float64 `yaml:"node_mbit"`
 	OutMbit  float64 `yaml:"out_mbit"`
 	ZoneMbit float64 `yaml:"zone_mbit"`
+	// ZoneDelay is added to each packet from one zone to another.
+	ZoneDelay time.Duration `yaml:"zone_delay"`
 	// OnDemandMbit, if set, replaces the first two for on-demand nodes.
 	OnDemandMbit float64 `yaml:"on_demand_mbit"`
 }
@@ -125,7 +134,14 @@ type Event struct {
 	OneWay    bool           `yaml:"one_way"`
 	Mbit      float64        `yaml:"mbit"`
 	Fault     metadata.Fault `yaml:"fault"`
-	// Every is the mean time between random faults.
+	// These are a provider.Slowness.
+	Delay     time.Duration `yaml:"delay"`
+	Loss      float64       `yaml:"loss"`
+	CPU       float64       `yaml:"cpu"`
+	DiskDelay time.Duration `yaml:"disk_delay"`
+	DiskIOPS  int           `yaml:"disk_iops"`
+	DiskPause time.Duration `yaml:"disk_pause"`
+	// Every is the mean time between random faults, or the period of a disk's pauses.
 	Every time.Duration `yaml:"every"`
 	// Trace is a file to replay, From some time into it, Speed times faster.
 	Trace string        `yaml:"trace"`
@@ -133,6 +149,13 @@ type Event struct {
 	Speed float64       `yaml:"speed"`
 
 	changes []change // the trace's content
+}
+
+func (e *Event) slowness() provider.Slowness {
+	return provider.Slowness{
+		Delay: e.Delay, Loss: e.Loss, CPU: e.CPU,
+		Disk: provider.DiskSlowness{Delay: e.DiskDelay, IOPS: e.DiskIOPS, Pause: e.DiskPause, Every: e.Every},
+	}
 }
 
 // Values of Event.Role, besides the provider's.

@@ -101,6 +101,14 @@ events:
 	}
 }
 
+func TestAftermathHasAsLongACalm(t *testing.T) {
+	s, err := Parse("x.yaml", []byte(base+"aftermath: 1m\nevents: [{at: 5s, do: reclaim, pool: a, notice: 30s}]"))
+	plan := planOf(t, s, err, 1)
+	if got := story(plan); !slices.Equal(got, []string{"1m30s notice mmmm", "2m0s destroy mmmm"}) || plan.Duration != 3*time.Minute {
+		t.Errorf("got %q in %s", got, plan.Duration)
+	}
+}
+
 func TestMistakesNameTheirLine(t *testing.T) {
 	for text, want := range map[string]string{
 		"linx: {}":                                              `x.yaml:10: unknown field "linx"`,
@@ -112,6 +120,8 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		"events:\n- {at: 1s, do: reclaim, pool: a}":             "x.yaml:11: reclaim needs a notice",
 		"events:\n- at: 1s\n  do: pause\n  pool: z":             `x.yaml:13: pool is "z", but must be one of: a, b`,
 		"events:\n- at: 1s\n  do: pause\n  notice: 3s":          "x.yaml:13: notice does not go with pause",
+		"events:\n- {at: 1s, do: slow, loss: 5}":                "x.yaml:11: loss and cpu are shares",
+		"events:\n- {at: 1s, do: slow}":                         "x.yaml:11: slow needs delay",
 		"events:\n- {at: 2m, do: pause}":                        "x.yaml:11: the event at 2m0s is not before the end",
 		"events:\n- {at: 1s, do: pause, machine: spot-99}":      "x.yaml:11: no machine is left",
 		"events:\n- {at: 9s, do: pause}\n- {at: 1s, do: pause}": "x.yaml:12: events must be in order",

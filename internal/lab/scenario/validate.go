@@ -30,6 +30,11 @@ var eventFields = map[string]string{
 	"notice":    choosers + "over for notice",
 	"hint":      choosers + "over for",
 	"crash":     choosers + "over for disk",
+	"power-off": choosers + "over for",
+	"slow":      choosers + "over for delay loss cpu disk_delay disk_iops disk_pause every",
+	"arrive":    "pool pools count over",
+	"backup":    "",
+	"hot-key":   "",
 	"pause":     choosers + "over for",
 	"cut":       choosers + "over for one_way",
 	"partition": choosers + "for one_way",
@@ -74,6 +79,9 @@ func (s *Scenario) validate() error {
 	c.numbers("", reflect.ValueOf(s))
 	c.fleet()
 	c.require(s.Duration > 0 && s.Duration <= maxDuration, "duration", "duration must be set, such as 90s, and be at most %s", maxDuration)
+	c.require(s.Aftermath <= maxDuration, "aftermath", "aftermath must be at most %s", maxDuration)
+	c.require(s.Links.ZoneDelay <= time.Second, "links.zone_delay", "zone_delay must be at most 1s")
+	c.require(s.Fleet.DiskReadDelay <= time.Second, "fleet.disk_read_delay", "disk_read_delay must be at most 1s")
 	c.require(s.Speed >= 0.01, "speed", "speed must be at least 0.01")
 	c.require(s.Data.DiskFull <= 1, "data.disk_full", "disk_full is a share, from 0 to 1")
 	c.require(s.Replacements.UpTo == 0 || (s.Replacements.After > 0 && s.Replacements.UpTo >= s.Replacements.After),
@@ -158,6 +166,16 @@ func (c *checker) event(i int) {
 		c.require(e.Disk == "" || e.Role != rolePlanner, at+"disk", "disk does not go with role planner")
 	case "partition":
 		c.require(e.Role != rolePlanner && e.Role != roleAll, at+"role", "partition does not go with role %s: use cut", e.Role)
+	case "slow":
+		slowness := e.slowness()
+		err := slowness.Validate()
+		c.require(err == nil, at+"do", "%v", err)
+		c.require(slowness != provider.Slowness{}, at+"do", "slow needs delay, loss, cpu, disk_delay, disk_iops or disk_pause")
+		c.require(slowness.Disk == provider.DiskSlowness{} || e.Role != rolePlanner, at+"role", "a slow disk does not go with role planner")
+	case "arrive":
+		c.require(e.Count > 0 && e.Count <= maxNodes && (e.Pool == "") != (len(e.Pools) == 0), at+"do", "arrive needs a count of 1 to %d, and pool or pools", maxNodes)
+	case "hot-key":
+		c.require(c.Traffic.HotReads > 0, at+"do", "hot-key needs hot_reads in the traffic")
 	case "throttle":
 		c.require(e.Mbit > 0, at+"mbit", "throttle needs mbit")
 	case "metadata":

@@ -30,8 +30,8 @@ func (g *Generator) Preload(ctx context.Context) error {
 		return fmt.Errorf("preload: %d keys not written: %w", missed, why)
 	}
 	// With 50 ms of traffic's worth of connections open, a hiccup starts no storm of dials.
-	for range min(g.cfg.Rate/g.cfg.Count/20+1, g.cfg.Connections) {
-		c := &client{g: g}
+	for i := range min(g.cfg.Rate/g.cfg.Count/20+1, g.cfg.Connections) {
+		c := &client{g: g, home: i % len(g.gateways)}
 		if err := c.connect(); err != nil {
 			return fmt.Errorf("open connections for the traffic: %w", err)
 		}
@@ -68,9 +68,9 @@ func (g *Generator) sweep(ctx context.Context, kind check.Kind, skip func(keyID)
 	largest := keyID(min(max(batchBytes/max(g.cfg.ValueBytes, g.cfg.ArchiveBytes), 1), batchKeys))
 
 	var workers errgroup.Group
-	for range bulkConnections {
+	for i := range bulkConnections {
 		workers.Go(func() error {
-			c := &client{g: g}
+			c := &client{g: g, home: i % len(g.gateways)}
 			defer c.close()
 			var (
 				failed   []keyID

@@ -27,7 +27,9 @@ type gateway struct {
 
 // client is one connection, opened again whenever it is lost.
 type client struct {
-	g       *Generator
+	g *Generator
+	// home is the gateway that it tries first.
+	home    int
 	conn    *loadgen.Conn
 	gateway *gateway
 	breaks  int64
@@ -41,8 +43,8 @@ func (c *client) connect() error {
 	c.close()
 	g := c.g
 	var preferred, shunned []*gateway
-	for i, first := 0, int(g.dials.Add(1)); i < len(g.gateways); i++ {
-		if gw := g.gateways[(first+i)%len(g.gateways)]; g.now() < time.Duration(gw.shunned.Load()) {
+	for i := range g.gateways {
+		if gw := g.gateways[(c.home+i)%len(g.gateways)]; g.now() < time.Duration(gw.shunned.Load()) {
 			shunned = append(shunned, gw)
 		} else {
 			preferred = append(preferred, gw)

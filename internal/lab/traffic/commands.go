@@ -41,6 +41,7 @@ type answer struct {
 
 func (k *keyspace) encode(c *loadgen.Conn, r request) {
 	name, f, salt, size := k.name(r.key), k.family(r.key), k.salt(r.key, 0), k.size(r.key)
+	format := k.format(r.key)
 	switch {
 	case r.kind == check.Read && f == cart:
 		c.Command(2, "HGETALL").Text(name)
@@ -50,18 +51,18 @@ func (k *keyspace) encode(c *loadgen.Conn, r request) {
 		c.Command(2, "INCR").Text(name)
 	case r.kind == check.Swap:
 		// With GET even a swap that loses says which value it saw.
-		c.Command(6, "SET").Text(name).Value(salt, uint64(r.value), size).
-			Text("IFEQ").Value(salt, uint64(r.expect), size).Text("GET")
+		c.Command(6, "SET").Text(name).Formatted(format, salt, uint64(r.value), size).
+			Text("IFEQ").Formatted(format, salt, uint64(r.expect), size).Text("GET")
 	case f == cart:
 		c.Command(2+2*len(cartLines), "HSET").Text(name)
 		for i, line := range cartLines {
-			c.Text(line).Value(k.salt(r.key, i), uint64(r.value), size/len(cartLines))
+			c.Text(line).Formatted(format, k.salt(r.key, i), uint64(r.value), size/len(cartLines))
 		}
 	case f == session:
-		c.Command(5, "SET").Text(name).Value(salt, uint64(r.value), size).
+		c.Command(5, "SET").Text(name).Formatted(format, salt, uint64(r.value), size).
 			Text("PX").Text(strconv.FormatInt(k.ttl(r.key, r.value).Milliseconds(), 10))
 	default:
-		c.Command(3, "SET").Text(name).Value(salt, uint64(r.value), size)
+		c.Command(3, "SET").Text(name).Formatted(format, salt, uint64(r.value), size)
 	}
 }
 
@@ -94,7 +95,7 @@ func (k *keyspace) decode(c *loadgen.Conn, r request) answer {
 	case reply.Type == '$' && f == counter:
 		return answer{result: count(reply.Data)}
 	case reply.Type == '$':
-		return answer{result: identify(reply.Data, k.salt(r.key, 0), k.size(r.key))}
+		return answer{result: identify(k.format(r.key), reply.Data, k.salt(r.key, 0), k.size(r.key))}
 	}
 	return answer{failure: Unexpected, detail: fmt.Sprintf("%s: %v", k.name(r.key), reply), hangUp: reply.Type != '-'}
 }
@@ -117,7 +118,7 @@ func (k *keyspace) decodeCart(c *loadgen.Conn, key keyID, words int) answer {
 			line = slices.Index(cartLines, string(word.Data))
 			continue
 		}
-		id := identify(word.Data, k.salt(key, line), k.size(key)/len(cartLines))
+		id := identify(k.format(key), word.Data, k.salt(key, line), k.size(key)/len(cartLines))
 		if line < 0 || seen&(1<<line) != 0 || (i > 1 && id != result) {
 			result = garbled
 			continue
@@ -130,8 +131,8 @@ func (k *keyspace) decodeCart(c *loadgen.Conn, key keyID, words int) answer {
 	return answer{result: result}
 }
 
-func identify(value []byte, salt uint64, size int) valueID {
-	if id, ok := loadgen.ValueID(value, salt, size); ok {
+func identify(format loadgen.Format, value []byte, salt uint64, size int) valueID {
+	if id, ok := format.ID(value, salt, size); ok {
 		return valueID(id)
 	}
 	return garbled

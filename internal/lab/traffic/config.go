@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/lab/loadgen"
 )
 
 // Workload is a scenario's traffic. Rates and key counts are totals, which the
@@ -27,6 +28,14 @@ type Workload struct {
 	Keys int `yaml:"keys" json:"keys"`
 	// ValueBytes is the size of a cart, a session or an order: 1,024.
 	ValueBytes int `yaml:"value_bytes" json:"value_bytes"`
+	// Uniform chooses all keys equally often, instead of by Zipf.
+	Uniform bool `yaml:"uniform" json:"uniform,omitempty"`
+	// HotReads is the share of reads that go to one key of each generator, from
+	// HotFrom on. That key's requests are counted apart for the whole run.
+	HotReads float64       `yaml:"hot_reads" json:"hot_reads,omitempty"`
+	HotFrom  time.Duration `yaml:"-" json:"hot_from_ns,omitempty"`
+	// JSONValues makes values like a cart's JSON, which compresses, instead of noise.
+	JSONValues bool `yaml:"json_values" json:"json_values,omitempty"`
 	// ArchiveBytes is the size of the cold values that make up the rest of the data: 8,192.
 	ArchiveBytes int `yaml:"archive_bytes" json:"archive_bytes"`
 	// SessionTTL is the mean life of a session: 20 s.
@@ -58,6 +67,10 @@ func (w Workload) Validate() error {
 		return fmt.Errorf("probe_rate must be 0 to %d, not %d", maxRate, w.ProbeRate)
 	case w.ReadShare != nil && !(*w.ReadShare >= 0 && *w.ReadShare <= 1):
 		return fmt.Errorf("read_share must be 0 to 1, not %v", *w.ReadShare)
+	case !(w.HotReads >= 0 && w.HotReads <= 1):
+		return fmt.Errorf("hot_reads must be 0 to 1, not %v", w.HotReads)
+	case w.JSONValues && w.ValueBytes != 0 && w.ValueBytes < len(cartLines)*loadgen.MinCartBytes:
+		return fmt.Errorf("json_values needs value_bytes of at least %d", len(cartLines)*loadgen.MinCartBytes)
 	case w.Keys < 0 || w.Keys > maxKeys:
 		return fmt.Errorf("keys must be 0 to %d, not %d", maxKeys, w.Keys)
 	case !sized(w.ValueBytes) || !sized(w.ArchiveBytes):
@@ -76,7 +89,7 @@ func (w Workload) Probes() int { return cmp.Or(w.ProbeRate, max(w.Rate/10, 1)) }
 // Config is what one generator needs.
 type Config struct {
 	Workload
-	// Gateways are host:port addresses. Connections are dealt round them.
+	// Gateways are host:port addresses. Requests are dealt round them.
 	Gateways []string
 	Password string
 	// Dial, if set, opens connections in place of a net.Dialer.

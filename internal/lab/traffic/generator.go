@@ -19,10 +19,10 @@ type Generator struct {
 	epoch    time.Time // zero on the generator's clock
 	gateways []*gateway
 	warm     []*client
-	dials    atomic.Int64
 	lastID   atomic.Uint32
 	// orders has the value last seen in each order, which its next swap expects.
 	orders      []atomic.Uint32
+	writes      []keyWrites
 	done, total atomic.Int64
 	// patience is how long Preload and Finish go on trying without any success.
 	patience time.Duration
@@ -32,6 +32,13 @@ type Generator struct {
 	history history
 	stalls  stalls
 	result  Result
+}
+
+// keyWrites tells whether a write to a key overlapped a read of it.
+type keyWrites struct {
+	pending atomic.Int32
+	// ended is when the last one did. It is under the generator's lock.
+	ended time.Duration
 }
 
 // New checks a configuration. It opens no connection.
@@ -46,6 +53,7 @@ func New(cfg Config) (*Generator, error) {
 		return nil, fmt.Errorf("traffic: %w", err)
 	}
 	g.orders = make([]atomic.Uint32, g.keys.active)
+	g.writes = make([]keyWrites, g.keys.recorded)
 	for _, addr := range cfg.Gateways {
 		g.gateways = append(g.gateways, &gateway{addr: addr})
 	}
@@ -65,10 +73,10 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 
 	var (
 		rng      = rand.New(rand.NewPCG(g.cfg.Seed, uint64(g.cfg.Index)))
-		zipf     = loadgen.NewZipf(int(g.keys.active))
+		draw     = loadgen.Popularity(int(g.keys.active), g.cfg.Uniform)
 		probes   = int(g.keys.recorded - g.keys.active)
 		rate     = g.cfg.Rate + min(probes, 1)*g.cfg.ProbeRate
-		workers  = newPool(g, g.warm)
+		pools    = newPools(g, g.warm)
 		n, visit int
 	)
 	ctx, stop := context.WithCancel(ctx)
@@ -82,17 +90,24 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 				j.kind = check.Write
 			}
 			visit++
-		} else if j.key = keyID(zipf.Draw(rng)); rng.Float64() >= *g.cfg.ReadShare {
+		} else if j.key = keyID(draw(rng)); rng.Float64() >= *g.cfg.ReadShare {
 			j.kind = [...]check.Kind{cart: check.Write, session: check.Write, order: check.Swap, counter: check.Add}[g.keys.family(j.key)]
+		} else if g.cfg.HotReads > 0 && due.Sub(start) >= g.cfg.HotFrom && rng.Float64() < g.cfg.HotReads {
+			j.key = hotKey
 		}
-		if !workers.offer(j) {
+		if j.kind != check.Read {
+			g.writes[j.key].pending.Add(1)
+		}
+		if !pools[rng.IntN(len(pools))].offer(j) {
 			g.drop(j)
 		}
 		if n == maxOperations {
 			stop()
 		}
 	})
-	workers.drain()
+	for _, p := range pools {
+		p.drain()
+	}
 	if n == maxOperations {
 		return fmt.Errorf("traffic: one generator records at most %d operations; shorten the run or add generators", maxOperations)
 	}
@@ -155,10 +170,18 @@ func (g *Generator) measureLocked(j job, a answer, ended time.Duration) {
 	switch {
 	case j.key >= g.keys.active:
 		g.result.Probes++
+	case j.key == hotKey && g.cfg.HotReads > 0:
+		second.Hot.Add(ended - due)
 	case j.kind == check.Read:
 		second.Reads.Add(ended - due)
 	default:
 		second.Writes.Add(ended - due)
+	}
+	if writes := &g.writes[j.key]; j.kind != check.Read {
+		writes.pending.Add(-1)
+		writes.ended, second.WriteWait = ended, max(second.WriteWait, ended-due)
+	} else if writes.pending.Load() == 0 && writes.ended <= due {
+		second.ReadWait = max(second.ReadWait, ended-due)
 	}
 	if a.failure != "" {
 		second.Errors++

@@ -30,6 +30,9 @@ var mix = [...]family{cart, session, order, counter, cart, session, order, cart,
 // one for each shard that it probes, then the archive.
 type keyID uint32
 
+// hotKey takes Workload.HotReads.
+const hotKey keyID = 0
+
 type keyspace struct {
 	cfg    *Config
 	prefix string
@@ -103,6 +106,13 @@ func (k *keyspace) size(key keyID) int {
 		return k.cfg.ArchiveBytes
 	}
 	return k.cfg.ValueBytes
+}
+
+func (k *keyspace) format(key keyID) loadgen.Format {
+	if k.cfg.JSONValues && k.family(key) != probe {
+		return loadgen.Cart
+	}
+	return loadgen.Noise
 }
 
 // salt makes a value valid for one key only, and for one line of a cart.

@@ -20,8 +20,10 @@ type job struct {
 // a request held for one shard would hold up all behind it. The connection
 // freed last is used first, so a calm run keeps only a few busy.
 type pool struct {
-	g       *Generator
-	running sync.WaitGroup
+	g *Generator
+	// home is its gateway, and limit its share of the connections.
+	home, limit int
+	running     sync.WaitGroup
 
 	mu      sync.Mutex
 	workers int
@@ -30,15 +32,18 @@ type pool struct {
 	closed  bool
 }
 
-// newPool starts with the connections that are already open.
-func newPool(g *Generator, warm []*client) *pool {
-	p := &pool{g: g, workers: len(warm)}
+// newPools returns a pool for each gateway, with the connections that are already open.
+func newPools(g *Generator, warm []*client) []*pool {
+	pools := make([]*pool, len(g.gateways))
+	for i := range pools {
+		pools[i] = &pool{g: g, home: i, limit: max(g.cfg.Connections/len(pools), 1)}
+	}
 	for _, c := range warm {
-		inbox := make(chan job, 1)
-		p.idle = append(p.idle, inbox)
+		p, inbox := pools[c.home], make(chan job, 1)
+		p.workers, p.idle = p.workers+1, append(p.idle, inbox)
 		p.running.Go(func() { p.work(c, inbox) })
 	}
-	return p
+	return pools
 }
 
 // offer never waits. It reports whether there was room for the job.
@@ -48,10 +53,10 @@ func (p *pool) offer(j job) bool {
 	switch last := len(p.idle) - 1; {
 	case last >= 0:
 		inbox, p.idle = p.idle[last], p.idle[:last]
-	case p.workers < p.g.cfg.Connections:
+	case p.workers < p.limit:
 		p.workers++
 		fresh := make(chan job, 1)
-		p.running.Go(func() { p.work(&client{g: p.g}, fresh) })
+		p.running.Go(func() { p.work(&client{g: p.g, home: p.home}, fresh) })
 		inbox = fresh
 	default:
 		defer p.mu.Unlock()

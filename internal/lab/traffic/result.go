@@ -23,20 +23,30 @@ const (
 )
 
 // Second holds the requests that fell due in one second of a run. Latency runs
-// from then to the reply or failure. Probes count only in Errors and Stall.
+// from then to the reply or failure. Probes count only from Errors on.
 type Second struct {
 	Reads  latency.Histogram `json:"reads"`
 	Writes latency.Histogram `json:"writes"`
+	// Hot has the hot key's requests, which are then in neither of those.
+	Hot    latency.Histogram `json:"hot,omitzero"`
 	Errors int               `json:"errors,omitempty"`
 	Stall  time.Duration     `json:"stall_ns,omitempty"`
+	// WriteWait is the longest of any write, and ReadWait of any read that no write to its key overlapped.
+	ReadWait  time.Duration `json:"read_wait_ns,omitempty"`
+	WriteWait time.Duration `json:"write_wait_ns,omitempty"`
 }
 
 func (s *Second) merge(other *Second) {
 	s.Reads.Merge(&other.Reads)
 	s.Writes.Merge(&other.Writes)
+	s.Hot.Merge(&other.Hot)
+	s.ReadWait, s.WriteWait = max(s.ReadWait, other.ReadWait), max(s.WriteWait, other.WriteWait)
 	s.Errors += other.Errors
 	s.Stall = max(s.Stall, other.Stall)
 }
+
+// Operations counts the requests, probes aside.
+func (s *Second) Operations() uint64 { return s.Reads.Total + s.Writes.Total + s.Hot.Total }
 
 // Sum merges some seconds into one.
 func Sum(seconds []Second) Second {

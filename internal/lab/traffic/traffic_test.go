@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/lab/check"
 	"github.com/spotkv/spotkv/internal/lab/loadgen/fakeredis"
 )
 
@@ -277,5 +278,52 @@ func TestRunOfFailuresIsOneStall(t *testing.T) {
 		if got := s.observe(step.lane, step.due, step.ended, step.failed); got.Length != step.want {
 			t.Errorf("step %d: %+v", i, got)
 		}
+	}
+}
+
+func TestHotKeyIsCountedApart(t *testing.T) {
+	cfg := testConfig(fakeredis.Start(t, "", func(command []string, apply applyFunc) []byte { return apply(command...) }))
+	cfg.HotReads, cfg.Uniform, cfg.JSONValues, cfg.ValueBytes = 0.5, true, true, 1024
+	r := finish(t, preloaded(t, cfg), 4000)
+	wantClean(t, r)
+	sum := Sum(r.Seconds)
+	if share := float64(sum.Hot.Total) / float64(sum.Hot.Total+sum.Reads.Total); share < 0.45 || share > 0.56 {
+		t.Errorf("the hot key took %.2f of the reads", share)
+	}
+}
+
+func TestEachGatewayGetsItsShare(t *testing.T) {
+	var counts [3]atomic.Int64
+	var cfg Config
+	var addrs []string
+	for i := range counts {
+		cfg = testConfig(fakeredis.Start(t, "", func(command []string, apply applyFunc) []byte {
+			counts[i].Add(1)
+			return apply(command...)
+		}))
+		addrs = append(addrs, cfg.Gateways...)
+	}
+	// At this rate one connection could carry it all. The stores are separate, so the answers mean nothing.
+	cfg.Gateways, cfg.Rate, cfg.DataBytes, cfg.Keys = addrs, 1000, 0, 10
+	finish(t, preloaded(t, cfg), 900)
+	for i := range counts {
+		if n := counts[i].Load(); n < 220 {
+			t.Errorf("gateway %d got %d of 900 requests", i, n)
+		}
+	}
+}
+
+func TestReadWaitLeavesOutReadsBehindAWrite(t *testing.T) {
+	g, err := New(Config{Workload: Workload{Rate: 1}, Gateways: []string{"unused"}, Spec: cluster.Spec{Shards: 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	g.writes[1].pending.Add(1)
+	g.measureLocked(job{key: 1, kind: check.Read, due: 10}, answer{}, 90)
+	g.measureLocked(job{key: 1, kind: check.Write, due: 0}, answer{}, 100)
+	g.measureLocked(job{key: 1, kind: check.Read, due: 50}, answer{}, 110)
+	g.measureLocked(job{key: 1, kind: check.Read, due: 105}, answer{}, 112)
+	if s := g.result.Seconds[0]; s.ReadWait != 7 || s.WriteWait != 100 {
+		t.Errorf("a read waited %d, and a write %d", s.ReadWait, s.WriteWait)
 	}
 }

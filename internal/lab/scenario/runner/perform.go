@@ -58,8 +58,13 @@ func (r *run) take(step scenario.Step, sentence string) {
 	event := report.Event{At: time.Since(r.report.Start), Kind: step.Kind, Text: sentence}
 	r.say("* %s", sentence)
 	var err error
-	if len(step.Machines) > 0 {
+	if len(step.Machines) > 0 && step.Do != scenario.HotKey {
 		err = r.sim.Act(step.Action)
+	}
+	if step.Do == provider.Backup && len(step.Machines) > 0 && err == nil {
+		took := (time.Since(r.report.Start) - event.At).Seconds()
+		event.Text += fmt.Sprintf(", which took %.0f s", took)
+		r.say("* the backup took %.0f s", took)
 	}
 	if err != nil {
 		r.say("* not done: %v", err)

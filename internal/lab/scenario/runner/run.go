@@ -68,6 +68,7 @@ func Run(ctx context.Context, s *scenario.Scenario, opts Options) (*report.Part,
 	}
 	r := &run{Scenario: s, opts: opts, plan: plan, planners: map[string]string{}}
 	r.report = &report.Report{Version: report.Version, Scenario: s.Name, Description: s.Description, Seed: opts.Seed, Setup: s.Facts(plan)}
+	r.report.Cores = s.Fleet.Cores * opts.Boxes.Count()
 	r.say("Starting %d spot nodes in %d pools, %d on-demand nodes and %d shards (seed %d)",
 		s.Fleet.Nodes(), len(s.Fleet.Pools), s.Fleet.OnDemand, s.Shards(), opts.Seed)
 	machines := r.deal()
@@ -76,6 +77,7 @@ func Run(ctx context.Context, s *scenario.Scenario, opts Options) (*report.Part,
 	r.sim, err = provider.Launch(preparing, provider.Options{
 		Dir: opts.Dir, Binary: opts.Binary, Machines: machines, Boxes: r.opts.Boxes, Shards: uint32(s.Shards()), Cells: uint16(s.Fleet.Cells),
 		MemoryMB: s.Fleet.MemoryMB, CPUs: s.Fleet.CPUs, Cloud: s.Fleet.Cloud, ZoneMbit: s.Links.ZoneMbit,
+		Cores: s.Fleet.Cores, DiskReadDelay: s.Fleet.DiskReadDelay, SlowDisks: plan.SlowDisks(), ZoneDelay: s.Links.ZoneDelay,
 		Scratch: true, ShapeLater: true, Supervise: true, NoNamespaces: opts.NoNamespaces,
 	}, func(text string) { r.say("%s", text) })
 	var part *report.Part
@@ -136,8 +138,10 @@ func (r *run) fill(ctx context.Context) (err error) {
 	if err := await(ctx); err != nil {
 		return err
 	}
+	workload := r.Traffic
+	workload.HotFrom = r.plan.HotFrom()
 	r.generator, err = traffic.New(traffic.Config{
-		Workload: r.Traffic, Gateways: r.sim.Gateways, DataBytes: r.DataBytes(), Seed: r.opts.Seed,
+		Workload: workload, Gateways: r.sim.Gateways, DataBytes: r.DataBytes(), Seed: r.opts.Seed,
 		Index: r.opts.Boxes.Index, Count: r.opts.Boxes.Count(),
 		Spec: cluster.Spec{Shards: uint32(r.Shards()), Cells: uint16(r.Fleet.Cells)},
 	})

@@ -49,6 +49,7 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 		}
 		sample := newSample(at, snapshot, status)
 		sample.Links = linkUse(before, snapshot, at-beforeAt)
+		sample.Use = use(before, snapshot, at-beforeAt)
 		before, beforeAt = snapshot, at
 		r.record(sample, status)
 		if due >= told+tellEvery {
@@ -146,6 +147,21 @@ func linkUse(before, now provider.Snapshot, elapsed time.Duration) report.Links 
 	return links
 }
 
+// use leaves out what a process did between the last sample and its end.
+func use(before, now provider.Snapshot, elapsed time.Duration) (u report.Use) {
+	for _, m := range now.Machines {
+		u.Packets += float64(max(now.Links[m.ID].Packets-before.Links[m.ID].Packets, 0)) / elapsed.Seconds()
+		from, to := before.Work[m.PID], now.Work[m.PID]
+		u.Written += float64(max(to.Written-from.Written, 0)) / elapsed.Seconds()
+		if cores := max(to.CPU-from.CPU, 0).Seconds() / elapsed.Seconds(); m.Role == provider.Gateway {
+			u.GatewayCores += cores
+		} else {
+			u.NodeCores += cores
+		}
+	}
+	return u
+}
+
 // tell says how things stand.
 func (r *run) tell(sample report.Sample) {
 	shards := "no status"
@@ -158,7 +174,7 @@ func (r *run) tell(sample report.Sample) {
 		}
 	}
 	recent := r.generator.Recent(int(tellEvery.Seconds()))
-	if recent.Reads.Total+recent.Writes.Total == 0 {
+	if recent.Operations() == 0 {
 		r.say("  no recent request has been answered; shards: %s", shards)
 		return
 	}

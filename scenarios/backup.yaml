@@ -1,0 +1,6 @@
+description: A backup runs, and clients must not notice.
+extends: [wave.yaml]
+aftermath: 1m
+events:
+  - {at: 20s, do: backup}
+limits: {client_errors: 0, p99_over_calm: 1.3, healthy_at_end: true, majority_kept: true}
