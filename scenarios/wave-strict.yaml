@@ -11,4 +11,6 @@ limits:
   p99_over_calm: 1.5
   healthy_at_end: true
   majority_kept: true
+  # Two thirds of the notice; or, where the links cannot do that, 1.5 times what they can.
+  five_copies_in_notice: 0.6666
   five_copies_over_bound: 1.5

@@ -54,7 +54,12 @@ func (r *Report) Judge(limits Limits) {
 		r.judgeIfSet("Worst 10 s p99 over the calm's, "+side.name, ratio(when(side.Disturbed.P99 > 0, side.Disturbed.P99), side.Calm.P99), limits.P99OverCalm, "×")
 	}
 	r.judgeIfSet("Time back to five copies", h.FiveCopiesSeconds, limits.FiveCopies.Seconds(), "s")
-	r.judgeIfSet("Time back to five copies over the links' bound", ratio(h.FiveCopiesSeconds, r.CopyBound.Seconds()), limits.FiveCopiesOverBound, "×")
+	// A doomed replica votes until its deadline, so to finish sooner than this earns nothing.
+	if due := limits.FiveCopiesInNotice * r.Notice.Seconds(); due > 0 && (r.CopyBound.Seconds() <= due || limits.FiveCopiesOverBound == 0) {
+		r.judge("Time back to five copies, within the notice", h.FiveCopiesSeconds, due, "s")
+	} else {
+		r.judgeIfSet("Time back to five copies over the links' bound", ratio(h.FiveCopiesSeconds, r.CopyBound.Seconds()), limits.FiveCopiesOverBound, "×")
+	}
 	r.judgeIfSet("Time to mend urgent shards over the time to mend all", h.UrgentShare, limits.UrgentFirst, "×")
 	r.judgeIfSet("Time to mend urgent shards", h.UrgentSeconds, limits.UrgentWithin.Seconds(), "s")
 	if limits.RefusedShardSeconds != nil {

@@ -24,6 +24,9 @@ type Limits struct {
 	// safe copies for good; FiveCopiesOverBound, the same over Report.CopyBound.
 	FiveCopies          time.Duration `yaml:"five_copies"`
 	FiveCopiesOverBound float64       `yaml:"five_copies_over_bound"`
+	// FiveCopiesInNotice bounds the same time by a share of Report.Notice. Wherever
+	// CopyBound allows that, it takes the place of FiveCopiesOverBound.
+	FiveCopiesInNotice float64 `yaml:"five_copies_in_notice"`
 	// UrgentFirst bounds Headline.UrgentShare.
 	UrgentFirst float64 `yaml:"urgent_first"`
 	// UrgentWithin bounds Headline.UrgentSeconds, and RefusedShardSeconds its namesake.

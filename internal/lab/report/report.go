@@ -38,6 +38,8 @@ type Report struct {
 	// CopyBound is the least time in which the links, at full rate, could
 	// restore five copies after the first fault. Zero is unknown.
 	CopyBound time.Duration `json:"copy_bound_ns,omitempty"`
+	// Notice is the time from the first fault to the first loss.
+	Notice time.Duration `json:"notice_ns,omitempty"`
 	// LostReplicas and LostBytes are what the reclaimed machines held before that.
 	LostReplicas int   `json:"lost_replicas,omitempty"`
 	LostBytes    int64 `json:"lost_bytes,omitempty"`

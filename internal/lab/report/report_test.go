@@ -142,6 +142,20 @@ func TestCalmIsAsLongAsTheDisturbance(t *testing.T) {
 	}
 }
 
+func TestFiveCopiesAreDueInTheNoticeWhereLinksAllow(t *testing.T) {
+	// The wave takes 40 s.
+	for _, c := range []struct {
+		notice, bound time.Duration
+		passes        bool
+	}{{61, 5, true}, {59, 5, false}, {59, 39, false}, {30, 27, true}, {30, 26, false}, {0, 26, false}} {
+		r := wave()
+		r.Notice, r.CopyBound = c.notice*time.Second, c.bound*time.Second
+		if r.Judge(Limits{FiveCopiesInNotice: 2.0 / 3, FiveCopiesOverBound: 1.5}); r.Passed != c.passes {
+			t.Errorf("with %s of notice and a bound of %s:\n%s", r.Notice, r.CopyBound, r.Text())
+		}
+	}
+}
+
 func TestEmptyRunFails(t *testing.T) {
 	var r Report
 	r.Judge(Limits{})

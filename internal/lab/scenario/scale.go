@@ -98,6 +98,14 @@ func (s *Scenario) Facts(plan *Plan) []report.Fact {
 	return facts
 }
 
+// Notice returns the time from the first step to the first loss, or zero if nothing is lost.
+func (p *Plan) Notice() time.Duration {
+	if i := slices.IndexFunc(p.Steps, func(s Step) bool { return s.Do == provider.Destroy }); i >= 0 {
+		return p.Steps[i].At - p.Steps[0].At
+	}
+	return 0
+}
+
 // CopyBound returns the least time in which the links, at full rate, could bring
 // back five copies, counted from the first fault. held has the bytes on each
 // machine before that. It is zero if nothing is reclaimed or links are unlimited.

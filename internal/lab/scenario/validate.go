@@ -82,6 +82,9 @@ func (s *Scenario) validate() error {
 	c.require(s.Aftermath <= maxDuration, "aftermath", "aftermath must be at most %s", maxDuration)
 	c.require(s.Links.ZoneDelay <= time.Second, "links.zone_delay", "zone_delay must be at most 1s")
 	c.require(s.Fleet.DiskReadDelay <= time.Second, "fleet.disk_read_delay", "disk_read_delay must be at most 1s")
+	c.require(s.Limits.FiveCopiesInNotice == 0 || slices.ContainsFunc(s.Events, func(e Event) bool { return e.Do == "reclaim" }) &&
+		!slices.ContainsFunc(s.Events, func(e Event) bool { return e.Do == "reclaim" && e.Notice == 0 }),
+		"limits.five_copies_in_notice", "five_copies_in_notice needs reclaim events that all have a notice")
 	c.require(s.Speed >= 0.01, "speed", "speed must be at least 0.01")
 	c.require(s.Data.DiskFull <= 1, "data.disk_full", "disk_full is a share, from 0 to 1")
 	c.require(s.Replacements.UpTo == 0 || (s.Replacements.After > 0 && s.Replacements.UpTo >= s.Replacements.After),

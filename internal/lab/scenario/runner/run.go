@@ -68,7 +68,7 @@ func Run(ctx context.Context, s *scenario.Scenario, opts Options) (*report.Part,
 	}
 	r := &run{Scenario: s, opts: opts, plan: plan, planners: map[string]string{}}
 	r.report = &report.Report{Version: report.Version, Scenario: s.Name, Description: s.Description, Seed: opts.Seed, Setup: s.Facts(plan)}
-	r.report.Cores = s.Fleet.Cores * opts.Boxes.Count()
+	r.report.Cores, r.report.Notice = s.Fleet.Cores*opts.Boxes.Count(), plan.Notice()
 	r.say("Starting %d spot nodes in %d pools, %d on-demand nodes and %d shards (seed %d)",
 		s.Fleet.Nodes(), len(s.Fleet.Pools), s.Fleet.OnDemand, s.Shards(), opts.Seed)
 	machines := r.deal()
