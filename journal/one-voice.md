@@ -37,7 +37,9 @@ looks the same, and a lone node would wipe itself. Only a record that names *thi
 A model-made review of the design then pointed out that the loser might be the admitted one. So a twin stays while some shard has no majority without it. To a twin that has been
 outbid every machine seems silent, which would make both stay for ever. It therefore counts as lost only the machines that fell silent while others still answered.
 
-On six loopback nodes on a busy host, a clone of a running node gave way after 0.3 s, all 16 shards were healthy at 0.6 s, and no request failed (one run).
+On real processes the original at first never heard of its clone in 3 of 6 runs, although the simulation passed. The transport sends to an id on its newest connection, whatever the address, and the
+simulation went by the address. A peer now tells an outbid process by its address alone, and the simulation routes both ways.
+In eight runs after that, on six loopback nodes on a busy host, the clone gave way after 2.1 to 2.2 s and no request failed. After a power loss everywhere they served again in 1.3 to 1.5 s.
 
 ## Old disks
 

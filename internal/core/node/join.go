@@ -120,6 +120,7 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 		m.Cell = planner.ChooseCell(n.cells.atlas, n.cells.silent, &m)
 	} else {
 		n.roster.Merge([]cluster.Machine{m})
+		n.tellOutbid(&m)
 	}
 	welcome := &wire.Welcome{Spec: n.spec, Cell: m.Cell, Atlas: n.cells.atlas.Since(join.Stamps)}
 	if m.Cell == n.Self().Cell {

@@ -199,6 +199,14 @@ func (n *Node) onClaimReply(from cluster.NodeID, r *wire.ClaimReply) {
 	n.updateInquiry()
 }
 
+// tellOutbid shows a process the record that has replaced its own. It goes by
+// the address alone, since frames for the id may all reach the twin.
+func (n *Node) tellOutbid(m *cluster.Machine) {
+	if p := n.roster.Get(m.ID); p != nil && p.Boot != m.Boot {
+		n.out.Control(cluster.Contact{Addr: m.Addr}, &wire.Machines{List: []cluster.Machine{p.Machine}})
+	}
+}
+
 // settleTwin gives way to a process that has outbid this one, unless a shard needs this one's voice.
 func (n *Node) settleTwin() {
 	twin, found := n.roster.TakeTwin()

@@ -26,6 +26,8 @@ type machine struct {
 	marks  markStore
 	// twin is a machine that was started from its disk, or the other way round.
 	twin *machine
+	// hijacks means that frames for its id come to it, whatever their address, as on the newer of two connections.
+	hijacks bool
 	// backups are earlier images of the disk.
 	backups []*image
 	// deadline is the true time named by its notice, or zero.

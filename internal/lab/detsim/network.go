@@ -144,6 +144,9 @@ func (p *process) resolve(to cluster.Contact) *host {
 	// A replacement may have taken over the address.
 	for _, m := range slices.Backward(p.w.machines) {
 		if m.facts.Addr == to.Addr && !m.gone {
+			if to.ID != 0 && m.twinned() && m.twin.hijacks && m.twin.up() {
+				return &m.twin.host
+			}
 			return &m.host
 		}
 	}

@@ -89,5 +89,5 @@ func (w *world) startTwin(m *machine) {
 	if w.chance(0.5) {
 		w.pause(m)
 	}
-	w.addTwin(m, pick(w, m.image, pick(w, append(m.backups, m.image)...)))
+	w.addTwin(m, pick(w, m.image, pick(w, append(m.backups, m.image)...))).hijacks = w.chance(0.5)
 }

@@ -85,6 +85,15 @@ func TestOldDiskAsksMachinesThatItDoesNotKnow(t *testing.T) {
 	})
 }
 
+func TestTwinThatTakesEveryConnectionIsFoundOut(t *testing.T) {
+	inFleet(t, 1, 7, 1, 2, func(w *world) {
+		w.foundAndSettle()
+		m := w.members(0)[0]
+		w.addTwin(m, m.image).hijacks = true
+		w.awaitHealth("beside a twin", 20*time.Second)
+	})
+}
+
 func (s *stage) blackOutBriefly() {
 	for _, m := range s.running() {
 		s.restartNow(m)
