@@ -141,18 +141,20 @@ func (s *stage) moveBusy(changeLeader bool) {
 	}
 	s.nemesis.installs = map[placement]int{}
 	s.announce(leaving, 5*time.Minute)
-	if changeLeader && s.await(5*time.Second, func() bool { return len(s.ledger(s.shard).newest().Members) > cluster.Copies }) {
+	// The spare may have gone to another cell, which leaves nowhere to move to.
+	moving := s.await(5*time.Second, func() bool { return len(s.ledger(s.shard).newest().Members) > cluster.Copies })
+	if moving && changeLeader {
 		s.pass(700 * time.Millisecond)
 		s.moveLeader(s.followers[1])
 		s.reachedIf(s.awaitSuccessor(300*time.Millisecond), copyOutlivedLead)
 	}
-	if !s.await(time.Minute, func() bool { return s.newcomerKeepsUp(members) }) {
+	if moving && !s.await(time.Minute, func() bool { return s.newcomerKeepsUp(members) }) {
 		fail("a busy shard's new member never caught up", "shard %d", s.shard)
 	}
 	if b.failure != nil {
 		fail("a write failed while its shard was moved", "shard %d: %v", s.shard, b.failure)
 	}
-	s.reached[busyShardMoved]++
+	s.reachedIf(moving, busyShardMoved)
 	s.nemesis.installs = nil
 	lift()
 	b.remove()
