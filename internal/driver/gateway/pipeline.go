@@ -21,6 +21,9 @@ const (
 	connectionBytes = 64 << 20
 	// lightBytes is what a connection may hold while the gateway is short of memory.
 	lightBytes = 64 << 10
+	// leastBytes is the same once only small commands are served. Many connections
+	// that each held lightBytes would take the room that is left for those.
+	leastBytes = 4 << 10
 	// opBytes is what a command costs beside its body and reply.
 	opBytes = 256
 	// spareOps is how many ops and lanes a connection keeps for reuse.
@@ -92,7 +95,7 @@ func (p *pipeline) charge(bytes int) {
 }
 
 func (p *pipeline) tooMuch(bytes int) bool {
-	return bytes > connectionBytes || (bytes > lightBytes && p.server.pressed())
+	return bytes > connectionBytes || (bytes > lightBytes && p.server.pressed()) || (bytes > leastBytes && !p.server.finishes(lightBytes))
 }
 
 // crowded reports whether the reader should wait. A half-merged reply does not
