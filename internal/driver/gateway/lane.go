@@ -128,10 +128,12 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 		p.fail(l, result.Err)
 	case !p.server.pressed():
 		p.distribute(l, result.Body)
-	case size == 0 && !p.server.finishes(lightBytes), size > opBytes && !l.write && !p.server.finishes(size):
+	case size == 0 && !p.server.finishes(lightBytes), size > opBytes && !l.write && !p.server.finishes(p.held+size):
 		p.putOff(l)
 	case size > opBytes && !p.server.finishes(0):
 		p.fail(l, errReplyDropped)
+	case size > command.PrefixReplyBytes:
+		p.distribute(l, result.Body)
 	default:
 		p.distribute(l, bytes.Clone(result.Body)) // or it would pin its whole frame
 	}

@@ -189,10 +189,13 @@ func (p *pipeline) advance() {
 			}
 			break
 		}
-		if o.part.kind == whole {
-			p.out = append(p.out, o.reply...)
-		} else {
+		switch {
+		case o.part.kind != whole:
 			p.out = p.merge.add(p.out, o)
+		case len(p.out) == 0 && len(o.reply) > command.PrefixReplyBytes:
+			p.out = o.reply[:len(o.reply):len(o.reply)] // too large for takeOutput to reuse, so never written to
+		default:
+			p.out = append(p.out, o.reply...)
 		}
 		p.charge(-opBytes - len(o.body) - len(o.reply))
 		p.ops.PopFront()
