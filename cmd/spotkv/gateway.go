@@ -63,7 +63,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	// The live heap is small, so at Go's default the collector would run many times a second.
 	debug.SetGCPercent(800)
 	// Large replies can arrive faster than it frees them, so it aims lower than a node's.
-	limitHeap(int64(options.Memory.Heap) * 7 / 8)
+	limitHeap(heapShare(options.Memory.Heap * 7 / 8))
 	threads.Govern(runtime.GOMAXPROCS(0))
 	var found atomic.Pointer[dispatch.Dispatcher]
 	metrics := monitor.NewRegistry(version())

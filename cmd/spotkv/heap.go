@@ -13,11 +13,14 @@ const (
 	programBytes = 32 << 20
 )
 
+// heapShare returns the part of a process's memory that Go may count.
+func heapShare(memory int) int64 { return int64(max(memory-programBytes, memory*3/4)) }
+
 // limitHeap sets Go's soft limit on memory, and gives way when the live data
 // nears it. Otherwise the collector would run without a break, and gain nothing.
-func limitHeap(memory int64) {
+func limitHeap(share int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	debug.SetMemoryLimit(max(memory-programBytes, memory*3/4, int64(live[0].Value.Uint64())*9/8+runtimeBytes))
-	runtime.AddCleanup(new(*byte), limitHeap, memory) // again after the next collection
+	debug.SetMemoryLimit(max(share, int64(live[0].Value.Uint64())*9/8+runtimeBytes))
+	runtime.AddCleanup(new(*byte), limitHeap, share) // again after the next collection
 }

@@ -129,7 +129,7 @@ func (c *nodeCommand) Run() error {
 	}
 
 	memory := budget.ForNode(int(c.MemoryMB << 20))
-	limitHeap(int64(memory.Heap + memory.BlockCache))
+	limitHeap(heapShare(memory.Heap + memory.BlockCache))
 	debug.SetGCPercent(200)
 	threads.Govern(min(runtime.GOMAXPROCS(0), maxNodeThreads))
 	s := server.New(server.Config{
