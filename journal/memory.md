@@ -55,3 +55,7 @@ the waiting requests under it, the three took 530, 645 and 889 MiB. Most of the 
 
 A gateway cannot know a reply's size beforehand. Reserving the largest, 20 MiB, would allow three calls at a time. So it judges a reply on arrival:
 a read's is dropped and asked for again in its turn, or refused. A write is sent so that a large reply has no effect while memory is short.
+
+Floods of large reads stayed the hardest. A gateway reached 347 MiB with about 124 live, because it copied each reply twice and made garbage faster than it was
+freed; it now copies none, and aims an eighth lower. A node reaches 264 to 323. Sending reads of over 1 MiB to the lane with one worker gave 264 to 309 in
+four runs, which is within that noise, and it reads each value twice, so we left it out.
