@@ -1,6 +1,7 @@
 package script
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -14,8 +15,9 @@ func FuzzLightScript(f *testing.F) {
 	for seed := range uint64(500) {
 		f.Add(scripttest.Fragment(seed), "0042")
 	}
+	smaller := strings.NewReplacer("1e5", "1e4", "1e6", "1e5", "4e6", "4e5", "2e6", "2e5") // or they would end before they ran away
 	for _, source := range runaways {
-		f.Add(source[:min(len(source), 1000)], "")
+		f.Add(smaller.Replace(source[:min(len(source), 1000)]), "")
 	}
 	for _, call := range []string{"cjson.decode(...)", "cmsgpack.unpack(...)", "struct.unpack(..., ...)", "string.gsub(..., ..., ...)", "string.format(..., 1, 2)", "loadstring(...)"} {
 		f.Add("return {(function(...) return "+call+" end)(ARGV[1])}", `{"a":[1,"%d(.)"]}`)
