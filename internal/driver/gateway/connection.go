@@ -15,7 +15,10 @@ import (
 const maxLabel = 1024
 
 // labels are what a client says of itself.
-type labels struct{ name, library, version string }
+type labels struct {
+	name, library, version string
+	db                     command.DB
+}
 
 func (c *session) setLabel(label *string, what string, value []byte) error {
 	if slices.ContainsFunc(value, func(b byte) bool { return b < '!' || b > '~' }) {
@@ -112,7 +115,7 @@ func appendBulks(dst []byte, texts ...string) []byte {
 
 func (c *session) reset(command.Args) ([]byte, error) {
 	c.endTransaction()
-	c.tx.selection = selection{}
+	c.setDB(0)
 	c.setMovable(false)
 	c.proto, c.trusted, c.greeted = resp.RESP2, c.server.Password == "", time.Now()
 	return resp.AppendSimple(nil, "RESET"), c.setLabel(&c.labels.name, "", nil)
@@ -129,25 +132,12 @@ var clientArity = map[string]int{
 	"tracking": -3, "caching": 3, "maint_notifications": -3,
 }
 
-// subcommand returns the second word in lower case, if it is known and has the right arguments.
-func subcommand(args command.Args, arities map[string]int) (string, error) {
-	name, sub := strings.ToLower(string(args[0])), strings.ToLower(string(args[1]))
-	arity, ok := arities[sub]
-	if !ok {
-		return "", command.Errorf("unknown subcommand '%.128s'. spotkv supports %s %s", args[1], strings.ToUpper(name), command.Lookup(args[0]).Syntax)
-	}
-	if (arity > 0 && len(args) != arity) || len(args) < -arity {
-		return "", command.ArityError(name + "|" + sub)
-	}
-	return sub, nil
-}
-
 func (c *session) client(args command.Args) ([]byte, error) {
 	if command.Is(args[1], "caching") {
 		// The cached read follows in a transaction, which would otherwise succeed and never be invalidated.
 		c.tx.doomed = true
 	}
-	sub, err := subcommand(args, clientArity)
+	sub, err := command.Subcommand(args, clientArity)
 	switch sub {
 	case "id":
 		return resp.AppendInt(nil, c.id), nil
@@ -202,6 +192,6 @@ const errNoCaching resp.Error = "ERR spotkv does not support client-side caching
 func (c *session) describeClient() string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=0 user=default lib-name=%s lib-ver=%s\n",
-		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.labels.name, time.Since(c.opened)/time.Second, c.labels.library, c.labels.version)
+	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=%d user=default lib-name=%s lib-ver=%s\n",
+		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.labels.name, time.Since(c.opened)/time.Second, c.labels.db, c.labels.library, c.labels.version)
 }

@@ -60,12 +60,12 @@ func (c *session) info(args command.Args) ([]byte, error) {
 }
 
 func (c *session) config(args command.Args) ([]byte, error) {
-	if _, err := subcommand(args, map[string]int{"get": -3}); err != nil {
+	if _, err := command.Subcommand(args, map[string]int{"get": -3}); err != nil {
 		return nil, err
 	}
 	var found []string
 	for _, setting := range [][2]string{
-		{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", "1"},
+		{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", fmt.Sprint(command.Databases)},
 		{"maxclients", fmt.Sprint(c.server.MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
 		{"notify-keyspace-events", ""}, {"proto-max-bulk-len", fmt.Sprint(command.MaxValueBytes)}, {"save", ""}, {"timeout", "0"},
 	} {
@@ -85,7 +85,7 @@ func (c *session) describe(args command.Args) ([]byte, error) {
 	if len(args) == 1 {
 		args = command.Words("command", "info")
 	}
-	sub, err := subcommand(args, map[string]int{"count": 2, "list": 2, "info": -2, "docs": -2, "getkeys": -3})
+	sub, err := command.Subcommand(args, map[string]int{"count": 2, "list": 2, "info": -2, "docs": -2, "getkeys": -3})
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +130,11 @@ func appendCommandInfo(out []byte, proto resp.Proto, spec *command.Spec) []byte 
 	} else if spec.OnShard() && (spec.Keys.First > 0 || spec.Has(command.Script)) {
 		flags = append(flags, "readonly")
 	}
-	if spec.Has(command.Script) {
+	keys := spec.Keys
+	if keys.Count > 0 && keys.First > keys.Count {
+		keys = command.KeyRange{} // none has a fixed place
+	}
+	if spec.Has(command.Script) || spec.Keys.Count > 0 {
 		flags = append(flags, "movablekeys")
 	}
 	out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(out, 10), spec.Name), int64(spec.Arity))
@@ -138,7 +142,7 @@ func appendCommandInfo(out []byte, proto resp.Proto, spec *command.Spec) []byte 
 	for _, flag := range flags {
 		out = resp.AppendSimple(out, flag)
 	}
-	for _, n := range []int{spec.Keys.First, spec.Keys.Last, spec.Keys.Step} {
+	for _, n := range []int{keys.First, keys.Last, keys.Step} {
 		out = resp.AppendInt(out, int64(n))
 	}
 	for range 4 { // ACL categories, tips, key specifications and subcommands

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -39,13 +40,45 @@ var (
 		"expireat K U ?C", "pexpireat K U ?C", "ttl K", "pttl K", "expiretime K", "pexpiretime K", "persist K", "rename K K", "renamenx K K",
 		"multi", "multi", "exec", "exec", "exec", "discard", "watch K ?K", "watch K", "unwatch",
 		"eval S 1 K V", "eval S I K K", "eval_ro S 1 K V", "evalsha nosuchscript 0", "evalsha_ro nosuchscript 0",
-		"ping ?V", "echo V", "select 0", "nosuchcommand ?V ?V",
+		"ping ?V", "echo V", "select 0", "select DB", "nosuchcommand ?V ?V",
+		"copy ANY ANY ?COPY ?COPY", "move ANY TODB", "object refcount ANY", "object encoding {t}none", "memory usage {t}none ?SAMPLES",
+		"wait x 0", "wait 0 -1", "waitaof 2 0 0",
+	}
+	// A collection's members come from a list long enough for a tree of several levels.
+	collectionTemplates = []string{
+		"hset H MANYPAIRS", "hset H E V", "hget H E", "hgetall H", "hlen H", "hdel H E ?E", "hincrby H E N", "hsetnx H E V", "hgetdel H FIELDS",
+		"hexpire H T ?NX FIELDS", "hpexpire H T ?NX FIELDS", "hexpireat H U ?C FIELDS", "hpexpireat H U ?C ?C FIELDS", "hpexpireat H 4000000000000 MANYFIELDS",
+		"httl H FIELDS", "hpttl H FIELDS", "hexpiretime H FIELDS", "hpexpiretime H FIELDS", "hpersist H FIELDS",
+		"hgetex H ?HO ?HO FIELDS", "hsetex H ?HO ?HC ?HC fields 1 E V", "hsetex H ?HO ?HC fields 2 E V E V", "hscan H 0 count 1000 ?novalues",
+
+		"sadd SET MANY", "sadd SET E ?E", "srem SET E ?E", "srem SET MANY", "scard SET", "sismember SET E", "smismember SET E E", "smembers SET",
+		"sscan SET 0 count 1000 ?M", "srandmember SET 1000", "srandmember {t}none ?I ?I", "spop SET POPALL", "spop {t}none ?I ?I", "smove SET SET E",
+		"sunion SET ?SET ?SET", "sinter SET ?SET ?SET", "sdiff SET ?SET ?SET", "sunionstore SET SET ?SET", "sinterstore SET SET ?SET", "sdiffstore SET SET ?SET",
+		"sintercard SETS ?LIMIT",
+
+		"zadd Z MANYSCORED", "zadd Z MANYSCORED", "zadd Z ?ZO ?ZO SCORE E", "zadd Z ?ZO SCORE E SCORE E", "zincrby Z SCORE E", "zrem Z E ?E", "zrem Z MANY",
+		"zcard Z", "zscore Z E", "zmscore Z E E", "zrank Z E ?withscore", "zrevrank Z E ?withscore ?x", "zcount Z BOUND BOUND",
+		"zrange Z I I ?rev ?withscores", "zrange Z 0 -1 withscores", "zrange Z BOUND BOUND byscore ?rev ?withscores ?PAGE", "zrange Z I I ?PAGE ?rev ?rev",
+		"zrevrange Z I I ?withscores ?rev", "zrangebyscore Z BOUND BOUND ?withscores ?PAGE", "zrevrangebyscore Z BOUND BOUND ?withscores ?PAGE",
+		"zrangestore Z Z I I ?rev", "zrangestore Z Z BOUND BOUND byscore ?rev ?PAGE ?withscores", "zremrangebyrank Z I I", "zremrangebyscore Z BOUND BOUND",
+		"zpopmin Z ?I", "zpopmax Z ?I ?I", "zmpop ZS MINMAX ?COUNT ?COUNT", "zscan Z 0 count 1000 ?noscores", "zrandmember Z 1000 ?withscores", "zrandmember {t}none ?I",
+		"zunion ZS ?ZW ?ZW", "zinter ZS ?ZW ?ZW", "zdiff ZS ?ZW", "zunionstore Z ZS ?ZW", "zinterstore Z ZS ?ZW", "zdiffstore Z ZS", "zintercard ZS ?LIMIT",
+		// Ranges of names mean something only where all scores are equal.
+		"zadd {t}lex MANYEQUAL", "zlexcount {t}lex LEX LEX", "zrangebylex {t}lex LEX LEX ?PAGE", "zrevrangebylex {t}lex LEX LEX ?PAGE",
+		"zrange {t}lex LEX LEX bylex ?rev ?PAGE ?withscores", "zremrangebylex {t}lex LEX LEX",
+
+		"rpush L MANY", "lpush L MANY", "lpush L E ?E", "rpush L E", "lpushx L E", "rpushx L E E", "lpop L ?I", "rpop L ?I ?I", "lmpop LS SIDE ?COUNT",
+		"lmove L L SIDE SIDE", "rpoplpush L L", "llen L", "lindex L I", "lset L I E", "lrange L I I", "lrange L 0 -1", "ltrim L I I", "ltrim L 1 -2",
+		"linsert L WHERE E E", "lrem L I E", "lpos L E ?POS ?POS",
+
+		"type ANY", "del ANY", "rename ANY ANY", "pexpireat ANY U", "pexpiretime ANY", "set ANY V", "watch ANY", "multi", "exec", "exec",
+		"eval return(redis.call('zscore',KEYS[1],ARGV[1])) 1 Z E", "eval redis.call('select',1)return(redis.call('type',KEYS[1])) 1 ANY",
 	}
 	// These are refused in a transaction, where Valkey queues them.
 	outsideTemplates = []string{
 		"keys P", "dbsize", "randomkey", "scan nonsense", "scan 0 count 0", "scan 0 type nonsense", "scan 0 nonsense match", "script load S", "script exists nosuchscript",
 		"client setname V", "client getname", "client setinfo lib-name V", "auth V ?V", "hello 4 setname V", "hello x auth", "cluster shards",
-		"command getkeys mset K V K V", "config get databases", "flushall x", "flushdb x",
+		"command getkeys mset K V K V", "config get databases", "flushall x", "flushdb x", "flushdb",
 	}
 	words = map[string][]string{
 		"K": {"{t}a", "{t}b", "{t}c", "{t}\x00\r\n", "t"},
@@ -58,8 +91,7 @@ var (
 		"T": {"100000000", "0", "-5", "x", "9223372036854775807"},
 		"U": {"4000000000000", "4000000000499", "4000000000500", "5000000000000", "1", "0", "-1", "x", "9223372036854775807"},
 		"C": {"nx", "XX", "gt", "lt", "zz"},
-		"O": {"nx", "xx", "GET", "get", "keepttl", "persist", "ifeq V", "ifeq V", "ex T", "px T", "exat U", "pxat U", "ex", "zz"},
-		"M": {"match P"},
+		"E": memberNames(),
 		"P": {"*", "?", "{t}*", "*[a-b]", "[^f]", "\\{t}?", "*t*b", "[", "f*"},
 		"S": {
 			"return redis.call('get', KEYS[1])", "return redis.call('hlen', KEYS[1])", "return redis.pcall('incrby', KEYS[1], 2.0)",
@@ -74,12 +106,50 @@ var (
 			"return {pcall(redis.call, 'hget', KEYS[1], 'f')}", "return redis.call('nosuch')", "return redis.call('get', {})",
 		},
 	}
-	unordered = []string{"hgetall", "hkeys", "hvals", "hscan", "hrandfield", "keys"}
+	// phrases are like words, but their choices are templates. An n*word is up to n of that word.
+	phrases = map[string][]string{
+		"O": {"nx", "xx", "GET", "get", "keepttl", "persist", "ifeq V", "ifeq V", "ex T", "px T", "exat U", "pxat U", "ex", "zz"},
+		"M": {"match P"},
+
+		"DB": {"0", "0", "0", "1", "15"}, "TODB": {"DB", "DB", "16", "x"}, "COPY": {"replace", "replace", "db TODB", "zz"}, "SAMPLES": {"samples I", "zz 1"},
+		"H": keysOfType("h"), "SET": keysOfType("s"), "Z": keysOfType("z"), "L": keysOfType("l"), "ANY": {"H", "SET", "Z", "L", "K"},
+		"SETS": {"1 SET", "2 SET SET", "3 SET SET SET", "I SET"}, "LS": {"1 L", "2 L L", "I L"}, "ZS": {"1 Z", "2 Z Z", "2 Z Z", "2 Z SET", "I Z"},
+		"MANY": {"40*E"}, "MANYPAIRS": {"30*PAIR"}, "PAIR": {"E V"}, "MANYSCORED": {"40*SCORED"}, "SCORED": {"PLAIN E"}, "MANYEQUAL": {"40*EQUAL"}, "EQUAL": {"0 E"},
+		"FIELDS": {"fields 1 E", "fields 2 E E", "fields 3 E E E", "fields I E", "fields 1 F"}, "MANYFIELDS": {"fields 12 E E E E E E E E E E E E"},
+		"NX": {"nx", "xx", "zz"}, "HO": {"ex T", "px T", "exat U", "pxat U", "keepttl", "persist"}, "HC": {"nx", "xx", "fnx", "fxx"},
+		"POPALL": {"0", "1000", "-1"}, "LIMIT": {"limit I", "limit"}, "COUNT": {"count I"}, "PAGE": {"limit OFFSET I"}, "POS": {"rank I", "count I", "maxlen I", "zz"},
+		"ZO": {"nx", "xx", "gt", "lt", "ch", "incr"}, "ZW": {"withscores", "withscores", "weights PLAIN PLAIN", "weights SCORE", "aggregate MINMAX", "aggregate sum"},
+		"MINMAX": {"min", "MAX", "min", "max", "zz"}, "SIDE": {"left", "RIGHT", "left", "right", "zz"}, "WHERE": {"before", "after", "zz"},
+		"OFFSET": {"0", "1", "2", "5", "100", "x"}, // for a negative one, Valkey's two encodings disagree
+		"PLAIN":  {"0", "1", "2", "3", "-1", "2.5", "-0.25", "100", "1700000000000", "inf", "-inf"},
+		"SCORE":  {"PLAIN", "PLAIN", "PLAIN", "+inf", "1e20", "1.5e-7", "0.000001", "12345.678", "123456789012345678", "nan", "1e400", "1e-400", "0x10", "x"},
+		"BOUND":  {"SCORE", "PLAIN", "PLAIN", "-inf", "+inf", "(0", "(1", "(2.5", "(inf", "("},
+		"LEX":    {"-", "+", "-", "+", "[m", "[m10", "(m10", "[m25", "(m3", "[m5", "(", "m"},
+	}
+	unordered = []string{
+		"hgetall", "hkeys", "hvals", "hscan", "hrandfield", "keys", "smembers", "sscan", "srandmember", "spop", "sunion", "sinter", "sdiff", "zscan", "zrandmember",
+	}
 	// Times below these came from a clock, and those above from the list U.
-	exactFrom = map[string]int64{"ttl": math.MaxInt64, "pttl": math.MaxInt64, "expiretime": 4e9, "pexpiretime": 4e12}
+	exactFrom = map[string]int64{"ttl": math.MaxInt64, "pttl": math.MaxInt64, "expiretime": 4e9, "pexpiretime": 4e12,
+		"httl": math.MaxInt64, "hpttl": math.MaxInt64, "hexpiretime": 4e9, "hpexpiretime": 4e12}
+	// Valkey keeps a score of minus zero only in a large sorted set, and we never do.
+	minusZero = strings.NewReplacer("$2\r\n-0\r\n", "$1\r\n0\r\n", ",-0\r\n", ",0\r\n")
 	// The text of errors from Lua itself, and the place that follows any script error, differ.
 	scriptError = regexp.MustCompile(`(?s)(user_script|Error compiling| script: ).*`)
 )
+
+// keysOfType returns two keys that mostly hold one type, and now and then any key.
+func keysOfType(letter string) []string {
+	return append(slices.Repeat([]string{"{t}" + letter + "1", "{t}" + letter + "2"}, 15), "ANY")
+}
+
+func memberNames() []string {
+	names := []string{"", "\xff\x00", "7", "-7"}
+	for i := range 60 {
+		names = append(names, fmt.Sprint("m", i, strings.Repeat("-", []int{0, 0, 40, 300, 700}[i%5])))
+	}
+	return names
+}
 
 func expand(random *rand.Rand, template string, inTransaction bool) (args []string) {
 	for word := range strings.FieldsSeq(template) {
@@ -90,13 +160,15 @@ func expand(random *rand.Rand, template string, inTransaction bool) (args []stri
 		if word == "A" && inTransaction {
 			word = "K"
 		}
-		switch choices := words[word]; {
-		case choices == nil:
-			args = append(args, word)
-		case word == "O" || word == "M":
+		var most int
+		if _, err := fmt.Sscanf(word, "%d*%s", &most, &word); err == nil {
+			args = append(args, expand(random, strings.Repeat(word+" ", 1+random.IntN(most)), inTransaction)...)
+		} else if choices := phrases[word]; choices != nil {
 			args = append(args, expand(random, choices[random.IntN(len(choices))], inTransaction)...)
-		default:
+		} else if choices := words[word]; choices != nil {
 			args = append(args, choices[random.IntN(len(choices))])
+		} else {
+			args = append(args, word)
 		}
 	}
 	return args
@@ -105,8 +177,10 @@ func expand(random *rand.Rand, template string, inTransaction bool) (args []stri
 // draw returns a command, now and then with a word missing.
 func draw(random *rand.Rand, inTransaction bool) []string {
 	from := templates
-	if !inTransaction && random.IntN(10) == 0 {
+	if !inTransaction && random.IntN(25) == 0 {
 		from = outsideTemplates
+	} else if random.IntN(3) > 0 {
+		from = collectionTemplates
 	}
 	args := expand(random, from[random.IntN(len(from))], inTransaction)
 	if len(args) > 1 && random.IntN(50) == 0 {
@@ -119,10 +193,15 @@ func draw(random *rand.Rand, inTransaction bool) []string {
 // field, a comparison of relative times, or a script on a key it does not declare.
 // And a refused WATCH or SELECT has us refuse what follows, where Valkey carries on.
 func repeatable(args []string) bool {
+	if spec, err := command.Find(command.Words(args...)); err == nil && spec.Keys.Count > 0 && !new(command.Place).Add(spec, command.Words(args...)) {
+		return false // it takes an option for a key, with another tag
+	}
 	switch args[0] {
+	case "object", "memory":
+		return len(args) > 2 // or Valkey refuses it at once, and we at EXEC
 	case "watch", "select":
 		return len(args) > 1
-	case "hrandfield":
+	case "hrandfield", "srandmember", "zrandmember", "spop":
 		return len(args) != 2 || args[1] == "{t}none"
 	case "expire", "pexpire":
 		return !slices.Contains(args, "gt") && !slices.Contains(args, "lt")
@@ -139,6 +218,14 @@ func canonical(name string, v resp.Value) resp.Value {
 		v.Text = scriptError.ReplaceAll(v.Text, nil)
 	case v.Kind == resp.Integer && v.Int > 0 && v.Int < exactFrom[name]:
 		v.Int = 1
+	case exactFrom[name] != 0:
+		for i := range v.Items {
+			v.Items[i] = canonical(name, v.Items[i])
+		}
+	case name == "zscan" && v.Kind == resp.Bulk: // Valkey's two encodings spell a score differently
+		if score, err := strconv.ParseFloat(string(v.Text), 64); err == nil {
+			v.Text = fmt.Append(nil, score+0)
+		}
 	case name == "randomkey" && v.Kind == resp.Bulk:
 		v.Text = nil
 	case slices.Contains(unordered, name):
@@ -157,7 +244,7 @@ func startValkey(t *testing.T) *peer {
 	}
 	dir := t.TempDir()
 	socket := filepath.Join(dir, "s")
-	server := exec.CommandContext(t.Context(), program, "--port", "0", "--unixsocket", socket, "--save", "", "--databases", "1", "--dir", dir)
+	server := exec.CommandContext(t.Context(), program, "--port", "0", "--unixsocket", socket, "--save", "", "--dir", dir)
 	if err := server.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -197,7 +284,7 @@ func compare(random *rand.Rand, valkey, ours *peer) error {
 	}
 	var history, queued []string
 	inTransaction := false
-	for range 150 {
+	for range 400 {
 		var batch []exchange
 		var packet []byte
 		for range 1 + random.IntN(30) {
@@ -221,7 +308,7 @@ func compare(random *rand.Rand, valkey, ours *peer) error {
 		ours.write(packet)
 		var mismatch error
 		for _, x := range batch {
-			history = append(history, fmt.Sprintf("%.60q", x.args))
+			history = append(history, fmt.Sprintf("%.20q", x.args))
 			got := ours.raw()
 			if mismatch == nil && !agree(x.args[0], x.queued, got, x.want) {
 				mismatch = fmt.Errorf("after\n%s\ngot  %.1000q\nwant %.1000q", strings.Join(history[max(len(history)-12, 0):], "\n"), got, x.want)
@@ -236,6 +323,9 @@ func compare(random *rand.Rand, valkey, ours *peer) error {
 
 func agree(name string, queued []string, got, want []byte) bool {
 	show := func(reply []byte) string {
+		if name[0] == 'z' || name == "eval" || name == "exec" {
+			reply = []byte(minusZero.Replace(string(reply)))
+		}
 		v, _, _ := resp.Parse(reply)
 		for i := range min(len(queued), len(v.Items)) {
 			v.Items[i] = canonical(queued[i], v.Items[i])
@@ -247,7 +337,7 @@ func agree(name string, queued []string, got, want []byte) bool {
 
 func TestEveryDataCommandIsCompared(t *testing.T) {
 	for _, spec := range command.All() {
-		drawn := slices.ContainsFunc(slices.Concat(templates, outsideTemplates), func(s string) bool { return strings.Fields(s)[0] == spec.Name })
+		drawn := slices.ContainsFunc(slices.Concat(templates, collectionTemplates, outsideTemplates), func(s string) bool { return strings.Fields(s)[0] == spec.Name })
 		if !drawn && spec.Group != "connection" && spec.Group != "server" {
 			t.Errorf("no template draws %s", spec.Name)
 		}

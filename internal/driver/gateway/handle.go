@@ -24,7 +24,7 @@ var handlers = map[string]handler{
 	"watch": (*session).watch, "unwatch": (*session).unwatch,
 	"scan": (*session).scan, "keys": (*session).keys, "dbsize": (*session).dbsize,
 	"randomkey": (*session).randomKey, "select": (*session).selectDB,
-	"flushdb": (*session).flushAll, "flushall": (*session).flushAll,
+	"flushdb": flush(command.Keyspace.FlushDB), "flushall": flush(command.Keyspace.Flush),
 	"info": (*session).info, "command": (*session).describe, "config": (*session).config,
 	"cluster": (*session).cluster, "script": (*session).script,
 }
@@ -126,6 +126,7 @@ func (c *session) forward(spec *command.Spec, args command.Args) error {
 }
 
 func (c *session) submit(hash uint64, write bool, args command.Args, p part) {
+	args = c.tx.db.In(args)
 	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), c.proto, command.Prefix)
 	c.pipe.add(op{body: command.Append(body, args...), proto: c.proto, hash: hash, write: write, part: p})
 }

@@ -22,9 +22,16 @@ type selection struct {
 func (c *session) selectDB(args command.Args) ([]byte, error) {
 	db, err := command.ParseDB(args[1])
 	if err == nil {
-		c.tx.selection = selection{db: db}
+		c.setDB(db)
 	}
 	return okReply, err
+}
+
+func (c *session) setDB(db command.DB) {
+	c.tx.selection = selection{db: db}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.labels.db = db
 }
 
 // call sends a body to a shard and waits. To keep order, settle the pipeline first.
@@ -49,7 +56,9 @@ func (s *server) keyspace() command.Keyspace {
 // keyspace waits for the connection's earlier commands, and returns its database.
 func (c *session) keyspace() command.Keyspace {
 	c.pipe.settle()
-	return c.server.keyspace()
+	k := c.server.keyspace()
+	k.DB = c.tx.db
+	return k
 }
 
 func (c *session) scan(args command.Args) ([]byte, error) {
@@ -102,12 +111,15 @@ func (c *session) keyspaceSection() ([]any, error) {
 	return section, nil
 }
 
-func (c *session) flushAll(args command.Args) ([]byte, error) {
-	if len(args) > 2 || (len(args) == 2 && !command.Is(args[1], "sync") && !command.Is(args[1], "async")) {
-		return nil, command.ErrSyntax
+// flush returns FLUSHDB or FLUSHALL.
+func flush(do func(command.Keyspace) error) handler {
+	return func(c *session, args command.Args) ([]byte, error) {
+		if len(args) > 2 || (len(args) == 2 && !command.Is(args[1], "sync") && !command.Is(args[1], "async")) {
+			return nil, command.ErrSyntax
+		}
+		if err := do(c.keyspace()); err != nil {
+			return nil, resp.Error(unknown + "some keys may be left: " + reason(err))
+		}
+		return okReply, nil
 	}
-	if err := c.keyspace().Flush(); err != nil {
-		return nil, resp.Error(unknown + "some keys may be left: " + reason(err))
-	}
-	return okReply, nil
 }

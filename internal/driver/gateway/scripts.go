@@ -57,7 +57,7 @@ func (c *session) resolveScript(spec *command.Spec, args command.Args) (*command
 }
 
 func (c *session) script(args command.Args) ([]byte, error) {
-	sub, err := subcommand(args, map[string]int{"load": 3, "exists": -3})
+	sub, err := command.Subcommand(args, map[string]int{"load": 3, "exists": -3})
 	if err != nil {
 		return nil, err
 	}

@@ -52,7 +52,7 @@ func TestRefusalsKeepTheConnection(t *testing.T) {
 	p := connect(t, Options{})
 	for _, tt := range [][2]string{
 		{"flushall", "-ERR FLUSHALL is turned off"}, {"keys *", "-ERR KEYS is turned off"}, {"_flush x", "-ERR unknown command"},
-		{"rename a b", "-CROSSSLOT"}, {"msetnx a 1 b 2", "-CROSSSLOT"}, {"eval return 2 a b", "-CROSSSLOT"}, {"select 1", "-ERR DB index"},
+		{"rename a b", "-CROSSSLOT"}, {"msetnx a 1 b 2", "-CROSSSLOT"}, {"eval return 2 a b", "-CROSSSLOT"}, {"select 16", "-ERR DB index"},
 		{"script flush", "-ERR unknown subcommand"}, {"config set save x", "-ERR unknown subcommand"}, {"client tracking on", "-ERR spotkv does not"},
 		{"set k " + strings.Repeat("v", command.MaxValueBytes+1), "-ERR string exceeds"},
 		{"set k " + strings.Repeat("v", command.MaxRequestBytes), "-ERR the request exceeds"},

@@ -18,6 +18,8 @@ type transaction struct {
 	place    command.Place
 	tokens   []byte
 	commands [][]byte
+	// selects is the last SELECT among the commands, if any.
+	selects *command.DB
 
 	words, bytes int
 }
@@ -55,9 +57,11 @@ func (c *session) queue(spec *command.Spec, args command.Args) error {
 	}
 	if spec.Name == "select" {
 		// Queued, it would fail by itself and leave the rest to run in the wrong database.
-		if _, err := command.ParseDB(args[1]); err != nil {
+		db, err := command.ParseDB(args[1])
+		if err != nil {
 			return err
 		}
+		c.tx.selects = &db
 	}
 	together := c.tx.place.Add(spec, args)
 	if c.tx.place.Detach(); !together {
@@ -80,8 +84,26 @@ func (c *session) exec(command.Args) ([]byte, error) {
 	if t.doomed {
 		return nil, resp.Error("EXECABORT Transaction discarded because of previous errors.")
 	}
-	c.submit(t.place.Hash(), t.write, command.Transaction(t.tokens, t.commands), part{})
-	return nil, nil
+	args := command.Transaction(t.tokens, t.commands)
+	if t.selects == nil || *t.selects == t.db {
+		c.submit(t.place.Hash(), t.write, args, part{})
+		return nil, nil
+	}
+	// The database of the next command depends on whether the transaction runs.
+	c.pipe.settle()
+	body := command.Append(command.AppendHeader(nil, c.proto, command.Whole), t.db.In(args)...)
+	reply, err := c.server.call(c.server.spec.ShardOf(t.place.Hash()), t.write, body)
+	switch v, _, _ := resp.Parse(reply); v.Kind {
+	case resp.Array:
+		c.setDB(*t.selects)
+	case resp.Nil:
+	default:
+		c.tx.unselected = true
+	}
+	if err != nil && !t.write {
+		err = readFailure(err)
+	}
+	return reply, err
 }
 
 func (c *session) discard(args command.Args) ([]byte, error) {

@@ -120,7 +120,7 @@ func TestDamageIsNamedAndNothingIsRestored(t *testing.T) {
 		"short manifest":   {manifestName, func(b []byte) []byte { return b[:len(b)/2] }, "manifest.json is not JSON"},
 		"edited manifest":  {manifestName, replace(`"index": 1`, `"index": 2`), "manifest.json fails its checksum"},
 		"other JSON":       {manifestName, func([]byte) []byte { return []byte("{}") }, "manifest.json fails its checksum"},
-		"later format":     {manifestName, replace(`"format": 1`, `"format": 2`), "use a newer release"},
+		"later format":     {manifestName, replace(`"format": 2`, `"format": 3`), "use a newer release"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()

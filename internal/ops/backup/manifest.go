@@ -17,8 +17,9 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-// Format is the version of everything in a backup.
-const Format = 1
+// Format is the version of everything in a backup. Format 1 is the same but for having
+// only strings and hashes of database 0, each in one record.
+const Format = 2
 
 const (
 	manifestName = "manifest.json"

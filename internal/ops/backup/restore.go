@@ -172,6 +172,6 @@ func (b *batch) flush(ctx context.Context) error {
 	b.keys, b.weight = nil, 0
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.tally.Written, b.tally.Kept, b.tally.Expired = b.tally.Written+t.Written, b.tally.Kept+t.Kept, b.tally.Expired+t.Expired
+	b.tally.Add(t)
 	return nil
 }

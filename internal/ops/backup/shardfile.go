@@ -21,12 +21,11 @@ import (
 )
 
 // A shard's file is a Zstandard stream of a header line and then records, each
-// behind its length. A record is an entry's kind and expiry as varints, and then
-// its name and each of its values behind their lengths.
+// behind its length. A record is an encoded command.Entry.
 const (
 	shardHeader = "spotkv shard format 1\n"
-	// maxRecordBytes has room for the largest hash.
-	maxRecordBytes = 2 * command.MaxHashBytes
+	// maxRecordBytes has room for the largest hash of format 1.
+	maxRecordBytes = 32 << 20
 	// downloadTries is for a file that breaks off, which the S3 library does not retry.
 	downloadTries = 3
 )
@@ -75,10 +74,7 @@ func (w *shardWriter) begin() error {
 
 func (w *shardWriter) add(e *command.Entry) error {
 	w.contents.add(contentsOf(e))
-	w.record = codec.AppendBytes(codec.AppendUints(w.record[:0], uint64(e.Kind), uint64(e.Expiry)), e.Name)
-	for _, value := range e.Values {
-		w.record = codec.AppendBytes(w.record, value)
-	}
+	w.record = e.Append(w.record[:0])
 	w.length = codec.AppendUints(w.length[:0], uint64(len(w.record)))
 	if _, err := w.zip.Write(w.length); err != nil {
 		return err
@@ -99,6 +95,9 @@ func (w *shardWriter) finish() (ShardFile, io.ReadSeeker, error) {
 func contentsOf(e *command.Entry) Contents {
 	if e.Kind == command.ScriptEntry {
 		return Contents{Scripts: 1, Bytes: int64(e.Size())}
+	}
+	if e.Offset > 0 {
+		return Contents{Bytes: int64(e.Size() - len(e.Name))}
 	}
 	return Contents{Keys: 1, Bytes: int64(e.Size())}
 }
@@ -176,13 +175,5 @@ func readEntry(stream *bufio.Reader) (command.Entry, error) {
 	if _, err := io.ReadFull(stream, record); err != nil {
 		return command.Entry{}, io.ErrUnexpectedEOF
 	}
-	r := codec.NewReader(record)
-	e := command.Entry{Kind: command.EntryKind(r.Uint()), Expiry: cluster.Millis(r.Uint()), Name: r.Bytes()}
-	for r.More() && len(e.Values) < 2*command.MaxHashFields {
-		e.Values = append(e.Values, r.Bytes())
-	}
-	if r.More() || !e.Valid() {
-		r.Fail()
-	}
-	return e, r.Err()
+	return command.DecodeEntry(record)
 }

@@ -106,7 +106,7 @@ func ShortCommand(body []byte, args Args) Args {
 // readArgs reads what Append wrote, reusing the memory of args.
 func readArgs(r *codec.Reader, args Args) (Args, error) {
 	n := r.Count(1)
-	if n == 0 || n > MaxArgs+2 { // a transaction adds two words to its commands
+	if n == 0 || n > MaxArgs+4 { // a transaction and a database each add two words
 		return args[:0], errMalformed
 	}
 	args = slices.Grow(args[:0], n)

@@ -45,7 +45,10 @@ type request struct {
 	proto resp.Proto
 	out   []byte
 	work  int
-	// spills counts the hashes that this request moved into rows of their own.
+	db    DB
+	// refused is the limit that the request has passed. Undoing a command does not clear it.
+	refused error
+	// spills counts the collections that this request moved into rows of their own.
 	spills uint32
 	// draws counts the random sources ever made.
 	draws   uint64
@@ -58,7 +61,7 @@ type request struct {
 
 func (e *Evaluator) begin(c *eval.Call) *request {
 	x := &e.x
-	x.Call, x.out, x.work, x.spills = c, x.out[:0], 0, 0
+	x.Call, x.out, x.work, x.spills, x.refused = c, x.out[:0], 0, 0, nil
 	return x
 }
 
@@ -105,6 +108,7 @@ func (x *request) runBody(body []byte) (err error) {
 			return err
 		}
 		before := x.mark()
+		x.db = 0
 		x.answer(lookup(x.args[0]), x.args)
 		if x.Unfinished {
 			return errDeferred
@@ -177,12 +181,21 @@ func (x *request) exceeded() error {
 // overLimit says which limit on a whole request has been passed.
 func (x *request) overLimit() error {
 	if len(x.out) > MaxReplyBytes {
-		return ErrReplySize
+		x.refused = ErrReplySize
+	} else if x.work > maxWork || x.Tx.Size() > eval.MaxChangeBytes {
+		x.refused = errWork
 	}
-	if x.work > maxWork || x.Tx.Size() > eval.MaxChangeBytes {
-		return errWork
+	return x.refused
+}
+
+// holding is exceeded for a command that has gathered some bytes to reply with or store.
+func (x *request) holding(size int) error {
+	if size > lightBytes && x.Lane < eval.Large {
+		return x.needs(eval.Large)
+	} else if size > eval.MaxChangeBytes {
+		x.refused = errWork
 	}
-	return nil
+	return x.exceeded()
 }
 
 // mark is a point that a request can go back to.

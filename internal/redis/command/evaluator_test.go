@@ -83,6 +83,13 @@ func TestTotalsStayExactAndNothingLeaks(t *testing.T) {
 		s, random := newShard(t), rand.New(rand.NewPCG(seed, 0))
 		pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
 		key := func() string { return pick("{t}a", "{t}b", "{t}c", "other") }
+		in := func() []string { return []string{"_in", pick("0", "0", "1")} }
+		some := func(score string) (words []string) {
+			for range 1 + random.IntN(400) {
+				words = append(words, strings.Fields(score+" item:"+strconv.Itoa(random.IntN(400)))...)
+			}
+			return words
+		}
 		for range 500 {
 			field, value := "item:"+strconv.Itoa(random.IntN(4)), strings.Repeat("v", random.IntN(600))
 			actions := []func(){
@@ -97,15 +104,38 @@ func TestTotalsStayExactAndNothingLeaks(t *testing.T) {
 				func() { s.do("eval", "redis.call('del', KEYS[1]) error('undo')", "1", key()) },
 				func() { _, _ = s.keyspace().Watch([]byte(key())) },
 				func() { s.now += 15 },
+				func() {
+					s.do(slices.Concat(in(), []string{pick("sadd", "rpush", "lpush", "srem", "zrem"), key()}, some(""))...)
+				},
+				func() { s.do(slices.Concat(in(), []string{"zadd", key()}, some(pick("1", "2")))...) },
+				func() { s.do(pick("ltrim", "zremrangebyrank"), key(), pick("0", "3", "100"), pick("5", "-2", "-1")) },
+				func() { s.do(pick("spop", "lpop", "zpopmax"), key(), pick("1", "50", "1000")) },
+				func() { s.do(pick("sunionstore", "rpoplpush"), key(), key()) },
+				func() { s.do("zunionstore", key(), "2", key(), key()) },
+				func() { s.do(append(in(), "copy", key(), key(), "db", pick("0", "1"), "replace")...) },
+				func() { s.do(append(in(), "move", key(), pick("0", "1"))...) },
+				func() {
+					fields := some("")
+					s.do(append([]string{"hpexpire", key(), pick("0", "10", "40"), "fields", strconv.Itoa(len(fields))}, fields...)...)
+				},
 				func() { s.Sweep(s.now, nil, 2) },
 			}
 			if actions[random.IntN(len(actions))](); s.Bytes != s.storedBytes() {
 				t.Fatalf("seed %d: counted %d bytes, stored %d", seed, s.Bytes, s.storedBytes())
 			}
 		}
+		s.export()
 		s.sweep(3)
-		if keys, err := s.keyspace().Keys([]byte("*")); err != nil || int64(len(keys)) != s.Keys {
-			t.Fatalf("seed %d: counted %d keys, listed %q, %v", seed, s.Keys, keys, err)
+		var listed int64
+		for k := s.keyspace(); k.DB < 2; k.DB++ {
+			keys, err := k.Keys([]byte("*"))
+			census, _ := k.Census(false)
+			if listed += int64(len(keys)); err != nil || int64(len(keys)) != census[k.DB].Keys {
+				t.Fatalf("seed %d: counted %v, listed %q, %v", seed, census, keys, err)
+			}
+		}
+		if listed != s.Keys {
+			t.Fatalf("seed %d: counted %d keys, listed %d", seed, s.Keys, listed)
 		}
 		if err := s.keyspace().Flush(); err != nil {
 			t.Fatal(err)
@@ -197,6 +227,12 @@ func TestWatchAbortsOnlyOnAChange(t *testing.T) {
 		{"", "set k 1; del k; watch", aborted},
 		{"", "set k 1 px 5; wait 1s", aborted},
 		{"", "hset k f 1; hdel k f", aborted},
+		{"hset k f 1 g 2; hpexpire k 5 fields 1 f", "pass 1s", aborted},
+		{"hset k f 1 g 2; hpexpire k 5 fields 1 f; pass 1s", "wait 1s", ran},
+		{"sadd k m", "sadd k m; srem k other; _in 1 set k 1", ran},
+		{"zadd k 1 m", "zadd k 1 m; zremrangebyscore k 2 3", ran},
+		{"", "lpop k; spop k; zadd k xx 1 m; sunionstore k {k}2", ran},
+		{"", "_in 1 set k 1; _in 1 move k 0; move k 1", aborted},
 		{"", "set {k}2 1; rename {k}2 k; rename k {k}2", aborted},
 		{"", "wait 11m", "-EXECABORT"},
 	} {
@@ -208,10 +244,11 @@ func TestWatchAbortsOnlyOnAChange(t *testing.T) {
 					_, _ = s.keyspace().Watch([]byte("k"))
 				case "flush":
 					_ = s.keyspace().Flush()
-				case "wait":
+				case "wait", "pass":
 					d, _ := time.ParseDuration(words[1])
-					s.now = s.now.Add(d)
-					s.sweep(10)
+					if s.now = s.now.Add(d); words[0] == "wait" {
+						s.sweep(10)
+					}
 				default:
 					s.do(words...)
 				}
@@ -231,15 +268,25 @@ func TestLimitsRefuseAndChangeNothing(t *testing.T) {
 	big := strings.Repeat("v", command.MaxValueBytes)
 	s.expect("+OK", "set", "{t}big", big)
 	s.expect("3", "hset", "{t}h", "a", big, "b", big, "c", big)
-	s.fill("{t}wide", command.MaxHashFields)
+	for range command.MaxCollectionBytes/command.MaxValueBytes - 1 {
+		s.do("rpush", "{t}l", big)
+	}
+	for left := command.MaxMembers; left > 0; left -= 50_000 {
+		s.do(append([]string{"rpush", "{t}wide"}, make([]string, 50_000)...)...)
+	}
 	before := s.Bytes
 	for _, words := range [][]string{
 		{"set", "k", big + "v"},
 		{"set", strings.Repeat("k", command.MaxKeyBytes+1), "v"},
 		{"append", "{t}big", "v"},
 		{"setrange", "k", "9223372036854775807", "v"},
-		{"hset", "{t}h", "small", "v", "d", big},
-		{"hset", "{t}wide", "one-more", "v"},
+		{"rpush", "{t}l", "small", big},
+		{"lpush", "{t}wide", "one more"},
+		{"sadd", "k", "small", strings.Repeat("m", command.MaxKeyBytes+1)},
+		{"zadd", "k", "0", "small", "0", strings.Repeat("m", command.MaxKeyBytes+1)},
+		{"lrange", "{t}l", "0", "-1"},
+		{"lpop", "{t}l", "6"},
+		{"copy", "{t}l", "{t}copy"},
 		{"mget", "{t}big", "{t}big", "{t}big", "{t}big", "{t}big", "{t}big"},
 		{"hrandfield", "{t}h", "-100000", "withvalues"},
 		{"eval", "for i = 1, 10 do redis.call('expire', KEYS[1], 100) end", "1", "{t}big"},

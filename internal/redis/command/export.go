@@ -2,71 +2,97 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha1"
 	"errors"
 	"fmt"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
-// EntryKind says what an Entry is. Backups store these numbers.
-type EntryKind byte
-
-// The kinds of entry.
-const (
-	StringEntry EntryKind = 1
-	HashEntry   EntryKind = 2
-	ScriptEntry EntryKind = 3
-)
-
-// Entry is a whole key or a loaded script, in a form that does not depend on rows.
-type Entry struct {
-	Kind EntryKind
-	// Name is the key, or a script's SHA-1.
-	Name []byte
-	// Expiry is zero for never.
-	Expiry cluster.Millis
-	// Values is a string's value, a script's source, or a hash's fields and values in turn.
-	Values [][]byte
+// entryWriter cuts one collection into entries of about RestoreWeight.
+type entryWriter struct {
+	Entry
+	emit   func(*Entry) error
+	weight int
 }
 
-// Valid reports whether an entry has the values that its kind needs.
-func (e *Entry) Valid() bool {
-	if e.Kind == HashEntry {
-		return len(e.Values) > 0 && len(e.Values)%2 == 0
+func newEntryWriter(c *collection, emit func(*Entry) error) *entryWriter {
+	kinds := [...]EntryKind{hashKind: HashEntry, spilledHash: HashEntry, timedHash: TimedHashEntry, setKind: SetEntry, sortedSetKind: SortedSetEntry, listKind: ListEntry}
+	return &entryWriter{Entry: Entry{Kind: kinds[c.kind], DB: c.db, Name: c.name, Expiry: c.expiry, Total: c.len()}, emit: emit}
+}
+
+// add takes a member as scan gives it, or a list's element as a name, and copies it.
+func (w *entryWriter) add(name, value []byte, expiry cluster.Millis) error {
+	switch w.Values = append(w.Values, bytes.Clone(name)); w.Kind {
+	case HashEntry:
+		w.Values = append(w.Values, bytes.Clone(value))
+	case TimedHashEntry:
+		w.Values = append(w.Values, bytes.Clone(value), TimeValue(expiry))
+	case SortedSetEntry:
+		w.Values = append(w.Values, ScoreValue(scoreOf(value).float()))
 	}
-	return (e.Kind == StringEntry || e.Kind == ScriptEntry) && len(e.Values) == 1
-}
-
-// Size is the bytes of its name and values.
-func (e *Entry) Size() int {
-	size := len(e.Name)
-	for _, v := range e.Values {
-		size += len(v)
+	w.weight += rowWeight + len(name) + len(value)
+	if w.More = w.Offset+w.Members() < w.Total; w.More && w.weight < RestoreWeight {
+		return nil
 	}
-	return size
+	err := w.emit(&w.Entry)
+	w.Offset, w.Values, w.weight = w.Offset+w.Members(), w.Values[:0], 0
+	return err
 }
 
-// Exporter turns a shard's rows, given in order, into entries. It leaves out
-// only what users cannot see, and keeps expired keys that are not yet swept.
+func (w *entryWriter) checkWhole() error {
+	if w.Offset != w.Total {
+		return fmt.Errorf("the key %.128q has %d of its %d members", w.Name, w.Offset+w.Members(), w.Total)
+	}
+	return nil
+}
+
+// export gives all of a collection's members to a writer. Rest is called after each.
+func (c *collection) export(w *entryWriter, rest func()) (err error) {
+	add := func(_ uint32, name, value []byte) bool {
+		var expiry score
+		if c.kind == timedHash {
+			expiry, _ = c.score(name)
+		}
+		err = w.add(name, value, cluster.Millis(expiry))
+		rest()
+		return err == nil
+	}
+	if c.family == listKind {
+		c.each(0, c.ordered(), false, func(element []byte) bool { return add(0, element, nil) })
+	} else {
+		c.scan(0, add)
+	}
+	return cmp.Or(err, c.err(), w.checkWhole())
+}
+
+// Exporter turns a shard's rows, given in order, into entries. It leaves out only
+// what users cannot see, and keeps expired keys and fields that are not yet swept.
+//
+// It holds one entry at a time, but for a list or a hash with expiring fields: the
+// rows of those are not in the order of their members, so it holds one such key.
 type Exporter struct {
 	// Emit must not keep the entry.
 	Emit func(*Entry) error
 
-	// waiting holds the spilled hashes whose fields are still to come. They follow
-	// all the heads of the same tag.
-	waiting map[spillName]*gathering
+	// waiting holds the collections whose rows are still to come. They follow all
+	// the heads of the same tag.
+	waiting map[ownerName]*awaited
 }
 
-type spillName struct {
+type ownerName struct {
 	hash uint64
-	id   hashID
+	id   ownerID
 }
 
-type gathering struct {
-	Entry
-	fields int
+type awaited struct {
+	*collection
+	writer *entryWriter
+	left   int         // rows
+	held   *rows.Layer // those so far, or nil if they are passed on as they come
 }
 
 // Add takes the next row. It keeps neither slice.
@@ -74,62 +100,80 @@ func (e *Exporter) Add(key, value []byte) error {
 	if len(key) < nameOffset {
 		return errBadRow
 	}
-	switch c, name := class(key[nameOffset-1]), key[nameOffset:]; {
-	case c == fieldRows && len(key) >= fieldOffset:
-		return e.addField(spillName{rowHash(key), hashID(name)}, key[fieldOffset:], value)
-	case c == keyRows:
-		return e.addHead(rowHash(key), StringEntry, name, value)
-	case c == scriptRows && len(name) == 2*sha1.Size:
-		return e.addHead(rowHash(key), ScriptEntry, name, value)
-	case c >= fieldRows:
+	switch h := parseHead(key); {
+	case h.class == memberRows && len(key) > partOffset:
+		return e.addMember(key, value)
+	case h.class == keyRows:
+		return e.addHead(&h, StringEntry, value)
+	case h.class == sharedRows && len(h.name) == 2*sha1.Size:
+		return e.addHead(&h, ScriptEntry, value)
+	case h.class >= memberRows:
 		return errBadRow
 	}
 	return nil
 }
 
-func (e *Exporter) addHead(hash uint64, ifString EntryKind, name, value []byte) error {
-	rec, ok := decodeRecord(value)
-	if !ok {
+func (e *Exporter) addHead(h *head, ifString EntryKind, value []byte) error {
+	var ok bool
+	switch h.record, ok = decodeRecord(value); {
+	case !ok:
 		return errBadRow
-	}
-	entry := Entry{Kind: HashEntry, Name: name, Expiry: rec.expiry}
-	switch rec.kind {
-	case absent:
+	case h.kind == absent:
 		return nil
-	case stringKind:
-		entry.Kind, entry.Values = ifString, [][]byte{rec.payload}
-	case inlineHash:
-		for r := codec.NewReader(rec.payload); r.More(); {
-			entry.Values = append(entry.Values, r.Bytes(), r.Bytes())
-		}
-	case spilledHash:
-		if e.waiting == nil {
-			e.waiting = map[spillName]*gathering{}
-		}
-		entry.Name = bytes.Clone(name)
-		count, _ := spillCounts(rec.payload)
-		e.waiting[spillName{hash, spillID(rec.payload)}] = &gathering{entry, count}
-		return nil
+	case h.kind == stringKind:
+		return e.Emit(&Entry{Kind: ifString, DB: h.db, Name: h.name, Expiry: h.expiry, Values: [][]byte{h.payload}, Total: 1})
 	}
-	return e.Emit(&entry)
+	h.name, h.payload = bytes.Clone(h.name), bytes.Clone(h.payload)
+	x := &request{Call: &eval.Call{Lane: eval.Large}} // at time zero, nothing has expired
+	c := x.collectionOf(h, h.kind.family())
+	a := &awaited{c, newEntryWriter(c, e.Emit), c.allRows(), nil}
+	if a.left == 0 {
+		return a.export(a.writer, func() {})
+	}
+	if c.kind == listKind || c.kind == timedHash {
+		a.held = rows.NewLayer()
+	}
+	if e.waiting == nil {
+		e.waiting = map[ownerName]*awaited{}
+	}
+	e.waiting[ownerName{h.hash, c.id}] = a
+	return nil
 }
 
-func (e *Exporter) addField(owner spillName, field, value []byte) error {
-	g := e.waiting[owner]
-	if g == nil {
-		return nil // its hash is deleted, or still being restored
+func (e *Exporter) addMember(key, value []byte) (err error) {
+	owner := ownerName{rowHash(key), ownerID(key[nameOffset:])}
+	owner.id[idLen-1] = 0
+	a := e.waiting[owner]
+	if a == nil {
+		return nil // its key is deleted, or still being restored
 	}
-	if g.Values = append(g.Values, bytes.Clone(field), bytes.Clone(value)); len(g.Values) < 2*g.fields {
-		return nil
+	switch {
+	case a.held != nil:
+		a.held.Set(rows.Change{Key: bytes.Clone(key), Value: append([]byte{}, value...)})
+	case part(key[partOffset-1]) != a.named():
+	case len(key) < memberOffset || (a.kind == sortedSetKind && len(value) != scoreLen):
+		return errBadRow
+	default:
+		err = a.writer.add(key[memberOffset:], value, 0)
 	}
-	delete(e.waiting, owner)
-	return e.Emit(&g.Entry)
+	if a.left--; a.left > 0 || err != nil {
+		return err
+	}
+	if delete(e.waiting, owner); a.held != nil {
+		view := rows.Overlay{Top: a.held, Base: rows.Empty{}}
+		a.x.Tx.Begin(view)
+		return a.export(a.writer, func() { // no request's limits apply, and no reads need be remembered
+			a.x.work = 0
+			a.x.Tx.Begin(view)
+		})
+	}
+	return a.writer.checkWhole()
 }
 
-// Finish checks that every hash came whole.
+// Finish checks that every collection came whole.
 func (e *Exporter) Finish() (err error) {
-	for _, g := range e.waiting {
-		err = errors.Join(err, fmt.Errorf("hash %.128q has %d of its %d fields", g.Name, len(g.Values)/2, g.fields))
+	for _, a := range e.waiting {
+		err = errors.Join(err, fmt.Errorf("the key %.128q lacks %d of its %d rows", a.name, a.left, a.allRows()))
 	}
 	return err
 }

@@ -11,28 +11,44 @@ import (
 type class byte
 
 const (
-	stagedRows  class = 0 // a head, named by the key that a restore is building a hash for
-	keyRows     class = 1 // a head, named by the user's key
-	scriptRows  class = 2 // a head, named by a script's SHA-1
-	garbageRows class = 3 // an expired head, named by the fields that it still owns
-	fieldRows   class = 4 // a field's value, named by its hash's id and the field
+	stagedRows class = 0 // a head, named by the database and key that a restore is building
+	keyRows    class = 1 // a head, named by a key of database 0
+	// sharedRows are heads whose name's first byte tells what they are: 0 for the shard's
+	// counts, a database's number before its key, or else the start of a script's SHA-1.
+	// Only so do all of a tag's heads come before its members.
+	sharedRows  class = 2
+	scriptRows        = sharedRows
+	garbageRows class = 3 // an expired head, named by the ownerID of rows that are still to go
+	memberRows  class = 4 // part of a collection, named by its ownerID and more
 
 	nameOffset = cluster.RowPrefixLen + 1
 )
 
 // A head row's value is a kind byte, the stamp and expiry as varints, and the
-// payload. A new format takes a new kind.
+// payload. A new format takes a new kind. A collection's payload is a shape.
 type kind byte
 
 const (
-	absent      kind = 0 // no key; if stored, a marker for WATCH
-	stringKind  kind = 1
-	inlineHash  kind = 2 // fields and values, each behind its length
-	spilledHash kind = 3 // see spill
+	absent        kind = 0 // no key; if stored, a marker
+	stringKind    kind = 1
+	hashKind      kind = 2 // with all its fields in the payload
+	spilledHash   kind = 3
+	timedHash     kind = 4 // some of whose fields expire
+	setKind       kind = 5
+	sortedSetKind kind = 6
+	listKind      kind = 7
 )
 
+// family is the same for the kinds that users see as one type.
+func (k kind) family() kind {
+	if k == spilledHash || k == timedHash {
+		return hashKind
+	}
+	return k
+}
+
 func (k kind) String() string {
-	return [...]string{"none", "string", "hash", "hash"}[k]
+	return [...]string{absent: "none", stringKind: "string", hashKind: "hash", setKind: "set", sortedSetKind: "zset", listKind: "list"}[k.family()]
 }
 
 // record is the value of a head row.
@@ -48,14 +64,24 @@ func decodeRecord(value []byte) (rec record, ok bool) {
 	k := r.Uint()
 	rec = record{kind: kind(k), stamp: r.Uint(), expiry: cluster.Millis(r.Uint())}
 	rec.payload = r.Bytes()
-	return rec, r.Err() == nil && k <= uint64(spilledHash) && (rec.kind != spilledHash || len(rec.payload) == spillLen)
+	return rec, r.Err() == nil && k <= uint64(listKind) && (rec.kind != spilledHash || len(rec.payload) == spillLen)
+}
+
+// owner returns what names the record's other rows, or zero.
+func (rec *record) owner() ownerID {
+	if rec.kind <= hashKind {
+		return ownerID{}
+	}
+	s, _ := rec.decodeShape()
+	return s.id
 }
 
 // head is a key as a command sees it. An expired key reads as absent.
 type head struct {
 	record
 	hash  uint64
-	class class
+	class class // keyRows for a key of any database
+	db    DB
 	name  []byte
 
 	stored record // what the row holds, expired or not
@@ -68,22 +94,72 @@ func appendRowKey(dst []byte, hash uint64, c class, name []byte) []byte {
 	return append(append(cluster.AppendRowPrefix(dst, hash), byte(c)), name...)
 }
 
-func (x *request) load(key []byte) (head, error) { return x.loadRow(keyRows, key) }
+func (h *head) keyLen() int { return nameOffset + int(min(h.db, 1)) + len(h.name) }
+
+func (h *head) appendKey(dst []byte) []byte {
+	if h.db == 0 {
+		return appendRowKey(dst, h.hash, h.class, h.name)
+	}
+	return append(appendRowKey(dst, h.hash, sharedRows, []byte{byte(h.db)}), h.name...)
+}
+
+// parseHead is the opposite of appendKey. The key must be at least nameOffset long.
+func parseHead(key []byte) head {
+	h := head{hash: rowHash(key), class: class(key[nameOffset-1]), name: key[nameOffset:]}
+	if h.class == sharedRows && len(h.name) > 0 && 0 < h.name[0] && h.name[0] < Databases {
+		h.class, h.db, h.name = keyRows, DB(h.name[0]), h.name[1:]
+	}
+	return h
+}
+
+// fieldTimes returns the due and end of a key's shape. Fields expire only in a key.
+func (h *head) fieldTimes(rec *record) (due, end cluster.Millis) {
+	if rec.kind != timedHash || h.class != keyRows {
+		return 0, 0
+	}
+	s, _ := rec.decodeShape()
+	return s.due, s.end
+}
+
+// nextExpiry is when Sweep will next have something to do about a head, or zero.
+func (h *head) nextExpiry() cluster.Millis {
+	due, _ := h.fieldTimes(&h.record)
+	return cluster.Earliest(h.expiry, due)
+}
+
+func (x *request) load(key []byte) (head, error) { return x.loadIn(x.db, key) }
+
+func (x *request) loadIn(db DB, key []byte) (head, error) {
+	return x.loadHead(head{hash: cluster.Hash(key), class: keyRows, db: db, name: key})
+}
 
 func (x *request) loadRow(c class, name []byte) (head, error) {
 	h := head{hash: cluster.Hash(name), class: c, name: name}
-	if err := x.exceeded(); err != nil {
-		return h, err
+	if c == sharedRows && (len(name) == 0 || name[0] < Databases) {
+		return h, nil // no script has such a name, and the row may be a key's
 	}
-	x.rowKey = appendRowKey(x.rowKey[:0], h.hash, c, name)
+	return x.loadHead(h)
+}
+
+func (x *request) loadHead(h head) (head, error) {
+	err := x.exceeded()
+	if err == nil {
+		err = x.read(&h)
+	}
+	return h, err
+}
+
+// read completes a head from its row, if it has one.
+func (x *request) read(h *head) error {
+	x.rowKey = h.appendKey(x.rowKey[:0])
 	if !x.Span.Contains(x.rowKey) {
-		return h, errMisrouted
+		return errMisrouted
 	}
 	value, ok := x.get(x.rowKey)
 	if !ok {
-		return h, nil
+		return nil
 	}
-	return h, x.fill(&h, value)
+	return x.fill(h, value)
 }
 
 // fill completes a head from its row's value.
@@ -92,8 +168,8 @@ func (x *request) fill(h *head, value []byte) error {
 	if !ok {
 		return errBadRow
 	}
-	h.stored, h.size = rec, nameOffset+len(h.name)+len(value)
-	if !x.expired(rec.expiry) {
+	h.stored, h.size = rec, h.keyLen()+len(value)
+	if _, end := h.fieldTimes(&rec); !x.expired(cluster.Earliest(rec.expiry, end)) {
 		h.record = rec
 	}
 	return nil
@@ -117,34 +193,37 @@ func (x *request) expired(expiry cluster.Millis) bool {
 
 // save stores a head's kind, expiry and payload, copying the payload.
 func (x *request) save(h *head) {
-	if h.stored.kind == spilledHash && (h.kind != spilledHash || spillID(h.payload) != spillID(h.stored.payload)) {
-		x.discardFields(h.hash, h.stored.payload)
+	if old := h.stored.owner(); old != (ownerID{}) && old != h.owner() {
+		x.discardStored(h)
 	}
 	h.stamp = x.Stamp
 	x.putHead(h)
 }
 
 func (x *request) putHead(h *head) {
-	keyLen := nameOffset + len(h.name)
+	keyLen := h.keyLen()
 	row := make([]byte, 0, keyLen+1+2*binary.MaxVarintLen64+binary.MaxVarintLen32+len(h.payload))
-	row = appendRowKey(row, h.hash, h.class, h.name)
+	row = h.appendKey(row)
 	row = codec.AppendBytes(codec.AppendUints(row, uint64(h.kind), h.stamp, uint64(h.expiry)), h.payload)
 	x.put(row[:keyLen:keyLen], row[keyLen:], h.size)
-	x.NextExpiry = cluster.Earliest(x.NextExpiry, h.expiry)
+	x.NextExpiry = cluster.Earliest(x.NextExpiry, h.nextExpiry())
 	h.payload = row[len(row)-len(h.payload):]
 	x.settle(h, len(row))
 }
 
 // remove deletes a key and all that it owns.
 func (x *request) remove(h *head) {
-	if h.stored.kind == spilledHash {
-		x.discardFields(h.hash, h.stored.payload)
-	}
+	x.discardStored(h)
 	x.removeHead(h)
 }
 
+func (x *request) discardStored(h *head) {
+	s, _ := h.stored.decodeShape()
+	x.discard(h.hash, &s)
+}
+
 func (x *request) removeHead(h *head) {
-	x.delete(appendRowKey(make([]byte, 0, nameOffset+len(h.name)), h.hash, h.class, h.name), h.size)
+	x.delete(h.appendKey(make([]byte, 0, h.keyLen())), h.size)
 	h.record = record{}
 	x.settle(h, 0)
 }
@@ -152,7 +231,7 @@ func (x *request) removeHead(h *head) {
 // settle notes that a head's row now matches it.
 func (x *request) settle(h *head, size int) {
 	if h.class == keyRows {
-		x.AddedKeys += int64(codec.Flag(h.exists())) - int64(codec.Flag(h.stored.kind != absent))
+		x.addKeys(h.db, int64(codec.Flag(h.exists()))-int64(codec.Flag(h.stored.kind != absent)))
 	}
 	h.stored, h.size = h.record, size
 }

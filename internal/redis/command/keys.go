@@ -87,9 +87,9 @@ func ttl(unit timeUnit) func(*request, Args) error {
 	return onKey(func(x *request, h head) error {
 		switch {
 		case !h.exists():
-			return x.integer(-2)
+			return x.integer(replyAbsent)
 		case h.expiry == 0:
-			return x.integer(-1)
+			return x.integer(replyForever)
 		}
 		return x.integer(unit.fromTime(h.expiry, x.Now))
 	})
@@ -104,28 +104,37 @@ func persist(x *request, h head) error {
 	return x.boolean(expires)
 }
 
+// expiryCondition is the options of EXPIRE and HEXPIRE.
+type expiryCondition struct{ nx, xx, gt, lt bool }
+
+func parseExpiryCondition(options Args) (c expiryCondition, err error) {
+	for _, arg := range options {
+		if !setFlag(arg, []string{"nx", "xx", "gt", "lt"}, &c.nx, &c.xx, &c.gt, &c.lt) {
+			return c, Errorf("Unsupported option %.128s", arg)
+		}
+	}
+	if c.nx && (c.xx || c.gt || c.lt) {
+		return c, Errorf("NX and XX, GT or LT options at the same time are not compatible")
+	}
+	if c.gt && c.lt {
+		return c, Errorf("GT and LT options at the same time are not compatible")
+	}
+	return c, nil
+}
+
+// allows takes the old expiry, which is zero for never, and the new one.
+func (c expiryCondition) allows(old, at cluster.Millis) bool {
+	if old == 0 {
+		return !c.xx && !c.gt
+	}
+	return !c.nx && (!c.gt || at > old) && (!c.lt || at < old)
+}
+
 func expire(name string, unit timeUnit) func(*request, Args) error {
 	return func(x *request, args Args) error {
-		var nx, xx, gt, lt bool
-		for _, arg := range args[3:] {
-			switch {
-			case Is(arg, "nx"):
-				nx = true
-			case Is(arg, "xx"):
-				xx = true
-			case Is(arg, "gt"):
-				gt = true
-			case Is(arg, "lt"):
-				lt = true
-			default:
-				return Errorf("Unsupported option %.128s", arg)
-			}
-		}
-		if nx && (xx || gt || lt) {
-			return Errorf("NX and XX, GT or LT options at the same time are not compatible")
-		}
-		if gt && lt {
-			return Errorf("GT and LT options at the same time are not compatible")
+		condition, err := parseExpiryCondition(args[3:])
+		if err != nil {
+			return err
 		}
 		n, err := parseInt(args[2])
 		if err != nil {
@@ -139,8 +148,7 @@ func expire(name string, unit timeUnit) func(*request, Args) error {
 		if err != nil {
 			return err
 		}
-		expires := h.expiry != 0
-		if !h.exists() || (nx && expires) || ((xx || gt) && !expires) || (gt && at <= h.expiry) || (lt && expires && at >= h.expiry) {
+		if !h.exists() || !condition.allows(h.expiry, at) {
 			return x.integer(0)
 		}
 		x.saveUntil(&h, at)
@@ -164,23 +172,16 @@ func renamenx(x *request, args Args) error {
 }
 
 func (x *request) move(fromKey, toKey []byte, overwrite bool) (moved bool, err error) {
-	if !bytes.Equal(cluster.Tag(fromKey), cluster.Tag(toKey)) {
-		return false, ErrCrossSlot
-	}
-	from, err := x.load(fromKey)
-	if err != nil {
+	from, to, err := x.loadBoth(fromKey, x.db, toKey)
+	switch {
+	case err != nil:
 		return false, err
+	case !from.exists():
+		return false, errNoKey
+	case bytes.Equal(fromKey, toKey) || (to.exists() && !overwrite):
+		return false, nil
 	}
-	if !from.exists() {
-		return false, Errorf("no such key")
-	}
-	to, err := x.load(toKey)
-	if err != nil || bytes.Equal(fromKey, toKey) || (to.exists() && !overwrite) {
-		return false, err
-	}
-	to.record = from.record
-	x.save(&to)
-	x.removeHead(&from)
+	x.transfer(&from, &to)
 	return true, nil
 }
 
@@ -200,28 +201,6 @@ func ping(x *request, args Args) error {
 func echo(x *request, args Args) error { return x.bulk(args[1]) }
 
 func acknowledge(x *request, _ Args) error { return x.ok() }
-
-// Databases is how many numbered databases there are.
-const Databases = 1
-
-// DB is a database's number.
-type DB uint8
-
-// ParseDB reads SELECT's argument.
-func ParseDB(arg []byte) (DB, error) {
-	n, err := parseInt(arg)
-	if err == nil && (n < 0 || n >= Databases) {
-		return 0, Errorf("DB index is out of range")
-	}
-	return DB(n), err
-}
-
-func selectDB(x *request, args Args) error {
-	if _, err := ParseDB(args[1]); err != nil {
-		return err
-	}
-	return x.ok()
-}
 
 func timeNow(x *request, _ Args) error {
 	x.out = resp.AppendCommand(x.out, strconv.FormatInt(int64(x.Now/1000), 10), strconv.FormatInt(int64(x.Now%1000*1000), 10))

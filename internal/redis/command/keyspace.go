@@ -37,6 +37,8 @@ func startsSlot(rowKey []byte) bool {
 // Keyspace carries out the commands that visit every shard, in bounded steps.
 type Keyspace struct {
 	Spec cluster.Spec
+	// DB is the database of Scan, Keys, RandomKey, Watch and FlushDB.
+	DB DB
 	// Ask runs one command on a shard and waits. It returns an error reply as an
 	// error, and must be safe for concurrent use.
 	Ask func(shard cluster.ShardID, write bool, args Args) (resp.Value, error)
@@ -47,7 +49,7 @@ const errCursor resp.Error = "ERR invalid cursor"
 type scanOptions struct {
 	pattern, kind []byte
 	count         int
-	noValues      bool
+	namesOnly     bool
 }
 
 func parseCursor(arg []byte) (uint64, error) {
@@ -58,14 +60,18 @@ func parseCursor(arg []byte) (uint64, error) {
 	return cursor, nil
 }
 
-func parseScanOptions(args Args, ofHash bool) (scanOptions, error) {
+// parseScanOptions takes the family that is scanned, or absent for the keys.
+func parseScanOptions(args Args, of kind) (scanOptions, error) {
 	o := scanOptions{pattern: []byte("*"), count: 10}
 	for ; len(args) > 0; args = args[1:] {
 		word := args[0]
-		if Is(word, "novalues") {
-			if o.noValues = true; !ofHash {
-				return o, Errorf("NOVALUES option can only be used in HSCAN")
-			}
+		switch noValues, noScores := Is(word, "novalues"), Is(word, "noscores"); {
+		case noValues && of != hashKind:
+			return o, Errorf("NOVALUES option can only be used in HSCAN")
+		case noScores && of != sortedSetKind:
+			return o, Errorf("NOSCORES option can only be used in ZSCAN")
+		case noValues || noScores:
+			o.namesOnly = true
 			continue
 		}
 		if args = args[1:]; len(args) == 0 {
@@ -84,7 +90,7 @@ func parseScanOptions(args Args, ofHash bool) (scanOptions, error) {
 			if o.count = int(min(n, stepKeys)); n < 1 {
 				return o, ErrSyntax
 			}
-		case Is(word, "type") && !ofHash:
+		case Is(word, "type") && of == absent:
 			known := []string{"string", "hash", "list", "set", "zset", "stream"}
 			if o.kind = value; !slices.ContainsFunc(known, func(name string) bool { return Is(value, name) }) {
 				return o, Errorf("unknown type name '%.128s'", value)
@@ -96,7 +102,7 @@ func parseScanOptions(args Args, ofHash bool) (scanOptions, error) {
 	return o, nil
 }
 
-// appendPage starts the reply to a SCAN or HSCAN.
+// appendPage starts the reply to a SCAN or one of its kin.
 func appendPage(dst []byte, cursor uint64, items int) []byte {
 	return resp.AppendArray(resp.AppendBulk(resp.AppendArray(dst, 2), strconv.FormatUint(cursor, 10)), items)
 }
@@ -117,7 +123,7 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 	if cursor, err = parseCursor(args[0]); err != nil {
 		return 0, nil, err
 	}
-	o, err := parseScanOptions(args[1:], false)
+	o, err := parseScanOptions(args[1:], absent)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -127,7 +133,7 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 	shard, from := k.Spec.ShardOf(cursor<<slotBits), slotStart(cursor)
 	for first, left, size := shard, o.count, 0; ; {
 		step := slices.Concat(Args{[]byte("_scan"), from}, args[1:])
-		v, err := k.Ask(shard, false, step)
+		v, err := k.Ask(shard, false, k.DB.In(step))
 		if err != nil {
 			return 0, nil, err
 		}
@@ -231,11 +237,16 @@ func (k Keyspace) Count() (total int64, err error) {
 	return total, err
 }
 
-// Flush deletes every key. After an error, some may be gone.
-func (k Keyspace) Flush() error {
+// Flush deletes every key of every database. After an error, some may be gone.
+func (k Keyspace) Flush() error { return k.flush([]byte("all")) }
+
+// FlushDB is Flush for one database.
+func (k Keyspace) FlushDB() error { return k.flush() }
+
+func (k Keyspace) flush(options ...[]byte) error {
 	return k.eachShard(func(shard cluster.ShardID) error {
 		for from := []byte(nil); ; {
-			v, err := k.Ask(shard, true, Args{[]byte("_flush"), from})
+			v, err := k.Ask(shard, true, k.DB.In(append(Args{[]byte("_flush"), from}, options...)))
 			if from = v.Text; err != nil || len(from) == 0 {
 				return err
 			}

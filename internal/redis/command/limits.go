@@ -10,13 +10,14 @@ import (
 
 // The limits that users meet. Most exist because a request holds up its node.
 const (
-	// MaxKeyBytes bounds a key, and a hash's field name.
+	// MaxKeyBytes bounds a key, a hash's field name, and a member of a set or sorted set.
 	MaxKeyBytes = 16 << 10
 	// MaxValueBytes bounds a string, a field's value and any other argument.
 	MaxValueBytes = 4 << 20
-	// MaxHashFields and MaxHashBytes bound one hash.
-	MaxHashFields = 100_000
-	MaxHashBytes  = 16 << 20
+	// MaxMembers and MaxCollectionBytes bound one hash, set, sorted set or list. All
+	// of it lies in one shard, which has to be small enough to move before a deadline.
+	MaxMembers         = 2_000_000
+	MaxCollectionBytes = 128 << 20
 	// MaxArgs and MaxRequestBytes bound one command, or one whole transaction.
 	// Encoded, it must fit in wire.MaxRequestBytes.
 	MaxArgs         = 65_536
@@ -30,7 +31,7 @@ const (
 
 	// maxWork bounds what one request reads and writes, in rows. A row counts
 	// once more for each workBytes in it.
-	maxWork   = 250_000
+	maxWork   = 1_000_000
 	workBytes = 512
 )
 
@@ -42,6 +43,7 @@ const (
 	ErrCrossSlot resp.Error = "CROSSSLOT Keys in request don't share a hash tag"
 
 	errWrongType resp.Error = "WRONGTYPE Operation against a key holding the wrong kind of value"
+	errNoKey     resp.Error = "ERR no such key"
 	errNotFloat  resp.Error = "ERR value is not a valid float"
 	errOverflow  resp.Error = "ERR increment or decrement would overflow"
 	errMalformed resp.Error = "ERR malformed request"
@@ -55,10 +57,10 @@ var (
 	ErrReplySize   = Errorf("the reply exceeds the limit of %d bytes", MaxReplyBytes)
 	ErrRequestSize = Errorf("the request exceeds the limit of %d arguments or %d bytes", MaxArgs, MaxRequestBytes)
 
-	errKeySize   = Errorf("the key or field exceeds the limit of %d bytes", MaxKeyBytes)
-	errValueSize = Errorf("string exceeds maximum allowed size of %d bytes", MaxValueBytes)
-	errHashSize  = Errorf("the hash would exceed the limit of %d fields or %d bytes", MaxHashFields, MaxHashBytes)
-	errWork      = Errorf("the request exceeds the limit of %d rows touched or %d bytes written", maxWork, eval.MaxChangeBytes)
+	errKeySize        = Errorf("the key, field or member exceeds the limit of %d bytes", MaxKeyBytes)
+	errValueSize      = Errorf("string exceeds maximum allowed size of %d bytes", MaxValueBytes)
+	errCollectionSize = Errorf("the key would exceed the limit of %d members or %d bytes", MaxMembers, MaxCollectionBytes)
+	errWork           = Errorf("the request exceeds the limit of %d rows touched or %d bytes written", maxWork, eval.MaxChangeBytes)
 )
 
 // Errorf returns an error reply with the generic code.

@@ -17,7 +17,8 @@ const preface = `# Commands
 
 <!-- Generated from internal/redis/command/table.go: go test ./internal/redis/command -update -->
 
-Arguments, replies and error texts follow Valkey 9. Any other command gets ~ERR unknown command~.
+Arguments, replies and error texts follow Valkey 9. Any other command gets ~ERR unknown command~, and one that
+blocks, such as ~BLPOP~, an error that says so.
 [Clients](clients.md) lists what differs.
 
 The keys of one command must share a hash tag, as ~{u7}:cart~ and ~{u7}:order~ do, unless the command is marked
@@ -30,12 +31,12 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 
 | What | Limit |
 |---|---|
-| Key or field name | %d KiB |
-| String, field value or other argument | %d MiB |
-| Hash | %d fields and %d MiB |
+| Key, field name, or member of a set or sorted set | %d KiB |
+| String, field value, list element or other argument | %d MiB |
+| Hash, set, sorted set or list | %d members and %d MiB, of which a sorted set's names take two shares |
 | Command or transaction | %d words and %d MiB |
 | Reply | %d MiB |
-| Work of a transaction or script | %d rows touched (a row counts again for each %d bytes) and %d MiB written |
+| Work of a command, transaction or script | %d rows touched (a row counts again for each %d bytes) and %d MiB written |
 | ~MATCH~ pattern | %d bytes |
 | Script source | %d KiB |
 | Script run | %d steps, of about 10 ns, and %d MiB allocated |
@@ -43,10 +44,11 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 `
 
 func manual() string {
-	page := fmt.Sprintf(preface, MaxKeyBytes>>10, MaxValueBytes>>20, MaxHashFields, MaxHashBytes>>20, MaxArgs, MaxRequestBytes>>20,
+	page := fmt.Sprintf(preface, MaxKeyBytes>>10, MaxValueBytes>>20, MaxMembers, MaxCollectionBytes>>20, MaxArgs, MaxRequestBytes>>20,
 		MaxReplyBytes>>20, maxWork, workBytes, eval.MaxChangeBytes>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
 		script.MaxSteps, script.MaxBytes>>20, WatchLife)
-	titles := map[string]string{"string": "Strings", "hash": "Hashes", "generic": "Keys", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}
+	titles := map[string]string{"string": "Strings", "hash": "Hashes", "set": "Sets", "sorted-set": "Sorted sets", "list": "Lists",
+		"generic": "Keys", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}
 	group := ""
 	for _, spec := range All() {
 		if spec.Group != group {

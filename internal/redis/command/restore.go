@@ -1,23 +1,21 @@
 package command
 
 import (
-	"bytes"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 const (
 	// RestoreWeight is about the most that one request of a restore should carry,
-	// since a request holds up its node. A row weighs rowWeight beyond its bytes.
+	// so that it stays a light one. A member weighs rowWeight beyond its bytes.
 	RestoreWeight = 128 << 10
 	rowWeight     = 256
 
-	// stagedLife is how long a hash that was left half built takes up space.
+	// stagedLife is how long a collection that was left half built takes up space.
 	stagedLife = time.Hour
 	// NoteLife is how long a restore's note lasts.
 	NoteLife = 7 * 24 * time.Hour
@@ -25,18 +23,24 @@ const (
 	noteName = "restore"
 )
 
-// The parts of a _restore. A hash too heavy for one request is built out of
-// sight with begin and extend, and then takes its key in one step with publish.
-const (
-	partString  = "string"  // name expiry value
-	partHash    = "hash"    // name expiry field value ...
-	partBegin   = "begin"   // name 0 field value ...
-	partExtend  = "extend"  // name 0 field value ...
-	partPublish = "publish" // name expiry fields
-)
-
 // Weight is what an entry counts toward RestoreWeight.
-func (e *Entry) Weight() int { return e.Size() + rowWeight*(len(e.Values)+1)/2 }
+func (e *Entry) Weight() int { return e.Size() + rowWeight*e.Members() }
+
+// pieces cuts an entry into ones of about RestoreWeight.
+func (e *Entry) pieces(yield func(Entry) bool) {
+	piece, stride := *e, e.Kind.Stride()
+	for rest := e.Values; len(rest) > 0; piece.Offset += piece.Members() {
+		n := 0
+		for weight := 0; n < len(rest) && weight < RestoreWeight; n++ {
+			weight += rowWeight/stride + len(rest[n])
+		}
+		n = (n + stride - 1) / stride * stride
+		piece.Values, rest = rest[:n], rest[n:]
+		if piece.More = e.More || len(rest) > 0; !yield(piece) {
+			return
+		}
+	}
+}
 
 // Tally counts what became of the keys of a restore.
 type Tally struct {
@@ -45,68 +49,58 @@ type Tally struct {
 	Kept, Expired int64
 }
 
-// Restore writes keys that all belong to one shard, each of them whole or not at
-// all. Without overwrite it leaves a key that exists alone. It is safe to repeat.
-func (k Keyspace) Restore(shard cluster.ShardID, keys []Entry, overwrite bool) (Tally, error) {
-	start := Words("_restore", strconv.FormatBool(overwrite))
-	request := slices.Clone(start)
-	for i := range keys {
-		e := &keys[i]
-		verb, values := partString, e.Values
-		if e.Kind == HashEntry {
-			verb = partHash
-		}
-		if e.Kind == HashEntry && e.Weight() > RestoreWeight {
-			if err := k.stage(shard, start, e); err != nil {
-				return Tally{}, err
-			}
-			verb, values = partPublish, Words(strconv.Itoa(len(e.Values)/2))
-		}
-		request = append(request, restorePart(verb, e.Name, e.Expiry, values))
-	}
-	v, err := k.Ask(shard, true, request)
-	if err != nil {
-		return Tally{}, err
-	}
-	if len(v.Items) != 3 {
-		return Tally{}, resp.ErrMalformed
-	}
-	return Tally{v.Items[0].Int, v.Items[1].Int, v.Items[2].Int}, nil
+// Add takes in another tally.
+func (t *Tally) Add(other Tally) {
+	t.Written, t.Kept, t.Expired = t.Written+other.Written, t.Kept+other.Kept, t.Expired+other.Expired
 }
 
-func (k Keyspace) stage(shard cluster.ShardID, start Args, e *Entry) error {
-	for verb, rest := partBegin, e.Values; len(rest) > 0; verb = partExtend {
-		n := 0
-		for weight := 0; n < len(rest) && weight < RestoreWeight; n += 2 {
-			weight += rowWeight + len(rest[n]) + len(rest[n+1])
-		}
-		if _, err := k.Ask(shard, true, append(slices.Clip(start), restorePart(verb, e.Name, 0, rest[:n]))); err != nil {
+// Restore writes entries that all belong to one shard. Without overwrite it leaves a
+// key that exists alone. The last call is safe to repeat.
+//
+// A key's entries must come in order, in any number of calls, and may be of any size.
+// The key is built out of sight, and appears whole with its last entry.
+func (k Keyspace) Restore(shard cluster.ShardID, entries []Entry, overwrite bool) (t Tally, err error) {
+	request, weight := Words("_restore", strconv.FormatBool(overwrite)), 0
+	send := func() error {
+		v, err := k.Ask(shard, true, request)
+		if err != nil {
 			return err
 		}
-		rest = rest[n:]
+		if len(v.Items) != 3 {
+			return resp.ErrMalformed
+		}
+		t.Add(Tally{v.Items[0].Int, v.Items[1].Int, v.Items[2].Int})
+		request, weight = request[:2:2], 0
+		return nil
 	}
-	return nil
+	for i := range entries {
+		if !entries[i].Valid() {
+			return t, Errorf("the entry for '%.128s' is not valid", entries[i].Name)
+		}
+		for piece := range entries[i].pieces {
+			if weight > 0 && weight+piece.Weight() > RestoreWeight {
+				if err := send(); err != nil {
+					return t, err
+				}
+			}
+			request, weight = append(request, piece.Append(nil)), weight+piece.Weight()
+		}
+	}
+	if weight > 0 {
+		err = send()
+	}
+	return t, err
 }
 
-func restorePart(verb string, name []byte, expiry cluster.Millis, values Args) []byte {
-	return Append(nil, slices.Concat(Args{[]byte(verb), name, strconv.AppendInt(nil, int64(expiry), 10)}, values)...)
-}
-
-// restoreStep is "_restore overwrite part...". It replies with a Tally.
+// restoreStep is "_restore overwrite entry...". It replies with a Tally.
 func restoreStep(x *request, args Args) error {
 	r := restorer{x: x, overwrite: Is(args[1], "true")}
-	var part Args
 	for _, encoded := range args[2:] {
-		var err error
-		reader := codec.NewReader(encoded)
-		if part, err = readArgs(&reader, part); err != nil || len(part) < 4 {
+		e, err := DecodeEntry(encoded)
+		if err != nil || e.Kind == ScriptEntry {
 			return errMalformed
 		}
-		expiry, err := parseInt(part[2])
-		if err == nil {
-			err = r.apply(string(part[0]), part[1], cluster.Millis(expiry), part[3:])
-		}
-		if err != nil {
+		if err := r.apply(&e); err != nil {
 			return err
 		}
 	}
@@ -120,92 +114,116 @@ type restorer struct {
 	overwrite bool
 }
 
-func (r *restorer) apply(verb string, name []byte, expiry cluster.Millis, values Args) error {
+func (r *restorer) apply(e *Entry) error {
 	x := r.x
-	if len(name) > MaxKeyBytes {
+	switch {
+	case len(e.Name) > MaxKeyBytes:
 		return errKeySize
-	}
-	if slices.ContainsFunc(values, func(v []byte) bool { return len(v) > MaxValueBytes }) {
+	case slices.ContainsFunc(e.Values, func(v []byte) bool { return len(v) > MaxValueBytes }):
 		return errValueSize
+	case e.Offset > 0 || e.More:
+		return r.stage(e)
 	}
-	switch verb {
-	case partString:
-		return r.write(name, expiry, func(h *head) error {
-			h.kind, h.payload = stringKind, values[0]
+	return r.write(e, func(h *head) error {
+		if e.Kind == StringEntry {
+			h.record = record{kind: stringKind, expiry: e.Expiry, payload: e.Values[0]}
 			x.save(h)
 			return nil
-		})
-	case partHash:
-		return r.write(name, expiry, func(h *head) error { return x.addFields(h, values) })
-	case partBegin, partExtend:
-		staged, err := x.loadRow(stagedRows, name)
-		if err != nil {
-			return err
 		}
-		if verb == partBegin {
-			staged.record = record{}
-		}
-		staged.expiry = x.Now.Add(stagedLife)
-		return x.addFields(&staged, values)
-	case partPublish:
-		return r.publish(name, expiry, values[0])
-	}
-	return errMalformed
+		h.record = record{}
+		c := x.collectionOf(h, entryKinds[e.Kind].family)
+		c.expiry = e.Expiry
+		return c.addEntry(e)
+	})
 }
 
 // write decides a key's fate, and has save store it if it is to be written.
-func (r *restorer) write(name []byte, expiry cluster.Millis, save func(*head) error) error {
-	h, err := r.x.load(name)
+func (r *restorer) write(e *Entry, save func(*head) error) error {
+	h, err := r.x.loadIn(e.DB, e.Name)
 	switch {
 	case err != nil:
 		return err
-	case expiry != 0 && expiry <= r.x.Now:
+	case r.x.expired(cluster.Earliest(e.Expiry, e.lastFieldExpiry())):
 		r.Expired++
 	case h.exists() && !r.overwrite:
 		r.Kept++
 	default:
 		r.Written++
-		h.record = record{expiry: expiry}
 		return save(&h)
 	}
 	return nil
 }
 
-func (r *restorer) publish(name []byte, expiry cluster.Millis, fieldCount []byte) error {
+// lastFieldExpiry is when a hash that is whole in one entry has no fields left, or zero.
+func (e *Entry) lastFieldExpiry() (last cluster.Millis) {
+	for i := 2; i < len(e.Values) && e.Kind == TimedHashEntry && e.Offset == 0; i += 3 {
+		at := ValueTime(e.Values[i])
+		if at == 0 {
+			return 0
+		}
+		last = max(last, at)
+	}
+	return last
+}
+
+// stage adds one of a key's several entries. After the last it leaves a marker, by
+// which it knows a repeat of any but the first.
+func (r *restorer) stage(e *Entry) error {
 	x := r.x
-	staged, err := x.loadRow(stagedRows, name)
-	if err != nil {
+	h, err := x.loadHead(head{hash: cluster.Hash(e.Name), class: stagedRows, name: append([]byte{byte(e.DB)}, e.Name...)})
+	switch {
+	case err != nil:
+		return err
+	case e.Offset == 0:
+		h.record = record{}
+	case !h.exists() && h.expiry != 0 && e.More:
+		return nil
+	case !h.exists() && h.expiry != 0:
+		return r.write(e, func(*head) error { return nil })
+	}
+	c := x.collectionOf(&h, entryKinds[e.Kind].family)
+	switch n := c.len(); {
+	case (c.exists() && c.kind.family() != c.family) || n < e.Offset || (n > e.Offset && !e.More):
+		return Errorf("the key '%.128s' changed while it was being restored: is another restore running?", e.Name)
+	case n > e.Offset:
+		return nil
+	}
+	c.expiry = x.Now.Add(stagedLife)
+	if err := c.addEntry(e); err != nil || e.More {
 		return err
 	}
-	f := x.fieldsOf(&staged)
-	if want, _ := parseInt(fieldCount); !staged.exists() || int64(f.len()) != want {
-		return Errorf("hash '%.128s' changed while it was being restored: is another restore running?", name)
-	}
-	err = r.write(name, expiry, func(h *head) error {
-		h.kind, h.payload = staged.kind, bytes.Clone(staged.payload)
-		x.save(h)
-		x.removeHead(&staged) // the fields now belong to the key
+	last := *e
+	last.Expiry = cluster.Earliest(e.Expiry, c.end)
+	err = r.write(&last, func(key *head) error {
+		c.expiry = e.Expiry
+		x.transfer(&c.head, key)
 		return nil
 	})
-	if err == nil && staged.exists() {
-		x.remove(&staged)
-	}
+	c.record = record{expiry: x.Now.Add(stagedLife)}
+	x.save(&c.head)
 	return err
 }
 
-// addFields sets fields and values, given in turn, in a head that is a hash or absent.
-func (x *request) addFields(h *head, pairs Args) error {
-	if len(pairs)%2 != 0 {
-		return errMalformed
-	}
-	f := x.fieldsOf(h)
-	for ; len(pairs) > 0; pairs = pairs[2:] {
-		if _, err := f.set(pairs[0], pairs[1]); err != nil {
+// addEntry adds members, and commits. Fields that have expired are left to Sweep.
+func (c *collection) addEntry(e *Entry) (err error) {
+	for m := range slices.Chunk(e.Values, e.Kind.Stride()) {
+		switch e.Kind {
+		case ListEntry:
+			c.push(m[0], right)
+		case SetEntry:
+			_, err = c.set(m[0], nil)
+		case SortedSetEntry:
+			err = c.setScore(m[0], toScore(ValueScore(m[1])))
+		default:
+			if _, err = c.set(m[0], m[1]); err == nil && e.Kind == TimedHashEntry && ValueTime(m[2]) != 0 {
+				err = c.setScore(m[0], score(ValueTime(m[2])))
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
-	f.commit()
-	return nil
+	return c.commit()
 }
 
 func (k Keyspace) askNote(write bool, words ...string) (string, error) {

@@ -16,17 +16,21 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// export returns a shard's entries by name, after checking its totals against its rows.
+// export returns a shard's entries, joined, by name, after checking its totals against its rows.
 func (s *shard) export() map[string]command.Entry {
 	s.t.Helper()
 	entries := map[string]command.Entry{}
 	var keys, size int64
 	exporter := command.Exporter{Emit: func(e *command.Entry) error {
-		kept := command.Entry{Kind: e.Kind, Name: bytes.Clone(e.Name), Expiry: e.Expiry}
+		name := strings.Repeat("db ", int(e.DB)) + string(e.Name)
+		kept := command.Entry{Kind: e.Kind, DB: e.DB, Name: bytes.Clone(e.Name), Expiry: e.Expiry, Values: entries[name].Values}
+		if kept.Members() != e.Offset || (!e.More && e.Offset+e.Members() != e.Total) || (e.Members() > 1 && e.Weight() > 2*command.RestoreWeight) {
+			s.t.Errorf("%s has %d members of weight %d at %d of %d, after %d", name, e.Members(), e.Weight(), e.Offset, e.Total, kept.Members())
+		}
 		for _, v := range e.Values {
 			kept.Values = append(kept.Values, bytes.Clone(v))
 		}
-		if entries[string(e.Name)] = kept; e.Kind != command.ScriptEntry {
+		if entries[name] = kept; e.Kind != command.ScriptEntry && !e.More {
 			keys++
 		}
 		return nil
@@ -74,18 +78,25 @@ func TestExportAndRestore(t *testing.T) {
 	from.fillHash("{t}a", 100, 50)
 	from.fillHash("{t}b", 2000, 50)
 	from.fillHash("{t}deleted", 1000, 5)
+	for _, size := range []int{3, 3000} {
+		for _, family := range []string{"hash", "set", "zset", "list"} {
+			from.fillWith(family, fmt.Sprint(family, size), size)
+			from.do("copy", fmt.Sprint(family, size), fmt.Sprint(family, size), "db", "15")
+		}
+		from.expect("*[1 1]", "hexpire", fmt.Sprint("hash", size), "100000", "fields", "2", nth(0), nth(2))
+	}
 	from.do("rename", "{t}a", "{t}z")
 	from.do("expire", "{t}b", "100000")
 	from.do("del", "{t}deleted")
 	// With the lengths of its fields, this is more than one request can hold.
-	from.fillHash("largest", command.MaxHashFields, command.MaxHashBytes/command.MaxHashFields-6)
+	from.fillHash("largest", 100_000, 161)
 	_, watched := from.keyspace().Watch([]byte("absent"))
 	sha, loaded := from.keyspace().LoadScript([]byte("return 1"))
 	if err := errors.Join(watched, loaded, from.keyspace().SetRestoreNote("note")); err != nil {
 		t.Fatal(err)
 	}
 	want := from.export()
-	if len(want) != 10 || string(want[sha].Values[0]) != "return 1" {
+	if len(want) != 26 || string(want[sha].Values[0]) != "return 1" {
 		t.Fatalf("exported %q", slices.Sorted(maps.Keys(want)))
 	}
 	delete(want, sha)
@@ -106,7 +117,7 @@ func TestExportAndRestore(t *testing.T) {
 	for _, run := range []struct {
 		overwrite bool
 		want      command.Tally
-	}{{false, command.Tally{Written: 5, Kept: 3, Expired: 1}}, {true, command.Tally{Written: 8, Expired: 1}}} {
+	}{{false, command.Tally{Written: 21, Kept: 3, Expired: 1}}, {true, command.Tally{Written: 24, Expired: 1}}} {
 		if tally, err := keyspace.Restore(0, keys, run.overwrite); err != nil || tally != run.want {
 			t.Fatalf("with overwrite %v: %+v, %v", run.overwrite, tally, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -33,7 +34,12 @@ const (
 
 // KeyRange says which arguments are keys. A negative Last counts from the end,
 // and a zero First means none.
-type KeyRange struct{ First, Last, Step int }
+type KeyRange struct {
+	First, Last, Step int
+	// Count, unless zero, is the argument that says how many keys follow it. Those
+	// come in addition to the ones from First to Last that lie before it.
+	Count int
+}
 
 // Spec defines one command.
 type Spec struct {
@@ -108,8 +114,14 @@ func Find(args Args) (*Spec, error) {
 	return spec, spec.check(args)
 }
 
+// blocking has the commands that wait for a member. Without its B, each does not.
+var blocking = []string{"BLPOP", "BRPOP", "BLMPOP", "BLMOVE", "BRPOPLPUSH", "BZPOPMIN", "BZPOPMAX", "BZMPOP"}
+
 func (s *Spec) check(args Args) error {
 	if s == nil {
+		if name := strings.ToUpper(string(args[0][:min(len(args[0]), 16)])); slices.Contains(blocking, name) {
+			return Errorf("%s is not supported, since spotkv has no blocking commands: poll with %s", name, name[1:])
+		}
 		var shown []byte
 		for _, arg := range args[1:] {
 			if len(shown) < 128 {
@@ -149,8 +161,16 @@ func (s *Spec) KeysIn(args Args) (keys Args, step int) {
 	case s.Has(Script):
 		keys, _, _ = scriptArgs(args)
 		return keys, 1
-	case k.First == 0:
+	case k.First == 0 || k.First >= len(args):
 		return nil, 1
+	case k.Count > 0:
+		if n, ok := resp.ParseInt(args[k.Count]); ok && n > 0 && n < int64(len(args)-k.Count) {
+			keys = args[k.Count+1:][:n]
+		}
+		if k.First < k.Count {
+			keys = slices.Concat(args[k.First:k.Last+1], keys)
+		}
+		return keys, 1
 	case k.Last < 0:
 		return args[k.First:], k.Step
 	default:
@@ -222,13 +242,6 @@ func Words(words ...string) Args {
 		args[i] = []byte(word)
 	}
 	return args
-}
-
-func parseInt(arg []byte) (int64, error) {
-	if n, ok := resp.ParseInt(arg); ok {
-		return n, nil
-	}
-	return 0, ErrNotInt
 }
 
 // scriptArgs splits what follows a script into keys and other arguments.

@@ -78,12 +78,12 @@ func appendTo(x *request, h head, args Args) error {
 	return strlen(x, h, nil)
 }
 
-// setOptions are the words that may follow SET and GETEX. Each of the three
-// groups takes one choice, which may be repeated.
+// setOptions are the words that may follow SET, GETEX, HSETEX and HGETEX. Each
+// group takes one choice, which may be repeated.
 type setOptions struct {
-	condition, lifetime string
-	expected, time      []byte
-	get                 bool
+	condition, fieldCondition, lifetime string
+	expected, time                      []byte
+	get                                 bool
 }
 
 var (
@@ -105,6 +105,8 @@ func parseSetOptions(args Args, allowed []string) (o setOptions, err error) {
 			continue
 		case "nx", "xx":
 			group, value = &o.condition, nil
+		case "fnx", "fxx":
+			group, value = &o.fieldCondition, nil
 		case "ifeq":
 			group, value = &o.condition, &o.expected
 		case "keepttl", "persist":

@@ -9,10 +9,15 @@ type group struct {
 func table() []group {
 	var (
 		none  = KeyRange{}
-		one   = KeyRange{1, 1, 1}
-		two   = KeyRange{1, 2, 1}
-		all   = KeyRange{1, -1, 1}
-		pairs = KeyRange{1, -1, 2}
+		one   = KeyRange{First: 1, Last: 1, Step: 1}
+		two   = KeyRange{First: 1, Last: 2, Step: 1}
+		all   = KeyRange{First: 1, Last: -1, Step: 1}
+		pairs = KeyRange{First: 1, Last: -1, Step: 2}
+		// second follows a subcommand.
+		second = KeyRange{First: 2, Last: 2, Step: 1}
+		// some follow their number, which in oneAndSome follows one more.
+		some       = KeyRange{First: 2, Last: -1, Step: 1, Count: 1}
+		oneAndSome = KeyRange{First: 1, Last: 1, Step: 1, Count: 2}
 	)
 	def := func(name string, arity int, flags Flags, keys KeyRange, run func(*request, Args) error, syntax, summary string) Spec {
 		return Spec{Name: name, Arity: arity, Flags: flags, Keys: keys, Syntax: syntax, Summary: summary, run: run}
@@ -21,7 +26,19 @@ func table() []group {
 		lifetime  = "EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms"
 		condition = " [NX | XX | GT | LT]"
 		script    = " numkeys [key ...] [arg ...]"
+		fields    = " FIELDS n field [field ...]"
+		page      = "key cursor [MATCH pattern] [COUNT n]"
+		keys      = "numkeys key [key ...]"
+		weights   = " [WEIGHTS weight ...] [AGGREGATE SUM | MIN | MAX]"
+		limit     = " [LIMIT offset n]"
+		scores    = " [WITHSCORES]"
 	)
+	on := func(family kind) func(func(*request, *collection, Args) error) func(*request, Args) error {
+		return func(run func(*request, *collection, Args) error) func(*request, Args) error {
+			return onCollection(family, run)
+		}
+	}
+	onHash, onSet, onSorted, onList := on(hashKind), on(setKind), on(sortedSetKind), on(listKind)
 	return []group{
 		{"string", []Spec{
 			def("get", 2, 0, one, onString(get), "key", "Returns a string."),
@@ -47,29 +64,113 @@ func table() []group {
 			def("setrange", 4, Write, one, setrange, "key offset value", "Overwrites part of a string."),
 		}},
 		{"hash", []Spec{
-			def("hset", -4, Write, one, hset, "key field value [field value ...]", "Sets fields and counts the new ones."),
-			def("hmset", -4, Write, one, hmset, "key field value [field value ...]", "Sets fields."),
+			def("hset", -4, Write, one, setFields("hset"), "key field value [field value ...]", "Sets fields and counts the new ones."),
+			def("hmset", -4, Write, one, setFields("hmset"), "key field value [field value ...]", "Sets fields."),
 			def("hsetnx", 4, Write, one, onHash(hsetnx), "key field value", "Sets a field if it is absent."),
 			def("hget", 3, 0, one, onHash(hget), "key field", "Returns a field's value."),
 			def("hmget", -3, 0, one, onHash(hmget), "key field [field ...]", "Returns fields' values."),
 			def("hgetall", 2, 0, one, hlist(true, true), "key", "Returns all fields and values."),
 			def("hkeys", 2, 0, one, hlist(true, false), "key", "Returns all fields."),
 			def("hvals", 2, 0, one, hlist(false, true), "key", "Returns all values."),
-			def("hdel", -3, Write, one, onHash(hdel), "key field [field ...]", "Deletes fields."),
-			def("hlen", 2, 0, one, onHash(hlen), "key", "Counts the fields."),
-			def("hexists", 3, 0, one, onHash(hexists), "key field", "Says whether a field exists."),
+			def("hdel", -3, Write, one, onHash(removeMembers), "key field [field ...]", "Deletes fields."),
+			def("hlen", 2, 0, one, onHash(countMembers), "key", "Counts the fields."),
+			def("hexists", 3, 0, one, onHash(hasMember), "key field", "Says whether a field exists."),
 			def("hstrlen", 3, 0, one, onHash(hstrlen), "key field", "Returns the length of a field's value."),
 			def("hincrby", 4, Write, one, hincrby, "key field n", "Adds to an integer field."),
 			def("hincrbyfloat", 4, Write, one, hincrbyfloat, "key field n", "Adds to a decimal field."),
-			def("hscan", -3, 0, one, hscan, "key cursor [MATCH pattern] [COUNT n] [NOVALUES]", "Lists fields a page at a time."),
-			def("hrandfield", -2, 0, one, hrandfield, "key [count [WITHVALUES]]", "Returns fields chosen at random."),
+			def("hscan", -3, 0, one, scanMembers(hashKind), page+" [NOVALUES]", "Lists fields a page at a time."),
+			def("hrandfield", -2, 0, one, randomMembers(hashKind, "withvalues"), "key [count [WITHVALUES]]", "Returns fields chosen at random."),
+			def("hgetdel", -5, Write, one, hgetdel, "key"+fields, "Returns fields' values and deletes them."),
+			def("hgetex", -5, Write, one, hgetex, "key ["+lifetime+" | PERSIST]"+fields, "Returns fields' values and changes their expiry."),
+			def("hsetex", -6, Write, one, hsetex, "key [NX | XX] [FNX | FXX] ["+lifetime+" | KEEPTTL] FIELDS n field value [field value ...]", "Sets fields that expire."),
+			def("hexpire", -6, Write, one, hexpire("hexpire", seconds), "key seconds"+condition+fields, "Sets fields' time to live."),
+			def("hpexpire", -6, Write, one, hexpire("hpexpire", millis), "key ms"+condition+fields, "Sets fields' time to live."),
+			def("hexpireat", -6, Write, one, hexpire("hexpireat", unixSeconds), "key unix-seconds"+condition+fields, "Sets when fields expire."),
+			def("hpexpireat", -6, Write, one, hexpire("hpexpireat", unixMillis), "key unix-ms"+condition+fields, "Sets when fields expire."),
+			def("httl", -5, 0, one, httl(seconds), "key"+fields, "Returns fields' time to live in seconds."),
+			def("hpttl", -5, 0, one, httl(millis), "key"+fields, "Returns fields' time to live in milliseconds."),
+			def("hexpiretime", -5, 0, one, httl(unixSeconds), "key"+fields, "Returns when fields expire, in seconds."),
+			def("hpexpiretime", -5, 0, one, httl(unixMillis), "key"+fields, "Returns when fields expire, in milliseconds."),
+			def("hpersist", -5, Write, one, onFields(errNumFields, hpersist), "key"+fields, "Removes fields' expiry."),
+		}},
+		{"set", []Spec{
+			def("sadd", -3, Write, one, onSet(sadd), "key member [member ...]", "Adds members and counts the new ones."),
+			def("srem", -3, Write, one, onSet(removeMembers), "key member [member ...]", "Removes members."),
+			def("scard", 2, 0, one, onSet(countMembers), "key", "Counts the members."),
+			def("sismember", 3, 0, one, onSet(hasMember), "key member", "Says whether a member is there."),
+			def("smismember", -3, 0, one, onSet(smismember), "key member [member ...]", "Says which members are there."),
+			def("smembers", 2, 0, one, onSet(smembers), "key", "Returns all members."),
+			def("sscan", -3, 0, one, scanMembers(setKind), page, "Lists members a page at a time."),
+			def("srandmember", -2, 0, one, randomMembers(setKind, ""), "key [count]", "Returns members chosen at random."),
+			def("spop", -2, Write, one, spop, "key [count]", "Removes and returns members chosen at random."),
+			def("smove", 4, Write, two, onSet(smove), "source destination member", "Moves a member to another set."),
+			def("sunion", -2, 0, all, combineSets(union, listed), "key [key ...]", "Returns the members of any of the sets."),
+			def("sinter", -2, 0, all, combineSets(intersection, listed), "key [key ...]", "Returns the members of all of the sets."),
+			def("sdiff", -2, 0, all, combineSets(difference, listed), "key [key ...]", "Returns the members of only the first set."),
+			def("sunionstore", -3, Write, all, combineSets(union, stored), "destination key [key ...]", "Stores the result of SUNION."),
+			def("sinterstore", -3, Write, all, combineSets(intersection, stored), "destination key [key ...]", "Stores the result of SINTER."),
+			def("sdiffstore", -3, Write, all, combineSets(difference, stored), "destination key [key ...]", "Stores the result of SDIFF."),
+			def("sintercard", -3, 0, some, sintercard, keys+" [LIMIT n]", "Counts the result of SINTER."),
+		}},
+		{"sorted-set", []Spec{
+			def("zadd", -4, Write, one, zadd(false), "key [NX | XX] [GT | LT] [CH] [INCR] score member [score member ...]", "Adds members, or changes their scores."),
+			def("zincrby", 4, Write, one, zadd(true), "key n member", "Adds to a member's score."),
+			def("zrem", -3, Write, one, onSorted(removeMembers), "key member [member ...]", "Removes members."),
+			def("zcard", 2, 0, one, onSorted(countMembers), "key", "Counts the members."),
+			def("zscore", 3, 0, one, onSorted(zscore), "key member", "Returns a member's score."),
+			def("zmscore", -3, 0, one, onSorted(zmscore), "key member [member ...]", "Returns members' scores."),
+			def("zrank", -3, 0, one, zrank("zrank", false), "key member [WITHSCORE]", "Returns a member's rank from the lowest score."),
+			def("zrevrank", -3, 0, one, zrank("zrevrank", true), "key member [WITHSCORE]", "Returns a member's rank from the highest score."),
+			def("zcount", 4, 0, one, countRange(byScore, false), "key min max", "Counts the members in a range of scores."),
+			def("zlexcount", 4, 0, one, countRange(byLex, false), "key min max", "Counts the members in a range of names."),
+			def("zrange", -4, 0, one, zrange(rangeQuery{}), "key start stop [BYSCORE | BYLEX] [REV]"+limit+scores, "Returns a range of ranks, scores or names."),
+			def("zrangestore", -5, Write, two, zrange(rangeQuery{store: true}), "destination key start stop [BYSCORE | BYLEX] [REV]"+limit, "Stores the result of ZRANGE."),
+			def("zrevrange", -4, 0, one, zrange(rangeQuery{kind: byRank, reverse: true}), "key start stop"+scores, "Is ZRANGE with REV."),
+			def("zrangebyscore", -4, 0, one, zrange(rangeQuery{kind: byScore}), "key min max"+scores+limit, "Is ZRANGE with BYSCORE."),
+			def("zrevrangebyscore", -4, 0, one, zrange(rangeQuery{kind: byScore, reverse: true}), "key max min"+scores+limit, "Is ZRANGE with BYSCORE and REV."),
+			def("zrangebylex", -4, 0, one, zrange(rangeQuery{kind: byLex}), "key min max"+limit, "Is ZRANGE with BYLEX."),
+			def("zrevrangebylex", -4, 0, one, zrange(rangeQuery{kind: byLex, reverse: true}), "key max min"+limit, "Is ZRANGE with BYLEX and REV."),
+			def("zremrangebyrank", 4, Write, one, countRange(byRank, true), "key start stop", "Removes a range of ranks."),
+			def("zremrangebyscore", 4, Write, one, countRange(byScore, true), "key min max", "Removes a range of scores."),
+			def("zremrangebylex", 4, Write, one, countRange(byLex, true), "key min max", "Removes a range of names."),
+			def("zpopmin", -2, Write, one, zpop(false), "key [count]", "Removes and returns the members with the lowest scores."),
+			def("zpopmax", -2, Write, one, zpop(true), "key [count]", "Removes and returns the members with the highest scores."),
+			def("zmpop", -4, Write, some, multiPop(sortedSetKind, "min", "max"), keys+" (MIN | MAX) [COUNT n]", "Pops from the first sorted set that exists."),
+			def("zscan", -3, 0, one, scanMembers(sortedSetKind), page+" [NOSCORES]", "Lists members a page at a time."),
+			def("zrandmember", -2, 0, one, randomMembers(sortedSetKind, "withscores"), "key [count [WITHSCORES]]", "Returns members chosen at random."),
+			def("zunion", -3, 0, some, combineSorted("zunion", union, listed), keys+weights+scores, "Returns the members of any of the sets."),
+			def("zinter", -3, 0, some, combineSorted("zinter", intersection, listed), keys+weights+scores, "Returns the members of all of the sets."),
+			def("zdiff", -3, 0, some, combineSorted("zdiff", difference, listed), keys+scores, "Returns the members of only the first set."),
+			def("zunionstore", -4, Write, oneAndSome, combineSorted("zunionstore", union, stored), "destination "+keys+weights, "Stores the result of ZUNION."),
+			def("zinterstore", -4, Write, oneAndSome, combineSorted("zinterstore", intersection, stored), "destination "+keys+weights, "Stores the result of ZINTER."),
+			def("zdiffstore", -4, Write, oneAndSome, combineSorted("zdiffstore", difference, stored), "destination "+keys, "Stores the result of ZDIFF."),
+			def("zintercard", -3, 0, some, combineSorted("zintercard", intersection, counted), keys+" [LIMIT n]", "Counts the result of ZINTER."),
+		}},
+		{"list", []Spec{
+			def("lpush", -3, Write, one, push(left, true), "key element [element ...]", "Adds elements at the start."),
+			def("rpush", -3, Write, one, push(right, true), "key element [element ...]", "Adds elements at the end."),
+			def("lpushx", -3, Write, one, push(left, false), "key element [element ...]", "Is LPUSH if the list exists."),
+			def("rpushx", -3, Write, one, push(right, false), "key element [element ...]", "Is RPUSH if the list exists."),
+			def("lpop", -2, Write, one, pop("lpop", left), "key [count]", "Removes and returns the first elements."),
+			def("rpop", -2, Write, one, pop("rpop", right), "key [count]", "Removes and returns the last elements."),
+			def("lmpop", -4, Write, some, multiPop(listKind, "left", "right"), keys+" (LEFT | RIGHT) [COUNT n]", "Pops from the first list that exists."),
+			def("lmove", 5, Write, two, lmove, "source destination (LEFT | RIGHT) (LEFT | RIGHT)", "Pops an element and pushes it."),
+			def("rpoplpush", 3, Write, two, rpoplpush, "source destination", "Is LMOVE with RIGHT LEFT."),
+			def("llen", 2, 0, one, onList(countMembers), "key", "Counts the elements."),
+			def("lindex", 3, 0, one, onList(lindex), "key index", "Returns an element."),
+			def("lset", 4, Write, one, onList(lset), "key index element", "Replaces an element."),
+			def("lrange", 4, 0, one, onListRange(lrange), "key start stop", "Returns a range of elements."),
+			def("ltrim", 4, Write, one, onListRange(ltrim), "key start stop", "Keeps only a range of elements."),
+			def("linsert", 5, Write, one, linsert, "key (BEFORE | AFTER) pivot element", "Searches for an element, and adds one beside it."),
+			def("lrem", 4, Write, one, lrem, "key count element", "Searches for an element, and removes it."),
+			def("lpos", -3, 0, one, lpos, "key element [RANK n] [COUNT n] [MAXLEN n]", "Searches for an element, and returns its index."),
 		}},
 		{"generic", []Spec{
 			def("del", -2, Write|Spans, all, countKeys(true), "key [key ...]", "Deletes keys."),
 			def("unlink", -2, Write|Spans, all, countKeys(true), "key [key ...]", "Is the same as DEL."),
 			def("exists", -2, Spans, all, countKeys(false), "key [key ...]", "Counts the keys that exist."),
 			def("touch", -2, Spans, all, countKeys(false), "key [key ...]", "Is the same as EXISTS, since nothing is evicted."),
-			def("type", 2, 0, one, onKey(typeOf), "key", "Returns string, hash or none."),
+			def("type", 2, 0, one, onKey(typeOf), "key", "Returns string, hash, set, zset, list or none."),
 			def("expire", -3, Write, one, expire("expire", seconds), "key seconds"+condition, "Sets a key's time to live."),
 			def("pexpire", -3, Write, one, expire("pexpire", millis), "key ms"+condition, "Sets a key's time to live."),
 			def("expireat", -3, Write, one, expire("expireat", unixSeconds), "key unix-seconds"+condition, "Sets when a key expires."),
@@ -81,6 +182,9 @@ func table() []group {
 			def("persist", 2, Write, one, onKey(persist), "key", "Removes a key's expiry."),
 			def("rename", 3, Write, two, rename, "key newkey", "Renames a key."),
 			def("renamenx", 3, Write, two, renamenx, "key newkey", "Renames a key if the new name is free."),
+			def("copy", -3, Write, two, copyKey, "source destination [DB n] [REPLACE]", "Copies a key, with its expiry."),
+			def("move", 3, Write, one, moveKey, "key db", "Moves a key to another database, if the name is free there."),
+			def("object", -2, 0, second, object, "(ENCODING | REFCOUNT) key", "Says how a key is stored. A collection that lies in one row is a listpack."),
 			def("scan", -2, 0, none, nil, "cursor [MATCH pattern] [COUNT n] [TYPE type]", "Lists keys a page at a time. A cursor works on any gateway."),
 			def("randomkey", 1, 0, none, nil, "", "Returns some key."),
 			def("keys", 2, Guarded, none, nil, "pattern", "Lists all keys that fit a pattern."),
@@ -93,9 +197,9 @@ func table() []group {
 			def("unwatch", 1, 0, none, acknowledge, "", "Forgets the watched keys."),
 		}},
 		{"scripting", []Spec{
-			def("eval", -3, Write|Script, none, evalScript(true), "script"+script, "Runs a Lua script atomically."),
+			def("eval", -3, Write|Script, none, scoped(evalScript(true)), "script"+script, "Runs a Lua script atomically."),
 			def("evalsha", -3, Write|Script, none, unknownScript, "sha1"+script, "Runs a script that was sent before."),
-			def("eval_ro", -3, Script, none, evalScript(false), "script"+script, "Runs a script that only reads."),
+			def("eval_ro", -3, Script, none, scoped(evalScript(false)), "script"+script, "Runs a script that only reads."),
 			def("evalsha_ro", -3, Script, none, unknownScript, "sha1"+script, "Runs a script that was sent before and only reads."),
 			def("script", -2, 0, none, nil, "LOAD script | EXISTS sha1 [sha1 ...]", "Stores a script for all gateways, or looks for one."),
 		}},
@@ -104,7 +208,7 @@ func table() []group {
 			def("auth", -2, 0, none, nil, "[default] password", "Gives the gateway's password."),
 			def("ping", -1, 0, none, ping, "[message]", "Checks that the gateway answers."),
 			def("echo", 2, 0, none, echo, "message", "Returns the message."),
-			def("select", 2, 0, none, selectDB, "0", "Accepts database 0, the only one."),
+			def("select", 2, 0, none, selectDB, "db", "Chooses a database, from 0 to 15."),
 			def("client", -2, 0, none, nil, "ID | GETNAME | SETNAME name | SETINFO attribute value | INFO | LIST | TRACKING (OFF | ON OPTIN) | MAINT_NOTIFICATIONS (ON | OFF)", "Names or lists this gateway's connections."),
 			def("readonly", 1, 0, none, acknowledge, "", "Changes nothing: reads are never stale."),
 			def("readwrite", 1, 0, none, acknowledge, "", "Changes nothing."),
@@ -117,11 +221,15 @@ func table() []group {
 			def("config", -2, 0, none, nil, "GET pattern [pattern ...]", "Returns the few settings that tools ask for."),
 			def("cluster", -2, 0, none, nil, "subcommand", "Fails, which tells clients to use standalone mode."),
 			def("time", 1, 0, none, timeNow, "", "Returns the time: the gateway's, or in a script or transaction the shard's."),
-			def("dbsize", 1, 0, none, nil, "", "Counts the keys, by asking every shard."),
-			def("flushdb", -1, Write|Guarded, none, nil, "[SYNC | ASYNC]", "Deletes every key, in steps."),
-			def("flushall", -1, Write|Guarded, none, nil, "[SYNC | ASYNC]", "Is the same as FLUSHDB."),
+			def("memory", -2, 0, second, memory, "USAGE key [SAMPLES n]", "Returns the bytes that a key takes in one replica, before compression."),
+			def("wait", 3, 0, none, wait, "replicas timeout", "Returns 2 at once: every acknowledged write is on at least three disks."),
+			def("waitaof", 4, 0, none, waitAOF, "local replicas timeout", "Returns 1 and 2 at once, for the same reason."),
+			def("dbsize", 1, 0, none, nil, "", "Counts the database's keys, by asking every shard."),
+			def("flushdb", -1, Write|Guarded, none, nil, "[SYNC | ASYNC]", "Deletes the database's keys, in steps."),
+			def("flushall", -1, Write|Guarded, none, nil, "[SYNC | ASYNC]", "Deletes the keys of all databases, in steps."),
 		}},
 		{"internal", []Spec{
+			def("_in", -3, internal, none, inDB, "", ""),
 			def("_watch", 2, internal, one, onKey(watch), "", ""),
 			def("_exec", -2, internal, none, exec, "", ""),
 			def("_scan", -2, internal, none, scanStep, "", ""),
@@ -129,7 +237,7 @@ func table() []group {
 			def("_load", 2, internal|Write, none, putScript, "", ""),
 			def("_count", 1, internal, none, countStored, "", ""),
 			def("_census", 3, internal, none, censusStep, "", ""),
-			def("_flush", 2, internal|Write, none, flushStep, "", ""),
+			def("_flush", -2, internal|Write, none, flushStep, "", ""),
 			def("_restore", -3, internal|Write, none, restoreStep, "", ""),
 			def("_note", -1, internal, none, restoreNote, "", ""),
 		}},

@@ -8,7 +8,7 @@ import (
 
 // Watch returns a token for a key's present state, to pass to Transaction.
 func (k Keyspace) Watch(key []byte) ([]byte, error) {
-	shard, args := k.Spec.ShardOf(cluster.Hash(key)), Args{[]byte("_watch"), key}
+	shard, args := k.Spec.ShardOf(cluster.Hash(key)), k.DB.In(Args{[]byte("_watch"), key})
 	v, err := k.Ask(shard, false, args)
 	if err == nil && v.Kind == resp.Nil {
 		v, err = k.Ask(shard, true, args)
@@ -34,7 +34,15 @@ func watch(x *request, h head) error {
 		}
 		until = h.expiry
 	}
-	return x.bulk(codec.AppendUints(codec.AppendBytes(nil, h.name), h.stamp, uint64(until)))
+	return x.bulk(codec.AppendUints(codec.AppendBytes(nil, h.name), uint64(h.db), h.stamp, uint64(until), x.fieldsLeft(&h)))
+}
+
+// fieldsLeft counts a hash's fields, which can expire without changing its stamp.
+func (x *request) fieldsLeft(h *head) uint64 {
+	if h.kind.family() != hashKind {
+		return 0
+	}
+	return uint64(x.collectionOf(h, hashKind).len())
 }
 
 // Transaction returns a command that replies as EXEC does. It takes the tokens
@@ -45,18 +53,18 @@ func Transaction(tokens []byte, commands [][]byte) Args {
 
 func exec(x *request, args Args) error {
 	for r := codec.NewReader(args[1]); r.More(); {
-		key, stamp, until := r.Bytes(), r.Uint(), cluster.Millis(r.Uint())
-		if r.Err() != nil {
+		key, db, stamp, until, fields := r.Bytes(), r.Uint(), r.Uint(), cluster.Millis(r.Uint()), r.Uint()
+		if r.Err() != nil || db >= Databases {
 			return errMalformed
 		}
-		h, err := x.load(key)
+		h, err := x.loadIn(DB(db), key)
 		if err != nil {
 			return err
 		}
 		if gone := !h.exists() && h.expiry == 0; gone && x.expired(until) {
 			// Nil would claim a change, of which there is no trace either way.
 			return resp.Error("EXECABORT Transaction discarded because the WATCH on an absent key is too old")
-		} else if gone || h.stamp != stamp || h.exists() != (until == 0) {
+		} else if gone || h.stamp != stamp || h.exists() != (until == 0) || x.fieldsLeft(&h) != fields {
 			x.out = x.proto.AppendNilArray(x.out)
 			return nil
 		}

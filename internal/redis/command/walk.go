@@ -18,7 +18,7 @@ const (
 	scanBytes = 1 << 20
 	// countKeysAtOnce bounds a step that only counts.
 	countKeysAtOnce = 3000
-	// seekAfter is how many field rows are stepped over before a seek is cheaper.
+	// seekAfter is how many member rows are stepped over before a seek is cheaper.
 	seekAfter = 16
 )
 
@@ -52,8 +52,7 @@ func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []by
 				next = bytes.Clone(key)
 				return false
 			}
-			h = head{hash: rowHash(key), class: class(key[nameOffset-1]), name: key[nameOffset:]}
-			if h.class >= fieldRows {
+			if h = parseHead(key); h.class >= memberRows {
 				if passed++; passed < seekAfter {
 					return true
 				}
@@ -71,32 +70,31 @@ func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []by
 	return next
 }
 
-// detach copies what remove needs, so that a head outlives its visit.
+// detach copies what purge needs, so that a head outlives its visit.
 func (h *head) detach() head {
-	c := head{hash: h.hash, class: h.class, name: bytes.Clone(h.name), size: h.size, stored: record{kind: h.stored.kind}}
-	if h.stored.kind == spilledHash {
+	c := *h
+	c.name, c.stored.payload = bytes.Clone(h.name), nil
+	if h.stored.kind == timedHash || h.stored.owner() != (ownerID{}) {
 		c.stored.payload = bytes.Clone(h.stored.payload)
 	}
+	c.payload = c.stored.payload
 	return c
 }
 
-// purge removes the heads that a step of a walk chooses, with their fields.
-// It deletes about limit rows at most.
-func (x *request) purge(from []byte, limit int, choose func(*head) bool) (next []byte) {
+// purge walks a step, and gives the heads that it chooses to remove, which reports
+// whether it is done with them. It deletes about limit rows at most.
+func (x *request) purge(from []byte, limit int, choose, remove func(*head) bool) (next []byte) {
 	var chosen []head
 	next = x.walk(from, x.Span.Hi, limit, func(h *head) {
 		if choose(h) {
 			chosen = append(chosen, h.detach())
 		}
 	})
-	stop := x.work + max(limit, eagerFields)
+	stop := x.work + max(limit, eagerRows)
 	for i := range chosen {
-		h := &chosen[i]
-		garbage := h.class == garbageRows && len(h.name) == idLen
-		if x.work >= stop || x.Tx.Size() > scanBytes || (garbage && !x.deleteFields(h.hash, hashID(h.name), eagerFields)) {
-			return appendRowKey(nil, h.hash, h.class, h.name)
+		if h := &chosen[i]; x.work >= stop || x.Tx.Size() > scanBytes || !remove(h) {
+			return h.appendKey(nil)
 		}
-		x.remove(h)
 	}
 	return next
 }
@@ -105,15 +103,37 @@ func (x *request) purge(from []byte, limit int, choose func(*head) bool) (next [
 func (e *Evaluator) Sweep(c *eval.Call, from []byte, limit int) (next []byte) {
 	x := e.begin(c)
 	return x.purge(from, limit, func(h *head) bool {
-		x.NextExpiry = cluster.Earliest(x.NextExpiry, h.expiry)
-		return x.expired(h.stored.expiry)
-	})
+		// What has expired leaves the record empty, which only a marker's is otherwise.
+		if (!h.exists() && h.expiry == 0) || x.expired(h.nextExpiry()) {
+			return true
+		}
+		x.NextExpiry = cluster.Earliest(x.NextExpiry, h.nextExpiry())
+		return false
+	}, x.sweepHead)
 }
 
-// flushStep is "_flush from". It replies with where to go on, or an empty string.
+func (x *request) sweepHead(h *head) (done bool) {
+	if h.exists() {
+		return x.sweepFields(h)
+	}
+	if h.class == garbageRows && len(h.name) == idLen && !x.deleteRows(h.hash, ownerID(h.name), eagerRows) {
+		return false
+	}
+	x.remove(h)
+	return true
+}
+
+// flushStep is "_flush from [all]", for this database or for all. It replies with
+// where to go on, or an empty string.
 func flushStep(x *request, args Args) error {
+	if len(args) == 2 && x.storedKeys()[x.db].Keys == 0 {
+		return x.bulk(nil)
+	}
 	return x.bulk(x.purge(args[1], stepKeys, func(h *head) bool {
-		return h.class == keyRows && h.stored.kind != absent
+		return h.class == keyRows && h.stored.kind != absent && (h.db == x.db || len(args) > 2)
+	}, func(h *head) bool {
+		x.remove(h)
+		return true
 	}))
 }
 
@@ -121,7 +141,7 @@ func flushStep(x *request, args Args) error {
 // string at the shard's end, how many keys it looked at, and those that matched.
 // From within a slot, it goes no further than that slot's end.
 func scanStep(x *request, args Args) error {
-	o, err := parseScanOptions(args[2:], false)
+	o, err := parseScanOptions(args[2:], absent)
 	if err != nil {
 		return err
 	}
@@ -131,6 +151,9 @@ func scanStep(x *request, args Args) error {
 		last        uint64
 	)
 	from, to := args[1], x.Span.Hi
+	if x.storedKeys()[x.db].Keys == 0 {
+		from = to // or it would page through the other databases
+	}
 	if len(from) >= cluster.RowPrefixLen && !startsSlot(from) {
 		o.count = stepKeys
 		if end := slotStart(slotOf(from) + 1); bytes.Compare(from, end) < 0 && x.Span.Contains(end) {
@@ -139,7 +162,7 @@ func scanStep(x *request, args Args) error {
 	}
 	next := x.walk(from, to, o.count, func(h *head) {
 		seen, last = seen+1, h.hash
-		if h.class == keyRows && h.exists() && (o.kind == nil || Is(o.kind, h.kind.String())) && x.match(o.pattern, h.name) {
+		if h.class == keyRows && h.db == x.db && h.exists() && (o.kind == nil || Is(o.kind, h.kind.String())) && x.match(o.pattern, h.name) {
 			found, items = resp.AppendBulk(found, h.name), items+1
 		}
 	})
@@ -163,12 +186,12 @@ func censusStep(x *request, args Args) error {
 	var next []byte
 	due := cluster.Earliest(x.Due, x.NextExpiry)
 	if len(args[1]) == 0 && (due == 0 || (due > x.Now && !Is(args[2], "true"))) {
-		c[0].Keys = x.Keys + x.AddedKeys
+		c = x.storedKeys()
 	} else {
 		next = x.walk(args[1], x.Span.Hi, countKeysAtOnce, func(h *head) {
 			if h.class == keyRows && h.exists() {
-				c[0].Keys++
-				c[0].Expiring += int64(codec.Flag(h.expiry != 0))
+				c[h.db].Keys++
+				c[h.db].Expiring += int64(codec.Flag(h.expiry != 0))
 			}
 		})
 	}

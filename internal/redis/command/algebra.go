@@ -1,0 +1,277 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// This file has unions, intersections and differences of sets and sorted sets.
+
+type operation int
+
+const (
+	union operation = iota
+	intersection
+	difference
+)
+
+// outcome is what a command does with its result.
+type outcome int
+
+const (
+	listed outcome = iota
+	stored
+	counted
+)
+
+// resultWork is the cost, in rows, of holding and sorting one member of a result.
+const resultWork = 2
+
+type operand struct {
+	*collection
+	weight float64
+}
+
+type result struct {
+	name  []byte
+	score float64
+}
+
+// algebra is one such command. Members of a plain set have the score one.
+type algebra struct {
+	operation
+	family     kind
+	operands   []operand
+	aggregate  func(a, b float64) float64
+	limit      int64 // of members, unless zero
+	withScores bool
+}
+
+func notNaN(f float64) float64 {
+	if math.IsNaN(f) {
+		return 0
+	}
+	return f
+}
+
+func sum(a, b float64) float64 { return notNaN(a + b) }
+
+func (a *algebra) open(x *request, keys Args) error {
+	for _, key := range keys {
+		h, err := x.load(key)
+		if err != nil {
+			return err
+		}
+		family := cmp.Or(h.kind.family(), a.family)
+		if family != setKind && family != a.family {
+			return errWrongType
+		}
+		a.operands = append(a.operands, operand{x.collectionOf(&h, family), 1})
+	}
+	return nil
+}
+
+func (o operand) lookup(name []byte) (float64, bool) {
+	if o.family == setKind {
+		_, ok := o.get(name)
+		return o.weight, ok
+	}
+	s, ok := o.score(name)
+	return o.weight * s.float(), ok
+}
+
+func (o operand) visit(each func(name []byte, score float64) bool) {
+	o.scan(0, func(_ uint32, name, value []byte) bool {
+		if o.family == setKind {
+			return each(name, o.weight)
+		}
+		return each(name, notNaN(o.weight*scoreOf(value).float()))
+	})
+}
+
+// compute reads all of every operand for a union, and otherwise all of only one.
+func (a *algebra) compute(x *request) (results []result, err error) {
+	if a.operation != difference {
+		slices.SortStableFunc(a.operands, func(p, q operand) int { return cmp.Compare(p.len(), q.len()) })
+	}
+	size := 0
+	keep := func(name []byte, score float64) bool {
+		results, size = append(results, result{bytes.Clone(name), score}), size+len(name)
+		x.work += resultWork
+		return int64(len(results)) != a.limit && x.holding(size) == nil
+	}
+	if a.operation == union {
+		index := map[string]int{}
+		for _, o := range a.operands {
+			o.visit(func(name []byte, score float64) bool {
+				if i, ok := index[string(name)]; ok {
+					results[i].score = a.aggregate(results[i].score, score)
+					return true
+				}
+				index[string(name)] = len(results)
+				return keep(name, score)
+			})
+			x.work += 1 + len(o.inline)/16
+		}
+	} else {
+		a.operands[0].visit(func(name []byte, score float64) bool {
+			for _, o := range a.operands[1:] {
+				other, ok := o.lookup(name)
+				if ok != (a.operation == intersection) {
+					return x.exceeded() == nil
+				}
+				if ok {
+					score = a.aggregate(score, other)
+				}
+			}
+			return keep(name, score)
+		})
+	}
+	for _, o := range a.operands {
+		err = cmp.Or(err, o.err())
+	}
+	return results, err
+}
+
+// finish computes the result and replies. The destination is only for one that is stored.
+func (a *algebra) finish(x *request, to outcome, destination []byte) error {
+	results, err := a.compute(x)
+	switch {
+	case err != nil:
+		return err
+	case to == counted:
+		return x.integer(int64(len(results)))
+	case a.family == sortedSetKind:
+		items := make(Args, len(results))
+		for i, r := range results {
+			items[i] = toScore(r.score).item(r.name)
+		}
+		if slices.SortFunc(items, bytes.Compare); to == stored {
+			return x.storeSorted(destination, items)
+		}
+		x.startPairs(len(items), a.withScores)
+		for _, item := range items {
+			x.pair(sortedSetKind, scored(item), a.withScores)
+		}
+		return nil
+	case to == listed:
+		x.out = x.proto.AppendSet(x.out, len(results))
+		for _, r := range results {
+			_ = x.bulk(r.name)
+		}
+		return nil
+	}
+	c, err := x.create(destination, setKind)
+	for i := 0; err == nil && i < len(results); i++ {
+		_, err = c.set(results[i].name, nil)
+	}
+	if err != nil {
+		return err
+	}
+	_ = x.integer(int64(len(results)))
+	return c.commit()
+}
+
+// combineSets returns SUNION and its kin, but for SINTERCARD.
+func combineSets(op operation, to outcome) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		a, keys := algebra{operation: op, family: setKind, aggregate: sum}, args[1:]
+		if to == stored {
+			keys = keys[1:]
+		}
+		if err := a.open(x, keys); err != nil {
+			return err
+		}
+		return a.finish(x, to, args[1])
+	}
+}
+
+func sintercard(x *request, args Args) error {
+	n, err := parseAtLeast(args[1], 1, "numkeys should be greater than 0")
+	if err != nil {
+		return err
+	}
+	if n > int64(len(args)-2) {
+		return Errorf("Number of keys can't be greater than number of args")
+	}
+	a := algebra{operation: intersection, family: setKind, aggregate: sum}
+	if err := a.parseOptions(args[2+n:], counted); err != nil {
+		return err
+	}
+	if err := a.open(x, args[2:2+n]); err != nil {
+		return err
+	}
+	return a.finish(x, counted, nil)
+}
+
+// combineSorted returns ZUNION and its kin.
+func combineSorted(name string, op operation, to outcome) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		rest := args[1:]
+		if to == stored {
+			rest = rest[1:]
+		}
+		n, err := parseInt(rest[0])
+		switch {
+		case err != nil:
+			return err
+		case n < 1:
+			return Errorf("at least 1 input key is needed for '%s' command", name)
+		case n >= int64(len(rest)):
+			return ErrSyntax
+		}
+		a := algebra{operation: op, family: sortedSetKind, aggregate: sum}
+		if err := a.open(x, rest[1:1+n]); err != nil {
+			return err
+		}
+		if err := a.parseOptions(rest[1+n:], to); err != nil {
+			return err
+		}
+		return a.finish(x, to, args[1])
+	}
+}
+
+func (a *algebra) parseOptions(rest Args, to outcome) (err error) {
+	weighs := a.operation != difference && to != counted
+	for len(rest) > 0 && err == nil {
+		switch word := rest[0]; {
+		case weighs && len(rest) > len(a.operands) && Is(word, "weights"):
+			for i := range a.operands {
+				var ok bool
+				if a.operands[i].weight, ok = parseScore(rest[1+i]); !ok {
+					return resp.Error("ERR weight value is not a float")
+				}
+			}
+			rest = rest[1+len(a.operands):]
+		case weighs && len(rest) > 1 && Is(word, "aggregate"):
+			a.aggregate, err = parseAggregate(rest[1])
+			rest = rest[2:]
+		case to == listed && Is(word, "withscores"):
+			a.withScores, rest = true, rest[1:]
+		case to == counted && len(rest) > 1 && Is(word, "limit"):
+			a.limit, err = parseAtLeast(rest[1], 0, "LIMIT can't be negative")
+			rest = rest[2:]
+		default:
+			err = ErrSyntax
+		}
+	}
+	return err
+}
+
+// parseAggregate's minimum and maximum pass over a NaN, which is infinity weighed by zero.
+func parseAggregate(word []byte) (func(a, b float64) float64, error) {
+	if Is(word, "sum") {
+		return sum, nil
+	}
+	greatest, err := parseEither(word, "min", "max")
+	return func(a, b float64) float64 {
+		if (greatest && b > a) || (!greatest && b < a) {
+			return b
+		}
+		return a
+	}, err
+}

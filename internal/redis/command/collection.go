@@ -1,0 +1,325 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+// Hashes, sets, sorted sets and lists are all collections, made of up to three parts:
+//
+//	                values (names.go)   scores (scores.go)    order (tree.go)
+//	hash            field to value      field to its expiry   by expiry
+//	set             member to nothing
+//	sorted set                          member to score       by score
+//	list                                                      as pushed
+//
+// A small collection lies wholly in its key's row. A part that outgrows that moves
+// into rows of its own, of which a command touches only the few that it needs.
+type part byte
+
+const (
+	valuePart part = iota
+	scorePart
+	orderPart
+	parts
+)
+
+const (
+	// inlineBytes is the most that the values keep in the key's row.
+	inlineBytes = 1024
+	// eagerRows and eagerBytes bound what is deleted along with a key. A larger
+	// collection is left to Sweep, so that no DEL or SET is slow.
+	eagerRows  = 256
+	eagerBytes = 1 << 20
+
+	// idLen is the length of an ownerID, and partOffset where a part's own names start.
+	idLen      = 12
+	partOffset = nameOffset + idLen
+	// spillLen is the length of a spilledHash's payload.
+	spillLen = idLen + 8
+)
+
+// ownerID starts the names of a collection's rows. As it is not the key, RENAME and
+// MOVE change one row. Its last byte is zero, and in a row's name gives the part.
+type ownerID [idLen]byte
+
+func (id ownerID) appendKey(dst []byte, hash uint64, p part) []byte {
+	id[idLen-1] = byte(p)
+	return appendRowKey(dst, hash, memberRows, id[:])
+}
+
+// span returns the rows of the parts from one up to another.
+func (id ownerID) span(hash uint64, from, to part) rows.Span {
+	return rows.Span{Lo: id.appendKey(nil, hash, from), Hi: id.appendKey(nil, hash, to)}
+}
+
+func (x *request) newOwnerID() (id ownerID) {
+	x.spills++
+	binary.BigEndian.PutUint64(id[:], x.Stamp)
+	binary.BigEndian.PutUint32(id[8:], x.spills<<8)
+	return id
+}
+
+// shape is the payload of a collection's key.
+type shape struct {
+	// due is when the first of a hash's fields expires, and end when none will be
+	// left. Zero is never.
+	due, end cluster.Millis
+	id       ownerID    // zero until there are rows
+	rows     [parts]int // how many each part has
+	bytes    int        // in those rows, but for what names their owner
+	lastNode uint64     // the highest number that a node of the order has had
+	inline   []byte     // names and values behind their lengths, unless they have rows
+	root     []byte     // of the order
+}
+
+func (s *shape) allRows() int { return s.rows[valuePart] + s.rows[scorePart] + s.rows[orderPart] }
+
+// decodeShape reads a payload. A string's is empty.
+func (rec *record) decodeShape() (s shape, ok bool) {
+	switch rec.kind {
+	case absent, stringKind:
+	case hashKind:
+		s.inline = rec.payload
+	case spilledHash:
+		s.id = ownerID(rec.payload)
+		s.rows[valuePart], s.bytes = int(binary.BigEndian.Uint32(rec.payload[idLen:])), int(binary.BigEndian.Uint32(rec.payload[idLen+4:]))
+	default:
+		r := codec.NewReader(rec.payload)
+		s.due, s.end = cluster.Millis(r.Uint()), cluster.Millis(r.Uint())
+		s.inline, s.root = r.Bytes(), r.Bytes()
+		if copy(s.id[:], r.Bytes()) > 0 {
+			s.rows = [parts]int{int(r.Uint()), int(r.Uint()), int(r.Uint())}
+			s.bytes, s.lastNode = int(r.Uint()), r.Uint()
+		}
+		return s, r.Err() == nil
+	}
+	return s, true
+}
+
+// encode returns the kind and payload for a family, which may be in the buffer. A hash
+// without expiring fields, as most are, has two shorter forms.
+func (s *shape) encode(family kind, buffer *[]byte) (kind, []byte) {
+	b := (*buffer)[:0]
+	switch plain := family == hashKind && s.due == 0; {
+	case plain && s.rows[valuePart] == 0:
+		return hashKind, s.inline
+	case plain:
+		b = binary.BigEndian.AppendUint32(append(b, s.id[:]...), uint32(s.rows[valuePart]))
+		*buffer = binary.BigEndian.AppendUint32(b, uint32(s.bytes))
+		return spilledHash, *buffer
+	case family == hashKind:
+		family = timedHash
+	}
+	b = codec.AppendBytes(codec.AppendBytes(codec.AppendUints(b, uint64(s.due), uint64(s.end)), s.inline), s.root)
+	if s.id == (ownerID{}) {
+		*buffer = codec.AppendBytes(b, nil)
+	} else {
+		*buffer = codec.AppendUints(codec.AppendBytes(b, s.id[:]),
+			uint64(s.rows[valuePart]), uint64(s.rows[scorePart]), uint64(s.rows[orderPart]), uint64(s.bytes), s.lastNode)
+	}
+	return family, *buffer
+}
+
+// collection is a key that is being read or changed. An absent key is an empty one.
+// Changes count once commit is called, which must be before the key is opened again.
+type collection struct {
+	head
+	shape
+	x      *request
+	family kind
+	top    *node // the root, once it has been decoded
+	// lapsed counts a hash's fields that have expired and are still stored.
+	lapsed int
+	// ownsInline means that inline is a copy, which may be changed.
+	ownsInline       bool
+	changed, damaged bool
+}
+
+// open loads a key that must be of a family, or absent.
+func (x *request) open(key []byte, family kind) (*collection, error) {
+	h, err := x.load(key)
+	if err != nil {
+		return nil, err
+	}
+	if h.exists() && h.kind.family() != family {
+		return nil, errWrongType
+	}
+	return x.collectionOf(&h, family), nil
+}
+
+// create returns an empty collection, which at commit replaces whatever a key holds.
+func (x *request) create(key []byte, family kind) (*collection, error) {
+	h, err := x.load(key)
+	h.record = record{}
+	c := x.collectionOf(&h, family)
+	c.changed = true
+	return c, err
+}
+
+func (x *request) collectionOf(h *head, family kind) *collection {
+	c := &collection{head: *h, x: x, family: family}
+	if !h.exists() {
+		c.record = record{} // not a marker's expiry
+	}
+	var ok bool
+	c.shape, ok = c.decodeShape()
+	c.damaged = !ok
+	if c.class == keyRows && x.expired(c.due) {
+		c.lapsed = c.rank(func(item []byte) bool { return scoreOf(item) <= score(x.Now) })
+		// The request relies on the last that has expired, and on the first that has not.
+		c.each(c.lapsed-1, c.lapsed+1, false, func(item []byte) bool { return x.expired(cluster.Millis(scoreOf(item))) })
+	}
+	return c
+}
+
+// onCollection adapts a command whose first argument is a collection's key.
+func onCollection(family kind, run func(*request, *collection, Args) error) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		return x.with(args[1], family, func(c *collection) error { return run(x, c, args) })
+	}
+}
+
+// with opens a collection, and commits it after use.
+func (x *request) with(key []byte, family kind, use func(*collection) error) error {
+	c, err := x.open(key, family)
+	if err == nil {
+		err = use(c)
+	}
+	if err != nil {
+		return err
+	}
+	return c.commit()
+}
+
+// len counts the members that a read would find.
+func (c *collection) len() int {
+	if c.family == listKind || c.family == sortedSetKind {
+		return c.ordered()
+	}
+	return c.values() - c.lapsed
+}
+
+// clear empties the collection, at a cost that does not grow with it.
+func (c *collection) clear() {
+	if c.id != c.stored.owner() {
+		c.x.discard(c.hash, &c.shape)
+	}
+	c.shape, c.top, c.lapsed, c.changed = shape{}, nil, 0, true
+}
+
+// err says why what was read of the collection is not whole. Loops stop early at
+// a request's limits, and leave it to this to say so.
+func (c *collection) err() error {
+	if err := c.x.exceeded(); err != nil || !c.damaged {
+		return err
+	}
+	return errBadRow
+}
+
+// commit saves the changes, if any. A collection without members is no key.
+func (c *collection) commit() error {
+	if err := c.err(); err != nil || !c.changed {
+		return err
+	}
+	if err := c.pack(); err != nil {
+		return err
+	}
+	switch {
+	case c.exists():
+		c.x.save(&c.head)
+	case c.stored.kind == absent:
+		c.x.discard(c.hash, &c.shape)
+	case c.id == c.stored.owner():
+		c.x.discard(c.hash, &c.shape) // which knows better what is left
+		c.x.removeHead(&c.head)
+	default:
+		c.x.discard(c.hash, &c.shape)
+		c.x.remove(&c.head)
+	}
+	return nil
+}
+
+// pack stores the changed nodes, and brings the head's kind and payload up to date.
+func (c *collection) pack() error {
+	c.flushOrder()
+	if c.due, c.end = 0, 0; c.family == hashKind && c.ordered() > 0 {
+		c.due = cluster.Millis(scoreOf(c.top.items[0].data))
+		if n := c.ordered(); n == c.values() {
+			c.end = cluster.Millis(scoreOf(c.at(n - 1)))
+		}
+	}
+	if len(c.inline)+len(c.root)+c.rows[valuePart] == 0 || (c.class == keyRows && c.x.expired(c.end)) {
+		c.record = record{}
+		return nil
+	}
+	if max(c.rows[valuePart], c.ordered()) > MaxMembers || c.bytes > MaxCollectionBytes {
+		return errCollectionSize
+	}
+	c.kind, c.payload = c.encode(c.family, &c.x.payload)
+	return c.err()
+}
+
+// newRow returns the start of a row's key, with room for that many more bytes.
+func (c *collection) newRow(p part, room int) []byte {
+	if c.id == (ownerID{}) {
+		c.id = c.x.newOwnerID()
+	}
+	return c.id.appendKey(make([]byte, 0, partOffset+room), c.hash, p)
+}
+
+// copyRows gives the collection a copy of its rows, and leaves the first to their key.
+func (c *collection) copyRows() {
+	if c.allRows() == 0 {
+		c.id = ownerID{}
+		return
+	}
+	x, from := c.x, c.id.span(c.hash, 0, parts)
+	c.id = x.newOwnerID()
+	var copies []rows.Change
+	size := 0
+	x.Tx.Scan(from, func(key, value []byte) bool {
+		row := append(append(c.newRow(part(key[partOffset-1]), len(key)+len(value)), key[partOffset:]...), value...)
+		copies = append(copies, rows.Change{Key: row[:len(key):len(key)], Value: row[len(key):]})
+		x.work++
+		size += len(row)
+		return x.holding(size) == nil
+	})
+	for _, row := range copies {
+		x.put(row.Key, row.Value, 0)
+	}
+}
+
+// discard gets rid of the rows of a collection that has lost its key.
+func (x *request) discard(hash uint64, s *shape) {
+	switch n := s.allRows(); {
+	case n == 0:
+	case n <= eagerRows && s.bytes <= eagerBytes:
+		x.deleteRows(hash, s.id, math.MaxInt)
+	default:
+		x.putHead(&head{hash: hash, class: garbageRows, name: s.id[:], record: record{expiry: max(x.Now, 1)}})
+	}
+}
+
+// deleteRows deletes some rows of a collection, and reports whether that was all.
+func (x *request) deleteRows(hash uint64, id ownerID, limit int) (done bool) {
+	var keys [][]byte
+	var sizes []int
+	done = true
+	x.Tx.Scan(id.span(hash, 0, parts), func(key, value []byte) bool {
+		if done = limit > 0; done {
+			keys, sizes = append(keys, bytes.Clone(key)), append(sizes, len(key)+len(value))
+			limit -= 1 + len(value)/(eagerBytes/eagerRows)
+		}
+		return done
+	})
+	for i, key := range keys {
+		x.delete(key, sizes[i])
+	}
+	return done
+}

@@ -1,0 +1,176 @@
+package command
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+)
+
+// Databases is how many numbered databases there are.
+const Databases = 16
+
+// DB is a database's number. A key's shard does not depend on it.
+type DB uint8
+
+// ParseDB reads SELECT's argument.
+func ParseDB(arg []byte) (DB, error) {
+	n, err := parseIntIn(arg, math.MinInt32, math.MaxInt32)
+	if err == nil && (n < 0 || n >= Databases) {
+		return 0, Errorf("DB index is out of range")
+	}
+	return DB(n), err
+}
+
+// In returns a command that runs another in the database.
+func (db DB) In(args Args) Args {
+	if db == 0 {
+		return args
+	}
+	return slices.Concat(Args{[]byte("_in"), strconv.AppendUint(nil, uint64(db), 10)}, args)
+}
+
+// inDB is "_in db command...".
+func inDB(x *request, args Args) (err error) {
+	if x.db, err = ParseDB(args[1]); err != nil || Is(args[2], "_in") {
+		return errMalformed
+	}
+	return x.run(lookup(args[2]), args[2:])
+}
+
+// scoped makes a SELECT within a command last only as long as the command.
+func scoped(run func(*request, Args) error) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		defer func(db DB) { x.db = db }(x.db)
+		return run(x, args)
+	}
+}
+
+// selectDB is SELECT in a transaction or script.
+func selectDB(x *request, args Args) error {
+	db, err := ParseDB(args[1])
+	if err != nil {
+		return err
+	}
+	x.db = db
+	return x.ok()
+}
+
+// The replica counts a shard's keys. How many of them are in each database but the
+// first is kept in one row, which a shard has only while it has such keys.
+var countsName = []byte{0}
+
+func (x *request) loadCounts() (h head, counts [Databases]int64) {
+	h = head{hash: rowHash(x.Span.Lo), class: sharedRows, name: countsName}
+	_ = x.read(&h) // a row that cannot be read counts nothing
+	r := codec.NewReader(h.payload)
+	for db := range counts {
+		counts[db] = int64(r.Uint())
+	}
+	return h, counts
+}
+
+func (x *request) addKeys(db DB, n int64) {
+	if x.AddedKeys += n; db == 0 || n == 0 {
+		return
+	}
+	h, counts := x.loadCounts()
+	if counts[db] += n; counts == [Databases]int64{} {
+		x.removeHead(&h)
+		return
+	}
+	h.kind, h.payload = stringKind, nil
+	for _, count := range counts {
+		h.payload = codec.AppendUints(h.payload, uint64(count))
+	}
+	x.putHead(&h)
+}
+
+// storedKeys counts each database's keys, with those that have expired and are not yet swept.
+func (x *request) storedKeys() (c Census) {
+	_, counts := x.loadCounts()
+	c[0].Keys = x.Keys + x.AddedKeys
+	for db := 1; db < Databases; db++ {
+		c[db].Keys = counts[db]
+		c[0].Keys -= counts[db]
+	}
+	return c
+}
+
+var errSameKey = Errorf("source and destination objects are the same")
+
+// loadBoth loads a key of this database, and the place that it is to go to.
+func (x *request) loadBoth(source []byte, db DB, destination []byte) (from, to head, err error) {
+	if !bytes.Equal(cluster.Tag(source), cluster.Tag(destination)) {
+		return from, to, ErrCrossSlot
+	}
+	if from, err = x.load(source); err == nil {
+		to, err = x.loadIn(db, destination)
+	}
+	return from, to, err
+}
+
+// transfer gives one head's value and rows to another.
+func (x *request) transfer(from, to *head) {
+	to.record = from.record
+	x.save(to)
+	x.removeHead(from)
+}
+
+func moveKey(x *request, args Args) error {
+	db, err := ParseDB(args[2])
+	if err != nil {
+		return err
+	}
+	if db == x.db {
+		return errSameKey
+	}
+	from, to, err := x.loadBoth(args[1], db, args[1])
+	if err != nil {
+		return err
+	}
+	moved := from.exists() && !to.exists()
+	if moved {
+		x.transfer(&from, &to)
+	}
+	return x.boolean(moved)
+}
+
+func copyKey(x *request, args Args) (err error) {
+	db, replace := x.db, false
+	for rest := args[3:]; len(rest) > 0; rest = rest[1:] {
+		switch {
+		case Is(rest[0], "replace"):
+			replace = true
+		case Is(rest[0], "db") && len(rest) > 1:
+			rest = rest[1:]
+			if db, err = ParseDB(rest[0]); err != nil {
+				return err
+			}
+		default:
+			return ErrSyntax
+		}
+	}
+	if db == x.db && bytes.Equal(args[1], args[2]) {
+		return errSameKey
+	}
+	from, to, err := x.loadBoth(args[1], db, args[2])
+	if err != nil {
+		return err
+	}
+	if !from.exists() || (to.exists() && !replace) {
+		return x.integer(0)
+	}
+	_ = x.integer(1)
+	if to.record = from.record; to.kind == stringKind {
+		x.save(&to)
+		return nil
+	}
+	c := x.collectionOf(&to, to.kind.family())
+	c.copyRows()
+	c.changed = true
+	return c.commit()
+}

@@ -1,0 +1,242 @@
+package command
+
+import (
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// This file has the commands that make a hash's fields expire. An expired field
+// reads as absent at once, and Sweep removes it later.
+
+const errNumFields resp.Error = "ERR numfields should be greater than 0 and match the provided number of fields"
+
+// What commands reply for each field, or TTL for a key.
+const (
+	replyAbsent  = -2
+	replyForever = -1
+	replyUnmet   = 0
+	replyChanged = 1
+	replyDeleted = 2
+)
+
+// parseFields reads what follows the word FIELDS: a count, and that many times step words.
+func parseFields(rest Args, step int, mismatch error) (Args, error) {
+	if len(rest) == 0 {
+		return nil, errNumFields
+	}
+	n, err := parseInt(rest[0])
+	if rest = rest[1:]; err == nil && (n < 1 || len(rest)%step != 0 || n != int64(len(rest)/step)) {
+		err = mismatch
+	}
+	return rest, err
+}
+
+// cutFields returns the options before the word FIELDS, and what follows it.
+func cutFields(rest Args) (options, after Args, err error) {
+	at := slices.IndexFunc(rest[:len(rest)-1], func(word []byte) bool { return Is(word, "fields") })
+	if at < 0 {
+		return nil, nil, errNumFields
+	}
+	return rest[:at], rest[at+1:], nil
+}
+
+// fieldExpiry returns when a field expires, or zero for never.
+func (c *collection) fieldExpiry(field []byte) (at cluster.Millis, exists bool) {
+	if _, exists = c.get(field); !exists {
+		return 0, false
+	}
+	s, _ := c.score(field)
+	return cluster.Millis(s), true
+}
+
+// expireField gives a field that exists an expiry, or removes it if that time has come.
+func (c *collection) expireField(field []byte, at cluster.Millis) (reply int64, err error) {
+	if at <= c.x.Now {
+		c.drop(field)
+		return replyDeleted, nil
+	}
+	c.changed = true
+	return replyChanged, c.setScore(field, score(at))
+}
+
+// parseFieldTime reads a field's lifetime, which unlike a key's may not be negative.
+func (x *request) parseFieldTime(name string, arg []byte, unit timeUnit) (cluster.Millis, error) {
+	n, err := parseInt(arg)
+	at, ok := x.expiryOf(n, unit)
+	if err == nil && (!ok || n < 0) {
+		err = expireTimeError(name)
+	}
+	return at, err
+}
+
+func hexpire(name string, unit timeUnit) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		options, after, err := cutFields(args[3:])
+		if err != nil {
+			return err
+		}
+		condition, err := parseExpiryCondition(options)
+		if err != nil {
+			return err
+		}
+		fields, err := parseFields(after, 1, errNumFields)
+		if err != nil {
+			return err
+		}
+		at, err := x.parseFieldTime(name, args[2], unit)
+		if err != nil {
+			return err
+		}
+		return x.with(args[1], hashKind, func(c *collection) error {
+			return x.eachName(fields, func(field []byte) (err error) {
+				var reply int64 = replyUnmet
+				if old, exists := c.fieldExpiry(field); !exists {
+					reply = replyAbsent
+				} else if condition.allows(old, at) {
+					reply, err = c.expireField(field, at)
+				}
+				_ = x.integer(reply)
+				return err
+			})
+		})
+	}
+}
+
+// onFields adapts a command of the form "key FIELDS n field...". It replies for
+// the fields that have no expiry, and asks answer about the others.
+func onFields(mismatch error, answer func(c *collection, field []byte, at cluster.Millis) int64) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		fields, err := parseFields(args[3:], 1, mismatch)
+		if err != nil {
+			return err
+		}
+		return x.with(args[1], hashKind, func(c *collection) error {
+			return x.eachName(fields, func(field []byte) error {
+				switch at, exists := c.fieldExpiry(field); {
+				case !exists:
+					return x.integer(replyAbsent)
+				case at == 0:
+					return x.integer(replyForever)
+				default:
+					return x.integer(answer(c, field, at))
+				}
+			})
+		})
+	}
+}
+
+func httl(unit timeUnit) func(*request, Args) error {
+	return onFields(ErrSyntax, func(c *collection, _ []byte, at cluster.Millis) int64 { return unit.fromTime(at, c.x.Now) })
+}
+
+func hpersist(c *collection, field []byte, _ cluster.Millis) int64 {
+	c.unscore(field)
+	return replyChanged
+}
+
+var hsetexWords = []string{"nx", "xx", "fnx", "fxx", "keepttl", "ex", "px", "exat", "pxat"}
+
+// fieldOptions are the arguments of HGETEX and HSETEX.
+type fieldOptions struct {
+	setOptions
+	fields Args
+}
+
+func parseFieldOptions(args Args, allowed []string, step int) (o fieldOptions, err error) {
+	options, after, err := cutFields(args[2:])
+	if err != nil {
+		return o, err
+	}
+	if o.setOptions, err = parseSetOptions(options, allowed); err != nil {
+		return o, err
+	}
+	o.fields, err = parseFields(after, step, errNumFields)
+	return o, err
+}
+
+// retime returns what gives a field the lifetime that the options name, or else the default.
+func (o *fieldOptions) retime(c *collection, name, byDefault string) (func(field []byte) error, error) {
+	if o.time != nil {
+		at, err := c.x.parseFieldTime(name, o.time, timeUnits[o.lifetime])
+		return func(field []byte) error {
+			_, err := c.expireField(field, at)
+			return err
+		}, err
+	}
+	persist := o.lifetime == "persist" || (o.lifetime == "" && byDefault == "persist")
+	return func(field []byte) error {
+		if persist {
+			c.unscore(field)
+		}
+		return nil
+	}, nil
+}
+
+func hgetex(x *request, args Args) error {
+	o, err := parseFieldOptions(args, getexWords, 1)
+	if err != nil {
+		return err
+	}
+	return x.with(args[1], hashKind, func(c *collection) error {
+		retime, err := o.retime(c, "hgetex", "keepttl")
+		if err != nil {
+			return err
+		}
+		return x.eachName(o.fields, func(field []byte) error {
+			value, exists := c.get(field)
+			if _ = x.bulkOrNull(value, exists); !exists {
+				return nil
+			}
+			return retime(field)
+		})
+	})
+}
+
+func hsetex(x *request, args Args) error {
+	o, err := parseFieldOptions(args, hsetexWords, 2)
+	if err != nil {
+		return err
+	}
+	return x.with(args[1], hashKind, func(c *collection) error {
+		if (o.condition == "nx" && c.exists()) || (o.condition == "xx" && !c.exists()) {
+			return x.integer(0)
+		}
+		retime, err := o.retime(c, "hsetex", "persist")
+		if err != nil {
+			return err
+		}
+		for i := 0; i < len(o.fields) && o.fieldCondition != ""; i += 2 {
+			if _, exists := c.get(o.fields[i]); exists != (o.fieldCondition == "fxx") {
+				return x.integer(0)
+			}
+		}
+		for pair := range slices.Chunk(o.fields, 2) {
+			if _, err := c.set(pair[0], pair[1]); err != nil {
+				return err
+			}
+			if err := retime(pair[0]); err != nil {
+				return err
+			}
+		}
+		return x.integer(1)
+	})
+}
+
+// sweepFields removes some of a hash's expired fields, and reports whether that was
+// all. No reader can tell, so the key keeps its stamp.
+func (x *request) sweepFields(h *head) (done bool) {
+	c := x.collectionOf(h, hashKind)
+	stop := x.work + 4*eagerRows
+	for _, item := range c.slice(0, min(c.lapsed, eagerRows/2), false) {
+		if x.work < stop {
+			c.drop(item[scoreLen:])
+		}
+	}
+	if c.pack() != nil || !c.changed {
+		return true
+	}
+	x.putHead(&c.head)
+	return c.lapsed == 0
+}

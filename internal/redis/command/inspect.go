@@ -1,0 +1,129 @@
+package command
+
+import (
+	"strings"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// Subcommand returns the second word in lower case, if it is known and has the right
+// arguments. An arity is as in Spec.
+func Subcommand(args Args, arities map[string]int) (string, error) {
+	name, sub := strings.ToLower(string(args[0])), strings.ToLower(string(args[1]))
+	arity, ok := arities[sub]
+	if !ok {
+		return "", Errorf("unknown subcommand '%.128s'. spotkv supports %s %s", args[1], strings.ToUpper(name), Lookup(args[0]).Syntax)
+	}
+	if (arity > 0 && len(args) != arity) || len(args) < -arity {
+		return "", ArityError(name + "|" + sub)
+	}
+	return sub, nil
+}
+
+var (
+	objectArity = map[string]int{"encoding": 3, "refcount": 3, "idletime": 3, "freq": 3}
+	memoryArity = map[string]int{"usage": -3}
+)
+
+// embeddedBytes is the longest string that Redis calls embstr.
+const embeddedBytes = 44
+
+func object(x *request, args Args) error {
+	sub, err := Subcommand(args, objectArity)
+	if err != nil {
+		return err
+	}
+	h, err := x.load(args[2])
+	switch {
+	case err != nil:
+		return err
+	case !h.exists():
+		return x.null()
+	case sub == "refcount":
+		return x.integer(1)
+	case sub == "encoding":
+		return x.bulk([]byte(h.encoding()))
+	}
+	return Errorf("spotkv evicts nothing, and does not track when or how often a key is read")
+}
+
+// encoding is the nearest of Redis's names: listpack for a collection that lies in one row.
+func (h *head) encoding() string {
+	if h.kind == stringKind {
+		if _, ok := resp.ParseInt(h.payload); ok {
+			return "int"
+		} else if len(h.payload) <= embeddedBytes {
+			return "embstr"
+		}
+		return "raw"
+	}
+	switch s, _ := h.decodeShape(); {
+	case s.allRows() == 0:
+		return "listpack"
+	case h.kind == listKind:
+		return "quicklist"
+	case h.kind == sortedSetKind:
+		return "skiplist"
+	}
+	return "hashtable"
+}
+
+// storedBytes is the size of a key's rows before compression, within a few bytes for each node.
+func (h *head) storedBytes() int64 {
+	s, _ := h.decodeShape()
+	return int64(h.size + s.bytes + s.allRows()*memberOffset)
+}
+
+func memory(x *request, args Args) error {
+	if _, err := Subcommand(args, memoryArity); err != nil {
+		return err
+	}
+	for rest := args[3:]; len(rest) > 0; rest = rest[2:] {
+		if len(rest) == 1 || !Is(rest[0], "samples") {
+			return ErrSyntax
+		}
+		if n, err := parseInt(rest[1]); err != nil {
+			return err
+		} else if n < 0 {
+			return ErrSyntax
+		}
+	}
+	h, err := x.load(args[2])
+	switch {
+	case err != nil:
+		return err
+	case !h.exists():
+		return x.null()
+	}
+	return x.integer(h.storedBytes())
+}
+
+// savedReplicas is how many replicas beside one hold a write by the time it is acknowledged.
+const savedReplicas = cluster.Copies / 2
+
+func checkTimeout(arg []byte) error {
+	if n, ok := resp.ParseInt(arg); !ok {
+		return Errorf("timeout is not an integer or out of range")
+	} else if n < 0 {
+		return Errorf("timeout is negative")
+	}
+	return nil
+}
+
+// wait has nothing to wait for: its reply follows those of the connection's earlier writes.
+func wait(x *request, args Args) error {
+	if _, err := parseInt(args[1]); err != nil {
+		return err
+	}
+	_ = x.integer(savedReplicas)
+	return checkTimeout(args[2])
+}
+
+func waitAOF(x *request, args Args) error {
+	if _, err := parseIntIn(args[1], 0, 1); err != nil {
+		return err
+	}
+	x.out = resp.AppendInt(resp.AppendArray(x.out, 2), 1)
+	return wait(x, args[1:])
+}

@@ -1,0 +1,316 @@
+package command
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// This file has the commands that several families of collections share.
+
+// sampleRun is how many rows from a random position on a member is drawn from. With
+// one, a member that follows a short gap between positions would hardly ever come.
+const sampleRun = 8
+
+// member is a name, with a hash's value or a sorted set's score.
+type member struct{ name, value []byte }
+
+func countMembers(x *request, c *collection, _ Args) error { return x.integer(int64(c.len())) }
+
+func removeMembers(x *request, c *collection, args Args) error {
+	var removed int64
+	for _, name := range args[2:] {
+		if c.unset(name) {
+			removed++
+		}
+	}
+	return x.integer(removed)
+}
+
+func hasMember(x *request, c *collection, args Args) error {
+	_, exists := c.get(args[2])
+	return x.boolean(exists)
+}
+
+// eachName replies with an array, with an item from answer for each name.
+func (x *request) eachName(names Args, answer func(name []byte) error) error {
+	x.out = resp.AppendArray(x.out, len(names))
+	for _, name := range names {
+		if err := answer(name); err != nil {
+			return err
+		}
+		if err := x.exceeded(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanMembers returns HSCAN, SSCAN or ZSCAN.
+func scanMembers(family kind) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		cursor, err := parseCursor(args[2])
+		if err != nil {
+			return err
+		}
+		return x.with(args[1], family, func(c *collection) error {
+			o, err := parseScanOptions(args[3:], family)
+			if err != nil && c.exists() {
+				return err
+			}
+			x.scanPage(c, uint32(min(cursor, math.MaxUint32)), &o)
+			return nil
+		})
+	}
+}
+
+func (x *request) scanPage(c *collection, from uint32, o *scanOptions) {
+	var (
+		found       []byte
+		items, seen int
+		last, next  uint32
+	)
+	stop := x.work + maxWork/4
+	c.scan(from, func(position uint32, name, value []byte) bool {
+		if position != last && seen > 0 && (seen >= o.count || len(found) > scanBytes || x.work > stop) {
+			next = position
+			return false
+		}
+		if seen, last = seen+1, position; !x.match(o.pattern, name) {
+			return true
+		}
+		found, items = resp.AppendBulk(found, name), items+1
+		switch {
+		case o.namesOnly:
+		case c.family == hashKind:
+			found, items = resp.AppendBulk(found, value), items+1
+		case c.family == sortedSetKind:
+			found, items = resp.RESP2.AppendDouble(found, scoreOf(value).float()), items+1
+		}
+		return true
+	})
+	x.out = append(appendPage(x.out, uint64(next), items), found...)
+}
+
+// startPairs starts a reply of n members. With their values, RESP3 nests each.
+func (x *request) startPairs(n int, withValues bool) {
+	if withValues && x.proto == resp.RESP2 {
+		n *= 2
+	}
+	x.out = resp.AppendArray(x.out, n)
+}
+
+func (x *request) pair(family kind, m member, withValues bool) {
+	if withValues && x.proto == resp.RESP3 {
+		x.out = resp.AppendArray(x.out, 2)
+	}
+	switch x.out = resp.AppendBulk(x.out, m.name); {
+	case !withValues:
+	case family == sortedSetKind:
+		_ = x.double(scoreOf(m.value).float())
+	default:
+		_ = x.bulk(m.value)
+	}
+}
+
+// randomMembers returns HRANDFIELD, SRANDMEMBER or ZRANDMEMBER, with the word that asks for values.
+func randomMembers(family kind, with string) func(*request, Args) error {
+	return func(x *request, args Args) (err error) {
+		count, withValues := int64(1), len(args) == 4 && with != "" && Is(args[3], with)
+		if len(args) > 3 && with == "" {
+			return ErrSyntax
+		}
+		if len(args) > 2 {
+			if count, err = parseIntIn(args[2], -math.MaxInt64, math.MaxInt64); err != nil {
+				return err
+			}
+			if len(args) > 3 && !withValues {
+				return ErrSyntax
+			}
+			if count < -maxWork || (withValues && count > math.MaxInt64/2) {
+				return Errorf("value is out of range")
+			}
+		}
+		return x.with(args[1], family, func(c *collection) error {
+			picks := c.sample(count)
+			if len(args) > 2 {
+				x.startPairs(len(picks), withValues)
+			} else if len(picks) == 0 {
+				return x.null()
+			}
+			for i := 0; i < len(picks) && x.exceeded() == nil; i++ {
+				x.pair(family, picks[i], withValues)
+			}
+			return nil
+		})
+	}
+}
+
+// sample draws count distinct members, or -count with repeats.
+func (c *collection) sample(count int64) (picks []member) {
+	n, random := c.len(), c.x.random()
+	want := int(min(max(count, -count), int64(maxWork)))
+	if count >= 0 {
+		want = min(want, n)
+	}
+	if n == 0 || want == 0 {
+		return nil
+	}
+	c.x.work += want
+	if c.rows[c.named()] == 0 || want*sampleRun >= n {
+		all := c.members(0, n)
+		for i := 0; i < want && len(all) == n; i++ {
+			if count < 0 {
+				picks = append(picks, all[random.IntN(n)])
+				continue
+			}
+			j := i + random.IntN(n-i)
+			picks, all[j] = append(picks, all[j]), all[i]
+		}
+		return picks
+	}
+	seen := map[string]bool{}
+	for size := 0; len(picks) < want && c.x.holding(size) == nil && !c.damaged; {
+		if m := c.drawOne(random, n); count < 0 || !seen[string(m.name)] {
+			picks, size, seen[string(m.name)] = append(picks, m), size+len(m.name)+len(m.value), true
+		}
+		c.x.work++
+	}
+	return picks
+}
+
+func (c *collection) drawOne(random *rand.Rand, n int) member {
+	if c.family == sortedSetKind {
+		return scored(c.at(random.IntN(n)))
+	}
+	skip := random.IntN(sampleRun)
+	run := c.members(random.Uint32(), skip+1)
+	if len(run) <= skip {
+		run = append(run, c.members(0, skip+1-len(run))...)
+	}
+	if len(run) <= skip {
+		c.damaged = c.x.exceeded() == nil
+		return member{}
+	}
+	return run[skip]
+}
+
+// members returns copies of up to n members, from a position on.
+func (c *collection) members(from uint32, n int) (all []member) {
+	size := 0
+	c.scan(from, func(_ uint32, name, value []byte) bool {
+		all, size = append(all, member{bytes.Clone(name), bytes.Clone(value)}), size+len(name)+len(value)
+		return len(all) < n && c.x.holding(size) == nil
+	})
+	return all
+}
+
+// random returns a source that differs from call to call, yet replays from a seed.
+func (x *request) random() *rand.Rand {
+	x.draws++
+	return rand.New(rand.NewPCG(uint64(x.Now), x.draws))
+}
+
+// parseRanks reads the first and last index of a range. Negative ones count from the end.
+func parseRanks(first, last []byte) (ranker, error) {
+	lo, ok := resp.ParseInt(first)
+	hi, ok2 := resp.ParseInt(last)
+	if !ok || !ok2 {
+		return nil, ErrNotInt
+	}
+	return func(c *collection) (int, int) {
+		n, lo, hi := int64(c.ordered()), lo, hi
+		if lo < 0 {
+			lo = max(n+lo, 0)
+		}
+		if hi < 0 {
+			hi += n
+		}
+		if hi = min(hi, n-1); lo > hi {
+			return 0, 0
+		}
+		return int(lo), int(hi + 1)
+	}, nil
+}
+
+// A ranker finds the ranks that a range starts at and ends before. Lo is not above hi.
+type ranker func(*collection) (lo, hi int)
+
+// edge returns the ranks of up to n members at the start, or at the end.
+func (c *collection) edge(n int64, last bool) (lo, hi int) {
+	total := c.ordered()
+	if hi = int(min(n, int64(total))); last {
+		return total - hi, total
+	}
+	return 0, hi
+}
+
+// pop removes up to n members from one end, and returns them from the outside in.
+func (c *collection) pop(n int64, last bool) Args {
+	lo, hi := c.edge(n, last)
+	items := c.slice(lo, hi, last)
+	c.removeRanks(lo, hi)
+	return items
+}
+
+// multiPop returns LMPOP or ZMPOP, with the words for the two ends.
+func multiPop(family kind, first, last string) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		n, err := parseAtLeast(args[1], 1, "numkeys should be greater than 0")
+		if err != nil {
+			return err
+		}
+		if n >= int64(len(args)-2) {
+			return ErrSyntax
+		}
+		keys, rest, count := args[2:2+n], args[2+n:], int64(1)
+		fromLast, err := parseEither(rest[0], first, last)
+		if err != nil {
+			return err
+		}
+		if len(rest) > 2 && Is(rest[1], "count") {
+			if count, err = parseAtLeast(rest[2], 1, "count should be greater than 0"); err != nil {
+				return err
+			}
+			rest = rest[2:]
+		}
+		if len(rest) > 1 {
+			return ErrSyntax
+		}
+		for _, key := range keys {
+			c, err := x.open(key, family)
+			if err != nil {
+				return err
+			}
+			if c.exists() {
+				x.poppedFrom(c, c.pop(count, fromLast))
+				return c.commit()
+			}
+		}
+		return x.nullArray()
+	}
+}
+
+func (x *request) poppedFrom(c *collection, items Args) {
+	x.out = resp.AppendArray(resp.AppendBulk(resp.AppendArray(x.out, 2), c.name), len(items))
+	for _, item := range items {
+		if c.family == listKind {
+			_ = x.bulk(item)
+		} else {
+			x.out = resp.AppendBulk(resp.AppendArray(x.out, 2), item[scoreLen:])
+			_ = x.double(scoreOf(item).float())
+		}
+	}
+}
+
+func (x *request) double(f float64) error {
+	x.out = x.proto.AppendDouble(x.out, f)
+	return nil
+}
+
+func (x *request) nullArray() error {
+	x.out = x.proto.AppendNilArray(x.out)
+	return nil
+}

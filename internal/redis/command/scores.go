@@ -1,0 +1,116 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+)
+
+// score is what a sorted set's members are ordered by, or when a hash's field
+// expires. An item of the order is the score and then the name, and so sorts as bytes.
+// Once the order has outgrown its root, each name also has a row with its score.
+type score uint64
+
+const scoreLen = 8
+
+// toScore keeps the order of numbers. Minus zero becomes zero.
+func toScore(f float64) score {
+	bits := math.Float64bits(f + 0)
+	if f < 0 {
+		return score(^bits)
+	}
+	return score(bits | 1<<63)
+}
+
+func (s score) float() float64 {
+	if s < 1<<63 {
+		return math.Float64frombits(^uint64(s))
+	}
+	return math.Float64frombits(uint64(s) &^ (1 << 63))
+}
+
+func scoreOf(item []byte) score { return score(binary.BigEndian.Uint64(item)) }
+
+func (s score) item(name []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, scoreLen+len(name)), uint64(s)), name...)
+}
+
+func (c *collection) score(name []byte) (s score, ok bool) {
+	if c.rows[scorePart] > 0 {
+		value, ok := c.getRow(scorePart, name)
+		if !ok {
+			return 0, false
+		}
+		return scoreOf(value), true
+	}
+	if c.ordered() == 0 {
+		return 0, false
+	}
+	c.x.work++
+	for i := range c.top.items {
+		if item := c.top.items[i].data; bytes.Equal(item[scoreLen:], name) {
+			return scoreOf(item), true
+		}
+	}
+	return 0, false
+}
+
+// rankOf counts the items that sort before one.
+func (c *collection) rankOf(item []byte) int {
+	return c.rank(func(other []byte) bool { return bytes.Compare(other, item) < 0 })
+}
+
+// setScore adds a name to the order, or moves it.
+func (c *collection) setScore(name []byte, s score) error {
+	if len(name) > MaxKeyBytes {
+		return errKeySize
+	}
+	oldLen := -1
+	if old, ok := c.score(name); ok {
+		if old == s {
+			return nil
+		}
+		at := c.rankOf(old.item(name))
+		c.cut(at, at+1)
+		oldLen = scoreLen
+	}
+	item := s.item(name)
+	c.insert(c.rankOf(item), item)
+	switch {
+	case c.rows[scorePart] > 0:
+		c.putRow(scorePart, name, item[:scoreLen], oldLen)
+	case c.top.height > 0:
+		for _, item := range c.slice(0, c.ordered(), false) {
+			c.putRow(scorePart, item[scoreLen:], item[:scoreLen], -1)
+		}
+	}
+	return c.x.exceeded()
+}
+
+// unscore takes a name out of the order, and reports whether it was there.
+func (c *collection) unscore(name []byte) bool {
+	old, ok := c.score(name)
+	if ok {
+		at := c.rankOf(old.item(name))
+		if c.cut(at, at+1); c.rows[scorePart] > 0 {
+			c.deleteRow(scorePart, name, scoreLen)
+		}
+	}
+	return ok
+}
+
+// removeRanks removes a list's or sorted set's members from one rank up to another.
+func (c *collection) removeRanks(lo, hi int) {
+	switch {
+	case lo >= hi:
+		return
+	case hi-lo == c.ordered():
+		c.clear()
+		return
+	case c.rows[scorePart] > 0:
+		for _, item := range c.slice(lo, hi, false) {
+			c.deleteRow(scorePart, item[scoreLen:], scoreLen)
+		}
+	}
+	c.cut(lo, hi)
+}

@@ -1,0 +1,347 @@
+package command
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/spotkv/spotkv/internal/base/codec"
+)
+
+// A collection's order is a B+ tree in which a node knows how many items lie under
+// each child. So a rank or index is as cheap to reach as a score, from either end,
+// with lookups of single rows. The root lies in the key's row, and every other node
+// in a row named by its number.
+//
+// A node is its height, and then for each item of a leaf the item behind its length,
+// or for each child its number, count and first item. Lists leave that item empty.
+//
+// nodeBytes is the size past which a node is split. A change logs one node of each height.
+const nodeBytes = 1024
+
+type node struct {
+	height int // zero for a leaf
+	items  []item
+	stored int // bytes of its row's value, or zero if it has no row
+	dirty  bool
+}
+
+type item struct {
+	data   []byte // never changed, so it may be kept
+	count  int    // one in a leaf
+	number uint64
+	child  *node // if it was loaded to be searched or changed
+}
+
+func (n *node) count() (total int) {
+	for i := range n.items {
+		total += n.items[i].count
+	}
+	return total
+}
+
+// size is about the length of the encoded node.
+func (n *node) size() int {
+	size := len(n.items) * (1 + 5*min(n.height, 1))
+	for i := range n.items {
+		size += len(n.items[i].data)
+	}
+	return size
+}
+
+// overfull leaves both halves of an inner node two children, however long their items.
+func (n *node) overfull() bool { return len(n.items) >= 2+2*min(n.height, 1) && n.size() > nodeBytes }
+
+func (n *node) append(dst []byte) []byte {
+	dst = codec.AppendUints(dst, uint64(n.height))
+	for i := range n.items {
+		it := &n.items[i]
+		if n.height > 0 {
+			dst = codec.AppendUints(dst, it.number, uint64(it.count))
+		}
+		dst = codec.AppendBytes(dst, it.data)
+	}
+	return dst
+}
+
+func (c *collection) decodeNode(b []byte) *node {
+	r := codec.NewReader(b)
+	n := &node{height: int(r.Uint()), stored: len(b)}
+	var buffer [64]item
+	items := buffer[:0]
+	for r.More() {
+		it := item{count: 1}
+		if n.height > 0 {
+			it.number, it.count = r.Uint(), int(r.Uint())
+		}
+		it.data = r.Bytes()
+		items = append(items, it)
+	}
+	if r.Err() != nil {
+		c.damaged = true
+		return &node{}
+	}
+	n.items = append(make([]item, 0, len(items)+1), items...)
+	c.x.work += len(items) / 16
+	return n
+}
+
+// peek returns a child without keeping it, so that a long read holds few nodes. One
+// that cannot be read, as on the event loop if it is not in memory, is an empty leaf.
+func (c *collection) peek(it *item) *node {
+	if it.child != nil {
+		return it.child
+	}
+	c.x.rowKey = binary.AppendUvarint(c.id.appendKey(c.x.rowKey[:0], c.hash, orderPart), it.number)
+	value, _ := c.x.get(c.x.rowKey)
+	return c.decodeNode(value)
+}
+
+func (c *collection) child(it *item) *node {
+	it.child = c.peek(it)
+	return it.child
+}
+
+// ordered counts the items. If there are any, top is set afterwards.
+func (c *collection) ordered() int {
+	if c.top == nil {
+		if len(c.root) == 0 {
+			return 0
+		}
+		c.top = c.decodeNode(c.root)
+		c.top.stored = 0
+	}
+	return c.top.count()
+}
+
+// rank counts the items that come before a point. Before must hold for the first
+// items, and for no others.
+func (c *collection) rank(before func(item []byte) bool) (rank int) {
+	if c.ordered() == 0 {
+		return 0
+	}
+	for n := c.top; ; {
+		i := sort.Search(len(n.items), func(i int) bool { return !before(n.items[i].data) })
+		if n.height == 0 || i == 0 {
+			return rank + i
+		}
+		for j := range i - 1 {
+			rank += n.items[j].count
+		}
+		n = c.child(&n.items[i-1])
+	}
+}
+
+// each visits the items from one rank up to another, or the same ones from the last
+// to the first, until visit returns false. It may keep them, and must not write.
+func (c *collection) each(lo, hi int, backward bool, visit func(item []byte) bool) {
+	if lo < hi && c.ordered() > 0 {
+		c.eachUnder(c.top, lo, hi, backward, visit)
+	}
+}
+
+func (c *collection) eachUnder(n *node, lo, hi int, backward bool, visit func([]byte) bool) bool {
+	total, passed := n.count(), 0
+	for i := range n.items {
+		it, start := &n.items[i], passed
+		if backward {
+			it = &n.items[len(n.items)-1-i]
+			start = total - passed - it.count
+		}
+		passed += it.count
+		switch {
+		case start >= hi || start+it.count <= lo:
+		case n.height == 0:
+			if !visit(it.data) {
+				return false
+			}
+		case c.x.exceeded() != nil || !c.eachUnder(c.peek(it), lo-start, hi-start, backward, visit):
+			return false
+		}
+	}
+	return true
+}
+
+// slice returns what each would visit.
+func (c *collection) slice(lo, hi int, backward bool) (items Args) {
+	size := 0
+	c.each(lo, hi, backward, func(item []byte) bool {
+		items, size = append(items, item), size+len(item)
+		c.x.work++
+		return c.x.holding(size) == nil
+	})
+	return items
+}
+
+// at returns the item at a rank that exists.
+func (c *collection) at(rank int) (found []byte) {
+	found = make([]byte, scoreLen) // if the request is given up
+	c.each(rank, rank+1, false, func(item []byte) bool { found = item; return false })
+	return found
+}
+
+// insert puts an item before the one at a rank, or at the end. It keeps the item until commit.
+func (c *collection) insert(rank int, data []byte) {
+	if c.ordered(); c.top == nil {
+		c.top = &node{}
+	}
+	c.x.work++
+	c.insertUnder(c.top, rank, data)
+	c.mendRoot()
+}
+
+func (c *collection) insertUnder(n *node, rank int, data []byte) {
+	if n.dirty = true; n.height == 0 {
+		n.items = slices.Insert(n.items, min(rank, len(n.items)), item{data: data, count: 1})
+		return
+	}
+	i := 0
+	for ; i < len(n.items)-1 && rank > n.items[i].count; i++ {
+		rank -= n.items[i].count
+	}
+	c.insertUnder(c.child(&n.items[i]), rank, data)
+	c.split(n, i)
+}
+
+// cut removes the items from one rank up to another.
+func (c *collection) cut(lo, hi int) {
+	if lo < hi && c.ordered() > 0 {
+		c.x.work++
+		c.cutUnder(c.top, lo, hi)
+		c.mendRoot()
+	}
+}
+
+func (c *collection) cutUnder(n *node, lo, hi int) {
+	if n.dirty = true; n.height == 0 {
+		n.items = slices.Delete(n.items, min(max(lo, 0), len(n.items)), min(hi, len(n.items)))
+		return
+	}
+	first := -1
+	for i, start := 0, 0; i < len(n.items) && start < hi && c.x.exceeded() == nil; i++ {
+		it := &n.items[i]
+		end := start + it.count
+		if end > lo {
+			if first < 0 {
+				first = i
+			}
+			if c.cutUnder(c.child(it), lo-start, hi-start); len(it.child.items) == 0 {
+				c.freeNode(it)
+			} else {
+				c.summarize(it)
+			}
+		}
+		start = end
+	}
+	n.items = slices.DeleteFunc(n.items, func(it item) bool { return it.count == 0 })
+	// Only the children at the two edges of the cut can have shrunk.
+	c.join(n, first+1)
+	c.join(n, first)
+}
+
+// summarize brings what a parent knows of a changed child up to date.
+func (c *collection) summarize(it *item) {
+	if it.count, it.child.dirty = it.child.count(), true; c.family != listKind {
+		it.data = it.child.items[0].data
+	}
+}
+
+func (c *collection) newChild(n *node) item {
+	c.lastNode++
+	it := item{number: c.lastNode, child: n}
+	c.summarize(&it)
+	return it
+}
+
+// split divides a changed child until its pieces fit.
+func (c *collection) split(n *node, i int) {
+	for child := n.items[i].child; child.overfull(); {
+		half := len(child.items) / 2
+		n.items = slices.Insert(n.items, i+1, c.newChild(&node{height: child.height, items: slices.Clone(child.items[half:])}))
+		child.items = child.items[:half]
+		c.split(n, i+1)
+	}
+	c.summarize(&n.items[i])
+}
+
+// join merges a child that has become small with a neighbour that has room.
+func (c *collection) join(n *node, i int) {
+	if i < 0 || i >= len(n.items) {
+		return
+	}
+	if small := n.items[i].child; small == nil || !small.dirty || small.size() > nodeBytes/4 {
+		return
+	}
+	for _, at := range []int{i - 1, i} {
+		if at < 0 || at+1 == len(n.items) {
+			continue
+		}
+		left, right := c.child(&n.items[at]), c.child(&n.items[at+1])
+		if left.size()+right.size() <= nodeBytes {
+			left.items = append(left.items, right.items...)
+			c.summarize(&n.items[at])
+			c.freeNode(&n.items[at+1])
+			n.items = slices.Delete(n.items, at+1, at+2)
+			return
+		}
+	}
+}
+
+// mendRoot makes the tree as much taller or shorter as a change needs.
+func (c *collection) mendRoot() {
+	c.changed = true
+	for c.top.overfull() {
+		c.top = &node{height: c.top.height + 1, items: []item{c.newChild(c.top)}, dirty: true}
+		c.split(c.top, 0)
+	}
+	for c.top.height > 0 && len(c.top.items) <= 1 {
+		old := c.top
+		if c.top = (&node{dirty: true}); len(old.items) == 1 {
+			only := c.child(&old.items[0])
+			c.top.height, c.top.items = only.height, only.items
+			c.freeNode(&old.items[0])
+		}
+	}
+}
+
+func (c *collection) freeNode(it *item) {
+	if stored := it.child.stored; stored > 0 {
+		key := binary.AppendUvarint(c.newRow(orderPart, binary.MaxVarintLen32), it.number)
+		c.x.delete(key, len(key)+stored)
+		c.rows[orderPart]--
+		c.bytes -= stored
+	}
+	*it = item{}
+}
+
+// flushOrder stores the changed nodes, and encodes the root.
+func (c *collection) flushOrder() {
+	if c.top == nil || !c.top.dirty {
+		return
+	}
+	if c.flushChildren(c.top); len(c.top.items) == 0 {
+		c.root = nil
+	} else {
+		c.root = c.top.append(make([]byte, 0, c.top.size()+16))
+	}
+}
+
+func (c *collection) flushChildren(n *node) {
+	n.dirty = false
+	for i := range n.items {
+		child := n.items[i].child
+		if child == nil || !child.dirty {
+			continue
+		}
+		c.flushChildren(child)
+		key := binary.AppendUvarint(c.newRow(orderPart, child.size()+32), n.items[i].number)
+		row, oldSize := child.append(key), len(key)+child.stored
+		if child.stored == 0 {
+			c.rows[orderPart]++
+			oldSize = 0
+		}
+		c.x.put(row[:len(key):len(key)], row[len(key):], oldSize)
+		c.bytes += len(row) - len(key) - child.stored
+		child.stored = len(row) - len(key)
+	}
+}
