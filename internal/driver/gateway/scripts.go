@@ -4,23 +4,22 @@ import (
 	"bytes"
 	"strings"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
-const cachedScripts = 1024
-
 // scriptCache maps a SHA-1 to its script. A shard is always sent the source, so
 // a script runs wherever its keys are.
-type scriptCache = lru.Cache[string, []byte]
+type scriptCache = script.Cache[[]byte]
 
-func newScriptCache() *scriptCache {
-	cache, _ := lru.New[string, []byte](cachedScripts) // fails only on a bad size
-	return cache
+func newScriptCache() *scriptCache { return script.NewCache[[]byte]() }
+
+func (s *server) rememberScript(sha string, source []byte) {
+	if _, known := s.scripts.Get(sha); !known && len(source) <= script.MaxSourceBytes {
+		s.scripts.Add(sha, bytes.Clone(source), len(source))
+	}
 }
 
 // findScript returns a script's source, or nil if no gateway has loaded it.
@@ -34,7 +33,7 @@ func (s *server) findScript(name []byte) ([]byte, error) {
 		return nil, readFailure(err)
 	}
 	if source != nil {
-		s.scripts.Add(sha, bytes.Clone(source))
+		s.rememberScript(sha, source)
 	}
 	return source, nil
 }
@@ -44,9 +43,7 @@ func (s *server) findScript(name []byte) ([]byte, error) {
 func (c *session) resolveScript(spec *command.Spec, args command.Args) (*command.Spec, command.Args, error) {
 	if !strings.HasPrefix(spec.Name, "evalsha") {
 		// Clients that fall back on EVAL do so for each gateway, so it need not be shared.
-		if sha := script.SHA(args[1]); len(args[1]) <= script.MaxSourceBytes && !c.server.scripts.Contains(sha) {
-			c.server.scripts.Add(sha, bytes.Clone(args[1]))
-		}
+		c.server.rememberScript(script.SHA(args[1]), args[1])
 		return spec, args, nil
 	}
 	source, err := c.server.findScript(args[1])
@@ -65,7 +62,7 @@ func (c *session) script(args command.Args) ([]byte, error) {
 	if sub == "load" {
 		sha, err := c.server.keyspace().LoadScript(args[2])
 		if err == nil {
-			c.server.scripts.Add(sha, bytes.Clone(args[2]))
+			c.server.rememberScript(sha, args[2])
 		}
 		return resp.AppendBulk(nil, sha), err
 	}
