@@ -1,6 +1,5 @@
-description: The full fleet, of 2,060 nodes and 200,000 shards, loses a pool of 500 nodes.
-# For 256 boxes of 3 cores. Nodes, shards and time are full size, and data and links a hundredth.
-# The rate is what such boxes carry through the wave. Larkfield's peak is --rate 600000.
+description: The full fleet, of 2,060 nodes and 200,000 shards at 600,000 operations a second, loses a pool of 500 nodes.
+# For 256 boxes of up to 8 cores. Nodes, shards, rate and time are full size, and data and links 3% of it.
 fleet:
   pools:
     - {name: m6gd.a, zone: zone-a, family: m6gd, nodes: 500}
@@ -14,13 +13,15 @@ fleet:
     - {name: r6id.c, zone: zone-c, family: r6id, nodes: 200}
   on_demand: 60
   cells: 16
-# Emptying a node through its own link takes 160 s, or 4/3 of the notice.
+# Emptying a node through its own link takes 160 s, or 4/3 of the notice. Requests take a quarter of these
+# links, against 1% at full size; faster ones would need more data, and so longer to load.
 # The planners' links are full size, because the maps that they send to gateways are.
-links: {node_mbit: 10, on_demand_mbit: 1000}
-data: {replicas_per_node: 500, mb_per_node: 200}
-traffic: {rate: 96000, keys: 1600000, archive_bytes: 32768}
+links: {node_mbit: 30, on_demand_mbit: 1000}
+data: {replicas_per_node: 500, mb_per_node: 600}
+# Large cold values load the quickest.
+traffic: {rate: 600000, keys: 1600000, archive_bytes: 65536}
 duration: 135s
 heal_within: 10s
 events:
   - {at: 10s, do: reclaim, pool: m6gd.a, notice: 120s}
-limits: {client_errors: 0, stall: 2s, p99: 50ms, healthy_at_end: true, majority_kept: true}
+limits: {client_errors: 0, stall: 2s, p99: 50ms, status_lag: 2s, healthy_at_end: true, majority_kept: true}

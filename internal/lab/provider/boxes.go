@@ -40,6 +40,17 @@ func (b Boxes) Local() map[string]bool {
 	return local
 }
 
+// WithGateways returns the boxes that have a gateway, in order.
+func (b Boxes) WithGateways() (boxes []int) {
+	for i, spec := range b.Roster {
+		if spec.Role == Gateway {
+			boxes = append(boxes, i%b.Count())
+		}
+	}
+	slices.Sort(boxes)
+	return slices.Compact(boxes)
+}
+
 func (b Boxes) hostAt(index int) network.Host {
 	return network.Host{Zone: slices.Index(Zones, b.Roster[index].Zone), Index: index}
 }

@@ -35,12 +35,12 @@ func (m *machine) command() *exec.Cmd {
 		args = append(args, "--seed", strings.Join(seeds, ","))
 	}
 	if m.spec.Role == Gateway {
-		args = append(args, "--listen-fd", strconv.Itoa(firstExtraFD))
+		args = append(args, "--zone", m.spec.Zone, "--listen-fd", strconv.Itoa(firstExtraFD))
 		if f.opts.AllowFlush {
 			args = append(args, "--allow-flush")
 		}
 		cmd := exec.Command(f.opts.Binary, append([]string{"gateway"}, args...)...)
-		cmd.Env, cmd.ExtraFiles = append(cleanEnviron(), "SPOTKV_ZONE="+m.spec.Zone), []*os.File{m.door.file}
+		cmd.Env, cmd.ExtraFiles = cleanEnviron(), []*os.File{m.door.file}
 		return cmd
 	}
 	args = append(args, "--dir", m.dataDir(), "--listen", m.addr(), "--name", m.spec.ID, "--pool", m.spec.Pool, "--zone", m.spec.Zone,

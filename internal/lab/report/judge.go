@@ -65,6 +65,7 @@ func (r *Report) Judge(limits Limits) {
 	if limits.RefusedShardSeconds != nil {
 		r.judge("Shard-seconds without writes", when(h.MajorityLost != nil, h.RefusedShardSeconds), *limits.RefusedShardSeconds, "")
 	}
+	r.judgeIfSet("Longest time with a late or wrong status", h.StatusLagSeconds, limits.StatusLag.Seconds(), "s")
 	if limits.HealthyAtEnd {
 		r.judge("Shards not healthy at the end", h.UnhealthyAtEnd, 0, "")
 	}

@@ -32,6 +32,8 @@ type Limits struct {
 	// UrgentWithin bounds Headline.UrgentSeconds, and RefusedShardSeconds its namesake.
 	UrgentWithin        time.Duration `yaml:"urgent_within"`
 	RefusedShardSeconds *float64      `yaml:"refused_shard_seconds"`
+	// StatusLag bounds Headline.StatusLagSeconds.
+	StatusLag time.Duration `yaml:"status_lag"`
 	// HealthyAtEnd wants every shard healthy in the last sample.
 	HealthyAtEnd bool `yaml:"healthy_at_end"`
 	// MajorityKept wants no sample with a shard that has lost its majority.

@@ -60,6 +60,8 @@ type Headline struct {
 	UrgentShare *float64 `json:"urgent_share"`
 	// UrgentSeconds is that first time.
 	UrgentSeconds *float64 `json:"urgent_s"`
+	// StatusLagSeconds is the longest that the status stayed unanswered or wrong.
+	StatusLagSeconds *float64 `json:"status_lag_s"`
 	// RefusedShardSeconds adds up the time that shards were parked or unavailable.
 	RefusedShardSeconds float64  `json:"refused_shard_seconds"`
 	BytesBetweenZones   float64  `json:"bytes_between_zones"`
@@ -105,6 +107,7 @@ func (r *Report) measure(grace time.Duration) {
 	h.FiveCopiesSeconds = fiveCopies(r.Samples, fault)
 	h.measureSamples(r.Samples)
 	h.measureBalance(r.Machines)
+	h.StatusLagSeconds = r.statusLag()
 	h.UrgentSeconds, h.UrgentShare = urgency(r.Samples, fault, h.FiveCopiesSeconds)
 	r.Headline, r.Cost = h, r.cost()
 }

@@ -93,8 +93,12 @@ type Sample struct {
 	Machines map[string]int `json:"machines"`
 	// Shards is nil if the cluster gave no status.
 	Shards *Shards `json:"shards"`
-	Links  Links   `json:"links"`
-	Use    Use     `json:"use"`
+	// Answered is when the status came or was given up on, and Staying counts its
+	// nodes that are neither doomed nor silent.
+	Answered time.Duration `json:"answered_ns,omitempty"`
+	Staying  int           `json:"staying,omitempty"`
+	Links    Links         `json:"links"`
+	Use      Use           `json:"use"`
 	// Fullest is the greatest share of its capacity that any node uses.
 	Fullest float64 `json:"fullest,omitempty"`
 }

@@ -156,6 +156,31 @@ func TestFiveCopiesAreDueInTheNoticeWhereLinksAllow(t *testing.T) {
 	}
 }
 
+func TestStatusLag(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(r *Report, s *Sample)
+		want  float64
+	}{
+		"right":                         {func(*Report, *Sample) {}, 0.25},
+		"slow":                          {func(_ *Report, s *Sample) { s.Answered += time.Second / 2 }, 0.75},
+		"missing":                       {func(_ *Report, s *Sample) { s.Shards = nil }, 2.25},
+		"blind to a notice":             {func(r *Report, s *Sample) { s.Staying++; r.Events[0].At = 9500 * time.Millisecond }, 2.75},
+		"unavailable while all is well": {func(_ *Report, s *Sample) { s.Shards.Unavailable = 1 }, 2.25},
+		"unavailable indeed":            {func(r *Report, s *Sample) { s.Shards.Unavailable, r.Traffic.Seconds[10].Errors = 1, 1 }, 0.25},
+	} {
+		r := wave()
+		for i := range r.Samples {
+			s := &r.Samples[i]
+			if s.Answered, s.Staying = s.At+time.Second/4, s.Machines["up"]; i >= 10 && i <= 12 {
+				c.spoil(r, s)
+			}
+		}
+		if r.Judge(Limits{StatusLag: 2 * time.Second}); *r.Headline.StatusLagSeconds != c.want || r.Passed != (c.want < 2) {
+			t.Errorf("%s: want a lag of %v s, got:\n%s", name, c.want, r.Text())
+		}
+	}
+}
+
 func TestEmptyRunFails(t *testing.T) {
 	var r Report
 	r.Judge(Limits{})

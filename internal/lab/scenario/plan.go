@@ -63,7 +63,7 @@ type timetable struct {
 // Plan makes the choices that a seed decides.
 func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 	t := &timetable{Scenario: s, random: rand.New(rand.NewPCG(seed, 0))}
-	for _, spec := range provider.SteadyMachines(s.Fleet.OnDemand, s.Fleet.Gateways*s.boxes) {
+	for _, spec := range provider.SteadyMachines(s.Fleet.OnDemand, s.gatewayCount()) {
 		t.units = append(t.units, &unit{Spec: s.equip(spec)})
 	}
 	for _, pool := range s.Fleet.Pools {

@@ -36,7 +36,7 @@ func (s *Scenario) Facts(plan *Plan) []report.Fact {
 	scaled("Spot nodes", "%.0f", nodes, fullNodes)
 	plain("Pools", "%d, the largest with %.0f%% of the nodes", len(s.Fleet.Pools),
 		100*float64(slices.MaxFunc(s.Fleet.Pools, func(a, b Pool) int { return a.Nodes - b.Nodes }).Nodes)/nodes)
-	plain("Other machines", "%d on-demand, %d for gateways", s.Fleet.OnDemand, s.Fleet.Gateways*s.boxes)
+	plain("Other machines", "%d on-demand, %d for gateways", s.Fleet.OnDemand, s.gatewayCount())
 	plain("Cells", "%d", s.Fleet.Cells)
 	plain("Boxes", "%d", s.boxes)
 	scaled("Shards", "%.0f", float64(s.Shards()), fullShards)

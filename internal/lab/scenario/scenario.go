@@ -4,6 +4,7 @@
 package scenario
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -46,11 +47,13 @@ type Scenario struct {
 type Fleet struct {
 	Pools    []Pool `yaml:"pools"`
 	OnDemand int    `yaml:"on_demand"`
-	// Gateways is how many each box has.
-	Gateways int `yaml:"gateways"`
-	Cells    int `yaml:"cells"`
-	MemoryMB int `yaml:"memory_mb"`
-	CPUs     int `yaml:"cpus"`
+	// Gateways is how many each box has. GatewaysInAll, if set, replaces it with a
+	// number for all boxes together, so that the fleet's connections grow only as it does.
+	Gateways      int `yaml:"gateways"`
+	GatewaysInAll int `yaml:"gateways_in_all"`
+	Cells         int `yaml:"cells"`
+	MemoryMB      int `yaml:"memory_mb"`
+	CPUs          int `yaml:"cpus"`
 	// Cores, if set, is how many of a box's processors all its nodes share.
 	Cores int `yaml:"cores"`
 	// DiskReadDelay is added to every read that a node's own caches miss.
@@ -169,6 +172,8 @@ const (
 func (s *Scenario) Shards() int {
 	return max(1, s.Fleet.Nodes()*s.Data.ReplicasPerNode/cluster.Copies)
 }
+
+func (s *Scenario) gatewayCount() int { return cmp.Or(s.Fleet.GatewaysInAll, s.Fleet.Gateways*s.boxes) }
 
 // DataBytes returns the size of the data, counted once.
 func (s *Scenario) DataBytes() int64 {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -79,6 +80,16 @@ func TestWaveKeepsTheProblemHard(t *testing.T) {
 	// Ten machines' 1,500 MB, into thirty links of 6.25 MB/s.
 	if bound := plan.CopyBound(held); bound != 8*time.Second {
 		t.Errorf("the links' bound is %s", bound)
+	}
+}
+
+func TestBoxScenariosHaveAMachineForEachBox(t *testing.T) {
+	for name, boxes := range map[string]int{"thousand-boxes": 1000, "hundred-boxes": 100} {
+		s, err := Load(shipped+"/"+name+".yaml", Overrides{Boxes: boxes})
+		dealt := provider.Boxes{Addrs: make([]netip.Addr, boxes), Roster: planOf(t, s, err, 1).Roster}
+		if len(dealt.Roster) != boxes || len(dealt.WithGateways()) != s.Fleet.GatewaysInAll {
+			t.Errorf("%s has %d machines, and gateways on boxes %v", name, len(dealt.Roster), dealt.WithGateways())
+		}
 	}
 }
 

@@ -48,8 +48,8 @@ type run struct {
 	opts      Options
 	plan      *scenario.Plan
 	sim       *provider.Sim
-	generator *traffic.Generator
-	local     map[string]bool // this box's machines
+	generator *traffic.Generator // nil on a box with no gateway
+	local     map[string]bool    // this box's machines
 
 	mu     sync.Mutex
 	report *report.Report
@@ -109,17 +109,10 @@ func (r *run) play(ctx context.Context) (*report.Part, error) {
 	if err := r.sim.Shape(false); err != nil {
 		return nil, err
 	}
-	r.say("Reading everything back")
-	if err := r.withProgress(func() (err error) {
-		var counted sync.WaitGroup
-		defer counted.Wait()
-		counted.Go(r.countLostVoters)
-		if r.opts.Boxes.Several() {
-			r.sleepUntil(ctx, r.trafficEnds()+lull)
-		}
-		r.report.Traffic, err = r.generator.Finish(ctx)
-		return err
-	}); err != nil {
+	var counted sync.WaitGroup
+	counted.Go(r.countLostVoters)
+	err := r.readBack(ctx)
+	if counted.Wait(); err != nil {
 		return nil, fmt.Errorf("read back: %w", err)
 	}
 	part, err := r.part()
@@ -129,8 +122,29 @@ func (r *run) play(ctx context.Context) (*report.Part, error) {
 	return part, err
 }
 
-// fill loads the data at full speed.
+func (r *run) readBack(ctx context.Context) error {
+	if r.generator == nil {
+		r.report.Traffic = &traffic.Result{}
+		return nil
+	}
+	r.say("Reading everything back")
+	if r.opts.Boxes.Several() {
+		r.sleepUntil(ctx, r.trafficEnds()+lull)
+	}
+	return r.withProgress(func() (err error) {
+		r.report.Traffic, err = r.generator.Finish(ctx)
+		return err
+	})
+}
+
+// fill loads the data at full speed. The boxes with gateways share it, and the traffic.
 func (r *run) fill(ctx context.Context) (err error) {
+	senders := r.opts.Boxes.WithGateways()
+	index := slices.Index(senders, r.opts.Boxes.Index)
+	if index < 0 {
+		r.say("This box has no gateway, so it sends nothing")
+		return nil
+	}
 	await := r.awaitHealthy
 	if r.opts.Boxes.Several() {
 		await = r.awaitGateway
@@ -142,7 +156,7 @@ func (r *run) fill(ctx context.Context) (err error) {
 	workload.HotFrom = r.plan.HotFrom()
 	r.generator, err = traffic.New(traffic.Config{
 		Workload: workload, Gateways: r.sim.Gateways, DataBytes: r.DataBytes(), Seed: r.opts.Seed,
-		Index: r.opts.Boxes.Index, Count: r.opts.Boxes.Count(),
+		Index: index, Count: len(senders),
 		Spec: cluster.Spec{Shards: uint32(r.Shards()), Cells: uint16(r.Fleet.Cells)},
 	})
 	if err != nil {
@@ -192,7 +206,9 @@ func (r *run) serve(ctx context.Context) error {
 	if r.opts.Boxes.Several() {
 		start = r.opts.Start
 	}
-	r.say("Sending %d operations a second to %s for %s, and checking every answer", r.Traffic.Rate, r.sim.Gateways[0], r.plan.Duration)
+	if r.generator != nil {
+		r.say("Sending %d operations a second to %s for %s, and checking every answer", r.Traffic.Rate, r.sim.Gateways[0], r.plan.Duration)
+	}
 	r.mu.Lock()
 	r.report.Start = start
 	r.mu.Unlock()
@@ -207,6 +223,9 @@ func (r *run) serve(ctx context.Context) error {
 	var wg sync.WaitGroup
 	var trafficErr error
 	wg.Go(func() {
+		if r.generator == nil {
+			return
+		}
 		sending, cancel := r.sending(running)
 		defer cancel()
 		if trafficErr = r.generator.Run(sending, start); trafficErr != nil {

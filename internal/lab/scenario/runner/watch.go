@@ -35,6 +35,9 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 	}
 	beforeAt := time.Since(r.report.Start)
 	polls, sampleEvery := r.polls(), sampleTime*time.Duration(1+r.Fleet.Cells/cellsPerSample)
+	if polls && r.Limits.StatusLag > 0 {
+		sampleEvery = sampleTime // or the lag would be known only roughly
+	}
 	// When progress was last told, a shard was last unwell, and healing was last told.
 	var told, unwell, healed time.Duration
 	for due := time.Duration(0); r.sleepUntil(ctx, due); due = time.Since(r.report.Start).Truncate(sampleEvery) + sampleEvery {
@@ -48,6 +51,9 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 			status = r.ask()
 		}
 		sample := newSample(at, snapshot, status)
+		if polls {
+			sample.Answered = time.Since(r.report.Start)
+		}
 		sample.Links = linkUse(before, snapshot, at-beforeAt)
 		sample.Use = use(before, snapshot, at-beforeAt)
 		before, beforeAt = snapshot, at
@@ -123,6 +129,9 @@ func newSample(at time.Duration, snapshot provider.Snapshot, status *admin.Statu
 		sample.Shards = &report.Shards{Healthy: s.Healthy, Degraded: s.Degraded, Parked: s.Parked, Unavailable: s.Unavailable, BySafeCopies: s.BySafeCopies}
 	}
 	for _, m := range machinesOf(status) {
+		if !m.Doomed() && !m.Silent && !m.Gone {
+			sample.Staying++
+		}
 		if m.Capacity > 0 {
 			sample.Fullest = max(sample.Fullest, float64(m.Bytes)/float64(m.Capacity))
 		}
@@ -172,6 +181,10 @@ func (r *run) tell(sample report.Sample) {
 				shards += fmt.Sprint(", ", n, " ", []string{"degraded", "parked", "unavailable"}[i])
 			}
 		}
+	}
+	if r.generator == nil {
+		r.say("  shards: %s", shards)
+		return
 	}
 	recent := r.generator.Recent(int(tellEvery.Seconds()))
 	if recent.Operations() == 0 {
