@@ -135,5 +135,8 @@ type CopyRequest struct {
 	Source   cluster.NodeID
 	Shard    cluster.ShardID
 	MinIndex uint64
+	Class    Class
 	Urgency  Urgency
+	// Bytes is about the size of the snapshot, or zero if that is unknown.
+	Bytes int64
 }

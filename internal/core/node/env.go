@@ -23,6 +23,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 // Options is what an operator decides about a node.
@@ -47,6 +48,8 @@ type Env struct {
 	Evaluator eval.Pool
 	Rand      *rand.Rand
 	Log       *slog.Logger
+	// Steer passes signals to the node's scheduler, which the Copier drives. It is nil if there is none.
+	Steer func(scheduler.Signals)
 	// Marks is nil on a machine that has no memory to outlive a process.
 	Marks replica.MarkStore
 }
@@ -56,10 +59,6 @@ type Copier interface {
 	// Fetch returns at once. Later it calls done once, on the node's thread, also
 	// if cancelled. It gives up by itself on a source that has fallen silent.
 	Fetch(source cluster.Machine, request wire.CopyRequest, done func(Copy, error)) (cancel func())
-	// Limit bounds the bytes a second of all arriving copies together.
-	Limit(rate float64)
-	// Arrived returns the bytes so far, as they count against the limit.
-	Arrived() int64
 }
 
 // Image is a fixed view of a replica. Its receiver must close its rows.

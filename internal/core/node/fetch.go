@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,9 +11,11 @@ import (
 )
 
 const (
-	// maxFetches is how many copies a node receives at once. More would only
-	// share the same link, and so delay the most urgent.
-	maxFetches = 3
+	// maxFetches is how many snapshots of one class or a more urgent one a node receives at
+	// once. The scheduler serves them in turn, so the rest only cover for slow senders.
+	maxFetches = 4
+	// zonePatience is how long a snapshot that is not urgent tries only sources in this zone.
+	zonePatience = time.Second
 	// fetchExpiry is how long a copy stays wanted without word from a leader.
 	fetchExpiry = 8 * replica.FetchInterval
 	// fetchRetry is the pause after every source has refused or failed.
@@ -23,17 +26,29 @@ const (
 type fetches struct {
 	queue []*fetch
 	next  time.Duration
-	yielding
 }
 
 type fetch struct {
 	wire.Fetch
-	ordered, notBefore time.Duration
-	failed             []cluster.NodeID // the sources tried in this round
-	rounds             int
+	// ordered is when a leader last asked for it, and tried when it first had a turn.
+	ordered, tried, notBefore time.Duration
+	failed                    []cluster.NodeID // the sources tried in this round
+	rounds                    int
 	// cancel is nil unless the copy is under way.
 	cancel    func()
 	cancelled bool
+	// runsAs is its class when it started.
+	runsAs wire.Class
+}
+
+func (f *fetch) class() wire.Class {
+	switch u := f.Urgency; {
+	case u.Safe < cluster.SavePools, u.Safe == cluster.SavePools && len(f.Sources) <= cluster.SavePools:
+		return wire.UrgentRepair
+	case u.Routine():
+		return wire.RoutineMove
+	}
+	return wire.Repair
 }
 
 // onFetch queues a copy, or brings its order up to date.
@@ -66,34 +81,39 @@ func (n *Node) hasRoomFor(bytes int64) bool {
 // tickFetches keeps the most urgent copies running.
 func (n *Node) tickFetches() time.Duration {
 	q := &n.fetches
-	n.tickYield()
 	if n.now.Mono < q.next {
 		return q.next
 	}
 	q.next = never
 	q.queue = slices.DeleteFunc(q.queue, func(f *fetch) bool {
 		unwanted := n.now.Mono-f.ordered > fetchExpiry || !n.host.Wants(&f.Fetch)
-		if unwanted {
+		if unwanted || f.class() < f.runsAs { // it starts again, in its new place at both ends
 			f.stop()
 		}
 		return unwanted && f.cancel == nil
 	})
-	slices.SortStableFunc(q.queue, func(a, b *fetch) int { return a.Urgency.Compare(b.Urgency) })
-	running := 0
+	slices.SortStableFunc(q.queue, func(a, b *fetch) int {
+		return cmp.Or(cmp.Compare(a.class(), b.class()), a.Urgency.Compare(b.Urgency))
+	})
 	for _, f := range q.queue {
-		if q.next = n.now.Mono + replica.FetchInterval; f.cancel != nil && !f.cancelled {
-			running++
+		q.next = min(q.next, n.now.Mono+replica.FetchInterval)
+		if f.cancel == nil && n.now.Mono < f.notBefore {
+			q.next = min(q.next, f.notBefore)
+		}
+	}
+	var running [wire.Classes]int
+	count := func(f *fetch) {
+		for class := f.runsAs; f.cancel != nil && class < wire.Classes; class++ {
+			running[class]++
 		}
 	}
 	for _, f := range q.queue {
-		if f.cancel != nil {
-			continue
-		}
-		if n.now.Mono < f.notBefore {
-			q.next = min(q.next, f.notBefore)
-		} else if running < maxFetches || q.displace(f) {
-			running = min(running+1, maxFetches)
+		count(f)
+	}
+	for _, f := range q.queue {
+		if f.cancel == nil && n.now.Mono >= f.notBefore && running[f.class()] < maxFetches {
 			n.startFetch(f)
+			count(f)
 		}
 	}
 	return q.next
@@ -106,21 +126,8 @@ func (f *fetch) stop() {
 	}
 }
 
-// displace stops a copy that can wait in favour of one that cannot: a routine
-// one for any other, and any that has a majority safe for one that has not.
-func (q *fetches) displace(urgent *fetch) bool {
-	for _, f := range slices.Backward(q.queue) {
-		yields := (f.Urgency.Routine() && !urgent.Urgency.Routine()) ||
-			(f.Urgency.Safe >= cluster.SavePools && urgent.Urgency.Safe < cluster.SavePools)
-		if f.cancel != nil && !f.cancelled && yields {
-			f.stop()
-			return true
-		}
-	}
-	return false
-}
-
 func (n *Node) startFetch(f *fetch) {
+	f.tried, f.runsAs = cmp.Or(f.tried, n.now.Mono), f.class()
 	source, ok := n.chooseSource(f)
 	if !ok {
 		f.failed, f.rounds = nil, f.rounds+1
@@ -128,7 +135,8 @@ func (n *Node) startFetch(f *fetch) {
 		n.fetches.next = n.now.Mono
 		return
 	}
-	request := wire.CopyRequest{Cluster: n.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: f.MinIndex, Urgency: f.Urgency}
+	request := wire.CopyRequest{Cluster: n.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: f.MinIndex,
+		Class: f.runsAs, Urgency: f.Urgency, Bytes: f.Bytes}
 	f.cancel = n.env.Copier.Fetch(source, request, func(c Copy, err error) {
 		if err == nil {
 			if err = n.host.Install(&f.Fetch, c.State, c.Rows); err != nil {
@@ -143,28 +151,30 @@ func (n *Node) startFetch(f *fetch) {
 	})
 }
 
-// chooseSource picks at random among the best sources not yet tried: in this
-// zone, since traffic between zones is scarce and paid for, and not about to vanish.
+// chooseSource picks at random among the best sources not yet tried: not about to vanish,
+// and then in this zone, since traffic between zones is scarce and paid for.
 func (n *Node) chooseSource(f *fetch) (source cluster.Machine, ok bool) {
-	best := -1.0
+	const near, lasting = 1, 2
+	patient := f.class() != wire.UrgentRepair && n.now.Mono-f.tried < zonePatience
+	best, least := -1.0, 0.0
 	for _, id := range f.Sources {
 		p := n.roster.Get(id)
-		if p.Silent() || p == n.roster.Self() || slices.Contains(f.failed, id) {
+		if p.Silent() || p == n.roster.Self() {
 			continue
 		}
 		score := n.env.Rand.Float64() / 2
-		if p.Doomed() {
-			score += 0.5 // its link has nothing better to do
-		}
 		if p.Zone == n.roster.Self().Zone {
-			score++
+			score += near
 		}
 		if !p.Ailing && (!p.Doomed() || p.Deadline.Sub(n.time) > 2*time.Second) {
-			score += 2
+			score += lasting
 		}
-		if score > best {
-			best, source, ok = score, p.Machine, true
+		if patient && score >= near+lasting {
+			least = near + lasting
+		}
+		if score > best && !slices.Contains(f.failed, id) {
+			best, source = score, p.Machine
 		}
 	}
-	return source, ok
+	return source, best >= least
 }

@@ -67,3 +67,5 @@ func TestASeedThatCrashesWhileFoundingWelcomesEveryCell(t *testing.T) {
 		}
 	}
 }
+
+const epoch = cluster.Millis(1_000_000)

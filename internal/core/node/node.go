@@ -39,6 +39,7 @@ type Node struct {
 	health    health
 	space     space
 	fetches   fetches
+	steering  steering
 	reporting reporting
 	planning  planning
 	cells     cells
@@ -174,6 +175,8 @@ func (n *Node) receiveControl(h *wire.Header, c wire.Control) {
 		n.host.Obey(c)
 	case *wire.Fetch:
 		n.onFetch(h.From, c)
+	case *wire.Pace:
+		n.onPace(c)
 	case *wire.MapQuery:
 		n.onMapQuery(h.From, c)
 	default:
@@ -241,6 +244,7 @@ func (n *Node) Flush() time.Duration {
 		n.host.Flush()
 		// A planner on this very node may answer the report with more work.
 		wake = min(wake, n.tickReport(), n.tickFetches(), n.host.Flush(), n.planningWake(), n.roster.Tick())
+		n.steer(wake)
 	}
 	n.out.Flush()
 	return wake

@@ -83,6 +83,9 @@ func (n *Node) tickPlanner() {
 	for _, order := range p.Plan() {
 		n.send(order.To, &order.Order)
 	}
+	for _, pace := range p.Paces() {
+		n.send(pace.To, &pace.Pace)
+	}
 	if n.now.Mono-n.planning.kept >= wire.ReportInterval {
 		n.planning.kept = n.now.Mono
 		n.roster.CheckQuiet(2 * wire.ReportInterval)

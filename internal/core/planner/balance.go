@@ -15,11 +15,6 @@ const (
 	// calmAfter is how long after a takeover or a repair replicas are left in place.
 	calmAfter = 3 * time.Second
 
-	// Routine copies take routineShare of a destination's link, and are at least
-	// routineGap apart there. A cell runs maxRoutine at once.
-	routineShare = 0.3
-	routineGap   = 40 * time.Millisecond
-	maxRoutine   = 32
 	// weightSlack is the difference between two machines that is not worth a move.
 	weightSlack = 0.05
 	// Routine copies fill a machine to routineFill of its space at most. Above
@@ -35,8 +30,6 @@ type balancer struct {
 	// next is the next shard, and left how many to visit before resting.
 	next, left int
 	stepAt     time.Duration
-	// restUntil is when the last destination is ready for another copy.
-	restUntil time.Duration
 	// copies counts the routine copies under way.
 	copies int
 	// roomy are the machines that could take a routine copy, and receivers the lightest of each spot group.
@@ -74,7 +67,7 @@ func (p *Planner) balance() {
 			b.stir(len(p.shards))
 		}
 	}
-	if p.now < b.restUntil {
+	if b.copies > 0 {
 		b.stir(len(p.shards)) // a lighter machine may have stood aside
 	}
 }
@@ -112,7 +105,7 @@ func (p *Planner) findReceivers() {
 	b := &p.balancer
 	b.roomy, b.receivers = b.roomy[:0], b.receivers[:0]
 	for _, g := range p.groups {
-		if g.resort() > onDemandResort {
+		if g.resort() != spotResort && !g.onDemand {
 			continue
 		}
 		var lightest *machine
@@ -141,7 +134,7 @@ func (p *Planner) burden(m *machine) float64 {
 
 // resting reports whether a machine must wait for its next routine copy.
 func (p *Planner) resting(m *machine) bool {
-	return !p.ready(m) || p.now < m.routineAt || m.queued(cluster.Copies).copies > 0
+	return !p.ready(m) || m.queued(cluster.Copies).copies > 0
 }
 
 // fill returns the share of its space that a machine would use with more bytes.
@@ -181,11 +174,9 @@ func (p *Planner) moveReplica(s *shard) bool {
 	return true
 }
 
-func (p *Planner) mustWait(to *machine) bool { return p.resting(to) || p.balancer.copies >= maxRoutine }
+func (p *Planner) mustWait(to *machine) bool { return p.resting(to) || !p.mayOrder() }
 
 func (p *Planner) startMove(s *shard, from int, to *machine) {
-	to.routineAt = p.now + max(routineGap, time.Duration(float64(to.timeFor(s.bytes))/routineShare))
-	p.balancer.restUntil = max(p.balancer.restUntil, to.routineAt)
 	p.send(s, order{action: wire.AddReplica, to: to, replica: s.config.Members[from].ID, safe: cluster.Copies})
 }
 

@@ -59,8 +59,9 @@ type machine struct {
 	// refusals counts the copies that it turned down in a row.
 	refusals   int
 	avoidUntil time.Duration
-	// routineAt is the earliest time for its next routine copy.
-	routineAt time.Duration
+	// noticed is when the planner heard of its notice, and pacedAt when it was last told its pace.
+	noticed cluster.Millis
+	pacedAt time.Duration
 	// guests are the shards that are to come to it next, from guestsFrom.
 	guests     []*shard
 	guestsFrom *machine
@@ -158,6 +159,9 @@ func (p *Planner) setMachine(m *machine, row *Machine) {
 	}
 	if m.Deadline != row.Deadline || m.Pool != row.Pool {
 		p.markStale(&m.holds)
+	}
+	if !m.Doomed() {
+		m.noticed = p.agreed
 	}
 	if row.Ailing && !m.Ailing {
 		m.ailingSince = p.now

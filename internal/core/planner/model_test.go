@@ -12,7 +12,7 @@ import (
 )
 
 // The model is a cell without data. Its leaders follow orders as real ones do, one
-// change a tick, and its copies take only the time that the two links need.
+// change a tick, and its copies take only the time that the two links and the pace need.
 
 const (
 	tick       = 20 * time.Millisecond
@@ -45,6 +45,8 @@ type host struct {
 	used              int64
 	fetches           []*fetch
 	sending           int
+	// pace is the last that the planner gave it.
+	pace float64
 	// full, changed and resigned make up its next report.
 	seq      uint64
 	full     bool
@@ -288,6 +290,9 @@ func (m *model) step() {
 			if !m.mishap() {
 				m.obey(o)
 			}
+		}
+		for _, pace := range m.planner.Paces() {
+			m.byID[pace.To].pace = float64(pace.Rate)
 		}
 	}
 }

@@ -70,6 +70,7 @@ type Planner struct {
 	sent []sentOrder
 	out  []Order
 
+	pacing   pacing
 	repairs  repairs
 	balancer balancer
 }
@@ -129,6 +130,7 @@ func (p *Planner) Plan() []Order {
 	}
 	p.expireOrders()
 	p.assessStale()
+	p.setPace()
 	p.repair()
 	p.balance()
 	out := p.out
@@ -158,7 +160,9 @@ func (p *Planner) assessStale() {
 // send gives a shard's leader an order. The shard gets no other until this one
 // is answered or its time is up.
 func (p *Planner) send(s *shard, o order) {
-	o.at = p.now
+	if o.at = p.now; o.action == wire.AddReplica {
+		p.pacing.credit = max(p.pacing.credit-1, 0)
+	}
 	p.update(s, func() { s.order = o })
 	p.sent = append(p.sent, sentOrder{s, p.now})
 	out := Order{s.leader.ID, wire.Order{Action: o.action, Shard: s.id, Version: s.config.Version, Replica: o.replica}}

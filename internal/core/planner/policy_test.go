@@ -73,10 +73,10 @@ func TestUnfitMachines(t *testing.T) {
 		after   time.Duration
 		emptied bool
 	}{
-		"draining":       {func(h *host) { h.Draining = true }, 2 * time.Second, true},
-		"fenced":         {func(h *host) { h.Fenced = true }, 2 * time.Second, true},
+		"draining":       {func(h *host) { h.Draining = true }, undatedTime, true},
+		"fenced":         {func(h *host) { h.Fenced = true }, undatedTime, true},
 		"briefly ailing": {func(h *host) { h.Ailing = true }, ailingAfter - time.Second, false},
-		"long ailing":    {func(h *host) { h.Ailing = true }, ailingAfter + 2*time.Second, true},
+		"long ailing":    {func(h *host) { h.Ailing = true }, ailingAfter + undatedTime, true},
 		"at risk":        {func(h *host) { h.AtRisk = true }, 10 * time.Second, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -136,7 +136,7 @@ func TestRefusingDestinationIsPassedOver(t *testing.T) {
 		h.refusing = true
 	}
 	m.reclaim(30*time.Second, m.pool(0)...)
-	atMost(t, "time to heal", m.heal(time.Minute), 5*time.Second)
+	atMost(t, "time to heal", m.heal(time.Minute), twoThirds)
 	if m.onDemandShare() == 0 {
 		t.Error("shards with no other pool did not fall back on on-demand machines")
 	}

@@ -15,10 +15,6 @@ const (
 	scanBudget = 512
 	// retryEvery is how often the line is tried although nothing has changed.
 	retryEvery = 200 * time.Millisecond
-	// Repairs start with firstOrders in a Plan, and one more for every orderRamp.
-	// Filling every window at once would keep the cell's processors from requests.
-	firstOrders = 4
-	orderRamp   = 10 * time.Millisecond
 )
 
 // repairs is the line of shards that wait for an order, the most urgent first.
@@ -65,6 +61,11 @@ func (t ticket) before(u ticket) bool {
 		return t.kin < u.kin
 	}
 	return t.shard.id < u.shard.id
+}
+
+// urgent is about what wire.UrgentRepair is for.
+func (t ticket) urgent() bool {
+	return t.Safe < cluster.SavePools || (t.Safe == cluster.SavePools && t.Deadline == 0)
 }
 
 // enlist puts a shard in the line, moves it, or takes it out.
@@ -117,7 +118,7 @@ func (p *Planner) repair() {
 		}
 		r.resume, _ = p.serve(r.resume)
 	}
-	r.stirred = r.stirred || len(p.out) > 0
+	r.stirred = r.stirred || len(p.out) > 0 || !p.mayOrder()
 }
 
 // serve gives orders to a stretch of the line, and returns the ticket after it.
@@ -132,12 +133,13 @@ func (p *Planner) serve(from ticket) (next ticket, more bool) {
 		r.batch = append(r.batch, t)
 		return true
 	})
-	gentle := firstOrders + int((p.now-r.since)/orderRamp)
 	for _, t := range r.batch {
-		if len(p.out) >= orderBudget || (len(p.out) >= gentle && t.Safe >= cluster.SavePools) {
+		if len(p.out) >= orderBudget {
 			return t, true
 		}
-		p.mend(t.shard)
+		if t.urgent() || p.mayOrder() {
+			p.mend(t.shard)
+		}
 	}
 	return next, next.shard != nil
 }

@@ -35,6 +35,9 @@ func atMost[T int | float64 | time.Duration](t *testing.T, what string, got, lim
 	}
 }
 
+// twoThirds of a notice of 30 s is when shards should have five copies again, where the links allow.
+const twoThirds = 20 * time.Second
+
 // checkWhole checks what must hold once any event is over.
 func (m *model) checkWhole(t *testing.T) {
 	t.Helper()
@@ -61,7 +64,9 @@ func TestPoolAtOnce(t *testing.T) {
 			m := newModel(t, l)
 			m.reclaim(30*time.Second, m.pool(0)...)
 			bound := m.bound()
-			atMost(t, "time over the links' bound", float64(m.heal(10*bound))/float64(bound), 1.3)
+			took := m.heal(10 * bound)
+			atMost(t, "time to five copies", took, max(twoThirds, bound*13/10))
+			atMost(t, "share of the notice left unspent", 1-float64(took)/float64(30*time.Second), 0.5)
 			atMost(t, "bytes over the pool's mean", m.poolSkew(), 1.15)
 			atMost(t, "share on demand", m.onDemandShare(), 0)
 			m.checkWhole(t)
@@ -77,7 +82,7 @@ func TestUnequalLinksAreAllKeptFull(t *testing.T) {
 	}
 	m.reclaim(30*time.Second, m.pool(0)...)
 	bound := m.bound()
-	atMost(t, "time over the links' bound", float64(m.heal(10*bound))/float64(bound), 1.5)
+	atMost(t, "time to five copies", m.heal(10*bound), max(twoThirds, bound*3/2))
 }
 
 func TestOneMachineIsReplacedByMany(t *testing.T) {
@@ -86,7 +91,7 @@ func TestOneMachineIsReplacedByMany(t *testing.T) {
 	h := m.pool(1)[0]
 	own := time.Duration(used(h) / float64(h.LinkRate) * float64(time.Second))
 	m.reclaim(30*time.Second, h)
-	atMost(t, "time to replace it", m.heal(own), own/15)
+	atMost(t, "time to replace it", m.heal(own), twoThirds)
 	m.checkWhole(t)
 }
 
@@ -121,7 +126,7 @@ func TestPoolAndOneMoreSilently(t *testing.T) {
 	bound := m.bound()
 	m.run(deadAfter)
 	atMost(t, "shards still down to three", m.count(func(s *replicaSet) bool { return m.safe(s) <= 3 }), 0)
-	atMost(t, "time after the verdict", m.heal(10*bound), bound*3/2)
+	atMost(t, "time to five copies", deadAfter+m.heal(10*bound), 3*bound)
 	m.checkWhole(t)
 }
 
@@ -198,7 +203,7 @@ func TestTakeoverMidWave(t *testing.T) {
 	bound := m.bound()
 	m.run(bound / 2)
 	m.takeOver()
-	atMost(t, "time over the links' bound", float64(bound/2+m.heal(10*bound))/float64(bound), 1.3)
+	atMost(t, "time to five copies", bound/2+m.heal(10*bound), twoThirds)
 	atMost(t, "share on demand", m.onDemandShare(), 0)
 	m.checkWhole(t)
 }
@@ -214,8 +219,9 @@ func TestOnlyUrgentRepairsStartAllAtOnce(t *testing.T) {
 		}
 		return m.orders[wire.AddReplica]
 	}
-	atMost(t, "first orders for fifth copies", firstOrdered(0), firstOrders)
-	if n := firstOrdered(0, 4, 5); n < 10*firstOrders {
+	const fewOrders = 32 // about one for each destination
+	atMost(t, "first orders for fifth copies", firstOrdered(0), fewOrders)
+	if n := firstOrdered(0, 4, 5); n < 40 {
 		t.Errorf("only %d first orders for shards that would lose their majority", n)
 	}
 }

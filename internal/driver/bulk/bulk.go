@@ -1,9 +1,8 @@
 // Package bulk copies shards between nodes, on connections of their own and
 // paced so that requests on the same links hardly notice.
 //
-// The receiver is in charge: it grants a sender one small chunk at a time, so
-// any number of senders stay within its link, and it slows down when the round
-// trips of its grants grow. A sender paces all its copies to its own link.
+// The receiver grants a sender one small chunk at a time, so any number of senders
+// stay within its link. Both ends ask their node's scheduler for each chunk.
 package bulk
 
 import (
@@ -14,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 // ErrBusy means that a source has enough copies to send. Try another.
@@ -69,26 +68,18 @@ type Service struct {
 	running sync.WaitGroup
 	pool    pool
 
-	inGate, outGate, limitGate gate
-
-	mu      sync.Mutex
-	in, out budget
-	limit   float64
-	arrived int64
-	zones   map[cluster.ZoneID]*zone
-	sending []*turn
-}
-
-// zone is the way in from one zone, where a link may be shared with others.
-type zone struct {
-	path path // guarded by Service.mu
-	gate gate
+	mu        sync.Mutex
+	scheduler *scheduler.Scheduler
+	// turns has a channel for each job that waits, to close when it may go on.
+	turns   map[*scheduler.Job]chan struct{}
+	timer   *time.Timer
+	sending int
 }
 
 // New returns a service. It uses no goroutine until there is a copy to make.
 func New(options Options) *Service {
-	s := &Service{options: options, epoch: time.Now(), limit: unknownRate, zones: map[cluster.ZoneID]*zone{}}
-	s.in.link, s.out.link = float64(options.LinkRate), float64(options.LinkRate)
+	s := &Service{options: options, epoch: time.Now(), scheduler: scheduler.New(options.LinkRate), turns: map[*scheduler.Job]chan struct{}{}}
+	s.timer = time.AfterFunc(scheduler.Never, func() { s.schedule(func(time.Duration) {}) })
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
 }

@@ -17,9 +17,10 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
-var normal = wire.Urgency{Safe: 4}
+const urgent = wire.UrgentRepair
 
 // source is a shard of rows of 1 KiB.
 type source struct {
@@ -90,6 +91,7 @@ func newRig(t *testing.T, receiver Options, senders ...Options) *rig {
 		return near, nil
 	}
 	r.receiver = New(receiver)
+	r.receiver.Steer(scheduler.Signals{Pace: 1 << 30})
 	t.Cleanup(func() {
 		r.receiver.Close()
 		for _, s := range r.senders {
@@ -104,9 +106,9 @@ type outcome struct {
 	took time.Duration
 }
 
-func fetch(s *Service, source cluster.Machine, count int, u wire.Urgency) (<-chan outcome, func()) {
+func fetch(s *Service, source cluster.Machine, count int, class wire.Class) (<-chan outcome, func()) {
 	result, began := make(chan outcome, 1), time.Now()
-	return result, s.Fetch(source, wire.CopyRequest{Shard: cluster.ShardID(count), Urgency: u}, func(c node.Copy, err error) {
+	return result, s.Fetch(source, wire.CopyRequest{Shard: cluster.ShardID(count), Class: class}, func(c node.Copy, err error) {
 		if err == nil && (string(c.State) != "state" || *c.Rows.(*table) != table{count, true}) {
 			err = fmt.Errorf("wrong copy: %q, %+v", c.State, c.Rows)
 		}
@@ -114,8 +116,8 @@ func fetch(s *Service, source cluster.Machine, count int, u wire.Urgency) (<-cha
 	})
 }
 
-func (r *rig) start(sender, count int, u wire.Urgency) <-chan outcome {
-	result, _ := fetch(r.receiver, cluster.Machine{Addr: fmt.Sprint(sender)}, count, u)
+func (r *rig) start(sender, count int, class wire.Class) <-chan outcome {
+	result, _ := fetch(r.receiver, cluster.Machine{Addr: fmt.Sprint(sender)}, count, class)
 	return result
 }
 
@@ -132,28 +134,28 @@ func TestCopiesShareAConnectionUntilItBreaks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, options(0), options(0))
 		for _, count := range []int{0, 1, 500, 3} {
-			took(t, r.start(0, count, normal))
+			took(t, r.start(0, count, wire.Repair))
 		}
 		r.senders["0"].Close()
 		r.senders["0"] = New(options(0))
-		if took(t, r.start(0, 9, normal)); r.dials.Load() != 2 {
+		if took(t, r.start(0, 9, wire.Repair)); r.dials.Load() != 2 {
 			t.Fatalf("%d connections", r.dials.Load())
 		}
 	})
 }
 
 func TestRates(t *testing.T) {
-	const link, count = 2 << 20, 2048 // a second of the link
+	const link, linkShare, count = 2 << 20, 0.91, 2048 // a second of the link
 	for name, c := range map[string]struct {
 		in, out, foreground int64
 		senders             int
-		urgency             wire.Urgency
+		class               wire.Class
 		share               float64
 	}{
-		"four senders, one receiver": {in: link, out: link, senders: 4, urgency: normal, share: linkShare},
-		"a slow sender":              {in: 10 * link, out: link, senders: 1, urgency: normal, share: linkShare},
-		"routine":                    {in: link, out: link, senders: 2, urgency: wire.Urgency{Safe: 5}, share: linkShare / routineCost},
-		"requests take their part":   {in: link, out: link, foreground: link / 2, senders: 4, urgency: normal, share: linkShare - 0.5},
+		"four senders, one receiver": {in: link, out: link, senders: 4, class: urgent, share: linkShare},
+		"a slow sender":              {in: 10 * link, out: link, senders: 1, class: urgent, share: linkShare},
+		"routine":                    {in: link, out: link, senders: 2, class: wire.RoutineMove, share: linkShare / 4},
+		"requests take their part":   {in: link, out: link, foreground: link / 2, senders: 4, class: urgent, share: linkShare - 0.5},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			in, began := options(c.in), time.Now()
@@ -161,7 +163,7 @@ func TestRates(t *testing.T) {
 			r := newRig(t, in, options(c.out), options(c.out), options(c.out), options(c.out))
 			var results []<-chan outcome
 			for i := range c.senders {
-				results = append(results, r.start(i, count, c.urgency))
+				results = append(results, r.start(i, count, c.class))
 			}
 			for _, result := range results {
 				took(t, result)
@@ -178,10 +180,10 @@ func TestUrgentCopyGoesFirst(t *testing.T) {
 	for _, links := range [][2]int64{{1 << 18, 0}, {0, 1 << 18}} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRig(t, options(links[0]), options(links[1]))
-			slow := r.start(0, 3000, normal)
+			slow := r.start(0, 3000, wire.Repair)
 			time.Sleep(time.Second)
-			if urgent := took(t, r.start(0, 3000, wire.Urgency{Safe: 1})); urgent > 15*time.Second {
-				t.Errorf("links %v: the urgent copy took %v, and would take 13 s alone", links, urgent)
+			if d := took(t, r.start(0, 3000, urgent)); d > 15*time.Second {
+				t.Errorf("links %v: the urgent copy took %v, and would take 13 s alone", links, d)
 			}
 			took(t, slow)
 		})
@@ -191,14 +193,14 @@ func TestUrgentCopyGoesFirst(t *testing.T) {
 func TestBusySenderStillTakesUrgentCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, options(0), options(1<<20))
-		for range maxAhead {
-			r.start(0, 5000, normal)
+		for range 3 {
+			r.start(0, 5000, wire.Repair)
 		}
 		time.Sleep(time.Second)
-		if o := <-r.start(0, 1, normal); !errors.Is(o.err, ErrBusy) {
+		if o := <-r.start(0, 1, wire.Repair); !errors.Is(o.err, ErrBusy) {
 			t.Errorf("one more: %v", o.err)
 		}
-		took(t, r.start(0, 1, wire.Urgency{Safe: 2}))
+		took(t, r.start(0, 1, urgent))
 	})
 }
 
@@ -238,7 +240,7 @@ func TestBadCopiesFail(t *testing.T) {
 			sender.Open = func(wire.CopyRequest) (Source, error) { return c.source, c.open }
 			r := newRig(t, options(0), sender)
 			r.wrap = func(conn net.Conn) net.Conn { return &faulty{Conn: conn, fault: c.fault} }
-			o := <-r.start(0, 50, normal)
+			o := <-r.start(0, 50, wire.Repair)
 			if o.err == nil || !strings.Contains(strings.Replace(o.err.Error(), "io: read/write on closed pipe", "unexpected EOF", 1), want) {
 				t.Errorf("want %q, got %v", want, o.err)
 			}
@@ -250,7 +252,7 @@ func TestCancelFreesTheSender(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, options(1<<20), options(0))
 		for range 2 * maxSending {
-			result, cancel := fetch(r.receiver, cluster.Machine{Addr: "0"}, 5000, normal)
+			result, cancel := fetch(r.receiver, cluster.Machine{Addr: "0"}, 5000, wire.Repair)
 			time.Sleep(50 * time.Millisecond)
 			cancel()
 			if o := <-result; !errors.Is(o.err, context.Canceled) {
@@ -258,27 +260,6 @@ func TestCancelFreesTheSender(t *testing.T) {
 			}
 		}
 	})
-}
-
-// A path meets a queue that drains at a fixed rate, unknown to it.
-func TestPathFindsAThinLink(t *testing.T) {
-	for _, capacity := range []float64{200e3, 2.5e6, 100e6} {
-		var p path
-		p.resume(0)
-		var now, drained, waited time.Duration
-		bytes, chunks := 0, 0
-		for now < 10*time.Second {
-			chunk := chunkFor(p.rate)
-			now += time.Duration(float64(chunk) / p.rate * 1e9)
-			wait := max(drained-now, 0)
-			drained = now + wait + time.Duration(float64(chunk)/capacity*1e9)
-			p.observe(now, time.Millisecond+wait, time.Millisecond, chunk, normal, unknownRate)
-			bytes, chunks, waited = bytes+chunk, chunks+1, waited+wait
-		}
-		if share, mean := float64(bytes)/capacity/10, waited/time.Duration(chunks); share < 0.75 || mean > 5*time.Millisecond {
-			t.Errorf("at %.0f bytes a second: %.2f of the link, and a mean wait of %v", capacity, share, mean)
-		}
-	}
 }
 
 func FuzzMessage(f *testing.F) {
@@ -291,55 +272,26 @@ func FuzzMessage(f *testing.F) {
 	})
 }
 
-func TestLimitHoldsWhateverTheLink(t *testing.T) {
-	const limit, count = 2 << 20, 2048 // a second at the limit
-	for _, link := range []int64{0, 100 * limit} {
+func TestRepairsKeepToThePaceWhateverTheLink(t *testing.T) {
+	const pace, count = 32 << 20, 128 << 10 // four seconds at that pace
+	for _, link := range []int64{0, 100 * pace} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRig(t, options(link), options(link))
-			r.receiver.Limit(limit)
-			if d := took(t, r.start(0, count, normal)); d < 950*time.Millisecond || d > 1500*time.Millisecond {
-				t.Errorf("link %d: the copy took %v", link, d)
-			}
-			if arrived := r.receiver.Arrived(); arrived < limit*9/10 || arrived > limit*11/10 {
-				t.Errorf("link %d: %d bytes arrived", link, arrived)
+			r.receiver.Steer(scheduler.Signals{Pace: pace})
+			if d := took(t, r.start(0, count, wire.Repair)); d < 3950*time.Millisecond || d > 4600*time.Millisecond {
+				t.Errorf("link %d: the snapshot took %v, want 4 s", link, d)
 			}
 		})
 	}
 }
 
-func TestRaisedLimitAppliesAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, options(0), options(0), options(0))
-		r.receiver.Limit(32 << 10)
-		r.start(0, 1000, wire.Urgency{Safe: cluster.Copies})
-		time.Sleep(time.Second)
-		r.receiver.Limit(100 << 20)
-		if d := took(t, r.start(1, 10, normal)); d > 100*time.Millisecond {
-			t.Errorf("behind a routine copy's slow turn, a copy took %v", d)
-		}
-	})
-}
-
 func TestSenderWithSlowReceiversTakesMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, options(1<<20), options(100<<20))
-		for range maxAhead {
-			r.start(0, 1000, normal)
+		for range 3 {
+			r.start(0, 1000, wire.Repair)
 		}
 		time.Sleep(time.Second)
-		took(t, r.start(0, 1, normal))
-	})
-}
-
-func TestATurnThatWasGivenUpOpensNoLaterGate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var g gate
-		turn, began := newTurn(normal), time.Now()
-		if g.pass(turn, 1000, 1000, func(<-chan struct{}) error { return context.Canceled }) == nil {
-			t.Fatal("it passed")
-		}
-		if err := g.pass(turn, 1000, 1000, waiter{ctx: t.Context()}.await); err != nil || time.Since(began) < time.Second-slack {
-			t.Errorf("the next chunk passed after %v, with error %v", time.Since(began), err)
-		}
+		took(t, r.start(0, 1, wire.Repair))
 	})
 }

@@ -8,11 +8,13 @@ import (
 	"io"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 var _ node.Copier = (*Service)(nil)
@@ -44,12 +46,6 @@ func (s *Service) Fetch(source cluster.Machine, request wire.CopyRequest, done f
 // Copy receives a shard's rows and returns its state. Unlike Fetch it waits, and
 // needs no node. The rows are whole only if there is no error.
 func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire.CopyRequest, sink Sink) ([]byte, error) {
-	// A copy that must wait for the limit does so before it takes a sender's place.
-	a := &allowance{service: s, turn: newTurn(request.Urgency)}
-	defer a.refund()
-	if err := a.cover(1, waiter{ctx: ctx}.await); err != nil {
-		return nil, err
-	}
 	for {
 		c := s.pool.take(func(i idleConn) bool { return i.addr == source.Addr })
 		reused := c != nil
@@ -62,7 +58,7 @@ func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire
 			}
 			c = newConn(raw)
 		}
-		in := &inflow{service: s, conn: c, zone: s.zone(source.Zone), turn: a.turn, allowance: a, arrived: make(chan struct{}, 1)}
+		in := &inflow{service: s, conn: c, job: scheduler.Receiving(&request, source.Zone), arrived: make(chan struct{}, 1)}
 		disarm := context.AfterFunc(ctx, func() { _ = c.Close() })
 		state, err := in.run(ctx, request, sink)
 		if disarm() && in.ended {
@@ -77,25 +73,11 @@ func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire
 	}
 }
 
-func (s *Service) zone(id cluster.ZoneID) *zone {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	z := s.zones[id]
-	if z == nil {
-		z = &zone{}
-		s.zones[id] = z
-	}
-	z.path.resume(s.now())
-	return z
-}
-
 // inflow is one copy that is arriving. It reads as the copy's stream.
 type inflow struct {
-	service   *Service
-	conn      *conn
-	zone      *zone
-	turn      *turn
-	allowance *allowance
+	service *Service
+	conn    *conn
+	job     *scheduler.Job
 	// owed is the bytes granted that have not arrived.
 	owed    atomic.Int64
 	arrived chan struct{}
@@ -121,27 +103,17 @@ func (in *inflow) run(ctx context.Context, request wire.CopyRequest, sink Sink) 
 	state, err := sink.Receive(in)
 	stop()
 	<-granting
-	in.allowance.left += int(in.owed.Load())
-	linkRate, pathRate, _ := in.rates()
-	in.service.inGate.refund(in.turn.timeFor(int(in.owed.Load()), linkRate))
-	in.zone.gate.refund(in.turn.timeFor(int(in.owed.Load()), pathRate))
+	in.service.schedule(func(time.Duration) { in.service.scheduler.Refund(in.job, int(in.owed.Load())) })
 	return state, err
-}
-
-func (in *inflow) rates() (link, path float64, window int) {
-	s := in.service
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	link, path = s.in.rate(s.now(), s.options.Received()), in.zone.path.rate
-	return link, path, in.zone.path.window(min(link, path))
 }
 
 // grant allows the sender chunk after chunk, until the context ends.
 func (in *inflow) grant(ctx context.Context) error {
-	w := newWaiter(ctx, in.conn)
+	s, w := in.service, newWaiter(ctx, in.conn)
 	for {
-		linkRate, pathRate, window := in.rates()
-		chunk := chunkFor(min(linkRate, pathRate))
+		s.mu.Lock()
+		chunk, window := s.scheduler.Chunk(in.job), s.scheduler.Window(in.job)
+		s.mu.Unlock()
 		// Half a chunk of leeway, since the chunk's size drifts with the rate.
 		if int(in.owed.Load())+chunk/2 > window {
 			if err := w.await(in.arrived); err != nil {
@@ -149,19 +121,11 @@ func (in *inflow) grant(ctx context.Context) error {
 			}
 			continue
 		}
-		if err := in.allowance.cover(chunk, w.await); err != nil {
-			return err
-		}
-		if err := in.zone.gate.pass(in.turn, chunk, pathRate, w.await); err != nil {
-			return err
-		}
-		if err := in.service.inGate.pass(in.turn, chunk, linkRate, w.await); err != nil {
-			in.zone.gate.refund(in.turn.timeFor(chunk, pathRate))
+		if err := s.takeTurn(in.job, chunk, w); err != nil {
 			return err
 		}
 		in.owed.Add(int64(chunk))
-		in.allowance.left -= chunk
-		if err := in.conn.send(message{kind: kindGrant, count: int64(chunk), stamp: in.service.now()}); err != nil {
+		if err := in.conn.send(message{kind: kindGrant, count: int64(chunk), stamp: s.now()}); err != nil {
 			return err
 		}
 	}
@@ -217,11 +181,9 @@ func (in *inflow) accept(m message) error {
 	s := in.service
 	s.mu.Lock()
 	now := s.now()
-	s.arrived += int64(costOf(len(m.body), in.turn.urgency))
-	// The ceiling is above the link's budget so that only one gate holds chunks back.
 	trip := now - m.stamp
 	in.conn.shortest = min(cmp.Or(in.conn.shortest, trip), trip)
-	in.zone.path.observe(now, trip, in.conn.shortest, len(m.body), in.turn.urgency, 1.25*s.in.rate(now, s.options.Received()))
+	s.scheduler.Arrived(now, in.job, trip, in.conn.shortest)
 	s.mu.Unlock()
 	signal(in.arrived)
 	return nil

@@ -10,6 +10,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 // Version is the version of the bulk protocol. Every message carries it.
@@ -36,7 +38,7 @@ const (
 
 const (
 	headerBytes  = 2 + 4 + 8 + 8
-	maxBodyBytes = maxChunkBytes
+	maxBodyBytes = scheduler.MaxChunkBytes
 
 	// A peer that waits says so every heartbeat. A sender that says nothing for
 	// senderSilence is given up. The receiver gets longer, as it writes to disk.

@@ -5,23 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
-const (
-	// A sender refuses a copy that would stand behind maxAhead others, or behind
-	// maxAheadOfRoutine if it is routine. It never has more than maxSending.
-	maxAhead          = 3
-	maxAheadOfRoutine = 2
-	maxSending        = 24
-	// maxAheadIfIdle applies while half of its link is free: its receivers are the slow ones.
-	maxAheadIfIdle = 6
-)
+// maxSending bounds the memory and the open snapshots of a sender.
+const maxSending = 24
 
 // Serve answers the requests on a connection until it fails, then closes it.
 func (s *Service) Serve(raw net.Conn) {
@@ -54,14 +47,14 @@ func (s *Service) Serve(raw net.Conn) {
 				return
 			}
 			sending.Wait() // for the last word on the previous copy to be written
-			out = &outflow{service: s, conn: c, turn: newTurn(request.Urgency), granted: make(chan struct{}, 1)}
+			out = &outflow{service: s, conn: c, job: scheduler.Sending(&request), granted: make(chan struct{}, 1)}
 			current := out
 			sending.Go(func() {
 				if current.run(ctx, request) != nil {
 					cancel()
 				}
 			})
-		case m.kind == kindGrant && out != nil && m.count > 0 && m.count <= maxChunkBytes:
+		case m.kind == kindGrant && out != nil && m.count > 0 && m.count <= scheduler.MaxChunkBytes:
 			out.grant(m)
 		case m.kind != kindWaiting:
 			return
@@ -69,44 +62,27 @@ func (s *Service) Serve(raw net.Conn) {
 	}
 }
 
-func (s *Service) admit(t *turn) bool {
+func (s *Service) admit(j *scheduler.Job) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	ahead, limit := 0, maxAhead
-	if t.urgency.Routine() {
-		limit = maxAheadOfRoutine
-	} else if s.outGate.load() < 0.5 {
-		limit = maxAheadIfIdle
-	}
-	for _, other := range s.sending {
-		if other.urgency.Compare(t.urgency) <= 0 {
-			ahead++
-		}
-	}
-	if ahead >= limit || len(s.sending) >= maxSending {
+	if s.sending >= maxSending || s.scheduler.Crowded(j) {
 		return false
 	}
-	s.sending = append(s.sending, t)
+	s.sending++
 	return true
 }
 
-func (s *Service) dismiss(t *turn) {
+func (s *Service) dismiss() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sending = slices.DeleteFunc(s.sending, func(other *turn) bool { return other == t })
-}
-
-func (s *Service) outRate() float64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.out.rate(s.now(), s.options.Sent())
+	s.sending--
 }
 
 // outflow is one copy that is leaving. The copy's stream is written to it.
 type outflow struct {
 	service *Service
 	conn    *conn
-	turn    *turn
+	job     *scheduler.Job
 	waiter  waiter
 	granted chan struct{}
 	// chunk is being filled, up to room bytes.
@@ -154,10 +130,10 @@ func (o *outflow) run(ctx context.Context, request wire.CopyRequest) error {
 
 // copy sends the stream, and returns the message that ends it.
 func (o *outflow) copy(request wire.CopyRequest) (message, error) {
-	if !o.service.admit(o.turn) {
+	if !o.service.admit(o.job) {
 		return message{kind: kindBusy}, nil
 	}
-	defer o.service.dismiss(o.turn)
+	defer o.service.dismiss()
 	source, err := o.service.options.Open(request)
 	if err != nil {
 		return refusal(err), nil
@@ -202,7 +178,9 @@ func (o *outflow) takeCredit() error {
 	for {
 		// Up to a quarter more, so that a grant a little larger than our own chunk
 		// leaves no sliver.
-		limit := min(chunkFor(o.service.outRate())*5/4, maxChunkBytes)
+		o.service.mu.Lock()
+		limit := min(o.service.scheduler.Chunk(o.job)*5/4, scheduler.MaxChunkBytes)
+		o.service.mu.Unlock()
 		o.mu.Lock()
 		o.room = int(min(o.credit, int64(limit)))
 		o.credit -= int64(o.room)
@@ -221,7 +199,7 @@ func (o *outflow) flush() error {
 	if o.chunk, o.room = o.chunk[:0], 0; len(chunk) == 0 {
 		return nil
 	}
-	if err := o.service.outGate.pass(o.turn, len(chunk), o.service.outRate(), o.waiter.await); err != nil {
+	if err := o.service.takeTurn(o.job, len(chunk), o.waiter); err != nil {
 		return err
 	}
 	o.mu.Lock()

@@ -15,13 +15,14 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 var shaped = flag.Bool("shaped", false, "shape the loopback device, in a network namespace of its own: see docs/copies.md")
 
 // BenchmarkShaped makes copies and small requests share one token bucket.
 func BenchmarkShaped(b *testing.B) {
-	const copiesAtOnce = 3 // as a node receives
+	const copiesAtOnce = 4 // as a node receives
 	if interfaces, _ := net.Interfaces(); !*shaped || slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&net.FlagUp != 0 }) {
 		b.Skip("needs -shaped and a fresh network namespace")
 	}
@@ -61,6 +62,7 @@ func BenchmarkShaped(b *testing.B) {
 			for r := range c.receivers {
 				s := New(o)
 				defer s.Close()
+				s.Steer(scheduler.Signals{Pace: 1 << 30})
 				for _, addr := range senders[copiesAtOnce*r:][:copiesAtOnce] {
 					go refetch(s, addr, c.rows)
 				}
@@ -90,7 +92,7 @@ func (c counting) Write(b []byte) (int, error) {
 
 func refetch(s *Service, addr string, count int) {
 	for s.ctx.Err() == nil {
-		request := wire.CopyRequest{Shard: cluster.ShardID(count), Urgency: normal}
+		request := wire.CopyRequest{Shard: cluster.ShardID(count), Class: wire.Repair}
 		_, _ = s.Copy(s.ctx, cluster.Machine{Addr: addr}, request, s.options.Stage())
 	}
 }

@@ -40,6 +40,7 @@ type life struct {
 	loop    *loop.Loop[func()]
 	network *transport.Transport
 	store   *store.Store
+	copier  *bulk.Service
 	node    machine
 	// ended is closed once the node's thread runs no more calls.
 	ended          chan struct{}
@@ -58,7 +59,7 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	config := s.config
 	l := &life{server: s, epoch: time.Now().Add(-time.Second), ended: make(chan struct{})}
 	l.loop = loop.New[func()](config.Node.Memory.Inbox)
-	copier := bulk.New(bulk.Options{
+	l.copier = bulk.New(bulk.Options{
 		LinkRate: config.Node.Machine.LinkRate, Received: l.received.Load, Sent: l.sent.Load,
 		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return l.network.DialBulk(ctx, addr) },
 		Post:  l.loop.Post,
@@ -68,13 +69,13 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	var err error
 	l.network, err = transport.Listen(config.Listen, transport.Options{
 		SecretFile: config.SecretFile, Log: config.Log, SendBytes: config.Node.Memory.Send, ReceiveBytes: config.Node.Memory.Receive,
-	}, l.deliver, copier.Serve)
+	}, l.deliver, l.copier.Serve)
 	if err != nil {
 		return err
 	}
-	defer l.close(copier)
+	defer l.close()
 
-	opened, contents, err := dir.Open(store.Options{Post: l.loop.Post, CacheBytes: int64(config.Node.Memory.BlockCache), Log: config.Log})
+	opened, contents, err := dir.Open(store.Options{Post: l.loop.Post, Pace: l.copier.PaceCompaction, CacheBytes: int64(config.Node.Memory.BlockCache), Log: config.Log})
 	if err != nil {
 		return err
 	}
@@ -101,7 +102,7 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	}
 	l.node, err = s.newNode(config.Node, node.Env{
 		Marks:   marks,
-		Network: l, Disk: l.store, Spool: spilled, Copier: copier, Evaluator: workers,
+		Network: l, Disk: l.store, Spool: spilled, Copier: l.copier, Steer: l.copier.Steer, Evaluator: workers,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
 	}, contents, l.now(time.Now()))
 	if err != nil {
@@ -114,11 +115,11 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	return l.err
 }
 
-func (l *life) close(copier *bulk.Service) {
+func (l *life) close() {
 	close(l.ended)
 	l.loop.Close()
 	err := l.network.Close()
-	copier.Close()
+	l.copier.Close()
 	if l.store != nil {
 		l.store.Close()
 	}

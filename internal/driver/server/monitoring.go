@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 	"github.com/spotkv/spotkv/internal/driver/store"
 )
 
@@ -24,6 +25,7 @@ type reading struct {
 	counts
 	store  store.Stats
 	closes map[string]uint64
+	waited [scheduler.Resources]time.Duration
 	taken  time.Time
 }
 
@@ -37,7 +39,7 @@ func (l *life) publish(now time.Time) {
 	stats := l.node.Stats()
 	stats.Trouble = l.network.Explain(stats.Trouble)
 	l.server.trouble.Note(l.server.config.Log, now, stats.Trouble)
-	l.server.reading.Store(&reading{stats, l.server.counts, l.store.Stats(), l.network.Closes(), now})
+	l.server.reading.Store(&reading{stats, l.server.counts, l.store.Stats(), l.network.Closes(), l.copier.Waited(), now})
 }
 
 // Cluster returns the id of the node's cluster, or zero while it has none.
@@ -117,5 +119,9 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 		{counter, "busy_seconds_total", "Time that the node's one thread spent working. A rate of 1 is saturation.", r.busy.Seconds()},
 	} {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("spotkv_node_"+m.name, m.help, nil, nil), m.kind, m.value)
+	}
+	waits := prometheus.NewDesc("spotkv_node_snapshot_wait_seconds_total", "Time that the node's most urgent snapshot waited, by the resource that limited it.", []string{"resource"}, nil)
+	for resource, waited := range r.waited {
+		out <- prometheus.MustNewConstMetric(waits, counter, waited.Seconds(), scheduler.Resource(resource).String())
 	}
 }

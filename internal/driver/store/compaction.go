@@ -120,7 +120,7 @@ func (s *Store) runMerges(batch []merge, worker *compactor) error {
 				}
 				if unpaced += len(key) + len(value); unpaced >= paceBytes {
 					threads.Need()
-					if s.pace(unpaced, max(m.urgency, worker.urgency.Load())); s.stopping() || m.of.gone.Load() {
+					if s.options.Pace(s.ctx, unpaced, max(m.urgency, worker.urgency.Load())); s.stopping() || m.of.gone.Load() {
 						return errAbandoned
 					}
 					unpaced = 0

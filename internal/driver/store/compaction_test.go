@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -20,7 +21,6 @@ import (
 )
 
 func unpaced(options Options) Options {
-	options.Pace = func(<-chan struct{}, int, float64) {}
 	return options
 }
 
@@ -150,7 +150,7 @@ func TestMergeThatIsOvertaken(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			merging, resume := make(chan struct{}), make(chan struct{})
 			options, begin := smallStore, sync.OnceFunc(func() { close(merging) })
-			options.Pace = func(<-chan struct{}, int, float64) { begin(); <-resume }
+			options.Pace = func(context.Context, int, float64) { begin(); <-resume }
 			f := newFiller(t, roomy{vfs.NewMem()}, options)
 			f.write(1, between(0, 1000), 1000)
 			f.write(1, between(0, 500), 1000)
@@ -167,7 +167,7 @@ func TestMergeThatIsOvertaken(t *testing.T) {
 func TestMergeGivesItsSpaceBackOnAFullDisk(t *testing.T) {
 	var full atomic.Bool
 	refused, options := make(chan struct{}, 1), smallStore
-	options.Pace = func(<-chan struct{}, int, float64) { full.Store(len(refused) == 0) }
+	options.Pace = func(context.Context, int, float64) { full.Store(len(refused) == 0) }
 	f := newFiller(t, errorfs.Wrap(roomy{vfs.NewMem()}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, tablesName) {
 			signal(refused)

@@ -2,25 +2,12 @@ package store
 
 import (
 	"testing"
-	"time"
+
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
-func TestCompactionsHurryBeforeCheckpointsStall(t *testing.T) {
-	if got := compactionTime(gentleRate, 0); got != time.Second {
-		t.Errorf("a second's bytes take %v in a shallow store", got)
-	}
-	for urgency := 0.0; urgency < FullUrgency; urgency++ {
-		if here, next := compactionTime(1<<20, urgency), compactionTime(1<<20, urgency+1); here == 0 || next > here/2 {
-			t.Errorf("at urgency %v a MiB takes %v, and %v at the next", urgency, here, next)
-		}
-	}
-	if got := compactionTime(1<<20, stallDepth*3/4-compactDepth); got != 0 {
-		t.Errorf("near a stall a MiB still takes %v", got)
-	}
-}
-
 func TestWritesSlowDownLongBeforeCheckpointsStall(t *testing.T) {
-	if got := writeRate(hurriedDepth); got != 0 {
+	if got := writeRate(compactDepth + scheduler.FullUrgency); got != 0 {
 		t.Errorf("writes are held to %d before compactions have had a chance at full speed", got)
 	}
 	for depth := int32(throttledDepth); depth < stallDepth; depth++ {

@@ -30,9 +30,8 @@ type Options struct {
 	CacheBytes int64
 	// Pace meters compaction, the store's only work that can wait. Up to two goroutines
 	// call it, each for every 256 KiB that it writes, and it blocks until that one may go on or
-	// stopped is closed. Urgency rises from zero with the backlog; see FullUrgency.
-	// The default starts at a gentle rate, and doubles it with each step of urgency.
-	Pace func(stopped <-chan struct{}, bytes int, urgency float64)
+	// the context ends. Urgency rises from zero with the backlog. Nil means full speed.
+	Pace func(ctx context.Context, bytes int, urgency float64)
 	Log  *slog.Logger
 
 	// These are for tests.
@@ -69,6 +68,7 @@ type Store struct {
 
 	stop    context.CancelFunc
 	stopped <-chan struct{}
+	ctx     context.Context
 	workers sync.WaitGroup
 
 	err      atomic.Pointer[error]
@@ -84,14 +84,14 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	options.segmentBytes = cmp.Or(options.segmentBytes, defaultSegmentBytes)
 	options.migrationBytes = cmp.Or(options.migrationBytes, defaultMigrationBytes)
 	if options.Pace == nil {
-		options.Pace = new(pacer).wait
+		options.Pace = func(context.Context, int, float64) {}
 	}
 	if options.newDirect == nil {
 		options.newDirect = newDirectWriter
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{
-		dir: d, options: options, post: func(f func()) { f() }, stop: stop, stopped: ctx.Done(),
+		dir: d, options: options, post: func(f func()) { f() }, stop: stop, ctx: ctx, stopped: ctx.Done(),
 		cache: table.NewCache(options.CacheBytes), busy: map[*table.Table]bool{},
 	}
 	s.fs = &patientFS{FS: d.fs, stopped: s.stopped, log: options.Log, onFull: s.reserve.onFull}

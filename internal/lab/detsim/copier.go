@@ -8,6 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 const (
@@ -27,13 +28,8 @@ var (
 type copier struct {
 	m *machine
 	p *process
-	// limit is in bytes a second.
-	limit   float64
-	arrived int64
+	*turns
 }
-
-func (c *copier) Limit(rate float64) { c.limit = rate }
-func (c *copier) Arrived() int64     { return c.arrived }
 
 // transfer is one copy on its way.
 type transfer struct {
@@ -47,11 +43,15 @@ type transfer struct {
 	left  time.Duration
 	// checkpoints is how many the source had made by then.
 	checkpoints int
+	// unsent are the bytes that the two ends' schedulers have yet to grant.
+	unsent             int
+	sender             *turns
+	receiving, sending *scheduler.Job
 }
 
 func (c *copier) Fetch(source cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
 	w := c.p.w
-	t := &transfer{copier: c, request: request, done: done, heard: w.now}
+	t := &transfer{copier: c, request: request, done: done, heard: w.now, receiving: scheduler.Receiving(&request, source.Zone), sending: scheduler.Sending(&request)}
 	if h := c.p.resolve(source.Contact()); h != nil {
 		t.source = h.process
 	}
@@ -79,13 +79,15 @@ func (t *transfer) open() {
 	t.checkpoints = w.machineAt(t.source.host).drive.checkpoints
 	image.State = bytes.Clone(image.State)
 	t.image, t.left = &image, w.between(w.setup.copyTime/4, w.setup.copyTime)
-	t.left += time.Duration(float64(len(image.State)) / t.limit * float64(time.Second))
+	image.Rows().Scan(image.Span, func(key, value []byte) bool {
+		t.unsent += len(key) + len(value)
+		return true
+	})
 	if rate := w.setup.copyRate; rate != 0 {
-		image.Rows().Scan(image.Span, func(key, value []byte) bool {
-			t.left += time.Duration(len(key)+len(value)) * time.Second / time.Duration(rate)
-			return true
-		})
+		t.left += time.Duration(t.unsent) * time.Second / time.Duration(rate)
 	}
+	t.unsent, t.sender = t.unsent+len(image.State), w.machineAt(t.source.host).turns
+	t.moveChunks()
 }
 
 func (t *transfer) progress() {
@@ -98,10 +100,9 @@ func (t *transfer) progress() {
 	case t.done == nil || !t.p.alive():
 	case w.now-t.heard > copySilence:
 		t.finish(node.Copy{}, errSourceSilent)
-	case t.image != nil && t.left <= 0:
+	case t.image != nil && t.left <= 0 && t.unsent == 0:
 		// The rows are read last, so a snapshot that is not a fixed view shows.
 		w.witnessCopy(t)
-		t.arrived += int64(len(t.image.State))
 		staged := newTable()
 		staged.replace(t.image.Span, t.image.Rows())
 		t.finish(node.Copy{State: t.image.State, Rows: staged}, t.image.Stored.Close())
@@ -116,6 +117,9 @@ func (t *transfer) finish(c node.Copy, err error) {
 		return
 	}
 	t.done = nil
+	if t.withdraw(t.receiving); t.sender != nil {
+		t.sender.withdraw(t.sending)
+	}
 	w.tracef(&t.m.host, t.request.Shard, "copy ends, error: %v", err)
 	switch held := t.m.replicas[t.request.Shard]; {
 	case err != nil:

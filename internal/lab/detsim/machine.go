@@ -38,6 +38,7 @@ type machine struct {
 	id       cluster.NodeID
 	node     *node.Node
 	drive    *drive
+	turns    *turns
 	replicas map[cluster.ShardID]*sighting
 	outbound outbound
 	stopping bool
@@ -88,9 +89,10 @@ func (w *world) boot(m *machine) {
 	p := w.newProcess(&m.host)
 	p.sent, p.stepped = m.outbound.collect, func() { w.afterStep(m) }
 	m.node, m.drive, m.replicas, m.outbound = nil, newDrive(m), map[cluster.ShardID]*sighting{}, outbound{}
+	m.turns = newTurns(w, m.facts.LinkRate)
 	n, err := node.New(
 		node.Options{Machine: m.facts, Seeds: seeds, Memory: w.setup.memory(), ReserveBytes: diskReserve},
-		node.Env{Marks: &m.marks, Network: p, Disk: m.drive, Spool: m.drive, Copier: &copier{m: m, p: p}, Evaluator: newWorkers(m), Rand: w.newRand(), Log: w.logger(&m.host)},
+		node.Env{Marks: &m.marks, Network: p, Disk: m.drive, Spool: m.drive, Copier: &copier{m, p, m.turns}, Steer: m.turns.steer, Evaluator: newWorkers(m), Rand: w.newRand(), Log: w.logger(&m.host)},
 		m.image.clone().Contents, p.clocks())
 	if err != nil {
 		w.nodeStopped(m, err)

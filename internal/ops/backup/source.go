@@ -13,6 +13,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 	"github.com/spotkv/spotkv/internal/driver/bulk"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 	"github.com/spotkv/spotkv/internal/ops/admin"
@@ -67,7 +68,7 @@ func newReader(from Source, rate float64) (*reader, error) {
 		return nil, err
 	}
 	none := func() int64 { return 0 }
-	r.copier = bulk.New(bulk.Options{LinkRate: bulk.LinkRateFor(rate), Received: none, Sent: none, Dial: r.network.DialBulk})
+	r.copier = bulk.New(bulk.Options{LinkRate: scheduler.LinkRateFor(rate), Received: none, Sent: none, Dial: r.network.DialBulk})
 	return r, nil
 }
 
@@ -159,7 +160,7 @@ func (r *reader) copyFrom(ctx context.Context, m *cluster.Machine, shard cluster
 	}
 	spec := r.cluster.Spec()
 	rows := &command.Exporter{Emit: func(e *command.Entry) error { return local(w.add(e)) }}
-	request := wire.CopyRequest{Cluster: spec.ID, Source: m.ID, Shard: shard, MinIndex: least, Urgency: wire.Urgency{Safe: cluster.Copies}}
+	request := wire.CopyRequest{Cluster: spec.ID, Source: m.ID, Shard: shard, MinIndex: least, Class: wire.Backup}
 	encoded, err := r.copier.Copy(ctx, *m, request, sink{rows.Add})
 	if err == nil {
 		err = rows.Finish()

@@ -1,0 +1,116 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// Only the planner knows the whole backlog, so it finds the lowest steady rate at
+// which that ends in time. It gives orders at that rate, since each costs the same
+// whatever its size, and tells each destination its part of the bytes.
+
+const (
+	// Repairs are due when noticeShare of a notice has passed, which leaves the last
+	// ones time to end by two thirds of it. Sooner earns nothing: a doomed replica still votes.
+	noticeShare = 0.55
+	// Without a notice they take undatedTime, or longer if that would need over half of the links.
+	undatedTime = 10 * time.Second
+	// leastTime is what a backlog is given once it is overdue.
+	leastTime = 500 * time.Millisecond
+	// Orders run orderLead times as fast as the bytes, so that no destination runs dry.
+	orderLead = 1.25
+	// spareMoves a second for each machine are too few for requests to notice.
+	spareMoves = 2
+	// PaceInterval is how often a destination is told its pace.
+	PaceInterval = 200 * time.Millisecond
+)
+
+// pacing is the rate of the cell's moves.
+type pacing struct {
+	// rate is the weight a second that repairs need.
+	rate float64
+	// peak is the largest weight without a notice since there last was none.
+	peak float64
+	// credit is how many moves that are not urgent may be ordered, as of creditAt.
+	credit   float64
+	creditAt time.Duration
+}
+
+// Pace is a pace and the destination to send it to.
+type Pace struct {
+	To cluster.NodeID
+	wire.Pace
+}
+
+func (t transfers) weight() float64 { return float64(t.bytes + int64(t.copies)*replicaOverhead) }
+
+// repairsTo returns the weight of the repairs that a machine has yet to receive.
+func repairsTo(m *machine) float64 { return m.queued(cluster.Copies - 1).weight() }
+
+func (m *machine) due() cluster.Millis {
+	return m.noticed.Add(time.Duration(noticeShare * float64(m.Deadline.Sub(m.noticed))))
+}
+
+// setPace works out what the backlog needs, and earns the credit for orders.
+func (p *Planner) setPace() {
+	pace := &p.pacing
+	backlog, links, staying := float64(p.repairs.backlog), 0.0, 0.0
+	var doomed []*machine
+	for _, m := range p.machines {
+		backlog += repairsTo(m)
+		switch {
+		case m.Doomed():
+			doomed = append(doomed, m)
+		case m.cond == fit:
+			if staying++; !m.OnDemand {
+				links += m.rate()
+			}
+		}
+	}
+	slices.SortFunc(doomed, func(a, b *machine) int { return cmp.Compare(a.due(), b.due()) })
+	dated := 0.0
+	pace.rate = 0
+	for _, m := range doomed {
+		dated = min(dated+transfers{m.replicas, m.bytes}.weight(), backlog)
+		pace.rate = max(pace.rate, dated/max(m.due().Sub(p.agreed), leastTime).Seconds())
+	}
+	// To follow the backlog down would drag the last repairs out for ever.
+	if pace.peak = max(pace.peak, backlog-dated); backlog == dated {
+		pace.peak = 0
+	}
+	pace.rate += min(pace.peak/undatedTime.Seconds(), cmp.Or(links, defaultLinkRate)/2)
+
+	moves := spareMoves * staying
+	if backlog > 0 {
+		moves = max(moves, orderLead*pace.rate/backlog*float64(p.repairs.line.Len()+p.repairs.copies))
+	}
+	// An idle planner runs every PaceInterval or so, and must not lose what it earns in between.
+	most := max(spareMoves*staying*PaceInterval.Seconds(), 1) + moves*balanceEvery.Seconds()
+	pace.credit, pace.creditAt = min(pace.credit+moves*(p.now-pace.creditAt).Seconds(), most), p.now
+}
+
+// mayOrder reports whether a move that is not urgent may start.
+func (p *Planner) mayOrder() bool { return p.pacing.credit >= 1 }
+
+// Paces returns the paces to send after a Plan. The cell's is shared in proportion to
+// what each destination has to receive, so one that falls behind gets more.
+func (p *Planner) Paces() (paces []Pace) {
+	if p.repairs.copies == 0 {
+		return nil
+	}
+	ordered := 0.0
+	for _, m := range p.machines {
+		ordered += repairsTo(m)
+	}
+	for _, m := range p.machines {
+		if own := repairsTo(m); own > 0 && p.now-m.pacedAt >= PaceInterval {
+			m.pacedAt = p.now
+			paces = append(paces, Pace{m.ID, wire.Pace{Rate: int64(p.pacing.rate * own / ordered)}})
+		}
+	}
+	return paces
+}
