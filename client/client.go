@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"strings"
 	"time"
 
@@ -72,7 +73,20 @@ type backend interface {
 
 // Client is a session with a cluster. Share one between all goroutines: calls
 // made at the same time travel together.
-type Client struct{ backend backend }
+type Client struct {
+	backend backend
+	db      command.DB
+}
+
+// Database returns a client for one of the databases 0 to 15; Dial's is for 0.
+// The two share their session, so closing either closes both.
+func (c *Client) Database(number int) (*Client, error) {
+	db, err := command.ParseDB([]byte(strconv.Itoa(number)))
+	if err != nil {
+		return nil, typed(err)
+	}
+	return &Client{c.backend, db}, nil
+}
 
 // Dial waits until a seed has described the cluster, or ctx ends.
 func Dial(ctx context.Context, o Options) (*Client, error) {
@@ -80,7 +94,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{dispatcher}, nil
+	return &Client{backend: dispatcher}, nil
 }
 
 // Close fails the calls in flight, and closes the connections.
@@ -98,7 +112,7 @@ func (c *Client) Do(ctx context.Context, words ...string) (any, error) {
 
 func (c *Client) do(ctx context.Context, words ...string) (resp.Value, error) {
 	var b batch
-	args, err := b.admit(words)
+	args, err := b.admit(c.db, words)
 	if err != nil {
 		return resp.Value{}, err
 	}
@@ -111,13 +125,15 @@ type batch struct {
 	write bool
 }
 
-func (b *batch) admit(words []string) (command.Args, error) {
+func (b *batch) admit(db command.DB, words []string) (command.Args, error) {
 	args := command.Words(words...)
 	spec, err := command.Find(args)
 	switch {
 	case err != nil:
 	case !spec.OnShard() || strings.HasPrefix(spec.Name, "evalsha"):
 		err = command.Errorf("'%s' works only through a gateway", spec.Name)
+	case spec.Name == "select" && !command.Is(args[1], strconv.Itoa(int(db))):
+		err = command.Errorf("SELECT would not last beyond this call: use Client.Database")
 	case !b.place.Add(spec, args):
 		err = command.ErrCrossSlot
 	default:
@@ -127,7 +143,7 @@ func (b *batch) admit(words []string) (command.Args, error) {
 }
 
 func (c *Client) run(ctx context.Context, b *batch, args command.Args) (resp.Value, error) {
-	v, err := c.ask(ctx, c.backend.Spec().ShardOf(b.place.Hash()), b.write, args)
+	v, err := c.ask(ctx, c.backend.Spec().ShardOf(b.place.Hash()), b.write, c.db.In(args))
 	return v, typed(err)
 }
 
@@ -152,7 +168,7 @@ func (c *Client) ask(ctx context.Context, shard cluster.ShardID, write bool, arg
 }
 
 func (c *Client) keyspace(ctx context.Context) command.Keyspace {
-	return command.Keyspace{Spec: c.backend.Spec(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	return command.Keyspace{Spec: c.backend.Spec(), DB: c.db, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
 		return c.ask(ctx, shard, write, args)
 	}}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // InMemory gives the examples a cluster.
-func InMemory() *Client { return &Client{commandtest.NewCluster(8)} }
+func InMemory() *Client { return &Client{backend: commandtest.NewCluster(8)} }
 
 func TestAnEndedContextSaysWhatMayHaveHappened(t *testing.T) {
 	held := commandtest.NewCluster(1)
@@ -23,7 +23,7 @@ func TestAnEndedContextSaysWhatMayHaveHappened(t *testing.T) {
 		<-t.Context().Done()
 		return apply()
 	}
-	c := &Client{held}
+	c := &Client{backend: held}
 	for name, want := range map[string]error{"incr": ErrUnknown, "get": ErrNotApplied} {
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() { <-submitted; cancel() }()
@@ -41,7 +41,7 @@ func TestAFailedReadIsNotAMissingKey(t *testing.T) {
 	down.Intercept = func(router.Call, func() router.Result) router.Result {
 		return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied}}
 	}
-	c := &Client{down}
+	c := &Client{backend: down}
 	if _, err := c.Get(t.Context(), "k"); !errors.Is(err, ErrNotApplied) || errors.Is(err, ErrNotFound) {
 		t.Errorf("Get: %v", err)
 	}
@@ -63,6 +63,8 @@ func TestRefusalsAreCommandErrors(t *testing.T) {
 		{"CROSSSLOT", []string{"mget", "a", "b"}},
 		{"ERR", nil},
 		{"ERR", []string{"multi"}},
+		{"ERR", []string{"select", "1"}},
+		{"ERR", []string{"blpop", "l", "0"}},
 		{"ERR", []string{"_flush", ""}},
 		{"ERR", []string{"set", "k", strings.Repeat("v", command.MaxValueBytes+1)}},
 	} {

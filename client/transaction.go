@@ -18,7 +18,7 @@ type Watch struct {
 // then call Commit.
 func (c *Client) Watch(ctx context.Context, keys ...string) (*Watch, error) {
 	w := &Watch{client: c}
-	if _, err := w.batch.admit(append([]string{"exists"}, keys...)); err != nil {
+	if _, err := w.batch.admit(c.db, append([]string{"exists"}, keys...)); err != nil {
 		return nil, err
 	}
 	for _, key := range keys {
@@ -36,7 +36,7 @@ func (w *Watch) Commit(ctx context.Context, commands ...[]string) ([]any, error)
 	b, encoded := w.batch, make([][]byte, len(commands))
 	words, size := 0, len(w.tokens)
 	for i := range commands {
-		args, err := b.admit(commands[i])
+		args, err := b.admit(w.client.db, commands[i])
 		if err != nil {
 			return nil, err
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/driver/store"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
 // revived is a sample cluster on its real files, with its network in memory: the
@@ -74,7 +75,7 @@ func revive(t *testing.T, disks string, nodes int, at time.Time) *revived {
 	for i := range nodes {
 		opened, contents := openSample(t, disks, i, r.post)
 		n, err := node.New(node.Options{Machine: sampleMachine(i), Memory: budget.ForNode(32 << 20)}, node.Env{
-			Network: r, Disk: opened, Copier: copier{r, opened}, Evaluator: workers{command.NewEvaluator(), r},
+			Network: r, Disk: opened, Copier: copier{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
 			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler),
 		}, contents, now())
 		if err != nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/ops/monitor"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
 const (
@@ -134,7 +135,7 @@ func (c *nodeCommand) Run() error {
 	threads.Govern(min(runtime.GOMAXPROCS(0), maxNodeThreads))
 	s := server.New(server.Config{
 		Dir: c.Dir, Listen: c.Listen, SecretFile: c.SecretFile,
-		ReadDelay: c.DiskReadDelay, NewEvaluator: command.New, Log: log,
+		ReadDelay: c.DiskReadDelay, NewEvaluator: command.Evaluators(script.New), Log: log,
 		Node: node.Options{Seeds: c.Seed, Memory: memory, Machine: cluster.Machine{
 			Name: c.Name, Addr: c.Advertise, Pool: cluster.PoolID(c.Pool), Zone: cluster.ZoneID(c.Zone), Family: c.Family,
 			OnDemand: c.OnDemand, LinkRate: int64(c.LinkMbit * 1e6 / 8), Capacity: c.CapacityMB << 20, Release: version(),

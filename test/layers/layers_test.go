@@ -6,6 +6,7 @@ import (
 	"go/parser"
 	"go/token"
 	"io/fs"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -79,4 +80,22 @@ func TestStateMachinesDoNoIO(t *testing.T) {
 	}
 	eachFile(t, "base", check)
 	eachFile(t, "core", check)
+}
+
+// A program that uses the client should not grow by an interpreter or a node.
+func TestTheClientLinksNoLuaAndNoServer(t *testing.T) {
+	list, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "../../client").Output()
+	if err != nil || !strings.Contains(string(list), internalPath+"core/router\n") {
+		t.Fatalf("go list gave %q: %v", list, err)
+	}
+	allowed := []string{
+		"base/", "core/router/", "redis/command/", "redis/resp/", "redis/scripting/",
+		"driver/dispatch/", "driver/loop/", "driver/threads/", "driver/transport/",
+	}
+	for path := range strings.FieldsSeq(string(list)) {
+		pkg, ours := strings.CutPrefix(path, internalPath)
+		if strings.Contains(path, "lua") || (ours && !slices.ContainsFunc(allowed, func(a string) bool { return strings.HasPrefix(pkg+"/", a) })) {
+			t.Errorf("the client links %s", path)
+		}
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
 // watched is a real node whose test hears of its notices, and can overrule it.
@@ -59,7 +60,7 @@ type harness struct {
 func start(t *testing.T, dir string, holding bool) *harness {
 	h := &harness{holding: holding, started: make(chan cluster.NodeID, 9), notices: make(chan node.Notice, 99), fence: make(chan struct{}, 1), ended: make(chan error, 1)}
 	h.Server = New(Config{
-		Dir: dir, Listen: "127.0.0.1:0", NewEvaluator: command.New, Log: slog.New(slog.DiscardHandler),
+		Dir: dir, Listen: "127.0.0.1:0", NewEvaluator: command.Evaluators(script.New), Log: slog.New(slog.DiscardHandler),
 		Node: node.Options{Machine: cluster.Machine{Pool: "p", Zone: "z"}, Memory: budget.ForNode(32 << 20)},
 	})
 	newNode := h.newNode

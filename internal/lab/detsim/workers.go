@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
 // workers implements eval.Pool. Each job takes a while, in which its node goes on.
@@ -16,7 +17,7 @@ type workers struct {
 	p *process
 }
 
-func newWorkers(m *machine) *workers { return &workers{command.NewEvaluator(), m, m.process} }
+func newWorkers(m *machine) *workers { return &workers{command.NewEvaluator(script.New), m, m.process} }
 
 func (s *workers) Go(_ eval.Lane, work func(eval.Evaluator), done func()) {
 	w := s.p.w

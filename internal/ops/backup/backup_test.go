@@ -34,6 +34,11 @@ func sample(t *testing.T, to Storage, id string) *Manifest {
 	for i := range 300 {
 		entries = append(entries, command.Entry{Kind: command.StringEntry, Name: fmt.Append(nil, "key", i), Values: command.Words(fmt.Sprint(i))})
 	}
+	return writeEntries(t, to, id, entries)
+}
+
+func writeEntries(t *testing.T, to Storage, id string, entries []command.Entry) *Manifest {
+	t.Helper()
 	m := &Manifest{ID: id, Cluster: cluster.Spec{ID: 1, Shards: 4, Cells: 1}, Shards: make([]ShardFile, 4)}
 	must(t, testOptions.eachShard(t.Context(), "copied", len(m.Shards), func(s spool) (worker, error) {
 		w, err := newShardWriter(s)
@@ -247,5 +252,30 @@ func TestPacerHoldsItsRate(t *testing.T) {
 	}
 	if took := time.Since(start); took < 99*time.Millisecond {
 		t.Errorf("1 MB took %v at 10 MB a second", took)
+	}
+}
+
+func TestEveryKindOfEntrySurvivesAFile(t *testing.T) {
+	later, name := command.TimeValue(4e12), []byte("k")
+	dir := Dir(t.TempDir())
+	writeEntries(t, dir, "b", []command.Entry{
+		{Kind: command.TimedHashEntry, DB: 1, Name: name, Values: command.Args{[]byte("f"), []byte("v"), later}},
+		{Kind: command.SetEntry, DB: 2, Name: name, Expiry: 5e12, Values: command.Words("m")},
+		{Kind: command.SortedSetEntry, DB: 3, Name: name, Values: command.Args{[]byte("m"), command.ScoreValue(-2.5)}},
+		{Kind: command.ListEntry, DB: 15, Name: name, Values: command.Words("a", "b"), More: true},
+		{Kind: command.ListEntry, DB: 15, Name: name, Values: command.Words("c"), Offset: 2},
+	})
+	to := commandtest.NewCluster(3)
+	if tally, err := restoreFrom(t.Context(), dir, to, Refuse); err != nil || tally.Written != 4 {
+		t.Fatalf("%+v, %v", tally, err)
+	}
+	for words, want := range map[string]string{
+		"1 hpexpiretime k fields 1 f": "*[4000000000000]", "2 smembers k": `*[$"m"]`, "2 pexpiretime k": "5000000000000",
+		"3 zscore k m": `$"-2.5"`, "15 lrange k 0 -1": `*[$"a" $"b" $"c"]`, "0 exists k": "0",
+	} {
+		got, _, err := ask(t.Context(), to, to.Spec().ShardOf(cluster.Hash(name)), false, command.Words(strings.Fields("_in "+words)...))
+		if err != nil || got.String() != want {
+			t.Errorf("in database %s: got %v, %v", words, got, err)
+		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
 func nth(i int) string { return fmt.Sprintf("member:%09d", i) }
@@ -74,7 +75,7 @@ func (s *shard) try(w *watched, call *eval.Call, words []string) []byte {
 	w.Reader = &rows.Overlay{Top: s.Rows, Base: rows.Empty{}}
 	*call = eval.Call{Span: s.Span, Writable: true, Now: s.now, Stamp: 1 << 40, Keys: s.Keys}
 	call.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: w})
-	return command.NewEvaluator().Evaluate(call, command.Body(words))
+	return command.NewEvaluator(script.New).Evaluate(call, command.Body(words))
 }
 
 // shortCommands fills a shard with collections of n members, and returns commands that each name only a few.

@@ -9,7 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/resp"
-	"github.com/spotkv/spotkv/internal/redis/script"
+	"github.com/spotkv/spotkv/internal/redis/scripting"
 )
 
 // prefixWork is the work after which a Prefix body lets other requests have a turn.
@@ -34,10 +34,14 @@ type Evaluator struct{ x request }
 var _ eval.Evaluator = (*Evaluator)(nil)
 
 // NewEvaluator returns an Evaluator, which can serve any number of shards.
-func NewEvaluator() *Evaluator { return &Evaluator{} }
+func NewEvaluator(newEngine func() scripting.Engine) *Evaluator {
+	return &Evaluator{request{newEngine: newEngine}}
+}
 
-// New is NewEvaluator, for a driver that knows only the contract.
-func New() eval.Evaluator { return NewEvaluator() }
+// Evaluators returns NewEvaluator for a driver that knows only the contract.
+func Evaluators(newEngine func() scripting.Engine) func() eval.Evaluator {
+	return func() eval.Evaluator { return NewEvaluator(newEngine) }
+}
 
 // request is the state of one evaluation, and buffers that outlive it.
 type request struct {
@@ -51,8 +55,9 @@ type request struct {
 	// spills counts the collections that this request moved into rows of their own.
 	spills uint32
 	// draws counts the random sources ever made.
-	draws   uint64
-	scripts *script.Engine // made on first use
+	draws     uint64
+	scripts   scripting.Engine // made on first use
+	newEngine func() scripting.Engine
 
 	args    Args
 	rowKey  []byte

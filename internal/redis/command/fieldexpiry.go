@@ -142,6 +142,7 @@ var hsetexWords = []string{"nx", "xx", "fnx", "fxx", "keepttl", "ex", "px", "exa
 type fieldOptions struct {
 	setOptions
 	fields Args
+	over   bool // the lifetime, once retime has read it
 }
 
 func parseFieldOptions(args Args, allowed []string, step int) (o fieldOptions, err error) {
@@ -160,6 +161,7 @@ func parseFieldOptions(args Args, allowed []string, step int) (o fieldOptions, e
 func (o *fieldOptions) retime(c *collection, name, byDefault string) (func(field []byte) error, error) {
 	if o.time != nil {
 		at, err := c.x.parseFieldTime(name, o.time, timeUnits[o.lifetime])
+		o.over = at <= c.x.Now
 		return func(field []byte) error {
 			_, err := c.expireField(field, at)
 			return err
@@ -213,10 +215,11 @@ func hsetex(x *request, args Args) error {
 			}
 		}
 		for pair := range slices.Chunk(o.fields, 2) {
-			if _, err := c.set(pair[0], pair[1]); err != nil {
+			if o.over {
+				c.unset(pair[0])
+			} else if _, err := c.set(pair[0], pair[1]); err != nil {
 				return err
-			}
-			if err := retime(pair[0]); err != nil {
+			} else if err := retime(pair[0]); err != nil {
 				return err
 			}
 		}

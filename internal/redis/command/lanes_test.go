@@ -8,6 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
 func callOn(base rows.Reader, lane eval.Lane) (*eval.Call, *rows.Layer) {
@@ -27,7 +28,7 @@ func (buggyRows) Get(key []byte) ([]byte, bool) {
 }
 
 func TestAPanicFailsOnlyItsRequest(t *testing.T) {
-	e := command.NewEvaluator()
+	e := command.NewEvaluator(script.New)
 	for _, second := range [][]string{
 		{"GET", "{k}bug"},
 		{"EVAL", "redis.call('SET', KEYS[1], 2) pcall(redis.pcall, 'GET', '{k}bug') return 1", "1", "k"},
@@ -60,7 +61,7 @@ func TestSlowRequestsLeaveTheEventLoop(t *testing.T) {
 		"many keys":        {many, eval.Large},
 	} {
 		call, top := callOn(rows.Empty{}, eval.Inline)
-		command.NewEvaluator().Evaluate(call, command.Body([]string{"SET", "first", "v"}, c.words))
+		command.NewEvaluator(script.New).Evaluate(call, command.Body([]string{"SET", "first", "v"}, c.words))
 		if call.Needs != c.needs || call.Unfinished != (c.needs != eval.Inline) || call.Unfinished != (top.Len() == 0) {
 			t.Errorf("%s: unfinished %t, needs lane %d, left %d rows; want lane %d", name, call.Unfinished, call.Needs, top.Len(), c.needs)
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/resp"
-	"github.com/spotkv/spotkv/internal/redis/script"
+	"github.com/spotkv/spotkv/internal/redis/scripting"
 )
 
 // These take about as long as touching a row: so many of a script's steps, and so
@@ -17,7 +17,7 @@ const stepsPerWork, sourceBytesPerWork = 128, 64
 
 // LoadScript checks a script and stores it, hidden from users, for all gateways.
 func (k Keyspace) LoadScript(source []byte) (sha string, err error) {
-	sha = script.SHA(source)
+	sha = scripting.SHA(source)
 	_, err = k.Ask(k.Spec.ShardOf(cluster.Hash([]byte(sha))), true, Args{[]byte("_load"), source})
 	return sha, err
 }
@@ -37,10 +37,10 @@ func (k Keyspace) Script(sha string) ([]byte, error) {
 // putScript is "_load source".
 func putScript(x *request, args Args) error {
 	x.work += len(args[1]) / sourceBytesPerWork
-	if err := script.Check(args[1]); err != nil {
+	if err := x.engine().Check(args[1]); err != nil {
 		return err
 	}
-	h, err := x.loadRow(scriptRows, []byte(script.SHA(args[1])))
+	h, err := x.loadRow(scriptRows, []byte(scripting.SHA(args[1])))
 	if err != nil {
 		return err
 	}
@@ -62,9 +62,9 @@ func getScript(x *request, args Args) error {
 // unknownScript is EVALSHA, which reaches a shard only if the gateway found no source.
 func unknownScript(*request, Args) error { return resp.Error("NOSCRIPT No matching script.") }
 
-func (x *request) engine() *script.Engine {
+func (x *request) engine() scripting.Engine {
 	if x.scripts == nil {
-		x.scripts = script.NewEngine()
+		x.scripts = x.newEngine()
 	}
 	return x.scripts
 }
@@ -84,9 +84,9 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 			return err
 		}
 		start, proto := len(x.out), x.proto
-		reply, steps, err := x.engine().Run(script.Run{
+		reply, steps, err := x.engine().Run(scripting.Run{
 			Source: args[1], Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
-			Call: func(call script.Command) []byte {
+			Call: func(call scripting.Command) []byte {
 				x.out, x.proto = x.out[:start], call.Proto
 				spec, err := findForScript(call.Args, place, !call.NoWrites)
 				if err = cmp.Or(err, x.exceeded()); err != nil {
@@ -101,7 +101,7 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		}
 		x.out, x.proto = append(x.out[:start], reply...), proto
 		x.work += steps / stepsPerWork
-		if errors.Is(err, script.ErrNotLight) {
+		if errors.Is(err, scripting.ErrNotLight) {
 			return x.needs(eval.Long)
 		}
 		return err

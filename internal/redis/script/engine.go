@@ -3,15 +3,12 @@
 package script
 
 import (
-	"crypto/sha1"
-	"encoding/hex"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/script/library"
 	"github.com/spotkv/spotkv/internal/redis/script/lua"
+	"github.com/spotkv/spotkv/internal/redis/scripting"
 )
 
 // The limits on one script. None depends on a clock, so a run can be replayed.
@@ -34,36 +31,17 @@ const (
 	lightBytes       = 1 << 20
 )
 
-// ErrNotLight says that a Light run was given up. Without Light it may succeed.
-var ErrNotLight = errors.New("the script needs its full limits")
+// Run is one call of a script.
+type Run = scripting.Run
+
+// Command is what a script asks for with redis.call.
+type Command = scripting.Command
+
+// ErrNotLight says that a Light run was given up.
+var ErrNotLight = scripting.ErrNotLight
 
 // SHA returns the name by which EVALSHA knows a script.
-func SHA(source []byte) string {
-	sum := sha1.Sum(source)
-	return hex.EncodeToString(sum[:])
-}
-
-// Run is one call of a script.
-type Run struct {
-	Source     []byte
-	Keys, Args [][]byte
-	Proto      resp.Proto
-	Random     *rand.Rand
-	// ReadOnly is for EVAL_RO.
-	ReadOnly bool
-	// Light sets small limits, so that many runs can go on at once.
-	Light bool
-	// Call runs a command and returns its reply, which need last only until the next call.
-	Call func(Command) []byte
-}
-
-// Command is what a script asks for with redis.call. Its Args are not used again.
-type Command struct {
-	Args  [][]byte
-	Proto resp.Proto
-	// NoWrites says that the run is read-only, or the script has declared itself so.
-	NoWrites bool
-}
+func SHA(source []byte) string { return scripting.SHA(source) }
 
 // Engine runs scripts, one at a time. No script can leave anything for the next.
 type Engine struct {
@@ -86,6 +64,12 @@ func NewEngine() *Engine {
 	})
 	return e
 }
+
+// New is NewEngine, for a caller that knows only the contract.
+func New() scripting.Engine { return NewEngine() }
+
+// Check implements scripting.Engine.
+func (*Engine) Check(source []byte) error { return Check(source) }
 
 // Check says why a script cannot be compiled.
 func Check(source []byte) error {

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -160,6 +161,15 @@ func (e *Engine) toLua(v resp.Value) lua.Value {
 		return lua.Number(float64(v.Int))
 	case resp.Bulk:
 		return l.Bytes(v.Text)
+	case resp.Double:
+		n, _ := strconv.ParseFloat(string(v.Text), 64)
+		return e.wrap(fieldDouble, lua.Number(n))
+	case resp.Set:
+		t := l.NewTable(0, len(v.Items))
+		for _, member := range v.Items {
+			l.RawSet(t, e.toLua(member), lua.True)
+		}
+		return e.wrap(fieldSet, t.Value())
 	case resp.Simple:
 		return e.wrap(fieldOK, l.Bytes(v.Text))
 	case resp.Failure:
@@ -172,7 +182,7 @@ func (e *Engine) toLua(v resp.Value) lua.Value {
 		}
 		return lua.Nil
 	}
-	// No command that a script may call replies with a set or a verbatim string.
+	// No command that a script may call replies with a verbatim string.
 	if v.Kind == resp.Map {
 		t := l.NewTable(0, len(v.Items)/2)
 		for i := 0; i < len(v.Items); i += 2 {

@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
 // Shard is one shard's rows in memory, with the totals that a replica keeps.
@@ -31,7 +32,7 @@ type Shard struct {
 
 // NewShard returns an empty shard.
 func NewShard(spec cluster.Spec, id cluster.ShardID) *Shard {
-	return &Shard{Rows: rows.NewLayer(), Span: spec.Span(id), evaluator: command.NewEvaluator()}
+	return &Shard{Rows: rows.NewLayer(), Span: spec.Span(id), evaluator: command.NewEvaluator(script.New)}
 }
 
 func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call {
