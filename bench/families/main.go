@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -22,6 +21,8 @@ type options struct {
 	SecretFile string        `placeholder:"FILE" help:"The secret of the cluster."`
 	Callers    int           `default:"16" help:"Callers, each with one request in flight on keys of its own."`
 	Sample     time.Duration `default:"500ms" help:"How long each cell of the table is measured."`
+	Members    []int         `default:"5,5000,500000" help:"The sizes of sets, sorted sets, lists and hashes with expiring fields. At least 5."`
+	Only       bool          `name:"only-collections" help:"Time nothing else."`
 	Expiring   int           `default:"1000000" help:"How many keys expire together."`
 	Lead       time.Duration `default:"20s" help:"The time allowed for writing those keys."`
 }
@@ -45,6 +46,9 @@ func (o *options) run(ctx context.Context) error {
 	}
 	defer direct.Close()
 
+	if o.Only {
+		return o.collections(ctx, viaGateway(gateway))
+	}
 	fmt.Println("| Command | Gateway: a second | p50, ms | p99, ms | Go client: a second | p50, ms | p99, ms |\n|---|--:|--:|--:|--:|--:|--:|")
 	for _, w := range works() {
 		fmt.Printf("| %s |", w.name)
@@ -56,6 +60,9 @@ func (o *options) run(ctx context.Context) error {
 			fmt.Printf(" %.0f | %.2f | %.2f |", perSecond, took.P50, took.P99)
 		}
 		fmt.Println()
+	}
+	if err := o.collections(ctx, viaGateway(gateway)); err != nil {
+		return err
 	}
 	return o.expire(ctx, gateway)
 }
@@ -96,10 +103,15 @@ func viaClient(direct *client.Client) route {
 }
 
 // measure repeats a work from every caller. An error or a wrong reply ends it.
-func (o *options) measure(ctx context.Context, send route, w work, length time.Duration) (_ latency.Summary, perSecond float64, _ error) {
+func (o *options) measure(ctx context.Context, send route, w work, length time.Duration) (latency.Summary, float64, error) {
+	return o.measureOn(ctx, send, w, length, newTag)
+}
+
+// measureOn is measure with a choice of each caller's hash tag.
+func (o *options) measureOn(ctx context.Context, send route, w work, length time.Duration, nextTag func() string) (_ latency.Summary, perSecond float64, _ error) {
 	commands := make([][][]string, o.Callers)
 	for caller := range commands {
-		tag := "wide:" + strconv.FormatInt(time.Now().UnixNano(), 36)
+		tag := nextTag()
 		if w.setup != nil {
 			if _, err := send(ctx, bind(w.setup, tag)); err != nil {
 				return latency.Summary{}, 0, err
