@@ -228,6 +228,8 @@ func canonical(name string, v resp.Value) resp.Value {
 		if score, err := strconv.ParseFloat(string(v.Text), 64); err == nil {
 			v.Text = fmt.Append(nil, score+0)
 		}
+	case name == "object" && v.Kind == resp.Integer:
+		v.Int = 1 // Valkey also counts what a queued command refers to
 	case name == "randomkey" && v.Kind == resp.Bulk:
 		v.Text = nil
 	case slices.Contains(unordered, name):
