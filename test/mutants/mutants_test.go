@@ -37,13 +37,13 @@ var mutants = []struct {
 	edits          []edit
 }{
 	{"acknowledging before sync", notSaved, []edit{
-		{"core/replica/ready.go", " && r.afterSync[0].batch <= r.host.journal.synced", ""},
+		{"core/replica/drain.go", " && r.host.wal.Durable(r.promises[0].batch)", ""},
 	}},
 	{"acknowledging on two pools", notSaved, []edit{
 		{"base/cluster/quorum.go", "len(pools) < SavePools", "len(pools) < 2"},
 	}},
 	{"reading without confirming leadership", notLinearizable, []edit{
-		{"core/replica/reads.go", "return f.confirmed >= round ||", "return true || f.confirmed >= round ||"},
+		{"core/replica/readindex.go", "return f.confirmed >= round ||", "return true || f.confirmed >= round ||"},
 	}},
 	{"a cell known only by its on-demand machines", "a cell was orphaned or split in two", []edit{
 		{"core/planner/cells.go", "slices.Concat(ranks[:]...)", "slices.Concat(ranks[self], ranks[firstOfPool])"},
@@ -59,7 +59,7 @@ var mutants = []struct {
 	}},
 	{"two voters in one pool", sharedPool, []edit{
 		{"base/cluster/config.go", "if m.Pool == other.Pool &&", "if false && m.Pool == other.Pool &&"},
-		{"core/replica/reconfigure.go", "return m.Pool == learner.Pool", "return false"},
+		{"core/membership/next.go", "return m.Pool == learner.Pool", "return false"},
 	}},
 	{"an old disk that votes", notLinearizable, []edit{
 		{"core/replica/install.go", "h.Resume(last); resumed > 0 {", "h.Resume(last); resumed >= 0 {\nfor _, r := range h.ordered {\nr.endDoubt(func(uint64) bool { return true })\n}"},
@@ -92,7 +92,7 @@ var mutants = []struct {
 		{"base/cluster/clock.go", "return n.Mono - n.Slewed", "return n.Mono"},
 	}},
 	{"answering nil before the expiry is in the log", notLinearizable, []edit{
-		{"core/replica/reads.go", "case call.Expired <= t.logTime:", "case true:"},
+		{"core/replica/readindex.go", "case call.Expired <= t.logTime:", "case true:"},
 	}},
 }
 

@@ -12,10 +12,10 @@ var voiceMutants = []struct {
 	edits                 []edit
 }{
 	{"no fence", "woken_beside_its_twin", notLinearizable, []edit{
-		{"core/replica/admissions.go", "return a[id].Token > token", "return false"},
+		{"core/membership/admissions.go", "return a[id].Token > token", "return false"},
 	}},
 	{"a fence that waits for its entry to be applied", "woken_beside_its_twin", notLinearizable, []edit{
-		{"core/replica/doubt.go", "!r.admissions.supersede(m.From, m.Token)", "!r.state.Admissions.supersede(m.From, m.Token)"},
+		{"core/replica/doubt.go", "!r.admissions.Supersede(m.From, m.Token)", "!r.state.Admissions.Supersede(m.From, m.Token)"},
 	}},
 	{"admitting a twin that cannot be admitted", "twin_of_a_needed_voter", "a twin silenced a voter that its shard needs", []edit{
 		{"core/replica/admission.go", " || !l.config().Carries(l.tally((*follower).present))", ""},
@@ -30,16 +30,16 @@ var voiceMutants = []struct {
 		{"core/node/witness.go", "return p.Earlier", "return 0"},
 	}},
 	{"a mark that vouches for any disk of its run", "old_disk_under_the_mark", notLinearizable, []edit{
-		{"core/replica/marks.go", " && rec.Hard.Commit >= m.Batch", ""},
+		{"core/replica/wal/marks.go", " && rec.Hard.Commit >= m.Batch", ""},
 	}},
 	{"a stop record that is granted twice", "stop_record_used_twice", notLinearizable, []edit{
 		{"core/node/witness.go", "claim.Batch <= max(last.Batch, t.Floor)", "claim.Batch < max(last.Batch, t.Floor)"},
 	}},
 	{"never resuming", "third_of_three_restarts", "a restart on an intact disk left a needed voter in doubt", []edit{
-		{"core/replica/marks.go", "if !slices.Contains(last.Lineages, lineage) {", "if true {"},
+		{"core/replica/resume.go", "if !slices.Contains(last.Lineages, lineage) {", "if true {"},
 	}},
 	{"parking with no tie-breaker", "parking_on_a_dying_machine", "a shard parked on a dead machine", []edit{
-		{"core/replica/parking.go", "i == tieBreaker && staying == 2", "i == tieBreaker && false"},
+		{"core/membership/next.go", "i == tieBreaker && staying == 2", "i == tieBreaker && false"},
 	}},
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/replica/wal"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
@@ -51,7 +52,7 @@ type Env struct {
 	// Steer passes signals to the node's scheduler, which the Copier drives. It is nil if there is none.
 	Steer func(scheduler.Signals)
 	// Marks is nil on a machine that has no memory to outlive a process.
-	Marks replica.MarkStore
+	Marks wal.MarkStore
 }
 
 // Copier brings copies of shards from other nodes, which serve them with OpenCopy.

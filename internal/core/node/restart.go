@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/replica/wal"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
@@ -34,7 +35,7 @@ var ErrTwin = errors.New("another process is running as this node, from a copy o
 
 // stopRecord is what a graceful stop leaves on the disk.
 type stopRecord struct {
-	Mark      replica.Mark
+	Mark      wal.Mark
 	Witnesses []cluster.NodeID
 }
 

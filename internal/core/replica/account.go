@@ -110,7 +110,7 @@ func (h *Host) Report(report *wire.Report) {
 func (h *Host) Strays() []wire.Stray {
 	var strays []wire.Stray
 	for _, r := range h.awake {
-		if r.raft != nil && r.election.lead == 0 && h.now-r.election.since > strayAfter {
+		if r.phase == running && r.election.lead == 0 && h.now-r.election.since > strayAfter {
 			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID()})
 		}
 	}

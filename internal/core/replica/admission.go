@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 // This file is a leader's side of admission, and doubt.go is a replica's own.
@@ -71,15 +72,15 @@ func (l *leader) proposeAdmissions() {
 		return
 	}
 	l.proposeBatch()
-	var entry []byte
+	var data []byte
 	for i := range l.followers {
 		if f := &l.followers[i]; waiting.Has(i) {
-			entry, f.trial.entry = appendAdmission(entry, f.id, f.trial.doubt), l.last+1
+			data, f.trial.entry = entry.AppendAdmission(data, f.id, f.trial.doubt), l.last+1
 		}
 	}
-	l.noteProposal(l.r.raft.Propose(entry), len(entry))
+	l.noteProposal(l.r.raft.Propose(data), len(data))
 	// Raft hands the entry to the log only later, and no acknowledgement may slip in between.
-	l.r.admissions = l.r.admissions.after(&raftpb.Entry{Index: new(l.last), Data: entry})
+	l.r.admissions = l.r.admissions.After(&raftpb.Entry{Index: new(l.last), Data: data})
 }
 
 // admit counts the followers whose admission entries are safe, and tells them once these have committed.

@@ -5,36 +5,36 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/core/membership"
+	"github.com/spotkv/spotkv/internal/core/replica/consensus"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 // apply applies committed entries and tells Raft.
-func (r *Replica) apply(m *raftpb.Message) {
-	for _, e := range m.Entries {
-		if isConfig(e) {
+func (r *Replica) apply(work *consensus.Work) {
+	for _, e := range work.Committed {
+		if entry.IsConfig(e) {
 			r.applyConfig(e)
 		} else {
 			r.applyNormal(e)
 		}
 		r.state.Applied, r.state.AppliedTerm, r.changed = e.GetIndex(), e.GetTerm(), true
 	}
-	for _, done := range m.Responses {
-		r.step(done)
-	}
+	work.Applied()
 	if r.state.Config.Removed(r.ID()) {
 		r.onOwnRemoval()
 	} else if r.leader != nil {
-		r.leader.onApplied(entryBytes(m.Entries))
+		r.leader.onApplied(entry.Memory(work.Committed))
 	}
 }
 
 func (r *Replica) applyNormal(e *raftpb.Entry) {
-	if isAdmission(e) {
+	if entry.IsAdmission(e) {
 		r.applyAdmission(e)
 		return
 	}
-	write, err := applyItems(e, &r.state.Ledger, r.setRow)
+	write, err := r.state.Ledger.apply(e, r.setRow)
 	if err != nil {
 		// The entry passed its checksums, so this is a bug, and going on would diverge.
 		panic(fmt.Sprintf("shard %d entry %d: %v", r.shard, e.GetIndex(), err))
@@ -49,25 +49,22 @@ func (r *Replica) setRow(c rows.Change) {
 		r.recent.Top = rows.NewLayer()
 	}
 	r.recent.Top.Append(c)
-	r.host.journal.rows++
+	r.host.checkpoints.rows++
 }
 
-// applyConfig moves to the next configuration. Every replica skips one that
-// does not follow from the last, or that breaks the rules of placement.
+// applyConfig moves to the next configuration. Its leader has checked it, so one that fails
+// here is a bug, and to skip it would leave the replicas with different members.
 func (r *Replica) applyConfig(e *raftpb.Entry) {
 	old := r.state.Config
-	next, err := decodeConfig(e)
+	next, err := entry.ReadConfig(e)
 	if err == nil {
-		err = checkSuccessor(&old, &next)
+		err = membership.CheckSuccessor(&old, &next)
 	}
 	if err != nil {
-		r.host.Log.Error("configuration refused", "shard", r.shard, "index", e.GetIndex(), "error", err)
-		return
+		panic(fmt.Sprintf("shard %d entry %d: %v", r.shard, e.GetIndex(), err))
 	}
-	for _, step := range raftSteps(&old, &next) {
-		r.raft.ApplyConfChange(step)
-	}
-	r.state.Config, r.state.Admissions = next, r.state.Admissions.within(&next)
+	r.raft.ApplyConfig(&old, &next)
+	r.state.Config, r.state.Admissions = next, r.state.Admissions.Within(&next)
 	if r.noteRole(); r.leader == nil {
 		return
 	}
@@ -77,30 +74,4 @@ func (r *Replica) applyConfig(e *raftpb.Entry) {
 			r.host.send(m.Node, r.removalNotice(m.ID))
 		}
 	}
-}
-
-// checkSuccessor allows three steps: changing learners, entering a joint
-// configuration, and leaving it.
-func checkSuccessor(old, next *cluster.Config) error {
-	if next.Version != old.Version+1 || next.NextID < old.NextID {
-		return fmt.Errorf("version %d does not follow %d", next.Version, old.Version)
-	}
-	role := func(c *cluster.Config, id cluster.ReplicaID) cluster.Role {
-		if m := c.Member(id); m != nil {
-			return m.Role
-		}
-		return cluster.Learner
-	}
-	for _, c := range []*cluster.Config{old, next} {
-		for _, m := range c.Members {
-			voted, stays := role(old, m.ID)&cluster.Incoming != 0, role(next, m.ID)&cluster.Outgoing != 0
-			if voted != stays || old.Removed(m.ID) {
-				return fmt.Errorf("replica %d changes its role in one step", m.ID)
-			}
-		}
-	}
-	if old.Joint() && (next.Joint() || len(next.Members) != len(old.Members) || next.NextID != old.NextID) {
-		return fmt.Errorf("version %d does more than leave the joint configuration", next.Version)
-	}
-	return next.Validate()
 }

@@ -41,13 +41,13 @@ func (r *Replica) onVoteReply(m *wire.ShardMessage) {
 		if m.Kind == wire.PreVoteReply && m.Term <= r.Term() {
 			r.onOutranked(m.From)
 		}
-		r.step(toRaft(m))
+		r.raft.Step(m)
 		return
 	}
 	current := m.Term == r.Term()+1 && !e.ballot.yielded
 	if m.Kind == wire.VoteReply {
 		// A twin may be running for the same term, with another log.
-		current = m.Term == r.Term() && (m.From == r.ID() || m.Hint == r.host.marks.run)
+		current = m.Term == r.Term() && (m.From == r.ID() || m.Hint == r.host.wal.Marks.Run())
 	}
 	if !current || r.leader != nil || r.fenced(m) {
 		return
@@ -61,7 +61,7 @@ func (r *Replica) onVoteReply(m *wire.ShardMessage) {
 	}
 	b.votes = append(slices.DeleteFunc(b.votes, func(vote wire.ShardMessage) bool { return vote.From == m.From }), *m)
 	if m.Doubt == 0 {
-		r.step(toRaft(m))
+		r.raft.Step(m)
 	}
 	t := b.tally(config)
 	if r.now() < e.vetoedUntil {
@@ -70,7 +70,7 @@ func (r *Replica) onVoteReply(m *wire.ShardMessage) {
 	if !config.Quorum(t.Admitted) && config.Carries(t) {
 		for i := range b.votes {
 			if b.votes[i].Standing&cluster.Checked != 0 {
-				r.step(toRaft(&b.votes[i]))
+				r.raft.Step(&b.votes[i])
 			}
 		}
 	}

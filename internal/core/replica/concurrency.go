@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -61,7 +62,7 @@ func (c *concurrency) conflict(since int, touched *rows.Footprint) (row []byte) 
 	if len(c.watchers) > 0 {
 		oldest = c.watchers[0]
 	}
-	c.changed, c.dropped = dropFront(c.changed, oldest-c.dropped), oldest
+	c.changed, c.dropped = fifo.Drop(c.changed, oldest-c.dropped), oldest
 	return row
 }
 
@@ -108,7 +109,7 @@ func (c *concurrency) unlatch(held []string, first func(), resume func(*request)
 		latch := c.latches[row]
 		for !latch.held && len(latch.waiting) > 0 {
 			q := latch.waiting[0]
-			latch.waiting = dropFront(latch.waiting, 1)
+			latch.waiting = fifo.Drop(latch.waiting, 1)
 			resume(&q)
 		}
 		if !latch.held {

@@ -9,6 +9,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/membership"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 // This file is a replica's own side of admission, and admission.go is its
@@ -29,7 +31,7 @@ type Inquiry struct {
 
 // beginDoubt starts a new incarnation. Its nonce has the node's lineage in the high half.
 func (r *Replica) beginDoubt(blank bool) {
-	r.doubt = uint64(r.host.marks.lineage())<<32 | uint64(r.host.Rand.Uint32()|2)&^blankBit | codec.Flag(blank)
+	r.doubt = uint64(r.host.wal.Marks.Lineage())<<32 | uint64(r.host.Rand.Uint32()|2)&^blankBit | codec.Flag(blank)
 	r.doubtSince = r.now()
 }
 
@@ -62,7 +64,7 @@ func (r *Replica) sign(m *wire.ShardMessage) {
 // log has superseded, and if so tells its sender. The log counts, committed or
 // not: a candidate may hold an admission without knowing that it has committed.
 func (r *Replica) fenced(m *wire.ShardMessage) bool {
-	if m.Doubt != 0 || !r.admissions.supersede(m.From, m.Token) {
+	if m.Doubt != 0 || !r.admissions.Supersede(m.From, m.Token) {
 		return false
 	}
 	r.send(&wire.ShardMessage{Kind: wire.Superseded, To: m.From, Term: r.Term(), Index: r.admissions[m.From].Token})
@@ -84,7 +86,7 @@ func (r *Replica) loseVoice() {
 // trackAdmissions keeps r.admissions true of the log, to which entries have just been
 // added. Cut means that they replaced others.
 func (r *Replica) trackAdmissions(entries []*raftpb.Entry, cut bool) {
-	if !cut && !slices.ContainsFunc(entries, isAdmission) {
+	if !cut && !slices.ContainsFunc(entries, entry.IsAdmission) {
 		return
 	}
 	own := r.admissions[r.ID()]
@@ -94,17 +96,17 @@ func (r *Replica) trackAdmissions(entries []*raftpb.Entry, cut bool) {
 }
 
 func (r *Replica) readAdmissions() {
-	r.admissions = r.state.Admissions.after(r.log.after(r.Applied())...)
+	r.admissions = r.state.Admissions.After(r.log.after(r.Applied())...)
 }
 
 // applyAdmission applies an admission entry. If that names this incarnation, the
 // doubt ends once the log says so durably, so that a run which resumes finds it there.
 func (r *Replica) applyAdmission(e *raftpb.Entry) {
-	r.state.Admissions = r.state.Admissions.after(e)
-	if r.doubt != 0 && r.state.Admissions[r.ID()].Nonce == r.doubt && r.raft != nil {
+	r.state.Admissions = r.state.Admissions.After(e)
+	if r.doubt != 0 && r.state.Admissions[r.ID()].Nonce == r.doubt && r.phase == running {
 		r.state.Life &^= blankBit
 		r.writeRecord(nil)
-		r.afterSync = append(r.afterSync, deferred{batch: r.lastBatch})
+		r.promises = append(r.promises, promise{batch: r.lastBatch, endsDoubt: true})
 	}
 }
 
@@ -124,7 +126,7 @@ func (r *Replica) endDoubt(own func(nonce uint64) bool) {
 
 // admitAtBirth makes a replica count that is about to be stored for the first time, on an operator's word.
 func (r *Replica) admitAtBirth() {
-	r.state.Admissions = r.state.Admissions.with(r.ID(), admission{Token: r.Applied(), Nonce: r.doubt})
+	r.state.Admissions = r.state.Admissions.With(r.ID(), membership.Admission{Token: r.Applied(), Nonce: r.doubt})
 	r.admissions, r.doubt = r.state.Admissions, 0
 }
 
@@ -133,7 +135,7 @@ func (r *Replica) Doubtful() bool { return r.doubt != 0 }
 
 // Supersedes reports whether this replica's log has a later admission than another member goes by.
 func (r *Replica) Supersedes(other *Replica) bool {
-	return r.admissions.supersede(other.ID(), other.admissions[other.ID()].Token)
+	return r.admissions.Supersede(other.ID(), other.admissions[other.ID()].Token)
 }
 
 // Doubtful reports whether any replica waits to be admitted, other than a blank one.

@@ -14,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
@@ -81,8 +82,8 @@ func (n *loneNode) hear(m wire.ShardMessage) *Replica {
 // hearAdmission has the leader of term 2 append an entry that names a member's nonce.
 func (n *loneNode) hearAdmission(id cluster.ReplicaID, nonce, commit uint64) *Replica {
 	log := &n.Replica(0).log
-	entry := &raftpb.Entry{Index: new(log.last() + 1), Term: new(uint64(2)), Data: appendAdmission(nil, id, nonce)}
-	return n.hear(wire.ShardMessage{Kind: wire.Append, From: 5, Term: 2, Index: log.last(), LogTerm: log.lastTerm(), Commit: commit, Entries: []*raftpb.Entry{entry}})
+	admission := &raftpb.Entry{Index: new(log.last() + 1), Term: new(uint64(2)), Data: entry.AppendAdmission(nil, id, nonce)}
+	return n.hear(wire.ShardMessage{Kind: wire.Append, From: 5, Term: 2, Index: log.last(), LogTerm: log.lastTerm(), Commit: commit, Entries: []*raftpb.Entry{admission}})
 }
 
 // campaign brings the replica to ask for votes in term 3.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 // strayAfter is how long a replica is leaderless before the planner is asked about it.
@@ -87,9 +88,13 @@ func (r *Replica) questionLeader() {
 
 // loseLeader gives up on a leader whose machine is silent or has restarted.
 func (r *Replica) loseLeader() {
-	_ = r.raft.ForgetLeader()
-	r.drain()
+	r.forgetLeader()
 	r.campaignIn(r.turn())
+}
+
+func (r *Replica) forgetLeader() {
+	r.raft.ForgetLeader()
+	r.noteLeader(0)
 }
 
 // hurryElection cuts short a long wait between campaigns, when a voter is back.
@@ -123,18 +128,16 @@ func (r *Replica) tickElection() {
 		return
 	}
 	r.host.Roster.Check(r.nodeOf(e.lead))
-	_ = r.raft.ForgetLeader()
+	r.forgetLeader()
 	if r.mayCampaign() {
 		e.ballot = ballot{}
-		_ = r.raft.Campaign()
+		r.raft.Campaign()
 	} else {
 		r.askEveryone()
 	}
-	if r.drain(); r.raft != nil && r.leader == nil {
-		// Waiting longer each time leaves room for slow disks and long links.
-		wait := r.patience() + min((r.now()-e.since)/4, time.Second)
-		r.campaignIn(wait + time.Duration(r.host.Rand.Int64N(int64(wait))))
-	}
+	// Waiting longer each time leaves room for slow disks and long links.
+	wait := r.patience() + min((r.now()-e.since)/4, time.Second)
+	r.campaignIn(wait + time.Duration(r.host.Rand.Int64N(int64(wait))))
 }
 
 // mayCampaign is false until the cell has had its say after a start: a recovery may have fenced the node meanwhile.
@@ -144,7 +147,7 @@ func (r *Replica) mayCampaign() bool {
 }
 
 func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
-	if r.drain(); r.raft == nil || r.doubt&blankBit != 0 {
+	if r.doubt&blankBit != 0 {
 		return
 	}
 	e := &r.election
@@ -165,7 +168,7 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 	case e.lead != 0:
 		r.loseLeader()
 	}
-	r.step(toRaft(m))
+	r.raft.Step(m)
 	settled := min(r.state.Hard.Commit, m.Index)
 	if term, ok := r.log.term(settled); ok && m.Kind == wire.PreVote && settled > m.Commit {
 		r.send(&wire.ShardMessage{Kind: wire.Settled, To: m.From, Term: r.Term(), Index: settled, LogTerm: term})
@@ -175,7 +178,7 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 	if m.Term > r.Term() && (better || same) {
 		// Of two that ask at once, one gives way.
 		e.ballot.yielded = e.ballot.yielded || better || m.From < r.ID()
-		if r.drain(); r.raft != nil && e.lead == 0 {
+		if e.lead == 0 {
 			r.campaignIn(max(e.due-r.now(), r.patience()+r.turn()))
 		}
 	}
@@ -185,12 +188,11 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 // otherwise stay in a joint configuration that has ended, and wait for the vote
 // of a demoted member whose log is longer, and which cannot campaign itself.
 func (r *Replica) onSettled(m *wire.ShardMessage) {
-	if r.drain(); r.raft == nil || r.election.lead != 0 || m.Index <= r.state.Hard.Commit || !r.log.has(m.Index, m.LogTerm) {
+	if r.election.lead != 0 || m.Index <= r.state.Hard.Commit || !r.log.has(m.Index, m.LogTerm) {
 		return
 	}
-	if slices.ContainsFunc(r.log.after(r.Applied())[:m.Index-r.Applied()], isConfig) {
-		r.step(toRaft(&wire.ShardMessage{Kind: wire.Heartbeat, From: m.From, To: r.ID(), Term: r.Term(), Commit: m.Index}))
-		_ = r.raft.ForgetLeader()
+	if slices.ContainsFunc(r.log.after(r.Applied())[:m.Index-r.Applied()], entry.IsConfig) {
+		r.raft.Commit(m.Index)
 		r.campaignIn(r.turn())
 	}
 }
@@ -198,7 +200,6 @@ func (r *Replica) onSettled(m *wire.ShardMessage) {
 func (r *Replica) onTimeoutNow(m *wire.ShardMessage) {
 	if m.Term == r.Term() && r.doubt == 0 && r.leader == nil {
 		r.election.ballot = ballot{}
-		r.step(toRaft(m))
-		r.drain()
+		r.raft.Step(m)
 	}
 }

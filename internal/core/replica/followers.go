@@ -4,9 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/roster"
@@ -29,8 +26,7 @@ type follower struct {
 	// confirmed is the last round of reads that it has confirmed.
 	confirmed uint64
 	trial     trial
-	// unverified means that it has not answered since its machine was out of touch.
-	unverified bool
+	contact   contact
 	// owing is since when it has been due to answer, or zero.
 	owing, nudged time.Duration
 
@@ -40,18 +36,30 @@ type follower struct {
 	keepFrom uint64
 	ordered  time.Duration
 	catchUp  catchUp
-	// missing means that its node has no replica, and refused that it wants none.
-	missing, refused bool
 }
 
+// contact is what a leader last knew of a member's replica.
+type contact string
+
+const (
+	inTouch contact = ""
+	// unverified ones have not answered since their machine was out of touch.
+	unverified contact = "unverified"
+	// missing ones are not on their node, and refusing ones on a node that will not take them.
+	missing  contact = "missing"
+	refusing contact = "refusing"
+)
+
 // present reports whether there is a replica that may answer.
-func (f *follower) present() bool { return !f.peer.Silent() && !f.missing }
+func (f *follower) present() bool {
+	return !f.peer.Silent() && f.contact != missing && f.contact != refusing
+}
 
 // able reports whether it could acknowledge a new entry.
 func (f *follower) able() bool { return f.present() && f.copyFrom == 0 && !f.trial.pending() }
 
 func (l *leader) caughtUp(f *follower) bool {
-	return f.able() && f.trial.doubt == 0 && !f.unverified && f.match >= l.first && f.match+maxLag >= l.last &&
+	return f.able() && f.trial.doubt == 0 && f.contact == inTouch && f.match >= l.first && f.match+maxLag >= l.last &&
 		(f.owing == 0 || l.r.now()-f.owing < behindAfter)
 }
 
@@ -84,7 +92,7 @@ func (l *leader) onConfig(old *cluster.Config) {
 		}
 		followers[i] = follower{id: m.ID, peer: l.r.host.Roster.Get(m.Node)}
 		if old.Member(m.ID) == nil {
-			followers[i].missing, followers[i].copyFrom = true, l.r.Applied()+1
+			followers[i].contact, followers[i].copyFrom = missing, l.r.Applied()+1
 		}
 	}
 	l.followers, l.asked = followers, nil
@@ -100,7 +108,9 @@ func (l *leader) onConfig(old *cluster.Config) {
 func (l *leader) onPeerChange(m *cluster.Member, outOfTouch bool) {
 	f := l.follower(m.ID)
 	f.peer = l.r.host.Roster.Get(m.Node)
-	f.unverified = f.unverified || (outOfTouch && m.ID != l.r.ID())
+	if outOfTouch && m.ID != l.r.ID() && f.contact == inTouch {
+		f.contact = unverified
+	}
 	l.asked = nil
 	l.reconsider()
 }
@@ -141,7 +151,9 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 	case f == nil:
 		return
 	case m.Kind == wire.Missing:
-		f.missing, f.refused = true, m.Reject
+		if f.contact = missing; m.Reject {
+			f.contact = refusing
+		}
 		l.needCopy(f)
 		return
 	case l.r.fenced(m):
@@ -154,16 +166,15 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 		return
 	}
 	counts := l.noteDoubt(f, m)
-	if f.unverified || f.missing {
-		f.unverified, f.missing, f.refused = false, false, false
+	if f.contact != inTouch {
+		f.contact = inTouch
 		l.reconsider()
 	}
 	switch m.Kind {
 	case wire.AppendReply:
 		l.onAppendReply(f, m, counts)
 	case wire.HeartbeatReply:
-		l.urgent = true
-		l.r.step(toRaft(m))
+		l.resend(f)
 	case wire.ConfirmReply:
 		if counts {
 			l.onConfirmed(f, m.Index)
@@ -181,7 +192,8 @@ func (l *leader) onAppendReply(f *follower, m *wire.ShardMessage, counts bool) {
 	if m.Reject {
 		if m.Index > f.match {
 			l.urgent = true
-			l.r.step(toRaft(m))
+			l.r.raft.Step(m)
+			l.r.touch()
 		} else if !counts {
 			l.needCopy(f) // it has lost entries, and Raft never goes back before them
 		}
@@ -210,7 +222,8 @@ func (l *leader) acknowledge(f *follower, index uint64) {
 		}
 		f.match, f.owing = index, 0
 	}
-	l.r.step(toRaft(&wire.ShardMessage{Kind: wire.AppendReply, From: f.id, To: l.r.ID(), Term: l.term, Index: index}))
+	l.r.raft.Acknowledge(f.id, l.term, index)
+	l.r.touch()
 	l.answerSaved()
 }
 
@@ -222,7 +235,7 @@ func (l *leader) tickFollowers() (busy bool) {
 		if f.peer.Silent() {
 			continue
 		}
-		if f.match >= l.last && f.trial.doubt == 0 && !f.unverified && f.copyFrom == 0 {
+		if f.match >= l.last && f.trial.doubt == 0 && f.contact == inTouch && f.copyFrom == 0 {
 			f.owing = 0
 			if l.r.host.lazyTick && f.id != l.r.ID() && f.told < l.r.state.Hard.Commit {
 				l.send(f, wire.Committed, 0)
@@ -259,9 +272,14 @@ func (l *leader) nudge(f *follower) {
 		return
 	}
 	l.r.host.Roster.Check(f.peer.ID)
-	l.r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == uint64(f.id) && p.Next <= l.r.log.prevIndex {
-			l.needCopy(f)
-		}
-	})
+	if next, _ := l.r.raft.Progress(f.id); next <= l.r.log.prevIndex {
+		l.needCopy(f)
+	}
+}
+
+// resend has Raft send a follower one append, if it is behind.
+func (l *leader) resend(f *follower) {
+	l.urgent = true
+	l.r.raft.Resend(f.id, l.term)
+	l.r.touch()
 }

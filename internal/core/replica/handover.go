@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
@@ -186,6 +187,6 @@ func (h *Host) resumeHandovers() {
 		if l := line.waiting[0].leader; l != nil {
 			l.reconsider()
 		}
-		line.waiting = dropFront(line.waiting, 1)
+		line.waiting = fifo.Drop(line.waiting, 1)
 	}
 }

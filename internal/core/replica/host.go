@@ -11,7 +11,9 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/wal"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
@@ -36,7 +38,7 @@ type Env struct {
 	Spool     disk.Spool
 	Memory    budget.Node
 	// Marks is nil on a machine that has no memory to outlive a process.
-	Marks MarkStore
+	Marks wal.MarkStore
 	Boot  cluster.BootID
 }
 
@@ -45,18 +47,18 @@ type Host struct {
 	Env
 	// Inquiry is for the node to keep current.
 	Inquiry Inquiry
-	marks   marks
 
 	now  time.Duration
 	time cluster.Millis
 
-	replicas  map[cluster.ShardID]*Replica
-	ordered   []*Replica // by their rows' keys
-	journal   journal
-	throttle  throttle
-	large     largeRequests
-	handovers handovers
-	lanes     lanes
+	replicas    map[cluster.ShardID]*Replica
+	ordered     []*Replica // by their rows' keys
+	wal         wal.Batcher[*Replica]
+	checkpoints checkpoints
+	throttle    throttle
+	large       largeRequests
+	handovers   handovers
+	lanes       lanes
 	// rebuilt remembers recoveries, so that a repeated order does nothing.
 	rebuilt map[cluster.ShardID]cluster.ReplicaID
 
@@ -71,16 +73,17 @@ type Host struct {
 	lazyTick, alert  bool
 	sweepAt, auditAt int
 
-	call    eval.Call
-	buffers [][]byte
+	draining bool
+	call     eval.Call
+	buffers  [][]byte
 }
 
 // NewHost returns a host with no replicas.
 func NewHost(env Env, now time.Duration) *Host {
 	h := &Host{Env: env, now: now, replicas: map[cluster.ShardID]*Replica{}, unreported: map[cluster.ShardID]struct{}{}}
 	h.rebuilt = map[cluster.ShardID]cluster.ReplicaID{}
-	h.marks = newMarks(env.Marks, uint64(env.Boot))
-	h.journal = journal{host: h, open: 1}
+	h.wal.Marks = wal.NewMarks(env.Marks, uint64(env.Boot))
+	h.checkpoints.host = h
 	return h
 }
 
@@ -91,7 +94,7 @@ func (h *Host) Advance(now time.Duration, agreed cluster.Millis) {
 
 // Replicas returns the running replicas in the order of their rows.
 func (h *Host) Replicas() []*Replica {
-	return slices.DeleteFunc(slices.Clone(h.ordered), func(r *Replica) bool { return r.raft == nil })
+	return slices.DeleteFunc(slices.Clone(h.ordered), func(r *Replica) bool { return r.phase != running })
 }
 
 // Empty reports whether the node holds no replica.
@@ -104,7 +107,7 @@ func (h *Host) Starting(shard cluster.ShardID) bool {
 
 // Replica returns a shard's running replica, or nil.
 func (h *Host) Replica(shard cluster.ShardID) *Replica {
-	if r := h.replicas[shard]; r != nil && r.raft != nil {
+	if r := h.replicas[shard]; r != nil && r.phase == running {
 		return r
 	}
 	return nil
@@ -138,13 +141,14 @@ func (h *Host) Receive(from cluster.NodeID, m *wire.ShardMessage) {
 	r := h.replicas[m.Shard]
 	answer := wire.ShardMessage{Shard: m.Shard, From: m.To, To: m.From}
 	switch {
-	case r != nil && r.raft == nil:
+	case r != nil && r.phase != running:
 		return // it is about to start
 	case r != nil && r.state.Config.Removed(m.From) && m.Kind != wire.Removed && m.Kind != wire.Missing:
 		answer = *r.removalNotice(m.From)
 		answer.From = m.To // the sender knows this node by that id
 	case r != nil && r.ID() == m.To:
 		r.receive(from, m)
+		r.drain()
 		return
 	case m.Kind == wire.Append || m.Kind == wire.Heartbeat:
 		answer.Kind = wire.Missing
@@ -161,7 +165,7 @@ func (h *Host) send(to cluster.NodeID, m *wire.ShardMessage) {
 // OnPeerChange tells the replicas that have a member on a machine of its news.
 func (h *Host) OnPeerChange(c roster.Change) {
 	for _, r := range h.Replicas() {
-		if m := r.state.Config.On(c.Node); m != nil && r.raft != nil {
+		if m := r.state.Config.On(c.Node); m != nil {
 			r.onPeerChange(m, c.Restarted, c.Returned)
 		}
 	}
@@ -181,27 +185,48 @@ func (h *Host) Flush() time.Duration {
 	for h.startJobs(); len(h.touched) > 0; h.startJobs() {
 		for i := 0; i < len(h.touched); i++ {
 			r := h.touched[i]
-			r.flush()
+			if r.drain(); r.leader != nil {
+				r.leader.flush()
+				r.drain()
+			}
+			if l := r.leader; l != nil {
+				l.urgent = false
+			}
 			r.touched = false
 			if l := r.leader; l != nil && l.flushDue() {
 				r.touch()
 			}
 		}
-		h.touched = dropFront(h.touched, len(h.touched))
+		h.touched = fifo.Drop(h.touched, len(h.touched))
 		h.resumeHandovers()
 	}
-	h.journal.flush()
+	if records := h.wal.Close(h.now, h.time); records != nil {
+		h.Disk.Append(records, h.onSynced)
+	}
+	h.checkpoints.flush()
 	wake := min(h.nextSlow, h.nextSweep)
 	if h.alert || len(h.throttle.waiting) > 0 {
 		wake = min(wake, h.nextTick)
 	} else if len(h.awake) > 0 {
 		wake = min(wake, h.nextLazy)
 	}
-	if len(h.journal.thawing) > 0 {
+	if len(h.checkpoints.thawing) > 0 {
 		return h.now
 	}
 	return wake
 }
+
+func (h *Host) onSynced() {
+	for _, r := range h.wal.Synced(h.now) {
+		r.drain()
+	}
+}
+
+// DiskWait returns how long the oldest write to the log has been waiting.
+func (h *Host) DiskWait() time.Duration { return h.wal.Wait(h.now) }
+
+// LogWaits returns how long all the writes to the log have taken, and their number.
+func (h *Host) LogWaits() (time.Duration, uint64) { return h.wal.Waits() }
 
 func (h *Host) tick() {
 	if h.now >= h.nextTick {
@@ -221,21 +246,23 @@ func (h *Host) tick() {
 }
 
 func (h *Host) tickAwake() {
-	kept, alert := 0, false
+	kept := 0
+	h.alert = false
 	for i := 0; i < len(h.awake); i++ { // a tick may wake more
 		r := h.awake[i]
-		if h.lazyTick || !r.dozing {
-			if r.touched {
-				r.drain()
+		if r.phase == running && (h.lazyTick || r.activity == alert) {
+			r.activity = dozing // so that wake does not list it twice
+			needs := r.tick()
+			if r.drain(); r.activity != alert {
+				r.activity = needs
 			}
-			r.awake = r.raft != nil && r.tick()
 		}
-		if r.awake {
-			h.awake[kept], kept, alert = r, kept+1, alert || !r.dozing
+		if r.phase == running && r.activity != quiesced {
+			h.awake[kept], kept, h.alert = r, kept+1, h.alert || r.activity == alert
 		}
 	}
 	clear(h.awake[kept:])
-	h.awake, h.alert = h.awake[:kept], alert
+	h.awake = h.awake[:kept]
 }
 
 // upkeep measures the shards that this node leads, and audits one replica.
@@ -251,7 +278,7 @@ func (h *Host) upkeep() {
 		}
 	}
 	if h.auditAt++; len(h.ordered) > 0 {
-		if r := h.ordered[h.auditAt%len(h.ordered)]; r.raft != nil {
+		if r := h.ordered[h.auditAt%len(h.ordered)]; r.phase == running {
 			r.audit()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 // A replica comes into being in four ways: from disk, at the cluster's founding,
@@ -35,7 +36,7 @@ func (h *Host) draw(blank bool) uint64 {
 func (h *Host) conceive(r *Replica) {
 	r.changed = true
 	h.put(r)
-	h.journal.unborn = append(h.journal.unborn, r)
+	h.checkpoints.unborn = append(h.checkpoints.unborn, r)
 }
 
 func (h *Host) startIfCurrent(r *Replica) {
@@ -46,11 +47,11 @@ func (h *Host) startIfCurrent(r *Replica) {
 
 // Open starts the replicas that a disk holds.
 func (h *Host) Open(contents disk.Contents) error {
-	last := h.marks.open(contents.Log)
+	last := h.wal.Marks.Open(contents.Log)
 	records := map[cluster.ShardID][]disk.LogRecord{}
 	for _, rec := range contents.Log {
 		records[rec.Shard] = append(records[rec.Shard], rec)
-		h.journal.bytes += entryBytes(rec.Entries)
+		h.checkpoints.bytes += entry.Memory(rec.Entries)
 	}
 	for _, shard := range slices.Sorted(maps.Keys(contents.States)) {
 		s, err := DecodeState(contents.States[shard])
@@ -75,7 +76,7 @@ func (h *Host) Open(contents disk.Contents) error {
 		h.Log.Info("resumed after the last process on this machine", "replicas", resumed)
 	}
 	for _, r := range h.ordered {
-		if !slices.Contains(h.journal.unborn, r) {
+		if !slices.Contains(h.checkpoints.unborn, r) {
 			r.start()
 		}
 	}
@@ -94,13 +95,17 @@ func (h *Host) Found(shard cluster.ShardID, config cluster.Config) {
 // Drop deletes a replica that its shard has removed.
 func (h *Host) Drop(shard cluster.ShardID, id cluster.ReplicaID) {
 	if r := h.Replica(shard); r != nil && r.ID() == id {
-		h.remove(shard)
-		var done func()
-		if h.Empty() { // the node may be about to stop, so the last drop is not put off
-			done = func() { h.Log.Info("dropped the last replica") }
-		}
-		h.Disk.Drop(shard, r.span, done)
+		h.drop(r)
 	}
+}
+
+func (h *Host) drop(r *Replica) {
+	h.remove(r.shard)
+	var done func()
+	if h.Empty() { // the node may be about to stop, so the last drop is not put off
+		done = func() { h.Log.Info("dropped the last replica") }
+	}
+	h.Disk.Drop(r.shard, r.span, done)
 }
 
 // Image is a fixed view of a replica, for sending to another node.
@@ -143,7 +148,7 @@ func (h *Host) Wants(order *wire.Fetch) bool {
 		return h.Spec.Has(order.Shard)
 	}
 	// A node holds one member at a time, so a higher id means that this one was removed.
-	return r.raft != nil && (r.ID() < order.Replica || (r.ID() == order.Replica && r.leader == nil && r.Applied() < order.MinIndex))
+	return r.phase == running && (r.ID() < order.Replica || (r.ID() == order.Replica && r.leader == nil && r.Applied() < order.MinIndex))
 }
 
 // Install makes a copy this node's replica. On an error the caller keeps the rows.
@@ -158,10 +163,7 @@ func (h *Host) Install(order *wire.Fetch, state []byte, staged disk.Staged) erro
 	s.Replica, s.Life = order.Replica, h.draw(true)
 	s.Hard = disk.HardState{Term: s.Hard.Term, Commit: s.Applied}
 	old := h.Replica(order.Shard)
-	if old != nil {
-		old.drain()
-	}
-	inherits := old != nil && old.raft != nil && old.ID() == order.Replica
+	inherits := old != nil && old.ID() == order.Replica
 	if inherits {
 		// Its log may go on past the copy, with entries that it has acknowledged.
 		if s.Applied <= old.Applied() || old.log.has(s.Applied, s.AppliedTerm) {

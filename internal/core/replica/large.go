@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -55,9 +52,7 @@ func (l *leader) lightenProbe(m *wire.ShardMessage) {
 	if m.Payload() < wire.LargeBytes {
 		return
 	}
-	l.r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == uint64(m.To) && p.State == tracker.StateProbe {
-			m.Entries = nil
-		}
-	})
+	if _, probing := l.r.raft.Progress(m.To); probing {
+		m.Entries = nil
+	}
 }

@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
@@ -26,7 +23,7 @@ type leader struct {
 	since      time.Duration
 
 	writes
-	reads
+	readIndex
 	handover handover
 	sweep    sweep
 	account  account
@@ -61,21 +58,18 @@ func (l *leader) resign() {
 	l.endHandover()
 	l.jobs.cancel()
 	l.abandonWaiters(len(l.waiters))
-	for i := range l.unconfirmed {
-		l.r.host.release(&l.unconfirmed[i].request)
-		l.r.hold(&l.unconfirmed[i].request)
+	for l.rounds.Len() > 0 {
+		q := l.rounds.Pop()
+		l.r.host.release(&q)
+		l.r.hold(&q)
 	}
 	l.r.host.noteChange(l.r)
 }
 
-// stepDown gives up office with no successor. Raft does so when two checks in a
-// row find no follower active.
+// stepDown gives up office with no successor.
 func (l *leader) stepDown(why string) {
 	l.r.host.Log.Debug("stepping down", "shard", l.r.shard, "why", why)
-	for range 2 {
-		l.r.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
-	}
-	l.r.drain()
+	l.r.raft.StepDown()
 }
 
 func (l *leader) config() *cluster.Config { return &l.r.state.Config }
@@ -109,7 +103,7 @@ func (l *leader) flush() {
 }
 
 func (l *leader) flushDue() bool {
-	return l.batchDue() || (l.wantBarrier && !l.handover.pausing()) || l.roundDue() || l.wantReview
+	return l.batchDue() || (l.wantBarrier && !l.handover.pausing()) || l.rounds.Due() || l.wantReview
 }
 
 // onApplied acts on newly applied entries.
@@ -132,20 +126,19 @@ func (l *leader) onApplied(bytes int) {
 	}
 }
 
-// tick handles timeouts. It reports whether the leader waits for answers, or else
-// needs only the lazy ticks.
-func (l *leader) tick() (waiting, watching bool) {
+// tick handles timeouts, and returns how often the leader needs more.
+func (l *leader) tick() activity {
 	now := l.r.now()
 	if l.r.Applied() == l.last {
 		l.progressed = now
 	}
 	if !l.config().Quorum(l.members((*follower).present)) {
 		l.stepDown("no quorum answers")
-		return true, true
+		return alert
 	}
 	if now-l.progressed > max(stuckAfter, 4*l.r.patience()) && !l.awaitsCopy() && !l.awaitsLargeWrite() {
 		l.stepDown("nothing commits")
-		return true, true
+		return alert
 	}
 	busy := l.tickFollowers()
 	l.admit()
@@ -157,17 +150,22 @@ func (l *leader) tick() (waiting, watching bool) {
 		l.wantReview = true
 		l.r.touch()
 	}
+	switch uncommitted := l.r.Applied() < l.last; {
+	case l.handover.stage != 0 || l.rounds.Len() > 0 || (uncommitted && busy):
+		return alert
 	// Staying awake up to a lazy tick gives every change a last review.
-	watching = busy || !l.r.host.lazyTick || l.unsettled() || !l.accountable() || l.r.Applied() < l.last || len(l.waiters) > 0
-	return l.handover.stage != 0 || len(l.unconfirmed) > 0 || (l.r.Applied() < l.last && busy), watching
+	case busy || !l.r.host.lazyTick || l.unsettled() || !l.accountable() || uncommitted || len(l.waiters) > 0:
+		return dozing
+	}
+	return quiesced
 }
 
 func (l *leader) String() string {
 	s := fmt.Sprintf(" LEADER first %d last %d saved %d waiters %d reads %d parking %v handover %+v",
-		l.first, l.last, l.saved, len(l.waiters), len(l.unconfirmed), l.parking, l.handover)
+		l.first, l.last, l.saved, len(l.waiters), l.rounds.Len(), l.parking, l.handover)
 	for i := range l.followers {
 		f := &l.followers[i]
-		s += fmt.Sprintf(" [%d match %d silent %t unverified %t missing %t copy %d trial %+v]", f.id, f.match, f.peer.Silent(), f.unverified, f.missing, f.copyFrom, f.trial)
+		s += fmt.Sprintf(" [%d match %d silent %t %v snapshot %d trial %+v]", f.id, f.match, f.peer.Silent(), f.contact, f.copyFrom, f.trial)
 	}
 	return s
 }

@@ -3,15 +3,12 @@ package replica
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
-
-// entryOverhead is about what an entry takes in memory beyond its data.
-const entryOverhead = 160
 
 // raftLog is the part of a shard's log that is still wanted: runs in the spool,
 // if any, and then entries in memory. The node's log on disk is read only at start.
@@ -26,14 +23,6 @@ type raftLog struct {
 	// keepFrom, if not zero, is the index after which a member that is catching up
 	// needs the log. Followers have it from their leader, in case they succeed it.
 	keepFrom uint64
-}
-
-func entryBytes(entries []*raftpb.Entry) int {
-	size := 0
-	for _, e := range entries {
-		size += entryOverhead + len(e.Data)
-	}
-	return size
 }
 
 // base returns the index of the entry before the first in memory.
@@ -74,18 +63,18 @@ func (l *raftLog) after(index uint64) []*raftpb.Entry { return l.entries[index-l
 // append adds entries, replacing any from their first index on.
 func (l *raftLog) append(entries []*raftpb.Entry) {
 	if keep := entries[0].GetIndex() - l.base() - 1; keep < uint64(len(l.entries)) {
-		l.bytes -= entryBytes(l.entries[keep:])
+		l.bytes -= entry.Memory(l.entries[keep:])
 		l.entries = slices.Clip(l.entries[:keep]) // queued messages may share the old tail
 	}
 	l.entries = append(l.entries, entries...)
-	size := entryBytes(entries)
+	size := entry.Memory(entries)
 	l.bytes, l.appended = l.bytes+size, l.appended+int64(size)
 }
 
 // cut takes the entries up to an index out of memory. The caller must move base there.
 func (l *raftLog) cut(index uint64) {
 	l.entries = append([]*raftpb.Entry(nil), l.after(index)...)
-	l.bytes = entryBytes(l.entries)
+	l.bytes = entry.Memory(l.entries)
 }
 
 // replay rebuilds a replica's log from its records on disk, and brings the
@@ -116,15 +105,13 @@ func replay(s *State, records []disk.LogRecord) (l raftLog, gap bool) {
 	return l, gap
 }
 
-// raftStorage shows a replica to the Raft library.
-type raftStorage struct{ r *Replica }
+// raftView implements consensus.Log.
+type raftView struct{ r *Replica }
 
-func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	h := s.r.state.Hard
-	return &raftpb.HardState{Term: &h.Term, Vote: new(uint64(h.Vote)), Commit: &h.Commit}, confState(&s.r.state.Config), nil
-}
+func (s raftView) Bounds() (prev, last uint64)      { return s.r.log.prevIndex, s.r.log.last() }
+func (s raftView) Term(index uint64) (uint64, bool) { return s.r.log.term(index) }
 
-func (s raftStorage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+func (s raftView) Entries(lo, hi, maxSize uint64) []*raftpb.Entry {
 	take := func(entries []*raftpb.Entry) []*raftpb.Entry {
 		entries = entries[:min(hi-lo, uint64(len(entries)), wire.MaxEntries)]
 		size := uint64(0)
@@ -137,30 +124,9 @@ func (s raftStorage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	}
 	switch l := &s.r.log; {
 	case lo > l.base():
-		return take(l.after(lo - 1)), nil
+		return take(l.after(lo - 1))
 	case lo > l.prevIndex:
-		if entries := s.r.readSpilled(lo, take); entries != nil {
-			return entries, nil
-		}
+		return s.r.readSpilled(lo, take)
 	}
-	return nil, raft.ErrCompacted // Raft sends nothing, and is asked again once the run is loaded
-}
-
-func (s raftStorage) Term(index uint64) (uint64, error) {
-	term, ok := s.r.log.term(index)
-	switch {
-	case ok:
-		return term, nil
-	case index < s.r.log.prevIndex:
-		return 0, raft.ErrCompacted
-	}
-	return 0, raft.ErrUnavailable
-}
-
-func (s raftStorage) LastIndex() (uint64, error)  { return s.r.log.last(), nil }
-func (s raftStorage) FirstIndex() (uint64, error) { return s.r.log.prevIndex + 1, nil }
-
-// Snapshot never has one: a member that needs a copy fetches it from any replica.
-func (raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	return nil, raft.ErrSnapshotTemporarilyUnavailable
+	return nil
 }

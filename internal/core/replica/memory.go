@@ -18,9 +18,9 @@ type Usage struct {
 
 // Usage visits every replica, so it is not for every step.
 func (h *Host) Usage() Usage {
-	j := &h.journal
+	j := &h.checkpoints
 	u := Usage{
-		Waiting: h.waitingBytes, Unsaved: h.unsavedBytes, Spooling: h.journal.spool.spilling + h.journal.spool.loading,
+		Waiting: h.waitingBytes, Unsaved: h.unsavedBytes, Spooling: h.checkpoints.spool.spilling + h.checkpoints.spool.loading,
 		Backlog: j.backlog(), RowCache: h.cached.bytes, Remembered: h.remembered(),
 	}
 	for _, r := range h.ordered {
@@ -34,9 +34,9 @@ func (h *Host) remembered() int {
 	bytes := 0
 	for _, r := range h.ordered {
 		if l := r.leader; l != nil && l.tip != nil {
-			bytes += max(l.tip.remembered, r.state.Ledger.remembered)
+			bytes += max(l.tip.Memory(), r.state.Ledger.Memory())
 		} else {
-			bytes += r.state.Ledger.remembered
+			bytes += r.state.Ledger.Memory()
 		}
 	}
 	return bytes
@@ -45,7 +45,7 @@ func (h *Host) remembered() int {
 // hasRoom reports whether the log may take a write of some bytes.
 func (l *leader) hasRoom(bytes int) bool {
 	h := l.r.host
-	return h.Memory.Unsaved.Admits(max(h.unsavedBytes, l.unapplied), bytes) && h.Memory.Backlog.Admits(h.journal.backlog(), bytes)
+	return h.Memory.Unsaved.Admits(max(h.unsavedBytes, l.unapplied), bytes) && h.Memory.Backlog.Admits(h.checkpoints.backlog(), bytes)
 }
 
 // refusesSize takes back a write that was just evaluated, if its rows or its reply

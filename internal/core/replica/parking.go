@@ -20,40 +20,6 @@ func (h *Host) takenWithin(p *roster.Peer, d time.Duration) bool {
 	return p != nil && p.Doomed() && p.Deadline.Sub(h.time) <= d
 }
 
-// park is the last resort before deadlines that would leave fewer than three
-// voters: those that will remain become the only ones, and so keep a majority.
-// Two would each be needed, so a doomed voter breaks their tie for as long as it answers.
-func park(c *cluster.Config, conditions []condition) {
-	remaining, staying, threatened, tieBreaker := 0, 0, false, -1
-	for i := range c.Members {
-		m, its := &c.Members[i], conditions[i]
-		was := m.TieBreaker
-		switch m.TieBreaker = false; {
-		case m.Role&cluster.Incoming == 0:
-		case !its.able:
-			threatened = threatened || was
-		case its.expiring:
-			if threatened = true; was || (tieBreaker < 0 && its.caughtUp) {
-				tieBreaker = i
-			}
-		case its.caughtUp:
-			remaining, staying = remaining+1, staying+1
-		default:
-			remaining++
-		}
-	}
-	if !threatened || staying == 0 || remaining >= cluster.SavePools {
-		return
-	}
-	for i := range c.Members {
-		if m := &c.Members[i]; i == tieBreaker && staying == 2 {
-			m.TieBreaker = true
-		} else if m.Role == cluster.Voter && (conditions[i].expiring || !conditions[i].caughtUp) {
-			m.Role = cluster.Outgoing
-		}
-	}
-}
-
 // prepareToPark stops writes, and reports whether those in flight are done with.
 // The shard will depend on each of its few voters, also on the way back from
 // parking, so each must first show with a fresh entry that it is alive.

@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/reads"
 )
 
 // This file is a voter's side of a quorum read, which its gateway decides
@@ -18,23 +19,11 @@ import (
 // pools, so that whatever has committed is saved.
 const leastPolledVoters = 2*cluster.SavePools - 2
 
-// logSummary is what attestations say of a log, committed or not.
-type logSummary struct {
-	// written has, for each bucket, an index after which no entry changes its rows.
-	written [wire.Buckets + 1]uint64
-	time    cluster.Millis
-	// membership is the index of the last configuration or admission, if it came after the summary was begun.
-	membership uint64
-}
-
 // summary returns the log's, which a replica keeps up from its first poll until its log is cut.
-func (r *Replica) summary() *logSummary {
+func (r *Replica) summary() *reads.Summary {
 	if r.logSummary == nil {
-		r.logSummary = &logSummary{time: r.state.Ledger.Time}
-		for i := range r.logSummary.written {
-			r.logSummary.written[i] = r.Applied()
-		}
-		r.logSummary.add(r.log.after(r.Applied()))
+		r.logSummary = reads.NewSummary(r.Applied(), r.state.Ledger.Time)
+		r.logSummary.Add(r.log.after(r.Applied()))
 	}
 	return r.logSummary
 }
@@ -44,44 +33,26 @@ func (r *Replica) trackSummary(entries []*raftpb.Entry, cut bool) {
 	if cut {
 		r.logSummary = nil
 	} else if r.logSummary != nil {
-		r.logSummary.add(entries)
+		r.logSummary.Add(entries)
 	}
 }
-
-func (s *logSummary) add(entries []*raftpb.Entry) {
-	for _, e := range entries {
-		if isConfig(e) || isAdmission(e) {
-			s.membership = e.GetIndex()
-			continue
-		}
-		s.written[0] = e.GetIndex()
-		// An entry that does not parse stops the replica when it is applied.
-		_ = readItems(e.Data, items{
-			time: func(now cluster.Millis) { s.time = max(s.time, now) },
-			row:  func(c rows.Change) { s.written[bucketOfRow(c.Key)] = e.GetIndex() },
-		})
-	}
-}
-
-func bucketOfRow(key []byte) wire.Bucket { return wire.BucketOf(cluster.RowHash(key)) }
 
 // attest describes the log as it is now, or reports that this replica's word would not count.
 func (r *Replica) attest(bucket wire.Bucket) (wire.Attestation, bool) {
 	c := &r.state.Config
 	self, s := c.Member(r.ID()), r.summary()
 	if r.doubt != 0 || r.host.Inquiry.Checking || self == nil || self.Role != cluster.Voter || c.Joint() || c.Savers(cluster.Incoming) < leastPolledVoters ||
-		s.membership > r.Applied() || int(bucket) >= len(s.written) {
+		s.Membership > r.Applied() || int(bucket) >= len(s.Written) {
 		return wire.Attestation{}, false
 	}
-	a := wire.Attestation{Epoch: wire.Epoch{Version: c.Version}, Voters: uint8(c.Voters(cluster.Incoming)), Written: s.written[bucket], Time: s.time}
-	for _, admitted := range r.state.Admissions {
-		a.Epoch.Token = max(a.Epoch.Token, admitted.Token)
-	}
-	return a, true
+	return wire.Attestation{
+		Epoch:  wire.Epoch{Version: c.Version, Token: r.state.Admissions.Latest()},
+		Voters: uint8(c.Voters(cluster.Incoming)), Written: s.Written[bucket], Time: s.Time,
+	}, true
 }
 
 func (r *Replica) answerPoll(q *request) {
-	if r.learnCommit(q.Poll.Committed); r.raft == nil {
+	if r.learnCommit(q.Poll.Committed); r.phase != running {
 		return
 	}
 	if r.leader != nil {
@@ -105,15 +76,11 @@ func (r *Replica) answerPoll(q *request) {
 
 // learnCommit takes a gateway's word that an entry has committed, which its leader may not say for a while.
 func (r *Replica) learnCommit(p wire.Position) {
-	if p.Index > r.state.Hard.Commit {
+	// Any entry of the position's term is that leader's, and so are all before it.
+	commit := min(p.Index, r.log.last())
+	if r.leader == nil && r.election.lead != 0 && commit > r.state.Hard.Commit && r.log.has(commit, p.Term) {
+		r.raft.Commit(commit)
 		r.drain()
-	}
-	if r.raft != nil && r.leader == nil && r.election.lead != 0 && p.Term == r.Term() && p.Index > r.state.Hard.Commit {
-		// Any entry of this term is that leader's, and so are all before it.
-		if commit := min(p.Index, r.log.last()); r.log.has(commit, p.Term) {
-			r.step(toRaft(&wire.ShardMessage{Kind: wire.Heartbeat, From: r.election.lead, To: r.ID(), Term: r.Term(), Commit: commit}))
-			r.drain()
-		}
 	}
 }
 
@@ -182,7 +149,7 @@ func (t *pollTask) finish(call *eval.Call) {
 func (t *pollTask) cancel() { t.r.host.release(&t.request) }
 
 func (t *pollTask) conclude(call *eval.Call) {
-	inBucket := func(key []byte) bool { return bucketOfRow(key) == t.Poll.Bucket }
+	inBucket := func(key []byte) bool { return reads.BucketOf(key) == t.Poll.Bucket }
 	if call.Unfinished || call.Panic != "" || len(t.reply.Body) >= wire.LargeBytes || call.Expired > t.logTime ||
 		(t.Poll.Bucket != 0 && !call.Tx.ReadWithin(cluster.RowPrefixLen, inBucket)) {
 		t.reply = wire.Reply{Status: wire.LeaderOnly, Term: t.reply.Term}

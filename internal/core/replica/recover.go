@@ -6,6 +6,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 // recoveryLeap puts a rebuilt shard's term, version and ids beyond any that the
@@ -20,8 +21,8 @@ func (r *Replica) Facts() wire.ReplicaFacts {
 		OldDisk: r.standing()&cluster.OldDisk != 0,
 	}
 	for _, e := range r.log.after(r.Applied()) {
-		if isConfig(e) {
-			if later, err := decodeConfig(e); err == nil {
+		if entry.IsConfig(e) {
+			if later, err := entry.ReadConfig(e); err == nil {
 				facts.Later = append(facts.Later, later)
 			}
 		}
@@ -41,7 +42,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	switch {
 	case !h.Spec.Has(shard):
 		return errors.New("no such shard")
-	case old != nil && old.raft == nil:
+	case old != nil && old.phase != running:
 		return ErrRebuilding
 	case h.rebuilt[shard] == id:
 		return nil
@@ -54,7 +55,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	if old != nil {
 		old.close()
 		for _, e := range old.log.after(old.Applied()) {
-			if !isConfig(e) {
+			if !entry.IsConfig(e) {
 				old.applyNormal(e)
 			}
 		}

@@ -17,20 +17,16 @@ func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
 
 func (r *Replica) onRemoved(keep bool) {
 	if !keep {
-		r.host.Drop(r.shard, r.ID())
-		return
-	}
-	r.setAside()
-	if r.drain(); r.raft != nil && r.leader != nil {
-		r.learnTerm(&wire.ShardMessage{Term: r.Term() + 1})
-		r.drain()
+		r.phase = removed
+	} else if r.setAside(); r.leader != nil {
+		r.raft.LearnTerm(r.Term() + 1)
 	}
 }
 
 // onOwnRemoval follows the applying of a configuration that leaves this replica out.
 func (r *Replica) onOwnRemoval() {
 	if !r.state.Config.Parked() {
-		r.host.Drop(r.shard, r.ID())
+		r.phase = removed
 		return
 	}
 	r.setAside()

@@ -1,24 +1,29 @@
 // Package replica keeps a node's replicas: one Raft group for each shard, and
 // the Host that gives them one log, one timer and one outbox. It does no I/O.
 //
-// Raft is never ticked. A replica with nothing outstanding is asleep and costs
-// nothing; timeouts are this package's own, so that a seed replays them.
+// A replica with nothing outstanding is quiesced and costs nothing. Timeouts are this
+// package's own, so that a seed replays them. docs/replication.md has the protocol.
 //
-// A write is evaluated by the leader (writes.go), proposed as changed rows
-// (entry.go), applied (apply.go) and acknowledged once saved in three pools (saved.go). A
-// read waits for a round that confirms the leader (reads.go). A move is a series
-// of configurations (reconfigure.go) around a copy (copies.go, install.go).
+//	A write   requests.go, writes.go, drain.go, followers.go, apply.go, saved.go
+//	A read    polls.go, or at the leader readindex.go; jobs.go if either needs the disk
+//	A move    reconfigure.go, copies.go, install.go, handover.go
+//	A start   install.go, resume.go, doubt.go, admission.go, election.go
+//
+// The parts that need no host are packages of their own: consensus (the Raft library),
+// entry (the log's format), wal (its batches), dedup, reads, and core/membership.
 package replica
 
 import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/membership"
+	"github.com/spotkv/spotkv/internal/core/replica/consensus"
+	"github.com/spotkv/spotkv/internal/core/replica/reads"
+	"github.com/spotkv/spotkv/internal/core/replica/wal"
 )
 
 // Replica is one node's copy of one shard.
@@ -26,7 +31,8 @@ type Replica struct {
 	host  *Host
 	shard cluster.ShardID
 	span  rows.Span
-	raft  *raft.RawNode // nil before it starts and after it closes
+	phase phase
+	raft  *consensus.Node // nil unless it has been started
 	state State
 	log   raftLog
 
@@ -42,10 +48,10 @@ type Replica struct {
 	doubt      uint64
 	doubtSince time.Duration
 	// admissions are as of the end of the log.
-	admissions admissions
+	admissions membership.Admissions
 	// lastBatch is the host's log batch with this replica's latest record.
-	lastBatch uint64
-	afterSync []deferred
+	lastBatch wal.Batch
+	promises  []promise
 
 	// leader is nil unless this replica leads.
 	leader   *leader
@@ -55,12 +61,34 @@ type Replica struct {
 	// held are requests that wait for a leader, or for this one to be ready.
 	held []request
 	// logSummary is nil until the replica is polled, and jobs are the polls that need the disk.
-	logSummary *logSummary
+	logSummary *reads.Summary
 	jobs       jobs
 
-	// An awake replica is ticked. One that dozes gets only the lazy ticks.
-	touched, awake, dozing bool
+	// touched means that it is on the host's list to flush, and activity whether on the one to tick.
+	touched  bool
+	activity activity
 }
+
+// phase is where a replica is in its life. It passes through them in order.
+type phase uint8
+
+const (
+	// storing replicas wait for their state to be durable, and take no input.
+	storing phase = iota
+	running
+	// removed ones have heard that their shard is done with them, and are dropped once drained.
+	removed
+	closed
+)
+
+// activity says how often a replica is ticked.
+type activity uint8
+
+const (
+	quiesced activity = iota // never
+	dozing                   // at each lazyInterval
+	alert                    // at each tickInterval
+)
 
 // Shard returns the replica's shard.
 func (r *Replica) Shard() cluster.ShardID { return r.shard }
@@ -97,27 +125,10 @@ func (r *Replica) String() string {
 
 // start brings a replica to life, once its state is durable.
 func (r *Replica) start() {
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:                          uint64(r.ID()),
-		Storage:                     raftStorage{r},
-		Applied:                     r.Applied(),
-		ElectionTick:                2,
-		HeartbeatTick:               1,
-		AsyncStorageWrites:          true,
-		PreVote:                     true,
-		StepDownOnRemoval:           true,
-		DisableProposalForwarding:   true,
-		DisableConfChangeValidation: true, // applyConfig checks more, and on every replica
-		MaxSizePerMsg:               fullEntryBytes,
-		MaxCommittedSizePerReady:    uint64(r.host.Memory.Unsaved),
-		MaxInflightMsgs:             512,
-		MaxInflightBytes:            8 << 20,
-		Logger:                      quietLogger{},
+	r.phase, r.raft = running, consensus.New(consensus.Options{
+		ID: r.ID(), Hard: r.state.Hard, Config: &r.state.Config, Applied: r.Applied(), Log: raftView{r},
+		MessageBytes: fullEntryBytes, ApplyBytes: int(r.host.Memory.Unsaved),
 	})
-	if err != nil {
-		panic(err)
-	}
-	r.raft = node
 	r.writeRecord(nil) // so that its promises wait for a mark that covers the state it starts from
 	r.touch()
 	r.seekLeader()
@@ -135,7 +146,7 @@ func (r *Replica) close() {
 	r.jobs.cancel()
 	r.cache.clear()
 	r.dropRuns(len(r.log.spilled))
-	r.held, r.raft, r.afterSync = nil, nil, nil
+	r.phase, r.held, r.promises = closed, nil, nil
 }
 
 // touch has the replica flushed at the end of this step.
@@ -148,33 +159,25 @@ func (r *Replica) touch() {
 
 // wake has the replica ticked until it has nothing left to wait for.
 func (r *Replica) wake() {
-	r.dozing, r.host.alert = false, true
-	if !r.awake {
-		r.awake = true
+	if r.activity == quiesced {
 		r.host.awake = append(r.host.awake, r)
 	}
+	r.activity, r.host.alert = alert, true
 }
 
-// tick handles timeouts, and reports whether the replica must stay awake.
-func (r *Replica) tick() bool {
+// tick handles timeouts, and returns how often the replica needs more.
+func (r *Replica) tick() activity {
 	r.expireHeld()
+	needs := quiesced
 	if r.leader != nil {
-		waiting, watching := r.leader.tick()
-		r.dozing = !waiting && len(r.held) == 0
-		return !r.dozing || watching
+		needs = r.leader.tick()
+	} else if r.tickElection(); r.election.due != 0 {
+		needs = alert
 	}
-	r.tickElection()
-	return r.election.due != 0 || len(r.held) > 0
-}
-
-// flush turns what a step gathered into proposals, records and messages.
-func (r *Replica) flush() {
-	r.drain()
-	if l := r.leader; l != nil {
-		l.flush()
-		r.drain()
-		l.urgent = false
+	if len(r.held) > 0 {
+		return alert
 	}
+	return needs
 }
 
 // onPeerChange reacts to news of a machine.

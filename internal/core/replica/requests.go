@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -112,7 +113,7 @@ func (r *Replica) expireHeld() {
 	for len(r.held) > 0 && r.now()-r.held[0].arrived >= holdFor {
 		r.host.release(&r.held[0])
 		r.refuse(&r.held[0], status)
-		r.held = dropFront(r.held, 1)
+		r.held = fifo.Drop(r.held, 1)
 	}
 }
 

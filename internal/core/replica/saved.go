@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -63,7 +64,7 @@ func (l *leader) answerSaved() {
 	}
 	for len(l.waiters) > 0 && l.waiters[0].until <= l.saved {
 		w := l.waiters[0]
-		l.waiters = dropFront(l.waiters, 1)
+		l.waiters = fifo.Drop(l.waiters, 1)
 		l.r.host.release(&w.request)
 		if w.again {
 			l.evaluateRead(&w.request, l.r.state.Ledger.Time)
@@ -92,5 +93,5 @@ func (l *leader) abandonWaiters(n int) {
 			l.r.refuse(q, wire.Unsafe)
 		}
 	}
-	l.waiters = dropFront(l.waiters, n)
+	l.waiters = fifo.Drop(l.waiters, n)
 }

@@ -47,7 +47,7 @@ func (h *Host) Sizes() (sum, largest int64) {
 func (h *Host) CheckpointSoon() {
 	for _, r := range h.ordered {
 		if r.recent.Top != nil {
-			h.journal.bytes = max(h.journal.bytes, h.Memory.Checkpoint)
+			h.checkpoints.bytes = max(h.checkpoints.bytes, h.Memory.Checkpoint)
 			return
 		}
 	}

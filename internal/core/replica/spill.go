@@ -5,12 +5,11 @@ import (
 	"sort"
 
 	"github.com/gammazero/deque"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
-	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/base/fifo"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 // runBytes is the size from which a run takes no more entries: about one message.
@@ -47,7 +46,7 @@ func (l *raftLog) runAt(index uint64) int {
 // trimLog frees the memory of the entries up to an index, which must be applied.
 // Those after keep go to the spool, and the rest are forgotten.
 func (r *Replica) trimLog(index, keep uint64) {
-	l, s := &r.log, &r.host.journal.spool
+	l, s := &r.log, &r.host.checkpoints.spool
 	r.dropRuns(l.runAt(keep + 1))
 	if forget := min(index, keep); forget > l.base() {
 		l.prevTerm, _ = l.term(forget)
@@ -62,7 +61,7 @@ func (r *Replica) trimLog(index, keep uint64) {
 	for len(rest) > 0 {
 		next, n := &run{owner: r, prevIndex: rest[0].GetIndex() - 1, term: rest[0].GetTerm()}, 0
 		for ; n < len(rest) && next.bytes < runBytes && rest[n].GetTerm() == next.term; n++ {
-			next.bytes += entryBytes(rest[n : n+1])
+			next.bytes += entry.Memory(rest[n : n+1])
 		}
 		next.last = next.prevIndex + uint64(n)
 		s.spilling += next.bytes
@@ -79,13 +78,13 @@ func (r *Replica) dropRuns(n int) {
 		old.file.Discard()
 		l.prevIndex, l.prevTerm, l.spilledBytes = old.last, old.term, l.spilledBytes-old.bytes
 	}
-	l.spilled = dropFront(l.spilled, n)
+	l.spilled = fifo.Drop(l.spilled, n)
 }
 
 // readSpilled returns entries of one run from an index on, as many as take picks.
 // Unless the run is being fed to Raft it returns nil, and has the run loaded.
 func (r *Replica) readSpilled(index uint64, take func([]*raftpb.Entry) []*raftpb.Entry) []*raftpb.Entry {
-	s, found := &r.host.journal.spool, r.log.spilled[r.log.runAt(index)]
+	s, found := &r.host.checkpoints.spool, r.log.spilled[r.log.runAt(index)]
 	if found == s.open {
 		entries := take(s.entries[index-found.prevIndex-1:])
 		s.served = index + uint64(len(entries)) - 1
@@ -100,7 +99,7 @@ func (r *Replica) readSpilled(index uint64, take func([]*raftpb.Entry) []*raftpb
 
 // loadRuns starts to read the wanted runs that there is room for.
 func (h *Host) loadRuns() {
-	for s := &h.journal.spool; s.queue.Len() > 0 && s.loading <= h.Memory.Log/4; {
+	for s := &h.checkpoints.spool; s.queue.Len() > 0 && s.loading <= h.Memory.Log/4; {
 		if next := s.queue.PopFront(); next.wanted {
 			s.loading += next.bytes
 			next.file.Load(next.onLoaded)
@@ -111,7 +110,7 @@ func (h *Host) loadRuns() {
 // onLoaded sends a run to the followers that can take it now, and keeps nothing.
 // A cache of runs would fill with those that were read for a follower that stalled.
 func (run *run) onLoaded(entries []*raftpb.Entry) {
-	r, s, wanted := run.owner, &run.owner.host.journal.spool, run.wanted
+	r, s, wanted := run.owner, &run.owner.host.checkpoints.spool, run.wanted
 	run.wanted, s.loading = false, s.loading-run.bytes
 	switch {
 	case !wanted: // it was dropped meanwhile
@@ -131,13 +130,11 @@ func (run *run) onLoaded(entries []*raftpb.Entry) {
 // feed has Raft send a follower all that it will of the open run, and ask for the
 // next. Raft sends one append for each answer to a heartbeat.
 func (l *leader) feed(f *follower) {
-	s, probing := &l.r.host.journal.spool, false
-	l.r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		probing = probing || (id == uint64(f.id) && p.State == tracker.StateProbe)
-	})
+	s := &l.r.host.checkpoints.spool
+	_, probing := l.r.raft.Progress(f.id)
 	for s.served = 0; ; {
 		before := s.served
-		l.r.step(toRaft(&wire.ShardMessage{Kind: wire.HeartbeatReply, From: f.id, To: l.r.ID(), Term: l.term}))
+		l.resend(f)
 		if probing || s.served <= before {
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
 // stateFormat is the version of State and of the log entries that follow it.
@@ -26,7 +27,7 @@ type State struct {
 
 	Applied, AppliedTerm uint64
 	Config               cluster.Config
-	Admissions           admissions `cbor:",omitempty"`
+	Admissions           membership.Admissions `cbor:",omitempty"`
 	Ledger               ledger
 }
 
@@ -42,11 +43,8 @@ func DecodeState(b []byte) (State, error) {
 	if s.Applied == 0 || s.AppliedTerm == 0 {
 		return State{}, fmt.Errorf("replica at no log position: %w", codec.ErrMalformed)
 	}
-	for _, session := range s.Ledger.Sessions {
-		if session == nil {
-			return State{}, fmt.Errorf("replica with an empty session: %w", codec.ErrMalformed)
-		}
-		s.Ledger.remembered += outcomeBytes(session.Outcomes)
+	if !s.Ledger.Restore() {
+		return State{}, fmt.Errorf("replica with an empty session: %w", codec.ErrMalformed)
 	}
 	return s, s.Config.Validate()
 }

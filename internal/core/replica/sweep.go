@@ -6,6 +6,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 // Expired keys read as missing at once. Sweeping only frees their space, so it
@@ -79,7 +80,7 @@ func (t *sweepTask) finish(call *eval.Call) {
 	l.addChanges(call)
 	if l.sweep.from = t.from; t.from == nil {
 		l.tip.NextExpiry, l.sweep.finished = l.sweep.nextExpiry, l.r.now()
-		l.batch = appendSwept(l.batch, l.tip.NextExpiry)
+		l.batch = entry.AppendSwept(l.batch, l.tip.NextExpiry)
 	}
 	l.proposeIfFull()
 	if len(call.Tx.Changes()) >= sweepKeys/4 {

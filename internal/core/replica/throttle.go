@@ -3,7 +3,9 @@ package replica
 import (
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 // throttle lets writes in no faster than the disk asks. Otherwise they would run
@@ -39,7 +41,7 @@ func (h *Host) payFor(q *request) bool {
 	if t.paidUntil = h.now; t.owed > 0 {
 		return false
 	}
-	t.owed += float64(entryOverhead + len(q.Body))
+	t.owed += float64(entry.Overhead + len(q.Body))
 	return true
 }
 
@@ -51,7 +53,7 @@ func (h *Host) releaseWrites() {
 		if !due && h.now-q.arrived < holdFor {
 			return
 		}
-		t.waiting = dropFront(t.waiting, 1)
+		t.waiting = fifo.Drop(t.waiting, 1)
 		h.release(&q)
 		if r := h.Replica(q.Shard); r == nil {
 			h.reply(&q, wire.Reply{Status: wire.NotLeader})

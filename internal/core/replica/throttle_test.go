@@ -7,6 +7,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 // slowNode is the disk and network of a host with no replicas, which therefore
@@ -41,7 +42,7 @@ func TestTheThrottleKeepsOrderAndRateAndHoldsNothingForLong(t *testing.T) {
 		node, start := &slowNode{rate: 100 * size}, time.Second
 		h := NewHost(Env{Disk: node, Out: wire.NewOutbox(node)}, start)
 		for seq := range uint64(writes) {
-			q := request{Request: wire.Request{Seq: seq, Write: true, Body: make([]byte, size-entryOverhead)}, arrived: start}
+			q := request{Request: wire.Request{Seq: seq, Write: true, Body: make([]byte, size-entry.Overhead)}, arrived: start}
 			if admitted := h.admitWrite(&q); admitted != (seq == 0) {
 				t.Fatalf("write %d: admitted is %t", seq, admitted)
 			}
@@ -51,7 +52,7 @@ func TestTheThrottleKeepsOrderAndRateAndHoldsNothingForLong(t *testing.T) {
 			h.releaseWrites()
 			h.Out.Flush()
 		}
-		if len(node.answered) != c.want || h.waitingBytes != (writes-1-c.want)*(requestOverhead+size-entryOverhead) {
+		if len(node.answered) != c.want || h.waitingBytes != (writes-1-c.want)*(requestOverhead+size-entry.Overhead) {
 			t.Errorf("%s: %d let go, with %d bytes still waiting", c.name, len(node.answered), h.waitingBytes)
 		}
 		for i, seq := range node.answered {

@@ -7,8 +7,11 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/dedup"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 const (
@@ -71,7 +74,7 @@ func (l *leader) write(q *request) {
 
 // admitsWrite reports whether a write may enter the log now, and otherwise answers or holds it.
 func (l *leader) admitsWrite(q *request) bool {
-	known, abandoned := l.tip.recall(q.from, q.Seq)
+	known, abandoned := l.tip.Recall(q.from, q.Seq)
 	switch {
 	case known != nil:
 		l.answerOnceSaved(q, known.Reply, known.Index)
@@ -103,9 +106,9 @@ func (l *leader) finishWrite(q *request, call *eval.Call, reply []byte) {
 	}
 	l.r.logPanic(call)
 	l.addChanges(call)
-	done := receipt{q.from, q.Seq, q.Floor, q.Deadline, reply}
-	l.tip.record(done, l.last+1)
-	l.batch = appendReceipt(l.batch, &done)
+	done := dedup.Record{Session: q.from, Seq: q.Seq, Floor: q.Floor, Deadline: q.Deadline, Reply: reply}
+	l.tip.Add(done, l.last+1)
+	l.batch = entry.AppendRecord(l.batch, &done)
 	q.written = call.Tx.Size()
 	l.answerOnceSaved(q, reply, l.last+1)
 	l.proposeIfFull()
@@ -120,7 +123,7 @@ func (l *leader) openBatch(now cluster.Millis) {
 			l.r.touch()
 		}
 		l.tip.advance(now)
-		l.batch = appendTime(l.batch, l.tip.Time)
+		l.batch = entry.AppendTime(l.batch, l.tip.Time)
 	}
 }
 
@@ -177,9 +180,9 @@ func (l *leader) addChanges(call *eval.Call) {
 		}
 	}
 	l.noteChanges(call.Tx.Changes())
-	l.tip.add(&call.Effects)
+	l.tip.addTotals(call.Effects)
 	l.sweep.nextExpiry = cluster.Earliest(l.sweep.nextExpiry, call.NextExpiry)
-	l.batch = appendTotals(l.batch, &call.Effects)
+	l.batch = entry.AppendTotals(l.batch, &call.Effects)
 	l.batchBytes += call.Tx.Size()
 }
 
@@ -199,7 +202,7 @@ func (l *leader) proposeBatch() {
 	if len(l.batch) == 0 {
 		return
 	}
-	l.batch = appendRows(l.batch, l.batchRows)
+	l.batch = entry.AppendRows(l.batch, l.batchRows)
 	l.noteProposal(l.r.raft.Propose(l.batch), len(l.batch)) // Raft copies it
 	if l.batchRows.Len() > 0 {
 		l.proposed = append(l.proposed, &proposal{rows.Overlay{Top: l.batchRows, Base: l.proposedRows()}, l.last})
@@ -230,7 +233,7 @@ func (l *leader) noteProposal(err error, bytes int) {
 	}
 	l.last++
 	l.stamps = 0
-	l.unapplied += entryOverhead + bytes
+	l.unapplied += entry.Overhead + bytes
 	l.r.touch()
 	l.r.wake()
 }
@@ -246,7 +249,7 @@ func (l *leader) end() uint64 {
 // retireProposed drops the proposed rows that have been applied.
 func (l *leader) retireProposed() {
 	for len(l.proposed) > 0 && l.proposed[0].index <= l.r.Applied() {
-		if l.proposed = dropFront(l.proposed, 1); len(l.proposed) > 0 {
+		if l.proposed = fifo.Drop(l.proposed, 1); len(l.proposed) > 0 {
 			l.proposed[0].Base = &l.r.recent
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
-	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/replica/wal"
 	"github.com/spotkv/spotkv/internal/driver/bulk"
 	"github.com/spotkv/spotkv/internal/driver/loop"
 	"github.com/spotkv/spotkv/internal/driver/mark"
@@ -93,7 +93,7 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	m := &config.Node.Machine
 	m.Addr = cmp.Or(m.Addr, l.network.Addr().String())
 	m.Name = cmp.Or(m.Name, m.Addr)
-	var marks replica.MarkStore
+	var marks wal.MarkStore
 	if file, err := mark.Open(mark.Shared, config.Dir); err != nil {
 		config.Log.Warn("no mark in the machine's memory, so a crash of this process will count as a power loss", "error", err)
 	} else {

@@ -1,4 +1,4 @@
-package replica
+package wal
 
 import (
 	"math"
@@ -7,6 +7,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/fifo"
 )
 
 // MarkStore is a few bytes that outlive a process but not its machine, and that no
@@ -59,8 +60,8 @@ func markRecord(run, batch uint64) disk.LogRecord {
 	return disk.LogRecord{Shard: markShard, Life: run, Hard: disk.HardState{Commit: batch}}
 }
 
-// marks numbers the log's batches, and keeps the last durable one in the machine's memory.
-type marks struct {
+// Marks numbers the log's batches, and keeps the last durable one in the machine's memory.
+type Marks struct {
 	memory MarkStore // nil if there is none, or after a stop
 	run    uint64
 	// synced is the last durable batch, which at first is an earlier run's.
@@ -71,15 +72,17 @@ type marks struct {
 	buffer        []byte
 }
 
-func newMarks(memory MarkStore, run uint64) marks {
-	return marks{memory: memory, run: run, synced: Mark{Lineages: []uint32{uint32(run>>32) | 1}}}
+// NewMarks begins a run, with a lineage of its own.
+func NewMarks(memory MarkStore, run uint64) Marks {
+	return Marks{memory: memory, run: run, synced: Mark{Lineages: []uint32{uint32(run>>32) | 1}}}
 }
 
-func (m *marks) lineage() uint32 { return m.synced.Lineages[0] }
+// Lineage names this run and those that it has resumed from the machine's memory.
+func (m *Marks) Lineage() uint32 { return m.synced.Lineages[0] }
 
-// open takes in the log of earlier runs. If that has every batch that the last
+// Open takes in the log of earlier runs. If that has every batch that the last
 // run relied on, it carries on that run's lineage and returns its mark.
-func (m *marks) open(log []disk.LogRecord) (last Mark) {
+func (m *Marks) Open(log []disk.LogRecord) (last Mark) {
 	for _, rec := range log {
 		if rec.Shard == markShard && rec.Hard.Commit > m.found {
 			m.synced.Run, m.synced.Batch, m.found, m.issued = rec.Life, rec.Hard.Commit, rec.Hard.Commit, rec.Hard.Commit
@@ -96,14 +99,14 @@ func (m *marks) open(log []disk.LogRecord) (last Mark) {
 }
 
 // next returns the record that ends a new batch.
-func (m *marks) next(now cluster.Millis) disk.LogRecord {
+func (m *Marks) next(now cluster.Millis) disk.LogRecord {
 	m.issued = max(m.issued+1, uint64(max(now, 0))<<8)
 	m.unsynced = append(m.unsynced, m.issued)
 	return markRecord(m.run, m.issued)
 }
 
-// carry returns the records that a checkpoint must keep: any mark until the next batch is held by one of them.
-func (m *marks) carry() []disk.LogRecord {
+// Carry returns the records that a checkpoint must keep: any mark until the next batch is held by one of them.
+func (m *Marks) Carry() []disk.LogRecord {
 	records := []disk.LogRecord{markRecord(m.synced.Run, m.synced.Batch)}
 	if len(m.unsynced) > 0 {
 		records = append(records, markRecord(m.run, m.unsynced[len(m.unsynced)-1]))
@@ -112,67 +115,47 @@ func (m *marks) carry() []disk.LogRecord {
 }
 
 // onSynced must run before any promise that rests on the oldest unsynced batch leaves.
-func (m *marks) onSynced() {
+func (m *Marks) onSynced() {
 	m.synced.Run, m.synced.Batch = m.run, m.unsynced[0]
-	m.unsynced = dropFront(m.unsynced, 1)
+	m.unsynced = fifo.Drop(m.unsynced, 1)
 	m.store()
 }
 
-func (m *marks) store() {
+func (m *Marks) store() {
 	if m.memory != nil {
 		m.buffer = m.synced.append(m.buffer[:0])
 		m.memory.Store(m.buffer)
 	}
 }
 
-// Resume continues a run whose every promise the disk holds, and that has no
-// other successor. The replicas that it had got admitted count again. It returns how many.
-func (h *Host) Resume(last Mark) (resumed int) {
-	own := &h.marks.synced
-	for _, r := range h.ordered {
-		r.endDoubt(func(nonce uint64) bool {
-			lineage := uint32(nonce >> 32)
-			if !slices.Contains(last.Lineages, lineage) {
-				return false
-			}
-			if resumed++; !slices.Contains(own.Lineages, lineage) {
-				own.Lineages = append(own.Lineages, lineage)
-			}
-			return true
-		})
+// Run returns the number of this process's run.
+func (m *Marks) Run() uint64 { return m.run }
+
+// Synced returns the number of the last durable batch.
+func (m *Marks) Synced() uint64 { return m.synced.Batch }
+
+// Adopt lets this run's successors use the admissions of another lineage too.
+func (m *Marks) Adopt(lineage uint32) {
+	if slices.Contains(m.synced.Lineages, lineage) {
+		return
 	}
-	if own.Run == h.marks.run {
-		h.marks.store() // otherwise the first batch will
+	if m.synced.Lineages = append(m.synced.Lineages, lineage); m.synced.Run == m.run {
+		m.store() // otherwise the first batch will
 	}
-	return resumed
 }
 
-// Stop ends the node's promises, and returns their mark. The machine's memory no
-// longer has it, so it is for the caller to give it to one successor at most.
-// The host must not be flushed or sent anything afterwards.
-func (h *Host) Stop() Mark {
-	for _, r := range h.ordered {
-		r.afterSync = nil
-	}
-	if m := &h.marks; m.memory != nil {
+// Stop takes the mark out of the machine's memory for good, and returns it.
+func (m *Marks) Stop() Mark {
+	if m.memory != nil {
 		m.memory.Store(nil)
 		m.memory = nil
 	}
-	return h.marks.synced
+	return m.synced
 }
-
-// Stamp writes a batch, so that the disk is ahead of whatever a twin has reported until now.
-func (h *Host) Stamp() { h.journal.records = append(h.journal.records, h.marks.carry()...) }
-
-// Progress returns this process's run, and the last batch that is durable.
-func (h *Host) Progress() (run, batch uint64) { return h.marks.run, h.marks.synced.Batch }
-
-// Lineage names this run and those that it has resumed from the machine's memory.
-func (h *Host) Lineage() uint32 { return h.marks.lineage() }
 
 // Behind reports whether the disk lacked a batch that an earlier run is known to
 // have synced. New batches are then numbered past it, so that it is held against the disk only once.
-func (h *Host) Behind(batch uint64) bool {
-	h.marks.issued = max(h.marks.issued, batch)
-	return batch > h.marks.found
+func (m *Marks) Behind(batch uint64) bool {
+	m.issued = max(m.issued, batch)
+	return batch > m.found
 }

@@ -9,16 +9,16 @@ import (
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/reads"
 )
 
 // askAllAfter is how long a round waits for the first followers asked.
 const askAllAfter = 3 * time.Millisecond
 
-// reads is a leader's state for reading. It holds no lease: a read is answered
+// readIndex is a leader's state for its own reads. It holds no lease: a read is answered
 // only after a quorum has confirmed the term in a round begun after it arrived.
-type reads struct {
-	round       uint64
-	unconfirmed []read
+type readIndex struct {
+	rounds reads.Rounds[request]
 	// lastAsked is when a round was last sent, and askedAll whether to everyone.
 	lastAsked time.Duration
 	askedAll  bool
@@ -26,41 +26,30 @@ type reads struct {
 	asked []int
 }
 
-type read struct {
-	request
-	round uint64
-}
-
 func (l *leader) read(q *request) {
 	l.account.requests++
 	l.r.host.retain(q)
-	l.unconfirmed = append(l.unconfirmed, read{*q, l.round + 1})
+	l.rounds.Add(*q)
 	l.r.touch()
 	l.r.wake()
 }
 
-func (l *leader) roundDue() bool {
-	n := len(l.unconfirmed)
-	return n > 0 && l.unconfirmed[n-1].round > l.round
-}
-
 // startRound asks just enough followers to confirm the reads of this step.
 func (l *leader) startRound() {
-	if !l.roundDue() {
+	if !l.rounds.Due() {
 		return
 	}
-	l.round++
-	if l.unconfirmed[0].round == l.round {
+	if l.rounds.Begin() {
 		l.lastAsked, l.askedAll = l.r.now(), false
 	}
-	enough := l.confirmedBy(l.round)
+	enough := l.confirmedBy(l.rounds.Latest())
 	if l.config().Quorum(enough) {
 		l.answerConfirmed()
 		return
 	}
 	for _, i := range l.askingOrder() {
 		if f := &l.followers[i]; f.able() && !l.config().Quorum(enough) {
-			l.send(f, wire.Confirm, l.round)
+			l.send(f, wire.Confirm, l.rounds.Latest())
 			if !f.peer.Dubious(l.r.now()) {
 				enough = enough.With(i)
 			}
@@ -102,25 +91,18 @@ func (l *leader) confirmedBy(round uint64) cluster.MemberSet {
 }
 
 func (l *leader) onConfirmed(f *follower, round uint64) {
-	if round > f.confirmed && round <= l.round {
+	if round > f.confirmed && round <= l.rounds.Latest() {
 		f.confirmed = round
 		l.answerConfirmed()
 	}
 }
 
 func (l *leader) answerConfirmed() {
-	confirmed := uint64(0)
-	for len(l.unconfirmed) > 0 {
-		next := l.unconfirmed[0]
-		if next.round != confirmed && (next.round > l.round || !l.config().Quorum(l.confirmedBy(next.round))) {
-			return
-		}
-		confirmed = next.round
+	l.rounds.Release(func(round uint64) bool { return l.config().Quorum(l.confirmedBy(round)) }, func(q request) {
 		l.lastAsked, l.askedAll = l.r.now(), false
-		l.unconfirmed = dropFront(l.unconfirmed, 1)
-		l.r.host.release(&next.request)
-		l.evaluateRead(&next.request, l.r.host.time)
-	}
+		l.r.host.release(&q)
+		l.evaluateRead(&q, l.r.host.time)
+	})
 }
 
 // evaluateRead answers a confirmed read from the applied rows, which hold every
@@ -196,17 +178,17 @@ func (t *readTask) conclude(call *eval.Call) {
 // tickReads asks everyone once a round is overdue, and gives up on old reads.
 func (l *leader) tickReads() {
 	now := l.r.now()
-	for len(l.unconfirmed) > 0 && now-l.unconfirmed[0].arrived >= waitFor {
-		l.r.host.release(&l.unconfirmed[0].request)
-		l.r.refuse(&l.unconfirmed[0].request, wire.Unsafe)
-		l.unconfirmed = dropFront(l.unconfirmed, 1)
+	for l.rounds.Len() > 0 && now-l.rounds.Oldest().arrived >= waitFor {
+		q := l.rounds.Pop()
+		l.r.host.release(&q)
+		l.r.refuse(&q, wire.Unsafe)
 	}
-	if len(l.unconfirmed) == 0 || now-l.lastAsked < askAllAfter || (l.askedAll && now-l.lastAsked < l.r.patience()/3) {
+	if l.rounds.Len() == 0 || now-l.lastAsked < askAllAfter || (l.askedAll && now-l.lastAsked < l.r.patience()/3) {
 		return
 	}
 	for n, i := range l.askingOrder() {
-		if f := &l.followers[i]; f.present() && f.confirmed < l.round {
-			l.send(f, wire.Confirm, l.round)
+		if f := &l.followers[i]; f.present() && f.confirmed < l.rounds.Latest() {
+			l.send(f, wire.Confirm, l.rounds.Latest())
 			if l.askedAll || n < cluster.Copies/2 {
 				l.r.host.Roster.Check(f.peer.ID)
 			}

@@ -1,4 +1,4 @@
-package replica
+package membership
 
 import (
 	"strings"
@@ -10,7 +10,7 @@ import (
 // A member is written as its pool, its role (Voter, Learner, In, Out), and marks:
 // ! expiring, ~ leaving, x dead, . still copying, r retired, t tie-breaker. The first one leads,
 // and learners replace the last voter.
-func parseMembers(text string) (c cluster.Config, conditions []condition) {
+func parseMembers(text string) (c cluster.Config, conditions []Condition) {
 	roles := map[byte]cluster.Role{'V': cluster.Voter, 'L': cluster.Learner, 'I': cluster.Incoming, 'O': cluster.Outgoing}
 	var lastVoter cluster.ReplicaID
 	for i, word := range strings.Fields(text) {
@@ -22,7 +22,7 @@ func parseMembers(text string) (c cluster.Config, conditions []condition) {
 			lastVoter = m.ID
 		}
 		c.Members, c.NextID = append(c.Members, m), m.ID+1
-		conditions = append(conditions, condition{able: !has("x."), caughtUp: !has("x."), leaving: has("!~x"), expiring: has("!")})
+		conditions = append(conditions, Condition{Able: !has("x."), CaughtUp: !has("x."), Leaving: has("!~x"), Expiring: has("!")})
 	}
 	return c, conditions
 }
@@ -54,7 +54,7 @@ func TestNextConfig(t *testing.T) {
 		{"machines that outlive their notice vote again", "aV bV cL dL eL!", "aV bV cI dI eL"},
 	} {
 		from, conditions := parseMembers(c.from)
-		got, ok := nextConfig(&from, 1, conditions)
+		got, ok := Next(&from, 1, conditions)
 		want, _ := parseMembers(c.to)
 		same := ok == (c.to != "") && (!ok || len(got.Members) == len(want.Members))
 		for i := 0; same && i < len(want.Members); i++ {
@@ -64,7 +64,7 @@ func TestNextConfig(t *testing.T) {
 		if !same {
 			t.Errorf("%s: got %+v, %t", c.story, got.Members, ok)
 		}
-		if err := checkSuccessor(&from, &got); ok && err != nil {
+		if err := CheckSuccessor(&from, &got); ok && err != nil {
 			t.Errorf("%s: %v", c.story, err)
 		}
 	}
@@ -79,7 +79,7 @@ func TestApplyRefusesUnsafeSteps(t *testing.T) {
 	} {
 		from, _ := parseMembers(c[0])
 		to, _ := parseMembers(c[1])
-		if to.Version++; checkSuccessor(&from, &to) == nil {
+		if to.Version++; CheckSuccessor(&from, &to) == nil {
 			t.Errorf("%q may follow %q", c[1], c[0])
 		}
 	}

@@ -1,0 +1,135 @@
+// Package membership decides who a shard's members are: the next configuration, which
+// steps are safe, and which incarnation speaks for each member. It needs no memory
+// beyond the log, so any leader finishes what another began.
+package membership
+
+import (
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// Condition is what matters about a member when choosing the next configuration.
+type Condition struct {
+	// Able members can acknowledge entries, and CaughtUp ones have nearly all.
+	Able, CaughtUp bool
+	// Leaving ones should be replaced, and Expiring ones are about to vanish.
+	Leaving, Expiring bool
+	// Refused learners are on a node that will not take them.
+	Refused bool
+}
+
+// Next returns the configuration that should follow, if any.
+func Next(c *cluster.Config, leader cluster.ReplicaID, conditions []Condition) (cluster.Config, bool) {
+	next := c.Next()
+	if c.Joint() {
+		leaveJoint(&next)
+		return next, next.Member(leader).Role == cluster.Voter // or it hands over first
+	}
+	surplus := promote(&next, conditions)
+	park(&next, conditions)
+	next.Sealed = next.Sealed && next.Parked()
+	var able cluster.MemberSet
+	for i := range conditions {
+		if conditions[i].Able {
+			able = able.With(i)
+		}
+	}
+	if !slices.Equal(next.Members, c.Members) && next.Quorum(able) {
+		return next, true
+	}
+	next = c.Next()
+	next.Members = next.Members[:0]
+	for i, m := range c.Members {
+		if m.Role != cluster.Learner || (!m.Retired && !conditions[i].Refused && !surplus.Has(i)) {
+			next.Members = append(next.Members, m)
+		}
+	}
+	return next, len(next.Members) < len(c.Members)
+}
+
+func leaveJoint(c *cluster.Config) {
+	for i := range c.Members {
+		switch m := &c.Members[i]; m.Role {
+		case cluster.Incoming:
+			m.Role = cluster.Voter
+		case cluster.Outgoing:
+			m.Role = cluster.Learner
+		default:
+		}
+	}
+	c.Sealed = c.Sealed && c.Parked()
+}
+
+// promote makes voters of the learners that have caught up, each in the place
+// of a voter if need be.
+// It returns those for which there is no place.
+func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberSet) {
+	voter := func(match func(int, cluster.Member) bool) *cluster.Member {
+		for i, m := range c.Members {
+			if m.Role&cluster.Incoming != 0 && match(i, m) {
+				return &c.Members[i]
+			}
+		}
+		return nil
+	}
+	for i := range c.Members {
+		learner, its := &c.Members[i], conditions[i]
+		needed := c.Savers(cluster.Incoming) < cluster.SavePools
+		if learner.Role != cluster.Learner || learner.Retired || !its.CaughtUp || its.Expiring || (its.Leaving && !needed) {
+			continue
+		}
+		out := voter(func(_ int, m cluster.Member) bool { return m.Pool == learner.Pool })
+		if out != nil && (out.Role == cluster.Incoming || its.Leaving) {
+			continue
+		}
+		if out == nil && c.Voters(cluster.Incoming) == cluster.Copies {
+			if out = voter(func(_ int, m cluster.Member) bool { return m.ID == learner.Replaces }); out == nil {
+				out = voter(func(j int, m cluster.Member) bool { return m.Role == cluster.Voter && conditions[j].Leaving })
+			}
+			if out == nil {
+				surplus = surplus.With(i)
+				continue
+			}
+		}
+		if out != nil {
+			out.Role, out.Retired = cluster.Outgoing, true
+		}
+		learner.Role, learner.Replaces = cluster.Incoming, 0
+	}
+	return surplus
+}
+
+// park is the last resort before deadlines that would leave fewer than three
+// voters: those that will remain become the only ones, and so keep a majority.
+// Two would each be needed, so a doomed voter breaks their tie for as long as it answers.
+func park(c *cluster.Config, conditions []Condition) {
+	remaining, staying, threatened, tieBreaker := 0, 0, false, -1
+	for i := range c.Members {
+		m, its := &c.Members[i], conditions[i]
+		was := m.TieBreaker
+		switch m.TieBreaker = false; {
+		case m.Role&cluster.Incoming == 0:
+		case !its.Able:
+			threatened = threatened || was
+		case its.Expiring:
+			if threatened = true; was || (tieBreaker < 0 && its.CaughtUp) {
+				tieBreaker = i
+			}
+		case its.CaughtUp:
+			remaining, staying = remaining+1, staying+1
+		default:
+			remaining++
+		}
+	}
+	if !threatened || staying == 0 || remaining >= cluster.SavePools {
+		return
+	}
+	for i := range c.Members {
+		if m := &c.Members[i]; i == tieBreaker && staying == 2 {
+			m.TieBreaker = true
+		} else if m.Role == cluster.Voter && (conditions[i].Expiring || !conditions[i].CaughtUp) {
+			m.Role = cluster.Outgoing
+		}
+	}
+}

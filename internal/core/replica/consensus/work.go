@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"iter"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// Work is what a node needs done. Put Hard and Entries in the log, send Messages, call
+// Logged, apply Committed and call Applied, all before the next call of Next.
+type Work struct {
+	// Hard is the new hard state, if its Term is not zero.
+	Hard disk.HardState
+	// Entries replace any from their first index on.
+	Entries []*raftpb.Entry
+	// MustSync is false if only the commit index has changed, which need not be durable.
+	MustSync  bool
+	Committed []*raftpb.Entry
+
+	node             *Node
+	messages         []*raftpb.Message
+	toStore, toApply *raftpb.Message
+}
+
+// Next returns the work that is ready, if there is any.
+func (n *Node) Next() (w Work, ok bool) {
+	if !n.raw.HasReady() {
+		return w, false
+	}
+	ready := n.raw.Ready()
+	w = Work{node: n, messages: ready.Messages, Entries: ready.Entries, MustSync: ready.MustSync}
+	if h := ready.HardState; h != nil {
+		w.Hard = disk.HardState{Term: h.GetTerm(), Vote: cluster.ReplicaID(h.GetVote()), Commit: h.GetCommit()}
+	}
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			w.toStore = m
+		case raftpb.MsgStorageApply:
+			w.toApply, w.Committed = m, m.Entries
+		default:
+		}
+	}
+	return w, true
+}
+
+// Messages may be sent at once. Answers to heartbeats are left out: see Follow.
+func (w *Work) Messages() iter.Seq[wire.ShardMessage] {
+	return func(yield func(wire.ShardMessage) bool) {
+		for _, m := range w.messages {
+			if m != w.toStore && m != w.toApply && m.GetType() != raftpb.MsgHeartbeatResp && !yield(fromRaft(m)) {
+				return
+			}
+		}
+	}
+}
+
+// Logged says that the entries can be read back from the Log. It gives promise each
+// acknowledgement and vote, this replica's own included, which must wait until all that
+// has been logged is durable.
+//
+// The library's contract has this called only after the sync. Calling it before lets a
+// leader apply what others have made durable without waiting for its own disk, and is safe
+// because only promises count towards a commit or an election.
+func (w *Work) Logged(promise func(wire.ShardMessage)) {
+	for _, m := range w.toStore.GetResponses() {
+		if m.GetType() == raftpb.MsgStorageAppendResp {
+			_ = w.node.raw.Step(m)
+		} else {
+			promise(fromRaft(m))
+		}
+	}
+}
+
+// Applied says that the committed entries have been applied.
+func (w *Work) Applied() {
+	for _, m := range w.toApply.GetResponses() {
+		_ = w.node.raw.Step(m)
+	}
+}

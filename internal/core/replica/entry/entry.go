@@ -1,0 +1,160 @@
+// Package entry is the format of a shard's log entries. There are three kinds: changes,
+// admissions and configurations. Entries are stored, so a tag keeps its meaning for good, and a
+// leader may write a new one only once the whole cluster can read it (cluster.Formats).
+package entry
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/core/replica/dedup"
+)
+
+// An entry of changes is a run of items, each a tag and its fields. It holds the
+// effects of requests, never the requests.
+const (
+	itemTime   = iota + 1 // time
+	itemPut               // key, value
+	itemDelete            // key
+	itemTotals            // added keys, added bytes, next expiry
+	itemRecord            // session, seq, floor, deadline, reply
+	itemSwept             // next expiry
+
+	// admissionTag starts an admission entry. Pairs of a replica id and a nonce follow.
+	admissionTag = 0x7f
+)
+
+// Overhead is about what an entry takes in memory beyond its data, in bytes.
+const Overhead = 160
+
+// Memory returns about how many bytes entries take.
+func Memory(entries []*raftpb.Entry) int {
+	size := 0
+	for _, e := range entries {
+		size += Overhead + len(e.Data)
+	}
+	return size
+}
+
+// AppendTime moves the shard's time on, for the items that follow.
+func AppendTime(data []byte, now cluster.Millis) []byte {
+	return codec.AppendUints(data, itemTime, uint64(now))
+}
+
+// AppendRows adds changed rows.
+func AppendRows(data []byte, changes *rows.Layer) []byte {
+	changes.All(func(c rows.Change) bool {
+		if c.Value == nil {
+			data = codec.AppendBytes(append(data, itemDelete), c.Key)
+		} else {
+			data = codec.AppendBytes(codec.AppendBytes(append(data, itemPut), c.Key), c.Value)
+		}
+		return true
+	})
+	return data
+}
+
+// AppendTotals adds what a request did to the shard's counts and its next expiry.
+func AppendTotals(data []byte, e *eval.Effects) []byte {
+	if e.AddedKeys != 0 || e.AddedBytes != 0 || e.NextExpiry != 0 {
+		data = binary.AppendVarint(binary.AppendVarint(append(data, itemTotals), e.AddedKeys), e.AddedBytes)
+		data = codec.AppendUints(data, uint64(e.NextExpiry))
+	}
+	return data
+}
+
+// AppendRecord adds a write's reply.
+func AppendRecord(data []byte, r *dedup.Record) []byte {
+	return codec.AppendBytes(codec.AppendUints(data, itemRecord, uint64(r.Session), r.Seq, r.Floor, uint64(r.Deadline)), r.Reply)
+}
+
+// AppendSwept ends a sweep, which has found the shard's true next expiry.
+func AppendSwept(data []byte, nextExpiry cluster.Millis) []byte {
+	return codec.AppendUints(data, itemSwept, uint64(nextExpiry))
+}
+
+// Visitor says what to do with each kind of item. Any may be nil.
+type Visitor struct {
+	Time   func(cluster.Millis)
+	Row    func(rows.Change)
+	Totals func(eval.Effects)
+	Record func(dedup.Record)
+	Swept  func(nextExpiry cluster.Millis)
+}
+
+// ReadChanges visits the items of an entry of changes, which keep parts of its data.
+func ReadChanges(data []byte, visit Visitor) error {
+	r := codec.NewReader(data)
+	for r.More() {
+		switch r.Uint() {
+		case itemTime:
+			give(visit.Time, cluster.Millis(r.Uint()))
+		case itemPut:
+			give(visit.Row, rows.Change{Key: r.Bytes(), Value: r.Bytes()})
+		case itemDelete:
+			give(visit.Row, rows.Change{Key: r.Bytes()})
+		case itemTotals:
+			give(visit.Totals, eval.Effects{AddedKeys: r.Int(), AddedBytes: r.Int(), NextExpiry: cluster.Millis(r.Uint())})
+		case itemRecord:
+			give(visit.Record, dedup.Record{
+				Session: cluster.NodeID(r.Uint()), Seq: r.Uint(), Floor: r.Uint(), Deadline: cluster.Millis(r.Uint()), Reply: r.Bytes(),
+			})
+		case itemSwept:
+			give(visit.Swept, cluster.Millis(r.Uint()))
+		default:
+			r.Fail()
+		}
+	}
+	return r.Err()
+}
+
+func give[T any](to func(T), item T) {
+	if to != nil {
+		to(item)
+	}
+}
+
+// IsAdmission reports whether an entry admits replicas.
+func IsAdmission(e *raftpb.Entry) bool {
+	return !IsConfig(e) && len(e.Data) > 0 && e.Data[0] == admissionTag
+}
+
+// AppendAdmission adds a member and its nonce to an admission entry, which it begins if data is empty.
+func AppendAdmission(data []byte, id cluster.ReplicaID, nonce uint64) []byte {
+	if len(data) == 0 {
+		data = append(data, admissionTag)
+	}
+	return codec.AppendUints(data, uint64(id), nonce)
+}
+
+// ReadAdmissions visits the members that an admission entry names.
+func ReadAdmissions(data []byte, visit func(id cluster.ReplicaID, nonce uint64)) {
+	for r := codec.NewReader(data[1:]); r.More(); {
+		visit(cluster.ReplicaID(r.Uint()), r.Uint())
+	}
+}
+
+// IsConfig reports whether an entry holds a configuration.
+func IsConfig(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal }
+
+// ConfigChange wraps the whole next configuration for Raft. The steps that Raft takes
+// are derived from it when it is applied.
+func ConfigChange(next *cluster.Config) *raftpb.ConfChangeV2 {
+	return &raftpb.ConfChangeV2{Context: codec.Marshal(next)}
+}
+
+// ReadConfig decodes a configuration's entry.
+func ReadConfig(e *raftpb.Entry) (next cluster.Config, err error) {
+	var change raftpb.ConfChangeV2
+	if err := proto.Unmarshal(e.Data, &change); err != nil {
+		return next, err
+	}
+	err = codec.Unmarshal(change.Context, &next)
+	return next, err
+}
