@@ -188,9 +188,12 @@ var grammar = map[string]rule{
 
 	"command": leaves(`show(redis.call('set', KEYS[1], <stored>)) | show(server.call('get', KEYS[1])) | show(cmd(redis.pcall('incrby', KEYS[1], <number>))) | show(redis.call('append', KEYS[1], <stored>))
 		show(redis.call('hset', KEYS[2], <step>, cut(<stored>):sub(1, 40))) | show(redis.call('hmget', KEYS[2], 1, 2, 'none')) | show(redis.call('echo', <number>)) | show(redis.call('echo', <decimal>), redis.call('echo', <digits> / 7))
+		local k = KEYS[1] .. 'z' redis.call('del', k) redis.setresp(<protocol>) show(cmd(redis.pcall('zadd', k, <number>, 'p', 1, 'q')), redis.call('zscore', k, 'p'), redis.call('zrange', k, 0, -1, 'withscores')) redis.setresp(2)
+		local k = KEYS[1] .. 'e' redis.call('del', k) redis.setresp(<protocol>) show(redis.call('sadd', k, 1, 2, 30, 400, 5000), redis.call('smembers', k), redis.call('smembers', k .. 'none')) redis.setresp(2)
 		show(cmd(redis.pcall('get', KEYS[2]))) | try(redis.call, 'incr', KEYS[2]) | show(cmd(redis.pcall('set', KEYS[1], <any>))) | show(redis.call('type', KEYS[1]), redis.call('ping'))
 		redis.call('hset', KEYS[2], <digits>, 1, 'name', 2) redis.setresp(3) show(redis.call('hget', KEYS[2], 'none'), redis.call('hmget', KEYS[2], 'none', 1), redis.call('hgetall', KEYS[2])) redis.setresp(2)`),
-	"stored": leaves(`<number> | <string>`),
+	"protocol": leaves(`2 | 3 | 3`),
+	"stored":   leaves(`<number> | <string>`),
 	"reply": both(`<scalar>`, `<any> | {<reply>, <reply>} | {ok = <string>} | {err = <string>} | {double = <number>} | {big_number = '<digits>'} | {map = {<field> = <reply>, [<key>] = <reply>}}
 		{set = <map>} | {verbatim_string = {format = <word2>, string = <string>}} | {ok = 1, <reply>}`),
 }
