@@ -10,12 +10,18 @@ import (
 // Both ends of a copy check every block. The sender's check finds a bad disk, and the
 // receiver's keeps a bad block from spreading to every replica, move after move.
 
-var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readAhead) }}
+// sendAhead is how much a sender reads at a time. Each read wakes Go's monitor thread.
+const sendAhead = 512 << 10
+
+var (
+	senders   = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, sendAhead) }}
+	receivers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 4*blockBytes) }}
+)
 
 // send writes the table's bytes as they are. It stops short of the end of a corrupt block.
 func (t *Table) send(w io.Writer) (writeErr, readErr error) {
-	r := readers.Get().(*bufio.Reader)
-	defer readers.Put(r)
+	r := senders.Get().(*bufio.Reader)
+	defer senders.Put(r)
 	r.Reset(io.NewSectionReader(t.File, t.Offset, t.Size()))
 	err := t.pass(r, nil, func(b []byte) error {
 		_, writeErr = w.Write(b)

@@ -67,8 +67,8 @@ func (s *Snapshot) Send(w io.Writer) (writeErr, readErr error) {
 
 // Receive writes the tables of a snapshot that is the whole of a stream.
 func (w *Writer) Receive(stream io.Reader) (*Snapshot, error) {
-	r := readers.Get().(*bufio.Reader)
-	defer readers.Put(r)
+	r := receivers.Get().(*bufio.Reader)
+	defer receivers.Put(r)
 	r.Reset(stream)
 	h, err := readHeader(r)
 	if err != nil {

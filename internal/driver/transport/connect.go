@@ -127,7 +127,7 @@ func (t *Transport) answer(s *socket, onBulk func(net.Conn)) {
 		defer stream.Close()
 		defer context.AfterFunc(t.ctx, func() { s.Close() })()
 		if purpose == forBulk && onBulk != nil {
-			onBulk(stream)
+			onBulk(bulkConn{stream, s})
 		}
 	}
 }

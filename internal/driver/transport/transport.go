@@ -121,8 +121,12 @@ func (t *Transport) DialBulk(ctx context.Context, addr string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	stream, _, err := t.greet(ctx, newSocket(tcp), forBulk)
-	return stream, err
+	s := newSocket(tcp)
+	stream, _, err := t.greet(ctx, s, forBulk)
+	if err != nil {
+		return nil, err
+	}
+	return bulkConn{stream, s}, nil
 }
 
 // Trouble returns the latest reason why a connection failed, or nil. It tells
