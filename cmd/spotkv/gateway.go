@@ -15,7 +15,6 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/driver/dispatch"
 	"github.com/spotkv/spotkv/internal/driver/gateway"
-	"github.com/spotkv/spotkv/internal/driver/threads"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/ops/monitor"
 )
@@ -64,7 +63,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	debug.SetGCPercent(800)
 	// Large replies can arrive faster than it frees them, so it aims lower than a node's.
 	limitHeap(heapShare(options.Memory.Heap * 7 / 8))
-	threads.Govern(runtime.GOMAXPROCS(0))
+	c.useProcessors(runtime.NumCPU())
 	var found atomic.Pointer[dispatch.Dispatcher]
 	metrics := monitor.NewRegistry(version())
 	options.Metrics = metrics

@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"runtime"
 	"runtime/debug"
 	"syscall"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/driver/cloud"
 	"github.com/spotkv/spotkv/internal/driver/server"
-	"github.com/spotkv/spotkv/internal/driver/threads"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/ops/monitor"
@@ -132,7 +130,7 @@ func (c *nodeCommand) Run() error {
 	memory := budget.ForNode(int(c.MemoryMB << 20))
 	limitHeap(heapShare(memory.Heap + memory.BlockCache))
 	debug.SetGCPercent(200)
-	threads.Govern(min(runtime.GOMAXPROCS(0), maxNodeThreads))
+	c.useProcessors(maxNodeThreads)
 	s := server.New(server.Config{
 		Dir: c.Dir, Listen: c.Listen, SecretFile: c.SecretFile,
 		ReadDelay: c.DiskReadDelay, NewEvaluator: command.Evaluators(script.New), Log: log,

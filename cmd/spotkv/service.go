@@ -7,8 +7,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 
+	"github.com/spotkv/spotkv/internal/driver/threads"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/ops/monitor"
 )
@@ -24,6 +26,7 @@ type serviceFlags struct {
 	HTTPPasswordFile string     `name:"http-password-file" placeholder:"FILE" help:"Their password, unless it is in SPOTKV_HTTP_PASSWORD. Needed off loopback."`
 	HTTPTLSCert      string     `name:"http-tls-cert" and:"http-tls" placeholder:"FILE" help:"A PEM certificate chain, to serve them over TLS."`
 	HTTPTLSKey       string     `name:"http-tls-key" and:"http-tls" placeholder:"FILE" help:"That certificate's PEM key."`
+	FixedProcessors  bool       `help:"Never drop to one processor under light load. It costs CPU, but each change pauses the process briefly."`
 	sizingFlags
 	configFlag
 }
@@ -35,6 +38,15 @@ type sizingFlags struct {
 }
 
 func (f sizingFlags) sizing() admin.Sizing { return admin.Sizing{Fill: f.TargetFill, Ops: f.TargetOps} }
+
+// useProcessors has the process use at most so many.
+func (f *serviceFlags) useProcessors(most int) {
+	if !f.FixedProcessors {
+		threads.Govern(min(runtime.GOMAXPROCS(0), most))
+	} else if runtime.GOMAXPROCS(0) > most { // otherwise Go goes on following a container's limit
+		runtime.GOMAXPROCS(most)
+	}
+}
 
 func (f *serviceFlags) logger() *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
