@@ -67,23 +67,3 @@ func (l *leader) orderCopies() {
 		}
 	}
 }
-
-// Shortfall visits the shards that lack safe copies, with this node's part of
-// the bytes that they lack. The parts of a shard's safe voters add up to the whole.
-func (h *Host) Shortfall(visit func(bytes int64, u wire.Urgency)) {
-	for _, r := range h.ordered {
-		var u wire.Urgency
-		for _, m := range r.state.Config.Members {
-			switch p := h.Roster.Get(m.Node); {
-			case m.Role&cluster.Incoming == 0 || p.Silent():
-			case p.Leaving():
-				u.Deadline = cluster.Earliest(u.Deadline, p.Deadline)
-			default:
-				u.Safe++
-			}
-		}
-		if !u.Routine() {
-			visit(r.state.Ledger.Bytes*int64(cluster.Copies-u.Safe)/int64(max(u.Safe, 1)), u)
-		}
-	}
-}

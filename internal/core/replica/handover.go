@@ -15,8 +15,10 @@ const (
 	// maxHandovers bounds a node's handovers at one time. Each pauses its shard
 	// for as long as the whole group takes, so small groups keep the pause short.
 	maxHandovers = 16
-	// maxHandoverGap is the most time that a doomed node leaves between two.
-	maxHandoverGap = 20 * time.Millisecond
+	// hintedTime is for the handovers after a hint or a drain. A whole pool may get a hint at once.
+	hintedTime = 2 * time.Second
+	// hintedGap is the most that is left between two of those, so that a small node is quick.
+	hintedGap = 20 * time.Millisecond
 )
 
 // handover passes leadership on in three stages. The successor is asked first,
@@ -32,7 +34,7 @@ type handover struct {
 type handovers struct {
 	running int
 	waiting []*Replica
-	// next is when a doomed node may start another.
+	// next is when the node may start another.
 	next time.Duration
 }
 
@@ -124,15 +126,19 @@ func (l *leader) offerLead(f *follower) {
 	l.r.wake()
 }
 
-// handoverGap spreads a doomed node's handovers over up to half of its spare time,
-// if it leads a fifth of its replicas. A whole pool's at once would keep the
-// cell's processors from requests.
+// handoverGap spreads a doomed node's handovers over about half of its spare time,
+// if it leads a fifth of its replicas. A whole pool's at once would keep the cell's
+// processors from requests, and every new leader starts with a cold cache.
 func (h *Host) handoverGap() time.Duration {
-	if !h.self().Doomed() {
-		return 0
+	leaders := time.Duration(max(len(h.ordered)/cluster.Copies, 1))
+	switch self := h.self(); {
+	case self.Ailing:
+	case self.Doomed():
+		return max(self.Deadline.Sub(h.time)-parkAhead, 0) / 2 / leaders
+	case self.AtRisk || self.Draining:
+		return min(hintedTime/leaders, hintedGap)
 	}
-	spare := max(h.self().Deadline.Sub(h.time)-parkAhead, 0)
-	return min(spare*cluster.Copies/2/time.Duration(len(h.ordered)), maxHandoverGap)
+	return 0
 }
 
 // wouldLead is a follower's answer to an offer.
@@ -183,6 +189,9 @@ func (h *Host) awaitHandover(r *Replica) {
 
 func (h *Host) resumeHandovers() {
 	line := &h.handovers
+	if h.now < line.next { // the node's prospects may have worsened since
+		line.next = min(line.next, h.now+h.handoverGap())
+	}
 	for room := maxHandovers - line.running; room > 0 && len(line.waiting) > 0 && h.now >= line.next; room-- {
 		if l := line.waiting[0].leader; l != nil {
 			l.reconsider()

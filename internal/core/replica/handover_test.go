@@ -18,8 +18,8 @@ func TestHandoversUseOnlySpareTime(t *testing.T) {
 		{now.Add(-time.Second), 0, 0},
 		{now.Add(parkAhead), 0, 0},
 		{now.Add(6 * time.Second), time.Second, 1500 * time.Millisecond},
-		{now.Add(30 * time.Second), time.Second, 3 * time.Second},
-		{now.Add(time.Hour), time.Second, 3 * time.Second},
+		{now.Add(30 * time.Second), 12 * time.Second, 15 * time.Second},
+		{now.Add(2 * time.Minute), 50 * time.Second, time.Minute},
 	} {
 		h := NewHost(Env{Roster: roster.New(cluster.Machine{ID: 1, Deadline: c.deadline}, nil, nil, 0)}, 0)
 		h.time, h.ordered = now, make([]*Replica, replicas)
