@@ -1,6 +1,9 @@
 // Package check decides whether what clients saw of one key is linearizable.
 // It touches no socket and reads no clock, so the same history always gets the
 // same verdict.
+//
+// There is one model of a key, in model.go, and Search judges any history by it.
+// Key is a much quicker way to the same verdict for strings and counters.
 package check
 
 import (
@@ -65,7 +68,7 @@ type Op struct {
 func (v Value) String() string {
 	switch v {
 	case Absent:
-		return "nil"
+		return Nil
 	case Garbled:
 		return "bytes that nobody wrote"
 	}

@@ -2,10 +2,12 @@ package detsim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/lab/check"
 )
 
 // These stories upset the agreed time while most clocks are right. The model of a
@@ -17,22 +19,19 @@ const (
 	expiryUnderSlew     = "hazard: a key expires while its leader's clock is slewed"
 )
 
-// expiry is the span of true time in which a key expires. Zero is never, or not known.
-type expiry struct{ earliest, latest time.Duration }
-
-// expiry returns that of the key which a call writes. Right clocks are off by
-// maxSkew, and a lifetime is begun by one and ended by another.
-func (op *operation) expiry() expiry {
+// expiry returns the span of true time in which the key that a call writes expires.
+// Right clocks are off by maxSkew, and a lifetime is begun by one and ended by another.
+func (op *operation) expiry() check.Expiry {
 	const rounding, hop = 2 * time.Millisecond, 20 * time.Millisecond
 	switch {
 	case op.expires == 0:
-		return expiry{}
+		return check.Expiry{}
 	case op.lifetime == 0:
-		return expiry{max(op.expires-maxSkew-rounding, 1), op.expires + maxSkew + hop}
+		return check.Expiry{Earliest: op.expires - maxSkew - rounding, Latest: op.expires + maxSkew + hop}
 	case op.err != nil:
-		return expiry{earliest: max(op.expires-2*maxSkew-2*rounding, 1)}
+		return check.Expiry{Earliest: op.expires - 2*maxSkew - 2*rounding, Latest: math.MaxInt64}
 	}
-	return expiry{max(op.expires-2*maxSkew-2*rounding, 1), op.end + op.lifetime + 2*maxSkew + hop}
+	return check.Expiry{Earliest: op.expires - 2*maxSkew - 2*rounding, Latest: op.end + op.lifetime + 2*maxSkew + hop}
 }
 
 // punctual reports whether keys must expire on time. They may be late after a
@@ -89,7 +88,7 @@ func (s *stage) expireUnderOverload() {
 	absolute := write()
 	absolute.lifetime = 0
 	set := s.call(s.near, s.key, absolute)
-	s.pass(max(set.expiry().latest+time.Millisecond-s.now, 0))
+	s.pass(max(set.expiry().Latest+time.Millisecond-s.now, 0))
 	s.traffic.punctual = true
 	deleted := s.call(s.near, s.key, request{verb: "DEL"})
 	s.traffic.punctual = false

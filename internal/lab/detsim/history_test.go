@@ -5,9 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/anishathalye/porcupine"
-
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/lab/check"
 )
 
 func TestHistoryCheck(t *testing.T) {
@@ -24,21 +23,22 @@ func TestHistoryCheck(t *testing.T) {
 	// Call i runs alone, at i seconds.
 	for name, test := range map[string]struct {
 		calls []operation
-		want  porcupine.CheckResult
+		want  check.Verdict
 	}{
-		"stale read":                   {[]operation{set("a", nil), set("b", nil), get("a")}, porcupine.Illegal},
-		"refused write shows":          {[]operation{set("a", router.ErrNotApplied), get("a")}, porcupine.Illegal},
-		"unknown write lands late":     {[]operation{set("a", router.ErrUnknown), get(null), get("a")}, porcupine.Ok},
-		"after its session's next":     {[]operation{set("a", router.ErrUnknown), set("b", nil), get("b"), get("a")}, porcupine.Illegal},
-		"after another session's next": {[]operation{set("a", router.ErrUnknown), elsewhere, get("b"), get("a")}, porcupine.Ok},
-		"write applies twice":          {[]operation{add, get("10")}, porcupine.Illegal},
-		"expiry on time":               {[]operation{expiring, get("a"), get(null)}, porcupine.Ok},
-		"expiry early":                 {[]operation{expiring, get(null)}, porcupine.Illegal},
-		"expired key returns":          {[]operation{expiring, get("a"), get(null), get("a")}, porcupine.Illegal},
+		"stale read":                   {[]operation{set("a", nil), set("b", nil), get("a")}, check.Violated},
+		"refused write shows":          {[]operation{set("a", router.ErrNotApplied), get("a")}, check.Violated},
+		"unknown write lands late":     {[]operation{set("a", router.ErrUnknown), get(null), get("a")}, check.Linearizable},
+		"after its session's next":     {[]operation{set("a", router.ErrUnknown), set("b", nil), get("b"), get("a")}, check.Violated},
+		"after another session's next": {[]operation{set("a", router.ErrUnknown), elsewhere, get("b"), get("a")}, check.Linearizable},
+		"write applies twice":          {[]operation{add, get("10")}, check.Violated},
+		"expiry on time":               {[]operation{expiring, get("a"), get(null)}, check.Linearizable},
+		"expiry early":                 {[]operation{expiring, get(null)}, check.Violated},
+		"expired key returns":          {[]operation{expiring, get("a"), get(null), get("a")}, check.Violated},
 	} {
 		k := &key{name: "k"}
 		for i, op := range test.calls {
 			op.called, op.returned, op.end = int64(2*i+1), int64(2*i+2), time.Duration(i)*time.Second
+			op.replies = [][]string{{op.reply}}
 			k.history = append(k.history, &op)
 		}
 		if got := k.linearizable(math.MaxInt64); got != test.want {

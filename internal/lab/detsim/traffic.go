@@ -55,7 +55,7 @@ type traffic struct {
 func (w *world) startTraffic() {
 	w.traffic = traffic{writes: map[requestID]cluster.ShardID{}, traced: map[requestID]cluster.ShardID{}, acknowledgers: map[requestID]*machine{}}
 	for i := range w.setup.keys {
-		k := &key{name: fmt.Sprint("k", w.rand.IntN(1000), "-", i), kind: keyKind(i % int(keyKinds))}
+		k := &key{name: fmt.Sprint("k", w.rand.IntN(1000), "-", i), kind: w.drawKind(i)}
 		k.shard = w.spec.ShardOf(cluster.Hash([]byte(k.name)))
 		w.traffic.keys = append(w.traffic.keys, k)
 	}
@@ -146,10 +146,13 @@ func (w *world) record(op *operation, r router.Result) {
 	switch {
 	case r.Err == nil:
 		replies, err := command.Replies(r.Body)
-		if err != nil || len(replies) == 0 {
+		if err != nil || len(replies) != len(op.commands(op.key.name)) {
 			fail("a reply does not parse", "%v: %q", op, r.Body)
 		}
-		op.reply = replyText(resp.Value{Kind: resp.Array, Items: replies})
+		for _, reply := range replies {
+			op.replies = append(op.replies, appendWords([]string{}, reply))
+		}
+		op.reply = strings.Join(slices.Concat(op.replies...), " ")
 		w.reached["client: OK"]++
 	case errors.Is(r.Err, router.ErrNotApplied):
 		w.reached["client: NOTAPPLIED"]++
@@ -173,20 +176,20 @@ func (w *world) complete(g *gateway, op *operation, r router.Result) {
 	op.then()
 }
 
-func replyText(v resp.Value) string {
+// appendWords flattens a reply for the model.
+func appendWords(words []string, v resp.Value) []string {
 	switch v.Kind {
 	case resp.Nil:
-		return null
+		return append(words, null)
 	case resp.Integer:
-		return fmt.Sprint(v.Int)
-	case resp.Array:
-		var items []string
+		return append(words, fmt.Sprint(v.Int))
+	case resp.Array, resp.Set, resp.Map:
 		for _, item := range v.Items {
-			items = append(items, replyText(item))
+			words = appendWords(words, item)
 		}
-		return strings.Join(items, " ")
+		return words
 	}
-	return string(v.Text)
+	return append(words, string(v.Text))
 }
 
 func (w *world) awaitAnswers() {

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/lab/traffic"
@@ -34,7 +35,7 @@ type Cost struct {
 	// reclaimed machine, and PerByteMoved for each of their bytes. Nil is none reclaimed.
 	PerMove      *float64 `json:"bytes_per_move"`
 	PerByteMoved *float64 `json:"bytes_per_byte_moved"`
-	// These are the same excess, of CPU and of bytes to disk.
+	// These are the excess of CPU and of bytes to disk over the median of the calm.
 	CPUMillisPerMove    *float64 `json:"cpu_ms_per_move"`
 	CPUMillisPerMBMoved *float64 `json:"cpu_ms_per_mb_moved"`
 	WrittenPerMove      *float64 `json:"written_per_move"`
@@ -94,7 +95,7 @@ func (r *Report) cost() *Cost {
 	c.PacketsPerOperation, c.WrittenPerOperation = calm.Packets/calmOperations, calm.Written/calmOperations
 	c.CPUMicrosPerOperation, c.CalmNodeCores = 1e6*(calm.NodeCores+calm.GatewayCores)/calmOperations, calm.NodeCores/calm.seconds
 	excess := rest.Use
-	excess.add(calm.Use, -rest.seconds/calm.seconds)
+	excess.add(usualUse(r.Samples[1:], fault), -rest.seconds)
 	millis, written := 1000*max(excess.NodeCores+excess.GatewayCores, 0), max(excess.Written, 0)
 	c.CPUMillisPerMove, c.CPUMillisPerMBMoved = ratio(&millis, float64(r.LostReplicas)), ratio(&millis, float64(r.LostBytes)/1e6)
 	c.WrittenPerMove, c.WrittenPerByteMoved = ratio(&written, float64(r.LostReplicas)), ratio(&written, float64(r.LostBytes))
@@ -108,6 +109,28 @@ func (r *Report) cost() *Cost {
 	}
 	b.Total = b.Machines + b.Idle + b.Operations + b.Moves
 	return c
+}
+
+// usualUse returns the medians of the calm. Its means would include the last work
+// on the loaded data, and so make moves look cheaper than they are.
+func usualUse(samples []Sample, fault time.Duration) Use {
+	median := func(of func(Use) float64) float64 {
+		var values []float64
+		for _, s := range samples {
+			if s.At <= fault {
+				values = append(values, of(s.Use))
+			}
+		}
+		if slices.Sort(values); len(values) == 0 {
+			return 0
+		}
+		return values[len(values)/2]
+	}
+	return Use{
+		NodeCores:    median(func(u Use) float64 { return u.NodeCores }),
+		GatewayCores: median(func(u Use) float64 { return u.GatewayCores }),
+		Written:      median(func(u Use) float64 { return u.Written }),
+	}
 }
 
 // Lines returns the cost in words.
