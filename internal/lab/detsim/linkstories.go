@@ -39,6 +39,7 @@ func (s *stage) carryAt(rate int) {
 		return term, s.ledger(s.shard).newest().Version
 	}
 	term, version := place()
+	s.call(s.near, s.key, s.drawWrite(s.key)) // the leader may have just moved, and only a write tells the gateway
 	links, lift := s.limitLinks(rate)
 	for _, c := range []struct {
 		write     bool

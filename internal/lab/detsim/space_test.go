@@ -81,7 +81,8 @@ func TestAFullOnDemandMachineHandsOverToAnotherForWantOfSpotMachines(t *testing.
 		w.destroy(w.members(0)[0])
 		s := &stage{world: w, key: w.traffic.keys[0], near: w.gateways[0], far: w.gateways[1]}
 		s.pass(20 * time.Second)
-		s.members(0)[slices.IndexFunc(s.members(0), func(m *machine) bool { return m.facts.OnDemand })].health.tight = true
+		members := s.members(0) // in random order
+		members[slices.IndexFunc(members, func(m *machine) bool { return m.facts.OnDemand })].health.tight = true
 		s.pass(time.Second)
 		s.mustGrow("writes stay refused though another on-demand machine has room", time.Minute)
 	})
