@@ -3,4 +3,5 @@ extends: [wave.yaml]
 heal_within: 90s
 events:
   - {at: 20s, do: reclaim, pools: [m6gd.a, m5d.b, m6id.c], notice: 30s}
-limits: {healthy_at_end: true, majority_kept: true}
+# The first release took 23.5 s over the urgent shards, and refused no write (one run, on a busy box).
+limits: {urgent_within: 23500ms, healthy_at_end: true, majority_kept: true}
