@@ -83,12 +83,12 @@ func (s *shard) shortCommands(n int) (all [][]string) {
 	for _, family := range []string{"hash", "set", "zset", "list"} {
 		s.fillWith(family, "{t}"+family, n)
 	}
-	s.do("copy", "{t}hash", "{t}timed")
+	s.fillWith("hash", "{t}timed", n)
 	for i := 0; i < n; i += 2 {
 		s.do("hpexpire", "{t}timed", strconv.Itoa(1+i*1000), "fields", "1", nth(i))
 	}
 	s.now = s.now.Add(time.Duration(n) * time.Second / 4)
-	s.do("zunionstore", "{t}lex", "1", "{t}set")
+	s.fillWith("zset", "{t}lex", n) // its names are in the order of its scores
 	s.do("sadd", "{t}few", nth(1), nth(2))
 	names := strings.NewReplacer("MEMBER", nth(n/2), "LATER", nth(n/2+9), "MID", strconv.Itoa(n/2), "NEAR", strconv.Itoa(n/2+9), "@", "{t}")
 	for line := range strings.SplitSeq(names.Replace(`hset @hash MEMBER v; hrandfield @hash 3; hscan @hash 2000000000; hexpire @hash 100 fields 1 MEMBER;

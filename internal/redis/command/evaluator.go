@@ -62,6 +62,7 @@ type request struct {
 	args    Args
 	rowKey  []byte
 	payload []byte
+	inline  []byte
 }
 
 func (e *Evaluator) begin(c *eval.Call) *request {

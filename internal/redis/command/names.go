@@ -121,10 +121,15 @@ func (c *collection) spliceInline(start, end int, entry ...[]byte) {
 	for _, b := range entry {
 		encoded = codec.AppendBytes(encoded, b)
 	}
-	if c.x.work++; c.ownsInline {
-		c.inline = slices.Replace(c.inline, start, end, encoded...)
-	} else {
-		c.inline, c.ownsInline = slices.Concat(c.inline[:start], encoded, c.inline[end:]), true
+	if c.x.work++; !c.ownsInline {
+		own := c.x.inline[:0] // only one hash is changed at a time, but SMOVE changes two sets
+		if c.family != hashKind {
+			own = make([]byte, 0, len(c.inline)+len(encoded))
+		}
+		c.inline, c.ownsInline = append(own, c.inline...), true
+	}
+	if c.inline = slices.Replace(c.inline, start, end, encoded...); c.family == hashKind {
+		c.x.inline = c.inline
 	}
 }
 

@@ -136,11 +136,12 @@ func (c *collection) rank(before func(item []byte) bool) (rank int) {
 // to the first, until visit returns false. It may keep them, and must not write.
 func (c *collection) each(lo, hi int, backward bool, visit func(item []byte) bool) {
 	if lo < hi && c.ordered() > 0 {
-		c.eachUnder(c.top, lo, hi, backward, visit)
+		c.eachUnder(c.top, lo, hi, backward, false, visit)
 	}
 }
 
-func (c *collection) eachUnder(n *node, lo, hi int, backward bool, visit func([]byte) bool) bool {
+// eachUnder with keep holds on to the nodes that it loads.
+func (c *collection) eachUnder(n *node, lo, hi int, backward, keep bool, visit func([]byte) bool) bool {
 	total, passed := n.count(), 0
 	for i := range n.items {
 		it, start := &n.items[i], passed
@@ -155,17 +156,28 @@ func (c *collection) eachUnder(n *node, lo, hi int, backward bool, visit func([]
 			if !visit(it.data) {
 				return false
 			}
-		case c.x.exceeded() != nil || !c.eachUnder(c.peek(it), lo-start, hi-start, backward, visit):
+		case c.x.exceeded() != nil:
 			return false
+		default:
+			child := c.peek(it)
+			if keep {
+				it.child = child
+			}
+			if !c.eachUnder(child, lo-start, hi-start, backward, keep, visit) {
+				return false
+			}
 		}
 	}
 	return true
 }
 
-// slice returns what each would visit.
+// slice returns what each would visit. It keeps their nodes, since a cut often follows.
 func (c *collection) slice(lo, hi int, backward bool) (items Args) {
+	if lo >= hi || c.ordered() == 0 {
+		return nil
+	}
 	size := 0
-	c.each(lo, hi, backward, func(item []byte) bool {
+	c.eachUnder(c.top, lo, hi, backward, true, func(item []byte) bool {
 		items, size = append(items, item), size+len(item)
 		c.x.work++
 		return c.x.holding(size) == nil
