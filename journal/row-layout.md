@@ -1,5 +1,7 @@
 # How keys are laid out in rows
 
+The other collections, databases and shorter cursors came later: see [collections](collections.md).
+
 ## Problem
 
 A leader replicates the rows that a command changed, to five disks. Most carts have a few fields and are read whole,
