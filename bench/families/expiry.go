@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"golang.org/x/sync/errgroup"
+
+	"github.com/spotkv/spotkv/internal/lab/loadgen"
 )
 
 const (
@@ -19,19 +21,16 @@ const (
 // expire gives many keys one deadline, and times other keys on each side of it.
 func (o *options) expire(ctx context.Context, gateway *redis.Client) error {
 	deadline := time.Now().Add(o.Lead + watchedBefore)
-	var loaders errgroup.Group
-	loaders.SetLimit(o.Callers)
-	for first := 0; first < o.Expiring; first += loadBatch {
-		loaders.Go(func() error {
-			batch := gateway.Pipeline()
-			for i := first; i < min(first+loadBatch, o.Expiring); i++ {
-				batch.Do(ctx, "SET", "expiring:"+strconv.Itoa(i), random(16), "PXAT", deadline.UnixMilli())
-			}
-			_, err := batch.Exec(ctx)
-			return err
-		})
+	write := func(keys []int, _ func(int, error)) error {
+		batch := gateway.Pipeline()
+		for _, i := range keys {
+			batch.Do(ctx, "SET", "expiring:"+strconv.Itoa(i), random(16), "PXAT", deadline.UnixMilli())
+		}
+		_, err := batch.Exec(ctx)
+		return err
 	}
-	if err := loaders.Wait(); err != nil {
+	sweep := loadgen.Sweep{Keys: o.Expiring, Batch: loadBatch}
+	if err := sweep.Run(ctx, slices.Repeat([]loadgen.Sweeper{write}, o.Callers)); err != nil {
 		return fmt.Errorf("write the expiring keys: %w", err)
 	}
 	spare := time.Until(deadline) - watchedBefore

@@ -5,14 +5,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/redis/go-redis/v9"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/client"
 	"github.com/spotkv/spotkv/internal/lab/latency"
+	"github.com/spotkv/spotkv/internal/lab/loadgen"
 )
 
 type options struct {
@@ -121,25 +122,26 @@ func (o *options) measureOn(ctx context.Context, send route, w work, length time
 			commands[caller] = append(commands[caller], bind(command, tag))
 		}
 	}
-	var callers errgroup.Group
-	each, start := make([]latency.Histogram, o.Callers), time.Now()
+	load := loadgen.Load[time.Time]{Draw: func(_ *rand.Rand, due time.Time) time.Time { return due }}
+	each := make([]latency.Histogram, o.Callers)
 	for caller := range commands {
-		callers.Go(func() error {
-			var words []string
-			for turn, sent := 1, time.Now(); sent.Sub(start) < length; turn, sent = turn+1, time.Now() {
-				reply, err := send(ctx, commands[caller]...)
-				if err != nil {
-					return err
-				}
-				each[caller].Add(time.Since(sent))
-				if words = appendWords(words[:0], reply); !w.right(turn, words) {
-					return fmt.Errorf("a wrong reply: %.200q", fmt.Sprint(words))
-				}
+		var words []string
+		load.Callers = append(load.Callers, func(sent []time.Time) error {
+			reply, err := send(ctx, commands[caller]...)
+			if err != nil {
+				return err
+			}
+			each[caller].Add(time.Since(sent[0]))
+			if words = appendWords(words[:0], reply); !w.right(int(each[caller].Total), words) {
+				return fmt.Errorf("a wrong reply: %.200q", fmt.Sprint(words))
 			}
 			return nil
 		})
 	}
-	err := callers.Wait()
+	start := time.Now()
+	running, stop := context.WithTimeout(ctx, length)
+	defer stop()
+	err := load.Run(running, start, loadgen.NewRand())
 	var all latency.Histogram
 	for i := range each {
 		all.Merge(&each[i])

@@ -20,9 +20,6 @@ import (
 	"github.com/spotkv/spotkv/internal/lab/traffic"
 )
 
-// window is the number of seconds over which a worst p99 is taken.
-const window = 10
-
 type span struct {
 	name          string
 	start, length int64
@@ -42,20 +39,11 @@ func parseSpan(text string) (span, error) {
 // timeline has every generator's requests, by the Unix second nearest to the start of theirs.
 type timeline map[int64][]traffic.Second
 
-func (t timeline) sum(start, length int64) traffic.Second {
-	var seconds []traffic.Second
-	for at := range length {
-		seconds = append(seconds, t[start+at]...)
+func (t timeline) seconds(s span) (seconds []traffic.Second) {
+	for at := range s.length {
+		seconds = append(seconds, traffic.Sum(t[s.start+at]))
 	}
-	return traffic.Sum(seconds)
-}
-
-func (t timeline) worstP99(s span) (reads, writes time.Duration) {
-	for at := range max(s.length-window, 0) + 1 {
-		sum := t.sum(s.start+at, min(window, s.length))
-		reads, writes = max(reads, sum.Reads.Quantile(0.99)), max(writes, sum.Writes.Quantile(0.99))
-	}
-	return reads, writes
+	return seconds
 }
 
 func main() {
@@ -83,10 +71,10 @@ func main() {
 	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(out, "ms\tops/s\tread p50\tworst p99\twrite p50\tworst p99\tstall\terrors\t")
 	for _, s := range spans {
-		sum := t.sum(s.start, s.length)
-		reads, writes := t.worstP99(s)
-		fmt.Fprintf(out, "%s\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.0f\t%d\t\n", s.name, (sum.Reads.Total+sum.Writes.Total)/uint64(max(s.length, 1)),
-			latency.Millis(sum.Reads.Quantile(0.5)), latency.Millis(reads), latency.Millis(sum.Writes.Quantile(0.5)), latency.Millis(writes),
+		sum := traffic.Sum(t.seconds(s))
+		reads, writes := traffic.Series(t.seconds(s))
+		fmt.Fprintf(out, "%s\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.0f\t%d\t\n", s.name, sum.Operations()/uint64(max(s.length, 1)),
+			latency.Millis(sum.Reads.Quantile(0.5)), reads.Worst(0).P99, latency.Millis(sum.Writes.Quantile(0.5)), writes.Worst(0).P99,
 			latency.Millis(sum.Stall), sum.Errors)
 	}
 	out.Flush()

@@ -1,18 +1,16 @@
-// Package bench measures a store's throughput and latency on plain reads and
+// Package bench is the workload that measures a store's throughput and latency on plain reads and
 // writes of Zipf keys, and checks every answer as it arrives.
 package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/spotkv/spotkv/internal/lab/check"
 	"github.com/spotkv/spotkv/internal/lab/loadgen"
 )
 
@@ -63,9 +61,9 @@ type Data struct {
 var Standard = Data{Prefix: "bench:", Keys: 200_000, ValueBytes: 1024}
 
 const (
-	maxKeys        = 50_000_000
-	maxValueBytes  = 16 << 20
-	preloadRetries = 30
+	maxKeys         = 50_000_000
+	maxValueBytes   = 16 << 20
+	preloadPatience = 10 * time.Second
 )
 
 // Bench runs loads on one store, one after another.
@@ -73,11 +71,11 @@ type Bench struct {
 	dial   Dialer
 	data   Data
 	names  []string
-	zipf   loadgen.Zipf
+	draw   func(*rand.Rand) int
 	salt   uint64
 	epoch  time.Time
 	lastID atomic.Uint64
-	fresh  *freshness
+	fresh  *check.Freshness
 	// Meter, if set, returns the CPU time that the servers have used so far.
 	Meter func() time.Duration
 }
@@ -90,7 +88,7 @@ func New(dial Dialer, data Data) (*Bench, error) {
 	if data.ValueBytes < loadgen.MinValueBytes || data.ValueBytes > maxValueBytes {
 		return nil, fmt.Errorf("values must be %d to %d bytes, not %d", loadgen.MinValueBytes, maxValueBytes, data.ValueBytes)
 	}
-	b := &Bench{dial: dial, data: data, zipf: loadgen.NewZipf(data.Keys), salt: rand.Uint64(), epoch: time.Now(), fresh: newFreshness(data.Keys)}
+	b := &Bench{dial: dial, data: data, draw: loadgen.Popularity(data.Keys, data.Uniform), salt: rand.Uint64(), epoch: time.Now(), fresh: check.NewFreshness(data.Keys)}
 	for rank := range data.Keys {
 		b.names = append(b.names, data.Prefix+strconv.Itoa(rank))
 	}
@@ -105,51 +103,28 @@ func (b *Bench) op(kind Kind, rank int) Op {
 
 // Preload writes every key, with the value whose id is zero. Call it once, before any Run.
 func (b *Bench) Preload(ctx context.Context, connections, pipeline int) error {
-	var next atomic.Int64
-	pipeline = min(pipeline, max(1<<18/b.data.ValueBytes, 1))
-	workers, ctx := errgroup.WithContext(ctx)
+	var sweepers []loadgen.Sweeper
 	for n := range connections {
-		workers.Go(func() error {
-			conn, err := b.dial(ctx, n)
-			if err != nil {
-				return err
+		conn, err := b.dial(ctx, n)
+		if err != nil {
+			return fmt.Errorf("preload: %w", err)
+		}
+		defer conn.Close()
+		sweepers = append(sweepers, func(ranks []int, failed func(int, error)) error {
+			ops := make([]Op, len(ranks))
+			for i, rank := range ranks {
+				ops[i] = b.op(Set, rank)
 			}
-			defer conn.Close()
-			var ops []Op
-			for ctx.Err() == nil {
-				end := int(next.Add(int64(pipeline)))
-				ops = ops[:0]
-				for rank := end - pipeline; rank < min(end, b.data.Keys); rank++ {
-					ops = append(ops, b.op(Set, rank))
+			return conn.Do(ops, func(op *Op, _ []byte, refusal error) {
+				if refusal != nil {
+					failed(op.rank, refusal)
 				}
-				if len(ops) == 0 {
-					return nil
-				}
-				if err := store(ctx, conn, ops); err != nil {
-					return err
-				}
-			}
-			return ctx.Err()
+			})
 		})
 	}
-	if err := workers.Wait(); err != nil {
+	sweep := loadgen.Sweep{Keys: b.data.Keys, Batch: min(pipeline, max(1<<18/b.data.ValueBytes, 1)), Patience: preloadPatience}
+	if err := sweep.Run(ctx, sweepers); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
 	return nil
-}
-
-// store sends a batch until none of it is refused.
-func store(ctx context.Context, conn Conn, ops []Op) error {
-	for attempt := 0; ; attempt++ {
-		var refused error
-		err := conn.Do(ops, func(_ *Op, _ []byte, refusal error) {
-			if refusal != nil {
-				refused = refusal
-			}
-		})
-		if err != nil || refused == nil || attempt == preloadRetries || ctx.Err() != nil {
-			return errors.Join(err, refused)
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
 }

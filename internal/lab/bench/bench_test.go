@@ -75,15 +75,3 @@ func TestWrongAnswers(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyADefinitelyOverwrittenValueIsStale(t *testing.T) {
-	f := newFreshness(1)
-	f.acknowledge(&Op{ID: 1}, 10*time.Millisecond, 20*time.Millisecond)
-	f.acknowledge(&Op{ID: 2}, 25*time.Millisecond, 50*time.Millisecond)
-	f.acknowledge(&Op{ID: 3}, 30*time.Millisecond, 40*time.Millisecond)
-	for id, want := range []bool{true, true, false, false, false} {
-		if got := f.stale(uint64(id), f.floors[0].Load()); got != want {
-			t.Errorf("value %d: stale is %v", id, got)
-		}
-	}
-}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -75,7 +76,7 @@ type Result struct {
 func (r Result) String() string {
 	text := fmt.Sprintf("%4d connections × %-3d %3.0f%% reads: %7.0f a second, p50 %.2f ms, p99 %.2f ms, max %.0f ms",
 		r.Load.Connections, r.Load.Pipeline, 100*r.Load.ReadShare, r.PerSecond, r.All.P50, r.All.P99, r.All.Max)
-	if r.Load.Rate > 0 && r.Load.Duration > window*time.Second {
+	if r.Load.Rate > 0 && r.Load.Duration > latency.Window*time.Second {
 		text += fmt.Sprintf("; worst 10 s p99 %.2f ms for reads, %.2f ms for writes", r.WorstReads, r.WorstWrites)
 	}
 	if r.Load.HotConnections > 0 {
@@ -97,13 +98,15 @@ func (b *Bench) Run(ctx context.Context, load Load) (Result, error) {
 	}
 	r := &run{Bench: b, load: load}
 	var workers []*worker
+	var callers []loadgen.Caller[Op]
 	for n := range load.Connections + load.HotConnections {
 		conn, err := b.dial(ctx, n)
 		if err != nil {
 			return Result{}, fmt.Errorf("open connection %d: %w", n+1, err)
 		}
 		defer conn.Close()
-		workers = append(workers, &worker{run: r, conn: conn, rng: newRand(), hot: n >= load.Connections})
+		w := &worker{run: r, conn: conn, hot: n >= load.Connections}
+		workers, callers = append(workers, w), append(callers, w.call)
 	}
 	r.from = b.now() + load.Warmup
 	r.to = r.from + load.Duration
@@ -111,21 +114,11 @@ func (b *Bench) Run(ctx context.Context, load Load) (Result, error) {
 	group, running := errgroup.WithContext(ctx)
 	running, stop := context.WithDeadline(running, b.epoch.Add(r.to))
 	defer stop()
-	if load.Rate > 0 {
-		r.due = make(chan time.Duration, maxBacklog)
-		group.Go(func() error {
-			defer close(r.due)
-			loadgen.Pace(running, time.Now(), float64(load.Rate), newRand(), func(due time.Time) {
-				select {
-				case r.due <- due.Sub(b.epoch):
-				case <-running.Done():
-				}
-			})
-			return nil
-		})
-	}
-	for _, w := range workers {
-		group.Go(func() error { return w.work(running) })
+	for _, l := range []loadgen.Load[Op]{
+		{Callers: callers[:load.Connections], Pipeline: load.Pipeline, Draw: r.drawOp, Rate: float64(load.Rate), Rotate: true, Backlog: maxBacklog},
+		{Callers: callers[load.Connections:], Pipeline: load.Pipeline, Draw: r.drawHot},
+	} {
+		group.Go(func() error { return l.Run(running, time.Now(), loadgen.NewRand()) })
 	}
 	cpu := r.meter(running)
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
@@ -134,15 +127,26 @@ func (b *Bench) Run(ctx context.Context, load Load) (Result, error) {
 	return r.sum(workers, cpu), nil
 }
 
-func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
-
 // run is what the workers of one Run share.
 type run struct {
 	*Bench
 	load     Load
 	from, to time.Duration
-	due      chan time.Duration // nil in a closed loop
-	seconds  [Set + 1]seconds   // empty in a closed loop
+
+	mu      sync.Mutex
+	seconds [Set + 1]latency.Series // empty in a closed loop
+}
+
+func (r *run) drawOp(rng *rand.Rand, due time.Time) Op {
+	op := r.op(Get, r.draw(rng))
+	if op.due = due.Sub(r.epoch); rng.Float64() >= r.load.ReadShare {
+		op.Kind, op.ID = Set, r.lastID.Add(1)
+	}
+	return op
+}
+
+func (r *run) drawHot(_ *rand.Rand, due time.Time) Op {
+	return Op{Kind: Incr, Key: r.data.Prefix + "hot", due: due.Sub(r.epoch)}
 }
 
 // meter returns the servers' CPU time from the end of the warm-up until ctx ends.
@@ -188,7 +192,7 @@ func (r *run) sum(workers []*worker, cpu time.Duration) Result {
 	}
 	result.Problem = cmp.Or(wrong, failed)
 	result.Reads, result.Writes, result.Hot = byKind[Get].Summary(), byKind[Set].Summary(), byKind[Incr].Summary()
-	result.WorstReads, result.WorstWrites = r.seconds[Get].worstP99(), r.seconds[Set].worstP99()
+	result.WorstReads, result.WorstWrites = r.seconds[Get].Worst(0).P99, r.seconds[Set].Worst(0).P99
 	byKind[Get].Merge(&byKind[Set])
 	result.All = byKind[Get].Summary()
 	result.PerSecond, result.HotPerSecond = float64(done)/r.load.Duration.Seconds(), float64(hotDone)/r.load.Duration.Seconds()

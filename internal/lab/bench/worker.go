@@ -2,9 +2,7 @@ package bench
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -16,7 +14,6 @@ import (
 type worker struct {
 	*run
 	conn Conn
-	rng  *rand.Rand
 	hot  bool
 	sent time.Duration
 
@@ -26,59 +23,17 @@ type worker struct {
 	counts                 []int64
 }
 
-func (w *worker) work(ctx context.Context) error {
-	var ops []Op
-	reply := w.reply
-	for {
-		if ops = w.batch(ctx, ops[:0]); len(ops) == 0 {
-			return nil
-		}
-		if err := w.conn.Do(ops, reply); err != nil {
-			return fmt.Errorf("send requests: %w", err)
-		}
-	}
-}
-
-// batch returns the next requests, or none at the end of the run.
-func (w *worker) batch(ctx context.Context, ops []Op) []Op {
-	if w.due == nil || w.hot {
-		w.sent = w.now()
-		for ctx.Err() == nil && len(ops) < w.load.Pipeline {
-			ops = append(ops, w.next(w.sent))
-		}
-		return ops
-	}
-	for due, open := <-w.due; open; {
-		if ops, open = append(ops, w.next(due)), false; len(ops) < w.load.Pipeline {
-			select {
-			case due, open = <-w.due:
-			default:
-			}
-		}
-	}
+func (w *worker) call(ops []Op) error {
 	w.sent = w.now()
-	return ops
-}
-
-func (w *worker) next(due time.Duration) Op {
-	if w.hot {
-		return Op{Kind: Incr, Key: w.data.Prefix + "hot", due: due}
+	for i := range ops {
+		if op := &ops[i]; op.Kind == Get {
+			op.floor = w.fresh.Floor(op.rank)
+		}
 	}
-	op := w.op(Get, w.rank())
-	op.due = due
-	if w.rng.Float64() < w.load.ReadShare {
-		op.floor = w.fresh.floors[op.rank].Load()
-	} else {
-		op.Kind, op.ID = Set, w.lastID.Add(1)
+	if err := w.conn.Do(ops, w.reply); err != nil {
+		return fmt.Errorf("send requests: %w", err)
 	}
-	return op
-}
-
-func (w *worker) rank() int {
-	if w.data.Uniform {
-		return w.rng.IntN(w.data.Keys)
-	}
-	return w.zipf.Draw(w.rng)
+	return nil
 }
 
 func (w *worker) reply(op *Op, value []byte, refusal error) {
@@ -86,7 +41,9 @@ func (w *worker) reply(op *Op, value []byte, refusal error) {
 	if op.due >= w.from {
 		w.latency[op.Kind].Add(ended - op.due)
 		if w.load.Rate > 0 && !w.hot {
-			w.seconds[op.Kind].add(op.due-w.from, ended-op.due)
+			w.mu.Lock()
+			w.seconds[op.Kind].Add(op.due-w.from, ended-op.due)
+			w.mu.Unlock()
 		}
 	}
 	if refusal != nil {
@@ -106,7 +63,7 @@ func (w *worker) reply(op *Op, value []byte, refusal error) {
 func (w *worker) check(op *Op, value []byte, ended time.Duration) (fault string) {
 	switch op.Kind {
 	case Set:
-		w.fresh.acknowledge(op, w.sent, ended)
+		w.fresh.Acknowledge(op.rank, op.ID, w.sent, ended)
 	case Incr:
 		count, err := strconv.ParseInt(string(value), 10, 64)
 		if err != nil {
@@ -118,7 +75,7 @@ func (w *worker) check(op *Op, value []byte, ended time.Duration) (fault string)
 		if !ok {
 			return "the value is missing, or is none that this run wrote"
 		}
-		if w.fresh.stale(id, op.floor) {
+		if w.fresh.Stale(id, op.floor) {
 			return "a stale value was read"
 		}
 	}

@@ -3,7 +3,8 @@
 // same verdict.
 //
 // There is one model of a key, in model.go, and Search judges any history by it.
-// Key is a much quicker way to the same verdict for strings and counters.
+// Key is a much quicker way to the same verdict for strings and counters,
+// and Freshness finds some violations without keeping a history.
 package check
 
 import (

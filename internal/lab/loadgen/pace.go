@@ -1,5 +1,3 @@
-// Package loadgen has the parts that the simulated application and the
-// benchmark share: arrival times, key choice, values and a Redis connection.
 package loadgen
 
 import (

@@ -43,3 +43,6 @@ func Popularity(n int, uniform bool) func(*rand.Rand) int {
 	}
 	return NewZipf(n).Draw
 }
+
+// NewRand returns a source of choices that no run repeats.
+func NewRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }

@@ -8,9 +8,6 @@ import (
 	"github.com/spotkv/spotkv/internal/lab/traffic"
 )
 
-// window is the number of seconds over which the worst percentiles are taken.
-const window = 10
-
 // LatencyPoint is one second of the traffic.
 type LatencyPoint struct {
 	Second      int             `json:"second"`
@@ -20,21 +17,13 @@ type LatencyPoint struct {
 	StallMillis float64         `json:"stall_ms"`
 }
 
-// Worst is the highest percentiles of any ten seconds in a row.
-type Worst struct {
-	P99  float64 `json:"p99_ms"`
-	P999 float64 `json:"p999_ms"`
-	// From is the first second of the ten with the highest p99.
-	From int `json:"p99_from_second"`
-}
-
 // Side is the latency of reads, or of writes.
 type Side struct {
 	Overall latency.Summary `json:"overall"`
-	Worst   Worst           `json:"worst_10s"`
+	Worst   latency.Worst   `json:"worst_10s"`
 	// Disturbed is the same from the first fault on, and Calm in at most as long a time before it.
-	Disturbed Worst `json:"disturbed_10s"`
-	Calm      Worst `json:"calm_10s"`
+	Disturbed latency.Worst `json:"disturbed_10s"`
+	Calm      latency.Worst `json:"calm_10s"`
 }
 
 // Headline is the figures that matter most. A nil one was not seen: the shards
@@ -121,21 +110,9 @@ func (r *Report) firstFault() (at time.Duration, found bool) {
 	return at, found
 }
 
-// worst slides a window over the seconds from first. Fewer than ten make one window.
-func worst(seconds []traffic.Second, first int) (reads, writes Worst) {
-	for from := first; from <= max(len(seconds)-window, first); from++ {
-		sum := traffic.Sum(seconds[from:min(from+window, len(seconds))])
-		reads.note(from, sum.Reads.Summary())
-		writes.note(from, sum.Writes.Summary())
-	}
-	return reads, writes
-}
-
-func (w *Worst) note(from int, s latency.Summary) {
-	if s.P99 > w.P99 {
-		w.P99, w.From = s.P99, from
-	}
-	w.P999 = max(w.P999, s.P999)
+func worst(seconds []traffic.Second, first int) (reads, writes latency.Worst) {
+	readSeries, writeSeries := traffic.Series(seconds)
+	return readSeries.Worst(first), writeSeries.Worst(first)
 }
 
 func (s *Shards) total() int { return s.Healthy + s.Degraded + s.Parked + s.Unavailable }

@@ -2,23 +2,18 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/spotkv/spotkv/internal/lab/check"
+	"github.com/spotkv/spotkv/internal/lab/loadgen"
 )
 
 const (
 	bulkConnections = 16
 	batchKeys       = 128
 	batchBytes      = 512 << 10
-	// A batch that takes longer than slowBatch is halved. More in flight would only
-	// fill queues, until nodes took each other for dead.
-	slowBatch  = 200 * time.Millisecond
-	retryAfter = 100 * time.Millisecond
 )
 
 // Preload writes this generator's share of the data, and opens connections for
@@ -30,12 +25,10 @@ func (g *Generator) Preload(ctx context.Context) error {
 		return fmt.Errorf("preload: %d keys not written: %w", missed, why)
 	}
 	// With 50 ms of traffic's worth of connections open, a hiccup starts no storm of dials.
-	for i := range min(g.cfg.Rate/g.cfg.Count/20+1, g.cfg.Connections) {
-		c := &client{g: g, home: i % len(g.gateways)}
+	for _, c := range g.clients[:min(g.cfg.Rate/g.cfg.Count/20+len(g.gateways), len(g.clients))] {
 		if err := c.connect(); err != nil {
 			return fmt.Errorf("open connections for the traffic: %w", err)
 		}
-		g.warm = append(g.warm, c)
 	}
 	return nil
 }
@@ -61,75 +54,50 @@ func (g *Generator) readBack(ctx context.Context) {
 // under the lock. A failed request is followed by a new one, recorded apart,
 // until nothing has succeeded for too long. It returns how many keys it missed.
 func (g *Generator) sweep(ctx context.Context, kind check.Kind, skip func(keyID) bool, succeeded func(request, answer)) (missed int, why error) {
-	var next, lastSuccess atomic.Int64
-	lastSuccess.Store(int64(g.now()))
-	g.done.Store(0)
-	g.total.Store(int64(g.keys.all))
-	largest := keyID(min(max(batchBytes/max(g.cfg.ValueBytes, g.cfg.ArchiveBytes), 1), batchKeys))
-
-	var workers errgroup.Group
+	sweep := &loadgen.Sweep{
+		Keys: int(g.keys.all), Batch: min(max(batchBytes/max(g.cfg.ValueBytes, g.cfg.ArchiveBytes), 1), batchKeys), Patience: g.patience,
+	}
+	g.sweeping.Store(sweep)
+	var sweepers []loadgen.Sweeper
 	for i := range bulkConnections {
-		workers.Go(func() error {
-			c := &client{g: g, home: i % len(g.gateways)}
-			defer c.close()
-			var (
-				failed   []keyID
-				requests []request
-				last     answer
-				batch    = max(largest/8, 1)
-			)
-			for ctx.Err() == nil {
-				// Failed keys ride along with fresh ones, so one dead shard hides no other.
-				requests = requests[:0]
-				retries := min(len(failed), int(batch))
-				for _, key := range failed[:retries] {
-					requests = append(requests, g.newRequest(key, kind))
-				}
-				failed = failed[retries:]
-				first := keyID(min(next.Add(int64(batch))-int64(batch), int64(g.keys.all)))
-				for key := first; key < min(first+batch, g.keys.all); key++ {
-					if skip(key) {
-						g.done.Add(1)
-					} else {
-						requests = append(requests, g.newRequest(key, kind))
-					}
-				}
-				if len(requests) == 0 {
-					if first == g.keys.all {
-						return nil
-					}
-					continue
-				}
-				before, began := len(failed), g.now()
-				c.exchange(requests, func(r request, a answer, sent, ended time.Duration) {
-					g.mu.Lock()
-					defer g.mu.Unlock()
-					if r.key < g.keys.recorded {
-						g.recordLocked(r, a, sent, ended)
-					}
-					if a.failure != "" {
-						failed, last = append(failed, r.key), a
-						return
-					}
-					g.done.Add(1)
-					lastSuccess.Store(int64(ended))
-					succeeded(r, a)
-				})
-				if len(failed) == before && g.now()-began > slowBatch {
-					batch = max(batch/2, min(largest, 4))
-				} else {
-					batch = min(batch+batch/8+1, largest)
-				}
-				if len(failed)-before == len(requests) {
-					if g.now()-time.Duration(lastSuccess.Load()) > g.patience || last.failure == Unexpected {
-						return fmt.Errorf("%s: %s", last.failure, last.detail)
-					}
-					time.Sleep(retryAfter)
+		c := &client{g: g, home: i % len(g.gateways)}
+		defer c.close()
+		sweepers = append(sweepers, func(keys []int, failed func(int, error)) error {
+			var requests []request
+			for _, key := range keys {
+				if !skip(keyID(key)) {
+					requests = append(requests, g.newRequest(keyID(key), kind))
 				}
 			}
-			return ctx.Err()
+			return g.sweepBatch(c, requests, failed, succeeded)
 		})
 	}
-	why = workers.Wait()
-	return int(g.total.Load() - g.done.Load()), why
+	why = sweep.Run(ctx, sweepers)
+	return sweep.Keys - sweep.Done(), why
+}
+
+// sweepBatch fails if every reply was one that no retry would change.
+func (g *Generator) sweepBatch(c *client, requests []request, failed func(int, error), succeeded func(request, answer)) (hopeless error) {
+	if len(requests) == 0 {
+		return nil
+	}
+	unexpected := 0
+	c.exchange(requests, func(r request, a answer, sent, ended time.Duration) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if r.key < g.keys.recorded {
+			g.recordLocked(r, a, sent, ended)
+		}
+		if a.failure == "" {
+			succeeded(r, a)
+			return
+		}
+		why := errors.New(string(a.failure) + ": " + a.detail)
+		if failed(int(r.key), why); a.failure == Unexpected {
+			if unexpected++; unexpected == len(requests) {
+				hopeless = why
+			}
+		}
+	})
+	return hopeless
 }

@@ -1,4 +1,4 @@
-// Package traffic plays the application: it fills a cluster, sends it open-loop
+// Package traffic is the workload that plays the application: it fills a cluster, sends it open-loop
 // traffic over the Redis protocol, reads everything back and checks every answer.
 //
 // Call New, Preload, Run and Finish, in that order.

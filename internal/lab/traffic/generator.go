@@ -18,12 +18,14 @@ type Generator struct {
 	keys     *keyspace
 	epoch    time.Time // zero on the generator's clock
 	gateways []*gateway
-	warm     []*client
-	lastID   atomic.Uint32
+	// clients are dealt round the gateways. Each carries one request at a time, because replies
+	// come in order and a request held for one shard would hold up all behind it.
+	clients []*client
+	lastID  atomic.Uint32
 	// orders has the value last seen in each order, which its next swap expects.
-	orders      []atomic.Uint32
-	writes      []keyWrites
-	done, total atomic.Int64
+	orders   []atomic.Uint32
+	writes   []keyWrites
+	sweeping atomic.Pointer[loadgen.Sweep]
 	// patience is how long Preload and Finish go on trying without any success.
 	patience time.Duration
 
@@ -32,6 +34,15 @@ type Generator struct {
 	history history
 	stalls  stalls
 	result  Result
+}
+
+const maxBacklog = 1 << 18
+
+// job is a request that has fallen due.
+type job struct {
+	key  keyID
+	kind check.Kind
+	due  time.Duration
 }
 
 // keyWrites tells whether a write to a key overlapped a read of it.
@@ -57,6 +68,9 @@ func New(cfg Config) (*Generator, error) {
 	for _, addr := range cfg.Gateways {
 		g.gateways = append(g.gateways, &gateway{addr: addr})
 	}
+	for i := range max(cfg.Connections, len(g.gateways)) {
+		g.clients = append(g.clients, &client{g: g, home: i % len(g.gateways)})
+	}
 	return g, nil
 }
 
@@ -72,16 +86,22 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	g.mu.Unlock()
 
 	var (
-		rng      = rand.New(rand.NewPCG(g.cfg.Seed, uint64(g.cfg.Index)))
 		draw     = loadgen.Popularity(int(g.keys.active), g.cfg.Uniform)
 		probes   = int(g.keys.recorded - g.keys.active)
 		rate     = g.cfg.Rate + min(probes, 1)*g.cfg.ProbeRate
-		pools    = newPools(g, g.warm)
 		n, visit int
 	)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	loadgen.Pace(ctx, start, float64(rate)/float64(g.cfg.Count), rng, func(due time.Time) {
+	load := loadgen.Load[job]{Rate: float64(rate) / float64(g.cfg.Count), Lanes: len(g.gateways), Backlog: maxBacklog, Drop: g.drop}
+	for _, c := range g.clients {
+		defer c.close()
+		load.Callers = append(load.Callers, func(jobs []job) error {
+			g.serve(c, jobs[0])
+			return nil
+		})
+	}
+	load.Draw = func(rng *rand.Rand, due time.Time) job {
 		j := job{due: due.Sub(g.epoch), kind: check.Read}
 		if n++; visit*rate < n*(rate-g.cfg.Rate) {
 			// Each round reads half of the shards and writes the others, in turn.
@@ -98,15 +118,13 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 		if j.kind != check.Read {
 			g.writes[j.key].pending.Add(1)
 		}
-		if !pools[rng.IntN(len(pools))].offer(j) {
-			g.drop(j)
-		}
 		if n == maxOperations {
 			stop()
 		}
-	})
-	for _, p := range pools {
-		p.drain()
+		return j
+	}
+	if err := load.Run(ctx, start, rand.New(rand.NewPCG(g.cfg.Seed, uint64(g.cfg.Index)))); err != nil {
+		return err
 	}
 	if n == maxOperations {
 		return fmt.Errorf("traffic: one generator records at most %d operations; shorten the run or add generators", maxOperations)
@@ -205,5 +223,9 @@ func (g *Generator) Recent(n int) Second {
 
 // Progress returns how much of Preload or Finish is done, from 0 to 1. Any goroutine may call it.
 func (g *Generator) Progress() float64 {
-	return float64(g.done.Load()) / float64(max(g.total.Load(), 1))
+	sweep := g.sweeping.Load()
+	if sweep == nil {
+		return 0
+	}
+	return float64(sweep.Done()) / float64(sweep.Keys)
 }

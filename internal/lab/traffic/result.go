@@ -57,6 +57,14 @@ func Sum(seconds []Second) Second {
 	return sum
 }
 
+// Series returns the reads and the writes of some seconds.
+func Series(seconds []Second) (reads, writes latency.Series) {
+	for i := range seconds {
+		reads, writes = append(reads, seconds[i].Reads), append(writes, seconds[i].Writes)
+	}
+	return reads, writes
+}
+
 // Stall is the wait of one request, or a run of failed reads or of failed
 // writes on one shard, from when the first fell due until the last ended.
 type Stall struct {

@@ -1,4 +1,4 @@
-package bench
+package latency
 
 import (
 	"testing"
@@ -6,15 +6,15 @@ import (
 )
 
 func TestWorstWindowShowsWhatTheWholeRunHides(t *testing.T) {
-	var s seconds
+	var s Series
 	for i := range 6000 {
 		took := time.Millisecond
 		if i >= 2990 && i < 3010 { // 2% of a window across two seconds, and 0.3% of the run
 			took = 80 * time.Millisecond
 		}
-		s.add(time.Duration(i)*10*time.Millisecond, took)
+		s.Add(time.Duration(i)*10*time.Millisecond, took)
 	}
-	if got := s.worstP99(); got != 80 {
+	if got := s.Worst(0).P99; got != 80 {
 		t.Errorf("the worst p99 is %v ms, not 80", got)
 	}
 }
