@@ -65,39 +65,56 @@ func leaveJoint(c *cluster.Config) {
 // of a voter if need be.
 // It returns those for which there is no place.
 func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberSet) {
-	voter := func(match func(int, cluster.Member) bool) *cluster.Member {
-		for i, m := range c.Members {
-			if m.Role&cluster.Incoming != 0 && match(i, m) {
-				return &c.Members[i]
-			}
-		}
-		return nil
-	}
 	for i := range c.Members {
 		learner, its := &c.Members[i], conditions[i]
 		needed := c.Savers(cluster.Incoming) < cluster.SavePools
 		if learner.Role != cluster.Learner || learner.Retired || !its.CaughtUp || its.Expiring || (its.Leaving && !needed) {
 			continue
 		}
-		out := voter(func(_ int, m cluster.Member) bool { return m.Pool == learner.Pool })
-		if out != nil && (out.Role == cluster.Incoming || its.Leaving) {
+		out, samePool := Target(c, i)
+		switch {
+		case samePool && (c.Members[out].Role == cluster.Incoming || its.Leaving):
 			continue
-		}
-		if out == nil && c.Voters(cluster.Incoming) == cluster.Copies {
-			if out = voter(func(_ int, m cluster.Member) bool { return m.ID == learner.Replaces }); out == nil {
-				out = voter(func(j int, m cluster.Member) bool { return m.Role == cluster.Voter && conditions[j].Leaving })
-			}
-			if out == nil {
+		case samePool:
+		case c.Voters(cluster.Incoming) < cluster.Copies:
+			out = -1
+		case out < 0:
+			if out = firstLeavingVoter(c, conditions); out < 0 {
 				surplus = surplus.With(i)
 				continue
 			}
 		}
-		if out != nil {
-			out.Role, out.Retired = cluster.Outgoing, true
+		if out >= 0 {
+			c.Members[out].Role, c.Members[out].Retired = cluster.Outgoing, true
 		}
 		learner.Role, learner.Replaces = cluster.Incoming, 0
 	}
 	return surplus
+}
+
+// Target returns the position of the voter that a learner is to replace, or -1. That is the one
+// in its pool, which it must replace, or else the one that it names, if there are five.
+func Target(c *cluster.Config, learner int) (voter int, samePool bool) {
+	l, named := &c.Members[learner], -1
+	for i := range c.Members {
+		switch m := &c.Members[i]; {
+		case m.Role&cluster.Incoming == 0:
+		case m.Pool == l.Pool:
+			return i, true
+		case m.ID == l.Replaces:
+			named = i
+		}
+	}
+	return named, false
+}
+
+func firstLeavingVoter(c *cluster.Config, conditions []Condition) int {
+	for i := range c.Members {
+		if c.Members[i].Role == cluster.Voter && conditions[i].Leaving {
+			return i
+		}
+	}
+	return -1
 }
 
 // park is the last resort before deadlines that would leave fewer than three

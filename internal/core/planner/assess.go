@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
 const (
@@ -91,18 +92,17 @@ func (p *Planner) assessVoters(s *shard) {
 	}
 }
 
-// assessLearners foresees which place the leader will give each learner. It
-// must agree with promote in package replica.
+// assessLearners foresees which place the leader will give each learner.
 func (s *shard) assessLearners(learners cluster.MemberSet) {
 	var routine, replaced cluster.MemberSet
 	for i := range s.nodes {
 		if !learners.Has(i) {
 			continue
 		}
-		switch voter := s.target(i); {
+		switch voter, samePool := membership.Target(&s.config, i); {
 		case voter >= 0 && s.failing.Has(voter):
 			s.failing &^= only(voter)
-		case s.vacancies > 0 && (voter < 0 || s.config.Members[voter].Pool != s.config.Members[i].Pool):
+		case s.vacancies > 0 && !samePool:
 			s.vacancies--
 		case voter >= 0 && s.staying.Has(voter) && !replaced.Has(voter) && !s.worsens(voter, i):
 			routine, replaced = routine.With(i), replaced.With(voter)
@@ -144,21 +144,6 @@ func (s *shard) expect(learner, safe int) {
 	if s.behind.Has(learner) {
 		s.copying[learner] = int8(safe)
 	}
-}
-
-// target returns the position of the voter that a learner would replace, or -1.
-func (s *shard) target(learner int) int {
-	l, named := &s.config.Members[learner], -1
-	for i := range s.config.Members {
-		switch m := &s.config.Members[i]; {
-		case !s.votes(i):
-		case m.Pool == l.Pool:
-			return i
-		case m.ID == l.Replaces:
-			named = i
-		}
-	}
-	return named
 }
 
 // hopeless reports whether a member has been behind for too long to wait for.

@@ -6,11 +6,12 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
 const (
-	parkBefore    = 2 * time.Second
-	fetchesAtOnce = 3
+	parkBefore    = 3 * time.Second
+	fetchesAtOnce = 4
 )
 
 // replicaSet is a shard of the model.
@@ -188,9 +189,7 @@ func (m *model) lead() {
 			m.parkedTime += tick
 			m.wake(s)
 		}
-		if !m.finishSwap(s) && !m.promote(s) {
-			m.park(s)
-		}
+		m.reconfigure(s)
 	}
 }
 
@@ -207,72 +206,22 @@ func (m *model) handOver(s *replicaSet) {
 	}
 }
 
-func (m *model) finishSwap(s *replicaSet) bool {
-	if s.config.Joint() {
-		next := s.config.Next()
-		for i := range next.Members {
-			switch r := &next.Members[i]; r.Role {
-			case cluster.Incoming:
-				r.Role = cluster.Voter
-			case cluster.Outgoing:
-				r.Role, r.Retired = cluster.Learner, true
-			}
-		}
-		m.commit(s, next)
-		return true
-	}
-	for _, r := range s.config.Members {
-		if r.Retired {
-			m.remove(s, r.ID)
-			return true
-		}
-	}
-	return false
-}
-
-func (m *model) promote(s *replicaSet) bool {
-	for i, learner := range s.config.Members {
-		if h := m.byID[learner.Node]; learner.Role != cluster.Learner || !h.up() || h.Leaving() || slices.Contains(s.empty, learner.ID) {
-			continue
-		}
-		old := slices.IndexFunc(s.config.Members, func(r cluster.Member) bool { return r.Role == cluster.Voter && r.Pool == learner.Pool })
-		if old < 0 && s.config.Voters(cluster.Incoming) == cluster.Copies {
-			old = slices.IndexFunc(s.config.Members, func(r cluster.Member) bool { return r.Role == cluster.Voter && r.ID == learner.Replaces })
-			if old < 0 {
-				continue
-			}
-		}
-		next := s.config.Next()
-		next.Members[i].Role, next.Members[i].Replaces = cluster.Incoming, 0
-		if old >= 0 {
-			next.Members[old].Role = cluster.Outgoing
-		}
-		m.commit(s, next)
-		return true
-	}
-	return false
-}
-
-// park demotes the doomed voters just before they would take the majority.
-func (m *model) park(s *replicaSet) {
-	lasting := s.config.Select(func(r *cluster.Member) bool { h := m.byID[r.Node]; return h.up() && !h.Doomed() })
-	if m.noParking || s.config.Quorum(lasting) || m.safe(s) == 0 {
-		return
-	}
-	m.wake(s)
-	if !slices.ContainsFunc(s.config.Members, func(r cluster.Member) bool {
+// reconfigure takes the step that a real leader would.
+func (m *model) reconfigure(s *replicaSet) {
+	conditions, holders, lasting := make([]membership.Condition, len(s.config.Members)), m.holders(s), 0
+	for i, r := range s.config.Members {
 		h := m.byID[r.Node]
-		return r.Role == cluster.Voter && h.Doomed() && h.diesAt-m.now < parkBefore
-	}) {
-		return
-	}
-	next := s.config.Next()
-	for i := range next.Members {
-		if !lasting.Has(i) {
-			next.Members[i].Role = cluster.Learner
+		expiring := !m.noParking && h.Doomed() && h.diesAt-m.now < parkBefore
+		conditions[i] = membership.Condition{Able: holders.Has(i), CaughtUp: holders.Has(i), Leaving: !h.up() || h.Leaving(), Expiring: expiring}
+		if r.Role == cluster.Voter && h.up() && !h.Doomed() {
+			lasting++
 		}
 	}
-	m.commit(s, next)
+	if next, ok := membership.Next(&s.config, s.config.On(s.leader.ID).ID, conditions); ok {
+		m.commit(s, next)
+	} else if lasting < cluster.SavePools {
+		m.wake(s) // it may have to park
+	}
 }
 
 func (m *model) urgency(f *fetch) wire.Urgency {
