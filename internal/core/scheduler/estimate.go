@@ -14,6 +14,8 @@ const (
 	roundSamples = 4
 	// A round lasts two waits, so that it sees the effect of the last, but at most maxRound.
 	maxRound = 200 * time.Millisecond
+	// An estimate grows to headroom times what is used. Chunks grow with it, and large ones cost less.
+	headroom = 4
 	// After idleTime without use, what was learnt of a path is stale.
 	idleTime = 5 * time.Second
 	// maxDetour is how much further off than its zone's nearest a source may be.
@@ -113,7 +115,7 @@ func (e *estimate) observe(now, wait, shortest time.Duration) {
 	case delay > tolerance:
 		excess := float64(delay-tolerance) / float64(delay)
 		e.rate, e.probing = min(e.rate, max(achieved, e.rate*0.8))*(0.95-0.25*excess), false
-	case achieved < e.rate/2 && e.rate >= e.tuning.first, delay > tolerance/2 && !e.probing:
+	case achieved < e.rate/headroom && e.rate >= e.tuning.first, delay > tolerance/2 && !e.probing:
 		// Something else is the limit, or a queue is forming.
 	case e.probing:
 		e.rate *= 1.2 // in a wave every receiver starts at once, and all overshoot together
