@@ -59,7 +59,7 @@ var mutants = []struct {
 	}},
 	{"two voters in one pool", sharedPool, []edit{
 		{"base/cluster/config.go", "if m.Pool == other.Pool &&", "if false && m.Pool == other.Pool &&"},
-		{"core/membership/next.go", "return m.Pool == learner.Pool", "return false"},
+		{"core/membership/next.go", "case m.Pool == l.Pool:", "case false:"},
 	}},
 	{"an old disk that votes", notLinearizable, []edit{
 		{"core/replica/install.go", "h.Resume(last); resumed > 0 {", "h.Resume(last); resumed >= 0 {\nfor _, r := range h.ordered {\nr.endDoubt(func(uint64) bool { return true })\n}"},
