@@ -184,7 +184,7 @@ func (r *Router) moveCalls(p *peer) {
 	for c := p.calls.first; c != nil; {
 		next := c.links[placeLink].next
 		if len(c.Body) < wire.LargeBytes || r.quiet(p) >= mostPatience {
-			c.casualties.note(p, r.silentAfter())
+			c.casualties.note(p, &r.shards[c.Shard], r.silentAfter())
 			c.abandon()
 			r.sendOrWait(c)
 		} else {

@@ -61,13 +61,15 @@ type casualties struct {
 	nodes [2]cluster.NodeID
 	// firstAt is about when the first was last known to be running.
 	firstAt time.Duration
+	// term is the shard's at that time.
+	term uint64
 }
 
-// note takes in a node's silence. One that was not heard since the first may have died with it.
-func (v *casualties) note(p *peer, patience time.Duration) {
+// note takes in a node's silence. One that was neither heard nor elected since the first may have died with it.
+func (v *casualties) note(p *peer, s *shard, patience time.Duration) {
 	if v.nodes[0] == 0 {
-		v.nodes[0], v.firstAt = p.ID, p.silentSince-patience/2
-	} else if p.ID != v.nodes[0] && p.heard > v.firstAt {
+		v.nodes[0], v.firstAt, v.term = p.ID, p.silentSince-patience/2, s.term
+	} else if p.ID != v.nodes[0] && (p.heard > v.firstAt || (p.ID == s.leader && s.term > v.term)) {
 		v.nodes[1] = p.ID
 	}
 }
