@@ -83,19 +83,3 @@ func BenchmarkAppend(b *testing.B) {
 		o.do(func(done func()) { o.Append(records, done) })
 	}
 }
-
-// BenchmarkWave stages, installs and drops 64 shards of 100 KiB.
-func BenchmarkWave(b *testing.B) {
-	o, value, left := openReal(b), make([]byte, 1<<10), 0
-	for b.Loop() {
-		for shard := range cluster.ShardID(64) {
-			left++
-			o.Install(shard, testSpec.Span(shard), nil, stage(o, shard, 100, value), func() { left-- })
-		}
-		for shard := range cluster.ShardID(64) {
-			left++
-			o.Drop(shard, testSpec.Span(shard), func() { left-- })
-		}
-		o.until(func() bool { return left == 0 })
-	}
-}
