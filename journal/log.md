@@ -35,6 +35,8 @@ the segment that comes next, and the log moves only to one that has been named.
 
 ## Rows
 
+This and the next section are about the first release. Pebble has since given way to [tables for each shard](file-layout.md).
+
 With Pebble's log off, an ingestion that overlaps a memtable can return before it is durable. Writing rows by ingestion
 alone removes the case. The price is a sublevel of level 0 for each checkpoint. With 32 MiB checkpoints back to back
 (220–260 MB/s) the depth reached 13 or 14, each byte was written 1.9 times, and a cached read took 11–14 µs.
@@ -51,3 +53,9 @@ alone removes the case. The price is a sublevel of level 0 for each checkpoint. 
 system kept the marker alone, which read as damage. The store now syncs the directory as soon as a manifest is created.
 
 A failed write to the manifest is fatal to Pebble, so a full disk is waited out below it, in the file system wrapper.
+
+## Keeping the background writes
+
+The crash tests ran only through the blocking calls, so the way that real nodes write was untested. Removing it would have cost [a fifth to a third more CPU](waking-threads.md) at light load.
+Instead the system calls went behind a small interface, and the test that cuts the power at every file operation also runs against a model of the kernel. The model syncs only if the request says so,
+and at random declines, fails for now, or writes one block of several. What stays trusted is that Linux honours the flag, as it is trusted to honour `fdatasync`.
