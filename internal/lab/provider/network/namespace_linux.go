@@ -40,9 +40,11 @@ var (
 // Isolations returns the ways to start a process that may call New, best first.
 func Isolations() []*syscall.SysProcAttr {
 	rootless := &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
+		Cloneflags: syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
+		// The user keeps its ids. As a pretended root, its nodes would want the real root's place in /dev/shm.
+		UidMappings: []syscall.SysProcIDMap{{ContainerID: os.Geteuid(), HostID: os.Geteuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{ContainerID: os.Getegid(), HostID: os.Getegid(), Size: 1}},
+		AmbientCaps: []uintptr{unix.CAP_NET_ADMIN, unix.CAP_SYS_ADMIN},
 	}
 	if os.Geteuid() == 0 {
 		return []*syscall.SysProcAttr{{Cloneflags: syscall.CLONE_NEWNET}, rootless}
