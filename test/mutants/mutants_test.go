@@ -91,6 +91,15 @@ var mutants = []struct {
 	{"holding the time by a clock that a daemon slews", notLinearizable, []edit{
 		{"base/cluster/clock.go", "return n.Mono - n.Slewed", "return n.Mono"},
 	}},
+	{"a set that keeps the member it popped", notLinearizable, []edit{
+		{"redis/command/sets.go", "c.unset(m.name)\n\t\t\t_ = x.bulk(m.name)", "_ = x.bulk(m.name)"},
+	}},
+	{"a sorted set that forgets the score it adds to", notLinearizable, []edit{
+		{"redis/command/sortedsets.go", "if f += old; math.IsNaN(f)", "if math.IsNaN(f)"},
+	}},
+	{"a list that pushes before its last element", notLinearizable, []edit{
+		{"redis/command/lists.go", "c.insert(c.ordered(), element)", "c.insert(max(c.ordered()-1, 0), element)"},
+	}},
 	{"answering nil before the expiry is in the log", notLinearizable, []edit{
 		{"core/replica/readindex.go", "case call.Expired <= t.logTime:", "case true:"},
 	}},
