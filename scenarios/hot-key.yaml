@@ -4,4 +4,4 @@ traffic: {hot_reads: 0.334}
 aftermath: 30s
 events:
   - {at: 1s, do: hot-key}
-limits: {client_errors: 0, p99_over_calm: 2, healthy_at_end: true, majority_kept: true}
+limits: {client_errors: 0, calm_p99: 10ms, p99_over_calm: 2, healthy_at_end: true, majority_kept: true}

@@ -6,6 +6,7 @@ aftermath: 1m
 limits:
   client_errors: 0
   stall: 500ms
+  calm_p99: 10ms
   p99_over_calm: 2
   grace: 1s
   five_copies_over_bound: 3

@@ -3,4 +3,4 @@ extends: [wave.yaml]
 aftermath: 1m
 events:
   - {at: 20s, do: cut, zone: zone-b, role: all, for: 20s}
-limits: {client_errors: 0, p99_over_calm: 1.3, grace: 1s, healthy_at_end: true, majority_kept: true}
+limits: {client_errors: 0, calm_p99: 10ms, p99_over_calm: 1.3, grace: 1s, healthy_at_end: true, majority_kept: true}

@@ -51,6 +51,7 @@ func (r *Report) Judge(limits Limits) {
 		ran := side.Overall.Count > 0
 		r.judgeIfSet("Worst 10 s p99, "+side.name, when(ran, side.Worst.P99), latency.Millis(limits.P99), "ms")
 		r.judgeIfSet("Worst 10 s p99.9, "+side.name, when(ran, side.Worst.P999), latency.Millis(limits.P999), "ms")
+		r.judgeIfSet("The calm's worst 10 s p99, "+side.name, when(side.Calm.P99 > 0, side.Calm.P99), latency.Millis(limits.CalmP99), "ms")
 		r.judgeIfSet("Worst 10 s p99 over the calm's, "+side.name, ratio(when(side.Disturbed.P99 > 0, side.Disturbed.P99), side.Calm.P99), limits.P99OverCalm, "×")
 	}
 	r.judgeIfSet("Time back to five copies", h.FiveCopiesSeconds, limits.FiveCopies.Seconds(), "s")

@@ -20,6 +20,8 @@ type Limits struct {
 	// is the whole seconds after the first fault that it leaves out.
 	P99OverCalm float64       `yaml:"p99_over_calm"`
 	Grace       time.Duration `yaml:"grace"`
+	// CalmP99 bounds Side.Calm's p99, so that a bad calm cannot excuse what follows.
+	CalmP99 time.Duration `yaml:"calm_p99"`
 	// FiveCopies bounds the time from the first fault until every shard has five
 	// safe copies for good; FiveCopiesOverBound, the same over Report.CopyBound.
 	FiveCopies          time.Duration `yaml:"five_copies"`

@@ -17,7 +17,7 @@ var strict = Limits{
 	ClientErrors: new(0), Stall: 100 * time.Millisecond, P99: 10 * time.Millisecond, P999: 50 * time.Millisecond,
 	P99OverCalm: 2, FiveCopies: time.Minute, FiveCopiesOverBound: 1.5, HealthyAtEnd: true, MajorityKept: true,
 	BytesOverMean: 1.15, LoadOverMean: 1.5, DiskUse: 0.9,
-	ReadWait: 20 * time.Millisecond, WriteWait: 250 * time.Millisecond, RefusedShardSeconds: new(10.0),
+	CalmP99: 8 * time.Millisecond, ReadWait: 20 * time.Millisecond, WriteWait: 250 * time.Millisecond, RefusedShardSeconds: new(10.0),
 }
 
 // wave is a made-up run that holds the strict limits: notices from 20 s, and five copies again at 60 s.
@@ -77,6 +77,7 @@ func TestEachLimitCanFail(t *testing.T) {
 			slow(r, 84, 30, 20*time.Millisecond)
 		},
 		"Longest wait of a read with no write pending": func(r *Report) { r.Traffic.Seconds[25].ReadWait = 21 * time.Millisecond },
+		"The calm's worst 10 s p99, writes":            func(r *Report) { slow(r, 5, 100, 9*time.Millisecond) },
 		"Longest wait of a write":                      func(r *Report) { r.Traffic.Seconds[25].WriteWait = 251 * time.Millisecond },
 		"Shard-seconds without writes": func(r *Report) {
 			r.Samples[30].Shards.Parked, r.Samples[30].Shards.Degraded = 11, r.Samples[30].Shards.Degraded-11
