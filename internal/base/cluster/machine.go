@@ -41,6 +41,10 @@ type Machine struct {
 	Full bool `json:"full,omitempty"`
 	// Ailing means that its disk is hung or has no space at all, so it makes nothing durable.
 	Ailing bool `json:"ailing,omitempty"`
+	// Slow means that it keeps others waiting much longer than its neighbours do. It leads
+	// nothing, and requests pass it over. LongSlow means that it gives up its replicas too.
+	Slow     bool `json:"slow,omitempty"`
+	LongSlow bool `json:"long_slow,omitempty"`
 	// Gone means that it was long silent and holds nothing. It may come back.
 	Gone bool `json:"gone,omitempty"`
 	// Fenced means that an operator gave it up for lost. It may never come back.
@@ -49,14 +53,6 @@ type Machine struct {
 
 // Doomed reports whether the machine has a reclamation notice.
 func (m *Machine) Doomed() bool { return m.Deadline != 0 }
-
-// Leaving reports whether the machine's replicas should go elsewhere.
-func (m *Machine) Leaving() bool {
-	return m.Doomed() || m.Draining || m.Ailing || m.Gone || m.Fenced
-}
-
-// FitToLead reports whether the machine should hold any leadership.
-func (m *Machine) FitToLead() bool { return !m.Leaving() && !m.AtRisk }
 
 // Contact is enough to reach a node. Either half may be missing: a seed has no
 // id, and a gateway has no address, being answered on its own connection.

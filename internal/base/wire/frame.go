@@ -45,6 +45,8 @@ type Header struct {
 	To cluster.NodeID
 	// Wall is the sender's own clock.
 	Wall cluster.Millis
+	// Echo is set between the nodes of a cell.
+	Echo Echo
 }
 
 // Frame is a batch of messages from one process to another.
@@ -79,6 +81,7 @@ func (s *Stream) Append(dst []byte, f *Frame) []byte {
 	dst = codec.AppendRecord(dst, []uint64{
 		codec.Signed(int64(h.Wall - last.Wall)),
 		uint64(h.Cluster ^ last.Cluster), uint64(h.From ^ last.From), uint64(h.Boot ^ last.Boot), uint64(h.To ^ last.To),
+		codec.Signed(int64(h.Echo - last.Echo)),
 	})
 	s.last = *h
 	dst = appendSection(dst, shardSection, f.Shard, (*ShardMessage).append)
@@ -97,6 +100,7 @@ func (s *Stream) Decode(b []byte) (*Frame, error) {
 	h.From ^= cluster.NodeID(change.Uint())
 	h.Boot ^= cluster.BootID(change.Uint())
 	h.To ^= cluster.NodeID(change.Uint())
+	h.Echo += Echo(change.Int())
 	change.End()
 
 	f := &Frame{Header: *h}

@@ -13,6 +13,10 @@ type Ping struct {
 	Digest uint64 `cbor:"1,keyasint,omitempty"`
 	// Sent is the sender's own time, which the Pong echoes.
 	Sent time.Duration `cbor:"2,keyasint,omitempty"`
+	// Compare asks for the receiver's Lag, since the sender may be slow.
+	Compare bool `cbor:"3,keyasint,omitempty"`
+	// Suspect, from a gateway, is a leader that keeps it waiting, for the receiver to check.
+	Suspect cluster.NodeID `cbor:"4,keyasint,omitempty"`
 }
 
 // Pong answers a Ping.
@@ -20,6 +24,7 @@ type Pong struct {
 	// Cell shows up a machine that is listed in a cell which it did not join.
 	Cell cluster.CellID `cbor:"1,keyasint,omitempty"`
 	Sent time.Duration  `cbor:"2,keyasint,omitempty"`
+	Lag  *Lag           `cbor:"3,keyasint,omitempty"`
 }
 
 // Suspect asks a node to check a machine that has stopped answering the sender.

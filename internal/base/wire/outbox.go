@@ -15,6 +15,8 @@ const fullFrameBytes = 128 << 10
 type Outbox struct {
 	// Header goes on every frame, with To filled in. The owner keeps it current.
 	Header Header
+	// Leaving, if set, sees each frame just before it is sent, and may add to its header.
+	Leaving func(*Frame)
 
 	network Network
 	open    map[cluster.Contact]*parcel
@@ -86,6 +88,9 @@ func (o *Outbox) send(p *parcel) {
 	f := &p.frame
 	f.Header = o.Header
 	f.To = p.to.ID
+	if o.Leaving != nil {
+		o.Leaving(f)
+	}
 	o.network.Send(p.to, f)
 	f.Shard, f.Requests, f.Replies, f.Control = emptied(f.Shard), emptied(f.Requests), emptied(f.Replies), emptied(f.Control)
 	p.bytes, p.items = 0, 0

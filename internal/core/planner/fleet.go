@@ -27,7 +27,8 @@ const (
 	defaultLinkRate = 125e6
 )
 
-// condition is what a machine's state means for the replicas on it.
+// condition is what a machine's health and silence, and how long they have lasted, mean
+// for the replicas on it.
 type condition uint8
 
 const (
@@ -211,13 +212,14 @@ func (p *Planner) review() {
 }
 
 func (p *Planner) conditionOf(m *machine) condition {
-	silence := p.now - m.SilentSince
+	silence, lasting := p.now-m.SilentSince, m.Machine.Machine
+	lasting.Ailing = m.Ailing && p.now-m.ailingSince >= ailingAfter
 	switch {
-	case m.Fenced || m.Gone:
+	case m.Health() == cluster.Gone:
 		return dead
 	case m.silent() && (silence >= deadAfter || p.overdue(m)):
 		return dead
-	case m.Doomed() || m.Draining || (m.Ailing && p.now-m.ailingSince >= ailingAfter):
+	case lasting.Leaving():
 		return leaving
 	case m.silent() && silence >= missingAfter:
 		return missing

@@ -80,7 +80,7 @@ func (r *Router) votersByPreference(id cluster.ShardID, voters []*peer) []*peer 
 		}
 	}
 	rank := func(p *peer) (rank int) {
-		for _, drawback := range [...]bool{p.Ailing || r.quiet(p) > r.pingAfter(), p.Zone != home, p.ID != s.leader} {
+		for _, drawback := range [...]bool{!p.Prompt() || r.quiet(p) > r.pingAfter(), p.Zone != home, p.ID != s.leader} {
 			if rank <<= 1; drawback {
 				rank++
 			}

@@ -107,7 +107,7 @@ func (p *process) Send(to cluster.Contact, f *wire.Frame) {
 		links.send(p, dest.process, f)
 		return
 	}
-	delay := w.between(w.setup.networkDelay/4, w.setup.networkDelay)
+	delay := w.between(w.setup.networkDelay/4, w.setup.networkDelay) + w.sendDelay(p.host)
 	if w.chance(weather.late) {
 		delay += w.between(0, weather.lateBy)
 	}

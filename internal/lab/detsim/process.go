@@ -19,6 +19,7 @@ const (
 type host struct {
 	name       string
 	skew, jump time.Duration
+	slow       slowness
 	// process is nil while nothing runs.
 	process *process
 }
@@ -77,6 +78,10 @@ func (p *process) post(work func()) {
 
 func (p *process) step() {
 	if !p.alive() || p.paused {
+		return
+	}
+	if wait := p.w.untilRunning(p.host); wait > 0 {
+		p.w.after(wait, p.step)
 		return
 	}
 	inbox := p.inbox

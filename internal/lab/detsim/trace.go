@@ -231,10 +231,10 @@ func (m *machine) condition() string {
 	text := fmt.Sprintf("up, joined=%t cell=%d", m.node.Spec().ID != 0, self.Cell)
 	for i, flag := range []bool{
 		m.process.paused, m.deadline != 0, m.jump != 0, m.health.slow, m.health.hung, m.health.full,
-		self.Doomed(), self.AtRisk, self.Draining, self.Ailing,
+		self.Doomed(), self.AtRisk, self.Draining, self.Ailing, self.Slow,
 	} {
 		if flag {
-			text += " " + strings.Fields("paused noticed clock-jumped slow-disk hung-disk full-disk says-doomed says-at-risk says-draining says-ailing")[i]
+			text += " " + strings.Fields("paused noticed clock-jumped slow-disk hung-disk full-disk says-doomed says-at-risk says-draining says-ailing says-slow")[i]
 		}
 	}
 	return text

@@ -49,7 +49,8 @@ func (s *Status) state(m *wire.MachineStatus) string {
 		word string
 	}{
 		{!m.Silent && !m.Gone && !m.Fenced, "up"}, {m.Silent, "silent"}, {m.Gone, "gone"}, {m.Fenced, "fenced"},
-		{m.Doomed(), "doomed"}, {m.AtRisk, "at risk"}, {m.Draining, "draining"}, {m.Full, "full"}, {m.Ailing, "ailing"}, {m.OnDemand, "on-demand"},
+		{m.Doomed(), "doomed"}, {m.AtRisk, "at risk"}, {m.Draining, "draining"}, {m.Full, "full"}, {m.Ailing, "ailing"},
+		{m.Slow && !m.LongSlow, "slow"}, {m.LongSlow, "long slow"}, {m.OnDemand, "on-demand"},
 		{slices.ContainsFunc(s.Cells, func(c CellStatus) bool { return c.Planner == m.ID }), "planner"},
 	} {
 		if flag.set {

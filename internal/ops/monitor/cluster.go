@@ -45,6 +45,13 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	gauge("cluster_cells_silent", "Cells whose planner did not answer.")(float64(silent))
+	slow := 0
+	for i := range s.Machines {
+		if m := &s.Machines[i]; m.Slow && !m.Silent {
+			slow++
+		}
+	}
+	gauge("cluster_machines_slow", "Machines that keep others waiting much longer than their neighbours do.")(float64(slow))
 
 	machines := gauge("pool_machines", "A pool's machines, by state.", "pool", "market", "state")
 	wanted := gauge("pool_machines_wanted", "How many staying machines a pool should have.", "pool")

@@ -10,6 +10,7 @@ const states = [
   { name: "ailing", tone: "bad", fits: (m) => m.ailing },
   { name: "full", tone: "bad", fits: (m) => m.full },
   { name: "draining", tone: "warn", fits: (m) => m.draining },
+  { name: "slow", tone: "warn", fits: (m) => m.slow },
   { name: "at risk", tone: "warn", fits: (m) => m.at_risk },
   { name: "receiving", tone: "busy", fits: (m) => m.incoming > 0 },
   { name: "up", tone: "", fits: () => true },

@@ -1,0 +1,44 @@
+package cluster
+
+// Health ranks machines by what their records say, the worst first. Whether a machine
+// is silent is no part of it, since each process finds that out for itself.
+type Health uint8
+
+// A machine has the worst of these that applies to it.
+const (
+	Gone Health = iota // or fenced
+	Ailing
+	Doomed
+	Draining // by an operator's wish, or for having long been slow
+	Slow
+	AtRisk
+	Well
+)
+
+// Health returns the machine's rank.
+func (m *Machine) Health() Health {
+	switch {
+	case m.Gone || m.Fenced:
+		return Gone
+	case m.Ailing:
+		return Ailing
+	case m.Doomed():
+		return Doomed
+	case m.Draining || m.LongSlow:
+		return Draining
+	case m.Slow:
+		return Slow
+	case m.AtRisk:
+		return AtRisk
+	}
+	return Well
+}
+
+// Leaving reports whether the machine's replicas should go elsewhere.
+func (m *Machine) Leaving() bool { return m.Health() <= Draining }
+
+// FitToLead reports whether the machine should hold any leadership.
+func (m *Machine) FitToLead() bool { return m.Health() == Well }
+
+// Prompt reports whether a request may wait for the machine.
+func (m *Machine) Prompt() bool { return !m.Slow && !m.Ailing }

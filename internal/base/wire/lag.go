@@ -1,0 +1,36 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// Echo tells a frame's receiver how late its own frames have lately looked to the sender:
+// the sender's clock when one arrived, less its Wall. Zero says nothing.
+type Echo int64
+
+// EchoOf returns the echo of a transit, which is negative if the clocks differ enough.
+func EchoOf(transit cluster.Millis) Echo {
+	if transit >= 0 {
+		transit++
+	}
+	return Echo(transit)
+}
+
+// Transit is the inverse of EchoOf.
+func (e Echo) Transit() (transit cluster.Millis, ok bool) {
+	if e > 0 {
+		return cluster.Millis(e - 1), true
+	}
+	return cluster.Millis(e), e != 0
+}
+
+// Lag is how long a machine has lately kept others waiting. A zero was not measured.
+type Lag struct {
+	// Network is a round trip to other machines, and Disk a read or a synced write.
+	Network time.Duration `cbor:"1,keyasint,omitempty"`
+	Disk    time.Duration `cbor:"2,keyasint,omitempty"`
+	// Rate is its frames' bytes a second, in and out.
+	Rate int64 `cbor:"3,keyasint,omitempty"`
+}
