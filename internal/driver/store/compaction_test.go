@@ -213,3 +213,36 @@ func TestManifestStaysSmall(t *testing.T) {
 		t.Errorf("a manifest of %d bytes has identity %d", size, o.contents.Identity[0])
 	}
 }
+
+func TestDeletionsOutliveAMergeThatLeavesOlderTables(t *testing.T) {
+	f := newFiller(t, roomy{vfs.NewMem()}, unpaced(smallStore))
+	f.write(1, between(0, 2000), 1000)
+	for n := range compactDepth {
+		f.write(1, []int{n}, -1)
+	}
+	if f.overhead(); len(f.view.versions[0].tables) != 2 {
+		t.Errorf("the shard has %d tables, and should have its first and one of deletions", len(f.view.versions[0].tables))
+	}
+}
+
+func TestRandomWorkAmidMergesMatchesTheModel(t *testing.T) {
+	for name, fs := range map[string]vfs.FS{"roomy": roomy{vfs.NewMem()}, "tight": nearlyFull{vfs.NewMem()}} {
+		f, random := newFiller(t, fs, unpaced(smallStore)), rand.New(rand.NewPCG(1, 2))
+		for step := range 200 {
+			count, size := []int{1, 1, 5, 5, 40, 40, 1500}[random.IntN(7)], []int{-1, 0, 100, 1000, 2000}[random.IntN(5)]
+			if f.write(1+cluster.ShardID(random.IntN(3)), random.Perm(4000)[:count], size); random.IntN(60) == 0 {
+				f.drop(cluster.ShardID(random.IntN(3)))
+			}
+			if step%10 == 0 && !maps.Equal(f.image(), f.want) {
+				t.Fatalf("%s: the rows are wrong after step %d", name, step)
+			}
+		}
+		f.overhead()
+		restarted := open(t, copyOf(t, fs))
+		found := restarted.image()
+		maps.DeleteFunc(found, func(key, _ string) bool { return strings.HasPrefix(key, "state") })
+		if restarted.close(); !maps.Equal(found, f.want) {
+			t.Errorf("%s: the rows are wrong after a restart", name)
+		}
+	}
+}

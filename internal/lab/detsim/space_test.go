@@ -87,3 +87,19 @@ func TestAFullOnDemandMachineHandsOverToAnotherForWantOfSpotMachines(t *testing.
 		s.mustGrow("writes stay refused though another on-demand machine has room", time.Minute)
 	})
 }
+
+func TestDeletesFreeTheirSpaceWithNoFurtherWrite(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		s.rest()
+		s.shrinkDisks(s.running())
+		saved := s.overfill(func(m *machine) bool { return m.free() == 0 })
+		s.deleteAll(saved)
+		if !s.await(5*time.Second, func() bool {
+			return !slices.ContainsFunc(s.running(), func(m *machine) bool { return m.node.Self().Full })
+		}) {
+			t.Errorf("a machine is still full after all %d keys were deleted", len(saved))
+		}
+		s.traffic.resting = false
+	})
+}
