@@ -30,6 +30,14 @@ func (t table) Scan(span rows.Span, visit func(key, value []byte) bool) {
 	})
 }
 
+func (t table) bytes(span rows.Span) (sum int64) {
+	t.Scan(span, func(key, value []byte) bool {
+		sum += int64(len(key) + len(value))
+		return true
+	})
+	return sum
+}
+
 func (t table) apply(c rows.Change) bool {
 	if c.Value == nil {
 		t.tree.Delete(string(c.Key))
@@ -215,6 +223,10 @@ func (d *drive) Checkpoint(carry []disk.LogRecord, shards []disk.ShardChanges, d
 	c.rows = func(t table) {
 		for _, s := range shards {
 			s.Rows.All(t.apply)
+			// The store's compactions and a machine's capacity go by this figure.
+			if found := t.bytes(s.Span); found != s.RowBytes {
+				fail("a shard miscounts its bytes", "shard %d on %s has %d, and says %d", s.Shard, d.m.name, found, s.RowBytes)
+			}
 		}
 	}
 	d.p.w.reached["state: checkpoint"]++

@@ -24,10 +24,6 @@ const (
 // size returns the bytes that an image takes.
 func (i *image) size() int64 {
 	size := len(i.Identity)
-	i.rows.Scan(rows.Span{Hi: []byte{0xff}}, func(key, value []byte) bool {
-		size += len(key) + len(value)
-		return true
-	})
 	for _, state := range i.States {
 		size += len(state)
 	}
@@ -36,7 +32,7 @@ func (i *image) size() int64 {
 			size += len(e.Data)
 		}
 	}
-	return int64(size)
+	return int64(size) + i.rows.bytes(rows.Span{Hi: []byte{0xff}})
 }
 
 // free returns the bytes left on a machine's disk.

@@ -92,13 +92,16 @@ func TestDeletesFreeTheirSpaceWithNoFurtherWrite(t *testing.T) {
 	t.Parallel()
 	onStage(t, func(s *stage, _ *machine) {
 		s.rest()
-		s.shrinkDisks(s.running())
-		saved := s.overfill(func(m *machine) bool { return m.free() == 0 })
+		saved := s.overfill(func(*machine) bool { return false })
+		for _, m := range s.running() {
+			m.health.tight = true
+			s.undoAfter(time.Hour, func() { m.health.tight = false })
+		}
 		s.deleteAll(saved)
-		if !s.await(5*time.Second, func() bool {
-			return !slices.ContainsFunc(s.running(), func(m *machine) bool { return m.node.Self().Full })
+		if !s.await(3*time.Second, func() bool {
+			return !slices.ContainsFunc(s.members(s.shard), func(m *machine) bool { return m.image.rows.bytes(s.spec.Span(s.shard)) > 4*fillerBytes })
 		}) {
-			t.Errorf("a machine is still full after all %d keys were deleted", len(saved))
+			t.Errorf("a full disk still has the rows of %d deleted keys", len(saved))
 		}
 		s.traffic.resting = false
 	})
