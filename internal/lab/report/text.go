@@ -72,10 +72,10 @@ func (r *Report) Text() string {
 	var text strings.Builder
 	h, t := &r.Headline, r.Traffic
 	w := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
-	fmt.Fprintln(w, "latency, ms\tp50\tp99\tp99.9\tmax\tworst 10 s p99\tfrom the first event\tbefore it")
+	fmt.Fprintln(w, "latency, ms\tp50\tp99\tp99.9\tmax\tworst 10 s p99\tcalm 10 s p99\tfrom the first event")
 	for _, s := range h.sides() {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.name, number(s.Overall.P50), number(s.Overall.P99),
-			number(s.Overall.P999), number(s.Overall.Max), number(s.Worst.P99), number(s.Disturbed.P99), number(s.Calm.P99))
+			number(s.Overall.P999), number(s.Overall.Max), number(s.Worst.P99), number(s.Calm.P99), number(s.Disturbed.P99))
 	}
 	if hot := h.HotKey; hot.Count > 0 {
 		fmt.Fprintf(w, "hot key\t%s\t%s\t%s\t%s\t\n", number(hot.P50), number(hot.P99), number(hot.P999), number(hot.Max))
