@@ -89,7 +89,7 @@ func TestTheClientLinksNoLuaAndNoServer(t *testing.T) {
 		t.Fatalf("go list gave %q: %v", list, err)
 	}
 	allowed := []string{
-		"base/", "core/router/", "redis/command/", "redis/resp/", "redis/scripting/",
+		"base/", "core/router/", "redis/command/", "redis/rdb/", "redis/resp/", "redis/scripting/",
 		"driver/dispatch/", "driver/loop/", "driver/threads/", "driver/transport/",
 	}
 	for path := range strings.FieldsSeq(string(list)) {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/rdb"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -71,6 +72,10 @@ var (
 		"lmove L L SIDE SIDE", "rpoplpush L L", "llen L", "lindex L I", "lset L I E", "lrange L I I", "lrange L 0 -1", "ltrim L I I", "ltrim L 1 -2",
 		"linsert L WHERE E E", "lrem L I E", "lpos L E ?POS ?POS",
 
+		// Payloads differ in their bytes, so DUMP is seen through RESTORE.
+		"dump {t}none", "restore ANY LIFE PAYLOAD ?RO ?RO", "restore-asking ANY 0 PAYLOAD ?RO", "restore ANY U PAYLOAD absttl ?replace",
+		"eval return(redis.pcall('restore',KEYS[2],0,redis.call('dump',KEYS[1])or'','replace')) 2 ANY ANY",
+
 		"type ANY", "del ANY", "rename ANY ANY", "pexpireat ANY U", "pexpiretime ANY", "set ANY V", "watch ANY", "multi", "exec", "exec",
 		"eval redis.setresp(3)return{redis.call('zscore',KEYS[1],ARGV[1]),redis.call('zrange',KEYS[1],0,1,'withscores')} 1 Z E",
 		"eval redis.setresp(3)return(redis.call('smembers',KEYS[1]).set[ARGV[1]]) 1 SET E",
@@ -93,7 +98,7 @@ var (
 		"T": {"100000000", "0", "-5", "x", "9223372036854775807"},
 		"U": {"4000000000000", "4000000000499", "4000000000500", "5000000000000", "1", "0", "-1", "x", "9223372036854775807"},
 		"C": {"nx", "XX", "gt", "lt", "zz"},
-		"E": memberNames(),
+		"E": memberNames(), "PAYLOAD": payloads(),
 		"P": {"*", "?", "{t}*", "*[a-b]", "[^f]", "\\{t}?", "*t*b", "[", "f*"},
 		"S": {
 			"return redis.call('get', KEYS[1])", "return redis.call('hlen', KEYS[1])", "return redis.pcall('incrby', KEYS[1], 2.0)",
@@ -112,6 +117,8 @@ var (
 	phrases = map[string][]string{
 		"O": {"nx", "xx", "GET", "get", "keepttl", "persist", "ifeq V", "ifeq V", "ex T", "px T", "exat U", "pxat U", "ex", "zz"},
 		"M": {"match P"},
+
+		"LIFE": {"0", "0", "100000000", "-5", "x"}, "RO": {"replace", "REPLACE", "absttl", "idletime I", "freq I", "freq 256", "zz"},
 
 		"DB": {"0", "0", "0", "1", "15"}, "TODB": {"DB", "DB", "16", "x"}, "COPY": {"replace", "replace", "db TODB", "zz"}, "SAMPLES": {"samples I", "zz 1"},
 		"H": keysOfType("h"), "SET": keysOfType("s"), "Z": keysOfType("z"), "L": keysOfType("l"), "ANY": {"H", "SET", "Z", "L", "K"},
@@ -143,6 +150,22 @@ var (
 // keysOfType returns two keys that mostly hold one type, and now and then any key.
 func keysOfType(letter string) []string {
 	return append(slices.Repeat([]string{"{t}" + letter + "1", "{t}" + letter + "2"}, 15), "ANY")
+}
+
+// payloads returns one for RESTORE of each type, and some that are bad.
+func payloads() []string {
+	build := func(t rdb.Type, count int, names ...string) string {
+		b := rdb.StartPayload(t, count)
+		for i, name := range names {
+			b = rdb.Valkey.AppendMember(b, t, rdb.Member{Name: []byte(name), Value: []byte("v"), Score: float64(i), Expiry: int64(i%2) * 4e12})
+		}
+		return string(rdb.FinishPayload(b))
+	}
+	all := []string{"", "not a payload at all", build(rdb.String, 1, "7"), build(rdb.List, 3, "short"), build(rdb.List, 0), build(rdb.Set, 2, "twice", "twice")}
+	for _, t := range []rdb.Type{rdb.List, rdb.Set, rdb.SortedSet, rdb.Hash, rdb.TimedHash} {
+		all = append(all, build(t, 2, "m0", "7"), build(t, len(memberNames()), memberNames()...))
+	}
+	return all
 }
 
 func memberNames() []string {

@@ -34,7 +34,7 @@ func (w *entryWriter) add(name, value []byte, expiry cluster.Millis) error {
 	case SortedSetEntry:
 		w.Values = append(w.Values, ScoreValue(scoreOf(value).float()))
 	}
-	w.weight += rowWeight + len(name) + len(value)
+	w.weight += MemberWeight + len(name) + len(value)
 	if w.More = w.Offset+w.Members() < w.Total; w.More && w.weight < RestoreWeight {
 		return nil
 	}

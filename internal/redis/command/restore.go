@@ -1,6 +1,8 @@
 package command
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -11,9 +13,10 @@ import (
 
 const (
 	// RestoreWeight is about the most that one request of a restore should carry,
-	// so that it stays a light one. A member weighs rowWeight beyond its bytes.
+	// so that it stays a light one.
 	RestoreWeight = 128 << 10
-	rowWeight     = 256
+	// MemberWeight is what a member weighs beyond its bytes.
+	MemberWeight = 256
 
 	// stagedLife is how long a collection that was left half built takes up space.
 	stagedLife = time.Hour
@@ -24,7 +27,7 @@ const (
 )
 
 // Weight is what an entry counts toward RestoreWeight.
-func (e *Entry) Weight() int { return e.Size() + rowWeight*e.Members() }
+func (e *Entry) Weight() int { return e.Size() + MemberWeight*e.Members() }
 
 // pieces cuts an entry into ones of about RestoreWeight.
 func (e *Entry) pieces(yield func(Entry) bool) {
@@ -32,7 +35,7 @@ func (e *Entry) pieces(yield func(Entry) bool) {
 	for rest := e.Values; len(rest) > 0; piece.Offset += piece.Members() {
 		n := 0
 		for weight := 0; n < len(rest) && weight < RestoreWeight; n++ {
-			weight += rowWeight/stride + len(rest[n])
+			weight += MemberWeight/stride + len(rest[n])
 		}
 		n = (n + stride - 1) / stride * stride
 		piece.Values, rest = rest[:n], rest[n:]
@@ -100,7 +103,9 @@ func restoreStep(x *request, args Args) error {
 		if err != nil || e.Kind == ScriptEntry {
 			return errMalformed
 		}
-		if err := r.apply(&e); err != nil {
+		if err := r.apply(&e); errors.Is(err, errCollectionSize) || errors.Is(err, errFormat) {
+			return resp.Error(fmt.Sprintf("%s: it is %.128q in database %d", err, e.Name, e.DB))
+		} else if err != nil {
 			return err
 		}
 	}
@@ -124,17 +129,23 @@ func (r *restorer) apply(e *Entry) error {
 	case e.Offset > 0 || e.More:
 		return r.stage(e)
 	}
-	return r.write(e, func(h *head) error {
-		if e.Kind == StringEntry {
-			h.record = record{kind: stringKind, expiry: e.Expiry, payload: e.Values[0]}
-			x.save(h)
-			return nil
-		}
-		h.record = record{}
-		c := x.collectionOf(h, entryKinds[e.Kind].family)
-		c.expiry = e.Expiry
-		return c.addEntry(e)
-	})
+	return r.write(e, func(h *head) error { return x.saveEntry(h, e) })
+}
+
+// saveEntry replaces whatever a key holds by an entry that is whole.
+func (x *request) saveEntry(h *head, e *Entry) error {
+	if e.Kind == StringEntry {
+		h.record = record{kind: stringKind, expiry: e.Expiry, payload: e.Values[0]}
+		x.save(h)
+		return nil
+	}
+	h.record = record{}
+	c := x.collectionOf(h, entryKinds[e.Kind].family)
+	c.expiry = e.Expiry
+	if err := c.addEntry(e); err != nil || c.len() == e.Members() {
+		return err
+	}
+	return errFormat // a member came twice
 }
 
 // write decides a key's fate, and has save store it if it is to be written.

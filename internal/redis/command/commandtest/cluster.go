@@ -91,6 +91,9 @@ func NewCluster(shards int) *Cluster {
 // Spec returns the cluster's shape.
 func (c *Cluster) Spec() cluster.Spec { return c.spec }
 
+// Shard returns one shard, for use while no call is under way.
+func (c *Cluster) Shard(id cluster.ShardID) *Shard { return c.shards[id] }
+
 // Close does nothing.
 func (c *Cluster) Close() error { return nil }
 

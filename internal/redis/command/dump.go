@@ -1,0 +1,216 @@
+package command
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/rdb"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+var rdbTypes = []rdb.Type{
+	StringEntry: rdb.String, HashEntry: rdb.Hash, TimedHashEntry: rdb.TimedHash,
+	SetEntry: rdb.Set, SortedSetEntry: rdb.SortedSet, ListEntry: rdb.List,
+}
+
+// RDBType is the kind's type in an RDB file. A script has none.
+func (k EntryKind) RDBType() rdb.Type { return rdbTypes[k] }
+
+// EntryKindOf is the opposite of RDBType. The type must not be foreign.
+func EntryKindOf(t rdb.Type) EntryKind { return EntryKind(slices.Index(rdbTypes, t)) }
+
+// AddMember appends a member to Values.
+func (e *Entry) AddMember(m rdb.Member) {
+	switch e.Kind {
+	case HashEntry:
+		e.Values = append(e.Values, m.Name, m.Value)
+	case TimedHashEntry:
+		e.Values = append(e.Values, m.Name, m.Value, TimeValue(cluster.Millis(m.Expiry)))
+	case SortedSetEntry:
+		e.Values = append(e.Values, m.Name, ScoreValue(m.Score))
+	default:
+		e.Values = append(e.Values, m.Name)
+	}
+}
+
+// AppendMembers appends the entry's members as an RDB file has them.
+func (e *Entry) AppendMembers(dst []byte, d rdb.Dialect) []byte {
+	for v := range slices.Chunk(e.Values, e.Kind.Stride()) {
+		m := rdb.Member{Name: v[0]}
+		switch e.Kind {
+		case HashEntry:
+			m.Value = v[1]
+		case TimedHashEntry:
+			m.Value, m.Expiry = v[1], int64(ValueTime(v[2]))
+		case SortedSetEntry:
+			m.Score = ValueScore(v[1])
+		}
+		dst = d.AppendMember(dst, e.Kind.RDBType(), m)
+	}
+	return dst
+}
+
+// Gauge checks a key from elsewhere against the limits, a member at a time.
+type Gauge struct {
+	Members int
+	// Bytes is the least that the members will count toward MaxCollectionBytes. The
+	// inner nodes of a list's or sorted set's order come on top.
+	Bytes int
+}
+
+// Add counts a member, and says which limit is passed.
+func (g *Gauge) Add(t rdb.Type, m rdb.Member) error {
+	g.Members, g.Bytes = g.Members+1, g.Bytes+len(m.Name)+len(m.Value)
+	if t == rdb.SortedSet || m.Expiry != 0 {
+		g.Bytes += len(m.Name) + 2*scoreLen
+	}
+	switch {
+	case len(m.Name) > MaxKeyBytes && t != rdb.String && t != rdb.List:
+		return errKeySize
+	case max(len(m.Name), len(m.Value)) > MaxValueBytes:
+		return errValueSize
+	case g.Members > MaxMembers || g.Bytes > MaxCollectionBytes:
+		return errCollectionSize
+	}
+	return nil
+}
+
+func dump(x *request, args Args) error {
+	h, err := x.load(args[1])
+	if err != nil {
+		return err
+	}
+	var payload []byte
+	add := func(e *Entry) error {
+		if e.Offset == 0 {
+			payload = rdb.StartPayload(e.Kind.RDBType(), e.Total)
+		}
+		payload = e.AppendMembers(payload, rdb.Valkey)
+		return x.holding(len(payload))
+	}
+	switch h.kind {
+	case absent:
+		return x.null()
+	case stringKind:
+		err = add(&Entry{Kind: StringEntry, Values: Args{h.payload}})
+	default:
+		c := x.collectionOf(&h, h.kind.family())
+		err = c.export(newEntryWriter(c, add), func() {})
+	}
+	if err != nil {
+		return err
+	}
+	return x.bulk(rdb.FinishPayload(payload))
+}
+
+const (
+	errBusyKey resp.Error = "BUSYKEY Target key name already exists."
+	errPayload resp.Error = "ERR DUMP payload version or checksum are wrong"
+	errFormat  resp.Error = "ERR Bad data format"
+
+	restoreSyntax = "key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ n]"
+
+	// inlinePayloadBytes is the most that the event loop unpacks. It may expand to lightBytes.
+	inlinePayloadBytes = 8 << 10
+	// maxPackedBytes has room for a packed list node around the largest element.
+	maxPackedBytes = MaxValueBytes + 1<<10
+)
+
+// parseRestoreOptions checks and ignores those about eviction.
+func parseRestoreOptions(rest Args) (replace, absolute bool, err error) {
+	for evicts := []byte(nil); len(rest) > 0 && err == nil; rest = rest[1:] {
+		word := rest[0]
+		if setFlag(word, []string{"replace", "absttl"}, &replace, &absolute) {
+			continue
+		}
+		idle := Is(word, "idletime")
+		if len(rest) < 2 || (!idle && !Is(word, "freq")) || (evicts != nil && idle != Is(evicts, "idletime")) {
+			return false, false, ErrSyntax
+		}
+		var n int64
+		evicts, rest = word, rest[1:]
+		switch n, err = parseInt(rest[0]); {
+		case idle && n < 0:
+			err = Errorf("Invalid IDLETIME value, must be >= 0")
+		case !idle && (n < 0 || n > math.MaxUint8):
+			err = Errorf("Invalid FREQ value, must be >= 0 and <= 255")
+		}
+	}
+	return replace, absolute, err
+}
+
+// restoreKey is RESTORE.
+func restoreKey(x *request, args Args) error {
+	replace, absolute, err := parseRestoreOptions(args[4:])
+	if err != nil {
+		return err
+	}
+	h, err := x.load(args[1])
+	if err != nil {
+		return err
+	} else if h.exists() && !replace {
+		return errBusyKey
+	}
+	ttl, err := parseInt(args[2])
+	if err != nil {
+		return err
+	} else if ttl < 0 {
+		return Errorf("Invalid TTL value, must be >= 0")
+	}
+	expiry, ok := x.expiryOf(ttl, timeUnit{millis: 1, absolute: absolute})
+	if !ok {
+		return Errorf("invalid expire time in 'restore' command")
+	}
+	e, err := x.unpack(args[3])
+	if err != nil {
+		return err
+	}
+	if ttl != 0 {
+		if e.Expiry = expiry; expiry <= x.Now {
+			x.saveUntil(&h, expiry)
+			return x.ok()
+		}
+	}
+	if err := x.saveEntry(&h, &e); err != nil {
+		return err
+	}
+	return x.ok()
+}
+
+// unpack reads a payload into an entry without a name.
+func (x *request) unpack(payload []byte) (e Entry, err error) {
+	if len(payload) > inlinePayloadBytes && x.Lane == eval.Inline {
+		return e, x.needs(eval.Light)
+	}
+	p, err := rdb.OpenPayload(payload, maxPackedBytes)
+	switch {
+	case errors.Is(err, rdb.ErrChecksum):
+		return e, errPayload
+	case err != nil:
+		return e, errFormat
+	case p.Type() == rdb.Foreign:
+		return e, Errorf("the payload is of a stream or a module's type, which spotkv lacks")
+	}
+	e.Kind = EntryKindOf(p.Type())
+	var gauge Gauge
+	err = p.Members(func(m rdb.Member) error {
+		if err := gauge.Add(p.Type(), m); err != nil {
+			return err
+		}
+		e.AddMember(m)
+		x.work++
+		return x.holding(gauge.Bytes)
+	})
+	switch _, refused := errors.AsType[resp.Error](err); {
+	case refused:
+		return e, err
+	case errors.Is(err, rdb.ErrTooLong):
+		return e, errValueSize
+	case err != nil || !e.Valid():
+		return e, errFormat
+	}
+	return e, nil
+}

@@ -1,0 +1,143 @@
+package rdb
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
+)
+
+const readBufferBytes = 1 << 20
+
+// Reader goes through a file's keys.
+type Reader struct {
+	decoder
+	size    int64
+	version int
+	db      uint64
+}
+
+var headerPattern = regexp.MustCompile(`^(?:REDIS(\d{4})|VALKEY(\d{3}))`)
+
+// mistakes are the starts of files that people take for an RDB file.
+var mistakes = []struct{ start, advice string }{
+	{"\x1f\x8b", "it is compressed with gzip: unpack it first, with gunzip"},
+	{"\x28\xb5\x2f\xfd", "it is compressed with Zstandard: unpack it first, with unzstd"},
+	{"\xfd7zXZ", "it is compressed with xz: unpack it first, with unxz"},
+	{"BZh", "it is compressed with bzip2: unpack it first, with bunzip2"},
+	{"PK\x03\x04", "it is a zip archive: unpack it first, with unzip"},
+	{"*", "it is a log of commands (AOF), not an RDB file: load it into a server, and run SAVE"},
+	{"file ", "it is the manifest of a log of commands (AOF), not an RDB file: load that into a server, and run SAVE"},
+}
+
+// NewReader starts on a file of some size. It never holds a string of over limit bytes.
+func NewReader(file io.Reader, size int64, limit int) (*Reader, error) {
+	r := &Reader{size: size}
+	r.input = input{source: file, buffer: make([]byte, 0, min(size, readBufferBytes)), left: size, limit: uint64(limit)}
+	header := make([]byte, min(size, headerLen))
+	if r.input.read(header); r.err != nil {
+		return nil, r.err
+	}
+	if m := headerPattern.FindSubmatch(header); m != nil {
+		r.version, _ = strconv.Atoi(string(m[1]) + string(m[2]))
+		r.dialect = dialectOf(r.version)
+		return r, nil
+	}
+	for _, m := range mistakes {
+		if bytes.HasPrefix(header, []byte(m.start)) {
+			return nil, errors.New(m.advice)
+		}
+	}
+	if size == 0 {
+		return nil, errors.New("it is empty")
+	}
+	return nil, fmt.Errorf("it is not an RDB file, which starts with REDIS or VALKEY and a version: it starts with %q", header)
+}
+
+func dialectOf(version int) Dialect {
+	if version >= valkeyVersion {
+		return Valkey
+	}
+	return Redis
+}
+
+// Offset is how many bytes have been read.
+func (r *Reader) Offset() int64 { return r.size - r.left }
+
+// Checksum covers the bytes that have been read, but for the file's own checksum.
+func (r *Reader) Checksum() uint64 { return r.sum }
+
+// Next returns the next key, passing over what is unread of the last. It returns io.EOF
+// at the end of a whole file. Until then, nothing has been checked against the checksum.
+func (r *Reader) Next() (Key, error) {
+	if r.encoding.read != nil {
+		_ = r.members(func(Member) error { return nil }) // an error that matters stays in r.err
+	}
+	var key Key
+	for r.err == nil {
+		r.tooLong = false
+		switch op := r.byte(); op {
+		case opSelect:
+			r.db = r.length()
+		case opExpiryMillis:
+			key.Expiry = max(r.little(8), 1)
+		case opExpirySeconds:
+			key.Expiry = max(r.little(4)*1000, 1)
+		case opAux:
+			r.string()
+			r.string()
+		case opFrequency:
+			r.skip(1)
+		case opIdle:
+			r.skipLengths(1)
+		case opResize:
+			r.skipLengths(2)
+		case opSlotInfo:
+			r.skipLengths(3)
+		case opModuleAux:
+			r.skipModule()
+		case opFunction:
+			firstLine, _, _ := bytes.Cut(r.string(), []byte("\n"))
+			return Key{Name: firstLine, Type: Foreign, What: "a library of functions"}, r.err
+		case opEnd:
+			r.end()
+		default:
+			return r.key(op, key)
+		}
+	}
+	return Key{}, r.err
+}
+
+func (r *Reader) key(number byte, key Key) (Key, error) {
+	known := r.expect(number)
+	key.DB, key.Type, key.Name = r.db, r.Type, r.string()
+	switch {
+	case !known:
+		r.err = fmt.Errorf("it is corrupt, or has a type that cannot be read or skipped: type %d of RDB version %d, for the key %.128q", number, r.version, key.Name)
+	case number == typeModule:
+		key.What = "a module's value"
+	case key.Type == Foreign:
+		key.What = "a stream"
+	}
+	return key, r.err
+}
+
+// Members visits the members of the key that Next returned, which may be kept. It may be
+// called once for a key, and not for a Foreign one. An error from visit ends all reading.
+func (r *Reader) Members(visit func(Member) error) error { return r.members(visit) }
+
+func (r *Reader) end() {
+	sum := checksum(r.sum, r.buffer[:r.next])
+	if r.version >= checksumVersion {
+		// A server with "rdbchecksum no" writes zero.
+		if stored := uint64(r.little(checksumLen)); stored != 0 && stored != sum {
+			r.fail(ErrChecksum)
+		}
+	}
+	if r.sum = sum; r.left > 0 {
+		r.fail(fmt.Errorf("%d bytes follow its end, as in a log of commands (AOF) or in files joined together", r.left))
+	}
+	r.fail(io.EOF)
+}
