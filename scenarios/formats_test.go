@@ -130,7 +130,7 @@ func TestEveryReleasesFilesStillOpen(t *testing.T) {
 	for _, release := range releases {
 		dir := filepath.Join(formatsDir, release.Name())
 		stored := backup.Dir(filepath.Join(dir, "backup"))
-		manifest, err := backup.ReadManifest(t.Context(), stored)
+		manifest, err := backup.ReadManifest(t.Context(), stored, backup.Options{})
 		if err != nil {
 			t.Fatal(err)
 		}

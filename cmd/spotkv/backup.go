@@ -4,35 +4,32 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/backup"
 )
 
 type backupCommand struct {
-	operatorFlags
-	To   string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where to put the backup. It must not hold one already."`
-	Zone string `help:"Copy from replicas in this zone where there are any."`
+	To     string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where to put the backup. It must not hold one already."`
+	Resume bool   `help:"Keep the shards that an unfinished backup in that place has copied. The backup is then as old as that one."`
+	copyFlags
 	transferFlags
+	s3Flags
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
+	if err := c.check(); err != nil {
+		return err
+	}
 	storage, err := c.open(ctx, c.To)
 	if err != nil {
 		return err
 	}
-	session, err := dialCluster(ctx, c.Seed, c.SecretFile)
-	if err != nil {
-		return err
-	}
-	defer session.Close()
-	source := backup.Source{Cluster: session, Seeds: c.Seed, SecretFile: c.SecretFile, Zone: cluster.ZoneID(c.Zone)}
-	var manifest *backup.Manifest
-	err = c.showing(ctx, func(o backup.Options) (err error) {
-		manifest, err = backup.Write(ctx, source, storage, o)
-		return err
+	return c.withSource(ctx, func(source backup.Source) error {
+		return c.showing(ctx, nil, func(o backup.Options) error {
+			manifest, err := backup.Write(ctx, source, storage, c.Resume, o)
+			if err == nil {
+				fmt.Printf("Backed up to %s: %s.\n", storage, describeBackup(manifest))
+			}
+			return err
+		})
 	})
-	if err == nil {
-		fmt.Printf("Backed up to %s: %s.\n", storage, describeBackup(manifest))
-	}
-	return err
 }

@@ -26,6 +26,8 @@ type commands struct {
 	Recover recoverCommand `cmd:"" help:"Rebuild shards whose majority is lost for good."`
 	Backup  backupCommand  `cmd:"" help:"Copy a running cluster's data to a directory or to S3."`
 	Restore restoreCommand `cmd:"" help:"Check a backup, and write it into a cluster."`
+	Import  importCommand  `cmd:"" help:"Check an RDB file from Redis or Valkey, and write it into a cluster."`
+	Export  exportCommand  `cmd:"" help:"Copy a running cluster's keys to an RDB file."`
 	Secret  secretCommand  `cmd:"" help:"Generate the secret that protects a cluster."`
 	Version versionCommand `cmd:"" help:"Show the release."`
 

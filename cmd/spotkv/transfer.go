@@ -4,49 +4,105 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/driver/dispatch"
 	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 const (
 	progressInterval = 2 * time.Second
-	// seedPatience is how long a backup or restore waits for a seed to answer.
+	// seedPatience is how long a transfer waits for a seed to answer.
 	seedPatience = 10 * time.Second
 )
 
-// transferFlags are the flags that backup and restore share.
-type transferFlags struct {
-	RateMB        float64       `name:"rate-mb" default:"50" help:"Most MB a second to move to or from the cluster. 0 is no limit."`
-	Parallel      int           `default:"8" help:"Shards to work on at once."`
-	Patience      time.Duration `default:"5m" help:"How long one shard may be unavailable before giving up."`
-	S3Endpoint    string        `name:"s3-endpoint" placeholder:"URL" help:"An S3-compatible server to use in place of Amazon's."`
-	S3Region      string        `name:"s3-region" placeholder:"REGION" help:"The bucket's region, if the environment does not give it."`
-	S3MachineRole bool          `name:"s3-machine-role" help:"Allow S3 credentials from this instance's or container's metadata service."`
+// copyFlags are the flags of the commands that read a whole cluster.
+type copyFlags struct {
+	operatorFlags
+	Zone string `help:"Copy from replicas in this zone where there are any."`
 }
 
-func (f *transferFlags) open(ctx context.Context, place string) (backup.Storage, error) {
-	switch {
-	case f.RateMB != 0 && !(f.RateMB >= 0.01 && f.RateMB <= 1e6):
-		return nil, errors.New("--rate-mb must be 0, or from 0.01 to 1000000")
-	case f.Parallel < 1 || f.Parallel > 256:
-		return nil, errors.New("--parallel must be from 1 to 256")
-	case f.Patience < 0:
-		return nil, errors.New("--patience must not be negative")
+func (f *copyFlags) withSource(ctx context.Context, use func(backup.Source) error) error {
+	session, err := dialCluster(ctx, f.Seed, f.SecretFile)
+	if err != nil {
+		return err
 	}
+	defer session.Close()
+	return use(backup.Source{Cluster: session, Seeds: f.Seed, SecretFile: f.SecretFile, Zone: cluster.ZoneID(f.Zone)})
+}
+
+// loadFlags are the flags of the commands that fill one.
+type loadFlags struct {
+	Seed       []string `placeholder:"HOST:PORT" help:"Any nodes of the cluster to write into. Not needed with --verify-only."`
+	SecretFile string   `placeholder:"FILE" help:"The cluster's secret. Required off loopback."`
+	configFlag
+	VerifyOnly bool            `help:"Read and check everything, and touch no cluster."`
+	Existing   backup.Existing `default:"refuse" enum:"refuse,keep,overwrite" help:"If the cluster holds keys: refuse, keep them and add the rest, or overwrite those that both have."`
+	Match      []string        `sep:"none" placeholder:"PATTERN" help:"Take only keys that fit this pattern, as SCAN reads it, such as 'cart:*'. May be repeated."`
+}
+
+func (f *loadFlags) check() error {
+	if len(f.Seed) == 0 && !f.VerifyOnly {
+		return errors.New("--seed is required, unless with --verify-only")
+	}
+	return nil
+}
+
+func reportLoad(verb string, t command.Tally, err error) error {
+	if errors.Is(err, backup.ErrNotEmpty) {
+		return fmt.Errorf("%w\nNothing was changed. To write into it anyway, pass --existing=keep or --existing=overwrite", err)
+	} else if err == nil {
+		fmt.Printf("%s %s keys. %s were there already, and %s have expired.\n", verb, humanize.Comma(t.Written), humanize.Comma(t.Kept), humanize.Comma(t.Expired))
+	}
+	return err
+}
+
+type s3Flags struct {
+	S3Endpoint    string `name:"s3-endpoint" placeholder:"URL" help:"An S3-compatible server to use in place of Amazon's."`
+	S3Region      string `name:"s3-region" placeholder:"REGION" help:"The bucket's region, if the environment does not give it."`
+	S3MachineRole bool   `name:"s3-machine-role" help:"Allow S3 credentials from this instance's or container's metadata service."`
+}
+
+func (f *s3Flags) open(ctx context.Context, place string) (backup.Storage, error) {
 	return backup.OpenStorage(ctx, place, backup.S3Options{Endpoint: f.S3Endpoint, Region: f.S3Region, MachineRole: f.S3MachineRole})
 }
 
-// showing runs a job, and prints its progress at intervals even while it stands still.
-func (f *transferFlags) showing(ctx context.Context, job func(backup.Options) error) error {
+// transferFlags are the flags that backup, restore, export and import share.
+type transferFlags struct {
+	RateMB   float64       `name:"rate-mb" default:"50" help:"Most MB a second to move to or from the cluster. 0 is no limit."`
+	Parallel int           `default:"${parallel=8}" help:"Shards to work on at once."`
+	Patience time.Duration `default:"5m" help:"How long one shard, or S3, may be unavailable before giving up."`
+}
+
+func (f *transferFlags) check() error {
+	switch {
+	case f.RateMB != 0 && !(f.RateMB >= 0.01 && f.RateMB <= 1e6):
+		return errors.New("--rate-mb must be 0, or from 0.01 to 1000000")
+	case f.Parallel < 1 || f.Parallel > 256:
+		return errors.New("--parallel must be from 1 to 256")
+	case f.Patience < 0:
+		return errors.New("--patience must not be negative")
+	}
+	return nil
+}
+
+// showing runs a job. At intervals it prints its progress, and what it is waiting for if that stands still.
+func (f *transferFlags) showing(ctx context.Context, match []string, job func(backup.Options) error) error {
 	var latest atomic.Pointer[backup.Progress]
+	var trouble atomic.Pointer[error]
 	ended := make(chan error)
 	go func() {
-		ended <- job(backup.Options{Parallel: f.Parallel, Rate: f.RateMB * 1e6, Patience: f.Patience, Progress: func(p backup.Progress) { latest.Store(&p) }})
+		ended <- job(backup.Options{
+			Parallel: f.Parallel, Rate: f.RateMB * 1e6, Patience: f.Patience, Match: match,
+			Progress: func(p backup.Progress) { latest.Store(&p); trouble.Store(nil) },
+			Retrying: func(err error) { trouble.Store(&err) },
+		})
 	}()
 	started, ticks := time.Now(), time.Tick(progressInterval)
 	for {
@@ -57,11 +113,26 @@ func (f *transferFlags) showing(ctx context.Context, job func(backup.Options) er
 			}
 			return err
 		case <-ticks:
+			elapsed := time.Since(started).Round(time.Second)
 			if p := latest.Load(); p != nil {
-				fmt.Printf("%6v  %s %d of %d shards: %s\n", time.Since(started).Round(time.Second), p.Pass, p.Shards, p.AllShards, describeContents(p.Contents))
+				fmt.Printf("%6v  %s\n", elapsed, describeProgress(p))
+			}
+			if err := trouble.Swap(nil); err != nil {
+				fmt.Fprintf(os.Stderr, "%6v  trying again: %v\n", elapsed, *err)
 			}
 		}
 	}
+}
+
+func describeProgress(p *backup.Progress) string {
+	if p.Size > 0 {
+		return fmt.Sprintf("%s %d%% of the file: %s", p.Pass, 100*p.Offset/p.Size, describeKeys(p.Contents))
+	}
+	return fmt.Sprintf("%s %d of %d shards: %s", p.Pass, p.Shards, p.AllShards, describeContents(p.Contents))
+}
+
+func describeKeys(c backup.Contents) string {
+	return fmt.Sprintf("%s keys (%s)", humanize.Comma(c.Keys), humanize.Bytes(uint64(c.Bytes)))
 }
 
 func describeContents(c backup.Contents) string {

@@ -39,21 +39,25 @@ func sample(t *testing.T, to Storage, id string) *Manifest {
 
 func writeEntries(t *testing.T, to Storage, id string, entries []command.Entry) *Manifest {
 	t.Helper()
-	m := &Manifest{ID: id, Cluster: cluster.Spec{ID: 1, Shards: 4, Cells: 1}, Shards: make([]ShardFile, 4)}
-	must(t, testOptions.eachShard(t.Context(), "copied", len(m.Shards), func(s spool) (worker, error) {
-		w, err := newShardWriter(s)
-		return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-			err := w.begin()
-			for i := range entries {
-				if m.Cluster.ShardOf(cluster.Hash(entries[i].Name)) == shard {
-					err = errors.Join(err, w.add(&entries[i]))
-				}
-			}
-			return w.contents, errors.Join(err, m.store(ctx, to, shard, 1, w))
-		}, err
-	}))
-	must(t, m.write(t.Context(), to))
+	m := &Manifest{ID: id, Cluster: sampleSpec, Shards: make([]ShardFile, sampleSpec.Shards)}
+	must(t, m.fill(t.Context(), copyOf(entries), to, &testOptions))
 	return m
+}
+
+var sampleSpec = cluster.Spec{ID: 1, Shards: 4, Cells: 1}
+
+// copyOf stands in for a cluster of sampleSpec that holds the entries.
+func copyOf(entries []command.Entry) copier {
+	return func(_ context.Context, shard cluster.ShardID, w encoder, _ *Options) (Copied, error) {
+		c, err := Copied{Index: 1}, w.begin()
+		for i := range entries {
+			if sampleSpec.ShardOf(cluster.Hash(entries[i].Name)) == shard {
+				c.add(contentsOf(&entries[i]))
+				err = errors.Join(err, w.add(&entries[i]))
+			}
+		}
+		return c, err
+	}
 }
 
 func must(t *testing.T, err error) {
@@ -71,7 +75,7 @@ func wantError(t *testing.T, err error, text string) {
 }
 
 func restoreFrom(ctx context.Context, from Storage, to Cluster, existing Existing) (command.Tally, error) {
-	m, err := ReadManifest(ctx, from)
+	m, err := ReadManifest(ctx, from, testOptions)
 	if err != nil {
 		return command.Tally{}, err
 	}
@@ -150,7 +154,7 @@ func TestManifestSurvivesAnEditor(t *testing.T) {
 	want := sample(t, Dir(dir), "b")
 	text, err := os.ReadFile(filepath.Join(dir, manifestName))
 	must(t, err)
-	got, err := parseManifest([]byte("\uFEFF" + strings.ReplaceAll(string(text), "\n", "\r\n")))
+	got, err := parseManifest(manifestName, []byte("\uFEFF"+strings.ReplaceAll(string(text), "\n", "\r\n")))
 	if must(t, err); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,19 +33,35 @@ type Options struct {
 	Parallel int
 	// Rate bounds the bytes a second to or from the cluster. Zero is no bound.
 	Rate float64
-	// Patience is how long one shard may keep failing before the job does.
+	// Patience is how long one shard or one file may keep failing before the job does.
 	Patience time.Duration
 	// Progress, if set, is told of each step, one at a time. It must not block.
 	Progress func(Progress)
+	// Retrying, if set, is told of each failure that is to be tried again. It must not block.
+	Retrying func(error)
+	// Match, unless empty, has glob patterns. A restore or import leaves out keys that fit none.
+	Match []string
 }
 
-// Progress is how far one pass over the shards has got.
+func (o *Options) matches(key []byte) bool {
+	return len(o.Match) == 0 || slices.ContainsFunc(o.Match, func(pattern string) bool { return command.Match([]byte(pattern), key) })
+}
+
+// Progress is how far one pass has got.
 type Progress struct {
-	// Pass is "copied", "verified" or "restored".
+	// Pass is "copied", "verified", "restored", "exported" or "imported".
 	Pass string
 	// Shards of AllShards are done, and Contents is what they hold.
 	Shards, AllShards int
+	// A pass over an RDB file has Offset and Size, in bytes, in place of those.
+	Offset, Size int64
 	Contents
+}
+
+func (o *Options) report(p Progress) {
+	if o.Progress != nil {
+		o.Progress(p)
+	}
 }
 
 // Cluster takes requests to shards, as a dispatch.Dispatcher does.
@@ -64,9 +81,8 @@ func (o *Options) eachShard(ctx context.Context, pass string, shards int, hire f
 		mu.Lock()
 		defer mu.Unlock()
 		progress.Shards += done
-		if progress.add(contents); o.Progress != nil {
-			o.Progress(progress)
-		}
+		progress.add(contents)
+		o.report(progress)
 	}
 	report(0, Contents{})
 	var taken atomic.Int64
@@ -114,6 +130,9 @@ func (o *Options) retry(ctx context.Context, mayPass func(error) bool, step func
 		}
 		if time.Since(failedAt) >= o.Patience {
 			return fmt.Errorf("gave up after %v: %w", o.Patience, err)
+		}
+		if o.Retrying != nil {
+			o.Retrying(err)
 		}
 		select {
 		case <-ctx.Done():

@@ -1,9 +1,11 @@
 // Package backup copies a running cluster's keys to a directory or to S3, and
-// back into any cluster. docs/backup.md describes the format.
+// back into any cluster. docs/backup.md describes the format. It does the same
+// with the RDB files of Redis and Valkey.
 package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -12,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -23,6 +26,8 @@ const Format = 2
 
 const (
 	manifestName = "manifest.json"
+	// progressName is a manifest in which the shards that are still to copy have no checksum.
+	progressName = "progress.json"
 	// maxManifestBytes has room for cluster.MaxShards.
 	maxManifestBytes = 1 << 30
 )
@@ -45,11 +50,11 @@ type Manifest struct {
 
 // ShardFile describes one shard's file.
 type ShardFile struct {
-	// Index is the position in the shard's log at which it was copied.
-	Index uint64 `json:"index"`
-	Contents
+	Copied
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256"`
+	// Run, if set, is the ID of the unfinished backup that this file was taken over from.
+	Run string `json:"run,omitempty"`
 }
 
 // Contents counts what some part of a backup holds.
@@ -74,7 +79,7 @@ func (m *Manifest) Total() (total Contents, size int64) {
 }
 
 func (m *Manifest) fileName(shard cluster.ShardID) string {
-	return fmt.Sprintf("%s/shard-%07d.zst", m.ID, shard)
+	return fmt.Sprintf("%s/shard-%07d.zst", cmp.Or(m.Shards[shard].Run, m.ID), shard)
 }
 
 // envelope is the manifest's file. The checksum is of Backup without white
@@ -90,7 +95,7 @@ func checksum(b []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-func (m *Manifest) write(ctx context.Context, to Storage) error {
+func (m *Manifest) write(ctx context.Context, to Storage, name string, o *Options) error {
 	body, err := json.Marshal(m)
 	if err != nil {
 		return err
@@ -99,40 +104,46 @@ func (m *Manifest) write(ctx context.Context, to Storage) error {
 	if err != nil {
 		return err
 	}
-	return to.Put(ctx, manifestName, bytes.NewReader(append(text, '\n')))
+	return o.put(ctx, to, name, bytes.NewReader(append(text, '\n')))
 }
 
 // ReadManifest reads and checks a backup's manifest, but none of its other files.
-func ReadManifest(ctx context.Context, from Storage) (*Manifest, error) {
-	file, err := from.Open(ctx, manifestName)
+func ReadManifest(ctx context.Context, from Storage, o Options) (*Manifest, error) {
+	m, err := o.readManifest(ctx, from, manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no %s: there is no backup there, or it never finished", from, manifestName)
-	} else if err != nil {
-		return nil, fmt.Errorf("open %s: %w", manifestName, err)
 	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxManifestBytes))
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", manifestName, err)
-	}
-	return parseManifest(text)
+	return m, err
 }
 
-func parseManifest(text []byte) (*Manifest, error) {
+func (o *Options) readManifest(ctx context.Context, from Storage, name string) (*Manifest, error) {
+	var text []byte
+	err := o.get(ctx, from, name, func(file io.Reader) (err error) {
+		text, err = io.ReadAll(io.LimitReader(file, maxManifestBytes))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return parseManifest(name, text)
+}
+
+func parseManifest(name string, text []byte) (*Manifest, error) {
 	var e envelope
 	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), &e); err != nil {
-		return nil, fmt.Errorf("%w: %s is not JSON in UTF-8: %w", ErrDamaged, manifestName, err)
+		return nil, fmt.Errorf("%w: %s is not JSON in UTF-8: %w", ErrDamaged, name, err)
 	}
 	if e.Format > Format {
 		return nil, fmt.Errorf("the backup has format %d and this release reads up to format %d: use a newer release", e.Format, Format)
 	}
 	var body bytes.Buffer
 	if e.Format < 1 || json.Compact(&body, e.Backup) != nil || checksum(body.Bytes()) != e.SHA256 {
-		return nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, manifestName)
+		return nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, name)
 	}
 	var m Manifest
-	if json.Unmarshal(e.Backup, &m) != nil || !fs.ValidPath(m.ID) || m.Cluster.Validate() != nil || len(m.Shards) != int(m.Cluster.Shards) {
-		return nil, fmt.Errorf("%w: %s does not describe a whole cluster", ErrDamaged, manifestName)
+	if json.Unmarshal(e.Backup, &m) != nil || !fs.ValidPath(m.ID) || m.Cluster.Validate() != nil || len(m.Shards) != int(m.Cluster.Shards) ||
+		slices.ContainsFunc(m.Shards, func(f ShardFile) bool { return f.Run != "" && !fs.ValidPath(f.Run) }) {
+		return nil, fmt.Errorf("%w: %s does not describe a whole cluster", ErrDamaged, name)
 	}
 	return &m, nil
 }

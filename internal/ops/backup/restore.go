@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -31,19 +32,18 @@ const (
 func (m *Manifest) Verify(ctx context.Context, from Storage, o Options) error {
 	return o.eachShard(ctx, "verified", len(m.Shards), func(s spool) (worker, error) {
 		return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-			return m.Shards[shard].Contents, m.readShard(ctx, from, shard, s, func(command.Entry) error { return ctx.Err() })
+			return m.Shards[shard].Contents, m.readShard(ctx, from, shard, s, &o, func(command.Entry) error { return ctx.Err() })
 		}, nil
 	})
 }
 
 // Restore verifies a whole backup, and only then writes it into a cluster of any shape.
 func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existing Existing, o Options) (command.Tally, error) {
-	r := &restore{Options: o, to: to, overwrite: existing == Overwrite, pace: o.pacer()}
+	r := newRestore(to, existing, o)
+	id := r.jobID(m.ID)
 	admit := func() error {
-		if existing == Keep || existing == Overwrite {
-			return nil
-		}
-		return r.checkEmpty(ctx, m.ID)
+		_, err := r.admit(ctx, id)
+		return err
 	}
 	// The first look saves waiting for a refusal, and the second is the one that counts.
 	if err := admit(); err != nil {
@@ -55,13 +55,19 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 	if err := admit(); err != nil {
 		return r.tally, err
 	}
-	if err := r.setNote(ctx, m.ID); err != nil {
+	if err := r.setNote(ctx, id); err != nil {
 		return r.tally, err
 	}
 	err := o.eachShard(ctx, "restored", len(m.Shards), func(s spool) (worker, error) {
 		return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
 			b := batch{restore: r}
-			if err := m.readShard(ctx, from, shard, s, func(e command.Entry) error { return b.add(ctx, e) }); err != nil {
+			err := m.readShard(ctx, from, shard, s, &o, func(e command.Entry) error {
+				if e.Kind != command.ScriptEntry && !o.matches(e.Name) {
+					return nil
+				}
+				return b.add(ctx, e)
+			})
+			if err != nil {
 				return Contents{}, err
 			}
 			return m.Shards[shard].Contents, b.flush(ctx)
@@ -78,12 +84,24 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 
 type restore struct {
 	Options
-	to        Cluster
-	overwrite bool
-	pace      pacer
+	to       Cluster
+	existing Existing
+	pace     pacer
 
 	mu    sync.Mutex
 	tally command.Tally
+}
+
+func newRestore(to Cluster, existing Existing, o Options) *restore {
+	return &restore{Options: o, to: to, existing: existing, pace: o.pacer()}
+}
+
+// jobID tells the parts of one source apart, so that finishing one does not pass for finishing another.
+func (r *restore) jobID(source string) string {
+	if len(r.Match) == 0 {
+		return source
+	}
+	return fmt.Sprintf("%s matching %q", source, r.Match)
 }
 
 // do runs a step that is safe to repeat, until it gets an answer.
@@ -100,28 +118,35 @@ func (r *restore) do(ctx context.Context, step func(command.Keyspace) error) err
 	return r.retry(ctx, unanswered, func() error { return step(keyspace) })
 }
 
-func (r *restore) checkEmpty(ctx context.Context, id string) error {
+// placeMark separates a job's id from how far it got, in the note that it leaves in the cluster.
+const placeMark = "\n"
+
+// admit applies the rule for existing keys. If the same job was interrupted, it returns
+// the place that it noted, unless the cluster has been emptied since.
+func (r *restore) admit(ctx context.Context, id string) (place string, err error) {
 	var keys int64
-	var unfinished string
-	err := r.do(ctx, func(k command.Keyspace) (err error) {
-		if keys, err = k.Count(); err == nil {
-			unfinished, err = k.RestoreNote()
+	var note string
+	err = r.do(ctx, func(k command.Keyspace) (err error) {
+		if note, err = k.RestoreNote(); err == nil && (r.existing == Refuse || note != "") {
+			keys, err = k.Count()
 		}
 		return err
 	})
-	switch {
+	switch unfinished, place, _ := strings.Cut(note, placeMark); {
 	case err != nil:
-		return fmt.Errorf("see whether the cluster is empty: %w", err)
-	case keys == 0 || unfinished == id:
-		return nil
+		return "", fmt.Errorf("see whether the cluster is empty: %w", err)
+	case keys > 0 && unfinished == id:
+		return place, nil
+	case keys == 0 || r.existing != Refuse:
+		return "", nil
 	case unfinished != "":
-		return fmt.Errorf("%w: it holds %d keys, and a restore of another backup, %.64q, did not finish", ErrNotEmpty, keys, unfinished)
+		return "", fmt.Errorf("%w: it holds %d keys, and a restore of another backup, %.64q, did not finish", ErrNotEmpty, keys, unfinished)
 	}
-	return fmt.Errorf("%w: it holds %d keys", ErrNotEmpty, keys)
+	return "", fmt.Errorf("%w: it holds %d keys", ErrNotEmpty, keys)
 }
 
-func (r *restore) setNote(ctx context.Context, id string) error {
-	if err := r.do(ctx, func(k command.Keyspace) error { return k.SetRestoreNote(id) }); err != nil {
+func (r *restore) setNote(ctx context.Context, note string) error {
+	if err := r.do(ctx, func(k command.Keyspace) error { return k.SetRestoreNote(note) }); err != nil {
 		return fmt.Errorf("record the restore's state in the cluster: %w", err)
 	}
 	return nil
@@ -163,7 +188,7 @@ func (b *batch) flush(ctx context.Context) error {
 	}
 	var t command.Tally
 	err := b.do(ctx, func(k command.Keyspace) (err error) {
-		t, err = k.Restore(b.shard, b.keys, b.overwrite)
+		t, err = k.Restore(b.shard, b.keys, b.existing == Overwrite)
 		return err
 	})
 	if err != nil {

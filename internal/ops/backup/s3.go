@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
@@ -24,7 +26,8 @@ import (
 )
 
 const (
-	s3Attempts = 5
+	// s3Attempts lets the library correct for a wrong clock. Options.retry does the waiting.
+	s3Attempts = 2
 	// A server has answerTime to begin its answer, and transferTime for a whole file.
 	answerTime   = time.Minute
 	transferTime = 30 * time.Minute
@@ -62,7 +65,11 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 		config.WithRegion(options.Region),
 		config.WithEC2IMDSClientEnableState(metadata),
 		config.WithDefaultsMode(aws.DefaultsModeStandard), // "auto" would ask the metadata service
-		config.WithRetryMaxAttempts(s3Attempts),
+		config.WithRetryer(func() aws.Retryer {
+			return retry.NewStandard(func(o *retry.StandardOptions) {
+				o.MaxAttempts, o.MaxBackoff, o.RateLimiter = s3Attempts, longestPause, ratelimit.None
+			})
+		}),
 		config.WithLogger(logging.Nop{}),
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTimeout(transferTime).WithTransportOptions(func(t *http.Transport) {
 			t.ResponseHeaderTimeout = answerTime
@@ -104,6 +111,13 @@ func (b *bucket) key(name string) *string { return aws.String(path.Join(b.prefix
 
 func (b *bucket) Put(ctx context.Context, name string, content io.ReadSeeker) error {
 	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: b.key(name), Body: content})
+	return b.classify(err)
+}
+
+func (b *bucket) classify(err error) error {
+	if err != nil && b.client.Options().Retryer.IsErrorRetryable(err) {
+		return passingError{err}
+	}
 	return err
 }
 
@@ -112,7 +126,18 @@ func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
 		return nil, fs.ErrNotExist
 	} else if err != nil {
-		return nil, err
+		return nil, b.classify(err)
 	}
-	return object.Body, nil
+	return objectBody{object.Body}, nil
+}
+
+// objectBody is a download, which is worth another try however it breaks off.
+type objectBody struct{ io.ReadCloser }
+
+func (o objectBody) Read(b []byte) (int, error) {
+	n, err := o.ReadCloser.Read(b)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = passingError{err}
+	}
+	return n, err
 }

@@ -6,7 +6,9 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -22,22 +24,22 @@ func TestS3(t *testing.T) {
 		return storage
 	}
 	storage := open("s3://" + s3test.Bucket + "/nightly/a b/")
-	must(t, checkVacant(t.Context(), storage))
+	must(t, testOptions.checkVacant(t.Context(), storage))
 	m := sample(t, storage, "b")
-	wantError(t, checkVacant(t.Context(), storage), "already holds a backup")
+	wantError(t, testOptions.checkVacant(t.Context(), storage), "already holds a backup")
 	target := commandtest.NewCluster(3)
 	_, err := restoreFrom(t.Context(), storage, target, Refuse)
 	must(t, err)
 	checkSample(t, target)
 
-	_, err = ReadManifest(t.Context(), open("s3://"+s3test.Bucket+"/typo"))
+	_, err = ReadManifest(t.Context(), open("s3://"+s3test.Bucket+"/typo"), testOptions)
 	wantError(t, err, "there is no backup there")
-	wantError(t, checkVacant(t.Context(), open("s3://typo/nightly")), "NoSuchBucket")
+	wantError(t, testOptions.checkVacant(t.Context(), open("s3://typo/nightly")), "NoSuchBucket")
 	must(t, os.Remove(filepath.Join(server.Dir, s3test.Bucket, "nightly/a b", m.fileName(2))))
 	wantError(t, m.Verify(t.Context(), storage, testOptions), "shard-0000002.zst is missing")
 
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "mistyped-secret")
-	_, err = ReadManifest(t.Context(), open("s3://"+s3test.Bucket+"/nightly/a b"))
+	_, err = ReadManifest(t.Context(), open("s3://"+s3test.Bucket+"/nightly/a b"), testOptions)
 	if wantError(t, err, "SignatureDoesNotMatch"); strings.Contains(err.Error(), "mistyped-secret") {
 		t.Errorf("the secret is in %q", err)
 	}
@@ -98,4 +100,28 @@ func TestBadPlaces(t *testing.T) {
 			t.Errorf("a secret is in %q", err)
 		}
 	}
+}
+
+func TestADownloadThatBreaksOffIsRepeated(t *testing.T) {
+	dir := t.TempDir()
+	sample(t, Dir(dir), "b")
+	var begun sync.Map
+	mock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		content, _ := os.ReadFile(filepath.Join(dir, strings.TrimPrefix(r.URL.Path, "/bucket")))
+		w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		if _, again := begun.LoadOrStore(r.URL.Path, true); !again {
+			content = content[:len(content)/2]
+		}
+		_, _ = w.Write(content)
+	}))
+	defer mock.Close()
+	s3test.Isolate(t, mock.URL)
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	storage, err := OpenStorage(t.Context(), "s3://bucket", S3Options{Endpoint: mock.URL})
+	must(t, err)
+	target := commandtest.NewCluster(3)
+	_, err = restoreFrom(t.Context(), storage, target, Refuse)
+	must(t, err)
+	checkSample(t, target)
 }

@@ -26,8 +26,6 @@ const (
 	shardHeader = "spotkv shard format 1\n"
 	// maxRecordBytes has room for the largest hash of format 1.
 	maxRecordBytes = 32 << 20
-	// downloadTries is for a file that breaks off, which the S3 library does not retry.
-	downloadTries = 3
 )
 
 // spool is a temporary file that has no name, so that no crash leaves it behind.
@@ -52,7 +50,6 @@ type shardWriter struct {
 	spool
 	zip            *zstd.Encoder
 	sum            hash.Hash
-	contents       Contents
 	length, record []byte
 }
 
@@ -65,7 +62,6 @@ func (w *shardWriter) begin() error {
 	if err := w.reset(); err != nil {
 		return err
 	}
-	w.contents = Contents{}
 	w.sum.Reset()
 	w.zip.Reset(io.MultiWriter(w.File, w.sum))
 	_, err := io.WriteString(w.zip, shardHeader)
@@ -73,7 +69,6 @@ func (w *shardWriter) begin() error {
 }
 
 func (w *shardWriter) add(e *command.Entry) error {
-	w.contents.add(contentsOf(e))
 	w.record = e.Append(w.record[:0])
 	w.length = codec.AppendUints(w.length[:0], uint64(len(w.record)))
 	if _, err := w.zip.Write(w.length); err != nil {
@@ -83,13 +78,13 @@ func (w *shardWriter) add(e *command.Entry) error {
 	return err
 }
 
-// finish describes the file, and returns a reader of it.
+// finish gives the file's size and checksum, and returns a reader of it.
 func (w *shardWriter) finish() (ShardFile, io.ReadSeeker, error) {
 	if err := w.zip.Close(); err != nil {
 		return ShardFile{}, nil, err
 	}
 	size, err := w.Seek(0, io.SeekCurrent)
-	return ShardFile{Contents: w.contents, Size: size, SHA256: hex.EncodeToString(w.sum.Sum(nil))}, io.NewSectionReader(w, 0, size), err
+	return ShardFile{Size: size, SHA256: hex.EncodeToString(w.sum.Sum(nil))}, io.NewSectionReader(w, 0, size), err
 }
 
 func contentsOf(e *command.Entry) Contents {
@@ -104,14 +99,14 @@ func contentsOf(e *command.Entry) Contents {
 
 // readShard visits a shard's entries, once its whole file has passed its checksum.
 // The visit may keep them.
-func (m *Manifest) readShard(ctx context.Context, from Storage, shard cluster.ShardID, s spool, visit func(command.Entry) error) error {
+func (m *Manifest) readShard(ctx context.Context, from Storage, shard cluster.ShardID, s spool, o *Options, visit func(command.Entry) error) error {
 	name, want := m.fileName(shard), &m.Shards[shard]
-	size, sum, err := download(ctx, from, name, want.Size+1, s)
+	size, sum, err := o.download(ctx, from, name, want.Size+1, s)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%w: %s is missing", ErrDamaged, name)
 	case err != nil:
-		return fmt.Errorf("read %s: %w", name, err)
+		return err
 	case size < want.Size:
 		return fmt.Errorf("%w: %s is cut short, at %d of %d bytes", ErrDamaged, name, size, want.Size)
 	case sum != want.SHA256:
@@ -144,22 +139,16 @@ func (m *Manifest) readShard(ctx context.Context, from Storage, shard cluster.Sh
 	}
 }
 
-func download(ctx context.Context, from Storage, name string, limit int64, s spool) (size int64, sum string, err error) {
-	for range downloadTries {
-		if err := s.reset(); err != nil {
-			return 0, "", err
+func (o *Options) download(ctx context.Context, from Storage, name string, limit int64, s spool) (size int64, sum string, err error) {
+	h := sha256.New()
+	err = o.get(ctx, from, name, func(file io.Reader) (err error) {
+		h.Reset()
+		if err = s.reset(); err == nil {
+			size, err = io.Copy(io.MultiWriter(s.File, h), io.LimitReader(file, limit))
 		}
-		var file io.ReadCloser
-		if file, err = from.Open(ctx, name); err != nil {
-			break
-		}
-		h := sha256.New()
-		size, err = io.Copy(io.MultiWriter(s.File, h), io.LimitReader(file, limit))
-		if _ = file.Close(); err == nil {
-			return size, hex.EncodeToString(h.Sum(nil)), nil
-		}
-	}
-	return 0, "", err
+		return err
+	})
+	return size, hex.EncodeToString(h.Sum(nil)), err
 }
 
 // readEntry returns io.EOF only between records.

@@ -77,20 +77,45 @@ func (r *reader) close() {
 	r.network.Close()
 }
 
-// copyShard writes a shard, as of some moment after the call, with the first replica that will serve it.
-func (r *reader) copyShard(ctx context.Context, shard cluster.ShardID, w *shardWriter) (index uint64, err error) {
+// encoder writes a shard's entries to a spool.
+type encoder interface {
+	// begin forgets what was added.
+	begin() error
+	add(*command.Entry) error
+}
+
+// Copied says what a copy of a shard holds.
+type Copied struct {
+	// Index is the position in the shard's log at which it was copied.
+	Index uint64 `json:"index"`
+	Contents
+}
+
+// copyShard writes a shard as of some moment after the call, with patience.
+func (r *reader) copyShard(ctx context.Context, shard cluster.ShardID, w encoder, o *Options) (c Copied, err error) {
+	err = o.retry(ctx, func(err error) bool { return !isLocal(err) }, func() (err error) {
+		if c, err = r.tryReplicas(ctx, shard, w); err != nil {
+			return fmt.Errorf("copy shard %d: %w", shard, err)
+		}
+		return nil
+	})
+	return c, err
+}
+
+// tryReplicas uses the first replica that will serve the shard.
+func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, w encoder) (c Copied, err error) {
 	// A linearizable read reflects every acknowledged write, and so does any
 	// replica that has applied as much.
 	_, least, err := ask(ctx, r.cluster, shard, false, command.Words("_count"))
 	if err != nil {
-		return 0, err
+		return c, err
 	}
 	cell := &r.cells[r.cluster.Spec().CellOf(shard)]
 	holding, err := r.locate(ctx, cell, shard)
 	err = cmp.Or(err, errors.New("the planner knows of no replica"))
 	for _, m := range r.rank(holding) {
-		if index, err = r.copyFrom(ctx, m, shard, least, w); err == nil || ctx.Err() != nil || isLocal(err) {
-			return index, err
+		if c, err = r.copyFrom(ctx, m, shard, least, w); err == nil || ctx.Err() != nil || isLocal(err) {
+			return c, err
 		}
 		if !errors.Is(err, bulk.ErrBusy) && !errors.Is(err, bulk.ErrRefused) {
 			r.mu.Lock()
@@ -102,7 +127,7 @@ func (r *reader) copyShard(ctx context.Context, shard cluster.ShardID, w *shardW
 	cell.mu.Lock()
 	defer cell.mu.Unlock()
 	cell.stale = true
-	return 0, err
+	return c, err
 }
 
 // locate falls back on the last map, with an error, while a cell has no planner.
@@ -154,26 +179,30 @@ func local(err error) error {
 	return localError{fmt.Errorf("write a temporary file (TMPDIR says where): %w", err)}
 }
 
-func (r *reader) copyFrom(ctx context.Context, m *cluster.Machine, shard cluster.ShardID, least uint64, w *shardWriter) (index uint64, err error) {
+func (r *reader) copyFrom(ctx context.Context, m *cluster.Machine, shard cluster.ShardID, least uint64, w encoder) (c Copied, err error) {
 	if err := w.begin(); err != nil {
-		return 0, local(err)
+		return c, local(err)
 	}
 	spec := r.cluster.Spec()
-	rows := &command.Exporter{Emit: func(e *command.Entry) error { return local(w.add(e)) }}
+	rows := &command.Exporter{Emit: func(e *command.Entry) error {
+		c.add(contentsOf(e))
+		return local(w.add(e))
+	}}
 	request := wire.CopyRequest{Cluster: spec.ID, Source: m.ID, Shard: shard, MinIndex: least, Class: wire.Backup}
 	encoded, err := r.copier.Copy(ctx, *m, request, sink{rows.Add})
 	if err == nil {
 		err = rows.Finish()
 	}
 	if err != nil {
-		return 0, err
+		return c, err
 	}
 	state, err := replica.DecodeState(encoded)
 	if err != nil {
-		return 0, err
+		return c, err
 	}
-	if state.Applied < least || state.Ledger.Keys != w.contents.Keys {
-		return 0, fmt.Errorf("the copy has %d keys as of entry %d, and should have %d as of entry %d or later", w.contents.Keys, state.Applied, state.Ledger.Keys, least)
+	if state.Applied < least || state.Ledger.Keys != c.Keys {
+		return c, fmt.Errorf("the copy has %d keys as of entry %d, and should have %d as of entry %d or later", c.Keys, state.Applied, state.Ledger.Keys, least)
 	}
-	return state.Applied, nil
+	c.Index = state.Applied
+	return c, nil
 }

@@ -5,18 +5,63 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 )
 
 // Storage is the place of one backup. Names use slashes. It is safe for concurrent use.
+// A failure that may pass, such as throttling, is a passingError.
 type Storage interface {
 	// Put makes a file durable. It appears whole or not at all.
 	Put(ctx context.Context, name string, content io.ReadSeeker) error
 	// Open fails with fs.ErrNotExist if there is no such file.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	fmt.Stringer
+}
+
+type passingError struct{ error }
+
+func (e passingError) Unwrap() error { return e.error }
+
+func isPassing(err error) bool { return errors.As(err, new(passingError)) }
+
+// put writes a file, with patience.
+func (o *Options) put(ctx context.Context, to Storage, name string, content io.ReadSeeker) error {
+	return o.retry(ctx, isPassing, func() error {
+		_, err := content.Seek(0, io.SeekStart)
+		if err == nil {
+			err = to.Put(ctx, name, content)
+		}
+		if err != nil {
+			return fmt.Errorf("write %s: %w", name, err)
+		}
+		return nil
+	})
+}
+
+// get hands a file to read, and with patience does so again if it breaks off.
+func (o *Options) get(ctx context.Context, from Storage, name string, read func(io.Reader) error) error {
+	return o.retry(ctx, isPassing, func() error {
+		file, err := from.Open(ctx, name)
+		if err == nil {
+			defer file.Close()
+			err = read(file)
+		}
+		if err != nil {
+			return fmt.Errorf("read %s: %w", name, err)
+		}
+		return nil
+	})
+}
+
+func (o *Options) exists(ctx context.Context, in Storage, name string) (bool, error) {
+	err := o.get(ctx, in, name, func(io.Reader) error { return nil })
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // OpenStorage takes a directory, or s3://bucket/prefix. It touches neither yet.
@@ -48,7 +93,14 @@ func (d Dir) Open(_ context.Context, name string) (io.ReadCloser, error) {
 
 // Put implements Storage.
 func (d Dir) Put(_ context.Context, name string, content io.ReadSeeker) error {
-	path := filepath.Join(string(d), name)
+	return writeWhole(filepath.Join(string(d), name), func(draft *os.File) error {
+		_, err := io.Copy(draft, content)
+		return err
+	})
+}
+
+// writeWhole makes a durable file that appears whole or not at all, and that only its owner can read.
+func writeWhole(path string, fill func(draft *os.File) error) error {
 	dir := filepath.Dir(path)
 	if err := makeDir(dir); err != nil {
 		return err
@@ -57,8 +109,7 @@ func (d Dir) Put(_ context.Context, name string, content io.ReadSeeker) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(draft, content)
-	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
+	if err = errors.Join(fill(draft), draft.Sync(), draft.Close()); err == nil {
 		err = os.Rename(draft.Name(), path)
 	}
 	if err != nil {

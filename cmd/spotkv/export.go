@@ -1,0 +1,31 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/redis/rdb"
+)
+
+type exportCommand struct {
+	To  string      `required:"" placeholder:"FILE.rdb" help:"The file to write. It must not exist."`
+	For rdb.Dialect `default:"valkey" enum:"valkey,redis" help:"What will load the file: valkey or redis. It matters only if fields of hashes expire."`
+	copyFlags
+	transferFlags
+}
+
+func (c *exportCommand) Run(ctx context.Context) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	return c.withSource(ctx, func(source backup.Source) error {
+		return c.showing(ctx, nil, func(o backup.Options) error {
+			contents, err := backup.Export(ctx, source, c.To, c.For, o)
+			if err == nil {
+				fmt.Printf("Exported %s to %s.\n", describeKeys(contents), c.To)
+			}
+			return err
+		})
+	})
+}

@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/rdb"
+)
+
+// Export writes a running cluster's keys to a new RDB file, each shard as of one
+// moment after the call. It returns what the file holds.
+func Export(ctx context.Context, from Source, path string, d rdb.Dialect, o Options) (Contents, error) {
+	r, err := newReader(from, o.Rate)
+	if err != nil {
+		return Contents{}, err
+	}
+	defer r.close()
+	return o.export(ctx, from.Cluster.Spec(), r.copyShard, path, d)
+}
+
+func (o *Options) export(ctx context.Context, spec cluster.Spec, copyShard copier, path string, d rdb.Dialect) (total Contents, err error) {
+	if _, err := os.Lstat(path); err == nil {
+		return total, fmt.Errorf("%s exists already: name a new file", path)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return total, err
+	}
+	err = writeWhole(path, func(draft *os.File) error {
+		var mu sync.Mutex // over file, timedHashes and total
+		file, timedHashes := rdb.NewWriter(draft, d), false
+		err := o.eachShard(ctx, "exported", int(spec.Shards), func(s spool) (worker, error) {
+			w := &rdbEncoder{spool: s, dialect: d, buffer: bufio.NewWriterSize(s, 256<<10)}
+			return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
+				c, err := copyShard(ctx, shard, w, o)
+				if err != nil {
+					return Contents{}, err
+				}
+				if err := w.rewind(); err != nil {
+					return Contents{}, local(err)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				c.Scripts, timedHashes = 0, timedHashes || w.timedHashes
+				total.add(c.Contents)
+				_, err = io.Copy(file, s)
+				return c.Contents, err
+			}, nil
+		})
+		if err != nil {
+			return err
+		}
+		return file.Finish(timedHashes)
+	})
+	return total, err
+}
+
+// rdbEncoder writes one shard's keys as records that can follow any others.
+type rdbEncoder struct {
+	spool
+	dialect     rdb.Dialect
+	buffer      *bufio.Writer
+	db          command.DB // the last selected, or command.Databases
+	timedHashes bool
+}
+
+func (w *rdbEncoder) begin() error {
+	w.buffer.Reset(w.spool)
+	w.db, w.timedHashes = command.Databases, false
+	return w.reset()
+}
+
+func (w *rdbEncoder) add(e *command.Entry) error {
+	if e.Kind == command.ScriptEntry {
+		return nil // to Redis, loaded scripts are a cache
+	}
+	b := w.buffer.AvailableBuffer()
+	if e.DB != w.db {
+		b, w.db = rdb.AppendSelect(b, uint64(e.DB)), e.DB
+	}
+	if e.Offset == 0 {
+		b = w.dialect.AppendKey(b, rdb.Key{Name: e.Name, Type: e.Kind.RDBType(), Expiry: int64(e.Expiry)}, e.Total)
+	}
+	w.timedHashes = w.timedHashes || e.Kind == command.TimedHashEntry
+	_, err := w.buffer.Write(e.AppendMembers(b, w.dialect))
+	return err
+}
+
+// rewind makes the spool ready to be read.
+func (w *rdbEncoder) rewind() error {
+	if err := w.buffer.Flush(); err != nil {
+		return err
+	}
+	_, err := w.Seek(0, io.SeekStart)
+	return err
+}

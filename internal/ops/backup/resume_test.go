@@ -1,0 +1,62 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+)
+
+func TestBackupResumesOnlyWhenAsked(t *testing.T) {
+	var entries []command.Entry
+	for i := range 100 {
+		entries = append(entries, command.Entry{Kind: command.StringEntry, Name: fmt.Append(nil, "key", i), Values: command.Words("v")})
+	}
+	dir, o := Dir(t.TempDir()), &Options{Parallel: 1}
+	// run fails at a shard, and checks which it copied.
+	run := func(resume bool, failAt cluster.ShardID, want ...cluster.ShardID) *Manifest {
+		t.Helper()
+		m, err := o.startManifest(t.Context(), sampleSpec, dir, resume)
+		must(t, err)
+		var copied []cluster.ShardID
+		err = m.fill(t.Context(), func(ctx context.Context, shard cluster.ShardID, w encoder, o *Options) (Copied, error) {
+			if shard == failAt {
+				return Copied{}, errors.ErrUnsupported
+			}
+			copied = append(copied, shard)
+			return copyOf(entries)(ctx, shard, w, o)
+		}, dir, o)
+		if (err == nil) != (uint32(failAt) == sampleSpec.Shards) || !slices.Equal(copied, want) {
+			t.Fatalf("it copied %v, want %v: %v", copied, want, err)
+		}
+		return m
+	}
+	run(true, 3, 0, 1, 2)
+	first := run(false, 2, 0, 1)
+	run(true, 3, 2)
+	_, err := o.startManifest(t.Context(), cluster.Spec{ID: 2, Shards: 4, Cells: 1}, dir, true)
+	wantError(t, err, "of another cluster")
+	must(t, os.Remove(filepath.Join(string(dir), first.fileName(1))))
+	if last := run(true, 4, 1, 3); !last.Started.Equal(first.Started) {
+		t.Errorf("it claims the writes up to %v, with a shard from %v", last.Started, first.Started)
+	}
+	if tally, err := restoreFrom(t.Context(), dir, commandtest.NewCluster(2), Refuse); err != nil || tally.Written != 100 {
+		t.Errorf("%+v, %v", tally, err)
+	}
+}
+
+func TestRestoreTakesOnlyWhatMatches(t *testing.T) {
+	dir, target := Dir(t.TempDir()), commandtest.NewCluster(2)
+	m := sample(t, dir, "b")
+	tally, err := m.Restore(t.Context(), dir, target, Keep, Options{Match: []string{"key2?", "b*"}})
+	if must(t, err); tally.Written != 11 || countKeys(t, target) != 11 || do(t, target, "hlen", "big").Int != 3000 {
+		t.Errorf("%+v, and %d keys", tally, countKeys(t, target))
+	}
+}
