@@ -68,6 +68,19 @@ The order of events should be said: the tables were built first, on arithmetic, 
 
 In a cluster (`bench/move`, 15 replicas of 40 MB) each byte is written 1.14 to 1.16 times, and the source is down to its log within 10 s. **The CPU there is 7.6 to 13 ms a MB, against a target of 2.5.**
 
+A whole move of 264 KB, with its changes of membership, took 17.8 ms in one run of `move-small`, against a target of 5.
+
+## Peak writes
+
+Six nodes of each build ran side by side, so that they met the same load from other work, which was two to four times the machine's cores. The builds differ in more than the store.
+
+| Writes a second, in two runs | First release | With tables |
+|---|--:|--:|
+| 200,000 keys, skewed, 15 s | 49,100 and 36,900 | 47,700 and 49,300 |
+| `bench/long-writes` with 256 MiB, 40 s | 14,100 and 17,800 | 17,100 and 17,600 |
+
+One earlier pair of long writes, run in turn as the load rose, gave 27,000 and 24,500. No difference shows through that noise.
+
 ## Wrong guesses
 
 - **That parsing was the cost of a move.** It was, at full speed. Paced, a copy goes in chunks of about 70 KB, and each wakes a timer, the sender, the receiver and Go's monitor thread. That made 150 task
