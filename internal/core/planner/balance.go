@@ -32,6 +32,8 @@ type balancer struct {
 	stepAt     time.Duration
 	// copies counts the routine copies under way.
 	copies int
+	// wanted has the highest rank of the moves that would go to each machine, in this sweep and the last.
+	wanted [2]map[*machine]int
 	// roomy are the machines that could take a routine copy, and receivers the lightest of each spot group.
 	roomy, receivers []*machine
 }
@@ -52,6 +54,9 @@ func (p *Planner) balance() {
 	p.findReceivers()
 	leaders := p.newLeaderRound()
 	for range min(sweepBudget, len(p.shards)) {
+		if b.next == 0 {
+			b.wanted = [2]map[*machine]int{{}, b.wanted[0]}
+		}
 		s := &p.shards[b.next]
 		b.next = (b.next + 1) % len(p.shards)
 		b.left = max(b.left-1, 0)
@@ -105,9 +110,6 @@ func (p *Planner) findReceivers() {
 	b := &p.balancer
 	b.roomy, b.receivers = b.roomy[:0], b.receivers[:0]
 	for _, g := range p.groups {
-		if g.resort() != spotResort && !g.onDemand {
-			continue
-		}
 		var lightest *machine
 		for _, m := range g.machines {
 			if !p.willing(m) || m.fill(0) >= routineFill {
@@ -162,16 +164,23 @@ func (g gain) beats(h gain) bool { return g.rank > h.rank || (g.rank == h.rank &
 
 // moveReplica reports whether a shard has a move worth making, and starts it if it can.
 func (p *Planner) moveReplica(s *shard) bool {
-	from, to := p.bestMove(s)
+	from, to, g := p.bestMove(s)
 	if to == nil {
 		return false
 	}
-	if len(to.guests) == 0 && !p.mustWait(to) {
+	p.balancer.wanted[0][to] = max(p.balancer.wanted[0][to], g.rank)
+	if len(to.guests) == 0 && !p.mustWait(to) && !p.outranked(s.nodes[from], to, g) {
 		p.invite(s, s.nodes[from], to)
 		p.startMove(s, from, to)
 		p.findReceivers()
 	}
 	return true
+}
+
+// outranked reports whether a move should leave its destination to more important ones.
+// One that frees a cramped disk never does.
+func (p *Planner) outranked(from, to *machine, g gain) bool {
+	return g.rank < max(p.balancer.wanted[0][to], p.balancer.wanted[1][to]) && !from.cramped()
 }
 
 func (p *Planner) mustWait(to *machine) bool { return p.resting(to) || !p.mayOrder() }
@@ -181,8 +190,7 @@ func (p *Planner) startMove(s *shard, from int, to *machine) {
 }
 
 // bestMove returns the voter to move and its destination, or a nil machine.
-func (p *Planner) bestMove(s *shard) (from int, to *machine) {
-	var best gain
+func (p *Planner) bestMove(s *shard) (from int, to *machine, best gain) {
 	for i, source := range s.nodes {
 		rest := s.staying &^ only(i)
 		others := s.company(make(company, 0, cluster.Copies), rest)
@@ -196,7 +204,7 @@ func (p *Planner) bestMove(s *shard) (from int, to *machine) {
 			}
 		}
 	}
-	return from, to
+	return from, to, best
 }
 
 // gainOf returns zero for a move that is not worth making: one that improves
@@ -219,6 +227,10 @@ func (p *Planner) gainOf(s *shard, from, to *machine, others company, slack floa
 		return gain{0, 1} // only for want of a spot machine
 	case to.OnDemand:
 		return gain{} // their space is kept for waves
+	case to.group.thinning && others.crowds(from.group.site) && !others.crowds(to.group.site) && p.belowCeiling(to):
+		return gain{1, gap} // it may have to move again, so any other way to mend a zone is better
+	case to.group.thinning:
+		return gain{}
 	case from.OnDemand:
 		return gain{handBack + spread, gap}
 	case !cramped && (spread < 0 || (to.group.shaken && !from.group.shaken)):

@@ -89,7 +89,8 @@ func (p *Planner) stillWorthMoving(s *shard, source, to *machine) (from int, ok 
 	for i, m := range s.nodes {
 		if m == source {
 			others := s.company(make(company, 0, cluster.Copies), s.staying&^only(i))
-			return i, p.gainOf(s, source, to, others, 0).beats(gain{}) && s.admits(to, only(i))
+			g := p.gainOf(s, source, to, others, 0)
+			return i, g.beats(gain{}) && !p.outranked(source, to, g) && s.admits(to, only(i))
 		}
 	}
 	return 0, false

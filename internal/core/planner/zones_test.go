@@ -108,3 +108,24 @@ func TestAWaveCrowdsZonesOnlyToMeetItsDeadline(t *testing.T) {
 		atMost(t, name+": degraded shards", m.planner.Status().Shards.Degraded, c.degraded)
 	}
 }
+
+func TestReplacementsMendTheSpreadBeforeTheyLevel(t *testing.T) {
+	t.Parallel()
+	m, _ := loseZone(t)
+	m.run(zoneWait)
+	m.heal(2 * time.Minute)
+	m.settle(time.Hour)
+	mendDownTo := func(crowded int) {
+		for start := m.now; m.crowded() > crowded && m.now-start < time.Hour; {
+			m.step()
+		}
+	}
+	// The first replacements mend most shards, and then take no more.
+	const left = 32
+	first := m.join(0, 2)
+	mendDownTo(left)
+	first[0].AtRisk, first[1].AtRisk = true, true
+	second := m.join(3, 2)
+	mendDownTo(0)
+	atMost(t, "replicas moved to the second until every shard is mended", int((used(second[0])+used(second[1]))/mb), 2*left)
+}

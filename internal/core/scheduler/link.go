@@ -6,10 +6,11 @@ import (
 )
 
 const (
-	// Work that is ahead of its deadline runs while all background work together
-	// takes under spareShare of each link, of the disk and of the processors. Of the
-	// last two it never takes more than maxSpareWork, which no request should notice.
-	spareShare   = 0.25
+	// Work that is ahead of its deadline runs while all background work together takes
+	// under spareLink of each link, and under spareWork of the disk and of the processors.
+	// Of those two it never takes more than maxSpareWork, which no request should notice.
+	spareLink    = 0.5
+	spareWork    = 0.25
 	maxSpareWork = 16 << 20
 
 	// linkShare of a link is for snapshots and requests together. The rest is for
@@ -86,5 +87,5 @@ func (l *link) count(now time.Duration, bytes int64) {
 
 func (l *link) setRates() {
 	l.rate = l.stated*linkShare - min(l.requests, l.stated*requestShare)
-	l.spare.rate = l.rate * spareShare
+	l.spare.rate = l.rate * spareLink
 }

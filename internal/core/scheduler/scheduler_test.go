@@ -114,7 +114,7 @@ func TestWorkTakesWhatItsDeadlineNeedsOrWhatIsSpare(t *testing.T) {
 		"repair, overdue":        {machine{link: link, pace: 10 * link}, snapshot(Receive, wire.Repair), link * linkShare, LinkIn},
 		"repair with time":       {machine{link: link, pace: mib}, snapshot(Receive, wire.Repair), maxSpareWork, Pace},
 		"routine":                {machine{link: link, pace: 40 * mib}, snapshot(Receive, wire.RoutineMove), maxSpareWork, Pace},
-		"backup on a slow link":  {machine{link: 4 * mib}, snapshot(Send, wire.Backup), 4 * mib * linkShare * spareShare, Pace},
+		"backup on a slow link":  {machine{link: 4 * mib}, snapshot(Send, wire.Backup), 4 * mib * linkShare * spareLink, Pace},
 		"backup on busy cores":   {machine{cpuDelay: 20 * time.Millisecond}, snapshot(Send, wire.Backup), 4.2 * mib, Pace},
 		"urgent on a busy disk":  {machine{link: 40 * mib, diskDelay: time.Second / 20}, Job{Work: Send, Class: wire.UrgentRepair}, 18 * mib, Disk},
 	} {

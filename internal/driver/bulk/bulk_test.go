@@ -154,7 +154,7 @@ func TestRates(t *testing.T) {
 	}{
 		"four senders, one receiver": {in: link, out: link, senders: 4, class: urgent, share: linkShare},
 		"a slow sender":              {in: 10 * link, out: link, senders: 1, class: urgent, share: linkShare},
-		"routine":                    {in: link, out: link, senders: 2, class: wire.RoutineMove, share: linkShare / 4},
+		"routine":                    {in: link, out: link, senders: 2, class: wire.RoutineMove, share: linkShare / 2},
 		"requests take their part":   {in: link, out: link, foreground: link / 2, senders: 4, class: urgent, share: linkShare - 0.5},
 	} {
 		synctest.Test(t, func(t *testing.T) {
