@@ -33,12 +33,12 @@ func TestLibrariesRideOutAReclaimedPool(t *testing.T) {
 	sim := startSim(t)
 	workloads := map[string]workload{
 		"go-redis": rounds(goRedis), "valkey-go": rounds(valkeyGo), "redislock": rounds(locks), "redis_rate": rounds(rateLimits),
-		"cli-scan": rounds(scan), "benchmark": rounds(benchmark),
+		"session index": rounds(sessionIndex), "recent orders": rounds(recentOrders), "cli-scan": rounds(scan), "benchmark": rounds(benchmark),
 	}
-	for _, name := range []string{"node-redis", "ioredis", "express-session"} {
+	for _, name := range []string{"node-redis", "ioredis", "express-session", "rolling-rate-limiter"} {
 		workloads[name] = program("node", "node/workloads.js", name)
 	}
-	for _, name := range []string{"redis-py", "django"} {
+	for _, name := range []string{"redis-py", "django", "limits"} {
 		workloads[name] = program("python", "python/workloads.py", name)
 	}
 

@@ -9,6 +9,7 @@ import express from "express";
 import session from "express-session";
 import Redis from "ioredis";
 import { createClient } from "redis";
+import { IORedisRateLimiter } from "rolling-rate-limiter";
 
 const [name, address] = process.argv.slice(2);
 const url = `redis://${address}`;
@@ -38,6 +39,20 @@ const workloads = {
       assert.deepEqual(replies, countsAfter(round).map((count) => [null, count]));
       assert.deepEqual(await client.mget(counters), counters.map(() => `${2 * round}`));
       assert.equal(await client.bump(`${name}:scripted`), round);
+    };
+  },
+
+  // A sliding window in a sorted set, which also counts the attempts that it refuses.
+  async "rolling-rate-limiter"() {
+    const client = new Redis(url);
+    client.on("error", assert.ifError);
+    const limiter = (interval, maxInInterval) => new IORedisRateLimiter({ client, namespace: `${name}:${interval}:`, interval, maxInInterval });
+    const [hourly, brief, generous] = [limiter(3600e3, 3), limiter(10, 1), limiter(7200e3, 1e6)];
+    return async (round) => {
+      const refused = await Promise.all(Array.from({ length: 5 }, () => hourly.limit(round)));
+      assert.deepEqual(refused.sort(), [false, false, false, true, true]);
+      assert.equal(await brief.limit("one"), false); // rounds are further apart than its window
+      assert.equal((await generous.limitWithInfo("one")).actionsRemaining, 1e6 - round);
     };
   },
 

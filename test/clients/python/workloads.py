@@ -9,6 +9,7 @@ import select
 import sys
 
 import django
+import limits
 import redis
 from django.conf import settings
 from django.http import HttpResponse
@@ -46,6 +47,21 @@ def redis_py(url):
     return play
 
 
+def moving_window(url):
+    """Flask-Limiter's sliding windows: a script over a list, and one over two counters."""
+    storage = limits.storage.storage_from_string(url)
+    strategies = [limits.strategies.MovingWindowRateLimiter(storage), limits.strategies.SlidingWindowCounterRateLimiter(storage)]
+    few, many = limits.parse("3/day"), limits.parse("1000000/day")
+
+    def play(n):
+        for limiter in strategies:
+            expect([limiter.hit(few, str(n)) for _ in range(4)], [True, True, True, False])
+        expect(strategies[0].hit(many, "one"), True)
+        expect(strategies[0].get_window_stats(many, "one").remaining, many.amount - n)
+
+    return play
+
+
 def add_to_cart(request):
     request.session["items"] = request.session.get("items", 0) + 1
     return HttpResponse(str(request.session["items"]))
@@ -79,7 +95,7 @@ def django_sessions(url):
 
 
 def main(name, address):
-    play = {"redis-py": redis_py, "django": django_sessions}[name](f"redis://{address}")
+    play = {"redis-py": redis_py, "django": django_sessions, "limits": moving_window}[name](f"redis://{address}")
     play(n := 1)
     print("ready", flush=True)
     while not select.select([sys.stdin], [], [], 0.02)[0]:
