@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/lab/bench"
 )
 
@@ -44,11 +45,9 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 	if len(loads) == 0 || len(c.Addr) == 0 {
 		return fmt.Errorf("--addr, --connections and --pipeline each need a value")
 	}
-	password := os.Getenv(passwordVariable)
-	if c.PasswordFile != "" {
-		if password, err = readPassword(c.PasswordFile); err != nil {
-			return fmt.Errorf("read the password in %s: %w", c.PasswordFile, err)
-		}
+	password, err := credentials.First(c.PasswordFile, passwordVariable)
+	if err != nil {
+		return err
 	}
 	b, err := bench.New(bench.Redis(c.Addr, password), bench.Data{Prefix: c.Prefix, Keys: c.Keys, ValueBytes: c.ValueBytes, Uniform: c.Uniform})
 	if err != nil {

@@ -3,52 +3,44 @@ package main
 import (
 	"crypto/tls"
 	"errors"
-	"fmt"
+	"log/slog"
 	"os"
-	"strings"
+	"os/signal"
+	"syscall"
+
+	"github.com/spotkv/spotkv/internal/driver/credentials"
 )
 
-const maxPassword = 1024
-
-// serverTLS returns nil if there is no certificate.
-func serverTLS(certFile, keyFile string) (*tls.Config, error) {
-	if certFile == "" {
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+// guardPort loads a port's passwords and certificate, and reads their files again at each SIGHUP.
+func guardPort(log *slog.Logger, port, passwordFile, variable, certFile, keyFile string) (*credentials.Passwords, *tls.Config, error) {
+	passwords, err := credentials.Load(passwordFile, variable)
 	if err != nil {
-		return nil, fmt.Errorf("load the TLS certificate %s: %w", certFile, err)
+		return nil, nil, err
 	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}}, nil
+	certificate, err := credentials.LoadCertificate(certFile, keyFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	if passwordFile != "" || certFile != "" {
+		onHangup(func() {
+			n, err := passwords.Reload()
+			if err = errors.Join(err, certificate.Reload()); err != nil {
+				log.Error("cannot reload a file; what it held before still holds", "port", port, "error", err)
+			} else {
+				log.Info("reloaded credentials", "port", port, "passwords_in_file", n, "certificate", certificate != nil)
+			}
+		})
+	}
+	return passwords, certificate.Config(), nil
 }
 
-// password returns what is in a file, or if none is named, in a variable.
-func password(path, variable string) (text string, err error) {
-	if text = os.Getenv(variable); path != "" {
-		if text, err = readPassword(path); err != nil {
-			return "", fmt.Errorf("read the password in %s: %w", path, err)
+// onHangup calls a function at each SIGHUP, which from then on does not end the process.
+func onHangup(do func()) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			do()
 		}
-	}
-	if len(text) > maxPassword {
-		return "", fmt.Errorf("the password is longer than %d bytes", maxPassword)
-	}
-	return text, nil
-}
-
-// readPassword ignores what editors add: a byte order mark and the last line's end.
-func readPassword(path string) (string, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return "", err
-	}
-	password := strings.TrimRight(strings.TrimPrefix(string(content), "\uFEFF"), "\r\n")
-	switch {
-	case password == "":
-		return "", errors.New("the file is empty")
-	case strings.Contains(password, "\x00"):
-		return "", errors.New("the file has zero bytes; save it as UTF-8, not UTF-16")
-	case strings.ContainsAny(password, "\r\n"):
-		return "", errors.New("the file has more than one line")
-	}
-	return password, nil
+	}()
 }

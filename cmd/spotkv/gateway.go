@@ -26,11 +26,12 @@ type gatewayCommand struct {
 	ListenFD     uint          `name:"listen-fd" placeholder:"N" help:"Serve an inherited listening socket instead."`
 	Seed         []string      `required:"" placeholder:"ADDR" help:"Addresses of nodes."`
 	SecretFile   string        `placeholder:"FILE" help:"The cluster's secret. Needed off loopback."`
-	PasswordFile string        `placeholder:"FILE" help:"The clients' password, unless it is in SPOTKV_PASSWORD. Needed off loopback."`
+	PasswordFile string        `placeholder:"FILE" help:"The clients' passwords, one a line, unless there is one in SPOTKV_PASSWORD. Needed off loopback. SIGHUP reloads it."`
 	TLSCert      string        `name:"tls-cert" and:"tls" placeholder:"FILE" help:"A PEM certificate chain, to serve clients over TLS."`
 	TLSKey       string        `name:"tls-key" and:"tls" placeholder:"FILE" help:"That certificate's PEM key."`
 	AllowFlush   bool          `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
 	Hold         time.Duration `default:"4s" help:"How long a command is retried before it gets NOTAPPLIED or UNKNOWN."`
+	SlowlogOver  time.Duration `default:"20ms" help:"How long a command must take to enter SLOWLOG."`
 	Successor    string        `placeholder:"HOST:PORT" help:"Another gateway, to which willing clients are sent when this one stops."`
 	MaxClients   uint16        `default:"10000" help:"The most connections. Memory may allow fewer."`
 	MemoryMB     uint32        `name:"memory-mb" default:"1024" help:"MiB of memory to use. From 256 up, overload takes at most a quarter more."`
@@ -116,15 +117,12 @@ func countReads(metrics prometheus.Registerer, d *dispatch.Dispatcher) {
 
 func (c *gatewayCommand) options() (o gateway.Options, err error) {
 	o = gateway.Options{
-		AllowFlush: c.AllowFlush, Successor: c.Successor,
+		AllowFlush: c.AllowFlush, Successor: c.Successor, SlowlogOver: c.SlowlogOver,
 		MaxClients: int(c.MaxClients), Memory: budget.ForGateway(int(c.MemoryMB) << 20), Log: c.logger(),
 	}
 	if err := c.checkCloud(); err != nil {
 		return o, err
 	}
-	if o.Password, err = password(c.PasswordFile, passwordVariable); err != nil {
-		return o, err
-	}
-	o.TLS, err = serverTLS(c.TLSCert, c.TLSKey)
+	o.Passwords, o.TLS, err = guardPort(o.Log, "clients", c.PasswordFile, passwordVariable, c.TLSCert, c.TLSKey)
 	return o, err
 }

@@ -23,7 +23,7 @@ type serviceFlags struct {
 	LogFormat        string     `default:"text" enum:"text,json" help:"One of text and json."`
 	HTTP             string     `name:"http" placeholder:"HOST:PORT" help:"Serve the status page, metrics, health checks and profiles here."`
 	HTTPFD           uint       `name:"http-fd" placeholder:"N" help:"Serve them on an inherited listening socket instead."`
-	HTTPPasswordFile string     `name:"http-password-file" placeholder:"FILE" help:"Their password, unless it is in SPOTKV_HTTP_PASSWORD. Needed off loopback."`
+	HTTPPasswordFile string     `name:"http-password-file" placeholder:"FILE" help:"Their passwords, one a line, unless there is one in SPOTKV_HTTP_PASSWORD. Needed off loopback."`
 	HTTPTLSCert      string     `name:"http-tls-cert" and:"http-tls" placeholder:"FILE" help:"A PEM certificate chain, to serve them over TLS."`
 	HTTPTLSKey       string     `name:"http-tls-key" and:"http-tls" placeholder:"FILE" help:"That certificate's PEM key."`
 	FixedProcessors  bool       `help:"Never drop to one processor under light load. It costs CPU, but each change pauses the process briefly."`
@@ -48,6 +48,7 @@ func (f *serviceFlags) useProcessors(most int) {
 	}
 }
 
+// logger starts the process's log. Call it once.
 func (f *serviceFlags) logger() *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	log := slog.New(slog.NewTextHandler(os.Stderr, options))
@@ -56,6 +57,7 @@ func (f *serviceFlags) logger() *slog.Logger {
 		log = slog.New(slog.NewJSONHandler(os.Stderr, options))
 	}
 	slog.SetDefault(log) // for libraries
+	onHangup(func() { log.Info("SIGHUP reloads any password and certificate files; other settings need a restart") })
 	return log
 }
 
@@ -77,10 +79,7 @@ func (f *serviceFlags) monitor(p monitor.Process, log *slog.Logger) (_ io.Closer
 	if err := options.Sizing.Check(); err != nil {
 		return nil, err
 	}
-	if options.Password, err = password(f.HTTPPasswordFile, httpPasswordVariable); err != nil {
-		return nil, err
-	}
-	if options.TLS, err = serverTLS(f.HTTPTLSCert, f.HTTPTLSKey); err != nil {
+	if options.Passwords, options.TLS, err = guardPort(log, "http", f.HTTPPasswordFile, httpPasswordVariable, f.HTTPTLSCert, f.HTTPTLSKey); err != nil {
 		return nil, err
 	}
 	listener, err := listen(f.HTTP, f.HTTPFD)

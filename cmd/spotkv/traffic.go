@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/lab/latency"
 	"github.com/spotkv/spotkv/internal/lab/report"
 	"github.com/spotkv/spotkv/internal/lab/traffic"
@@ -35,7 +36,7 @@ func (c *trafficCommand) Run(ctx context.Context) error {
 	if c.Duration <= 0 {
 		return fmt.Errorf("--duration must be positive, not %v", c.Duration)
 	}
-	password, err := password(c.PasswordFile, passwordVariable)
+	password, err := credentials.First(c.PasswordFile, passwordVariable)
 	if err != nil {
 		return err
 	}

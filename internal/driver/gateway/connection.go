@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,6 +28,7 @@ func (c *session) setLabel(label *string, what string, value []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	*label = string(value)
+	c.name.Store(new(c.labels.name))
 	return nil
 }
 
@@ -40,10 +39,7 @@ func (c *session) setMovable(movable bool) {
 }
 
 func (c *session) logIn(user, password []byte) error {
-	// Comparing digests hides the password's length too.
-	digest := sha256.Sum256(password)
-	right := subtle.ConstantTimeCompare(digest[:], c.server.password[:]) == 1 || c.server.Password == ""
-	if !right || string(user) != "default" {
+	if !c.server.Passwords.Accepts(password) || string(user) != "default" {
 		return resp.Error("WRONGPASS invalid username-password pair or user is disabled.")
 	}
 	c.trusted = true
@@ -56,7 +52,7 @@ func (c *session) auth(args command.Args) ([]byte, error) {
 		return nil, command.ErrSyntax
 	case len(args) == 3:
 		return okReply, c.logIn(args[1], args[2])
-	case c.server.Password == "":
+	case c.server.Passwords == nil:
 		return nil, command.Errorf("AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
 	}
 	return okReply, c.logIn([]byte("default"), args[1])
@@ -117,7 +113,7 @@ func (c *session) reset(command.Args) ([]byte, error) {
 	c.endTransaction()
 	c.setDB(0)
 	c.setMovable(false)
-	c.proto, c.trusted, c.greeted = resp.RESP2, c.server.Password == "", time.Now()
+	c.proto, c.trusted, c.greeted = resp.RESP2, c.server.Passwords == nil, time.Now()
 	return resp.AppendSimple(nil, "RESET"), c.setLabel(&c.labels.name, "", nil)
 }
 

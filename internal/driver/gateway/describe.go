@@ -68,6 +68,7 @@ func (c *session) config(args command.Args) ([]byte, error) {
 		{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", fmt.Sprint(command.Databases)},
 		{"maxclients", fmt.Sprint(c.server.MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
 		{"notify-keyspace-events", ""}, {"proto-max-bulk-len", fmt.Sprint(command.MaxValueBytes)}, {"save", ""}, {"timeout", "0"},
+		{"slowlog-log-slower-than", fmt.Sprint(c.server.SlowlogOver.Microseconds())}, {"slowlog-max-len", fmt.Sprint(slowlogEntries)},
 	} {
 		if slices.ContainsFunc(args[2:], func(pattern []byte) bool { return command.Match(bytes.ToLower(pattern), []byte(setting[0])) }) {
 			found = append(found, setting[:]...)

@@ -26,7 +26,7 @@ var handlers = map[string]handler{
 	"randomkey": (*session).randomKey, "select": (*session).selectDB,
 	"flushdb": flush(command.Keyspace.FlushDB), "flushall": flush(command.Keyspace.Flush),
 	"info": (*session).info, "command": (*session).describe, "config": (*session).config,
-	"cluster": (*session).cluster, "script": (*session).script,
+	"cluster": (*session).cluster, "script": (*session).script, "slowlog": (*session).slowlog,
 }
 
 var (
@@ -36,6 +36,7 @@ var (
 
 func (c *session) handle(args command.Args) {
 	spec, err := command.Find(args)
+	c.begin(spec)
 	switch {
 	case spec == nil && (command.Is(args[0], "post") || command.Is(args[0], "host:")):
 		// A web page can make a browser send commands to loopback, inside an HTTP request.
@@ -57,6 +58,14 @@ func (c *session) handle(args command.Args) {
 	if err != nil {
 		c.refuse(err)
 	}
+}
+
+// begin counts a command, which is nil if unknown, and has the ops that follow counted under it.
+func (c *session) begin(spec *command.Spec) {
+	if c.pipe.command = 0; spec != nil {
+		c.pipe.command = spec.Number
+	}
+	c.server.counts.calls[c.id%countStripes][c.pipe.command].Add(1)
 }
 
 func (c *session) route(spec *command.Spec, args command.Args) error {

@@ -122,7 +122,10 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	p.server.calls.Add(-1)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.server.callTimes.observe(l.write, time.Since(p.server.started)-l.sentAt)
+	took := time.Since(p.server.started) - l.sentAt
+	if p.server.callTimes.observe(l.write, took); took >= p.server.SlowlogOver {
+		p.server.slow.note(p.session, l.ops[0].body, took)
+	}
 	switch size := len(result.Body); {
 	case result.Err != nil:
 		p.fail(l, result.Err)

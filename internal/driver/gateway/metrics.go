@@ -24,6 +24,9 @@ func (t callTimes) observe(write bool, took time.Duration) {
 
 func (s *server) registerMetrics() {
 	metrics := promauto.With(s.Metrics)
+	if s.Metrics != nil {
+		s.Metrics.MustRegister(s.counts)
+	}
 	calls := metrics.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "spotkv_gateway_call_seconds", Buckets: callBuckets,
 		Help: "Time from sending commands to a shard until its answer or a failure, retries included.",

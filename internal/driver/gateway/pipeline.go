@@ -36,6 +36,8 @@ type op struct {
 	proto resp.Proto
 	hash  uint64
 	write bool
+	// command is the Number of its command.Spec.
+	command uint16
 	// large means that the reply is too big to fetch before its turn.
 	large bool
 	// echo, on a GET, is the value that the SET just before it in the same call stores.
@@ -47,7 +49,10 @@ type op struct {
 // pipeline holds one connection's commands from when they are read until their
 // replies are written. Commands on different tags run concurrently; see lane.
 type pipeline struct {
-	server *server
+	server  *server
+	session *session
+	// command is for the ops being added. It belongs to the reader.
+	command uint16
 
 	mu       sync.Mutex
 	progress sync.Cond // wakes the reader, once there is room
@@ -75,8 +80,8 @@ type pipeline struct {
 	calls      []router.Call
 }
 
-func (p *pipeline) init(s *server) {
-	p.server, p.lanes = s, map[uint64]*lane{}
+func (p *pipeline) init(c *session) {
+	p.server, p.session, p.lanes = c.server, c, map[uint64]*lane{}
 	p.ops.SetBaseCap(spareOps)
 	p.progress.L, p.output.L = &p.mu, &p.mu
 }
@@ -164,6 +169,7 @@ func (p *pipeline) add(o op) {
 		o.reply = p.server.failure(errOverloaded)
 	}
 	queued := reuse(&p.spareOps)
+	o.command = p.command
 	*queued = o
 	p.charge(opBytes + len(o.body) + len(o.reply))
 	p.ops.PushBack(queued)
@@ -189,6 +195,7 @@ func (p *pipeline) advance() {
 			}
 			break
 		}
+		start := len(p.out)
 		switch {
 		case o.part.kind != whole:
 			p.out = p.merge.add(p.out, o)
@@ -196,6 +203,9 @@ func (p *pipeline) advance() {
 			p.out = o.reply[:len(o.reply):len(o.reply)] // too large for takeOutput to reuse, so never written to
 		default:
 			p.out = append(p.out, o.reply...)
+		}
+		if reply := p.out[start:]; len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure {
+			p.server.counts.countError(o.command, reply)
 		}
 		p.charge(-opBytes - len(o.body) - len(o.reply))
 		p.ops.PopFront()

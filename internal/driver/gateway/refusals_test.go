@@ -7,12 +7,13 @@ import (
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
 func TestKeysAreRefusedAfterAFailedSelect(t *testing.T) {
-	addr, _ := start(t, commandtest.NewCluster(4), Options{AllowFlush: true, Password: "pw"})
+	addr, _ := start(t, commandtest.NewCluster(4), Options{AllowFlush: true, Passwords: credentials.Fixed("pw")})
 	for _, failing := range [][]string{
 		{"auth pw", "select 99"}, {"auth pw", "select x"}, {"auth pw", "select"}, {"select 0", "auth pw"},
 		{"auth pw", "multi", "select 99", "set k wrong", "exec"},

@@ -4,7 +4,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -20,6 +19,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/driver/credentials"
 )
 
 // Defaults for Options.
@@ -45,8 +45,8 @@ type Backend interface {
 
 // Options configure a gateway.
 type Options struct {
-	// Password is what clients must give. It may be empty only on loopback.
-	Password string
+	// Passwords has what clients must give. It may be nil only on loopback.
+	Passwords *credentials.Passwords
 	// TLS, if set, encrypts clients' connections.
 	TLS *tls.Config
 	// AllowFlush turns on FLUSHALL, FLUSHDB and KEYS.
@@ -54,6 +54,8 @@ type Options struct {
 	// Successor is the address that clients who ask are sent to when this gateway stops.
 	Successor  string
 	MaxClients int
+	// SlowlogOver is how long a call must take to enter SLOWLOG.
+	SlowlogOver time.Duration
 	// Memory bounds the connections, and what is held for them. It may lower MaxClients.
 	Memory budget.Gateway
 	Log    *slog.Logger
@@ -63,7 +65,7 @@ type Options struct {
 
 // Check says why the options do not suit a listening address.
 func (o *Options) Check(addr net.Addr) error {
-	if tcp, ok := addr.(*net.TCPAddr); ok && !tcp.IP.IsLoopback() && o.Password == "" {
+	if tcp, ok := addr.(*net.TCPAddr); ok && !tcp.IP.IsLoopback() && o.Passwords == nil {
 		return fmt.Errorf("%s is not a loopback address, so it needs a password: give --password-file or set SPOTKV_PASSWORD", addr)
 	}
 	if o.Successor != "" {
@@ -76,18 +78,19 @@ func (o *Options) Check(addr net.Addr) error {
 
 type server struct {
 	Options
-	backend  Backend
-	spec     cluster.Spec
-	password [sha256.Size]byte
-	addr     net.Addr
-	started  time.Time
-	scripts  *scriptCache
+	backend Backend
+	spec    cluster.Spec
+	addr    net.Addr
+	started time.Time
+	scripts *scriptCache
 
 	calls     atomic.Int64 // in flight
 	held      atomic.Int64 // bytes, as the pipelines last reported them
 	commands  atomic.Int64
 	failures  [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
 	callTimes callTimes
+	counts    *commandCounts
+	slow      slowlog
 
 	mu       sync.Mutex
 	sessions map[int64]*session
@@ -106,6 +109,9 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	if o.MaxClients <= 0 {
 		o.MaxClients = DefaultMaxClients
 	}
+	if o.SlowlogOver <= 0 {
+		o.SlowlogOver = DefaultSlowlogOver
+	}
 	if o.Memory.Heap == 0 {
 		o.Memory = budget.ForGateway(DefaultMemory)
 	}
@@ -118,7 +124,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 		o.Log.Info("memory limits the number of clients", "max_clients", most)
 	}
 	s := &server{
-		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), password: sha256.Sum256([]byte(o.Password)),
+		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), counts: newCommandCounts(),
 		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{},
 	}
 	s.registerMetrics()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/driver/transport"
@@ -39,6 +40,8 @@ type session struct {
 	socket net.Conn
 	conn   net.Conn // the socket, or TLS over it
 	pipe   pipeline
+	// name repeats labels.name for those who hold the pipeline's lock, which comes after mu.
+	name atomic.Pointer[string]
 
 	// These belong to the reading goroutine.
 	reader     resp.Reader
@@ -60,11 +63,12 @@ type session struct {
 }
 
 func newSession(s *server, id int64, socket net.Conn) *session {
-	c := &session{server: s, id: id, opened: time.Now(), greeted: time.Now(), socket: socket, conn: transport.Direct(socket), proto: resp.RESP2, trusted: s.Password == ""}
+	c := &session{server: s, id: id, opened: time.Now(), greeted: time.Now(), socket: socket, conn: transport.Direct(socket), proto: resp.RESP2, trusted: s.Passwords == nil}
 	if s.TLS != nil {
 		c.conn = tls.Server(c.conn, s.TLS)
 	}
-	c.pipe.init(s)
+	c.name.Store(new(""))
+	c.pipe.init(c)
 	return c
 }
 
@@ -126,6 +130,7 @@ func (c *session) handleBuffered() {
 		args, err := c.reader.Next()
 		switch {
 		case err != nil:
+			c.begin(command.Lookup(c.reader.Name()))
 			c.refuseUnread(err)
 		case args == nil:
 			return

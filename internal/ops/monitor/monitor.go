@@ -4,8 +4,6 @@ package monitor
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -22,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
 
+	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
@@ -39,11 +38,11 @@ type Process struct {
 
 // Options configure the port.
 type Options struct {
-	// Password guards all but health and readiness. It may be empty only on loopback.
-	Password string
-	TLS      *tls.Config
-	Sizing   admin.Sizing
-	Log      *slog.Logger
+	// Passwords guard all but health and readiness. It may be nil only on loopback.
+	Passwords *credentials.Passwords
+	TLS       *tls.Config
+	Sizing    admin.Sizing
+	Log       *slog.Logger
 }
 
 // NewRegistry returns a registry with the metrics that every process has.
@@ -59,7 +58,7 @@ func NewRegistry(version string) *prometheus.Registry {
 
 // Start serves on a listener, which it then owns, until the result is closed.
 func Start(listener net.Listener, p Process, o Options) (io.Closer, error) {
-	if tcp, ok := listener.Addr().(*net.TCPAddr); o.Password == "" && (!ok || !tcp.IP.IsLoopback()) {
+	if tcp, ok := listener.Addr().(*net.TCPAddr); o.Passwords == nil && (!ok || !tcp.IP.IsLoopback()) {
 		listener.Close()
 		return nil, fmt.Errorf("%s is not a loopback address, so it needs a password: give --http-password-file or set SPOTKV_HTTP_PASSWORD", listener.Addr())
 	}
@@ -93,7 +92,7 @@ func Handler(p Process, o Options) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", probe(p.Healthy))
 	mux.Handle("GET /readyz", probe(p.Ready))
-	mux.Handle("/", guard(o.Password, private))
+	mux.Handle("/", guard(o.Passwords, private))
 	return mux
 }
 
@@ -108,20 +107,18 @@ func probe(check func() error) http.HandlerFunc {
 }
 
 // guard takes the password by basic authentication, with any user, or as a bearer token.
-func guard(password string, next http.Handler) http.HandlerFunc {
-	want := sha256.Sum256([]byte(password))
+func guard(passwords *credentials.Passwords, next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		_, given, basic := r.BasicAuth()
 		if token, bearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); !basic && bearer {
 			given = token
 		}
-		digest := sha256.Sum256([]byte(given))
 		host := (&url.URL{Host: r.Host}).Hostname()
 		switch {
-		case password != "" && subtle.ConstantTimeCompare(digest[:], want[:]) != 1:
+		case !passwords.Accepts([]byte(given)):
 			w.Header().Set("WWW-Authenticate", `Basic realm="spotkv", charset="UTF-8"`)
 			http.Error(w, "the password is missing or wrong", http.StatusUnauthorized)
-		case password == "" && host != "localhost" && !net.ParseIP(host).IsLoopback():
+		case passwords == nil && host != "localhost" && !net.ParseIP(host).IsLoopback():
 			// Any web site can point a name of its own at a visitor's loopback.
 			http.Error(w, "without a password, this port answers only to localhost or a loopback address", http.StatusForbidden)
 		default:

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
@@ -78,7 +79,7 @@ func serve(t *testing.T, password string, status func() *admin.Status) *site {
 			}
 			return (*s.status.Load())(), nil
 		},
-	}, Options{Password: password, Sizing: admin.Sizing{Fill: 0.7, Ops: 3000}}))
+	}, Options{Passwords: credentials.Fixed(password), Sizing: admin.Sizing{Fill: 0.7, Ops: 3000}}))
 	t.Cleanup(server.Close)
 	s.url = server.URL
 	return s

@@ -51,6 +51,8 @@ type Spec struct {
 	Group   string
 	Syntax  string
 	Summary string
+	// Number is its place in All, counted from one.
+	Number uint16
 
 	run func(*request, Args) error // nil if a gateway answers
 }
@@ -78,6 +80,7 @@ func init() {
 			spec.Group, byName[spec.Name] = group.name, spec
 			if !spec.Has(internal) {
 				public = append(public, spec)
+				spec.Number = uint16(len(public))
 			}
 		}
 	}

@@ -1,0 +1,159 @@
+// Package credentials holds a port's passwords and certificate, which can be read
+// again while the port is in use.
+package credentials
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync/atomic"
+)
+
+const (
+	maxPasswordBytes = 1024
+	// maxPasswords is enough for a rotation, and few enough that a key or a certificate is not taken for passwords.
+	maxPasswords = 4
+	maxFileBytes = 16 << 10
+)
+
+// Passwords are those that open a port. A nil one means that the port asks for none.
+type Passwords struct {
+	path    string
+	digests atomic.Pointer[[][sha256.Size]byte]
+}
+
+// Fixed returns a password that never changes, or nil for the empty one.
+func Fixed(password string) *Passwords {
+	if password == "" {
+		return nil
+	}
+	p := &Passwords{}
+	p.set([]string{password})
+	return p
+}
+
+// Load returns the passwords in a file or, if none is named, the one in a variable.
+func Load(path, variable string) (*Passwords, error) {
+	lines, err := read(path, variable)
+	if len(lines) == 0 {
+		return nil, err
+	}
+	p := &Passwords{path: path}
+	p.set(lines)
+	return p, nil
+}
+
+// First returns the password that a client presents, from where Load looks.
+func First(path, variable string) (string, error) {
+	lines, err := read(path, variable)
+	if len(lines) == 0 {
+		return "", err
+	}
+	return lines[0], nil
+}
+
+// Reload reads the file again and returns how many passwords it has, or zero if there
+// is no file. After an error the earlier passwords stand.
+func (p *Passwords) Reload() (int, error) {
+	if p == nil || p.path == "" {
+		return 0, nil
+	}
+	lines, err := read(p.path, "")
+	if err == nil {
+		p.set(lines)
+	}
+	return len(lines), err
+}
+
+// set takes each line both with and without white space at its ends, which may have
+// been pasted by accident here, at the client too, or on purpose.
+func (p *Passwords) set(lines []string) {
+	var digests [][sha256.Size]byte
+	for _, line := range lines {
+		digests = append(digests, sha256.Sum256([]byte(line)), sha256.Sum256([]byte(strings.TrimSpace(line))))
+	}
+	p.digests.Store(&digests)
+}
+
+// Accepts takes a time that tells nothing of the passwords, not even their lengths.
+func (p *Passwords) Accepts(given []byte) bool {
+	if p == nil {
+		return true
+	}
+	digest, matches := sha256.Sum256(given), 0
+	for _, known := range *p.digests.Load() {
+		matches |= subtle.ConstantTimeCompare(digest[:], known[:])
+	}
+	return matches == 1
+}
+
+func read(path, variable string) ([]string, error) {
+	text, source, err := os.Getenv(variable), variable, error(nil)
+	if path != "" {
+		source = path
+		text, err = readFile(path)
+	} else if text == "" {
+		return nil, nil
+	}
+	var lines []string
+	if err == nil && path != "" {
+		lines, err = split(text)
+	} else if err == nil {
+		lines, err = []string{text}, check(text)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the password in %s: %w", source, err)
+	}
+	return lines, nil
+}
+
+func readFile(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", errors.Unwrap(err) // the caller names the file
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if len(text) > maxFileBytes {
+		err = fmt.Errorf("the file is over %d bytes", maxFileBytes)
+	}
+	return string(text), err
+}
+
+// split ignores what editors add: a byte order mark, blank lines and the ends of lines.
+func split(text string) (lines []string, err error) {
+	for _, line := range strings.FieldsFunc(strings.TrimPrefix(text, "\uFEFF"), func(r rune) bool { return r == '\r' || r == '\n' }) {
+		if strings.TrimSpace(line) != "" {
+			lines = append(lines, line)
+		}
+	}
+	if len(lines) == 0 {
+		return nil, errors.New("the file is empty")
+	} else if len(lines) > maxPasswords {
+		return nil, fmt.Errorf("the file has %d lines, and may have at most %d passwords", len(lines), maxPasswords)
+	}
+	for _, line := range lines {
+		if err := check(line); err != nil {
+			return nil, err
+		} else if len(lines) > 1 && strings.HasPrefix(strings.TrimSpace(line), "#") {
+			return nil, errors.New("a line starts with #, but every line is a password: remove the comment")
+		}
+	}
+	return lines, nil
+}
+
+func check(password string) error {
+	switch {
+	case strings.TrimSpace(password) == "":
+		return errors.New("it is only white space")
+	case strings.Contains(password, "\x00"):
+		return errors.New("it has zero bytes; save it as UTF-8, not UTF-16")
+	case len(password) > maxPasswordBytes:
+		return fmt.Errorf("it is longer than %d bytes", maxPasswordBytes)
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+func TestSlowlog(t *testing.T) {
+	p := connect(t, Options{SlowlogOver: time.Nanosecond})
+	p.send("client setname shop", "select 3", "set cart "+strings.Repeat("x", 200), "slowlog len")
+	p.expect("+OK", "+OK", "+OK", "1")
+	time.Sleep(2 * slowlogGap)
+	p.do(strings.Fields("sadd many" + strings.Repeat(" m", 40))...)
+	got := p.do("slowlog", "get", "-1").String()
+	many, cart := strings.Index(got, `"m" "... (11 more arguments)"`), strings.Index(got, `"set" "cart" "`+strings.Repeat("x", 128)+`... (72 more bytes)"`)
+	if many < 0 || cart < many || !strings.Contains(got, `"`+p.LocalAddr().String()+`" "shop"`) {
+		t.Error(got)
+	}
+	if got := p.do("slowlog", "get", "1").String(); !strings.Contains(got, "many") || strings.Contains(got, "cart") {
+		t.Error(got)
+	}
+	p.send("slowlog get -2", "slowlog reset", "slowlog len")
+	p.expect("-ERR count", "+OK", "0")
+
+	p = connect(t, Options{SlowlogOver: time.Hour})
+	p.send("set a 1", "slowlog len")
+	p.expect("+OK", "0")
+}
+
+func TestCountsByCommandAndError(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	p := connect(t, Options{Metrics: registry})
+	p.send("SET a 1", "hget a f", "mget a b c", "nosuch", "get")
+	p.write(resp.AppendCommand(nil, "eval", "return redis.error_reply('MINE x')", "0"))
+	for range 6 {
+		p.read()
+	}
+	families, err := registry.Gather()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, family := range families {
+		for _, m := range family.Metric {
+			if name := family.GetName(); strings.Contains(name, "command_calls") || strings.Contains(name, "error_replies") {
+				if m.GetCounter().GetValue() != 1 {
+					t.Errorf("%s: %v", name, m)
+				}
+				for _, label := range m.Label {
+					got = append(got, label.GetValue())
+				}
+			}
+		}
+	}
+	if got, want := strings.Join(got, " "), "eval get hget mget set unknown ERR get ERR unknown WRONGTYPE hget other eval"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

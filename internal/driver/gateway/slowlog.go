@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// DefaultSlowlogOver is the default for Options.SlowlogOver.
+const DefaultSlowlogOver = 20 * time.Millisecond
+
+const (
+	// These are Redis's limits.
+	slowlogEntries, slowlogWords, slowlogWordBytes = 128, 32, 128
+	// slowlogGap spaces the entries, so that a gateway whose every call is slow does not copy them all.
+	slowlogGap = time.Millisecond
+)
+
+// slowlog has this gateway's latest slow calls, the newest first.
+type slowlog struct {
+	mu      sync.Mutex
+	entries deque.Deque[slowCall]
+	nextID  int64
+}
+
+type slowCall struct {
+	id           int64
+	ended        time.Time
+	took         time.Duration
+	words        []string
+	client, name string
+}
+
+// note records a slow call under the command in a body.
+func (l *slowlog) note(c *session, body []byte, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	if l.entries.Len() > 0 && now.Sub(l.entries.Front().ended) < slowlogGap {
+		return
+	}
+	call := slowCall{id: l.nextID, ended: now, took: took, client: c.socket.RemoteAddr().String(), name: *c.name.Load()}
+	_, args := command.First(body)
+	for i, arg := range args {
+		if i == slowlogWords-1 && len(args) > slowlogWords {
+			call.words = append(call.words, fmt.Sprintf("... (%d more arguments)", len(args)-i))
+			break
+		} else if over := len(arg) - slowlogWordBytes; over > 0 {
+			arg = fmt.Appendf(nil, "%s... (%d more bytes)", arg[:slowlogWordBytes], over)
+		}
+		call.words = append(call.words, string(arg))
+	}
+	l.nextID++
+	if l.entries.PushFront(call); l.entries.Len() > slowlogEntries {
+		l.entries.PopBack()
+	}
+}
+
+func (c *session) slowlog(args command.Args) ([]byte, error) {
+	sub, err := command.Subcommand(args, map[string]int{"get": -2, "len": 2, "reset": 2})
+	if err != nil {
+		return nil, err
+	}
+	count, ok := int64(10), true
+	if len(args) > 3 {
+		return nil, command.ArityError("slowlog|get")
+	} else if len(args) == 3 {
+		count, ok = resp.ParseInt(args[2])
+	}
+	if !ok || count < -1 {
+		return nil, command.Errorf("count should be greater than or equal to -1")
+	}
+	c.pipe.settle() // so that it covers this connection's earlier commands
+	l := &c.server.slow
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch sub {
+	case "reset":
+		l.entries.Clear()
+		return okReply, nil
+	case "len":
+		return resp.AppendInt(nil, int64(l.entries.Len())), nil
+	}
+	if count < 0 || count > int64(l.entries.Len()) {
+		count = int64(l.entries.Len())
+	}
+	out := resp.AppendArray(nil, int(count))
+	for i := range int(count) {
+		call := l.entries.At(i)
+		out = resp.AppendArray(out, 6)
+		for _, n := range []int64{call.id, call.ended.Unix(), call.took.Microseconds()} {
+			out = resp.AppendInt(out, n)
+		}
+		out = appendBulks(resp.AppendCommand(out, call.words...), call.client, call.name)
+	}
+	return out, nil
+}

@@ -1,0 +1,49 @@
+package secured
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// rotatePassword goes to a new password and back, while one client stays connected.
+func (c *cluster) rotatePassword(t *testing.T) {
+	const next = "the-next-password"
+	hangUp := func(i int, logged string) {
+		count := func() int { return strings.Count(string(must(os.ReadFile(c.path(name(i)+".log")))), logged) }
+		before := count()
+		if err := c.processes[i].Process.Signal(syscall.SIGHUP); err != nil {
+			t.Fatal(err)
+		}
+		for start := time.Now(); count() == before; time.Sleep(10 * time.Millisecond) {
+			if time.Since(start) > patience {
+				t.Fatalf("%s never logged %s", name(i), logged)
+			}
+		}
+	}
+	hangUp(0, `"reloaded credentials","port":"http"`)
+	connected := c.redis(t, password, c.tls)
+	const reloaded = `"reloaded credentials","port":"clients"`
+	for _, step := range []struct {
+		file, logged  string
+		oldOK, nextOK bool
+	}{
+		{password + "\n" + next, reloaded, true, true},
+		{"", "the file is empty", true, true},
+		{next, reloaded, false, true},
+		{password, reloaded, true, false},
+	} {
+		c.write(t, "password", step.file)
+		hangUp(nodes, step.logged)
+		for given, want := range map[string]bool{password: step.oldOK, next: step.nextOK} {
+			if err := c.redis(t, given, c.tls).Ping(t.Context()).Err(); (err == nil) != want {
+				t.Errorf("with %q in the file, %s got %v", step.file, given, err)
+			}
+		}
+		if err := connected.Incr(t.Context(), "rotations").Err(); err != nil {
+			t.Errorf("with %q in the file, a connected client got %v", step.file, err)
+		}
+	}
+}
