@@ -16,7 +16,7 @@ func TestSlowlog(t *testing.T) {
 	p.expect("+OK", "+OK", "+OK", "1")
 	time.Sleep(2 * slowlogGap)
 	p.do(strings.Fields("sadd many" + strings.Repeat(" m", 40))...)
-	got := p.do("slowlog", "get", "-1").String()
+	got := strings.ReplaceAll(p.do("slowlog", "get", "-1").String(), "$", "")
 	many, cart := strings.Index(got, `"m" "... (11 more arguments)"`), strings.Index(got, `"set" "cart" "`+strings.Repeat("x", 128)+`... (72 more bytes)"`)
 	if many < 0 || cart < many || !strings.Contains(got, `"`+p.LocalAddr().String()+`" "shop"`) {
 		t.Error(got)
