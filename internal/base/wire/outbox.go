@@ -19,6 +19,7 @@ type Outbox struct {
 	Leaving func(*Frame)
 
 	network Network
+	riders  riders
 	open    map[cluster.Contact]*parcel
 	order   []*parcel // the open parcels, then spare ones
 }
@@ -59,6 +60,9 @@ func (o *Outbox) Control(to cluster.Contact, c Control) {
 }
 
 func (o *Outbox) frameFor(to cluster.Contact, size int) *Frame {
+	if len(o.riders.byPeer) > 0 {
+		o.Hurry(to)
+	}
 	p := o.open[to]
 	if p == nil {
 		if len(o.open) == len(o.order) {

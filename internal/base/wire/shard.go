@@ -61,6 +61,10 @@ type ShardMessage struct {
 	Entries                            []*raftpb.Entry
 	// Keep, from a leader, is the index after which a member that is catching up needs the log, or zero.
 	Keep uint64
+	// Leisurely means that no request waits for the message, or for the answer to it.
+	Leisurely bool
+	// RelayTo asks the receiver of an Append to pass it on to a member. Via is the member that did.
+	RelayTo, Via cluster.ReplicaID
 }
 
 // Payload returns the bytes of the entries' data.
@@ -86,7 +90,8 @@ func (m *ShardMessage) append(dst []byte) []byte {
 func (m *ShardMessage) appendButLastData(dst []byte) []byte {
 	dst = codec.BeginRecord(dst, []uint64{
 		uint64(m.Kind), uint64(m.Shard), uint64(m.From), uint64(m.To), m.Term, m.Index, m.Commit, m.LogTerm,
-		codec.Flag(m.Reject), m.Hint, m.Doubt, m.Keep, m.Token, uint64(m.Standing),
+		m.Token, codec.Flag(m.Leisurely), uint64(m.RelayTo), uint64(m.Via),
+		codec.Flag(m.Reject), m.Hint, m.Doubt, m.Keep, uint64(m.Standing),
 	}, min(len(m.Entries), 1))
 	if len(m.Entries) == 0 {
 		return dst
@@ -101,8 +106,8 @@ func (m *ShardMessage) read(r *codec.Reader) {
 	*m = ShardMessage{
 		Shard: cluster.ShardID(f.Uint()), From: cluster.ReplicaID(f.Uint()), To: cluster.ReplicaID(f.Uint()),
 		Term: f.Uint(), Index: f.Uint(), Commit: f.Uint(), LogTerm: f.Uint(),
-		Reject: f.Bool(), Hint: f.Uint(), Doubt: f.Uint(), Keep: f.Uint(),
-		Token: f.Uint(), Standing: cluster.Standing(f.Uint()),
+		Token: f.Uint(), Leisurely: f.Bool(), RelayTo: cluster.ReplicaID(f.Uint()), Via: cluster.ReplicaID(f.Uint()),
+		Reject: f.Bool(), Hint: f.Uint(), Doubt: f.Uint(), Keep: f.Uint(), Standing: cluster.Standing(f.Uint()),
 	}
 	entries := codec.NewReader(f.Bytes())
 	if f.End(); kind >= uint64(unknownShardKind) {

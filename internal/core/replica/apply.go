@@ -19,6 +19,9 @@ func (r *Replica) apply(work *consensus.Work) {
 		} else {
 			r.applyNormal(e)
 		}
+		if r.leader != nil && (entry.IsConfig(e) || entry.IsAdmission(e)) {
+			r.leader.membership = e.GetIndex()
+		}
 		r.state.Applied, r.state.AppliedTerm, r.changed = e.GetIndex(), e.GetTerm(), true
 	}
 	work.Applied()

@@ -52,13 +52,12 @@ func (r *Replica) drain() {
 func (r *Replica) carryOut(work *consensus.Work) {
 	r.store(work)
 	r.noteRole()
-	for m := range work.Messages() {
-		r.sendRaft(&m)
-	}
+	r.sendRaft(work)
 	work.Logged(func(m wire.ShardMessage) {
 		if m.Kind == wire.VoteReply {
 			m.Hint = r.election.asker
 		}
+		m.Leisurely = r.leisurely && m.Kind == wire.AppendReply && !m.Reject
 		if len(r.promises) < maxPromises || m.To == r.ID() {
 			r.promises = append(r.promises, promise{batch: r.lastBatch, message: m})
 		}

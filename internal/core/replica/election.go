@@ -175,6 +175,9 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 	}
 	better := m.LogTerm > r.log.lastTerm() || (m.LogTerm == r.log.lastTerm() && m.Index > r.log.last())
 	same := m.LogTerm == r.log.lastTerm() && m.Index == r.log.last()
+	if m.Kind == wire.PreVote && !better && !same && e.lead == 0 && r.now()-e.since < r.patience() {
+		r.campaignIn(0) // its turn has come, since those ahead of it may all lack the last entries
+	}
 	if m.Term > r.Term() && (better || same) {
 		// Of two that ask at once, one gives way.
 		e.ballot.yielded = e.ballot.yielded || better || m.From < r.ID()

@@ -20,9 +20,9 @@ const (
 type follower struct {
 	id   cluster.ReplicaID
 	peer *roster.Peer // nil if its machine is unknown
-	// match is how far its log is durable and the same as the leader's. Told is
-	// the commit index that it has been sent.
-	match, told uint64
+	// match is how far its log is durable and the same as the leader's.
+	match uint64
+	delivery
 	// confirmed is the last round of reads that it has confirmed.
 	confirmed uint64
 	trial     trial
@@ -70,6 +70,11 @@ func (l *leader) follower(id cluster.ReplicaID) *follower {
 		}
 	}
 	return nil
+}
+
+// position returns a member's place in the configuration, or -1.
+func (l *leader) position(id cluster.ReplicaID) int {
+	return slices.IndexFunc(l.config().Members, func(m cluster.Member) bool { return m.ID == id })
 }
 
 func (l *leader) members(keep func(*follower) bool) cluster.MemberSet {
@@ -127,22 +132,10 @@ func (l *leader) verifyFollowers() {
 func (l *leader) send(f *follower, kind wire.ShardKind, index uint64) {
 	commit := min(f.match, l.r.state.Hard.Commit)
 	if kind != wire.TimeoutNow {
-		f.told = max(f.told, commit)
+		f.tell(commit, l.r.now(), false)
 	}
 	term, _ := l.r.log.term(commit)
 	l.r.send(&wire.ShardMessage{Kind: kind, To: f.id, Term: l.term, Commit: commit, LogTerm: term, Index: index})
-}
-
-// worthSending drops the appends that only announce a commit, which would
-// double the messages for each write. The next append or a lazy tick tells it.
-func (l *leader) worthSending(m *wire.ShardMessage) bool {
-	f := l.follower(m.To)
-	if f == nil || !f.present() || (len(m.Entries) == 0 && !l.urgent) {
-		return false
-	}
-	l.lightenProbe(m)
-	f.told = max(f.told, min(m.Commit, m.Index+uint64(len(m.Entries))))
-	return true
 }
 
 func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
@@ -223,6 +216,7 @@ func (l *leader) acknowledge(f *follower, index uint64) {
 		f.match, f.owing = index, 0
 	}
 	l.r.raft.Acknowledge(f.id, l.term, index)
+	l.wantAnnouncement = true
 	l.r.touch()
 	l.answerSaved()
 }
@@ -237,16 +231,18 @@ func (l *leader) tickFollowers() (busy bool) {
 		}
 		if f.match >= l.last && f.trial.doubt == 0 && f.contact == inTouch && f.copyFrom == 0 {
 			f.owing = 0
-			if l.r.host.lazyTick && f.id != l.r.ID() && f.told < l.r.state.Hard.Commit {
-				l.send(f, wire.Committed, 0)
-			}
+			l.announceCommit(f)
 			continue
 		}
 		busy = true
 		if f.owing == 0 {
 			f.owing = now
 		}
-		if f.id != l.r.ID() && now-max(f.owing, f.nudged) >= l.r.patience()*2/3+min((now-f.owing)/8, time.Second) {
+		due := max(f.owing, f.nudged) + l.r.patience()*2/3 + min((now-f.owing)/8, time.Second)
+		if f.leisurely {
+			due += leisure
+		}
+		if f.id != l.r.ID() && now >= due {
 			f.nudged = now
 			l.nudge(f)
 		}
@@ -267,6 +263,10 @@ func (l *leader) ping(f *follower) {
 }
 
 func (l *leader) nudge(f *follower) {
+	if f.relayed > f.match {
+		f.directUntil = l.r.now() + directFor
+	}
+	f.leisurely = false
 	l.ping(f)
 	if f.copyFrom != 0 {
 		return

@@ -122,6 +122,7 @@ func (l *leader) offerLead(f *follower) {
 		line.next += h.handoverGap()
 	}
 	l.handover = handover{f.id, offered, l.stageDeadline()}
+	l.hurry()
 	l.send(f, wire.Offer, 0)
 	l.r.wake()
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,6 +25,7 @@ const (
 	lazyInterval = 100 * time.Millisecond
 	// slowInterval is the grain of upkeep, which goes on while all are asleep.
 	slowInterval = 2 * time.Second
+	never        = time.Duration(math.MaxInt64)
 )
 
 // Env is what a node lends its replicas.
@@ -58,7 +60,10 @@ type Host struct {
 	throttle    throttle
 	large       largeRequests
 	handovers   handovers
-	lanes       lanes
+	hurries     hurries
+	// appends gathers those of one replica, for its leader to fan out.
+	appends []wire.ShardMessage
+	lanes   lanes
 	// rebuilt remembers recoveries, so that a repeated order does nothing.
 	rebuilt map[cluster.ShardID]cluster.ReplicaID
 
@@ -159,7 +164,11 @@ func (h *Host) Receive(from cluster.NodeID, m *wire.ShardMessage) {
 }
 
 func (h *Host) send(to cluster.NodeID, m *wire.ShardMessage) {
-	h.Out.Shard(h.Roster.Contact(to), m)
+	if m.Leisurely {
+		h.Out.Ride(h.Roster.Contact(to), m, h.now)
+	} else {
+		h.Out.Shard(h.Roster.Contact(to), m)
+	}
 }
 
 // OnPeerChange tells the replicas that have a member on a machine of its news.
@@ -204,7 +213,8 @@ func (h *Host) Flush() time.Duration {
 		h.Disk.Append(records, h.onSynced)
 	}
 	h.checkpoints.flush()
-	wake := min(h.nextSlow, h.nextSweep)
+	wake := min(h.nextSlow, h.nextSweep, h.hurryWrites())
+	wake = min(wake, h.Out.HurryOverdue(h.now))
 	if h.alert || len(h.throttle.waiting) > 0 {
 		wake = min(wake, h.nextTick)
 	} else if len(h.awake) > 0 {

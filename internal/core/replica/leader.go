@@ -30,6 +30,8 @@ type leader struct {
 
 	// configIndex is the entry of its latest configuration change.
 	configIndex uint64
+	// membership is the last applied entry that changed the configuration or admitted a replica.
+	membership uint64
 	// parking is when it stopped taking writes in order to park, or zero.
 	parking time.Duration
 
@@ -37,7 +39,7 @@ type leader struct {
 	pacing    bool
 	allowance int64
 
-	wantBarrier, wantReview bool
+	wantBarrier, wantReview, wantAnnouncement bool
 	// urgent lets this step's appends out even if they carry only a commit index.
 	urgent bool
 }
@@ -100,6 +102,12 @@ func (l *leader) flush() {
 		l.review()
 	}
 	l.passLead()
+	if l.wantAnnouncement {
+		l.wantAnnouncement = false
+		for i := range l.followers {
+			l.announceCommit(&l.followers[i])
+		}
+	}
 }
 
 func (l *leader) flushDue() bool {
@@ -151,7 +159,7 @@ func (l *leader) tick() activity {
 		l.r.touch()
 	}
 	switch uncommitted := l.r.Applied() < l.last; {
-	case l.handover.stage != 0 || l.rounds.Len() > 0 || (uncommitted && busy):
+	case l.handover.stage != 0 || l.rounds.Len() > 0 || (uncommitted && !l.ready()):
 		return alert
 	// Staying awake up to a lazy tick gives every change a last review.
 	case busy || !l.r.host.lazyTick || l.unsettled() || !l.accountable() || uncommitted || len(l.waiters) > 0:

@@ -2,23 +2,34 @@ package replica
 
 import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/consensus"
 )
 
 // maxTerm is far beyond any real term, and keeps a faulty peer from making one wrap.
 const maxTerm = 1 << 62
 
-// sendRaft sends a message that Raft made.
-func (r *Replica) sendRaft(m *wire.ShardMessage) {
-	if m.Kind == wire.Vote {
-		m.Hint = r.host.wal.Marks.Run()
+// sendRaft sends the messages that Raft has made.
+func (r *Replica) sendRaft(work *consensus.Work) {
+	appends := r.host.appends[:0]
+	for m := range work.Messages() {
+		switch m.Kind {
+		case wire.Append:
+			appends = append(appends, m)
+			continue
+		case wire.Vote:
+			m.Hint = r.host.wal.Marks.Run()
+		case wire.PreVote:
+			m.Commit = r.state.Hard.Commit // see onSettled
+		default:
+		}
+		r.send(&m)
 	}
-	if m.Kind == wire.PreVote {
-		m.Commit = r.state.Hard.Commit // see onSettled
+	if r.leader != nil {
+		r.leader.fanOut(appends)
 	}
-	if m.Kind != wire.Append || (r.leader != nil && r.leader.worthSending(m)) {
-		r.send(m)
-	}
+	r.host.appends = fifo.Drop(appends, len(appends))
 }
 
 // send fills in the sender and sends a message to replica m.To.
@@ -46,7 +57,12 @@ func (r *Replica) nodeOf(id cluster.ReplicaID) cluster.NodeID {
 
 // receive takes a message that names this replica.
 func (r *Replica) receive(from cluster.NodeID, m *wire.ShardMessage) {
-	if sender := r.state.Config.Member(m.From); sender == nil {
+	if m.Via != 0 {
+		// Answers go to the leader itself, so a relay is taken only from one that is known.
+		if via := r.state.Config.Member(m.Via); via == nil || via.Node != from || m.Kind != wire.Append || r.state.Config.Member(m.From) == nil {
+			return
+		}
+	} else if sender := r.state.Config.Member(m.From); sender == nil {
 		r.stranger = cluster.Member{ID: m.From, Node: from}
 	} else if sender.Node != from || m.From == r.ID() {
 		return
@@ -95,6 +111,8 @@ func (r *Replica) onAppend(m *wire.ShardMessage) {
 		return // the leader sends them again
 	}
 	r.heardLeader(m)
+	r.passOn(m)
+	r.leisurely = m.Leisurely
 	r.raft.Step(m)
 }
 

@@ -94,7 +94,14 @@ func (l *leader) serverMayLack(p *wire.Poll, index uint64) bool {
 	if p.Committed.Term == l.term {
 		known = p.Committed.Index
 	}
-	return !f.able() || min(f.match, max(f.told, known)) < index
+	if f.able() && min(f.match, max(f.knownCommit(l.r.now()), known)) >= index {
+		return false
+	}
+	if f.told >= index { // one small frame now spares the key's next readers a value across zones
+		l.r.host.Out.Hurry(f.peer.Contact())
+		f.tell(f.told, l.r.now(), false)
+	}
+	return true
 }
 
 // pollTask is a poll that wants a value.

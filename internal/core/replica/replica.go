@@ -51,6 +51,8 @@ type Replica struct {
 	admissions membership.Admissions
 	// lastBatch is the host's log batch with this replica's latest record.
 	lastBatch wal.Batch
+	// leisurely means that no request waits for the acknowledgement of the last append.
+	leisurely bool
 	promises  []promise
 
 	// leader is nil unless this replica leads.
@@ -159,10 +161,15 @@ func (r *Replica) touch() {
 
 // wake has the replica ticked until it has nothing left to wait for.
 func (r *Replica) wake() {
-	if r.activity == quiesced {
-		r.host.awake = append(r.host.awake, r)
-	}
+	r.doze()
 	r.activity, r.host.alert = alert, true
+}
+
+// doze is wake for a wait whose timeouts are long.
+func (r *Replica) doze() {
+	if r.activity == quiesced {
+		r.activity, r.host.awake = dozing, append(r.host.awake, r)
+	}
 }
 
 // tick handles timeouts, and returns how often the replica needs more.

@@ -38,7 +38,7 @@ func (l *leader) answerOnceSaved(q *request, reply []byte, index uint64) {
 func (l *leader) wait(w waiter) {
 	l.r.host.retain(&w.request)
 	l.waiters = append(l.waiters, w)
-	l.r.wake()
+	l.r.doze()
 }
 
 func (l *leader) answer(q *request, reply []byte, index uint64) {

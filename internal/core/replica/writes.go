@@ -235,7 +235,7 @@ func (l *leader) noteProposal(err error, bytes int) {
 	l.stamps = 0
 	l.unapplied += entry.Overhead + bytes
 	l.r.touch()
-	l.r.wake()
+	l.r.doze()
 }
 
 // end returns the index of the last entry, counting the one being gathered.

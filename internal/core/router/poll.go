@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/stat"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -38,11 +39,11 @@ type poll struct {
 type polls struct {
 	// waiting has the calls in their first try and in their second, each nearly in the order in which they fall due.
 	waiting [2]queue
-	typical median
+	typical stat.Median
 	zones   zones
 }
 
-func (p *polls) hedgeAfter() time.Duration { return max(hedgeFactor*p.typical.value, leastHedge) }
+func (p *polls) hedgeAfter() time.Duration { return max(hedgeFactor*p.typical.Value(), leastHedge) }
 
 // startPoll makes the first try at a read, or reports that it must go to the leader.
 func (r *Router) startPoll(c *call) bool {
@@ -163,7 +164,7 @@ func (r *Router) takeAnswer(c *call, from *peer, reply *wire.Reply) {
 			r.polls.zones.observe(from.Zone, r.now.Mono-p.began)
 		}
 		if v := p.add(answer{from.ID, reply.Attestation, reply.Term, reply.Index, reply.Body}); v != nil {
-			r.polls.typical.observe(r.now.Mono - p.began)
+			r.polls.typical.Observe(r.now.Mono - p.began)
 			r.counts.Polled++
 			s.noteCommitted(v.term, v.index)
 			r.finish(c, Result{Body: v.value, Index: v.index})

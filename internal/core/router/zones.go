@@ -6,22 +6,8 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/stat"
 )
-
-// median follows the median of a stream of durations, by a step of about 3% towards each.
-type median struct{ value time.Duration }
-
-func (m *median) observe(d time.Duration) {
-	step := m.value/32 + time.Microsecond
-	switch {
-	case m.value == 0:
-		m.value = d
-	case d > m.value:
-		m.value += step
-	default:
-		m.value = max(m.value-step, time.Microsecond)
-	}
-}
 
 // zones finds the nearest zone by the round trips of polls, for a router that was not told its own.
 type zones struct {
@@ -31,7 +17,7 @@ type zones struct {
 
 type zoneTrip struct {
 	zone cluster.ZoneID
-	median
+	stat.Median
 }
 
 func (z *zones) observe(zone cluster.ZoneID, trip time.Duration) {
@@ -42,9 +28,9 @@ func (z *zones) observe(zone cluster.ZoneID, trip time.Duration) {
 	if at < 0 {
 		at, z.trips = len(z.trips), append(z.trips, zoneTrip{zone: zone})
 	}
-	z.trips[at].observe(trip)
+	z.trips[at].Observe(trip)
 	// Each change of zone meets cold caches, so another must be clearly nearer.
-	if current := find(z.nearest); current < 0 || z.trips[at].value < z.trips[current].value*3/4 {
+	if current := find(z.nearest); current < 0 || z.trips[at].Value() < z.trips[current].Value()*3/4 {
 		z.nearest = zone
 	}
 }

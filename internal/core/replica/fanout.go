@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/fifo"
+	"github.com/spotkv/spotkv/internal/base/stat"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A write waits for three voters, so only that many get it at once: the leader and one
+// primary in each other zone. The others get it on a frame that goes their way anyway, from
+// the leader or the primary of their own zone, and acknowledge it in the same way. So a value
+// crosses into each zone once. If the write is late, the leader hurries it to them all.
+//
+// To Raft all of this is delay, loss and repetition, so it bears on no promise.
+
+const (
+	// A write is hurried once it has taken hurryFactor times the node's median, and leastHurry at least.
+	hurryFactor = 3
+	leastHurry  = 2 * time.Millisecond
+	// leisure is the longest that an entry and its acknowledgement may both wait for frames.
+	leisure = 2 * wire.RideWait
+	// directFor is how long a follower is sent its entries directly after a relay has failed it.
+	directFor = 10 * time.Second
+)
+
+// delivery is a leader's record of how entries and commits get to one follower.
+type delivery struct {
+	// relayed is the last entry that was sent by way of a primary, until one follows directly.
+	relayed uint64
+	// direct is the last entry that was sent directly, and large the last in a message that smaller ones could pass.
+	direct, large uint64
+	// leisurely means that its latest entries may wait for a frame, and their acknowledgement too.
+	leisurely   bool
+	directUntil time.Duration
+	// told is the commit index that it has been sent. It has had heard, and gets the rest by toldBy.
+	told, heard uint64
+	toldBy      time.Duration
+}
+
+func (d *delivery) tell(commit uint64, now time.Duration, atLeisure bool) {
+	d.heard, d.told = d.knownCommit(now), max(d.told, commit)
+	if d.toldBy = now; atLeisure {
+		d.toldBy += wire.RideWait
+	}
+}
+
+// knownCommit returns the commit index that has left for the follower by now.
+func (d *delivery) knownCommit(now time.Duration) uint64 {
+	if now >= d.toldBy {
+		return d.told
+	}
+	return d.heard
+}
+
+// hurries is a node's writes that went to only some voters, in the order sent.
+type hurries struct {
+	waiting []hurry
+	typical stat.Median
+}
+
+type hurry struct {
+	leader *leader
+	index  uint64
+	sent   time.Duration
+}
+
+// fanOut sends the appends that Raft has made in one go.
+func (l *leader) fanOut(appends []wire.ShardMessage) {
+	appends = slices.DeleteFunc(appends, func(m wire.ShardMessage) bool {
+		// Those that only announce a commit would double the messages for each write.
+		f := l.follower(m.To)
+		return f == nil || !f.present() || (len(m.Entries) == 0 && !l.urgent)
+	})
+	if len(appends) == 0 {
+		return
+	}
+	prompt, partial := l.promptVoters(), false
+	for i := range appends {
+		m, at := &appends[i], l.position(appends[i].To)
+		m.Leisurely = !prompt.Has(at) && l.mayWait(&l.followers[at], m)
+		partial = partial || m.Leisurely
+	}
+	for i := range appends {
+		if m := &appends[i]; m.Leisurely && l.relay(m, appends) {
+			m.To = 0
+		}
+	}
+	for i := range appends {
+		if m := &appends[i]; m.To != 0 {
+			l.sendAppend(l.follower(m.To), m)
+		}
+	}
+	if h := l.r.host; partial {
+		h.hurries.waiting = append(h.hurries.waiting, hurry{l, l.r.log.last(), h.now})
+	}
+}
+
+// promptVoters returns the members that get each entry at once.
+func (l *leader) promptVoters() cluster.MemberSet {
+	c, self := l.config(), l.r.host.self()
+	if c.Joint() || l.handover.stage != 0 || l.parking != 0 || !l.ready() {
+		return l.members(func(*follower) bool { return true })
+	}
+	candidates := make([]int, 0, cluster.MaxMembers)
+	for i := range l.followers {
+		if f := &l.followers[i]; f.id != l.r.ID() && f.able() && c.Members[i].Role == cluster.Voter {
+			candidates = append(candidates, i)
+		}
+	}
+	slices.SortFunc(candidates, func(i, j int) int {
+		return cluster.CompareInZone(l.r.shard, &l.followers[i].peer.Machine, &l.followers[j].peer.Machine)
+	})
+	prompt, served := cluster.MemberSet(0).With(l.position(l.r.ID())), append(make([]cluster.ZoneID, 0, cluster.Copies), self.Zone)
+	for _, i := range candidates {
+		if zone := l.followers[i].peer.Zone; !slices.Contains(served, zone) {
+			prompt, served = prompt.With(i), append(served, zone)
+		}
+	}
+	// With fewer than three zones, or a primary that is in trouble, more are needed.
+	sure := l.members(func(f *follower) bool { return !f.peer.Slow && !f.peer.Dubious(l.r.now()) })
+	for _, i := range candidates {
+		if !c.Saves(prompt & sure) {
+			prompt = prompt.With(i)
+		}
+	}
+	return prompt
+}
+
+// mayWait reports whether an append is routine: small writes, for a voter that is keeping up.
+func (l *leader) mayWait(f *follower, m *wire.ShardMessage) bool {
+	return !l.urgent && l.caughtUp(f) && l.config().Member(f.id).Role == cluster.Voter &&
+		m.Payload() < wire.LargeBytes && f.match >= f.large &&
+		!slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return entry.IsConfig(e) || entry.IsAdmission(e) })
+}
+
+// relay has an append passed on by a primary in its zone that is being sent the same, if there is one.
+func (l *leader) relay(m *wire.ShardMessage, appends []wire.ShardMessage) bool {
+	f := l.follower(m.To)
+	at := slices.IndexFunc(appends, func(via wire.ShardMessage) bool {
+		return !via.Leisurely && via.RelayTo == 0 && via.Index == m.Index && len(via.Entries) == len(m.Entries) && l.follower(via.To).peer.Zone == f.peer.Zone
+	})
+	if at < 0 || l.r.now() < f.directUntil {
+		return false
+	}
+	appends[at].RelayTo, f.relayed, f.leisurely = f.id, m.Index+uint64(len(m.Entries)), true
+	return true
+}
+
+// sendAppend sends an append directly. Entries that a relay may still hold go ahead of
+// it, or the follower would reject it.
+func (l *leader) sendAppend(f *follower, m *wire.ShardMessage) {
+	log, end := &l.r.log, min(f.relayed, m.Index)
+	for prev := max(f.match, f.direct, log.base()); prev < end; {
+		ahead := *m
+		ahead.RelayTo, ahead.Index, ahead.Entries = 0, prev, raftView{l.r}.Entries(prev+1, end+1, fullEntryBytes)
+		ahead.LogTerm, _ = log.term(prev)
+		l.r.send(&ahead)
+		prev += uint64(len(ahead.Entries))
+	}
+	l.lightenProbe(m)
+	f.relayed, f.direct, f.leisurely = 0, m.Index+uint64(len(m.Entries)), m.Leisurely
+	if m.Payload() >= wire.LargeBytes {
+		f.large = f.direct
+	}
+	f.tell(min(m.Commit, f.direct), l.r.now(), m.Leisurely)
+	l.r.send(m)
+}
+
+// hurry has every follower that is taking its time acknowledge the whole log at once.
+func (l *leader) hurry() {
+	for i := range l.followers {
+		if f := &l.followers[i]; f.leisurely && f.present() && f.match < l.r.log.last() {
+			next, _ := l.r.raft.Progress(f.id)
+			term, _ := l.r.log.term(next - 1)
+			l.sendAppend(f, &wire.ShardMessage{Kind: wire.Append, To: f.id, Term: l.term, Index: next - 1, LogTerm: term, Commit: l.r.state.Hard.Commit})
+		}
+	}
+}
+
+// hurryWrites hurries the writes that are late, and returns when the next one will be.
+func (h *Host) hurryWrites() time.Duration {
+	for q := &h.hurries; len(q.waiting) > 0; q.waiting = fifo.Drop(q.waiting, 1) {
+		w := q.waiting[0]
+		if w.leader.r.leader == w.leader && w.leader.saved < w.index {
+			if due := w.sent + max(hurryFactor*q.typical.Value(), leastHurry); h.now < due {
+				return due
+			}
+			w.leader.hurry()
+		}
+		q.typical.Observe(h.now - w.sent)
+	}
+	return never
+}
+
+// announceCommit tells the commit index to the followers that have all the entries and do not know it.
+// No request waits for that, unless the entry changed the membership, which quorum reads go by.
+func (l *leader) announceCommit(f *follower) {
+	commit := min(f.match, l.r.state.Hard.Commit)
+	if f.id == l.r.ID() || f.match < l.last || f.told >= commit {
+		return
+	}
+	atLeisure := f.told >= l.membership
+	term, _ := l.r.log.term(commit)
+	f.tell(commit, l.r.now(), atLeisure)
+	l.r.send(&wire.ShardMessage{Kind: wire.Committed, To: f.id, Term: l.term, Commit: commit, LogTerm: term, Leisurely: atLeisure})
+}
+
+// passOn is a primary's part: it sends its leader's append on unchanged, to a voter in its zone.
+func (r *Replica) passOn(m *wire.ShardMessage) {
+	if to := r.state.Config.Member(m.RelayTo); to != nil && m.Via == 0 && m.Term >= r.Term() {
+		next := *m
+		next.To, next.Via, next.RelayTo, next.Leisurely = to.ID, r.ID(), 0, true
+		r.host.send(to.Node, &next)
+	}
+}
