@@ -166,7 +166,9 @@ func (r *Router) takeAnswer(c *call, from *peer, reply *wire.Reply) {
 		if v := p.add(answer{from.ID, reply.Attestation, reply.Term, reply.Index, reply.Body}); v != nil {
 			r.polls.typical.Observe(r.now.Mono - p.began)
 			r.counts.Polled++
-			s.noteCommitted(v.term, v.index)
+			if v.Leads { // a follower may know of a commit from a later term than its own
+				s.noteCommitted(v.term, v.index)
+			}
 			r.finish(c, Result{Body: v.value, Index: v.index})
 			return
 		}
