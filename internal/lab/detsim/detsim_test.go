@@ -8,15 +8,33 @@ import (
 )
 
 // TestSeeds also requires the seeds to reach every hazard, so that a change
-// which blunts a fault does not pass unseen.
+// which blunts a fault does not pass unseen. Each story is told only a few times in
+// a round, so further rounds follow while a hazard is missing. Their seeds must pass too.
 func TestSeeds(t *testing.T) {
-	results := make([]Result, 300)
+	const round, mostSeeds = 300, 1200
 	if testing.Short() {
-		results = results[:20]
+		runSeeds(t, 1, 20)
+		return
 	}
+	missing := slices.Clone(hazards)
+	for from := uint64(1); len(missing) > 0 && from < mostSeeds && !t.Failed(); from += round {
+		for _, r := range runSeeds(t, from, round) {
+			if r.Seed == 0 {
+				return // only some seeds were asked for
+			}
+			missing = slices.DeleteFunc(missing, func(hazard string) bool { return r.Reached[hazard] > 0 })
+		}
+	}
+	for _, hazard := range missing {
+		t.Errorf("no seed reached %q", hazard)
+	}
+}
+
+func runSeeds(t *testing.T, from uint64, count int) []Result {
+	results := make([]Result, count)
 	t.Run("seed", func(t *testing.T) {
 		for i := range results {
-			seed := uint64(i + 1)
+			seed := from + uint64(i)
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				results[i] = Run(seed, Options{})
@@ -26,14 +44,7 @@ func TestSeeds(t *testing.T) {
 			})
 		}
 	})
-	if testing.Short() || slices.ContainsFunc(results, func(r Result) bool { return r.Seed == 0 }) {
-		return // only some seeds were run
-	}
-	for _, hazard := range hazards {
-		if !slices.ContainsFunc(results, func(r Result) bool { return r.Reached[hazard] > 0 }) {
-			t.Errorf("no seed reached %q", hazard)
-		}
-	}
+	return results
 }
 
 // The second run is traced, since a trace is of no use if it changes the run.
