@@ -180,7 +180,7 @@ func (w *world) cut(args []string) {
 func (w *world) parseFilter(args []string, hold bool) filter {
 	kinds, ok := map[string][]wire.ShardKind{
 		"all": nil, "appends": {wire.Append}, "acks": {wire.AppendReply}, "confirmations": {wire.ConfirmReply},
-		"commits": {wire.Heartbeat, wire.Committed}, "timeout-now": {wire.TimeoutNow}, "removals": {wire.Removed},
+		"commits": {wire.Heartbeat, wire.Committed}, "timeout-now": {wire.TimeoutNow},
 	}[args[0]]
 	if !ok {
 		w.t.Fatalf("no kind of message %q", args[0])

@@ -39,6 +39,8 @@ type world struct {
 	// answer, if set, replaces the leader's part. A nil reply is none.
 	answer func(*wire.Request) *wire.Reply
 
+	// setBack is how far every wall clock has been set back.
+	setBack time.Duration
 	// lagging are the voters that lack the last write.
 	lagging []cluster.NodeID
 
@@ -74,7 +76,7 @@ func newWorld(t testing.TB, shards uint32) *world {
 }
 
 func (w *world) clock() cluster.Now {
-	return cluster.Now{Mono: w.now, Wall: cluster.Millis(1e12).Add(w.now)}
+	return cluster.Now{Mono: w.now, Wall: cluster.Millis(1e12).Add(w.now - w.setBack)}
 }
 
 // run steps the router only when it asked to be, or a frame arrives.

@@ -74,12 +74,3 @@ var hazards = []string{
 	"state: unsynced records lost", "state: a node set its data aside", "state: cold election", "state: parked",
 	"fault: damaged log", "fault: damaged store", "fault: old disk", "fault: empty disk", "fault: power loss on three members",
 }
-
-// Each of these seeds is about one in 100,000, and failed before a fix.
-func TestRareSeeds(t *testing.T) {
-	for _, seed := range []uint64{207838, 364911, 367397, 380903, 396794, 621275, 683309} {
-		if f := Run(seed, Options{}).Failure; f != nil {
-			t.Errorf("seed %d: %s\n%s", seed, f.Check, f.Detail)
-		}
-	}
-}

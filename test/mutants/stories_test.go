@@ -1,0 +1,128 @@
+package mutants
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// catcher is a test of a package under internal/core, and what it must print as it fails.
+type catcher struct{ pkg, test, prints string }
+
+// story is caught by a scripted story, which must come to print a line that it should not.
+func story(name, wrongLine string) catcher {
+	return catcher{"replica", "^TestStories$/^" + name + "$", wrongLine}
+}
+
+func staleIn(name string) catcher { return story(name, "GET k: old, by a quorum read") }
+
+const (
+	pollsFile   = "core/replica/polls.go"
+	tallyFile   = "core/router/tally.go"
+	summaryFile = "core/replica/reads/summary.go"
+)
+
+// Each rule under "Reads" in docs/replication.md has a mutant here, and so has each bug that took 100,000 seeds to find.
+var scriptedMutants = []struct {
+	name     string
+	caughtBy catcher
+	edit     edit
+}{
+	// Who may attest.
+	{"a doubtful voter attests", staleIn("read_at_an_old_disk"), edit{pollsFile, "r.doubt != 0 || ", ""}},
+	{"a learner attests", staleIn("read_at_a_learner"), edit{pollsFile, "self.Role != cluster.Voter || ", ""}},
+	{"either half of a joint configuration attests", staleIn("read_in_a_joint_configuration"),
+		edit{pollsFile, "self.Role != cluster.Voter || c.Joint()", "self.Role == cluster.Learner"}},
+	{"a voter of both halves attests", story("read_in_a_joint_configuration", "GET k: old"), edit{pollsFile, " || c.Joint()", ""}},
+	{"three voters show a write that is not saved", story("gate_is_stricter_than_commit", "GET k: new, by a quorum read"),
+		edit{pollsFile, "2*cluster.SavePools - 2", "cluster.SavePools"}},
+	{"attesting with an admission still to apply", staleIn("read_with_an_admission_in_the_log"), edit{pollsFile, "s.Membership > r.Applied() || ", ""}},
+	{"attesting with a configuration still to apply", catcher{"replica/reads", "TestSummary", "membership changed at 14, want 15"},
+		edit{summaryFile, "entry.IsConfig(e) || ", ""}},
+	{"attesting before the cell has answered", story("read_after_a_restart", "GET k: old"), edit{pollsFile, "r.host.Inquiry.Checking || ", ""}},
+
+	// What an attestation says.
+	{"an epoch without its version", staleIn("read_in_an_old_configuration"), edit{pollsFile, "Version: c.Version, ", ""}},
+	{"an epoch without its token", staleIn("read_at_a_superseded_twin"), edit{pollsFile, ", Token: r.state.Admissions.Latest()", ""}},
+	{"attesting what is applied, not what is logged", staleIn("read_behind_a_write"),
+		edit{pollsFile, "Written: s.Written[bucket]", "Written: min(s.Written[bucket], r.Applied())"}},
+	{"a summary without the applied entries", staleIn("read_behind_a_write_at_the_first_poll"), edit{summaryFile, "s.Written[i] = index", "s.Written[i] = 0"}},
+	{"a summary without the replayed log", staleIn("read_after_a_restart"), edit{pollsFile, "r.logSummary.Add(r.log.after(r.Applied()))", ""}},
+	{"a summary without the entries that replace others", staleIn("read_after_a_log_is_cut"), edit{pollsFile, "r.logSummary = nil", ""}},
+	{"attesting no term", staleIn("read_at_a_deposed_leader"), edit{pollsFile, "Status: wire.Attested, Term: r.Term(),", "Status: wire.Attested,"}},
+	{"attesting no time", story("read_of_an_expired_key", "GET k: alive, by a quorum read"), edit{pollsFile, ", Time: s.Time", ""}},
+
+	// What a value may be.
+	{"a value from outside its bucket", story("read_across_buckets", `$"old"], by a quorum read`), edit{pollsFile, "t.Poll.Bucket != 0 && ", "false && "}},
+	{"a value from entries that have not committed", story("read_of_a_hot_key", "GET k: two, by a quorum read"),
+		edit{pollsFile, "call.Tx.Begin(rows.Overlay{Base: &r.recent})", "if call.Tx.Begin(rows.Overlay{Base: &r.recent}); r.leader != nil {\ncall.Tx.Begin(rows.Overlay{Base: r.leader.proposedRows()})\n}"}},
+	{"a follower's clock expires a key", story("read_of_an_expired_key", "GET k: nil, by a quorum read"), edit{pollsFile, " || call.Expired > t.logTime", ""}},
+	{"a value without its expiry", story("read_of_an_expired_key", "GET k: alive, by a quorum read"),
+		edit{pollsFile, "t.reply.Attestation.Unexpired = call.Unexpired", ""}},
+	{"a leader's value before its first commit", staleIn("read_at_a_new_leader"), edit{pollsFile, " && r.leader.ready()", ""}},
+	{"caching a row from before a checkpoint", story("job_across_a_checkpoint", "GET k: old"),
+		edit{"core/replica/jobs.go", "if r.stored == storedIndex {", "if r.stored >= storedIndex {"}},
+	{"a cache that checkpoints leave behind", story("job_for_rows_on_disk", "GET k: one"), edit{"core/replica/cache.go", "if len(c.rows) == 0 {", "if true {"}},
+
+	// How the gateway decides.
+	{"a value that lacks a write", staleIn("read_behind_a_write"), edit{tallyFile, "a.Written <= v.index && ", ""}},
+	{"a value that a log has seen expire", story("read_of_an_expired_key", "GET k: alive, by a quorum read"), edit{tallyFile, " && (v.Unexpired == 0 || a.Time < v.Unexpired)", ""}},
+	{"a follower's value by terms alone", staleIn("read_behind_a_write"), edit{tallyFile, "v.Leads && ", ""}},
+	{"a deposed leader's value", staleIn("read_at_a_deposed_leader"), edit{tallyFile, "a.term <= v.term", "true"}},
+	{"a hot key that chases the newest index", story("read_of_a_hot_key", "by a leader read"), edit{tallyFile, "v.Leads && ", "false && "}},
+	{"two of five are a majority", staleIn("read_behind_a_write"), edit{tallyFile, "len(voters) > int", "len(voters) >= int"}},
+	{"a voter counts twice", catcher{"router", "TestTally", "one voter counts once"}, edit{tallyFile, "!slices.Contains(voters, a.from)", "true"}},
+	{"a gateway that hears fenced machines", catcher{"router", "TestFencedVoters", "on the word of fenced voters"},
+		edit{"core/router/cell.go", "was.Fenced || m.Fenced", "false"}},
+	{"a sequence number that is used again", catcher{"router", "TestAnswersToAnEarlierRead", "settled a later read"},
+		edit{"core/router/call.go", "r.lastSeq++", "r.lastSeq = uint64(len(r.calls)) + 1"}},
+
+	// The gateway's word of a commit.
+	{"a commit taken whatever its term", story("read_with_a_commit_from_another_term", "k is lost on [5]"), edit{pollsFile, " && r.log.has(commit, p.Term)", ""}},
+	{"a commit that is never taken", story("read_with_the_gateways_commit", "by a leader read"), edit{pollsFile, "r.raft.Commit(commit)", ""}},
+	{"a follower's position passed on", catcher{"router", "TestOnlyALeadersPosition", "passes on a wrong position"}, edit{"core/router/poll.go", "if v.Leads {", "if true {"}},
+
+	// Leader reads.
+	{"a leader read before the first commit", story("read_at_a_new_leader", `MGET k: *[$"old"]`),
+		edit{"core/replica/requests.go", "l == nil || l.tip == nil ||", "l == nil || (q.Write && l.tip == nil) ||"}},
+	{"an old confirmation for a later read", story("read_with_a_late_confirmation", `MGET k: *[$"old"]`),
+		edit{"core/replica/reads/rounds.go", "q.latest + 1}", "max(q.latest, 1)}"}},
+	{"a doubtful voter confirms", story("read_confirmed_by_an_old_disk", "GET k: old"),
+		edit{"core/replica/followers.go", "if counts {\n\t\t\tl.onConfirmed", "if true {\n\t\t\tl.onConfirmed"}},
+	{"one half of a joint configuration confirms", story("read_confirmed_by_one_half", "GET k: one"), edit{"core/replica/readindex.go",
+		"Quorum(l.confirmedBy(round))", "Quorum(l.confirmedBy(round) | l.config().Select(func(m *cluster.Member) bool { return m.Role == cluster.Outgoing }))"}},
+	{"a leader read of a write that is not saved", story("gate_is_stricter_than_commit", "GET k: new, by a leader read"),
+		edit{"core/replica/readindex.go", "t.reply, t.lastWrite)", "t.reply, 0)"}},
+
+	// Rare bugs.
+	{"a deadline that goes back with the clocks", catcher{"router", "TestADeadlineDoesNotGoBack", "behind the shard's time"},
+		edit{"core/router/call.go", "max(r.agreedTime()+s.lead, r.latest)", "(r.agreedTime() + s.lead)"}},
+	{"a demoted leader that steps down without a word", catcher{"replica", "TestALeaderThatAsksForALeader", "a leader that has stepped down"},
+		edit{"core/replica/messages.go", "case m.Kind == wire.AskLeader && ", "case false && "}},
+	{"a late report that hides later ones", catcher{"planner", "TestLateReportFromBeforeARestart", "a report was dropped"},
+		edit{"core/planner/observe.go", "m.synced = false\n\t\treturn nil", "return nil"}},
+	{"cutting the log under an earlier leader's snapshot", story("install_ordered_by_an_earlier_leader", "6 installs a snapshot"),
+		edit{"core/replica/copies.go", "l.r.log.prevIndex, 0\n\t\tif kept := l.r.log.keepFrom; kept != 0 &&", "0, 0\n\t\tif kept := l.r.log.keepFrom; false &&"}},
+}
+
+func TestScriptedMutants(t *testing.T) {
+	for _, m := range scriptedMutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			overlay := writeOverlay(t, []edit{m.edit})
+			if !*plant {
+				return
+			}
+			c := m.caughtBy
+			out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", c.test, "../../internal/core/"+c.pkg).CombinedOutput()
+			// A story's failure shows what was expected too, which must not count.
+			expected, found, isStory := strings.Cut(string(out), "found:")
+			if !isStory {
+				expected, found = "", expected
+			}
+			if err == nil || strings.Count(found, c.prints) <= strings.Count(expected, c.prints) {
+				t.Fatalf("%s never printed %q (%v):\n%.3000s", c.test, c.prints, err, out)
+			}
+		})
+	}
+}
