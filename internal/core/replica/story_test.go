@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -52,6 +53,10 @@ func (w *world) do(verb string, args []string) {
 		}
 		w.found(w.number(args[0]), w.number(args[1]))
 		w.run(2 * time.Second)
+	case "zones":
+		w.zones = args
+	case "crossings":
+		w.say("%s has crossed zones %d times", args[0], bytes.Count(slices.Concat(w.crossed...), []byte(args[0])))
 	case "wait":
 		w.run(w.duration(args[0]))
 	case "show":

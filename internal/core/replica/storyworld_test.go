@@ -29,15 +29,19 @@ const (
 
 var storySpec = cluster.Spec{ID: 7, Shards: 1, Cells: 1}
 
-// world is one shard on a few machines, each in a pool and a zone of its own.
+// world is one shard on a few machines, each in a pool of its own.
 // There is no planner, so nothing moves unless the story says so.
 type world struct {
 	t        *testing.T
 	now      time.Duration
 	memory   budget.Node
 	machines []*machine
-	boots    cluster.BootID
-	frames   []*wire.Frame
+	// zones has each machine's. Without it, each has its own.
+	zones []string
+	// crossed has the entries that were sent from one zone to another.
+	crossed [][]byte
+	boots   cluster.BootID
+	frames  []*wire.Frame
 	// cuts has the pairs of machines between which all is lost.
 	cuts    map[[2]cluster.NodeID]bool
 	filters []filter
@@ -88,6 +92,9 @@ func (w *world) found(machines, voters int) {
 		name := fmt.Sprint(uint64(id + 1))
 		w.machines = append(w.machines, &machine{Machine: cluster.Machine{ID: id + 1, Addr: name, Pool: cluster.PoolID(name), Zone: cluster.ZoneID(name)}})
 	}
+	for i, zone := range w.zones {
+		w.machines[i].Zone = cluster.ZoneID(zone)
+	}
 	for _, m := range w.machines {
 		w.start(m, emptyDisk(), nil)
 		m.host.Found(0, cluster.NewConfig(w.records()[:voters]))
@@ -127,6 +134,13 @@ func (w *world) Send(to cluster.Contact, sent *wire.Frame) {
 		return
 	}
 	w.sift(f, w.filters...)
+	for _, m := range f.Shard {
+		for _, e := range m.Entries {
+			if w.machines[f.From-1].Zone != w.machines[f.To-1].Zone {
+				w.crossed = append(w.crossed, e.Data)
+			}
+		}
+	}
 	w.frames = append(w.frames, f)
 }
 
