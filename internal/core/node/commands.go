@@ -31,6 +31,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 	case *wire.Fence:
 		n.env.Log.Warn("fencing machines", "nodes", c.Nodes)
 		n.roster.Condemn(c.Nodes, true)
+		n.abandonClaim()
 		n.save(func() { n.done(from, 0, nil) })
 	case *wire.Inspect:
 		inspection := &wire.Inspection{Time: n.time}

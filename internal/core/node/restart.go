@@ -158,6 +158,13 @@ func (n *Node) claim() wire.Claim {
 	return wire.Claim{Batch: n.restart.stop.Mark.Batch, Claimant: n.host.Lineage()}
 }
 
+// abandonClaim keeps doubtful replicas so until a leader admits them. A recovery is about to
+// rebuild the shards that they cannot bring back, and none of those may then return beside it.
+func (n *Node) abandonClaim() {
+	n.restart.stop = nil
+	n.updateInquiry()
+}
+
 func (n *Node) updateInquiry() {
 	s := &n.restart
 	checking := s.asking && n.now.Mono-s.began < inquireFor
