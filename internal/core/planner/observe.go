@@ -59,10 +59,19 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	if !m.synced && (m.askedAt == 0 || p.now-m.askedAt >= askAgainAfter) {
 		ack.WantFull, m.askedAt = true, p.now
 	}
-	// A stray is kept while its shard takes no writes: a recovery may need it.
-	for _, stray := range r.Strays {
+	judge := func(stray wire.Stray) {
+		// It is kept while its shard takes no writes: a recovery may need it.
 		if s := p.shard(stray.Shard); s != nil && s.config.Removed(stray.Replica) && p.examine(s).state >= degraded {
 			ack.Removed = append(ack.Removed, stray)
+		}
+	}
+	for _, stray := range r.Strays {
+		judge(stray)
+	}
+	// Machines that a recovery did not know to fence can bring back a shard's former self, leader and all.
+	for i := range r.Shards {
+		if leader := r.Shards[i].Config.On(from); leader != nil {
+			judge(wire.Stray{Shard: r.Shards[i].Shard, Replica: leader.ID})
 		}
 	}
 	if !ack.WantFull && ack.Removed == nil {
