@@ -72,7 +72,7 @@ func Plan(shards []cluster.ShardID, survivors []Survivor) []Repair {
 	}
 	floor := numberingFloor(survivors)
 	var repairs []Repair
-	for _, shard := range shards {
+	for turn, shard := range shards {
 		replicas := byShard[shard]
 		if slices.ContainsFunc(replicas, func(h held) bool { return h.HasLeader }) {
 			continue
@@ -81,7 +81,7 @@ func Plan(shards []cluster.ShardID, survivors []Survivor) []Repair {
 		// A replica that is still waiting for its first copy has no configuration.
 		copies := slices.DeleteFunc(slices.Clone(replicas), func(h held) bool { return len(h.Config.Members) == 0 })
 		if len(copies) == 0 {
-			repair.Node = host(survivors, replicas, len(repairs))
+			repair.Node = host(survivors, replicas, turn)
 			repairs = append(repairs, repair)
 			continue
 		}
@@ -134,6 +134,7 @@ func highest(shard cluster.ShardID, replicas []held, floor uint64) wire.Rebuild 
 }
 
 // host spreads empty shards over the survivors, away from their leftover replicas.
+// Two recoveries at once must choose the same one, which then refuses the second.
 func host(survivors []Survivor, leftovers []held, turn int) cluster.NodeID {
 	for i := range survivors {
 		node := survivors[(turn+i)%len(survivors)].Node

@@ -91,3 +91,13 @@ func TestPlanOutbidsARecoveryThatLeftNoTrace(t *testing.T) {
 		t.Errorf("%+v comes 3 s after %+v", second, first)
 	}
 }
+
+// Two commands at once, of which one is ahead, must not each recreate a shard on another machine.
+func TestAnEmptyShardsHostDoesNotDependOnOtherRepairs(t *testing.T) {
+	shards, survivors := []cluster.ShardID{0, 1}, []Survivor{{Node: 1}, {Node: 2}, {Node: 3}}
+	first := Plan(shards, survivors)
+	survivors[0].Replicas = []wire.ReplicaFacts{{HasLeader: true}}
+	if second := Plan(shards, survivors); len(second) != 1 || second[0].Node != first[1].Node {
+		t.Errorf("one plan has shard 1 on node %v, and the next is %+v", first[1].Node, second)
+	}
+}
