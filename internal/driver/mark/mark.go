@@ -34,6 +34,9 @@ func Open(root, dataDir string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkInMemory(root); err != nil {
+		return nil, err
+	}
 	path, err := pathOf(root, dataDir)
 	if err != nil {
 		return nil, err
@@ -60,6 +63,19 @@ func Erase(root, dataDir string) error {
 	}
 	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	return nil
+}
+
+// checkInMemory refuses a volume, which could be restored along with the data that it vouches for.
+func checkInMemory(root string) error {
+	const tmpfs = 0x01021994
+	var info syscall.Statfs_t
+	if err := syscall.Statfs(root, &info); err != nil {
+		return fmt.Errorf("examine %s: %w", root, err)
+	}
+	if info.Type != tmpfs {
+		return fmt.Errorf("%s is not a tmpfs, so an image of a disk could include it", root)
 	}
 	return nil
 }

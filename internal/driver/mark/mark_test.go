@@ -4,6 +4,7 @@ package mark
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 )
@@ -17,6 +18,16 @@ func open(t *testing.T, root, dir string) *File {
 	return f
 }
 
+func memoryDir(t *testing.T) string {
+	t.Helper()
+	dir, err := os.MkdirTemp(Shared, "mark-test") //nolint:usetesting // t.TempDir may be on a disk
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir
+}
+
 func wantFiles(t *testing.T, root string, want int) {
 	t.Helper()
 	if files, _ := filepath.Glob(filepath.Join(root, "*", "*")); len(files) != want {
@@ -25,7 +36,7 @@ func wantFiles(t *testing.T, root string, want int) {
 }
 
 func TestMarkPassesToOneProcessAtATime(t *testing.T) {
-	root, dir := t.TempDir(), t.TempDir()
+	root, dir := memoryDir(t), t.TempDir()
 	first := open(t, root, dir)
 	first.Store([]byte("a longer mark"))
 	first.Store([]byte("mark"))
@@ -46,7 +57,7 @@ func TestMarkPassesToOneProcessAtATime(t *testing.T) {
 }
 
 func TestMarksOfDeletedDirectoriesGo(t *testing.T) {
-	root, dir := t.TempDir(), t.TempDir()
+	root, dir := memoryDir(t), t.TempDir()
 	f := open(t, root, dir)
 	f.Store([]byte("mark"))
 	_ = f.Close()
@@ -57,10 +68,21 @@ func TestMarksOfDeletedDirectoriesGo(t *testing.T) {
 }
 
 func TestDirectoryThatOthersMayWriteIsRefused(t *testing.T) {
-	root := t.TempDir()
+	root := memoryDir(t)
 	dir, _ := ownDir(root)
 	_ = os.Chmod(dir, 0o777)
 	if _, err := Open(root, t.TempDir()); err == nil {
 		t.Error("a mark was taken from a directory that anyone may write")
+	}
+}
+
+// A volume in the place of /dev/shm could be restored along with the data, and vouch for an old disk.
+func TestRootOnADiskIsRefused(t *testing.T) {
+	root := t.TempDir()
+	if kind, _ := exec.CommandContext(t.Context(), "stat", "-f", "-c", "%T", root).Output(); len(kind) == 0 || string(kind) == "tmpfs\n" {
+		t.Skip("the temporary directory is not known to be on a disk")
+	}
+	if _, err := Open(root, t.TempDir()); err == nil {
+		t.Error("a mark was kept on a disk")
 	}
 }
