@@ -27,7 +27,8 @@ import (
 const linger = 250 * time.Millisecond
 
 // recordWithin is how long a node that is stopping waits for its disk to take the stop record.
-const recordWithin = time.Second
+// That may be queued behind a checkpoint, and without it the next start has no proof at all.
+const recordWithin = 8 * time.Second
 
 // slowStep is the length of a step that is worth a warning.
 const slowStep = 100 * time.Millisecond

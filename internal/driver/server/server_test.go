@@ -40,6 +40,14 @@ func (w *watched) Flush() time.Duration {
 	return w.machine.Flush()
 }
 
+func (w *watched) Stop(done func()) {
+	if w.slowStop == nil {
+		w.machine.Stop(done)
+	} else {
+		close(w.slowStop)
+	}
+}
+
 func (w *watched) Err() error {
 	if w.fenced {
 		return node.ErrFenced
@@ -55,6 +63,8 @@ type harness struct {
 	fence   chan struct{}
 	ended   chan error
 	cancel  func()
+	// slowStop, if set, is closed by a Stop, which then never ends.
+	slowStop chan struct{}
 }
 
 func start(t *testing.T, dir string, holding bool) *harness {
@@ -147,6 +157,22 @@ func TestTerminate(t *testing.T) {
 		if notice, _ := h.Server.notices.current(); !notice.Doomed {
 			t.Fatal("the cloud withdrew a termination")
 		}
+	}
+}
+
+// By then the mark is erased, so a stop that gave up on its record would count as a power loss.
+func TestAStopWaitsForASlowDisk(t *testing.T) {
+	h := start(t, t.TempDir(), false)
+	defer h.stop(t)
+	next(t, h.started)
+	h.slowStop = make(chan struct{})
+	h.Terminate(time.Hour)
+	next(t, h.slowStop)
+	select {
+	case err := <-h.ended:
+		t.Error("it ended without its stop record")
+		h.ended <- err
+	case <-time.After(2 * time.Second):
 	}
 }
 
