@@ -120,8 +120,8 @@ func (o *output) write(size int64, fill func(*table.Writer) error) (table.Stack,
 	err := fill(w)
 	// Ended even after an error, so that a shared file can take the next table.
 	tables, ending := w.End(nil)
-	if err == nil {
-		err = ending
+	if ending != nil {
+		err = ending // the writer is of no more use, which an abandoned merge must not hide
 	}
 	if err == nil && own != nil {
 		err = own.finish() // now, or the ends of many files would reach the disk together
