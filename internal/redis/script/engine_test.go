@@ -61,6 +61,18 @@ func TestScriptsReachNothingOutside(t *testing.T) {
 	}
 }
 
+func TestScriptsGetNothingOutsideFromOsOrLoad(t *testing.T) {
+	e := NewEngine()
+	for _, source := range []string{
+		"os.execute", "os.exit", "os.getenv", "os.remove", "os.rename", "os.tmpname", "os.time", "os.date",
+		"loadstring('return io')()", "loadstring('return os.execute')()", "coroutine.wrap(function() return debug end)()", "(loadstring('\\27Lua'))",
+	} {
+		if got := run(e, "return type("+source+")"); got != `$"nil"` && !strings.HasPrefix(got, "ERR") {
+			t.Errorf("%s is %s", source, got)
+		}
+	}
+}
+
 func TestScriptsLeaveNothingBehind(t *testing.T) {
 	e := NewEngine()
 	for _, source := range []string{

@@ -20,6 +20,7 @@ var runaways = func() []string {
 		"local function f(...) return f(1, ...) end f()",
 		"local function f(...) f(...) end f(unpack({}, 1, 7000))",
 		"local s = 'x' while true do s = s .. s end",
+		"while true do end",
 		"return ('xxxx'):rep(2^30)",
 		"return string.format('%999999d', 1)",
 		"local t = {} for i = 1, 1e9 do t[i] = i end",
@@ -99,6 +100,22 @@ func TestRunawayScriptsAreStopped(t *testing.T) {
 		}
 		if got := run(e, "return 1"); got != "1" {
 			t.Fatalf("after %s, the next script got %s", tail(source), got)
+		}
+	}
+}
+
+// A huge count or index may be taken or refused, but is no reason to allocate.
+func TestLargeNumbersAllocateLittle(t *testing.T) {
+	e := NewEngine()
+	for _, source := range []string{
+		"return #('x'):rep(2^40)", "return #('xxxx'):rep(2^62)", "local t = {} t[6e7] = 1", "return {[6e7] = 1}", "rawset({}, 6e7, 1)", "table.insert({}, 6e7, 1)",
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		run(e, source)
+		runtime.ReadMemStats(&after)
+		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > MaxBytes {
+			t.Errorf("%s allocated %d MiB", source, allocated>>20)
 		}
 	}
 }
