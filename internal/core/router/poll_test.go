@@ -105,6 +105,15 @@ func TestNoReadWaitsForOneMachine(t *testing.T) {
 	}
 }
 
+func TestAnUnansweredQuorumReadFailsWithinTheHold(t *testing.T) {
+	w := pollWorld(t)
+	for _, m := range w.machines {
+		w.dead[m.ID] = true
+	}
+	_, e := w.poll()
+	e.want(t, ErrNotApplied, DefaultHold)
+}
+
 func TestALaggingZoneReadsAtTheLeader(t *testing.T) {
 	w := pollWorld(t)
 	w.lagging = []cluster.NodeID{3, 4}
