@@ -22,7 +22,8 @@ type round struct {
 	weight int
 	// Once this round and all before it are written, so is every key whose value starts before done.
 	done int64
-	// read is what the file holds up to here.
+	// end is where the round ends in the file, and read what this run has read up to there.
+	end  int64
 	read Contents
 }
 
@@ -62,7 +63,7 @@ func (f *RDBFile) importIn(ctx context.Context, weight int, r *restore) (tally c
 			if err := note(running, next.done); err != nil {
 				return err
 			}
-			r.report(Progress{Pass: "imported", Offset: next.done, Size: f.size, Contents: next.read})
+			r.report(Progress{Pass: "imported", Offset: next.end, Size: f.size, Contents: next.read})
 		}
 		return nil
 	})
@@ -78,9 +79,9 @@ func (f *RDBFile) importIn(ctx context.Context, weight int, r *restore) (tally c
 // readRounds cuts the file into rounds, from the key whose value starts at or after an offset.
 func (f *RDBFile) readRounds(ctx context.Context, r *restore, from int64, weight int, rounds chan<- *round) error {
 	spec, next := r.to.Spec(), &round{shards: map[cluster.ShardID][]command.Entry{}}
-	send := func(done int64) error {
+	send := func(done, end int64) error {
 		following := &round{shards: map[cluster.ShardID][]command.Entry{}, read: next.read}
-		next.done = done
+		next.done, next.end = done, end
 		select {
 		case rounds <- next:
 			next = following
@@ -101,9 +102,9 @@ func (f *RDBFile) readRounds(ctx context.Context, r *restore, from int64, weight
 			case next.weight < weight:
 				return nil
 			case e.More:
-				return send(at)
+				return send(at, file.Offset())
 			}
-			return send(at + 1)
+			return send(at+1, file.Offset())
 		})
 	})
 	if err != nil {
@@ -111,7 +112,7 @@ func (f *RDBFile) readRounds(ctx context.Context, r *restore, from int64, weight
 	} else if sum != f.checksum {
 		return fmt.Errorf("%s changed while it was being imported", f.file.Name())
 	}
-	return send(f.size)
+	return send(f.size, f.size)
 }
 
 // eachEntry cuts a key into entries of about command.RestoreWeight. An empty collection has none.

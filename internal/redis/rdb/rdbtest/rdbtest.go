@@ -240,5 +240,9 @@ func (s *Server) AddUnsupported() int {
 		return 5
 	}
 	s.Do("function", "load", "#!lua name=shop\nredis.register_function('one', function() return 1 end)")
-	return 6
+	if s.Version < 8 {
+		return 6
+	}
+	s.Do("vadd", "vectors", "values", 2, 1, 2, "e") // of a module that is built in
+	return 7
 }
