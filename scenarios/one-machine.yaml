@@ -6,4 +6,4 @@ duration: 55s
 events:
   - {at: 20s, do: reclaim, pool: m5d.b, count: 1, notice: 30s}
 # Its own link would need 40 s.
-limits: {five_copies: 4s, client_errors: 0, stall: 100ms, healthy_at_end: true, majority_kept: true}
+limits: {five_copies_in_notice: 0.6666, client_errors: 0, stall: 100ms, healthy_at_end: true, majority_kept: true}
