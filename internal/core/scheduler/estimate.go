@@ -16,6 +16,8 @@ const (
 	maxRound = 200 * time.Millisecond
 	// An estimate grows to headroom times what is used. Chunks grow with it, and large ones cost less.
 	headroom = 4
+	// After calmRounds without a queue, the last one says little.
+	calmRounds = 50
 	// After idleTime without use, what was learnt of a path is stale.
 	idleTime = 5 * time.Second
 	// maxDetour is how much further off than its zone's nearest a source may be.
@@ -57,11 +59,11 @@ func toleranceOf(class wire.Class) time.Duration {
 type estimate struct {
 	bucket
 	tuning *tuning
-	// probing means that it has met no queue yet, and grows fast.
-	probing bool
+	// From probeAt on it grows fast: it has met no queue yet, or not for long.
+	probeAt time.Duration
 
 	base, nextBase, baseSince time.Duration
-	heard                     time.Duration
+	heard, lastBest           time.Duration
 
 	// The current round has had some samples and bytes, for work of a class at best.
 	began, best time.Duration
@@ -78,7 +80,7 @@ func newEstimate(t *tuning) estimate {
 // resume starts again from the first rate after a long time without a sample.
 func (e *estimate) resume(now time.Duration) {
 	if now-e.heard > idleTime {
-		e.rate, e.probing, e.heard = e.tuning.first, true, now
+		e.rate, e.probeAt, e.heard = e.tuning.first, now, now
 		e.beginRound(now)
 	}
 }
@@ -91,8 +93,9 @@ func (e *estimate) use(bytes float64, class wire.Class) {
 	e.bytes, e.class = e.bytes+bytes, min(e.class, class)
 }
 
-// observe takes in a wait. Shortest, if known, is the least from the same source.
-func (e *estimate) observe(now, wait, shortest time.Duration) {
+// observe takes in a wait. Shortest, if known, is the least from the same source,
+// and excused is how much of the wait may have another cause.
+func (e *estimate) observe(now, wait, shortest, excused time.Duration) {
 	e.resume(now)
 	wait = max(wait, 1)
 	if e.base == 0 {
@@ -101,7 +104,7 @@ func (e *estimate) observe(now, wait, shortest time.Duration) {
 		e.base, e.nextBase, e.baseSince = e.nextBase, wait, now
 	}
 	e.base, e.nextBase, e.heard = min(e.base, wait), min(e.nextBase, wait), now
-	wait -= min(max(shortest-e.base, 0), maxDetour)
+	wait -= min(max(shortest-e.base, 0), maxDetour) + excused
 	if e.samples++; e.samples == 1 || wait < e.best {
 		e.best = wait
 	}
@@ -110,19 +113,21 @@ func (e *estimate) observe(now, wait, shortest time.Duration) {
 		return
 	}
 	delay, tolerance := e.best-e.base, e.tuning.tolerance*toleranceOf(e.class)
-	achieved := e.bytes / elapsed.Seconds()
+	achieved, probing := e.bytes/elapsed.Seconds(), now >= e.probeAt
 	switch {
+	case delay > tolerance && e.best < e.lastBest:
+		// The queue is draining already.
 	case delay > tolerance:
 		excess := float64(delay-tolerance) / float64(delay)
-		e.rate, e.probing = min(e.rate, max(achieved, e.rate*0.8))*(0.95-0.25*excess), false
-	case achieved < e.rate/headroom && e.rate >= e.tuning.first, delay > tolerance/2 && !e.probing:
+		e.rate, e.probeAt = min(e.rate, max(achieved, e.rate*0.8))*(0.95-0.25*excess), now+calmRounds*e.tuning.round
+	case achieved < e.rate/headroom && e.rate >= e.tuning.first, delay > tolerance/2 && !probing:
 		// Something else is the limit, or a queue is forming.
-	case e.probing:
+	case probing:
 		e.rate *= 1.2 // in a wave every receiver starts at once, and all overshoot together
 	default:
 		// A slow one gains more in proportion, so that paths which share a link even out.
 		e.rate += 50 * math.Pow(e.rate, 0.75) * min(elapsed, 4*e.tuning.round).Seconds()
 	}
-	e.rate = min(max(e.rate, e.tuning.least), unknownRate)
+	e.rate, e.lastBest = min(max(e.rate, e.tuning.least), unknownRate), e.best
 	e.beginRound(now)
 }

@@ -58,6 +58,8 @@ type Scheduler struct {
 	in, out   link
 	disk, cpu estimate
 	paths     map[cluster.ZoneID]*estimate
+	// cpuWait is a moving average of Signals.CPUWait.
+	cpuWait time.Duration
 	// spareWork meters the part of the disk and the processors that is spare.
 	spareWork bucket
 	// paces meter the rate that each class needs to end in time.
@@ -92,10 +94,11 @@ func (s *Scheduler) Steer(now time.Duration, signals Signals) {
 	s.advance(now)
 	s.paces[wire.Repair].rate = signals.Pace
 	if signals.DiskWait > 0 {
-		s.disk.observe(now, signals.DiskWait, 0)
+		s.disk.observe(now, signals.DiskWait, 0, 0)
 	}
 	if signals.CPUWait > 0 {
-		s.cpu.observe(now, signals.CPUWait, 0)
+		s.cpu.observe(now, signals.CPUWait, 0, 0)
+		s.cpuWait += (signals.CPUWait - s.cpuWait) / roundSamples
 	}
 }
 
@@ -159,14 +162,18 @@ func (s *Scheduler) Chunk(j *Job) int {
 // Window bounds the bytes granted to one sender that have not yet arrived. Senders
 // that were held up deliver all theirs at once, and that burst queues at the receiver.
 func (s *Scheduler) Window(j *Job) int {
-	return s.Chunk(j) + int(s.networkRate(j)*min(s.path(j.Zone).base, 200*time.Millisecond).Seconds())
+	return s.Chunk(j) + int(s.networkRate(j)*min(s.path(j.Zone).base+s.wakeUps(), 200*time.Millisecond).Seconds())
 }
 
 // Arrived takes the round trip from a grant to its chunk, and the shortest seen from the same source.
 func (s *Scheduler) Arrived(now time.Duration, j *Job, trip, shortest time.Duration) {
 	s.advance(now)
-	s.path(j.Zone).observe(now, trip, shortest)
+	s.path(j.Zone).observe(now, trip, shortest, s.wakeUps())
 }
+
+// wakeUps is about how much of a round trip is spent waiting for processors, twice
+// at each end. That is no queue on the path, and smaller chunks would only add to it.
+func (s *Scheduler) wakeUps() time.Duration { return 4 * s.cpuWait }
 
 // Crowded reports whether a snapshot had better be sent by another node, since
 // several that would go before it are waiting here.

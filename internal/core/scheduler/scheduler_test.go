@@ -79,7 +79,7 @@ func (m machine) run(jobs ...Job) outcome {
 		for _, j := range granted {
 			o.rates[place[j]] += float64(j.bytes) / runTime.Seconds()
 			if disk.add(now, j.bytes, m.disk); j.Work == Receive {
-				s.Arrived(now, j, baseTrip+m.pathDelay+path.add(now, j.bytes, m.thin), baseTrip)
+				s.Arrived(now, j, baseTrip+m.pathDelay+2*m.cpuDelay+path.add(now, j.bytes, m.thin), baseTrip)
 			}
 			ask(now, j)
 			wake = now
@@ -116,6 +116,7 @@ func TestWorkTakesWhatItsDeadlineNeedsOrWhatIsSpare(t *testing.T) {
 		"routine":                {machine{link: link, pace: 40 * mib}, snapshot(Receive, wire.RoutineMove), maxSpareWork, Pace},
 		"backup on a slow link":  {machine{link: 4 * mib}, snapshot(Send, wire.Backup), 4 * mib * linkShare * spareLink, Pace},
 		"backup on busy cores":   {machine{cpuDelay: 20 * time.Millisecond}, snapshot(Send, wire.Backup), 4.2 * mib, Pace},
+		"repair on busy cores":   {machine{link: 10 * mib, pace: 6 * mib, cpuDelay: 20 * time.Millisecond}, snapshot(Receive, wire.Repair), 6 * mib, Pace},
 		"urgent on a busy disk":  {machine{link: 40 * mib, diskDelay: time.Second / 20}, Job{Work: Send, Class: wire.UrgentRepair}, 18 * mib, Disk},
 	} {
 		o := c.run(c.job)
