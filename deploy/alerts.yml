@@ -69,6 +69,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} is hung or has no space at all"
+      - alert: SpotkvMachineSlow
+        expr: spotkv_node_slow == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its neighbours, and its work is moved elsewhere"
       - alert: SpotkvNoticesUnreadable
         expr: spotkv_node_metadata_up == 0
         for: 5m

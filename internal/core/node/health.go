@@ -25,17 +25,47 @@ type health struct {
 	doomedAt, atRiskUntil time.Duration
 	// accurate is when the announced deadline was last right, or zero after a notice.
 	accurate time.Duration
+	// logged is what the log last said of its being slow, and long slow.
+	logged [2]bool
+	// probing is when an empty write to the log began, until it is durable.
+	probing time.Duration
 }
 
 // Notify takes the cloud's latest word on this machine.
 func (n *Node) Notify(notice Notice) {
 	n.env.Log.Info("notice", "doomed", notice.Doomed, "left", notice.Left, "at_risk", notice.AtRisk)
-	n.health = health{}
+	n.health.doomedAt, n.health.atRiskUntil, n.health.accurate = 0, 0, 0
 	if notice.Doomed {
 		n.health.doomedAt = n.now.Mono + max(notice.Left, 0)
 	}
 	if notice.AtRisk {
 		n.health.atRiskUntil = n.now.Mono + hintFor
+	}
+}
+
+// diskWait returns how long the oldest read, or write to the log, has been waiting.
+func (n *Node) diskWait() time.Duration { return max(n.host.DiskWait(), n.host.ReadWait()) }
+
+// timeDisk must run before a step learns what the disk has finished.
+func (n *Node) timeDisk() {
+	wait := n.diskWait()
+	if n.health.probing != 0 {
+		wait = max(wait, n.now.Mono-n.health.probing)
+	}
+	n.roster.TimeDisk(wait)
+}
+
+func (n *Node) tickSlowness() {
+	if n.roster.WantsDiskProbe() && n.health.probing == 0 {
+		n.health.probing = n.now.Mono
+		n.env.Disk.Append(nil, func() { n.health.probing = 0 })
+	}
+	self := n.roster.Self()
+	if state := [2]bool{self.Slow, self.LongSlow}; state != n.health.logged {
+		n.health.logged = state
+		own, usual := n.roster.Lag(), n.roster.UsualLag()
+		n.env.Log.Warn("speed changed", "slow", self.Slow, "giving_up_replicas", self.LongSlow,
+			"round_trip", own.Network, "neighbours_round_trip", usual.Network, "disk", own.Disk, "neighbours_disk", usual.Disk)
 	}
 }
 
@@ -52,7 +82,8 @@ func (n *Node) tickHealth() {
 	}
 	atRisk := n.now.Mono < h.atRiskUntil
 	n.tickSpace()
-	ailing := max(n.host.DiskWait(), n.host.ReadWait()) > hungAfter || n.outOfSpace()
+	n.tickSlowness()
+	ailing := n.diskWait() > hungAfter || n.outOfSpace()
 	if deadline.Sub(self.Deadline).Abs() <= time.Second/2 {
 		h.accurate = n.now.Mono
 	}

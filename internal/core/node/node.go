@@ -68,6 +68,7 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 	n := &Node{options: options, env: env, out: wire.NewOutbox(env.Network)}
 	n.out.Header = wire.Header{From: self.ID, Boot: self.Boot}
 	n.roster = roster.New(self, n.out, env.Rand, now.Mono)
+	n.out.Leaving = func(f *wire.Frame) { n.roster.Echo(f) } // joining replaces the roster
 	n.Advance(now)
 	if id.Spec.ID == 0 {
 		return n, nil
@@ -90,6 +91,7 @@ func (n *Node) Advance(now cluster.Now) {
 	n.roster.Advance(now.Mono)
 	if n.host != nil {
 		n.host.Advance(now.Mono, n.time)
+		n.timeDisk()
 	}
 	if p := n.planning.planner; p != nil {
 		p.Advance(now.Mono, n.time)
@@ -111,6 +113,7 @@ func (n *Node) Receive(f *wire.Frame) {
 		return
 	}
 	peer := n.roster.Heard(f.From)
+	n.roster.Time(peer, f, n.now.Wall)
 	if f.Arriving {
 		// The sender's pings may be slow to get out past that message, so this is taken for one.
 		n.roster.OnPing(f.From, &wire.Ping{})

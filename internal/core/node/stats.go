@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
 )
 
@@ -25,6 +26,8 @@ type Stats struct {
 	Memory                        replica.Usage
 	// DiskWait is how long the write to the log that is under way has taken.
 	DiskWait time.Duration
+	// Lag is what it is found slow by.
+	Lag wire.Lag
 }
 
 // Stats visits every replica, so it is not for every step.
@@ -35,7 +38,7 @@ func (n *Node) Stats() Stats {
 	}
 	s.Format, s.Planning = n.Format(), n.planning.planner != nil
 	s.UsedBytes, s.DiskWait = n.host.Used(), n.host.DiskWait()
-	s.Memory = n.host.Usage()
+	s.Memory, s.Lag = n.host.Usage(), n.roster.Lag()
 	for _, r := range n.host.Replicas() {
 		if s.Replicas++; r.Leads() {
 			s.Leaders++

@@ -38,7 +38,9 @@ func (r *Replica) noteLeader(lead cluster.ReplicaID) {
 		r.campaignIn(r.patience() + r.turn())
 		return
 	}
-	e.due = 0
+	if e.due = 0; r.mayDepose() {
+		r.campaignIn(deposeAgainAfter + r.turn())
+	}
 	r.retryHeld()
 }
 
@@ -50,9 +52,9 @@ func (r *Replica) liveLeader() cluster.NodeID {
 	return 0
 }
 
-// heardLeader calms a follower that its leader has spoken to.
+// heardLeader calms a follower that its leader has spoken to. What a relay passes on may be old.
 func (r *Replica) heardLeader(m *wire.ShardMessage) {
-	if r.election.due != 0 && m.Term == r.Term() && m.From == r.election.lead && r.liveLeader() != 0 {
+	if r.election.due != 0 && m.Via == 0 && m.Term == r.Term() && m.From == r.election.lead && r.liveLeader() != 0 && !r.mayDepose() {
 		r.election.due = 0
 		r.retryHeld()
 	}
@@ -161,7 +163,7 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 	case r.leader != nil:
 		r.leader.onFollowerMessage(&wire.ShardMessage{Kind: wire.AskLeader, From: m.From, Term: r.Term(), Doubt: m.Doubt, Standing: m.Standing, Token: m.Token})
 		return
-	case m.From != e.lead && r.liveLeader() != 0:
+	case m.From != e.lead && r.liveLeader() != 0 && !r.outranksSlowLeader(r.host.Roster.Get(r.nodeOf(m.From))):
 		// One follower's trouble is no reason to depose a leader, but one to look.
 		r.questionLeader()
 		return

@@ -124,7 +124,7 @@ func (l *leader) promptVoters() cluster.MemberSet {
 		}
 	}
 	// With fewer than three zones, or a primary that is in trouble, more are needed.
-	sure := l.members(func(f *follower) bool { return !f.peer.Slow && !f.peer.Dubious(l.r.now()) })
+	sure := l.members(func(f *follower) bool { return !f.peer.Dubious(l.r.now()) && !f.peer.Slow })
 	for _, i := range candidates {
 		if !c.Saves(prompt & sure) {
 			prompt = prompt.With(i)

@@ -52,20 +52,17 @@ func (h *handover) pausing() bool { return h.stage >= draining }
 // stageDeadline bounds each stage, and so how long writes wait on a bad successor.
 func (l *leader) stageDeadline() time.Duration { return l.r.now() + l.r.patience()*2/3 }
 
-// standing ranks machines as leaders. A leader yields to any that stands higher.
+// standing ranks machines as leaders: by health, and the doomed by their deadlines.
+// A leader yields to any that stands higher.
 func standing(p *roster.Peer) cluster.Millis {
-	const fit = math.MaxInt64
-	switch {
-	case p.Ailing || p.Gone:
+	switch health := p.Health(); {
+	case health < cluster.Doomed:
 		return 0
-	case p.Doomed():
+	case health == cluster.Doomed:
 		return p.Deadline
-	case p.Draining:
-		return fit - 2
-	case p.AtRisk:
-		return fit - 1
+	default:
+		return math.MaxInt64 - cluster.Millis(cluster.Well-health)
 	}
-	return fit
 }
 
 // wantsSuccessor reports whether this replica should not be the one that leads.
@@ -133,7 +130,7 @@ func (l *leader) offerLead(f *follower) {
 func (h *Host) handoverGap() time.Duration {
 	leaders := time.Duration(max(len(h.ordered)/cluster.Copies, 1))
 	switch self := h.self(); {
-	case self.Ailing:
+	case !self.Prompt():
 	case self.Doomed():
 		return max(self.Deadline.Sub(h.time)-parkAhead, 0) / 2 / leaders
 	case self.AtRisk || self.Draining:

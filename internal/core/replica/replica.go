@@ -194,6 +194,8 @@ func (r *Replica) onPeerChange(m *cluster.Member, restarted, returned bool) {
 		r.leader.onPeerChange(m, restarted || returned)
 	case m.ID == r.election.lead && (restarted || r.host.Roster.Get(m.Node).Silent()):
 		r.loseLeader()
+	case m.ID == r.election.lead && r.mayDepose():
+		r.campaignIn(r.turn())
 	case r.election.lead == 0 && (restarted || returned):
 		r.hurryElection()
 	}

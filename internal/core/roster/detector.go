@@ -87,7 +87,16 @@ func (r *Roster) CheckQuiet(quiet time.Duration) {
 
 // OnPing answers a ping, and a watcher whose table differs.
 func (r *Roster) OnPing(from cluster.NodeID, ping *wire.Ping) {
-	r.out.Control(r.Contact(from), &wire.Pong{Cell: r.self.Cell, Sent: ping.Sent})
+	if p := r.byID[ping.Suspect]; p != nil && p.probe.started == 0 {
+		if r.Check(p.ID); p.probe.started > promptAnswer {
+			p.probe.started -= promptAnswer // the gateway's own ping has gone unanswered so long
+		}
+	}
+	pong := &wire.Pong{Cell: r.self.Cell, Sent: ping.Sent}
+	if ping.Compare {
+		pong.Lag, r.slowness.asked, r.slowness.measuring = new(r.lagForNeighbour()), r.now, true
+	}
+	r.out.Control(r.Contact(from), pong)
 	if ping.Digest != 0 && ping.Digest != r.Digest() {
 		news, _ := r.Since(ping.Digest)
 		r.out.Control(r.Contact(from), &wire.Machines{List: news})
@@ -108,6 +117,9 @@ func (r *Roster) OnPong(from cluster.NodeID, pong *wire.Pong) {
 	// A first contact includes a handshake, and says nothing of the load.
 	if trip := r.now - pong.Sent; p.answered != 0 && pong.Sent != 0 && trip > 0 && trip < mostPatience {
 		p.trip = min(cmp.Or(p.trip, trip), trip)
+	}
+	if pong.Lag != nil {
+		r.onOpinion(p, pong)
 	}
 	if p.probe.told {
 		r.noteFalseAlarm()
@@ -133,7 +145,9 @@ func (r *Roster) startProbe(p *Peer, extra time.Duration, alarm bool) {
 
 // Tick sends the pings and reaches the verdicts that are due. It returns when
 // to call it next.
-func (r *Roster) Tick() time.Duration {
+func (r *Roster) Tick() time.Duration { return min(r.tickProbes(), r.tickSlowness()) }
+
+func (r *Roster) tickProbes() time.Duration {
 	if r.now < r.wake {
 		return r.wake
 	}

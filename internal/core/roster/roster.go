@@ -22,6 +22,8 @@ type Peer struct {
 	heard, answered time.Duration // its last frame, and its last Pong
 	trip            time.Duration // its fastest answer since the last watch
 	probe           probe
+	transit         transit
+	opinion         opinion
 	edit            uint64 // the table's count of edits when the record last changed
 }
 
@@ -56,12 +58,16 @@ type Roster struct {
 	alarmsSpent     time.Duration // see noteFalseAlarm
 	slowTrip        time.Duration // see Patience
 	nextWatch, wake time.Duration
+	lag             lag
+	slowness        slowness
 }
 
 // New returns a table that holds only this node.
 func New(self cluster.Machine, out *wire.Outbox, rnd *rand.Rand, now time.Duration) *Roster {
 	me := &Peer{Machine: self}
-	return &Roster{out: out, rand: rnd, now: now, self: me, peers: []*Peer{me}, byID: map[cluster.NodeID]*Peer{self.ID: me}, past: map[uint64]uint64{}}
+	r := &Roster{out: out, rand: rnd, now: now, self: me, peers: []*Peer{me}, byID: map[cluster.NodeID]*Peer{self.ID: me}, past: map[uint64]uint64{}}
+	r.lag.since, r.lag.until = now, now+lagInterval
+	return r
 }
 
 // Self returns this node's own record. Change it only with Announce.
@@ -190,13 +196,14 @@ func (r *Roster) changed(c Change) {
 }
 
 // Planner returns the machine that this node takes for the cell's planner: the
-// first that answers among the steadiest kind.
+// first that answers among the steadiest kind. One that has only just become slow keeps
+// its place, since planning may be the cause.
 func (r *Roster) Planner() *Peer {
 	steadiness := func(p *Peer) int {
-		switch {
-		case p.Gone || (p.Silent() && r.now-p.SilentSince >= plannerGrace):
+		switch health := p.Health(); {
+		case health == cluster.Gone || (p.Silent() && r.now-p.SilentSince >= plannerGrace):
 			return 0
-		case !p.FitToLead():
+		case health != cluster.Well && health != cluster.Slow:
 			return 1
 		case !p.OnDemand:
 			return 2

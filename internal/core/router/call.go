@@ -146,6 +146,10 @@ func (r *Router) admit(c *Call) error {
 func (r *Router) send(c *call, avoid *peer) {
 	s := &r.shards[c.Shard]
 	p, suspect := r.choose(s, avoid)
+	if p != nil && p.Slow && p.ID == s.leader && c.attempt == 0 {
+		// It has most likely been replaced. Any other voter says by whom, and sooner.
+		p = r.votersByPreference(c.Shard, []*peer{p})[0]
+	}
 	var other *peer
 	if p == nil || p.ID != s.leader {
 		other = r.search(c.Shard, p != nil)

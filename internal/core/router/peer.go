@@ -34,6 +34,8 @@ type peer struct {
 	heard time.Duration
 	// owes means that it was asked something after it was last heard.
 	owes, watched bool
+	// reported means that a node has been asked to check it, since it was last heard.
+	reported bool
 	// quietFrom is on the attention clock.
 	quietFrom time.Duration
 	pinged    time.Duration
@@ -73,7 +75,7 @@ func (r *Router) heardFrom(p *peer) {
 		r.peers.patience.noteFalseAlarm(p.ID, r.now.Mono, r.quiet(p))
 	}
 	p.heard, p.quietFrom = r.now.Mono, r.peers.attention
-	p.owes, p.silent = false, false
+	p.owes, p.silent, p.reported = false, false, false
 }
 
 // watch notes that a peer has been asked something.
@@ -215,7 +217,8 @@ func (r *Router) probePool(silent *peer) {
 }
 
 // probeStandIns pings the voters that would get a quiet node's calls, in time to
-// pass over one that is dead too.
+// pass over one that is dead too. The first is asked to check that node, so that the
+// cell's patience and the gateway's run side by side.
 func (r *Router) probeStandIns(quiet *peer) {
 	for c := quiet.calls.first; c != nil; c = c.links[placeLink].next {
 		s := &r.shards[c.Shard]
@@ -225,6 +228,10 @@ func (r *Router) probeStandIns(quiet *peer) {
 			}
 		}
 		if p := r.peers.byID[s.voters[s.turn]]; p != nil {
+			if !quiet.reported && !p.silent && len(c.Body) < wire.LargeBytes {
+				quiet.reported = true
+				r.out.Control(p.Contact(), &wire.Ping{Suspect: quiet.ID})
+			}
 			r.probe(p)
 		}
 	}

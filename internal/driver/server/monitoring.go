@@ -74,7 +74,7 @@ func (s *Server) Ready() error {
 	case r.Trouble != nil:
 		return r.Trouble
 	case r.Self.Leaving():
-		return errors.New("the node is doomed, draining or ailing")
+		return errors.New("the node is doomed, draining, ailing or long slow")
 	}
 	return s.Healthy()
 }
@@ -99,6 +99,9 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 		{gauge, "doomed", "1 if the machine has a reclamation notice.", flag[r.Self.Doomed()]},
 		{gauge, "full", "1 if the node's shards refuse writes that would grow them, for want of space on it.", flag[r.Self.Full]},
 		{gauge, "ailing", "1 if the disk is hung or has no space at all.", flag[r.Self.Ailing]},
+		{gauge, "slow", "1 if the machine keeps others waiting much longer than its neighbours do.", flag[r.Self.Slow]},
+		{gauge, "round_trip_lag_seconds", "The long round trips by which the machine is compared with its neighbours.", r.Lag.Network.Seconds()},
+		{gauge, "disk_lag_seconds", "The long waits for its disk by which it is compared.", r.Lag.Disk.Seconds()},
 		{gauge, "planning", "1 if the node is its cell's planner.", flag[r.Planning]},
 		{gauge, "format", "The newest format that every machine of the cluster reads, and so may be written.", float64(r.Format)},
 		{gauge, "replicas", "Replicas that the node holds.", float64(r.Replicas)},

@@ -21,7 +21,7 @@ func allFaults() []fault {
 		(*world).swapAddresses,
 		(*world).loseSilently, (*world).emptyDisk, (*world).oldDisk, (*world).damageLog, (*world).damageStore, (*world).ailDisk,
 		(*world).isolate, (*world).partition, (*world).cutLink, (*world).badWeather,
-		(*world).pause, (*world).pauseGateway, (*world).jumpClock,
+		(*world).slowDown, (*world).pause, (*world).pauseGateway, (*world).jumpClock,
 		(*world).notice, (*world).wave, (*world).warn, (*world).drain,
 		(*world).killProcess, (*world).stopGracefully, (*world).startTwin,
 		(*world).misorder, (*world).readEverywhere,

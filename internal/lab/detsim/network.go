@@ -50,6 +50,8 @@ type network struct {
 	weather weather
 	cuts    []*cut
 	snares  []*snare
+	// farApart, if set, says which frames are as late as a slow host's.
+	farApart func(from, to *host) bool
 	// links is nil unless they are limited.
 	links *links
 	// messages counts all that was sent, a log entry as one more.
@@ -107,7 +109,7 @@ func (p *process) Send(to cluster.Contact, f *wire.Frame) {
 		links.send(p, dest.process, f)
 		return
 	}
-	delay := w.between(w.setup.networkDelay/4, w.setup.networkDelay) + w.sendDelay(p.host)
+	delay := w.between(w.setup.networkDelay/4, w.setup.networkDelay) + w.sendDelay(p.host, dest)
 	if w.chance(weather.late) {
 		delay += w.between(0, weather.lateBy)
 	}

@@ -1,6 +1,9 @@
 package detsim
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // slowness is a way in which a host is slow. It outlasts a restart.
 type slowness string
@@ -10,13 +13,18 @@ const (
 	lostPackets slowness = "5% of packets are lost"
 	starvedCPU  slowness = "5% of a processor"
 	pausingDisk slowness = "the disk pauses for 100 ms"
+
+	slowLeaderLeft = "hazard: a slow machine loses its leaders"
+	allWereSlow    = "hazard: every machine is slow"
 )
+
+var slownesses = []slowness{latePackets, lostPackets, starvedCPU, pausingDisk}
 
 // sendDelay is what a frame from the host is late by. A lost packet is sent again once
 // a later one has been acknowledged, or after TCP's least timeout.
-func (w *world) sendDelay(h *host) time.Duration {
+func (w *world) sendDelay(h, to *host) time.Duration {
 	switch {
-	case h.slow == latePackets:
+	case h.slow == latePackets || (w.network.farApart != nil && w.network.farApart(h, to)):
 		return 40 * time.Millisecond
 	case h.slow == lostPackets && w.chance(0.05):
 		return w.between(5*time.Millisecond, 200*time.Millisecond)
@@ -40,4 +48,85 @@ func (w *world) waitOut(h *host, kind slowness, pause, period time.Duration) tim
 	}
 	// The skew gives each host a phase of its own.
 	return max(pause-(w.now+h.skew+maxSkew)%period, 0)
+}
+
+func (w *world) slowFor(length time.Duration, kind slowness, machines ...*machine) {
+	w.note("fault: slow, "+string(kind), "%v for %v", machines, length)
+	for _, m := range machines {
+		m.slow = kind
+		w.undoAfter(length, func() { m.slow = "" })
+	}
+}
+
+func (w *world) slowDown(m *machine) {
+	victims := []*machine{m}
+	if w.chance(0.3) {
+		victims = w.machinesWhere(func(other *machine) bool { return other.facts.Zone == m.facts.Zone })
+	}
+	w.slowFor(w.outage(), pick(w, slownesses...), victims...)
+}
+
+func (m *machine) saysSlow() bool { return m.up() && m.node.Self().Slow }
+
+func (m *machine) leadsAny() bool {
+	for _, s := range m.replicas {
+		if s.leads {
+			return true
+		}
+	}
+	return false
+}
+
+// writeWhile keeps the story's shard busy for a time, or for as long as a condition holds.
+func (s *stage) writeWhile(limit time.Duration, holds func() bool) (ended bool) {
+	for end := s.now + limit; s.now < end; s.pass(25 * time.Millisecond) {
+		if !holds() {
+			return true
+		}
+		if len(s.far.pending) < 4 {
+			s.start(s.far, s.drawWrite(s.key))
+		}
+	}
+	return !holds()
+}
+
+// calmAndWell waits out what earlier stories left of slowness. It reports false if that takes too long.
+func (s *stage) calmAndWell() bool {
+	s.pass(4 * time.Second)
+	return s.await(time.Minute, func() bool { return !slices.ContainsFunc(s.running(), (*machine).saysSlow) }) &&
+		!s.liveMachineIsSilent() && s.leader(s.shard) == s.lead
+}
+
+// slowLeader requires a slow machine to lose its leaders, once. A story has too few frames to show their loss.
+func (s *stage) slowLeader() {
+	kind, self := pick(s.world, latePackets, starvedCPU, pausingDisk), s.lead.node.Self()
+	alone := !slices.ContainsFunc(s.inCell(self.Cell), func(m *machine) bool { return m != s.lead && m.facts.Zone == self.Zone })
+	// These are under twice what is usual with the margin, and so are not slow.
+	slight := (kind == starvedCPU && s.setup.networkDelay > time.Millisecond) || (kind == pausingDisk && s.setup.syncTime > 10*time.Millisecond)
+	if alone || slight || !s.calmAndWell() {
+		return
+	}
+	s.slowFor(time.Hour, kind, s.lead)
+	if !s.writeWhile(2*time.Second, s.lead.leadsAny) {
+		fail("a slow machine kept its leaders", "%s: %s", s.lead.name, kind)
+	}
+	s.reached[slowLeaderLeft]++
+	for end := s.now + 25*time.Second; s.now < end; s.pass(200 * time.Millisecond) {
+		if slow := s.machinesWhere((*machine).saysSlow); len(slow) != 1 || slow[0] != s.lead || s.lead.leadsAny() {
+			fail("a slow machine flapped", "%s: %s, and %v say that they are slow", s.lead.name, kind, slow)
+		}
+	}
+}
+
+// slowEverywhere requires that no machine is singled out when all are slow alike.
+func (s *stage) slowEverywhere() {
+	if !s.calmAndWell() {
+		return
+	}
+	kind := pick(s.world, slownesses...)
+	s.slowFor(time.Hour, kind, s.running()...)
+	if s.writeWhile(4*time.Second, func() bool { return !slices.ContainsFunc(s.running(), (*machine).saysSlow) }) {
+		fail("a machine was singled out though all were slow", "%v: %s", s.machinesWhere((*machine).saysSlow), kind)
+	}
+	s.reached[allWereSlow]++
 }

@@ -1,0 +1,26 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/roster"
+)
+
+// A slow leader offers to hand over, like any that is unfit. But that takes it three round
+// trips, a few shards at a time, so its followers do not wait: they hold an election as if it
+// were silent, for which it is not needed. Whichever way is quicker wins.
+
+// deposeAgainAfter is when a follower tries again, if a slow machine leads all the same.
+const deposeAgainAfter = time.Second
+
+// outranksSlowLeader reports whether the leader is slow, and a machine would be a better one.
+func (r *Replica) outranksSlowLeader(p *roster.Peer) bool {
+	leader := r.host.Roster.Get(r.nodeOf(r.election.lead))
+	return leader != nil && leader.Slow && p != nil && p.Health() > cluster.Slow
+}
+
+// mayDepose reports whether this replica should campaign though its leader lives.
+func (r *Replica) mayDepose() bool {
+	return r.outranksSlowLeader(r.host.self()) && r.doubt == 0 && r.mayCampaign()
+}

@@ -1,0 +1,204 @@
+package detsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// load is open-loop traffic on every shard, of keys outside the history.
+type load struct {
+	*world
+	// waits are those of the reads and of the writes that have ended.
+	waits [2][]time.Duration
+}
+
+// underLoad plays on 19 machines with 96 shards, at 300 operations a second each.
+func underLoad(t *testing.T, play func(l *load, victim *machine)) {
+	t.Parallel()
+	inFleet(t, 1, 12, 1, 96, func(w *world) {
+		w.found()
+		w.setup.profile, w.setup.clients = scripted, 0
+		w.startTraffic()
+		l := &load{world: w}
+		l.send()
+		w.pass(1500 * time.Millisecond)
+		l.waits = [2][]time.Duration{}
+		play(l, w.leader(0))
+	})
+}
+
+func (l *load) send() {
+	name := string(rune('a' + l.rand.IntN(2000)))
+	words, kind := []string{"GET", name}, 0
+	if l.chance(0.3) {
+		words, kind = []string{"SET", name, "v"}, 1
+	}
+	g, start, hash := pick(l.world, l.gateways...), l.now, cluster.Hash([]byte(name))
+	call := router.Call{Shard: l.spec.ShardOf(hash), Write: kind == 1, Bucket: wire.BucketOf(hash), Body: command.Body(words), Done: func(r router.Result) {
+		if l.waits[kind] = append(l.waits[kind], l.now-start); r.Err != nil {
+			fail("a call failed", "%v: %v", words, r.Err)
+		}
+	}}
+	g.process.post(func() { g.router.Submit(call) })
+	l.after(l.between(0, 350*time.Microsecond), l.send)
+}
+
+// terms adds up the shards' terms, and so counts their elections.
+func (l *load) terms() (sum uint64) {
+	for _, shard := range l.shards() {
+		if m := l.leader(shard); m != nil {
+			sum += m.replicas[shard].term
+		}
+	}
+	return sum
+}
+
+func TestASlowMachineLosesItsLeadersWithinASecond(t *testing.T) {
+	for _, kind := range slownesses {
+		t.Run(string(kind), func(t *testing.T) {
+			underLoad(t, func(l *load, victim *machine) {
+				start := l.now
+				l.slowFor(time.Hour, kind, victim)
+				if !l.await(time.Second, func() bool { return !victim.leadsAny() }) {
+					t.Errorf("it still leads, and says slow: %t", victim.saysSlow())
+				}
+				t.Logf("no leaders after %v", l.now-start)
+				// By now the gateways have been told too.
+				l.pass(start + 1700*time.Millisecond - l.now)
+				writes := 0
+				l.ensnare(func(_, to *host, f *wire.Frame) bool {
+					if to == &victim.host && slices.ContainsFunc(f.Requests, func(q wire.Request) bool { return q.Write }) {
+						writes++
+					}
+					return false
+				})
+				if l.pass(2 * time.Second); writes > 0 {
+					t.Errorf("it was still sent %d writes", writes)
+				}
+				if slow := l.machinesWhere((*machine).saysSlow); len(slow) != 1 {
+					t.Errorf("%v say that they are slow", slow)
+				}
+			})
+		})
+	}
+}
+
+func TestNothingMovesWhenManyAreSlow(t *testing.T) {
+	inZone := func(l *load, zone cluster.ZoneID) []*machine {
+		return l.machinesWhere(func(m *machine) bool { return m.facts.Zone == zone })
+	}
+	troubles := map[string]func(*load){
+		"a link between zones": func(l *load) {
+			l.network.farApart = func(a, b *host) bool {
+				x, y := l.machineAt(a), l.machineAt(b)
+				return x != nil && y != nil && x.facts.Zone != y.facts.Zone && x.facts.Zone != "z2" && y.facts.Zone != "z2"
+			}
+		},
+		"a gateway": func(l *load) { l.gateways[0].slow = latePackets },
+	}
+	for _, kind := range slownesses {
+		troubles["everywhere, "+string(kind)] = func(l *load) { l.slowFor(time.Hour, kind, l.running()...) }
+		troubles["in a zone, "+string(kind)] = func(l *load) { l.slowFor(time.Hour, kind, inZone(l, "z1")...) }
+	}
+	for name, trouble := range troubles {
+		t.Run(name, func(t *testing.T) {
+			underLoad(t, func(l *load, _ *machine) {
+				trouble(l)
+				if l.await(2500*time.Millisecond, func() bool { return slices.ContainsFunc(l.running(), (*machine).saysSlow) }) {
+					t.Errorf("%v say that they are slow", l.machinesWhere((*machine).saysSlow))
+				}
+			})
+		})
+	}
+}
+
+func TestAMachineThatStaysSlowLosesItsReplicasUntilItRecovers(t *testing.T) {
+	for _, kind := range []slowness{latePackets, pausingDisk} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, 1, 12, 1, 8, func(w *world) {
+				w.found()
+				w.setup.profile = scripted
+				w.startTraffic()
+				victim := w.leader(0)
+				held := len(victim.replicas)
+				w.slowFor(2*time.Minute, kind, victim)
+				if w.pass(55 * time.Second); !victim.saysSlow() || victim.node.Self().LongSlow || len(victim.replicas) == 0 {
+					t.Errorf("after 55 s it holds %d of %d replicas, and says slow: %t", len(victim.replicas), held, victim.saysSlow())
+				}
+				if w.pass(60 * time.Second); !victim.saysSlow() || len(victim.replicas) > 0 {
+					t.Errorf("after 115 s it holds %d replicas, and says slow: %t", len(victim.replicas), victim.saysSlow())
+				}
+				if w.pass(20 * time.Second); victim.saysSlow() || victim.node.Self().LongSlow {
+					t.Error("it has not recovered")
+				}
+			})
+		})
+	}
+}
+
+// Without the growing hold it would lose and regain leaders twelve times.
+func TestAMachineThatKeepsRelapsingStaysSlow(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 1, 12, 1, 8, func(w *world) {
+		w.found()
+		victim, verdicts := w.leader(0), 0
+		for range 12 {
+			was := victim.saysSlow()
+			w.slowFor(3*time.Second, latePackets, victim)
+			if w.pass(3 * time.Second); victim.saysSlow() && !was {
+				verdicts++
+			}
+			w.pass(13 * time.Second)
+		}
+		if verdicts != 2 {
+			t.Errorf("it became slow %d times", verdicts)
+		}
+	})
+}
+
+func TestOnePauseMakesNoMachineSlow(t *testing.T) {
+	underLoad(t, func(l *load, victim *machine) {
+		for _, length := range []time.Duration{30 * time.Millisecond, 120 * time.Millisecond, 600 * time.Millisecond} {
+			resume := victim.process.pause(false)
+			l.pass(length)
+			resume()
+			victim.jump += time.Hour
+			if l.await(1500*time.Millisecond, victim.saysSlow) {
+				t.Errorf("it is slow after a pause of %v", length)
+			}
+		}
+	})
+}
+
+func TestAWellCellSendsNoPingsToCompare(t *testing.T) {
+	underLoad(t, func(l *load, _ *machine) {
+		extra := 0
+		l.watchControl(func(from, _ *host, c wire.Control) {
+			if ping, ok := c.(*wire.Ping); ok && ping.Digest == 0 && l.machineAt(from) != nil {
+				extra++
+			}
+		})
+		terms := l.terms()
+		if l.pass(2 * time.Second); extra > 0 || l.terms() != terms {
+			t.Errorf("%d pings beside the watch, and %d elections", extra, l.terms()-terms)
+		}
+	})
+}
+
+func TestNoWriteWaits250MillisecondsForADeadLeader(t *testing.T) {
+	underLoad(t, func(l *load, victim *machine) {
+		l.vanish(victim)
+		l.pass(time.Second)
+		t.Logf("the longest read took %v, and the longest write %v", slices.Max(l.waits[0]), slices.Max(l.waits[1]))
+		if longest := slices.Max(l.waits[1]); longest > 250*time.Millisecond {
+			t.Errorf("a write waited %v", longest)
+		}
+	})
+}
