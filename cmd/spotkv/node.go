@@ -134,7 +134,7 @@ func (c *nodeCommand) Run() error {
 	s := server.New(server.Config{
 		Dir: c.Dir, Listen: c.Listen, SecretFile: c.SecretFile,
 		ReadDelay: c.DiskReadDelay, NewEvaluator: command.Evaluators(script.New), Log: log,
-		Node: node.Options{Seeds: c.Seed, Memory: memory, Machine: cluster.Machine{
+		Node: node.Options{Seeds: c.Seed, Memory: memory, FirstKey: command.FirstKey, Machine: cluster.Machine{
 			Name: c.Name, Addr: c.Advertise, Pool: cluster.PoolID(c.Pool), Zone: cluster.ZoneID(c.Zone), Family: c.Family,
 			OnDemand: c.OnDemand, LinkRate: int64(c.LinkMbit * 1e6 / 8), Capacity: c.CapacityMB << 20, Release: version(),
 		}},

@@ -23,6 +23,7 @@ func TestSecuredCluster(t *testing.T) {
 	t.Run("strangers get nowhere", c.strangersGetNowhere)
 	t.Run("alerts and dashboard name real metrics", c.metricsExist)
 	t.Run("the password rotates", c.rotatePassword)
+	t.Run("the status names hot and large keys", c.statusNamesHotspots)
 	t.Run("rolling restart", c.rollingRestart)
 	t.Run("logs are JSON without secrets", c.logsAreClean)
 }

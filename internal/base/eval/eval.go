@@ -108,4 +108,16 @@ type Effects struct {
 	// Expired is the latest expiry time of any key that the request took for
 	// expired, or zero. A read is not answered until the log has passed that time.
 	Expired cluster.Millis
+	// Resized has the keys written that are or were at least LargeKeyBytes, for the status.
+	Resized []Resize
+}
+
+// LargeKeyBytes is the size from which the status may list a key among the largest.
+const LargeKeyBytes = 32 << 10
+
+// Resize is a key's bytes before and after a write. Zero means that it is absent.
+type Resize struct {
+	DB            uint8
+	Key           []byte
+	Before, After int64
 }

@@ -26,6 +26,9 @@ type Report struct {
 	Resigned []cluster.ShardID `cbor:"6,keyasint,omitempty"`
 	// Strays are replicas on the node that have long been without a leader.
 	Strays []Stray `cbor:"7,keyasint,omitempty"`
+	// HotKeys has requests a second, every few seconds. Resized has the bytes of large keys that were written.
+	HotKeys []KeyFigure `cbor:"30,keyasint,omitempty"`
+	Resized []KeyFigure `cbor:"31,keyasint,omitempty"`
 }
 
 // Service is what a shard can do for clients.

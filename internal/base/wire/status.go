@@ -32,6 +32,7 @@ type CellStatus struct {
 	Stuck int `json:"stuck"`
 	// Troubles are some of the shards that are not healthy, the worst first.
 	Troubles []Trouble `json:"troubles,omitempty"`
+	Hotspots Hotspots  `json:"-" cbor:"hotspots"`
 }
 
 // MachineStatus is a machine and what it holds.

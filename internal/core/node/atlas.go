@@ -58,6 +58,7 @@ func (n *Node) tickCells() {
 		return
 	}
 	c.next = n.now.Mono.Truncate(atlasInterval) + atlasInterval
+	n.host.Format = n.Format()
 	switch {
 	case n.planning.planner == nil:
 		c.links = nil

@@ -15,7 +15,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 		n.send(from, n.describe())
 	case *wire.StatusQuery:
 		if p := n.currentPlanner(); p != nil {
-			n.send(from, p.Status())
+			n.send(from, n.status(p))
 		} else {
 			n.send(from, n.describe())
 		}

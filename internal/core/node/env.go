@@ -38,6 +38,8 @@ type Options struct {
 	// ReserveBytes of the disk are kept free for the log and checkpoints. Zero picks
 	// a figure that suits Memory.
 	ReserveBytes int64
+	// FirstKey finds the key of a request's body. Without it the status lists no hot keys.
+	FirstKey func(body []byte) (db uint8, key []byte, ok bool)
 }
 
 // Env is the world outside a node.

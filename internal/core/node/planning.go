@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/hotspots"
 	"github.com/spotkv/spotkv/internal/core/planner"
 )
 
@@ -19,6 +20,7 @@ type planning struct {
 	planner       *planner.Planner
 	planned, kept time.Duration
 	machinesStale bool
+	keys          hotspots.Board
 }
 
 // followPlanner notices a change of planner, and takes over or stands down.
@@ -58,6 +60,7 @@ func (n *Node) onReport(from cluster.NodeID, report *wire.Report) {
 	if p == nil {
 		return
 	}
+	n.planning.keys.Observe(n.now.Mono, from, report)
 	if ack := p.Observe(from, report); ack != nil {
 		n.send(from, ack)
 	}

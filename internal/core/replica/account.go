@@ -104,6 +104,7 @@ func (h *Host) Report(report *wire.Report) {
 		}
 	}
 	clear(h.unreported)
+	report.HotKeys, report.Resized = h.sampler.Take(h.now), h.resized.Take()
 }
 
 // Strays lists the replicas that have long been without a leader.

@@ -14,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/hotspots"
 	"github.com/spotkv/spotkv/internal/core/replica/wal"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
@@ -35,10 +36,12 @@ type Env struct {
 	Out       *wire.Outbox
 	Disk      disk.Disk
 	Evaluator eval.Pool
-	Rand      *rand.Rand
-	Log       *slog.Logger
-	Spool     disk.Spool
-	Memory    budget.Node
+	// FirstKey finds the key of a request's body. It may be nil.
+	FirstKey func(body []byte) (db uint8, key []byte, ok bool)
+	Rand     *rand.Rand
+	Log      *slog.Logger
+	Spool    disk.Spool
+	Memory   budget.Node
 	// Marks is nil on a machine that has no memory to outlive a process.
 	Marks wal.MarkStore
 	Boot  cluster.BootID
@@ -49,6 +52,11 @@ type Host struct {
 	Env
 	// Inquiry is for the node to keep current.
 	Inquiry Inquiry
+	// Format is too: the newest that every machine of the cluster reads. A leader writes no later one's entries.
+	Format cluster.Format
+
+	sampler hotspots.Sampler
+	resized hotspots.Sizes
 
 	now  time.Duration
 	time cluster.Millis

@@ -47,7 +47,7 @@ func (h *Host) release(q *request) {
 // Serve takes a gateway's request, from that gateway or from a node that passes it on.
 func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 	q := request{Request: *w, from: cmp.Or(w.Trail.Origin(), from), sender: from, arrived: h.now}
-	if q.Suspect != 0 {
+	if h.sample(&q); q.Suspect != 0 {
 		h.Roster.Check(q.Suspect)
 	}
 	switch r := h.Replica(q.Shard); {

@@ -181,6 +181,7 @@ func (l *leader) addChanges(call *eval.Call) {
 	}
 	l.noteChanges(call.Tx.Changes())
 	l.tip.addTotals(call.Effects)
+	l.r.host.resized.Note(l.r.shard, call.Resized)
 	l.sweep.nextExpiry = cluster.Earliest(l.sweep.nextExpiry, call.NextExpiry)
 	l.batch = entry.AppendTotals(l.batch, &call.Effects)
 	l.batchBytes += call.Tx.Size()

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -144,7 +145,7 @@ func Label(m *cluster.Machine) string {
 
 // Printable quotes text that a terminal would not show as it is.
 func Printable[S ~string](text S) string {
-	if strings.ContainsFunc(string(text), func(r rune) bool { return !unicode.IsPrint(r) }) {
+	if !utf8.ValidString(string(text)) || strings.ContainsFunc(string(text), func(r rune) bool { return !unicode.IsPrint(r) }) {
 		return strconv.Quote(string(text))
 	}
 	return string(text)

@@ -30,6 +30,7 @@ type Status struct {
 	Stuck int `json:"stuck"`
 	// Advice has a sentence or two, with the command, for each thing that needs an operator.
 	Advice []string `json:"advice,omitempty"`
+	Hotspots
 }
 
 // CellStatus is one cell's part of a Status.
@@ -120,6 +121,7 @@ func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
 			t.NodeTexts = append(t.NodeTexts, id.String())
 		}
 	}
+	status.Hotspots = mergeHotspots(cells, status.Machines)
 	status.Advice = status.advise()
 	return status
 }

@@ -39,6 +39,7 @@ func (s *Status) WriteText(w io.Writer) error {
 	for _, t := range s.Troubles[:min(len(s.Troubles), 20)] {
 		fmt.Fprintf(out, "%s\t%s\t%d\t%s\n", ShardLabel(t.Shard), Printable(t.State), t.SafeCopies, Printable(t.Why))
 	}
+	s.writeTables(out)
 	return out.Flush()
 }
 

@@ -54,6 +54,8 @@ func wave(deadline time.Time) *admin.Status {
 		s.Machines = append(s.Machines, m)
 	}
 	s.Machines[60].Name = markup
+	s.HottestShards = []admin.HotShard{{Shard: 7, Leader: markup, Load: 9000}}
+	s.HottestKeys, s.LargestKeys = []admin.Key{{Key: markup, Shard: 7, Load: 8800}}, []admin.Key{{Key: markup, Bytes: 5e6}}
 	s.Machines[1999].Pool, s.Machines[1999].Zone = markup+"\xff", markup
 	for shard := range cluster.ShardID(320) {
 		s.Troubles = append(s.Troubles, wire.Trouble{Shard: shard * 97, State: "degraded", SafeCopies: 3, Why: "it is being copied to " + s.Machines[60+500*(shard%4)].Name})

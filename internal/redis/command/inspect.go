@@ -71,8 +71,7 @@ func (h *head) encoding() string {
 
 // storedBytes is the size of a key's rows before compression, within a few bytes for each node.
 func (h *head) storedBytes() int64 {
-	s, _ := h.decodeShape()
-	return int64(h.size + s.bytes + s.allRows()*memberOffset)
+	return int64(h.size) + h.ownedBytes()
 }
 
 func memory(x *request, args Args) error {

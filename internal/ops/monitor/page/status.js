@@ -1,4 +1,4 @@
-// Names come from operators and clouds, so they enter the page only as text nodes.
+// Names come from operators, clouds and applications, so they enter the page only as text nodes.
 
 const maxMachines = 30;
 const maxTroubles = 10;
@@ -116,6 +116,13 @@ function showMachines(s, machines) {
   ]));
 }
 
+function showHotspots(s) {
+  const row = (k, size) => [text(String(k.shard)), figure(size), figure(k.db), element("td", "wide", k.key)];
+  fill($("#hottest-shards"), (s.hottest_shards ?? []).map((h) => [text(String(h.shard)), figure(count(h.load)), element("td", "wide", h.leader)]));
+  fill($("#hottest-keys"), (s.hottest_keys ?? []).map((k) => row(k, count(k.load))));
+  fill($("#largest-keys"), (s.largest_keys ?? []).map((k) => row(k, bytes(k.bytes))));
+}
+
 function show(s) {
   const machines = s.machines
     .filter((m) => !m.gone && !m.fenced)
@@ -124,6 +131,7 @@ function show(s) {
   showSummary(s, machines);
   showPools(s, machines);
   showTroubles(s);
+  showHotspots(s);
   showMachines(s, machines);
   $("#filter").oninput = () => showMachines(s, machines);
   $("main").hidden = false;

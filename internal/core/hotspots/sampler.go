@@ -1,0 +1,76 @@
+package hotspots
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// One request in 1<<sampleBits is looked at.
+	sampleBits = 5
+	// window is how long samples are gathered before they are reported.
+	window = 5 * time.Second
+	// counters bounds the keys being counted. A count is low by at most the window's samples over this.
+	counters = 256
+	// leastSamples of a key in a window, about 25 requests a second, make it worth naming.
+	leastSamples = 4
+)
+
+// Sampler counts a sample of the requests to a node's leaders by key, in a Misra-Gries
+// summary. A quorum read asks three voters, but always the leader, so it counts once.
+type Sampler struct {
+	counts map[wire.Key]int64
+	began  time.Duration
+	// recent has the last requests counted, so that a second try is not.
+	recent [16]uint64
+	next   int
+}
+
+// fingerprint mixes evenly, so that a client that goes round its keys in step is sampled fairly.
+func fingerprint(session cluster.NodeID, seq uint64) uint64 {
+	x := (seq + uint64(session)) * 0x9e3779b97f4a7c15
+	return (x ^ x>>32) * 0xbf58476d1ce4e5b9
+}
+
+// Picks reports whether a request is in the sample. It is all that most requests pay.
+func Picks(session cluster.NodeID, seq uint64) bool {
+	return fingerprint(session, seq)>>(64-sampleBits) == 0
+}
+
+// Count takes a request that Picks chose.
+func (s *Sampler) Count(session cluster.NodeID, q *wire.Request, db uint8, name []byte) {
+	id := fingerprint(session, q.Seq)
+	if slices.Contains(s.recent[:], id) {
+		return
+	}
+	s.recent[s.next], s.next = id, (s.next+1)%len(s.recent)
+	if s.counts == nil {
+		s.counts = map[wire.Key]int64{}
+	}
+	if key := keyOf(q.Shard, db, name); len(s.counts) < counters || s.counts[key] > 0 {
+		s.counts[key]++
+		return
+	}
+	for key, n := range s.counts {
+		if s.counts[key] = n - 1; n == 1 {
+			delete(s.counts, key)
+		}
+	}
+}
+
+// Take returns the hottest keys in requests a second, once in each window.
+func (s *Sampler) Take(now time.Duration) []wire.KeyFigure {
+	elapsed := now - s.began
+	if elapsed < window {
+		return nil
+	}
+	hot := slices.DeleteFunc(list(s.counts), func(k wire.KeyFigure) bool { return k.Figure < leastSamples })
+	for i := range hot {
+		hot[i].Figure = int64(float64(hot[i].Figure<<sampleBits) / elapsed.Seconds())
+	}
+	s.counts, s.began = nil, now
+	return Greatest(hot, Listed)
+}

@@ -1,0 +1,16 @@
+package node
+
+import (
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/hotspots"
+	"github.com/spotkv/spotkv/internal/core/planner"
+)
+
+// status is the planner's, with the cell's hotspots.
+func (n *Node) status(p *planner.Planner) *wire.CellStatus {
+	status := p.Status()
+	h := &status.Hotspots
+	h.Shards = hotspots.Busiest(p.ShardLoads())
+	h.Hottest, h.Large = n.planning.keys.Keys(n.now.Mono)
+	return status
+}

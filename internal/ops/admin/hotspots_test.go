@@ -1,0 +1,30 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+func TestKeysOfAllCellsAreRankedAndStayText(t *testing.T) {
+	key := func(name string, figure int64) wire.KeyFigure {
+		return wire.KeyFigure{Key: wire.Key{Name: codec.Opaque(name), Cut: name == "long"}, Figure: figure}
+	}
+	status := merge(cluster.Spec{Shards: 3, Cells: 3}, []*wire.CellStatus{
+		{Hotspots: wire.Hotspots{Hottest: []wire.KeyFigure{key("café", 9), key("a\x1b[2J\n", 7), key(`"q"`, 5), key("long", 3)}}},
+		nil,
+		{Hotspots: wire.Hotspots{Hottest: []wire.KeyFigure{key("\x9b\xff", 8), key("", 6), key("b ", 4)}}},
+	})
+	var text strings.Builder
+	if err := status.WriteText(&text); err != nil {
+		t.Fatal(err)
+	}
+	_, table, _ := strings.Cut(text.String(), "HOTTEST KEYS")
+	want := `DB SHARD OPS/S café 0 0 9 "\x9b\xff" 0 0 8 "a\x1b[2J\n" 0 0 7 "" 0 0 6 "\"q\"" 0 0 5 "b " 0 0 4 "long"... 0 0 3`
+	if got := strings.Join(strings.Fields(table), " "); got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
