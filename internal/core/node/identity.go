@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -44,7 +45,8 @@ func loadIdentity(contents disk.Contents, machine cluster.Machine) (identity, er
 	if id.Spec.ID == 0 && len(contents.States) > 0 {
 		return id, fmt.Errorf("%w: replicas of no cluster", disk.ErrDamaged)
 	}
-	if id.Spec.ID != 0 && id.Self.Pool != machine.Pool {
+	// The first release kept white space at the ends of a pool's name.
+	if id.Spec.ID != 0 && strings.TrimSpace(string(id.Self.Pool)) != strings.TrimSpace(string(machine.Pool)) {
 		return id, fmt.Errorf("the data directory belongs to pool %q, not %q: give that pool, or an empty directory", id.Self.Pool, machine.Pool)
 	}
 	return id, nil

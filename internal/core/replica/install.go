@@ -55,10 +55,16 @@ func (h *Host) Open(contents disk.Contents) error {
 	}
 	for _, shard := range slices.Sorted(maps.Keys(contents.States)) {
 		s, err := DecodeState(contents.States[shard])
-		if err != nil || !h.Spec.Has(shard) {
-			return fmt.Errorf("state of shard %d: %w", shard, errors.Join(err, codec.ErrMalformed))
+		if err == nil && !h.Spec.Has(shard) {
+			err = codec.ErrMalformed
+		}
+		if err != nil {
+			return fmt.Errorf("state of shard %d: %w", shard, err)
 		}
 		log, gap := replay(&s, records[shard])
+		if i := slices.IndexFunc(log.after(s.Applied), entry.IsUnknown); i >= 0 {
+			return fmt.Errorf("entry %d of shard %d is of a kind that this build does not read: run a newer release", s.Applied+1+uint64(i), shard)
+		}
 		damaged := gap || contents.LogDamaged
 		if damaged {
 			s.Life = h.draw(true)

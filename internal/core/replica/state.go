@@ -34,11 +34,12 @@ type State struct {
 // DecodeState parses a stored or copied state.
 func DecodeState(b []byte) (State, error) {
 	var s State
-	if err := codec.Unmarshal(b, &s); err != nil {
+	// A later format's fields may not fit these.
+	if err := codec.Unmarshal(b, &s); err != nil && s.Format <= stateFormat {
 		return State{}, err
 	}
 	if s.Format != stateFormat {
-		return State{}, fmt.Errorf("replica format %d, but this build reads %d: run the release that wrote it", s.Format, stateFormat)
+		return State{}, fmt.Errorf("replica format %d, but this build reads %d: run a newer release", s.Format, stateFormat)
 	}
 	if s.Applied == 0 || s.AppliedTerm == 0 {
 		return State{}, fmt.Errorf("replica at no log position: %w", codec.ErrMalformed)
