@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
@@ -16,6 +17,9 @@ const configVariable = "SPOTKV_CONFIG"
 type configFlag struct {
 	Config string `placeholder:"FILE" help:"A YAML file of settings, unless it is named in SPOTKV_CONFIG. Variables such as SPOTKV_SEED override it, and flags override those."`
 }
+
+// tidyValues spares the flags that hold keys, or parts of them.
+func tidyValues() kong.Option { return settings.Tidy("key", "match", "prefix") }
 
 // withSettings makes the command that was chosen read its settings, if it has a configFlag.
 func withSettings() kong.Option {
@@ -37,7 +41,7 @@ func withSettings() kong.Option {
 				schema.Sections[command.Name] = slices.DeleteFunc(slices.Clone(command.Flags), func(f *kong.Flag) bool { return f.Name == "config" })
 			}
 		}
-		file := cmp.Or(cli.FlagValue(path.Command.Flags[i]).(string), os.Getenv(configVariable))
+		file := cmp.Or(cli.FlagValue(path.Command.Flags[i]).(string), strings.TrimSpace(os.Getenv(configVariable)))
 		values, err := schema.Load(path.Command.Name, file, os.Environ())
 		cli.AddResolver(values)
 		return err

@@ -30,7 +30,7 @@ func parseWith(t *testing.T, config string, args ...string) (*commands, error) {
 	}
 	t.Setenv(configVariable, path)
 	var c commands
-	_, err := kong.Must(&c, withSettings()).Parse(args)
+	_, err := kong.Must(&c, tidyValues(), withSettings()).Parse(args)
 	return &c, err
 }
 

@@ -44,7 +44,7 @@ func main() {
 	cli := kong.Parse(&commands{},
 		kong.Name("spotkv"),
 		kong.Description("A replicated key-value store for machines that a cloud can take back."),
-		withSettings(),
+		tidyValues(), withSettings(),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	cli.FatalIfErrorf(cli.Run())
 }

@@ -189,7 +189,6 @@ var rewordings = []struct {
 	new string
 }{
 	{regexp.MustCompile(`^yaml: (unmarshal errors:\n)?`), ""},
-	{regexp.MustCompile(`field (.+) not found in type \S+`), `unknown field "$1"`},
 	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into time.Duration`), "${1}is not a duration, such as 30s or 2m"},
 	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into (int|float64)`), "${1}is not a plain number, such as 5000"},
 	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into \[\]\S+`), "${1}should be a list, such as [a, b]"},
@@ -198,7 +197,7 @@ var rewordings = []struct {
 }
 
 func explain(path string, err error) error {
-	text := err.Error()
+	text := hint(err.Error())
 	for _, r := range rewordings {
 		text = r.old.ReplaceAllString(text, r.new)
 	}

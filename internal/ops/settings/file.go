@@ -16,6 +16,9 @@ import (
 
 const maxFileBytes = 1 << 20
 
+// SyntaxHint follows an error from the YAML parser.
+const SyntaxHint = "(the usual causes are a tab, a no-break space, or text that is not YAML)"
+
 // readFile checks every section, and adds the values that apply to a command.
 func (s Schema) readFile(path, command string, values Values) error {
 	root, err := parse(path)
@@ -78,7 +81,7 @@ func parse(path string) (*yaml.Node, error) {
 		case errors.Is(err, io.EOF):
 			return root, nil
 		case err != nil:
-			return nil, fmt.Errorf("%w (the usual causes are a tab, a no-break space, or text that is not YAML)", err)
+			return nil, fmt.Errorf("%w %s", err, SyntaxHint)
 		case isNull(document.Content[0]):
 		case root != nil:
 			return nil, fmt.Errorf("line %d: a second YAML document starts here; remove the ---", document.Line)
@@ -132,11 +135,15 @@ func read(flag *kong.Flag, n *yaml.Node, values Values) error {
 }
 
 func unknown(key *yaml.Node, what string, known []string) error {
-	if meant := nearest(key.Value, known); meant != "" {
-		return fmt.Errorf("line %d: %.40q is not %s: did you mean %s?", key.Line, key.Value, what, meant)
+	return fmt.Errorf("line %d: %.40q is not %s: %s", key.Line, key.Value, what, Suggest(key.Value, known))
+}
+
+// Suggest says which of the known names an unknown word may be a slip for, or else lists them.
+func Suggest(word string, known []string) string {
+	if meant := nearest(word, known); meant != "" {
+		return "did you mean " + meant + "?"
 	}
-	slices.Sort(known)
-	return fmt.Errorf("line %d: %.40q is not %s: there are %s", key.Line, key.Value, what, strings.Join(known, ", "))
+	return "there are " + strings.Join(slices.Sorted(slices.Values(known)), ", ")
 }
 
 func find(flags []*kong.Flag, name string) *kong.Flag {

@@ -60,7 +60,7 @@ func (s Schema) Load(command, path string, environ []string) (Values, error) {
 	}
 	for _, variable := range environ {
 		name, text, _ := strings.Cut(variable, "=")
-		if !strings.HasPrefix(name, prefix) || text == "" {
+		if !strings.HasPrefix(name, prefix) || strings.TrimSpace(text) == "" {
 			continue
 		}
 		if flag := own[name]; flag != nil {
@@ -83,10 +83,11 @@ func injected(name string) bool {
 // check parses a value as the flag would, so that the error can say where it came from.
 func check(flag *kong.Flag, text string) error {
 	scanner := kong.ScanFromTokens(kong.Token{Type: kong.FlagValueToken, Value: text})
-	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scanner}, reflect.New(flag.Target.Type()).Elem()); err != nil {
+	value := reflect.New(flag.Target.Type()).Elem()
+	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scanner}, value); err != nil {
 		return err
 	}
-	if flag.Enum != "" && !flag.EnumMap()[text] {
+	if flag.Enum != "" && !flag.EnumMap()[value.String()] {
 		return fmt.Errorf("%q is not one of %s", text, strings.Join(slices.Sorted(maps.Keys(flag.EnumMap())), ", "))
 	}
 	return nil
