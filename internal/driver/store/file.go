@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,7 +65,13 @@ func (f *file) Write(b []byte) (int, error) {
 		f.store.openFiles.Store(f, nil)
 	}
 	f.size += int64(len(b))
-	return f.buffer.Write(b)
+	// A vfs.File may change what it is given, and the buffer would hand it a larger piece as it is.
+	for piece := range slices.Chunk(b, bytesPerSync) {
+		if _, err := f.buffer.Write(piece); err != nil {
+			return 0, err
+		}
+	}
+	return len(b), nil
 }
 
 // finish makes the content durable and readable. The name is not durable yet.
