@@ -2,6 +2,7 @@ package detsim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -200,5 +201,52 @@ func TestNoWriteWaits250MillisecondsForADeadLeader(t *testing.T) {
 		if longest := slices.Max(l.waits[1]); longest > 250*time.Millisecond {
 			t.Errorf("a write waited %v", longest)
 		}
+	})
+}
+
+func TestAMachineThatAHotKeyOverloadsIsNotSlow(t *testing.T) {
+	underLoad(t, func(l *load, _ *machine) {
+		hash := cluster.Hash([]byte("hot"))
+		shard, body := l.spec.ShardOf(hash), command.Body([]string{"SET", "hot", strings.Repeat("v", 2<<10)})
+		victim, g := l.leader(shard), l.gateways[0]
+		for i := range 1000 {
+			if i == 100 {
+				victim.slow = starvedCPU
+			}
+			g.process.post(func() {
+				g.router.Submit(router.Call{Shard: shard, Write: true, Bucket: wire.BucketOf(hash), Body: body, Done: func(router.Result) {}})
+			})
+			if l.pass(2 * time.Millisecond); victim.saysSlow() {
+				t.Fatal("it passes its hot shard on")
+			}
+		}
+	})
+}
+
+func TestAtMostAnEighthOfACellIsSlow(t *testing.T) {
+	underLoad(t, func(l *load, _ *machine) {
+		for i, m := range l.machinesWhere(func(m *machine) bool { return !m.facts.OnDemand })[:3] {
+			l.slowFor(time.Hour, pausingDisk, m)
+			l.pass(time.Duration(i) * 100 * time.Millisecond)
+		}
+		l.pass(2 * time.Second)
+		if slow := l.machinesWhere((*machine).saysSlow); len(slow) != len(l.machines)/8 {
+			t.Errorf("%v say that they are slow", slow)
+		}
+	})
+}
+
+func TestFollowersReplaceASlowLeaderThatCannotHandOver(t *testing.T) {
+	underLoad(t, func(l *load, victim *machine) {
+		l.ensnare(func(from, _ *host, f *wire.Frame) bool {
+			return from == &victim.host && len(f.Control) == 0 && slices.ContainsFunc(f.Shard, func(m wire.ShardMessage) bool { return m.Kind == wire.TimeoutNow })
+		})
+		l.slowFor(time.Hour, latePackets, victim)
+		l.await(time.Second, victim.saysSlow)
+		start := l.now
+		if !l.await(250*time.Millisecond, func() bool { return !victim.leadsAny() }) {
+			t.Error("it still leads")
+		}
+		t.Logf("no leaders %v after it said that it is slow", l.now-start)
 	})
 }

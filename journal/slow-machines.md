@@ -1,0 +1,73 @@
+# Slow machines
+
+## The problem
+
+In the first release one machine of 24 with packets 40 ms late held the cluster's p99 at 84 ms, against 7 when calm, and
+nothing reacted. A machine on 5% of a processor kept half its leaders or more. Second tries now hide a slow follower. That leaves
+the writes that the machine leads, a 24th of all, which stay under 1% of a 10 s window only if its leaders are gone in 2.4 s.
+
+## Who judges
+
+Only the last of these was built. The others were dropped on arithmetic.
+
+| Option | Against |
+|---|---|
+| Each peer decides for itself, as for silence | A pair of 24 nodes trades about four frames in 100 ms, and fewer in a cell of 128: too few to see 5% loss. Leaders and gateways would also disagree on a zone's primary |
+| Peers accuse, and the planner counts | It adds hops and a role that may itself be the slow one, and has the same thin samples |
+| **The machine judges itself, against its neighbours' figures** | It sees all its links at once, and owns its record. A slow observer convicts only itself. One that is too slow to do this is silent |
+
+## The signal
+
+| Option | Against |
+|---|---|
+| The watch's pings | Six a second: a lost one every 3 s |
+| The time to an append's acknowledgement | It includes the follower's disk, ends when the machine leads nothing, and means nothing for acknowledgements that wait for a frame |
+| A frame's clock alone | One way only. A lasting delay looks like a difference of clocks |
+| **The frame's clock, and an echo of the reverse transit** | A round trip on every frame for about two bytes, including the wait for either processor |
+
+The echo is the worst transit since the last echo, because a lost packet holds up a run of frames of which the last is on time.
+
+## What went wrong on the way
+
+The seeded stories found each of these. They have thin traffic and few machines, which is the hard case.
+
+| Rule tried | Result | Now |
+|---|---|---|
+| Probe an idle disk every other 100 ms | It fell in step with a pause of 100 ms in 200, measured 10 ms, and the machine "recovered" after 12 s | Intervals and probes vary by a quarter |
+| Compare with whatever the neighbours have | With every disk pausing, the one busy machine was singled out in 3 of 300 seeds: a maximum grows with the number of samples | Neighbours that are asked make their own work every 10 ms, and an interval with under 24 round trips cannot show that all was well |
+| Probe every 10 ms exactly | Against a stop of 19 ms in 20 it read 11 ms, under the limit of 12 | The same variation |
+| Only the zone's median | With 5% loss everywhere, it read 2 ms by chance, against 94 | Five opinions at least, and those from other zones can only raise the limit |
+| Most neighbours need eight figures | Safe, but verdicts took 0.92 s or more, up from 0.50 | Three figures, the worst of the last four, and for the first second any neighbour with half the trouble is a veto. Without the veto, 1 of 200 plays with all slow singled one out; with it, none |
+| Forget the neighbours' figures after 1 s | Where a hop takes 5 ms, every node passed the bare margin and probed for ever: 5 million events in 5 minutes | What is usual is remembered, and falls with the node's own figures |
+| Busy is three times the neighbours' median traffic | On-demand neighbours hold nothing, so an ordinary leader, at 600 kB/s against 100, was never slow | The second busiest neighbour |
+| Let a peak of traffic fade slowly, to excuse large values | The receivers had peaks too, so the sender of 1 MiB on a 1.6 MB/s link was still found slow | Round trips do not count while large messages may fill the link |
+
+The factor of two and the margins were chosen so that 19 ms stands out from round trips of up to 5, and were not swept.
+
+## On real processes
+
+These are single runs of 29 nodes on one box of 32 cores, with a load average of 55 to 150 from other work. Calm p99 was 49 ms
+or more, so they say nothing of latency. The first was of an earlier version of the rules.
+
+| Fault | Verdict | Others found slow |
+|---|---|---|
+| Packets 40 ms late | After 2.6 s, at 58 ms against 21 | None |
+| 5% of a processor | After 1.3 s, at 174 ms against 12 | None |
+| 5% of packets lost, at a load average of 130 | None | Four, for waits of 36 to 310 ms on the box's one disk, or round trips of 99 ms against 31. Two were during the load of data, and recovered after 10 s |
+
+So where processes starve each other at random, a machine that is unlucky for a second loses its leaders for ten.
+
+## Moving the leaders
+
+A leadership transfer takes the slow machine three round trips, 16 shards at a time, and each stage gives up after 100 ms. So its
+followers also hold an ordinary election, which needs nothing of it. With the few leaders of a machine in the simulation that gains little:
+0.50 s from the fault against 0.56 with transfers alone. When the transfers' last message never arrives, the leaders are still gone
+40 ms after the verdict.
+
+## A silent death
+
+The gateway waited 80 ms, and only then did a voter begin its own 150. Now the gateway asks a voter to check after 45 ms, and
+its own unanswered ping counts for 25 of the 150. The longest write in the simulation is 188 ms.
+
+It was 385 ms at first, once entries were relayed. A relay delivered the dead leader's last append 100 ms late, the follower took
+that for a sign of life, and it passed the write that it held to the dead machine. Only a leader's own frames calm a follower now.
