@@ -1,10 +1,12 @@
 # Prometheus alert rules. docs/monitoring.md has the scrape jobs that they expect,
-# and what to do about each. Several processes report the cluster, hence the max.
+# and what to do about each. Several processes report the cluster, and one that cannot
+# reach a cell counts its shards as unavailable and without copies. So those rules take
+# the least of the reports, and the others the greatest.
 groups:
   - name: spotkv
     rules:
       - alert: SpotkvShardsUnavailable
-        expr: max by (cluster) (spotkv_cluster_shards{state="unavailable"}) > 0
+        expr: min by (cluster) (spotkv_cluster_shards{state="unavailable"}) > 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -16,7 +18,7 @@ groups:
         annotations:
           summary: "{{ $value }} shards refuse writes until three pools hold a copy"
       - alert: SpotkvShardsAtRisk
-        expr: sum by (cluster) (max by (cluster, copies) (spotkv_cluster_shards_by_safe_copies{copies=~"[0-3]"})) > 0
+        expr: min by (cluster) (sum without (copies) (spotkv_cluster_shards_by_safe_copies{copies=~"[0-3]"})) > 0
         for: 5m
         labels: {severity: page}
         annotations:
@@ -28,7 +30,11 @@ groups:
         annotations:
           summary: "{{ $value }} shards are not back to five copies, well spread over zones"
       - alert: SpotkvClusterUnreachable
-        expr: max by (cluster) (spotkv_cluster_up) == 0 or absent(spotkv_cluster_up)
+        # A cluster is known by its targets, or for a day after discovery has lost them all.
+        expr: |
+          (max by (cluster) (up{job="spotkv-cluster"}) or max by (cluster) (max_over_time(spotkv_cluster_up[1d])))
+            unless on (cluster) spotkv_cluster_up == 1
+          or on () absent(spotkv_cluster_up)
         for: 1m
         labels: {severity: page}
         annotations:
@@ -45,8 +51,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The p99 of {{ $labels.kind }}s is {{ $value | humanizeDuration }}"
+      - record: cluster:spot_pools:count
+        expr: |
+          count by (cluster) (max by (cluster, pool) (spotkv_pool_machines{state="staying", market="spot"}) > 0)
+          or 0 * max by (cluster) (spotkv_cluster_up == 1)
       - alert: SpotkvFewPools
-        expr: count by (cluster) (max by (cluster, pool) (spotkv_pool_machines{state="staying", market="spot"}) > 0) < 6
+        # Five are enough for a cluster that was built on five.
+        expr: cluster:spot_pools:count < 5 or cluster:spot_pools:count == 5 < max_over_time(cluster:spot_pools:count[1d])
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -63,6 +74,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is full, and its shards refuse new data"
+      - alert: SpotkvDiskLow
+        expr: spotkv_node_disk_free_bytes < spotkv_node_replica_bytes / 4 or spotkv_node_disk_free_bytes < 1e9
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has only {{ $value | humanize }}B of free disk"
       - alert: SpotkvDiskAiling
         expr: spotkv_node_ailing == 1
         for: 5m

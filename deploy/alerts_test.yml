@@ -1,0 +1,238 @@
+# promtool test rules deploy/alerts_test.yml
+# In each case the cluster a is in trouble, and the others only look it.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: one badly connected reporter pages nobody
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_cluster_shards{cluster="a", instance="1", state="unavailable"}', values: 3x5}
+      - {series: 'spotkv_cluster_shards{cluster="a", instance="2", state="unavailable"}', values: 500x5}
+      - {series: 'spotkv_cluster_shards{cluster="b", instance="1", state="unavailable"}', values: 0x5}
+      - {series: 'spotkv_cluster_shards{cluster="b", instance="2", state="unavailable"}', values: 500x5}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: SpotkvShardsUnavailable}
+      - eval_time: 1m
+        alertname: SpotkvShardsUnavailable
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations: {summary: "3 shards take neither reads nor writes"}
+  - name: nor does it hide parked shards
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_cluster_shards{cluster="a", instance="1", state="parked"}', values: 2x5}
+      - {series: 'spotkv_cluster_shards{cluster="a", instance="2", state="parked"}', values: 0x5}
+      - {series: 'spotkv_cluster_shards{cluster="b", instance="1", state="parked"}', values: 0x5}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: SpotkvShardsParked}
+      - eval_time: 2m
+        alertname: SpotkvShardsParked
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations: {summary: "2 shards refuse writes until three pools hold a copy"}
+  - name: shards at risk
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_cluster_shards_by_safe_copies{cluster="a", instance="1", copies="2"}', values: 1x9}
+      - {series: 'spotkv_cluster_shards_by_safe_copies{cluster="a", instance="1", copies="3"}', values: 4x9}
+      - {series: 'spotkv_cluster_shards_by_safe_copies{cluster="a", instance="2", copies="0"}', values: 500x9}
+      - {series: 'spotkv_cluster_shards_by_safe_copies{cluster="b", instance="1", copies="0"}', values: 0x9}
+      - {series: 'spotkv_cluster_shards_by_safe_copies{cluster="b", instance="1", copies="4"}', values: 80x9}
+      - {series: 'spotkv_cluster_shards_by_safe_copies{cluster="b", instance="2", copies="0"}', values: 500x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SpotkvShardsAtRisk}
+      - eval_time: 6m
+        alertname: SpotkvShardsAtRisk
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations: {summary: "5 shards have three safe copies or fewer"}
+  - name: a wave that is repaired in time is routine
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_cluster_shards{cluster="a", instance="1", state="degraded"}', values: 7x40}
+      - {series: 'spotkv_cluster_shards{cluster="b", instance="1", state="degraded"}', values: 90x20 0x20}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: SpotkvShardsDegraded}
+      - eval_time: 31m
+        alertname: SpotkvShardsDegraded
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket}
+            exp_annotations: {summary: "7 shards are not back to five copies, well spread over zones"}
+  - name: a cluster that is cut off, down, or gone from discovery, beside one that is well
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_cluster_up{cluster="a", instance="1"}', values: 0x9}
+      - {series: 'spotkv_cluster_up{cluster="b", instance="1"}', values: 1x9}
+      - {series: 'spotkv_cluster_up{cluster="b", instance="2"}', values: 0x9}
+      - {series: 'up{job="spotkv-cluster", cluster="down", instance="1"}', values: 0x9}
+      - {series: 'spotkv_cluster_up{cluster="gone", instance="1"}', values: 1 stale}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: SpotkvClusterUnreachable}
+      - eval_time: 5m
+        alertname: SpotkvClusterUnreachable
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations: {summary: "No process can report the state of the cluster"}
+          - exp_labels: {cluster: down, severity: page}
+            exp_annotations: {summary: "No process can report the state of the cluster"}
+          - exp_labels: {cluster: gone, severity: page}
+            exp_annotations: {summary: "No process can report the state of the cluster"}
+  - name: nothing is scraped at all
+    interval: 1m
+    input_series: []
+    alert_rule_test:
+      - {eval_time: 30s, alertname: SpotkvClusterUnreachable}
+      - eval_time: 2m
+        alertname: SpotkvClusterUnreachable
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No process can report the state of the cluster"}
+  - name: failing commands, through a missed scrape
+    interval: 15s
+    input_series:
+      - {series: 'spotkv_gateway_commands_total{cluster="a", instance="1"}', values: 0+15000x7 _ 135000+15000x20}
+      - {series: 'spotkv_gateway_failures_total{cluster="a", instance="1", reply="UNKNOWN"}', values: 0+30x7 _ 270+30x20}
+      - {series: 'spotkv_gateway_commands_total{cluster="b", instance="1"}', values: 0+15000x30}
+      - {series: 'spotkv_gateway_failures_total{cluster="b", instance="1", reply="UNKNOWN"}', values: 0+10x30}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: SpotkvCommandsFailing}
+      - eval_time: 3m
+        alertname: SpotkvCommandsFailing
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations: {summary: "2 commands a second get NOTAPPLIED or UNKNOWN"}
+  - name: slow writes
+    interval: 15s
+    input_series:
+      - {series: 'spotkv_gateway_call_seconds_bucket{cluster="a", instance="1", kind="write", le="0.05"}', values: 0+980x40}
+      - {series: 'spotkv_gateway_call_seconds_bucket{cluster="a", instance="1", kind="write", le="0.1"}', values: 0+1000x40}
+      - {series: 'spotkv_gateway_call_seconds_bucket{cluster="a", instance="1", kind="write", le="+Inf"}', values: 0+1000x40}
+      - {series: 'spotkv_gateway_call_seconds_bucket{cluster="a", instance="1", kind="read", le="0.05"}', values: 0+995x40}
+      - {series: 'spotkv_gateway_call_seconds_bucket{cluster="a", instance="1", kind="read", le="0.1"}', values: 0+1000x40}
+      - {series: 'spotkv_gateway_call_seconds_bucket{cluster="a", instance="1", kind="read", le="+Inf"}', values: 0+1000x40}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SpotkvSlow}
+      - eval_time: 7m
+        alertname: SpotkvSlow
+        exp_alerts:
+          - exp_labels: {cluster: a, kind: write, severity: page}
+            exp_annotations: {summary: "The p99 of writes is 75ms"}
+  - name: a sixth pool is lost, or none is left, but five were always enough
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_cluster_up{cluster="a", instance="1"}', values: 1x30}
+      - {series: 'spotkv_pool_machines{cluster="a", instance="1", pool="0", market="spot", state="staying"}', values: 2x30}
+      - {series: 'spotkv_pool_machines{cluster="a", instance="1", pool="1", market="spot", state="staying"}', values: 2x30}
+      - {series: 'spotkv_pool_machines{cluster="a", instance="1", pool="2", market="spot", state="staying"}', values: 2x30}
+      - {series: 'spotkv_pool_machines{cluster="a", instance="1", pool="3", market="spot", state="staying"}', values: 2x30}
+      - {series: 'spotkv_pool_machines{cluster="a", instance="1", pool="4", market="spot", state="staying"}', values: 2x30}
+      - {series: 'spotkv_pool_machines{cluster="a", instance="1", pool="5", market="spot", state="staying"}', values: 2 0x30}
+      - {series: 'spotkv_cluster_up{cluster="b", instance="1"}', values: 1x30}
+      - {series: 'spotkv_pool_machines{cluster="b", instance="1", pool="0", market="spot", state="staying"}', values: 2x30}
+      - {series: 'spotkv_pool_machines{cluster="b", instance="1", pool="1", market="spot", state="staying"}', values: 2x30}
+      - {series: 'spotkv_pool_machines{cluster="b", instance="1", pool="2", market="spot", state="staying"}', values: 2x30}
+      - {series: 'spotkv_pool_machines{cluster="b", instance="1", pool="3", market="spot", state="staying"}', values: 2x30}
+      - {series: 'spotkv_pool_machines{cluster="b", instance="1", pool="4", market="spot", state="staying"}', values: 2x30}
+      - {series: 'spotkv_cluster_up{cluster="none", instance="1"}', values: 1x30}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: SpotkvFewPools}
+      - eval_time: 20m
+        alertname: SpotkvFewPools
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket}
+            exp_annotations: {summary: "Only 5 spot pools have machines, so the loss of one cannot be repaired on spot"}
+          - exp_labels: {cluster: none, severity: ticket}
+            exp_annotations: {summary: "Only 0 spot pools have machines, so the loss of one cannot be repaired on spot"}
+  - name: a short pool
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_pool_machines_wanted{cluster="a", instance="1", pool="p"}', values: 5x30}
+      - {series: 'spotkv_pool_machines{cluster="a", instance="1", pool="p", state="staying"}', values: 3x30}
+      - {series: 'spotkv_pool_machines{cluster="a", instance="1", pool="p", state="leaving"}', values: 2x30}
+      - {series: 'spotkv_pool_machines_wanted{cluster="b", instance="1", pool="p"}', values: 5x30}
+      - {series: 'spotkv_pool_machines{cluster="b", instance="1", pool="p", state="staying"}', values: 6x30}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: SpotkvPoolShort}
+      - eval_time: 21m
+        alertname: SpotkvPoolShort
+        exp_alerts:
+          - exp_labels: {cluster: a, pool: p, severity: ticket}
+            exp_annotations: {summary: "Pool p lacks 2 machines"}
+  - name: a full machine
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_node_full{cluster="a", instance="n1"}', values: 1x9}
+      - {series: 'spotkv_node_full{cluster="b", instance="n2"}', values: 0x9}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: SpotkvMachineFull}
+      - eval_time: 2m
+        alertname: SpotkvMachineFull
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: n1, severity: page}
+            exp_annotations: {summary: "n1 is full, and its shards refuse new data"}
+  - name: little disk, beside much data or none
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_node_disk_free_bytes{cluster="a", instance="n1"}', values: 4e9x20}
+      - {series: 'spotkv_node_replica_bytes{cluster="a", instance="n1"}', values: 20e9x20}
+      - {series: 'spotkv_node_disk_free_bytes{cluster="a", instance="n2"}', values: 5e8x20}
+      - {series: 'spotkv_node_replica_bytes{cluster="a", instance="n2"}', values: 0x20}
+      - {series: 'spotkv_node_disk_free_bytes{cluster="b", instance="n3"}', values: 6e9x20}
+      - {series: 'spotkv_node_replica_bytes{cluster="b", instance="n3"}', values: 20e9x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: SpotkvDiskLow}
+      - eval_time: 16m
+        alertname: SpotkvDiskLow
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 has only 4GB of free disk"}
+          - exp_labels: {cluster: a, instance: n2, severity: ticket}
+            exp_annotations: {summary: "n2 has only 500MB of free disk"}
+  - name: an ailing disk
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_node_ailing{cluster="a", instance="n1"}', values: 1x9}
+      - {series: 'spotkv_node_ailing{cluster="b", instance="n2"}', values: 0x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SpotkvDiskAiling}
+      - eval_time: 6m
+        alertname: SpotkvDiskAiling
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: n1, severity: ticket}
+            exp_annotations: {summary: "The disk of n1 is hung or has no space at all"}
+  - name: a slow machine
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_node_slow{cluster="a", instance="n1"}', values: 1x9}
+      - {series: 'spotkv_node_slow{cluster="b", instance="n2"}', values: 0x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SpotkvMachineSlow}
+      - eval_time: 6m
+        alertname: SpotkvMachineSlow
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 is much slower than its neighbours, and its work is moved elsewhere"}
+  - name: no notices
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_node_metadata_up{cluster="a", instance="n1"}', values: 0x9}
+      - {series: 'spotkv_node_metadata_up{cluster="b", instance="n2"}', values: 1x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SpotkvNoticesUnreadable}
+      - eval_time: 6m
+        alertname: SpotkvNoticesUnreadable
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 cannot read its notices, and would be lost without warning"}
+  - name: a saturated node
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_node_busy_seconds_total{cluster="a", instance="n1"}', values: 0+54x20}
+      - {series: 'spotkv_node_busy_seconds_total{cluster="b", instance="n2"}', values: 0+42x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: SpotkvNodeSaturated}
+      - eval_time: 17m
+        alertname: SpotkvNodeSaturated
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: n1, severity: ticket}
+            exp_annotations: {summary: "The thread of n1 is 90% busy"}
