@@ -15,7 +15,6 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
-	"github.com/spotkv/spotkv/internal/driver/threads"
 )
 
 var _ node.Copier = (*Service)(nil)
@@ -29,7 +28,6 @@ func (s *Service) Fetch(source cluster.Machine, request wire.CopyRequest, done f
 	go func() {
 		defer s.running.Done()
 		defer cancel()
-		threads.Bulk()
 		staged := s.options.Stage()
 		state, err := s.Copy(ctx, source, request, staged)
 		result := node.Copy{State: state, Rows: staged}

@@ -11,7 +11,6 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
-	"github.com/spotkv/spotkv/internal/driver/threads"
 )
 
 // maxSending bounds the memory and the open snapshots of a sender.
@@ -51,7 +50,7 @@ func (s *Service) Serve(raw net.Conn) {
 			out = &outflow{service: s, conn: c, job: scheduler.Sending(&request), granted: make(chan struct{}, 1)}
 			current := out
 			sending.Go(func() {
-				if threads.Bulk(); current.run(ctx, request) != nil {
+				if current.run(ctx, request) != nil {
 					cancel()
 				}
 			})

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/core/scheduler"
-	"github.com/spotkv/spotkv/internal/driver/threads"
 )
 
 // This file drives the node's scheduler: goroutines wait here for their turns.
@@ -30,7 +29,6 @@ func (s *Service) schedule(call func(now time.Duration)) {
 
 // takeTurn waits until a job may have some bytes, or the waiter gives up.
 func (s *Service) takeTurn(j *scheduler.Job, bytes int, w waiter) error {
-	threads.Chunk()
 	turn := make(chan struct{})
 	s.schedule(func(now time.Duration) {
 		s.turns[j] = turn
@@ -48,9 +46,6 @@ func (s *Service) takeTurn(j *scheduler.Job, bytes int, w waiter) error {
 
 // Steer is for node.Env.
 func (s *Service) Steer(signals scheduler.Signals) {
-	if threads.Trying("deaf") {
-		signals.DiskWait, signals.CPUWait = 0, 0
-	}
 	s.schedule(func(now time.Duration) { s.scheduler.Steer(now, signals) })
 }
 
