@@ -41,3 +41,12 @@ With 10 ms of standing delay on a link of unknown rate, a routine copy kept 2 Mi
 Giving all the routine floor flooded a link of 200 kB/s tenfold in the model. The floor now starts only once a path has slowed to 64 KiB/s
 and the delay is still there. The test of that order then found a second inversion: a delay between half the target and the target held an urgent
 copy at its first rate for good, while a less urgent one fell through to the floor.
+
+## Copied twice
+
+One seed in 1,500 still copied the busy shard again, for two reasons. Both were the leader's knowledge going astray, and not the spool.
+
+- **A late message undid the order to keep the log.** Relayed appends can wait 250 ms, and one from before the move said to keep nothing. A follower now takes that index only from a message
+  whose commit index is as new as its own. Sending the slowest member's position in every append would make late messages harmless too, but costs bytes between zones on every write; it was not built.
+- **There were two meanings of caught up.** A learner was promoted within 1,000 entries, here a second behind, while its leader still slowed writers for it. The next leader saw a voter that merely lagged,
+  and let it fall behind the log. Now a member is caught up only once its catch-up has ended. Slowing writers for any lagging voter was rejected: one slow machine would set a hot shard's rate.

@@ -23,7 +23,8 @@ const (
 )
 
 // catchUp is a leader's record of a new member, or one that needs a snapshot,
-// until it has nearly all of the log. It is zero for any other.
+// until it needs no more than the log in memory. It is zero for any other. A learner
+// is promoted only then, since the next leader would not slow writers for a voter.
 type catchUp struct {
 	// allowance is the value of raftLog.appended at which writers must wait.
 	allowance int64
@@ -57,13 +58,12 @@ func (l *leader) followCatchUps() {
 	if log.keepFrom = keep; keep == math.MaxUint64 {
 		log.keepFrom = 0
 	}
-	l.pacing, l.allowance = allowance != math.MaxInt64, allowance
+	l.allowance = allowance
 }
 
 // tickCatchUps lets waiting writes go on as the allowance rises.
 func (l *leader) tickCatchUps() {
-	wasPacing := l.pacing
-	if l.followCatchUps(); wasPacing && !l.paced() {
+	if l.followCatchUps(); l.tip != nil && !l.paced() {
 		l.r.retryHeld()
 	}
 }
@@ -76,12 +76,14 @@ func (l *leader) countCatchUp(f *follower, m *cluster.Member) {
 			*c = catchUp{}
 		}
 		return
-	case m.Retired || (l.caughtUp(f) && f.match >= log.base()):
-		*c = catchUp{}
-		return
-	case c.allowance == 0 && (f.copyFrom != 0 || m.Role == cluster.Learner):
-		*c = catchUp{allowance: log.appended + l.r.worthReplaying(), counted: now}
 	case c.allowance == 0:
+		if m.Retired || (f.copyFrom == 0 && (m.Role != cluster.Learner || f.match != 0)) {
+			return
+		}
+		*c = catchUp{allowance: log.appended + l.r.worthReplaying(), counted: now}
+	case m.Retired || (l.keepsUp(f) && f.match >= log.base()):
+		*c = catchUp{}
+		l.reconsider()
 		return
 	}
 	if c.match != 0 && f.match > c.match {
@@ -100,7 +102,7 @@ func (r *Replica) worthReplaying() int64 {
 
 // paced reports whether writes must wait for a member that is catching up.
 func (l *leader) paced() bool {
-	return l.pacing && l.r.log.appended+int64(l.batchBytes) >= l.allowance
+	return l.r.log.appended+int64(l.batchBytes) >= l.allowance
 }
 
 // wantedFrom returns the indexes after which other members need the log: lagging

@@ -58,7 +58,11 @@ func (f *follower) present() bool {
 // able reports whether it could acknowledge a new entry.
 func (f *follower) able() bool { return f.present() && f.copyFrom == 0 && !f.trial.pending() }
 
-func (l *leader) caughtUp(f *follower) bool {
+// caughtUp reports whether it may be promoted, lead, or count as a whole copy.
+func (l *leader) caughtUp(f *follower) bool { return f.catchUp.allowance == 0 && l.keepsUp(f) }
+
+// keepsUp reports whether it answers in time, from near the end of the log.
+func (l *leader) keepsUp(f *follower) bool {
 	return f.able() && f.trial.doubt == 0 && f.contact == inTouch && f.match >= l.first && f.match+maxLag >= l.last &&
 		(f.owing == 0 || l.r.now()-f.owing < behindAfter)
 }
@@ -101,6 +105,7 @@ func (l *leader) onConfig(old *cluster.Config) {
 		}
 	}
 	l.followers, l.asked = followers, nil
+	l.followCatchUps()
 	if old.Joint() && !slices.ContainsFunc(l.config().Members, func(m cluster.Member) bool { return m.Retired }) {
 		// Members learn that the joint state is over only from a later entry, which
 		// is usually the one that removes the retired. Until then they cannot elect a

@@ -35,8 +35,7 @@ type leader struct {
 	// parking is when it stopped taking writes in order to park, or zero.
 	parking time.Duration
 
-	// While pacing, writes wait once the log has reached the allowance; see catchup.go.
-	pacing    bool
+	// Writes wait once the log has reached the allowance; see catchup.go.
 	allowance int64
 
 	wantBarrier, wantReview, wantAnnouncement bool
@@ -137,7 +136,8 @@ func (l *leader) onApplied(bytes int) {
 // tick handles timeouts, and returns how often the leader needs more.
 func (l *leader) tick() activity {
 	now := l.r.now()
-	if l.r.Applied() == l.last {
+	// An idle leader that could commit nothing must go too, or recover would pass its shard over.
+	if l.r.Applied() == l.last && l.config().Carries(l.tally((*follower).present)) {
 		l.progressed = now
 	}
 	if !l.config().Quorum(l.members((*follower).present)) {

@@ -53,6 +53,7 @@ func (l *leader) proposeConfig(next cluster.Config) {
 // review takes the next step that the shard's membership calls for. It needs no
 // planner and no memory, so a new leader finishes what it inherits.
 func (l *leader) review() {
+	l.followCatchUps()
 	l.orderCopies()
 	defer l.updateAccount()
 	if !l.mayChange() {

@@ -64,3 +64,19 @@ func TestAQuietShardForgetsALargeReply(t *testing.T) {
 		}
 	})
 }
+
+// A new leader slows no writers for a voter, so the newcomer must not be one while it is far behind.
+func TestABusyShardsNewVoterOutlivesItsLeader(t *testing.T) {
+	onQuietStage(t, busyShardMoved, func(s *stage) {
+		var watch func()
+		watch = func() {
+			if config := s.ledger(s.shard).newest(); config.On(s.followers[0].id) == nil {
+				s.moveLeader(s.followers[1])
+			} else {
+				s.after(time.Millisecond, watch)
+			}
+		}
+		watch()
+		s.moveBusy(false)
+	})
+}
