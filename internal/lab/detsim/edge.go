@@ -76,17 +76,20 @@ func (w *world) survivor(shard cluster.ShardID, member *cluster.Member, h harm) 
 }
 
 func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) bool {
-	var sure, doubtful cluster.MemberSet
+	var sure, doubtful, old cluster.MemberSet
 	for i := range config.Members {
 		switch m, s := w.survivor(shard, &config.Members[i], h); {
 		case s == nil:
+		case s.doubtful && s.replica.Facts().OldDisk && votes(&config.Members[i]):
+			// The one that an election does without can stand for only one disk that is known to be old.
+			old = cluster.MemberSet(0).With(i)
 		case s.doubtful || w.superseded(shard, s) || !m.up() || m.stopping || slices.Contains(h.restarted, m):
 			doubtful = doubtful.With(i)
 		default:
 			sure = sure.With(i)
 		}
 	}
-	return config.QuorumDespiteOne(sure, doubtful)
+	return config.QuorumDespiteOne(sure, doubtful|old)
 }
 
 // mayRollBack reports whether the last old or damaged disk has been readmitted

@@ -245,7 +245,7 @@ func (s *stage) restartIntact(m *machine, witnesses int) {
 			s.stopNow(m, witnesses >= 2 && s.chance(0.7))
 		}
 		s.boot(m)
-		if !s.await(3*time.Second, func() bool { return s.admitted(m) }) {
+		if !s.await(3*time.Second, func() bool { return s.admitted(m) || s.ledger(s.shard).newest().On(m.id) == nil }) {
 			fail("a restart on an intact disk left a needed voter in doubt", "%s, shard %d", m.name, s.shard)
 		}
 		s.pass(3 * time.Second) // for it to learn again which machines answer
