@@ -35,3 +35,16 @@ Once its disks had sizes, it showed three faults in the first version:
 - The reserve includes the largest replica, for compacting it. A copy that became the largest made its destination full, and was moved on, 800 times in two minutes. Room now counts that excess twice.
 - Only each pool's lightest machine was offered a move, and it could be too small for the replica.
 - A full on-demand machine could hand over only to spot machines, of which there might be none with room.
+
+## Relief is a repair
+
+Moves off a full machine began as routine ones with special cases. They waited for three calm seconds, which a wave never gives, and a spot machine could not hand over to an on-demand one.
+Two tests for "cramped" also disagreed, so in one seed the planner added and dropped a learner 840 times.
+
+| Option | Outcome |
+|---|---|
+| Count a full machine's voters as failing | Not built. It reuses the whole line for repair, but would empty a machine that needs to shed a 64th, and call its shards degraded |
+| Rank its moves first among the routine ones | Not built. They would still wait for calm, and for kin |
+| Order only enough moves to bring it to 92%, and book them as repairs | Chosen. The special cases left the balancer |
+
+The price is that a fleet whose spot machines are all full takes up to 85% of the on-demand machines' space, which a wave then lacks.

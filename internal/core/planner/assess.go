@@ -94,7 +94,7 @@ func (p *Planner) assessVoters(s *shard) {
 
 // assessLearners foresees which place the leader will give each learner.
 func (s *shard) assessLearners(learners cluster.MemberSet) {
-	var routine, replaced cluster.MemberSet
+	var routine, relieving, replaced cluster.MemberSet
 	for i := range s.nodes {
 		if !learners.Has(i) {
 			continue
@@ -106,6 +106,9 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 			s.vacancies--
 		case voter >= 0 && s.staying.Has(voter) && !replaced.Has(voter) && !s.worsens(voter, i):
 			routine, replaced = routine.With(i), replaced.With(voter)
+			if s.nodes[voter].Full {
+				relieving = relieving.With(i)
+			}
 			continue
 		default:
 			s.useless = s.useless.With(i)
@@ -122,7 +125,9 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 	s.staying &^= replaced
 	for i, m := range s.nodes {
 		s.unseat = s.unseat || (m == s.leader && replaced.Has(i))
-		if routine.Has(i) {
+		if relieving.Has(i) {
+			s.expect(i, reliefUrgency)
+		} else if routine.Has(i) {
 			s.expect(i, cluster.Copies)
 		}
 	}
@@ -132,7 +137,7 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 // that it is to replace, as a repair may be once the machine given up has returned.
 func (s *shard) worsens(voter, learner int) bool {
 	from, to := s.nodes[voter], s.nodes[learner]
-	if from.cond != fit || s.behind.Has(voter) || from.OnDemand || from.fill(0) > crampedFill {
+	if from.cond != fit || s.behind.Has(voter) || from.OnDemand || from.cramped() {
 		return false
 	}
 	others := s.company(make(company, 0, cluster.Copies), s.staying&^only(voter))

@@ -34,7 +34,8 @@ type balancer struct {
 	copies int
 	// wanted has the highest rank of the moves that would go to each machine, in this sweep and the last.
 	wanted [2]map[*machine]int
-	// roomy are the machines that could take a routine copy, and receivers the lightest of each spot group.
+	// roomy are the machines that could take a routine copy, and receivers the lightest of each spot group:
+	// the space of on-demand machines is kept for waves.
 	roomy, receivers []*machine
 }
 
@@ -68,7 +69,7 @@ func (p *Planner) balance() {
 		if s.atRest() && (p.now < s.retryAt || leaders.move(s)) {
 			b.stir(len(p.shards))
 		}
-		if s.atRest() && p.now >= s.retryAt && (!calm || s.invited || p.moveReplica(s)) {
+		if s.atRest() && p.now >= s.retryAt && (p.relieve(s) || !calm || s.invited || p.moveReplica(s)) {
 			b.stir(len(p.shards))
 		}
 	}
@@ -171,7 +172,7 @@ func (p *Planner) moveReplica(s *shard) bool {
 	p.balancer.wanted[0][to] = max(p.balancer.wanted[0][to], g.rank)
 	if len(to.guests) == 0 && !p.mustWait(to) && !p.outranked(s.nodes[from], to, g) {
 		p.invite(s, s.nodes[from], to)
-		p.startMove(s, from, to)
+		p.startMove(s, from, to, cluster.Copies)
 		p.findReceivers()
 	}
 	return true
@@ -185,8 +186,8 @@ func (p *Planner) outranked(from, to *machine, g gain) bool {
 
 func (p *Planner) mustWait(to *machine) bool { return p.resting(to) || !p.mayOrder() }
 
-func (p *Planner) startMove(s *shard, from int, to *machine) {
-	p.send(s, order{action: wire.AddReplica, to: to, replica: s.config.Members[from].ID, safe: cluster.Copies})
+func (p *Planner) startMove(s *shard, from int, to *machine, safe int) {
+	p.send(s, order{action: wire.AddReplica, to: to, replica: s.config.Members[from].ID, safe: safe})
 }
 
 // bestMove returns the voter to move and its destination, or a nil machine.
@@ -194,11 +195,7 @@ func (p *Planner) bestMove(s *shard) (from int, to *machine, best gain) {
 	for i, source := range s.nodes {
 		rest := s.staying &^ only(i)
 		others := s.company(make(company, 0, cluster.Copies), rest)
-		receivers := p.balancer.receivers
-		if source.Full {
-			receivers = p.balancer.roomy // its shards take no writes, and the lightest may be too small
-		}
-		for _, m := range receivers {
+		for _, m := range p.balancer.receivers {
 			if g := p.gainOf(s, source, m, others, weightSlack); g.beats(best) && s.admits(m, only(i)) {
 				from, to, best = i, m, g
 			}
@@ -223,10 +220,6 @@ func (p *Planner) gainOf(s *shard, from, to *machine, others company, slack floa
 	}
 	spread := crowding - others.crowding(to.group.site)
 	switch {
-	case to.OnDemand && from.OnDemand && from.Full:
-		return gain{0, 1} // only for want of a spot machine
-	case to.OnDemand:
-		return gain{} // their space is kept for waves
 	case to.group.thinning && others.crowds(from.group.site) && !others.crowds(to.group.site) && p.belowCeiling(to):
 		return gain{1, gap} // it may have to move again, so any other way to mend a zone is better
 	case to.group.thinning:

@@ -158,7 +158,7 @@ func (p *Planner) setMachine(m *machine, row *Machine) {
 		m.seq, m.synced = 0, false
 		p.resign(m, &m.leads)
 	}
-	if m.Deadline != row.Deadline || m.Pool != row.Pool {
+	if m.Deadline != row.Deadline || m.Pool != row.Pool || m.Full != row.Full {
 		p.markStale(&m.holds)
 	}
 	if !m.Doomed() {

@@ -76,7 +76,7 @@ func (p *Planner) admitGuests() {
 			}
 			s.invited, to.guests = false, to.guests[1:]
 			if worthwhile {
-				p.startMove(s, from, to)
+				p.startMove(s, from, to, cluster.Copies)
 			}
 		}
 	}

@@ -59,6 +59,9 @@ func (l *leader) orderCopies() {
 		if f.ordered == 0 || l.r.now()-f.ordered >= FetchInterval {
 			f.ordered = l.r.now()
 			own := order
+			if l.lacksSpace() {
+				own.Urgency.Safe = min(own.Urgency.Safe, cluster.Copies-1) // writes wait for it, so it is a repair
+			}
 			own.Replica, own.MinIndex = f.id, max(f.copyFrom, f.match, l.r.log.prevIndex)
 			l.r.host.Out.Control(f.peer.Contact(), &own)
 		}

@@ -72,20 +72,22 @@ func TestAFullFollowerStopsGrowthUntilItsReplicasHaveMoved(t *testing.T) {
 	})
 }
 
-func TestAFullOnDemandMachineHandsOverToAnotherForWantOfSpotMachines(t *testing.T) {
+func TestAFullMachineHandsOverToAnOnDemandOneForWantOfSpotMachines(t *testing.T) {
 	t.Parallel()
-	inFleet(t, 1, cluster.Copies, 1, 1, func(w *world) {
-		w.found()
-		w.setup.profile = scripted
-		w.startTraffic()
-		w.destroy(w.members(0)[0])
-		s := &stage{world: w, key: w.traffic.keys[0], near: w.gateways[0], far: w.gateways[1]}
-		s.pass(20 * time.Second)
-		members := s.members(0) // in random order
-		members[slices.IndexFunc(members, func(m *machine) bool { return m.facts.OnDemand })].health.tight = true
-		s.pass(time.Second)
-		s.mustGrow("writes stay refused though another on-demand machine has room", time.Minute)
-	})
+	for _, onDemand := range []bool{false, true} {
+		inFleet(t, 1, cluster.Copies, 1, 1, func(w *world) {
+			w.found()
+			w.setup.profile = scripted
+			w.startTraffic()
+			w.destroy(w.members(0)[0])
+			s := &stage{world: w, key: w.traffic.keys[0], near: w.gateways[0], far: w.gateways[1]}
+			s.pass(20 * time.Second)
+			members := s.members(0) // in random order
+			members[slices.IndexFunc(members, func(m *machine) bool { return m.facts.OnDemand == onDemand })].health.tight = true
+			s.pass(time.Second)
+			s.mustGrow("writes stay refused though an on-demand machine has room", 10*time.Second)
+		})
+	}
 }
 
 func TestDeletesFreeTheirSpaceWithNoFurtherWrite(t *testing.T) {
