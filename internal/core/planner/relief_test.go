@@ -27,8 +27,9 @@ func TestAFullMachineIsRelievedAsByARepair(t *testing.T) {
 			}
 
 			r.config.Members = append(r.config.Members, cluster.Member{ID: r.config.NextID, Node: 6, Pool: r.table[5].Pool, Replaces: full})
+			r.config.NextID++
 			report := r.leads(2, 2, 1)
-			report.Shards[0].Behind = []cluster.ReplicaID{r.config.NextID}
+			report.Shards[0].Behind = []cluster.ReplicaID{r.config.NextID - 1}
 			r.Observe(1, report)
 			r.wait(time.Second)
 			if orders := r.Plan(); orders != nil {
