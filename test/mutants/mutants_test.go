@@ -5,15 +5,13 @@
 package mutants
 
 import (
-	"encoding/json"
 	"flag"
-	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+
+	"github.com/spotkv/spotkv/test/overlay"
 )
 
 var plant = flag.Bool("plant", false, "build and run each mutant")
@@ -128,28 +126,9 @@ func TestMutants(t *testing.T) {
 }
 
 func writeOverlay(t *testing.T, edits []edit) (path string) {
-	dir, replace := t.TempDir(), map[string]string{}
-	for i, e := range edits {
-		original, err := filepath.Abs(filepath.Join("../../internal", e.file))
-		check(t, err)
-		text, err := os.ReadFile(original)
-		check(t, err)
-		if n := strings.Count(string(text), e.old); n != 1 {
-			t.Fatalf("internal/%s has %q %d times, not once: plant the same bug in the code as it is now", e.file, e.old, n)
-		}
-		replace[original] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-		check(t, os.WriteFile(replace[original], []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o600))
+	var all []overlay.Edit
+	for _, e := range edits {
+		all = append(all, overlay.Edit{File: e.file, Old: e.old, New: e.new})
 	}
-	encoded, err := json.Marshal(map[string]any{"Replace": replace})
-	check(t, err)
-	path = filepath.Join(dir, "overlay.json")
-	check(t, os.WriteFile(path, encoded, 0o600))
-	return path
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	return overlay.Write(t, all)
 }
