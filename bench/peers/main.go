@@ -1,6 +1,6 @@
-// Command peers compares spotkv with etcd. Run it through bench/compare, which
-// builds both and pins this process to the load's cores. It is a module of its
-// own so that etcd stays out of spotkv's dependencies.
+// Command peers compares spotkv with etcd and Dragonboat. Run it through
+// bench/compare, which builds all three and pins this process to the load's
+// cores. It is a module of its own so that they stay out of spotkv's dependencies.
 package main
 
 import (
@@ -11,47 +11,67 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/spotkv/spotkv/bench/peers/boat"
 )
 
 type options struct {
-	Quick       bool   `help:"Take shorter samples: about two minutes in all."`
-	Only        string `enum:"both,spotkv,etcd" default:"both" help:"Which store to run: ${enum}."`
-	ServerCores string `env:"SERVER_CORES" default:"0-15" help:"The cores for all servers. LOAD_CORES, by default 16-23, sets those for the load."`
-	Dir         string `type:"existingdir" default:"/var/tmp" help:"Where to keep the stores' data during the run. It must be on a real disk."`
-	Port        int    `default:"7560" help:"The first of eleven loopback ports."`
-	Spotkv      string `default:"spotkv" help:"Another spotkv binary to run, such as an older commit's."`
-	JSON        string `type:"path" placeholder:"FILE" help:"Also write the figures to this file."`
+	Quick       bool        `help:"Take shorter samples."`
+	Only        []string    `enum:"spotkv,etcd,dragonboat" default:"spotkv,etcd,dragonboat" help:"Which stores to run."`
+	Measures    []string    `enum:"light,mixed,unpipelined,hot,writes,wave" default:"light,mixed,unpipelined,hot,writes,wave" help:"What to measure."`
+	Rounds      uint        `default:"1" help:"How many times to run the stores in turn. The table has the medians."`
+	WaveRate    uint        `default:"5000" help:"Operations a second during the wave."`
+	ServerCores string      `env:"SERVER_CORES" default:"0-15" help:"The cores for all servers. LOAD_CORES, by default 16-23, sets those for the load."`
+	Dir         string      `type:"existingdir" default:"/var/tmp" help:"Where to keep the stores' data during the run. It must be on a real disk."`
+	Port        int         `default:"7560" help:"The first of thirteen loopback ports."`
+	Spotkv      string      `default:"spotkv" help:"Another spotkv binary to run, such as an older commit's."`
+	JSON        string      `type:"path" placeholder:"FILE" help:"Also write every round's figures to this file."`
+	Dragonboat  boat.Tuning `embed:"" prefix:"dragonboat-"`
+}
+
+var stores = []store{
+	{name: "spotkv", start: startSpotkv, pipelines: true, counts: true},
+	{name: "etcd", start: startEtcd},
+	{name: "dragonboat", start: startDragonboat, pipelines: true},
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	var o options
-	kong.Parse(&o, kong.Name("bench/compare"), kong.Description("Run spotkv and etcd in turn on the same work.")).
-		FatalIfErrorf(o.run(ctx))
+	var cli struct {
+		Compare options   `cmd:"" default:"withargs" help:"Run the stores in turn on the same work. This is the default."`
+		Host    boat.Host `cmd:"" hidden:""`
+	}
+	parsed := kong.Parse(&cli, kong.Name("bench/compare"), kong.BindTo(ctx, (*context.Context)(nil)))
+	parsed.FatalIfErrorf(parsed.Run())
 }
 
-func (o *options) run(ctx context.Context) error {
+func (o *options) wants(measures ...string) bool {
+	return slices.ContainsFunc(measures, func(m string) bool { return slices.Contains(o.Measures, m) })
+}
+
+// Run compares the stores.
+func (o *options) Run(ctx context.Context) error {
 	debug.SetGCPercent(800) // gRPC's garbage must not make the load generator etcd's limit
 	fmt.Printf("servers on cores %s, load on %d others\n", o.ServerCores, runtime.NumCPU())
-	results := map[string]*figures{}
-	for _, s := range []store{
-		{name: "spotkv", start: startSpotkv, redis: true},
-		{name: "etcd", start: startEtcd},
-	} {
-		if o.Only != "both" && o.Only != s.name {
-			continue
+	results := map[string][]*figures{}
+	for range o.Rounds {
+		for _, s := range stores {
+			if !slices.Contains(o.Only, s.name) {
+				continue
+			}
+			f, err := o.measure(ctx, s)
+			if err != nil {
+				return fmt.Errorf("%s: %w", s.name, err)
+			}
+			results[s.name] = append(results[s.name], f)
 		}
-		f, err := o.measure(ctx, s)
-		if err != nil {
-			return fmt.Errorf("%s: %w", s.name, err)
-		}
-		results[s.name] = f
 	}
-	printTable(results["spotkv"], results["etcd"])
+	o.printTable(results)
 	if o.JSON == "" {
 		return nil
 	}

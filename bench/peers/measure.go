@@ -21,12 +21,21 @@ const (
 )
 
 type store struct {
-	name string
-	// start returns the ways to connect that are worth trying. The first is the usual one.
-	start func(context.Context, *options, *servers) ([]route, error)
-	// redis means that the store pipelines and has INCR. etcd's gRPC connections
-	// always carry many requests at once, so it has one peak for both kinds of client.
-	redis bool
+	name  string
+	start func(context.Context, *options, *servers) (*cluster, error)
+	// pipelines is false for etcd. Its gRPC connections always carry many requests
+	// at once, so it has one peak for both kinds of client.
+	pipelines bool
+	// counts means that the store has INCR.
+	counts bool
+}
+
+// cluster is a running store.
+type cluster struct {
+	// routes are the ways to connect that are worth trying. The first is the usual one.
+	routes []route
+	// reclaim takes one machine away, and returns when it has gone.
+	reclaim func(ctx context.Context, notice time.Duration) error
 }
 
 type route struct {
@@ -40,6 +49,7 @@ type figures struct {
 	Unpipelined bench.Result `json:"unpipelined_peak"`
 	Writes      bench.Result `json:"write_peak"`
 	Hot         bench.Result `json:"hot_key,omitzero"`
+	Wave        bench.Result `json:"wave,omitzero"`
 }
 
 // session measures one running store. After the first error it does nothing more.
@@ -52,10 +62,50 @@ type session struct {
 	err            error
 }
 
-func (o *options) measure(ctx context.Context, s store) (_ *figures, err error) {
+func (o *options) measure(ctx context.Context, s store) (*figures, error) {
+	var (
+		f   figures
+		err error
+	)
+	if o.wants("light", "mixed", "unpipelined", "writes") || o.wants("hot") && s.counts {
+		err = o.onFresh(ctx, s, func(m *session, _ *cluster) { o.calm(m, s, &f) })
+	}
+	// The wave has a cluster of its own, or etcd would have to copy every revision that the peaks wrote.
+	if err == nil && o.wants("wave") {
+		err = o.onFresh(ctx, s, func(m *session, c *cluster) { f.Wave = o.wave(m, c) })
+	}
+	return &f, err
+}
+
+// calm takes the measures that need no fault.
+func (o *options) calm(m *session, s store, f *figures) {
+	// The long warm-up lets the work left by the preload finish.
+	light := bench.Load{Connections: 128, Pipeline: 1, ReadShare: 0.7, Rate: lightRate, Warmup: m.verify, Duration: 2 * m.verify}
+	if o.wants("light") {
+		f.Light = m.run(light)
+	}
+	if o.wants("mixed") || o.wants("unpipelined") && !s.pipelines {
+		f.Mixed = m.peak(0.7, s.pipelines)
+	}
+	if !s.pipelines {
+		f.Unpipelined = f.Mixed
+	} else if o.wants("unpipelined") {
+		f.Unpipelined = m.peak(0.7, false)
+	}
+	if s.counts && o.wants("hot") {
+		light.HotConnections, light.Warmup, light.Duration = 128, m.sample, m.verify
+		f.Hot = m.run(light)
+	}
+	if o.wants("writes") {
+		f.Writes = m.peak(0, s.pipelines)
+	}
+}
+
+// onFresh starts a store, loads the keys, does some work and deletes the store.
+func (o *options) onFresh(ctx context.Context, s store, work func(*session, *cluster)) (err error) {
 	dir, err := os.MkdirTemp(o.Dir, "compare-"+s.name+"-")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	running := &servers{cores: o.ServerCores, dir: dir}
 	defer func() {
@@ -66,36 +116,25 @@ func (o *options) measure(ctx context.Context, s store) (_ *figures, err error) 
 		err = errors.Join(err, os.RemoveAll(dir))
 	}()
 	fmt.Println(s.name)
-	routes, err := s.start(ctx, o, running)
+	c, err := s.start(ctx, o, running)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	m := &session{ctx: ctx, routes: routes, route: routes[0], sample: 3 * time.Second, verify: 10 * time.Second}
+	m := &session{ctx: ctx, routes: c.routes, route: c.routes[0], sample: 3 * time.Second, verify: 10 * time.Second}
 	if o.Quick {
 		m.sample, m.verify = time.Second, 3*time.Second
 	}
 	m.bench, err = bench.New(func(ctx context.Context, n int) (bench.Conn, error) { return m.route.dial(ctx, n) }, bench.Standard)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	m.bench.Meter = descendantsCPU
 	if m.err = m.bench.Preload(ctx, 512, 4); m.err != nil {
-		return nil, m.err
+		return m.err
 	}
 
-	var f figures
-	// The long warm-up lets the work left by the preload finish.
-	light := bench.Load{Connections: 128, Pipeline: 1, ReadShare: 0.7, Rate: lightRate, Warmup: m.verify, Duration: 2 * m.verify}
-	f.Light = m.run(light)
-	f.Mixed = m.peak(0.7, s.redis)
-	f.Unpipelined = f.Mixed
-	if s.redis {
-		f.Unpipelined = m.peak(0.7, false)
-		light.HotConnections, light.Warmup, light.Duration = 128, m.sample, m.verify
-		f.Hot = m.run(light)
-	}
-	f.Writes = m.peak(0, s.redis)
-	return &f, m.err
+	work(m, c)
+	return m.err
 }
 
 func (m *session) run(load bench.Load) bench.Result {

@@ -1,22 +1,17 @@
 package main
 
 import (
-	"bufio"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
-
-	"github.com/spotkv/spotkv/internal/lab/bench"
 )
 
 const (
@@ -32,26 +27,36 @@ type servers struct {
 
 func (s *servers) logPath() string { return filepath.Join(s.dir, "log") }
 
-// start runs a server until stop sends it a signal, and returns its standard output.
-func (s *servers) start(stop syscall.Signal, env []string, command ...string) (io.Reader, error) {
+// process is a running server.
+type process struct {
+	out  io.Reader
+	stop func()
+}
+
+// peerEnv spares the peers most garbage collection, and idle threads that spin on shared cores.
+var peerEnv = []string{"GOGC=400", "GOMAXPROCS=6"}
+
+// start runs a server until it is stopped by a signal.
+func (s *servers) start(stop syscall.Signal, env []string, command ...string) (process, error) {
 	log, err := os.OpenFile(s.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
-		return nil, err
+		return process{}, err
 	}
 	defer log.Close()
 	ctx, cancel := context.WithCancel(context.Background())
 	cmd := exec.CommandContext(ctx, "taskset", append([]string{"-c", s.cores}, command...)...)
 	cmd.Env, cmd.Stderr, cmd.WaitDelay = append(os.Environ(), env...), log, stopTimeout
 	cmd.Cancel = func() error { return cmd.Process.Signal(stop) }
-	s.stops = append(s.stops, func() {
+	end := sync.OnceFunc(func() {
 		cancel()
 		_ = cmd.Wait() // it was told to die
 	})
+	s.stops = append(s.stops, end)
 	out, err := cmd.StdoutPipe()
 	if err != nil {
-		return nil, err
+		return process{}, err
 	}
-	return out, cmd.Start()
+	return process{out, end}, cmd.Start()
 }
 
 func (s *servers) stop() {
@@ -82,29 +87,3 @@ func descendantsCPU() time.Duration {
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
-
-func startSpotkv(ctx context.Context, o *options, s *servers) ([]route, error) {
-	out, err := s.start(syscall.SIGTERM, nil, o.Spotkv, "sim", "up", "--dir", filepath.Join(s.dir, "cluster"),
-		"--port", strconv.Itoa(o.Port), "--nodes", "6", "--pools", "6", "--shards", "256")
-	if err != nil {
-		return nil, err
-	}
-	ready := make(chan error, 2)
-	go func() {
-		for lines, seen := bufio.NewScanner(out), false; lines.Scan(); {
-			if !seen && strings.HasPrefix(lines.Text(), "ready") {
-				seen = true
-				ready <- nil
-			}
-		}
-		ready <- errors.New("sim up ended before it was ready")
-	}()
-	select {
-	case err = <-ready:
-	case <-ctx.Done():
-		err = ctx.Err()
-	case <-time.After(startTimeout):
-		err = fmt.Errorf("sim up was not ready in %v", startTimeout)
-	}
-	return []route{{"gateway", bench.Redis([]string{loopback(o.Port)}, "")}}, err
-}

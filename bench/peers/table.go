@@ -2,54 +2,110 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"os"
+	"slices"
 	"text/tabwriter"
+
+	"github.com/spotkv/spotkv/internal/lab/bench"
 )
 
-// printTable prints the figures beside the project's targets. Either store may be missing.
-func printTable(spotkv, etcd *figures) {
+// row is one line of the table. A figure is NaN if it was not measured.
+type row struct {
+	measure, name, format string
+	figure                func(*figures) float64
+	// less means that a lower figure is the better one.
+	less bool
+	// ratio is the target for spotkv over the better peer, and limit for spotkv's own figure. Zero is none.
+	ratio, limit float64
+}
+
+var rows = []row{
+	{measure: "mixed", name: "Peak at 70% reads, pipelined", format: "%.0f/s", ratio: 2, figure: func(f *figures) float64 { return f.Mixed.PerSecond }},
+	{measure: "unpipelined", name: "The same, one request a connection", format: "%.0f/s", figure: func(f *figures) float64 { return f.Unpipelined.PerSecond }},
+	{measure: "writes", name: "Peak at 100% writes, pipelined", format: "%.0f/s", ratio: 2, figure: func(f *figures) float64 { return f.Writes.PerSecond }},
+	{measure: "light", name: "p99 at 5,000 a second", format: "%.2f ms", less: true, figure: func(f *figures) float64 { return ifRun(f.Light, f.Light.All.P99) }},
+	{measure: "light", name: "CPU an operation at 5,000 a second", format: "%.0f µs", less: true, figure: func(f *figures) float64 { return f.Light.ServerCPU.Seconds() * 1e6 }},
+	{measure: "wave", name: "Worst 10 s p99 in a wave, reads", format: "%.2f ms", less: true, ratio: 0.5, figure: func(f *figures) float64 { return ifRun(f.Wave, f.Wave.WorstReads) }},
+	{measure: "wave", name: "The same, writes", format: "%.2f ms", less: true, ratio: 0.5, figure: func(f *figures) float64 { return ifRun(f.Wave, f.Wave.WorstWrites) }},
+	{measure: "wave", name: "Longest wait in the wave", format: "%.0f ms", less: true, figure: func(f *figures) float64 { return f.Wave.All.Max }},
+	{measure: "wave", name: "Requests that failed in the wave", format: "%.0f", less: true, figure: func(f *figures) float64 { return float64(f.Wave.Errors) }},
+	{measure: "hot", name: "INCR on one hot key", format: "%.0f/s", limit: 20_000, figure: func(f *figures) float64 { return ifRun(f.Hot, f.Hot.HotPerSecond) }},
+	{measure: "hot", name: "p99 of the other keys meanwhile", format: "%.2f ms", less: true, limit: 10, figure: func(f *figures) float64 { return ifRun(f.Hot, f.Hot.All.P99) }},
+}
+
+func ifRun(r bench.Result, figure float64) float64 {
+	if r.Load.Duration == 0 {
+		return math.NaN()
+	}
+	return figure
+}
+
+// printTable prints the medians of the rounds, and spotkv's over the better peer's.
+func (o *options) printTable(results map[string][]*figures) {
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 3, ' ', 0)
 	defer w.Flush()
-	fmt.Fprintln(w, "\n\tspotkv\tetcd\tratio\ttarget")
-	for _, row := range []struct {
-		name, format string
-		figure       func(*figures) float64
-		target       float64
-	}{
-		{"Peak at 70% reads, pipelined", "%.0f/s", func(f *figures) float64 { return f.Mixed.PerSecond }, 4},
-		{"The same, one request a connection", "%.0f/s", func(f *figures) float64 { return f.Unpipelined.PerSecond }, 2.5},
-		{"Peak at 100% writes, pipelined", "%.0f/s", func(f *figures) float64 { return f.Writes.PerSecond }, 3},
-		{"p99 at 5,000 a second", "%.2f ms", func(f *figures) float64 { return f.Light.All.P99 }, 2.0 / 3},
-		{"CPU an operation at 5,000 a second", "%.0f µs", func(f *figures) float64 { return f.Light.ServerCPU.Seconds() * 1e6 }, 1.0 / 3},
-	} {
-		cell := func(f *figures) (float64, string) {
-			if f == nil {
-				return 0, "-"
-			}
-			return row.figure(f), fmt.Sprintf(row.format, row.figure(f))
-		}
-		ours, ourText := cell(spotkv)
-		theirs, theirText := cell(etcd)
-		ratio, bound, met := ours/theirs, "at least", ours >= row.target*theirs
-		if row.target < 1 {
-			bound, met = "at most", ours <= row.target*theirs && spotkv != nil && spotkv.Light.Errors == 0
-		}
-		ratioText, verdict := "-", ""
-		if spotkv != nil && theirs > 0 {
-			ratioText, verdict = fmt.Sprintf("%.2f", ratio), mark(met)
-		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %.2f\t%s\n", row.name, ourText, theirText, ratioText, bound, row.target, verdict)
+	fmt.Fprint(w, "\n")
+	for _, s := range stores {
+		fmt.Fprint(w, "\t", s.name)
 	}
-	if spotkv != nil {
-		hot := spotkv.Hot
-		fmt.Fprintf(w, "INCR on one hot key\t%.0f/s\t-\t-\tat least 20000\t%s\n", hot.HotPerSecond, mark(hot.HotPerSecond >= 20_000 && hot.Errors == 0))
-		fmt.Fprintf(w, "p99 of the other keys meanwhile\t%.2f ms\t-\t-\tunder 10\t%s\n", hot.All.P99, mark(hot.All.P99 < 10 && hot.Errors == 0))
+	fmt.Fprintln(w, "\tover the better\ttarget")
+	for _, r := range rows {
+		if !o.wants(r.measure) {
+			continue
+		}
+		fmt.Fprint(w, r.name)
+		ours, better := math.NaN(), math.NaN()
+		for i, s := range stores {
+			figure := r.median(results[s.name])
+			fmt.Fprint(w, "\t", cell(r.format, figure))
+			if i == 0 {
+				ours = figure
+			} else if math.IsNaN(better) || r.less && figure < better || !r.less && figure > better {
+				better = figure
+			}
+		}
+		clean := !slices.ContainsFunc(results["spotkv"], func(f *figures) bool {
+			return r.measure == "wave" && f.Wave.Errors > 0 || r.measure == "hot" && f.Hot.Errors > 0
+		})
+		fmt.Fprintf(w, "\t%s\t%s%s\n", cell("%.2f", ours/better), r.verdict(ours/better, r.ratio, clean), r.verdict(ours, r.limit, clean))
 	}
 }
 
-func mark(met bool) string {
-	if met {
-		return "met"
+func (r row) median(rounds []*figures) float64 {
+	if len(rounds) == 0 {
+		return math.NaN()
 	}
-	return "MISSED"
+	var all []float64
+	for _, f := range rounds {
+		all = append(all, r.figure(f))
+	}
+	slices.Sort(all)
+	return (all[(len(all)-1)/2] + all[len(all)/2]) / 2
+}
+
+func cell(format string, figure float64) string {
+	if math.IsNaN(figure) {
+		return "-"
+	}
+	return fmt.Sprintf(format, figure)
+}
+
+// verdict holds a figure against a target. No target is met unless the runs were clean of errors.
+func (r row) verdict(figure, target float64, clean bool) string {
+	if target == 0 {
+		return ""
+	}
+	bound, met := "at least", figure >= target
+	if r.less {
+		bound, met = "at most", figure <= target
+	}
+	switch text := fmt.Sprint(bound, " ", target); {
+	case math.IsNaN(figure):
+		return text
+	case met && clean:
+		return text + ": met"
+	default:
+		return text + ": MISSED"
+	}
 }
