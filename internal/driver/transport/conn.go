@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	readBufferBytes = 8 << 10
+	// A node has a connection from every gateway, so an idle one must hold little. This
+	// buffer is only for the heads of packets: see socket.Read for the one that saves system calls.
+	readBufferBytes = 256
 	// arrivingInterval spaces the frames that say that a large message is coming in.
 	arrivingInterval = 10 * time.Millisecond
 )
@@ -34,6 +36,9 @@ type conn struct {
 	unfinished atomic.Bool
 	heard      atomic.Bool   // a packet came since the last sweep
 	closed     atomic.Uint32 // a cause
+	// unanswered counts the frames sent since a packet last came. See stuck.go.
+	unanswered atomic.Uint32
+	bypassing  atomic.Bool
 
 	mu     sync.Mutex
 	socket *socket  // nil until connected
@@ -45,6 +50,7 @@ type conn struct {
 	writing bool // a goroutine has the turn at writing
 	busyFor int  // frames
 	ended   bool
+	checked time.Time // when the kernel was last asked whether it is stuck
 }
 
 // serve sends what was waiting, then delivers frames until the connection ends.
@@ -55,6 +61,7 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 		c.peerKey = peerKey(secured.ConnectionState())
 		s.keep(nil)
 	}
+	s.readsAhead = true
 	if err := s.direct.tuneForFrames(); err != nil {
 		t.warn(err)
 	}
@@ -77,7 +84,11 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 }
 
 func (t *Transport) deliverAll(c *conn) error {
-	in, packets := bufio.NewReaderSize(c.stream, readBufferBytes), wire.Receiver{Room: &t.receiving}
+	size := readBufferBytes
+	if c.peerKey == nil {
+		size = recordBytes // there is no buffer of TLS's beneath
+	}
+	in, packets := bufio.NewReaderSize(c.stream, size), wire.Receiver{Room: &t.receiving}
 	defer packets.Close()
 	var told time.Time
 	for t.ctx.Err() == nil {
@@ -87,6 +98,7 @@ func (t *Transport) deliverAll(c *conn) error {
 		}
 		c.used.Store(true)
 		c.heard.Store(true)
+		c.unanswered.Store(0)
 		c.unfinished.Store(packets.Unfinished())
 		if f.From != 0 && (f.From != c.peer.ID || !c.adopted.Load()) {
 			t.adopt(c, f.Header)

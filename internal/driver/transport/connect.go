@@ -48,9 +48,16 @@ func (t *Transport) checkExposure(_, addr string, _ syscall.RawConn) error {
 	return nil
 }
 
-func (t *Transport) dial(ctx context.Context, addr string) (net.Conn, error) {
+// connect dials and greets. The stream is the socket, or TLS over it.
+func (t *Transport) connect(ctx context.Context, addr string, purpose byte) (s *socket, stream net.Conn, err error) {
 	dialer := net.Dialer{Timeout: dialTimeout, Control: t.checkExposure}
-	return dialer.DialContext(ctx, "tcp", addr)
+	tcp, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	s = newSocket(tcp)
+	stream, _, err = t.greet(ctx, s, purpose)
+	return s, stream, err
 }
 
 // dialAndServe dials for as long as there are frames for the peer.
@@ -78,12 +85,7 @@ func (t *Transport) dialAndServe(c *conn) {
 
 // dialOnce returns nil when a connection that worked has ended.
 func (t *Transport) dialOnce(c *conn) error {
-	tcp, err := t.dial(t.ctx, c.addr)
-	if err != nil {
-		return err
-	}
-	s := newSocket(tcp)
-	stream, _, err := t.greet(t.ctx, s, forFrames)
+	s, stream, err := t.connect(t.ctx, c.addr, forFrames)
 	if err == nil {
 		t.serve(c, s, stream)
 	}

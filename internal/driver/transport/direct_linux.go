@@ -62,6 +62,25 @@ func (d *directIO) read(b []byte) (int, error) {
 	return int(d.in.n), nil
 }
 
+// tryRead returns how much the kernel had. Any end or error is left for the next read to find.
+func (d *directIO) tryRead(b []byte) int {
+	d.in.buf, d.in.errno = b, syscall.EAGAIN
+	_ = d.raw.Control(func(fd uintptr) { d.in.call(syscall.SYS_READ, fd) })
+	if d.in.buf = nil; d.in.errno != 0 {
+		return 0
+	}
+	return int(d.in.n)
+}
+
+// retransmitting reports whether sent bytes have timed out, and nothing has been acknowledged since.
+func (d *directIO) retransmitting() (is bool) {
+	_ = d.raw.Control(func(fd uintptr) { // a closed socket is not
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		is = err == nil && info.Retransmits > 0
+	})
+	return is
+}
+
 // tryWrite returns how much the kernel took without waiting.
 func (d *directIO) tryWrite(b []byte) (int, error) {
 	d.out.buf = b

@@ -16,3 +16,7 @@ func (d *directIO) tuneForFrames() error { return nil }
 func (d *directIO) read(b []byte) (int, error) { return d.tcp.Read(b) }
 
 func (d *directIO) tryWrite([]byte) (int, error) { return 0, nil }
+
+func (d *directIO) tryRead([]byte) int { return 0 }
+
+func (d *directIO) retransmitting() bool { return false }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,6 +20,8 @@ const (
 	// A small frame waits behind at most unsentBytes in the kernel, and as much in the write
 	// that is under way. Left alone, the kernel would take megabytes.
 	unsentBytes = 32 << 10
+	// recordBytes bounds a TLS record, since the receiver keeps a buffer for the largest that it ever got.
+	recordBytes = 4 << 10
 	// A frame of busyItems or more is the sign of a loaded sender, which has better
 	// things to do than to encrypt and write it, and the next busyFrames.
 	busyItems, busyFrames = 8, 8
@@ -151,8 +154,11 @@ func (c *conn) seal(packets *[]byte) *[]byte {
 	}
 	sealed := borrow()
 	c.socket.keep(*sealed)
-	if _, err := c.stream.Write(*packets); err != nil {
-		c.close(causeOf(err))
+	for record := range slices.Chunk(*packets, recordBytes) {
+		if _, err := c.stream.Write(record); err != nil {
+			c.close(causeOf(err))
+			break
+		}
 	}
 	*sealed = c.socket.keep(nil)
 	scratch.Put(packets)

@@ -5,12 +5,21 @@ import (
 	"sync"
 )
 
+const aheadBytes = 64 << 10
+
+var aheadBuffers = sync.Pool{New: func() any { return new([aheadBytes]byte) }}
+
 // socket is a TCP connection beneath TLS. Once it is told to keep what is written to it,
 // writing through TLS only encrypts. A sender can then encrypt a frame and offer it to
 // the kernel itself, with no hand-off and no risk of blocking.
 type socket struct {
 	net.Conn
 	direct *directIO
+
+	// These belong to the reader. Unread is what is left of ahead, which is nil without any.
+	readsAhead bool
+	ahead      *[aheadBytes]byte
+	unread     []byte
 
 	// mu is needed since TLS writes its alerts from the goroutine that reads.
 	mu      sync.Mutex
@@ -21,6 +30,22 @@ type socket struct {
 func newSocket(tcp net.Conn) *socket {
 	conn := Direct(tcp).(*directConn)
 	return &socket{Conn: conn, direct: conn.direct}
+}
+
+// Read borrows a large buffer only while bytes are streaming in, and never waits with one.
+func (s *socket) Read(b []byte) (n int, err error) {
+	if s.ahead != nil {
+		n = copy(b, s.unread)
+		s.unread = s.unread[n:]
+	} else if n, err = s.Conn.Read(b); n == len(b) && s.readsAhead {
+		s.ahead = aheadBuffers.Get().(*[aheadBytes]byte)
+		s.unread = s.ahead[:s.direct.tryRead(s.ahead[:])]
+	}
+	if s.ahead != nil && len(s.unread) == 0 {
+		aheadBuffers.Put(s.ahead)
+		s.ahead, s.unread = nil, nil
+	}
+	return n, err
 }
 
 func (s *socket) Write(b []byte) (int, error) {

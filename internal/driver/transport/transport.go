@@ -111,18 +111,15 @@ func (t *Transport) Send(to cluster.Contact, f *wire.Frame) {
 
 func (t *Transport) sendTo(to cluster.Contact, f *wire.Frame) {
 	if c := t.route(to); c != nil {
-		c.send(f, &t.sending)
+		if c.send(f, &t.sending); to.Addr != "" && c.seemsStuck() {
+			go t.bypass(c, to)
+		}
 	}
 }
 
 // DialBulk opens a connection that the peer hands to its onBulk.
 func (t *Transport) DialBulk(ctx context.Context, addr string) (net.Conn, error) {
-	tcp, err := t.dial(ctx, addr)
-	if err != nil {
-		return nil, err
-	}
-	s := newSocket(tcp)
-	stream, _, err := t.greet(ctx, s, forBulk)
+	s, stream, err := t.connect(ctx, addr, forBulk)
 	if err != nil {
 		return nil, err
 	}
