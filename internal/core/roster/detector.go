@@ -145,7 +145,11 @@ func (r *Roster) startProbe(p *Peer, extra time.Duration, alarm bool) {
 
 // Tick sends the pings and reaches the verdicts that are due. It returns when
 // to call it next.
-func (r *Roster) Tick() time.Duration { return min(r.tickProbes(), r.tickSlowness()) }
+func (r *Roster) Tick() time.Duration {
+	wake := r.tickProbes()
+	r.slowness.due = r.tickSlowness()
+	return min(wake, r.slowness.due)
+}
 
 func (r *Roster) tickProbes() time.Duration {
 	if r.now < r.wake {

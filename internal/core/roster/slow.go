@@ -66,6 +66,8 @@ type slowness struct {
 	// measuring means that this interval's figures are wanted, even if the machine is idle.
 	measuring bool
 	nextProbe time.Duration
+	// due is when it last asked to be ticked, or zero.
+	due time.Duration
 }
 
 // tickSlowness ends an interval if it is over, and returns when to call it next.
@@ -105,6 +107,10 @@ func (r *Roster) judge() {
 		s.suspected = 0
 	} else if s.suspected == 0 {
 		s.suspected = r.now
+	}
+	// A starved node with little traffic hears its answers while it still runs, so a late timer is a sign too.
+	if s.due != 0 {
+		latest.Network = max(latest.Network, r.now-s.due)
 	}
 	late := s.suspected != 0 || standsOut(latest, s.usual)
 	compare := (late && !r.self.Slow) || (r.self.Slow && fresh.Rate == 0)
