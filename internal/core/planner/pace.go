@@ -97,17 +97,17 @@ func (p *Planner) setPace() {
 func (p *Planner) mayOrder() bool { return p.pacing.credit >= 1 }
 
 // Paces returns the paces to send after a Plan. The cell's is shared in proportion to
-// what each destination has to receive, so one that falls behind gets more.
+// each destination's link and to what it has to receive, so one that falls behind gets more.
 func (p *Planner) Paces() (paces []Pace) {
 	if p.repairs.copies == 0 {
 		return nil
 	}
 	ordered := 0.0
 	for _, m := range p.machines {
-		ordered += repairsTo(m)
+		ordered += repairsTo(m) * m.rate()
 	}
 	for _, m := range p.machines {
-		if own := repairsTo(m); own > 0 && p.now-m.pacedAt >= PaceInterval {
+		if own := repairsTo(m) * m.rate(); own > 0 && p.now-m.pacedAt >= PaceInterval {
 			m.pacedAt = p.now
 			paces = append(paces, Pace{m.ID, wire.Pace{Rate: int64(p.pacing.rate * own / ordered)}})
 		}
