@@ -1,5 +1,7 @@
 # Pacing copies
 
+The controllers described here were replaced by [one scheduler](one-scheduler.md).
+
 ## The problem
 
 In a wave every survivor's link is full of copies, and requests wait in the same queue. Unpaced, four copies into a

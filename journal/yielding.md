@@ -1,5 +1,7 @@
 # Copies yield to the disk and the processors
 
+The controllers described here were replaced by [one scheduler](one-scheduler.md).
+
 ## The problem
 
 Copies slowed down only for a full link. With unlimited links, a pool reclaimed at half of the peak (`bench/loaded-wave`) had given a
