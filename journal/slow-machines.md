@@ -37,6 +37,7 @@ The seeded stories found each of these. They have thin traffic and few machines,
 | Compare with whatever the neighbours have | With every disk pausing, the one busy machine was singled out in 3 of 300 seeds: a maximum grows with the number of samples | Neighbours that are asked make their own work every 10 ms, and an interval with under 24 round trips cannot show that all was well |
 | Probe every 10 ms exactly | Against a stop of 19 ms in 20 it read 11 ms, under the limit of 12 | The same variation |
 | Only round trips start a comparison | In 1 of 3,000 seeds a starved machine with thin traffic got its answers within its own 1 ms, and never asked | A late timer starts one too |
+| Ask after every bad figure | On an overloaded box each node sent 115 pings a second | Only the first in a minute does that, and otherwise three within 400 ms. The saving was not measured |
 | Only the zone's median | With 5% loss everywhere, it read 2 ms by chance, against 94 | Five opinions at least, and those from other zones can only raise the limit |
 | Most neighbours need eight figures | Safe, but verdicts took 0.92 s or more, up from 0.50 | Three figures, the worst of the last four, and for the first second any neighbour with half the trouble is a veto. Without the veto, 1 of 200 plays with all slow singled one out; with it, none |
 | Forget the neighbours' figures after 1 s | Where a hop takes 5 ms, every node passed the bare margin and probed for ever: 5 million events in 5 minutes | What is usual is remembered, and falls with the node's own figures |

@@ -24,6 +24,9 @@ const (
 	lagFactor = 2
 	// opinionFor is how long a neighbour's figures are used.
 	opinionFor = time.Second
+	// Asking can cost hundreds of pings. So a machine that has had a bad figure within
+	// spikeMemory takes them for noise, and asks only after three in quick succession.
+	spikeMemory = time.Minute
 	// While it is measured, a machine makes work for itself unless each probeGap has some
 	// for its disk, and enoughTrips. With less it would miss what a busy neighbour feels.
 	probeGap    = 10 * time.Millisecond
@@ -66,6 +69,9 @@ type slowness struct {
 	// measuring means that this interval's figures are wanted, even if the machine is idle.
 	measuring bool
 	nextProbe time.Duration
+	// bad is when its last two bad figures were taken, the later first. Until eagerUntil, one is reason to ask.
+	bad        [2]time.Duration
+	eagerUntil time.Duration
 	// due is when it last asked to be ticked, or zero.
 	due time.Duration
 }
@@ -112,7 +118,14 @@ func (r *Roster) judge() {
 	if s.due != 0 {
 		latest.Network = max(latest.Network, r.now-s.due)
 	}
-	late := s.suspected != 0 || standsOut(latest, s.usual)
+	late := s.suspected != 0
+	if standsOut(latest, s.usual) {
+		if s.bad[0] == 0 || r.now-s.bad[0] > spikeMemory {
+			s.eagerUntil = r.now + lagFigures*lagInterval
+		}
+		late = late || r.now < s.eagerUntil || r.now-s.bad[1] < ownRank*lagInterval
+		s.bad = [2]time.Duration{r.now, s.bad[0]}
+	}
 	compare := (late && !r.self.Slow) || (r.self.Slow && fresh.Rate == 0)
 	s.measuring = r.self.Slow || (s.asked != 0 && r.now-s.asked < 3*lagInterval)
 	if !compare && !standsOut(wire.Lag{Network: distant}, s.usual) {
