@@ -27,6 +27,7 @@ const (
 type handover struct {
 	to    cluster.ReplicaID
 	stage handoverStage
+	// until is when the stage runs out of time. With no stage, it is when another may begin.
 	until time.Duration
 }
 
@@ -105,6 +106,9 @@ func (l *leader) mayLead(position int) bool {
 // offerLead starts a handover, now or when the node has room for one more.
 func (l *leader) offerLead(f *follower) {
 	h, line := l.r.host, &l.r.host.handovers
+	if h.now < l.handover.until {
+		return
+	}
 	// An outgoing leader holds up a move, and moves are spread out already.
 	if line.running >= maxHandovers || (h.now < line.next && !l.outgoing()) {
 		h.awaitHandover(l.r)
@@ -167,6 +171,8 @@ func (l *leader) passLead() {
 func (l *leader) tickHandover() {
 	if l.handover.stage != 0 && l.r.now() >= l.handover.until {
 		l.endHandover()
+		// Transfers that keep failing must leave room for writes, and for parking.
+		l.handover.until = l.stageDeadline()
 		l.r.retryHeld()
 		l.reconsider()
 	}
