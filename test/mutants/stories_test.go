@@ -84,7 +84,7 @@ var scriptedMutants = []struct {
 
 	// Leader reads.
 	{"a leader read before the first commit", story("read_at_a_new_leader", `MGET k: *[$"old"]`),
-		edit{"core/replica/requests.go", "l == nil || l.tip == nil ||", "l == nil || (q.Write && l.tip == nil) ||"}},
+		edit{"core/replica/requests.go", "l == nil || l.tip == nil:", "l == nil || (q.Write && l.tip == nil):"}},
 	{"an old confirmation for a later read", story("read_with_a_late_confirmation", `MGET k: *[$"old"]`),
 		edit{"core/replica/reads/rounds.go", "q.latest + 1}", "max(q.latest, 1)}"}},
 	{"a doubtful voter confirms", story("read_confirmed_by_an_old_disk", "GET k: old"),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // A snapshot is of use only with the log that follows it, and only if its
@@ -18,7 +19,7 @@ const (
 	// stalledWriteRate is the bytes a second that writers get, once their allowance
 	// is spent, while the member acknowledges nothing. It is half of the least rate of a copy.
 	stalledWriteRate = 1 << 20
-	// silenceBorne is how long the log is kept for a member that has fallen silent.
+	// silenceBorne is how long the log is kept for a member that has fallen silent, or stores nothing.
 	silenceBorne = 10 * time.Second
 )
 
@@ -28,11 +29,14 @@ const (
 type catchUp struct {
 	// allowance is the value of raftLog.appended at which writers must wait.
 	allowance int64
-	// match is the member's as of counted. Heard is when it was last not silent,
+	// match is the member's as of counted. Heard is when it was last storing,
 	// and gained when its match last rose.
 	match                  uint64
 	counted, heard, gained time.Duration
 }
+
+// storing reports whether its machine answers, and can make entries durable.
+func (f *follower) storing() bool { return !f.peer.Silent() && !f.peer.Ailing }
 
 // followCatchUps brings up to date what the log is kept for, and how much writers may add to it.
 func (l *leader) followCatchUps() {
@@ -51,7 +55,7 @@ func (l *leader) followCatchUps() {
 		case f.match == 0 && log.keepFrom != 0 && !f.peer.Silent():
 			keep = min(keep, log.keepFrom) // the last leader may have kept it for this one
 		}
-		if f.catchUp.allowance != 0 && !f.peer.Silent() {
+		if f.catchUp.allowance != 0 && f.storing() {
 			allowance = min(allowance, f.catchUp.allowance)
 		}
 	}
@@ -63,7 +67,7 @@ func (l *leader) followCatchUps() {
 
 // tickCatchUps lets waiting writes go on as the allowance rises.
 func (l *leader) tickCatchUps() {
-	if l.followCatchUps(); l.tip != nil && !l.paced() {
+	if l.followCatchUps(); l.tip != nil && !l.paced(0) {
 		l.r.retryHeld()
 	}
 }
@@ -71,7 +75,7 @@ func (l *leader) tickCatchUps() {
 func (l *leader) countCatchUp(f *follower, m *cluster.Member) {
 	c, log, now := &f.catchUp, &l.r.log, l.r.now()
 	switch {
-	case f.peer.Silent():
+	case !f.storing():
 		if now-c.heard > silenceBorne {
 			*c = catchUp{}
 		}
@@ -89,7 +93,7 @@ func (l *leader) countCatchUp(f *follower, m *cluster.Member) {
 	if c.match != 0 && f.match > c.match {
 		mean := int64(log.bytes+log.spilledBytes) / int64(max(log.last()-log.prevIndex, 1))
 		c.allowance, c.gained = c.allowance+int64(f.match-c.match)*mean/2, now
-	} else if now-c.gained >= behindAfter && c.allowance < log.appended+stalledWriteRate {
+	} else if now-c.gained >= behindAfter && c.allowance < log.appended+2*wire.MaxRequestBytes {
 		c.allowance += int64((now - c.counted).Seconds() * stalledWriteRate)
 	}
 	c.match, c.counted, c.heard = f.match, now, now
@@ -100,9 +104,10 @@ func (r *Replica) worthReplaying() int64 {
 	return max(r.state.Ledger.Bytes, 4*int64(r.host.Memory.Log))
 }
 
-// paced reports whether writes must wait for a member that is catching up.
-func (l *leader) paced() bool {
-	return l.r.log.appended+int64(l.batchBytes) >= l.allowance
+// paced reports whether a write of some bytes must wait for a member that is catching up.
+// A large one waits until it fits, or small ones would have to wait for its overdraft.
+func (l *leader) paced(bytes int) bool {
+	return l.r.log.appended+int64(l.batchBytes+bytes) >= l.allowance
 }
 
 // wantedFrom returns the indexes after which other members need the log: lagging

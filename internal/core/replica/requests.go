@@ -76,7 +76,7 @@ func (r *Replica) dispatch(q *request) {
 			r.questionLeader() // the gateway may have been sent away by that very leader
 		}
 		r.refuse(q, wire.NotLeader)
-	case l == nil || l.tip == nil || (q.Write && l.paced()):
+	case l == nil || l.tip == nil:
 		r.hold(q)
 	case r.host.blamed(q):
 		r.refuse(q, wire.Harmful)
@@ -106,7 +106,7 @@ func (r *Replica) retryHeld() {
 func (r *Replica) expireHeld() {
 	status := wire.NotLeader
 	if r.leader != nil {
-		if status = wire.Unsafe; r.leader.paced() {
+		if status = wire.Unsafe; r.leader.paced(wire.MaxRequestBytes) {
 			status = wire.Busy
 		}
 	}

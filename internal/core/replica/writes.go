@@ -78,7 +78,7 @@ func (l *leader) admitsWrite(q *request) bool {
 	switch {
 	case known != nil:
 		l.answerOnceSaved(q, known.Reply, known.Index)
-	case l.handover.pausing() || l.parking != 0:
+	case l.handover.pausing() || l.parking != 0 || l.paced(len(q.Body)):
 		l.r.hold(q)
 	case l.config().Parked():
 		l.r.refuse(q, wire.Parked)

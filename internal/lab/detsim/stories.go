@@ -154,8 +154,9 @@ func (s *stage) evacuateIdle() {
 	s.rest()
 	s.spare(s.lead)
 	s.pass(time.Second)
-	s.announce(s.lead, 30*time.Second)
-	if !s.awaitSuccessor(maxStall) {
+	const notice = 30 * time.Second // handovers are spread over half of it
+	s.announce(s.lead, notice)
+	if !s.await(notice/2, func() bool { return s.leader(s.shard) != s.lead }) || !s.awaitSuccessor(maxStall) {
 		fail("a doomed leader kept an idle shard", "shard %d", s.shard)
 	}
 	s.reachedIf(s.awaitRemoval(s.lead, 15*time.Second), idleEvacuation)
