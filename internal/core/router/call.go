@@ -313,7 +313,6 @@ func (r *Router) succeed(c *call, author cluster.NodeID, reply *wire.Reply) {
 	}
 	s.noteCommitted(reply.Term, reply.Index)
 	r.finish(c, Result{Body: reply.Body, Index: reply.Index})
-	s.served[kind], s.failingUntil[kind] = r.now.Mono, 0
 	if s.leader != author || reply.Term > s.term {
 		r.learnLeader(s, reply.Term, author)
 	}
@@ -346,6 +345,11 @@ func (r *Router) fail(c *call, reason string) {
 }
 
 func (r *Router) finish(c *call, result Result) {
+	if s := &r.shards[c.Shard]; result.Err == nil {
+		for kind := range c.kind() + 1 { // a shard that takes writes serves reads too
+			s.served[kind], s.failingUntil[kind] = r.now.Mono, 0
+		}
+	}
 	r.finished = append(r.finished, outcome{c.Done, result})
 	c.detach()
 	if c.Write {

@@ -201,6 +201,23 @@ func TestFailingShardFailsFastUntilItSucceeds(t *testing.T) {
 	w.call(true).want(t, nil, 5*ms)
 }
 
+func TestAnySuccessEndsFailingFastForReads(t *testing.T) {
+	for name, succeed := range map[string]func(*world) *ended{
+		"a write":       func(w *world) *ended { return w.call(true) },
+		"a quorum read": func(w *world) *ended { _, e := w.poll(); return e },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := pollWorld(t)
+			w.script(wire.Unsafe)
+			w.call(false).want(t, ErrNotApplied, DefaultHold)
+			w.script(wire.OK)
+			succeed(w).want(t, nil, 5*ms)
+			w.script(wire.Unsafe, wire.OK)
+			w.call(false).want(t, nil, DefaultHold)
+		})
+	}
+}
+
 func TestOutageAndReturn(t *testing.T) {
 	w := newWorld(t, 4)
 	for _, m := range w.machines {
