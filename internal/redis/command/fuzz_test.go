@@ -47,20 +47,77 @@ func FuzzEval(f *testing.F) {
 	})
 }
 
+// fuzzKeys are one of each type, and of each collection one too large for a single row.
+var fuzzKeys = []string{"s", "hash", "set", "zset", "list", "Hash", "Set", "Zset", "List", "k"}
+
+func newFuzzShard(t testing.TB) *shard {
+	s := newShard(t)
+	s.do("set", "s", "10", "px", "1500")
+	for add, key := range map[string]string{"hset": "hash", "sadd": "set", "zadd": "zset", "rpush": "list"} {
+		s.do(add, key, "1", "1", "2", "f")
+		s.do(add, strings.ToUpper(key[:1])+key[1:], "1", "1", "2", "f", "3", strings.Repeat("m", 5000))
+	}
+	return s
+}
+
+// fuzzWords splits a line. A word such as "@list" stands for that key's DUMP.
+func (s *shard) fuzzWords(line string) []string {
+	words := strings.Split(line, " ")
+	for i, word := range words {
+		if key, ok := strings.CutPrefix(word, "@"); ok {
+			payload, _ := s.ask(0, false, command.Words("dump", key))
+			words[i] = string(payload.Text)
+		}
+	}
+	return words
+}
+
+// fuzzSeeds returns, for each command on keys, a few lines that it accepts and one that it may not.
+func fuzzSeeds(t testing.TB) (lines []string) {
+	shapes := []string{
+		"K", "K f", "K 1", "K 1 2", "K 0 -1", "K 1 f", "K - +", "K K", "K K f", "K K 0 -1", "1 K", "K 1 K", "1 K left", "1 K min", "K K left right", "K before f 1",
+		"K fields 1 f", "K fields 1 f 1", "K 9 fields 1 f", "encoding K", "usage K", "k 0 @K", "K f 9223372036854775807", "K -1 4194303",
+	}
+	for _, spec := range command.All() {
+		lines = append(lines, spec.Name+" "+strings.ToLower(spec.Syntax))
+		for _, key := range fuzzKeys {
+			s := newFuzzShard(t)
+			for _, shape := range shapes {
+				line := spec.Name + " " + strings.ReplaceAll(shape, "K", key)
+				words := s.fuzzWords(line)
+				if found, _ := command.Find(command.Words(words...)); found != nil && s.checked(words...) == nil {
+					lines = append(lines, line)
+					break
+				}
+			}
+		}
+	}
+	return lines
+}
+
+func TestFuzzSeedsReachEveryCommandOnKeys(t *testing.T) {
+	accepted := map[string]int{}
+	for _, line := range fuzzSeeds(t) {
+		name, _, _ := strings.Cut(line, " ")
+		accepted[name]++
+	}
+	for _, spec := range command.All() {
+		if accepted[spec.Name] < 2 && strings.Contains(spec.Syntax, "key") && !spec.Has(command.Script) && spec.Name != "watch" { // a gateway's own
+			t.Errorf("no seed runs %s without an error", spec.Name)
+		}
+	}
+}
+
 // FuzzCommands runs a few commands, one to a line, on one shard as time passes.
 func FuzzCommands(f *testing.F) {
-	for _, spec := range command.All() {
-		for _, args := range []string{" s", " h f", " k 1", " k 1 2", " h f 9223372036854775807", " s -1 4194303", " " + strings.ToLower(spec.Syntax)} {
-			f.Add(spec.Name + args + "\n" + spec.Name + args)
-		}
+	for _, line := range fuzzSeeds(f) {
+		f.Add(line + "\n" + line)
 	}
 	f.Fuzz(func(t *testing.T, lines string) {
 		scripttest.Within(t, fuzzCPU, 16*script.MaxBytes, func() {
-			s := newShard(t)
-			s.do("set", "s", "10", "px", "1500")
-			s.do("hset", "h", "f", "1")
+			s := newFuzzShard(t)
 			for _, line := range strings.SplitN(lines, "\n", 8) {
-				words := strings.Split(line, " ")
+				words := s.fuzzWords(line)
 				if spec, _ := command.Find(command.Words(words...)); spec == nil {
 					continue // a gateway would refuse it
 				} else if err := s.checked(words...); err != nil && !spec.Has(command.Script) && len(s.Last.Tx.Changes()) > 0 {
