@@ -85,7 +85,7 @@ func replay(s *State, records []disk.LogRecord) (l raftLog, gap bool) {
 		if rec.Life|blankBit != s.Life|blankBit {
 			continue
 		}
-		s.Life &= rec.Life
+		s.Life = rec.Life // each change of the blank bit is logged, so the last record has it
 		s.Hard = laterHardState(s.Hard, rec.Hard)
 		if len(rec.Entries) == 0 {
 			continue

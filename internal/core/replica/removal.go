@@ -33,10 +33,12 @@ func (r *Replica) onOwnRemoval() {
 	r.questionLeader() // and on, as a stray, until it may go
 }
 
-// setAside makes a kept replica blank: it never votes, and a recovery does not
-// take it for a witness that no write is missing.
+// setAside makes a kept replica blank, on its disk too: it never votes, and a
+// recovery does not take it for a witness that no write is missing.
 func (r *Replica) setAside() {
-	if r.doubt&blankBit == 0 {
+	if r.state.Life&blankBit == 0 {
+		r.state.Life, r.changed = r.state.Life|blankBit, true
 		r.beginDoubt(true)
+		r.writeRecord(nil)
 	}
 }
