@@ -14,9 +14,9 @@ import (
 // whatever its size, and tells each destination its part of the bytes.
 
 const (
-	// Repairs are due when noticeShare of a notice has passed, which leaves the last
-	// ones time to end by two thirds of it. Sooner earns nothing: a doomed replica still votes.
-	noticeShare = 0.55
+	// Repairs should end by two thirds of a notice. Sooner earns nothing: a doomed replica
+	// still votes. They are due tailTime earlier, for the notice to be heard and the last to be swapped in.
+	tailTime = 2 * time.Second
 	// Without a notice they take undatedTime, or longer if that would need over half of the links.
 	undatedTime = 10 * time.Second
 	// leastTime is what a backlog is given once it is overdue.
@@ -52,7 +52,7 @@ func (t transfers) weight() float64 { return float64(t.bytes + int64(t.copies)*r
 func repairsTo(m *machine) float64 { return m.queued(cluster.Copies - 1).weight() }
 
 func (m *machine) due() cluster.Millis {
-	return m.noticed.Add(time.Duration(noticeShare * float64(m.Deadline.Sub(m.noticed))))
+	return m.noticed.Add(m.Deadline.Sub(m.noticed)*2/3 - tailTime)
 }
 
 // setPace works out what the backlog needs, and earns the credit for orders.
