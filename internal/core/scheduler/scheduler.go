@@ -25,7 +25,7 @@ const (
 	chunkTime     = 4 * time.Millisecond
 	minChunkBytes = 1400
 	// MaxChunkBytes bounds what Chunk returns.
-	MaxChunkBytes = 128 << 10
+	MaxChunkBytes = 256 << 10
 
 	// maxQueued is how many jobs may stand before a new one for the link out.
 	maxQueued = 3

@@ -125,6 +125,7 @@ func (o *outflow) run(ctx context.Context, request wire.CopyRequest) error {
 	if err := o.conn.SetReadDeadline(time.Now().Add(servingIdle)); err != nil {
 		return err
 	}
+	o.conn.out, o.chunk = nil, nil // the connection may now be idle for long
 	return o.conn.send(last)
 }
 
