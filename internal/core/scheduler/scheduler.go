@@ -26,9 +26,6 @@ const (
 	minChunkBytes = 1400
 	// MaxChunkBytes bounds what Chunk returns.
 	MaxChunkBytes = 256 << 10
-
-	// maxQueued is how many jobs may stand before a new one for the link out.
-	maxQueued = 3
 )
 
 // Resource is something that a chunk may wait for.
@@ -67,6 +64,8 @@ type Scheduler struct {
 
 	// waiting has the jobs that have asked, the most urgent first.
 	waiting []*Job
+	// sending has the snapshots that were admitted and have not ended.
+	sending []*Job
 	jobs    uint64
 	now     time.Duration
 	waited  [Resources]time.Duration
@@ -174,18 +173,6 @@ func (s *Scheduler) Arrived(now time.Duration, j *Job, trip, shortest time.Durat
 // wakeUps is about how much of a round trip is spent waiting for processors, twice
 // at each end. That is no queue on the path, and smaller chunks would only add to it.
 func (s *Scheduler) wakeUps() time.Duration { return 4 * s.cpuWait }
-
-// Crowded reports whether a snapshot had better be sent by another node, since
-// several that would go before it are waiting here.
-func (s *Scheduler) Crowded(j *Job) bool {
-	ahead := 0
-	for _, other := range s.waiting {
-		if other.Work == Send && other.rank(j) <= 0 {
-			ahead++
-		}
-	}
-	return ahead >= maxQueued
-}
 
 // Waited returns how long the most urgent snapshot has waited for each resource, in all.
 func (s *Scheduler) Waited() [Resources]time.Duration { return s.waited }

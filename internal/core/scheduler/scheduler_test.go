@@ -186,7 +186,7 @@ func TestAMoreUrgentJobNeverGetsLessAndNoneStarves(t *testing.T) {
 		slices.Reverse(jobs) // so that age favours the less urgent
 		together, alone := m.run(jobs...).rates, []float64{}
 		for i, j := range jobs {
-			if alone = append(alone, m.run(j).rates[0]); together[i] < 30<<10 {
+			if alone = append(alone, m.run(j).rates[0]); together[i] < leastSize/usualWithin.Seconds()/2 {
 				t.Errorf("seed %d, %+v: class %d starves at %.0f bytes a second", seed, m, j.Class, together[i])
 			}
 			// The margin is for a chunk more or less, and for where an estimate's sawtooth ends.
@@ -212,5 +212,17 @@ func TestAChunkThatIsWithdrawnOrRefundedCostsNothing(t *testing.T) {
 	s.Withdraw(&second)
 	if s.Refund(&first, MaxChunkBytes); !granted(time.Millisecond, &third) {
 		t.Error("a chunk waited for two that never went")
+	}
+}
+
+func TestASenderRefusesWhatWouldWaitLongBehindALargeSnapshot(t *testing.T) {
+	s := New(5 * mib)
+	first, second, urgent := snapshot(Send, wire.Repair), snapshot(Send, wire.Repair), snapshot(Send, wire.UrgentRepair)
+	if got := []bool{s.Admit(&first), s.Admit(&second), s.Admit(&urgent)}; !slices.Equal(got, []bool{true, false, true}) {
+		t.Errorf("of two repairs and an urgent one, admitted %v; want all but the second", got)
+	}
+	s.Dismiss(&first)
+	if s.Dismiss(&urgent); !s.Admit(&second) {
+		t.Error("an idle sender refused")
 	}
 }

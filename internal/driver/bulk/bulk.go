@@ -71,9 +71,8 @@ type Service struct {
 	mu        sync.Mutex
 	scheduler *scheduler.Scheduler
 	// turns has a channel for each job that waits, to close when it may go on.
-	turns   map[*scheduler.Job]chan struct{}
-	timer   *time.Timer
-	sending int
+	turns map[*scheduler.Job]chan struct{}
+	timer *time.Timer
 }
 
 // New returns a service. It uses no goroutine until there is a copy to make.

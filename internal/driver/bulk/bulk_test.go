@@ -251,7 +251,7 @@ func TestBadCopiesFail(t *testing.T) {
 func TestCancelFreesTheSender(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, options(1<<20), options(0))
-		for range 2 * maxSending {
+		for range 2 * scheduler.MaxSending {
 			result, cancel := fetch(r.receiver, cluster.Machine{Addr: "0"}, 5000, wire.Repair)
 			time.Sleep(50 * time.Millisecond)
 			cancel()

@@ -13,9 +13,6 @@ import (
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
-// maxSending bounds the memory and the open snapshots of a sender.
-const maxSending = 24
-
 // Serve answers the requests on a connection until it fails, then closes it.
 func (s *Service) Serve(raw net.Conn) {
 	defer raw.Close()
@@ -65,17 +62,13 @@ func (s *Service) Serve(raw net.Conn) {
 func (s *Service) admit(j *scheduler.Job) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.sending >= maxSending || s.scheduler.Crowded(j) {
-		return false
-	}
-	s.sending++
-	return true
+	return s.scheduler.Admit(j)
 }
 
-func (s *Service) dismiss() {
+func (s *Service) dismiss(j *scheduler.Job) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sending--
+	s.scheduler.Dismiss(j)
 }
 
 // outflow is one copy that is leaving. The copy's stream is written to it.
@@ -134,7 +127,7 @@ func (o *outflow) copy(request wire.CopyRequest) (message, error) {
 	if !o.service.admit(o.job) {
 		return message{kind: kindBusy}, nil
 	}
-	defer o.service.dismiss()
+	defer o.service.dismiss(o.job)
 	source, err := o.service.options.Open(request)
 	if err != nil {
 		return refusal(err), nil
