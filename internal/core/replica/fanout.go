@@ -199,6 +199,25 @@ func (h *Host) hurryWrites() time.Duration {
 	return never
 }
 
+// shareCommit has one follower hear of each commit at once. If this machine then dies, that one can
+// serve the keys just written. To the others they look pending until there is a new leader.
+func (l *leader) shareCommit() {
+	commit, now := l.r.state.Hard.Commit, l.r.now()
+	var first *follower
+	for i := range l.followers {
+		switch f := &l.followers[i]; {
+		case f.id == l.r.ID() || f.match < commit || !f.able() || l.config().Members[i].Role != cluster.Voter:
+		case f.knownCommit(now) >= commit:
+			return
+		case first == nil:
+			first = f
+		}
+	}
+	if first != nil {
+		l.send(first, wire.Committed, 0)
+	}
+}
+
 // announceCommit tells the commit index to the followers that have all the entries and do not know it.
 // No request waits for that, unless the entry changed the membership, which quorum reads go by.
 func (l *leader) announceCommit(f *follower) {

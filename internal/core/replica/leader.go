@@ -103,6 +103,7 @@ func (l *leader) flush() {
 	l.passLead()
 	if l.wantAnnouncement {
 		l.wantAnnouncement = false
+		l.shareCommit()
 		for i := range l.followers {
 			l.announceCommit(&l.followers[i])
 		}

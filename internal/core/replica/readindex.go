@@ -29,6 +29,9 @@ type readIndex struct {
 func (l *leader) read(q *request) {
 	l.account.requests++
 	l.r.host.retain(q)
+	if l.rounds.Len() == 0 {
+		l.lastAsked, l.askedAll = l.r.now(), false // here, since a tick may come before its round begins
+	}
 	l.rounds.Add(*q)
 	l.r.touch()
 	l.r.wake()
@@ -39,9 +42,7 @@ func (l *leader) startRound() {
 	if !l.rounds.Due() {
 		return
 	}
-	if l.rounds.Begin() {
-		l.lastAsked, l.askedAll = l.r.now(), false
-	}
+	l.rounds.Begin()
 	enough := l.confirmedBy(l.rounds.Latest())
 	if l.config().Quorum(enough) {
 		l.answerConfirmed()

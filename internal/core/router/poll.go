@@ -10,24 +10,24 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// A read first polls a majority of its shard's voters, and then, if that is late or
-// settles nothing, all of them. Only if that fails too does it go to the leader as a write does.
+// A read first polls a majority of its shard's voters. If that is late or settles nothing, a second
+// try replaces what is missing, and a third asks them all. Only then does it go to the leader as a write does.
 
 const (
 	// maxPollBytes bounds the body of a read that is worth sending to several voters.
 	maxPollBytes = 4 << 10
-	// A second try follows after hedgeFactor times the median read, and leastHedge at least.
+	// The next try follows after hedgeFactor times the median read, and leastHedge at least.
 	hedgeFactor = 3
 	leastHedge  = 2 * time.Millisecond
-	// The second try gets giveUpFactor times as long.
-	giveUpFactor = 10
+	// The last of pollTries gets giveUpFactor times as long.
+	pollTries, giveUpFactor = 3, 10
 	// leaderOnlyFor is how long a shard is read at its leader after a reply too large for a poll.
 	leaderOnlyFor = time.Second
 )
 
 // poll is the state of a call's quorum read.
 type poll struct {
-	// tries is zero unless the call is being polled.
+	// tries is zero unless the call has been polled.
 	tries      uint8
 	began, due time.Duration
 	asked      []cluster.NodeID
@@ -37,8 +37,8 @@ type poll struct {
 
 // polls is the router's side of all quorum reads.
 type polls struct {
-	// waiting has the calls in their first try and in their second, each nearly in the order in which they fall due.
-	waiting [2]queue
+	// waiting has the calls in each try, nearly in the order in which they fall due.
+	waiting [pollTries]queue
 	typical stat.Median
 	zones   zones
 }
@@ -116,30 +116,61 @@ func (r *Router) ask(c *call, p *peer, want wire.Want, server cluster.NodeID) {
 	r.watch(p)
 }
 
-// retryPoll asks every voter for what the first try lacks, or gives up after the second.
+// retryPoll makes the next try that has anything to ask, or gives up.
 func (r *Router) retryPoll(c *call) {
-	s, p := &r.shards[c.Shard], &c.poll
-	if p.tries > 1 {
+	voters := r.votersByPreference(c.Shard, make([]*peer, 0, cluster.Copies+1))
+	switch c.poll.tries {
+	case 1:
+		r.counts.Hedged++
+		r.awaitPoll(c, r.polls.hedgeAfter())
+		r.askStandIns(c, voters)
+	case 2:
+		r.awaitPoll(c, giveUpFactor*r.polls.hedgeAfter())
+		r.askAll(c, voters)
+	default:
 		r.readAtLeader(c)
 		return
 	}
-	r.counts.Hedged++
-	r.awaitPoll(c, giveUpFactor*r.polls.hedgeAfter())
-	leaderHeard := p.heard(s.leader)
-	for _, voter := range r.votersByPreference(c.Shard, make([]*peer, 0, len(s.voters))) {
-		// A leader's value needs the least of the others. Without it, any voter's may be the newest.
-		wantValue := !p.valueFrom(voter.ID) && (!leaderHeard || voter.ID == s.leader)
-		asked := slices.Contains(p.asked, voter.ID)
-		switch {
-		case wantValue && (!asked || p.heard(voter.ID)):
+	if c.poll.unanswered == 0 {
+		r.retryPoll(c)
+	}
+}
+
+// askStandIns asks for one value, unless one in hand may yet do, and for as many answers as are late.
+// Each further value would cross a zone, and perhaps cost a disk read.
+func (r *Router) askStandIns(c *call, voters []*peer) {
+	p, leader := &c.poll, r.shards[c.Shard].leader
+	needValue, missing := !p.hopeful(), cluster.Copies/2+1-len(p.answers)
+	for _, voter := range voters {
+		switch asked := slices.Contains(p.asked, voter.ID); {
+		case needValue && p.mayHaveValue(voter.ID, leader):
 			r.ask(c, voter, wire.WantValue, 0)
-		case !asked:
+			if needValue = false; !asked {
+				missing--
+			}
+		case !asked && missing > 0:
+			r.ask(c, voter, wire.WantAttestation, 0)
+			missing--
+		}
+	}
+}
+
+func (r *Router) askAll(c *call, voters []*peer) {
+	p, leader := &c.poll, r.shards[c.Shard].leader
+	for _, voter := range voters {
+		if p.mayHaveValue(voter.ID, leader) {
+			r.ask(c, voter, wire.WantValue, 0)
+		} else if !slices.Contains(p.asked, voter.ID) {
 			r.ask(c, voter, wire.WantAttestation, 0)
 		}
 	}
-	if p.unanswered == 0 {
-		r.readAtLeader(c)
-	}
+}
+
+// mayHaveValue reports whether a voter is worth asking for its value. A leader's needs the
+// least of the others. Without it, any voter's may be the newest.
+func (p *poll) mayHaveValue(voter, leader cluster.NodeID) bool {
+	late := slices.Contains(p.asked, voter) && !p.heard(voter)
+	return !late && !p.valueFrom(voter) && (voter == leader || !p.heard(leader))
 }
 
 func (r *Router) readAtLeader(c *call) {
@@ -148,13 +179,14 @@ func (r *Router) readAtLeader(c *call) {
 	r.route(c)
 }
 
-// takeAnswer takes a voter's answer to a poll.
+// takeAnswer takes a voter's answer to a poll. A late one may still settle a read that has gone
+// to the leader, which may be dead.
 func (r *Router) takeAnswer(c *call, from *peer, reply *wire.Reply) {
 	s, p := &r.shards[c.Shard], &c.poll
-	if c.polling == nil {
+	if p.tries == 0 {
 		return
 	}
-	if reply.Leader != 0 {
+	if reply.Leader != 0 && c.polling != nil {
 		r.learnLeader(s, reply.Term, reply.Leader)
 	}
 	p.unanswered--
@@ -173,10 +205,11 @@ func (r *Router) takeAnswer(c *call, from *peer, reply *wire.Reply) {
 			return
 		}
 	case wire.LeaderOnly:
-		r.readAtLeader(c)
-		return
+		if c.polling != nil {
+			r.readAtLeader(c)
+		}
 	}
-	if p.unanswered == 0 {
+	if c.polling != nil && p.unanswered == 0 {
 		r.retryPoll(c)
 	}
 }

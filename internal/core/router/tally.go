@@ -48,6 +48,13 @@ func (t *tally) majority(v *answer, passes func(*answer) bool) bool {
 	return len(voters) > int(v.Voters)/2
 }
 
+// hopeful reports whether more answers could well confirm a value in hand: no answer has a write that it lacks.
+func (t *tally) hopeful() bool {
+	return slices.ContainsFunc(t.answers, func(v answer) bool {
+		return v.value != nil && (v.Leads || !slices.ContainsFunc(t.answers, func(a answer) bool { return a.Written > v.index }))
+	})
+}
+
 func (t *tally) heard(id cluster.NodeID) bool {
 	return slices.ContainsFunc(t.answers, func(a answer) bool { return a.from == id })
 }

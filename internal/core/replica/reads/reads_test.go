@@ -24,11 +24,13 @@ func TestAReadNeedsARoundBegunAfterIt(t *testing.T) {
 	q.Add("a")
 	q.Add("b")
 	want(9, "") // no round has begun
-	if !q.Due() || !q.Begin() || q.Due() {
+	due := q.Due()
+	if q.Begin(); !due || q.Due() {
 		t.Error("one round must be due for both, and be the only one")
 	}
 	q.Add("c")
-	if !q.Due() || q.Begin() || q.Latest() != 2 {
+	due = q.Due()
+	if q.Begin(); !due || q.Latest() != 2 {
 		t.Error("a later read must get a second round beside the first")
 	}
 	want(0, "")

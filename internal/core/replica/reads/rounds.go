@@ -31,11 +31,8 @@ func (q *Rounds[R]) Due() bool {
 	return len(q.waiting) > 0 && q.waiting[len(q.waiting)-1].round > q.latest
 }
 
-// Begin starts a round, and reports whether no earlier one is still awaited. One must be Due.
-func (q *Rounds[R]) Begin() (only bool) {
-	q.latest++
-	return q.waiting[0].round == q.latest
-}
+// Begin starts a round. One must be Due.
+func (q *Rounds[R]) Begin() { q.latest++ }
 
 // Oldest returns the read that has waited longest. There must be one.
 func (q *Rounds[R]) Oldest() *R { return &q.waiting[0].read }
