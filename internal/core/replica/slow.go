@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
@@ -23,4 +24,14 @@ func (r *Replica) outranksSlowLeader(p *roster.Peer) bool {
 // mayDepose reports whether this replica should campaign though its leader lives.
 func (r *Replica) mayDepose() bool {
 	return r.outranksSlowLeader(r.host.self()) && r.doubt == 0 && r.mayCampaign()
+}
+
+// shuns reports whether a message is from a slow leader that this replica has just given up on.
+// Any one of them would call the election off, and to Raft they are only lost.
+func (r *Replica) shuns(m *wire.ShardMessage) bool {
+	if e := &r.election; e.lead != 0 || r.now()-e.since >= r.patience()/5 || m.Term != r.Term() {
+		return false
+	}
+	sender := r.host.Roster.Get(r.nodeOf(m.From))
+	return (m.Kind == wire.Append || m.Kind == wire.Committed) && sender != nil && sender.Slow && r.host.self().Health() > cluster.Slow
 }
