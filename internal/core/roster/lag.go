@@ -156,8 +156,8 @@ func nthLongest(waits []time.Duration, n int) time.Duration {
 
 // endInterval adds a figure to each series, and returns them. The network's is a round
 // trip that several machines had to wait, so that it is no one peer's fault, and one in this
-// zone too, so that it is not the distance. If the zone was not heard, the former is distant.
-func (r *Roster) endInterval() (latest wire.Lag, distant time.Duration) {
+// zone too, so that it is not the distance. The former alone is several.
+func (r *Roster) endInterval() (latest wire.Lag, several time.Duration) {
 	var home time.Duration
 	trips := make([]time.Duration, 0, 64)
 	for _, p := range r.peers {
@@ -170,15 +170,12 @@ func (r *Roster) endInterval() (latest wire.Lag, distant time.Duration) {
 		p.transit.trip = 0
 	}
 	l := &r.lag
-	several := nthLongest(trips, min(max(len(trips), 2), 3+len(trips)/32))
+	several = nthLongest(trips, min(max(len(trips), 2), 3+len(trips)/32))
 	if l.filledUntil > l.since {
 		several = 0
 	}
 	l.rate += (int64(float64(l.bytes)/(r.now-l.since).Seconds()) - l.rate) / 2
 	latest = wire.Lag{Network: min(several, home), Disk: l.disk, Rate: l.rate}
-	if home == 0 {
-		distant = several
-	}
 	if l.trips >= leastTrips || latest.Network >= margins[network] {
 		l.series[network].add(r.now, latest.Network)
 	} else {
@@ -187,7 +184,7 @@ func (r *Roster) endInterval() (latest wire.Lag, distant time.Duration) {
 	l.series[disk].add(r.now, latest.Disk)
 	l.since, l.disk, l.bytes, l.trips, l.watchful = r.now, 0, 0, 0, false
 	l.until = r.now + r.about(lagInterval)
-	return latest, distant
+	return latest, several
 }
 
 // about adds or takes up to a quarter, so that measuring does not fall in step with a pause that repeats.

@@ -72,6 +72,8 @@ type slowness struct {
 	// bad is when its last two bad figures were taken, the later first. Until eagerUntil, one is reason to ask.
 	bad        [2]time.Duration
 	eagerUntil time.Duration
+	// distant is when several machines, in any zone, were last kept waiting.
+	distant time.Duration
 	// due is when it last asked to be ticked, or zero.
 	due time.Duration
 }
@@ -95,7 +97,8 @@ func (r *Roster) tickSlowness() time.Duration {
 
 func (r *Roster) judge() {
 	s := &r.slowness
-	latest, distant := r.endInterval()
+	latest, several := r.endInterval()
+	zoneHeard := latest.Network != 0
 	fresh := r.usualLag(0)
 	s.usual = wire.Lag{Network: cmp.Or(fresh.Network, s.usual.Network), Disk: cmp.Or(fresh.Disk, s.usual.Disk), Rate: fresh.Rate}
 	if r.self.Slow {
@@ -126,9 +129,17 @@ func (r *Roster) judge() {
 		late = late || r.now < s.eagerUntil || r.now-s.bad[1] < ownRank*lagInterval
 		s.bad = [2]time.Duration{r.now, s.bad[0]}
 	}
+	// Few frames stay in the zone, so lost packets show in the others first. A lasting distance asks only once.
+	distant := standsOut(wire.Lag{Network: several, Rate: latest.Rate}, s.usual)
+	if distant {
+		if s.distant == 0 || r.now-s.distant > spikeMemory {
+			s.eagerUntil = r.now + lagFigures*lagInterval
+		}
+		late, s.distant = late || r.now < s.eagerUntil, r.now
+	}
 	compare := (late && !r.self.Slow) || (r.self.Slow && fresh.Rate == 0)
 	s.measuring = r.self.Slow || (s.asked != 0 && r.now-s.asked < 3*lagInterval)
-	if !compare && !standsOut(wire.Lag{Network: distant}, s.usual) {
+	if !compare && (zoneHeard || !distant) {
 		return
 	}
 	// A machine that is alone in its zone cannot be told from a slow zone.
