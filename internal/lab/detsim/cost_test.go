@@ -62,9 +62,9 @@ type bill struct {
 }
 
 // inShop plays on 31 machines. With a skew of 0 keys are uniform, and with 0.99 as in the scenarios.
-func inShop(t *testing.T, seed uint64, rate, skew float64, play func(*shop)) {
+func inShop(t *testing.T, rate, skew float64, play func(*shop)) {
 	t.Helper()
-	inFleet(t, seed, 24, 1, 480, func(w *world) {
+	inFleet(t, 1, 24, 1, 480, func(w *world) {
 		w.setup.networkDelay, w.setup.checkpointBytes = 400*time.Microsecond, 4<<20
 		w.found()
 		w.setup.profile, w.setup.clients = scripted, 0
@@ -200,7 +200,7 @@ func (b *bill) String() string {
 
 func TestAnOperationTakesFewPackets(t *testing.T) {
 	t.Parallel()
-	inShop(t, 1, 2400, 0, func(s *shop) {
+	inShop(t, 2400, 0, func(s *shop) {
 		s.pass(3 * time.Second)
 		if t.Log(&s.bill); s.packets() > 8 {
 			t.Error("over 8 packets an operation")
@@ -210,7 +210,7 @@ func TestAnOperationTakesFewPackets(t *testing.T) {
 
 func TestAnOperationSendsFewBytesBetweenZones(t *testing.T) {
 	t.Parallel()
-	inShop(t, 1, 5000, 0.99, func(s *shop) {
+	inShop(t, 5000, 0.99, func(s *shop) {
 		s.pass(2 * time.Second)
 		if t.Log(&s.bill); s.crossing/s.operations > 1500 {
 			t.Error("over 1,500 bytes an operation")
@@ -221,7 +221,7 @@ func TestAnOperationSendsFewBytesBetweenZones(t *testing.T) {
 // The leader dies as it acknowledges a write, and the key is read through gateways that have not heard of that.
 func TestNoSettledReadWaitsForADeadLeader(t *testing.T) {
 	t.Parallel()
-	inShop(t, 1, 7200, 0.99, func(s *shop) {
+	inShop(t, 7200, 0.99, func(s *shop) {
 		const key = 3000
 		s.call(s.gateways[0], key, true)
 		for s.writes[key].pending > 0 {
@@ -241,7 +241,7 @@ func TestNoSettledReadWaitsForADeadLeader(t *testing.T) {
 
 func TestALeaderReadAsksTwoFollowers(t *testing.T) {
 	t.Parallel()
-	inShop(t, 1, 300, 0, func(s *shop) {
+	inShop(t, 300, 0, func(s *shop) {
 		s.atLeader = true
 		s.pass(3 * time.Second)
 		if asked, reads := s.kinds[fmt.Sprint("kind ", wire.Confirm)], s.operations-float64(len(s.writeWaits)); asked > 2.02*reads {
