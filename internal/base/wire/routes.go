@@ -1,9 +1,14 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
+
+// A gateway asks for a cell's map every MapInterval, or less often if the planner has many to answer.
+const MapInterval, LongestMapInterval = 500 * time.Millisecond, 2 * time.Second
 
 // MapCursor is how far a gateway has followed one cell's map. Zero is the start.
 type MapCursor struct {
@@ -35,10 +40,12 @@ type MapReply struct {
 	// Atlas is sent if its version is not the query's.
 	Atlas cluster.Atlas
 	// Routes are the changes from Since to Cursor. A cursor from another epoch
-	// gets every route. With More, ask again at once.
+	// gets every route. With More, one without a map asks again at once.
 	Since, Cursor MapCursor
 	Routes        Routes
 	More          bool
+	// Wait is how long the planner would have a gateway that has a map wait before it asks again.
+	Wait time.Duration `cbor:",omitempty"`
 }
 
 // Route says where a shard is.

@@ -14,8 +14,8 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 	case *wire.Describe:
 		n.send(from, n.describe())
 	case *wire.StatusQuery:
-		if p := n.currentPlanner(); p != nil {
-			n.send(from, n.status(p))
+		if n.planning.planner != nil {
+			n.planning.askers.add(from, n.now.Mono)
 		} else {
 			n.send(from, n.describe())
 		}

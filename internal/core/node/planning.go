@@ -20,6 +20,7 @@ type planning struct {
 	planner       *planner.Planner
 	planned, kept time.Duration
 	machinesStale bool
+	askers        askers
 	keys          hotspots.Board
 }
 
@@ -52,6 +53,9 @@ func (n *Node) currentPlanner() *planner.Planner {
 		}
 		p.planner.SetMachines(machines)
 	}
+	if p.planner != nil {
+		p.planner.SetSlack(n.roster.Stretch())
+	}
 	return p.planner
 }
 
@@ -70,7 +74,7 @@ func (n *Node) planningWake() time.Duration {
 	switch p := &n.planning; {
 	case p.planner == nil:
 		return never
-	case p.machinesStale || p.planner.Busy():
+	case p.machinesStale || p.planner.Busy() || len(p.askers.ids) > 0:
 		return p.planned + busyPlanInterval
 	default:
 		return p.planned.Truncate(idlePlanInterval) + idlePlanInterval
@@ -78,7 +82,7 @@ func (n *Node) planningWake() time.Duration {
 }
 
 func (n *Node) tickPlanner() {
-	if n.now.Mono < n.planningWake() {
+	if n.answerAskers(); n.now.Mono < n.planningWake() {
 		return
 	}
 	p := n.currentPlanner()
@@ -113,6 +117,7 @@ func (n *Node) onMapQuery(from cluster.NodeID, query *wire.MapQuery) {
 	}
 	if p := n.currentPlanner(); p != nil {
 		reply.Routes, reply.Cursor, reply.More = p.Routes(query.Since)
+		reply.Wait = p.NextTurn(len(reply.Routes))
 	}
 	n.send(from, reply)
 }

@@ -156,7 +156,7 @@ func (p *Planner) SetMachines(table []Machine) {
 func (p *Planner) setMachine(m *machine, row *Machine) {
 	if m.Boot != 0 && m.Boot != row.Boot {
 		m.seq, m.synced = 0, false
-		p.resign(m, &m.leads)
+		p.resign(m, &m.leads, 0)
 	}
 	if m.Deadline != row.Deadline || m.Pool != row.Pool || m.Full != row.Full {
 		p.markStale(&m.holds)
@@ -250,7 +250,7 @@ func (m *machine) silent() bool { return m.SilentSince != 0 }
 
 // willing reports whether a machine could take a replica, now or in a moment.
 func (p *Planner) willing(m *machine) bool {
-	return m.listed && m.cond <= suspect && !m.AtRisk && p.now-m.heardAt < reportTimeout &&
+	return m.listed && m.cond <= suspect && !m.AtRisk && p.now-m.heardAt < reportTimeout+p.slack &&
 		(m.refusals < patientRefusals || p.now >= m.avoidUntil)
 }
 

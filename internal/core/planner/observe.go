@@ -35,7 +35,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		m.synced = false
 		return nil
 	}
-	if !m.reported || r.Room > m.room || p.now-m.heardAt >= reportTimeout {
+	if !m.reported || r.Room > m.room || p.now-m.heardAt >= reportTimeout+p.slack {
 		p.stir()
 	}
 	m.synced = r.Full || (m.synced && r.Seq == m.seq+1)
@@ -49,14 +49,14 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	}
 
 	if r.Full || len(r.Resigned) > 0 {
-		p.resign(m, p.resigned(m, r))
+		p.resign(m, p.resigned(m, r), p.now)
 	}
 	for i := range r.Shards {
 		p.observeShard(m, &r.Shards[i])
 	}
 
 	var ack wire.ReportAck
-	if !m.synced && (m.askedAt == 0 || p.now-m.askedAt >= askAgainAfter) {
+	if !m.synced && (m.askedAt == 0 || p.now-m.askedAt >= askAgainAfter+p.slack) {
 		ack.WantFull, m.askedAt = true, p.now
 	}
 	judge := func(stray wire.Stray) {
@@ -89,9 +89,6 @@ func (p *Planner) resigned(m *machine, r *wire.Report) *bitset.BitSet {
 	for _, id := range r.Resigned {
 		if s := p.shard(id); s != nil {
 			gone.Set(s.index)
-			if s.leader == m {
-				s.resignedAt = p.now
-			}
 		}
 	}
 	for i := range r.Shards {
@@ -102,11 +99,12 @@ func (p *Planner) resigned(m *machine, r *wire.Report) *bitset.BitSet {
 	return gone
 }
 
-func (p *Planner) resign(m *machine, shards *bitset.BitSet) {
+// resign notes that a machine leads none of some shards. At is when it said so itself, or zero.
+func (p *Planner) resign(m *machine, shards *bitset.BitSet, at time.Duration) {
 	for i, ok := shards.NextSet(0); ok; i, ok = shards.NextSet(i + 1) {
 		if s := &p.shards[i]; s.leader == m {
 			p.update(s, func() { s.setLeader(nil) })
-			s.ledUntil = p.now
+			s.ledUntil, s.resignedAt = p.now, at
 		}
 	}
 }

@@ -93,6 +93,45 @@ func TestStatusForgetsQuickly(t *testing.T) {
 	}
 }
 
+func TestAReportIsBelievedLongerInASlowCell(t *testing.T) {
+	r := newRig(1)
+	r.SetSlack(time.Second)
+	r.Observe(1, r.leads(1, 1, 1))
+	for _, want := range []int{0, 1} {
+		if r.wait(reportTimeout); r.Status().Shards.Unavailable != want || r.Informed() != (want == 0) {
+			t.Errorf("informed: %v; %+v", r.Informed(), r.Status().Shards)
+		}
+	}
+}
+
+func TestAShardServesBetweenTwoLeadersReports(t *testing.T) {
+	for _, resignation := range []*wire.Report{{Seq: 2, Resigned: []cluster.ShardID{0}}, {Seq: 3, Full: true}} {
+		r := newRig(1)
+		r.Observe(1, r.leads(1, 1, 1))
+		r.Observe(1, resignation)
+		for _, want := range []int{0, 1} {
+			if r.wait(successionTime * 3 / 4); r.Status().Shards.Unavailable != want {
+				t.Errorf("after %+v: %+v", resignation, r.Status().Shards)
+			}
+		}
+	}
+}
+
+func TestANewPlannerIsInformedOnceAllWhoAnswerHaveReported(t *testing.T) {
+	r := newRig(2)
+	r.table[5].SilentSince = r.now
+	r.SetMachines(r.table)
+	for id := range cluster.NodeID(5) {
+		if r.Informed() {
+			t.Errorf("informed by %d reports", id)
+		}
+		r.Observe(id+1, &wire.Report{Seq: 1, Full: true})
+	}
+	if !r.Informed() {
+		t.Error("it waits for a silent machine")
+	}
+}
+
 func TestOnlyRemovedStraysAreConfirmed(t *testing.T) {
 	r := newRig(2)
 	r.config.NextID = 8

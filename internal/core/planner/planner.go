@@ -54,6 +54,8 @@ type Planner struct {
 
 	now, started time.Duration
 	agreed       cluster.Millis
+	// slack is added to every wait for a node's word.
+	slack time.Duration
 
 	fleet
 	// shards has the cell's shards in order.
@@ -111,6 +113,9 @@ func (p *Planner) Advance(mono time.Duration, agreed cluster.Millis) {
 	}
 	p.now, p.agreed = mono, agreed
 }
+
+// SetSlack tells the planner by how much the failure detector's patience has stretched.
+func (p *Planner) SetSlack(slack time.Duration) { p.slack = slack }
 
 // Busy reports whether Plan should be called every 10 to 20 ms. Otherwise five
 // times a second is enough.
@@ -178,7 +183,7 @@ func (p *Planner) expireOrders() {
 		if !s.ordered() || s.order.at != at {
 			continue
 		}
-		if p.now-at < orderTimeout {
+		if p.now-at < orderTimeout+p.slack {
 			return
 		}
 		// A shard that cannot change, say for want of a quorum, must not keep

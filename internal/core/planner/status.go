@@ -13,8 +13,8 @@ import (
 const (
 	maxTroubles = 20
 	// successionTime is how long a report stands after its leader has resigned. A
-	// handover takes milliseconds, but the two leaders report separately.
-	successionTime = 250 * time.Millisecond
+	// handover takes milliseconds, but the new leader first waits to hear its followers.
+	successionTime = time.Second
 )
 
 // state is what a shard can do, the worst first.
@@ -79,9 +79,22 @@ func (p *Planner) examine(s *shard) finding {
 func (p *Planner) vouched(s *shard) bool {
 	m := s.leader
 	if m == nil {
-		return s.resignedAt != 0 && p.now-s.resignedAt < successionTime
+		return s.resignedAt != 0 && p.now-s.resignedAt < successionTime+p.slack
 	}
-	return !m.silent() && m.cond != dead && m.currentAt != 0 && p.now-m.currentAt < reportTimeout
+	return !m.silent() && m.cond != dead && p.current(m)
+}
+
+func (p *Planner) current(m *machine) bool {
+	return m.currentAt != 0 && p.now-m.currentAt < reportTimeout+p.slack
+}
+
+// Informed reports whether every machine that answers, and may lead a shard, has reported lately.
+// If not, the planner is new or was held up, or a report is on its way, and a Status
+// would call shards unavailable that serve.
+func (p *Planner) Informed() bool {
+	return !slices.ContainsFunc(p.machines, func(m *machine) bool {
+		return !m.silent() && m.cond != dead && !p.current(m) && (m.leads.Any() || p.known < len(p.shards))
+	})
 }
 
 // Status returns the planner's view of its cell.

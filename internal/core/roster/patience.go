@@ -16,6 +16,9 @@ func (r *Roster) Patience() time.Duration {
 	return min(max(3*r.slowTrip, leastPatience), mostPatience)
 }
 
+// Stretch returns how far the patience is above that of a cell that is well.
+func (r *Roster) Stretch() time.Duration { return r.Patience() - leastPatience }
+
 // weighTrips ends one interval of measuring. Each machine counts by its fastest
 // answer, since a partition that heals delivers a few late ones. And it takes two
 // slow machines, since one may just have been paused.

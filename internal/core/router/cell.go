@@ -9,15 +9,11 @@ import (
 )
 
 const (
-	// A cell's map is asked for every mapInterval, or every mapHurried while
-	// calls are held, or after mapTimeout without an answer.
-	mapInterval  = 500 * time.Millisecond
-	mapHurried   = 50 * time.Millisecond
+	// A cell's map is asked for as often as its planner says, or mapHurry times as
+	// often while calls are held, or after mapTimeout without an answer.
+	mapHurry     = 10
 	mapTimeout   = 100 * time.Millisecond
 	seedInterval = 200 * time.Millisecond
-	// pageInterval spaces the pages of a map that replaces a usable one. Every
-	// gateway wants a new planner's at the same moment.
-	pageInterval = 200 * time.Millisecond
 	// mostMapBackoff bounds the wait before a query to the planner is repeated.
 	mostMapBackoff = 3200 * time.Millisecond
 	// Every secondOpinion queries also go to a machine other than the planner,
@@ -40,7 +36,9 @@ type cell struct {
 	mapped bool
 
 	asked, due time.Duration
-	queries    int
+	// wait is the planner's last word on the time between queries.
+	wait    time.Duration
+	queries int
 	// unanswered counts the queries since the planner last answered.
 	unanswered int
 	turn       int
@@ -50,9 +48,14 @@ type cell struct {
 }
 
 func (r *Router) hurryMap(shard cluster.ShardID) {
-	c := &r.cells[r.spec.CellOf(shard)]
-	c.due = min(c.due, c.asked+mapHurried)
+	r.cells[r.spec.CellOf(shard)].hurry()
 }
+
+func (c *cell) interval() time.Duration {
+	return min(max(c.wait, wire.MapInterval), wire.LongestMapInterval)
+}
+
+func (c *cell) hurry() { c.due = min(c.due, c.asked+c.interval()/mapHurry) }
 
 // followMap sends the queries that are due, and returns when the next one is.
 func (r *Router) followMap() time.Duration {
@@ -60,7 +63,7 @@ func (r *Router) followMap() time.Duration {
 		r.askSeeds(seedInterval)
 		return r.seedsDue
 	}
-	wake := r.now.Mono + mapInterval
+	wake := r.now.Mono + wire.MapInterval
 	for i := range r.cells {
 		c := &r.cells[i]
 		if c.due <= r.now.Mono {
@@ -107,7 +110,7 @@ func (r *Router) queryCell(c *cell) {
 		}
 	}
 	if c.unanswered++; c.unanswered > secondOpinion {
-		r.askSeeds(4 * mapInterval)
+		r.askSeeds(wire.LongestMapInterval)
 	}
 	c.asked, c.due = r.now.Mono, r.now.Mono+mapTimeout
 }
@@ -153,7 +156,7 @@ func (r *Router) takeMap(from cluster.NodeID, reply *wire.MapReply) {
 		r.takeRoutes(c, reply)
 	} else if reply.Planner != 0 && reply.Planner != c.planner {
 		c.planner, c.repeatAt, c.backoff = reply.Planner, 0, 0
-		c.due = min(c.due, c.asked+mapHurried)
+		c.hurry()
 		if c.cursor.Epoch == 0 && c.unanswered <= 1 {
 			c.due = r.now.Mono
 		}
@@ -224,15 +227,11 @@ func (r *Router) takeRoutes(c *cell, reply *wire.MapReply) {
 	if reply.Since != c.cursor && (reply.Cursor.Epoch == c.cursor.Epoch || !fromStart) {
 		return // an answer to an older query
 	}
-	c.cursor, c.due = reply.Cursor, r.now.Mono+mapInterval
+	c.cursor, c.wait = reply.Cursor, reply.Wait
 	c.repeatAt, c.backoff = 0, 0
-	switch {
-	case !reply.More:
-		c.mapped = true
-	case c.mapped:
-		c.due = r.now.Mono + pageInterval
-	default:
-		c.due = r.now.Mono
+	c.mapped, c.due = c.mapped || !reply.More, r.now.Mono
+	if c.mapped {
+		c.due += c.interval()
 	}
 	for _, route := range reply.Routes {
 		if uint32(route.Shard) >= r.spec.Shards {

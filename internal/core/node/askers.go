@@ -1,0 +1,45 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+const (
+	// statusHold is the longest that a status waits for a report that the planner lacks.
+	statusHold = 600 * time.Millisecond
+	// maxAskers bounds those who wait. Others ask again.
+	maxAskers = 1024
+)
+
+// askers are those who wait for a status. They are answered at the end of a step, after any
+// reports that came with their questions, and all from one pass over the shards.
+type askers struct {
+	ids   []cluster.NodeID
+	since time.Duration
+}
+
+func (a *askers) add(id cluster.NodeID, now time.Duration) {
+	if len(a.ids) == 0 {
+		a.since = now
+	}
+	if len(a.ids) < maxAskers && !slices.Contains(a.ids, id) {
+		a.ids = append(a.ids, id)
+	}
+}
+
+func (n *Node) answerAskers() {
+	a := &n.planning.askers
+	if len(a.ids) == 0 {
+		return
+	}
+	if p := n.currentPlanner(); p.Informed() || n.now.Mono-a.since >= statusHold {
+		status := n.status(p)
+		for _, id := range a.ids {
+			n.send(id, status)
+		}
+		a.ids = nil
+	}
+}
