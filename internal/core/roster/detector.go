@@ -124,6 +124,9 @@ func (r *Roster) OnPong(from cluster.NodeID, pong *wire.Pong) {
 	if p.probe.told {
 		r.noteFalseAlarm()
 	}
+	if p.probe.started != 0 {
+		r.wake = r.now // to find out that nothing is due at the probe's next step
+	}
 	p.answered, p.probe = r.now, probe{}
 	if p.Silent() {
 		if r.now-p.SilentSince >= replacedAfter {

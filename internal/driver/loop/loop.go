@@ -22,6 +22,7 @@ type Loop[T any] struct {
 	// frameLimit bounds the bytes of the frames that wait, but for the last one in.
 	frameLimit int
 	due        chan struct{}
+	newAlarm   func(ring func()) alarm
 
 	mu         sync.Mutex
 	room       sync.Cond
@@ -32,7 +33,7 @@ type Loop[T any] struct {
 
 // New returns a loop that takes mail at once, and steps when Run is called.
 func New[T any](frameLimit int) *Loop[T] {
-	l := &Loop[T]{frameLimit: frameLimit, due: make(chan struct{}, 1)}
+	l := &Loop[T]{frameLimit: frameLimit, due: make(chan struct{}, 1), newAlarm: newAlarm}
 	l.room.L = &l.mu
 	return l
 }
@@ -84,14 +85,14 @@ func (l *Loop[T]) Close() {
 // Run takes a step at once, and then whenever there is mail or the time that the last one
 // asked for has come. Once closed, it returns the calls that no step has taken.
 func (l *Loop[T]) Run(step func(now time.Time, mail *Mail[T]) (wake time.Time)) (left []T) {
-	timer := time.AfterFunc(time.Hour, l.wake)
+	timer := l.newAlarm(l.wake)
 	defer timer.Stop()
 	var mail Mail[T]
 	for armed := (time.Time{}); l.swap(&mail); <-l.due {
 		threads.Observe()
 		now := time.Now()
-		// A timer that is early costs only an idle step, so it is seldom moved.
-		if wake := step(now, &mail); wake.Before(armed) || !armed.After(now) {
+		// Moving the timer costs far less than waking for nothing.
+		if wake := step(now, &mail); !wake.Equal(armed) || !armed.After(now) {
 			armed = wake
 			timer.Reset(time.Until(wake))
 		}

@@ -43,6 +43,7 @@ func TestEveryCallThatIsTakenIsSteppedOrLeft(t *testing.T) {
 func TestStepsComeWhenTheyAreAskedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, start := New[int](1), time.Now()
+		l.newAlarm = goAlarm
 		time.AfterFunc(time.Second, func() { l.Post(1) })
 		wanted := []time.Duration{time.Minute, 2 * time.Second, 5 * time.Second, time.Hour}
 		var got []time.Duration
@@ -56,6 +57,42 @@ func TestStepsComeWhenTheyAreAskedFor(t *testing.T) {
 			t.Fatalf("steps at %v, want %v", got, want)
 		}
 	})
+}
+
+func TestATimeThatIsPutOffWakesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, start, steps := New[int](1), time.Now(), 0
+		l.newAlarm = goAlarm
+		time.AfterFunc(time.Second, func() { l.Post(1) })
+		time.AfterFunc(time.Minute, l.Close)
+		l.Run(func(time.Time, *Mail[int]) time.Time {
+			if steps++; steps == 1 {
+				return start.Add(2 * time.Second)
+			}
+			return start.Add(time.Hour)
+		})
+		if steps != 2 {
+			t.Fatalf("%d steps", steps)
+		}
+	})
+}
+
+func TestTheRealAlarmRingsEveryTime(t *testing.T) {
+	l, rung := New[int](1), 0
+	defer time.AfterFunc(time.Minute, l.Close).Stop()
+	var asked time.Time
+	l.Run(func(now time.Time, _ *Mail[int]) time.Time {
+		if !now.Before(asked) {
+			if rung++; rung == 100 {
+				l.Close()
+			}
+			asked = now.Add(time.Duration(rung%4-1) * 300 * time.Microsecond) // some are past
+		}
+		return asked
+	})
+	if rung != 100 {
+		t.Fatalf("it stopped after %d", rung)
+	}
 }
 
 func TestAFullInboxHoldsUpFramesUntilClosed(t *testing.T) {

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	readingInterval = time.Second
+	// readingInterval is a multiple of the node's own 400 ms, so that it needs no wake-up.
+	readingInterval = 800 * time.Millisecond
 	// stuckAfter is how old the last reading may be. It exceeds restartPause.
 	stuckAfter = 15 * time.Second
 )

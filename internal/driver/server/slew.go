@@ -22,9 +22,9 @@ func (s *slew) at(epoch time.Time, mono time.Duration) time.Duration {
 	}
 	var raw unix.Timespec
 	before := time.Since(epoch)
-	err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &raw)
+	ok := readRawClock(&raw)
 	// A thread that was held up between the readings would take that for slew.
-	if err == nil && (time.Since(epoch)-before < time.Millisecond || s.nextAt == 0) {
+	if ok && (time.Since(epoch)-before < time.Millisecond || s.nextAt == 0) {
 		s.by, s.nextAt = before-time.Duration(raw.Nano()), mono+slewEvery
 	}
 	return s.by
