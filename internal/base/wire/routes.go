@@ -8,7 +8,10 @@ import (
 )
 
 // A gateway asks for a cell's map every MapInterval, or less often if the planner has many to answer.
-const MapInterval, LongestMapInterval = 500 * time.Millisecond, 2 * time.Second
+const (
+	MapInterval        = 500 * time.Millisecond
+	LongestMapInterval = 2 * time.Second
+)
 
 // MapCursor is how far a gateway has followed one cell's map. Zero is the start.
 type MapCursor struct {
