@@ -34,6 +34,24 @@ So `internal/threads` switches between one and all, going by the process's CPU t
 | `io_uring` for the log | It never blocks, but container runtimes turn it off by default |
 | Send an entry to two followers, and to the others later | Two fifths less work a write, which then waits for the slowest of three disks and not the third of five. The p99 in a wave matters more |
 
+## Timers
+
+An idle node of 500 replicas still woke 142 times a second. `strace` showed that the monitor thread made two thirds of those. It wakes for each of Go's
+timers and for each ordinary system call, and then polls. The poller's timeout is in whole milliseconds, so each timer also woke the node twice. And
+the loop left its timer alone when the time was put off, so the 25 ms of a ping that had long been answered still rang.
+
+Three clusters of six nodes ran side by side, with disks in memory, on an overloaded machine: one run of 8 s each. Figures are a second, for a node.
+
+| Design | Idle: wake-ups | CPU, ms | At 300 operations: wake-ups | CPU, ms |
+|---|--:|--:|--:|--:|
+| As it was | 142 | 7.0 | 2,213 | 164 |
+| Always move the timer; align the metrics with the node's tick; read the raw clock without telling the scheduler | 128 | 6.8 | 2,260 | 169 |
+| **And a `timerfd` in Go's poller** | 81 | 5.7 | 1,709 | 157 |
+
+We expected the needless timers to be the cost, and they were not: Go's way of serving any timer was. What is left when idle is mostly the poll of
+the metadata service, on Go's timers. Without a cloud a node went from 92 to 24 wake-ups, and from 5.1 to 2.5 ms, still five times the floor of 0.5.
+The price is that the monitor thread sleeps longer, and so is later to preempt a goroutine that makes no system call.
+
 ## What it costs
 
 - Part of the saving moves into the kernel's own threads, which finish each sync and are charged to no process. `docs/benchmarks.md`
