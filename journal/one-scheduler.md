@@ -51,9 +51,10 @@ All processors did a little better here, probably since more threads get more of
 | On four cores that were 87% busy when calm, 75 of 960 shards were repaired in the notice | I had trusted the best round trip of a round to ignore busy processors. When they are always busy it does not, and every path collapsed to the jobs' own deadlines | Twice the loop's lateness was left out of the delay: 275 shards. Then four times, also added to the window, and probing again after a calm spell: all 960 in about 29 s, though that run was only 73% busy |
 | With that probing, the property test found urgent repairs 15% slower than others on a thin path | They bear a longer queue, and kept backing off while it drained | An estimate does not fall while the delay is falling |
 | Three small scenarios ended with three voters in a zone | Levelling kept the few destinations busy, a thinning pool stood idle for a minute, and a quarter of a slow link was too little. The one that was tried on the old pacing failed there too | Mending outranks levelling at each destination (60 replicas moved to mend 32, against 221), may use a thinning pool, and spare work has half of a link |
+| With replicas that take a link 7 s or more, five copies took two or three times the links' bound | Counts of three, at the source and at the destination, put several in line on one link while others were idle | A source also refuses by time, and a destination's least window is two. In the planner's model, 21 s became 15 to 19 |
 
 ## What is left
 
 A move's CPU is mostly wake-ups, and pacing adds to them. In a profile of paced 40 MB moves, 18% was Go's monitor thread and 16% the kernel
 zeroing pages for buffered writes. Direct writes should remove the second. Larger chunks would cut the first, but a request waits behind a
-chunk, and the file copy that left p99 alone used the same 128 KiB. Small moves cost their five log entries, which only moving a copyset's shards together would share.
+chunk, and the file copy that left p99 alone used 128 KiB. They went from that to 256 KiB, unmeasured. Small moves cost their five log entries, which only moving a copyset's shards together would share.

@@ -11,7 +11,7 @@ import (
 const (
 	// A destination is given minWindow copies at a time, and up to maxWindow while
 	// its link can take them in windowTime. Less urgent ones do not count.
-	minWindow  = 3
+	minWindow  = 2
 	maxWindow  = 8
 	windowTime = 2 * time.Second
 	// spreadPatience is how long repair may take for the sake of zones and families.
