@@ -13,7 +13,7 @@ const (
 	// its link can take them in windowTime. Less urgent ones do not count.
 	minWindow  = 2
 	maxWindow  = 8
-	windowTime = 2 * time.Second
+	windowTime = 4 * time.Second
 	// spreadPatience is how long repair may take for the sake of zones and families.
 	// Past that every link that keepSpread allows is used, and the spread is mended afterwards.
 	spreadPatience = time.Second
