@@ -50,6 +50,9 @@ type Disk interface {
 // Snapshot is a fixed view of a span, for use on any one goroutine.
 type Snapshot interface {
 	rows.Reader
+	// Limit has a read end early and call met, where it would have to bring a row of over
+	// so many bytes into memory. That may be a neighbour of the rows that it wants.
+	Limit(rowBytes int, met func())
 	// Close releases the view. An error means that rows may have been left out.
 	Close() error
 }

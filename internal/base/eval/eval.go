@@ -14,6 +14,9 @@ const (
 	MaxChangeBytes = 24 << 20
 	// MaxReplyBytes bounds one request's reply.
 	MaxReplyBytes = 20 << 20
+	// LightBytes is about the most that a request may read, and again reply with or write, before
+	// the Large lane. So the light workers together hold less than the smallest node has for evaluation.
+	LightBytes = 512 << 10
 )
 
 // Lane says where a request is evaluated, and how much it may do there. Each

@@ -35,6 +35,9 @@ type Request struct {
 	// Inquiry asks only whether the node is still working on this Seq. It has no body, is
 	// no attempt of its own, and is answered NotHeld or not at all.
 	Inquiry bool
+	// Offer is the size of a write's body that is left out. Such an attempt never takes effect.
+	// It is answered as the write would be, or with Wanted if the body is needed for that.
+	Offer int
 	// Casualties are two nodes that went silent in turn while they had this request, or zeros.
 	// If both are silent to the leader too, the request may be to blame, and is refused as Harmful.
 	Casualties [2]cluster.NodeID
@@ -75,6 +78,8 @@ const (
 	Declined
 	// LeaderOnly says that no poll can settle the read.
 	LeaderOnly
+	// Wanted answers an Offer.
+	Wanted
 )
 
 // Reply answers one attempt at a request.
@@ -104,6 +109,7 @@ func (q *Request) append(dst []byte) []byte {
 		uint64(q.Poll.Want), uint64(q.Poll.Bucket), uint64(q.Poll.Server), q.Poll.Committed.Term, q.Poll.Committed.Index,
 		codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Start), uint64(q.Suspect),
 		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualties[0]), uint64(q.Casualties[1]),
+		uint64(q.Offer),
 	}, q.Body)
 }
 
@@ -114,7 +120,7 @@ func (q *Request) read(r *codec.Reader) {
 		Poll:  Poll{Want(f.Uint()), Bucket(f.Uint()), uint16(f.Uint()), Position{f.Uint(), f.Uint()}},
 		Write: f.Bool(), Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Start: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()),
 		Inquiry: f.Bool(), Trail: readTrail(&f), Casualties: [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())},
-		Body: f.Bytes(),
+		Offer: int(min(f.Uint(), MaxRequestBytes)), Body: f.Bytes(),
 	}
 	if f.End(); len(q.Body) > MaxRequestBytes {
 		r.Fail()

@@ -68,7 +68,13 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 	n := &Node{options: options, env: env, out: wire.NewOutbox(env.Network)}
 	n.out.Header = wire.Header{From: self.ID, Boot: self.Boot}
 	n.roster = roster.New(self, n.out, env.Rand, now.Mono)
-	n.out.Leaving = func(f *wire.Frame) { n.roster.Echo(f) } // joining replaces the roster
+	n.out.Leaving = func(f *wire.Frame) { // joining replaces the roster
+		n.roster.Echo(f)
+		f.ToLinkRate = 0 // frames are reused
+		if p := n.roster.Get(f.To); p != nil {
+			f.ToLinkRate = p.LinkRate
+		}
+	}
 	n.Advance(now)
 	if id.Spec.ID == 0 {
 		return n, nil

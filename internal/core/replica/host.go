@@ -223,7 +223,7 @@ func (h *Host) Flush() time.Duration {
 	h.checkpoints.flush()
 	wake := min(h.nextSlow, h.nextSweep, h.hurryWrites())
 	wake = min(wake, h.Out.HurryOverdue(h.now))
-	if h.alert || len(h.throttle.waiting) > 0 {
+	if h.alert || h.throttle.waiting.len() > 0 {
 		wake = min(wake, h.nextTick)
 	} else if len(h.awake) > 0 {
 		wake = min(wake, h.nextLazy)

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gammazero/deque"
-
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
@@ -19,8 +17,6 @@ import (
 // counts only if it is still valid when it returns; see concurrency.go.
 
 const (
-	// lightScanBytes is how much a job in the light lane may scan.
-	lightScanBytes = 1 << 20
 	// maxFetched bounds the rows that one job adds to the cache.
 	maxFetched = 64
 )
@@ -37,6 +33,8 @@ type task interface {
 	finish(call *eval.Call)
 	// cancel is called instead of what is left, if the job's owner ends.
 	cancel()
+	// size is the bytes of its request.
+	size() int
 }
 
 type job struct {
@@ -50,7 +48,7 @@ type job struct {
 // lanes is a node's jobs, by the lane that they run in.
 type lanes [eval.Lanes]struct {
 	running []*job // oldest first
-	waiting deque.Deque[*job]
+	waiting bySize[*job]
 }
 
 // jobs are those of a replica, or of one term in office, that are queued or running.
@@ -68,7 +66,7 @@ func (r *Replica) offload(owner *jobs, t task, lane eval.Lane) {
 	}
 	owner.queued++
 	owner.places[j] = owner.queued
-	r.host.lanes[lane].waiting.PushBack(j)
+	r.host.lanes[lane].waiting.push(j, t.size())
 }
 
 // end forgets a job, and reports false if it was cancelled before.
@@ -91,8 +89,8 @@ func (s *jobs) cancel() {
 func (h *Host) startJobs() {
 	for i := range h.lanes {
 		lane := &h.lanes[i]
-		for lane.waiting.Len() > 0 && len(lane.running) < eval.Lane(i).Workers() {
-			if j := lane.waiting.PopFront(); j.owner.places[j] != 0 {
+		for lane.waiting.len() > 0 && len(lane.running) < eval.Lane(i).Workers() {
+			if j := lane.waiting.pop(); j.owner.places[j] != 0 {
 				h.startJob(j)
 			}
 		}
@@ -107,6 +105,9 @@ func (h *Host) startJob(j *job) {
 		return
 	}
 	stored, storedIndex := &storedRows{Snapshot: h.Disk.Snapshot(r.span), call: call}, r.stored
+	if call.Lane == eval.Light {
+		stored.Limit(eval.LightBytes, stored.giveUp)
+	}
 	view := r.appliedOver(stored)
 	for _, layer := range slices.Backward(over) {
 		view = &rows.Overlay{Top: layer, Base: view}
@@ -153,15 +154,30 @@ type storedRows struct {
 	call *eval.Call
 	// fetched has the first rows that were got, with nil values for missing ones.
 	fetched []rows.Change
-	scanned int
+	// loaded counts the bytes that were read, which a light job may have only so many of.
+	loaded int
+}
+
+func (s *storedRows) giveUp() { s.call.Defer(eval.Large) }
+
+// spent reports whether the job may read no more.
+func (s *storedRows) spent() bool {
+	if s.loaded > eval.LightBytes && s.call.Lane == eval.Light {
+		s.giveUp()
+	}
+	return s.call.Unfinished
 }
 
 func (s *storedRows) Get(key []byte) ([]byte, bool) {
+	if s.spent() {
+		return nil, false
+	}
 	value, ok := s.Snapshot.Get(key)
 	if ok && value == nil {
 		value = []byte{}
 	}
-	if len(s.fetched) < maxFetched {
+	// A row that was too large to load only seems to be missing.
+	if s.loaded += len(value); len(s.fetched) < maxFetched && !s.call.Unfinished {
 		s.fetched = append(s.fetched, rows.Change{Key: slices.Clone(key), Value: value})
 	}
 	return value, ok
@@ -169,11 +185,10 @@ func (s *storedRows) Get(key []byte) ([]byte, bool) {
 
 func (s *storedRows) Scan(span rows.Span, visit func(key, value []byte) bool) {
 	s.Snapshot.Scan(span, func(key, value []byte) bool {
-		if s.scanned > lightScanBytes && s.call.Lane == eval.Light {
-			s.call.Defer(eval.Large)
+		if s.spent() {
 			return false
 		}
-		s.scanned += len(key) + len(value)
+		s.loaded += len(key) + len(value)
 		return visit(key, value)
 	})
 }

@@ -31,6 +31,9 @@ type request struct {
 	rows []string
 }
 
+// size returns the bytes of the body, whether it has come or is only offered.
+func (q *request) size() int { return max(len(q.Body), q.Offer) }
+
 // retain and release count a request while it waits.
 func (h *Host) retain(q *request) {
 	h.waitingBytes += requestOverhead + len(q.Body)
@@ -56,7 +59,7 @@ func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 		h.answerInquiry(&q)
 	case r == nil:
 		h.reply(&q, wire.Reply{Status: wire.NotLeader})
-	case !h.Memory.Waiting.Admits(h.waitingBytes, len(q.Body)):
+	case !h.Memory.Waiting.Admits(h.waitingBytes, q.size()):
 		r.refuse(&q, wire.Busy)
 	case q.Poll.Want != 0:
 		r.answerPoll(&q)

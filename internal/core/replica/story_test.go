@@ -83,7 +83,7 @@ func (w *world) do(verb string, args []string) {
 		w.startGateway(lists[""], append(lists["leader"], 0)[0])
 	case "read", "write":
 		w.callGateway(verb == "write", args)
-	case "send", "post", "poll", "again", "flood":
+	case "send", "post", "poll", "again", "offer", "reoffer", "flood":
 		w.doRequest(verb, w.machine(args[0]), args[1:])
 	case "add", "unadd", "transfer":
 		w.order(verb, args)
@@ -222,6 +222,8 @@ type storyRequest struct {
 	wire.Request
 	text     string
 	answered bool
+	// offered means that the body is left out.
+	offered bool
 	// outcomes, if set, counts the answer instead of telling it.
 	outcomes map[string]int
 }
@@ -252,7 +254,11 @@ func (w *world) post(m *machine, q *storyRequest) {
 	if q.answered = false; q.Poll.Want == 0 {
 		q.Attempt++
 	}
-	w.frames = append(w.frames, &wire.Frame{Header: wire.Header{From: clientID, To: m.ID}, Requests: []wire.Request{q.Request}})
+	sent := q.Request
+	if q.offered {
+		sent.Offer, sent.Body = len(q.Body), nil
+	}
+	w.frames = append(w.frames, &wire.Frame{Header: wire.Header{From: clientID, To: m.ID}, Requests: []wire.Request{sent}})
 }
 
 func (w *world) doRequest(verb string, m *machine, words []string) {
@@ -261,7 +267,7 @@ func (w *world) doRequest(verb string, m *machine, words []string) {
 	case "flood":
 		w.flood(m, w.number(words[0]), w.duration(words[1]), words[2:])
 		return
-	case "again":
+	case "again", "reoffer":
 		q = w.requests[slices.IndexFunc(w.requests, func(q *storyRequest) bool { return q.text == strings.Join(words, " ") })]
 	case "poll":
 		q = w.newRequest(words)
@@ -269,6 +275,7 @@ func (w *world) doRequest(verb string, m *machine, words []string) {
 	default:
 		q = w.newRequest(words)
 	}
+	q.offered = strings.HasSuffix(verb, "offer")
 	if w.post(m, q); verb == "post" {
 		w.step()
 	} else if !w.runUntil(answerWait, func() bool { return q.answered }) {
@@ -292,6 +299,7 @@ func (w *world) flood(m *machine, count int, gap time.Duration, words []string) 
 var statusNames = map[wire.Status]string{
 	wire.Uncertain: "uncertain", wire.NotLeader: "refused, not the leader", wire.Busy: "refused, busy", wire.Unsafe: "refused, unsafe",
 	wire.Parked: "refused, parked", wire.Late: "refused, late", wire.Full: "refused, full", wire.Declined: "declined", wire.LeaderOnly: "only at the leader",
+	wire.Wanted: "wanted",
 }
 
 func (w *world) takeReply(reply *wire.Reply) {

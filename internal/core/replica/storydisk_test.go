@@ -41,7 +41,22 @@ func (d *diskImage) holds(text []byte) (found bool) {
 }
 
 // rowView serves as a snapshot, and as the rows of one that has arrived.
-type rowView struct{ rows.Overlay }
+type rowView struct {
+	rows.Overlay
+	largest int
+	met     func()
+}
+
+func (v *rowView) Limit(rowBytes int, met func()) { v.largest, v.met = rowBytes, met }
+
+func (v *rowView) Get(key []byte) ([]byte, bool) {
+	value, ok := v.Overlay.Get(key)
+	if v.met != nil && len(value) > v.largest {
+		v.met()
+		return nil, false
+	}
+	return value, ok
+}
 
 func (*rowView) Close() error { return nil }
 func (*rowView) Discard()     {}
@@ -124,7 +139,7 @@ func (d *devices) Drop(shard cluster.ShardID, _ rows.Span, _ func()) {
 }
 
 func (d *devices) Snapshot(rows.Span) disk.Snapshot {
-	return &rowView{rows.Overlay{Top: d.disk.rows.Clone(), Base: rows.Empty{}}}
+	return &rowView{Overlay: rows.Overlay{Top: d.disk.rows.Clone(), Base: rows.Empty{}}}
 }
 
 func (*devices) SaveIdentity([]byte, func()) { panic("a host has no identity") }

@@ -250,7 +250,7 @@ func (w *world) fetch(m *machine, leader cluster.NodeID, order *wire.Fetch) {
 	}
 	p.fetching = true
 	p.later(snapshotWork, func() {
-		staged := &rowView{rows.Overlay{Top: rows.NewLayer()}}
+		staged := &rowView{Overlay: rows.Overlay{Top: rows.NewLayer()}}
 		image.Rows().Scan(image.Span, func(key, value []byte) bool {
 			staged.Top.Set(rows.Change{Key: key, Value: value})
 			return true

@@ -88,7 +88,8 @@ func (t *sweepTask) finish(call *eval.Call) {
 	}
 }
 
-func (*sweepTask) cancel() {}
+func (*sweepTask) cancel()   {}
+func (*sweepTask) size() int { return 0 }
 
 // tickSweep sweeps the first shard that is due, going round in turn.
 func (h *Host) tickSweep() {

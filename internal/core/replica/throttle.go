@@ -3,7 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/fifo"
+	"github.com/gammazero/deque"
+
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
@@ -12,7 +13,7 @@ import (
 // at full speed until checkpoints stall, and then stop for seconds. To the
 // replicas it is only more delay on the network.
 type throttle struct {
-	waiting []request
+	waiting bySize[request]
 	// owed is the bytes let in that the rate had not yet covered at paidUntil. It is
 	// kept in bytes so that a rate that rises shortens the wait.
 	owed      float64
@@ -22,11 +23,11 @@ type throttle struct {
 // admitWrite reports whether a write may go ahead, and otherwise queues it.
 func (h *Host) admitWrite(q *request) bool {
 	t := &h.throttle
-	if len(t.waiting) == 0 && h.payFor(q) {
+	if t.waiting.len() == 0 && h.payFor(q) {
 		return true
 	}
 	h.retain(q)
-	t.waiting = append(t.waiting, *q)
+	t.waiting.push(*q, q.size())
 	return false
 }
 
@@ -47,13 +48,19 @@ func (h *Host) payFor(q *request) bool {
 
 // releaseWrites serves the writes whose turn has come, and refuses those that have waited too long.
 func (h *Host) releaseWrites() {
-	for t := &h.throttle; len(t.waiting) > 0; {
-		q := t.waiting[0]
+	for i := range h.throttle.waiting {
+		h.releaseFrom(&h.throttle.waiting[i])
+	}
+}
+
+func (h *Host) releaseFrom(waiting *deque.Deque[request]) {
+	for waiting.Len() > 0 {
+		q := waiting.Front()
 		due := h.payFor(&q)
 		if !due && h.now-q.arrived < holdFor {
 			return
 		}
-		t.waiting = fifo.Drop(t.waiting, 1)
+		waiting.PopFront()
 		h.release(&q)
 		if r := h.Replica(q.Shard); r == nil {
 			h.reply(&q, wire.Reply{Status: wire.NotLeader})

@@ -62,3 +62,18 @@ func TestTheThrottleKeepsOrderAndRateAndHoldsNothingForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallWritePassesLargeOnesAtTheThrottle(t *testing.T) {
+	const size, small = 20_000, 10
+	node, start := &slowNode{rate: 100 * size}, time.Second
+	h := NewHost(Env{Disk: node, Out: wire.NewOutbox(node)}, start)
+	for seq := range uint64(small) {
+		h.admitWrite(&request{Request: wire.Request{Seq: seq, Write: true, Body: make([]byte, size)}, arrived: start})
+	}
+	h.admitWrite(&request{Request: wire.Request{Seq: small, Write: true}, arrived: start})
+	h.Advance(start+2*tickInterval, 0)
+	h.releaseWrites()
+	if h.Out.Flush(); len(node.answered) == 0 || node.answered[0] != small {
+		t.Fatalf("let go: %v", node.answered)
+	}
+}

@@ -84,10 +84,12 @@ func (l *leader) admitsWrite(q *request) bool {
 		l.r.refuse(q, wire.Parked)
 	case abandoned || q.Deadline < max(l.tip.Time, l.r.host.time):
 		l.r.host.reply(q, wire.Reply{Status: wire.Late, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
-	case !l.hasRoom(len(q.Body)):
+	case !l.hasRoom(q.size()):
 		l.r.refuse(q, wire.Busy)
 	case len(l.batch) == 0 && !l.config().Saves(l.members((*follower).able)):
 		l.r.refuse(q, wire.Unsafe)
+	case q.Offer > 0:
+		l.r.refuse(q, wire.Wanted)
 	default:
 		return true
 	}

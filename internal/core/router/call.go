@@ -34,6 +34,8 @@ type call struct {
 	// abandoned are the attempts that it stopped waiting for, and that nobody has refused.
 	abandoned []uint32
 	uncertain bool
+	// offered means that the latest attempt left the body out, and bulky that the call waits apart from small ones.
+	offered, bulky bool
 	// obstacle is what last stood in its way.
 	obstacle obstacle
 	// hops counts the hints that it followed at once, and waits its stays in a lane.
@@ -48,11 +50,16 @@ type call struct {
 
 // mayApply reports whether some attempt at a write was not definitely refused.
 func (c *call) mayApply() bool {
-	return c.Write && (c.peer != nil || c.uncertain || len(c.abandoned) > 0)
+	return c.Write && ((c.peer != nil && !c.offered) || c.uncertain || len(c.abandoned) > 0)
 }
 
 // kind indexes what a shard keeps apart for reads and writes.
 func (c *call) kind() uint64 { return codec.Flag(c.Write) }
+
+// A node refuses bulky calls long before small ones, which so must not queue behind them.
+const laneKinds = 4
+
+func (c *call) laneKind() uint64 { return c.kind() | codec.Flag(c.bulky)<<1 }
 
 type obstacle uint8
 
@@ -107,6 +114,7 @@ func (r *Router) Submit(request Call) {
 	}
 	r.lastSeq++
 	c.Call, c.seq, c.expires = request, r.lastSeq, r.now.Mono+r.options.Hold
+	c.bulky = len(c.Body) > budget.SmallBytes
 	r.calls[c.seq] = c
 	r.byAge.push(ageLink, c)
 	r.bytes += len(c.Body)
@@ -121,7 +129,7 @@ func (r *Router) Submit(request Call) {
 
 // route sends a call to its shard's leader, unless others already wait for one.
 func (r *Router) route(c *call) {
-	if l := r.shards[c.Shard].lanes[c.kind()]; l != nil && l.calls.first != nil {
+	if l := r.shards[c.Shard].lanes[c.laneKind()]; l != nil && l.calls.first != nil {
 		l.join(c)
 	} else {
 		r.send(c, nil)
@@ -168,8 +176,17 @@ func (r *Router) send(c *call, avoid *peer) {
 		r.hold(c, busy)
 		return
 	}
+	// Whatever stopped a large write once may do so again, so from then on it is offered first.
+	r.transmit(c, p, suspect, c.Write && c.attempt > 0 && len(c.Body) >= wire.LargeBytes)
+}
+
+func (r *Router) transmit(c *call, p *peer, suspect cluster.NodeID, offer bool) {
+	s := &r.shards[c.Shard]
 	c.attempt++
 	request := wire.Request{Seq: c.seq, Attempt: c.attempt, Shard: c.Shard, Write: c.Write, Suspect: suspect, Body: c.Body}
+	if c.offered = offer; offer {
+		request.Offer, request.Body = len(c.Body), nil
+	}
 	if c.casualties.nodes[1] != 0 {
 		request.Casualties = c.casualties.nodes
 	}
@@ -202,7 +219,9 @@ func (c *call) detach() {
 
 // abandon stops waiting for the latest attempt, which may still be answered.
 func (c *call) abandon() {
-	c.abandoned = append(c.abandoned, c.attempt)
+	if !c.offered {
+		c.abandoned = append(c.abandoned, c.attempt)
+	}
 	c.obstacle = unanswered
 	c.detach()
 }
@@ -238,7 +257,10 @@ func (r *Router) takeReply(from *peer, reply *wire.Reply) {
 		return
 	}
 	if latest {
-		c.detach()
+		if c.detach(); reply.Status == wire.Wanted {
+			r.transmit(c, from, c.suspect, false)
+			return
+		}
 	} else if i := slices.Index(c.abandoned, reply.Attempt); i >= 0 {
 		c.abandoned = slices.Delete(c.abandoned, i, i+1)
 	} else {
@@ -264,6 +286,8 @@ func (r *Router) retry(c *call, from *peer, status wire.Status) {
 	s := &r.shards[c.Shard]
 	switch status {
 	case wire.Busy:
+		// A read does not show how large its reply is, but that is the likely reason.
+		c.bulky = c.bulky || !c.Write
 		r.hold(c, busy)
 	case wire.Unsafe:
 		r.hold(c, unsafe)
@@ -303,7 +327,7 @@ func (r *Router) retry(c *call, from *peer, status wire.Status) {
 }
 
 func (r *Router) succeed(c *call, author cluster.NodeID, reply *wire.Reply) {
-	s, kind := &r.shards[c.Shard], c.kind()
+	s, lane := &r.shards[c.Shard], c.laneKind()
 	if c.Write && len(reply.Body) > budget.SmallBytes {
 		// An empty write changes nothing, but its Floor lets five replicas forget this reply.
 		defer r.Submit(Call{Shard: c.Shard, Write: true, Done: func(Result) {}})
@@ -316,7 +340,7 @@ func (r *Router) succeed(c *call, author cluster.NodeID, reply *wire.Reply) {
 	if s.leader != author || reply.Term > s.term {
 		r.learnLeader(s, reply.Term, author)
 	}
-	if l := s.lanes[kind]; l != nil {
+	if l := s.lanes[lane]; l != nil {
 		r.resume(l)
 	}
 }

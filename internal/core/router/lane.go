@@ -16,7 +16,7 @@ const (
 	failingMemory = 30 * time.Second
 )
 
-// lane holds a shard's reads, or its writes, while the shard cannot take them.
+// lane holds one kind of a shard's calls, while the shard cannot take them.
 // One call at a time goes ahead, so polling costs the same however many wait.
 type lane struct {
 	shard    cluster.ShardID
@@ -47,13 +47,13 @@ func (r *Router) hold(c *call, why obstacle) {
 		s.failingUntil[kind] = r.now.Mono + failingMemory
 	}
 	hopeless := failing || why == parked
-	l := s.lanes[kind]
+	l := s.lanes[c.laneKind()]
 	if hopeless && !c.mayApply() {
 		r.fail(c, why.describe(c.Shard))
 	} else {
 		if l == nil {
-			l = &lane{shard: c.Shard, kind: kind, obstacle: why, polls: c.waits}
-			s.lanes[kind] = l
+			l = &lane{shard: c.Shard, kind: c.laneKind(), obstacle: why, polls: c.waits}
+			s.lanes[l.kind] = l
 			r.schedule(l)
 		}
 		l.join(c)

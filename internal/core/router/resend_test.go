@@ -99,3 +99,63 @@ func TestAWritesLargeReplyIsReleasedAtOnce(t *testing.T) {
 		t.Fatalf("%d requests", len(w.requests))
 	}
 }
+
+// refuseLarge has the leader answer as one does that has no room for large calls.
+func (w *world) refuseLarge(isLarge func(*wire.Request) bool) {
+	w.answer = func(q *wire.Request) *wire.Reply {
+		switch {
+		case isLarge(q):
+			return &wire.Reply{Status: wire.Busy, Term: w.term}
+		case q.Offer > 0:
+			return &wire.Reply{Status: wire.Wanted, Term: w.term}
+		}
+		return &wire.Reply{Term: w.term}
+	}
+}
+
+func (w *world) bodiesSent() (bytes int) {
+	for _, q := range w.requests {
+		bytes += len(q.Body)
+	}
+	return bytes
+}
+
+func TestARefusedLargeWriteIsSentAgainOnlyOnceWanted(t *testing.T) {
+	const size = 1 << 20
+	w := newWorld(t, 4)
+	full := w.now + time.Second
+	w.refuseLarge(func(*wire.Request) bool { return w.now < full })
+	e := w.submitWrite(size)
+	w.run(2 * time.Second)
+	if !e.done || e.Err != nil || w.bodiesSent() != 2*size {
+		t.Fatalf("%+v, after %d bytes", e, w.bodiesSent())
+	}
+}
+
+func TestAnUnansweredOfferLeavesAWriteNotApplied(t *testing.T) {
+	for _, dead := range []bool{false, true} {
+		w := newWorld(t, 4)
+		w.script(wire.Busy, lost)
+		e := w.submitWrite(1 << 20)
+		w.dead[1] = dead
+		w.run(DefaultHold)
+		e.want(t, ErrNotApplied, DefaultHold)
+	}
+}
+
+func TestSmallCallsDoNotQueueBehindRefusedLargeOnes(t *testing.T) {
+	const large = 200
+	for _, write := range []bool{false, true} {
+		w := newWorld(t, 4)
+		w.refuseLarge(func(q *wire.Request) bool { return q.Seq <= large })
+		for range large {
+			if write {
+				w.submitWrite(budget.SmallBytes + 1)
+			} else {
+				w.submit(0, false)
+			}
+		}
+		w.run(100 * ms)
+		w.call(write).want(t, nil, ms)
+	}
+}

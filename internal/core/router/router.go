@@ -126,6 +126,12 @@ func New(options Options, network wire.Network, random *rand.Rand) *Router {
 	r := &Router{options: options, out: wire.NewOutbox(network), rand: random, calls: map[uint64]*call{}}
 	r.peers.byID = map[cluster.NodeID]*peer{}
 	r.out.Header.From = options.Session
+	r.out.Leaving = func(f *wire.Frame) {
+		f.ToLinkRate = 0 // frames are reused
+		if p := r.peers.byID[f.To]; p != nil {
+			f.ToLinkRate = p.LinkRate
+		}
+	}
 	return r
 }
 

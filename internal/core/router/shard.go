@@ -30,8 +30,8 @@ type shard struct {
 	committed       wire.Position
 	leaderOnlyUntil time.Duration
 
+	lanes [laneKinds]*lane
 	// These are kept for reads and for writes.
-	lanes        [2]*lane
 	served       [2]time.Duration
 	failingUntil [2]time.Duration
 }

@@ -70,6 +70,7 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	var err error
 	l.network, err = transport.Listen(config.Listen, transport.Options{
 		SecretFile: config.SecretFile, Log: config.Log, SendBytes: config.Node.Memory.Send, ReceiveBytes: config.Node.Memory.Receive,
+		LinkRate: config.Node.Machine.LinkRate,
 	}, l.deliver, l.copier.Serve)
 	if err != nil {
 		return err

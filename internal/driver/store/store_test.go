@@ -174,3 +174,23 @@ func TestDropThatIsPutOffSparesTheShardsNextCopy(t *testing.T) {
 		t.Errorf("the next copy is %q", got)
 	}
 }
+
+func TestALimitedSnapshotLoadsNoLargeRow(t *testing.T) {
+	const size = 100_000
+	o := open(t, vfs.NewMem())
+	defer o.close()
+	span := testSpec.Span(1)
+	o.do(func(done func()) { o.Install(1, span, nil, stage(o, 1, 3, make([]byte, size)), done) })
+	for limit, want := range map[int]int{size / 2: 0, 2 * size: 4 * size} {
+		snapshot, loaded, met := o.Snapshot(span), 0, 0
+		snapshot.Limit(limit, func() { met++ })
+		value, _ := snapshot.Get(rowKey(1, 1))
+		snapshot.Scan(span, func(_, value []byte) bool {
+			loaded += len(value)
+			return true
+		})
+		if must(t, snapshot.Close()); loaded+len(value) != want || (met == 2) != (want == 0) {
+			t.Errorf("with a limit of %d it loaded %d bytes, and met %d", limit, loaded+len(value), met)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -51,10 +52,20 @@ type Snapshot struct {
 	version *version
 	tables  table.Stack
 	err     error
+	// These are as given to Limit.
+	largest int64
+	met     func()
 }
 
+// Limit implements disk.Snapshot. A large row has a block to itself.
+func (s *Snapshot) Limit(rowBytes int, met func()) { s.largest, s.met = int64(rowBytes), met }
+
+func (s *Snapshot) reader() table.Reader { return table.Reader{Stack: s.tables, Largest: s.largest} }
+
 func (s *Snapshot) note(err error) {
-	if err != nil && s.err == nil {
+	if errors.Is(err, table.ErrLarge) {
+		s.met()
+	} else if err != nil && s.err == nil {
 		s.err = s.store.failRead(s.version, err)
 	}
 }
@@ -67,14 +78,14 @@ func (s *Store) failRead(v *version, err error) error {
 
 // Get implements rows.Reader.
 func (s *Snapshot) Get(key []byte) ([]byte, bool) {
-	value, err := s.tables.Get(key)
+	value, err := s.reader().Get(key)
 	s.note(err)
 	return value, value != nil
 }
 
 // Scan implements rows.Reader.
 func (s *Snapshot) Scan(span rows.Span, visit func(key, value []byte) bool) {
-	s.note(s.tables.Scan(span, visit))
+	s.note(s.reader().Scan(span, visit))
 }
 
 // Close implements disk.Snapshot.

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 
@@ -31,10 +32,28 @@ func (s Stack) RowBytes() (bytes int64) {
 	return bytes
 }
 
+// Reader looks rows up in a stack.
+type Reader struct {
+	Stack
+	// Largest, unless it is zero, is the bytes of the largest block that may be loaded.
+	Largest int64
+}
+
+// ErrLarge ends a read that needs a block over Reader.Largest.
+var ErrLarge = errors.New("a block is over the reader's limit")
+
+// Get is that of a Reader with no limit.
+func (s Stack) Get(key []byte) ([]byte, error) { return Reader{Stack: s}.Get(key) }
+
+// Scan is that of a Reader with no limit.
+func (s Stack) Scan(span rows.Span, visit func(key, value []byte) bool) error {
+	return Reader{Stack: s}.Scan(span, visit)
+}
+
 // Get returns a row's value, or nil if there is none. It must not be changed.
-func (s Stack) Get(key []byte) ([]byte, error) {
+func (s Reader) Get(key []byte) ([]byte, error) {
 	hash := xxhash.Sum64(key)
-	for _, t := range s {
+	for _, t := range s.Stack {
 		part := t.partFor(key)
 		x, err := t.index(part)
 		if err != nil {
@@ -43,7 +62,7 @@ func (s Stack) Get(key []byte) ([]byte, error) {
 		if !x.filter().mayHold(hash) {
 			continue
 		}
-		c := cursor{table: t, part: part, index: x, block: x.blockFor(key)}
+		c := cursor{table: t, largest: s.Largest, part: part, index: x, block: x.blockFor(key)}
 		if c.loadBlock() && c.skipTo(key) && bytes.Equal(c.key, key) {
 			if len(c.value) < blockBytes {
 				return bytes.Clone(c.value), nil // or it would pin its whole block
@@ -57,12 +76,12 @@ func (s Stack) Get(key []byte) ([]byte, error) {
 }
 
 // Scan visits a span's rows in order until visit returns false.
-func (s Stack) Scan(span rows.Span, visit func(key, value []byte) bool) error {
+func (s Reader) Scan(span rows.Span, visit func(key, value []byte) bool) error {
 	if bytes.Compare(span.Lo, span.Hi) >= 0 {
 		return nil
 	}
-	cursors := make([]cursor, len(s))
-	start := cursor{hi: span.Hi}
+	cursors := make([]cursor, len(s.Stack))
+	start := cursor{hi: span.Hi, largest: s.Largest}
 	if prefix := prefixOf(span.Lo); len(prefix) < len(span.Lo) && bytes.HasPrefix(span.Hi, prefix) {
 		start.prefixed, start.prefix = true, xxhash.Sum64(prefix)
 	}
@@ -132,6 +151,8 @@ func (s Stack) merge(cursors []cursor, lo []byte, visit func(key, value []byte) 
 type cursor struct {
 	table *Table
 	age   int
+	// largest is as in Reader.
+	largest int64
 	// hi ends the walk, unless it is nil.
 	hi []byte
 	// If prefixed, every key that is wanted has the prefix with this hash.
@@ -199,6 +220,8 @@ func (c *cursor) loadBlock() bool {
 	end, _ := c.index.ends(c.block)
 	at, end = t.start(c.part)+at, t.start(c.part)+end
 	switch {
+	case c.largest != 0 && end-at > c.largest:
+		c.err = ErrLarge
 	case c.window == nil:
 		c.rest, c.err = t.rows(at, end)
 	case end-at > readAhead:

@@ -49,6 +49,7 @@ type conn struct {
 	counted int  // bytes of out that are in Transport.sending
 	writing bool // a goroutine has the turn at writing
 	busyFor int  // frames
+	pace    pace
 	ended   bool
 	checked time.Time // when the kernel was last asked whether it is stuck
 }

@@ -56,10 +56,11 @@ func borrow() *[]byte {
 
 // send never blocks. It writes the frame itself if that is quick, and otherwise leaves it
 // to the connection's one writing goroutine.
-func (c *conn) send(f *wire.Frame, shared *room) {
+func (c *conn) send(f *wire.Frame, shared *room, own *link) {
 	c.used.Store(true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.pace.learn(own, f.ToLinkRate)
 	// One peer that has stopped reading must leave room for the others.
 	limit, ownLimit := maxQueuedBytes, int(min(maxQueuedBytes, shared.limit/2))
 	if c.socket == nil {
@@ -136,11 +137,16 @@ func (c *conn) takeBatch(shared *room) *[]byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	batch := c.ready
-	if queued, _ := c.out.Backlog(); queued > 0 {
+	if queued, _ := c.out.Backlog(); queued > 0 && !c.pace.resting {
 		if batch == nil {
 			batch = borrow()
 		}
-		*batch = c.out.AppendPieces(*batch, max(len(*batch), unsentBytes))
+		if small := len(*batch); c.pace.applies() {
+			*batch = c.out.AppendPieces(*batch, 1)
+			c.rest(len(*batch)-small, shared)
+		} else {
+			*batch = c.out.AppendPieces(*batch, max(small, unsentBytes))
+		}
 		c.account(shared)
 	}
 	c.ready, c.writing = nil, batch != nil

@@ -32,6 +32,8 @@ type Options struct {
 	// are arriving, on all connections together. One message may cross each. More are lost, and
 	// small ones still pass. Zero means 128 MiB.
 	SendBytes, ReceiveBytes int
+	// LinkRate is the machine's bandwidth, in bytes a second, or zero. See pace.go.
+	LinkRate int64
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -46,6 +48,7 @@ type Transport struct {
 	ctx                context.Context
 	stop               context.CancelFunc
 	sending, receiving room
+	link               *link
 	closes             [causes]atomic.Uint64
 
 	mu      sync.RWMutex
@@ -63,6 +66,7 @@ func New(options Options, onFrame func(*wire.Frame)) (*Transport, error) {
 	t := &Transport{log: options.Log, onFrame: onFrame, routes: map[cluster.Contact]*conn{}, conns: map[*conn]struct{}{}}
 	t.names, t.lookupHost = map[string]seedName{}, net.DefaultResolver.LookupHost
 	t.sending.limit, t.receiving.limit = int64(cmp.Or(options.SendBytes, defaultRoom)), int64(cmp.Or(options.ReceiveBytes, defaultRoom))
+	t.link = slowLink(options.LinkRate)
 	if t.log == nil {
 		t.log = slog.New(slog.DiscardHandler)
 	}
@@ -111,7 +115,7 @@ func (t *Transport) Send(to cluster.Contact, f *wire.Frame) {
 
 func (t *Transport) sendTo(to cluster.Contact, f *wire.Frame) {
 	if c := t.route(to); c != nil {
-		if c.send(f, &t.sending); to.Addr != "" && c.seemsStuck() {
+		if c.send(f, &t.sending, t.link); to.Addr != "" && c.seemsStuck() {
 			go t.bypass(c, to)
 		}
 	}

@@ -22,6 +22,7 @@ func newTable() table                         { return table{new(btree.Map[strin
 func (t table) clone() table                  { return table{t.tree.Copy()} }
 func (t table) Get(key []byte) ([]byte, bool) { return t.tree.Get(string(key)) }
 func (table) Close() error                    { return nil }
+func (table) Limit(int, func())               {} // every row is in memory
 func (table) Discard()                        {}
 
 func (t table) Scan(span rows.Span, visit func(key, value []byte) bool) {

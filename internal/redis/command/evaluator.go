@@ -19,7 +19,7 @@ const prefixWork = 2000
 // enough that no Prefix body needs more.
 const (
 	lightWork  = 2 * prefixWork
-	lightBytes = 1 << 20
+	lightBytes = eval.LightBytes
 )
 
 const (
@@ -234,6 +234,9 @@ func (x *request) integer(n int64) error {
 func (x *request) boolean(b bool) error { return x.integer(int64(codec.Flag(b))) }
 
 func (x *request) bulk(b []byte) error {
+	if len(b) > lightBytes && x.Lane < eval.Large {
+		return x.needs(eval.Large) // before the copy is made
+	}
 	x.out = resp.AppendBulk(x.out, b)
 	return nil
 }

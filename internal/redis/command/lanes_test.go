@@ -67,3 +67,16 @@ func TestSlowRequestsLeaveTheEventLoop(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeValueIsCopiedOnlyInTheLargeLane(t *testing.T) {
+	e := command.NewEvaluator(script.New)
+	call, stored := callOn(rows.Empty{}, eval.Large)
+	e.Evaluate(call, command.Body([]string{"SET", "k", strings.Repeat("v", eval.LightBytes+1)}))
+	for _, lane := range []eval.Lane{eval.Inline, eval.Light, eval.Large} {
+		call, _ := callOn(&rows.Overlay{Top: stored, Base: rows.Empty{}}, lane)
+		reply := e.Evaluate(call, command.Body([]string{"GET", "k"}))
+		if large := lane == eval.Large; call.Unfinished == large || (len(reply) > eval.LightBytes) != large {
+			t.Errorf("in lane %d: unfinished %t, with a reply of %d bytes", lane, call.Unfinished, len(reply))
+		}
+	}
+}
