@@ -49,10 +49,10 @@ func needAudit(t *testing.T) {
 	}
 }
 
-// nextAddr hands out the free loopback ports from 7800 to 7899 in turn.
+// nextAddr hands out the free loopback ports from 17000 to 17999 in turn, starting where another run is unlikely to.
 func nextAddr() string {
-	for range 100 {
-		addr := fmt.Sprintf("127.0.0.1:%d", 7800+(usedPorts.Add(1)-1)%100)
+	for range 1000 {
+		addr := fmt.Sprintf("127.0.0.1:%d", 17000+(os.Getpid()*97+int(usedPorts.Add(1)))%1000)
 		if l, err := net.Listen("tcp", addr); err == nil {
 			l.Close()
 			return addr
@@ -77,10 +77,13 @@ func must(t *testing.T, err error) {
 
 // spawn starts spotkv with its output in a file, and returns a way to end it.
 func spawn(t *testing.T, log string, args ...string) (pid int, end func(os.Signal)) {
+	return spawnCommand(t, log, exec.Command(binary, args...))
+}
+
+func spawnCommand(t *testing.T, log string, p *exec.Cmd) (pid int, end func(os.Signal)) {
 	out, err := os.Create(log)
 	must(t, err)
 	defer out.Close()
-	p := exec.Command(binary, args...)
 	p.Stdout, p.Stderr = out, out
 	must(t, p.Start())
 	return p.Process.Pid, func(s os.Signal) { _ = p.Process.Signal(s); _ = p.Wait() }
@@ -139,11 +142,17 @@ type cluster struct {
 	end       func(os.Signal)
 }
 
-func startCluster(t *testing.T, flags ...string) *cluster {
+// newCluster leaves the traffic to its caller.
+func newCluster(t *testing.T, flags ...string) *cluster {
 	needAudit(t)
 	c := &cluster{t: t, dir: filepath.Join(workDir(t), "cluster"), addr: nextAddr(), flags: flags}
 	c.up()
-	c.traffic = startTraffic(t, c.addr)
+	return c
+}
+
+func startCluster(t *testing.T, flags ...string) *cluster {
+	c := newCluster(t, flags...)
+	c.traffic = startTraffic(t, filepath.Dir(c.dir), c.addr)
 	time.Sleep(3 * time.Second)
 	return c
 }

@@ -77,6 +77,59 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 	}
 }
 
+func TestDoctoredHotKeysFail(t *testing.T) {
+	const ms = time.Millisecond
+	listed, expiring := kind{contents: cmd("LRANGE"), ordered: true}, kind{expires: true}
+	honest := func(k kind) (h []step, contents []string) {
+		h = []step{
+			0: {write: true, item: "a", version: 1},
+			1: {version: 1},
+			2: {write: true, item: "b", outcome: notApplied},
+			3: {write: true, item: "c", outcome: unknown},
+			4: {version: 2},
+			5: {version: 2},
+			6: {write: true, item: "d", version: 3},
+			7: {version: 3},
+		}
+		for i := range h {
+			h[i].call = time.Duration(i) * 100 * ms
+			h[i].ret = h[i].call + ms
+		}
+		if found := checkVersions(k, h, cmd("a", "c", "d")); len(found) > 0 {
+			t.Fatalf("an honest history failed: %v", found)
+		}
+		return h, cmd("a", "c", "d")
+	}
+	for i, c := range []struct {
+		finding string
+		kind    kind
+		doctor  func(h []step, contents []string)
+	}{
+		{"stale answer", listed, func(h []step, _ []string) { h[1].version = 0 }},
+		{"stale answer", listed, func(h []step, _ []string) { h[5].version = 1 }},
+		{"stale answer", listed, func(h []step, _ []string) { h[5].version = 3 }},
+		{"saved write lost", listed, func(h []step, _ []string) { h[6].version = 1 }},
+		{"refused or repeated write", listed, func(h []step, _ []string) { h[3].outcome = notApplied }},
+		{"refused or repeated write", listed, func(h []step, _ []string) { h[1].version = 2 }},
+		{"refused or repeated write", listed, func(h []step, _ []string) { h[7].version = 4 }},
+		{"refused write applied", listed, func(_ []step, contents []string) { contents[1] = "b" }},
+		{"saved write lost or moved", listed, func(_ []step, contents []string) { contents[1], contents[2] = "d", "c" }},
+		{"never written", listed, func(_ []step, contents []string) { contents[1] = "z" }},
+		{"wrong contents", listed, func(_ []step, contents []string) { contents[1] = "a" }},
+		{"torn value", listed, func(h []step, _ []string) { h[1].version = torn }},
+		{"undocumented error", listed, func(h []step, _ []string) { h[1].outcome, h[1].problem = unknown, "UNKNOWN" }},
+		{"stale answer", expiring, func(h []step, _ []string) { h[5].version = 1 }},
+		{"expired early", expiring, func(h []step, _ []string) { h[1].version = 2 }},
+		{"expired late", expiring, func(h []step, _ []string) { h[7].call, h[7].ret = 2*time.Second, 2*time.Second }},
+	} {
+		h, contents := honest(c.kind)
+		c.doctor(h, contents)
+		if found := checkVersions(c.kind, h, contents); !slices.ContainsFunc(found, func(f string) bool { return strings.HasPrefix(f, c.finding) }) {
+			t.Errorf("%d: expected %q, and found only %v", i, c.finding, found)
+		}
+	}
+}
+
 func TestDoctoredBallastFails(t *testing.T) {
 	const size = 64
 	value := func(version int) string { return content("k", version, size) }

@@ -89,16 +89,6 @@ func TestPausesAndCuts(t *testing.T) {
 	c.judge(nil)
 }
 
-func (c *cluster) writes(tag int) (ok bool) {
-	c.with(func(conn *conn) { ok = c.set(conn, tag).outcome == done })
-	return ok
-}
-
-func (c *cluster) reads(tag int) (ok bool) {
-	c.with(func(conn *conn) { ok = c.read(conn, c.begin(register, tag)).outcome == done })
-	return ok
-}
-
 // copyDir copies what it can, since a running node's files come and go.
 func copyDir(from, to string) { _, _ = run("cp", "-a", from, to) }
 

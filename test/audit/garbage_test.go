@@ -8,6 +8,7 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -90,12 +91,18 @@ type openCluster struct {
 	*traffic
 	gateway      string
 	nodes, pages []string
+	pids         map[string]int
 	operate      func(args ...string)
 	restart      func(name string, by os.Signal)
 	judge        func()
 }
 
 func startOpenCluster(t *testing.T) openCluster {
+	return startOpenClusterWith(t, func(_ string, args []string) *exec.Cmd { return exec.Command(binary, args...) })
+}
+
+// startOpenClusterWith starts each node by the command that node makes from its directory and arguments.
+func startOpenClusterWith(t *testing.T, node func(dir string, args []string) *exec.Cmd) openCluster {
 	needAudit(t)
 	dir, pids := workDir(t), map[string]int{}
 	var nodes, pages []string
@@ -106,7 +113,11 @@ func startOpenCluster(t *testing.T) openCluster {
 		restarts[name] = func(by os.Signal) {
 			end(by)
 			log := filepath.Join(dir, fmt.Sprintf("%s-%d.log", name, time.Now().UnixNano()))
-			pids[name], end = spawn(t, log, append(args, "--listen", addr, "--http", page)...)
+			if all := append(args, "--listen", addr, "--http", page); args[0] == "node" {
+				pids[name], end = spawnCommand(t, log, node(filepath.Join(dir, "cluster", "disks", name), all))
+			} else {
+				pids[name], end = spawn(t, log, all...)
+			}
 		}
 		restarts[name](nil)
 		t.Cleanup(func() { end(os.Kill) })
@@ -131,9 +142,9 @@ func startOpenCluster(t *testing.T) openCluster {
 	gateway := start("gateway", "gateway", "--seed", strings.Join(nodes, ","))
 	second := start("gateway2", "gateway", "--seed", strings.Join(nodes, ","))
 	await(t, "the gateways", time.Minute, func() bool { return once(gateway, "SET", "kept", "yes").ok() && once(second, "GET", "kept").ok() })
-	tr := startTraffic(t, gateway, second)
+	tr := startTraffic(t, dir, gateway, second)
 	restart := func(name string, by os.Signal) { restarts[name](by) }
-	return openCluster{tr, gateway, nodes, pages, operate, restart, func() {
+	return openCluster{tr, gateway, nodes, pages, pids, operate, restart, func() {
 		operate("wait", "--timeout", "80s")
 		tr.finish(nil)
 		peaks := map[string]int{}

@@ -16,7 +16,8 @@ import (
 // The default --memory-mb of a gateway, and what a node is given where its memory is judged.
 const gatewayMB, nodeMB = 1024, 256
 
-// checkMemory fails a process that has ended, or has ever held twice its --memory-mb.
+// checkMemory fails a process that has ended, or has ever held more than the manual allows:
+// a quarter over its --memory-mb. That bound starts at 256 MiB, and a smaller process may take twice its budget.
 func checkMemory(t *testing.T, name string, pid, budgetMB int) (peakMB int) {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	m := regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)
@@ -25,7 +26,7 @@ func checkMemory(t *testing.T, name string, pid, budgetMB int) (peakMB int) {
 		return 0
 	}
 	kb, _ := strconv.Atoi(string(m[1]))
-	if peakMB = kb >> 10; peakMB > 2*budgetMB {
+	if peakMB = kb >> 10; peakMB > 2*budgetMB || budgetMB >= 256 && peakMB > budgetMB*5/4 {
 		t.Errorf("%s reached %d MiB with --memory-mb %d", name, peakMB, budgetMB)
 	}
 	return peakMB

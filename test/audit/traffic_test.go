@@ -26,6 +26,7 @@ func key(tag int, name string) string { return fmt.Sprintf("{t%d}:%s", tag, name
 // traffic starts actions on a timetable, however slow the earlier ones are, and records them.
 type traffic struct {
 	t       *testing.T
+	dir     string   // kept if the test fails
 	addrs   []string // gateways, dialled in turn
 	dialled atomic.Int64
 	began   time.Time
@@ -33,14 +34,16 @@ type traffic struct {
 	skipped atomic.Int64
 	idle    chan *conn
 	stop    func()
-	ballast *ballast // if any
+	ballast *ballast      // if any
+	hot     *hot          // if any
+	starved time.Duration // the most that the timetable overslept, which tells a busy box from a slow cluster
 
 	mu      sync.Mutex
 	history []op
 }
 
-func startTraffic(t *testing.T, addrs ...string) *traffic {
-	tr := &traffic{t: t, addrs: addrs, began: time.Now(), idle: make(chan *conn, maxActions)}
+func startTraffic(t *testing.T, dir string, addrs ...string) *traffic {
+	tr := &traffic{t: t, dir: dir, addrs: addrs, began: time.Now(), idle: make(chan *conn, maxActions)}
 	each(tags, func(tag int) {
 		words := cmd("MSET")
 		for _, name := range []string{"register", "a", "b", "x", "list"} {
@@ -60,6 +63,7 @@ func startTraffic(t *testing.T, addrs ...string) *traffic {
 		slots := make(chan struct{}, maxActions)
 		for due := time.Now(); !stopped.Load(); due = due.Add(actionEvery) {
 			time.Sleep(time.Until(due))
+			tr.starved = max(tr.starved, time.Since(due))
 			select {
 			case slots <- struct{}{}:
 				running.Go(func() { tr.with(tr.act); <-slots })
@@ -119,24 +123,25 @@ func (tr *traffic) begin(what object, tag int) op {
 // end records o with the outcome of r. If that is a success, fill notes the answer.
 func (tr *traffic) end(o op, r reply, fill func(*op)) op {
 	o.ret = tr.now()
-	switch {
-	case r.ok():
-		if fill != nil {
-			fill(&o)
-		}
-	case r.kind == 0:
-		o.outcome = unknown
-	case r.is("UNKNOWN"):
-		o.outcome, o.problem = unknown, r.text
-	case r.is("NOTAPPLIED"):
-		o.outcome, o.problem = notApplied, r.text
-	default:
-		o.outcome, o.problem = unexpected, r.text
+	if o.outcome, o.problem = outcomeOf(r); o.outcome == done && fill != nil {
+		fill(&o)
 	}
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
 	tr.history = append(tr.history, o)
 	return o
+}
+
+func outcomeOf(r reply) (_ outcome, problem string) {
+	switch {
+	case r.ok():
+		return done, ""
+	case r.kind == 0 || r.is("UNKNOWN"):
+		return unknown, r.text
+	case r.is("NOTAPPLIED"):
+		return notApplied, r.text
+	}
+	return unexpected, r.text
 }
 
 // refused stands for a refusal that is the command's right answer.
@@ -279,6 +284,16 @@ func (tr *traffic) expire(c *conn, tag int) {
 	}
 }
 
+func (tr *traffic) writes(tag int) (ok bool) {
+	tr.with(func(c *conn) { ok = tr.set(c, tag).outcome == done })
+	return ok
+}
+
+func (tr *traffic) reads(tag int) (ok bool) {
+	tr.with(func(c *conn) { ok = tr.read(c, tr.begin(register, tag)).outcome == done })
+	return ok
+}
+
 // finish fails the test if any promise was broken.
 func (tr *traffic) finish(mayLose map[int]bool) {
 	found := tr.readBack(mayLose)
@@ -293,6 +308,9 @@ func (tr *traffic) readBack(mayLose map[int]bool) findings {
 	var found findings
 	if tr.ballast != nil {
 		found = tr.ballast.readBack(mayLose)
+	}
+	if tr.hot != nil {
+		found = append(found, tr.hot.readBack()...)
 	}
 	deadline := time.Now().Add(time.Minute)
 	insist := func(try func(*conn) op) bool {
@@ -330,7 +348,8 @@ func (tr *traffic) readBack(mayLose map[int]bool) findings {
 			counts[o.outcome]++
 		}
 	}
-	tr.t.Logf("%d operations: %d done, %d NOTAPPLIED, %d unknown", len(tr.history), counts[done], counts[notApplied], counts[unknown])
+	tr.t.Logf("%d operations: %d done, %d NOTAPPLIED, %d unknown; the box held the client up for at most %v",
+		len(tr.history), counts[done], counts[notApplied], counts[unknown], tr.starved)
 	if counts[done] < 5000 {
 		tr.t.Error("too few operations succeeded to judge")
 	}

@@ -1,0 +1,63 @@
+package audit
+
+import (
+	"syscall"
+	"testing"
+	"time"
+)
+
+func (c *cluster) stopGracefully(id string) {
+	c.t.Logf("%5.1fs stop %s gracefully", c.now().Seconds(), id)
+	must(c.t, syscall.Kill(c.machine(id).PID, syscall.SIGUSR1))
+	await(c.t, id+" to stop", 30*time.Second, func() bool { return c.machine(id).State == "down" })
+}
+
+// With two voters away, a shard needs each of the other three.
+func TestRestartsNeedNoOperator(t *testing.T) {
+	c := startSmallSpread(t)
+	for tag, stop := range []string{"crash", "graceful", "power-off"} {
+		var voters []string
+		await(t, "five voters", time.Minute, func() bool { voters = c.locate(tag).Voters; return len(voters) == 5 })
+		away, third := voters[:2], voters[2]
+		c.do("cut", away...)
+		if stop == "graceful" {
+			c.stopGracefully(third)
+		} else {
+			c.do(stop, third)
+		}
+		c.do("restart", third)
+		if stop == "power-off" {
+			// Its disk cannot be told from an old one, so the shard must wait for the two.
+			time.Sleep(3 * time.Second)
+			if c.writes(tag) || c.reads(tag) {
+				t.Errorf("a shard is served by two voters and one that lost power: %+v", c.locate(tag))
+			}
+		} else {
+			await(t, "writes after a "+stop+" stop", 20*time.Second, func() bool { return c.writes(tag) })
+		}
+		c.do("heal", away...)
+		c.heal()
+	}
+	c.judge()
+}
+
+// All machines lose power, and then again with two of them coming back on old disks.
+func TestPowerLostEverywhere(t *testing.T) {
+	c := startSmallSpread(t)
+	nodes := c.ids("spot", "on-demand")
+	for _, old := range []int{0, 2} {
+		leader, followers := c.voters()
+		images := map[string]string{}
+		for _, id := range []string{leader, followers[0]}[:old] {
+			images[id] = c.image(id)
+		}
+		time.Sleep(3 * time.Second)
+		c.do("power-off", nodes...)
+		for id, image := range images {
+			replaceDir(t, c.machine(id).Data, image)
+		}
+		c.do("restart", nodes...)
+		c.heal()
+	}
+	c.judge()
+}
