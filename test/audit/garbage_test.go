@@ -113,7 +113,7 @@ func startOpenClusterWith(t *testing.T, node func(dir string, args []string) *ex
 		restarts[name] = func(by os.Signal) {
 			end(by)
 			log := filepath.Join(dir, fmt.Sprintf("%s-%d.log", name, time.Now().UnixNano()))
-			if all := append(args, "--listen", addr, "--http", page); args[0] == "node" {
+			if all := slices.Concat(args, cmd("--listen", addr, "--http", page)); args[0] == "node" {
 				pids[name], end = spawnCommand(t, log, node(filepath.Join(dir, "cluster", "disks", name), all))
 			} else {
 				pids[name], end = spawn(t, log, all...)

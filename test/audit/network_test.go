@@ -50,7 +50,7 @@ func startSpread(t *testing.T, flags ...string) *spread {
 // survey notes the address and the network of each running machine.
 func (c *spread) survey() {
 	for _, m := range c.machines() {
-		if c.networks[m.ID] != nil || m.State != "up" {
+		if c.networks[m.ID] != nil || m.State == "down" || m.State == "gone" {
 			continue
 		}
 		spaces := []string{"net"}
@@ -73,6 +73,9 @@ func (c *spread) survey() {
 }
 
 func (c *spread) inside(id string, words ...string) *exec.Cmd {
+	if c.networks[id] == nil {
+		panic("no known network for " + id) // nsenter would stay in the box's own
+	}
 	return exec.Command("nsenter", slices.Concat(c.networks[id], words)...)
 }
 
@@ -138,19 +141,24 @@ func (c *spread) routes(verb string, some, others []string) {
 func (c *spread) island(ids ...string) (mend func()) {
 	c.survey()
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
-	return c.sever(ids, without(c.ids("spot", "on-demand", "gateway"), ids...))
+	return c.sever(ids, c.allBut(ids...))
+}
+
+// allBut lists the other machines that have been surveyed and are not gone.
+func (c *spread) allBut(ids ...string) []string {
+	return slices.DeleteFunc(without(c.ids("spot", "on-demand", "gateway"), ids...), func(id string) bool { return c.networks[id] == nil })
 }
 
 func without(ids []string, unwanted ...string) []string {
 	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return slices.Contains(unwanted, id) })
 }
 
-// voters returns the leader of a hot key, and its followers in a random order.
+// voters returns the leader of a hot key, and its followers in a random order. None shares a link with a gateway.
 func (c *spread) voters() (leader string, followers []string) {
 	await(c.t, "a shard with five voters", time.Minute, func() bool {
 		p := c.locate(c.hot.anyTag())
 		leader, followers = p.Leader, without(p.Voters, p.Leader)
-		return len(followers) == 4
+		return len(followers) == 4 && !slices.ContainsFunc(c.gateways, func(g *guest) bool { return slices.Contains(p.Voters, g.host) })
 	})
 	rand.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
 	return leader, followers
@@ -170,7 +178,7 @@ func (c *spread) judge() {
 		for _, line := range counts {
 			all += " " + string(line[1])
 		}
-		if c.t.Logf("quorum reads on %s:%s", g.host, all); !regexp.MustCompile(`"settled"} [1-9]`).MatchString(all) {
+		if c.t.Logf("quorum reads on %s:%s", g.host, all); !regexp.MustCompile(`"quorum"} [1-9]`).MatchString(all) {
 			c.t.Errorf("unfinished: the gateway on %s settled no read by quorum", g.host)
 		}
 	}

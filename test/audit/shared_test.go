@@ -164,7 +164,7 @@ func TestSharedKeysOldDisks(t *testing.T) {
 // regroup moves a machine onto an island. Undoing it puts the machine back outside.
 func (c *spread) regroup(id string, island []string) (undo func()) {
 	island = slices.Compact(slices.Sorted(slices.Values(island)))
-	mend := c.sever(cmd(id), without(c.ids("spot", "on-demand", "gateway"), append(slices.Clone(island), id)...))
+	mend := c.sever(cmd(id), c.allBut(append(slices.Clone(island), id)...))
 	c.routes("del", cmd(id), island)
 	return func() { c.routes("add", cmd(id), island); mend() }
 }
@@ -260,5 +260,40 @@ func TestSharedKeysInWaves(t *testing.T) {
 	c.poolAndCrash(c.hot.anyTag(), 0)
 	c.reclaim("5s", "pool-3", "pool-5", "pool-6")
 	time.Sleep(5 * time.Second)
+	c.judge()
+}
+
+// Voters are paused, slowed and stranded with a gateway while their shards are in the middle of a move.
+func TestSharedKeysFaultsInMidMove(t *testing.T) {
+	const notice = 12 * time.Second
+	c := startSmallSpread(t, "--replace-after", "1s")
+	for range 4 {
+		c.survey()
+		leader, followers := c.voters()
+		voters := append(cmd(leader), followers...)
+		doomed := voters[slices.IndexFunc(voters, func(id string) bool { return c.machine(id).Role == "spot" })]
+		deadline := c.now() + notice
+		c.reclaim(notice.String(), c.machine(doomed).Pool)
+		for c.now() < deadline-3*time.Second {
+			rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+			victims := voters[:1+rand.IntN(2)]
+			var undo func()
+			switch rand.IntN(3) {
+			case 0:
+				undo = c.island(append(slices.Clone(victims), c.anyGateway().host)...)
+			case 1:
+				c.do("pause", victims...)
+				undo = func() { c.do("resume", victims...) }
+			default:
+				c.sim("slow", "--machine", victims[0], "--delay", "100ms")
+				undo = func() { c.do("slow", victims[0]) }
+			}
+			time.Sleep(100*time.Millisecond + rand.N(700*time.Millisecond))
+			undo()
+			time.Sleep(rand.N(400 * time.Millisecond))
+		}
+		time.Sleep(deadline - c.now())
+		c.heal()
+	}
 	c.judge()
 }
