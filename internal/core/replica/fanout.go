@@ -199,10 +199,10 @@ func (h *Host) hurryWrites() time.Duration {
 	return never
 }
 
-// shareCommit has one follower hear of each commit at once. If this machine then dies, that one can
+// shareCommit has one follower hear at once that a client's write has committed. If this machine then dies, that one can
 // serve the keys just written. To the others they look pending until there is a new leader.
 func (l *leader) shareCommit() {
-	commit, now := l.r.state.Hard.Commit, l.r.now()
+	commit, now := l.answered, l.r.now()
 	var first *follower
 	for i := range l.followers {
 		switch f := &l.followers[i]; {

@@ -42,6 +42,9 @@ func (l *leader) wait(w waiter) {
 }
 
 func (l *leader) answer(q *request, reply []byte, index uint64) {
+	if q.Write {
+		l.answered = max(l.answered, index)
+	}
 	l.r.host.reply(q, wire.Reply{Status: wire.OK, Term: l.term, Index: index, Body: reply})
 }
 
