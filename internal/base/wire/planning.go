@@ -58,6 +58,8 @@ type ShardReport struct {
 type Stray struct {
 	Shard   cluster.ShardID
 	Replica cluster.ReplicaID
+	// Waits is how much longer it waits for absent voters, if the others may be enough after that.
+	Waits time.Duration `cbor:",omitempty"`
 }
 
 // ReportAck is the planner's answer to a Report, sent only if it has something to say.

@@ -66,6 +66,9 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		}
 	}
 	for _, stray := range r.Strays {
+		if s := p.shard(stray.Shard); s != nil && stray.Waits > 0 {
+			s.waitSeen, s.waitEnds = p.now, max(s.waitEnds, p.now+stray.Waits)
+		}
 		judge(stray)
 	}
 	// Machines that a recovery did not know to fence can bring back a shard's former self, leader and all.

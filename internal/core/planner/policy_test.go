@@ -179,6 +179,27 @@ func TestStuckShardSaysWhy(t *testing.T) {
 	}
 }
 
+func TestAShardThatWaitsForAnAbsentVoterNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, layout{pools: []int{1, 1, 1, 1, 1}, shards: 1, bytes: mb, linkRate: 1000 * mbit})
+	p := m.planner
+	leader, seq := p.shards[0].leader, uint64(1<<20)
+	after := func(d time.Duration, strays ...wire.Stray) *wire.CellStatus {
+		p.Advance(p.now+d, 0)
+		seq++
+		p.Observe(leader.ID, &wire.Report{Seq: seq, Full: true, Strays: strays})
+		return p.Status()
+	}
+	after(0)
+	s := after(2*stuckAfter, wire.Stray{Replica: p.shards[0].config.On(leader.ID).ID, Waits: 45 * time.Second})
+	if trouble := s.Troubles[0]; s.Stuck != 0 || trouble.Command != "" || !strings.Contains(trouble.Why, "wait 45 s more") {
+		t.Errorf("while it waits: %d stuck, %+v", s.Stuck, trouble)
+	}
+	if s = after(stuckAfter); s.Stuck != 1 || s.Troubles[0].Command != wire.RecoverCommand {
+		t.Errorf("once nobody waits: %d stuck, %+v", s.Stuck, s.Troubles[0])
+	}
+}
+
 func TestWavedPoolIsBetterThanNoCopy(t *testing.T) {
 	t.Parallel()
 	m := newModel(t, layout{pools: []int{3, 1, 1, 1, 1}, shards: 30, bytes: mb, linkRate: 1000 * mbit})

@@ -34,6 +34,8 @@ type shard struct {
 	load, measured float64
 	// ledSince is when its leader last changed, and ledUntil when it was last left without one.
 	ledSince, ledUntil time.Duration
+	// waitSeen is when a replica last said that it waits for absent voters, and waitEnds when the last will stop.
+	waitSeen, waitEnds time.Duration
 	// shortSince is when it last had five safe copies, or zero while it has.
 	shortSince time.Duration
 

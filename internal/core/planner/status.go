@@ -146,6 +146,8 @@ func (p *Planner) why(f finding) string {
 	switch {
 	case p.stuck(f):
 		return p.whyStuck(s)
+	case p.waitsOut(f):
+		return p.whyWaiting(s)
 	case !s.known():
 		return "no leader has reported it to this planner"
 	case s.leader == nil:

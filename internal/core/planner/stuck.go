@@ -19,10 +19,22 @@ func (p *Planner) stuck(f finding) bool {
 		return false
 	case s.known() && !s.quorate():
 		return true
+	case p.waitsOut(f):
+		return false
 	case s.leader == nil:
 		return p.now-max(s.ledUntil, p.started) >= stuckAfter
 	}
 	return s.leader.silent() && p.now-s.leader.SilentSince >= stuckAfter
+}
+
+// waitsOut reports whether a shard's restarted voters are giving absent ones their time, or have just done so.
+func (p *Planner) waitsOut(f finding) bool {
+	return f.state == unavailable && f.shard.waitSeen != 0 && p.now-f.shard.waitSeen < stuckAfter
+}
+
+func (p *Planner) whyWaiting(s *shard) string {
+	return fmt.Sprintf("its restarted voters wait %.0f s more for an absent one, which may have the only good disk, and should then elect a leader by themselves",
+		max(s.waitEnds-p.now, 0).Seconds())
 }
 
 func (p *Planner) whyStuck(s *shard) string {
@@ -36,7 +48,7 @@ func (p *Planner) whyStuck(s *shard) string {
 	if len(down) > 0 {
 		remedy = fmt.Sprintf("bring back %s, or if that cannot be done", strings.Join(down, ", "))
 	}
-	cause := "too few of its voters can vouch for their disks (restarted ones wait 65 s for the absent, and may then elect)"
+	cause := "too few of its voters can vouch for their disks"
 	switch {
 	case !s.known():
 		cause, remedy = "no leader has reported it to this planner", "bring back the silent machines, or if that cannot be done"

@@ -53,6 +53,22 @@ func (r *Replica) standing() (s cluster.Standing) {
 	return s | cluster.Checked
 }
 
+// waitsForAbsent returns how much longer the replica's vote is held back, or zero if time alone
+// cannot give its shard a leader. It is for the status, and takes the best view of the others.
+func (r *Replica) waitsForAbsent() time.Duration {
+	c, standing := &r.state.Config, r.standing()
+	self := slices.IndexFunc(c.Members, func(m cluster.Member) bool { return m.ID == r.ID() })
+	answering := c.Select(func(m *cluster.Member) bool { return !r.host.Roster.Get(m.Node).Silent() })
+	if self < 0 || !c.Voting().Has(self) || standing&cluster.Checked == 0 || c.Voting()&^answering == 0 {
+		return 0
+	}
+	hope := cluster.Tally{Admitted: answering &^ cluster.MemberSet(0).With(self)}
+	if hope.AddDoubtful(self, standing|cluster.Waited); !c.Carries(hope) {
+		return 0
+	}
+	return max(r.doubtSince+absentFor-r.now(), 0)
+}
+
 // sign says on a message which incarnation sends it.
 func (r *Replica) sign(m *wire.ShardMessage) {
 	if m.Doubt, m.Standing, m.Token = r.doubt, r.standing(), 0; r.doubt == 0 {

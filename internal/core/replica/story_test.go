@@ -430,8 +430,10 @@ func (w *world) showReport(m *machine) {
 		service := map[wire.Service]string{wire.ServesNothing: "nothing", wire.ServesReads: "reads", wire.ServesWrites: "writes"}[s.Service]
 		w.say("%s serves %s; behind are %v; keys stored: %d", m.Addr, service, s.Behind, m.replica().state.Ledger.Keys)
 	}
-	if len(m.host.Strays()) > 0 {
-		w.say("%s has a stray replica", m.Addr)
+	for _, stray := range m.host.Strays() {
+		if w.say("%s has a stray replica", m.Addr); stray.Waits > 0 {
+			w.say("it waits %v more for the absent", stray.Waits.Round(time.Second))
+		}
 	}
 }
 
