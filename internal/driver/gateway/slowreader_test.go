@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
-	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -42,9 +42,13 @@ const (
 // servePipes starts a gateway that holds the key "large", and returns a way to dial it.
 func servePipes(t *testing.T) func() *peer {
 	l := &pipes{make(chan net.Conn), t.Context()}
+	backend := intercepted(func(_ router.Call, apply applyFunc) router.Result {
+		time.Sleep(time.Millisecond) // so that many calls are under way before any reply shows its size
+		return apply()
+	})
 	go func() {
 		memory := budget.Gateway{Heap: 4 * slowReaderMemory, Connections: slowReaderMemory, Commands: slowReaderMemory}
-		if err := Serve(t.Context(), l, commandtest.NewCluster(1), Options{Memory: memory}); err != nil {
+		if err := Serve(t.Context(), l, backend, Options{Memory: memory}); err != nil {
 			t.Error(err)
 		}
 	}()
@@ -66,8 +70,8 @@ func TestClientsThatNeverReadLeaveRoomForOthers(t *testing.T) {
 		for i := range clients {
 			deaf = append(deaf, dial())
 			deaf[i].send(slices.Repeat([]string{"get large"}, asked)...)
-			synctest.Wait()
 		}
+		time.Sleep(time.Second)
 		other := dial()
 		other.send("set small 1", "get small")
 		other.expect("+OK", "$1")
