@@ -18,6 +18,9 @@ const (
 	zonePatience = time.Second
 	// fetchExpiry is how long a copy stays wanted without word from a leader.
 	fetchExpiry = 8 * replica.FetchInterval
+	// youngCopy is how long a copy has little to lose by starting again. It then leaves a source
+	// as soon as its leader does, and later only if nothing arrives.
+	youngCopy = 2 * time.Second
 	// fetchRetry is the pause after every source has refused or failed.
 	fetchRetry = 20 * time.Millisecond
 )
@@ -37,8 +40,10 @@ type fetch struct {
 	// cancel is nil unless the copy is under way.
 	cancel    func()
 	cancelled bool
-	// runsAs is its class when it started.
-	runsAs wire.Class
+	// runsAs, source and started are its class, its sender and the time when it last started.
+	runsAs  wire.Class
+	source  cluster.NodeID
+	started time.Duration
 }
 
 func (f *fetch) class() wire.Class {
@@ -87,7 +92,8 @@ func (n *Node) tickFetches() time.Duration {
 	q.next = never
 	q.queue = slices.DeleteFunc(q.queue, func(f *fetch) bool {
 		unwanted := n.now.Mono-f.ordered > fetchExpiry || !n.host.Wants(&f.Fetch)
-		if unwanted || f.class() < f.runsAs { // it starts again, in its new place at both ends
+		orphaned := n.now.Mono-f.started < youngCopy && !slices.Contains(f.Sources, f.source)
+		if unwanted || orphaned || f.class() < f.runsAs { // it starts again, in its new place at both ends
 			f.stop()
 		}
 		return unwanted && f.cancel == nil
@@ -135,6 +141,7 @@ func (n *Node) startFetch(f *fetch) {
 		n.fetches.next = n.now.Mono
 		return
 	}
+	f.source, f.started = source.ID, n.now.Mono
 	request := wire.CopyRequest{Cluster: n.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: f.MinIndex,
 		Class: f.runsAs, Urgency: f.Urgency, Bytes: f.Bytes}
 	f.cancel = n.env.Copier.Fetch(source, request, func(c Copy, err error) {

@@ -24,6 +24,8 @@ const (
 	lagFactor = 2
 	// opinionFor is how long a neighbour's figures are used.
 	opinionFor = time.Second
+	// maxFruitless is how many intervals it asks for figures that do not come.
+	maxFruitless = 3 * lagFigures
 	// Asking can cost hundreds of pings. So a machine that has had a bad figure within
 	// spikeMemory takes them for noise, and asks only after three in quick succession.
 	spikeMemory = time.Minute
@@ -72,6 +74,8 @@ type slowness struct {
 	// bad is when its last two bad figures were taken, the later first. Until eagerUntil, one is reason to ask.
 	bad        [2]time.Duration
 	eagerUntil time.Duration
+	// fruitless counts the comparisons in a row for which the neighbours had no round trip to give.
+	fruitless int
 	// distant is when several machines, in any zone, were last kept waiting.
 	distant time.Duration
 	// due is when it last asked to be ticked, or zero.
@@ -138,6 +142,9 @@ func (r *Roster) judge() {
 		late, s.distant = late || r.now < s.eagerUntil, r.now
 	}
 	compare := (late && !r.self.Slow) || (r.self.Slow && fresh.Rate == 0)
+	if !compare || fresh.Network != 0 || r.self.Slow {
+		s.fruitless = 0
+	}
 	s.measuring = r.self.Slow || (s.asked != 0 && r.now-s.asked < 3*lagInterval)
 	if !compare && (zoneHeard || !distant) {
 		return
@@ -145,6 +152,10 @@ func (r *Roster) judge() {
 	// A machine that is alone in its zone cannot be told from a slow zone.
 	if nearest := r.nearest(); len(nearest) > 0 && nearest[0].Zone == r.self.Zone && r.hasRoomForSlow() {
 		s.measuring, r.lag.watchful = s.measuring || compare, true
+		// Neighbours that are alone in their zones never have one. Its own must then pass for usual, or it would ask for ever.
+		if s.fruitless++; s.fruitless > maxFruitless {
+			s.usual.Network = max(s.usual.Network, r.Lag().Network)
+		}
 		for _, p := range nearest {
 			r.out.Control(p.Contact(), &wire.Ping{Sent: r.now, Compare: compare})
 		}
