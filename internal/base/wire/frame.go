@@ -59,6 +59,8 @@ type Frame struct {
 	// Arriving marks a frame that only says that a large message from the sender is
 	// coming in. The receiving transport makes it, and its Wall may be old.
 	Arriving bool
+	// CrossesZones tells a Sender that the frame is worth compressing. It does not travel.
+	CrossesZones bool
 	// ToLinkRate tells the sending transport the receiver's cluster.Machine.LinkRate. It does not travel.
 	ToLinkRate int64
 }

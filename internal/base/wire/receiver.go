@@ -68,6 +68,8 @@ func (r *Receiver) Next(in Source) (*Frame, error) {
 		return nil, err
 	case size > MaxFrameBytes || head>>1 > size:
 		return nil, fmt.Errorf("%w: a frame of %d bytes is over the limit of %d", codec.ErrMalformed, max(size, head>>1), MaxFrameBytes)
+	case head&1 != 0 && id == compressedID:
+		return r.readCompressed(in, int(size), int(head>>1))
 	case head&1 != 0:
 		return r.readPiece(in, id, int(size), int(head>>1))
 	case size > freeBytes:
@@ -95,6 +97,20 @@ func readUint(in Source, earlier error) (n uint64, err error) {
 		}
 	}
 	return 0, earlier
+}
+
+func (r *Receiver) readCompressed(in Source, size, n int) (*Frame, error) {
+	if size > maxCompressed {
+		return nil, fmt.Errorf("%w: a compressed frame of %d bytes is over the limit of %d", codec.ErrMalformed, size, maxCompressed)
+	}
+	body, err := r.readBody(in, nil, n, n)
+	if err == nil {
+		body, err = expand(body, size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.stream.Decode(body)
 }
 
 func (r *Receiver) readPiece(in Source, id uint64, size, n int) (*Frame, error) {

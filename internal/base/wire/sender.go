@@ -12,12 +12,15 @@ import (
 // and the body, and the body. The first varint is twice the body's length, plus one for
 // a piece. A packet that is no piece holds the Stream's next frame. A piece's prefix goes
 // on with the number of the frame that it is part of, and that frame's size. Such a
-// frame holds one message, and stands alone.
+// frame holds one message, and stands alone. A piece of frame compressedID is instead the whole
+// of the Stream's next frame, compressed.
 const (
 	// LargeBytes is the payload from which a message travels in pieces, so that others
 	// can pass it.
 	LargeBytes = 32 << 10
 	pieceBytes = 16 << 10
+	// compressedID is no frame's number.
+	compressedID = 0
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -101,8 +104,14 @@ func (s *Sender) Append(dst []byte, f *Frame, hasRoom func(copied int) bool) []b
 	// Even with no message left the header goes, which tells whose pieces follow.
 	start := len(dst)
 	dst = s.stream.Append(dst, &small)
-	var prefix [binary.MaxVarintLen64 + crc32.Size]byte
-	return slices.Insert(dst, start, appendSum(binary.AppendUvarint(prefix[:0], uint64(len(dst)-start)<<1), 0, dst[start:])...)
+	size := uint64(len(dst) - start)
+	prefix := binary.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64), size<<1)
+	if f.CrossesZones {
+		if short := compress(dst[start:]); short != nil {
+			dst, prefix = dst[:start+len(short)], codec.AppendUints(prefix[:0], uint64(len(short))<<1|1, compressedID, size)
+		}
+	}
+	return slices.Insert(dst, start, appendSum(prefix, 0, dst[start:])...)
 }
 
 // appendSum appends the checksum of dst[from:] and a body.

@@ -70,9 +70,9 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 	n.roster = roster.New(self, n.out, env.Rand, now.Mono)
 	n.out.Leaving = func(f *wire.Frame) { // joining replaces the roster
 		n.roster.Echo(f)
-		f.ToLinkRate = 0 // frames are reused
+		f.ToLinkRate, f.CrossesZones = 0, false // frames are reused
 		if p := n.roster.Get(f.To); p != nil {
-			f.ToLinkRate = p.LinkRate
+			f.ToLinkRate, f.CrossesZones = p.LinkRate, p.Zone != n.roster.Self().Zone
 		}
 	}
 	n.Advance(now)

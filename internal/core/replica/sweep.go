@@ -10,10 +10,11 @@ import (
 )
 
 // Expired keys read as missing at once. Sweeping only frees their space, so it
-// goes one shard at a time, slowly unless it finds many.
+// goes one shard at a time, slowly unless it finds many. Each step may
+// be an entry, which costs as many packets as a write, so steps are large and rare.
 const (
-	sweepKeys     = 128
-	sweepInterval = 100 * time.Millisecond
+	sweepKeys     = 512
+	sweepInterval = 400 * time.Millisecond
 	// sweepRest is the least time between two passes over one shard.
 	sweepRest = 5 * time.Second
 )

@@ -127,9 +127,9 @@ func New(options Options, network wire.Network, random *rand.Rand) *Router {
 	r.peers.byID = map[cluster.NodeID]*peer{}
 	r.out.Header.From = options.Session
 	r.out.Leaving = func(f *wire.Frame) {
-		f.ToLinkRate = 0 // frames are reused
+		f.ToLinkRate, f.CrossesZones = 0, false // frames are reused
 		if p := r.peers.byID[f.To]; p != nil {
-			f.ToLinkRate = p.LinkRate
+			f.ToLinkRate, f.CrossesZones = p.LinkRate, p.Zone != r.homeZone()
 		}
 	}
 	return r
