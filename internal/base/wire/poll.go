@@ -25,18 +25,6 @@ type Poll struct {
 	Server uint16
 	// Committed is the latest position that the gateway knows to be committed, if any.
 	Committed Position
-	// Chain is set if the voters are asked one after another.
-	Chain Chain
-}
-
-// Chain is a poll that each voter passes to the next. The last one answers for all.
-type Chain struct {
-	// Next are the voters still to ask, then zeros.
-	Next [2]cluster.NodeID
-	// The rest is the worst of the attestations so far. Epoch is zero before the first.
-	Epoch         Epoch
-	Term, Written uint64
-	Time          cluster.Millis
 }
 
 // Position says that the log of the leader of Term is committed up to Index.

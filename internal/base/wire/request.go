@@ -104,14 +104,12 @@ type Reply struct {
 }
 
 func (q *Request) append(dst []byte) []byte {
-	c := &q.Poll.Chain
 	return codec.AppendRecord(dst, []uint64{
 		q.Seq, uint64(q.Shard), uint64(q.Attempt),
 		uint64(q.Poll.Want), uint64(q.Poll.Bucket), uint64(q.Poll.Server), q.Poll.Committed.Term, q.Poll.Committed.Index,
 		codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Start), uint64(q.Suspect),
 		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualties[0]), uint64(q.Casualties[1]),
 		uint64(q.Offer),
-		uint64(c.Next[0]), uint64(c.Next[1]), c.Epoch.Version, c.Epoch.Token, c.Term, c.Written, uint64(c.Time),
 	}, q.Body)
 }
 
@@ -119,13 +117,11 @@ func (q *Request) read(r *codec.Reader) {
 	f := r.Record()
 	*q = Request{
 		Seq: f.Uint(), Shard: cluster.ShardID(f.Uint()), Attempt: uint32(f.Uint()),
-		Poll:  Poll{Want(f.Uint()), Bucket(f.Uint()), uint16(f.Uint()), Position{f.Uint(), f.Uint()}, Chain{}},
+		Poll:  Poll{Want(f.Uint()), Bucket(f.Uint()), uint16(f.Uint()), Position{f.Uint(), f.Uint()}},
 		Write: f.Bool(), Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Start: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()),
 		Inquiry: f.Bool(), Trail: readTrail(&f), Casualties: [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())},
-		Offer: int(min(f.Uint(), MaxRequestBytes)),
+		Offer: int(min(f.Uint(), MaxRequestBytes)), Body: f.Bytes(),
 	}
-	q.Poll.Chain = Chain{[2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())}, Epoch{f.Uint(), f.Uint()}, f.Uint(), f.Uint(), cluster.Millis(f.Uint())}
-	q.Body = f.Bytes()
 	if f.End(); len(q.Body) > MaxRequestBytes {
 		r.Fail()
 	}

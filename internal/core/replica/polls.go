@@ -58,12 +58,6 @@ func (r *Replica) answerPoll(q *request) {
 	if r.leader != nil {
 		r.leader.account.requests++
 	}
-	if q.Poll.Chain.Term != 0 {
-		q.sender, q.Trail = q.from, wire.Trail{} // the answer goes straight to the gateway
-	}
-	if q.Poll.Chain.Next[0] != 0 && !r.passAlong(q) {
-		return
-	}
 	t, call := pollTask{r: r, request: *q}, r.host.inlineCall()
 	switch {
 	case !t.look(call):
@@ -123,7 +117,6 @@ func (t *pollTask) look(call *eval.Call) bool {
 	r := t.r
 	attestation, ok := r.attest(t.Poll.Bucket)
 	t.reply = wire.Reply{Status: wire.Attested, Term: r.Term(), Attestation: attestation}
-	ok = t.joinChain() && ok
 	if t.Poll.Want == wire.WantValueIfStale && r.leader == nil {
 		t.reply.Leader = r.liveLeader()
 	}

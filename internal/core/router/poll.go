@@ -32,8 +32,6 @@ type poll struct {
 	began, due time.Duration
 	asked      []cluster.NodeID
 	unanswered int
-	// chain is the voters of a first try that goes from one to the next, until the last has answered.
-	chain [3]cluster.NodeID
 	tally
 }
 
@@ -59,10 +57,6 @@ func (r *Router) startPoll(c *call) bool {
 	}
 	c.poll.began = r.now.Mono
 	r.awaitPoll(c, r.polls.hedgeAfter())
-	if r.options.Chain {
-		r.startChain(c, voters)
-		return true
-	}
 	server := voters[0]
 	r.ask(c, server, wire.WantValue, 0)
 	if at := slices.IndexFunc(voters, func(p *peer) bool { return p.ID == s.leader }); at > 0 {
@@ -128,7 +122,6 @@ func (r *Router) retryPoll(c *call) {
 	switch c.poll.tries {
 	case 1:
 		r.counts.Hedged++
-		c.poll.breakChain()
 		r.awaitPoll(c, r.polls.hedgeAfter())
 		r.askStandIns(c, voters)
 	case 2:
@@ -196,7 +189,7 @@ func (r *Router) takeAnswer(c *call, from *peer, reply *wire.Reply) {
 	if reply.Leader != 0 && c.polling != nil {
 		r.learnLeader(s, reply.Term, reply.Leader)
 	}
-	p.takeChain(from.ID, reply)
+	p.unanswered--
 	switch reply.Status {
 	case wire.Attested:
 		if p.tries == 1 && reply.Body == nil {

@@ -59,8 +59,6 @@ type Options struct {
 	Hold time.Duration
 	// Zone is where reads are served if they can be. If it is empty, the nearest is found by round trips.
 	Zone cluster.ZoneID
-	// Chain is an experiment: a read's first try passes from voter to voter.
-	Chain bool
 }
 
 // Call is one request to a shard. Calls in flight together apply in any order.

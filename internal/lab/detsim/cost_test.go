@@ -62,13 +62,10 @@ type bill struct {
 }
 
 // inShop plays on 31 machines. With a skew of 0 keys are uniform, and with 0.99 as in the scenarios.
-func inShop(t *testing.T, rate, skew float64, play func(*shop), changes ...func(*world, *router.Options)) {
+func inShop(t *testing.T, rate, skew float64, play func(*shop)) {
 	t.Helper()
 	inFleet(t, 1, 24, 1, 480, func(w *world) {
 		w.setup.networkDelay, w.setup.checkpointBytes = 400*time.Microsecond, 4<<20
-		for _, change := range changes {
-			change(w, &router.Options{})
-		}
 		w.found()
 		w.setup.profile, w.setup.clients = scripted, 0
 		w.startTraffic()
@@ -80,11 +77,7 @@ func inShop(t *testing.T, rate, skew float64, play func(*shop), changes ...func(
 		for i := range zones {
 			g := &gateway{host: w.newHost(fmt.Sprint("shop", i)), session: cluster.NodeID(w.rand.Uint64())}
 			p, zone := w.newProcess(&g.host), spotMachine(i).Zone
-			options := router.Options{Session: g.session, Seeds: w.seedAddrs(), Zone: zone}
-			for _, change := range changes {
-				change(w, &options)
-			}
-			g.router = router.New(options, p, w.newRand())
+			g.router = router.New(router.Options{Session: g.session, Seeds: w.seedAddrs(), Zone: zone}, p, w.newRand())
 			p.logic, s.zones[&g.host], w.gateways = g.router, zone, append(w.gateways, g)
 			p.post(func() {})
 		}
