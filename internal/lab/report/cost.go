@@ -148,7 +148,7 @@ func (c *Cost) Lines() []string {
 	}
 	return append(lines,
 		fmt.Sprintf("bytes between zones: %s an operation%s, %s a second for an idle node", number(c.PerOperation), perMove, number(c.IdlePerNode)),
-		fmt.Sprintf("a month at full size: $%s (machines $%s, operations $%s, %s, idle $%s)",
-			number(b.Total), number(b.Machines), number(b.Operations), moves, number(b.Idle)),
+		fmt.Sprintf("AWS's monthly bill for a fleet of %s nodes with such traffic: $%s (machines $%s; between zones, operations $%s, %s, idle $%s)",
+			number(costSpotNodes+costOnDemandNodes), number(b.Total), number(b.Machines), number(b.Operations), moves, number(b.Idle)),
 	)
 }

@@ -44,6 +44,8 @@ type Headline struct {
 	FiveCopiesSeconds *float64 `json:"five_copies_s"`
 	UnhealthyAtEnd    *float64 `json:"shards_unhealthy_at_end"`
 	MajorityLost      *float64 `json:"shards_majority_lost"`
+	// RepairSeconds has the separate repairs that FiveCopiesSeconds spans.
+	RepairSeconds []float64 `json:"repairs_s"`
 	// UrgentShare is the time that some shard had under four safe copies, over the
 	// time from then until all had five. Copying in order of arrival gives about 1.
 	UrgentShare *float64 `json:"urgent_share"`
@@ -94,6 +96,7 @@ func (r *Report) measure(grace time.Duration) {
 	disturbed := traffic.Sum(t.Seconds[min(calmEnd, disturbedFrom):])
 	h.ReadWaitMillis, h.WriteWaitMillis = latency.Millis(disturbed.ReadWait), latency.Millis(disturbed.WriteWait)
 	h.FiveCopiesSeconds = fiveCopies(r.Samples, fault)
+	h.RepairSeconds = repairs(r.Samples, fault)
 	h.measureSamples(r.Samples)
 	h.measureBalance(r.Machines)
 	h.StatusLagSeconds = r.statusLag()
@@ -117,6 +120,9 @@ func worst(seconds []traffic.Second, first int) (reads, writes latency.Worst) {
 
 func (s *Shards) total() int { return s.Healthy + s.Degraded + s.Parked + s.Unavailable }
 
+// short reports whether some shard is not known to have five safe copies.
+func (s *Shards) short() bool { return s.total() == 0 || s.BySafeCopies[cluster.Copies] < s.total() }
+
 // fiveCopies returns the seconds from the fault to the first sample that shows
 // five safe copies of every shard, with no later one showing fewer.
 func fiveCopies(samples []Sample, fault time.Duration) *float64 {
@@ -125,7 +131,7 @@ func fiveCopies(samples []Sample, fault time.Duration) *float64 {
 	for _, s := range samples {
 		switch {
 		case s.Shards == nil || s.At < fault:
-		case s.Shards.total() == 0 || s.Shards.BySafeCopies[cluster.Copies] < s.Shards.total():
+		case s.Shards.short():
 			since, dipped = nil, true
 		case since == nil && dipped:
 			since = new((s.At - fault).Seconds())
@@ -134,6 +140,24 @@ func fiveCopies(samples []Sample, fault time.Duration) *float64 {
 		}
 	}
 	return since
+}
+
+// repairs returns the seconds of each finished spell, from the fault on, in which
+// some shard had under five safe copies.
+func repairs(samples []Sample, fault time.Duration) (seconds []float64) {
+	var from *time.Duration
+	for _, s := range samples {
+		if s.Shards == nil || s.At < fault {
+			continue
+		}
+		switch short := s.Shards.short(); {
+		case short && from == nil:
+			from = &s.At
+		case !short && from != nil:
+			seconds, from = append(seconds, (s.At-*from).Seconds()), nil
+		}
+	}
+	return seconds
 }
 
 func urgency(samples []Sample, fault time.Duration, fiveCopies *float64) (seconds, share *float64) {

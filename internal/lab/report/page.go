@@ -89,7 +89,9 @@ func (r *Report) cards() []card {
 		cards = append(cards, card{"Worst 10 s p99, " + s.name, quantity(s.Worst.P99, "ms"), "calm: " + quantity(s.Calm.P99, "ms")})
 	}
 	bound := number(h.RefusedShardSeconds) + " shard-seconds without writes"
-	if r.CopyBound > 0 {
+	if several := r.repairsText(); several != "" {
+		bound = several
+	} else if r.CopyBound > 0 {
 		bound = "links' bound: " + quantity(r.CopyBound.Seconds(), "s")
 	}
 	return append(cards,

@@ -118,6 +118,22 @@ func TestFigures(t *testing.T) {
 	}
 }
 
+func TestSummaryTellsRepairsApartAndExplainsItsPrice(t *testing.T) {
+	r := wave()
+	if r.Judge(strict); !strings.Contains(r.Text(), "for good: 40 s\n") {
+		t.Errorf("with one repair:\n%s", r.Text())
+	}
+	for _, s := range r.Samples[70:75] {
+		s.Shards.BySafeCopies[5]--
+	}
+	r.Judge(strict)
+	for _, want := range []string{"55 s (2 separate repairs, the longest of 40 s)", "fleet of 2,060 nodes", "a node-hour"} {
+		if !strings.Contains(r.Text(), want) {
+			t.Errorf("with two repairs, want %q in:\n%s", want, r.Text())
+		}
+	}
+}
+
 func TestCalmIsAsLongAsTheDisturbance(t *testing.T) {
 	for _, c := range []struct {
 		name   string

@@ -82,10 +82,15 @@ func (r *Report) Text() string {
 	}
 	fmt.Fprintf(w, "\n%s operations, %s client errors, %s keys read back; generator lag p99 %s ms\n",
 		number(float64(h.Operations)), number(float64(h.ClientErrors)), number(float64(t.ReadBack)), number(h.GeneratorLag.P99))
-	fmt.Fprintf(w, "longest stall %s ms; back to five copies: %s; %s shard-seconds without writes\n",
-		number(h.StallMillis), r.fiveCopiesText(), number(h.RefusedShardSeconds))
+	fmt.Fprintf(w, "longest stall %s ms; %s shard-seconds without writes\n", number(h.StallMillis), number(h.RefusedShardSeconds))
+	fmt.Fprintf(w, "from the first event until every shard had five copies for good: %s", r.fiveCopiesText())
+	if several := r.repairsText(); several != "" {
+		fmt.Fprintf(w, " (%s)", several)
+	}
+	fmt.Fprintln(w)
 	if r.Cost != nil {
 		fmt.Fprintln(w, strings.Join(r.Cost.Lines(), "\n"))
+		fmt.Fprintln(w, "  "+strings.ReplaceAll(r.Cost.Basis, ", at ", ",\n  at "))
 	}
 	fmt.Fprintln(w)
 	for _, v := range r.Verdicts {
@@ -117,4 +122,13 @@ func (r *Report) fiveCopiesText() string {
 		return "not seen"
 	}
 	return quantity(*r.Headline.FiveCopiesSeconds, "s")
+}
+
+// repairsText is empty unless the time back to five copies spans several repairs, and the quiet between them.
+func (r *Report) repairsText() string {
+	all := r.Headline.RepairSeconds
+	if len(all) < 2 {
+		return ""
+	}
+	return fmt.Sprintf("%d separate repairs, the longest of %s", len(all), quantity(slices.Max(all), "s"))
 }
