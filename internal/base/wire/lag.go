@@ -33,4 +33,13 @@ type Lag struct {
 	Disk    time.Duration `cbor:"2,keyasint,omitempty"`
 	// Rate is its frames' bytes a second, in and out.
 	Rate int64 `cbor:"3,keyasint,omitempty"`
+	// Sent and Lost count its packets of the last second.
+	Sent int64 `cbor:"4,keyasint,omitempty"`
+	Lost int64 `cbor:"5,keyasint,omitempty"`
+}
+
+// Packets counts what a connection has sent, and what it has lost in either direction.
+type Packets struct {
+	Peer       cluster.NodeID
+	Sent, Lost int64
 }

@@ -53,6 +53,8 @@ type Env struct {
 	Log       *slog.Logger
 	// Steer passes signals to the node's scheduler, which the Copier drives. It is nil if there is none.
 	Steer func(scheduler.Signals)
+	// Packets returns what each connection has sent and lost since it was last called. It may be nil.
+	Packets func() []wire.Packets
 	// Marks is nil on a machine that has no memory to outlive a process.
 	Marks wal.MarkStore
 }

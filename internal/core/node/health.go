@@ -53,6 +53,9 @@ func (n *Node) timeDisk() {
 		wait = max(wait, n.now.Mono-n.health.probing)
 	}
 	n.roster.TimeDisk(wait)
+	if n.env.Packets != nil {
+		n.roster.CountPackets(n.env.Packets)
+	}
 }
 
 func (n *Node) tickSlowness() {
@@ -65,7 +68,8 @@ func (n *Node) tickSlowness() {
 		n.health.logged = state
 		own, usual := n.roster.Lag(), n.roster.UsualLag()
 		n.env.Log.Warn("speed changed", "slow", self.Slow, "giving_up_replicas", self.LongSlow,
-			"round_trip", own.Network, "neighbours_round_trip", usual.Network, "disk", own.Disk, "neighbours_disk", usual.Disk)
+			"round_trip", own.Network, "neighbours_round_trip", usual.Network, "disk", own.Disk, "neighbours_disk", usual.Disk,
+			"packets", own.Sent, "lost", own.Lost, "neighbours_packets", usual.Sent, "neighbours_lost", usual.Lost)
 	}
 }
 

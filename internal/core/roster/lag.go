@@ -119,6 +119,7 @@ type lag struct {
 	// sinceProbe counts the round trips since the last probe.
 	sinceProbe int
 	series     [parts]series
+	packets    packets
 	// rate is the bytes a second of frames, in and out, smoothed.
 	rate int64
 }
@@ -196,7 +197,12 @@ func (r *Roster) about(d time.Duration) time.Duration {
 // Lag returns this node's figures as it is judged by them.
 func (r *Roster) Lag() wire.Lag {
 	l := &r.lag
-	return wire.Lag{Network: l.series[network].worst(ownRank), Disk: l.series[disk].worst(ownRank), Rate: l.rate}
+	// The neighbours' counts may be an interval old, and a trouble that all share must show in theirs first.
+	sent, lost, intervals := l.packets[:max(len(l.packets)-1, 0)].total()
+	if intervals < ownRank {
+		lost = 0 // a single burst
+	}
+	return wire.Lag{Network: l.series[network].worst(ownRank), Disk: l.series[disk].worst(ownRank), Rate: l.rate, Sent: sent, Lost: lost}
 }
 
 // lagForNeighbour returns its figures as others are judged by them.
@@ -209,5 +215,6 @@ func (r *Roster) lagForNeighbour() wire.Lag {
 		}
 		return max(s.worst(neighbourRank), s[max(len(s)-ownRank, 0):].worst(1))
 	}
-	return wire.Lag{Network: recent(r.lag.series[network]), Disk: recent(r.lag.series[disk]), Rate: r.lag.rate}
+	sent, lost, _ := r.lag.packets.sinceFirstLoss().total()
+	return wire.Lag{Network: recent(r.lag.series[network]), Disk: recent(r.lag.series[disk]), Rate: r.lag.rate, Sent: sent, Lost: lost}
 }

@@ -104,7 +104,7 @@ func (r *Roster) judge() {
 	latest, several := r.endInterval()
 	zoneHeard := latest.Network != 0
 	fresh := r.usualLag(0)
-	s.usual = wire.Lag{Network: cmp.Or(fresh.Network, s.usual.Network), Disk: cmp.Or(fresh.Disk, s.usual.Disk), Rate: fresh.Rate}
+	s.usual = wire.Lag{Network: cmp.Or(fresh.Network, s.usual.Network), Disk: cmp.Or(fresh.Disk, s.usual.Disk), Rate: fresh.Rate, Sent: fresh.Sent, Lost: fresh.Lost}
 	if r.self.Slow {
 		r.reviewSlowness()
 	} else {
@@ -202,21 +202,23 @@ func (r *Roster) usualLag(since time.Duration) wire.Lag {
 		}
 		return max(home, all)
 	}
-	return wire.Lag{Network: raise(home.Network, all.Network), Disk: raise(home.Disk, all.Disk), Rate: all.Rate}
+	return wire.Lag{Network: raise(home.Network, all.Network), Disk: raise(home.Disk, all.Disk), Rate: all.Rate, Sent: home.Sent, Lost: home.Lost}
 }
 
 func (r *Roster) medianLag(peers []*Peer, since time.Duration) wire.Lag {
 	var networks, disks []time.Duration
 	var rates []int64
+	var sent, lost int64
 	for _, p := range peers {
 		if o := &p.opinion; o.arrived != 0 && o.sent >= since && r.now-o.arrived <= opinionFor {
 			networks, disks, rates = append(networks, o.Network), append(disks, o.Disk), append(rates, o.Rate)
+			sent, lost = sent+o.Sent, lost+o.Lost
 		}
 	}
 	lag := wire.Lag{Network: median(networks, len(peers)), Disk: median(disks, len(peers))}
 	if slices.Sort(rates); 2*len(rates) > len(peers) {
 		// Several may be idle for want of replicas, and one may share a hot shard.
-		lag.Rate = rates[max(len(rates)-2, 0)]
+		lag.Rate, lag.Sent, lag.Lost = rates[max(len(rates)-2, 0)], sent, lost
 	}
 	return lag
 }
@@ -234,7 +236,7 @@ func standsOut(own, usual wire.Lag) bool {
 	if usual.Rate > 0 && own.Rate > max(busyFactor*usual.Rate, busyRate) {
 		return false
 	}
-	return own.Network >= lagFactor*usual.Network+margins[network] || own.Disk >= lagFactor*usual.Disk+margins[disk]
+	return own.Network >= lagFactor*usual.Network+margins[network] || own.Disk >= lagFactor*usual.Disk+margins[disk] || losesMore(own, usual)
 }
 
 // onOpinion takes a neighbour's figures, which may settle a suspicion.
@@ -270,6 +272,9 @@ func comparableWith(own, usual wire.Lag) wire.Lag {
 	}
 	if usual.Disk == 0 {
 		own.Disk = 0
+	}
+	if usual.Sent == 0 {
+		own.Lost = 0
 	}
 	return own
 }

@@ -39,6 +39,9 @@ type conn struct {
 	// unanswered counts the frames sent since a packet last came. See stuck.go.
 	unanswered atomic.Uint32
 	bypassing  atomic.Bool
+	// These are for Transport.Packets.
+	countsLeft atomic.Int32
+	tally      tally
 
 	mu     sync.Mutex
 	socket *socket  // nil until connected

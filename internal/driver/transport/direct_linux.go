@@ -73,12 +73,24 @@ func (d *directIO) tryRead(b []byte) int {
 }
 
 // retransmitting reports whether sent bytes have timed out, and nothing has been acknowledged since.
-func (d *directIO) retransmitting() (is bool) {
-	_ = d.raw.Control(func(fd uintptr) { // a closed socket is not
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		is = err == nil && info.Retransmits > 0
+func (d *directIO) retransmitting() bool {
+	info, ok := d.info()
+	return ok && info.Retransmits > 0
+}
+
+func (d *directIO) tally() (tally, bool) {
+	info, ok := d.info()
+	return tally{info.Data_segs_out, info.Total_retrans - info.Dsack_dups, info.Rcv_ooopack}, ok
+}
+
+// info fails on a closed socket.
+func (d *directIO) info() (info unix.TCPInfo, ok bool) {
+	_ = d.raw.Control(func(fd uintptr) {
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info, ok = *got, true
+		}
 	})
-	return is
+	return info, ok
 }
 
 // tryWrite returns how much the kernel took without waiting.

@@ -20,3 +20,5 @@ func (d *directIO) tryWrite([]byte) (int, error) { return 0, nil }
 func (d *directIO) tryRead([]byte) int { return 0 }
 
 func (d *directIO) retransmitting() bool { return false }
+
+func (d *directIO) tally() (tally, bool) { return tally{}, false }

@@ -115,6 +115,7 @@ func (t *Transport) Send(to cluster.Contact, f *wire.Frame) {
 
 func (t *Transport) sendTo(to cluster.Contact, f *wire.Frame) {
 	if c := t.route(to); c != nil {
+		c.countsLeft.Store(countsAfterUse)
 		if c.send(f, &t.sending, t.link); to.Addr != "" && c.seemsStuck() {
 			go t.bypass(c, to)
 		}

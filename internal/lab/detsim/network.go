@@ -109,7 +109,7 @@ func (p *process) Send(to cluster.Contact, f *wire.Frame) {
 		links.send(p, dest.process, f)
 		return
 	}
-	delay := w.between(w.setup.networkDelay/4, w.setup.networkDelay) + w.sendDelay(p.host, dest)
+	delay := w.between(w.setup.networkDelay/4, w.setup.networkDelay) + w.sendDelay(p.host, dest, to.ID)
 	if w.chance(weather.late) {
 		delay += w.between(0, weather.lateBy)
 	}

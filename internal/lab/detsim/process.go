@@ -20,6 +20,7 @@ type host struct {
 	name       string
 	skew, jump time.Duration
 	slow       slowness
+	packets    packetCounts
 	// process is nil while nothing runs.
 	process *process
 }

@@ -3,6 +3,9 @@ package detsim
 import (
 	"slices"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // slowness is a way in which a host is slow. It outlasts a restart.
@@ -20,14 +23,33 @@ const (
 
 var slownesses = []slowness{latePackets, lostPackets, starvedCPU, pausingDisk}
 
+// packetCounts is what a host's kernel has counted since its node last asked.
+type packetCounts struct {
+	sent int64
+	// lost has the receiver of each packet that was sent again.
+	lost []cluster.NodeID
+}
+
+func (h *host) takePackets() []wire.Packets {
+	links := []wire.Packets{{Sent: h.packets.sent}}
+	for _, peer := range h.packets.lost {
+		links = append(links, wire.Packets{Peer: peer, Lost: 1})
+	}
+	h.packets = packetCounts{}
+	return links
+}
+
 // sendDelay is what a frame from the host is late by. A lost packet is sent again once
 // a later one has been acknowledged, or after TCP's least timeout.
-func (w *world) sendDelay(h, to *host) time.Duration {
+func (w *world) sendDelay(h, to *host, peer cluster.NodeID) time.Duration {
+	h.packets.sent++
 	switch {
 	case h.slow == latePackets || (w.network.farApart != nil && w.network.farApart(h, to)):
 		return 40 * time.Millisecond
 	case h.slow == lostPackets && w.chance(0.05):
-		return w.between(5*time.Millisecond, 200*time.Millisecond)
+		delay := w.between(5*time.Millisecond, 200*time.Millisecond)
+		w.after(delay, func() { h.packets.lost = append(h.packets.lost, peer) })
+		return delay
 	}
 	return 0
 }

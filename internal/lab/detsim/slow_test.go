@@ -1,6 +1,8 @@
 package detsim
 
 import (
+	"flag"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -19,10 +21,24 @@ type load struct {
 	waits [2][]time.Duration
 }
 
-// underLoad plays on 19 machines with 96 shards, at 300 operations a second each.
-func underLoad(t *testing.T, play func(l *load, victim *machine)) {
+var loadSeeds = flag.Uint64("load-seeds", 3, "how many seeds each test of slow machines under load plays")
+
+// onSeedsUnderLoad is underLoad for what may hold by luck.
+func onSeedsUnderLoad(t *testing.T, play func(t *testing.T, l *load, victim *machine)) {
 	t.Parallel()
-	inFleet(t, 1, 12, 1, 96, func(w *world) {
+	for seed := range *loadSeeds {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			playUnderLoad(t, seed+1, func(l *load, victim *machine) { play(t, l, victim) })
+		})
+	}
+}
+
+func underLoad(t *testing.T, play func(l *load, victim *machine)) { playUnderLoad(t, 1, play) }
+
+// playUnderLoad plays on 19 machines with 96 shards, at 300 operations a second each.
+func playUnderLoad(t *testing.T, seed uint64, play func(l *load, victim *machine)) {
+	t.Parallel()
+	inFleet(t, seed, 12, 1, 96, func(w *world) {
 		w.found()
 		w.setup.profile, w.setup.clients = scripted, 0
 		w.startTraffic()
@@ -63,7 +79,7 @@ func (l *load) terms() (sum uint64) {
 func TestASlowMachineLosesItsLeadersWithinASecond(t *testing.T) {
 	for _, kind := range slownesses {
 		t.Run(string(kind), func(t *testing.T) {
-			underLoad(t, func(l *load, victim *machine) {
+			onSeedsUnderLoad(t, func(t *testing.T, l *load, victim *machine) {
 				start := l.now
 				l.slowFor(time.Hour, kind, victim)
 				if !l.await(time.Second, func() bool { return !victim.leadsAny() }) {
@@ -109,10 +125,11 @@ func TestNothingMovesWhenManyAreSlow(t *testing.T) {
 	}
 	for name, trouble := range troubles {
 		t.Run(name, func(t *testing.T) {
-			underLoad(t, func(l *load, _ *machine) {
+			onSeedsUnderLoad(t, func(t *testing.T, l *load, _ *machine) {
 				trouble(l)
 				if l.await(2500*time.Millisecond, func() bool { return slices.ContainsFunc(l.running(), (*machine).saysSlow) }) {
-					t.Errorf("%v say that they are slow", l.machinesWhere((*machine).saysSlow))
+					slow := l.machinesWhere((*machine).saysSlow)
+					t.Errorf("%v say that they are slow, the first with %+v", slow, slow[0].node.Stats().Lag)
 				}
 			})
 		})
