@@ -49,12 +49,26 @@ Real processes behind `tbf` queues, on a machine that was busy with other work. 
 
 That is about the time that the entry needs to reach four followers, which a small write to the same shard must wait for.
 
-Nearer the limit, three rounds each, with the bytes that all nodes sent as a multiple of the value. Four is right for `SET`, one for `GET` and five for `GETDEL`.
+Nearer the limit and before pacing, three rounds each, with the bytes that all nodes sent as a multiple of the value. Four is right for `SET`, one for `GET` and five for `GETDEL`.
 
 | Value and links | `SET` | `GET` | `GETDEL` | Errors |
 |---|--:|--:|--:|--:|
 | 4 MiB at 50 Mbit/s | 4.2, in 3.3 s | 1.1 | 5.2, in 3.4 s | 0 |
 | 1 MiB at 12 Mbit/s | 4.8 to 9.0 | 1.3 to 4.1 | 5.8 to 10.0 | 0 |
 
-The excess at 12 Mbit/s is not explained. A piece to each of four followers takes 44 ms there, and TCP needs 200 ms to resend after a timeout, so the guess is
-that false alarms return.
+## A slow link's queue
+
+The excess at 12 Mbit/s came from false alarms. With every verdict logged, the whole cell took the leader for dead several times a second, after 100 ms without
+a pong, and its followers for up to a second. TCP had filled the link's queue and was resending. Five writes of seven saw an election and got `UNKNOWN`.
+
+| Option | Verdict |
+|---|---|
+| More patience for a machine from which pieces arrive | Only followers get pieces, so the rest of the cell still raises alarms |
+| Smaller TCP windows | Four followers at four packets of 9,001 bytes each are 100 ms already |
+| Pace pieces on every link | `--link-mbit` is a baseline, and most machines can burst to many times that |
+| **Pace them below 100 Mbit/s** | Three writes of three took 3.7 s and 4.3 to 4.8 times their bytes, and reads 1.1, with no alarm and no resent packet. Unpaced, a lucky one took 3.2 s |
+
+## Refused writes
+
+A large write that got `Busy` was sent whole at every poll of its lane. A node cannot keep it, since memory is what it lacks. Offering every large write
+first would add a round trip to all. So only later attempts are offers, which also covers elections, and a write that had been applied.

@@ -59,3 +59,21 @@ a read's is dropped and asked for again in its turn, or refused. A write is sent
 Floods of large reads stayed the hardest. A gateway reached 347 MiB with about 124 live, because it copied each reply twice and made garbage faster than it was
 freed; it now copies none, and aims an eighth lower. A node reaches 264 to 323. Sending reads of over 1 MiB to the lane with one worker gave 264 to 309 in
 four runs, which is within that noise, and it reads each value twice, so we left it out.
+
+## Large reads, and small requests beside them
+
+That trial had deferred a read after its value was loaded, so sixteen workers still held one each. A table's index knows a block's size
+beforehand, so a light job now gives up before loading, and a reply is not copied outside the large lane either. Peaks of the largest node in MiB,
+with the builds alternating on an overloaded machine:
+
+| Load | Before | After |
+|---|--:|--:|
+| 200 readers of 4 MiB | 263 to 351 | 261 to 273 |
+| 600 clients that never read | 287 to 333 | 265 to 271 |
+
+Counting bytes as workers load them was the other way. A worker would then wait for memory, and small reads for a worker. The price of ours is that one
+worker serves all large reads of a node, and that a scan which begins beside a large row goes there too.
+
+Small requests queued behind large ones in three places: the gateway's lanes, the workers' queue and the disk's throttle. Each now keeps two queues.
+Beside floods of 2,000-field `HSET`, in two runs side by side, the p99 of small requests went from 2.1 and 2.7 s to 1.6 and 1.4 s. Where we looked, the longest waits that
+were left came in the flood's first second, when the gateway was also slow to answer `PING`. We did not find their cause.
