@@ -77,7 +77,11 @@ func (l *leader) admitsWrite(q *request) bool {
 	known, abandoned := l.tip.Recall(q.from, q.Seq)
 	switch {
 	case known != nil:
-		l.answerOnceSaved(q, known.Reply, known.Index)
+		if reply, ok := dedup.Unquote(known.Reply, q.Body); ok {
+			l.answerOnceSaved(q, reply, known.Index)
+		} else {
+			l.r.refuse(q, wire.Wanted)
+		}
 	case l.handover.pausing() || l.parking != 0 || l.paced(len(q.Body)):
 		l.r.hold(q)
 	case l.config().Parked():
@@ -108,7 +112,7 @@ func (l *leader) finishWrite(q *request, call *eval.Call, reply []byte) {
 	}
 	l.r.logPanic(call)
 	l.addChanges(call)
-	done := dedup.Record{Session: q.from, Seq: q.Seq, Floor: q.Floor, Deadline: q.Deadline, Reply: reply}
+	done := dedup.Record{Session: q.from, Seq: q.Seq, Floor: q.Floor, Deadline: q.Deadline, Reply: dedup.Quote(reply, q.Body)}
 	l.tip.Add(done, l.last+1)
 	l.batch = entry.AppendRecord(l.batch, &done)
 	q.written = call.Tx.Size()
