@@ -36,7 +36,7 @@ type Node struct {
 	Backlog Limit
 	// Checkpoint is how much backlog starts a checkpoint.
 	Checkpoint int
-	// RowCache is the rows that leaders have read from disk.
+	// RowCache is the rows that replicas have read from disk.
 	RowCache int
 	// Waiting is the requests that wait, and replies that wait to be saved.
 	Waiting Limit

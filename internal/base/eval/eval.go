@@ -1,6 +1,6 @@
 // Package eval is the contract between replication and the commands. Only a
-// shard's leader evaluates a request; what it replicates is the changed rows
-// and the reply. So evaluation need not be repeatable, and followers read nothing.
+// shard's leader evaluates a write; what it replicates is the changed rows and
+// the reply. So evaluation need not be repeatable. Any voter may evaluate a read.
 package eval
 
 import (

@@ -4,8 +4,8 @@
 // A replica with nothing outstanding is quiesced and costs nothing. Timeouts are this
 // package's own, so that a seed replays them. docs/replication.md has the protocol.
 //
-//	A write   requests.go, writes.go, drain.go, followers.go, apply.go, saved.go
-//	A read    polls.go, or at the leader readindex.go; jobs.go if either needs the disk
+//	A write   requests.go, writes.go, drain.go, fanout.go, followers.go, apply.go, saved.go
+//	A read    requests.go, then polls.go, or at the leader readindex.go; jobs.go if either needs the disk
 //	A move    reconfigure.go, copies.go, install.go, handover.go
 //	A start   install.go, resume.go, doubt.go, admission.go, election.go
 //

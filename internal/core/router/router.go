@@ -1,5 +1,6 @@
-// Package router takes calls to the leaders of their shards. It holds and
-// repeats them through elections and moves, so that each write applies once.
+// Package router takes each write to its shard's leader (call.go), and settles each
+// read by polling the voters (poll.go). It holds and repeats calls through
+// elections and moves, so that each write applies once.
 //
 // It does no I/O and starts no goroutine. A driver calls it from one thread:
 //

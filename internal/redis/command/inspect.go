@@ -69,7 +69,7 @@ func (h *head) encoding() string {
 	return "hashtable"
 }
 
-// storedBytes is the size of a key's rows before compression, within a few bytes for each node.
+// storedBytes is the size of a key's rows, within a few bytes for each node.
 func (h *head) storedBytes() int64 {
 	return int64(h.size) + h.ownedBytes()
 }

@@ -225,7 +225,7 @@ func table() []group {
 			def("config", -2, 0, none, nil, "GET pattern [pattern ...]", "Returns the few settings that tools ask for."),
 			def("cluster", -2, 0, none, nil, "subcommand", "Fails, which tells clients to use standalone mode."),
 			def("time", 1, 0, none, timeNow, "", "Returns the time: the gateway's, or in a script or transaction the shard's."),
-			def("memory", -2, 0, second, memory, "USAGE key [SAMPLES n]", "Returns the bytes that a key takes in one replica, before compression."),
+			def("memory", -2, 0, second, memory, "USAGE key [SAMPLES n]", "Returns the bytes that a key takes in one replica."),
 			def("wait", 3, 0, none, wait, "replicas timeout", "Returns 2 at once: every acknowledged write is on at least three disks."),
 			def("waitaof", 4, 0, none, waitAOF, "local replicas timeout", "Returns 1 and 2 at once, for the same reason."),
 			def("dbsize", 1, 0, none, nil, "", "Counts the database's keys, by asking every shard."),
