@@ -10,7 +10,7 @@ sending to the same receiver. So the receiver grants each chunk.
 
 ## Fixed against adaptive
 
-`BenchmarkShaped` (the command is in `docs/copies.md`): four copies at a time into each receiver, and a request every 2 ms,
+`BenchmarkShaped` (the command is in `docs/snapshots.md`): four copies at a time into each receiver, and a request every 2 ms,
 through one `tbf` queue of up to 100 ms. "Fixed" pins the path's rate at its ceiling, leaving 90% of the stated link;
 "unpaced" also lifts that and the window. One run of 3 s each, the three variants side by side in their own namespaces,
 on a machine with a load of 30 to 58 on 32 cores. Chunks were then 1.5 ms of the link. Cells are the share of the link that carried rows, and the requests' p99.

@@ -26,7 +26,7 @@ depth alone. A deeper level slows the writes that deepen it, so it settles by it
 At first it halved with every two sublevels, down to depth 32. That was too steep where it mattered. A node sustains about 4 MB/s of its
 own writes here, and the depth swings by many sublevels in each compaction, so the rate fell to a fraction of that. With 1,024 writes in
 flight, the longest in ten minutes took 802 ms. The rate now falls as a power of the depth, by 8% a sublevel around 4 MB/s instead of 29%, and
-checkpoints wait only at 48. [Benchmarks](../docs/benchmarks.md#long-writes) has the result. The price is a deeper level 0 for reads while writes are flat out.
+checkpoints wait only at 48. [The first release's measurements](first-release-figures.md#long-writes) have the result. The price is a deeper level 0 for reads while writes are flat out.
 
 The debt of a large write was first kept as a time. One of 4 MiB let in at the lowest rate then held the queue for 16 s, however the rate rose. It is now kept in bytes.
 

@@ -1,7 +1,7 @@
 # Where the CPU goes
 
 The goal was four times etcd's throughput on the same cores, and a third of its CPU an operation at light load. Current
-figures are in `docs/benchmarks.md`. This is how they came about. All runs have six nodes and a gateway on 16 cores of a
+figures are in `first-release-figures.md`. This is how they came about. All runs have six nodes and a gateway on 16 cores of a
 virtual AMD EPYC, TLS, 200,000 Zipf keys and 1 KiB values.
 
 ## Under load: the cost is for each entry and each frame

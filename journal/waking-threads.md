@@ -54,7 +54,7 @@ The price is that the monitor thread sleeps longer, and so is later to preempt a
 
 ## What it costs
 
-- Part of the saving moves into the kernel's own threads, which finish each sync and are charged to no process. `docs/benchmarks.md`
+- Part of the saving moves into the kernel's own threads, which finish each sync and are charged to no process. `first-release-figures.md`
   therefore also gives the whole machine's figure.
 - The crash tests run on a file system in memory, and so through the blocking calls, which remain for any write that the kernel
   declines. That the other path syncs was checked on the device: 5,000 appends made 5,041 flushes.

@@ -18,7 +18,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
-var shaped = flag.Bool("shaped", false, "shape the loopback device, in a network namespace of its own: see docs/copies.md")
+var shaped = flag.Bool("shaped", false, "shape the loopback device, in a network namespace of its own: see docs/snapshots.md")
 
 // BenchmarkShaped makes copies and small requests share one token bucket.
 func BenchmarkShaped(b *testing.B) {
