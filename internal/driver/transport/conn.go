@@ -42,6 +42,8 @@ type conn struct {
 	// These are for Transport.Packets.
 	countsLeft atomic.Int32
 	tally      tally
+	// heardAt is when a packet last came, or zero if it is not in Transport.acks.
+	heardAt atomic.Int64
 
 	mu     sync.Mutex
 	socket *socket  // nil until connected
@@ -102,6 +104,7 @@ func (t *Transport) deliverAll(c *conn) error {
 		}
 		c.used.Store(true)
 		c.heard.Store(true)
+		t.acks.heard(c)
 		c.unanswered.Store(0)
 		c.unfinished.Store(packets.Unfinished())
 		if f.From != 0 && (f.From != c.peer.ID || !c.adopted.Load()) {

@@ -48,6 +48,7 @@ type Transport struct {
 	ctx                context.Context
 	stop               context.CancelFunc
 	sending, receiving room
+	acks               ackDelays
 	link               *link
 	closes             [causes]atomic.Uint64
 
