@@ -45,7 +45,9 @@ type outcome struct {
 }
 
 // run keeps some endless jobs asking.
-func (m machine) run(jobs ...Job) outcome {
+func (m machine) run(jobs ...Job) outcome { return m.runFor(runTime, jobs...) }
+
+func (m machine) runFor(runTime time.Duration, jobs ...Job) outcome {
 	s, o := New(m.link), outcome{rates: make([]float64, len(jobs))}
 	var path, disk queue
 	ask := func(now time.Duration, j *Job) {
@@ -185,9 +187,11 @@ func TestAMoreUrgentJobNeverGetsLessAndNoneStarves(t *testing.T) {
 		}
 		slices.Reverse(jobs) // so that age favours the less urgent
 		together, alone := m.run(jobs...).rates, []float64{}
+		// The slowest job gets a chunk every few seconds, so its rate shows only in a longer run.
+		lasting := m.runFor(2*runTime, jobs...).rates
 		for i, j := range jobs {
-			if alone = append(alone, m.run(j).rates[0]); together[i] < leastSize/usualWithin.Seconds()/2 {
-				t.Errorf("seed %d, %+v: class %d starves at %.0f bytes a second", seed, m, j.Class, together[i])
+			if alone = append(alone, m.run(j).rates[0]); together[i] < 25<<10 || lasting[i] < 30<<10 {
+				t.Errorf("seed %d, %+v: class %d starves at %.0f bytes a second, then %.0f", seed, m, j.Class, together[i], lasting[i])
 			}
 			// The margin is for a chunk more or less, and for where an estimate's sawtooth ends.
 			less := func(rates []float64) bool { return rates[i] < 0.97*rates[i-1]-MaxChunkBytes/runTime.Seconds() }
