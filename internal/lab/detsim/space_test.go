@@ -108,3 +108,23 @@ func TestDeletesFreeTheirSpaceWithNoFurtherWrite(t *testing.T) {
 		s.traffic.resting = false
 	})
 }
+
+func TestDeletesEndFullnessWithNoFurtherWrite(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		anyFull := func() bool {
+			return slices.ContainsFunc(s.running(), func(m *machine) bool { return m.node.Self().Full })
+		}
+		s.rest()
+		s.shrinkDisks(s.running())
+		saved := s.overfill(func(m *machine) bool { return m.free() == 0 })
+		if !anyFull() {
+			t.Errorf("no machine is full after %d keys", len(saved))
+		}
+		s.deleteAll(saved)
+		if !s.await(5*time.Second, func() bool { return !anyFull() }) {
+			t.Errorf("a machine is still full after all %d keys were deleted", len(saved))
+		}
+		s.traffic.resting = false
+	})
+}
