@@ -113,6 +113,12 @@ func FuzzCommands(f *testing.F) {
 	for _, line := range fuzzSeeds(f) {
 		f.Add(line + "\n" + line)
 	}
+	// Those stop at the first arguments that a command accepts, and so seldom reach a huge number.
+	for _, spec := range command.All() {
+		for _, args := range []string{" s", " hash f", " k 1", " k 1 2", " hash 1 9223372036854775807", " s -1 4194303"} {
+			f.Add(spec.Name + args + "\n" + spec.Name + args)
+		}
+	}
 	f.Fuzz(func(t *testing.T, lines string) {
 		scripttest.Within(t, fuzzCPU, 16*script.MaxBytes, func() {
 			s := newFuzzShard(t)
