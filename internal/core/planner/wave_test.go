@@ -221,7 +221,7 @@ func TestOnlyUrgentRepairsStartAllAtOnce(t *testing.T) {
 	}
 	const fewOrders = 32 // about one for each destination
 	atMost(t, "first orders for fifth copies", firstOrdered(0), fewOrders)
-	if n := firstOrdered(0, 4, 5); n < 40 {
+	if n := firstOrdered(0, 4, 5); n < 3*fewOrders {
 		t.Errorf("only %d first orders for shards that would lose their majority", n)
 	}
 }
