@@ -75,6 +75,7 @@ func newSession(s *server, id int64, socket net.Conn) *session {
 func (c *session) serve() {
 	defer c.server.forget(c)
 	defer c.socket.Close()
+	_ = transport.LimitUnsent(c.socket, writeBytes) // on failure, so will the first read
 	var writer sync.WaitGroup
 	writer.Go(c.writeReplies)
 	left := c.readCommands()

@@ -108,10 +108,15 @@ func (d *directIO) tryWrite(b []byte) (int, error) {
 }
 
 func (d *directIO) tuneForFrames() error {
-	var timeout, unsent error
-	err := d.raw.Control(func(fd uintptr) {
-		timeout = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTimeout.Milliseconds()))
-		unsent = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
-	})
-	return errors.Join(err, os.NewSyscallError("set TCP_USER_TIMEOUT", timeout), os.NewSyscallError("set TCP_NOTSENT_LOWAT", unsent))
+	return errors.Join(d.setOption("TCP_USER_TIMEOUT", unix.TCP_USER_TIMEOUT, int(stuckTimeout.Milliseconds())), d.limitUnsent(unsentBytes))
+}
+
+func (d *directIO) limitUnsent(bytes int) error {
+	return d.setOption("TCP_NOTSENT_LOWAT", unix.TCP_NOTSENT_LOWAT, bytes)
+}
+
+func (d *directIO) setOption(name string, option, value int) error {
+	var refusal error
+	err := d.raw.Control(func(fd uintptr) { refusal = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) })
+	return errors.Join(err, os.NewSyscallError("set "+name, refusal))
 }

@@ -13,6 +13,8 @@ func newDirectIO(tcp *net.TCPConn) *directIO { return &directIO{tcp} }
 
 func (d *directIO) tuneForFrames() error { return nil }
 
+func (d *directIO) limitUnsent(int) error { return nil }
+
 func (d *directIO) read(b []byte) (int, error) { return d.tcp.Read(b) }
 
 func (d *directIO) tryWrite([]byte) (int, error) { return 0, nil }

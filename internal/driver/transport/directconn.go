@@ -11,6 +11,15 @@ func Direct(conn net.Conn) net.Conn {
 	return conn
 }
 
+// LimitUnsent makes writes to a TCP connection block once the kernel holds that many bytes that it cannot send yet.
+// It would otherwise take megabytes for a peer that has stopped reading, unseen by any budget or write deadline.
+func LimitUnsent(conn net.Conn, bytes int) error {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		return newDirectIO(tcp).limitUnsent(bytes)
+	}
+	return nil
+}
+
 type directConn struct {
 	*net.TCPConn
 	direct *directIO
