@@ -157,14 +157,22 @@ func TestClientsThatNeverRead(t *testing.T) {
 			t.Fatalf("SET: %+v", r)
 		}
 	}
+	// Each is first sent one value. Refusals alone would fit the client's own socket, and no gateway can tell that those are unread.
 	var deaf []*conn
 	for i := range 100 {
 		conn, err := dial(c.addr)
 		must(t, err)
 		defer conn.Close()
-		_, err = conn.Write(bytes.Repeat(encode(cmd("GET", fmt.Sprint("big", i%keys))), 500))
+		_, err = conn.Write(encode(cmd("GET", fmt.Sprint("big", i%keys))))
 		must(t, err)
+		if start, err := conn.in.Peek(1); err != nil || start[0] != '$' {
+			t.Fatalf("unfinished: client %d got no value: %+v", i, conn.read())
+		}
 		deaf = append(deaf, conn)
+	}
+	for i, conn := range deaf {
+		_, err := conn.Write(bytes.Repeat(encode(cmd("GET", fmt.Sprint("big", i%keys))), 500))
+		must(t, err)
 	}
 	began := c.now()
 	// A write fails once the gateway has hung up.
