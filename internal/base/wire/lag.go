@@ -6,8 +6,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-// Echo tells a frame's receiver how late its own frames have lately looked to the sender:
-// the sender's clock when one arrived, less its Wall. Zero says nothing.
+// Echo tells a frame's receiver how late its own last frame looked to the sender:
+// the sender's clock when it arrived, less its Wall. Zero says nothing.
 type Echo int64
 
 // EchoOf returns the echo of a transit, which is negative if the clocks differ enough.
@@ -36,6 +36,8 @@ type Lag struct {
 	// Sent and Lost count its packets of the last second.
 	Sent int64 `cbor:"4,keyasint,omitempty"`
 	Lost int64 `cbor:"5,keyasint,omitempty"`
+	// Processor is how late its timers are.
+	Processor time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // Packets counts what a connection has sent, and what it has lost in either direction.

@@ -17,6 +17,8 @@ type Ping struct {
 	Compare bool `cbor:"3,keyasint,omitempty"`
 	// Suspect, from a gateway, is a leader that keeps it waiting, for the receiver to check.
 	Suspect cluster.NodeID `cbor:"4,keyasint,omitempty"`
+	// Measure has the receiver time its processor and disk for a while, even if it is idle.
+	Measure bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Pong answers a Ping.

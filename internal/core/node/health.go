@@ -69,6 +69,7 @@ func (n *Node) tickSlowness() {
 		own, usual := n.roster.Lag(), n.roster.UsualLag()
 		n.env.Log.Warn("speed changed", "slow", self.Slow, "giving_up_replicas", self.LongSlow,
 			"round_trip", own.Network, "neighbours_round_trip", usual.Network, "disk", own.Disk, "neighbours_disk", usual.Disk,
+			"processor", own.Processor, "neighbours_processor", usual.Processor,
 			"packets", own.Sent, "lost", own.Lost, "neighbours_packets", usual.Sent, "neighbours_lost", usual.Lost)
 	}
 }

@@ -94,7 +94,10 @@ func (r *Roster) OnPing(from cluster.NodeID, ping *wire.Ping) {
 	}
 	pong := &wire.Pong{Cell: r.self.Cell, Sent: ping.Sent}
 	if ping.Compare {
-		pong.Lag, r.slowness.asked, r.slowness.measuring = new(r.lagForNeighbour()), r.now, true
+		pong.Lag = new(r.lagFor(from))
+	}
+	if ping.Measure {
+		r.slowness.measureUntil = r.now + measureFor
 	}
 	r.out.Control(r.Contact(from), pong)
 	if ping.Digest != 0 && ping.Digest != r.Digest() {
@@ -149,9 +152,7 @@ func (r *Roster) startProbe(p *Peer, extra time.Duration, alarm bool) {
 // Tick sends the pings and reaches the verdicts that are due. It returns when
 // to call it next.
 func (r *Roster) Tick() time.Duration {
-	wake := r.tickProbes()
-	r.slowness.due = r.tickSlowness()
-	return min(wake, r.slowness.due)
+	return min(r.tickProbes(), r.tickSlowness())
 }
 
 func (r *Roster) tickProbes() time.Duration {

@@ -9,10 +9,9 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// A node measures how long it keeps others waiting, from the frames that flow anyway.
-// Each header has the sender's clock, and echoes how late the receiver's own frames looked
-// by that clock. The two add up to a round trip, in which the clocks' difference cancels.
-// It includes resent packets, and the time that a frame waits for either processor.
+// A node measures how long it keeps others waiting, and sends no packet to do so. For its
+// network, each header has the sender's clock, and echoes how late the receiver's own frames
+// looked by that clock. The two add up to a round trip, in which the clocks' difference cancels.
 
 const (
 	// lagInterval is the time for which a figure is taken.
@@ -20,21 +19,61 @@ const (
 	// A series keeps so many figures, for so long.
 	lagFigures = 10
 	lagMemory  = 3 * time.Second
-	// leastTrips is how many an interval needs to show that all was well.
-	leastTrips = 24
+	// ownRank makes a machine go by its fourth worst figure, which one pause cannot reach.
+	ownRank = 4
+	// A machine remembers the highest that this has been for one to two peakSpans.
+	peakSpan = 15 * time.Second
 	// slowestLink, in bytes a second, stands in for a rate that is not stated.
 	slowestLink = 1_500_000
 	// echoFor is how long a frame's transit is worth echoing.
 	echoFor = time.Second
 )
 
-// transit is how late a peer's frames look: this node's clock on arrival, less the peer's on sending.
+// part is what a machine can be slow in.
+type part int
+
+const (
+	network part = iota
+	processor
+	disk
+	parts
+)
+
+func (p part) of(lag *wire.Lag) *time.Duration {
+	return [parts]*time.Duration{&lag.Network, &lag.Processor, &lag.Disk}[p]
+}
+
+// lag is a node's figures of itself.
+type lag struct {
+	// These are of the interval that began at since.
+	since, until time.Duration
+	waits        [parts]time.Duration
+	bytes        int64
+	// watchful means that it must end on time.
+	watchful bool
+
+	// spread is the state of between.
+	spread uint32
+	// filledUntil is how long large messages may fill the link.
+	filledUntil time.Duration
+	// diskBusy is when the disk was last seen at work.
+	diskBusy time.Duration
+	series   [parts]series
+	packets  packets
+	// peaks are of the peakSpan that began at peaksSince, and of the one before.
+	peaks      [2][parts]time.Duration
+	peaksSince time.Duration
+	// rate is the bytes a second of frames, in and out, smoothed.
+	rate int64
+}
+
+// transit is what is known of the way to a peer and back.
 type transit struct {
-	// worst is since the last echo. A lost packet holds up a run of frames, and the last is on time.
-	latest, worst cluster.Millis
-	at            time.Duration
-	// trip is the longest round trip in this interval, or zero.
-	trip time.Duration
+	// latest is this node's clock when the peer's last frame came, at a time, less the peer's on sending.
+	latest cluster.Millis
+	at     time.Duration
+	// trip is the shortest round trip in the interval of the last one, which a lost packet does not lengthen.
+	trip, tripAt time.Duration
 }
 
 // Time measures a frame from a peer, by this node's wall clock.
@@ -43,21 +82,20 @@ func (r *Roster) Time(p *Peer, f *wire.Frame, wall cluster.Millis) {
 		return
 	}
 	t := &p.transit
-	if t.latest = wall - f.Wall; t.latest > t.worst || r.now-t.at > echoFor {
-		t.worst = t.latest
-	}
-	t.at = r.now
+	t.latest, t.at = wall-f.Wall, r.now
 	// A longer one spans an outage, or a step of either clock.
 	if out, ok := f.Echo.Transit(); ok && !p.Silent() && t.latest+out < cluster.Millis(mostPatience.Milliseconds()) {
-		t.trip = max(t.trip, time.Duration(max(t.latest+out, 1))*time.Millisecond)
-		r.lag.trips++
-		r.lag.sinceProbe++
-		r.noteWait(t.trip, network)
+		trip := time.Duration(max(t.latest+out, 1)) * time.Millisecond
+		if t.tripAt <= r.lag.since || trip < t.trip {
+			t.trip = trip
+		}
+		t.tripAt = r.now
+		r.lag.watchful = r.lag.watchful || trip >= margins[network]
 	}
 }
 
-// count notes a frame's bytes, and reports whether it is large. Other frames queue beside
-// a large one, which is no fault of the machine's.
+// count notes a frame's bytes, and reports whether it is large. Other work queues beside
+// a large one, on the link and at the disk, which is no fault of the machine's.
 func (r *Roster) count(f *wire.Frame) (large bool) {
 	l, size := &r.lag, f.Size()
 	if l.bytes += int64(size); size < wire.LargeBytes && !f.Arriving {
@@ -72,56 +110,28 @@ func (r *Roster) count(f *wire.Frame) (large bool) {
 func (r *Roster) Echo(f *wire.Frame) {
 	r.count(f)
 	if p := r.byID[f.To]; p != nil && p.transit.at != 0 && r.now-p.transit.at <= echoFor {
-		f.Echo, p.transit.worst = wire.EchoOf(p.transit.worst), p.transit.latest
+		f.Echo = wire.EchoOf(p.transit.latest)
 	}
 }
 
 // TimeDisk takes in how long the oldest read or write has waited for the disk, or zero.
 func (r *Roster) TimeDisk(wait time.Duration) {
 	if wait > 0 {
-		r.lag.disk, r.lag.diskBusy = max(r.lag.disk, wait), r.now
+		r.lag.diskBusy = r.now
+		r.noteWait(wait, disk)
 	}
-	r.noteWait(wait, disk)
 }
 
-// noteWait has an idle node wake to end an interval that may be a bad one.
+// timeWaking takes in how late a timer was. An odd one that was on time shows nothing.
+func (r *Roster) timeWaking(late time.Duration) {
+	if r.measuring() || late >= margins[processor] {
+		r.noteWait(max(late, time.Microsecond), processor)
+	}
+}
+
 func (r *Roster) noteWait(wait time.Duration, of part) {
-	if wait >= margins[of] {
-		r.lag.watchful = true
-	}
-}
-
-// part is what a machine can be slow in. The network includes the processors.
-type part int
-
-const (
-	network part = iota
-	disk
-	parts
-)
-
-// lag is a node's figures of itself.
-type lag struct {
-	// These are of the interval that began at since.
-	since, until time.Duration
-	disk         time.Duration
-	bytes        int64
-	trips        int
-	// watchful means that it must end on time.
-	watchful bool
-
-	// spread is the state of about.
-	spread uint32
-	// filledUntil is how long large messages may fill the link.
-	filledUntil time.Duration
-	// diskBusy is when the disk was last seen at work.
-	diskBusy time.Duration
-	// sinceProbe counts the round trips since the last probe.
-	sinceProbe int
-	series     [parts]series
-	packets    packets
-	// rate is the bytes a second of frames, in and out, smoothed.
-	rate int64
+	l := &r.lag
+	l.waits[of], l.watchful = max(l.waits[of], wait), l.watchful || wait >= margins[of]
 }
 
 // series is the latest figures of one part, oldest first.
@@ -155,66 +165,80 @@ func nthLongest(waits []time.Duration, n int) time.Duration {
 	return waits[len(waits)-n]
 }
 
-// endInterval adds a figure to each series, and returns them. The network's is a round
-// trip that several machines had to wait, so that it is no one peer's fault, and one in this
-// zone too, so that it is not the distance. The former alone is several.
-func (r *Roster) endInterval() (latest wire.Lag, several time.Duration) {
-	var home time.Duration
-	trips := make([]time.Duration, 0, 64)
+// tripsSince returns a round trip to each machine that is not known to be at fault.
+func (r *Roster) tripsSince(since time.Duration, suspect cluster.NodeID) []time.Duration {
+	trips := make([]time.Duration, 0, len(r.peers))
 	for _, p := range r.peers {
-		if p.Zone == r.self.Zone {
-			home = max(home, p.transit.trip)
-		}
-		if p.transit.trip > 0 && !p.Slow {
+		if p.transit.tripAt > max(since, 0) && !p.Slow && p.ID != suspect {
 			trips = append(trips, p.transit.trip)
 		}
-		p.transit.trip = 0
 	}
-	l := &r.lag
-	several = nthLongest(trips, min(max(len(trips), 2), 3+len(trips)/32))
-	if l.filledUntil > l.since {
-		several = 0
-	}
-	l.rate += (int64(float64(l.bytes)/(r.now-l.since).Seconds()) - l.rate) / 2
-	latest = wire.Lag{Network: min(several, home), Disk: l.disk, Rate: l.rate}
-	if l.trips >= leastTrips || latest.Network >= margins[network] {
-		l.series[network].add(r.now, latest.Network)
-	} else {
-		l.series[network].add(r.now, 0)
-	}
-	l.series[disk].add(r.now, latest.Disk)
-	l.since, l.disk, l.bytes, l.trips, l.watchful = r.now, 0, 0, 0, false
-	l.until = r.now + r.about(lagInterval)
-	return latest, several
+	return trips
 }
 
-// about adds or takes up to a quarter, so that measuring does not fall in step with a pause that repeats.
-func (r *Roster) about(d time.Duration) time.Duration {
+// endInterval adds a figure to each series, and returns them. The network's is the round
+// trip that most machines had to wait, and two at least, so that it is no one peer's fault.
+func (r *Roster) endInterval() (latest wire.Lag) {
+	l := &r.lag
+	trips := r.tripsSince(l.since, 0)
+	l.waits[network] = nthLongest(trips, max(len(trips)/2+1, 2))
+	if l.filledUntil > l.since {
+		clear(l.waits[:])
+	}
+	if r.now-l.peaksSince >= peakSpan {
+		l.peaks, l.peaksSince = [2][parts]time.Duration{1: l.peaks[0]}, r.now
+	}
+	for p := range parts {
+		*p.of(&latest) = l.waits[p]
+		l.series[p].add(r.now, l.waits[p])
+		l.peaks[0][p] = max(l.peaks[0][p], l.series[p].worst(ownRank))
+	}
+	l.rate += (int64(float64(l.bytes)/(r.now-l.since).Seconds()) - l.rate) / 2
+	l.since, l.waits, l.bytes, l.watchful = r.now, [parts]time.Duration{}, 0, false
+	l.until = r.now + r.between(lagInterval*3/4, lagInterval*5/4)
+	return latest
+}
+
+// between varies a time, so that measuring does not fall in step with a pause that repeats.
+func (r *Roster) between(least, most time.Duration) time.Duration {
 	r.lag.spread += 0x9e3779b9 // the golden ratio, which spreads evenly
-	return d*3/4 + d/2*time.Duration(r.lag.spread)>>32
+	return least + (most-least)*time.Duration(r.lag.spread)>>32
 }
 
 // Lag returns this node's figures as it is judged by them.
 func (r *Roster) Lag() wire.Lag {
 	l := &r.lag
-	// The neighbours' counts may be an interval old, and a trouble that all share must show in theirs first.
+	// The neighbours' counts may be an interval old, so it leaves out its latest.
 	sent, lost, intervals := l.packets[:max(len(l.packets)-1, 0)].total()
 	if intervals < ownRank {
 		lost = 0 // a single burst
 	}
-	return wire.Lag{Network: l.series[network].worst(ownRank), Disk: l.series[disk].worst(ownRank), Rate: l.rate, Sent: sent, Lost: lost}
+	own := wire.Lag{Rate: l.rate, Sent: sent, Lost: lost}
+	for p := range parts {
+		*p.of(&own) = l.series[p].worst(ownRank)
+	}
+	return own
 }
 
-// lagForNeighbour returns its figures as others are judged by them.
-func (r *Roster) lagForNeighbour() wire.Lag {
-	recent := func(s series) time.Duration {
-		// An idle neighbour starts to measure when asked, which is after the first bad figure.
+// lagFor returns the figures that a neighbour is to be judged by. They err on the high side, so that
+// a trouble which all share shows in them first, and one that goes round is remembered.
+func (r *Roster) lagFor(asker cluster.NodeID) wire.Lag {
+	l := &r.lag
+	lag := wire.Lag{Rate: l.rate}
+	lag.Sent, lag.Lost, _ = l.packets.sinceFirstLoss().total()
+	// Even an idle machine has round trips from its last watch.
+	trips := r.tripsSince(r.now-watchInterval-lagInterval/2, asker)
+	lag.Network = nthLongest(trips, len(trips)/4+1)
+	for p := range parts {
+		// An idle machine starts to measure when asked, which is after the asker's first bad figure.
 		const least = ownRank - 1
-		if len(s) < least || r.now-s[len(s)-least].at > 2*least*lagInterval {
-			return 0
+		wait := p.of(&lag)
+		if s := l.series[p]; p != network && len(s) >= least && r.now-s[len(s)-least].at <= 2*least*lagInterval {
+			*wait = s[max(len(s)-ownRank, 0):].worst(1)
 		}
-		return max(s.worst(neighbourRank), s[max(len(s)-ownRank, 0):].worst(1))
+		if *wait != 0 {
+			*wait = max(*wait, l.peaks[0][p], l.peaks[1][p])
+		}
 	}
-	sent, lost, _ := r.lag.packets.sinceFirstLoss().total()
-	return wire.Lag{Network: recent(r.lag.series[network]), Disk: recent(r.lag.series[disk]), Rate: r.lag.rate, Sent: sent, Lost: lost}
+	return lag
 }

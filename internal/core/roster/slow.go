@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -16,23 +15,17 @@ import (
 
 const (
 	neighbours = 5
-	// A machine goes by its fourth worst figure, which one pause cannot reach. Its neighbours
-	// give their second worst, or the worst of their last four, so that a trouble which all
-	// share shows in theirs first.
-	ownRank, neighbourRank = 4, 2
 	// A figure stands out at lagFactor times the neighbours' median, plus the part's margin.
 	lagFactor = 2
-	// opinionFor is how long a neighbour's figures are used.
-	opinionFor = time.Second
-	// maxFruitless is how many intervals it asks for figures that do not come.
-	maxFruitless = 3 * lagFigures
-	// Asking can cost hundreds of pings. So a machine that has had a bad figure within
-	// spikeMemory takes them for noise, and asks only after three in quick succession.
-	spikeMemory = time.Minute
-	// While it is measured, a machine makes work for itself unless each probeGap has some
-	// for its disk, and enoughTrips. With less it would miss what a busy neighbour feels.
-	probeGap    = 10 * time.Millisecond
-	enoughTrips = 8
+	// opinionFor is how long the neighbours' figures spare a machine from asking again.
+	opinionFor = 5 * time.Second
+	// The neighbours are asked once in askEvery at most, but askBurst times in a row after a calm.
+	// Between two of those they have askGap to measure.
+	askEvery, askBurst, askGap = 2 * time.Second, 4, 3 * lagInterval
+	// A machine measures for measureFor after a bad figure, or after it was asked. It then
+	// wakes about every probeGap and keeps its disk at work, or it would miss what a busy one feels.
+	measureFor = askEvery + askGap
+	probeGap   = 10 * time.Millisecond
 
 	// A machine with busyFactor times the traffic of its second busiest neighbour, and
 	// busyRate bytes a second, is not slow but busy. Its hot shard would only do the same to the next.
@@ -48,7 +41,7 @@ const (
 	longSlowAfter = time.Minute
 )
 
-var margins = [parts]time.Duration{network: 8 * time.Millisecond, disk: 25 * time.Millisecond}
+var margins = [parts]time.Duration{network: 8 * time.Millisecond, processor: 8 * time.Millisecond, disk: 25 * time.Millisecond}
 
 // opinion is a neighbour's figures, in answer to the ping that was sent at a time.
 type opinion struct {
@@ -66,115 +59,74 @@ type slowness struct {
 	hold        time.Duration
 	// usual is the neighbours' figures, as last known.
 	usual wire.Lag
-	// asked is when a neighbour last wanted its figures.
-	asked time.Duration
-	// measuring means that this interval's figures are wanted, even if the machine is idle.
-	measuring bool
-	nextProbe time.Duration
-	// bad is when its last two bad figures were taken, the later first. Until eagerUntil, one is reason to ask.
-	bad        [2]time.Duration
-	eagerUntil time.Duration
-	// fruitless counts the comparisons in a row for which the neighbours had no round trip to give.
-	fruitless int
-	// distant is when several machines, in any zone, were last kept waiting.
-	distant time.Duration
-	// due is when it last asked to be ticked, or zero.
+	// asked is when it last asked for them. Each time puts off restedAt by askEvery.
+	asked, restedAt time.Duration
+	measureUntil    time.Duration
+	// due is when it wants to be ticked, or zero.
 	due time.Duration
 }
 
+func (r *Roster) measuring() bool { return r.now < r.slowness.measureUntil }
+
 // tickSlowness ends an interval if it is over, and returns when to call it next.
 func (r *Roster) tickSlowness() time.Duration {
+	s := &r.slowness
+	reached := s.due != 0 && r.now >= s.due
+	if reached {
+		r.timeWaking(r.now - s.due)
+	}
 	if r.now >= r.lag.until {
 		r.judge()
 	}
-	if r.slowness.measuring {
-		if r.now >= r.slowness.nextProbe {
-			r.probe()
-		}
-		return min(r.lag.until, r.slowness.nextProbe)
+	switch {
+	case r.measuring() && (reached || s.due == 0 || s.due-r.now > 2*probeGap):
+		s.due = r.now + r.between(probeGap/10, 2*probeGap)
+	case r.measuring():
+	case r.lag.watchful:
+		s.due = r.lag.until
+	default:
+		s.due = r.nextWatch
 	}
-	if r.lag.watchful {
-		return r.lag.until
-	}
-	return r.nextWatch
-}
-
-func (r *Roster) judge() {
-	s := &r.slowness
-	latest, several := r.endInterval()
-	zoneHeard := latest.Network != 0
-	fresh := r.usualLag(0)
-	s.usual = wire.Lag{Network: cmp.Or(fresh.Network, s.usual.Network), Disk: cmp.Or(fresh.Disk, s.usual.Disk), Rate: fresh.Rate, Sent: fresh.Sent, Lost: fresh.Lost}
-	if r.self.Slow {
-		r.reviewSlowness()
-	} else {
-		// What was usual in a trouble that has passed must not hide the next.
-		if fresh.Network == 0 && latest.Network > 0 {
-			s.usual.Network = min(s.usual.Network, lagFactor*latest.Network)
-		}
-		if fresh.Disk == 0 && latest.Disk > 0 {
-			s.usual.Disk = min(s.usual.Disk, lagFactor*latest.Disk)
-		}
-	}
-	if !standsOut(r.Lag(), s.usual) {
-		s.suspected = 0
-	} else if s.suspected == 0 {
-		s.suspected = r.now
-	}
-	// A starved node with little traffic hears its answers while it still runs, so a late timer is a sign too.
-	if s.due != 0 {
-		latest.Network = max(latest.Network, r.now-s.due)
-	}
-	late := s.suspected != 0
-	if standsOut(latest, s.usual) {
-		if s.bad[0] == 0 || r.now-s.bad[0] > spikeMemory {
-			s.eagerUntil = r.now + lagFigures*lagInterval
-		}
-		late = late || r.now < s.eagerUntil || r.now-s.bad[1] < ownRank*lagInterval
-		s.bad = [2]time.Duration{r.now, s.bad[0]}
-	}
-	// Few frames stay in the zone, so lost packets show in the others first. A lasting distance asks only once.
-	distant := standsOut(wire.Lag{Network: several, Rate: latest.Rate}, s.usual)
-	if distant {
-		if s.distant == 0 || r.now-s.distant > spikeMemory {
-			s.eagerUntil = r.now + lagFigures*lagInterval
-		}
-		late, s.distant = late || r.now < s.eagerUntil, r.now
-	}
-	compare := (late && !r.self.Slow) || (r.self.Slow && fresh.Rate == 0)
-	if !compare || fresh.Network != 0 || r.self.Slow {
-		s.fruitless = 0
-	}
-	s.measuring = r.self.Slow || (s.asked != 0 && r.now-s.asked < 3*lagInterval)
-	if !compare && (zoneHeard || !distant) {
-		return
-	}
-	// A machine that is alone in its zone cannot be told from a slow zone.
-	if nearest := r.nearest(); len(nearest) > 0 && nearest[0].Zone == r.self.Zone && r.hasRoomForSlow() {
-		s.measuring, r.lag.watchful = s.measuring || compare, true
-		// Neighbours that are alone in their zones never have one. Its own must then pass for usual, or it would ask for ever.
-		if s.fruitless++; s.fruitless > maxFruitless {
-			s.usual.Network = max(s.usual.Network, r.Lag().Network)
-		}
-		for _, p := range nearest {
-			r.out.Control(p.Contact(), &wire.Ping{Sent: r.now, Compare: compare})
-		}
-	}
-}
-
-// probe makes frames for a machine that has too few.
-func (r *Roster) probe() {
-	if r.lag.sinceProbe < enoughTrips {
-		for _, p := range r.nearest() {
-			r.out.Control(p.Contact(), &wire.Ping{Sent: r.now})
-		}
-	}
-	r.lag.sinceProbe, r.slowness.nextProbe = 0, r.now+r.about(probeGap)
+	return s.due
 }
 
 // WantsDiskProbe reports whether the node should time an empty write to its log.
 func (r *Roster) WantsDiskProbe() bool {
-	return r.slowness.measuring && r.now-r.lag.diskBusy >= probeGap
+	return r.measuring() && r.now-r.lag.diskBusy >= probeGap
+}
+
+func (r *Roster) judge() {
+	s := &r.slowness
+	latest := r.endInterval()
+	if s.usual = r.usualLag(0, opinionFor); r.self.Slow {
+		r.reviewSlowness()
+	}
+	// Traffic changes too quickly for old counts to excuse anything.
+	waits := wire.Lag{Network: s.usual.Network, Processor: s.usual.Processor, Disk: s.usual.Disk}
+	own := r.Lag()
+	if !standsOut(own, waits) {
+		s.suspected = 0
+	} else if s.suspected == 0 {
+		s.suspected = r.now
+	}
+	pressing := r.self.Slow || s.suspected != 0
+	if !pressing && !standsOut(latest, waits) {
+		return
+	}
+	// The network needs no work to be measured.
+	measure := r.self.Slow || standsOut(wire.Lag{Processor: max(own.Processor, latest.Processor), Disk: max(own.Disk, latest.Disk)}, waits)
+	if measure {
+		s.measureUntil = r.now + measureFor
+	}
+	// One bad figure has the neighbours start measuring too, unless that would use up what a verdict needs.
+	owed := s.restedAt - r.now
+	if (!pressing && (owed > 0 || !measure)) || owed > (askBurst-1)*askEvery || r.now-s.asked < askGap || !r.hasRoomForSlow() {
+		return
+	}
+	s.asked, s.restedAt = r.now, max(s.restedAt, r.now)+askEvery
+	for _, p := range r.nearest() {
+		r.out.Control(p.Contact(), &wire.Ping{Sent: r.now, Compare: true, Measure: measure})
+	}
 }
 
 // nearest returns the neighbours, and then others if the zone has too few.
@@ -190,36 +142,50 @@ func (r *Roster) nearest() []*Peer {
 	return list
 }
 
-// usualLag returns what the opinions that were asked for since a time make usual. One or two
-// in the zone may be low by chance, so those from outside can raise that, but not lower it.
-func (r *Roster) usualLag(since time.Duration) wire.Lag {
+// inZone returns those of the nearest that are in this zone, or all if it is alone there.
+func (r *Roster) inZone() (peers []*Peer, alone bool) {
 	nearest := r.nearest()
-	all := r.medianLag(nearest, since)
-	home := r.medianLag(slices.DeleteFunc(nearest, func(p *Peer) bool { return p.Zone != r.self.Zone }), since)
-	raise := func(home, all time.Duration) time.Duration {
-		if home == 0 || all == 0 {
-			return 0
-		}
-		return max(home, all)
+	if len(nearest) == 0 || nearest[0].Zone != r.self.Zone {
+		return nearest, true
 	}
-	return wire.Lag{Network: raise(home.Network, all.Network), Disk: raise(home.Disk, all.Disk), Rate: all.Rate, Sent: home.Sent, Lost: home.Lost}
+	return slices.DeleteFunc(nearest, func(p *Peer) bool { return p.Zone != r.self.Zone }), false
 }
 
-func (r *Roster) medianLag(peers []*Peer, since time.Duration) wire.Lag {
-	var networks, disks []time.Duration
-	var rates []int64
-	var sent, lost int64
-	for _, p := range peers {
-		if o := &p.opinion; o.arrived != 0 && o.sent >= since && r.now-o.arrived <= opinionFor {
-			networks, disks, rates = append(networks, o.Network), append(disks, o.Disk), append(rates, o.Rate)
-			sent, lost = sent+o.Sent, lost+o.Lost
+// usualLag returns what is usual by the opinions that were asked for since a time, up to an age. One or two
+// in the zone may be low by chance, so those from outside can raise that, but not lower it.
+func (r *Roster) usualLag(since, age time.Duration) wire.Lag {
+	inZone, _ := r.inZone()
+	usual, all := r.medianLag(inZone, since, age), r.medianLag(r.nearest(), since, age)
+	usual = comparableWith(usual, all)
+	for p := range parts {
+		if wait := p.of(&usual); *wait != 0 {
+			*wait = max(*wait, *p.of(&all))
 		}
 	}
-	lag := wire.Lag{Network: median(networks, len(peers)), Disk: median(disks, len(peers))}
-	if slices.Sort(rates); 2*len(rates) > len(peers) {
-		// Several may be idle for want of replicas, and one may share a hot shard.
-		lag.Rate, lag.Sent, lag.Lost = rates[max(len(rates)-2, 0)], sent, lost
+	usual.Rate = all.Rate
+	return usual
+}
+
+func (r *Roster) medianLag(peers []*Peer, since, age time.Duration) (lag wire.Lag) {
+	var waits [parts][]time.Duration
+	var rates []int64
+	for _, peer := range peers {
+		if o := &peer.opinion; o.arrived != 0 && o.sent >= since && r.now-o.arrived <= age {
+			for p := range parts {
+				waits[p] = append(waits[p], *p.of(&o.Lag))
+			}
+			rates, lag.Sent, lag.Lost = append(rates, o.Rate), lag.Sent+o.Sent, lag.Lost+o.Lost
+		}
 	}
+	if 2*len(rates) <= len(peers) {
+		return wire.Lag{}
+	}
+	for p := range parts {
+		*p.of(&lag) = median(waits[p], len(peers))
+	}
+	// Several may be idle for want of replicas, and one may share a hot shard.
+	slices.Sort(rates)
+	lag.Rate = rates[max(len(rates)-2, 0)]
 	return lag
 }
 
@@ -236,7 +202,12 @@ func standsOut(own, usual wire.Lag) bool {
 	if usual.Rate > 0 && own.Rate > max(busyFactor*usual.Rate, busyRate) {
 		return false
 	}
-	return own.Network >= lagFactor*usual.Network+margins[network] || own.Disk >= lagFactor*usual.Disk+margins[disk] || losesMore(own, usual)
+	for p := range parts {
+		if *p.of(&own) >= lagFactor**p.of(&usual)+margins[p] {
+			return true
+		}
+	}
+	return losesMore(own, usual)
 }
 
 // onOpinion takes a neighbour's figures, which may settle a suspicion.
@@ -248,12 +219,14 @@ func (r *Roster) onOpinion(p *Peer, pong *wire.Pong) {
 	if s.suspected == 0 || r.self.Slow || !r.hasRoomForSlow() {
 		return
 	}
-	usual := r.usualLag(s.suspected)
+	usual := r.usualLag(s.suspected, askGap)
 	own := comparableWith(r.Lag(), usual)
-	// Lost packets hit at random, so one neighbour with the same trouble is a reason to let the others measure for longer.
-	shared := func(p *Peer) bool { return p.opinion.sent >= s.suspected && lagFactor*p.opinion.Network > own.Network }
-	if r.now-s.suspected < lagFigures*lagInterval && slices.ContainsFunc(r.nearest(), shared) {
-		own.Network = 0
+	// Its round trips may be long for the distance, so those that the asking took must be long too.
+	inZone, _ := r.inZone()
+	for _, p := range inZone {
+		if o := &p.opinion; o.sent >= s.suspected {
+			own.Network = min(own.Network, o.arrived-o.sent)
+		}
 	}
 	if !standsOut(own, usual) {
 		return
@@ -267,11 +240,10 @@ func (r *Roster) onOpinion(p *Peer, pong *wire.Pong) {
 
 // comparableWith leaves out the parts that the neighbours have no figure for.
 func comparableWith(own, usual wire.Lag) wire.Lag {
-	if usual.Network == 0 {
-		own.Network = 0
-	}
-	if usual.Disk == 0 {
-		own.Disk = 0
+	for p := range parts {
+		if *p.of(&usual) == 0 {
+			*p.of(&own) = 0
+		}
 	}
 	if usual.Sent == 0 {
 		own.Lost = 0
@@ -289,7 +261,10 @@ func (r *Roster) reviewSlowness() {
 	case r.now-s.seen >= s.hold || !r.hasRoomForSlow():
 		r.announceSlow(false, false)
 	case s.seen-s.since >= longSlowAfter && !r.self.LongSlow:
-		r.announceSlow(true, true)
+		// One that is alone in its zone may only be far away, and its shards need that zone.
+		if _, alone := r.inZone(); !alone {
+			r.announceSlow(true, true)
+		}
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	starvedCPU  slowness = "5% of a processor"
 	pausingDisk slowness = "the disk pauses for 100 ms"
 
+	// slownessMemory is how long a trouble that was shared can excuse a machine.
+	slownessMemory = 40 * time.Second
+
 	slowLeaderLeft = "hazard: a slow machine loses its leaders"
 	allWereSlow    = "hazard: every machine is slow"
 )
@@ -113,19 +116,18 @@ func (s *stage) writeWhile(limit time.Duration, holds func() bool) (ended bool) 
 }
 
 // calmAndWell waits out what earlier stories left of slowness. It reports false if that takes too long.
-func (s *stage) calmAndWell() bool {
-	s.pass(4 * time.Second)
+func (s *stage) calmAndWell(calm time.Duration) bool {
+	s.pass(calm)
 	return s.await(time.Minute, func() bool { return !slices.ContainsFunc(s.running(), (*machine).saysSlow) }) &&
 		!s.liveMachineIsSilent() && s.leader(s.shard) == s.lead
 }
 
 // slowLeader requires a slow machine to lose its leaders, once. A story has too few frames to show their loss.
 func (s *stage) slowLeader() {
-	kind, self := pick(s.world, latePackets, starvedCPU, pausingDisk), s.lead.node.Self()
-	alone := !slices.ContainsFunc(s.inCell(self.Cell), func(m *machine) bool { return m != s.lead && m.facts.Zone == self.Zone })
+	kind := pick(s.world, latePackets, starvedCPU, pausingDisk)
 	// These are under twice what is usual with the margin, and so are not slow.
 	slight := (kind == starvedCPU && s.setup.networkDelay > time.Millisecond) || (kind == pausingDisk && s.setup.syncTime > 10*time.Millisecond)
-	if alone || slight || !s.calmAndWell() {
+	if slight || !s.calmAndWell(slownessMemory) {
 		return
 	}
 	s.slowFor(time.Hour, kind, s.lead)
@@ -142,7 +144,7 @@ func (s *stage) slowLeader() {
 
 // slowEverywhere requires that no machine is singled out when all are slow alike.
 func (s *stage) slowEverywhere() {
-	if !s.calmAndWell() {
+	if !s.calmAndWell(4 * time.Second) {
 		return
 	}
 	kind := pick(s.world, slownesses...)

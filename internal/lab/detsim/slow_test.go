@@ -1,8 +1,10 @@
 package detsim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +21,9 @@ type load struct {
 	*world
 	// waits are those of the reads and of the writes that have ended.
 	waits [2][]time.Duration
+	// gap is the longest between two calls.
+	gap   time.Duration
+	value string
 }
 
 var loadSeeds = flag.Uint64("load-seeds", 3, "how many seeds each test of slow machines under load plays")
@@ -42,7 +47,7 @@ func playUnderLoad(t *testing.T, seed uint64, play func(l *load, victim *machine
 		w.found()
 		w.setup.profile, w.setup.clients = scripted, 0
 		w.startTraffic()
-		l := &load{world: w}
+		l := &load{world: w, gap: 350 * time.Microsecond}
 		l.send()
 		w.pass(1500 * time.Millisecond)
 		l.waits = [2][]time.Duration{}
@@ -54,7 +59,7 @@ func (l *load) send() {
 	name := string(rune('a' + l.rand.IntN(2000)))
 	words, kind := []string{"GET", name}, 0
 	if l.chance(0.3) {
-		words, kind = []string{"SET", name, "v"}, 1
+		words, kind = []string{"SET", name, cmp.Or(l.value, "v")}, 1
 	}
 	g, start, hash := pick(l.world, l.gateways...), l.now, cluster.Hash([]byte(name))
 	call := router.Call{Shard: l.spec.ShardOf(hash), Write: kind == 1, Bucket: wire.BucketOf(hash), Body: command.Body(words), Done: func(r router.Result) {
@@ -63,7 +68,7 @@ func (l *load) send() {
 		}
 	}}
 	g.process.post(func() { g.router.Submit(call) })
-	l.after(l.between(0, 350*time.Microsecond), l.send)
+	l.after(l.between(0, l.gap), l.send)
 }
 
 // terms adds up the shards' terms, and so counts their elections.
@@ -179,6 +184,78 @@ func TestAMachineThatKeepsRelapsingStaysSlow(t *testing.T) {
 			t.Errorf("it became slow %d times", verdicts)
 		}
 	})
+}
+
+// Each disk in turn has a second of trouble, as under a bulk load. The first few cannot be told from slow ones.
+func TestDisksThatAreAllBurstyMoveNothing(t *testing.T) {
+	for name, large := range map[string]bool{"once that is known": false, "from the start of a bulk load": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, 1, 12, 1, 24, func(w *world) {
+				w.found()
+				w.setup.profile, w.setup.clients = scripted, 0
+				w.startTraffic()
+				l := &load{world: w, gap: 2 * time.Millisecond}
+				if large {
+					l.value, l.gap = strings.Repeat("v", 64<<10), 40*time.Millisecond
+				}
+				l.send()
+				w.pass(2 * time.Second)
+				if !large {
+					w.slowFor(time.Second, pausingDisk, w.running()...)
+					w.pass(5 * time.Second)
+				}
+				for _, m := range w.running()[7:] {
+					w.slowFor(time.Second, pausingDisk, m)
+					if w.await(1100*time.Millisecond, m.saysSlow) {
+						t.Errorf("%v says that it is slow", m)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestNoiseCostsFewPings(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 1, 12, 1, 8, func(w *world) {
+		w.found()
+		pings := map[*host]int{}
+		w.watchControl(func(from, _ *host, c wire.Control) {
+			if ping, ok := c.(*wire.Ping); ok && ping.Digest == 0 && w.machineAt(from) != nil {
+				pings[from]++
+			}
+		})
+		const seconds = 20
+		for range seconds * 4 {
+			w.slowFor(250*time.Millisecond, starvedCPU, w.machinesWhere(func(*machine) bool { return w.chance(0.3) })...)
+			w.pass(251 * time.Millisecond)
+		}
+		most := slices.Max(append(slices.Collect(maps.Values(pings)), 0))
+		if t.Logf("at most %d pings in %d s", most, seconds); most == 0 || most > 5*seconds {
+			t.Error("that is none, or over five a second")
+		}
+	})
+}
+
+func TestAMachineAloneInItsZoneLosesOnlyItsLeaders(t *testing.T) {
+	for _, kind := range []slowness{latePackets, starvedCPU, pausingDisk} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, 1, 12, 1, 8, func(w *world) {
+				w.found()
+				w.addThrough(w.machines[0], 1, func(int) cluster.Machine { return cluster.Machine{Pool: "far", Zone: "z9"} })
+				victim := w.machines[len(w.machines)-1]
+				w.pass(10 * time.Second)
+				w.setup.profile = scripted
+				w.startTraffic()
+				w.slowFor(time.Hour, kind, victim)
+				if w.pass(80 * time.Second); !victim.saysSlow() || victim.leadsAny() || victim.node.Self().LongSlow {
+					t.Errorf("it leads: %t, and says %+v", victim.leadsAny(), victim.node.Self())
+				}
+			})
+		})
+	}
 }
 
 func TestOnePauseMakesNoMachineSlow(t *testing.T) {
