@@ -23,15 +23,14 @@ Only the last of these was built. The others were dropped on arithmetic.
 | The watch's pings | Six a second: a lost one every 3 s |
 | The time to an append's acknowledgement | It includes the follower's disk, ends when the machine leads nothing, and means nothing for acknowledgements that wait for a frame |
 | A frame's clock alone | One way only. A lasting delay looks like a difference of clocks |
-| **The frame's clock, and an echo of the reverse transit** | A round trip on every frame for about two bytes, including the wait for either processor |
+| **The frame's clock, and an echo of the reverse transit** | A round trip on every frame for about two bytes |
 
-The echo is the worst transit since the last echo, because a lost packet holds up a run of frames of which the last is on time.
+## The first design: one figure for everything
 
-## What went wrong on the way
+It took the longest round trip of each 100 ms, which shows delay, loss and a starved processor alike (last in `830201b`). The seeded stories, which have
+thin traffic and few machines, found each of these.
 
-The seeded stories found each of these. They have thin traffic and few machines, which is the hard case.
-
-| Rule tried | Result | Now |
+| Rule tried | Result | Next |
 |---|---|---|
 | Probe an idle disk every other 100 ms | It fell in step with a pause of 100 ms in 200, measured 10 ms, and the machine "recovered" after 12 s | Intervals and probes vary by a quarter |
 | Compare with whatever the neighbours have | With every disk pausing, the one busy machine was singled out in 3 of 300 seeds: a maximum grows with the number of samples | Neighbours that are asked make their own work every 10 ms, and an interval with under 24 round trips cannot show that all was well |
@@ -46,18 +45,54 @@ The seeded stories found each of these. They have thin traffic and few machines,
 
 The factor of two and the margins were chosen so that 19 ms stands out from round trips of up to 5, and were not swept.
 
-## On real processes
+It still failed in four ways.
 
-These are single runs of 29 nodes on one box of 32 cores, with a load average of 55 to 150 from other work. Calm p99 was 49 ms
-or more, so they say nothing of latency. The first was of an earlier version of the rules.
+| Where | Failure |
+|---|---|
+| Simulation, 5% loss | Leaders stayed for over a second on 6 of 8 seeds. The test had passed by its one seed |
+| 29 processes on a box with a load average of 130 | Loss was not found, and four well machines were |
+| The same box, calm | 115 pings a second from every node |
+| 29 separate machines, during a bulk load | Ten in turn called their disks slow, at about 50 ms against 5 to 12. Their neighbours saw 30 to 45 moments later |
 
-| Fault | Verdict | Others found slow |
+## The second: a direct sign for each trouble
+
+Most of those rules had one cause. A maximum grows with its samples, so idle neighbours had to make traffic before they could be compared.
+The maximum was needed only for loss and the processor, and both have signs of their own.
+
+| Trouble | Sign | Why it needs no packets |
 |---|---|---|
-| Packets 40 ms late | After 2.6 s, at 58 ms against 21 | None |
-| 5% of a processor | After 1.3 s, at 174 ms against 12 | None |
-| 5% of packets lost, at a load average of 130 | None | Four, for waits of 36 to 310 ms on the box's one disk, or round trips of 99 ms against 31. Two were during the load of data, and recovered after 10 s |
+| Delay | The shortest round trip to each peer, and the median of those | A delay is in every sample, so one is enough |
+| Loss | The kernel's count of resent packets | It is a share, and the counts say how sure it is |
+| Processor | How late timers are | Timers are local |
 
-So where processes starve each other at random, a machine that is unlucky for a second loses its leaders for ten.
+So the probing went, with the veto, the least number of samples, and the rules for when to be eager. What is left of asking has a budget.
+Under a starved processor that moves between machines, the busiest node sent 4,465 pings in 20 s before, and 56 after.
+
+Loss still took three tries, all about comparing like with like when a whole zone begins to lose packets:
+
+| Tried | Result | Now |
+|---|---|---|
+| Each counts its last second | A neighbour's count is up to 100 ms older, which matters in the first 400: one of 12 seeds singled a machine out | A machine leaves out its own latest interval |
+| 16 packets, and one in 100 | An unlucky seed took 0.85 s to a verdict, and the last leader 0.28 s more | 10, and one in 200 |
+| Neighbours count the whole second | A machine that had been idle had only packets from after the start, and so a higher share | Neighbours count from their first loss |
+
+Resent packets that prove to have arrived are left out, since a late acknowledgement on a busy machine can cause them. That would hide loss on the way in,
+so packets that arrive out of order count too. Sending a second packet behind each, to spare a quiet connection its 200 ms, was not built:
+it would double the packets, and second tries already cover requests.
+
+## Disks under a bulk load
+
+| Option | Verdict |
+|---|---|
+| A wider margin | The bursts reached 86 ms, and the fault to be found is 100 |
+| Watch for longer | The leaders must be gone within a second |
+| **Neighbours give their worst of the last 15 to 30 s** | A burst that goes round is then usual. It cannot save the first few, and hides a slow machine for that long after a shared trouble |
+| **No figure while large messages pass** | All twelve of those verdicts had no figure for the network, which large messages suspend. This saves the first too |
+
+## Alone in its zone
+
+Such a machine cannot be told from a slow zone, and was never judged. But either way its leaders are better elsewhere, so it is now compared with
+other zones. It is never emptied, which would cost its shards a zone for what may be mere distance.
 
 ## Moving the leaders
 

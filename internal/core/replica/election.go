@@ -25,6 +25,8 @@ type election struct {
 	asker uint64
 	// vetoedUntil is when a voter with a longer log stops holding back doubtful votes.
 	vetoedUntil time.Duration
+	// deposePause is how long it last let a slow leader be.
+	deposePause time.Duration
 }
 
 // noteLeader follows Raft's opinion of who leads.
@@ -38,9 +40,8 @@ func (r *Replica) noteLeader(lead cluster.ReplicaID) {
 		r.campaignIn(r.patience() + r.turn())
 		return
 	}
-	if e.due = 0; r.mayDepose() {
-		r.campaignIn(deposeAgainAfter + r.turn())
-	}
+	e.due = 0
+	r.deposeAgain()
 	r.retryHeld()
 }
 

@@ -12,8 +12,20 @@ import (
 // trips, a few shards at a time, so its followers do not wait: they hold an election as if it
 // were silent, for which it is not needed. Whichever way is quicker wins.
 
-// deposeAgainAfter is when a follower tries again, if a slow machine leads all the same.
-const deposeAgainAfter = time.Second
+// If a slow machine leads all the same, a follower tries again after a pause that doubles. The first
+// is short, since the other voters may only have been late to hear: the news came from the slow machine.
+const leastDeposePause, mostDeposePause = 25 * time.Millisecond, time.Second
+
+// deposeAgain is for when a leader has become known.
+func (r *Replica) deposeAgain() {
+	e := &r.election
+	if !r.mayDepose() {
+		e.deposePause = 0
+		return
+	}
+	e.deposePause = min(max(2*e.deposePause, leastDeposePause), mostDeposePause)
+	r.campaignIn(e.deposePause + r.turn())
+}
 
 // outranksSlowLeader reports whether the leader is slow, and a machine would be a better one.
 func (r *Replica) outranksSlowLeader(p *roster.Peer) bool {

@@ -49,17 +49,24 @@ func (s packets) sinceFirstLoss() packets {
 	return s[max(slices.IndexFunc(s, func(c packetCount) bool { return len(c.lossy) > 0 }), 0):]
 }
 
-// total leaves out the losses to the worst peer, which may be that peer's fault. Intervals is how many had any loss.
-func (s packets) total() (sent, lost int64, intervals int) {
+// total leaves out the losses to the worst peer, which may be that peer's fault.
+func (s packets) total() (sent, lost int64) {
 	byPeer, worst := map[cluster.NodeID]int64{}, int64(0)
 	for _, c := range s {
-		sent, intervals = sent+c.sent, intervals+min(len(c.lossy), 1)
+		sent += c.sent
 		for _, link := range c.lossy {
 			byPeer[link.Peer] += link.Lost
 			lost, worst = lost+link.Lost, max(worst, byPeer[link.Peer])
 		}
 	}
-	return sent, lost - worst, intervals
+	return sent, lost - worst
+}
+
+func (s packets) lossyIntervals() (n int) {
+	for _, c := range s {
+		n += min(len(c.lossy), 1)
+	}
+	return n
 }
 
 // losesMore compares shares of packets. Without the neighbours' counts it goes by the machine's own.
