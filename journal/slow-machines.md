@@ -101,6 +101,9 @@ followers also hold an ordinary election, which needs nothing of it. With the fe
 0.50 s from the fault against 0.56 with transfers alone. When the transfers' last message never arrives, the leaders are still gone
 40 ms after the verdict.
 
+With lost packets the last leader stayed for up to 0.5 s. The news comes from the slow machine, so some voters hear it late, and a follower
+whose first election failed waited a second. That pause now starts at 25 ms and doubles.
+
 ## A silent death
 
 The gateway waited 80 ms, and only then did a voter begin its own 150. Now the gateway asks a voter to check after 45 ms, and
