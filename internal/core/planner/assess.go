@@ -18,7 +18,8 @@ const (
 
 // needs is the assessment of a shard.
 type needs struct {
-	// safe counts the copies, made or under way, on machines that are staying.
+	// sound are the members with a copy, made or under way, on a machine that is staying. Safe counts them.
+	sound    cluster.MemberSet
 	safe     int
 	deadline cluster.Millis
 	// vacancies and failing are the voters that are lacking and those that must go,
@@ -81,8 +82,7 @@ func (p *Planner) assessVoters(s *shard) {
 		case m.cond == missing:
 			absent = absent.With(i)
 		default:
-			s.staying = s.staying.With(i)
-			s.safe++
+			s.relyOn(i)
 		}
 	}
 	if s.safe <= cluster.SavePools {
@@ -90,6 +90,11 @@ func (p *Planner) assessVoters(s *shard) {
 	} else {
 		s.staying |= absent
 	}
+}
+
+func (s *shard) relyOn(member int) {
+	s.sound, s.staying = s.sound.With(member), s.staying.With(member)
+	s.safe = membership.CountSafe(&s.config, s.sound).Copies()
 }
 
 // assessLearners foresees which place the leader will give each learner.
@@ -115,7 +120,7 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 			continue
 		}
 		s.expect(i, min(s.safe, cluster.Copies-1))
-		s.safe++
+		s.relyOn(i)
 	}
 	if s.short() {
 		// A routine move would hold a pool and a link that the repair can use.

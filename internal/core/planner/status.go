@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
 const (
@@ -54,14 +55,16 @@ func (s *shard) quorate() bool {
 }
 
 func (p *Planner) examine(s *shard) finding {
-	f, outgoingFit := finding{shard: s}, true
+	var sound cluster.MemberSet
+	outgoingFit := true
 	for i, m := range s.nodes {
-		sound := m.cond == fit && !s.behind.Has(i)
-		if sound && s.votes(i) {
-			f.safe++
+		if m.cond == fit && !s.behind.Has(i) {
+			sound = sound.With(i)
+		} else if s.config.Members[i].Role == cluster.Outgoing {
+			outgoingFit = false
 		}
-		outgoingFit = outgoingFit && (sound || s.config.Members[i].Role != cluster.Outgoing)
 	}
+	f := finding{shard: s, safe: membership.CountSafe(&s.config, sound).Voters}
 	switch {
 	case !p.vouched(s) || s.service == wire.ServesNothing:
 	case s.service == wire.ServesWrites && f.safe == cluster.Copies && outgoingFit && s.config.Voters(cluster.Outgoing) == cluster.Copies:

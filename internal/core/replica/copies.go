@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
 // FetchInterval is how often a leader repeats that it wants a copy made.
@@ -36,6 +37,7 @@ func (l *leader) orderCopies() {
 		return
 	}
 	order := wire.Fetch{Shard: l.r.shard, Leader: l.r.ID(), Bytes: l.r.state.Ledger.Bytes}
+	var sound cluster.MemberSet
 	for i := range l.followers {
 		f := &l.followers[i]
 		if !f.present() || f.copyFrom != 0 {
@@ -46,7 +48,7 @@ func (l *leader) orderCopies() {
 		}
 		order.Sources = append(order.Sources, f.peer.ID)
 		if !f.peer.Leaving() {
-			order.Urgency.Safe++
+			sound = sound.With(i)
 		} else if l.config().Members[i].Role != cluster.Learner {
 			order.Urgency.Deadline = cluster.Earliest(order.Urgency.Deadline, f.peer.Deadline)
 		}
@@ -59,6 +61,7 @@ func (l *leader) orderCopies() {
 		if f.ordered == 0 || l.r.now()-f.ordered >= FetchInterval {
 			f.ordered = l.r.now()
 			own := order
+			own.Urgency.Safe = membership.CountSafe(l.config(), sound).Copies()
 			if l.lacksSpace() {
 				own.Urgency.Safe = min(own.Urgency.Safe, cluster.Copies-1) // writes wait for it, so it is a repair
 			}
@@ -66,7 +69,7 @@ func (l *leader) orderCopies() {
 			l.r.host.Out.Control(f.peer.Contact(), &own)
 		}
 		if !f.peer.Leaving() {
-			order.Urgency.Safe++
+			sound = sound.With(i)
 		}
 	}
 }
