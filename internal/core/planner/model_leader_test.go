@@ -255,7 +255,7 @@ func (m *model) copy() {
 		running := h.fetches[:min(len(h.fetches), fetchesAtOnce)]
 		budget := float64(h.LinkRate) * tick.Seconds()
 		if len(running) > 0 && !(ticket{Urgency: m.urgency(running[0])}).urgent() {
-			budget = min(budget, max(min(budget/2, 16*mb*tick.Seconds()), h.pace*tick.Seconds())) // or what is spare
+			budget = min(budget, max(min(budget/2, 16*mb*tick.Seconds()), h.pace*tick.Seconds())*(1-m.shortfall)) // or what is spare
 		}
 		for i, f := range running {
 			if f.source == nil || h.stalled {

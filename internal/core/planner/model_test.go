@@ -77,6 +77,8 @@ type model struct {
 	// loss is the share of reports and orders that are dropped, repeated or late.
 	loss float64
 	late []lateReport
+	// shortfall is the share of its pace that a host misses, as a busy one does by waking late.
+	shortfall float64
 	// firstCome and noParking turn off triage and parking.
 	firstCome, noParking bool
 

@@ -19,6 +19,9 @@ const (
 	tailTime = 2 * time.Second
 	// Without a notice they take undatedTime, or longer if that would need over half of the links.
 	undatedTime = 10 * time.Second
+	// catchUp is how much faster they may go to make up for lost time. It is bounded because
+	// copies that no machine can take stay overdue, and would make every later loss a rush.
+	catchUp = 2
 	// leastTime is what a backlog is given once it is overdue.
 	leastTime = 500 * time.Millisecond
 	// Orders run orderLead times as fast as the bytes, so that no destination runs dry.
@@ -33,8 +36,9 @@ const (
 type pacing struct {
 	// rate is the weight a second that repairs need.
 	rate float64
-	// peak is the largest weight without a notice since there last was none.
+	// peak is the largest weight without a notice since there last was none, and due when that should be done.
 	peak float64
+	due  time.Duration
 	// credit is how many moves that are not urgent may be ordered, as of creditAt.
 	credit   float64
 	creditAt time.Duration
@@ -78,11 +82,7 @@ func (p *Planner) setPace() {
 		dated = min(dated+transfers{m.replicas, m.bytes}.weight(), backlog)
 		pace.rate = max(pace.rate, dated/max(m.due().Sub(p.agreed), leastTime).Seconds())
 	}
-	// To follow the backlog down would drag the last repairs out for ever.
-	if pace.peak = max(pace.peak, backlog-dated); backlog == dated {
-		pace.peak = 0
-	}
-	pace.rate += min(pace.peak/undatedTime.Seconds(), cmp.Or(links, defaultLinkRate)/2)
+	pace.rate += pace.undatedRate(p.now, backlog-dated, cmp.Or(links, defaultLinkRate))
 
 	moves := spareMoves * staying
 	if backlog > 0 {
@@ -91,6 +91,19 @@ func (p *Planner) setPace() {
 	// An idle planner runs every PaceInterval or so, and must not lose what it earns in between.
 	most := max(spareMoves*staying*PaceInterval.Seconds(), 1) + moves*balanceEvery.Seconds()
 	pace.credit, pace.creditAt = min(pace.credit+moves*(p.now-pace.creditAt).Seconds(), most), p.now
+}
+
+// undatedRate returns the rate for the weight that is left of the losses without a notice.
+func (pace *pacing) undatedRate(now time.Duration, left, links float64) float64 {
+	if left == 0 {
+		pace.peak = 0
+		return 0
+	}
+	steady := min(max(pace.peak, left)/undatedTime.Seconds(), links/2)
+	if left > pace.peak {
+		pace.peak, pace.due = left, now+time.Duration(left/steady*float64(time.Second))
+	}
+	return min(max(left/max(pace.due-now, leastTime).Seconds(), steady), catchUp*steady)
 }
 
 // mayOrder reports whether a move that is not urgent may start.
