@@ -32,12 +32,21 @@ type balancer struct {
 	stepAt     time.Duration
 	// copies counts the routine copies under way.
 	copies int
-	// wanted has the highest rank of the moves that would go to each machine, in this sweep and the last.
-	wanted [2]map[*machine]int
+	// wanted is what the moves of this sweep and of the last have asked for.
+	wanted [2]demand
 	// roomy are the machines that could take a routine copy, and receivers the lightest of each spot group:
 	// the space of on-demand machines is kept for waves.
 	roomy, receivers []*machine
 }
+
+// demand has the highest rank of the moves that want each group, and of those that waited for the
+// cell's credit. A move names only its group's lightest machine, which changes with every copy.
+type demand struct {
+	groups map[site]int
+	credit int
+}
+
+func (d *demand) rank(to *machine) int { return max(d.groups[to.group.site], d.credit) }
 
 func (b *balancer) stir(shards int) { b.left = shards }
 
@@ -56,7 +65,7 @@ func (p *Planner) balance() {
 	leaders := p.newLeaderRound()
 	for range min(sweepBudget, len(p.shards)) {
 		if b.next == 0 {
-			b.wanted = [2]map[*machine]int{{}, b.wanted[0]}
+			b.wanted = [2]demand{{groups: map[site]int{}}, b.wanted[0]}
 		}
 		s := &p.shards[b.next]
 		b.next = (b.next + 1) % len(p.shards)
@@ -169,7 +178,11 @@ func (p *Planner) moveReplica(s *shard) bool {
 	if to == nil {
 		return false
 	}
-	p.balancer.wanted[0][to] = max(p.balancer.wanted[0][to], g.rank)
+	wanted := &p.balancer.wanted[0]
+	wanted.groups[to.group.site] = max(wanted.groups[to.group.site], g.rank)
+	if !p.mayOrder() {
+		wanted.credit = max(wanted.credit, g.rank)
+	}
 	if len(to.guests) == 0 && !p.mustWait(to) && !p.outranked(s.nodes[from], to, g) {
 		p.invite(s, s.nodes[from], to)
 		p.startMove(s, from, to, cluster.Copies)
@@ -181,7 +194,7 @@ func (p *Planner) moveReplica(s *shard) bool {
 // outranked reports whether a move should leave its destination to more important ones.
 // One that frees a cramped disk never does.
 func (p *Planner) outranked(from, to *machine, g gain) bool {
-	return g.rank < max(p.balancer.wanted[0][to], p.balancer.wanted[1][to]) && !from.cramped()
+	return g.rank < max(p.balancer.wanted[0].rank(to), p.balancer.wanted[1].rank(to)) && !from.cramped()
 }
 
 func (p *Planner) mustWait(to *machine) bool { return p.resting(to) || !p.mayOrder() }

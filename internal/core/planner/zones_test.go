@@ -129,3 +129,27 @@ func TestReplacementsMendTheSpreadBeforeTheyLevel(t *testing.T) {
 	mendDownTo(0)
 	atMost(t, "replicas moved to the second until every shard is mended", int((used(second[0])+used(second[1]))/mb), 2*left)
 }
+
+func TestNoMachineOfAPoolLevelsWhileShardsWaitToBeMendedThere(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, forty.with(func(l *layout) {
+		l.pools, l.bytes, l.linkRate = []int{10, 6, 6, 2, 6, 6, 1, 1, 1}, 10*mb, 1000*mbit
+	}))
+	m.reclaim(20*time.Second, m.pool(0)...)
+	m.run(30*time.Second + waveMemory)
+	degraded := func() int { return m.planner.Status().Shards.Degraded }
+	crowded, start := degraded(), m.now
+	if crowded < 500 {
+		t.Fatalf("only %d shards have three voters in a zone, so the wave is too mild", crowded)
+	}
+	young := m.join(0, 10)
+	for degraded() > 0 && m.now-start < time.Hour {
+		m.run(time.Second)
+	}
+	t.Logf("%d shards mended in %v", crowded, m.now-start)
+	moved := 0.0
+	for _, h := range young {
+		moved += used(h) / float64(m.layout.bytes)
+	}
+	atMost(t, "replicas moved to the pool for each shard mended", moved/float64(crowded), 1.2)
+}
