@@ -1,6 +1,6 @@
 # Repairs that fall behind, and mending that waits
 
-Two faults of the [paced planner](one-scheduler.md). Figures are from the planner's model, unless they say otherwise.
+Three faults of the [paced planner](one-scheduler.md). Figures are from the planner's model, unless they say otherwise.
 
 ## A pace without a notice
 
@@ -25,6 +25,12 @@ pool's lightest machine, which changes with every copy, and the others went on l
 |---|---|---|
 | One machine | 215 s | 2.44 |
 | **The pool, and the credit if it waited for that** | 98 s | 1.01 |
+
+## The last large replica
+
+With 40 MB replicas on 50 Mbit/s links, 4 of 40 waves ended after two thirds of the notice. In two, a shard waited for a third turn on one link
+of the zone that it lacked: the test for crowding a zone counted only the line, as if all links could share one copy. It now counts the copies
+under way, and one link. That cost 45 crowded shards against 40, in 1,920. In the other two, the model gives one source three copies at once, which a real source refuses.
 
 ## What `urgent_first` measures on a busy host
 

@@ -54,7 +54,8 @@ func (g *group) resort() resort {
 type intake struct {
 	// maxFree is the room on the emptiest, or -1 if there is none.
 	maxFree int64
-	rate    float64
+	// rate is the sum of their links, count their number, and inbound the weight of the repairs on their way.
+	rate, count, inbound float64
 	// typical is their mean weight, itself weighted so that a new and empty machine
 	// does not make the others look overfull.
 	typical float64
@@ -77,7 +78,7 @@ func (p *Planner) survey() {
 				continue
 			}
 			g.maxFree = max(g.maxFree, m.free())
-			g.rate += m.rate()
+			g.rate, g.count, g.inbound = g.rate+m.rate(), g.count+1, g.inbound+repairsTo(m)
 			w := float64(m.weight)
 			weights, squares = weights+w, squares+w*w
 			if !g.onDemand {

@@ -1,6 +1,9 @@
 package planner
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestRepairsWithoutNoticeMakeUpForLostTime(t *testing.T) {
 	t.Parallel()
@@ -9,4 +12,24 @@ func TestRepairsWithoutNoticeMakeUpForLostTime(t *testing.T) {
 	m.reclaim(0, append(m.pool(0), m.pool(4)[0])...)
 	bound := m.bound()
 	atMost(t, "time to five copies", m.heal(10*bound), 3*bound)
+}
+
+// A link has time for two of these replicas in two thirds of the notice, and there are enough links.
+func TestFewLargeReplicasDoNotWaitInLineForAZone(t *testing.T) {
+	t.Parallel()
+	most := 0
+	for seed := range uint64(40) {
+		m := newModel(t, forty.with(func(l *layout) { l.shards, l.bytes, l.linkRate, l.seed = 48, 40*mb, 50*mbit, seed }))
+		held := func(h *host) int { return m.count(func(s *replicaSet) bool { return s.config.On(h.ID) != nil }) }
+		before := map[*host]int{}
+		for _, h := range m.hosts {
+			before[h] = held(h)
+		}
+		m.reclaim(30*time.Second, m.pool(0)...)
+		m.heal(time.Minute)
+		for _, h := range m.hosts {
+			most = max(most, held(h)-before[h])
+		}
+	}
+	atMost(t, "most replicas sent to one machine", most, 2)
 }

@@ -35,15 +35,17 @@ func (s *shard) fullZones() (full fullZones) {
 func (p *Planner) keepSpread(options []option, s *shard, others company) []option {
 	crowds := func(o option) bool { return others.crowds(o.site) }
 	spreading := slices.IndexFunc(options, func(o option) bool { return !crowds(o) })
-	rate := 0.0
+	var rate, count, inbound float64
 	for _, g := range p.groups {
 		if spreading >= 0 && g.resort() == options[spreading].resort() && !others.crowds(g.site) {
-			rate += g.rate
+			rate, count, inbound = rate+g.rate, count+g.count, inbound+g.inbound
 		}
 	}
 	// The shards with the same full zones share those links, and should be done in
 	// half of the time left. Each that is sent elsewhere brings the rest nearer to that.
-	inTime := s.deadline == 0 || 2*float64(p.repairs.backlogBy[s.ticket.full]) <= rate*s.deadline.Sub(p.agreed).Seconds()
+	// However few they are, each waits for the copies under way and then uses only one link.
+	work := max(float64(p.repairs.backlogBy[s.ticket.full]), inbound+count*float64(s.weight()))
+	inTime := s.deadline == 0 || 2*work <= rate*s.deadline.Sub(p.agreed).Seconds()
 	if s.safe >= cluster.SavePools && ((spreading >= 0 && inTime) || p.mayAwaitZone(s, others)) {
 		return slices.DeleteFunc(options, crowds)
 	}
