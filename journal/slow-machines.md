@@ -94,6 +94,19 @@ it would double the packets, and second tries already cover requests.
 Such a machine cannot be told from a slow zone, and was never judged. But either way its leaders are better elsewhere, so it is now compared with
 other zones. It is never emptied, which would cost its shards a zone for what may be mere distance.
 
+## The second design on real processes
+
+These are single runs of 14 nodes on one box with a load average of 125 to 165 from other work, and one disk for all. No well machine was found slow in any of the seven.
+
+| Fault | Verdict |
+|---|---|
+| 5% of packets lost | After 0.47 s, at 15 of 1,210 against none of 1,930 |
+| Packets 40 ms late | After 0.55 s, at 42 ms against 10 |
+| 5% of a processor | After 0.77 s, at 30 ms against 10 |
+| A disk that pauses for 100 ms | None within 10 s, in four runs. The longest found it after 16 s, cleared it 14 s later, and found it again |
+
+In the two disk runs that were traced, the neighbours gave 35 to 68 ms for the box's own disk, and 100 is not twice that. This is the price of their memory.
+
 ## Moving the leaders
 
 A leadership transfer takes the slow machine three round trips, 16 shards at a time, and each stage gives up after 100 ms. So its
