@@ -8,13 +8,14 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 const (
 	// maxFetches is how many snapshots of one class or a more urgent one a node receives at
 	// once. The scheduler serves them in turn, so the rest only cover for slow senders.
 	maxFetches = 4
-	// zonePatience is how long a snapshot that is not urgent tries only sources in this zone.
+	// zonePatience is how long a snapshot that is not urgent tries only the sources that it prefers.
 	zonePatience = time.Second
 	// fetchExpiry is how long a copy stays wanted without word from a leader.
 	fetchExpiry = 8 * replica.FetchInterval
@@ -159,9 +160,11 @@ func (n *Node) startFetch(f *fetch) {
 }
 
 // chooseSource picks at random among the best sources not yet tried: not about to vanish,
-// and then in this zone, since traffic between zones is scarce and paid for.
+// and then in this zone, since traffic between zones is scarce and paid for. A pace that
+// requests would feel puts a doomed source before that, since they have left it.
 func (n *Node) chooseSource(f *fetch) (source cluster.Machine, ok bool) {
-	const near, lasting = 1, 2
+	const near, idle, lasting = 1, 1.5, 3
+	felt := f.class() == wire.Repair && n.plannedPace() > scheduler.MaxSpareWork
 	patient := f.class() != wire.UrgentRepair && n.now.Mono-f.tried < zonePatience
 	best, least := -1.0, 0.0
 	for _, id := range f.Sources {
@@ -170,7 +173,9 @@ func (n *Node) chooseSource(f *fetch) (source cluster.Machine, ok bool) {
 			continue
 		}
 		score := n.env.Rand.Float64() / 2
-		if p.Zone == n.roster.Self().Zone {
+		if felt && p.Doomed() {
+			score += idle
+		} else if p.Zone == n.roster.Self().Zone {
 			score += near
 		}
 		if !p.Ailing && (!p.Doomed() || p.Deadline.Sub(n.time) > 2*time.Second) {

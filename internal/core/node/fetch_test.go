@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 // stuckCopier records the sources of copies, none of which ends unless it is cancelled.
@@ -36,6 +37,32 @@ func TestOnlyAYoungCopyLeavesASourceThatItsLeaderHasGivenUp(t *testing.T) {
 		}
 		if !slices.Equal(copier.sources, want) {
 			t.Errorf("after %v the sources are %v, want %v", age, copier.sources, want)
+		}
+	}
+}
+
+func TestAFastRepairComesFromTheMachineThatIsLeaving(t *testing.T) {
+	const neighbour, doomed = 2, 3
+	for name, c := range map[string]struct {
+		pace   int64
+		notice time.Duration
+		want   cluster.NodeID
+	}{
+		"a gentle pace":   {scheduler.MaxSpareWork / 2, time.Minute, neighbour},
+		"a fast one":      {2 * scheduler.MaxSpareWork, time.Minute, doomed},
+		"at the deadline": {2 * scheduler.MaxSpareWork, time.Second, neighbour},
+	} {
+		w, copier := &seedWorld{}, &stuckCopier{}
+		env := Env{Network: w, Disk: w, Copier: copier, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+		n, err := New(Options{Machine: cluster.Machine{Pool: "1", Zone: "b"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.roster.Merge([]cluster.Machine{{ID: neighbour, Version: 9, Zone: "b"}, {ID: doomed, Version: 9, Zone: "a", Deadline: n.time.Add(c.notice)}})
+		n.onPace(&wire.Pace{Rate: c.pace})
+		n.onFetch(neighbour, &wire.Fetch{Replica: 9, Urgency: wire.Urgency{Safe: 4}, Sources: []cluster.NodeID{neighbour, doomed}})
+		if n.tickFetches(); !slices.Equal(copier.sources, []cluster.NodeID{c.want}) {
+			t.Errorf("%s: the sources are %v, want %v", name, copier.sources, c.want)
 		}
 	}
 }

@@ -34,6 +34,14 @@ func (n *Node) onPace(pace *wire.Pace) {
 	s.pace, s.paceEnds, s.next = float64(pace.Rate), n.now.Mono+paceLife, 0
 }
 
+// plannedPace returns the bytes a second that the planner wants this node to receive, or zero.
+func (n *Node) plannedPace() float64 {
+	if n.now.Mono >= n.steering.paceEnds {
+		return 0
+	}
+	return n.steering.pace
+}
+
 // steer ends a step that asks for the next at some time. It asks for none of its own.
 func (n *Node) steer(wake time.Duration) {
 	s, now := &n.steering, n.now.Mono
@@ -49,9 +57,7 @@ func (n *Node) steer(wake time.Duration) {
 			signals.Pace += float64(f.Bytes) / catchUpTime.Seconds()
 		}
 	}
-	if now < s.paceEnds {
-		signals.Pace = max(signals.Pace, s.pace)
-	}
+	signals.Pace = max(signals.Pace, n.plannedPace())
 	waited, writes := n.host.LogWaits()
 	if writes > s.logWrites {
 		signals.DiskWait = (waited - s.logWaited) / time.Duration(writes-s.logWrites)

@@ -39,6 +39,8 @@ type repairs struct {
 	// lastTo is the last destination chosen, for a shard of lastKin.
 	lastTo  *machine
 	lastKin uint64
+	// waves has one deadline for each wave that has had a shard in the line since it was last empty.
+	waves []cluster.Millis
 	// firstCome turns triage off, to measure what it is worth.
 	firstCome bool
 }
@@ -68,11 +70,26 @@ func (t ticket) urgent() bool {
 	return t.Safe < cluster.SavePools || (t.Safe == cluster.SavePools && t.Deadline == 0)
 }
 
+// waveOf returns the deadline that a shard has in the line. A pool's notices come moments
+// apart. In that order its machines would be emptied one by one, each in a rush while the rest idle.
+func (r *repairs) waveOf(deadline cluster.Millis) cluster.Millis {
+	if r.line.Len() == 0 {
+		r.waves = r.waves[:0]
+	}
+	for _, wave := range r.waves {
+		if wave.Sub(deadline).Abs() < tailTime {
+			return wave
+		}
+	}
+	r.waves = append(r.waves, deadline)
+	return deadline
+}
+
 // enlist puts a shard in the line, moves it, or takes it out.
 func (r *repairs) enlist(s *shard) {
 	var t ticket
 	if (s.short() || s.useless != 0 || s.unseat) && s.orderable() {
-		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: s.deadline}, kin: s.kin, full: s.fullZones(), shard: s}
+		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: r.waveOf(s.deadline)}, kin: s.kin, full: s.fullZones(), shard: s}
 		t.weight = s.weight() * int64(s.vacancies+bits.OnesCount16(uint16(s.failing)))
 		switch {
 		case r.firstCome:

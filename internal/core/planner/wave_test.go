@@ -225,3 +225,19 @@ func TestOnlyUrgentRepairsStartAllAtOnce(t *testing.T) {
 		t.Errorf("only %d first orders for shards that would lose their majority", n)
 	}
 }
+
+func TestAPoolsMachinesAreEmptiedTogether(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, forty.with(func(l *layout) { l.bytes, l.linkRate = 4*mb, 1000*mbit }))
+	held := map[*host]float64{}
+	for i, h := range m.pool(0) {
+		held[h] = used(h)
+		m.reclaim(30*time.Second+time.Duration(i)*time.Millisecond, h)
+	}
+	m.run(twoThirds / 2)
+	for h, before := range held {
+		if left := used(h) / before; left < 0.1 || left > 0.8 {
+			t.Errorf("half-way, machine %v has %.2f of its bytes left", h.ID, left)
+		}
+	}
+}

@@ -182,7 +182,7 @@ func (s *Scheduler) advance(now time.Duration) {
 		s.waited[s.waiting[i].needs] += now - s.now
 	}
 	s.now = now
-	s.spareWork.rate = min(min(s.disk.rate, s.cpu.rate)*spareWork, maxSpareWork)
+	s.spareWork.rate = min(min(s.disk.rate, s.cpu.rate)*spareWork, MaxSpareWork)
 	for _, b := range []*bucket{&s.in.bucket, &s.in.spare, &s.out.bucket, &s.out.spare, &s.disk.bucket, &s.cpu.bucket, &s.spareWork} {
 		b.fill(now)
 	}

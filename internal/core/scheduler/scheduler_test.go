@@ -114,8 +114,8 @@ func TestWorkTakesWhatItsDeadlineNeedsOrWhatIsSpare(t *testing.T) {
 		"repair":                 {machine{link: link, pace: 40 * mib}, snapshot(Receive, wire.Repair), 40 * mib, Pace},
 		"repair, link not told":  {machine{pace: 40 * mib}, snapshot(Receive, wire.Repair), 40 * mib, Pace},
 		"repair, overdue":        {machine{link: link, pace: 10 * link}, snapshot(Receive, wire.Repair), link * linkShare, LinkIn},
-		"repair with time":       {machine{link: link, pace: mib}, snapshot(Receive, wire.Repair), maxSpareWork, Pace},
-		"routine":                {machine{link: link, pace: 40 * mib}, snapshot(Receive, wire.RoutineMove), maxSpareWork, Pace},
+		"repair with time":       {machine{link: link, pace: mib}, snapshot(Receive, wire.Repair), MaxSpareWork, Pace},
+		"routine":                {machine{link: link, pace: 40 * mib}, snapshot(Receive, wire.RoutineMove), MaxSpareWork, Pace},
 		"backup on a slow link":  {machine{link: 4 * mib}, snapshot(Send, wire.Backup), 4 * mib * linkShare * spareLink, Pace},
 		"backup on busy cores":   {machine{cpuDelay: 20 * time.Millisecond}, snapshot(Send, wire.Backup), 4.2 * mib, Pace},
 		"repair on busy cores":   {machine{link: 10 * mib, pace: 6 * mib, cpuDelay: 20 * time.Millisecond}, snapshot(Receive, wire.Repair), 6 * mib, Pace},
@@ -131,7 +131,7 @@ func TestWorkTakesWhatItsDeadlineNeedsOrWhatIsSpare(t *testing.T) {
 
 func TestCompactionHurriesWithItsBacklog(t *testing.T) {
 	repair := snapshot(Receive, wire.Repair)
-	near(t, "at rest", machine{}.run(*Compaction(0)).rates[0], maxSpareWork)
+	near(t, "at rest", machine{}.run(*Compaction(0)).rates[0], MaxSpareWork)
 	near(t, "in a wave", machine{pace: 50 * mib}.run(*Compaction(0), repair).rates[0], gentleCompaction)
 	near(t, "behind, in a wave", machine{pace: 50 * mib}.run(*Compaction(3), repair).rates[0], 8*gentleCompaction)
 	if rate := (machine{diskDelay: time.Second}).run(*Compaction(FullUrgency)).rates[0]; rate < 1<<30 {
