@@ -20,8 +20,10 @@ const (
 	// A node has a dozen jobs at most in each direction, and requests must still get through.
 	entitledShare = 1. / 32
 
-	// Compaction is due at gentleCompaction, doubled by each step of its urgency.
-	gentleCompaction = 8 << 20
+	// Compaction is due at gentleCompaction, multiplied by compactionStep at each step of its urgency.
+	// That matters only while nothing is spare, as in a wave.
+	gentleCompaction = 2 << 20
+	compactionStep   = 2.5
 	// FullUrgency is where writes would soon wait for compaction, so that it counts as a request.
 	FullUrgency = 5
 )
@@ -47,5 +49,5 @@ func Compaction(urgency float64) *Job {
 	if urgency >= FullUrgency {
 		return &Job{Work: Compact, Class: wire.Requests}
 	}
-	return &Job{Work: Compact, Class: wire.Compaction, Size: int64(gentleCompaction * math.Exp2(urgency)), Within: time.Second}
+	return &Job{Work: Compact, Class: wire.Compaction, Size: int64(gentleCompaction * math.Pow(compactionStep, urgency)), Within: time.Second}
 }

@@ -47,8 +47,10 @@ func Receiving(r *wire.CopyRequest, from cluster.ZoneID) *Job {
 // Sending returns the job of serving a request for a snapshot.
 func Sending(r *wire.CopyRequest) *Job {
 	class := min(max(r.Class, wire.UrgentRepair), wire.Backup)
-	return &Job{Work: Send, Class: class, Urgency: r.Urgency, Size: r.Bytes, PacedByPeer: class == wire.Repair}
+	return &Job{Work: Send, Class: class, Urgency: r.Urgency, Size: r.Bytes}
 }
+
+func (j *Job) sendsRepair() bool { return j.Work == Send && j.Class == wire.Repair }
 
 // rank is negative if j is the more urgent.
 func (j *Job) rank(other *Job) int {

@@ -26,6 +26,10 @@ const (
 	minChunkBytes = 1400
 	// MaxChunkBytes bounds what Chunk returns.
 	MaxChunkBytes = 256 << 10
+
+	// A node sends repairs at up to sendShare times the pace at which it receives them. Each
+	// receiver keeps only its own pace, and several that chose one source would swamp it.
+	sendShare = 1.2
 )
 
 // Resource is something that a chunk may wait for.
@@ -61,6 +65,8 @@ type Scheduler struct {
 	spareWork bucket
 	// paces meter the rate that each class needs to end in time.
 	paces [wire.Classes]bucket
+	// sendPace meters the repairs that leave, while those that arrive take more than is spare.
+	sendPace bucket
 
 	// waiting has the jobs that have asked, the most urgent first.
 	waiting []*Job
@@ -75,7 +81,7 @@ type Scheduler struct {
 func New(linkRate int64) *Scheduler {
 	return &Scheduler{
 		in: newLink(linkRate), out: newLink(linkRate), paths: map[cluster.ZoneID]*estimate{},
-		disk: newEstimate(&machineTuning), cpu: newEstimate(&machineTuning),
+		disk: newEstimate(&machineTuning), cpu: newEstimate(&machineTuning), sendPace: bucket{rate: unknownRate},
 	}
 }
 
@@ -92,6 +98,9 @@ type Signals struct {
 func (s *Scheduler) Steer(now time.Duration, signals Signals) {
 	s.advance(now)
 	s.paces[wire.Repair].rate = signals.Pace
+	if s.sendPace.rate = unknownRate; signals.Pace > MaxSpareWork {
+		s.sendPace.rate = sendShare * signals.Pace
+	}
 	if signals.DiskWait > 0 {
 		s.disk.observe(now, signals.DiskWait, 0, 0)
 	}
@@ -183,7 +192,7 @@ func (s *Scheduler) advance(now time.Duration) {
 	}
 	s.now = now
 	s.spareWork.rate = min(min(s.disk.rate, s.cpu.rate)*spareWork, MaxSpareWork)
-	for _, b := range []*bucket{&s.in.bucket, &s.in.spare, &s.out.bucket, &s.out.spare, &s.disk.bucket, &s.cpu.bucket, &s.spareWork} {
+	for _, b := range []*bucket{&s.in.bucket, &s.in.spare, &s.out.bucket, &s.out.spare, &s.disk.bucket, &s.cpu.bucket, &s.spareWork, &s.sendPace} {
 		b.fill(now)
 	}
 	for class := range s.paces {
@@ -241,6 +250,9 @@ func (s *Scheduler) wait(j *Job) time.Duration {
 		}
 		return 0
 	}
+	if j.sendsRepair() {
+		return s.sendPace.wait()
+	}
 	if j.Class <= wire.UrgentRepair || j.PacedByPeer {
 		return 0
 	}
@@ -259,6 +271,8 @@ func (s *Scheduler) charge(j *Job, r Resource, bytes float64) {
 		}
 		if j.Work == Receive {
 			s.paces[j.Class].charge(bytes)
+		} else if j.sendsRepair() {
+			s.sendPace.charge(bytes)
 		}
 	} else if b, e := s.resource(j, r); b != nil {
 		if b.charge(bytes); e != nil {

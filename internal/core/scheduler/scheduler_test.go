@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -115,6 +116,8 @@ func TestWorkTakesWhatItsDeadlineNeedsOrWhatIsSpare(t *testing.T) {
 		"repair, link not told":  {machine{pace: 40 * mib}, snapshot(Receive, wire.Repair), 40 * mib, Pace},
 		"repair, overdue":        {machine{link: link, pace: 10 * link}, snapshot(Receive, wire.Repair), link * linkShare, LinkIn},
 		"repair with time":       {machine{link: link, pace: mib}, snapshot(Receive, wire.Repair), MaxSpareWork, Pace},
+		"repair from a receiver": {machine{link: link, pace: 40 * mib}, snapshot(Send, wire.Repair), sendShare * 40 * mib, Pace},
+		"repair from the doomed": {machine{link: link}, snapshot(Send, wire.Repair), link * linkShare, LinkOut},
 		"routine":                {machine{link: link, pace: 40 * mib}, snapshot(Receive, wire.RoutineMove), MaxSpareWork, Pace},
 		"backup on a slow link":  {machine{link: 4 * mib}, snapshot(Send, wire.Backup), 4 * mib * linkShare * spareLink, Pace},
 		"backup on busy cores":   {machine{cpuDelay: 20 * time.Millisecond}, snapshot(Send, wire.Backup), 4.2 * mib, Pace},
@@ -132,8 +135,8 @@ func TestWorkTakesWhatItsDeadlineNeedsOrWhatIsSpare(t *testing.T) {
 func TestCompactionHurriesWithItsBacklog(t *testing.T) {
 	repair := snapshot(Receive, wire.Repair)
 	near(t, "at rest", machine{}.run(*Compaction(0)).rates[0], MaxSpareWork)
-	near(t, "in a wave", machine{pace: 50 * mib}.run(*Compaction(0), repair).rates[0], gentleCompaction)
-	near(t, "behind, in a wave", machine{pace: 50 * mib}.run(*Compaction(3), repair).rates[0], 8*gentleCompaction)
+	near(t, "in a wave", machine{pace: 50 * mib}.runFor(5*runTime, *Compaction(0), repair).rates[0], gentleCompaction)
+	near(t, "behind, in a wave", machine{pace: 50 * mib}.run(*Compaction(3), repair).rates[0], math.Pow(compactionStep, 3)*gentleCompaction)
 	if rate := (machine{diskDelay: time.Second}).run(*Compaction(FullUrgency)).rates[0]; rate < 1<<30 {
 		t.Errorf("near a stall it still waits: %.0f MiB/s", rate/mib)
 	}

@@ -114,8 +114,17 @@ func (k *linuxAIO) start(r *aioRequest) (started bool, errno unix.Errno) {
 func (*linuxAIO) takes(f vfs.File) bool {
 	// The kernel starts no write in the background over pages that it has cached.
 	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
-	_, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	return err == nil
+	return bypassCache(f, true) == nil
+}
+
+// bypassCache turns direct I/O on or off. Not every file system has it.
+func bypassCache(f vfs.File, on bool) error {
+	flags := 0
+	if on {
+		flags = unix.O_DIRECT
+	}
+	_, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
+	return err
 }
 
 func (k *linuxAIO) submit(r *aioRequest, f vfs.File, blocks []byte) bool {

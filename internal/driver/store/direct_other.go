@@ -2,7 +2,13 @@
 
 package store
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func bypassCache(vfs.File, bool) error { return errors.ErrUnsupported }
 
 type directWriter struct{}
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -33,6 +34,9 @@ type file struct {
 	buffer *bufio.Writer
 	handle vfs.File
 	size   int64
+	// uncached has whole buffers go straight to the disk, if the file system allows. That
+	// needs them aligned, and Go starts an allocation of their size on a page.
+	uncached bool
 	// refs counts its tables in every version, and one for whoever is writing it.
 	refs atomic.Int32
 
@@ -60,6 +64,7 @@ func (f *file) Write(b []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
+		f.uncached = f.uncached && bypassCache(created, true) == nil
 		f.handle, f.buffer = created, fileBuffers.Get().(*bufio.Writer)
 		f.buffer.Reset(vfs.NewSyncingFile(created, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync}))
 		f.store.openFiles.Store(f, nil)
@@ -79,7 +84,11 @@ func (f *file) finish() error {
 	if f.buffer == nil {
 		return nil
 	}
-	err := f.buffer.Flush()
+	var err error
+	if f.uncached {
+		err = bypassCache(f.handle, false) // the tail and all reads are of any size
+	}
+	err = errors.Join(err, f.buffer.Flush())
 	fileBuffers.Put(f.buffer)
 	if f.buffer = nil; err != nil {
 		return err

@@ -38,7 +38,12 @@ type Staged struct {
 var _ disk.Staged = (*Staged)(nil)
 
 // Stage may be called from any goroutine.
-func (s *Store) Stage() *Staged { return &Staged{file: s.newFile(s.dir.fs)} }
+func (s *Store) Stage() *Staged {
+	f := s.newFile(s.dir.fs)
+	// Filling the page cache with a wave's snapshots takes a sixth of a survivor's CPU, and evicts what is in use.
+	f.uncached = true
+	return &Staged{file: f}
+}
 
 // Receive checks a snapshot and makes it durable, ready for Install. It fails if the disk is full.
 func (s *Staged) Receive(r io.Reader) (state []byte, err error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/driver/table"
@@ -73,5 +74,21 @@ func TestAFlippedBitNeverReachesTheNewReplica(t *testing.T) {
 	}
 	if left := to.overhead(); left != 0 {
 		t.Errorf("the receiver keeps %v bytes", left)
+	}
+}
+
+// A real file system takes direct writes only if they are aligned, and the last piece never is.
+func TestSnapshotsOfAnySizeReachARealDisk(t *testing.T) {
+	o := must2(tryOpen(t, vfs.Default, t.TempDir(), smallStore))
+	defer o.close()
+	value := bytes.Repeat([]byte("v"), 1001)
+	for shard, count := range map[cluster.ShardID]int{0: 3, 1: 1500} {
+		staged := stage(o, shard, count, value)
+		o.do(func(done func()) { o.Install(shard, testSpec.Span(shard), nil, staged, done) })
+		for n := range count {
+			if got, _ := o.get(shard, n); !bytes.Equal(got, value) {
+				t.Fatalf("row %d of %d has %d bytes", n, count, len(got))
+			}
+		}
 	}
 }
