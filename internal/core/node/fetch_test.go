@@ -66,3 +66,17 @@ func TestAFastRepairComesFromTheMachineThatIsLeaving(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterThatFellBehindIsRepairedAsFastAsALostOne(t *testing.T) {
+	w, pace := &seedWorld{}, 0.0
+	env := Env{Network: w, Disk: w, Copier: &stuckCopier{}, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
+		Steer: func(s scheduler.Signals) { pace = s.Pace }}
+	n, err := New(Options{Machine: cluster.Machine{Pool: "1"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.fetches.queue = []*fetch{{Fetch: wire.Fetch{Bytes: 100e6, Urgency: wire.Urgency{Safe: 4}}}}
+	if n.steer(never); pace != 10e6 {
+		t.Errorf("100 MB are paced at %.1f MB/s, want 10", pace/1e6)
+	}
+}

@@ -11,8 +11,9 @@ import (
 const (
 	// paceLife is how long the planner's word on the pace holds.
 	paceLife = 5 * planner.PaceInterval
-	// catchUpTime is for the repairs that no planner ordered, as of replicas that have fallen behind.
-	catchUpTime = time.Minute
+	// Whatever the planner says, a node gives the repairs in its queue datedTime, or planner.UndatedTime
+	// if they have no deadline. It knows nothing of those for replicas that have fallen behind.
+	datedTime = time.Minute
 )
 
 // steering gathers the scheduler's signals from the event loop.
@@ -53,8 +54,12 @@ func (n *Node) steer(wake time.Duration) {
 	}
 	var signals scheduler.Signals
 	for _, f := range n.fetches.queue {
-		if f.class() == wire.Repair {
-			signals.Pace += float64(f.Bytes) / catchUpTime.Seconds()
+		switch {
+		case f.class() != wire.Repair:
+		case f.Urgency.Deadline == 0:
+			signals.Pace += float64(f.Bytes) / planner.UndatedTime.Seconds()
+		default:
+			signals.Pace += float64(f.Bytes) / datedTime.Seconds()
 		}
 	}
 	signals.Pace = max(signals.Pace, n.plannedPace())

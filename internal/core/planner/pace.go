@@ -17,8 +17,8 @@ const (
 	// Repairs should end by two thirds of a notice. Sooner earns nothing: a doomed replica
 	// still votes. They are due tailTime earlier, for the notice to be heard and the last to be swapped in.
 	tailTime = 2 * time.Second
-	// Without a notice they take undatedTime, or longer if that would need over half of the links.
-	undatedTime = 10 * time.Second
+	// Without a notice they take UndatedTime, or longer if that would need over half of the links.
+	UndatedTime = 10 * time.Second
 	// catchUp is how much faster they may go to make up for lost time. It is bounded because
 	// copies that no machine can take stay overdue, and would make every later loss a rush.
 	catchUp = 2
@@ -99,7 +99,7 @@ func (pace *pacing) undatedRate(now time.Duration, left, links float64) float64 
 		pace.peak = 0
 		return 0
 	}
-	steady := min(max(pace.peak, left)/undatedTime.Seconds(), links/2)
+	steady := min(max(pace.peak, left)/UndatedTime.Seconds(), links/2)
 	if left > pace.peak {
 		pace.peak, pace.due = left, now+time.Duration(left/steady*float64(time.Second))
 	}

@@ -73,10 +73,10 @@ func TestUnfitMachines(t *testing.T) {
 		after   time.Duration
 		emptied bool
 	}{
-		"draining":       {func(h *host) { h.Draining = true }, undatedTime, true},
-		"fenced":         {func(h *host) { h.Fenced = true }, undatedTime, true},
+		"draining":       {func(h *host) { h.Draining = true }, UndatedTime, true},
+		"fenced":         {func(h *host) { h.Fenced = true }, UndatedTime, true},
 		"briefly ailing": {func(h *host) { h.Ailing = true }, ailingAfter - time.Second, false},
-		"long ailing":    {func(h *host) { h.Ailing = true }, ailingAfter + undatedTime, true},
+		"long ailing":    {func(h *host) { h.Ailing = true }, ailingAfter + UndatedTime, true},
 		"at risk":        {func(h *host) { h.AtRisk = true }, 10 * time.Second, false},
 	} {
 		t.Run(name, func(t *testing.T) {
