@@ -17,7 +17,7 @@ const (
 	// Repairs should end by two thirds of a notice. Sooner earns nothing: a doomed replica
 	// still votes. They are due tailTime earlier, for the notice to be heard and the last to be swapped in.
 	tailTime = 2 * time.Second
-	// Without a notice they take UndatedTime, or longer if that would need over half of the links.
+	// UndatedTime is how long they take without a notice, unless that would need over half of the links.
 	UndatedTime = 10 * time.Second
 	// catchUp is how much faster they may go to make up for lost time. It is bounded because
 	// copies that no machine can take stay overdue, and would make every later loss a rush.

@@ -8,9 +8,9 @@ import (
 const (
 	// Work that is ahead of its deadline runs while all background work together takes
 	// under spareLink of each link, and under spareWork of the disk and of the processors.
-	// Of those two it never takes more than MaxSpareWork, which no request should notice.
-	spareLink    = 0.5
-	spareWork    = 0.25
+	spareLink = 0.5
+	spareWork = 0.25
+	// MaxSpareWork is the most that it takes of those two, which no request should notice.
 	MaxSpareWork = 16 << 20
 
 	// linkShare of a link is for snapshots and requests together. The rest is for

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -136,7 +135,7 @@ func TestCompactionHurriesWithItsBacklog(t *testing.T) {
 	repair := snapshot(Receive, wire.Repair)
 	near(t, "at rest", machine{}.run(*Compaction(0)).rates[0], MaxSpareWork)
 	near(t, "in a wave", machine{pace: 50 * mib}.runFor(5*runTime, *Compaction(0), repair).rates[0], gentleCompaction)
-	near(t, "behind, in a wave", machine{pace: 50 * mib}.run(*Compaction(3), repair).rates[0], math.Pow(compactionStep, 3)*gentleCompaction)
+	near(t, "behind, in a wave", machine{pace: 50 * mib}.run(*Compaction(3), repair).rates[0], compactionStep*compactionStep*compactionStep*gentleCompaction)
 	if rate := (machine{diskDelay: time.Second}).run(*Compaction(FullUrgency)).rates[0]; rate < 1<<30 {
 		t.Errorf("near a stall it still waits: %.0f MiB/s", rate/mib)
 	}
