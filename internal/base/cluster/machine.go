@@ -63,3 +63,9 @@ type Contact struct {
 
 // Contact returns the way to reach the machine.
 func (m *Machine) Contact() Contact { return Contact{m.ID, m.Addr} }
+
+// Newer reports whether this record of a node replaces another. Twins can write
+// the same version, and every table must then keep the same one of the two.
+func (m *Machine) Newer(than *Machine) bool {
+	return m.Version > than.Version || (m.Version == than.Version && m.Boot > than.Boot)
+}

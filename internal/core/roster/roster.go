@@ -168,11 +168,11 @@ func (r *Roster) add(m cluster.Machine) {
 
 func (r *Roster) update(p *Peer, m cluster.Machine) {
 	next := p.Machine
-	if m.Version > p.Version && !p.Fenced {
+	if m.Newer(&p.Machine) && !p.Fenced {
 		next = m
 	}
 	// The far side of a partition gives up machines that are well.
-	next.Gone = (next.Gone || (m.Gone && m.Version == next.Version)) && (p.Silent() || p.Gone)
+	next.Gone = (next.Gone || (m.Gone && m.Version == next.Version && m.Boot == next.Boot)) && (p.Silent() || p.Gone)
 	if m.Fenced {
 		next.Gone, next.Fenced = true, true
 	}

@@ -10,7 +10,7 @@ func (r *Roster) refute(m cluster.Machine) {
 	case m.Fenced:
 		self.Fenced = true
 	case m.Version < self.Version || m == self.Machine:
-	case m.Outbid == self.Boot && (m.Version > self.Version || m.Boot > self.Boot):
+	case m.Outbid == self.Boot && m.Newer(&self.Machine):
 		r.twin = m
 	default:
 		r.Outbid(m)

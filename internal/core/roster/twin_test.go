@@ -31,3 +31,15 @@ func TestOneTwinStaysWhenBothOutbidAtOnce(t *testing.T) {
 		t.Errorf("the twins give way: %t and %t, want just one", aGoes, bGoes)
 	}
 }
+
+// Twins number their records apart, so two can have one version. A table that kept whichever came
+// first could send to a dead twin for good, and the live one would never see a record to outbid.
+func TestTablesAgreeOnTwinsRecordsOfOneVersion(t *testing.T) {
+	a, b := cluster.Machine{ID: 1, Boot: 1, Version: 10, Addr: "a"}, cluster.Machine{ID: 1, Boot: 2, Version: 10, Addr: "b"}
+	first, second := New(cluster.Machine{ID: 2}, nil, nil, 0), New(cluster.Machine{ID: 3}, nil, nil, 0)
+	first.Merge([]cluster.Machine{a, b})
+	second.Merge([]cluster.Machine{b, a})
+	if first.Contact(1) != second.Contact(1) {
+		t.Errorf("one table sends to %v and the other to %v", first.Contact(1), second.Contact(1))
+	}
+}

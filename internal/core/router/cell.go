@@ -199,7 +199,7 @@ func (r *Router) takeMachines(c *cell, reply *wire.MapReply) {
 			c.peers = append(c.peers, p)
 		}
 		was := p.Machine
-		if m.Version >= was.Version {
+		if !was.Newer(&m) {
 			p.Machine = m
 		}
 		p.Cell, p.Fenced = was.Cell, was.Fenced || m.Fenced

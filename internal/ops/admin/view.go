@@ -62,7 +62,7 @@ func (v *view) learn(id cluster.CellID, planner cluster.NodeID, machines []clust
 	for _, m := range machines {
 		old := cell.machines[m.ID]
 		fenced := old.Fenced || m.Fenced
-		if m.Version < old.Version {
+		if old.Newer(&m) {
 			m = old
 		}
 		m.Fenced = fenced
