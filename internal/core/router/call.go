@@ -197,6 +197,9 @@ func (r *Router) transmit(c *call, p *peer, suspect cluster.NodeID, offer bool) 
 		request.Floor, request.Deadline, request.Start = s.writes.first.seq, c.deadline, r.agreedTime()
 	}
 	r.out.Request(p.Contact(), &request)
+	if leader := r.peers.byID[suspect]; leader != nil && leader.silent && !leader.Fenced {
+		r.ping(leader, r.pingAfter()) // or calls would go the long way round until the next recheck
+	}
 	c.peer, c.sent, c.suspect = p, r.now.Mono, suspect
 	p.calls.push(placeLink, c)
 	p.bytes += len(c.Body)

@@ -159,3 +159,23 @@ func TestSmallCallsDoNotQueueBehindRefusedLargeOnes(t *testing.T) {
 		w.call(write).want(t, nil, ms)
 	}
 }
+
+// A large write that goes round its leader crosses one more link, so a small one must find out that the way is open again.
+func TestGoingRoundALeaderChecksOnIt(t *testing.T) {
+	for phase := time.Duration(0); phase < minRecheck; phase += 10 * ms {
+		w := newWorld(t, 1)
+		w.call(true)
+		w.dead[1] = true
+		w.router.markSilent(w.router.peers.byID[1])
+		w.step(func() {})
+		w.run(time.Second + phase)
+		w.dead[1] = false
+		w.run(w.router.pingAfter())
+		w.submit(0, true)
+		w.run(2 * ms)
+		w.requests = nil
+		if w.submitWrite(1 << 20); len(w.requests) != 1 || w.requests[0].Suspect != 0 {
+			t.Fatalf("after an outage of %v, the large write does not go straight to its leader", time.Second+phase)
+		}
+	}
+}
