@@ -178,7 +178,7 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 	}
 	better := m.LogTerm > r.log.lastTerm() || (m.LogTerm == r.log.lastTerm() && m.Index > r.log.last())
 	same := m.LogTerm == r.log.lastTerm() && m.Index == r.log.last()
-	if m.Kind == wire.PreVote && !better && !same && e.lead == 0 && r.now()-e.since < r.patience() {
+	if m.Kind == wire.PreVote && !better && !same && e.lead == 0 && (r.now()-e.since < r.patience() || r.awaitsPreVote(m.From)) {
 		r.campaignIn(0) // its turn has come, since those ahead of it may all lack the last entries
 	}
 	if m.Term > r.Term() && (better || same) {
@@ -188,6 +188,14 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 			r.campaignIn(max(e.due-r.now(), r.patience()+r.turn()))
 		}
 	}
+}
+
+// awaitsPreVote reports whether a round of pre-votes is open, and lacks a voter's. That voter
+// may have ignored the request, if it was slower to give the leader up.
+func (r *Replica) awaitsPreVote(from cluster.ReplicaID) bool {
+	b := &r.election.ballot
+	return b.kind == wire.PreVoteReply && b.term == r.Term()+1 && !b.yielded &&
+		!slices.ContainsFunc(b.votes, func(vote wire.ShardMessage) bool { return vote.From == from })
 }
 
 // onSettled lets a candidate learn of a commit with no leader to tell it. It may
