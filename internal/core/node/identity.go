@@ -25,9 +25,10 @@ type identity struct {
 	Machines []cluster.Machine
 	Atlas    cluster.Atlas
 	Founders []cluster.Machine
-	// Stop and OldDisk are about this disk, and Testimony about others'; see restart.go.
+	// Stop, OldDisk and SinceOld are about this disk, and Testimony about others'; see restart.go.
 	Stop      *stopRecord `cbor:",omitempty"`
 	OldDisk   bool        `cbor:",omitempty"`
+	SinceOld  []uint32    `cbor:",omitempty"`
 	Testimony testimony
 }
 
@@ -65,7 +66,7 @@ type keeper struct {
 func (n *Node) save(done func()) {
 	n.keeper = keeper{saving: n.keeper.saving + 1}
 	id := identity{Format: identityFormat, Self: n.Self(), Spec: n.spec, Machines: n.roster.Machines(), Atlas: n.cells.atlas, Founders: n.founding.founders}
-	id.Stop, id.OldDisk, id.Testimony = n.restart.stop, n.restart.oldDisk, n.currentTestimony()
+	id.Stop, id.OldDisk, id.SinceOld, id.Testimony = n.restart.stop, n.restart.oldDisk, n.restart.sinceOld, n.currentTestimony()
 	n.env.Disk.SaveIdentity(codec.Marshal(&id), func() {
 		if n.keeper.saving--; done != nil {
 			done()

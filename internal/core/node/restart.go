@@ -27,6 +27,8 @@ const (
 	inquireFor = time.Second
 	// progressInterval is how often witnesses hear how far a busy log is durable.
 	progressInterval = 5 * time.Second
+	// maxSinceOld bounds restart.sinceOld. A replica whose lineage is forgotten counts as old again.
+	maxSinceOld = 16
 )
 
 // ErrTwin is wrapped by the node's Err once it has given way to another process
@@ -48,7 +50,10 @@ type restart struct {
 	stop             *stopRecord
 	granted, refused []cluster.NodeID
 	// oldDisk means that the disk was found to be old, and some replica has not been admitted since.
-	oldDisk bool
+	// FoundOld means that this run found it so.
+	oldDisk, foundOld bool
+	// sinceOld is replica.Inquiry.Since. It is stored ahead of the admissions, since the power may fail just after one.
+	sinceOld []uint32
 	// asking is true until the cell has had its say and every replica is admitted, and answered has the machines that need no more asking.
 	asking   bool
 	answered map[cluster.NodeID]bool
@@ -64,13 +69,13 @@ type restart struct {
 // openReplicas starts the replicas, and the inquiry.
 func (n *Node) openReplicas(id *identity, contents disk.Contents) error {
 	s := &n.restart
-	*s = restart{oldDisk: id.OldDisk, asking: true, answered: map[cluster.NodeID]bool{}, began: n.now.Mono}
+	*s = restart{oldDisk: id.OldDisk, sinceOld: id.SinceOld, asking: true, answered: map[cluster.NodeID]bool{}, began: n.now.Mono}
 	s.nextProgress = s.began + progressInterval
 	if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {
 		s.stop = id.Stop
 	}
 	n.testimony = id.Testimony
-	n.host.Inquiry = replica.Inquiry{Checking: true, Claiming: s.stop != nil, Old: s.oldDisk}
+	n.host.Inquiry = replica.Inquiry{Checking: true, Claiming: s.stop != nil, Old: s.oldDisk, Since: s.sinceOld}
 	if err := n.host.Open(contents); err != nil {
 		return fmt.Errorf("open replicas: %w", err)
 	}
@@ -134,8 +139,11 @@ func (n *Node) inquire(ask *wire.Progress) {
 	s, waited := &n.restart, n.now.Mono-n.restart.began
 	if !n.host.Doubtful() && !n.host.Inquiry.Checking {
 		n.keeper.stale = n.keeper.stale || s.oldDisk || s.stop != nil
-		s.asking, s.oldDisk, s.stop, s.answered = false, false, nil, nil
+		s.asking, s.oldDisk, s.sinceOld, s.stop, s.answered = false, false, nil, nil, nil
 	} else {
+		if s.oldDisk && n.noteLineage() {
+			n.save(nil)
+		}
 		s.nextAsk = n.now.Mono + min(max(waited-inquireFor, inquireFor/5), 2*time.Second)
 		for _, p := range n.roster.Peers() {
 			if p != n.roster.Self() && !p.Gone && !s.answered[p.ID] {
@@ -152,6 +160,17 @@ func (n *Node) inquire(ask *wire.Progress) {
 		}
 	}
 	n.updateInquiry()
+}
+
+// noteLineage adds this run's lineage to sinceOld, and reports whether that is news. One
+// that an earlier run began is left out: its admissions may be from before what the disk lacks.
+func (n *Node) noteLineage() bool {
+	s := &n.restart
+	if !n.host.BeganLineage() || slices.Contains(s.sinceOld, n.host.Lineage()) {
+		return false
+	}
+	s.sinceOld = append(s.sinceOld[max(len(s.sinceOld)+1-maxSinceOld, 0):], n.host.Lineage())
+	return true
 }
 
 func (n *Node) claim() wire.Claim {
@@ -173,7 +192,7 @@ func (n *Node) updateInquiry() {
 		n.env.Log.Info("resumed after a graceful stop", "replicas", n.host.Resume(s.stop.Mark))
 		s.stop, n.keeper.stale = nil, true
 	}
-	n.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: checking && s.stop != nil, Old: s.oldDisk}
+	n.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: checking && s.stop != nil, Old: s.oldDisk, Since: s.sinceOld}
 }
 
 func (n *Node) onRecollection(from cluster.NodeID, r *wire.Recollection) {
@@ -182,9 +201,10 @@ func (n *Node) onRecollection(from cluster.NodeID, r *wire.Recollection) {
 		return
 	}
 	s.answered[from] = true
-	if n.host.Behind(r.Batch) && (!s.oldDisk || s.stop != nil) {
+	if n.host.Behind(r.Batch) && (!s.foundOld || s.stop != nil) {
 		n.env.Log.Warn("this disk is old: another machine remembers later writes of this node; its replicas will catch up before they count", "witness", from)
-		s.oldDisk, s.stop = true, nil
+		s.oldDisk, s.foundOld, s.sinceOld, s.stop = true, true, nil, nil
+		n.noteLineage()
 		n.save(nil)
 	}
 	n.updateInquiry()

@@ -27,6 +27,8 @@ type Inquiry struct {
 	Checking, Old bool
 	// Claiming means that witnesses may yet prove it current.
 	Claiming bool
+	// Since has the lineages that have begun on an old disk. A replica that one of them got admitted has caught up.
+	Since []uint32
 }
 
 // beginDoubt starts a new incarnation. Its nonce has the node's lineage in the high half.
@@ -44,13 +46,19 @@ func (r *Replica) standing() (s cluster.Standing) {
 		return cluster.Resuming
 	case inquiry.Checking:
 		return 0
-	case inquiry.Old:
+	case inquiry.Old && !r.admittedIn(inquiry.Since):
 		s = cluster.OldDisk
 	}
 	if r.now()-r.doubtSince >= absentFor {
 		s |= cluster.Waited
 	}
 	return s | cluster.Checked
+}
+
+// admittedIn reports whether the replica's last applied admission, and the last in its log, name one of some lineages.
+func (r *Replica) admittedIn(lineages []uint32) bool {
+	among := func(a membership.Admission) bool { return slices.Contains(lineages, uint32(a.Nonce>>32)) }
+	return among(r.state.Admissions[r.ID()]) && among(r.admissions[r.ID()])
 }
 
 // waitsForAbsent returns how much longer the replica's vote is held back, or zero if time alone

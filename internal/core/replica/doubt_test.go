@@ -195,3 +195,20 @@ func TestResumedReplicaWaitsForItsCellBeforeItCampaigns(t *testing.T) {
 		}
 	}
 }
+
+// Its next admission must be carried by doubtful voters too, so proposing that may not make it old again.
+func TestAnOldDiskThatWasAdmittedStaysCaughtUp(t *testing.T) {
+	first := admittedLoneNode(t)
+	n := startLoneNode(t, 2, first.log, nil)
+	n.Inquiry = Inquiry{Old: true, Since: []uint32{n.Lineage()}}
+	if r := n.hearAdmission(1, n.Replica(0).doubt, 2); !r.Facts().OldDisk {
+		t.Errorf("an admission that has not committed clears an old disk: %v", r)
+	}
+	n.Inquiry.Since = append(n.Inquiry.Since, first.Lineage())
+	if r := n.Replica(0); r.Facts().OldDisk {
+		t.Errorf("it was admitted since its disk was found old, and still counts as old: %v", r)
+	}
+	if r := n.hearAdmission(1, 77<<32|2, 2); !r.Facts().OldDisk {
+		t.Errorf("a twin's later admission leaves it cleared: %v", r)
+	}
+}

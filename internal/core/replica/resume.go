@@ -42,5 +42,8 @@ func (h *Host) Progress() (run, batch uint64) { return h.wal.Marks.Run(), h.wal.
 // Lineage names this run and those that it has resumed from the machine's memory.
 func (h *Host) Lineage() uint32 { return h.wal.Marks.Lineage() }
 
+// BeganLineage reports whether this run is the first of its lineage.
+func (h *Host) BeganLineage() bool { return h.wal.Marks.Began() }
+
 // Behind is wal.Marks.Behind.
 func (h *Host) Behind(batch uint64) bool { return h.wal.Marks.Behind(batch) }

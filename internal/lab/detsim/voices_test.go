@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -99,4 +100,42 @@ func (s *stage) blackOutBriefly() {
 		s.restartNow(m)
 	}
 	s.mustWrite("a shard was slow to return after a power loss", maxStall)
+}
+
+// A replica that has been admitted holds all that its old disk lacked, however soon the power fails again.
+func TestAdmissionEndsWhatIsHeldAgainstAnOldDisk(t *testing.T) {
+	inFleet(t, 1, 7, 1, 1, func(w *world) {
+		w.setup.copyTime = 20 * time.Millisecond
+		w.foundAndSettle()
+		m := w.members(0)[0]
+		backup, id := m.image.clone(), m.replicas[0].replica.ID()
+		w.startTraffic()
+		w.pass(10 * time.Second)
+		restartUnheard := func(disk *image) (old bool) {
+			release := w.ensnare(func(_, to *host, f *wire.Frame) bool {
+				return to == &m.host && len(f.Shard) > 0
+			})
+			w.crash(m)
+			m.image = cmp.Or(disk, m.image)
+			w.boot(m)
+			w.pass(1500 * time.Millisecond)
+			release(false)
+			r := m.replicas[0]
+			if r == nil || r.replica.ID() != id || !r.doubtful {
+				t.Fatalf("replica %d does not wait to be admitted: %+v", id, r)
+			}
+			return r.replica.Facts().OldDisk
+		}
+		if !restartUnheard(backup) || !restartUnheard(nil) {
+			t.Fatal("the disk is not held to be old before its replica is admitted")
+		}
+		for end := w.now + 5*time.Second; m.replicas[0] == nil || m.replicas[0].doubtful; w.pass(time.Millisecond) {
+			if w.now > end {
+				t.Fatal("the replica is not admitted")
+			}
+		}
+		if restartUnheard(nil) {
+			t.Error("the disk is still held to be old")
+		}
+	})
 }

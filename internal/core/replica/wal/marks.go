@@ -74,8 +74,13 @@ type Marks struct {
 
 // NewMarks begins a run, with a lineage of its own.
 func NewMarks(memory MarkStore, run uint64) Marks {
-	return Marks{memory: memory, run: run, synced: Mark{Lineages: []uint32{uint32(run>>32) | 1}}}
+	return Marks{memory: memory, run: run, synced: Mark{Lineages: []uint32{lineageOf(run)}}}
 }
+
+func lineageOf(run uint64) uint32 { return uint32(run>>32) | 1 }
+
+// Began reports whether this run is the first of its lineage.
+func (m *Marks) Began() bool { return m.Lineage() == lineageOf(m.run) }
 
 // Lineage names this run and those that it has resumed from the machine's memory.
 func (m *Marks) Lineage() uint32 { return m.synced.Lineages[0] }
