@@ -16,7 +16,7 @@ elections, and perhaps a new planner with a full report from every node. That us
 | Fixed at 3 s (not run) | Over 3 s | Presumably as below |
 | Three times the slow round trips, from 150 ms to 3 s | See `docs/waves.md`; unchanged while answers are prompt | Mostly under 200 shards unavailable, 9,799 in the worst sample; one client error; all healthy after 55 s |
 
-Elections, handovers, resends and reports all go by the same `Roster.Patience`. A silent planner also keeps its place for 750 ms,
+Elections, leadership transfers, resends and reports all go by the same `Roster.SuspicionTimeout`. A silent planner also keeps its place for 750 ms,
 and a machine is told to check all its replicas only after a second of silence.
 
 ## What counts as slow

@@ -10,7 +10,7 @@ leader, found it well, and named it again. A stuck TCP connection is the same fa
 
 | Option | Verdict |
 |---|---|
-| Move the leader | Two gateways with different cuts would pull it back and forth, and one gateway's fault costs everyone a handover |
+| Move the leader | Two gateways with different cuts would pull it back and forth, and one gateway's fault costs everyone a leadership transfer |
 | Dial again early | Mends a stuck connection, and no real cut |
 | A voter proxies, and remembers the request | It needs a table, a timeout and a bound. Its timeout could only say "uncertain" |
 | A voter passes it on, with the way back inside | Chosen. No state, and it serves any node that passes a request to any other |

@@ -39,7 +39,7 @@ The benchmark has two ends on one box. Four rules came from larger runs, and the
 | Seen | Change |
 |---|---|
 | Forty nodes in a wave filled 22 cores. Each chunk wakes several threads | Chunks went from 1.5 to 6 ms, and a sender lets 3 copies stand ahead of a new one, not 6. The price is that a request may wait that long behind a chunk. Other savings went into the same commit (`136f4ec`), so this one has no figure of its own |
-| With those chunks reads' p99 stayed at 10 to 20 ms all through a wave. We blamed the processors, since no outbound queue had formed and the box was 58% busy. Lifting the links' limits without telling the nodes brought it to 4 ms, so it was the inbound queue: four senders, each held up with two chunks granted, deliver 250 KB at once into a bucket of 140 KiB | One chunk of 4 ms a sender. p99 is 4 to 6 ms after the first two seconds, and copies are no slower (1.39 times the links' bound against 1.50; one short run each). The first two seconds, with every handover in them, stay at 15 to 19 ms. Fewer handovers and orders at a time did not help in one noisy run |
+| With those chunks reads' p99 stayed at 10 to 20 ms all through a wave. We blamed the processors, since no outbound queue had formed and the box was 58% busy. Lifting the links' limits without telling the nodes brought it to 4 ms, so it was the inbound queue: four senders, each held up with two chunks granted, deliver 250 KB at once into a bucket of 140 KiB | One chunk of 4 ms a sender. p99 is 4 to 6 ms after the first two seconds, and copies are no slower (1.39 times the links' bound against 1.50; one short run each). The first two seconds, with every leadership transfer in them, stay at 15 to 19 ms. Fewer leadership transfers and orders at a time did not help in one noisy run |
 | With a share of 90%, headers and acknowledgements brought links to 97% of their rate. Receivers that grew by half each round also overshot a thin zone link together, and one run in three passed 50 ms | The share is 87%, and a new path grows by a fifth each round |
 | On a quiet machine at `f434f04`, before that change, writes' worst 10 s p99 was 61, 29 and 61 ms, against the baseline's 29, 32 and 21. Reads were 35, 22 and 15 | After it, 38, 27 and 25 ms against 27, 29 and 32. The two bad seeds gave 31 and 15 ms on another machine. Full links are the likely cause, but no run isolated it |
 | On separate machines one near source set its zone's shortest round trip. The other sources' distance passed for a queue, and their copies slowed to a crawl | Each connection keeps its own shortest trip, and up to 4 ms of its excess over the zone's is forgiven. The bound matters, since a connection that opens behind a standing queue would otherwise take it all for distance |

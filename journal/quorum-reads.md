@@ -58,4 +58,4 @@ node got 2,760 requests a second instead of 1,430. Merging equal polls would not
 - **Hints seemed enough to make a write's commit known.** Only the gateway that wrote has one. With a leader that died as it acknowledged, a read through another
   waited 184 ms. Now one follower is told at once, and it takes 6 to 7 ms. See [fan-out](fan-out.md) for the price.
 - **The first figures for the chain were unfair:** 6.0 frames. An answer without a value went back by way of the leader and was ignored, so one read in five was tried twice.
-- **Leader reads asked too many.** A tick that came before a round began took the last round's time for this one's: 2.67 `Confirm`s a read on a quiet cluster, and now 2.0.
+- **Leader reads asked too many.** A tick that came before a round began took the last round's time for this one's: 2.67 `ReadIndex`s a read on a quiet cluster, and now 2.0.

@@ -18,7 +18,7 @@ stopped and started again at once. The box was busy with other work, so single f
 | SIGUSR1: hand over leadership only | 0.3 s | 146, 16, 13, 12, 12, 29 | 44, 42 |
 
 No run had an error. The one run at 146 ms is not explained. Emptying looks cheap here only because the node is small and
-its link unlimited. Its cost grows with the data, and that of a handover does not.
+its link unlimited. Its cost grows with the data, and that of a leadership transfer does not.
 
 ## The choice
 

@@ -4,11 +4,11 @@
 
 The first release wrote each message as bare varints. One more field made the frame malformed and closed the connection, and every
 version number was tested for equality. On a spot fleet mixed versions are the normal state. The same format was also wasteful: a
-13-byte `Confirm` travelled behind 53 bytes of frame, 32 of them ids that never change on a connection.
+13-byte `ReadIndex` travelled behind 53 bytes of frame, 32 of them ids that never change on a connection.
 
 ## Options
 
-Sizes are counted from the encodings, for a `Confirm` with seven small numbers. Only the last was built.
+Sizes are counted from the encodings, for a `ReadIndex` with seven small numbers. Only the last was built.
 
 | Encoding | Bytes for the message | Why not |
 |---|--:|---|
@@ -29,7 +29,7 @@ frame of a new stream.
 
 The price is that a frame cannot be dropped once it is encoded. The transport decides on drops first.
 
-That `Confirm` now takes 16 bytes with its frame and checksum, or 17 if the clock has moved, where it took 65.
+That `ReadIndex` now takes 16 bytes with its frame and checksum, or 17 if the clock has moved, where it took 65.
 
 ## Left
 

@@ -88,13 +88,13 @@ func (r *revived) settled() bool {
 	applied := map[cluster.ShardID][]uint64{}
 	for _, n := range r.nodes {
 		for _, replica := range n.Replicas() {
-			if len(replica.Config().Members) != cluster.Copies {
+			if len(replica.Config().Members) != cluster.ReplicationFactor {
 				return false
 			}
 			applied[replica.Shard()] = append(applied[replica.Shard()], replica.Applied())
 		}
 	}
 	return !slices.ContainsFunc(r.spec.ShardsIn(0), func(shard cluster.ShardID) bool {
-		return len(applied[shard]) != cluster.Copies || slices.Min(applied[shard]) != slices.Max(applied[shard])
+		return len(applied[shard]) != cluster.ReplicationFactor || slices.Min(applied[shard]) != slices.Max(applied[shard])
 	})
 }

@@ -169,11 +169,11 @@ type copier struct {
 	store *store.Store
 }
 
-func (c copier) Fetch(source cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
+func (c copier) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Copy, error)) (cancel func()) {
 	c.r.copies.Add(1)
 	c.r.post(func() {
 		from := c.r.nodes[slices.IndexFunc(c.r.nodes, func(n *node.Node) bool { return n.Self().ID == source.ID })]
-		image, err := from.OpenCopy(request)
+		image, err := from.OpenSnapshot(request)
 		if err != nil {
 			done(node.Copy{}, err)
 			return

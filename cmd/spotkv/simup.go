@@ -37,7 +37,7 @@ type simUpCommand struct {
 func (c *simUpCommand) check() error {
 	rate := func(mbit float64) bool { return mbit == 0 || (mbit >= 0.1 && mbit <= 1e6) }
 	switch most := provider.MaxMachines / 2; {
-	case c.Pools < cluster.Copies:
+	case c.Pools < cluster.ReplicationFactor:
 		return fmt.Errorf("--pools is %d, but a shard's five copies need at least five pools", c.Pools)
 	case c.Nodes < c.Pools || c.Nodes > most:
 		return fmt.Errorf("--nodes is %d, but must be from %d, one for each pool, to %d", c.Nodes, c.Pools, most)

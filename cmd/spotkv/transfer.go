@@ -18,8 +18,8 @@ import (
 
 const (
 	progressInterval = 2 * time.Second
-	// seedPatience is how long a transfer waits for a seed to answer.
-	seedPatience = 10 * time.Second
+	// seedTimeout is how long a transfer waits for a seed to answer.
+	seedTimeout = 10 * time.Second
 )
 
 // copyFlags are the flags of the commands that read a whole cluster.
@@ -146,7 +146,7 @@ func describeBackup(m *backup.Manifest) string {
 }
 
 func dialCluster(ctx context.Context, seeds []string, secretFile string) (*dispatch.Dispatcher, error) {
-	ctx, cancel := context.WithTimeout(ctx, seedPatience)
+	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
 	defer cancel()
 	return dispatch.Dial(ctx, dispatch.Options{Seeds: seeds, SecretFile: secretFile})
 }

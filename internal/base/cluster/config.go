@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// Copies is the number of voters in a healthy shard.
-	Copies = 5
+	// ReplicationFactor is the number of voters in a healthy shard.
+	ReplicationFactor = 5
 	// SavePools is the least number of pools that hold an acknowledged write.
 	SavePools = 3
 	// MaxMembers bounds a shard's voters and learners together.
@@ -126,7 +126,7 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("%d members, over the limit of %d", len(c.Members), MaxMembers)
 	}
 	for _, half := range halves {
-		if n := c.Voters(half); n < 1 || n > Copies {
+		if n := c.Voters(half); n < 1 || n > ReplicationFactor {
 			return fmt.Errorf("%d voters", n)
 		}
 	}

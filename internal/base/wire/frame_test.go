@@ -103,13 +103,13 @@ func TestALaterBuildsFieldsAndKindsAreSkipped(t *testing.T) {
 	b = codec.AppendUints(b, 3<<sectionBits+shardSection)
 	b = later(b, "not entries", uint64(unknownShardKind))
 	b = later(b, "", 256+uint64(Vote))
-	b = later(b, "", uint64(Confirm), 5)
+	b = later(b, "", uint64(ReadIndex), 5)
 	b = later(codec.AppendUints(b, 1<<sectionBits|requestSection), "get", 1)
 	b = later(codec.AppendUints(b, 1<<sectionBits|replySection), "ok", 1, 0, 0, 0, 256)
 	b = codec.AppendBytes(codec.AppendUints(b, 1<<sectionBits|controlSection, uint64(len(controlTypes))), []byte("new"))
 	b = later(later(codec.AppendUints(b, 2<<sectionBits|15), "a"), "b")
 	want := &Frame{
-		Header: Header{Cluster: 9}, Shard: []ShardMessage{{Kind: Confirm, Shard: 5}}, Requests: []Request{{Seq: 1, Body: []byte("get")}},
+		Header: Header{Cluster: 9}, Shard: []ShardMessage{{Kind: ReadIndex, Shard: 5}}, Requests: []Request{{Seq: 1, Body: []byte("get")}},
 		Replies: []Reply{{Seq: 1, Status: 255, Body: []byte("ok")}}, Control: []Control{},
 	}
 	if got, err := Decode(b); err != nil || !reflect.DeepEqual(got, want) {
@@ -130,7 +130,7 @@ func TestAStreamSaysWhatIsConstantOnce(t *testing.T) {
 		{func() { f.To = 5 }, 2},
 		{func() { f.To, f.Boot = 0, 0 }, 11},
 		{func() {
-			f.Shard = []ShardMessage{{Kind: Confirm, Shard: 9, From: 1, To: 2, Term: 3, Index: 4, Commit: 5}}
+			f.Shard = []ShardMessage{{Kind: ReadIndex, Shard: 9, From: 1, To: 2, Term: 3, Index: 4, Commit: 5}}
 		}, 11},
 	} {
 		step.change()

@@ -99,14 +99,14 @@ type Order struct {
 // Urgency ranks copies for triage.
 type Urgency struct {
 	// Safe counts the shard's copies, made or ahead of this one in line, that are
-	// on machines which are staying. At cluster.Copies the copy is routine.
+	// on machines which are staying. At cluster.ReplicationFactor the copy is routine.
 	Safe int
 	// Deadline is the earliest of its machines' deadlines, or zero.
 	Deadline cluster.Millis
 }
 
 // Routine reports whether the copy only improves balance.
-func (u Urgency) Routine() bool { return u.Safe >= cluster.Copies }
+func (u Urgency) Routine() bool { return u.Safe >= cluster.ReplicationFactor }
 
 // Compare is negative if u goes first: fewest safe copies, then earliest deadline.
 func (u Urgency) Compare(other Urgency) int {
@@ -134,8 +134,8 @@ type Fetch struct {
 	Sources []cluster.NodeID
 }
 
-// CopyRequest opens a bulk connection, asking a node for its copy of a shard.
-type CopyRequest struct {
+// SnapshotRequest opens a connection of its own, asking a node for a snapshot of a shard.
+type SnapshotRequest struct {
 	Cluster  cluster.ID
 	Source   cluster.NodeID
 	Shard    cluster.ShardID

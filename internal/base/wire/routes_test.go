@@ -17,7 +17,7 @@ func TestAPageOfRoutesIsSmall(t *testing.T) {
 	page := Routes{{Shard: 1<<32 - 1}}
 	for shard := range cluster.ShardID(2047) {
 		route := Route{Shard: 97 * shard, Term: 3}
-		for _, i := range random.Perm(len(nodes))[:cluster.Copies] {
+		for _, i := range random.Perm(len(nodes))[:cluster.ReplicationFactor] {
 			route.Leader, route.Voters = nodes[i], append(route.Voters, nodes[i])
 		}
 		page = append(page, route)

@@ -80,7 +80,7 @@ func TestWhatPassesALargeMessage(t *testing.T) {
 	}{
 		"another shard's append":       {appendOf(1, 0, 9, large), appendOf(2, 0, 9), true},
 		"a less large append":          {appendOf(1, 0, large), appendOf(2, 0, large/4), true},
-		"the shard's confirmation":     {appendOf(1, 0, large), &Frame{Shard: []ShardMessage{{Kind: Confirm, Shard: 1}}}, true},
+		"the shard's confirmation":     {appendOf(1, 0, large), &Frame{Shard: []ShardMessage{{Kind: ReadIndex, Shard: 1}}}, true},
 		"a ping":                       {request, &Frame{Control: []Control{&Ping{}}}, true},
 		"another session's request":    {request, &Frame{Requests: []Request{{Seq: 1}}}, true},
 		"the shard's next append":      {appendOf(1, 0, large, 9), appendOf(1, 2), false},

@@ -23,9 +23,9 @@ const (
 	TimeoutNow
 	// Committed is a Heartbeat that wants no reply.
 	Committed
-	// Confirm asks whether Term is still current, for the reads of round Index.
-	Confirm
-	ConfirmReply
+	// ReadIndex asks whether Term is still current, for the reads of round Index.
+	ReadIndex
+	ReadIndexReply
 	// Superseded says that the receiver's Token is older than its member's latest admission, at Index.
 	Superseded
 	// AskLeader asks a leader to show that it still leads.

@@ -17,7 +17,7 @@ type ShardCounts struct {
 	Parked      int `json:"parked"`
 	Unavailable int `json:"unavailable"`
 	// BySafeCopies counts shards by their caught-up voters on machines that are staying.
-	BySafeCopies [cluster.Copies + 1]int `json:"by_safe_copies"`
+	BySafeCopies [cluster.ReplicationFactor + 1]int `json:"by_safe_copies"`
 }
 
 // CellStatus is a planner's view of its cell.

@@ -76,7 +76,7 @@ func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberS
 		case samePool && (c.Members[out].Role == cluster.Incoming || its.Leaving):
 			continue
 		case samePool:
-		case c.Voters(cluster.Incoming) < cluster.Copies:
+		case c.Voters(cluster.Incoming) < cluster.ReplicationFactor:
 			out = -1
 		case out < 0:
 			if out = firstLeavingVoter(c, conditions); out < 0 {

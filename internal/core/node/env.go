@@ -6,7 +6,7 @@
 //	n, err := node.New(options, env, contents, now)
 //	for {
 //		n.Advance(now)
-//		// Any number of n.Receive, n.Notify, n.OpenCopy and done callbacks.
+//		// Any number of n.Receive, n.Notify, n.OpenSnapshot and done callbacks.
 //		wake := n.Flush() // come back by then, even if nothing happens
 //	}
 package node
@@ -59,15 +59,15 @@ type Env struct {
 	Marks wal.MarkStore
 }
 
-// Copier brings copies of shards from other nodes, which serve them with OpenCopy.
+// Copier brings copies of shards from other nodes, which serve them with OpenSnapshot.
 type Copier interface {
 	// Fetch returns at once. Later it calls done once, on the node's thread, also
 	// if cancelled. It gives up by itself on a source that has fallen silent.
-	Fetch(source cluster.Machine, request wire.CopyRequest, done func(Copy, error)) (cancel func())
+	Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(Copy, error)) (cancel func())
 }
 
-// Image is a fixed view of a replica. Its receiver must close its rows.
-type Image = replica.Image
+// Snapshot is a fixed view of a replica. Its receiver must close its rows.
+type Snapshot = replica.Snapshot
 
 // Copy is a shard as it arrived from another node.
 type Copy struct {

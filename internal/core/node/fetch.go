@@ -15,8 +15,8 @@ const (
 	// maxFetches is how many snapshots of one class or a more urgent one a node receives at
 	// once. The scheduler serves them in turn, so the rest only cover for slow senders.
 	maxFetches = 4
-	// zonePatience is how long a snapshot that is not urgent tries only the sources that it prefers.
-	zonePatience = time.Second
+	// zoneOnlyTime is how long a snapshot that is not urgent tries only the sources that it prefers.
+	zoneOnlyTime = time.Second
 	// fetchExpiry is how long a copy stays wanted without word from a leader.
 	fetchExpiry = 8 * replica.FetchInterval
 	// youngCopy is how long a copy has little to lose by starting again. It then leaves a source
@@ -143,7 +143,7 @@ func (n *Node) startFetch(f *fetch) {
 		return
 	}
 	f.source, f.started = source.ID, n.now.Mono
-	request := wire.CopyRequest{Cluster: n.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: f.MinIndex,
+	request := wire.SnapshotRequest{Cluster: n.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: f.MinIndex,
 		Class: f.runsAs, Urgency: f.Urgency, Bytes: f.Bytes}
 	f.cancel = n.env.Copier.Fetch(source, request, func(c Copy, err error) {
 		if err == nil {
@@ -165,7 +165,7 @@ func (n *Node) startFetch(f *fetch) {
 func (n *Node) chooseSource(f *fetch) (source cluster.Machine, ok bool) {
 	const near, idle, lasting = 1, 1.5, 3
 	felt := f.class() == wire.Repair && n.plannedPace() > scheduler.MaxSpareWork
-	patient := f.class() != wire.UrgentRepair && n.now.Mono-f.tried < zonePatience
+	patient := f.class() != wire.UrgentRepair && n.now.Mono-f.tried < zoneOnlyTime
 	best, least := -1.0, 0.0
 	for _, id := range f.Sources {
 		p := n.roster.Get(id)

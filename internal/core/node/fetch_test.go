@@ -17,7 +17,7 @@ import (
 // stuckCopier records the sources of copies, none of which ends unless it is cancelled.
 type stuckCopier struct{ sources []cluster.NodeID }
 
-func (c *stuckCopier) Fetch(source cluster.Machine, _ wire.CopyRequest, done func(Copy, error)) (cancel func()) {
+func (c *stuckCopier) Fetch(source cluster.Machine, _ wire.SnapshotRequest, done func(Copy, error)) (cancel func()) {
 	c.sources = append(c.sources, source.ID)
 	return func() { done(Copy{}, errors.New("cancelled")) }
 }

@@ -195,12 +195,12 @@ func (n *Node) receiveControl(h *wire.Header, c wire.Control) {
 	}
 }
 
-// OpenCopy serves another node's request for a copy.
-func (n *Node) OpenCopy(request wire.CopyRequest) (Image, error) {
+// OpenSnapshot serves another node's request for a copy.
+func (n *Node) OpenSnapshot(request wire.SnapshotRequest) (Snapshot, error) {
 	if n.host == nil || request.Cluster != n.spec.ID || request.Source != n.Self().ID {
-		return Image{}, errors.New("the copy was asked of another node")
+		return Snapshot{}, errors.New("the copy was asked of another node")
 	}
-	return n.host.Image(request.Shard, request.MinIndex)
+	return n.host.Snapshot(request.Shard, request.MinIndex)
 }
 
 // send sends a control message to any node, this one included.

@@ -7,8 +7,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Changes are gathered for a fraction of the patience, 10 ms in a cell that is well.
-const newsPerPatience = 15
+// Changes are gathered for a fraction of the suspicion timeout, 10 ms in a cell that is well.
+const newsPerTimeout = 15
 
 // reporting is a node's side of keeping the planner informed.
 type reporting struct {
@@ -27,7 +27,7 @@ func (n *Node) tickReport() time.Duration {
 	due := r.sent.Truncate(idlePlanInterval) + 2*idlePlanInterval // within wire.ReportInterval
 	periodic := n.now.Mono >= due
 	if r.full || n.host.HasNews() {
-		due = min(due, r.sent+n.roster.Patience()/newsPerPatience)
+		due = min(due, r.sent+n.roster.SuspicionTimeout()/newsPerTimeout)
 	}
 	if n.now.Mono < due {
 		return due

@@ -28,8 +28,8 @@ type needs struct {
 	failing   cluster.MemberSet
 	// staying are the members that will be voters once the moves under way are done.
 	staying cluster.MemberSet
-	// kin is a digest of their machines.
-	kin uint64
+	// copyset is a digest of their machines.
+	copyset uint64
 	// unseat says that the leader's own replica is being moved for balance.
 	unseat bool
 	// useless are the learners to drop.
@@ -62,12 +62,12 @@ func (p *Planner) assess(s *shard) {
 	if learners != 0 {
 		s.assessLearners(learners)
 	}
-	s.kin = s.kinOf(s.staying)
+	s.copyset = s.copysetOf(s.staying)
 }
 
 func (p *Planner) assessVoters(s *shard) {
 	var absent cluster.MemberSet
-	s.vacancies = cluster.Copies
+	s.vacancies = cluster.ReplicationFactor
 	for i, m := range s.nodes {
 		if m.Doomed() && m.cond != dead && (s.deadline == 0 || m.Deadline < s.deadline) {
 			s.deadline = m.Deadline
@@ -119,7 +119,7 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 			s.useless = s.useless.With(i)
 			continue
 		}
-		s.expect(i, min(s.safe, cluster.Copies-1))
+		s.expect(i, min(s.safe, cluster.ReplicationFactor-1))
 		s.relyOn(i)
 	}
 	if s.short() {
@@ -133,7 +133,7 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 		if relieving.Has(i) {
 			s.expect(i, reliefUrgency)
 		} else if routine.Has(i) {
-			s.expect(i, cluster.Copies)
+			s.expect(i, cluster.ReplicationFactor)
 		}
 	}
 }
@@ -145,7 +145,7 @@ func (s *shard) worsens(voter, learner int) bool {
 	if from.cond != fit || s.behind.Has(voter) || from.OnDemand || from.cramped() {
 		return false
 	}
-	others := s.company(make(company, 0, cluster.Copies), s.staying&^only(voter))
+	others := s.company(make(company, 0, cluster.ReplicationFactor), s.staying&^only(voter))
 	return to.OnDemand || others.crowding(to.group.site) > others.crowding(from.group.site)
 }
 

@@ -59,7 +59,7 @@ func (p *Planner) balance() {
 	p.survey()
 	calm := p.repairs.copies == 0 && p.now-p.repairs.lastAt >= calmAfter
 	if calm {
-		p.admitGuests()
+		p.startQueuedMoves()
 	}
 	p.findReceivers()
 	leaders := p.newLeaderRound()
@@ -105,7 +105,7 @@ func (p *Planner) informed() bool {
 
 // atRest reports whether a shard has five sound voters and nothing else going on.
 func (s *shard) atRest() bool {
-	if len(s.nodes) != cluster.Copies || s.behind != 0 || s.short() || !s.orderable() {
+	if len(s.nodes) != cluster.ReplicationFactor || s.behind != 0 || s.short() || !s.orderable() {
 		return false
 	}
 	for i, m := range s.nodes {
@@ -138,7 +138,7 @@ func (p *Planner) findReceivers() {
 }
 
 func (p *Planner) burden(m *machine) float64 {
-	if p.resting(m) || len(m.guests) > 0 {
+	if p.resting(m) || len(m.queuedMoves) > 0 {
 		return float64(m.weight) + weightSlack*p.mean.weight
 	}
 	return float64(m.weight)
@@ -146,7 +146,7 @@ func (p *Planner) burden(m *machine) float64 {
 
 // resting reports whether a machine must wait for its next routine copy.
 func (p *Planner) resting(m *machine) bool {
-	return !p.ready(m) || m.queued(cluster.Copies).copies > 0
+	return !p.ready(m) || m.queued(cluster.ReplicationFactor).copies > 0
 }
 
 // fill returns the share of its space that a machine would use with more bytes.
@@ -183,9 +183,9 @@ func (p *Planner) moveReplica(s *shard) bool {
 	if !p.mayOrder() {
 		wanted.credit = max(wanted.credit, g.rank)
 	}
-	if len(to.guests) == 0 && !p.mustWait(to) && !p.outranked(s.nodes[from], to, g) {
+	if len(to.queuedMoves) == 0 && !p.mustWait(to) && !p.outranked(s.nodes[from], to, g) {
 		p.invite(s, s.nodes[from], to)
-		p.startMove(s, from, to, cluster.Copies)
+		p.startMove(s, from, to, cluster.ReplicationFactor)
 		p.findReceivers()
 	}
 	return true
@@ -207,7 +207,7 @@ func (p *Planner) startMove(s *shard, from int, to *machine, safe int) {
 func (p *Planner) bestMove(s *shard) (from int, to *machine, best gain) {
 	for i, source := range s.nodes {
 		rest := s.staying &^ only(i)
-		others := s.company(make(company, 0, cluster.Copies), rest)
+		others := s.company(make(company, 0, cluster.ReplicationFactor), rest)
 		for _, m := range p.balancer.receivers {
 			if g := p.gainOf(s, source, m, others, weightSlack); g.beats(best) && s.admits(m, only(i)) {
 				from, to, best = i, m, g

@@ -31,9 +31,9 @@ func Found(spec cluster.Spec, machines []cluster.Machine) error {
 		next = (next + 1) % len(pools)
 	}
 	for cell := range pools {
-		if n := len(pools[cell]); n < cluster.Copies {
+		if n := len(pools[cell]); n < cluster.ReplicationFactor {
 			return fmt.Errorf("cell %d of %d would have machines in %d pools, and needs %d: add machines in other pools, or use fewer cells",
-				cell, spec.Cells, n, cluster.Copies)
+				cell, spec.Cells, n, cluster.ReplicationFactor)
 		}
 	}
 	for i := range machines {
@@ -65,7 +65,7 @@ func ChooseCell(atlas cluster.Atlas, silent []cluster.CellID, m *cluster.Machine
 	for i, t := range tallies {
 		need := float64(most.own-t.own) + float64(most.all-t.all)/float64(most.pools) + levelShare
 		if t.own == 0 {
-			need += float64(max(cluster.Copies-t.pools, 0)) // each missing pool costs every shard a copy
+			need += float64(max(cluster.ReplicationFactor-t.pools, 0)) // each missing pool costs every shard a copy
 		}
 		if draw := rnd.ExpFloat64() / need; draw < soonest {
 			best, soonest = i, draw

@@ -14,9 +14,9 @@ const (
 	minWindow  = 2
 	maxWindow  = 8
 	windowTime = 4 * time.Second
-	// spreadPatience is how long repair may take for the sake of zones and families.
+	// spreadAllowance is how long repair may take for the sake of zones and families.
 	// Past that every link that keepSpread allows is used, and the spread is mended afterwards.
-	spreadPatience = time.Second
+	spreadAllowance = time.Second
 	// poolSlack is how far above the rest of its pool a destination may be.
 	poolSlack = 1.06
 
@@ -159,7 +159,7 @@ func (p *Planner) destination(s *shard, safe int) *machine {
 	others := s.company(make(company, 0, cluster.MaxMembers), s.staying)
 	options := p.keepSpread(p.options(make([]option, 0, 32), s, others), s, others)
 
-	if m := p.kinDestination(s, safe, options); m != nil {
+	if m := p.copysetDestination(s, safe, options); m != nil {
 		return m
 	}
 	least, rate := math.MaxInt, 0.0
@@ -171,7 +171,7 @@ func (p *Planner) destination(s *shard, safe int) *machine {
 			rate += o.rate
 		}
 	}
-	patient := !p.repairs.hurried && float64(p.repairs.backlog) <= rate*spreadPatience.Seconds()
+	patient := !p.repairs.hurried && float64(p.repairs.backlog) <= rate*spreadAllowance.Seconds()
 
 	var best *machine
 	bestPenalty, bestCost := math.MaxInt, 0.0

@@ -63,9 +63,9 @@ type machine struct {
 	// noticed is when the planner heard of its notice, and pacedAt when it was last told its pace.
 	noticed cluster.Millis
 	pacedAt time.Duration
-	// guests are the shards that are to come to it next, from guestsFrom.
-	guests     []*shard
-	guestsFrom *machine
+	// queuedMoves are the shards that are to come to it next, from queuedFrom.
+	queuedMoves []*shard
+	queuedFrom  *machine
 
 	holds, leads bitset.BitSet
 	books
@@ -79,7 +79,7 @@ type books struct {
 	bytes, weight int64
 	load          float64
 	// inbound are the copies that it has yet to receive, by urgency.
-	inbound [cluster.Copies + 1]transfers
+	inbound [cluster.ReplicationFactor + 1]transfers
 }
 
 type transfers struct {
@@ -142,7 +142,7 @@ func (p *Planner) SetMachines(table []Machine) {
 			return false
 		}
 		m.SilentSince = cmp.Or(m.SilentSince, p.now)
-		if m.replicas > 0 || m.leaders > 0 || len(m.guests) > 0 || m.leads.Any() || p.now-m.SilentSince < waveMemory {
+		if m.replicas > 0 || m.leaders > 0 || len(m.queuedMoves) > 0 || m.leads.Any() || p.now-m.SilentSince < waveMemory {
 			return false
 		}
 		delete(p.byID, m.ID)
@@ -264,7 +264,7 @@ func (p *Planner) ready(m *machine) bool {
 func (m *machine) free() int64 {
 	free := int64(math.MaxInt64)
 	if m.reported && (m.room != 0 || m.Capacity > 0) {
-		free = m.room - m.queued(cluster.Copies).bytes
+		free = m.room - m.queued(cluster.ReplicationFactor).bytes
 	}
 	if m.Capacity > 0 {
 		free = min(free, m.Capacity-m.bytes)

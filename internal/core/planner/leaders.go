@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// leaderMoves bounds the handovers ordered in one step of the sweep.
+	// leaderMoves bounds the leadership transfers ordered in one step of the sweep.
 	leaderMoves = 4
 	// leaderRest is how long a new leader is left alone, and its load left to settle.
 	leaderRest = 5 * time.Second
@@ -54,7 +54,7 @@ func (p *Planner) newLeaderRound() leaderRound {
 func (r *leaderRound) heat(m *machine) float64 { return m.load + r.perShard*float64(m.leaders) }
 
 // move reports whether a shard would be better led elsewhere, now or once a
-// machine has proved itself, and orders the handover if it can.
+// machine has proved itself, and orders the leadership transfer if it can.
 func (r *leaderRound) move(s *shard) bool {
 	p := r.p
 	var to *machine

@@ -151,7 +151,7 @@ func (m *model) addLearner(s *replicaSet, h *host, replaces cluster.ReplicaID) {
 			m.tb.Fatalf("a learner in %s to replace %d in %+v", pool, replaces, s.config)
 		}
 	}
-	if h.Leaving() || h.AtRisk || (replaces == 0 && s.config.Voters(cluster.Incoming) == cluster.Copies) {
+	if h.Leaving() || h.AtRisk || (replaces == 0 && s.config.Voters(cluster.Incoming) == cluster.ReplicationFactor) {
 		m.tb.Fatalf("a learner on %+v to replace %d in %+v", h.Machine, replaces, s.config)
 	}
 	next := s.config.Next()
@@ -183,7 +183,7 @@ func (m *model) lead() {
 			continue
 		}
 		if s.leader == nil || s.leader.Leaving() || s.config.On(s.leader.ID).Role&cluster.Incoming == 0 {
-			m.handOver(s)
+			m.transferLead(s)
 		}
 		if s.config.Parked() {
 			m.parkedTime += tick
@@ -193,7 +193,7 @@ func (m *model) lead() {
 	}
 }
 
-func (m *model) handOver(s *replicaSet) {
+func (m *model) transferLead(s *replicaSet) {
 	var heir *host
 	for _, i := range m.rnd.Perm(len(s.config.Members)) {
 		r := s.config.Members[i]

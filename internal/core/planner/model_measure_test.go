@@ -18,7 +18,7 @@ func (m *model) survivors() []*host {
 func (m *model) bound() time.Duration {
 	var bytes, rate float64
 	for _, s := range m.sets {
-		bytes += float64(s.bytes) * float64(cluster.Copies-m.safe(s))
+		bytes += float64(s.bytes) * float64(cluster.ReplicationFactor-m.safe(s))
 	}
 	for _, h := range m.survivors() {
 		rate += float64(h.LinkRate)

@@ -239,7 +239,9 @@ func (m *model) heal(limit time.Duration) time.Duration {
 	}
 }
 
-func (m *model) done(s *replicaSet) bool { return m.safe(s) == cluster.Copies || !m.quorate(s) }
+func (m *model) done(s *replicaSet) bool {
+	return m.safe(s) == cluster.ReplicationFactor || !m.quorate(s)
+}
 
 // settle runs until the planner has given no order for longer than it ever waits.
 func (m *model) settle(limit time.Duration) {

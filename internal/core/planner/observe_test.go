@@ -250,7 +250,7 @@ func TestRoutesComeInPagesThenAsChanges(t *testing.T) {
 	for term := range uint64(4) {
 		report(1, term+1, shards)
 	}
-	if routes := follow(); len(routes) != shards || routes[0].Term != 4 || len(routes[0].Voters) != cluster.Copies {
+	if routes := follow(); len(routes) != shards || routes[0].Term != 4 || len(routes[0].Voters) != cluster.ReplicationFactor {
 		t.Errorf("%d routes, the first %+v", len(routes), routes[0])
 	}
 	report(2, 5, 3)

@@ -53,7 +53,7 @@ type Pace struct {
 func (t transfers) weight() float64 { return float64(t.bytes + int64(t.copies)*replicaOverhead) }
 
 // repairsTo returns the weight of the repairs that a machine has yet to receive.
-func repairsTo(m *machine) float64 { return m.queued(cluster.Copies - 1).weight() }
+func repairsTo(m *machine) float64 { return m.queued(cluster.ReplicationFactor - 1).weight() }
 
 func (m *machine) due() cluster.Millis {
 	return m.noticed.Add(m.Deadline.Sub(m.noticed)*2/3 - tailTime)

@@ -54,18 +54,18 @@ func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, p
 
 	shards := spec.ShardsIn(cell)
 	placements := make([]Placement, 0, len(shards))
-	perSet := max(len(shards)*cluster.Copies/max(len(machines)*perMachine, 1), 1)
+	perSet := max(len(shards)*cluster.ReplicationFactor/max(len(machines)*perMachine, 1), 1)
 	var set []*founder
 	for i, id := range shards {
 		if i%perSet == 0 {
-			d.mean = float64((i+perSet)*cluster.Copies) / float64(max(spot, 1))
+			d.mean = float64((i+perSet)*cluster.ReplicationFactor) / float64(max(spot, 1))
 			if set = d.deal(); set == nil {
 				return nil
 			}
 		}
 		slices.SortStableFunc(set, func(a, b *founder) int { return cmp.Compare(a.leaders, b.leaders) })
 		set[0].leaders++
-		var hosts [cluster.Copies]cluster.Machine
+		var hosts [cluster.ReplicationFactor]cluster.Machine
 		for j, f := range set {
 			f.replicas++
 			hosts[j] = *f.Machine
@@ -81,8 +81,8 @@ func (d *dealer) deal() []*founder {
 	var set []*founder
 	// The second round draws each again in view of the other four, since an early
 	// choice can leave the last one no way to keep the spread.
-	for range 2 * cluster.Copies {
-		if len(set) == cluster.Copies {
+	for range 2 * cluster.ReplicationFactor {
+		if len(set) == cluster.ReplicationFactor {
 			set = set[1:]
 		}
 		f := d.draw(set)
@@ -96,7 +96,7 @@ func (d *dealer) deal() []*founder {
 
 // draw returns the best machine to add to a set.
 func (d *dealer) draw(set []*founder) (best *founder) {
-	others := make(company, 0, cluster.Copies)
+	others := make(company, 0, cluster.ReplicationFactor)
 	for _, f := range set {
 		others = append(others, f.site)
 	}

@@ -82,7 +82,7 @@ func TestPlaceInAnyFleetOfFivePools(t *testing.T) {
 			t.Fatalf("%+v: %d placements", l, len(placed))
 		}
 		for _, p := range placed {
-			if err := p.Config.Validate(); err != nil || len(p.Config.Members) != cluster.Copies {
+			if err := p.Config.Validate(); err != nil || len(p.Config.Members) != cluster.ReplicationFactor {
 				t.Fatalf("%+v: %v: %+v", l, err, p)
 			}
 		}

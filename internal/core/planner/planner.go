@@ -114,7 +114,7 @@ func (p *Planner) Advance(mono time.Duration, agreed cluster.Millis) {
 	p.now, p.agreed = mono, agreed
 }
 
-// SetSlack tells the planner by how much the failure detector's patience has stretched.
+// SetSlack tells the planner by how much the failure detector's suspicion timeout has stretched.
 func (p *Planner) SetSlack(slack time.Duration) { p.slack = slack }
 
 // Busy reports whether Plan should be called every 10 to 20 ms. Otherwise five

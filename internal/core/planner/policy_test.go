@@ -19,7 +19,7 @@ func TestNewCellIsLeftAlone(t *testing.T) {
 		m := newModel(t, l.with(func(l *layout) { l.bytes = 0 }))
 		m.run(time.Minute)
 		atMost(t, "copies ordered", m.orders[wire.AddReplica], l.shards/100)
-		atMost(t, "handovers ordered", m.orders[wire.MoveLeader], l.shards/50)
+		atMost(t, "leadership transfers ordered", m.orders[wire.MoveLeader], l.shards/50)
 		if m.planner.Busy() || m.planner.balancer.left > 0 {
 			t.Error("the planner has not come to rest")
 		}
@@ -250,7 +250,7 @@ func TestNoisyLoadMovesFewLeaders(t *testing.T) {
 		}
 		m.run(time.Second)
 	}
-	atMost(t, "handovers in two minutes", m.orders[wire.MoveLeader]-before, 20)
+	atMost(t, "leadership transfers in two minutes", m.orders[wire.MoveLeader]-before, 20)
 }
 
 func TestReplicaSetsStayFew(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 // are repairs: they wait for no calm, have a repair's deadline, and may use any resort.
 
 // reliefUrgency is that of a shard which is one copy short.
-const reliefUrgency = cluster.Copies - 1
+const reliefUrgency = cluster.ReplicationFactor - 1
 
 // needsRelief reports whether a machine is full, and the moves under way will not be enough.
 func (m *machine) needsRelief() bool {
@@ -29,7 +29,7 @@ func (p *Planner) relieve(s *shard) bool {
 		if !source.needsRelief() {
 			continue
 		}
-		others := s.company(make(company, 0, cluster.Copies), s.staying&^only(i))
+		others := s.company(make(company, 0, cluster.ReplicationFactor), s.staying&^only(i))
 		for _, m := range p.balancer.roomy {
 			if others.hasPool(m.group.pool) || !m.hasRoutineRoom(s) || !s.admits(m, only(i)) {
 				continue

@@ -36,9 +36,9 @@ type repairs struct {
 	// resume is where the last pass beyond the head of the line ended.
 	resume ticket
 	batch  []ticket
-	// lastTo is the last destination chosen, for a shard of lastKin.
-	lastTo  *machine
-	lastKin uint64
+	// lastTo is the last destination chosen, for a shard of lastCopyset.
+	lastTo      *machine
+	lastCopyset uint64
 	// waves has one deadline for each wave that has had a shard in the line since it was last empty.
 	waves []cluster.Millis
 	// firstCome turns triage off, to measure what it is worth.
@@ -48,19 +48,19 @@ type repairs struct {
 // ticket is a shard's place in the line.
 type ticket struct {
 	wire.Urgency
-	// kin breaks ties, so that kin stand together and the rest in no order.
-	kin    uint64
-	weight int64
-	full   fullZones
-	shard  *shard
+	// copyset breaks ties, so that the shards of one stand together.
+	copyset uint64
+	weight  int64
+	full    fullZones
+	shard   *shard
 }
 
 func (t ticket) before(u ticket) bool {
 	if c := t.Compare(u.Urgency); c != 0 {
 		return c < 0
 	}
-	if t.kin != u.kin {
-		return t.kin < u.kin
+	if t.copyset != u.copyset {
+		return t.copyset < u.copyset
 	}
 	return t.shard.id < u.shard.id
 }
@@ -89,11 +89,11 @@ func (r *repairs) waveOf(deadline cluster.Millis) cluster.Millis {
 func (r *repairs) enlist(s *shard) {
 	var t ticket
 	if (s.short() || s.useless != 0 || s.unseat) && s.orderable() {
-		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: r.waveOf(s.deadline)}, kin: s.kin, full: s.fullZones(), shard: s}
+		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: r.waveOf(s.deadline)}, copyset: s.copyset, full: s.fullZones(), shard: s}
 		t.weight = s.weight() * int64(s.vacancies+bits.OnesCount16(uint16(s.failing)))
 		switch {
 		case r.firstCome:
-			t.Urgency = wire.Urgency{Safe: cluster.Copies - 1}
+			t.Urgency = wire.Urgency{Safe: cluster.ReplicationFactor - 1}
 		case s.useless != 0 || s.unseat:
 			t.Safe = 0 // neither takes a link's time
 		}
@@ -128,7 +128,7 @@ func (p *Planner) repair() {
 	}
 	r.stirred, r.retryAt = false, p.now+retryEvery
 	p.survey()
-	r.hurried = r.hurried || float64(r.backlog) > p.linkRate*spreadPatience.Seconds()
+	r.hurried = r.hurried || float64(r.backlog) > p.linkRate*spreadAllowance.Seconds()
 	if headEnd, more := p.serve(ticket{Urgency: wire.Urgency{Safe: -1}}); more {
 		if r.resume.shard == nil || r.resume.before(headEnd) {
 			r.resume = headEnd
@@ -176,9 +176,9 @@ func (p *Planner) mend(s *shard) {
 			p.send(s, order{action: wire.MoveLeader, to: to})
 		}
 	case len(s.nodes) < cluster.MaxMembers:
-		safe := min(s.ticket.Safe, cluster.Copies-1)
+		safe := min(s.ticket.Safe, cluster.ReplicationFactor-1)
 		if to := p.destination(s, safe); to != nil {
-			p.repairs.lastTo, p.repairs.lastKin = to, s.kin
+			p.repairs.lastTo, p.repairs.lastCopyset = to, s.copyset
 			p.send(s, order{action: wire.AddReplica, to: to, replica: s.replacedBy(to), safe: safe})
 		}
 	}

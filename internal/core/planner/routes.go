@@ -78,7 +78,7 @@ func (p *Planner) NextTurn(routes int) time.Duration {
 
 // voters returns the nodes that vote in either half of a configuration.
 func voters(c *cluster.Config) []cluster.NodeID {
-	nodes := make([]cluster.NodeID, 0, cluster.Copies+1)
+	nodes := make([]cluster.NodeID, 0, cluster.ReplicationFactor+1)
 	for i := range c.Members {
 		if c.Members[i].Role != cluster.Learner {
 			nodes = append(nodes, c.Members[i].Node)

@@ -15,7 +15,7 @@ func crowded() *rig {
 	report := &wire.Report{Seq: 1, Full: true}
 	for shard := range shards {
 		var voters []cluster.Machine
-		for i := range cluster.Copies {
+		for i := range cluster.ReplicationFactor {
 			voters = append(voters, dozen.machine(cluster.NodeID(1+(shard+25*i)%machines), i))
 		}
 		report.Shards = append(report.Shards, wire.ShardReport{Shard: cluster.ShardID(shard), Term: 1, Config: cluster.NewConfig(voters), Service: wire.ServesWrites})

@@ -44,7 +44,7 @@ type shard struct {
 	ignored int
 	retryAt time.Duration
 
-	// invited says that it is among some machine's guests.
+	// invited says that it is among some machine's queuedMoves.
 	invited bool
 
 	needs
@@ -95,7 +95,7 @@ func (p *Planner) update(s *shard, change func()) {
 	p.book(s, -1)
 	change()
 	p.assess(s)
-	if !s.known() || s.safe >= cluster.Copies {
+	if !s.known() || s.safe >= cluster.ReplicationFactor {
 		s.shortSince = 0
 	} else if s.shortSince == 0 {
 		s.shortSince = p.now
@@ -111,7 +111,7 @@ func (p *Planner) book(s *shard, sign int) {
 	expect := func(m *machine, safe int) {
 		m.inbound[safe].copies += sign
 		m.inbound[safe].bytes += bytes
-		if safe < cluster.Copies {
+		if safe < cluster.ReplicationFactor {
 			p.repairs.copies += sign
 		} else {
 			p.balancer.copies += sign

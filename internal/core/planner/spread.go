@@ -5,7 +5,7 @@ import "github.com/spotkv/spotkv/internal/base/cluster"
 const (
 	// maxTogether is how many of a shard's replicas may share a zone or a family
 	// without its loss taking the majority.
-	maxTogether = cluster.Copies / 2
+	maxTogether = cluster.ReplicationFactor / 2
 	// spreadCeiling is the most that a machine holds, against the cell's mean, for
 	// the sake of spread. Past that the fleet does not allow it.
 	spreadCeiling = 2.0
@@ -72,5 +72,5 @@ func (c company) sharing(at site) (zone, family int) {
 // its zone nor its family is full. A zone counts for more than any family.
 func (c company) crowding(at site) int {
 	zone, family := c.sharing(at)
-	return cluster.Copies*max(zone+1-maxTogether, 0) + max(family+1-maxTogether, 0)
+	return cluster.ReplicationFactor*max(zone+1-maxTogether, 0) + max(family+1-maxTogether, 0)
 }

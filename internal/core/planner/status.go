@@ -14,7 +14,7 @@ import (
 const (
 	maxTroubles = 20
 	// successionTime is how long a report stands after its leader has resigned. A
-	// handover takes milliseconds, but the new leader first waits to hear its followers.
+	// leadership transfer takes milliseconds, but the new leader first waits to hear its followers.
 	successionTime = time.Second
 )
 
@@ -67,7 +67,7 @@ func (p *Planner) examine(s *shard) finding {
 	f := finding{shard: s, safe: membership.CountSafe(&s.config, sound).Voters}
 	switch {
 	case !p.vouched(s) || s.service == wire.ServesNothing:
-	case s.service == wire.ServesWrites && f.safe == cluster.Copies && outgoingFit && s.config.Voters(cluster.Outgoing) == cluster.Copies:
+	case s.service == wire.ServesWrites && f.safe == cluster.ReplicationFactor && outgoingFit && s.config.Voters(cluster.Outgoing) == cluster.ReplicationFactor:
 		f.state = healthy
 	case !s.quorate(): // an idle leader may not have noticed
 	case s.service == wire.ServesReads:
@@ -135,8 +135,8 @@ func (p *Planner) Status() *wire.CellStatus {
 		if m.listed {
 			status.Machines = append(status.Machines, wire.MachineStatus{
 				Machine: m.Machine.Machine, Silent: m.silent(),
-				Replicas: m.replicas, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.Copies).bytes, Load: max(m.load, 0),
-				Room: m.roomInAll(), DiskFree: m.diskFree, Incoming: m.queued(cluster.Copies).copies,
+				Replicas: m.replicas, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.ReplicationFactor).bytes, Load: max(m.load, 0),
+				Room: m.roomInAll(), DiskFree: m.diskFree, Incoming: m.queued(cluster.ReplicationFactor).copies,
 			})
 		}
 	}
@@ -165,7 +165,7 @@ func (p *Planner) why(f finding) string {
 		return "no machine in a pool that it lacks can take a replica: add machines (`spotkv node`) or disk space"
 	case s.short() && !s.ordered() && p.awaitsZone(s):
 		return "its fifth copy would be the third in one zone, so it waits up to two minutes for a silent machine in another"
-	case f.safe == cluster.Copies && p.badlySpread(s):
+	case f.safe == cluster.ReplicationFactor && p.badlySpread(s):
 		return "three of its voters are in one zone, until a routine move spreads them"
 	}
 	for i, m := range s.nodes {
@@ -198,5 +198,5 @@ func (m *machine) roomInAll() int64 {
 	if m.room <= 0 {
 		return m.room
 	}
-	return max(m.room, m.space-m.bytes+m.queued(cluster.Copies).bytes)
+	return max(m.room, m.space-m.bytes+m.queued(cluster.ReplicationFactor).bytes)
 }

@@ -44,7 +44,7 @@ func (m *model) checkWhole(t *testing.T) {
 	m.run(2 * time.Second)
 	atMost(t, "lost majorities", m.lost(), 0)
 	status := m.planner.Status()
-	if n := status.Shards; n.BySafeCopies[cluster.Copies] != m.layout.shards || n.Healthy+n.Degraded != m.layout.shards || n.Degraded > m.crowded() {
+	if n := status.Shards; n.BySafeCopies[cluster.ReplicationFactor] != m.layout.shards || n.Healthy+n.Degraded != m.layout.shards || n.Degraded > m.crowded() {
 		t.Errorf("with %d crowded, status %+v: %+v", m.crowded(), n, status.Troubles)
 	}
 	if status.Shards.Degraded > 0 { // a hurried repair crowds zones, which routine moves must mend

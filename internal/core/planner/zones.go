@@ -55,7 +55,7 @@ func (p *Planner) keepSpread(options []option, s *shard, others company) []optio
 // mayAwaitZone reports whether a shard lacks only its fifth copy and has no doomed member, and a
 // silent machine could hold that without crowding a zone if it came back.
 func (p *Planner) mayAwaitZone(s *shard, others company) bool {
-	if s.safe < cluster.Copies-1 || s.deadline != 0 || p.now-s.shortSince >= zoneWait {
+	if s.safe < cluster.ReplicationFactor-1 || s.deadline != 0 || p.now-s.shortSince >= zoneWait {
 		return false
 	}
 	absent := func(m *machine) bool { return m.silent() && !m.Doomed() && !m.Draining && !m.Fenced && !m.Gone }

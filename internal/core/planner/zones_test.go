@@ -65,7 +65,7 @@ func TestDoomedVoterEndsTheWaitForAZone(t *testing.T) {
 	held := slices.DeleteFunc(slices.Clone(m.sets), func(s *replicaSet) bool { return s.config.On(doomed.ID) == nil || !m.done(s) })
 	m.reclaim(time.Minute, doomed)
 	m.run(55 * time.Second)
-	if len(held) == 0 || slices.ContainsFunc(held, func(s *replicaSet) bool { return m.safe(s) != cluster.Copies }) {
+	if len(held) == 0 || slices.ContainsFunc(held, func(s *replicaSet) bool { return m.safe(s) != cluster.ReplicationFactor }) {
 		t.Errorf("some of the doomed machine's %d shards lack a fifth copy", len(held))
 	}
 }

@@ -68,7 +68,7 @@ func (l *leader) proposeAdmissions() {
 	waiting := l.members(func(f *follower) bool {
 		return f.trial.pending() && f.trial.entry == 0 && f.trial.standing != cluster.Resuming
 	})
-	if waiting == 0 || l.handover.pausing() || !l.config().Carries(l.tally((*follower).present)) {
+	if waiting == 0 || l.transfer.pausing() || !l.config().Carries(l.tally((*follower).present)) {
 		return
 	}
 	l.proposeBatch()

@@ -144,7 +144,7 @@ func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 		t.end(func() { l.r.refuse(&t.request, wire.Busy) })
 		return nil, false
 	}
-	if l.handover.pausing() {
+	if l.transfer.pausing() {
 		t.cancel()
 		return nil, false
 	}

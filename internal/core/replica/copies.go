@@ -63,7 +63,7 @@ func (l *leader) orderCopies() {
 			own := order
 			own.Urgency.Safe = membership.CountSafe(l.config(), sound).Copies()
 			if l.lacksSpace() {
-				own.Urgency.Safe = min(own.Urgency.Safe, cluster.Copies-1) // writes wait for it, so it is a repair
+				own.Urgency.Safe = min(own.Urgency.Safe, cluster.ReplicationFactor-1) // writes wait for it, so it is a repair
 			}
 			own.Replica, own.MinIndex = f.id, max(f.copyFrom, f.match, l.r.log.prevIndex)
 			l.r.host.Out.Control(f.peer.Contact(), &own)

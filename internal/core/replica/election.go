@@ -37,7 +37,7 @@ func (r *Replica) noteLeader(lead cluster.ReplicaID) {
 	}
 	if e.lead = lead; lead == 0 {
 		e.since = r.now()
-		r.campaignIn(r.patience() + r.turn())
+		r.campaignIn(r.suspicionTimeout() + r.turn())
 		return
 	}
 	e.due = 0
@@ -70,7 +70,7 @@ func (r *Replica) campaignIn(delay time.Duration) {
 func (r *Replica) seekLeader() {
 	r.election.since = r.now()
 	r.askEveryone()
-	r.campaignIn(r.patience() + 10*r.turn())
+	r.campaignIn(r.suspicionTimeout() + 10*r.turn())
 }
 
 func (r *Replica) askEveryone() {
@@ -85,7 +85,7 @@ func (r *Replica) askEveryone() {
 func (r *Replica) questionLeader() {
 	if r.election.due == 0 {
 		r.send(&wire.ShardMessage{Kind: wire.AskLeader, To: r.election.lead, Term: r.Term()})
-		r.campaignIn(2*r.patience() + r.turn())
+		r.campaignIn(2*r.suspicionTimeout() + r.turn())
 	}
 }
 
@@ -102,7 +102,7 @@ func (r *Replica) forgetLeader() {
 
 // hurryElection cuts short a long wait between campaigns, when a voter is back.
 func (r *Replica) hurryElection() {
-	if soon := r.patience() + r.turn(); r.election.due > r.now()+soon {
+	if soon := r.suspicionTimeout() + r.turn(); r.election.due > r.now()+soon {
 		r.campaignIn(soon)
 	}
 }
@@ -119,13 +119,13 @@ func (r *Replica) turn() time.Duration {
 			ahead++
 		}
 	}
-	return time.Duration(ahead) * r.patience() / 10
+	return time.Duration(ahead) * r.suspicionTimeout() / 10
 }
 
 func (r *Replica) tickElection() {
 	e := &r.election
 	if e.due == 0 && r.liveLeader() == 0 {
-		r.campaignIn(r.patience())
+		r.campaignIn(r.suspicionTimeout())
 	}
 	if e.due == 0 || r.now() < e.due {
 		return
@@ -139,7 +139,7 @@ func (r *Replica) tickElection() {
 		r.askEveryone()
 	}
 	// Waiting longer each time leaves room for slow disks and long links.
-	wait := r.patience() + min((r.now()-e.since)/4, time.Second)
+	wait := r.suspicionTimeout() + min((r.now()-e.since)/4, time.Second)
 	r.campaignIn(wait + time.Duration(r.host.Rand.Int64N(int64(wait))))
 }
 
@@ -178,14 +178,14 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 	}
 	better := m.LogTerm > r.log.lastTerm() || (m.LogTerm == r.log.lastTerm() && m.Index > r.log.last())
 	same := m.LogTerm == r.log.lastTerm() && m.Index == r.log.last()
-	if m.Kind == wire.PreVote && !better && !same && e.lead == 0 && (r.now()-e.since < r.patience() || r.awaitsPreVote(m.From)) {
+	if m.Kind == wire.PreVote && !better && !same && e.lead == 0 && (r.now()-e.since < r.suspicionTimeout() || r.awaitsPreVote(m.From)) {
 		r.campaignIn(0) // its turn has come, since those ahead of it may all lack the last entries
 	}
 	if m.Term > r.Term() && (better || same) {
 		// Of two that ask at once, one gives way.
 		e.ballot.yielded = e.ballot.yielded || better || m.From < r.ID()
 		if e.lead == 0 {
-			r.campaignIn(max(e.due-r.now(), r.patience()+r.turn()))
+			r.campaignIn(max(e.due-r.now(), r.suspicionTimeout()+r.turn()))
 		}
 	}
 }

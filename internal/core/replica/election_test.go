@@ -33,7 +33,7 @@ func TestALateVoterWithAShortLogIsAskedAgainAtOnce(t *testing.T) {
 		r.touch()
 		n.settle()
 	}
-	r.election.since, r.election.due = r.now()-2*r.patience(), r.now()
+	r.election.since, r.election.due = r.now()-2*r.suspicionTimeout(), r.now()
 	if tick(); !asked() {
 		t.Fatalf("it does not campaign: %v", r)
 	}

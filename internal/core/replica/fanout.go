@@ -105,7 +105,7 @@ func (l *leader) fanOut(appends []wire.ShardMessage) {
 // promptVoters returns the members that get each entry at once.
 func (l *leader) promptVoters() cluster.MemberSet {
 	c, self := l.config(), l.r.host.self()
-	if c.Joint() || l.handover.stage != 0 || l.parking != 0 || !l.ready() {
+	if c.Joint() || l.transfer.stage != 0 || l.parking != 0 || !l.ready() {
 		return l.members(func(*follower) bool { return true })
 	}
 	candidates := make([]int, 0, cluster.MaxMembers)
@@ -117,14 +117,14 @@ func (l *leader) promptVoters() cluster.MemberSet {
 	slices.SortFunc(candidates, func(i, j int) int {
 		return cluster.CompareInZone(l.r.shard, &l.followers[i].peer.Machine, &l.followers[j].peer.Machine)
 	})
-	prompt, served := cluster.MemberSet(0).With(l.position(l.r.ID())), append(make([]cluster.ZoneID, 0, cluster.Copies), self.Zone)
+	prompt, served := cluster.MemberSet(0).With(l.position(l.r.ID())), append(make([]cluster.ZoneID, 0, cluster.ReplicationFactor), self.Zone)
 	for _, i := range candidates {
 		if zone := l.followers[i].peer.Zone; !slices.Contains(served, zone) {
 			prompt, served = prompt.With(i), append(served, zone)
 		}
 	}
 	// With fewer than three zones, or a primary that is in trouble, more are needed.
-	sure := l.members(func(f *follower) bool { return !f.peer.Dubious(l.r.now()) && !f.peer.Slow })
+	sure := l.members(func(f *follower) bool { return !f.peer.Suspect(l.r.now()) && !f.peer.Slow })
 	for _, i := range candidates {
 		if !c.Saves(prompt & sure) {
 			prompt = prompt.With(i)

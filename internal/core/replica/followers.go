@@ -173,7 +173,7 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 		l.onAppendReply(f, m, counts)
 	case wire.HeartbeatReply:
 		l.resend(f)
-	case wire.ConfirmReply:
+	case wire.ReadIndexReply:
 		if counts {
 			l.onConfirmed(f, m.Index)
 		}
@@ -243,7 +243,7 @@ func (l *leader) tickFollowers() (busy bool) {
 		if f.owing == 0 {
 			f.owing = now
 		}
-		due := max(f.owing, f.nudged) + l.r.patience()*2/3 + min((now-f.owing)/8, time.Second)
+		due := max(f.owing, f.nudged) + l.r.suspicionTimeout()*2/3 + min((now-f.owing)/8, time.Second)
 		if f.leisurely {
 			due += leisure
 		}

@@ -67,7 +67,7 @@ type Host struct {
 	checkpoints checkpoints
 	throttle    throttle
 	large       largeRequests
-	handovers   handovers
+	transfers   transfers
 	hurries     hurries
 	// appends gathers those of one replica, for its leader to fan out.
 	appends []wire.ShardMessage
@@ -215,7 +215,7 @@ func (h *Host) Flush() time.Duration {
 			}
 		}
 		h.touched = fifo.Drop(h.touched, len(h.touched))
-		h.resumeHandovers()
+		h.resumeTransfers()
 	}
 	if records := h.wal.Close(h.now, h.time); records != nil {
 		h.Disk.Append(records, h.onSynced)

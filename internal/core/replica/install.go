@@ -114,8 +114,8 @@ func (h *Host) drop(r *Replica) {
 	h.Disk.Drop(r.shard, r.span, done)
 }
 
-// Image is a fixed view of a replica, for sending to another node.
-type Image struct {
+// Snapshot is a fixed view of a replica, for sending to another node.
+type Snapshot struct {
 	State []byte
 	Span  rows.Span
 	// Stored is the rows on disk, and Newer the changes above them, the newest first.
@@ -125,8 +125,8 @@ type Image struct {
 	RowBytes int64
 }
 
-// Rows reads the image as a whole.
-func (i *Image) Rows() rows.Reader {
+// Rows reads the snapshot as a whole.
+func (i *Snapshot) Rows() rows.Reader {
 	var all rows.Reader = i.Stored
 	for _, layer := range slices.Backward(i.Newer) {
 		all = &rows.Overlay{Top: layer, Base: all}
@@ -134,14 +134,14 @@ func (i *Image) Rows() rows.Reader {
 	return all
 }
 
-// Image returns a shard as applied here, if that is at least as far as an index.
+// Snapshot returns a shard as applied here, if that is at least as far as an index.
 // Applied entries are committed, so any replica will do, even one in doubt.
-func (h *Host) Image(shard cluster.ShardID, minIndex uint64) (Image, error) {
+func (h *Host) Snapshot(shard cluster.ShardID, minIndex uint64) (Snapshot, error) {
 	r := h.Replica(shard)
 	if r == nil || r.Applied() < minIndex {
-		return Image{}, fmt.Errorf("no copy of shard %d as of entry %d here", shard, minIndex)
+		return Snapshot{}, fmt.Errorf("no copy of shard %d as of entry %d here", shard, minIndex)
 	}
-	return Image{
+	return Snapshot{
 		State: codec.Marshal(&r.state), Span: r.span, RowBytes: r.state.Ledger.Bytes,
 		Stored: h.Disk.Snapshot(r.span), Newer: []*rows.Layer{r.recent.Top.Clone(), r.frozen.Top},
 	}, nil

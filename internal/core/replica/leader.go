@@ -24,7 +24,7 @@ type leader struct {
 
 	writes
 	readIndex
-	handover handover
+	transfer transfer
 	sweep    sweep
 	account  account
 
@@ -58,7 +58,7 @@ func (r *Replica) lead(term uint64) {
 // resign ends the term. Requests that it has not acted on wait for the next leader.
 func (l *leader) resign() {
 	l.r.leader = nil
-	l.endHandover()
+	l.endTransfer()
 	l.jobs.cancel()
 	l.abandonWaiters(len(l.waiters))
 	for l.rounds.Len() > 0 {
@@ -92,7 +92,7 @@ func (l *leader) flush() {
 	if l.batchDue() {
 		l.proposeBatch()
 	}
-	if l.wantBarrier && !l.handover.pausing() {
+	if l.wantBarrier && !l.transfer.pausing() {
 		l.wantBarrier = false
 		l.proposeEmpty()
 	}
@@ -113,7 +113,7 @@ func (l *leader) flush() {
 }
 
 func (l *leader) flushDue() bool {
-	return l.batchDue() || (l.wantBarrier && !l.handover.pausing()) || l.rounds.Due() || l.wantReview
+	return l.batchDue() || (l.wantBarrier && !l.transfer.pausing()) || l.rounds.Due() || l.wantReview
 }
 
 // onApplied acts on newly applied entries.
@@ -147,7 +147,7 @@ func (l *leader) tick() activity {
 		l.stepDown("no quorum answers")
 		return alert
 	}
-	if now-l.progressed > max(stuckAfter, 4*l.r.patience()) && !l.awaitsCopy() && !l.awaitsLargeWrite() {
+	if now-l.progressed > max(stuckAfter, 4*l.r.suspicionTimeout()) && !l.awaitsCopy() && !l.awaitsLargeWrite() {
 		l.stepDown("nothing commits")
 		return alert
 	}
@@ -155,14 +155,14 @@ func (l *leader) tick() activity {
 	l.admit()
 	l.tickCatchUps()
 	l.tickReads()
-	l.tickHandover()
+	l.tickTransfer()
 	l.expireWaiters()
 	if l.r.host.lazyTick {
 		l.wantReview = true
 		l.r.touch()
 	}
 	switch uncommitted := l.r.Applied() < l.last; {
-	case l.handover.stage != 0 || l.rounds.Len() > 0 || (uncommitted && !l.ready()):
+	case l.transfer.stage != 0 || l.rounds.Len() > 0 || (uncommitted && !l.ready()):
 		return alert
 	// Staying awake up to a lazy tick gives every change a last review.
 	case busy || !l.r.host.lazyTick || l.unsettled() || !l.accountable() || uncommitted || len(l.waiters) > 0:
@@ -172,8 +172,8 @@ func (l *leader) tick() activity {
 }
 
 func (l *leader) String() string {
-	s := fmt.Sprintf(" LEADER first %d last %d saved %d waiters %d reads %d parking %v handover %+v",
-		l.first, l.last, l.saved, len(l.waiters), l.rounds.Len(), l.parking, l.handover)
+	s := fmt.Sprintf(" LEADER first %d last %d saved %d waiters %d reads %d parking %v transfer %+v",
+		l.first, l.last, l.saved, len(l.waiters), l.rounds.Len(), l.parking, l.transfer)
 	for i := range l.followers {
 		f := &l.followers[i]
 		s += fmt.Sprintf(" [%d match %d silent %t %v snapshot %d trial %+v]", f.id, f.match, f.peer.Silent(), f.contact, f.copyFrom, f.trial)

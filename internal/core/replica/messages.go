@@ -86,7 +86,7 @@ func (r *Replica) handle(m *wire.ShardMessage) {
 	switch m.Kind {
 	case wire.Append:
 		r.onAppend(m)
-	case wire.Heartbeat, wire.Committed, wire.Confirm, wire.Offer:
+	case wire.Heartbeat, wire.Committed, wire.ReadIndex, wire.Offer:
 		r.onHeartbeat(m)
 	case wire.PreVote, wire.Vote:
 		r.onVoteRequest(m)
@@ -139,8 +139,8 @@ func (r *Replica) onHeartbeat(m *wire.ShardMessage) {
 	switch m.Kind {
 	case wire.Committed:
 		return
-	case wire.Confirm:
-		reply.Kind, reply.Index = wire.ConfirmReply, m.Index
+	case wire.ReadIndex:
+		reply.Kind, reply.Index = wire.ReadIndexReply, m.Index
 	case wire.Offer:
 		reply.Kind, reply.Reject = wire.OfferReply, !r.wouldLead()
 	default:

@@ -50,8 +50,8 @@ func (l *leader) startRound() {
 	}
 	for _, i := range l.askingOrder() {
 		if f := &l.followers[i]; f.able() && !l.config().Quorum(enough) {
-			l.send(f, wire.Confirm, l.rounds.Latest())
-			if !f.peer.Dubious(l.r.now()) {
+			l.send(f, wire.ReadIndex, l.rounds.Latest())
+			if !f.peer.Suspect(l.r.now()) {
 				enough = enough.With(i)
 			}
 		}
@@ -164,7 +164,7 @@ func (t *readTask) conclude(call *eval.Call) {
 	case call.Expired <= t.logTime:
 		l.r.logPanic(call)
 		l.answerOnceSaved(q, t.reply, t.lastWrite)
-	case l.handover.pausing():
+	case l.transfer.pausing():
 		l.r.hold(q)
 	default:
 		// Until the log has passed the expiry, a leader with a slower clock could
@@ -184,13 +184,13 @@ func (l *leader) tickReads() {
 		l.r.host.release(&q)
 		l.r.refuse(&q, wire.Unsafe)
 	}
-	if l.rounds.Len() == 0 || now-l.lastAsked < askAllAfter || (l.askedAll && now-l.lastAsked < l.r.patience()/3) {
+	if l.rounds.Len() == 0 || now-l.lastAsked < askAllAfter || (l.askedAll && now-l.lastAsked < l.r.suspicionTimeout()/3) {
 		return
 	}
 	for n, i := range l.askingOrder() {
 		if f := &l.followers[i]; f.present() && f.confirmed < l.rounds.Latest() {
-			l.send(f, wire.Confirm, l.rounds.Latest())
-			if l.askedAll || n < cluster.Copies/2 {
+			l.send(f, wire.ReadIndex, l.rounds.Latest())
+			if l.askedAll || n < cluster.ReplicationFactor/2 {
 				l.r.host.Roster.Check(f.peer.ID)
 			}
 		}

@@ -37,7 +37,7 @@ func (h *Host) Obey(o *wire.Order) {
 }
 
 func (l *leader) mayChange() bool {
-	return l.ready() && l.r.Applied() >= l.configIndex && l.handover.stage == 0
+	return l.ready() && l.r.Applied() >= l.configIndex && l.transfer.stage == 0
 }
 
 func (l *leader) proposeConfig(next cluster.Config) {
@@ -62,7 +62,7 @@ func (l *leader) review() {
 	if l.wantsSuccessor() {
 		if f := l.chooseSuccessor(); f != nil {
 			l.offerLead(f)
-			if l.handover.stage != 0 {
+			if l.transfer.stage != 0 {
 				return
 			}
 		}

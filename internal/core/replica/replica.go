@@ -6,7 +6,7 @@
 //
 //	A write   requests.go, writes.go, drain.go, fanout.go, followers.go, apply.go, saved.go
 //	A read    requests.go, then polls.go, or at the leader readindex.go; jobs.go if either needs the disk
-//	A move    reconfigure.go, copies.go, install.go, handover.go
+//	A move    reconfigure.go, copies.go, install.go, transfer.go
 //	A start   install.go, resume.go, doubt.go, admission.go, election.go
 //
 // The parts that need no host are packages of their own: consensus (the Raft library),
@@ -212,5 +212,5 @@ func (r *Replica) audit() {
 
 func (r *Replica) now() time.Duration { return r.host.now }
 
-// patience is the unit of the timeouts between replicas: 150 ms in a cell that is well.
-func (r *Replica) patience() time.Duration { return r.host.Roster.Patience() }
+// suspicionTimeout is the unit of the timeouts between replicas: 150 ms in a cell that is well.
+func (r *Replica) suspicionTimeout() time.Duration { return r.host.Roster.SuspicionTimeout() }

@@ -41,7 +41,7 @@ func (r *Replica) mayDepose() bool {
 // shuns reports whether a message is from a slow leader that this replica has just given up on.
 // Any one of them would call the election off, and to Raft they are only lost.
 func (r *Replica) shuns(m *wire.ShardMessage) bool {
-	if e := &r.election; e.lead != 0 || r.now()-e.since >= r.patience()/5 || m.Term != r.Term() {
+	if e := &r.election; e.lead != 0 || r.now()-e.since >= r.suspicionTimeout()/5 || m.Term != r.Term() {
 		return false
 	}
 	sender := r.host.Roster.Get(r.nodeOf(m.From))

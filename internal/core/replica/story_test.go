@@ -184,7 +184,7 @@ func (w *world) cut(args []string) {
 
 func (w *world) parseFilter(args []string, hold bool) filter {
 	kinds, ok := map[string][]wire.ShardKind{
-		"all": nil, "appends": {wire.Append}, "acks": {wire.AppendReply}, "confirmations": {wire.ConfirmReply},
+		"all": nil, "appends": {wire.Append}, "acks": {wire.AppendReply}, "confirmations": {wire.ReadIndexReply},
 		"commits": {wire.Heartbeat, wire.Committed}, "timeout-now": {wire.TimeoutNow},
 	}[args[0]]
 	if !ok {

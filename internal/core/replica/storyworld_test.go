@@ -244,7 +244,7 @@ func (w *world) receive(m *machine, f *wire.Frame) {
 // fetch takes a snapshot from the leader that ordered it, and installs it later.
 func (w *world) fetch(m *machine, leader cluster.NodeID, order *wire.Fetch) {
 	p := m.process
-	image, err := w.machines[leader-1].host.Image(0, order.MinIndex)
+	image, err := w.machines[leader-1].host.Snapshot(0, order.MinIndex)
 	if p.fetching || !p.host.Wants(order) || err != nil {
 		return
 	}

@@ -82,7 +82,7 @@ func (l *leader) admitsWrite(q *request) bool {
 		} else {
 			l.r.refuse(q, wire.Wanted)
 		}
-	case l.handover.pausing() || l.parking != 0 || l.paced(len(q.Body)):
+	case l.transfer.pausing() || l.parking != 0 || l.paced(len(q.Body)):
 		l.r.hold(q)
 	case l.config().Parked():
 		l.r.refuse(q, wire.Parked)
@@ -263,7 +263,7 @@ func (l *leader) retireProposed() {
 }
 
 func (l *leader) takesOwnWrites() bool {
-	return l.tip != nil && !l.handover.pausing() && l.parking == 0 && !l.config().Parked() && l.hasRoom(0)
+	return l.tip != nil && !l.transfer.pausing() && l.parking == 0 && !l.config().Parked() && l.hasRoom(0)
 }
 
 // takeBuffer lends memory for an entry, so that a quiet leader holds none.

@@ -15,7 +15,7 @@ const (
 
 // alarmAfter is when a node tells the cell of an unanswered probe, so that all
 // reach their verdicts together.
-func (r *Roster) alarmAfter() time.Duration { return r.Patience() / 3 }
+func (r *Roster) alarmAfter() time.Duration { return r.SuspicionTimeout() / 3 }
 
 // OnSuspect checks a machine for itself, on another node's word.
 func (r *Roster) OnSuspect(id cluster.NodeID) {

@@ -18,8 +18,8 @@ const (
 	watched       = 2
 	// firstContactTimeout leaves room for a connection and its handshake.
 	firstContactTimeout = 2 * time.Second
-	// A machine whose frames arrive, but not its Pong, gets so many times the patience.
-	busyPatience = 10
+	// A machine whose frames arrive, but not its Pong, gets so many times the suspicion timeout.
+	busyTimeouts = 10
 	promptAnswer = 25 * time.Millisecond
 	// replacedAfter is the least silence after which a machine may have lost replicas.
 	replacedAfter = time.Second
@@ -32,15 +32,15 @@ const (
 
 type probe struct {
 	started, nextPing time.Duration
-	// extra is added to the patience.
+	// extra is added to the suspicion timeout.
 	extra time.Duration
 	alarm bool // the cell is still to be told
 	// told means that the cell has been, by this node or another.
 	told bool
 }
 
-// Dubious reports whether the machine is silent or is keeping a probe waiting.
-func (p *Peer) Dubious(now time.Duration) bool {
+// Suspect reports whether the machine is silent or is keeping a probe waiting.
+func (p *Peer) Suspect(now time.Duration) bool {
 	return p.Silent() || (p.probe.started != 0 && now-max(p.probe.started, p.heard) > promptAnswer/2)
 }
 
@@ -61,7 +61,7 @@ func (r *Roster) Advance(now time.Duration) {
 func (r *Roster) Heard(id cluster.NodeID) *Peer {
 	p := r.byID[id]
 	if p != nil {
-		if p.Silent() && r.now-p.heard > r.Patience() {
+		if p.Silent() && r.now-p.heard > r.SuspicionTimeout() {
 			p.probe.nextPing, r.wake = r.now, r.now // it may be back
 		}
 		p.heard = r.now
@@ -71,7 +71,7 @@ func (r *Roster) Heard(id cluster.NodeID) *Peer {
 
 // Check probes a machine that has kept this node or a gateway waiting.
 func (r *Roster) Check(id cluster.NodeID) {
-	if p := r.byID[id]; p != nil && r.now-p.answered > r.Patience()/6 {
+	if p := r.byID[id]; p != nil && r.now-p.answered > r.SuspicionTimeout()/6 {
 		r.startProbe(p, 0, true)
 	}
 }
@@ -118,7 +118,7 @@ func (r *Roster) OnPong(from cluster.NodeID, pong *wire.Pong) {
 		return
 	}
 	// A first contact includes a handshake, and says nothing of the load.
-	if trip := r.now - pong.Sent; p.answered != 0 && pong.Sent != 0 && trip > 0 && trip < mostPatience {
+	if trip := r.now - pong.Sent; p.answered != 0 && pong.Sent != 0 && trip > 0 && trip < mostSuspicionTimeout {
 		p.trip = min(cmp.Or(p.trip, trip), trip)
 	}
 	if pong.Lag != nil {
@@ -210,7 +210,7 @@ func (r *Roster) compare(p *Peer) {
 // pursue takes a probe one step on.
 func (r *Roster) pursue(p *Peer) {
 	waited, unheard := r.now-p.probe.started, r.now-max(p.probe.started, p.heard)
-	silent := unheard >= r.Patience()+p.probe.extra || waited >= busyPatience*r.Patience()+p.probe.extra
+	silent := unheard >= r.SuspicionTimeout()+p.probe.extra || waited >= busyTimeouts*r.SuspicionTimeout()+p.probe.extra
 	if p.probe.alarm && unheard >= r.alarmAfter() && (silent || !r.tiredOfAlarms()) {
 		p.probe.alarm, p.probe.told = false, true
 		r.Broadcast(&wire.Suspect{Node: p.ID})
@@ -222,10 +222,10 @@ func (r *Roster) pursue(p *Peer) {
 	}
 	if r.now >= p.probe.nextPing {
 		r.out.Control(p.Contact(), &wire.Ping{Sent: r.now})
-		p.probe.nextPing = r.now + max(r.Patience()/6, waited)
+		p.probe.nextPing = r.now + max(r.SuspicionTimeout()/6, waited)
 	}
 	// Pings thin out, but alarms and verdicts keep their times.
-	r.wake = min(r.wake, p.probe.nextPing, r.now+r.Patience()/6)
+	r.wake = min(r.wake, p.probe.nextPing, r.now+r.SuspicionTimeout()/6)
 }
 
 // recall pings a silent machine, ever less often.
@@ -236,7 +236,7 @@ func (r *Roster) recall(p *Peer) {
 	}
 	if r.now >= p.probe.nextPing {
 		r.out.Control(p.Contact(), &wire.Ping{Sent: r.now})
-		p.probe.nextPing = r.now + min(max(r.Patience(), r.now-p.SilentSince), longest)
+		p.probe.nextPing = r.now + min(max(r.SuspicionTimeout(), r.now-p.SilentSince), longest)
 	}
 	if p.probe.nextPing-r.now < watchInterval/2 {
 		r.wake = min(r.wake, p.probe.nextPing)

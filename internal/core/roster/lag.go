@@ -84,7 +84,7 @@ func (r *Roster) Time(p *Peer, f *wire.Frame, wall cluster.Millis) {
 	t := &p.transit
 	t.latest, t.at = wall-f.Wall, r.now
 	// A longer one spans an outage, or a step of either clock.
-	if out, ok := f.Echo.Transit(); ok && !p.Silent() && t.latest+out < cluster.Millis(mostPatience.Milliseconds()) {
+	if out, ok := f.Echo.Transit(); ok && !p.Silent() && t.latest+out < cluster.Millis(mostSuspicionTimeout.Milliseconds()) {
 		trip := time.Duration(max(t.latest+out, 1)) * time.Millisecond
 		if t.tripAt <= r.lag.since || trip < t.trip {
 			t.trip = trip
@@ -102,7 +102,7 @@ func (r *Roster) count(f *wire.Frame) (large bool) {
 		return false
 	}
 	takes := time.Duration(size) * time.Second / time.Duration(cmp.Or(r.self.LinkRate, slowestLink))
-	l.filledUntil = min(max(l.filledUntil, r.now)+takes, r.now+mostPatience)
+	l.filledUntil = min(max(l.filledUntil, r.now)+takes, r.now+mostSuspicionTimeout)
 	return true
 }
 

@@ -56,7 +56,7 @@ type Roster struct {
 	past map[uint64]uint64
 
 	alarmsSpent     time.Duration // see noteFalseAlarm
-	slowTrip        time.Duration // see Patience
+	slowTrip        time.Duration // see SuspicionTimeout
 	nextWatch, wake time.Duration
 	lag             lag
 	slowness        slowness

@@ -91,8 +91,8 @@ func TestASlowCellStopsRaisingFalseAlarms(t *testing.T) {
 	for id := range c.delays {
 		c.delays[id] = time.Millisecond
 	}
-	if c.run(12 * time.Second); c.Patience() != leastPatience {
-		t.Errorf("patience stays at %v", c.Patience())
+	if c.run(12 * time.Second); c.SuspicionTimeout() != leastSuspicionTimeout {
+		t.Errorf("the suspicion timeout stays at %v", c.SuspicionTimeout())
 	}
 }
 

@@ -11,13 +11,13 @@ import (
 )
 
 const (
-	// timePerByte lengthens the patience by the steps that a node takes over large requests.
+	// timePerByte lengthens the suspicion timeout by the steps that a node takes over large requests.
 	timePerByte   = 20 * time.Nanosecond
 	watchInterval = 10 * time.Millisecond
 	// maxAttentionStep is the most that one step counts as a peer's silence.
 	maxAttentionStep = 15 * time.Millisecond
-	// checkPatience is how long one voter is left to replace a silent leader.
-	checkPatience = 250 * time.Millisecond
+	// checkTimeout is how long one voter is left to replace a silent leader.
+	checkTimeout = 250 * time.Millisecond
 	// A silent node that no call needs is pinged at a hundredth of its silence, within these.
 	minRecheck, maxRecheck = 250 * time.Millisecond, 2 * time.Second
 
@@ -55,7 +55,7 @@ type peerTable struct {
 	// attention is a clock that nearly stands still while the router is not
 	// running, so that its own pause does not look like its peers' silence.
 	attention            time.Duration
-	patience             patience
+	suspicionTimeout     suspicionTimeout
 	watchDue, recheckDue time.Duration
 }
 
@@ -72,7 +72,7 @@ func (t *peerTable) wake() time.Duration {
 
 func (r *Router) heardFrom(p *peer) {
 	if p.silent && p.owes {
-		r.peers.patience.noteFalseAlarm(p.ID, r.now.Mono, r.quiet(p))
+		r.peers.suspicionTimeout.noteFalseAlarm(p.ID, r.now.Mono, r.quiet(p))
 	}
 	p.heard, p.quietFrom = r.now.Mono, r.peers.attention
 	p.owes, p.silent, p.reported = false, false, false
@@ -155,7 +155,7 @@ func (r *Router) check(p *peer) {
 	quiet := r.quiet(p)
 	if !p.silent && quiet >= r.silentAfter() {
 		r.markSilent(p)
-		if r.silentAfter() == leastPatience {
+		if r.silentAfter() == leastSuspicionTimeout {
 			r.probePool(p)
 		}
 	}
@@ -181,11 +181,11 @@ func (r *Router) quiet(p *peer) time.Duration {
 }
 
 // moveCalls takes the calls from a silent node. A large one fills that node's link, and so may be
-// the very cause of the silence. It is costly to send again, so it gets the longest patience.
+// the very cause of the silence. It is costly to send again, so it gets the longest suspicion timeout.
 func (r *Router) moveCalls(p *peer) {
 	for c := p.calls.first; c != nil; {
 		next := c.links[placeLink].next
-		if len(c.Body) < wire.LargeBytes || r.quiet(p) >= mostPatience {
+		if len(c.Body) < wire.LargeBytes || r.quiet(p) >= mostSuspicionTimeout {
 			c.casualties.note(p, &r.shards[c.Shard], r.silentAfter())
 			c.abandon()
 			r.sendOrWait(c)
@@ -218,7 +218,7 @@ func (r *Router) probePool(silent *peer) {
 
 // probeStandIns pings the voters that would get a quiet node's calls, in time to
 // pass over one that is dead too. The first is asked to check that node, so that the
-// cell's patience and the gateway's run side by side.
+// cell's suspicion timeout and the gateway's run side by side.
 func (r *Router) probeStandIns(quiet *peer) {
 	for c := quiet.calls.first; c != nil; c = c.links[placeLink].next {
 		s := &r.shards[c.Shard]

@@ -52,7 +52,7 @@ func (r *Router) startPoll(c *call) bool {
 		return false
 	}
 	voters := r.votersByPreference(c.Shard, make([]*peer, 0, len(s.voters)))
-	if len(voters) <= cluster.Copies/2 {
+	if len(voters) <= cluster.ReplicationFactor/2 {
 		return false
 	}
 	c.poll.began = r.now.Mono
@@ -64,7 +64,7 @@ func (r *Router) startPoll(c *call) bool {
 		voters = slices.Delete(voters, at, at+1)
 	}
 	for _, p := range voters[1:] {
-		if len(c.poll.asked) <= cluster.Copies/2 {
+		if len(c.poll.asked) <= cluster.ReplicationFactor/2 {
 			r.ask(c, p, wire.WantAttestation, 0)
 		}
 	}
@@ -118,7 +118,7 @@ func (r *Router) ask(c *call, p *peer, want wire.Want, server cluster.NodeID) {
 
 // retryPoll makes the next try that has anything to ask, or gives up.
 func (r *Router) retryPoll(c *call) {
-	voters := r.votersByPreference(c.Shard, make([]*peer, 0, cluster.Copies+1))
+	voters := r.votersByPreference(c.Shard, make([]*peer, 0, cluster.ReplicationFactor+1))
 	switch c.poll.tries {
 	case 1:
 		r.counts.Hedged++
@@ -140,7 +140,7 @@ func (r *Router) retryPoll(c *call) {
 // Each further value would cross a zone, and perhaps cost a disk read.
 func (r *Router) askStandIns(c *call, voters []*peer) {
 	p, leader := &c.poll, r.shards[c.Shard].leader
-	needValue, missing := !p.hopeful(), cluster.Copies/2+1-len(p.answers)
+	needValue, missing := !p.hopeful(), cluster.ReplicationFactor/2+1-len(p.answers)
 	for _, voter := range voters {
 		switch asked := slices.Contains(p.asked, voter.ID); {
 		case needValue && p.mayHaveValue(voter.ID, leader):

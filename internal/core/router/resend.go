@@ -66,9 +66,9 @@ type casualties struct {
 }
 
 // note takes in a node's silence. One that was neither heard nor elected since the first may have died with it.
-func (v *casualties) note(p *peer, s *shard, patience time.Duration) {
+func (v *casualties) note(p *peer, s *shard, timeout time.Duration) {
 	if v.nodes[0] == 0 {
-		v.nodes[0], v.firstAt, v.term = p.ID, p.silentSince-patience/2, s.term
+		v.nodes[0], v.firstAt, v.term = p.ID, p.silentSince-timeout/2, s.term
 	} else if p.ID != v.nodes[0] && (p.heard > v.firstAt || (p.ID == s.leader && s.term > v.term)) {
 		v.nodes[1] = p.ID
 	}

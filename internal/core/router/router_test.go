@@ -80,7 +80,7 @@ func TestFloorIsTheShardsOldestUnfinishedWrite(t *testing.T) {
 	}
 }
 
-func TestHandoverCostsOneHop(t *testing.T) {
+func TestTransferCostsOneHop(t *testing.T) {
 	w := newWorld(t, 4)
 	w.leader, w.term = 3, 2
 	w.call(true).want(t, nil, 2*ms)
@@ -164,7 +164,7 @@ func TestASlowClusterStopsCausingFalseAlarms(t *testing.T) {
 	w.call(true).want(t, nil, 260*ms)
 }
 
-func TestOnePausedNodeDoesNotStretchThePatience(t *testing.T) {
+func TestOnePausedNodeDoesNotStretchTheSuspicionTimeout(t *testing.T) {
 	w := newWorld(t, 4)
 	for range 3 {
 		w.dead[1] = true
@@ -173,8 +173,8 @@ func TestOnePausedNodeDoesNotStretchThePatience(t *testing.T) {
 		w.dead[1] = false
 		w.run(50 * ms)
 	}
-	if got := w.router.silentAfter(); got != leastPatience {
-		t.Errorf("the patience is %v", got)
+	if got := w.router.silentAfter(); got != leastSuspicionTimeout {
+		t.Errorf("the suspicion timeout is %v", got)
 	}
 }
 

@@ -15,7 +15,7 @@ type shard struct {
 	// ledTerm is the highest term known to have had a leader.
 	ledTerm uint64
 	// voters has room for a swap in progress, and ends with zeros.
-	voters [cluster.Copies + 1]cluster.NodeID
+	voters [cluster.ReplicationFactor + 1]cluster.NodeID
 	// turn is the position of the voter to ask when the leader will not do.
 	turn uint8
 	// leaderless counts the answers in a row that named no leader, and searched the
@@ -82,7 +82,7 @@ func (r *Router) takeHint(s *shard, from cluster.NodeID, reply *wire.Reply) {
 	}
 	// A voter that is checking a silent leader will be the first to know more.
 	leader := r.peers.byID[reply.Leader]
-	checking := leader != nil && leader.silent && r.now.Mono-leader.silentSince < checkPatience
+	checking := leader != nil && leader.silent && r.now.Mono-leader.silentSince < checkTimeout
 	if s.voters[s.turn] == from && !checking {
 		s.nextTurn()
 	}

@@ -39,7 +39,7 @@ func (t *tally) confirms(v *answer) bool {
 // majority reports whether most voters of a value's epoch pass a test. A voter that
 // was asked twice counts once, by either answer: both came after the read began.
 func (t *tally) majority(v *answer, passes func(*answer) bool) bool {
-	voters := make([]cluster.NodeID, 0, cluster.Copies)
+	voters := make([]cluster.NodeID, 0, cluster.ReplicationFactor)
 	for i := range t.answers {
 		if a := &t.answers[i]; a.Epoch == v.Epoch && passes(a) && !slices.Contains(voters, a.from) {
 			voters = append(voters, a.from)

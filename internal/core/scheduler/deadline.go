@@ -28,8 +28,8 @@ const (
 	FullUrgency = 5
 )
 
-// patience returns how long a job's chunk may wait.
-func (s *Scheduler) patience(j *Job, bytes int) time.Duration {
+// longestWait returns how long a job's chunk may wait.
+func (s *Scheduler) longestWait(j *Job, bytes int) time.Duration {
 	within := usualWithin
 	switch j.Class {
 	case wire.Requests:

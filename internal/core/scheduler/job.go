@@ -40,12 +40,12 @@ type Job struct {
 }
 
 // Receiving returns the job of fetching a snapshot from a zone.
-func Receiving(r *wire.CopyRequest, from cluster.ZoneID) *Job {
+func Receiving(r *wire.SnapshotRequest, from cluster.ZoneID) *Job {
 	return &Job{Work: Receive, Class: r.Class, Urgency: r.Urgency, Size: r.Bytes, Zone: from, PacedByPeer: r.Class == wire.Backup}
 }
 
 // Sending returns the job of serving a request for a snapshot.
-func Sending(r *wire.CopyRequest) *Job {
+func Sending(r *wire.SnapshotRequest) *Job {
 	class := min(max(r.Class, wire.UrgentRepair), wire.Backup)
 	return &Job{Work: Send, Class: class, Urgency: r.Urgency, Size: r.Bytes}
 }

@@ -124,7 +124,7 @@ func (s *Scheduler) Ask(now time.Duration, j *Job, bytes int) {
 		s.jobs++
 		j.number = s.jobs
 	}
-	j.bytes, j.needs, j.due = bytes, Pace, now+s.patience(j, bytes)
+	j.bytes, j.needs, j.due = bytes, Pace, now+s.longestWait(j, bytes)
 	at, _ := slices.BinarySearchFunc(s.waiting, j, (*Job).compare)
 	s.waiting = slices.Insert(s.waiting, at, j)
 }

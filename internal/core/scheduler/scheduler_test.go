@@ -162,13 +162,13 @@ func randomMachine(rnd *rand.Rand) machine {
 }
 
 // ranks has snapshots from the most urgent to the least.
-var ranks = []wire.CopyRequest{
+var ranks = []wire.SnapshotRequest{
 	{Class: wire.UrgentRepair, Urgency: wire.Urgency{Safe: 1, Deadline: 9}},
 	{Class: wire.UrgentRepair, Urgency: wire.Urgency{Safe: 3}},
 	{Class: wire.Repair, Urgency: wire.Urgency{Safe: 3, Deadline: 9}},
 	{Class: wire.Repair, Urgency: wire.Urgency{Safe: 4, Deadline: 5}},
 	{Class: wire.Repair, Urgency: wire.Urgency{Safe: 4}},
-	{Class: wire.RoutineMove, Urgency: wire.Urgency{Safe: cluster.Copies}},
+	{Class: wire.RoutineMove, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor}},
 	{Class: wire.Backup},
 }
 

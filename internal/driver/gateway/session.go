@@ -17,10 +17,10 @@ import (
 )
 
 const (
-	// patience is how long a client may take to authenticate, to send more of a
+	// clientTimeout is how long a client may take to authenticate, to send more of a
 	// large command, or to read the next writeBytes of its replies.
-	patience   = 30 * time.Second
-	writeBytes = 256 << 10
+	clientTimeout = 30 * time.Second
+	writeBytes    = 256 << 10
 	// linger is how long a closing connection waits for the client to close its end.
 	linger = time.Second
 )
@@ -172,9 +172,9 @@ func (c *session) limitWait() {
 	switch {
 	case !deadline.IsZero():
 	case !c.trusted:
-		deadline = c.greeted.Add(patience)
+		deadline = c.greeted.Add(clientTimeout)
 	case c.readerHeld > 0:
-		deadline = time.Now().Add(patience)
+		deadline = time.Now().Add(clientTimeout)
 	}
 	if !deadline.Equal(c.deadline) {
 		c.deadline = deadline
@@ -212,8 +212,8 @@ func (c *session) writeReplies() {
 func (c *session) write(out []byte) error {
 	for chunk := range slices.Chunk(out, writeBytes) {
 		// Moving the deadline for every reply costs a thirtieth of the gateway.
-		if time.Until(c.writeDeadline) < patience {
-			c.writeDeadline = time.Now().Add(patience + time.Second)
+		if time.Until(c.writeDeadline) < clientTimeout {
+			c.writeDeadline = time.Now().Add(clientTimeout + time.Second)
 			if err := c.socket.SetWriteDeadline(c.writeDeadline); err != nil {
 				return err
 			}

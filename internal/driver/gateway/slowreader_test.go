@@ -103,7 +103,7 @@ func TestOnlyAClientThatStopsReadingIsDropped(t *testing.T) {
 		stopped.send("get large")
 		_ = errors.Join(slow.SetDeadline(time.Time{}), stopped.SetDeadline(time.Time{}))
 		for range largeValueBytes / writeBytes {
-			time.Sleep(patience - time.Second)
+			time.Sleep(clientTimeout - time.Second)
 			if _, err := io.CopyN(io.Discard, slow, writeBytes); err != nil {
 				t.Fatalf("the client that reads slowly: %v", err)
 			}

@@ -15,9 +15,9 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/core/replica/wal"
-	"github.com/spotkv/spotkv/internal/driver/bulk"
 	"github.com/spotkv/spotkv/internal/driver/loop"
 	"github.com/spotkv/spotkv/internal/driver/mark"
+	"github.com/spotkv/spotkv/internal/driver/snapshot"
 	"github.com/spotkv/spotkv/internal/driver/spool"
 	"github.com/spotkv/spotkv/internal/driver/store"
 	"github.com/spotkv/spotkv/internal/driver/transport"
@@ -41,7 +41,7 @@ type life struct {
 	loop    *loop.Loop[func()]
 	network *transport.Transport
 	store   *store.Store
-	copier  *bulk.Service
+	copier  *snapshot.Service
 	node    machine
 	// ended is closed once the node's thread runs no more calls.
 	ended          chan struct{}
@@ -60,12 +60,12 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	config := s.config
 	l := &life{server: s, epoch: time.Now().Add(-time.Second), ended: make(chan struct{})}
 	l.loop = loop.New[func()](config.Node.Memory.Inbox)
-	l.copier = bulk.New(bulk.Options{
+	l.copier = snapshot.New(snapshot.Options{
 		LinkRate: config.Node.Machine.LinkRate, Received: l.received.Load, Sent: l.sent.Load,
 		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return l.network.DialBulk(ctx, addr) },
 		Post:  l.loop.Post,
-		Stage: func() bulk.Staged { return l.store.Stage() },
-		Open:  l.openCopy,
+		Stage: func() snapshot.Staged { return l.store.Stage() },
+		Open:  l.openSnapshot,
 	})
 	var err error
 	l.network, err = transport.Listen(config.Listen, transport.Options{
@@ -211,13 +211,13 @@ func (l *life) deliver(f *wire.Frame) {
 	l.loop.Deliver(f)
 }
 
-// openCopy asks the node for a shard, from another goroutine.
-func (l *life) openCopy(request wire.CopyRequest) (bulk.Source, error) {
-	var image node.Image
+// openSnapshot asks the node for a shard, from another goroutine.
+func (l *life) openSnapshot(request wire.SnapshotRequest) (snapshot.Source, error) {
+	var image node.Snapshot
 	var err error
 	opened := make(chan struct{})
 	l.loop.Post(func() {
-		image, err = l.node.OpenCopy(request)
+		image, err = l.node.OpenSnapshot(request)
 		close(opened)
 	})
 	select {

@@ -36,7 +36,7 @@ type machine interface {
 	Advance(cluster.Now)
 	Receive(*wire.Frame)
 	Notify(node.Notice)
-	OpenCopy(wire.CopyRequest) (node.Image, error)
+	OpenSnapshot(wire.SnapshotRequest) (node.Snapshot, error)
 	Flush() time.Duration
 	Stop(done func())
 	Err() error

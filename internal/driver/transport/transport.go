@@ -1,4 +1,4 @@
-// Package transport carries frames and bulk copies over TCP, with mutual TLS
+// Package transport carries frames and snapshots over TCP, with mutual TLS
 // when there is a secret. A connection serves both directions, and is known by
 // the sender of the frames that arrive on it.
 package transport

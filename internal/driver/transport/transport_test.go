@@ -18,7 +18,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-const patience = 20 * time.Second
+const testTimeout = 20 * time.Second
 
 // end is a transport and the frames that it has received.
 type end struct {
@@ -68,7 +68,7 @@ func (e *end) next(t testing.TB) *wire.Frame {
 	select {
 	case f := <-e.frames:
 		return f
-	case <-time.After(patience):
+	case <-time.After(testTimeout):
 		t.Fatal("no frame came")
 		panic("unreachable")
 	}
@@ -77,7 +77,7 @@ func (e *end) next(t testing.TB) *wire.Frame {
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
 	for start := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(start) > patience {
+		if time.Since(start) > testTimeout {
 			t.Fatal("never happened: " + what)
 		}
 	}
@@ -246,7 +246,7 @@ func TestBadInputClosesTheConnection(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_ = c.SetDeadline(time.Now().Add(patience))
+		_ = c.SetDeadline(time.Now().Add(testTimeout))
 		_, _ = io.WriteString(c, input)
 		if _, err := io.Copy(io.Discard, c); errors.Is(err, os.ErrDeadlineExceeded) || len(node.frames) > 0 {
 			t.Errorf("%s: the connection stayed open, or a frame was delivered", name)

@@ -34,12 +34,12 @@ type copier struct {
 // transfer is one copy on its way.
 type transfer struct {
 	*copier
-	request wire.CopyRequest
+	request wire.SnapshotRequest
 	source  *process
 	done    func(node.Copy, error) // nil once called
 	heard   time.Duration
 	// image is nil until the source has opened it, and left is the time it still needs.
-	image *node.Image
+	image *node.Snapshot
 	left  time.Duration
 	// checkpoints is how many the source had made by then.
 	checkpoints int
@@ -49,7 +49,7 @@ type transfer struct {
 	receiving, sending *scheduler.Job
 }
 
-func (c *copier) Fetch(source cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
+func (c *copier) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Copy, error)) (cancel func()) {
 	w := c.p.w
 	t := &transfer{copier: c, request: request, done: done, heard: w.now, receiving: scheduler.Receiving(&request, source.Zone), sending: scheduler.Sending(&request)}
 	if h := c.p.resolve(source.Contact()); h != nil {
@@ -71,7 +71,7 @@ func (t *transfer) connected() bool {
 
 func (t *transfer) open() {
 	w := t.p.w
-	image, err := t.source.logic.(*node.Node).OpenCopy(t.request)
+	image, err := t.source.logic.(*node.Node).OpenSnapshot(t.request)
 	if err != nil {
 		w.after(w.setup.networkDelay, func() { t.finish(node.Copy{}, err) })
 		return

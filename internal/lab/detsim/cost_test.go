@@ -244,7 +244,7 @@ func TestALeaderReadAsksTwoFollowers(t *testing.T) {
 	inShop(t, 300, 0, func(s *shop) {
 		s.atLeader = true
 		s.pass(3 * time.Second)
-		if asked, reads := s.kinds[fmt.Sprint("kind ", wire.Confirm)], s.operations-float64(len(s.writeWaits)); asked > 2.02*reads {
+		if asked, reads := s.kinds[fmt.Sprint("kind ", wire.ReadIndex)], s.operations-float64(len(s.writeWaits)); asked > 2.02*reads {
 			t.Errorf("%.0f confirmations for %.0f reads", asked, reads)
 		}
 	})

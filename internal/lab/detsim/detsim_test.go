@@ -61,10 +61,10 @@ func TestSeedReplaysExactly(t *testing.T) {
 }
 
 var hazards = []string{
-	lateConfirmation, readAtFreshLeader, lateHandover, readDuring + string(install), readDuring + string(deletion), copyOutlivedSource,
+	lateConfirmation, readAtFreshLeader, lateTransfer, readDuring + string(install), readDuring + string(deletion), copyOutlivedSource,
 	campaignFarBehind, commitUnannounced, removedCampaigns, orderToDeposed, removalAmidFaults, forgetfulVoter, secondCandidate,
 	crashDuring + string(checkpoint), crashDuring + string(install), crashDuring + string(deletion),
-	crashAfter + string(checkpoint), crashAfter + string(install), installedAfterRemoval, copyOverDivergence, deposedInHandover,
+	crashAfter + string(checkpoint), crashAfter + string(install), installedAfterRemoval, copyOverDivergence, deposedInTransfer,
 	healedUnderLoad, successorsLagged, copyOutlivedLog, idleFailover, idleEvacuation, leaderDiskHung, retryAtNewLeader,
 	loneVoterRolledBack, staleWitness, lastCopyRolledBack, expiryBeforeSetback, sidesGaveUp, poolAndOneLost, lastingCut,
 	largeValueCarried, servedByDetour, disksFilled,

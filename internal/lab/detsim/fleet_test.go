@@ -47,7 +47,7 @@ func (w *world) unmoved(cell cluster.CellID) (left, unplanned int) {
 	for _, shard := range w.spec.ShardsIn(cell) {
 		members := w.ledger(shard).newest().Members
 		if slices.ContainsFunc(members, func(m cluster.Member) bool { return w.homes[m.Node].deadline != 0 }) {
-			if left++; len(members) == cluster.Copies {
+			if left++; len(members) == cluster.ReplicationFactor {
 				unplanned++
 			}
 		}

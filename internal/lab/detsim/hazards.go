@@ -13,7 +13,7 @@ import (
 const (
 	lateConfirmation      = "hazard: a deposed leader gets a late confirmation"
 	readAtFreshLeader     = "hazard: a read reaches a leader that has committed nothing yet"
-	lateHandover          = "hazard: an order to take over arrives after it was called off"
+	lateTransfer          = "hazard: an order to take over arrives after it was called off"
 	readDuring            = "hazard: a read arrives during "
 	copyOutlivedSource    = "hazard: a copy outlives the replica that it is read from"
 	campaignFarBehind     = "hazard: a replica campaigns two configurations behind"
@@ -27,7 +27,7 @@ const (
 	crashAfter            = "hazard: power fails just after "
 	installedAfterRemoval = "hazard: a replica is removed before its install ends"
 	copyOverDivergence    = "hazard: a copy replaces a divergent log"
-	deposedInHandover     = "hazard: a leader deposed during a handover leads again"
+	deposedInTransfer     = "hazard: a leader deposed during a leadership transfer leads again"
 	healedUnderLoad       = "hazard: a partition heals with calls in flight"
 	successorsLagged      = "hazard: a leader gets a notice while successors lag"
 	copyOutlivedLog       = "hazard: a copy outlasts two checkpoints"
@@ -87,7 +87,7 @@ func (w *world) witnessFrame(from, to *host, f *wire.Frame) {
 
 func (w *world) witnessMessage(from, to *machine, m *wire.ShardMessage) {
 	switch l := w.ledger(m.Shard); m.Kind {
-	case wire.ConfirmReply:
+	case wire.ReadIndexReply:
 		w.reachedIf(w.deposed(to, m.Shard), lateConfirmation)
 	case wire.PreVote:
 		s := from.replicas[m.Shard]

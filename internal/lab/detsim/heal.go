@@ -89,7 +89,7 @@ func (w *world) trueProblem() problem {
 			return problem{"a shard has no leader", detail}
 		case config.Joint():
 			return problem{"a shard stays joint", detail}
-		case config.Voters(cluster.Incoming) < cluster.Copies:
+		case config.Voters(cluster.Incoming) < cluster.ReplicationFactor:
 			return problem{"a shard has too few voters", detail}
 		}
 		for _, member := range config.Members {
@@ -146,7 +146,7 @@ type idleCount struct {
 	others         int
 }
 
-const auditBeats = cluster.Copies - 1
+const auditBeats = cluster.ReplicationFactor - 1
 
 func (c *idleCount) add(from, to *host, kind wire.ShardKind) {
 	switch kind {

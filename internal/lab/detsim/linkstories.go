@@ -47,7 +47,7 @@ func (s *stage) carryAt(rate int) {
 		write     bool
 		words     []string
 		crossings int
-	}{{true, []string{"SET", name, value}, cluster.Copies}, {false, []string{"GET", name}, 1}, {true, []string{"GETDEL", name}, cluster.Copies}} {
+	}{{true, []string{"SET", name, value}, cluster.ReplicationFactor}, {false, []string{"GET", name}, 1}, {true, []string{"GETDEL", name}, cluster.ReplicationFactor}} {
 		var result *router.Result
 		start, before := s.now, links.carried
 		s.near.process.post(func() {

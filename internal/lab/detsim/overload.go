@@ -142,7 +142,7 @@ func (s *stage) moveBusy(changeLeader bool) {
 	s.nemesis.installs = map[placement]int{}
 	s.announce(leaving, 5*time.Minute)
 	// The spare may have gone to another cell, which leaves nowhere to move to.
-	moving := s.await(5*time.Second, func() bool { return len(s.ledger(s.shard).newest().Members) > cluster.Copies })
+	moving := s.await(5*time.Second, func() bool { return len(s.ledger(s.shard).newest().Members) > cluster.ReplicationFactor })
 	if moving && changeLeader {
 		s.pass(700 * time.Millisecond)
 		s.moveLeader(s.followers[1])

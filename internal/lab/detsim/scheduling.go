@@ -6,7 +6,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
-// turns drives one node's scheduler, as package bulk does.
+// turns drives one node's scheduler, as package snapshot does.
 type turns struct {
 	w         *world
 	scheduler *scheduler.Scheduler

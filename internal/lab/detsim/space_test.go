@@ -65,7 +65,7 @@ func TestAFullFollowerStopsGrowthUntilItsReplicasHaveMoved(t *testing.T) {
 			t.Error("the leader took a write that a follower has no room for")
 		}
 		s.mustGrow("writes stay refused though other machines have room", time.Minute)
-		if voters := s.ledger(s.shard).newest().Voters(cluster.Incoming); voters != cluster.Copies {
+		if voters := s.ledger(s.shard).newest().Voters(cluster.Incoming); voters != cluster.ReplicationFactor {
 			t.Errorf("the shard has %d voters", voters)
 		}
 		full.health.tight = false
@@ -75,7 +75,7 @@ func TestAFullFollowerStopsGrowthUntilItsReplicasHaveMoved(t *testing.T) {
 func TestAFullMachineHandsOverToAnOnDemandOneForWantOfSpotMachines(t *testing.T) {
 	t.Parallel()
 	for _, onDemand := range []bool{false, true} {
-		inFleet(t, 1, cluster.Copies, 1, 1, func(w *world) {
+		inFleet(t, 1, cluster.ReplicationFactor, 1, 1, func(w *world) {
 			w.found()
 			w.setup.profile = scripted
 			w.startTraffic()

@@ -39,7 +39,7 @@ func (w *world) tell(story func(*stage)) {
 	w.awaitHealth("before a story", healTime)
 	s.lead = w.leader(s.shard)
 	s.followers = slices.DeleteFunc(w.members(s.shard), func(m *machine) bool { return m == s.lead })
-	if s.lead == nil || len(s.followers) != cluster.Copies-1 {
+	if s.lead == nil || len(s.followers) != cluster.ReplicationFactor-1 {
 		return // the planner has just begun to rebalance
 	}
 	w.note("story", "%s of shard %d, led by %s, followed by %v", s.key.name, s.shard, s.lead.name, s.followers)

@@ -11,7 +11,7 @@ import (
 
 func allStories() []func(*stage) {
 	return append([]func(*stage){
-		(*stage).wakeDeposedLeader, (*stage).readAtFreshLeader, (*stage).delayHandover, (*stage).deposeInHandover,
+		(*stage).wakeDeposedLeader, (*stage).readAtFreshLeader, (*stage).delayTransfer, (*stage).deposeInTransfer,
 		(*stage).returnRemovedMember, (*stage).forgetWrite, (*stage).rollBackLoneVoter, (*stage).divergeLog,
 		(*stage).noticeWithLaggards, (*stage).failIdleLeader, (*stage).evacuateIdle, (*stage).hangLeaderDisk,
 		(*stage).retryElsewhere, (*stage).renewAcrossExpiry, (*stage).setClocksBack, (*stage).partitionForLong,
@@ -25,7 +25,7 @@ func allStories() []func(*stage) {
 // wakeDeposedLeader pauses a leader in the middle of a read. It wakes to the
 // old confirmations, a new read and an order, and hears nothing of its successor.
 func (s *stage) wakeDeposedLeader() {
-	release := s.withhold(wire.ConfirmReply)
+	release := s.withhold(wire.ReadIndexReply)
 	s.readDirectly(s.lead, s.shard)
 	s.pass(4 * s.setup.networkDelay)
 	resume := s.lead.process.pause(s.chance(0.5))
@@ -52,8 +52,8 @@ func (s *stage) readAtFreshLeader() {
 	release(true)
 }
 
-// delayHandover delivers the order to take over when the leader has gone back to work.
-func (s *stage) delayHandover() {
+// delayTransfer delivers the order to take over when the leader has gone back to work.
+func (s *stage) delayTransfer() {
 	release, term := s.withhold(wire.TimeoutNow), s.lead.replicas[s.shard].term
 	s.moveLeader(s.followers[0])
 	s.pass(300 * time.Millisecond)
@@ -62,11 +62,11 @@ func (s *stage) delayHandover() {
 	release(true)
 	s.keepReading(s.lead, 8*(s.setup.networkDelay+s.setup.syncTime))
 	theirs := s.followers[0].replicas[s.shard]
-	s.reachedIf(stayed && theirs != nil && theirs.term > term, lateHandover)
+	s.reachedIf(stayed && theirs != nil && theirs.term > term, lateTransfer)
 }
 
-// deposeInHandover freezes a leader that is handing over, and later makes it leader again.
-func (s *stage) deposeInHandover() {
+// deposeInTransfer freezes a leader that is handing over, and later makes it leader again.
+func (s *stage) deposeInTransfer() {
 	var resume func()
 	release := s.ensnare(func(from, _ *host, f *wire.Frame) bool {
 		if resume == nil && from == &s.lead.host && s.carries(f, wire.TimeoutNow) {
@@ -85,8 +85,8 @@ func (s *stage) deposeInHandover() {
 	s.pass(500 * time.Millisecond)
 	s.moveLeader(s.lead)
 	s.pass(500 * time.Millisecond)
-	s.reachedIf(deposed && s.leader(s.shard) == s.lead, deposedInHandover)
-	s.mustWrite("writes stay refused after a broken handover", maxStall)
+	s.reachedIf(deposed && s.leader(s.shard) == s.lead, deposedInTransfer)
+	s.mustWrite("writes stay refused after a broken leadership transfer", maxStall)
 }
 
 // returnRemovedMember lets a member that was replaced in its absence campaign among restarted nodes.
@@ -131,7 +131,7 @@ func (s *stage) noticeWithLaggards() {
 	s.reachedIf(s.write(s.near), successorsLagged)
 	s.announce(s.lead, 30*time.Second)
 	for range 4 {
-		s.mustWrite("a handover to a lagging voter stalled its shard", maxStall)
+		s.mustWrite("a leadership transfer to a lagging voter stalled its shard", maxStall)
 		s.pass(100 * time.Millisecond)
 	}
 	release(false)
@@ -154,7 +154,7 @@ func (s *stage) evacuateIdle() {
 	s.rest()
 	s.spare(s.lead)
 	s.pass(time.Second)
-	const notice = 30 * time.Second // handovers are spread over half of it
+	const notice = 30 * time.Second // leadership transfers are spread over half of it
 	s.announce(s.lead, notice)
 	if !s.await(notice/2, func() bool { return s.leader(s.shard) != s.lead }) || !s.awaitSuccessor(maxStall) {
 		fail("a doomed leader kept an idle shard", "shard %d", s.shard)

@@ -80,7 +80,7 @@ func (w *world) withNames(text string) string {
 }
 
 var kindNames = strings.Fields(`? Append AppendReply Heartbeat HeartbeatReply PreVote PreVoteReply Vote VoteReply TimeoutNow
-	Committed Confirm ConfirmReply Superseded AskLeader Offer OfferReply Removed Missing`)
+	Committed ReadIndex ReadIndexReply Superseded AskLeader Offer OfferReply Removed Missing`)
 
 var statusNames = strings.Fields("OK Uncertain NotLeader Busy Unsafe Parked Harmful NotHeld Late Full")
 

@@ -92,7 +92,7 @@ func lostMajorities(ctx context.Context, client *admin.Client, cells uint16, gon
 		for _, h := range holdings {
 			all := len(h.Voters)
 			left := len(slices.DeleteFunc(h.Voters, func(m *cluster.Machine) bool { return isGone[m.Name] }))
-			if left < all && left <= min(all, cluster.Copies)/2 {
+			if left < all && left <= min(all, cluster.ReplicationFactor)/2 {
 				lost++
 			}
 		}

@@ -41,7 +41,7 @@ var Zones = []string{"zone-a", "zone-b", "zone-c"}
 
 const (
 	// OnDemandMachines is how many the directory needs.
-	OnDemandMachines = cluster.Copies
+	OnDemandMachines = cluster.ReplicationFactor
 	// firstPort is machine 0's. Each machine has a port as well as an address of
 	// its own, below 16384, so machines can also share a box's address.
 	firstPort = 8000

@@ -121,7 +121,9 @@ func worst(seconds []traffic.Second, first int) (reads, writes latency.Worst) {
 func (s *Shards) total() int { return s.Healthy + s.Degraded + s.Parked + s.Unavailable }
 
 // short reports whether some shard is not known to have five safe copies.
-func (s *Shards) short() bool { return s.total() == 0 || s.BySafeCopies[cluster.Copies] < s.total() }
+func (s *Shards) short() bool {
+	return s.total() == 0 || s.BySafeCopies[cluster.ReplicationFactor] < s.total()
+}
 
 // fiveCopies returns the seconds from the fault to the first sample that shows
 // five safe copies of every shard, with no later one showing fewer.
@@ -170,7 +172,7 @@ func urgency(samples []Sample, fault time.Duration, fiveCopies *float64) (second
 		if urgent {
 			until = s.At
 		}
-		urgent = s.Shards.BySafeCopies[cluster.Copies-1]+s.Shards.BySafeCopies[cluster.Copies] < s.Shards.total()
+		urgent = s.Shards.BySafeCopies[cluster.ReplicationFactor-1]+s.Shards.BySafeCopies[cluster.ReplicationFactor] < s.Shards.total()
 		if urgent && !seen {
 			from, seen = s.At, true
 		}

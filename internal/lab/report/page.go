@@ -163,7 +163,7 @@ func (r *Report) fleetCharts(axis timeAxis) []chart {
 		for i, n := range []int{shards.Unavailable, shards.Parked, shards.Degraded, shards.Healthy} {
 			states[i].add(at, float64(n))
 		}
-		for n := range cluster.Copies + 1 {
+		for n := range cluster.ReplicationFactor + 1 {
 			copies[n].add(at, float64(shards.BySafeCopies[n]))
 		}
 	}
@@ -179,7 +179,7 @@ func (r *Report) stragglerChart(axis timeAxis) chart {
 	lines := []series{{Name: "under five safe copies", Class: "worse"}, {Name: "taking no writes", Class: "bad"}}
 	for _, s := range r.Samples {
 		if s.Shards != nil {
-			lines[0].add(s.At.Seconds(), float64(s.Shards.total()-s.Shards.BySafeCopies[cluster.Copies]))
+			lines[0].add(s.At.Seconds(), float64(s.Shards.total()-s.Shards.BySafeCopies[cluster.ReplicationFactor]))
 			lines[1].add(s.At.Seconds(), float64(s.Shards.Parked+s.Shards.Unavailable))
 		}
 	}

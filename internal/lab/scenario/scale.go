@@ -32,7 +32,7 @@ func (s *Scenario) Facts(plan *Plan) []report.Fact {
 		facts = append(facts, report.Fact{Name: name, Value: fmt.Sprintf(format, args...)})
 	}
 	nodes := float64(s.Fleet.Nodes())
-	replicas := float64(s.Shards()*cluster.Copies) / nodes
+	replicas := float64(s.Shards()*cluster.ReplicationFactor) / nodes
 	scaled("Spot nodes", "%.0f", nodes, fullNodes)
 	plain("Pools", "%d, the largest with %.0f%% of the nodes", len(s.Fleet.Pools),
 		100*float64(slices.MaxFunc(s.Fleet.Pools, func(a, b Pool) int { return a.Nodes - b.Nodes }).Nodes)/nodes)

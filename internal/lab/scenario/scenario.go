@@ -170,14 +170,14 @@ const (
 
 // Shards returns the number of shards that gives each node its replicas.
 func (s *Scenario) Shards() int {
-	return max(1, s.Fleet.Nodes()*s.Data.ReplicasPerNode/cluster.Copies)
+	return max(1, s.Fleet.Nodes()*s.Data.ReplicasPerNode/cluster.ReplicationFactor)
 }
 
 func (s *Scenario) gatewayCount() int { return cmp.Or(s.Fleet.GatewaysInAll, s.Fleet.Gateways*s.boxes) }
 
 // DataBytes returns the size of the data, counted once.
 func (s *Scenario) DataBytes() int64 {
-	return int64(s.Data.MBPerNode * 1e6 * float64(s.Fleet.Nodes()) / cluster.Copies)
+	return int64(s.Data.MBPerNode * 1e6 * float64(s.Fleet.Nodes()) / cluster.ReplicationFactor)
 }
 
 // equip gives a node its link and disk.

@@ -128,7 +128,7 @@ func (c *checker) poolNames() (names []string) {
 
 func (c *checker) fleet() {
 	f := c.Fleet
-	c.require(len(f.Pools) >= cluster.Copies, "fleet.pools", "a fleet needs at least %d pools, one for each copy, not %d", cluster.Copies, len(f.Pools))
+	c.require(len(f.Pools) >= cluster.ReplicationFactor, "fleet.pools", "a fleet needs at least %d pools, one for each copy, not %d", cluster.ReplicationFactor, len(f.Pools))
 	for i, pool := range f.Pools {
 		at := fmt.Sprint("fleet.pools.", i, ".")
 		c.require(plainName.MatchString(pool.Name), at+"name", "a pool needs a name of letters, digits, dots, dashes and underscores")
@@ -141,7 +141,7 @@ func (c *checker) fleet() {
 	c.require(f.OnDemand >= provider.OnDemandMachines && f.OnDemand <= maxNodes, "fleet.on_demand", "on_demand must be from %d to %d", provider.OnDemandMachines, maxNodes)
 	c.require(f.Gateways > 0 && f.Gateways <= maxGateways, "fleet.gateways", "gateways must be from 1 to %d", maxGateways)
 	c.require(f.GatewaysInAll <= maxGateways*c.boxes, "fleet.gateways_in_all", "a box has at most %d gateways", maxGateways)
-	c.require(f.Cells > 0 && f.Cells <= max(1, f.Nodes()/cluster.Copies), "fleet.cells", "there must be at least one cell, and %d nodes for each", cluster.Copies)
+	c.require(f.Cells > 0 && f.Cells <= max(1, f.Nodes()/cluster.ReplicationFactor), "fleet.cells", "there must be at least one cell, and %d nodes for each", cluster.ReplicationFactor)
 	c.require(c.Data.ReplicasPerNode > 0 && c.Data.ReplicasPerNode <= cluster.MaxShards && c.Shards() <= cluster.MaxShards,
 		"data.replicas_per_node", "replicas_per_node must give 1 to %d shards", cluster.MaxShards)
 }

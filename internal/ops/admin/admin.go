@@ -30,8 +30,8 @@ const maxKnown = 256
 type Client struct {
 	seeds      []string
 	secretFile string
-	// patience is how long a node or a cell has to answer.
-	patience time.Duration
+	// timeout is how long a node or a cell has to answer.
+	timeout time.Duration
 
 	mu sync.Mutex
 	// cluster is the only one whose nodes are believed, unless it is zero.
@@ -49,7 +49,7 @@ func Connect(seeds []string, secretFile string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{seeds: seeds, secretFile: secretFile, patience: 3 * time.Second}
+	c := &Client{seeds: seeds, secretFile: secretFile, timeout: 3 * time.Second}
 	s, err := c.open(0)
 	if err != nil {
 		return nil, err
@@ -85,7 +85,7 @@ func (c *Client) describe(ctx context.Context, s *session) (*wire.Description, e
 
 	var found *wire.Description
 	asked, unfounded := 1, false
-	err := s.converse(ctx, c.patience, quickResend, func() {
+	err := s.converse(ctx, c.timeout, quickResend, func() {
 		for _, node := range nodes[:asked] {
 			s.send(node, &wire.Describe{})
 		}

@@ -58,7 +58,7 @@ func startFleet(t *testing.T, spec cluster.Spec, dead ...cluster.NodeID) *fleet 
 	if f.Client, err = Connect([]string{f.machines[0].Addr}, ""); err != nil {
 		t.Fatal(err)
 	}
-	f.patience = 2 * time.Second
+	f.timeout = 2 * time.Second
 	return f
 }
 

@@ -32,7 +32,7 @@ func (s *Status) advise() (advice []string) {
 			spot++
 		}
 	}
-	if replicas := s.Shards.Total * cluster.Copies; replicas < spot {
+	if replicas := s.Shards.Total * cluster.ReplicationFactor; replicas < spot {
 		advice = append(advice, fmt.Sprintf("There are %d replicas for %d spot machines, so %d or more hold nothing. For more shards, "+
 			"use `spotkv backup` and `spotkv restore` into a new cluster.", replicas, spot, spot-replicas))
 	}

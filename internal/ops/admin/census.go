@@ -37,7 +37,7 @@ func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 		if len(fresh) == 0 {
 			break
 		}
-		answers, err := askAll[wire.Description](ctx, c, v.spec.ID, fresh, c.patience, &wire.Describe{})
+		answers, err := askAll[wire.Description](ctx, c, v.spec.ID, fresh, c.timeout, &wire.Describe{})
 		if err != nil {
 			return nil, fmt.Errorf("ask every machine: %w", err)
 		}

@@ -97,7 +97,7 @@ func (c *Client) setDraining(ctx context.Context, words []string, draining bool)
 	}
 	var ids []cluster.NodeID
 	for i, m := range machines {
-		if err := c.command(ctx, status.Spec.ID, m.Contact(), commandPatience*c.patience, &wire.Drain{Cancel: !draining}); err != nil {
+		if err := c.command(ctx, status.Spec.ID, m.Contact(), commandTimeouts*c.timeout, &wire.Drain{Cancel: !draining}); err != nil {
 			return nil, fmt.Errorf("tell machine %q, after %d others were told: %w", words[i], i, err)
 		}
 		ids = append(ids, m.ID)
@@ -131,6 +131,6 @@ func (c *Client) isEmpty(ctx context.Context, status *Status, m *wire.MachineSta
 	}
 	// The planner cannot count the replicas of shards that it has not heard from, nor
 	// the removed ones that are kept for a shard which takes no writes.
-	answers, _ := askAll[wire.Inspection](ctx, c, status.Spec.ID, []cluster.Contact{m.Contact()}, c.patience, &wire.Inspect{Shards: status.Spec.ShardsIn(m.Cell)})
+	answers, _ := askAll[wire.Inspection](ctx, c, status.Spec.ID, []cluster.Contact{m.Contact()}, c.timeout, &wire.Inspect{Shards: status.Spec.ShardsIn(m.Cell)})
 	return answers[m.ID] != nil && len(answers[m.ID].Replicas) == 0
 }

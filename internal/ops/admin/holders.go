@@ -27,7 +27,7 @@ func (c *Client) Holdings(ctx context.Context, cell cluster.CellID) (map[cluster
 		return nil, fmt.Errorf("the cluster has no cell %d", cell)
 	}
 	routes := map[cluster.ShardID]wire.Route{}
-	err = v.followMap(ctx, c.patience, cell, func(page *wire.MapReply) bool {
+	err = v.followMap(ctx, c.timeout, cell, func(page *wire.MapReply) bool {
 		for _, route := range page.Routes {
 			routes[route.Shard] = route
 		}
@@ -54,9 +54,9 @@ func (c *Client) Holdings(ctx context.Context, cell cluster.CellID) (map[cluster
 }
 
 // followMap gives take each page of a cell's map, and then its changes, until take reports true.
-func (v *view) followMap(ctx context.Context, patience time.Duration, cell cluster.CellID, take func(*wire.MapReply) bool) error {
+func (v *view) followMap(ctx context.Context, timeout time.Duration, cell cluster.CellID, take func(*wire.MapReply) bool) error {
 	var query wire.MapQuery
-	return v.converse(ctx, patience, quickResend, func() { v.askCell(cell, &query) }, func(from cluster.NodeID, reply wire.Control) bool {
+	return v.converse(ctx, timeout, quickResend, func() { v.askCell(cell, &query) }, func(from cluster.NodeID, reply wire.Control) bool {
 		page, ok := reply.(*wire.MapReply)
 		if !ok || page.Cell != cell {
 			return false

@@ -40,7 +40,7 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, e
 		return cluster.Spec{}, err
 	case d.Spec.ID == 0:
 		// By its id, so that a repeat cannot reach another node and found a second cluster.
-		if err := c.command(ctx, 0, d.Self.Contact(), createPatience*c.patience, &wire.Create{Spec: spec}); err != nil {
+		if err := c.command(ctx, 0, d.Self.Contact(), createTimeouts*c.timeout, &wire.Create{Spec: spec}); err != nil {
 			return cluster.Spec{}, fmt.Errorf("create the cluster at %s: %w", Printable(d.Self.Addr), err)
 		}
 		return spec, nil
@@ -78,7 +78,7 @@ func (c *Client) awaitMachines(ctx context.Context, options InitOptions) (*wire.
 		n := len(machinesOf(d))
 		if best == nil {
 			firstAnswer = time.Now()
-		} else if time.Since(bestHeard) < c.patience && cmp.Or(cmp.Compare(n, waiting), cmp.Compare(best.Self.ID, from)) < 0 && from != best.Self.ID {
+		} else if time.Since(bestHeard) < c.timeout && cmp.Or(cmp.Compare(n, waiting), cmp.Compare(best.Self.ID, from)) < 0 && from != best.Self.ID {
 			return false
 		}
 		if n != waiting && options.Waiting != nil {

@@ -82,9 +82,9 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 		}
 	}
 	// A pool holds at most one replica of a shard, however few pools are left.
-	share := 1 / float64(max(live-1, cluster.Copies))
+	share := 1 / float64(max(live-1, cluster.ReplicationFactor))
 	least := int(s.Spec.Cells)
-	if live <= cluster.Copies {
+	if live <= cluster.ReplicationFactor {
 		least *= 2 // a replica can only move within its pool
 	}
 	for i := range pools {

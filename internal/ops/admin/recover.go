@@ -169,7 +169,7 @@ func checkLost(cells []census, word string) error {
 
 func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 	shards := cell.spec.ShardsIn(cell.cell)
-	answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, cell.contacts(), commandPatience*c.patience, &wire.Inspect{Shards: shards})
+	answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, cell.contacts(), commandTimeouts*c.timeout, &wire.Inspect{Shards: shards})
 	if err != nil {
 		return fmt.Errorf("inspect cell %d: %w", cell.cell, err)
 	}
@@ -190,7 +190,7 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 }
 
 func (c *Client) fence(ctx context.Context, cell *cellRecovery) error {
-	answers, err := askAll[wire.Done](ctx, c, cell.spec.ID, cell.contacts(), commandPatience*c.patience, &wire.Fence{Nodes: cell.lost})
+	answers, err := askAll[wire.Done](ctx, c, cell.spec.ID, cell.contacts(), commandTimeouts*c.timeout, &wire.Fence{Nodes: cell.lost})
 	if err != nil {
 		return fmt.Errorf("fence in cell %d: %w", cell.cell, err)
 	}
@@ -219,7 +219,7 @@ func (c *Client) rebuild(ctx context.Context, cell *cellRecovery) error {
 		pending[cell.repairs[i].Shard()] = &cell.repairs[i]
 	}
 	var failures []error
-	err = s.converse(ctx, commandPatience*c.patience, slowResend, func() {
+	err = s.converse(ctx, commandTimeouts*c.timeout, slowResend, func() {
 		for _, repair := range pending {
 			s.send(contacts[repair.Node], &repair.Rebuild)
 		}

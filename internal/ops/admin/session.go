@@ -17,10 +17,10 @@ const (
 	// Questions are repeated quickly, and what makes a node work slowly.
 	quickResend = 100 * time.Millisecond
 	slowResend  = time.Second
-	// commandPatience multiplies the patience where a node must write to disk.
-	commandPatience = 5
-	// createPatience does so where the seed must first welcome every founder.
-	createPatience = 40
+	// commandTimeouts multiplies the timeout where a node must write to disk.
+	commandTimeouts = 5
+	// createTimeouts does so where the seed must first welcome every founder.
+	createTimeouts = 40
 	forever        = time.Duration(math.MaxInt64)
 )
 
@@ -58,8 +58,8 @@ func (s *session) send(to cluster.Contact, message wire.Control) {
 }
 
 // converse calls ask at intervals, and gives each reply to take until that reports true.
-func (s *session) converse(ctx context.Context, patience, interval time.Duration, ask func(), take func(cluster.NodeID, wire.Control) bool) error {
-	again, timeout := time.NewTicker(interval), time.After(patience)
+func (s *session) converse(ctx context.Context, timeout, interval time.Duration, ask func(), take func(cluster.NodeID, wire.Control) bool) error {
+	again, expired := time.NewTicker(interval), time.After(timeout)
 	defer again.Stop()
 	ask()
 	for {
@@ -73,11 +73,11 @@ func (s *session) converse(ctx context.Context, patience, interval time.Duration
 		case <-again.C:
 			// Waiting for a node to start makes sense, but not for a secret to change.
 			trouble := s.network.Trouble()
-			if patience == forever && (errors.Is(trouble, transport.ErrNeedsSecret) || errors.Is(trouble, transport.ErrMismatch)) {
+			if timeout == forever && (errors.Is(trouble, transport.ErrNeedsSecret) || errors.Is(trouble, transport.ErrMismatch)) {
 				return trouble
 			}
 			ask()
-		case <-timeout:
+		case <-expired:
 			return s.explain(errNoAnswer)
 		case <-ctx.Done():
 			return s.explain(ctx.Err())
@@ -93,7 +93,7 @@ func (s *session) explain(err error) error {
 }
 
 // askAll puts a question to each node, and returns the answers that came in time.
-func askAll[Answer any](ctx context.Context, c *Client, id cluster.ID, nodes []cluster.Contact, patience time.Duration, question wire.Control) (map[cluster.NodeID]*Answer, error) {
+func askAll[Answer any](ctx context.Context, c *Client, id cluster.ID, nodes []cluster.Contact, timeout time.Duration, question wire.Control) (map[cluster.NodeID]*Answer, error) {
 	answers := map[cluster.NodeID]*Answer{}
 	if len(nodes) == 0 {
 		return answers, nil
@@ -107,7 +107,7 @@ func askAll[Answer any](ctx context.Context, c *Client, id cluster.ID, nodes []c
 	for _, node := range nodes {
 		pending[node.ID] = node
 	}
-	err = s.converse(ctx, patience, min(slowResend, patience/10), func() {
+	err = s.converse(ctx, timeout, min(slowResend, timeout/10), func() {
 		for _, node := range pending {
 			s.send(node, question)
 		}
@@ -129,8 +129,8 @@ func askAll[Answer any](ctx context.Context, c *Client, id cluster.ID, nodes []c
 }
 
 // command has one node carry out a command.
-func (c *Client) command(ctx context.Context, id cluster.ID, node cluster.Contact, patience time.Duration, command wire.Control) error {
-	answers, err := askAll[wire.Done](ctx, c, id, []cluster.Contact{node}, patience, command)
+func (c *Client) command(ctx context.Context, id cluster.ID, node cluster.Contact, timeout time.Duration, command wire.Control) error {
+	answers, err := askAll[wire.Done](ctx, c, id, []cluster.Contact{node}, timeout, command)
 	if err != nil {
 		return err
 	}

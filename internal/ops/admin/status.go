@@ -52,7 +52,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	defer v.close()
 	answers, answered := make([]*wire.CellStatus, len(v.cells)), make([]time.Time, len(v.cells))
 	round := 0
-	err = v.converse(ctx, c.patience, quickResend, func() {
+	err = v.converse(ctx, c.timeout, quickResend, func() {
 		// With many cells, answers are mostly late because this machine is busy with them.
 		if round++; round > 1 && round%(1+len(v.cells)/4) != 0 {
 			return
@@ -144,7 +144,7 @@ func (c *Client) Locate(ctx context.Context, key []byte) (*Location, error) {
 	shard := v.spec.ShardOf(cluster.Hash(key))
 	cell := v.spec.CellOf(shard)
 	var route *wire.Route
-	err = v.followMap(ctx, c.patience, cell, func(page *wire.MapReply) bool {
+	err = v.followMap(ctx, c.timeout, cell, func(page *wire.MapReply) bool {
 		if i := slices.IndexFunc(page.Routes, func(r wire.Route) bool { return r.Shard == shard }); i >= 0 {
 			route = &page.Routes[i]
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
-	"github.com/spotkv/spotkv/internal/driver/bulk"
+	"github.com/spotkv/spotkv/internal/driver/snapshot"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -44,7 +44,7 @@ type reader struct {
 	zone    cluster.ZoneID
 	admin   *admin.Client
 	network *transport.Transport
-	copier  *bulk.Service
+	copier  *snapshot.Service
 	cells   []cellMap
 
 	mu     sync.Mutex
@@ -68,7 +68,7 @@ func newReader(from Source, rate float64) (*reader, error) {
 		return nil, err
 	}
 	none := func() int64 { return 0 }
-	r.copier = bulk.New(bulk.Options{LinkRate: scheduler.LinkRateFor(rate), Received: none, Sent: none, Dial: r.network.DialBulk})
+	r.copier = snapshot.New(snapshot.Options{LinkRate: scheduler.LinkRateFor(rate), Received: none, Sent: none, Dial: r.network.DialBulk})
 	return r, nil
 }
 
@@ -117,7 +117,7 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, w encod
 		if c, err = r.copyFrom(ctx, m, shard, least, w); err == nil || ctx.Err() != nil || isLocal(err) {
 			return c, err
 		}
-		if !errors.Is(err, bulk.ErrBusy) && !errors.Is(err, bulk.ErrRefused) {
+		if !errors.Is(err, snapshot.ErrBusy) && !errors.Is(err, snapshot.ErrRefused) {
 			r.mu.Lock()
 			r.failed[m.ID] = time.Now()
 			r.mu.Unlock()
@@ -188,7 +188,7 @@ func (r *reader) copyFrom(ctx context.Context, m *cluster.Machine, shard cluster
 		c.add(contentsOf(e))
 		return local(w.add(e))
 	}}
-	request := wire.CopyRequest{Cluster: spec.ID, Source: m.ID, Shard: shard, MinIndex: least, Class: wire.Backup}
+	request := wire.SnapshotRequest{Cluster: spec.ID, Source: m.ID, Shard: shard, MinIndex: least, Class: wire.Backup}
 	encoded, err := r.copier.Copy(ctx, *m, request, sink{rows.Add})
 	if err == nil {
 		err = rows.Finish()

@@ -99,7 +99,7 @@ func memory(x *request, args Args) error {
 }
 
 // savedReplicas is how many replicas beside one hold a write by the time it is acknowledged.
-const savedReplicas = cluster.Copies / 2
+const savedReplicas = cluster.ReplicationFactor / 2
 
 func checkTimeout(arg []byte) error {
 	if n, ok := resp.ParseInt(arg); !ok {

@@ -1,4 +1,4 @@
-package bulk
+package snapshot
 
 import (
 	"context"
@@ -92,7 +92,7 @@ func (c counting) Write(b []byte) (int, error) {
 
 func refetch(s *Service, addr string, count int) {
 	for s.ctx.Err() == nil {
-		request := wire.CopyRequest{Shard: cluster.ShardID(count), Class: wire.Repair}
+		request := wire.SnapshotRequest{Shard: cluster.ShardID(count), Class: wire.Repair}
 		_, _ = s.Copy(s.ctx, cluster.Machine{Addr: addr}, request, s.options.Stage())
 	}
 }

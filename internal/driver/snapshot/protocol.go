@@ -1,4 +1,4 @@
-package bulk
+package snapshot
 
 import (
 	"bufio"
@@ -14,14 +14,14 @@ import (
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
-// Version is the version of the bulk protocol. Every message carries it.
+// Version is the version of the snapshot protocol. Every message carries it.
 const Version = 2
 
 type kind uint8
 
 // A connection carries one copy at a time. The numbers are part of the protocol.
 const (
-	// From the receiver: a request has a wire.CopyRequest. A grant allows Count
+	// From the receiver: a request has a wire.SnapshotRequest. A grant allows Count
 	// more bytes of data, and Stamp is the receiver's clock.
 	kindRequest kind = iota + 1
 	kindGrant
@@ -80,8 +80,8 @@ func (c *conn) send(m message) error {
 }
 
 // receive returns a message whose body is valid until the next call.
-func (c *conn) receive(patience time.Duration) (message, error) {
-	if err := c.SetReadDeadline(time.Now().Add(patience)); err != nil {
+func (c *conn) receive(timeout time.Duration) (message, error) {
+	if err := c.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return message{}, err
 	}
 	return c.parse()

@@ -8,7 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
-func TestHandoversUseOnlySpareTime(t *testing.T) {
+func TestTransfersUseOnlySpareTime(t *testing.T) {
 	const now, replicas = cluster.Millis(1_000_000), 500
 	for _, c := range []struct {
 		deadline    cluster.Millis
@@ -23,7 +23,7 @@ func TestHandoversUseOnlySpareTime(t *testing.T) {
 	} {
 		h := NewHost(Env{Roster: roster.New(cluster.Machine{ID: 1, Deadline: c.deadline}, nil, nil, 0)}, 0)
 		h.time, h.ordered = now, make([]*Replica, replicas)
-		if all := h.handoverGap() * replicas / cluster.Copies; all < c.least || all > c.most {
+		if all := h.transferGap() * replicas / cluster.ReplicationFactor; all < c.least || all > c.most {
 			t.Errorf("with the deadline at %v, handing over takes %v", c.deadline.Sub(now), all)
 		}
 	}

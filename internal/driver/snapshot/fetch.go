@@ -1,4 +1,4 @@
-package bulk
+package snapshot
 
 import (
 	"cmp"
@@ -20,7 +20,7 @@ import (
 var _ node.Copier = (*Service)(nil)
 
 // Fetch implements node.Copier.
-func (s *Service) Fetch(source cluster.Machine, request wire.CopyRequest, done func(node.Copy, error)) (cancel func()) {
+func (s *Service) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Copy, error)) (cancel func()) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	if !s.enter() {
 		return cancel // the node has stopped, and runs no callbacks
@@ -45,7 +45,7 @@ func (s *Service) Fetch(source cluster.Machine, request wire.CopyRequest, done f
 
 // Copy receives a shard's rows and returns its state. Unlike Fetch it waits, and
 // needs no node. The rows are whole only if there is no error.
-func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire.CopyRequest, sink Sink) ([]byte, error) {
+func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire.SnapshotRequest, sink Sink) ([]byte, error) {
 	for {
 		c := s.pool.take(func(i idleConn) bool { return i.addr == source.Addr })
 		reused := c != nil
@@ -90,7 +90,7 @@ type inflow struct {
 	bytes int64
 }
 
-func (in *inflow) run(ctx context.Context, request wire.CopyRequest, sink Sink) ([]byte, error) {
+func (in *inflow) run(ctx context.Context, request wire.SnapshotRequest, sink Sink) ([]byte, error) {
 	if err := in.conn.send(message{kind: kindRequest, body: codec.Marshal(request)}); err != nil {
 		return nil, err
 	}

@@ -12,46 +12,46 @@ import (
 )
 
 const (
-	// maxHandovers bounds a node's handovers at one time. Each pauses its shard
+	// maxTransfers bounds a node's leadership transfers at one time. Each pauses its shard
 	// for as long as the whole group takes, so small groups keep the pause short.
-	maxHandovers = 16
-	// hintedTime is for the handovers after a hint or a drain. A whole pool may get a hint at once.
+	maxTransfers = 16
+	// hintedTime is for the leadership transfers after a hint or a drain. A whole pool may get a hint at once.
 	hintedTime = 2 * time.Second
 	// hintedGap is the most that is left between two of those, so that a small node is quick.
 	hintedGap = 20 * time.Millisecond
 )
 
-// handover passes leadership on in three stages. The successor is asked first,
+// transfer passes leadership on in three stages. The successor is asked first,
 // while writes go on. Then writes are held until it has every entry. Then it is
 // told to campaign.
-type handover struct {
+type transfer struct {
 	to    cluster.ReplicaID
-	stage handoverStage
+	stage transferStage
 	// until is when the stage runs out of time. With no stage, it is when another may begin.
 	until time.Duration
 }
 
-// handovers paces those of a whole node.
-type handovers struct {
+// transfers paces the leadership transfers of a whole node.
+type transfers struct {
 	running int
 	waiting []*Replica
 	// next is when the node may start another.
 	next time.Duration
 }
 
-type handoverStage uint8
+type transferStage uint8
 
 const (
-	offered handoverStage = iota + 1
+	offered transferStage = iota + 1
 	draining
 	passed
 )
 
 // pausing reports whether the leader must propose nothing.
-func (h *handover) pausing() bool { return h.stage >= draining }
+func (h *transfer) pausing() bool { return h.stage >= draining }
 
 // stageDeadline bounds each stage, and so how long writes wait on a bad successor.
-func (l *leader) stageDeadline() time.Duration { return l.r.now() + l.r.patience()*2/3 }
+func (l *leader) stageDeadline() time.Duration { return l.r.now() + l.r.suspicionTimeout()*2/3 }
 
 // standing ranks machines as leaders: by health, and the doomed by their deadlines.
 // A leader yields to any that stands higher.
@@ -100,18 +100,18 @@ func (l *leader) chooseSuccessor() *follower {
 
 func (l *leader) mayLead(position int) bool {
 	f := &l.followers[position]
-	return f.id != l.r.ID() && l.config().Members[position].Role&cluster.Incoming != 0 && l.caughtUp(f) && !f.peer.Dubious(l.r.now())
+	return f.id != l.r.ID() && l.config().Members[position].Role&cluster.Incoming != 0 && l.caughtUp(f) && !f.peer.Suspect(l.r.now())
 }
 
-// offerLead starts a handover, now or when the node has room for one more.
+// offerLead starts a leadership transfer, now or when the node has room for one more.
 func (l *leader) offerLead(f *follower) {
-	h, line := l.r.host, &l.r.host.handovers
-	if h.now < l.handover.until {
+	h, line := l.r.host, &l.r.host.transfers
+	if h.now < l.transfer.until {
 		return
 	}
 	// An outgoing leader holds up a move, and moves are spread out already.
-	if line.running >= maxHandovers || (h.now < line.next && !l.outgoing()) {
-		h.awaitHandover(l.r)
+	if line.running >= maxTransfers || (h.now < line.next && !l.outgoing()) {
+		h.awaitTransfer(l.r)
 		return
 	}
 	line.running++
@@ -120,19 +120,19 @@ func (l *leader) offerLead(f *follower) {
 		if h.now-line.next > lazyInterval {
 			line.next = h.now
 		}
-		line.next += h.handoverGap()
+		line.next += h.transferGap()
 	}
-	l.handover = handover{f.id, offered, l.stageDeadline()}
+	l.transfer = transfer{f.id, offered, l.stageDeadline()}
 	l.hurry()
 	l.send(f, wire.Offer, 0)
 	l.r.wake()
 }
 
-// handoverGap spreads a doomed node's handovers over about half of its spare time,
+// transferGap spreads a doomed node's leadership transfers over about half of its spare time,
 // if it leads a fifth of its replicas. A whole pool's at once would keep the cell's
 // processors from requests, and every new leader starts with a cold cache.
-func (h *Host) handoverGap() time.Duration {
-	leaders := time.Duration(max(len(h.ordered)/cluster.Copies, 1))
+func (h *Host) transferGap() time.Duration {
+	leaders := time.Duration(max(len(h.ordered)/cluster.ReplicationFactor, 1))
 	switch self := h.self(); {
 	case !self.Prompt():
 	case self.Doomed():
@@ -149,54 +149,54 @@ func (r *Replica) wouldLead() bool {
 }
 
 func (l *leader) onOfferReply(f *follower, accepted bool) {
-	if l.handover.stage == offered && l.handover.to == f.id && accepted {
-		l.handover = handover{f.id, draining, l.stageDeadline()}
+	if l.transfer.stage == offered && l.transfer.to == f.id && accepted {
+		l.transfer = transfer{f.id, draining, l.stageDeadline()}
 		l.r.touch()
 	}
 }
 
 // passLead tells the successor to campaign, once every write has been answered.
 func (l *leader) passLead() {
-	if l.handover.stage != draining || l.r.Applied() < l.end() {
+	if l.transfer.stage != draining || l.r.Applied() < l.end() {
 		return
 	}
-	if f := l.follower(l.handover.to); f != nil && f.match >= l.last {
+	if f := l.follower(l.transfer.to); f != nil && f.match >= l.last {
 		// It will not campaign with a committed configuration still to apply.
 		l.send(f, wire.Committed, 0)
 		l.send(f, wire.TimeoutNow, 0)
-		l.handover = handover{f.id, passed, l.stageDeadline()}
+		l.transfer = transfer{f.id, passed, l.stageDeadline()}
 	}
 }
 
-func (l *leader) tickHandover() {
-	if l.handover.stage != 0 && l.r.now() >= l.handover.until {
-		l.endHandover()
+func (l *leader) tickTransfer() {
+	if l.transfer.stage != 0 && l.r.now() >= l.transfer.until {
+		l.endTransfer()
 		// Transfers that keep failing must leave room for writes, and for parking.
-		l.handover.until = l.stageDeadline()
+		l.transfer.until = l.stageDeadline()
 		l.r.retryHeld()
 		l.reconsider()
 	}
 }
 
-func (l *leader) endHandover() {
-	if l.handover.stage != 0 {
-		l.handover = handover{}
-		l.r.host.handovers.running--
+func (l *leader) endTransfer() {
+	if l.transfer.stage != 0 {
+		l.transfer = transfer{}
+		l.r.host.transfers.running--
 	}
 }
 
-func (h *Host) awaitHandover(r *Replica) {
-	if !slices.Contains(h.handovers.waiting, r) {
-		h.handovers.waiting = append(h.handovers.waiting, r)
+func (h *Host) awaitTransfer(r *Replica) {
+	if !slices.Contains(h.transfers.waiting, r) {
+		h.transfers.waiting = append(h.transfers.waiting, r)
 	}
 }
 
-func (h *Host) resumeHandovers() {
-	line := &h.handovers
+func (h *Host) resumeTransfers() {
+	line := &h.transfers
 	if h.now < line.next { // the node's prospects may have worsened since
-		line.next = min(line.next, h.now+h.handoverGap())
+		line.next = min(line.next, h.now+h.transferGap())
 	}
-	for room := maxHandovers - line.running; room > 0 && len(line.waiting) > 0 && h.now >= line.next; room-- {
+	for room := maxTransfers - line.running; room > 0 && len(line.waiting) > 0 && h.now >= line.next; room-- {
 		if l := line.waiting[0].leader; l != nil {
 			l.reconsider()
 		}

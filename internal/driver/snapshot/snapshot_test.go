@@ -1,4 +1,4 @@
-package bulk
+package snapshot
 
 import (
 	"bufio"
@@ -67,7 +67,7 @@ func options(linkRate int64) Options {
 		LinkRate: linkRate, Received: none, Sent: none,
 		Post:  func(f func()) { f() },
 		Stage: func() Staged { return &table{} },
-		Open:  func(r wire.CopyRequest) (Source, error) { return source{count: int(r.Shard)}, nil },
+		Open:  func(r wire.SnapshotRequest) (Source, error) { return source{count: int(r.Shard)}, nil },
 	}
 }
 
@@ -108,7 +108,7 @@ type outcome struct {
 
 func fetch(s *Service, source cluster.Machine, count int, class wire.Class) (<-chan outcome, func()) {
 	result, began := make(chan outcome, 1), time.Now()
-	return result, s.Fetch(source, wire.CopyRequest{Shard: cluster.ShardID(count), Class: class}, func(c node.Copy, err error) {
+	return result, s.Fetch(source, wire.SnapshotRequest{Shard: cluster.ShardID(count), Class: class}, func(c node.Copy, err error) {
 		if err == nil && (string(c.State) != "state" || *c.Rows.(*table) != table{count, true}) {
 			err = fmt.Errorf("wrong copy: %q, %+v", c.State, c.Rows)
 		}
@@ -237,7 +237,7 @@ func TestBadCopiesFail(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			sender := options(0)
 			c.source.count = 50
-			sender.Open = func(wire.CopyRequest) (Source, error) { return c.source, c.open }
+			sender.Open = func(wire.SnapshotRequest) (Source, error) { return c.source, c.open }
 			r := newRig(t, options(0), sender)
 			r.wrap = func(conn net.Conn) net.Conn { return &faulty{Conn: conn, fault: c.fault} }
 			o := <-r.start(0, 50, wire.Repair)

@@ -1,4 +1,4 @@
-package bulk
+package snapshot
 
 import (
 	"context"
@@ -29,17 +29,17 @@ func (s *Service) Serve(raw net.Conn) {
 	c := newConn(raw)
 	var out *outflow
 	for {
-		patience := servingIdle
+		timeout := servingIdle
 		if out != nil && !out.isOver() {
-			patience = receiverSilence
+			timeout = receiverSilence
 		}
-		m, err := c.receive(patience)
+		m, err := c.receive(timeout)
 		if err != nil {
 			return
 		}
 		switch {
 		case m.kind == kindRequest && (out == nil || out.isOver()):
-			var request wire.CopyRequest
+			var request wire.SnapshotRequest
 			if codec.Unmarshal(m.body, &request) != nil {
 				return
 			}
@@ -106,7 +106,7 @@ func (o *outflow) isOver() bool {
 }
 
 // run returns an error if the connection is of no more use.
-func (o *outflow) run(ctx context.Context, request wire.CopyRequest) error {
+func (o *outflow) run(ctx context.Context, request wire.SnapshotRequest) error {
 	o.waiter = newWaiter(ctx, o.conn)
 	last, err := o.copy(request)
 	if err != nil {
@@ -123,7 +123,7 @@ func (o *outflow) run(ctx context.Context, request wire.CopyRequest) error {
 }
 
 // copy sends the stream, and returns the message that ends it.
-func (o *outflow) copy(request wire.CopyRequest) (message, error) {
+func (o *outflow) copy(request wire.SnapshotRequest) (message, error) {
 	if !o.service.admit(o.job) {
 		return message{kind: kindBusy}, nil
 	}

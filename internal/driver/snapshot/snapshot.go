@@ -1,9 +1,9 @@
-// Package bulk copies shards between nodes, on connections of their own and
+// Package snapshot copies shards between nodes, on connections of their own and
 // paced so that requests on the same links hardly notice.
 //
 // The receiver grants a sender one small chunk at a time, so any number of senders
 // stay within its link. Both ends ask their node's scheduler for each chunk.
-package bulk
+package snapshot
 
 import (
 	"context"
@@ -56,7 +56,7 @@ type Options struct {
 	// Stage makes a place for a copy that is arriving.
 	Stage func() Staged
 	// Open returns a shard for a copy that is leaving. It may block.
-	Open func(wire.CopyRequest) (Source, error)
+	Open func(wire.SnapshotRequest) (Source, error)
 }
 
 // Service fetches and serves a node's copies. It implements node.Copier.
