@@ -7,6 +7,8 @@ type Progress struct {
 	Run, Batch uint64
 	// Ask wants a Recollection.
 	Ask bool `cbor:",omitempty"`
+	// Old means that the sender's disk is marked as old. Its batches count only against disks that are marked too.
+	Old bool `cbor:",omitempty"`
 }
 
 // Recollection answers a Progress of run Run with the latest batch that any other run of that node reported.

@@ -118,18 +118,17 @@ func (n *Node) tickRestart() time.Duration {
 		s.stamped = self.Version
 		n.host.Stamp()
 	}
-	// An old disk reports nothing, so that the right one can still be put back.
-	if now >= s.nextProgress && batch != s.reported && !s.oldDisk {
+	if now >= s.nextProgress && batch != s.reported {
 		s.nextProgress, s.reported = now+progressInterval, batch
 		for _, id := range n.witnesses() {
-			n.send(id, &wire.Progress{Run: run, Batch: batch})
+			n.send(id, &wire.Progress{Run: run, Batch: batch, Old: s.oldDisk})
 		}
 	}
 	if !s.asking {
 		return never
 	}
 	if now >= s.nextAsk {
-		n.inquire(&wire.Progress{Run: run, Ask: true})
+		n.inquire(&wire.Progress{Run: run, Ask: true, Old: s.oldDisk})
 	}
 	return s.nextAsk
 }
@@ -139,6 +138,9 @@ func (n *Node) inquire(ask *wire.Progress) {
 	s, waited := &n.restart, n.now.Mono-n.restart.began
 	if !n.host.Doubtful() && !n.host.Inquiry.Checking {
 		n.keeper.stale = n.keeper.stale || s.oldDisk || s.stop != nil
+		if s.oldDisk {
+			s.reported = 0 // from now on its progress counts against any disk
+		}
 		s.asking, s.oldDisk, s.sinceOld, s.stop, s.answered = false, false, nil, nil, nil
 	} else {
 		if s.oldDisk && n.noteLineage() {

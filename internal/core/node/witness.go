@@ -20,7 +20,10 @@ const (
 
 // testimony is what a node remembers of others' disks. It is stored with its identity.
 type testimony struct {
-	Progress map[cluster.NodeID]progress
+	// OnOld has what nodes reported from disks marked as old. It is kept from
+	// the rest, so that the right disk can still be put back.
+	Progress progressTable
+	OnOld    progressTable `cbor:",omitempty"`
 	// Claims has each node's last granted claim. None is granted at or below
 	// Floor, the latest batch of any that was forgotten.
 	Claims map[cluster.NodeID]wire.Claim
@@ -33,16 +36,26 @@ type progress struct {
 	Run, Batch, Earlier uint64
 }
 
+type progressTable map[cluster.NodeID]progress
+
+// hear takes in a report, and returns the latest batch that the sender's disk should have held at its start.
+func (t *testimony) hear(node cluster.NodeID, p *wire.Progress) uint64 {
+	if !p.Old {
+		return t.Progress.note(node, p.Run, p.Batch)
+	}
+	return max(t.Progress.note(node, p.Run, 0), t.OnOld.note(node, p.Run, p.Batch))
+}
+
 // note takes in a report, and returns the latest batch of the node's other runs.
-func (t *testimony) note(node cluster.NodeID, run, batch uint64) (earlier uint64) {
-	p := t.Progress[node]
+func (t *progressTable) note(node cluster.NodeID, run, batch uint64) (earlier uint64) {
+	p := (*t)[node]
 	if p.Run != run {
 		p = progress{Run: run, Earlier: max(p.Earlier, p.Batch)}
 	}
-	if p.Batch = max(p.Batch, batch); t.Progress == nil {
-		t.Progress = map[cluster.NodeID]progress{}
+	if p.Batch = max(p.Batch, batch); *t == nil {
+		*t = progressTable{}
 	}
-	t.Progress[node] = p
+	(*t)[node] = p
 	return p.Earlier
 }
 
@@ -72,7 +85,7 @@ func (n *Node) onProgress(from cluster.NodeID, p *wire.Progress) {
 	if peer := n.roster.Get(from); peer == nil || (uint64(peer.Boot) != p.Run && !p.Ask) {
 		return // it may be a twin that has been outbid
 	}
-	earlier := n.testimony.note(from, p.Run, p.Batch)
+	earlier := n.testimony.hear(from, p)
 	if p.Ask {
 		n.send(from, &wire.Recollection{Run: p.Run, Batch: earlier})
 	} else if n.keeper.progressDue == 0 {
@@ -91,6 +104,8 @@ func (n *Node) onClaim(from cluster.NodeID, claim *wire.Claim) {
 
 // currentTestimony leaves out the progress of machines that the cell has forgotten.
 func (n *Node) currentTestimony() testimony {
-	maps.DeleteFunc(n.testimony.Progress, func(id cluster.NodeID, _ progress) bool { return n.roster.Get(id) == nil })
+	forgotten := func(id cluster.NodeID, _ progress) bool { return n.roster.Get(id) == nil }
+	maps.DeleteFunc(n.testimony.Progress, forgotten)
+	maps.DeleteFunc(n.testimony.OnOld, forgotten)
 	return n.testimony
 }

@@ -36,9 +36,21 @@ func TestWitnessGrantsAStopOnce(t *testing.T) {
 func TestWitnessRecallsOnlyOtherRuns(t *testing.T) {
 	var witness testimony
 	for _, c := range [][3]uint64{{1, 50, 0}, {1, 40, 0}, {2, 0, 50}, {2, 90, 50}, {3, 0, 90}, {4, 0, 90}} {
-		if got := witness.note(7, c[0], c[1]); got != c[2] {
+		if got := witness.hear(7, &wire.Progress{Run: c[0], Batch: c[1]}); got != c[2] {
 			t.Errorf("run %d at batch %d is told %d, want %d", c[0], c[1], got, c[2])
 		}
+	}
+}
+
+func TestProgressOnAnOldDiskIsNotHeldAgainstTheRightOne(t *testing.T) {
+	var witness testimony
+	witness.hear(7, &wire.Progress{Run: 1, Batch: 50})
+	witness.hear(7, &wire.Progress{Run: 2, Batch: 90, Old: true})
+	if got := witness.hear(7, &wire.Progress{Run: 3, Ask: true}); got != 50 {
+		t.Errorf("the right disk is told %d, want 50", got)
+	}
+	if got := witness.hear(7, &wire.Progress{Run: 4, Ask: true, Old: true}); got != 90 {
+		t.Errorf("an image of the old disk is told %d, want 90", got)
 	}
 }
 
