@@ -108,12 +108,17 @@ type Urgency struct {
 // Routine reports whether the copy only improves balance.
 func (u Urgency) Routine() bool { return u.Safe >= cluster.ReplicationFactor }
 
+// deadlineGrain is how finely deadlines are ranked, in milliseconds. A pool's notices come moments
+// apart. In that order its machines would be emptied one by one, each in a rush while the rest idle.
+// A pool whose deadlines straddle a step goes in two groups.
+const deadlineGrain = 2000
+
 // Compare is negative if u goes first: fewest safe copies, then earliest deadline.
 func (u Urgency) Compare(other Urgency) int {
 	switch {
 	case u.Safe != other.Safe:
 		return u.Safe - other.Safe
-	case u.Deadline == other.Deadline:
+	case u.Deadline/deadlineGrain == other.Deadline/deadlineGrain && (u.Deadline == 0) == (other.Deadline == 0):
 		return 0
 	case other.Deadline == 0 || (u.Deadline != 0 && u.Deadline < other.Deadline):
 		return -1

@@ -19,6 +19,8 @@ const (
 	// copysetShare is how long a small repair may take to keep a copyset together, as a share
 	// of the time that one link needs for a whole machine. A large one gets no longer.
 	copysetShare = 0.05
+	// scatterBytes is the size above which the shards of a copyset do not stand together in the line.
+	scatterBytes = 1 << 20
 )
 
 // copysetOf returns a digest of the machines of some members.
@@ -36,8 +38,8 @@ func (s *shard) copysetOf(members cluster.MemberSet) (copyset uint64) {
 // if that is among its options and would not hold the repair up.
 func (p *Planner) copysetDestination(s *shard, safe int, options []option) *machine {
 	r := &p.repairs
-	m := r.lastTo
-	if m == nil || r.lastCopyset != s.copyset || safe < cluster.SavePools {
+	m := p.byID[r.sentTo[s.copyset]]
+	if m == nil || safe < cluster.SavePools {
 		return nil
 	}
 	allowed := slices.ContainsFunc(options, func(o option) bool { return o.group == m.group })

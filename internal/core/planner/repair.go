@@ -36,11 +36,8 @@ type repairs struct {
 	// resume is where the last pass beyond the head of the line ended.
 	resume ticket
 	batch  []ticket
-	// lastTo is the last destination chosen, for a shard of lastCopyset.
-	lastTo      *machine
-	lastCopyset uint64
-	// waves has one deadline for each wave that has had a shard in the line since it was last empty.
-	waves []cluster.Millis
+	// sentTo has the last destination of each copyset, since the line was last empty.
+	sentTo map[uint64]cluster.NodeID
 	// firstCome turns triage off, to measure what it is worth.
 	firstCome bool
 }
@@ -48,19 +45,20 @@ type repairs struct {
 // ticket is a shard's place in the line.
 type ticket struct {
 	wire.Urgency
-	// copyset breaks ties, so that the shards of one stand together.
-	copyset uint64
-	weight  int64
-	full    fullZones
-	shard   *shard
+	// group breaks ties, so that the small shards of a copyset stand together. Large ones
+	// are scattered: in a row they would swamp the few machines that can send them.
+	group  uint64
+	weight int64
+	full   fullZones
+	shard  *shard
 }
 
 func (t ticket) before(u ticket) bool {
 	if c := t.Compare(u.Urgency); c != 0 {
 		return c < 0
 	}
-	if t.copyset != u.copyset {
-		return t.copyset < u.copyset
+	if t.group != u.group {
+		return t.group < u.group
 	}
 	return t.shard.id < u.shard.id
 }
@@ -70,26 +68,14 @@ func (t ticket) urgent() bool {
 	return t.Safe < cluster.SavePools || (t.Safe == cluster.SavePools && t.Deadline == 0)
 }
 
-// waveOf returns the deadline that a shard has in the line. A pool's notices come moments
-// apart. In that order its machines would be emptied one by one, each in a rush while the rest idle.
-func (r *repairs) waveOf(deadline cluster.Millis) cluster.Millis {
-	if r.line.Len() == 0 {
-		r.waves = r.waves[:0]
-	}
-	for _, wave := range r.waves {
-		if wave.Sub(deadline).Abs() < tailTime {
-			return wave
-		}
-	}
-	r.waves = append(r.waves, deadline)
-	return deadline
-}
-
 // enlist puts a shard in the line, moves it, or takes it out.
 func (r *repairs) enlist(s *shard) {
 	var t ticket
 	if (s.short() || s.useless != 0 || s.unseat) && s.orderable() {
-		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: r.waveOf(s.deadline)}, copyset: s.copyset, full: s.fullZones(), shard: s}
+		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: s.deadline}, group: s.copyset, full: s.fullZones(), shard: s}
+		if s.bytes > scatterBytes {
+			t.group = (uint64(s.id) + 1) * 0x9e3779b97f4a7c15
+		}
 		t.weight = s.weight() * int64(s.vacancies+bits.OnesCount16(uint16(s.failing)))
 		switch {
 		case r.firstCome:
@@ -105,6 +91,9 @@ func (r *repairs) enlist(s *shard) {
 		r.line.Delete(s.ticket)
 	}
 	if t.shard != nil {
+		if r.line.Len() == 0 {
+			r.sentTo = map[uint64]cluster.NodeID{}
+		}
 		r.line.Set(t)
 		r.stirred = true
 	}
@@ -178,7 +167,7 @@ func (p *Planner) mend(s *shard) {
 	case len(s.nodes) < cluster.MaxMembers:
 		safe := min(s.ticket.Safe, cluster.ReplicationFactor-1)
 		if to := p.destination(s, safe); to != nil {
-			p.repairs.lastTo, p.repairs.lastCopyset = to, s.copyset
+			p.repairs.sentTo[s.copyset] = to.ID
 			p.send(s, order{action: wire.AddReplica, to: to, replica: s.replacedBy(to), safe: safe})
 		}
 	}
