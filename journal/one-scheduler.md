@@ -56,5 +56,5 @@ All processors did a little better here, probably since more threads get more of
 ## What is left
 
 A move's CPU is mostly wake-ups, and pacing adds to them. In a profile of paced 40 MB moves, 18% was Go's monitor thread and 16% the kernel
-zeroing pages for buffered writes. Direct writes should remove the second. Larger chunks would cut the first, but a request waits behind a
+zeroing pages for buffered writes. Direct writes have since [removed the second](sparing-survivors.md). Larger chunks would cut the first, but a request waits behind a
 chunk, and the file copy that left p99 alone used 128 KiB. They went from that to 256 KiB, unmeasured. Small moves cost their five log entries, which only moving a copyset's shards together would share.
