@@ -239,7 +239,10 @@ func (r *Router) takeRoutes(c *cell, reply *wire.MapReply) {
 		}
 		s := &r.shards[route.Shard]
 		if len(route.Voters) > 0 {
-			clear(s.voters[copy(s.voters[:], route.Voters):])
+			was := s.voters
+			if clear(s.voters[copy(s.voters[:], route.Voters):]); s.voters != was {
+				s.refusals = refusals{}
+			}
 			s.routed = true
 		}
 		// Within a term, what the replicas said is fresher than the planner's word.

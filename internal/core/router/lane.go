@@ -46,7 +46,7 @@ func (r *Router) hold(c *call, why obstacle) {
 	if failing {
 		s.failingUntil[kind] = r.now.Mono + failingMemory
 	}
-	hopeless := failing || why == parked
+	hopeless := why == parked || (failing && ((why != noLeader && why != silentLeader) || r.allRefused(s)))
 	l := s.lanes[c.laneKind()]
 	if hopeless && !c.mayApply() {
 		r.fail(c, why.describe(c.Shard))

@@ -31,10 +31,11 @@ func (r *Router) search(id cluster.ShardID, voterAnswers bool) *peer {
 // noteGuide takes in whether the node that was asked knew the way.
 func (r *Router) noteGuide(s *shard, c *call, asked *peer, reply *wire.Reply) {
 	if reply.Status == wire.NotLeader && reply.Leader == 0 {
+		s.refusals.note(s, asked.ID, r.now.Mono)
 		s.leaderless = min(s.leaderless+1, uint8(len(s.voters)))
 		return
 	}
-	s.leaderless = 0
+	s.leaderless, s.refusals = 0, refusals{}
 	if !c.searching || slices.Contains(s.voters[:], asked.ID) {
 		return
 	}

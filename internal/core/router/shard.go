@@ -34,6 +34,7 @@ type shard struct {
 	// These are kept for reads and for writes.
 	served       [2]time.Duration
 	failingUntil [2]time.Duration
+	refusals     refusals
 }
 
 // choose returns the node to ask, or nil, and the leader that it is asked in place of.

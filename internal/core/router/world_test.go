@@ -39,6 +39,8 @@ type world struct {
 	// answer, if set, replaces the leader's part. A nil reply is none.
 	answer func(*wire.Request) *wire.Reply
 
+	// unaware means that no other voter knows of the leader.
+	unaware bool
 	// setBack is how far every wall clock has been set back.
 	setBack time.Duration
 	// lagging are the voters that lack the last write.
@@ -176,6 +178,8 @@ func (w *world) reply(id cluster.NodeID, q *wire.Request) *wire.Reply {
 	switch {
 	case q.Poll.Want != 0:
 		return w.attest(id, q)
+	case id != w.leader && w.unaware:
+		return &wire.Reply{Status: wire.NotLeader}
 	case id != w.leader:
 		return &wire.Reply{Status: wire.NotLeader, Leader: w.leader, Term: w.term}
 	case w.answer != nil:
