@@ -40,8 +40,6 @@ const (
 	Missing
 	// Settled tells a candidate that the entry at Index with LogTerm is committed.
 	Settled
-	// Tail gives a candidate the entries that it lacks. It is like an Append, but from a voter with no leader.
-	Tail
 
 	// Add kinds above this line. A build drops those from here on unread.
 	unknownShardKind

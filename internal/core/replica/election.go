@@ -176,11 +176,8 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 	if term, ok := r.log.term(settled); ok && m.Kind == wire.PreVote && settled > m.Commit {
 		r.send(&wire.ShardMessage{Kind: wire.Settled, To: m.From, Term: r.Term(), Index: settled, LogTerm: term})
 	}
-	better := r.log.behind(m.Index, m.LogTerm)
+	better := m.LogTerm > r.log.lastTerm() || (m.LogTerm == r.log.lastTerm() && m.Index > r.log.last())
 	same := m.LogTerm == r.log.lastTerm() && m.Index == r.log.last()
-	if m.Kind == wire.PreVote && !better && !same && r.stalled() {
-		r.sendTail(m)
-	}
 	if m.Kind == wire.PreVote && !better && !same && e.lead == 0 && (r.now()-e.since < r.suspicionTimeout() || r.awaitsPreVote(m.From)) {
 		r.campaignIn(0) // its turn has come, since those ahead of it may all lack the last entries
 	}

@@ -57,11 +57,6 @@ func (l *raftLog) has(index, term uint64) bool {
 	return ok && found == term
 }
 
-// behind reports whether Raft ranks the log below one that ends with the given entry.
-func (l *raftLog) behind(index, term uint64) bool {
-	return term > l.lastTerm() || (term == l.lastTerm() && index > l.last())
-}
-
 // after returns the entries after an index, which must be base or later.
 func (l *raftLog) after(index uint64) []*raftpb.Entry { return l.entries[index-l.base():] }
 

@@ -96,8 +96,6 @@ func (r *Replica) handle(m *wire.ShardMessage) {
 		r.onTimeoutNow(m)
 	case wire.Settled:
 		r.onSettled(m)
-	case wire.Tail:
-		r.onTail(m)
 	case wire.Superseded:
 		r.onSuperseded(m.Index)
 	default:

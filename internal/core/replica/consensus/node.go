@@ -124,13 +124,6 @@ func (n *Node) Commit(index uint64) {
 	n.ForgetLeader()
 }
 
-// Adopt takes the entries and commit index of a message from a replica that does not lead, as a
-// follower of nobody in a term that is at least its own. The acknowledgement is addressed to no replica.
-func (n *Node) Adopt(term uint64, m *wire.ShardMessage) {
-	n.Step(&wire.ShardMessage{Kind: wire.Append, From: nobody, To: n.id, Term: term, Index: m.Index, LogTerm: m.LogTerm, Commit: m.Commit, Entries: m.Entries})
-	n.ForgetLeader()
-}
-
 // Acknowledge has a leader count a member's log as durable up to an index.
 func (n *Node) Acknowledge(member cluster.ReplicaID, term, index uint64) {
 	n.Step(&wire.ShardMessage{Kind: wire.AppendReply, From: member, To: n.id, Term: term, Index: index})
