@@ -24,7 +24,7 @@ var voiceMutants = []struct {
 		{"core/replica/doubt.go", "absentFor = 65 * time.Second", "absentFor = time.Second / 2"},
 	}},
 	{"no veto by a longer log", "a_longer_log_vetoes", notLinearizable, []edit{
-		{"core/replica/ballot.go", "vetoFor = 10 * time.Second", "vetoFor = 0 * time.Second"},
+		{"core/replica/ballot.go", "vetoFor = absentFor", "vetoFor = 0"},
 	}},
 	{"witnesses that remember nothing", "three_old_disks", notLinearizable, []edit{
 		{"core/node/witness.go", "return p.Earlier", "return 0"},

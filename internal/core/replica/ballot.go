@@ -2,15 +2,14 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // vetoFor is how long a voter with a longer log keeps a candidate from winning
-// without it on doubtful votes. It spans at least two campaigns.
-const vetoFor = 10 * time.Second
+// without it on doubtful votes. Such a voter is absent only from when it was last heard.
+const vetoFor = absentFor
 
 // ballot is the votes that one round of a campaign has been granted.
 type ballot struct {
