@@ -40,3 +40,9 @@ condemn innocent requests.
 
 With real processes, from 10 s after the cut no call failed and the longest took 0.04 s. In the simulation, 1,500 runs with random cuts among
 a gateway, the voters and the planner, one way or both, cost no request from the moment of the cut.
+
+## A hub with a short log
+
+If the only voter that reaches a majority has a shorter log than one of them, nobody can win. We let stalled voters send it the entries that it lacked (`ff90166`),
+and reverted that. A voter could then replace an entry that it had acknowledged, unknown to its leader, which went on to save the write on two copies. A model-made
+review reproduced the loss; 102,000 seeds had not. Counting only acknowledgements that reach the leader's first entry might make it safe, and was not tried.

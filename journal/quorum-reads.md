@@ -59,3 +59,8 @@ node got 2,760 requests a second instead of 1,430. Merging equal polls would not
   waited 184 ms. Now one follower is told at once, and it takes 6 to 7 ms. See [fan-out](fan-out.md) for the price.
 - **The first figures for the chain were unfair:** 6.0 frames. An answer without a value went back by way of the leader and was ignored, so one read in five was tried twice.
 - **Leader reads asked too many.** A tick that came before a round began took the last round's time for this one's: 2.67 `ReadIndex`s a read on a quiet cluster, and now 2.0.
+
+## On separate machines
+
+One run each on the [fleet](../docs/benchmarks.md#on-separate-machines), while its hosts were quiet. Reads' p50 and p99 went from the first release's 3.6 and 10.1 ms to 2.1 and 7.0.
+Writes' went from 3.9 and 9.3 to about 4.5 and 12. A node's CPU stayed at a quarter of a core, and its machine's packets fell from 11,400 a second to 6,800.

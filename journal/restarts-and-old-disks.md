@@ -55,3 +55,8 @@ Nor does a shard that is parked on one voter come back by itself if that voter r
 ("all, below three"), and the simulation forked its log that way; `simulation.md` has the story and the fix that failed.
 
 Twins, two old disks and restarts on an intact disk were taken up later, in `one-voice.md`.
+
+## How long a veto lasts
+
+A refusal from a longer log first held doubtful votes back for 10 s, enough for two campaigns. About one seed in 100,000 lost the good voter's refusals for longer, just as the
+others' wait ended, and a saved write with them. The veto now lasts as long as the wait itself. The price is that wait again if the good voter then dies.

@@ -62,3 +62,6 @@ No change helped by itself: whichever machine is still overloaded sets the tail.
 The wave is still two to three times calm. These machines tunnel their network on their own cores, and a survivor's process spends about as long waiting for a core
 as on one. A byte costs it TLS, a checksum and several wake-ups, at the priority of requests; the file copy had no TLS and ran at idle priority.
 A process of its own for snapshots, at that priority, is the design not yet tried. The governor of processors also switched seven times in 5 s of one trace, each a stop of the world.
+
+The final form was measured only after the hosts had become busier, with calm at twice its earlier p99 ([the figures](../docs/benchmarks.md#results)). Its wave was 2.4 to 2.9 times calm.
+The first release, an hour earlier, had 10.1 and 9.3 ms when calm and 42 and 43 in the wave. The two were not run in turn.
