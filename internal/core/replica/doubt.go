@@ -74,7 +74,7 @@ func (r *Replica) waitsForAbsent() time.Duration {
 	if hope.AddDoubtful(self, standing|cluster.Waited); !c.Carries(hope) {
 		return 0
 	}
-	return max(r.doubtSince+absentFor-r.now(), 0)
+	return max(r.doubtSince+absentFor, r.election.vetoedUntil, r.now()) - r.now()
 }
 
 // sign says on a message which incarnation sends it.
