@@ -7,6 +7,10 @@ import "fmt"
 // node's Format has reached that number. Zero, in older records, means one.
 type Format uint16
 
+// Format2 is the first format that the second release (16adb7a) does not read. What is
+// new in it may be written, stored or sent only once the cluster has reached it.
+const Format2 Format = 2
+
 // Formats is the range that a release can work in.
 type Formats struct {
 	Oldest Format `json:"oldest"`
@@ -14,7 +18,7 @@ type Formats struct {
 }
 
 // BuildFormats is this release's range.
-var BuildFormats = Formats{Oldest: 1, Newest: 1}
+var BuildFormats = Formats{Oldest: 1, Newest: Format2}
 
 // A cluster moves to a format in two steps. When every cell can read it, each
 // cell requires it, which turns older machines away. When every cell requires it,
