@@ -2,13 +2,9 @@ package scenarios
 
 import (
 	"archive/zip"
-	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,42 +19,11 @@ import (
 
 // Each directory under testdata/formats was written by a release: the data
 // directories of a five-node cluster that was killed, and a backup of it. Every
-// later release must read them all. So what they hold, below, must not change.
+// later release must read them all.
 const (
-	formatsDir   = "testdata/formats"
-	sampleNodes  = 5
-	sampleScript = "return redis.call('get', KEYS[1])"
-	// A sample has each key once for each of these. Keys of the first were
-	// checkpointed, and those of the second are only in the log.
-	inRows, inLog = "rows", "log"
+	formatsDir  = "testdata/formats"
+	sampleNodes = 5
 )
-
-// sampleKey is a string, or a hash if it has fields.
-type sampleKey struct {
-	value   string
-	fields  map[string]string
-	expires bool
-}
-
-func sampleKeys(part string) map[string]sampleKey {
-	large := map[string]string{}
-	for i := range 300 {
-		large[fmt.Sprint("item", i)] = fmt.Sprint(part, i)
-	}
-	keys := map[string]sampleKey{
-		part + ":empty":        {},
-		part + ":\x00\xff\r\n": {value: "\x00\xff\r\n"},
-		part + ":long":         {value: strings.Repeat(part, 20000)},
-		part + ":session":      {value: "token", expires: true},
-		part + ":cart":         {fields: map[string]string{"tea": "2", "": ""}},
-		part + ":timed cart":   {fields: map[string]string{"rice": "1"}, expires: true},
-		"{tag}" + part:         {fields: large, expires: true},
-	}
-	for i := range 30 {
-		keys[fmt.Sprint(part, ":order:", i)] = sampleKey{value: fmt.Sprint("state ", i)}
-	}
-	return keys
-}
 
 // keyspaceOf waits for each request to a cluster.
 func keyspaceOf(c backup.Cluster) command.Keyspace {
@@ -76,49 +41,39 @@ func keyspaceOf(c backup.Cluster) command.Keyspace {
 func runOn(t *testing.T, k command.Keyspace, words ...string) resp.Value {
 	t.Helper()
 	args := command.Words(words...)
-	v, err := k.Ask(k.Spec.ShardOf(cluster.Hash(args[1])), command.Lookup(args[0]).Has(command.Write), args)
+	v, err := k.Ask(k.Spec.ShardOf(cluster.Hash(args[1])), command.Lookup(args[0]).Has(command.Write), k.DB.In(args))
 	if err != nil {
 		t.Fatalf("%.40q: %v", words, err)
 	}
 	return v
 }
 
-func checkSample(t *testing.T, k command.Keyspace) {
-	want := sampleKeys(inRows)
-	maps.Copy(want, sampleKeys(inLog))
-	listed, listing := k.Keys([]byte("*"))
-	count, counting := k.Count()
-	if err := errors.Join(listing, counting); err != nil || len(listed) != len(want) || count != int64(len(want)) {
-		t.Fatalf("%d keys are listed and %d counted, of %d: %v", len(listed), count, len(want), err)
+func checkSample(t *testing.T, k command.Keyspace, release string) {
+	want := sampleKeys(release, inRows)
+	maps.Copy(want, sampleKeys(release, inLog))
+	var census command.Census
+	for _, key := range want {
+		census[key.db].Keys++
+	}
+	if counted, err := k.Census(false); counted != census || err != nil {
+		t.Fatalf("the databases count %v, not %v: %v", counted, census, err)
+	}
+	for db := range census {
+		k.DB = command.DB(db)
+		if listed, err := k.Keys([]byte("*")); int64(len(listed)) != census[db].Keys || err != nil {
+			t.Fatalf("database %d lists %d keys of %d: %v", db, len(listed), census[db].Keys, err)
+		}
 	}
 	for name, key := range want {
-		if key.fields == nil {
-			if got := runOn(t, k, "get", name); got.Kind != resp.Bulk || string(got.Text) != key.value {
-				t.Errorf("%q is %.40v", name, got)
-			}
-		} else {
-			got := map[string]string{}
-			for pair := range slices.Chunk(runOn(t, k, "hgetall", name).Items, 2) {
-				got[string(pair[0].Text)] = string(runOn(t, k, "hget", name, string(pair[0].Text)).Text)
-			}
-			if !maps.Equal(got, key.fields) {
-				t.Errorf("%q is %q", name, got)
-			}
-		}
-		expiry := int64(-1)
-		if key.expires {
-			expiry = farFuture.UnixMilli()
-		}
-		if got := runOn(t, k, "pexpiretime", name).Int; got != expiry {
-			t.Errorf("%q expires at %d, not %d", name, got, expiry)
-		}
+		key.check(t, k, name)
+		k.DB = key.db
 		runOn(t, k, "del", name)
 	}
 	if source, err := k.Script(script.SHA([]byte(sampleScript))); string(source) != sampleScript {
 		t.Errorf("the script is %q: %v", source, err)
 	}
-	if count, err := k.Count(); count != 0 || err != nil {
-		t.Errorf("%d keys are left after deleting them all: %v", count, err)
+	if left, err := k.Census(false); left != (command.Census{}) || err != nil {
+		t.Errorf("keys are left after deleting them all: %v, %v", left, err)
 	}
 }
 
@@ -139,11 +94,12 @@ func TestEveryReleasesFilesStillOpen(t *testing.T) {
 			if _, err := manifest.Restore(t.Context(), stored, target, backup.Refuse, backup.Options{}); err != nil {
 				t.Fatal(err)
 			}
-			checkSample(t, keyspaceOf(target))
+			checkSample(t, keyspaceOf(target), release.Name())
 		})
 		t.Run(release.Name()+"/nodes", func(t *testing.T) {
 			r := revive(t, unzip(t, filepath.Join(dir, "nodes.zip")), sampleNodes, manifest.Finished.Add(time.Hour))
-			if checkSample(t, keyspaceOf(r)); r.copies.Load() > 0 {
+			checkSample(t, keyspaceOf(r), release.Name())
+			if r.copies.Load() > 0 {
 				t.Error("a node wanted a copy, though it should find all that it needs on its own disk")
 			}
 		})

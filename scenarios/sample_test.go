@@ -96,17 +96,8 @@ func (s *simulation) startSampleNodes(disks string) (seed string, kill func()) {
 }
 
 func writeSampleKeys(t *testing.T, k command.Keyspace, part string) {
-	for name, key := range sampleKeys(part) {
-		words := []string{"set", name, key.value}
-		if key.fields != nil {
-			words = []string{"hset", name}
-			for field, value := range key.fields {
-				words = append(words, field, value)
-			}
-		}
-		if runOn(t, k, words...); key.expires {
-			runOn(t, k, "pexpireat", name, fmt.Sprint(farFuture.UnixMilli()))
-		}
+	for name, key := range sampleKeys(*sampleName, part) {
+		key.write(t, k, name)
 	}
 }
 
@@ -122,12 +113,12 @@ func checkWhereKeysAre(t *testing.T, disks string, i int) {
 		span := cluster.Spec{Shards: sampleShards}.Span(shard)
 		snapshot := opened.Snapshot(span)
 		snapshot.Scan(span, func(key, value []byte) bool { return exporter.Add(key, value) == nil })
-		if err := snapshot.Close(); err != nil {
+		if err := errors.Join(exporter.Finish(), snapshot.Close()); err != nil {
 			t.Fatal(err)
 		}
 	}
 	for _, part := range []string{inRows, inLog} {
-		for name := range sampleKeys(part) {
+		for name := range sampleKeys(*sampleName, part) {
 			if checkpointed[name] != (part == inRows) {
 				t.Fatalf("on node %d, key %q is not where its name says: checkpoints no longer come when this test expects", i, name)
 			}
