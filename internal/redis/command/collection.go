@@ -73,6 +73,7 @@ type shape struct {
 	id       ownerID    // zero until there are rows
 	rows     [parts]int // how many each part has
 	bytes    int        // in those rows, but for what names their owner
+	overhead int        // the part of bytes that is the order's structure; too low if written before cluster.Format2
 	lastNode uint64     // the highest number that a node of the order has had
 	inline   []byte     // names and values behind their lengths, unless they have rows
 	root     []byte     // of the order
@@ -95,7 +96,9 @@ func (rec *record) decodeShape() (s shape, ok bool) {
 		s.inline, s.root = r.Bytes(), r.Bytes()
 		if copy(s.id[:], r.Bytes()) > 0 {
 			s.rows = [parts]int{int(r.Uint()), int(r.Uint()), int(r.Uint())}
-			s.bytes, s.lastNode = int(r.Uint()), r.Uint()
+			if s.bytes, s.lastNode = int(r.Uint()), r.Uint(); r.More() {
+				s.overhead = int(r.Uint())
+			}
 		}
 		return s, r.Err() == nil
 	}
@@ -122,6 +125,9 @@ func (s *shape) encode(family kind, buffer *[]byte) (kind, []byte) {
 	} else {
 		*buffer = codec.AppendUints(codec.AppendBytes(b, s.id[:]),
 			uint64(s.rows[valuePart]), uint64(s.rows[scorePart]), uint64(s.rows[orderPart]), uint64(s.bytes), s.lastNode)
+		if s.overhead > 0 {
+			*buffer = codec.AppendUints(*buffer, uint64(s.overhead))
+		}
 	}
 	return family, *buffer
 }
@@ -258,8 +264,8 @@ func (c *collection) pack() error {
 		c.record = record{}
 		return nil
 	}
-	if max(c.rows[valuePart], c.ordered()) > MaxMembers || c.bytes > MaxCollectionBytes {
-		return errCollectionSize
+	if err := c.checkSize(); err != nil {
+		return err
 	}
 	c.kind, c.payload = c.encode(c.family, &c.x.payload)
 	return c.err()

@@ -56,10 +56,12 @@ func (e *Entry) AppendMembers(dst []byte, d rdb.Dialect) []byte {
 // Gauge checks a key from elsewhere against the limits, a member at a time.
 type Gauge struct {
 	Members int
-	// Bytes is the least that the members will count toward MaxCollectionBytes. The
-	// inner nodes of a list's or sorted set's order come on top.
+	// Bytes is what the members count toward MaxCollectionBytes.
 	Bytes int
 }
+
+// uncountedBytes is the most that a Gauge counts and a cluster does not, as it lies in the key's own row.
+const uncountedBytes = inlineBytes + MaxKeyBytes + nodeBytes
 
 // Add counts a member, and says which limit is passed.
 func (g *Gauge) Add(t rdb.Type, m rdb.Member) error {
@@ -72,7 +74,7 @@ func (g *Gauge) Add(t rdb.Type, m rdb.Member) error {
 		return errKeySize
 	case max(len(m.Name), len(m.Value)) > MaxValueBytes:
 		return errValueSize
-	case g.Members > MaxMembers || g.Bytes > MaxCollectionBytes:
+	case g.Members > MaxMembers || g.Bytes > MaxCollectionBytes+uncountedBytes:
 		return errCollectionSize
 	}
 	return nil

@@ -63,6 +63,24 @@ var (
 	errWork           = Errorf("the request exceeds the limit of %d rows touched or %d bytes written", maxWork, eval.MaxChangeBytes)
 )
 
+// memberBytes is what counts toward MaxCollectionBytes. It leaves out the structure of the
+// order, whose size depends on how the members came.
+func (s *shape) memberBytes() int { return s.bytes - s.overhead }
+
+// checkSize refuses a change that grows a collection past a limit. One that is past it
+// may shrink, and a restore builds whatever a cluster once held.
+func (c *collection) checkSize() error {
+	if max(c.rows[valuePart], c.ordered()) > MaxMembers {
+		return errCollectionSize
+	}
+	if c.memberBytes() > MaxCollectionBytes && c.class != stagedRows {
+		if before, _ := c.stored.decodeShape(); c.memberBytes() > before.memberBytes() {
+			return errCollectionSize
+		}
+	}
+	return nil
+}
+
 // Errorf returns an error reply with the generic code.
 func Errorf(format string, args ...any) error {
 	return resp.Error("ERR " + fmt.Sprintf(format, args...))

@@ -154,3 +154,18 @@ func TestHalfRestoredHashIsUnseenAndSwept(t *testing.T) {
 		t.Errorf("%d bytes are left", to.Bytes)
 	}
 }
+
+func TestAListAtItsLimitIsRestored(t *testing.T) {
+	from, to := newShard(t), newShard(t)
+	push := append([]string{"lpush", "jobs"}, slices.Repeat([]string{strings.Repeat("j", 400)}, 500)...)
+	for !strings.Contains(from.do(push...), "exceed the limit") {
+		continue
+	}
+	length := from.do("llen", "jobs")
+	if _, err := to.keyspace().Restore(0, []command.Entry{from.export()["jobs"]}, false); err != nil {
+		t.Fatal(err)
+	}
+	to.expect(length, "llen", "jobs")
+	to.expect("$"+push[2], "rpop", "jobs")
+	to.expect("-ERR the key would exceed", append(push, push[2:]...)...)
+}
