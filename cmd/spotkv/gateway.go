@@ -68,13 +68,21 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	var found atomic.Pointer[dispatch.Dispatcher]
 	metrics := monitor.NewRegistry(version())
 	options.Metrics = metrics
+	status := statusFrom(c.Seed, c.SecretFile, func(client *admin.Client) {
+		if d := found.Load(); d != nil {
+			client.Follow(d.Spec().ID, d.Reach().Nodes)
+		}
+	})
+	options.Hotspots = func() (string, error) {
+		s, err := status(ctx)
+		if err != nil {
+			return "", err
+		}
+		return s.Tables(), nil
+	}
 	port, err := c.monitor(monitor.Process{
 		Metrics: metrics, Healthy: func() error { return nil },
-		Status: statusFrom(c.Seed, c.SecretFile, func(client *admin.Client) {
-			if d := found.Load(); d != nil {
-				client.Follow(d.Spec().ID, d.Reach().Nodes)
-			}
-		}),
+		Status: status,
 		Ready: func() error {
 			d := found.Load()
 			if d == nil || ctx.Err() != nil {

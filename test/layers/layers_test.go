@@ -90,7 +90,7 @@ func TestTheClientLinksNoLuaAndNoServer(t *testing.T) {
 	}
 	allowed := []string{
 		"base/", "core/router/", "redis/command/", "redis/rdb/", "redis/resp/", "redis/scripting/",
-		"driver/dispatch/", "driver/loop/", "driver/threads/", "driver/transport/",
+		"driver/credentials/", "driver/dispatch/", "driver/loop/", "driver/threads/", "driver/transport/",
 	}
 	for path := range strings.FieldsSeq(string(list)) {
 		pkg, ours := strings.CutPrefix(path, internalPath)

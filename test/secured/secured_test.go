@@ -72,7 +72,7 @@ func (c *cluster) strangersGetNowhere(t *testing.T) {
 
 	for _, wrong := range []string{"", "wrong", httpPassword} {
 		stranger := c.redis(t, wrong, c.tls)
-		for _, args := range [][]any{{"GET", "order"}, {"DEL", "order"}, {"INFO"}, {"EVAL", "return 1", 0}} {
+		for _, args := range [][]any{{"GET", "order"}, {"DEL", "order"}, {"INFO"}, {"HOTSPOTS"}, {"EVAL", "return 1", 0}} {
 			if err := stranger.Do(ctx, args...).Err(); err == nil || !regexp.MustCompile("NOAUTH|WRONGPASS").MatchString(err.Error()) {
 				t.Errorf("%v with password %q: %v", args, wrong, err)
 			}

@@ -9,12 +9,17 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 )
 
 const (
 	maxPasswordBytes = 1024
+	// minPasswordBytes holds off loopback, and in a file of several lines. It rules out what tools
+	// print for a missing value, such as None or undefined, and the tail of a wrapped line.
+	minPasswordBytes = 12
 	// maxPasswords is enough for a rotation, and few enough that a key or a certificate is not taken for passwords.
 	maxPasswords = 4
 	maxFileBytes = 16 << 10
@@ -24,7 +29,13 @@ const (
 type Passwords struct {
 	path    string
 	digests atomic.Pointer[[][sha256.Size]byte]
+
+	mu      sync.Mutex
+	short   bool // some password has under minPasswordBytes
+	exposed bool // the port is off loopback
 }
+
+var errShort = fmt.Errorf("it needs a password of at least %d characters", minPasswordBytes)
 
 // Fixed returns a password that never changes, or nil for the empty one.
 func Fixed(password string) *Passwords {
@@ -63,11 +74,33 @@ func (p *Passwords) Reload() (int, error) {
 		return 0, nil
 	}
 	lines, err := read(p.path, "")
-	if err == nil {
-		p.set(lines)
+	if err != nil {
+		return 0, err
 	}
-	return len(lines), err
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.exposed && slices.ContainsFunc(lines, isShort) {
+		return 0, fmt.Errorf("read the password in %s: the port is not on loopback, so %w", p.path, errShort)
+	}
+	p.set(lines)
+	return len(lines), nil
 }
+
+// Expose fails unless the passwords are fit for a port off loopback, and holds later reloads to the same.
+func (p *Passwords) Expose() error {
+	if p == nil {
+		return errors.New("it needs a password")
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.short {
+		return errShort
+	}
+	p.exposed = true
+	return nil
+}
+
+func isShort(password string) bool { return len(strings.TrimSpace(password)) < minPasswordBytes }
 
 // set takes each line both with and without white space at its ends, which may have
 // been pasted by accident here, at the client too, or on purpose.
@@ -77,6 +110,7 @@ func (p *Passwords) set(lines []string) {
 		digests = append(digests, sha256.Sum256([]byte(line)), sha256.Sum256([]byte(strings.TrimSpace(line))))
 	}
 	p.digests.Store(&digests)
+	p.short = slices.ContainsFunc(lines, isShort)
 }
 
 // Accepts takes a time that tells nothing of the passwords, not even their lengths.
@@ -103,7 +137,7 @@ func read(path, variable string) ([]string, error) {
 	if err == nil && path != "" {
 		lines, err = split(text)
 	} else if err == nil {
-		lines, err = []string{text}, check(text)
+		lines, err = []string{text}, check(text, true)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the password in %s: %w", source, err)
@@ -136,17 +170,15 @@ func split(text string) (lines []string, err error) {
 	} else if len(lines) > maxPasswords {
 		return nil, fmt.Errorf("the file has %d lines, and may have at most %d passwords", len(lines), maxPasswords)
 	}
-	for _, line := range lines {
-		if err := check(line); err != nil {
-			return nil, err
-		} else if len(lines) > 1 && strings.HasPrefix(strings.TrimSpace(line), "#") {
-			return nil, errors.New("a line starts with #, but every line is a password: remove the comment")
+	for i, line := range lines {
+		if err := check(line, len(lines) == 1); err != nil {
+			return nil, fmt.Errorf("password %d of %d: %w", i+1, len(lines), err)
 		}
 	}
 	return lines, nil
 }
 
-func check(password string) error {
+func check(password string, alone bool) error {
 	switch {
 	case strings.TrimSpace(password) == "":
 		return errors.New("it is only white space")
@@ -154,6 +186,12 @@ func check(password string) error {
 		return errors.New("it has zero bytes; save it as UTF-8, not UTF-16")
 	case len(password) > maxPasswordBytes:
 		return fmt.Errorf("it is longer than %d bytes", maxPasswordBytes)
+	}
+	if err := CheckLine(strings.TrimSpace(password), alone); err != nil {
+		return err
+	}
+	if !alone && isShort(password) {
+		return fmt.Errorf("every line is a password, so each needs at least %d characters: remove any markup, and join a wrapped line", minPasswordBytes)
 	}
 	return nil
 }

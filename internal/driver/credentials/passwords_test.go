@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,7 +16,7 @@ func write(t *testing.T, path, content string) {
 
 func TestPasswordFilesAsEditorsSaveThem(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "password")
-	for _, content := range []string{"open sesame", "\uFEFFopen sesame\r\n\r\n", "\n open sesame\t\u00a0\n", "old\ropen sesame\r", "old\n \nopen sesame\n"} {
+	for _, content := range []string{"open sesame", "\uFEFFopen sesame\r\n\r\n", "\n open sesame\t\u00a0\n", "\ropen sesame\r", " \n \nopen sesame\n"} {
 		write(t, path, content)
 		if p, err := Load(path, ""); err != nil || !p.Accepts([]byte("open sesame")) || p.Accepts(nil) || p.Accepts([]byte("open")) {
 			t.Errorf("%q is misread: %v", content, err)
@@ -28,6 +29,50 @@ func TestPasswordFilesAsEditorsSaveThem(t *testing.T) {
 		if _, err := Load(path, ""); err == nil || !strings.Contains(err.Error(), cause) || !strings.Contains(err.Error(), path) {
 			t.Errorf("%.20q: got %v, want %q", content, err, cause)
 		}
+	}
+}
+
+const secret = "Qm7vXr2LpT9sKd4WzN8cHy3BfJ6uAe5G"
+
+func TestADocumentIsNoPasswordFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "password")
+	for _, form := range []string{
+		"{\n  \"password\": \"%s\"\n}\n", "{\"name\":\"spotkv/clients\",\n\"value\":\"%s\"}", "[\"first-password\",\n\"%s\"]",
+		"---\npassword: %s\n", "user: application\npassword: %s\n", "spotkv-passwords:\n  %s\n", "[credentials]\n%s\n",
+		"REDIS_USER=default\nREDIS_PASSWORD=%s\n", "REDIS_USERNAME=\n%s\n", "username,password\n%s\n", "redis://cache:6379\n%s\n",
+		"-----BEGIN PRIVATE KEY-----\n%s\n-----END PRIVATE KEY-----\n", "<credentials>\n%s\n</credentials>\n", "%s\nY6Y=\n",
+		"Password for production\n%s\n", "#rotated-in-march\n%s\n", "//rotated-in-march\n%s\n",
+		`{"errors":["permission denied"]}%.0s`, "${REDIS_PASSWORD}%.0s", "<no value>%.0s", "# put the password here%.0s\n",
+	} {
+		write(t, path, fmt.Sprintf(form, secret))
+		if _, err := Load(path, ""); err == nil || strings.Contains(err.Error(), secret) {
+			t.Errorf("%q: got %v, want an error that does not quote the file", form, err)
+		}
+	}
+}
+
+func TestGeneratedPasswordsCanRotate(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "password")
+	for _, old := range []string{"old-password", "dGhlIHF1aWNrIGJyb3duIGZveA==", "qUiCkBrOwNfOxJuMpSoVeRtHeLaZyDoGaBcDeFgHiJk=", `{7r$!x;Pq"2=@m:K]z`} {
+		for _, between := range []string{"\n", "\r", "\r\n \r\n"} {
+			write(t, path, old+between+secret)
+			if p, err := Load(path, ""); err != nil || !p.Accepts([]byte(old)) || !p.Accepts([]byte(secret)) {
+				t.Errorf("%q, then %q: %v", old, between, err)
+			}
+		}
+	}
+}
+
+func TestAnExposedPortKeepsALongPassword(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "password")
+	write(t, path, secret)
+	p, _ := Load(path, "")
+	if err := p.Expose(); err != nil {
+		t.Fatal(err)
+	}
+	write(t, path, "None\n")
+	if _, err := p.Reload(); err == nil || p.Accepts([]byte("None")) || !p.Accepts([]byte(secret)) {
+		t.Errorf("a short password was reloaded: %v", err)
 	}
 }
 
@@ -44,16 +89,16 @@ func TestAVariableWorksWithAndWithoutItsWhiteSpace(t *testing.T) {
 
 func TestABadFileLeavesTheLastPasswords(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "password")
-	write(t, path, "old")
+	write(t, path, "old-password")
 	p, _ := Load(path, "")
 	for _, step := range []struct {
 		content      string
 		count        int
 		oldOK, newOK bool
-	}{{"old\nnew", 2, true, true}, {"", 0, true, true}, {"new", 1, false, true}} {
+	}{{"old-password\nnew-password", 2, true, true}, {"", 0, true, true}, {"new-password", 1, false, true}} {
 		write(t, path, step.content)
 		n, err := p.Reload()
-		if n != step.count || (err != nil) != (n == 0) || p.Accepts([]byte("old")) != step.oldOK || p.Accepts([]byte("new")) != step.newOK || p.Accepts(nil) {
+		if n != step.count || (err != nil) != (n == 0) || p.Accepts([]byte("old-password")) != step.oldOK || p.Accepts([]byte("new-password")) != step.newOK || p.Accepts(nil) {
 			t.Errorf("after %q: %d passwords, %v", step.content, n, err)
 		}
 	}

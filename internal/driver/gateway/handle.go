@@ -27,6 +27,7 @@ var handlers = map[string]handler{
 	"flushdb": flush(command.Keyspace.FlushDB), "flushall": flush(command.Keyspace.Flush),
 	"info": (*session).info, "command": (*session).describe, "config": (*session).config,
 	"cluster": (*session).cluster, "script": (*session).script, "slowlog": (*session).slowlog,
+	"hotspots": (*session).hotspots,
 }
 
 var (

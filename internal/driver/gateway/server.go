@@ -59,14 +59,18 @@ type Options struct {
 	// Memory bounds the connections, and what is held for them. It may lower MaxClients.
 	Memory budget.Gateway
 	Log    *slog.Logger
+	// Hotspots asks the cluster for the reply to HOTSPOTS, and gives up by itself. It may be nil.
+	Hotspots func() (string, error)
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
 
 // Check says why the options do not suit a listening address.
 func (o *Options) Check(addr net.Addr) error {
-	if tcp, ok := addr.(*net.TCPAddr); ok && !tcp.IP.IsLoopback() && o.Passwords == nil {
-		return fmt.Errorf("%s is not a loopback address, so it needs a password: give --password-file or set SPOTKV_PASSWORD", addr)
+	if tcp, ok := addr.(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
+		if err := o.Passwords.Expose(); err != nil {
+			return fmt.Errorf("%s is not a loopback address, so %w: give --password-file or set SPOTKV_PASSWORD", addr, err)
+		}
 	}
 	if o.Successor != "" {
 		if _, _, err := net.SplitHostPort(o.Successor); err != nil {

@@ -34,7 +34,8 @@ func TestNothingWorksBeforeThePassword(t *testing.T) {
 
 func TestAPasswordIsRequiredOffLoopback(t *testing.T) {
 	everywhere, loopback := &net.TCPAddr{IP: net.IPv4zero}, &net.TCPAddr{IP: net.IPv6loopback}
-	if (&Options{}).Check(everywhere) == nil || (&Options{}).Check(loopback) != nil || (&Options{Passwords: credentials.Fixed("p")}).Check(everywhere) != nil {
+	if (&Options{}).Check(everywhere) == nil || (&Options{}).Check(loopback) != nil || (&Options{Passwords: credentials.Fixed("None")}).Check(everywhere) == nil ||
+		(&Options{Passwords: credentials.Fixed("p")}).Check(loopback) != nil || (&Options{Passwords: credentials.Fixed("open-sesame-now")}).Check(everywhere) != nil {
 		t.Error("wrong verdict")
 	}
 }

@@ -10,11 +10,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/big"
 	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
+
+	"github.com/spotkv/spotkv/internal/driver/credentials"
 )
 
 const (
@@ -75,15 +78,22 @@ func parseSecrets(text string) (*keys, error) {
 		return nil, fmt.Errorf("it is over %d bytes", maxSecretFileBytes)
 	}
 	k := &keys{text: text}
+	secrets := map[int]string{} // by line, from 0
 	for i, line := range strings.Split(text, "\n") {
-		secret := strings.TrimSpace(strings.TrimPrefix(line, "\ufeff"))
+		if secret := strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")); secret != "" && secret[0] != '#' {
+			secrets[i] = secret
+		}
+	}
+	for _, i := range slices.Sorted(maps.Keys(secrets)) {
+		secret := secrets[i]
 		switch {
-		case secret == "" || secret[0] == '#':
-			continue
 		case strings.ContainsFunc(secret, func(r rune) bool { return r < ' ' || r > '~' }):
 			return nil, fmt.Errorf("line %d is not ASCII text: was it saved as UTF-16?", i+1)
 		case len(secret) < minSecretChars:
 			return nil, fmt.Errorf("line %d has under %d characters: make a secret with `spotkv secret FILE`", i+1, minSecretChars)
+		}
+		if err := credentials.CheckLine(secret, len(secrets) == 1); err != nil {
+			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
 		if err := k.add(secret); err != nil {
 			return nil, fmt.Errorf("derive a key from line %d: %w", i+1, err)

@@ -50,6 +50,24 @@ func TestSecretsMustMatch(t *testing.T) {
 	}
 }
 
+// Each of these has a line of over 32 characters that anyone could guess.
+func TestADocumentIsNoSecretFile(t *testing.T) {
+	secret := strings.Repeat("s3cret", 8)
+	for _, text := range []string{
+		"-----BEGIN OPENSSH PRIVATE KEY-----\n" + secret + "\n-----END OPENSSH PRIVATE KEY-----\n",
+		"SPOTKV_SEED=10.0.1.10:7000,10.0.2.10:7000\nSECRET=" + secret,
+		"The secret of the production cluster\n" + secret,
+		`{"errors":["1 error occurred: permission denied"]}`,
+	} {
+		if _, err := parseSecrets(text); err == nil || strings.Contains(err.Error(), secret) {
+			t.Errorf("%q: got %v, want an error that does not quote the file", text, err)
+		}
+	}
+	if _, err := parseSecrets("# ours\na phrase of many words may stand alone\n"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRotation(t *testing.T) {
 	old, fresh := strings.Repeat("o", 40)+"\n", strings.Repeat("n", 40)+"\n"
 	files := [2]string{secretFile(t), secretFile(t)}

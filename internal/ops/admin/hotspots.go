@@ -3,9 +3,11 @@ package admin
 import (
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"text/tabwriter"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -30,6 +32,7 @@ type HotShard struct {
 // Key is a key with its requests a second, or with its bytes in one replica.
 type Key struct {
 	// Key is safe to print. It is in quotes, with Go's escapes, unless it is plain text. A long one ends in `"...`.
+	// It may be a credential, such as a session's id: see Hotspots.Masked.
 	Key   string          `json:"key"`
 	DB    uint8           `json:"db"`
 	Shard cluster.ShardID `json:"shard"`
@@ -46,6 +49,30 @@ func keyText(k wire.Key) string {
 	default:
 		return Printable(name)
 	}
+}
+
+// firstWord matches the part of a name that says what kind of key it is, and is too short and plain to be a token.
+var firstWord = regexp.MustCompile(`^\{?[A-Za-z][a-z]{0,11}[:/|_.-]`)
+
+// Masked returns a copy for readers who may not see the data. Each key keeps only its first word, as in "sess:***".
+func (h *Hotspots) Masked() Hotspots {
+	mask := func(keys []Key) []Key {
+		keys = slices.Clone(keys)
+		for i := range keys {
+			keys[i].Key = firstWord.FindString(strings.TrimPrefix(keys[i].Key, `"`)) + "***"
+		}
+		return keys
+	}
+	return Hotspots{h.HottestShards, mask(h.HottestKeys), mask(h.LargestKeys)}
+}
+
+// Tables returns the lists for a terminal.
+func (h *Hotspots) Tables() string {
+	var text strings.Builder
+	out := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	h.writeTables(out)
+	_ = out.Flush() // a Builder takes everything
+	return strings.TrimPrefix(text.String(), "\n")
 }
 
 // mergeHotspots takes nil for a cell that did not answer.

@@ -28,3 +28,17 @@ func TestKeysOfAllCellsAreRankedAndStayText(t *testing.T) {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }
+
+func TestMaskedKeysKeepOnlyTheirFirstWord(t *testing.T) {
+	for name, want := range map[string]string{
+		"sess:k3v9q1x7": "sess:***", "{cart:7}:items": "{cart:***", "Order/12": "Order/***", "otp_123456": "otp_***", "sess:\xff": "sess:***",
+		"user:alice:token": "user:***", "k3v9q1x7m2c8": "***", "letmein": "***", "{k3v9q1x7}:cart": "***", "qUiCkBrOwN:cart": "***",
+		"abcdefghijklmnop:cart": "***", "550e8400-e29b-41d4": "***", "": "***",
+	} {
+		keys := []Key{{Key: keyText(wire.Key{Name: codec.Opaque(name)})}}
+		whole := Hotspots{HottestKeys: keys, LargestKeys: keys}
+		if got := whole.Masked(); got.HottestKeys[0].Key != want || got.LargestKeys[0].Key != want || keys[0].Key == want {
+			t.Errorf("%q is masked as %+v and left as %q, want %q", name, got, keys[0].Key, want)
+		}
+	}
+}

@@ -58,9 +58,11 @@ func NewRegistry(version string) *prometheus.Registry {
 
 // Start serves on a listener, which it then owns, until the result is closed.
 func Start(listener net.Listener, p Process, o Options) (io.Closer, error) {
-	if tcp, ok := listener.Addr().(*net.TCPAddr); o.Passwords == nil && (!ok || !tcp.IP.IsLoopback()) {
-		listener.Close()
-		return nil, fmt.Errorf("%s is not a loopback address, so it needs a password: give --http-password-file or set SPOTKV_HTTP_PASSWORD", listener.Addr())
+	if tcp, ok := listener.Addr().(*net.TCPAddr); !ok || !tcp.IP.IsLoopback() {
+		if err := o.Passwords.Expose(); err != nil {
+			listener.Close()
+			return nil, fmt.Errorf("%s is not a loopback address, so %w: give --http-password-file or set SPOTKV_HTTP_PASSWORD", listener.Addr(), err)
+		}
 	}
 	listener = netutil.LimitListener(listener, maxConnections)
 	if o.TLS != nil {

@@ -55,7 +55,7 @@ func wave(deadline time.Time) *admin.Status {
 	}
 	s.Machines[60].Name = markup
 	s.HottestShards = []admin.HotShard{{Shard: 7, Leader: markup, Load: 9000}}
-	s.HottestKeys, s.LargestKeys = []admin.Key{{Key: markup, Shard: 7, Load: 8800}}, []admin.Key{{Key: markup, Bytes: 5e6}}
+	s.HottestKeys, s.LargestKeys = []admin.Key{{Key: "sess:" + token, Shard: 7, Load: 8800}}, []admin.Key{{Key: token, Bytes: 5e6}}
 	s.Machines[1999].Pool, s.Machines[1999].Zone = markup+"\xff", markup
 	for shard := range cluster.ShardID(320) {
 		s.Troubles = append(s.Troubles, wire.Trouble{Shard: shard * 97, State: "degraded", SafeCopies: 3, Why: "it is being copied to " + s.Machines[60+500*(shard%4)].Name})
@@ -123,6 +123,17 @@ func TestOnlyProbesNeedNoPassword(t *testing.T) {
 	}
 }
 
+const token = "k3v9q1x7m2c8r5t4w6z0"
+
+func TestNoPathNamesAKey(t *testing.T) {
+	s := serve(t, "", waveNow)
+	for _, path := range []string{"/", "/status.json", "/metrics", "/metrics/cluster"} {
+		if _, body := s.get(t, path, nil); strings.Contains(body, token[:4]) || (path == "/status.json" && !strings.Contains(body, `"sess:***"`)) {
+			t.Errorf("%s shows a key's name, or not its first word", path)
+		}
+	}
+}
+
 func TestOpenPortAnswersOnlyToLoopbackNames(t *testing.T) {
 	s := serve(t, "", waveNow)
 	for host, want := range map[string]int{"localhost:1": 200, "[::1]:1": 200, "127.0.0.1": 200, "rebound.example:1": 403} {
@@ -138,12 +149,15 @@ type exposed struct{ net.Listener }
 func (exposed) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero, Port: 1} }
 
 func TestOffLoopbackNeedsAPassword(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, err := Start(exposed{listener}, Process{}, Options{Log: slog.Default()}); err == nil || !strings.Contains(err.Error(), "--http-password-file") {
-		t.Fatal(err)
+	for _, password := range []string{"", "None"} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		options := Options{Passwords: credentials.Fixed(password), Log: slog.Default()}
+		if _, err := Start(exposed{listener}, Process{}, options); err == nil || !strings.Contains(err.Error(), "--http-password-file") {
+			t.Errorf("with the password %q: %v", password, err)
+		}
 	}
 }
 

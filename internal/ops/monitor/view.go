@@ -43,6 +43,7 @@ func (v *view) current() (snapshot, error) {
 		v.status, v.err = v.ask(context.Background()) // it gives up by itself
 		if v.taken = time.Now(); v.err == nil {
 			v.status.Pools = v.status.SumPools(v.sizing)
+			v.status.Hotspots = v.status.Masked() // this port's password must not lead to the data
 		}
 	}
 	if v.err != nil {

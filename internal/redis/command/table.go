@@ -221,6 +221,7 @@ func table() []group {
 		{"server", []Spec{
 			def("info", -1, 0, none, nil, "[section ...]", "Describes this gateway. The section keyspace, which asks every shard, comes only if it is named."),
 			def("command", -1, 0, none, nil, "[COUNT | LIST | INFO [name ...] | DOCS [name ...] | GETKEYS command ...]", "Describes commands."),
+			def("hotspots", 1, 0, none, nil, "", "Lists the cluster's hottest shards and keys and its largest keys, as text. It is spotkv's own."),
 			def("slowlog", -2, 0, none, nil, "GET [count] | LEN | RESET", "Lists this gateway's latest slow commands."),
 			def("config", -2, 0, none, nil, "GET pattern [pattern ...]", "Returns the few settings that tools ask for."),
 			def("cluster", -2, 0, none, nil, "subcommand", "Fails, which tells clients to use standalone mode."),
