@@ -131,23 +131,24 @@ func (o *Overlay) Get(key []byte) ([]byte, bool) {
 }
 
 // Scan implements Reader.
-func (o *Overlay) Scan(span Span, visit func(key, value []byte) bool) {
+func (o *Overlay) Scan(span Span, visit func(key, value []byte) bool) { o.ScanAll(span, Live(visit)) }
+
+// ScanAll is for the function of that name.
+func (o *Overlay) ScanAll(span Span, visit func(key, value []byte) bool) {
 	if o.Top.Len() == 0 {
-		o.Base.Scan(span, visit)
+		ScanAll(o.Base, span, visit)
 		return
 	}
 	top := o.Top.sorted().Iter()
 	defer top.Release()
 	more, wanted := top.Seek(itemOf(Change{Key: span.Lo})), true
-	// visitTop visits the layer's rows that sort before limit.
+	// visitTop visits the layer's changes that sort before limit.
 	visitTop := func(limit []byte) {
 		for ; wanted && more && bytes.Compare(top.Item().Key, limit) < 0; more = top.Next() {
-			if c := top.Item(); c.Value != nil {
-				wanted = visit(c.Key, c.Value)
-			}
+			wanted = visit(top.Item().Key, top.Item().Value)
 		}
 	}
-	o.Base.Scan(span, func(key, value []byte) bool {
+	ScanAll(o.Base, span, func(key, value []byte) bool {
 		visitTop(key)
 		if shadowed := more && bytes.Equal(top.Item().Key, key); wanted && !shadowed {
 			wanted = visit(key, value)

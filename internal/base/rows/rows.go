@@ -24,6 +24,24 @@ type Reader interface {
 	Scan(span Span, visit func(key, value []byte) bool)
 }
 
+// ScanAll is r.Scan, but also visits the deletions that r has to step over, with nil
+// values. So its caller can count what they cost, and can stop among them. A Reader
+// that keeps deletions has a method of this name.
+func ScanAll(r Reader, span Span, visit func(key, value []byte) bool) {
+	if all, ok := r.(interface {
+		ScanAll(Span, func(key, value []byte) bool)
+	}); ok {
+		all.ScanAll(span, visit)
+	} else {
+		r.Scan(span, visit)
+	}
+}
+
+// Live adapts a visitor of Scan to ScanAll.
+func Live(visit func(key, value []byte) bool) func(key, value []byte) bool {
+	return func(key, value []byte) bool { return value == nil || visit(key, value) }
+}
+
 // Change sets a row, or deletes it if Value is nil.
 type Change struct{ Key, Value []byte }
 

@@ -35,9 +35,12 @@ func (t *Tx) Get(key []byte) ([]byte, bool) {
 }
 
 // Scan implements Reader.
-func (t *Tx) Scan(span Span, visit func(key, value []byte) bool) {
+func (t *Tx) Scan(span Span, visit func(key, value []byte) bool) { t.ScanAll(span, Live(visit)) }
+
+// ScanAll is for the function of that name.
+func (t *Tx) ScanAll(span Span, visit func(key, value []byte) bool) {
 	seen := Span{Lo: bytes.Clone(span.Lo), Hi: bytes.Clone(span.Hi)}
-	t.view.Scan(span, func(key, value []byte) bool {
+	t.view.ScanAll(span, func(key, value []byte) bool {
 		more := visit(key, value)
 		if !more {
 			seen.Hi = append(bytes.Clone(key), 0)

@@ -184,7 +184,12 @@ func (s *storedRows) Get(key []byte) ([]byte, bool) {
 }
 
 func (s *storedRows) Scan(span rows.Span, visit func(key, value []byte) bool) {
-	s.Snapshot.Scan(span, func(key, value []byte) bool {
+	s.ScanAll(span, rows.Live(visit))
+}
+
+// ScanAll is for rows.ScanAll.
+func (s *storedRows) ScanAll(span rows.Span, visit func(key, value []byte) bool) {
+	rows.ScanAll(s.Snapshot, span, func(key, value []byte) bool {
 		if s.spent() {
 			return false
 		}

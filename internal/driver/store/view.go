@@ -88,6 +88,11 @@ func (s *Snapshot) Scan(span rows.Span, visit func(key, value []byte) bool) {
 	s.note(s.reader().Scan(span, visit))
 }
 
+// ScanAll is for rows.ScanAll.
+func (s *Snapshot) ScanAll(span rows.Span, visit func(key, value []byte) bool) {
+	s.note(s.reader().ScanAll(span, visit))
+}
+
 // Close implements disk.Snapshot.
 func (s *Snapshot) Close() error {
 	if s.version != nil {

@@ -77,6 +77,11 @@ func (s Reader) Get(key []byte) ([]byte, error) {
 
 // Scan visits a span's rows in order until visit returns false.
 func (s Reader) Scan(span rows.Span, visit func(key, value []byte) bool) error {
+	return s.ScanAll(span, rows.Live(visit))
+}
+
+// ScanAll is Scan with the deletions, whose values are nil.
+func (s Reader) ScanAll(span rows.Span, visit func(key, value []byte) bool) error {
 	if bytes.Compare(span.Lo, span.Hi) >= 0 {
 		return nil
 	}
@@ -88,7 +93,7 @@ func (s Reader) Scan(span rows.Span, visit func(key, value []byte) bool) error {
 	for i := range cursors {
 		cursors[i] = start
 	}
-	return s.merge(cursors, span.Lo, func(key, value []byte) bool { return value == nil || visit(key, value) })
+	return s.merge(cursors, span.Lo, visit)
 }
 
 // readAhead is how much All reads of each table at a time.

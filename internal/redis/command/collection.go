@@ -289,7 +289,7 @@ func (c *collection) copyRows() {
 	c.id = x.newOwnerID()
 	var copies []rows.Change
 	size := 0
-	x.Tx.Scan(from, func(key, value []byte) bool {
+	x.scan(from, func(key, value []byte) bool {
 		row := append(append(c.newRow(part(key[partOffset-1]), len(key)+len(value)), key[partOffset:]...), value...)
 		copies = append(copies, rows.Change{Key: row[:len(key):len(key)], Value: row[len(key):]})
 		x.work++

@@ -64,16 +64,22 @@ func (w *watched) Get(key []byte) ([]byte, bool) {
 	return w.Reader.Get(key)
 }
 
-func (w *watched) Scan(span rows.Span, visit func(key, value []byte) bool) {
+func (w *watched) ScanAll(span rows.Span, visit func(key, value []byte) bool) {
 	if w.withhold == nil || !w.withhold() {
-		w.Reader.Scan(span, func(key, value []byte) bool { w.read++; return visit(key, value) })
+		rows.ScanAll(w.Reader, span, func(key, value []byte) bool { w.read++; return visit(key, value) })
 	}
 }
 
 // try evaluates a command on the event loop, and throws its changes away.
 func (s *shard) try(w *watched, call *eval.Call, words []string) []byte {
+	*call = eval.Call{}
+	return s.tryIn(w, call, words)
+}
+
+// tryIn is try in the call's lane.
+func (s *shard) tryIn(w *watched, call *eval.Call, words []string) []byte {
 	w.Reader = &rows.Overlay{Top: s.Rows, Base: rows.Empty{}}
-	*call = eval.Call{Span: s.Span, Writable: true, Now: s.now, Stamp: 1 << 40, Keys: s.Keys}
+	*call = eval.Call{Span: s.Span, Writable: true, Now: s.now, Stamp: 1 << 40, Keys: s.Keys, Lane: call.Lane}
 	call.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: w})
 	return command.NewEvaluator(script.New).Evaluate(call, command.Body(words))
 }

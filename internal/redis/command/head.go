@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
 // A row's key is cluster.AppendRowPrefix, a class byte, and a name.
@@ -179,6 +180,25 @@ func (x *request) get(rowKey []byte) ([]byte, bool) {
 	value, ok := x.Tx.Get(rowKey)
 	x.work += 1 + len(value)/workBytes
 	return value, ok
+}
+
+// deletionsPerWork is how many deleted rows take as long to step over as one row takes to read.
+const deletionsPerWork = 8
+
+// scan visits a span's rows, and counts the deleted ones between them as work. It
+// ends early if the request must not go on.
+func (x *request) scan(span rows.Span, visit func(key, value []byte) bool) {
+	deletions := 0
+	x.Tx.ScanAll(span, func(key, value []byte) bool {
+		if value != nil {
+			return visit(key, value)
+		}
+		if deletions++; deletions%deletionsPerWork != 0 {
+			return true
+		}
+		x.work++
+		return x.exceeded() == nil
+	})
 }
 
 // expired reports whether a time has come, and notes that the reply relies on it.

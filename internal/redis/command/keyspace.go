@@ -2,7 +2,6 @@ package command
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -132,13 +131,9 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 	}
 	shard, from := k.Spec.ShardOf(cursor<<slotBits), slotStart(cursor)
 	for first, left, size := shard, o.count, 0; ; {
-		step := slices.Concat(Args{[]byte("_scan"), from}, args[1:])
-		v, err := k.Ask(shard, false, k.DB.In(step))
+		v, err := k.askScan(shard, from, args[1:])
 		if err != nil {
 			return 0, nil, err
-		}
-		if len(v.Items) != 3 {
-			return 0, nil, resp.ErrMalformed
 		}
 		for _, key := range v.Items[2].Items {
 			keys, size = append(keys, key.Text), size+len(key.Text)
@@ -156,6 +151,8 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 				from = slotStart(slotOf(from))
 				continue
 			}
+		} else if left == o.count {
+			continue // past deleted rows, or a caller that starts anew after each page would get nowhere
 		}
 		if startsSlot(from) {
 			return slotOf(from), keys, nil
@@ -163,22 +160,13 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 	}
 }
 
-// RandomKey returns some key, or nil if there is none.
-func (k Keyspace) RandomKey(random *rand.Rand) ([]byte, error) {
-	start := random.Uint64N(1 << cursorBits)
-	for cursor, wrapped := start, false; !wrapped || cursor <= start; {
-		next, keys, err := k.Scan(Words(strconv.FormatUint(cursor, 10)))
-		switch {
-		case err != nil:
-			return nil, err
-		case len(keys) > 0:
-			return keys[random.IntN(len(keys))], nil
-		case next == 0 && wrapped:
-			return nil, nil
-		}
-		cursor, wrapped = next, wrapped || next == 0
+// askScan returns the three items of scanStep's reply.
+func (k Keyspace) askScan(shard cluster.ShardID, from []byte, options Args) (resp.Value, error) {
+	v, err := k.Ask(shard, false, k.DB.In(slices.Concat(Args{[]byte("_scan"), from}, options)))
+	if err == nil && len(v.Items) != 3 {
+		err = resp.ErrMalformed
 	}
-	return nil, nil
+	return v, err
 }
 
 // Keys returns every key that fits a pattern.

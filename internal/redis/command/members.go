@@ -10,10 +10,6 @@ import (
 
 // This file has the commands that several families of collections share.
 
-// sampleRun is how many rows from a random position on a member is drawn from. With
-// one, a member that follows a short gap between positions would hardly ever come.
-const sampleRun = 8
-
 // member is a name, with a hash's value or a sorted set's score.
 type member struct{ name, value []byte }
 
@@ -149,61 +145,57 @@ func randomMembers(family kind, with string) func(*request, Args) error {
 }
 
 // sample draws count distinct members, or -count with repeats.
-func (c *collection) sample(count int64) (picks []member) {
+func (c *collection) sample(count int64) []member {
 	n, random := c.len(), c.x.random()
 	want := int(min(max(count, -count), int64(maxWork)))
-	if count >= 0 {
+	if count > 0 {
 		want = min(want, n)
 	}
-	if n == 0 || want == 0 {
+	if c.x.work += want; n == 0 || want == 0 || c.x.exceeded() != nil {
 		return nil
 	}
-	c.x.work += want
-	if c.rows[c.named()] == 0 || want*sampleRun >= n {
-		all := c.members(0, n)
-		for i := 0; i < want && len(all) == n; i++ {
-			if count < 0 {
-				picks = append(picks, all[random.IntN(n)])
-				continue
-			}
-			j := i + random.IntN(n-i)
-			picks, all[j] = append(picks, all[j]), all[i]
-		}
+	picks, err := c.population(min(want, n)).draw(random, min(want, n))
+	if err != nil || len(picks) < min(want, n) {
+		c.damaged = c.damaged || c.x.exceeded() == nil
+		return nil
+	}
+	if count > 0 {
 		return picks
 	}
-	seen := map[string]bool{}
-	for size := 0; len(picks) < want && c.x.holding(size) == nil && !c.damaged; {
-		if m := c.drawOne(random, n); count < 0 || !seen[string(m.name)] {
-			picks, size, seen[string(m.name)] = append(picks, m), size+len(m.name)+len(m.value), true
+	// Each draw is of a member that has come before as often as those are among all.
+	repeated, distinct := make([]member, want), 0
+	for i := range repeated {
+		at := min(random.IntN(n), distinct)
+		repeated[i], distinct = picks[at], max(distinct, at+1)
+	}
+	return repeated
+}
+
+// population returns the members, for a draw of some of them.
+func (c *collection) population(want int) population {
+	all, size := population{size: c.len(), positions: positions, perWindow: windowItems}, 0
+	keep := func(offer offerFunc, m member) bool {
+		if place := offer(); place != nil {
+			size += len(m.name) + len(m.value) - len(place.name) - len(place.value)
+			*place = member{bytes.Clone(m.name), bytes.Clone(m.value)}
 		}
-		c.x.work++
+		return c.x.holding(size) == nil
 	}
-	return picks
-}
-
-func (c *collection) drawOne(random *rand.Rand, n int) member {
 	if c.family == sortedSetKind {
-		return scored(c.at(random.IntN(n)))
+		all.positions, all.perWindow = uint64(all.size), 1
+		all.read = func(from, to uint64, offer offerFunc) error {
+			c.each(int(from), int(to), false, func(item []byte) bool { return keep(offer, scored(item)) })
+			return c.err()
+		}
+	} else {
+		all.read = func(from, to uint64, offer offerFunc) error {
+			c.scanBetween(from, to, func(_ uint32, name, value []byte) bool { return keep(offer, member{name, value}) })
+			return c.err()
+		}
 	}
-	skip := random.IntN(sampleRun)
-	run := c.members(random.Uint32(), skip+1)
-	if len(run) <= skip {
-		run = append(run, c.members(0, skip+1-len(run))...)
+	if c.rows[c.named()] == 0 || want*windowItems >= all.size {
+		all.perWindow = all.size
 	}
-	if len(run) <= skip {
-		c.damaged = c.x.exceeded() == nil
-		return member{}
-	}
-	return run[skip]
-}
-
-// members returns copies of up to n members, from a position on.
-func (c *collection) members(from uint32, n int) (all []member) {
-	size := 0
-	c.scan(from, func(_ uint32, name, value []byte) bool {
-		all, size = append(all, member{bytes.Clone(name), bytes.Clone(value)}), size+len(name)+len(value)
-		return len(all) < n && c.x.holding(size) == nil
-	})
 	return all
 }
 

@@ -48,10 +48,17 @@ func (c *collection) deleteRow(p part, name []byte, oldLen int) {
 // A visitor takes members until it returns false. It must not write, or keep the slices.
 type visitor func(position uint32, name, value []byte) bool
 
-func (c *collection) scanRows(p part, from uint32, visit visitor) {
+// positions is how many there are.
+const positions = 1 << 32
+
+// scanRows visits the rows from one position up to another.
+func (c *collection) scanRows(p part, from, to uint64, visit visitor) {
 	span := c.id.span(c.hash, p, p+1)
-	span.Lo = binary.BigEndian.AppendUint32(span.Lo, from)
-	c.x.Tx.Scan(span, func(key, value []byte) bool {
+	if to < positions {
+		span.Hi = binary.BigEndian.AppendUint32(slices.Clone(span.Lo), uint32(to))
+	}
+	span.Lo = binary.BigEndian.AppendUint32(span.Lo, uint32(from))
+	c.x.scan(span, func(key, value []byte) bool {
 		c.x.work += 1 + (len(key)+len(value))/workBytes
 		return visit(binary.BigEndian.Uint32(key[partOffset:]), key[memberOffset:], value) && c.x.exceeded() == nil
 	})
@@ -80,7 +87,10 @@ func (c *collection) named() part {
 
 // scan visits the members from a position on, with a hash's values or a sorted
 // set's scores. Those in the key's row are all at position zero.
-func (c *collection) scan(from uint32, visit visitor) {
+func (c *collection) scan(from uint32, visit visitor) { c.scanBetween(uint64(from), positions, visit) }
+
+// scanBetween is scan up to a position, which matters only if the members have rows.
+func (c *collection) scanBetween(from, to uint64, visit visitor) {
 	live := visit
 	if c.lapsed > 0 {
 		live = func(position uint32, name, value []byte) bool {
@@ -89,7 +99,7 @@ func (c *collection) scan(from uint32, visit visitor) {
 	}
 	switch p := c.named(); {
 	case c.rows[p] > 0:
-		c.scanRows(p, from, live)
+		c.scanRows(p, from, to, live)
 	case p == scorePart:
 		c.each(0, c.ordered(), false, func(item []byte) bool { return live(0, item[scoreLen:], item[:scoreLen]) })
 	default:

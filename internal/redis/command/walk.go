@@ -20,6 +20,8 @@ const (
 	countKeysAtOnce = 3000
 	// seekAfter is how many member rows are stepped over before a seek is cheaper.
 	seekAfter = 16
+	// stepDeletions is the most deleted keys that a step passes.
+	stepDeletions = stepKeys * deletionsPerWork
 )
 
 func rowHash(rowKey []byte) uint64 { return binary.BigEndian.Uint64(rowKey[1:]) }
@@ -33,22 +35,22 @@ func afterHash(hash uint64) []byte {
 }
 
 // walk visits head rows in order from one row key up to another, until it has
-// done limit work. It returns the row key to go on from, or nil if it got there.
+// done limit work on them or passed stepDeletions. It returns the row key to go on from, or nil if it got there.
 // The head is valid only during the visit, which must not write.
 func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []byte) {
 	if bytes.Compare(from, x.Span.Lo) < 0 {
 		from = x.Span.Lo
 	}
-	stop := x.work + max(limit, 1)
+	stop, deletions := x.work+max(limit, 1), 0
 	var h head
 	for from != nil && bytes.Compare(from, to) < 0 {
 		span, passed := rows.Span{Lo: from, Hi: to}, 0
 		from = nil
-		x.Tx.Scan(span, func(key, value []byte) bool {
+		x.Tx.ScanAll(span, func(key, value []byte) bool {
 			if len(key) < nameOffset {
 				return true
 			}
-			if x.work >= stop {
+			if (x.work >= stop && value != nil) || deletions == stepDeletions {
 				next = bytes.Clone(key)
 				return false
 			}
@@ -59,7 +61,10 @@ func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []by
 				from = afterHash(h.hash)
 				return false
 			}
-			passed = 0
+			if passed = 0; value == nil {
+				deletions++
+				return true
+			}
 			x.work += 1 + len(key)/workBytes
 			if x.fill(&h, value) == nil {
 				visit(&h)
@@ -67,6 +72,7 @@ func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []by
 			return true
 		})
 	}
+	x.work += deletions / deletionsPerWork
 	return next
 }
 
@@ -168,7 +174,7 @@ func scanStep(x *request, args Args) error {
 	})
 	if next == nil && x.Span.Contains(to) {
 		next = to
-	} else if next != nil && slotOf(next) != last>>slotBits {
+	} else if next != nil && seen > 0 && slotOf(next) != last>>slotBits {
 		next = slotStart(slotOf(next))
 	}
 	x.out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(x.out, 3), next), int64(seen))
@@ -180,12 +186,13 @@ func scanStep(x *request, args Args) error {
 func countStored(x *request, _ Args) error { return x.integer(x.Keys + x.AddedKeys) }
 
 // censusStep is "_census from expiring". It replies with where to go on, or an empty
-// string, and then its share of a Census.
+// string, and then its share of a Census. With "stored" for expiring, it only looks
+// up the shard's counts, which include expired keys that are not yet swept.
 func censusStep(x *request, args Args) error {
 	var c Census
 	var next []byte
 	due := cluster.Earliest(x.Due, x.NextExpiry)
-	if len(args[1]) == 0 && (due == 0 || (due > x.Now && !Is(args[2], "true"))) {
+	if len(args[1]) == 0 && (due == 0 || Is(args[2], "stored") || (due > x.Now && !Is(args[2], "true"))) {
 		c = x.storedKeys()
 	} else {
 		next = x.walk(args[1], x.Span.Hi, countKeysAtOnce, func(h *head) {

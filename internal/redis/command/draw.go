@@ -1,0 +1,102 @@
+package command
+
+import (
+	"math/bits"
+	"math/rand/v2"
+)
+
+const (
+	// windowItems is how many items a window has at first, if they are evenly spread.
+	windowItems = 8
+	// leastPool is the fewest items to draw from. With fewer, an item's chance would
+	// depend much on how many share its window.
+	leastPool = 16
+	// A draw that has read mostWindows beyond those that it expected to need starts
+	// again, with windows that are wider by as many times.
+	mostWindows = 16
+)
+
+// population is items that can be read by position. Their number is known, but not
+// where they lie: positions are hashes, yet one who scans and deletes leaves any spread.
+type population struct {
+	size      int
+	positions uint64
+	// perWindow is the first windows' share of the items. It is one only if each position has one.
+	perWindow int
+	// read calls offer for each item from one position up to another.
+	read func(from, to uint64, offer offerFunc) error
+}
+
+// An offerFunc returns where to put an item, over what is there, or nil to pass it by.
+type offerFunc func() *member
+
+// draw returns distinct items in random order: as many as wanted, or all that there are.
+//
+// It divides the positions into equal windows, and reads some in random order. So
+// each item is as likely to be read as any other, and the draw is from those. It stops
+// once they are enough, and at least three quarters of those windows' share of the
+// population. If they are fewer, the rest must be crowded elsewhere, and it reads on.
+func (p population) draw(random *rand.Rand, want int) (picks []member, err error) {
+	pool, seen := want, 0
+	if p.perWindow > 1 {
+		pool = min(max(2*want, leastPool), p.size)
+	}
+	picks = make([]member, want)
+	offer := func() *member {
+		at := seen
+		if seen++; at >= want {
+			at = random.IntN(seen)
+		}
+		if at >= want {
+			return nil
+		}
+		return &picks[at]
+	}
+	for per, done := p.perWindow, false; !done; per *= mostWindows {
+		windows := max(p.size/per, 1)
+		order := shuffle{size: windows, random: random}
+		seen = 0
+		for read := 1; !done && read <= mostWindows+2*pool/per; read++ {
+			w := order.next()
+			if err := p.read(p.start(w, windows), p.start(w+1, windows), offer); err != nil {
+				return nil, err
+			}
+			done = read == windows || (seen >= pool && 4*seen*windows >= 3*read*p.size)
+		}
+	}
+	picks = picks[:min(seen, want)]
+	random.Shuffle(len(picks), func(i, j int) { picks[i], picks[j] = picks[j], picks[i] })
+	return picks, nil
+}
+
+// start returns the first position of one of so many windows.
+func (p population) start(window, windows int) uint64 {
+	hi, lo := bits.Mul64(uint64(window), p.positions)
+	position, _ := bits.Div64(hi, lo, uint64(windows))
+	return position
+}
+
+// shuffle gives the numbers below size in random order, in memory that grows only with those given.
+type shuffle struct {
+	size   int
+	random *rand.Rand
+	// moved has the places whose number is not their own.
+	moved map[int]int
+}
+
+func (s *shuffle) next() int {
+	at := func(place int) int {
+		if number, ok := s.moved[place]; ok {
+			return number
+		}
+		return place
+	}
+	if s.moved == nil {
+		s.moved = map[int]int{}
+	}
+	place := s.random.IntN(s.size)
+	number := at(place)
+	s.size--
+	s.moved[place] = at(s.size)
+	return number
+}
