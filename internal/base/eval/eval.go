@@ -75,6 +75,8 @@ type Call struct {
 	Writable bool
 	// Now is the shard's time.
 	Now cluster.Millis
+	// Clock refines Now for the TIME command. It is nil where there is no shard.
+	Clock *Clock
 	// Start is when a lifetime begins, if that is after Now, which may trail.
 	Start cluster.Millis
 	// Stamp differs for every write to the shard, and only grows.

@@ -126,6 +126,7 @@ func (l *leader) onApplied(bytes int) {
 	}
 	if l.tip == nil {
 		l.tip = new(l.r.state.Ledger.clone())
+		l.r.clock.Skip(l.tip.Time)
 		l.reconsider()
 		l.r.retryHeld()
 	}

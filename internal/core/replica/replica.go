@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/membership"
@@ -65,6 +66,7 @@ type Replica struct {
 	// logSummary is nil until the replica is polled, and jobs are the polls that need the disk.
 	logSummary *reads.Summary
 	jobs       jobs
+	clock      eval.Clock
 
 	// touched means that it is on the host's list to flush, and activity whether on the one to tick.
 	touched  bool

@@ -147,6 +147,7 @@ func (l *leader) prepareWrite(call *eval.Call) {
 
 func (r *Replica) prepareCall(call *eval.Call, at *ledger, now cluster.Millis) {
 	call.Span, call.Now, call.Keys, call.Due = r.span, max(at.Time, now), at.Keys, at.NextExpiry
+	call.Clock = &r.clock
 }
 
 // inlineCall returns the event loop's one call, cleared.

@@ -66,14 +66,31 @@ func (c *session) script(args command.Args) ([]byte, error) {
 		}
 		return resp.AppendBulk(nil, sha), err
 	}
-	// Only stored scripts count: the answer must hold on every gateway.
 	out := resp.AppendArray(nil, len(args)-2)
 	for _, name := range args[2:] {
-		source, err := c.server.keyspace().Script(strings.ToLower(string(name)))
+		exists, err := c.server.shareScript(strings.ToLower(string(name)))
 		if err != nil {
-			return nil, readFailure(err)
+			return nil, err
 		}
-		out = resp.AppendInt(out, int64(codec.Flag(source != nil)))
+		out = resp.AppendInt(out, int64(codec.Flag(exists)))
 	}
 	return out, nil
+}
+
+// shareScript reports whether EVALSHA can run a script. A client that is told so
+// will not load it, and may next reach another gateway. So a script that only
+// this gateway remembers is stored first.
+func (s *server) shareScript(sha string) (bool, error) {
+	stored, err := s.keyspace().Script(sha)
+	if err != nil {
+		return false, readFailure(err)
+	} else if stored != nil {
+		return true, nil
+	}
+	source, remembered := s.scripts.Get(sha)
+	if runs := remembered && script.Check(source) == nil; !runs {
+		return false, nil
+	}
+	_, err = s.keyspace().LoadScript(source)
+	return err == nil, err
 }

@@ -55,7 +55,9 @@ type request struct {
 	// spills counts the collections that this request moved into rows of their own.
 	spills uint32
 	// draws counts the random sources ever made.
-	draws     uint64
+	draws uint64
+	// instant is what TIME has told the running command, transaction or script, or zero.
+	instant   eval.Micros
 	scripts   scripting.Engine // made on first use
 	newEngine func() scripting.Engine
 
@@ -114,7 +116,7 @@ func (x *request) runBody(body []byte) (err error) {
 			return err
 		}
 		before := x.mark()
-		x.db = 0
+		x.db, x.instant = 0, 0
 		x.answer(lookup(x.args[0]), x.args)
 		if x.Unfinished {
 			return errDeferred

@@ -15,7 +15,7 @@ func Subcommand(args Args, arities map[string]int) (string, error) {
 	if !ok {
 		return "", Errorf("unknown subcommand '%.128s'. spotkv supports %s %s", args[1], strings.ToUpper(name), Lookup(args[0]).Syntax)
 	}
-	if (arity > 0 && len(args) != arity) || len(args) < -arity {
+	if !fitsArity(args, arity) {
 		return "", ArityError(name + "|" + sub)
 	}
 	return sub, nil

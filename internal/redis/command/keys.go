@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -202,7 +203,13 @@ func echo(x *request, args Args) error { return x.bulk(args[1]) }
 
 func acknowledge(x *request, _ Args) error { return x.ok() }
 
+// timeNow is TIME, which stands still during a script, as in Valkey.
 func timeNow(x *request, _ Args) error {
-	x.out = resp.AppendCommand(x.out, strconv.FormatInt(int64(x.Now/1000), 10), strconv.FormatInt(int64(x.Now%1000*1000), 10))
+	if x.Clock == nil {
+		x.instant = eval.MicrosOf(x.Now)
+	} else if x.instant == 0 {
+		x.instant = x.Clock.Read(x.Now)
+	}
+	x.out = resp.AppendCommand(x.out, strconv.FormatInt(int64(x.instant/1e6), 10), strconv.FormatInt(int64(x.instant%1e6), 10))
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha1"
 	"errors"
+	"strings"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
@@ -83,6 +84,7 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		if err := x.exceeded(); err != nil {
 			return err
 		}
+		x.instant = 0 // each script of a transaction has its own
 		start, proto := len(x.out), x.proto
 		reply, steps, err := x.engine().Run(scripting.Run{
 			Source: args[1], Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
@@ -113,7 +115,9 @@ func findForScript(args Args, place Place, mayWrite bool) (*Spec, error) {
 	spec, err := Find(args)
 	switch {
 	case spec == nil:
-		return nil, Errorf("Unknown command called from script")
+		return nil, Errorf("Unknown command called from script: '%.128s'", args[0])
+	case miscounted(spec, args):
+		return nil, Errorf("Wrong number of args calling command from script")
 	case err != nil:
 		return nil, err
 	case !spec.OnShard() || spec.Has(Script):
@@ -124,4 +128,18 @@ func findForScript(args Args, place Place, mayWrite bool) (*Spec, error) {
 		return nil, resp.Error("CROSSSLOT A script may use only keys that share a hash tag with those in KEYS")
 	}
 	return spec, nil
+}
+
+// miscounted reports whether a command, or its subcommand, has the wrong number of words.
+func miscounted(spec *Spec, args Args) bool {
+	if !fitsArity(args, spec.Arity) {
+		return true
+	}
+	switch spec.Name {
+	case "object":
+		return !fitsArity(args, objectArity[strings.ToLower(string(args[1]))])
+	case "memory":
+		return !fitsArity(args, memoryArity[strings.ToLower(string(args[1]))])
+	}
+	return false
 }

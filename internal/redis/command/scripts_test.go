@@ -56,6 +56,35 @@ func TestShebangLines(t *testing.T) {
 	s.expect("-ERR user_script:2: x", "eval", "#!lua\nerror('x')", "0")
 }
 
+func TestTimeRisesWithEachScriptAndStandsStillInOne(t *testing.T) {
+	const micros = `local a, b = redis.call('time'), redis.call('time') return (a[1] - 1e9) * 1e6 + a[2] .. '/' .. b[2] - a[2]`
+	s, call := newShard(t), []string{"eval", micros, "0"}
+	s.expect("$0/0", call...)
+	s.expect("$1/0", call...)
+	if got := string(s.Evaluate(s.now, true, command.Body(call, call))); got != "$3\r\n2/0\r\n$3\r\n3/0\r\n" {
+		t.Errorf("a pipeline gives %q", got)
+	}
+	queued := command.Append(nil, call...)
+	if v, _ := s.ask(0, true, command.Transaction(nil, [][]byte{queued, queued})); string(v.Items[0].Text) != "4/0" || string(v.Items[1].Text) != "5/0" {
+		t.Errorf("a transaction gives %v", v)
+	}
+	s.now += 2
+	s.expect("$2000/0", call...)
+}
+
+func TestAScriptsBadCallHasValkeysWords(t *testing.T) {
+	s := newShard(t)
+	for call, want := range map[string]string{
+		"'get'":                "-ERR Wrong number of args calling command from script",
+		"'object', 'ENCODING'": "-ERR Wrong number of args calling command from script",
+		"'memory', 'usage'":    "-ERR Wrong number of args calling command from script",
+		"'mset', 'k', 1, 'k'":  "-ERR wrong number of arguments for 'mset' command",
+		"'publish', 'a', 'b'":  "-ERR Unknown command called from script: 'publish'",
+	} {
+		s.expect(want, "eval", "return redis.call("+call+")", "1", "k")
+	}
+}
+
 func BenchmarkScripts(b *testing.B) {
 	for name, words := range map[string][]string{
 		"lock":    {"eval", extendLock, "1", "lock", "token", "1000000000"},

@@ -133,7 +133,7 @@ func (s *Spec) check(args Args) error {
 		}
 		return Errorf("unknown command '%.128s', with args beginning with: %s", args[0], shown)
 	}
-	if (s.Arity > 0 && len(args) != s.Arity) || len(args) < -s.Arity {
+	if !fitsArity(args, s.Arity) {
 		return ArityError(s.Name)
 	}
 	if s.Has(internal) {
@@ -155,6 +155,10 @@ func (s *Spec) check(args Args) error {
 		}
 	}
 	return nil
+}
+
+func fitsArity(args Args, arity int) bool {
+	return len(args) == arity || (arity <= 0 && len(args) >= -arity)
 }
 
 // KeysIn returns the run of arguments in which every step'th is a key. The

@@ -26,6 +26,7 @@ type Shard struct {
 	Last eval.Call
 
 	evaluator *command.Evaluator
+	clock     eval.Clock
 	stamp     uint64
 	due       cluster.Millis
 }
@@ -37,7 +38,7 @@ func NewShard(spec cluster.Spec, id cluster.ShardID) *Shard {
 
 func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call {
 	s.stamp++
-	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Now: now, Start: s.Start, Stamp: s.stamp, Keys: s.Keys, Due: s.due, Lane: lane}
+	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Now: now, Clock: &s.clock, Start: s.Start, Stamp: s.stamp, Keys: s.Keys, Due: s.due, Lane: lane}
 	s.Last.Tx.Begin(rows.Overlay{Top: s.Rows, Base: rows.Empty{}})
 	return &s.Last
 }
