@@ -75,7 +75,7 @@ func revive(t *testing.T, disks string, nodes int, at time.Time) *revived {
 	for i := range nodes {
 		opened, contents := openSample(t, disks, i, r.post)
 		n, err := node.New(node.Options{Machine: sampleMachine(i), Memory: budget.ForNode(32 << 20)}, node.Env{
-			Network: r, Disk: opened, Copier: copier{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
+			Network: r, Disk: opened, Fetcher: fetcher{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
 			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler),
 		}, contents, now())
 		if err != nil {
@@ -163,32 +163,32 @@ func (r *revived) Send(to cluster.Contact, sent *wire.Frame) {
 	r.post(func() { receive(f) })
 }
 
-// copier takes a copy straight from another node's store into its own.
-type copier struct {
+// fetcher takes a copy straight from another node's store into its own.
+type fetcher struct {
 	r     *revived
 	store *store.Store
 }
 
-func (c copier) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Copy, error)) (cancel func()) {
+func (c fetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Fetched, error)) (cancel func()) {
 	c.r.copies.Add(1)
 	c.r.post(func() {
 		from := c.r.nodes[slices.IndexFunc(c.r.nodes, func(n *node.Node) bool { return n.Self().ID == source.ID })]
 		image, err := from.OpenSnapshot(request)
 		if err != nil {
-			done(node.Copy{}, err)
+			done(node.Fetched{}, err)
 			return
 		}
 		var stream bytes.Buffer
 		out, staged := store.NewOutgoing(image.Stored, image.State, image.RowBytes, image.Newer), c.store.Stage()
 		sending := errors.Join(out.Send(&stream), out.Close())
 		state, err := staged.Receive(&stream)
-		done(node.Copy{State: state, Rows: staged}, errors.Join(sending, err))
+		done(node.Fetched{State: state, Rows: staged}, errors.Join(sending, err))
 	})
 	return func() {}
 }
 
-func (copier) Limit(float64)  {}
-func (copier) Arrived() int64 { return 0 }
+func (fetcher) Limit(float64)  {}
+func (fetcher) Arrived() int64 { return 0 }
 
 func (r *revived) Spec() cluster.Spec { return r.spec }
 

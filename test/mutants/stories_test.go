@@ -102,7 +102,7 @@ var scriptedMutants = []struct {
 	{"a late report that hides later ones", catcher{"planner", "TestLateReportFromBeforeARestart", "a report was dropped"},
 		edit{"core/planner/observe.go", "m.synced = false\n\t\treturn nil", "return nil"}},
 	{"cutting the log under an earlier leader's snapshot", story("install_ordered_by_an_earlier_leader", "6 installs a snapshot"),
-		edit{"core/replica/copies.go", "l.r.log.prevIndex, 0\n\t\tif kept := l.r.log.keepFrom; kept != 0 &&", "0, 0\n\t\tif kept := l.r.log.keepFrom; false &&"}},
+		edit{"core/replica/snapshots.go", "l.r.log.prevIndex\n\t\tif kept := l.r.log.keepFrom; kept != 0 &&", "uint64(0)\n\t\tif kept := l.r.log.keepFrom; false &&"}},
 }
 
 func TestScriptedMutants(t *testing.T) {

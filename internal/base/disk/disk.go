@@ -57,7 +57,7 @@ type Snapshot interface {
 	Close() error
 }
 
-// Staged is the rows of a copy that has arrived and awaits Install.
+// Staged is the rows of a snapshot that has arrived and awaits Install.
 type Staged interface {
 	// Discard deletes rows that will not be installed.
 	Discard()

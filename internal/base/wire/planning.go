@@ -74,7 +74,7 @@ type ReportAck struct {
 type Action uint8
 
 // The planner starts moves and the leader finishes them: it has the learner
-// fetch a copy, swaps it in once caught up, and removes the replica it replaced.
+// fetch a snapshot, swaps it in once caught up, and removes the replica it replaced.
 const (
 	// AddReplica adds a learner on Node, to replace Replica, or with no Replica
 	// to become one more voter. If a voter shares the new pool, it must be Replica.
@@ -96,16 +96,16 @@ type Order struct {
 	Replica cluster.ReplicaID
 }
 
-// Urgency ranks copies for triage.
+// Urgency ranks snapshots for triage.
 type Urgency struct {
 	// Safe counts the shard's copies, made or ahead of this one in line, that are
-	// on machines which are staying. At cluster.ReplicationFactor the copy is routine.
+	// on machines which are staying. At cluster.ReplicationFactor the snapshot is routine.
 	Safe int
 	// Deadline is the earliest of its machines' deadlines, or zero.
 	Deadline cluster.Millis
 }
 
-// Routine reports whether the copy only improves balance.
+// Routine reports whether the snapshot only improves balance.
 func (u Urgency) Routine() bool { return u.Safe >= cluster.ReplicationFactor }
 
 // deadlineGrain is how finely deadlines are ranked, in milliseconds. A pool's notices come moments
@@ -113,7 +113,7 @@ func (u Urgency) Routine() bool { return u.Safe >= cluster.ReplicationFactor }
 // A pool whose deadlines straddle a step goes in two groups.
 const deadlineGrain = 2000
 
-// Compare is negative if u goes first: fewest safe copies, then earliest deadline.
+// Compare is negative if u goes first: fewest safe snapshots, then earliest deadline.
 func (u Urgency) Compare(other Urgency) int {
 	switch {
 	case u.Safe != other.Safe:
@@ -126,8 +126,8 @@ func (u Urgency) Compare(other Urgency) int {
 	return 1
 }
 
-// Fetch tells a member's node to get a copy of the shard. The leader repeats it
-// for as long as the copy is wanted.
+// Fetch tells a member's node to get a snapshot of the shard. The leader repeats it
+// for as long as the snapshot is wanted.
 type Fetch struct {
 	Shard           cluster.ShardID
 	Replica, Leader cluster.ReplicaID

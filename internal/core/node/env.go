@@ -1,5 +1,5 @@
 // Package node is the logic of one node: its replicas, its view of the cell,
-// its copies in and out, and the planner when it is the node's turn.
+// its snapshots in and out, and the planner when it is the node's turn.
 //
 // It does no I/O and starts no goroutine. A driver calls it from one thread:
 //
@@ -47,11 +47,11 @@ type Env struct {
 	Network   wire.Network
 	Disk      disk.Disk
 	Spool     disk.Spool
-	Copier    Copier
+	Fetcher   Fetcher
 	Evaluator eval.Pool
 	Rand      *rand.Rand
 	Log       *slog.Logger
-	// Steer passes signals to the node's scheduler, which the Copier drives. It is nil if there is none.
+	// Steer passes signals to the node's scheduler, which the Fetcher drives. It is nil if there is none.
 	Steer func(scheduler.Signals)
 	// Packets returns what each connection has sent and lost since it was last called. It may be nil.
 	Packets func() []wire.Packets
@@ -59,18 +59,18 @@ type Env struct {
 	Marks wal.MarkStore
 }
 
-// Copier brings copies of shards from other nodes, which serve them with OpenSnapshot.
-type Copier interface {
+// Fetcher brings snapshots of shards from other nodes, which serve them with OpenSnapshot.
+type Fetcher interface {
 	// Fetch returns at once. Later it calls done once, on the node's thread, also
 	// if cancelled. It gives up by itself on a source that has fallen silent.
-	Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(Copy, error)) (cancel func())
+	Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(Fetched, error)) (cancel func())
 }
 
 // Snapshot is a fixed view of a replica. Its receiver must close its rows.
 type Snapshot = replica.Snapshot
 
-// Copy is a shard as it arrived from another node.
-type Copy struct {
+// Fetched is a shard as it arrived from another node.
+type Fetched struct {
 	State []byte
 	Rows  disk.Staged
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
-	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/replica/move"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
@@ -17,16 +17,16 @@ const (
 	maxFetches = 4
 	// zoneOnlyTime is how long a snapshot that is not urgent tries only the sources that it prefers.
 	zoneOnlyTime = time.Second
-	// fetchExpiry is how long a copy stays wanted without word from a leader.
-	fetchExpiry = 8 * replica.FetchInterval
-	// youngCopy is how long a copy has little to lose by starting again. It then leaves a source
+	// fetchExpiry is how long a snapshot stays wanted without word from a leader.
+	fetchExpiry = 8 * move.OrderInterval
+	// youngFetch is how long a snapshot has little to lose by starting again. It then leaves a source
 	// as soon as its leader does, and later only if nothing arrives.
-	youngCopy = 2 * time.Second
+	youngFetch = 2 * time.Second
 	// fetchRetry is the pause after every source has refused or failed.
 	fetchRetry = 20 * time.Millisecond
 )
 
-// fetches is the node's queue of copies to receive.
+// fetches is the node's queue of snapshots to receive.
 type fetches struct {
 	queue []*fetch
 	next  time.Duration
@@ -38,7 +38,7 @@ type fetch struct {
 	ordered, tried, notBefore time.Duration
 	failed                    []cluster.NodeID // the sources tried in this round
 	rounds                    int
-	// cancel is nil unless the copy is under way.
+	// cancel is nil unless the snapshot is under way.
 	cancel    func()
 	cancelled bool
 	// runsAs, source and started are its class, its sender and the time when it last started.
@@ -57,7 +57,7 @@ func (f *fetch) class() wire.Class {
 	return wire.Repair
 }
 
-// onFetch queues a copy, or brings its order up to date.
+// onFetch queues a snapshot, or brings its order up to date.
 func (n *Node) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 	q := &n.fetches
 	q.next = 0
@@ -84,7 +84,7 @@ func (n *Node) hasRoomFor(bytes int64) bool {
 	return bytes <= n.room()
 }
 
-// tickFetches keeps the most urgent copies running.
+// tickFetches keeps the most urgent snapshots running.
 func (n *Node) tickFetches() time.Duration {
 	q := &n.fetches
 	if n.now.Mono < q.next {
@@ -93,7 +93,7 @@ func (n *Node) tickFetches() time.Duration {
 	q.next = never
 	q.queue = slices.DeleteFunc(q.queue, func(f *fetch) bool {
 		unwanted := n.now.Mono-f.ordered > fetchExpiry || !n.host.Wants(&f.Fetch)
-		orphaned := n.now.Mono-f.started < youngCopy && !slices.Contains(f.Sources, f.source)
+		orphaned := n.now.Mono-f.started < youngFetch && !slices.Contains(f.Sources, f.source)
 		if unwanted || orphaned || f.class() < f.runsAs { // it starts again, in its new place at both ends
 			f.stop()
 		}
@@ -103,7 +103,7 @@ func (n *Node) tickFetches() time.Duration {
 		return cmp.Or(cmp.Compare(a.class(), b.class()), a.Urgency.Compare(b.Urgency))
 	})
 	for _, f := range q.queue {
-		q.next = min(q.next, n.now.Mono+replica.FetchInterval)
+		q.next = min(q.next, n.now.Mono+move.OrderInterval)
 		if f.cancel == nil && n.now.Mono < f.notBefore {
 			q.next = min(q.next, f.notBefore)
 		}
@@ -138,21 +138,21 @@ func (n *Node) startFetch(f *fetch) {
 	source, ok := n.chooseSource(f)
 	if !ok {
 		f.failed, f.rounds = nil, f.rounds+1
-		f.notBefore = n.now.Mono + min(time.Duration(f.rounds)*fetchRetry, replica.FetchInterval)
+		f.notBefore = n.now.Mono + min(time.Duration(f.rounds)*fetchRetry, move.OrderInterval)
 		n.fetches.next = n.now.Mono
 		return
 	}
 	f.source, f.started = source.ID, n.now.Mono
 	request := wire.SnapshotRequest{Cluster: n.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: f.MinIndex,
 		Class: f.runsAs, Urgency: f.Urgency, Bytes: f.Bytes}
-	f.cancel = n.env.Copier.Fetch(source, request, func(c Copy, err error) {
+	f.cancel = n.env.Fetcher.Fetch(source, request, func(c Fetched, err error) {
 		if err == nil {
 			if err = n.host.Install(&f.Fetch, c.State, c.Rows); err != nil {
 				c.Rows.Discard()
 			}
 		}
 		if err != nil && !f.cancelled {
-			n.env.Log.Debug("copy failed", "shard", f.Shard, "source", source.Name, "error", err)
+			n.env.Log.Debug("snapshot failed", "shard", f.Shard, "source", source.Name, "error", err)
 			f.failed = append(f.failed, source.ID)
 		}
 		f.cancel, f.cancelled, n.fetches.next = nil, false, 0

@@ -14,18 +14,18 @@ import (
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
-// stuckCopier records the sources of copies, none of which ends unless it is cancelled.
-type stuckCopier struct{ sources []cluster.NodeID }
+// stuckFetcher records the sources of copies, none of which ends unless it is cancelled.
+type stuckFetcher struct{ sources []cluster.NodeID }
 
-func (c *stuckCopier) Fetch(source cluster.Machine, _ wire.SnapshotRequest, done func(Copy, error)) (cancel func()) {
+func (c *stuckFetcher) Fetch(source cluster.Machine, _ wire.SnapshotRequest, done func(Fetched, error)) (cancel func()) {
 	c.sources = append(c.sources, source.ID)
-	return func() { done(Copy{}, errors.New("cancelled")) }
+	return func() { done(Fetched{}, errors.New("cancelled")) }
 }
 
 func TestOnlyAYoungCopyLeavesASourceThatItsLeaderHasGivenUp(t *testing.T) {
-	for age, want := range map[time.Duration][]cluster.NodeID{youngCopy / 4: {2, 3}, 2 * youngCopy: {2}} {
-		w, copier := &seedWorld{}, &stuckCopier{}
-		env := Env{Network: w, Disk: w, Copier: copier, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+	for age, want := range map[time.Duration][]cluster.NodeID{youngFetch / 4: {2, 3}, 2 * youngFetch: {2}} {
+		w, fetcher := &seedWorld{}, &stuckFetcher{}
+		env := Env{Network: w, Disk: w, Fetcher: fetcher, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
 		n, err := New(Options{Machine: cluster.Machine{Pool: "1"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
 		if err != nil {
 			t.Fatal(err)
@@ -35,8 +35,8 @@ func TestOnlyAYoungCopyLeavesASourceThatItsLeaderHasGivenUp(t *testing.T) {
 			n.tickFetches()
 			n.now.Mono += age
 		}
-		if !slices.Equal(copier.sources, want) {
-			t.Errorf("after %v the sources are %v, want %v", age, copier.sources, want)
+		if !slices.Equal(fetcher.sources, want) {
+			t.Errorf("after %v the sources are %v, want %v", age, fetcher.sources, want)
 		}
 	}
 }
@@ -52,8 +52,8 @@ func TestAFastRepairComesFromTheMachineThatIsLeaving(t *testing.T) {
 		"a fast one":      {2 * scheduler.MaxSpareWork, time.Minute, doomed},
 		"at the deadline": {2 * scheduler.MaxSpareWork, time.Second, neighbour},
 	} {
-		w, copier := &seedWorld{}, &stuckCopier{}
-		env := Env{Network: w, Disk: w, Copier: copier, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+		w, fetcher := &seedWorld{}, &stuckFetcher{}
+		env := Env{Network: w, Disk: w, Fetcher: fetcher, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
 		n, err := New(Options{Machine: cluster.Machine{Pool: "1", Zone: "b"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
 		if err != nil {
 			t.Fatal(err)
@@ -61,15 +61,15 @@ func TestAFastRepairComesFromTheMachineThatIsLeaving(t *testing.T) {
 		n.roster.Merge([]cluster.Machine{{ID: neighbour, Version: 9, Zone: "b"}, {ID: doomed, Version: 9, Zone: "a", Deadline: n.time.Add(c.notice)}})
 		n.onPace(&wire.Pace{Rate: c.pace})
 		n.onFetch(neighbour, &wire.Fetch{Replica: 9, Urgency: wire.Urgency{Safe: 4}, Sources: []cluster.NodeID{neighbour, doomed}})
-		if n.tickFetches(); !slices.Equal(copier.sources, []cluster.NodeID{c.want}) {
-			t.Errorf("%s: the sources are %v, want %v", name, copier.sources, c.want)
+		if n.tickFetches(); !slices.Equal(fetcher.sources, []cluster.NodeID{c.want}) {
+			t.Errorf("%s: the sources are %v, want %v", name, fetcher.sources, c.want)
 		}
 	}
 }
 
 func TestAVoterThatFellBehindIsRepairedAsFastAsALostOne(t *testing.T) {
 	w, pace := &seedWorld{}, 0.0
-	env := Env{Network: w, Disk: w, Copier: &stuckCopier{}, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
+	env := Env{Network: w, Disk: w, Fetcher: &stuckFetcher{}, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
 		Steer: func(s scheduler.Signals) { pace = s.Pace }}
 	n, err := New(Options{Machine: cluster.Machine{Pool: "1"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
 	if err != nil {

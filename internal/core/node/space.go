@@ -46,13 +46,13 @@ func (n *Node) spare() int64 {
 	return n.diskSpare()
 }
 
-// margin lies between being full and taking no more copies, so that no copy stops writes.
+// margin lies between being full and taking no more snapshots, so that no snapshot stops writes.
 func (n *Node) margin() int64 { return max(n.space.used+n.spare(), 0) / marginsInSpace }
 
 // limit returns how many bytes of replicas the node would hold in all.
 func (n *Node) limit() int64 { return n.space.used + n.spare() - n.margin() }
 
-// room returns how many bytes of copies the node would take now. They may be of one
+// room returns how many bytes of snapshots the node would take now. They may be of one
 // replica, and what that has beyond the largest so far counts twice.
 func (n *Node) room() int64 {
 	return min(n.limit()-n.space.used, (n.diskSpare()-n.margin()+n.space.largest)/2)

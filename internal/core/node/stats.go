@@ -19,11 +19,11 @@ type Stats struct {
 	Format            cluster.Format
 	Planning          bool
 	Replicas, Leaders int
-	// CopiesWaiting and CopiesArriving count the copies that it is to receive.
-	CopiesWaiting, CopiesArriving int
-	SilentPeers                   int
-	UsedBytes, FreeBytes          int64
-	Memory                        replica.Usage
+	// SnapshotsWaiting and SnapshotsArriving count the snapshots that it is to receive.
+	SnapshotsWaiting, SnapshotsArriving int
+	SilentPeers                         int
+	UsedBytes, FreeBytes                int64
+	Memory                              replica.Usage
 	// DiskWait is how long the write to the log that is under way has taken.
 	DiskWait time.Duration
 	// Lag is what it is found slow by.
@@ -46,9 +46,9 @@ func (n *Node) Stats() Stats {
 	}
 	for _, f := range n.fetches.queue {
 		if f.cancel == nil {
-			s.CopiesWaiting++
+			s.SnapshotsWaiting++
 		} else {
-			s.CopiesArriving++
+			s.SnapshotsArriving++
 		}
 	}
 	for _, p := range n.roster.Peers() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/move"
 )
 
 // A snapshot is of use only with the log that follows it, and only if its
@@ -17,7 +18,7 @@ import (
 
 const (
 	// stalledWriteRate is the bytes a second that writers get, once their allowance
-	// is spent, while the member acknowledges nothing. It is half of the least rate of a copy.
+	// is spent, while the member acknowledges nothing. It is half of the least rate of a snapshot.
 	stalledWriteRate = 1 << 20
 	// silenceBorne is how long the log is kept for a member that has fallen silent, or stores nothing.
 	silenceBorne = 10 * time.Second
@@ -44,12 +45,13 @@ func (l *leader) followCatchUps() {
 	keep, allowance := uint64(math.MaxUint64), int64(math.MaxInt64)
 	for i := range l.followers {
 		f := &l.followers[i]
-		if f.copyFrom != 0 && f.copyFrom < log.prevIndex {
-			f.copyFrom, f.keepFrom = l.r.Applied(), 0 // the log was lost after all, so it needs a newer snapshot
+		if f.move.Fetching() && f.move.Least() < log.prevIndex {
+			f.move.Fetch(l.r.Applied(), 0) // the log was lost after all, so it needs a newer snapshot
 		}
-		switch l.countCatchUp(f, &l.config().Members[i]); {
-		case f.catchUp.allowance != 0 && f.copyFrom != 0:
-			keep = min(keep, cmp.Or(f.keepFrom, f.copyFrom))
+		l.countCatchUp(f, &l.config().Members[i])
+		switch {
+		case f.catchUp.allowance != 0 && f.move.Fetching():
+			keep = min(keep, f.move.KeepFrom())
 		case f.catchUp.allowance != 0:
 			keep = min(keep, max(f.match, 1))
 		case f.match == 0 && log.keepFrom != 0 && !f.peer.Silent():
@@ -74,21 +76,26 @@ func (l *leader) tickCatchUps() {
 
 func (l *leader) countCatchUp(f *follower, m *cluster.Member) {
 	c, log, now := &f.catchUp, &l.r.log, l.r.now()
-	switch {
-	case !f.storing():
-		if now-c.heard > silenceBorne {
-			*c = catchUp{}
-		}
+	if m.Retired || (!f.storing() && now-c.heard > silenceBorne) {
+		f.move.GiveUp()
+		*c = catchUp{}
+	}
+	if m.Retired || !f.storing() {
 		return
-	case c.allowance == 0:
-		if m.Retired || (f.copyFrom == 0 && (m.Role != cluster.Learner || f.match != 0)) {
-			return
-		}
-		*c = catchUp{allowance: log.appended + l.r.worthReplaying(), counted: now}
-	case m.Retired || (l.keepsUp(f) && f.match >= log.base()):
+	}
+	if f.move.Stage() == move.Settled && m.Role == cluster.Learner && f.match == 0 {
+		f.move.Installed() // or so this leader takes it, until the learner says what it has
+	}
+	f.move.Advance(f.trial.doubt == 0, l.keepsUp(f) && f.match >= log.base())
+	switch settled := f.move.Stage() == move.Settled; {
+	case settled && c.allowance == 0:
+		return
+	case settled:
 		*c = catchUp{}
 		l.reconsider()
 		return
+	case c.allowance == 0:
+		*c = catchUp{allowance: log.appended + l.r.worthReplaying(), counted: now}
 	}
 	if c.match != 0 && f.match > c.match {
 		mean := int64(log.bytes+log.spilledBytes) / int64(max(log.last()-log.prevIndex, 1))
@@ -121,7 +128,7 @@ func (r *Replica) wantedFrom() (lagging, keep uint64) {
 	if l := r.leader; l != nil {
 		for i := range l.followers {
 			f := &l.followers[i]
-			if f.copyFrom != 0 || (f.match < r.log.prevIndex && f.peer.Silent()) {
+			if f.move.Fetching() || (f.match < r.log.prevIndex && f.peer.Silent()) {
 				continue
 			}
 			if lagging = min(lagging, f.match); !f.peer.Silent() && int64(r.log.spilledBytes) < r.worthReplaying() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/move"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
@@ -30,12 +31,9 @@ type follower struct {
 	// owing is since when it has been due to answer, or zero.
 	owing, nudged time.Duration
 
-	// copyFrom is not zero while it needs a copy, no older than that index.
-	copyFrom uint64
-	// keepFrom, if set, is older: an earlier leader may have ordered a copy that is still on its way.
-	keepFrom uint64
-	ordered  time.Duration
-	catchUp  catchUp
+	// move is how far it is from following the log, and catchUp what that costs writers.
+	move    move.Move
+	catchUp catchUp
 }
 
 // contact is what a leader last knew of a member's replica.
@@ -56,10 +54,10 @@ func (f *follower) present() bool {
 }
 
 // able reports whether it could acknowledge a new entry.
-func (f *follower) able() bool { return f.present() && f.copyFrom == 0 && !f.trial.pending() }
+func (f *follower) able() bool { return f.present() && !f.move.Fetching() && !f.trial.pending() }
 
 // caughtUp reports whether it may be promoted, lead, or count as a whole copy.
-func (l *leader) caughtUp(f *follower) bool { return f.catchUp.allowance == 0 && l.keepsUp(f) }
+func (l *leader) caughtUp(f *follower) bool { return f.move.Stage() == move.Settled && l.keepsUp(f) }
 
 // keepsUp reports whether it answers in time, from near the end of the log.
 func (l *leader) keepsUp(f *follower) bool {
@@ -101,7 +99,8 @@ func (l *leader) onConfig(old *cluster.Config) {
 		}
 		followers[i] = follower{id: m.ID, peer: l.r.host.Roster.Get(m.Node)}
 		if old.Member(m.ID) == nil {
-			followers[i].contact, followers[i].copyFrom = missing, l.r.Applied()+1
+			followers[i].contact = missing
+			followers[i].move.Fetch(l.r.Applied()+1, 0)
 		}
 	}
 	l.followers, l.asked = followers, nil
@@ -152,7 +151,7 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 		if f.contact = missing; m.Reject {
 			f.contact = refusing
 		}
-		l.needCopy(f)
+		l.needSnapshot(f)
 		return
 	case l.r.fenced(m):
 		return
@@ -193,12 +192,12 @@ func (l *leader) onAppendReply(f *follower, m *wire.ShardMessage, counts bool) {
 			l.r.raft.Step(m)
 			l.r.touch()
 		} else if !counts {
-			l.needCopy(f) // it has lost entries, and Raft never goes back before them
+			l.needSnapshot(f) // it has lost entries, and Raft never goes back before them
 		}
 		return
 	}
-	if f.copyFrom != 0 && m.Index >= max(l.r.log.prevIndex, f.match) {
-		f.copyFrom = 0
+	if f.move.Fetching() && m.Index >= max(l.r.log.prevIndex, f.match) {
+		f.move.Installed()
 		l.reconsider()
 	}
 	if counts {
@@ -234,7 +233,7 @@ func (l *leader) tickFollowers() (busy bool) {
 		if f.peer.Silent() {
 			continue
 		}
-		if f.match >= l.last && f.trial.doubt == 0 && f.contact == inTouch && f.copyFrom == 0 {
+		if f.match >= l.last && f.trial.doubt == 0 && f.contact == inTouch && !f.move.Fetching() {
 			f.owing = 0
 			l.announceCommit(f)
 			continue
@@ -256,9 +255,9 @@ func (l *leader) tickFollowers() (busy bool) {
 }
 
 // ping sends a heartbeat, whose answer has Raft resend what was lost. A follower
-// that needed a copy is asked instead whether its log now meets the leader's.
+// that needed a snapshot is asked instead whether its log now meets the leader's.
 func (l *leader) ping(f *follower) {
-	if f.copyFrom == 0 {
+	if !f.move.Fetching() {
 		l.send(f, wire.Heartbeat, 0)
 		return
 	}
@@ -273,12 +272,12 @@ func (l *leader) nudge(f *follower) {
 	}
 	f.leisurely = false
 	l.ping(f)
-	if f.copyFrom != 0 {
+	if f.move.Fetching() {
 		return
 	}
 	l.r.host.Roster.Check(f.peer.ID)
 	if next, _ := l.r.raft.Progress(f.id); next <= l.r.log.prevIndex {
-		l.needCopy(f)
+		l.needSnapshot(f)
 	}
 }
 

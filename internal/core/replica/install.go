@@ -15,7 +15,7 @@ import (
 )
 
 // A replica comes into being in four ways: from disk, at the cluster's founding,
-// from a copy, or by recovery. Each starts in doubt, so an id that comes back by
+// from a snapshot, or by recovery. Each starts in doubt, so an id that comes back by
 // accident can do no harm, and a deleted replica needs no tombstone.
 
 func (h *Host) newReplica(shard cluster.ShardID, s State) *Replica {
@@ -139,7 +139,7 @@ func (i *Snapshot) Rows() rows.Reader {
 func (h *Host) Snapshot(shard cluster.ShardID, minIndex uint64) (Snapshot, error) {
 	r := h.Replica(shard)
 	if r == nil || r.Applied() < minIndex {
-		return Snapshot{}, fmt.Errorf("no copy of shard %d as of entry %d here", shard, minIndex)
+		return Snapshot{}, fmt.Errorf("no snapshot of shard %d as of entry %d here", shard, minIndex)
 	}
 	return Snapshot{
 		State: codec.Marshal(&r.state), Span: r.span, RowBytes: r.state.Ledger.Bytes,
@@ -147,7 +147,7 @@ func (h *Host) Snapshot(shard cluster.ShardID, minIndex uint64) (Snapshot, error
 	}, nil
 }
 
-// Wants reports whether a copy of a shard would be of use to the member named in an order.
+// Wants reports whether a snapshot of a shard would be of use to the member named in an order.
 func (h *Host) Wants(order *wire.Fetch) bool {
 	r := h.replicas[order.Shard]
 	if r == nil {
@@ -157,23 +157,23 @@ func (h *Host) Wants(order *wire.Fetch) bool {
 	return r.phase == running && (r.ID() < order.Replica || (r.ID() == order.Replica && r.leader == nil && r.Applied() < order.MinIndex))
 }
 
-// Install makes a copy this node's replica. On an error the caller keeps the rows.
+// Install makes a snapshot this node's replica. On an error the caller keeps the rows.
 func (h *Host) Install(order *wire.Fetch, state []byte, staged disk.Staged) error {
 	s, err := DecodeState(state)
 	if err != nil {
 		return err
 	}
 	if m := s.Config.Member(order.Replica); m == nil || m.Node != h.self().ID || !h.Wants(order) {
-		return errors.New("the copy is no longer wanted")
+		return errors.New("the snapshot is no longer wanted")
 	}
 	s.Replica, s.Life = order.Replica, h.draw(true)
 	s.Hard = disk.HardState{Term: s.Hard.Term, Commit: s.Applied}
 	old := h.Replica(order.Shard)
 	inherits := old != nil && old.ID() == order.Replica
 	if inherits {
-		// Its log may go on past the copy, with entries that it has acknowledged.
+		// Its log may go on past the snapshot, with entries that it has acknowledged.
 		if s.Applied <= old.Applied() || old.log.has(s.Applied, s.AppliedTerm) {
-			return errors.New("the replica already has all that the copy does")
+			return errors.New("the replica already has all that the snapshot does")
 		}
 		s.Life, s.Hard = h.draw(old.state.Life&blankBit != 0), laterHardState(s.Hard, old.state.Hard)
 	}

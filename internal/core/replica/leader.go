@@ -148,7 +148,7 @@ func (l *leader) tick() activity {
 		l.stepDown("no quorum answers")
 		return alert
 	}
-	if now-l.progressed > max(stuckAfter, 4*l.r.suspicionTimeout()) && !l.awaitsCopy() && !l.awaitsLargeWrite() {
+	if now-l.progressed > max(stuckAfter, 4*l.r.suspicionTimeout()) && !l.awaitsSnapshot() && !l.awaitsLargeWrite() {
 		l.stepDown("nothing commits")
 		return alert
 	}
@@ -177,7 +177,7 @@ func (l *leader) String() string {
 		l.first, l.last, l.saved, len(l.waiters), l.rounds.Len(), l.parking, l.transfer)
 	for i := range l.followers {
 		f := &l.followers[i]
-		s += fmt.Sprintf(" [%d match %d silent %t %v snapshot %d trial %+v]", f.id, f.match, f.peer.Silent(), f.contact, f.copyFrom, f.trial)
+		s += fmt.Sprintf(" [%d match %d silent %t %v %v trial %+v]", f.id, f.match, f.peer.Silent(), f.contact, f.move.Stage(), f.trial)
 	}
 	return s
 }

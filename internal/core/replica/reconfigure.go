@@ -54,7 +54,7 @@ func (l *leader) proposeConfig(next cluster.Config) {
 // planner and no memory, so a new leader finishes what it inherits.
 func (l *leader) review() {
 	l.followCatchUps()
-	l.orderCopies()
+	l.orderSnapshots()
 	defer l.updateAccount()
 	if !l.mayChange() {
 		return

@@ -6,11 +6,11 @@
 //
 //	A write   requests.go, writes.go, drain.go, fanout.go, followers.go, apply.go, saved.go
 //	A read    requests.go, then polls.go, or at the leader readindex.go; jobs.go if either needs the disk
-//	A move    reconfigure.go, copies.go, install.go, transfer.go
+//	A move    reconfigure.go, snapshots.go, install.go, catchup.go, transfer.go
 //	A start   install.go, resume.go, doubt.go, admission.go, election.go
 //
 // The parts that need no host are packages of their own: consensus (the Raft library),
-// entry (the log's format), wal (its batches), dedup, reads, and core/membership.
+// entry (the log's format), wal (its batches), dedup, reads, move (its stages), and core/membership.
 package replica
 
 import (

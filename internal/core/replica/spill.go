@@ -119,7 +119,7 @@ func (run *run) onLoaded(entries []*raftpb.Entry) {
 	case r.leader != nil:
 		s.open, s.entries = run, entries
 		for i := range r.leader.followers {
-			if f := &r.leader.followers[i]; f.id != r.ID() && f.present() && f.copyFrom == 0 && f.match < run.last {
+			if f := &r.leader.followers[i]; f.id != r.ID() && f.present() && !f.move.Fetching() && f.match < run.last {
 				r.leader.feed(f)
 			}
 		}

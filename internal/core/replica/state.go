@@ -13,12 +13,12 @@ import (
 const stateFormat = 1
 
 // blankBit is set in a Life, and in a doubt, while the replica is known to lack
-// something that it may once have promised: it was made from a copy, or lost
+// something that it may once have promised: it was made from a snapshot, or lost
 // part of its log. Log records written after its admission have the bit clear.
 const blankBit = 1
 
 // State is all of a replica but its rows and log, as of one log position. It is
-// stored with each checkpoint, and heads each copy.
+// stored with each checkpoint, and heads each snapshot.
 type State struct {
 	Format  int
 	Life    uint64

@@ -35,14 +35,14 @@ const slowStep = 100 * time.Millisecond
 
 // life is one node, from opening its data to closing it.
 type life struct {
-	server  *Server
-	epoch   time.Time
-	slew    slew
-	loop    *loop.Loop[func()]
-	network *transport.Transport
-	store   *store.Store
-	copier  *snapshot.Service
-	node    machine
+	server    *Server
+	epoch     time.Time
+	slew      slew
+	loop      *loop.Loop[func()]
+	network   *transport.Transport
+	store     *store.Store
+	snapshots *snapshot.Service
+	node      machine
 	// ended is closed once the node's thread runs no more calls.
 	ended          chan struct{}
 	received, sent atomic.Int64
@@ -60,7 +60,7 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	config := s.config
 	l := &life{server: s, epoch: time.Now().Add(-time.Second), ended: make(chan struct{})}
 	l.loop = loop.New[func()](config.Node.Memory.Inbox)
-	l.copier = snapshot.New(snapshot.Options{
+	l.snapshots = snapshot.New(snapshot.Options{
 		LinkRate: config.Node.Machine.LinkRate, Received: l.received.Load, Sent: l.sent.Load,
 		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return l.network.DialBulk(ctx, addr) },
 		Post:  l.loop.Post,
@@ -71,13 +71,13 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	l.network, err = transport.Listen(config.Listen, transport.Options{
 		SecretFile: config.SecretFile, Log: config.Log, SendBytes: config.Node.Memory.Send, ReceiveBytes: config.Node.Memory.Receive,
 		LinkRate: config.Node.Machine.LinkRate,
-	}, l.deliver, l.copier.Serve)
+	}, l.deliver, l.snapshots.Serve)
 	if err != nil {
 		return err
 	}
 	defer l.close()
 
-	opened, contents, err := dir.Open(store.Options{Post: l.loop.Post, Pace: l.copier.PaceCompaction, CacheBytes: int64(config.Node.Memory.BlockCache), Log: config.Log})
+	opened, contents, err := dir.Open(store.Options{Post: l.loop.Post, Pace: l.snapshots.PaceCompaction, CacheBytes: int64(config.Node.Memory.BlockCache), Log: config.Log})
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	}
 	l.node, err = s.newNode(config.Node, node.Env{
 		Marks: marks, Packets: l.network.Packets,
-		Network: l, Disk: l.store, Spool: spilled, Copier: l.copier, Steer: l.copier.Steer, Evaluator: workers,
+		Network: l, Disk: l.store, Spool: spilled, Fetcher: l.snapshots, Steer: l.snapshots.Steer, Evaluator: workers,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
 	}, contents, l.now(time.Now()))
 	if err != nil {
@@ -121,7 +121,7 @@ func (l *life) close() {
 	close(l.ended)
 	l.loop.Close()
 	err := l.network.Close()
-	l.copier.Close()
+	l.snapshots.Close()
 	if l.store != nil {
 		l.store.Close()
 	}

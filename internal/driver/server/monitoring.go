@@ -40,7 +40,7 @@ func (l *life) publish(now time.Time) {
 	stats := l.node.Stats()
 	stats.Trouble = l.network.Explain(stats.Trouble)
 	l.server.trouble.Note(l.server.config.Log, now, stats.Trouble)
-	l.server.reading.Store(&reading{stats, l.server.counts, l.store.Stats(), l.network.Closes(), l.copier.Waited(), now})
+	l.server.reading.Store(&reading{stats, l.server.counts, l.store.Stats(), l.network.Closes(), l.snapshots.Waited(), now})
 }
 
 // Cluster returns the id of the node's cluster, or zero while it has none.
@@ -107,8 +107,8 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 		{gauge, "format", "The newest format that every machine of the cluster reads, and so may be written.", float64(r.Format)},
 		{gauge, "replicas", "Replicas that the node holds.", float64(r.Replicas)},
 		{gauge, "leaders", "Shards that the node leads.", float64(r.Leaders)},
-		{gauge, "copies_waiting", "Copies that the node is to receive and has not started.", float64(r.CopiesWaiting)},
-		{gauge, "copies_arriving", "Copies that the node is receiving.", float64(r.CopiesArriving)},
+		{gauge, "copies_waiting", "Copies that the node is to receive and has not started.", float64(r.SnapshotsWaiting)},
+		{gauge, "copies_arriving", "Copies that the node is receiving.", float64(r.SnapshotsArriving)},
 		{gauge, "silent_peers", "Machines of the cell that do not answer.", float64(r.SilentPeers)},
 		{gauge, "replica_bytes", "Bytes of replicas that the node holds.", float64(r.UsedBytes)},
 		{gauge, "disk_free_bytes", "Free bytes on the data directory's disk.", float64(r.FreeBytes)},

@@ -17,10 +17,10 @@ import (
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
-var _ node.Copier = (*Service)(nil)
+var _ node.Fetcher = (*Service)(nil)
 
-// Fetch implements node.Copier.
-func (s *Service) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Copy, error)) (cancel func()) {
+// Fetch implements node.Fetcher.
+func (s *Service) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Fetched, error)) (cancel func()) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	if !s.enter() {
 		return cancel // the node has stopped, and runs no callbacks
@@ -29,14 +29,14 @@ func (s *Service) Fetch(source cluster.Machine, request wire.SnapshotRequest, do
 		defer s.running.Done()
 		defer cancel()
 		staged := s.options.Stage()
-		state, err := s.Copy(ctx, source, request, staged)
-		result := node.Copy{State: state, Rows: staged}
+		state, err := s.Receive(ctx, source, request, staged)
+		result := node.Fetched{State: state, Rows: staged}
 		if err != nil {
 			staged.Discard()
 			if ctx.Err() != nil {
 				err = ctx.Err()
 			}
-			result, err = node.Copy{}, fmt.Errorf("copy shard %d from %s: %w", request.Shard, source.Addr, err)
+			result, err = node.Fetched{}, fmt.Errorf("fetch shard %d from %s: %w", request.Shard, source.Addr, err)
 		}
 		s.options.Post(func() { done(result, err) })
 	}()
@@ -45,7 +45,7 @@ func (s *Service) Fetch(source cluster.Machine, request wire.SnapshotRequest, do
 
 // Copy receives a shard's rows and returns its state. Unlike Fetch it waits, and
 // needs no node. The rows are whole only if there is no error.
-func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire.SnapshotRequest, sink Sink) ([]byte, error) {
+func (s *Service) Receive(ctx context.Context, source cluster.Machine, request wire.SnapshotRequest, sink Sink) ([]byte, error) {
 	for {
 		c := s.pool.take(func(i idleConn) bool { return i.addr == source.Addr })
 		reused := c != nil
@@ -73,7 +73,7 @@ func (s *Service) Copy(ctx context.Context, source cluster.Machine, request wire
 	}
 }
 
-// inflow is one copy that is arriving. It reads as the copy's stream.
+// inflow is one snapshot that is arriving. It reads as the snapshot's stream.
 type inflow struct {
 	service *Service
 	conn    *conn
@@ -131,7 +131,7 @@ func (in *inflow) grant(ctx context.Context) error {
 	}
 }
 
-// Read returns io.EOF only when the sender has said that the copy is whole.
+// Read returns io.EOF only when the sender has said that the snapshot is whole.
 func (in *inflow) Read(b []byte) (int, error) {
 	for len(in.unread) == 0 {
 		if in.err != nil {

@@ -14,8 +14,8 @@ const (
 	servingIdle = 2 * keepIdle
 )
 
-// pool keeps connections between copies, since a handshake can take longer than
-// a small copy.
+// pool keeps connections between snapshots, since a handshake can take longer than
+// a small snapshot.
 type pool struct {
 	mu sync.Mutex
 	// idle has the latest first, so that a second connection to one peer can expire.

@@ -43,7 +43,7 @@ func (s *Service) Serve(raw net.Conn) {
 			if codec.Unmarshal(m.body, &request) != nil {
 				return
 			}
-			sending.Wait() // for the last word on the previous copy to be written
+			sending.Wait() // for the last word on the previous snapshot to be written
 			out = &outflow{service: s, conn: c, job: scheduler.Sending(&request), granted: make(chan struct{}, 1)}
 			current := out
 			sending.Go(func() {
@@ -71,7 +71,7 @@ func (s *Service) dismiss(j *scheduler.Job) {
 	s.scheduler.Dismiss(j)
 }
 
-// outflow is one copy that is leaving. The copy's stream is written to it.
+// outflow is one snapshot that is leaving. The snapshot's stream is written to it.
 type outflow struct {
 	service *Service
 	conn    *conn

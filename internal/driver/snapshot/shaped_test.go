@@ -93,7 +93,7 @@ func (c counting) Write(b []byte) (int, error) {
 func refetch(s *Service, addr string, count int) {
 	for s.ctx.Err() == nil {
 		request := wire.SnapshotRequest{Shard: cluster.ShardID(count), Class: wire.Repair}
-		_, _ = s.Copy(s.ctx, cluster.Machine{Addr: addr}, request, s.options.Stage())
+		_, _ = s.Receive(s.ctx, cluster.Machine{Addr: addr}, request, s.options.Stage())
 	}
 }
 

@@ -18,23 +18,23 @@ import (
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
-// ErrBusy means that a source has enough copies to send. Try another.
+// ErrBusy means that a source has enough snapshots to send. Try another.
 var ErrBusy = errors.New("the source is busy")
 
-// ErrRefused means that a source answered, but has no such copy to give.
+// ErrRefused means that a source answered, but has no such snapshot to give.
 var ErrRefused = errors.New("the source refused")
 
-// Source is a copy that is leaving. To this package it is only bytes.
+// Source is a snapshot that is leaving. To this package it is only bytes.
 type Source interface {
-	// Send writes the copy, and returns only the writer's errors.
+	// Send writes the snapshot, and returns only the writer's errors.
 	Send(io.Writer) error
-	// Close releases the copy. An error means that part of it may have been left out.
+	// Close releases the snapshot. An error means that part of it may have been left out.
 	Close() error
 }
 
-// Sink takes a copy as it arrives.
+// Sink takes a snapshot as it arrives.
 type Sink interface {
-	// Receive reads to io.EOF, which comes only after a whole copy, and returns the shard's state.
+	// Receive reads to io.EOF, which comes only after a whole snapshot, and returns the shard's state.
 	Receive(io.Reader) (state []byte, err error)
 }
 
@@ -53,13 +53,13 @@ type Options struct {
 	Dial           func(ctx context.Context, addr string) (net.Conn, error)
 	// Post runs a function on the node's thread.
 	Post func(func())
-	// Stage makes a place for a copy that is arriving.
+	// Stage makes a place for a snapshot that is arriving.
 	Stage func() Staged
-	// Open returns a shard for a copy that is leaving. It may block.
+	// Open returns a shard for a snapshot that is leaving. It may block.
 	Open func(wire.SnapshotRequest) (Source, error)
 }
 
-// Service fetches and serves a node's copies. It implements node.Copier.
+// Service fetches and serves a node's snapshots. It implements node.Fetcher.
 type Service struct {
 	options Options
 	epoch   time.Time
@@ -75,7 +75,7 @@ type Service struct {
 	timer *time.Timer
 }
 
-// New returns a service. It uses no goroutine until there is a copy to make.
+// New returns a service. It uses no goroutine until there is a snapshot to make.
 func New(options Options) *Service {
 	s := &Service{options: options, epoch: time.Now(), scheduler: scheduler.New(options.LinkRate), turns: map[*scheduler.Job]chan struct{}{}}
 	s.timer = time.AfterFunc(scheduler.Never, func() { s.schedule(func(time.Duration) {}) })
@@ -83,7 +83,7 @@ func New(options Options) *Service {
 	return s
 }
 
-// Close ends all copies, and waits until they have let go of the disk.
+// Close ends all snapshots, and waits until they have let go of the disk.
 func (s *Service) Close() {
 	s.mu.Lock()
 	s.stop()

@@ -108,7 +108,7 @@ type outcome struct {
 
 func fetch(s *Service, source cluster.Machine, count int, class wire.Class) (<-chan outcome, func()) {
 	result, began := make(chan outcome, 1), time.Now()
-	return result, s.Fetch(source, wire.SnapshotRequest{Shard: cluster.ShardID(count), Class: class}, func(c node.Copy, err error) {
+	return result, s.Fetch(source, wire.SnapshotRequest{Shard: cluster.ShardID(count), Class: class}, func(c node.Fetched, err error) {
 		if err == nil && (string(c.State) != "state" || *c.Rows.(*table) != table{count, true}) {
 			err = fmt.Errorf("wrong copy: %q, %+v", c.State, c.Rows)
 		}

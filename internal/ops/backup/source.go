@@ -189,7 +189,7 @@ func (r *reader) copyFrom(ctx context.Context, m *cluster.Machine, shard cluster
 		return local(w.add(e))
 	}}
 	request := wire.SnapshotRequest{Cluster: spec.ID, Source: m.ID, Shard: shard, MinIndex: least, Class: wire.Backup}
-	encoded, err := r.copier.Copy(ctx, *m, request, sink{rows.Add})
+	encoded, err := r.copier.Receive(ctx, *m, request, sink{rows.Add})
 	if err == nil {
 		err = rows.Finish()
 	}

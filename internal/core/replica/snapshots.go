@@ -1,37 +1,33 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
-// FetchInterval is how often a leader repeats that it wants a copy made.
-const FetchInterval = 300 * time.Millisecond
-
-// needCopy notes that the log alone cannot bring a follower up to date.
-func (l *leader) needCopy(f *follower) {
-	if f.copyFrom == 0 {
-		f.copyFrom, f.keepFrom, f.ordered = l.r.Applied(), l.r.log.prevIndex, 0
+// needSnapshot notes that the log alone cannot bring a follower up to date.
+func (l *leader) needSnapshot(f *follower) {
+	if !f.move.Fetching() {
+		least, earlier := l.r.Applied(), l.r.log.prevIndex
 		if kept := l.r.log.keepFrom; kept != 0 && f.match == 0 {
-			// To ask for a newer copy than the last leader did would have it made twice.
-			f.copyFrom = min(f.copyFrom, max(kept, f.keepFrom))
+			// To ask for a newer snapshot than the last leader did would have it made twice.
+			least = min(least, max(kept, earlier))
 		}
+		f.move.Fetch(least, earlier)
 	}
 	l.reconsider()
 }
 
-// awaitsCopy reports whether a voter is getting a copy that can be made without
+// awaitsSnapshot reports whether a voter is getting a snapshot that can be made without
 // a further commit. A leader may need that voter for its very first commit.
-func (l *leader) awaitsCopy() bool {
-	return l.config().Voting()&l.members(func(f *follower) bool { return f.present() && f.copyFrom != 0 && f.match <= l.r.Applied() }) != 0
+func (l *leader) awaitsSnapshot() bool {
+	return l.config().Voting()&l.members(func(f *follower) bool { return f.present() && f.move.Fetching() && f.match <= l.r.Applied() }) != 0
 }
 
-// orderCopies tells the followers that need a copy to fetch one.
-func (l *leader) orderCopies() {
-	wanting := l.members(func(f *follower) bool { return f.copyFrom != 0 && !f.peer.Silent() })
+// orderSnapshots tells the followers that need a snapshot to fetch one.
+func (l *leader) orderSnapshots() {
+	wanting := l.members(func(f *follower) bool { return f.move.Fetching() && !f.peer.Silent() })
 	// A leader whose members have all moved on must not bring them back.
 	if wanting == 0 || !l.config().Quorum(l.members((*follower).present)) {
 		return
@@ -40,11 +36,11 @@ func (l *leader) orderCopies() {
 	var sound cluster.MemberSet
 	for i := range l.followers {
 		f := &l.followers[i]
-		if !f.present() || f.copyFrom != 0 {
+		if !f.present() || f.move.Fetching() {
 			continue
 		}
 		if f.id != l.r.ID() && f.told < min(f.match, l.r.Applied()) {
-			l.send(f, wire.Committed, 0) // or its copy would be too old
+			l.send(f, wire.Committed, 0) // or its snapshot would be too old
 		}
 		order.Sources = append(order.Sources, f.peer.ID)
 		if !f.peer.Leaving() {
@@ -58,14 +54,13 @@ func (l *leader) orderCopies() {
 		if !wanting.Has(i) {
 			continue
 		}
-		if f.ordered == 0 || l.r.now()-f.ordered >= FetchInterval {
-			f.ordered = l.r.now()
+		if f.move.TakeOrder(l.r.now()) {
 			own := order
 			own.Urgency.Safe = membership.CountSafe(l.config(), sound).Copies()
 			if l.lacksSpace() {
 				own.Urgency.Safe = min(own.Urgency.Safe, cluster.ReplicationFactor-1) // writes wait for it, so it is a repair
 			}
-			own.Replica, own.MinIndex = f.id, max(f.copyFrom, f.match, l.r.log.prevIndex)
+			own.Replica, own.MinIndex = f.id, max(f.move.Least(), f.match, l.r.log.prevIndex)
 			l.r.host.Out.Control(f.peer.Contact(), &own)
 		}
 		if !f.peer.Leaving() {

@@ -12,31 +12,31 @@ import (
 )
 
 const (
-	// A copy gives up on a source that has been silent for copySilence.
+	// A snapshot gives up on a source that has been silent for copySilence.
 	copySilence = 2 * time.Second
 	copyPoll    = 100 * time.Millisecond
-	// maxInstalls bounds the copies of one shard that a machine installs once faults have stopped.
+	// maxInstalls bounds the snapshots of one shard that a machine installs once faults have stopped.
 	maxInstalls = 8
 )
 
 var (
-	errCopyCancelled = errors.New("copy cancelled")
-	errSourceSilent  = errors.New("the source fell silent")
+	errFetchCancelled = errors.New("snapshot cancelled")
+	errSourceSilent   = errors.New("the source fell silent")
 )
 
-// copier implements node.Copier for one run of a node.
-type copier struct {
+// fetcher implements node.Fetcher for one run of a node.
+type fetcher struct {
 	m *machine
 	p *process
 	*turns
 }
 
-// transfer is one copy on its way.
+// transfer is one snapshot on its way.
 type transfer struct {
-	*copier
+	*fetcher
 	request wire.SnapshotRequest
 	source  *process
-	done    func(node.Copy, error) // nil once called
+	done    func(node.Fetched, error) // nil once called
 	heard   time.Duration
 	// image is nil until the source has opened it, and left is the time it still needs.
 	image *node.Snapshot
@@ -49,19 +49,19 @@ type transfer struct {
 	receiving, sending *scheduler.Job
 }
 
-func (c *copier) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Copy, error)) (cancel func()) {
+func (c *fetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Fetched, error)) (cancel func()) {
 	w := c.p.w
-	t := &transfer{copier: c, request: request, done: done, heard: w.now, receiving: scheduler.Receiving(&request, source.Zone), sending: scheduler.Sending(&request)}
+	t := &transfer{fetcher: c, request: request, done: done, heard: w.now, receiving: scheduler.Receiving(&request, source.Zone), sending: scheduler.Sending(&request)}
 	if h := c.p.resolve(source.Contact()); h != nil {
 		t.source = h.process
 	}
-	w.tracef(&c.m.host, request.Shard, "fetches a copy from %v at index %d or later", source.ID, request.MinIndex)
+	w.tracef(&c.m.host, request.Shard, "fetches a snapshot from %v at index %d or later", source.ID, request.MinIndex)
 	if t.connected() {
 		w.after(w.setup.networkDelay, func() { t.source.post(t.open) })
 	}
 	w.after(min(copyPoll, w.setup.copyTime), t.progress)
 	w.copyStarted(c.m, w.homes[source.ID])
-	return func() { t.finish(node.Copy{}, errCopyCancelled) }
+	return func() { t.finish(node.Fetched{}, errFetchCancelled) }
 }
 
 func (t *transfer) connected() bool {
@@ -73,7 +73,7 @@ func (t *transfer) open() {
 	w := t.p.w
 	image, err := t.source.logic.(*node.Node).OpenSnapshot(t.request)
 	if err != nil {
-		w.after(w.setup.networkDelay, func() { t.finish(node.Copy{}, err) })
+		w.after(w.setup.networkDelay, func() { t.finish(node.Fetched{}, err) })
 		return
 	}
 	t.checkpoints = w.machineAt(t.source.host).drive.checkpoints
@@ -99,19 +99,19 @@ func (t *transfer) progress() {
 	switch {
 	case t.done == nil || !t.p.alive():
 	case w.now-t.heard > copySilence:
-		t.finish(node.Copy{}, errSourceSilent)
+		t.finish(node.Fetched{}, errSourceSilent)
 	case t.image != nil && t.left <= 0 && t.unsent == 0:
 		// The rows are read last, so a snapshot that is not a fixed view shows.
 		w.witnessCopy(t)
 		staged := newTable()
 		staged.replace(t.image.Span, t.image.Rows())
-		t.finish(node.Copy{State: t.image.State, Rows: staged}, t.image.Stored.Close())
+		t.finish(node.Fetched{State: t.image.State, Rows: staged}, t.image.Stored.Close())
 	default:
 		w.after(interval, t.progress)
 	}
 }
 
-func (t *transfer) finish(c node.Copy, err error) {
+func (t *transfer) finish(c node.Fetched, err error) {
 	w, done := t.p.w, t.done
 	if done == nil {
 		return
@@ -120,14 +120,14 @@ func (t *transfer) finish(c node.Copy, err error) {
 	if t.withdraw(t.receiving); t.sender != nil {
 		t.sender.withdraw(t.sending)
 	}
-	w.tracef(&t.m.host, t.request.Shard, "copy ends, error: %v", err)
+	w.tracef(&t.m.host, t.request.Shard, "snapshot ends, error: %v", err)
 	switch held := t.m.replicas[t.request.Shard]; {
 	case err != nil:
-		w.reached["state: copy failed or cancelled"]++
+		w.reached["state: snapshot failed or cancelled"]++
 	case held != nil && votes(w.ledger(t.request.Shard).newest().Member(held.replica.ID())):
-		w.reached["state: copy to a lagging voter"]++
+		w.reached["state: snapshot to a lagging voter"]++
 	default:
-		w.reached["state: copy to a new replica"]++
+		w.reached["state: snapshot to a new replica"]++
 	}
 	t.p.post(func() { done(c, err) })
 }
@@ -140,7 +140,7 @@ type placement struct {
 func (w *world) checkInstalls(m *machine, shard cluster.ShardID) {
 	if installs, at := w.nemesis.installs, (placement{m, shard}); installs != nil {
 		if installs[at]++; installs[at] > maxInstalls {
-			fail("a machine installs copy after copy of one shard", "%s shard %s", m.name, shardName(shard))
+			fail("a machine installs snapshot after snapshot of one shard", "%s shard %s", m.name, shardName(shard))
 		}
 	}
 }
