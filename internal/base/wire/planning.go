@@ -60,6 +60,8 @@ type Stray struct {
 	Replica cluster.ReplicaID
 	// Waits is how much longer it waits for absent voters, if the others may be enough after that.
 	Waits time.Duration `cbor:",omitempty"`
+	// Votes means that it is a voter by its own configuration, and not blank.
+	Votes bool `cbor:",omitempty"`
 }
 
 // ReportAck is the planner's answer to a Report, sent only if it has something to say.

@@ -195,10 +195,10 @@ func (n *Node) receiveControl(h *wire.Header, c wire.Control) {
 	}
 }
 
-// OpenSnapshot serves another node's request for a snapshot.
+// OpenSnapshot serves another node's request for a copy.
 func (n *Node) OpenSnapshot(request wire.SnapshotRequest) (Snapshot, error) {
 	if n.host == nil || request.Cluster != n.spec.ID || request.Source != n.Self().ID {
-		return Snapshot{}, errors.New("the snapshot was asked of another node")
+		return Snapshot{}, errors.New("the copy was asked of another node")
 	}
 	return n.host.Snapshot(request.Shard, request.MinIndex)
 }

@@ -66,9 +66,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		}
 	}
 	for _, stray := range r.Strays {
-		if s := p.shard(stray.Shard); s != nil && stray.Waits > 0 {
-			s.waitSeen, s.waitEnds = p.now, max(s.waitEnds, p.now+stray.Waits)
-		}
+		p.observeStray(m, stray)
 		judge(stray)
 	}
 	// Machines that a recovery did not know to fence can bring back a shard's former self, leader and all.
@@ -81,6 +79,19 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		return nil
 	}
 	return new(ack)
+}
+
+func (p *Planner) observeStray(from *machine, stray wire.Stray) {
+	s := p.shard(stray.Shard)
+	if s == nil {
+		return
+	}
+	if stray.Waits > 0 {
+		s.waitSeen, s.waitEnds = p.now, max(s.waitEnds, p.now+stray.Waits)
+	}
+	if stray.Votes && !s.known() && !slices.Contains(s.strays, from) {
+		s.strays = append(s.strays, from)
+	}
 }
 
 // resigned returns the shards that a report says its node does not lead.
@@ -162,7 +173,7 @@ func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
 // destinations took their copies and which turned them down.
 func (p *Planner) reconfigure(s *shard, next *cluster.Config) {
 	if !s.known() {
-		p.known++
+		p.known, s.strays = p.known+1, nil
 	}
 	for i, m := range s.nodes {
 		m.holds.Clear(s.index)

@@ -36,6 +36,8 @@ type shard struct {
 	ledSince, ledUntil time.Duration
 	// waitSeen is when a replica last said that it waits for absent voters, and waitEnds when the last will stop.
 	waitSeen, waitEnds time.Duration
+	// strays are the machines that have reported a voter without a leader, while no leader has reported the shard.
+	strays []*machine
 	// shortSince is when it last had five safe copies, or zero while it has.
 	shortSince time.Duration
 

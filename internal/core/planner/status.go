@@ -65,6 +65,11 @@ func (p *Planner) examine(s *shard) finding {
 		}
 	}
 	f := finding{shard: s, safe: membership.CountSafe(&s.config, sound).Voters}
+	for _, m := range s.strays {
+		if m.cond == fit {
+			f.safe = min(f.safe+1, cluster.ReplicationFactor)
+		}
+	}
 	switch {
 	case !p.vouched(s) || s.service == wire.ServesNothing:
 	case s.service == wire.ServesWrites && f.safe == cluster.ReplicationFactor && outgoingFit && s.config.Voters(cluster.Outgoing) == cluster.ReplicationFactor:

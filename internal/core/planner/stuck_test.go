@@ -38,3 +38,20 @@ func TestStatusNamesTheCommandWhereAShardWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestANewPlannerCountsTheSurvivorsOfALeaderlessShard(t *testing.T) {
+	r := newRig(1)
+	for seq := range uint64(3) {
+		r.Observe(1, &wire.Report{Seq: seq + 1, Strays: []wire.Stray{{Replica: 1, Votes: true}}})
+		r.Observe(2, &wire.Report{Seq: seq + 1, Strays: []wire.Stray{{Replica: 2, Votes: true}}})
+		r.Observe(6, &wire.Report{Seq: seq + 1, Strays: []wire.Stray{{Replica: 6}}})
+	}
+	if status := r.Status(); status.Shards.BySafeCopies[2] != 1 || status.Troubles[0].SafeCopies != 2 {
+		t.Errorf("with two voters and a learner left: %+v", status)
+	}
+	r.table[1].SilentSince = r.now
+	r.SetMachines(r.table)
+	if counts := r.Status().Shards; counts.BySafeCopies[1] != 1 {
+		t.Errorf("once one of them is silent: %+v", counts)
+	}
+}

@@ -112,7 +112,9 @@ func (h *Host) Strays() []wire.Stray {
 	var strays []wire.Stray
 	for _, r := range h.awake {
 		if r.phase == running && r.election.lead == 0 && h.now-r.election.since > strayAfter {
-			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID(), Waits: r.waitsForAbsent()})
+			self := r.state.Config.Member(r.ID())
+			votes := self != nil && self.Role != cluster.Learner && r.doubt&blankBit == 0
+			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID(), Waits: r.waitsForAbsent(), Votes: votes})
 		}
 	}
 	return strays
