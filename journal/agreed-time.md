@@ -1,4 +1,4 @@
-# Late frames and the agreed time
+# The agreed time
 
 ## The problem
 
@@ -29,8 +29,33 @@ A reading can only be too low, so one-way frames cannot tell lasting delay from 
 | Believe a clock that peers vouched for and that has not jumped since (`dc3f6b8`) | The same slewing: a review got one clock 30 s ahead in six minutes |
 | **Carry the median forward on the raw monotonic clock, and never past our own wall clock** | No daemon touches the raw clock. The cap lets a mended majority take effect at once. It costs one system call in 100 ms |
 
-The holdover ends after ten minutes, in which 100 ppm makes 60 ms. Every peer heard in the last 5 s now has a say, up to 128. The last four
-always stay: if readings simply aged out, a leader that was cut off would go by its own clock alone, and its sweep could put a wild time in the log.
+The holdover ends after ten minutes, in which 100 ppm makes 60 ms.
+
+## Whose clocks count
+
+The second release took the median of the peers heard in the last 5 s, and said that a minority of wrong clocks was harmless. But an idle node hears about
+five peers, so some node of a large cell always has a wrong majority among them, and one sweep with a wild time deletes keys for good. In a model-made
+test 20 fast clocks of 67 took 50 of 400 keys, and 3 of 31 were enough behind a partition. The simulation had missed it by putting only one clock ahead.
+
+| Option | Verdict |
+|---|---|
+| Keep every member's last reading, however old | Free, but minorities that jump at different times add up to a majority |
+| Hear a majority all the time | 26 pings a second from each node of a cell of 256, which sends 5 to watch its two neighbours |
+| A majority of the shard's voters | Three clocks of any number |
+| Stop the time without a majority | Never early, but a lock on the cut-off side never lapses |
+| The highest time that a majority has reached, with the unheard counted as behind | With a bare majority heard that is its slowest clock, so one clock two days behind stops expiry |
+| **Run on by the raw clock, and move only as far as a majority forces, either way. Ask the cell when the few disagree** | A cell whose clocks agree sends nothing extra, but for a census each time that a node's oscillator drifts by 50 ms |
+
+Three more ways round it turned up while writing the tests:
+
+- **A restart** has no time to run on from, and the node's own clock may be the fast one. The log's batches are already numbered by the agreed time, so
+  the last one is a lower bound that needs no new format. A newcomer has no log, and asks its peers. Both are capped by the median of those heard,
+  or a majority's jump would come back from a disk after it had been mended.
+- **A long partition.** The small side gave up the rest after a minute and forgot them after ten, and was then a majority of its table. A restart
+  forgot them at once. Now it keeps them until most of the table answers. Machines that left after a notice are forgotten as before.
+- **A newcomer** that another cell welcomes has a table of one. It counts its cell's row of the atlas too.
+
+Readings are the wall clocks that frames have always carried, so nodes of the second release answer a census. Their own leaders keep the old rule until they are upgraded.
 
 ## Starting one
 
@@ -52,4 +77,4 @@ was caught after 8, 78 and 55 seeds.
 ## What is left
 
 A node that starts under overload has nothing to carry forward, and one that wakes from a suspend is outvoted by old readings for up to 5 s.
-Both only make keys late. Dropping the readings at a wake would cure the second, but a jump of our own clock looks the same from inside.
+Both only make keys late, and so does a restart while most of the cell is away. Dropping the readings at a wake would cure the second, but a jump of our own clock looks the same from inside.

@@ -31,56 +31,99 @@ type Now struct {
 func (n Now) steady() time.Duration { return n.Mono - n.Slewed }
 
 const (
-	// A peer's reading has a say for readingLife, unless that would leave fewer than
-	// leastPeers. Readings from more than mostPeers add nothing but work.
-	readingLife           = 5 * time.Second
+	// A peer's reading is fresh for readingLife.
+	readingLife = 5 * time.Second
+	// The sample keeps leastPeers readings however old they are. It takes no more than
+	// mostPeers, or than the cell has machines.
 	leastPeers, mostPeers = 4, 128
 	// Readings trail by the delay of their frames, so a clock that is at most
-	// clockSlack ahead of their median is believed.
+	// clockSlack ahead of the others is believed.
 	clockSlack = 50 * time.Millisecond
-	// holdover is how long a time that the peers once bore out is carried forward
-	// without them. A quartz oscillator is off by under 60 ms in that time.
+	// holdover is how long a time that the peers once bore out outweighs their later,
+	// lower readings. A quartz oscillator is off by under 60 ms in that time.
 	holdover = 10 * time.Minute
 	// tallyEvery spaces the sorting of readings while none of them changes much.
 	tallyEvery = 100 * time.Millisecond
 )
 
 // Clock estimates the agreed time: a time that has surely come, as long as most
-// clocks are right. It is the median of this machine's wall clock and the latest
-// readings of its peers'. Late frames drag that median back, so it does not fall
-// behind what it once was plus the time since, unless our own clock does too.
-// The zero value is ready for use.
+// clocks are right.
+//
+// On a node (see SetCell) that time runs on by the hardware's count, and only fresh
+// readings from a majority of the cell move it. A gateway expires no key, so it goes by
+// its sample: the median of its own wall clock and those of the peers heard lately.
+//
+// Late frames drag either back, so the time does not fall behind what it once was
+// plus the time since, unless our own clock does too. The zero value is a gateway's.
 type Clock struct {
-	// readings is in order of peer, and offsets has their offsets in rising order.
+	// readings is in order of peer. All times below are offsets: a wall time less our steady count.
 	readings []reading
-	offsets  []Millis
+	// sample has the offsets of all readings in rising order, and fresh those of the fresh ones.
+	sample, fresh []Millis
 	// tallyAt is when to sort them again.
 	tallyAt time.Duration
-	// held is the highest offset of the agreed time, which counts until heldUntil.
+
+	// cell is how many machines have a say, this one included. It is zero on a gateway.
+	cell int
+	// agreed is where a majority last put the time. Until one has settled it, it is only a lower bound.
+	agreed  Millis
+	settled bool
+	// disputed means that the sample says otherwise.
+	disputed bool
+
+	// held is the highest that the time has been, which counts until heldUntil.
 	held      Millis
 	heldUntil time.Duration
 }
 
-// reading is what a peer's clock said. An offset is a wall time less our steady count.
+// reading is what a peer's clock said.
 type reading struct {
 	peer   NodeID
 	offset Millis
 	heard  time.Duration
 }
 
+// SetCell makes this a node's clock, and says how many machines its cell has. Those
+// that do not answer count too, or a few that are cut off would be a majority.
+func (c *Clock) SetCell(machines int) { c.cell = max(machines, ReplicationFactor) }
+
+func (c *Clock) find(peer NodeID) (at int, known bool) {
+	return slices.BinarySearchFunc(c.readings, peer, func(r reading, id NodeID) int { return cmp.Compare(r.peer, id) })
+}
+
 // Observe notes the wall clock that a peer put on a frame.
 func (c *Clock) Observe(now Now, peer NodeID, wall Millis) {
 	r := reading{peer, wall.Add(-now.steady()), now.Mono}
-	at, known := slices.BinarySearchFunc(c.readings, peer, func(r reading, id NodeID) int { return cmp.Compare(r.peer, id) })
-	switch {
+	switch at, known := c.find(peer); {
 	case known:
-		if r.offset.Sub(c.readings[at].offset).Abs() > clockSlack {
+		if old := c.readings[at]; r.offset.Sub(old.offset).Abs() > clockSlack || now.Mono-old.heard > readingLife {
 			c.tallyAt = 0
 		}
 		c.readings[at] = r
-	case len(c.readings) < mostPeers:
+	case len(c.readings) < max(mostPeers, c.cell):
 		c.readings, c.tallyAt = slices.Insert(c.readings, at, r), 0
 	}
+}
+
+// Learn takes a time that Reached once returned, here or on another node. A node
+// that has yet to hear a majority runs on from the latest of them.
+func (c *Clock) Learn(now Now, reached Millis) {
+	if !c.settled {
+		c.agreed = max(c.agreed, reached.Add(-now.steady()))
+	}
+}
+
+// Settled reports whether a majority of the cell has ever been heard.
+func (c *Clock) Settled() bool { return c.settled }
+
+// InDoubt reports whether the node should ask its cell for readings. In a large or
+// idle cell it hears no majority otherwise.
+func (c *Clock) InDoubt() bool { return !c.settled || c.disputed }
+
+// Lacks reports whether a peer has no reading that will still be fresh when others answer.
+func (c *Clock) Lacks(now Now, peer NodeID) bool {
+	at, known := c.find(peer)
+	return !known || now.Mono-c.readings[at].heard > readingLife/2
 }
 
 // tally forgets the peers that have fallen silent, and sorts the rest.
@@ -93,33 +136,59 @@ func (c *Clock) tally(now Now) {
 		}
 		c.readings = slices.DeleteFunc(c.readings, func(r reading) bool { return r.peer == stalest.peer })
 	}
-	c.offsets = c.offsets[:0]
+	c.sample, c.fresh = c.sample[:0], c.fresh[:0]
 	for _, r := range c.readings {
-		c.offsets = append(c.offsets, r.offset)
+		c.sample = append(c.sample, r.offset)
+		if now.Mono-r.heard <= readingLife {
+			c.fresh = append(c.fresh, r.offset)
+		}
 	}
-	slices.Sort(c.offsets)
+	slices.Sort(c.sample)
+	slices.Sort(c.fresh)
 }
 
-// median returns the highest offset that most clocks have reached, ours among them.
-// Until leastPeers have been heard, those missing count as behind.
-func (c *Clock) median(own Millis) Millis {
-	rank := max(len(c.offsets)-max(len(c.offsets)+1, leastPeers)/2, 0)
-	switch at, _ := slices.BinarySearch(c.offsets, own); {
-	case rank < at:
-		return c.offsets[rank]
-	case rank > at:
-		return c.offsets[rank-1]
+// ranked returns the offset that has so many below it, among ours and the sorted others.
+func ranked(others []Millis, own Millis, below int) Millis {
+	switch at, _ := slices.BinarySearch(others, own); {
+	case below < at:
+		return others[below]
+	case below > at:
+		return others[below-1]
 	}
 	return own
 }
 
-// Time returns the agreed time.
+// median returns the highest offset that most of the sample has reached, ours included.
+// Until leastPeers have been heard, those missing count as behind.
+func (c *Clock) median(own Millis) Millis {
+	return ranked(c.sample, own, max(len(c.sample)-max(len(c.sample)+1, leastPeers)/2, 0))
+}
+
+// followMajority moves the time up to what a majority of the cell has reached, or down
+// to what a majority has not passed. Any majority has a right clock in it, so
+// neither move goes beyond the right clocks.
+func (c *Clock) followMajority(own Millis) {
+	if heard, majority := len(c.fresh)+1, c.cell/2+1; heard >= majority {
+		reached, notPassed := ranked(c.fresh, own, heard-majority), ranked(c.fresh, own, majority-1)
+		c.agreed, c.settled = min(max(c.agreed, reached), notPassed), true
+	}
+}
+
+// Time returns the agreed time. On a node that has yet to hear a majority it is only
+// the sample's, which will do for a notice's deadline but not for expiry: see Reached.
 func (c *Clock) Time(now Now) Millis {
 	if now.Mono >= c.tallyAt {
 		c.tally(now)
 	}
 	own := now.Wall.Add(-now.steady())
-	heard := c.median(own)
+	heard, borneOut := c.median(own), len(c.sample) >= leastPeers
+	if c.cell > 0 {
+		c.followMajority(own)
+		c.disputed = heard.Sub(c.agreed).Abs() > clockSlack
+		if borneOut = c.settled; c.settled {
+			heard = c.agreed
+		}
+	}
 	if own.Sub(heard) <= clockSlack {
 		heard = max(own, heard)
 	}
@@ -127,10 +196,20 @@ func (c *Clock) Time(now Now) Millis {
 	if now.Mono < c.heldUntil {
 		agreed = max(heard, min(own, c.held))
 	}
-	if len(c.offsets) >= leastPeers && agreed.Sub(heard) <= clockSlack {
+	if borneOut && agreed.Sub(heard) <= clockSlack {
 		c.held, c.heldUntil = agreed, now.Mono+holdover
 	}
 	return agreed.Add(now.steady())
+}
+
+// Reached returns the time by which a node expires keys. No minority of its cell's
+// clocks can make it early. It is Time, once a majority has been heard.
+func (c *Clock) Reached(now Now) Millis {
+	t := c.Time(now)
+	if !c.settled {
+		return min(t, c.agreed.Add(now.steady()))
+	}
+	return t
 }
 
 // LifetimeStart returns a time that is not before a client sent a write, for a

@@ -49,6 +49,13 @@ func (w *watch) hear(first, last NodeID, off time.Duration) {
 	}
 }
 
+// grow gives a node's cell more machines.
+func (w *watch) grow(machines int) {
+	if w.cell > 0 {
+		w.SetCell(machines)
+	}
+}
+
 // run calls each once a second.
 func (w *watch) run(length time.Duration, each func()) {
 	for range length / time.Second {
@@ -75,11 +82,13 @@ func TestAgreedTimeIsNeitherEarlyNorLate(t *testing.T) {
 		},
 		"a daemon slews our clock while we are cut off": func(w *watch) { w.run(hour, func() { w.slewed += time.Second / 12 }) },
 		"the last peers heard are wrong, as we are, but most are right": func(w *watch) {
+			w.grow(31)
 			w.hear(1, 20, 0)
 			w.jumped = hour
 			w.hear(21, 30, hour)
 		},
 		"wrong peers die, and more go wrong": func(w *watch) {
+			w.grow(7)
 			w.hear(5, 6, hour)
 			w.run(time.Minute, func() { w.hear(1, 4, 0) })
 			w.hear(1, 2, hour)
@@ -90,7 +99,7 @@ func TestAgreedTimeIsNeitherEarlyNorLate(t *testing.T) {
 			w.jumped = hour
 		},
 		"we restart with a wrong clock, and first hear from another": func(w *watch) {
-			w.Clock, w.jumped = Clock{}, hour
+			w.Clock, w.jumped = Clock{cell: w.cell}, hour
 			w.hear(1, 1, hour)
 			w.hear(2, 2, 0)
 		},
@@ -99,11 +108,71 @@ func TestAgreedTimeIsNeitherEarlyNorLate(t *testing.T) {
 			w.hear(1, 2, 0)
 		},
 	} {
+		for _, onNode := range []bool{false, true} {
+			w := &watch{}
+			if onNode {
+				w.SetCell(5)
+			}
+			w.run(time.Second, func() { w.hear(1, 4, 0) })
+			story(w)
+			if off := w.Time(w.now()).Sub(w.truth()); off.Abs() > clockSlack+2*time.Millisecond {
+				t.Errorf("%s (on a node: %t): the agreed time is off by %v", name, onNode, off)
+			}
+		}
+	}
+}
+
+func TestOnlyAMajorityOfTheCellMovesANodesTime(t *testing.T) {
+	const hour, cell = time.Hour, 301
+	restart := func(w *watch) {
+		w.Clock, w.jumped = Clock{}, hour
+		w.SetCell(cell)
+	}
+	for name, c := range map[string]struct {
+		story   func(w *watch)
+		off     time.Duration
+		inDoubt bool
+	}{
+		"few are heard, and they agree": {func(w *watch) { w.run(hour, func() { w.hear(1, 3, 0) }) }, 0, false},
+		"all that are heard jump, and so do we": {func(w *watch) {
+			w.jumped = hour
+			w.run(hour, func() { w.hear(1, 149, hour) })
+		}, 0, true},
+		"all that are heard go back, and so do we": {func(w *watch) {
+			w.jumped = -hour
+			w.run(hour, func() { w.hear(1, 149, -hour) })
+		}, 0, true},
+		"a bare majority is heard, with one clock behind": {func(w *watch) {
+			w.run(hour, func() { w.hear(1, 149, 0); w.hear(150, 150, -hour) })
+		}, 0, false},
+		"two minorities jump in turn": {func(w *watch) {
+			w.hear(1, 100, hour)
+			w.run(time.Minute, func() {})
+			w.hear(101, 200, hour)
+		}, 0, true},
+		"a majority jumps": {func(w *watch) { w.hear(1, 151, hour) }, hour, false},
+		"we restart among fast clocks, and run on from the disk's time": {func(w *watch) {
+			restart(w)
+			w.Learn(w.now(), w.truth().Add(-time.Minute))
+			w.run(hour, func() { w.hear(1, 149, hour) })
+		}, -time.Minute, true},
+		"we restart among fast clocks, and then hear the rest": {func(w *watch) {
+			restart(w)
+			w.run(time.Minute, func() { w.hear(1, 149, hour) })
+			w.hear(150, 300, 0)
+		}, 0, false},
+		"the disk's time is from a jump that has been mended": {func(w *watch) {
+			restart(w)
+			w.Learn(w.now(), w.truth().Add(hour))
+			w.hear(1, 4, 0)
+		}, 0, true},
+	} {
 		w := &watch{}
-		w.run(time.Second, func() { w.hear(1, 4, 0) })
-		story(w)
-		if off := w.Time(w.now()).Sub(w.truth()); off.Abs() > clockSlack+2*time.Millisecond {
-			t.Errorf("%s: the agreed time is off by %v", name, off)
+		w.SetCell(cell)
+		w.run(time.Second, func() { w.hear(1, cell-1, 0) })
+		c.story(w)
+		if off := w.Reached(w.now()).Sub(w.truth()); off != c.off || w.InDoubt() != c.inDoubt {
+			t.Errorf("%s: the time is off by %v, and in doubt: %t; want %v and %t", name, off, w.InDoubt(), c.off, c.inDoubt)
 		}
 	}
 }

@@ -19,6 +19,8 @@ type Ping struct {
 	Suspect cluster.NodeID `cbor:"4,keyasint,omitempty"`
 	// Measure has the receiver time its processor and disk for a while, even if it is idle.
 	Measure bool `cbor:"5,keyasint,omitempty"`
+	// AskTime asks for the receiver's agreed time, since the sender has heard no majority of clocks yet.
+	AskTime bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Pong answers a Ping.
@@ -27,6 +29,8 @@ type Pong struct {
 	Cell cluster.CellID `cbor:"1,keyasint,omitempty"`
 	Sent time.Duration  `cbor:"2,keyasint,omitempty"`
 	Lag  *Lag           `cbor:"3,keyasint,omitempty"`
+	// Time answers Ping.AskTime with the time by which the sender expires keys.
+	Time cluster.Millis `cbor:"4,keyasint,omitempty"`
 }
 
 // Suspect asks a node to check a machine that has stopped answering the sender.

@@ -22,9 +22,11 @@ type Node struct {
 	env     Env
 	out     *wire.Outbox
 	clock   cluster.Clock
+	census  census
 	now     cluster.Now
-	// time is the cluster's agreed time.
-	time cluster.Millis
+	// time is the cluster's agreed time, and reached the time by which keys expire.
+	// They differ only until a majority of the cell has been heard.
+	time, reached cluster.Millis
 
 	spec   cluster.Spec
 	roster *roster.Roster
@@ -84,19 +86,23 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 	}
 	n.founding.founders, n.founding.at, n.cells.atlas = id.Founders, now.Mono, id.Atlas
 	n.enter(id.Spec, self.Cell, id.Machines)
+	n.roster.RestoreMissing(id.Machines)
+	n.spreadChanges()
 	if err := n.openReplicas(&id, contents); err != nil {
 		return nil, err
 	}
+	n.clock.Learn(now, n.host.LastWritten())
+	n.Advance(now)
 	return n, nil
 }
 
 // Advance sets the time for the calls that follow.
 func (n *Node) Advance(now cluster.Now) {
-	n.now, n.time = now, n.clock.Time(now)
+	n.now, n.time, n.reached = now, n.clock.Time(now), n.clock.Reached(now)
 	n.out.Header.Wall = now.Wall
 	n.roster.Advance(now.Mono)
 	if n.host != nil {
-		n.host.Advance(now.Mono, n.time)
+		n.host.Advance(now.Mono, n.reached)
 		n.timeDisk()
 	}
 	if p := n.planning.planner; p != nil {
@@ -122,7 +128,7 @@ func (n *Node) Receive(f *wire.Frame) {
 	n.roster.Time(peer, f, n.now.Wall)
 	if f.Arriving {
 		// The sender's pings may be slow to get out past that message, so this is taken for one.
-		n.roster.OnPing(f.From, &wire.Ping{})
+		n.roster.OnPing(f.From, &wire.Ping{}, n.reached)
 		return
 	}
 	if peer != nil {
@@ -160,9 +166,10 @@ func (n *Node) Receive(f *wire.Frame) {
 func (n *Node) receiveControl(h *wire.Header, c wire.Control) {
 	switch c := c.(type) {
 	case *wire.Ping:
-		n.roster.OnPing(h.From, c)
+		n.roster.OnPing(h.From, c, n.reached)
 	case *wire.Pong:
 		n.roster.OnPong(h.From, c)
+		n.clock.Learn(n.now, c.Time)
 	case *wire.Suspect:
 		n.onSuspect(c.Node)
 	case *wire.Machines:
@@ -232,6 +239,7 @@ func (n *Node) spreadChanges() {
 		n.host.OnPeerChange(c)
 	}
 	n.keeper.stale = true
+	n.countClocks()
 	n.followPlanner()
 }
 
@@ -246,6 +254,7 @@ func (n *Node) Flush() time.Duration {
 		n.roster.Tick()
 		n.tickHealth()
 		n.spreadChanges()
+		n.tickCensus()
 		n.tickCells()
 		wake = min(wake, n.tickRestart())
 		n.tickKeeper()

@@ -85,8 +85,8 @@ func (r *Roster) CheckQuiet(quiet time.Duration) {
 	}
 }
 
-// OnPing answers a ping, and a watcher whose table differs.
-func (r *Roster) OnPing(from cluster.NodeID, ping *wire.Ping) {
+// OnPing answers a ping, and a watcher whose table differs. It gives the agreed time to one that asks.
+func (r *Roster) OnPing(from cluster.NodeID, ping *wire.Ping, agreed cluster.Millis) {
 	if p := r.byID[ping.Suspect]; p != nil && p.probe.started == 0 {
 		if r.Check(p.ID); p.probe.started > promptAnswer {
 			p.probe.started -= promptAnswer // the gateway's own ping has gone unanswered so long
@@ -95,6 +95,9 @@ func (r *Roster) OnPing(from cluster.NodeID, ping *wire.Ping) {
 	pong := &wire.Pong{Cell: r.self.Cell, Sent: ping.Sent}
 	if ping.Compare {
 		pong.Lag = new(r.lagFor(from))
+	}
+	if ping.AskTime {
+		pong.Time = agreed
 	}
 	if ping.Measure {
 		r.slowness.measureUntil = r.now + measureFor
@@ -177,17 +180,32 @@ func (r *Roster) tickProbes() time.Duration {
 	return r.wake
 }
 
-// watch probes the next machines in id order, and compares tables with them and
-// with one more at random, which spreads any news that a broadcast missed.
-func (r *Roster) watch() {
+// forget drops the machines that were given up long ago. While no majority of the table
+// answers, this node may be the one that is cut off, so it keeps those that gave no
+// warning: otherwise the few on its side would pass for the whole cell, and decide its time.
+func (r *Roster) forget() {
+	absent, known := 0, 0
+	for _, p := range r.peers {
+		if !p.Fenced && !p.departed() {
+			if known++; p.Silent() {
+				absent++
+			}
+		}
+	}
 	r.peers = slices.DeleteFunc(r.peers, func(p *Peer) bool {
-		forget := p.Gone && !p.Fenced && p.Silent() && r.now-p.SilentSince > forgetAfter
+		forget := p.Gone && !p.Fenced && p.Silent() && r.now-p.SilentSince > forgetAfter && (p.departed() || 2*absent < known)
 		if forget {
 			delete(r.byID, p.ID)
 			clear(r.past) // only a whole list tells a gateway to forget it too
 		}
 		return forget
 	})
+}
+
+// watch probes the next machines in id order, and compares tables with them and
+// with one more at random, which spreads any news that a broadcast missed.
+func (r *Roster) watch() {
+	r.forget()
 	at, left := slices.Index(r.peers, r.self), watched
 	for i := 1; i < len(r.peers) && left > 0; i++ {
 		if p := r.peers[(at+i)%len(r.peers)]; !p.Silent() {

@@ -30,6 +30,9 @@ type Peer struct {
 // Silent reports whether the machine is taken for dead. An unknown one is.
 func (p *Peer) Silent() bool { return p == nil || p.SilentSince != 0 }
 
+// departed reports whether the machine was given up after it had said that it would leave.
+func (p *Peer) departed() bool { return p.Gone && (p.Doomed() || p.Draining) }
+
 // Change says that a machine's record or silence has changed.
 type Change struct {
 	Node cluster.NodeID
@@ -142,6 +145,8 @@ func (r *Roster) Merge(list []cluster.Machine) {
 		case m.ID == 0 || m.Cell != r.self.Cell:
 		case p == r.self:
 			r.refute(m)
+		case p == nil && m.Gone && !m.Fenced:
+			// Nodes would keep teaching each other what they had just forgotten.
 		case p == nil:
 			r.add(m)
 		default:
@@ -150,15 +155,22 @@ func (r *Roster) Merge(list []cluster.Machine) {
 	}
 }
 
-func (r *Roster) add(m cluster.Machine) {
-	if m.Gone && !m.Fenced {
-		return // or nodes would keep teaching each other what they had just forgotten
+// RestoreMissing takes back the machines that an earlier run gave up for their silence
+// alone, which Merge leaves out. They may be on the far side of a partition.
+func (r *Roster) RestoreMissing(saved []cluster.Machine) {
+	for _, m := range saved {
+		if p := (Peer{Machine: m}); m.Gone && !p.departed() && r.byID[m.ID] == nil {
+			r.add(m)
+		}
 	}
+}
+
+func (r *Roster) add(m cluster.Machine) {
 	p := &Peer{Machine: m}
 	at, _ := slices.BinarySearchFunc(r.peers, m.ID, func(p *Peer, id cluster.NodeID) int { return cmp.Compare(p.ID, id) })
 	r.peers = slices.Insert(r.peers, at, p)
 	r.byID[m.ID] = p
-	if m.Fenced {
+	if m.Gone || m.Fenced {
 		p.SilentSince = r.now
 	} else {
 		r.startProbe(p, firstContactTimeout, false)

@@ -69,7 +69,7 @@ var hazards = []string{
 	loneVoterRolledBack, staleWitness, lastCopyRolledBack, expiryBeforeSetback, sidesGaveUp, poolAndOneLost, lastingCut,
 	largeValueCarried, servedByDetour, disksFilled,
 	onDemandReplaced, addressesSwapped,
-	lossAfterRecovery, repeatedRecovery, expiryUnderOverload, lifetimeAtWakening, expiryUnderSlew,
+	lossAfterRecovery, repeatedRecovery, expiryUnderOverload, lifetimeAtWakening, expiryUnderSlew, fastVotersCutOff,
 	twinStarted, twinGaveWay, processKilled, gracefulStop,
 	"state: unsynced records lost", "state: a node set its data aside", "state: cold election", "state: parked",
 	"fault: damaged log", "fault: damaged store", "fault: old disk", "fault: empty disk", "fault: power loss on three members",

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/lab/check"
 )
@@ -17,6 +18,7 @@ const (
 	expiryUnderOverload = "hazard: a key expires while all frames are late"
 	lifetimeAtWakening  = "hazard: a lifetime starts as its leader wakes from a suspend"
 	expiryUnderSlew     = "hazard: a key expires while its leader's clock is slewed"
+	fastVotersCutOff    = "hazard: most of a shard's voters have fast clocks, and are cut off"
 )
 
 // expiry returns the span of true time in which the key that a call writes expires.
@@ -135,6 +137,43 @@ func (s *stage) slewLeaderClock() {
 		s.readUntil(s.now + 12*step)
 	}
 	s.reachedIf(set.err == nil, expiryUnderSlew)
+}
+
+// cutOffFastVoters puts a leader's clock and two followers' ahead, and leaves them only
+// each other, perhaps across a restart. A key must neither expire early nor outstay its
+// time by more than they were down, since it may be a lock.
+func (s *stage) cutOffFastVoters() {
+	write, ok := s.useSessionKey(15 * time.Second)
+	lead := s.leader(s.shard)
+	voters := slices.DeleteFunc(s.members(s.shard), func(m *machine) bool { return m == lead })
+	if !ok || lead == nil || len(voters) != cluster.ReplicationFactor-1 {
+		return
+	}
+	voters = append(voters[:2], lead)
+	if slices.ContainsFunc(voters, func(m *machine) bool { return !s.mayBeFast(m) }) {
+		return
+	}
+	set := s.call(s.near, s.key, write())
+	inside := []*host{&s.near.host}
+	for _, m := range voters {
+		s.setClock(&m.host, 2*time.Hour, time.Hour)
+		inside = append(inside, &m.host)
+	}
+	defer s.sever(inside...)()
+	if s.chance(0.5) {
+		for _, m := range voters {
+			s.kill(m)
+			s.boot(m)
+		}
+	}
+	s.readUntil(set.expiry().Earliest)
+	s.pass(5 * time.Second)
+	if last := s.call(s.near, s.key, s.key.read()); set.err == nil && last.err == nil {
+		s.reached[fastVotersCutOff]++
+		if last.reply != null {
+			fail("time stood still without a majority of clocks", "%v", last)
+		}
+	}
 }
 
 func (s *stage) readUntil(end time.Duration) {

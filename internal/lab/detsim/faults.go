@@ -1,7 +1,6 @@
 package detsim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -21,7 +20,7 @@ func allFaults() []fault {
 		(*world).swapAddresses,
 		(*world).loseSilently, (*world).emptyDisk, (*world).oldDisk, (*world).damageLog, (*world).damageStore, (*world).ailDisk,
 		(*world).isolate, (*world).partition, (*world).cutLink, (*world).badWeather,
-		(*world).slowDown, (*world).pause, (*world).pauseGateway, (*world).jumpClock,
+		(*world).slowDown, (*world).pause, (*world).pauseGateway, (*world).jumpClock, (*world).hastenClocks,
 		(*world).notice, (*world).wave, (*world).warn, (*world).drain,
 		(*world).killProcess, (*world).stopGracefully, (*world).startTwin,
 		(*world).misorder, (*world).readEverywhere,
@@ -233,20 +232,59 @@ func (w *world) pauseHost(h *host) {
 	}
 }
 
+// jumpClock sets one clock back, or a gateway's either way.
 func (w *world) jumpClock(m *machine) {
-	n, h := &w.nemesis, pick(w, &m.host, &m.host, &pick(w, w.gateways...).host)
-	jump := w.between(0, pick(w, time.Second, time.Minute, 48*time.Hour))
+	h, jump := &m.host, -w.drawJump()
 	if w.chance(0.5) {
-		jump = -jump
-	} else {
-		n.fastClock = cmp.Or(n.fastClock, h)
-		h = n.fastClock
+		h, jump = &pick(w, w.gateways...).host, pick(w, jump, -jump)
 	}
-	if len(w.machinesWhere(func(m *machine) bool { return m.jump != 0 })) < 2 {
-		w.note("fault: clock jump", "%s by %v", h.name, jump)
-		h.jump = jump
-		w.undoAfter(w.outage(), func() { h.jump = 0 })
+	if len(w.machinesWhere(func(m *machine) bool { return m.jump < 0 })) < 2 {
+		w.setClock(h, jump, w.outage())
 	}
+}
+
+func (w *world) drawJump() time.Duration {
+	return w.between(0, pick(w, time.Second, time.Minute, 48*time.Hour))
+}
+
+func (w *world) setClock(h *host, jump, length time.Duration) {
+	w.note("fault: clock jump", "%s by %v for %v", h.name, jump, length)
+	h.jump = jump
+	w.undoAfter(length, func() { h.jump = 0 })
+}
+
+// hastenClocks puts any minority of a cell's clocks ahead, those of one shard's members first.
+func (w *world) hastenClocks(m *machine) {
+	candidates := w.running()
+	w.rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	if shard, ok := w.shardOn(m); ok {
+		candidates = append(w.members(shard), candidates...)
+	}
+	jump, length := w.drawJump(), 2*w.outage()
+	for _, c := range candidates[:pick(w, 1, len(candidates))] {
+		if c.jump == 0 && w.mayBeFast(c) {
+			w.setClock(&c.host, jump, length)
+		}
+	}
+}
+
+// mayBeFast adds a machine to the fast clocks, unless they would then be half of those that stay in its cell.
+func (w *world) mayBeFast(m *machine) bool {
+	if m.node.Spec().ID == 0 {
+		return false
+	}
+	n, cell := &w.nemesis, w.inCell(m.node.Self().Cell)
+	if slices.Contains(n.fastClocks, m.id) {
+		return true
+	}
+	right := slices.DeleteFunc(cell, func(o *machine) bool {
+		return o == m || o.deadline != 0 || o.twinned() || slices.Contains(n.fastClocks, o.id)
+	})
+	if len(right) <= len(n.fastClocks)+1 {
+		return false
+	}
+	n.fastClocks = append(n.fastClocks, m.id)
+	return true
 }
 
 func (w *world) doom(m *machine, notice time.Duration) {

@@ -143,6 +143,7 @@ func (w *world) crash(m *machine) {
 
 func (m *machine) wipe() {
 	m.image, m.backups, m.replicas = emptyImage(), nil, nil
+	m.jump = min(m.jump, 0) // as a new node it would be one more fast clock in its cell's table
 }
 
 // destroy takes a machine away for good, and orders its replacement.

@@ -17,9 +17,9 @@ type nemesis struct {
 	undos []func()
 	// everRolledBack are the machines that got an old or damaged disk, in order.
 	everRolledBack []*machine
-	// fastClock is the one host whose clock may jump ahead. The agreed time
-	// keeps old samples, so several would add up to a majority.
-	fastClock *host
+	// fastClocks are the nodes whose clocks have been ahead in this run. A reading
+	// outlasts its clock's mending, so together they must be a minority of their cell.
+	fastClocks []cluster.NodeID
 	// installs counts the copies installed since faults stopped, and is nil before.
 	installs map[placement]int
 }

@@ -18,7 +18,7 @@ func allStories() []func(*stage) {
 		(*stage).restartBetweenRivals, (*stage).cutPowerInMove, (*stage).losePoolAndOne, (*stage).serveAroundCut,
 		(*stage).rollBackBesideStaleWitness, (*stage).rollBackAfterSecondParking,
 		(*stage).carryLargeValue, (*stage).cutAtRandom, (*stage).fillDisks, (*stage).slowLeader, (*stage).slowEverywhere,
-		(*stage).expireUnderOverload, (*stage).wakeToALifetime, (*stage).slewLeaderClock,
+		(*stage).expireUnderOverload, (*stage).wakeToALifetime, (*stage).slewLeaderClock, (*stage).cutOffFastVoters,
 	}, voiceStories()...)
 }
 

@@ -23,6 +23,9 @@ type MarkStore interface {
 // run as its Life and the batch's number as its commit index.
 const markShard cluster.ShardID = math.MaxUint32 - 1
 
+// timeShift is how many of the low bits of a batch's number lie below its time in milliseconds.
+const timeShift = 8
+
 // Mark names a batch of a node's log. Every promise that the node has made rests on that batch or an earlier one.
 type Mark struct {
 	// Run is random for each process. Batch rises across runs, and roughly follows the time.
@@ -103,9 +106,12 @@ func (m *Marks) Open(log []disk.LogRecord) (last Mark) {
 	return last
 }
 
+// Time returns the agreed time at which the last batch was written, or zero.
+func (m *Marks) Time() cluster.Millis { return cluster.Millis(m.issued >> timeShift) }
+
 // next returns the record that ends a new batch.
 func (m *Marks) next(now cluster.Millis) disk.LogRecord {
-	m.issued = max(m.issued+1, uint64(max(now, 0))<<8)
+	m.issued = max(m.issued+1, uint64(max(now, 0))<<timeShift)
 	m.unsynced = append(m.unsynced, m.issued)
 	return markRecord(m.run, m.issued)
 }
