@@ -12,7 +12,7 @@ type exportCommand struct {
 	To  string      `required:"" placeholder:"FILE.rdb" help:"The file to write. It must not exist."`
 	For rdb.Dialect `default:"valkey" enum:"valkey,redis" help:"What will load the file: valkey or redis. It matters only if fields of hashes expire."`
 	copyFlags
-	transferFlags
+	transferFlags `set:"patience_help=one shard"`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -13,11 +15,12 @@ import (
 )
 
 type importCommand struct {
-	From            string `required:"" placeholder:"FILE.rdb" help:"A snapshot from Redis or Valkey."`
-	SkipUnsupported bool   `help:"Leave out keys of a type that spotkv lacks or past its limits, and list them on standard error."`
+	From            []string `required:"" sep:"none" placeholder:"FILE.rdb" help:"A snapshot from Redis or Valkey, on this machine. For a cluster, name the file of every shard."`
+	More            []string `arg:"" optional:"" name:"file" help:"More files, so that --from move-*.rdb works."`
+	SkipUnsupported bool     `help:"Leave out keys of a type that spotkv lacks or past its limits, and list them on standard error."`
 	loadFlags
 	// A file's keys are in no order, so each shard has only a few at a time.
-	transferFlags `set:"parallel=64"`
+	transferFlags `kong:"set='parallel=64',set='parallel_help=Requests to have under way at once.',set='patience_help=one shard'"`
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
@@ -37,9 +40,10 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if c.SkipUnsupported {
 		skip = func(why error) { fmt.Fprintln(os.Stderr, "Skipped:", why) }
 	}
-	var file *backup.RDBFile
+	paths := slices.Concat(c.From, c.More)
+	var file *backup.RDBFiles
 	err := c.showing(ctx, c.Match, func(o backup.Options) (err error) {
-		file, err = backup.OpenRDB(ctx, c.From, skip, o)
+		file, err = backup.OpenRDB(ctx, paths, skip, o)
 		return err
 	})
 	if errors.Is(err, backup.ErrUnsupported) {
@@ -48,7 +52,15 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	fmt.Printf("The file is whole, with %s to import and %s to skip.\n", describeKeys(file.Contents), humanize.Comma(file.Skipped))
+	whole := "The file is whole"
+	if len(paths) > 1 {
+		whole = fmt.Sprintf("The %d files are whole", len(paths))
+	}
+	fmt.Printf("%s, with %s to import and %s to skip.\n", whole, describeKeys(file.Contents), humanize.Comma(file.Skipped))
+	for _, reason := range slices.Sorted(maps.Keys(file.Useless)) {
+		keys := file.Useless[reason]
+		fmt.Fprintf(os.Stderr, "Of no use: %s keys %s. The first are %.128q.\n", humanize.Comma(keys.Keys), reason, keys.Examples)
+	}
 	if c.VerifyOnly {
 		return nil
 	}
@@ -59,7 +71,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return err
 	})
 	if resumedAt > 0 {
-		fmt.Printf("An earlier run had imported the file's first %s.\n", humanize.Bytes(uint64(resumedAt)))
+		fmt.Printf("An earlier run had imported the first %s, and those keys are still there.\n", humanize.Bytes(uint64(resumedAt)))
 	}
-	return reportLoad("Imported", tally, err)
+	return c.report("Imported", tally, err)
 }

@@ -41,6 +41,6 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 		defer session.Close()
 		tally, err := manifest.Restore(ctx, storage, session, c.Existing, o)
-		return reportLoad("Restored", tally, err)
+		return c.report("Restored", tally, err)
 	})
 }

@@ -54,11 +54,16 @@ func (f *loadFlags) check() error {
 	return nil
 }
 
-func reportLoad(verb string, t command.Tally, err error) error {
+func (f *loadFlags) report(verb string, t command.Tally, err error) error {
 	if errors.Is(err, backup.ErrNotEmpty) {
-		return fmt.Errorf("%w\nNothing was changed. To write into it anyway, pass --existing=keep or --existing=overwrite", err)
-	} else if err == nil {
-		fmt.Printf("%s %s keys. %s were there already, and %s have expired.\n", verb, humanize.Comma(t.Written), humanize.Comma(t.Kept), humanize.Comma(t.Expired))
+		return fmt.Errorf("%w\nNothing was changed. Use an empty cluster, or pass --existing=keep or --existing=overwrite. "+
+			"Neither deletes a key, and with keep the cluster's values stay, however old they are", err)
+	} else if err != nil && !errors.Is(err, backup.ErrRefused) {
+		return err
+	}
+	fmt.Printf("%s %s keys. %s were there already, and %s have expired.\n", verb, humanize.Comma(t.Written), humanize.Comma(t.Kept), humanize.Comma(t.Expired))
+	if t.Kept > 0 && f.Existing == backup.Keep {
+		fmt.Fprintf(os.Stderr, "Those %s keys keep the values that the cluster had, which may be older. --existing=overwrite replaces them.\n", humanize.Comma(t.Kept))
 	}
 	return err
 }
@@ -76,8 +81,8 @@ func (f *s3Flags) open(ctx context.Context, place string) (backup.Storage, error
 // transferFlags are the flags that backup, restore, export and import share.
 type transferFlags struct {
 	RateMB   float64       `name:"rate-mb" default:"50" help:"Most MB a second to move to or from the cluster. 0 is no limit."`
-	Parallel int           `default:"${parallel=8}" help:"Shards to work on at once."`
-	Patience time.Duration `default:"5m" help:"How long one shard, or S3, may be unavailable before giving up."`
+	Parallel int           `default:"${parallel=8}" help:"${parallel_help=Shards to work on at once.}"`
+	Patience time.Duration `default:"5m" help:"How long ${patience_help=one shard, or S3,} may be unavailable before giving up."`
 }
 
 func (f *transferFlags) check() error {
@@ -102,6 +107,7 @@ func (f *transferFlags) showing(ctx context.Context, match []string, job func(ba
 			Parallel: f.Parallel, Rate: f.RateMB * 1e6, Patience: f.Patience, Match: match,
 			Progress: func(p backup.Progress) { latest.Store(&p); trouble.Store(nil) },
 			Retrying: func(err error) { trouble.Store(&err) },
+			Refused:  func(err error) { fmt.Fprintln(os.Stderr, "Refused:", err) },
 		})
 	}()
 	started, ticks := time.Now(), time.Tick(progressInterval)
@@ -126,7 +132,7 @@ func (f *transferFlags) showing(ctx context.Context, match []string, job func(ba
 
 func describeProgress(p *backup.Progress) string {
 	if p.Size > 0 {
-		return fmt.Sprintf("%s %d%% of the file: %s", p.Pass, 100*p.Offset/p.Size, describeKeys(p.Contents))
+		return fmt.Sprintf("%s %d%%: %s", p.Pass, 100*p.Offset/p.Size, describeKeys(p.Contents))
 	}
 	return fmt.Sprintf("%s %d of %d shards: %s", p.Pass, p.Shards, p.AllShards, describeContents(p.Contents))
 }

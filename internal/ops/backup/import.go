@@ -2,9 +2,11 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,8 +15,13 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
 
-// roundWeight is about how much of a file is sorted by shard at a time. An import holds two rounds.
-const roundWeight = 32 << 20
+const (
+	// roundWeight is about how much of a file is sorted by shard at a time. An import holds two rounds.
+	roundWeight = 32 << 20
+	// clockMargin is how far the cluster's time may be ahead of this machine's. If it is further,
+	// an expired key can pass for a deleted one, and an import starts again where it could have resumed.
+	clockMargin = time.Minute
+)
 
 // round is a stretch of a file, whose keys come in no useful order.
 type round struct {
@@ -22,19 +29,19 @@ type round struct {
 	weight int
 	// Once this round and all before it are written, so is every key whose value starts before done.
 	done int64
-	// end is where the round ends in the file, and read what this run has read up to there.
+	// end is where the round ends in the files, and read what this run has read up to there.
 	end  int64
 	read Contents
 }
 
-// Import writes the file's keys into a cluster. If an import of the same file was
-// interrupted, it goes on from the last round that was written, and says from what byte.
-func (f *RDBFile) Import(ctx context.Context, to Cluster, existing Existing, o Options) (tally command.Tally, resumedAt int64, err error) {
+// Import writes the files' keys into a cluster. If an import of the same files was interrupted,
+// and the cluster still has what that wrote, it goes on from there, and says from what byte.
+func (f *RDBFiles) Import(ctx context.Context, to Cluster, existing Existing, o Options) (tally command.Tally, resumedAt int64, err error) {
 	return f.importIn(ctx, roundWeight, newRestore(to, existing, o))
 }
 
-func (f *RDBFile) importIn(ctx context.Context, weight int, r *restore) (tally command.Tally, resumedAt int64, err error) {
-	id := r.jobID(fmt.Sprintf("RDB file %016x of %d bytes", f.checksum, f.size))
+func (f *RDBFiles) importIn(ctx context.Context, weight int, r *restore) (tally command.Tally, resumedAt int64, err error) {
+	id := r.jobID(f.id())
 	place, err := r.admit(ctx, id)
 	if err != nil {
 		return tally, 0, err
@@ -43,41 +50,71 @@ func (f *RDBFile) importIn(ctx context.Context, weight int, r *restore) (tally c
 	if rule, offset, _ := strings.Cut(place, " "); r.existing != Overwrite || Existing(rule) == Overwrite {
 		resumedAt, _ = strconv.ParseInt(offset, 10, 64) // zero if there is none
 	}
-	note := func(ctx context.Context, done int64) error {
-		return r.setNote(ctx, fmt.Sprint(id, placeMark, r.existing, " ", done))
-	}
-	if err := note(ctx, resumedAt); err != nil {
+	noteOf := func(done int64) string { return fmt.Sprint(id, placeMark, r.existing, " ", done) }
+	if err := r.start(ctx, noteOf(resumedAt)); err != nil {
 		return tally, 0, err
 	}
-	rounds := make(chan *round)
-	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		defer close(rounds)
-		return f.readRounds(running, r, resumedAt, weight, rounds)
-	})
-	group.Go(func() error {
-		for next := range rounds {
-			if err := r.writeRound(running, next); err != nil {
+	if resumedAt > 0 {
+		err = f.eachRound(ctx, r, 0, resumedAt, weight, func(ctx context.Context, next *round) error {
+			r.report(Progress{Pass: "compared", Offset: next.end, Size: f.size, Contents: next.read})
+			return r.sendRound(ctx, next, r.expect)
+		})
+		if errors.Is(err, errKeyGone) {
+			resumedAt, err = 0, nil
+		}
+	}
+	if done := resumedAt; err == nil {
+		err = f.eachRound(ctx, r, resumedAt, f.size, weight, func(ctx context.Context, next *round) error {
+			if err := r.sendRound(ctx, next, r.write); err != nil {
 				return err
 			}
-			if err := note(running, next.done); err != nil {
+			if r.refusals == 0 { // or a resumed import would not meet them
+				done = next.done
+			}
+			if err := r.note(ctx, noteOf(done)); err != nil {
 				return err
 			}
 			r.report(Progress{Pass: "imported", Offset: next.end, Size: f.size, Contents: next.read})
+			return nil
+		})
+	}
+	return r.tally, resumedAt, r.finish(ctx, "import", id, err)
+}
+
+var errKeyGone = errors.New("a key that was imported is gone")
+
+// expect is a sender that writes nothing. It fails with errKeyGone unless the cluster has the keys.
+func (r *restore) expect(ctx context.Context, shard cluster.ShardID, entries []command.Entry) error {
+	return r.do(ctx, func(k command.Keyspace) error {
+		held, err := k.Holds(shard, entries, cluster.Millis(time.Now().Add(clockMargin).UnixMilli()))
+		if err == nil && !held {
+			return errKeyGone
+		}
+		return err
+	})
+}
+
+// eachRound uses the rounds in turn, and reads each while the one before is in use.
+func (f *RDBFiles) eachRound(ctx context.Context, r *restore, from, until int64, weight int, use func(context.Context, *round) error) error {
+	rounds := make(chan *round)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(rounds)
+		return f.readRounds(ctx, r, from, until, weight, rounds)
+	})
+	group.Go(func() error {
+		for next := range rounds {
+			if err := use(ctx, next); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
-	if err = group.Wait(); err == nil {
-		err = r.setNote(ctx, "")
-	}
-	if err != nil {
-		err = fmt.Errorf("%w\nThe import is incomplete. Run the same command again to finish it", err)
-	}
-	return r.tally, resumedAt, err
+	return group.Wait()
 }
 
-// readRounds cuts the file into rounds, from the key whose value starts at or after an offset.
-func (f *RDBFile) readRounds(ctx context.Context, r *restore, from int64, weight int, rounds chan<- *round) error {
+// readRounds cuts the keys whose values start from one offset up to another into rounds.
+func (f *RDBFiles) readRounds(ctx context.Context, r *restore, from, until int64, weight int, rounds chan<- *round) error {
 	spec, next := r.to.Spec(), &round{shards: map[cluster.ShardID][]command.Entry{}}
 	send := func(done, end int64) error {
 		following := &round{shards: map[cluster.ShardID][]command.Entry{}, read: next.read}
@@ -90,29 +127,30 @@ func (f *RDBFile) readRounds(ctx context.Context, r *restore, from int64, weight
 			return ctx.Err()
 		}
 	}
-	sum, err := f.eachKey(ctx, &r.Options, func(file *rdb.Reader, key rdb.Key) error {
-		at := file.Offset()
-		if at < from || !fits(key) || f.oversized[at] {
+	errFarEnough := errors.New("far enough")
+	err := f.eachKey(ctx, &r.Options, func(file *rdbFile, reader *rdb.Reader, key rdb.Key) error {
+		at := file.start + reader.Offset()
+		if at >= until {
+			return errFarEnough
+		} else if at < from || !fits(key) || f.oversized[at] {
 			return nil
 		}
 		shard := spec.ShardOf(cluster.Hash(key.Name))
-		return eachEntry(file, key, func(e command.Entry) error {
+		return eachEntry(reader, key, func(e command.Entry) error {
 			next.shards[shard], next.weight = append(next.shards[shard], e), next.weight+e.Weight()
 			switch next.read.add(contentsOf(&e)); {
 			case next.weight < weight:
 				return nil
 			case e.More:
-				return send(at, file.Offset())
+				return send(at, file.start+reader.Offset())
 			}
-			return send(at+1, file.Offset())
+			return send(at+1, file.start+reader.Offset())
 		})
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errFarEnough) {
 		return err
-	} else if sum != f.checksum {
-		return fmt.Errorf("%s changed while it was being imported", f.file.Name())
 	}
-	return send(f.size, f.size)
+	return send(until, until)
 }
 
 // eachEntry cuts a key into entries of about command.RestoreWeight. An empty collection has none.
@@ -137,12 +175,12 @@ func eachEntry(file *rdb.Reader, key rdb.Key, visit func(command.Entry) error) e
 	return visit(e)
 }
 
-func (r *restore) writeRound(ctx context.Context, next *round) error {
+func (r *restore) sendRound(ctx context.Context, next *round, send sender) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(r.Parallel, 1))
 	for _, entries := range next.shards {
 		group.Go(func() error {
-			b := batch{restore: r}
+			b := batch{spec: r.to.Spec(), send: send}
 			for i := range entries {
 				if err := b.add(ctx, entries[i]); err != nil {
 					return err

@@ -25,7 +25,7 @@ import (
 const smallRounds = 200 << 10
 
 func importFile(t *testing.T, path string, to Cluster, skip func(error), existing Existing, o Options) (command.Tally, int64, error) {
-	file, err := OpenRDB(t.Context(), path, skip, o)
+	file, err := OpenRDB(t.Context(), []string{path}, skip, o)
 	if err != nil {
 		return command.Tally{}, 0, err
 	}
@@ -189,7 +189,7 @@ func TestBadFilesAreNamedAndNothingIsImported(t *testing.T) {
 		{string(good[:len(good)/2]), "cut short"},
 		{string(good[:len(good)-1]), "cut short"},
 		{strings.Replace(string(good), "plain to see", "plain to sea", 1), "fails its checksum"},
-		{strings.Replace(string(good), "\x00\x06marker", "\x63\x06marker", 1), `type 99 of RDB version 80, for the key "marker"`},
+		{strings.Replace(string(good), "\x00\x06marker", "\x63\x06marker", 1), `it is corrupt: the key "marker" has the unknown type 99`},
 	} {
 		path := filepath.Join(dir, fmt.Sprint(i))
 		must(t, os.WriteFile(path, []byte(c.content), 0o600))

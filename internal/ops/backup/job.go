@@ -39,6 +39,8 @@ type Options struct {
 	Progress func(Progress)
 	// Retrying, if set, is told of each failure that is to be tried again. It must not block.
 	Retrying func(error)
+	// Refused, if set, is told of each key or script that the cluster would not take, one at a time.
+	Refused func(error)
 	// Match, unless empty, has glob patterns. A restore or import leaves out keys that fit none.
 	Match []string
 }
@@ -49,7 +51,7 @@ func (o *Options) matches(key []byte) bool {
 
 // Progress is how far one pass has got.
 type Progress struct {
-	// Pass is "copied", "verified", "restored", "exported" or "imported".
+	// Pass is "copied", "verified", "restored", "exported", "compared" or "imported".
 	Pass string
 	// Shards of AllShards are done, and Contents is what they hold.
 	Shards, AllShards int

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"os"
+	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
@@ -22,36 +24,38 @@ const (
 // ErrUnsupported means that a file has a key that a cluster cannot hold.
 var ErrUnsupported = errors.New("cannot be imported")
 
-// RDBFile is a snapshot from Redis or Valkey that has been read once and found whole.
-type RDBFile struct {
+// RDBFiles is one or more snapshots from Redis or Valkey that have been read once and found
+// whole, such as one for each shard of a cluster. Offsets count through them in turn.
+type RDBFiles struct {
 	// Contents is what would be imported, with the keys that have expired.
 	Contents
 	// Skipped counts the keys that a cluster cannot hold.
 	Skipped int64
+	// Useless has the keys that can be imported but not used, by the reason, which follows "N keys".
+	Useless map[string]Useless
 
-	file     *os.File
-	size     int64
-	checksum uint64
+	files []*rdbFile
+	size  int64
 	// oversized has the keys past a limit, by the offset of their value. That shows only
 	// at their end, which for the import would be too late.
 	oversized map[int64]bool
 }
 
-// OpenRDB checks all of a file. A key that a cluster cannot hold is an ErrUnsupported,
-// unless there is a skip to tell of it.
-func OpenRDB(ctx context.Context, path string, skip func(error), o Options) (*RDBFile, error) {
-	info, err := os.Stat(path)
-	switch {
-	case err != nil:
-		return nil, err
-	case info.IsDir():
-		return nil, fmt.Errorf("%s is a directory: name an RDB file, or for a spotkv backup use restore", path)
-	case !info.Mode().IsRegular():
-		return nil, fmt.Errorf("%s is a pipe or a device, and an import reads its file twice: save it first", path)
-	}
-	f := &RDBFile{size: info.Size(), oversized: map[int64]bool{}}
-	if f.file, err = os.Open(path); err != nil {
-		return nil, err
+type rdbFile struct {
+	*os.File
+	index       int
+	start, size int64
+	checksum    *uint64 // nil until the file has been read once
+}
+
+// OpenRDB checks all of each file, and that no two have a key in common. A key that a
+// cluster cannot hold is an ErrUnsupported, unless there is a skip to tell of it.
+func OpenRDB(ctx context.Context, paths []string, skip func(error), o Options) (*RDBFiles, error) {
+	f := &RDBFiles{Useless: map[string]Useless{}, oversized: map[int64]bool{}}
+	for _, path := range paths {
+		if err := f.open(path); err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
 	}
 	if err := f.check(ctx, skip, &o); err != nil {
 		return nil, errors.Join(err, f.Close())
@@ -59,39 +63,97 @@ func OpenRDB(ctx context.Context, path string, skip func(error), o Options) (*RD
 	return f, nil
 }
 
-// Close releases the file.
-func (f *RDBFile) Close() error { return f.file.Close() }
+func (f *RDBFiles) open(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil && strings.Contains(path, "://"):
+		return errors.New("an import reads only local files: download the snapshot first")
+	case err != nil:
+		return err
+	case info.IsDir():
+		return fmt.Errorf("%s is a directory: name an RDB file, or for a spotkv backup use restore", path)
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%s is a pipe or a device, and an import reads its file twice: save it first", path)
+	}
+	file, err := os.Open(path)
+	if err == nil {
+		f.files = append(f.files, &rdbFile{File: file, index: len(f.files), start: f.size, size: info.Size()})
+		f.size += info.Size()
+	}
+	return err
+}
 
-// eachKey visits the keys that match, and returns the file's checksum.
-func (f *RDBFile) eachKey(ctx context.Context, o *Options, visit func(*rdb.Reader, rdb.Key) error) (uint64, error) {
-	r, err := rdb.NewReader(io.NewSectionReader(f.file, 0, f.size), f.size, maxStringBytes)
+// Close releases the files.
+func (f *RDBFiles) Close() (err error) {
+	for _, file := range f.files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// id names the files' contents, in their order.
+func (f *RDBFiles) id() string {
+	var sum uint64
+	for _, file := range f.files {
+		sum = bits.RotateLeft64(sum, 1) ^ *file.checksum
+	}
+	return fmt.Sprintf("RDB file %016x of %d bytes", sum, f.size)
+}
+
+type keyVisitor func(*rdbFile, *rdb.Reader, rdb.Key) error
+
+// eachKey visits the keys that match.
+func (f *RDBFiles) eachKey(ctx context.Context, o *Options, visit keyVisitor) error {
+	for _, file := range f.files {
+		if err := file.eachKey(ctx, o, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *rdbFile) eachKey(ctx context.Context, o *Options, visit keyVisitor) error {
+	r, err := rdb.NewReader(io.NewSectionReader(f, 0, f.size), f.size, maxStringBytes)
 	if err != nil {
-		return 0, fmt.Errorf("read %s: %w", f.file.Name(), err)
+		return fmt.Errorf("read %s: %w", f.Name(), err)
 	}
 	for ctx.Err() == nil {
 		key, err := r.Next()
 		switch {
+		case errors.Is(err, io.EOF) && f.checksum != nil && *f.checksum != r.Checksum():
+			return fmt.Errorf("%s changed while it was being imported", f.Name())
 		case errors.Is(err, io.EOF):
-			return r.Checksum(), nil
+			f.checksum = new(r.Checksum())
+			return nil
 		case errors.Is(err, rdb.ErrTruncated):
-			return 0, fmt.Errorf("read %s: %w, or a length in it is corrupt: it ends at byte %d, in the middle of a record", f.file.Name(), err, f.size)
+			return fmt.Errorf("read %s: %w, or a length in it is corrupt: it ends at byte %d, in the middle of a record", f.Name(), err, f.size)
 		case err != nil:
-			return 0, fmt.Errorf("read %s, at byte %d of %d: %w", f.file.Name(), r.Offset(), f.size, err)
+			return fmt.Errorf("read %s, at byte %d of %d: %w", f.Name(), r.Offset(), f.size, err)
 		case o.matches(key.Name):
-			if err := visit(r, key); err != nil {
-				return 0, err
+			if err := visit(f, r, key); err != nil {
+				return err
 			}
 		}
 	}
-	return 0, ctx.Err()
+	return ctx.Err()
 }
 
-func (f *RDBFile) check(ctx context.Context, skip func(error), o *Options) (err error) {
+func (f *RDBFiles) check(ctx context.Context, skip func(error), o *Options) error {
 	var first error
-	f.checksum, err = f.eachKey(ctx, o, func(r *rdb.Reader, key rdb.Key) error {
-		at := r.Offset()
-		size, problem := measure(r, key)
+	seen := newOverlap(overlapKeys)
+	err := f.eachKey(ctx, o, func(file *rdbFile, r *rdb.Reader, key rdb.Key) error {
+		if len(f.files) > 1 && fits(key) {
+			if earlier, found := seen.add(file.index, key); found {
+				return fmt.Errorf("%s and %s both have %.128q in database %d, so one of the two values would be lost: name the files of one snapshot only",
+					f.files[earlier].Name(), file.Name(), key.Name, key.DB)
+			}
+		}
+		at := file.start + r.Offset()
+		size, useless, problem := measure(r, key)
 		if problem == "" {
+			if useless != "" {
+				f.noteUseless(useless, key)
+			}
 			if f.add(Contents{Keys: 1, Bytes: size}); f.Keys%reportKeys == 1 {
 				o.report(Progress{Pass: "verified", Offset: at, Size: f.size, Contents: f.Contents})
 			}
@@ -120,21 +182,24 @@ func (f *RDBFile) check(ctx context.Context, skip func(error), o *Options) (err 
 // fits reports whether a cluster could hold a key, going by all but its members.
 func fits(key rdb.Key) bool { return key.Type != rdb.Foreign && key.DB < command.Databases }
 
-// measure reads a key's members, and says why a cluster cannot hold it, if so. If the
-// file is damaged, the reader's Next will say that.
-func measure(r *rdb.Reader, key rdb.Key) (size int64, problem string) {
+// measure reads a key's members, and gives its uselessKind, or says why a cluster cannot hold it.
+// If the file is damaged, the reader's Next will say that.
+func measure(r *rdb.Reader, key rdb.Key) (size int64, useless, problem string) {
 	switch {
 	case key.Type == rdb.Foreign:
-		return 0, fmt.Sprintf("it is %s, which spotkv lacks", key.What)
+		return 0, "", fmt.Sprintf("it is %s, which spotkv lacks", key.What)
 	case !fits(key):
-		return 0, fmt.Sprintf("spotkv has databases 0 to %d", command.Databases-1)
+		return 0, "", fmt.Sprintf("spotkv has databases 0 to %d", command.Databases-1)
 	case len(key.Name) > command.MaxKeyBytes:
-		return 0, fmt.Sprintf("its name exceeds the limit of %d bytes", command.MaxKeyBytes)
+		return 0, "", fmt.Sprintf("its name exceeds the limit of %d bytes", command.MaxKeyBytes)
 	}
 	var gauge command.Gauge
 	var refusal resp.Error
 	size = int64(len(key.Name))
 	err := r.Members(func(m rdb.Member) error {
+		if gauge.Members == 0 || useless != "" {
+			useless = uselessKind(key.Type, m)
+		}
 		if size += int64(len(m.Name) + len(m.Value)); refusal == "" {
 			refusal, _ = errors.AsType[resp.Error](gauge.Add(key.Type, m))
 		}
@@ -142,9 +207,9 @@ func measure(r *rdb.Reader, key rdb.Key) (size int64, problem string) {
 	})
 	switch {
 	case errors.Is(err, rdb.ErrTooLong):
-		return 0, fmt.Sprintf("a value in it exceeds the limit of %d bytes", command.MaxValueBytes)
+		return 0, "", fmt.Sprintf("a value in it exceeds the limit of %d bytes", command.MaxValueBytes)
 	case refusal != "":
-		return 0, string(refusal[len("ERR "):])
+		return 0, "", string(refusal[len("ERR "):])
 	}
-	return size, ""
+	return size, useless, ""
 }

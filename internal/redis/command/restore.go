@@ -1,8 +1,6 @@
 package command
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -20,10 +18,6 @@ const (
 
 	// stagedLife is how long a collection that was left half built takes up space.
 	stagedLife = time.Hour
-	// NoteLife is how long a restore's note lasts.
-	NoteLife = 7 * 24 * time.Hour
-	// noteName is kept among the scripts, where no SHA-1 can clash with it.
-	noteName = "restore"
 )
 
 // Weight is what an entry counts toward RestoreWeight.
@@ -95,6 +89,27 @@ func (k Keyspace) Restore(shard cluster.ShardID, entries []Entry, overwrite bool
 	return t, err
 }
 
+// Holds reports whether a shard has the keys of all the entries, which may weigh RestoreWeight
+// together. It passes over those that will have expired by some time.
+func (k Keyspace) Holds(shard cluster.ShardID, entries []Entry, by cluster.Millis) (bool, error) {
+	var names [Databases]Args
+	for i := range entries {
+		e := &entries[i]
+		if end := cluster.Earliest(e.Expiry, e.lastFieldExpiry()); e.Offset == 0 && (end == 0 || end > by) {
+			names[e.DB] = append(names[e.DB], e.Name)
+		}
+	}
+	for db, names := range names {
+		if len(names) == 0 {
+			continue
+		}
+		if v, err := k.Ask(shard, false, DB(db).In(append(Words("exists"), names...))); err != nil || v.Int != int64(len(names)) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // restoreStep is "_restore overwrite entry...". It replies with a Tally.
 func restoreStep(x *request, args Args) error {
 	r := restorer{x: x, overwrite: Is(args[1], "true")}
@@ -103,9 +118,7 @@ func restoreStep(x *request, args Args) error {
 		if err != nil || e.Kind == ScriptEntry {
 			return errMalformed
 		}
-		if err := r.apply(&e); errors.Is(err, errCollectionSize) || errors.Is(err, errFormat) {
-			return resp.Error(fmt.Sprintf("%s: it is %.128q in database %d", err, e.Name, e.DB))
-		} else if err != nil {
+		if err := r.apply(&e); err != nil {
 			return err
 		}
 	}
@@ -195,7 +208,7 @@ func (r *restorer) stage(e *Entry) error {
 	c := x.collectionOf(&h, entryKinds[e.Kind].family)
 	switch n := c.len(); {
 	case (c.exists() && c.kind.family() != c.family) || n < e.Offset || (n > e.Offset && !e.More):
-		return Errorf("the key '%.128s' changed while it was being restored: is another restore running?", e.Name)
+		return Errorf("the key changed while it was being restored, or has a member twice: is another restore running?")
 	case n > e.Offset:
 		return nil
 	}
@@ -235,37 +248,4 @@ func (c *collection) addEntry(e *Entry) (err error) {
 		}
 	}
 	return c.commit()
-}
-
-func (k Keyspace) askNote(write bool, words ...string) (string, error) {
-	v, err := k.Ask(k.Spec.ShardOf(cluster.Hash([]byte(noteName))), write, Words(append([]string{"_note"}, words...)...))
-	return string(v.Text), err
-}
-
-// RestoreNote returns what a restore that has not finished left in the cluster, if anything.
-func (k Keyspace) RestoreNote() (string, error) { return k.askNote(false) }
-
-// SetRestoreNote stores that note, out of users' sight. An empty one deletes it.
-func (k Keyspace) SetRestoreNote(note string) error {
-	_, err := k.askNote(true, note)
-	return err
-}
-
-// restoreNote is "_note [text]".
-func restoreNote(x *request, args Args) error {
-	h, err := x.loadRow(scriptRows, []byte(noteName))
-	switch {
-	case err != nil:
-		return err
-	case len(args) == 1:
-		return x.bulk(h.payload)
-	case !x.Writable:
-		return errReadOnly
-	case len(args[1]) == 0:
-		x.saveUntil(&h, x.Now)
-	default:
-		h.kind, h.payload = stringKind, args[1]
-		x.saveUntil(&h, x.Now.Add(NoteLife))
-	}
-	return x.ok()
 }

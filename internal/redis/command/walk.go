@@ -132,6 +132,7 @@ func (x *request) sweepHead(h *head) (done bool) {
 // flushStep is "_flush from [all]", for this database or for all. It replies with
 // where to go on, or an empty string.
 func flushStep(x *request, args Args) error {
+	x.deleteNote()
 	if len(args) == 2 && x.storedKeys()[x.db].Keys == 0 {
 		return x.bulk(nil)
 	}

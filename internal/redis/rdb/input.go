@@ -29,8 +29,14 @@ func (in *input) fail(err error) {
 	}
 }
 
+// corruption is an ErrCorrupt, and says what was found.
+type corruption string
+
+func (c corruption) Error() string { return fmt.Sprintf("%v: %s", ErrCorrupt, string(c)) }
+func (c corruption) Unwrap() error { return ErrCorrupt }
+
 func (in *input) corrupt(format string, args ...any) {
-	in.fail(fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...)))
+	in.fail(corruption(fmt.Sprintf(format, args...)))
 }
 
 // has reports whether n more bytes can be read. No length is trusted beyond that.

@@ -58,6 +58,8 @@ var (
 	ErrTruncated = errors.New("it is cut short")
 	ErrCorrupt   = errors.New("it is corrupt")
 	ErrChecksum  = errors.New("it fails its checksum")
+	// ErrTooNew is for a file that is not damaged, as far as can be told.
+	ErrTooNew = errors.New("it has something that this release cannot read or skip")
 	// ErrTooLong is about one key, after which a Reader can go on.
 	ErrTooLong = errors.New("it has a value that is too long")
 )
@@ -67,6 +69,9 @@ const (
 	commonVersion = 9
 	// The first versions in which fields expire. Valkey's own start at valkeyVersion.
 	redisVersion, valkeyVersion = 12, 80
+	// The last versions that are known. A later file is read for as long as it has nothing new.
+	newestRedisVersion, newestValkeyVersion = 14, 80
+	knownServers                            = "Redis 6 to 8.8 (RDB versions 9 to 14), but for arrays, and Valkey 7 to 9 (11 and 80)"
 	// checksumVersion is the first whose files end with a checksum.
 	checksumVersion = 5
 
@@ -105,6 +110,7 @@ const (
 
 // The bytes that start a file's other records.
 const (
+	opSlotImport    = 243 // Valkey's
 	opSlotInfo      = 244
 	opFunction      = 245
 	opModuleAux     = 247

@@ -2,10 +2,13 @@ package rdb_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc64"
 	"io"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/redis/rdb"
@@ -104,4 +107,34 @@ func FuzzPayload(f *testing.F) {
 			return nil
 		})
 	})
+}
+
+// sealed gives a file its end and its checksum.
+func sealed(records string) []byte {
+	file := []byte(records + "\xff")
+	return binary.LittleEndian.AppendUint64(file, ^crc64.Update(^uint64(0), crc64.MakeTable(0x95AC9329AC4BC9B5), file))
+}
+
+func TestFilesThatAreNotPlainSnapshots(t *testing.T) {
+	const key, unknown, unsummed = "\x00\x01k\x01v", "\x63\x01k\x01v", "\xff\x00\x00\x00\x00\x00\x00\x00\x00"
+	mark := strings.Repeat("0f", 20)
+	for _, c := range []struct{ file, want string }{
+		{string(sealed("REDIS0011"+key)) + mark, ""},
+		{string(sealed("REDIS0011"+key)) + mark + "0", "41 bytes follow"},
+		{string(sealed("REDIS0011\xfa\x08aof-base\xc0\x00" + key)), ""},
+		{string(sealed("REDIS0011\xfa\x08aof-base\xc0\x01" + key)), "(AOF), and lacks every write"},
+		{string(sealed("REDIS0009\xfa\x0caof-preamble\xc0\x01" + key)), "(AOF), and lacks every write"},
+		{string(sealed("VALKEY080\xf3\x01j\x01\x00\x05" + key)), "taking over slots"},
+		{string(sealed("REDIS0020" + key)), ""},
+		{string(sealed("REDIS0020" + unknown)), "RDB version 20, and this release reads the files of Redis 6 to"},
+		{string(sealed("VALKEY080" + unknown)), "this release cannot read"},
+		{"VALKEY081" + unknown + unsummed, "this release cannot read"},
+		{"VALKEY080" + unknown + unsummed, "it is corrupt"},
+		{strings.Replace(string(sealed("REDIS0020"+key)), key, unknown, 1), "it is corrupt"},
+	} {
+		_, err := readAll([]byte(c.file), 100)
+		if (err == nil) != (c.want == "") || (err != nil && !strings.Contains(err.Error(), c.want)) {
+			t.Errorf("%q: got %v, want %q", c.file, err, c.want)
+		}
+	}
 }

@@ -21,6 +21,11 @@ type Reader struct {
 
 var headerPattern = regexp.MustCompile(`^(?:REDIS(\d{4})|VALKEY(\d{3}))`)
 
+// A server ends a transfer with a mark, which redis-cli cannot cut off when it writes to a pipe.
+const transferMarkLen = 40
+
+var transferMark = regexp.MustCompile(fmt.Sprintf(`^[0-9a-f]{%d}$`, transferMarkLen))
+
 // mistakes are the starts of files that people take for an RDB file.
 var mistakes = []struct{ start, advice string }{
 	{"\x1f\x8b", "it is compressed with gzip: unpack it first, with gunzip"},
@@ -72,6 +77,40 @@ func (r *Reader) Checksum() uint64 { return r.sum }
 // Next returns the next key, passing over what is unread of the last. It returns io.EOF
 // at the end of a whole file. Until then, nothing has been checked against the checksum.
 func (r *Reader) Next() (Key, error) {
+	key, err := r.nextKey()
+	if reason, unreadable := errors.AsType[corruption](err); unreadable && r.undamaged() {
+		r.err = fmt.Errorf("%w: %s. It has RDB version %d, and this release reads the files of %s", ErrTooNew, string(reason), r.version, knownServers)
+		return key, r.err
+	}
+	return key, err
+}
+
+// undamaged reports whether a file that cannot be parsed is still as its server wrote it. It goes by the
+// checksum, or without one by the version. It reads the rest of the file, but leaves Offset and the error.
+func (r *Reader) undamaged() bool {
+	rest := r.input
+	if rest.err = nil; rest.left < checksumLen {
+		return false
+	}
+	rest.skip(uint64(rest.left - checksumLen))
+	sum := checksum(rest.sum, rest.buffer[:rest.next])
+	if stored := uint64(rest.little(checksumLen)); stored == sum || rest.err != nil {
+		return rest.err == nil
+	} else if stored != 0 {
+		return false
+	}
+	return r.version > newestValkeyVersion || (r.dialect == Redis && r.version > newestRedisVersion)
+}
+
+// setting refuses the first part of a log of commands, which is an RDB file but for this.
+func (r *Reader) setting(name, value string) {
+	if (name == "aof-base" || name == "aof-preamble") && value != "0" {
+		r.fail(errors.New("it is the base of a log of commands (AOF), and lacks every write since that log was last rewritten: " +
+			"take a snapshot with redis-cli --rdb, or start a server on the whole log and run SAVE"))
+	}
+}
+
+func (r *Reader) nextKey() (Key, error) {
 	if r.encoding.read != nil {
 		_ = r.members(func(Member) error { return nil }) // an error that matters stays in r.err
 	}
@@ -86,8 +125,7 @@ func (r *Reader) Next() (Key, error) {
 		case opExpirySeconds:
 			key.Expiry = max(r.little(4)*1000, 1)
 		case opAux:
-			r.string()
-			r.string()
+			r.setting(string(r.string()), string(r.string()))
 		case opFrequency:
 			r.skip(1)
 		case opIdle:
@@ -111,11 +149,15 @@ func (r *Reader) Next() (Key, error) {
 }
 
 func (r *Reader) key(number byte, key Key) (Key, error) {
+	if number == opSlotImport && r.dialect == Valkey {
+		return key, errors.New("it was saved while its server was taking over slots from another, so it may have stale copies of their keys: " +
+			"wait until the resharding has ended, and take a new snapshot")
+	}
 	known := r.expect(number)
 	key.DB, key.Type, key.Name = r.db, r.Type, r.string()
 	switch {
 	case !known:
-		r.err = fmt.Errorf("it is corrupt, or has a type that cannot be read or skipped: type %d of RDB version %d, for the key %.128q", number, r.version, key.Name)
+		r.err = corruption(fmt.Sprintf("the key %.128q has the unknown type %d", key.Name, number))
 	case number == typeModule:
 		key.What = "a module's value"
 	case key.Type == Foreign:
@@ -136,8 +178,10 @@ func (r *Reader) end() {
 			r.fail(ErrChecksum)
 		}
 	}
-	if r.sum = sum; r.left > 0 {
-		r.fail(fmt.Errorf("%d bytes follow its end, as in a log of commands (AOF) or in files joined together", r.left))
+	extra, mark := r.left, make([]byte, min(r.left, transferMarkLen+1))
+	if r.input.read(mark); extra > 0 && !transferMark.Match(mark) {
+		r.fail(fmt.Errorf("%d bytes follow its end, as in a log of commands (AOF) or in files joined together", extra))
 	}
+	r.sum = sum
 	r.fail(io.EOF)
 }
