@@ -75,7 +75,7 @@ func revive(t *testing.T, disks string, nodes int, at time.Time) *revived {
 	for i := range nodes {
 		opened, contents := openSample(t, disks, i, r.post)
 		n, err := node.New(node.Options{Machine: sampleMachine(i), Memory: budget.ForNode(32 << 20)}, node.Env{
-			Network: r, Disk: opened, Fetcher: fetcher{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
+			Network: r, Disk: opened, UseFormat: opened.UseFormat, Fetcher: fetcher{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
 			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler),
 		}, contents, now())
 		if err != nil {
@@ -180,7 +180,7 @@ func (c fetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, don
 		}
 		var stream bytes.Buffer
 		out, staged := store.NewOutgoing(image.Stored, image.State, image.RowBytes, image.Newer), c.store.Stage()
-		sending := errors.Join(out.Send(&stream), out.Close())
+		sending := errors.Join(out.Send(&stream, staged.Format()), out.Close())
 		state, err := staged.Receive(&stream)
 		done(node.Fetched{State: state, Rows: staged}, errors.Join(sending, err))
 	})

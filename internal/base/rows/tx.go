@@ -3,6 +3,8 @@ package rows
 import (
 	"bytes"
 	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/invariant"
 )
 
 // Tx writes into the top of an overlay. It remembers its changes, so that they
@@ -41,6 +43,10 @@ func (t *Tx) Scan(span Span, visit func(key, value []byte) bool) { t.ScanAll(spa
 func (t *Tx) ScanAll(span Span, visit func(key, value []byte) bool) {
 	seen := Span{Lo: bytes.Clone(span.Lo), Hi: bytes.Clone(span.Hi)}
 	t.view.ScanAll(span, func(key, value []byte) bool {
+		if invariant.Costly { // a table reuses a key's memory, so spoil any key that a visitor keeps
+			key = bytes.Clone(key)
+			defer clear(key)
+		}
 		more := visit(key, value)
 		if !more {
 			seen.Hi = append(bytes.Clone(key), 0)

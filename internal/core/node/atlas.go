@@ -59,6 +59,9 @@ func (n *Node) tickCells() {
 	}
 	c.next = n.now.Mono.Truncate(atlasInterval) + atlasInterval
 	n.host.Format = n.Format()
+	if n.env.UseFormat != nil {
+		n.env.UseFormat(n.host.Format)
+	}
 	switch {
 	case n.planning.planner == nil:
 		c.links = nil

@@ -53,6 +53,8 @@ type Env struct {
 	Log       *slog.Logger
 	// Steer passes signals to the node's scheduler, which the Fetcher drives. It is nil if there is none.
 	Steer func(scheduler.Signals)
+	// UseFormat tells storage the cluster's format, every few seconds. It may be nil.
+	UseFormat func(cluster.Format)
 	// Packets returns what each connection has sent and lost since it was last called. It may be nil.
 	Packets func() []wire.Packets
 	// Marks is nil on a machine that has no memory to outlive a process.

@@ -103,7 +103,7 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 		defer file.Close()
 	}
 	l.node, err = s.newNode(config.Node, node.Env{
-		Marks: marks, Packets: l.network.Packets,
+		Marks: marks, Packets: l.network.Packets, UseFormat: l.store.UseFormat,
 		Network: l, Disk: l.store, Spool: spilled, Fetcher: l.snapshots, Steer: l.snapshots.Steer, Evaluator: workers,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
 	}, contents, l.now(time.Now()))

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
@@ -91,7 +90,7 @@ type inflow struct {
 }
 
 func (in *inflow) run(ctx context.Context, request wire.SnapshotRequest, sink Sink) ([]byte, error) {
-	if err := in.conn.send(message{kind: kindRequest, body: codec.Marshal(request)}); err != nil {
+	if err := in.conn.sendRequest(request, sink.Format()); err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(ctx)

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,23 +12,39 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
+	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
-// Version is the version of the snapshot protocol. Every message carries it.
-const Version = 2
+// spoken is the range of the snapshot protocol's versions that this build speaks. A request
+// names the receiver's, and the sender answers in the newest of both. Every message carries
+// its version. The receiver's messages and a refusal are the same in all versions.
+var spoken = wire.Versions{Oldest: 2, Newest: 2}
+
+// unnamed is the range of a receiver whose request names none.
+var unnamed = wire.Versions{Oldest: 2, Newest: 2}
+
+// request is the body of a kindRequest, in CBOR.
+type request struct {
+	wire.SnapshotRequest
+	Versions wire.Versions
+	// Format is the newest that the receiver takes. Zero means table.WholeKeys.
+	Format table.Format
+}
 
 type kind uint8
 
-// A connection carries one copy at a time. The numbers are part of the protocol.
+// A connection carries one snapshot at a time. The numbers are part of the protocol.
 const (
-	// From the receiver: a request has a wire.SnapshotRequest. A grant allows Count
+	// From the receiver: a request asks for a snapshot. A grant allows Count
 	// more bytes of data, and Stamp is the receiver's clock.
 	kindRequest kind = iota + 1
 	kindGrant
 	// From the sender: data is the next part of the stream, and its Stamp is the
 	// last grant's plus the time since that arrived. An end counts its bytes. A
-	// refusal says why there is no copy, or no whole one; busy is one kind of it.
+	// refusal says why there is no snapshot, or no whole one; busy is one kind of it.
 	kindData
 	kindEnd
 	kindRefusal
@@ -35,6 +52,11 @@ const (
 	// From either: the peer is alive, and waiting its turn.
 	kindWaiting
 )
+
+// versioned reports whether a message's meaning may depend on its version.
+func (k kind) versioned() bool {
+	return k != kindRequest && k != kindGrant && k != kindWaiting && k != kindRefusal
+}
 
 const (
 	headerBytes  = 2 + 4 + 8 + 8
@@ -60,16 +82,36 @@ type message struct {
 type conn struct {
 	// shortest is the least round trip that its receiving end has seen.
 	shortest time.Duration
+	// version is what messages are sent in. Only the goroutine that sends a snapshot changes it.
+	version uint8
 	net.Conn
 	reader  *bufio.Reader
 	in, out []byte
 }
 
-func newConn(c net.Conn) *conn { return &conn{Conn: c, reader: bufio.NewReaderSize(c, 8<<10)} }
+func newConn(c net.Conn) *conn {
+	return &conn{Conn: c, version: spoken.Oldest, reader: bufio.NewReaderSize(c, 8<<10)}
+}
+
+func (c *conn) sendRequest(wanted wire.SnapshotRequest, newest table.Format) error {
+	return c.send(message{kind: kindRequest, body: codec.Marshal(request{wanted, spoken, newest})})
+}
+
+// agree has a sender go on in the newest version that its receiver speaks too.
+func (c *conn) agree(receiver wire.Versions) error {
+	receiver = cmp.Or(receiver, unnamed)
+	version, err := spoken.Agree(receiver)
+	if err != nil {
+		return fmt.Errorf("the source speaks versions %d to %d of the snapshot protocol, and the receiver %d to %d: upgrade the older",
+			spoken.Oldest, spoken.Newest, receiver.Oldest, receiver.Newest)
+	}
+	c.version = version
+	return nil
+}
 
 func (c *conn) send(m message) error {
 	le := binary.LittleEndian
-	b := le.AppendUint32(append(c.out[:0], Version, byte(m.kind)), uint32(len(m.body)))
+	b := le.AppendUint32(append(c.out[:0], c.version, byte(m.kind)), uint32(len(m.body)))
 	b = append(le.AppendUint64(le.AppendUint64(b, uint64(m.count)), uint64(m.stamp)), m.body...)
 	c.out = le.AppendUint32(b, crc32.Checksum(b, castagnoli))
 	if err := c.SetWriteDeadline(time.Now().Add(receiverSilence)); err != nil {
@@ -93,8 +135,8 @@ func (c *conn) parse() (message, error) {
 	if err != nil {
 		return message{}, err
 	}
-	if header[0] != Version {
-		return message{}, fmt.Errorf("the peer copies with protocol version %d and this build with %d: run the same release on both", header[0], Version)
+	if version := header[0]; kind(header[1]).versioned() && (version < spoken.Oldest || version > spoken.Newest) {
+		return message{}, fmt.Errorf("the source sends version %d of the snapshot protocol, and this build speaks %d to %d", version, spoken.Oldest, spoken.Newest)
 	}
 	size := le.Uint32(header[2:])
 	if size > maxBodyBytes {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
-	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
@@ -39,12 +38,12 @@ func (s *Service) Serve(raw net.Conn) {
 		}
 		switch {
 		case m.kind == kindRequest && (out == nil || out.isOver()):
-			var request wire.SnapshotRequest
+			var request request
 			if codec.Unmarshal(m.body, &request) != nil {
 				return
 			}
 			sending.Wait() // for the last word on the previous snapshot to be written
-			out = &outflow{service: s, conn: c, job: scheduler.Sending(&request), granted: make(chan struct{}, 1)}
+			out = &outflow{service: s, conn: c, job: scheduler.Sending(&request.SnapshotRequest), granted: make(chan struct{}, 1)}
 			current := out
 			sending.Go(func() {
 				if current.run(ctx, request) != nil {
@@ -106,7 +105,7 @@ func (o *outflow) isOver() bool {
 }
 
 // run returns an error if the connection is of no more use.
-func (o *outflow) run(ctx context.Context, request wire.SnapshotRequest) error {
+func (o *outflow) run(ctx context.Context, request request) error {
 	o.waiter = newWaiter(ctx, o.conn)
 	last, err := o.copy(request)
 	if err != nil {
@@ -123,16 +122,19 @@ func (o *outflow) run(ctx context.Context, request wire.SnapshotRequest) error {
 }
 
 // copy sends the stream, and returns the message that ends it.
-func (o *outflow) copy(request wire.SnapshotRequest) (message, error) {
+func (o *outflow) copy(request request) (message, error) {
+	if err := o.conn.agree(request.Versions); err != nil {
+		return refusal(err), nil
+	}
 	if !o.service.admit(o.job) {
 		return message{kind: kindBusy}, nil
 	}
 	defer o.service.dismiss(o.job)
-	source, err := o.service.options.Open(request)
+	source, err := o.service.options.Open(request.SnapshotRequest)
 	if err != nil {
 		return refusal(err), nil
 	}
-	err = source.Send(o)
+	err = source.Send(o, request.Format)
 	if closing := source.Close(); err == nil && closing != nil {
 		return refusal(closing), nil
 	}

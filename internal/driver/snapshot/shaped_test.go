@@ -50,7 +50,7 @@ func BenchmarkShaped(b *testing.B) {
 			var copied atomic.Int64
 			var senders []string
 			o := options(int64(c.told) * 125_000)
-			o.Stage = func() Staged { return counting{&table{}, &copied} }
+			o.Stage = func() Staged { return counting{&sink{}, &copied} }
 			o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 				return (&net.Dialer{}).DialContext(ctx, "tcp", addr)
 			}

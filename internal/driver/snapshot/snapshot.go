@@ -16,6 +16,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
+	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
 // ErrBusy means that a source has enough snapshots to send. Try another.
@@ -26,14 +27,16 @@ var ErrRefused = errors.New("the source refused")
 
 // Source is a snapshot that is leaving. To this package it is only bytes.
 type Source interface {
-	// Send writes the snapshot, and returns only the writer's errors.
-	Send(io.Writer) error
+	// Send writes the snapshot for a Sink of some Format, and returns only the writer's errors.
+	Send(io.Writer, table.Format) error
 	// Close releases the snapshot. An error means that part of it may have been left out.
 	Close() error
 }
 
 // Sink takes a snapshot as it arrives.
 type Sink interface {
+	// Format returns the newest that it takes.
+	Format() table.Format
 	// Receive reads to io.EOF, which comes only after a whole snapshot, and returns the shard's state.
 	Receive(io.Reader) (state []byte, err error)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
+	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
 const urgent = wire.UrgentRepair
@@ -30,7 +31,7 @@ type source struct {
 
 func row(i int) []byte { return bytes.Repeat([]byte{byte(i)}, 1024) }
 
-func (s source) Send(w io.Writer) (err error) {
+func (s source) Send(w io.Writer, _ table.Format) (err error) {
 	for i := 0; i < s.count && err == nil; i++ {
 		_, err = w.Write(row(i))
 	}
@@ -39,12 +40,12 @@ func (s source) Send(w io.Writer) (err error) {
 
 func (s source) Close() error { return s.closing }
 
-type table struct {
+type sink struct {
 	rows     int
 	finished bool
 }
 
-func (t *table) Receive(r io.Reader) ([]byte, error) {
+func (t *sink) Receive(r io.Reader) ([]byte, error) {
 	for got := row(0); ; t.rows++ {
 		switch _, err := io.ReadFull(r, got); {
 		case errors.Is(err, io.EOF):
@@ -58,7 +59,9 @@ func (t *table) Receive(r io.Reader) ([]byte, error) {
 	}
 }
 
-func (t *table) Discard() {}
+func (t *sink) Discard() {}
+
+func (*sink) Format() table.Format { return table.Newest }
 
 // options serves shards that have as many rows as their number.
 func options(linkRate int64) Options {
@@ -66,7 +69,7 @@ func options(linkRate int64) Options {
 	return Options{
 		LinkRate: linkRate, Received: none, Sent: none,
 		Post:  func(f func()) { f() },
-		Stage: func() Staged { return &table{} },
+		Stage: func() Staged { return &sink{} },
 		Open:  func(r wire.SnapshotRequest) (Source, error) { return source{count: int(r.Shard)}, nil },
 	}
 }
@@ -109,7 +112,7 @@ type outcome struct {
 func fetch(s *Service, source cluster.Machine, count int, class wire.Class) (<-chan outcome, func()) {
 	result, began := make(chan outcome, 1), time.Now()
 	return result, s.Fetch(source, wire.SnapshotRequest{Shard: cluster.ShardID(count), Class: class}, func(c node.Fetched, err error) {
-		if err == nil && (string(c.State) != "state" || *c.Rows.(*table) != table{count, true}) {
+		if err == nil && (string(c.State) != "state" || *c.Rows.(*sink) != sink{count, true}) {
 			err = fmt.Errorf("wrong copy: %q, %+v", c.State, c.Rows)
 		}
 		result <- outcome{err, time.Since(began)}
@@ -229,7 +232,7 @@ func TestBadCopiesFail(t *testing.T) {
 		"no such shard":  {open: errors.New("no such shard")},
 		"bad block":      {source: source{closing: errors.New("bad block")}},
 		"checksum":       {fault: func(_ net.Conn, b []byte) []byte { b[40] ^= 1; return b }},
-		"same release":   {fault: func(_ net.Conn, b []byte) []byte { b[0]++; return b }},
+		"sends version":  {fault: func(_ net.Conn, b []byte) []byte { b[0]++; return b }},
 		"over the limit": {fault: func(_ net.Conn, b []byte) []byte { b[5] = 1; return b }},
 		"timeout":        {fault: func(net.Conn, []byte) []byte { return nil }},
 		"unexpected EOF": {fault: func(c net.Conn, b []byte) []byte { _ = c.Close(); return b }},
@@ -263,7 +266,7 @@ func TestCancelFreesTheSender(t *testing.T) {
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add(append([]byte{Version, byte(kindData), 2}, make([]byte, headerBytes+3)...))
+	f.Add(append([]byte{spoken.Newest, byte(kindData), 2}, make([]byte, headerBytes+3)...))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		c := conn{reader: bufio.NewReader(bytes.NewReader(input))}
 		if m, err := c.parse(); err == nil && len(m.body) > len(input) {

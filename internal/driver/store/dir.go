@@ -12,8 +12,16 @@ import (
 	"github.com/spotkv/spotkv/internal/base/disk"
 )
 
-// Format is the version of everything in a data directory.
-const Format = 2
+// A format is the version of everything in a data directory.
+const (
+	// pebbleFormat kept rows in a Pebble database. It is migrated at the start.
+	pebbleFormat = 1
+	// wholeKeysFormat has only tables in table.WholeKeys. A directory starts in it, and stays
+	// so until the cluster reaches cluster.Format2, since a node may go back a release till then.
+	wholeKeysFormat = 2
+	// Format may also have tables in table.SharedPrefixes.
+	Format = 3
+)
 
 const (
 	dataName     = "replicas"
@@ -85,7 +93,7 @@ func (d *Dir) create() error {
 	if err := writeEmptyManifest(d.fs, d.fs.PathJoin(draft, manifestName)); err != nil {
 		return err
 	}
-	if err := writeFile(d.fs, d.fs.PathJoin(draft, formatName), formatText(Format)); err != nil {
+	if err := writeFile(d.fs, d.fs.PathJoin(draft, formatName), formatText(wholeKeysFormat)); err != nil {
 		return err
 	}
 	return publish(d.fs, d.data())
@@ -115,7 +123,7 @@ func (d *Dir) readFormat() (int, error) {
 	if _, err := fmt.Sscanf(string(text), formatLine, &version, &check); err != nil || string(text) != string(formatText(version)) {
 		return 0, fmt.Errorf("%w: %s is garbled", disk.ErrDamaged, d.data(formatName))
 	}
-	if version < 1 || version > Format {
+	if version < pebbleFormat || version > Format {
 		return 0, unknown(fmt.Errorf("%s is in format %d, and the latest known is %d", d.path, version, Format))
 	}
 	return version, nil

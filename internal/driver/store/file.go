@@ -66,7 +66,7 @@ func (f *file) Write(b []byte) (int, error) {
 		}
 		f.uncached = f.uncached && bypassCache(created, true) == nil
 		f.handle, f.buffer = created, fileBuffers.Get().(*bufio.Writer)
-		f.buffer.Reset(vfs.NewSyncingFile(created, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync}))
+		f.buffer.Reset(vfs.NewSyncingFile(writebackFile{created}, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync}))
 		f.store.openFiles.Store(f, nil)
 	}
 	f.size += int64(len(b))
@@ -120,7 +120,7 @@ type output struct {
 func (o *output) newFile() (*file, *table.Writer) {
 	f := o.store.newFile(o.fs)
 	o.files = append(o.files, f)
-	return f, table.NewWriter(f, o.store.cache)
+	return f, table.NewWriter(f, o.store.tableFormat(), o.store.cache)
 }
 
 // write returns a table of about some size with the rows that fill adds, or none without any.

@@ -20,6 +20,8 @@ const dropDelay = time.Second
 type job struct {
 	done     func()
 	identity []byte
+	// raiseFormat asks for the directory's newest format.
+	raiseFormat bool
 
 	// A checkpoint waits until its batch of the log is durable.
 	logged   chan struct{}
@@ -102,14 +104,19 @@ func (s *Store) finish(jobs ...*job) {
 	}
 }
 
-// replace carries out installs, drops and saves of the identity.
+// replace carries out installs, drops, saves of the identity and rises of the format.
 func (s *Store) replace(jobs []*job) error {
+	if slices.ContainsFunc(jobs, func(j *job) bool { return j.raiseFormat }) {
+		if err := s.raiseFormat(); err != nil {
+			return err
+		}
+	}
 	newFiles := slices.ContainsFunc(jobs, func(j *job) bool { return j.staged != nil })
 	err := s.commit(newFiles, func(c *change) {
 		for _, j := range jobs {
 			if j.drop || j.next != nil {
 				c.shards[j.shard] = j.next
-			} else {
+			} else if j.identity != nil {
 				c.identity = j.identity
 			}
 		}

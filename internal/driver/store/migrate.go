@@ -26,13 +26,17 @@ import (
 // Format 1 kept rows, states, the identity and the log's mark in a Pebble database.
 // They are moved in place, so that a disk need not have room for both:
 //
-//  1. An empty manifest is written, and then the format becomes 2. From then on the
+//  1. A dry run shows that the rest can finish (precheck.go).
+//  2. An empty manifest is written, and then the format rises. From then on the
 //     old release refuses the directory.
-//  2. Shards are committed to the catalog in order, and then cut out of the database.
-//  3. The identity and the mark are committed, and the database is deleted.
+//  3. Shards are committed to the catalog in order, and then cut out of the database.
+//  4. The identity and the mark are committed, and the database is deleted.
 //
 // A start that finds the database goes on from the first shard that the catalog lacks,
 // or with the deletion if it has a mark. The log stays as it is: readRecords knows both forms.
+//
+// The tables are in the newest format, whatever the cluster's: the first release also shared
+// prefixes, and its fleet stops as a whole. A peer that cannot take them is sent their rows.
 const (
 	pebbleName  = "rows"
 	stagingName = "staging"
@@ -48,20 +52,21 @@ type oldData struct {
 	spec     cluster.Spec
 }
 
-// beginMigration takes the first step, unless the data has something that it does not know.
+// shards lists those to move, in order. Format 1 also had one outside the spec, with a copy of the map of cells.
+func (old *oldData) shards() []cluster.ShardID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(old.states)), func(shard cluster.ShardID) bool { return !old.spec.Has(shard) })
+}
+
+// beginMigration takes the first two steps.
 func (s *Store) beginMigration() error {
-	if s.hasPebble() {
-		if err := s.withPebble(true, func(*pebble.DB, *oldData) error { return nil }); err != nil {
-			return err
-		}
-	}
-	if err := s.fs.RemoveAll(s.dir.data(stagingName)); err != nil { // it has the reserve for a full disk
+	s.options.Log.Info("checking that the data can be migrated", "format", Format)
+	if err := s.precheck(); err != nil {
 		return err
 	}
 	if err := writeEmptyManifest(s.fs, s.dir.data(manifestName)); err != nil {
 		return err
 	}
-	return replaceFile(s.fs, s.dir.data(formatName), formatText(Format))
+	return s.raiseFormat()
 }
 
 func (s *Store) hasPebble() bool {
@@ -76,6 +81,9 @@ func (s *Store) finishMigration() error {
 	}
 	if s.catalog.mark == (logMark{}) {
 		s.options.Log.Info("migrating the data; the node starts when that is done", "format", Format)
+		if err := s.raiseFormat(); err != nil { // the second release may have begun it
+			return err
+		}
 		if err := s.withPebble(false, s.moveRows); err != nil {
 			return err
 		}
@@ -84,22 +92,22 @@ func (s *Store) finishMigration() error {
 }
 
 func (s *Store) moveRows(db *pebble.DB, old *oldData) error {
-	// Format 1 also had a shard outside the spec, with a copy of the map of cells.
-	shards := slices.DeleteFunc(slices.Sorted(maps.Keys(old.states)), func(shard cluster.ShardID) bool {
-		return !old.spec.Has(shard) || s.catalog.shards[shard] != nil
-	})
+	shards := slices.DeleteFunc(old.shards(), func(shard cluster.ShardID) bool { return s.catalog.shards[shard] != nil })
 	for len(shards) > 0 {
 		moved, err := s.moveShards(db, old, shards)
 		if err != nil {
 			return err
 		}
-		if err := db.Excise(context.Background(), pebble.KeyRange{Start: []byte{1}, End: old.spec.Span(shards[moved-1]).Hi}); err != nil {
+		if err := db.Excise(context.Background(), cutUpTo(old.spec.Span(shards[moved-1]).Hi)); err != nil {
 			return damage(err)
 		}
 		shards = shards[moved:]
 	}
 	return s.commit(false, func(c *change) { c.identity, c.mark = old.identity, &old.mark }, func() {})
 }
+
+// cutUpTo returns the rows below a key, but for the store's own.
+func cutUpTo(end []byte) pebble.KeyRange { return pebble.KeyRange{Start: []byte{1}, End: end} }
 
 // moveShards commits the first few shards, and returns how many.
 func (s *Store) moveShards(db *pebble.DB, old *oldData, shards []cluster.ShardID) (int, error) {

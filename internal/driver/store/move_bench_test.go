@@ -41,7 +41,7 @@ func BenchmarkMove(b *testing.B) {
 		}
 		measure("tables", func(w io.Writer) error {
 			out := NewOutgoing(from.Snapshot(span), nil, stored.rowBytes, nil)
-			return errors.Join(out.Send(w), out.Close())
+			return errors.Join(out.Send(w, to.tableFormat()), out.Close())
 		}, func(r io.Reader) {
 			staged := to.Stage()
 			state := must2(staged.Receive(r))

@@ -52,7 +52,8 @@ func (m *merge) size() int64 {
 	if len(m.tables) < len(m.of.tables) {
 		return m.tables.Size()
 	}
-	return m.tables.Size() - m.of.garbage()
+	// Garbage counts whole keys, so it may take less room in the tables than that.
+	return min(max(m.tables.Size()-m.of.garbage(), m.of.rowBytes), m.tables.Size())
 }
 
 func (v *version) garbage() int64 {

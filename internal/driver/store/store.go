@@ -49,6 +49,9 @@ type Store struct {
 	// post is Options.Post, once there is a node's thread.
 	post func(func())
 
+	// format is the directory's.
+	format atomic.Int32
+
 	log     *logWriter
 	catalog catalog
 	view    view
@@ -129,7 +132,8 @@ func (s *Store) open() (contents disk.Contents, err error) {
 	if err != nil {
 		return contents, err
 	}
-	if format < Format {
+	s.format.Store(int32(format))
+	if format == pebbleFormat {
 		if err := s.beginMigration(); err != nil {
 			return contents, fmt.Errorf("migrate the data: %w", err)
 		}

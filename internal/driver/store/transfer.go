@@ -21,9 +21,9 @@ func NewOutgoing(stored disk.Snapshot, state []byte, rowBytes int64, newer []*ro
 	return Outgoing{s, table.Snapshot{State: state, RowBytes: rowBytes, Newer: newer, Tables: s.tables}}
 }
 
-// Send writes what Staged.Receive reads, and returns only the writer's errors.
-func (o Outgoing) Send(w io.Writer) error {
-	writeErr, readErr := o.content.Send(w)
+// Send writes what a Staged of some Format receives, and returns only the writer's errors.
+func (o Outgoing) Send(w io.Writer, newest table.Format) error {
+	writeErr, readErr := o.content.Send(w, newest)
 	o.note(readErr)
 	return writeErr
 }
@@ -32,6 +32,7 @@ func (o Outgoing) Send(w io.Writer) error {
 // which they will stay, so installing it moves no byte.
 type Staged struct {
 	file    *file
+	format  table.Format
 	content table.Snapshot
 }
 
@@ -42,12 +43,15 @@ func (s *Store) Stage() *Staged {
 	f := s.newFile(s.dir.fs)
 	// Filling the page cache with a wave's snapshots takes a sixth of a survivor's CPU, and evicts what is in use.
 	f.uncached = true
-	return &Staged{file: f}
+	return &Staged{file: f, format: s.tableFormat()}
 }
+
+// Format returns the newest that Receive takes.
+func (s *Staged) Format() table.Format { return s.format }
 
 // Receive checks a snapshot and makes it durable, ready for Install. It fails if the disk is full.
 func (s *Staged) Receive(r io.Reader) (state []byte, err error) {
-	content, err := table.NewWriter(s.file, s.file.store.cache).Receive(r)
+	content, err := table.NewWriter(s.file, s.format, s.file.store.cache).Receive(r)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package table
 import (
 	"bytes"
 	"math/bits"
-	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,6 +17,8 @@ type index []byte
 const (
 	countBytes = 4
 	entryBytes = 8
+	// maxBoundBytes keeps long keys that differ only at their ends out of the indexes and the manifest.
+	maxBoundBytes = 128
 )
 
 func (x index) blocks() int { return int(le.Uint32(x)) }
@@ -33,16 +34,12 @@ func (x index) ends(block int) (inPart int64, inBounds int) {
 
 func (x index) afterEntries() []byte { return x[countBytes+x.blocks()*entryBytes:] }
 
-// from returns a key that is above all of earlier blocks, and above none of this one.
+// from returns a block's bound. No key of the block is below it. All those of earlier blocks
+// are, unless it has exactly maxBoundBytes and so may have been cut.
 func (x index) from(block int) []byte {
 	_, start := x.ends(block - 1)
 	_, end := x.ends(block)
 	return x.afterEntries()[start:end]
-}
-
-// blockFor returns the only block that may hold a key.
-func (x index) blockFor(key []byte) int {
-	return sort.Search(x.blocks()-1, func(i int) bool { return bytes.Compare(x.from(i+1), key) > 0 })
 }
 
 func (x index) filter() filter {

@@ -23,54 +23,77 @@ type Snapshot struct {
 	Tables Stack
 }
 
-// format is the version of a table's bytes.
-const format = 1
-
 // maxHeaderBytes has room for a state with many remembered replies.
 const maxHeaderBytes = 1 << 30
 
-// header is sent in CBOR, behind its length. Fields may be added under new numbers.
+// header is sent in CBOR, behind its length. A field may be added under a new number, and
+// takes a new Format unless a receiver can safely ignore it.
 type header struct {
-	Format   int      `cbor:"1,keyasint"`
+	// Format is that of the rows in Newer. No table has a later one.
+	Format   Format   `cbor:"1,keyasint"`
 	State    []byte   `cbor:"2,keyasint"`
 	RowBytes int64    `cbor:"3,keyasint"`
 	Tables   []Layout `cbor:"4,keyasint"`
-	// Newer counts the rows of each layer. A row is sent as it is in a block.
+	// Newer counts the rows of each layer. A layer's rows are sent as they would be in one block.
 	Newer []int `cbor:"5,keyasint"`
 }
 
-// Send writes the snapshot, or less of it after an error.
-func (s *Snapshot) Send(w io.Writer) (writeErr, readErr error) {
-	h := header{Format: format, State: s.State, RowBytes: s.RowBytes}
-	for _, t := range s.Tables {
-		h.Tables = append(h.Tables, t.Layout)
-	}
+// Send writes the snapshot, or less of it after an error, for a receiver that takes formats up
+// to some newest. If a table is too new for it, all the tables go as one more layer of rows.
+func (s *Snapshot) Send(w io.Writer, newest Format) (writeErr, readErr error) {
+	h := header{Format: min(max(newest, WholeKeys), Newest), State: s.State, RowBytes: s.RowBytes}
 	for _, layer := range s.Newer {
 		h.Newer = append(h.Newer, layer.Len())
 	}
-	_, writeErr = w.Write(codec.AppendBytes(nil, codec.Marshal(&h)))
-	for i := 0; i < len(s.Tables) && writeErr == nil && readErr == nil; i++ {
-		writeErr, readErr = s.Tables[i].send(w)
+	asTheyAre, asRows := s.Tables, Stack(nil)
+	if slices.ContainsFunc(s.Tables, func(t *Table) bool { return t.format() > h.Format }) {
+		asTheyAre, asRows = nil, s.Tables
+		count := 0
+		_, err := asRows.All(func(_, _ []byte) error { count++; return nil })
+		if err != nil {
+			return nil, err
+		}
+		h.Newer = append(h.Newer, count)
 	}
-	var start []byte
+	for _, t := range asTheyAre {
+		h.Tables = append(h.Tables, t.Layout)
+	}
+	_, writeErr = w.Write(codec.AppendBytes(nil, codec.Marshal(&h)))
+	for i := 0; i < len(asTheyAre) && writeErr == nil && readErr == nil; i++ {
+		writeErr, readErr = asTheyAre[i].send(w)
+	}
 	for i := 0; i < len(s.Newer) && writeErr == nil && readErr == nil; i++ {
+		send := rowSender(w, h.Format)
 		s.Newer[i].All(func(c rows.Change) bool {
-			start = appendRowStart(start[:0], c.Key, c.Value)
-			if _, writeErr = w.Write(start); writeErr == nil {
-				_, writeErr = w.Write(c.Value)
-			}
+			writeErr = send(c.Key, c.Value)
 			return writeErr == nil
 		})
 	}
-	return writeErr, readErr
+	if writeErr != nil || readErr != nil {
+		return writeErr, readErr
+	}
+	return asRows.All(rowSender(w, h.Format))
 }
 
-// Receive writes the tables of a snapshot that is the whole of a stream.
+// rowSender returns a function that sends the next row of one layer.
+func rowSender(w io.Writer, format Format) func(key, value []byte) error {
+	var start, previous []byte
+	return func(key, value []byte) error {
+		start, previous = format.appendRowStart(start[:0], previous, key, value), append(previous[:0], key...)
+		if _, err := w.Write(start); err != nil {
+			return err
+		}
+		_, err := w.Write(value)
+		return err
+	}
+}
+
+// Receive writes the tables of a snapshot that is the whole of a stream. It refuses a format later than the writer's.
 func (w *Writer) Receive(stream io.Reader) (*Snapshot, error) {
 	r := receivers.Get().(*bufio.Reader)
 	defer receivers.Put(r)
 	r.Reset(stream)
-	h, err := readHeader(r)
+	h, err := readHeader(r, w.format)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +106,7 @@ func (w *Writer) Receive(stream io.Reader) (*Snapshot, error) {
 		stored = append(stored, t)
 	}
 	for _, count := range h.Newer {
-		if err := w.receiveRows(count, r); err != nil {
+		if err := w.receiveRows(h.Format, count, r); err != nil {
 			return nil, err
 		}
 		if newer, err = w.End(newer); err != nil {
@@ -100,7 +123,7 @@ func (w *Writer) Receive(stream io.Reader) (*Snapshot, error) {
 	}
 }
 
-func readHeader(r *bufio.Reader) (h header, err error) {
+func readHeader(r *bufio.Reader, newest Format) (h header, err error) {
 	size, err := binary.ReadUvarint(r)
 	if err != nil {
 		return h, err
@@ -109,34 +132,42 @@ func readHeader(r *bufio.Reader) (h header, err error) {
 	if err == nil {
 		err = codec.Unmarshal(encoded, &h)
 	}
-	if err == nil && h.Format != format {
-		err = fmt.Errorf("the peer's tables are in format %d and this build reads %d: upgrade this one", h.Format, format)
+	switch {
+	case err != nil:
+	case h.Format > newest:
+		err = fmt.Errorf("the peer sent tables in format %d, though asked for %d at most", h.Format, newest)
+	case h.Format < WholeKeys || slices.ContainsFunc(h.Tables, func(l Layout) bool { return l.format() > h.Format }):
+		err = fmt.Errorf("the formats in a snapshot's header: %w", codec.ErrMalformed)
 	}
 	return h, err
 }
 
-func (w *Writer) receiveRows(count int, r *bufio.Reader) error {
-	row := []byte{}
+func (w *Writer) receiveRows(format Format, count int, r *bufio.Reader) error {
+	var key []byte
+	buffer := []byte{} // nil would be a deletion
 	for range count {
-		keyLen, err := binary.ReadUvarint(r)
+		var lengths rowLengths
+		var err error
+		for i := format.firstLength(); i < len(lengths) && err == nil; i++ {
+			lengths[i], err = binary.ReadUvarint(r)
+		}
+		shared, suffixLen, tag := lengths[0], lengths[1], lengths[2]
 		if err != nil {
 			return err
+		} else if shared > uint64(len(key)) {
+			return codec.ErrMalformed
 		}
-		tag, err := binary.ReadUvarint(r)
-		if err != nil {
-			return err
-		}
-		if row, err = readBytes(r, row[:0], keyLen, eval.MaxChangeBytes); err != nil {
+		if key, err = readBytes(r, key[:shared], suffixLen, eval.MaxChangeBytes-shared); err != nil {
 			return err
 		}
 		var value []byte
 		if tag != 0 {
-			if row, err = readBytes(r, row, tag-1, eval.MaxChangeBytes); err != nil {
+			if buffer, err = readBytes(r, buffer[:0], tag-1, eval.MaxChangeBytes); err != nil {
 				return err
 			}
-			value = row[keyLen:]
+			value = buffer
 		}
-		if err := w.Add(row[:keyLen], value); err != nil {
+		if err := w.Add(key, value); err != nil {
 			return err
 		}
 	}

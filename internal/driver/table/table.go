@@ -7,13 +7,11 @@
 package table
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"sort"
 )
 
 // ErrCorrupt is wrapped by an error that says that a table is not as it was written.
@@ -34,12 +32,21 @@ type Layout struct {
 	// RowBytes sums the keys and values, those of deletions included.
 	RowBytes int64  `cbor:"1,keyasint"`
 	Parts    []Part `cbor:"2,keyasint"`
+	// SharedPrefixes tells the format. A build that knows only WholeKeys refuses a manifest with this field.
+	SharedPrefixes bool `cbor:"3,keyasint,omitempty"`
+}
+
+func (l *Layout) format() Format {
+	if l.SharedPrefixes {
+		return SharedPrefixes
+	}
+	return WholeKeys
 }
 
 // Part locates a part, which starts where the one before ends.
 type Part struct {
 	_ struct{} `cbor:",toarray"`
-	// From is above every key of earlier parts, and above none of this one.
+	// From is the bound of its first block; see index.from.
 	From []byte
 	// Index and End are where its index starts and ends, from the start of the table.
 	Index, End int64
@@ -69,11 +76,6 @@ func (l *Layout) Check() error {
 		return fmt.Errorf("%w: it has no parts", ErrCorrupt)
 	}
 	return nil
-}
-
-// partFor returns the only part that may hold a key.
-func (l *Layout) partFor(key []byte) int {
-	return sort.Search(len(l.Parts)-1, func(i int) bool { return bytes.Compare(l.Parts[i+1].From, key) > 0 })
 }
 
 // A block is its content's length, the content, and a checksum of both.

@@ -3,6 +3,7 @@ package table
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
@@ -105,17 +107,18 @@ func TestStacksReadAsTheirRowsDoHereAndAfterAMove(t *testing.T) {
 	for seed := range uint64(9) {
 		random, tags := rand.New(rand.NewPCG(seed, 0)), []int{1, 30, 3000}[seed%3]
 		cache := NewCache([]int64{0, 300 << 10, 1 << 30}[seed/3])
-		w, all := NewWriter(&memFile{}, cache), model{}
+		all := model{}
 		var stack Stack
+		writers := []*Writer{NewWriter(&memFile{}, WholeKeys, cache), NewWriter(&memFile{}, SharedPrefixes, cache)}
 		for _, count := range []int{9000, 0, 1, 4000, 30, 300} {
 			m := drawRows(random, count, tags)
-			stack = append(write(t, w, m), stack...)
+			stack = append(write(t, writers[random.IntN(2)], m), stack...)
 			maps.Copy(all, m)
 		}
 		all.check(t, random, stack, tags)
 
 		var moved Stack
-		receiver := NewWriter(&memFile{}, cache)
+		receiver := NewWriter(&memFile{}, Newest, cache)
 		for _, table := range stack {
 			var sent bytes.Buffer
 			writeErr, readErr := table.send(&sent)
@@ -134,12 +137,12 @@ func TestNoFlippedBitIsReadSentOrReceived(t *testing.T) {
 	for i := range 10 {
 		m[string(key(i, 0))] = make([]byte, 1000)
 	}
-	table := write(t, NewWriter(file, nil), m)[0]
+	table := write(t, NewWriter(file, Newest, nil), m)[0]
 	for at := range file.content {
 		bit := byte(1) << (at % 8)
 		file.content[at] ^= bit
 		_, sending := table.send(&bytes.Buffer{})
-		_, receiving := NewWriter(&memFile{}, nil).receiveTable(table.Layout, bufio.NewReader(bytes.NewReader(file.content)))
+		_, receiving := NewWriter(&memFile{}, Newest, nil).receiveTable(table.Layout, bufio.NewReader(bytes.NewReader(file.content)))
 		_, merging := Stack{table}.All(func(_, _ []byte) error { return nil })
 		scanning := Stack{table}.Scan(rows.Span{Hi: []byte{9}}, func(_, _ []byte) bool { return true })
 		for _, err := range []error{sending, receiving, merging, scanning} {
@@ -155,7 +158,7 @@ func TestNoFlippedBitIsReadSentOrReceived(t *testing.T) {
 func TestALookupReadsAboutOneBlockHoweverManyTablesThereAre(t *testing.T) {
 	const tables, each = 10, 2000
 	file := &memFile{}
-	w := NewWriter(file, NewCache(1<<20))
+	w := NewWriter(file, Newest, NewCache(1<<20))
 	var stack Stack
 	for i := range tables {
 		m := model{}
@@ -180,8 +183,56 @@ func TestALookupReadsAboutOneBlockHoweverManyTablesThereAre(t *testing.T) {
 	}
 }
 
+// members returns rows like those of hashes with 1,000 counters each.
+func members(hashes int) model {
+	m, random := model{}, rand.New(rand.NewPCG(1, 1))
+	for hash := range hashes {
+		owner := append(cluster.AppendRowPrefix(nil, random.Uint64()), 4)
+		owner = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(owner, uint64(hash)), 1<<8)
+		for field := range 1000 {
+			m[string(fmt.Append(binary.BigEndian.AppendUint32(slices.Clip(owner), random.Uint32()), field))] = []byte("1")
+		}
+	}
+	return m
+}
+
+func TestSmallMembersShareTheirPrefix(t *testing.T) {
+	m := members(20)
+	whole, shared := write(t, NewWriter(&memFile{}, WholeKeys, nil), m).Size(), write(t, NewWriter(&memFile{}, Newest, nil), m).Size()
+	if t.Logf("%d bytes, against %d", shared, whole); float64(whole) < 2.5*float64(shared) {
+		t.Error("that is not two and a half times smaller")
+	}
+}
+
+func TestLongKeysThatDifferAtTheirEndsStayOutOfTheLayout(t *testing.T) {
+	for _, c := range []struct{ shared, value int }{{maxBoundBytes - 3, 900}, {maxBoundBytes, 900}, {5000, 3000}, {20_000, 9000}} {
+		// Keys of two families, of which the tables have the even ones.
+		const count = 1200
+		long := func(n int) []byte { return fmt.Appendf(bytes.Repeat([]byte{byte(1 + 2*n/count)}, c.shared), "%04d", n) }
+		m := model{}
+		for n := 0; n < count; n += 2 {
+			m[string(long(n))] = fmt.Appendf(make([]byte, c.value), "%d", n)
+		}
+		stack := write(t, NewWriter(&memFile{}, Newest, NewCache(1<<26)), m)
+		if size := len(codec.Marshal(&stack[0].Layout)); int64(size) > stack.Size()/1000 {
+			t.Errorf("%+v: the layout takes %d bytes for a table of %d", c, size, stack.Size())
+		}
+		for n := range count - 4 {
+			value, err := stack.Get(long(n))
+			var found []string
+			must(t, err, stack.Scan(rows.Span{Lo: long(n), Hi: long(n + 4)}, func(key, _ []byte) bool {
+				found = append(found, string(key))
+				return true
+			}))
+			if first := n + n%2; !bytes.Equal(value, m[string(long(n))]) || !slices.Equal(found, []string{string(long(first)), string(long(first + 2))}) {
+				t.Fatalf("%+v: key %d has %d bytes, and a scan from it finds %d rows", c, n, len(value), len(found))
+			}
+		}
+	}
+}
+
 func TestRowsOutOfOrderAreRefused(t *testing.T) {
-	w := NewWriter(&memFile{}, nil)
+	w := NewWriter(&memFile{}, Newest, nil)
 	if must(t, w.Add([]byte("b"), nil)); w.Add([]byte("b"), nil) == nil || w.Add([]byte("a"), nil) == nil {
 		t.Error("a key was taken that does not ascend")
 	}
@@ -190,16 +241,17 @@ func TestRowsOutOfOrderAreRefused(t *testing.T) {
 // FuzzBlocks gives nonsense the right checksums.
 func FuzzBlocks(f *testing.F) {
 	file := &memFile{}
-	at := write(f, NewWriter(file, nil), model{"a": []byte("1"), "b": nil})[0].Parts[0].Index
+	at := write(f, NewWriter(file, Newest, nil), model{"a": []byte("1"), "b": nil})[0].Parts[0].Index
 	f.Add(file.content[lengthBytes:at-4], file.content[at+lengthBytes:len(file.content)-4])
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		w := NewWriter(&memFile{}, nil)
+		w := NewWriter(&memFile{}, Newest, nil)
 		must(t, w.writeBlock(first, nil), w.writeBlock(second, nil))
 		part := Part{Index: int64(len(first) + frameBytes), End: w.Size()}
-		stack := Stack{{Layout: Layout{Parts: []Part{part}}, File: w.file}}
+		stack := Stack{{Layout: Layout{Parts: []Part{part}, SharedPrefixes: true}, File: w.file}}
 		_, getting := stack.Get([]byte("a"))
 		_, merging := stack.All(func(_, _ []byte) error { return nil })
-		for _, err := range []error{getting, merging} {
+		scanning := stack.Scan(rows.Span{Lo: []byte("ab"), Hi: []byte("z")}, func(_, _ []byte) bool { return true })
+		for _, err := range []error{getting, merging, scanning} {
 			if err != nil && !errors.Is(err, ErrCorrupt) {
 				t.Fatal(err)
 			}

@@ -2,7 +2,6 @@ package table
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
@@ -13,6 +12,8 @@ import (
 const (
 	// blockBytes is the most that a block takes, unless it has a single row.
 	blockBytes = 8 << 10
+	// blockRows is the most rows in a block, since a lookup goes through them one by one.
+	blockRows = 256
 	// A part ends once its index has indexBytes, or its blocks partBytes.
 	indexBytes = 4 << 10
 	partBytes  = 4 << 20
@@ -27,22 +28,26 @@ type File interface {
 
 // Writer appends tables to an empty file. After an error it is of no more use.
 type Writer struct {
-	file  File
-	cache *Cache
-	size  int64
+	file   File
+	format Format
+	cache  *Cache
+	size   int64
 
 	// table is nil until it has a row. Its last part is open while partOpen.
 	table    *Table
 	partOpen bool
-	// block has the rows that are not written yet, and last the key of the last.
+	// block has the rows that are not written yet, rows counts them, and last is the key of the last.
 	block, last []byte
+	rows        int
 	index       indexBuilder
 	frame       [frameBytes]byte
 }
 
 // NewWriter returns a writer that leaves the indexes of its tables in a cache,
 // so that the first reads of them cost no more than later ones.
-func NewWriter(file File, cache *Cache) *Writer { return &Writer{file: file, cache: cache} }
+func NewWriter(file File, format Format, cache *Cache) *Writer {
+	return &Writer{file: file, format: format, cache: cache}
+}
 
 // Size returns the bytes written so far.
 func (w *Writer) Size() int64 { return w.size }
@@ -54,17 +59,24 @@ func (w *Writer) Add(key, value []byte) error {
 		return errors.New("a row is out of order")
 	}
 	if w.table == nil {
-		w.table = &Table{File: w.file, Offset: w.size, Cache: w.cache}
+		w.table = &Table{Layout: Layout{SharedPrefixes: w.format >= SharedPrefixes}, File: w.file, Offset: w.size, Cache: w.cache}
 	}
-	if len(w.block) > 0 && len(w.block)+len(key)+len(value)+2*frameBytes > blockBytes {
+	size := len(key) + len(value)
+	if w.format != WholeKeys {
+		size -= sharedBytes(w.last, key)
+	}
+	if w.rows == blockRows || (w.rows > 0 && len(w.block)+size+2*frameBytes > blockBytes) {
 		if err := w.endBlock(nil); err != nil {
 			return err
 		}
 	}
-	if len(w.block) == 0 {
+	previous := w.last
+	if w.rows == 0 {
+		previous = nil
 		w.beginBlock(key)
 	}
-	w.block = appendRowStart(w.block, key, value)
+	w.block = w.format.appendRowStart(w.block, previous, key, value)
+	w.rows++
 	w.index.addKey(key, w.last)
 	w.last = append(w.last[:0], key...)
 	w.table.RowBytes += int64(len(key) + len(value))
@@ -73,15 +85,6 @@ func (w *Writer) Add(key, value []byte) error {
 	}
 	w.block = append(w.block, value...)
 	return nil
-}
-
-// appendRowStart appends all of a row but its value.
-func appendRowStart(dst, key, value []byte) []byte {
-	tag := uint64(0)
-	if value != nil {
-		tag = uint64(len(value)) + 1
-	}
-	return append(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(len(key))), tag), key...)
 }
 
 // AddLayer adds all of a layer's changes.
@@ -94,11 +97,10 @@ func (w *Writer) AddLayer(changes *rows.Layer) (err error) {
 }
 
 func (w *Writer) beginBlock(key []byte) {
-	shared := 0
-	for shared < len(w.last) && w.last[shared] == key[shared] {
-		shared++
+	from := key[:sharedBytes(w.last, key)+1]
+	if w.format != WholeKeys {
+		from = from[:min(len(from), maxBoundBytes)]
 	}
-	from := key[:shared+1]
 	if !w.partOpen {
 		w.table.Parts, w.partOpen = append(w.table.Parts, Part{From: bytes.Clone(from)}), true
 	}
@@ -108,7 +110,7 @@ func (w *Writer) beginBlock(key []byte) {
 // endBlock writes the block with a tail, and then the index if the part is full.
 func (w *Writer) endBlock(tail []byte) error {
 	head := w.block
-	w.block = w.block[:0]
+	w.block, w.rows = w.block[:0], 0
 	if err := w.writeBlock(head, tail); err != nil {
 		return err
 	}
@@ -157,7 +159,7 @@ func (w *Writer) End(dst Stack) (Stack, error) {
 		return dst, nil
 	}
 	var err error
-	if len(w.block) > 0 {
+	if w.rows > 0 {
 		err = w.endBlock(nil)
 	}
 	if err == nil && w.partOpen {

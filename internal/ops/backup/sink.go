@@ -13,6 +13,8 @@ type sink struct {
 	add func(key, value []byte) error
 }
 
+func (sink) Format() table.Format { return table.Newest }
+
 func (s sink) Receive(r io.Reader) (state []byte, err error) {
 	temporary, err := newSpool()
 	if err != nil {
@@ -20,7 +22,7 @@ func (s sink) Receive(r io.Reader) (state []byte, err error) {
 	}
 	defer temporary.Close()
 	file := tableFile{temporary, bufio.NewWriterSize(temporary, 256<<10)}
-	snapshot, err := table.NewWriter(file, nil).Receive(r)
+	snapshot, err := table.NewWriter(file, s.Format(), nil).Receive(r)
 	if err != nil {
 		return nil, err
 	}
