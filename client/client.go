@@ -24,7 +24,8 @@ import (
 var (
 	// ErrNotApplied means that the call has had no effect and never will. Retrying is safe.
 	ErrNotApplied = router.ErrNotApplied
-	// ErrUnknown means that a write may have taken effect, or still may.
+	// ErrUnknown means that a write may have taken effect, or still may. It never does so after
+	// this Client's later write or read of the key, so a read tells which. A write whose context ends gets it too.
 	ErrUnknown = router.ErrUnknown
 	// ErrNotFound means that the key or field is certainly absent.
 	ErrNotFound = errors.New("not found")
@@ -68,6 +69,7 @@ type Options struct {
 type backend interface {
 	Spec() cluster.Spec
 	Submit(calls ...router.Call)
+	GiveUp(*router.Ticket)
 	Close() error
 }
 
@@ -143,15 +145,17 @@ func (b *batch) admit(db command.DB, words []string) (command.Args, error) {
 }
 
 func (c *Client) run(ctx context.Context, b *batch, args command.Args) (resp.Value, error) {
-	v, err := c.ask(ctx, c.backend.Spec().ShardOf(b.place.Hash()), b.write, c.db.In(args))
+	tag := b.place.Hash()
+	v, err := c.ask(ctx, router.Call{Shard: c.backend.Spec().ShardOf(tag), Tag: tag, Write: b.write}, c.db.In(args))
 	return v, typed(err)
 }
 
-func (c *Client) ask(ctx context.Context, shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+func (c *Client) ask(ctx context.Context, call router.Call, args command.Args) (resp.Value, error) {
 	outcome := ErrNotApplied
 	if ctx.Err() == nil {
 		done := make(chan router.Result, 1)
-		c.backend.Submit(router.Call{Shard: shard, Write: write, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
+		call.Ticket, call.Body, call.Done = new(router.Ticket), command.Body(args), func(r router.Result) { done <- r }
+		c.backend.Submit(call)
 		select {
 		case result := <-done:
 			if result.Err != nil {
@@ -159,7 +163,8 @@ func (c *Client) ask(ctx context.Context, shard cluster.ShardID, write bool, arg
 			}
 			return command.Reply(result.Body)
 		case <-ctx.Done():
-			if write {
+			if call.Write {
+				c.backend.GiveUp(call.Ticket)
 				outcome = ErrUnknown
 			}
 		}
@@ -167,9 +172,10 @@ func (c *Client) ask(ctx context.Context, shard cluster.ShardID, write bool, arg
 	return resp.Value{}, fmt.Errorf("%w: %w", outcome, ctx.Err())
 }
 
-func (c *Client) keyspace(ctx context.Context) command.Keyspace {
+// keyspace asks shards about the keys of one hash tag, or if that is zero, of any.
+func (c *Client) keyspace(ctx context.Context, tag uint64) command.Keyspace {
 	return command.Keyspace{Spec: c.backend.Spec(), DB: c.db, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
-		return c.ask(ctx, shard, write, args)
+		return c.ask(ctx, router.Call{Shard: shard, Tag: tag, Write: write}, args)
 	}}
 }
 

@@ -74,3 +74,31 @@ func TestRefusalsAreCommandErrors(t *testing.T) {
 		}
 	}
 }
+
+// givingUp keeps the calls that it gets, and the tickets that are given up.
+type givingUp struct {
+	*commandtest.Cluster
+	submitted func()
+	calls     []router.Call
+	tickets   []*router.Ticket
+}
+
+func (b *givingUp) Submit(calls ...router.Call) {
+	b.calls = append(b.calls, calls...)
+	b.submitted()
+}
+
+func (b *givingUp) GiveUp(t *router.Ticket) { b.tickets = append(b.tickets, t) }
+
+func TestAWriteWhoseContextEndsIsGivenUp(t *testing.T) {
+	b := &givingUp{Cluster: commandtest.NewCluster(1)}
+	for _, words := range [][]string{{"incr", "{t}a"}, {"get", "{t}b"}} {
+		ctx, cancel := context.WithCancel(t.Context())
+		b.submitted = cancel
+		_, _ = (&Client{backend: b}).Do(ctx, words...)
+	}
+	write, read := b.calls[0], b.calls[1]
+	if len(b.tickets) != 1 || b.tickets[0] != write.Ticket || write.Tag == 0 || write.Tag != read.Tag {
+		t.Errorf("gave up %v, after calls %+v", b.tickets, b.calls)
+	}
+}

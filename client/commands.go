@@ -132,7 +132,7 @@ func (c *Client) Eval(ctx context.Context, script string, keys []string, args ..
 func (c *Client) Scan(ctx context.Context, pattern string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		for cursor := uint64(0); ; {
-			next, keys, err := c.keyspace(ctx).Scan(command.Words(strconv.FormatUint(cursor, 10), "match", pattern, "count", "1000"))
+			next, keys, err := c.keyspace(ctx, 0).Scan(command.Words(strconv.FormatUint(cursor, 10), "match", pattern, "count", "1000"))
 			if err != nil {
 				yield("", typed(err))
 				return

@@ -22,7 +22,7 @@ func (c *Client) Watch(ctx context.Context, keys ...string) (*Watch, error) {
 		return nil, err
 	}
 	for _, key := range keys {
-		token, err := c.keyspace(ctx).Watch([]byte(key))
+		token, err := c.keyspace(ctx, w.batch.place.Hash()).Watch([]byte(key))
 		if err != nil {
 			return nil, typed(err)
 		}

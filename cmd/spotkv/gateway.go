@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,8 @@ type gatewayCommand struct {
 	TLSCert      string        `name:"tls-cert" and:"tls" placeholder:"FILE" help:"A PEM certificate chain, to serve clients over TLS."`
 	TLSKey       string        `name:"tls-key" and:"tls" placeholder:"FILE" help:"That certificate's PEM key."`
 	AllowFlush   bool          `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
-	Hold         time.Duration `default:"4s" help:"How long a command is retried before it gets NOTAPPLIED or UNKNOWN."`
+	SplitMSET    bool          `name:"split-mset" help:"Run an MSET across hash tags key by key, which is not atomic, instead of refusing it."`
+	Hold         time.Duration `placeholder:"DURATION" help:"How long a command is retried before it gets NOTAPPLIED or UNKNOWN. By default 4s for a read, and 2.5s for a write."`
 	SlowlogOver  time.Duration `default:"20ms" help:"How long a command must take to enter SLOWLOG."`
 	Successor    string        `placeholder:"HOST:PORT" help:"Another gateway, to which willing clients are sent when this one stops."`
 	MaxClients   uint16        `default:"10000" help:"The most connections. Memory may allow fewer."`
@@ -97,7 +99,8 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	defer port.Close()
 	options.Log.Info("looking for the cluster", "seeds", c.Seed)
 	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{
-		Seeds: c.Seed, SecretFile: c.SecretFile, Hold: c.Hold, Zone: c.Zone, Memory: options.Memory.Network, Log: options.Log,
+		Seeds: c.Seed, SecretFile: c.SecretFile, Hold: c.Hold, WriteHold: cmp.Or(c.Hold, gateway.DefaultWriteHold),
+		Zone: c.Zone, Memory: options.Memory.Network, Log: options.Log,
 	})
 	if err != nil {
 		return err
@@ -125,7 +128,7 @@ func countReads(metrics prometheus.Registerer, d *dispatch.Dispatcher) {
 
 func (c *gatewayCommand) options() (o gateway.Options, err error) {
 	o = gateway.Options{
-		AllowFlush: c.AllowFlush, Successor: c.Successor, SlowlogOver: c.SlowlogOver,
+		AllowFlush: c.AllowFlush, SplitMSET: c.SplitMSET, Successor: c.Successor, SlowlogOver: c.SlowlogOver,
 		MaxClients: int(c.MaxClients), Memory: budget.ForGateway(int(c.MemoryMB) << 20), Log: c.logger(),
 	}
 	if err := c.checkCloud(); err != nil {

@@ -117,8 +117,11 @@ func scan(t *testing.T, addr string) func(int64) {
 
 func benchmark(t *testing.T, addr string) func(int64) {
 	return func(int64) {
-		results := output(t, "valkey-benchmark", "-u", "redis://"+addr, "-t", "ping,set,get,incr,hset,mset", "-n", "200", "-c", "4", "-r", "500", "--csv")
-		expect(t, 8)(strings.Count(results, "\n"), nil) // a header, and two kinds of PING
-		time.Sleep(time.Second)                         // leave a small machine to the others
+		results := output(t, "valkey-benchmark", "-u", "redis://"+addr, "-t", "ping,set,get,incr,hset", "-n", "200", "-c", "4", "-r", "500", "--csv")
+		expect(t, 7)(strings.Count(results, "\n"), nil) // a header, and two kinds of PING
+		// Its own test of MSET has keys of different tags.
+		results = output(t, "valkey-benchmark", "-u", "redis://"+addr, "-n", "200", "-c", "4", "-r", "500", "--csv", "mset", "{m}a:__rand_int__", "1", "{m}b:__rand_int__", "2")
+		expect(t, 2)(strings.Count(results, "\n"), nil)
+		time.Sleep(time.Second) // leave a small machine to the others
 	}
 }

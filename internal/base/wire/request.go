@@ -50,7 +50,7 @@ type Request struct {
 // Status is the outcome of one attempt.
 type Status uint8
 
-// Every status but OK, Uncertain and NotHeld is a refusal: that attempt has no effect, ever.
+// The statuses. Refuses says which of them rule an attempt out.
 const (
 	// OK carries the request's reply.
 	OK Status = iota
@@ -80,7 +80,12 @@ const (
 	LeaderOnly
 	// Wanted answers an Offer.
 	Wanted
+	// statuses counts those of this version.
+	statuses
 )
+
+// Refuses reports whether the attempt has no effect, ever. A status from a later version is not known to.
+func (s Status) Refuses() bool { return s != OK && s != Uncertain && s != NotHeld && s < statuses }
 
 // Reply answers one attempt at a request.
 type Reply struct {

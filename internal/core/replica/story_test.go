@@ -333,7 +333,7 @@ func (w *world) replyText(body []byte) string {
 // callGateway makes a call whose bucket is that of the command's first key.
 func (w *world) callGateway(write bool, words []string) {
 	text, before, done := strings.Join(words, " "), w.gateway.Counts(), false
-	w.gateway.Submit(router.Call{Write: write, Bucket: bucketOf(words[1]), Body: w.body(words), Done: func(r router.Result) {
+	w.gateway.Submit(router.Call{Write: write, Tag: cluster.Hash([]byte(words[1])), Body: w.body(words), Done: func(r router.Result) {
 		switch done = true; {
 		case r.Err != nil:
 			w.say("%s: %v", text, errors.Unwrap(r.Err))

@@ -16,8 +16,8 @@ import (
 // the shard's time runs somewhat ahead.
 const deadlineSlack = time.Second
 
-// call is an unfinished Call. It is being polled, awaits a peer, or waits in a lane, or
-// is in no place because no further attempt could succeed.
+// call is an unfinished Call. It is being polled, awaits a peer, waits in a lane or at a fence,
+// or is in no place because no further attempt could succeed.
 type call struct {
 	Call
 	seq      uint64
@@ -26,8 +26,16 @@ type call struct {
 	links    [linkKinds]link
 	peer     *peer
 	lane     *lane
+	fence    *fence
 	polling  *queue
 	poll     poll
+
+	// awaits is the Seq of the last write on its tag that was given up before it began, or zero.
+	awaits uint64
+	// floor is the lowest Floor of any attempt that may apply.
+	floor uint64
+	// givenUp means that its caller has left, so that the attempt in flight is the last.
+	givenUp bool
 
 	attempt uint32 // the latest
 	sent    time.Duration
@@ -75,6 +83,7 @@ const (
 	late
 	full
 	harmed
+	fenced
 )
 
 func (o obstacle) describe(shard cluster.ShardID) string {
@@ -90,6 +99,7 @@ func (o obstacle) describe(shard cluster.ShardID) string {
 		late:         "has a clock that is past this write's deadline",
 		full:         "has a replica on a full disk: delete keys or add machines",
 		harmed:       "lost two nodes in turn while they had this request, so no third was given it",
+		fenced:       "has yet to settle an earlier write to this key, which was given up",
 	}[o])
 }
 
@@ -106,6 +116,16 @@ func (r *Router) Submit(request Call) {
 		r.finished = append(r.finished, outcome{request.Done, Result{Err: err}})
 		return
 	}
+	c, s := r.open(request), &r.shards[request.Shard]
+	if c.awaits = s.fence.awaited(c); c.awaits == 0 || s.passes(c) {
+		r.start(c)
+	} else {
+		r.awaitFence(c)
+	}
+}
+
+// open enters a call in the router's tables.
+func (r *Router) open(request Call) *call {
 	var c *call
 	if n := len(r.spare); n > 0 {
 		c, r.spare = r.spare[n-1], r.spare[:n-1]
@@ -113,15 +133,30 @@ func (r *Router) Submit(request Call) {
 		c = new(call)
 	}
 	r.lastSeq++
-	c.Call, c.seq, c.expires = request, r.lastSeq, r.now.Mono+r.options.Hold
+	c.Call, c.seq, c.expires = request, r.lastSeq, r.now.Mono+r.holdOf(request.Write)
+	if c.Ticket != nil {
+		c.Ticket.seq = c.seq
+	}
 	c.bulky = len(c.Body) > budget.SmallBytes
 	r.calls[c.seq] = c
-	r.byAge.push(ageLink, c)
+	r.byAge[c.kind()].push(ageLink, c)
 	r.bytes += len(c.Body)
-	s := &r.shards[c.Shard]
 	if c.Write {
-		s.writes.push(writeLink, c)
+		r.shards[c.Shard].writes.push(writeLink, c)
 	}
+	return c
+}
+
+func (r *Router) holdOf(write bool) time.Duration {
+	if write {
+		return r.options.WriteHold
+	}
+	return r.options.Hold
+}
+
+// start makes the first try at a call.
+func (r *Router) start(c *call) {
+	c.obstacle = unanswered
 	if !r.startPoll(c) {
 		r.route(c)
 	}
@@ -193,8 +228,11 @@ func (r *Router) transmit(c *call, p *peer, suspect cluster.NodeID, offer bool) 
 	if c.Write {
 		if !c.mayApply() {
 			c.deadline = max(r.agreedTime()+s.lead, r.latest).Add(c.expires - r.now.Mono + deadlineSlack)
+			if c.floor = s.floor(); s.fence != nil {
+				c.deadline = max(c.deadline, s.fence.deadline)
+			}
 		}
-		request.Floor, request.Deadline, request.Start = s.writes.first.seq, c.deadline, r.agreedTime()
+		request.Floor, request.Deadline, request.Start = s.floor(), c.deadline, r.agreedTime()
 	}
 	r.out.Request(p.Contact(), &request)
 	if leader := r.peers.byID[suspect]; leader != nil && leader.silent && !leader.Fenced {
@@ -206,7 +244,7 @@ func (r *Router) transmit(c *call, p *peer, suspect cluster.NodeID, offer bool) 
 	r.watch(p)
 }
 
-// detach takes a call from its peer or lane.
+// detach takes a call from wherever it waits.
 func (c *call) detach() {
 	switch {
 	case c.peer != nil:
@@ -214,10 +252,12 @@ func (c *call) detach() {
 		c.peer.bytes -= len(c.Body)
 	case c.lane != nil:
 		c.lane.calls.remove(placeLink, c)
+	case c.fence != nil:
+		c.fence.waiting.remove(placeLink, c)
 	case c.polling != nil:
 		c.polling.remove(placeLink, c)
 	}
-	c.peer, c.lane, c.polling = nil, nil, nil
+	c.peer, c.lane, c.fence, c.polling = nil, nil, nil, nil
 }
 
 // abandon stops waiting for the latest attempt, which may still be answered.
@@ -260,7 +300,7 @@ func (r *Router) takeReply(from *peer, reply *wire.Reply) {
 		return
 	}
 	if latest {
-		if c.detach(); reply.Status == wire.Wanted {
+		if c.detach(); reply.Status == wire.Wanted && !c.givenUp {
 			r.transmit(c, from, c.suspect, false)
 			return
 		}
@@ -269,15 +309,18 @@ func (r *Router) takeReply(from *peer, reply *wire.Reply) {
 	} else {
 		return // a repeated reply
 	}
-	// A status from a later version is not known to be a refusal.
-	c.uncertain = c.uncertain || reply.Status == wire.Uncertain || reply.Status > wire.Full
+	c.uncertain = c.uncertain || !reply.Status.Refuses()
 	switch reply.Status {
 	case wire.NotLeader, wire.Uncertain:
 		r.takeHint(s, from.ID, reply)
 	case wire.Late:
 		s.lead = reply.Time - r.agreedTime()
 	}
-	if c.peer == nil && c.lane == nil {
+	switch {
+	case c.peer != nil || c.lane != nil:
+	case c.givenUp:
+		r.fail(c, callerLeft)
+	default:
 		r.retry(c, from, reply.Status)
 	}
 }
@@ -332,8 +375,7 @@ func (r *Router) retry(c *call, from *peer, status wire.Status) {
 func (r *Router) succeed(c *call, author cluster.NodeID, reply *wire.Reply) {
 	s, lane := &r.shards[c.Shard], c.laneKind()
 	if c.Write && len(reply.Body) > budget.SmallBytes {
-		// An empty write changes nothing, but its Floor lets five replicas forget this reply.
-		defer r.Submit(Call{Shard: c.Shard, Write: true, Done: func(Result) {}})
+		defer r.Submit(emptyWrite(c.Shard)) // whose Floor lets five replicas forget this reply
 	}
 	if !c.Write && len(reply.Body) >= wire.LargeBytes {
 		s.leaderOnlyUntil = r.now.Mono + leaderOnlyFor
@@ -348,19 +390,25 @@ func (r *Router) succeed(c *call, author cluster.NodeID, reply *wire.Reply) {
 	}
 }
 
-// expireCalls fails the calls whose hold has run out, in the order of their Seq.
+// expireCalls fails the calls whose hold has run out.
 func (r *Router) expireCalls() {
-	for c := r.byAge.first; c != nil && c.expires <= r.now.Mono; c = r.byAge.first {
-		s := &r.shards[c.Shard]
-		// After a pause of the router's own, the shard is not to blame.
-		if punctual := r.now.Mono-c.expires < r.options.Hold/4; punctual && s.served[c.kind()] <= c.expires-r.options.Hold {
-			s.failingUntil[c.kind()] = r.now.Mono + failingMemory
+	for kind := range r.byAge {
+		for q := &r.byAge[kind]; q.first != nil && q.first.expires <= r.now.Mono; {
+			r.expire(q.first)
 		}
-		if c.lane != nil {
-			c.obstacle = c.lane.obstacle
-		}
-		r.fail(c, fmt.Sprintf("%s; gave up after %v", c.obstacle.describe(c.Shard), r.options.Hold))
 	}
+}
+
+func (r *Router) expire(c *call) {
+	s, hold := &r.shards[c.Shard], r.holdOf(c.Write)
+	// The shard is not to blame for a pause of the router's own, nor for a call that it never got.
+	if punctual := r.now.Mono-c.expires < hold/4; punctual && c.fence == nil && s.served[c.kind()] <= c.expires-hold {
+		s.failingUntil[c.kind()] = r.now.Mono + failingMemory
+	}
+	if c.lane != nil {
+		c.obstacle = c.lane.obstacle
+	}
+	r.fail(c, fmt.Sprintf("%s; gave up after %v", c.obstacle.describe(c.Shard), hold))
 }
 
 func (r *Router) fail(c *call, reason string) {
@@ -378,11 +426,12 @@ func (r *Router) finish(c *call, result Result) {
 		}
 	}
 	r.finished = append(r.finished, outcome{c.Done, result})
-	c.detach()
 	if c.Write {
+		r.noteEnd(c, result.Err == nil)
 		r.shards[c.Shard].writes.remove(writeLink, c)
 	}
-	r.byAge.remove(ageLink, c)
+	c.detach()
+	r.byAge[c.kind()].remove(ageLink, c)
 	delete(r.calls, c.seq)
 	r.bytes -= len(c.Body)
 	clear(c.poll.answers)

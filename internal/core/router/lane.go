@@ -48,7 +48,7 @@ func (r *Router) hold(c *call, why obstacle) {
 	}
 	hopeless := why == parked || (failing && ((why != noLeader && why != silentLeader) || r.allRefused(s)))
 	l := s.lanes[c.laneKind()]
-	if hopeless && !c.mayApply() {
+	if hopeless && r.mayFailEarly(c) {
 		r.fail(c, why.describe(c.Shard))
 	} else {
 		if l == nil {
@@ -61,6 +61,13 @@ func (r *Router) hold(c *call, why obstacle) {
 	if l != nil {
 		l.obstacle, l.hopeless = why, hopeless
 	}
+}
+
+// mayFailEarly reports whether a call may be refused before its hold is over. A fence's
+// write may not: it would only be made again, and the lane is what paces its attempts.
+func (r *Router) mayFailEarly(c *call) bool {
+	f := r.shards[c.Shard].fence
+	return !c.mayApply() && (f == nil || f.emptyWrite != c)
 }
 
 func (r *Router) schedule(l *lane) {
@@ -103,7 +110,7 @@ func (r *Router) failWaiting(l *lane) {
 	reason := l.obstacle.describe(l.shard)
 	for c := l.calls.first; c != nil; {
 		next := c.links[placeLink].next
-		if !c.mayApply() {
+		if r.mayFailEarly(c) {
 			r.fail(c, reason)
 		}
 		c = next

@@ -199,9 +199,12 @@ func (r *Router) moveCalls(p *peer) {
 // sendOrWait moves a call off a silent node. The first of each lane goes to
 // another voter at the next poll, and the rest wait for what it learns.
 func (r *Router) sendOrWait(c *call) {
-	if leader := r.peers.byID[r.shards[c.Shard].leader]; leader != nil && r.answers(leader) {
+	switch leader := r.peers.byID[r.shards[c.Shard].leader]; {
+	case c.givenUp:
+		r.fail(c, callerLeft)
+	case leader != nil && r.answers(leader):
 		r.send(c, nil)
-	} else {
+	default:
 		r.hold(c, silentLeader)
 	}
 }

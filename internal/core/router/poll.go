@@ -106,7 +106,10 @@ func (r *Router) awaitPoll(c *call, wait time.Duration) {
 
 func (r *Router) ask(c *call, p *peer, want wire.Want, server cluster.NodeID) {
 	s := &r.shards[c.Shard]
-	q := wire.Request{Seq: c.seq, Shard: c.Shard, Poll: wire.Poll{Want: want, Bucket: c.Bucket, Server: uint16(server)}}
+	q := wire.Request{Seq: c.seq, Shard: c.Shard, Poll: wire.Poll{Want: want, Server: uint16(server)}}
+	if c.Tag != 0 {
+		q.Poll.Bucket = wire.BucketOf(c.Tag)
+	}
 	if want != wire.WantAttestation {
 		q.Body, q.Poll.Committed = c.Body, s.committed
 	}

@@ -4,9 +4,9 @@ package router
 type linkKind uint8
 
 const (
-	ageLink   linkKind = iota // every unfinished call, oldest first
+	ageLink   linkKind = iota // every unfinished read or write, oldest first
 	writeLink                 // a shard's unfinished writes, oldest first
-	placeLink                 // the calls that await one peer, or wait in one lane
+	placeLink                 // the calls that await one peer, or wait in one lane or at one fence
 	linkKinds
 )
 

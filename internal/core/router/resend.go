@@ -45,6 +45,10 @@ func (r *Router) chaseOverdue(p *peer) {
 func (r *Router) resend(c *call) {
 	p := c.peer
 	c.abandon()
+	if c.givenUp {
+		r.fail(c, callerLeft)
+		return
+	}
 	if c.overdue++; c.overdue == 1 {
 		r.send(c, nil)
 		return

@@ -1,6 +1,7 @@
 // Package router takes each write to its shard's leader (call.go), and settles each
 // read by polling the voters (poll.go). It holds and repeats calls through
-// elections and moves, so that each write applies once.
+// elections and moves, so that each write applies once, and keeps a write that was
+// given up from landing after later calls (fence.go).
 //
 // It does no I/O and starts no goroutine. A driver calls it from one thread:
 //
@@ -58,6 +59,8 @@ type Options struct {
 	Seeds []string
 	// Hold is how long a call is tried. Zero means DefaultHold.
 	Hold time.Duration
+	// WriteHold is the same for a write. Zero means Hold.
+	WriteHold time.Duration
 	// Zone is where reads are served if they can be. If it is empty, the nearest is found by round trips.
 	Zone cluster.ZoneID
 }
@@ -66,8 +69,11 @@ type Options struct {
 type Call struct {
 	Shard cluster.ShardID
 	Write bool
-	// Bucket is that of a read's one hash tag, if it has one. Writes to other tags then do not delay it.
-	Bucket wire.Bucket
+	// Tag is the hash of the call's one hash tag, or zero. Writes to other tags do not delay a call that has one.
+	// A write without one may change any key, and a read without one is ordered only after such writes.
+	Tag uint64
+	// Ticket, if not nil, lets the caller give the call up.
+	Ticket *Ticket
 	// AtLeader skips the quorum read, for a call that is known to be too large for one.
 	AtLeader bool
 	// Body must not change until Done is called.
@@ -107,13 +113,17 @@ type Router struct {
 
 	lastSeq  uint64
 	calls    map[uint64]*call
-	byAge    queue
+	byAge    [2]queue // reads and writes
 	bytes    int
 	lanes    laneHeap
 	polls    polls
 	counts   Counts
 	finished []outcome
 	spare    []*call
+
+	// fencesDue are the shards whose fences may have calls to let through, and fencedTags counts the tags in all fences.
+	fencesDue  []cluster.ShardID
+	fencedTags int
 }
 
 type outcome struct {
@@ -124,6 +134,7 @@ type outcome struct {
 // New returns a router that starts looking for its cluster at the first Flush.
 func New(options Options, network wire.Network, random *rand.Rand) *Router {
 	options.Hold = cmp.Or(options.Hold, DefaultHold)
+	options.WriteHold = cmp.Or(options.WriteHold, options.Hold)
 	r := &Router{options: options, out: wire.NewOutbox(network), rand: random, calls: map[uint64]*call{}}
 	r.peers.byID = map[cluster.NodeID]*peer{}
 	r.out.Header.From = options.Session
@@ -199,6 +210,7 @@ func (r *Router) Flush() (wake time.Duration) {
 	for {
 		r.expireCalls()
 		r.watchPeers()
+		r.reviewFences()
 		r.pollLanes()
 		wake = r.hurryPolls()
 		wake = min(wake, r.followMap())
@@ -209,8 +221,10 @@ func (r *Router) Flush() (wake time.Duration) {
 		}
 		r.report()
 	}
-	if c := r.byAge.first; c != nil {
-		wake = min(wake, c.expires)
+	for _, q := range r.byAge {
+		if q.first != nil {
+			wake = min(wake, q.first.expires)
+		}
 	}
 	if len(r.lanes) > 0 {
 		wake = min(wake, r.lanes[0].due)
@@ -229,8 +243,10 @@ func (r *Router) report() {
 
 // Close fails every unfinished call. The router must not be used afterwards.
 func (r *Router) Close() {
-	for r.byAge.first != nil {
-		r.fail(r.byAge.first, "the connection to the cluster was closed")
+	for kind := range r.byAge {
+		for q := &r.byAge[kind]; q.first != nil; {
+			r.fail(q.first, "the connection to the cluster was closed")
+		}
 	}
 	r.report()
 }

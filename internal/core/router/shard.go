@@ -26,6 +26,8 @@ type shard struct {
 	// lead is how far the shard's time was last seen ahead of the agreed time.
 	lead   cluster.Millis
 	writes queue
+	// fence is nil unless a write that was given up may yet land.
+	fence *fence
 	// committed is the latest position that any reply has shown.
 	committed       wire.Position
 	leaderOnlyUntil time.Duration

@@ -35,6 +35,8 @@ type Options struct {
 	SecretFile string
 	// Hold is how long a call is tried. Zero means router.DefaultHold.
 	Hold time.Duration
+	// WriteHold is the same for a write. Zero means Hold.
+	WriteHold time.Duration
 	// Zone is where reads are served if they can be. It may be empty.
 	Zone string
 	// Memory bounds the frames that it holds. It may be zero.
@@ -61,8 +63,8 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 	if options.Seeds, err = transport.ParseSeeds(options.Seeds); err != nil {
 		return nil, err
 	}
-	if options.Hold < 0 {
-		return nil, fmt.Errorf("the hold is negative: %v", options.Hold)
+	if hold := min(options.Hold, options.WriteHold); hold < 0 {
+		return nil, fmt.Errorf("the hold is negative: %v", hold)
 	}
 	d := &Dispatcher{started: time.Now().Add(-time.Second), found: make(chan struct{}), stopped: make(chan struct{})}
 	memory := cmp.Or(options.Memory, budget.ForGateway(defaultMemory).Network)
@@ -72,8 +74,9 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 	if d.network, err = transport.New(network, d.loop.Deliver); err != nil {
 		return nil, err
 	}
-	d.router = router.New(router.Options{Session: cluster.NodeID(rand.Uint64() | 1), Seeds: options.Seeds, Hold: options.Hold, Zone: cluster.ZoneID(options.Zone)},
-		d.network, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	d.router = router.New(router.Options{
+		Session: cluster.NodeID(rand.Uint64() | 1), Seeds: options.Seeds, Hold: options.Hold, WriteHold: options.WriteHold, Zone: cluster.ZoneID(options.Zone),
+	}, d.network, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	go d.run()
 	if err := d.awaitSpec(ctx); err != nil {
 		d.Close()
@@ -118,6 +121,12 @@ func (d *Dispatcher) Submit(calls ...router.Call) {
 	}
 }
 
+// GiveUp is router.Router.GiveUp. It comes after the calls already submitted, and before any that follow.
+func (d *Dispatcher) GiveUp(t *router.Ticket) { d.loop.Post(router.Call{Ticket: t}) }
+
+// givesUp reports whether an item of the loop's mail is from GiveUp. The two share a queue to keep their order.
+func givesUp(c router.Call) bool { return c.Done == nil }
+
 func refuse(calls []router.Call, err error) {
 	for _, c := range calls {
 		c.Done(router.Result{Err: err})
@@ -134,7 +143,7 @@ func (d *Dispatcher) Close() error {
 func (d *Dispatcher) run() {
 	left := d.loop.Run(d.step)
 	d.router.Close()
-	refuse(left, errClosed)
+	refuse(slices.DeleteFunc(left, givesUp), errClosed)
 	close(d.stopped)
 }
 
@@ -144,7 +153,11 @@ func (d *Dispatcher) step(now time.Time, mail *loop.Mail[router.Call]) time.Time
 		d.router.Receive(f)
 	}
 	for _, c := range mail.Calls {
-		d.router.Submit(c)
+		if givesUp(c) {
+			d.router.GiveUp(c.Ticket)
+		} else {
+			d.router.Submit(c)
+		}
 	}
 	wake := d.router.Flush()
 	d.watchReach(now, mail.Frames)

@@ -10,7 +10,10 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-const errNoAuth resp.Error = "NOAUTH Authentication required."
+const (
+	errNoAuth    resp.Error = "NOAUTH Authentication required."
+	errSplitMSET resp.Error = "CROSSSLOT MSET across hash tags would not be atomic: give the keys one {tag}, send a SET for each, or start the gateway with --split-mset"
+)
 
 var okReply = []byte(resp.OK)
 
@@ -126,6 +129,9 @@ func (c *session) forward(spec *command.Spec, args command.Args) error {
 	case "mget":
 		kind = listed
 	case "mset":
+		if !c.server.SplitMSET {
+			return errSplitMSET
+		}
 		kind = agreed
 	}
 	one := append(make(command.Args, 0, 1+step), args[0])

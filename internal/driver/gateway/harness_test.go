@@ -43,7 +43,7 @@ func target(t testing.TB) string {
 	if *running != "" {
 		return *running
 	}
-	addr, _ := start(t, commandtest.NewCluster(256), Options{AllowFlush: true})
+	addr, _ := start(t, commandtest.NewCluster(256), Options{AllowFlush: true, SplitMSET: true})
 	return addr
 }
 

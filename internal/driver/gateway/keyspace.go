@@ -34,29 +34,47 @@ func (c *session) setDB(db command.DB) {
 	c.labels.db = db
 }
 
-// call sends a body to a shard and waits. To keep order, settle the pipeline first.
-func (s *server) call(shard cluster.ShardID, write bool, body []byte) ([]byte, error) {
+// start submits a call, and returns where its result will be.
+func (s *server) start(call router.Call) <-chan router.Result {
 	done := make(chan router.Result, 1)
-	s.backend.Submit(router.Call{Shard: shard, Write: write, Body: body, Done: func(r router.Result) { done <- r }})
-	result := <-done
-	return result.Body, result.Err
+	call.Done = func(r router.Result) { done <- r }
+	s.backend.Submit(call)
+	return done
 }
 
-// keyspace asks shards with call.
-func (s *server) keyspace() command.Keyspace {
+// keyspaceOver returns a keyspace that makes its calls through a function.
+func (s *server) keyspaceOver(call func(router.Call) router.Result) command.Keyspace {
 	return command.Keyspace{Spec: s.spec, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
-		reply, err := s.call(shard, write, command.Body(args))
-		if err != nil {
-			return resp.Value{}, err
+		result := call(router.Call{Shard: shard, Write: write, Body: command.Body(args)})
+		if result.Err != nil {
+			return resp.Value{}, result.Err
 		}
-		return command.Reply(reply)
+		return command.Reply(result.Body)
 	}}
 }
 
+// keyspace is for stored scripts. Storing one changes no key, so it
+// has a tag of its own, and holds up no key if its outcome is unknown.
+func (s *server) keyspace() command.Keyspace {
+	const scriptsTag = 1
+	return s.keyspaceOver(func(call router.Call) router.Result {
+		if call.Write {
+			call.Tag = scriptsTag
+		}
+		return <-s.start(call)
+	})
+}
+
 // keyspace waits for the connection's earlier commands, and returns its database.
-func (c *session) keyspace() command.Keyspace {
+func (c *session) keyspace() command.Keyspace { return c.keysOfTag(0) }
+
+// keysOfTag is keyspace for commands on one hash tag.
+func (c *session) keysOfTag(tag uint64) command.Keyspace {
 	c.pipe.settle()
-	k := c.server.keyspace()
+	k := c.server.keyspaceOver(func(call router.Call) router.Result {
+		call.Tag = tag
+		return c.pipe.call(call)
+	})
 	k.DB = c.tx.db
 	return k
 }

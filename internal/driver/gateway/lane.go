@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -32,6 +31,7 @@ type lane struct {
 	write     bool // whether the call in flight is a write
 	scheduled bool
 	sentAt    time.Duration // since the server started
+	ticket    router.Ticket
 	done      func(router.Result)
 }
 
@@ -73,7 +73,7 @@ func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
 			}
 			body := l.takeRun(next && (l.ops[0].large || p.server.finishes(lightBytes)))
 			l.sentAt = now
-			calls = append(calls, router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Bucket: wire.BucketOf(l.hash), Body: body, Done: l.done})
+			calls = append(calls, router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Tag: l.hash, Ticket: &l.ticket, Body: body, Done: l.done})
 		}
 	}
 	p.ready = p.ready[:0]
@@ -140,16 +140,25 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	default:
 		p.distribute(l, bytes.Clone(result.Body)) // or it would pin its whole frame
 	}
-	if p.left {
-		for _, o := range l.ops {
-			if o.reply == nil {
-				p.answer(o, p.server.failure(errLeft))
-			}
-		}
+	l.ops, l.sent = slices.DeleteFunc(l.ops, (*op).answered), 0
+	if p.hungUp {
+		p.dropRefused(l)
 	}
-	l.ops, l.sent = slices.DeleteFunc(l.ops, func(o *op) bool { return o.reply != nil }), 0
 	p.schedule(l)
 	p.send()
+}
+
+func (o *op) answered() bool { return o.reply != nil }
+
+// dropRefused answers the commands of a lane that are not in flight, and no longer may be.
+func (p *pipeline) dropRefused(l *lane) {
+	for _, o := range l.ops[l.sent:] {
+		if p.refuses(o) {
+			p.answer(o, p.server.failure(errLeft))
+		}
+	}
+	l.ops = slices.DeleteFunc(l.ops, (*op).answered)
+	p.schedule(l)
 }
 
 // putOff handles a call that had no effect, and whose reply there is no room for.

@@ -66,8 +66,11 @@ type pipeline struct {
 	writing int // bytes that the writer has taken
 
 	held, reported int // bytes
-	// left means that the client has closed its end, so no more is sent for it.
-	left bool
+	// hungUp means that the client has closed its end, so no more writes are sent for it.
+	// left means that the reader has come to that end too, or cannot be answered, so nothing is.
+	hungUp, left bool
+	// ticket is for the calls outside the lanes, of which there is one at a time.
+	ticket router.Ticket
 	// ended means that no more replies will come, and broken that none can be written.
 	ended, broken bool
 
@@ -163,7 +166,7 @@ func (p *pipeline) add(o op) {
 	p.await(p.crowded)
 	switch {
 	case o.reply != nil:
-	case p.left:
+	case p.refuses(&o):
 		o.reply = p.server.failure(errLeft)
 	case !p.server.finishes(len(o.body)):
 		o.reply = p.server.failure(errOverloaded)
@@ -255,19 +258,49 @@ func (p *pipeline) takeOutput(written []byte) []byte {
 	return out
 }
 
-// abandon refuses all commands that were not sent. The client has left, and may
-// already have sent them again on another connection.
+// refuses reports whether a command that was not yet sent comes too late.
+func (p *pipeline) refuses(o *op) bool { return p.left || (p.hungUp && o.write) }
+
+// giveUpWrites keeps the connection's writes from landing after any command that is submitted from now on.
+// The client has closed its end, and may have gone on with another connection. If it
+// has only finished sending, it still gets its replies.
+func (p *pipeline) giveUpWrites() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.hangUp()
+}
+
+// abandon also refuses the reads that were not sent. Broken means that no reply can be written.
 func (p *pipeline) abandon(broken bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.left, p.broken = true, p.broken || broken
+	p.hangUp()
+}
+
+func (p *pipeline) hangUp() {
+	p.hungUp = true
+	p.server.backend.GiveUp(&p.ticket)
 	for _, l := range p.lanes {
-		for _, o := range l.ops[l.sent:] {
-			p.answer(o, p.server.failure(errLeft))
+		if l.sent > 0 && l.write {
+			p.server.backend.GiveUp(&l.ticket)
 		}
-		l.ops = l.ops[:l.sent]
+		p.dropRefused(l)
 	}
-	p.advance()
+	p.send()
+}
+
+// call sends a call outside the lanes and waits for it. To keep order, settle the pipeline first.
+func (p *pipeline) call(call router.Call) router.Result {
+	call.Ticket = &p.ticket
+	p.mu.Lock()
+	if p.hungUp && call.Write {
+		p.mu.Unlock()
+		return router.Result{Err: errLeft}
+	}
+	done := p.server.start(call)
+	p.mu.Unlock()
+	return <-done
 }
 
 // end lets the writer finish, once every command is answered.

@@ -98,7 +98,7 @@ func TestAStalledShardHoldsRepliesButNotOtherKeys(t *testing.T) {
 }
 
 func TestLargeRepliesWaitTheirTurnAndApplyOnce(t *testing.T) {
-	addr, _ := start(t, commandtest.NewCluster(16), Options{})
+	addr, _ := start(t, commandtest.NewCluster(16), Options{SplitMSET: true})
 	p, big := dial(t, addr), strings.Repeat("v", command.MaxValueBytes)
 	p.do("mset", "{a}", big, "b", big)
 	p.send("incr {a}n", "get b", "getdel {a}", "incr {a}n", "mget b {a} b", "strlen b")
@@ -116,7 +116,7 @@ func TestFailuresSayWhatMayHaveHappened(t *testing.T) {
 			return failed(router.ErrUnknown)
 		}
 		return apply()
-	}), Options{})
+	}), Options{SplitMSET: true})
 	p := dial(t, addr)
 	for _, tt := range [][2]string{
 		{"get down", "-NOTAPPLIED"}, {"set down 1", "-NOTAPPLIED"}, {"set lost 1", "-UNKNOWN"}, {"get lost", "-NOTAPPLIED"},
@@ -130,6 +130,12 @@ func TestFailuresSayWhatMayHaveHappened(t *testing.T) {
 	p.expect("nil", "-NOTAPPLIED", "nil")
 	p.send("watch parked", "multi", "get parked", "exec")
 	p.expect("-NOTAPPLIED", "+OK", "+QUEUED", "-EXECABORT")
+}
+
+func TestAnMSETAcrossTagsIsRefusedWhole(t *testing.T) {
+	p := connect(t, Options{})
+	p.send("mset a 1 b 2", "exists a b", "mset {t}a 1 {t}b 2", "mget {t}a {t}b a")
+	p.expect("-CROSSSLOT MSET across hash tags", "0", "+OK", "*[$1 $2 nil]")
 }
 
 func TestCommandsNotYetSentAreDroppedOnDisconnect(t *testing.T) {

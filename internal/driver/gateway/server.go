@@ -28,6 +28,10 @@ const (
 	DefaultMemory     = 1 << 30
 )
 
+// DefaultWriteHold is how long a gateway should have a write tried. It outlasts the 2 s for which a shard may be
+// unavailable, and ends before the 3 s after which go-redis would send the write again as a new one.
+const DefaultWriteHold = 2500 * time.Millisecond
+
 const (
 	// drainLimit is how long a stopping gateway waits for its clients.
 	drainLimit = 15 * time.Second
@@ -41,6 +45,8 @@ type Backend interface {
 	Spec() cluster.Spec
 	// Submit neither blocks nor calls Done itself.
 	Submit(calls ...router.Call)
+	// GiveUp is router.Router.GiveUp, in order with Submit. It does not block.
+	GiveUp(*router.Ticket)
 }
 
 // Options configure a gateway.
@@ -51,6 +57,8 @@ type Options struct {
 	TLS *tls.Config
 	// AllowFlush turns on FLUSHALL, FLUSHDB and KEYS.
 	AllowFlush bool
+	// SplitMSET runs an MSET across hash tags key by key, where it would be refused.
+	SplitMSET bool
 	// Successor is the address that clients who ask are sent to when this gateway stops.
 	Successor  string
 	MaxClients int
@@ -87,6 +95,7 @@ type server struct {
 	addr    net.Addr
 	started time.Time
 	scripts *scriptCache
+	hangups *hangups
 
 	calls     atomic.Int64 // in flight
 	held      atomic.Int64 // bytes, as the pipelines last reported them
@@ -127,8 +136,13 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 		o.MaxClients = most
 		o.Log.Info("memory limits the number of clients", "max_clients", most)
 	}
+	watch, err := newHangups()
+	if err != nil {
+		return fmt.Errorf("watch for closed connections: %w", err)
+	}
+	defer watch.close()
 	s := &server{
-		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), counts: newCommandCounts(),
+		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), counts: newCommandCounts(), hangups: watch,
 		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{},
 	}
 	s.registerMetrics()
@@ -160,6 +174,11 @@ func (s *server) admit(conn net.Conn) *session {
 		return nil
 	}
 	s.lastID++
+	if err := s.hangups.watch(conn, s.lastID); err != nil {
+		s.Log.Warn("cannot watch a client's connection", "error", err)
+		conn.Close()
+		return nil
+	}
 	c := newSession(s, s.lastID, conn)
 	if c.pipe.lean = s.roomyLeft == 0; !c.pipe.lean {
 		s.roomyLeft--

@@ -113,7 +113,23 @@ func (c *session) readCommands() (left bool) {
 		if err := c.reader.Fill(c.conn); err != nil {
 			return !errors.Is(err, os.ErrDeadlineExceeded)
 		}
+		c.noticeHangups()
 	}
+}
+
+// noticeHangups gives up the writes of every other connection that its client has closed. What was
+// just read may be from such a client, and the old connection's own reader may not run for a while.
+func (c *session) noticeHangups() {
+	s := c.server
+	s.hangups.each(c.id, func(id int64) {
+		s.mu.Lock()
+		other := s.sessions[id]
+		s.mu.Unlock()
+		if other != nil {
+			other.pipe.giveUpWrites()
+			s.hangups.forget(other.socket) // only now, or a third reader could get ahead
+		}
+	})
 }
 
 func (c *session) handleBuffered() {

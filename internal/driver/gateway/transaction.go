@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -92,7 +93,9 @@ func (c *session) exec(command.Args) ([]byte, error) {
 	// The database of the next command depends on whether the transaction runs.
 	c.pipe.settle()
 	body := command.Append(command.AppendHeader(nil, c.proto, command.Whole), t.db.In(args)...)
-	reply, err := c.server.call(c.server.spec.ShardOf(t.place.Hash()), t.write, body)
+	tag := t.place.Hash()
+	result := c.pipe.call(router.Call{Shard: c.server.spec.ShardOf(tag), Tag: tag, Write: t.write, Body: body})
+	reply, err := result.Body, result.Err
 	switch v, _, _ := resp.Parse(reply); v.Kind {
 	case resp.Array:
 		c.setDB(*t.selects)
@@ -132,7 +135,7 @@ func (c *session) watchKey(key []byte) error {
 	if c.tx.place.Detach(); !together {
 		return command.ErrCrossSlot
 	}
-	token, err := c.keyspace().Watch(key)
+	token, err := c.keysOfTag(c.tx.place.Hash()).Watch(key)
 	if err == nil {
 		err = c.grow(1, len(token))
 	}

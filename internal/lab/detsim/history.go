@@ -28,6 +28,9 @@ type operation struct {
 	reply   string
 	err     error
 	then    func()
+	// ticket is how its caller gives it up, and givenUp says that it has.
+	ticket  router.Ticket
+	givenUp bool
 	// punctual says that it must not see a key that has expired.
 	punctual bool
 }
@@ -92,10 +95,10 @@ func (k *key) linearizable(until int64) check.Verdict {
 			call.Commands = append(call.Commands, slices.Delete(words, 1, 2))
 		}
 		if op.err != nil {
-			// It may land late, but not after its session's next write to the key.
+			// It may land late, but not after its session's next write or read of the key.
 			call.Outcome, call.Returned = check.Unknown, check.Never
 			for _, later := range k.history[i+1:] {
-				if later.session == op.session && later.called > op.returned && later.writes() && later.err == nil {
+				if later.session == op.session && later.called > op.returned && later.err == nil {
 					call.Returned = min(call.Returned, later.returned)
 				}
 			}

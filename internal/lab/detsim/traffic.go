@@ -24,6 +24,8 @@ const (
 
 var errGatewayKilled = fmt.Errorf("gateway killed: %w", router.ErrUnknown)
 
+var errGaveUp = fmt.Errorf("the caller gave up: %w", router.ErrUnknown)
+
 // gateway is a host that runs a router.
 type gateway struct {
 	host
@@ -70,7 +72,7 @@ func (w *world) startTraffic() {
 		fail("a gateway never found the cluster", "")
 	}
 	for i := range w.setup.clients {
-		w.runClient(w.gateways[i%gateways], nil)
+		w.runClient(&client{gateway: w.gateways[i%gateways], impatient: i%3 == 1}, nil)
 	}
 }
 
@@ -97,9 +99,15 @@ func (w *world) bootGateway(g *gateway) {
 	p.step()
 }
 
+// client is an application's thread. An impatient one gives its writes a timeout.
+type client struct {
+	*gateway
+	impatient bool
+}
+
 // runClient sends one request after another. They come in bursts on one key,
 // with gaps in which a shard can fall quiet.
-func (w *world) runClient(g *gateway, last *key) {
+func (w *world) runClient(c *client, last *key) {
 	k, wait := last, w.between(0, 2*time.Millisecond)
 	if k == nil || w.chance(0.4) {
 		k, wait = pick(w, w.traffic.keys...), w.between(0, w.setup.thinkTime)
@@ -108,11 +116,29 @@ func (w *world) runClient(g *gateway, last *key) {
 		switch {
 		case w.traffic.stopped:
 		case w.traffic.resting:
-			w.runClient(g, nil)
+			w.runClient(c, nil)
 		default:
-			w.submit(g, k, w.drawCommand(k), func() { w.runClient(g, k) })
+			op := w.submit(c.gateway, k, w.drawCommand(k), func() { w.runClient(c, k) })
+			if c.impatient && op.writes() {
+				timeout := w.between(0, pick(w, 2*w.setup.networkDelay, 100*time.Millisecond, time.Second))
+				w.after(timeout, func() { w.giveUp(c.gateway, op) })
+			}
 		}
 	})
+}
+
+// giveUp ends a write as its caller sees it, unless it has been answered. The router hears of that
+// in order with the calls, as it does from a dispatcher.
+func (w *world) giveUp(g *gateway, op *operation) {
+	if op.returned != 0 {
+		return
+	}
+	op.givenUp = true
+	w.record(op, router.Result{Err: errGaveUp})
+	w.reached["client: gave up a write"]++
+	w.tracef(&g.host, op.key.shard, "gives up %v", op)
+	g.process.post(func() { g.router.GiveUp(&op.ticket) })
+	op.then()
 }
 
 // begin enters a call in its key's history.
@@ -129,7 +155,7 @@ func (w *world) submit(g *gateway, k *key, c request, then func()) *operation {
 	g.pending = append(g.pending, op)
 	w.tracef(&g.host, k.shard, "calls %v", c.words(k.name))
 	g.process.post(func() {
-		g.router.Submit(router.Call{Shard: k.shard, Write: c.writes(), Bucket: wire.BucketOf(cluster.Hash([]byte(k.name))), Body: c.body(k.name), Done: func(r router.Result) {
+		g.router.Submit(router.Call{Shard: k.shard, Write: c.writes(), Tag: cluster.Hash([]byte(k.name)), Ticket: &op.ticket, Body: c.body(k.name), Done: func(r router.Result) {
 			w.complete(g, op, r)
 		}})
 	})
@@ -164,8 +190,14 @@ func (w *world) record(op *operation, r router.Result) {
 }
 
 func (w *world) complete(g *gateway, op *operation, r router.Result) {
-	w.record(op, r)
 	g.pending = slices.DeleteFunc(g.pending, func(other *operation) bool { return other == op })
+	if op.givenUp {
+		if errors.Is(r.Err, router.ErrNotApplied) {
+			op.err = r.Err // so that it must never show
+		}
+		return
+	}
+	w.record(op, r)
 	w.tracef(&g.host, op.key.shard, "returns %v, index %d", op, r.Index)
 	if w.setup.profile == steady && r.Err != nil {
 		fail("a client saw an error in an announced wave of one pool", "shard %d: %v", op.key.shard, op)

@@ -22,7 +22,8 @@ blocks, such as ~BLPOP~, an error that says so.
 [Clients](clients.md) lists what differs.
 
 The keys of one command must share a hash tag, as ~{u7}:cart~ and ~{u7}:order~ do, unless the command is marked
-*any keys*. That kind is atomic for keys that share a tag, and otherwise key by key.
+*any keys*. That kind is atomic for keys that share a tag, and otherwise key by key. But a gateway
+refuses an ~MSET~ across tags unless it has ~--split-mset~.
 A gateway refuses the commands marked *off by default* unless it has ~--allow-flush~.
 
 ## Limits

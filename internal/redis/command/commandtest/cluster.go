@@ -114,6 +114,9 @@ func (c *Cluster) Submit(calls ...router.Call) {
 	}()
 }
 
+// GiveUp does nothing: a call here has one attempt.
+func (c *Cluster) GiveUp(*router.Ticket) {}
+
 func (c *Cluster) apply(call router.Call) router.Result {
 	c.locks[call.Shard].Lock()
 	defer c.locks[call.Shard].Unlock()

@@ -1,0 +1,182 @@
+package router
+
+import (
+	"maps"
+	"math"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// A write is given up when its caller stops waiting for it, or when it ends as ErrUnknown. An attempt
+// may then still be on its way, so later calls on its tag wait until it cannot land after them:
+//
+//   - A write waits until the shard's Floor has passed it. The entry that holds the later write then bars it.
+//   - A read also waits until some write with such a Floor is saved, and has an empty one sent for that.
+//
+// docs/replication.md has the argument.
+
+// maxFencedTags bounds the tags that a router keeps apart. Beyond it, a write is fenced as if it had no tag.
+const maxFencedTags = 1 << 16
+
+// Ticket names the latest call that carried it. Only the router's thread may touch its contents.
+type Ticket struct{ seq uint64 }
+
+// fence is a shard's writes that were given up and may yet land, and the calls that wait for them.
+type fence struct {
+	byTag map[uint64]givenUp
+	// last is the highest Seq in byTag.
+	last uint64
+	// deadline is the latest of the writes'. A shard keeps a Floor only until the deadline
+	// of the write that brought it, so no later write may have an earlier one.
+	deadline cluster.Millis
+	// savedFloor is the highest Floor of a write that has succeeded.
+	savedFloor uint64
+	waiting    queue
+	// emptyWrite is in flight to raise savedFloor, or nil.
+	emptyWrite *call
+	// due means that the shard is in Router.fencesDue.
+	due bool
+}
+
+// givenUp has the highest Seq of a tag's writes that were given up, and of those among them that ended as ErrUnknown.
+type givenUp struct{ last, unknown uint64 }
+
+// floor returns the Seq of the shard's oldest unfinished write, or else a number above every Seq.
+func (s *shard) floor() uint64 {
+	if c := s.writes.first; c != nil {
+		return c.seq
+	}
+	return math.MaxUint64
+}
+
+// GiveUp says that the caller of a write no longer waits for it. The write gets no further attempt,
+// and never lands after a call on its tag that is submitted from now on. Its Done is still called.
+func (r *Router) GiveUp(t *Ticket) {
+	c := r.calls[t.seq]
+	switch {
+	case c == nil || !c.Write:
+	case c.peer == nil:
+		r.fail(c, callerLeft)
+	default:
+		// The answer to this attempt is the cheapest way to settle it.
+		c.givenUp = true
+		r.raiseFence(c, givenUp{last: c.seq})
+	}
+}
+
+const callerLeft = "its caller stopped waiting"
+
+func (r *Router) raiseFence(c *call, add givenUp) {
+	s := &r.shards[c.Shard]
+	if s.fence == nil {
+		s.fence = &fence{byTag: map[uint64]givenUp{}}
+	}
+	f, tag := s.fence, c.Tag
+	if _, known := f.byTag[tag]; !known && r.fencedTags >= maxFencedTags {
+		tag = 0
+	}
+	was, known := f.byTag[tag]
+	if !known {
+		r.fencedTags++
+	}
+	f.byTag[tag] = givenUp{max(was.last, add.last), max(was.unknown, add.unknown)}
+	f.last, f.deadline = max(f.last, c.seq), max(f.deadline, c.deadline)
+}
+
+// on returns the writes that may change a tag's keys.
+func (f *fence) on(tag uint64) givenUp {
+	own, untagged := f.byTag[tag], f.byTag[0]
+	return givenUp{max(own.last, untagged.last), max(own.unknown, untagged.unknown)}
+}
+
+// awaited returns the Seq of the last write that a new call must not overtake, or zero.
+func (f *fence) awaited(c *call) uint64 {
+	switch {
+	case f == nil || c.empty():
+		return 0
+	case c.Write && c.Tag == 0:
+		return f.last
+	}
+	return f.on(c.Tag).last
+}
+
+// bars reports whether the write with a Seq can no longer land. Zero is no write.
+func (f *fence) bars(seq uint64) bool { return seq == 0 || seq < f.savedFloor }
+
+// passes reports whether a call may go ahead.
+func (s *shard) passes(c *call) bool {
+	return s.floor() > c.awaits && (c.Write || s.fence.bars(min(c.awaits, s.fence.on(c.Tag).unknown)))
+}
+
+func (r *Router) awaitFence(c *call) {
+	f := r.shards[c.Shard].fence
+	c.obstacle, c.fence = fenced, f
+	f.waiting.push(placeLink, c)
+	r.reviewSoon(c.Shard)
+}
+
+// noteEnd takes in how a write has ended.
+func (r *Router) noteEnd(c *call, succeeded bool) {
+	if !succeeded && c.mayApply() && !c.empty() {
+		r.raiseFence(c, givenUp{c.seq, c.seq})
+	}
+	f := r.shards[c.Shard].fence
+	if f == nil {
+		return
+	}
+	if succeeded {
+		f.savedFloor = max(f.savedFloor, c.floor)
+	}
+	if f.emptyWrite == c {
+		f.emptyWrite = nil
+	}
+	r.reviewSoon(c.Shard)
+}
+
+func (r *Router) reviewSoon(id cluster.ShardID) {
+	if f := r.shards[id].fence; !f.due {
+		f.due, r.fencesDue = true, append(r.fencesDue, id)
+	}
+}
+
+func (r *Router) reviewFences() {
+	// A call that is let through may fail at once, and so lengthen the list.
+	for i := 0; i < len(r.fencesDue); i++ {
+		r.reviewFence(r.fencesDue[i])
+	}
+	r.fencesDue = r.fencesDue[:0]
+}
+
+// reviewFence lets through the calls that need wait no longer, and forgets the writes that are settled.
+func (r *Router) reviewFence(id cluster.ShardID) {
+	s := &r.shards[id]
+	f, wantsWrite := s.fence, false
+	f.due = false
+	for c := f.waiting.first; c != nil; {
+		next := c.links[placeLink].next
+		if s.passes(c) {
+			c.detach()
+			r.start(c)
+		} else if s.floor() > c.awaits {
+			wantsWrite = true
+		}
+		c = next
+	}
+	if wantsWrite && f.emptyWrite == nil {
+		f.emptyWrite = r.open(emptyWrite(id))
+		r.start(f.emptyWrite)
+	}
+	r.fencedTags -= len(f.byTag)
+	maps.DeleteFunc(f.byTag, func(_ uint64, g givenUp) bool { return s.floor() > g.last && f.bars(g.unknown) })
+	r.fencedTags += len(f.byTag)
+	if len(f.byTag) == 0 && !f.due {
+		s.fence = nil
+	}
+}
+
+// emptyWrite changes nothing, but brings its Floor into a shard's log.
+func emptyWrite(id cluster.ShardID) Call {
+	return Call{Shard: id, Write: true, Done: func(Result) {}}
+}
+
+func (c *call) empty() bool { return c.Write && len(c.Body) == 0 }

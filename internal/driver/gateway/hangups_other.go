@@ -1,0 +1,18 @@
+//go:build !linux
+
+package gateway
+
+import "net"
+
+// Gateways run on Linux. Elsewhere a closed connection is noticed only by its own reader.
+type hangups struct{}
+
+func newHangups() (*hangups, error) { return &hangups{}, nil }
+
+func (*hangups) close() {}
+
+func (*hangups) watch(net.Conn, int64) error { return nil }
+
+func (*hangups) forget(net.Conn) {}
+
+func (*hangups) each(int64, func(int64)) {}
