@@ -55,9 +55,6 @@ var mutants = []struct {
 	{"a write that overtakes one that was given up", notLinearizable, []edit{
 		{"core/router/fence.go", "return s.floor() > c.awaits && (c.Write ||", "return c.Write || s.floor() > c.awaits && (c.Write ||"},
 	}},
-	{"a read that does not wait for its fence to be saved", notLinearizable, []edit{
-		{"core/router/fence.go", "return seq == 0 || seq < f.savedFloor", "return true"},
-	}},
 	{"a request that takes the session of the node that passed it on", notLinearizable, []edit{
 		{"core/replica/requests.go", "from: cmp.Or(w.Trail.Origin(), from)", "from: cmp.Or(from, w.Trail.Origin())"},
 	}},

@@ -94,6 +94,12 @@ var scriptedMutants = []struct {
 	{"a leader read of a write that is not saved", story("gate_is_stricter_than_commit", "GET k: new, by a leader read"),
 		edit{"core/replica/readindex.go", "t.reply, t.lastWrite)", "t.reply, 0)"}},
 
+	// Writes that were given up.
+	{"a read that does not wait for its fence to be saved", catcher{"router", "TestOnlyItsOwnTagWaitsForAFence", "want not applied"},
+		edit{"core/router/fence.go", "return seq == 0 || seq < f.savedFloor", "return true"}},
+	{"a fence that is forgotten too soon", catcher{"router", "TestAFenceOutlasts", "the fence ends"},
+		edit{"core/router/call.go", "c.deadline = max(c.deadline, s.fence.deadline)", ""}},
+
 	// Rare bugs.
 	{"a deadline that goes back with the clocks", catcher{"router", "TestADeadlineDoesNotGoBack", "behind the shard's time"},
 		edit{"core/router/call.go", "max(r.agreedTime()+s.lead, r.latest)", "(r.agreedTime() + s.lead)"}},

@@ -34,6 +34,8 @@ type Call struct {
 	Expiry Expiry
 	// Lax lets it see a key that is past its expiry.
 	Lax bool
+	// Bars has the Called of each Unknown call that takes effect before this one or not at all.
+	Bars []int64
 }
 
 // Expiry is the span in which a key vanishes. The zero value is never.
@@ -48,6 +50,8 @@ type state struct {
 	content
 	// now is a time that the order has reached, by taking the key to be expired.
 	now time.Duration
+	// barred has the Bars of the calls so far. It is the same in whatever order they came.
+	barred []int64
 }
 
 func (s state) equal(other state) bool {
@@ -57,6 +61,12 @@ func (s state) equal(other state) bool {
 // step returns the states that a call can leave. With the model, this is the
 // definition of a key's behaviour; the quicker checks are tested against it.
 func (s state) step(c *Call) (next []any) {
+	if c.Outcome == Unknown && slices.Contains(s.barred, c.Called) {
+		return []any{s}
+	}
+	if len(c.Bars) > 0 {
+		s.barred = slices.Concat(s.barred, c.Bars)
+	}
 	try := func(from state) {
 		if c.Outcome == Done && c.End < from.now {
 			return
@@ -66,8 +76,8 @@ func (s state) step(c *Call) (next []any) {
 		}
 		for _, to := range from.after(c) {
 			// Of two states that differ only in now, the one that came first allows more.
-			if !slices.ContainsFunc(next, func(known any) bool { return known.(state).equal(state{to, known.(state).now}) }) {
-				next = append(next, state{to, from.now})
+			if !slices.ContainsFunc(next, func(known any) bool { return known.(state).equal(state{content: to, now: known.(state).now}) }) {
+				next = append(next, state{to, from.now, s.barred})
 			}
 		}
 	}

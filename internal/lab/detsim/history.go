@@ -81,6 +81,7 @@ func (k *key) check() {
 // linearizable checks the history as it stood at a reading of the traffic's clock.
 func (k *key) linearizable(until int64) check.Verdict {
 	var history []check.Call
+	bars := map[*operation][]int64{}
 	for i, op := range k.history {
 		if op.returned > until {
 			open := *op
@@ -90,7 +91,7 @@ func (k *key) linearizable(until int64) check.Verdict {
 		if op.called > until || errors.Is(op.err, router.ErrNotApplied) || (op.err != nil && !op.writes()) {
 			continue
 		}
-		call := check.Call{Replies: op.replies, Called: op.called, Returned: op.returned, Start: op.start, End: op.end, Expiry: op.expiry(), Lax: !op.punctual}
+		call := check.Call{Replies: op.replies, Called: op.called, Returned: op.returned, Start: op.start, End: op.end, Expiry: op.expiry(), Lax: !op.punctual, Bars: bars[k.history[i]]}
 		for _, words := range op.commands(k.name) {
 			call.Commands = append(call.Commands, slices.Delete(words, 1, 2))
 		}
@@ -98,8 +99,9 @@ func (k *key) linearizable(until int64) check.Verdict {
 			// It may land late, but not after its session's next write or read of the key.
 			call.Outcome, call.Returned = check.Unknown, check.Never
 			for _, later := range k.history[i+1:] {
-				if later.session == op.session && later.called > op.returned && later.err == nil {
+				if later.session == op.session && later.called > op.returned && later.called < call.Returned && later.err == nil {
 					call.Returned = min(call.Returned, later.returned)
+					bars[later] = append(bars[later], op.called)
 				}
 			}
 		}

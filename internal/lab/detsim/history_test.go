@@ -15,10 +15,10 @@ func TestHistoryCheck(t *testing.T) {
 	}
 	get := func(reply string) operation { return operation{request: request{verb: "GET"}, reply: reply} }
 	add := operation{request: request{verb: "INCRBY", value: "5"}, err: router.ErrUnknown}
-	elsewhere := set("b", nil)
-	elsewhere.session = 2
-	readElsewhere := get(null)
-	readElsewhere.session = 2
+	elsewhere := func(op operation) operation {
+		op.session = 2
+		return op
+	}
 	expiring := set("a", nil)
 	expiring.expires = 1500 * time.Millisecond
 
@@ -29,10 +29,11 @@ func TestHistoryCheck(t *testing.T) {
 	}{
 		"stale read":                   {[]operation{set("a", nil), set("b", nil), get("a")}, check.Violated},
 		"refused write shows":          {[]operation{set("a", router.ErrNotApplied), get("a")}, check.Violated},
-		"unknown write lands late":     {[]operation{set("a", router.ErrUnknown), readElsewhere, get("a")}, check.Linearizable},
+		"unknown write lands late":     {[]operation{set("a", router.ErrUnknown), elsewhere(get(null)), get("a")}, check.Linearizable},
 		"after its session's read":     {[]operation{set("a", router.ErrUnknown), get(null), get("a")}, check.Violated},
 		"after its session's next":     {[]operation{set("a", router.ErrUnknown), set("b", nil), get("b"), get("a")}, check.Violated},
-		"after another session's next": {[]operation{set("a", router.ErrUnknown), elsewhere, get("b"), get("a")}, check.Linearizable},
+		"over its session's next":      {[]operation{set("a", router.ErrUnknown), set("b", nil), get("a")}, check.Violated},
+		"after another session's next": {[]operation{set("a", router.ErrUnknown), elsewhere(set("b", nil)), elsewhere(get("b")), get("a")}, check.Linearizable},
 		"write applies twice":          {[]operation{add, get("10")}, check.Violated},
 		"expiry on time":               {[]operation{expiring, get("a"), get(null)}, check.Linearizable},
 		"expiry early":                 {[]operation{expiring, get(null)}, check.Violated},
