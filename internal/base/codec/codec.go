@@ -105,8 +105,9 @@ func (r *Reader) Err() error {
 
 var (
 	// Sorted maps make equal values encode equally.
-	cborEncoder, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
-	cborDecoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 20}.DecMode()
+	cborEncoder, _   = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
+	cborDecoder, _   = cbor.DecOptions{MaxArrayElements: 1 << 20}.DecMode()
+	strictDecoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 20, ExtraReturnErrors: cbor.ExtraDecErrorUnknownField}.DecMode()
 )
 
 // Opaque is bytes that are passed on unread. Unlike a slice, it can be compared.
@@ -125,6 +126,15 @@ func Marshal(v any) []byte {
 // Unmarshal decodes what Marshal wrote.
 func Unmarshal(b []byte, v any) error {
 	if err := cborDecoder.Unmarshal(b, v); err != nil {
+		return fmt.Errorf("decode %T: %w", v, err)
+	}
+	return nil
+}
+
+// UnmarshalStrict is Unmarshal for what will be encoded again, and so must lose nothing:
+// it refuses a field that v does not have, at any depth. A field that was ever stored must stay.
+func UnmarshalStrict(b []byte, v any) error {
+	if err := strictDecoder.Unmarshal(b, v); err != nil {
 		return fmt.Errorf("decode %T: %w", v, err)
 	}
 	return nil

@@ -35,12 +35,13 @@ type identity struct {
 func loadIdentity(contents disk.Contents, machine cluster.Machine) (identity, error) {
 	var id identity
 	if contents.Identity != nil {
-		// Another format's fields may not fit these, and that is no damage.
-		if err := codec.Unmarshal(contents.Identity, &id); err != nil && (id.Format == 0 || id.Format == identityFormat) {
-			return id, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+		// It has passed the disk's checksum, so whatever does not fit is no damage.
+		err := codec.UnmarshalStrict(contents.Identity, &id)
+		if err == nil && id.Format != identityFormat {
+			err = fmt.Errorf("format %d", id.Format)
 		}
-		if id.Format != identityFormat {
-			return id, fmt.Errorf("the data directory has identity format %d and this build reads %d: run the release that wrote it", id.Format, identityFormat)
+		if err != nil {
+			return id, fmt.Errorf("the node's identity is from a later release (%w): run the release that wrote it", err)
 		}
 	}
 	if id.Spec.ID == 0 && len(contents.States) > 0 {

@@ -34,12 +34,13 @@ type State struct {
 // DecodeState parses a stored or copied state.
 func DecodeState(b []byte) (State, error) {
 	var s State
-	// A later format's fields may not fit these.
-	if err := codec.Unmarshal(b, &s); err != nil && s.Format <= stateFormat {
-		return State{}, err
+	// It has passed a checksum, so whatever does not fit is no damage.
+	err := codec.UnmarshalStrict(b, &s)
+	if err == nil && s.Format != stateFormat {
+		err = fmt.Errorf("format %d", s.Format)
 	}
-	if s.Format != stateFormat {
-		return State{}, fmt.Errorf("replica format %d, but this build reads %d: run a newer release", s.Format, stateFormat)
+	if err != nil {
+		return State{}, fmt.Errorf("the replica is from a later release (%w): run a newer release", err)
 	}
 	if s.Applied == 0 || s.AppliedTerm == 0 {
 		return State{}, fmt.Errorf("replica at no log position: %w", codec.ErrMalformed)
