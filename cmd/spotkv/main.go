@@ -19,17 +19,18 @@ type commands struct {
 	Init    initCommand    `cmd:"" help:"Found a cluster of the nodes that wait at a seed."`
 
 	// Operating one.
-	Status  statusCommand  `cmd:"" help:"Show the state of the shards and machines."`
-	Locate  locateCommand  `cmd:"" help:"Show which machines hold a key."`
-	Wait    waitCommand    `cmd:"" help:"Wait until every shard is healthy."`
-	Drain   drainCommand   `cmd:"" help:"Move every replica off a machine."`
-	Recover recoverCommand `cmd:"" help:"Rebuild shards whose majority is lost for good."`
-	Backup  backupCommand  `cmd:"" help:"Copy a running cluster's data to a directory or to S3."`
-	Restore restoreCommand `cmd:"" help:"Check a backup, and write it into a cluster."`
-	Import  importCommand  `cmd:"" help:"Check an RDB file from Redis or Valkey, and write it into a cluster."`
-	Export  exportCommand  `cmd:"" help:"Copy a running cluster's keys to an RDB file."`
-	Secret  secretCommand  `cmd:"" help:"Generate the secret that protects a cluster."`
-	Version versionCommand `cmd:"" help:"Show the release."`
+	Status   statusCommand   `cmd:"" help:"Show the state of the shards and machines."`
+	Locate   locateCommand   `cmd:"" help:"Show which machines hold a key."`
+	Wait     waitCommand     `cmd:"" help:"Wait until every shard is healthy."`
+	Drain    drainCommand    `cmd:"" help:"Move every replica off a machine."`
+	Recover  recoverCommand  `cmd:"" help:"Rebuild shards whose majority is lost for good."`
+	Backup   backupCommand   `cmd:"" help:"Copy a running cluster's data to a directory or to S3."`
+	Restore  restoreCommand  `cmd:"" help:"Check a backup, and write it into a cluster."`
+	Import   importCommand   `cmd:"" help:"Check an RDB file from Redis or Valkey, and write it into a cluster."`
+	Export   exportCommand   `cmd:"" help:"Copy a running cluster's keys to an RDB file."`
+	Precheck precheckCommand `cmd:"" help:"Check that a stopped node of the first release can be migrated."`
+	Secret   secretCommand   `cmd:"" help:"Generate the secret that protects a cluster."`
+	Version  versionCommand  `cmd:"" help:"Show the release."`
 
 	// Trying one out.
 	Bench   benchCommand   `cmd:"" help:"Measure throughput and latency, checking every answer."`

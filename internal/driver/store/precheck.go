@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +15,15 @@ import (
 
 // migrationSlack is free space beyond the tables: for both manifests, the rounding of files to blocks, and the first log segments.
 const migrationSlack = 16 << 20
+
+// Precheck says why Open could not migrate the directory, and reports false if there is nothing to migrate.
+func (d *Dir) Precheck(log *slog.Logger) (migrates bool, err error) {
+	if format, err := d.readFormat(); err != nil || format != pebbleFormat {
+		return false, err
+	}
+	s := &Store{dir: d, fs: d.fs, options: Options{Log: log, migrationBytes: defaultMigrationBytes}}
+	return true, s.precheck()
+}
 
 // precheck is a dry run of the migration from format 1. It reads every row, and says why the
 // real one could not finish. The first release can still open the directory afterwards.

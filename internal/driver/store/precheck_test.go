@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"path"
 	"strings"
 	"syscall"
@@ -88,6 +89,11 @@ func TestAMigrationThatWouldNotFitLeavesTheDataToTheFirstRelease(t *testing.T) {
 		"the same, with room for all twice": {false, (oldShards + 1) * shardBytes, true},
 	} {
 		on := oldRows(t, c.filePerShard, migrationSlack+c.spare)
+		// With the real size of a step, these few rows go in one.
+		migrates, err := (&Dir{fs: on, path: testDir}).Precheck(slog.New(slog.DiscardHandler))
+		if !migrates || (err == nil) != (c.spare > oldShards*shardBytes) {
+			t.Errorf("%s: the check alone says %v, %v", name, migrates, err)
+		}
 		o, err := tryOpen(t, on, testDir, Options{migrationBytes: 1})
 		if c.fits {
 			must(t, err)
