@@ -42,7 +42,7 @@ func (s *Service) Fetch(source cluster.Machine, request wire.SnapshotRequest, do
 	return cancel
 }
 
-// Copy receives a shard's rows and returns its state. Unlike Fetch it waits, and
+// Receive takes a shard's rows and returns its state. Unlike Fetch it waits, and
 // needs no node. The rows are whole only if there is no error.
 func (s *Service) Receive(ctx context.Context, source cluster.Machine, request wire.SnapshotRequest, sink Sink) ([]byte, error) {
 	for {

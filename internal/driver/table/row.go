@@ -55,12 +55,16 @@ type row struct {
 // parse reads the first of some rows, and returns the others. It reports false if they end too soon.
 func (r *row) parse(f Format, rows []byte) (rest []byte, ok bool) {
 	var lengths rowLengths
-	for i := f.firstLength(); i < len(lengths); i++ {
-		n := 0
-		if lengths[i], n = binary.Uvarint(rows); n <= 0 {
-			return nil, false
+	if f != WholeKeys && len(rows) >= len(lengths) && rows[0]|rows[1]|rows[2] < 0x80 { // a small row, of which a lookup passes many
+		lengths, rows = rowLengths{uint64(rows[0]), uint64(rows[1]), uint64(rows[2])}, rows[len(lengths):]
+	} else {
+		for i := f.firstLength(); i < len(lengths); i++ {
+			n := 0
+			if lengths[i], n = binary.Uvarint(rows); n <= 0 {
+				return nil, false
+			}
+			rows = rows[n:]
 		}
-		rows = rows[n:]
 	}
 	suffixLen, valueLen := lengths[1], max(lengths[2], 1)-1
 	if suffixLen > uint64(len(rows)) || valueLen > uint64(len(rows))-suffixLen {
