@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/spotkv/spotkv/internal/base/cluster"
+
 // Class ranks the work that shares a node's links, disk and processors.
 type Class uint8
 
@@ -16,6 +18,17 @@ const (
 	// Classes is their number.
 	Classes
 )
+
+// ClassOf returns the class of a snapshot for a shard that has some live copies, doomed ones included.
+func ClassOf(u Urgency, live int) Class {
+	switch {
+	case u.Safe < cluster.SavePools, u.Safe == cluster.SavePools && live <= cluster.SavePools:
+		return UrgentRepair
+	case u.Routine():
+		return RoutineMove
+	}
+	return Repair
+}
 
 // Pace tells a node how fast to receive repairs, for the cell's to end in time.
 // The planner repeats it while the node has any to receive.

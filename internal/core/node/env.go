@@ -24,7 +24,6 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/core/replica/wal"
-	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 // Options is what an operator decides about a node.
@@ -51,8 +50,8 @@ type Env struct {
 	Evaluator eval.Pool
 	Rand      *rand.Rand
 	Log       *slog.Logger
-	// Steer passes signals to the node's scheduler, which the Fetcher drives. It is nil if there is none.
-	Steer func(scheduler.Signals)
+	// Steer tells the node's scheduler the pace of repairs, in bytes a second. It is nil if there is none.
+	Steer func(pace float64)
 	// UseFormat tells storage the cluster's format, every few seconds. It may be nil.
 	UseFormat func(cluster.Format)
 	// Packets returns what each connection has sent and lost since it was last called. It may be nil.

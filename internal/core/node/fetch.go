@@ -2,6 +2,8 @@ package node
 
 import (
 	"cmp"
+	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,8 +17,12 @@ const (
 	// maxFetches is how many snapshots of one class or a more urgent one a node receives at
 	// once. The scheduler serves them in turn, so the rest only cover for slow senders.
 	maxFetches = 4
-	// zoneOnlyTime is how long a snapshot that is not urgent tries only the sources that it prefers.
-	zoneOnlyTime = time.Second
+	// zoneOnlyTime is how long a repair that is not urgent tries only the sources that it prefers.
+	// A routine snapshot waits for them while they are busy, and until they have failed it zoneOnlyRounds times.
+	zoneOnlyTime   = time.Second
+	zoneOnlyRounds = 10
+	// busyPause is how long no routine snapshot asks a source that was busy. Otherwise the whole queue would.
+	busyPause = 250 * time.Millisecond
 	// fetchExpiry is how long a snapshot stays wanted without word from a leader.
 	fetchExpiry = 8 * move.OrderInterval
 	// youngFetch is how long a snapshot has little to lose by starting again. It then leaves a source
@@ -26,10 +32,15 @@ const (
 	fetchRetry = 20 * time.Millisecond
 )
 
+// ErrBusy is a Fetcher's error when the source has enough snapshots to send.
+var ErrBusy = errors.New("the source is busy")
+
 // fetches is the node's queue of snapshots to receive.
 type fetches struct {
 	queue []*fetch
 	next  time.Duration
+	// busyUntil has the sources that have lately refused a routine snapshot for that reason.
+	busyUntil map[cluster.NodeID]time.Duration
 }
 
 type fetch struct {
@@ -47,22 +58,16 @@ type fetch struct {
 	started time.Duration
 }
 
-func (f *fetch) class() wire.Class {
-	switch u := f.Urgency; {
-	case u.Safe < cluster.SavePools, u.Safe == cluster.SavePools && len(f.Sources) <= cluster.SavePools:
-		return wire.UrgentRepair
-	case u.Routine():
-		return wire.RoutineMove
-	}
-	return wire.Repair
-}
+func (f *fetch) class() wire.Class { return wire.ClassOf(f.Urgency, len(f.Sources)) }
 
 // onFetch queues a snapshot, or brings its order up to date.
 func (n *Node) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 	q := &n.fetches
-	q.next = 0
 	if i := slices.IndexFunc(q.queue, func(f *fetch) bool { return f.Shard == order.Shard }); i >= 0 {
 		if f := q.queue[i]; order.Replica >= f.Replica {
+			if order.Replica != f.Replica || order.Urgency != f.Urgency || !slices.Equal(order.Sources, f.Sources) {
+				q.next = 0 // most orders only repeat the last, and a long queue gets hundreds a second
+			}
 			f.Fetch, f.ordered = *order, n.now.Mono
 		}
 		return
@@ -74,7 +79,7 @@ func (n *Node) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 		n.out.Shard(n.roster.Contact(leader), &wire.ShardMessage{Kind: wire.Missing, Reject: true, Shard: order.Shard, From: order.Replica, To: order.Leader})
 		return
 	}
-	q.queue = append(q.queue, &fetch{Fetch: *order, ordered: n.now.Mono})
+	q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: n.now.Mono}), 0
 }
 
 func (n *Node) hasRoomFor(bytes int64) bool {
@@ -99,6 +104,8 @@ func (n *Node) tickFetches() time.Duration {
 		}
 		return unwanted && f.cancel == nil
 	})
+	maps.DeleteFunc(q.busyUntil, func(_ cluster.NodeID, until time.Duration) bool { return n.now.Mono >= until })
+	n.steer()
 	slices.SortStableFunc(q.queue, func(a, b *fetch) int {
 		return cmp.Or(cmp.Compare(a.class(), b.class()), a.Urgency.Compare(b.Urgency))
 	})
@@ -137,9 +144,7 @@ func (n *Node) startFetch(f *fetch) {
 	f.tried, f.runsAs = cmp.Or(f.tried, n.now.Mono), f.class()
 	source, ok := n.chooseSource(f)
 	if !ok {
-		f.failed, f.rounds = nil, f.rounds+1
-		f.notBefore = n.now.Mono + min(time.Duration(f.rounds)*fetchRetry, move.OrderInterval)
-		n.fetches.next = n.now.Mono
+		n.putOff(f)
 		return
 	}
 	f.source, f.started = source.ID, n.now.Mono
@@ -151,12 +156,47 @@ func (n *Node) startFetch(f *fetch) {
 				c.Rows.Discard()
 			}
 		}
-		if err != nil && !f.cancelled {
-			n.env.Log.Debug("snapshot failed", "shard", f.Shard, "source", source.Name, "error", err)
-			f.failed = append(f.failed, source.ID)
-		}
-		f.cancel, f.cancelled, n.fetches.next = nil, false, 0
+		n.endFetch(f, &source, err)
 	})
+}
+
+// putOff ends a round in which no source was left to try.
+func (n *Node) putOff(f *fetch) {
+	q, pause := &n.fetches, busyPause
+	if !slices.ContainsFunc(f.Sources, func(id cluster.NodeID) bool { return q.shuns(f, id) }) {
+		f.rounds++
+		pause = min(time.Duration(f.rounds)*fetchRetry, move.OrderInterval)
+	}
+	f.failed, f.notBefore = nil, n.now.Mono+pause
+	q.next = min(q.next, f.notBefore)
+}
+
+// shuns reports whether a snapshot must leave a source alone for now, because that is busy.
+func (q *fetches) shuns(f *fetch, source cluster.NodeID) bool {
+	return f.class() == wire.RoutineMove && q.busyUntil[source] != 0
+}
+
+func (n *Node) endFetch(f *fetch, source *cluster.Machine, err error) {
+	switch q := &n.fetches; {
+	case err == nil || f.cancelled:
+	case f.runsAs == wire.RoutineMove && errors.Is(err, ErrBusy):
+		if q.busyUntil == nil {
+			q.busyUntil = map[cluster.NodeID]time.Duration{}
+		}
+		q.busyUntil[source.ID] = n.now.Mono + busyPause
+	default:
+		n.env.Log.Debug("snapshot failed", "shard", f.Shard, "source", source.Name, "error", err)
+		f.failed = append(f.failed, source.ID)
+	}
+	f.cancel, f.cancelled, n.fetches.next = nil, false, 0
+}
+
+// patient reports whether a snapshot would still rather wait than use a source that it does not prefer.
+func (f *fetch) patient(now time.Duration) bool {
+	if f.class() == wire.RoutineMove {
+		return f.rounds < zoneOnlyRounds
+	}
+	return f.class() == wire.Repair && now-f.tried < zoneOnlyTime
 }
 
 // chooseSource picks at random among the best sources not yet tried: not about to vanish,
@@ -164,8 +204,8 @@ func (n *Node) startFetch(f *fetch) {
 // requests would feel puts a doomed source before that, since they have left it.
 func (n *Node) chooseSource(f *fetch) (source cluster.Machine, ok bool) {
 	const near, idle, lasting = 1, 1.5, 3
-	felt := f.class() == wire.Repair && n.plannedPace() > scheduler.MaxSpareWork
-	patient := f.class() != wire.UrgentRepair && n.now.Mono-f.tried < zoneOnlyTime
+	felt := f.class() == wire.Repair && n.pace() > scheduler.SpareRate
+	patient := f.patient(n.now.Mono)
 	best, least := -1.0, 0.0
 	for _, id := range f.Sources {
 		p := n.roster.Get(id)
@@ -184,7 +224,7 @@ func (n *Node) chooseSource(f *fetch) (source cluster.Machine, ok bool) {
 		if patient && score >= near+lasting {
 			least = near + lasting
 		}
-		if score > best && !slices.Contains(f.failed, id) {
+		if score > best && !slices.Contains(f.failed, id) && !n.fetches.shuns(f, id) {
 			best, source = score, p.Machine
 		}
 	}

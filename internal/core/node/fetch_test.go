@@ -48,9 +48,9 @@ func TestAFastRepairComesFromTheMachineThatIsLeaving(t *testing.T) {
 		notice time.Duration
 		want   cluster.NodeID
 	}{
-		"a gentle pace":   {scheduler.MaxSpareWork / 2, time.Minute, neighbour},
-		"a fast one":      {2 * scheduler.MaxSpareWork, time.Minute, doomed},
-		"at the deadline": {2 * scheduler.MaxSpareWork, time.Second, neighbour},
+		"a gentle pace":   {scheduler.SpareRate / 2, time.Minute, neighbour},
+		"a fast one":      {2 * scheduler.SpareRate, time.Minute, doomed},
+		"at the deadline": {2 * scheduler.SpareRate, time.Second, neighbour},
 	} {
 		w, fetcher := &seedWorld{}, &stuckFetcher{}
 		env := Env{Network: w, Disk: w, Fetcher: fetcher, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
@@ -70,13 +70,59 @@ func TestAFastRepairComesFromTheMachineThatIsLeaving(t *testing.T) {
 func TestAVoterThatFellBehindIsRepairedAsFastAsALostOne(t *testing.T) {
 	w, pace := &seedWorld{}, 0.0
 	env := Env{Network: w, Disk: w, Fetcher: &stuckFetcher{}, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
-		Steer: func(s scheduler.Signals) { pace = s.Pace }}
+		Steer: func(rate float64) { pace = rate }}
 	n, err := New(Options{Machine: cluster.Machine{Pool: "1"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
 	if err != nil {
 		t.Fatal(err)
 	}
 	n.fetches.queue = []*fetch{{Fetch: wire.Fetch{Bytes: 100e6, Urgency: wire.Urgency{Safe: 4}}}}
-	if n.steer(never); pace != 10e6 {
+	n.steer()
+	if pace != 10e6 {
 		t.Errorf("100 MB are paced at %.1f MB/s, want 10", pace/1e6)
+	}
+}
+
+// slowSources gives each fetch the answer that is set for its source, a millisecond later.
+type slowSources struct {
+	answers map[cluster.NodeID]error
+	asked   map[cluster.NodeID]int
+	pending []func()
+}
+
+func (s *slowSources) Fetch(source cluster.Machine, _ wire.SnapshotRequest, done func(Fetched, error)) (cancel func()) {
+	s.asked[source.ID]++
+	if err := s.answers[source.ID]; err != nil {
+		s.pending = append(s.pending, func() { done(Fetched{}, err) })
+	}
+	return func() {}
+}
+
+func TestRoutineSnapshotsLeaveTheirZoneOnlyIfItFailsThem(t *testing.T) {
+	const neighbour, far, shards, seconds = 2, 3, 300, 20
+	for _, answer := range []error{ErrBusy, errors.New("timeout")} {
+		w, sources := &seedWorld{}, &slowSources{answers: map[cluster.NodeID]error{neighbour: answer}, asked: map[cluster.NodeID]int{}}
+		env := Env{Network: w, Disk: w, Fetcher: sources, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+		n, err := New(Options{Machine: cluster.Machine{Pool: "1", Zone: "b"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.host.Spec.Shards = shards
+		n.roster.Merge([]cluster.Machine{{ID: neighbour, Version: 9, Zone: "b"}, {ID: far, Version: 9, Zone: "a"}})
+		for step := range seconds * 1000 {
+			n.onFetch(far, &wire.Fetch{Shard: cluster.ShardID(step % shards), Replica: 9,
+				Urgency: wire.Urgency{Safe: cluster.ReplicationFactor}, Sources: []cluster.NodeID{neighbour, far}})
+			for _, answer := range sources.pending {
+				answer()
+			}
+			sources.pending = nil
+			n.tickFetches()
+			n.now.Mono += time.Millisecond
+		}
+		switch busy, pauses := errors.Is(answer, ErrBusy), int(seconds*time.Second/busyPause); {
+		case busy != (sources.asked[far] == 0):
+			t.Errorf("when its own zone says %q, it asked another %d times", answer, sources.asked[far])
+		case busy && (sources.asked[neighbour] > maxFetches*pauses || sources.asked[neighbour] < pauses/2):
+			t.Errorf("a busy source was asked %d times in %d s", sources.asked[neighbour], seconds)
+		}
 	}
 }

@@ -41,7 +41,7 @@ type Node struct {
 	health    health
 	space     space
 	fetches   fetches
-	steering  steering
+	pacing    pacing
 	reporting reporting
 	planning  planning
 	cells     cells
@@ -262,7 +262,6 @@ func (n *Node) Flush() time.Duration {
 		n.host.Flush()
 		// A planner on this very node may answer the report with more work.
 		wake = min(wake, n.tickReport(), n.tickFetches(), n.host.Flush(), n.planningWake(), n.roster.Tick())
-		n.steer(wake)
 	}
 	n.out.Flush()
 	return wake

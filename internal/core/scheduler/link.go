@@ -6,13 +6,6 @@ import (
 )
 
 const (
-	// Work that is ahead of its deadline runs while all background work together takes
-	// under spareLink of each link, and under spareWork of the disk and of the processors.
-	spareLink = 0.5
-	spareWork = 0.25
-	// MaxSpareWork is the most that it takes of those two, which no request should notice.
-	MaxSpareWork = 16 << 20
-
 	// linkShare of a link is for snapshots and requests together. The rest is for
 	// packet headers and bursts. Requests count for at most requestShare.
 	linkShare    = 0.91
@@ -41,15 +34,12 @@ type bucket struct {
 	filled     time.Duration
 }
 
-func (b *bucket) fill(now time.Duration) {
+func (b *bucket) fill(now, slack time.Duration) {
 	b.debt, b.filled = max(b.debt-b.rate*(now-b.filled).Seconds(), -b.rate*slack.Seconds()), now
 }
 
 func (b *bucket) wait() time.Duration {
-	switch {
-	case b.rate == 0:
-		return Never
-	case b.debt < 1:
+	if b.debt < 1 {
 		return 0
 	}
 	return timeFor(b.debt, b.rate)
@@ -60,6 +50,7 @@ func (b *bucket) charge(bytes float64) { b.debt = min(b.debt, b.rate*maxDebt.Sec
 // link is one direction of the machine's bandwidth, less what requests use.
 type link struct {
 	bucket
+	// spare meters the part that work without a deadline may take.
 	spare  bucket
 	stated float64
 	// requests is the rate of all other traffic, from its bytes up to counted.

@@ -1,5 +1,5 @@
-// Package scheduler shares a node's links, disk and processors among its
-// background work. Requests never wait for it: they are only counted.
+// Package scheduler paces a node's background work, and shares its links among it in
+// strict order of class. Requests never wait for it: they are only counted.
 //
 // It does no I/O and reads no clock. A job asks for one chunk of bytes at a time.
 // The driver calls Grant after each Ask, and again when the time that Grant
@@ -27,9 +27,8 @@ const (
 	// MaxChunkBytes bounds what Chunk returns.
 	MaxChunkBytes = 256 << 10
 
-	// A node sends repairs at up to sendShare times the pace at which it receives them. Each
-	// receiver keeps only its own pace, and several that chose one source would swamp it.
-	sendShare = 1.2
+	// A timer that is over maxLateness late tells of a pause, and not of busy processors.
+	maxLateness = 50 * time.Millisecond
 )
 
 // Resource is something that a chunk may wait for.
@@ -38,12 +37,10 @@ type Resource uint8
 // A chunk takes those that it needs in this order. The links come last, so that
 // no later wait can bunch chunks up again.
 const (
-	// Pace holds back work that is ahead of its deadline while nothing is spare.
+	// Pace holds back work that is on time, while nothing is spare.
 	Pace Resource = iota
 	// Path is the way in from one zone, which other machines may share.
 	Path
-	Disk
-	CPU
 	LinkIn
 	LinkOut
 	// Resources is their number.
@@ -51,22 +48,18 @@ const (
 )
 
 func (r Resource) String() string {
-	return [Resources]string{"pace", "path", "disk", "cpu", "link_in", "link_out"}[r]
+	return [Resources]string{"pace", "path", "link_in", "link_out"}[r]
 }
 
 // Scheduler is one node's. It is not safe for concurrent use.
 type Scheduler struct {
-	in, out   link
-	disk, cpu estimate
-	paths     map[cluster.ZoneID]*estimate
-	// cpuWait is a moving average of Signals.CPUWait.
-	cpuWait time.Duration
-	// spareWork meters the part of the disk and the processors that is spare.
-	spareWork bucket
-	// paces meter the rate that each class needs to end in time.
+	in, out link
+	paths   map[cluster.ZoneID]*path
+	// spare meters SpareRate, and paces what each class needs beyond it.
+	spare bucket
 	paces [wire.Classes]bucket
-	// sendPace meters the repairs that leave, while those that arrive take more than is spare.
-	sendPace bucket
+	// wake is what Grant last returned, and lateness a moving average of how long after that it was called.
+	wake, lateness time.Duration
 
 	// waiting has the jobs that have asked, the most urgent first.
 	waiting []*Job
@@ -79,35 +72,17 @@ type Scheduler struct {
 
 // New returns the scheduler of a machine with some bandwidth each way, or zero if that is unknown.
 func New(linkRate int64) *Scheduler {
-	return &Scheduler{
-		in: newLink(linkRate), out: newLink(linkRate), paths: map[cluster.ZoneID]*estimate{},
-		disk: newEstimate(&machineTuning), cpu: newEstimate(&machineTuning), sendPace: bucket{rate: unknownRate},
+	s := &Scheduler{in: newLink(linkRate), out: newLink(linkRate), paths: map[cluster.ZoneID]*path{}, spare: bucket{rate: SpareRate}, wake: Never}
+	for class := range s.paces {
+		s.paces[class].rate = s.undatedPace()
 	}
+	return s
 }
 
-// Signals is what the event loop has learnt since it last said.
-type Signals struct {
-	// Pace is the rate at which snapshots must arrive for repairs to end in time.
-	Pace float64
-	// DiskWait is the mean time of a write to the log, and CPUWait how late the
-	// loop woke on average. Zero means that there was none to measure.
-	DiskWait, CPUWait time.Duration
-}
-
-// Steer takes the event loop's signals, at most every SteerInterval unless the pace has changed.
-func (s *Scheduler) Steer(now time.Duration, signals Signals) {
+// SetPace takes the rate at which snapshots must arrive for repairs to end in time.
+func (s *Scheduler) SetPace(now time.Duration, rate float64) {
 	s.advance(now)
-	s.paces[wire.Repair].rate = signals.Pace
-	if s.sendPace.rate = unknownRate; signals.Pace > MaxSpareWork {
-		s.sendPace.rate = sendShare * signals.Pace
-	}
-	if signals.DiskWait > 0 {
-		s.disk.observe(now, signals.DiskWait, 0, 0)
-	}
-	if signals.CPUWait > 0 {
-		s.cpu.observe(now, signals.CPUWait, 0, 0)
-		s.cpuWait += (signals.CPUWait - s.cpuWait) / roundSamples
-	}
+	s.paces[wire.Repair].rate = max(rate, s.undatedPace())
 }
 
 // CountRequests takes the bytes of all other traffic so far, which comes first on the links.
@@ -124,9 +99,13 @@ func (s *Scheduler) Ask(now time.Duration, j *Job, bytes int) {
 		s.jobs++
 		j.number = s.jobs
 	}
-	j.bytes, j.needs, j.due = bytes, Pace, now+s.longestWait(j, bytes)
+	j.bytes, j.needs = bytes, Pace
 	at, _ := slices.BinarySearchFunc(s.waiting, j, (*Job).compare)
 	s.waiting = slices.Insert(s.waiting, at, j)
+	if j.Work == Compact { // merges share the pace of the most urgent
+		first := slices.IndexFunc(s.waiting, func(other *Job) bool { return other.Work == Compact })
+		s.paceOf(j).rate = s.waiting[first].pace
+	}
 }
 
 // Withdraw forgets a job's chunk, if it still waits.
@@ -136,11 +115,14 @@ func (s *Scheduler) Withdraw(j *Job) {
 
 // Grant calls granted for each job whose chunk may go now, and returns when the
 // next one could. Each resource goes to the most urgent job that waits for it.
-func (s *Scheduler) Grant(now time.Duration, granted func(*Job)) (wake time.Duration) {
+func (s *Scheduler) Grant(now time.Duration, granted func(*Job)) time.Duration {
 	s.advance(now)
+	if now >= s.wake {
+		s.lateness += (min(now-s.wake, maxLateness) - s.lateness) / 8
+	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(j *Job) bool {
 		for ; j.needs < Resources; j.needs++ {
-			if now < j.due && s.wait(j) > 0 {
+			if s.wait(j) > 0 {
 				return false
 			}
 			s.charge(j, j.needs, float64(j.bytes))
@@ -148,11 +130,11 @@ func (s *Scheduler) Grant(now time.Duration, granted func(*Job)) (wake time.Dura
 		granted(j)
 		return true
 	})
-	wake = Never
+	s.wake = Never
 	for _, j := range s.waiting {
-		wake = min(wake, now+min(s.wait(j), j.due-now))
+		s.wake = min(s.wake, now+s.wait(j))
 	}
-	return wake
+	return s.wake
 }
 
 // Refund gives back bytes that a job was granted and did not use.
@@ -162,26 +144,31 @@ func (s *Scheduler) Refund(j *Job, bytes int) {
 	}
 }
 
-// Chunk returns how many bytes a snapshot should ask for at a time.
+// Chunk returns how many bytes a snapshot should ask for at a time. Where timers are late
+// it is more, or the link would idle between chunks.
 func (s *Scheduler) Chunk(j *Job) int {
-	return int(min(max(s.networkRate(j)*chunkTime.Seconds(), minChunkBytes), MaxChunkBytes))
+	return int(min(max(s.networkRate(j)*(chunkTime+2*max(s.lateness-slack, 0)).Seconds(), minChunkBytes), MaxChunkBytes))
 }
 
-// Window bounds the bytes granted to one sender that have not yet arrived. Senders
-// that were held up deliver all theirs at once, and that burst queues at the receiver.
+// Window bounds the bytes granted to one sender that have not yet arrived. Senders that were
+// held up deliver all theirs at once, and that burst queues at the receiver. It covers the
+// delay that the job bears, or lesser jobs would fill the rest of that queue.
 func (s *Scheduler) Window(j *Job) int {
-	return s.Chunk(j) + int(s.networkRate(j)*min(s.path(j.Zone).base+s.wakeUps(), 200*time.Millisecond).Seconds())
+	trip := s.path(j.Zone).base + s.wakeUps() + tolerances[s.standing(j)]
+	return s.Chunk(j) + int(s.networkRate(j)*min(trip, maxRound).Seconds())
 }
 
 // Arrived takes the round trip from a grant to its chunk, and the shortest seen from the same source.
 func (s *Scheduler) Arrived(now time.Duration, j *Job, trip, shortest time.Duration) {
 	s.advance(now)
-	s.path(j.Zone).observe(now, trip, shortest, s.wakeUps())
+	p := s.path(j.Zone)
+	p.bear(s.standing(j), s.late(j))
+	p.observe(now, j, trip, shortest, s.wakeUps())
 }
 
 // wakeUps is about how much of a round trip is spent waiting for processors, twice
 // at each end. That is no queue on the path, and smaller chunks would only add to it.
-func (s *Scheduler) wakeUps() time.Duration { return 4 * s.cpuWait }
+func (s *Scheduler) wakeUps() time.Duration { return 4 * s.lateness }
 
 // Waited returns how long the most urgent snapshot has waited for each resource, in all.
 func (s *Scheduler) Waited() [Resources]time.Duration { return s.waited }
@@ -191,22 +178,25 @@ func (s *Scheduler) advance(now time.Duration) {
 		s.waited[s.waiting[i].needs] += now - s.now
 	}
 	s.now = now
-	s.spareWork.rate = min(min(s.disk.rate, s.cpu.rate)*spareWork, MaxSpareWork)
-	for _, b := range []*bucket{&s.in.bucket, &s.in.spare, &s.out.bucket, &s.out.spare, &s.disk.bucket, &s.cpu.bucket, &s.spareWork, &s.sendPace} {
-		b.fill(now)
-	}
+	// A pace makes up for late timers. A link does not, since the burst would go to lesser jobs too.
+	paceSlack := slack + 2*s.lateness
+	s.in.fill(now, slack)
+	s.out.fill(now, slack)
+	s.in.spare.fill(now, paceSlack)
+	s.out.spare.fill(now, paceSlack)
+	s.spare.fill(now, paceSlack)
 	for class := range s.paces {
-		s.paces[class].fill(now)
+		s.paces[class].fill(now, paceSlack)
 	}
 }
 
-func (s *Scheduler) path(zone cluster.ZoneID) *estimate {
+func (s *Scheduler) path(zone cluster.ZoneID) *path {
 	p := s.paths[zone]
 	if p == nil {
-		p = new(newEstimate(&pathTuning))
+		p = &path{}
 		s.paths[zone] = p
 	}
-	p.fill(s.now)
+	p.fill(s.now, slack)
 	p.resume(s.now)
 	return p
 }
@@ -223,60 +213,30 @@ func (s *Scheduler) networkRate(j *Job) float64 {
 	return min(s.in.rate, s.path(j.Zone).rate)
 }
 
-// resource returns what meters a job's use of a resource, if it uses that, and
-// the estimate behind it, if its rate is not known.
-func (s *Scheduler) resource(j *Job, r Resource) (*bucket, *estimate) {
-	var e *estimate
-	switch {
-	case r == LinkIn && j.Work == Receive, r == LinkOut && j.Work == Send:
-		return &s.link(j).bucket, nil
-	case r == Path && j.Work == Receive:
-		e = s.path(j.Zone)
-	case r == Disk:
-		e = &s.disk
-	case r == CPU:
-		e = &s.cpu
-	default:
-		return nil, nil
-	}
-	return &e.bucket, e
-}
-
 // wait returns how long until a job can have the resource that it needs next.
 func (s *Scheduler) wait(j *Job) time.Duration {
-	if j.needs != Pace {
-		if b, _ := s.resource(j, j.needs); b != nil {
-			return b.wait()
-		}
+	switch {
+	case j.needs == Pace:
+		return s.untilPaced(j)
+	case !j.uses(j.needs):
 		return 0
+	case j.needs == Path:
+		p := s.path(j.Zone)
+		return max(p.wait(), p.yieldFor(s.now, j))
 	}
-	if j.sendsRepair() {
-		return s.sendPace.wait()
-	}
-	if j.Class <= wire.UrgentRepair || j.PacedByPeer {
-		return 0
-	}
-	untilSpare := s.spareWork.wait()
-	if l := s.link(j); l != nil {
-		untilSpare = max(untilSpare, l.spare.wait())
-	}
-	return min(untilSpare, s.paces[j.Class].wait())
+	return s.link(j).wait()
 }
 
 func (s *Scheduler) charge(j *Job, r Resource, bytes float64) {
-	if r == Pace {
-		s.spareWork.charge(bytes)
-		if l := s.link(j); l != nil {
-			l.spare.charge(bytes)
-		}
-		if j.Work == Receive {
-			s.paces[j.Class].charge(bytes)
-		} else if j.sendsRepair() {
-			s.sendPace.charge(bytes)
-		}
-	} else if b, e := s.resource(j, r); b != nil {
-		if b.charge(bytes); e != nil {
-			e.use(bytes, j.Class)
-		}
+	switch {
+	case r == Pace:
+		s.chargePace(j, bytes)
+	case !j.uses(r):
+	case r == Path:
+		p := s.path(j.Zone)
+		p.charge(bytes)
+		p.bytes += bytes
+	default:
+		s.link(j).charge(bytes)
 	}
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,7 +14,8 @@ import (
 const (
 	mib      = 1 << 20
 	baseTrip = 200 * time.Microsecond
-	runTime  = 10 * time.Second
+	// Rates are measured for runTime, after as long again for the estimates to settle.
+	runTime = 10 * time.Second
 )
 
 // machine is what a scheduler runs on. Its zero value has no limit and no delay.
@@ -21,10 +23,10 @@ type machine struct {
 	link int64
 	// requests is the rate of other traffic each way, and pace the planner's.
 	requests, pace float64
-	// thin is the capacity of the path, and disk that of the disk. The scheduler is told neither.
-	thin, disk float64
-	// These delays are not the jobs' doing.
-	pathDelay, diskDelay, cpuDelay time.Duration
+	// thin is the capacity of the path, which the scheduler is not told.
+	thin float64
+	// These delays are not the jobs' doing. Each timer is cpuDelay late.
+	pathDelay, cpuDelay time.Duration
 }
 
 // queue drains at a fixed rate, or at once if that is zero.
@@ -39,54 +41,86 @@ func (q *queue) add(now time.Duration, bytes int, rate float64) (wait time.Durat
 
 type outcome struct {
 	rates []float64
-	// pathWait and diskWait are the means of what a request would have met.
-	pathWait, diskWait time.Duration
-	waited             [Resources]time.Duration
+	// pathWait is the mean of what a request would have met.
+	pathWait time.Duration
+	waited   [Resources]time.Duration
+}
+
+// flow is an endless job, and its chunks that are on their way.
+type flow struct {
+	Job
+	asking  bool
+	owed    int
+	flights []flight
+}
+
+type flight struct {
+	bytes         int
+	sent, arrives time.Duration
+}
+
+// step takes in what has arrived, and asks for more if the window allows. It returns when to come back.
+func (f *flow) step(s *Scheduler, now time.Duration) time.Duration {
+	for ; len(f.flights) > 0 && f.flights[0].arrives <= now; f.flights = f.flights[1:] {
+		f.owed -= f.flights[0].bytes
+		s.Arrived(now, &f.Job, f.flights[0].arrives-f.flights[0].sent, baseTrip)
+	}
+	switch {
+	case f.asking:
+	case f.Work == Compact:
+		f.asking = true
+		s.Ask(now, &f.Job, MaxChunkBytes)
+	case f.Work == Send || f.owed+s.Chunk(&f.Job)/2 <= s.Window(&f.Job):
+		f.asking = true
+		s.Ask(now, &f.Job, s.Chunk(&f.Job))
+	}
+	if len(f.flights) == 0 {
+		return Never
+	}
+	return f.flights[0].arrives
 }
 
 // run keeps some endless jobs asking.
-func (m machine) run(jobs ...Job) outcome { return m.runFor(runTime, jobs...) }
-
-func (m machine) runFor(runTime time.Duration, jobs ...Job) outcome {
+func (m machine) run(jobs ...Job) outcome {
+	const probeInterval = 25 * time.Millisecond
 	s, o := New(m.link), outcome{rates: make([]float64, len(jobs))}
-	var path, disk queue
-	ask := func(now time.Duration, j *Job) {
-		bytes := 256 << 10
-		if j.Work != Compact {
-			bytes = s.Chunk(j)
-		}
-		s.Ask(now, j, bytes)
-	}
-	place := map[*Job]int{}
+	s.SetPace(0, m.pace)
+	var path queue
+	flows := make([]flow, len(jobs))
 	for i, j := range jobs {
-		place[&j] = i
-		if j.Work == Receive {
-			s.Arrived(0, &j, baseTrip, baseTrip)
-		}
-		ask(0, &j)
+		flows[i].Job = j
+		s.Arrived(0, &j, baseTrip, baseTrip)
 	}
-	s.Steer(0, Signals{Pace: m.pace, DiskWait: baseTrip, CPUWait: baseTrip})
-	steerAt := SteerInterval
-	for now := time.Duration(0); now < runTime; {
+	for now, probeAt := time.Duration(0), runTime; now < 2*runTime; {
 		s.CountRequests(now, int64(m.requests*now.Seconds()), int64(m.requests*now.Seconds()))
-		if now >= steerAt {
-			steerAt += SteerInterval
-			diskWait := disk.add(now, 0, m.disk)
-			o.pathWait += path.add(now, 0, m.thin) / (runTime / SteerInterval)
-			o.diskWait += diskWait / (runTime / SteerInterval)
-			s.Steer(now, Signals{Pace: m.pace, DiskWait: baseTrip + m.diskDelay + diskWait, CPUWait: baseTrip + m.cpuDelay})
+		for ; probeAt <= now; probeAt += probeInterval {
+			o.pathWait += path.add(probeAt, 0, m.thin) / (runTime / probeInterval)
 		}
-		var granted []*Job
-		wake := s.Grant(now, func(j *Job) { granted = append(granted, j) })
-		for _, j := range granted {
-			o.rates[place[j]] += float64(j.bytes) / runTime.Seconds()
-			if disk.add(now, j.bytes, m.disk); j.Work == Receive {
-				s.Arrived(now, j, baseTrip+m.pathDelay+2*m.cpuDelay+path.add(now, j.bytes, m.thin), baseTrip)
+		// A job asks again at once, but has only a few chunks at one moment.
+		wake := now
+		for turn := 0; turn < 4 && wake == now; turn++ {
+			wake = 2 * runTime
+			for i := range flows {
+				wake = min(wake, flows[i].step(s, now))
 			}
-			ask(now, j)
-			wake = now
+			timer := s.Grant(now, func(j *Job) {
+				i := 0
+				for j != &flows[i].Job {
+					i++
+				}
+				f := &flows[i]
+				f.asking, wake = false, now
+				if now >= runTime {
+					o.rates[i] += float64(j.bytes) / runTime.Seconds()
+				}
+				if j.Work == Receive {
+					trip := baseTrip + m.pathDelay + 2*m.cpuDelay + path.add(now, j.bytes, m.thin)
+					f.owed, f.flights = f.owed+j.bytes, append(f.flights, flight{j.bytes, now, now + trip})
+				}
+			})
+			wake = min(wake, timer)
 		}
-		now = max(min(wake, steerAt), now+100*time.Microsecond)
+		now = max(wake, now+time.Millisecond) + m.cpuDelay
 	}
 	o.waited = s.Waited()
 	return o
@@ -114,14 +148,13 @@ func TestWorkTakesWhatItsDeadlineNeedsOrWhatIsSpare(t *testing.T) {
 		"repair":                 {machine{link: link, pace: 40 * mib}, snapshot(Receive, wire.Repair), 40 * mib, Pace},
 		"repair, link not told":  {machine{pace: 40 * mib}, snapshot(Receive, wire.Repair), 40 * mib, Pace},
 		"repair, overdue":        {machine{link: link, pace: 10 * link}, snapshot(Receive, wire.Repair), link * linkShare, LinkIn},
-		"repair with time":       {machine{link: link, pace: mib}, snapshot(Receive, wire.Repair), MaxSpareWork, Pace},
-		"repair from a receiver": {machine{link: link, pace: 40 * mib}, snapshot(Send, wire.Repair), sendShare * 40 * mib, Pace},
-		"repair from the doomed": {machine{link: link}, snapshot(Send, wire.Repair), link * linkShare, LinkOut},
-		"routine":                {machine{link: link, pace: 40 * mib}, snapshot(Receive, wire.RoutineMove), MaxSpareWork, Pace},
+		"repair with time":       {machine{link: link, pace: mib}, snapshot(Receive, wire.Repair), SpareRate, Pace},
+		"repair leaving":         {machine{link: link, pace: 40 * mib}, snapshot(Send, wire.Repair), link * linkShare, LinkOut},
+		"routine leaving":        {machine{link: link}, snapshot(Send, wire.RoutineMove), SpareRate, Pace},
+		"routine":                {machine{link: link, pace: 40 * mib}, snapshot(Receive, wire.RoutineMove), SpareRate, Pace},
 		"backup on a slow link":  {machine{link: 4 * mib}, snapshot(Send, wire.Backup), 4 * mib * linkShare * spareLink, Pace},
-		"backup on busy cores":   {machine{cpuDelay: 20 * time.Millisecond}, snapshot(Send, wire.Backup), 4.2 * mib, Pace},
-		"repair on busy cores":   {machine{link: 10 * mib, pace: 6 * mib, cpuDelay: 20 * time.Millisecond}, snapshot(Receive, wire.Repair), 6 * mib, Pace},
-		"urgent on a busy disk":  {machine{link: 40 * mib, diskDelay: time.Second / 20}, Job{Work: Send, Class: wire.UrgentRepair}, 18 * mib, Disk},
+		"routine on busy cores":  {machine{cpuDelay: 2 * time.Millisecond}, snapshot(Receive, wire.RoutineMove), SpareRate, Pace},
+		"repair on busy cores":   {machine{link: 10 * mib, pace: 6 * mib, cpuDelay: 5 * time.Millisecond}, snapshot(Receive, wire.Repair), 6 * mib, Pace},
 	} {
 		o := c.run(c.job)
 		near(t, name, o.rates[0], c.want)
@@ -133,20 +166,20 @@ func TestWorkTakesWhatItsDeadlineNeedsOrWhatIsSpare(t *testing.T) {
 
 func TestCompactionHurriesWithItsBacklog(t *testing.T) {
 	repair := snapshot(Receive, wire.Repair)
-	near(t, "at rest", machine{}.run(*Compaction(0)).rates[0], MaxSpareWork)
-	near(t, "in a wave", machine{pace: 50 * mib}.runFor(5*runTime, *Compaction(0), repair).rates[0], gentleCompaction)
+	near(t, "at rest", machine{}.run(*Compaction(0)).rates[0], SpareRate)
+	near(t, "in a wave", machine{pace: 50 * mib}.run(*Compaction(0), repair).rates[0], gentleCompaction)
 	near(t, "behind, in a wave", machine{pace: 50 * mib}.run(*Compaction(3), repair).rates[0], compactionStep*compactionStep*compactionStep*gentleCompaction)
-	if rate := (machine{diskDelay: time.Second}).run(*Compaction(FullUrgency)).rates[0]; rate < 1<<30 {
+	if rate := (machine{}).run(*Compaction(FullUrgency)).rates[0]; rate < 512*mib {
 		t.Errorf("near a stall it still waits: %.0f MiB/s", rate/mib)
 	}
 }
 
 func TestAnUnknownCapacityIsFoundWithoutALongQueue(t *testing.T) {
-	for _, m := range []machine{{thin: 200e3}, {thin: 2.5e6}, {thin: 100e6}, {link: 100e6, thin: 5e6}, {link: 200e6, disk: 60e6}} {
+	for _, m := range []machine{{thin: 200e3}, {thin: 2.5e6}, {thin: 100e6}, {link: 100e6, thin: 5e6}} {
 		m.pace = 1 << 30
 		o := m.run(Job{Work: Receive, Class: wire.Repair})
-		if share := o.rates[0] / (m.thin + m.disk); share < 0.7 || o.pathWait > 8*time.Millisecond || o.diskWait > 15*time.Millisecond {
-			t.Errorf("%+v: %.2f of the capacity, with mean waits of %v and %v", m, share, o.pathWait, o.diskWait)
+		if share := o.rates[0] / m.thin; share < 0.7 || o.pathWait > 8*time.Millisecond {
+			t.Errorf("%+v: %.2f of the capacity, with a mean wait of %v", m, share, o.pathWait)
 		}
 	}
 }
@@ -157,7 +190,10 @@ func randomMachine(rnd *rand.Rand) machine {
 	delay := func() time.Duration { return pick[time.Duration](rnd, 0, 0, 0, 1, 2, 4, 10, 50) * time.Millisecond }
 	m := machine{link: pick[int64](rnd, 0, mib, 10*mib, 100*mib), pace: pick[float64](rnd, 0, mib, 40*mib, 400*mib)}
 	m.requests, m.thin = float64(m.link)*pick(rnd, 0, 0.1, 0.9), pick[float64](rnd, 0, 0, 5*mib)
-	m.pathDelay, m.diskDelay, m.cpuDelay = delay(), delay(), delay()
+	if m.link == 0 {
+		m.thin = cmp.Or(m.thin, 100*mib) // every network has some limit
+	}
+	m.pathDelay, m.cpuDelay = delay(), min(delay(), 10*time.Millisecond)
 	return m
 }
 
@@ -172,33 +208,79 @@ var ranks = []wire.SnapshotRequest{
 	{Class: wire.Backup},
 }
 
-// Snapshots that differ only in urgency run side by side, and each alone on the same machine.
-func TestAMoreUrgentJobNeverGetsLessAndNoneStarves(t *testing.T) {
-	for seed := range uint64(150) {
+// randomJobs returns snapshots of any size, the most urgent first.
+func randomJobs(rnd *rand.Rand) (jobs []Job) {
+	sending := rnd.IntN(2) == 0
+	for _, r := range ranks {
+		r.Bytes = pick[int64](rnd, 0, mib, 4*mib, 40*mib, 200*mib)
+		switch {
+		case rnd.IntN(3) == 0:
+		case sending:
+			jobs = append(jobs, *Sending(&r))
+		case r.Class != wire.Backup: // which no node receives
+			jobs = append(jobs, *Receiving(&r, "zone"))
+		}
+	}
+	return jobs
+}
+
+// less leaves a margin for a chunk more or less, and for where an estimate's sawtooth ends.
+func less(rate, than float64) bool { return rate < 0.85*than-MaxChunkBytes/runTime.Seconds() }
+
+// Whatever else runs, and however large or overdue that is, a repair gets what it would alone.
+func TestLesserWorkNeverSlowsARepair(t *testing.T) {
+	for seed := range uint64(200) {
 		rnd := rand.New(rand.NewPCG(seed, 0))
-		m, sending, size := randomMachine(rnd), rnd.IntN(2) == 0, pick[int64](rnd, 0, mib, 40*mib)
-		var jobs []Job
-		for _, r := range ranks {
-			if r.Bytes = size; rnd.IntN(3) == 0 {
-				continue
-			} else if sending {
-				jobs = append(jobs, *Sending(&r))
-			} else if r.Class != wire.Backup { // which no node receives
-				jobs = append(jobs, *Receiving(&r, "zone"))
+		m, jobs := randomMachine(rnd), randomJobs(rnd)
+		if len(jobs) == 0 || jobs[0].Class > wire.Repair || (jobs[0].Work == Send && m.link == 0) { // the last waits for nothing
+			continue
+		}
+		// Without a pace of its own, a repair shares what is spare with work that has one.
+		m.pace = max(m.pace, SpareRate)
+		jobs = slices.Insert(jobs, 1, *Compaction(pick[float64](rnd, 0, 3, FullUrgency)))
+		slices.Reverse(jobs) // so that age favours the less urgent
+		last := len(jobs) - 1
+		together, alone := m.run(jobs...).rates, m.run(jobs[last]).rates[0]
+		if less(together[last], alone) {
+			t.Errorf("seed %d, %+v: %.0f alone, and with rising urgency %.0f together", seed, m, alone, together)
+		}
+	}
+}
+
+func TestAMoreUrgentSnapshotNeverGetsLessAlone(t *testing.T) {
+	for seed := range uint64(100) {
+		rnd := rand.New(rand.NewPCG(seed, 1))
+		m := randomMachine(rnd)
+		var rates []float64
+		for i, j := range randomJobs(rnd) {
+			rates = append(rates, m.run(j).rates[0])
+			// Beside a delay that is not its own, it yields for as long as it keeps its pace.
+			if i > 0 && less(rates[i-1], min(rates[i], m.pace)) {
+				t.Errorf("seed %d, %+v: with falling urgency, rates of %.0f", seed, m, rates)
 			}
 		}
-		slices.Reverse(jobs) // so that age favours the less urgent
-		together, alone := m.run(jobs...).rates, []float64{}
-		// The slowest job gets a chunk every few seconds, so its rate shows only in a longer run.
-		lasting := m.runFor(2*runTime, jobs...).rates
-		for i, j := range jobs {
-			if alone = append(alone, m.run(j).rates[0]); together[i] < 25<<10 || lasting[i] < 30<<10 {
-				t.Errorf("seed %d, %+v: class %d starves at %.0f bytes a second, then %.0f", seed, m, j.Class, together[i], lasting[i])
+	}
+}
+
+// Compaction can take all that is spare for as long as the writes go on. Repairs end.
+func TestNoClassStarvesBesideEndlessCompaction(t *testing.T) {
+	for seed := range uint64(100) {
+		rnd := rand.New(rand.NewPCG(seed, 2))
+		m := randomMachine(rnd)
+		m.pace = max(m.pace, mib)
+		for _, j := range randomJobs(rnd) {
+			if rate := m.run(*Compaction(4), j).rates[1]; rate < 25<<10 {
+				t.Errorf("seed %d, %+v: class %d starves at %.0f bytes a second", seed, m, j.Class, rate)
 			}
-			// The margin is for a chunk more or less, and for where an estimate's sawtooth ends.
-			less := func(rates []float64) bool { return rates[i] < 0.97*rates[i-1]-MaxChunkBytes/runTime.Seconds() }
-			if i > 0 && (less(together) || less(alone)) {
-				t.Errorf("seed %d, %+v: with rising urgency, rates of %.0f together and %.0f alone", seed, m, together, alone)
+		}
+	}
+}
+
+func TestLateWorkDoesNotYieldToADelayThatIsNotItsOwn(t *testing.T) {
+	for _, delay := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond} {
+		for _, class := range []wire.Class{wire.UrgentRepair, wire.Repair, wire.RoutineMove} {
+			if rate := (machine{link: 10 * mib, pace: 4 * mib, pathDelay: delay}).run(snapshot(Receive, class)).rates[0]; rate < mib/2 {
+				t.Errorf("with %v of delay, class %d crawls at %.0f bytes a second", delay, class, rate)
 			}
 		}
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
-	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 var shaped = flag.Bool("shaped", false, "shape the loopback device, in a network namespace of its own: see docs/snapshots.md")
@@ -62,7 +61,7 @@ func BenchmarkShaped(b *testing.B) {
 			for r := range c.receivers {
 				s := New(o)
 				defer s.Close()
-				s.Steer(scheduler.Signals{Pace: 1 << 30})
+				s.Steer(1 << 30)
 				for _, addr := range senders[copiesAtOnce*r:][:copiesAtOnce] {
 					go refetch(s, addr, c.rows)
 				}

@@ -15,12 +15,13 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
 // ErrBusy means that a source has enough snapshots to send. Try another.
-var ErrBusy = errors.New("the source is busy")
+var ErrBusy = node.ErrBusy
 
 // ErrRefused means that a source answered, but has no such snapshot to give.
 var ErrRefused = errors.New("the source refused")

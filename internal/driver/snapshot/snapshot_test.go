@@ -94,7 +94,7 @@ func newRig(t *testing.T, receiver Options, senders ...Options) *rig {
 		return near, nil
 	}
 	r.receiver = New(receiver)
-	r.receiver.Steer(scheduler.Signals{Pace: 1 << 30})
+	r.receiver.Steer(1 << 30)
 	t.Cleanup(func() {
 		r.receiver.Close()
 		for _, s := range r.senders {
@@ -280,7 +280,7 @@ func TestRepairsKeepToThePaceWhateverTheLink(t *testing.T) {
 	for _, link := range []int64{0, 100 * pace} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRig(t, options(link), options(link))
-			r.receiver.Steer(scheduler.Signals{Pace: pace})
+			r.receiver.Steer(pace)
 			if d := took(t, r.start(0, count, wire.Repair)); d < 3950*time.Millisecond || d > 4600*time.Millisecond {
 				t.Errorf("link %d: the snapshot took %v, want 4 s", link, d)
 			}

@@ -45,8 +45,8 @@ func (s *Service) takeTurn(j *scheduler.Job, bytes int, w waiter) error {
 }
 
 // Steer is for node.Env.
-func (s *Service) Steer(signals scheduler.Signals) {
-	s.schedule(func(now time.Duration) { s.scheduler.Steer(now, signals) })
+func (s *Service) Steer(pace float64) {
+	s.schedule(func(now time.Duration) { s.scheduler.SetPace(now, pace) })
 }
 
 // PaceCompaction waits until a merge of some urgency may write some bytes, or the context ends.

@@ -15,6 +15,8 @@ const (
 	// A snapshot gives up on a source that has been silent for copySilence.
 	copySilence = 2 * time.Second
 	copyPoll    = 100 * time.Millisecond
+	// compactionChance is how often one end of a snapshot is compacting meanwhile.
+	compactionChance = 0.25
 	// maxInstalls bounds the snapshots of one shard that a machine installs once faults have stopped.
 	maxInstalls = 8
 )
@@ -71,7 +73,14 @@ func (t *transfer) connected() bool {
 
 func (t *transfer) open() {
 	w := t.p.w
-	image, err := t.source.logic.(*node.Node).OpenSnapshot(t.request)
+	if t.done == nil {
+		return
+	}
+	t.sender = w.machineAt(t.source.host).turns
+	image, err := node.Snapshot{}, node.ErrBusy
+	if t.sender.scheduler.Admit(t.sending) {
+		image, err = t.source.logic.(*node.Node).OpenSnapshot(t.request)
+	}
 	if err != nil {
 		w.after(w.setup.networkDelay, func() { t.finish(node.Fetched{}, err) })
 		return
@@ -86,7 +95,10 @@ func (t *transfer) open() {
 	if rate := w.setup.copyRate; rate != 0 {
 		t.left += time.Duration(t.unsent) * time.Second / time.Duration(rate)
 	}
-	t.unsent, t.sender = t.unsent+len(image.State), w.machineAt(t.source.host).turns
+	t.unsent += len(image.State)
+	if w.chance(compactionChance) {
+		pick(w, t.turns, t.sender).compact(w.between(t.left, 3*t.left))
+	}
 	t.moveChunks()
 }
 
@@ -97,7 +109,9 @@ func (t *transfer) progress() {
 		t.heard, t.left = w.now, t.left-interval
 	}
 	switch {
-	case t.done == nil || !t.p.alive():
+	case t.done == nil:
+	case !t.p.alive():
+		t.leaveQueues()
 	case w.now-t.heard > copySilence:
 		t.finish(node.Fetched{}, errSourceSilent)
 	case t.image != nil && t.left <= 0 && t.unsent == 0:
@@ -111,15 +125,21 @@ func (t *transfer) progress() {
 	}
 }
 
+func (t *transfer) leaveQueues() {
+	t.withdraw(t.receiving)
+	if t.sender != nil {
+		t.sender.withdraw(t.sending)
+		t.sender.scheduler.Dismiss(t.sending)
+	}
+}
+
 func (t *transfer) finish(c node.Fetched, err error) {
 	w, done := t.p.w, t.done
 	if done == nil {
 		return
 	}
 	t.done = nil
-	if t.withdraw(t.receiving); t.sender != nil {
-		t.sender.withdraw(t.sending)
-	}
+	t.leaveQueues()
 	w.tracef(&t.m.host, t.request.Shard, "snapshot ends, error: %v", err)
 	switch held := t.m.replicas[t.request.Shard]; {
 	case err != nil:

@@ -6,6 +6,13 @@ import (
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
+const (
+	snapshotBesideMerge = "state: a snapshot moves beside compaction"
+	// A merge takes mergeTime to write a chunk. It may wait longestMergeWait for the next.
+	mergeTime        = 10 * time.Millisecond
+	longestMergeWait = time.Second
+)
+
 // turns drives one node's scheduler, as package snapshot does.
 type turns struct {
 	w         *world
@@ -14,14 +21,17 @@ type turns struct {
 	waiting map[*scheduler.Job]func()
 	// wake is when Grant is next due, or zero.
 	wake time.Duration
+	// mergeUntil is when its compaction runs out of work. Merging means that it has not stopped yet.
+	mergeUntil time.Duration
+	merging    bool
 }
 
 func newTurns(w *world, linkRate int64) *turns {
 	return &turns{w: w, scheduler: scheduler.New(linkRate), waiting: map[*scheduler.Job]func(){}}
 }
 
-func (t *turns) steer(signals scheduler.Signals) {
-	t.scheduler.Steer(t.w.now, signals)
+func (t *turns) steer(pace float64) {
+	t.scheduler.SetPace(t.w.now, pace)
 	t.grant()
 }
 
@@ -47,6 +57,28 @@ func (t *turns) grant() {
 	}
 }
 
+// compact gives the node merges for some time, at any urgency. They alone take all that is spare.
+func (t *turns) compact(lasting time.Duration) {
+	t.mergeUntil = max(t.mergeUntil, t.w.now+lasting)
+	if !t.merging {
+		t.merge(float64(t.w.rand.IntN(scheduler.FullUrgency + 1)))
+	}
+}
+
+func (t *turns) merge(urgency float64) {
+	w, asked := t.w, t.w.now
+	t.merging = w.now < t.mergeUntil
+	if !t.merging {
+		return
+	}
+	t.ask(scheduler.Compaction(urgency), scheduler.MaxChunkBytes, func() {
+		if w.now-asked > longestMergeWait {
+			fail("compaction starves", "a chunk of urgency %v waited %v", urgency, w.now-asked)
+		}
+		w.after(mergeTime, func() { t.merge(urgency) })
+	})
+}
+
 // moveChunks takes a transfer's bytes through both ends' schedulers.
 func (t *transfer) moveChunks() {
 	if t.done == nil || t.unsent <= 0 {
@@ -61,6 +93,9 @@ func (t *transfer) moveChunks() {
 			trip := 2 * w.setup.networkDelay
 			t.scheduler.Arrived(w.now, t.receiving, trip, trip)
 			t.unsent -= bytes
+			if t.merging || t.sender.merging {
+				w.reached[snapshotBesideMerge]++
+			}
 			t.moveChunks()
 		})
 	})
