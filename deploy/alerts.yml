@@ -86,6 +86,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} is hung or has no space at all"
+      - alert: SpotkvDiskDamaging
+        expr: increase(spotkv_node_damaged_replicas_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has damaged a replica"
       - alert: SpotkvMachineSlow
         expr: spotkv_node_slow == 1
         for: 5m

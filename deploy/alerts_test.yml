@@ -200,6 +200,18 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: a, instance: n1, severity: ticket}
             exp_annotations: {summary: "The disk of n1 is hung or has no space at all"}
+  - name: a damaged replica
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_node_damaged_replicas_total{cluster="a", instance="n1"}', values: 0x4 1x70}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SpotkvDiskDamaging}
+      - eval_time: 6m
+        alertname: SpotkvDiskDamaging
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: n1, severity: ticket}
+            exp_annotations: {summary: "The disk of n1 has damaged a replica"}
+      - {eval_time: 70m, alertname: SpotkvDiskDamaging}
   - name: a slow machine
     interval: 1m
     input_series:

@@ -28,6 +28,11 @@ var scriptedMutants = []struct {
 	caughtBy catcher
 	edit     edit
 }{
+	// Damaged rows.
+	{"a failed read counts as a missing row", story("bad_block_on_the_leader", "INCR n: 1"), edit{"core/replica/jobs.go", "if err != nil {", "if err != nil && false {"}},
+	{"a damaged voter goes although it is needed", story("bad_block_on_a_needed_voter", "SET other saved: refused"),
+		edit{"core/replica/damage.go", "!c.Saves(others)", "others == 0"}},
+
 	// Who may attest.
 	{"a doubtful voter attests", staleIn("read_at_an_old_disk"), edit{pollsFile, "r.doubt != 0 || ", ""}},
 	{"a learner attests", staleIn("read_at_a_learner"), edit{pollsFile, "self.Role != cluster.Voter || ", ""}},

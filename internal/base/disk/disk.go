@@ -18,7 +18,7 @@ import (
 // Disk is a node's storage. Its methods are called from the node's thread and
 // return at once. Each done is called later on that thread, once
 // the work is durable. Work that fails for want of space is retried until it
-// succeeds; any other failure stops the node.
+// succeeds; any other failure to write stops the node.
 //
 // There are two queues, each worked in order: Append is one; Checkpoint,
 // Install, Drop and SaveIdentity are the other.
@@ -40,6 +40,9 @@ type Disk interface {
 	// later. A change in the second queue shows, atomically, at some moment between its
 	// call and its done.
 	Snapshot(span rows.Span) Snapshot
+	// Damaged reports whether some rows of one shard's span were found unreadable, by any
+	// reader or by the disk's own scrub. It stays so until the shard is dropped or installed.
+	Damaged(span rows.Span) bool
 	// Free returns a recent figure for the bytes left on the file system.
 	Free() int64
 	// WriteRate returns the bytes a second of new writes that the node's leaders
@@ -53,7 +56,8 @@ type Snapshot interface {
 	// Limit has a read end early and call met, where it would have to bring a row of over
 	// so many bytes into memory. That may be a neighbour of the rows that it wants.
 	Limit(rowBytes int, met func())
-	// Close releases the view. An error means that rows may have been left out.
+	// Close releases the view. An error means that rows may have been left out, so
+	// nothing that was made of them may be used.
 	Close() error
 }
 
@@ -107,5 +111,6 @@ type Contents struct {
 }
 
 // ErrDamaged is wrapped by an error that says that stored data cannot be
-// trusted. The driver sets it aside and starts again as a new node.
+// trusted. If that keeps the node from starting, the driver sets it all aside and starts
+// again as a new node. For one shard's rows, see Disk.Damaged.
 var ErrDamaged = errors.New("stored data is damaged")

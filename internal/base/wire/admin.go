@@ -53,6 +53,8 @@ type ReplicaFacts struct {
 	OldDisk bool
 	// Damaged means that it is known to have lost part of its log.
 	Damaged bool
+	// Unreadable means that some of its stored rows cannot be read, so no copy can be made of it.
+	Unreadable bool `cbor:",omitempty"`
 	// HasLeader means that it leads. A follower's word on that may be stale.
 	HasLeader bool
 }

@@ -40,6 +40,10 @@ const (
 	Missing
 	// Settled tells a candidate that the entry at Index with LogTerm is committed.
 	Settled
+	// Damaged tells a leader that some of the sender's stored rows cannot be read. Discard
+	// answers that the shard can spare it, so it is to delete itself and fetch a snapshot.
+	Damaged
+	Discard
 
 	// Add kinds above this line. A build drops those from here on unread.
 	unknownShardKind

@@ -10,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -21,7 +22,8 @@ type seedWorld struct {
 	welcomed   int
 }
 
-func (w *seedWorld) Free() int64 { return 1 << 40 }
+func (*seedWorld) Damaged(rows.Span) bool { return false }
+func (w *seedWorld) Free() int64          { return 1 << 40 }
 func (w *seedWorld) SaveIdentity(identity []byte, _ func()) {
 	w.identities = append(w.identities, identity)
 }

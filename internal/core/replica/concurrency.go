@@ -173,6 +173,11 @@ func (t *writeTask) finish(call *eval.Call) {
 	})
 }
 
+func (t *writeTask) fail() {
+	t.leader.conflict(t.since, &t.touched) // to end the watch
+	t.end(func() { t.leader.r.refuse(&t.request, wire.Busy) })
+}
+
 func (t *writeTask) cancel() { t.end(func() { t.leader.r.hold(&t.request) }) }
 
 // end lets go of the request and its rows, and then decides what becomes of it.

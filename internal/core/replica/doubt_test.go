@@ -13,6 +13,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
 	"github.com/spotkv/spotkv/internal/core/roster"
@@ -36,6 +37,8 @@ type logDisk struct {
 	log     []disk.LogRecord
 	syncing []func()
 }
+
+func (*logDisk) Damaged(rows.Span) bool { return false }
 
 func (n *logDisk) Append(records []disk.LogRecord, done func()) {
 	n.log, n.syncing = append(n.log, records...), append(n.syncing, done)

@@ -176,6 +176,8 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 		if counts {
 			l.onConfirmed(f, m.Index)
 		}
+	case wire.Damaged:
+		l.onDamaged(f)
 	case wire.OfferReply:
 		l.onOfferReply(f, counts && !m.Reject)
 	default:

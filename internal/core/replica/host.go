@@ -287,6 +287,7 @@ func (h *Host) tickAwake() {
 func (h *Host) upkeep() {
 	for _, r := range h.ordered {
 		r.tidySpool()
+		r.seekRepair()
 		if r.leader != nil {
 			r.leader.forgetReplies()
 			r.leader.measure(slowInterval)

@@ -65,7 +65,8 @@ func (h *Host) Open(contents disk.Contents) error {
 		if i := slices.IndexFunc(log.after(s.Applied), entry.IsUnknown); i >= 0 {
 			return fmt.Errorf("entry %d of shard %d is of a kind that this build does not read: run a newer release", s.Applied+1+uint64(i), shard)
 		}
-		damaged := gap || contents.LogDamaged
+		// Tables that are missing at the start may mean that this state is older than the log.
+		damaged := gap || contents.LogDamaged || h.Disk.Damaged(h.Spec.Span(shard))
 		if damaged {
 			s.Life = h.draw(true)
 		}

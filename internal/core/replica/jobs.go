@@ -31,6 +31,8 @@ type task interface {
 	evaluate(e eval.Evaluator, call *eval.Call)
 	// finish takes the result, on the event loop.
 	finish(call *eval.Call)
+	// fail is called instead of finish if stored rows could not be read. The result is then wrong.
+	fail()
 	// cancel is called instead of what is left, if the job's owner ends.
 	cancel()
 	// size is the bytes of its request.
@@ -125,8 +127,13 @@ func (h *Host) startJob(j *job) {
 		err = stored.Close()
 	}, func() {
 		lane.running = slices.DeleteFunc(lane.running, func(other *job) bool { return other == j })
-		if err != nil || !j.end() {
-			return // a failed read stops the node
+		if !j.end() {
+			return
+		}
+		if err != nil {
+			j.fail()
+			r.seekRepair()
+			return
 		}
 		if r.stored == storedIndex { // or a checkpoint may have changed the rows since
 			r.cache.fill(stored.fetched)

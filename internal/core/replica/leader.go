@@ -32,6 +32,8 @@ type leader struct {
 	configIndex uint64
 	// membership is the last applied entry that changed the configuration or admitted a replica.
 	membership uint64
+	// nextDiscard is when another damaged voter may delete itself.
+	nextDiscard time.Duration
 	// answered is the last entry with a write that it has acknowledged.
 	answered uint64
 	// parking is when it stopped taking writes in order to park, or zero.

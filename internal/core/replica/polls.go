@@ -153,6 +153,11 @@ func (t *pollTask) finish(call *eval.Call) {
 	t.conclude(call)
 }
 
+func (t *pollTask) fail() {
+	t.r.host.release(&t.request)
+	t.r.host.reply(&t.request, wire.Reply{Status: wire.Declined, Term: t.reply.Term})
+}
+
 func (t *pollTask) cancel() { t.r.host.release(&t.request) }
 
 func (t *pollTask) conclude(call *eval.Call) {

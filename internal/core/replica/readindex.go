@@ -151,6 +151,11 @@ func (t *readTask) finish(call *eval.Call) {
 	t.leader.answerSaved() // the log may have passed an expiry meanwhile
 }
 
+func (t *readTask) fail() {
+	t.leader.r.host.release(&t.request)
+	t.leader.r.refuse(&t.request, wire.Busy)
+}
+
 func (t *readTask) cancel() {
 	t.leader.r.host.release(&t.request)
 	t.leader.r.hold(&t.request)

@@ -18,7 +18,7 @@ func (r *Replica) Facts() wire.ReplicaFacts {
 	facts := wire.ReplicaFacts{
 		Shard: r.shard, Replica: r.ID(), Term: r.Term(), LastTerm: r.log.lastTerm(), LastIndex: r.log.last(), Config: r.state.Config,
 		Doubtful: r.doubt != 0, Damaged: r.doubt&blankBit != 0, HasLeader: r.leader != nil && r.leader.ready(),
-		OldDisk: r.standing()&cluster.OldDisk != 0,
+		OldDisk: r.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(),
 	}
 	for _, e := range r.log.after(r.Applied()) {
 		if entry.IsConfig(e) {

@@ -120,6 +120,8 @@ func (w *world) doMachine(verb string, m *machine) {
 		m.disk = emptyDisk()
 	case "damage":
 		m.disk.Log, m.disk.LogDamaged = nil, true
+	case "rot", "scrub":
+		m.disk.rotten, m.disk.scrubbed = true, verb == "scrub"
 	case "twin":
 		m.twin = m.process
 		w.start(m, m.disk.clone(), nil)

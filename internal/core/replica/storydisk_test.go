@@ -17,14 +17,16 @@ import (
 type diskImage struct {
 	disk.Contents
 	rows *rows.Layer
+	// rotten means that no stored row can be read, and scrubbed that the disk knows it.
+	rotten, scrubbed bool
 }
 
 func emptyDisk() *diskImage {
-	return &diskImage{disk.Contents{States: map[cluster.ShardID][]byte{}}, rows.NewLayer()}
+	return &diskImage{Contents: disk.Contents{States: map[cluster.ShardID][]byte{}}, rows: rows.NewLayer()}
 }
 
 func (d *diskImage) clone() *diskImage {
-	c := &diskImage{d.Contents, d.rows.Clone()}
+	c := &diskImage{d.Contents, d.rows.Clone(), d.rotten, d.scrubbed}
 	c.States, c.Log = maps.Clone(d.States), slices.Clone(d.Log)
 	return c
 }
@@ -45,6 +47,8 @@ type rowView struct {
 	rows.Overlay
 	largest int
 	met     func()
+	// rotten is the disk that it failed to read, if any.
+	rotten *diskImage
 }
 
 func (v *rowView) Limit(rowBytes int, met func()) { v.largest, v.met = rowBytes, met }
@@ -58,8 +62,15 @@ func (v *rowView) Get(key []byte) ([]byte, bool) {
 	return value, ok
 }
 
-func (*rowView) Close() error { return nil }
-func (*rowView) Discard()     {}
+func (v *rowView) Close() error {
+	if v.rotten == nil {
+		return nil
+	}
+	v.rotten.scrubbed = true
+	return disk.ErrDamaged
+}
+
+func (*rowView) Discard() {}
 
 // The kinds of work that a process does off its event loop. A story can stall each.
 const (
@@ -127,6 +138,7 @@ func (d *devices) Checkpoint(carry []disk.LogRecord, shards []disk.ShardChanges,
 func (d *devices) Install(shard cluster.ShardID, _ rows.Span, state []byte, staged disk.Staged, done func()) {
 	d.later(rowWork, func() {
 		d.disk.States[shard], d.disk.rows = state, staged.(*rowView).Top
+		d.disk.rotten, d.disk.scrubbed = false, false
 		done()
 	})
 }
@@ -134,15 +146,19 @@ func (d *devices) Install(shard cluster.ShardID, _ rows.Span, state []byte, stag
 func (d *devices) Drop(shard cluster.ShardID, _ rows.Span, _ func()) {
 	d.later(rowWork, func() {
 		delete(d.disk.States, shard)
-		d.disk.rows = rows.NewLayer()
+		d.disk.rows, d.disk.rotten, d.disk.scrubbed = rows.NewLayer(), false, false
 	})
 }
 
 func (d *devices) Snapshot(rows.Span) disk.Snapshot {
+	if d.disk.rotten {
+		return &rowView{Overlay: rows.Overlay{Base: rows.Empty{}}, rotten: d.disk}
+	}
 	return &rowView{Overlay: rows.Overlay{Top: d.disk.rows.Clone(), Base: rows.Empty{}}}
 }
 
 func (*devices) SaveIdentity([]byte, func()) { panic("a host has no identity") }
+func (d *devices) Damaged(rows.Span) bool    { return d.disk.scrubbed }
 func (*devices) Free() int64                 { return 1 << 40 }
 func (d *devices) WriteRate() int64          { return d.writeRate }
 func (d *devices) Load() []byte              { return d.mark }

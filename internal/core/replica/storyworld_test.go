@@ -255,7 +255,9 @@ func (w *world) fetch(m *machine, leader cluster.NodeID, order *wire.Fetch) {
 			staged.Top.Set(rows.Change{Key: key, Value: value})
 			return true
 		})
-		p.fetching = false
+		if p.fetching = false; image.Stored.Close() != nil {
+			return
+		}
 		if err := p.host.Install(order, image.State, staged); err != nil {
 			w.say("%s discards a snapshot: %v", m.Addr, err)
 		} else {

@@ -89,6 +89,12 @@ func (t *sweepTask) finish(call *eval.Call) {
 	}
 }
 
+func (t *sweepTask) fail() {
+	t.leader.conflict(t.since, &t.written) // to end the watch
+	t.leader.sweep.running = false
+	t.leader.r.host.sweepAt++ // or the other shards would never get a turn
+}
+
 func (*sweepTask) cancel()   {}
 func (*sweepTask) size() int { return 0 }
 

@@ -75,10 +75,13 @@ func (l *leader) outgoing() bool { return l.config().Member(l.r.ID()).Role&clust
 func (l *leader) chooseSuccessor() *follower {
 	h := l.r.host
 	floor := standing(h.self())
-	if l.outgoing() {
+	switch {
+	case l.outgoing():
 		floor = -1
-	} else if h.self().Doomed() && !h.takenWithin(h.self(), parkAhead) {
+	case h.self().Doomed() && !h.takenWithin(h.self(), parkAhead):
 		floor = floor.Add(parkAhead) // one that is taken moments later is no gain
+	case l.r.Unreadable():
+		floor-- // an equal will do
 	}
 	var best *follower
 	var bestLuck float64

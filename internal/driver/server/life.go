@@ -77,7 +77,10 @@ func (s *Server) live(ctx context.Context, dir *store.Dir) error {
 	}
 	defer l.close()
 
-	opened, contents, err := dir.Open(store.Options{Post: l.loop.Post, Pace: l.snapshots.PaceCompaction, CacheBytes: int64(config.Node.Memory.BlockCache), Log: config.Log})
+	opened, contents, err := dir.Open(store.Options{
+		Post: l.loop.Post, Pace: l.snapshots.PaceCompaction, PaceScrub: l.snapshots.PaceScrub,
+		CacheBytes: int64(config.Node.Memory.BlockCache), Log: config.Log,
+	})
 	if err != nil {
 		return err
 	}

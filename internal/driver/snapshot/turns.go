@@ -54,6 +54,11 @@ func (s *Service) PaceCompaction(ctx context.Context, bytes int, urgency float64
 	_ = s.takeTurn(scheduler.Compaction(urgency), bytes, waiter{ctx: ctx})
 }
 
+// PaceScrub blocks until the scrub may read some more bytes, or the context ends.
+func (s *Service) PaceScrub(ctx context.Context, bytes int) {
+	_ = s.takeTurn(scheduler.Scrub(), bytes, waiter{ctx: ctx})
+}
+
 // Waited returns how long snapshots have waited for each resource.
 func (s *Service) Waited() [scheduler.Resources]time.Duration {
 	s.mu.Lock()

@@ -41,10 +41,18 @@ type version struct {
 	// hold beyond that is garbage.
 	rowBytes int64
 	tables   table.Stack
-	// gone is shared by the versions of one replica, and set once it is dropped or replaced.
-	gone *atomic.Bool
+	*life
 	refs *atomic.Int32
 }
+
+// life is shared by the versions of one replica.
+type life struct {
+	// gone is set once it is dropped or replaced, and damaged once a read of its tables has failed.
+	gone, damaged atomic.Bool
+}
+
+// wanted reports whether its tables are worth merging.
+func (l *life) wanted() bool { return !l.gone.Load() && !l.damaged.Load() }
 
 func (v *version) retain() { v.refs.Add(1) }
 
@@ -76,7 +84,7 @@ func (s *Store) commit(newFiles bool, build func(*change), done func()) error {
 	c, next := &s.catalog, change{shards: map[cluster.ShardID]*version{}}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// Rows may come of a failed read, and nothing may follow a failed write.
+	// Nothing may follow a failed write.
 	if err := s.Err(); err != nil {
 		return err
 	}
@@ -134,7 +142,7 @@ func (c *catalog) apply(next *change) {
 
 // retire takes a version out of the books, in favour of the next if there is one.
 func (v *version) retire(next *version) {
-	if next == nil || next.gone != v.gone {
+	if next == nil || next.life != v.life {
 		v.gone.Store(true)
 	}
 	for _, t := range v.tables {
@@ -157,16 +165,16 @@ func (s *Store) openCatalog() error {
 	files := map[fileID]*file{}
 	all := change{identity: whole.Identity, mark: whole.Mark, shards: map[cluster.ShardID]*version{}}
 	for shard, e := range whole.Shards {
-		v := &version{shard: shard, span: rows.Span{Lo: e.Lo, Hi: e.Hi}, state: e.State, rowBytes: e.RowBytes, gone: new(atomic.Bool)}
+		v := &version{shard: shard, span: rows.Span{Lo: e.Lo, Hi: e.Hi}, state: e.State, rowBytes: e.RowBytes, life: new(life)}
 		for _, ref := range e.Tables {
 			if files[ref.File] == nil {
 				if files[ref.File], err = s.openFile(ref.File); err != nil {
-					return fmt.Errorf("open the tables of shard %d: %w", shard, damage(err))
+					return fmt.Errorf("open the tables of shard %d: %w", shard, err)
 				}
 			}
 			t := &table.Table{Layout: *ref.Layout, File: files[ref.File], Offset: ref.Offset, Cache: s.cache}
 			if t.Offset+t.Size() > fileOf(t).size {
-				return fmt.Errorf("%w: %s is cut short", disk.ErrDamaged, fileOf(t).path())
+				_ = s.failRead(v, fmt.Errorf("%s is missing or cut short", fileOf(t).path()))
 			}
 			v.tables = append(v.tables, t)
 		}
@@ -185,11 +193,17 @@ func (s *Store) openCatalog() error {
 	return c.manifest.rewrite(c.whole())
 }
 
-func (s *Store) openFile(id fileID) (_ *file, err error) {
+// openFile takes a file that is lost for an empty one.
+func (s *Store) openFile(id fileID) (*file, error) {
 	f := &file{store: s, id: id}
-	if f.handle, err = s.fs.Open(f.path()); err != nil {
+	s.lastFile.Store(max(s.lastFile.Load(), uint64(id))) // no new file may take a lost one's name
+	handle, err := s.fs.Open(f.path())
+	if err != nil && errors.Is(damage(err), disk.ErrDamaged) {
+		return f, nil
+	} else if err != nil {
 		return nil, err
 	}
+	f.handle = handle
 	s.openFiles.Store(f, nil)
 	info, err := f.handle.Stat()
 	if err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,8 +19,8 @@ const (
 	paceBytes = 256 << 10
 )
 
-// errAbandoned ends a merge whose replica is gone, or whose store is closing.
-var errAbandoned = errors.New("the merge is no longer wanted")
+// errAbandoned ends a merge or a scrub whose tables are gone or damaged, or whose store is closing.
+var errAbandoned = errors.New("the work is no longer wanted")
 
 // compactor is one of the workers that merge tables.
 type compactor struct {
@@ -30,7 +31,9 @@ type compactor struct {
 
 // survey finds the merges that are due. The catalog must be locked.
 func (s *Store) survey() survey {
-	found := surveyor{busy: s.busy, free: s.Free(), now: time.Now()}.survey(slices.Collect(maps.Values(s.catalog.shards)))
+	// A damaged replica's tables cannot be merged, and their depth must not slow the other shards.
+	sound := slices.DeleteFunc(slices.Collect(maps.Values(s.catalog.shards)), func(v *version) bool { return !v.wanted() })
+	found := surveyor{busy: s.busy, free: s.Free(), now: time.Now()}.survey(sound)
 	s.depth.Store(int32(found.depth))
 	s.counters.garbage.Store(found.garbage)
 	for i, merges := range found.merges {
@@ -120,7 +123,7 @@ func (s *Store) runMerges(batch []merge, worker *compactor) error {
 				}
 				if unpaced += len(key) + len(value); unpaced >= paceBytes {
 					threads.Need()
-					if s.options.Pace(s.ctx, unpaced, max(m.urgency, worker.urgency.Load())); s.stopping() || m.of.gone.Load() {
+					if s.options.Pace(s.ctx, unpaced, max(m.urgency, worker.urgency.Load())); s.stopping() || !m.of.wanted() {
 						return errAbandoned
 					}
 					unpaced = 0
@@ -128,7 +131,8 @@ func (s *Store) runMerges(batch []merge, worker *compactor) error {
 				return w.Add(key, value)
 			})
 			if readErr != nil {
-				return s.failRead(m.of, readErr)
+				_ = s.failRead(m.of, readErr)
+				return cmp.Or(s.Err(), errAbandoned)
 			}
 			return writeErr
 		})
@@ -143,7 +147,7 @@ func (s *Store) runMerges(batch []merge, worker *compactor) error {
 	}
 	return s.commit(true, func(c *change) {
 		for i, m := range batch {
-			if !m.of.gone.Load() {
+			if m.of.wanted() {
 				// Only this merge could have taken its tables away.
 				next := *s.catalog.shards[m.of.shard]
 				at := slices.Index(next.tables, m.tables[0])

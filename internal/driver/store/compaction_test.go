@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"strings"
@@ -179,22 +178,6 @@ func TestMergeGivesItsSpaceBackOnAFullDisk(t *testing.T) {
 	f.write(1, between(0, 500), 1000)
 	if overhead := f.overhead(); overhead > 1.05 || len(refused) == 0 {
 		t.Errorf("the files take %.2f times the rows, after %d refusals", overhead, len(refused))
-	}
-}
-
-func TestMergeOfADamagedTableStopsTheStore(t *testing.T) {
-	fs := vfs.NewMem()
-	f := newFiller(t, roomy{fs}, unpaced(smallStore))
-	f.write(1, between(0, 100), 1000)
-	stored := must2(fs.OpenReadWrite(fileOf(f.view.versions[0].tables[0]).path(), ""))
-	must2(stored.WriteAt([]byte("harm"), 50_000))
-	must(t, stored.Close())
-	f.Checkpoint(nil, oneRowEach(), nil)
-	for f.Err() == nil {
-		(<-f.posted)()
-	}
-	if !errors.Is(f.Err(), disk.ErrDamaged) {
-		t.Error(f.Err())
 	}
 }
 

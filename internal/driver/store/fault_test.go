@@ -151,7 +151,7 @@ func TestHarmToAnyFile(t *testing.T) {
 			outcome := "damaged"
 			if err == nil {
 				wrong := w.explain(o, at)
-				if err = o.Err(); err == nil && wrong != nil {
+				if err = o.damage(); err == nil && wrong != nil {
 					t.Fatalf("%s, trial %d: %v", path, trial, wrong)
 				} else if err == nil {
 					outcome = map[bool]string{false: "valid", true: "log damaged"}[o.contents.LogDamaged]
@@ -229,7 +229,7 @@ func TestCopyTakenWhileRunning(t *testing.T) {
 			continue
 		}
 		must(t, err)
-		if err := w.explain(o, progress{jobsAsked: w.jobsAsked, recordsAsked: w.recordsAsked}); err != nil && !errors.Is(o.Err(), disk.ErrDamaged) {
+		if err := w.explain(o, progress{jobsAsked: w.jobsAsked, recordsAsked: w.recordsAsked}); err != nil && !errors.Is(o.damage(), disk.ErrDamaged) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		o.Close()

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -96,7 +97,12 @@ func (f *file) finish() error {
 	return f.handle.SyncData()
 }
 
-func (f *file) ReadAt(b []byte, offset int64) (int, error) { return f.handle.ReadAt(b, offset) }
+func (f *file) ReadAt(b []byte, offset int64) (int, error) {
+	if f.handle == nil {
+		return 0, os.ErrNotExist
+	}
+	return f.handle.ReadAt(b, offset)
+}
 
 // release never waits for the disk. A file that fails to be deleted goes at the next Open.
 func (f *file) release() {

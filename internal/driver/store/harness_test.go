@@ -178,7 +178,7 @@ func (o *opened) image() image {
 			found[string(key)] = string(value)
 			return true
 		})
-		_ = snapshot.Close() // the store has the error too
+		_ = snapshot.Close() // see damage
 	}
 	for shard, state := range o.contents.States {
 		found[stateKey(shard)] = string(state)

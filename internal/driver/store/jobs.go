@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -44,7 +43,7 @@ func (s *Store) Checkpoint(carry []disk.LogRecord, shards []disk.ShardChanges, d
 
 // Install implements disk.Disk. The rows come from Stage, or are nil for none.
 func (s *Store) Install(shard cluster.ShardID, span rows.Span, state []byte, staged disk.Staged, done func()) {
-	j := &job{done: done, shard: shard, next: &version{shard: shard, span: span, state: state, gone: new(atomic.Bool)}}
+	j := &job{done: done, shard: shard, next: &version{shard: shard, span: span, state: state, life: new(life)}}
 	if staged != nil {
 		arrived := staged.(*Staged)
 		j.staged, j.next.tables, j.next.rowBytes = arrived.file, arrived.content.Tables, arrived.content.RowBytes
@@ -149,7 +148,7 @@ func (s *Store) checkpoint(j *job) error {
 		if err != nil {
 			return err
 		}
-		versions[i] = &version{shard: c.Shard, span: c.Span, state: c.State, rowBytes: c.RowBytes, tables: tables, gone: new(atomic.Bool)}
+		versions[i] = &version{shard: c.Shard, span: c.Span, state: c.State, rowBytes: c.RowBytes, tables: tables, life: new(life)}
 	}
 	if err := out.finish(); err != nil {
 		return err
@@ -158,7 +157,7 @@ func (s *Store) checkpoint(j *job) error {
 		c.mark = &logMark{s.log.salt, j.logStart}
 		for _, v := range versions {
 			if old := s.catalog.shards[v.shard]; old != nil {
-				v.tables, v.gone = append(v.tables, old.tables...), old.gone
+				v.tables, v.life = append(v.tables, old.tables...), old.life
 			}
 			c.shards[v.shard] = v
 		}

@@ -11,7 +11,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -116,7 +115,7 @@ func (s *Store) moveShards(db *pebble.DB, old *oldData, shards []cluster.ShardID
 	moved := map[cluster.ShardID]*version{}
 	for size := int64(0); size < s.options.migrationBytes && len(moved) < len(shards); {
 		shard := shards[len(moved)]
-		v := &version{shard: shard, span: old.spec.Span(shard), state: old.states[shard], gone: new(atomic.Bool)}
+		v := &version{shard: shard, span: old.spec.Span(shard), state: old.states[shard], life: new(life)}
 		estimate, err := db.EstimateDiskUsage(v.span.Lo, v.span.Hi)
 		if err != nil {
 			return 0, damage(err)

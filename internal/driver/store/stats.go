@@ -11,12 +11,16 @@ type Stats struct {
 	CompactedBytes int64
 	// GarbageBytes is the rows on disk that were overwritten or deleted.
 	GarbageBytes int64
+	// ScrubbedBytes is what the scrub has checked, and ScrubPasses how often it has been through all tables.
+	ScrubbedBytes, ScrubPasses int64
+	// DamagedReplicas counts those that were found with rows that cannot be read.
+	DamagedReplicas int64
 }
 
-type counters struct{ logWrites, blockingLogWrites, compacted, garbage atomic.Int64 }
+type counters struct{ logWrites, blockingLogWrites, compacted, garbage, scrubbed, scrubPasses, damaged atomic.Int64 }
 
 // Stats never waits.
 func (s *Store) Stats() Stats {
 	c := &s.counters
-	return Stats{c.logWrites.Load(), c.blockingLogWrites.Load(), c.compacted.Load(), c.garbage.Load()}
+	return Stats{c.logWrites.Load(), c.blockingLogWrites.Load(), c.compacted.Load(), c.garbage.Load(), c.scrubbed.Load(), c.scrubPasses.Load(), c.damaged.Load()}
 }

@@ -28,15 +28,18 @@ type Options struct {
 	Post func(func())
 	// CacheBytes bounds the cache of rows and their indexes, which is in Go's heap.
 	CacheBytes int64
-	// Pace meters compaction, the store's only work that can wait. Up to two goroutines
+	// Pace meters compaction, which can wait. Up to two goroutines
 	// call it, each for every 256 KiB that it writes, and it blocks until that one may go on or
 	// the context ends. Urgency rises from zero with the backlog. Nil means full speed.
 	Pace func(ctx context.Context, bytes int, urgency float64)
-	Log  *slog.Logger
+	// PaceScrub does the same for the scrub, which keeps below scrubRate in any case.
+	PaceScrub func(ctx context.Context, bytes int)
+	Log       *slog.Logger
 
 	// These are for tests.
 	segmentBytes   int
 	migrationBytes int64
+	scrubRest      time.Duration
 	newDirect      func() *directWriter
 }
 
@@ -89,6 +92,10 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	if options.Pace == nil {
 		options.Pace = func(context.Context, int, float64) {}
 	}
+	if options.PaceScrub == nil {
+		options.PaceScrub = func(context.Context, int) {}
+	}
+	options.scrubRest = cmp.Or(options.scrubRest, defaultScrubRest)
 	if options.newDirect == nil {
 		options.newDirect = newDirectWriter
 	}
@@ -115,6 +122,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	s.workers.Go(s.log.keepSpare)
 	s.workers.Go(s.work)
 	s.workers.Go(s.tidy)
+	s.workers.Go(s.scrub)
 	s.workers.Go(func() {
 		for pause(s.stopped, time.Second) {
 			// A commit may be waiting for space, and the figure for that must go on.

@@ -57,37 +57,6 @@ func TestSnapshotOutlivesItsShard(t *testing.T) {
 	}
 }
 
-func TestDamagedRowStopsTheLog(t *testing.T) {
-	fs := vfs.NewMem()
-	o := open(t, fs)
-	o.do(func(done func()) { o.Install(1, testSpec.Span(1), nil, stage(o, 1, 100, make([]byte, 1000)), done) })
-	o.close()
-	for _, path := range filesUnder(t, fs, testDir) {
-		if content := must2(readFile(fs, path)); strings.HasSuffix(path, ".tables") && len(content) > 100_000 {
-			content[50_000] ^= 1
-			must(t, writeFile(fs, path, content))
-		}
-	}
-	o = open(t, fs)
-	snapshot := o.Snapshot(testSpec.Span(1))
-	snapshot.Scan(testSpec.Span(1), func(_, _ []byte) bool { return true })
-	if err := snapshot.Close(); !errors.Is(err, disk.ErrDamaged) || !errors.Is(o.Err(), disk.ErrDamaged) {
-		t.Fatalf("the snapshot says %v and the store %v", err, o.Err())
-	}
-	o.Append(record(1, 10), nil)
-	o.close()
-	if o = open(t, fs); len(o.contents.Log) != 0 {
-		t.Fatal("a record was written after the damage")
-	}
-	o.Close()
-	must2(o.dir.SetAside())
-	must(t, o.dir.Close())
-	if o = open(t, fs); len(o.image()) != 0 {
-		t.Fatal("data is left after setting it aside")
-	}
-	o.close()
-}
-
 func TestLogStaysSmall(t *testing.T) {
 	fs := vfs.NewMem()
 	o := open(t, fs)

@@ -69,7 +69,7 @@ func TestAFlippedBitNeverReachesTheNewReplica(t *testing.T) {
 	must2(stored.WriteAt([]byte{b[0] ^ 1}, 300_000))
 	must(t, stored.Close())
 	stream, err := send()
-	if !errors.Is(err, disk.ErrDamaged) || !errors.Is(from.Err(), disk.ErrDamaged) || receive(stream) == nil {
+	if !errors.Is(err, disk.ErrDamaged) || !errors.Is(from.damage(), disk.ErrDamaged) || from.Err() != nil || receive(stream) == nil {
 		t.Errorf("the sender says %v, and its store %v", err, from.Err())
 	}
 	if left := to.overhead(); left != 0 {

@@ -45,7 +45,7 @@ func (s *Store) Snapshot(span rows.Span) disk.Snapshot {
 	return snapshot
 }
 
-// Snapshot implements disk.Snapshot. A read that fails stops the store.
+// Snapshot implements disk.Snapshot. A read that fails marks its replica as damaged.
 type Snapshot struct {
 	store *Store
 	// version is nil if the store does not have the shard.
@@ -70,10 +70,25 @@ func (s *Snapshot) note(err error) {
 	}
 }
 
+// failRead blames a replica for a failed read, or stops the store if the fault is the system's.
 func (s *Store) failRead(v *version, err error) error {
 	err = fmt.Errorf("read the rows of shard %d: %w", v.shard, damage(err))
-	s.fail(err)
+	if !errors.Is(err, disk.ErrDamaged) {
+		s.fail(err)
+	} else if v.damaged.CompareAndSwap(false, true) {
+		s.counters.damaged.Add(1)
+		s.options.Log.Error("a replica is damaged; it is replaced once its shard can spare it", "shard", v.shard, "error", err)
+	}
 	return err
+}
+
+// Damaged implements disk.Disk.
+func (s *Store) Damaged(span rows.Span) bool {
+	if s.counters.damaged.Load() == 0 {
+		return false
+	}
+	at, found := s.view.find(span.Lo)
+	return found && s.view.versions[at].damaged.Load()
 }
 
 // Get implements rows.Reader.

@@ -61,15 +61,16 @@ type image struct {
 	disk.Contents
 	rows table
 	// harmed means that the node is right to find it damaged.
-	harmed bool
+	harmed    bool
+	badBlocks map[cluster.ShardID]*badBlock
 }
 
 func emptyImage() *image {
-	return &image{Contents: disk.Contents{States: map[cluster.ShardID][]byte{}}, rows: newTable()}
+	return &image{Contents: disk.Contents{States: map[cluster.ShardID][]byte{}}, rows: newTable(), badBlocks: map[cluster.ShardID]*badBlock{}}
 }
 
 func (i *image) clone() *image {
-	c := &image{i.Contents, i.rows.clone(), i.harmed}
+	c := &image{i.Contents, i.rows.clone(), i.harmed, maps.Clone(i.badBlocks)}
 	c.States, c.Log = maps.Clone(i.States), nil
 	for _, r := range i.Log {
 		c.Log = append(c.Log, cloneRecord(r))
@@ -108,6 +109,12 @@ type drive struct {
 	last        *change
 	lastDone    time.Duration
 	checkpoints int
+
+	// found has the bad blocks that reads have met since it was opened.
+	found  map[*badBlock]bool
+	opened time.Duration
+	// inspected is true while the simulation itself reads rows. It sees through bad blocks.
+	inspected bool
 }
 
 type appended struct {
@@ -140,10 +147,8 @@ type change struct {
 }
 
 func newDrive(m *machine) *drive {
-	return &drive{table: m.image.rows.clone(), m: m, p: m.process, written: len(m.image.Log)}
+	return &drive{table: m.image.rows.clone(), m: m, p: m.process, written: len(m.image.Log), found: map[*badBlock]bool{}, opened: m.process.w.now}
 }
-
-func (d *drive) Snapshot(rows.Span) disk.Snapshot { return d.clone() }
 
 func (d *drive) Free() int64 { return d.m.free() }
 
@@ -302,6 +307,7 @@ func (d *drive) keepChange(c *change) {
 		i.Identity = c.identity
 	}
 	for _, shard := range slices.Sorted(maps.Keys(c.states)) {
+		d.forgetBadBlock(shard, c.kind)
 		if state := c.states[shard]; state == nil {
 			delete(i.States, shard)
 		} else {

@@ -69,7 +69,7 @@ func (w *world) survivor(shard cluster.ShardID, member *cluster.Member, h harm) 
 	if s == nil || m.twinned() || m.id != member.Node || s.replica.ID() != member.ID || slices.Contains(h.lost, m) || s.replica.Facts().Damaged {
 		return nil, nil
 	}
-	if _, stored := m.image.States[shard]; !stored {
+	if _, stored := m.image.States[shard]; !stored || m.image.badBlocks[shard] != nil {
 		return nil, nil
 	}
 	return m, s

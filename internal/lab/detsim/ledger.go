@@ -265,6 +265,8 @@ func (w *world) checkAgreement(m *machine, r *replica.Replica, from uint64) {
 		l.terms[l.position(version, index)] = term
 	}
 	d := digest{config: codec.Marshal(r.Config()), by: m.name}
+	m.drive.inspected = true
+	defer func() { m.drive.inspected = false }()
 	r.Rows().Scan(m.node.Spec().Span(r.Shard()), func(key, value []byte) bool {
 		d.rows = (d.rows*31+xxhash.Sum64(key))*31 + xxhash.Sum64(value)
 		return true

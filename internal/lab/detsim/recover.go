@@ -44,7 +44,7 @@ func (w *world) recoverOnce(cluster.ShardID) { w.recoverCells() }
 func (w *world) recoverAndLoseTheCopy(shard cluster.ShardID) {
 	held := map[*machine]entryID{}
 	for _, m := range w.running() {
-		if s := m.replicas[shard]; s != nil && votes(w.ledger(shard).newest().On(m.id)) {
+		if s := m.replicas[shard]; s != nil && votes(w.ledger(shard).newest().On(m.id)) && m.image.badBlocks[shard] == nil {
 			held[m] = entryID{s.replica.Facts().LastIndex, s.replica.Facts().LastTerm}
 		}
 	}

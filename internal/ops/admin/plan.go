@@ -25,7 +25,7 @@ const (
 	UnknownConfig
 	// SavedElsewhere means that they were even enough to save a write.
 	SavedElsewhere
-	// AllLost means that there is no copy, so that the shard is recreated empty.
+	// AllLost means that there is no readable copy, so that the shard is recreated empty.
 	AllLost
 )
 
@@ -34,7 +34,7 @@ func (l Loss) String() string {
 		NoLoss:         "no saved write is missing",
 		UnknownConfig:  "a saved write COULD BE MISSING: the lost or doubtful voters could have changed the membership by themselves",
 		SavedElsewhere: "a saved write COULD BE MISSING: the lost or doubtful voters could have saved one by themselves",
-		AllLost:        "ALL ITS DATA IS LOST: no copy survives",
+		AllLost:        "ALL ITS DATA IS LOST: no readable copy survives",
 	}[l]
 }
 
@@ -80,15 +80,16 @@ func Plan(shards []cluster.ShardID, survivors []Survivor) []Repair {
 		repair := Repair{Rebuild: highest(shard, replicas, floor), Loss: AllLost}
 		// A replica that is still waiting for its first copy has no configuration.
 		copies := slices.DeleteFunc(slices.Clone(replicas), func(h held) bool { return len(h.Config.Members) == 0 })
-		if len(copies) == 0 {
+		if len(copies) > 0 && canElect(slices.MaxFunc(copies, compareLogs), copies, replicas) {
+			continue
+		}
+		// One with unreadable rows can vote, but a shard rebuilt from it could never gain a member.
+		if copies = slices.DeleteFunc(copies, func(h held) bool { return h.Unreadable }); len(copies) == 0 {
 			repair.Node = host(survivors, replicas, turn)
 			repairs = append(repairs, repair)
 			continue
 		}
 		best := slices.MaxFunc(copies, compareLogs)
-		if canElect(best, copies, replicas) {
-			continue
-		}
 		repair.Node, repair.Rebuild.Replica = best.node, best.ReplicaFacts
 		repair.Loss, repair.Absent = judge(copies, alive)
 		repairs = append(repairs, repair)

@@ -43,6 +43,8 @@ func TestPlan(t *testing.T) {
 		{"three, one of them restarted", voters(5), facts{{}, {}, {Doubtful: true, LastIndex: 1}}, 3, SavedElsewhere},
 		{"four, all restarted", voters(5), slices.Repeat(facts{{Doubtful: true}}, 4), 0, NoLoss},
 		{"three, one of them damaged", voters(5), facts{{Damaged: true}, {}, {}}, 2, SavedElsewhere},
+		{"a majority, one of them unreadable", voters(5), facts{{Unreadable: true}, {}, {}}, 0, NoLoss},
+		{"two of four, the longer log unreadable", voters(4), facts{{LastIndex: 9, Unreadable: true}, {LastIndex: 5}}, 2, SavedElsewhere},
 		{"only a learner", config(1, learner, v, v, v), facts{{}}, 1, SavedElsewhere},
 		{"one half of a joint configuration", config(1, out, v, v, v, v, in), facts{{}, {}, {}}, 1, NoLoss},
 		{"a change in the log", voters(4), facts{{Later: []cluster.Config{config(2, v, v, v, v, v)}}, {}}, 1, SavedElsewhere},

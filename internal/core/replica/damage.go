@@ -1,0 +1,43 @@
+package replica
+
+import "github.com/spotkv/spotkv/internal/base/wire"
+
+// A damaged replica has stored rows that cannot be read. Its log and its votes are sound, so it
+// goes on counting, and only the requests that meet the bad rows are turned away. It is deleted
+// once its leader finds that the shard can spare it, and comes back from a snapshot, blank.
+// So damage in several replicas heals one at a time, and a last copy is never deleted.
+
+// Unreadable reports whether the disk has found damage in the replica's rows.
+func (r *Replica) Unreadable() bool { return r.host.Disk.Damaged(r.span) }
+
+// seekRepair takes a damaged replica's next step. Each upkeep repeats it, so its messages may be lost.
+func (r *Replica) seekRepair() {
+	if r.phase != running || !r.Unreadable() {
+		return
+	}
+	if l := r.leader; l == nil {
+		r.send(&wire.ShardMessage{Kind: wire.Damaged, To: r.election.lead, Term: r.Term()})
+	} else if f := l.chooseSuccessor(); f != nil && l.mayChange() {
+		l.offerLead(f)
+	}
+}
+
+// onDamaged lets a follower delete itself, if the others that are staying can save writes without it.
+func (l *leader) onDamaged(f *follower) {
+	c := l.config()
+	others := l.members(func(other *follower) bool { return other != f && l.caughtUp(other) && !other.peer.Leaving() })
+	if c.Voting().Has(l.position(f.id)) && (c.Joint() || !c.Saves(others) || l.r.now() < l.nextDiscard) {
+		return
+	}
+	// By then this one has been found missing, and no longer counts among the others.
+	l.nextDiscard = l.r.now() + slowInterval
+	l.r.send(&wire.ShardMessage{Kind: wire.Discard, To: f.id, Term: l.term})
+	l.send(f, wire.Heartbeat, 0)
+}
+
+func (r *Replica) onDiscard(m *wire.ShardMessage) {
+	if m.Term == r.Term() && r.leader == nil && r.Unreadable() {
+		r.host.Log.Warn("deleting a damaged replica; a copy from another will replace it", "shard", r.shard)
+		r.phase = removed
+	}
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// The scrub reads every table over and over. Without it a bad block in cold rows would
+// show only when the shard is copied, which is when it is short of good replicas.
+
+const (
+	// scrubRate, in bytes a second, goes through 20 GB in under six hours.
+	scrubRate = 1 << 20
+	// defaultScrubRest lies between two passes, so that a small node is mostly idle.
+	defaultScrubRest = 30 * time.Second
+)
+
+func (s *Store) scrub() {
+	for pause(s.stopped, s.options.scrubRest) {
+		s.catalog.mu.Lock()
+		// A map's order is random, so a node that often restarts does not always begin with the same shards.
+		shards := slices.Collect(maps.Keys(s.catalog.shards))
+		s.catalog.mu.Unlock()
+		for _, shard := range shards {
+			s.scrubShard(shard)
+		}
+		s.counters.scrubPasses.Add(1)
+	}
+}
+
+// scrubShard skips the tables that a merge replaces meanwhile, since that reads them too.
+func (s *Store) scrubShard(shard cluster.ShardID) {
+	s.catalog.mu.Lock()
+	v := s.catalog.shards[shard]
+	s.catalog.mu.Unlock()
+	if v == nil {
+		return
+	}
+	for _, t := range v.tables {
+		if v.damaged.Load() || s.stopping() {
+			return
+		}
+		if err := t.Verify(scrubReader{fileOf(t)}, t.Offset); err != nil && !errors.Is(err, errAbandoned) {
+			_ = s.failRead(v, err)
+		}
+	}
+}
+
+// scrubReader reads a file slowly. It holds the file only during each read, so
+// that space which is freed never waits for the scrub.
+type scrubReader struct{ file *file }
+
+func (r scrubReader) ReadAt(b []byte, offset int64) (int, error) {
+	s := r.file.store
+	if s.options.PaceScrub(s.ctx, len(b)); !pause(s.stopped, time.Duration(len(b))*time.Second/scrubRate) || !r.file.retainIfUsed() {
+		return 0, errAbandoned
+	}
+	defer r.file.release()
+	n, err := r.file.ReadAt(b, offset)
+	s.counters.scrubbed.Add(int64(n))
+	return n, err
+}
+
+// retainIfUsed adds a reference, unless the last has gone and the file with it.
+func (f *file) retainIfUsed() bool {
+	for refs := f.refs.Load(); refs > 0; refs = f.refs.Load() {
+		if f.refs.CompareAndSwap(refs, refs+1) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,118 @@
+package detsim
+
+import (
+	"errors"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+const (
+	// scrubTime is how long a running node takes to find a bad block that no read meets.
+	scrubTime = 3 * time.Second
+
+	badBlockRead     = "hazard: a read meets a bad block"
+	badBlockReplaced = "hazard: a replica with a bad block is deleted or replaced"
+)
+
+var errBadBlock = errors.New("a block fails its check")
+
+// badBlock makes half of a replica's stored rows unreadable, until it is deleted or replaced.
+type badBlock struct {
+	span  rows.Span
+	since time.Duration
+}
+
+// spoilBlocks gives one to three replicas of a shard a bad block. For the promise each is as good as lost.
+func (w *world) spoilBlocks(m *machine) {
+	shard, ok := w.shardOn(m)
+	if !ok {
+		return
+	}
+	members := w.members(shard)
+	for _, m := range members[:min(len(members), pick(w, 1, 1, 3))] {
+		if _, stored := m.image.States[shard]; stored && w.mayLose(m) {
+			w.note("fault: bad block", "%s, shard %s", m.name, shardName(shard))
+			m.image.badBlocks[shard] = &badBlock{w.spec.Span(shard), w.now}
+		}
+	}
+}
+
+// spareLastCopies takes back the bad blocks of a shard that later losses have left with no
+// readable voter. Only a backup could bring that one back.
+func (w *world) spareLastCopies() {
+	for _, shard := range w.shards() {
+		readable := func(member cluster.Member) bool {
+			_, s := w.survivor(shard, &member, harm{})
+			return s != nil && votes(&member)
+		}
+		if !slices.ContainsFunc(w.ledger(shard).newest().Members, readable) {
+			for _, m := range w.machines {
+				delete(m.image.badBlocks, shard)
+			}
+		}
+	}
+}
+
+func (d *drive) badBlockIn(span rows.Span) *badBlock {
+	for _, bad := range d.m.image.badBlocks {
+		if bad.span.Contains(span.Lo) {
+			return bad
+		}
+	}
+	return nil
+}
+
+func (d *drive) Damaged(span rows.Span) bool {
+	bad := d.badBlockIn(span)
+	return bad != nil && (d.found[bad] || d.p.w.now > max(bad.since, d.opened)+scrubTime)
+}
+
+func (d *drive) Snapshot(span rows.Span) disk.Snapshot {
+	if bad := d.badBlockIn(span); bad != nil && !d.inspected {
+		return &spoiltRows{table: d.clone(), drive: d, bad: bad}
+	}
+	return d.clone()
+}
+
+// forgetBadBlock follows a durable change to a shard.
+func (d *drive) forgetBadBlock(shard cluster.ShardID, kind changeKind) {
+	if i := d.m.image; kind.moves() && i.badBlocks[shard] != nil {
+		d.p.w.reached[badBlockReplaced]++
+		delete(i.badBlocks, shard)
+	}
+}
+
+// spoiltRows is a snapshot in which bad rows seem to be missing, as in the store. Only Close tells.
+type spoiltRows struct {
+	table
+	drive *drive
+	bad   *badBlock
+	err   error
+}
+
+func (s *spoiltRows) readable(key []byte) bool {
+	if crc32.ChecksumIEEE(key)%2 == 0 {
+		s.drive.p.w.reached[badBlockRead]++
+		s.err, s.drive.found[s.bad] = errBadBlock, true
+		return false
+	}
+	return true
+}
+
+func (s *spoiltRows) Get(key []byte) ([]byte, bool) {
+	if !s.readable(key) {
+		return nil, false
+	}
+	return s.table.Get(key)
+}
+
+func (s *spoiltRows) Scan(span rows.Span, visit func(key, value []byte) bool) {
+	s.table.Scan(span, func(key, value []byte) bool { return s.readable(key) && visit(key, value) })
+}
+
+func (s *spoiltRows) Close() error { return s.err }
