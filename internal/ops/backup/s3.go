@@ -3,10 +3,13 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
@@ -28,9 +31,8 @@ import (
 const (
 	// s3Attempts lets the library correct for a wrong clock. Options.retry does the waiting.
 	s3Attempts = 2
-	// A server has answerTime to begin its answer, and transferTime for a whole file.
-	answerTime   = time.Minute
-	transferTime = 30 * time.Minute
+	// quietTime is how long a connection may carry nothing in either direction, before its request is sent again.
+	quietTime = time.Minute
 )
 
 // S3Options says how to reach a bucket. Credentials come from where AWS's own
@@ -41,6 +43,8 @@ type S3Options struct {
 	Region   string
 	// MachineRole allows credentials from the instance's or container's metadata service.
 	MachineRole bool
+
+	quiet time.Duration // in place of quietTime
 }
 
 type bucket struct {
@@ -71,9 +75,7 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 			})
 		}),
 		config.WithLogger(logging.Nop{}),
-		config.WithHTTPClient(awshttp.NewBuildableClient().WithTimeout(transferTime).WithTransportOptions(func(t *http.Transport) {
-			t.ResponseHeaderTimeout = answerTime
-		})))
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithTimeout(quietTime))) // for credentials
 	if err != nil {
 		return nil, fmt.Errorf("read the AWS configuration: %w", err)
 	}
@@ -82,6 +84,9 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 			"or put them in ~/.aws/credentials, or pass --s3-machine-role to ask the metadata service")
 	}
 	client := s3.NewFromConfig(c, func(o *s3.Options) {
+		if base, ok := o.HTTPClient.(*awshttp.BuildableClient); ok { // which by now has AWS_CA_BUNDLE
+			o.HTTPClient = base.WithTimeout(0).WithTransportOptions(watchForStalls(cmp.Or(options.quiet, quietTime)))
+		}
 		if options.Endpoint != "" {
 			o.BaseEndpoint = &options.Endpoint
 		}
@@ -97,6 +102,37 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 	return &bucket{client, name, strings.Trim(prefix, "/")}, nil
 }
 
+// watchForStalls makes a request fail when its connection has been quiet for some time.
+func watchForStalls(quiet time.Duration) func(*http.Transport) {
+	return func(t *http.Transport) {
+		t.ForceAttemptHTTP2 = false // under which other requests would keep the connection busy
+		dial := t.DialContext
+		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return watchedConn{conn, quiet}, nil
+		}
+	}
+}
+
+// watchedConn moves both deadlines on at each read or write. The answer is awaited all through an upload.
+type watchedConn struct {
+	net.Conn
+	quiet time.Duration
+}
+
+func (c watchedConn) Read(b []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.quiet)) // fails only once closed, as the read then does
+	return c.Conn.Read(b)
+}
+
+func (c watchedConn) Write(b []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.quiet))
+	return c.Conn.Write(b)
+}
+
 // fromMetadata reports whether getting credentials would ask a metadata service.
 func fromMetadata(provider aws.CredentialsProvider) bool {
 	chain, ok := provider.(aws.CredentialProviderSource)
@@ -109,13 +145,32 @@ func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) 
 
 func (b *bucket) key(name string) *string { return aws.String(path.Join(b.prefix, name)) }
 
+// Put sends the content's MD5, which a bucket with Object Lock requires, and every server understands.
 func (b *bucket) Put(ctx context.Context, name string, content io.ReadSeeker) error {
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: b.key(name), Body: content})
+	sum := md5.New()
+	if _, err := io.Copy(sum, content); err != nil {
+		return err
+	}
+	if _, err := content.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &b.name, Key: b.key(name), Body: content, ContentMD5: aws.String(base64.StdEncoding.EncodeToString(sum.Sum(nil))),
+	})
 	return b.classify(err)
 }
 
+// sendAgain has the answers that may pass, beyond those that the library knows.
+var sendAgain = retry.IsErrorRetryables{
+	retry.RetryableHTTPStatusCode{Codes: map[int]struct{}{http.StatusRequestTimeout: {}, http.StatusTooManyRequests: {}}},
+	// The first three mean that the content was cut or changed on its way.
+	retry.RetryableErrorCode{Codes: map[string]struct{}{
+		"IncompleteBody": {}, "BadDigest": {}, "XAmzContentSHA256Mismatch": {}, "OperationAborted": {}, "ConditionalRequestConflict": {},
+	}},
+}
+
 func (b *bucket) classify(err error) error {
-	if err != nil && b.client.Options().Retryer.IsErrorRetryable(err) {
+	if err != nil && (b.client.Options().Retryer.IsErrorRetryable(err) || sendAgain.IsErrorRetryable(err).Bool()) {
 		return passingError{err}
 	}
 	return err

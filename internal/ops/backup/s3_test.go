@@ -1,7 +1,12 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/ops/backup/s3test"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
@@ -114,14 +120,71 @@ func TestADownloadThatBreaksOffIsRepeated(t *testing.T) {
 		}
 		_, _ = w.Write(content)
 	}))
-	defer mock.Close()
+	target := commandtest.NewCluster(3)
+	_, err := restoreFrom(t.Context(), bucketAt(t, mock), target, Refuse)
+	must(t, err)
+	checkSample(t, target)
+}
+
+// bucketAt opens a bucket on a mock, which it closes after the test.
+func bucketAt(t *testing.T, mock *httptest.Server) Storage {
+	t.Cleanup(mock.Close)
 	s3test.Isolate(t, mock.URL)
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	storage, err := OpenStorage(t.Context(), "s3://bucket", S3Options{Endpoint: mock.URL})
+	storage, err := OpenStorage(t.Context(), "s3://bucket", S3Options{Endpoint: mock.URL, quiet: 300 * time.Millisecond})
 	must(t, err)
-	target := commandtest.NewCluster(3)
-	_, err = restoreFrom(t.Context(), storage, target, Refuse)
-	must(t, err)
-	checkSample(t, target)
+	return storage
+}
+
+func TestUploadsAreSummedAndRepeatedWhenTheServerAsks(t *testing.T) {
+	for answer, repeated := range map[string]bool{
+		"429 TooManyRequests": true, "408 Timeout": true, "400 IncompleteBody": true, "400 BadDigest": true, "409 OperationAborted": true,
+		"403 AccessDenied": false,
+	} {
+		var asked atomic.Int64
+		storage := bucketAt(t, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			if sum := md5.Sum(body); string(body) != "content" || r.Header.Get("Content-MD5") != base64.StdEncoding.EncodeToString(sum[:]) {
+				t.Errorf("%q came with the MD5 %q", body, r.Header.Get("Content-MD5"))
+			}
+			if asked.Add(1) == 1 {
+				status, _ := strconv.Atoi(answer[:3])
+				w.WriteHeader(status)
+				fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", answer[4:])
+			}
+		})))
+		if err := testOptions.put(t.Context(), storage, "file", strings.NewReader("content")); (err == nil) != repeated {
+			t.Errorf("after %s: %v", answer, err)
+		}
+	}
+}
+
+func TestAStalledTransferIsRepeated(t *testing.T) {
+	var begun sync.Map
+	over := make(chan struct{})
+	defer close(over)
+	storage := bucketAt(t, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, again := begun.LoadOrStore(r.Method, true)
+		if r.Method == http.MethodGet {
+			fmt.Fprint(w, "con")
+			_ = http.NewResponseController(w).Flush()
+		}
+		if !again {
+			<-over
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, "tent")
+	})))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must(t, testOptions.put(ctx, storage, "file", bytes.NewReader(make([]byte, 16<<20)))) // more than sockets buffer
+	var got []byte
+	must(t, testOptions.get(ctx, storage, "file", func(file io.Reader) (err error) {
+		got, err = io.ReadAll(file)
+		return err
+	}))
+	if string(got) != "content" {
+		t.Errorf("got %q", got)
+	}
 }
