@@ -3,6 +3,7 @@ package scenarios
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -220,4 +221,21 @@ func TestUnfinishedBackupIsNoBackup(t *testing.T) {
 	orphaned := start(t.TempDir())
 	s.stop(syscall.SIGTERM)
 	s.ends(orphaned, 1, "gave up")
+}
+
+func TestBackUpInAnOutage(t *testing.T) {
+	s, place := up(t, workDir(t), "--no-namespaces", "--nodes", "12"), filepath.Join(t.TempDir(), "backup")
+	s.stock()
+	var location struct{ Voters []string }
+	s.must(json.Unmarshal(s.do("locate", "--key", "catalogue", "--json"), &location))
+	for _, id := range location.Voters[:3] {
+		s.do("pause", "--machine", id)
+	}
+	s.ends(s.operate("backup", "--to", place, "--patience", "1s", "--parallel", "16"), 1, "the backup is partial")
+	s.ends(s.operate("restore", "--from", place, "--verify-only"), 1, "pass --partial")
+	s.ends(s.operate("restore", "--from", place, "--verify-only", "--partial"), 1, "Every file is whole")
+	for _, id := range location.Voters[:3] {
+		s.do("resume", "--machine", id)
+	}
+	s.ends(s.operate("backup", "--to", place, "--resume"), 0, "401 keys, 1 scripts")
 }

@@ -9,7 +9,7 @@ import (
 
 type backupCommand struct {
 	To     string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where to put the backup. It must not hold one already."`
-	Resume bool   `help:"Keep the shards that an unfinished backup in that place has copied. The backup is then as old as that one."`
+	Resume bool   `help:"Keep the shards that an unfinished or partial backup in that place has copied. The backup is then as old as that one."`
 	copyFlags
 	transferFlags
 	s3Flags

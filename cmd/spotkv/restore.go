@@ -9,7 +9,8 @@ import (
 )
 
 type restoreCommand struct {
-	From string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where the backup is."`
+	From    string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where the backup is."`
+	Partial bool   `help:"Take a backup that lacks some shards. The exit code is then still 1."`
 	loadFlags
 	transferFlags
 	s3Flags
@@ -24,7 +25,11 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.showing(ctx, c.Match, func(o backup.Options) error {
-		manifest, err := backup.ReadManifest(ctx, storage, o)
+		read := backup.ReadManifest
+		if c.Partial {
+			read = backup.ReadAnyManifest
+		}
+		manifest, err := read(ctx, storage, o)
 		if err != nil {
 			return err
 		}
@@ -33,7 +38,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			if err = manifest.Verify(ctx, storage, o); err == nil {
 				fmt.Println("Every file is whole.")
 			}
-			return err
+			return errors.Join(err, manifest.CheckWhole())
 		}
 		session, err := dialCluster(ctx, c.Seed, c.SecretFile)
 		if err != nil {
@@ -41,6 +46,6 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 		defer session.Close()
 		tally, err := manifest.Restore(ctx, storage, session, c.Existing, o)
-		return c.report("Restored", tally, err)
+		return errors.Join(c.report("Restored", tally, err), manifest.CheckWhole())
 	})
 }

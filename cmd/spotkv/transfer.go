@@ -148,7 +148,7 @@ func describeContents(c backup.Contents) string {
 func describeBackup(m *backup.Manifest) string {
 	total, size := m.Total()
 	return fmt.Sprintf("%d shards, %s (%s stored), with every write acknowledged before %s",
-		len(m.Shards), describeContents(total), humanize.Bytes(uint64(size)), m.Started.Format(time.RFC3339))
+		len(m.Shards)-len(m.Missing()), describeContents(total), humanize.Bytes(uint64(size)), m.Started.Format(time.RFC3339))
 }
 
 func dialCluster(ctx context.Context, seeds []string, secretFile string) (*dispatch.Dispatcher, error) {

@@ -18,11 +18,12 @@ import (
 const checkpoints = 100
 
 // copier is reader.copyShard.
-type copier func(context.Context, cluster.ShardID, encoder, *Options) (Copied, error)
+type copier func(context.Context, cluster.ShardID, encoder) (Copied, error)
 
 // Write backs up a running cluster. Each shard is copied as of one moment, which
-// is after the manifest's Started. A backup that fails has no manifest. With resume,
-// the shards that the last unfinished backup in that place had copied are kept.
+// is after the manifest's Started. A backup that fails has no manifest. One that could
+// copy only some shards fails with ErrPartial. With resume, the shards that the last
+// unfinished backup in that place had copied are kept.
 func Write(ctx context.Context, from Source, to Storage, resume bool, o Options) (*Manifest, error) {
 	m, err := o.startManifest(ctx, from.Cluster.Spec(), to, resume)
 	if err != nil {
@@ -33,7 +34,9 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 		return nil, err
 	}
 	defer r.close()
-	if err := m.fill(ctx, r.copyShard, to, &o); err != nil {
+	if err := m.fill(ctx, r.copyShard, to, &o); errors.Is(err, ErrPartial) {
+		return nil, fmt.Errorf("%w\nTo complete it, run the same command with --resume. To use it as it is, restore with --partial", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w\nNo backup was made. To keep the shards that were copied, run the same command with --resume", err)
 	}
 	return m, nil
@@ -46,17 +49,20 @@ func (o *Options) startManifest(ctx context.Context, spec cluster.Spec, to Stora
 		ID:      fmt.Sprintf("%s-%08x", now.Format("20060102T150405Z"), rand.Uint32()),
 		Cluster: spec, Started: now, Shards: make([]ShardFile, spec.Shards),
 	}
-	if err := o.checkVacant(ctx, to); err != nil || !resume {
-		return m, err
+	if err := o.checkVacant(ctx, to); err != nil {
+		return nil, err
 	}
 	switch earlier, err := o.readManifest(ctx, to, progressName); {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrDamaged) && !resume:
 	case err != nil:
 		return nil, err
+	case !resume && !earlier.Finished.IsZero():
+		return nil, fmt.Errorf("%s holds a partial backup, which may be the last copy of some shards: pass --resume to complete it, or name another place", to)
+	case !resume:
 	case earlier.Cluster != spec:
 		return nil, fmt.Errorf("the unfinished backup in %s is of another cluster, and cannot be resumed", to)
 	default:
-		m.Started, m.Shards = earlier.Started, earlier.Shards
+		m.Started, m.Finished, m.Shards = earlier.Started, earlier.Finished, earlier.Shards
 		for i := range m.Shards {
 			m.Shards[i].Run = cmp.Or(m.Shards[i].Run, earlier.ID)
 		}
@@ -64,9 +70,10 @@ func (o *Options) startManifest(ctx context.Context, spec cluster.Spec, to Stora
 	return m, nil
 }
 
-// fill copies the shards that the manifest lacks, and then writes it.
+// fill copies the shards that the manifest lacks, and then writes it. A shard that cannot be
+// copied waits behind the others, so that in an outage those that still serve are saved first.
 func (m *Manifest) fill(ctx context.Context, copyShard copier, to Storage, o *Options) error {
-	var mu sync.Mutex // over progress and copied
+	var mu sync.Mutex // over progress, copied and lastFailure
 	progress, copied := *m, 0
 	progress.Shards = slices.Clone(m.Shards)
 	record := func(ctx context.Context, shard cluster.ShardID) error {
@@ -78,17 +85,34 @@ func (m *Manifest) fill(ctx context.Context, copyShard copier, to Storage, o *Op
 		}
 		return progress.write(ctx, to, progressName, o)
 	}
+	var lastFailure error
+	tries := make([]backoff, len(m.Shards))
+	putOff := func(shard cluster.ShardID, err error) error {
+		if err = tries[shard].fail(o, err); err == nil {
+			return errLater
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		lastFailure = err
+		return errLeftOut
+	}
 	err := o.eachShard(ctx, "copied", len(m.Shards), func(s spool) (worker, error) {
 		w, err := newShardWriter(s)
 		return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-			if file := &m.Shards[shard]; file.SHA256 != "" {
+			if file := &m.Shards[shard]; file.saved() {
 				if found, err := o.exists(ctx, to, m.fileName(shard)); found || err != nil {
 					return file.Contents, err
 				}
+				*file = ShardFile{}
 			}
-			c, err := copyShard(ctx, shard, w, o)
-			if err != nil {
+			if err := tries[shard].wait(ctx); err != nil {
 				return Contents{}, err
+			}
+			c, err := copyShard(ctx, shard, w)
+			if err != nil && (isLocal(err) || ctx.Err() != nil) {
+				return Contents{}, cmp.Or(ctx.Err(), err)
+			} else if err != nil {
+				return Contents{}, putOff(shard, err)
 			}
 			file, content, err := w.finish()
 			if err != nil {
@@ -102,14 +126,27 @@ func (m *Manifest) fill(ctx context.Context, copyShard copier, to Storage, o *Op
 			return c.Contents, record(ctx, shard)
 		}, err
 	})
-	if err == nil {
-		err = o.checkVacant(ctx, to)
-	}
 	if err != nil {
 		return err
 	}
-	m.Finished = time.Now().UTC()
-	return m.write(ctx, to, manifestName, o)
+	return m.finish(ctx, to, lastFailure, o)
+}
+
+// finish writes the manifest. If a failure has left shards out, it writes the record of progress instead.
+func (m *Manifest) finish(ctx context.Context, to Storage, failure error, o *Options) error {
+	if len(m.Missing()) == len(m.Shards) {
+		return failure
+	}
+	if err := o.checkVacant(ctx, to); err != nil {
+		return err
+	}
+	if m.Finished = time.Now().UTC(); failure == nil {
+		return m.write(ctx, to, manifestName, o)
+	}
+	if err := m.write(ctx, to, progressName, o); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w. On the last of them it %w", m.CheckWhole(), failure)
 }
 
 func (o *Options) checkVacant(ctx context.Context, to Storage) error {

@@ -48,7 +48,7 @@ var sampleSpec = cluster.Spec{ID: 1, Shards: 4, Cells: 1}
 
 // copyOf stands in for a cluster of sampleSpec that holds the entries.
 func copyOf(entries []command.Entry) copier {
-	return func(_ context.Context, shard cluster.ShardID, w encoder, _ *Options) (Copied, error) {
+	return func(_ context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
 		c, err := Copied{Index: 1}, w.begin()
 		for i := range entries {
 			if sampleSpec.ShardOf(cluster.Hash(entries[i].Name)) == shard {

@@ -38,7 +38,11 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, copyShard copie
 		err := o.eachShard(ctx, "exported", int(spec.Shards), func(s spool) (worker, error) {
 			w := &rdbEncoder{spool: s, dialect: d, buffer: bufio.NewWriterSize(s, 256<<10)}
 			return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-				c, err := copyShard(ctx, shard, w, o)
+				var c Copied
+				err := o.retry(ctx, func(err error) bool { return !isLocal(err) }, func() (err error) {
+					c, err = copyShard(ctx, shard, w)
+					return err
+				})
 				if err != nil {
 					return Contents{}, err
 				}

@@ -33,13 +33,17 @@ func importFile(t *testing.T, path string, to Cluster, skip func(error), existin
 	return file.importIn(t.Context(), smallRounds, newRestore(to, existing, o))
 }
 
-// digestOf exports a cluster, and has a real server load that.
 func digestOf(t *testing.T, c *commandtest.Cluster, program string) string {
+	return loadExport(t, c, program).Digest()
+}
+
+// loadExport exports a cluster, and has a real server load that.
+func loadExport(t *testing.T, c *commandtest.Cluster, program string) *rdbtest.Server {
 	path, dialect := filepath.Join(t.TempDir(), "out.rdb"), rdb.Redis
 	if program == rdbtest.Valkey {
 		dialect = rdb.Valkey
 	}
-	_, err := testOptions.export(t.Context(), c.Spec(), func(_ context.Context, id cluster.ShardID, w encoder, _ *Options) (Copied, error) {
+	_, err := testOptions.export(t.Context(), c.Spec(), func(_ context.Context, id cluster.ShardID, w encoder) (Copied, error) {
 		shard, exporter, err := c.Shard(id), command.Exporter{Emit: w.add}, w.begin()
 		(&rows.Overlay{Top: shard.Rows, Base: rows.Empty{}}).Scan(shard.Span, func(key, value []byte) bool {
 			err = errors.Join(err, exporter.Add(key, value))
@@ -48,7 +52,7 @@ func digestOf(t *testing.T, c *commandtest.Cluster, program string) string {
 		return Copied{}, errors.Join(err, exporter.Finish())
 	}, path, dialect)
 	must(t, err)
-	return rdbtest.Start(t, program, path).Digest()
+	return rdbtest.Start(t, program, path)
 }
 
 func TestRealServersFilesGoInAndComeOutTheSame(t *testing.T) {
@@ -215,5 +219,25 @@ func TestImportTakesWhatMatchesFromAFileWithoutAChecksum(t *testing.T) {
 	tally, _, err := importFile(t, server.File, target, nil, Refuse, Options{Match: []string{"*:5"}})
 	if want := int64(6 * len(rdbtest.Databases)); err != nil || tally.Written != want || countKeys(t, target) != want {
 		t.Errorf("%+v, %v", tally, err)
+	}
+}
+
+func TestServersLoadAnExportOfExtremeValues(t *testing.T) {
+	const last = "9223372036854775807"
+	source := commandtest.NewCluster(1)
+	for _, words := range []string{
+		"hset h a 1 b 2 c 3", "hpexpireat h " + last + " fields 1 a", "hpexpire h 1000000 fields 1 b",
+		"set s v pxat " + last, "zadd z -inf a inf b 5e-324 c", "hset brief a 1 b 2", "hpexpire brief 1 fields 2 a b",
+	} {
+		_, _, err := ask(t.Context(), source, 0, true, command.Words(strings.Fields(words)...))
+		must(t, err)
+	}
+	for _, program := range rdbtest.Programs() {
+		if rdbtest.Start(t, program, "").Version < 7.04 {
+			continue
+		}
+		if fields := loadExport(t, source, program).Do("hlen", "h"); fields != int64(3) {
+			t.Errorf("%s has %v fields", program, fields)
+		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -75,7 +74,10 @@ type Cluster interface {
 // worker does one shard after another, and says what each holds.
 type worker func(ctx context.Context, shard cluster.ShardID) (Contents, error)
 
-// eachShard makes one pass over the shards, and stops at the first failure.
+// A worker returns errLater to get a shard again after the others, and errLeftOut to do without it.
+var errLater, errLeftOut = errors.New("later"), errors.New("left out")
+
+// eachShard makes one pass over the shards, and stops at the first other failure.
 func (o *Options) eachShard(ctx context.Context, pass string, shards int, hire func(spool) (worker, error)) error {
 	var mu sync.Mutex
 	progress := Progress{Pass: pass, AllShards: shards}
@@ -87,7 +89,10 @@ func (o *Options) eachShard(ctx context.Context, pass string, shards int, hire f
 		o.report(progress)
 	}
 	report(0, Contents{})
-	var taken atomic.Int64
+	queue := make(chan cluster.ShardID, shards)
+	for shard := range shards {
+		queue <- cluster.ShardID(shard)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(max(o.Parallel, 1), shards) {
 		group.Go(func() error {
@@ -97,18 +102,24 @@ func (o *Options) eachShard(ctx context.Context, pass string, shards int, hire f
 			}
 			defer s.Close()
 			work, err := hire(s)
-			for err == nil && ctx.Err() == nil {
-				shard := taken.Add(1) - 1
-				if shard >= int64(shards) {
-					return nil
-				}
-				var contents Contents
-				if contents, err = work(ctx, cluster.ShardID(shard)); err == nil {
-					report(1, contents)
-				}
-			}
 			if err != nil {
 				return err
+			}
+			for ctx.Err() == nil {
+				var shard cluster.ShardID
+				select {
+				case shard = <-queue:
+				default:
+					return nil // a worker that puts a shard back is still there to take it
+				}
+				switch contents, err := work(ctx, shard); {
+				case err == nil:
+					report(1, contents)
+				case errors.Is(err, errLater):
+					queue <- shard
+				case !errors.Is(err, errLeftOut):
+					return err
+				}
 			}
 			return ctx.Err()
 		})
@@ -119,29 +130,56 @@ func (o *Options) eachShard(ctx context.Context, pass string, shards int, hire f
 // retry repeats a step while it fails in a way that may pass, until Patience
 // after its first failure.
 func (o *Options) retry(ctx context.Context, mayPass func(error) bool, step func() error) error {
-	var failedAt time.Time
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+	var b backoff
+	for {
+		if err := b.wait(ctx); err != nil {
+			return err
+		}
 		err := step()
 		if err != nil && ctx.Err() != nil {
 			return ctx.Err() // the step's own error is only a symptom
 		} else if err == nil || !mayPass(err) {
 			return err
 		}
-		if failedAt.IsZero() {
-			failedAt = time.Now()
+		if err := b.fail(o, err); err != nil {
+			return err
 		}
-		if time.Since(failedAt) >= o.Patience {
-			return fmt.Errorf("gave up after %v: %w", o.Patience, err)
-		}
-		if o.Retrying != nil {
-			o.Retrying(err)
-		}
+	}
+}
+
+// backoff spaces the tries of one step.
+type backoff struct {
+	failedAt, nextTry time.Time
+	pause             time.Duration
+}
+
+// fail takes a failure that may pass, and returns an error if it is time to give up.
+func (b *backoff) fail(o *Options, err error) error {
+	now := time.Now()
+	if b.failedAt.IsZero() {
+		b.failedAt = now
+	}
+	if now.Sub(b.failedAt) >= o.Patience {
+		return fmt.Errorf("gave up after %v: %w", o.Patience, err)
+	}
+	if o.Retrying != nil {
+		o.Retrying(err)
+	}
+	b.pause = min(max(2*b.pause, firstPause), longestPause)
+	b.nextTry = now.Add(b.pause/2 + rand.N(b.pause/2))
+	return nil
+}
+
+// wait returns when the next try is due.
+func (b *backoff) wait(ctx context.Context) error {
+	if left := time.Until(b.nextTry); left > 0 {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(pause/2 + rand.N(pause/2)):
+		case <-time.After(left):
 		}
 	}
+	return nil
 }
 
 // unanswered reports whether a request failed on its way, as opposed to being refused by a command.

@@ -15,6 +15,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -27,6 +28,7 @@ const Format = 2
 const (
 	manifestName = "manifest.json"
 	// progressName is a manifest in which the shards that are still to copy have no checksum.
+	// It has a time in Finished if the backup gave up on those.
 	progressName = "progress.json"
 	// maxManifestBytes has room for cluster.MaxShards.
 	maxManifestBytes = 1 << 30
@@ -35,7 +37,10 @@ const (
 // ErrDamaged means that a file of a backup is missing or is not as it was written.
 var ErrDamaged = errors.New("the backup is damaged")
 
-// Manifest lists a whole backup. It is written last.
+// ErrPartial means that a backup lacks some shards.
+var ErrPartial = errors.New("the backup is partial")
+
+// Manifest lists a backup. That of a whole one is written last.
 type Manifest struct {
 	// ID also names the directory of the shards' files, so that two backups
 	// aimed at one place cannot spoil each other.
@@ -55,6 +60,32 @@ type ShardFile struct {
 	SHA256 string `json:"sha256"`
 	// Run, if set, is the ID of the unfinished backup that this file was taken over from.
 	Run string `json:"run,omitempty"`
+}
+
+func (f *ShardFile) saved() bool { return f.SHA256 != "" }
+
+// Missing returns the shards that have no file.
+func (m *Manifest) Missing() (shards []cluster.ShardID) {
+	for i := range m.Shards {
+		if !m.Shards[i].saved() {
+			shards = append(shards, cluster.ShardID(i))
+		}
+	}
+	return shards
+}
+
+// CheckWhole returns an ErrPartial that names the first missing shards, if there are any.
+func (m *Manifest) CheckWhole() error {
+	const named = 20
+	missing := m.Missing()
+	if len(missing) == 0 {
+		return nil
+	}
+	list := strings.Trim(fmt.Sprint(missing[:min(len(missing), named)]), "[]")
+	if len(missing) > named {
+		list += " and more"
+	}
+	return fmt.Errorf("%w: it lacks every key of %d of the %d shards (%s)", ErrPartial, len(missing), len(m.Shards), list)
 }
 
 // Contents counts what some part of a backup holds.
@@ -107,9 +138,26 @@ func (m *Manifest) write(ctx context.Context, to Storage, name string, o *Option
 	return o.put(ctx, to, name, bytes.NewReader(append(text, '\n')))
 }
 
-// ReadManifest reads and checks a backup's manifest, but none of its other files.
+// ReadManifest reads and checks the manifest of a whole backup, but none of its other files.
 func ReadManifest(ctx context.Context, from Storage, o Options) (*Manifest, error) {
+	m, err := ReadAnyManifest(ctx, from, o)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.CheckWhole(); err != nil {
+		return nil, fmt.Errorf("%w\nTo use the shards that it has, pass --partial", err)
+	} else if m.Finished.IsZero() {
+		return nil, fmt.Errorf("the backup in %s never finished: complete it with backup --resume, or pass --partial", from)
+	}
+	return m, nil
+}
+
+// ReadAnyManifest also takes a backup that did not finish. Verify and Restore pass over its missing shards.
+func ReadAnyManifest(ctx context.Context, from Storage, o Options) (*Manifest, error) {
 	m, err := o.readManifest(ctx, from, manifestName)
+	if errors.Is(err, fs.ErrNotExist) {
+		m, err = o.readManifest(ctx, from, progressName)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no %s: there is no backup there, or it never finished", from, manifestName)
 	}

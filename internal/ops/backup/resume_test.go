@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -26,12 +27,12 @@ func TestBackupResumesOnlyWhenAsked(t *testing.T) {
 		m, err := o.startManifest(t.Context(), sampleSpec, dir, resume)
 		must(t, err)
 		var copied []cluster.ShardID
-		err = m.fill(t.Context(), func(ctx context.Context, shard cluster.ShardID, w encoder, o *Options) (Copied, error) {
+		err = m.fill(t.Context(), func(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
 			if shard == failAt {
-				return Copied{}, errors.ErrUnsupported
+				return Copied{}, local(errors.ErrUnsupported)
 			}
 			copied = append(copied, shard)
-			return copyOf(entries)(ctx, shard, w, o)
+			return copyOf(entries)(ctx, shard, w)
 		}, dir, o)
 		if (err == nil) != (uint32(failAt) == sampleSpec.Shards) || !slices.Equal(copied, want) {
 			t.Fatalf("it copied %v, want %v: %v", copied, want, err)
@@ -58,5 +59,49 @@ func TestRestoreTakesOnlyWhatMatches(t *testing.T) {
 	tally, err := m.Restore(t.Context(), dir, target, Keep, Options{Match: []string{"key2?", "b*"}})
 	if must(t, err); tally.Written != 11 || countKeys(t, target) != 11 || do(t, target, "hlen", "big").Int != 3000 {
 		t.Errorf("%+v, and %d keys", tally, countKeys(t, target))
+	}
+}
+
+func TestAnOutageLeavesAPartialBackup(t *testing.T) {
+	entries, dir := numbered("key", 100), Dir(t.TempDir())
+	o := &Options{Parallel: 1, Patience: 50 * time.Millisecond}
+	var tried []cluster.ShardID
+	run := func(resume bool, down ...cluster.ShardID) error {
+		m, err := o.startManifest(t.Context(), sampleSpec, dir, resume)
+		if tried = nil; err != nil {
+			return err
+		}
+		return m.fill(t.Context(), func(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
+			if tried = append(tried, shard); slices.Contains(down, shard) {
+				return Copied{}, errors.New("no leader")
+			}
+			return copyOf(entries)(ctx, shard, w)
+		}, dir, o)
+	}
+	if err := run(false, 0, 1, 2, 3); err == nil || errors.Is(err, ErrPartial) {
+		t.Fatalf("with every shard down: %v", err)
+	}
+	wantError(t, run(false, 0, 2), "partial: it lacks every key of 2 of the 4 shards (0 2). On the last of them it gave up after 50ms: no leader")
+	if !slices.Equal(tried[:5], []cluster.ShardID{0, 1, 2, 3, 0}) {
+		t.Errorf("it tried %v", tried)
+	}
+	wantError(t, run(false), "holds a partial backup")
+
+	target := commandtest.NewCluster(2)
+	if _, err := restoreFrom(t.Context(), dir, target, Refuse); !errors.Is(err, ErrPartial) || countKeys(t, target) != 0 {
+		t.Fatalf("it was taken for whole: %v", err)
+	}
+	m, err := ReadAnyManifest(t.Context(), dir, *o)
+	must(t, err)
+	tally, err := m.Restore(t.Context(), dir, target, Refuse, *o)
+	if want := m.Shards[1].Keys + m.Shards[3].Keys; err != nil || want == 0 || tally.Written != want {
+		t.Errorf("%+v, %v", tally, err)
+	}
+
+	if must(t, run(true)); !slices.Equal(tried, []cluster.ShardID{0, 2}) {
+		t.Errorf("it resumed with %v", tried)
+	}
+	if _, err := restoreFrom(t.Context(), dir, target, Keep); err != nil || countKeys(t, target) != 100 {
+		t.Errorf("%d keys: %v", countKeys(t, target), err)
 	}
 }

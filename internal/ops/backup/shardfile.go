@@ -101,6 +101,9 @@ func contentsOf(e *command.Entry) Contents {
 // The visit may keep them.
 func (m *Manifest) readShard(ctx context.Context, from Storage, shard cluster.ShardID, s spool, o *Options, visit func(command.Entry) error) error {
 	name, want := m.fileName(shard), &m.Shards[shard]
+	if !want.saved() {
+		return errLeftOut
+	}
 	size, sum, err := o.download(ctx, from, name, want.Size+1, s)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

@@ -91,14 +91,12 @@ type Copied struct {
 	Contents
 }
 
-// copyShard writes a shard as of some moment after the call, with patience.
-func (r *reader) copyShard(ctx context.Context, shard cluster.ShardID, w encoder, o *Options) (c Copied, err error) {
-	err = o.retry(ctx, func(err error) bool { return !isLocal(err) }, func() (err error) {
-		if c, err = r.tryReplicas(ctx, shard, w); err != nil {
-			return fmt.Errorf("copy shard %d: %w", shard, err)
-		}
-		return nil
-	})
+// copyShard writes a shard as of some moment after the call. It tries each replica once.
+func (r *reader) copyShard(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
+	c, err := r.tryReplicas(ctx, shard, w)
+	if err != nil {
+		err = fmt.Errorf("copy shard %d: %w", shard, err)
+	}
 	return c, err
 }
 

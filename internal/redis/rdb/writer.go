@@ -51,10 +51,13 @@ func (d Dialect) AppendKey(dst []byte, key Key, members int) []byte {
 	return d.appendCount(appendString(append(dst, d.number(key.Type)), key.Name), key.Type, members)
 }
 
+// lastRedisFieldExpiry is in the year 10889. Redis refuses a whole file in which a field lives longer.
+const lastRedisFieldExpiry = 1<<48 - 1
+
 // AppendMember appends one member of a key or payload.
 func (d Dialect) AppendMember(dst []byte, t Type, m Member) []byte {
 	if t == TimedHash && d == Redis {
-		dst = appendLength(dst, uint64(m.Expiry))
+		dst = appendLength(dst, uint64(min(m.Expiry, lastRedisFieldExpiry)))
 	}
 	switch dst = appendString(dst, m.Name); t {
 	case SortedSet:
