@@ -144,7 +144,8 @@ var (
 	// Valkey keeps a score of minus zero only in a large sorted set, and we never do.
 	minusZero = strings.NewReplacer("$2\r\n-0\r\n", "$1\r\n0\r\n", ",-0\r\n", ",0\r\n")
 	// The text of errors from Lua itself, and the place that follows any script error, differ.
-	scriptError = regexp.MustCompile(`(?s)(user_script|Error compiling| script: ).*`)
+	// Only spotkv names an unknown command.
+	scriptError = regexp.MustCompile(`(?s)(user_script|Error compiling|( \('nosuch'\))? script: ).*`)
 )
 
 // keysOfType returns two keys that mostly hold one type, and now and then any key.

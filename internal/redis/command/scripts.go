@@ -115,7 +115,7 @@ func findForScript(args Args, place Place, mayWrite bool) (*Spec, error) {
 	spec, err := Find(args)
 	switch {
 	case spec == nil:
-		return nil, Errorf("Unknown command called from script: '%.128s'", args[0])
+		return nil, Errorf("Unknown command called from script ('%.128s')", args[0])
 	case miscounted(spec, args):
 		return nil, Errorf("Wrong number of args calling command from script")
 	case err != nil:
