@@ -43,7 +43,7 @@ func TestKnownAnswers(t *testing.T) {
 		"local a, b = 1, 2 a, b = b, a return {a, b}":                                               `*[2 1]`,
 		"local x = 1 local function g() x = x + 1 end pcall(error) g() return x":                    `2`,
 		"return {'010' + 0, math.floor(math.log10(1000)), #('\\233'):upper()}":                      `*[10 3 1]`,
-		"return cjson.encode({id = 1, name = 2, total = 3})":                                        `$"{\"id\":1,\"total\":3,\"name\":2}"`,
+		"return cjson.encode({id = 1, name = 2, total = 3})":                                        `$"{\"id\":1,\"name\":2,\"total\":3}"`,
 		"local n = math.random(3, 4) return n == 3 or n == 4":                                       `1`,
 	} {
 		if got := run(e, source); got != want {

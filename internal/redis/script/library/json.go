@@ -167,12 +167,10 @@ func (e *jsonEncoder) arrayLength(t *lua.Table) int {
 	highest, count := 0, 0
 	for key := range e.Pairs(t) {
 		n, ok := key.Number()
-		if !ok || n < 1 || n != math.Floor(n) {
+		if !ok || n < 1 || n > math.MaxInt32 || n != math.Floor(n) {
 			return 0
 		}
-		if count++; n > float64(highest) {
-			highest = int(truncate32(n))
-		}
+		count, highest = count+1, max(highest, int(n))
 	}
 	if e.sparseRatio > 0 && highest > count*e.sparseRatio && highest > e.sparseSafe {
 		if e.convertSparse == 0 {

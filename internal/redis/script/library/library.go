@@ -61,7 +61,7 @@ func Seal(l *lua.State, functions Functions, fields Fields) lua.Value {
 	return t.Value()
 }
 
-// fill goes in order of name, so that every State has the same layout.
+// fill goes in order of name, so that every State has the same order of keys.
 func fill(l *lua.State, t *lua.Table, functions Functions, fields Fields) {
 	for _, name := range slices.Sorted(maps.Keys(functions)) {
 		l.RawSet(t, lua.Constant(name), l.NewFunction(functions[name]))

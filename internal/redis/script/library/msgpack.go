@@ -197,7 +197,11 @@ func (u *unpacker) value(depth int) lua.Value {
 
 func (u *unpacker) table(n uint64, isMap bool, depth int) lua.Value {
 	u.Recurse(depth)
-	t := u.NewTable(0, 0)
+	items := 0
+	if !isMap && n <= uint64(len(u.rest)) {
+		items = int(n) // so that a nil among them leaves # as a constructor's would
+	}
+	t := u.NewTable(items, 0)
 	for i := range n {
 		key := lua.Number(float64(i + 1))
 		if isMap {

@@ -1,316 +1,216 @@
 package library
 
 import (
+	"math"
+	"math/bits"
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/script/lua"
 )
 
-const (
-	maxCaptures = 32
-	// maxChoices bounds the repetitions and captures in one match, and so the
-	// goroutine's stack. A gsub that calls a function has returned from its match.
-	maxChoices = 5000
+const maxCaptures = 32
 
-	noMatch = -1
-	// A capture's size is one of these while it is open, or if it is of a position.
-	unfinished, ofPosition = -1, -2
+// pattern is a compiled Lua pattern, without its leading ^. Patterns have no
+// alternatives and repeat only single bytes, so one is a flat list of items, each of
+// which must match where the one before it ended. It never changes once compiled.
+type pattern struct {
+	items    []patternItem
+	captures int
+	// positions has a bit for each capture that is (), and unclosed for each that lacks its ).
+	positions, unclosed uint32
+}
+
+type itemKind uint8
+
+const (
+	itemText     itemKind = iota // exactly text
+	itemLongest                  // from least to most bytes of set, as many as will do
+	itemShortest                 // any number of bytes of set, as few as will do
+	itemStart                    // a capture starts here
+	itemEnd                      // a capture ends here
+	itemRepeat                   // what a capture holds, again
+	itemBalanced                 // from text[0] to the text[1] that pairs with it
+	itemFrontier                 // between a byte that is not in set and one that is
+	itemLast                     // the end of the subject
+	// itemFault ends a malformed pattern, and text says why. As in Valkey, it is an error
+	// only for a match that gets this far.
+	itemFault
 )
 
-type span struct{ start, size int }
-
-// matcher matches by backtracking, and pays for each byte that it tries. A
-// fault in the pattern is an error only once matching gets there.
-type matcher struct {
-	*lua.State
-	subject, pattern string
-	whole            string // the latest match
-	captures         []span
+type patternItem struct {
+	kind           itemKind
+	capture, least uint8
+	most           int32
+	set            *byteSet
+	text           string
 }
 
-func newMatcher(c lua.Call, subject, pattern string) matcher {
-	c.Spend(4)
-	return matcher{State: c.State, subject: subject, pattern: c.BeforeNUL(pattern)}
+// patternCompiler reads a pattern from the left.
+type patternCompiler struct {
+	*pattern
+	rest string
 }
 
-func (m *matcher) cutAnchor() (found bool) {
-	m.pattern, found = strings.CutPrefix(m.pattern, "^")
+func compilePattern(source string) *pattern {
+	c := patternCompiler{&pattern{items: make([]patternItem, 0, len(source))}, source}
+	for c.rest != "" {
+		c.next()
+	}
+	return c.pattern
+}
+
+func (c *patternCompiler) accept(prefix string) (found bool) {
+	c.rest, found = strings.CutPrefix(c.rest, prefix)
 	return found
 }
 
-// matchAt returns the end of a match that starts at an offset, or noMatch.
-func (m *matcher) matchAt(start int) int {
-	m.captures = m.captures[:0]
-	end := m.match(start, m.pattern, 0)
-	if end != noMatch {
-		m.whole = m.subject[start:end]
-	}
-	return end
+func (c *patternCompiler) take(n int) string {
+	taken := c.rest[:n]
+	c.rest = c.rest[n:]
+	return taken
 }
 
-// match matches the rest of the pattern, p, from an offset.
-func (m *matcher) match(at int, p string, depth int) int {
-	m.Spend(1)
-	if m.Recurse(depth); depth == maxChoices {
-		m.Errorf("pattern too complex")
-	}
-	for p != "" && at != noMatch {
-		m.Spend(1)
-		switch {
-		case p[0] == '(':
-			return m.openCapture(at, p[1:], depth+1)
-		case p[0] == ')':
-			return m.closeCapture(at, p[1:], depth+1)
-		case p == "$":
-			if at < len(m.subject) {
-				return noMatch
-			}
-			return at
-		case p[0] == '%' && len(p) > 1 && (p[1] == 'b' || p[1] == 'f' || lua.DigitValue(p[1]) < 10):
-			at, p = m.special(at, p[1], p[2:])
-			continue
-		}
-		class := m.class(p)
-		if p = p[len(class):]; p != "" && (p[0] == '*' || p[0] == '+' || p[0] == '-' || p[0] == '?') {
-			if p[0] != '?' {
-				return m.repetition(at, class, p[0], p[1:], depth+1)
-			}
-			if p = p[1:]; m.accepts(class, at) {
-				if end := m.match(at+1, p, depth+1); end != noMatch {
-					return end
-				}
-			}
-		} else if at++; !m.accepts(class, at-1) {
-			return noMatch
-		}
-	}
-	return at
+func (c *patternCompiler) add(item patternItem) { c.items = append(c.items, item) }
+
+func (c *patternCompiler) fault(problem string) {
+	c.add(patternItem{kind: itemFault, text: problem})
+	c.rest = ""
 }
 
-func (m *matcher) repetition(at int, class string, kind byte, rest string, depth int) int {
-	if kind == '-' {
-		for ; ; at++ {
-			if end := m.match(at, rest, depth); end != noMatch || !m.accepts(class, at) {
-				return end
-			}
+func (c *patternCompiler) next() {
+	switch n := c.plainBytes(); {
+	case n > 0:
+		c.add(patternItem{kind: itemText, text: c.take(n)})
+	case c.rest == "$":
+		c.add(patternItem{kind: itemLast, text: c.take(1)})
+	case c.accept("("):
+		c.startCapture()
+	case c.accept(")"):
+		c.endCapture()
+	case c.accept("%b"):
+		if len(c.rest) < 2 {
+			c.fault("unbalanced pattern")
+		} else {
+			c.add(patternItem{kind: itemBalanced, text: c.take(2)})
 		}
-	}
-	longest := at
-	for m.accepts(class, longest) {
-		longest++
-	}
-	if kind == '+' {
-		at++
-	}
-	for ; longest >= at; longest-- {
-		if end := m.match(longest, rest, depth); end != noMatch {
-			return end
+	case c.accept("%f"):
+		if !strings.HasPrefix(c.rest, "[") {
+			c.fault("missing '[' after '%f' in pattern")
+		} else if set := c.class(); set != nil {
+			c.add(patternItem{kind: itemFrontier, set: set})
 		}
-	}
-	return noMatch
-}
-
-// special matches %b, %f or a reference to a capture, and returns what is left of both strings.
-func (m *matcher) special(at int, kind byte, p string) (int, string) {
-	switch kind {
-	case 'b':
-		if len(p) < 2 {
-			m.Errorf("unbalanced pattern")
+	case len(c.rest) > 1 && c.rest[0] == '%' && lua.DigitValue(c.rest[1]) < 10:
+		if i := c.take(2)[1] - '1'; int(i) >= c.captures || c.unclosed>>i&1 != 0 {
+			c.fault("invalid capture index")
+		} else {
+			c.add(patternItem{kind: itemRepeat, capture: i})
 		}
-		return m.balanced(at, p[0], p[1]), p[2:]
-	case 'f':
-		if !strings.HasPrefix(p, "[") {
-			m.Errorf("missing '[' after '%%f' in pattern")
-		}
-		set := m.class(p)
-		if inSet(set, m.byteAt(at-1)) || !inSet(set, m.byteAt(at)) {
-			at = noMatch
-		}
-		return at, p[len(set):]
-	}
-	i := int(kind) - '1'
-	if i < 0 || i >= len(m.captures) || m.captures[i].size == unfinished {
-		m.Errorf("invalid capture index")
-	}
-	earlier := m.captures[i]
-	m.Spend(earlier.size / lua.CopyBytesPerStep)
-	if earlier.size == ofPosition || !strings.HasPrefix(m.subject[at:], m.subject[earlier.start:][:earlier.size]) {
-		return noMatch, p
-	}
-	return at + earlier.size, p
-}
-
-// byteAt is 0 outside the subject.
-func (m *matcher) byteAt(i int) byte {
-	if i < 0 || i >= len(m.subject) {
-		return 0
-	}
-	return m.subject[i]
-}
-
-func (m *matcher) balanced(at int, opener, closer byte) int {
-	if m.byteAt(at) != opener {
-		return noMatch
-	}
-	for open, i := 1, at+1; i < len(m.subject); i++ {
-		switch m.Spend(1); m.subject[i] {
-		case closer:
-			if open--; open == 0 {
-				return i + 1
-			}
-		case opener:
-			open++
-		}
-	}
-	return noMatch
-}
-
-func (m *matcher) openCapture(at int, p string, depth int) int {
-	n, size := len(m.captures), unfinished
-	if n == maxCaptures {
-		m.Errorf("too many captures")
-	}
-	if strings.HasPrefix(p, ")") {
-		p, size = p[1:], ofPosition
-	}
-	m.captures = append(m.captures, span{at, size})
-	end := m.match(at, p, depth)
-	if end == noMatch {
-		m.captures = m.captures[:n]
-	}
-	return end
-}
-
-func (m *matcher) closeCapture(at int, p string, depth int) int {
-	i := len(m.captures) - 1
-	for i >= 0 && m.captures[i].size != unfinished {
-		i--
-	}
-	if i < 0 {
-		m.Errorf("invalid pattern capture")
-	}
-	m.captures[i].size = at - m.captures[i].start
-	end := m.match(at, p, depth)
-	if end == noMatch {
-		m.captures[i].size = unfinished
-	}
-	return end
-}
-
-// class returns the start of p that stands for one byte: itself, an escape or a set.
-func (m *matcher) class(p string) string {
-	switch p[0] {
-	case '%':
-		if len(p) == 1 {
-			m.Errorf("malformed pattern (ends with '%%')")
-		}
-		return p[:2]
-	case '[':
-		i := 1
-		if strings.HasPrefix(p, "[^") {
-			i++
-		}
-		for first := i; i < len(p) && (p[i] != ']' || i == first); i++ {
-			if p[i] == '%' {
-				i++
-			}
-		}
-		if m.Spend(i / 2); i >= len(p) {
-			m.Errorf("malformed pattern (missing ']')")
-		}
-		return p[:i+1]
-	}
-	return p[:1]
-}
-
-// accepts reports whether the subject has a byte of a class at an offset.
-func (m *matcher) accepts(class string, at int) bool {
-	if m.Spend(1 + len(class)/lua.ScanBytesPerStep); at >= len(m.subject) {
-		return false
-	}
-	switch c := m.subject[at]; class[0] {
-	case '.':
-		return true
-	case '%':
-		return inEscape(class[1], c)
-	case '[':
-		return inSet(class, c)
 	default:
-		return c == class[0]
-	}
-}
-
-func inSet(set string, c byte) bool {
-	members, negated := strings.CutPrefix(set[1:], "^")
-	for i, end := 0, len(members)-1; i < end; i++ {
-		found := members[i] == c
-		if members[i] == '%' {
-			i++
-			found = inEscape(members[i], c)
-		} else if members[i+1] == '-' && i+2 < end {
-			found = members[i] <= c && c <= members[i+2]
-			i += 2
-		}
-		if found {
-			return !negated
+		if set := c.class(); set != nil {
+			c.add(c.repetition(set))
 		}
 	}
-	return negated
 }
 
-// inEscape reports whether % and a letter stand for c, in the C locale.
-func inEscape(letter, c byte) bool {
-	var in bool
-	switch digit := lua.DigitValue(c); switchCase(letter, 'A') {
-	case 'a':
-		in = digit >= 10 && digit < 36
-	case 'c':
-		in = c < ' ' || c == 0x7f
-	case 'd':
-		in = digit < 10
-	case 'l':
-		in = c-'a' < 26
-	case 'p':
-		in = c > ' ' && c < 0x7f && digit == 36
-	case 's':
-		in = c == ' ' || (c >= '\t' && c <= '\r')
-	case 'u':
-		in = c-'A' < 26
-	case 'w':
-		in = digit < 36
-	case 'x':
-		in = digit < 16
-	case 'z':
-		in = c == 0
-	default:
-		return letter == c
-	}
-	return in == (letter >= 'a')
-}
-
-// capture returns one of the latest match's captures. With none, the first is the whole match.
-func (m *matcher) capture(i int) lua.Value {
-	if i >= len(m.captures) {
-		if i > 0 {
-			m.Errorf("invalid capture index")
-		}
-		return m.Share(m.whole)
-	}
-	c := m.captures[i]
-	switch c.size {
-	case unfinished:
-		m.Errorf("unfinished capture")
-	case ofPosition:
-		return lua.Int(c.start + 1)
-	}
-	return m.Share(m.subject[c.start:][:c.size])
-}
-
-func (m *matcher) pushCaptures(n int) int {
-	for i := range n {
-		m.Push(m.capture(i))
+// plainBytes counts the next bytes that surely stand for themselves, once each.
+func (c *patternCompiler) plainBytes() int {
+	n := strings.IndexAny(c.rest, "$()%.[*+-?")
+	if n < 0 {
+		return len(c.rest)
+	} else if n > 0 && strings.IndexByte("*+-?", c.rest[n]) >= 0 {
+		return n - 1
 	}
 	return n
 }
 
-func (m *matcher) pushMatch() int { return m.pushCaptures(max(len(m.captures), 1)) }
+func (c *patternCompiler) startCapture() {
+	if c.captures == maxCaptures {
+		c.fault("too many captures")
+		return
+	}
+	c.add(patternItem{kind: itemStart, capture: uint8(c.captures)})
+	if c.accept(")") {
+		c.positions |= 1 << c.captures
+	} else {
+		c.unclosed |= 1 << c.captures
+	}
+	c.captures++
+}
+
+func (c *patternCompiler) endCapture() {
+	if c.unclosed == 0 {
+		c.fault("invalid pattern capture")
+		return
+	}
+	innermost := bits.Len32(c.unclosed) - 1
+	c.unclosed &^= 1 << innermost
+	c.add(patternItem{kind: itemEnd, capture: uint8(innermost)})
+}
+
+// class reads something that matches one byte. After a fault it returns nil.
+func (c *patternCompiler) class() (set *byteSet) {
+	switch first := c.take(1)[0]; {
+	case first == '.':
+		return &anyByte
+	case first == '[':
+		if set, c.rest = parseSet(c.rest); set == nil {
+			c.fault("malformed pattern (missing ']')")
+		}
+		return set
+	case first != '%':
+		return &plainSets[first]
+	case c.rest == "":
+		c.fault("malformed pattern (ends with '%')")
+		return nil
+	}
+	return &escapedSets[c.take(1)[0]]
+}
+
+// repetition reads how often a class may match.
+func (c *patternCompiler) repetition(set *byteSet) patternItem {
+	item := patternItem{kind: itemLongest, set: set, most: math.MaxInt32}
+	switch {
+	case c.accept("*"):
+	case c.accept("+"):
+		item.least = 1
+	case c.accept("?"):
+		item.most = 1
+	case c.accept("-"):
+		item.kind = itemShortest
+	default:
+		item.least, item.most = 1, 1
+	}
+	return item
+}
+
+// patternCache holds an engine's short patterns, by source. A run pays the same
+// whether or not it finds one there, so that its cost depends on no earlier run.
+type patternCache map[string]*pattern
+
+const (
+	maxCachedPatterns, maxCachedPatternBytes = 64, 128
+
+	// For each byte of a pattern: the steps to compile it, and the most memory
+	// for its item and for that item's retry during a match.
+	patternSteps, patternBytes = 2, 64
+)
+
+// load returns a compiled pattern, and the bytes that the caller must free when it is done with it.
+func (cache patternCache) load(l *lua.State, source string) (p *pattern, bytes int) {
+	l.Spend(patternSteps * len(source))
+	source, _, _ = strings.Cut(source, "\x00") // the manual allows no zero byte, and in Valkey one ends the pattern
+	if len(source) > maxCachedPatternBytes {
+		bytes = patternBytes * len(source)
+		l.Allocate(bytes)
+		return compilePattern(source), bytes
+	}
+	if p = cache[source]; p == nil {
+		if len(cache) == maxCachedPatterns {
+			clear(cache)
+		}
+		source = strings.Clone(source) // it may be part of a long string
+		p = compilePattern(source)
+		cache[source] = p
+	}
+	return p, 0
+}

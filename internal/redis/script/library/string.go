@@ -7,11 +7,12 @@ import (
 )
 
 func stringFunctions() Functions {
+	patterns := patternCache{}
 	return Functions{
 		"byte": toBytes, "char": fromBytes, "rep": repeat, "format": format, "dump": Refuse("string.dump"),
-		"gmatch": matchAll, "gfind": matchAll, "gsub": substitute,
-		"find":    func(c lua.Call) int { return search(c, true) },
-		"match":   func(c lua.Call) int { return search(c, false) },
+		"gmatch": patterns.matchAll, "gfind": patterns.matchAll, "gsub": patterns.substitute,
+		"find":    func(c lua.Call) int { return patterns.search(c, true) },
+		"match":   func(c lua.Call) int { return patterns.search(c, false) },
 		"len":     func(c lua.Call) int { return c.Push(lua.Int(len(c.Text(1)))) },
 		"sub":     func(c lua.Call) int { return c.Push(c.Share(slice(c.Text(1), c.Long(2), optionalLong(c, 3, -1)))) },
 		"reverse": mapBytes(func(s string, i int) byte { return s[len(s)-1-i] }),
@@ -84,7 +85,7 @@ func repeat(c lua.Call) int {
 }
 
 // search is find, which gives positions, and match.
-func search(c lua.Call, positions bool) int {
+func (cache patternCache) search(c lua.Call, positions bool) int {
 	s, pattern := c.Text(1), c.Text(2)
 	from := min(max(absolute(optionalLong(c, 3, 1), s)-1, 0), len(s))
 	c.Spend(len(pattern) / lua.ScanBytesPerStep)
@@ -94,17 +95,16 @@ func search(c lua.Call, positions bool) int {
 		}
 		return c.Push(lua.Nil)
 	}
-	m := newMatcher(c, s, pattern)
-	for anchored := m.cutAnchor(); from <= len(s); from++ {
-		if end := m.matchAt(from); end >= 0 && positions {
-			return c.Push(lua.Int(from+1), lua.Int(end)) + m.pushCaptures(len(m.captures))
-		} else if end >= 0 {
-			return m.pushMatch()
-		} else if anchored {
-			break
-		}
+	pattern, anchored := strings.CutPrefix(pattern, "^")
+	m := cache.matcher(c.State, s, pattern)
+	defer m.release()
+	switch {
+	case !m.find(from, anchored):
+		return c.Push(lua.Nil)
+	case positions:
+		return c.Push(lua.Int(m.start+1), lua.Int(m.end)) + m.pushCaptures(m.captures)
 	}
-	return c.Push(lua.Nil)
+	return m.pushMatch()
 }
 
 // findPlain is strings.Index, whose worst case could not be paid for as it goes.
@@ -123,39 +123,41 @@ func findPlain(c lua.Call, s, wanted string, from int) int {
 	return from
 }
 
-func matchAll(c lua.Call) int {
+// matchAll is gmatch. Its iterator loads the pattern for each match, and so holds no memory for it.
+func (cache patternCache) matchAll(c lua.Call) int {
 	s, pattern, from := c.Text(1), c.Text(2), 0
 	return c.Push(c.NewFunction(func(c lua.Call) int {
-		m := newMatcher(c, s, pattern)
-		for start := from; start <= len(s); start++ {
-			if end := m.matchAt(start); end >= 0 {
-				from = max(end, start+1)
-				return m.pushMatch()
-			}
+		m := cache.matcher(c.State, s, pattern)
+		defer m.release()
+		if !m.find(from, false) {
+			return 0
 		}
-		return 0
+		from = m.resume()
+		return m.pushMatch()
 	}))
 }
 
-func substitute(c lua.Call) int {
+// resume returns where to look for the next match, which is a byte further on after an empty one.
+func (m *matcher) resume() int { return max(m.end, m.start+1) }
+
+func (cache patternCache) substitute(c lua.Call) int {
 	s, with := c.Text(1), c.Arg(3)
-	m, b := newMatcher(c, s, c.Text(2)), c.Buffer()
-	limit, anchored := optionalInt(c, 4, len(s)+1), m.cutAnchor()
+	pattern, anchored := strings.CutPrefix(c.Text(2), "^")
+	limit := optionalInt(c, 4, len(s)+1)
+	if anchored {
+		limit = min(limit, 1)
+	}
 	template, isText := c.ToText(with)
 	c.Check(isText || with.Table() != nil || with.Function() != nil, 3, "string/function/table expected")
+	m, b := cache.matcher(c.State, s, pattern), c.Buffer()
+	defer m.release()
 	count, copied := 0, 0
-	for at := 0; count < limit && at <= len(s); {
-		end := m.matchAt(at)
-		if end >= 0 {
-			b.Add(s[copied:at])
-			if count, copied = count+1, end; isText {
-				m.expand(&b, template)
-			} else {
-				b.Add(m.replacement(with))
-			}
-		}
-		if at = max(end, at+1); anchored {
-			break
+	for from := 0; count < limit && m.find(from, anchored); from = m.resume() {
+		b.Add(s[copied:m.start])
+		if count, copied = count+1, m.end; isText {
+			m.expand(&b, template)
+		} else {
+			b.Add(m.replacement(with))
 		}
 	}
 	if count == 0 {
@@ -178,7 +180,7 @@ func (m *matcher) expand(b *lua.Buffer, template string) {
 			b.AddByte(0) // C reads the string's terminator
 			return
 		case rest[0] == '0':
-			b.Add(m.whole)
+			b.Add(m.whole())
 		case lua.DigitValue(rest[0]) < 10:
 			s, _ := m.ToText(m.capture(int(rest[0] - '1')))
 			b.Add(s)
@@ -196,13 +198,13 @@ func (m *matcher) replacement(with lua.Value) string {
 		v = m.Get(with, m.capture(0))
 	} else {
 		args := make([]lua.Value, 0, 4)
-		for i := range max(len(m.captures), 1) {
+		for i := range max(m.captures, 1) {
 			args = append(args, m.capture(i))
 		}
 		v = m.Call(with, args...)
 	}
 	if !v.Truth() {
-		return m.whole
+		return m.whole()
 	}
 	s, ok := m.ToText(v)
 	if !ok {

@@ -143,7 +143,7 @@ func (l *State) enter(f *Function, slot, results int) {
 	clear(l.stack[base+fixed : l.top])
 	if p.wantsArg {
 		arg := l.NewTable(varargs, 1)
-		copy(arg.array, l.stack[base-varargs:base])
+		l.setItems(arg, 0, l.stack[base-varargs:base])
 		l.RawSet(arg, fieldN, Int(varargs))
 		l.stack[base+p.parameters] = arg.Value()
 	}

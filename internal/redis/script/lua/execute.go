@@ -150,14 +150,6 @@ func (l *State) replaceFrame(callee *Function, slot int) {
 	l.frame().tailCalls = caller.tailCalls + 1
 }
 
-func (l *State) setItems(t *Table, stored int, items []Value) {
-	if size := stored + len(items); size > len(t.array) {
-		l.resize(t, size, len(t.nodes))
-	}
-	l.Spend(len(items) / 2)
-	copy(t.array[stored:], items)
-}
-
 // startCount converts a numeric loop's start, limit and step, and goes back one step.
 func (l *State) startCount(state []Value) {
 	for i, name := range [...]string{"initial value", "limit", "step"} {

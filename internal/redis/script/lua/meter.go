@@ -21,9 +21,9 @@ const (
 // What Go allocates for each of these, rounded up.
 const (
 	valueBytes    = 24
-	textBytes     = 32
-	nodeBytes     = 56
-	tableBytes    = 80
+	textBytes     = 24
+	entryBytes    = 56
+	tableBytes    = 96
 	functionBytes = 64
 	upvalueBytes  = 56
 	frameBytes    = 56

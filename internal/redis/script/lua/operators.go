@@ -73,12 +73,11 @@ func (l *State) assign(v, key, value Value, register int32) {
 	for range maxMetaChain {
 		handler := l.Metafield(v, metaNewIndex)
 		if t := v.Table(); t != nil {
-			l.CheckWritable(t)
-			// The key takes a node even if the handler gets the value, which shows in the order of keys.
-			if slot := l.slot(t, key); handler.IsNil() || !slot.IsNil() {
-				*slot = value
+			if handler.IsNil() || !l.RawGet(t, key).IsNil() {
+				l.RawSet(t, key, value)
 				return
 			}
+			l.checkKey(key)
 		} else if handler.IsNil() {
 			l.typeError("index", v, register)
 		}
@@ -151,9 +150,6 @@ func (l *State) equal(a, b Value) bool {
 	}
 	return same
 }
-
-// Less is a < b.
-func (l *State) Less(a, b Value) bool { return l.order(opLess, a, b) }
 
 func (l *State) order(op opcode, a, b Value) bool {
 	if x, ok := a.Number(); ok {

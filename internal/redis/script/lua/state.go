@@ -161,5 +161,5 @@ func (l *State) typeError(action string, v Value, register int32) {
 func (l *State) Rebind(name, v Value) {
 	left := l.stepsLeft
 	l.stepsLeft = math.MaxInt32
-	*l.find(l.Globals, name), l.stepsLeft = v, left
+	l.Globals.entries[l.findEntry(&l.Globals.dictionary, name)].value, l.stepsLeft = v, left
 }

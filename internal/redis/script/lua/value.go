@@ -3,7 +3,7 @@
 // no libraries, reads no clock and starts no goroutine.
 //
 // Where the language leaves a choice open, such as the order of a table's keys,
-// it chooses as Valkey's interpreter does, because programs store the outcome.
+// the outcome depends only on the program, because programs store it.
 package lua
 
 import "fmt"
@@ -22,9 +22,8 @@ type (
 
 // text is a string. One that goroutines share must have its hash already.
 type text struct {
-	s      string
-	hash   uint32
-	hashed bool
+	s    string
+	hash uint64 // zero until it is needed
 }
 
 // Values without contents. Null is the userdata that stands for JSON's null.
@@ -45,7 +44,7 @@ func Number(n float64) Value { return Value{number{}, n} }
 func Int(n int) Value { return Number(float64(n)) }
 
 // Constant returns a string that no run pays for, and that all States may share.
-func Constant(s string) Value { return Value{ref: &text{s, hashText(s), true}} }
+func Constant(s string) Value { return Value{ref: &text{s, hashText(s)}} }
 
 // IsNil reports whether v is nil.
 func (v Value) IsNil() bool { return v.ref == nil }
@@ -146,7 +145,7 @@ func (l *State) RawEqual(a, b Value) bool {
 }
 
 func (l *State) sameText(x, y *text) bool {
-	if len(x.s) != len(y.s) || (x.hashed && y.hashed && x.hash != y.hash) {
+	if len(x.s) != len(y.s) || (x.hash != 0 && y.hash != 0 && x.hash != y.hash) {
 		return false
 	}
 	l.Spend(len(x.s) / CopyBytesPerStep)

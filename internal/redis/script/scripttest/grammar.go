@@ -21,8 +21,8 @@ func leaves(text string) rule           { return rule{leaves: choices(text)} }
 func both(leaves, branches string) rule { return rule{choices(leaves), choices(branches)} }
 
 // grammar mostly gives operators the types that they want, so that programs get
-// far. It leaves out what has no one answer: addresses, tables as keys in a
-// traversal, keys added during one, unseeded random numbers, the sign of a NaN
+// far. It leaves out what has no one answer: addresses, the order of keys and of
+// ties, keys added during a traversal, unseeded random numbers, the sign of a NaN
 // made from two others, and the last digits of transcendental functions.
 var grammar = map[string]rule{
 	"block":   both(`<statement>`, `<statement> | <statement> <statement> | <statement>¶<statement> <statement> | <statement> <statement> do return <values> end`),
@@ -44,15 +44,16 @@ var grammar = map[string]rule{
 		a, b, c = <nvar>, <number>, <nvar> | a, t[a], b = <small>, b, a | t[1], a, t[a] = <number>, <small>, c | m.x, m = <number>, <map> | a, m.x = id(<number>, <any>)
 		local x, i = {}, <small>; x[i], i, x.k, x[i] = <values>; show(x, i) | local x = {} local y = x; x.k, x, y[1] = <any>, <any>, <any>; show(x, y)
 		local x = {} for i = 1, <small> do x[{}], x[function() end] = i, i end x[id], x[t] = 1, nil local n = 0 for _, v in pairs(x) do n = n + v end show(n, x[id], x[{}])
-		show(#{<thirty>, <thirty>, <field> = 1, <values>}, select(<digits> % 130 + 1, unpack({<thirty>, <thirty>, <thirty>, <thirty>, <values>})) or 0)
+		show(len{<thirty>, <thirty>, <field> = 1, <values>}, select(<digits> % 130 + 1, unpack({<thirty>, <thirty>, <thirty>, <thirty>, <values>}, 1, 131)) or 0)
+		show(#{<scalar>, nil, <scalar>, 0}, #{nil, nil, <field> = 1, <scalar>, 4, nil, <scalar>, 0}, #{id(nil, <scalar>, 0)}, _G.unpack({nil, <scalar>, nil, 0})) | for k, v in pairs({<scalar>, <thirty>, <values>}) do show(k, v) end
 		try(loadstring('local x = [[\r\na\r\n\n\rb]]\r\n\r\nif ... then error("own!") end\r\nreturn x', <chunk>), <test>) | show(coroutine.running(), table.foreachi(<list>, id))
 		local x, y, z = <values>; show(x, y, z) | local x, y; x, y = <values>; show(x, y) | local x, y = 1, 2; x, y, x = y, x, <any>; show(x, y)
 		do <block> end | if <test> then <block> end | if <test> then <block> else <block> end | if <test> then <block> elseif <test> then <block> else <block> end
 		for a = 1, <small> do if not burn() then break end <block> end | for b = <number>, <number>, <number> do if not burn() then break end show(b) b = 0 end
 		for c = <small>, <small>, (-1) do if not burn() or <test> then break end <block> end | for i = <any>, 2 do show(i) break end
 		while burn() and <test> do <statement> if <test> then break end end | repeat local x = <test>; <statement> until x or not burn()
-		for k, v in pairs(<table>) do show(k, v) end | for a, v in ipairs(<list>) do if not burn() then break end show(v) <block> end
-		for k, v, w in next, <table> do show(k, v, w) end | for k in pairs(m) do if #text(k, 9) % 2 == 0 then m[k] = nil end end
+		gather(function(show, ...) for k, v in pairs(<table>) do show(k, v) end end) | for a, v in ipairs(<list>) do if not burn() then break end show(v) <block> end
+		gather(function(show, ...) for k, v, w in next, <table> do show(k, v, w) end end) | for k in pairs(m) do if #text(k, 9) % 2 == 0 then m[k] = nil end end
 		for x, y in function(_, i) if i < 3 then return i + 1, <any> end end, nil, 0 do show(x, y) end
 		f = <function> | local g = <function> | local function f(a, ...) if not burn() then return 0 end <block> end show(f(<number>, <values>))
 		function m.f(a, s) return a, s end show(m.f(<values>)) m.f = nil | function o:get(x) return self == o, x end show(o:get(<any>), o.get(<any>))
@@ -65,7 +66,7 @@ var grammar = map[string]rule{
 		show(<any>) --[==[ ]] ]==] show(1) -- ]] ¶ | show(loadstring(<damaged>) ~= nil) | show(loadstring(<damaged>) ~= nil) | try(loadstring('return ...,' .. <number>), <any>)
 		local i = 0 try(load(function() i = i + 1 return ({'return ', 4, '2'})[i] end))`),
 	"function": both(`id`, `function(...) if not burn() then return end <block> end | function(x, ...) if not burn() then return end show(x, select('#', ...)) <block> end`),
-	"mutation": leaves(`t[#t + 1] = <number> | u[#u + 1] = <word2> | <tvar>[<small>] = <scalar> | t[#t] = nil | m.<field> = <scalar> | m[<key>] = <scalar> | m.<field> = nil
+	"mutation": leaves(`t[len(t) + 1] = <number> | u[len(u) + 1] = <word2> | <tvar>[<small>] = <scalar> | t[len(t)] = nil | m.<field> = <scalar> | m[<key>] = <scalar> | m.<field> = nil
 		table.insert(<tvar>, <scalar>) | table.insert(<tvar>, <small>, <scalar>) | show(table.remove(<tvar>)) | show(table.remove(<tvar>, <small>)) | rawset(m, <key>, <scalar>)
 		for i = <small>, <small> * 4, <step> do <tvar>[i] = i end | for i = 1, <small> * 3 do m[<word2> .. i] = i end | for i = 1, <small> do m[i * <fraction>] = i end`),
 	"thirty":   leaves(`1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, <scalar>, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, <scalar>`),
@@ -82,9 +83,9 @@ var grammar = map[string]rule{
 		(<test> and <test> or <test>) | (not <test> == <test>) | (<number> + 1 <order> <number> * 2 and <test>)`),
 	"order": leaves(`< | <= | > | >= | == | ~=`),
 
-	"number": both(`a | b | c | 0 | 1 | 2 | 7 | 10 | 255 | (-1) | 0.1 | 19.99 | .5 | 3. | 0xff | 1E3 | <digits> | <digits> | (-<digits>) | <decimal> | <decimal> | 1e15 | 2^31 | 2^53 | 2^63 | #s | #t`, `
+	"number": both(`a | b | c | 0 | 1 | 2 | 7 | 10 | 255 | (-1) | 0.1 | 19.99 | .5 | 3. | 0xff | 1E3 | <digits> | <digits> | (-<digits>) | <decimal> | <decimal> | 1e15 | 2^31 | 2^53 | 2^63 | #s | len(t)`, `
 		(<number> + <number>) | (<number> - <number>) | (<number> * <number>) | (<number> / <number>) | (<number> % <number>) | (- <number>) | (<number> + <number> * <number> - <number>)
-		(<small> ^ 2) | (-2 ^ 3 ^ <step>) | (10 ^ <small2>) | (<numeral> + 0) | (<numeral> * <number>) | #<string> | #<table> | (tonumber(<numeral>) or 0) | math.pi | (-math.huge)
+		(<small> ^ 2) | (-2 ^ 3 ^ <step>) | (10 ^ <small2>) | (<numeral> + 0) | (<numeral> * <number>) | #<string> | len(<table>) | (tonumber(<numeral>) or 0) | math.pi | (-math.huge)
 		math.floor(<number>) | math.ceil(<number>) | math.abs(<number>) | math.sqrt(<number>) | math.fmod(<number>, <number>) | math.mod(<number>, <small>) | math.deg(<number>) | math.rad(<number>)
 		math.max(<number>, <number>, <numeral>) | math.min(<number>, <number>) | math.ldexp(<number>, <small>) | math.pow(2, <small2>) | <bits>`),
 	"small2": leaves(`0 | 1 | 3 | 9 | 15 | 22 | (-1) | (-2) | (-5)`),
@@ -102,7 +103,7 @@ var grammar = map[string]rule{
 		'\a\b\f\v\\\'\"\q\65\¶' | [[¶long "x"¶]] | [=[a]]b]=] | '%d/$^.-'`, `
 		(<string> .. <string>) | (<string> .. <number> .. <string>) | (<number> .. '') | tostring(<scalar>) | type(<any>) | (<string>):upper() | string.lower(<string>) | string.reverse(<string>)
 		string.sub(<string>, <small>, <small>) | (<string>):sub(<number>) | string.rep(cut(<string>), <small>) | string.char(<small> + 70, <digits> % 256) | (string.gsub(cut(<string>), <pattern>, <template>))
-		<format> | <format> | table.concat(<numbers>, <word2>) | bit.tohex(<number>) | bit.tohex(<number>, <small>) | redis.sha1hex(<string>) | cjson.encode(<data>) | cmsgpack.pack(<data>)`),
+		<format> | <format> | table.concat(<numbers>, <word2>) | bit.tohex(<number>) | bit.tohex(<number>, <small>) | redis.sha1hex(<string>) | encoded(cjson.encode, <data>) | encoded(cmsgpack.pack, <data>)`),
 	"format": leaves(`string.format('%<flags><width><precision><intverb>', <number>) | string.format('a%<flags><width><precision><floatverb>%%', <number>) | string.format('%<width><precision>s|%-5s', <string>, <number>)
 		string.format('%q', <string>) | string.format('%<badformat>', <number>) | string.format('%<width><precision>s', cut(<string>):rep(9)) | string.format('%<width>c', <small> * 13) | string.format('%d %.2f %x', <numeral>, <numeral>, <numeral>)`),
 	"flags":     leaves(`∅ | ∅ | - | + | 0 | # | -0 | +0 | #0 | \032`),
@@ -138,19 +139,18 @@ var grammar = map[string]rule{
 		string.gsub(cut(<string>), <pattern>, <template>) | string.gsub(cut(<string>), <pattern>, <template>, <small>) | string.byte(<string>, <small>, <small>) | string.byte(<string>) | string.len(<string>)
 		(function() for x, y in string.gmatch(cut(<string>), <pattern>) do show(x, y) end end)() | string.gfind(<string>, <pattern>)() | <format>
 		tonumber(<numeral>) | tonumber(<oddnumeral>) | tonumber(<oddnumeral>, 16) | tonumber(<numeral>, <small> * 4) | tonumber(<any>) | tostring(<number>) | math.modf(<number>) | math.frexp(<number>)
-		select('#', <values>) | select(<small>, <values>) | unpack(<list>, <small>, <small>) | next(<table>) | next(t, <small>) | rawget(<table>, <key>) | assert(<any>, 'own!', <any>) | getmetatable(<table>)
-		table.concat(<list>, <word2>, <small>, <small>) | table.concat(<list>) | table.getn(<table>) | table.maxn(<table>) | table.foreach(<map>, show) | table.foreachi(<list>, function(i, v) show(i, v) end)
-		(function(t) table.sort(t) return t end)(<numbers>) | (function(t) table.sort(t) return t end)(<list>) | (function(t) table.sort(t, function(x, y) return x % 3 > y % 3 end) return t end)(<numbers>)
-		(function(t) table.sort(t, function(x, y) return x <= y end) return t end)(<numbers>)
-		cjson.decode('<json>') | cjson.decode('<json>') | cjson.decode(cjson.encode(<data>)) | cjson.encode(<data>) | cjson.encode(cjson.decode('<json>')) | <jsonsetting>
-		cmsgpack.pack(<data>, <any>) | cmsgpack.unpack(cmsgpack.pack(<data>, <data>)) | cmsgpack.unpack('<byte><byte>\1\2\3\4\5\6\7\8') | cmsgpack.unpack_one(cmsgpack.pack(<data>, 1), <small>)
-		cmsgpack.unpack_limit(cmsgpack.pack(1, <data>, 'x'), <small>, <small>) | cmsgpack.pack(('x'):rep(<digits> % 300))
+		select('#', <values>) | select(<small>, <values>) | unpack(<list>, <small>, <small>) | first(<table>) | next({5, 6, 7}, <small>) | rawget(<table>, <key>) | assert(<any>, 'own!', <any>) | getmetatable(<table>)
+		table.concat(<list>, <word2>, <small>, <small>) | table.concat(<list>) | table.getn(<table>) | table.maxn(<table>) | gather(function(show) table.foreach(<map>, show) end) | table.foreachi(<list>, function(i, v) show(i, v) end)
+		sorted(<numbers>) | sorted(<list>) | sorted(<numbers>, function(x, y) return x % 3 > y % 3 or x % 3 == y % 3 and x < y end)
+		cjson.decode('<json>') | cjson.decode('<json>') | cjson.decode(cjson.encode(<data>)) | encoded(cjson.encode, <data>) | encoded(cjson.encode, cjson.decode('<json>')) | <jsonsetting>
+		encoded(cmsgpack.pack, <data>, <any>) | cmsgpack.unpack(cmsgpack.pack(<data>, <data>)) | cmsgpack.unpack('<byte><byte>\1\2\3\4\5\6\7\8') | cmsgpack.unpack_one(encoded(cmsgpack.pack, <data>, 1), <small>)
+		cmsgpack.unpack_limit(encoded(cmsgpack.pack, 1, <data>, 'x'), <small>, <small>) | cmsgpack.pack(('x'):rep(<digits> % 300))
 		struct.pack('<layout>', <number>, <number>) | struct.pack('<layout>', <scalar>, <string>) | struct.unpack('<layout>', '\2<byte><byte>\0<word>\0' .. s:rep(2), <step>) | struct.size('<layout>')
 		redis.status_reply(<string>) | redis.error_reply(<string>) | redis.replicate_commands() | redis.log(redis.LOG_DEBUG, <string>) | redis.set_repl(redis.REPL_ALL) | redis.debug(1) | redis.breakpoint()`),
 	// Valkey keeps a setting for later scripts, so each is put back.
-	"jsonsetting": leaves(`(function(x) show(cjson.encode_sparse_array(true, 1, 2)) try(cjson.encode, x) return cjson.encode_sparse_array(false, 2, 10) end)(<data>)
-		(function(x) show(cjson.encode_number_precision(<step>)) try(cjson.encode, x) return cjson.encode_number_precision(14) end)(<data>)
-		(function(x) show(cjson.encode_max_depth(<step>)) try(cjson.encode, x) return cjson.encode_max_depth(1000) end)(<data>)
+	"jsonsetting": leaves(`(function(x) show(cjson.encode_sparse_array(true, 1, 2)) try(encoded, cjson.encode, x) return cjson.encode_sparse_array(false, 2, 10) end)(<data>)
+		(function(x) show(cjson.encode_number_precision(<step>)) try(encoded, cjson.encode, x) return cjson.encode_number_precision(14) end)(<data>)
+		(function(x) show(cjson.encode_max_depth(<step>)) try(encoded, cjson.encode, x) return cjson.encode_max_depth(1000) end)(<data>)
 		(function(x) show(cjson.decode_max_depth(<step>)) try(cjson.decode, x) return cjson.decode_max_depth(1000) end)('<json>')
 		(function(x) show(cjson.decode_invalid_numbers('off')) try(cjson.decode, x) return cjson.decode_invalid_numbers(true) end)('<oddjson>')
 		(function(x) show(cjson.encode_invalid_numbers(<invalid>)) try(cjson.encode, {x, 1 / 0, 0 / 0}) return cjson.encode_invalid_numbers(false) end)(<number>) | cjson.encode_keep_buffer()`),
@@ -167,7 +167,7 @@ var grammar = map[string]rule{
 		show(xpcall(function() <block> end, mask)) | show(xpcall(function() error(<raised>) end, function(e) return {e} end)) | show((xpcall(error, <tame>)))
 		try(function() local function h() error('own!', <level>) end¶h()¶end) | try(function() local function h() error('own!', <level>) end¶local function k() return h() end¶k() end)
 		try(function() return <any> + <any> end) | try(function() return <any> .. <any> end) | try(function() return <any> < <any> end) | try(function() return (<any>).x end)
-		try(function() return #<any> end) | try(function() return (<tame>)(1) end) | try(function() local x = <tame>; x[ <scalar> ] = 1 return x end) | try(function() ({})[0 / 0] = 1 end)
+		try(function() return len(<any>) end) | try(function() return (<tame>)(1) end) | try(function() local x = <tame>; x[ <scalar> ] = 1 return x end) | try(function() ({})[0 / 0] = 1 end)
 		try(function() undeclared = 1 end) | try(function() return _G.undeclared end) | try(function() server.call = nil end) | try(rawset, _G, 'x', 1) | try(setmetatable, math, {})
 		try(function() local function h() return 1 + h() end return <digits> % 50 == 0 and h() end)`),
 	"raised": leaves(`'own!' | {code = <number>} | {err = 'MINE own!'} | {err = <number>} | nil | true | redis.error_reply('own!')`),
@@ -194,6 +194,6 @@ var grammar = map[string]rule{
 		redis.call('hset', KEYS[2], <digits>, 1, 'name', 2) redis.setresp(3) show(redis.call('hget', KEYS[2], 'none'), redis.call('hmget', KEYS[2], 'none', 1), redis.call('hgetall', KEYS[2])) redis.setresp(2)`),
 	"protocol": leaves(`2 | 3 | 3`),
 	"stored":   leaves(`<number> | <string>`),
-	"reply": both(`<scalar>`, `<any> | {<reply>, <reply>} | {ok = <string>} | {err = <string>} | {double = <number>} | {big_number = '<digits>'} | {map = {<field> = <reply>, [<key>] = <reply>}}
-		{set = <map>} | {verbatim_string = {format = <word2>, string = <string>}} | {ok = 1, <reply>}`),
+	"reply": both(`<scalar>`, `<any> | {<reply>, <reply>} | {ok = <string>} | {err = <string>} | {double = <number>} | {big_number = '<digits>'} | {map = least{<field> = <reply>, [<key>] = <reply>}}
+		{set = least(<map>)} | {verbatim_string = {format = <word2>, string = <string>}} | {ok = 1, <reply>}`),
 }
