@@ -13,6 +13,10 @@ const laterItem = "applied an item of the later format"
 var later = []overlay.Edit{
 	{File: "base/cluster/format.go", Old: "var BuildFormats = ", New: "var BuildFormats = Formats{thisBuild.Oldest, thisBuild.Newest + 1}\nvar thisBuild = "},
 
+	// Snapshots gain a version of their protocol, and one of their tables.
+	{File: "driver/snapshot/protocol.go", Old: "var spoken = ", New: "var spoken = wire.Versions{Oldest: thisBuild.Oldest, Newest: thisBuild.Newest + 1}\nvar thisBuild = "},
+	{File: "driver/table/row.go", Old: "\tNewest = ", New: "\tNewest = 1 + "},
+
 	// Requests, replies, messages between replicas and reports each gain a field.
 	{File: "base/wire/request.go", Old: "\t}, q.Body)", New: "\t\t0xfeed,\n\t}, q.Body)"},
 	{File: "base/wire/request.go", Old: "\t}, p.Body)", New: "\t\t0xfeed,\n\t}, p.Body)"},

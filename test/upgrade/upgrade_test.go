@@ -1,197 +1,178 @@
-// Package upgrade runs this build and a later one in one cluster, as real processes.
+// Package upgrade runs two builds in one cluster, as real processes: the last release and
+// this tree, and this tree and a later release that is made out of it.
 package upgrade
 
 import (
-	"context"
+	"archive/zip"
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
-	"path/filepath"
+	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/lab/provider/network"
-	"github.com/spotkv/spotkv/internal/lab/traffic"
 	"github.com/spotkv/spotkv/test/overlay"
 )
 
-var upgrade = flag.Bool("upgrade", false, "build a later release, and upgrade a cluster to it")
+var upgrade = flag.Bool("upgrade", false, "build other releases, and upgrade clusters")
 
 const (
-	nodes, shards = 6, 24
-	// Process i listens on firstPort+i. The two gateways follow the nodes.
-	firstPort              = 7760
-	oldGateway, newGateway = nodes, nodes + 1
-	patience               = 2 * time.Minute
+	thisTree = "../.."
+	// lastRelease is a commit, and lastFormat the newest format that it reads.
+	lastRelease = "16adb7a6c778111ef38db608355e61d5e6091f4b"
+	lastFormat  = 1
 	// mixedFor is several times what the cluster's format takes to rise.
 	mixedFor = 12 * time.Second
 )
 
-type fleet struct {
-	*testing.T
-	dir, host string
-	processes map[int]*exec.Cmd
-}
-
-func (f *fleet) check(err error) {
-	f.Helper()
+func TestUpgradeFromTheLastRelease(t *testing.T) {
+	f := newFleet(t)
+	zipped, err := exec.Command("git", "-C", thisTree, "archive", "--format=zip", lastRelease).Output()
 	if err != nil {
-		f.Fatal(err)
+		t.Skipf("the last release is built from commit %.7s, which git does not find here (%v): use a clone with the whole history", lastRelease, err)
 	}
-}
-
-func (f *fleet) addr(i int) string { return fmt.Sprint(f.host, ":", firstPort+i) }
-func name(i int) string            { return fmt.Sprint("process-", i) }
-
-func (f *fleet) build(release string, flags ...string) {
-	args := append(append([]string{"build"}, flags...), "-o", filepath.Join(f.dir, release), "../../cmd/spotkv")
-	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
-		f.Fatalf("build %s: %v\n%s", release, err, out)
-	}
-}
-
-func (f *fleet) command(ctx context.Context, release string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, filepath.Join(f.dir, release), append(args, "--seed", f.addr(0)+","+f.addr(1))...)
-	cmd.Dir, cmd.Env = f.dir, []string{}
-	return cmd
-}
-
-// operate runs an operator's command, of the old release.
-func (f *fleet) operate(args ...string) {
-	f.Helper()
-	ctx, cancel := context.WithTimeout(f.Context(), patience)
-	defer cancel()
-	out, err := f.command(ctx, "old", args...).CombinedOutput()
-	if err != nil {
-		f.Fatalf("spotkv %v: %v\n%s", args, err, out)
-	}
-}
-
-func (f *fleet) start(i int, release string) {
-	args := []string{"node", "--dir", name(i), "--name", name(i), "--pool", fmt.Sprint("pool-", i), "--zone", fmt.Sprint("zone-", i%3), "--memory-mb", "64"}
-	if i >= nodes {
-		args = []string{"gateway"}
-	}
-	cmd := f.command(f.Context(), release, append(args, "--listen", f.addr(i))...)
-	log, err := os.OpenFile(filepath.Join(f.dir, name(i)+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	archive, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
 	f.check(err)
-	defer log.Close()
-	cmd.Stdout, cmd.Stderr = log, log
-	f.check(cmd.Start())
-	f.processes[i] = cmd
+	tree := t.TempDir()
+	f.check(os.CopyFS(tree, archive))
+	f.build(older, tree, "-buildvcs=false")
+	f.build(newer, thisTree)
+	f.upgradeUnderLoad(lastFormat, cluster.BuildFormats.Newest)
 }
 
-func (f *fleet) stop(i int) {
-	f.Helper()
-	if err := errors.Join(f.processes[i].Process.Signal(syscall.SIGUSR1), f.processes[i].Wait()); err != nil {
-		f.Fatalf("%s: %v\n%s", name(i), err, f.log(i))
-	}
-}
-
-// restart does what docs/operations.md says.
-func (f *fleet) restart(i int, release string) {
-	f.Helper()
-	f.stop(i)
-	f.start(i, release)
-	f.operate("wait", "--machine", name(i), "--steady", "1s")
-}
-
-func (f *fleet) log(i int) string {
-	text, err := os.ReadFile(filepath.Join(f.dir, name(i)+".log"))
-	f.check(err)
-	return string(text)
-}
-
-func (f *fleet) awaitLog(i int, text string) {
-	f.Helper()
-	for start := time.Now(); !strings.Contains(f.log(i), text); time.Sleep(50 * time.Millisecond) {
-		if time.Since(start) > patience {
-			f.Fatalf("%s never logged %q:\n%s", name(i), text, f.log(i))
-		}
-	}
-}
-
-// load sends checked traffic through both gateways until the function that it returns is called.
-func (f *fleet) load() (finish func() *traffic.Result) {
-	generator, err := traffic.New(traffic.Config{
-		Workload: traffic.Workload{Rate: 400}, Gateways: []string{f.addr(oldGateway), f.addr(newGateway)},
-		Spec: cluster.Spec{Shards: shards, Cells: 1}, DataBytes: 2e6, Seed: 1,
-	})
-	f.check(err)
-	f.check(generator.Preload(f.Context()))
-	ctx, stop := context.WithCancel(f.Context())
-	ended := make(chan error, 1)
-	go func() { ended <- generator.Run(ctx, time.Now()) }()
-	return func() *traffic.Result {
-		stop()
-		f.check(<-ended)
-		result, err := generator.Finish(f.Context())
-		f.check(err)
-		return result
-	}
-}
-
-func TestUpgradeNodeByNode(t *testing.T) {
-	if !*upgrade {
-		t.Skip("needs -upgrade")
-	}
-	f := &fleet{T: t, dir: t.TempDir(), host: network.PickLoopback().String(), processes: map[int]*exec.Cmd{}}
-	t.Cleanup(func() { // the test's context has killed them
-		for _, process := range f.processes {
-			_ = process.Wait()
-		}
-	})
-	f.build("old")
-	f.build("new", "-overlay", overlay.Write(t, later))
-	for i := range newGateway {
-		f.start(i, "old")
-	}
-	f.start(newGateway, "new")
-	f.operate("init", "--shards", fmt.Sprint(shards), "--machines", fmt.Sprint(nodes))
-	f.operate("wait", "--steady", "1s")
-	f.awaitLog(oldGateway, "gateway ready")
-	f.awaitLog(newGateway, "gateway ready")
-	finish := f.load()
-
-	for i := range nodes - 1 {
-		f.restart(i, "new")
-	}
-	time.Sleep(mixedFor)
-	f.restart(0, "old") // there is still a way back
-	f.restart(0, "new")
-	for i := range nodes {
-		if strings.Contains(f.log(i), laterItem) {
-			t.Fatalf("%s applied the later format while a node could not read it", name(i))
-		}
-	}
-	f.restart(nodes-1, "new")
-	for i := range nodes {
+func TestUpgradeToALaterRelease(t *testing.T) {
+	f := newFleet(t)
+	f.build(older, thisTree)
+	f.build(newer, thisTree, "-overlay", overlay.Write(t, later))
+	f.upgradeUnderLoad(cluster.BuildFormats.Newest, cluster.BuildFormats.Newest+1)
+	for _, i := range f.nodes() {
 		f.awaitLog(i, laterItem)
 	}
+}
 
-	// Now there is none. The old release must say so, and leave the data for the new one.
-	f.stop(2)
-	f.start(2, "old")
-	f.awaitLog(2, "run a newer release")
-	if f.processes[2].Wait() == nil {
-		t.Error("the old release exited as if all were well")
+// upgradeUnderLoad takes a cluster from the older release to the newer, with a gateway of each
+// attached. There are five pools besides each that is reclaimed, so all replicas go to one node.
+func (f *fleet) upgradeUnderLoad(from, to cluster.Format) {
+	for i := range 6 {
+		f.start(i, older)
 	}
-	f.start(2, "new")
-	f.operate("wait", "--machine", name(2))
+	f.start(oldGateway, older)
+	f.start(newGateway, newer)
+	f.operate(older, "init", "--shards", fmt.Sprint(shards), "--machines", "6")
+	f.operate(older, "wait", "--steady", "1s")
+	f.awaitLog(oldGateway, "gateway ready")
+	f.awaitLog(newGateway, "gateway ready")
+	finish, replaceHash := f.load(), f.largeHashes()
+	step := func(what string, format cluster.Format, do func()) {
+		f.Helper()
+		f.Log(what)
+		do()
+		replaceHash()
+		for _, i := range f.nodes() {
+			if got := f.format(i); got != format {
+				f.Fatalf("%s is at format %d, not %d", name(i), got, format)
+			}
+			if format == from && strings.Contains(f.log(i), laterItem) {
+				f.Fatalf("%s applied the later format while a node could not read it", name(i))
+			}
+		}
+	}
+
+	step("snapshots go from the older release to the newer", from, func() {
+		f.join(6, newer)
+		f.reclaim(4, func() {})
+	})
+	step("nodes are upgraded while a pool is reclaimed", from, func() {
+		f.join(7, older)
+		f.reclaim(3, func() {
+			for i := range 3 {
+				f.restart(i, newer)
+			}
+		})
+	})
+	step("snapshots go from the newer release to the older", from, func() {
+		f.join(8, older)
+		f.restart(7, newer)
+		f.reclaim(6, func() {})
+		f.operate(newer, "backup", "--to", "mixed")
+	})
+	step("with one older node left, there is still a way back", from, func() {
+		time.Sleep(mixedFor)
+		f.restart(7, older)
+		f.restart(7, newer)
+	})
+	step("the format rises with the last node", to, func() {
+		f.restart(8, newer)
+		for _, i := range f.nodes() {
+			f.until("the format rose", func() bool { return f.format(i) == to })
+		}
+		for _, i := range f.nodes() {
+			before := slices.Max(append(f.tableFiles(i), ""))
+			f.until("tables were written in it", func() bool { replaceHash(); return slices.Max(append(f.tableFiles(i), "")) > before })
+		}
+	})
+	step("snapshots in the new format reach a new node, and the older release's backup", to, func() {
+		f.join(9, newer)
+		f.reclaim(7, func() {})
+		f.operate(older, "backup", "--to", "upgraded")
+	})
+	step("the older release says that there is no way back, and leaves the data alone", to, func() {
+		f.stop(2)
+		f.start(2, older)
+		f.awaitLog(2, "run a newer release|run the release that wrote it")
+		if f.wait(2) == nil {
+			f.Error("the older release exited as if all were well")
+		}
+		f.join(2, newer)
+	})
 
 	r := finish()
-	t.Logf("%d operations checked, %d keys read back; the longest stall was %+v", r.Checked, r.ReadBack, r.Stall)
+	f.Logf("%d operations checked, %d keys read back; the longest stall was %+v", r.Checked, r.ReadBack, r.Stall)
 	if r.ErrorCount()+r.Violations+r.Lost+r.Unread+r.Inconclusive > 0 || r.Checked == 0 || r.ReadBack == 0 {
-		t.Errorf("errors %v %v; %d keys violated, %d lost, %d unread, %d inconclusive: %+v", r.Errors, r.ErrorSamples, r.Violations, r.Lost, r.Unread, r.Inconclusive, r.Findings)
+		f.Errorf("errors %v %v; %d keys violated, %d lost, %d unread, %d inconclusive: %+v", r.Errors, r.ErrorSamples, r.Violations, r.Lost, r.Unread, r.Inconclusive, r.Findings)
 	}
-	for i := range nodes {
+	for i := range 10 {
 		if log := f.log(i); strings.Contains(log, "set the data aside") || strings.Contains(log, "panic") {
-			t.Errorf("%s:\n%s", name(i), log)
+			f.Errorf("%s:\n%s", name(i), log)
 		}
+	}
+}
+
+// largeHashes returns a function that checks two hashes with rows of their own, and replaces
+// one of them, which leaves its rows to be swept. The gateways take turns.
+func (f *fleet) largeHashes() (replace func()) {
+	var gateways []*redis.Client
+	for _, i := range []int{oldGateway, newGateway} {
+		gateways = append(gateways, redis.NewClient(&redis.Options{Addr: f.addr(i), MaxRetries: -1, ReadTimeout: patience}))
+		f.Cleanup(func() { gateways[i-oldGateway].Close() })
+	}
+	want, round := map[string]map[string]string{}, 0
+	write := func(key string) {
+		want[key] = map[string]string{}
+		for field := range 2000 {
+			want[key][fmt.Sprint(round+field)] = fmt.Sprint(round)
+		}
+		gateway := gateways[round%2]
+		f.check(errors.Join(gateway.Del(f.Context(), key).Err(), gateway.HSet(f.Context(), key, want[key]).Err()))
+	}
+	write("kept")
+	return func() {
+		round++
+		for key, fields := range want {
+			got, err := gateways[round%2].HGetAll(f.Context(), key).Result()
+			f.check(err)
+			if !maps.Equal(got, fields) {
+				f.Fatalf("the hash %q has changed, to %d fields", key, len(got))
+			}
+		}
+		write("replaced")
 	}
 }
