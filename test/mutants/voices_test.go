@@ -17,8 +17,8 @@ var voiceMutants = []struct {
 	{"a fence that waits for its entry to be applied", "woken_beside_its_twin", notLinearizable, []edit{
 		{"core/replica/doubt.go", "!r.admissions.Supersede(m.From, m.Token)", "!r.state.Admissions.Supersede(m.From, m.Token)"},
 	}},
-	{"admitting a twin that cannot be admitted", "twin_of_a_needed_voter", "a twin silenced a voter that its shard needs", []edit{
-		{"core/replica/admission.go", " || !l.config().Carries(l.tally((*follower).present))", ""},
+	{"admitting a twin that cannot be admitted", "twin_before_the_leader_knows", "a twin silenced a voter that its shard needs", []edit{
+		{"core/replica/admission.go", "f.trial.probe != 0 && l.holds(f.trial.probe)", "f.trial.probe != 0"},
 	}},
 	{"no wait for the fifth voter", "two_old_disks", notLinearizable, []edit{
 		{"core/replica/doubt.go", "absentFor = 65 * time.Second", "absentFor = time.Second / 2"},

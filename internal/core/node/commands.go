@@ -26,7 +26,9 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 			n.done(from, 0, nil)
 		}
 	case *wire.Drain:
-		n.roster.Announce(func(m *cluster.Machine) { m.Draining = !c.Cancel })
+		if draining := !c.Cancel; draining != n.Self().Draining {
+			n.roster.Announce(func(m *cluster.Machine) { m.Draining = draining })
+		}
 		n.save(func() { n.done(from, 0, nil) })
 	case *wire.Fence:
 		n.env.Log.Warn("fencing machines", "nodes", c.Nodes)

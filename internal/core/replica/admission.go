@@ -15,6 +15,9 @@ import (
 type trial struct {
 	doubt    uint64
 	standing cluster.Standing
+	// probe is the index of an empty entry that shows whether the shard can commit
+	// without it, or zero until that is proposed.
+	probe uint64
 	// entry is the index of its admission entry, or zero until that is proposed.
 	// Claimed is what the follower has acknowledged.
 	entry, claimed uint64
@@ -61,14 +64,21 @@ func (l *leader) tally(agrees func(*follower) bool) (t cluster.Tally) {
 	return t
 }
 
-// proposeAdmissions appends one entry for all the doubts that have none. The entry
-// silences their earlier incarnations, which may be alive and needed, so it
-// waits until the voters that answer can commit it.
+// awaitsEntry reports whether the follower's admission is yet to be proposed, and may be.
+func (t *trial) awaitsEntry() bool {
+	return t.pending() && t.entry == 0 && t.standing != cluster.Resuming
+}
+
+// proposeAdmissions appends one entry for the doubts that have none. The entry silences
+// their earlier incarnations, which may be alive and needed. So a voter's waits until a
+// probe has committed without it: an idle leader's view of who answers can be seconds old.
 func (l *leader) proposeAdmissions() {
-	waiting := l.members(func(f *follower) bool {
-		return f.trial.pending() && f.trial.entry == 0 && f.trial.standing != cluster.Resuming
-	})
+	waiting := l.members(func(f *follower) bool { return f.trial.awaitsEntry() })
 	if waiting == 0 || l.transfer.pausing() || !l.config().Carries(l.tally((*follower).present)) {
+		return
+	}
+	l.proposeProbe(waiting & l.config().Voting())
+	if waiting &= ^l.config().Voting() | l.members(l.dispensable); waiting == 0 {
 		return
 	}
 	l.proposeBatch()
@@ -83,6 +93,23 @@ func (l *leader) proposeAdmissions() {
 	l.r.admissions = l.r.admissions.After(&raftpb.Entry{Index: new(l.last), Data: data})
 }
 
+// proposeProbe appends one probe for those of some voters that have none.
+func (l *leader) proposeProbe(voters cluster.MemberSet) {
+	voters &= l.members(func(f *follower) bool { return f.trial.probe == 0 })
+	if voters == 0 {
+		return
+	}
+	l.proposeEmpty()
+	for i := range l.followers {
+		if voters.Has(i) {
+			l.followers[i].trial.probe = l.last
+		}
+	}
+}
+
+// dispensable reports whether the shard has committed without a follower since it fell into doubt.
+func (l *leader) dispensable(f *follower) bool { return f.trial.probe != 0 && l.holds(f.trial.probe) }
+
 // admit counts the followers whose admission entries are safe, and tells them once these have committed.
 func (l *leader) admit() {
 	if l.r.doubt != 0 {
@@ -91,6 +118,9 @@ func (l *leader) admit() {
 	for i := range l.followers {
 		f := &l.followers[i]
 		t := &f.trial
+		if t.awaitsEntry() && l.dispensable(f) {
+			l.reconsider()
+		}
 		if t.pending() && t.entry != 0 && t.claimed >= t.entry && l.holds(t.entry) {
 			t.admitted = true
 			l.acknowledge(f, t.claimed)
@@ -103,7 +133,7 @@ func (l *leader) admit() {
 	}
 }
 
-// holds reports whether an admission entry has committed, or may by the word of doubtful voters.
+// holds reports whether a probe or an admission entry has committed, or may by the word of doubtful voters.
 func (l *leader) holds(entry uint64) bool {
 	return l.r.state.Hard.Commit >= entry ||
 		l.config().Carries(l.tally(func(f *follower) bool { return max(f.match, f.trial.claimed) >= entry }))

@@ -182,6 +182,8 @@ func (r *Roster) update(p *Peer, m cluster.Machine) {
 	next := p.Machine
 	if m.Newer(&p.Machine) && !p.Fenced {
 		next = m
+	} else if displaces(&m, &p.Machine) {
+		r.out.Control(p.Contact(), &wire.Machines{List: []cluster.Machine{m}}) // gossip would not carry an older record to it
 	}
 	// The far side of a partition gives up machines that are well.
 	next.Gone = (next.Gone || (m.Gone && m.Version == next.Version && m.Boot == next.Boot)) && (p.Silent() || p.Gone)

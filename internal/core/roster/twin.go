@@ -9,12 +9,18 @@ func (r *Roster) refute(m cluster.Machine) {
 	switch self := r.self; {
 	case m.Fenced:
 		self.Fenced = true
-	case m.Version < self.Version || m == self.Machine:
-	case m.Outbid == self.Boot && m.Newer(&self.Machine):
+	case displaces(&m, &self.Machine):
 		r.twin = m
-	default:
+	case m.Version >= self.Version && m != self.Machine:
 		r.Outbid(m)
 	}
+}
+
+// displaces reports whether one record of a node proves that the other's process has a
+// twin, and is the one to give way. Versions matter only if each has outbid the other,
+// since a process that often changes its record would otherwise never learn of its twin.
+func displaces(m, other *cluster.Machine) bool {
+	return m.Outbid != 0 && m.Outbid == other.Boot && (other.Outbid != m.Boot || m.Newer(other))
 }
 
 // Outbid has the cell take this node's record in the place of another of it.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 func TestOnlyALiveTwinIsTakenForOne(t *testing.T) {
@@ -41,5 +42,33 @@ func TestTablesAgreeOnTwinsRecordsOfOneVersion(t *testing.T) {
 	second.Merge([]cluster.Machine{b, a})
 	if first.Contact(1) != second.Contact(1) {
 		t.Errorf("one table sends to %v and the other to %v", first.Contact(1), second.Contact(1))
+	}
+}
+
+// relay hands the records in each frame to one table.
+type relay struct{ to *Roster }
+
+func (r relay) Send(_ cluster.Contact, f *wire.Frame) {
+	for _, c := range f.Control {
+		if news, ok := c.(*wire.Machines); ok {
+			r.to.Merge(news.List)
+		}
+	}
+}
+
+// One twin can reach only a third machine, and the other changes its record faster than it is outbid.
+func TestATwinThatKeepsAnnouncingLearnsThatItWasOutbid(t *testing.T) {
+	quiet, busy := New(cluster.Machine{ID: 1, Boot: 1, Version: 10}, nil, nil, 0), New(cluster.Machine{ID: 1, Boot: 2, Version: 20}, nil, nil, 0)
+	quiet.Merge(busy.Machines())
+	for range 5 {
+		busy.Announce(func(m *cluster.Machine) { m.AtRisk = !m.AtRisk })
+	}
+	out := wire.NewOutbox(relay{busy})
+	third := New(cluster.Machine{ID: 2}, out, nil, 0)
+	third.Merge(busy.Machines())
+	third.Merge(quiet.Machines())
+	out.Flush()
+	if twin, found := busy.TakeTwin(); !found || twin.Boot != 1 {
+		t.Errorf("the busy twin finds %+v, want the one that has outbid it", twin)
 	}
 }

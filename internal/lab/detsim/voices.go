@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 // These stories give one node two voices, or take its memory, or prove that it has lost none.
@@ -24,7 +25,8 @@ const (
 
 func voiceStories() []func(*stage) {
 	return []func(*stage){
-		(*stage).wakeBesideTwin, (*stage).cloneNeededVoter, (*stage).returnTwoOldDisks, (*stage).outwaitGoodDisk, (*stage).returnThreeOldDisks,
+		(*stage).wakeBesideTwin, (*stage).cloneNeededVoter, (*stage).cloneBeforeAnyoneKnows,
+		(*stage).returnTwoOldDisks, (*stage).outwaitGoodDisk, (*stage).returnThreeOldDisks,
 		(*stage).rollBackUnderMark, (*stage).replayStop, (*stage).restartThirdVoter, (*stage).restartLoneVoter, (*stage).parkOnDyingMachine,
 	}
 }
@@ -75,20 +77,32 @@ func (s *stage) wakeBesideTwin() {
 	release := s.ensnare(func(_, to *host, f *wire.Frame) bool {
 		ours := slices.ContainsFunc(f.Shard, func(m wire.ShardMessage) bool { return m.Shard == s.shard })
 		if to == &informed.host && !told {
-			told = s.carries(f, wire.Append)
+			told = slices.ContainsFunc(f.Shard, func(m wire.ShardMessage) bool {
+				return m.Shard == s.shard && slices.ContainsFunc(m.Entries, entry.IsAdmission)
+			})
 			return false
 		}
 		return ours && (to == &informed.host || to == &ignorant.host || to == &original.host)
 	})
 	twin := s.addTwin(original, original.image)
 	saved := s.await(time.Second, func() bool { return s.admitted(twin) }) && s.overwrite()
+	var written uint64
+	if r := s.lead.replicas[s.shard]; r != nil {
+		written = r.replica.Applied()
+	}
 	mend := s.sever(&s.lead.host, &other.host, &twin.host, &s.near.host)
 	release(false)
 	resume()
 	s.reachedIf(saved, wokenBesideTwin)
 	s.readAll(3*time.Second, original, informed, ignorant)
 	mend()
-	s.readAll(3*time.Second, original, informed, ignorant) // a wrongly elected leader may need the others to serve
+	s.pass(time.Second)
+	// A wrongly elected leader needs the others to serve, and a log as long as theirs, which each term brings nearer.
+	s.await(time.Minute, func() bool {
+		m := s.leader(s.shard)
+		return m != nil && m.replicas[s.shard].replica.Applied() >= written
+	})
+	s.readAll(3*time.Second, original, informed, ignorant)
 }
 
 // leaveThree cuts two followers off, for longer than it takes to notice.
@@ -102,8 +116,17 @@ func (s *stage) leaveThree() (mend func()) {
 }
 
 // cloneNeededVoter starts a twin that can never be admitted. The original must keep its voice.
-func (s *stage) cloneNeededVoter() {
-	mend, original := s.leaveThree(), s.followers[0]
+func (s *stage) cloneNeededVoter() { s.cloneOneOfThree(s.leaveThree()) }
+
+// cloneBeforeAnyoneKnows does so as two followers are cut off, so that the leader still counts on them.
+func (s *stage) cloneBeforeAnyoneKnows() {
+	s.rest()
+	s.holdCopies()
+	s.cloneOneOfThree(s.sever(&s.followers[2].host, &s.followers[3].host))
+}
+
+func (s *stage) cloneOneOfThree(mend func()) {
+	original := s.followers[0]
 	s.addTwin(original, original.image)
 	s.reached[neededTwin]++
 	if !s.await(20*time.Second, func() bool { return !original.twinned() }) {

@@ -17,17 +17,18 @@ func TestOneVoice(t *testing.T) {
 		story  func(*stage)
 		hazard string
 	}{
-		"woken beside its twin":      {(*stage).wakeBesideTwin, wokenBesideTwin},
-		"twin of a needed voter":     {(*stage).cloneNeededVoter, neededTwin},
-		"two old disks":              {(*stage).returnTwoOldDisks, twoOldDisks},
-		"a longer log vetoes":        {(*stage).outwaitGoodDisk, twoOldDisks},
-		"three old disks":            {(*stage).returnThreeOldDisks, threeOldDisks},
-		"old disk under the mark":    {(*stage).rollBackUnderMark, oldDiskUnderMark},
-		"stop record used twice":     {(*stage).replayStop, stopReplayed},
-		"third of three restarts":    {(*stage).restartThirdVoter, thirdResumed},
-		"parked voter restarts":      {(*stage).restartLoneVoter, loneVoterResumed},
-		"parking on a dying machine": {(*stage).parkOnDyingMachine, parkedOnTheDead},
-		"power returns to all five":  {(*stage).blackOutBriefly, "state: cold election"},
+		"woken beside its twin":        {(*stage).wakeBesideTwin, wokenBesideTwin},
+		"twin of a needed voter":       {(*stage).cloneNeededVoter, neededTwin},
+		"twin before the leader knows": {(*stage).cloneBeforeAnyoneKnows, neededTwin},
+		"two old disks":                {(*stage).returnTwoOldDisks, twoOldDisks},
+		"a longer log vetoes":          {(*stage).outwaitGoodDisk, twoOldDisks},
+		"three old disks":              {(*stage).returnThreeOldDisks, threeOldDisks},
+		"old disk under the mark":      {(*stage).rollBackUnderMark, oldDiskUnderMark},
+		"stop record used twice":       {(*stage).replayStop, stopReplayed},
+		"third of three restarts":      {(*stage).restartThirdVoter, thirdResumed},
+		"parked voter restarts":        {(*stage).restartLoneVoter, loneVoterResumed},
+		"parking on a dying machine":   {(*stage).parkOnDyingMachine, parkedOnTheDead},
+		"power returns to all five":    {(*stage).blackOutBriefly, "state: cold election"},
 	} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
@@ -51,6 +52,21 @@ func TestOneVoice(t *testing.T) {
 			})
 		}
 	}
+}
+
+// An operator's tool may repeat a drain. Each new record goes to the whole cell, and outbids a twin's.
+func TestRepeatedDrainIsAnnouncedOnce(t *testing.T) {
+	inFleet(t, 1, 7, 1, 1, func(w *world) {
+		w.foundAndSettle()
+		m := w.members(0)[0]
+		before := m.node.Self().Version
+		for range 3 {
+			insist[*wire.Done](w, m, &wire.Drain{})
+		}
+		if self := m.node.Self(); !self.Draining || self.Version != before+1 {
+			t.Errorf("after three drains it has had %d new records, and drains: %t", self.Version-before, self.Draining)
+		}
+	})
 }
 
 // An old disk's table of machines is old too, so it need not list the ones that know better.
