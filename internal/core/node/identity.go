@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -35,8 +37,11 @@ type identity struct {
 func loadIdentity(contents disk.Contents, machine cluster.Machine) (identity, error) {
 	var id identity
 	if contents.Identity != nil {
-		// It has passed the disk's checksum, so whatever does not fit is no damage.
 		err := codec.UnmarshalStrict(contents.Identity, &id)
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			return id, fmt.Errorf("%w: the node's identity is cut short", disk.ErrDamaged)
+		}
+		// It has passed the disk's checksum, so whatever else does not fit is no damage.
 		if err == nil && id.Format != identityFormat {
 			err = fmt.Errorf("format %d", id.Format)
 		}
