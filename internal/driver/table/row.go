@@ -18,18 +18,9 @@ const (
 	Newest = SharedPrefixes
 )
 
-// rowLengths are the varints that start a row: the count of bytes that its key shares with the
-// previous one, the count of the others, and one more than the value's length, or zero for a
-// deletion. Those other bytes of the key follow, and then the value.
-type rowLengths [3]uint64
-
-// firstLength returns the first of rowLengths that a format stores.
-func (f Format) firstLength() int {
-	if f == WholeKeys {
-		return 1
-	}
-	return 0
-}
+// A row starts with varints: the count of bytes that its key shares with the previous one (not
+// in WholeKeys), the count of the others, and a tag, which is one more than the value's length
+// or zero for a deletion. Those other bytes of the key follow, and then the value.
 
 // appendRowStart appends all of a row but its value. The previous key is nil for a first row.
 func (f Format) appendRowStart(dst, previous, key, value []byte) []byte {
@@ -54,27 +45,32 @@ type row struct {
 
 // parse reads the first of some rows, and returns the others. It reports false if they end too soon.
 func (r *row) parse(f Format, rows []byte) (rest []byte, ok bool) {
-	var lengths rowLengths
-	if f != WholeKeys && len(rows) >= len(lengths) && rows[0]|rows[1]|rows[2] < 0x80 { // a small row, of which a lookup passes many
-		lengths, rows = rowLengths{uint64(rows[0]), uint64(rows[1]), uint64(rows[2])}, rows[len(lengths):]
-	} else {
-		for i := f.firstLength(); i < len(lengths); i++ {
-			n := 0
-			if lengths[i], n = binary.Uvarint(rows); n <= 0 {
-				return nil, false
-			}
-			rows = rows[n:]
-		}
+	var shared, suffixLen, tag uint64
+	if f != WholeKeys {
+		shared, rows = takeUvarint(rows)
 	}
-	suffixLen, valueLen := lengths[1], max(lengths[2], 1)-1
-	if suffixLen > uint64(len(rows)) || valueLen > uint64(len(rows))-suffixLen {
+	suffixLen, rows = takeUvarint(rows)
+	tag, rows = takeUvarint(rows)
+	valueLen := max(tag, 1) - 1
+	if rows == nil || suffixLen > uint64(len(rows)) || valueLen > uint64(len(rows))-suffixLen {
 		return nil, false
 	}
-	r.shared, r.suffix, r.value = lengths[0], rows[:suffixLen], rows[suffixLen:suffixLen+valueLen]
-	if lengths[2] == 0 {
+	r.shared, r.suffix, r.value = shared, rows[:suffixLen], rows[suffixLen:suffixLen+valueLen]
+	if tag == 0 {
 		r.value = nil
 	}
 	return rows[suffixLen+valueLen:], true
+}
+
+// takeUvarint returns nil for the rest if there is none. It is short enough to be inlined.
+func takeUvarint(b []byte) (n uint64, rest []byte) {
+	for i, digit := range b {
+		n |= uint64(digit&0x7f) << (7 * i & 63)
+		if digit < 0x80 {
+			return n, b[i+1:]
+		}
+	}
+	return 0, nil
 }
 
 // sharedBytes returns the length of the longest prefix of both.

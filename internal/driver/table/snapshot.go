@@ -146,10 +146,14 @@ func (w *Writer) receiveRows(format Format, count int, r *bufio.Reader) error {
 	var key []byte
 	buffer := []byte{} // nil would be a deletion
 	for range count {
-		var lengths rowLengths
+		var lengths [3]uint64
+		stored := lengths[:]
+		if format == WholeKeys {
+			stored = lengths[1:]
+		}
 		var err error
-		for i := format.firstLength(); i < len(lengths) && err == nil; i++ {
-			lengths[i], err = binary.ReadUvarint(r)
+		for i := 0; i < len(stored) && err == nil; i++ {
+			stored[i], err = binary.ReadUvarint(r)
 		}
 		shared, suffixLen, tag := lengths[0], lengths[1], lengths[2]
 		if err != nil {
