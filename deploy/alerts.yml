@@ -80,12 +80,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has only {{ $value | humanize }}B of free disk"
+      - alert: SpotkvResourceLow
+        expr: spotkv_node_resource_low == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is running out of inodes or file descriptors"
       - alert: SpotkvDiskAiling
         expr: spotkv_node_ailing == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is hung or has no space at all"
+          summary: "The disk of {{ $labels.instance }} is hung or takes no writes"
       - alert: SpotkvDiskDamaging
         expr: increase(spotkv_node_damaged_replicas_total[1h]) > 0
         labels: {severity: ticket}

@@ -188,6 +188,17 @@ tests:
             exp_annotations: {summary: "n1 has only 4GB of free disk"}
           - exp_labels: {cluster: a, instance: n2, severity: ticket}
             exp_annotations: {summary: "n2 has only 500MB of free disk"}
+  - name: few inodes
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_node_resource_low{cluster="a", instance="n1"}', values: 1x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SpotkvResourceLow}
+      - eval_time: 6m
+        alertname: SpotkvResourceLow
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: n1, severity: ticket}
+            exp_annotations: {summary: "n1 is running out of inodes or file descriptors"}
   - name: an ailing disk
     interval: 1m
     input_series:
@@ -199,7 +210,7 @@ tests:
         alertname: SpotkvDiskAiling
         exp_alerts:
           - exp_labels: {cluster: a, instance: n1, severity: ticket}
-            exp_annotations: {summary: "The disk of n1 is hung or has no space at all"}
+            exp_annotations: {summary: "The disk of n1 is hung or takes no writes"}
   - name: a damaged replica
     interval: 1m
     input_series:

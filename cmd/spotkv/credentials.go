@@ -17,7 +17,7 @@ func guardPort(log *slog.Logger, port, passwordFile, variable, certFile, keyFile
 	if err != nil {
 		return nil, nil, err
 	}
-	certificate, err := credentials.LoadCertificate(certFile, keyFile)
+	certificate, err := credentials.LoadCertificate(certFile, keyFile, log)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -175,6 +176,20 @@ func (c *cluster) awaitReadiness(t *testing.T, i, want int) {
 			return
 		} else if time.Since(start) > patience {
 			t.Fatalf("%s: %d %s\n%s", name(i), code, body, must(os.ReadFile(c.path(name(i)+".log"))))
+		}
+	}
+}
+
+// logged counts a text in the log of process i.
+func (c *cluster) logged(i int, text string) int {
+	return strings.Count(string(must(os.ReadFile(c.path(name(i)+".log")))), text)
+}
+
+func (c *cluster) awaitLog(t *testing.T, i int, text string, times int) {
+	t.Helper()
+	for start := time.Now(); c.logged(i, text) < times; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > patience {
+			t.Fatalf("%s never logged %s", name(i), text)
 		}
 	}
 }

@@ -1,27 +1,19 @@
 package secured
 
 import (
-	"os"
-	"strings"
 	"syscall"
 	"testing"
-	"time"
 )
 
 // rotatePassword goes to a new password and back, while one client stays connected.
 func (c *cluster) rotatePassword(t *testing.T) {
 	const next = "the-next-password"
 	hangUp := func(i int, logged string) {
-		count := func() int { return strings.Count(string(must(os.ReadFile(c.path(name(i)+".log")))), logged) }
-		before := count()
+		before := c.logged(i, logged)
 		if err := c.processes[i].Process.Signal(syscall.SIGHUP); err != nil {
 			t.Fatal(err)
 		}
-		for start := time.Now(); count() == before; time.Sleep(10 * time.Millisecond) {
-			if time.Since(start) > patience {
-				t.Fatalf("%s never logged %s", name(i), logged)
-			}
-		}
+		c.awaitLog(t, i, logged, before+1)
 	}
 	hangUp(0, `"reloaded credentials","port":"http"`)
 	connected := c.redis(t, password, c.tls)

@@ -78,8 +78,20 @@ func (c *cluster) strangersGetNowhere(t *testing.T) {
 			}
 		}
 	}
-	if c.redis(t, password, nil).Del(ctx, "order").Err() == nil {
-		t.Error("a client without TLS was served")
+	for range 3 {
+		if c.redis(t, password, nil).Del(ctx, "order").Err() == nil {
+			t.Error("a client without TLS was served")
+		}
+		if response, err := http.Get("http://" + c.httpAddr(nodes)); err == nil {
+			response.Body.Close()
+		}
+	}
+	for _, port := range []string{"clients", "http"} {
+		trace := `"a TLS handshake failed","port":"` + port
+		c.awaitLog(t, nodes, trace, 1)
+		if n := c.logged(nodes, trace); n != 1 {
+			t.Errorf("the %s port logged %d failed handshakes", port, n)
+		}
 	}
 	if value, err := user.Get(ctx, "order").Result(); value != "paid" {
 		t.Error(value, err)

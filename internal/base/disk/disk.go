@@ -17,7 +17,7 @@ import (
 
 // Disk is a node's storage. Its methods are called from the node's thread and
 // return at once. Each done is called later on that thread, once
-// the work is durable. Work that fails for want of space is retried until it
+// the work is durable. Work that fails for a Shortage is retried until it
 // succeeds; any other failure to write stops the node.
 //
 // There are two queues, each worked in order: Append is one; Checkpoint,
@@ -45,6 +45,9 @@ type Disk interface {
 	Damaged(span rows.Span) bool
 	// Free returns a recent figure for the bytes left on the file system.
 	Free() int64
+	// Shortage says what the disk lacks, or is about to, that keeps it from writing: inodes,
+	// say. It is nil if there is nothing. Free may be ample all the same.
+	Shortage() error
 	// WriteRate returns the bytes a second of new writes that the node's leaders
 	// should keep to, so that storage can catch up. Zero is no limit.
 	WriteRate() int64

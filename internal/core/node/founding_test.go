@@ -22,6 +22,7 @@ type seedWorld struct {
 	welcomed   int
 }
 
+func (*seedWorld) Shortage() error        { return nil }
 func (*seedWorld) Damaged(rows.Span) bool { return false }
 func (w *seedWorld) Free() int64          { return 1 << 40 }
 func (w *seedWorld) SaveIdentity(identity []byte, _ func()) {

@@ -88,13 +88,14 @@ func (n *Node) tickHealth() {
 	atRisk := n.now.Mono < h.atRiskUntil
 	n.tickSpace()
 	n.tickSlowness()
-	ailing := n.diskWait() > hungAfter || n.outOfSpace()
+	shortage := n.env.Disk.Shortage()
+	ailing := n.diskWait() > hungAfter || n.outOfSpace() || shortage != nil
 	if deadline.Sub(self.Deadline).Abs() <= time.Second/2 {
 		h.accurate = n.now.Mono
 	}
 	if h.accurate == 0 || n.now.Mono-h.accurate >= driftFor || (deadline == 0 && self.Doomed()) || atRisk != self.AtRisk || ailing != self.Ailing {
 		if ailing != self.Ailing {
-			n.env.Log.Warn("disk health changed", "ailing", ailing, "waiting", n.host.DiskWait(), "free", n.env.Disk.Free())
+			n.env.Log.Warn("disk health changed", "ailing", ailing, "waiting", n.host.DiskWait(), "free", n.env.Disk.Free(), "shortage", shortage)
 		}
 		n.roster.Announce(func(m *cluster.Machine) { m.Deadline, m.AtRisk, m.Ailing = deadline, atRisk, ailing })
 		h.accurate = n.now.Mono

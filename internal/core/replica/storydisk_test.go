@@ -159,6 +159,7 @@ func (d *devices) Snapshot(rows.Span) disk.Snapshot {
 
 func (*devices) SaveIdentity([]byte, func()) { panic("a host has no identity") }
 func (d *devices) Damaged(rows.Span) bool    { return d.disk.scrubbed }
+func (*devices) Shortage() error             { return nil }
 func (*devices) Free() int64                 { return 1 << 40 }
 func (d *devices) WriteRate() int64          { return d.writeRate }
 func (d *devices) Load() []byte              { return d.mark }

@@ -164,6 +164,11 @@ func TestAnnouncedMaintenanceIsAHintOnceItIsNear(t *testing.T) {
 			"/metadata/scheduledevents":  `{"Events":[{"EventType":"` + kind + `","Resources":["vm1"],"NotBefore":"` + at + `"}]}`,
 		}}))
 	}
+	gcp := func(event string) Provider {
+		return GCP(serve(t, &mock{header: "Metadata-Flavor", value: "Google", items: map[string]string{
+			"/computeMetadata/v1/instance/preempted": "FALSE", "/computeMetadata/v1/instance/maintenance-event": event,
+		}}), 0)
+	}
 	for name, c := range map[string]struct {
 		provider Provider
 		hinted   bool
@@ -172,6 +177,9 @@ func TestAnnouncedMaintenanceIsAHintOnceItIsNear(t *testing.T) {
 		"retirement overdue":     {aws("active", -time.Hour), true},
 		"retirement in a week":   {aws("active", 7*24*time.Hour), false},
 		"retirement cancelled":   {aws("canceled", time.Minute), false},
+		"live migration":         {gcp("MIGRATE_ON_HOST_MAINTENANCE"), true},
+		"stop for maintenance":   {gcp("TERMINATE_ON_HOST_MAINTENANCE"), true},
+		"no maintenance":         {gcp("NONE"), false},
 		"freeze in a minute":     {azure("Freeze", time.Minute), true},
 		"reboot in a minute":     {azure("Reboot", time.Minute), true},
 		"reboot in 15 minutes":   {azure("Reboot", 15*time.Minute), false},

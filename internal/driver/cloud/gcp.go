@@ -3,6 +3,7 @@ package cloud
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,8 @@ import (
 
 // gcpNotice is the most that Google allows after a preemption, by default.
 const gcpNotice = 30 * time.Second
+
+var errNoItem = errors.New("the service has no such item")
 
 // service is a metadata service that needs only a header on each request.
 type service struct{ url, header, value string }
@@ -34,7 +37,9 @@ func (s service) get(ctx context.Context, path string) (string, error) {
 		return "", err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusNotFound {
+		return "", fmt.Errorf("read %s: %w", path, errNoItem)
+	} else if response.StatusCode != http.StatusOK {
 		return "", fmt.Errorf("read %s: %s", path, response.Status)
 	}
 	b, err := io.ReadAll(io.LimitReader(response.Body, maxItemBytes))
@@ -60,13 +65,28 @@ func (g google) Poll(ctx context.Context, last Word) (Word, error) {
 	case err != nil:
 		return last, err
 	case preempted == "FALSE":
-		return Word{}, nil
+		return g.pollMaintenance(ctx, last)
 	case preempted != "TRUE":
 		return last, fmt.Errorf("preempted is %.40q", preempted)
 	case last.Doomed:
 		return Word{Doomed: true, Deadline: renewed(last.Deadline)}, nil
 	}
 	return Word{Doomed: true, Deadline: time.Now().Add(g.notice - pollInterval)}, nil
+}
+
+// pollMaintenance takes work on the machine's host for a hint. Google names no time, and the
+// machine is usually only paused while it is moved, or else restarted.
+func (g google) pollMaintenance(ctx context.Context, last Word) (Word, error) {
+	event, err := g.get(ctx, "/computeMetadata/v1/instance/maintenance-event")
+	switch {
+	case errors.Is(err, errNoItem) || (err == nil && event == "NONE"):
+		return Word{}, nil
+	case err != nil:
+		return Word{Hint: last.Hint}, err
+	case !strings.HasSuffix(event, "_ON_HOST_MAINTENANCE"):
+		return Word{Hint: last.Hint}, fmt.Errorf("maintenance-event is %.40q", event)
+	}
+	return Word{Hint: maintenanceHint(event, time.Now())}, nil
 }
 
 func (g google) Describe(ctx context.Context) (Place, error) {

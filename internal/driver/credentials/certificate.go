@@ -3,21 +3,34 @@ package credentials
 import (
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// expiryNotice is how long before a certificate expires the log says so.
+	expiryNotice = 7 * 24 * time.Hour
+	// expiryLogInterval is how often it does, as long as clients connect.
+	expiryLogInterval = 10 * time.Minute
 )
 
 // Certificate is a port's TLS certificate. A nil one means that the port has no TLS.
 type Certificate struct {
 	certFile, keyFile string
 	current           atomic.Pointer[tls.Certificate]
+	log               *slog.Logger
+	warnings          rate.Sometimes
 }
 
 // LoadCertificate reads two PEM files. It returns nil if none is named.
-func LoadCertificate(certFile, keyFile string) (*Certificate, error) {
+func LoadCertificate(certFile, keyFile string, log *slog.Logger) (*Certificate, error) {
 	if certFile == "" {
 		return nil, nil //nolint:nilnil // nil is a Certificate
 	}
-	c := &Certificate{certFile: certFile, keyFile: keyFile}
+	c := &Certificate{certFile: certFile, keyFile: keyFile, log: log, warnings: rate.Sometimes{Interval: expiryLogInterval}}
 	return c, c.Reload()
 }
 
@@ -31,7 +44,35 @@ func (c *Certificate) Reload() error {
 		return fmt.Errorf("load the TLS certificate %s: %w", c.certFile, err)
 	}
 	c.current.Store(&pair)
+	if trouble := dateTrouble(&pair); trouble != "" {
+		c.warn(&pair, trouble)
+	}
 	return nil
+}
+
+// dateTrouble is no reason to refuse a certificate, since clients may not check its dates.
+func dateTrouble(pair *tls.Certificate) string {
+	switch now := time.Now(); {
+	case now.After(pair.Leaf.NotAfter):
+		return "has expired"
+	case now.Before(pair.Leaf.NotBefore):
+		return "is not valid yet"
+	case now.Add(expiryNotice).After(pair.Leaf.NotAfter):
+		return "expires soon"
+	}
+	return ""
+}
+
+func (c *Certificate) warn(pair *tls.Certificate, trouble string) {
+	c.log.Warn("the TLS certificate "+trouble, "file", c.certFile, "from", pair.Leaf.NotBefore, "until", pair.Leaf.NotAfter)
+}
+
+func (c *Certificate) present(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	pair := c.current.Load()
+	if trouble := dateTrouble(pair); trouble != "" {
+		c.warnings.Do(func() { c.warn(pair, trouble) })
+	}
+	return pair, nil
 }
 
 // Config presents whichever certificate is current at each handshake.
@@ -39,5 +80,5 @@ func (c *Certificate) Config() *tls.Config {
 	if c == nil {
 		return nil
 	}
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load(), nil }}
+	return &tls.Config{GetCertificate: c.present}
 }

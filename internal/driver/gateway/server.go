@@ -97,13 +97,14 @@ type server struct {
 	scripts *scriptCache
 	hangups *hangups
 
-	calls     atomic.Int64 // in flight
-	held      atomic.Int64 // bytes, as the pipelines last reported them
-	commands  atomic.Int64
-	failures  [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
-	callTimes callTimes
-	counts    *commandCounts
-	slow      slowlog
+	calls      atomic.Int64 // in flight
+	held       atomic.Int64 // bytes, as the pipelines last reported them
+	commands   atomic.Int64
+	failures   [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
+	callTimes  callTimes
+	counts     *commandCounts
+	slow       slowlog
+	handshakes *credentials.HandshakeLog
 
 	mu       sync.Mutex
 	sessions map[int64]*session
@@ -145,6 +146,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), counts: newCommandCounts(), hangups: watch,
 		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{},
 	}
+	s.handshakes = credentials.NewHandshakeLog(o.Log, "clients")
 	s.registerMetrics()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var running sync.WaitGroup

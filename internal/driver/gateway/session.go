@@ -111,6 +111,9 @@ func (c *session) readCommands() (left bool) {
 		}
 		c.limitWait()
 		if err := c.reader.Fill(c.conn); err != nil {
+			if secure, ok := c.conn.(*tls.Conn); ok && !secure.ConnectionState().HandshakeComplete {
+				c.server.handshakes.Note(c.socket.RemoteAddr(), err)
+			}
 			return !errors.Is(err, os.ErrDeadlineExceeded)
 		}
 		c.noticeHangups()

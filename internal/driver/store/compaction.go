@@ -60,7 +60,7 @@ func (s *Store) compact(worker int) {
 		for batch := s.takeMerges(worker); len(batch) > 0; batch = s.takeMerges(worker) {
 			err := s.runMerges(batch, &s.compactors[worker])
 			s.returnMerges(batch)
-			if isFull(err) {
+			if isShortage(err) {
 				s.reserve.onFull()
 				break // until the next review
 			}

@@ -62,7 +62,7 @@ func (w *directWriter) write(f vfs.File, blocks []byte, offset int64) (done bool
 	if err := w.await(&w.result); err != nil {
 		return false, err
 	}
-	if errno := unix.Errno(-w.result.written); w.result.written < 0 && errno != unix.EAGAIN && errno != unix.EOPNOTSUPP && !isFull(errno) {
+	if errno := unix.Errno(-w.result.written); w.result.written < 0 && errno != unix.EAGAIN && errno != unix.EOPNOTSUPP && !isShortage(errno) {
 		return false, os.NewSyscallError("write and sync", errno)
 	}
 	return w.result.written == int64(len(blocks)), nil

@@ -24,7 +24,7 @@ func TestAnAbandonedMergeHidesNoFailedWrite(t *testing.T) {
 		must(t, w.Add(rowKey(0, 0), []byte("value")))
 		return errAbandoned
 	})
-	if !isFull(err) {
+	if !isShortage(err) {
 		t.Errorf("got %v, want a full disk", err)
 	}
 }

@@ -41,7 +41,7 @@ func (r *reserve) refill(free uint64) {
 	}
 }
 
-// onFull is told of each write that fails for want of space.
+// onFull is told of each write that fails for a shortage.
 func (r *reserve) onFull() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -15,6 +15,8 @@ type Stats struct {
 	ScrubbedBytes, ScrubPasses int64
 	// DamagedReplicas counts those that were found with rows that cannot be read.
 	DamagedReplicas int64
+	// ResourceLow means that inodes or file descriptors are running out.
+	ResourceLow bool
 }
 
 type counters struct{ logWrites, blockingLogWrites, compacted, garbage, scrubbed, scrubPasses, damaged atomic.Int64 }
@@ -22,5 +24,5 @@ type counters struct{ logWrites, blockingLogWrites, compacted, garbage, scrubbed
 // Stats never waits.
 func (s *Store) Stats() Stats {
 	c := &s.counters
-	return Stats{c.logWrites.Load(), c.blockingLogWrites.Load(), c.compacted.Load(), c.garbage.Load(), c.scrubbed.Load(), c.scrubPasses.Load(), c.damaged.Load()}
+	return Stats{c.logWrites.Load(), c.blockingLogWrites.Load(), c.compacted.Load(), c.garbage.Load(), c.scrubbed.Load(), c.scrubPasses.Load(), c.damaged.Load(), s.resources.low.Load()}
 }

@@ -40,6 +40,7 @@ type Options struct {
 	segmentBytes   int
 	migrationBytes int64
 	scrubRest      time.Duration
+	stocks         func(path string) []stock
 	newDirect      func() *directWriter
 }
 
@@ -47,7 +48,8 @@ type Options struct {
 // and the rest only from the node's thread.
 type Store struct {
 	dir     *Dir
-	fs      vfs.FS // waits out a full disk
+	fs      vfs.FS // is patient, once the store is open
+	patient *patientFS
 	options Options
 	// post is Options.Post, once there is a node's thread.
 	post func(func())
@@ -77,9 +79,10 @@ type Store struct {
 	ctx     context.Context
 	workers sync.WaitGroup
 
-	err      atomic.Pointer[error]
-	free     atomic.Int64
-	counters counters
+	err       atomic.Pointer[error]
+	free      atomic.Int64
+	resources resources
+	counters  counters
 }
 
 var _ disk.Disk = (*Store)(nil)
@@ -96,6 +99,9 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 		options.PaceScrub = func(context.Context, int) {}
 	}
 	options.scrubRest = cmp.Or(options.scrubRest, defaultScrubRest)
+	if options.stocks == nil {
+		options.stocks = systemStocks
+	}
 	if options.newDirect == nil {
 		options.newDirect = newDirectWriter
 	}
@@ -104,8 +110,8 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 		dir: d, options: options, post: func(f func()) { f() }, stop: stop, ctx: ctx, stopped: ctx.Done(),
 		cache: table.NewCache(options.CacheBytes), busy: map[*table.Table]bool{},
 	}
-	s.fs = &patientFS{FS: d.fs, stopped: s.stopped, log: options.Log, onFull: s.reserve.onFull}
-	s.reserve.fs, s.reserve.path = d.fs, d.data(reserveName)
+	s.patient = &patientFS{FS: d.fs, stopped: s.stopped, log: options.Log, onFull: s.reserve.onFull}
+	s.fs, s.reserve.fs, s.reserve.path = s.patient, d.fs, d.data(reserveName)
 	s.jobs.wake, s.chores.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	contents, err := s.open()
 	if err != nil {
@@ -114,6 +120,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	}
 	s.post = options.Post
 	s.measureFree()
+	s.countResources()
 	for i := range s.compactors {
 		s.compactors[i].wake = make(chan struct{}, 1)
 		s.workers.Go(func() { s.compact(i) })
@@ -125,6 +132,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	s.workers.Go(s.scrub)
 	s.workers.Go(func() {
 		for pause(s.stopped, time.Second) {
+			s.countResources()
 			// A commit may be waiting for space, and the figure for that must go on.
 			if s.measureFree(); s.catalog.mu.TryLock() {
 				s.review()

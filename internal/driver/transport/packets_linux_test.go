@@ -3,8 +3,6 @@ package transport
 import (
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -18,10 +16,7 @@ func TestLostPacketsAreCounted(t *testing.T) {
 	if links := a.Packets(); len(links) != 1 || links[0].Peer != 2 || links[0].Sent == 0 || links[0].Lost != 0 {
 		t.Fatalf("with nothing lost it counts %+v", links)
 	}
-	b.control(t, func(fd int) error {
-		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-	})
+	b.control(t, dropAll)
 	eventually(t, "a packet counts as lost", func() bool {
 		a.Send(cluster.Contact{ID: 2}, &wire.Frame{Header: wire.Header{From: 1}, Control: []wire.Control{&wire.Ping{}}}) // with no address it is not bypassed
 		links := a.Packets()

@@ -21,6 +21,10 @@ func (e *end) control(t *testing.T, f func(fd int) error) {
 	}
 }
 
+// dropAll has the kernel discard every packet that arrives for a socket, unanswered. It asks for a
+// time to live that no sender uses, which unlike a filter needs no privilege.
+func dropAll(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255) }
+
 func TestAStuckConnectionIsBypassed(t *testing.T) {
 	plainAndSecured(t, func(t *testing.T, secret string) {
 		a, b := newEnd(t, 1, "127.0.0.1:0", secret), newEnd(t, 2, "127.0.0.1:0", secret)
@@ -30,10 +34,7 @@ func TestAStuckConnectionIsBypassed(t *testing.T) {
 		a.hear(t)
 		// This one flow loses every packet, and the kernel does not give up on it.
 		for _, e := range []*end{a, b} {
-			e.control(t, func(fd int) error {
-				dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-				return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-			})
+			e.control(t, dropAll)
 			e.control(t, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0) })
 		}
 		eventually(t, "a frame gets through", func() bool {

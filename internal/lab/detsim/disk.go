@@ -88,6 +88,8 @@ func cloneRecord(r disk.LogRecord) disk.LogRecord {
 type diskHealth struct {
 	// Another program has left a tight disk only the node's reserve, and a full one nothing.
 	slow, hung, tight, full bool
+	// Without inodes the log goes on in its old files, and only the second queue waits.
+	noInodes bool
 	// size is the bytes that the disk holds. Zero is plenty.
 	size int64
 }
@@ -278,6 +280,10 @@ func (d *drive) enqueue(c *change) {
 // the log that it covers. The power may fail between any two of these.
 func (d *drive) showChange() {
 	c := d.changes[0]
+	if d.m.health.noInodes {
+		d.p.w.after(stallPoll, func() { d.later(d.showChange) })
+		return
+	}
 	if d.discarded+len(d.m.image.Log) < c.logged {
 		d.later(d.showChange)
 		return

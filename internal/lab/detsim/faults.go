@@ -158,7 +158,7 @@ func (w *world) ailDisk(m *machine) {
 	ailments := []struct {
 		name string
 		flag *bool
-	}{{"slow", &m.health.slow}, {"hung", &m.health.hung}, {"tight", &m.health.tight}, {"full", &m.health.full}}
+	}{{"slow", &m.health.slow}, {"hung", &m.health.hung}, {"tight", &m.health.tight}, {"full", &m.health.full}, {"inodeless", &m.health.noInodes}}
 	a, length := pick(w, ailments...), w.outage()
 	w.note("fault: "+a.name+" disk", "%s for %v", m.name, length)
 	*a.flag = true

@@ -49,6 +49,15 @@ func (m *machine) free() int64 {
 	}
 }
 
+var errNoInodes = errors.New("no inodes are left")
+
+func (d *drive) Shortage() error {
+	if d.m.health.noInodes {
+		return errNoInodes
+	}
+	return nil
+}
+
 // outOfSpace reports whether writes must wait. The store keeps a little for deleting a replica.
 func (d *drive) outOfSpace() bool {
 	dropping := slices.ContainsFunc(d.changes, func(c *change) bool { return c.kind == deletion })

@@ -163,8 +163,9 @@ func (s *stage) evacuateIdle() {
 }
 
 func (s *stage) hangLeaderDisk() {
-	s.note("fault: hung disk", "%s", s.lead.name)
-	s.lead.health.hung = true
+	ailment := pick(s.world, &s.lead.health.hung, &s.lead.health.noInodes)
+	*ailment = true
+	s.note("fault: hung disk", "%s: %+v", s.lead.name, s.lead.health)
 	s.reached[leaderDiskHung]++
 	for range 8 {
 		s.mustWrite("a leader's hung disk stalled its shard", maxStall)
@@ -173,7 +174,7 @@ func (s *stage) hangLeaderDisk() {
 	if s.leader(s.shard) == s.lead {
 		fail("a leader with a hung disk stayed in office", "shard %d, %s", s.shard, s.lead.name)
 	}
-	s.lead.health.hung = false
+	*ailment = false
 }
 
 // retryElsewhere loses a write's reply, overwrites the key and moves the shard before the retry lands.

@@ -26,10 +26,17 @@ func (s *Status) advise() (advice []string) {
 				"and run `%s`, which recreates those shards empty.", cell.Cell, cell.Shards.Total, wire.RecoverCommand))
 		}
 	}
-	spot := 0
+	spot, zones := 0, map[cluster.ZoneID]bool{}
 	for i := range s.Machines {
 		if m := &s.Machines[i]; !m.OnDemand && !m.Silent && !m.Leaving() {
-			spot++
+			spot, zones[m.Zone] = spot+1, true
+		}
+	}
+	// On-demand machines elsewhere do not help, since at rest they hold next to nothing.
+	if len(zones) == 1 {
+		for zone := range zones {
+			advice = append(advice, fmt.Sprintf("All spot machines are in one zone, %s, so its loss would take every copy of the data. "+
+				"Add pools in two more zones, or check the --zone of each `spotkv node`.", Printable(zone)))
 		}
 	}
 	if replicas := s.Shards.Total * cluster.ReplicationFactor; replicas < spot {

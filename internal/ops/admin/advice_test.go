@@ -10,12 +10,20 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
+func inZones(zones ...cluster.ZoneID) (machines []wire.MachineStatus) {
+	for _, zone := range zones {
+		machines = append(machines, wire.MachineStatus{Machine: cluster.Machine{Zone: zone}})
+	}
+	return machines
+}
+
 func TestStatusAdvises(t *testing.T) {
 	one := wire.ShardCounts{Total: 1}
 	for want, cell := range map[string]*wire.CellStatus{
 		"cannot elect a leader. Bring back": {Planner: 1, Shards: one, Stuck: 1},
 		"If all its machines are lost":      nil,
-		"so 2 or more hold nothing":         {Planner: 1, Shards: one, Machines: make([]wire.MachineStatus, 7)},
+		"so 2 or more hold nothing":         {Planner: 1, Shards: one, Machines: inZones("a", "b", "c", "a", "b", "c", "a")},
+		"in one zone, a, so":                {Planner: 1, Shards: one, Machines: inZones("a", "a", "a", "a", "a")},
 	} {
 		status := merge(cluster.Spec{Shards: 1, Cells: 1}, []*wire.CellStatus{cell})
 		var text strings.Builder
@@ -23,7 +31,7 @@ func TestStatusAdvises(t *testing.T) {
 			t.Errorf("want %q and a command, got %q, %v", want, text.String(), err)
 		}
 	}
-	if status := merge(cluster.Spec{Shards: 1, Cells: 1}, []*wire.CellStatus{{Planner: 1, Shards: one, Machines: make([]wire.MachineStatus, 5)}}); status.Advice != nil {
+	if status := merge(cluster.Spec{Shards: 1, Cells: 1}, []*wire.CellStatus{{Planner: 1, Shards: one, Machines: inZones("a", "b", "c", "a", "b")}}); status.Advice != nil {
 		t.Errorf("with nothing wrong: %q", status.Advice)
 	}
 }

@@ -72,6 +72,15 @@ func Start(listener net.Listener, p Process, o Options) (io.Closer, error) {
 		Handler: Handler(p, o), MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
 	}
+	if o.TLS != nil {
+		handshakes := credentials.NewHandshakeLog(o.Log, "http")
+		server.ConnState = func(conn net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				// The server has made the handshake by now, so this only returns its outcome.
+				handshakes.Note(conn.RemoteAddr(), conn.(*tls.Conn).HandshakeContext(context.Background()))
+			}
+		}
+	}
 	go server.Serve(listener) //nolint:errcheck // it ends when it is closed
 	return server, nil
 }

@@ -31,6 +31,10 @@ func TestNodesUnderstandEveryCloud(t *testing.T) {
 					t.Fatalf("with deadline %v: %+v, %v", deadline, word, err)
 				}
 			}
+			service.SetHint(time.Now())
+			if word, err := provider.Poll(t.Context(), word); err != nil || word.Doomed || (word.Hint == "") != (name == Azure) {
+				t.Errorf("with a hint: %+v, %v", word, err)
+			}
 		})
 	}
 }

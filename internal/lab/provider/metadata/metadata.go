@@ -54,7 +54,7 @@ const (
 
 // Service is one machine's endpoint. Set the exported fields before serving.
 type Service struct {
-	// Cloud is AWS if empty. Only AWS has tokens and hints.
+	// Cloud is AWS if empty. Only AWS has tokens, and Azure has no hints.
 	Cloud                          string
 	InstanceID, InstanceType, Zone string
 	OnDemand                       bool
@@ -71,7 +71,7 @@ type Service struct {
 // SetDeadline gives notice. The zero time withdraws it.
 func (s *Service) SetDeadline(t time.Time) { s.change(func() { s.deadline = t }) }
 
-// SetHint issues a rebalance recommendation. The zero time withdraws it.
+// SetHint issues a rebalance recommendation, or on Google Cloud announces maintenance. The zero time withdraws it.
 func (s *Service) SetHint(t time.Time) { s.change(func() { s.hinted = t }) }
 
 // SetFault replaces the current fault.

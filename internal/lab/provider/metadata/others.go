@@ -20,6 +20,11 @@ func (s *Service) answerGCP(header http.Header, r *http.Request) (int, string) {
 		return http.StatusOK, project + "machineTypes/" + s.InstanceType
 	case root + "zone":
 		return http.StatusOK, project + "zones/" + s.Zone
+	case root + "maintenance-event":
+		if s.hinted.IsZero() {
+			return http.StatusOK, "NONE"
+		}
+		return http.StatusOK, "MIGRATE_ON_HOST_MAINTENANCE"
 	case root + "preempted":
 		if s.deadline.IsZero() {
 			return http.StatusOK, "FALSE"
