@@ -115,13 +115,14 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 
 func countReads(metrics prometheus.Registerer, d *dispatch.Dispatcher) {
 	for path, count := range map[string]func(router.Counts) uint64{
-		"quorum": func(c router.Counts) uint64 { return c.Polled },
-		"hedged": func(c router.Counts) uint64 { return c.Hedged },
-		"leader": func(c router.Counts) uint64 { return c.AtLeader },
+		"quorum":  func(c router.Counts) uint64 { return c.Polled },
+		"hedged":  func(c router.Counts) uint64 { return c.Hedged },
+		"leader":  func(c router.Counts) uint64 { return c.AtLeader },
+		"skipped": func(c router.Counts) uint64 { return c.Unpolled },
 	} {
 		metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "spotkv_gateway_quorum_reads_total", ConstLabels: prometheus.Labels{"path": path},
-			Help: "Quorum reads that were settled, that needed a second try, and that went on to the leader.",
+			Help: "Quorum reads that were settled, that needed a second try, that went on to the leader, and that were skipped for it because the nodes were saturated.",
 		}, func() float64 { return float64(count(d.Reach().Reads)) }))
 	}
 }

@@ -105,6 +105,15 @@ var scriptedMutants = []struct {
 	{"a fence that is forgotten too soon", catcher{"router", "TestAFenceOutlasts", "the fence ends"},
 		edit{"core/router/call.go", "c.deadline = max(c.deadline, s.fence.deadline)", ""}},
 
+	// Overload.
+	{"hedges without a budget", catcher{"router", "TestSecondTriesKeep", "hedges: "}, edit{"core/router/poll.go", "case r.secondTries.allowsHedge():", "case true:"}},
+	{"resends without a budget", catcher{"router", "TestSecondTriesKeep", "resends: "}, edit{"core/router/resend.go", " && r.secondTries.allowsResend()", ""}},
+	{"resends of calls that only queue", catcher{"router", "TestQueuedWrites", "attempts for"}, edit{"core/router/resend.go", "r.typical.Late()", "0"}},
+	{"a needed resend that is paid for", catcher{"router", "TestTheCallsOfABroken", "within 1s"}, edit{"core/router/resend.go", "c.overdue > 0 &&", "false &&"}},
+	{"polls of saturated nodes", catcher{"router", "TestSaturatedNodes", "under saturation"}, edit{"core/router/poll.go", "if r.polls.crowded() &&", "if false &&"}},
+	{"tries that outlast the hold", catcher{"router", "TestTheLeaderGetsHalf", "want <nil>"}, edit{"core/router/poll.go", "min(wait, r.options.Hold/triesPerHold)", "wait"}},
+	{"a poll that is given up for queueing", story("read_that_waits_for_a_worker", "GET k: declined"), edit{pollsFile, ">= waitFor", ">= holdFor"}},
+
 	// Rare bugs.
 	{"a deadline that goes back with the clocks", catcher{"router", "TestADeadlineDoesNotGoBack", "behind the shard's time"},
 		edit{"core/router/call.go", "max(r.agreedTime()+s.lead, r.latest)", "(r.agreedTime() + s.lead)"}},

@@ -21,9 +21,6 @@ import (
 // To Raft all of this is delay, loss and repetition, so it bears on no promise.
 
 const (
-	// A write is hurried once it has taken hurryFactor times the node's median, and leastHurry at least.
-	hurryFactor = 3
-	leastHurry  = 2 * time.Millisecond
 	// leisure is the longest that an entry and its acknowledgement may both wait for frames.
 	leisure = 2 * wire.RideWait
 	// directFor is how long a follower is sent its entries directly after a relay has failed it.
@@ -189,7 +186,7 @@ func (h *Host) hurryWrites() time.Duration {
 	for q := &h.hurries; len(q.waiting) > 0; q.waiting = fifo.Drop(q.waiting, 1) {
 		w := q.waiting[0]
 		if w.leader.r.leader == w.leader && w.leader.saved < w.index {
-			if due := w.sent + max(hurryFactor*q.typical.Value(), leastHurry); h.now < due {
+			if due := w.sent + q.typical.Late(); h.now < due {
 				return due
 			}
 			w.leader.hurry()

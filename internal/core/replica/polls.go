@@ -136,9 +136,12 @@ func (t *pollTask) look(call *eval.Call) bool {
 }
 
 func (t *pollTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
-	// By now the gateway has asked elsewhere.
-	if t.r.now()-t.arrived >= holdFor || !t.look(call) {
+	if t.r.now()-t.arrived >= waitFor {
 		t.cancel()
+		return nil, false
+	}
+	if !t.look(call) {
+		t.r.host.release(&t.request)
 		return nil, false
 	}
 	return nil, true
@@ -158,7 +161,11 @@ func (t *pollTask) fail() {
 	t.r.host.reply(&t.request, wire.Reply{Status: wire.Declined, Term: t.reply.Term})
 }
 
-func (t *pollTask) cancel() { t.r.host.release(&t.request) }
+// cancel tells the gateway, which would otherwise wait for this voter's value.
+func (t *pollTask) cancel() {
+	t.r.host.release(&t.request)
+	t.r.host.reply(&t.request, wire.Reply{Status: wire.Declined})
+}
 
 func (t *pollTask) conclude(call *eval.Call) {
 	inBucket := func(key []byte) bool { return reads.BucketOf(key) == t.Poll.Bucket }

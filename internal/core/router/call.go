@@ -20,7 +20,9 @@ const deadlineSlack = time.Second
 // or is in no place because no further attempt could succeed.
 type call struct {
 	Call
-	seq      uint64
+	seq uint64
+	// began is when its first attempt was sent.
+	began    time.Duration
 	expires  time.Duration
 	deadline cluster.Millis
 	links    [linkKinds]link
@@ -133,6 +135,7 @@ func (r *Router) open(request Call) *call {
 		c = new(call)
 	}
 	r.lastSeq++
+	r.secondTries.earn(1)
 	c.Call, c.seq, c.expires = request, r.lastSeq, r.now.Mono+r.holdOf(request.Write)
 	if c.Ticket != nil {
 		c.Ticket.seq = c.seq
@@ -217,7 +220,9 @@ func (r *Router) send(c *call, avoid *peer) {
 
 func (r *Router) transmit(c *call, p *peer, suspect cluster.NodeID, offer bool) {
 	s := &r.shards[c.Shard]
-	c.attempt++
+	if c.attempt++; c.attempt == 1 {
+		c.began = r.now.Mono
+	}
 	request := wire.Request{Seq: c.seq, Attempt: c.attempt, Shard: c.Shard, Write: c.Write, Suspect: suspect, Body: c.Body}
 	if c.offered = offer; offer {
 		request.Offer, request.Body = len(c.Body), nil
@@ -296,6 +301,7 @@ func (r *Router) takeReply(from *peer, reply *wire.Reply) {
 		r.noteGuide(s, c, from, reply)
 	}
 	if reply.Status == wire.OK {
+		r.noteAnswered(c, reply.Attempt)
 		r.succeed(c, author, reply)
 		return
 	}

@@ -45,8 +45,6 @@ type peer struct {
 
 	silent      bool
 	silentSince time.Duration
-	// budgetSpent is the time up to which the budget for resends is used.
-	budgetSpent time.Duration
 }
 
 type peerTable struct {

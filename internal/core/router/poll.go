@@ -12,15 +12,21 @@ import (
 
 // A read first polls a majority of its shard's voters. If that is late or settles nothing, a second
 // try replaces what is missing, and a third asks them all. Only then does it go to the leader as a write does.
+//
+// Polls buy a short tail with work: each has three requests, and a key is cached on three replicas. Where
+// requests queue there is no short tail to be had, so most reads then go straight to their leaders.
 
 const (
 	// maxPollBytes bounds the body of a read that is worth sending to several voters.
 	maxPollBytes = 4 << 10
-	// The next try follows after hedgeFactor times the median read, and leastHedge at least.
-	hedgeFactor = 3
-	leastHedge  = 2 * time.Millisecond
-	// The last of pollTries gets giveUpFactor times as long.
+	// The last of pollTries gets giveUpFactor times as long as the others.
 	pollTries, giveUpFactor = 3, 10
+	// No try takes more than one part in triesPerHold of the hold, which leaves the leader half of it.
+	triesPerHold = 2 * pollTries
+	// The nodes count as saturated while the median poll takes saturatedPoll. Only
+	// saturatedPolls are then in flight at once, which keep that median up to date.
+	saturatedPoll  = 20 * time.Millisecond
+	saturatedPolls = 8
 	// leaderOnlyFor is how long a shard is read at its leader after a reply too large for a poll.
 	leaderOnlyFor = time.Second
 )
@@ -43,7 +49,14 @@ type polls struct {
 	zones   zones
 }
 
-func (p *polls) hedgeAfter() time.Duration { return max(hedgeFactor*p.typical.Value(), leastHedge) }
+// crowded reports whether the nodes are saturated, and have enough polls already.
+func (p *polls) crowded() bool {
+	inFlight := 0
+	for i := range p.waiting {
+		inFlight += p.waiting[i].len
+	}
+	return inFlight >= saturatedPolls && p.typical.Value() >= saturatedPoll
+}
 
 // startPoll makes the first try at a read, or reports that it must go to the leader.
 func (r *Router) startPoll(c *call) bool {
@@ -51,12 +64,16 @@ func (r *Router) startPoll(c *call) bool {
 	if c.Write || c.AtLeader || len(c.Body) > maxPollBytes || r.now.Mono < s.leaderOnlyUntil {
 		return false
 	}
+	if r.polls.crowded() && r.leaderIsPrompt(s) {
+		r.counts.Unpolled++
+		return false
+	}
 	voters := r.votersByPreference(c.Shard, make([]*peer, 0, len(s.voters)))
 	if len(voters) <= cluster.ReplicationFactor/2 {
 		return false
 	}
 	c.poll.began = r.now.Mono
-	r.awaitPoll(c, r.polls.hedgeAfter())
+	r.awaitPoll(c)
 	server := voters[0]
 	r.ask(c, server, wire.WantValue, 0)
 	if at := slices.IndexFunc(voters, func(p *peer) bool { return p.ID == s.leader }); at > 0 {
@@ -69,6 +86,11 @@ func (r *Router) startPoll(c *call) bool {
 		}
 	}
 	return true
+}
+
+func (r *Router) leaderIsPrompt(s *shard) bool {
+	leader := r.peers.byID[s.leader]
+	return leader != nil && !leader.Slow && r.answers(leader)
 }
 
 // votersByPreference appends the voters that answer: prompt ones first, then those in
@@ -97,10 +119,14 @@ func (r *Router) votersByPreference(id cluster.ShardID, voters []*peer) []*peer 
 	return voters
 }
 
-func (r *Router) awaitPoll(c *call, wait time.Duration) {
-	tries := c.poll.tries
+// awaitPoll begins a poll's next try.
+func (r *Router) awaitPoll(c *call) {
+	try, wait := c.poll.tries+1, r.polls.typical.Late()
+	if try == pollTries {
+		wait *= giveUpFactor
+	}
 	c.detach()
-	c.poll.tries, c.poll.due, c.polling = tries+1, r.now.Mono+wait, &r.polls.waiting[tries]
+	c.poll.tries, c.poll.due, c.polling = try, r.now.Mono+min(wait, r.options.Hold/triesPerHold), &r.polls.waiting[try-1]
 	c.polling.push(placeLink, c)
 }
 
@@ -125,10 +151,10 @@ func (r *Router) retryPoll(c *call) {
 	switch c.poll.tries {
 	case 1:
 		r.counts.Hedged++
-		r.awaitPoll(c, r.polls.hedgeAfter())
+		r.awaitPoll(c)
 		r.askStandIns(c, voters)
 	case 2:
-		r.awaitPoll(c, giveUpFactor*r.polls.hedgeAfter())
+		r.awaitPoll(c)
 		r.askAll(c, voters)
 	default:
 		r.readAtLeader(c)
@@ -227,13 +253,25 @@ func (s *shard) noteCommitted(term, index uint64) {
 func (r *Router) hurryPolls() (wake time.Duration) {
 	wake = math.MaxInt64
 	for i := range r.polls.waiting {
-		q := &r.polls.waiting[i]
-		for q.first != nil && q.first.poll.due <= r.now.Mono {
-			r.retryPoll(q.first)
-		}
-		if q.first != nil {
-			wake = min(wake, q.first.poll.due)
-		}
+		wake = min(wake, r.hurryQueue(&r.polls.waiting[i]))
 	}
 	return wake
+}
+
+// hurryQueue is hurryPolls for one try. Without budget a poll waits on, until only the leader's half of the hold is left.
+func (r *Router) hurryQueue(q *queue) (wake time.Duration) {
+	for c := q.first; c != nil; c = q.first {
+		switch {
+		case r.now.Mono < c.poll.due:
+			return c.poll.due
+		case r.secondTries.allowsHedge():
+			r.secondTries.spend(tryCost(0))
+			r.retryPoll(c)
+		case c.expires-r.now.Mono <= r.options.Hold/2:
+			r.readAtLeader(c)
+		default:
+			return r.now.Mono + creditInterval
+		}
+	}
+	return math.MaxInt64
 }

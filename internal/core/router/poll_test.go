@@ -96,6 +96,7 @@ func TestAReadIsServedInTheGatewaysZoneInOneRoundTrip(t *testing.T) {
 }
 
 func TestNoReadWaitsForOneMachine(t *testing.T) {
+	const leastHedge = 2 * ms
 	for dead := cluster.NodeID(1); dead <= 5; dead++ {
 		w := pollWorld(t)
 		w.dead[dead] = true

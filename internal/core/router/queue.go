@@ -13,7 +13,10 @@ const (
 type link struct{ prev, next *call }
 
 // queue is a list of calls that allocates nothing.
-type queue struct{ first, last *call }
+type queue struct {
+	first, last *call
+	len         int
+}
 
 func (q *queue) push(kind linkKind, c *call) {
 	c.links[kind] = link{prev: q.last}
@@ -23,10 +26,12 @@ func (q *queue) push(kind linkKind, c *call) {
 		q.last.links[kind].next = c
 	}
 	q.last = c
+	q.len++
 }
 
 func (q *queue) remove(kind linkKind, c *call) {
 	l := c.links[kind]
+	q.len--
 	if l.prev == nil {
 		q.first = l.next
 	} else {

@@ -8,35 +8,44 @@ import (
 )
 
 const (
-	// resendAfter is how long a node that talks may leave a call unanswered.
+	// resendAfter is how long a node that talks may leave a call unanswered, while others are answered promptly.
 	resendAfter = 300 * time.Millisecond
-	// Such calls are mostly queued, not lost, so resending is rationed: each
-	// costs resendCost for every resendUnit bytes, from a budget that refills with time.
-	resendCost   = 500 * time.Microsecond
-	resendUnit   = 2 << 10
-	resendBudget = 1024 * resendCost
 
 	// inquiryMark is set in the Attempt of an inquiry, so that no answer to one can pass for
 	// the refusal of the attempt itself.
 	inquiryMark = 1 << 31
 )
 
+// overdueAfter is when a call that a talking node has not answered is more likely lost than queued.
+func (r *Router) overdueAfter() time.Duration {
+	return max(resendAfter, 2*r.silentAfter(), min(r.typical.Late(), r.options.WriteHold/2))
+}
+
+// noteAnswered takes in which attempt at a call has succeeded. A resend that was needed is
+// free, so the calls of a broken connection are all sent again as fast as they are answered.
+func (r *Router) noteAnswered(c *call, attempt uint32) {
+	if attempt == 1 {
+		r.typical.Observe(r.now.Mono - c.began)
+	} else if c.overdue > 0 && attempt == c.attempt {
+		r.secondTries.earn(tryCost(min(len(c.Body), wire.LargeBytes)))
+	}
+}
+
 // chaseOverdue repeats the calls that a talking node has not answered. Where the request or
 // its reply may be large and still on its way, it only inquires. An inquiry keeps its place
 // behind both, so the answer NotHeld shows that one of them was lost.
 func (r *Router) chaseOverdue(p *peer) {
-	p.budgetSpent = max(p.budgetSpent, r.now.Mono-resendBudget)
-	for c := p.calls.first; c != nil && r.now.Mono-c.sent >= max(resendAfter, 2*r.silentAfter()) && p.budgetSpent < r.now.Mono; c = p.calls.first {
-		p.budgetSpent += resendCost
+	for c := p.calls.first; c != nil && r.now.Mono-c.sent >= r.overdueAfter() && r.secondTries.allowsResend(); c = p.calls.first {
 		// Of a reply that another node is passing on, nothing shows here until that has all of it.
 		if len(c.Body) >= wire.LargeBytes || r.now.Mono < p.arrivingUntil || c.suspect != 0 {
+			r.secondTries.spend(tryCost(0))
 			r.out.Request(p.Contact(), &wire.Request{Seq: c.seq, Attempt: c.attempt | inquiryMark, Shard: c.Shard, Suspect: c.suspect, Inquiry: true})
 			c.sent = r.now.Mono
 			p.calls.remove(placeLink, c)
 			p.calls.push(placeLink, c)
 			continue
 		}
-		p.budgetSpent += resendCost * time.Duration(len(c.Body)/resendUnit)
+		r.secondTries.spend(tryCost(len(c.Body)))
 		r.resend(c)
 	}
 }

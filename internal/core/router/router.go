@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/stat"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -121,6 +122,10 @@ type Router struct {
 	finished []outcome
 	spare    []*call
 
+	secondTries tryBudget
+	// typical is how long a leader takes to answer a first attempt.
+	typical stat.Median
+
 	// fencesDue are the shards whose fences may have calls to let through, and fencedTags counts the tags in all fences.
 	fencesDue  []cluster.ShardID
 	fencedTags int
@@ -154,6 +159,8 @@ func (r *Router) Spec() cluster.Spec { return r.spec }
 type Counts struct {
 	// Polled were settled by a quorum read, Hedged needed a second try, and AtLeader gave the poll up.
 	Polled, Hedged, AtLeader uint64
+	// Unpolled went straight to their leaders, because the nodes were saturated.
+	Unpolled uint64
 }
 
 // Counts returns the counts so far.
@@ -163,6 +170,7 @@ func (r *Router) Counts() Counts { return r.counts }
 func (r *Router) Advance(now cluster.Now) {
 	r.peers.attention += min(now.Mono-r.now.Mono, maxAttentionStep)
 	r.now, r.agreed = now, 0
+	r.secondTries.advance(now.Mono)
 	r.out.Header.Wall = now.Wall
 }
 

@@ -41,6 +41,8 @@ type world struct {
 
 	// unaware means that no other voter knows of the leader.
 	unaware bool
+	// mute means that polls get no answer.
+	mute bool
 	// setBack is how far every wall clock has been set back.
 	setBack time.Duration
 	// lagging are the voters that lack the last write.
@@ -176,6 +178,8 @@ func (w *world) reply(id cluster.NodeID, q *wire.Request) *wire.Reply {
 		}
 	}
 	switch {
+	case q.Poll.Want != 0 && w.mute:
+		return nil
 	case q.Poll.Want != 0:
 		return w.attest(id, q)
 	case id != w.leader && w.unaware:

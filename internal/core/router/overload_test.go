@@ -1,0 +1,109 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// offer submits so many calls every 10 ms for a time, and returns them.
+func (w *world) offer(write bool, each int, d time.Duration) (calls []*ended) {
+	for range d / (10 * ms) {
+		w.step(func() {
+			for range each {
+				e, start := &ended{}, w.now
+				calls = append(calls, e)
+				w.router.Submit(Call{Write: write, Body: []byte("body"), Done: func(r Result) { *e = ended{r, true, w.now - start} }})
+			}
+		})
+		w.run(10 * ms)
+	}
+	return calls
+}
+
+// queueing has the leader answer a call only so long after its first attempt, while it answers pings at once.
+func (w *world) queueing(wait time.Duration) {
+	w.answer = func(q *wire.Request) *wire.Reply {
+		if q.Attempt == 1 {
+			frame := &wire.Frame{Header: wire.Header{Cluster: w.spec.ID, From: w.leader, To: session, Wall: w.clock().Wall}}
+			frame.Replies = []wire.Reply{{Seq: q.Seq, Attempt: 1, Term: w.term}}
+			w.inFlight = append(w.inFlight, delivery{w.now + wait, frame})
+		}
+		return nil
+	}
+}
+
+func TestQueuedWritesAreNotSentAgain(t *testing.T) {
+	w := newWorld(t, 1)
+	w.queueing(time.Second)
+	w.offer(true, 5, 3*time.Second)
+	w.requests = nil
+	if calls := w.offer(true, 5, time.Second); len(w.requests) > len(calls) {
+		t.Errorf("%d attempts for %d writes", len(w.requests), len(calls))
+	}
+}
+
+func TestSecondTriesKeepToTheirBudget(t *testing.T) {
+	for name, write := range map[string]bool{"resends": true, "hedges": false} {
+		w := pollWorld(t)
+		w.script(lost)
+		w.mute = true
+		calls, first := len(w.offer(write, 50, time.Second)), 3
+		if write {
+			first = 1
+		}
+		// A try takes about two requests: one for each stand-in, or a hop by way of another voter.
+		allowed := 2 * (maxCredits + calls + int(time.Second/creditInterval)) / callsPerTry
+		if extra := len(w.requests) - first*calls; extra == 0 || extra > allowed {
+			t.Errorf("%s: %d more requests for %d calls, want up to %d", name, extra, calls, allowed)
+		}
+	}
+}
+
+func TestTheCallsOfABrokenConnectionAreAllSentAgain(t *testing.T) {
+	w := newWorld(t, 1)
+	w.script(lost)
+	calls := w.offer(true, 10_000, 10*ms)
+	w.script(wire.OK)
+	w.run(time.Second)
+	for _, e := range calls {
+		e.want(t, nil, time.Second)
+	}
+}
+
+func TestSaturatedNodesAreReadAtTheirLeadersUntilTheyRecover(t *testing.T) {
+	w := pollWorld(t)
+	polledShare := func() float64 {
+		before := w.router.Counts().Unpolled
+		calls := w.offer(false, 6, time.Second)
+		return 1 - float64(w.router.Counts().Unpolled-before)/float64(len(calls))
+	}
+	w.delay = 70 * ms
+	polledShare()
+	if share := polledShare(); share == 0 || share > 0.25 {
+		t.Errorf("%.2f of the reads were polled under saturation", share)
+	}
+	w.machines[0].Slow = true
+	w.run(2 * time.Second)
+	if share := polledShare(); share < 1 {
+		t.Errorf("%.2f of the reads were polled beside a slow leader", share)
+	}
+	w.machines[0].Slow, w.delay = false, ms
+	w.run(2 * time.Second)
+	polledShare()
+	if share := polledShare(); share < 1 {
+		t.Errorf("%.2f of the reads were polled afterwards", share)
+	}
+}
+
+func TestTheLeaderGetsHalfOfAReadsHold(t *testing.T) {
+	for _, spent := range []int{0, 100 * maxCredits} {
+		w := pollWorld(t)
+		w.mute = true
+		w.router.polls.typical.Observe(time.Second)
+		w.router.secondTries.spend(spent)
+		_, e := w.poll()
+		e.want(t, nil, DefaultHold/2+10*ms)
+	}
+}
