@@ -49,7 +49,7 @@ type Disk interface {
 	// say. It is nil if there is nothing. Free may be ample all the same.
 	Shortage() error
 	// WriteRate returns the bytes a second of new writes that the node's leaders
-	// should keep to, so that storage can catch up. Zero is no limit.
+	// should keep to, so that compaction can catch up. Zero is no limit.
 	WriteRate() int64
 }
 

@@ -15,18 +15,18 @@ import (
 // log for a member that is catching up, on disk if need be (spill.go), and the
 // shard's writers get a fixed allowance plus half of what that member
 // acknowledges. What they write is then finite, and the member gets there.
+// The same goes for a voter that has fallen behind the log in memory.
 
 const (
 	// stalledWriteRate is the bytes a second that writers get, once their allowance
-	// is spent, while the member acknowledges nothing. It is half of the least rate of a snapshot.
+	// is spent, while the member acknowledges nothing.
 	stalledWriteRate = 1 << 20
 	// silenceBorne is how long the log is kept for a member that has fallen silent, or stores nothing.
 	silenceBorne = 10 * time.Second
 )
 
-// catchUp is a leader's record of a new member, or one that needs a snapshot,
-// until it needs no more than the log in memory. It is zero for any other. A learner
-// is promoted only then, since the next leader would not slow writers for a voter.
+// catchUp is a leader's record of a member that is new, needs a snapshot or has fallen
+// behind, until it needs no more than the log in memory. It is zero for any other.
 type catchUp struct {
 	// allowance is the value of raftLog.appended at which writers must wait.
 	allowance int64
@@ -38,6 +38,17 @@ type catchUp struct {
 
 // storing reports whether its machine answers, and can make entries durable.
 func (f *follower) storing() bool { return !f.peer.Silent() && !f.peer.Ailing }
+
+// passedOver reports whether a voter that needs no snapshot is on a slow machine, which must not set the shard's rate.
+func (f *follower) passedOver() bool { return !f.move.Fetching() && f.peer != nil && f.peer.Slow }
+
+// outruns reports whether the shard is written faster than a voter takes the log. One
+// that takes none at all is no reason to slow the writers, since that would not help it.
+func (l *leader) outruns(f *follower) bool {
+	log := &l.r.log
+	taking := f.able() && !f.passedOver() && f.match >= l.first && (f.owing == 0 || l.r.now()-f.owing < behindAfter)
+	return taking && f.match < log.base() && (f.match+maxLag < l.last || log.spilledBytes > l.r.host.Memory.Log)
+}
 
 // followCatchUps brings up to date what the log is kept for, and how much writers may add to it.
 func (l *leader) followCatchUps() {
@@ -76,7 +87,7 @@ func (l *leader) tickCatchUps() {
 
 func (l *leader) countCatchUp(f *follower, m *cluster.Member) {
 	c, log, now := &f.catchUp, &l.r.log, l.r.now()
-	if m.Retired || (!f.storing() && now-c.heard > silenceBorne) {
+	if m.Retired || (!f.storing() && now-c.heard > silenceBorne) || (m.Role != cluster.Learner && f.passedOver()) {
 		f.move.GiveUp()
 		*c = catchUp{}
 	}
@@ -85,6 +96,9 @@ func (l *leader) countCatchUp(f *follower, m *cluster.Member) {
 	}
 	if f.move.Stage() == move.Settled && m.Role == cluster.Learner && f.match == 0 {
 		f.move.Installed() // or so this leader takes it, until the learner says what it has
+	}
+	if f.move.Stage() == move.Settled && m.Role != cluster.Learner && l.outruns(f) {
+		f.move.FellBehind()
 	}
 	f.move.Advance(f.trial.doubt == 0, l.keepsUp(f) && f.match >= log.base())
 	switch settled := f.move.Stage() == move.Settled; {
@@ -99,7 +113,7 @@ func (l *leader) countCatchUp(f *follower, m *cluster.Member) {
 	}
 	if c.match != 0 && f.match > c.match {
 		mean := int64(log.bytes+log.spilledBytes) / int64(max(log.last()-log.prevIndex, 1))
-		c.allowance, c.gained = c.allowance+int64(f.match-c.match)*mean/2, now
+		c.allowance, c.gained = min(c.allowance+int64(f.match-c.match)*mean/2, log.appended+l.r.replaySlack()), now
 	} else if now-c.gained >= behindAfter && c.allowance < log.appended+2*wire.MaxRequestBytes {
 		c.allowance += int64((now - c.counted).Seconds() * stalledWriteRate)
 	}
@@ -109,6 +123,16 @@ func (l *leader) countCatchUp(f *follower, m *cluster.Member) {
 // worthReplaying is the bytes of log beyond which a snapshot is the cheaper way to catch up.
 func (r *Replica) worthReplaying() int64 {
 	return max(r.state.Ledger.Bytes, 4*int64(r.host.Memory.Log))
+}
+
+// replaySlack is the most allowance that writers keep once a member is taking the log. With more
+// it would fall further behind before it began to gain. There is room for any write that waits.
+func (r *Replica) replaySlack() int64 {
+	largest := 0
+	for i := range r.held {
+		largest = max(largest, r.held[i].size())
+	}
+	return int64(r.host.Memory.Log/4 + largest)
 }
 
 // paced reports whether a write of some bytes must wait for a member that is catching up.

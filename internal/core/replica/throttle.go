@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -9,7 +11,44 @@ import (
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
-// throttle lets writes in no faster than the disk asks. Otherwise they would run
+const (
+	// A node's writes are held to mostWriteRate bytes a second as soon as any backlog is a worry.
+	// They keep leastWriteRate however bad it gets: other rules then refuse them.
+	mostWriteRate  = 128 << 20
+	leastWriteRate = 1 << 20
+	// A node's leaders take fillTime to write its free space, at least. About five nodes'
+	// leaders write to each disk, and must hear that it is full before it has run out.
+	fillTime = 32 * time.Second
+)
+
+// backlogs is what a node's writes are getting ahead of.
+type backlogs struct {
+	// compaction is the rate that the disk asks for, or zero if compaction keeps up.
+	compaction int64
+	// free is the bytes left on the disk.
+	free int64
+	// unstored is the share of its reservation that the log takes while it awaits a checkpoint.
+	unstored float64
+}
+
+// writeRate returns the bytes a second that the node's leaders may write, or zero for no limit.
+// Each backlog lowers it as it grows, so it settles where the slowest part keeps up.
+// A member that is catching up slows only its own shard (catchup.go).
+func (b backlogs) writeRate() int64 {
+	forSpace := float64(b.free) / fillTime.Seconds()
+	forMemory := 2 * (1 - b.unstored) * mostWriteRate // the first half of it is no worry
+	rate := min(int64(max(min(forSpace, forMemory), leastWriteRate)), cmp.Or(b.compaction, math.MaxInt64))
+	if rate > mostWriteRate {
+		return 0
+	}
+	return rate
+}
+
+func (h *Host) backlogs() backlogs {
+	return backlogs{h.Disk.WriteRate(), h.Disk.Free(), float64(h.checkpoints.backlog()) / float64(max(h.Memory.Backlog, 1))}
+}
+
+// throttle lets writes in no faster than the backlogs allow. Otherwise they would run
 // at full speed until checkpoints stall, and then stop for seconds. To the
 // replicas it is only more delay on the network.
 type throttle struct {
@@ -32,7 +71,7 @@ func (h *Host) admitWrite(q *request) bool {
 }
 
 func (h *Host) payFor(q *request) bool {
-	t, rate := &h.throttle, h.Disk.WriteRate()
+	t, rate := &h.throttle, h.backlogs().writeRate()
 	if rate == 0 {
 		t.owed, t.paidUntil = 0, h.now
 		return true

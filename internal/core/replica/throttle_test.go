@@ -20,9 +20,30 @@ type slowNode struct {
 
 func (n *slowNode) WriteRate() int64 { return n.rate }
 
+func (*slowNode) Free() int64 { return 1 << 40 }
+
 func (n *slowNode) Send(_ cluster.Contact, f *wire.Frame) {
 	for _, reply := range f.Replies {
 		n.answered = append(n.answered, reply.Seq)
+	}
+}
+
+func TestTheWorstBacklogSetsTheRateOfWrites(t *testing.T) {
+	const mib, plenty = 1 << 20, 1 << 40
+	for name, c := range map[string]struct {
+		backlogs
+		want int64
+	}{
+		"none":                 {backlogs{free: plenty, unstored: 0.4}, 0},
+		"compaction":           {backlogs{compaction: 5 * mib, free: 320 * mib, unstored: 0.75}, 5 * mib},
+		"space":                {backlogs{compaction: 50 * mib, free: 320 * mib, unstored: 0.75}, 10 * mib},
+		"memory":               {backlogs{compaction: 100 * mib, free: plenty, unstored: 0.75}, 64 * mib},
+		"no space, for delete": {backlogs{}, leastWriteRate},
+		"memory overdrawn":     {backlogs{free: plenty, unstored: 1.3}, leastWriteRate},
+	} {
+		if got := c.writeRate(); got != c.want {
+			t.Errorf("%s: %d bytes a second, want %d", name, got, c.want)
+		}
 	}
 }
 

@@ -3,7 +3,6 @@ package store
 import (
 	"math"
 	"sync/atomic"
-	"time"
 )
 
 const (
@@ -13,10 +12,6 @@ const (
 	throttledDepth = compactDepth + 8
 	stallDepth     = 48
 	mostWriteRate  = 128 << 20
-	// A node's leaders take fillTime to write its free space, at least. About five nodes'
-	// leaders write to each disk, and must hear that it is full before it has run out.
-	fillTime       = 32 * time.Second
-	leastWriteRate = 1 << 20
 )
 
 func writeRate(depth int32) int64 {
@@ -27,13 +22,7 @@ func writeRate(depth int32) int64 {
 }
 
 // WriteRate implements disk.Disk.
-func (s *Store) WriteRate() int64 {
-	forDepth, forSpace := writeRate(s.depth.Load()), max(s.Free()/int64(fillTime.Seconds()), leastWriteRate)
-	if forSpace >= mostWriteRate || (forDepth != 0 && forDepth < forSpace) {
-		return forDepth
-	}
-	return forSpace
-}
+func (s *Store) WriteRate() int64 { return writeRate(s.depth.Load()) }
 
 type atomicFloat struct{ bits atomic.Uint64 }
 

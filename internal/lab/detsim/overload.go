@@ -121,6 +121,23 @@ func overloadStories() []func(*stage) {
 	return []func(*stage){func(s *stage) { s.moveBusy(false) }, func(s *stage) { s.moveBusy(true) }, (*stage).floodWithLargeWrites}
 }
 
+// outrunLinks fills the shard, and keeps writing it faster than all but some machines can take it.
+func (s *stage) outrunLinks(spared []*machine) (b *ballast, lift func()) {
+	b = &ballast{stage: s, value: strings.Repeat("v", busyBytes), keys: busyKeys}
+	for i := range busyKeys {
+		b.send(func() {}, "SET", b.name(i), b.value)
+		if i%busyWriters == 0 {
+			b.settle()
+		}
+	}
+	lift = s.thinLinks(spared)
+	for i := range busyWriters {
+		b.keepWriting("SET", i*busyKeys/busyWriters, busyPeriod)
+	}
+	s.nemesis.installs = map[placement]int{}
+	return b, lift
+}
+
 // moveBusy replaces a follower of a shard that is far larger than the log in
 // memory, and is written faster than the new member's link. That member must
 // catch up from one copy, and no write may fail.
@@ -129,17 +146,7 @@ func (s *stage) moveBusy(changeLeader bool) {
 	leaving, members := s.followers[0], s.members(s.shard)
 	s.spare(leaving)
 	s.pass(time.Second)
-	b := &ballast{stage: s, value: strings.Repeat("v", busyBytes), keys: busyKeys}
-	for i := range busyKeys {
-		if b.send(func() {}, "SET", b.name(i), b.value); i%busyWriters == 0 {
-			b.settle()
-		}
-	}
-	lift := s.thinLinks(members)
-	for i := range busyWriters {
-		b.keepWriting("SET", i*busyKeys/busyWriters, busyPeriod)
-	}
-	s.nemesis.installs = map[placement]int{}
+	b, lift := s.outrunLinks(members)
 	s.announce(leaving, 5*time.Minute)
 	// The spare may have gone to another cell, which leaves nowhere to move to.
 	moving := s.await(5*time.Second, func() bool { return len(s.ledger(s.shard).newest().Members) > cluster.ReplicationFactor })

@@ -39,6 +39,28 @@ func TestACopyOutlivesItsLeader(t *testing.T) {
 	onQuietStage(t, copyOutlivedLead, func(s *stage) { s.moveBusy(true) })
 }
 
+func TestAVoterThatLagsCatchesUpWithoutASnapshot(t *testing.T) {
+	onQuietStage(t, "", func(s *stage) {
+		s.rest()
+		laggard := s.followers[0]
+		b, lift := s.outrunLinks(slices.DeleteFunc(s.members(s.shard), func(m *machine) bool { return m == laggard }))
+		for range 5 {
+			s.pass(4 * time.Second)
+			applied := s.furthestApplied()
+			if !s.await(3*time.Second, func() bool { return laggard.replicas[s.shard].applied >= applied }) {
+				fail("a voter stays seconds behind", "at %d of %d", laggard.replicas[s.shard].applied, applied)
+			}
+		}
+		if len(s.nemesis.installs) > 0 || b.failure != nil {
+			fail("a voter that lagged cost a snapshot or a write", "%v, %v", s.nemesis.installs, b.failure)
+		}
+		s.nemesis.installs = nil
+		lift()
+		b.remove()
+		s.traffic.resting = false
+	})
+}
+
 func TestLargeWritesStayInTheBudgetAndLetSmallOnesThrough(t *testing.T) {
 	onQuietStage(t, memoryFilled, (*stage).floodWithLargeWrites)
 }
@@ -65,7 +87,7 @@ func TestAQuietShardForgetsALargeReply(t *testing.T) {
 	})
 }
 
-// A new leader slows no writers for a voter, so the newcomer must not be one while it is far behind.
+// A new leader has only the log that the last told it to keep, so the newcomer must not be a voter while it is far behind.
 func TestABusyShardsNewVoterOutlivesItsLeader(t *testing.T) {
 	onQuietStage(t, busyShardMoved, func(s *stage) {
 		var watch func()

@@ -23,7 +23,7 @@ const (
 	// Admitting members have the snapshot. They take entries, but count for nothing
 	// until the others have committed an entry that admits them.
 	Admitting
-	// Replaying members are admitted, and take the log written since their snapshot.
+	// Replaying members are admitted, and take the log written since their snapshot, or since they fell behind.
 	Replaying
 )
 
@@ -71,6 +71,9 @@ func (m *Move) TakeOrder(now time.Duration) bool {
 
 // Installed takes in that the member has a snapshot that meets the leader's log.
 func (m *Move) Installed() { *m = Move{stage: Admitting} }
+
+// FellBehind takes in that a Settled member needs more of the log than memory holds.
+func (m *Move) FellBehind() { m.stage = Replaying }
 
 // Advance moves a member that has its snapshot on as far as it has got. It has
 // caught up once it answers in time and needs no more than the log in memory.
