@@ -160,14 +160,15 @@ func (n *Node) startFetch(f *fetch) {
 	})
 }
 
-// putOff ends a round in which no source was left to try.
+// putOff ends a round in which no source was left to try, unless one is only busy.
 func (n *Node) putOff(f *fetch) {
-	q, pause := &n.fetches, busyPause
-	if !slices.ContainsFunc(f.Sources, func(id cluster.NodeID) bool { return q.shuns(f, id) }) {
-		f.rounds++
-		pause = min(time.Duration(f.rounds)*fetchRetry, move.OrderInterval)
+	q := &n.fetches
+	if i := slices.IndexFunc(f.Sources, func(id cluster.NodeID) bool { return q.shuns(f, id) }); i >= 0 {
+		q.next = min(q.next, q.busyUntil[f.Sources[i]])
+		return
 	}
-	f.failed, f.notBefore = nil, n.now.Mono+pause
+	f.failed, f.rounds = nil, f.rounds+1
+	f.notBefore = n.now.Mono + min(time.Duration(f.rounds)*fetchRetry, move.OrderInterval)
 	q.next = min(q.next, f.notBefore)
 }
 
@@ -179,6 +180,7 @@ func (q *fetches) shuns(f *fetch, source cluster.NodeID) bool {
 func (n *Node) endFetch(f *fetch, source *cluster.Machine, err error) {
 	switch q := &n.fetches; {
 	case err == nil || f.cancelled:
+		delete(q.busyUntil, source.ID) // it has room for one more
 	case f.runsAs == wire.RoutineMove && errors.Is(err, ErrBusy):
 		if q.busyUntil == nil {
 			q.busyUntil = map[cluster.NodeID]time.Duration{}

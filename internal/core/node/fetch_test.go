@@ -22,14 +22,22 @@ func (c *stuckFetcher) Fetch(source cluster.Machine, _ wire.SnapshotRequest, don
 	return func() { done(Fetched{}, errors.New("cancelled")) }
 }
 
+// fetchingNode returns a node in zone b that holds no replica.
+func fetchingNode(t *testing.T, fetcher Fetcher) *Node {
+	t.Helper()
+	w := &seedWorld{}
+	env := Env{Network: w, Disk: w, Fetcher: fetcher, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+	n, err := New(Options{Machine: cluster.Machine{Pool: "1", Zone: "b"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return n
+}
+
 func TestOnlyAYoungCopyLeavesASourceThatItsLeaderHasGivenUp(t *testing.T) {
 	for age, want := range map[time.Duration][]cluster.NodeID{youngFetch / 4: {2, 3}, 2 * youngFetch: {2}} {
-		w, fetcher := &seedWorld{}, &stuckFetcher{}
-		env := Env{Network: w, Disk: w, Fetcher: fetcher, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
-		n, err := New(Options{Machine: cluster.Machine{Pool: "1"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
-		if err != nil {
-			t.Fatal(err)
-		}
+		fetcher := &stuckFetcher{}
+		n := fetchingNode(t, fetcher)
 		for _, source := range []cluster.NodeID{2, 3} {
 			n.onFetch(source, &wire.Fetch{Replica: 9, Sources: []cluster.NodeID{source}})
 			n.tickFetches()
@@ -52,12 +60,8 @@ func TestAFastRepairComesFromTheMachineThatIsLeaving(t *testing.T) {
 		"a fast one":      {2 * scheduler.SpareRate, time.Minute, doomed},
 		"at the deadline": {2 * scheduler.SpareRate, time.Second, neighbour},
 	} {
-		w, fetcher := &seedWorld{}, &stuckFetcher{}
-		env := Env{Network: w, Disk: w, Fetcher: fetcher, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
-		n, err := New(Options{Machine: cluster.Machine{Pool: "1", Zone: "b"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
-		if err != nil {
-			t.Fatal(err)
-		}
+		fetcher := &stuckFetcher{}
+		n := fetchingNode(t, fetcher)
 		n.roster.Merge([]cluster.Machine{{ID: neighbour, Version: 9, Zone: "b"}, {ID: doomed, Version: 9, Zone: "a", Deadline: n.time.Add(c.notice)}})
 		n.onPace(&wire.Pace{Rate: c.pace})
 		n.onFetch(neighbour, &wire.Fetch{Replica: 9, Urgency: wire.Urgency{Safe: 4}, Sources: []cluster.NodeID{neighbour, doomed}})
@@ -68,13 +72,8 @@ func TestAFastRepairComesFromTheMachineThatIsLeaving(t *testing.T) {
 }
 
 func TestAVoterThatFellBehindIsRepairedAsFastAsALostOne(t *testing.T) {
-	w, pace := &seedWorld{}, 0.0
-	env := Env{Network: w, Disk: w, Fetcher: &stuckFetcher{}, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler),
-		Steer: func(rate float64) { pace = rate }}
-	n, err := New(Options{Machine: cluster.Machine{Pool: "1"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
-	if err != nil {
-		t.Fatal(err)
-	}
+	n, pace := fetchingNode(t, nil), 0.0
+	n.env.Steer = func(rate float64) { pace = rate }
 	n.fetches.queue = []*fetch{{Fetch: wire.Fetch{Bytes: 100e6, Urgency: wire.Urgency{Safe: 4}}}}
 	n.steer()
 	if pace != 10e6 {
@@ -82,7 +81,7 @@ func TestAVoterThatFellBehindIsRepairedAsFastAsALostOne(t *testing.T) {
 	}
 }
 
-// slowSources gives each fetch the answer that is set for its source, a millisecond later.
+// slowSources fails each fetch with the error that is set for its source, a step later. Others never end.
 type slowSources struct {
 	answers map[cluster.NodeID]error
 	asked   map[cluster.NodeID]int
@@ -100,12 +99,8 @@ func (s *slowSources) Fetch(source cluster.Machine, _ wire.SnapshotRequest, done
 func TestRoutineSnapshotsLeaveTheirZoneOnlyIfItFailsThem(t *testing.T) {
 	const neighbour, far, shards, seconds = 2, 3, 300, 20
 	for _, answer := range []error{ErrBusy, errors.New("timeout")} {
-		w, sources := &seedWorld{}, &slowSources{answers: map[cluster.NodeID]error{neighbour: answer}, asked: map[cluster.NodeID]int{}}
-		env := Env{Network: w, Disk: w, Fetcher: sources, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
-		n, err := New(Options{Machine: cluster.Machine{Pool: "1", Zone: "b"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), cluster.Now{Mono: time.Second, Wall: epoch})
-		if err != nil {
-			t.Fatal(err)
-		}
+		sources := &slowSources{answers: map[cluster.NodeID]error{neighbour: answer}, asked: map[cluster.NodeID]int{}}
+		n := fetchingNode(t, sources)
 		n.host.Spec.Shards = shards
 		n.roster.Merge([]cluster.Machine{{ID: neighbour, Version: 9, Zone: "b"}, {ID: far, Version: 9, Zone: "a"}})
 		for step := range seconds * 1000 {
@@ -124,5 +119,25 @@ func TestRoutineSnapshotsLeaveTheirZoneOnlyIfItFailsThem(t *testing.T) {
 		case busy && (sources.asked[neighbour] > maxFetches*pauses || sources.asked[neighbour] < pauses/2):
 			t.Errorf("a busy source was asked %d times in %d s", sources.asked[neighbour], seconds)
 		}
+	}
+}
+
+func TestASourceThatWasBusyIsAskedAgainOnceItHasRoom(t *testing.T) {
+	const source = 2
+	sources := &slowSources{asked: map[cluster.NodeID]int{}}
+	n := fetchingNode(t, sources)
+	n.host.Spec.Shards = 2
+	for shard := range cluster.ShardID(2) {
+		n.onFetch(source, &wire.Fetch{Shard: shard, Replica: 9, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor}, Sources: []cluster.NodeID{source}})
+	}
+	n.tickFetches()
+	first, second := n.fetches.queue[0], n.fetches.queue[1]
+	n.endFetch(second, &cluster.Machine{ID: source}, ErrBusy)
+	n.tickFetches()
+	waited := second.cancel == nil
+	n.endFetch(first, &cluster.Machine{ID: source}, nil)
+	n.tickFetches()
+	if !waited || second.cancel == nil {
+		t.Errorf("the refused snapshot waited: %t; and started when the other ended: %t", waited, second.cancel != nil)
 	}
 }

@@ -3,6 +3,8 @@ package scheduler
 import (
 	"slices"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 const (
@@ -10,6 +12,8 @@ const (
 	// are waiting here, or if those that would go before it need maxBacklog of the link.
 	maxQueued  = 3
 	maxBacklog = 4 * time.Second
+	// A routine one may wait behind more, since it has no other source to go to, as a rule.
+	maxRoutineQueued = 8
 	// MaxSending bounds a sender's memory and its open snapshots.
 	MaxSending = 24
 )
@@ -21,11 +25,16 @@ func (s *Scheduler) Admit(j *Job) bool {
 		if other.rank(j) > 0 {
 			continue
 		}
-		if backlog += float64(other.Size); slices.Contains(s.waiting, other) {
+		backlog += float64(other.Size)
+		if slices.Contains(s.waiting, other) {
 			queued++
 		}
 	}
-	if queued >= maxQueued || timeFor(backlog, s.out.rate) >= maxBacklog || len(s.sending) >= MaxSending {
+	limit := maxQueued
+	if j.Class == wire.RoutineMove {
+		limit = maxRoutineQueued
+	}
+	if queued >= limit || timeFor(backlog, s.out.rate) >= maxBacklog || len(s.sending) >= MaxSending {
 		return false
 	}
 	s.sending = append(s.sending, j)

@@ -93,6 +93,12 @@ func (in *inflow) run(ctx context.Context, request wire.SnapshotRequest, sink Si
 	if err := in.conn.sendRequest(request, sink.Format()); err != nil {
 		return nil, err
 	}
+	buffer := chunkBuffers.Get().(*chunkBuffer)
+	in.conn.in = buffer[:0]
+	defer func() {
+		in.conn.in, in.unread = nil, nil
+		chunkBuffers.Put(buffer)
+	}()
 	ctx, stop := context.WithCancel(ctx)
 	granting := make(chan struct{})
 	go func() {

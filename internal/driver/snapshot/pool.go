@@ -29,7 +29,6 @@ type idleConn struct {
 }
 
 func (p *pool) put(addr string, c *conn) {
-	c.in = nil // a chunk for each idle connection would add up
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.idle) == maxIdleConns {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -109,15 +110,28 @@ func (c *conn) agree(receiver wire.Versions) error {
 	return nil
 }
 
+// chunkBuffers has room for the largest message. A snapshot holds one at each end while it moves.
+var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
+
+type chunkBuffer [headerBytes + maxBodyBytes + crc32.Size]byte
+
 func (c *conn) send(m message) error {
+	c.out = append(append(c.out[:0], make([]byte, headerBytes)...), m.body...)
+	c.out = slices.Grow(c.out, crc32.Size)
+	return c.sendInPlace(m, c.out)
+}
+
+// sendInPlace sends a message whose body is in b already, behind room for the header.
+func (c *conn) sendInPlace(m message, b []byte) error {
 	le := binary.LittleEndian
-	b := le.AppendUint32(append(c.out[:0], c.version, byte(m.kind)), uint32(len(m.body)))
-	b = append(le.AppendUint64(le.AppendUint64(b, uint64(m.count)), uint64(m.stamp)), m.body...)
-	c.out = le.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	b[0], b[1] = c.version, byte(m.kind)
+	le.PutUint32(b[2:], uint32(len(b)-headerBytes))
+	le.PutUint64(b[6:], uint64(m.count))
+	le.PutUint64(b[14:], uint64(m.stamp))
 	if err := c.SetWriteDeadline(time.Now().Add(receiverSilence)); err != nil {
 		return err
 	}
-	_, err := c.Write(c.out)
+	_, err := c.Write(le.AppendUint32(b, crc32.Checksum(b, castagnoli)))
 	return err
 }
 

@@ -77,7 +77,7 @@ type outflow struct {
 	job     *scheduler.Job
 	waiter  waiter
 	granted chan struct{}
-	// chunk is being filled, up to room bytes.
+	// chunk is the message being filled: room for its header, and then up to room bytes.
 	chunk []byte
 	room  int
 	// bytes counts the stream so far.
@@ -117,7 +117,6 @@ func (o *outflow) run(ctx context.Context, request request) error {
 	if err := o.conn.SetReadDeadline(time.Now().Add(servingIdle)); err != nil {
 		return err
 	}
-	o.conn.out, o.chunk = nil, nil // the connection may now be idle for long
 	return o.conn.send(last)
 }
 
@@ -134,6 +133,9 @@ func (o *outflow) copy(request request) (message, error) {
 	if err != nil {
 		return refusal(err), nil
 	}
+	buffer := chunkBuffers.Get().(*chunkBuffer)
+	defer chunkBuffers.Put(buffer)
+	o.chunk = buffer[:headerBytes]
 	err = source.Send(o, request.Format)
 	if closing := source.Close(); err == nil && closing != nil {
 		return refusal(closing), nil
@@ -158,9 +160,9 @@ func (o *outflow) Write(b []byte) (int, error) {
 				return 0, err
 			}
 		}
-		n := min(len(rest), o.room-len(o.chunk))
+		n := min(len(rest), headerBytes+o.room-len(o.chunk))
 		o.chunk, rest = append(o.chunk, rest[:n]...), rest[n:]
-		if len(o.chunk) == o.room {
+		if len(o.chunk) == headerBytes+o.room {
 			if err := o.flush(); err != nil {
 				return 0, err
 			}
@@ -192,14 +194,15 @@ func (o *outflow) takeCredit() error {
 
 func (o *outflow) flush() error {
 	chunk := o.chunk
-	if o.chunk, o.room = o.chunk[:0], 0; len(chunk) == 0 {
+	o.chunk, o.room = o.chunk[:headerBytes], 0
+	if len(chunk) == headerBytes {
 		return nil
 	}
-	if err := o.service.takeTurn(o.job, len(chunk), o.waiter); err != nil {
+	if err := o.service.takeTurn(o.job, len(chunk)-headerBytes, o.waiter); err != nil {
 		return err
 	}
 	o.mu.Lock()
 	stamp := o.service.now() + o.lag
 	o.mu.Unlock()
-	return o.conn.send(message{kind: kindData, stamp: stamp, body: chunk})
+	return o.conn.sendInPlace(message{kind: kindData, stamp: stamp}, chunk)
 }

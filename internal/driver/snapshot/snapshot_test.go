@@ -29,7 +29,14 @@ type source struct {
 	closing error
 }
 
-func row(i int) []byte { return bytes.Repeat([]byte{byte(i)}, 1024) }
+var allRows = func() (rows [256][]byte) {
+	for i := range rows {
+		rows[i] = bytes.Repeat([]byte{byte(i)}, 1024)
+	}
+	return rows
+}()
+
+func row(i int) []byte { return allRows[byte(i)] }
 
 func (s source) Send(w io.Writer, _ table.Format) (err error) {
 	for i := 0; i < s.count && err == nil; i++ {
@@ -46,7 +53,7 @@ type sink struct {
 }
 
 func (t *sink) Receive(r io.Reader) ([]byte, error) {
-	for got := row(0); ; t.rows++ {
+	for got := bytes.Clone(row(0)); ; t.rows++ {
 		switch _, err := io.ReadFull(r, got); {
 		case errors.Is(err, io.EOF):
 			t.finished = true
