@@ -62,10 +62,38 @@ type Evaluator interface {
 	// It must touch no row outside Span, and write none unless Writable. It must
 	// not panic, and may be called any number of times for one request.
 	Evaluate(c *Call, body []byte) (reply []byte)
-	// Sweep deletes expired keys, looking at about limit keys from the row key
-	// from on. It returns where to go on, or nil at the end of the shard. It
-	// lowers NextExpiry for each key that it looks at and leaves.
-	Sweep(c *Call, from []byte, limit int) (next []byte)
+	// FindGarbage looks at about limit keys, fewer if they are large, and writes nothing.
+	// It lowers NextExpiry for each that is not garbage yet.
+	FindGarbage(c *Call, s Search, limit int) Findings
+	// RemoveGarbage deletes about limit rows of what is still garbage, and returns what
+	// it has not finished with. It writes no row that a request could, but those that
+	// the garbage names.
+	RemoveGarbage(c *Call, all []Garbage, limit int) (left []Garbage)
+}
+
+// Search says where to look for garbage.
+type Search struct {
+	// Dead confines it to the shard's queue of deleted collections.
+	Dead bool
+	// From is the row to start at, or empty for the first.
+	From []byte
+}
+
+// Findings is the result of one step of a search.
+type Findings struct {
+	Garbage []Garbage
+	// KeptBytes is the size of the rows that were looked at and are not garbage.
+	KeptBytes int64
+	// Next is the From of the next step, or nil after the last.
+	Next []byte
+}
+
+// Garbage is an expired key, a hash with expired fields, or a deleted collection.
+type Garbage struct {
+	// Row stands for it. Shared, unless it is nil, is another row that changes when it goes.
+	Row, Shared []byte
+	// Rest is the first of a deleted collection's rows that may be left, or nil.
+	Rest []byte
 }
 
 // Call is one request's view of its shard.
@@ -73,6 +101,8 @@ type Call struct {
 	Tx       rows.Tx
 	Span     rows.Span
 	Writable bool
+	// Format is the newest whose rows may be written.
+	Format cluster.Format
 	// Now is the shard's time.
 	Now cluster.Millis
 	// Clock refines Now for the TIME command. It is nil where there is no shard.
@@ -108,6 +138,11 @@ type Effects struct {
 	// AddedKeys and AddedBytes are the growth in keys and in the bytes of row
 	// keys and values. They may be negative.
 	AddedKeys, AddedBytes int64
+	// ExcusedBytes is the part of AddedBytes that needs no lasting space: it is offset by
+	// rows that are left to the sweep, or is a by-product of removing members.
+	ExcusedBytes int64
+	// Dead means that a collection has joined the queue of deleted ones.
+	Dead bool
 	// NextExpiry is the earliest expiry time that the request stored, or zero.
 	NextExpiry cluster.Millis
 	// Expired is the latest expiry time of any key that the request took for

@@ -37,7 +37,9 @@ func (r *Replica) applyNormal(e *raftpb.Entry) {
 		r.applyAdmission(e)
 		return
 	}
+	before := r.state.Ledger.Bytes
 	write, err := r.state.Ledger.apply(e, r.setRow)
+	r.host.checkpoints.freed += max(before-r.state.Ledger.Bytes, 0)
 	if err != nil {
 		// The entry passed its checksums, so this is a bug, and going on would diverge.
 		panic(fmt.Sprintf("shard %d entry %d: %v", r.shard, e.GetIndex(), err))

@@ -21,6 +21,8 @@ type checkpoints struct {
 	// since. Storing is the memory of both that the checkpoint under way will free.
 	bytes, rows, storing int
 	checkpointing        bool
+	// freed is the bytes by which entries have shrunk their shards since then. The disk still has them.
+	freed int64
 	// thawing has the replicas whose frozen rows are stored, but must go on hiding
 	// their caches until those are refreshed. The first is done up to thawFrom.
 	thawing  []*Replica
@@ -49,7 +51,7 @@ func (c *checkpoints) flush() {
 	}
 	c.host.loadRuns()
 	memory := &c.host.Memory
-	if !c.checkpointing && (c.bytes >= memory.Checkpoint || c.fresh() >= int(memory.Backlog)*3/8 || len(c.unborn) > 0) {
+	if !c.checkpointing && (max(c.bytes, int(c.freed)) >= memory.Checkpoint || c.fresh() >= int(memory.Backlog)*3/8 || len(c.unborn) > 0) {
 		c.checkpoint()
 	}
 	if c.kept > 0 && c.kept+c.backlog() > memory.Log {
@@ -79,7 +81,7 @@ func (c *checkpoints) checkpoint() {
 	}
 	unborn := c.unborn
 	c.storing = c.fresh()
-	c.unborn, c.bytes, c.rows, c.checkpointing = nil, 0, 0, true
+	c.unborn, c.bytes, c.rows, c.freed, c.checkpointing = nil, 0, 0, 0, true
 	c.host.Disk.Checkpoint(carry, shards, func() {
 		for _, r := range c.host.ordered {
 			r.storedBefore = r.stored

@@ -70,12 +70,17 @@ func (c *concurrency) conflict(since int, touched *rows.Footprint) (row []byte) 
 func (c *concurrency) latched(changes []rows.Change) []byte {
 	if len(c.latches) > 0 {
 		for _, change := range changes {
-			if latch := c.latches[string(change.Key)]; latch != nil && latch.held {
+			if c.held(change.Key) {
 				return change.Key
 			}
 		}
 	}
 	return nil
+}
+
+func (c *concurrency) held(row []byte) bool {
+	latch := c.latches[string(row)]
+	return latch != nil && latch.held
 }
 
 // acquire takes all of a request's rows, or else queues it behind one that is held.
@@ -182,15 +187,20 @@ func (t *writeTask) cancel() { t.end(func() { t.leader.r.hold(&t.request) }) }
 
 // end lets go of the request and its rows, and then decides what becomes of it.
 func (t *writeTask) end(decide func()) {
-	l, r := t.leader, t.leader.r
-	r.host.release(&t.request)
-	l.unlatch(t.rows, decide, func(q *request) {
-		if r.host.release(q); r.leader == l {
-			l.write(q)
-		} else {
-			r.hold(q)
-		}
-	})
+	t.leader.r.host.release(&t.request)
+	t.leader.unlatch(t.rows, decide, t.leader.resume)
+}
+
+// resume takes up what has waited for a latch.
+func (l *leader) resume(q *request) {
+	r := l.r
+	if q.sweeps {
+		l.startRemoval()
+	} else if r.host.release(q); r.leader == l {
+		l.write(q)
+	} else {
+		r.hold(q)
+	}
 }
 
 // expiredBy reports whether a key that a call found alive has expired by a time.

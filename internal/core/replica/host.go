@@ -83,8 +83,10 @@ type Host struct {
 
 	nextTick, nextLazy, nextSlow, nextSweep time.Duration
 	// lazyTick is true during a lazy tick, and alert while some replica wants the others too.
-	lazyTick, alert  bool
-	sweepAt, auditAt int
+	lazyTick, alert bool
+	auditAt         int
+	// sweepTurns has the earliest time for the next step at each pace.
+	sweepTurns [paces]time.Duration
 
 	draining bool
 	call     eval.Call

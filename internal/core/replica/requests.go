@@ -29,6 +29,8 @@ type request struct {
 	// lane is the latest that a write has needed, and rows are those that it latches there.
 	lane eval.Lane
 	rows []string
+	// sweeps marks no attempt, but the place of the leader's sweep in the queue for a latch.
+	sweeps bool
 }
 
 // size returns the bytes of the body, whether it has come or is only offered.

@@ -11,15 +11,16 @@ const (
 	lifetimeBytes   = 8
 )
 
-// grows reports whether a write leaves its shard with more to store.
+// grows reports whether a write leaves its shard with more to store, once it has been swept.
 func grows(e *eval.Effects) bool {
+	added := e.AddedBytes - e.ExcusedBytes
 	switch {
 	case e.AddedKeys < 0:
-		return e.AddedBytes > -e.AddedKeys*deletedKeyBytes
+		return added > -e.AddedKeys*deletedKeyBytes
 	case e.AddedKeys == 0 && e.NextExpiry != 0:
-		return e.AddedBytes > lifetimeBytes
+		return added > lifetimeBytes
 	}
-	return e.AddedBytes > 0
+	return added > 0
 }
 
 // lacksSpace reports whether the shard must not grow. One full member is enough,
@@ -53,12 +54,22 @@ func (h *Host) CheckpointSoon() {
 	}
 }
 
-// refusesGrowth takes back a write that was just evaluated, if there is no space for it.
+// refusesGrowth takes back a write that was just evaluated, if there is no space for it,
+// or if the sweep must first catch up.
 func (l *leader) refusesGrowth(q *request, call *eval.Call) bool {
-	if !grows(&call.Effects) || !l.lacksSpace() {
+	if call.AddedBytes <= 0 {
+		return false
+	}
+	full, status := l.lacksSpace(), wire.Full
+	switch {
+	case full && grows(&call.Effects):
+	case !l.debtLimit(full).Admits(int(l.sweep.debt), int(call.AddedBytes)):
+		status = wire.Busy
+		l.r.host.sweepSoon()
+	default:
 		return false
 	}
 	call.Tx.Rollback(0)
-	l.r.refuse(q, wire.Full)
+	l.r.refuse(q, status)
 	return true
 }

@@ -3,114 +3,187 @@ package replica
 import (
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
-	"github.com/spotkv/spotkv/internal/base/rows"
-	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
-// Expired keys read as missing at once. Sweeping only frees their space, so it
-// goes one shard at a time, slowly unless it finds many. Each step may
-// be an entry, which costs as many packets as a write, so steps are large and rare.
+// Expired keys and deleted collections read as missing at once. The sweep frees their
+// space. This file decides when it takes a step, and sweepsteps.go takes it.
+//
+// A shard that may hold garbage runs up a debt as it grows, and the sweep pays that off
+// by going over sweepRatio times as many bytes. So a pass ends before the shard has grown
+// by more than a fraction, at any rate of writes: those that outrun the sweep are refused.
+
 const (
-	sweepKeys     = 512
-	sweepInterval = 400 * time.Millisecond
-	// sweepRest is the least time between two passes over one shard.
+	sweepRatio = 4
+	// sweepRows is the size of a step. It may be an entry, which costs as many packets as a write.
+	sweepRows = 512
+	// A step that removes richRows or richBytes suggests that there is more.
+	richRows  = sweepRows / 4
+	richBytes = 128 << 10
+	// sweepRest is the least time between two passes over a shard, unless it is in debt.
 	sweepRest = 5 * time.Second
+	// maxSweeps is how many of a node's steps may be under way, on its light workers.
+	maxSweeps = 4
 )
 
-// sweep is a leader's pass over its shard.
+// pace is how much a shard's next step presses.
+type pace uint8
+
+const (
+	// resting has nothing to do.
+	resting pace = iota
+	// slow looks for expired keys, of which there may be few.
+	slow
+	// quick has garbage at hand, or needs the space.
+	quick
+	// owed is in debt.
+	owed
+	paces
+)
+
+// interval returns the least time between two of a node's steps at a pace.
+func (p pace) interval() time.Duration {
+	return [paces]time.Duration{slow: 400 * time.Millisecond, quick: tickInterval}[p]
+}
+
+// sweep is a leader's work on its shard's garbage.
 type sweep struct {
-	// from is the row to go on from, or nil between passes.
+	// from is the row at which the pass over the keys goes on, or nil between passes.
 	from []byte
 	// nextExpiry is the earliest seen or written since the pass began.
 	nextExpiry cluster.Millis
-	finished   time.Duration
-	// running means that a step is with a worker.
+	// A leader's first pass is partial: it begins anywhere, or frequent elections
+	// would keep the sweep from the end of a large shard.
+	begun, partial bool
+	// queueFrom is the same as from, for the queue of deleted collections.
+	// Queued means that some have joined it since the last pass over it began. Until
+	// queueSeen is set, it may hold what an earlier leader left.
+	queueFrom         []byte
+	queued, queueSeen bool
+
+	// found is the garbage that the last search found and that is still there. It is from
+	// the queue if inQueue is set, and the last of its pass over the keys if endsPass is.
+	found             []eval.Garbage
+	inQueue, endsPass bool
+	// rich means that the last look at the keys found much.
+	rich bool
+	// debt is the bytes of growth that no step has paid for.
+	debt int64
+
+	// stepped is when the last step began, and finished when the last pass ended.
+	stepped, finished time.Duration
+	// running means that a step is with a worker, or waits for a latch.
 	running bool
 }
 
-func (l *leader) sweepDue() bool {
-	if !l.takesOwnWrites() {
-		return false
-	}
-	expired := l.tip.NextExpiry != 0 && l.tip.NextExpiry <= l.r.host.time
-	return l.sweep.from != nil || (expired && l.r.now()-l.sweep.finished >= sweepRest)
+// queuePending reports whether the queue of deleted collections is still to be looked at.
+func (l *leader) queuePending() bool {
+	s := &l.sweep
+	return s.queueFrom != nil || s.queued || (!s.queueSeen && l.tip.Bytes > 0)
 }
 
-// sweepTask is one step of a pass, as a job.
-type sweepTask struct {
-	leader  *leader
-	from    []byte
-	since   int
-	written rows.Footprint
+// keysPending is the same for the keys.
+func (l *leader) keysPending() bool {
+	return l.sweep.from != nil || (l.tip.NextExpiry != 0 && l.tip.NextExpiry <= max(l.tip.Time, l.r.host.time))
 }
 
-func (l *leader) sweepSome() {
-	if l.sweep.from == nil {
-		l.sweep = sweep{from: l.r.span.Lo}
-	}
-	l.sweep.running = true
-	l.r.offload(&l.jobs, &sweepTask{leader: l, from: l.sweep.from}, eval.Light)
+// mayHoldGarbage reports whether the leader has a reason to think so.
+func (l *leader) mayHoldGarbage() bool {
+	s := &l.sweep
+	return len(s.found) > 0 || s.queueFrom != nil || s.queued || l.keysPending()
 }
 
-func (t *sweepTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
-	l := t.leader
-	if l.sweep.running = l.takesOwnWrites(); !l.sweep.running {
-		return nil, false
-	}
-	l.prepareWrite(call)
-	call.Lane = eval.Large // a step bounds itself
-	t.since = l.watch()
-	return l.unappliedRows(), true
+func (l *leader) inDebt() bool { return l.sweep.debt > l.debtAllowance() }
+
+// debtAllowance is the debt that a shard may leave to the sweep's own pace. Together,
+// those of a node's replicas are at most a checkpoint's worth.
+func (l *leader) debtAllowance() int64 {
+	h := l.r.host
+	return int64(h.Memory.Checkpoint / max(len(h.ordered), 16))
 }
 
-func (t *sweepTask) evaluate(e eval.Evaluator, call *eval.Call) {
-	t.from = e.Sweep(call, t.from, sweepKeys)
-	t.written = call.Tx.Written()
+// debtLimit is the debt at which writes that add bytes are refused. Large ones are at half
+// of it, which is above the allowance, so no write waits for a sweep that takes its time.
+func (l *leader) debtLimit(full bool) budget.Limit {
+	if full {
+		return budget.Limit(2*l.debtAllowance() + 2)
+	}
+	return budget.Limit(l.r.host.Memory.Checkpoint)
 }
 
-// finish keeps a step unless a key that it removes has changed. Those that it
-// leaves may have: every write lowers nextExpiry for itself.
-func (t *sweepTask) finish(call *eval.Call) {
-	l, h := t.leader, t.leader.r.host
-	l.sweep.running = false
-	if l.conflict(t.since, &t.written) != nil || !l.takesOwnWrites() {
-		return
+// noteForSweep takes in what a write or a removal has done.
+func (l *leader) noteForSweep(e *eval.Effects) {
+	s := &l.sweep
+	s.nextExpiry = cluster.Earliest(s.nextExpiry, e.NextExpiry)
+	s.queued = s.queued || e.Dead
+	s.queueSeen = s.queueSeen || l.tip.Bytes == e.AddedBytes // the shard was empty
+	if l.mayHoldGarbage() {
+		s.debt = max(s.debt+e.AddedBytes, 0)
 	}
-	l.addChanges(call)
-	if l.sweep.from = t.from; t.from == nil {
-		l.tip.NextExpiry, l.sweep.finished = l.sweep.nextExpiry, l.r.now()
-		l.batch = entry.AppendSwept(l.batch, l.tip.NextExpiry)
-	}
-	l.proposeIfFull()
-	if len(call.Tx.Changes()) >= sweepKeys/4 {
-		h.nextSweep = min(h.nextSweep, h.now+tickInterval)
+	if e.Dead || l.inDebt() {
+		l.r.host.sweepSoon()
 	}
 }
 
-func (t *sweepTask) fail() {
-	t.leader.conflict(t.since, &t.written) // to end the watch
-	t.leader.sweep.running = false
-	t.leader.r.host.sweepAt++ // or the other shards would never get a turn
+func (h *Host) sweepSoon() { h.nextSweep = min(h.nextSweep, h.now+tickInterval) }
+
+// pay counts bytes that a step has gone over.
+func (s *sweep) pay(bytes int64) { s.debt = max(s.debt-bytes/sweepRatio, 0) }
+
+func (l *leader) sweepPace() pace {
+	switch s := &l.sweep; {
+	case !l.mayWrite():
+		return resting
+	case l.inDebt():
+		return owed
+	case len(s.found) > 0 || l.queuePending():
+		return quick
+	case !l.keysPending() || (s.from == nil && l.r.now()-s.finished < sweepRest):
+		return resting
+	case s.rich || l.lacksSpace():
+		return quick
+	}
+	return slow
 }
 
-func (*sweepTask) cancel()   {}
-func (*sweepTask) size() int { return 0 }
-
-// tickSweep sweeps the first shard that is due, going round in turn.
+// tickSweep starts a step at each pace whose turn it is, for the shard that has waited longest.
 func (h *Host) tickSweep() {
-	h.nextSweep = h.now + slowInterval
-	for range h.ordered {
-		h.sweepAt %= len(h.ordered)
-		if l := h.ordered[h.sweepAt].leader; l != nil && l.sweep.running {
-			h.nextSweep = h.now + sweepInterval
-			return
-		} else if l != nil && l.sweepDue() {
-			h.nextSweep = h.now + sweepInterval
-			l.sweepSome()
-			return
+	var first [paces]*leader
+	running := 0
+	for _, r := range h.ordered {
+		if l := r.leader; l != nil && l.sweep.running {
+			running++
+		} else if l != nil {
+			if p := l.sweepPace(); first[p] == nil || l.sweep.stepped < first[p].sweep.stepped {
+				first[p] = l
+			}
 		}
-		h.sweepAt++
 	}
+	h.nextSweep = h.now + slowInterval // or when a step ends
+	for p := owed; p > resting && running < maxSweeps; p-- {
+		l := first[p]
+		if l == nil {
+			continue
+		}
+		if h.now >= h.sweepTurns[p] {
+			l.sweep.stepped, h.sweepTurns[p] = h.now, h.now+p.interval()
+			if l.hasRoomToSweep(p) {
+				l.startStep()
+				running++
+			} else {
+				h.sweepTurns[p] += tickInterval
+			}
+		}
+		h.nextSweep = min(h.nextSweep, h.sweepTurns[p])
+	}
+}
+
+// hasRoomToSweep leaves half of the memory for the log to clients, unless they wait for the sweep.
+func (l *leader) hasRoomToSweep(p pace) bool {
+	if p == owed {
+		return l.hasRoom(0)
+	}
+	return l.hasRoom(budget.SmallBytes + 1)
 }

@@ -147,7 +147,7 @@ func (l *leader) prepareWrite(call *eval.Call) {
 
 func (r *Replica) prepareCall(call *eval.Call, at *ledger, now cluster.Millis) {
 	call.Span, call.Now, call.Keys, call.Due = r.span, max(at.Time, now), at.Keys, at.NextExpiry
-	call.Clock = &r.clock
+	call.Clock, call.Format = &r.clock, r.host.Format
 }
 
 // inlineCall returns the event loop's one call, cleared.
@@ -189,7 +189,7 @@ func (l *leader) addChanges(call *eval.Call) {
 	l.noteChanges(call.Tx.Changes())
 	l.tip.addTotals(call.Effects)
 	l.r.host.resized.Note(l.r.shard, call.Resized)
-	l.sweep.nextExpiry = cluster.Earliest(l.sweep.nextExpiry, call.NextExpiry)
+	l.noteForSweep(&call.Effects)
 	l.batch = entry.AppendTotals(l.batch, &call.Effects)
 	l.batchBytes += call.Tx.Size()
 }
@@ -263,9 +263,12 @@ func (l *leader) retireProposed() {
 	}
 }
 
-func (l *leader) takesOwnWrites() bool {
-	return l.tip != nil && !l.transfer.pausing() && l.parking == 0 && !l.config().Parked() && l.hasRoom(0)
+// mayWrite reports whether the leader may add entries of its own, memory aside.
+func (l *leader) mayWrite() bool {
+	return l.tip != nil && !l.transfer.pausing() && l.parking == 0 && !l.config().Parked()
 }
+
+func (l *leader) takesOwnWrites() bool { return l.mayWrite() && l.hasRoom(0) }
 
 // takeBuffer lends memory for an entry, so that a quiet leader holds none.
 func (h *Host) takeBuffer() []byte {

@@ -17,7 +17,7 @@ func allStories() []func(*stage) {
 		(*stage).retryElsewhere, (*stage).renewAcrossExpiry, (*stage).setClocksBack, (*stage).partitionForLong,
 		(*stage).restartBetweenRivals, (*stage).cutPowerInMove, (*stage).losePoolAndOne, (*stage).serveAroundCut,
 		(*stage).rollBackBesideStaleWitness, (*stage).rollBackAfterSecondParking,
-		(*stage).carryLargeValue, (*stage).cutAtRandom, (*stage).fillDisks, (*stage).slowLeader, (*stage).slowEverywhere,
+		(*stage).carryLargeValue, (*stage).cutAtRandom, (*stage).fillDisks, (*stage).churnAtRandom, (*stage).slowLeader, (*stage).slowEverywhere,
 		(*stage).expireUnderOverload, (*stage).wakeToALifetime, (*stage).slewLeaderClock, (*stage).cutOffFastVoters,
 	}, voiceStories()...)
 }

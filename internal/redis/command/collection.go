@@ -1,9 +1,7 @@
 package command
 
 import (
-	"bytes"
 	"encoding/binary"
-	"math"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -32,10 +30,6 @@ const (
 const (
 	// inlineBytes is the most that the values keep in the key's row.
 	inlineBytes = 1024
-	// eagerRows and eagerBytes bound what is deleted along with a key. A larger
-	// collection is left to Sweep, so that no DEL or SET is slow.
-	eagerRows  = 256
-	eagerBytes = 1 << 20
 
 	// idLen is the length of an ownerID, and partOffset where a part's own names start.
 	idLen      = 12
@@ -299,33 +293,4 @@ func (c *collection) copyRows() {
 	for _, row := range copies {
 		x.put(row.Key, row.Value, 0)
 	}
-}
-
-// discard gets rid of the rows of a collection that has lost its key.
-func (x *request) discard(hash uint64, s *shape) {
-	switch n := s.allRows(); {
-	case n == 0:
-	case n <= eagerRows && s.bytes <= eagerBytes:
-		x.deleteRows(hash, s.id, math.MaxInt)
-	default:
-		x.putHead(&head{hash: hash, class: garbageRows, name: s.id[:], record: record{expiry: max(x.Now, 1)}})
-	}
-}
-
-// deleteRows deletes some rows of a collection, and reports whether that was all.
-func (x *request) deleteRows(hash uint64, id ownerID, limit int) (done bool) {
-	var keys [][]byte
-	var sizes []int
-	done = true
-	x.Tx.Scan(id.span(hash, 0, parts), func(key, value []byte) bool {
-		if done = limit > 0; done {
-			keys, sizes = append(keys, bytes.Clone(key)), append(sizes, len(key)+len(value))
-			limit -= 1 + len(value)/(eagerBytes/eagerRows)
-		}
-		return done
-	})
-	for i, key := range keys {
-		x.delete(key, sizes[i])
-	}
-	return done
 }

@@ -63,8 +63,12 @@ func selectDB(x *request, args Args) error {
 // first is kept in one row, which a shard has only while it has such keys.
 var countsName = []byte{0}
 
+func (x *request) countsHead() head {
+	return head{hash: rowHash(x.Span.Lo), class: sharedRows, name: countsName}
+}
+
 func (x *request) loadCounts() (h head, counts [Databases]int64) {
-	h = head{hash: rowHash(x.Span.Lo), class: sharedRows, name: countsName}
+	h = x.countsHead()
 	_ = x.read(&h) // a row that cannot be read counts nothing
 	r := codec.NewReader(h.payload)
 	for db := range counts {

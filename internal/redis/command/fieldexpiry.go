@@ -8,7 +8,7 @@ import (
 )
 
 // This file has the commands that make a hash's fields expire. An expired field
-// reads as absent at once, and Sweep removes it later.
+// reads as absent at once, and the sweep removes it later.
 
 const errNumFields resp.Error = "ERR numfields should be greater than 0 and match the provided number of fields"
 
@@ -225,21 +225,4 @@ func hsetex(x *request, args Args) error {
 		}
 		return x.integer(1)
 	})
-}
-
-// sweepFields removes some of a hash's expired fields, and reports whether that was
-// all. No reader can tell, so the key keeps its stamp.
-func (x *request) sweepFields(h *head) (done bool) {
-	c := x.collectionOf(h, hashKind)
-	stop := x.work + 4*eagerRows
-	for _, item := range c.slice(0, min(c.lapsed, eagerRows/2), false) {
-		if x.work < stop {
-			c.drop(item[scoreLen:])
-		}
-	}
-	if c.pack() != nil || !c.changed {
-		return true
-	}
-	x.putHead(&c.head)
-	return c.lapsed == 0
 }

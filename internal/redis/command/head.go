@@ -19,7 +19,7 @@ const (
 	// Only so do all of a tag's heads come before its members.
 	sharedRows  class = 2
 	scriptRows        = sharedRows
-	garbageRows class = 3 // an expired head, named by the ownerID of rows that are still to go
+	garbageRows class = 3 // a head that stands for a deleted collection's rows; see sweep.go
 	memberRows  class = 4 // part of a collection, named by its ownerID and more
 
 	nameOffset = cluster.RowPrefixLen + 1
@@ -122,7 +122,7 @@ func (h *head) fieldTimes(rec *record) (due, end cluster.Millis) {
 	return s.due, s.end
 }
 
-// nextExpiry is when Sweep will next have something to do about a head, or zero.
+// nextExpiry is when the sweep will next have something to do about a head, or zero.
 func (h *head) nextExpiry() cluster.Millis {
 	due, _ := h.fieldTimes(&h.record)
 	return cluster.Earliest(h.expiry, due)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -116,7 +117,8 @@ func lrange(x *request, c *collection, lo, hi int) error {
 }
 
 func ltrim(x *request, c *collection, lo, hi int) error {
-	if kept := hi - lo; c.ordered()-kept > max(eagerRows, kept) {
+	// What stays must fit in one write, by the average size of an element.
+	if n, kept := c.ordered(), hi-lo; n-kept > max(eagerRows, kept) && kept*(c.bytes/n) < eval.MaxChangeBytes/2 {
 		// Writing what stays is cheaper, and leaves the rest to the sweep.
 		elements := c.slice(lo, hi, false)
 		c.clear()

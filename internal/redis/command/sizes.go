@@ -20,5 +20,8 @@ func (x *request) noteResize(h *head, size int) {
 // ownedBytes is the size of a key's rows beside its head.
 func (rec *record) ownedBytes() int64 {
 	s, _ := rec.decodeShape()
-	return int64(s.bytes + s.allRows()*memberOffset)
+	return s.rowBytes()
 }
+
+// rowBytes is the size of a collection's rows, within a few bytes for each node.
+func (s *shape) rowBytes() int64 { return int64(s.bytes + s.allRows()*memberOffset) }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
-	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -76,7 +75,30 @@ func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []by
 	return next
 }
 
-// detach copies what purge needs, so that a head outlives its visit.
+// flushStep is "_flush from [all]", for this database or for all. It replies with
+// where to go on, or an empty string.
+func flushStep(x *request, args Args) error {
+	x.deleteNote()
+	if len(args) == 2 && x.storedKeys()[x.db].Keys == 0 {
+		return x.bulk(nil)
+	}
+	var keys []head
+	next := x.walk(args[1], x.Span.Hi, stepKeys, func(h *head) {
+		if h.class == keyRows && h.stored.kind != absent && (h.db == x.db || len(args) > 2) {
+			keys = append(keys, h.detach())
+		}
+	})
+	stop := x.work + stepKeys
+	for i := range keys {
+		if x.work >= stop || x.Tx.Size() > scanBytes {
+			return x.bulk(keys[i].appendKey(nil))
+		}
+		x.remove(&keys[i])
+	}
+	return x.bulk(next)
+}
+
+// detach copies what remove needs, so that a head outlives its visit.
 func (h *head) detach() head {
 	c := *h
 	c.name, c.stored.payload = bytes.Clone(h.name), nil
@@ -85,63 +107,6 @@ func (h *head) detach() head {
 	}
 	c.payload = c.stored.payload
 	return c
-}
-
-// purge walks a step, and gives the heads that it chooses to remove, which reports
-// whether it is done with them. It deletes about limit rows at most.
-func (x *request) purge(from []byte, limit int, choose, remove func(*head) bool) (next []byte) {
-	var chosen []head
-	next = x.walk(from, x.Span.Hi, limit, func(h *head) {
-		if choose(h) {
-			chosen = append(chosen, h.detach())
-		}
-	})
-	stop := x.work + max(limit, eagerRows)
-	for i := range chosen {
-		if h := &chosen[i]; x.work >= stop || x.Tx.Size() > scanBytes || !remove(h) {
-			return h.appendKey(nil)
-		}
-	}
-	return next
-}
-
-// Sweep implements eval.Evaluator.
-func (e *Evaluator) Sweep(c *eval.Call, from []byte, limit int) (next []byte) {
-	x := e.begin(c)
-	return x.purge(from, limit, func(h *head) bool {
-		// What has expired leaves the record empty, which only a marker's is otherwise.
-		if (!h.exists() && h.expiry == 0) || x.expired(h.nextExpiry()) {
-			return true
-		}
-		x.NextExpiry = cluster.Earliest(x.NextExpiry, h.nextExpiry())
-		return false
-	}, x.sweepHead)
-}
-
-func (x *request) sweepHead(h *head) (done bool) {
-	if h.exists() {
-		return x.sweepFields(h)
-	}
-	if h.class == garbageRows && len(h.name) == idLen && !x.deleteRows(h.hash, ownerID(h.name), eagerRows) {
-		return false
-	}
-	x.remove(h)
-	return true
-}
-
-// flushStep is "_flush from [all]", for this database or for all. It replies with
-// where to go on, or an empty string.
-func flushStep(x *request, args Args) error {
-	x.deleteNote()
-	if len(args) == 2 && x.storedKeys()[x.db].Keys == 0 {
-		return x.bulk(nil)
-	}
-	return x.bulk(x.purge(args[1], stepKeys, func(h *head) bool {
-		return h.class == keyRows && h.stored.kind != absent && (h.db == x.db || len(args) > 2)
-	}, func(h *head) bool {
-		x.remove(h)
-		return true
-	}))
 }
 
 // scanStep is "_scan from options...". It replies with where to go on, or an empty

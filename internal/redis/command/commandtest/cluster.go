@@ -20,8 +20,9 @@ type Shard struct {
 	Rows        *rows.Layer
 	Span        rows.Span
 	Keys, Bytes int64
-	// Start is given to every request.
-	Start cluster.Millis
+	// Start and Format are given to every request.
+	Start  cluster.Millis
+	Format cluster.Format
 	// Last is what the latest request did.
 	Last eval.Call
 
@@ -33,12 +34,12 @@ type Shard struct {
 
 // NewShard returns an empty shard.
 func NewShard(spec cluster.Spec, id cluster.ShardID) *Shard {
-	return &Shard{Rows: rows.NewLayer(), Span: spec.Span(id), evaluator: command.NewEvaluator(script.New)}
+	return &Shard{Rows: rows.NewLayer(), Span: spec.Span(id), Format: cluster.BuildFormats.Newest, evaluator: command.NewEvaluator(script.New)}
 }
 
 func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call {
 	s.stamp++
-	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Now: now, Clock: &s.clock, Start: s.Start, Stamp: s.stamp, Keys: s.Keys, Due: s.due, Lane: lane}
+	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Format: s.Format, Now: now, Clock: &s.clock, Start: s.Start, Stamp: s.stamp, Keys: s.Keys, Due: s.due, Lane: lane}
 	s.Last.Tx.Begin(rows.Overlay{Top: s.Rows, Base: rows.Empty{}})
 	return &s.Last
 }
@@ -62,10 +63,18 @@ func (s *Shard) Evaluate(now cluster.Millis, write bool, body []byte) []byte {
 	}
 }
 
-// Sweep runs one step of a sweep.
+// Sweep looks at some keys, and removes all the garbage among them. It returns where to
+// go on, or nil at the end. Last.NextExpiry is then the earliest that it has seen or written.
 func (s *Shard) Sweep(now cluster.Millis, from []byte, limit int) []byte {
-	defer s.end()
-	return s.evaluator.Sweep(s.begin(now, true, eval.Large), from, limit)
+	found := s.evaluator.FindGarbage(s.begin(now, true, eval.Large), eval.Search{From: from}, limit)
+	next := s.Last.NextExpiry
+	for left := found.Garbage; len(left) > 0; {
+		left = s.evaluator.RemoveGarbage(s.begin(now, true, eval.Large), left, limit)
+		s.end()
+		next = cluster.Earliest(next, s.Last.NextExpiry)
+	}
+	s.Last.NextExpiry = next
+	return found.Next
 }
 
 // Cluster has a dispatcher's methods. As with a real one, calls that are in

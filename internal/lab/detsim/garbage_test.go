@@ -1,0 +1,150 @@
+package detsim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// onOneShard plays a story once, on a cluster of one shard, and then requires that nothing has leaked.
+func onOneShard(t *testing.T, play func(*stage)) {
+	t.Parallel()
+	inFleet(t, 1, 6, 1, 1, func(w *world) {
+		w.found()
+		w.setup.profile = scripted
+		w.startTraffic()
+		w.pass(10 * time.Second) // for the cluster to reach its format
+		w.tell(func(s *stage) {
+			s.rest()
+			play(s)
+		})
+		w.heal()
+		w.awaitAnswers()
+		w.awaitNoRows()
+	})
+}
+
+func (s *stage) mustRun(words ...string) {
+	if _, err := s.awaitWrite(s.shard, 0, words); err != nil {
+		fail("a write failed", "%.40q: %v", words[:2], err)
+	}
+}
+
+// numbered returns a command with n copies of some words, where # is their number.
+func numbered(start string, n int, words ...string) []string {
+	all := strings.Fields(start)
+	for i := range n {
+		for _, word := range words {
+			all = append(all, strings.Replace(word, "#", strconv.Itoa(i), 1))
+		}
+	}
+	return all
+}
+
+// addKeys gives the shard so many keys that a pass at the slow pace takes over ten seconds.
+func (s *stage) addKeys() { s.mustRun(numbered("MSET", 15_000, "{t}#", "")...) }
+
+func TestBoundedLiveDataMeansBoundedStoredBytes(t *testing.T) {
+	all := churns()
+	for _, db := range []command.DB{0, 1} {
+		t.Run(fmt.Sprint("database ", db), func(t *testing.T) {
+			onOneShard(t, func(s *stage) {
+				for _, name := range slices.Sorted(maps.Keys(all)) {
+					t.Log(name)
+					s.churn(all[name], db)
+					s.awaitHealth("after a story", healTime)
+					s.awaitNoRows()
+					s.lead = s.leader(s.shard)
+				}
+			})
+		})
+	}
+}
+
+func TestWritersThatOutrunTheSweepWaitForIt(t *testing.T) {
+	onOneShard(t, func(s *stage) {
+		s.addKeys()
+		// A pass now takes 3 s, in which these writers could add ten times the live data.
+		s.workTime = 200 * time.Millisecond
+		before, value, stopped, saved := s.storedBytes(s.lead, s.shard), strings.Repeat("v", 16<<10), false, 0
+		var write func(resp.Value, error)
+		write = func(_ resp.Value, err error) {
+			if err == nil {
+				saved++
+			}
+			if s.traffic.clock++; !stopped {
+				s.sendWrite(s.shard, 0, [][]string{{"SET", fmt.Sprint("{t}new", s.traffic.clock), value, "PX", "1"}}, write)
+			}
+		}
+		for range 12 {
+			write(resp.Value{}, router.ErrNotApplied)
+		}
+		for range 20 {
+			s.pass(500 * time.Millisecond)
+			if stored := s.storedBytes(s.lead, s.shard); stored > 3*before {
+				fail(outgrown, "from %d bytes to %d", before, stored)
+			}
+		}
+		if stopped, s.workTime = true, 0; saved < 12 {
+			t.Errorf("only %d writes were taken", saved)
+		}
+		s.pass(2 * hold)
+	})
+}
+
+func TestADeletedCollectionIsFreedWithoutAWalkOverTheKeys(t *testing.T) {
+	for _, crash := range []bool{false, true} {
+		t.Run(fmt.Sprint("its leader crashes: ", crash), func(t *testing.T) {
+			onOneShard(t, func(s *stage) {
+				s.addKeys()
+				before := s.storedBytes(s.lead, s.shard)
+				s.mustRun(numbered("SADD {t}set", 5000, "#")...)
+				if s.mustRun("DEL", "{t}set"); crash {
+					s.restartNow(s.lead)
+				}
+				s.pass(4 * time.Second)
+				if left := s.storedBytes(s.followers[0], s.shard) - before; left > 0 {
+					t.Errorf("%d bytes are left", left)
+				}
+			})
+		})
+	}
+}
+
+func TestAFullMachineTakesATrimAndThenHasRoom(t *testing.T) {
+	onOneShard(t, func(s *stage) {
+		s.addKeys()
+		s.mustRun(numbered("RPUSH {t}queue", 1000, strings.Repeat("j", 400))...)
+		for _, m := range s.running() {
+			m.facts.Capacity = s.storedBytes(s.followers[0], s.shard)
+			s.restartNow(m)
+			s.pass(time.Second)
+		}
+		if _, err := s.grow(); err == nil || !slices.ContainsFunc(s.running(), func(m *machine) bool { return m.node.Self().Full }) {
+			t.Fatal("no machine is full")
+		}
+		s.mustRun("LTRIM", "{t}queue", "0", "99")
+		s.mustGrow("writes stay refused after a trim", 3*time.Second)
+	})
+}
+
+func TestAnIdleLeaderSweepsNothing(t *testing.T) {
+	onOneShard(t, func(s *stage) {
+		s.mustRun("SET", "{t}later", "v", "EX", "3600")
+		s.mustRun("SET", "{t}soon", "v", "PX", "1")
+		s.pass(15 * time.Second)
+		const jobs = "state: evaluation by a worker"
+		before, applied := s.reached[jobs], s.furthestApplied()
+		if s.pass(20 * time.Second); s.reached[jobs] != before || s.furthestApplied() != applied {
+			t.Errorf("%d jobs and %d entries", s.reached[jobs]-before, s.furthestApplied()-applied)
+		}
+	})
+}

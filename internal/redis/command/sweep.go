@@ -1,0 +1,197 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+// This file finds and removes garbage: rows that no request can see any more. The
+// leader decides when (replica/sweep.go).
+//
+// A large collection that is deleted leaves a head of garbageRows, named by its ownerID
+// and then its hash. All those lie at the shard's first hash, as a queue. Before
+// cluster.Format2 the name is only the ownerID, and the head lies at the collection's own
+// hash, where it is found as an expired key is.
+
+const (
+	// eagerRows and eagerBytes bound what is deleted along with a key. A larger
+	// collection is left to the sweep, so that no DEL or SET is slow.
+	eagerRows  = 256
+	eagerBytes = 1 << 20
+	// sweptBytes of a row count as one more row in a step's limit.
+	sweptBytes = 2 << 10
+	// sweptFields is the most fields with rows that a step removes. Each takes two reads from the disk.
+	sweptFields = 128
+
+	queuedNameLen = idLen + 8
+)
+
+// discard gets rid of the rows of a collection that has lost its key.
+func (x *request) discard(hash uint64, s *shape) {
+	if s.allRows() == 0 {
+		return
+	}
+	before := x.AddedBytes
+	// A small collection may still lie among too many rows that were deleted earlier.
+	if s.allRows() <= eagerRows && s.bytes <= eagerBytes && x.deleteRows(s.id.span(hash, 0, parts), lightWork) == nil {
+		return
+	}
+	h := head{hash: hash, class: garbageRows, name: s.id[:], record: record{expiry: max(x.Now, 1)}}
+	if x.Format >= cluster.Format2 {
+		h = head{hash: rowHash(x.Span.Lo), class: garbageRows, name: binary.BigEndian.AppendUint64(s.id[:], hash)}
+		x.Dead = true
+	}
+	x.putHead(&h)
+	x.ExcusedBytes += s.rowBytes() + x.AddedBytes - before
+}
+
+// deleteRows deletes about limit of a span's rows. It returns the row to go on from, or nil if that was all.
+func (x *request) deleteRows(span rows.Span, limit int) (rest []byte) {
+	var keys [][]byte
+	var sizes []int
+	deletions := 0
+	x.Tx.ScanAll(span, func(key, value []byte) bool {
+		switch size := len(key) + len(value); {
+		case limit <= deletions/deletionsPerWork:
+			rest = bytes.Clone(key)
+		case value == nil:
+			deletions++
+		default:
+			keys, sizes = append(keys, bytes.Clone(key)), append(sizes, size)
+			limit -= 1 + size/sweptBytes
+		}
+		return rest == nil
+	})
+	x.work += deletions / deletionsPerWork
+	for i, key := range keys {
+		x.delete(key, sizes[i])
+	}
+	return rest
+}
+
+// removal adapts a command that only removes members. It may still add bytes, as
+// when a longer member becomes the first of a node, but a full machine must take it.
+func removal(run func(*request, Args) error) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		before := x.AddedBytes - x.ExcusedBytes
+		err := run(x, args)
+		x.ExcusedBytes = max(x.ExcusedBytes, x.AddedBytes-before)
+		return err
+	}
+}
+
+// gone reports whether a stored head is no key and no marker. What has expired has an empty record.
+func (h *head) gone() bool { return !h.exists() && h.expiry == 0 }
+
+// FindGarbage implements eval.Evaluator.
+func (e *Evaluator) FindGarbage(c *eval.Call, s eval.Search, limit int) (f eval.Findings) {
+	x := e.begin(c)
+	from, to := s.From, x.Span.Hi
+	if first := rowHash(x.Span.Lo); s.Dead {
+		if to = appendRowKey(nil, first, garbageRows+1, nil); len(from) == 0 {
+			from = appendRowKey(nil, first, garbageRows, nil)
+		}
+	}
+	f.Next = x.walk(from, to, limit, func(h *head) {
+		x.work += h.size / sweptBytes
+		if h.gone() || x.expired(h.nextExpiry()) {
+			f.Garbage = append(f.Garbage, eval.Garbage{Row: h.appendKey(nil), Shared: x.sharedWith(h)})
+		} else {
+			f.KeptBytes += int64(h.size)
+			x.NextExpiry = cluster.Earliest(x.NextExpiry, h.nextExpiry())
+		}
+	})
+	return f
+}
+
+// sharedWith returns the row of counts if sweeping a head changes that, and otherwise nil.
+func (x *request) sharedWith(h *head) []byte {
+	if h.db == 0 || !h.gone() {
+		return nil
+	}
+	counts := x.countsHead()
+	return counts.appendKey(nil)
+}
+
+// RemoveGarbage implements eval.Evaluator. What it has begun comes last in what is left.
+func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (left []eval.Garbage) {
+	s := sweeper{x: e.begin(c), limit: limit, fields: sweptFields}
+	for len(all) > 0 && s.room() > 0 && s.fields > 0 {
+		g := all[0]
+		if all = all[1:]; !s.remove(&g) {
+			left = append(left, g)
+		}
+	}
+	return slices.Concat(all, left)
+}
+
+// sweeper is one step of removal.
+type sweeper struct {
+	x *request
+	// limit is the rows that the step may delete, and fields is how many of those it still may.
+	limit, fields int
+}
+
+// room returns how many more rows may go. A row takes a read or two beside its deletion.
+func (s *sweeper) room() int {
+	x := s.x
+	return s.limit - max(len(x.Tx.Changes())-int(x.AddedBytes/sweptBytes), x.work/4)
+}
+
+// remove reports whether it is done with some garbage. A write may have come since that was found.
+func (s *sweeper) remove(g *eval.Garbage) (done bool) {
+	x, h := s.x, parseHead(g.Row)
+	if x.read(&h) != nil || h.size == 0 {
+		return true
+	}
+	switch {
+	case !h.gone():
+		return !h.exists() || s.removeFields(&h)
+	case h.db != 0 && g.Shared == nil:
+		g.Shared = x.sharedWith(&h) // the last of its fields has expired meanwhile
+		return false
+	case h.class == garbageRows && len(h.name) >= idLen:
+		hash := h.hash
+		if len(h.name) == queuedNameLen {
+			hash = binary.BigEndian.Uint64(h.name[idLen:])
+		}
+		span := ownerID(h.name).span(hash, 0, parts)
+		if g.Rest != nil {
+			span.Lo = g.Rest
+		}
+		if g.Rest = x.deleteRows(span, s.room()); g.Rest != nil {
+			return false
+		}
+	}
+	x.remove(&h)
+	return true
+}
+
+// removeFields removes some of a hash's expired fields, and reports whether that was
+// all. No reader can tell, so the key keeps its stamp.
+func (s *sweeper) removeFields(h *head) (done bool) {
+	if due, _ := h.fieldTimes(&h.record); !s.x.expired(due) {
+		return true
+	}
+	before := s.x.mark()
+	c := s.x.collectionOf(h, hashKind)
+	for i, item := range c.slice(0, min(c.lapsed, s.fields), false) {
+		if i > 0 && s.room() <= 0 {
+			break
+		}
+		if c.drop(item[scoreLen:]); c.allRows() > 0 {
+			s.fields--
+		}
+	}
+	if c.pack() != nil || !c.changed {
+		s.x.undo(before)
+		return true
+	}
+	s.x.putHead(&c.head)
+	return c.lapsed == 0
+}
