@@ -52,7 +52,8 @@ Three more ways round it turned up while writing the tests:
   the last one is a lower bound that needs no new format. A newcomer has no log, and asks its peers. Both are capped by the median of those heard,
   or a majority's jump would come back from a disk after it had been mended.
 - **A long partition.** The small side gave up the rest after a minute and forgot them after ten, and was then a majority of its table. A restart
-  forgot them at once. Now it keeps them until most of the table answers. Machines that left after a notice are forgotten as before.
+  forgot them at once. Now it keeps them until most of the table answers. Machines that left after a notice are forgotten after ten minutes as before,
+  but not by a restart: in one seed of 12,440 four had outlived their notices behind a partition, and three fast clocks of seven were most of what was left.
 - **A newcomer** that another cell welcomes has a table of one. It counts its cell's row of the atlas too.
 
 Readings are the wall clocks that frames have always carried, so nodes of the second release answer a census. Their own leaders keep the old rule until they are upgraded.

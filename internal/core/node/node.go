@@ -86,7 +86,7 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 	}
 	n.founding.founders, n.founding.at, n.cells.atlas = id.Founders, now.Mono, id.Atlas
 	n.enter(id.Spec, self.Cell, id.Machines)
-	n.roster.RestoreMissing(id.Machines)
+	n.roster.RestoreGone(id.Machines)
 	n.spreadChanges()
 	if err := n.openReplicas(&id, contents); err != nil {
 		return nil, err

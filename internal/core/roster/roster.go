@@ -155,11 +155,11 @@ func (r *Roster) Merge(list []cluster.Machine) {
 	}
 }
 
-// RestoreMissing takes back the machines that an earlier run gave up for their silence
-// alone, which Merge leaves out. They may be on the far side of a partition.
-func (r *Roster) RestoreMissing(saved []cluster.Machine) {
+// RestoreGone takes back the machines that an earlier run had given up, which Merge leaves out.
+// They may be on the far side of a partition, and still count when clocks are compared.
+func (r *Roster) RestoreGone(saved []cluster.Machine) {
 	for _, m := range saved {
-		if p := (Peer{Machine: m}); m.Gone && !p.departed() && r.byID[m.ID] == nil {
+		if m.Gone && r.byID[m.ID] == nil {
 			r.add(m)
 		}
 	}

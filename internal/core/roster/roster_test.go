@@ -71,6 +71,16 @@ func (c *cell) run(d time.Duration) (verdicts int) {
 	return verdicts
 }
 
+// A node that is cut off must go on counting the rest of its cell, or a few clocks would be a majority.
+func TestARestartKeepsTheMachinesThatWereGivenUp(t *testing.T) {
+	saved := []cluster.Machine{{ID: 1}, {ID: 2}, {ID: 3, Gone: true}, {ID: 4, Gone: true, Deadline: 1}}
+	r := New(saved[0], nil, nil, time.Second)
+	r.Merge(saved)
+	if r.RestoreGone(saved); len(r.Peers()) != len(saved) || !r.Get(3).Silent() || !r.Get(4).Silent() {
+		t.Errorf("the table has %+v", r.Machines())
+	}
+}
+
 func TestADeadMachineIsFoundQuickly(t *testing.T) {
 	c := newCell()
 	c.delays[3] = 0
