@@ -52,7 +52,13 @@ func (l *leader) lightenProbe(m *wire.ShardMessage) {
 	if m.Payload() < wire.LargeBytes {
 		return
 	}
+	f := l.follower(m.To)
 	if _, probing := l.r.raft.Progress(m.To); probing {
 		m.Entries = nil
+	} else if f.relayed > f.match && f.match < l.r.log.base() {
+		// It may lack entries that have left memory, and so could not be sent ahead. To ask
+		// for the end of these instead draws a rejection at once, and Raft then probes.
+		last := m.Entries[len(m.Entries)-1]
+		m.Index, m.LogTerm, m.Entries = last.GetIndex(), last.GetTerm(), nil
 	}
 }

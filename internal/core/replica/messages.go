@@ -119,7 +119,18 @@ func (r *Replica) onAppend(m *wire.ShardMessage) {
 	r.heardLeader(m)
 	r.passOn(m)
 	r.leisurely = m.Leisurely
-	r.raft.Step(m)
+	r.raft.Step(skipCommitted(m, r.state.Hard.Commit))
+}
+
+// skipCommitted returns an append without the entries up to a commit index, if it has later ones. Raft drops
+// all of an append that starts below its commit index, as one does that overlaps what a relay has delivered.
+func skipCommitted(m *wire.ShardMessage, commit uint64) *wire.ShardMessage {
+	if commit <= m.Index || commit >= m.Index+uint64(len(m.Entries)) {
+		return m
+	}
+	rest, known := *m, commit-m.Index
+	rest.Index, rest.LogTerm, rest.Entries = commit, m.Entries[known-1].GetTerm(), m.Entries[known:]
+	return &rest
 }
 
 // onHeartbeat handles a leader's messages that carry no entries.

@@ -3,13 +3,16 @@ package detsim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 // onStage plays a story on a healthy cell, with a shard that the planner has no part in.
@@ -42,6 +45,35 @@ func TestALargeValueCrossesEachLinkOnce(t *testing.T) {
 			t.Error("the links were not slow")
 		}
 	})
+}
+
+// With so little memory for the log, entries leave it while a relay still holds them.
+func TestALargeValueFollowsRelayedEntries(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(16) {
+		inFleet(t, seed, 12, 1, 1, func(w *world) {
+			w.setup.profile, w.setup.checkpointBytes, w.setup.thinkTime = scripted, 256, 5*time.Millisecond
+			w.found()
+			w.startTraffic()
+			w.tell(func(s *stage) {
+				s.rest()
+				s.write(s.near)
+				sent, collect := map[cluster.ReplicaID]int{}, s.lead.process.sent
+				s.lead.process.sent = func(f *wire.Frame) {
+					for i := range f.Shard {
+						sent[f.Shard[i].To] += f.Shard[i].Payload() / largeValueBytes
+					}
+					collect(f)
+				}
+				s.limitLinks(10 * slowestLink)
+				body := command.Body([]string{"SET", "large", strings.Repeat("v", largeValueBytes)})
+				s.near.process.post(func() { s.near.router.Submit(router.Call{Write: true, Body: body, Done: func(router.Result) {}}) })
+				if s.pass(hold); slices.Max(slices.Collect(maps.Values(sent))) != 1 {
+					t.Errorf("seed %d: the followers were sent the value so often: %v", seed, sent)
+				}
+			})
+		})
+	}
 }
 
 func TestAPartialPartitionCostsNoRequest(t *testing.T) {

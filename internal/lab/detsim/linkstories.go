@@ -40,8 +40,6 @@ func (s *stage) carryAt(rate int) {
 	}
 	term, version := place()
 	s.call(s.near, s.key, s.drawWrite(s.key)) // the leader may have just moved, and only a write tells the gateway
-	// A log this small can be in the spool while a relay still holds it. The value cannot then be sent behind those entries.
-	s.await(time.Second, func() bool { return s.lead.node.Stats().Memory.Spilled == 0 })
 	links, lift := s.limitLinks(rate)
 	for _, c := range []struct {
 		write     bool
