@@ -107,6 +107,13 @@ These are single runs of 14 nodes on one box with a load average of 125 to 165 f
 
 In the two disk runs that were traced, the neighbours gave 35 to 68 ms for the box's own disk, and 100 is not twice that. This is the price of their memory.
 
+## The price of that memory
+
+The story of a slow leader was made to wait 40 s for the neighbours to forget, which hid that a machine could keep its leaders that long. A memory can only show that
+*bursts* are usual, so it now excuses only a burst. Neighbours give their latest figures and their peaks apart. A machine that stands out from the first but not from the second
+waits until it has done so for 0.9 s, and is slow if its newest figure is still bad. It asks nothing meanwhile, or it would have spent its four rounds of pings before the one that counts.
+Remembering how long each trouble lasted was the alternative, but a shared trouble of 4 s would then excuse 4 s, and a leader has 2.4. The story waits 4 s again.
+
 ## Moving the leaders
 
 A leadership transfer takes the slow machine three round trips, 16 shards at a time, and each stage gives up after 100 ms. So its

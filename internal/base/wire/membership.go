@@ -31,6 +31,8 @@ type Pong struct {
 	Lag  *Lag           `cbor:"3,keyasint,omitempty"`
 	// Time answers Ping.AskTime with the time by which the sender expires keys.
 	Time cluster.Millis `cbor:"4,keyasint,omitempty"`
+	// Latest goes with Lag, which also has the worst of the last half minute in it.
+	Latest *Lag `cbor:"5,keyasint,omitempty"`
 }
 
 // Suspect asks a node to check a machine that has stopped answering the sender.

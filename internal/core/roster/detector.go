@@ -94,7 +94,8 @@ func (r *Roster) OnPing(from cluster.NodeID, ping *wire.Ping, agreed cluster.Mil
 	}
 	pong := &wire.Pong{Cell: r.self.Cell, Sent: ping.Sent}
 	if ping.Compare {
-		pong.Lag = new(r.lagFor(from))
+		pong.Latest = new(r.lagFor(from))
+		pong.Lag = new(r.withPeaks(*pong.Latest))
 	}
 	if ping.AskTime {
 		pong.Time = agreed

@@ -221,7 +221,7 @@ func (r *Roster) Lag() wire.Lag {
 }
 
 // lagFor returns the figures that a neighbour is to be judged by. They err on the high side, so that
-// a trouble which all share shows in them first, and one that goes round is remembered.
+// a trouble which all share shows in them first.
 func (r *Roster) lagFor(asker cluster.NodeID) wire.Lag {
 	l := &r.lag
 	lag := wire.Lag{Rate: l.rate}
@@ -232,12 +232,18 @@ func (r *Roster) lagFor(asker cluster.NodeID) wire.Lag {
 	for p := range parts {
 		// An idle machine starts to measure when asked, which is after the asker's first bad figure.
 		const least = ownRank - 1
-		wait := p.of(&lag)
 		if s := l.series[p]; p != network && len(s) >= least && r.now-s[len(s)-least].at <= 2*least*lagInterval {
-			*wait = s[max(len(s)-ownRank, 0):].worst(1)
+			*p.of(&lag) = s[max(len(s)-ownRank, 0):].worst(1)
 		}
-		if *wait != 0 {
-			*wait = max(*wait, l.peaks[0][p], l.peaks[1][p])
+	}
+	return lag
+}
+
+// withPeaks raises figures to the worst that they have lately been, so that a trouble which goes round is remembered.
+func (r *Roster) withPeaks(lag wire.Lag) wire.Lag {
+	for p := range parts {
+		if wait := p.of(&lag); *wait != 0 {
+			*wait = max(*wait, r.lag.peaks[0][p], r.lag.peaks[1][p])
 		}
 	}
 	return lag

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,10 @@ const (
 	measureFor = askEvery + askGap
 	probeGap   = 10 * time.Millisecond
 
+	// A trouble that the neighbours have had lately is taken for a burst that goes round,
+	// until the machine has stood out for longestBurst.
+	longestBurst = 900 * time.Millisecond
+
 	// A machine with busyFactor times the traffic of its second busiest neighbour, and
 	// busyRate bytes a second, is not slow but busy. Its hot shard would only do the same to the next.
 	busyFactor, busyRate = 3, 512 << 10
@@ -45,15 +50,21 @@ var margins = [parts]time.Duration{network: 8 * time.Millisecond, processor: 8 *
 
 // opinion is a neighbour's figures, in answer to the ping that was sent at a time.
 type opinion struct {
-	wire.Lag
+	latest, peak  wire.Lag
 	sent, arrived time.Duration
 }
+
+func latestOf(o *opinion) *wire.Lag { return &o.latest }
+func peakOf(o *opinion) *wire.Lag   { return &o.peak }
 
 // slowness is a node's judgement of itself.
 type slowness struct {
 	// suspected is since when its figures have stood out, or zero. Only opinions that
 	// were asked for since then can make it slow.
 	suspected time.Duration
+	// excused means that the neighbours' peaks have spared it since then, and lasting that
+	// the trouble had outlasted a burst when it last asked them.
+	excused, lasting bool
 	// since is when it became slow, and seen when it last stood out.
 	since, seen time.Duration
 	hold        time.Duration
@@ -98,14 +109,14 @@ func (r *Roster) WantsDiskProbe() bool {
 func (r *Roster) judge() {
 	s := &r.slowness
 	latest := r.endInterval()
-	if s.usual = r.usualLag(0, opinionFor); r.self.Slow {
+	if s.usual = r.usualLag(latestOf, 0, opinionFor); r.self.Slow {
 		r.reviewSlowness()
 	}
 	// Traffic changes too quickly for old counts to excuse anything.
 	waits := wire.Lag{Network: s.usual.Network, Processor: s.usual.Processor, Disk: s.usual.Disk}
 	own := r.Lag()
 	if !standsOut(own, waits) {
-		s.suspected = 0
+		s.suspected, s.excused = 0, false
 	} else if s.suspected == 0 {
 		s.suspected = r.now
 	}
@@ -122,6 +133,10 @@ func (r *Roster) judge() {
 	owed := s.restedAt - r.now
 	if (!pressing && (owed > 0 || !measure)) || owed > (askBurst-1)*askEvery || r.now-s.asked < askGap || !r.hasRoomForSlow() {
 		return
+	}
+	s.lasting = s.suspected != 0 && r.now-s.suspected >= longestBurst && standsOut(latest, waits)
+	if s.excused && !s.lasting {
+		return // the answer would be the same
 	}
 	s.asked, s.restedAt = r.now, max(s.restedAt, r.now)+askEvery
 	for _, p := range r.nearest() {
@@ -153,9 +168,9 @@ func (r *Roster) inZone() (peers []*Peer, alone bool) {
 
 // usualLag returns what is usual by the opinions that were asked for since a time, up to an age. One or two
 // in the zone may be low by chance, so those from outside can raise that, but not lower it.
-func (r *Roster) usualLag(since, age time.Duration) wire.Lag {
+func (r *Roster) usualLag(figures func(*opinion) *wire.Lag, since, age time.Duration) wire.Lag {
 	inZone, _ := r.inZone()
-	usual, all := r.medianLag(inZone, since, age), r.medianLag(r.nearest(), since, age)
+	usual, all := r.medianLag(inZone, figures, since, age), r.medianLag(r.nearest(), figures, since, age)
 	usual = comparableWith(usual, all)
 	for p := range parts {
 		if wait := p.of(&usual); *wait != 0 {
@@ -166,15 +181,16 @@ func (r *Roster) usualLag(since, age time.Duration) wire.Lag {
 	return usual
 }
 
-func (r *Roster) medianLag(peers []*Peer, since, age time.Duration) (lag wire.Lag) {
+func (r *Roster) medianLag(peers []*Peer, figures func(*opinion) *wire.Lag, since, age time.Duration) (lag wire.Lag) {
 	var waits [parts][]time.Duration
 	var rates []int64
 	for _, peer := range peers {
 		if o := &peer.opinion; o.arrived != 0 && o.sent >= since && r.now-o.arrived <= age {
+			its := figures(o)
 			for p := range parts {
-				waits[p] = append(waits[p], *p.of(&o.Lag))
+				waits[p] = append(waits[p], *p.of(its))
 			}
-			rates, lag.Sent, lag.Lost = append(rates, o.Rate), lag.Sent+o.Sent, lag.Lost+o.Lost
+			rates, lag.Sent, lag.Lost = append(rates, its.Rate), lag.Sent+its.Sent, lag.Lost+its.Lost
 		}
 	}
 	if 2*len(rates) <= len(peers) {
@@ -214,12 +230,12 @@ func standsOut(own, usual wire.Lag) bool {
 func (r *Roster) onOpinion(p *Peer, pong *wire.Pong) {
 	s := &r.slowness
 	if pong.Sent > p.opinion.sent {
-		p.opinion = opinion{*pong.Lag, pong.Sent, r.now}
+		p.opinion = opinion{*cmp.Or(pong.Latest, pong.Lag), *pong.Lag, pong.Sent, r.now}
 	}
 	if s.suspected == 0 || r.self.Slow || !r.hasRoomForSlow() {
 		return
 	}
-	usual := r.usualLag(s.suspected, askGap)
+	usual := r.usualLag(latestOf, s.suspected, askGap)
 	own := comparableWith(r.Lag(), usual)
 	// Its round trips may be long for the distance, so those that the asking took must be long too.
 	inZone, _ := r.inZone()
@@ -229,6 +245,9 @@ func (r *Roster) onOpinion(p *Peer, pong *wire.Pong) {
 		}
 	}
 	if !standsOut(own, usual) {
+		return
+	}
+	if s.excused = !s.lasting && !standsOut(own, r.usualLag(peakOf, s.suspected, askGap)); s.excused {
 		return
 	}
 	if s.hold = min(2*s.hold, mostHold); s.hold == 0 || r.now-s.seen > relapseMemory {

@@ -17,9 +17,6 @@ const (
 	starvedCPU  slowness = "5% of a processor"
 	pausingDisk slowness = "the disk pauses for 100 ms"
 
-	// slownessMemory is how long a trouble that was shared can excuse a machine.
-	slownessMemory = 40 * time.Second
-
 	slowLeaderLeft = "hazard: a slow machine loses its leaders"
 	allWereSlow    = "hazard: every machine is slow"
 )
@@ -116,8 +113,8 @@ func (s *stage) writeWhile(limit time.Duration, holds func() bool) (ended bool) 
 }
 
 // calmAndWell waits out what earlier stories left of slowness. It reports false if that takes too long.
-func (s *stage) calmAndWell(calm time.Duration) bool {
-	s.pass(calm)
+func (s *stage) calmAndWell() bool {
+	s.pass(4 * time.Second)
 	return s.await(time.Minute, func() bool { return !slices.ContainsFunc(s.running(), (*machine).saysSlow) }) &&
 		!s.liveMachineIsSilent() && s.leader(s.shard) == s.lead
 }
@@ -127,7 +124,7 @@ func (s *stage) slowLeader() {
 	kind := pick(s.world, latePackets, starvedCPU, pausingDisk)
 	// These are under twice what is usual with the margin, and so are not slow.
 	slight := (kind == starvedCPU && s.setup.networkDelay > time.Millisecond) || (kind == pausingDisk && s.setup.syncTime > 10*time.Millisecond)
-	if slight || !s.calmAndWell(slownessMemory) {
+	if slight || !s.calmAndWell() {
 		return
 	}
 	s.slowFor(time.Hour, kind, s.lead)
@@ -144,7 +141,7 @@ func (s *stage) slowLeader() {
 
 // slowEverywhere requires that no machine is singled out when all are slow alike.
 func (s *stage) slowEverywhere() {
-	if !s.calmAndWell(4 * time.Second) {
+	if !s.calmAndWell() {
 		return
 	}
 	kind := pick(s.world, slownesses...)

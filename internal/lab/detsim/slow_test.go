@@ -111,6 +111,31 @@ func TestASlowMachineLosesItsLeadersWithinASecond(t *testing.T) {
 	}
 }
 
+// The neighbours remember the shared trouble, but that excuses only a burst.
+func TestASlowMachineIsFoundSoonAfterASharedTrouble(t *testing.T) {
+	for _, kind := range []slowness{latePackets, starvedCPU, pausingDisk} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, 1, 12, 1, 8, func(w *world) {
+				w.setup.profile = scripted
+				w.foundAndSettle()
+				w.startTraffic()
+				w.tell(func(s *stage) {
+					s.slowFor(2*time.Second, kind, s.running()...)
+					s.writeWhile(6*time.Second, func() bool { return true })
+					if s.slowFor(time.Hour, kind, s.lead); !s.writeWhile(2*time.Second, s.lead.leadsAny) || !s.lead.saysSlow() {
+						t.Errorf("it leads: %t, and says slow: %t", s.lead.leadsAny(), s.lead.saysSlow())
+					}
+					s.reached[slowLeaderLeft]++
+				})
+				if w.reached[slowLeaderLeft] == 0 {
+					t.Error("the story was not told")
+				}
+			})
+		})
+	}
+}
+
 func TestNothingMovesWhenManyAreSlow(t *testing.T) {
 	inZone := func(l *load, zone cluster.ZoneID) []*machine {
 		return l.machinesWhere(func(m *machine) bool { return m.facts.Zone == zone })
