@@ -63,6 +63,8 @@ type image struct {
 	// harmed means that the node is right to find it damaged.
 	harmed    bool
 	badBlocks map[cluster.ShardID]*badBlock
+	// logged is when the last batch of its log was synced.
+	logged time.Duration
 }
 
 func emptyImage() *image {
@@ -70,7 +72,7 @@ func emptyImage() *image {
 }
 
 func (i *image) clone() *image {
-	c := &image{i.Contents, i.rows.clone(), i.harmed, maps.Clone(i.badBlocks)}
+	c := &image{i.Contents, i.rows.clone(), i.harmed, maps.Clone(i.badBlocks), i.logged}
 	c.States, c.Log = maps.Clone(i.States), nil
 	for _, r := range i.Log {
 		c.Log = append(c.Log, cloneRecord(r))
@@ -199,7 +201,7 @@ func (d *drive) syncLog() {
 	d.later(func() {
 		for _, a := range d.appends[:group] {
 			d.keepRecords(a.records)
-			d.finish(a.done)
+			d.finish(d.noteBatch(a))
 		}
 		if d.appends = d.appends[group:]; len(d.appends) > 0 {
 			d.syncLog()
@@ -210,6 +212,20 @@ func (d *drive) syncLog() {
 func (d *drive) finish(done func()) {
 	if done != nil {
 		d.p.post(done)
+	}
+}
+
+// noteBatch records that a batch is synced, and then that the node has been told. From
+// there on the node may make promises that an image without the batch would break.
+func (d *drive) noteBatch(a appended) (done func()) {
+	if a.done == nil || len(a.records) == 0 {
+		return a.done
+	}
+	at := d.p.w.now
+	d.m.image.logged = at
+	return func() {
+		d.m.marks.reliedOn = at
+		a.done()
 	}
 }
 

@@ -112,10 +112,11 @@ func (w *world) stateSynced(m *machine, shard cluster.ShardID, kind changeKind, 
 	l.checkpointed[m.id] = max(l.checkpointed[m.id], state.Applied)
 }
 
-// checkRestart holds a node that has just opened its disk to doubting it, unless its machine has kept a mark.
+// checkRestart holds a node that has just opened its disk to doubting it, unless its machine
+// has kept a mark and the disk truly has every batch that the last process relied on.
 func (w *world) checkRestart(m *machine) {
 	for _, r := range m.node.Replicas() {
-		if !r.Doubtful() && len(m.marks.mark) == 0 {
+		if !r.Doubtful() && (len(m.marks.mark) == 0 || m.image.logged < m.marks.reliedOn) {
 			w.failInside("a restarted replica trusts its disk", "%s: %v", m.name, r)
 		}
 	}

@@ -16,7 +16,11 @@ const (
 )
 
 // markStore is the part of a machine's memory that outlives a process.
-type markStore struct{ mark []byte }
+type markStore struct {
+	mark []byte
+	// reliedOn is the simulation's own record of the last batch that the node knew to be synced; see image.logged.
+	reliedOn time.Duration
+}
 
 func (s *markStore) Load() []byte      { return s.mark }
 func (s *markStore) Store(mark []byte) { s.mark = slices.Clone(mark) }
