@@ -72,10 +72,12 @@ var runaways = func() []string {
 		"table.insert(t, 1, 1) table.remove(t, 1)", "n = -math.random() t[n] = 1 t[n] = nil",
 		"s:upper()", "s:find('y')", "s:find('%d')", "s:match('^(.*)y')", "s:gsub('.', '')", "s:byte(1, 7000)", "for _ in s:gmatch('(.)') do end",
 		"s:match(s)", "s:find('^' .. ('.?'):rep(500))", "n = n % 1e6 + 1 string.match('', n .. '[^a]')", "string.match('', ('[%a]'):rep(1000))",
-		"string.format('%99.99f', n)", "string.format('%.99e', 1e-308)", "string.format('%5d%g', 1, 0.1)", "string.format('%q', s)",
+		"string.format('%99.99f', n)", "string.format('%.99e', 1e-308)", "string.format('%5d%g', 1, 0.1)",
+		"string.format('%.17e', 1e-308)", "string.format('%.17g', 1e308)", "string.format('%.17g', 1e-4 / 0.3)", "string.format('%q', s)",
 		"cjson.encode(t)", "cjson.encode(s)", "cjson.decode('{\"a\":[1.5,\"\\\\u00e9\",null]}')", "cmsgpack.unpack(cmsgpack.pack(t))", "struct.size(s)", "struct.pack(s)",
 		"bit.tohex(1)", "redis.sha1hex(s)", "redis.call('x')", "redis.call('x', 0.1)", "redis.error_reply(s)",
 		"loadstring('')", "loadstring('return ' .. ('x+'):rep(3e4) .. 'x')", "loadstring(('x.y=function()end;'):rep(3e3))", "loadstring(('x{}'):rep(2e4))",
+		"loadstring('x=' .. ('.3^.3+'):rep(1e4) .. 1)", "loadstring('x={' .. ('x,'):rep(3e4) .. '}')", "loadstring(('x=' .. ('x..'):rep(190) .. 'x '):rep(100))",
 	} {
 		all = append(all, fmt.Sprintf(loop, "", body))
 	}

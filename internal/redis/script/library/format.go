@@ -41,9 +41,9 @@ func format(c lua.Call) int {
 			b.Add(d.integer(c.Number(arg)))
 		case 'e', 'E', 'f', 'g', 'G':
 			n := c.Number(arg)
-			// Many digits are worked out in decimal arithmetic.
+			// Go works out more than 18 digits, and any fixed point, in slow decimal arithmetic.
 			_, exponent := math.Frexp(n)
-			if c.Spend(30); d.verb == 'f' || d.precision > 14 {
+			if c.Spend(30); d.verb == 'f' || d.precision > 17 {
 				c.Spend(d.precision + 6*max(exponent, -exponent))
 			}
 			b.Add(d.float(n))

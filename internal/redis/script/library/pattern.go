@@ -197,7 +197,7 @@ const (
 
 // load returns a compiled pattern, and the bytes that the caller must free when it is done with it.
 func (cache patternCache) load(l *lua.State, source string) (p *pattern, bytes int) {
-	l.Spend(patternSteps * len(source))
+	l.Spend(4 + patternSteps*len(source))
 	source, _, _ = strings.Cut(source, "\x00") // the manual allows no zero byte, and in Valkey one ends the pattern
 	if len(source) > maxCachedPatternBytes {
 		bytes = patternBytes * len(source)

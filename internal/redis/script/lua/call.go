@@ -185,11 +185,21 @@ func (l *State) reenter() {
 	l.reentries++
 }
 
+// pushCall puts a function and its arguments on the stack, and returns the function's slot.
+func (l *State) pushCall(f Value, args []Value) int {
+	slot, top := l.top, l.top+1+len(args)
+	l.Spend(top - slot)
+	l.needSlots(top)
+	l.stack[slot], l.top = f, top
+	for i, arg := range args { // quicker than copy, for the usual few
+		l.stack[slot+1+i] = arg
+	}
+	return slot
+}
+
 // Call calls a value and returns its first result.
 func (l *State) Call(f Value, args ...Value) Value {
-	slot := l.top
-	l.Push(f)
-	l.Push(args...)
+	slot := l.pushCall(f, args)
 	l.callAt(slot, 1)
 	l.top = slot
 	return l.stack[slot]
@@ -197,9 +207,7 @@ func (l *State) Call(f Value, args ...Value) Value {
 
 // CallAll calls a value, leaves its results on the stack, and returns how many there are.
 func (l *State) CallAll(f Value, args ...Value) int {
-	slot := l.top
-	l.Push(f)
-	l.Push(args...)
+	slot := l.pushCall(f, args)
 	l.callAt(slot, many)
 	return l.top - slot
 }
