@@ -39,8 +39,8 @@ import (
 const (
 	pebbleName  = "rows"
 	stagingName = "staging"
-	// defaultMigrationBytes is how much is moved between two cuts.
-	defaultMigrationBytes = 32 << 20
+	// defaultMigrationBytes is how much is moved between two cuts, in whole shards. The disk needs room for that.
+	defaultMigrationBytes = 4 << 20
 )
 
 // oldData is the store's own rows in format 1, whose keys start with a zero.

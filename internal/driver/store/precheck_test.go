@@ -89,7 +89,7 @@ func TestAMigrationThatWouldNotFitLeavesTheDataToTheFirstRelease(t *testing.T) {
 		"the same, with room for all twice": {false, (oldShards + 1) * shardBytes, true},
 	} {
 		on := oldRows(t, c.filePerShard, migrationSlack+c.spare)
-		// With the real size of a step, these few rows go in one.
+		// With the real size of a step, several of these shards go between two cuts.
 		migrates, err := (&Dir{fs: on, path: testDir}).Precheck(slog.New(slog.DiscardHandler))
 		if !migrates || (err == nil) != (c.spare > oldShards*shardBytes) {
 			t.Errorf("%s: the check alone says %v, %v", name, migrates, err)
