@@ -111,3 +111,14 @@ func TestAMigrationThatWouldNotFitLeavesTheDataToTheFirstRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestAMigrationThatTheSecondReleaseBeganGoesOnWithSharedPrefixes(t *testing.T) {
+	on := oldRows(t, true, 1<<30)
+	dir := &Dir{fs: on, path: testDir}
+	must(t, errors.Join(writeEmptyManifest(on, dir.data(manifestName)), writeFile(on, dir.data(formatName), formatText(wholeKeysFormat))))
+	o := open(t, on)
+	defer o.close()
+	if rows, format := len(o.everything()), must2(dir.readFormat()); rows != 1+oldShards*(1+oldShardRows) || !o.sharesPrefixes() || format != Format {
+		t.Errorf("%d rows were moved, in format %d; prefixes are shared: %v", rows, format, o.sharesPrefixes())
+	}
+}
