@@ -53,7 +53,8 @@ func (r *Replica) onVoteReply(m *wire.ShardMessage) {
 	}
 	b := &e.ballot
 	if b.kind != m.Kind || b.term != m.Term {
-		if m.Kind == wire.PreVoteReply && b.kind == wire.VoteReply {
+		// A late answer from the round before must not close the one that is open.
+		if b.kind != 0 && b.kind != m.Kind && (m.Kind == wire.PreVoteReply || b.term > m.Term) {
 			return
 		}
 		*b = ballot{kind: m.Kind, term: m.Term}

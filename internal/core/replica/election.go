@@ -178,7 +178,8 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 	}
 	better := m.LogTerm > r.log.lastTerm() || (m.LogTerm == r.log.lastTerm() && m.Index > r.log.last())
 	same := m.LogTerm == r.log.lastTerm() && m.Index == r.log.last()
-	if m.Kind == wire.PreVote && !better && !same && e.lead == 0 && (r.now()-e.since < r.suspicionTimeout() || r.awaitsPreVote(m.From)) {
+	term, _, _ := r.raft.Role() // it may have begun an election in this very step, which must not be called off
+	if m.Kind == wire.PreVote && m.Term > term && !better && !same && e.lead == 0 && (r.now()-e.since < r.suspicionTimeout() || r.awaitsPreVote(m.From)) {
 		r.campaignIn(0) // its turn has come, since those ahead of it may all lack the last entries
 	}
 	if m.Term > r.Term() && (better || same) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -28,22 +29,62 @@ func TestALateVoterWithAShortLogIsAskedAgainAtOnce(t *testing.T) {
 		return slices.ContainsFunc(n.sent, func(m wire.ShardMessage) bool { return m.Kind == wire.PreVote })
 	}
 	r := n.Replica(0)
-	tick := func() {
-		r.tickElection()
-		r.touch()
-		n.settle()
-	}
 	r.election.since, r.election.due = r.now()-2*r.suspicionTimeout(), r.now()
-	if tick(); !asked() {
+	if n.tickElection(); !asked() {
 		t.Fatalf("it does not campaign: %v", r)
 	}
 	n.hear(wire.ShardMessage{Kind: wire.PreVoteReply, From: 2, Term: 3})
 	n.hear(wire.ShardMessage{Kind: wire.PreVote, From: 2, Term: 3, Index: 1, LogTerm: 1})
-	if tick(); asked() {
+	if n.tickElection(); asked() {
 		t.Error("it campaigns again for a voter that has already agreed")
 	}
 	n.hear(wire.ShardMessage{Kind: wire.PreVote, From: 3, Term: 3, Index: 1, LogTerm: 1})
-	if tick(); !asked() {
+	if n.tickElection(); !asked() {
 		t.Errorf("it leaves a voter waiting that had ignored it: %v", r)
+	}
+}
+
+func (n *loneNode) tickElection() {
+	r := n.Replica(0)
+	r.tickElection()
+	r.touch()
+	n.settle()
+}
+
+// candidate returns a replica that has just lost its leader, and has asked for pre-votes for term 3.
+func candidate(t *testing.T) (*loneNode, *Replica) {
+	t.Helper()
+	n := admittedLoneNode(t)
+	r := n.hear(wire.ShardMessage{Kind: wire.AskLeader, From: 5, Term: 2})
+	r.election.due = r.now()
+	n.tickElection()
+	return n, r
+}
+
+func (n *loneNode) hearVotes(kind wire.ShardKind, term uint64) {
+	for _, from := range []cluster.ReplicaID{2, 3} {
+		n.hear(wire.ShardMessage{Kind: kind, From: from, Term: term, Hint: n.wal.Marks.Run()})
+	}
+}
+
+func TestAShortLogsPreVoteDoesNotCallOffAnElectionForThatTerm(t *testing.T) {
+	n, r := candidate(t)
+	n.hearVotes(wire.PreVoteReply, 3)
+	n.hear(wire.ShardMessage{Kind: wire.PreVote, From: 4, Term: 3, Index: 1, LogTerm: 1})
+	n.tickElection()
+	if n.hearVotes(wire.VoteReply, 3); !r.Leads() {
+		t.Errorf("with three votes it is %v", r)
+	}
+}
+
+func TestLateVotesDoNotStallTheNextRound(t *testing.T) {
+	n, r := candidate(t)
+	n.hearVotes(wire.PreVoteReply, 3)
+	r.election.due = r.now()
+	n.tickElection()
+	n.hearVotes(wire.VoteReply, 3)
+	n.hearVotes(wire.PreVoteReply, 4)
+	if n.hearVotes(wire.VoteReply, 4); !r.Leads() {
+		t.Errorf("with three pre-votes and three votes it is %v", r)
 	}
 }
