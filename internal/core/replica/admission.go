@@ -23,6 +23,8 @@ type trial struct {
 	entry, claimed uint64
 	// admitted means that the leader counts it, and told that it was sent the entry's commit.
 	admitted, told bool
+	// borrowed means that the follower's match may rest on the word of a twin that was never admitted.
+	borrowed bool
 }
 
 // pending reports whether the follower does not count yet.
@@ -31,7 +33,7 @@ func (t *trial) pending() bool { return t.doubt != 0 && !t.admitted }
 // noteDoubt takes in which incarnation a follower's message is from, and reports whether the message counts.
 func (l *leader) noteDoubt(f *follower, m *wire.ShardMessage) bool {
 	if was := f.trial; m.Doubt != was.doubt {
-		f.trial = trial{doubt: m.Doubt}
+		f.trial = trial{doubt: m.Doubt, borrowed: was.borrowed || (was.pending() && was.claimed != 0)}
 		if m.Doubt == 0 && was.claimed > f.match && (f.id == l.r.ID() || l.r.admissions[f.id].Nonce == was.doubt) {
 			l.acknowledge(f, was.claimed) // it resumed, or an earlier leader's entry admitted it, and it may not say this again
 		}

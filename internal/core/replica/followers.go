@@ -193,8 +193,8 @@ func (l *leader) onAppendReply(f *follower, m *wire.ShardMessage, counts bool) {
 			l.urgent = true
 			l.r.raft.Step(m)
 			l.r.touch()
-		} else if !counts {
-			l.needSnapshot(f) // it has lost entries, and Raft never goes back before them
+		} else if !counts || f.trial.borrowed {
+			l.needSnapshot(f) // it lacks entries that another incarnation had, and Raft never goes back before them
 		}
 		return
 	}
@@ -203,6 +203,7 @@ func (l *leader) onAppendReply(f *follower, m *wire.ShardMessage, counts bool) {
 		l.reconsider()
 	}
 	if counts {
+		f.trial.borrowed = f.trial.borrowed && m.Index < f.match
 		l.acknowledge(f, m.Index)
 		return
 	}
