@@ -27,7 +27,7 @@ var voiceMutants = []struct {
 		{"core/replica/ballot.go", "vetoFor = absentFor", "vetoFor = 0"},
 	}},
 	{"witnesses that remember nothing", "three_old_disks", notLinearizable, []edit{
-		{"core/node/witness.go", "return p.Earlier", "return 0"},
+		{"core/node/witness.go", "return earlier", "return 0"},
 	}},
 	{"a mark that vouches for any disk of its run", "old_disk_under_the_mark", notLinearizable, []edit{
 		{"core/replica/wal/marks.go", " && rec.Hard.Commit >= m.Batch", ""},

@@ -39,24 +39,36 @@ type progress struct {
 type progressTable map[cluster.NodeID]progress
 
 // hear takes in a report, and returns the latest batch that the sender's disk should have held at its start.
+// A mere question changes nothing. One that came late from an earlier run would otherwise
+// have the present run's own batches held against its disk.
 func (t *testimony) hear(node cluster.NodeID, p *wire.Progress) uint64 {
-	if !p.Old {
-		return t.Progress.note(node, p.Run, p.Batch)
+	earlier, table := t.Progress[node].before(p.Run), &t.Progress
+	if p.Old {
+		earlier, table = max(earlier, t.OnOld[node].before(p.Run)), &t.OnOld
 	}
-	return max(t.Progress.note(node, p.Run, 0), t.OnOld.note(node, p.Run, p.Batch))
+	if !p.Ask {
+		table.note(node, p.Run, p.Batch)
+	}
+	return earlier
 }
 
-// note takes in a report, and returns the latest batch of the node's other runs.
-func (t *progressTable) note(node cluster.NodeID, run, batch uint64) (earlier uint64) {
+// before returns the latest batch of the runs other than one.
+func (p progress) before(run uint64) uint64 {
+	if p.Run == run {
+		return p.Earlier
+	}
+	return max(p.Earlier, p.Batch)
+}
+
+func (t *progressTable) note(node cluster.NodeID, run, batch uint64) {
 	p := (*t)[node]
 	if p.Run != run {
-		p = progress{Run: run, Earlier: max(p.Earlier, p.Batch)}
+		p = progress{Run: run, Earlier: p.before(run)}
 	}
 	if p.Batch = max(p.Batch, batch); *t == nil {
 		*t = progressTable{}
 	}
 	(*t)[node] = p
-	return p.Earlier
 }
 
 // grant reports whether a claim is the first on its stop. A repeat is granted again.

@@ -42,6 +42,16 @@ func TestWitnessRecallsOnlyOtherRuns(t *testing.T) {
 	}
 }
 
+func TestALateQuestionMakesNoDiskSeemOld(t *testing.T) {
+	var witness testimony
+	witness.hear(7, &wire.Progress{Run: 1, Batch: 50})
+	witness.hear(7, &wire.Progress{Run: 2, Batch: 90})
+	witness.hear(7, &wire.Progress{Run: 1, Ask: true})
+	if got := witness.hear(7, &wire.Progress{Run: 2, Ask: true}); got != 50 {
+		t.Errorf("the second run is told %d, want the first one's 50", got)
+	}
+}
+
 func TestProgressOnAnOldDiskIsNotHeldAgainstTheRightOne(t *testing.T) {
 	var witness testimony
 	witness.hear(7, &wire.Progress{Run: 1, Batch: 50})
