@@ -78,3 +78,17 @@ third voter closes it for as long as any doomed voter lives, and costs one flag.
 
 Reading the rules for quorum reads against these showed one more: three processes that were down during a recovery now come back as a majority, where they used to be doubtful.
 So no replica campaigns during that second, in which a fenced node hears of it and stops.
+
+## What later sweeps found
+
+Each of these was one seed in about 100,000.
+
+| Failure | Cause | Now |
+|---|---|---|
+| Twins never settled | Only a *newer* record counted as proof of a twin. An operator's repeated drain gave one twin ten new records a second, and the other, whose table had stale addresses, could outbid once a second | A record that names the boot is proof at any version, and tables pass it on. Versions decide only if each has outbid the other. A drain that changes nothing is not announced |
+| A twin silenced a needed voter | The leader went by who seemed to answer. It was idle, and after an overload its suspicion timeout was seconds long | An empty entry must commit without the member first. A round of heartbeats would spare that sync, but shows only that voters answer, not that they can commit. Learners have no voice to lose, and skip it |
+| A voter was catching up for ever | Its twin had acknowledged entries and never been admitted. Raft does not go back before an acknowledgement | A rejection after that orders a snapshot |
+| Two intact disks were found old | A witness took a late question from an earlier run for a new run | Questions change nothing at a witness |
+
+The empty entry hid the planted bug "no fence" from its story: the wrongly elected leader had served only once its log was as long as
+the right one, which now takes more terms. The story waits for that, and 10 of 11 seeds show the stale read, against 8 of 11 before.

@@ -38,11 +38,11 @@ func (h *Host) sendReply(to cluster.NodeID, reply *wire.Reply) {
 }
 
 // detour returns the node through which a request may get to a leader that the gateway
-// cannot reach, or zero. That is the leader itself, if it answers this node. If this node
-// has long had none though it hears a quorum, the others may have one that it is cut off
-// from, so it is one of them.
+// cannot reach, or zero. That is the leader itself, if it answers this node and the gateway
+// has named it or is on a detour already. If this node has long had none though it hears a
+// quorum, the others may have one that it is cut off from, so it is one of them.
 func (r *Replica) detour(q *request) cluster.NodeID {
-	if leader := r.liveLeader(); leader != 0 && leader == q.Suspect {
+	if leader := r.liveLeader(); leader != 0 && (leader == q.Suspect || q.Trail.Len() > 0) {
 		return leader
 	}
 	if r.election.lead != 0 || r.now()-r.election.since < 2*holdFor || q.Trail.Len() > 0 {
