@@ -99,7 +99,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	defer port.Close()
 	options.Log.Info("looking for the cluster", "seeds", c.Seed)
 	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{
-		Seeds: c.Seed, SecretFile: c.SecretFile, Hold: c.Hold, WriteHold: cmp.Or(c.Hold, gateway.DefaultWriteHold),
+		Seeds: c.Seed, SecretFile: c.SecretFile, Hold: c.Hold, WriteHold: c.writeHold(),
 		Zone: c.Zone, Memory: options.Memory.Network, Log: options.Log,
 	})
 	if err != nil {
@@ -112,6 +112,8 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	options.Log.Info("gateway ready", "addr", listener.Addr().String(), "shards", dispatcher.Spec().Shards)
 	return gateway.Serve(ctx, listener, dispatcher, options)
 }
+
+func (c *gatewayCommand) writeHold() time.Duration { return cmp.Or(c.Hold, gateway.DefaultWriteHold) }
 
 func countReads(metrics prometheus.Registerer, d *dispatch.Dispatcher) {
 	for path, count := range map[string]func(router.Counts) uint64{

@@ -76,6 +76,17 @@ func TestEachCallerGetsItsOwnReply(t *testing.T) {
 	callers.Wait()
 }
 
+func TestAWriteThatIsGivenUpEndsBeforeItsHold(t *testing.T) {
+	d := dialEchoes(t, 3, "")
+	d.network.Close() // so that nothing answers
+	ticket, results := new(router.Ticket), make(chan router.Result, 1)
+	d.Submit(router.Call{Write: true, Ticket: ticket, Body: []byte("body"), Done: func(r router.Result) { results <- r }})
+	d.GiveUp(ticket)
+	if r := <-results; r.Err == nil || !strings.Contains(r.Err.Error(), "its caller stopped waiting") {
+		t.Errorf("got %v", r.Err)
+	}
+}
+
 func TestCloseEndsEveryCall(t *testing.T) {
 	d := dialEchoes(t, 3, "")
 	var calls, closers sync.WaitGroup
@@ -85,6 +96,7 @@ func TestCloseEndsEveryCall(t *testing.T) {
 		}
 		calls.Add(1)
 		d.Submit(router.Call{Done: func(router.Result) { calls.Done() }})
+		d.GiveUp(new(router.Ticket))
 	}
 	closers.Wait()
 	calls.Wait()

@@ -5,17 +5,20 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
 // givingUp notes whether a slow write had been given up when a call on "later" came.
 type givingUp struct {
 	Backend
-	mu             sync.Mutex
-	slow           *router.Ticket
-	givenUp, first bool
+	mu      sync.Mutex
+	slow    *router.Ticket
+	givenUp bool
+	first   atomic.Bool
 }
 
 func (b *givingUp) Submit(calls ...router.Call) {
@@ -25,7 +28,7 @@ func (b *givingUp) Submit(calls ...router.Call) {
 		if mentions(call, "slow") {
 			b.slow = call.Ticket
 		} else if mentions(call, "later") {
-			b.first = b.givenUp
+			b.first.Store(b.givenUp)
 		}
 	}
 	b.Backend.Submit(calls...)
@@ -57,7 +60,7 @@ func TestAClosedConnectionsWritesAreGivenUpBeforeItsReaderKnows(t *testing.T) {
 			fresh.send("set {k}later 1")
 			fresh.expect("+OK")
 			close(release)
-			if !backend.first {
+			if !backend.first.Load() {
 				t.Error("a later command came before the write was given up")
 			}
 			for range commands {
@@ -77,5 +80,61 @@ func TestAClientThatOnlyEndsItsInputIsServed(t *testing.T) {
 			t.Fatal(err)
 		}
 		p.expect(fmt.Sprint(i + 1))
+	}
+}
+
+// keeping holds every call, and fails those that are given up.
+type keeping struct {
+	Backend
+	mu    sync.Mutex
+	calls map[*router.Ticket]router.Call
+	made  int
+}
+
+func (b *keeping) Submit(calls ...router.Call) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, call := range calls {
+		if !call.Write {
+			b.Backend.Submit(call)
+			continue
+		}
+		if earlier, shared := b.calls[call.Ticket]; shared {
+			go earlier.Done(failed(router.ErrUnknown))
+		}
+		b.calls[call.Ticket] = call
+		b.made++
+	}
+}
+
+func (b *keeping) GiveUp(t *router.Ticket) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if call, held := b.calls[t]; held {
+		delete(b.calls, t)
+		go call.Done(failed(router.ErrUnknown))
+	}
+}
+
+func (b *keeping) counts() (made, held int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.made, len(b.calls)
+}
+
+func TestEveryCallOfAFlushIsGivenUp(t *testing.T) {
+	const shards = 4
+	backend := &keeping{Backend: commandtest.NewCluster(shards), calls: map[*router.Ticket]router.Call{}}
+	addr, _ := start(t, backend, Options{AllowFlush: true})
+	old, fresh := dial(t, addr), dial(t, addr)
+	old.send("flushall")
+	eventually(t, "a call to each shard", func() bool { made, _ := backend.counts(); return made == shards })
+	if _, held := backend.counts(); held != shards {
+		t.Errorf("%d calls have %d tickets", shards, held)
+	}
+	old.Close()
+	fresh.do("get", "k")
+	if _, held := backend.counts(); held > 0 {
+		t.Errorf("%d calls were not given up", held)
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/gammazero/deque"
@@ -69,8 +70,8 @@ type pipeline struct {
 	// hungUp means that the client has closed its end, so no more writes are sent for it.
 	// left means that the reader has come to that end too, or cannot be answered, so nothing is.
 	hungUp, left bool
-	// ticket is for the calls outside the lanes, of which there is one at a time.
-	ticket router.Ticket
+	// tickets are those of the writes in flight outside the lanes, such as a FLUSHALL's to several shards.
+	tickets []*router.Ticket
 	// ended means that no more replies will come, and broken that none can be written.
 	ended, broken bool
 
@@ -280,7 +281,9 @@ func (p *pipeline) abandon(broken bool) {
 
 func (p *pipeline) hangUp() {
 	p.hungUp = true
-	p.server.backend.GiveUp(&p.ticket)
+	for _, ticket := range p.tickets {
+		p.server.backend.GiveUp(ticket)
+	}
 	for _, l := range p.lanes {
 		if l.sent > 0 && l.write {
 			p.server.backend.GiveUp(&l.ticket)
@@ -292,15 +295,24 @@ func (p *pipeline) hangUp() {
 
 // call sends a call outside the lanes and waits for it. To keep order, settle the pipeline first.
 func (p *pipeline) call(call router.Call) router.Result {
-	call.Ticket = &p.ticket
+	if !call.Write {
+		return <-p.server.start(call)
+	}
 	p.mu.Lock()
-	if p.hungUp && call.Write {
+	if p.hungUp {
 		p.mu.Unlock()
 		return router.Result{Err: errLeft}
 	}
+	call.Ticket = new(router.Ticket)
+	p.tickets = append(p.tickets, call.Ticket)
 	done := p.server.start(call)
 	p.mu.Unlock()
-	return <-done
+
+	result := <-done
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.tickets = slices.DeleteFunc(p.tickets, func(t *router.Ticket) bool { return t == call.Ticket })
+	return result
 }
 
 // end lets the writer finish, once every command is answered.
