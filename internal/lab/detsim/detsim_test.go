@@ -7,13 +7,13 @@ import (
 	"testing"
 )
 
-// TestSeeds also requires the seeds to reach every hazard, so that a change
+// With -all-seeds, TestSeeds also requires the seeds to reach every hazard, so that a change
 // which blunts a fault does not pass unseen. Each story is told only a few times in
 // a round, so further rounds follow while a hazard is missing. Their seeds must pass too.
 func TestSeeds(t *testing.T) {
 	const round, mostSeeds = 300, 1200
-	if testing.Short() {
-		runSeeds(t, 1, 20)
+	if !*allSeeds {
+		runSeeds(t, 1, 30)
 		return
 	}
 	missing := slices.Clone(hazards)
@@ -49,7 +49,7 @@ func runSeeds(t *testing.T, from uint64, count int) []Result {
 
 // The second run is traced, since a trace is of no use if it changes the run.
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := uint64(1); seed <= 12; seed++ {
+	for seed := uint64(1); seed <= 2*seeds(6); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			first, second := Run(seed, Options{}), Run(seed, Options{Trace: Trace{To: io.Discard, Messages: true, Shard: "0"}})

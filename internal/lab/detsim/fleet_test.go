@@ -61,7 +61,7 @@ func TestLosingAPlannerCostsNoDeadline(t *testing.T) {
 		"every planner":           func(w *world) []*machine { return []*machine{w.plannerOf(0), w.plannerOf(1)} },
 		"every on-demand machine": func(w *world) []*machine { return w.machinesWhere(func(m *machine) bool { return m.facts.OnDemand }) },
 	} {
-		for seed := uint64(1); seed <= 2; seed++ {
+		for seed := uint64(1); seed <= seeds(2); seed++ {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				inFleet(t, seed, 24, 2, 600, func(w *world) {

@@ -18,7 +18,7 @@ import (
 // onStage plays a story on a healthy cell, with a shard that the planner has no part in.
 // Its outcome must not depend on the seed, so it is played on several.
 func onStage(t *testing.T, play func(s *stage, planner *machine)) {
-	for seed := uint64(1); seed <= 3; seed++ {
+	for seed := uint64(1); seed <= seeds(3); seed++ {
 		inFleet(t, seed, 12, 1, 8, func(w *world) {
 			w.found()
 			w.setup.profile = scripted

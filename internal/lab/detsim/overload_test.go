@@ -13,7 +13,7 @@ import (
 func onQuietStage(t *testing.T, hazard string, story func(*stage)) {
 	t.Helper()
 	t.Parallel()
-	for seed := range uint64(2) {
+	for seed := range seeds(2) {
 		inFleet(t, seed, 6, 1, 1, func(w *world) {
 			w.setup.onDemand, w.setup.copyTime = 0, 100*time.Millisecond
 			w.found()

@@ -26,12 +26,12 @@ type load struct {
 	value string
 }
 
-var loadSeeds = flag.Uint64("load-seeds", 3, "how many seeds each test of slow machines under load plays")
+var loadSeeds = flag.Uint64("load-seeds", 0, "how many seeds each test of slow machines under load plays, if not the usual")
 
 // onSeedsUnderLoad is underLoad for what may hold by luck.
 func onSeedsUnderLoad(t *testing.T, play func(t *testing.T, l *load, victim *machine)) {
 	t.Parallel()
-	for seed := range *loadSeeds {
+	for seed := range cmp.Or(*loadSeeds, seeds(3)) {
 		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
 			playUnderLoad(t, seed+1, func(l *load, victim *machine) { play(t, l, victim) })
 		})
@@ -155,6 +155,9 @@ func TestNothingMovesWhenManyAreSlow(t *testing.T) {
 	}
 	for name, trouble := range troubles {
 		t.Run(name, func(t *testing.T) {
+			if strings.Contains(name, ", ") && !strings.HasSuffix(name, string(latePackets)) {
+				onlyWithAllSeeds(t)
+			}
 			onSeedsUnderLoad(t, func(t *testing.T, l *load, _ *machine) {
 				trouble(l)
 				if l.await(2500*time.Millisecond, func() bool { return slices.ContainsFunc(l.running(), (*machine).saysSlow) }) {

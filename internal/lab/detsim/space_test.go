@@ -54,6 +54,18 @@ func TestFullMachinesRefuseGrowthAndComeBack(t *testing.T) {
 	}
 }
 
+func TestAMachineWithoutInodesGivesUpItsReplicas(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		s.lead.health.noInodes = true
+		if !s.await(time.Minute, func() bool { return len(s.lead.replicas) == 0 }) {
+			t.Errorf("it still has %d replicas", len(s.lead.replicas))
+		}
+		s.mustWrite("a machine without inodes stalled a shard", maxStall)
+		s.lead.health.noInodes = false
+	})
+}
+
 func TestAFullFollowerStopsGrowthUntilItsReplicasHaveMoved(t *testing.T) {
 	t.Parallel()
 	onStage(t, func(s *stage, _ *machine) {

@@ -1,0 +1,31 @@
+package detsim
+
+import (
+	"flag"
+	"runtime/debug"
+	"testing"
+)
+
+// Without it each test plays a sample, so that the package takes about a minute of one core.
+var allSeeds = flag.Bool("all-seeds", false, "play every seed and case of each test, and require every hazard")
+
+func TestMain(m *testing.M) {
+	// A run's live heap is small, so at Go's default the collector would hardly rest.
+	debug.SetGCPercent(400)
+	m.Run()
+}
+
+// seeds returns how many seeds a test plays: all of them with -all-seeds, and otherwise one.
+func seeds(all uint64) uint64 {
+	if *allSeeds {
+		return all
+	}
+	return 1
+}
+
+// onlyWithAllSeeds skips a costly case, of which a like one always runs.
+func onlyWithAllSeeds(t *testing.T) {
+	if !*allSeeds {
+		t.Skip("it needs -all-seeds")
+	}
+}
