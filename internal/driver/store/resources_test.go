@@ -72,14 +72,17 @@ func TestAShortageIsReportedAndWaitedOut(t *testing.T) {
 			short.Store(true)
 			finished := false
 			o.Checkpoint(record(1, 10), oneRowEach(), func() { finished = true })
-			for start := time.Now(); !errors.Is(o.Shortage(), c.errno); time.Sleep(time.Millisecond) {
-				if o.Err() != nil || time.Since(start) > time.Minute {
-					t.Fatalf("no shortage is reported, and the store says %v", o.Err())
+			awaitShortage := func(want error) {
+				for start := time.Now(); !errors.Is(o.Shortage(), want); time.Sleep(time.Millisecond) {
+					if o.Err() != nil || time.Since(start) > time.Minute {
+						t.Fatalf("the shortage is %v, want %v; the store says %v", o.Shortage(), want, o.Err())
+					}
 				}
 			}
+			awaitShortage(c.errno)
 			short.Store(false)
 			o.until(func() bool { return finished })
-			must(t, o.Shortage())
+			awaitShortage(nil) // the log's next segment may wait one pause more
 		})
 	}
 }
