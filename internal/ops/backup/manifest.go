@@ -144,10 +144,11 @@ func ReadManifest(ctx context.Context, from Storage, o Options) (*Manifest, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := m.CheckWhole(); err != nil {
+	switch err := m.CheckWhole(); {
+	case m.Finished.IsZero():
+		return nil, errors.Join(fmt.Errorf("the backup in %s never finished: complete it with backup --resume, or pass --partial", from), err)
+	case err != nil:
 		return nil, fmt.Errorf("%w\nTo use the shards that it has, pass --partial", err)
-	} else if m.Finished.IsZero() {
-		return nil, fmt.Errorf("the backup in %s never finished: complete it with backup --resume, or pass --partial", from)
 	}
 	return m, nil
 }
