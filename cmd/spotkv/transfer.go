@@ -34,7 +34,10 @@ func (f *copyFlags) withSource(ctx context.Context, use func(backup.Source) erro
 		return err
 	}
 	defer session.Close()
-	return use(backup.Source{Cluster: session, Seeds: f.Seed, SecretFile: f.SecretFile, Zone: cluster.ZoneID(f.Zone)})
+	return use(backup.Source{
+		Cluster: session, Seeds: f.Seed, SecretFile: f.SecretFile, Zone: cluster.ZoneID(f.Zone),
+		CutOff: func() error { return session.Reach().CutOff },
+	})
 }
 
 // loadFlags are the flags of the commands that fill one.

@@ -105,3 +105,12 @@ func TestAnOutageLeavesAPartialBackup(t *testing.T) {
 		t.Errorf("%d keys: %v", countKeys(t, target), err)
 	}
 }
+
+// The reader has no cluster, so to ask one would panic.
+func TestNoShardIsAskedForWhileNoNodeAnswers(t *testing.T) {
+	gone := errors.New("no node answers")
+	r := &reader{cutOff: func() error { return gone }}
+	if _, err := r.copyShard(t.Context(), 0, nil); !errors.Is(err, gone) {
+		t.Error(err)
+	}
+}

@@ -36,11 +36,14 @@ type Source struct {
 	SecretFile string
 	// Zone, if set, is where to prefer replicas.
 	Zone cluster.ZoneID
+	// CutOff, if set, says why no node answers, or returns nil.
+	CutOff func() error
 }
 
 // reader copies shards out of a Source.
 type reader struct {
 	cluster Cluster
+	cutOff  func() error
 	zone    cluster.ZoneID
 	admin   *admin.Client
 	network *transport.Transport
@@ -59,7 +62,7 @@ type cellMap struct {
 }
 
 func newReader(from Source, rate float64) (*reader, error) {
-	r := &reader{cluster: from.Cluster, zone: from.Zone, cells: make([]cellMap, from.Cluster.Spec().Cells), failed: map[cluster.NodeID]time.Time{}}
+	r := &reader{cluster: from.Cluster, cutOff: from.CutOff, zone: from.Zone, cells: make([]cellMap, from.Cluster.Spec().Cells), failed: map[cluster.NodeID]time.Time{}}
 	var err error
 	if r.admin, err = admin.Connect(from.Seeds, from.SecretFile); err != nil {
 		return nil, err
@@ -102,6 +105,12 @@ func (r *reader) copyShard(ctx context.Context, shard cluster.ShardID, w encoder
 
 // tryReplicas uses the first replica that will serve the shard.
 func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, w encoder) (c Copied, err error) {
+	// With the whole cluster gone, each shard in turn would wait out a hold to learn that.
+	if r.cutOff != nil {
+		if err := r.cutOff(); err != nil {
+			return c, err
+		}
+	}
 	// A linearizable read reflects every acknowledged write, and so does any
 	// replica that has applied as much.
 	_, least, err := ask(ctx, r.cluster, shard, false, command.Words("_count"))
