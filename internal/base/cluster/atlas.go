@@ -22,6 +22,8 @@ type CellSummary struct {
 	Readable Format `json:"readable,omitempty"`
 	// Required is the format that a machine must read to be in it. It never falls.
 	Required Format `json:"required,omitempty"`
+	// NoStandbys means that an operator has turned the cell's standbys off.
+	NoStandbys bool `json:"no_standbys,omitempty"`
 }
 
 // Brief returns the row with only its first contacts.
@@ -33,6 +35,9 @@ func (s CellSummary) Brief() CellSummary {
 // Atlas has a summary of every cell, indexed by CellID. Every node keeps a copy
 // on its disk. Of two rows for a cell, the one with the later stamp wins.
 type Atlas []CellSummary
+
+// Standbys reports whether a cell's shards should have standbys.
+func (a Atlas) Standbys(cell CellID) bool { return a.ActiveFormat() >= Format2 && !a[cell].NoStandbys }
 
 // Version rises whenever a row is replaced by a later one. It is never zero.
 func (a Atlas) Version() uint64 {

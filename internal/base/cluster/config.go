@@ -40,6 +40,9 @@ type Member struct {
 	// TieBreaker marks a doomed voter that a parked shard keeps beside the two that
 	// stay, in case one of those has just died. It votes, but saves no write.
 	TieBreaker bool `json:"tie_breaker,omitempty"`
+	// Standby marks the one learner that stays a learner until a voter is to be replaced. In a
+	// joint configuration it may mark an outgoing voter, which is to be that learner. It needs Format2.
+	Standby bool `json:"standby,omitempty"`
 }
 
 // Config is a shard's membership. Only the shard's log changes it. Treat it as
@@ -79,6 +82,11 @@ func (c *Config) find(match func(Member) bool) *Member {
 		return &c.Members[i]
 	}
 	return nil
+}
+
+// Standby returns the position of the standby, or -1.
+func (c *Config) Standby() int {
+	return slices.IndexFunc(c.Members, func(m Member) bool { return m.Standby })
 }
 
 // Removed reports whether id was once a member and no longer is.
@@ -133,6 +141,9 @@ func (c *Config) Validate() error {
 	for i, m := range c.Members {
 		if m.ID == 0 || m.ID >= c.NextID || m.Role > Voter {
 			return fmt.Errorf("malformed member %d", m.ID)
+		}
+		if m.Standby && (m.Role&Incoming != 0 || m.Retired || c.Standby() != i) {
+			return fmt.Errorf("member %d cannot be the standby", m.ID)
 		}
 		for _, other := range c.Members[:i] {
 			if m.ID == other.ID || m.Node == other.Node {

@@ -25,6 +25,9 @@ type Create struct{ Spec cluster.Spec }
 // Drain asks a node to give up its replicas, or to stop doing so. Done answers it.
 type Drain struct{ Cancel bool }
 
+// SetStandbys asks a cell's planner to turn its standbys on or off. Done answers it.
+type SetStandbys struct{ On bool }
+
 // Fence tells a node that machines of its cell are lost for good. Done answers
 // it, once the node has that on disk.
 type Fence struct{ Nodes []cluster.NodeID }

@@ -20,7 +20,7 @@ var controlTypes = []Control{
 	(*Describe)(nil), (*Description)(nil), (*Create)(nil), (*StatusQuery)(nil), (*CellStatus)(nil),
 	(*Drain)(nil), (*Fence)(nil), (*Inspect)(nil), (*Inspection)(nil), (*Rebuild)(nil), (*Done)(nil),
 	(*Progress)(nil), (*Recollection)(nil), (*Claim)(nil), (*ClaimReply)(nil),
-	(*Pace)(nil),
+	(*Pace)(nil), (*SetStandbys)(nil),
 }
 
 var controlNumbers = func() map[reflect.Type]uint64 {

@@ -85,6 +85,8 @@ const (
 	DropLearner
 	// MoveLeader hands leadership to the voter on Node.
 	MoveLeader
+	// Promote has the standby replace Replica, or with no Replica become one more voter.
+	Promote
 )
 
 // Order is a planner's advice to a shard's leader, which ignores it if the
@@ -96,6 +98,8 @@ type Order struct {
 	Version uint64
 	Node    cluster.NodeID
 	Replica cluster.ReplicaID
+	// Standby has AddReplica add a standby, in the place of any that the shard has.
+	Standby bool `cbor:",omitempty"`
 }
 
 // Urgency ranks snapshots for triage.

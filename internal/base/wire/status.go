@@ -18,6 +18,8 @@ type ShardCounts struct {
 	Unavailable int `json:"unavailable"`
 	// BySafeCopies counts shards by their caught-up voters on machines that are staying.
 	BySafeCopies [cluster.ReplicationFactor + 1]int `json:"by_safe_copies"`
+	// Standbys counts the shards whose standby is caught up. It is no part of their state.
+	Standbys int `json:"standbys"`
 }
 
 // CellStatus is a planner's view of its cell.
@@ -28,6 +30,8 @@ type CellStatus struct {
 	Machines []MachineStatus `json:"machines"`
 	// Copies counts the moves in flight.
 	Copies int `json:"copies"`
+	// NoStandbys means that standbys are turned off, or wait for an upgrade to end.
+	NoStandbys bool `json:"no_standbys,omitempty"`
 	// Stuck counts the shards that wait for their machines or for an operator.
 	Stuck int `json:"stuck"`
 	// Troubles are some of the shards that are not healthy, the worst first.
@@ -51,6 +55,8 @@ type MachineStatus struct {
 	DiskFree int64 `json:"disk_free"`
 	// Incoming counts the copies that it has yet to receive.
 	Incoming int `json:"incoming"`
+	// Standbys counts those of its replicas that are standbys.
+	Standbys int `json:"standbys"`
 }
 
 // Trouble says what ails a shard, and why it is not yet mended.

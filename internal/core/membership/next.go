@@ -15,6 +15,8 @@ type Condition struct {
 	Able, CaughtUp bool
 	// Leaving ones should be replaced, and Expiring ones are about to vanish.
 	Leaving, Expiring bool
+	// Departing ones are leaving by their machine's own word, and are not only silent.
+	Departing bool
 	// Refused learners are on a node that will not take them.
 	Refused bool
 }
@@ -29,13 +31,7 @@ func Next(c *cluster.Config, leader cluster.ReplicaID, conditions []Condition) (
 	surplus := promote(&next, conditions)
 	park(&next, conditions)
 	next.Sealed = next.Sealed && next.Parked()
-	var able cluster.MemberSet
-	for i := range conditions {
-		if conditions[i].Able {
-			able = able.With(i)
-		}
-	}
-	if !slices.Equal(next.Members, c.Members) && next.Quorum(able) {
+	if !slices.Equal(next.Members, c.Members) && next.Quorum(able(conditions)) {
 		return next, true
 	}
 	next = c.Next()
@@ -46,6 +42,15 @@ func Next(c *cluster.Config, leader cluster.ReplicaID, conditions []Condition) (
 		}
 	}
 	return next, len(next.Members) < len(c.Members)
+}
+
+func able(conditions []Condition) (set cluster.MemberSet) {
+	for i := range conditions {
+		if conditions[i].Able {
+			set = set.With(i)
+		}
+	}
+	return set
 }
 
 func leaveJoint(c *cluster.Config) {
@@ -72,6 +77,14 @@ func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberS
 			continue
 		}
 		out, samePool := Target(c, i)
+		if learner.Standby {
+			expiring, due := lastCall(c, conditions)
+			if !due {
+				continue
+			} else if !samePool {
+				out = expiring
+			}
+		}
 		switch {
 		case samePool && (c.Members[out].Role == cluster.Incoming || its.Leaving):
 			continue
@@ -79,17 +92,23 @@ func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberS
 		case c.Voters(cluster.Incoming) < cluster.ReplicationFactor:
 			out = -1
 		case out < 0:
-			if out = firstLeavingVoter(c, conditions); out < 0 {
+			if out = firstVoter(c, conditions, func(its Condition) bool { return its.Leaving }); out < 0 {
 				surplus = surplus.With(i)
 				continue
 			}
 		}
-		if out >= 0 {
-			c.Members[out].Role, c.Members[out].Retired = cluster.Outgoing, true
-		}
-		learner.Role, learner.Replaces = cluster.Incoming, 0
+		swap(c, i, out)
 	}
 	return surplus
+}
+
+// swap makes a learner an incoming voter, and retires the voter at position out, unless that is -1.
+func swap(c *cluster.Config, in, out int) {
+	if out >= 0 {
+		c.Members[out].Role, c.Members[out].Retired = cluster.Outgoing, true
+	}
+	learner := &c.Members[in]
+	learner.Role, learner.Replaces, learner.Standby = cluster.Incoming, 0, false
 }
 
 // Target returns the position of the voter that a learner is to replace, or -1. That is the one
@@ -108,9 +127,9 @@ func Target(c *cluster.Config, learner int) (voter int, samePool bool) {
 	return named, false
 }
 
-func firstLeavingVoter(c *cluster.Config, conditions []Condition) int {
+func firstVoter(c *cluster.Config, conditions []Condition, match func(Condition) bool) int {
 	for i := range c.Members {
-		if c.Members[i].Role == cluster.Voter && conditions[i].Leaving {
+		if c.Members[i].Role == cluster.Voter && match(conditions[i]) {
 			return i
 		}
 	}

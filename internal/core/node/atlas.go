@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -114,6 +115,7 @@ func (n *Node) writeRow() {
 		row.Contacts = row.Contacts[:min(len(row.Contacts), maxContacts)]
 		row.Readable = min(row.Readable, max(old.Readable, 1))
 	}
+	row.NoStandbys = old.NoStandbys
 	row.Required = max(c.atlas.RequiredFormat(), min(c.atlas.ReadableFormat(), row.Readable))
 	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) ||
 		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required
@@ -122,6 +124,27 @@ func (n *Node) writeRow() {
 		row.Stamp, c.rowDue = max(old.Stamp+1, n.time), n.now.Mono+time.Duration(len(row.Contacts))*rowCost
 		n.mergeAtlas([]cluster.CellSummary{row})
 	}
+}
+
+// setStandbys puts an operator's wish in this cell's row. The whole cell hears
+// at once, so that whichever node plans next writes the same.
+func (n *Node) setStandbys(on bool) error {
+	c := &n.cells
+	switch {
+	case n.planning.planner == nil:
+		return errors.New("this node no longer plans for its cell: try again")
+	case c.atlas.ActiveFormat() < cluster.Format2:
+		return errors.New("the cluster has no standbys until every machine is upgraded")
+	}
+	row := c.atlas[n.Self().Cell]
+	row.NoStandbys, row.Stamp = !on, max(row.Stamp+1, n.time)
+	n.mergeAtlas([]cluster.CellSummary{row})
+	for _, p := range n.roster.Peers() {
+		if p != n.roster.Self() && !p.Gone {
+			n.send(p.ID, &wire.AtlasNews{Cell: row.Cell, Rows: []cluster.CellSummary{row}, Silent: c.silent})
+		}
+	}
+	return nil
 }
 
 // askCells starts an exchange with every other cell, and with a seed. That is

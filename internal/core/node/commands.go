@@ -30,6 +30,9 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 			n.roster.Announce(func(m *cluster.Machine) { m.Draining = draining })
 		}
 		n.save(func() { n.done(from, 0, nil) })
+	case *wire.SetStandbys:
+		err := n.setStandbys(c.On)
+		n.save(func() { n.done(from, 0, err) })
 	case *wire.Fence:
 		n.env.Log.Warn("fencing machines", "nodes", c.Nodes)
 		n.roster.Condemn(c.Nodes, true)

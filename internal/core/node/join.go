@@ -144,7 +144,7 @@ func (n *Node) onWelcome(w *wire.Welcome) {
 	n.save(nil)
 	// A founder that has restarted since has a new id, and so no part in the placement.
 	if w.Founding {
-		for _, p := range planner.Place(w.Spec, w.Cell, w.Machines) {
+		for _, p := range planner.Place(w.Spec, w.Cell, w.Machines, w.Atlas.Standbys(w.Cell)) {
 			n.host.Found(p.Shard, p.Config)
 		}
 	}

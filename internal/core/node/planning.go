@@ -55,6 +55,7 @@ func (n *Node) currentPlanner() *planner.Planner {
 	}
 	if p.planner != nil {
 		p.planner.SetSlack(n.roster.Stretch())
+		p.planner.SetStandbys(n.cells.atlas.Standbys(n.Self().Cell))
 	}
 	return p.planner
 }

@@ -36,6 +36,7 @@ type needs struct {
 	useless cluster.MemberSet
 	// copying is the urgency of the copy that each member waits for.
 	copying [cluster.MaxMembers]int8
+	standbyNeeds
 }
 
 // assess works out what a shard needs.
@@ -49,7 +50,7 @@ func (p *Planner) assess(s *shard) {
 	for i, m := range s.nodes {
 		s.copying[i] = notCopying
 		switch member := &s.config.Members[i]; {
-		case member.Role != cluster.Learner || member.Retired:
+		case member.Role != cluster.Learner || member.Retired || member.Standby:
 		case m.cond == dead || p.hopeless(s, i) || s.misfiled(i):
 			s.useless = s.useless.With(i)
 		case m.cond != leaving:
@@ -59,8 +60,15 @@ func (p *Planner) assess(s *shard) {
 			s.useless = s.useless.With(i)
 		}
 	}
+	standby := s.config.Standby()
+	if standby >= 0 {
+		p.callReadyStandby(s, standby)
+	}
 	if learners != 0 {
 		s.assessLearners(learners)
+	}
+	if standby >= 0 {
+		p.assessStandby(s, standby)
 	}
 	s.copyset = s.copysetOf(s.staying)
 }

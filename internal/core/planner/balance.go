@@ -24,8 +24,9 @@ const (
 )
 
 // balancer sweeps over the shards, making the moves that improve the cell. Each
-// lowers, in this order, the use of on-demand machines, the crowding of zones and
-// families, or the sum of the squares of the weights. So the moves come to an end.
+// lowers, in this order, the use of on-demand machines, the crowding of zones and families by
+// voters, that of zones by all copies, the sum of the squares of the weights, or the same
+// for voters alone. So the moves come to an end.
 type balancer struct {
 	// next is the next shard, and left how many to visit before resting.
 	next, left int
@@ -44,6 +45,8 @@ type balancer struct {
 type demand struct {
 	groups map[site]int
 	credit int
+	// standbys says that some shard has a place for the standby that it lacks.
+	standbys bool
 }
 
 func (d *demand) rank(to *machine) int { return max(d.groups[to.group.site], d.credit) }
@@ -78,11 +81,17 @@ func (p *Planner) balance() {
 		if s.atRest() && (p.now < s.retryAt || leaders.move(s)) {
 			b.stir(len(p.shards))
 		}
-		if s.atRest() && p.now >= s.retryAt && (p.relieve(s) || !calm || s.invited || p.moveReplica(s)) {
+		if p.now < s.retryAt {
+			continue
+		}
+		if p.tendStandby(s) {
+			b.stir(len(p.shards))
+		}
+		if s.atRest() && (p.swapRoles(s) || p.relieve(s) || !calm || s.invited || p.moveReplica(s)) {
 			b.stir(len(p.shards))
 		}
 	}
-	if b.copies > 0 {
+	if b.copies > 0 || b.wanted[0].standbys || b.wanted[1].standbys {
 		b.stir(len(p.shards)) // a lighter machine may have stood aside
 	}
 }
@@ -103,18 +112,21 @@ func (p *Planner) informed() bool {
 	return true
 }
 
-// atRest reports whether a shard has five sound voters and nothing else going on.
+// atRest reports whether a shard has five sound voters and, its standby apart, nothing else going on.
 func (s *shard) atRest() bool {
-	if len(s.nodes) != cluster.ReplicationFactor || s.behind != 0 || s.short() || !s.orderable() {
+	if !s.known() || s.short() || s.called != 0 || !s.orderable() {
 		return false
 	}
-	for i, m := range s.nodes {
-		if m.cond != fit || !s.votes(i) {
+	for i := range s.nodes {
+		if !s.config.Members[i].Standby && (!s.caughtUp(i) || !s.votes(i)) {
 			return false
 		}
 	}
 	return true
 }
+
+// movable reports whether a shard is at rest, with its standby ready if it has one.
+func (s *shard) movable() bool { return s.atRest() && (s.config.Standby() < 0 || s.standbyReady()) }
 
 func (p *Planner) findReceivers() {
 	b := &p.balancer
@@ -170,20 +182,29 @@ type gain struct {
 	weight int64
 }
 
+// handBack is the rank of a move off an on-demand machine, which is above any gain in spread.
+const handBack = 100
+
 func (g gain) beats(h gain) bool { return g.rank > h.rank || (g.rank == h.rank && g.weight > h.weight) }
 
 // moveReplica reports whether a shard has a move worth making, and starts it if it can.
 func (p *Planner) moveReplica(s *shard) bool {
+	if !s.movable() {
+		return false
+	}
 	from, to, g := p.bestMove(s)
 	if to == nil {
 		return false
+	}
+	if p.deferred(s, from) {
+		return true
 	}
 	wanted := &p.balancer.wanted[0]
 	wanted.groups[to.group.site] = max(wanted.groups[to.group.site], g.rank)
 	if !p.mayOrder() {
 		wanted.credit = max(wanted.credit, g.rank)
 	}
-	if len(to.queuedMoves) == 0 && !p.mustWait(to) && !p.outranked(s.nodes[from], to, g) {
+	if len(to.queuedMoves) == 0 && !p.mustWait(to) && !p.outranked(s, from, to, g) {
 		p.invite(s, s.nodes[from], to)
 		p.startMove(s, from, to, cluster.ReplicationFactor)
 		p.findReceivers()
@@ -193,23 +214,52 @@ func (p *Planner) moveReplica(s *shard) bool {
 
 // outranked reports whether a move should leave its destination to more important ones.
 // One that frees a cramped disk never does.
-func (p *Planner) outranked(from, to *machine, g gain) bool {
-	return g.rank < max(p.balancer.wanted[0].rank(to), p.balancer.wanted[1].rank(to)) && !from.cramped()
+func (p *Planner) outranked(s *shard, from int, to *machine, g gain) bool {
+	return (g.rank < max(p.balancer.wanted[0].rank(to), p.balancer.wanted[1].rank(to)) && !s.nodes[from].cramped()) || p.deferred(s, from)
+}
+
+// deferred reports whether moving a member should wait for the standbys to be rebuilt, which may make it
+// needless. Only those go ahead that free a disk or an on-demand machine, or take a third voter out of a zone.
+func (p *Planner) deferred(s *shard, member int) bool {
+	d := s.without(member)
+	return p.rebuilding() && !d.from.cramped() && !d.from.OnDemand && !d.voters.crowds(d.from.group.site)
 }
 
 func (p *Planner) mustWait(to *machine) bool { return p.resting(to) || !p.mayOrder() }
 
 func (p *Planner) startMove(s *shard, from int, to *machine, safe int) {
-	p.send(s, order{action: wire.AddReplica, to: to, replica: s.config.Members[from].ID, safe: safe})
+	if s.standby.Has(from) {
+		p.startStandby(s, to)
+	} else {
+		p.send(s, order{action: wire.AddReplica, to: to, replica: s.config.Members[from].ID, safe: safe})
+	}
 }
 
-// bestMove returns the voter to move and its destination, or a nil machine.
+// departure is a member that might move, and the company that it would keep elsewhere.
+type departure struct {
+	from *machine
+	// voters are the other voters, or none if it is the standby. All are the other copies, or none without a standby.
+	voters, all company
+	standby     bool
+}
+
+func (s *shard) without(member int) departure {
+	d := departure{from: s.nodes[member], standby: s.standby.Has(member)}
+	if !d.standby {
+		d.voters = s.company(make(company, 0, cluster.ReplicationFactor), s.staying&^only(member))
+	}
+	if s.standby != 0 {
+		d.all = s.company(make(company, 0, cluster.ReplicationFactor), (s.staying|s.standby)&^only(member))
+	}
+	return d
+}
+
+// bestMove returns the member to move and its destination, or a nil machine.
 func (p *Planner) bestMove(s *shard) (from int, to *machine, best gain) {
-	for i, source := range s.nodes {
-		rest := s.staying &^ only(i)
-		others := s.company(make(company, 0, cluster.ReplicationFactor), rest)
+	for i := range s.nodes {
+		d := s.without(i)
 		for _, m := range p.balancer.receivers {
-			if g := p.gainOf(s, source, m, others, weightSlack); g.beats(best) && s.admits(m, only(i)) {
+			if g := p.gainOf(s, d, m, weightSlack); g.beats(best) && s.admits(m, only(i)) {
 				from, to, best = i, m, g
 			}
 		}
@@ -219,19 +269,19 @@ func (p *Planner) bestMove(s *shard) (from int, to *machine, best gain) {
 
 // gainOf returns zero for a move that is not worth making: one that improves
 // nothing but the weights, and those by no more than some slack.
-func (p *Planner) gainOf(s *shard, from, to *machine, others company, slack float64) gain {
-	const handBack = 100 // above any gain in spread
+func (p *Planner) gainOf(s *shard, d departure, to *machine, slack float64) gain {
+	from, others := d.from, d.voters
 	gap := from.weight - to.weight - s.weight()
 	levels := float64(gap) > slack*float64(from.weight)
-	crowding := others.crowding(from.group.site)
+	crowding, crowdingOfAll := others.crowding(from.group.site), d.all.zoneCrowding(from.group.site)
 	cramped := from.cramped()
-	if !levels && !cramped && crowding == 0 && !from.OnDemand {
+	if !levels && !cramped && crowding == 0 && crowdingOfAll == 0 && !from.OnDemand {
 		return gain{}
 	}
-	if others.hasPool(to.group.pool) || !to.hasRoutineRoom(s) {
+	if others.hasPool(to.group.pool) || d.all.hasPool(to.group.pool) || !to.hasRoutineRoom(s) || (d.standby && !p.hasStandbyRoom(to, s)) {
 		return gain{}
 	}
-	spread := crowding - others.crowding(to.group.site)
+	spread, spreadOfAll := crowding-others.crowding(to.group.site), crowdingOfAll-d.all.zoneCrowding(to.group.site)
 	switch {
 	case to.group.thinning && others.crowds(from.group.site) && !others.crowds(to.group.site) && p.belowCeiling(to):
 		return gain{1, gap} // it may have to move again, so any other way to mend a zone is better
@@ -239,11 +289,11 @@ func (p *Planner) gainOf(s *shard, from, to *machine, others company, slack floa
 		return gain{}
 	case from.OnDemand:
 		return gain{handBack + spread, gap}
-	case !cramped && (spread < 0 || (to.group.shaken && !from.group.shaken)):
+	case !cramped && (spread < 0 || (spread == 0 && spreadOfAll < 0) || (to.group.shaken && !from.group.shaken)):
 		return gain{}
 	case spread > 0 && p.belowCeiling(to):
 		return gain{spread, gap}
-	case levels || cramped:
+	case levels || cramped || (spreadOfAll > 0 && p.belowCeiling(to)):
 		return gain{0, max(gap, 1)}
 	}
 	return gain{}

@@ -27,11 +27,16 @@ const (
 func (s *shard) copysetOf(members cluster.MemberSet) (copyset uint64) {
 	for i, m := range s.nodes {
 		if members.Has(i) {
-			id := uint64(m.ID) * 0x9e3779b97f4a7c15 // ids may be small numbers
-			copyset += id ^ id>>29
+			copyset += scatter(uint64(m.ID))
 		}
 	}
 	return copyset
+}
+
+// scatter spreads numbers that may be small and close together over all 64 bits.
+func scatter(n uint64) uint64 {
+	n *= 0x9e3779b97f4a7c15
+	return n ^ n>>29
 }
 
 // copysetDestination returns the machine that the last shard of this copyset was sent to,
@@ -85,14 +90,13 @@ func (p *Planner) startQueuedMoves() {
 }
 
 func (p *Planner) stillWorthMoving(s *shard, source, to *machine) (from int, ok bool) {
-	if !s.atRest() || !p.willing(to) || to.group.resort() != spotResort {
+	if !s.movable() || !p.willing(to) || to.group.resort() != spotResort {
 		return 0, false
 	}
 	for i, m := range s.nodes {
 		if m == source {
-			others := s.company(make(company, 0, cluster.ReplicationFactor), s.staying&^only(i))
-			g := p.gainOf(s, source, to, others, 0)
-			return i, g.beats(gain{}) && !p.outranked(source, to, g) && s.admits(to, only(i))
+			g := p.gainOf(s, s.without(i), to, 0)
+			return i, g.beats(gain{}) && !p.outranked(s, i, to, g) && s.admits(to, only(i))
 		}
 	}
 	return 0, false

@@ -73,11 +73,11 @@ type machine struct {
 
 // books are the sums over the shards that name a machine, orders included.
 type books struct {
-	replicas, leaders int
+	replicas, leaders, standbys int
 	// bytes is what it holds or is to receive. Weight is what it will hold once
-	// the moves under way are done, counting each replica's overhead.
-	bytes, weight int64
-	load          float64
+	// the moves under way are done, counting each replica's overhead. Standing is its standbys' part of that.
+	bytes, weight, standing int64
+	load                    float64
 	// inbound are the copies that it has yet to receive, by urgency.
 	inbound [cluster.ReplicationFactor + 1]transfers
 }
@@ -154,6 +154,9 @@ func (p *Planner) SetMachines(table []Machine) {
 }
 
 func (p *Planner) setMachine(m *machine, row *Machine) {
+	if m.Pool == "" && m.joined != 0 && !row.OnDemand {
+		p.rebuild.noteArrival()
+	}
 	if m.Boot != 0 && m.Boot != row.Boot {
 		m.seq, m.synced = 0, false
 		p.resign(m, &m.leads, 0)
@@ -209,6 +212,7 @@ func (p *Planner) review() {
 		p.noteLoss(m)
 	}
 	p.findWaves()
+	p.endWaits()
 }
 
 func (p *Planner) conditionOf(m *machine) condition {

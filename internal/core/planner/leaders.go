@@ -41,8 +41,8 @@ type leaderRound struct {
 func (p *Planner) newLeaderRound() leaderRound {
 	var load, leaders, machines float64
 	for _, m := range p.machines {
-		// A machine with one replica, or none, cannot take a share.
-		if m.cond == fit && m.replicas > 1 {
+		// A machine with one voter, or none, cannot take a share.
+		if m.cond == fit && m.replicas-m.standbys > 1 {
 			load, leaders, machines = load+m.load, leaders+float64(m.leaders), machines+1
 		}
 	}
@@ -59,9 +59,9 @@ func (r *leaderRound) move(s *shard) bool {
 	p := r.p
 	var to *machine
 	later := false
-	for _, m := range s.nodes {
+	for i, m := range s.nodes {
 		switch {
-		case m == s.leader || !m.eligible() || !r.worthwhile(s, m):
+		case !s.votes(i) || m == s.leader || !m.eligible() || !r.worthwhile(s, m):
 		case p.young(m):
 			later = true
 		case to == nil || r.heat(m) < r.heat(to):

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -140,24 +141,33 @@ func (m *model) obey(o Order) {
 		}
 		m.remove(s, o.Replica)
 	case wire.AddReplica:
-		m.addLearner(s, m.byID[o.Node], o.Replica)
+		m.addLearner(s, m.byID[o.Node], o.Replica, o.Standby)
+	case wire.Promote:
+		next, ok := membership.CallUp(&s.config, o.Replica, m.conditions(s))
+		if !ok {
+			m.tb.Fatalf("no standby to promote in %+v", s.config)
+		}
+		m.commit(s, next)
 	}
 }
 
-func (m *model) addLearner(s *replicaSet, h *host, replaces cluster.ReplicaID) {
+func (m *model) addLearner(s *replicaSet, h *host, replaces cluster.ReplicaID, standby bool) {
 	pool := h.Pool
 	for _, r := range s.config.Members {
-		if r.Pool == pool && (r.Role == cluster.Learner || r.ID != replaces) {
+		if r.Pool == pool && !(standby && r.Standby) && (r.Role == cluster.Learner || r.ID != replaces) {
 			m.tb.Fatalf("a learner in %s to replace %d in %+v", pool, replaces, s.config)
 		}
 	}
-	if h.Leaving() || h.AtRisk || (replaces == 0 && s.config.Voters(cluster.Incoming) == cluster.ReplicationFactor) {
+	if h.Leaving() || h.AtRisk || (standby && h.OnDemand) || (replaces == 0 && !standby && s.config.Voters(cluster.Incoming) == cluster.ReplicationFactor) {
 		m.tb.Fatalf("a learner on %+v to replace %d in %+v", h.Machine, replaces, s.config)
 	}
 	next := s.config.Next()
 	id := next.NextID
 	next.Members = append(next.Members, cluster.Member{ID: id, Node: h.ID, Pool: pool, Replaces: replaces})
 	next.NextID++
+	if standby {
+		next = membership.AddStandby(&s.config, h.ID, pool)
+	}
 	m.commit(s, next)
 	s.empty = append(s.empty, id)
 	h.fetches = append(h.fetches, &fetch{set: s, replica: id, left: float64(s.bytes)})
@@ -206,18 +216,27 @@ func (m *model) transferLead(s *replicaSet) {
 	}
 }
 
-// reconfigure takes the step that a real leader would.
-func (m *model) reconfigure(s *replicaSet) {
-	conditions, holders, lasting := make([]membership.Condition, len(s.config.Members)), m.holders(s), 0
+func (m *model) conditions(s *replicaSet) []membership.Condition {
+	conditions, holders := make([]membership.Condition, len(s.config.Members)), m.holders(s)
 	for i, r := range s.config.Members {
 		h := m.byID[r.Node]
-		expiring := !m.noParking && h.Doomed() && h.diesAt-m.now < parkBefore
-		conditions[i] = membership.Condition{Able: holders.Has(i), CaughtUp: holders.Has(i), Leaving: !h.up() || h.Leaving(), Expiring: expiring}
-		if r.Role == cluster.Voter && h.up() && !h.Doomed() {
+		conditions[i] = membership.Condition{
+			Able: holders.Has(i), CaughtUp: holders.Has(i), Leaving: !h.up() || h.Leaving(), Departing: h.Leaving(),
+			Expiring: !m.noParking && h.Doomed() && h.diesAt-m.now < parkBefore,
+		}
+	}
+	return conditions
+}
+
+// reconfigure takes the step that a real leader would.
+func (m *model) reconfigure(s *replicaSet) {
+	lasting := 0
+	for _, r := range s.config.Members {
+		if h := m.byID[r.Node]; r.Role == cluster.Voter && h.up() && !h.Doomed() {
 			lasting++
 		}
 	}
-	if next, ok := membership.Next(&s.config, s.config.On(s.leader.ID).ID, conditions); ok {
+	if next, ok := membership.Next(&s.config, s.config.On(s.leader.ID).ID, m.conditions(s)); ok {
 		m.commit(s, next)
 	} else if lasting < cluster.SavePools {
 		m.wake(s) // it may have to park
@@ -228,7 +247,7 @@ func (m *model) urgency(f *fetch) wire.Urgency {
 	u := wire.Urgency{Safe: m.safe(f.set)}
 	for _, r := range f.set.config.Members {
 		h := m.byID[r.Node]
-		if r.Role == cluster.Learner && !r.Retired && r.ID < f.replica && h.staying() {
+		if r.Role == cluster.Learner && !r.Retired && !r.Standby && r.ID < f.replica && h.staying() {
 			u.Safe++
 		}
 		if h.up() && h.Doomed() && (u.Deadline == 0 || h.Deadline < u.Deadline) {
@@ -254,7 +273,7 @@ func (m *model) copy() {
 		}
 		running := h.fetches[:min(len(h.fetches), fetchesAtOnce)]
 		budget := float64(h.LinkRate) * tick.Seconds()
-		if len(running) > 0 && !(ticket{Urgency: m.urgency(running[0])}).urgent() {
+		if len(running) > 0 && wire.ClassOf(m.urgency(running[0]), bits.OnesCount16(uint16(m.holders(running[0].set)))) != wire.UrgentRepair {
 			budget = min(budget, max(min(budget/2, 16*mb*tick.Seconds()), h.pace*tick.Seconds())*(1-m.shortfall)) // or what is spare
 		}
 		for i, f := range running {
@@ -296,6 +315,12 @@ func (m *model) land(h *host, f *fetch) bool {
 	s.empty = slices.DeleteFunc(s.empty, func(id cluster.ReplicaID) bool { return id == f.replica })
 	h.used += s.bytes
 	m.copied += s.bytes
+	if !slices.ContainsFunc(s.config.Members, func(r cluster.Member) bool {
+		from := m.byID[r.Node]
+		return from != h && from.Zone == h.Zone && from.up() && !slices.Contains(s.empty, r.ID)
+	}) {
+		m.crossed += s.bytes
+	}
 	if h.Capacity > 0 && h.used > h.Capacity {
 		m.tb.Fatalf("%s overfilled: %d bytes of %d", h.Pool, h.used, h.Capacity)
 	}

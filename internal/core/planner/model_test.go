@@ -33,7 +33,9 @@ type layout struct {
 	fill float64
 	// sets overrides setsPerMachine.
 	sets int
-	seed uint64
+	// standbys gives shards one each.
+	standbys bool
+	seed     uint64
 }
 
 // host is a machine of the model.
@@ -82,9 +84,10 @@ type model struct {
 	// firstCome and noParking turn off triage and parking.
 	firstCome, noParking bool
 
-	orders     [wire.MoveLeader + 1]int
-	copied     int64
-	parkedTime time.Duration
+	orders [wire.Promote + 1]int
+	// copied is the bytes of all snapshots, and crossed of those that had no source in their own zone.
+	copied, crossed int64
+	parkedTime      time.Duration
 	// calls are the durations of the planner's calls.
 	calls []time.Duration
 	timed bool
@@ -136,7 +139,7 @@ func newCellModel(tb testing.TB, l layout, cell cluster.CellID, cells int) *mode
 	if l.sets == 0 {
 		l.sets = setsPerMachine
 	}
-	for _, placed := range place(m.spec, cell, founders, l.sets) {
+	for _, placed := range place(m.spec, cell, founders, l.sets, l.standbys) {
 		s := &replicaSet{id: placed.Shard, term: 1, config: placed.Config, leader: m.byID[placed.Config.Members[0].Node]}
 		s.bytes = int64(float64(l.bytes) * (0.8 + 0.4*m.rnd.Float64()))
 		for _, member := range s.config.Members {
@@ -176,6 +179,7 @@ func (m *model) join(pool, count int) (joined []*host) {
 func (m *model) takeOver() {
 	m.planner = New(m.spec, m.cell, 1, rand.New(rand.NewPCG(m.rnd.Uint64(), 0)))
 	m.planner.repairs.firstCome = m.firstCome
+	m.planner.SetStandbys(m.layout.standbys)
 	m.tableAt = append(m.tableAt, m.now)
 }
 

@@ -157,6 +157,7 @@ func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
 		s.measured = r.Load
 		p.settleLoad(s)
 		s.term, s.service, s.bytes = r.Term, r.Service, max(r.Bytes, 0)
+		p.rebuild.largest = max(p.rebuild.largest, s.bytes)
 		behind := s.config.Select(func(m *cluster.Member) bool { return slices.Contains(r.Behind, m.ID) })
 		if behind != s.behind || reconfigured {
 			s.behind, s.behindSince = behind, p.now
@@ -184,7 +185,7 @@ func (p *Planner) reconfigure(s *shard, next *cluster.Config) {
 		switch now := next.Member(old.ID); {
 		case now != nil && now.Role != cluster.Learner:
 			m.refusals = 0
-		case now == nil && (s.staying.Has(i) || p.hopeless(s, i)):
+		case now == nil && (s.staying.Has(i) || p.hopeless(s, i) || (s.standby.Has(i) && s.behind.Has(i) && !s.ordered())):
 			p.refused(m)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
 // setsPerMachine is about how many distinct replica sets a machine starts in.
@@ -21,15 +22,17 @@ type Placement struct {
 
 // Place returns the first placement of a cell's shards on those of the founders
 // that are in it, whatever their order. It returns nil if they lack five pools.
-func Place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine) []Placement {
-	return place(spec, cell, founders, setsPerMachine)
+// With standbys, each shard that has a sixth spot pool gets one. Its voters are the same either way.
+func Place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, standbys bool) []Placement {
+	return place(spec, cell, founders, setsPerMachine, standbys)
 }
 
 // founder is a machine and what it has been dealt.
 type founder struct {
 	*cluster.Machine
 	site
-	replicas, leaders int
+	// replicas counts only its voters.
+	replicas, leaders, standbys int
 }
 
 type dealer struct {
@@ -39,7 +42,7 @@ type dealer struct {
 	mean float64
 }
 
-func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, perMachine int) []Placement {
+func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, perMachine int, standbys bool) []Placement {
 	machines := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
 	slices.SortFunc(machines, func(a, b cluster.Machine) int { return cmp.Compare(a.ID, b.ID) })
 	d := dealer{rnd: rand.New(rand.NewPCG(uint64(spec.ID), uint64(cell)))}
@@ -56,11 +59,15 @@ func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, p
 	placements := make([]Placement, 0, len(shards))
 	perSet := max(len(shards)*cluster.ReplicationFactor/max(len(machines)*perMachine, 1), 1)
 	var set []*founder
+	var standby *founder
 	for i, id := range shards {
 		if i%perSet == 0 {
 			d.mean = float64((i+perSet)*cluster.ReplicationFactor) / float64(max(spot, 1))
 			if set = d.deal(); set == nil {
 				return nil
+			}
+			if standbys {
+				standby = d.drawStandby(set)
 			}
 		}
 		slices.SortStableFunc(set, func(a, b *founder) int { return cmp.Compare(a.leaders, b.leaders) })
@@ -70,7 +77,12 @@ func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, p
 			f.replicas++
 			hosts[j] = *f.Machine
 		}
-		placements = append(placements, Placement{id, cluster.NewConfig(hosts[:])})
+		config := cluster.NewConfig(hosts[:])
+		if standby != nil {
+			standby.standbys++
+			config = membership.AddStandby(&config, standby.ID, standby.Pool)
+		}
+		placements = append(placements, Placement{id, config})
 	}
 	return placements
 }
@@ -96,10 +108,7 @@ func (d *dealer) deal() []*founder {
 
 // draw returns the best machine to add to a set.
 func (d *dealer) draw(set []*founder) (best *founder) {
-	others := make(company, 0, cluster.ReplicationFactor)
-	for _, f := range set {
-		others = append(others, f.site)
-	}
+	others := sitesOf(set)
 	var bestCost [4]int
 	for _, f := range d.founders {
 		outdone := best != nil && bestCost[0]+bestCost[1] == 0 && f.replicas > best.replicas
@@ -121,4 +130,31 @@ func (d *dealer) draw(set []*founder) (best *founder) {
 		}
 	}
 	return best
+}
+
+// drawStandby returns the machine for the standbys of a set of voters, or nil.
+func (d *dealer) drawStandby(set []*founder) (best *founder) {
+	voters := sitesOf(set)
+	var bestCost [2]int
+	for _, f := range d.founders {
+		cost := [...]int{voters.zoneCrowding(f.site), f.replicas + f.standbys}
+		if f.OnDemand || f.Leaving() || voters.hasPool(f.pool) || float64(cost[1]) >= spreadCeiling*d.mean*withStandby {
+			continue
+		}
+		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
+			best, bestCost = f, cost
+		}
+	}
+	return best
+}
+
+// withStandby is a shard's copies over its voters.
+const withStandby = float64(cluster.ReplicationFactor+1) / cluster.ReplicationFactor
+
+func sitesOf(set []*founder) company {
+	sites := make(company, 0, cluster.ReplicationFactor)
+	for _, f := range set {
+		sites = append(sites, f.site)
+	}
+	return sites
 }

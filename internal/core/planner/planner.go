@@ -75,6 +75,11 @@ type Planner struct {
 	pacing   pacing
 	repairs  repairs
 	balancer balancer
+
+	// standbys says that shards should have them.
+	standbys   bool
+	promotions promotions
+	rebuild    rebuild
 }
 
 // sentOrder finds an order again when its time is up.
@@ -90,6 +95,7 @@ func New(spec cluster.Spec, cell cluster.CellID, self cluster.NodeID, rnd *rand.
 	p.routes.epoch = rnd.Uint64() | 1
 	p.repairs.line = btree.NewBTreeGOptions(ticket.before, btree.Options{NoLocks: true})
 	p.repairs.backlogBy = map[fullZones]int64{}
+	p.rebuild.placed = map[uint64]*machine{}
 	ids := spec.ShardsIn(cell)
 	p.shards = make([]shard, len(ids))
 	for i, id := range ids {
@@ -121,7 +127,7 @@ func (p *Planner) SetSlack(slack time.Duration) { p.slack = slack }
 // times a second is enough.
 func (p *Planner) Busy() bool {
 	r := &p.repairs
-	return p.anyStale || len(p.sent) > 0 || (r.line.Len() > 0 && (r.copies > 0 || r.stirred))
+	return p.anyStale || len(p.sent) > 0 || p.promotions.due.Any() || p.balancer.wanted[0].standbys || (r.line.Len() > 0 && (r.copies > 0 || r.stirred))
 }
 
 // Plan returns the orders to send now. The caller owns the slice.
@@ -132,10 +138,12 @@ func (p *Planner) Plan() []Order {
 	if p.now >= p.checkAt {
 		p.checkAt = p.now + lagCheckEvery
 		p.markStale(&p.lagging)
+		p.findLargest()
 	}
 	p.expireOrders()
 	p.assessStale()
 	p.setPace()
+	p.promote()
 	p.repair()
 	p.balance()
 	out := p.out
@@ -165,12 +173,13 @@ func (p *Planner) assessStale() {
 // send gives a shard's leader an order. The shard gets no other until this one
 // is answered or its time is up.
 func (p *Planner) send(s *shard, o order) {
-	if o.at = p.now; o.action == wire.AddReplica {
+	o.at = p.now
+	if o.action == wire.AddReplica || o.standby {
 		p.pacing.credit = max(p.pacing.credit-1, 0)
 	}
 	p.update(s, func() { s.order = o })
 	p.sent = append(p.sent, sentOrder{s, p.now})
-	out := Order{s.leader.ID, wire.Order{Action: o.action, Shard: s.id, Version: s.config.Version, Replica: o.replica}}
+	out := Order{s.leader.ID, wire.Order{Action: o.action, Shard: s.id, Version: s.config.Version, Replica: o.replica, Standby: o.standby && o.action == wire.AddReplica}}
 	if o.to != nil {
 		out.Node = o.to.ID
 	}

@@ -265,8 +265,8 @@ func TestReplicaSetsStayFew(t *testing.T) {
 }
 
 // storm runs random faults over a lossy network, then restores the fleet.
-func storm(t *testing.T, seed uint64) *model {
-	m := newModel(t, layout{pools: []int{4, 2, 2, 2, 2, 1, 1}, onDemand: int(seed % 6), shards: 120, bytes: mb, linkRate: 20 * mbit, fill: 0.4, seed: seed})
+func storm(t *testing.T, seed uint64, standbys bool) *model {
+	m := newModel(t, layout{standbys: standbys, pools: []int{4, 2, 2, 2, 2, 1, 1}, onDemand: int(seed % 6), shards: 120, bytes: mb, linkRate: 20 * mbit, fill: 0.4, seed: seed})
 	m.loss = 0.1
 	m.zipf(500, 1)
 	for range 12 {
@@ -324,13 +324,17 @@ var storms = flag.Uint64("storms", 25, "seeds for TestStorms")
 
 func TestStorms(t *testing.T) {
 	t.Parallel()
-	for seed := range *storms {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range 2 * *storms {
+		seed, standbys := run/2, run%2 == 1
+		t.Run(fmt.Sprint(seed, " standbys ", standbys), func(t *testing.T) {
 			t.Parallel()
-			m := storm(t, seed)
+			m := storm(t, seed, standbys)
+			if standbys {
+				atMost(t, "shards without a standby", m.withoutStandby(), 0)
+			}
 			m.checkWhole(t)
 			atMost(t, "share on demand", m.onDemandShare(), 0.03)
-			atMost(t, "shards with a leftover learner", m.count(func(s *replicaSet) bool { return len(s.config.Members) > 5 }), 0)
+			atMost(t, "shards with a leftover learner", m.count(func(s *replicaSet) bool { return len(s.config.Members) > 5+int(run%2) }), 0)
 			for pool := range 8 {
 				// There are so few replicas that one or two matter.
 				if hosts := m.pool(pool); len(hosts) > 0 {
@@ -344,7 +348,7 @@ func TestStorms(t *testing.T) {
 
 func TestSameSeedSameOrders(t *testing.T) {
 	t.Parallel()
-	a, b := storm(t, 7), storm(t, 7)
+	a, b := storm(t, 7, true), storm(t, 7, true)
 	if a.orders != b.orders || !reflect.DeepEqual(a.planner.Status(), b.planner.Status()) {
 		t.Errorf("orders %v and %v", a.orders, b.orders)
 	}

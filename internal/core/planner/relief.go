@@ -26,7 +26,7 @@ func (p *Planner) relieve(s *shard) bool {
 	var to *machine
 	var from, toCrowding int
 	for i, source := range s.nodes {
-		if !source.needsRelief() {
+		if !source.needsRelief() || !s.votes(i) {
 			continue
 		}
 		others := s.company(make(company, 0, cluster.ReplicationFactor), s.staying&^only(i))

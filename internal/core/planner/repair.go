@@ -63,18 +63,27 @@ func (t ticket) before(u ticket) bool {
 	return t.shard.id < u.shard.id
 }
 
-// urgent is about what wire.UrgentRepair is for.
-func (t ticket) urgent() bool {
-	return t.Safe < cluster.SavePools || (t.Safe == cluster.SavePools && t.Deadline == 0)
+// urgent reports whether a shard's next copy would be an urgent repair.
+func (s *shard) urgent() bool { return s.classAt(s.safe) == wire.UrgentRepair }
+
+// classAt returns the class that a node would give the shard's next copy, at some number of safe ones.
+func (s *shard) classAt(safe int) wire.Class {
+	live := 0
+	for i, m := range s.nodes {
+		if !m.silent() && !s.behind.Has(i) {
+			live++
+		}
+	}
+	return wire.ClassOf(wire.Urgency{Safe: safe}, live)
 }
 
 // enlist puts a shard in the line, moves it, or takes it out.
 func (r *repairs) enlist(s *shard) {
 	var t ticket
-	if (s.short() || s.useless != 0 || s.unseat) && s.orderable() {
+	if (s.short() || s.useless != 0 || s.unseat) && s.orderable() && s.called == 0 {
 		t = ticket{Urgency: wire.Urgency{Safe: s.safe, Deadline: s.deadline}, group: s.copyset, full: s.fullZones(), shard: s}
 		if s.bytes > scatterBytes {
-			t.group = (uint64(s.id) + 1) * 0x9e3779b97f4a7c15
+			t.group = scatter(uint64(s.id) + 1)
 		}
 		t.weight = s.weight() * int64(s.vacancies+bits.OnesCount16(uint16(s.failing)))
 		switch {
@@ -143,7 +152,7 @@ func (p *Planner) serve(from ticket) (next ticket, more bool) {
 		if len(p.out) >= orderBudget {
 			return t, true
 		}
-		if t.urgent() || p.mayOrder() {
+		if p.mayOrder() || t.shard.classAt(t.Safe) == wire.UrgentRepair {
 			p.mend(t.shard)
 		}
 	}
@@ -158,8 +167,7 @@ func (p *Planner) mend(s *shard) {
 	switch {
 	case s.ticket.shard == nil || p.now < s.retryAt:
 	case s.useless != 0:
-		learner := bits.TrailingZeros16(uint16(s.useless))
-		p.send(s, order{action: wire.DropLearner, replica: s.config.Members[learner].ID})
+		p.send(s, order{action: wire.DropLearner, replica: s.config.Members[first(s.useless)].ID})
 	case s.unseat:
 		if to := p.heir(s); to != nil {
 			p.send(s, order{action: wire.MoveLeader, to: to})
@@ -176,21 +184,26 @@ func (p *Planner) mend(s *shard) {
 // replacedBy returns the voter that a new learner on a machine should replace:
 // the one in its pool, else none if one is lacking, else the first to be lost.
 func (s *shard) replacedBy(to *machine) cluster.ReplicaID {
-	pool := to.Pool
-	worst := -1
-	for i, m := range s.nodes {
-		switch {
-		case !s.failing.Has(i):
-		case s.config.Members[i].Pool == pool:
-			return s.config.Members[i].ID
-		case worst < 0 || lostSooner(m, s.nodes[worst]):
-			worst = i
+	for i, m := range s.config.Members {
+		if s.failing.Has(i) && m.Pool == to.Pool {
+			return m.ID
 		}
 	}
 	if s.vacancies > 0 {
 		return 0
 	}
-	return s.config.Members[worst].ID
+	return s.config.Members[s.firstLost(s.failing)].ID
+}
+
+// firstLost returns the position of the member of a set that is lost soonest.
+func (s *shard) firstLost(members cluster.MemberSet) int {
+	worst := first(members)
+	for i, m := range s.nodes {
+		if members.Has(i) && lostSooner(m, s.nodes[worst]) {
+			worst = i
+		}
+	}
+	return worst
 }
 
 func lostSooner(a, b *machine) bool {

@@ -64,6 +64,8 @@ type order struct {
 	// safe is the urgency of the copy that an AddReplica starts.
 	safe int
 	at   time.Duration
+	// standby marks a routine order that adds a standby, drops one, or has one change places with a voter.
+	standby bool
 }
 
 func (s *shard) known() bool   { return len(s.nodes) > 0 }
@@ -105,6 +107,7 @@ func (p *Planner) update(s *shard, change func()) {
 	p.book(s, +1)
 	p.stale.Clear(s.index)
 	p.repairs.enlist(s)
+	p.promotions.enlist(s)
 }
 
 // book adds a shard to its machines' books, or with a sign of -1 takes it out.
@@ -119,12 +122,20 @@ func (p *Planner) book(s *shard, sign int) {
 			p.balancer.copies += sign
 		}
 	}
-	adding := s.order.action == wire.AddReplica
+	adding, swapping := s.order.action == wire.AddReplica, s.order.action == wire.Promote && s.order.standby
 	for i, m := range s.nodes {
 		m.replicas += sign
 		m.bytes += bytes
-		if s.staying.Has(i) && (!adding || s.config.Members[i].ID != s.order.replica) {
+		member := &s.config.Members[i]
+		named := member.ID == s.order.replica || (adding && s.order.standby && member.Standby)
+		if (s.staying | s.standby).Has(i) && (!adding || !named) {
 			m.weight += weight
+			if (swapping && named) || (!swapping && s.standby.Has(i)) {
+				m.standing += weight
+			}
+		}
+		if member.Standby {
+			m.standbys += sign
 		}
 		if s.copying[i] != notCopying {
 			expect(m, int(s.copying[i]))
@@ -133,6 +144,9 @@ func (p *Planner) book(s *shard, sign int) {
 	if m := s.order.to; adding {
 		m.bytes += bytes
 		m.weight += weight
+		if s.order.standby {
+			m.standing += weight
+		}
 		expect(m, s.order.safe)
 	}
 	leader := s.leader

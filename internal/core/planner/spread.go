@@ -72,5 +72,15 @@ func (c company) sharing(at site) (zone, family int) {
 // its zone nor its family is full. A zone counts for more than any family.
 func (c company) crowding(at site) int {
 	zone, family := c.sharing(at)
-	return cluster.ReplicationFactor*max(zone+1-maxTogether, 0) + max(family+1-maxTogether, 0)
+	return cluster.ReplicationFactor*excess(zone) + excess(family)
 }
+
+// zoneCrowding is the same for zones alone, which is what a standby goes by.
+// With no more than two of six copies in a zone, any promotion keeps the voters' spread.
+func (c company) zoneCrowding(at site) int {
+	zone, _ := c.sharing(at)
+	return excess(zone)
+}
+
+// excess returns by how much one more replica, beside some others, would pass maxTogether.
+func excess(others int) int { return max(others+1-maxTogether, 0) }

@@ -107,7 +107,7 @@ func (p *Planner) Informed() bool {
 
 // Status returns the planner's view of its cell.
 func (p *Planner) Status() *wire.CellStatus {
-	status := &wire.CellStatus{Cell: p.cell, Planner: p.self, Copies: p.repairs.copies + p.balancer.copies}
+	status := &wire.CellStatus{Cell: p.cell, Planner: p.self, Copies: p.repairs.copies + p.balancer.copies, NoStandbys: !p.standbys}
 	counts := &status.Shards
 	byState := [...]*int{&counts.Unavailable, &counts.Parked, &counts.Degraded, &counts.Healthy}
 	var worst []finding
@@ -119,6 +119,9 @@ func (p *Planner) Status() *wire.CellStatus {
 		}
 		if p.stuck(f) {
 			status.Stuck++
+		}
+		if f.state != unavailable && f.shard.standbyReady() {
+			counts.Standbys++
 		}
 		counts.Total++
 		counts.BySafeCopies[f.safe]++
@@ -140,7 +143,7 @@ func (p *Planner) Status() *wire.CellStatus {
 		if m.listed {
 			status.Machines = append(status.Machines, wire.MachineStatus{
 				Machine: m.Machine.Machine, Silent: m.silent(),
-				Replicas: m.replicas, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.ReplicationFactor).bytes, Load: max(m.load, 0),
+				Replicas: m.replicas, Standbys: m.standbys, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.ReplicationFactor).bytes, Load: max(m.load, 0),
 				Room: m.roomInAll(), DiskFree: m.diskFree, Incoming: m.queued(cluster.ReplicationFactor).copies,
 			})
 		}
@@ -166,6 +169,8 @@ func (p *Planner) why(f finding) string {
 		return "it is swapping a voter"
 	case s.ignored > 1:
 		return fmt.Sprintf("its leader, %s, has ignored %d orders", s.leader.name(), s.ignored)
+	case s.called != 0:
+		return "its standby is about to be promoted"
 	case s.short() && !s.ordered() && !p.placeable(s):
 		return "no machine in a pool that it lacks can take a replica: add machines (`spotkv node`) or disk space"
 	case s.short() && !s.ordered() && p.awaitsZone(s):
@@ -174,7 +179,7 @@ func (p *Planner) why(f finding) string {
 		return "three of its voters are in one zone, until a routine move spreads them"
 	}
 	for i, m := range s.nodes {
-		if s.copying[i] != notCopying {
+		if s.copying[i] != notCopying && !s.standby.Has(i) {
 			return "it is being copied to " + m.name()
 		}
 	}

@@ -24,6 +24,7 @@ type loss struct {
 }
 
 func (p *Planner) noteLoss(m *machine) {
+	wasLost := m.lost
 	switch {
 	case m.Draining || m.OnDemand:
 		m.loss = loss{}
@@ -33,6 +34,9 @@ func (p *Planner) noteLoss(m *machine) {
 		m.lost, m.lostAt = true, m.SilentSince
 	case m.cond != dead:
 		m.loss = loss{}
+	}
+	if m.lost && !wasLost {
+		p.rebuild.awaited = append(p.rebuild.awaited, m)
 	}
 }
 

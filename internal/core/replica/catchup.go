@@ -16,6 +16,7 @@ import (
 // shard's writers get a fixed allowance plus half of what that member
 // acknowledges. What they write is then finite, and the member gets there.
 // The same goes for a voter that has fallen behind the log in memory.
+// A standby slows no writer: if they outrun it, its log is let go and it starts again.
 
 const (
 	// stalledWriteRate is the bytes a second that writers get, once their allowance
@@ -59,8 +60,10 @@ func (l *leader) followCatchUps() {
 		if f.move.Fetching() && f.move.Least() < log.prevIndex {
 			f.move.Fetch(l.r.Applied(), 0) // the log was lost after all, so it needs a newer snapshot
 		}
-		l.countCatchUp(f, &l.config().Members[i])
+		m := &l.config().Members[i]
+		l.countCatchUp(f, m)
 		switch {
+		case m.Standby && int64(log.spilledBytes) >= l.r.worthReplaying():
 		case f.catchUp.allowance != 0 && f.move.Fetching():
 			keep = min(keep, f.move.KeepFrom())
 		case f.catchUp.allowance != 0:
@@ -68,7 +71,7 @@ func (l *leader) followCatchUps() {
 		case f.match == 0 && log.keepFrom != 0 && !f.peer.Silent():
 			keep = min(keep, log.keepFrom) // the last leader may have kept it for this one
 		}
-		if f.catchUp.allowance != 0 && f.storing() {
+		if f.catchUp.allowance != 0 && f.storing() && !m.Standby {
 			allowance = min(allowance, f.catchUp.allowance)
 		}
 	}

@@ -130,9 +130,10 @@ func (l *leader) promptVoters() cluster.MemberSet {
 	return prompt
 }
 
-// mayWait reports whether an append is routine: small writes, for a voter that is keeping up.
+// mayWait reports whether an append is routine: small writes, for a voter or a standby that is keeping up.
 func (l *leader) mayWait(f *follower, m *wire.ShardMessage) bool {
-	return !l.urgent && l.caughtUp(f) && l.config().Member(f.id).Role == cluster.Voter &&
+	member := l.config().Member(f.id)
+	return !l.urgent && l.caughtUp(f) && (member.Role == cluster.Voter || member.Standby) &&
 		m.Payload() < wire.LargeBytes && f.match >= f.large &&
 		!slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return entry.IsConfig(e) || entry.IsAdmission(e) })
 }
@@ -170,10 +171,10 @@ func (l *leader) sendAppend(f *follower, m *wire.ShardMessage) {
 	l.r.send(m)
 }
 
-// hurry has every follower that is taking its time acknowledge the whole log at once.
+// hurry has every voter that is taking its time acknowledge the whole log at once.
 func (l *leader) hurry() {
 	for i := range l.followers {
-		if f := &l.followers[i]; f.leisurely && f.present() && f.match < l.r.log.last() {
+		if f := &l.followers[i]; f.leisurely && f.present() && f.match < l.r.log.last() && !l.config().Members[i].Standby {
 			next, _ := l.r.raft.Progress(f.id)
 			term, _ := l.r.log.term(next - 1)
 			l.sendAppend(f, &wire.ShardMessage{Kind: wire.Append, To: f.id, Term: l.term, Index: next - 1, LogTerm: term, Commit: l.r.state.Hard.Commit})

@@ -18,9 +18,17 @@ func (h *Host) Obey(o *wire.Order) {
 	l, next := r.leader, r.state.Config.Next()
 	switch o.Action {
 	case wire.AddReplica:
-		if p := h.Roster.Get(o.Node); !p.Silent() {
+		switch p := h.Roster.Get(o.Node); {
+		case p.Silent():
+		case !o.Standby:
 			next.Members = append(next.Members, cluster.Member{ID: next.NextID, Node: o.Node, Pool: p.Pool, Replaces: o.Replica})
 			next.NextID++
+			l.proposeConfig(next)
+		case h.Format >= cluster.Format2:
+			l.proposeConfig(membership.AddStandby(l.config(), o.Node, p.Pool))
+		}
+	case wire.Promote:
+		if next, ok := membership.CallUp(l.config(), o.Replica, l.conditions()); ok && l.parking == 0 {
 			l.proposeConfig(next)
 		}
 	case wire.DropLearner:
@@ -101,9 +109,12 @@ func (l *leader) conditions() []membership.Condition {
 		if l.config().Members[i].Role == cluster.Learner {
 			ahead += time.Second // or jitter in the agreed time would promote it again
 		}
+		departing := f.peer != nil && f.peer.Leaving()
+		// A standby must not take the space that its machine's voters need.
+		crowding := l.config().Members[i].Standby && f.peer != nil && f.peer.Full
 		conditions[i] = membership.Condition{
-			Able: f.able(), CaughtUp: l.caughtUp(f), Refused: f.contact == refusing,
-			Leaving: f.peer.Silent() || f.peer.Leaving(), Expiring: l.r.host.takenWithin(f.peer, ahead),
+			Able: f.able(), CaughtUp: l.caughtUp(f), Refused: f.contact == refusing || crowding,
+			Leaving: f.peer.Silent() || departing, Departing: departing, Expiring: l.r.host.takenWithin(f.peer, ahead),
 		}
 	}
 	return conditions

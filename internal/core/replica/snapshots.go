@@ -34,6 +34,7 @@ func (l *leader) orderSnapshots() {
 	}
 	order := wire.Fetch{Shard: l.r.shard, Leader: l.r.ID(), Bytes: l.r.state.Ledger.Bytes}
 	var sound cluster.MemberSet
+	standby := l.config().Select(func(m *cluster.Member) bool { return m.Standby })
 	for i := range l.followers {
 		f := &l.followers[i]
 		if !f.present() || f.move.Fetching() {
@@ -56,8 +57,8 @@ func (l *leader) orderSnapshots() {
 		}
 		if f.move.TakeOrder(l.r.now()) {
 			own := order
-			own.Urgency.Safe = membership.CountSafe(l.config(), sound).Copies()
-			if l.lacksSpace() {
+			own.Urgency.Safe = membership.CountSafe(l.config(), sound&^standby).Copies()
+			if l.lacksSpace() && !standby.Has(i) {
 				own.Urgency.Safe = min(own.Urgency.Safe, cluster.ReplicationFactor-1) // writes wait for it, so it is a repair
 			}
 			own.Replica, own.MinIndex = f.id, max(f.move.Least(), f.match, l.r.log.prevIndex)

@@ -26,8 +26,9 @@ func grows(e *eval.Effects) bool {
 // lacksSpace reports whether the shard must not grow. One full member is enough,
 // since left behind it could never catch up: the deletes come after the growth.
 // A member that is ailing too stores nothing anyway, and is being replaced.
+// A full standby is dropped instead.
 func (l *leader) lacksSpace() bool {
-	full := l.members(func(f *follower) bool { return f.present() && f.peer.Full })
+	full := l.members(func(f *follower) bool { return f.present() && f.peer.Full && !l.config().Member(f.id).Standby })
 	if full == 0 {
 		return false
 	}

@@ -94,7 +94,7 @@ func (w *world) trueProblem() problem {
 			return problem{"a shard has too few voters", detail}
 		}
 		for _, member := range config.Members {
-			if _, s := w.survivor(shard, &member, harm{}); !votes(&member) {
+			if _, s := w.survivor(shard, &member, harm{}); !votes(&member) && !member.Standby {
 				return problem{"a shard keeps a learner", detail}
 			} else if s == nil {
 				return problem{"a shard keeps a voter that has no replica", fmt.Sprint(member.Node, " in ", detail)}
@@ -147,7 +147,8 @@ type idleCount struct {
 	others         int
 }
 
-const auditBeats = cluster.ReplicationFactor - 1
+// auditBeats is the followers of a shard that has a standby.
+const auditBeats = cluster.ReplicationFactor
 
 func (c *idleCount) add(from, to *host, kind wire.ShardKind) {
 	switch kind {

@@ -96,6 +96,7 @@ func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
 		sum := &status.Shards
 		sum.Total += cell.Shards.Total
 		sum.Healthy += cell.Shards.Healthy
+		sum.Standbys += cell.Shards.Standbys
 		sum.Degraded += cell.Shards.Degraded
 		sum.Parked += cell.Shards.Parked
 		sum.Unavailable += cell.Shards.Unavailable

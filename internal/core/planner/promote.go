@@ -1,0 +1,97 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// promotionTime is how long a wave's promotions are spread over. Each takes three
+	// entries, and all at once they would keep the cell's processors from requests.
+	promotionTime = 3 * time.Second
+	// leastPromotions a second are allowed however few are due.
+	leastPromotions = 50
+)
+
+// promotions is the shards whose standbys are called up, and await the order.
+type promotions struct {
+	due bitset.BitSet
+	// wave counts those that have been due since none was.
+	wave int
+	// credit is how many may be ordered, as of creditAt.
+	credit   float64
+	creditAt time.Duration
+}
+
+func (t *promotions) enlist(s *shard) {
+	due := s.called != 0 && s.orderable()
+	if due && !t.due.Test(s.index) {
+		t.wave++
+	}
+	t.due.SetTo(s.index, due)
+}
+
+// promote orders the promotions that are due, at a steady rate.
+func (p *Planner) promote() {
+	t := &p.promotions
+	if t.due.None() {
+		t.wave, t.credit, t.creditAt = 0, 1, p.now
+		return
+	}
+	rate := max(float64(t.wave)/promotionTime.Seconds(), leastPromotions)
+	t.credit, t.creditAt = min(t.credit+rate*(p.now-t.creditAt).Seconds(), 1+rate*balanceEvery.Seconds()), p.now
+	for i, ok := t.due.NextSet(0); ok && len(p.out) < orderBudget; i, ok = t.due.NextSet(i + 1) {
+		if s := &p.shards[i]; (s.hasty || t.credit >= 1) && p.now >= s.retryAt && !p.stale.Test(i) {
+			t.credit = max(t.credit-1, 0)
+			p.send(s, order{action: wire.Promote, replica: s.relieved})
+		}
+	}
+}
+
+// swapRoles reports whether a shard at rest would gain from its standby changing places with a voter, and orders
+// that unless it must wait. No byte moves, so it comes before any other way to relieve a machine or mend the spread.
+func (p *Planner) swapRoles(s *shard) bool {
+	if !s.standbyReady() {
+		return false
+	}
+	to, voter, best := s.nodes[first(s.standby)], -1, gain{}
+	for i := range s.nodes {
+		if g := p.gainOfSwap(s, i, to); g.beats(best) {
+			voter, best = i, g
+		}
+	}
+	if voter < 0 {
+		return false
+	}
+	if levels := best.rank == 0; p.mayOrder() && (!levels || (!p.young(to) && !p.rebuilding())) {
+		p.send(s, order{action: wire.Promote, replica: s.config.Members[voter].ID, standby: true})
+	}
+	return true
+}
+
+// gainOfSwap is as gainOf, for a standby on some machine that takes the place of a member.
+func (p *Planner) gainOfSwap(s *shard, i int, to *machine) gain {
+	from := s.nodes[i]
+	if !s.votes(i) || to.AtRisk || to.cramped() {
+		return gain{}
+	}
+	others := s.company(make(company, 0, cluster.ReplicationFactor), s.staying&^only(i))
+	spread := others.crowding(from.group.site) - others.crowding(to.group.site)
+	gap := from.voting() - to.voting() - s.weight()
+	switch {
+	case from.cramped() || (from.OnDemand && !to.group.thinning):
+		return gain{handBack + spread, gap}
+	case spread > 0:
+		return gain{spread, gap}
+	case spread == 0 && from != s.leader && to.eligible() && !to.group.thinning && float64(gap) > weightSlack*float64(from.voting()):
+		return gain{0, gap}
+	}
+	return gain{}
+}
+
+// voting returns the weight of a machine's voters.
+func (m *machine) voting() int64 { return m.weight - m.standing }

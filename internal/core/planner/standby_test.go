@@ -1,0 +1,217 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// benchFleet is the fleet of bench/fleet.
+var benchFleet = layout{pools: []int{6, 3, 3, 2, 2, 2, 2, 2, 2}, onDemand: 5, shards: 2400, bytes: 36 * mb / 10, linkRate: 1000 * mbit, standbys: true}
+
+func withStandbys(l *layout) { l.standbys = true }
+
+// withoutStandby counts the shards that have no built standby on a machine that is staying.
+func (m *model) withoutStandby() int {
+	return m.count(func(s *replicaSet) bool {
+		i := s.config.Standby()
+		return i < 0 || !m.holders(s).Has(i) || !m.byID[s.config.Members[i].Node].staying()
+	})
+}
+
+// rebuildStandbys runs until every shard has its standby, and returns how long that took.
+func (m *model) rebuildStandbys(limit time.Duration) time.Duration {
+	m.tb.Helper()
+	start := m.now
+	for m.withoutStandby() > 0 {
+		if m.run(time.Second); m.now-start > limit {
+			m.tb.Fatalf("%d shards have no standby after %v", m.withoutStandby(), limit)
+		}
+	}
+	return m.now - start
+}
+
+// voters returns how many voters each host has.
+func (m *model) voters() func(*host) float64 {
+	counts := map[cluster.NodeID]float64{}
+	for _, s := range m.sets {
+		for _, r := range s.config.Members {
+			if r.Role == cluster.Voter {
+				counts[r.Node]++
+			}
+		}
+	}
+	return func(h *host) float64 { return counts[h.ID] }
+}
+
+// settled returns a cell at rest, with its counts at zero.
+func settled(t *testing.T, l layout) *model {
+	m := newModel(t, l)
+	m.settle(time.Hour)
+	m.copied, m.crossed = 0, 0
+	clear(m.orders[:])
+	return m
+}
+
+func held(hosts []*host) (bytes float64) {
+	for _, h := range hosts {
+		bytes += used(h)
+	}
+	return bytes
+}
+
+func TestANewCellHasItsStandbysAndIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	for _, l := range []layout{dozen, coarse, benchFleet} {
+		m := newModel(t, l.with(func(l *layout) { l.bytes, l.standbys = 0, true }))
+		atMost(t, "shards that the status counts without a standby", l.shards-m.planner.Status().Shards.Standbys, 0)
+		m.settle(time.Hour)
+		atMost(t, "copies ordered", m.orders[wire.AddReplica], l.shards/20)
+		atMost(t, "promotions ordered", m.orders[wire.Promote], l.shards/20)
+		if m.planner.Busy() || m.planner.balancer.left > 0 {
+			t.Error("the planner has not come to rest")
+		}
+	}
+}
+
+func TestAWaveMovesNoByteUntilItsReplacementsCome(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ notice, fiveVoters time.Duration }{
+		"with a notice": {30 * time.Second, 4 * time.Second},
+		"without":       {0, 6 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := settled(t, benchFleet)
+			start, lost, skew := m.now, held(m.pool(0)), peak(m.survivors(), m.voters())
+			m.reclaim(c.notice, m.pool(0)...)
+			atMost(t, "time to five voters", m.heal(time.Minute), c.fiveVoters)
+			m.run(start + c.notice + time.Minute - m.now)
+			atMost(t, "bytes moved before the replacements", float64(m.copied), 0)
+			atMost(t, "crowded zones", m.layout.shards-m.planner.Status().Shards.Healthy, 0)
+			m.join(0, 6)
+			m.rebuildStandbys(time.Hour)
+			atMost(t, "time until every standby is back", m.now-start, 4*time.Minute)
+			m.settle(time.Hour)
+			atMost(t, "bytes moved over those lost", float64(m.copied)/lost, 1.1)
+			atMost(t, "share between zones", float64(m.crossed)/float64(m.copied), 0.05)
+			atMost(t, "voters over the mean", peak(m.survivors(), m.voters()), 1.1*skew)
+			atMost(t, "leaders over the mean", peak(m.survivors(), m.leaders()), 1.25)
+			m.checkWhole(t)
+		})
+	}
+}
+
+func TestSurvivorsTakeTheStandbysIfNoReplacementComes(t *testing.T) {
+	t.Parallel()
+	m := settled(t, benchFleet)
+	m.reclaim(30*time.Second, m.pool(0)...)
+	m.rebuildStandbys(longestWait + 5*time.Minute)
+	atMost(t, "share between zones", float64(m.crossed)/float64(m.copied), 0.05)
+	atMost(t, "share on demand", m.onDemandShare(), 0)
+	m.settle(time.Hour)
+	m.checkWhole(t)
+}
+
+func TestASecondPoolDuringTheRebuild(t *testing.T) {
+	t.Parallel()
+	m := settled(t, benchFleet)
+	m.reclaim(30*time.Second, m.pool(0)...)
+	m.run(90 * time.Second)
+	m.join(0, 6)
+	m.run(30 * time.Second)
+	m.reclaim(30*time.Second, m.pool(1)...)
+	atMost(t, "time to five voters", m.heal(time.Minute), twoThirds)
+	atMost(t, "time parked", m.parkedTime, 0)
+	m.rebuildStandbys(time.Hour)
+	m.checkWhole(t)
+}
+
+func TestThreePoolsWithStandbys(t *testing.T) {
+	t.Parallel()
+	l := coarse.with(func(l *layout) { l.bytes *= 10 })
+	without, with := threePools(t, l, true, true), threePools(t, l.with(withStandbys), true, true)
+	atMost(t, "time parked, against a cell without standbys", with.parkedTime, without.parkedTime/4)
+	with.heal(20 * time.Minute)
+	with.checkWhole(t)
+}
+
+func TestAMachineThatReturnsCostsNoCopy(t *testing.T) {
+	t.Parallel()
+	m := settled(t, benchFleet)
+	h := m.pool(1)[0]
+	voters := m.voters()(h)
+	m.reclaim(0, h)
+	atMost(t, "time to five voters", m.heal(time.Minute), 6*time.Second)
+	m.run(time.Minute)
+	m.restart(h)
+	m.settle(time.Hour)
+	atMost(t, "copies ordered", m.orders[wire.AddReplica], 0)
+	atMost(t, "its voters before, over now", voters/m.voters()(h), 1.1)
+	atMost(t, "shards without a standby", m.withoutStandby(), 0)
+}
+
+func TestFivePoolsHaveNoStandby(t *testing.T) {
+	t.Parallel()
+	m := settled(t, dozen.with(withStandbys))
+	m.reclaim(30*time.Second, m.pool(0)...)
+	m.settle(time.Hour)
+	atMost(t, "shards with a sixth copy", m.count(func(s *replicaSet) bool { return len(s.config.Members) > 5 }), 0)
+	atMost(t, "bytes moved", float64(m.copied), 0)
+	m.checkWhole(t)
+}
+
+func TestStandbysAreTurnedOffAndOn(t *testing.T) {
+	t.Parallel()
+	m := settled(t, dozen.with(withStandbys))
+	m.planner.SetStandbys(false)
+	m.run(time.Minute)
+	atMost(t, "shards with a sixth copy", m.count(func(s *replicaSet) bool { return len(s.config.Members) > 5 }), 0)
+	m.planner.SetStandbys(true)
+	m.rebuildStandbys(time.Minute)
+	m.run(time.Second)
+	atMost(t, "shards that the status counts without one", m.layout.shards-m.planner.Status().Shards.Standbys, 0)
+}
+
+func TestStandbysGiveWayToVoters(t *testing.T) {
+	t.Parallel()
+	// Five copies fit the survivors of two pools, and six do not.
+	m := settled(t, benchFleet.with(func(l *layout) { l.shards, l.fill = 600, 0.74 }))
+	m.reclaim(30*time.Second, m.pool(0, 3)...)
+	m.heal(2 * time.Minute)
+	m.settle(time.Hour)
+	atMost(t, "share on demand", m.onDemandShare(), 0)
+	for _, s := range m.sets {
+		s.bytes += s.bytes / 8
+		for _, r := range s.config.Members {
+			m.byID[r.Node].used += s.bytes / 9
+		}
+		m.touch(s)
+	}
+	m.settle(time.Hour)
+	for _, status := range m.planner.Status().Machines {
+		if fill := float64(status.Bytes) / float64(status.Capacity); status.Standbys > 0 && fill > routineFill {
+			t.Errorf("a machine that is %.2f full keeps %d standbys", fill, status.Standbys)
+		}
+	}
+	if !slices.ContainsFunc(m.survivors(), func(h *host) bool { return used(h) > standbyFill*float64(h.Capacity) }) {
+		t.Error("no disk is short of space, so the test is too mild")
+	}
+}
+
+func TestPromotionsMakeFewNewReplicaSets(t *testing.T) {
+	t.Parallel()
+	m := settled(t, forty.with(withStandbys))
+	before := len(m.triples())
+	for _, pool := range []int{0, 1} {
+		lost := m.pool(pool)
+		m.reclaim(30*time.Second, lost...)
+		m.run(time.Minute)
+		m.join(pool, len(lost))
+		m.settle(time.Hour)
+	}
+	atMost(t, "growth in the majorities that could be lost", float64(len(m.triples()))/float64(before), 1.6)
+}
