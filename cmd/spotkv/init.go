@@ -16,6 +16,7 @@ type initCommand struct {
 	Shards     uint32        `required:"" help:"Number of shards, about 100 for each spot machine that you expect. It cannot change later."`
 	Cells      uint16        `default:"1" help:"Number of cells, one for about 128 machines. It cannot change later."`
 	Machines   uint16        `default:"5" help:"Wait until this many machines are at the seed, itself included."`
+	NoStandbys bool          `help:"Keep no sixth copy of each shard, until 'spotkv standbys on'."`
 	Timeout    time.Duration `default:"5m" help:"How long to wait for them."`
 	configFlag
 }
@@ -30,7 +31,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 	fmt.Printf("Waiting for %d machines at %s.\n", c.Machines, strings.Join(client.Seeds(), ", "))
 	machines := int(c.Machines)
 	spec, err := client.Init(ctx, admin.InitOptions{
-		Shards: c.Shards, Cells: c.Cells, Machines: int(c.Machines),
+		Shards: c.Shards, Cells: c.Cells, Machines: int(c.Machines), NoStandbys: c.NoStandbys,
 		Waiting: func(n int) {
 			machines = max(machines, n)
 			fmt.Printf("%d of %d are there.\n", n, c.Machines)

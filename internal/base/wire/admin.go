@@ -20,7 +20,10 @@ type Description struct {
 }
 
 // Create asks a seed to found a cluster of the machines waiting there. Done answers it.
-type Create struct{ Spec cluster.Spec }
+type Create struct {
+	Spec       cluster.Spec
+	NoStandbys bool `cbor:",omitempty"`
+}
 
 // Drain asks a node to give up its replicas, or to stop doing so. Done answers it.
 type Drain struct{ Cancel bool }

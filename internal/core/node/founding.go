@@ -75,8 +75,8 @@ func (n *Node) noteApplicants(machines []cluster.Machine) {
 }
 
 // create founds a cluster of the machines that are waiting.
-func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
-	founders := n.applicants()
+func (n *Node) create(operator cluster.NodeID, order *wire.Create) {
+	spec, founders := order.Spec, n.applicants()
 	err := spec.Validate()
 	if err == nil && spec.ID == 0 {
 		err = errors.New("a cluster needs an id")
@@ -93,7 +93,8 @@ func (n *Node) create(operator cluster.NodeID, spec cluster.Spec) {
 		n.cells.atlas = append(n.cells.atlas, n.summarize(cell, founders))
 	}
 	for cell := range n.cells.atlas {
-		n.cells.atlas[cell].Required = n.cells.atlas.ReadableFormat()
+		row := &n.cells.atlas[cell]
+		row.Required, row.NoStandbys = n.cells.atlas.ReadableFormat(), order.NoStandbys
 	}
 	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == n.Self().ID })]
 	n.founding.founders, n.founding.at = founders, n.now.Mono

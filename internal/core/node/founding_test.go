@@ -57,7 +57,7 @@ func TestASeedThatCrashesWhileFoundingWelcomesEveryCell(t *testing.T) {
 	before := &seedWorld{}
 	seed := start(before, nil)
 	apply(seed)
-	if seed.create(99, cluster.Spec{ID: 7, Shards: 8, Cells: 2}); len(before.identities) == 0 {
+	if seed.create(99, &wire.Create{Spec: cluster.Spec{ID: 7, Shards: 8, Cells: 2}}); len(before.identities) == 0 {
 		t.Fatal("no cluster was founded")
 	}
 	for i, identity := range before.identities {

@@ -102,7 +102,7 @@ func (n *Node) receiveUnjoined(f *wire.Frame) {
 		case *wire.Describe, *wire.StatusQuery:
 			n.send(f.From, n.describe())
 		case *wire.Create:
-			n.create(f.From, c.Spec)
+			n.create(f.From, c)
 		}
 	}
 }

@@ -154,7 +154,7 @@ func (m *model) obey(o Order) {
 func (m *model) addLearner(s *replicaSet, h *host, replaces cluster.ReplicaID, standby bool) {
 	pool := h.Pool
 	for _, r := range s.config.Members {
-		if r.Pool == pool && !(standby && r.Standby) && (r.Role == cluster.Learner || r.ID != replaces) {
+		if r.Pool == pool && (!standby || !r.Standby) && (r.Role == cluster.Learner || r.ID != replaces) {
 			m.tb.Fatalf("a learner in %s to replace %d in %+v", pool, replaces, s.config)
 		}
 	}

@@ -22,8 +22,8 @@ func (m *model) withoutStandby() int {
 	})
 }
 
-// rebuildStandbys runs until every shard has its standby, and returns how long that took.
-func (m *model) rebuildStandbys(limit time.Duration) time.Duration {
+// rebuildStandbys runs until every shard has its standby.
+func (m *model) rebuildStandbys(limit time.Duration) {
 	m.tb.Helper()
 	start := m.now
 	for m.withoutStandby() > 0 {
@@ -31,7 +31,6 @@ func (m *model) rebuildStandbys(limit time.Duration) time.Duration {
 			m.tb.Fatalf("%d shards have no standby after %v", m.withoutStandby(), limit)
 		}
 	}
-	return m.now - start
 }
 
 // voters returns how many voters each host has.

@@ -399,9 +399,12 @@ func (w *world) shardOn(m *machine) (shard cluster.ShardID, ok bool) {
 	return pick(w, shards...), len(shards) > 0
 }
 
-// members returns the running machines in a shard's newest configuration, in random order.
+// members returns the running machines in a shard's newest configuration, but for its standby, in random order.
 func (w *world) members(shard cluster.ShardID) []*machine {
-	members := w.machinesWhere(func(m *machine) bool { return m.up() && w.ledger(shard).newest().On(m.id) != nil })
+	members := w.machinesWhere(func(m *machine) bool {
+		member := w.ledger(shard).newest().On(m.id)
+		return m.up() && member != nil && !member.Standby
+	})
 	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	return members
 }

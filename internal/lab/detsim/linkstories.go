@@ -41,11 +41,12 @@ func (s *stage) carryAt(rate int) {
 	term, version := place()
 	s.call(s.near, s.key, s.drawWrite(s.key)) // the leader may have just moved, and only a write tells the gateway
 	links, lift := s.limitLinks(rate)
+	copies := len(s.ledger(s.shard).newest().Members)
 	for _, c := range []struct {
 		write     bool
 		words     []string
 		crossings int
-	}{{true, []string{"SET", name, value}, cluster.ReplicationFactor}, {false, []string{"GET", name}, 1}, {true, []string{"GETDEL", name}, cluster.ReplicationFactor}} {
+	}{{true, []string{"SET", name, value}, copies}, {false, []string{"GET", name}, 1}, {true, []string{"GETDEL", name}, copies}} {
 		var result *router.Result
 		start, before := s.now, links.carried
 		s.near.process.post(func() {

@@ -30,6 +30,8 @@ type setup struct {
 	spot, onDemand, pools        int
 	shards, cells, keys, clients int
 	checkpointBytes              int
+	// standbys founds the cluster with them. Five pools have none either way.
+	standbys bool
 	// copyRate, if not zero, is the bytes a second at which the rows of a copy travel.
 	copyRate int
 	// These are upper bounds, in the absence of faults.
@@ -62,6 +64,7 @@ func (w *world) drawSetup() setup {
 		s.copyTime = 15 * time.Second
 	}
 	s.keys = 3 + s.shards + w.rand.IntN(6)
+	s.standbys = w.chance(0.75)
 	return s
 }
 

@@ -121,6 +121,8 @@ type Options struct {
 	Machines []Spec
 	Shards   uint32
 	Cells    uint16
+	// NoStandbys founds the cluster with its standbys turned off.
+	NoStandbys bool
 	// With several Boxes, Machines are only this box's.
 	Boxes Boxes
 	// Scratch marks a cluster that is never resumed.

@@ -56,6 +56,8 @@ type Fleet struct {
 	CPUs          int `yaml:"cpus"`
 	// Cores, if set, is how many of a box's processors all its nodes share.
 	Cores int `yaml:"cores"`
+	// NoStandbys founds the cluster with its standbys turned off.
+	NoStandbys bool `yaml:"no_standbys"`
 	// DiskReadDelay is added to every read that a node's own caches miss.
 	DiskReadDelay time.Duration `yaml:"disk_read_delay"`
 	// Cloud is whose format the notices have. Empty is AWS.

@@ -23,6 +23,8 @@ type InitOptions struct {
 	Cells uint16
 	// Machines is how many must be waiting at a seed, itself included.
 	Machines int
+	// NoStandbys founds it with its standbys turned off.
+	NoStandbys bool
 	// Waiting, if set, is told each time their number changes.
 	Waiting func(machines int)
 }
@@ -40,7 +42,7 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, e
 		return cluster.Spec{}, err
 	case d.Spec.ID == 0:
 		// By its id, so that a repeat cannot reach another node and found a second cluster.
-		if err := c.command(ctx, 0, d.Self.Contact(), createTimeouts*c.timeout, &wire.Create{Spec: spec}); err != nil {
+		if err := c.command(ctx, 0, d.Self.Contact(), createTimeouts*c.timeout, &wire.Create{Spec: spec, NoStandbys: options.NoStandbys}); err != nil {
 			return cluster.Spec{}, fmt.Errorf("create the cluster at %s: %w", Printable(d.Self.Addr), err)
 		}
 		return spec, nil

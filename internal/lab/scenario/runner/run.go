@@ -77,7 +77,7 @@ func Run(ctx context.Context, s *scenario.Scenario, opts Options) (*report.Part,
 	r.sim, err = provider.Launch(preparing, provider.Options{
 		Dir: opts.Dir, Binary: opts.Binary, Machines: machines, Boxes: r.opts.Boxes, Shards: uint32(s.Shards()), Cells: uint16(s.Fleet.Cells),
 		MemoryMB: s.Fleet.MemoryMB, CPUs: s.Fleet.CPUs, Cloud: s.Fleet.Cloud, ZoneMbit: s.Links.ZoneMbit,
-		Cores: s.Fleet.Cores, DiskReadDelay: s.Fleet.DiskReadDelay, SlowDisks: plan.SlowDisks(), ZoneDelay: s.Links.ZoneDelay,
+		NoStandbys: s.Fleet.NoStandbys, Cores: s.Fleet.Cores, DiskReadDelay: s.Fleet.DiskReadDelay, SlowDisks: plan.SlowDisks(), ZoneDelay: s.Links.ZoneDelay,
 		Scratch: true, ShapeLater: true, Supervise: true, NoNamespaces: opts.NoNamespaces,
 	}, func(text string) { r.say("%s", text) })
 	var part *report.Part
