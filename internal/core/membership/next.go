@@ -17,7 +17,7 @@ type Condition struct {
 	Leaving, Expiring bool
 	// Departing ones are leaving by their machine's own word, and are not only silent.
 	Departing bool
-	// Refused learners are on a node that will not take them.
+	// Refused learners are on a node that will not take them, or are standbys that cost too much.
 	Refused bool
 }
 

@@ -185,8 +185,11 @@ func (p *Planner) reconfigure(s *shard, next *cluster.Config) {
 		switch now := next.Member(old.ID); {
 		case now != nil && now.Role != cluster.Learner:
 			m.refusals = 0
-		case now == nil && (s.staying.Has(i) || p.hopeless(s, i) || (s.standby.Has(i) && s.behind.Has(i) && !s.ordered())):
+		case now == nil && (s.staying.Has(i) || p.hopeless(s, i)):
 			p.refused(m)
+		case now == nil && s.standby.Has(i) && !s.ordered():
+			p.refused(m)
+			s.standbyAt = p.now + standbyRest
 		}
 	}
 	// One report may cover both the adding of a learner and its removal.

@@ -16,6 +16,8 @@ import (
 const (
 	// longestWait bounds the wait for a machine's replacement. Clouds take three to eight minutes.
 	longestWait = 10 * time.Minute
+	// standbyRest is the pause after a standby was refused, or outrun by the shard's writers.
+	standbyRest = time.Minute
 	// A machine takes standbys up to standbyFill of its space, and gives them up above routineFill,
 	// both with room for the cell's largest shard counted in. So no voter ever lacks room for their sake.
 	standbyFill = 0.75
@@ -69,6 +71,9 @@ func (p *Planner) tendStandby(s *shard) bool {
 	}
 	if s.standby != 0 && !p.crowdsDisk(s.nodes[first(s.standby)]) {
 		return false
+	}
+	if p.now < s.standbyAt && s.config.Standby() < 0 {
+		return true
 	}
 	var to *machine
 	if p.standbys && s.standby == 0 && s.atRest() {

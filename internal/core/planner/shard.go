@@ -46,6 +46,9 @@ type shard struct {
 	ignored int
 	retryAt time.Duration
 
+	// standbyAt is when it may be given a standby again, after its leader has dropped one.
+	standbyAt time.Duration
+
 	// invited says that it is among some machine's queuedMoves.
 	invited bool
 

@@ -16,7 +16,7 @@ import (
 // shard's writers get a fixed allowance plus half of what that member
 // acknowledges. What they write is then finite, and the member gets there.
 // The same goes for a voter that has fallen behind the log in memory.
-// A standby slows no writer: if they outrun it, its log is let go and it starts again.
+// A standby slows no writer: if they outrun it, it is dropped.
 
 const (
 	// stalledWriteRate is the bytes a second that writers get, once their allowance
@@ -62,8 +62,12 @@ func (l *leader) followCatchUps() {
 		}
 		m := &l.config().Members[i]
 		l.countCatchUp(f, m)
+		needsSpool := f.move.Fetching() || (f.match != 0 && f.match < log.base())
+		if m.Standby && needsSpool && !f.outrun && int64(log.spilledBytes) >= l.r.worthReplaying() {
+			f.outrun = true
+			l.reconsider()
+		}
 		switch {
-		case m.Standby && int64(log.spilledBytes) >= l.r.worthReplaying():
 		case f.catchUp.allowance != 0 && f.move.Fetching():
 			keep = min(keep, f.move.KeepFrom())
 		case f.catchUp.allowance != 0:

@@ -34,6 +34,8 @@ type follower struct {
 	// move is how far it is from following the log, and catchUp what that costs writers.
 	move    move.Move
 	catchUp catchUp
+	// outrun marks a standby that needs more log than it is worth.
+	outrun bool
 }
 
 // contact is what a leader last knew of a member's replica.

@@ -110,10 +110,10 @@ func (l *leader) conditions() []membership.Condition {
 			ahead += time.Second // or jitter in the agreed time would promote it again
 		}
 		departing := f.peer != nil && f.peer.Leaving()
-		// A standby must not take the space that its machine's voters need.
-		crowding := l.config().Members[i].Standby && f.peer != nil && f.peer.Full
+		// A standby is not worth slowing writers for, nor the space that its machine's voters need.
+		burden := l.config().Members[i].Standby && (f.outrun || (f.peer != nil && f.peer.Full))
 		conditions[i] = membership.Condition{
-			Able: f.able(), CaughtUp: l.caughtUp(f), Refused: f.contact == refusing || crowding,
+			Able: f.able(), CaughtUp: l.caughtUp(f), Refused: f.contact == refusing || burden,
 			Leaving: f.peer.Silent() || departing, Departing: departing, Expiring: l.r.host.takenWithin(f.peer, ahead),
 		}
 	}

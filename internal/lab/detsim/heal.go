@@ -94,7 +94,9 @@ func (w *world) trueProblem() problem {
 			return problem{"a shard has too few voters", detail}
 		}
 		for _, member := range config.Members {
-			if _, s := w.survivor(shard, &member, harm{}); !votes(&member) && !member.Standby {
+			if _, s := w.survivor(shard, &member, harm{}); member.Standby {
+				continue
+			} else if !votes(&member) {
 				return problem{"a shard keeps a learner", detail}
 			} else if s == nil {
 				return problem{"a shard keeps a voter that has no replica", fmt.Sprint(member.Node, " in ", detail)}
