@@ -20,7 +20,8 @@ type Report struct {
 	// Space is how many bytes of replicas it could hold in all, or zero if unknown.
 	Space int64 `cbor:"20,keyasint,omitempty"`
 	// DiskFree is the bytes left on its file system.
-	DiskFree int64 `cbor:"21,keyasint,omitempty"`
+	DiskFree int64    `cbor:"21,keyasint,omitempty"`
+	Received Received `cbor:"22,keyasint,omitzero"`
 	// Shards are shards that it leads, and Resigned those it no longer does.
 	Shards   []ShardReport     `cbor:"5,keyasint,omitempty"`
 	Resigned []cluster.ShardID `cbor:"6,keyasint,omitempty"`
@@ -29,6 +30,13 @@ type Report struct {
 	// HotKeys has requests a second, every few seconds. Resized has the bytes of large keys that were written.
 	HotKeys []KeyFigure `cbor:"30,keyasint,omitempty"`
 	Resized []KeyFigure `cbor:"31,keyasint,omitempty"`
+}
+
+// Received sums the rows of the snapshots that a node has installed since it started.
+type Received struct {
+	Bytes int64 `json:"bytes" cbor:"1,keyasint,omitempty"`
+	// FromOtherZones is the part of Bytes that crossed between zones.
+	FromOtherZones int64 `json:"from_other_zones" cbor:"2,keyasint,omitempty"`
 }
 
 // Service is what a shard can do for clients.

@@ -56,7 +56,8 @@ type MachineStatus struct {
 	// Incoming counts the copies that it has yet to receive.
 	Incoming int `json:"incoming"`
 	// Standbys counts those of its replicas that are standbys.
-	Standbys int `json:"standbys"`
+	Standbys int      `json:"standbys"`
+	Received Received `json:"received"`
 }
 
 // Trouble says what ails a shard, and why it is not yet mended.

@@ -41,6 +41,7 @@ type fetches struct {
 	next  time.Duration
 	// busyUntil has the sources that have lately refused a routine snapshot for that reason.
 	busyUntil map[cluster.NodeID]time.Duration
+	received  wire.Received
 }
 
 type fetch struct {
@@ -156,6 +157,9 @@ func (n *Node) startFetch(f *fetch) {
 				c.Rows.Discard()
 			}
 		}
+		if err == nil {
+			n.countSnapshot(f.Bytes, source.Zone)
+		}
 		n.endFetch(f, &source, err)
 	})
 }
@@ -231,4 +235,11 @@ func (n *Node) chooseSource(f *fetch) (source cluster.Machine, ok bool) {
 		}
 	}
 	return source, best >= least
+}
+
+func (n *Node) countSnapshot(bytes int64, from cluster.ZoneID) {
+	n.fetches.received.Bytes += bytes
+	if from != n.Self().Zone {
+		n.fetches.received.FromOtherZones += bytes
+	}
 }

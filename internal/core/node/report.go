@@ -33,7 +33,7 @@ func (n *Node) tickReport() time.Duration {
 		return due
 	}
 	r.seq++
-	report := &wire.Report{Seq: r.seq, Full: r.full, Room: n.room(), DiskFree: n.env.Disk.Free()}
+	report := &wire.Report{Seq: r.seq, Full: r.full, Room: n.room(), DiskFree: n.env.Disk.Free(), Received: n.fetches.received}
 	// Zero would mean no limit.
 	if report.Space = max(n.limit(), 1); report.Room <= 0 {
 		report.Room = -1

@@ -56,6 +56,7 @@ type machine struct {
 	heardAt, currentAt, askedAt time.Duration
 	reported, synced            bool
 	room, space, diskFree       int64
+	received                    wire.Received
 
 	// refusals counts the copies that it turned down in a row.
 	refusals   int
@@ -158,7 +159,7 @@ func (p *Planner) setMachine(m *machine, row *Machine) {
 		p.rebuild.noteArrival()
 	}
 	if m.Boot != 0 && m.Boot != row.Boot {
-		m.seq, m.synced = 0, false
+		m.seq, m.synced, m.received = 0, false, wire.Received{}
 		p.resign(m, &m.leads, 0)
 	}
 	if m.Deadline != row.Deadline || m.Pool != row.Pool || m.Full != row.Full {

@@ -41,7 +41,8 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	m.synced = r.Full || (m.synced && r.Seq == m.seq+1)
 	m.seq, m.heardAt, m.reported, m.room = r.Seq, p.now, true, r.Room
 	wasCramped := m.cramped()
-	if m.space, m.diskFree = r.Space, r.DiskFree; m.cramped() && !wasCramped {
+	m.space, m.diskFree, m.received = r.Space, r.DiskFree, r.Received
+	if m.cramped() && !wasCramped {
 		p.stir()
 	}
 	if m.synced {

@@ -144,7 +144,7 @@ func (p *Planner) Status() *wire.CellStatus {
 			status.Machines = append(status.Machines, wire.MachineStatus{
 				Machine: m.Machine.Machine, Silent: m.silent(),
 				Replicas: m.replicas, Standbys: m.standbys, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.ReplicationFactor).bytes, Load: max(m.load, 0),
-				Room: m.roomInAll(), DiskFree: m.diskFree, Incoming: m.queued(cluster.ReplicationFactor).copies,
+				Room: m.roomInAll(), DiskFree: m.diskFree, Received: m.received, Incoming: m.queued(cluster.ReplicationFactor).copies,
 			})
 		}
 	}

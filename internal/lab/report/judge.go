@@ -61,6 +61,9 @@ func (r *Report) Judge(limits Limits) {
 	} else {
 		r.judgeIfSet("Time back to five copies over the links' bound", ratio(h.FiveCopiesSeconds, r.CopyBound.Seconds()), limits.FiveCopiesOverBound, "×")
 	}
+	r.judgeIfSet("Time until every standby is back", h.StandbysSeconds, limits.Standbys.Seconds(), "s")
+	r.judgeIfSet("Bytes moved over those lost", h.MovedOverLost, limits.MovedOverLost, "×")
+	r.judgeIfSet("Share of them between zones", h.MovedBetweenZones, limits.MovedBetweenZones, "×")
 	r.judgeIfSet("Time to mend urgent shards over the time to mend all", h.UrgentShare, limits.UrgentFirst, "×")
 	r.judgeIfSet("Time to mend urgent shards", h.UrgentSeconds, limits.UrgentWithin.Seconds(), "s")
 	if limits.RefusedShardSeconds != nil {

@@ -29,6 +29,11 @@ type Limits struct {
 	// FiveCopiesInNotice bounds the same time by a share of Report.Notice. Wherever
 	// CopyBound allows that, it takes the place of FiveCopiesOverBound.
 	FiveCopiesInNotice float64 `yaml:"five_copies_in_notice"`
+	// Standbys bounds Headline.StandbysSeconds. With it, a run goes on until no move is left.
+	Standbys time.Duration `yaml:"standbys"`
+	// These bound their namesakes in Headline.
+	MovedOverLost     float64 `yaml:"moved_over_lost"`
+	MovedBetweenZones float64 `yaml:"moved_between_zones"`
 	// UrgentFirst bounds Headline.UrgentShare.
 	UrgentFirst float64 `yaml:"urgent_first"`
 	// UrgentWithin bounds Headline.UrgentSeconds, and RefusedShardSeconds its namesake.

@@ -42,6 +42,11 @@ type Headline struct {
 	GeneratorLag    latency.Summary `json:"generator_lag"`
 
 	FiveCopiesSeconds *float64 `json:"five_copies_s"`
+	// StandbysSeconds is the same until every shard had its standby for good.
+	StandbysSeconds *float64 `json:"standbys_s"`
+	// MovedOverLost is Report.Moved over LostBytes, and MovedBetweenZones its share that crossed zones.
+	MovedOverLost     *float64 `json:"moved_over_lost"`
+	MovedBetweenZones *float64 `json:"moved_between_zones"`
 	UnhealthyAtEnd    *float64 `json:"shards_unhealthy_at_end"`
 	MajorityLost      *float64 `json:"shards_majority_lost"`
 	// RepairSeconds has the separate repairs that FiveCopiesSeconds spans.
@@ -95,7 +100,10 @@ func (r *Report) measure(grace time.Duration) {
 	h.Reads.Disturbed, h.Writes.Disturbed = worst(t.Seconds, disturbedFrom)
 	disturbed := traffic.Sum(t.Seconds[min(calmEnd, disturbedFrom):])
 	h.ReadWaitMillis, h.WriteWaitMillis = latency.Millis(disturbed.ReadWait), latency.Millis(disturbed.WriteWait)
-	h.FiveCopiesSeconds = fiveCopies(r.Samples, fault)
+	h.FiveCopiesSeconds = mended(r.Samples, fault, (*Shards).short)
+	h.StandbysSeconds = mended(r.Samples, fault, (*Shards).lacksStandbys)
+	h.MovedOverLost = ratio(new(float64(r.Moved.Bytes)), float64(r.LostBytes))
+	h.MovedBetweenZones = ratio(new(float64(r.Moved.FromOtherZones)), float64(r.Moved.Bytes))
 	h.RepairSeconds = repairs(r.Samples, fault)
 	h.measureSamples(r.Samples)
 	h.measureBalance(r.Machines)
@@ -125,15 +133,17 @@ func (s *Shards) short() bool {
 	return s.total() == 0 || s.BySafeCopies[cluster.ReplicationFactor] < s.total()
 }
 
-// fiveCopies returns the seconds from the fault to the first sample that shows
-// five safe copies of every shard, with no later one showing fewer.
-func fiveCopies(samples []Sample, fault time.Duration) *float64 {
+func (s *Shards) lacksStandbys() bool { return s.total() == 0 || s.Standbys < s.total() }
+
+// mended returns the seconds from the fault to the first sample in which the shards
+// lack nothing, with no later one in which they do.
+func mended(samples []Sample, fault time.Duration, lacking func(*Shards) bool) *float64 {
 	var since *float64
 	dipped := false
 	for _, s := range samples {
 		switch {
 		case s.Shards == nil || s.At < fault:
-		case s.Shards.short():
+		case lacking(s.Shards):
 			since, dipped = nil, true
 		case since == nil && dipped:
 			since = new((s.At - fault).Seconds())

@@ -171,7 +171,22 @@ func (r *Report) fleetCharts(axis timeAxis) []chart {
 	for i, bands := range [][]series{machines, copies, states} {
 		charts[i].stack(axis, bands)
 	}
+	if slices.ContainsFunc(r.Samples, func(s Sample) bool { return s.Shards != nil && s.Shards.Standbys > 0 }) {
+		charts = append(charts, r.standbyChart(axis))
+	}
 	return append(charts, r.stragglerChart(axis))
+}
+
+func (r *Report) standbyChart(axis timeAxis) chart {
+	bands := []series{{Name: "without", Class: "gone"}, {Name: "ready", Class: "good"}}
+	for _, s := range r.Samples {
+		shards := cmp.Or(s.Shards, &Shards{})
+		bands[0].add(s.At.Seconds(), float64(shards.total()-shards.Standbys))
+		bands[1].add(s.At.Seconds(), float64(shards.Standbys))
+	}
+	c := newChart("Shards", "by standby", 70)
+	c.stack(axis, bands)
+	return c
 }
 
 // stragglerChart shows the last few shards, which are too thin a band to see among thousands.

@@ -7,6 +7,7 @@ package report
 import (
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/lab/traffic"
 )
 
@@ -43,6 +44,8 @@ type Report struct {
 	// LostReplicas and LostBytes are what the reclaimed machines held before that.
 	LostReplicas int   `json:"lost_replicas,omitempty"`
 	LostBytes    int64 `json:"lost_bytes,omitempty"`
+	// Moved is the snapshots that nodes installed from the first fault on.
+	Moved wire.Received `json:"moved"`
 	// Machines are the nodes that are up at the end.
 	Machines []Machine       `json:"machines"`
 	Traffic  *traffic.Result `json:"traffic"`
@@ -111,6 +114,8 @@ type Shards struct {
 	Unavailable int `json:"unavailable"`
 	// BySafeCopies[n] have n full copies on machines neither doomed nor dead.
 	BySafeCopies [6]int `json:"by_safe_copies"`
+	// Standbys counts those with a caught-up standby.
+	Standbys int `json:"standbys"`
 	// MajorityLost counts those with half or more of their voters gone for good.
 	MajorityLost int `json:"majority_lost"`
 }

@@ -88,6 +88,12 @@ func (r *Report) Text() string {
 		fmt.Fprintf(w, " (%s)", several)
 	}
 	fmt.Fprintln(w)
+	if back := h.StandbysSeconds; back != nil && *back > 0 {
+		fmt.Fprintf(w, "until every standby was back: %s\n", quantity(*back, "s"))
+	}
+	if h.MovedOverLost != nil && h.MovedBetweenZones != nil {
+		fmt.Fprintf(w, "moved %s times the bytes lost, %s%% of them between zones\n", number(*h.MovedOverLost), number(100**h.MovedBetweenZones))
+	}
 	if r.Cost != nil {
 		fmt.Fprintln(w, strings.Join(r.Cost.Lines(), "\n"))
 		fmt.Fprintln(w, "  "+strings.ReplaceAll(r.Cost.Basis, ", at ", ",\n  at "))

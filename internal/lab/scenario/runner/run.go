@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/lab/provider"
 	"github.com/spotkv/spotkv/internal/lab/report"
 	"github.com/spotkv/spotkv/internal/lab/scenario"
@@ -56,6 +57,7 @@ type run struct {
 	// status is the cluster's last answer, and calm its last before any event.
 	status, calm *admin.Status
 	planners     map[string]string // stand-ins to machine ids
+	received     map[cluster.BootID]wire.Received
 	failures     []error
 }
 
@@ -66,7 +68,7 @@ func Run(ctx context.Context, s *scenario.Scenario, opts Options) (*report.Part,
 	if err != nil {
 		return nil, err
 	}
-	r := &run{Scenario: s, opts: opts, plan: plan, planners: map[string]string{}}
+	r := &run{Scenario: s, opts: opts, plan: plan, planners: map[string]string{}, received: map[cluster.BootID]wire.Received{}}
 	r.report = &report.Report{Version: report.Version, Scenario: s.Name, Description: s.Description, Seed: opts.Seed, Setup: s.Facts(plan)}
 	r.report.Cores, r.report.Notice = s.Fleet.Cores*opts.Boxes.Count(), plan.Notice()
 	r.say("Starting %d spot nodes in %d pools, %d on-demand nodes and %d shards (seed %d)",

@@ -40,6 +40,7 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 	}
 	// When progress was last told, a shard was last unwell, and healing was last told.
 	var told, unwell, healed time.Duration
+	var rebuilding time.Duration // when a standby or a move was last awaited
 	for due := time.Duration(0); r.sleepUntil(ctx, due); due = time.Since(r.report.Start).Truncate(sampleEvery) + sampleEvery {
 		at := time.Since(r.report.Start)
 		snapshot, err := r.sim.Snapshot()
@@ -68,9 +69,12 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 			healed = at
 			r.say("  every shard is healthy again")
 		}
+		if r.Limits.Standbys > 0 && (status == nil || status.Shards.Standbys < status.Shards.Total || status.Copies > 0) {
+			rebuilding = at
+		}
 		select {
 		case <-played:
-			steady := at >= max(unwell, r.stepBefore(at))+steadyFor
+			steady := at >= max(unwell, rebuilding, r.stepBefore(at))+steadyFor
 			if (steady && !r.opts.Boxes.Several()) || at >= r.plan.Duration+r.HealWithin {
 				return nil
 			}
@@ -94,9 +98,25 @@ func (r *run) record(sample report.Sample, status *admin.Status) {
 	defer r.mu.Unlock()
 	r.report.Samples = append(r.report.Samples, sample)
 	if status != nil {
+		r.countMoved(status, sample.At)
 		r.status = status
 		if len(r.plan.Steps) > 0 && sample.At < r.plan.Steps[0].At {
 			r.calm = status
+		}
+	}
+}
+
+// countMoved adds what each node has received since the last status. One that has restarted counts from zero.
+func (r *run) countMoved(status *admin.Status, at time.Duration) {
+	for _, m := range status.Machines {
+		if m.Received.Bytes == 0 {
+			continue // a new planner has yet to hear from it
+		}
+		before := r.received[m.Boot]
+		r.received[m.Boot] = m.Received
+		if len(r.plan.Steps) > 0 && at >= r.plan.Steps[0].At {
+			r.report.Moved.Bytes += m.Received.Bytes - before.Bytes
+			r.report.Moved.FromOtherZones += m.Received.FromOtherZones - before.FromOtherZones
 		}
 	}
 }
@@ -126,7 +146,7 @@ func newSample(at time.Duration, snapshot provider.Snapshot, status *admin.Statu
 	}
 	if status != nil {
 		s := status.Shards
-		sample.Shards = &report.Shards{Healthy: s.Healthy, Degraded: s.Degraded, Parked: s.Parked, Unavailable: s.Unavailable, BySafeCopies: s.BySafeCopies}
+		sample.Shards = &report.Shards{Healthy: s.Healthy, Degraded: s.Degraded, Parked: s.Parked, Unavailable: s.Unavailable, BySafeCopies: s.BySafeCopies, Standbys: s.Standbys}
 	}
 	for _, m := range machinesOf(status) {
 		if !m.Doomed() && !m.Silent && !m.Gone {
@@ -180,6 +200,9 @@ func (r *run) tell(sample report.Sample) {
 			if n > 0 {
 				shards += fmt.Sprint(", ", n, " ", []string{"degraded", "parked", "unavailable"}[i])
 			}
+		}
+		if s.Standbys > 0 {
+			shards += fmt.Sprint("; ", s.Standbys, " standbys")
 		}
 	}
 	if r.generator == nil {
