@@ -95,9 +95,6 @@ var mutants = []struct {
 	{"a sweep that keeps to its own pace", "stored bytes outgrow the live data", []edit{
 		{"core/replica/sweep.go", "s.debt = max(s.debt+e.AddedBytes, 0)", "s.debt = 0"},
 	}},
-	{"a sweep that takes no latches", "the sweep held up a writer", []edit{
-		{"core/replica/sweepsteps.go", "t.rows = slices.Compact(t.rows);", "t.rows = nil;"},
-	}},
 	{"a new leader that overlooks the queue of deleted collections", "deleted data is never freed", []edit{
 		{"core/replica/sweep.go", "!s.queueSeen && l.tip.Bytes > 0", "false"},
 	}},

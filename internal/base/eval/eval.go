@@ -124,6 +124,8 @@ type Call struct {
 	// Unexpired is the earliest expiry time of anything that the request took for
 	// alive, or zero. From that time on it would have gone another way.
 	Unexpired cluster.Millis
+	// Skipped counts the deleted rows that scans have stepped over.
+	Skipped int
 	// Panic describes a bug that failed the request, for the log.
 	Panic string
 

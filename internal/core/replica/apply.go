@@ -39,7 +39,7 @@ func (r *Replica) applyNormal(e *raftpb.Entry) {
 	}
 	before := r.state.Ledger.Bytes
 	write, err := r.state.Ledger.apply(e, r.setRow)
-	r.host.checkpoints.freed += max(before-r.state.Ledger.Bytes, 0)
+	r.host.checkpoints.waste += max(before-r.state.Ledger.Bytes, 0)
 	if err != nil {
 		// The entry passed its checksums, so this is a bug, and going on would diverge.
 		panic(fmt.Sprintf("shard %d entry %d: %v", r.shard, e.GetIndex(), err))

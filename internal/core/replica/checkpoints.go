@@ -9,6 +9,8 @@ import (
 const (
 	// rowOverhead is about what a recent row takes beyond its part of a log entry.
 	rowOverhead = 96
+	// skippedBytes makes a million deletions that scans step over worth a checkpoint of 32 MiB.
+	skippedBytes = 32
 	// thawWork is how many rows, or KiB of them, one step brings into the caches:
 	// a fraction of a millisecond.
 	thawWork = 1024
@@ -21,8 +23,9 @@ type checkpoints struct {
 	// since. Storing is the memory of both that the checkpoint under way will free.
 	bytes, rows, storing int
 	checkpointing        bool
-	// freed is the bytes by which entries have shrunk their shards since then. The disk still has them.
-	freed int64
+	// waste is what it has cost since then that the disk does not know of deletions: the
+	// bytes by which entries have shrunk their shards, and skippedBytes for each that a scan passed.
+	waste int64
 	// thawing has the replicas whose frozen rows are stored, but must go on hiding
 	// their caches until those are refreshed. The first is done up to thawFrom.
 	thawing  []*Replica
@@ -51,7 +54,7 @@ func (c *checkpoints) flush() {
 	}
 	c.host.loadRuns()
 	memory := &c.host.Memory
-	if !c.checkpointing && (max(c.bytes, int(c.freed)) >= memory.Checkpoint || c.fresh() >= int(memory.Backlog)*3/8 || len(c.unborn) > 0) {
+	if !c.checkpointing && (max(c.bytes, int(c.waste)) >= memory.Checkpoint || c.fresh() >= int(memory.Backlog)*3/8 || len(c.unborn) > 0) {
 		c.checkpoint()
 	}
 	if c.kept > 0 && c.kept+c.backlog() > memory.Log {
@@ -81,7 +84,7 @@ func (c *checkpoints) checkpoint() {
 	}
 	unborn := c.unborn
 	c.storing = c.fresh()
-	c.unborn, c.bytes, c.rows, c.freed, c.checkpointing = nil, 0, 0, 0, true
+	c.unborn, c.bytes, c.rows, c.waste, c.checkpointing = nil, 0, 0, 0, true
 	c.host.Disk.Checkpoint(carry, shards, func() {
 		for _, r := range c.host.ordered {
 			r.storedBefore = r.stored

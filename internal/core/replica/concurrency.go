@@ -195,7 +195,7 @@ func (t *writeTask) end(decide func()) {
 func (l *leader) resume(q *request) {
 	r := l.r
 	if q.sweeps {
-		l.startRemoval()
+		l.startRemoval(0)
 	} else if r.host.release(q); r.leader == l {
 		l.write(q)
 	} else {

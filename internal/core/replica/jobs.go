@@ -138,6 +138,9 @@ func (h *Host) startJob(j *job) {
 		if r.stored == storedIndex { // or a checkpoint may have changed the rows since
 			r.cache.fill(stored.fetched)
 		}
+		if call.Skipped > 0 { // Len may have to sort
+			h.checkpoints.waste += skippedBytes * int64(min(call.Skipped, r.recent.Top.Len()))
+		}
 		j.finish(call)
 	})
 }

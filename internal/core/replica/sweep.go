@@ -24,6 +24,8 @@ const (
 	richBytes = 128 << 10
 	// sweepRest is the least time between two passes over a shard, unless it is in debt.
 	sweepRest = 5 * time.Second
+	// sweepTurn is how long a sweep that is in debt may keep writers from its rows.
+	sweepTurn = holdFor / 4
 	// maxSweeps is how many of a node's steps may be under way, on its light workers.
 	maxSweeps = 4
 )

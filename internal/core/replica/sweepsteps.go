@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
@@ -18,7 +20,7 @@ func (l *leader) startStep() {
 	s := &l.sweep
 	switch s.running = true; {
 	case len(s.found) > 0:
-		l.startRemoval()
+		l.startRemoval(0)
 	// The queue comes first, but in debt one that keeps filling takes turns with the keys.
 	case l.queuePending() && (!s.inQueue || !l.inDebt() || !l.keysPending()):
 		l.r.offload(&l.jobs, &searchTask{leader: l, Search: eval.Search{Dead: true, From: s.queueFrom}}, eval.Light)
@@ -125,17 +127,19 @@ type removalTask struct {
 	// passed is the garbage that it left out, because writes held its rows.
 	passed  []eval.Garbage
 	rows    []string
+	latched time.Duration
 	limit   int
 	since   int
 	written rows.Footprint
 }
 
 // startRemoval waits its turn for the first garbage, and takes along all that needs no wait.
-func (l *leader) startRemoval() {
+// Latched is since when the sweep has held that garbage's rows, or zero.
+func (l *leader) startRemoval(latched time.Duration) {
 	if l.r.leader != l {
 		return
 	}
-	t := &removalTask{leader: l}
+	t := &removalTask{leader: l, latched: cmp.Or(latched, l.r.now())}
 	for i, g := range l.sweep.found {
 		if i > 0 && (l.held(g.Row) || l.held(g.Shared)) {
 			t.passed = append(t.passed, g)
@@ -186,6 +190,11 @@ func (t *removalTask) finish(call *eval.Call) {
 		}
 		l.endStep()
 		l.proposeIfFull()
+		// Those who write to a busy hash may add more in their turn than one step removes.
+		if l.inDebt() && len(t.passed) == 0 && len(s.found) > 0 && l.r.now()-t.latched < sweepTurn {
+			s.running = true
+			l.startRemoval(t.latched)
+		}
 	}, l.resume)
 }
 

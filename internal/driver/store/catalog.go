@@ -49,6 +49,8 @@ type version struct {
 type life struct {
 	// gone is set once it is dropped or replaced, and damaged once a read of its tables has failed.
 	gone, damaged atomic.Bool
+	// skipped sums the keys of the deletions that scans have passed since its last whole merge.
+	skipped atomic.Int64
 }
 
 // wanted reports whether its tables are worth merging.

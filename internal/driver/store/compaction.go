@@ -152,7 +152,9 @@ func (s *Store) runMerges(batch []merge, worker *compactor) error {
 				next := *s.catalog.shards[m.of.shard]
 				at := slices.Index(next.tables, m.tables[0])
 				next.tables = slices.Concat(next.tables[:at], merged[i], next.tables[at+len(m.tables):])
-				c.shards[next.shard] = &next
+				if c.shards[next.shard] = &next; m.whole() {
+					next.skipped.Store(0)
+				}
 			}
 		}
 	}, func() {})

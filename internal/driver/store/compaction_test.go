@@ -229,3 +229,28 @@ func TestRandomWorkAmidMergesMatchesTheModel(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletionsThatScansKeepPassingAreMergedAway(t *testing.T) {
+	f, numbers := newFiller(t, roomy{vfs.NewMem()}, smallStore), rand.Perm(20_000)
+	f.write(1, numbers, 10)
+	f.write(1, numbers[:1000], -1) // too few for their space to matter
+	scan := func() (deletions int) {
+		snapshot := f.Snapshot(testSpec.Span(0))
+		defer snapshot.Close()
+		rows.ScanAll(snapshot, testSpec.Span(0), func(_, value []byte) bool {
+			if value == nil {
+				deletions++
+			}
+			return true
+		})
+		return deletions
+	}
+	if f.settle(); scan() != 1000 {
+		t.Fatal("the deletions were merged away unread")
+	}
+	f.view.versions[0].skipped.Add(skippedTimes*smallMergeBytes - 1000*int64(len(rowKey(0, 0))) - 1) // as after many scans
+	scan()
+	if f.overhead(); scan() != 0 || f.view.versions[0].skipped.Load() != 0 {
+		t.Error("scans go on passing the deletions")
+	}
+}

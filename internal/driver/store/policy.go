@@ -26,6 +26,9 @@ const (
 	leastGarbageBytes = 16 << 10
 	// Garbage below idleGarbageBytes in all is no reason to hurry, while space is plentiful.
 	idleGarbageBytes = 64 << 20
+	// A shard is also merged whole once scans have passed its deletions for skippedTimes its
+	// size, or that of a small merge. They have then wasted about what the merge costs.
+	skippedTimes = 4
 	// A file that lost a table within settleTime is probably about to lose the others.
 	settleTime = 3 * time.Second
 
@@ -146,6 +149,7 @@ func (s surveyor) deepest(v *version, limit int64) (m merge, depth float64) {
 
 func (s surveyor) forGarbage(v *version) merge {
 	overdue := float64(v.garbage()) / max(s.allowed*float64(v.rowBytes), leastGarbageBytes)
+	overdue = max(overdue, float64(v.skipped.Load())/float64(skippedTimes*max(v.tables.RowBytes(), smallMergeBytes)))
 	if overdue < 1 || slices.ContainsFunc(v.tables, func(t *table.Table) bool { return s.busy[t] }) {
 		return merge{}
 	}

@@ -105,7 +105,16 @@ func (s *Snapshot) Scan(span rows.Span, visit func(key, value []byte) bool) {
 
 // ScanAll is for rows.ScanAll.
 func (s *Snapshot) ScanAll(span rows.Span, visit func(key, value []byte) bool) {
-	s.note(s.reader().ScanAll(span, visit))
+	skipped := 0
+	s.note(s.reader().ScanAll(span, func(key, value []byte) bool {
+		if value == nil {
+			skipped += len(key)
+		}
+		return visit(key, value)
+	}))
+	if skipped > 0 {
+		s.version.skipped.Add(int64(skipped))
+	}
 }
 
 // Close implements disk.Snapshot.

@@ -41,22 +41,21 @@ type churn struct {
 	write func(key string, n int) [][]string
 }
 
+// numbered returns a command with n copies of some words, where # is their number.
+func numbered(start string, n int, words ...string) []string {
+	all := strings.Fields(start)
+	for i := range n {
+		for _, word := range words {
+			all = append(all, strings.Replace(word, "#", strconv.Itoa(i), 1))
+		}
+	}
+	return all
+}
+
 func churns() map[string]churn {
 	life, value := fmt.Sprint(churnLife.Milliseconds()), strings.Repeat("v", 2000)
 	small := func(write func(key, name string) [][]string) churn {
 		return churn{3, 40 * time.Millisecond, 2200, func(key string, n int) [][]string { return write(key, strconv.Itoa(n)) }}
-	}
-	// large fills a collection with members that are each some words, where # is their number.
-	large := func(verb string, words ...string) func(key string) []string {
-		return func(key string) []string {
-			all := []string{verb, key}
-			for i := range manyMembers {
-				for _, word := range words {
-					all = append(all, strings.Replace(word, "#", strconv.Itoa(i), 1))
-				}
-			}
-			return all
-		}
 	}
 	all := map[string]churn{
 		"expiring strings": small(func(key, name string) [][]string { return [][]string{{"SET", key + name, value, "PX", life}} }),
@@ -70,12 +69,11 @@ func churns() map[string]churn {
 			return [][]string{{"HSETEX", key + name, "PX", life, "FIELDS", "1", name, value}}
 		}),
 		"a trimmed list": {1, 500 * time.Millisecond, manyMembers * 600, func(key string, _ int) [][]string {
-			return [][]string{large("RPUSH", value[:520])(key), {"LTRIM", key, "0", "3"}}
+			return [][]string{numbered("RPUSH "+key, manyMembers, value[:520]), {"LTRIM", key, "0", "3"}}
 		}},
 	}
-	for name, fill := range map[string]func(string) []string{
-		"hash": large("HSET", "#", "v"), "set": large("SADD", "member#"), "sorted set": large("ZADD", "#", "#"),
-	} {
+	for name, words := range map[string][]string{"hash": {"HSET", "#", "v"}, "set": {"SADD", "member#"}, "sorted set": {"ZADD", "#", "#"}} {
+		fill := func(key string) []string { return numbered(words[0]+" "+key, manyMembers, words[1:]...) }
 		all["a replaced "+name] = churn{1, 250 * time.Millisecond, manyMembers * 60, func(key string, _ int) [][]string {
 			return [][]string{{"DEL", key}, fill(key)}
 		}}
@@ -127,9 +125,17 @@ func (s *stage) churn(c churn, db command.DB) {
 	}
 	s.reachedIf(c.rowBytes*int64(writes) > 2*limit, garbageMade)
 
-	_, _ = s.awaitWrite(s.shard, db, churns()["a replaced set"].write(key+"last", 0)[1], []string{"DEL", key + "last"})
-	if lead := s.leader(s.shard); lead != nil && s.chance(0.5) {
-		s.restartNow(lead)
+	s.deleteLargeSet(db, manyMembers, s.chance(0.5))
+}
+
+// deleteLargeSet may cut the leader's power as soon as that has answered.
+func (s *stage) deleteLargeSet(db command.DB, members int, crash bool) {
+	key := "{" + s.key.name + "}large"
+	_, _ = s.awaitWrite(s.shard, db, numbered("SADD "+key, members, "#"))
+	s.workTime = time.Second / 2 // so that the sweep has not begun
+	_, _ = s.awaitWrite(s.shard, db, []string{"DEL", key})
+	if s.workTime = 0; crash && s.leader(s.shard) != nil {
+		s.restartNow(s.leader(s.shard))
 	}
 }
 

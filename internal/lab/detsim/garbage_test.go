@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -38,19 +38,8 @@ func (s *stage) mustRun(words ...string) {
 	}
 }
 
-// numbered returns a command with n copies of some words, where # is their number.
-func numbered(start string, n int, words ...string) []string {
-	all := strings.Fields(start)
-	for i := range n {
-		for _, word := range words {
-			all = append(all, strings.Replace(word, "#", strconv.Itoa(i), 1))
-		}
-	}
-	return all
-}
-
 // addKeys gives the shard so many keys that a pass at the slow pace takes over ten seconds.
-func (s *stage) addKeys() { s.mustRun(numbered("MSET", 15_000, "{t}#", "")...) }
+func (s *stage) addKeys() { s.mustRun(numbered("MSET", 15_000, "key#", "")...) }
 
 func TestBoundedLiveDataMeansBoundedStoredBytes(t *testing.T) {
 	all := churns()
@@ -100,16 +89,60 @@ func TestWritersThatOutrunTheSweepWaitForIt(t *testing.T) {
 	})
 }
 
+func TestTheSweepKeepsUpWithABusyHashAndRefusesNoWrite(t *testing.T) {
+	onOneShard(t, func(s *stage) {
+		refused, writing, writes, end := 0, 4, 0, s.now+3*time.Second
+		s.ensnare(func(_, _ *host, f *wire.Frame) bool {
+			if slices.ContainsFunc(f.Replies, func(r wire.Reply) bool { return r.Status == wire.Busy }) {
+				refused++
+			}
+			return false
+		})
+		var write func(resp.Value, error)
+		write = func(resp.Value, error) {
+			if writes++; s.now > end {
+				writing--
+			} else {
+				s.sendWrite(s.shard, 0, [][]string{numbered("HSETEX {t}h PX 1 FIELDS 45", 45, fmt.Sprint(writes, ":#"), "v")}, write)
+			}
+		}
+		s.mustRun("HSET", "{t}h", "stays", "v")
+		s.workTime = 10 * time.Millisecond
+		defer func() { s.workTime = 0 }()
+		for range writing {
+			write(resp.Value{}, nil)
+		}
+		if s.await(time.Minute, func() bool { return writing == 0 }); refused > 0 || writes < 100 {
+			t.Errorf("%d refusals among %d writes", refused, writes)
+		}
+	})
+}
+
+func TestDeletionsThatReadsKeepPassingReachTheDisk(t *testing.T) {
+	onOneShard(t, func(s *stage) {
+		s.mustRun(numbered("SADD {t}set", 2000, "#")...)
+		s.mustRun(numbered("SREM {t}set", 1700, "#")...)
+		s.mustRun(numbered("SREM {t}set", 1900, "#")...)
+		onDisk := func() bool { return s.lead.image.rows.bytes(s.spec.Span(s.shard)) == s.storedBytes(s.lead, s.shard) }
+		if s.pass(time.Second); onDisk() {
+			t.Fatal("the last deletions were checkpointed unread")
+		}
+		for range 10 {
+			s.mustRun("SMEMBERS", "{t}set")
+		}
+		if s.pass(time.Second); !onDisk() {
+			t.Error("the deletions stay in memory")
+		}
+	})
+}
+
 func TestADeletedCollectionIsFreedWithoutAWalkOverTheKeys(t *testing.T) {
 	for _, crash := range []bool{false, true} {
 		t.Run(fmt.Sprint("its leader crashes: ", crash), func(t *testing.T) {
 			onOneShard(t, func(s *stage) {
 				s.addKeys()
 				before := s.storedBytes(s.lead, s.shard)
-				s.mustRun(numbered("SADD {t}set", 5000, "#")...)
-				if s.mustRun("DEL", "{t}set"); crash {
-					s.restartNow(s.lead)
-				}
+				s.deleteLargeSet(0, 5000, crash)
 				s.pass(4 * time.Second)
 				if left := s.storedBytes(s.followers[0], s.shard) - before; left > 0 {
 					t.Errorf("%d bytes are left", left)
@@ -133,6 +166,24 @@ func TestAFullMachineTakesATrimAndThenHasRoom(t *testing.T) {
 		}
 		s.mustRun("LTRIM", "{t}queue", "0", "99")
 		s.mustGrow("writes stay refused after a trim", 3*time.Second)
+	})
+}
+
+func TestFrequentElectionsKeepNoKeyFromTheSweep(t *testing.T) {
+	onOneShard(t, func(s *stage) {
+		s.addKeys()
+		before := s.storedBytes(s.lead, s.shard)
+		for i := range 50 {
+			s.mustRun("SET", fmt.Sprint("brief", i), "v", "PX", "2000")
+		}
+		added := s.storedBytes(s.lead, s.shard) - before
+		for i := range 15 {
+			s.moveLeader(s.followers[i%len(s.followers)])
+			s.pass(4 * time.Second)
+		}
+		if left := s.storedBytes(s.leader(s.shard), s.shard) - before; left > added/3 {
+			t.Errorf("%d of %d expired bytes are left", left, added)
+		}
 	})
 }
 

@@ -199,6 +199,7 @@ func (x *request) scan(span rows.Span, visit func(key, value []byte) bool) {
 		x.work++
 		return x.exceeded() == nil
 	})
+	x.Skipped += deletions
 }
 
 // expired reports whether a time has come, and notes that the reply relies on it.

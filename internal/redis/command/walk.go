@@ -71,7 +71,7 @@ func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []by
 			return true
 		})
 	}
-	x.work += deletions / deletionsPerWork
+	x.work, x.Skipped = x.work+deletions/deletionsPerWork, x.Skipped+deletions
 	return next
 }
 
