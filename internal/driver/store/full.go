@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -11,7 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const fullPause = 100 * time.Millisecond
+const (
+	fullPause = 100 * time.Millisecond
+	// shortageLasts outlasts a lucky write, so that a node at its limit does not flood its cell with news.
+	shortageLasts = 2 * time.Second
+)
 
 // patientFS repeats writes that fail for want of something that may come back.
 //
@@ -22,9 +27,12 @@ type patientFS struct {
 	log     *slog.Logger
 	onFull  func()
 	warned  atomic.Int64 // in Unix seconds
-	// waiting counts the writes that are being repeated, and cause is why the latest failed.
-	waiting atomic.Int32
-	cause   atomic.Pointer[error]
+	latest  atomic.Pointer[failure]
+}
+
+type failure struct {
+	err error
+	at  time.Time
 }
 
 // isShortage reports whether an operation lacked space, inodes, descriptors or a writable file system.
@@ -34,32 +42,31 @@ func isShortage(err error) bool {
 }
 
 func (p *patientFS) retry(try func() error) error {
-	err := try()
-	if !isShortage(err) {
-		return err
-	}
-	p.cause.Store(new(err))
-	p.waiting.Add(1)
-	defer p.waiting.Add(-1)
-	for ; isShortage(err); err = try() {
+	for {
+		err := try()
+		if !isShortage(err) {
+			return err
+		}
+		// Wrapped, it is logged without the stack trace that vfs adds.
+		failure := &failure{fmt.Errorf("a write waits: %w", err), time.Now()}
+		p.latest.Store(failure)
 		p.onFull()
-		if now := time.Now().Unix(); now-p.warned.Load() >= 10 {
+		if now := failure.at.Unix(); now-p.warned.Load() >= 10 {
 			p.warned.Store(now)
-			p.log.Warn("the disk takes no writes; waiting", "error", err)
+			p.log.Warn("the disk takes no writes", "error", failure.err)
 		}
 		if !pause(p.stopped, fullPause) {
-			break
+			return err
 		}
 	}
-	return err
 }
 
-// waitsFor returns why some write is being repeated, or nil if none is.
-func (p *patientFS) waitsFor() error {
-	if p.waiting.Load() == 0 {
-		return nil
+// shortage returns why a write had to wait lately, or nil if none did.
+func (p *patientFS) shortage() error {
+	if f := p.latest.Load(); f != nil && time.Since(f.at) < shortageLasts {
+		return f.err
 	}
-	return *p.cause.Load()
+	return nil
 }
 
 func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

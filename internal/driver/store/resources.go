@@ -13,7 +13,7 @@ import (
 // A store needs more than bytes. This file watches what else can be counted, so that the node
 // gives its work away before a write fails. What cannot be counted shows in patientFS.
 
-// A resource is low with under a tenth left, and exhausted with under a hundredth. Of a large
+// A resource is low with under a tenth left, and exhausted with a hundredth. Of a large
 // one, such a share would still be plenty, so each has a cap.
 const (
 	lowShare, mostLow             = 10, 10_000
@@ -26,8 +26,10 @@ type stock struct {
 	left, total uint64
 }
 
-func (s stock) low() bool       { return s.left < min(s.total/lowShare, mostLow) }
-func (s stock) exhausted() bool { return s.left < min(s.total/exhaustedShare, mostExhausted) }
+func (s stock) low() bool { return s.left < min(s.total/lowShare, mostLow) }
+func (s stock) exhausted() bool {
+	return s.low() && s.left <= min(s.total/exhaustedShare, mostExhausted)
+}
 
 // systemStocks counts the inodes of a path's file system, and the process's file descriptors.
 func systemStocks(path string) []stock {
@@ -77,5 +79,5 @@ func (s *Store) Shortage() error {
 	if err := s.resources.exhausted.Load(); err != nil {
 		return *err
 	}
-	return s.patient.waitsFor()
+	return s.patient.shortage()
 }

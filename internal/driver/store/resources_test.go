@@ -34,6 +34,12 @@ func TestAScarceResourceIsLowAndThenAShortage(t *testing.T) {
 	}
 }
 
+func TestTheLastOfAFewIsAShortage(t *testing.T) {
+	if !(stock{left: 0, total: 26}).exhausted() {
+		t.Error("none of 26 is left, and that is not exhausted")
+	}
+}
+
 func TestDescriptorsAreCounted(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("they are counted in /proc")
@@ -61,6 +67,7 @@ func TestAShortageIsReportedAndWaitedOut(t *testing.T) {
 		"read-only":           {syscall.EROFS, []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpRemove, errorfs.OpRename}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			var short atomic.Bool
 			o := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if short.Load() && slices.Contains(c.kinds, op.Kind) {
@@ -82,7 +89,7 @@ func TestAShortageIsReportedAndWaitedOut(t *testing.T) {
 			awaitShortage(c.errno)
 			short.Store(false)
 			o.until(func() bool { return finished })
-			awaitShortage(nil) // the log's next segment may wait one pause more
+			awaitShortage(nil)
 		})
 	}
 }
