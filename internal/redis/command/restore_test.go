@@ -155,8 +155,10 @@ func TestHalfRestoredHashIsUnseenAndSwept(t *testing.T) {
 	}
 }
 
+// The earlier format counts the structure of a list too, which is larger after RPUSH than after LPUSH.
 func TestAListAtItsLimitIsRestored(t *testing.T) {
 	from, to := newShard(t), newShard(t)
+	from.Format, to.Format = 1, 1
 	push := append([]string{"lpush", "jobs"}, slices.Repeat([]string{strings.Repeat("j", 400)}, 500)...)
 	for !strings.Contains(from.do(push...), "exceed the limit") {
 		continue
@@ -168,4 +170,22 @@ func TestAListAtItsLimitIsRestored(t *testing.T) {
 	to.expect(length, "llen", "jobs")
 	to.expect("$"+push[2], "rpop", "jobs")
 	to.expect("-ERR the key would exceed", append(push, push[2:]...)...)
+}
+
+func TestTheLimitCountsOnlyMembers(t *testing.T) {
+	const nameBytes = 8<<10 - 8 // with its score
+	for _, step := range []int{1, -1} {
+		s := newShard(t)
+		add := func(i int) string {
+			return s.do("zadd", "z", fmt.Sprint(i*step), fmt.Sprintf("%08d", i)+strings.Repeat("n", nameBytes-8))
+		}
+		for i := range 1000 { // what comes and goes leaves no trace
+			add(i)
+		}
+		s.expect("900", "zremrangebyrank", "z", "50", "949")
+		for i := 1000; add(i) == "1"; i++ {
+			continue
+		}
+		s.expect(fmt.Sprint(command.MaxCollectionBytes/(16<<10)), "zcard", "z")
+	}
 }

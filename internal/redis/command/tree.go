@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
@@ -20,10 +21,11 @@ import (
 const nodeBytes = 1024
 
 type node struct {
-	height int // zero for a leaf
-	items  []item
-	stored int // bytes of its row's value, or zero if it has no row
-	dirty  bool
+	height  int // zero for a leaf
+	items   []item
+	stored  int // bytes of its row's value, or zero if it has no row
+	members int // how many of those are a leaf's items
+	dirty   bool
 }
 
 type item struct {
@@ -36,6 +38,14 @@ type item struct {
 func (n *node) count() (total int) {
 	for i := range n.items {
 		total += n.items[i].count
+	}
+	return total
+}
+
+// memberBytes is the length of a leaf's items.
+func (n *node) memberBytes() (total int) {
+	for i := 0; i < len(n.items) && n.height == 0; i++ {
+		total += len(n.items[i].data)
 	}
 	return total
 }
@@ -82,6 +92,7 @@ func (c *collection) decodeNode(b []byte) *node {
 		return &node{}
 	}
 	n.items = append(make([]item, 0, len(items)+1), items...)
+	n.members = n.memberBytes()
 	c.x.work += len(items) / 16
 	return n
 }
@@ -109,7 +120,7 @@ func (c *collection) ordered() int {
 			return 0
 		}
 		c.top = c.decodeNode(c.root)
-		c.top.stored = 0
+		c.top.stored, c.top.members = 0, 0
 	}
 	return c.top.count()
 }
@@ -321,7 +332,7 @@ func (c *collection) freeNode(it *item) {
 		key := binary.AppendUvarint(c.newRow(orderPart, binary.MaxVarintLen32), it.number)
 		c.x.delete(key, len(key)+stored)
 		c.rows[orderPart]--
-		c.bytes -= stored
+		c.resizeRow(it.child, 0, 0)
 	}
 	*it = item{}
 }
@@ -353,7 +364,14 @@ func (c *collection) flushChildren(n *node) {
 			oldSize = 0
 		}
 		c.x.put(row[:len(key):len(key)], row[len(key):], oldSize)
-		c.bytes += len(row) - len(key) - child.stored
-		child.stored = len(row) - len(key)
+		c.resizeRow(child, len(row)-len(key), child.memberBytes())
 	}
+}
+
+// resizeRow accounts for a node's row having some bytes now, of which some are members.
+func (c *collection) resizeRow(n *node, stored, members int) {
+	if c.bytes += stored - n.stored; c.x.Format >= cluster.Format2 {
+		c.overhead += (stored - members) - (n.stored - n.members)
+	}
+	n.stored, n.members = stored, members
 }
