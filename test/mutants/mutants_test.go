@@ -99,7 +99,7 @@ var mutants = []struct {
 		{"core/replica/sweep.go", "!s.queueSeen && l.tip.Bytes > 0", "false"},
 	}},
 	{"a set that keeps the member it popped", notLinearizable, []edit{
-		{"redis/command/sets.go", "c.unset(m.name)\n\t\t\t_ = x.bulk(m.name)", "_ = x.bulk(m.name)"},
+		{"redis/command/sets.go", "c.unset(m.name)", ""},
 	}},
 	{"a sorted set that forgets the score it adds to", notLinearizable, []edit{
 		{"redis/command/sortedsets.go", "if f += old; math.IsNaN(f)", "if math.IsNaN(f)"},

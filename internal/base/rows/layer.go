@@ -57,8 +57,16 @@ func (l *Layer) sorted() *btree.BTreeG[item] {
 	if l.hasUnsorted.Load() {
 		l.sorting.Lock()
 		defer l.sorting.Unlock()
+		var last uint64
+		var near btree.PathHint
 		for _, c := range l.unsorted {
-			l.tree.Set(itemOf(c))
+			// An entry's rows are in order, so those of one large key each go beside the last.
+			if next := itemOf(c); next.start == last {
+				l.tree.SetHint(next, &near)
+			} else {
+				l.tree.Set(next)
+				last = next.start
+			}
 		}
 		clear(l.unsorted)
 		l.unsorted = l.unsorted[:0]
@@ -75,6 +83,27 @@ func (l *Layer) Set(c Change) (old Change, replaced bool) {
 
 // Forget takes a key's change out of the layer, uncovering what lies below.
 func (l *Layer) Forget(key []byte) { l.sorted().Delete(itemOf(Change{Key: key})) }
+
+func (l *Layer) clear() { l.sorted().Clear() }
+
+// Merge returns a layer with the changes of both, of which newer's count. It moves those of the
+// smaller into the larger, so neither may be used afterwards. Older may be nil.
+func Merge(newer, older *Layer) *Layer {
+	if newer.Len() <= older.Len() && older != nil {
+		newer.All(func(c Change) bool {
+			older.Set(c)
+			return true
+		})
+		return older
+	}
+	older.All(func(c Change) bool {
+		if _, replaced := newer.Get(c.Key); !replaced {
+			newer.Set(c)
+		}
+		return true
+	})
+	return newer
+}
 
 // Get returns the change to a key.
 func (l *Layer) Get(key []byte) (Change, bool) {

@@ -83,3 +83,41 @@ func TestManyMayReadALayerThatIsNotSortedYet(t *testing.T) {
 		readers.Wait()
 	}
 }
+
+func TestMergeKeepsTheNewerAndMovesTheFewer(t *testing.T) {
+	layerOf := func(keys, value string) *Layer {
+		l := NewLayer()
+		for _, key := range []byte(keys) {
+			l.Set(Change{[]byte{key}, []byte(value)})
+		}
+		return l
+	}
+	for _, c := range []struct{ newer, older, want string }{{"b", "abc", "a0b1c0"}, {"abc", "cd", "a1b1c1d0"}, {"a", "", "a1"}} {
+		newer, older := layerOf(c.newer, "1"), layerOf(c.older, "0")
+		merged, got := Merge(newer, older), ""
+		merged.All(func(c Change) bool { got += string(c.Key) + string(c.Value); return true })
+		if got != c.want || (merged == newer) != (len(c.newer) > len(c.older)) {
+			t.Errorf("%q over %q gave %q, in the newer layer: %t", c.newer, c.older, got, merged == newer)
+		}
+	}
+}
+
+func TestAFootprintHasEveryRowThatWasScanned(t *testing.T) {
+	rnd := rand.New(rand.NewPCG(3, 4))
+	key := func() []byte { return []byte{byte(rnd.IntN(30))} }
+	for range 2000 {
+		var tx Tx
+		var spans []Span
+		tx.Begin(Overlay{Base: Empty{}})
+		for range rnd.IntN(6) {
+			spans = append(spans, Span{key(), key()}) // about half are empty
+			tx.Scan(spans[len(spans)-1], func(_, _ []byte) bool { return true })
+		}
+		touched := tx.Touched()
+		for k := range byte(30) {
+			if got := touched.Contains([]byte{k}); got != slices.ContainsFunc(spans, func(s Span) bool { return s.Contains([]byte{k}) }) {
+				t.Fatalf("after scans of %v it has %d: %t", spans, k, got)
+			}
+		}
+	}
+}

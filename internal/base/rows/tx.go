@@ -3,6 +3,7 @@ package rows
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/spotkv/spotkv/internal/base/invariant"
 )
@@ -13,8 +14,10 @@ import (
 type Tx struct {
 	view    Overlay
 	changes []Change
-	undo    []Change // what each change replaced in Top; no Key if nothing
+	undo    []replacement
 	size    int
+	// alone means that Top was empty at first, so it has only these changes.
+	alone bool
 
 	// gotKeys has the keys given to Get, one after another, and gotEnds where each ends.
 	gotKeys []byte
@@ -22,11 +25,21 @@ type Tx struct {
 	scanned []Span
 }
 
+// replacement is what the change at an index replaced in Top.
+type replacement struct {
+	index int
+	old   Change
+}
+
+// changeOverhead is about what a change takes in memory beyond its bytes, in the list and in Top.
+// scanOverhead is the same for a scan, with its bounds.
+const changeOverhead, scanOverhead = 140, 160
+
 // Begin starts a transaction on an overlay, reusing the last one's memory.
 func (t *Tx) Begin(o Overlay) {
 	clear(t.changes)
 	clear(t.undo)
-	*t = Tx{view: o, changes: t.changes[:0], undo: t.undo[:0], gotKeys: t.gotKeys[:0], gotEnds: t.gotEnds[:0]}
+	*t = Tx{view: o, changes: t.changes[:0], undo: t.undo[:0], gotKeys: t.gotKeys[:0], gotEnds: t.gotEnds[:0], alone: o.Top.Len() == 0}
 }
 
 // Get implements Reader.
@@ -68,9 +81,10 @@ func (t *Tx) Put(key, value []byte) {
 func (t *Tx) Delete(key []byte) { t.change(Change{Key: key}) }
 
 func (t *Tx) change(c Change) {
-	old, _ := t.view.Top.Set(c)
+	if old, replaced := t.view.Top.Set(c); replaced {
+		t.undo = append(t.undo, replacement{len(t.changes), old})
+	}
 	t.changes = append(t.changes, c)
-	t.undo = append(t.undo, old)
 	t.size += c.Size()
 }
 
@@ -80,17 +94,32 @@ func (t *Tx) Changes() []Change { return t.changes }
 // Size returns the bytes in Changes.
 func (t *Tx) Size() int { return t.size }
 
+// Memory returns about how many bytes it holds for what it has written and read.
+func (t *Tx) Memory() int {
+	return t.size + changeOverhead*len(t.changes) + len(t.gotKeys) + 8*len(t.gotEnds) + scanOverhead*len(t.scanned)
+}
+
+// Top returns the layer that it writes into.
+func (t *Tx) Top() *Layer { return t.view.Top }
+
 // Rollback undoes all but the first keep changes. What was read stays read.
+// To undo all on a layer that was empty takes no time, however many they are.
 func (t *Tx) Rollback(keep int) {
+	if keep == 0 && t.alone && len(t.changes) > 0 {
+		t.view.Top.clear()
+		t.changes, t.undo, t.size = t.changes[:0], t.undo[:0], 0
+		return
+	}
 	for i := len(t.changes) - 1; i >= keep; i-- {
-		if old := t.undo[i]; old.Key != nil {
-			t.view.Top.Set(old)
+		if last := len(t.undo) - 1; last >= 0 && t.undo[last].index == i {
+			t.view.Top.Set(t.undo[last].old)
+			t.undo = t.undo[:last]
 		} else {
 			t.view.Top.Forget(t.changes[i].Key)
 		}
 		t.size -= t.changes[i].Size()
 	}
-	t.changes, t.undo = t.changes[:keep], t.undo[:keep]
+	t.changes = t.changes[:keep]
 }
 
 // FirstRead returns the key of the first Get, or nil. It is valid until the next Begin.
@@ -119,7 +148,7 @@ func (t *Tx) ReadWithin(n int, accept func(prefix []byte) bool) bool {
 // Footprint is a set of rows, present or not.
 type Footprint struct {
 	keys  [][]byte // sorted
-	spans []Span
+	spans []Span   // sorted, and apart
 }
 
 // Written returns the rows that the transaction has changed.
@@ -139,11 +168,22 @@ func (t *Tx) footprint(keys [][]byte, spans []Span) Footprint {
 		keys = append(keys, c.Key)
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	return Footprint{keys, spans}
+	var apart []Span
+	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b Span) int { return bytes.Compare(a.Lo, b.Lo) }) {
+		if last := len(apart) - 1; last < 0 || bytes.Compare(apart[last].Hi, s.Lo) < 0 {
+			apart = append(apart, s)
+		} else if bytes.Compare(apart[last].Hi, s.Hi) < 0 {
+			apart[last].Hi = s.Hi
+		}
+	}
+	return Footprint{keys, apart}
 }
 
 // Contains reports whether a row is in the set.
 func (f *Footprint) Contains(key []byte) bool {
-	_, found := slices.BinarySearchFunc(f.keys, key, bytes.Compare)
-	return found || slices.ContainsFunc(f.spans, func(s Span) bool { return s.Contains(key) })
+	if _, found := slices.BinarySearchFunc(f.keys, key, bytes.Compare); found {
+		return true
+	}
+	after := sort.Search(len(f.spans), func(i int) bool { return bytes.Compare(key, f.spans[i].Lo) < 0 })
+	return after > 0 && f.spans[after-1].Contains(key)
 }

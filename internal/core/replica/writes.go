@@ -182,9 +182,7 @@ func (l *leader) unappliedRows() []*rows.Layer {
 func (l *leader) addChanges(call *eval.Call) {
 	l.openBatch(call.Now)
 	if call.Lane != eval.Inline { // which wrote there directly
-		for _, c := range call.Tx.Changes() {
-			l.gatheredRows().Set(c)
-		}
+		l.batchRows = rows.Merge(call.Tx.Top(), l.batchRows)
 	}
 	l.noteChanges(call.Tx.Changes())
 	l.tip.addTotals(call.Effects)
@@ -209,6 +207,9 @@ func (l *leader) batchDue() bool {
 func (l *leader) proposeBatch() {
 	if len(l.batch) == 0 {
 		return
+	}
+	if l.batchBytes > fullEntryBytes { // so that a large entry is not copied again and again as it grows
+		l.batch = slices.Grow(l.batch, l.batchBytes+l.batchRows.Len()*entry.RowOverhead)
 	}
 	l.batch = entry.AppendRows(l.batch, l.batchRows)
 	l.noteProposal(l.r.raft.Propose(l.batch), len(l.batch)) // Raft copies it

@@ -31,6 +31,9 @@ const (
 // resultWork is the cost, in rows, of holding and sorting one member of a result.
 const resultWork = 2
 
+// What a result and an operand take in memory, beside their names and rows. A name is held twice.
+const resultBytes, operandBytes = 128, 512
+
 type operand struct {
 	*collection
 	weight float64
@@ -70,6 +73,7 @@ func (a *algebra) open(x *request, keys Args) error {
 		if family != setKind && family != a.family {
 			return errWrongType
 		}
+		x.held += operandBytes + h.size
 		a.operands = append(a.operands, operand{x.collectionOf(&h, family), 1})
 	}
 	return nil
@@ -101,7 +105,7 @@ func (a *algebra) compute(x *request) (results []result, err error) {
 	size := 0
 	keep := func(name []byte, score float64) bool {
 		results, size = append(results, result{bytes.Clone(name), score}), size+len(name)
-		x.work += resultWork
+		x.work, x.held = x.work+resultWork, x.held+resultBytes+2*len(name)
 		return int64(len(results)) != a.limit && x.holding(size) == nil
 	}
 	if a.operation == union {
@@ -115,7 +119,9 @@ func (a *algebra) compute(x *request) (results []result, err error) {
 				index[string(name)] = len(results)
 				return keep(name, score)
 			})
-			x.work += 1 + len(o.inline)/16
+			if x.work += 1 + len(o.inline)/16; x.exceeded() != nil {
+				break
+			}
 		}
 	} else {
 		a.operands[0].visit(func(name []byte, score float64) bool {

@@ -288,9 +288,9 @@ func (c *collection) copyRows() {
 		copies = append(copies, rows.Change{Key: row[:len(key):len(key)], Value: row[len(key):]})
 		x.work++
 		size += len(row)
-		return x.holding(size) == nil
+		return x.holding(size) == nil && len(copies) <= maxChanges
 	})
-	for _, row := range copies {
-		x.put(row.Key, row.Value, 0)
+	for i := 0; i < len(copies) && x.exceeded() == nil; i++ {
+		x.put(copies[i].Key, copies[i].Value, 0)
 	}
 }

@@ -203,7 +203,7 @@ func (x *request) unpack(payload []byte) (e Entry, err error) {
 			return err
 		}
 		e.AddMember(m)
-		x.work++
+		x.work, x.held = x.work+1, x.held+e.Kind.Stride()*sliceBytes+len(m.Name)+len(m.Value)
 		return x.holding(gauge.Bytes)
 	})
 	switch _, refused := errors.AsType[resp.Error](err); {

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"runtime/debug"
 
@@ -50,6 +51,8 @@ type request struct {
 	out   []byte
 	work  int
 	db    DB
+	// held is about the bytes that the running command keeps in memory, beside out and Tx.
+	held int
 	// refused is the limit that the request has passed. Undoing a command does not clear it.
 	refused error
 	// spills counts the collections that this request moved into rows of their own.
@@ -69,7 +72,7 @@ type request struct {
 
 func (e *Evaluator) begin(c *eval.Call) *request {
 	x := &e.x
-	x.Call, x.out, x.work, x.spills, x.refused = c, x.out[:0], 0, 0, nil
+	x.Call, x.out, x.work, x.held, x.spills, x.refused = c, x.out[:0], 0, 0, 0, nil
 	return x
 }
 
@@ -82,6 +85,7 @@ func (e *Evaluator) Evaluate(c *eval.Call, body []byte) []byte {
 		x.out = resp.AppendError(x.out, err)
 	}
 	reply := x.out
+	x.Call = nil // or an idle worker would keep its last changes in memory
 	if cap(reply) > 2*PrefixReplyBytes {
 		x.out, x.args, x.payload = nil, nil, nil
 		if len(reply) > cap(reply)/2 {
@@ -142,11 +146,12 @@ func (x *request) stopsPrefix(before mark) bool {
 
 // answer appends a command's reply. One that fails changes nothing.
 func (x *request) answer(spec *Spec, args Args) {
-	before := x.mark()
+	before, held := x.mark(), x.held
 	if err := x.run(spec, args); err != nil {
 		x.undo(before)
 		x.out = resp.AppendError(x.out, err)
 	}
+	x.held = held
 }
 
 func (x *request) run(spec *Spec, args Args) error {
@@ -188,12 +193,26 @@ func (x *request) exceeded() error {
 
 // overLimit says which limit on a whole request has been passed.
 func (x *request) overLimit() error {
-	if len(x.out) > MaxReplyBytes {
+	switch {
+	case x.refused != nil:
+	case len(x.out) > MaxReplyBytes:
 		x.refused = ErrReplySize
-	} else if x.work > maxWork || x.Tx.Size() > eval.MaxChangeBytes {
+	case x.work > maxWork || len(x.Tx.Changes()) > maxChanges || x.Tx.Size() > eval.MaxChangeBytes:
 		x.refused = errWork
+	case x.held+len(x.out)+x.Tx.Memory() > maxMemory:
+		x.refused = errMemory
 	}
 	return x.refused
+}
+
+// forEach does something for some items, until that fails or the request must not go on.
+func forEach[T any](x *request, items []T, do func(T) error) error {
+	for _, item := range items {
+		if err := cmp.Or(do(item), x.exceeded()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // holding is exceeded for a command that has gathered some bytes to reply with or store.

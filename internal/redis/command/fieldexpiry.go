@@ -209,13 +209,15 @@ func hsetex(x *request, args Args) error {
 		if err != nil {
 			return err
 		}
-		for i := 0; i < len(o.fields) && o.fieldCondition != ""; i += 2 {
+		for i := 0; i < len(o.fields) && o.fieldCondition != "" && x.exceeded() == nil; i += 2 {
 			if _, exists := c.get(o.fields[i]); exists != (o.fieldCondition == "fxx") {
 				return x.integer(0)
 			}
 		}
 		for pair := range slices.Chunk(o.fields, 2) {
-			if o.over {
+			if err := x.exceeded(); err != nil {
+				return err
+			} else if o.over {
 				c.unset(pair[0])
 			} else if _, err := c.set(pair[0], pair[1]); err != nil {
 				return err

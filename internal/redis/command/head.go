@@ -185,9 +185,13 @@ func (x *request) get(rowKey []byte) ([]byte, bool) {
 // deletionsPerWork is how many deleted rows take as long to step over as one row takes to read.
 const deletionsPerWork = 8
 
+// seekWork is how many rows take as long to read as it takes to start a scan of the tables.
+const seekWork = 16
+
 // scan visits a span's rows, and counts the deleted ones between them as work. It
 // ends early if the request must not go on.
 func (x *request) scan(span rows.Span, visit func(key, value []byte) bool) {
+	x.work += seekWork
 	deletions := 0
 	x.Tx.ScanAll(span, func(key, value []byte) bool {
 		if value != nil {

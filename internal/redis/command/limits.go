@@ -33,6 +33,14 @@ const (
 	// once more for each workBytes in it.
 	maxWork   = 1_000_000
 	workBytes = 512
+	// maxChanges bounds the rows that one request writes or deletes. Every replica applies them in one
+	// step of its event loop, which must end well before its peers would take it for silent. It has
+	// room for two rows for each of MaxArgs, as when fields that expire are deleted.
+	maxChanges = 150_000
+	// maxMemory bounds about what one request holds at once: its reply, its changes, and what it has gathered.
+	maxMemory = 64 << 20
+	// sliceBytes is what one more []byte takes in a slice that grows.
+	sliceBytes = 32
 )
 
 // Errors that more than one command or package gives. Clients match on some of
@@ -60,7 +68,8 @@ var (
 	errKeySize        = Errorf("the key, field or member exceeds the limit of %d bytes", MaxKeyBytes)
 	errValueSize      = Errorf("string exceeds maximum allowed size of %d bytes", MaxValueBytes)
 	errCollectionSize = Errorf("the key would exceed the limit of %d members or %d bytes", MaxMembers, MaxCollectionBytes)
-	errWork           = Errorf("the request exceeds the limit of %d rows touched or %d bytes written", maxWork, eval.MaxChangeBytes)
+	errWork           = Errorf("the request exceeds the limit of %d rows touched, or of %d rows or %d bytes written", maxWork, maxChanges, eval.MaxChangeBytes)
+	errMemory         = Errorf("the request exceeds the limit of %d bytes of memory", maxMemory)
 )
 
 // memberBytes is what counts toward MaxCollectionBytes. It leaves out the structure of the

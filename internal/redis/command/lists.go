@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -24,8 +23,8 @@ func (c *collection) push(element []byte, atRight bool) {
 func push(atRight, create bool) func(*request, Args) error {
 	return onCollection(listKind, func(x *request, c *collection, args Args) error {
 		if create || c.exists() {
-			for _, element := range args[2:] {
-				c.push(element, atRight)
+			for i := 2; i < len(args) && x.exceeded() == nil; i++ {
+				c.push(args[i], atRight)
 			}
 		}
 		return x.integer(int64(c.ordered()))
@@ -117,15 +116,7 @@ func lrange(x *request, c *collection, lo, hi int) error {
 }
 
 func ltrim(x *request, c *collection, lo, hi int) error {
-	// What stays must fit in one write, by the average size of an element.
-	if n, kept := c.ordered(), hi-lo; n-kept > max(eagerRows, kept) && kept*(c.bytes/n) < eval.MaxChangeBytes/2 {
-		// Writing what stays is cheaper, and leaves the rest to the sweep.
-		elements := c.slice(lo, hi, false)
-		c.clear()
-		for _, element := range elements {
-			c.push(element, right)
-		}
-	} else {
+	if c.ordered()-(hi-lo) <= eagerRows || !c.rebuildFrom(rankRange{lo, hi}) {
 		c.removeRanks(hi, c.ordered())
 		c.removeRanks(0, lo)
 	}

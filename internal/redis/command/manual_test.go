@@ -37,16 +37,20 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 | Hash, set, sorted set or list | %d members and %d MiB, of which a sorted set's names take two shares |
 | Command or transaction | %d words and %d MiB |
 | Reply | %d MiB |
-| Work of a command, transaction or script | %d rows touched (a row counts again for each %d bytes) and %d MiB written |
+| Work of a command, transaction or script | %d rows touched (a row counts again for each %d bytes), %d rows and %d MiB written, and %d MiB of memory |
 | ~MATCH~ pattern | %d bytes |
 | Script source | %d KiB |
 | Script run | %d steps, of about 10 ns, and %d MiB allocated |
 | ~WATCH~ on an absent key | at least %v; later, ~EXEC~ may get ~EXECABORT~ |
+
+A member of a large hash, set or sorted set is a row, and so is each kilobyte of a list or of a sorted set's order. So one command
+copies, stores or removes about 100,000 members at most: do more in steps. To delete a key costs little at any size, and so does
+a trim or a removal by range that leaves few members. Scattered changes to a large sorted set take about 4 KiB of memory each.
 `
 
 func manual() string {
 	page := fmt.Sprintf(preface, MaxKeyBytes>>10, MaxValueBytes>>20, MaxMembers, MaxCollectionBytes>>20, MaxArgs, MaxRequestBytes>>20,
-		MaxReplyBytes>>20, maxWork, workBytes, eval.MaxChangeBytes>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
+		MaxReplyBytes>>20, maxWork, workBytes, maxChanges, eval.MaxChangeBytes>>20, maxMemory>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
 		script.MaxSteps, script.MaxBytes>>20, WatchLife)
 	titles := map[string]string{"string": "Strings", "hash": "Hashes", "set": "Sets", "sorted-set": "Sorted sets", "list": "Lists",
 		"generic": "Keys", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}

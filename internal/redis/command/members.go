@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/rand/v2"
 
@@ -17,12 +18,13 @@ func countMembers(x *request, c *collection, _ Args) error { return x.integer(in
 
 func removeMembers(x *request, c *collection, args Args) error {
 	var removed int64
-	for _, name := range args[2:] {
+	err := forEach(x, args[2:], func(name []byte) error {
 		if c.unset(name) {
 			removed++
 		}
-	}
-	return x.integer(removed)
+		return nil
+	})
+	return cmp.Or(err, x.integer(removed))
 }
 
 func hasMember(x *request, c *collection, args Args) error {
@@ -33,15 +35,7 @@ func hasMember(x *request, c *collection, args Args) error {
 // eachName replies with an array, with an item from answer for each name.
 func (x *request) eachName(names Args, answer func(name []byte) error) error {
 	x.out = resp.AppendArray(x.out, len(names))
-	for _, name := range names {
-		if err := answer(name); err != nil {
-			return err
-		}
-		if err := x.exceeded(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return forEach(x, names, answer)
 }
 
 // scanMembers returns HSCAN, SSCAN or ZSCAN.
@@ -151,6 +145,7 @@ func (c *collection) sample(count int64) []member {
 	if count > 0 {
 		want = min(want, n)
 	}
+	c.x.held += want * 3 * sliceBytes // a pick, and its place in the shuffle
 	if c.x.work += want; n == 0 || want == 0 || c.x.exceeded() != nil {
 		return nil
 	}
@@ -176,7 +171,8 @@ func (c *collection) population(want int) population {
 	all, size := population{size: c.len(), positions: positions, perWindow: windowItems}, 0
 	keep := func(offer offerFunc, m member) bool {
 		if place := offer(); place != nil {
-			size += len(m.name) + len(m.value) - len(place.name) - len(place.value)
+			added := len(m.name) + len(m.value) - len(place.name) - len(place.value)
+			size, c.x.held = size+added, c.x.held+added
 			*place = member{bytes.Clone(m.name), bytes.Clone(m.value)}
 		}
 		return c.x.holding(size) == nil

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -243,7 +244,7 @@ func (c *collection) addEntry(e *Entry) (err error) {
 				err = c.setScore(m[0], score(ValueTime(m[2])))
 			}
 		}
-		if err != nil {
+		if err = cmp.Or(err, c.x.exceeded()); err != nil {
 			return err
 		}
 	}

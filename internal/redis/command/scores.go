@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+
+	"github.com/spotkv/spotkv/internal/base/eval"
 )
 
 // score is what a sorted set's members are ordered by, or when a hash's field
@@ -107,10 +109,54 @@ func (c *collection) removeRanks(lo, hi int) {
 	case hi-lo == c.ordered():
 		c.clear()
 		return
-	case c.rows[scorePart] > 0:
-		for _, item := range c.slice(lo, hi, false) {
+	case c.rows[scorePart] == 0:
+	case hi-lo > lightWork && c.rebuildFrom(rankRange{0, lo}, rankRange{hi, c.ordered()}):
+		return
+	default:
+		if forEach(c.x, c.slice(lo, hi, false), func(item []byte) error {
 			c.deleteRow(scorePart, item[scoreLen:], scoreLen)
+			return nil
+		}) != nil {
+			return // and commit will fail
 		}
 	}
 	c.cut(lo, hi)
+}
+
+// rankRange is the ranks from lo up to hi.
+type rankRange struct{ lo, hi int }
+
+// rebuildFrom removes all of a list or sorted set but some ranges, by writing those anew and leaving
+// the old rows to the sweep. It does nothing, and reports false, if what stays is the larger part,
+// or is too much to write.
+func (c *collection) rebuildFrom(stay ...rankRange) bool {
+	count, left := 0, eval.MaxChangeBytes/2
+	for _, r := range stay {
+		count += r.hi - r.lo
+	}
+	if c.family == sortedSetKind {
+		left /= 2 // each member is written twice
+	}
+	if left -= count * itemBytes; left < 0 || 2*count >= c.ordered() {
+		return false
+	}
+	var items Args
+	for _, r := range stay {
+		c.each(r.lo, r.hi, false, func(item []byte) bool {
+			items, left = append(items, item), left-len(item)
+			return left >= 0
+		})
+	}
+	if left < 0 {
+		return false
+	}
+	c.clear()
+	_ = forEach(c.x, items, func(item []byte) error { // a limit fails the commit
+		if c.x.held += sliceBytes + len(item); c.family == listKind {
+			c.push(item, right)
+			return nil
+		}
+		return c.setScore(item[scoreLen:], scoreOf(item))
+	})
+	return true
 }

@@ -1,6 +1,9 @@
 package command
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+)
 
 // add adds a member to a set. One that is there already is no change, for WATCH.
 func (c *collection) add(name []byte) (added bool, err error) {
@@ -12,14 +15,14 @@ func (c *collection) add(name []byte) (added bool, err error) {
 
 func sadd(x *request, c *collection, args Args) error {
 	var added int64
-	for _, name := range args[2:] {
-		if isNew, err := c.add(name); err != nil {
-			return err
-		} else if isNew {
+	err := forEach(x, args[2:], func(name []byte) error {
+		isNew, err := c.add(name)
+		if isNew {
 			added++
 		}
-	}
-	return x.integer(added)
+		return err
+	})
+	return cmp.Or(err, x.integer(added))
 }
 
 func smembers(x *request, c *collection, _ Args) error {
@@ -50,11 +53,15 @@ func spop(x *request, args Args) error {
 		if len(picks) > 0 && len(picks) == c.len() {
 			c.clear()
 		}
-		for _, m := range picks {
-			c.unset(m.name)
-			_ = x.bulk(m.name)
-		}
-		return nil
+		return forEach(x, picks, func(m member) error {
+			if c.rows[valuePart] > 0 { // the draw has read the row, so it need not be looked up
+				c.deleteRow(valuePart, m.name, 0)
+				c.changed = true
+			} else {
+				c.unset(m.name)
+			}
+			return x.bulk(m.name)
+		})
 	})
 }
 

@@ -50,7 +50,7 @@ func zadd(incr bool) func(*request, Args) error {
 
 func (o *zaddOptions) apply(x *request, c *collection, pairs Args) error {
 	var count int64
-	for ; len(pairs) > 0; pairs = pairs[2:] {
+	for ; len(pairs) > 0 && x.exceeded() == nil; pairs = pairs[2:] {
 		f, _ := parseScore(pairs[0])
 		was, exists := c.score(pairs[1])
 		if (exists && o.nx) || (!exists && o.xx) {

@@ -37,8 +37,9 @@ func (x *request) discard(hash uint64, s *shape) {
 		return
 	}
 	before := x.AddedBytes
-	// A small collection may still lie among too many rows that were deleted earlier.
-	if s.allRows() <= eagerRows && s.bytes <= eagerBytes && x.deleteRows(s.id.span(hash, 0, parts), lightWork) == nil {
+	// Many small collections add up, and one may still lie among too many rows that were deleted earlier.
+	small := s.allRows() <= eagerRows && s.bytes <= eagerBytes && len(x.Tx.Changes()) < lightWork
+	if small && x.deleteRows(s.id.span(hash, 0, parts), lightWork) == nil {
 		return
 	}
 	h := head{hash: hash, class: garbageRows, name: s.id[:], record: record{expiry: max(x.Now, 1)}}

@@ -42,6 +42,11 @@ func (n *node) count() (total int) {
 	return total
 }
 
+// itemBytes is the size of an item in memory.
+const itemBytes = 48
+
+func (n *node) memory() int { return itemBytes*(2+cap(n.items)) + n.stored }
+
 // memberBytes is the length of a leaf's items.
 func (n *node) memberBytes() (total int) {
 	for i := 0; i < len(n.items) && n.height == 0; i++ {
@@ -109,7 +114,10 @@ func (c *collection) peek(it *item) *node {
 }
 
 func (c *collection) child(it *item) *node {
-	it.child = c.peek(it)
+	if it.child == nil {
+		it.child = c.peek(it)
+		c.x.held += it.child.memory()
+	}
 	return it.child
 }
 
@@ -120,6 +128,7 @@ func (c *collection) ordered() int {
 			return 0
 		}
 		c.top = c.decodeNode(c.root)
+		c.x.held += c.top.memory()
 		c.top.stored, c.top.members = 0, 0
 	}
 	return c.top.count()
@@ -170,11 +179,10 @@ func (c *collection) eachUnder(n *node, lo, hi int, backward, keep bool, visit f
 		case c.x.exceeded() != nil:
 			return false
 		default:
-			child := c.peek(it)
 			if keep {
-				it.child = child
+				c.child(it)
 			}
-			if !c.eachUnder(child, lo-start, hi-start, backward, keep, visit) {
+			if !c.eachUnder(c.peek(it), lo-start, hi-start, backward, keep, visit) {
 				return false
 			}
 		}
@@ -182,15 +190,15 @@ func (c *collection) eachUnder(n *node, lo, hi int, backward, keep bool, visit f
 	return true
 }
 
-// slice returns what each would visit. It keeps their nodes, since a cut often follows.
+// slice returns what each would visit. If they are few it keeps their nodes, since a cut often follows.
 func (c *collection) slice(lo, hi int, backward bool) (items Args) {
 	if lo >= hi || c.ordered() == 0 {
 		return nil
 	}
 	size := 0
-	c.eachUnder(c.top, lo, hi, backward, true, func(item []byte) bool {
+	c.eachUnder(c.top, lo, hi, backward, hi-lo <= eagerRows, func(item []byte) bool {
 		items, size = append(items, item), size+len(item)
-		c.x.work++
+		c.x.work, c.x.held = c.x.work+1, c.x.held+sliceBytes+len(item)
 		return c.x.holding(size) == nil
 	})
 	return items
@@ -208,7 +216,7 @@ func (c *collection) insert(rank int, data []byte) {
 	if c.ordered(); c.top == nil {
 		c.top = &node{}
 	}
-	c.x.work++
+	c.x.work, c.x.held = c.x.work+1, c.x.held+2*itemBytes // nodes may be half empty
 	c.insertUnder(c.top, rank, data)
 	c.mendRoot()
 }
@@ -328,6 +336,7 @@ func (c *collection) mendRoot() {
 }
 
 func (c *collection) freeNode(it *item) {
+	c.x.held = max(c.x.held-it.child.memory(), 0)
 	if stored := it.child.stored; stored > 0 {
 		key := binary.AppendUvarint(c.newRow(orderPart, binary.MaxVarintLen32), it.number)
 		c.x.delete(key, len(key)+stored)

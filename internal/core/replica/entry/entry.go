@@ -33,6 +33,9 @@ const (
 // Overhead is about what an entry takes in memory beyond its data, in bytes.
 const Overhead = 160
 
+// RowOverhead is about what a row takes in an entry beyond its key and value, in bytes.
+const RowOverhead = 5
+
 // Memory returns about how many bytes entries take.
 func Memory(entries []*raftpb.Entry) int {
 	size := 0
