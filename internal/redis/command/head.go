@@ -65,7 +65,7 @@ func decodeRecord(value []byte) (rec record, ok bool) {
 	k := r.Uint()
 	rec = record{kind: kind(k), stamp: r.Uint(), expiry: cluster.Millis(r.Uint())}
 	rec.payload = r.Bytes()
-	return rec, r.Err() == nil && k <= uint64(listKind) && (rec.kind != spilledHash || len(rec.payload) == spillLen)
+	return rec, r.Err() == nil && !r.More() && k <= uint64(listKind) && (rec.kind != spilledHash || len(rec.payload) == spillLen)
 }
 
 // owner returns what names the record's other rows, or zero.
