@@ -1,7 +1,7 @@
 description: A quarter of the fleet gets 30 s of notice at once, and is replaced a minute after it has gone.
 extends: [calm.yaml]
 replacements: {after: 60s}
-duration: 95s
+duration: 155s
 heal_within: 5m
 events:
   - {at: 60s, do: reclaim, pool: m6gd.a, notice: 30s}
