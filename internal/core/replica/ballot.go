@@ -39,6 +39,8 @@ func (r *Replica) onVoteReply(m *wire.ShardMessage) {
 	if m.Reject || m.Term > r.Term()+1 {
 		if m.Kind == wire.PreVoteReply && m.Term <= r.Term() {
 			r.onOutranked(m.From)
+		} else if m.Kind == wire.VoteReply && m.Term == r.Term() {
+			r.retrySplitVote()
 		}
 		r.raft.Step(m)
 		return

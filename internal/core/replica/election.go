@@ -12,6 +12,9 @@ import (
 // strayAfter is how long a replica is leaderless before the planner is asked about it.
 const strayAfter = 2 * time.Second
 
+// leastRetry is the shortest wait after a split vote. It leaves a rival that has won the time to say so.
+const leastRetry = 75 * time.Millisecond
+
 // election is a replica's side of finding a leader.
 type election struct {
 	// lead is the leader of the current term, or zero.
@@ -19,7 +22,9 @@ type election struct {
 	// due is when to campaign, or zero while there is no reason to.
 	due time.Duration
 	// since is when the replica was last left without a leader.
-	since  time.Duration
+	since time.Duration
+	// began is when its latest campaign did.
+	began  time.Duration
 	ballot ballot
 	// asker is the run of the candidate whose request for a vote is being answered.
 	asker uint64
@@ -133,7 +138,7 @@ func (r *Replica) tickElection() {
 	r.host.Roster.Check(r.nodeOf(e.lead))
 	r.forgetLeader()
 	if r.mayCampaign() {
-		e.ballot = ballot{}
+		e.ballot, e.began = ballot{}, r.now()
 		r.raft.Campaign()
 	} else {
 		r.askEveryone()
@@ -141,6 +146,16 @@ func (r *Replica) tickElection() {
 	// Waiting longer each time leaves room for slow disks and long links.
 	wait := r.suspicionTimeout() + min((r.now()-e.since)/4, time.Second)
 	r.campaignIn(wait + time.Duration(r.host.Rand.Int64N(int64(wait))))
+}
+
+// retrySplitVote is for a candidate that was refused a vote, and so has a rival. If neither wins, it tries again
+// after a few times what this round took. The suspicion timeout may still be seconds long from an earlier overload.
+func (r *Replica) retrySplitVote() {
+	e := &r.election
+	wait := max(4*(r.now()-e.began), leastRetry)
+	if e.lead == 0 && e.due > r.now()+2*wait {
+		r.campaignIn(wait + time.Duration(r.host.Rand.Int64N(int64(wait))))
+	}
 }
 
 // mayCampaign is false until the cell has had its say after a start: a recovery may have fenced the node meanwhile.
@@ -214,7 +229,7 @@ func (r *Replica) onSettled(m *wire.ShardMessage) {
 
 func (r *Replica) onTimeoutNow(m *wire.ShardMessage) {
 	if m.Term == r.Term() && r.doubt == 0 && r.leader == nil {
-		r.election.ballot = ballot{}
+		r.election.ballot, r.election.began = ballot{}, r.now()
 		r.raft.Step(m)
 	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -86,5 +87,16 @@ func TestLateVotesDoNotStallTheNextRound(t *testing.T) {
 	n.hearVotes(wire.PreVoteReply, 4)
 	if n.hearVotes(wire.VoteReply, 4); !r.Leads() {
 		t.Errorf("with three pre-votes and three votes it is %v", r)
+	}
+}
+
+func TestASplitVoteIsRetriedAtThePaceOfItsRound(t *testing.T) {
+	n, r := candidate(t)
+	n.hearVotes(wire.PreVoteReply, 3)
+	r.campaignIn(3 * time.Second) // as after an overload
+	n.Advance(r.now()+50*time.Millisecond, 0)
+	n.hear(wire.ShardMessage{Kind: wire.VoteReply, From: 2, Term: 3, Reject: true})
+	if wait := r.election.due - r.now(); wait < 200*time.Millisecond || wait > 400*time.Millisecond {
+		t.Errorf("after a round of 50 ms it campaigns again in %v, want four to eight rounds", wait)
 	}
 }
