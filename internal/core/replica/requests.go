@@ -95,6 +95,9 @@ func (r *Replica) dispatch(q *request) {
 func (r *Replica) hold(q *request) {
 	r.host.retain(q)
 	r.held = append(r.held, *q)
+	if r.leader != nil {
+		r.leader.hurry() // it may be held for a follower that is only taking its time to acknowledge
+	}
 	r.wake()
 }
 
