@@ -89,6 +89,9 @@ var mutants = []struct {
 	{"a time that falls back when frames are late", notLinearizable, []edit{
 		{"base/cluster/clock.go", "agreed = max(heard, min(own, c.held))", "agreed = heard"},
 	}},
+	{"a time from the few clocks that were heard", notLinearizable, []edit{
+		{"base/cluster/clock.go", "c.cell/2+1", "len(c.fresh)/2+1"},
+	}},
 	{"holding the time by a clock that a daemon slews", notLinearizable, []edit{
 		{"base/cluster/clock.go", "return n.Mono - n.Slewed", "return n.Mono"},
 	}},
