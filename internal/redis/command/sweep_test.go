@@ -27,7 +27,7 @@ func TestADeletedCollectionOfAnyFormatIsSweptWithoutReadingARowTwice(t *testing.
 			call.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: w})
 			return call
 		}
-		for left := e.FindGarbage(step(), eval.Search{Dead: s.Last.Dead}, 100).Garbage; len(left) > 0; {
+		for left := e.FindGarbage(step(), eval.Search{Dead: s.Last.Dead}, 100).Garbage; len(left) > 0 && w.read < 2*members; {
 			call := step()
 			left = e.RemoveGarbage(call, left, 100)
 			for _, change := range call.Tx.Changes() {
