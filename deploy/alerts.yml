@@ -29,6 +29,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} shards are not back to five copies, well spread over zones"
+      - alert: SpotkvStandbysMissing
+        # A large fleet is always rebuilding a few in a hundred. None is wanted while they are off, or with five pools.
+        expr: max by (cluster) (spotkv_cluster_standbys_wanted - spotkv_cluster_standbys > spotkv_cluster_standbys_wanted / 10)
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards have no standby, so a wave would have to copy them against its deadline"
       - alert: SpotkvClusterUnreachable
         # A cluster is known by its targets, or for a day after discovery has lost them all.
         expr: |

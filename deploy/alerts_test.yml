@@ -58,6 +58,26 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: a, severity: ticket}
             exp_annotations: {summary: "7 shards are not back to five copies, well spread over zones"}
+  - name: standbys that stay missing, beside those that come back, churn or are off
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_cluster_standbys_wanted{cluster="a", instance="1"}', values: 1000x70}
+      - {series: 'spotkv_cluster_standbys{cluster="a", instance="1"}', values: 700x70}
+      - {series: 'spotkv_cluster_standbys_wanted{cluster="a", instance="sees-one-cell"}', values: 500x70}
+      - {series: 'spotkv_cluster_standbys{cluster="a", instance="sees-one-cell"}', values: 500x70}
+      - {series: 'spotkv_cluster_standbys_wanted{cluster="wave", instance="1"}', values: 1000x70}
+      - {series: 'spotkv_cluster_standbys{cluster="wave", instance="1"}', values: 0x30 1000x39}
+      - {series: 'spotkv_cluster_standbys_wanted{cluster="churn", instance="1"}', values: 1000x70}
+      - {series: 'spotkv_cluster_standbys{cluster="churn", instance="1"}', values: 950x70}
+      - {series: 'spotkv_cluster_standbys_wanted{cluster="off", instance="1"}', values: 0x70}
+      - {series: 'spotkv_cluster_standbys{cluster="off", instance="1"}', values: 0x70}
+    alert_rule_test:
+      - {eval_time: 59m, alertname: SpotkvStandbysMissing}
+      - eval_time: 61m
+        alertname: SpotkvStandbysMissing
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket}
+            exp_annotations: {summary: "300 shards have no standby, so a wave would have to copy them against its deadline"}
   - name: a cluster that is cut off, down, or gone from discovery, beside one that is well
     interval: 1m
     input_series:

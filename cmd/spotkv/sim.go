@@ -71,7 +71,7 @@ func (c *simMachinesCommand) Run() error {
 
 type simStatusCommand struct {
 	simDir
-	JSON bool `name:"json" help:"Print JSON."`
+	statusFlags
 }
 
 func (c *simStatusCommand) Run() error {
@@ -79,10 +79,8 @@ func (c *simStatusCommand) Run() error {
 		status, err := client.Status(5 * time.Second)
 		if err != nil {
 			return err
-		} else if c.JSON {
-			return printIndented(status)
 		}
-		return status.WriteText(os.Stdout)
+		return c.print(status)
 	})
 }
 

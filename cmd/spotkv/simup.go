@@ -27,6 +27,7 @@ type simUpCommand struct {
 	DiskReadDelay time.Duration  `help:"Add this to every read that a node's own caches miss."`
 	SlowDisk      []string       `placeholder:"ID" help:"Machines whose disks sim slow may slow. Each read and sync of theirs costs a little more."`
 	ReplaceAfter  *time.Duration `placeholder:"DURATION" help:"Start a new machine this long after one is reclaimed."`
+	NoStandbys    bool           `help:"Found the cluster with its standbys turned off."`
 	AllowFlush    bool           `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
 	MemoryMB      int            `name:"memory-mb" placeholder:"N" help:"Each node's memory (default: its share of 768 for each of this box's processors, from 256 to 2048)."`
 	CPUs          int            `name:"cpus" placeholder:"N" help:"Each node's processors (default: twice its share of this box's, from 2 to 8)."`
@@ -70,7 +71,7 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 		Dir: c.Dir, Binary: binary, Machines: machines, Shards: c.Shards, Cells: c.Cells, Port: int(c.Port), AllowFlush: c.AllowFlush,
 		MemoryMB: cmp.Or(c.MemoryMB, c.share(768, 256, 2048)), CPUs: cmp.Or(c.CPUs, c.share(2, 2, 8)),
 		Cloud: c.Cloud, ZoneMbit: c.ZoneMbit, ReplaceAfter: c.ReplaceAfter, NoNamespaces: c.NoNamespaces,
-		ZoneDelay: c.ZoneDelay, DiskReadDelay: c.DiskReadDelay, SlowDisks: c.SlowDisk,
+		ZoneDelay: c.ZoneDelay, DiskReadDelay: c.DiskReadDelay, SlowDisks: c.SlowDisk, NoStandbys: c.NoStandbys,
 	}, printLine)
 	if errors.Is(err, context.Canceled) {
 		return nil

@@ -3,18 +3,22 @@ package main
 import (
 	"context"
 	"os"
+
+	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
 type statusCommand struct {
 	operatorFlags
+	statusFlags
+}
+
+// statusFlags decide how a status is printed.
+type statusFlags struct {
 	sizingFlags
 	JSON bool `name:"json" help:"Print JSON."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	if err := c.sizing().Check(); err != nil {
-		return err
-	}
 	client, err := c.connect()
 	if err != nil {
 		return err
@@ -23,8 +27,15 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	status.Pools = status.SumPools(c.sizing())
-	if c.JSON {
+	return c.print(status)
+}
+
+func (f *statusFlags) print(status *admin.Status) error {
+	if err := f.sizing().Check(); err != nil {
+		return err
+	}
+	status.Pools = status.SumPools(f.sizing())
+	if f.JSON {
 		return printIndented(status)
 	}
 	return status.WriteText(os.Stdout)

@@ -10,9 +10,10 @@ import (
 
 type waitCommand struct {
 	operatorFlags
-	Machine string        `placeholder:"NAME" help:"Also wait until this machine answers, and is not leaving."`
-	Steady  time.Duration `default:"3s" help:"How long the cluster must stay healthy."`
-	Timeout time.Duration `default:"10m" help:"When to give up."`
+	Machine  string        `placeholder:"NAME" help:"Also wait until this machine answers, and is not leaving."`
+	Standbys bool          `help:"Also wait until every shard has its standby."`
+	Steady   time.Duration `default:"3s" help:"How long the cluster must stay healthy."`
+	Timeout  time.Duration `default:"10m" help:"When to give up."`
 }
 
 func (c *waitCommand) Run(ctx context.Context) error {
@@ -23,7 +24,7 @@ func (c *waitCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	var told time.Time
-	if err := client.Await(ctx, admin.Goal{Machine: c.Machine, Steady: c.Steady}, func(unmet string) {
+	if err := client.Await(ctx, admin.Goal{Machine: c.Machine, Standbys: c.Standbys, Steady: c.Steady}, func(unmet string) {
 		if time.Since(told) >= 2*time.Second {
 			told = time.Now()
 			fmt.Println("waiting:", unmet)

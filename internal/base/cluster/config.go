@@ -84,6 +84,9 @@ func (c *Config) find(match func(Member) bool) *Member {
 	return nil
 }
 
+// StandbyFill is the share of its space up to which a machine takes standbys.
+const StandbyFill = 0.75
+
 // Standby returns the position of the standby, or -1.
 func (c *Config) Standby() int {
 	return slices.IndexFunc(c.Members, func(m Member) bool { return m.Standby })

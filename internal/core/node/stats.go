@@ -19,6 +19,9 @@ type Stats struct {
 	Format            cluster.Format
 	Planning          bool
 	Replicas, Leaders int
+	// Standbys counts those of its replicas that are standbys.
+	Standbys int
+	Received wire.Received
 	// SnapshotsWaiting and SnapshotsArriving count the snapshots that it is to receive.
 	SnapshotsWaiting, SnapshotsArriving int
 	SilentPeers                         int
@@ -39,9 +42,14 @@ func (n *Node) Stats() Stats {
 	s.Format, s.Planning = n.Format(), n.planning.planner != nil
 	s.UsedBytes, s.DiskWait = n.host.Used(), n.host.DiskWait()
 	s.Memory, s.Lag = n.host.Usage(), n.roster.Lag()
+	s.Received = n.fetches.received
 	for _, r := range n.host.Replicas() {
 		if s.Replicas++; r.Leads() {
 			s.Leaders++
+		}
+		config := r.Config()
+		if m := config.Member(r.ID()); m != nil && m.Standby {
+			s.Standbys++
 		}
 	}
 	for _, f := range n.fetches.queue {

@@ -20,7 +20,7 @@ const (
 	standbyRest = time.Minute
 	// A machine takes standbys up to standbyFill of its space, and gives them up above routineFill,
 	// both with room for the cell's largest shard counted in. So no voter ever lacks room for their sake.
-	standbyFill = 0.75
+	standbyFill = cluster.StandbyFill
 )
 
 // rebuild is what the planner remembers while it builds standbys.

@@ -107,6 +107,7 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 		{gauge, "planning", "1 if the node is its cell's planner.", flag[r.Planning]},
 		{gauge, "format", "The newest format that every machine of the cluster reads, and so may be written.", float64(r.Format)},
 		{gauge, "replicas", "Replicas that the node holds.", float64(r.Replicas)},
+		{gauge, "standbys", "Those of its replicas that are standbys.", float64(r.Standbys)},
 		{gauge, "leaders", "Shards that the node leads.", float64(r.Leaders)},
 		{gauge, "copies_waiting", "Copies that the node is to receive and has not started.", float64(r.SnapshotsWaiting)},
 		{gauge, "copies_arriving", "Copies that the node is receiving.", float64(r.SnapshotsArriving)},
@@ -128,6 +129,9 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 	} {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("spotkv_node_"+m.name, m.help, nil, nil), m.kind, m.value)
 	}
+	received := prometheus.NewDesc("spotkv_node_snapshot_received_bytes_total", "Bytes of snapshots that the node has installed, by the zone of their source.", []string{"from"}, nil)
+	out <- prometheus.MustNewConstMetric(received, counter, float64(r.Received.Bytes-r.Received.FromOtherZones), "own_zone")
+	out <- prometheus.MustNewConstMetric(received, counter, float64(r.Received.FromOtherZones), "other_zone")
 	waits := prometheus.NewDesc("spotkv_node_snapshot_wait_seconds_total", "Time that the node's most urgent snapshot waited, by the resource that limited it.", []string{"resource"}, nil)
 	for resource, waited := range r.waited {
 		out <- prometheus.MustNewConstMetric(waits, counter, waited.Seconds(), scheduler.Resource(resource).String())

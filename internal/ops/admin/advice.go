@@ -28,7 +28,7 @@ func (s *Status) advise() (advice []string) {
 	}
 	spot, zones := 0, map[cluster.ZoneID]bool{}
 	for i := range s.Machines {
-		if m := &s.Machines[i]; !m.OnDemand && !m.Silent && !m.Leaving() {
+		if m := &s.Machines[i]; stayingSpot(m) {
 			spot, zones[m.Zone] = spot+1, true
 		}
 	}
@@ -39,7 +39,7 @@ func (s *Status) advise() (advice []string) {
 				"Add pools in two more zones, or check the --zone of each `spotkv node`.", Printable(zone)))
 		}
 	}
-	if replicas := s.Shards.Total * cluster.ReplicationFactor; replicas < spot {
+	if replicas := s.Shards.Total*cluster.ReplicationFactor + s.StandbysWanted; replicas < spot {
 		advice = append(advice, fmt.Sprintf("There are %d replicas for %d spot machines, so %d or more hold nothing. For more shards, "+
 			"use `spotkv backup` and `spotkv restore` into a new cluster.", replicas, spot, spot-replicas))
 	}

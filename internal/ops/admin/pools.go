@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // Sizing is how much a spot machine should carry after the loss of a whole pool.
@@ -67,7 +68,7 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 			p.space, p.measured = p.space+space, p.measured+1
 			all.space, all.measured = all.space+space, all.measured+1
 		}
-		p.Bytes, all.Bytes, ops = p.Bytes+m.Bytes, all.Bytes+m.Bytes, ops+m.Load
+		p.Bytes, ops = p.Bytes+m.Bytes, ops+m.Load
 		byName[name] = p
 	}
 	pools := slices.AppendSeq([]Pool{}, maps.Values(byName))
@@ -75,14 +76,22 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 	slices.SortFunc(pools, func(a, b Pool) int { return cmp.Or(rank[a.OnDemand]-rank[b.OnDemand], cmp.Compare(a.Name, b.Name)) })
 
 	// A pool with nobody staying may be dry for hours, so the others must do without it.
-	live := 0
+	spot, live := 0, 0
 	for _, p := range pools {
-		if !p.OnDemand && p.Staying > 0 {
-			live++
+		if !p.OnDemand {
+			spot, live = spot+1, live+min(p.Staying, 1)
 		}
 	}
-	// A pool holds at most one replica of a shard, however few pools are left.
-	share := 1 / float64(max(live-1, cluster.ReplicationFactor))
+	standbys := s.StandbysOn && spot >= standbyPools
+	copies := cluster.ReplicationFactor
+	if standbys {
+		copies++
+	}
+	// The bytes are those that there should be, since after a wave many are missing. A pool
+	// holds at most one replica of a shard, however few pools are left.
+	replica := meanReplica(s.Machines)
+	poolBytes := replica * float64(s.Shards.Total*copies) / float64(max(live-1, copies))
+	poolOps := ops / float64(max(live-1, cluster.ReplicationFactor))
 	least := int(s.Spec.Cells)
 	if live <= cluster.ReplicationFactor {
 		least *= 2 // a replica can only move within its pool
@@ -93,14 +102,31 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 			p.Wanted = p.Staying + p.Leaving + p.Silent
 			continue
 		}
-		need, like := ops*share/sizing.Ops, p
+		need, like := poolOps/sizing.Ops, p
 		if p.measured == 0 {
 			like = &all
 		}
 		if like.measured > 0 {
-			need = max(need, float64(all.Bytes)*share/(sizing.Fill*like.space/like.measured))
+			space := like.space / like.measured
+			usable := sizing.Fill * space
+			if standbys {
+				usable = min(usable, max(standbySpace(space, replica), replica))
+			}
+			need = max(need, poolBytes/usable)
 		}
 		p.Wanted = max(int(math.Ceil(need)), least)
 	}
 	return pools
 }
+
+// meanReplica returns the mean bytes of the replicas that have arrived.
+func meanReplica(machines []wire.MachineStatus) float64 {
+	var bytes int64
+	var replicas int
+	for i := range machines {
+		bytes, replicas = bytes+machines[i].Bytes, replicas+machines[i].Replicas-machines[i].Incoming
+	}
+	return float64(bytes) / float64(max(replicas, 1))
+}
+
+func stayingSpot(m *wire.MachineStatus) bool { return !m.OnDemand && !m.Silent && !m.Leaving() }

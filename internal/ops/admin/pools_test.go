@@ -34,9 +34,9 @@ func TestMachinesWanted(t *testing.T) {
 		"out of space":        {7, func(m *wire.MachineStatus) { m.Room, m.Ailing = -1, true }, 29, 29},
 		"a pool is unmetered": {7, firstPool(func(m *wire.MachineStatus) { m.Room = 0 }), 14, 14},
 	} {
-		status := Status{Spec: cluster.Spec{Cells: 1}}
+		status := Status{Spec: cluster.Spec{Cells: 1}, Shards: wire.ShardCounts{Total: 10 * c.pools * 60 / 5}}
 		for i := range 10 * c.pools {
-			m := wire.MachineStatus{Machine: cluster.Machine{Pool: cluster.PoolID(fmt.Sprint(i / 10))}, Bytes: 60, Room: 40}
+			m := wire.MachineStatus{Machine: cluster.Machine{Pool: cluster.PoolID(fmt.Sprint(i / 10))}, Replicas: 60, Bytes: 60, Room: 40}
 			c.change(&m)
 			status.Machines = append(status.Machines, m)
 		}
@@ -46,15 +46,47 @@ func TestMachinesWanted(t *testing.T) {
 	}
 }
 
+func TestMachinesWantedLeaveRoomForStandbys(t *testing.T) {
+	// 1,000 shards of 10 bytes are on ten machines a pool, each with space for 2,000.
+	for name, c := range map[string]struct {
+		on            bool
+		pools, copies int
+		fill          float64
+		want          int
+	}{
+		"off":                        {false, 10, 5, 0.5, 6},
+		"just turned off":            {false, 10, 6, 0.5, 6},
+		"on":                         {true, 10, 6, 0.5, 7},
+		"missing after a wave":       {true, 10, 5, 0.5, 7},
+		"voters are missing too":     {true, 10, 4, 0.5, 7},
+		"off, and filled to the top": {false, 10, 5, 1, 3},
+		"on, which must stop at 75%": {true, 10, 6, 1, 5},
+		"one replica to a pool":      {true, 6, 6, 0.5, 10},
+		"too few pools for any":      {true, 5, 5, 1, 5},
+	} {
+		status := Status{Spec: cluster.Spec{Cells: 1}, Shards: wire.ShardCounts{Total: 1000}, StandbyOutlook: StandbyOutlook{StandbysOn: c.on}}
+		for i := range 10 * c.pools {
+			held := int64(100 * c.copies / c.pools)
+			status.Machines = append(status.Machines, wire.MachineStatus{
+				Machine: cluster.Machine{Pool: cluster.PoolID(fmt.Sprint(i / 10))}, Replicas: int(held) + 20, Incoming: 20, Bytes: 10 * held, Room: 2000 - 10*held,
+			})
+		}
+		if got := status.SumPools(Sizing{Fill: c.fill, Ops: 1000})[0].Wanted; got != c.want {
+			t.Errorf("%s: wanted %d, not %d", name, got, c.want)
+		}
+	}
+}
+
 func TestGoal(t *testing.T) {
 	for want, change := range map[string]func(*Status){
-		"":              func(*Status) {},
-		"1 of 2 shards": func(s *Status) { s.Shards.Healthy = 1 },
-		`machine "a"`:   func(s *Status) { s.Machines[0].Silent = true },
+		"":                             func(*Status) {},
+		"1 of 2 shards":                func(s *Status) { s.Shards.Healthy = 1 },
+		"1 of 2 shards have a standby": func(s *Status) { s.Shards.Standbys = 1 },
+		`machine "a"`:                  func(s *Status) { s.Machines[0].Silent = true },
 	} {
-		status := Status{Shards: wire.ShardCounts{Total: 2, Healthy: 2}, Machines: []wire.MachineStatus{{Machine: cluster.Machine{Name: "a"}}}}
+		status := Status{Shards: wire.ShardCounts{Total: 2, Healthy: 2, Standbys: 2}, Machines: []wire.MachineStatus{{Machine: cluster.Machine{Name: "a"}}}}
 		change(&status)
-		if got := (Goal{Machine: "a"}).unmet(&status); !strings.HasPrefix(got, want) || (got == "") != (want == "") {
+		if got := (Goal{Machine: "a", Standbys: true}).unmet(&status); !strings.HasPrefix(got, want) || (got == "") != (want == "") {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}

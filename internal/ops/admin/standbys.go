@@ -10,6 +10,73 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
+// standbyPools is how many spot pools a cell needs for standbys.
+const standbyPools = cluster.ReplicationFactor + 1
+
+// StandbyOutlook says how many standbys to expect. ShardCounts says how many are ready.
+type StandbyOutlook struct {
+	// StandbysOn is false if they are turned off or await an upgrade, in every cell that answered.
+	StandbysOn bool `json:"standbys_on"`
+	// StandbysWanted counts the shards of the cells that have them on, and have six spot pools.
+	StandbysWanted int `json:"standbys_wanted"`
+	// StandbysNote says why some shards will stay without one. If it is empty, those that are missing will come.
+	StandbysNote string `json:"standbys_note,omitempty"`
+}
+
+func outlookOf(cell *wire.CellStatus) StandbyOutlook {
+	pools, replica := map[cluster.PoolID]bool{}, meanReplica(cell.Machines)
+	old, crowded := false, false
+	for i := range cell.Machines {
+		m := &cell.Machines[i]
+		old = old || (m.Formats.Newest < cluster.Format2 && !m.Gone && !m.Fenced)
+		if stayingSpot(m) {
+			pools[m.Pool] = true
+			crowded = crowded || m.Full || (m.Room != 0 && float64(m.Bytes) > standbySpace(float64(m.Bytes+m.Room), replica))
+		}
+	}
+	switch {
+	case old:
+		return StandbyOutlook{StandbysNote: "they come once every machine is upgraded"}
+	case cell.NoStandbys:
+		return StandbyOutlook{StandbysNote: "they are off, until `spotkv standbys on` or the end of an upgrade"}
+	case len(pools) < standbyPools:
+		return StandbyOutlook{StandbysOn: true, StandbysNote: fmt.Sprintf("they need %d spot pools, and %d have machines that are staying", standbyPools, len(pools))}
+	}
+	outlook := StandbyOutlook{StandbysOn: true, StandbysWanted: cell.Shards.Total}
+	if crowded && cell.Shards.Standbys < cell.Shards.Total {
+		outlook.StandbysNote = fmt.Sprintf("some machines have no room, since they take standbys only up to %.0f%% of their space", 100*cluster.StandbyFill)
+	}
+	return outlook
+}
+
+// mergeOutlooks keeps the first cell's note, and names that cell unless all say the same.
+func mergeOutlooks(cells []CellStatus) (all StandbyOutlook) {
+	for _, cell := range cells {
+		all.StandbysOn = all.StandbysOn || cell.StandbysOn
+		all.StandbysWanted += cell.StandbysWanted
+		if all.StandbysNote == "" && cell.StandbysNote != "" {
+			all.StandbysNote = cell.StandbysNote
+			if slices.ContainsFunc(cells, func(c CellStatus) bool { return c.StandbysNote != cell.StandbysNote }) {
+				all.StandbysNote = fmt.Sprintf("in cell %d %s", cell.Cell, cell.StandbysNote)
+			}
+		}
+	}
+	return all
+}
+
+// standbySpace returns the bytes up to which a machine with some space is sure to take standbys. The
+// planner wants room for the new one and the largest shard, and the mean replica stands in for both.
+func standbySpace(space, replica float64) float64 { return cluster.StandbyFill*space - 2*replica }
+
+// StandbysText says how many standbys are ready, and why the rest will not come.
+func (s *Status) StandbysText() string {
+	text := fmt.Sprintf("%d of %d shards have a standby ready", s.Shards.Standbys, s.Shards.Total)
+	if s.StandbysNote != "" {
+		text += ": " + s.StandbysNote
+	}
+	return text
+}
+
 // SetStandbys turns the standbys of every cell on or off. It tells no cell unless all answer.
 func (c *Client) SetStandbys(ctx context.Context, on bool) error {
 	status, err := c.Status(ctx)

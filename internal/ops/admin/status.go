@@ -16,6 +16,7 @@ type Status struct {
 	Spec cluster.Spec `json:"spec"`
 	// Shards counts those of an unreachable cell as unavailable.
 	Shards wire.ShardCounts `json:"shards"`
+	StandbyOutlook
 	// Directory is "healthy" if every cell was found and answered, or else "degraded".
 	Directory string `json:"directory,omitempty"`
 	// Copies counts the moves in flight.
@@ -39,6 +40,7 @@ type CellStatus struct {
 	// Planner is zero if none answered.
 	Planner cluster.NodeID   `json:"planner"`
 	Shards  wire.ShardCounts `json:"shards"`
+	StandbyOutlook
 	// PlannerText is Planner for readers of JSON that round large numbers.
 	PlannerText string `json:"planner_str"`
 }
@@ -87,12 +89,15 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
 	status := &Status{Spec: spec, Directory: "healthy", Machines: []wire.MachineStatus{}}
 	for i, cell := range cells {
-		if cell == nil {
+		var outlook StandbyOutlook
+		if cell != nil {
+			outlook = outlookOf(cell)
+		} else {
 			n := (int(spec.Shards) - i + len(cells) - 1) / len(cells)
 			cell = &wire.CellStatus{Shards: wire.ShardCounts{Total: n, Unavailable: n}}
 			cell.Shards.BySafeCopies[0] = n
 		}
-		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards, cell.Planner.String()})
+		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards, outlook, cell.Planner.String()})
 		sum := &status.Shards
 		sum.Total += cell.Shards.Total
 		sum.Healthy += cell.Shards.Healthy
@@ -122,6 +127,7 @@ func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
 			t.NodeTexts = append(t.NodeTexts, id.String())
 		}
 	}
+	status.StandbyOutlook = mergeOutlooks(status.Cells)
 	status.Hotspots = mergeHotspots(cells, status.Machines)
 	status.Advice = status.advise()
 	return status

@@ -16,6 +16,7 @@ func (s *Status) WriteText(w io.Writer) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	n := s.Shards
 	fmt.Fprintf(out, "%d shards: %d healthy, %d degraded, %d parked, %d unavailable\n", n.Total, n.Healthy, n.Degraded, n.Parked, n.Unavailable)
+	fmt.Fprintf(out, "%s.\n", s.StandbysText())
 	fmt.Fprintf(out, "Copies in flight: %d.\n", s.Copies)
 	for _, advice := range s.Advice {
 		fmt.Fprintln(out, advice)
@@ -26,12 +27,12 @@ func (s *Status) WriteText(w io.Writer) error {
 	for _, p := range s.Pools {
 		fmt.Fprintf(out, "%s\t%d\t%d\t%d\t%d\t%.1f\n", Printable(p.Name), p.Staying, p.Leaving, p.Silent, p.Wanted, float64(p.Bytes)/1e6)
 	}
-	fmt.Fprintln(out, "\nMACHINE\tADDRESS\tCELL\tPOOL\tZONE\tREPLICAS\tLEADS\tMB\tFREE MB\tOPS/S\tRELEASE\tSTATE")
+	fmt.Fprintln(out, "\nMACHINE\tADDRESS\tCELL\tPOOL\tZONE\tREPLICAS\tSTANDBYS\tLEADS\tMB\tFREE MB\tOPS/S\tRELEASE\tSTATE")
 	for _, m := range slices.SortedFunc(slices.Values(s.Machines), func(a, b wire.MachineStatus) int {
 		return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Name, b.Name))
 	}) {
-		fmt.Fprintf(out, "%s\t%s\t%d\t%s\t%s\t%d\t%d\t%.1f\t%.0f\t%.0f\t%s\t%s\n", Label(&m.Machine), Printable(m.Addr), m.Cell,
-			Printable(m.Pool), Printable(m.Zone), m.Replicas, m.Leaders, float64(m.Bytes)/1e6, float64(m.DiskFree)/1e6, m.Load, Printable(cmp.Or(m.Release, "-")), s.state(&m))
+		fmt.Fprintf(out, "%s\t%s\t%d\t%s\t%s\t%d\t%d\t%d\t%.1f\t%.0f\t%.0f\t%s\t%s\n", Label(&m.Machine), Printable(m.Addr), m.Cell,
+			Printable(m.Pool), Printable(m.Zone), m.Replicas, m.Standbys, m.Leaders, float64(m.Bytes)/1e6, float64(m.DiskFree)/1e6, m.Load, Printable(cmp.Or(m.Release, "-")), s.state(&m))
 	}
 	if len(s.Troubles) > 0 {
 		fmt.Fprintln(out, "\nWORST SHARDS\tSTATE\tSAFE COPIES\tWHY")

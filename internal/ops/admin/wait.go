@@ -13,6 +13,8 @@ import (
 type Goal struct {
 	// Machine, a name, id or address, must answer and be staying.
 	Machine string
+	// Standbys wants every shard's standby ready.
+	Standbys bool
 	// Steady is how long all must hold. A status can be 2 s old.
 	Steady time.Duration
 }
@@ -29,6 +31,9 @@ func (g Goal) unmet(s *Status) string {
 	}
 	if s.Shards.Healthy < s.Shards.Total {
 		return fmt.Sprintf("%d of %d shards are healthy%s", s.Shards.Healthy, s.Shards.Total, why)
+	}
+	if g.Standbys && s.Shards.Standbys < s.Shards.Total {
+		return s.StandbysText()
 	}
 	return ""
 }

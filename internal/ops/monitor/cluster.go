@@ -37,6 +37,9 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	for copies, n := range s.Shards.BySafeCopies {
 		bySafeCopies(float64(n), strconv.Itoa(copies))
 	}
+	gauge("cluster_standbys", "Shards whose standby is caught up.")(float64(s.Shards.Standbys))
+	gauge("cluster_standbys_wanted", "Shards in cells that have standbys on, and six spot pools for them.")(float64(s.StandbysWanted))
+	gauge("cluster_standbys_on", "1 unless standbys are turned off, or await an upgrade.")(map[bool]float64{true: 1}[s.StandbysOn])
 	gauge("cluster_copies_in_flight", "Moves of replicas that are ordered and not finished.")(float64(s.Copies))
 	silent := 0
 	for _, cell := range s.Cells {

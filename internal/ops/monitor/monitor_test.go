@@ -27,7 +27,8 @@ func wave(deadline time.Time) *admin.Status {
 	s := &admin.Status{
 		Advice: []string{"run spotkv recover " + markup},
 		Spec:   cluster.Spec{ID: 1, Shards: 200_000, Cells: 16}, Directory: "healthy", Copies: 5120,
-		Shards: wire.ShardCounts{Total: 200_000, Healthy: 118_000, Degraded: 82_000, BySafeCopies: [...]int{0, 0, 0, 312, 81_688, 118_000}},
+		Shards:         wire.ShardCounts{Total: 200_000, Healthy: 118_000, Degraded: 82_000, BySafeCopies: [...]int{0, 0, 0, 312, 81_688, 118_000}, Standbys: 90_000},
+		StandbyOutlook: admin.StandbyOutlook{StandbysOn: true, StandbysWanted: 187_500, StandbysNote: "in cell 3 " + markup},
 	}
 	for cell := range cluster.CellID(16) {
 		s.Cells = append(s.Cells, admin.CellStatus{Cell: cell, Planner: 1})
@@ -37,19 +38,19 @@ func wave(deadline time.Time) *admin.Status {
 		if i >= 500 {
 			pool = 1 + i%11
 		}
-		m := wire.MachineStatus{Replicas: 500, Leaders: 100, Bytes: 20e9, Room: 30e9, Load: 300, Machine: cluster.Machine{
+		m := wire.MachineStatus{Replicas: 500, Standbys: 45, Leaders: 100, Bytes: 20e9, Room: 30e9, Load: 300, Machine: cluster.Machine{
 			ID: cluster.NodeID(i + 1), Name: fmt.Sprint("node-", i), Addr: fmt.Sprintf("10.0.%d.%d:7000", i/250, i%250), Cell: cluster.CellID(i % 16),
 			Pool: cluster.PoolID(fmt.Sprintf("%s.large/az%d", []string{"m6gd", "c6gd", "r6gd", "m5d"}[pool/3], 1+pool%3)), Zone: cluster.ZoneID(fmt.Sprint("az", 1+pool%3)),
 		}}
 		switch {
 		case i < 60:
-			m.Silent, m.Replicas, m.Leaders, m.Bytes, m.Load = true, 0, 0, 0, 0
+			m.Silent, m.Replicas, m.Standbys, m.Leaders, m.Bytes, m.Load = true, 0, 0, 0, 0, 0
 		case i < 260:
 			m.Deadline, m.Leaders, m.Load = cluster.Millis(deadline.UnixMilli()+int64(i-60)*400), 0, 0
 		case i < 500:
 			m.AtRisk = i%2 == 0
 		case i%5 < 2:
-			m.Incoming = 8
+			m.Replicas, m.Incoming = 508, 8
 		}
 		s.Machines = append(s.Machines, m)
 	}
@@ -169,7 +170,8 @@ func TestClusterMetrics(t *testing.T) {
 	code, body := s.get(t, "/metrics/cluster", nil)
 	for _, want := range []string{
 		`spotkv_cluster_shards{state="degraded"} 82000`, `spotkv_cluster_shards_by_safe_copies{copies="3"} 312`,
-		`spotkv_pool_machines{market="spot",pool="m6gd.large/az1",state="leaving"} 200`, `spotkv_pool_machines_wanted{pool="m6gd.large/az1"} 93`,
+		`spotkv_pool_machines{market="spot",pool="m6gd.large/az1",state="leaving"} 200`, `spotkv_pool_machines_wanted{pool="m6gd.large/az1"} 115`,
+		`spotkv_cluster_standbys 90000`, `spotkv_cluster_standbys_wanted 187500`, `spotkv_cluster_standbys_on 1`,
 	} {
 		if code != http.StatusOK || !strings.Contains(body, want+"\n") {
 			t.Fatalf("status %d, and no %s in\n%s", code, want, body)
@@ -181,7 +183,7 @@ func TestClusterMetrics(t *testing.T) {
 		status.Cells[3].Planner = 0
 		return status
 	})
-	if _, body := partial.get(t, "/metrics/cluster", nil); strings.Contains(body, "wanted") || !strings.Contains(body, "spotkv_cluster_cells_silent 1") {
+	if _, body := partial.get(t, "/metrics/cluster", nil); strings.Contains(body, "machines_wanted") || !strings.Contains(body, "spotkv_cluster_cells_silent 1") {
 		t.Error("an autoscaler was given a figure for part of the fleet:\n", body)
 	}
 }

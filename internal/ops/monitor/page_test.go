@@ -48,6 +48,7 @@ func TestPageInABrowser(t *testing.T) {
 	s := serve(t, "sesame", func() *admin.Status { return wave(deadline) })
 	do(chromedp.Navigate(strings.Replace(s.url, "//", "//me:sesame@", 1)))
 	await(`$("#verdict").includes("82,000 shards degraded") && $("#figures").includes("5,120copies in flight")`)
+	await(`$("#figures").includes("90,000standbys ready") && $("#standbys").startsWith("No standby for 110,000 shards: in cell 3 <img")`)
 	await(`all("#pools i") == 2000 && all("#pools i.doomed") == 200 && all("#pools i.silent") == 60 && all("#troubles tbody tr") == 10`)
 	await(`all("#machines tbody tr") == 30 && document.body.scrollHeight < 4000 && document.body.scrollWidth <= innerWidth`)
 	await("$('#hottest-keys').includes('sess:***') && $('#largest-keys').includes('***')")

@@ -68,10 +68,16 @@ function showSummary(s, machines) {
     ["degraded", s.shards.degraded, "warn"],
     ["parked", s.shards.parked, "bad"],
     ["unavailable", s.shards.unavailable, "bad"],
+    ["standbys ready", s.shards.standbys, s.shards.standbys < s.standbys_wanted ? "warn" : "good"],
     ["machines on notice", machines.filter((m) => m.state.name === "doomed").length, "bad"],
     ["copies in flight", s.copies, "busy"],
     ["operations a second", machines.reduce((sum, m) => sum + m.load, 0), ""],
   ].map(([label, n, tone]) => element("div", "", element("b", n ? tone : "", count(n)), element("span", "", label))));
+  const without = s.shards.total - s.shards.standbys;
+  Object.assign($("#standbys"), {
+    hidden: without === 0,
+    textContent: `No standby for ${plural(without, "shard")}${s.standbys_note ? `: ${s.standbys_note}` : " just now"}.`,
+  });
   $("#copies").replaceChildren(...s.shards.by_safe_copies.map((n, copies) => element(
     "div", n === 0 ? "" : copies === 5 ? "good" : copies >= 3 ? "warn" : "bad",
     element("b", "", count(n)), element("span", "", `with ${copies}`),
@@ -112,7 +118,7 @@ function showMachines(s, machines) {
   $("#machines-count").textContent = `${count(shown.length)} of ${count(found.length)}, those in trouble first`;
   fill($("#machines"), shown.map((m) => [
     text(m.name), text(m.state.name, m.state.tone), figure(m.silent ? "" : countdown(m.deadline, s.now), "bad"), text(m.pool), text(m.addr),
-    ...[m.cell, m.replicas, m.leaders, m.incoming].map((n) => figure(count(n))), figure(bytes(m.bytes)), figure(bytes(m.disk_free)), figure(count(m.load)), text(m.release ?? ""),
+    ...[m.cell, m.replicas, m.standbys, m.leaders, m.incoming].map((n) => figure(count(n))), figure(bytes(m.bytes)), figure(bytes(m.disk_free)), figure(count(m.load)), text(m.release ?? ""),
   ]));
 }
 
