@@ -55,6 +55,9 @@ func (l *leader) outruns(f *follower) bool {
 func (l *leader) followCatchUps() {
 	log := &l.r.log
 	keep, allowance := uint64(math.MaxUint64), int64(math.MaxInt64)
+	if l.adding && l.r.Applied() < l.configIndex {
+		keep = l.configIndex // followers may get no further append before they trim their logs
+	}
 	for i := range l.followers {
 		f := &l.followers[i]
 		if f.move.Fetching() && f.move.Least() < log.prevIndex {

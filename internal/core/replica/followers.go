@@ -195,7 +195,7 @@ func (l *leader) onAppendReply(f *follower, m *wire.ShardMessage, counts bool) {
 			l.urgent = true
 			l.r.raft.Step(m)
 			l.r.touch()
-		} else if !counts || f.trial.borrowed {
+		} else if m.Index > f.trial.claimed && (!counts || f.trial.borrowed) {
 			l.needSnapshot(f) // it lacks entries that another incarnation had, and Raft never goes back before them
 		}
 		return

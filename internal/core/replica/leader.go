@@ -28,8 +28,9 @@ type leader struct {
 	sweep    sweep
 	account  account
 
-	// configIndex is the entry of its latest configuration change.
+	// configIndex is the entry of its latest configuration change. Adding means that it adds a member.
 	configIndex uint64
+	adding      bool
 	// membership is the last applied entry that changed the configuration or admitted a replica.
 	membership uint64
 	// nextDiscard is when another damaged voter may delete itself.

@@ -55,7 +55,8 @@ func (l *leader) proposeConfig(next cluster.Config) {
 	}
 	l.proposeBatch()
 	l.noteProposal(l.r.raft.ProposeConfig(&next), 0)
-	l.configIndex = l.last
+	l.configIndex, l.adding = l.last, next.NextID > l.config().NextID
+	l.followCatchUps()
 }
 
 // review takes the next step that the shard's membership calls for. It needs no
