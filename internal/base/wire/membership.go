@@ -60,6 +60,8 @@ type Welcome struct {
 	// Founding means that Machines are exactly the cell's founders, as they were
 	// at creation. Each computes the first placement from them.
 	Founding bool
+	// Standbys says that the first placement has them. The Atlas says what is wanted now, which may have changed.
+	Standbys bool `cbor:",omitempty"`
 }
 
 // AtlasQuery asks for the rows that are later than the sender's.

@@ -34,6 +34,8 @@ type founding struct {
 	// founders are those of this cell, or on the founding seed those of all.
 	founders []cluster.Machine
 	at       time.Duration
+	// standbys is as in wire.Welcome. Every founder must compute the same placement, however late it hears.
+	standbys bool
 	// unwelcomed are the cells whose founders have yet to hear of the founding.
 	unwelcomed  []cluster.CellID
 	nextWelcome time.Duration
@@ -98,6 +100,7 @@ func (n *Node) create(operator cluster.NodeID, order *wire.Create) {
 	}
 	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == n.Self().ID })]
 	n.founding.founders, n.founding.at = founders, n.now.Mono
+	n.founding.standbys = n.cells.atlas.Standbys(self.Cell)
 	n.onWelcome(n.foundingWelcome(founders, self.Cell))
 	n.save(func() {
 		for cell := range cluster.CellID(spec.Cells) {
@@ -146,7 +149,7 @@ func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluste
 
 func (n *Node) foundingWelcome(founders []cluster.Machine, cell cluster.CellID) *wire.Welcome {
 	inCell := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
-	return &wire.Welcome{Spec: n.spec, Cell: cell, Atlas: n.cells.atlas, Machines: inCell, Founding: true}
+	return &wire.Welcome{Spec: n.spec, Cell: cell, Atlas: n.cells.atlas, Machines: inCell, Founding: true, Standbys: n.founding.standbys}
 }
 
 // answerFounder deals with a new machine's Join, and reports true, if it is a

@@ -27,6 +27,8 @@ type identity struct {
 	Machines []cluster.Machine
 	Atlas    cluster.Atlas
 	Founders []cluster.Machine
+	// FirstStandbys is kept with Founders, and set only in a cluster founded at Format2.
+	FirstStandbys bool `cbor:",omitempty"`
 	// Stop, OldDisk and SinceOld are about this disk, and Testimony about others'; see restart.go.
 	Stop      *stopRecord `cbor:",omitempty"`
 	OldDisk   bool        `cbor:",omitempty"`
@@ -72,6 +74,7 @@ type keeper struct {
 func (n *Node) save(done func()) {
 	n.keeper = keeper{saving: n.keeper.saving + 1}
 	id := identity{Format: identityFormat, Self: n.Self(), Spec: n.spec, Machines: n.roster.Machines(), Atlas: n.cells.atlas, Founders: n.founding.founders}
+	id.FirstStandbys = n.founding.standbys
 	id.Stop, id.OldDisk, id.SinceOld, id.Testimony = n.restart.stop, n.restart.oldDisk, n.restart.sinceOld, n.currentTestimony()
 	n.env.Disk.SaveIdentity(codec.Marshal(&id), func() {
 		if n.keeper.saving--; done != nil {

@@ -139,12 +139,12 @@ func (n *Node) onWelcome(w *wire.Welcome) {
 	n.cells.atlas = w.Atlas
 	n.enter(w.Spec, w.Cell, w.Machines)
 	if w.Founding && n.founding.founders == nil { // the founding seed has those of all cells
-		n.founding.founders, n.founding.at = w.Machines, n.now.Mono
+		n.founding.founders, n.founding.at, n.founding.standbys = w.Machines, n.now.Mono, w.Standbys
 	}
 	n.save(nil)
 	// A founder that has restarted since has a new id, and so no part in the placement.
 	if w.Founding {
-		for _, p := range planner.Place(w.Spec, w.Cell, w.Machines, w.Atlas.Standbys(w.Cell)) {
+		for _, p := range planner.Place(w.Spec, w.Cell, w.Machines, w.Standbys) {
 			n.host.Found(p.Shard, p.Config)
 		}
 	}

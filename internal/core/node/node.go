@@ -85,6 +85,7 @@ func New(options Options, env Env, contents disk.Contents, now cluster.Now) (*No
 		return nil, err
 	}
 	n.founding.founders, n.founding.at, n.cells.atlas = id.Founders, now.Mono, id.Atlas
+	n.founding.standbys = id.FirstStandbys
 	n.enter(id.Spec, self.Cell, id.Machines)
 	n.roster.RestoreGone(id.Machines)
 	n.spreadChanges()
