@@ -79,7 +79,7 @@ func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberS
 		out, samePool := Target(c, i)
 		if learner.Standby {
 			expiring, due := lastCall(c, conditions)
-			if !due {
+			if !due || (samePool && !conditions[out].Leaving) {
 				continue
 			} else if !samePool {
 				out = expiring

@@ -8,21 +8,23 @@ import (
 )
 
 // A member is written as its pool, its role (Voter, Learner, In, Out), and marks:
-// ! expiring, ~ leaving, x dead, . still copying, r retired, t tie-breaker. The first one leads,
+// ! expiring, ~ leaving, x dead, . still copying, - lagging, # refused, r retired, t tie-breaker, s standby. The first one leads,
 // and learners replace the last voter.
 func parseMembers(text string) (c cluster.Config, conditions []Condition) {
 	roles := map[byte]cluster.Role{'V': cluster.Voter, 'L': cluster.Learner, 'I': cluster.Incoming, 'O': cluster.Outgoing}
 	var lastVoter cluster.ReplicaID
 	for i, word := range strings.Fields(text) {
 		has := func(marks string) bool { return strings.ContainsAny(word[2:], marks) }
-		m := cluster.Member{ID: cluster.ReplicaID(i + 1), Node: cluster.NodeID(i + 1), Pool: cluster.PoolID(word[:1]), Role: roles[word[1]], Retired: has("r"), TieBreaker: has("t")}
-		if m.Role == cluster.Learner {
-			m.Replaces = lastVoter
-		} else {
+		m := cluster.Member{ID: cluster.ReplicaID(i + 1), Node: cluster.NodeID(i + 1), Pool: cluster.PoolID(word[:1]), Role: roles[word[1]], Retired: has("r"), TieBreaker: has("t"), Standby: has("s")}
+		if m.Role != cluster.Learner {
 			lastVoter = m.ID
+		} else if !m.Standby {
+			m.Replaces = lastVoter
 		}
 		c.Members, c.NextID = append(c.Members, m), m.ID+1
-		conditions = append(conditions, Condition{Able: !has("x."), CaughtUp: !has("x."), Leaving: has("!~x"), Expiring: has("!")})
+		conditions = append(conditions, Condition{
+			Able: !has("x."), CaughtUp: !has("x.-"), Leaving: has("!~x"), Departing: has("!~"), Expiring: has("!"), Refused: has("#"),
+		})
 	}
 	return c, conditions
 }
@@ -53,20 +55,30 @@ func TestNextConfig(t *testing.T) {
 		{"a copy just in time avoids parking", "aV bV cV! dV! eV! fL", "aV bV cV dV eOr fI"},
 		{"machines that outlive their notice vote again", "aV bV cL dL eL!", "aV bV cI dI eL"},
 	} {
-		from, conditions := parseMembers(c.from)
-		got, ok := Next(&from, 1, conditions)
-		want, _ := parseMembers(c.to)
-		same := ok == (c.to != "") && (!ok || len(got.Members) == len(want.Members))
-		for i := 0; same && i < len(want.Members); i++ {
-			g, w := got.Members[i], want.Members[i]
-			same = g.Pool == w.Pool && g.Role == w.Role && g.Retired == w.Retired && g.TieBreaker == w.TieBreaker
-		}
-		if !same {
-			t.Errorf("%s: got %+v, %t", c.story, got.Members, ok)
-		}
-		if err := CheckSuccessor(&from, &got); ok && err != nil {
-			t.Errorf("%s: %v", c.story, err)
-		}
+		checkStep(t, c.story, c.from, c.to, nextByFirst)
+	}
+}
+
+func nextByFirst(c *cluster.Config, conditions []Condition) (cluster.Config, bool) {
+	return Next(c, 1, conditions)
+}
+
+// checkStep requires a step to lead safely from some members to others, or with none given not to be taken.
+func checkStep(t *testing.T, story, members, wanted string, step func(*cluster.Config, []Condition) (cluster.Config, bool)) {
+	t.Helper()
+	from, conditions := parseMembers(members)
+	got, ok := step(&from, conditions)
+	want, _ := parseMembers(wanted)
+	same := ok == (wanted != "") && (!ok || len(got.Members) == len(want.Members))
+	for i := 0; same && i < len(want.Members); i++ {
+		g, w := got.Members[i], want.Members[i]
+		same = g.Pool == w.Pool && g.Role == w.Role && g.Retired == w.Retired && g.TieBreaker == w.TieBreaker && g.Standby == w.Standby
+	}
+	if !same {
+		t.Errorf("%s: got %+v, %t", story, got.Members, ok)
+	}
+	if err := CheckSuccessor(&from, &got); ok && err != nil {
+		t.Errorf("%s: %v", story, err)
 	}
 }
 

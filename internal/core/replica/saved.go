@@ -63,6 +63,9 @@ func (l *leader) answerSaved() {
 		index := min(l.followers[i].match, applied)
 		if index > l.saved && l.config().Saves(l.members(func(f *follower) bool { return f.match >= index && !f.trial.pending() })) {
 			l.saved = index
+			if l.config().Joint() {
+				l.reconsider() // a transfer may have waited for the new voters
+			}
 		}
 	}
 	for len(l.waiters) > 0 && l.waiters[0].until <= l.saved {

@@ -85,7 +85,7 @@ func (w *world) do(verb string, args []string) {
 		w.callGateway(verb == "write", args)
 	case "send", "post", "poll", "again", "offer", "reoffer", "flood":
 		w.doRequest(verb, w.machine(args[0]), args[1:])
-	case "add", "unadd", "transfer":
+	case "add", "unadd", "transfer", "standby", "promote":
 		w.order(verb, args)
 	case "stall", "unstall":
 		for _, id := range w.ids(args[1:]) {
@@ -205,10 +205,12 @@ func (w *world) order(verb string, args []string) {
 			continue
 		}
 		config := r.Config()
-		order := &wire.Order{Action: wire.AddReplica, Version: config.Version, Node: lists[""][0]}
+		order := &wire.Order{Action: wire.AddReplica, Version: config.Version, Node: lists[""][0], Standby: verb == "standby"}
 		switch {
 		case verb == "transfer":
 			order.Action = wire.MoveLeader
+		case verb == "promote":
+			order.Action, order.Replica = wire.Promote, config.On(order.Node).ID
 		case verb == "unadd":
 			order.Action, order.Replica = wire.DropLearner, config.On(order.Node).ID
 		case lists["replacing"] != nil:
@@ -401,6 +403,9 @@ func (w *world) show() {
 	}
 	for _, m := range latest.Members {
 		role := [...]string{cluster.Learner: ":learner", cluster.Incoming: ":incoming", cluster.Outgoing: ":outgoing", cluster.Voter: ""}[m.Role]
+		if m.Standby {
+			role += ":standby"
+		}
 		if m.TieBreaker {
 			role += ":tie-breaker"
 		}

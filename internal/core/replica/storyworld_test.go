@@ -117,6 +117,7 @@ func (w *world) start(m *machine, image *diskImage, mark []byte) {
 		Spec: storySpec, Roster: table, Out: out, Disk: d, Spool: d, Evaluator: d, Marks: d, Boot: m.Boot,
 		Rand: random, Log: slog.New(slog.DiscardHandler), Memory: w.memory,
 	}, w.now)}
+	m.host.Format = cluster.Format2
 	if err := m.host.Open(image.clone().Contents); err != nil {
 		w.t.Fatal(err)
 	}

@@ -71,8 +71,17 @@ func (l *leader) wantsSuccessor() bool { return !l.r.host.self().FitToLead() || 
 
 func (l *leader) outgoing() bool { return l.config().Member(l.r.ID()).Role&cluster.Incoming == 0 }
 
+// awaitsNewVoters reports whether a majority of a joint configuration's new half has yet to acknowledge it.
+// A successor could commit nothing until then, and may have kept too little of the log to bring them there.
+func (l *leader) awaitsNewVoters() bool {
+	return l.config().Joint() && !l.config().Quorum(l.members(func(f *follower) bool { return f.match >= l.configIndex }))
+}
+
 // chooseSuccessor returns the best voter that would be a better leader, or nil.
 func (l *leader) chooseSuccessor() *follower {
+	if l.awaitsNewVoters() {
+		return nil
+	}
 	h := l.r.host
 	floor := standing(h.self())
 	switch {
