@@ -40,6 +40,19 @@ var mutants = []struct {
 	{"acknowledging on two pools", notSaved, []edit{
 		{"base/cluster/quorum.go", "len(pools) < SavePools", "len(pools) < 2"},
 	}},
+	{"a standby that acknowledges for a voter", notSaved, []edit{
+		{"core/replica/followers.go", "\tl.r.raft.Acknowledge(f.id, l.term, index)\n", `l.r.raft.Acknowledge(f.id, l.term, index)
+			if at := l.position(f.id); at > 0 && l.config().Members[at].Standby {
+				l.acknowledge(&l.followers[at-1], index)
+			}
+		`},
+	}},
+	{"a standby that is promoted before it has caught up", "a standby that was behind stalled its shard", []edit{
+		{"core/membership/standby.go", "!its.CaughtUp || ", ""},
+	}},
+	{"a standby that is never rebuilt", "at rest: a shard lacks a standby", []edit{
+		{"core/planner/rebuild.go", "if p.standbys && s.standby == 0 &&", "if false && s.standby == 0 &&"},
+	}},
 	{"reading without confirming leadership", notLinearizable, []edit{
 		{"core/replica/readindex.go", "return f.confirmed >= round ||", "return true || f.confirmed >= round ||"},
 	}},

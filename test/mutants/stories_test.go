@@ -33,6 +33,17 @@ var scriptedMutants = []struct {
 	{"a damaged voter goes although it is needed", story("bad_block_on_a_needed_voter", "SET other saved: refused"),
 		edit{"core/replica/damage.go", "!c.Saves(others)", "others == 0"}},
 
+	// Standbys.
+	{"a standby counts towards a commit", story("standby_counts_for_no_commit", "k is new on"), edit{"core/replica/followers.go",
+		"l.r.raft.Acknowledge(f.id, l.term, index)", "if l.r.raft.Acknowledge(f.id, l.term, index); l.config().Member(f.id).Standby {\nl.r.raft.Acknowledge(f.id-1, l.term, index)\n}"}},
+	{"a standby is a third pool", story("standby_counts_for_no_saved_write", "SET k new: OK"),
+		edit{"base/cluster/quorum.go", "m.Role&half != 0 && !m.TieBreaker", "(m.Role&half != 0 || m.Standby) && !m.TieBreaker"}},
+	{"a standby that is behind is swapped in", story("standby_promoted_while_behind", "SET k two: no answer yet"), edit{"core/membership/standby.go", "!its.CaughtUp || ", ""}},
+	{"a leader hands over before its new voters hold the log", story("standby_that_falls_behind_as_it_replaces_the_leader", "follower [1 "),
+		edit{"core/replica/transfer.go", "if l.awaitsNewVoters() {", "if false {"}},
+	{"a full standby stops growth", story("standby_on_a_full_machine", "refused, full"), edit{"core/replica/space.go", " && !l.config().Member(f.id).Standby", ""}},
+	{"a standby that is outrun stays", story("standby_that_is_outrun", "6:learner:standby"), edit{"core/replica/catchup.go", "f.outrun = true", ""}},
+
 	// Who may attest.
 	{"a doubtful voter attests", staleIn("read_at_an_old_disk"), edit{pollsFile, "r.doubt != 0 || ", ""}},
 	{"a learner attests", staleIn("read_at_a_learner"), edit{pollsFile, "self.Role != cluster.Voter || ", ""}},

@@ -50,7 +50,7 @@ func TestVoiceMutants(t *testing.T) {
 			if !*plant {
 				return
 			}
-			out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestOneVoice/"+m.story, "../../internal/lab/detsim").CombinedOutput()
+			out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestOneVoice/standbys/"+m.story, "../../internal/lab/detsim").CombinedOutput()
 			if !strings.Contains(string(out), m.caughtBy) {
 				t.Fatalf("the story never showed %q (%v):\n%.3000s", m.caughtBy, err, out)
 			}

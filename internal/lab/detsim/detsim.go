@@ -124,6 +124,7 @@ func Run(seed uint64, options Options) (result Result) {
 	w.heal()
 	w.useEveryKey()
 	w.checkHistory()
+	w.awaitStandbys()
 	w.awaitNoRows()
 	w.awaitQuiet()
 	w.awaitEmptyQueues()

@@ -145,7 +145,7 @@ func (s *stage) slewLeaderClock() {
 func (s *stage) cutOffFastVoters() {
 	write, ok := s.useSessionKey(15 * time.Second)
 	lead := s.leader(s.shard)
-	voters := slices.DeleteFunc(s.members(s.shard), func(m *machine) bool { return m == lead })
+	voters := slices.DeleteFunc(s.voters(s.shard), func(m *machine) bool { return m == lead })
 	if !ok || lead == nil || len(voters) != cluster.ReplicationFactor-1 {
 		return
 	}

@@ -48,7 +48,7 @@ func TestNoMinorityOfClocksMovesTheTime(t *testing.T) {
 			s.pass(30 * time.Second)
 		}},
 		"a shard's voters, cut off until they give up the rest, and restarted": {12, func(s *stage) {
-			voters := s.members(s.shard)
+			voters := s.voters(s.shard)
 			mend := s.sever(hasten(voters)...)
 			s.pass(12 * time.Minute)
 			restart(s, voters)

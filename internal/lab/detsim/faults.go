@@ -23,7 +23,7 @@ func allFaults() []fault {
 		(*world).slowDown, (*world).pause, (*world).pauseGateway, (*world).jumpClock, (*world).hastenClocks,
 		(*world).notice, (*world).wave, (*world).warn, (*world).drain,
 		(*world).killProcess, (*world).stopGracefully, (*world).startTwin,
-		(*world).misorder, (*world).readEverywhere,
+		(*world).misorder, (*world).swapStandby, (*world).toggleStandbys, (*world).readEverywhere,
 	}
 }
 
@@ -52,7 +52,7 @@ func (w *world) blackout(*machine)  { w.powerOff("fault: power loss everywhere",
 func (w *world) restartThree(m *machine) {
 	three := []*machine{m}
 	if shard, ok := w.shardOn(m); ok {
-		others := slices.DeleteFunc(w.members(shard), func(other *machine) bool { return other == m })
+		others := slices.DeleteFunc(w.voters(shard), func(other *machine) bool { return other == m })
 		three = append(three, others[:min(len(others), 2)]...)
 	}
 	w.powerOff("fault: power loss on three members", three...)
@@ -258,7 +258,7 @@ func (w *world) hastenClocks(m *machine) {
 	candidates := w.running()
 	w.rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	if shard, ok := w.shardOn(m); ok {
-		candidates = append(w.members(shard), candidates...)
+		candidates = append(w.voters(shard), candidates...)
 	}
 	jump, length := w.drawJump(), 2*w.outage()
 	for _, c := range candidates[:pick(w, 1, len(candidates))] {
@@ -363,7 +363,11 @@ func (w *world) drain(m *machine) {
 func (w *world) misorder(m *machine) {
 	if shard, ok := w.shardOn(m); ok {
 		config := m.replicas[shard].replica.Config()
-		w.sendOrder(m, shard, pick(w, wire.AddReplica, wire.AddReplica, wire.DropLearner, wire.MoveLeader), pick(w, w.running()...).id, pick(w, config.Members...).ID)
+		action := pick(w, wire.AddReplica, wire.AddReplica, wire.AddReplica, wire.DropLearner, wire.MoveLeader, wire.Promote)
+		w.deliverOrder(m, &wire.Order{
+			Action: action, Shard: shard, Node: pick(w, w.running()...).id, Replica: pick(w, pick(w, config.Members...).ID, pick(w, config.Members...).ID, 0),
+			Standby: action == wire.AddReplica && w.chance(0.35),
+		})
 	}
 }
 
@@ -377,8 +381,13 @@ func (w *world) dropLearner(m *machine) {
 }
 
 func (w *world) sendOrder(to *machine, shard cluster.ShardID, action wire.Action, node cluster.NodeID, replica cluster.ReplicaID) {
-	if s := to.replicas[shard]; s != nil {
-		order := &wire.Order{Action: action, Shard: shard, Version: s.version, Node: node, Replica: replica}
+	w.deliverOrder(to, &wire.Order{Action: action, Shard: shard, Node: node, Replica: replica})
+}
+
+// deliverOrder sends an order for the configuration that its receiver has.
+func (w *world) deliverOrder(to *machine, order *wire.Order) {
+	if s := to.replicas[order.Shard]; s != nil {
+		order.Version = s.version
 		w.note("fault: order from a second planner", "%s: %+v", to.name, order)
 		w.operator.send(to, order)
 	}
@@ -399,12 +408,14 @@ func (w *world) shardOn(m *machine) (shard cluster.ShardID, ok bool) {
 	return pick(w, shards...), len(shards) > 0
 }
 
-// members returns the running machines in a shard's newest configuration, but for its standby, in random order.
+// voters is members without the standby. It includes the learners that are to become voters.
+func (w *world) voters(shard cluster.ShardID) []*machine {
+	return slices.DeleteFunc(w.members(shard), func(m *machine) bool { return m == w.standby(shard) })
+}
+
+// members returns the running machines in a shard's newest configuration, in random order.
 func (w *world) members(shard cluster.ShardID) []*machine {
-	members := w.machinesWhere(func(m *machine) bool {
-		member := w.ledger(shard).newest().On(m.id)
-		return m.up() && member != nil && !member.Standby
-	})
+	members := w.machinesWhere(func(m *machine) bool { return m.up() && w.ledger(shard).newest().On(m.id) != nil })
 	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	return members
 }

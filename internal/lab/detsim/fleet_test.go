@@ -3,6 +3,7 @@ package detsim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,12 +11,21 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
+const withStandbys = "/with_standbys"
+
+// inBothModes plays a test twice. Its fleets are founded with standbys in one of the two.
+func inBothModes(t *testing.T, test func(*testing.T)) {
+	t.Run(withStandbys[1:], test)
+	t.Run("without_standbys", test)
+}
+
 // inFleet plays a test on a fleet larger than any that a seed draws. Nothing has started yet.
+// It has no standbys, unless inBothModes says so.
 func inFleet(t *testing.T, seed uint64, spot, cells, shards int, play func(*world)) {
 	t.Helper()
 	w := newWorld(seed, Options{})
 	w.setup = setup{
-		profile: steady, spot: spot, onDemand: 7, pools: 6, shards: shards, cells: cells, keys: 20, clients: 4, checkpointBytes: 32 << 10,
+		profile: steady, standbys: strings.Contains(t.Name(), withStandbys), spot: spot, onDemand: 7, pools: 6, shards: shards, cells: cells, keys: 20, clients: 4, checkpointBytes: 32 << 10,
 		networkDelay: time.Millisecond, syncTime: time.Millisecond, copyTime: 2 * time.Second, thinkTime: 200 * time.Millisecond, replaceTime: time.Hour,
 	}
 	defer func() {
@@ -41,11 +51,11 @@ func (w *world) plannerOf(cell cluster.CellID) *machine {
 	return w.homes[insist[*wire.Description](w, w.inCell(cell)[0], &wire.Describe{}).Planner]
 }
 
-// unmoved counts the shards that have a member on a doomed machine, and those of
-// them that are yet to be given a destination.
+// unmoved counts the shards that have a member other than a standby on a doomed machine,
+// and those of them that are yet to be given a destination or a promotion.
 func (w *world) unmoved(cell cluster.CellID) (left, unplanned int) {
 	for _, shard := range w.spec.ShardsIn(cell) {
-		members := w.ledger(shard).newest().Members
+		members := slices.DeleteFunc(slices.Clone(w.ledger(shard).newest().Members), func(m cluster.Member) bool { return m.Standby })
 		if slices.ContainsFunc(members, func(m cluster.Member) bool { return w.homes[m.Node].deadline != 0 }) {
 			if left++; len(members) == cluster.ReplicationFactor {
 				unplanned++
@@ -55,7 +65,9 @@ func (w *world) unmoved(cell cluster.CellID) (left, unplanned int) {
 	return left, unplanned
 }
 
-func TestLosingAPlannerCostsNoDeadline(t *testing.T) {
+func TestLosingAPlannerCostsNoDeadline(t *testing.T) { inBothModes(t, losePlannersInAWave) }
+
+func losePlannersInAWave(t *testing.T) {
 	const notice = 30 * time.Second
 	for name, victims := range map[string]func(*world) []*machine{
 		"every planner":           func(w *world) []*machine { return []*machine{w.plannerOf(0), w.plannerOf(1)} },

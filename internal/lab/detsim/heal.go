@@ -94,14 +94,17 @@ func (w *world) trueProblem() problem {
 			return problem{"a shard has too few voters", detail}
 		}
 		for _, member := range config.Members {
-			if _, s := w.survivor(shard, &member, harm{}); member.Standby {
-				continue
-			} else if !votes(&member) {
+			role := "voter"
+			if member.Standby {
+				role = "standby"
+			}
+			switch _, s := w.survivor(shard, &member, harm{}); {
+			case !votes(&member) && !member.Standby:
 				return problem{"a shard keeps a learner", detail}
-			} else if s == nil {
-				return problem{"a shard keeps a voter that has no replica", fmt.Sprint(member.Node, " in ", detail)}
-			} else if s.doubtful {
-				return problem{"a shard keeps a doubtful voter", fmt.Sprint(member.Node, " in ", detail)}
+			case s == nil:
+				return problem{"a shard keeps a " + role + " that has no replica", fmt.Sprint(member.Node, " in ", detail)}
+			case s.doubtful:
+				return problem{"a shard keeps a doubtful " + role, fmt.Sprint(member.Node, " in ", detail)}
 			}
 		}
 		for _, m := range w.running() {
@@ -117,20 +120,12 @@ func (w *world) trueProblem() problem {
 func (w *world) reportedProblem() problem {
 	total := 0
 	for cell := range cluster.CellID(w.spec.Cells) {
-		m := pick(w, w.inCell(cell)...)
-		if m == nil {
-			return problem{"a cell has no machine", fmt.Sprint("cell ", cell)}
-		}
-		d, ok := ask[*wire.Description](w, m, &wire.Describe{})
-		if !ok || w.homes[d.Planner] == nil {
-			return problem{"a node names no planner", fmt.Sprintf("%s says %+v", m.name, d)}
-		}
-		status, ok := ask[*wire.CellStatus](w, w.homes[d.Planner], &wire.StatusQuery{})
-		if !ok {
-			return problem{"the planner gives no status", fmt.Sprint(m.name, " names ", d.Planner)}
+		status, p := w.askStatus(cell)
+		if status == nil {
+			return p
 		}
 		if status.Shards.Healthy != status.Shards.Total {
-			return problem{"the planner reports a shard that is not healthy", fmt.Sprintf("%v says %+v, %d copies, %+v", d.Planner, status.Shards, status.Copies, status.Troubles)}
+			return problem{"the planner reports a shard that is not healthy", fmt.Sprintf("%v says %+v, %d copies, %+v", status.Planner, status.Shards, status.Copies, status.Troubles)}
 		}
 		total += status.Shards.Total
 	}
@@ -140,25 +135,44 @@ func (w *world) reportedProblem() problem {
 	return problem{}
 }
 
+// askStatus returns a cell's status, or nil and why.
+func (w *world) askStatus(cell cluster.CellID) (*wire.CellStatus, problem) {
+	m := pick(w, w.inCell(cell)...)
+	if m == nil {
+		return nil, problem{"a cell has no machine", fmt.Sprint("cell ", cell)}
+	}
+	d, ok := ask[*wire.Description](w, m, &wire.Describe{})
+	if !ok || w.homes[d.Planner] == nil {
+		return nil, problem{"a node names no planner", fmt.Sprintf("%s says %+v", m.name, d)}
+	}
+	status, ok := ask[*wire.CellStatus](w, w.homes[d.Planner], &wire.StatusQuery{})
+	if !ok {
+		return nil, problem{"the planner gives no status", fmt.Sprint(m.name, " names ", d.Planner)}
+	}
+	return status, problem{}
+}
+
 // idleCount is what replicas sent each other in a window.
 type idleCount struct {
-	// audits counts, in heartbeats, the audits that each host began. A leader's
-	// is one to each follower. A follower's is a question, which gets one back.
+	// audits counts, in parts of wholeAudit, the audits that each host began. A leader's
+	// is a heartbeat to each follower. A follower's is a question, which gets one back.
 	audits         map[*host]int
 	beats, replies int
 	others         int
 }
 
-// auditBeats is the followers of a shard that has a standby.
-const auditBeats = cluster.ReplicationFactor
+// wholeAudit divides evenly among a shard's followers, with a standby or without.
+const wholeAudit = (cluster.ReplicationFactor - 1) * cluster.ReplicationFactor
 
-func (c *idleCount) add(from, to *host, kind wire.ShardKind) {
+// add counts a message in a shard of some members.
+func (c *idleCount) add(from, to *host, kind wire.ShardKind, members int) {
+	beat := wholeAudit / max(members-1, 1)
 	switch kind {
 	case wire.AskLeader:
-		c.audits[from] += auditBeats
-		c.audits[to]--
+		c.audits[from] += wholeAudit
+		c.audits[to] -= beat
 	case wire.Heartbeat:
-		c.audits[from]++
+		c.audits[from] += beat
 		c.beats++
 	case wire.HeartbeatReply:
 		c.replies++
@@ -175,7 +189,7 @@ func (w *world) awaitQuiet() {
 	if !w.await(time.Minute, func() bool {
 		c = idleCount{audits: map[*host]int{}}
 		w.pass(auditInterval)
-		return c.others == 0 && c.replies <= c.beats && !slices.ContainsFunc(w.machines, func(m *machine) bool { return c.audits[&m.host] > auditBeats })
+		return c.others == 0 && c.replies <= c.beats && !slices.ContainsFunc(w.machines, func(m *machine) bool { return c.audits[&m.host] > wholeAudit })
 	}) {
 		fail("an idle cluster keeps sending shard messages", "%+v in the last %v", c, auditInterval)
 	}

@@ -240,6 +240,7 @@ func (w *world) checkConfig(m *machine, r *replica.Replica) {
 			l.votedUntil[member.Node] = r.Applied()
 		}
 	}
+	w.witnessStandby(l, &before, &config)
 	l.configs = append(l.configs, config)
 	w.tracef(nil, shard, "CONFIG %s", configText(&config))
 	if config.Joint() {
@@ -265,13 +266,7 @@ func (w *world) checkAgreement(m *machine, r *replica.Replica, from uint64) {
 		}
 		l.terms[l.position(version, index)] = term
 	}
-	d := digest{config: codec.Marshal(r.Config()), by: m.name}
-	m.drive.inspected = true
-	defer func() { m.drive.inspected = false }()
-	r.Rows().Scan(m.node.Spec().Span(r.Shard()), func(key, value []byte) bool {
-		d.rows = (d.rows*31+xxhash.Sum64(key))*31 + xxhash.Sum64(value)
-		return true
-	})
+	d := digest{rows: w.digestRows(m, r), config: codec.Marshal(r.Config()), by: m.name}
 	switch first, seen := l.applied[l.position(version, applied)]; {
 	case !seen:
 		l.applied[l.position(version, applied)] = d
@@ -280,6 +275,16 @@ func (w *world) checkAgreement(m *machine, r *replica.Replica, from uint64) {
 	case !bytes.Equal(first.config, d.config):
 		w.failInside("replicas hold different configurations at one index", "%s differs from %s at index %d: %v", m.name, first.by, applied, r)
 	}
+}
+
+func (w *world) digestRows(m *machine, r *replica.Replica) (sum uint64) {
+	m.drive.inspected = true
+	defer func() { m.drive.inspected = false }()
+	r.Rows().Scan(m.node.Spec().Span(r.Shard()), func(key, value []byte) bool {
+		sum = (sum*31+xxhash.Sum64(key))*31 + xxhash.Sum64(value)
+		return true
+	})
+	return sum
 }
 
 // checkSaved holds an acknowledgement to the first promise.

@@ -18,6 +18,10 @@ import (
 // onStage plays a story on a healthy cell, with a shard that the planner has no part in.
 // Its outcome must not depend on the seed, so it is played on several.
 func onStage(t *testing.T, play func(s *stage, planner *machine)) {
+	inBothModes(t, func(t *testing.T) { playOnStage(t, play) })
+}
+
+func playOnStage(t *testing.T, play func(s *stage, planner *machine)) {
 	for seed := uint64(1); seed <= seeds(3); seed++ {
 		inFleet(t, seed, 12, 1, 8, func(w *world) {
 			w.found()
@@ -29,7 +33,7 @@ func onStage(t *testing.T, play func(s *stage, planner *machine)) {
 				return k.kind == register && !slices.Contains(w.members(k.shard), planner)
 			})]
 			s := &stage{world: w, key: k, shard: k.shard, lead: w.leader(k.shard), near: w.gateways[0], far: w.gateways[1]}
-			s.followers = slices.DeleteFunc(w.members(s.shard), func(m *machine) bool { return m == s.lead })
+			s.followers = slices.DeleteFunc(w.voters(s.shard), func(m *machine) bool { return m == s.lead })
 			play(s, planner)
 			w.heal()
 			w.useEveryKey()

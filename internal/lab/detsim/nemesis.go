@@ -22,6 +22,8 @@ type nemesis struct {
 	fastClocks []cluster.NodeID
 	// installs counts the copies installed since faults stopped, and is nil before.
 	installs map[placement]int
+	// toggled says that standbys may have been turned on or off.
+	toggled bool
 }
 
 // undoAfter ends a fault after d, or when all faults stop.
@@ -95,7 +97,7 @@ func (w *world) mixFaults(length time.Duration) {
 	n.faults = append(slices.DeleteFunc(allFaults(), func(fault) bool { return !w.chance(share) }), pick(w, allFaults()...))
 	n.aim = pick(w, 0, 0.05, 0.3)
 	if n.aim > 0 {
-		n.faults = append(n.faults, (*world).drain, (*world).notice)
+		n.faults = append(n.faults, (*world).drain, (*world).notice, (*world).swapStandby)
 	}
 	gap := pick(w, 300*time.Millisecond, time.Second, 3*time.Second)
 	for end := w.now + length; w.now < end; w.pass(w.between(0, 2*gap)) {
@@ -108,9 +110,13 @@ func (w *world) mixFaults(length time.Duration) {
 	}
 }
 
-// victim picks a running machine, with a liking for leaders.
+// victim picks a running machine, with a liking for leaders and standbys.
 func (w *world) victim() *machine {
-	if m := w.leader(pick(w, w.shards()...)); m != nil && w.chance(0.5) {
+	shard := pick(w, w.shards()...)
+	if m := w.leader(shard); m != nil && w.chance(0.5) {
+		return m
+	}
+	if m := w.standby(shard); m != nil && w.chance(0.3) {
 		return m
 	}
 	return pick(w, w.running()...)
@@ -130,7 +136,7 @@ func (w *world) leader(shard cluster.ShardID) (leader *machine) {
 func (w *world) configChanged(first *machine, before, after *cluster.Config) {
 	targets := []*machine{first, first, w.homes[pick(w, after.Members...).Node]}
 	for _, member := range after.Members {
-		if old := before.Member(member.ID); old == nil || old.Role != member.Role {
+		if old := before.Member(member.ID); old == nil || old.Role != member.Role || old.Standby != member.Standby {
 			targets = append(targets, w.homes[member.Node])
 		}
 	}
@@ -158,7 +164,7 @@ func (w *world) aimAt(what string, targets []*machine, within time.Duration) {
 		if m := pick(w, targets...); w.nemesis.aim > 0 && m != nil && m.up() {
 			w.note(what, "%s", m.name)
 			pick(w, (*world).restart, (*world).restart, (*world).loseSilently, (*world).isolate, (*world).pause, (*world).blackout,
-				(*world).restartThree, (*world).dropLearner)(w, m)
+				(*world).restartThree, (*world).dropLearner, (*world).swapStandby)(w, m)
 		}
 	})
 }

@@ -37,7 +37,7 @@ func (n *network) count(from, to *host, f *wire.Frame) {
 	for i := range f.Shard {
 		n.messages += len(f.Shard[i].Entries)
 		if n.idle != nil {
-			n.idle.add(from, to, f.Shard[i].Kind)
+			n.idle.add(from, to, f.Shard[i].Kind, len(from.process.w.ledger(f.Shard[i].Shard).newest().Members))
 		}
 	}
 	if n.messages > maxMessages {

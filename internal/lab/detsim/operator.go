@@ -97,6 +97,13 @@ func (w *world) order(m *machine, command wire.Control) {
 
 // found starts the fleet and makes a cluster of it.
 func (w *world) found() {
+	w.gather()
+	w.create()
+	w.awaitHealth("a new cluster", 20*time.Second)
+}
+
+// gather starts the fleet, and waits until the seed lists it.
+func (w *world) gather() {
 	w.operator = operator{host: w.newHost("op"), id: cluster.NodeID(w.rand.Uint64())}
 	w.newProcess(&w.operator.host).logic = &w.operator
 	for i := range w.setup.onDemand {
@@ -112,6 +119,9 @@ func (w *world) found() {
 	}) {
 		fail("the machines never gathered at the seed", "it says %+v", seen)
 	}
+}
+
+func (w *world) create() {
 	spec := cluster.Spec{ID: cluster.ID(w.rand.Uint64()), Shards: uint32(w.setup.shards), Cells: uint16(w.setup.cells)}
 	w.note("create", "%+v", spec)
 	w.order(w.machines[0], &wire.Create{Spec: spec, NoStandbys: !w.setup.standbys})
@@ -119,5 +129,4 @@ func (w *world) found() {
 	for _, m := range w.machines[:seedMachines] {
 		w.seeds.fixed = append(w.seeds.fixed, m.facts.Addr)
 	}
-	w.awaitHealth("a new cluster", 20*time.Second)
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -35,17 +34,20 @@ type ballast struct {
 	stopped bool
 	// failure is the first error that a write got.
 	failure error
+	slowest time.Duration
 }
 
 func (b *ballast) name(i int) string { return fmt.Sprint("{", b.key.name, "}ballast", i%b.keys) }
 
 func (b *ballast) send(then func(), words ...string) {
 	b.running++
+	began := b.now
 	b.far.process.post(func() {
 		b.far.router.Submit(router.Call{Shard: b.shard, Write: true, Body: command.Body(words), Done: func(r router.Result) {
 			if b.running--; b.failure == nil {
 				b.failure = r.Err
 			}
+			b.slowest = max(b.slowest, b.now-began)
 			then()
 		}})
 	})
@@ -118,7 +120,7 @@ func (s *stage) thinLinks(spared []*machine) (lift func()) {
 const overloadChance = 0.1
 
 func overloadStories() []func(*stage) {
-	return []func(*stage){func(s *stage) { s.moveBusy(false) }, func(s *stage) { s.moveBusy(true) }, (*stage).floodWithLargeWrites}
+	return []func(*stage){func(s *stage) { s.moveBusy(false) }, func(s *stage) { s.moveBusy(true) }, (*stage).floodWithLargeWrites, (*stage).outrunStandby}
 }
 
 // outrunLinks fills the shard, and keeps writing it faster than all but some machines can take it.
@@ -140,16 +142,23 @@ func (s *stage) outrunLinks(spared []*machine) (b *ballast, lift func()) {
 
 // moveBusy replaces a follower of a shard that is far larger than the log in
 // memory, and is written faster than the new member's link. That member must
-// catch up from one copy, and no write may fail.
+// catch up from one copy, and no write may fail. A standby makes up for one
+// follower without a copy, so beside it two must go.
 func (s *stage) moveBusy(changeLeader bool) {
 	s.rest()
-	leaving, members := s.followers[0], s.members(s.shard)
-	s.spare(leaving)
+	leaving := s.followers[:1:1]
+	s.spare(leaving[0])
 	s.pass(time.Second)
+	members := s.members(s.shard)
 	b, lift := s.outrunLinks(members)
-	s.announce(leaving, 5*time.Minute)
+	if s.standby(s.shard) != nil {
+		leaving = append(leaving, s.followers[2])
+	}
+	for _, m := range leaving {
+		s.announce(m, 5*time.Minute)
+	}
 	// The spare may have gone to another cell, which leaves nowhere to move to.
-	moving := s.await(5*time.Second, func() bool { return len(s.ledger(s.shard).newest().Members) > cluster.ReplicationFactor })
+	moving := s.await(5*time.Second, func() bool { return len(s.newcomers(members)) > 0 })
 	if moving && changeLeader {
 		s.pass(700 * time.Millisecond)
 		s.moveLeader(s.followers[1])
@@ -168,16 +177,26 @@ func (s *stage) moveBusy(changeLeader bool) {
 	s.traffic.resting = false
 }
 
-// newcomerKeepsUp reports whether a machine other than some gets all that is applied now within half a second.
+// newcomers returns the machines, other than some, that are or are to become the shard's voters.
+func (s *stage) newcomers(old []*machine) []*machine {
+	return s.machinesWhere(func(m *machine) bool {
+		member := s.ledger(s.shard).newest().On(m.id)
+		return member != nil && !member.Standby && !slices.Contains(old, m)
+	})
+}
+
+// newcomerKeepsUp reports whether one of those gets all that is applied now within half a second.
 func (s *stage) newcomerKeepsUp(old []*machine) bool {
 	applied := s.furthestApplied()
 	keepsUp := func() bool {
-		return slices.ContainsFunc(s.running(), func(m *machine) bool {
+		for _, m := range s.running() {
 			if s.nemesis.installs[placement{m, s.shard}] > 1 {
 				fail(copiedAgain, "shard %d to %s", s.shard, m.name)
 			}
+		}
+		return slices.ContainsFunc(s.newcomers(old), func(m *machine) bool {
 			r := m.replicas[s.shard]
-			return r != nil && r.applied >= applied && !slices.Contains(old, m)
+			return r != nil && r.applied >= applied
 		})
 	}
 	return s.await(500*time.Millisecond, keepsUp)

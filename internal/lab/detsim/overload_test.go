@@ -13,19 +13,24 @@ import (
 func onQuietStage(t *testing.T, hazard string, story func(*stage)) {
 	t.Helper()
 	t.Parallel()
+	inBothModes(t, func(t *testing.T) { playOnQuietStage(t, hazard, story) })
+}
+
+func playOnQuietStage(t *testing.T, hazard string, story func(*stage)) {
 	for seed := range seeds(2) {
 		inFleet(t, seed, 6, 1, 1, func(w *world) {
 			w.setup.onDemand, w.setup.copyTime = 0, 100*time.Millisecond
 			w.found()
 			w.startTraffic()
 			s := &stage{world: w, key: w.traffic.keys[0], near: w.gateways[0], far: w.gateways[1], lead: w.leader(0)}
-			s.followers = slices.DeleteFunc(w.members(0), func(m *machine) bool { return m == s.lead })
+			s.followers = slices.DeleteFunc(w.voters(0), func(m *machine) bool { return m == s.lead })
 			if story(s); hazard != "" && w.reached[hazard] == 0 {
 				t.Errorf("seed %d did not reach %q", seed, hazard)
 			}
 			w.heal()
 			w.useEveryKey()
 			w.checkHistory()
+			w.awaitStandbys()
 			w.awaitEmptyQueues()
 		})
 	}

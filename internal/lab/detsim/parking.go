@@ -13,12 +13,20 @@ import (
 // parkingNotice is too short for any copy that parkOnLeader allows.
 const parkingNotice = 4 * time.Second
 
-// parkOnLeader dooms some machines, and returns the leader's disk once it is the only voter, or else nil.
+// withStandby adds the shard's standby to some machines. A shard parks only if that is doomed too.
+func (s *stage) withStandby(doomed []*machine) []*machine {
+	if m := s.standby(s.shard); m != nil && !slices.Contains(doomed, m) {
+		return append(slices.Clone(doomed), m)
+	}
+	return doomed
+}
+
+// parkOnLeader dooms some machines and the standby, and returns the leader's disk once it is the only voter, or else nil.
 func (s *stage) parkOnLeader(doomed []*machine) *image {
 	copyTime := s.setup.copyTime
 	s.setup.copyTime = 15 * time.Second
 	defer func() { s.setup.copyTime = copyTime }()
-	for _, m := range doomed {
+	for _, m := range s.withStandby(doomed) {
 		s.announce(m, parkingNotice)
 	}
 	if !s.await(parkingNotice, func() bool {

@@ -38,14 +38,14 @@ func playOnEachSeed(t *testing.T, hazard string, story func(w *world)) {
 
 func TestRecoveryKeepsTheCopiesThatItDidNotChoose(t *testing.T) {
 	playOnEachSeed(t, lossAfterRecovery, func(w *world) {
-		w.loseForGood(0, w.members(0)[:3]...)
+		w.loseForGood(0, w.voters(0)[:3]...)
 		w.recoverAndLoseTheCopy(0)
 	})
 }
 
 func TestRecoveryCanBeRepeated(t *testing.T) {
 	playOnEachSeed(t, repeatedRecovery, func(w *world) {
-		w.loseForGood(0, w.members(0)[:3]...)
+		w.loseForGood(0, w.voters(0)[:3]...)
 		w.recoverAndLoseAll(0)
 	})
 }

@@ -14,7 +14,7 @@ func TestOldDiskThatIsRolledBackAgainIsNoticed(t *testing.T) {
 	inFleet(t, 1, 7, 1, 2, func(w *world) {
 		w.setup.copyTime = 20 * time.Millisecond
 		w.foundAndSettle()
-		both := w.members(1)
+		both := w.voters(1)
 		m := both[slices.IndexFunc(both, func(m *machine) bool { return m.replicas[0] != nil })]
 		restore := func(disk *image) {
 			w.crash(m)

@@ -30,7 +30,7 @@ type setup struct {
 	spot, onDemand, pools        int
 	shards, cells, keys, clients int
 	checkpointBytes              int
-	// standbys founds the cluster with them. Five pools have none either way.
+	// standbys says whether they are turned on. Five spot pools have none either way.
 	standbys bool
 	// copyRate, if not zero, is the bytes a second at which the rows of a copy travel.
 	copyRate int
@@ -57,7 +57,8 @@ func (w *world) drawSetup() setup {
 	s.spot = max(s.pools+w.rand.IntN(3), 6-s.onDemand)
 	if s.shards > 1 && w.chance(0.12) {
 		s.cells = min(s.shards, pick(w, 2, 2, 3))
-		s.pools, s.spot = 5, 5*s.cells
+		s.pools = pick(w, 5, 5, 6)
+		s.spot = s.pools * s.cells
 	}
 	if s.profile == waves && w.chance(0.6) {
 		// Copies that outlast the notice leave nothing but parking.
@@ -69,9 +70,9 @@ func (w *world) drawSetup() setup {
 }
 
 func (s *setup) String() string {
-	return fmt.Sprintf("%s: %d spot machines in %d pools, %d on-demand, %d shards in %d cells, %d clients on %d keys, "+
+	return fmt.Sprintf("%s: %d spot machines in %d pools, %d on-demand, %d shards in %d cells, standbys %t, %d clients on %d keys, "+
 		"checkpoint at %d bytes; at most %v a hop, %v a sync, %v a copy, %v a replacement",
-		s.profile, s.spot, s.pools, s.onDemand, s.shards, s.cells, s.clients, s.keys,
+		s.profile, s.spot, s.pools, s.onDemand, s.shards, s.cells, s.standbys, s.clients, s.keys,
 		s.checkpointBytes, s.networkDelay, s.syncTime, s.copyTime, s.replaceTime)
 }
 

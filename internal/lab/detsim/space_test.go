@@ -91,7 +91,7 @@ func TestAFullMachineHandsOverToAnOnDemandOneForWantOfSpotMachines(t *testing.T)
 			w.found()
 			w.setup.profile = scripted
 			w.startTraffic()
-			w.destroy(w.members(0)[0])
+			w.destroy(w.voters(0)[0])
 			s := &stage{world: w, key: w.traffic.keys[0], near: w.gateways[0], far: w.gateways[1]}
 			s.pass(20 * time.Second)
 			members := s.members(0) // in random order

@@ -38,7 +38,7 @@ func (w *world) tell(story func(*stage)) {
 	s.write(s.near)
 	w.awaitHealth("before a story", healTime)
 	s.lead = w.leader(s.shard)
-	s.followers = slices.DeleteFunc(w.members(s.shard), func(m *machine) bool { return m == s.lead })
+	s.followers = slices.DeleteFunc(w.voters(s.shard), func(m *machine) bool { return m == s.lead })
 	if s.lead == nil || len(s.followers) != cluster.ReplicationFactor-1 {
 		return // the planner has just begun to rebalance
 	}
@@ -70,6 +70,13 @@ func (s *stage) sever(inside ...*host) (mend func()) {
 	s.note("fault: partition", "%v", inside)
 	s.network.cuts = append(s.network.cuts, c)
 	return func() { s.mend(c) }
+}
+
+func hostsOf(machines []*machine) (hosts []*host) {
+	for _, m := range machines {
+		hosts = append(hosts, &m.host)
+	}
+	return hosts
 }
 
 // withhold keeps back the frames that carry one kind of the shard's messages.

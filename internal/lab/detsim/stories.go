@@ -19,6 +19,7 @@ func allStories() []func(*stage) {
 		(*stage).rollBackBesideStaleWitness, (*stage).rollBackAfterSecondParking,
 		(*stage).carryLargeValue, (*stage).cutAtRandom, (*stage).fillDisks, (*stage).churnAtRandom, (*stage).slowLeader, (*stage).slowEverywhere,
 		(*stage).expireUnderOverload, (*stage).wakeToALifetime, (*stage).slewLeaderClock, (*stage).cutOffFastVoters,
+		(*stage).promoteLaggard, (*stage).loseVoterAndStandby,
 	}, voiceStories()...)
 }
 

@@ -175,6 +175,9 @@ func configText(c *cluster.Config) string {
 		if m.Replaces != 0 {
 			text += fmt.Sprint(":replaces", m.Replaces)
 		}
+		if m.Standby {
+			text += ":standby"
+		}
 		if m.Retired {
 			text += ":retired"
 		}

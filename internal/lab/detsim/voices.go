@@ -286,12 +286,13 @@ func (s *stage) restartThirdVoter() {
 func (s *stage) restartLoneVoter() {
 	s.rest()
 	s.holdCopies()
-	if s.parkOnLeader(s.followers) == nil {
+	doomed := s.withStandby(s.followers)
+	if s.parkOnLeader(doomed) == nil {
 		return
 	}
-	mend := s.sever(&s.followers[0].host, &s.followers[1].host, &s.followers[2].host, &s.followers[3].host)
+	mend := s.sever(hostsOf(doomed)...)
 	s.pass(2 * time.Second)
-	s.restartIntact(s.lead, len(s.inCell(s.lead.node.Self().Cell))-5)
+	s.restartIntact(s.lead, len(s.inCell(s.lead.node.Self().Cell))-len(doomed)-1)
 	s.reached[loneVoterResumed]++
 	if s.leader(s.shard) != s.lead {
 		fail("a parked shard stayed down after a restart", "shard %d", s.shard)
@@ -303,7 +304,7 @@ func (s *stage) restartLoneVoter() {
 func (s *stage) parkOnDyingMachine() {
 	s.rest()
 	s.holdCopies()
-	dying, doomed := s.followers[0], s.followers[1:]
+	dying, doomed := s.followers[0], s.withStandby(s.followers[1:])
 	for _, m := range doomed {
 		s.announce(m, parkingNotice)
 	}
@@ -315,7 +316,7 @@ func (s *stage) parkOnDyingMachine() {
 	lost := s.sever(&dying.host)
 	s.reached[parkedOnTheDead]++
 	s.pass(doomed[0].deadline - s.now)
-	taken := s.sever(&doomed[0].host, &doomed[1].host, &doomed[2].host)
+	taken := s.sever(hostsOf(doomed)...)
 	s.pass(time.Second)
 	s.mustServe("a shard parked on a dead machine", hold, s.far, s.key, s.key.read)
 	lost()

@@ -12,7 +12,9 @@ import (
 )
 
 // Each story must reach its hazard and keep every promise, whatever the seed draws.
-func TestOneVoice(t *testing.T) {
+func TestOneVoice(t *testing.T) { inBothModes(t, tellVoiceStories) }
+
+func tellVoiceStories(t *testing.T) {
 	for name, c := range map[string]struct {
 		story  func(*stage)
 		hazard string
@@ -58,7 +60,7 @@ func TestOneVoice(t *testing.T) {
 func TestRepeatedDrainIsAnnouncedOnce(t *testing.T) {
 	inFleet(t, 1, 7, 1, 1, func(w *world) {
 		w.foundAndSettle()
-		m := w.members(0)[0]
+		m := w.voters(0)[0]
 		before := m.node.Self().Version
 		for range 3 {
 			insist[*wire.Done](w, m, &wire.Drain{})
@@ -73,7 +75,7 @@ func TestRepeatedDrainIsAnnouncedOnce(t *testing.T) {
 func TestOldDiskAsksMachinesThatItDoesNotKnow(t *testing.T) {
 	inFleet(t, 1, 7, 1, 1, func(w *world) {
 		w.foundAndSettle()
-		m := w.members(0)[0]
+		m := w.voters(0)[0]
 		backup, id := m.image.clone(), m.id
 		var identity map[string]any
 		if err := codec.Unmarshal(backup.Identity, &identity); err != nil || identity["Machines"] == nil {
@@ -105,7 +107,7 @@ func TestOldDiskAsksMachinesThatItDoesNotKnow(t *testing.T) {
 func TestTwinThatTakesEveryConnectionIsFoundOut(t *testing.T) {
 	inFleet(t, 1, 7, 1, 2, func(w *world) {
 		w.foundAndSettle()
-		m := w.members(0)[0]
+		m := w.voters(0)[0]
 		w.addTwin(m, m.image).hijacks = true
 		w.awaitHealth("beside a twin", 20*time.Second)
 	})
@@ -123,7 +125,7 @@ func TestAdmissionEndsWhatIsHeldAgainstAnOldDisk(t *testing.T) {
 	inFleet(t, 1, 7, 1, 1, func(w *world) {
 		w.setup.copyTime = 20 * time.Millisecond
 		w.foundAndSettle()
-		m := w.members(0)[0]
+		m := w.voters(0)[0]
 		backup, id := m.image.clone(), m.replicas[0].replica.ID()
 		w.startTraffic()
 		w.pass(10 * time.Second)
