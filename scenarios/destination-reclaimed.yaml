@@ -1,4 +1,4 @@
-description: Machines are taken while they receive copies, and so are young replacements.
+description: Machines are taken while they receive repairs, and so are young replacements while they receive standbys.
 extends: [wave.yaml]
 replacements: {after: 10s}
 duration: 100s

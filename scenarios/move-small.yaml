@@ -1,5 +1,6 @@
 description: What it costs to move replicas of 264 KB, under traffic too light to hide that.
 extends: [calm-24.yaml]
+fleet: {no_standbys: true}
 data: {mb_per_node: 132}
 traffic: {rate: 100}
 aftermath: 1m

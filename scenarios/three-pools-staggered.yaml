@@ -1,4 +1,4 @@
-description: A pool gets notice, and two more 10 s later, when its copies are already on their way to them.
+description: A pool gets notice, and two more 10 s later, when many of its voters have just been replaced by standbys in them.
 extends: [three-pools.yaml]
 duration: 70s
 events:

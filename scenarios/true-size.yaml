@@ -1,4 +1,4 @@
-description: Nodes of 5 GB, one to a box, lose a quarter of their number at the links' full rate.
+description: Nodes of 5 GB, one to a box, lose a quarter of their number at the links' full rate, with no standbys.
 # For 29 boxes, one for each spot and on-demand node. A survivor ends with 6.7 GB.
 fleet:
   pools:
@@ -13,6 +13,7 @@ fleet:
     - {name: r6id.c, zone: zone-c, family: r6id, nodes: 2}
   memory_mb: 4096
   cpus: 4
+  no_standbys: true
 # Emptying a node through its own link takes 40 s, or 4/3 of the notice.
 links: {node_mbit: 1000}
 data: {replicas_per_node: 500, mb_per_node: 5000}

@@ -29,6 +29,6 @@ func (c *demoCommand) Run(ctx context.Context) error {
 		}
 	}
 	fmt.Println(s.Description)
-	run := simRunCommand{Dir: c.Dir, Seed: c.Seed, NoNamespaces: c.NoNamespaces}
+	run := simRunCommand{Dir: c.Dir, Seed: c.Seed, NoNamespaces: c.NoNamespaces, noCost: true}
 	return run.play(ctx, s)
 }

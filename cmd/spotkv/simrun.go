@@ -28,6 +28,9 @@ type simRunCommand struct {
 	KeepDisks    bool          `help:"Keep the disks even if the run passes."`
 	NoNamespaces bool          `help:"Run on plain loopback, with no link limits and no cuts."`
 	boxFlags
+
+	// noCost leaves the costs and the projected bill out of the report.
+	noCost bool
 }
 
 func (c *simRunCommand) Run(ctx context.Context) error {
@@ -80,6 +83,9 @@ func (c *simRunCommand) play(ctx context.Context, s *scenario.Scenario) (err err
 	whole, err := report.Merge([]*report.Part{part})
 	if err != nil {
 		return err
+	}
+	if c.noCost {
+		whole.Cost = nil
 	}
 	if err := present(whole, c.Report); err != nil {
 		return fmt.Errorf("%w; logs and disks are in %s", err, c.Dir)

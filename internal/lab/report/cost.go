@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/lab/traffic"
 )
 
@@ -12,15 +13,15 @@ import (
 const (
 	costSpotNodes, costOnDemandNodes = 2000, 60
 	costRate                         = 300_000 // operations a second, on average
-	costBytesPerNode                 = 20e9
-	costChurn                        = 0.03 // of the spot nodes, an hour
+	costBytesPerNode                 = 20e9    // of voters
+	costChurn                        = 0.03    // of the spot nodes, an hour
 	hoursPerMonth                    = 730
 
 	spotPrice, onDemandPrice = 0.033, 0.0904 // an hour of m6gd.large
 	crossingPrice            = 0.02 / 1e9    // a byte between zones, both ends
 )
 
-var costBasis = fmt.Sprintf("Projected to %d spot and %d on-demand nodes of %g GB, %s operations a second and %g%% of spot nodes lost an hour, "+
+var costBasis = fmt.Sprintf("Projected to %d spot and %d on-demand nodes with %g GB of voters, %s operations a second and %g%% of spot nodes lost an hour, "+
 	"at $%g and $%g a node-hour and $%g a GB between zones. Gateways' machines and their clients' traffic are left out.",
 	costSpotNodes, costOnDemandNodes, costBytesPerNode/1e9, number(costRate), 100*costChurn, spotPrice, onDemandPrice, crossingPrice*1e9)
 
@@ -32,7 +33,8 @@ type Cost struct {
 	// PerOperation is what the calm added to that. It includes the probes' bytes.
 	PerOperation float64 `json:"bytes_per_operation"`
 	// PerMove is what the rest of the run added to the calm, for each replica on a
-	// reclaimed machine, and PerByteMoved for each of their bytes. Nil is none reclaimed.
+	// reclaimed machine, and PerByteMoved for each of their bytes. They are nil if none was
+	// reclaimed, or if the run ended with fewer standbys than it began with, and so before all the moves.
 	PerMove      *float64 `json:"bytes_per_move"`
 	PerByteMoved *float64 `json:"bytes_per_byte_moved"`
 	// These are the excess of CPU and of bytes to disk over the median of the calm.
@@ -88,8 +90,13 @@ func (r *Report) cost() *Cost {
 	}
 	idle, calmRate := r.Samples[0].Links.BetweenZones, calm.bytes/calm.seconds
 	c := &Cost{IdlePerNode: idle / float64(nodes), PerOperation: max(calmRate-idle, 0) * float64(whole) / operations, Basis: costBasis}
+	lostReplicas, lostBytes := float64(r.LostReplicas), float64(r.LostBytes)
+	before, after := r.standbysAround(fault)
+	if after < before {
+		lostReplicas, lostBytes = 0, 0
+	}
 	copied := max(rest.bytes-calmRate*rest.seconds, 0)
-	c.PerMove, c.PerByteMoved = ratio(&copied, float64(r.LostReplicas)), ratio(&copied, float64(r.LostBytes))
+	c.PerMove, c.PerByteMoved = ratio(&copied, lostReplicas), ratio(&copied, lostBytes)
 
 	calmOperations := operations / float64(whole) * calm.seconds
 	c.PacketsPerOperation, c.WrittenPerOperation = calm.Packets/calmOperations, calm.Written/calmOperations
@@ -97,18 +104,32 @@ func (r *Report) cost() *Cost {
 	excess := rest.Use
 	excess.add(usualUse(r.Samples[1:], fault), -rest.seconds)
 	millis, written := 1000*max(excess.NodeCores+excess.GatewayCores, 0), max(excess.Written, 0)
-	c.CPUMillisPerMove, c.CPUMillisPerMBMoved = ratio(&millis, float64(r.LostReplicas)), ratio(&millis, float64(r.LostBytes)/1e6)
-	c.WrittenPerMove, c.WrittenPerByteMoved = ratio(&written, float64(r.LostReplicas)), ratio(&written, float64(r.LostBytes))
+	c.CPUMillisPerMove, c.CPUMillisPerMBMoved = ratio(&millis, lostReplicas), ratio(&millis, lostBytes/1e6)
+	c.WrittenPerMove, c.WrittenPerByteMoved = ratio(&written, lostReplicas), ratio(&written, lostBytes)
 
 	b, month := &c.Monthly, (hoursPerMonth * time.Hour).Seconds()
 	b.Machines = hoursPerMonth * (costSpotNodes*spotPrice + costOnDemandNodes*onDemandPrice)
 	b.Idle = c.IdlePerNode * (costSpotNodes + costOnDemandNodes) * month * crossingPrice
 	b.Operations = c.PerOperation * costRate * month * crossingPrice
 	if c.PerByteMoved != nil {
-		b.Moves = *c.PerByteMoved * costChurn * costSpotNodes * costBytesPerNode * hoursPerMonth * crossingPrice
+		held := costBytesPerNode * (1 + before/cluster.ReplicationFactor)
+		b.Moves = *c.PerByteMoved * costChurn * costSpotNodes * held * hoursPerMonth * crossingPrice
 	}
 	b.Total = b.Machines + b.Idle + b.Operations + b.Moves
 	return c
+}
+
+// standbysAround returns the share of the shards that had a standby just before a fault, and at the end.
+func (r *Report) standbysAround(fault time.Duration) (before, after float64) {
+	for _, s := range r.Samples {
+		if s.Shards != nil && s.Shards.total() > 0 {
+			after = float64(s.Shards.Standbys) / float64(s.Shards.total())
+			if s.At < fault {
+				before = after
+			}
+		}
+	}
+	return before, after
 }
 
 // usualUse returns the medians of the calm. Its means would include the last work

@@ -91,12 +91,16 @@ func (r *Report) cards() []card {
 	bound := number(h.RefusedShardSeconds) + " shard-seconds without writes"
 	if several := r.repairsText(); several != "" {
 		bound = several
-	} else if r.CopyBound > 0 {
+	} else if r.CopyBound > 0 && r.standbysText() == "" {
 		bound = "links' bound: " + quantity(r.CopyBound.Seconds(), "s")
 	}
-	return append(cards,
+	cards = append(cards,
 		card{"Longest stall", quantity(h.StallMillis, "ms"), fmt.Sprintf("shard %d, at %s s", t.Stall.Shard, number(t.Stall.At.Seconds()))},
-		card{"Back to five copies", r.fiveCopiesText(), bound},
+		card{"Back to five copies", r.fiveCopiesText(), bound})
+	if back := r.standbysText(); back != "" {
+		cards = append(cards, card{"Standbys back", back, humanize.Bytes(uint64(r.Moved.Bytes)) + " moved, " + humanize.Bytes(uint64(r.LostBytes)) + " lost"})
+	}
+	return append(cards,
 		card{"Client errors", number(float64(h.ClientErrors)), "in " + number(float64(h.Operations)) + " operations"},
 		card{"Lost writes", number(float64(t.Lost)), number(float64(t.ReadBack)) + " keys read back"})
 }

@@ -88,8 +88,8 @@ func (r *Report) Text() string {
 		fmt.Fprintf(w, " (%s)", several)
 	}
 	fmt.Fprintln(w)
-	if back := h.StandbysSeconds; back != nil && *back > 0 {
-		fmt.Fprintf(w, "until every standby was back: %s\n", quantity(*back, "s"))
+	if back := r.standbysText(); back != "" {
+		fmt.Fprintf(w, "until every standby was back: %s\n", back)
 	}
 	if h.MovedOverLost != nil && h.MovedBetweenZones != nil {
 		fmt.Fprintf(w, "moved %s times the bytes lost, %s%% of them between zones\n", number(*h.MovedOverLost), number(100**h.MovedBetweenZones))
@@ -128,6 +128,19 @@ func (r *Report) fiveCopiesText() string {
 		return "not seen"
 	}
 	return quantity(*r.Headline.FiveCopiesSeconds, "s")
+}
+
+// standbysText is empty unless there were standbys, and the run lost some.
+func (r *Report) standbysText() string {
+	fault, _ := r.firstFault()
+	before, after := r.standbysAround(fault)
+	switch back := r.Headline.StandbysSeconds; {
+	case back != nil && *back > 0:
+		return quantity(*back, "s")
+	case back == nil && before > 0:
+		return fmt.Sprintf("%d%% by the end", int(100*after))
+	}
+	return ""
 }
 
 // repairsText is empty unless the time back to five copies spans several repairs, and the quiet between them.

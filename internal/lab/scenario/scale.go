@@ -10,7 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/lab/report"
 )
 
-// The fleet that scenarios are scaled down from.
+// The fleet that scenarios are scaled down from. A node's replicas and MB are those of its voters.
 const (
 	fullNodes           = 2000
 	fullShards          = 200_000
@@ -40,10 +40,17 @@ func (s *Scenario) Facts(plan *Plan) []report.Fact {
 	plain("Cells", "%d", s.Fleet.Cells)
 	plain("Boxes", "%d", s.boxes)
 	scaled("Shards", "%.0f", float64(s.Shards()), fullShards)
-	scaled("Replicas a node", "%.0f", replicas, fullReplicasPerNode)
-	scaled("Data a node", "%g MB", s.Data.MBPerNode, fullMBPerNode)
+	copies, held := "five voters", 1.0 // held is all that a node holds, over its voters
+	if s.Standbys() {
+		copies, held = "five voters and a standby", 1+1.0/cluster.ReplicationFactor
+	}
+	plain("Copies of a shard", "%s", copies)
+	scaled("Replicas a node", "%.0f", held*replicas, held*fullReplicasPerNode)
+	scaled("Data a node", "%.6g MB", held*s.Data.MBPerNode, held*fullMBPerNode)
 	scaled("Data a replica", "%.3g MB", s.Data.MBPerNode/replicas, fullMBPerNode/fullReplicasPerNode)
-	if s.Data.DiskFull > 0 {
+	if s.Data.DiskFull > 0 && s.Standbys() {
+		plain("Disks at the start", "%.0f%% full of voters, and %.0f%% if every standby fits", 100*s.Data.DiskFull, 100*held*s.Data.DiskFull)
+	} else if s.Data.DiskFull > 0 {
 		plain("Disks at the start", "%.0f%% full", 100*s.Data.DiskFull)
 	}
 	scaled("Operations a second", "%.0f", float64(s.Traffic.Rate), fullRate)
@@ -61,7 +68,7 @@ func (s *Scenario) Facts(plan *Plan) []report.Fact {
 		emptying := s.Data.MBPerNode * 8 / node.OutMbit
 		scaled("Link in", "%g Mbit/s", node.InMbit, fullMbit)
 		scaled("Link out", "%g Mbit/s", node.OutMbit, fullMbit)
-		scaled("Emptying a node through its link", "%.3g s", emptying, fullEmptying)
+		scaled("Sending a node's voters through its link", "%.3g s", emptying, fullEmptying)
 		if notice > 0 {
 			scaled("That over the longest notice", "%.2f", emptying/notice.Seconds(), fullEmptying/fullNotice.Seconds())
 		}

@@ -92,7 +92,7 @@ type Links struct {
 	OnDemandMbit float64 `yaml:"on_demand_mbit"`
 }
 
-// Data is what the average spot node holds at the start.
+// Data is what the voters of the average spot node hold at the start. Standbys add a fifth.
 type Data struct {
 	ReplicasPerNode int     `yaml:"replicas_per_node"`
 	MBPerNode       float64 `yaml:"mb_per_node"`
@@ -173,6 +173,11 @@ const (
 // Shards returns the number of shards that gives each node its replicas.
 func (s *Scenario) Shards() int {
 	return max(1, s.Fleet.Nodes()*s.Data.ReplicasPerNode/cluster.ReplicationFactor)
+}
+
+// Standbys reports whether the fleet starts with standbys.
+func (s *Scenario) Standbys() bool {
+	return !s.Fleet.NoStandbys && len(s.Fleet.Pools) > cluster.ReplicationFactor
 }
 
 func (s *Scenario) gatewayCount() int { return cmp.Or(s.Fleet.GatewaysInAll, s.Fleet.Gateways*s.boxes) }

@@ -61,10 +61,27 @@ func TestShippedScenariosDependOnlyOnTheSeed(t *testing.T) {
 	}
 }
 
+func TestFactsSayWhatANodeHolds(t *testing.T) {
+	for want, change := range map[string]func(*Scenario){
+		"five voters and a standby; 600; 300 MB; 60% full of voters, and 72% if every standby fits": func(*Scenario) {},
+		"five voters; 500; 250 MB; 60% full": func(s *Scenario) { s.Fleet.NoStandbys = true },
+	} {
+		s, err := Load(shipped+"/drought.yaml", Overrides{})
+		plan, facts := planOf(t, s, err, 1), map[string]string{}
+		change(s)
+		for _, fact := range s.Facts(plan) {
+			facts[fact.Name] = fact.Value
+		}
+		if got := strings.Join([]string{facts["Copies of a shard"], facts["Replicas a node"], facts["Data a node"], facts["Disks at the start"]}, "; "); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestWaveKeepsTheProblemHard(t *testing.T) {
 	s, err := Load(shipped+"/wave.yaml", Overrides{})
 	plan := planOf(t, s, err, 1)
-	want := map[string]string{"Replicas a node": "500", "That over the longest notice": "1.33", "Spot nodes": "40"}
+	want := map[string]string{"Replicas a node": "600", "That over the longest notice": "1.33", "Spot nodes": "40"}
 	for _, fact := range s.Facts(plan) {
 		if want[fact.Name] == fact.Value {
 			delete(want, fact.Name)

@@ -73,6 +73,9 @@ func (r *run) describeNodes() {
 	if r.calm != nil && !provider.Healthy(r.calm) {
 		rep.Notes = append(rep.Notes, fmt.Sprintf("Only %d of %d shards were healthy before the first event.", r.calm.Shards.Healthy, r.calm.Shards.Total))
 	}
+	if r.calm != nil && r.Standbys() && r.calm.Shards.Standbys < r.calm.Shards.Total {
+		rep.Notes = append(rep.Notes, fmt.Sprintf("Before the first event only %s.", r.calm.StandbysText()))
+	}
 	for _, m := range machinesOf(r.calm) {
 		held[m.Name] += m.Bytes
 		if slices.Contains(gone, m.Name) {

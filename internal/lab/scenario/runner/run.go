@@ -164,7 +164,7 @@ func (r *run) fill(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.say("Loading %.0f MB, five copies of each value", float64(r.DataBytes())/1e6)
+	r.say("Loading %.0f MB, %s copies of each value", float64(r.DataBytes())/1e6, map[bool]string{false: "five", true: "six"}[r.Standbys()])
 	if err := r.withProgress(func() error { return r.generator.Preload(ctx) }); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
@@ -176,7 +176,24 @@ func (r *run) fill(ctx context.Context) (err error) {
 		r.say("Ready %.0fs before the start", time.Until(r.opts.Start).Seconds())
 		return nil
 	}
+	r.awaitStandbys(ctx)
 	return r.awaitHealthy(ctx)
+}
+
+// awaitStandbys gives those that the loading outran some time to be built again. The report notes any that are not.
+func (r *run) awaitStandbys(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, startWithin)
+	defer cancel()
+	for told := time.Now(); r.Standbys() && ctx.Err() == nil; time.Sleep(sampleTime) {
+		status := r.ask()
+		if status != nil && (status.Shards.Standbys == status.Shards.Total || status.StandbysNote != "") {
+			return
+		}
+		if status != nil && time.Since(told) > tellEvery {
+			told = time.Now()
+			r.say("  waiting: %s", status.StandbysText())
+		}
+	}
 }
 
 func (r *run) awaitHealthy(ctx context.Context) error {

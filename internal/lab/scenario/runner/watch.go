@@ -201,7 +201,7 @@ func (r *run) tell(sample report.Sample) {
 				shards += fmt.Sprint(", ", n, " ", []string{"degraded", "parked", "unavailable"}[i])
 			}
 		}
-		if s.Standbys > 0 {
+		if r.Standbys() {
 			shards += fmt.Sprint("; ", s.Standbys, " standbys")
 		}
 	}
