@@ -126,6 +126,8 @@ var scriptedMutants = []struct {
 	{"a poll that is given up for queueing", story("read_that_waits_for_a_worker", "GET k: declined"), edit{pollsFile, ">= waitFor", ">= holdFor"}},
 
 	// Rare bugs.
+	{"a slow voter that is passed over just after its snapshot", story("spool_feeds_a_slow_voter", "5 installs a snapshot"),
+		edit{"core/replica/catchup.go", "!f.move.Restoring() &&", "!f.move.Fetching() &&"}},
 	{"a deadline that goes back with the clocks", catcher{"router", "TestADeadlineDoesNotGoBack", "behind the shard's time"},
 		edit{"core/router/call.go", "max(r.agreedTime()+s.lead, r.latest)", "(r.agreedTime() + s.lead)"}},
 	{"a demoted leader that steps down without a word", catcher{"replica", "TestALeaderThatAsksForALeader", "a leader that has stepped down"},

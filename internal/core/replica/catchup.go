@@ -40,8 +40,9 @@ type catchUp struct {
 // storing reports whether its machine answers, and can make entries durable.
 func (f *follower) storing() bool { return !f.peer.Silent() && !f.peer.Ailing }
 
-// passedOver reports whether a voter that needs no snapshot is on a slow machine, which must not set the shard's rate.
-func (f *follower) passedOver() bool { return !f.move.Fetching() && f.peer != nil && f.peer.Slow }
+// passedOver reports whether a voter is on a slow machine, which must not set the shard's rate.
+// One that is being restored is seen through, or its log would go and it would need the next snapshot.
+func (f *follower) passedOver() bool { return !f.move.Restoring() && f.peer != nil && f.peer.Slow }
 
 // outruns reports whether the shard is written faster than a voter takes the log. One
 // that takes none at all is no reason to slow the writers, since that would not help it.

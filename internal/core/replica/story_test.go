@@ -131,6 +131,10 @@ func (w *world) doMachine(verb string, m *machine) {
 		h.Inquiry.Checking = verb == "checking"
 	case "full", "roomy":
 		h.Roster.Announce(func(self *cluster.Machine) { self.Full = verb == "full" })
+	case "slow":
+		for _, other := range w.machines {
+			other.host.Roster.Get(m.ID).Slow = other != m // its own roster would find it well, and say so
+		}
 	case "reprieve":
 		h.Roster.Announce(func(self *cluster.Machine) { self.Deadline = 0 })
 	case "await-joint":

@@ -40,6 +40,8 @@ type Move struct {
 	// ordered a snapshot that is still on its way.
 	earlier uint64
 	ordered time.Duration
+	// fellBehind says that a Replaying member has had no snapshot.
+	fellBehind bool
 }
 
 // Stage returns the move's stage.
@@ -73,7 +75,10 @@ func (m *Move) TakeOrder(now time.Duration) bool {
 func (m *Move) Installed() { *m = Move{stage: Admitting} }
 
 // FellBehind takes in that a Settled member needs more of the log than memory holds.
-func (m *Move) FellBehind() { m.stage = Replaying }
+func (m *Move) FellBehind() { *m = Move{stage: Replaying, fellBehind: true} }
+
+// Restoring reports whether the member needs a snapshot, or has yet to catch up from one.
+func (m *Move) Restoring() bool { return m.stage != Settled && !m.fellBehind }
 
 // Advance moves a member that has its snapshot on as far as it has got. It has
 // caught up once it answers in time and needs no more than the log in memory.

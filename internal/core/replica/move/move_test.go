@@ -29,6 +29,20 @@ func TestAMemberSettlesOnlyAfterEveryStage(t *testing.T) {
 	}
 }
 
+func TestOnlyAMemberThatHadASnapshotIsRestoring(t *testing.T) {
+	var m Move
+	if m.FellBehind(); m.Restoring() {
+		t.Error("one that only fell behind is restoring")
+	}
+	m.Installed()
+	if m.Advance(true, false); !m.Restoring() {
+		t.Error("one that replays after a snapshot is not restoring")
+	}
+	if m.Advance(true, true); m.Restoring() {
+		t.Error("one that has caught up is restoring")
+	}
+}
+
 func TestTheLogIsKeptForAnEarlierLeadersSnapshot(t *testing.T) {
 	var m Move
 	if m.Fetch(9, 4); m.Least() != 9 || m.KeepFrom() != 4 {
