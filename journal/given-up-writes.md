@@ -33,11 +33,14 @@ With the fence, all 200 keys read as `new`.
 The old connection's reader may be waiting for room, or simply not have run yet, so the new connection's command can get to the router first. The kernel knows
 sooner. All client sockets are in one `epoll` set that reports only hangups, and each reader looks at it after each read: one system call for a batch of commands.
 
-A reader passes over its own hangup. Otherwise `printf 'SET a 1\r\n' | nc -N` would be refused, and if nobody else has seen the hangup, no later command has come. For the
+A reader passes over its own hangup if no other connection has been heard since its last read. Otherwise `printf 'SET a 1\r\n' | nc -N` would always be refused. For the
 same client's sake the answer to the attempt in flight is still awaited, which also saves most fences.
 
 ## Wrong guesses
 
+- **That if nobody else has seen a hangup, no later command has come.** Clients that closed within 60 µs of a write and then read had the write sent after the read in 7 of 487,000 tries,
+  on an overloaded box. A lock around the `epoll` call did not help. Readers that heed their own hangup removed it, and the rule above had 0 of 830,000. That fits a preemptible kernel which holds a socket's packets
+  back while a thread is in a system call on it. A write that was already sent can still be missed in such a moment, and the guarantees say so.
 - **That the history check could already say "before".** It ended an unknown write at the *return* of its session's next write. So "old, unknown; new, OK; read old" passed: the very fault.
   A planted read that skipped its fence survived 1,000 seeds. Calls now name the unknown writes that they bar, and the same bug fell after 460 seeds. A write that skips its fence falls after 13.
 - **That a floor lasts.** A shard forgets a session at its latest recorded deadline, and a gateway's idea of a shard's time can go back. So a write behind a fence takes at least the fenced write's deadline.

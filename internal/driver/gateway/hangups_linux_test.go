@@ -71,6 +71,24 @@ func TestAClosedConnectionsWritesAreGivenUpBeforeItsReaderKnows(t *testing.T) {
 	}
 }
 
+// The kernel hides a close for as long as one of the gateway's threads is in a system call on
+// that socket. To the gateway, the later command then comes first, as it does here.
+func TestAWriteFromAClosedConnectionDoesNotFollowAnothersCommand(t *testing.T) {
+	cluster, arrived, release := gated()
+	addr, _ := start(t, cluster, Options{})
+	old, fresh := dial(t, addr), dial(t, addr)
+	old.send("get slow", "dbsize")
+	<-arrived
+	old.send("set k late")
+	fresh.send("get k")
+	fresh.expect("nil")
+	if err := old.Conn.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	close(release)
+	old.expect("nil", "0", "-NOTAPPLIED the connection was closed")
+}
+
 func TestAClientThatOnlyEndsItsInputIsServed(t *testing.T) {
 	addr := target(t)
 	for i := range 50 {

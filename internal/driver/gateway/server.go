@@ -96,6 +96,8 @@ type server struct {
 	started time.Time
 	scripts *scriptCache
 	hangups *hangups
+	// lastHeard is the connection that was last accepted or read from.
+	lastHeard atomic.Int64
 
 	calls      atomic.Int64 // in flight
 	held       atomic.Int64 // bytes, as the pipelines last reported them
@@ -176,6 +178,7 @@ func (s *server) admit(conn net.Conn) *session {
 		return nil
 	}
 	s.lastID++
+	s.lastHeard.Store(s.lastID)
 	if err := s.hangups.watch(conn, s.lastID); err != nil {
 		s.Log.Warn("cannot watch a client's connection", "error", err)
 		conn.Close()

@@ -122,9 +122,15 @@ func (c *session) readCommands() (left bool) {
 
 // noticeHangups gives up the writes of every other connection that its client has closed. What was
 // just read may be from such a client, and the old connection's own reader may not run for a while.
+//
+// This connection's own close counts too if another has been heard since its last read. The kernel
+// hides a close while a thread is in a system call on that socket, so the other may have missed it.
 func (c *session) noticeHangups() {
-	s := c.server
-	s.hangups.each(c.id, func(id int64) {
+	s, spared := c.server, c.id
+	if s.lastHeard.Swap(c.id) != c.id {
+		spared = 0 // ids start at 1
+	}
+	s.hangups.each(spared, func(id int64) {
 		s.mu.Lock()
 		other := s.sessions[id]
 		s.mu.Unlock()
