@@ -150,8 +150,8 @@ func TestHarmToAnyFile(t *testing.T) {
 			o, err := tryOpen(t, fs, testDir, smallStore)
 			outcome := "damaged"
 			if err == nil {
-				wrong := w.explain(o, at)
-				if err = o.damage(); err == nil && wrong != nil {
+				wrong := w.explainUndamaged(o, at)
+				if err = o.damage(); o.Err() == nil && wrong != nil {
 					t.Fatalf("%s, trial %d: %v", path, trial, wrong)
 				} else if err == nil {
 					outcome = map[bool]string{false: "valid", true: "log damaged"}[o.contents.LogDamaged]
@@ -229,7 +229,7 @@ func TestCopyTakenWhileRunning(t *testing.T) {
 			continue
 		}
 		must(t, err)
-		if err := w.explain(o, progress{jobsAsked: w.jobsAsked, recordsAsked: w.recordsAsked}); err != nil && !errors.Is(o.damage(), disk.ErrDamaged) {
+		if err := w.explainUndamaged(o, progress{jobsAsked: w.jobsAsked, recordsAsked: w.recordsAsked}); err != nil && !errors.Is(o.Err(), disk.ErrDamaged) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		o.Close()

@@ -278,12 +278,28 @@ func (w *workload) run(o *opened, steps int, guard func(func())) {
 func unguarded(f func()) { f() }
 
 // explain says why a store holds no state that a crash at some point could leave.
-func (w *workload) explain(o *opened, at progress) error {
+func (w *workload) explain(o *opened, at progress) error { return w.explainBut(nil, o, at) }
+
+// explainUndamaged leaves out the rows of the shards that the store calls damaged. It serves the rest.
+func (w *workload) explainUndamaged(o *opened, at progress) error {
+	o.image() // which finds the damage
+	return w.explainBut(o.damagedShards(), o, at)
+}
+
+func (im image) without(shards []cluster.ShardID) image {
+	rest := maps.Clone(im)
+	for _, shard := range shards {
+		maps.DeleteFunc(rest, func(key, _ string) bool { return testSpec.Span(shard).Contains([]byte(key)) })
+	}
+	return rest
+}
+
+func (w *workload) explainBut(damaged []cluster.ShardID, o *opened, at progress) error {
 	if o.sharesPrefixes() && o.format.Load() != Format {
 		return errors.New("the directory's format hides its new tables")
 	}
-	found, job := o.image(), at.jobsDone
-	for job <= at.jobsAsked && !maps.Equal(found, w.images[job]) {
+	found, job := o.image().without(damaged), at.jobsDone
+	for job <= at.jobsAsked && !maps.Equal(found, w.images[job].without(damaged)) {
 		job++
 	}
 	if job > at.jobsAsked {
