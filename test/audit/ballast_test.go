@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,8 +103,13 @@ func (c *cluster) startBallastOf(keys, size int) *ballast {
 }
 
 // commands names the nth key, and says how to read, write and delete it. One in four is a field of a hash.
+// Tables share the prefixes of keys and cut their indexes' bounds short, so one name in seven differs only after 200 bytes.
 func commands(n int) (name string, get, set, del []string) {
-	name = key(n%tags, "ballast"+strconv.Itoa(n))
+	stem := "ballast"
+	if n%7 == 0 {
+		stem += strings.Repeat("-", 200)
+	}
+	name = key(n%tags, stem+strconv.Itoa(n))
 	if n/tags%4 != 0 {
 		return name, cmd("GET", name), cmd("SET", name), cmd("DEL", name)
 	}

@@ -121,8 +121,8 @@ func await(t *testing.T, what string, patience time.Duration, holds func() bool)
 }
 
 type machine struct {
-	ID, Role, Pool, Zone, State, Data, Addr string
-	PID                                     int
+	ID, Role, Pool, Zone, State, Data, Log, Addr string
+	PID                                          int
 }
 
 type placement struct {
@@ -131,7 +131,7 @@ type placement struct {
 	Voters []string
 }
 
-type counts struct{ Total, Healthy, Degraded, Parked, Unavailable int }
+type counts struct{ Total, Healthy, Degraded, Parked, Unavailable, Standbys int }
 
 // cluster is a running `spotkv sim up` under recorded traffic.
 type cluster struct {
@@ -147,6 +147,7 @@ func newCluster(t *testing.T, flags ...string) *cluster {
 	needAudit(t)
 	c := &cluster{t: t, dir: filepath.Join(workDir(t), "cluster"), addr: nextAddr(), flags: flags}
 	c.up()
+	await(t, "a standby for every shard", time.Minute, func() bool { return c.status().Standbys == shards })
 	return c
 }
 

@@ -61,6 +61,10 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"refused write applied", func(h []op) { h[14].saw += "c;" }},
 		{"never written", func(h []op) { h[14].saw += "z;" }},
 		{"pipeline out of order", func(h []op) { h[14].saw, h[10].length = initial+"b;a;", 12 }},
+		{"given-up write landed late", func(h []op) { h[13].after, h[13].length = "b;", 10 }},
+		{"given-up write landed late", func(h []op) {
+			h[12].outcome, h[12].after, h[12].length, h[14].saw = done, "b;", 12, initial+"a;c;b;"
+		}},
 		{"stale read", func(h []op) { h[13].length = 8 }},
 		{"read rolled back", func(h []op) { h[13].length = 14 }},
 		{"expired early", func(h []op) { h[16].saw = absent }},

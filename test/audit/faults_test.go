@@ -123,7 +123,9 @@ func flipBits(dir string) error {
 func TestSafeReturn(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	for tag, disk := range []string{"same", "empty", "old", "copied running", "flipped"} {
+	disks := []string{"same", "empty", "old", "copied running", "flipped"}
+	for round := 0; round < len(disks); round++ {
+		tag, disk := round, disks[round]
 		t.Logf("disk: %s", disk)
 		victim := c.machine(c.locate(tag).Voters[1])
 		image := filepath.Join(t.TempDir(), "image")
@@ -136,9 +138,11 @@ func TestSafeReturn(t *testing.T) {
 		case "copied running":
 			copyDir(victim.Data, image)
 		}
+		var p placement
 		var rest []string
 		for ; len(rest) != 4 && tag < tags; tag++ {
-			rest = slices.DeleteFunc(c.locate(tag).Voters, func(id string) bool { return id == victim.ID })
+			p = c.locate(tag)
+			rest = without(p.Voters, victim.ID)
 		}
 		if tag--; len(rest) != 4 {
 			t.Fatalf("%s votes on no tag", victim.ID)
@@ -146,6 +150,12 @@ func TestSafeReturn(t *testing.T) {
 		informed, behind := rest[:2], rest[2:]
 		c.do("cut", behind...)
 		await(t, "a write on three voters", 20*time.Second, func() bool { return c.writes(tag) })
+		// After 1.5 s the standby replaces a voter that is cut off. The round then proves little, and is played again.
+		if promoted := without(c.locate(tag).Voters, p.Voters...); len(promoted) > 0 {
+			if disks = append(disks, disk); len(disks) > 10 {
+				t.Fatal("unfinished: the shards keep replacing their voters too soon")
+			}
+		}
 		c.do("crash", victim.ID)
 		c.do("cut", informed...)
 		switch disk {

@@ -54,9 +54,11 @@ type op struct {
 	saw    string        // the value that it returned, if any
 	other  string        // a pair's or token's second key
 	length int           // a list's length afterwards
-	after  string        // the append before this one in its pipeline
+	after  string        // an append that must not land later: the one before in a pipeline, or one that was given up
 	ttl    time.Duration // of a lease
 	final  bool          // a read after all faults
+
+	impatient bool // its client may have left without the reply
 }
 
 func (o op) String() string {
@@ -172,7 +174,10 @@ func (f *findings) list(ops []op, final string, strict bool) {
 		}
 		ends[item] = end
 	}
-	sent := map[string]bool{initial: true}
+	sent, givenUp := map[string]bool{initial: true}, map[string]bool{}
+	for _, o := range ops {
+		givenUp[o.wrote] = o.wrote != "" && o.outcome == unknown
+	}
 	var answered []op
 	for _, o := range ops {
 		sent[o.wrote] = true
@@ -180,6 +185,8 @@ func (f *findings) list(ops []op, final string, strict bool) {
 		switch {
 		case at != 0 && o.outcome == notApplied:
 			f.add("refused write applied", o)
+		case givenUp[o.after] && o.outcome == done && strict && o.length < ends[o.after]:
+			f.add("given-up write landed late: "+o.after, o)
 		case at != 0 && at < ends[o.after]:
 			f.add("pipeline out of order", o)
 		case o.outcome != done || !strict:

@@ -18,11 +18,13 @@ const steadyP99, steadyStall, steadySpan = 50 * time.Millisecond, 2 * time.Secon
 // It returns the time of the notice.
 func (c *cluster) steady(beforeJudging func()) (notice time.Duration) {
 	const window = 10 * time.Second
-	notice, unsent := c.now(), c.skipped.Load()
+	notice, unsent, doomed := c.now(), c.skipped.Load(), c.ids("pool-1")
 	c.reclaim("30s", "pool-1")
 	time.Sleep(steadySpan)
-	if left := c.ids("pool-1"); len(left) > 0 {
-		c.t.Errorf("unfinished: %v outlived the notice", left)
+	for _, id := range doomed {
+		if c.machine(id).State != "gone" {
+			c.t.Errorf("unfinished: %s outlived the notice", id)
+		}
 	}
 	beforeJudging()
 	c.judge(nil)
@@ -49,7 +51,7 @@ func (c *cluster) steady(beforeJudging func()) (notice time.Duration) {
 	return notice
 }
 
-// The next three tests are not parallel, because they judge latency.
+// The next four tests are not parallel, because they judge latency.
 func TestSteadyBesideLoad(t *testing.T) {
 	const rate, duration = 40_000, 50 * time.Second
 	// A connection carries one request at a time. With fewer than this, the client could
@@ -93,11 +95,23 @@ func TestSteadyAfterBulkLoad(t *testing.T) {
 	c.steady(func() {})
 }
 
-// Every cell loses a machine, and the copies share thin links with the requests.
+// Every cell loses a machine, and with no standbys its copies share thin links with the requests.
 func TestSteadyInCellsOnThinLinks(t *testing.T) {
 	c := startCells(t, "--link-mbit", "50")
+	c.setStandbys("off")
 	c.startBallast(150_000).stop()
 	time.Sleep(5 * time.Second)
+	c.steady(func() {})
+}
+
+// The notice comes while the standbys that an earlier wave used up are rebuilt over thin links.
+func TestSteadyDuringRebuild(t *testing.T) {
+	c := startCluster(t, "--link-mbit", "50", "--replace-after", "1s")
+	c.startBallast(80_000).stop()
+	c.awaitStandbys(shards)
+	c.reclaim("5s", "pool-2")
+	time.Sleep(6 * time.Second)
+	c.awaitRebuild("pool-2")
 	c.steady(func() {})
 }
 
@@ -117,7 +131,7 @@ func (c *cluster) bounce(away time.Duration, ids ...string) {
 	c.do("restart", ids...)
 }
 
-// Each node holds six times its memory, and the writes never rest.
+// Each node holds over six times its memory, and the writes never rest.
 func TestStorageBehind(t *testing.T) {
 	t.Parallel()
 	const memoryMB = 128
@@ -189,21 +203,24 @@ func TestBurstsAndKills(t *testing.T) {
 // A node's link needs over 3 s for its data, and the writes go on.
 func TestShortNotices(t *testing.T) {
 	t.Parallel()
-	start := func(t *testing.T) *cluster {
+	start := func(t *testing.T, standbys string) *cluster {
 		t.Parallel()
 		c := startCluster(t, "--replace-after", "3s", "--link-mbit", "100")
+		c.setStandbys(standbys)
 		c.startBallast(100_000).rest.Store(int64(time.Second))
 		return c
 	}
 	t.Run("one pool", func(t *testing.T) {
-		c := start(t)
-		for tag, seconds := range []time.Duration{1, 2, 5} {
-			c.poolAndCrash(tag, seconds*time.Second)
-		}
-		c.judge(nil)
+		withAndWithoutStandbys(t, func(t *testing.T, setting string) {
+			c := start(t, setting)
+			for tag, seconds := range []time.Duration{1, 2, 5} {
+				c.poolAndCrash(tag, seconds*time.Second)
+			}
+			c.judge(nil)
+		})
 	})
 	t.Run("two pools", func(t *testing.T) {
-		c := start(t)
+		c := start(t, "on")
 		for i, seconds := range []time.Duration{1, 3, 5} {
 			c.reclaim(fmt.Sprint(seconds*time.Second), fmt.Sprint("pool-", 2*i+1), fmt.Sprint("pool-", 2*i+2))
 			time.Sleep(seconds * time.Second)
@@ -214,7 +231,7 @@ func TestShortNotices(t *testing.T) {
 	// Three pools are a majority of many shards, which only the notice can save.
 	for _, notice := range []time.Duration{time.Second, 5 * time.Second} {
 		t.Run(fmt.Sprint("three pools in ", notice), func(t *testing.T) {
-			c := start(t)
+			c := start(t, "on")
 			c.reclaim(notice.String(), threePools...)
 			time.Sleep(notice)
 			c.judge(nil)

@@ -154,9 +154,11 @@ func without(ids []string, unwanted ...string) []string {
 }
 
 // voters returns the leader of a hot key, and its followers in a random order. None shares a link with a gateway.
-func (c *spread) voters() (leader string, followers []string) {
+func (c *spread) voters() (leader string, followers []string) { return c.votersOf(c.hot.anyTag) }
+
+func (c *spread) votersOf(tag func() int) (leader string, followers []string) {
 	await(c.t, "a shard with five voters", time.Minute, func() bool {
-		p := c.locate(c.hot.anyTag())
+		p := c.locate(tag())
 		leader, followers = p.Leader, without(p.Voters, p.Leader)
 		return len(followers) == 4 && !slices.ContainsFunc(c.gateways, func(g *guest) bool { return slices.Contains(p.Voters, g.host) })
 	})

@@ -25,6 +25,9 @@ func TestRestartsNeedNoOperator(t *testing.T) {
 		} else {
 			c.do(stop, third)
 		}
+		if c.writes(tag) {
+			t.Errorf("unfinished: the shard replaced a voter before its third one's %s stop", stop)
+		}
 		c.do("restart", third)
 		if stop == "power-off" {
 			// Its disk cannot be told from an old one, so the shard must wait for the two.

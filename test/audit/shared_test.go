@@ -257,17 +257,23 @@ func TestSharedKeysInWaves(t *testing.T) {
 	must(t, syscall.Kill(g.pid, syscall.SIGCONT))
 	time.Sleep(2 * time.Second)
 	c.heal()
-	c.poolAndCrash(c.hot.anyTag(), 0)
+	var tag int
+	c.votersOf(func() int { tag = c.hot.anyTag(); return tag }) // so that no gateway goes with the leader's pool
+	c.poolAndCrash(tag, 0)
 	c.reclaim("5s", "pool-3", "pool-5", "pool-6")
 	time.Sleep(5 * time.Second)
 	c.judge()
 }
 
 // Voters are paused, slowed and stranded with a gateway while their shards are in the middle of a move.
-func TestSharedKeysFaultsInMidMove(t *testing.T) {
+func TestSharedKeysFaultsInMidMove(t *testing.T) { withAndWithoutStandbys(t, faultsInMidMove) }
+
+func faultsInMidMove(t *testing.T, standbys string) {
 	const notice = 12 * time.Second
 	c := startSmallSpread(t, "--replace-after", "1s")
 	for range 4 {
+		await(t, "six spot machines", time.Minute, func() bool { return len(c.ids("spot")) == 6 })
+		c.setStandbys(standbys)
 		c.survey()
 		leader, followers := c.voters()
 		voters := append(cmd(leader), followers...)

@@ -149,7 +149,7 @@ var refused = reply{kind: '-', text: "NOTAPPLIED as expected"}
 
 func (tr *traffic) act(c *conn) {
 	tag := rand.IntN(tags)
-	switch n := rand.IntN(20); {
+	switch n := rand.IntN(21); {
 	case n < 4:
 		tr.read(c, tr.begin([]object{register, pair, token, list}[n], tag))
 	case n < 6:
@@ -164,8 +164,10 @@ func (tr *traffic) act(c *conn) {
 		tr.watch(c, tag%16) // few tags, so that transactions collide
 	case n < 19:
 		tr.rename(c, tag)
-	default:
+	case n < 20:
 		tr.expire(c, tag)
+	default:
+		tr.giveUp(c, tag, anyPatience())
 	}
 }
 
@@ -211,9 +213,7 @@ func (tr *traffic) appendAll(c *conn, tag int) {
 	replies := c.pipeline(cmd("APPEND", o.key, items[0]), cmd("APPEND", o.key, items[1]),
 		cmd("APPEND", o.key, items[2]), cmd("STRLEN", o.key))
 	for i, r := range replies {
-		if o.wrote = items[i]; o.wrote == "" && !replies[i-1].ok() {
-			o.after = "" // a doubtful write may apply after the read
-		}
+		o.wrote = items[i]
 		tr.end(o, r, func(o *op) { o.length = r.number() })
 		o.after = items[i]
 	}
@@ -344,7 +344,7 @@ func (tr *traffic) readBack(mayLose map[int]bool) findings {
 	})
 	var counts [unexpected + 1]int
 	for _, o := range tr.history {
-		if o.problem != refused.text {
+		if o.problem != refused.text && !o.impatient {
 			counts[o.outcome]++
 		}
 	}
@@ -360,7 +360,7 @@ func (tr *traffic) readBack(mayLose map[int]bool) findings {
 func (tr *traffic) between(from, to time.Duration) (p99, longest time.Duration, failed []op) {
 	var took []time.Duration
 	for _, o := range tr.history {
-		if o.call < from || o.call >= to {
+		if o.call < from || o.call >= to || o.impatient {
 			continue
 		}
 		took = append(took, o.ret-o.call)
