@@ -42,13 +42,16 @@ func (s *stage) carryAt(rate int) {
 	s.call(s.near, s.key, s.drawWrite(s.key)) // the leader may have just moved, and only a write tells the gateway
 	links, lift := s.limitLinks(rate)
 	copies := len(s.ledger(s.shard).newest().Members)
+	// The counts run on across the calls, since a member that waits for a snapshot gets the value late.
+	before, crossings := links.carried, 0
 	for _, c := range []struct {
 		write     bool
 		words     []string
 		crossings int
 	}{{true, []string{"SET", name, value}, copies}, {false, []string{"GET", name}, 1}, {true, []string{"GETDEL", name}, copies}} {
 		var result *router.Result
-		start, before := s.now, links.carried
+		start := s.now
+		crossings += c.crossings
 		s.near.process.post(func() {
 			s.near.router.Submit(router.Call{Shard: s.shard, Write: c.write, Body: command.Body(c.words), Done: func(r router.Result) { result = &r }})
 		})
@@ -65,7 +68,7 @@ func (s *stage) carryAt(rate int) {
 		if s.pass(time.Second); result.Err != nil || (c.words[0] != "SET" && !strings.Contains(string(result.Body), value)) {
 			fail("a large value failed on links that could carry it", "%s at %d bytes a second: %v", c.words[0], rate, result.Err)
 		}
-		if carried := links.carried - before; carried > c.crossings*largeValueBytes*11/10 {
+		if carried := links.carried - before; carried > crossings*largeValueBytes+largeValueBytes/2 {
 			fail("a large value was sent again", "%s at %d bytes a second took %d bytes", c.words[0], rate, carried)
 		}
 	}

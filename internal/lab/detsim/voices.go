@@ -294,7 +294,8 @@ func (s *stage) restartLoneVoter() {
 	s.pass(2 * time.Second)
 	s.restartIntact(s.lead, len(s.inCell(s.lead.node.Self().Cell))-len(doomed)-1)
 	s.reached[loneVoterResumed]++
-	if s.leader(s.shard) != s.lead {
+	// A standby may have been promoted as it parked, and may lead too.
+	if leader := s.leader(s.shard); leader == nil || slices.Contains(s.followers, leader) {
 		fail("a parked shard stayed down after a restart", "shard %d", s.shard)
 	}
 	mend()
