@@ -19,7 +19,8 @@ const (
 	// A figure stands out at lagFactor times the neighbours' median, plus the part's margin.
 	lagFactor = 2
 	// opinionFor is how long the neighbours' figures spare a machine from asking again.
-	opinionFor = 5 * time.Second
+	// Those from a shared trouble hide a machine's own for so long.
+	opinionFor = lagMemory
 	// The neighbours are asked once in askEvery at most, but askBurst times in a row after a calm.
 	// Between two of those they have askGap to measure.
 	askEvery, askBurst, askGap = 2 * time.Second, 4, 3 * lagInterval

@@ -121,8 +121,9 @@ func TestASlowMachineIsFoundSoonAfterASharedTrouble(t *testing.T) {
 				w.foundAndSettle()
 				w.startTraffic()
 				w.tell(func(s *stage) {
-					s.slowFor(2*time.Second, kind, s.running()...)
-					s.writeWhile(6*time.Second, func() bool { return true })
+					const shared, calm = 5600 * time.Millisecond, 4 * time.Second
+					s.slowFor(shared, kind, s.running()...)
+					s.writeWhile(shared+calm, func() bool { return true })
 					if s.slowFor(time.Hour, kind, s.lead); !s.writeWhile(2*time.Second, s.lead.leadsAny) || !s.lead.saysSlow() {
 						t.Errorf("it leads: %t, and says slow: %t", s.lead.leadsAny(), s.lead.saysSlow())
 					}
