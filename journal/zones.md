@@ -24,6 +24,10 @@ each shard must avoid. A wave that no placement can meet (shards of 2 MB) still 
 Without a deadline, a fourth copy goes to the best zone that can take it, and a fifth waits two minutes for a silent machine in a better one. The wait needs
 such a machine, so a fleet with two zones never waits.
 
+At first any silent machine would do. `scenarios/small/metadata-faults.yaml` with the seed 166889493 showed the price, in the second release too: one machine went with no
+notice, the last of its pool, and 8 to 14 of 75 shards sat at four copies for two minutes although its zone was well. It could not even be forgotten, since those shards still named it.
+So the wait is now only for a machine whose zone went silent with it. Asking only whether any machine there answers would end the wait when the first one returned.
+
 ## Shrinking a fleet
 
 Stopping 12 of 18 spot nodes one at a time with SIGTERM left 258 of 645 replicas on three on-demand nodes, on real processes. Each signal is a notice, two

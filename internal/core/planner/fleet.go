@@ -48,6 +48,8 @@ type machine struct {
 	cond   condition
 	// joined is when it appeared, or zero if it was here before the planner.
 	joined, ailingSince time.Duration
+	// answeringSince is when its last silence ended, or the planner first saw it.
+	answeringSince time.Duration
 	loss
 
 	// seq and heardAt belong to its last report. While synced, none has been
@@ -167,6 +169,9 @@ func (p *Planner) setMachine(m *machine, row *Machine) {
 	}
 	if !m.Doomed() {
 		m.noticed = p.agreed
+	}
+	if m.silent() && row.SilentSince == 0 {
+		m.answeringSince = p.now
 	}
 	if row.Ailing && !m.Ailing {
 		m.ailingSince = p.now

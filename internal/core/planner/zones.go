@@ -53,14 +53,24 @@ func (p *Planner) keepSpread(options []option, s *shard, others company) []optio
 }
 
 // mayAwaitZone reports whether a shard lacks only its fifth copy and has no doomed member, and a
-// silent machine could hold that without crowding a zone if it came back.
+// machine in an absent zone could hold that without crowding a zone if it came back.
 func (p *Planner) mayAwaitZone(s *shard, others company) bool {
 	if s.safe < cluster.ReplicationFactor-1 || s.deadline != 0 || p.now-s.shortSince >= zoneWait {
 		return false
 	}
-	absent := func(m *machine) bool { return m.silent() && !m.Doomed() && !m.Draining && !m.Fenced && !m.Gone }
 	return slices.ContainsFunc(p.groups, func(g *group) bool {
-		return !others.crowds(g.site) && !others.hasPool(g.pool) && slices.ContainsFunc(g.machines, absent)
+		return !others.crowds(g.site) && !others.hasPool(g.pool) && slices.ContainsFunc(g.machines, p.absentWithItsZone)
+	})
+}
+
+// absentWithItsZone reports whether a machine is silent, and none in its zone has answered all that
+// time. One that goes silent among neighbours that do is most likely reclaimed, and not worth a wait.
+func (p *Planner) absentWithItsZone(m *machine) bool {
+	if !m.silent() || m.Doomed() || m.Draining || m.Fenced || m.Gone {
+		return false
+	}
+	return !slices.ContainsFunc(p.machines, func(n *machine) bool {
+		return n.group.zone == m.group.zone && !n.silent() && n.answeringSince < m.SilentSince
 	})
 }
 

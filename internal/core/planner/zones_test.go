@@ -153,3 +153,22 @@ func TestNoMachineOfAPoolLevelsWhileShardsWaitToBeMendedThere(t *testing.T) {
 	}
 	atMost(t, "replicas moved to the pool for each shard mended", moved/float64(crowded), 1.2)
 }
+
+func TestFifthCopyDoesNotWaitForADeadMachineInAZoneThatAnswers(t *testing.T) {
+	t.Parallel()
+	// Without pool 0, only a third pool in zone 2 is left for the shards that lack one there.
+	m := newModel(t, dozen.with(func(l *layout) { l.pools = []int{1, 2, 2, 2, 0, 2, 0, 0, 2} }))
+	m.settle(time.Hour)
+	m.reclaim(0, m.pool(0)...)
+	m.run(20 * time.Second)
+	atMost(t, "shards without five copies", m.count(func(s *replicaSet) bool { return m.safe(s) != cluster.ReplicationFactor }), 0)
+}
+
+func TestFifthCopyWaitsForTheRestOfAZoneThatReturns(t *testing.T) {
+	t.Parallel()
+	m, zone := loseZone(t)
+	m.run(20 * time.Second)
+	m.restart(zone[0])
+	m.run(30 * time.Second)
+	atMost(t, "crowded shards", m.crowded(), 0)
+}
