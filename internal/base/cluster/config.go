@@ -13,6 +13,10 @@ const (
 	SavePools = 3
 	// MaxMembers bounds a shard's voters and learners together.
 	MaxMembers = 12
+	// StandbyFill is the share of its space up to which a machine takes standbys.
+	StandbyFill = 0.75
+	// SpreadCeiling is the multiple of its cell's mean up to which a machine takes standbys, or voters for the sake of spread.
+	SpreadCeiling = 2.0
 )
 
 // Role says in which halves of a configuration a member votes.
@@ -83,9 +87,6 @@ func (c *Config) find(match func(Member) bool) *Member {
 	}
 	return nil
 }
-
-// StandbyFill is the share of its space up to which a machine takes standbys.
-const StandbyFill = 0.75
 
 // Standby returns the position of the standby, or -1.
 func (c *Config) Standby() int {

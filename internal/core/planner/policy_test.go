@@ -330,7 +330,7 @@ func TestStorms(t *testing.T) {
 			t.Parallel()
 			m := storm(t, seed, standbys)
 			if standbys {
-				atMost(t, "shards without a standby", m.withoutStandby(), 0)
+				atMost(t, "shards without a standby that some machine should take", m.deniedStandby(), 0)
 			}
 			m.checkWhole(t)
 			atMost(t, "share on demand", m.onDemandShare(), 0.03)

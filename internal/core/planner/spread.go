@@ -8,7 +8,7 @@ const (
 	maxTogether = cluster.ReplicationFactor / 2
 	// spreadCeiling is the most that a machine holds, against the cell's mean, for
 	// the sake of spread. Past that the fleet does not allow it.
-	spreadCeiling = 2.0
+	spreadCeiling = cluster.SpreadCeiling
 )
 
 // label stands for the name of a pool, zone or family. Zero is no name.

@@ -15,10 +15,20 @@ var benchFleet = layout{pools: []int{6, 3, 3, 2, 2, 2, 2, 2, 2}, onDemand: 5, sh
 func withStandbys(l *layout) { l.standbys = true }
 
 // withoutStandby counts the shards that have no built standby on a machine that is staying.
-func (m *model) withoutStandby() int {
+func (m *model) withoutStandby() int { return m.count(m.lacksStandby) }
+
+func (m *model) lacksStandby(s *replicaSet) bool {
+	i := s.config.Standby()
+	return i < 0 || !m.holders(s).Has(i) || !m.byID[s.config.Members[i].Node].staying()
+}
+
+// deniedStandby counts the shards without one, but for those whose sixth pools have only machines at the ceiling.
+func (m *model) deniedStandby() int {
 	return m.count(func(s *replicaSet) bool {
-		i := s.config.Standby()
-		return i < 0 || !m.holders(s).Has(i) || !m.byID[s.config.Members[i].Node].staying()
+		return m.lacksStandby(s) && slices.ContainsFunc(m.survivors(), func(h *host) bool {
+			sharesPool := func(v cluster.Member) bool { return !v.Standby && v.Pool == h.Pool }
+			return !h.OnDemand && !slices.ContainsFunc(s.config.Members, sharesPool) && m.planner.belowCeiling(m.planner.byID[h.ID])
+		})
 	})
 }
 

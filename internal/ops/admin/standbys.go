@@ -43,10 +43,26 @@ func outlookOf(cell *wire.CellStatus) StandbyOutlook {
 		return StandbyOutlook{StandbysOn: true, StandbysNote: fmt.Sprintf("they need %d spot pools, and %d have machines that are staying", standbyPools, len(pools))}
 	}
 	outlook := StandbyOutlook{StandbysOn: true, StandbysWanted: cell.Shards.Total}
-	if crowded && cell.Shards.Standbys < cell.Shards.Total {
+	switch {
+	case cell.Shards.Standbys == cell.Shards.Total:
+	case crowded:
 		outlook.StandbysNote = fmt.Sprintf("some machines have no room, since they take standbys only up to %.0f%% of their space", 100*cluster.StandbyFill)
+	case lopsided(cell.Machines):
+		outlook.StandbysNote = fmt.Sprintf("some pools are too small, since a machine takes standbys only up to %g times the mean", cluster.SpreadCeiling)
 	}
 	return outlook
+}
+
+// lopsided reports whether a spot machine has reached the ceiling, in replicas or in bytes. The planner goes by a sum of both.
+func lopsided(machines []wire.MachineStatus) bool {
+	var count, replicas, bytes, mostReplicas, mostBytes float64
+	for i := range machines {
+		if m := &machines[i]; stayingSpot(m) {
+			count, replicas, bytes = count+1, replicas+float64(m.Replicas), bytes+float64(m.Bytes)
+			mostReplicas, mostBytes = max(mostReplicas, float64(m.Replicas)), max(mostBytes, float64(m.Bytes))
+		}
+	}
+	return count*max(mostReplicas/max(replicas, 1), mostBytes/max(bytes, 1)) >= cluster.SpreadCeiling
 }
 
 // mergeOutlooks keeps the first cell's note, and names that cell unless all say the same.

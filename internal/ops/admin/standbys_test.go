@@ -33,6 +33,7 @@ func TestStatusSaysWhyStandbysAreMissing(t *testing.T) {
 		"a pool is going": {func(c *wire.CellStatus) { c.Machines[0].Deadline = 1 }, true, 0, "need 6 spot pools, and 5 have"},
 		"on-demand":       {func(c *wire.CellStatus) { c.Machines[0].OnDemand = true }, true, 0, "need 6 spot pools, and 5 have"},
 		"no room":         {func(c *wire.CellStatus) { c.Machines[0].Room = 40 }, true, 10, "only up to 75% of their space"},
+		"a small pool":    {func(c *wire.CellStatus) { c.Machines[0].Replicas = 30 }, true, 10, "some pools are too small"},
 		"no more needed":  {func(c *wire.CellStatus) { c.Machines[0].Room, c.Shards.Standbys = 40, 10 }, true, 10, "ready.\n"},
 		"an old one, gone": {func(c *wire.CellStatus) {
 			c.Machines = append(c.Machines, wire.MachineStatus{Machine: cluster.Machine{Gone: true}, Silent: true})
