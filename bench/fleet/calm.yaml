@@ -16,6 +16,7 @@ fleet:
   cpus: 1
 links: {node_mbit: 1000}
 data: {replicas_per_node: 500, mb_per_node: 1800}
-traffic: {rate: 7200}
+# Large cold values load the quickest.
+traffic: {rate: 7200, archive_bytes: 65536}
 duration: 60s
 limits: {client_errors: 0, healthy_at_end: true, majority_kept: true}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
@@ -69,6 +70,9 @@ func (p *Planner) assess(s *shard) {
 	}
 	if standby >= 0 {
 		p.assessStandby(s, standby)
+	}
+	if s.order.action == wire.AddReplica && s.order.standby {
+		s.source = s.sourceFor(s.order.to)
 	}
 	s.copyset = s.copysetOf(s.staying)
 }

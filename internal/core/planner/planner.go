@@ -95,7 +95,7 @@ func New(spec cluster.Spec, cell cluster.CellID, self cluster.NodeID, rnd *rand.
 	p.routes.epoch = rnd.Uint64() | 1
 	p.repairs.line = btree.NewBTreeGOptions(ticket.before, btree.Options{NoLocks: true})
 	p.repairs.backlogBy = map[fullZones]int64{}
-	p.rebuild.placed = map[uint64]*machine{}
+	p.rebuild.placed, p.rebuild.sending = map[uint64]*machine{}, map[cluster.NodeID]int{}
 	ids := spec.ShardsIn(cell)
 	p.shards = make([]shard, len(ids))
 	for i, id := range ids {

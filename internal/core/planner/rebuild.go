@@ -18,6 +18,8 @@ const (
 	longestWait = 10 * time.Minute
 	// standbyRest is the pause after a standby was refused, or outrun by the shard's writers.
 	standbyRest = time.Minute
+	// standbyWindow is how many standbys a machine is to send, or to receive, at a time. That keeps it busy between orders.
+	standbyWindow = 3
 	// A machine takes standbys up to standbyFill of its space, and gives them up above routineFill,
 	// both with room for the cell's largest shard counted in. So no voter ever lacks room for their sake.
 	standbyFill = cluster.StandbyFill
@@ -29,6 +31,8 @@ type rebuild struct {
 	awaited []*machine
 	// placed has the machine that each copyset's standbys go to, so that promotions make few new copysets.
 	placed map[uint64]*machine
+	// sending counts the standbys that are being built from each machine.
+	sending map[cluster.NodeID]int
 	// largest is the bytes of the largest shard.
 	largest int64
 }
@@ -81,7 +85,7 @@ func (p *Planner) tendStandby(s *shard) bool {
 	}
 	if to != nil {
 		p.balancer.wanted[0].standbys = true
-		if p.mayOrder() && p.ready(to) && to.queued(cluster.ReplicationFactor).copies < minWindow && !p.wantedForVoters(to) {
+		if p.mayOrder() && p.ready(to) && p.windowsOpen(s, to) && !p.wantedForVoters(to) {
 			p.rebuild.placed[s.copyset] = to
 			p.startStandby(s, to)
 			return true
@@ -95,6 +99,33 @@ func (p *Planner) tendStandby(s *shard) bool {
 		p.send(s, order{action: wire.DropLearner, replica: s.config.Members[first(old)].ID, standby: true})
 	}
 	return true
+}
+
+// windowsOpen reports whether both ends have room for one more standby. After a wave a few machines of one zone
+// are the only sources, and a destination that queued behind one of them would leave the others idle.
+func (p *Planner) windowsOpen(s *shard, to *machine) bool {
+	source := s.sourceFor(to)
+	return to.queued(cluster.ReplicationFactor).copies < standbyWindow && (source == nil || p.rebuild.sending[source.ID] < standbyWindow)
+}
+
+func (r *rebuild) countSending(source cluster.NodeID, change int) {
+	r.sending[source] += change
+	if r.sending[source] == 0 {
+		delete(r.sending, source)
+	}
+}
+
+// sourceFor returns the voter that a machine would fetch from, if that is the only one in its zone, or nil.
+func (s *shard) sourceFor(to *machine) (source *machine) {
+	for i, m := range s.nodes {
+		if s.votes(i) && s.caughtUp(i) && m.group.zone == to.group.zone {
+			if source != nil {
+				return nil
+			}
+			source = m
+		}
+	}
+	return source
 }
 
 func (p *Planner) startStandby(s *shard, to *machine) {

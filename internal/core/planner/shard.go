@@ -152,6 +152,9 @@ func (p *Planner) book(s *shard, sign int) {
 		}
 		expect(m, s.order.safe)
 	}
+	if s.source != nil {
+		p.rebuild.countSending(s.source.ID, sign)
+	}
 	leader := s.leader
 	if s.order.action == wire.MoveLeader {
 		leader = s.order.to

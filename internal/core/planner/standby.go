@@ -20,6 +20,8 @@ type standbyNeeds struct {
 	// called is one that is to be promoted, in the place of the voter relieved, if that is not zero.
 	called   cluster.MemberSet
 	relieved cluster.ReplicaID
+	// source is the machine that a standby is being built from, as far as the planner can foresee.
+	source *machine
 	// hasty says that the shard is in too much danger for the promotion to wait its turn.
 	hasty bool
 }
@@ -79,7 +81,7 @@ func (p *Planner) assessStandby(s *shard, i int) {
 	default:
 		s.standby = only(i)
 		if s.behind.Has(i) && m.cond == fit {
-			s.copying[i] = cluster.ReplicationFactor
+			s.copying[i], s.source = cluster.ReplicationFactor, s.sourceFor(m)
 		}
 	}
 }

@@ -224,3 +224,31 @@ func TestPromotionsMakeFewNewReplicaSets(t *testing.T) {
 	}
 	atMost(t, "growth in the majorities that could be lost", float64(len(m.triples()))/float64(before), 1.6)
 }
+
+func TestARebuildKeepsEverySourceBusy(t *testing.T) {
+	t.Parallel()
+	m := settled(t, benchFleet)
+	m.reclaim(30*time.Second, m.pool(0)...)
+	m.run(time.Minute)
+	m.join(0, 6)
+	m.run(5 * time.Second)
+	var most, idle, steps int
+	for ; m.withoutStandby() > m.layout.shards/2; steps++ {
+		m.run(time.Second)
+		asked := map[cluster.NodeID]int{}
+		for _, s := range m.sets {
+			for _, r := range s.config.Members {
+				if h := m.byID[r.Node]; len(s.empty) > 0 && r.Role == cluster.Voter && h.Zone == "zone0" {
+					asked[h.ID]++
+				}
+			}
+		}
+		for _, h := range m.pool(3, 6) { // the zone's survivors
+			if most = max(most, asked[h.ID]); asked[h.ID] == 0 {
+				idle++
+			}
+		}
+	}
+	atMost(t, "standbys asked of one source at a time", most, standbyWindow)
+	atMost(t, "share of the time that a source is idle", float64(idle)/float64(4*steps), 0.2)
+}
