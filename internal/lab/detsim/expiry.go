@@ -143,6 +143,7 @@ func (s *stage) slewLeaderClock() {
 // each other, perhaps across a restart. A key must neither expire early nor outstay its
 // time by more than they were down, since it may be a lock.
 func (s *stage) cutOffFastVoters() {
+	s.awaitTrueTime() // an earlier story's clocks may have just been put right, and those cut off would never hear of it
 	write, ok := s.useSessionKey(15 * time.Second)
 	lead := s.leader(s.shard)
 	voters := slices.DeleteFunc(s.voters(s.shard), func(m *machine) bool { return m == lead })
@@ -173,6 +174,17 @@ func (s *stage) cutOffFastVoters() {
 		if last.reply != null {
 			fail("time stood still without a majority of clocks", "%v", last)
 		}
+	}
+}
+
+func (w *world) awaitTrueTime() {
+	if !w.await(20*time.Second, func() bool {
+		return !slices.ContainsFunc(w.running(), func(m *machine) bool {
+			seen, ok := ask[*wire.Inspection](w, m, &wire.Inspect{})
+			return !ok || seen.Time.Sub(epoch.Add(w.now)).Abs() > time.Second
+		})
+	}) {
+		fail("the agreed time stays wrong after the clocks were put right", "")
 	}
 }
 
