@@ -42,7 +42,7 @@ var scriptedMutants = []struct {
 	{"a leader hands over before its new voters hold the log", story("standby_that_falls_behind_as_it_replaces_the_leader", "follower [1 "),
 		edit{"core/replica/transfer.go", "if l.awaitsNewVoters() {", "if false {"}},
 	{"a full standby stops growth", story("standby_on_a_full_machine", "refused, full"), edit{"core/replica/space.go", " && !l.config().Member(f.id).Standby", ""}},
-	{"a standby that is outrun stays", story("standby_that_is_outrun", "6:learner:standby"), edit{"core/replica/catchup.go", "f.outrun = true", ""}},
+	{"a standby that is outrun stays", story("standby_that_is_outrun", "6:learner:standby"), edit{"core/replica/reconfigure.go", "f.outrun || ", ""}},
 
 	// Who may attest.
 	{"a doubtful voter attests", staleIn("read_at_an_old_disk"), edit{pollsFile, "r.doubt != 0 || ", ""}},
