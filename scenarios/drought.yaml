@@ -1,4 +1,4 @@
-description: Disks are 60% full of voters and 72% with standbys, a quarter of the fleet goes, and replacements are eight minutes away.
+description: Disks are 60% full before any standby, a quarter of the fleet goes, and replacements are eight minutes away.
 extends: [wave.yaml]
 data: {disk_full: 0.6}
 replacements: {after: 8m}
