@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -45,7 +47,7 @@ func (r *Replica) detour(q *request) cluster.NodeID {
 	if leader := r.liveLeader(); leader != 0 && (leader == q.Suspect || q.Trail.Len() > 0) {
 		return leader
 	}
-	if r.election.lead != 0 || r.now()-r.election.since < 2*holdFor || q.Trail.Len() > 0 {
+	if r.withoutLeaderFor() < 2*holdFor || q.Trail.Len() > 0 {
 		return 0
 	}
 	var heard cluster.MemberSet
@@ -61,6 +63,18 @@ func (r *Replica) detour(q *request) cluster.NodeID {
 		return 0
 	}
 	return others[r.host.Rand.IntN(len(others))]
+}
+
+// withoutLeaderFor returns how long the replica has had no leader that it could ask. Entries
+// that come by relay name one again and again, though its machine is silent to this one.
+func (r *Replica) withoutLeaderFor() time.Duration {
+	if r.election.lead == 0 {
+		return r.now() - r.election.since
+	}
+	if p := r.host.Roster.Get(r.nodeOf(r.election.lead)); p != nil && p.Silent() {
+		return r.now() - p.SilentSince
+	}
+	return 0
 }
 
 // answerInquiry is for a request that this node does not hold. The inquiry follows it to a leader.

@@ -118,6 +118,41 @@ func TestAPartialPartitionCostsNoRequest(t *testing.T) {
 	}
 }
 
+// Each entry that a relay brings names a leader, which the voter still cannot ask.
+func TestAVoterThatHearsItsLeaderOnlyByRelayFindsAWayRound(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		s.rest()
+		var relayed *host
+		release := s.ensnare(func(_, to *host, f *wire.Frame) bool {
+			if slices.ContainsFunc(f.Shard, func(m wire.ShardMessage) bool { return m.Shard == s.shard && m.Via != 0 }) &&
+				slices.Contains(hostsOf(s.followers), to) {
+				relayed = to
+			}
+			return false
+		})
+		if !s.await(5*time.Second, func() bool { return s.write(s.near) && relayed != nil }) {
+			fail("no voter gets its entries by relay", "")
+		}
+		release(true)
+		writing := true
+		var keepWriting func()
+		keepWriting = func() {
+			if writing {
+				s.start(s.far, s.drawWrite(s.key))
+				s.after(50*time.Millisecond, keepWriting)
+			}
+		}
+		keepWriting()
+		others := slices.DeleteFunc(hostsOf(s.voters(s.shard)), func(h *host) bool { return h == relayed })
+		s.serveDespite([]*cut{
+			{inside: []*host{&s.near.host}, outside: others, out: true},
+			{inside: []*host{&s.lead.host}, outside: []*host{relayed}, out: true},
+		}, 5*time.Second)
+		writing = false
+	})
+}
+
 func TestAGatewayThatNeverHeardThePlannerFindsEveryShard(t *testing.T) {
 	t.Parallel()
 	onStage(t, func(s *stage, planner *machine) {
