@@ -39,6 +39,11 @@ func (s *stage) carryAt(rate int) {
 		return term, s.ledger(s.shard).newest().Version
 	}
 	term, version := place()
+	// The planner may move the shard or its leader, which may cost another crossing.
+	moved := func() bool {
+		t, v := place()
+		return t != term || v != version
+	}
 	s.call(s.near, s.key, s.drawWrite(s.key)) // the leader may have just moved, and only a write tells the gateway
 	links, lift := s.limitLinks(rate)
 	copies := len(s.ledger(s.shard).newest().Members)
@@ -61,12 +66,15 @@ func (s *stage) carryAt(rate int) {
 				fail("a large value made a machine look dead", "%s at %d bytes a second", c.words[0], rate)
 			}
 		}
-		if t, v := place(); t != term || v != version {
-			break // the planner has moved the shard, which may cost another crossing
+		if moved() {
+			break
 		}
 		s.reachedIf(s.now-start > time.Second, largeValueCarried)
 		if s.pass(time.Second); result.Err != nil || (c.words[0] != "SET" && !strings.Contains(string(result.Body), value)) {
 			fail("a large value failed on links that could carry it", "%s at %d bytes a second: %v", c.words[0], rate, result.Err)
+		}
+		if moved() { // while the value was still on its way to the last member
+			break
 		}
 		if carried := links.carried - before; carried > crossings*largeValueBytes+largeValueBytes/2 {
 			fail("a large value was sent again", "%s at %d bytes a second took %d bytes", c.words[0], rate, carried)

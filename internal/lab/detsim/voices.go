@@ -304,6 +304,7 @@ func (s *stage) restartLoneVoter() {
 // parkOnDyingMachine leaves two voters, and loses one of them when it has just shown that it is alive.
 func (s *stage) parkOnDyingMachine() {
 	s.rest()
+	s.call(s.far, s.key, s.key.read()) // settles any write that an earlier story left unknown, which a parked shard cannot
 	s.holdCopies()
 	dying, doomed := s.followers[0], s.withStandby(s.followers[1:])
 	for _, m := range doomed {
