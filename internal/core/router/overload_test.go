@@ -107,3 +107,21 @@ func TestTheLeaderGetsHalfOfAReadsHold(t *testing.T) {
 		e.want(t, nil, DefaultHold/2+10*ms)
 	}
 }
+
+func TestManySlowPollsMeanQueuesButEitherAloneDoesNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		typical       time.Duration
+		reads, polled int
+	}{
+		"a burst":    {ms, 2000, 2000},
+		"a long way": {5 * ms, 100, 100},
+		"queues":     {5 * ms, 2000, 128},
+	} {
+		w := pollWorld(t)
+		w.router.polls.typical.Observe(c.typical)
+		w.offer(false, c.reads, 10*ms)
+		if polled := c.reads - int(w.router.Counts().Unpolled); polled != c.polled {
+			t.Errorf("%s: %d of %d reads were polled, want %d", name, polled, c.reads, c.polled)
+		}
+	}
+}

@@ -23,8 +23,8 @@ const (
 	pollTries, giveUpFactor = 3, 10
 	// No try takes more than one part in triesPerHold of the hold, which leaves the leader half of it.
 	triesPerHold = 2 * pollTries
-	// The nodes count as saturated while the median poll takes saturatedPoll. Only
-	// saturatedPolls are then in flight at once, which keep that median up to date.
+	// While the median poll takes saturatedPoll or more, only saturatedPolls are in flight at once, which keep
+	// that median up to date. Each halving of it allows four times as many: 128 at 5 ms, and 3,200 at 1 ms.
 	saturatedPoll  = 20 * time.Millisecond
 	saturatedPolls = 8
 	// leaderOnlyFor is how long a shard is read at its leader after a reply too large for a poll.
@@ -49,13 +49,15 @@ type polls struct {
 	zones   zones
 }
 
-// crowded reports whether the nodes are saturated, and have enough polls already.
+// crowded reports whether the nodes have enough polls already. Slow polls alone may mean a long way or
+// a cold disk, and many alone a burst. Both together mean queues, in which a leader's reads share their rounds.
 func (p *polls) crowded() bool {
 	inFlight := 0
 	for i := range p.waiting {
 		inFlight += p.waiting[i].len
 	}
-	return inFlight >= saturatedPolls && p.typical.Value() >= saturatedPoll
+	saturation := min(float64(p.typical.Value())/float64(saturatedPoll), 1)
+	return float64(inFlight)*saturation*saturation >= saturatedPolls
 }
 
 // startPoll makes the first try at a read, or reports that it must go to the leader.
