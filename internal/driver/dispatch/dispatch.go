@@ -54,7 +54,9 @@ type Dispatcher struct {
 	stopped chan struct{} // closed once every call has been told
 	loop    *loop.Loop[router.Call]
 	reach   reachWatch
-	router  *router.Router // belongs to the loop
+	// These belong to the loop.
+	router *router.Router
+	sender sender
 }
 
 // Dial waits until a seed has described the cluster, or ctx ends.
@@ -74,9 +76,10 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 	if d.network, err = transport.New(network, d.loop.Deliver); err != nil {
 		return nil, err
 	}
+	d.sender.network = d.network
 	d.router = router.New(router.Options{
 		Session: cluster.NodeID(rand.Uint64() | 1), Seeds: options.Seeds, Hold: options.Hold, WriteHold: options.WriteHold, Zone: cluster.ZoneID(options.Zone),
-	}, d.network, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	}, &d.sender, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	go d.run()
 	if err := d.awaitSpec(ctx); err != nil {
 		d.Close()
@@ -149,6 +152,7 @@ func (d *Dispatcher) run() {
 
 func (d *Dispatcher) step(now time.Time, mail *loop.Mail[router.Call]) time.Time {
 	d.router.Advance(cluster.Now{Mono: now.Sub(d.started), Wall: cluster.Millis(now.UnixMilli())})
+	d.sender.beginStep(len(mail.Calls))
 	for _, f := range mail.Frames {
 		d.router.Receive(f)
 	}

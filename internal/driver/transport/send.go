@@ -56,7 +56,7 @@ func borrow() *[]byte {
 
 // send never blocks. It writes the frame itself if that is quick, and otherwise leaves it
 // to the connection's one writing goroutine.
-func (c *conn) send(f *wire.Frame, shared *room, own *link) {
+func (c *conn) send(f *wire.Frame, shared *room, own *link, handOff bool) {
 	c.used.Store(true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -80,6 +80,8 @@ func (c *conn) send(f *wire.Frame, shared *room, own *link) {
 	c.account(shared)
 	if c.busyFor = max(c.busyFor-1, 0); len(f.Shard)+len(f.Requests)+len(f.Replies) >= busyItems {
 		c.busyFor = busyFrames
+	} else if handOff {
+		c.busyFor = max(c.busyFor, 1)
 	}
 	c.startWriting(shared)
 }

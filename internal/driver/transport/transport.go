@@ -104,20 +104,25 @@ func (t *Transport) Addr() net.Addr { return t.listener.Addr() }
 
 // Send queues a frame and never blocks. It drops the frame if the peer's queue
 // is full, or if there is neither a connection nor an address.
-func (t *Transport) Send(to cluster.Contact, f *wire.Frame) {
+func (t *Transport) Send(to cluster.Contact, f *wire.Frame) { t.send(to, f, false) }
+
+// HandOff is Send for a busy caller: another goroutine encrypts and writes the frame.
+func (t *Transport) HandOff(to cluster.Contact, f *wire.Frame) { t.send(to, f, true) }
+
+func (t *Transport) send(to cluster.Contact, f *wire.Frame, handOff bool) {
 	if to.ID != 0 {
-		t.sendTo(to, f)
+		t.sendTo(to, f, handOff)
 		return
 	}
 	for _, addr := range t.seedAddrs(to.Addr) {
-		t.sendTo(cluster.Contact{Addr: addr}, f)
+		t.sendTo(cluster.Contact{Addr: addr}, f, handOff)
 	}
 }
 
-func (t *Transport) sendTo(to cluster.Contact, f *wire.Frame) {
+func (t *Transport) sendTo(to cluster.Contact, f *wire.Frame, handOff bool) {
 	if c := t.route(to); c != nil {
 		c.countsLeft.Store(countsAfterUse)
-		if c.send(f, &t.sending, t.link); to.Addr != "" && c.seemsStuck() {
+		if c.send(f, &t.sending, t.link, handOff); to.Addr != "" && c.seemsStuck() {
 			go t.bypass(c, to)
 		}
 	}
