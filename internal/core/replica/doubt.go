@@ -167,10 +167,12 @@ func (h *Host) Doubtful() bool {
 	return slices.ContainsFunc(h.ordered, func(r *Replica) bool { return r.doubt != 0 && r.doubt&blankBit == 0 })
 }
 
-// Needed reports whether some shard would have no majority without this process.
+// Needed reports whether some shard would have no majority without this process. A configuration
+// in the log counts too: it may have committed, and only a majority of it could say so.
 func (h *Host) Needed() bool {
 	return slices.ContainsFunc(h.ordered, func(r *Replica) bool {
-		c := &r.state.Config
-		return r.doubt == 0 && !c.Quorum(c.Select(func(m *cluster.Member) bool { return m.ID != r.ID() && !h.Roster.Lost(m.Node) }))
+		return r.doubt == 0 && slices.ContainsFunc(append(r.laterConfigs(), r.state.Config), func(c cluster.Config) bool {
+			return !c.Quorum(c.Select(func(m *cluster.Member) bool { return m.ID != r.ID() && !h.Roster.Lost(m.Node) }))
+		})
 	})
 }

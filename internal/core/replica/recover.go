@@ -15,19 +15,23 @@ const recoveryLeap = 1 << 20
 
 // Facts returns what an operator's recovery needs to know of the replica.
 func (r *Replica) Facts() wire.ReplicaFacts {
-	facts := wire.ReplicaFacts{
+	return wire.ReplicaFacts{
 		Shard: r.shard, Replica: r.ID(), Term: r.Term(), LastTerm: r.log.lastTerm(), LastIndex: r.log.last(), Config: r.state.Config,
 		Doubtful: r.doubt != 0, Damaged: r.doubt&blankBit != 0, HasLeader: r.leader != nil && r.leader.ready(),
-		OldDisk: r.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(),
+		OldDisk: r.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(), Later: r.laterConfigs(),
 	}
+}
+
+// laterConfigs returns the configurations in the log that are not applied yet.
+func (r *Replica) laterConfigs() (configs []cluster.Config) {
 	for _, e := range r.log.after(r.Applied()) {
 		if entry.IsConfig(e) {
 			if later, err := entry.ReadConfig(e); err == nil {
-				facts.Later = append(facts.Later, later)
+				configs = append(configs, later)
 			}
 		}
 	}
-	return facts
+	return configs
 }
 
 // ErrRebuilding means that a rebuild has begun and is not durable yet.

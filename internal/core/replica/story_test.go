@@ -156,6 +156,8 @@ func (w *world) doMachine(verb string, m *machine) {
 		u := h.Usage()
 		w.say("%s: requests wait: %t, log within its limit: %t, log in the spool: %t, spool was read: %t",
 			m.Addr, u.Waiting+u.Unsaved > 0, u.Log <= w.memory.Log, u.Spilled > 0, m.spoolReads > 0)
+	case "needed":
+		w.say("%s would outbid a twin: %t", m.Addr, h.Needed())
 	case "remembered":
 		w.say("%s remembers replies: %t", m.Addr, h.Usage().Remembered > 0)
 	case "jobs":
