@@ -38,11 +38,7 @@ func (w *world) awaitHealth(phase string, limit time.Duration) {
 	supplied := w.now
 	if !w.await(limit, func() bool {
 		w.pass(100 * time.Millisecond)
-		for _, m := range w.running() {
-			if m.node.Self().Draining {
-				w.operator.send(m, &wire.Drain{Cancel: true})
-			}
-		}
+		w.cancelDrains()
 		if w.spec.Cells > 1 && w.now > supplied+10*time.Second {
 			w.supplyMissingPools()
 			supplied = w.now
@@ -55,6 +51,15 @@ func (w *world) awaitHealth(phase string, limit time.Duration) {
 		fail(phase+": "+p.kind, "still so after %v: %s\nthe planner's view: %s", limit, p.detail, w.reportedProblem().detail)
 	}
 	w.note("healthy", "%s", phase)
+}
+
+// cancelDrains is repeated while a cluster heals, since the order to drain may itself arrive seconds late.
+func (w *world) cancelDrains() {
+	for _, m := range w.running() {
+		if m.node.Self().Draining {
+			w.operator.send(m, &wire.Drain{Cancel: true})
+		}
+	}
 }
 
 func (w *world) inCell(cell cluster.CellID) []*machine {

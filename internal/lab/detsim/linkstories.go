@@ -81,6 +81,7 @@ func (s *stage) carryAt(rate int) {
 		}
 	}
 	lift()
+	s.deleteAll([]*key{{name: name, shard: s.shard}}) // if it was left, no later story's small disks would have room
 	s.traffic.resting = false
 }
 

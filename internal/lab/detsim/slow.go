@@ -128,7 +128,8 @@ func (s *stage) slowLeader() {
 		return
 	}
 	s.slowFor(time.Hour, kind, s.lead)
-	if !s.writeWhile(2*time.Second, s.lead.leadsAny) {
+	// The planner may have moved its leaders a moment before it finds that it is slow.
+	if !s.writeWhile(2*time.Second, func() bool { return s.lead.leadsAny() || !s.lead.saysSlow() }) {
 		fail("a slow machine kept its leaders", "%s: %s", s.lead.name, kind)
 	}
 	s.reached[slowLeaderLeft]++

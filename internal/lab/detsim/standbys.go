@@ -102,6 +102,7 @@ func (w *world) awaitStandbys() {
 	var p problem
 	if !w.await(standbyTime, func() bool {
 		if p = w.standbyProblem(); p.kind != "" {
+			w.cancelDrains()
 			w.pass(100 * time.Millisecond)
 		}
 		return p.kind == ""
@@ -153,8 +154,15 @@ func (w *world) votesInPool(shard cluster.ShardID, pool cluster.PoolID) bool {
 }
 
 // hasRoomForStandby reports whether a shard's cell has a spot machine in a pool without any of its voters.
+// One that holds twice the mean takes no standby.
 func (w *world) hasRoomForStandby(shard cluster.ShardID) bool {
-	return slices.ContainsFunc(w.inCell(w.spec.CellOf(shard)), func(m *machine) bool { return !m.facts.OnDemand && !w.votesInPool(shard, m.facts.Pool) })
+	spot, replicas := slices.DeleteFunc(w.inCell(w.spec.CellOf(shard)), func(m *machine) bool { return m.facts.OnDemand }), 0
+	for _, m := range spot {
+		replicas += len(m.replicas)
+	}
+	return slices.ContainsFunc(spot, func(m *machine) bool {
+		return !w.votesInPool(shard, m.facts.Pool) && len(m.replicas)*len(spot) < 2*replicas
+	})
 }
 
 // promoteLaggard has the standby called up, by an order or a deadline, while it and two voters get
