@@ -209,7 +209,7 @@ func (r *Roster) between(least, most time.Duration) time.Duration {
 func (r *Roster) Lag() wire.Lag {
 	l := &r.lag
 	// The neighbours' counts may be an interval old, so it leaves out its latest.
-	sent, lost := l.packets[:max(len(l.packets)-1, 0)].total()
+	sent, lost := l.packets[:max(len(l.packets)-1, 0)].ownFault()
 	if l.packets.lossyIntervals() < ownRank {
 		lost = 0 // a single burst
 	}
@@ -225,7 +225,7 @@ func (r *Roster) Lag() wire.Lag {
 func (r *Roster) lagFor(asker cluster.NodeID) wire.Lag {
 	l := &r.lag
 	lag := wire.Lag{Rate: l.rate}
-	lag.Sent, lag.Lost = l.packets.sinceFirstLoss().total()
+	lag.Sent, lag.Lost = l.packets.sinceFirstLoss().apartFrom(asker)
 	// Even an idle machine has round trips from its last watch.
 	trips := r.tripsSince(r.now-watchInterval-lagInterval/2, asker)
 	lag.Network = nthLongest(trips, len(trips)/4+1)

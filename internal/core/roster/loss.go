@@ -23,10 +23,12 @@ const (
 type packets []packetCount
 
 type packetCount struct {
-	at   time.Duration
-	sent int64
-	// lossy is the connections that lost any.
-	lossy []wire.Packets
+	at    time.Duration
+	links []wire.Packets
+}
+
+func (c packetCount) lossy() bool {
+	return slices.ContainsFunc(c.links, func(link wire.Packets) bool { return link.Lost > 0 })
 }
 
 // CountPackets calls count at the end of each interval, for what each connection has carried since.
@@ -35,36 +37,47 @@ func (r *Roster) CountPackets(count func() []wire.Packets) {
 	if r.now < l.until {
 		return
 	}
-	c := packetCount{at: r.now}
-	for _, link := range count() {
-		if c.sent += link.Sent; link.Lost > 0 {
-			c.lossy = append(c.lossy, link)
-		}
-	}
-	l.packets = append(slices.DeleteFunc(l.packets, func(c packetCount) bool { return r.now-c.at >= lossWindow }), c)
+	l.packets = slices.DeleteFunc(l.packets, func(c packetCount) bool { return r.now-c.at >= lossWindow })
+	l.packets = append(l.packets, packetCount{r.now, count()})
 }
 
 // sinceFirstLoss leaves out the packets from before a trouble began, which would make it look slighter.
 func (s packets) sinceFirstLoss() packets {
-	return s[max(slices.IndexFunc(s, func(c packetCount) bool { return len(c.lossy) > 0 }), 0):]
+	return s[max(slices.IndexFunc(s, packetCount.lossy), 0):]
 }
 
-// total leaves out the losses to the worst peer, which may be that peer's fault.
-func (s packets) total() (sent, lost int64) {
+// ownFault leaves out the losses to the worst peer, which may be that peer's fault. So it errs on the low side.
+func (s packets) ownFault() (sent, lost int64) {
 	byPeer, worst := map[cluster.NodeID]int64{}, int64(0)
 	for _, c := range s {
-		sent += c.sent
-		for _, link := range c.lossy {
-			byPeer[link.Peer] += link.Lost
-			lost, worst = lost+link.Lost, max(worst, byPeer[link.Peer])
+		for _, link := range c.links {
+			if sent += link.Sent; link.Lost > 0 {
+				byPeer[link.Peer] += link.Lost
+				lost, worst = lost+link.Lost, max(worst, byPeer[link.Peer])
+			}
 		}
 	}
 	return sent, lost - worst
 }
 
+// apartFrom counts what says nothing about one peer. Unlike ownFault it does not choose by the
+// losses: a machine that talks mostly to one other would seem to lose none.
+func (s packets) apartFrom(peer cluster.NodeID) (sent, lost int64) {
+	for _, c := range s {
+		for _, link := range c.links {
+			if link.Peer != peer {
+				sent, lost = sent+link.Sent, lost+link.Lost
+			}
+		}
+	}
+	return sent, lost
+}
+
 func (s packets) lossyIntervals() (n int) {
 	for _, c := range s {
-		n += min(len(c.lossy), 1)
+		if c.lossy() {
+			n++
+		}
 	}
 	return n
 }

@@ -23,32 +23,32 @@ const (
 
 var slownesses = []slowness{latePackets, lostPackets, starvedCPU, pausingDisk}
 
-// packetCounts is what a host's kernel has counted since its node last asked.
-type packetCounts struct {
-	sent int64
-	// lost has the receiver of each packet that was sent again.
-	lost []cluster.NodeID
+// packetCounts is what a host's kernel has counted since its node last asked, for each peer.
+type packetCounts []wire.Packets
+
+func (c *packetCounts) to(peer cluster.NodeID) *wire.Packets {
+	i := slices.IndexFunc(*c, func(link wire.Packets) bool { return link.Peer == peer })
+	if i < 0 {
+		i, *c = len(*c), append(*c, wire.Packets{Peer: peer})
+	}
+	return &(*c)[i]
 }
 
-func (h *host) takePackets() []wire.Packets {
-	links := []wire.Packets{{Sent: h.packets.sent}}
-	for _, peer := range h.packets.lost {
-		links = append(links, wire.Packets{Peer: peer, Lost: 1})
-	}
-	h.packets = packetCounts{}
+func (h *host) takePackets() (links []wire.Packets) {
+	links, h.packets = h.packets, nil
 	return links
 }
 
 // sendDelay is what a frame from the host is late by. A lost packet is sent again once
 // a later one has been acknowledged, or after TCP's least timeout.
 func (w *world) sendDelay(h, to *host, peer cluster.NodeID) time.Duration {
-	h.packets.sent++
+	h.packets.to(peer).Sent++
 	switch {
 	case h.slow == latePackets || (w.network.farApart != nil && w.network.farApart(h, to)):
 		return 40 * time.Millisecond
 	case h.slow == lostPackets && w.chance(0.05):
 		delay := w.between(5*time.Millisecond, 200*time.Millisecond)
-		w.after(delay, func() { h.packets.lost = append(h.packets.lost, peer) })
+		w.after(delay, func() { h.packets.to(peer).Lost++ })
 		return delay
 	}
 	return 0
