@@ -37,3 +37,27 @@ func TestLossesAreComparedWithThoseOfANeighbourToOtherMachines(t *testing.T) {
 		}
 	}
 }
+
+// The neighbours in its zone are nearest, and so answer first.
+func TestLossesAreNotJudgedBeforeMostNeighboursHaveAnswered(t *testing.T) {
+	var links []wire.Packets
+	for peer := cluster.NodeID(2); peer <= 8; peer++ {
+		links = append(links, wire.Packets{Peer: peer, Sent: 20, Lost: 1})
+	}
+	for lost, wantSlow := range map[int64]bool{50: false, 0: true} {
+		c := counted(links...)
+		for peer := cluster.NodeID(3); peer <= 8; peer++ {
+			c.Get(peer).Zone = "elsewhere"
+		}
+		c.judge()
+		for i, p := range c.nearest() {
+			c.onOpinion(p, &wire.Pong{Sent: c.Roster.now, Lag: &wire.Lag{Sent: 1000, Lost: lost}})
+			if c.self.Slow && (i < 2 || !wantSlow) {
+				t.Fatalf("it is slow after %d answers of %d lost in 1000", i+1, lost)
+			}
+		}
+		if c.self.Slow != wantSlow {
+			t.Errorf("it is not slow beside neighbours that lose nothing")
+		}
+	}
+}

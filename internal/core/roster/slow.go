@@ -266,7 +266,7 @@ func comparableWith(own, usual wire.Lag) wire.Lag {
 		}
 	}
 	if usual.Sent == 0 {
-		own.Lost = 0
+		own.Sent, own.Lost = 0, 0
 	}
 	return own
 }
