@@ -119,6 +119,7 @@ func (r *Roster) TimeDisk(wait time.Duration) {
 	if wait > 0 {
 		r.lag.diskBusy = r.now
 		r.noteWait(wait, disk)
+		r.lag.series[disk].complete(r.now-wait, wait, margins[disk])
 	}
 }
 
@@ -145,6 +146,14 @@ func (s *series) add(now, wait time.Duration) {
 	}
 	for len(*s) > lagFigures || (len(*s) > 0 && now-(*s)[0].at > lagMemory) {
 		*s = slices.Delete(*s, 0, 1)
+	}
+}
+
+// complete gives the full length of a wait that began at a time to the figures that caught only its start.
+// Those under the margin stay, so that a pause spoils no more figures than it was felt in.
+func (s series) complete(began, wait, margin time.Duration) {
+	for i := len(s) - 1; i >= 0 && s[i].at-began >= margin; i-- {
+		s[i].wait = max(s[i].wait, wait)
 	}
 }
 
