@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 func TestAPauseOfTheDiskCountsAtItsFullLength(t *testing.T) {
@@ -22,5 +24,32 @@ func TestAPauseOfTheDiskCountsAtItsFullLength(t *testing.T) {
 		if !slices.Equal(got, want) {
 			t.Errorf("an interval ended %v into the pause, and the figures are %v", caught, got)
 		}
+	}
+}
+
+func TestAnExcusedMachineAsksAgainOnceItIsWorseThanItsExcuse(t *testing.T) {
+	const ms = time.Millisecond
+	c := newCell()
+	// feel plays some intervals of one wait, beside neighbours that wait 1 ms and have lately waited 20.
+	feel := func(wait time.Duration, intervals int) {
+		for range intervals {
+			c.Advance(c.lag.until)
+			c.noteWait(wait, disk)
+			c.judge()
+			if c.slowness.asked != c.Roster.now {
+				continue
+			}
+			for _, p := range c.nearest() {
+				c.onOpinion(p, &wire.Pong{Sent: c.Roster.now, Latest: &wire.Lag{Disk: ms}, Lag: &wire.Lag{Disk: 20 * ms}})
+			}
+		}
+	}
+	feel(60*ms, ownRank+1)
+	if !c.slowness.excused || c.self.Slow {
+		t.Fatalf("it was not excused: %+v", c.slowness)
+	}
+	feel(100*ms, ownRank+1)
+	if !c.self.Slow {
+		t.Errorf("it is not slow: %+v", c.slowness)
 	}
 }

@@ -136,7 +136,7 @@ func (r *Roster) judge() {
 		return
 	}
 	s.lasting = s.suspected != 0 && r.now-s.suspected >= longestBurst && standsOut(latest, waits)
-	if s.excused && !s.lasting {
+	if peaks := r.usualLag(peakOf, s.suspected, opinionFor); s.excused && !s.lasting && !standsOut(comparableWith(own, peaks), peaks) {
 		return // the answer would be the same
 	}
 	s.asked, s.restedAt = r.now, max(s.restedAt, r.now)+askEvery
