@@ -81,7 +81,10 @@ func (s *stage) carryAt(rate int) {
 		}
 	}
 	lift()
-	s.deleteAll([]*key{{name: name, shard: s.shard}}) // if it was left, no later story's small disks would have room
+	// If it was left, no later story's small disks would have room, for it or for its copies under way.
+	if removed, _ := s.awaitWrite(s.shard, 0, []string{"DEL", name}); removed.Int > 0 {
+		s.pass(time.Second)
+	}
 	s.traffic.resting = false
 }
 
