@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -47,7 +48,10 @@ func (p *Planner) patience(lost *machine) time.Duration {
 func (p *Planner) endWaits() {
 	r := &p.rebuild
 	before := len(r.awaited)
-	r.awaited = slices.DeleteFunc(r.awaited, func(m *machine) bool { return !m.lost || p.now-m.lostAt > p.patience(m) })
+	r.awaited = slices.DeleteFunc(r.awaited, func(m *machine) bool {
+		// One that goes before its deadline is lost from then.
+		return !m.lost || p.now-min(m.lostAt, cmp.Or(m.SilentSince, m.lostAt)) > p.patience(m)
+	})
 	if len(r.awaited) < before {
 		p.stir()
 	}

@@ -252,3 +252,13 @@ func TestARebuildKeepsEverySourceBusy(t *testing.T) {
 	atMost(t, "standbys asked of one source at a time", most, standbyWindow)
 	atMost(t, "share of the time that a source is idle", float64(idle)/float64(4*steps), 0.2)
 }
+
+func TestAMachineThatGoesLongBeforeItsDeadlineIsNotAwaitedUntilThen(t *testing.T) {
+	t.Parallel()
+	m := settled(t, dozen.with(withStandbys))
+	h := m.pool(0)[0]
+	m.reclaim(time.Hour, h)
+	m.heal(time.Minute)
+	h.diesAt = m.now
+	m.rebuildStandbys(2 * time.Minute)
+}
