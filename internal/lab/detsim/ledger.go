@@ -177,7 +177,11 @@ func (w *world) observeReplica(m *machine, r *replica.Replica) {
 func (w *world) checkVote(m *machine, vote *wire.ShardMessage) {
 	l, id := w.ledger(vote.Shard), ballotID{vote.Term, vote.From}
 	s := m.replicas[vote.Shard]
-	cast := ballot{vote.To, s == nil || s.doubtful}
+	// A snapshot can close the replica in the very step in which it votes. Only the vote can then say what it was.
+	cast := ballot{vote.To, vote.Doubt != 0}
+	if s != nil {
+		cast.doubtful = s.doubtful
+	}
 	earlier, voted := l.ballots[id]
 	switch {
 	case !voted:
