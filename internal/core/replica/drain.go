@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
@@ -57,7 +59,10 @@ func (r *Replica) carryOut(work *consensus.Work) {
 		if m.Kind == wire.VoteReply {
 			m.Hint = r.election.asker
 		}
-		m.Leisurely = r.leisurely && m.Kind == wire.AppendReply && !m.Reject
+		m.Leisurely = r.leisurely && m.Kind == wire.AppendReply && !m.Reject && m.To != r.ID()
+		if !m.Leisurely {
+			r.host.wal.Hurry(r.lastBatch)
+		}
 		if len(r.promises) < maxPromises || m.To == r.ID() {
 			r.promises = append(r.promises, promise{batch: r.lastBatch, message: m})
 		}
@@ -81,7 +86,7 @@ func (r *Replica) store(work *consensus.Work) {
 		r.trackSummary(work.Entries, cut)
 	}
 	if work.MustSync {
-		r.writeRecord(work.Entries)
+		r.writeRecord(work.Entries, wal.Linger) // the promise that rests on it may hurry it
 	}
 }
 
@@ -96,8 +101,9 @@ func (r *Replica) record(entries []*raftpb.Entry) disk.LogRecord {
 	return rec
 }
 
-func (r *Replica) writeRecord(entries []*raftpb.Entry) {
-	r.lastBatch = r.host.wal.Add(r, r.lastBatch, r.record(entries))
+// writeRecord has a record sent to the disk within a time.
+func (r *Replica) writeRecord(entries []*raftpb.Entry, within time.Duration) {
+	r.lastBatch = r.host.wal.Add(r, r.lastBatch, r.record(entries), r.now()+within)
 	r.host.checkpoints.bytes += entry.Overhead + entry.Memory(entries)
 }
 
