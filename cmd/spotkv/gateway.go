@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/spotkv/spotkv/internal/base/cluster"
-	"os"
 	"runtime"
 	"runtime/debug"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -113,20 +110,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	metrics.MustRegister(monitor.Closes(dispatcher.Closes))
 	countReads(metrics, dispatcher)
 	options.Log.Info("gateway ready", "addr", listener.Addr().String(), "shards", dispatcher.Spec().Shards)
-	all := several{dispatcher}
-	for n, _ := strconv.Atoi(os.Getenv("X_ROUTERS")); len(all) < n; {
-		d, err := dispatch.Dial(ctx, dispatch.Options{
-			Seeds: c.Seed, SecretFile: c.SecretFile, Hold: c.Hold, WriteHold: cmp.Or(c.Hold, gateway.DefaultWriteHold),
-			Zone: c.Zone, Memory: options.Memory.Network, Log: options.Log,
-		})
-		if err != nil {
-			return err
-		}
-		all = append(all, d)
-	}
-	if len(all) > 1 {
-		return gateway.Serve(ctx, listener, all, options)
-	}
 	return gateway.Serve(ctx, listener, dispatcher, options)
 }
 
@@ -157,29 +140,3 @@ func (c *gatewayCommand) options() (o gateway.Options, err error) {
 	o.Passwords, o.TLS, err = guardPort(o.Log, "clients", c.PasswordFile, passwordVariable, c.TLSCert, c.TLSKey)
 	return o, err
 }
-
-// several is an experiment: a router for each share of the shards.
-type several []*dispatch.Dispatcher
-
-func (s several) Spec() cluster.Spec { return s[0].Spec() }
-
-func (s several) Submit(calls ...router.Call) {
-	if len(calls) == 1 {
-		s[int(calls[0].Shard)%len(s)].Submit(calls...)
-		return
-	}
-	own := make([]router.Call, 0, len(calls))
-	for i, d := range s {
-		own = own[:0]
-		for _, c := range calls {
-			if int(c.Shard)%len(s) == i {
-				own = append(own, c)
-			}
-		}
-		if len(own) > 0 {
-			d.Submit(own...)
-		}
-	}
-}
-
-func (s several) GiveUp(*router.Ticket) {} // the experiment has no fences

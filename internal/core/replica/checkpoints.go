@@ -65,7 +65,6 @@ func (c *checkpoints) flush() {
 // checkpoint writes every changed replica's rows and state. Entries that are
 // not applied yet are carried past the cut, so a quiet shard pins no old log.
 func (c *checkpoints) checkpoint() {
-	c.host.writeLog() // or records older than the carried ones would be replayed after them
 	carry := c.host.wal.Marks.Carry()
 	var shards []disk.ShardChanges
 	var written []*Replica

@@ -129,7 +129,7 @@ func (r *Replica) applyAdmission(e *raftpb.Entry) {
 	r.state.Admissions = r.state.Admissions.After(e)
 	if r.doubt != 0 && r.state.Admissions[r.ID()].Nonce == r.doubt && r.phase == running {
 		r.state.Life &^= blankBit
-		r.writeRecord(nil, 0)
+		r.writeRecord(nil)
 		r.promises = append(r.promises, promise{batch: r.lastBatch, endsDoubt: true})
 	}
 }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
@@ -59,10 +57,7 @@ func (r *Replica) carryOut(work *consensus.Work) {
 		if m.Kind == wire.VoteReply {
 			m.Hint = r.election.asker
 		}
-		m.Leisurely = r.leisurely && m.Kind == wire.AppendReply && !m.Reject && m.To != r.ID()
-		if !m.Leisurely {
-			r.host.wal.Hurry(r.lastBatch)
-		}
+		m.Leisurely = r.leisurely && m.Kind == wire.AppendReply && !m.Reject
 		if len(r.promises) < maxPromises || m.To == r.ID() {
 			r.promises = append(r.promises, promise{batch: r.lastBatch, message: m})
 		}
@@ -86,7 +81,7 @@ func (r *Replica) store(work *consensus.Work) {
 		r.trackSummary(work.Entries, cut)
 	}
 	if work.MustSync {
-		r.writeRecord(work.Entries, wal.Linger) // the promise that rests on it may hurry it
+		r.writeRecord(work.Entries)
 	}
 }
 
@@ -101,9 +96,8 @@ func (r *Replica) record(entries []*raftpb.Entry) disk.LogRecord {
 	return rec
 }
 
-// writeRecord has a record sent to the disk within a time.
-func (r *Replica) writeRecord(entries []*raftpb.Entry, within time.Duration) {
-	r.lastBatch = r.host.wal.Add(r, r.lastBatch, r.record(entries), r.now()+within)
+func (r *Replica) writeRecord(entries []*raftpb.Entry) {
+	r.lastBatch = r.host.wal.Add(r, r.lastBatch, r.record(entries))
 	r.host.checkpoints.bytes += entry.Overhead + entry.Memory(entries)
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/spotkv/spotkv/internal/base/stat"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
-	"github.com/spotkv/spotkv/internal/core/replica/wal"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -22,8 +21,8 @@ import (
 // To Raft all of this is delay, loss and repetition, so it bears on no promise.
 
 const (
-	// leisure is the longest that an entry and its acknowledgement may both wait for frames, and it for a sync.
-	leisure = 2*wire.RideWait + wal.Linger
+	// leisure is the longest that an entry and its acknowledgement may both wait for frames.
+	leisure = 2 * wire.RideWait
 	// directFor is how long a follower is sent its entries directly after a relay has failed it.
 	directFor = 10 * time.Second
 )

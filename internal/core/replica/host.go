@@ -219,11 +219,11 @@ func (h *Host) Flush() time.Duration {
 		h.touched = fifo.Drop(h.touched, len(h.touched))
 		h.resumeTransfers()
 	}
-	if h.now >= h.wal.Due() {
-		h.writeLog()
+	if records := h.wal.Close(h.now, h.time); records != nil {
+		h.Disk.Append(records, h.onSynced)
 	}
 	h.checkpoints.flush()
-	wake := min(h.nextSlow, h.nextSweep, h.hurryWrites(), h.wal.Due())
+	wake := min(h.nextSlow, h.nextSweep, h.hurryWrites())
 	wake = min(wake, h.Out.HurryOverdue(h.now))
 	if h.alert || h.throttle.waiting.len() > 0 {
 		wake = min(wake, h.nextTick)
@@ -234,12 +234,6 @@ func (h *Host) Flush() time.Duration {
 		return h.now
 	}
 	return wake
-}
-
-func (h *Host) writeLog() {
-	if records := h.wal.Close(h.now, h.time); records != nil {
-		h.Disk.Append(records, h.onSynced)
-	}
 }
 
 func (h *Host) onSynced() {

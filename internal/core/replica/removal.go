@@ -39,6 +39,6 @@ func (r *Replica) setAside() {
 	if r.state.Life&blankBit == 0 {
 		r.state.Life, r.changed = r.state.Life|blankBit, true
 		r.beginDoubt(true)
-		r.writeRecord(nil, 0)
+		r.writeRecord(nil)
 	}
 }

@@ -133,7 +133,7 @@ func (r *Replica) start() {
 		ID: r.ID(), Hard: r.state.Hard, Config: &r.state.Config, Applied: r.Applied(), Log: raftView{r},
 		MessageBytes: fullEntryBytes, ApplyBytes: int(r.host.Memory.Unsaved),
 	})
-	r.writeRecord(nil, 0) // so that its promises wait for a mark that covers the state it starts from
+	r.writeRecord(nil) // so that its promises wait for a mark that covers the state it starts from
 	r.touch()
 	r.seekLeader()
 }

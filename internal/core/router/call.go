@@ -115,7 +115,7 @@ var (
 // Submit starts a call.
 func (r *Router) Submit(request Call) {
 	if err := r.admit(&request); err != nil {
-		r.finished = append(r.finished, Ended{request.Done, Result{Err: err}})
+		r.finished = append(r.finished, outcome{request.Done, Result{Err: err}})
 		return
 	}
 	c, s := r.open(request), &r.shards[request.Shard]
@@ -431,7 +431,7 @@ func (r *Router) finish(c *call, result Result) {
 			s.served[kind], s.failingUntil[kind] = r.now.Mono, 0
 		}
 	}
-	r.finished = append(r.finished, Ended{c.Done, result})
+	r.finished = append(r.finished, outcome{c.Done, result})
 	if c.Write {
 		r.noteEnd(c, result.Err == nil)
 		r.shards[c.Shard].writes.remove(writeLink, c)

@@ -64,8 +64,6 @@ type Options struct {
 	WriteHold time.Duration
 	// Zone is where reads are served if they can be. If it is empty, the nearest is found by round trips.
 	Zone cluster.ZoneID
-	// Report, if not nil, takes each call that has ended, and must see that it is told.
-	Report func(Ended)
 }
 
 // Call is one request to a shard. Calls in flight together apply in any order.
@@ -121,7 +119,7 @@ type Router struct {
 	lanes    laneHeap
 	polls    polls
 	counts   Counts
-	finished []Ended
+	finished []outcome
 	spare    []*call
 
 	secondTries tryBudget
@@ -133,22 +131,15 @@ type Router struct {
 	fencedTags int
 }
 
-// Ended is a call whose caller has yet to hear how it ended.
-type Ended struct {
-	Done   func(Result)
-	Result Result
+type outcome struct {
+	done   func(Result)
+	result Result
 }
-
-// Tell calls Done.
-func (e Ended) Tell() { e.Done(e.Result) }
 
 // New returns a router that starts looking for its cluster at the first Flush.
 func New(options Options, network wire.Network, random *rand.Rand) *Router {
 	options.Hold = cmp.Or(options.Hold, DefaultHold)
 	options.WriteHold = cmp.Or(options.WriteHold, options.Hold)
-	if options.Report == nil {
-		options.Report = Ended.Tell
-	}
 	r := &Router{options: options, out: wire.NewOutbox(network), rand: random, calls: map[uint64]*call{}}
 	r.peers.byID = map[cluster.NodeID]*peer{}
 	r.out.Header.From = options.Session
@@ -252,7 +243,7 @@ func (r *Router) Flush() (wake time.Duration) {
 func (r *Router) report() {
 	// Done may submit a call that is refused, and so lengthen the list.
 	for i := 0; i < len(r.finished); i++ {
-		r.options.Report(r.finished[i])
+		r.finished[i].done(r.finished[i].result)
 	}
 	clear(r.finished)
 	r.finished = r.finished[:0]

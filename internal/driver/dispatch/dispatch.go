@@ -57,7 +57,6 @@ type Dispatcher struct {
 	// These belong to the loop.
 	router *router.Router
 	sender sender
-	teller teller
 }
 
 // Dial waits until a seed has described the cluster, or ctx ends.
@@ -80,7 +79,6 @@ func Dial(ctx context.Context, options Options) (*Dispatcher, error) {
 	d.sender.network = d.network
 	d.router = router.New(router.Options{
 		Session: cluster.NodeID(rand.Uint64() | 1), Seeds: options.Seeds, Hold: options.Hold, WriteHold: options.WriteHold, Zone: cluster.ZoneID(options.Zone),
-		Report: d.teller.add,
 	}, &d.sender, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	go d.run()
 	if err := d.awaitSpec(ctx); err != nil {
@@ -117,8 +115,7 @@ func (d *Dispatcher) Spec() cluster.Spec { return d.spec }
 func (d *Dispatcher) Closes() map[string]uint64 { return d.network.Closes() }
 
 // Submit starts calls and never blocks. Each Done runs on one of the
-// dispatcher's goroutines, never on the caller's. Several may run at once.
-// It must not block or call Close.
+// dispatcher's goroutines, never on the caller's. It must not block or call Close.
 func (d *Dispatcher) Submit(calls ...router.Call) {
 	if taken, closed := d.loop.Offer(router.MaxCalls, calls...); closed {
 		go refuse(slices.Clone(calls), errClosed)
@@ -149,7 +146,6 @@ func (d *Dispatcher) Close() error {
 func (d *Dispatcher) run() {
 	left := d.loop.Run(d.step)
 	d.router.Close()
-	d.teller.close()
 	refuse(slices.DeleteFunc(left, givesUp), errClosed)
 	close(d.stopped)
 }
@@ -168,7 +164,6 @@ func (d *Dispatcher) step(now time.Time, mail *loop.Mail[router.Call]) time.Time
 		}
 	}
 	wake := d.router.Flush()
-	d.teller.endStep()
 	d.watchReach(now, mail.Frames)
 	if d.spec.ID == 0 && d.router.Spec().ID != 0 {
 		d.spec = d.router.Spec()

@@ -59,7 +59,6 @@ func dialEchoes(t testing.TB, nodes int, secret string) *Dispatcher {
 }
 
 func TestEachCallerGetsItsOwnReply(t *testing.T) {
-	withProcessors(t, 4)
 	d := dialEchoes(t, 3, "")
 	var callers sync.WaitGroup
 	for caller := range 32 {
@@ -89,7 +88,6 @@ func TestAWriteThatIsGivenUpEndsBeforeItsHold(t *testing.T) {
 }
 
 func TestCloseEndsEveryCall(t *testing.T) {
-	withProcessors(t, 4)
 	d := dialEchoes(t, 3, "")
 	var calls, closers sync.WaitGroup
 	for i := range 5000 {

@@ -8,11 +8,12 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/transport"
 )
 
-// A step that takes busyCalls or more has fallen behind.
-const busyCalls = 3
-
-// hasSpareProcessors reports whether another would get to some work sooner than the router's own.
-func hasSpareProcessors() bool { return runtime.GOMAXPROCS(0) > 2 }
+const (
+	// A step that takes busyCalls or more has fallen behind.
+	busyCalls = 3
+	// With fewer than spareProcessors, no other would write a frame sooner than the router's own.
+	spareProcessors = 3
+)
 
 // sender is the router's network. Deciding on a call costs a tenth of writing its frames, so
 // a router that has fallen behind leaves the writing to the other processors.
@@ -22,7 +23,7 @@ type sender struct {
 }
 
 func (s *sender) beginStep(calls int) {
-	s.handOff = calls >= busyCalls && hasSpareProcessors()
+	s.handOff = calls >= busyCalls && runtime.GOMAXPROCS(0) >= spareProcessors
 }
 
 // Send implements wire.Network.

@@ -3,16 +3,12 @@
 package wal
 
 import (
-	"math"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/fifo"
 )
-
-// Linger is the longest that records which no request waits for are kept back, to share another's sync.
-const Linger = 50 * time.Millisecond
 
 // Batch numbers a write to the log within one run of a node, from 1.
 type Batch uint64
@@ -25,8 +21,6 @@ type Batcher[W any] struct {
 	issued, synced Batch
 	records        []disk.LogRecord
 	writers        []W
-	// due is when the batch being gathered must be written.
-	due time.Duration
 	// unsynced has the batches in between, oldest first.
 	unsynced []pending[W]
 	waited   time.Duration
@@ -37,10 +31,9 @@ type pending[W any] struct {
 	issued  time.Duration
 }
 
-// Add puts a record in the batch being gathered, which is then due by a time, and returns
-// that batch. Last is the batch of the writer's previous record.
-func (b *Batcher[W]) Add(writer W, last Batch, rec disk.LogRecord, due time.Duration) Batch {
-	b.due = min(b.Due(), due)
+// Add puts a record in the batch being gathered, and returns that batch. Last is
+// the batch of the writer's previous record.
+func (b *Batcher[W]) Add(writer W, last Batch, rec disk.LogRecord) Batch {
 	if b.records = append(b.records, rec); last <= b.issued {
 		b.writers = append(b.writers, writer)
 	}
@@ -48,22 +41,7 @@ func (b *Batcher[W]) Add(writer W, last Batch, rec disk.LogRecord, due time.Dura
 }
 
 // Stamp makes sure that there is a batch to write.
-func (b *Batcher[W]) Stamp() { b.records, b.due = append(b.records, b.Marks.Carry()...), 0 }
-
-// Hurry makes a batch due at once, if it is still being gathered.
-func (b *Batcher[W]) Hurry(batch Batch) {
-	if batch > b.issued {
-		b.due = 0
-	}
-}
-
-// Due returns when the batch being gathered must be closed, which is never if it is empty.
-func (b *Batcher[W]) Due() time.Duration {
-	if len(b.records) == 0 {
-		return math.MaxInt64
-	}
-	return b.due
-}
+func (b *Batcher[W]) Stamp() { b.records = append(b.records, b.Marks.Carry()...) }
 
 // Close ends the batch being gathered and returns its records, or nil if it has none.
 // Call Synced once they are durable.

@@ -28,7 +28,7 @@ func start(run uint64, log []disk.LogRecord, mark []byte) *process {
 }
 
 func (p *process) write() *process {
-	p.Add("w", 0, disk.LogRecord{}, 0)
+	p.Add("w", 0, disk.LogRecord{})
 	p.log = append(p.log, p.Close(0, 0)...)
 	p.Synced(0)
 	return p
@@ -43,13 +43,13 @@ func TestOneSyncServesEveryWriterInOrder(t *testing.T) {
 	if records := p.Close(0, 0); records != nil {
 		t.Errorf("an idle step writes %+v", records)
 	}
-	first := p.Add("a", 0, disk.LogRecord{Shard: 1}, 0)
-	p.Add("a", first, disk.LogRecord{Shard: 1}, 0)
-	p.Add("b", 0, disk.LogRecord{Shard: 2}, 0)
+	first := p.Add("a", 0, disk.LogRecord{Shard: 1})
+	p.Add("a", first, disk.LogRecord{Shard: 1})
+	p.Add("b", 0, disk.LogRecord{Shard: 2})
 	if records := p.Close(10, 0); len(records) != 4 || records[3].Shard != markShard {
 		t.Errorf("the batch is %+v, want three records and a mark", records)
 	}
-	second := p.Add("a", first, disk.LogRecord{Shard: 1}, 0)
+	second := p.Add("a", first, disk.LogRecord{Shard: 1})
 	p.Close(20, 0)
 	if p.Durable(first) || p.Wait(25) != 15 {
 		t.Errorf("before a sync: durable %t after %v, want false after 15ns", p.Durable(first), p.Wait(25))
@@ -62,25 +62,6 @@ func TestOneSyncServesEveryWriterInOrder(t *testing.T) {
 	}
 	if waited, n := p.Waits(); waited != 30 || n != 2 {
 		t.Errorf("%d batches took %v, want 2 and 30ns", n, waited)
-	}
-}
-
-func TestABatchIsDueWithItsMostUrgentRecord(t *testing.T) {
-	p := start(1, nil, nil).write()
-	batch := p.Add("a", 0, disk.LogRecord{}, 50)
-	p.Add("b", 0, disk.LogRecord{}, 60)
-	if p.Hurry(batch - 1); p.Due() != 50 {
-		t.Errorf("due at %v, want 50ns", p.Due())
-	}
-	if p.Hurry(batch); p.Due() != 0 {
-		t.Errorf("after a hurry, due at %v", p.Due())
-	}
-	p.Close(10, 0)
-	if p.Add("a", batch, disk.LogRecord{}, 70); p.Due() != 70 {
-		t.Errorf("the next is due at %v, want 70ns", p.Due())
-	}
-	if p.Stamp(); p.Due() != 0 {
-		t.Errorf("after a stamp, due at %v", p.Due())
 	}
 }
 
