@@ -15,7 +15,7 @@ import (
 // would move again when its replacements came. So they wait for those, for a while.
 
 const (
-	// longestWait bounds the wait for a machine's replacement. Clouds take three to eight minutes.
+	// longestWait bounds the wait for a machine's replacement, from its notice on. Clouds take three to eight minutes.
 	longestWait = 10 * time.Minute
 	// standbyRest is the pause after a standby was refused, or outrun by the shard's writers.
 	standbyRest = time.Minute
@@ -50,7 +50,7 @@ func (p *Planner) endWaits() {
 	before := len(r.awaited)
 	r.awaited = slices.DeleteFunc(r.awaited, func(m *machine) bool {
 		// One that goes before its deadline is lost from then.
-		return !m.lost || p.now-min(m.lostAt, cmp.Or(m.SilentSince, m.lostAt)) > p.patience(m)
+		return !m.lost || p.now-min(m.lostAt, cmp.Or(m.SilentSince, m.lostAt)) > p.patience(m) || p.now-m.awaitedAt > longestWait
 	})
 	if len(r.awaited) < before {
 		p.stir()

@@ -19,6 +19,8 @@ type loss struct {
 	// lostAt is the last time at which it was a sign of a wave, if lost is set.
 	lost   bool
 	lostAt time.Duration
+	// awaitedAt is when the wait for its replacement began.
+	awaitedAt time.Duration
 	// inWave says that others of its pool were being lost with it.
 	inWave bool
 }
@@ -36,6 +38,7 @@ func (p *Planner) noteLoss(m *machine) {
 		m.loss = loss{}
 	}
 	if m.lost && !wasLost {
+		m.awaitedAt = p.now
 		p.rebuild.awaited = append(p.rebuild.awaited, m)
 	}
 }

@@ -141,3 +141,24 @@ func TestStandbysComeOnlyWithTheLastUpgrade(t *testing.T) {
 func (w *world) lacking(shard cluster.ShardID) *machine {
 	return slices.DeleteFunc(w.inCell(w.spec.CellOf(shard)), func(m *machine) bool { return slices.Contains(w.members(shard), m) })[0]
 }
+
+// Standbys wait for a lost machine's replacement, but not until a deadline that is hours away.
+func TestAFarDeadlineHoldsUpNoStandbys(t *testing.T) {
+	for name, then := range map[string]func(*world, *machine){
+		"the machine dies":  func(w *world, m *machine) { w.destroy(m) },
+		"the machine stays": func(w *world, _ *machine) { w.pass(10 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, 1, 7, 1, 2, func(w *world) {
+				w.setup.standbys, w.setup.pools, w.setup.onDemand, w.setup.copyTime, w.setup.replaceTime = true, 7, 0, 100*time.Millisecond, 1000*time.Hour
+				w.foundAndSettle()
+				m := w.voters(0)[0]
+				w.doom(m, 20*time.Hour)
+				w.pass(5 * time.Second)
+				then(w, m)
+				w.awaitStandbys()
+			})
+		})
+	}
+}
