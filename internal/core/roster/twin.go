@@ -1,6 +1,10 @@
 package roster
 
-import "github.com/spotkv/spotkv/internal/base/cluster"
+import (
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
 
 // refute deals with a record of this node that it did not write in this run. One
 // that has outbid this very boot was written while this process ran, so it is a
@@ -41,15 +45,15 @@ func (r *Roster) TakeTwin() (twin cluster.Machine, found bool) {
 
 // Lost reports whether a machine fell silent while others still answered this
 // node. Once a twin has taken the node's place, all fall silent, though they are well.
+// The choice between twins cannot wait for the longer timeout of a first contact.
 func (r *Roster) Lost(id cluster.NodeID) bool {
 	p := r.byID[id]
-	if p == nil || !p.Silent() {
-		return p == nil
+	if p == nil {
+		return true
 	}
-	for _, other := range r.peers {
-		if other.answered > p.SilentSince {
-			return true
-		}
+	since := p.SilentSince
+	if p.probe.started != 0 {
+		since = max(p.probe.started, p.heard) + r.SuspicionTimeout()
 	}
-	return false
+	return since != 0 && slices.ContainsFunc(r.peers, func(other *Peer) bool { return other.answered > since })
 }
