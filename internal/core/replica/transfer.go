@@ -35,6 +35,8 @@ type transfer struct {
 type transfers struct {
 	running int
 	waiting []*Replica
+	// mostWaiting is the longest that waiting has been since the node was last fit to lead.
+	mostWaiting int
 	// next is when the node may start another.
 	next time.Duration
 }
@@ -140,11 +142,11 @@ func (l *leader) offerLead(f *follower) {
 	l.r.wake()
 }
 
-// transferGap spreads a doomed node's leadership transfers over about half of its spare time,
-// if it leads a fifth of its replicas. A whole pool's at once would keep the cell's
-// processors from requests, and every new leader starts with a cold cache.
+// transferGap spreads a doomed node's leadership transfers over about half of its spare time.
+// It is taken to lead a fifth of its replicas, unless more have queued. A whole pool's at once would
+// keep the cell's processors from requests, and every new leader starts with a cold cache.
 func (h *Host) transferGap() time.Duration {
-	leaders := time.Duration(max(len(h.ordered)/cluster.ReplicationFactor, 1))
+	leaders := time.Duration(max(len(h.ordered)/cluster.ReplicationFactor, h.transfers.mostWaiting+1))
 	switch self := h.self(); {
 	case !self.Prompt():
 	case self.Doomed():
@@ -200,11 +202,15 @@ func (l *leader) endTransfer() {
 func (h *Host) awaitTransfer(r *Replica) {
 	if !slices.Contains(h.transfers.waiting, r) {
 		h.transfers.waiting = append(h.transfers.waiting, r)
+		h.transfers.mostWaiting = max(h.transfers.mostWaiting, len(h.transfers.waiting))
 	}
 }
 
 func (h *Host) resumeTransfers() {
 	line := &h.transfers
+	if h.self().FitToLead() {
+		line.mostWaiting = 0
+	}
 	if h.now < line.next { // the node's prospects may have worsened since
 		line.next = min(line.next, h.now+h.transferGap())
 	}

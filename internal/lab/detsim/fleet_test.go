@@ -219,3 +219,34 @@ func is[T wire.Control](c wire.Control) bool {
 	_, ok := c.(T)
 	return ok
 }
+
+// With five machines nothing can move, so only the node's own transfers take its leaders away.
+func TestAMachineThatLeadsEveryShardHandsThemOverInHalfItsNotice(t *testing.T) {
+	t.Parallel()
+	const shards, notice = 4, 30 * time.Second
+	inFleet(t, 1, 5, 1, shards, func(w *world) {
+		w.setup.onDemand, w.setup.pools = 0, 5
+		w.foundAndSettle()
+		m := w.leader(0)
+		led := func() []cluster.ShardID {
+			return slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return w.leader(shard) != m })
+		}
+		if !w.await(5*time.Second, func() bool {
+			for _, shard := range w.shards() {
+				if from := w.leader(shard); from != nil && from != m {
+					w.sendOrder(from, shard, wire.MoveLeader, m.id, 0)
+				}
+			}
+			return len(led()) == shards
+		}) {
+			t.Fatalf("it leads only %v", led())
+		}
+		w.doom(m, notice)
+		if w.pass(time.Second); len(led()) < shards-1 {
+			t.Errorf("after a second it leads only %v, so the transfers were not spread", led())
+		}
+		if w.pass(notice/2 - time.Second); len(led()) > 0 {
+			t.Errorf("it still leads %v", led())
+		}
+	})
+}
