@@ -99,6 +99,28 @@ func plainAndSecured[T interface {
 	t.Run("tls", func(t T) { run(t, secretFile(t)) })
 }
 
+func TestFramesThatAreHandedOffKeepTheirPlace(t *testing.T) {
+	plainAndSecured(t, func(t *testing.T, secret string) {
+		node, gateway := newEnd(t, 1, "127.0.0.1:0", secret), newEnd(t, 2, "", secret)
+		const frames = 1000
+		for seq := range uint64(frames) {
+			send := gateway.Send
+			if seq%7 < 3 {
+				send = gateway.HandOff
+			}
+			send(node.contact, &wire.Frame{Header: wire.Header{From: 2, To: 1}, Replies: []wire.Reply{{Seq: seq}}})
+			if seq == 0 {
+				node.hear(t)
+			}
+		}
+		for seq := uint64(1); seq < frames; seq++ {
+			if got := node.hear(t).Seq; got != seq {
+				t.Fatalf("frame %d came in place of %d", got, seq)
+			}
+		}
+	})
+}
+
 func TestAShardsAppendsOfEverySizeArriveInOrder(t *testing.T) {
 	plainAndSecured(t, func(t *testing.T, secret string) {
 		node, gateway := newEnd(t, 1, "127.0.0.1:0", secret), newEnd(t, 2, "", secret)
