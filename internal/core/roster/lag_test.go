@@ -27,28 +27,30 @@ func TestAPauseOfTheDiskCountsAtItsFullLength(t *testing.T) {
 	}
 }
 
-func TestAnExcusedMachineAsksAgainOnceItIsWorseThanItsExcuse(t *testing.T) {
-	const ms = time.Millisecond
-	c := newCell()
-	// feel plays some intervals of one wait, beside neighbours that wait 1 ms and have lately waited 20.
-	feel := func(wait time.Duration, intervals int) {
-		for range intervals {
-			c.Advance(c.lag.until)
-			c.noteWait(wait, disk)
-			c.judge()
-			if c.slowness.asked != c.Roster.now {
-				continue
-			}
-			for _, p := range c.nearest() {
-				c.onOpinion(p, &wire.Pong{Sent: c.Roster.now, Latest: &wire.Lag{Disk: ms}, Lag: &wire.Lag{Disk: 20 * ms}})
-			}
+// feel plays some intervals of one wait for the disk, beside neighbours that wait 1 ms and have lately
+// waited 20. It returns how often they were asked.
+func (c *cell) feel(wait time.Duration, intervals int) (asks int) {
+	for range intervals {
+		c.Advance(c.lag.until)
+		c.noteWait(wait, disk)
+		c.judge()
+		if c.slowness.asked != c.Roster.now {
+			continue
+		}
+		asks++
+		for _, p := range c.nearest() {
+			c.onOpinion(p, &wire.Pong{Sent: c.Roster.now, Latest: &wire.Lag{Disk: time.Millisecond}, Lag: &wire.Lag{Disk: 20 * time.Millisecond}})
 		}
 	}
-	feel(60*ms, ownRank+1)
-	if !c.slowness.excused || c.self.Slow {
-		t.Fatalf("it was not excused: %+v", c.slowness)
+	return asks
+}
+
+func TestAnExcusedMachineAsksAgainOnlyOnceItIsWorseThanItsExcuse(t *testing.T) {
+	c := newCell()
+	if asks := c.feel(60*time.Millisecond, 2*ownRank); asks != 1 || c.self.Slow {
+		t.Fatalf("it asked %d times within a burst, and is slow: %t", asks, c.self.Slow)
 	}
-	feel(100*ms, ownRank+1)
+	c.feel(100*time.Millisecond, ownRank)
 	if !c.self.Slow {
 		t.Errorf("it is not slow: %+v", c.slowness)
 	}

@@ -63,9 +63,8 @@ type slowness struct {
 	// suspected is since when its figures have stood out, or zero. Only opinions that
 	// were asked for since then can make it slow.
 	suspected time.Duration
-	// excused means that the neighbours' peaks have spared it since then, and lasting that
-	// the trouble had outlasted a burst when it last asked them.
-	excused, lasting bool
+	// lasting means that the trouble had outlasted a burst when it last asked them.
+	lasting bool
 	// since is when it became slow, and seen when it last stood out.
 	since, seen time.Duration
 	hold        time.Duration
@@ -113,11 +112,9 @@ func (r *Roster) judge() {
 	if s.usual = r.usualLag(latestOf, 0, opinionFor); r.self.Slow {
 		r.reviewSlowness()
 	}
-	// Traffic changes too quickly for old counts to excuse anything.
-	waits := wire.Lag{Network: s.usual.Network, Processor: s.usual.Processor, Disk: s.usual.Disk}
-	own := r.Lag()
+	own, waits := r.Lag(), waitsOf(s.usual)
 	if !standsOut(own, waits) {
-		s.suspected, s.excused = 0, false
+		s.suspected = 0
 	} else if s.suspected == 0 {
 		s.suspected = r.now
 	}
@@ -136,13 +133,19 @@ func (r *Roster) judge() {
 		return
 	}
 	s.lasting = s.suspected != 0 && r.now-s.suspected >= longestBurst && standsOut(latest, waits)
-	if peaks := r.usualLag(peakOf, s.suspected, opinionFor); s.excused && !s.lasting && !standsOut(comparableWith(own, peaks), peaks) {
-		return // the answer would be the same
+	// Where their peaks would excuse it, it keeps its turn for when the burst is over. They still measure then.
+	if s.suspected != 0 && !s.lasting && !standsOut(own, waitsOf(r.usualLag(peakOf, 0, measureFor-longestBurst))) {
+		return
 	}
 	s.asked, s.restedAt = r.now, max(s.restedAt, r.now)+askEvery
 	for _, p := range r.nearest() {
 		r.out.Control(p.Contact(), &wire.Ping{Sent: r.now, Compare: true, Measure: measure})
 	}
+}
+
+// waitsOf leaves out the counts of traffic, which changes too quickly for old ones to excuse anything.
+func waitsOf(lag wire.Lag) wire.Lag {
+	return wire.Lag{Network: lag.Network, Processor: lag.Processor, Disk: lag.Disk}
 }
 
 // nearest returns the neighbours, and then others if the zone has too few.
@@ -245,10 +248,7 @@ func (r *Roster) onOpinion(p *Peer, pong *wire.Pong) {
 			own.Network = min(own.Network, o.arrived-o.sent)
 		}
 	}
-	if !standsOut(own, usual) {
-		return
-	}
-	if s.excused = !s.lasting && !standsOut(own, r.usualLag(peakOf, s.suspected, askGap)); s.excused {
+	if !standsOut(own, usual) || (!s.lasting && !standsOut(own, r.usualLag(peakOf, s.suspected, askGap))) {
 		return
 	}
 	if s.hold = min(2*s.hold, mostHold); s.hold == 0 || r.now-s.seen > relapseMemory {
