@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -158,7 +159,10 @@ func (s *stage) moveBusy(changeLeader bool) {
 		s.announce(m, 5*time.Minute)
 	}
 	// The spare may have gone to another cell, which leaves nowhere to move to.
-	moving := s.await(5*time.Second, func() bool { return len(s.newcomers(members)) > 0 })
+	moving := s.await(5*time.Second, func() bool {
+		s.forgetOutrunStandby()
+		return len(s.newcomers(members)) > 0
+	})
 	if moving && changeLeader {
 		s.pass(700 * time.Millisecond)
 		s.moveLeader(s.followers[1])
@@ -185,10 +189,20 @@ func (s *stage) newcomers(old []*machine) []*machine {
 	})
 }
 
+// forgetOutrunStandby discounts the snapshot of a standby that has been dropped. That is what the
+// writers should do to it, and its machine may be given a voter later.
+func (s *stage) forgetOutrunStandby() {
+	s.lastStandby = cmp.Or(s.standby(s.shard), s.lastStandby)
+	if m := s.lastStandby; m != nil && s.ledger(s.shard).newest().On(m.id) == nil {
+		delete(s.nemesis.installs, placement{m, s.shard})
+	}
+}
+
 // newcomerKeepsUp reports whether one of those gets all that is applied now within half a second.
 func (s *stage) newcomerKeepsUp(old []*machine) bool {
 	applied := s.furthestApplied()
 	keepsUp := func() bool {
+		s.forgetOutrunStandby()
 		for _, m := range s.running() {
 			if s.nemesis.installs[placement{m, s.shard}] > 1 {
 				fail(copiedAgain, "shard %d to %s", s.shard, m.name)

@@ -18,6 +18,8 @@ type stage struct {
 	followers []*machine
 	// near stays with the leader when that is cut off, and far with the rest.
 	near, far *gateway
+	// lastStandby is the machine that was last seen to hold the shard's standby.
+	lastStandby *machine
 }
 
 func (w *world) tellStories() {
