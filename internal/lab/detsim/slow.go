@@ -17,6 +17,9 @@ const (
 	starvedCPU  slowness = "5% of a processor"
 	pausingDisk slowness = "the disk pauses for 100 ms"
 
+	// quietRate, in bytes a second, is well under that of a hot key, whose machine is busy and so not slow.
+	quietRate = 256 << 10
+
 	slowLeaderLeft = "hazard: a slow machine loses its leaders"
 	allWereSlow    = "hazard: every machine is slow"
 )
@@ -105,7 +108,7 @@ func (s *stage) writeWhile(limit time.Duration, holds func() bool) (ended bool) 
 		if !holds() {
 			return true
 		}
-		if len(s.far.pending) < 4 {
+		if len(s.far.pending) < 4 && s.lead.node.Stats().Lag.Rate < quietRate {
 			s.start(s.far, s.drawWrite(s.key))
 		}
 	}
