@@ -4,11 +4,11 @@ fleet:
   pools:
     - {name: m6gd.a, zone: zone-a, family: m6gd, nodes: 2}
     - {name: c6gd.a, zone: zone-a, family: c6gd, nodes: 1}
+    - {name: r6gd.a, zone: zone-a, family: r6gd, nodes: 1}
     - {name: m5d.b, zone: zone-b, family: m5d, nodes: 1}
     - {name: c5d.b, zone: zone-b, family: c5d, nodes: 1}
     - {name: m6id.c, zone: zone-c, family: m6id, nodes: 1}
     - {name: c6id.c, zone: zone-c, family: c6id, nodes: 1}
-    - {name: r6id.c, zone: zone-c, family: r6id, nodes: 1}
 data: {mb_per_node: 7200}
 traffic: {rate: 2400}
 heal_within: 13m

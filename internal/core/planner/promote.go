@@ -12,44 +12,61 @@ import (
 const (
 	// promotionTime is how long a wave's promotions are spread over. Each takes three
 	// entries, and all at once they would keep the cell's processors from requests.
-	promotionTime = 3 * time.Second
+	promotionTime = 3500 * time.Millisecond
 	// leastPromotions a second are allowed however few are due.
 	leastPromotions = 50
+	// promotionBatch is how many a leader is given at once. Their messages share frames and syncs, which are most of their cost.
+	promotionBatch = 16
 )
 
 // promotions is the shards whose standbys are called up, and await the order.
 type promotions struct {
-	due bitset.BitSet
-	// wave counts those that have been due since none was.
-	wave int
-	// credit is how many may be ordered, as of creditAt.
+	// hasty are those of due that do not wait their turn.
+	due, hasty bitset.BitSet
+	// peak is the most that have been due since none was.
+	peak uint
+	// credit is how many may be ordered, as of creditAt. A batch may overdraw it.
 	credit   float64
 	creditAt time.Duration
+	// turn counts round the machines, each of which is given a batch of the shards that it leads.
+	turn int
 }
 
 func (t *promotions) enlist(s *shard) {
 	due := s.called != 0 && s.orderable()
-	if due && !t.due.Test(s.index) {
-		t.wave++
-	}
 	t.due.SetTo(s.index, due)
+	t.hasty.SetTo(s.index, due && s.hasty)
 }
 
 // promote orders the promotions that are due, at a steady rate.
 func (p *Planner) promote() {
 	t := &p.promotions
 	if t.due.None() {
-		t.wave, t.credit, t.creditAt = 0, 1, p.now
+		t.peak, t.credit, t.creditAt = 0, 1, p.now
 		return
 	}
-	rate := max(float64(t.wave)/promotionTime.Seconds(), leastPromotions)
-	t.credit, t.creditAt = min(t.credit+rate*(p.now-t.creditAt).Seconds(), 1+rate*balanceEvery.Seconds()), p.now
-	for i, ok := t.due.NextSet(0); ok && len(p.out) < orderBudget; i, ok = t.due.NextSet(i + 1) {
-		if s := &p.shards[i]; (s.hasty || t.credit >= 1) && p.now >= s.retryAt && !p.stale.Test(i) {
-			t.credit = max(t.credit-1, 0)
+	t.peak = max(t.peak, t.due.Count())
+	rate := max(float64(t.peak)/promotionTime.Seconds(), leastPromotions)
+	t.credit, t.creditAt = min(t.credit+rate*(p.now-t.creditAt).Seconds(), rate*balanceEvery.Seconds()), p.now
+	p.orderPromotions(&t.hasty, orderBudget)
+	for range p.machines {
+		if t.credit < 1 {
+			break
+		}
+		t.turn = (t.turn + 1) % len(p.machines)
+		t.credit -= float64(p.orderPromotions(t.due.Intersection(&p.machines[t.turn].leads), promotionBatch))
+	}
+}
+
+// orderPromotions orders at most so many of some, and returns how many.
+func (p *Planner) orderPromotions(shards *bitset.BitSet, most int) (ordered int) {
+	for i, ok := shards.NextSet(0); ok && ordered < most; i, ok = shards.NextSet(i + 1) {
+		if s := &p.shards[i]; p.now >= s.retryAt && !p.stale.Test(i) {
 			p.send(s, order{action: wire.Promote, replica: s.relieved})
+			ordered++
 		}
 	}
+	return ordered
 }
 
 // swapRoles reports whether a shard at rest would gain from its standby changing places with a voter, and orders

@@ -262,3 +262,25 @@ func TestAMachineThatGoesLongBeforeItsDeadlineIsNotAwaitedUntilThen(t *testing.T
 	h.diesAt = m.now
 	m.rebuildStandbys(2 * time.Minute)
 }
+
+func TestALeaderGetsItsPromotionsInBatches(t *testing.T) {
+	t.Parallel()
+	m := settled(t, benchFleet)
+	m.reclaim(30*time.Second, m.pool(0)...)
+	m.step()
+	orders, batches := 0, 0
+	for range 20 {
+		m.now += tick
+		m.planner.Advance(m.now, agreed(m.now))
+		leaders := map[cluster.NodeID]bool{}
+		for _, o := range m.planner.Plan() {
+			if o.Action == wire.Promote {
+				orders, leaders[o.To] = orders+1, true
+			}
+		}
+		batches += len(leaders)
+	}
+	if orders < 100 || orders < batches*promotionBatch/2 {
+		t.Errorf("%d promotions went out in %d batches", orders, batches)
+	}
+}
