@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -17,6 +18,8 @@ const (
 	leastPromotions = 50
 	// promotionBatch is how many a leader is given at once. Their messages share frames and syncs, which are most of their cost.
 	promotionBatch = 16
+	// promotionsPerMachine bounds those under way. A cell that is slow to finish them is then slow to get more.
+	promotionsPerMachine = 1.25
 )
 
 // promotions is the shards whose standbys are called up, and await the order.
@@ -30,6 +33,8 @@ type promotions struct {
 	creditAt time.Duration
 	// turn counts round the machines, each of which is given a batch of the shards that it leads.
 	turn int
+	// started are the promotions that may be under way.
+	started []sentOrder
 }
 
 func (t *promotions) enlist(s *shard) {
@@ -42,15 +47,18 @@ func (t *promotions) enlist(s *shard) {
 func (p *Planner) promote() {
 	t := &p.promotions
 	if t.due.None() {
-		t.peak, t.credit, t.creditAt = 0, 1, p.now
+		t.peak, t.credit, t.creditAt, t.started = 0, 1, p.now, nil
 		return
 	}
 	t.peak = max(t.peak, t.due.Count())
 	rate := max(float64(t.peak)/promotionTime.Seconds(), leastPromotions)
 	t.credit, t.creditAt = min(t.credit+rate*(p.now-t.creditAt).Seconds(), rate*balanceEvery.Seconds()), p.now
 	p.orderPromotions(&t.hasty, orderBudget)
+	t.started = slices.DeleteFunc(t.started, func(o sentOrder) bool {
+		return (!o.shard.ordered() && !o.shard.config.Joint()) || p.now-o.at >= orderTimeout
+	})
 	for range p.machines {
-		if t.credit < 1 {
+		if t.credit < 1 || float64(len(t.started)) >= promotionsPerMachine*float64(len(p.machines)) {
 			break
 		}
 		t.turn = (t.turn + 1) % len(p.machines)
@@ -63,6 +71,7 @@ func (p *Planner) orderPromotions(shards *bitset.BitSet, most int) (ordered int)
 	for i, ok := shards.NextSet(0); ok && ordered < most; i, ok = shards.NextSet(i + 1) {
 		if s := &p.shards[i]; p.now >= s.retryAt && !p.stale.Test(i) {
 			p.send(s, order{action: wire.Promote, replica: s.relieved})
+			p.promotions.started = append(p.promotions.started, sentOrder{s, p.now})
 			ordered++
 		}
 	}

@@ -263,13 +263,13 @@ func TestAMachineThatGoesLongBeforeItsDeadlineIsNotAwaitedUntilThen(t *testing.T
 	m.rebuildStandbys(2 * time.Minute)
 }
 
-func TestALeaderGetsItsPromotionsInBatches(t *testing.T) {
+func TestPromotionsGoInBatchesAndWaitForAnswers(t *testing.T) {
 	t.Parallel()
 	m := settled(t, benchFleet)
 	m.reclaim(30*time.Second, m.pool(0)...)
 	m.step()
 	orders, batches := 0, 0
-	for range 20 {
+	for range 10 { // too soon for an order to be given up
 		m.now += tick
 		m.planner.Advance(m.now, agreed(m.now))
 		leaders := map[cluster.NodeID]bool{}
@@ -280,7 +280,8 @@ func TestALeaderGetsItsPromotionsInBatches(t *testing.T) {
 		}
 		batches += len(leaders)
 	}
-	if orders < 100 || orders < batches*promotionBatch/2 {
+	if orders == 0 || orders < batches*promotionBatch/2 {
 		t.Errorf("%d promotions went out in %d batches", orders, batches)
 	}
+	atMost(t, "promotions ordered while none is answered", float64(orders), promotionsPerMachine*float64(len(m.hosts))+promotionBatch)
 }
