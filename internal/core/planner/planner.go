@@ -138,7 +138,7 @@ func (p *Planner) Plan() []Order {
 	if p.now >= p.checkAt {
 		p.checkAt = p.now + lagCheckEvery
 		p.markStale(&p.lagging)
-		p.findLargest()
+		p.tidyRebuild()
 	}
 	p.expireOrders()
 	p.assessStale()

@@ -141,8 +141,11 @@ func (p *Planner) mayReturn(m *machine) bool {
 	return m.silent() && !m.Leaving() && p.awaiting() && slices.Contains(p.rebuild.awaited, m)
 }
 
-// findLargest lets the figure fall again. Each report can raise it.
-func (p *Planner) findLargest() {
+// tidyRebuild forgets the places of a rebuild that has ended, and lets largest fall again, which reports only raise.
+func (p *Planner) tidyRebuild() {
+	if !p.rebuilding() {
+		clear(p.rebuild.placed)
+	}
 	p.rebuild.largest = 0
 	for i := range p.shards {
 		p.rebuild.largest = max(p.rebuild.largest, p.shards[i].bytes)

@@ -285,3 +285,13 @@ func TestPromotionsGoInBatchesAndWaitForAnswers(t *testing.T) {
 	}
 	atMost(t, "promotions ordered while none is answered", float64(orders), promotionsPerMachine*float64(len(m.hosts))+promotionBatch)
 }
+
+func TestThePlannerForgetsARebuildThatHasEnded(t *testing.T) {
+	t.Parallel()
+	m := settled(t, dozen.with(withStandbys))
+	m.reclaim(30*time.Second, m.pool(0)[0])
+	m.rebuildStandbys(time.Hour)
+	m.settle(time.Hour)
+	r := &m.planner.rebuild
+	atMost(t, "machines and copysets that it remembers", len(r.awaited)+len(r.placed)+len(r.sending), 0)
+}
