@@ -22,7 +22,7 @@ func stoppedDisk() disk.Contents {
 	log.Marks = wal.NewMarks(nil, 5<<32)
 	log.Stamp()
 	records := log.Close(0, epoch)
-	log.Synced(0)
+	log.Synced()
 	machines := []cluster.Machine{{ID: 1, Pool: "1"}, {ID: 2, Pool: "2"}, {ID: 3, Pool: "3"}}
 	id := identity{
 		Format: identityFormat, Self: machines[0], Spec: cluster.Spec{ID: 7, Shards: 1, Cells: 1}, Machines: machines, Atlas: cluster.Atlas{{}},

@@ -237,16 +237,13 @@ func (h *Host) Flush() time.Duration {
 }
 
 func (h *Host) onSynced() {
-	for _, r := range h.wal.Synced(h.now) {
+	for _, r := range h.wal.Synced() {
 		r.drain()
 	}
 }
 
 // DiskWait returns how long the oldest write to the log has been waiting.
 func (h *Host) DiskWait() time.Duration { return h.wal.Wait(h.now) }
-
-// LogWaits returns how long all the writes to the log have taken, and their number.
-func (h *Host) LogWaits() (time.Duration, uint64) { return h.wal.Waits() }
 
 func (h *Host) tick() {
 	if h.now >= h.nextTick {

@@ -23,7 +23,6 @@ type Batcher[W any] struct {
 	writers        []W
 	// unsynced has the batches in between, oldest first.
 	unsynced []pending[W]
-	waited   time.Duration
 }
 
 type pending[W any] struct {
@@ -57,12 +56,11 @@ func (b *Batcher[W]) Close(now time.Duration, wall cluster.Millis) []disk.LogRec
 }
 
 // Synced takes in that the oldest batch is durable, and returns its writers.
-func (b *Batcher[W]) Synced(now time.Duration) []W {
+func (b *Batcher[W]) Synced() []W {
 	done := b.unsynced[0]
 	b.unsynced = fifo.Drop(b.unsynced, 1)
 	b.synced++
 	b.Marks.onSynced()
-	b.waited += now - done.issued
 	return done.writers
 }
 
@@ -76,6 +74,3 @@ func (b *Batcher[W]) Wait(now time.Duration) time.Duration {
 	}
 	return now - b.unsynced[0].issued
 }
-
-// Waits returns how long the durable batches took together, and their number.
-func (b *Batcher[W]) Waits() (time.Duration, uint64) { return b.waited, uint64(b.synced) }

@@ -30,7 +30,7 @@ func start(run uint64, log []disk.LogRecord, mark []byte) *process {
 func (p *process) write() *process {
 	p.Add("w", 0, disk.LogRecord{})
 	p.log = append(p.log, p.Close(0, 0)...)
-	p.Synced(0)
+	p.Synced()
 	return p
 }
 
@@ -54,14 +54,11 @@ func TestOneSyncServesEveryWriterInOrder(t *testing.T) {
 	if p.Durable(first) || p.Wait(25) != 15 {
 		t.Errorf("before a sync: durable %t after %v, want false after 15ns", p.Durable(first), p.Wait(25))
 	}
-	if writers := p.Synced(30); !slices.Equal(writers, []string{"a", "b"}) || !p.Durable(first) || p.Durable(second) {
+	if writers := p.Synced(); !slices.Equal(writers, []string{"a", "b"}) || !p.Durable(first) || p.Durable(second) {
 		t.Errorf("one sync wakes %q, and durable are %t and %t; want a and b, and only the first", writers, p.Durable(first), p.Durable(second))
 	}
-	if writers := p.Synced(30); !slices.Equal(writers, []string{"a"}) || !p.Durable(second) || p.Wait(40) != 0 {
+	if writers := p.Synced(); !slices.Equal(writers, []string{"a"}) || !p.Durable(second) || p.Wait(40) != 0 {
 		t.Errorf("the next wakes %q, durable %t, waiting %v; want a, true and 0", writers, p.Durable(second), p.Wait(40))
-	}
-	if waited, n := p.Waits(); waited != 30 || n != 2 {
-		t.Errorf("%d batches took %v, want 2 and 30ns", n, waited)
 	}
 }
 
@@ -97,7 +94,7 @@ func TestACheckpointCarriesTheMark(t *testing.T) {
 	if !resumes(carried, p.mark) {
 		t.Error("the carried records lack the synced batch")
 	}
-	if p.Synced(0); !resumes(carried, p.mark) {
+	if p.Synced(); !resumes(carried, p.mark) {
 		t.Error("the carried records lack the batch that was in flight")
 	}
 }
