@@ -45,8 +45,11 @@ func causeOf(err error) cause {
 	return closedByPeer
 }
 
-// close ends a connection that is being served, and keeps the first cause that is given.
+// close ends a connection that is being served, and keeps the first cause that is given. But the kernel
+// reports a timeout only once, to the reader or the writer, and to the other it looks like the peer's close.
 func (c *conn) close(why cause) {
-	c.closed.CompareAndSwap(uint32(stillOpen), uint32(why))
+	if !c.closed.CompareAndSwap(uint32(stillOpen), uint32(why)) {
+		c.closed.CompareAndSwap(uint32(closedByPeer), uint32(why))
+	}
 	c.socket.Close()
 }

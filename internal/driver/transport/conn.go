@@ -51,9 +51,10 @@ type conn struct {
 	// The queue is the packets that are ready, or nil, and the large messages in out.
 	ready   *[]byte
 	out     wire.Sender
-	counted int  // bytes of out that are in Transport.sending
-	writing bool // a goroutine has the turn at writing
-	busyFor int  // frames
+	counted int            // bytes of out that are in Transport.sending
+	writing bool           // a goroutine has the turn at writing
+	writer  sync.WaitGroup // that goroutine
+	busyFor int            // frames
 	pace    pace
 	ended   bool
 	checked time.Time // when the kernel was last asked whether it is stuck
@@ -61,7 +62,6 @@ type conn struct {
 
 // serve sends what was waiting, then delivers frames until the connection ends.
 func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
-	defer c.dropWaiting(&t.sending, true)
 	defer context.AfterFunc(t.ctx, func() { s.Close() })()
 	if secured, ok := stream.(*tls.Conn); ok {
 		c.peerKey = peerKey(secured.ConnectionState())
@@ -86,6 +86,8 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 		t.warn(fmt.Errorf("read from %s: %w", s.RemoteAddr(), err))
 	}
 	c.close(why)
+	c.dropWaiting(&t.sending, true)
+	c.writer.Wait() // it may know the cause
 	t.closes[c.closed.Load()].Add(1)
 }
 

@@ -96,7 +96,7 @@ func (c *conn) account(shared *room) {
 
 // startWriting sees to it that all that waits is written. It needs the lock.
 func (c *conn) startWriting(shared *room) {
-	if c.socket == nil || c.writing || c.ready == nil {
+	if c.socket == nil || c.writing || c.ended || c.ready == nil {
 		return
 	}
 	var unwritten *[]byte
@@ -112,7 +112,7 @@ func (c *conn) startWriting(shared *room) {
 		}
 	}
 	c.writing = true
-	go c.writeAll(unwritten, shared)
+	c.writer.Go(func() { c.writeAll(unwritten, shared) })
 }
 
 // writeAll writes sealed bytes, which may be nil, and then all that waits.
