@@ -128,6 +128,10 @@ func (w *world) observe(m *machine) {
 	for _, r := range replicas {
 		w.observeReplica(m, r)
 	}
+	// A snapshot can close a replica in the very step in which it votes, so votes are judged while its last sighting stands.
+	for i := range m.outbound.votes {
+		w.checkVote(m, &m.outbound.votes[i])
+	}
 	if len(m.replicas) > len(replicas) {
 		for _, shard := range w.shards() {
 			if s := m.replicas[shard]; s != nil && !slices.Contains(replicas, s.replica) {
@@ -135,9 +139,6 @@ func (w *world) observe(m *machine) {
 				delete(m.replicas, shard)
 			}
 		}
-	}
-	for i := range m.outbound.votes {
-		w.checkVote(m, &m.outbound.votes[i])
 	}
 	for _, a := range m.outbound.acks {
 		if shard, isWrite := w.traffic.writes[a.request]; isWrite {
@@ -177,11 +178,7 @@ func (w *world) observeReplica(m *machine, r *replica.Replica) {
 func (w *world) checkVote(m *machine, vote *wire.ShardMessage) {
 	l, id := w.ledger(vote.Shard), ballotID{vote.Term, vote.From}
 	s := m.replicas[vote.Shard]
-	// A snapshot can close the replica in the very step in which it votes. Only the vote can then say what it was.
-	cast := ballot{vote.To, vote.Doubt != 0}
-	if s != nil {
-		cast.doubtful = s.doubtful
-	}
+	cast := ballot{vote.To, s == nil || s.doubtful}
 	earlier, voted := l.ballots[id]
 	switch {
 	case !voted:

@@ -294,8 +294,8 @@ func (s *stage) restartLoneVoter() {
 	s.pass(2 * time.Second)
 	s.restartIntact(s.lead, len(s.inCell(s.lead.node.Self().Cell))-len(doomed)-1)
 	s.reached[loneVoterResumed]++
-	// A standby may have been promoted as it parked, and may lead too.
-	if leader := s.leader(s.shard); leader == nil || slices.Contains(s.followers, leader) {
+	// A standby that was added meanwhile may have been promoted, and may lead. A machine that is cut off serves nobody.
+	if leader := s.leader(s.shard); leader == nil || slices.Contains(doomed, leader) {
 		fail("a parked shard stayed down after a restart", "shard %d", s.shard)
 	}
 	mend()
