@@ -6,12 +6,12 @@ import (
 	"testing"
 )
 
-// catcher is a test of a package under internal/core, and what it must print as it fails.
+// catcher is a test of a package under internal, and what it must print as it fails.
 type catcher struct{ pkg, test, prints string }
 
 // story is caught by a scripted story, which must come to print a line that it should not.
 func story(name, wrongLine string) catcher {
-	return catcher{"replica", "^TestStories$/^" + name + "$", wrongLine}
+	return catcher{"core/replica", "^TestStories$/^" + name + "$", wrongLine}
 }
 
 func staleIn(name string) catcher { return story(name, "GET k: old, by a quorum read") }
@@ -44,6 +44,10 @@ var scriptedMutants = []struct {
 	{"a full standby stops growth", story("standby_on_a_full_machine", "refused, full"), edit{"core/replica/space.go", " && !l.config().Member(f.id).Standby", ""}},
 	{"a standby that is outrun stays", story("standby_that_is_outrun", "6:learner:standby"), edit{"core/replica/reconfigure.go", "f.outrun || ", ""}},
 
+	// The sweep.
+	{"a sweep that takes no latches", catcher{"lab/detsim", "TestTheSweepKeepsUpWithABusyHash", "refusals among"},
+		edit{"core/replica/sweepsteps.go", "t.rows = slices.Compact(t.rows);", "t.rows = nil;"}},
+
 	// Who may attest.
 	{"a doubtful voter attests", staleIn("read_at_an_old_disk"), edit{pollsFile, "r.doubt != 0 || ", ""}},
 	{"a learner attests", staleIn("read_at_a_learner"), edit{pollsFile, "self.Role != cluster.Voter || ", ""}},
@@ -53,7 +57,7 @@ var scriptedMutants = []struct {
 	{"three voters show a write that is not saved", story("gate_is_stricter_than_commit", "GET k: new, by a quorum read"),
 		edit{pollsFile, "2*cluster.SavePools - 2", "cluster.SavePools"}},
 	{"attesting with an admission still to apply", staleIn("read_with_an_admission_in_the_log"), edit{pollsFile, "s.Membership > r.Applied() || ", ""}},
-	{"attesting with a configuration still to apply", catcher{"replica/reads", "TestSummary", "membership changed at 14, want 15"},
+	{"attesting with a configuration still to apply", catcher{"core/replica/reads", "TestSummary", "membership changed at 14, want 15"},
 		edit{summaryFile, "entry.IsConfig(e) || ", ""}},
 	{"attesting before the cell has answered", story("read_after_a_restart", "GET k: old"), edit{pollsFile, "r.host.Inquiry.Checking || ", ""}},
 
@@ -87,16 +91,16 @@ var scriptedMutants = []struct {
 	{"a deposed leader's value", staleIn("read_at_a_deposed_leader"), edit{tallyFile, "a.term <= v.term", "true"}},
 	{"a hot key that chases the newest index", story("read_of_a_hot_key", "by a leader read"), edit{tallyFile, "v.Leads && ", "false && "}},
 	{"two of five are a majority", staleIn("read_behind_a_write"), edit{tallyFile, "len(voters) > int", "len(voters) >= int"}},
-	{"a voter counts twice", catcher{"router", "TestTally", "one voter counts once"}, edit{tallyFile, "!slices.Contains(voters, a.from)", "true"}},
-	{"a gateway that hears fenced machines", catcher{"router", "TestFencedVoters", "on the word of fenced voters"},
+	{"a voter counts twice", catcher{"core/router", "TestTally", "one voter counts once"}, edit{tallyFile, "!slices.Contains(voters, a.from)", "true"}},
+	{"a gateway that hears fenced machines", catcher{"core/router", "TestFencedVoters", "on the word of fenced voters"},
 		edit{"core/router/cell.go", "was.Fenced || m.Fenced", "false"}},
-	{"a sequence number that is used again", catcher{"router", "TestAnswersToAnEarlierRead", "settled a later read"},
+	{"a sequence number that is used again", catcher{"core/router", "TestAnswersToAnEarlierRead", "settled a later read"},
 		edit{"core/router/call.go", "r.lastSeq++", "r.lastSeq = uint64(len(r.calls)) + 1"}},
 
 	// The gateway's word of a commit.
 	{"a commit taken whatever its term", story("read_with_a_commit_from_another_term", "k is lost on [5]"), edit{pollsFile, " && r.log.has(commit, p.Term)", ""}},
 	{"a commit that is never taken", story("read_with_the_gateways_commit", "by a leader read"), edit{pollsFile, "r.raft.Commit(commit)", ""}},
-	{"a follower's position passed on", catcher{"router", "TestOnlyALeadersPosition", "passes on a wrong position"}, edit{"core/router/poll.go", "if v.Leads {", "if true {"}},
+	{"a follower's position passed on", catcher{"core/router", "TestOnlyALeadersPosition", "passes on a wrong position"}, edit{"core/router/poll.go", "if v.Leads {", "if true {"}},
 
 	// Leader reads.
 	{"a leader read before the first commit", story("read_at_a_new_leader", `MGET k: *[$"old"]`),
@@ -111,28 +115,28 @@ var scriptedMutants = []struct {
 		edit{"core/replica/readindex.go", "t.reply, t.lastWrite)", "t.reply, 0)"}},
 
 	// Writes that were given up.
-	{"a read that does not wait for its fence to be saved", catcher{"router", "TestOnlyItsOwnTagWaitsForAFence", "want not applied"},
+	{"a read that does not wait for its fence to be saved", catcher{"core/router", "TestOnlyItsOwnTagWaitsForAFence", "want not applied"},
 		edit{"core/router/fence.go", "return seq == 0 || seq < f.savedFloor", "return true"}},
-	{"a fence that is forgotten too soon", catcher{"router", "TestAFenceOutlasts", "the fence ends"},
+	{"a fence that is forgotten too soon", catcher{"core/router", "TestAFenceOutlasts", "the fence ends"},
 		edit{"core/router/call.go", "c.deadline = max(c.deadline, s.fence.deadline)", ""}},
 
 	// Overload.
-	{"hedges without a budget", catcher{"router", "TestSecondTriesKeep", "hedges: "}, edit{"core/router/poll.go", "case r.secondTries.allowsHedge():", "case true:"}},
-	{"resends without a budget", catcher{"router", "TestSecondTriesKeep", "resends: "}, edit{"core/router/resend.go", " && r.secondTries.allowsResend()", ""}},
-	{"resends of calls that only queue", catcher{"router", "TestQueuedWrites", "attempts for"}, edit{"core/router/resend.go", "r.typical.Late()", "0"}},
-	{"a needed resend that is paid for", catcher{"router", "TestTheCallsOfABroken", "within 1s"}, edit{"core/router/resend.go", "c.overdue > 0 &&", "false &&"}},
-	{"polls of saturated nodes", catcher{"router", "TestSaturatedNodes", "under saturation"}, edit{"core/router/poll.go", "if r.polls.crowded() &&", "if false &&"}},
-	{"tries that outlast the hold", catcher{"router", "TestTheLeaderGetsHalf", "want <nil>"}, edit{"core/router/poll.go", "min(wait, r.options.Hold/triesPerHold)", "wait"}},
+	{"hedges without a budget", catcher{"core/router", "TestSecondTriesKeep", "hedges: "}, edit{"core/router/poll.go", "case r.secondTries.allowsHedge():", "case true:"}},
+	{"resends without a budget", catcher{"core/router", "TestSecondTriesKeep", "resends: "}, edit{"core/router/resend.go", " && r.secondTries.allowsResend()", ""}},
+	{"resends of calls that only queue", catcher{"core/router", "TestQueuedWrites", "attempts for"}, edit{"core/router/resend.go", "r.typical.Late()", "0"}},
+	{"a needed resend that is paid for", catcher{"core/router", "TestTheCallsOfABroken", "within 1s"}, edit{"core/router/resend.go", "c.overdue > 0 &&", "false &&"}},
+	{"polls of saturated nodes", catcher{"core/router", "TestSaturatedNodes", "under saturation"}, edit{"core/router/poll.go", "if r.polls.crowded() &&", "if false &&"}},
+	{"tries that outlast the hold", catcher{"core/router", "TestTheLeaderGetsHalf", "want <nil>"}, edit{"core/router/poll.go", "min(wait, r.options.Hold/triesPerHold)", "wait"}},
 	{"a poll that is given up for queueing", story("read_that_waits_for_a_worker", "GET k: declined"), edit{pollsFile, ">= waitFor", ">= holdFor"}},
 
 	// Rare bugs.
 	{"a slow voter that is passed over just after its snapshot", story("spool_feeds_a_slow_voter", "5 installs a snapshot"),
 		edit{"core/replica/catchup.go", "!f.move.Restoring() &&", "!f.move.Fetching() &&"}},
-	{"a deadline that goes back with the clocks", catcher{"router", "TestADeadlineDoesNotGoBack", "behind the shard's time"},
+	{"a deadline that goes back with the clocks", catcher{"core/router", "TestADeadlineDoesNotGoBack", "behind the shard's time"},
 		edit{"core/router/call.go", "max(r.agreedTime()+s.lead, r.latest)", "(r.agreedTime() + s.lead)"}},
-	{"a demoted leader that steps down without a word", catcher{"replica", "TestALeaderThatAsksForALeader", "a leader that has stepped down"},
+	{"a demoted leader that steps down without a word", catcher{"core/replica", "TestALeaderThatAsksForALeader", "a leader that has stepped down"},
 		edit{"core/replica/messages.go", "case m.Kind == wire.AskLeader && ", "case false && "}},
-	{"a late report that hides later ones", catcher{"planner", "TestLateReportFromBeforeARestart", "a report was dropped"},
+	{"a late report that hides later ones", catcher{"core/planner", "TestLateReportFromBeforeARestart", "a report was dropped"},
 		edit{"core/planner/observe.go", "m.synced = false\n\t\treturn nil", "return nil"}},
 	{"cutting the log under an earlier leader's snapshot", story("install_ordered_by_an_earlier_leader", "6 installs a snapshot"),
 		edit{"core/replica/snapshots.go", "l.r.log.prevIndex\n\t\tif kept := l.r.log.keepFrom; kept != 0 &&", "uint64(0)\n\t\tif kept := l.r.log.keepFrom; false &&"}},
@@ -147,7 +151,7 @@ func TestScriptedMutants(t *testing.T) {
 				return
 			}
 			c := m.caughtBy
-			out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", c.test, "../../internal/core/"+c.pkg).CombinedOutput()
+			out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", c.test, "../../internal/"+c.pkg).CombinedOutput()
 			// A story's failure shows what was expected too, which must not count.
 			expected, found, isStory := strings.Cut(string(out), "found:")
 			if !isStory {
