@@ -8,7 +8,7 @@ checking, and a search over orders is exponential in the overlap.
 
 ## Options
 
-Correct histories of reads and writes from `simulate` in `internal/check`, an eighth of them with unknown outcome. One
+Correct histories of reads and writes from `simulate` in `internal/lab/check`, an eighth of them with unknown outcome. One
 run each, on one core of an AMD EPYC. The search is Porcupine with a budget of two million steps, less on long histories.
 
 | Operations | Overlapping | Search | By versions |

@@ -8,7 +8,7 @@ for each in turn makes the pipeline as slow as that many commits.
 
 ## Options
 
-`BenchmarkPipeline` in `internal/gateway`: 32 connections, 70% reads, Zipf keys, one gateway with three processors, five
+`BenchmarkPipeline` in `internal/driver/gateway`: 32 connections, 70% reads, Zipf keys, one gateway with three processors, five
 nodes on the same machine. One run each, while other work kept the machine busy. Operations a second, and the gateway's
 CPU for each:
 

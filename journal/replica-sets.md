@@ -8,7 +8,7 @@ number of shards lost is the same either way: few sets make a loss rarer and lar
 
 ## Measurement
 
-`BenchmarkReplicaSets` in `internal/planner`: a model without data of 128 machines and 12,500 shards of 40 MB, one seed.
+`BenchmarkReplicaSets` in `internal/core/planner`: a model without data of 128 machines and 12,500 shards of 40 MB, one seed.
 Ten machines are reclaimed and replaced in turn, and then the 25% pool. *Loss* is the exact share of all threes of spot
 machines that hold a majority. *Peers* is how many machines one shares a shard with.
 

@@ -11,7 +11,7 @@ because the leader may change between `WATCH` and `EXEC`.
 
 ## Hashes
 
-`BenchmarkEvaluate` in `internal/command`, with `inlineBytes` changed. Fields are about 19 bytes. The rows are in a
+`BenchmarkEvaluate` in `internal/redis/command`, with `inlineBytes` changed. Fields are about 19 bytes. The rows are in a
 B-tree in memory, so this flatters a row per field: on disk its `HGETALL` opens an iterator, which was not measured.
 The machine was busy; the bytes are exact, and the times good to about a third.
 

@@ -32,7 +32,7 @@ timeouts are drawn from a source that a seed cannot reach.
 
 ## Bugs that it found
 
-A seed holds at the commit before its fix; see the history of `internal/replica` and `internal/node`.
+A seed holds at the commit before its fix; see the history of `internal/core/replica` and `internal/core/node`.
 
 | Seed | Bug |
 |---|---|

@@ -7,7 +7,7 @@ replicas in the doomed pools, so the order of the copies decides whether any maj
 
 ## Measurement
 
-`BenchmarkTriage` in `internal/planner`: the real planner on a model without data. One cell of 128 machines at 1 Gbit/s
+`BenchmarkTriage` in `internal/core/planner`: the real planner on a model without data. One cell of 128 machines at 1 Gbit/s
 and 12,500 shards; pools of 32, 9 and 9 machines get 30 s of notice. One seed. First come ignores urgency in the
 planner's line and at the destinations.
 

@@ -26,7 +26,7 @@ One run of 4 s each, on one 32-core virtual machine. Cores are for all of spotkv
 | Both, and the gateway too, with more processors on demand (`c1c4177`) | 1.49 | 32,000 | 0.78 | 8 |
 
 A fixed single processor is not enough: a checkpoint then shares it with the requests, hence the 83 ms, and the peak needs two or three.
-So `internal/threads` switches between one and all, going by the process's CPU time, and storage announces its long jobs first.
+So `internal/driver/threads` switches between one and all, going by the process's CPU time, and storage announces its long jobs first.
 
 | Not built | Why not |
 |---|---|
