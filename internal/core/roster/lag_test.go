@@ -55,3 +55,15 @@ func TestAnExcusedMachineAsksAgainOnlyOnceItIsWorseThanItsExcuse(t *testing.T) {
 		t.Errorf("it is not slow: %+v", c.slowness)
 	}
 }
+
+// A twin, or an earlier process, has a clock of its own, and its answers come to this node's address.
+func TestAnswersToAnotherProcessDoNotHideLaterOnes(t *testing.T) {
+	c := newCell()
+	for _, p := range c.nearest() {
+		c.onOpinion(p, &wire.Pong{Sent: c.Roster.now + time.Hour, Lag: &wire.Lag{Disk: time.Second}})
+	}
+	c.feel(100*time.Millisecond, 2*ownRank)
+	if !c.self.Slow {
+		t.Errorf("it is not slow: %+v", c.slowness)
+	}
+}

@@ -233,7 +233,8 @@ func standsOut(own, usual wire.Lag) bool {
 // onOpinion takes a neighbour's figures, which may settle a suspicion.
 func (r *Roster) onOpinion(p *Peer, pong *wire.Pong) {
 	s := &r.slowness
-	if pong.Sent > p.opinion.sent {
+	// A time still to come is by the clock of a twin or an earlier process, and would hide every later answer.
+	if pong.Sent > p.opinion.sent && pong.Sent <= r.now {
 		p.opinion = opinion{*cmp.Or(pong.Latest, pong.Lag), *pong.Lag, pong.Sent, r.now}
 	}
 	if s.suspected == 0 || r.self.Slow || !r.hasRoomForSlow() {
