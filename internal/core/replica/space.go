@@ -55,6 +55,12 @@ func (h *Host) CheckpointSoon() {
 	}
 }
 
+// offerAwaitsSweep reports whether the sweep's debt would refuse an offered write that adds as many bytes
+// as its body has. To ask for the body would have it cross the link for each refusal.
+func (l *leader) offerAwaitsSweep(q *request) bool {
+	return q.Offer > 0 && !l.debtLimit(false).Admits(int(l.sweep.debt), q.Offer)
+}
+
 // refusesGrowth takes back a write that was just evaluated, if there is no space for it,
 // or if the sweep must first catch up.
 func (l *leader) refusesGrowth(q *request, call *eval.Call) bool {

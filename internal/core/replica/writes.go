@@ -88,7 +88,7 @@ func (l *leader) admitsWrite(q *request) bool {
 		l.r.refuse(q, wire.Parked)
 	case abandoned || q.Deadline < max(l.tip.Time, l.r.host.time):
 		l.r.host.reply(q, wire.Reply{Status: wire.Late, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
-	case !l.hasRoom(q.size()):
+	case !l.hasRoom(q.size()) || l.offerAwaitsSweep(q):
 		l.r.refuse(q, wire.Busy)
 	case len(l.batch) == 0 && !l.config().Saves(l.members((*follower).able)):
 		l.r.refuse(q, wire.Unsafe)
