@@ -38,7 +38,7 @@ func (r *Replica) onVoteReply(m *wire.ShardMessage) {
 	e, config := &r.election, &r.state.Config
 	if m.Reject || m.Term > r.Term()+1 {
 		if m.Kind == wire.PreVoteReply && m.Term <= r.Term() {
-			r.onOutranked(m.From)
+			r.onRefusal(m)
 		} else if m.Kind == wire.VoteReply && m.Term == r.Term() {
 			r.retrySplitVote()
 		}
@@ -78,12 +78,21 @@ func (r *Replica) onVoteReply(m *wire.ShardMessage) {
 	}
 }
 
-// onOutranked leaves the election to a voter whose log is longer. That voter may
+// onRefusal leaves the election to a voter that refuses a pre-vote, if its log is longer or it
+// does not say. It may have refused only because the term had moved on. The voter may
 // not know of its own promotion, so it is told what has committed.
-func (r *Replica) onOutranked(by cluster.ReplicaID) {
-	if m := r.state.Config.Member(by); m != nil && m.Role != cluster.Learner {
-		r.election.vetoedUntil = r.now() + vetoFor
-		term, _ := r.log.term(r.Applied())
-		r.send(&wire.ShardMessage{Kind: wire.Settled, To: by, Term: r.Term(), Index: r.Applied(), LogTerm: term})
+func (r *Replica) onRefusal(m *wire.ShardMessage) {
+	if voter := r.state.Config.Member(m.From); voter == nil || voter.Role == cluster.Learner {
+		return
 	}
+	if m.LogTerm == 0 || r.outrankedBy(m) {
+		r.election.vetoedUntil = r.now() + vetoFor
+	}
+	term, _ := r.log.term(r.Applied())
+	r.send(&wire.ShardMessage{Kind: wire.Settled, To: m.From, Term: r.Term(), Index: r.Applied(), LogTerm: term})
+}
+
+// outrankedBy reports whether the log whose end a message names is longer than this replica's, as an election judges.
+func (r *Replica) outrankedBy(m *wire.ShardMessage) bool {
+	return m.LogTerm > r.log.lastTerm() || (m.LogTerm == r.log.lastTerm() && m.Index > r.log.last())
 }

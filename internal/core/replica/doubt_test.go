@@ -215,3 +215,40 @@ func TestAnOldDiskThatWasAdmittedStaysCaughtUp(t *testing.T) {
 		t.Errorf("a twin's later admission leaves it cleared: %v", r)
 	}
 }
+
+// A pre-vote is also refused for its term. Taking that for a veto would cost the best candidate another minute.
+func TestOnlyALongerLogVetoesDoubtfulVotes(t *testing.T) {
+	// refusal is the answer to a pre-vote for an old term, from a voter with so many entries after its admission.
+	refusal := func(entries int) wire.ShardMessage {
+		voter := admittedLoneNode(t)
+		for range entries {
+			voter.hearAdmission(2, 0xbeef0, 2)
+		}
+		voter.hear(wire.ShardMessage{Kind: wire.PreVote, From: 5, Term: 1})
+		return voter.sent[slices.IndexFunc(voter.sent, func(m wire.ShardMessage) bool { return m.Kind == wire.PreVoteReply })]
+	}
+	for _, c := range []struct {
+		voter   string
+		refusal wire.ShardMessage
+		vetoes  bool
+	}{
+		{"a shorter log", refusal(0), false},
+		{"the same log", refusal(1), false},
+		{"a longer log", refusal(2), true},
+		{"a log that it does not name", wire.ShardMessage{Kind: wire.PreVoteReply, Term: 2, Reject: true}, true},
+	} {
+		before := admittedLoneNode(t)
+		before.hearAdmission(2, 0xbeef0, 2)
+		n := startLoneNode(t, 2, before.log, nil)
+		n.Advance(2*absentFor, 0)
+		n.settle()
+		c.refusal.From = 5
+		n.hear(c.refusal)
+		for _, from := range []cluster.ReplicaID{2, 3, 4} {
+			n.hear(wire.ShardMessage{Kind: wire.PreVoteReply, From: from, Term: 3, Doubt: 2, Standing: cluster.Checked | cluster.Waited})
+		}
+		if runs := slices.ContainsFunc(n.sent, func(m wire.ShardMessage) bool { return m.Kind == wire.Vote }); runs == c.vetoes {
+			t.Errorf("after a refusal by a voter with %s, it asks for votes: %t", c.voter, runs)
+		}
+	}
+}

@@ -191,7 +191,7 @@ func (r *Replica) onVoteRequest(m *wire.ShardMessage) {
 	if term, ok := r.log.term(settled); ok && m.Kind == wire.PreVote && settled > m.Commit {
 		r.send(&wire.ShardMessage{Kind: wire.Settled, To: m.From, Term: r.Term(), Index: settled, LogTerm: term})
 	}
-	better := m.LogTerm > r.log.lastTerm() || (m.LogTerm == r.log.lastTerm() && m.Index > r.log.last())
+	better := r.outrankedBy(m)
 	same := m.LogTerm == r.log.lastTerm() && m.Index == r.log.last()
 	term, _, _ := r.raft.Role() // it may have begun an election in this very step, which must not be called off
 	if m.Kind == wire.PreVote && m.Term > term && !better && !same && e.lead == 0 && (r.now()-e.since < r.suspicionTimeout() || r.awaitsPreVote(m.From)) {

@@ -39,6 +39,9 @@ func (r *Replica) send(m *wire.ShardMessage) {
 	if m.Kind == wire.Append || m.Kind == wire.Heartbeat {
 		m.Keep = r.log.keepFrom
 	}
+	if m.Kind == wire.PreVoteReply && m.Reject {
+		m.Index, m.LogTerm = r.log.last(), r.log.lastTerm() // see onRefusal
+	}
 	if node := r.nodeOf(m.To); node != 0 {
 		r.host.send(node, m)
 	}
