@@ -124,7 +124,10 @@ func (w *world) planRecovery(cell cluster.CellID) []admin.Repair {
 	shards := slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return w.spec.CellOf(shard) != cell })
 	var survivors []admin.Survivor
 	for _, m := range w.inCell(cell) {
-		survivors = append(survivors, admin.Survivor{Node: m.id, Inspection: *insist[*wire.Inspection](w, m, &wire.Inspect{Shards: shards})})
+		// The command has one address for each node, so of twins it inspects the one that it will send its order to.
+		if m == w.homes[m.id] || !m.twinned() || !m.twin.up() {
+			survivors = append(survivors, admin.Survivor{Node: m.id, Inspection: *insist[*wire.Inspection](w, m, &wire.Inspect{Shards: shards})})
+		}
 	}
 	return admin.Plan(shards, survivors)
 }
