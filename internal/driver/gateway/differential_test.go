@@ -208,7 +208,11 @@ func draw(random *rand.Rand, inTransaction bool) []string {
 	} else if random.IntN(3) > 0 {
 		from = collectionTemplates
 	}
-	args := expand(random, from[random.IntN(len(from))], inTransaction)
+	template := from[random.IntN(len(from))]
+	if template == "mset A V A V" && *running != "" {
+		template = "mset K V K V" // by default a gateway refuses one across tags
+	}
+	args := expand(random, template, inTransaction)
 	if len(args) > 1 && random.IntN(50) == 0 {
 		args = args[:len(args)-1]
 	}
