@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -201,9 +202,17 @@ func (h *hot) between(from, to time.Duration) (longest time.Duration, failed []s
 	return longest, failed
 }
 
+// leastWrites is how often each key must have been written under load.
+const leastWrites = 10
+
 // readBack stops the requests, uses every key in every way through every gateway, and checks the record.
 // The history of a key with findings is written to a file.
 func (h *hot) readBack() (found findings) {
+	// A short test may have kept a shard down for most of its time, so the requests go on until every key has a history to check.
+	thin := func(k *hotKey) bool { return k.highest.Load() < leastWrites }
+	for end := time.Now().Add(30 * time.Second); slices.ContainsFunc(h.keys, thin) && !h.stopped.Load() && time.Now().Before(end); {
+		time.Sleep(100 * time.Millisecond)
+	}
 	h.stop()
 	deadline := time.Now().Add(time.Minute)
 	insist := func(try func() bool) bool {
@@ -233,7 +242,7 @@ func (h *hot) readBack() (found findings) {
 			return r.ok()
 		}))
 		wrong := checkVersions(k.kind, k.history, contents)
-		if !served || k.highest.Load() < 10 {
+		if !served || thin(k) {
 			wrong = append(findings{fmt.Sprintf("unfinished, the %s was hardly written or never read back", k.name)}, wrong...)
 		}
 		mu.Lock()
