@@ -37,7 +37,7 @@ func (b *ballot) tally(c *cluster.Config) (t cluster.Tally) {
 func (r *Replica) onVoteReply(m *wire.ShardMessage) {
 	e, config := &r.election, &r.state.Config
 	if m.Reject || m.Term > r.Term()+1 {
-		if m.Kind == wire.PreVoteReply && m.Term <= r.Term() {
+		if m.Kind == wire.PreVoteReply && (m.Term <= r.Term() || (m.Reject && r.outrankedBy(m))) {
 			r.onRefusal(m)
 		} else if m.Kind == wire.VoteReply && m.Term == r.Term() {
 			r.retrySplitVote()

@@ -227,6 +227,10 @@ func TestOnlyALongerLogVetoesDoubtfulVotes(t *testing.T) {
 		voter.hear(wire.ShardMessage{Kind: wire.PreVote, From: 5, Term: 1})
 		return voter.sent[slices.IndexFunc(voter.sent, func(m wire.ShardMessage) bool { return m.Kind == wire.PreVoteReply })]
 	}
+	later := func(m wire.ShardMessage) wire.ShardMessage {
+		m.Term++
+		return m
+	}
 	for _, c := range []struct {
 		voter   string
 		refusal wire.ShardMessage
@@ -235,6 +239,8 @@ func TestOnlyALongerLogVetoesDoubtfulVotes(t *testing.T) {
 		{"a shorter log", refusal(0), false},
 		{"the same log", refusal(1), false},
 		{"a longer log", refusal(2), true},
+		{"a longer log and a later term", later(refusal(2)), true},
+		{"a shorter log and a later term", later(refusal(0)), false},
 		{"a log that it does not name", wire.ShardMessage{Kind: wire.PreVoteReply, Term: 2, Reject: true}, true},
 	} {
 		before := admittedLoneNode(t)
@@ -244,8 +250,12 @@ func TestOnlyALongerLogVetoesDoubtfulVotes(t *testing.T) {
 		n.settle()
 		c.refusal.From = 5
 		n.hear(c.refusal)
+		if c.refusal.Term > 2 { // that ends the round, so wait for the next
+			n.Advance(2*absentFor+5*time.Second, 0)
+			n.settle()
+		}
 		for _, from := range []cluster.ReplicaID{2, 3, 4} {
-			n.hear(wire.ShardMessage{Kind: wire.PreVoteReply, From: from, Term: 3, Doubt: 2, Standing: cluster.Checked | cluster.Waited})
+			n.hear(wire.ShardMessage{Kind: wire.PreVoteReply, From: from, Term: c.refusal.Term + 1, Doubt: 2, Standing: cluster.Checked | cluster.Waited})
 		}
 		if runs := slices.ContainsFunc(n.sent, func(m wire.ShardMessage) bool { return m.Kind == wire.Vote }); runs == c.vetoes {
 			t.Errorf("after a refusal by a voter with %s, it asks for votes: %t", c.voter, runs)
