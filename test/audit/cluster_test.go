@@ -51,6 +51,9 @@ func needAudit(t *testing.T) {
 
 // nextAddr hands out the free loopback ports from 17000 to 17999 in turn, starting where another run is unlikely to.
 func nextAddr() string {
+	// A child that another test forks during the trial would keep the port bound until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for range 1000 {
 		addr := fmt.Sprintf("127.0.0.1:%d", 17000+(os.Getpid()*97+int(usedPorts.Add(1)))%1000)
 		if l, err := net.Listen("tcp", addr); err == nil {

@@ -73,6 +73,7 @@ func TestMergesGoOnAroundADamagedReplica(t *testing.T) {
 	for range stallDepth + 4 {
 		f.write(2, between(0, 40), 1000)
 	}
+	f.settle()
 	f.wantDamaged(0)
 	if tables := len(f.view.versions[1].tables); tables >= compactDepth || f.WriteRate() != 0 {
 		t.Errorf("the sound shard has %d tables, and writes are held to %d", tables, f.WriteRate())
