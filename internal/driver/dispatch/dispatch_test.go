@@ -21,6 +21,9 @@ import (
 
 const shards = 256
 
+// unanswered is the body of a request that the echoes ignore.
+const unanswered = "unanswered"
+
 // dialEchoes starts nodes that answer each request with its body, and a dispatcher.
 func dialEchoes(t testing.TB, nodes int, secret string) *Dispatcher {
 	atlas := wire.MapReply{Spec: cluster.Spec{ID: 1, Shards: shards, Cells: 1}, Planner: 1}
@@ -35,7 +38,9 @@ func dialEchoes(t testing.TB, nodes int, secret string) *Dispatcher {
 				out.Control = []wire.Control{&atlas}
 			}
 			for _, q := range f.Requests {
-				out.Replies = append(out.Replies, wire.Reply{Seq: q.Seq, Attempt: q.Attempt, Body: q.Body})
+				if string(q.Body) != unanswered {
+					out.Replies = append(out.Replies, wire.Reply{Seq: q.Seq, Attempt: q.Attempt, Body: q.Body})
+				}
 			}
 			networks[i].Send(cluster.Contact{ID: f.From}, out)
 		}, nil)
@@ -78,9 +83,9 @@ func TestEachCallerGetsItsOwnReply(t *testing.T) {
 
 func TestAWriteThatIsGivenUpEndsBeforeItsHold(t *testing.T) {
 	d := dialEchoes(t, 3, "")
-	d.network.Close() // so that nothing answers
+	d.network.Close() // its connections end a moment later, so the write may still arrive
 	ticket, results := new(router.Ticket), make(chan router.Result, 1)
-	d.Submit(router.Call{Write: true, Ticket: ticket, Body: []byte("body"), Done: func(r router.Result) { results <- r }})
+	d.Submit(router.Call{Write: true, Ticket: ticket, Body: []byte(unanswered), Done: func(r router.Result) { results <- r }})
 	d.GiveUp(ticket)
 	if r := <-results; r.Err == nil || !strings.Contains(r.Err.Error(), "its caller stopped waiting") {
 		t.Errorf("got %v", r.Err)
