@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/dispatch"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 var (
@@ -67,9 +69,7 @@ type Options struct {
 }
 
 type backend interface {
-	Spec() cluster.Spec
-	Submit(calls ...router.Call)
-	GiveUp(*router.Ticket)
+	txn.Backend
 	Close() error
 }
 
@@ -77,7 +77,12 @@ type backend interface {
 // made at the same time travel together.
 type Client struct {
 	backend backend
+	txns    *txn.Coordinator
 	db      command.DB
+}
+
+func newClient(b backend, hold time.Duration) *Client {
+	return &Client{backend: b, txns: txn.New(b, txn.Options{Session: rand.Uint64(), Now: dispatch.Now, Hold: hold})}
 }
 
 // Database returns a client for one of the databases 0 to 15; Dial's is for 0.
@@ -87,7 +92,7 @@ func (c *Client) Database(number int) (*Client, error) {
 	if err != nil {
 		return nil, typed(err)
 	}
-	return &Client{c.backend, db}, nil
+	return &Client{c.backend, c.txns, db}, nil
 }
 
 // Dial waits until a seed has described the cluster, or ctx ends.
@@ -96,13 +101,13 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{backend: dispatcher}, nil
+	return newClient(dispatcher, o.Hold), nil
 }
 
 // Close fails the calls in flight, and closes the connections.
 func (c *Client) Close() error { return c.backend.Close() }
 
-// Do runs any command on keys that share a hash tag. The reply is nil, an int64,
+// Do runs any command on keys, atomically. The reply is nil, an int64,
 // a string or a []any, as in RESP2.
 func (c *Client) Do(ctx context.Context, words ...string) (any, error) {
 	v, err := c.do(ctx, words...)
@@ -118,13 +123,16 @@ func (c *Client) do(ctx context.Context, words ...string) (resp.Value, error) {
 	if err != nil {
 		return resp.Value{}, err
 	}
+	if b.manyTags {
+		return c.runAcrossTags(ctx, txn.Request{Commands: []command.Args{args}}, b.write)
+	}
 	return c.run(ctx, &b, args)
 }
 
 // batch checks commands that are to run as one.
 type batch struct {
-	place command.Place
-	write bool
+	place           command.Place
+	write, manyTags bool
 }
 
 func (b *batch) admit(db command.DB, words []string) (command.Args, error) {
@@ -136,46 +144,73 @@ func (b *batch) admit(db command.DB, words []string) (command.Args, error) {
 		err = command.Errorf("'%s' works only through a gateway", spec.Name)
 	case spec.Name == "select" && !command.Is(args[1], strconv.Itoa(int(db))):
 		err = command.Errorf("SELECT would not last beyond this call: use Client.Database")
-	case !b.place.Add(spec, args):
-		err = command.ErrCrossSlot
 	default:
-		b.write = b.write || spec.Has(command.Write)
+		b.write, b.manyTags = b.write || spec.Has(command.Write), b.manyTags || !b.place.Add(spec, args)
 	}
 	return args, typed(err)
 }
 
 func (c *Client) run(ctx context.Context, b *batch, args command.Args) (resp.Value, error) {
 	tag := b.place.Hash()
-	v, err := c.ask(ctx, router.Call{Shard: c.backend.Spec().ShardOf(tag), Tag: tag, Write: b.write}, c.db.In(args))
+	v, err := c.ask(ctx, router.Call{Shard: c.backend.Spec().ShardOf(tag), Tag: tag, Write: b.write, Patience: router.Impatient}, c.db.In(args))
+	return v, typed(err)
+}
+
+func (c *Client) runAcrossTags(ctx context.Context, r txn.Request, write bool) (resp.Value, error) {
+	if !c.txns.Available() {
+		return resp.Value{}, typed(command.ErrCrossSlot)
+	}
+	r.Proto, r.DB = resp.RESP2, c.db
+	stream := c.txns.NewStream()
+	reply, err := await(ctx, write, stream.GiveUp, func(done func([]byte, error)) {
+		stream.Run([]txn.Request{r}, func(results []txn.Result) { done(results[0].Reply, results[0].Err) })
+	})
+	if err != nil {
+		return resp.Value{}, err
+	}
+	v, err := command.Reply(reply)
 	return v, typed(err)
 }
 
 func (c *Client) ask(ctx context.Context, call router.Call, args command.Args) (resp.Value, error) {
+	call.Body = command.Body(args)
+	reply, err := c.call(ctx, call)
+	if err != nil {
+		return resp.Value{}, err
+	}
+	return command.Reply(reply)
+}
+
+func (c *Client) call(ctx context.Context, call router.Call) ([]byte, error) {
+	call.Ticket = new(router.Ticket)
+	return await(ctx, call.Write, func() { c.backend.GiveUp(call.Ticket) }, func(done func([]byte, error)) {
+		call.Done = func(r router.Result) { done(r.Body, r.Err) }
+		c.backend.Submit(call)
+	})
+}
+
+// await starts a request and waits for its reply. If the context ends first, a write is given up.
+func await(ctx context.Context, write bool, giveUp func(), start func(done func([]byte, error))) ([]byte, error) {
 	outcome := ErrNotApplied
 	if ctx.Err() == nil {
-		done := make(chan router.Result, 1)
-		call.Ticket, call.Body, call.Done = new(router.Ticket), command.Body(args), func(r router.Result) { done <- r }
-		c.backend.Submit(call)
+		done := make(chan txn.Result, 1)
+		start(func(reply []byte, err error) { done <- txn.Result{Reply: reply, Err: err} })
 		select {
 		case result := <-done:
-			if result.Err != nil {
-				return resp.Value{}, result.Err
-			}
-			return command.Reply(result.Body)
+			return result.Reply, result.Err
 		case <-ctx.Done():
-			if call.Write {
-				c.backend.GiveUp(call.Ticket)
+			if write {
+				giveUp()
 				outcome = ErrUnknown
 			}
 		}
 	}
-	return resp.Value{}, fmt.Errorf("%w: %w", outcome, ctx.Err())
+	return nil, fmt.Errorf("%w: %w", outcome, ctx.Err())
 }
 
-// keyspace asks shards about the keys of one hash tag, or if that is zero, of any.
-func (c *Client) keyspace(ctx context.Context, tag uint64) command.Keyspace {
+func (c *Client) keyspace(ctx context.Context) command.Keyspace {
 	return command.Keyspace{Spec: c.backend.Spec(), DB: c.db, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
-		return c.ask(ctx, router.Call{Shard: shard, Tag: tag, Write: write}, args)
+		return c.ask(ctx, router.Call{Shard: shard, Write: write}, args)
 	}}
 }
 

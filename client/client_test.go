@@ -3,17 +3,19 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
 // InMemory gives the examples a cluster.
-func InMemory() *Client { return &Client{backend: commandtest.NewCluster(8)} }
+func InMemory() *Client { return newClient(commandtest.NewCluster(8), 0) }
 
 func TestAnEndedContextSaysWhatMayHaveHappened(t *testing.T) {
 	held := commandtest.NewCluster(1)
@@ -23,7 +25,7 @@ func TestAnEndedContextSaysWhatMayHaveHappened(t *testing.T) {
 		<-t.Context().Done()
 		return apply()
 	}
-	c := &Client{backend: held}
+	c := newClient(held, 0)
 	for name, want := range map[string]error{"incr": ErrUnknown, "get": ErrNotApplied} {
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() { <-submitted; cancel() }()
@@ -41,7 +43,7 @@ func TestAFailedReadIsNotAMissingKey(t *testing.T) {
 	down.Intercept = func(router.Call, func() router.Result) router.Result {
 		return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied}}
 	}
-	c := &Client{backend: down}
+	c := newClient(down, 0)
 	if _, err := c.Get(t.Context(), "k"); !errors.Is(err, ErrNotApplied) || errors.Is(err, ErrNotFound) {
 		t.Errorf("Get: %v", err)
 	}
@@ -60,7 +62,7 @@ func TestRefusalsAreCommandErrors(t *testing.T) {
 		words []string
 	}{
 		{"WRONGTYPE", []string{"hget", "s", "f"}},
-		{"CROSSSLOT", []string{"mget", "a", "b"}},
+		{"WRONGTYPE", []string{"smove", "s", "b", "m"}},
 		{"ERR", nil},
 		{"ERR", []string{"multi"}},
 		{"ERR", []string{"select", "1"}},
@@ -95,10 +97,32 @@ func TestAWriteWhoseContextEndsIsGivenUp(t *testing.T) {
 	for _, words := range [][]string{{"incr", "{t}a"}, {"get", "{t}b"}} {
 		ctx, cancel := context.WithCancel(t.Context())
 		b.submitted = cancel
-		_, _ = (&Client{backend: b}).Do(ctx, words...)
+		_, _ = (newClient(b, 0)).Do(ctx, words...)
 	}
 	write, read := b.calls[0], b.calls[1]
 	if len(b.tickets) != 1 || b.tickets[0] != write.Ticket || write.Tag == 0 || write.Tag != read.Tag {
 		t.Errorf("gave up %v, after calls %+v", b.tickets, b.calls)
+	}
+}
+
+func TestKeysOfAnyTagsOnceTheClusterHasFormat3(t *testing.T) {
+	backend := commandtest.NewCluster(8)
+	c := newClient(backend, 0)
+	watch, err := c.Watch(t.Context(), "a", "b", "c")
+	if err != nil {
+		t.Fatal(err)
+	}
+	replies, err := watch.Commit(t.Context(), []string{"mset", "a", "1", "b", "2"}, []string{"rename", "a", "c"}, []string{"mget", "a", "b", "c"})
+	if got := fmt.Sprint(replies, err); got != "[OK OK [<nil> 2 1]] <nil>" {
+		t.Errorf("got %s", got)
+	}
+	if _, err := watch.Commit(t.Context(), []string{"del", "b", "c"}); !errors.Is(err, ErrConflict) {
+		t.Errorf("got %v after the watched keys changed", err)
+	}
+	backend = commandtest.NewCluster(1)
+	backend.Shard(0).Format = cluster.Format2
+	_, err = newClient(backend, 0).Do(t.Context(), "mget", "a", "b")
+	if refusal, ok := errors.AsType[*CommandError](err); !ok || refusal.Code != "CROSSSLOT" {
+		t.Errorf("an older cluster gave %v", err)
 	}
 }

@@ -122,7 +122,7 @@ func (c *Client) HIncrBy(ctx context.Context, key, field string, n int64) (int64
 	return integer(c.do(ctx, "hincrby", key, field, strconv.FormatInt(n, 10)))
 }
 
-// Eval runs a Lua script atomically on keys that share a hash tag. It replies as Do does.
+// Eval runs a Lua script atomically. It replies as Do does.
 func (c *Client) Eval(ctx context.Context, script string, keys []string, args ...string) (any, error) {
 	return c.Do(ctx, slices.Concat([]string{"eval", script, strconv.Itoa(len(keys))}, keys, args)...)
 }
@@ -132,7 +132,7 @@ func (c *Client) Eval(ctx context.Context, script string, keys []string, args ..
 func (c *Client) Scan(ctx context.Context, pattern string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		for cursor := uint64(0); ; {
-			next, keys, err := c.keyspace(ctx, 0).Scan(command.Words(strconv.FormatUint(cursor, 10), "match", pattern, "count", "1000"))
+			next, keys, err := c.keyspace(ctx).Scan(command.Words(strconv.FormatUint(cursor, 10), "match", pattern, "count", "1000"))
 			if err != nil {
 				yield("", typed(err))
 				return

@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"slices"
 
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 // Watch is the state that some keys had at one time. It needs no closing.
@@ -14,38 +17,45 @@ type Watch struct {
 	tokens []byte
 }
 
-// Watch notes the state of keys that share a hash tag. Read them afterwards,
+// Watch notes the state of keys. Read them afterwards,
 // then call Commit.
 func (c *Client) Watch(ctx context.Context, keys ...string) (*Watch, error) {
 	w := &Watch{client: c}
 	if _, err := w.batch.admit(c.db, append([]string{"exists"}, keys...)); err != nil {
 		return nil, err
 	}
-	for _, key := range keys {
-		token, err := c.keyspace(ctx, w.batch.place.Hash()).Watch([]byte(key))
-		if err != nil {
-			return nil, typed(err)
-		}
-		w.tokens = append(w.tokens, token...)
+	tokens, err := command.Watch(c.db, command.Words(keys...), func(tag uint64, write bool, body []byte) ([]byte, error) {
+		return c.call(ctx, router.Call{Shard: c.backend.Spec().ShardOf(tag), Tag: tag, Write: write, Body: body})
+	})
+	if err != nil {
+		return nil, typed(err)
 	}
+	w.tokens = slices.Concat(tokens...)
 	return w, nil
 }
 
 // Commit is Transaction, but fails with ErrConflict if a watched key has changed.
 func (w *Watch) Commit(ctx context.Context, commands ...[]string) ([]any, error) {
 	b, encoded := w.batch, make([][]byte, len(commands))
+	request := txn.Request{Exec: true, Watches: w.tokens}
 	words, size := 0, len(w.tokens)
 	for i := range commands {
 		args, err := b.admit(w.client.db, commands[i])
 		if err != nil {
 			return nil, err
 		}
-		encoded[i] = command.Append(nil, args...)
+		encoded[i], request.Commands = command.Append(nil, args...), append(request.Commands, args)
 		if words, size = words+len(args), size+len(encoded[i]); words > command.MaxArgs || size > command.MaxRequestBytes {
 			return nil, typed(command.ErrRequestSize)
 		}
 	}
-	v, err := w.client.run(ctx, &b, command.Transaction(w.tokens, encoded))
+	var v resp.Value
+	var err error
+	if b.manyTags {
+		v, err = w.client.runAcrossTags(ctx, request, b.write)
+	} else {
+		v, err = w.client.run(ctx, &b, command.Transaction(w.tokens, encoded))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +66,7 @@ func (w *Watch) Commit(ctx context.Context, commands ...[]string) ([]any, error)
 	return replies, nil
 }
 
-// Transaction runs commands on keys that share a hash tag, with nothing in
+// Transaction runs commands on any keys, with nothing in
 // between, and returns a reply for each as Do would. As in Redis, a command that
 // fails does not stop the others: its reply is a *CommandError.
 func (c *Client) Transaction(ctx context.Context, commands ...[]string) ([]any, error) {

@@ -58,6 +58,27 @@ Three more ways round it turned up while writing the tests:
 
 Readings are the wall clocks that frames have always carried, so nodes of the second release answer a census. Their own leaders keep the old rule until they are upgraded.
 
+## When the dead stop counting
+
+The third release kept the dead for as long as they were half of the table. A model-made test lost 6 of 12 machines one by one and restarted the rest after 20 s. They never
+heard a majority again, so they ran on from their logs, and a lock of 1 s lasted 21 s. From inside, that cell looks just like the small side of a partition. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Count no machine that is gone | A planner on the small side gives up the empty machines by what it knew before the cut. And three survivors have nowhere to move the dead's replicas, so those are never gone |
+| Drop a machine only while a majority of the rest answers | Sound, but six losses within a minute are half before the first is dropped |
+| Refuse to shrink while the clocks dispute the time | Guards against clocks that were fast before the cut, but drift alone then keeps the dead for good |
+| **Drop the long silent while every shard has a leader and a majority on this side** | At most one side can say so. It costs one flag in an answer that each node gets from its planner every 2 s |
+
+That lock now lasts 1.0 s. The price is in the guarantees: a small side that holds every shard, as in a cell of one or two, takes the time with it. A running node
+loses nothing by waiting, so it keeps the ten minutes. Only one that has restarted, and whose time is wrong meanwhile, goes by one minute.
+
+The opposite fault was seed 772001042. A cell grew from five to eight, and three fast voters restarted 0.8 s later, cut off, on a table that was saved lazily. Now a table is saved at once
+when its majority grows. The first try compared the sizes of the tables, and its test failed: the stored one still had 14 machines that the node had forgotten.
+
+A new planner gave up nobody while one shard had not been reported to it, since any silent machine might hold that shard. So beside a lost shard the table grew with each
+replacement. It now gives up those that reported to it for 30 s and showed no such replica. The rest must stay, or `recover` would not fence them.
+
 ## Starting one
 
 | Option | Verdict |

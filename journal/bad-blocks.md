@@ -20,3 +20,9 @@ that shard could then never gain a member. A recovery now passes such a replica 
 
 The scrub holds a file only during one read. Holding a shard's tables for its turn, as a merge does, would keep 200 MB of deleted rows
 for over three minutes at 1 MiB/s, on a disk that may be full.
+
+## Beside a standby
+
+The rule predates standbys. It deleted a voter while a whole copy stood idle, and a pool and one machine lost during the copy then took the majority.
+The leader now swaps the two first, and waits for a standby that is still being built. It does so unasked: only it hears of the damage, and a new field
+in reports would have made the repair depend on the planner. The price is that it does not look at the spread, which the planner mends afterwards.

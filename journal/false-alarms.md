@@ -1,5 +1,7 @@
 # Timeouts that stretch
 
+How round trips are measured, and who raises alarms, has since changed: see [failure detection](failure-detection.md).
+
 ## The problem
 
 A dead leader must be replaced within half a second, so a machine is taken for dead after 150 ms without an answer. Without

@@ -56,3 +56,14 @@ the work. A resumed run writes to a directory of its own and points at the earli
 
 Resuming takes `--resume`. As a default it would let a nightly job adopt shards from a run that failed a week ago, when a backup promises every
 write acknowledged before it began.
+
+## Sound files that hold only a part
+
+The base of an append-only log was recognized by its setting `aof-base`. That was a wrong guess for replicas: Valkey 9.1 renames the snapshot of a full sync to be the
+base, so the setting is 0, and such a file was imported as whole with half of the keys missing. Its bytes are a true snapshot's, so the import now also goes by its name and by a
+manifest beside it. Replaying the log was not built: it needs every command of the source server.
+
+A forgotten shard's file is the same kind of fault. Newer servers list the slots that have keys, but not those that they own, and older ones list nothing. So the import works
+out each key's slot, and refuses a range that is empty though it should have had keys in 100 slots. For random keys that happens by chance less than once in 10^30 imports.
+Counted keys are not random under a CRC, so it judges only from 1,000 slots in use; nine forms of key in five steps, at every hundredth count up to 20,000, gave no false refusal.
+The command now calls a file undamaged, which is all that a checksum shows.

@@ -50,3 +50,16 @@ One seed in 1,500 still copied the busy shard again, for two reasons. Both were 
   whose commit index is as new as its own. Sending the slowest member's position in every append would make late messages harmless too, but costs bytes between zones on every write; it was not built.
 - **There were two meanings of caught up.** A learner was promoted within 1,000 entries, here a second behind, while its leader still slowed writers for it. The next leader saw a voter that merely lagged,
   and let it fall behind the log. Now a member is caught up only once its catch-up has ended. Slowing writers for any lagging voter was rejected: one slow machine would set a hot shard's rate.
+
+## For a standby
+
+The spool was let go only once the disk had less than the log's share of memory left, long after the machine had become full. Building one standby under 8 MB/s of
+writes, on disks of 750 MB, had 22 to 41% of new keys refused. It now goes that much *before* the machine is full.
+
+Followers cannot tell whom the leader's index is kept for, so a cramped follower spools for nobody, which at worst costs a second snapshot. Never spooling a standby's
+log on followers would save four fifths of those writes, but a change of leader would then copy a busy shard twice. Counting the spool as free space would race its deletion. Neither was built.
+
+That was not all: one or two writes in 1,200 were still refused, with nothing in the spool. A table of each disk over time showed two more causes.
+
+- **The source held tables that a merge had replaced,** up to 300 MB for a shard of 150. Refusing routine snapshots on a cramped disk would also stop the moves that empty it. So they are broken off only at the moment when the machine would become full.
+- **The standby was dropped and built again every 10 s,** since its own machine's space dipped at each merge. A node now reports the most that it could hold in the last 15 to 30 s. Its room for snapshots, and being full, are still current.

@@ -1,5 +1,7 @@
 # One scheduler, and a pace from the deadline
 
+The pace from the deadline stands. [Strict order](strict-order.md) removed the estimates of disk and processors, and the fixed rate for work without a deadline [now adapts](spare-rate.md).
+
 ## The problem
 
 On separate machines a wave took p99 from 7 ms to 26, and the minute after it was as bad. A plain file copy of the same bytes at 28 MB/s left

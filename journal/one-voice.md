@@ -92,3 +92,33 @@ Each of these was one seed in about 100,000.
 
 The empty entry hid the planted bug "no fence" from its story: the wrongly elected leader had served only once its log was as long as
 the right one, which now takes more terms. The story waits for that, and 10 of 11 seeds show the stale read, against 8 of 11 before.
+
+## Giving way on stale knowledge
+
+In seed 940403256 a process set its data aside 1.2 s after its twin had died. In 940107046 the admitted one did so while two voters were cut off, which it had not noticed. Both shards needed `recover`.
+The rule had been to count a machine as lost if it fell silent while others still answered. But a process that is outbid hears almost nothing, so it knew little either way.
+
+| Option | Outcome |
+|---|---|
+| Outbid once more, and give way only if the twin outbids again | Needs no new message, but that proof comes by gossip, which took a second in these seeds |
+| Ask by `Join`, which older releases answer by address | Each answer brings the whole table |
+| **Ping the twin and the cell, with an address for the answer** | One field. Only answers count, so doubt keeps the data, and the rule about silence is deleted |
+
+The decision now takes time, so both twins can be deciding at once. One that is deciding does not answer the other, or each could give way. Twins that cannot reach each other both stay until they can.
+
+An answer was still too little. In seed 1106000689 three voters of one shard had twins, and gave way in turn, each counting the blank or doubtful processes that the others had left. In 1212002007 a leader
+gave way in the step that applied the end of a joint configuration, which its followers could not leave without it. So the answer lists the sender's admitted replicas and their applied configurations.
+Nodes of the previous release send no list, and count by their answer alone.
+
+## A recovery beside twins
+
+With that rule both twins may stay while a shard has no majority, which is just when `recover` runs. It had one address for each node. In seed 1100001501 it saw the twin whose log ended at 30, and not the one that had 34.
+The first response was to ask less of the simulation's check. That hid a real loss, so the check again holds each twin to its own log, unless it has given way.
+
+| Option | Outcome |
+|---|---|
+| Rebuild each shard on whichever twin has its longer log | Not built. Both twins could become a shard's only voter, so neither could give way, and frames for their id reach only one |
+| Have the command stop a twin | Not built. It needs a new order that discards data, and where each twin is ahead in some shard the choice is the operator's |
+| **Inspect both, refuse, and say which to stop** | One field. The stopped twin keeps its disk |
+
+A node does not judge whether its twin still runs. It keeps the last address, and the command asks there, so there is no timer to wait out. A twin that has stopped costs each inspection 3 s.

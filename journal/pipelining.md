@@ -62,3 +62,10 @@ It was not tried.
 On hot keys a deep pipeline mixes `SET`s and `GET`s in one run, so the `GET`s' replies were stored in the log of five
 replicas, and such a pipeline was slower than single requests. The gateway now answers a `GET` that follows a small, plain `SET` in the same
 call by itself. The table above is from before that.
+
+## Clients that keep memory waiting
+
+Three clients that read at 100 kB/s, or ten that were idle after queueing 14 MiB each, kept a gateway short of memory for as long as they stayed, so everybody's large
+writes were refused. A smaller share for each connection would break pipelines that are written whole, and a timeout on every transaction would punish clients that harm nobody.
+So nothing happens until memory is short. Then the clients that have left over 64 KiB waiting for 2 s are disconnected, largest first, and only as many as end the shortage.
+Memory that waits for the cluster does not count, since a stalled shard is not the client's doing. Others' large commands can still be refused for those 2 s.

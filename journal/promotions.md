@@ -1,5 +1,7 @@
 # Pacing a wave's promotions
 
+**The pace here is superseded by `one-queue.md`.** The batches remain.
+
 ## Problem
 
 With [standbys](standby.md) a wave moves no byte, but every shard that it touches changes its voters within seconds. That takes three entries, and for a fifth of the

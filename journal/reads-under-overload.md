@@ -1,5 +1,7 @@
 # Reads under overload
 
+**The budget here is superseded by `admission.md`.**
+
 ## The problem
 
 Nine nodes shared two processors, and 2,000 clients each kept 16 commands of 1 KB going, 70% of them reads. `278a605` answered them all. With quorum reads, the same load ran at

@@ -1,5 +1,7 @@
 # Few or many replica sets
 
+**How sets are kept together is superseded by `one-queue.md`.** The choice of 32 remains.
+
 ## Problem
 
 If every shard has its own five machines, a quarter of all threes of machines in a cell are some shard's majority. If

@@ -1,5 +1,7 @@
 # A standby for each shard
 
+**The wait for replacements, the windows and the treatment of a hung disk are superseded by `one-queue.md`.**
+
 ## Problem
 
 At `16adb7a` a wave cost what its bytes cost. With 1.8 GB a node, writes' p99 went from 2.7–4.0 ms to 5.1–7.2. Paced to the 76 MB/s that 20 GB nodes need with

@@ -1,5 +1,7 @@
 # Strict order, and fewer rules
 
+Compaction has since stopped counting against snapshots, and [the spare rate](spare-rate.md) is no longer fixed.
+
 ## The problem
 
 [One scheduler](one-scheduler.md) gave every job a deadline, and let an overdue chunk pass every resource. In its own test model a model-made review

@@ -1,5 +1,7 @@
 # Triage against first come, first served
 
+**The planner no longer has the switch for first come, first served** (`one-queue.md`). Those rows can be repeated at `19472a2`.
+
 ## Problem
 
 When several pools go at once, the links cannot replace everything before the deadline. Only a few shards have three

@@ -1,6 +1,6 @@
 # Copies yield to the disk and the processors
 
-The controllers described here were replaced by [one scheduler](one-scheduler.md).
+The controllers described here were replaced by [one scheduler](one-scheduler.md). Only [the spare rate](spare-rate.md) now goes by how long requests wait.
 
 ## The problem
 

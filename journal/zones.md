@@ -1,5 +1,7 @@
 # When a repair may crowd a zone
 
+**The rule for a doomed voter is superseded by `one-queue.md`,** which counts the backlog for each pool, and covers promotions too.
+
 ## The problem
 
 A repair that would take over a second dropped the rule on zones, to use every link. After a zone's absence of 20 s, every shard had three voters

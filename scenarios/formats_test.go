@@ -18,12 +18,9 @@ import (
 )
 
 // Each directory under testdata/formats was written by a release: the data
-// directories of a five-node cluster that was killed, and a backup of it. Every
-// later release must read them all.
-const (
-	formatsDir  = "testdata/formats"
-	sampleNodes = 5
-)
+// directories of a cluster that was killed, and a backup of it. Each node has a pool
+// of its own, and from 0.3 (19472a2) on there is a sixth, for standbys. Every later release must read them all.
+const formatsDir = "testdata/formats"
 
 // keyspaceOf waits for each request to a cluster.
 func keyspaceOf(c backup.Cluster) command.Keyspace {
@@ -97,8 +94,24 @@ func TestEveryReleasesFilesStillOpen(t *testing.T) {
 			checkSample(t, keyspaceOf(target), release.Name())
 		})
 		t.Run(release.Name()+"/nodes", func(t *testing.T) {
-			r := revive(t, unzip(t, filepath.Join(dir, "nodes.zip")), sampleNodes, manifest.Finished.Add(time.Hour))
+			disks := unzip(t, filepath.Join(dir, "nodes.zip"))
+			nodes, err := os.ReadDir(disks)
+			if err != nil {
+				t.Fatal(err)
+			}
+			r := revive(t, disks, len(nodes), len(nodes), manifest.Finished.Add(time.Hour))
 			checkSample(t, keyspaceOf(r), release.Name())
+			replicas := make(chan int)
+			r.post(func() {
+				count := 0
+				for _, n := range r.nodes {
+					count += len(n.Replicas())
+				}
+				replicas <- count
+			})
+			if got, want := <-replicas, sampleShards*len(nodes); got != want {
+				t.Errorf("the nodes have %d voters and standbys, and had %d", got, want)
+			}
 			if r.copies.Load() > 0 {
 				t.Error("a node wanted a copy, though it should find all that it needs on its own disk")
 			}

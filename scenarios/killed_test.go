@@ -60,7 +60,7 @@ func TestAClusterOfTheFirstReleaseThatWasKilledInMidMove(t *testing.T) {
 		}
 	})
 
-	r := revive(t, disks, len(facts.Digests), time.Date(2027, 1, 6, 0, 0, 0, 0, time.UTC))
+	r := revive(t, disks, len(facts.Digests), cluster.ReplicationFactor, time.Date(2027, 1, 6, 0, 0, 0, 0, time.UTC))
 	k := keyspaceOf(r)
 	check := func() {
 		for key, saved := range facts.Saved {

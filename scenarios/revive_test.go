@@ -41,15 +41,17 @@ type revived struct {
 	wake   chan struct{}
 }
 
-func sampleMachine(i int) cluster.Machine {
-	name := fmt.Sprint("node-", i)
-	i %= sampleNodes // a further one stands in for one of those
+func sampleNodeName(i int) string { return fmt.Sprint("node-", i) }
+
+func sampleMachine(i, pools int) cluster.Machine {
+	name := sampleNodeName(i)
+	i %= pools // a further one stands in for one of those
 	return cluster.Machine{Name: name, Addr: name, Pool: cluster.PoolID(fmt.Sprint("pool-", i)), Zone: cluster.ZoneID(fmt.Sprint("zone-", i%3))}
 }
 
 // openSample opens one node's data until the test ends.
 func openSample(t *testing.T, disks string, i int, post func(func())) (*store.Store, disk.Contents) {
-	dir, err := store.Lock(vfs.Default, filepath.Join(disks, sampleMachine(i).Name))
+	dir, err := store.Lock(vfs.Default, filepath.Join(disks, sampleNodeName(i)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -66,7 +68,7 @@ func openSample(t *testing.T, disks string, i int, post func(func())) (*store.St
 }
 
 // revive starts the nodes of a sample with their clocks at a time.
-func revive(t *testing.T, disks string, nodes int, at time.Time) *revived {
+func revive(t *testing.T, disks string, nodes, pools int, at time.Time) *revived {
 	r, started := &revived{t: t, wake: make(chan struct{}, 1)}, time.Now()
 	now := func() cluster.Now {
 		passed := time.Since(started)
@@ -74,7 +76,7 @@ func revive(t *testing.T, disks string, nodes int, at time.Time) *revived {
 	}
 	for i := range nodes {
 		opened, contents := openSample(t, disks, i, r.post)
-		n, err := node.New(node.Options{Machine: sampleMachine(i), Memory: budget.ForNode(32 << 20)}, node.Env{
+		n, err := node.New(node.Options{Machine: sampleMachine(i, pools), Memory: budget.ForNode(32 << 20)}, node.Env{
 			Network: r, Disk: opened, UseFormat: opened.UseFormat, Fetcher: fetcher{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
 			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler),
 		}, contents, now())
@@ -83,7 +85,7 @@ func revive(t *testing.T, disks string, nodes int, at time.Time) *revived {
 		}
 		r.nodes, r.spec = append(r.nodes, n), n.Spec()
 	}
-	r.router = router.New(router.Options{Session: 1, Seeds: []string{sampleMachine(0).Addr}, Hold: patience}, r, rand.New(rand.NewPCG(2, 0)))
+	r.router = router.New(router.Options{Session: 1, Seeds: []string{sampleNodeName(0)}, Hold: patience}, r, rand.New(rand.NewPCG(2, 0)))
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	found := make(chan struct{})
@@ -169,7 +171,7 @@ type fetcher struct {
 	store *store.Store
 }
 
-func (c fetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Fetched, error)) (cancel func()) {
+func (c fetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Fetched, error)) node.Transfer {
 	c.r.copies.Add(1)
 	c.r.post(func() {
 		from := c.r.nodes[slices.IndexFunc(c.r.nodes, func(n *node.Node) bool { return n.Self().ID == source.ID })]
@@ -184,11 +186,11 @@ func (c fetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, don
 		state, err := staged.Receive(&stream)
 		done(node.Fetched{State: state, Rows: staged}, errors.Join(sending, err))
 	})
-	return func() {}
+	return c
 }
 
-func (fetcher) Limit(float64)  {}
-func (fetcher) Arrived() int64 { return 0 }
+func (fetcher) Cancel()                        {}
+func (fetcher) Hurry(wire.Class, wire.Urgency) {}
 
 func (r *revived) Spec() cluster.Spec { return r.spec }
 

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -19,25 +20,27 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
-const sampleShards = 4
+const sampleShards, sampleNodes = 4, cluster.ReplicationFactor + 1
 
 var sampleName = flag.String("write-sample", "", "write testdata/formats/`NAME` with this build's formats")
+var sampleProgram = flag.String("sample-program", "", "write it with the spotkv at `PATH` instead")
 
 // TestWriteSample makes what TestEveryReleasesFilesStillOpen reads.
 func TestWriteSample(t *testing.T) {
 	if *sampleName == "" {
 		t.Skip("only with -write-sample NAME")
 	}
-	s := &simulation{T: t}
+	s, program := &simulation{T: t}, cmp.Or(*sampleProgram, binary)
 	disks, out := t.TempDir(), filepath.Join(formatsDir, filepath.Base(*sampleName))
 	s.must(os.RemoveAll(out))
-	seed, kill := s.startSampleNodes(disks)
+	seed, kill := s.startSampleNodes(program, disks)
 	operate := func(args ...string) {
-		if text, err := exec.Command(binary, append(args, "--seed", seed)...).CombinedOutput(); err != nil {
+		if text, err := exec.Command(program, append(args, "--seed", seed)...).CombinedOutput(); err != nil {
 			t.Fatalf("%s: %v\n%s", args[0], err, text)
 		}
 	}
-	operate("init", "--shards", fmt.Sprint(sampleShards))
+	operate("init", "--shards", fmt.Sprint(sampleShards), "--machines", fmt.Sprint(sampleNodes))
+	operate("wait", "--standbys")
 	session, err := dispatch.Dial(t.Context(), dispatch.Options{Seeds: []string{seed}, Hold: patience})
 	s.must(err)
 	defer session.Close()
@@ -46,9 +49,11 @@ func TestWriteSample(t *testing.T) {
 	writeSampleKeys(t, k, inRows)
 	_, err = k.LoadScript([]byte(sampleScript))
 	s.must(err)
+	runOn(t, k, "set", "deleted in the log", "x")
 	time.Sleep(time.Second) // a checkpoint takes only what a follower knows to be committed
-	// A node with the least memory makes a checkpoint after 2 MiB of log.
-	runOn(t, k, "set", "deleted in the log", strings.Repeat("x", 3<<20))
+	// A node with the least memory makes a checkpoint after 2 MiB of log, and another once that much is deleted.
+	runOn(t, k, "set", "filler", strings.Repeat("x", 3<<20))
+	runOn(t, k, "del", "filler")
 	time.Sleep(2 * time.Second)
 	writeSampleKeys(t, k, inLog)
 	runOn(t, k, "del", "deleted in the log")
@@ -65,7 +70,7 @@ func TestWriteSample(t *testing.T) {
 	}
 }
 
-func (s *simulation) startSampleNodes(disks string) (seed string, kill func()) {
+func (s *simulation) startSampleNodes(program, disks string) (seed string, kill func()) {
 	var nodes []*exec.Cmd
 	kill = func() {
 		for _, cmd := range nodes {
@@ -78,8 +83,8 @@ func (s *simulation) startSampleNodes(disks string) (seed string, kill func()) {
 	s.must(err)
 	defer log.Close()
 	for i := range sampleNodes {
-		m := sampleMachine(i)
-		cmd := exec.Command(binary, "node", "--dir", filepath.Join(disks, m.Name), "--listen", "127.0.0.1:0",
+		m := sampleMachine(i, sampleNodes)
+		cmd := exec.Command(program, "node", "--dir", filepath.Join(disks, m.Name), "--listen", "127.0.0.1:0",
 			"--name", m.Name, "--pool", string(m.Pool), "--zone", string(m.Zone), "--memory-mb", "64")
 		if cmd.Stderr = log; seed != "" {
 			cmd.Args = append(cmd.Args, "--seed", seed)

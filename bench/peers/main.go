@@ -29,6 +29,7 @@ type options struct {
 	Dir         string      `type:"existingdir" default:"/var/tmp" help:"Where to keep the stores' data during the run. It must be on a real disk."`
 	Port        int         `default:"7560" help:"The first of thirteen loopback ports."`
 	Spotkv      string      `default:"spotkv" help:"Another spotkv binary to run, such as an older commit's."`
+	Unordered   bool        `help:"Let spotkv apply a pipeline's requests on different keys in any order, as the other stores do."`
 	JSON        string      `type:"path" placeholder:"FILE" help:"Also write every round's figures to this file."`
 	Dragonboat  boat.Tuning `embed:"" prefix:"dragonboat-"`
 }

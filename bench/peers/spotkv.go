@@ -40,8 +40,12 @@ func startSpotkv(ctx context.Context, o *options, s *servers) (*cluster, error) 
 	case <-time.After(startTimeout):
 		err = fmt.Errorf("sim up was not ready in %v", startTimeout)
 	}
+	gateway := route{"gateway", bench.Redis([]string{loopback(o.Port)}, "")}
+	if o.Unordered {
+		gateway = route{"unordered", bench.Unordered(gateway.dial)}
+	}
 	return &cluster{
-		routes: []route{{"gateway", bench.Redis([]string{loopback(o.Port)}, "")}},
+		routes: []route{gateway},
 		reclaim: func(ctx context.Context, notice time.Duration) error {
 			return reclaimSpotkv(ctx, o.Spotkv, dir, notice)
 		},

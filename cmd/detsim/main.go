@@ -36,6 +36,8 @@ func main() {
 	flag.DurationVar(&trace.Since, "since", 0, "with -trace: start at this simulated time")
 	flag.BoolVar(&options.PromisesOnly, "promises", false, "check only the promises, not the replicas' inner workings")
 	until := flag.String("until", "", "end a sweep once a check with this text in its name has failed")
+	var storms stormFlags
+	storms.register()
 	flag.Parse()
 	if flag.NArg() > 0 || (*tracing && *seed == 0) {
 		flag.Usage()
@@ -46,6 +48,14 @@ func main() {
 	debug.SetGCPercent(800)
 	var passed bool
 	switch {
+	case storms.names != "":
+		if *tracing {
+			trace.To = os.Stdout
+		}
+		var err error
+		if passed, err = storms.play(cmp.Or(*seed, *from), cmp.Or(*seeds, 1), *seed != 0, options); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+		}
 	case *seed != 0:
 		passed = replay(*seed, *tracing, options)
 	case *length != 0:

@@ -7,15 +7,14 @@ import (
 	"os"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/lab/bench"
 )
 
 type benchCommand struct {
 	Addr           []string      `required:"" placeholder:"HOST:PORT" help:"Gateways, or any server that speaks the Redis protocol."`
-	PasswordFile   string        `placeholder:"FILE" help:"The password, unless it is in SPOTKV_PASSWORD."`
 	Connections    []int         `default:"64" help:"Connections. Several values make a run each."`
 	Pipeline       []int         `default:"1" help:"Requests that a connection sends together. Several values make a run each."`
+	Unordered      bool          `help:"Let a gateway apply a pipeline's requests on different keys in any order."`
 	Rate           int           `help:"Send this many a second, timed from when each is due, instead of as many as possible."`
 	Reads          float64       `default:"0.7" help:"The share of requests that read."`
 	HotConnections int           `help:"More connections, which INCR one key as fast as they can."`
@@ -26,6 +25,7 @@ type benchCommand struct {
 	Warmup         time.Duration `default:"1s" help:"How long each run goes before it is measured."`
 	Duration       time.Duration `default:"10s" help:"How long each run is measured."`
 	JSON           bool          `help:"Print a line of JSON for each run."`
+	clientFlags
 }
 
 func (c *benchCommand) Run(ctx context.Context) (err error) {
@@ -45,11 +45,15 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 	if len(loads) == 0 || len(c.Addr) == 0 {
 		return fmt.Errorf("--addr, --connections and --pipeline each need a value")
 	}
-	password, err := credentials.First(c.PasswordFile, passwordVariable)
+	dial, password, err := c.access()
 	if err != nil {
 		return err
 	}
-	b, err := bench.New(bench.Redis(c.Addr, password), bench.Data{Prefix: c.Prefix, Keys: c.Keys, ValueBytes: c.ValueBytes, Uniform: c.Uniform})
+	dialer := bench.RedisOver(dial, c.Addr, password)
+	if c.Unordered {
+		dialer = bench.Unordered(dialer)
+	}
+	b, err := bench.New(dialer, bench.Data{Prefix: c.Prefix, Keys: c.Keys, ValueBytes: c.ValueBytes, Uniform: c.Uniform})
 	if err != nil {
 		return err
 	}

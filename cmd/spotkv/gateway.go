@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/driver/dispatch"
 	"github.com/spotkv/spotkv/internal/driver/gateway"
@@ -31,7 +32,8 @@ type gatewayCommand struct {
 	TLSCert      string        `name:"tls-cert" and:"tls" placeholder:"FILE" help:"A PEM certificate chain, to serve clients over TLS."`
 	TLSKey       string        `name:"tls-key" and:"tls" placeholder:"FILE" help:"That certificate's PEM key."`
 	AllowFlush   bool          `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
-	SplitMSET    bool          `name:"split-mset" help:"Run an MSET across hash tags key by key, which is not atomic, instead of refusing it."`
+	SplitMSET    bool          `name:"split-mset" help:"Until every node is upgraded, run an MSET across hash tags key by key instead of refusing it. After that it is atomic in any case."`
+	Unordered    bool          `help:"Let a connection's commands on different hash tags take effect in any order, which makes pipelines faster."`
 	Hold         time.Duration `placeholder:"DURATION" help:"How long a command is retried before it gets NOTAPPLIED or UNKNOWN. By default 4s for a read, and 2.5s for a write."`
 	SlowlogOver  time.Duration `default:"20ms" help:"How long a command must take to enter SLOWLOG."`
 	Successor    string        `placeholder:"HOST:PORT" help:"Another gateway, to which willing clients are sent when this one stops."`
@@ -84,7 +86,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	port, err := c.monitor(monitor.Process{
 		Metrics: metrics, Healthy: func() error { return nil },
-		Status: status,
+		Status: status, Traffic: func() (*wire.Counters, uint64) { return found.Load().Traffic() },
 		Ready: func() error {
 			d := found.Load()
 			if d == nil || ctx.Err() != nil {
@@ -100,7 +102,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	options.Log.Info("looking for the cluster", "seeds", c.Seed)
 	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{
 		Seeds: c.Seed, SecretFile: c.SecretFile, Hold: c.Hold, WriteHold: c.writeHold(),
-		Zone: c.Zone, Memory: options.Memory.Network, Log: options.Log,
+		Zone: c.Zone, Memory: options.Memory.Network, Log: options.Log, ConnectAhead: true,
 	})
 	if err != nil {
 		return err
@@ -108,14 +110,14 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	defer dispatcher.Close()
 	found.Store(dispatcher)
 	metrics.MustRegister(monitor.Closes(dispatcher.Closes))
-	countReads(metrics, dispatcher)
+	countCalls(metrics, dispatcher)
 	options.Log.Info("gateway ready", "addr", listener.Addr().String(), "shards", dispatcher.Spec().Shards)
 	return gateway.Serve(ctx, listener, dispatcher, options)
 }
 
 func (c *gatewayCommand) writeHold() time.Duration { return cmp.Or(c.Hold, gateway.DefaultWriteHold) }
 
-func countReads(metrics prometheus.Registerer, d *dispatch.Dispatcher) {
+func countCalls(metrics prometheus.Registerer, d *dispatch.Dispatcher) {
 	for path, count := range map[string]func(router.Counts) uint64{
 		"quorum":  func(c router.Counts) uint64 { return c.Polled },
 		"hedged":  func(c router.Counts) uint64 { return c.Hedged },
@@ -125,13 +127,17 @@ func countReads(metrics prometheus.Registerer, d *dispatch.Dispatcher) {
 		metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "spotkv_gateway_quorum_reads_total", ConstLabels: prometheus.Labels{"path": path},
 			Help: "Quorum reads that were settled, that needed a second try, that went on to the leader, and that were skipped for it because the nodes were saturated.",
-		}, func() float64 { return float64(count(d.Reach().Reads)) }))
+		}, func() float64 { return float64(count(d.Reach().Calls)) }))
 	}
+	metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "spotkv_gateway_overload_refusals_total", Help: "Requests that were refused without being sent, because their cell was overloaded.",
+	}, func() float64 { return float64(d.Reach().Calls.Refused) }))
 }
 
 func (c *gatewayCommand) options() (o gateway.Options, err error) {
 	o = gateway.Options{
 		AllowFlush: c.AllowFlush, SplitMSET: c.SplitMSET, Successor: c.Successor, SlowlogOver: c.SlowlogOver,
+		Unordered: c.Unordered, Hold: c.Hold, WriteHold: c.writeHold(),
 		MaxClients: int(c.MaxClients), Memory: budget.ForGateway(int(c.MemoryMB) << 20), Log: c.logger(),
 	}
 	if err := c.checkCloud(); err != nil {

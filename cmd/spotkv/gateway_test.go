@@ -17,13 +17,14 @@ func TestAGatewayAnswersAWriteBeforeGoRedisSendsItAgain(t *testing.T) {
 	}
 }
 
-func TestSplitMSETReachesTheGateway(t *testing.T) {
+func TestSplitMSETAndUnorderedReachTheGateway(t *testing.T) {
+	t.Setenv("SPOTKV_UNORDERED", "true")
 	t.Setenv("SPOTKV_SPLIT_MSET", "true")
 	c, err := parseWith(t, "", "gateway", "--seed", "a:1")
 	if err != nil {
 		t.Fatal(err)
 	}
-	if o, err := c.Gateway.options(); err != nil || !o.SplitMSET {
-		t.Errorf("SplitMSET is %t, %v", o.SplitMSET, err)
+	if o, err := c.Gateway.options(); err != nil || !o.SplitMSET || !o.Unordered {
+		t.Errorf("SplitMSET is %t and Unordered %t, %v", o.SplitMSET, o.Unordered, err)
 	}
 }

@@ -18,6 +18,7 @@ type importCommand struct {
 	From            []string `required:"" sep:"none" placeholder:"FILE.rdb" help:"A snapshot from Redis or Valkey, on this machine. For a cluster, name the file of every shard."`
 	More            []string `arg:"" optional:"" name:"file" help:"More files, so that --from move-*.rdb works."`
 	SkipUnsupported bool     `help:"Leave out keys of a type that spotkv lacks or past its limits, and list them on standard error."`
+	Partial         bool     `help:"Import files that are of only some shards of a cluster."`
 	loadFlags
 	// A file's keys are in no order, so each shard has only a few at a time.
 	transferFlags `kong:"set='parallel=64',set='parallel_help=Requests to have under way at once.',set='patience_help=one shard'"`
@@ -52,11 +53,14 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	whole := "The file is whole"
-	if len(paths) > 1 {
-		whole = fmt.Sprintf("The %d files are whole", len(paths))
+	if file.Incomplete != nil && !c.Partial {
+		return fmt.Errorf("%w\nNothing was changed. Name the file of every shard, or to import only these, pass --partial", file.Incomplete)
 	}
-	fmt.Printf("%s, with %s to import and %s to skip.\n", whole, describeKeys(file.Contents), humanize.Comma(file.Skipped))
+	sound := "The file is undamaged"
+	if len(paths) > 1 {
+		sound = fmt.Sprintf("The %d files are undamaged", len(paths))
+	}
+	fmt.Printf("%s, with %s to import and %s to skip.\n", sound, describeKeys(file.Contents), humanize.Comma(file.Skipped))
 	for _, reason := range slices.Sorted(maps.Keys(file.Useless)) {
 		keys := file.Useless[reason]
 		fmt.Fprintf(os.Stderr, "Of no use: %s keys %s. The first are %.128q.\n", humanize.Comma(keys.Keys), reason, keys.Examples)

@@ -48,5 +48,12 @@ func main() {
 		kong.Description("A replicated key-value store for machines that a cloud can take back."),
 		tidyValues(), withSettings(),
 		kong.BindTo(ctx, (*context.Context)(nil)))
+	if name := cli.Command(); name == "node" || name == "gateway" { // whose last error must not wait for a reader either
+		defer serviceLog.flush(lastWordsLimit)
+		cli.Stderr, cli.Exit = serviceLog, func(status int) {
+			serviceLog.flush(lastWordsLimit)
+			os.Exit(status)
+		}
+	}
 	cli.FatalIfErrorf(cli.Run())
 }

@@ -7,8 +7,12 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"runtime"
 	"sync"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/spotkv/spotkv/internal/driver/threads"
 	"github.com/spotkv/spotkv/internal/ops/admin"
@@ -48,13 +52,19 @@ func (f *serviceFlags) useProcessors(most int) {
 	}
 }
 
+// serviceLog is the standard error of a node or gateway.
+var serviceLog = &logQueue{out: os.Stderr, caughtUp: func(dropped uint64) {
+	slog.Warn("log lines were dropped, since nothing read them in time", "lines", dropped)
+}}
+
 // logger starts the process's log. Call it once.
 func (f *serviceFlags) logger() *slog.Logger {
+	signal.Ignore(syscall.SIGPIPE) // or Go ends the process when the log's reader has gone
 	options := &slog.HandlerOptions{Level: f.LogLevel}
-	log := slog.New(slog.NewTextHandler(os.Stderr, options))
+	log := slog.New(slog.NewTextHandler(serviceLog, options))
 	if f.LogFormat == "json" {
 		options.ReplaceAttr = asInText
-		log = slog.New(slog.NewJSONHandler(os.Stderr, options))
+		log = slog.New(slog.NewJSONHandler(serviceLog, options))
 	}
 	slog.SetDefault(log) // for libraries
 	onHangup(func() { log.Info("SIGHUP reloads any password and certificate files; other settings need a restart") })
@@ -75,6 +85,11 @@ func (f *serviceFlags) monitor(p monitor.Process, log *slog.Logger) (_ io.Closer
 	if f.HTTP == "" && f.HTTPFD == 0 {
 		return io.NopCloser(nil), nil
 	}
+	own := prometheus.NewRegistry()
+	own.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "spotkv_log_lines_dropped_total", Help: "Log lines that were dropped, since their reader was behind or gone.",
+	}, serviceLog.droppedLines))
+	p.Metrics = prometheus.Gatherers{p.Metrics, own}
 	options := monitor.Options{Sizing: f.sizing(), Log: log}
 	if err := options.Sizing.Check(); err != nil {
 		return nil, err

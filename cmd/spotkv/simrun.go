@@ -24,6 +24,7 @@ type simRunCommand struct {
 	Aftermath    time.Duration `help:"Replace how long the run goes on after its last event. The calm before the first shrinks or grows with it."`
 	Rate         int           `help:"Replace the scenario's operations a second."`
 	Trace        string        `placeholder:"FILE" help:"The trace that the scenario replays."`
+	Servers      string        `type:"existingfile" placeholder:"FILE" help:"Another build of spotkv, for the nodes and gateways to run."`
 	Plan         bool          `help:"Only print the timetable."`
 	KeepDisks    bool          `help:"Keep the disks even if the run passes."`
 	NoNamespaces bool          `help:"Run on plain loopback, with no link limits and no cuts."`
@@ -43,7 +44,7 @@ func (c *simRunCommand) Run(ctx context.Context) error {
 
 func (c *simRunCommand) play(ctx context.Context, s *scenario.Scenario) (err error) {
 	// A fresh seed is small, to be easy to type and exact in any JSON reader.
-	opts := runner.Options{Dir: c.Dir, Seed: rand.Uint64N(1e9), NoNamespaces: c.NoNamespaces, Say: printLine}
+	opts := runner.Options{Dir: c.Dir, Servers: c.Servers, Seed: rand.Uint64N(1e9), NoNamespaces: c.NoNamespaces, Say: printLine}
 	if c.Seed != nil {
 		opts.Seed = *c.Seed
 	} else if len(c.Boxes) > 0 {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/lab/latency"
 	"github.com/spotkv/spotkv/internal/lab/report"
 	"github.com/spotkv/spotkv/internal/lab/traffic"
@@ -18,7 +17,6 @@ import (
 
 type trafficCommand struct {
 	Addr         []string      `required:"" placeholder:"HOST:PORT" help:"The gateways."`
-	PasswordFile string        `placeholder:"FILE" help:"The password, unless it is in SPOTKV_PASSWORD."`
 	Shards       uint32        `required:"" help:"The cluster's number of shards, so that each can be probed."`
 	Duration     time.Duration `default:"1m" help:"How long to send."`
 	Rate         int           `default:"2000" help:"Operations a second."`
@@ -30,13 +28,14 @@ type trafficCommand struct {
 	Report       string        `placeholder:"FILE" help:"Write a JSON report, with a page beside it."`
 	ClientErrors *int          `placeholder:"N" help:"Also fail if more requests than this fail."`
 	Stall        time.Duration `help:"Also fail if a shard stalls for longer."`
+	clientFlags
 }
 
 func (c *trafficCommand) Run(ctx context.Context) error {
 	if c.Duration <= 0 {
 		return fmt.Errorf("--duration must be positive, not %v", c.Duration)
 	}
-	password, err := credentials.First(c.PasswordFile, passwordVariable)
+	dial, password, err := c.access()
 	if err != nil {
 		return err
 	}
@@ -49,7 +48,7 @@ func (c *trafficCommand) Run(ctx context.Context) error {
 	}
 	generator, err := traffic.New(traffic.Config{
 		Workload: traffic.Workload{Rate: c.Rate, ProbeRate: c.ProbeRate, Uniform: c.Uniform, HotReads: c.HotReads, JSONValues: c.JSONValues},
-		Gateways: c.Addr, Password: password,
+		Gateways: c.Addr, Password: password, Dial: dial,
 		Spec: cluster.Spec{Shards: c.Shards, Cells: 1}, DataBytes: int64(c.DataMB) * 1e6, Seed: r.Seed,
 	})
 	if err != nil {

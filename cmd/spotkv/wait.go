@@ -10,7 +10,7 @@ import (
 
 type waitCommand struct {
 	operatorFlags
-	Machine  string        `placeholder:"NAME" help:"Also wait until this machine answers, and is not leaving."`
+	Machine  string        `placeholder:"NAME" help:"Also wait until this machine answers, and is not leaving. Give its name, id, address or host."`
 	Standbys bool          `help:"Also wait until every shard has its standby."`
 	Steady   time.Duration `default:"3s" help:"How long the cluster must stay healthy."`
 	Timeout  time.Duration `default:"10m" help:"When to give up."`

@@ -95,13 +95,17 @@ func TestSteadyAfterBulkLoad(t *testing.T) {
 	c.steady(func() {})
 }
 
-// Every cell loses a machine, and with no standbys its copies share thin links with the requests.
+// Every cell loses a machine, and its copies share thin links with the requests. Only without standbys have they a deadline.
 func TestSteadyInCellsOnThinLinks(t *testing.T) {
-	c := startCells(t, "--link-mbit", "50")
-	c.setStandbys("off")
-	c.startBallast(150_000).stop()
-	time.Sleep(5 * time.Second)
-	c.steady(func() {})
+	for _, setting := range []string{"on", "off"} {
+		t.Run("standbys "+setting, func(t *testing.T) {
+			c := startCells(t, "--link-mbit", "50")
+			c.startBallast(150_000).stop()
+			c.setStandbys(setting)
+			time.Sleep(5 * time.Second)
+			c.steady(func() {})
+		})
+	}
 }
 
 // The notice comes while the standbys that an earlier wave used up are rebuilt over thin links.

@@ -166,19 +166,23 @@ func (c *spread) votersOf(tag func() int) (leader string, followers []string) {
 	return leader, followers
 }
 
+func metrics(t *testing.T, addr string) string {
+	page, err := http.Get("http://" + addr + "/metrics")
+	must(t, err)
+	defer page.Body.Close()
+	text, _ := io.ReadAll(page.Body)
+	return string(text)
+}
+
 // judge also makes sure that the gateways did decide reads by quorum.
 func (c *spread) judge() {
 	c.t.Helper()
 	c.cluster.judge(nil)
 	for _, g := range c.gateways {
-		page, err := http.Get("http://" + g.page + "/metrics")
-		must(c.t, err)
-		text, _ := io.ReadAll(page.Body)
-		page.Body.Close()
-		counts := regexp.MustCompile(`(?m)^spotkv_gateway_quorum_reads_total(.*)$`).FindAllSubmatch(text, -1)
+		counts := regexp.MustCompile(`(?m)^spotkv_gateway_quorum_reads_total(.*)$`).FindAllStringSubmatch(metrics(c.t, g.page), -1)
 		var all string
 		for _, line := range counts {
-			all += " " + string(line[1])
+			all += " " + line[1]
 		}
 		if c.t.Logf("quorum reads on %s:%s", g.host, all); !regexp.MustCompile(`"quorum"} [1-9]`).MatchString(all) {
 			c.t.Errorf("unfinished: the gateway on %s settled no read by quorum", g.host)

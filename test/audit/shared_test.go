@@ -258,7 +258,10 @@ func TestSharedKeysInWaves(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	c.heal()
 	var tag int
-	c.votersOf(func() int { tag = c.hot.anyTag(); return tag }) // so that no gateway goes with the leader's pool
+	await(t, "a leader whose pool has no gateway", time.Minute, func() bool {
+		tag = c.hot.anyTag()
+		return c.machine(c.locate(tag).Leader).Role == "spot"
+	})
 	c.poolAndCrash(tag, 0)
 	c.reclaim("5s", "pool-3", "pool-5", "pool-6")
 	time.Sleep(5 * time.Second)

@@ -34,6 +34,7 @@ func TestLibrariesRideOutAReclaimedPool(t *testing.T) {
 	workloads := map[string]workload{
 		"go-redis": rounds(goRedis), "valkey-go": rounds(valkeyGo), "redislock": rounds(locks), "redis_rate": rounds(rateLimits),
 		"session index": rounds(sessionIndex), "recent orders": rounds(recentOrders), "cli-scan": rounds(scan), "benchmark": rounds(benchmark),
+		"a lock on two resources": rounds(lockOnTwo), "a guest's cart": rounds(guestCart),
 	}
 	for _, name := range []string{"node-redis", "ioredis", "express-session", "rolling-rate-limiter"} {
 		workloads[name] = program("node", "node/workloads.js", name)
@@ -59,7 +60,7 @@ func TestLibrariesRideOutAReclaimedPool(t *testing.T) {
 	finish()
 
 	t.Run("replies match Valkey's", func(t *testing.T) {
-		t.Log(output(t, "go", "-C", "../..", "test", "./internal/driver/gateway", "-count=1", "-run=TestRepliesMatchValkey", "-seeds=1", "-gateway="+sim.addr))
+		t.Log(output(t, "go", "-C", "../..", "test", "./internal/driver/gateway", "-count=1", "-run=TestRepliesMatchValkey", "-seeds=2", "-gateway="+sim.addr))
 	})
 }
 

@@ -80,6 +80,7 @@ func TestStateMachinesDoNoIO(t *testing.T) {
 	}
 	eachFile(t, "base", check)
 	eachFile(t, "core", check)
+	eachFile(t, "redis/txn", check)
 }
 
 // A program that uses the client should not grow by an interpreter or a node.
@@ -89,7 +90,7 @@ func TestTheClientLinksNoLuaAndNoServer(t *testing.T) {
 		t.Fatalf("go list gave %q: %v", list, err)
 	}
 	allowed := []string{
-		"base/", "core/router/", "redis/command/", "redis/rdb/", "redis/resp/", "redis/scripting/",
+		"base/", "core/router/", "redis/command/", "redis/rdb/", "redis/resp/", "redis/scripting/", "redis/txn/",
 		"driver/credentials/", "driver/dispatch/", "driver/loop/", "driver/threads/", "driver/transport/",
 	}
 	for path := range strings.FieldsSeq(string(list)) {

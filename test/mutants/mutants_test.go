@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/spotkv/spotkv/test/overlay"
@@ -51,7 +52,7 @@ var mutants = []struct {
 		{"core/membership/standby.go", "!its.CaughtUp || ", ""},
 	}},
 	{"a standby that is never rebuilt", "at rest: a shard lacks a standby", []edit{
-		{"core/planner/rebuild.go", "if p.standbys && s.standby == 0 &&", "if false && s.standby == 0 &&"},
+		{"core/planner/next.go", "case !p.standbys || !s.atRest():", "case true || !s.atRest():"},
 	}},
 	{"reading without confirming leadership", notLinearizable, []edit{
 		{"core/replica/readindex.go", "return f.confirmed >= round ||", "return true || f.confirmed >= round ||"},
@@ -84,9 +85,6 @@ var mutants = []struct {
 	{"keeping a script whose rows have changed", notLinearizable, []edit{
 		{"core/replica/concurrency.go", "|| row != nil ||", "||"},
 	}},
-	{"keeping a script whose key has expired", notLinearizable, []edit{
-		{"core/replica/concurrency.go", " || expiredBy(call, l.tip.Time)", ""},
-	}},
 	{"deleting the copies that a recovery did not choose", copyDropped, []edit{
 		{"core/replica/removal.go", "Reject: !spare", "Reject: !spare && false"},
 	}},
@@ -105,14 +103,8 @@ var mutants = []struct {
 	{"a time from the few clocks that were heard", notLinearizable, []edit{
 		{"base/cluster/clock.go", "c.cell/2+1", "len(c.fresh)/2+1"},
 	}},
-	{"holding the time by a clock that a daemon slews", notLinearizable, []edit{
-		{"base/cluster/clock.go", "return n.Mono - n.Slewed", "return n.Mono"},
-	}},
 	{"a sweep that keeps to its own pace", "stored bytes outgrow the live data", []edit{
 		{"core/replica/sweep.go", "s.debt = max(s.debt+e.AddedBytes, 0)", "s.debt = 0"},
-	}},
-	{"a new leader that overlooks the queue of deleted collections", "deleted data is never freed", []edit{
-		{"core/replica/sweep.go", "!s.queueSeen && l.tip.Bytes > 0", "false"},
 	}},
 	{"a set that keeps the member it popped", notLinearizable, []edit{
 		{"redis/command/sets.go", "c.unset(m.name)", ""},
@@ -132,22 +124,38 @@ var mutants = []struct {
 func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
-			overlay := writeOverlay(t, m.edits)
-			if !*plant {
-				return
+			if overlay := writeOverlay(t, m.edits); *plant {
+				catchInSeeds(t, overlay, m.caughtBy)
 			}
-			program := filepath.Join(t.TempDir(), "detsim")
-			if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../../cmd/detsim").CombinedOutput(); err != nil {
-				t.Fatalf("build: %v\n%s", err, out)
-			}
-			out, err := exec.Command(program, "-promises", "-seeds", maxSeeds, "-until", m.caughtBy).CombinedOutput()
-			caught := regexp.MustCompile(`FAILED in \d+ seeds: ` + regexp.QuoteMeta(m.caughtBy) + `\n.*`).Find(out)
-			if caught == nil {
-				t.Fatalf("%s seeds never showed %q (%v):\n%s", maxSeeds, m.caughtBy, err, out)
-			}
-			t.Logf("%s\nof %s", caught, regexp.MustCompile(`\d+ seeds, \d+ failed;.*`).Find(out))
 		})
 	}
+}
+
+// catchInSeeds requires a check to fail in a sweep of the simulation.
+func catchInSeeds(t *testing.T, overlay, check string) {
+	out, err := exec.Command(buildSimulation(t, overlay), "-promises", "-seeds", maxSeeds, "-until", check).CombinedOutput()
+	caught := regexp.MustCompile(`FAILED in \d+ seeds: ` + regexp.QuoteMeta(check) + `\n.*`).Find(out)
+	if caught == nil {
+		t.Fatalf("%s seeds never showed %q (%v):\n%s", maxSeeds, check, err, out)
+	}
+	t.Logf("%s\nof %s", caught, regexp.MustCompile(`\d+ seeds, \d+ failed;.*`).Find(out))
+}
+
+// catchInTest requires a check to fail in the simulation's directed tests that some flags select.
+func catchInTest(t *testing.T, overlay, check string, flags ...string) {
+	out, err := exec.Command("go", append([]string{"test", "-vet=off", "-overlay", overlay, "../../internal/lab/detsim"}, flags...)...).CombinedOutput()
+	if !strings.Contains(string(out), check) {
+		t.Fatalf("the test never showed %q (%v):\n%.3000s", check, err, out)
+	}
+	t.Logf("caught in %d runs", strings.Count(string(out), check))
+}
+
+func buildSimulation(t *testing.T, overlay string) (program string) {
+	program = filepath.Join(t.TempDir(), "detsim")
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../../cmd/detsim").CombinedOutput(); err != nil {
+		t.Fatalf("build: %v\n%s", err, out)
+	}
+	return program
 }
 
 func writeOverlay(t *testing.T, edits []edit) (path string) {

@@ -33,6 +33,17 @@ var scriptedMutants = []struct {
 	{"a damaged voter goes although it is needed", story("bad_block_on_a_needed_voter", "SET other saved: refused"),
 		edit{"core/replica/damage.go", "!c.Saves(others)", "others == 0"}},
 
+	// The sweep.
+	{"a new leader that overlooks the queue of deleted collections", story("job_sweeps_what_an_earlier_leader_queued", "rows on 2: 301"),
+		edit{"core/replica/sweep.go", "!s.queueSeen && l.tip.Bytes > 0", "false"}},
+
+	// Expiry.
+	{"keeping a script whose key has expired", story("job_runs_again_after_an_expiry", "GET k: alive"),
+		edit{"core/replica/concurrency.go", " || expiredBy(call, l.tip.Time)", ""}},
+	{"holding the time by a clock that a daemon slews",
+		catcher{"base/cluster", "TestAgreedTimeIsNeitherEarlyNorLate", "a daemon slews our clock ahead (on a node: true): the agreed time is off"},
+		edit{"base/cluster/clock.go", "return n.Mono - n.Slewed", "return n.Mono"}},
+
 	// Standbys.
 	{"a standby counts towards a commit", story("standby_counts_for_no_commit", "k is new on"), edit{"core/replica/followers.go",
 		"l.r.raft.Acknowledge(f.id, l.term, index)", "if l.r.raft.Acknowledge(f.id, l.term, index); l.config().Member(f.id).Standby {\nl.r.raft.Acknowledge(f.id-1, l.term, index)\n}"}},
@@ -43,6 +54,30 @@ var scriptedMutants = []struct {
 		edit{"core/replica/transfer.go", "if l.awaitsNewVoters() {", "if false {"}},
 	{"a full standby stops growth", story("standby_on_a_full_machine", "refused, full"), edit{"core/replica/space.go", " && !l.config().Member(f.id).Standby", ""}},
 	{"a standby that is outrun stays", story("standby_that_is_outrun", "6:learner:standby"), edit{"core/replica/reconfigure.go", "f.outrun || ", ""}},
+
+	// Leadership transfers.
+	{"a late TimeoutNow is obeyed", story("transfer_with_a_late_timeout_now", "leader [3]"),
+		edit{"core/replica/transferstages.go", " && now < s.until", ""}},
+	{"a leader ignores a refusal", story("transfer_with_a_refused_timeout_now", "SET k one: OK\n              leader"),
+		edit{"core/replica/transfer.go", "case l.transfer.isTo(f.id):", "case false:"}},
+	{"a leader that a late vote deposes waits its turn", story("transfer_with_a_late_vote", "leaderless"),
+		edit{"core/replica/election.go", "if led && ", "if false && led && "}},
+	{"a candidate calls off what it is winning", catcher{"core/replica", "TestVotesGetTheirFullTime", "with three votes"},
+		edit{"core/replica/messages.go", "r.awaitRound(r.suspicionTimeout())", ""}},
+	{"voters that are all to go hand the lead round for ever", story("transfer_when_every_voter_is_replaced", "6:learner"),
+		edit{"core/replica/transfer.go", " || e.handedOver == next.Version", ""}},
+	{"a standby refuses the offer that promotes it", story("transfer_to_a_promoted_standby", "outgoing"),
+		edit{"core/replica/transfer.go", "if r.doubt != 0 || r.host", "if !r.mayCampaign() || r.doubt != 0 || r.host"}},
+
+	// Failure detection and recovery.
+	{"a verdict needs no roll call", catcher{"core/roster", "TestSuddenCongestion", "verdicts"},
+		edit{"core/roster/rollcall.go", "if c.passed >= since {", "if true {"}},
+	{"every node tells the cell", catcher{"core/roster", "TestEachOfTwoLostPools", "frames of alarms"},
+		edit{"core/roster/alarm.go", "slices.Index(announcers, r.self)", "0"}},
+	{"probes have no budget", catcher{"core/roster", "TestEndlessSuspicion", "pings a second"},
+		edit{"core/roster/detector.go", "if r.overBudget() {", "if false {"}},
+	{"all campaigns start at once", catcher{"core/replica", "TestCampaignsTakeTurns", "campaigns at once"},
+		edit{"core/replica/election.go", "case e.urgent || ", "case true || e.urgent || "}},
 
 	// The sweep.
 	{"a sweep that takes no latches", catcher{"lab/detsim", "TestTheSweepKeepsUpWithABusyHash", "refusals among"},
@@ -63,7 +98,7 @@ var scriptedMutants = []struct {
 
 	// What an attestation says.
 	{"an epoch without its version", staleIn("read_in_an_old_configuration"), edit{pollsFile, "Version: c.Version, ", ""}},
-	{"an epoch without its token", staleIn("read_at_a_superseded_twin"), edit{pollsFile, ", Token: r.state.Admissions.Latest()", ""}},
+	{"an epoch without its token", staleIn("read_at_a_superseded_twin"), edit{pollsFile, ", Token: r.tokens.latestApplied", ""}},
 	{"attesting what is applied, not what is logged", staleIn("read_behind_a_write"),
 		edit{pollsFile, "Written: s.Written[bucket]", "Written: min(s.Written[bucket], r.Applied())"}},
 	{"a summary without the applied entries", staleIn("read_behind_a_write_at_the_first_poll"), edit{summaryFile, "s.Written[i] = index", "s.Written[i] = 0"}},
@@ -121,11 +156,11 @@ var scriptedMutants = []struct {
 		edit{"core/router/call.go", "c.deadline = max(c.deadline, s.fence.deadline)", ""}},
 
 	// Overload.
-	{"hedges without a budget", catcher{"core/router", "TestSecondTriesKeep", "hedges: "}, edit{"core/router/poll.go", "case r.secondTries.allowsHedge():", "case true:"}},
-	{"resends without a budget", catcher{"core/router", "TestSecondTriesKeep", "resends: "}, edit{"core/router/resend.go", " && r.secondTries.allowsResend()", ""}},
-	{"resends of calls that only queue", catcher{"core/router", "TestQueuedWrites", "attempts for"}, edit{"core/router/resend.go", "r.typical.Late()", "0"}},
+	{"hedges without a budget", catcher{"core/router", "TestSecondTriesKeep", "hedges: "}, edit{"core/router/poll.go", "&& r.mayReact(cell, need):", "&& need >= 0:"}},
+	{"resends without a budget", catcher{"core/router", "TestSecondTriesKeep", "resends: "}, edit{"core/router/resend.go", " && cell.reactions.allows(vital)", ""}},
+	{"resends of calls that only queue", catcher{"core/router", "TestQueuedWrites", "attempts for"}, edit{"core/router/resend.go", "c.typical.Late()", "0"}},
 	{"a needed resend that is paid for", catcher{"core/router", "TestTheCallsOfABroken", "within 1s"}, edit{"core/router/resend.go", "c.overdue > 0 &&", "false &&"}},
-	{"polls of saturated nodes", catcher{"core/router", "TestSaturatedNodes", "under saturation"}, edit{"core/router/poll.go", "if r.polls.crowded() &&", "if false &&"}},
+	{"polls of saturated nodes", catcher{"core/router", "TestSaturatedNodes", "under saturation"}, edit{"core/router/poll.go", "cell.polls.crowded() &&", "false &&"}},
 	{"tries that outlast the hold", catcher{"core/router", "TestTheLeaderGetsHalf", "want <nil>"}, edit{"core/router/poll.go", "min(wait, r.options.Hold/triesPerHold)", "wait"}},
 	{"a poll that is given up for queueing", story("read_that_waits_for_a_worker", "GET k: declined"), edit{pollsFile, ">= waitFor", ">= holdFor"}},
 

@@ -1,10 +1,6 @@
 package mutants
 
-import (
-	"os/exec"
-	"strings"
-	"testing"
-)
+import "testing"
 
 // These bugs need a series of faults too exact for chance, so each names the story of TestOneVoice that must catch it.
 var voiceMutants = []struct {
@@ -14,7 +10,7 @@ var voiceMutants = []struct {
 	{"no fence", "woken_beside_its_twin", notLinearizable, []edit{
 		{"core/membership/admissions.go", "return a[id].Token > token", "return false"},
 	}},
-	{"a fence that waits for its entry to be applied", "woken_beside_its_twin", notLinearizable, []edit{
+	{"a fence that waits for its entry to be applied", "woken_beside_its_twin", "replicas applied different entries at one index", []edit{
 		{"core/replica/doubt.go", "!r.admissions.Supersede(m.From, m.Token)", "!r.state.Admissions.Supersede(m.From, m.Token)"},
 	}},
 	{"admitting a twin that cannot be admitted", "twin_before_the_leader_knows", "a twin silenced a voter that its shard needs", []edit{
@@ -46,15 +42,9 @@ var voiceMutants = []struct {
 func TestVoiceMutants(t *testing.T) {
 	for _, m := range voiceMutants {
 		t.Run(m.name, func(t *testing.T) {
-			overlay := writeOverlay(t, m.edits)
-			if !*plant {
-				return
+			if overlay := writeOverlay(t, m.edits); *plant {
+				catchInTest(t, overlay, m.caughtBy, "-run", "TestOneVoice/standbys/"+m.story)
 			}
-			out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestOneVoice/standbys/"+m.story, "../../internal/lab/detsim").CombinedOutput()
-			if !strings.Contains(string(out), m.caughtBy) {
-				t.Fatalf("the story never showed %q (%v):\n%.3000s", m.caughtBy, err, out)
-			}
-			t.Logf("caught in %d runs", strings.Count(string(out), m.caughtBy))
 		})
 	}
 }

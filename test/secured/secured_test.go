@@ -24,7 +24,10 @@ func TestSecuredCluster(t *testing.T) {
 	t.Run("alerts and dashboard name real metrics", c.metricsExist)
 	t.Run("the password rotates", c.rotatePassword)
 	t.Run("the status names hot and large keys", c.statusNamesHotspots)
+	t.Run("bench and traffic use TLS", c.toolsUseTLS)
+	t.Run("nothing waits for the log's reader", c.lostLogReaders)
 	t.Run("rolling restart", c.rollingRestart)
+	t.Run("the planner logged the restarts", c.restartsAreLogged)
 	t.Run("logs are JSON without secrets", c.logsAreClean)
 }
 

@@ -207,6 +207,13 @@ func (f *fleet) format(i int) cluster.Format {
 	return cluster.Format(format)
 }
 
+func (f *fleet) awaitFormat(want cluster.Format) {
+	f.Helper()
+	for _, i := range f.nodes() {
+		f.until(fmt.Sprint("the format rose to ", want), func() bool { return f.format(i) == want })
+	}
+}
+
 // tableFiles lists a node's files of tables.
 func (f *fleet) tableFiles(i int) []string {
 	files, err := filepath.Glob(filepath.Join(f.dir, name(i), "replicas", "tables", "*"))

@@ -27,8 +27,8 @@ var upgrade = flag.Bool("upgrade", false, "build other releases, and upgrade clu
 const (
 	thisTree = "../.."
 	// lastRelease is a commit, and lastFormat the newest format that it reads.
-	lastRelease = "16adb7a6c778111ef38db608355e61d5e6091f4b"
-	lastFormat  = 1
+	lastRelease = "19472a2ed691c723af52b32ff347a6524ab0640d"
+	lastFormat  = cluster.Format2
 	// mixedFor is several times what the cluster's format takes to rise.
 	mixedFor = 12 * time.Second
 )
@@ -68,6 +68,7 @@ func (f *fleet) upgradeUnderLoad(from, to cluster.Format) {
 	f.start(newGateway, newer)
 	f.operate(older, "init", "--shards", fmt.Sprint(shards), "--machines", "6")
 	f.operate(older, "wait", "--steady", "1s")
+	f.awaitFormat(from)
 	f.awaitLog(oldGateway, "gateway ready")
 	f.awaitLog(newGateway, "gateway ready")
 	finish, replaceHash := f.load(), f.largeHashes()
@@ -111,9 +112,7 @@ func (f *fleet) upgradeUnderLoad(from, to cluster.Format) {
 	})
 	step("the format rises with the last node", to, func() {
 		f.restart(8, newer)
-		for _, i := range f.nodes() {
-			f.until("the format rose", func() bool { return f.format(i) == to })
-		}
+		f.awaitFormat(to)
 		for _, i := range f.nodes() {
 			before := slices.Max(append(f.tableFiles(i), ""))
 			f.until("tables were written in it", func() bool { replaceHash(); return slices.Max(append(f.tableFiles(i), "")) > before })
@@ -124,7 +123,11 @@ func (f *fleet) upgradeUnderLoad(from, to cluster.Format) {
 		f.reclaim(7, func() {})
 		f.operate(older, "backup", "--to", "upgraded")
 	})
-	step("the older release says that there is no way back, and leaves the data alone", to, func() {
+	step("the older release goes back only if the format is the same, and otherwise says why and leaves the data alone", to, func() {
+		if to == from {
+			f.restart(2, older)
+			return
+		}
 		f.stop(2)
 		f.start(2, older)
 		f.awaitLog(2, "run a newer release|run the release that wrote it")

@@ -126,6 +126,15 @@ func (c *Clock) Lacks(now Now, peer NodeID) bool {
 	return !known || now.Mono-c.readings[at].heard > readingLife/2
 }
 
+// SharedWith returns the time that both our own wall clock and a peer's have reached, or zero if the peer has not been heard.
+func (c *Clock) SharedWith(now Now, peer NodeID) Millis {
+	at, known := c.find(peer)
+	if !known {
+		return 0
+	}
+	return min(now.Wall, c.readings[at].offset.Add(now.steady()))
+}
+
 // tally forgets the peers that have fallen silent, and sorts the rest.
 func (c *Clock) tally(now Now) {
 	c.tallyAt = now.Mono + tallyEvery

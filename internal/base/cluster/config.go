@@ -113,6 +113,17 @@ func (c *Config) Voters(half Role) int {
 	return n
 }
 
+// VoterNodes returns the nodes that vote in either half.
+func (c *Config) VoterNodes() []NodeID {
+	nodes := make([]NodeID, 0, ReplicationFactor+1)
+	for i := range c.Members {
+		if c.Members[i].Role != Learner {
+			nodes = append(nodes, c.Members[i].Node)
+		}
+	}
+	return nodes
+}
+
 // Savers counts the voters in one half that can save a write.
 func (c *Config) Savers(half Role) int {
 	n, _ := c.count(c.Select(func(m *Member) bool { return !m.TieBreaker }), half)

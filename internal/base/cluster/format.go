@@ -11,6 +11,10 @@ type Format uint16
 // new in it may be written, stored or sent only once the cluster has reached it.
 const Format2 Format = 2
 
+// Format3 is the first format that the third release (19472a2) does not read. It adds transactions across shards,
+// and ranges that are detached from a list or sorted set.
+const Format3 Format = 3
+
 // Formats is the range that a release can work in.
 type Formats struct {
 	Oldest Format `json:"oldest"`
@@ -18,7 +22,7 @@ type Formats struct {
 }
 
 // BuildFormats is this release's range.
-var BuildFormats = Formats{Oldest: 1, Newest: Format2}
+var BuildFormats = Formats{Oldest: 1, Newest: Format3}
 
 // A cluster moves to a format in two steps. When every cell can read it, each
 // cell requires it, which turns older machines away. When every cell requires it,

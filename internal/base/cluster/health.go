@@ -34,8 +34,13 @@ func (m *Machine) Health() Health {
 	return Well
 }
 
-// Leaving reports whether the machine's replicas should go elsewhere.
+// Leaving reports whether the machine's replicas cannot be relied on: it is departing, or ailing for now.
 func (m *Machine) Leaving() bool { return m.Health() <= Draining }
+
+// Departing reports whether the machine is to give up its replicas for good.
+func (m *Machine) Departing() bool {
+	return m.Gone || m.Fenced || m.Doomed() || m.Draining || m.LongSlow
+}
 
 // FitToLead reports whether the machine should hold any leadership.
 func (m *Machine) FitToLead() bool { return m.Health() == Well }

@@ -116,11 +116,22 @@ type Call struct {
 	// Due is no later than the first expiry in the shard before the request, or zero.
 	Due  cluster.Millis
 	Lane Lane
+	// Locks has the rows that transactions have locked, or is nil. The request may use only those whose value is Owner.
+	Locks *rows.Layer
+	Owner []byte
+	// Outwaited means that all locks that the shard had when the request arrived have ended.
+	Outwaited bool
+	// The request sees the whole log up to Index, and perhaps more. No row was deleted after the entry at Deleted.
+	Index, Deleted uint64
 
 	// Unfinished means that the request needs at least the lane in Needs. Its
 	// changes, effects and reply are then worthless.
 	Unfinished bool
 	Needs      Lane
+	// Blocked, in an Unfinished call, is a locked row that it must wait for instead, or AllLocks.
+	Blocked []byte
+	// Prepared is set by a request that is to take effect later. It has changed no row, and Effects are those that it will have.
+	Prepared *Prepared
 	// Unexpired is the earliest expiry time of anything that the request took for
 	// alive, or zero. From that time on it would have gone another way.
 	Unexpired cluster.Millis
@@ -134,6 +145,24 @@ type Call struct {
 
 // Defer gives the request up, to be evaluated again in a later lane.
 func (c *Call) Defer(lane Lane) { c.Unfinished, c.Needs = true, max(c.Needs, lane) }
+
+// AllLocks stands for all the locks that a shard has when a request arrives. It is no row.
+var AllLocks = []byte{}
+
+// Block gives the request up, to be evaluated again once a lock has ended.
+func (c *Call) Block(row []byte) {
+	if c.Unfinished = true; c.Blocked == nil {
+		c.Blocked = row
+	}
+}
+
+// Prepared is a shard's share of a transaction.
+type Prepared struct {
+	// Locks are the rows that must stay as they are until it ends.
+	Locks [][]byte
+	// Commit is a body that makes its changes and cannot fail, or nil if there are none.
+	Commit []byte
+}
 
 // Effects is what an Evaluator reports beside the changed rows.
 type Effects struct {

@@ -168,6 +168,11 @@ func (t *Tx) footprint(keys [][]byte, spans []Span) Footprint {
 		keys = append(keys, c.Key)
 	}
 	slices.SortFunc(keys, bytes.Compare)
+	return Footprint{keys, Join(spans)}
+}
+
+// Join returns the rows of some spans as spans that are sorted, and apart.
+func Join(spans []Span) []Span {
 	var apart []Span
 	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b Span) int { return bytes.Compare(a.Lo, b.Lo) }) {
 		if last := len(apart) - 1; last < 0 || bytes.Compare(apart[last].Hi, s.Lo) < 0 {
@@ -176,7 +181,7 @@ func (t *Tx) footprint(keys [][]byte, spans []Span) Footprint {
 			apart[last].Hi = s.Hi
 		}
 	}
-	return Footprint{keys, apart}
+	return apart
 }
 
 // Contains reports whether a row is in the set.

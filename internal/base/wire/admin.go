@@ -43,6 +43,8 @@ type Inspection struct {
 	Replicas []ReplicaFacts
 	// Time is the node's agreed time.
 	Time cluster.Millis
+	// Twin is the address of the last other process that has shown itself to run as this node. It may have stopped since.
+	Twin string `cbor:",omitempty"`
 }
 
 // ReplicaFacts is what recovery needs to know of one replica.

@@ -21,6 +21,7 @@ var controlTypes = []Control{
 	(*Drain)(nil), (*Fence)(nil), (*Inspect)(nil), (*Inspection)(nil), (*Rebuild)(nil), (*Done)(nil),
 	(*Progress)(nil), (*Recollection)(nil), (*Claim)(nil), (*ClaimReply)(nil),
 	(*Pace)(nil), (*SetStandbys)(nil),
+	(*Errand)(nil), (*Relay)(nil),
 }
 
 var controlNumbers = func() map[reflect.Type]uint64 {

@@ -3,6 +3,8 @@ package wire
 import (
 	"bytes"
 	"reflect"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -174,4 +176,31 @@ func FuzzDecode(f *testing.F) {
 			t.Fatal("a second round trip changed the frame")
 		}
 	})
+}
+
+// recycledFrame leaves a frame for the next Decode to reuse, as far as a pool does.
+func recycledFrame(t *testing.T, b []byte) (kept Frame) {
+	f, err := new(Stream).DecodeCopy(b)
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept = Frame{Header: f.Header, Shard: slices.Clone(f.Shard), Requests: slices.Clone(f.Requests), Replies: slices.Clone(f.Replies), Control: slices.Clone(f.Control)}
+	f.Recycle()
+	return kept
+}
+
+func TestCopiesOfMessagesOutliveTheirFrameAndBuffer(t *testing.T) {
+	defer runtime.GC() // twice empties the pool, whose empty lists other tests would tell from nil ones
+	defer runtime.GC()
+	want := fullFrame()
+	b := want.Append(nil)
+	got := recycledFrame(t, b)
+	clear(b)
+	short := &Frame{Replies: []Reply{{Seq: 9}}}
+	if next := recycledFrame(t, short.Append(nil)); !bytes.Equal(next.Append(nil), short.Append(nil)) {
+		t.Errorf("the next frame read as %+v", next)
+	}
+	if !bytes.Equal(got.Append(nil), want.Append(nil)) {
+		t.Errorf("got %+v\nwant %+v", got, want)
+	}
 }

@@ -21,6 +21,8 @@ type Ping struct {
 	Measure bool `cbor:"5,keyasint,omitempty"`
 	// AskTime asks for the receiver's agreed time, since the sender has heard no majority of clocks yet.
 	AskTime bool `cbor:"6,keyasint,omitempty"`
+	// ReplyTo asks for a Pong at that address too, since frames for the sender's id may all reach its twin.
+	ReplyTo string `cbor:"7,keyasint,omitempty"`
 }
 
 // Pong answers a Ping.
@@ -33,6 +35,14 @@ type Pong struct {
 	Time cluster.Millis `cbor:"4,keyasint,omitempty"`
 	// Latest goes with Lag, which also has the worst of the last half minute in it.
 	Latest *Lag `cbor:"5,keyasint,omitempty"`
+	// Admitted answers Ping.ReplyTo with the sender's replicas whose votes count.
+	Admitted []AdmittedReplica `cbor:"6,keyasint,omitempty"`
+}
+
+// AdmittedReplica is a replica that is not doubtful, with the version of the configuration that it has applied.
+type AdmittedReplica struct {
+	Shard   cluster.ShardID `cbor:"1,keyasint,omitempty"`
+	Version uint64          `cbor:"2,keyasint,omitempty"`
 }
 
 // Suspect asks a node to check a machine that has stopped answering the sender.
@@ -76,4 +86,6 @@ type AtlasNews struct {
 	Stamps []cluster.Millis `cbor:"3,keyasint,omitempty"`
 	// Silent are the cells that do not answer the sender's planner.
 	Silent []cluster.CellID `cbor:"4,keyasint,omitempty"`
+	// Served, in a planner's answer, means that every shard of its cell has a leader and a majority that answer it.
+	Served bool `cbor:"5,keyasint,omitempty"`
 }

@@ -163,4 +163,7 @@ type SnapshotRequest struct {
 	Urgency  Urgency
 	// Bytes is about the size of the snapshot, or zero if that is unknown.
 	Bytes int64
+	// Cut, unless it is zero, asks for the shard as it was before it crossed that. StateOnly leaves the rows out.
+	Cut       Cut  `cbor:",omitempty"`
+	StateOnly bool `cbor:",omitempty"`
 }

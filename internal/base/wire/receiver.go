@@ -15,6 +15,8 @@ const (
 	trustedBytes = 256 << 10
 	// freeBytes is the size up to which a frame that is not in pieces needs no Room.
 	freeBytes = 2 << 20
+	// A frame of up to shortBytes seldom has a body, so it is read into a buffer that is reused.
+	shortBytes = 64
 	// maxUnfinished bounds the frames that are arriving in pieces on one connection.
 	maxUnfinished = 1 << 12
 )
@@ -43,6 +45,7 @@ type Receiver struct {
 	stream     Stream
 	unfinished map[uint64]*incoming
 	prefix     []byte
+	short      [shortBytes]byte
 }
 
 type incoming struct {
@@ -72,6 +75,12 @@ func (r *Receiver) Next(in Source) (*Frame, error) {
 		return r.readCompressed(in, int(size), int(head>>1))
 	case head&1 != 0:
 		return r.readPiece(in, id, int(size), int(head>>1))
+	case size <= shortBytes:
+		body, err := r.readBody(in, r.short[:0], int(size), int(size))
+		if err != nil {
+			return nil, err
+		}
+		return r.stream.DecodeCopy(body)
 	case size > freeBytes:
 		if !r.Room.Take(int(size)) {
 			return nil, ErrNoRoom

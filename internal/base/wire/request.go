@@ -25,7 +25,8 @@ type Request struct {
 	Floor uint64
 	// Deadline, on a write, is the shard's time after which it must not be
 	// applied. The reply is remembered until then, so every attempt must carry
-	// the same deadline unless all earlier ones were refused.
+	// the same deadline unless all earlier ones were refused. On a read it may be
+	// zero, and only says when nobody waits any longer.
 	Deadline cluster.Millis
 	// Suspect is a node that left an attempt unanswered, for the receiver to check.
 	// If it still leads, the receiver passes the request on to it.
@@ -41,11 +42,21 @@ type Request struct {
 	// Casualties are two nodes that went silent in turn while they had this request, or zeros.
 	// If both are silent to the leader too, the request may be to blame, and is refused as Harmful.
 	Casualties [2]cluster.NodeID
-	Trail      Trail
+	// Age, with Casualties, is the time since the first attempt. A node that was silent before then is no casualty.
+	Age   cluster.Millis
+	Trail Trail
 	// Poll is set in a quorum read, whose Attempt is zero.
 	Poll Poll
-	Body []byte
+	// Stamp, if any, comes back in the reply.
+	Stamp Stamp
+	// WantedEpoch is one more than the epoch of the route that the request went by. A node that knows
+	// a route of that epoch or a later one sends it with the reply. Zero wants none, and never gets Moved.
+	WantedEpoch uint64
+	Body        []byte
 }
+
+// Wants reports whether a route of some epoch would be news to the sender.
+func (q *Request) Wants(epoch uint64) bool { return q.WantedEpoch != 0 && epoch >= q.WantedEpoch }
 
 // Status is the outcome of one attempt.
 type Status uint8
@@ -69,7 +80,7 @@ const (
 	// NotHeld answers an Inquiry, and says nothing of the attempt's effect. Any reply to
 	// that attempt has come first, or is lost.
 	NotHeld
-	// Late means that the write is past its Deadline, or below the session's Floor.
+	// Late means that the request is past its Deadline, or a write is below the session's Floor.
 	Late
 	// Full means that the write would grow a shard that has a replica on a full machine.
 	Full
@@ -80,6 +91,10 @@ const (
 	LeaderOnly
 	// Wanted answers an Offer.
 	Wanted
+	// Locked means that the request has waited a while for a transaction's lock. It says nothing of the shard's load.
+	Locked
+	// Moved answers a request or a poll for a shard that has left the node. Reply.Route says where it went.
+	Moved
 	// statuses counts those of this version.
 	statuses
 )
@@ -105,7 +120,12 @@ type Reply struct {
 	Trail       Trail
 	From        cluster.NodeID
 	Attestation Attestation
-	Body        []byte
+	// Stamp answers the request's. Gateways comes with it, and is how many are using the node.
+	Stamp    Stamp
+	Gateways uint32
+	// Route is nil unless the node knows a later one than the request went by. It is shared, and must not change.
+	Route *Route
+	Body  []byte
 }
 
 func (q *Request) append(dst []byte) []byte {
@@ -114,7 +134,7 @@ func (q *Request) append(dst []byte) []byte {
 		uint64(q.Poll.Want), uint64(q.Poll.Bucket), uint64(q.Poll.Server), q.Poll.Committed.Term, q.Poll.Committed.Index,
 		codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Start), uint64(q.Suspect),
 		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualties[0]), uint64(q.Casualties[1]),
-		uint64(q.Offer),
+		uint64(q.Offer), uint64(q.Stamp), q.WantedEpoch, uint64(q.Age),
 	}, q.Body)
 }
 
@@ -125,7 +145,7 @@ func (q *Request) read(r *codec.Reader) {
 		Poll:  Poll{Want(f.Uint()), Bucket(f.Uint()), uint16(f.Uint()), Position{f.Uint(), f.Uint()}},
 		Write: f.Bool(), Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Start: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()),
 		Inquiry: f.Bool(), Trail: readTrail(&f), Casualties: [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())},
-		Offer: int(min(f.Uint(), MaxRequestBytes)), Body: f.Bytes(),
+		Offer: int(min(f.Uint(), MaxRequestBytes)), Stamp: Stamp(f.Uint()), WantedEpoch: f.Uint(), Age: cluster.Millis(f.Uint()), Body: f.Bytes(),
 	}
 	if f.End(); len(q.Body) > MaxRequestBytes {
 		r.Fail()
@@ -138,7 +158,8 @@ func (p *Reply) append(dst []byte) []byte {
 		p.Seq, uint64(p.Attempt), p.Term, p.Index, uint64(p.Status),
 		a.Epoch.Version, a.Epoch.Token, uint64(a.Voters), a.Written, uint64(a.Time), codec.Flag(a.Leads), uint64(a.Unexpired),
 		uint64(p.Leader), uint64(p.Time), uint64(p.From), uint64(p.Trail[0]), uint64(p.Trail[1]), uint64(p.Trail[2]),
-	}, p.Body)
+		uint64(p.Stamp), uint64(p.Gateways),
+	}, p.Body, p.Route.encode())
 }
 
 func (p *Reply) read(r *codec.Reader) {
@@ -149,7 +170,8 @@ func (p *Reply) read(r *codec.Reader) {
 		Attestation: Attestation{Epoch{f.Uint(), f.Uint()}, uint8(f.Uint()), f.Uint(), cluster.Millis(f.Uint()), f.Bool(), cluster.Millis(f.Uint())},
 		Leader:      cluster.NodeID(f.Uint()), Time: cluster.Millis(f.Uint()),
 		From: cluster.NodeID(f.Uint()), Trail: readTrail(&f),
-		Body: f.Bytes(),
+		Stamp: Stamp(f.Uint()), Gateways: uint32(f.Uint()),
+		Body: f.Bytes(), Route: decodeRoute(f.Bytes(), r),
 	}
 	f.End()
 }

@@ -1,16 +1,34 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
-// A gateway asks for a cell's map every MapInterval, or less often if the planner has many to answer.
 const (
-	MapInterval        = 500 * time.Millisecond
+	// MapInterval is about how often a gateway asks some node of each cell for news.
+	MapInterval = 500 * time.Millisecond
+	// LongestMapInterval is the most that an earlier release's gateway waits. It always asks the planner.
 	LongestMapInterval = 2 * time.Second
+	// LongestTurn bounds the wait for the next page of routes.
+	LongestTurn = 2 * time.Minute
+	// MaxRoutesWanted bounds the shards that one query names.
+	MaxRoutesWanted = 256
+)
+
+// Paging says whether a query wants a page of routes from the planner.
+type Paging uint8
+
+const (
+	// PageNow is for commands and for an earlier release's gateways, which keep no turns and read no epochs.
+	PageNow Paging = iota
+	// PageInTurn comes from a gateway whose turn has come, and books its next one.
+	PageInTurn
+	// NoPage asks only for the machines, the atlas, and the routes that the query names.
+	NoPage
 )
 
 // MapCursor is how far a gateway has followed one cell's map. Zero is the start.
@@ -27,7 +45,12 @@ type MapQuery struct {
 	// atlas, that last came from this cell.
 	Digest, Atlas uint64
 	// SkipAtlas means that the sender is in touch with every cell, and has no use for it.
-	SkipAtlas bool `cbor:",omitempty"`
+	SkipAtlas bool   `cbor:",omitempty"`
+	Paging    Paging `cbor:",omitempty"`
+	// Routed is how many of the cell's shards the sender has a route for. Its turns come sooner while it lacks some.
+	Routed int `cbor:",omitempty"`
+	// Wanted are shards whose routes the sender needs now.
+	Wanted []cluster.ShardID `cbor:",omitempty"`
 }
 
 // MapReply answers a MapQuery, once there is a cluster. Only the cell's planner
@@ -42,26 +65,71 @@ type MapReply struct {
 	Machines     []cluster.Machine
 	// Atlas is sent if its version is not the query's.
 	Atlas cluster.Atlas
-	// Routes are the changes from Since to Cursor. A cursor from another epoch
-	// gets every route. With More, one without a map asks again at once.
+	// Routes are the changes from Since to Cursor, and More says that others follow. A cursor
+	// from another epoch gets every route. Cursor is zero in the answer to NoPage.
 	Since, Cursor MapCursor
 	Routes        Routes
 	More          bool
-	// Wait is how long the planner would have a gateway that has a map wait before it asks again.
+	// Wait answers PageNow. It is how long a gateway that has a map is to wait before it asks again.
 	Wait time.Duration `cbor:",omitempty"`
+	// Format is the newest that the sender's leaders may write. Releases before cluster.Format3 leave it out.
+	Format cluster.Format `cbor:",omitempty"`
+	// Silent comes with the whole cell, and has the machines that do not answer the sender.
+	Silent []cluster.NodeID `cbor:",omitempty"`
+	// Turn answers PageInTurn. It is the time until the sender's next turn, and never zero.
+	Turn time.Duration `cbor:",omitempty"`
+	// Wanted has the routes that the query named, as far as the planner knows them.
+	Wanted Routes `cbor:",omitempty"`
 }
 
 // Route says where a shard is.
 type Route struct {
 	Shard cluster.ShardID
+	// Epoch is the version of the configuration that Voters are from, or zero if that is not known.
+	Epoch uint64
+	// Range is the hashes that the shard holds. Zero means those that the cluster's Spec gives it. That is
+	// every shard's for now: a release that splits shards keeps the Spec, and says here what has changed.
+	Range cluster.HashRange
 	// Leader led in Term. It may be zero.
 	Term   uint64
 	Leader cluster.NodeID
 	Voters []cluster.NodeID
 }
 
+// encode returns a route by itself, as a record, or nil for none.
+func (route *Route) encode() []byte {
+	if route == nil {
+		return nil
+	}
+	voters := codec.AppendUints(nil, uint64(len(route.Voters)))
+	for _, id := range route.Voters {
+		voters = codec.AppendUints(voters, uint64(id))
+	}
+	return codec.AppendRecord(nil, []uint64{uint64(route.Shard), route.Epoch, route.Term, uint64(route.Leader), route.Range.First, route.Range.Last}, voters)
+}
+
+// decodeRoute reads what encode wrote. It fails outer if that is malformed.
+func decodeRoute(b []byte, outer *codec.Reader) *Route {
+	if len(b) == 0 {
+		return nil
+	}
+	r := codec.NewReader(b)
+	f := r.Record()
+	route := &Route{
+		Shard: cluster.ShardID(f.Uint()), Epoch: f.Uint(), Term: f.Uint(), Leader: cluster.NodeID(f.Uint()),
+		Range: cluster.HashRange{First: f.Uint(), Last: f.Uint()},
+	}
+	voters := codec.NewReader(f.Bytes())
+	route.Voters = readList(&voters, func(id *cluster.NodeID, r *codec.Reader) { *id = cluster.NodeID(r.Uint()) })
+	if f.End(); r.Err() != nil || voters.Err() != nil || len(route.Voters) > cluster.MaxMembers {
+		outer.Fail()
+	}
+	return route
+}
+
 // Routes is a page of the map. A planner sends every page to every gateway, so a
-// page spells each node's id once, and refers to it by its place afterwards.
+// page spells each node's id once, and refers to it by its place afterwards. If any
+// route has an epoch or a range, a record for each follows, which an earlier release would refuse.
 type Routes []Route
 
 // MarshalBinary packs the page.
@@ -81,6 +149,11 @@ func (routes Routes) MarshalBinary() ([]byte, error) {
 		appendNode(route.Leader)
 		for _, id := range route.Voters {
 			appendNode(id)
+		}
+	}
+	if slices.ContainsFunc(routes, func(route Route) bool { return route.Epoch != 0 || route.Range != cluster.HashRange{} }) {
+		for _, route := range routes {
+			b = codec.AppendRecord(b, []uint64{route.Epoch, route.Range.First, route.Range.Last})
 		}
 	}
 	return b, nil
@@ -113,6 +186,13 @@ func (routes *Routes) UnmarshalBinary(b []byte) error {
 			route.Voters = voters[first:len(voters):len(voters)]
 		}
 	})
+	if r.More() {
+		for i := range *routes {
+			route, f := &(*routes)[i], r.Record()
+			route.Epoch, route.Range = f.Uint(), cluster.HashRange{First: f.Uint(), Last: f.Uint()}
+			f.End()
+		}
+	}
 	if r.More() {
 		r.Fail()
 	}

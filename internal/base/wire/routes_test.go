@@ -43,3 +43,19 @@ func TestMalformedRoutesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestEpochsAndRangesSurviveInPagesAndReplies(t *testing.T) {
+	route := Route{Shard: 3, Epoch: 9, Range: cluster.HashRange{First: 1 << 60, Last: 1<<64 - 1}, Term: 2, Leader: 4, Voters: []cluster.NodeID{4, 1 << 63}}
+	want := &Frame{
+		Requests: []Request{{Seq: 1, WantedEpoch: 8}},
+		Replies:  []Reply{{Seq: 1, Status: Moved, Route: &route}, {Seq: 2, Body: []byte("ok"), Route: &route}},
+		Control:  []Control{&MapReply{Routes: Routes{{Shard: 1}, route}, Wanted: Routes{route}}},
+	}
+	if got, err := Decode(want.Append(nil)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	route.Voters = make([]cluster.NodeID, cluster.MaxMembers+1)
+	if _, err := Decode((&Frame{Replies: want.Replies}).Append(nil)); err == nil {
+		t.Error("accepted a reply with more voters than a shard has")
+	}
+}

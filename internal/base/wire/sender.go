@@ -39,6 +39,8 @@ type Sender struct {
 	// oldestsTurn alternates: see next.
 	oldestsTurn    bool
 	queued, copied int
+	// prefix is only for Append. On the stack it would escape through the checksum.
+	prefix [3 * binary.MaxVarintLen64]byte
 }
 
 // flowKey names messages that stay in order.
@@ -105,7 +107,7 @@ func (s *Sender) Append(dst []byte, f *Frame, hasRoom func(copied int) bool) []b
 	start := len(dst)
 	dst = s.stream.Append(dst, &small)
 	size := uint64(len(dst) - start)
-	prefix := binary.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64), size<<1)
+	prefix := binary.AppendUvarint(s.prefix[:0], size<<1)
 	if f.CrossesZones {
 		if short := compress(dst[start:]); short != nil {
 			dst, prefix = dst[:start+len(short)], codec.AppendUints(prefix[:0], uint64(len(short))<<1|1, compressedID, size)

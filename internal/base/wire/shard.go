@@ -164,13 +164,17 @@ func ReadEntries(r *codec.Reader) []*raftpb.Entry {
 	if n == 0 || r.Err() != nil {
 		return nil
 	}
-	// One allocation holds the entries and the numbers that they point to.
+	// One allocation holds the entries and the numbers that they point to, and the list too if there is only one.
 	slab := make([]struct {
 		entry       raftpb.Entry
 		index, term uint64
 		kind        raftpb.EntryType
+		alone       [1]*raftpb.Entry
 	}, n)
-	entries := make([]*raftpb.Entry, n)
+	entries := slab[0].alone[:]
+	if n > 1 {
+		entries = make([]*raftpb.Entry, n)
+	}
 	first := r.Uint()
 	for i := range slab {
 		s := &slab[i]

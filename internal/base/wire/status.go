@@ -32,11 +32,19 @@ type CellStatus struct {
 	Copies int `json:"copies"`
 	// NoStandbys means that standbys are turned off, or wait for an upgrade to end.
 	NoStandbys bool `json:"no_standbys,omitempty"`
+	// StandbyWaits says why shards that lack a standby are not being given one now.
+	StandbyWaits []Wait `json:"standby_waits,omitempty" cbor:",omitempty"`
 	// Stuck counts the shards that wait for their machines or for an operator.
 	Stuck int `json:"stuck"`
 	// Troubles are some of the shards that are not healthy, the worst first.
 	Troubles []Trouble `json:"troubles,omitempty"`
 	Hotspots Hotspots  `json:"-" cbor:"hotspots"`
+}
+
+// Wait is a number of shards and, as the rest of a sentence about them, what they wait for.
+type Wait struct {
+	Shards int    `json:"shards"`
+	Why    string `json:"why"`
 }
 
 // MachineStatus is a machine and what it holds.

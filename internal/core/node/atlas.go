@@ -70,6 +70,9 @@ func (n *Node) tickCells() {
 	case c.links == nil:
 		c.links, c.next = make([]link, len(c.atlas)), n.now.Mono+atlasInterval
 	default:
+		if n.currentPlanner().AllServe() {
+			n.noteService()
+		}
 		n.meetStrangers()
 		n.writeRow()
 		n.askCells()
@@ -80,6 +83,9 @@ func (n *Node) tickCells() {
 // so do the machines that watch it and its successors, and only this shows it.
 func (n *Node) askPlanner() {
 	c := &n.cells
+	if c.unanswered > 0 {
+		n.roster.Check(n.reporting.to) // it may be heard here, and yet not hear this node
+	}
 	if c.unanswered++; c.unanswered > plannerRounds {
 		c.unanswered = 1
 		n.roster.CheckQuiet(atlasInterval)
@@ -176,6 +182,7 @@ func (n *Node) askCells() {
 func (n *Node) onAtlasQuery(from cluster.NodeID, query *wire.AtlasQuery) {
 	c := &n.cells
 	news := &wire.AtlasNews{Cell: n.Self().Cell, Rows: c.atlas.Since(query.Stamps), Silent: c.silent}
+	news.Served = n.planning.planner != nil && n.allShardsServe()
 	if c.atlas.Lacks(query.Stamps) {
 		news.Stamps = c.atlas.Stamps()
 	}
@@ -187,6 +194,9 @@ func (n *Node) onAtlasNews(from cluster.NodeID, news *wire.AtlasNews) {
 	n.mergeAtlas(news.Rows)
 	if from == n.reporting.to {
 		c.silent, c.unanswered = news.Silent, 0
+		if news.Served {
+			n.noteService()
+		}
 	}
 	if int(news.Cell) < len(c.links) && c.links[news.Cell].missed > 0 {
 		// The first to answer in a round is asked in the next.

@@ -15,20 +15,28 @@ const (
 )
 
 // census gathers readings from a majority of the cell's clocks, which alone can move the agreed time.
-type census struct{ next time.Duration }
+type census struct {
+	next time.Duration
+	// servedUntil is when the planner's word lapses that every shard of the cell serves.
+	servedUntil time.Duration
+}
+
+func (n *Node) allShardsServe() bool { return n.now.Mono < n.census.servedUntil }
 
 // countClocks tells the clock how many machines have a say.
 func (n *Node) countClocks() {
-	machines := 0
-	for _, p := range n.roster.Peers() {
-		if !p.Fenced {
-			machines++
-		}
-	}
+	machines := n.roster.Clocks(n.clock.Settled(), n.allShardsServe())
 	if !n.clock.Settled() {
 		machines += len(n.strangers()) // a newcomer's table may be far from whole
 	}
 	n.clock.SetCell(machines)
+}
+
+// noteService takes the planner's word that every shard serves. It outlasts one lost answer.
+func (n *Node) noteService() {
+	n.census.servedUntil = n.now.Mono + 5*atlasInterval/2
+	n.roster.Forget(true)
+	n.countClocks()
 }
 
 // tickCensus pings the machines that have not been heard lately, if the time is in doubt.

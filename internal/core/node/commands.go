@@ -39,7 +39,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 		n.abandonClaim()
 		n.save(func() { n.done(from, 0, nil) })
 	case *wire.Inspect:
-		inspection := &wire.Inspection{Time: n.time}
+		inspection := &wire.Inspection{Time: n.time, Twin: n.rivalry.lastAddr}
 		for _, shard := range c.Shards {
 			if r := n.host.Replica(shard); r != nil {
 				inspection.Replicas = append(inspection.Replicas, r.Facts())
@@ -76,10 +76,15 @@ func (n *Node) describe() *wire.Description {
 			d.Silent = append(d.Silent, c.ID)
 		}
 	}
+	d.Silent = append(d.Silent, n.silentPeers()...)
+	return d
+}
+
+func (n *Node) silentPeers() (silent []cluster.NodeID) {
 	for _, p := range n.roster.Peers() {
 		if p.Silent() {
-			d.Silent = append(d.Silent, p.ID)
+			silent = append(silent, p.ID)
 		}
 	}
-	return d
+	return silent
 }

@@ -50,8 +50,12 @@ type Env struct {
 	Evaluator eval.Pool
 	Rand      *rand.Rand
 	Log       *slog.Logger
-	// Steer tells the node's scheduler the pace of repairs, in bytes a second. It is nil if there is none.
-	Steer func(pace float64)
+	// Steer tells the node's scheduler the pace of repairs, in bytes a second, and TimeRequests how long
+	// requests have waited. It must not keep the slice. Both are nil if there is no scheduler.
+	Steer        func(pace float64)
+	TimeRequests func(waits []time.Duration)
+	// EndRoutineSends breaks off the routine snapshots that the node is sending, and reports whether there were any. It may be nil.
+	EndRoutineSends func() bool
 	// UseFormat tells storage the cluster's format, every few seconds. It may be nil.
 	UseFormat func(cluster.Format)
 	// Packets returns what each connection has sent and lost since it was last called. It may be nil.
@@ -64,7 +68,14 @@ type Env struct {
 type Fetcher interface {
 	// Fetch returns at once. Later it calls done once, on the node's thread, also
 	// if cancelled. It gives up by itself on a source that has fallen silent.
-	Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(Fetched, error)) (cancel func())
+	Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(Fetched, error)) Transfer
+}
+
+// Transfer is a snapshot on its way.
+type Transfer interface {
+	Cancel()
+	// Hurry moves it to a more urgent class at both ends, and keeps what has arrived.
+	Hurry(wire.Class, wire.Urgency)
 }
 
 // Snapshot is a fixed view of a replica. Its receiver must close its rows.

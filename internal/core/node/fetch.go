@@ -50,10 +50,10 @@ type fetch struct {
 	ordered, tried, notBefore time.Duration
 	failed                    []cluster.NodeID // the sources tried in this round
 	rounds                    int
-	// cancel is nil unless the snapshot is under way.
-	cancel    func()
+	// transfer is nil unless the snapshot is under way.
+	transfer  Transfer
 	cancelled bool
-	// runsAs, source and started are its class, its sender and the time when it last started.
+	// runsAs, source and started are its class, its sender and when it started.
 	runsAs  wire.Class
 	source  cluster.NodeID
 	started time.Duration
@@ -92,6 +92,7 @@ func (n *Node) hasRoomFor(bytes int64) bool {
 
 // tickFetches keeps the most urgent snapshots running.
 func (n *Node) tickFetches() time.Duration {
+	n.timeRequests()
 	q := &n.fetches
 	if n.now.Mono < q.next {
 		return q.next
@@ -100,10 +101,14 @@ func (n *Node) tickFetches() time.Duration {
 	q.queue = slices.DeleteFunc(q.queue, func(f *fetch) bool {
 		unwanted := n.now.Mono-f.ordered > fetchExpiry || !n.host.Wants(&f.Fetch)
 		orphaned := n.now.Mono-f.started < youngFetch && !slices.Contains(f.Sources, f.source)
-		if unwanted || orphaned || f.class() < f.runsAs { // it starts again, in its new place at both ends
+		switch {
+		case unwanted || orphaned:
 			f.stop()
+		case f.transfer != nil && f.class() < f.runsAs:
+			f.runsAs = f.class()
+			f.transfer.Hurry(f.runsAs, f.Urgency)
 		}
-		return unwanted && f.cancel == nil
+		return unwanted && f.transfer == nil
 	})
 	maps.DeleteFunc(q.busyUntil, func(_ cluster.NodeID, until time.Duration) bool { return n.now.Mono >= until })
 	n.steer()
@@ -112,13 +117,13 @@ func (n *Node) tickFetches() time.Duration {
 	})
 	for _, f := range q.queue {
 		q.next = min(q.next, n.now.Mono+move.OrderInterval)
-		if f.cancel == nil && n.now.Mono < f.notBefore {
+		if f.transfer == nil && n.now.Mono < f.notBefore {
 			q.next = min(q.next, f.notBefore)
 		}
 	}
 	var running [wire.Classes]int
 	count := func(f *fetch) {
-		for class := f.runsAs; f.cancel != nil && class < wire.Classes; class++ {
+		for class := f.runsAs; f.transfer != nil && class < wire.Classes; class++ {
 			running[class]++
 		}
 	}
@@ -126,7 +131,7 @@ func (n *Node) tickFetches() time.Duration {
 		count(f)
 	}
 	for _, f := range q.queue {
-		if f.cancel == nil && n.now.Mono >= f.notBefore && running[f.class()] < maxFetches {
+		if f.transfer == nil && n.now.Mono >= f.notBefore && running[f.class()] < maxFetches {
 			n.startFetch(f)
 			count(f)
 		}
@@ -135,9 +140,9 @@ func (n *Node) tickFetches() time.Duration {
 }
 
 func (f *fetch) stop() {
-	if f.cancel != nil && !f.cancelled {
+	if f.transfer != nil && !f.cancelled {
 		f.cancelled = true
-		f.cancel()
+		f.transfer.Cancel()
 	}
 }
 
@@ -151,7 +156,7 @@ func (n *Node) startFetch(f *fetch) {
 	f.source, f.started = source.ID, n.now.Mono
 	request := wire.SnapshotRequest{Cluster: n.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: f.MinIndex,
 		Class: f.runsAs, Urgency: f.Urgency, Bytes: f.Bytes}
-	f.cancel = n.env.Fetcher.Fetch(source, request, func(c Fetched, err error) {
+	f.transfer = n.env.Fetcher.Fetch(source, request, func(c Fetched, err error) {
 		if err == nil {
 			if err = n.host.Install(&f.Fetch, c.State, c.Rows); err != nil {
 				c.Rows.Discard()
@@ -194,7 +199,7 @@ func (n *Node) endFetch(f *fetch, source *cluster.Machine, err error) {
 		n.env.Log.Debug("snapshot failed", "shard", f.Shard, "source", source.Name, "error", err)
 		f.failed = append(f.failed, source.ID)
 	}
-	f.cancel, f.cancelled, n.fetches.next = nil, false, 0
+	f.transfer, f.cancelled, n.fetches.next = nil, false, 0
 }
 
 // patient reports whether a snapshot would still rather wait than use a source that it does not prefer.
@@ -210,7 +215,7 @@ func (f *fetch) patient(now time.Duration) bool {
 // requests would feel puts a doomed source before that, since they have left it.
 func (n *Node) chooseSource(f *fetch) (source cluster.Machine, ok bool) {
 	const near, idle, lasting = 1, 1.5, 3
-	felt := f.class() == wire.Repair && n.pace() > scheduler.SpareRate
+	felt := f.class() == wire.Repair && n.pacing.told > scheduler.SpareRate
 	patient := f.patient(n.now.Mono)
 	best, least := -1.0, 0.0
 	for _, id := range f.Sources {

@@ -15,14 +15,25 @@ import (
 )
 
 // stuckFetcher records the sources of copies, none of which ends unless it is cancelled.
-type stuckFetcher struct{ sources []cluster.NodeID }
-
-func (c *stuckFetcher) Fetch(source cluster.Machine, _ wire.SnapshotRequest, done func(Fetched, error)) (cancel func()) {
-	c.sources = append(c.sources, source.ID)
-	return func() { done(Fetched{}, errors.New("cancelled")) }
+type stuckFetcher struct {
+	sources []cluster.NodeID
+	last    *stuckTransfer
 }
 
-// fetchingNode returns a node in zone b that holds no replica.
+type stuckTransfer struct {
+	class wire.Class
+	done  func(Fetched, error)
+}
+
+func (t *stuckTransfer) Cancel()                                { t.done(Fetched{}, errors.New("cancelled")) }
+func (t *stuckTransfer) Hurry(class wire.Class, _ wire.Urgency) { t.class = class }
+
+func (c *stuckFetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(Fetched, error)) Transfer {
+	c.sources, c.last = append(c.sources, source.ID), &stuckTransfer{request.Class, done}
+	return c.last
+}
+
+// fetchingNode returns a node in zone b that holds an old replica of shard 0.
 func fetchingNode(t *testing.T, fetcher Fetcher) *Node {
 	t.Helper()
 	w := &seedWorld{}
@@ -45,6 +56,17 @@ func TestOnlyAYoungCopyLeavesASourceThatItsLeaderHasGivenUp(t *testing.T) {
 		}
 		if !slices.Equal(fetcher.sources, want) {
 			t.Errorf("after %v the sources are %v, want %v", age, fetcher.sources, want)
+		}
+	}
+}
+
+func TestAStandbyThatBecomesARepairKeepsWhatHasArrived(t *testing.T) {
+	fetcher := &stuckFetcher{}
+	n := fetchingNode(t, fetcher)
+	for safe, want := range []wire.Class{wire.RoutineMove, wire.Repair, wire.UrgentRepair} {
+		n.onFetch(2, &wire.Fetch{Replica: 9, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor - safe}, Sources: []cluster.NodeID{2}})
+		if n.tickFetches(); len(fetcher.sources) != 1 || fetcher.last.class != want {
+			t.Errorf("it has started %d times and has class %d, want once and %d", len(fetcher.sources), fetcher.last.class, want)
 		}
 	}
 }
@@ -74,10 +96,26 @@ func TestAFastRepairComesFromTheMachineThatIsLeaving(t *testing.T) {
 func TestAVoterThatFellBehindIsRepairedAsFastAsALostOne(t *testing.T) {
 	n, pace := fetchingNode(t, nil), 0.0
 	n.env.Steer = func(rate float64) { pace = rate }
-	n.fetches.queue = []*fetch{{Fetch: wire.Fetch{Bytes: 100e6, Urgency: wire.Urgency{Safe: 4}}}}
-	n.steer()
-	if pace != 10e6 {
-		t.Errorf("100 MB are paced at %.1f MB/s, want 10", pace/1e6)
+	for i, step := range []struct {
+		queued int
+		want   float64
+	}{{5, 5e6}, {10, 10e6}, {1, 10e6}, {0, 0}, {2, 2e6}} {
+		n.fetches.queue = slices.Repeat([]*fetch{{Fetch: wire.Fetch{Bytes: 10e6, Urgency: wire.Urgency{Safe: 4}}}}, step.queued)
+		if n.steer(); pace != step.want {
+			t.Errorf("step %d: %d0 MB are paced at %.1f MB/s, want %.1f", i, step.queued, pace/1e6, step.want/1e6)
+		}
+	}
+}
+
+func TestThePlannersPaceCoversOnlyNewReplicas(t *testing.T) {
+	n, pace := fetchingNode(t, nil), 0.0
+	n.env.Steer = func(rate float64) { pace = rate }
+	n.onPace(&wire.Pace{Rate: 1e6})
+	for shard := range cluster.ShardID(2) { // it holds the first
+		n.fetches.queue = append(n.fetches.queue, &fetch{Fetch: wire.Fetch{Shard: shard, Bytes: 100e6, Urgency: wire.Urgency{Safe: 4}}})
+	}
+	if n.steer(); pace != 11e6 {
+		t.Errorf("the pace is %.1f MB/s, want the planner's 1 and 10 for the voter that lags", pace/1e6)
 	}
 }
 
@@ -88,12 +126,12 @@ type slowSources struct {
 	pending []func()
 }
 
-func (s *slowSources) Fetch(source cluster.Machine, _ wire.SnapshotRequest, done func(Fetched, error)) (cancel func()) {
+func (s *slowSources) Fetch(source cluster.Machine, _ wire.SnapshotRequest, done func(Fetched, error)) Transfer {
 	s.asked[source.ID]++
 	if err := s.answers[source.ID]; err != nil {
 		s.pending = append(s.pending, func() { done(Fetched{}, err) })
 	}
-	return func() {}
+	return &stuckTransfer{done: done}
 }
 
 func TestRoutineSnapshotsLeaveTheirZoneOnlyIfItFailsThem(t *testing.T) {
@@ -134,10 +172,10 @@ func TestASourceThatWasBusyIsAskedAgainOnceItHasRoom(t *testing.T) {
 	first, second := n.fetches.queue[0], n.fetches.queue[1]
 	n.endFetch(second, &cluster.Machine{ID: source}, ErrBusy)
 	n.tickFetches()
-	waited := second.cancel == nil
+	waited := second.transfer == nil
 	n.endFetch(first, &cluster.Machine{ID: source}, nil)
 	n.tickFetches()
-	if !waited || second.cancel == nil {
-		t.Errorf("the refused snapshot waited: %t; and started when the other ended: %t", waited, second.cancel != nil)
+	if !waited || second.transfer == nil {
+		t.Errorf("the refused snapshot waited: %t; and started when the other ended: %t", waited, second.transfer != nil)
 	}
 }

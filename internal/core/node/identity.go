@@ -68,11 +68,13 @@ type keeper struct {
 	due    time.Duration
 	// progressDue is when other nodes' progress makes it stale, or zero.
 	progressDue time.Duration
+	// majority is that of the table that was last saved.
+	majority int
 }
 
 // save writes the identity, and then calls done unless it is nil.
 func (n *Node) save(done func()) {
-	n.keeper = keeper{saving: n.keeper.saving + 1}
+	n.keeper = keeper{saving: n.keeper.saving + 1, majority: n.roster.Majority()}
 	id := identity{Format: identityFormat, Self: n.Self(), Spec: n.spec, Machines: n.roster.Machines(), Atlas: n.cells.atlas, Founders: n.founding.founders}
 	id.FirstStandbys = n.founding.standbys
 	id.Stop, id.OldDisk, id.SinceOld, id.Testimony = n.restart.stop, n.restart.oldDisk, n.restart.sinceOld, n.currentTestimony()
@@ -86,6 +88,9 @@ func (n *Node) save(done func()) {
 func (n *Node) tickKeeper() {
 	switch k := &n.keeper; {
 	case !k.stale && (k.progressDue == 0 || n.now.Mono < k.progressDue), k.saving > 0:
+	case n.roster.Majority() > k.majority:
+		// After a restart on the stored table, too few clocks would pass for a majority.
+		n.save(nil)
 	case k.due == 0:
 		// The whole cell hears of a change together, and should not write together.
 		k.due = n.now.Mono + time.Duration(n.env.Rand.Int64N(int64(saveWithin)))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/planner"
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 // paceLife is how long the planner's word on the pace holds.
@@ -15,31 +16,47 @@ type pacing struct {
 	// planned is the planner's, which holds until plannedEnds. Told is what the scheduler last heard.
 	planned, told float64
 	plannedEnds   time.Duration
+	// peak is the most bytes that the queue has had of repairs which the planner does not pace, since it last had none.
+	peak int64
+	// roundEnds is when the scheduler is next told of the requests' waits.
+	roundEnds time.Duration
 }
 
 func (n *Node) onPace(pace *wire.Pace) {
 	n.pacing.planned, n.pacing.plannedEnds, n.fetches.next = float64(pace.Rate), n.now.Mono+paceLife, 0
 }
 
-// pace returns the planner's if it gives one. It gives none when it is down, or for a voter
-// that has merely fallen behind. The repairs in the queue then get as long as a loss without notice.
-func (n *Node) pace() float64 {
-	if n.now.Mono < n.pacing.plannedEnds {
-		return n.pacing.planned
-	}
-	bytes := int64(0)
+// steer works out the pace, and tells the scheduler of a change. The planner's covers the new replicas that it
+// has ordered, unless it is down. Other repairs, as of a voter that has fallen behind, get as long as a loss
+// without notice. That goes by their peak: a tenth of what is left would never end.
+func (n *Node) steer() {
+	p := &n.pacing
+	planned, bytes := n.now.Mono < p.plannedEnds, int64(0)
 	for _, f := range n.fetches.queue {
-		if f.class() != wire.RoutineMove {
+		if f.class() != wire.RoutineMove && (!planned || n.host.Replica(f.Shard) != nil) {
 			bytes += f.Bytes
 		}
 	}
-	return float64(bytes) / planner.UndatedTime.Seconds()
+	if p.peak = max(p.peak, bytes); bytes == 0 {
+		p.peak = 0
+	}
+	pace := float64(p.peak) / planner.UndatedTime.Seconds()
+	if planned {
+		pace += p.planned
+	}
+	if pace != p.told && n.env.Steer != nil {
+		n.env.Steer(pace)
+	}
+	p.told = pace
 }
 
-// steer tells the scheduler of a change in the pace.
-func (n *Node) steer() {
-	if pace := n.pace(); pace != n.pacing.told && n.env.Steer != nil {
-		n.pacing.told = pace
-		n.env.Steer(pace)
+// timeRequests lets the scheduler see whether requests feel the snapshots. It needs no wake-up of its own, since reports are as frequent.
+func (n *Node) timeRequests() {
+	if n.now.Mono < n.pacing.roundEnds {
+		return
+	}
+	n.pacing.roundEnds = n.now.Mono.Truncate(scheduler.RequestRound) + scheduler.RequestRound
+	if waits := n.host.TakeWaits(); n.env.TimeRequests != nil {
+		n.env.TimeRequests(waits)
 	}
 }

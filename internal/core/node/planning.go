@@ -22,11 +22,12 @@ type planning struct {
 	machinesStale bool
 	askers        askers
 	keys          hotspots.Board
+	events        planner.EventLog
 }
 
 // followPlanner notices a change of planner, and takes over or stands down.
 func (n *Node) followPlanner() {
-	p, self := n.roster.Planner(), n.roster.Self()
+	p, self := n.roster.Planner(n.inTouch), n.roster.Self()
 	if r := &n.reporting; p.ID != r.to || p.Boot != r.boot {
 		r.to, r.boot, r.full = p.ID, p.Boot, true
 	}
@@ -49,12 +50,16 @@ func (n *Node) currentPlanner() *planner.Planner {
 		p.machinesStale = false
 		machines := make([]planner.Machine, 0, len(n.roster.Peers()))
 		for _, peer := range n.roster.Peers() {
-			machines = append(machines, planner.Machine{Machine: peer.Machine, SilentSince: peer.SilentSince})
+			m := planner.Machine{Machine: peer.Machine}
+			if !n.inTouch(peer) {
+				m.SilentSince = peer.SilentSince
+			}
+			machines = append(machines, m)
 		}
 		p.planner.SetMachines(machines)
 	}
 	if p.planner != nil {
-		p.planner.SetSlack(n.roster.Stretch())
+		p.planner.SetDelays(n.roster.Stretch(), n.roster.SlowTrip())
 		p.planner.SetStandbys(n.cells.atlas.Standbys(n.Self().Cell))
 	}
 	return p.planner
@@ -96,6 +101,7 @@ func (n *Node) tickPlanner() {
 	}
 	if n.now.Mono-n.planning.kept >= wire.ReportInterval {
 		n.planning.kept = n.now.Mono
+		n.planning.events.Note(p, n.env.Log)
 		n.roster.CheckQuiet(2 * wire.ReportInterval)
 		if gone := p.Forgettable(); len(gone) > 0 {
 			n.roster.Condemn(gone, false)
@@ -106,19 +112,20 @@ func (n *Node) tickPlanner() {
 // onMapQuery tells a gateway what has changed in this cell.
 func (n *Node) onMapQuery(from cluster.NodeID, query *wire.MapQuery) {
 	reply := &wire.MapReply{
-		Spec: n.spec, Cell: n.Self().Cell, Planner: n.reporting.to,
-		Digest: n.roster.Digest(), Since: query.Since, Cursor: query.Since,
+		Spec: n.spec, Cell: n.Self().Cell, Planner: n.reporting.to, Format: n.Format(),
+		Digest: n.roster.Digest(), Since: query.Since,
 	}
 	var partial bool
 	if reply.Machines, partial = n.roster.Since(query.Digest); partial {
 		reply.Base = query.Digest
+	} else {
+		reply.Silent = n.silentPeers()
 	}
 	if !query.SkipAtlas && n.cells.atlas.Version() != query.Atlas {
 		reply.Atlas = n.cells.atlas.Brief()
 	}
 	if p := n.currentPlanner(); p != nil {
-		reply.Routes, reply.Cursor, reply.More = p.Routes(query.Since)
-		reply.Wait = p.NextTurn(len(reply.Routes))
+		p.AddRoutes(query, reply)
 	}
 	n.send(from, reply)
 }

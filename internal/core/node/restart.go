@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -31,10 +30,6 @@ const (
 	maxSinceOld = 16
 )
 
-// ErrTwin is wrapped by the node's Err once it has given way to another process
-// that runs on a copy of its data. The driver sets its data aside and starts it again as a new node.
-var ErrTwin = errors.New("another process is running as this node, from a copy of its data directory")
-
 // stopRecord is what a graceful stop leaves on the disk.
 type stopRecord struct {
 	Mark      wal.Mark
@@ -62,8 +57,6 @@ type restart struct {
 	// reported is the last batch that witnesses were told, and stamped the node's version at the last Host.Stamp.
 	reported, stamped uint64
 	stopped           bool
-	// twin is the node's Err, once it has given way.
-	twin error
 }
 
 // openReplicas starts the replicas, and the inquiry.
@@ -85,7 +78,9 @@ func (n *Node) openReplicas(id *identity, contents disk.Contents) error {
 // witnesses returns the machines that are likeliest to be there after this node's next start.
 func (n *Node) witnesses() []cluster.NodeID {
 	self := n.roster.Self()
-	peers := slices.DeleteFunc(slices.Clone(n.roster.Peers()), func(p *roster.Peer) bool { return p == self || p.Silent() || p.Leaving() })
+	peers := slices.DeleteFunc(slices.Clone(n.roster.Peers()), func(p *roster.Peer) bool {
+		return p == self || p.Silent() || p.Leaving() || !p.AnsweredSince(0) // soon after a start, the dead are not yet silent
+	})
 	slices.SortFunc(peers, func(a, b *roster.Peer) int {
 		return cmp.Or(cmp.Compare(codec.Flag(b.OnDemand), codec.Flag(a.OnDemand)), cmp.Compare(a.ID-self.ID, b.ID-self.ID))
 	})
@@ -227,27 +222,6 @@ func (n *Node) onClaimReply(from cluster.NodeID, r *wire.ClaimReply) {
 		s.stop, n.keeper.stale = nil, true
 	}
 	n.updateInquiry()
-}
-
-// tellOutbid shows a process the record that has replaced its own. It goes by
-// the address alone, since frames for the id may all reach the twin.
-func (n *Node) tellOutbid(m *cluster.Machine) {
-	if p := n.roster.Get(m.ID); p != nil && p.Boot != m.Boot {
-		n.out.Control(cluster.Contact{Addr: m.Addr}, &wire.Machines{List: []cluster.Machine{p.Machine}})
-	}
-}
-
-// settleTwin gives way to a process that has outbid this one, unless a shard needs this one's voice.
-func (n *Node) settleTwin() {
-	twin, found := n.roster.TakeTwin()
-	switch {
-	case !found:
-	case n.host.Needed():
-		n.env.Log.Warn("another process is running as this node; this one stays, since a shard needs it", "other", twin.Addr)
-		n.roster.Outbid(twin)
-	default:
-		n.restart.twin = fmt.Errorf("%w, at %s", ErrTwin, twin.Addr)
-	}
 }
 
 // receiveRestart takes the messages of inquiries, this node's and others', and reports whether c was one.

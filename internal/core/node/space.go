@@ -19,12 +19,16 @@ const (
 	marginsInSpace   = 32
 	// fullCheckpointInterval is how long a delete's space stays taken on a full machine.
 	fullCheckpointInterval = time.Second
+	// releaseTime is long enough for the tables that a snapshot held to be deleted, and for the disk's figure to show it.
+	releaseTime = 2 * time.Second
 )
 
 // space is what the node last found its replicas to take, in bytes.
 type space struct {
 	used, largest        int64
 	measureAt, reclaimAt time.Duration
+	// releasedBy is when the space that routine snapshots held will be back. It is zero while the disk has some to spare.
+	releasedBy time.Duration
 }
 
 func (n *Node) reserve() int64 {
@@ -58,6 +62,20 @@ func (n *Node) room() int64 {
 	return min(n.limit()-n.space.used, (n.diskSpare()-n.margin()+n.space.largest)/2)
 }
 
+// awaitsRelease reports whether a disk that has just run short may recover. A snapshot holds on to tables
+// that compaction has replaced, and one without a deadline is not worth refusing writes for.
+func (n *Node) awaitsRelease() bool {
+	s := &n.space
+	if n.diskSpare() >= 0 {
+		s.releasedBy = 0
+	} else if s.releasedBy == 0 {
+		if s.releasedBy = n.now.Mono; n.env.EndRoutineSends != nil && n.env.EndRoutineSends() {
+			s.releasedBy += releaseTime
+		}
+	}
+	return n.now.Mono < s.releasedBy
+}
+
 // tickSpace tells the cell when the machine becomes full, and when it no longer is.
 func (n *Node) tickSpace() {
 	s, wasFull := &n.space, n.roster.Self().Full
@@ -66,8 +84,10 @@ func (n *Node) tickSpace() {
 	}
 	s.measureAt = n.now.Mono + spaceInterval
 	s.used, s.largest = n.host.Sizes()
+	n.host.TidyKept(n.diskSpare() < n.margin())
+	n.host.SetRoom(n.diskSpare() - n.margin())
 	// Half a margin keeps a machine at the limit from flooding its cell with news.
-	full := n.spare() < 0 || (wasFull && n.spare() < n.margin()/2)
+	full := (!n.awaitsRelease() && n.spare() < 0) || (wasFull && n.spare() < n.margin()/2)
 	if full != wasFull {
 		n.env.Log.Warn("space changed", "full", full, "replica_bytes", s.used, "disk_free", n.env.Disk.Free())
 		n.roster.Announce(func(m *cluster.Machine) { m.Full = full })

@@ -31,11 +31,13 @@ type Stats struct {
 	DiskWait time.Duration
 	// Lag is what it is found slow by.
 	Lag wire.Lag
+	// Sent goes on counting, and any goroutine may read it.
+	Sent *wire.Counters
 }
 
 // Stats visits every replica, so it is not for every step.
 func (n *Node) Stats() Stats {
-	s := Stats{Self: n.Self(), Cluster: n.spec.ID, Trouble: n.trouble(), FreeBytes: n.env.Disk.Free()}
+	s := Stats{Self: n.Self(), Cluster: n.spec.ID, Trouble: n.trouble(), FreeBytes: n.env.Disk.Free(), Sent: &n.out.Counters}
 	if n.host == nil {
 		return s
 	}
@@ -53,7 +55,7 @@ func (n *Node) Stats() Stats {
 		}
 	}
 	for _, f := range n.fetches.queue {
-		if f.cancel == nil {
+		if f.transfer == nil {
 			s.SnapshotsWaiting++
 		} else {
 			s.SnapshotsArriving++

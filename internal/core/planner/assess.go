@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -20,9 +21,10 @@ const (
 // needs is the assessment of a shard.
 type needs struct {
 	// sound are the members with a copy, made or under way, on a machine that is staying. Safe counts them.
-	sound    cluster.MemberSet
-	safe     int
-	deadline cluster.Millis
+	sound cluster.MemberSet
+	safe  int
+	// deadline is the earliest of its machines', and due when that one should be empty.
+	deadline, due cluster.Millis
 	// vacancies and failing are the voters that are lacking and those that must go,
 	// where no learner is on its way to make up for them.
 	vacancies int
@@ -31,16 +33,19 @@ type needs struct {
 	staying cluster.MemberSet
 	// copyset is a digest of their machines.
 	copyset uint64
-	// unseat says that the leader's own replica is being moved for balance.
-	unseat bool
+	// missing are the voters that are absent, but may yet stay.
+	missing cluster.MemberSet
+	// standby is one that is staying, built or not, and lapsed one that is not.
+	standby, lapsed cluster.MemberSet
 	// useless are the learners to drop.
 	useless cluster.MemberSet
 	// copying is the urgency of the copy that each member waits for.
 	copying [cluster.MaxMembers]int8
-	standbyNeeds
+	// source is the machine that a routine copy comes from, as far as the planner can foresee.
+	source *machine
 }
 
-// assess works out what a shard needs.
+// assess works out the facts that next goes by. Meanwhile the shard is out of the machines' books.
 func (p *Planner) assess(s *shard) {
 	s.needs = needs{}
 	if !s.known() {
@@ -61,28 +66,34 @@ func (p *Planner) assess(s *shard) {
 			s.useless = s.useless.With(i)
 		}
 	}
-	standby := s.config.Standby()
-	if standby >= 0 {
-		p.callReadyStandby(s, standby)
-	}
 	if learners != 0 {
 		s.assessLearners(learners)
 	}
-	if standby >= 0 {
-		p.assessStandby(s, standby)
+	if i := s.config.Standby(); i >= 0 {
+		p.assessStandby(s, i)
 	}
-	if s.order.action == wire.AddReplica && s.order.standby {
+	if s.order.action == wire.AddReplica {
 		s.source = s.sourceFor(s.order.to)
 	}
 	s.copyset = s.copysetOf(s.staying)
 }
 
+func (p *Planner) assessStandby(s *shard, i int) {
+	m := s.nodes[i]
+	_, sharesPool := membership.Target(&s.config, i)
+	unwanted := !p.standbys || m.OnDemand || m.Full || m.fill(s.bytes+p.largest) > routineFill
+	if m.cond >= leaving || p.hopeless(s, i) || s.misfiled(i) || sharesPool || (unwanted && !s.short()) {
+		s.lapsed = only(i)
+	} else if s.standby = only(i); m.cond == fit && s.behind.Has(i) {
+		s.copying[i], s.source = cluster.ReplicationFactor, s.sourceFor(m)
+	}
+}
+
 func (p *Planner) assessVoters(s *shard) {
-	var absent cluster.MemberSet
 	s.vacancies = cluster.ReplicationFactor
 	for i, m := range s.nodes {
 		if m.Doomed() && m.cond != dead && (s.deadline == 0 || m.Deadline < s.deadline) {
-			s.deadline = m.Deadline
+			s.deadline, s.due = m.Deadline, m.due()
 		}
 		if !s.votes(i) {
 			continue
@@ -92,15 +103,15 @@ func (p *Planner) assessVoters(s *shard) {
 		case m.cond >= leaving || p.hopeless(s, i) || s.misfiled(i):
 			s.failing = s.failing.With(i)
 		case m.cond == missing:
-			absent = absent.With(i)
+			s.missing = s.missing.With(i)
 		default:
 			s.relyOn(i)
 		}
 	}
 	if s.safe <= cluster.SavePools {
-		s.failing |= absent
+		s.failing, s.missing = s.failing|s.missing, 0
 	} else {
-		s.staying |= absent
+		s.staying |= s.missing
 	}
 }
 
@@ -139,13 +150,13 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 		s.useless |= routine
 		return
 	}
-	s.staying &^= replaced
+	s.staying, s.missing = s.staying&^replaced, s.missing&^replaced
 	for i, m := range s.nodes {
-		s.unseat = s.unseat || (m == s.leader && replaced.Has(i))
 		if relieving.Has(i) {
 			s.expect(i, reliefUrgency)
 		} else if routine.Has(i) {
 			s.expect(i, cluster.ReplicationFactor)
+			s.source = s.sourceFor(m)
 		}
 	}
 }
@@ -154,11 +165,10 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 // that it is to replace, as a repair may be once the machine given up has returned.
 func (s *shard) worsens(voter, learner int) bool {
 	from, to := s.nodes[voter], s.nodes[learner]
-	if from.cond != fit || s.behind.Has(voter) || from.OnDemand || from.cramped() {
+	if from.cond != fit || s.behind.Has(voter) || from.OnDemand || from.Full || from.fill(s.bytes) > crampedFill {
 		return false
 	}
-	others := s.company(make(company, 0, cluster.ReplicationFactor), s.staying&^only(voter))
-	return to.OnDemand || others.crowding(to.group.site) > others.crowding(from.group.site)
+	return to.OnDemand || s.crowdingAdded(voter, to) > 0
 }
 
 func (s *shard) expect(learner, safe int) {
@@ -181,3 +191,67 @@ func (s *shard) misfiled(i int) bool {
 }
 
 func only(i int) cluster.MemberSet { return cluster.MemberSet(0).With(i) }
+
+// first returns the position of the first member of a set that is not empty.
+func first(set cluster.MemberSet) int { return bits.TrailingZeros16(uint16(set)) }
+
+// lacks returns how many more learners a shard needs.
+func (s *shard) lacks() int { return s.vacancies + bits.OnesCount16(uint16(s.failing)) }
+
+// caughtUp reports whether a member has a whole copy on a machine that is well.
+func (s *shard) caughtUp(i int) bool { return s.nodes[i].cond == fit && !s.behind.Has(i) }
+
+func (s *shard) standbyReady() bool { return s.standby != 0 && s.caughtUp(first(s.standby)) }
+
+// promotable reports whether the standby is ready, or can be finished.
+func (s *shard) promotable() bool {
+	return s.standbyReady() || (s.standby != 0 && s.nodes[first(s.standby)].cond == fit && !s.nodes[first(s.standby)].Full)
+}
+
+// atRest reports whether a shard has five sound voters and no other member but a standby.
+func (s *shard) atRest() bool {
+	for i := range s.nodes {
+		if !s.config.Members[i].Standby && (!s.caughtUp(i) || !s.votes(i)) {
+			return false
+		}
+	}
+	return !s.short()
+}
+
+// urgent reports whether a node would take the shard's next copy for an urgent repair.
+func (s *shard) urgent() bool {
+	live := 0
+	for i, m := range s.nodes {
+		if !m.silent() && !s.behind.Has(i) {
+			live++
+		}
+	}
+	return wire.ClassOf(wire.Urgency{Safe: s.safe}, live) == wire.UrgentRepair
+}
+
+// firstLost returns the position of the member of a set that is lost soonest.
+func (s *shard) firstLost(members cluster.MemberSet) int {
+	end := func(m *machine) wire.Urgency {
+		return wire.Urgency{Safe: int(truth(!m.silent())), Deadline: m.Deadline}
+	}
+	worst := first(members)
+	for i, m := range s.nodes {
+		if members.Has(i) && end(m).Compare(end(s.nodes[worst])) < 0 {
+			worst = i
+		}
+	}
+	return worst
+}
+
+// sourceFor returns the voter that a machine would fetch from, if that is the only one in its zone, or nil.
+func (s *shard) sourceFor(to *machine) (source *machine) {
+	for i, m := range s.nodes {
+		if m.group.zone == to.group.zone && s.votes(i) && s.caughtUp(i) {
+			if source != nil {
+				return nil
+			}
+			source = m
+		}
+	}
+	return source
+}

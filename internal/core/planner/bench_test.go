@@ -77,7 +77,7 @@ func BenchmarkCalls(b *testing.B) {
 		})
 	}
 	run("idle-plan", func() { p.reviewAt = 0; p.Plan() })
-	run("sweeping-plan", func() { p.stir(); p.balancer.stepAt = 0; p.Plan() })
+	run("sweeping-plan", func() { p.sweepAt = 0; p.Plan() })
 	run("status", func() { p.Status() })
 	run("routes", func() { p.Routes(wire.MapCursor{}) })
 	run("new", func() { New(m.spec, 0, 1, m.rnd) })
@@ -110,11 +110,11 @@ func BenchmarkRepair(b *testing.B) {
 // BenchmarkTriage counts the majorities lost when three pools go at once.
 func BenchmarkTriage(b *testing.B) {
 	for _, size := range []int64{40, 200, 1000} {
-		for _, policy := range []string{"first-come", "triage", "first-come+parking", "triage+parking"} {
+		for _, policy := range []string{"triage", "triage+parking"} {
 			b.Run(fmt.Sprintf("%dMB/%s", size, policy), func(b *testing.B) {
 				for b.Loop() {
 					l := larkfield.with(func(l *layout) { l.bytes = size * mb })
-					m := threePools(b, l, policy[0] == 't', len(policy) > len("first-come"))
+					m := threePools(b, l, policy != "triage")
 					b.ReportMetric((31*time.Second + m.heal(time.Hour)).Seconds(), "s-to-heal")
 					b.ReportMetric(float64(m.lost()), "lost")
 					b.ReportMetric(m.parkedTime.Seconds(), "shard-s-parked")
@@ -157,7 +157,7 @@ func BenchmarkReplicaSets(b *testing.B) {
 func (m *model) triples() map[[3]cluster.NodeID]bool {
 	triples := map[[3]cluster.NodeID]bool{}
 	for _, s := range m.sets[:m.layout.shards] {
-		nodes := voters(&s.config)
+		nodes := s.config.VoterNodes()
 		slices.Sort(nodes)
 		for i := range nodes {
 			for j := range i {

@@ -1,257 +1,177 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 const (
-	// A destination is given minWindow copies at a time, and up to maxWindow while
-	// its link can take them in windowTime. Less urgent ones do not count.
-	minWindow  = 2
-	maxWindow  = 8
-	windowTime = 4 * time.Second
-	// spreadAllowance is how long repair may take for the sake of zones and families.
-	// Past that every link that keepSpread allows is used, and the spread is mended afterwards.
-	spreadAllowance = time.Second
-	// poolSlack is how far above the rest of its pool a destination may be.
-	poolSlack = 1.06
-
-	// Between destinations that are otherwise alike, these scale the cost.
-	crossZoneCost  = 1.3
-	sameFamilyCost = 1.1
-	hotCost        = 1.2
+	// weightSlack is the difference between two machines that is not worth a move.
+	weightSlack = 0.05
+	// Moves fill a machine to routineFill of its space at most, and above that it gives up its standbys.
+	// Above crampedFill it gives voters away even if others hold more. For standbys, room for the
+	// cell's largest shard is counted in, so no voter ever lacks room for their sake.
+	routineFill = 0.85
+	crampedFill = 0.92
+	// reliefUrgency, for a move off a full machine, is that of a shard which is one copy short.
+	reliefUrgency = cluster.ReplicationFactor - 1
 )
 
-// resort ranks the groups that a shard may use. A later one is used only if no
-// machine of an earlier one has room.
-type resort int
+// opening is a place in a shard that a copy is to fill.
+type opening struct {
+	company
+	// vacated are the members whose pools it may use.
+	vacated cluster.MemberSet
+	// safe is the copy's urgency, and fill how full it may make a machine, unless that is zero.
+	safe int
+	fill float64
+	// copyset is a digest of the other voters' machines.
+	copyset uint64
+}
 
-const (
-	spotResort resort = iota
-	thinningResort
-	onDemandResort
-	wavedResort
-	noResort
-)
+func (s *shard) opening(vacated cluster.MemberSet, standby bool, safe int) opening {
+	return opening{s.company(vacated, standby), vacated, safe, 0, s.copysetOf(s.staying &^ vacated)}
+}
 
-func (g *group) resort() resort {
-	switch {
-	case g.onDemand:
-		return onDemandResort
-	case g.waved:
-		return wavedResort
-	case g.thinning:
-		return thinningResort
+func (o *opening) routine() bool { return o.safe == cluster.ReplicationFactor }
+
+func (o *opening) asVoter(m *machine) int { return o.voters.crowding(m.group.site) }
+
+func (o *opening) order(to *machine, replaces cluster.ReplicaID) order {
+	return order{action: wire.AddReplica, to: to, replica: replaces, safe: o.safe, standby: o.standby, copyset: o.copyset}
+}
+
+// usual returns the machine that the last copy for the same copyset went to, or nil. The fewer distinct
+// copysets a cell uses, the rarer it is that chance failures meet in one shard. So they move together.
+func (p *Planner) usual(o *opening) *machine { return p.byID[p.sentTo[o.copyset]] }
+
+// destination returns the best machine for an opening, whose window may be closed, or nil.
+func (p *Planner) destination(s *shard, o *opening) *machine {
+	if m := p.bestDestination(s, o, s.unreached); m != nil || s.unreached == nil {
+		return m
 	}
-	return spotResort
+	return p.bestDestination(s, o, nil)
 }
 
-// intake sums up a group's willing machines, for the length of one Plan.
-type intake struct {
-	// maxFree is the room on the emptiest, or -1 if there is none.
-	maxFree int64
-	// rate is the sum of their links, count their number, and inbound the weight of the repairs on their way.
-	rate, count, inbound float64
-	// typical is their mean weight, itself weighted so that a new and empty machine
-	// does not make the others look overfull.
-	typical float64
-	// fullAt is the urgency from which no window is open.
-	fullAt int
-}
-
-// means are the weight and load of an average spot machine that is staying.
-type means struct{ weight, load float64 }
-
-func (p *Planner) survey() {
-	var sum means
-	count := 0
-	p.linkRate = 0
+func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (best *machine) {
+	var bestRank rank
+	usual := p.usual(o)
 	for _, g := range p.groups {
-		g.intake = intake{maxFree: -1, fullAt: math.MaxInt}
-		var weights, squares float64
-		for _, m := range g.machines {
-			if !p.willing(m) {
+		if o.all.hasPool(g.pool) || (o.routine() && g.onDemand) {
+			continue
+		}
+		r, level := p.rank(g, s, o), math.Inf(1)
+		for _, m := range g.takers {
+			if float64(m.weight) > level || (best != nil && slices.Compare(r[:closedRank], bestRank[:closedRank]) > 0) {
+				break
+			}
+			if !p.fits(m, s, o) || slices.Contains(avoided, m) {
 				continue
 			}
-			g.maxFree = max(g.maxFree, m.free())
-			g.rate, g.count, g.inbound = g.rate+m.rate(), g.count+1, g.inbound+repairsTo(m)
-			w := float64(m.weight)
-			weights, squares = weights+w, squares+w*w
-			if !g.onDemand {
-				sum.weight, sum.load = sum.weight+w, sum.load+m.load
-				count++
+			closed, weight := truth(!p.open(m, s, o.safe)), float64(m.weight)/p.meanWeight
+			if o.routine() { // the lightest, but one that is busy stands aside for another that is nearly as light
+				level = min(level, float64(m.weight)+weightSlack*p.meanWeight)
+				r[costRank] = weight + weightSlack*(closed-2*truth(m == usual))
+			} else { // the one that would have it soonest, leaning to those that hold less
+				// Its copyset is worth a wait while there is time, and other work for every link.
+				r[closedRank] = closed * truth(m != usual || r[slowRank] > 0 || p.queue.due[repair] < maxWindow*len(p.machines))
+				r[costRank] = (m.queued(o.safe).weight() + float64(s.weight())) / m.rate() * (1 + weight) * truth(m != usual)
+			}
+			if best == nil || slices.Compare(r[:], bestRank[:]) < 0 {
+				best, bestRank = m, r
 			}
 		}
-		p.linkRate += g.rate
-		g.typical = squares / max(weights, 1)
 	}
-	n := float64(max(count, 1))
-	p.mean = means{max(sum.weight/n, 1), sum.load / n}
+	return best
 }
 
-// barred appends the sites whose pools cannot take a new learner: those of all
-// members but the voters that it could replace.
-func (s *shard) barred(c company) company {
-	for i, m := range s.nodes {
-		if !s.failing.Has(i) {
-			c = append(c, m.group.site)
-		}
+// rank orders destinations, the lowest first. An earlier element outranks all later ones. Two are the machine's, and the rest its group's.
+type rank [costRank + 1]float64
+
+const slowRank, closedRank, costRank = 3, 5, 7
+
+// rank puts spread before speed for as long as there is time. A repair keeps to the best zone unless those links
+// would need over half of its notice, and to the best family unless they would also need over UndatedTime.
+func (p *Planner) rank(g *group, s *shard, o *opening) rank {
+	crowding := float64(o.crowding(g.site))
+	zone := math.Floor(crowding/(votersFirst*zoneCrowded)) + truth(g.thinning && !o.standby)/2
+	if o.routine() {
+		return rank{zone, crowding}
 	}
-	return c
+	// However few the shards are, each waits for the copies before it and then uses only one link.
+	finish := (g.waiting[rescue] + g.waiting[repair] + g.inbound + float64(len(g.takers))*float64(s.weight())) / g.rate
+	allowed := min(s.deadline.Sub(p.agreed)/2, max(s.due.Sub(p.agreed), leastTime))
+	late := truth(o.safe < cluster.SavePools || (s.deadline != 0 && finish > allowed.Seconds()))
+	slow := max(late, truth(finish > UndatedTime.Seconds()))
+	return rank{float64(g.resort()), late, zone * (1 - late), slow, crowding * (1 - slow), 0, crowding}
+}
+
+func truth(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// fits reports whether a willing machine may fill an opening.
+func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
+	switch {
+	case o.routine() && float64(m.weight) >= cluster.SpreadCeiling*p.meanWeight:
+		return false // past that, the fleet does not allow a better spread
+	case o.standby && (m.Full || m.fill(s.bytes+p.largest) > cluster.StandbyFill || (m.group.thinning && !p.newcomer(m))):
+		return false
+	case o.fill > 0 && (m.Full || m.fill(s.bytes) > o.fill):
+		return false
+	}
+	return m.free() >= s.bytes && s.admits(m, o.vacated)
 }
 
 // admits checks a machine against the configuration itself, which is what the
 // leader goes by, whatever the table says of its members.
-func (s *shard) admits(m *machine, replaceable cluster.MemberSet) bool {
-	pool := m.Pool
+func (s *shard) admits(m *machine, vacated cluster.MemberSet) bool {
 	for i := range s.config.Members {
-		if member := &s.config.Members[i]; member.Node == m.ID || (member.Pool == pool && !replaceable.Has(i)) {
+		if member := &s.config.Members[i]; member.Node == m.ID || (member.Pool == m.Pool && !vacated.Has(i)) {
 			return false
 		}
 	}
 	return true
 }
 
-// option is a group that a shard may use, and its cost in spread and risk.
-type option struct {
-	*group
-	penalty int
+// intake sums up a group's willing machines.
+type intake struct {
+	// takers are those machines, the lightest first.
+	takers []*machine
+	// rate is the sum of their links, and inbound the weight of the repairs on their way.
+	rate, inbound float64
 }
 
-// options appends the groups of the first resort that has room for a shard.
-func (p *Planner) options(options []option, s *shard, others company) []option {
-	barred := s.barred(make(company, 0, cluster.MaxMembers))
-	first := noResort
+// survey sums up the fleet for the decisions of one Plan.
+func (p *Planner) survey() {
+	var weight, count float64
 	for _, g := range p.groups {
-		resort := g.resort()
-		if resort > first || g.maxFree < s.bytes || barred.hasPool(g.pool) || !p.hasStranger(g, s) {
-			continue
+		p.surveyGroup(g)
+		for _, m := range g.takers {
+			weight, count = weight+truth(!g.onDemand)*float64(m.weight), count+truth(!g.onDemand)
 		}
-		if resort < first {
-			first, options = resort, options[:0]
-		}
-		o := option{g, others.crowding(g.site)}
-		if g.shaken {
-			o.penalty++
-		}
-		options = append(options, o)
 	}
-	return options
+	p.meanWeight, p.heat = max(weight/max(count, 1), 1), p.meanHeat()
 }
 
-// hasStranger is false if the only machine of a group with room for a shard is
-// the one whose replica has to go.
-func (p *Planner) hasStranger(g *group, s *shard) bool {
-	if !slices.ContainsFunc(s.nodes, func(m *machine) bool { return m.group == g && m.cond <= suspect }) {
-		return true
-	}
-	return slices.ContainsFunc(g.machines, func(m *machine) bool {
-		return p.willing(m) && m.free() >= s.bytes && !m.holds.Test(s.index)
-	})
-}
-
-// destination returns the machine for a shard's next copy, or nil if it must wait.
-func (p *Planner) destination(s *shard, safe int) *machine {
-	others := s.company(make(company, 0, cluster.MaxMembers), s.staying)
-	options := p.keepSpread(p.options(make([]option, 0, 32), s, others), s, others)
-
-	if m := p.copysetDestination(s, safe, options); m != nil {
-		return m
-	}
-	least, rate := math.MaxInt, 0.0
-	for _, o := range options {
-		if o.penalty < least {
-			least, rate = o.penalty, 0
-		}
-		if o.penalty == least {
-			rate += o.rate
-		}
-	}
-	patient := !p.repairs.hurried && float64(p.repairs.backlog) <= rate*spreadAllowance.Seconds()
-
-	var best *machine
-	bestPenalty, bestCost := math.MaxInt, 0.0
-	for _, o := range options {
-		if safe >= o.fullAt || o.penalty > bestPenalty || (patient && o.penalty > least) {
-			continue
-		}
-		m, cost := p.cheapest(o.group, s, safe)
-		if m == nil {
-			continue
-		}
-		if !s.hasSourceIn(o.zone) {
-			cost *= crossZoneCost
-		}
-		if _, family := others.sharing(o.site); family > 0 {
-			cost *= sameFamilyCost
-		}
-		if o.penalty < bestPenalty || cost < bestCost {
-			best, bestPenalty, bestCost = m, o.penalty, cost
-		}
-	}
-	return best
-}
-
-// cheapest returns the machine of a group that would have a copy soonest, leaning
-// to those that hold and serve less.
-func (p *Planner) cheapest(g *group, s *shard, safe int) (best *machine, bestCost float64) {
-	open := false
-	// A machine above its pool's level is passed over only in favour of one below.
-	var fallback *machine
-	level := false
+func (p *Planner) surveyGroup(g *group) {
+	g.intake = intake{takers: g.takers[:0]}
 	for _, m := range g.machines {
-		if !p.ready(m) {
-			continue
-		}
-		queued := m.queued(safe)
-		full := queued.copies >= maxWindow || (queued.copies >= minWindow && m.timeFor(queued.bytes) >= windowTime)
-		heavy := safe >= cluster.SavePools && float64(m.weight) > poolSlack*g.typical
-		open = open || (!full && !heavy)
-		if m.free() < s.bytes || m.holds.Test(s.index) {
-			continue
-		}
-		level = level || !heavy
-		switch {
-		case full:
-		case heavy:
-			if fallback == nil || m.weight < fallback.weight {
-				fallback = m
-			}
-		default:
-			if cost := p.cost(m, s, queued); best == nil || cost < bestCost {
-				best, bestCost = m, cost
-			}
+		if p.willing(m) {
+			g.takers, g.rate, g.inbound = append(g.takers, m), g.rate+m.rate(), g.inbound+repairsTo(m)
 		}
 	}
-	if !level && fallback != nil {
-		best, bestCost = fallback, p.cost(fallback, s, fallback.queued(safe))
-	} else if !open {
-		g.fullAt = safe
-	}
-	if best != nil && !s.admits(best, s.failing) {
-		return nil, 0
-	}
-	return best, bestCost
+	slices.SortStableFunc(g.takers, func(a, b *machine) int { return cmp.Compare(a.weight, b.weight) })
 }
 
-func (p *Planner) cost(m *machine, s *shard, queued transfers) float64 {
-	wait := float64(queued.bytes+int64(queued.copies)*replicaOverhead+s.weight()) / m.rate()
-	cost := wait * (1 + float64(m.weight)/p.mean.weight)
-	if m.load > hotCost*p.mean.load {
-		cost *= hotCost
-	}
-	return cost
-}
-
-func (s *shard) hasSourceIn(zone label) bool {
-	for i, m := range s.nodes {
-		if m.group.zone == zone && !m.silent() && !s.behind.Has(i) {
-			return true
-		}
-	}
-	return false
+// newcomer reports whether a machine has joined lately, and is still below the cell's level.
+func (p *Planner) newcomer(m *machine) bool {
+	return m.joined != 0 && p.now-m.joined < 2*longestWait && float64(m.weight) < p.meanWeight
 }

@@ -13,30 +13,14 @@ import (
 )
 
 const (
-	// deadAfter is the silence that costs a machine its replicas, and missingAfter
-	// the silence that does so in a shard which is down to three.
-	deadAfter    = 5 * time.Second
-	missingAfter = 1500 * time.Millisecond
-	// ailingAfter lets a disk hiccup pass without a copy.
-	ailingAfter = 3 * time.Second
 	// reportTimeout is how long a node's last report is believed.
 	reportTimeout = 3 * wire.ReportInterval
 	// forgetAfter is the silence after which an empty machine is taken to be gone.
 	forgetAfter = time.Minute
+	// straysReportedWithin is ample time for a machine to report a replica that has no leader.
+	straysReportedWithin = 30 * time.Second
 	// defaultLinkRate, 1 Gbit/s, stands in for a rate that a machine does not state.
 	defaultLinkRate = 125e6
-)
-
-// condition is what a machine's health and silence, and how long they have lasted, mean
-// for the replicas on it.
-type condition uint8
-
-const (
-	fit     condition = iota
-	suspect           // silent or ailing, too briefly to act on
-	missing           // silent for missingAfter
-	leaving           // may still answer, but its replicas must go
-	dead
 )
 
 // machine is a Machine and the planner's books on it.
@@ -47,9 +31,14 @@ type machine struct {
 	group  *group
 	cond   condition
 	// joined is when it appeared, or zero if it was here before the planner.
-	joined, ailingSince time.Duration
+	joined time.Duration
+	// ailingSince is zero unless it is ailing.
+	ailingSince time.Duration
 	// answeringSince is when its last silence ended, or the planner first saw it.
 	answeringSince time.Duration
+	// lapsed says that it is silent, slow or ailing. It gets no leaders for distrust after lapsedAt, when it last was.
+	lapsed             bool
+	lapsedAt, distrust time.Duration
 	loss
 
 	// seq and heardAt belong to its last report. While synced, none has been
@@ -59,6 +48,9 @@ type machine struct {
 	reported, synced            bool
 	room, space, diskFree       int64
 	received                    wire.Received
+	// holdsUnknown means that since firstHeardAt it has reported a replica of a shard that no leader had.
+	firstHeardAt time.Duration
+	holdsUnknown bool
 
 	// refusals counts the copies that it turned down in a row.
 	refusals   int
@@ -66,9 +58,6 @@ type machine struct {
 	// noticed is when the planner heard of its notice, and pacedAt when it was last told its pace.
 	noticed cluster.Millis
 	pacedAt time.Duration
-	// queuedMoves are the shards that are to come to it next, from queuedFrom.
-	queuedMoves []*shard
-	queuedFrom  *machine
 
 	holds, leads bitset.BitSet
 	books
@@ -83,6 +72,8 @@ type books struct {
 	load                    float64
 	// inbound are the copies that it has yet to receive, by urgency.
 	inbound [cluster.ReplicationFactor + 1]transfers
+	// outbound are the routine copies that only it can send within their zone.
+	outbound transfers
 }
 
 type transfers struct {
@@ -94,8 +85,10 @@ type transfers struct {
 type group struct {
 	site
 	machines []*machine
-	// thinning and waved are as in waves.go. Shaken says that a pool of its family is thinning.
-	thinning, waved, shaken bool
+	// thinning and waved are as in absence.go. Away says that a machine is absent with its whole zone.
+	thinning, waved, away bool
+	// waiting is the weight of the queue's copies that are to come here.
+	waiting [classes]float64
 	intake
 }
 
@@ -106,9 +99,11 @@ type fleet struct {
 	machines []*machine
 	groups   []*group
 	labels   labels
-	// mean and linkRate, the sum over the willing machines, are set by survey.
-	mean     means
-	linkRate float64
+	// meanWeight, of the willing spot machines, and heat are set by survey.
+	meanWeight float64
+	heat       heat
+	// awaited are the lost machines for which no other has joined yet, the earliest first.
+	awaited []*machine
 	// tabled says that the table has been seen at least once.
 	tabled bool
 }
@@ -145,20 +140,20 @@ func (p *Planner) SetMachines(table []Machine) {
 			return false
 		}
 		m.SilentSince = cmp.Or(m.SilentSince, p.now)
-		if m.replicas > 0 || m.leaders > 0 || len(m.queuedMoves) > 0 || m.leads.Any() || p.now-m.SilentSince < waveMemory {
+		if m.replicas > 0 || m.leaders > 0 || m.leads.Any() || p.now-m.SilentSince < waveMemory {
 			return false
 		}
 		delete(p.byID, m.ID)
 		return true
 	})
 	p.regroup()
+	p.survey()
 	p.review()
-	p.stir()
 }
 
 func (p *Planner) setMachine(m *machine, row *Machine) {
 	if m.Pool == "" && m.joined != 0 && !row.OnDemand {
-		p.rebuild.noteArrival()
+		p.awaited = p.awaited[min(len(p.awaited), 1):] // it is taken for the replacement of the first
 	}
 	if m.Boot != 0 && m.Boot != row.Boot {
 		m.seq, m.synced, m.received = 0, false, wire.Received{}
@@ -173,85 +168,45 @@ func (p *Planner) setMachine(m *machine, row *Machine) {
 	if m.silent() && row.SilentSince == 0 {
 		m.answeringSince = p.now
 	}
-	if row.Ailing && !m.Ailing {
-		m.ailingSince = p.now
-	}
+	m.ailingSince = p.since(m.ailingSince, row.Ailing)
 	m.Machine, m.listed = *row, true
 }
 
+// regroup keeps the groups that there are, since tickets name them.
 func (p *Planner) regroup() {
-	p.groups = nil
-	bySite := map[site]*group{}
+	for _, g := range p.groups {
+		g.machines = nil
+	}
 	for _, m := range p.machines {
 		if m.Pool == "" {
 			continue
 		}
 		at := p.labels.site(&m.Machine.Machine)
-		if bySite[at] == nil {
-			bySite[at] = &group{site: at}
-			p.groups = append(p.groups, bySite[at])
+		i := slices.IndexFunc(p.groups, func(g *group) bool { return g.site == at })
+		if i < 0 {
+			i, p.groups = len(p.groups), append(p.groups, &group{site: at})
 		}
-		m.group = bySite[at]
+		m.group = p.groups[i]
 		m.group.machines = append(m.group.machines, m)
 	}
-}
-
-// stir makes the planner look again at what it had found no answer to.
-func (p *Planner) stir() {
-	p.repairs.stirred = true
-	p.balancer.stir(len(p.shards))
-}
-
-// review applies the passing of time to machines and pools.
-func (p *Planner) review() {
-	p.reviewAt = p.now + reviewEvery
-	for _, m := range p.machines {
-		if cond := p.conditionOf(m); cond != m.cond {
-			m.cond = cond
-			p.markStale(&m.holds)
-			p.stir()
-		}
-		if m.avoidUntil != 0 && p.now >= m.avoidUntil {
-			m.avoidUntil = 0
-			p.stir()
-		}
-		p.noteLoss(m)
-	}
-	p.findWaves()
-	p.endWaits()
-}
-
-func (p *Planner) conditionOf(m *machine) condition {
-	silence, lasting := p.now-m.SilentSince, m.Machine.Machine
-	lasting.Ailing = m.Ailing && p.now-m.ailingSince >= ailingAfter
-	switch {
-	case m.Health() == cluster.Gone:
-		return dead
-	case m.silent() && (silence >= deadAfter || p.overdue(m)):
-		return dead
-	case lasting.Leaving():
-		return leaving
-	case m.silent() && silence >= missingAfter:
-		return missing
-	case m.silent() || m.Ailing:
-		return suspect
-	}
-	return fit
+	p.groups = slices.DeleteFunc(p.groups, func(g *group) bool { return g.machines == nil })
 }
 
 // Forgettable returns the machines to mark as gone: those that have long been
 // silent, or are silent past their deadline, and that no shard names.
 func (p *Planner) Forgettable() []cluster.NodeID {
-	if p.known < len(p.shards) {
-		return nil
-	}
 	var ids []cluster.NodeID
 	for _, m := range p.machines {
-		if m.listed && !m.Gone && m.replicas == 0 && m.silent() && (p.now-m.SilentSince >= forgetAfter || p.overdue(m)) {
+		if m.listed && !m.Gone && p.holdsNothing(m) && m.silent() && (p.now-m.SilentSince >= forgetAfter || p.overdue(m)) {
 			ids = append(ids, m.ID)
 		}
 	}
 	return ids
+}
+
+// holdsNothing goes by the machine's own reports for the shards that no leader has reported.
+func (p *Planner) holdsNothing(m *machine) bool {
+	return m.replicas == 0 && (p.known == len(p.shards) || (m.reported && !m.holdsUnknown && m.heardAt-m.firstHeardAt >= straysReportedWithin))
 }
 
 func (p *Planner) overdue(m *machine) bool { return m.Doomed() && m.Deadline <= p.agreed }
@@ -303,3 +258,19 @@ func (m *machine) rate() float64 {
 func (m *machine) timeFor(bytes int64) time.Duration {
 	return time.Duration(float64(bytes) / m.rate() * float64(time.Second))
 }
+
+// fill returns the share of its space that a machine would use with more bytes.
+func (m *machine) fill(more int64) float64 {
+	return float64(m.bytes+more) / float64(cmp.Or(m.space, m.Capacity, math.MaxInt64))
+}
+
+func (m *machine) cramped() bool { return m.Full || m.fill(0) > crampedFill }
+
+// needsRelief reports whether a machine is full, and the moves under way will not be enough.
+func (m *machine) needsRelief() bool {
+	leaving := m.bytes + int64(m.replicas)*replicaOverhead - m.weight
+	return m.Full && (leaving <= 0 || float64(m.bytes-leaving) > crampedFill*float64(m.space))
+}
+
+// voting returns the weight of a machine's voters.
+func (m *machine) voting() int64 { return m.weight - m.standing }

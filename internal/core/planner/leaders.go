@@ -1,21 +1,23 @@
 package planner
 
 import (
-	"cmp"
 	"math"
 	"time"
-
-	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 const (
-	// leaderMoves bounds the leadership transfers ordered in one step of the sweep.
-	leaderMoves = 4
+	// leaderGap spaces the cell's transfers for balance. Each holds a shard's writes for a
+	// moment and sends every gateway on a detour, so they must stay a trickle.
+	leaderGap = 200 * time.Millisecond
 	// leaderRest is how long a new leader is left alone, and its load left to settle.
 	leaderRest = 5 * time.Second
 	// probation is how long a new machine is given no leaders: young spot machines
 	// are the likeliest to be taken back.
 	probation = 30 * time.Second
+	// A machine that was absent or slow gets no leaders for firstDistrust. That doubles
+	// with every relapse, up to longestDistrust, and starts anew after as long without one.
+	firstDistrust   = 10 * time.Second
+	longestDistrust = 10 * time.Minute
 
 	// Leading a shard counts as countShare of an average shard's load, and at least
 	// minCountLoad requests a second, so that an idle cell is balanced by count.
@@ -28,17 +30,13 @@ const (
 	heatSlack = 0.1
 )
 
-// leaderRound balances leaders for one step of the sweep. A machine's heat is
-// the load of the shards that it leads, plus a little for each.
-type leaderRound struct {
-	p              *Planner
-	perShard, mean float64
-	// noise is about how far a machine's load strays by chance.
-	noise float64
-	moves int
-}
+// heat is the cell's. A machine's heat is the load of the shards that it leads, plus perShard for each.
+// Noise is about how far that strays by chance.
+type heat struct{ perShard, mean, noise float64 }
 
-func (p *Planner) newLeaderRound() leaderRound {
+func (h heat) of(m *machine) float64 { return m.load + h.perShard*float64(m.leaders) }
+
+func (p *Planner) meanHeat() heat {
 	var load, leaders, machines float64
 	for _, m := range p.machines {
 		// A machine with one voter, or none, cannot take a share.
@@ -46,66 +44,48 @@ func (p *Planner) newLeaderRound() leaderRound {
 			load, leaders, machines = load+m.load, leaders+float64(m.leaders), machines+1
 		}
 	}
-	perShard := max(countShare*load/max(leaders, 1), minCountLoad)
-	machines = max(machines, 1)
-	return leaderRound{p: p, perShard: perShard, mean: (load + perShard*leaders) / machines, noise: math.Sqrt(max(load, 0) / machines)}
+	perShard, machines := max(countShare*load/max(leaders, 1), minCountLoad), max(machines, 1)
+	return heat{perShard, (load + perShard*leaders) / machines, math.Sqrt(max(load, 0) / machines)}
 }
 
-func (r *leaderRound) heat(m *machine) float64 { return m.load + r.perShard*float64(m.leaders) }
-
-// move reports whether a shard would be better led elsewhere, now or once a
-// machine has proved itself, and orders the leadership transfer if it can.
-func (r *leaderRound) move(s *shard) bool {
-	p := r.p
-	var to *machine
-	later := false
+// betterLeader returns the voter that a shard's leadership should move to now, or nil.
+func (p *Planner) betterLeader(s *shard) (to *machine) {
+	if p.now < p.leaderAt || p.now-s.ledSince < leaderRest || !s.atRest() {
+		return nil
+	}
+	h := p.heat
 	for i, m := range s.nodes {
-		switch {
-		case !s.votes(i) || m == s.leader || !m.eligible() || !r.worthwhile(s, m):
-		case p.young(m):
-			later = true
-		case to == nil || r.heat(m) < r.heat(to):
+		if s.votes(i) && m != s.leader && p.trusted(m) && (to == nil || h.of(m) < h.of(to)) {
 			to = m
 		}
 	}
-	if to == nil {
-		return later
+	if to == nil || !s.leader.FitToLead() {
+		return to
 	}
-	if r.moves < leaderMoves && p.now-s.ledSince >= leaderRest {
-		r.moves++
-		p.send(s, order{action: wire.MoveLeader, to: to})
+	here, there := h.of(s.leader), h.of(to)
+	uneven := here > hotHeat*h.mean+h.noise || there < coolHeat*h.mean-h.noise
+	if uneven && here-there > s.load+h.perShard+heatSlack*h.mean {
+		return to
 	}
-	return true
+	return nil
 }
 
-func (p *Planner) settleLoad(s *shard) {
-	if s.measured > s.load || p.now-s.ledSince >= leaderRest {
-		s.load = s.measured
-	}
+// trusted reports whether a machine is well, and has proved that since it joined or last lapsed.
+func (p *Planner) trusted(m *machine) bool {
+	return m.cond == fit && m.FitToLead() && !m.group.waved && (m.joined == 0 || p.now-m.joined >= probation) && p.now >= m.lapsedAt+m.distrust
 }
 
-// eligible reports whether a machine may be given leaders, once it is not young.
-func (m *machine) eligible() bool { return m.cond == fit && m.FitToLead() && !m.group.waved }
-
-func (p *Planner) young(m *machine) bool { return m.joined != 0 && p.now-m.joined < probation }
-
-// heir returns the voter that should take over from a leader whose replica is
-// being moved, or nil. Left to itself the leader might pick the new machine.
-func (p *Planner) heir(s *shard) (heir *machine) {
-	for i, m := range s.nodes {
-		if s.votes(i) && s.staying.Has(i) && !s.behind.Has(i) && m.eligible() && !p.young(m) &&
-			(heir == nil || cmp.Or(cmp.Compare(m.load, heir.load), cmp.Compare(m.leaders, heir.leaders)) < 0) {
-			heir = m
+// noteLapse makes a machine that flaps earn its leaders back ever more slowly.
+func (p *Planner) noteLapse(m *machine) {
+	lapsed := m.listed && (m.absentSince() != 0 || m.Slow)
+	if lapsed && !m.lapsed {
+		if p.now-m.lapsedAt > m.distrust+longestDistrust {
+			m.distrust = 0
 		}
+		m.distrust = min(max(2*m.distrust, firstDistrust), longestDistrust)
 	}
-	return heir
-}
-
-func (r *leaderRound) worthwhile(s *shard, to *machine) bool {
-	if !s.leader.FitToLead() {
-		return true
+	if lapsed || m.lapsed {
+		m.lapsedAt = p.now
 	}
-	here, there := r.heat(s.leader), r.heat(to)
-	uneven := here > hotHeat*r.mean+r.noise || there < coolHeat*r.mean-r.noise
-	return uneven && here-there > s.load+r.perShard+heatSlack*r.mean
+	m.lapsed = lapsed
 }

@@ -207,7 +207,7 @@ func (m *model) transferLead(s *replicaSet) {
 	var heir *host
 	for _, i := range m.rnd.Perm(len(s.config.Members)) {
 		r := s.config.Members[i]
-		if h := m.byID[r.Node]; r.Role&cluster.Incoming != 0 && h.up() && (heir == nil || heir.Leaving()) {
+		if h := m.byID[r.Node]; r.Role&cluster.Incoming != 0 && h.up() && (heir == nil || heir.Leaving() || (!h.Leaving() && r.ID < s.config.On(heir.ID).ID && s.config.On(heir.ID).Role == cluster.Incoming)) {
 			heir = h
 		}
 	}
@@ -221,7 +221,7 @@ func (m *model) conditions(s *replicaSet) []membership.Condition {
 	for i, r := range s.config.Members {
 		h := m.byID[r.Node]
 		conditions[i] = membership.Condition{
-			Able: holders.Has(i), CaughtUp: holders.Has(i), Leaving: !h.up() || h.Leaving(), Departing: h.Leaving(),
+			Able: holders.Has(i), CaughtUp: holders.Has(i), Leaving: !h.up() || h.Leaving(), Departing: h.Departing(),
 			Expiring: !m.noParking && h.Doomed() && h.diesAt-m.now < parkBefore,
 		}
 	}
@@ -288,7 +288,7 @@ func (m *model) copy() {
 }
 
 func (m *model) schedule(h *host) {
-	if !m.firstCome && len(h.fetches) > fetchesAtOnce {
+	if len(h.fetches) > fetchesAtOnce {
 		for _, f := range h.fetches {
 			f.urgency = m.urgency(f)
 		}

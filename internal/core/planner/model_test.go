@@ -81,8 +81,7 @@ type model struct {
 	late []lateReport
 	// shortfall is the share of its pace that a host misses, as a busy one does by waking late.
 	shortfall float64
-	// firstCome and noParking turn off triage and parking.
-	firstCome, noParking bool
+	noParking bool
 
 	orders [wire.Promote + 1]int
 	// copied is the bytes of all snapshots, and crossed of those that had no source in their own zone.
@@ -100,7 +99,7 @@ type lateReport struct {
 
 func (l layout) machine(id cluster.NodeID, pool int) cluster.Machine {
 	return cluster.Machine{
-		ID: id, Boot: 1, LinkRate: l.linkRate, Pool: poolName(pool),
+		ID: id, Boot: 1, LinkRate: l.linkRate, Pool: poolName(pool), Formats: cluster.BuildFormats,
 		Zone: cluster.ZoneID(fmt.Sprint("zone", pool%3)), Family: fmt.Sprint("family", pool/3),
 	}
 }
@@ -178,7 +177,6 @@ func (m *model) join(pool, count int) (joined []*host) {
 // takeOver replaces the planner with one that the nodes do not know is new.
 func (m *model) takeOver() {
 	m.planner = New(m.spec, m.cell, 1, rand.New(rand.NewPCG(m.rnd.Uint64(), 0)))
-	m.planner.repairs.firstCome = m.firstCome
 	m.planner.SetStandbys(m.layout.standbys)
 	m.tableAt = append(m.tableAt, m.now)
 }

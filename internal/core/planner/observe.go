@@ -23,6 +23,8 @@ const (
 	maxRefusalRest = 16 * time.Second
 	// After patientRefusals in a row, shards no longer wait for it.
 	patientRefusals = 3
+	// standbyRest is a shard's pause after its standby was refused, or outrun by its writers.
+	standbyRest = time.Minute
 )
 
 // Observe takes in a node's report, and returns the answer if one is needed. The
@@ -35,16 +37,10 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		m.synced = false
 		return nil
 	}
-	if !m.reported || r.Room > m.room || p.now-m.heardAt >= reportTimeout+p.slack {
-		p.stir()
-	}
+	m.firstHeardAt = cmp.Or(m.firstHeardAt, p.now)
 	m.synced = r.Full || (m.synced && r.Seq == m.seq+1)
 	m.seq, m.heardAt, m.reported, m.room = r.Seq, p.now, true, r.Room
-	wasCramped := m.cramped()
 	m.space, m.diskFree, m.received = r.Space, r.DiskFree, r.Received
-	if m.cramped() && !wasCramped {
-		p.stir()
-	}
 	if m.synced {
 		m.currentAt = p.now
 	}
@@ -90,6 +86,7 @@ func (p *Planner) observeStray(from *machine, stray wire.Stray) {
 	if stray.Waits > 0 {
 		s.waitSeen, s.waitEnds = p.now, max(s.waitEnds, p.now+stray.Waits)
 	}
+	from.holdsUnknown = from.holdsUnknown || !s.known()
 	if stray.Votes && !s.known() && !slices.Contains(s.strays, from) {
 		s.strays = append(s.strays, from)
 	}
@@ -143,13 +140,13 @@ func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
 		return
 	}
 	elected := r.Term != s.term || s.leader != from
-	rerouted := elected || (reconfigured && !slices.Equal(voters(&s.config), voters(&r.Config)))
+	rerouted := elected || (reconfigured && !slices.Equal(s.config.VoterNodes(), r.Config.VoterNodes()))
 	p.update(s, func() {
 		if reconfigured {
 			p.reconfigure(s, &r.Config)
 		}
 		if reconfigured || elected {
-			s.order, s.ignored, s.retryAt = order{}, 0, 0
+			s.order, s.ignored, s.unreached, s.retryAt = order{}, 0, nil, 0
 		}
 		if elected {
 			s.setLeader(from)
@@ -158,17 +155,22 @@ func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
 		s.measured = r.Load
 		p.settleLoad(s)
 		s.term, s.service, s.bytes = r.Term, r.Service, max(r.Bytes, 0)
-		p.rebuild.largest = max(p.rebuild.largest, s.bytes)
+		p.largest, p.largestSwept = max(p.largest, s.bytes), max(p.largestSwept, s.bytes)
 		behind := s.config.Select(func(m *cluster.Member) bool { return slices.Contains(r.Behind, m.ID) })
 		if behind != s.behind || reconfigured {
 			s.behind, s.behindSince = behind, p.now
 		}
 	})
-	p.lagging.SetTo(s.index, s.behind != 0)
+	p.anyStale = p.anyStale || reconfigured || !s.atRest()
 	if rerouted {
 		p.routes.record(s, len(p.shards))
 	}
-	p.stir()
+}
+
+func (p *Planner) settleLoad(s *shard) {
+	if s.measured > s.load || p.now-s.ledSince >= leaderRest {
+		s.load = s.measured
+	}
 }
 
 // reconfigure moves a shard to a later configuration, and notes which of its

@@ -95,7 +95,7 @@ func TestStatusForgetsQuickly(t *testing.T) {
 
 func TestAReportIsBelievedLongerInASlowCell(t *testing.T) {
 	r := newRig(1)
-	r.SetSlack(time.Second)
+	r.SetDelays(time.Second, 0)
 	r.Observe(1, r.leads(1, 1, 1))
 	for _, want := range []int{0, 1} {
 		if r.wait(reportTimeout); r.Status().Shards.Unavailable != want || r.Informed() != (want == 0) {

@@ -28,6 +28,17 @@ const (
 	orderLead = 1.25
 	// spareMoves a second for each machine are too few for requests to notice.
 	spareMoves = 2
+	// promotionTime is how long a wave's promotions are spread over, at leastPromotions a second or more.
+	// All at once they would keep the cell's processors from requests. They take up to slowestPromotions
+	// while it has queues, which still gives five voters within ten seconds of a loss without notice. A notice leaves them until they are due.
+	slowestPromotions = 6 * time.Second
+	promotionTime     = 3500 * time.Millisecond
+	leastPromotions   = 50
+	// Notices bring a burst of news and reports, and round trips show queues only later. So their promotions gather pace over promotionRamp.
+	promotionRamp = 800 * time.Millisecond
+	// Round trips over queuedTrip mean that requests wait in queues. Steps without a deadline then slow down in proportion, at most by mostBrake.
+	queuedTrip = 5 * time.Millisecond
+	mostBrake  = 4
 	// PaceInterval is how often a destination is told its pace.
 	PaceInterval = 200 * time.Millisecond
 )
@@ -39,9 +50,13 @@ type pacing struct {
 	// peak is the largest weight without a notice since there last was none, and due when that should be done.
 	peak float64
 	due  time.Duration
-	// credit is how many moves that are not urgent may be ordered, as of creditAt.
-	credit   float64
-	creditAt time.Duration
+	// promotions is the most that have been due since none was.
+	promotions      int
+	promotionsBegan time.Duration
+	// credit is how many steps that are no rescue may be released, as of creditAt. It grows by moves
+	// a second, and a batch of promotions may overdraw it.
+	moves, credit float64
+	creditAt      time.Duration
 }
 
 // Pace is a pace and the destination to send it to.
@@ -62,7 +77,8 @@ func (m *machine) due() cluster.Millis {
 // setPace works out what the backlog needs, and earns the credit for orders.
 func (p *Planner) setPace() {
 	pace := &p.pacing
-	backlog, links, staying := float64(p.repairs.backlog), 0.0, 0.0
+	earned := pace.moves * (p.now - pace.creditAt).Seconds()
+	backlog, links, staying := p.queue.backlog, 0.0, 0.0
 	var doomed []*machine
 	for _, m := range p.machines {
 		backlog += repairsTo(m)
@@ -84,13 +100,25 @@ func (p *Planner) setPace() {
 	}
 	pace.rate += pace.undatedRate(p.now, backlog-dated, cmp.Or(links, defaultLinkRate))
 
-	moves := spareMoves * staying
+	brake := min(max(float64(p.trip)/float64(queuedTrip), 1), mostBrake)
+	moves := spareMoves * staying / brake
 	if backlog > 0 {
-		moves = max(moves, orderLead*pace.rate/backlog*float64(p.repairs.line.Len()+p.repairs.copies))
+		moves = max(moves, orderLead*pace.rate/backlog*float64(p.queue.due[rescue]+p.queue.due[repair]+p.repairs))
+	}
+	if pace.promotions = max(pace.promotions, p.queue.due[promotion]); p.queue.due[promotion] == 0 {
+		pace.promotions, pace.promotionsBegan = 0, 0
+	} else {
+		pace.promotionsBegan = cmp.Or(pace.promotionsBegan, p.now)
+		slowest, ramp := slowestPromotions, 1.0
+		if p.queue.undated == 0 && len(doomed) > 0 {
+			slowest = max(slowest, doomed[0].due().Sub(doomed[0].noticed))
+			ramp = min(float64(p.now-pace.promotionsBegan)/float64(promotionRamp), 1)
+		}
+		moves = max(moves, leastPromotions, ramp*float64(pace.promotions)/min(brake*promotionTime.Seconds(), slowest.Seconds()))
 	}
 	// An idle planner runs every PaceInterval or so, and must not lose what it earns in between.
-	most := max(spareMoves*staying*PaceInterval.Seconds(), 1) + moves*balanceEvery.Seconds()
-	pace.credit, pace.creditAt = min(pace.credit+moves*(p.now-pace.creditAt).Seconds(), most), p.now
+	most := max(spareMoves*staying*PaceInterval.Seconds(), 1) + moves*sweepEvery.Seconds()
+	pace.moves, pace.credit, pace.creditAt = moves, min(pace.credit+earned, most), p.now
 }
 
 // undatedRate returns the rate for the weight that is left of the losses without a notice.
@@ -106,13 +134,10 @@ func (pace *pacing) undatedRate(now time.Duration, left, links float64) float64 
 	return min(max(left/max(pace.due-now, leastTime).Seconds(), steady), catchUp*steady)
 }
 
-// mayOrder reports whether a move that is not urgent may start.
-func (p *Planner) mayOrder() bool { return p.pacing.credit >= 1 }
-
 // Paces returns the paces to send after a Plan. The cell's is shared in proportion to
 // each destination's link and to what it has to receive, so one that falls behind gets more.
 func (p *Planner) Paces() (paces []Pace) {
-	if p.repairs.copies == 0 {
+	if p.repairs == 0 {
 		return nil
 	}
 	ordered := 0.0

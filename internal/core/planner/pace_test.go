@@ -33,3 +33,14 @@ func TestFewLargeReplicasDoNotWaitInLineForAZone(t *testing.T) {
 	}
 	atMost(t, "most replicas sent to one machine", most, 2)
 }
+
+func TestPromotionsSlowDownWhileTheCellHasQueues(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, benchFleet)
+	m.run(deadAfter)
+	m.planner.SetDelays(0, 10*queuedTrip)
+	m.reclaim(0, m.pool(0)...)
+	if took := m.heal(time.Minute); took < slowestPromotions || took > 9*time.Second {
+		t.Errorf("five voters took %v", took)
+	}
+}

@@ -22,7 +22,7 @@ type Placement struct {
 
 // Place returns the first placement of a cell's shards on those of the founders
 // that are in it, whatever their order. It returns nil if they lack five pools.
-// With standbys, each shard that has a sixth spot pool gets one. Its voters are the same either way.
+// With standbys, each shard that has a sixth spot pool gets one.
 func Place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, standbys bool) []Placement {
 	return place(spec, cell, founders, setsPerMachine, standbys)
 }
@@ -40,16 +40,19 @@ type dealer struct {
 	rnd      *rand.Rand
 	// mean is the replicas that a spot machine has so far.
 	mean float64
+	// zonesOnly spreads standbys as the builds before format 3 do. Each founder places for itself, and all must agree.
+	zonesOnly bool
 }
 
 func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, perMachine int, standbys bool) []Placement {
 	machines := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
 	slices.SortFunc(machines, func(a, b cluster.Machine) int { return cmp.Compare(a.ID, b.ID) })
 	d := dealer{rnd: rand.New(rand.NewPCG(uint64(spec.ID), uint64(cell)))}
-	var names labels
+	names := labels{}
 	spot := 0
 	for i := range machines {
 		d.founders = append(d.founders, &founder{Machine: &machines[i], site: names.site(&machines[i])})
+		d.zonesOnly = d.zonesOnly || machines[i].Formats.Newest < cluster.Format3
 		if !machines[i].OnDemand {
 			spot++
 		}
@@ -67,7 +70,7 @@ func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, p
 				return nil
 			}
 			if standbys {
-				standby = d.drawStandby(set)
+				set, standby = d.addStandby(set)
 			}
 		}
 		slices.SortStableFunc(set, func(a, b *founder) int { return cmp.Compare(a.leaders, b.leaders) })
@@ -97,7 +100,7 @@ func (d *dealer) deal() []*founder {
 		if len(set) == cluster.ReplicationFactor {
 			set = set[1:]
 		}
-		f := d.draw(set)
+		f := d.draw(set, nil)
 		if f == nil {
 			return nil
 		}
@@ -106,23 +109,47 @@ func (d *dealer) deal() []*founder {
 	return set
 }
 
-// draw returns the best machine to add to a set.
-func (d *dealer) draw(set []*founder) (best *founder) {
-	others := sitesOf(set)
+// addStandby draws the standby for a set, and then all six again in view of the other five.
+func (d *dealer) addStandby(set []*founder) ([]*founder, *founder) {
+	standby := d.drawStandby(set)
+	for i := 0; i < cluster.ReplicationFactor && standby != nil && !d.zonesOnly; i++ {
+		set = append(set[1:], d.draw(set[1:], standby))
+		standby = d.drawStandby(set)
+	}
+	for i := 0; i < cluster.ReplicationFactor && standby != nil && !d.zonesOnly; i++ {
+		// The machine with the most voters is the standby, if the voters' spread allows.
+		if others := sitesOf(set[1:]); set[0].replicas > standby.replicas && !set[0].OnDemand && others.crowding(standby.site) <= others.crowding(set[0].site) {
+			set[0], standby = standby, set[0]
+		}
+		set = append(set[1:], set[0])
+	}
+	return set, standby
+}
+
+// draw returns the best voter to add to a set.
+func (d *dealer) draw(set []*founder, standby *founder) (best *founder) {
+	others := company{voters: sitesOf(set), all: sitesOf(set)}
+	if standby != nil {
+		others.all.add(standby.site)
+	}
 	var bestCost [4]int
 	for _, f := range d.founders {
-		outdone := best != nil && bestCost[0]+bestCost[1] == 0 && f.replicas > best.replicas
-		if outdone || others.hasPool(f.pool) {
+		held := f.replicas
+		if standby != nil {
+			held += f.standbys
+		}
+		outdone := best != nil && bestCost[0]+bestCost[1] == 0 && held > bestCost[2]
+		if outdone || others.all.hasPool(f.pool) {
 			continue
 		}
-		_, family := others.sharing(f.site)
-		cost := [...]int{0, others.crowding(f.site), f.replicas, family}
+		_, family := others.voters.sharing(f.site)
+		cost := [...]int{0, others.crowding(f.site), held, family}
 		switch {
 		case f.Leaving():
 			cost[0] = 3
 		case f.OnDemand:
 			cost[0] = 2
-		case float64(f.replicas) >= spreadCeiling*d.mean:
+		case float64(f.replicas) >= cluster.SpreadCeiling*d.mean:
 			cost[0] = 1
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
@@ -137,8 +164,11 @@ func (d *dealer) drawStandby(set []*founder) (best *founder) {
 	voters := sitesOf(set)
 	var bestCost [2]int
 	for _, f := range d.founders {
-		cost := [...]int{voters.zoneCrowding(f.site), f.replicas + f.standbys}
-		if f.OnDemand || f.Leaving() || voters.hasPool(f.pool) || float64(cost[1]) >= spreadCeiling*d.mean*withStandby {
+		cost := [...]int{voters.crowding(f.site), f.replicas + f.standbys}
+		if d.zonesOnly {
+			cost[0] /= zoneCrowded
+		}
+		if f.OnDemand || f.Leaving() || voters.hasPool(f.pool) || float64(cost[1]) >= cluster.SpreadCeiling*d.mean*withStandby {
 			continue
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
@@ -151,10 +181,9 @@ func (d *dealer) drawStandby(set []*founder) (best *founder) {
 // withStandby is a shard's copies over its voters.
 const withStandby = float64(cluster.ReplicationFactor+1) / cluster.ReplicationFactor
 
-func sitesOf(set []*founder) company {
-	sites := make(company, 0, cluster.ReplicationFactor)
+func sitesOf(set []*founder) (all sites) {
 	for _, f := range set {
-		sites = append(sites, f.site)
+		all.add(f.site)
 	}
-	return sites
+	return all
 }

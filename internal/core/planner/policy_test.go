@@ -20,7 +20,7 @@ func TestNewCellIsLeftAlone(t *testing.T) {
 		m.run(time.Minute)
 		atMost(t, "copies ordered", m.orders[wire.AddReplica], l.shards/100)
 		atMost(t, "leadership transfers ordered", m.orders[wire.MoveLeader], l.shards/50)
-		if m.planner.Busy() || m.planner.balancer.left > 0 {
+		if m.planner.Busy() || m.planner.queue.tickets.Len() > 0 {
 			t.Error("the planner has not come to rest")
 		}
 		m.checkWhole(t)
@@ -75,8 +75,8 @@ func TestUnfitMachines(t *testing.T) {
 	}{
 		"draining":       {func(h *host) { h.Draining = true }, UndatedTime, true},
 		"fenced":         {func(h *host) { h.Fenced = true }, UndatedTime, true},
-		"briefly ailing": {func(h *host) { h.Ailing = true }, ailingAfter - time.Second, false},
-		"long ailing":    {func(h *host) { h.Ailing = true }, ailingAfter + UndatedTime, true},
+		"briefly ailing": {func(h *host) { h.Ailing = true }, deadAfter - time.Second, false},
+		"long ailing":    {func(h *host) { h.Ailing = true }, deadAfter + UndatedTime, true},
 		"at risk":        {func(h *host) { h.AtRisk = true }, 10 * time.Second, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -113,7 +113,7 @@ func TestLoneNoticeIsNoWave(t *testing.T) {
 	before := neighbour.used
 	m.reclaim(30*time.Second, m.pool(1)[0])
 	m.run(200 * time.Millisecond)
-	if slices.ContainsFunc(m.planner.groups, func(g *group) bool { return g.waved || g.shaken }) {
+	if slices.ContainsFunc(m.planner.groups, func(g *group) bool { return g.waved || g.thinning }) {
 		t.Error("one notice was taken for a wave")
 	}
 	if m.heal(time.Minute); neighbour.used <= before {
@@ -351,5 +351,33 @@ func TestSameSeedSameOrders(t *testing.T) {
 	a, b := storm(t, 7, true), storm(t, 7, true)
 	if a.orders != b.orders || !reflect.DeepEqual(a.planner.Status(), b.planner.Status()) {
 		t.Errorf("orders %v and %v", a.orders, b.orders)
+	}
+}
+
+func TestAMachineThatFlapsEarnsItsLeadersBackSlowly(t *testing.T) {
+	t.Parallel()
+	m := settled(t, coarse)
+	h := m.pool(1)[0]
+	for spell := range 5 {
+		h.Slow = true
+		m.changed()
+		for _, s := range m.sets {
+			for s.leader == h { // a slow node sheds its leaders itself
+				m.elect(s, m.byID[s.config.Members[m.rnd.IntN(cluster.ReplicationFactor)].Node])
+			}
+		}
+		m.run(10 * time.Second)
+		h.Slow = false
+		m.changed()
+		before := m.orders[wire.MoveLeader]
+		m.run(15 * time.Second)
+		atMost(t, "transfers a second", (m.orders[wire.MoveLeader]-before)/15, 5)
+		if spell > 0 {
+			atMost(t, "leaders of a machine that has relapsed", m.leaders()(h), 0)
+		}
+	}
+	m.run(longestDistrust)
+	if m.leaders()(h) == 0 {
+		t.Error("it never got leaders again")
 	}
 }

@@ -12,14 +12,13 @@ func TestAFullMachineIsRelievedAsByARepair(t *testing.T) {
 	for name, onDemand := range map[string]bool{"to a spot machine": false, "to an on-demand machine": true} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(1)
-			r.wait(calmAfter)
+			r.wait(settleTime)
 			r.table[2].Full, r.table[5].OnDemand = true, onDemand
 			r.SetMachines(r.table)
 			r.Observe(1, r.leads(1, 1, 1))
 			for id := cluster.NodeID(2); id <= 6; id++ {
 				r.Observe(id, &wire.Report{Seq: 1, Full: true})
 			}
-			r.repairs.lastAt = r.now // routine moves must wait
 			orders := r.Plan()
 			full := r.config.On(3).ID
 			if len(orders) != 1 || orders[0].Action != wire.AddReplica || orders[0].Node != 6 || orders[0].Replica != full {

@@ -9,21 +9,38 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-const (
-	// routePage bounds the routes in one answer.
-	routePage = 2048
-	// An answer takes answerTurn of the planner's timetable, and routeTurn for each route. Each is
-	// several times what it costs a processor, and together they come to about 10 MB a second.
-	answerTurn = 250 * time.Microsecond
-	routeTurn  = time.Microsecond
+// routePage bounds the routes in one answer.
+const routePage = 2048
+
+// timetable gives gateways their turns for pages of routes. Turns follow one another, so the
+// planner does the same work for any number of gateways, and each of many waits longer.
+type timetable struct {
+	// booked is the last turn that has been given.
+	booked time.Duration
+}
+
+// turnCost is how much of a timetable an answer takes, and each route in it.
+type turnCost struct{ answer, route time.Duration }
+
+var (
+	// A gateway that lacks routes is not ready, so those get up to 2.5 million a second: 30 MB, and half a processor.
+	firstRoutes = turnCost{250 * time.Microsecond, 400 * time.Nanosecond}
+	// A route that has changed comes with the first reply that needs it. The pages only spare
+	// that request a detour, and take 100 answers or 50,000 routes a second.
+	changedRoutes = turnCost{10 * time.Millisecond, 20 * time.Microsecond}
 )
+
+// book returns the time until the turn after an answer. An idle timetable has a MapInterval in hand.
+func (t *timetable) book(cost turnCost, routes int, now time.Duration) time.Duration {
+	t.booked = min(max(t.booked, now-wire.MapInterval)+cost.answer+time.Duration(routes)*cost.route, now+wire.LongestTurn)
+	return max(t.booked-now, time.Nanosecond)
+}
 
 // routeLog lists shards in the order in which their routes changed.
 type routeLog struct {
 	epoch, version uint64
 	entries        []routeEntry
-	// booked is the last turn that a gateway has been given.
-	booked time.Duration
+	first, changed timetable
 }
 
 type routeEntry struct {
@@ -40,7 +57,7 @@ func (l *routeLog) record(s *shard, shards int) {
 	if len(l.entries) >= 2*shards {
 		l.entries = slices.DeleteFunc(l.entries, routeEntry.superseded)
 	}
-	l.entries = append(l.entries, routeEntry{l.version, s, voters(&s.config)})
+	l.entries = append(l.entries, routeEntry{l.version, s, s.config.VoterNodes()})
 }
 
 // Routes returns a page of the routes that changed after since. A cursor from
@@ -59,30 +76,39 @@ func (p *Planner) Routes(since wire.MapCursor) (routes []wire.Route, cursor wire
 		if len(routes) == routePage {
 			return routes, wire.MapCursor{Epoch: l.epoch, Version: e.version - 1}, true
 		}
-		route := wire.Route{Shard: e.shard.id, Term: e.shard.term, Voters: e.voters}
-		if e.shard.leader != nil {
-			route.Leader = e.shard.leader.ID
-		}
-		routes = append(routes, route)
+		routes = append(routes, e.shard.route(e.voters))
 	}
 	return routes, wire.MapCursor{Epoch: l.epoch, Version: l.version}, false
 }
 
-// NextTurn returns how long a gateway that has just been sent some routes is to wait before it asks
-// again. Turns follow one another, so the more the gateways cost, the less often each of them asks.
-func (p *Planner) NextTurn(routes int) time.Duration {
-	l := &p.routes
-	l.booked = min(max(l.booked+answerTurn+time.Duration(routes)*routeTurn, p.now+wire.MapInterval), p.now+wire.LongestMapInterval)
-	return l.booked - p.now
+func (s *shard) route(voters []cluster.NodeID) wire.Route {
+	route := wire.Route{Shard: s.id, Epoch: s.config.Version, Term: s.term, Voters: voters}
+	if s.leader != nil {
+		route.Leader = s.leader.ID
+	}
+	return route
 }
 
-// voters returns the nodes that vote in either half of a configuration.
-func voters(c *cluster.Config) []cluster.NodeID {
-	nodes := make([]cluster.NodeID, 0, cluster.ReplicationFactor+1)
-	for i := range c.Members {
-		if c.Members[i].Role != cluster.Learner {
-			nodes = append(nodes, c.Members[i].Node)
+// AddRoutes adds to the answer to a query the routes that it asks for.
+func (p *Planner) AddRoutes(query *wire.MapQuery, reply *wire.MapReply) {
+	for _, id := range query.Wanted[:min(len(query.Wanted), wire.MaxRoutesWanted)] {
+		if s := p.shard(id); s != nil && s.known() {
+			reply.Wanted = append(reply.Wanted, s.route(s.config.VoterNodes()))
 		}
 	}
-	return nodes
+	switch query.Paging {
+	case wire.PageNow:
+		reply.Routes, reply.Cursor, reply.More = p.Routes(query.Since)
+		for i := range reply.Routes {
+			reply.Routes[i].Epoch = 0
+		}
+		reply.Wait = wire.LongestMapInterval * time.Duration(len(reply.Routes)) / routePage
+	case wire.PageInTurn:
+		reply.Routes, reply.Cursor, reply.More = p.Routes(query.Since)
+		if query.Routed < p.known {
+			reply.Turn = p.routes.first.book(firstRoutes, len(reply.Routes), p.now)
+		} else {
+			reply.Turn = p.routes.changed.book(changedRoutes, len(reply.Routes), p.now)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -35,29 +36,41 @@ func BenchmarkPageOfRoutes(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/routePage, "ns/route")
 }
 
-func TestGatewaysAskLessOftenTheMoreTheyCost(t *testing.T) {
-	for _, c := range []struct {
-		gateways, routes int
-		least, most      time.Duration
-	}{
-		{1, routePage, wire.MapInterval, wire.MapInterval},
-		{1000, 0, wire.MapInterval, wire.MapInterval},
-		{1000, 1000, time.Second, 1500 * time.Millisecond},
-		{5000, routePage, wire.LongestMapInterval, wire.LongestMapInterval},
+// Each gateway takes its turns, and is always a full page behind.
+func TestAPlannerSendsManyGatewaysNoMoreThanAFew(t *testing.T) {
+	const lasting = 5 * time.Minute
+	for _, c := range []struct{ gateways, routed, perSecond int }{
+		{3, 12_500, 50_000}, {256, 12_500, 50_000}, {1000, 12_500, 50_000}, {1000, 12_499, 2_500_000},
 	} {
-		r := newRig(1)
-		var turns []time.Duration
-		for i := range c.gateways {
-			turns = append(turns, r.now+wire.MapInterval*time.Duration(i)/time.Duration(c.gateways))
+		r := crowded()
+		turns, sent, pages := make([]time.Duration, c.gateways), 0, make([]int, c.gateways)
+		end := r.now + lasting/time.Duration(c.perSecond/50_000)
+		for began := r.now; ; {
+			g := slices.Index(turns, slices.Min(turns))
+			if r.wait(max(turns[g]-r.now, 0)); r.now >= end {
+				// Every gateway's first page is unbooked.
+				rate := float64(sent-c.gateways*routePage) / (end - began).Seconds()
+				if rate > float64(c.perSecond) || rate < float64(c.perSecond)/2 || slices.Min(pages)+2 < slices.Max(pages)*9/10 {
+					t.Errorf("%+v: %.0f routes a second, in %d to %d pages each", c, rate, slices.Min(pages), slices.Max(pages))
+				}
+				break
+			}
+			var reply wire.MapReply
+			r.AddRoutes(&wire.MapQuery{Paging: wire.PageInTurn, Routed: c.routed}, &reply)
+			turns[g], sent, pages[g] = r.now+reply.Turn, sent+len(reply.Routes), pages[g]+1
 		}
-		var wait time.Duration
-		for range 10 * c.gateways {
-			r.wait(turns[0] - r.now)
-			wait = r.NextTurn(c.routes)
-			turns = append(turns[1:], r.now+wait)
-		}
-		if wait < c.least || wait > c.most {
-			t.Errorf("%+v: they wait %v", c, wait)
-		}
+	}
+}
+
+func TestAQueryGetsOnlyTheRoutesThatItAsksFor(t *testing.T) {
+	r := crowded()
+	var named, old wire.MapReply
+	r.AddRoutes(&wire.MapQuery{Paging: wire.NoPage, Wanted: []cluster.ShardID{7, 12_500}}, &named)
+	if len(named.Routes) != 0 || named.Cursor.Epoch != 0 || len(named.Wanted) != 1 || named.Wanted[0].Shard != 7 || named.Wanted[0].Epoch != 1 {
+		t.Errorf("for one shard by name: %+v", named)
+	}
+	r.AddRoutes(&wire.MapQuery{}, &old)
+	if len(old.Routes) != routePage || slices.ContainsFunc(old.Routes, func(r wire.Route) bool { return r.Epoch != 0 }) || old.Wait != wire.LongestMapInterval {
+		t.Errorf("an earlier release gets %d routes like %+v, and waits %v", len(old.Routes), old.Routes[0], old.Wait)
 	}
 }

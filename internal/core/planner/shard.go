@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -38,36 +39,37 @@ type shard struct {
 	waitSeen, waitEnds time.Duration
 	// strays are the machines that have reported a voter without a leader, while no leader has reported the shard.
 	strays []*machine
-	// shortSince is when it last had five safe copies, or zero while it has.
-	shortSince time.Duration
+	// shortSince is when it last had five safe copies, and bareSince a standby. Each is zero while it has.
+	shortSince, bareSince time.Duration
 
 	order order
 	// ignored counts the orders in a row that came to nothing.
 	ignored int
-	retryAt time.Duration
+	// unreached are those orders' destinations. The leader may be cut off from them, so any other comes first.
+	unreached []*machine
+	retryAt   time.Duration
 
 	// standbyAt is when it may be given a standby again, after its leader has dropped one.
 	standbyAt time.Duration
 
-	// invited says that it is among some machine's queuedMoves.
-	invited bool
-
 	needs
-	// ticket is its place in the line for repair, if ticket.shard is set.
+	// step is as it was last decided, and ticket its place in the queue.
+	step   step
 	ticket ticket
 	// routeVersion is its latest entry in the route log.
 	routeVersion uint64
 }
 
-// order is an unanswered order.
+// order is what a step asks of a leader.
 type order struct {
 	action  wire.Action
 	to      *machine
 	replica cluster.ReplicaID
-	// safe is the urgency of the copy that an AddReplica starts.
-	safe int
-	at   time.Duration
-	// standby marks a routine order that adds a standby, drops one, or has one change places with a voter.
+	// safe and copyset are those of the opening that an AddReplica fills.
+	safe    int
+	copyset uint64
+	at      time.Duration
+	// standby marks an order that adds a standby, or has one change places with a sound voter.
 	standby bool
 }
 
@@ -86,31 +88,35 @@ func (s *shard) orderable() bool {
 // votes reports whether a member is a voter, or is once a joint configuration ends.
 func (s *shard) votes(i int) bool { return s.config.Members[i].Role&cluster.Incoming != 0 }
 
-// company appends the sites of some members to c.
-func (s *shard) company(c company, members cluster.MemberSet) company {
-	for i, m := range s.nodes {
-		if members.Has(i) {
-			c = append(c, m.group.site)
-		}
+// idOf returns a member's id, or zero for -1.
+func (s *shard) idOf(i int) cluster.ReplicaID {
+	if i < 0 {
+		return 0
 	}
-	return c
+	return s.config.Members[i].ID
 }
 
-// update is the only way to change a shard: it keeps the machines' books and the
-// line for repair in step with it.
+func (s *shard) drop(learners cluster.MemberSet) order {
+	return order{action: wire.DropLearner, replica: s.idOf(first(learners))}
+}
+
+// update is the only way to change a shard: it keeps its assessment and the machines' books in step with it.
 func (p *Planner) update(s *shard, change func()) {
 	p.book(s, -1)
 	change()
 	p.assess(s)
-	if !s.known() || s.safe >= cluster.ReplicationFactor {
-		s.shortSince = 0
-	} else if s.shortSince == 0 {
-		s.shortSince = p.now
-	}
 	p.book(s, +1)
-	p.stale.Clear(s.index)
-	p.repairs.enlist(s)
-	p.promotions.enlist(s)
+	s.shortSince = p.since(s.shortSince, s.known() && s.safe < cluster.ReplicationFactor)
+	s.bareSince = p.since(s.bareSince, s.known() && s.standby == 0)
+	p.stale.Set(s.index)
+}
+
+// since returns when something began that holds now, or zero.
+func (p *Planner) since(began time.Duration, holds bool) time.Duration {
+	if !holds {
+		return 0
+	}
+	return cmp.Or(began, p.now)
 }
 
 // book adds a shard to its machines' books, or with a sign of -1 takes it out.
@@ -120,9 +126,12 @@ func (p *Planner) book(s *shard, sign int) {
 		m.inbound[safe].copies += sign
 		m.inbound[safe].bytes += bytes
 		if safe < cluster.ReplicationFactor {
-			p.repairs.copies += sign
-		} else {
-			p.balancer.copies += sign
+			p.repairs += sign
+			return
+		}
+		if p.moves += sign; s.source != nil {
+			s.source.outbound.copies += sign
+			s.source.outbound.bytes += bytes
 		}
 	}
 	adding, swapping := s.order.action == wire.AddReplica, s.order.action == wire.Promote && s.order.standby
@@ -151,9 +160,6 @@ func (p *Planner) book(s *shard, sign int) {
 			m.standing += weight
 		}
 		expect(m, s.order.safe)
-	}
-	if s.source != nil {
-		p.rebuild.countSending(s.source.ID, sign)
 	}
 	leader := s.leader
 	if s.order.action == wire.MoveLeader {

@@ -27,7 +27,7 @@ func (m *model) deniedStandby() int {
 	return m.count(func(s *replicaSet) bool {
 		return m.lacksStandby(s) && slices.ContainsFunc(m.survivors(), func(h *host) bool {
 			sharesPool := func(v cluster.Member) bool { return !v.Standby && v.Pool == h.Pool }
-			return !h.OnDemand && !slices.ContainsFunc(s.config.Members, sharesPool) && m.planner.belowCeiling(m.planner.byID[h.ID])
+			return !h.OnDemand && !slices.ContainsFunc(s.config.Members, sharesPool) && float64(m.planner.byID[h.ID].weight) < cluster.SpreadCeiling*m.planner.meanWeight
 		})
 	})
 }
@@ -80,7 +80,7 @@ func TestANewCellHasItsStandbysAndIsLeftAlone(t *testing.T) {
 		m.settle(time.Hour)
 		atMost(t, "copies ordered", m.orders[wire.AddReplica], l.shards/20)
 		atMost(t, "promotions ordered", m.orders[wire.Promote], l.shards/20)
-		if m.planner.Busy() || m.planner.balancer.left > 0 {
+		if m.planner.Busy() || m.planner.queue.tickets.Len() > 0 {
 			t.Error("the planner has not come to rest")
 		}
 	}
@@ -142,7 +142,7 @@ func TestASecondPoolDuringTheRebuild(t *testing.T) {
 func TestThreePoolsWithStandbys(t *testing.T) {
 	t.Parallel()
 	l := coarse.with(func(l *layout) { l.bytes *= 10 })
-	without, with := threePools(t, l, true, true), threePools(t, l.with(withStandbys), true, true)
+	without, with := threePools(t, l, true), threePools(t, l.with(withStandbys), true)
 	atMost(t, "time parked, against a cell without standbys", with.parkedTime, without.parkedTime/4)
 	with.heal(20 * time.Minute)
 	with.checkWhole(t)
@@ -206,7 +206,7 @@ func TestStandbysGiveWayToVoters(t *testing.T) {
 			t.Errorf("a machine that is %.2f full keeps %d standbys", fill, status.Standbys)
 		}
 	}
-	if !slices.ContainsFunc(m.survivors(), func(h *host) bool { return used(h) > standbyFill*float64(h.Capacity) }) {
+	if !slices.ContainsFunc(m.survivors(), func(h *host) bool { return used(h) > cluster.StandbyFill*float64(h.Capacity) }) {
 		t.Error("no disk is short of space, so the test is too mild")
 	}
 }
@@ -249,7 +249,7 @@ func TestARebuildKeepsEverySourceBusy(t *testing.T) {
 			}
 		}
 	}
-	atMost(t, "standbys asked of one source at a time", most, standbyWindow)
+	atMost(t, "standbys asked of one source at a time", most, maxWindow)
 	atMost(t, "share of the time that a source is idle", float64(idle)/float64(4*steps), 0.2)
 }
 
@@ -283,7 +283,7 @@ func TestPromotionsGoInBatchesAndWaitForAnswers(t *testing.T) {
 	if orders == 0 || orders < batches*promotionBatch/2 {
 		t.Errorf("%d promotions went out in %d batches", orders, batches)
 	}
-	atMost(t, "promotions ordered while none is answered", float64(orders), promotionsPerMachine*float64(len(m.hosts))+promotionBatch)
+	atMost(t, "promotions ordered while none is answered", float64(orders), changesPerMachine*float64(len(m.hosts))+promotionBatch)
 }
 
 func TestThePlannerForgetsARebuildThatHasEnded(t *testing.T) {
@@ -292,6 +292,37 @@ func TestThePlannerForgetsARebuildThatHasEnded(t *testing.T) {
 	m.reclaim(30*time.Second, m.pool(0)[0])
 	m.rebuildStandbys(time.Hour)
 	m.settle(time.Hour)
-	r := &m.planner.rebuild
-	atMost(t, "machines and copysets that it remembers", len(r.awaited)+len(r.placed)+len(r.sending), 0)
+	atMost(t, "machines that it awaits", len(m.planner.awaited), 0)
+	atMost(t, "copysets that it remembers", len(m.planner.sentTo), m.layout.shards+1)
+}
+
+func TestAHungDiskCostsNoCopy(t *testing.T) {
+	t.Parallel()
+	m := settled(t, dozen.with(withStandbys))
+	h := m.pool(1)[0]
+	h.Ailing = true
+	m.changed()
+	m.run(deadAfter - 400*time.Millisecond)
+	atMost(t, "its voters", m.voters()(h), 0)
+	h.Ailing = false
+	m.changed()
+	m.settle(time.Hour)
+	atMost(t, "copies ordered", m.orders[wire.AddReplica], 0)
+}
+
+func TestLaterLossesDoNotRenewAShardsWait(t *testing.T) {
+	t.Parallel()
+	m := settled(t, benchFleet.with(func(l *layout) { l.shards, l.bytes = 300, 4*mb })) // a machine is awaited for 40 s
+	var first []*replicaSet
+	for pool := range 6 {
+		m.reclaim(0, m.pool(pool)[0])
+		if m.run(20 * time.Second); pool == 0 {
+			first = slices.DeleteFunc(slices.Clone(m.sets), func(s *replicaSet) bool { return !m.lacksStandby(s) })
+			if waits := m.planner.Status().StandbyWaits; len(waits) != 1 || waits[0] != (wire.Wait{Why: whyReplacements, Shards: len(first)}) {
+				t.Errorf("%d shards lack a standby, and the status says %+v", len(first), waits)
+			}
+		}
+		first = slices.DeleteFunc(first, func(s *replicaSet) bool { return !m.lacksStandby(s) })
+	}
+	atMost(t, "shards of the first loss that never had a standby again", len(first), 0)
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -92,6 +93,16 @@ func (p *Planner) vouched(s *shard) bool {
 	return !m.silent() && m.cond != dead && p.current(m)
 }
 
+// AllServe reports whether every shard has a leader and a majority that answer. No other part of a split cell can say so too.
+func (p *Planner) AllServe() bool {
+	for i := range p.shards {
+		if s := &p.shards[i]; !p.vouched(s) || !s.quorate() {
+			return false
+		}
+	}
+	return true
+}
+
 func (p *Planner) current(m *machine) bool {
 	return m.currentAt != 0 && p.now-m.currentAt < reportTimeout+p.slack
 }
@@ -107,10 +118,11 @@ func (p *Planner) Informed() bool {
 
 // Status returns the planner's view of its cell.
 func (p *Planner) Status() *wire.CellStatus {
-	status := &wire.CellStatus{Cell: p.cell, Planner: p.self, Copies: p.repairs.copies + p.balancer.copies, NoStandbys: !p.standbys}
+	status := &wire.CellStatus{Cell: p.cell, Planner: p.self, Copies: p.repairs + p.moves, NoStandbys: !p.standbys}
 	counts := &status.Shards
 	byState := [...]*int{&counts.Unavailable, &counts.Parked, &counts.Degraded, &counts.Healthy}
 	var worst []finding
+	waits := map[string]int{}
 	p.survey()
 	for i := range p.shards {
 		f := p.examine(&p.shards[i])
@@ -122,6 +134,8 @@ func (p *Planner) Status() *wire.CellStatus {
 		}
 		if f.state != unavailable && f.shard.standbyReady() {
 			counts.Standbys++
+		} else if why := f.shard.step.why; why != "" && !f.shard.short() {
+			waits[why]++
 		}
 		counts.Total++
 		counts.BySafeCopies[f.safe]++
@@ -132,8 +146,11 @@ func (p *Planner) Status() *wire.CellStatus {
 			worst = worst[:min(len(worst), maxTroubles)]
 		}
 	}
+	for _, why := range slices.Sorted(maps.Keys(waits)) {
+		status.StandbyWaits = append(status.StandbyWaits, wire.Wait{Why: why, Shards: waits[why]})
+	}
 	for _, f := range worst {
-		trouble := wire.Trouble{Shard: f.shard.id, State: f.state.String(), SafeCopies: f.safe, Nodes: voters(&f.shard.config), Why: p.why(f)}
+		trouble := wire.Trouble{Shard: f.shard.id, State: f.state.String(), SafeCopies: f.safe, Nodes: f.shard.config.VoterNodes(), Why: p.why(f)}
 		if p.stuck(f) {
 			trouble.Command = wire.RecoverCommand
 		}
@@ -154,6 +171,7 @@ func (p *Planner) Status() *wire.CellStatus {
 // why says what keeps a shard from being healthy.
 func (p *Planner) why(f finding) string {
 	s := f.shard
+	next := p.next(s)
 	switch {
 	case p.stuck(f):
 		return p.whyStuck(s)
@@ -169,12 +187,10 @@ func (p *Planner) why(f finding) string {
 		return "it is swapping a voter"
 	case s.ignored > 1:
 		return fmt.Sprintf("its leader, %s, has ignored %d orders", s.leader.name(), s.ignored)
-	case s.called != 0:
+	case next.class <= promotion && next.action == wire.Promote:
 		return "its standby is about to be promoted"
-	case s.short() && !s.ordered() && !p.placeable(s):
-		return "no machine in a pool that it lacks can take a replica: add machines (`spotkv node`) or disk space"
-	case s.short() && !s.ordered() && p.awaitsZone(s):
-		return "its fifth copy would be the third in one zone, so it waits up to two minutes for a silent machine in another"
+	case s.short() && next.why != "":
+		return next.why
 	case f.safe == cluster.ReplicationFactor && p.badlySpread(s):
 		return "three of its voters are in one zone, until a routine move spreads them"
 	}
@@ -197,8 +213,27 @@ func (p *Planner) why(f finding) string {
 	return "its leader cannot save writes yet"
 }
 
-func (p *Planner) placeable(s *shard) bool {
-	return len(p.options(nil, s, nil)) > 0
+// badlySpread reports whether a shard has a majority of its voters in one zone,
+// and a spot machine in a zone with fewer could take one. It needs a survey.
+func (p *Planner) badlySpread(s *shard) bool {
+	voters := s.config.Select(func(m *cluster.Member) bool { return m.Role&cluster.Incoming != 0 })
+	for i, from := range s.nodes {
+		var others sites
+		for j, m := range s.nodes {
+			if j != i && voters.Has(j) {
+				others.add(m.group.site)
+			}
+		}
+		if !voters.Has(i) || others.crowding(from.group.site) < zoneCrowded {
+			continue
+		}
+		o := opening{safe: cluster.ReplicationFactor, fill: routineFill, vacated: ^voters}
+		takes := func(m *machine) bool { return m.cond == fit && (m.holds.Test(s.index) || p.fits(m, s, &o)) }
+		return slices.ContainsFunc(p.groups, func(g *group) bool {
+			return !g.onDemand && others.crowding(g.site) < zoneCrowded && !others.hasPool(g.pool) && slices.ContainsFunc(g.takers, takes)
+		})
+	}
+	return false
 }
 
 func (m *machine) name() string { return cmp.Or(m.Name, m.ID.String()) }

@@ -39,7 +39,7 @@ func (p *Planner) whyWaiting(s *shard) string {
 
 func (p *Planner) whyStuck(s *shard) string {
 	var down []string
-	for _, id := range voters(&s.config) {
+	for _, id := range s.config.VoterNodes() {
 		if m := p.byID[id]; m.silent() && !m.Fenced {
 			down = append(down, m.name())
 		}

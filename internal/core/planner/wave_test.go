@@ -132,9 +132,9 @@ func TestPoolAndOneMoreSilently(t *testing.T) {
 
 // threePools takes three pools of one zone and two families, and returns the model
 // after the deadline.
-func threePools(tb testing.TB, l layout, triage, parking bool) *model {
+func threePools(tb testing.TB, l layout, parking bool) *model {
 	m := newModel(tb, l)
-	m.firstCome, m.planner.repairs.firstCome, m.noParking = !triage, !triage, !parking
+	m.noParking = !parking
 	m.reclaim(30*time.Second, m.pool(0, 4, 5)...)
 	m.run(31 * time.Second)
 	return m
@@ -142,12 +142,13 @@ func threePools(tb testing.TB, l layout, triage, parking bool) *model {
 
 func TestThreePoolsAtOnce(t *testing.T) {
 	t.Parallel()
-	if threePools(t, coarse, false, false).lost() == 0 {
-		t.Error("first come, first served lost no majority, so the wave is too mild to test triage")
+	alone := threePools(t, coarse, false)
+	if alone.bound() == 0 {
+		t.Error("all repairs ended within the notice, so the wave is too mild to test triage")
 	}
-	atMost(t, "lost with triage alone", threePools(t, coarse, true, false).lost(), 0)
+	atMost(t, "lost with triage alone", alone.lost(), 0)
 
-	m := threePools(t, coarse.with(func(l *layout) { l.bytes *= 10 }), true, true)
+	m := threePools(t, coarse.with(func(l *layout) { l.bytes *= 10 }), true)
 	if m.planner.Status().Shards.Parked == 0 {
 		t.Error("no shard is parked, so the wave is too mild to test parking")
 	}

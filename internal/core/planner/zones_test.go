@@ -172,3 +172,19 @@ func TestFifthCopyWaitsForTheRestOfAZoneThatReturns(t *testing.T) {
 	m.run(30 * time.Second)
 	atMost(t, "crowded shards", m.crowded(), 0)
 }
+
+func TestAShardTriesAnUnreachedMachineAgainBeforeItWaitsForAZone(t *testing.T) {
+	t.Parallel()
+	m, _ := loseZone(t)
+	m.run(waveMemory + 5*time.Second)
+	newcomers := slices.Concat(m.join(0, 1), m.join(3, 1))
+	m.run(tick)
+	for i := range m.planner.shards { // as after orders that came to nothing
+		for _, h := range newcomers {
+			m.planner.shards[i].unreached = append(m.planner.shards[i].unreached, m.planner.byID[h.ID])
+		}
+	}
+	m.run(40 * time.Second)
+	atMost(t, "shards without five copies", m.count(func(s *replicaSet) bool { return m.safe(s) != 5 }), 0)
+	atMost(t, "crowded shards", m.crowded(), 0)
+}

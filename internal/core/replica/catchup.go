@@ -16,7 +16,7 @@ import (
 // shard's writers get a fixed allowance plus half of what that member
 // acknowledges. What they write is then finite, and the member gets there.
 // The same goes for a voter that has fallen behind the log in memory.
-// A standby slows no writer: if they outrun it, it is dropped.
+// A standby slows no writer and fills no disk: if its log is too much for either, it is dropped.
 
 const (
 	// stalledWriteRate is the bytes a second that writers get, once their allowance
@@ -60,18 +60,17 @@ func (l *leader) followCatchUps() {
 		keep = l.configIndex // followers may get no further append before they trim their logs
 	}
 	for i := range l.followers {
-		f := &l.followers[i]
-		if f.move.Fetching() && f.move.Least() < log.prevIndex {
-			f.move.Fetch(l.r.Applied(), 0) // the log was lost after all, so it needs a newer snapshot
-		}
-		m := &l.config().Members[i]
-		l.countCatchUp(f, m)
-		needsSpool := f.move.Fetching() || (f.match != 0 && f.match < log.base())
-		if m.Standby && needsSpool && !f.outrun && int64(log.spilledBytes) >= l.r.worthReplaying() {
+		f, m := &l.followers[i], &l.config().Members[i]
+		if m.Standby && !f.outrun && l.costsTooMuch(f) {
 			f.outrun = true
 			l.reconsider()
 		}
+		if f.move.Fetching() && f.move.Least() < log.prevIndex {
+			f.move.Fetch(l.r.Applied(), 0) // the log was lost after all, so it needs a newer snapshot
+		}
+		l.countCatchUp(f, m)
 		switch {
+		case !l.spoolsFor(m):
 		case f.catchUp.allowance != 0 && f.move.Fetching():
 			keep = min(keep, f.move.KeepFrom())
 		case f.catchUp.allowance != 0:
@@ -87,6 +86,20 @@ func (l *leader) followCatchUps() {
 		log.keepFrom = 0
 	}
 	l.allowance = allowance
+}
+
+// spoolsFor reports whether the log that a member needs may go to the disk.
+func (l *leader) spoolsFor(m *cluster.Member) bool { return !m.Standby || !l.r.host.cramped }
+
+// costsTooMuch reports whether a standby needs more log than a snapshot is worth, or than there was room for.
+func (l *leader) costsTooMuch(standby *follower) bool {
+	log, from := &l.r.log, standby.match
+	if standby.move.Fetching() {
+		from = standby.move.Least()
+	} else if from == 0 || from >= log.base() {
+		return false
+	}
+	return int64(log.spilledBytes) >= l.r.worthReplaying() || (l.r.host.cramped && from < log.prevIndex && standby.storing())
 }
 
 // tickCatchUps lets waiting writes go on as the allowance rises.
@@ -163,15 +176,19 @@ func (r *Replica) wantedFrom() (lagging, keep uint64) {
 	if l := r.leader; l != nil {
 		for i := range l.followers {
 			f := &l.followers[i]
-			if f.move.Fetching() || (f.match < r.log.prevIndex && f.peer.Silent()) {
-				continue
-			}
-			if lagging = min(lagging, f.match); !f.peer.Silent() && int64(r.log.spilledBytes) < r.worthReplaying() {
+			switch {
+			case f.move.Fetching() && f.catchUp.allowance != 0:
+				lagging = min(lagging, f.move.KeepFrom())
+			case f.move.Fetching() || (f.match < r.log.prevIndex && f.peer.Silent()):
+			case f.peer.Silent() || int64(r.log.spilledBytes) >= r.worthReplaying() || !l.spoolsFor(&l.config().Members[i]):
+				lagging = min(lagging, f.match)
+			default:
 				keep = min(keep, f.match)
 			}
 		}
 	}
-	if r.host.Disk.Free() < int64(r.host.Memory.Log) {
+	// A follower's spool only saves a second snapshot, should it come to lead.
+	if r.host.Disk.Free() < int64(r.host.Memory.Log) || (r.host.cramped && r.leader == nil) {
 		return min(lagging, keep), last
 	}
 	return min(lagging, keep), keep

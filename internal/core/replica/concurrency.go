@@ -51,6 +51,13 @@ func (c *concurrency) noteChanges(changes []rows.Change) {
 	}
 }
 
+// noteLocks counts new locks as changes.
+func (c *concurrency) noteLocks(locked [][]byte) {
+	if len(c.watchers) > 0 {
+		c.changed = append(c.changed, locked...)
+	}
+}
+
 // conflict ends a watch, and returns a row in a footprint that has changed during it, or nil.
 func (c *concurrency) conflict(since int, touched *rows.Footprint) (row []byte) {
 	if i := slices.IndexFunc(c.changed[since-c.dropped:], touched.Contains); i >= 0 {
@@ -66,13 +73,19 @@ func (c *concurrency) conflict(since int, touched *rows.Footprint) (row []byte) 
 	return row
 }
 
-// latched returns a row among some changes that a job holds, or nil.
-func (c *concurrency) latched(changes []rows.Change) []byte {
-	if len(c.latches) > 0 {
-		for _, change := range changes {
-			if c.held(change.Key) {
-				return change.Key
-			}
+// latched returns a row that a job holds and that a request has changed or, unless prepared is nil, is to lock. Otherwise it returns nil.
+func (c *concurrency) latched(changes []rows.Change, prepared *eval.Prepared) []byte {
+	if len(c.latches) == 0 {
+		return nil
+	}
+	for _, change := range changes {
+		if c.held(change.Key) {
+			return change.Key
+		}
+	}
+	if prepared != nil {
+		if i := slices.IndexFunc(prepared.Locks, c.held); i >= 0 {
+			return prepared.Locks[i]
 		}
 	}
 	return nil
@@ -125,12 +138,18 @@ func (c *concurrency) unlatch(held []string, first func(), resume func(*request)
 
 // offloadWrite has a worker evaluate a write, in at least a lane and holding one more row.
 func (l *leader) offloadWrite(q *request, lane eval.Lane, row []byte) {
-	if q.lane = max(q.lane, lane); row != nil && !slices.Contains(q.rows, string(row)) {
-		q.rows = append(slices.Clip(q.rows), string(row))
-	}
+	q.lane = max(q.lane, lane)
+	q.latch(row)
 	l.r.host.retain(q)
 	if l.acquire(q) {
 		l.r.offload(&l.jobs, &writeTask{leader: l, request: *q}, q.lane)
+	}
+}
+
+// latch adds a row, unless it is nil, to those that a request holds while it is with a worker.
+func (q *request) latch(row []byte) {
+	if row != nil && !slices.Contains(q.rows, string(row)) {
+		q.rows = append(slices.Clip(q.rows), string(row))
 	}
 }
 
@@ -138,7 +157,9 @@ func (l *leader) offloadWrite(q *request, lane eval.Lane, row []byte) {
 type writeTask struct {
 	leader *leader
 	request
-	since   int
+	since int
+	// body is what it evaluates, which for a step is not the request's.
+	body    []byte
 	reply   []byte
 	touched rows.Footprint
 }
@@ -153,14 +174,13 @@ func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 		t.cancel()
 		return nil, false
 	}
-	l.prepareWrite(call)
-	call.Start = t.Start
+	t.body = l.prepareRequest(&t.request, call)
 	t.since = l.watch()
 	return l.unappliedRows(), true
 }
 
 func (t *writeTask) evaluate(e eval.Evaluator, call *eval.Call) {
-	t.reply = e.Evaluate(call, t.Body)
+	t.reply = e.Evaluate(call, t.body)
 	t.touched = call.Tx.Touched()
 }
 
@@ -170,6 +190,8 @@ func (t *writeTask) finish(call *eval.Call) {
 	t.end(func() {
 		switch {
 		case !l.admitsWrite(q):
+		case call.Blocked != nil:
+			l.block(q, call.Blocked)
 		case call.Unfinished || row != nil || expiredBy(call, l.tip.Time):
 			l.offloadWrite(q, call.Needs, row)
 		default:

@@ -56,7 +56,7 @@ func TestWritesQueueBehindALatchInOrder(t *testing.T) {
 			t.Fatalf("write %d took a row that is held", seq)
 		}
 	}
-	if row := c.latched(changesTo("c")); row != nil {
+	if row := c.latched(changesTo("c"), nil); row != nil {
 		t.Errorf("a write that waits holds %q", row)
 	}
 

@@ -92,6 +92,7 @@ func (n *loneNode) hearAdmission(id cluster.ReplicaID, nonce, commit uint64) *Re
 // campaign brings the replica to ask for votes in term 3.
 func (n *loneNode) campaign(t *testing.T) (request wire.ShardMessage) {
 	t.Helper()
+	n.hear(wire.ShardMessage{Kind: wire.Offer, From: 5, Term: 2})
 	n.hear(wire.ShardMessage{Kind: wire.TimeoutNow, From: 5, Term: 2})
 	if request = n.sent[len(n.sent)-1]; request.Kind != wire.Vote {
 		t.Fatalf("the replica sends %+v, want a Vote", request)

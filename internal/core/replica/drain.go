@@ -44,7 +44,7 @@ func (r *Replica) drain() {
 			break
 		}
 	}
-	if r.host.draining = false; r.phase == removed {
+	if r.host.draining, r.leisurely = false, false; r.phase == removed {
 		r.host.drop(r)
 	}
 }
@@ -57,7 +57,9 @@ func (r *Replica) carryOut(work *consensus.Work) {
 		if m.Kind == wire.VoteReply {
 			m.Hint = r.election.asker
 		}
-		m.Leisurely = r.leisurely && m.Kind == wire.AppendReply && !m.Reject
+		if m.Leisurely = r.leisurely && m.Kind == wire.AppendReply && !m.Reject; !m.Leisurely {
+			r.host.wal.Hurry(r.lastBatch)
+		}
 		if len(r.promises) < maxPromises || m.To == r.ID() {
 			r.promises = append(r.promises, promise{batch: r.lastBatch, message: m})
 		}
@@ -96,8 +98,11 @@ func (r *Replica) record(entries []*raftpb.Entry) disk.LogRecord {
 	return rec
 }
 
+// writeRecord logs entries. Those that came at leisure wait a little for a sync that is needed anyway.
 func (r *Replica) writeRecord(entries []*raftpb.Entry) {
-	r.lastBatch = r.host.wal.Add(r, r.lastBatch, r.record(entries))
+	if r.lastBatch = r.host.wal.Add(r, r.lastBatch, r.record(entries)); !r.leisurely {
+		r.host.wal.Hurry(r.lastBatch)
+	}
 	r.host.checkpoints.bytes += entry.Overhead + entry.Memory(entries)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/stat"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"github.com/spotkv/spotkv/internal/core/replica/wal"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -21,8 +22,8 @@ import (
 // To Raft all of this is delay, loss and repetition, so it bears on no promise.
 
 const (
-	// leisure is the longest that an entry and its acknowledgement may both wait for frames.
-	leisure = 2 * wire.RideWait
+	// leisure is the longest that an entry and its acknowledgement may wait, for two frames and a sync.
+	leisure = 2*wire.RideWait + wal.MostWait
 	// directFor is how long a follower is sent its entries directly after a relay has failed it.
 	directFor = 10 * time.Second
 )
@@ -187,7 +188,7 @@ func (h *Host) hurryWrites() time.Duration {
 	for q := &h.hurries; len(q.waiting) > 0; q.waiting = fifo.Drop(q.waiting, 1) {
 		w := q.waiting[0]
 		if w.leader.r.leader == w.leader && w.leader.saved < w.index {
-			if due := w.sent + q.typical.Late(); h.now < due {
+			if due := w.sent + h.lateAfter(q.typical.Late()); h.now < due {
 				return due
 			}
 			w.leader.hurry()
@@ -196,6 +197,10 @@ func (h *Host) hurryWrites() time.Duration {
 	}
 	return never
 }
+
+// lateAfter returns when to ask more voters than are needed, given the wait in a cell that is well.
+// While round trips are long all over the cell the others would be no quicker, and asking adds to the load.
+func (h *Host) lateAfter(usual time.Duration) time.Duration { return max(usual, 2*h.Roster.SlowTrip()) }
 
 // shareCommit has one follower hear at once that a client's write has committed. If this machine then dies, that one can
 // serve the keys just written. To the others they look pending until there is a new leader.

@@ -36,6 +36,8 @@ type follower struct {
 	catchUp catchUp
 	// outrun marks a standby that needs more log than it is worth.
 	outrun bool
+	// damaged marks a voter that is changing places with the standby, to be deleted then.
+	damaged bool
 }
 
 // contact is what a leader last knew of a member's replica.
@@ -251,7 +253,8 @@ func (l *leader) tickFollowers() (busy bool) {
 		if f.leisurely {
 			due += leisure
 		}
-		if f.id != l.r.ID() && now >= due {
+		// One probe asks for all the shards that wait on a machine.
+		if f.id != l.r.ID() && now >= due && !f.peer.Suspect(now) {
 			f.nudged = now
 			l.nudge(f)
 		}

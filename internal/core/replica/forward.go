@@ -85,7 +85,14 @@ func (h *Host) answerInquiry(q *request) {
 	}
 }
 
-// blamed reports whether both nodes that went silent under a request are silent to this one too.
+// blamed reports whether both nodes that went silent under a request are silent to this one too, and have not been
+// since before the request began: its gateway may only have been the last to learn of a death. That
+// goes by an age which leaves out the way here, so it is no guide for a large request.
 func (h *Host) blamed(q *request) bool {
-	return q.Casualties[1] != 0 && h.Roster.Get(q.Casualties[0]).Silent() && h.Roster.Get(q.Casualties[1]).Silent()
+	first, second := h.Roster.Get(q.Casualties[0]), h.Roster.Get(q.Casualties[1])
+	if q.Casualties[1] == 0 || !first.Silent() || !second.Silent() {
+		return false
+	}
+	began := q.arrived - q.Age.Sub(0) - h.Roster.SuspicionTimeout()
+	return q.Age == 0 || q.size() >= wire.LargeBytes || first == nil || first.SilentSince >= began
 }

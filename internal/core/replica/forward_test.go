@@ -1,15 +1,29 @@
 package replica
 
-import "testing"
+import (
+	"testing"
+	"time"
 
-// A gateway that reaches only one voter, which is cut off from the leader, need not know whom to suspect.
-func TestARequestOnADetourGoesOnToTheLeader(t *testing.T) {
-	r := admittedLoneNode(t).Replica(0)
-	var q request
-	if to := r.detour(&q); to != 0 {
-		t.Errorf("a request straight from a gateway, which can ask the leader itself, goes to %v", to)
-	}
-	if q.Trail.Push(7); r.detour(&q) != 5 {
-		t.Errorf("a request from another voter goes to %v, not to the leader", r.detour(&q))
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+func TestARequestIsNotBlamedForAnEarlierDeath(t *testing.T) {
+	n := admittedLoneNode(t)
+	n.Roster.Get(2).SilentSince, n.Roster.Get(3).SilentSince = 10*time.Second, 13*time.Second
+	for name, c := range map[string]struct {
+		age    cluster.Millis
+		bytes  int
+		blamed bool
+	}{
+		"it began before both":     {age: 4500, blamed: true},
+		"it began between them":    {age: 1500},
+		"it is large":              {age: 1500, bytes: wire.LargeBytes, blamed: true},
+		"an older gateway sent it": {blamed: true},
+	} {
+		q := request{Request: wire.Request{Casualties: [2]cluster.NodeID{2, 3}, Age: c.age, Body: make([]byte, c.bytes)}, arrived: 14 * time.Second}
+		if n.blamed(&q) != c.blamed {
+			t.Errorf("%s: blamed is not %t", name, c.blamed)
+		}
 	}
 }

@@ -106,6 +106,7 @@ func (h *Host) startJob(j *job) {
 		j.end()
 		return
 	}
+	call.Locks = call.Locks.Clone()
 	stored, storedIndex := &storedRows{Snapshot: h.Disk.Snapshot(r.span), call: call}, r.stored
 	if call.Lane == eval.Light {
 		stored.Limit(eval.LightBytes, stored.giveUp)

@@ -9,8 +9,10 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/dedup"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
 )
 
 // ledger is a shard's replicated state beside its rows. A leader keeps a second
@@ -22,11 +24,18 @@ type ledger struct {
 	// NextExpiry is no later than the first expiry of any key, or zero.
 	NextExpiry cluster.Millis
 	dedup.Table
+	// Txns is nil until the shard's first step of a transaction, and so below cluster.Format3.
+	Txns *txns.Table `cbor:",omitempty"`
+	// deleted is an index after which no entry has deleted a row.
+	deleted uint64
 }
+
+// memory returns about how many bytes its replies and transactions take.
+func (l *ledger) memory() int { return l.Memory() + l.Txns.Memory() }
 
 func (l *ledger) clone() ledger {
 	c := *l
-	c.Table = l.Clone()
+	c.Table, c.Txns = l.Clone(), l.Txns.Clone()
 	return c
 }
 
@@ -50,7 +59,13 @@ func (l *ledger) addTotals(e eval.Effects) {
 // The rows keep parts of the entry.
 func (l *ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, err error) {
 	err = entry.ReadChanges(e.Data, entry.Visitor{
-		Time: l.advance, Row: setRow, Totals: l.addTotals,
+		Time: l.advance, Totals: l.addTotals,
+		Row: func(c rows.Change) {
+			if setRow(c); c.Value == nil {
+				l.deleted = e.GetIndex()
+			}
+		},
+		Step:  func(s *wire.Step) { l.Txns, write = l.Txns.Apply(s, e.GetIndex()), true },
 		Swept: func(next cluster.Millis) { l.NextExpiry = next },
 		Record: func(r dedup.Record) {
 			// A quiet shard keeps its last reply for long, so that must not pin the frame it came in.

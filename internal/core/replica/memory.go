@@ -29,14 +29,31 @@ func (h *Host) Usage() Usage {
 	return u
 }
 
-// remembered returns the bytes of the replies that the replicas keep for writes that may be sent again.
+// remembered returns the bytes of the replies that the replicas keep for writes that may be sent again,
+// and of their open transactions.
 func (h *Host) remembered() int {
 	bytes := 0
 	for _, r := range h.ordered {
 		if l := r.leader; l != nil && l.tip != nil {
-			bytes += max(l.tip.Memory(), r.state.Ledger.Memory())
+			bytes += max(l.tip.memory(), r.state.Ledger.memory())
 		} else {
-			bytes += r.state.Ledger.Memory()
+			bytes += r.state.Ledger.memory()
+		}
+	}
+	return bytes
+}
+
+// stagedFor returns the bytes that a step's transaction has staged in the replicas, or zero without a step.
+// They do not count against it, or a large one would wait for itself.
+func (h *Host) stagedFor(step *wire.Step) (bytes int) {
+	for i := 0; step != nil && i < len(h.ordered); i++ {
+		r := h.ordered[i]
+		txn := r.state.Ledger.Txns.Get(step.ID)
+		if l := r.leader; txn == nil && l != nil && l.tip != nil {
+			txn = l.tip.Txns.Get(step.ID)
+		}
+		if txn != nil {
+			bytes += len(txn.Body)
 		}
 	}
 	return bytes
@@ -51,8 +68,11 @@ func (l *leader) hasRoom(bytes int) bool {
 // refusesSize takes back a write that was just evaluated, if its rows or its reply
 // have turned out large and there is no memory for them.
 func (l *leader) refusesSize(q *request, call *eval.Call, reply []byte) bool {
-	h := l.r.host
-	if l.hasRoom(call.Tx.Size()+len(reply)) && (len(reply) <= budget.SmallBytes || h.Memory.Remembered.Admits(h.remembered(), len(reply))) {
+	h, kept := l.r.host, len(reply)
+	if call.Prepared != nil {
+		kept = len(call.Prepared.Commit)
+	}
+	if l.hasRoom(call.Tx.Size()+kept) && (kept <= budget.SmallBytes || h.Memory.Remembered.Admits(h.remembered()-h.stagedFor(q.step), kept)) {
 		return false
 	}
 	call.Tx.Rollback(0)

@@ -25,6 +25,9 @@ func (h *Host) takenWithin(p *roster.Peer, d time.Duration) bool {
 // parking, so each must first show with a fresh entry that it is alive.
 func (l *leader) prepareToPark(next *cluster.Config) bool {
 	if l.parking == 0 {
+		if next.Parked() && !l.settledForParking() {
+			return false
+		}
 		l.parking = l.r.now()
 		l.proposeEmpty()
 	}

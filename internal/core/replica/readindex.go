@@ -12,7 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/replica/reads"
 )
 
-// askAllAfter is how long a round waits for the first followers asked.
+// askAllAfter is how long a round waits for the first followers asked, in a cell that is well.
 const askAllAfter = 3 * time.Millisecond
 
 // readIndex is a leader's state for its own reads. It holds no lease: a read is answered
@@ -109,6 +109,10 @@ func (l *leader) answerConfirmed() {
 // evaluateRead answers a confirmed read from the applied rows, which hold every
 // write that any leader has acknowledged.
 func (l *leader) evaluateRead(q *request, now cluster.Millis) {
+	if wire.IsStep(q.Body) && l.r.host.Format >= cluster.Format3 {
+		l.answerCut(q)
+		return
+	}
 	t, call := readTask{leader: l, request: *q, now: now}, l.r.host.inlineCall()
 	t.look(call)
 	call.Tx.Begin(rows.Overlay{Base: &l.r.recent})
@@ -163,6 +167,8 @@ func (t *readTask) cancel() {
 
 func (t *readTask) conclude(call *eval.Call) {
 	switch l, q := t.leader, &t.request; {
+	case call.Blocked != nil:
+		l.block(q, call.Blocked)
 	case call.Unfinished:
 		l.r.host.retain(q)
 		l.r.offload(&l.jobs, &readTask{leader: l, request: *q, now: t.now}, call.Needs)
@@ -189,7 +195,7 @@ func (l *leader) tickReads() {
 		l.r.host.release(&q)
 		l.r.refuse(&q, wire.Unsafe)
 	}
-	if l.rounds.Len() == 0 || now-l.lastAsked < askAllAfter || (l.askedAll && now-l.lastAsked < l.r.suspicionTimeout()/3) {
+	if l.rounds.Len() == 0 || now-l.lastAsked < l.r.host.lateAfter(askAllAfter) || (l.askedAll && now-l.lastAsked < l.r.suspicionTimeout()/3) {
 		return
 	}
 	for n, i := range l.askingOrder() {

@@ -57,6 +57,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	self := cluster.Member{ID: id, Node: h.self().ID, Pool: h.self().Pool, Role: cluster.Voter}
 	s := firstState(id, cluster.Config{Version: order.Version + recoveryLeap, Members: []cluster.Member{self}, NextID: id + 1})
 	if old != nil {
+		h.checkpoints.finishDraft() // while its rows still match its state
 		old.close()
 		for _, e := range old.log.after(old.Applied()) {
 			if !entry.IsConfig(e) {

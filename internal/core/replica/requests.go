@@ -31,6 +31,10 @@ type request struct {
 	rows []string
 	// sweeps marks no attempt, but the place of the leader's sweep in the queue for a latch.
 	sweeps bool
+	// step is set if the body is a step of a transaction. With no session, it came as an errand.
+	step *wire.Step
+	// wait is set once it has met a lock.
+	wait *lockWait
 }
 
 // size returns the bytes of the body, whether it has come or is only offered.
@@ -52,6 +56,9 @@ func (h *Host) release(q *request) {
 // Serve takes a gateway's request, from that gateway or from a node that passes it on.
 func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 	q := request{Request: *w, from: cmp.Or(w.Trail.Origin(), from), sender: from, arrived: h.now}
+	if q.Write && h.Format >= cluster.Format3 {
+		q.step = wire.DecodeStep(q.Body)
+	}
 	if h.sample(&q); q.Suspect != 0 {
 		h.Roster.Check(q.Suspect)
 	}
@@ -65,6 +72,7 @@ func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 		r.refuse(&q, wire.Busy)
 	case q.Poll.Want != 0:
 		r.answerPoll(&q)
+	case r.dropsAbandoned(&q):
 	case r.leader == nil && q.Suspect != 0 && q.Suspect == r.liveLeader():
 		r.questionLeader()
 		r.hold(&q)
@@ -73,8 +81,21 @@ func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 	}
 }
 
+// dropsAbandoned refuses a request whose caller gave up while it was queued, before it costs a round of
+// messages or an election. A leader's writes are left to admitsWrite, which may have a reply to repeat.
+func (r *Replica) dropsAbandoned(q *request) bool {
+	h := r.host
+	if q.Deadline == 0 || q.Deadline >= h.time || (q.Write && r.leader != nil) || q.isErrand() {
+		return false
+	}
+	// If it is only the gateway's clock that is behind, this tells it by how much.
+	h.reply(q, wire.Reply{Status: wire.Late, Term: r.Term(), Time: h.time})
+	return true
+}
+
 func (r *Replica) dispatch(q *request) {
 	switch l := r.leader; {
+	case l == nil && q.isErrand(): // its sender will try again
 	case l == nil && r.host.forward(q, r.detour(q)):
 	case l == nil && r.liveLeader() != 0:
 		if q.Attempt > 2 {
@@ -135,6 +156,15 @@ func (r *Replica) refuse(q *request, status wire.Status) {
 }
 
 func (h *Host) reply(q *request, reply wire.Reply) {
+	if q.isErrand() {
+		h.answerErrand(&reply)
+		return
+	}
 	reply.Seq, reply.Attempt, reply.Trail = q.Seq, q.Attempt, q.Trail
+	if q.Stamp != 0 {
+		reply.Stamp, reply.Gateways = q.Stamp.Add(h.now-q.arrived), h.callers.note(q.from, h.now)
+	}
+	h.waits.note(q.arrived, h.now)
+	h.guide(q, &reply)
 	h.sendReply(q.sender, &reply)
 }

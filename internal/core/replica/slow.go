@@ -24,7 +24,7 @@ func (r *Replica) deposeAgain() {
 		return
 	}
 	e.deposePause = min(max(2*e.deposePause, leastDeposePause), mostDeposePause)
-	r.campaignIn(e.deposePause + r.turn())
+	r.campaignUrgentlyIn(e.deposePause + r.turn())
 }
 
 // outranksSlowLeader reports whether the leader is slow, and a machine would be a better one.

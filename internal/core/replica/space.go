@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/invariant"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -36,12 +37,30 @@ func (l *leader) lacksSpace() bool {
 	return full&storing != 0 || !l.config().Saves(storing)
 }
 
+// sizes is the bytes in all of a node's replicas, and in the largest. Entries keep it
+// up while it is known, since it is wanted often and a visit to every replica is slow.
+type sizes struct {
+	sum, largest int64
+	known        bool
+}
+
+// change takes in a replica's new size.
+func (s *sizes) change(from, to int64) {
+	s.known = s.known && (from < s.largest || to >= from)
+	s.sum, s.largest = s.sum+to-from, max(s.largest, to)
+}
+
 // Sizes returns the bytes in all replicas, and in the largest.
 func (h *Host) Sizes() (sum, largest int64) {
-	for _, r := range h.ordered {
-		sum, largest = sum+r.state.Ledger.Bytes, max(largest, r.state.Ledger.Bytes)
+	if !h.sizes.known || invariant.Costly {
+		counted := sizes{known: true}
+		for _, r := range h.ordered {
+			counted.change(0, r.state.Ledger.Bytes)
+		}
+		invariant.Check(!h.sizes.known || h.sizes == counted, "the host knows its replicas' sizes")
+		h.sizes = counted
 	}
-	return sum, largest
+	return h.sizes.sum, h.sizes.largest
 }
 
 // CheckpointSoon has changed rows written without waiting for the log to grow.

@@ -148,3 +148,14 @@ func (r *Replica) tidySpool() {
 		r.dropRuns(r.log.runAt(keep + 1))
 	}
 }
+
+// SetRoom takes the bytes that the disk can spare before the machine is nearly full. One trim may
+// spool all the log in memory. With less room than that, only what a voter needs is spooled.
+func (h *Host) SetRoom(bytes int64) {
+	was := h.cramped
+	if h.cramped = bytes < int64(h.Memory.Log); h.cramped && !was {
+		for _, r := range h.ordered {
+			r.tidySpool()
+		}
+	}
+}

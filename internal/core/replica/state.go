@@ -48,6 +48,7 @@ func DecodeState(b []byte) (State, error) {
 	if !s.Ledger.Restore() {
 		return State{}, fmt.Errorf("replica with an empty session: %w", codec.ErrMalformed)
 	}
+	s.Ledger.deleted = s.Applied
 	return s, s.Config.Validate()
 }
 

@@ -53,6 +53,11 @@ func (w *world) do(verb string, args []string) {
 		}
 		w.found(w.number(args[0]), w.number(args[1]))
 		w.run(2 * time.Second)
+	case "errand":
+		w.machine(args[0]).host.TakeErrand(&wire.Errand{Step: w.parseStep(args[1:]).Append(nil)})
+		w.run(20 * storyStep)
+	case "errands":
+		w.showErrands(w.machine(args[0]))
 	case "zones":
 		w.zones = args
 	case "crossings":
@@ -78,7 +83,8 @@ func (w *world) do(verb string, args []string) {
 	case "heal":
 		w.filters = nil
 		clear(w.cuts)
-	case "gateway":
+	case "gateway", "learning-gateway":
+		w.learning = verb != "gateway"
 		lists := w.idLists(args, "leader")
 		w.startGateway(lists[""], append(lists["leader"], 0)[0])
 	case "read", "write":
@@ -131,6 +137,8 @@ func (w *world) doMachine(verb string, m *machine) {
 		h.Inquiry.Checking = verb == "checking"
 	case "full", "roomy":
 		h.Roster.Announce(func(self *cluster.Machine) { self.Full = verb == "full" })
+	case "cramp":
+		h.SetRoom(0)
 	case "slow":
 		for _, other := range w.machines {
 			other.host.Roster.Get(m.ID).Slow = other != m // its own roster would find it well, and say so
@@ -156,8 +164,12 @@ func (w *world) doMachine(verb string, m *machine) {
 		u := h.Usage()
 		w.say("%s: requests wait: %t, log within its limit: %t, log in the spool: %t, spool was read: %t",
 			m.Addr, u.Waiting+u.Unsaved > 0, u.Log <= w.memory.Log, u.Spilled > 0, m.spoolReads > 0)
+	case "rows":
+		count := 0
+		m.replica().Rows().Scan(m.replica().span, func(_, _ []byte) bool { count++; return true })
+		w.say("rows on %s: %d", m.Addr, count)
 	case "needed":
-		w.say("%s would outbid a twin: %t", m.Addr, h.Needed())
+		w.say("%s would outbid a twin: %t", m.Addr, h.Needed(func(id cluster.NodeID, _ wire.AdmittedReplica) bool { return !h.Roster.Get(id).Silent() }))
 	case "remembered":
 		w.say("%s remembers replies: %t", m.Addr, h.Usage().Remembered > 0)
 	case "jobs":
@@ -194,6 +206,7 @@ func (w *world) parseFilter(args []string, hold bool) filter {
 	kinds, ok := map[string][]wire.ShardKind{
 		"all": nil, "appends": {wire.Append}, "acks": {wire.AppendReply}, "confirmations": {wire.ReadIndexReply},
 		"commits": {wire.Heartbeat, wire.Committed}, "timeout-now": {wire.TimeoutNow},
+		"offers": {wire.Offer}, "offer-replies": {wire.OfferReply}, "votes": {wire.Vote},
 	}[args[0]]
 	if !ok {
 		w.t.Fatalf("no kind of message %q", args[0])
@@ -240,6 +253,9 @@ type storyRequest struct {
 
 // body encodes a command. A word such as "x*1000" is repeated so often.
 func (w *world) body(words []string) []byte {
+	if step := w.parseStep(words); step != nil {
+		return step.Append(nil)
+	}
 	words = slices.Clone(words)
 	for i, word := range words {
 		if text, times, ok := strings.Cut(word, "*"); ok {
@@ -251,10 +267,15 @@ func (w *world) body(words []string) []byte {
 
 func bucketOf(key string) wire.Bucket { return wire.BucketOf(cluster.Hash([]byte(key))) }
 
+func isWrite(name string) bool {
+	spec := command.Lookup([]byte(name))
+	return stepKinds[name] != 0 || (spec != nil && spec.Has(command.Write))
+}
+
 func (w *world) newRequest(words []string) *storyRequest {
 	q := &storyRequest{text: strings.Join(words, " "), Request: wire.Request{
-		Seq: uint64(len(w.requests) + 1), Write: command.Lookup([]byte(words[0])).Flags&command.Write != 0 || words[0] == "EVAL",
-		Deadline: w.wall().Add(10 * time.Second), Body: w.body(words),
+		Seq: uint64(len(w.requests) + 1), Write: isWrite(words[0]),
+		Deadline: w.wall().Add(11 * time.Second), Body: w.body(words),
 	}}
 	w.requests = append(w.requests, q)
 	return q
@@ -309,7 +330,7 @@ func (w *world) flood(m *machine, count int, gap time.Duration, words []string) 
 var statusNames = map[wire.Status]string{
 	wire.Uncertain: "uncertain", wire.NotLeader: "refused, not the leader", wire.Busy: "refused, busy", wire.Unsafe: "refused, unsafe",
 	wire.Parked: "refused, parked", wire.Late: "refused, late", wire.Full: "refused, full", wire.Declined: "declined", wire.LeaderOnly: "only at the leader",
-	wire.Wanted: "wanted",
+	wire.Wanted: "wanted", wire.Locked: "refused, locked",
 }
 
 func (w *world) takeReply(reply *wire.Reply) {
@@ -327,6 +348,9 @@ func (w *world) takeReply(reply *wire.Reply) {
 }
 
 func (w *world) replyText(body []byte) string {
+	if wire.IsStep(body) {
+		return stepReplyText(wire.DecodeStepReply(body))
+	}
 	value, err := command.Reply(body)
 	if err != nil {
 		w.t.Fatal(err)

@@ -70,6 +70,8 @@ func (v *rowView) Close() error {
 	return disk.ErrDamaged
 }
 
+func (v *rowView) Clone() disk.Snapshot { return new(*v) }
+
 func (*rowView) Discard() {}
 
 // The kinds of work that a process does off its event loop. A story can stall each.
@@ -112,6 +114,7 @@ func (d *devices) finishWork() {
 }
 
 func (d *devices) Append(records []disk.LogRecord, done func()) {
+	records = slices.Clone(records)
 	d.appended += len(records)
 	d.later(logWork, func() {
 		d.disk.Log = append(d.disk.Log, records...)

@@ -47,9 +47,11 @@ type world struct {
 	filters []filter
 	held    []*wire.Frame
 
-	gateway   *router.Router
-	gateways  cluster.NodeID
-	route     wire.Route
+	gateway  *router.Router
+	gateways cluster.NodeID
+	route    wire.Route
+	// learning lets the gateway take routes from replies. Without it, it keeps asking the voters that the story chose.
+	learning  bool
 	requests  []*storyRequest
 	narration strings.Builder
 }
@@ -117,7 +119,7 @@ func (w *world) start(m *machine, image *diskImage, mark []byte) {
 		Spec: storySpec, Roster: table, Out: out, Disk: d, Spool: d, Evaluator: d, Marks: d, Boot: m.Boot,
 		Rand: random, Log: slog.New(slog.DiscardHandler), Memory: w.memory,
 	}, w.now)}
-	m.host.Format = cluster.Format2
+	m.host.Format = cluster.BuildFormats.Newest
 	if err := m.host.Open(image.clone().Contents); err != nil {
 		w.t.Fatal(err)
 	}
@@ -281,6 +283,11 @@ func (w *world) startGateway(voters []cluster.NodeID, leader cluster.NodeID) {
 type gatewayNetwork struct{ *world }
 
 func (w gatewayNetwork) Send(to cluster.Contact, f *wire.Frame) {
+	for i := range f.Requests {
+		if !w.learning {
+			f.Requests[i].WantedEpoch = 0
+		}
+	}
 	for _, c := range f.Control {
 		if q, ok := c.(*wire.MapQuery); ok {
 			planner := w.route.Voters[0]

@@ -181,6 +181,8 @@ func (t *removalTask) finish(call *eval.Call) {
 		debt, removed, freed := s.debt, len(call.Tx.Changes()), max(-call.AddedBytes, 0)
 		if removed > 0 {
 			l.addChanges(call)
+		} else {
+			l.noteForSweep(&call.Effects) // it may have passed a locked key over
 		}
 		// Deleted collections pay in full, as a client's deletions do. If expired keys did,
 		// each pass could last as long as the one before, and then some.

@@ -2,58 +2,17 @@ package replica
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
-const (
-	// maxTransfers bounds a node's leadership transfers at one time. Each pauses its shard
-	// for as long as the whole group takes, so small groups keep the pause short.
-	maxTransfers = 16
-	// hintedTime is for the leadership transfers after a hint or a drain. A whole pool may get a hint at once.
-	hintedTime = 2 * time.Second
-	// hintedGap is the most that is left between two of those, so that a small node is quick.
-	hintedGap = 20 * time.Millisecond
-)
+// This file chooses a successor and carries out what transferstages.go decides. transferpace.go says when.
 
-// transfer passes leadership on in three stages. The successor is asked first,
-// while writes go on. Then writes are held until it has every entry. Then it is
-// told to campaign.
-type transfer struct {
-	to    cluster.ReplicaID
-	stage transferStage
-	// until is when the stage runs out of time. With no stage, it is when another may begin.
-	until time.Duration
-}
-
-// transfers paces the leadership transfers of a whole node.
-type transfers struct {
-	running int
-	waiting []*Replica
-	// mostWaiting is the longest that waiting has been since the node was last fit to lead.
-	mostWaiting int
-	// next is when the node may start another.
-	next time.Duration
-}
-
-type transferStage uint8
-
-const (
-	offered transferStage = iota + 1
-	draining
-	passed
-)
-
-// pausing reports whether the leader must propose nothing.
-func (h *transfer) pausing() bool { return h.stage >= draining }
-
-// stageDeadline bounds each stage, and so how long writes wait on a bad successor.
-func (l *leader) stageDeadline() time.Duration { return l.r.now() + l.r.suspicionTimeout()*2/3 }
+// transferPatience bounds each stage of a transfer, and so how long writes wait on a bad successor.
+func (r *Replica) transferPatience() time.Duration { return r.suspicionTimeout() * 2 / 3 }
 
 // standing ranks machines as leaders: by health, and the doomed by their deadlines.
 // A leader yields to any that stands higher.
@@ -94,6 +53,12 @@ func (l *leader) chooseSuccessor() *follower {
 	case l.r.Unreadable():
 		floor-- // an equal will do
 	}
+	return l.bestSuccessor(floor)
+}
+
+// bestSuccessor returns the best of the voters that stand above a floor, or nil.
+func (l *leader) bestSuccessor(floor cluster.Millis) *follower {
+	h := l.r.host
 	var best *follower
 	var bestLuck float64
 	for i := range l.followers {
@@ -118,54 +83,51 @@ func (l *leader) mayLead(position int) bool {
 }
 
 // offerLead starts a leadership transfer, now or when the node has room for one more.
-func (l *leader) offerLead(f *follower) {
-	h, line := l.r.host, &l.r.host.transfers
-	if h.now < l.transfer.until {
-		return
+// One that a change of members waits for is not spaced out, since those changes are already.
+func (l *leader) offerLead(f *follower, awaited bool) {
+	if h := l.r.host; l.transfer.mayBegin(h.now) && h.admitTransfer(l.r, awaited) {
+		l.transfer.offer(f.id, h.now+l.r.transferPatience())
+		l.hurry()
+		l.send(f, wire.Offer, 0)
+		l.r.wake()
 	}
-	// An outgoing leader holds up a move, and moves are spread out already.
-	if line.running >= maxTransfers || (h.now < line.next && !l.outgoing()) {
-		h.awaitTransfer(l.r)
-		return
-	}
-	line.running++
-	if !l.outgoing() {
-		// An idle node wakes only for lazy ticks, and then catches up.
-		if h.now-line.next > lazyInterval {
-			line.next = h.now
-		}
-		line.next += h.transferGap()
-	}
-	l.transfer = transfer{f.id, offered, l.stageDeadline()}
-	l.hurry()
-	l.send(f, wire.Offer, 0)
-	l.r.wake()
 }
 
-// transferGap spreads a doomed node's leadership transfers over about half of its spare time.
-// It is taken to lead a fifth of its replicas, unless more have queued. A whole pool's at once would
-// keep the cell's processors from requests, and every new leader starts with a cold cache.
-func (h *Host) transferGap() time.Duration {
-	leaders := time.Duration(max(len(h.ordered)/cluster.ReplicationFactor, h.transfers.mostWaiting+1))
-	switch self := h.self(); {
-	case !self.Prompt():
-	case self.Doomed():
-		return max(self.Deadline.Sub(h.time)-parkAhead, 0) / 2 / leaders
-	case self.AtRisk || self.Draining:
-		return min(hintedTime/leaders, hintedGap)
+// handsOverFirst reports whether a configuration would take this replica's vote, and is left to a successor. That one
+// gets the planner's order again, or finds the step by itself. So the shard is not joint while it changes leaders.
+// After a failed transfer, or with only worse leaders to turn to, it is the new voter that may have to take over.
+// So too if the lead has come back: voters that are all to go would otherwise hand it round for ever.
+func (l *leader) handsOverFirst(next *cluster.Config) bool {
+	e := &l.r.election
+	if self := next.Member(l.r.ID()); l.transfer.failed || e.handedOver == next.Version || self == nil || self.Role != cluster.Outgoing {
+		return false
 	}
-	return 0
+	f := l.bestSuccessor(standing(l.r.host.self()) - 1)
+	if f == nil {
+		return false
+	}
+	if l.offerLead(f, true); l.transfer.stage != 0 {
+		e.handedOver = next.Version
+	}
+	return true
 }
 
-// wouldLead is a follower's answer to an offer.
-func (r *Replica) wouldLead() bool {
-	return r.mayCampaign() && r.doubt == 0 && !r.host.self().Ailing
+// onOffer returns a follower's answer. The offer's commit index may be what promotes it, so its role is for the leader to judge.
+func (r *Replica) onOffer(m *wire.ShardMessage) (accepted bool) {
+	if r.doubt != 0 || r.host.Inquiry.Checking || r.host.self().Ailing {
+		return false
+	}
+	r.election.succession.accept(m.Term, r.now()+r.transferPatience())
+	return true
 }
 
 func (l *leader) onOfferReply(f *follower, accepted bool) {
-	if l.transfer.stage == offered && l.transfer.to == f.id && accepted {
-		l.transfer = transfer{f.id, draining, l.stageDeadline()}
+	switch {
+	case accepted:
+		l.transfer.onAccepted(f.id, l.r.now()+l.r.transferPatience())
 		l.r.touch()
+	case l.transfer.isTo(f.id):
+		l.abandonTransfer()
 	}
 }
 
@@ -178,46 +140,37 @@ func (l *leader) passLead() {
 		// It will not campaign with a committed configuration still to apply.
 		l.send(f, wire.Committed, 0)
 		l.send(f, wire.TimeoutNow, 0)
-		l.transfer = transfer{f.id, passed, l.stageDeadline()}
+		l.transfer.pass(l.r.now() + l.r.transferPatience())
+	}
+}
+
+func (r *Replica) onTimeoutNow(m *wire.ShardMessage) {
+	switch e := &r.election; {
+	case m.Term != r.Term() || r.leader != nil:
+	case e.succession.take(m.Term, r.now()) && r.doubt == 0:
+		e.ballot, e.began = ballot{}, r.now()
+		r.raft.Step(m)
+	default:
+		r.send(&wire.ShardMessage{Kind: wire.OfferReply, To: m.From, Term: m.Term, Reject: true})
 	}
 }
 
 func (l *leader) tickTransfer() {
-	if l.transfer.stage != 0 && l.r.now() >= l.transfer.until {
-		l.endTransfer()
-		// Transfers that keep failing must leave room for writes, and for parking.
-		l.transfer.until = l.stageDeadline()
-		l.r.retryHeld()
-		l.reconsider()
+	if l.transfer.expired(l.r.now()) {
+		l.abandonTransfer()
 	}
+}
+
+func (l *leader) abandonTransfer() {
+	l.endTransfer()
+	l.transfer.fail(l.r.now() + l.r.transferPatience())
+	l.r.retryHeld()
+	l.reconsider()
 }
 
 func (l *leader) endTransfer() {
 	if l.transfer.stage != 0 {
-		l.transfer = transfer{}
+		l.transfer.stage = 0
 		l.r.host.transfers.running--
-	}
-}
-
-func (h *Host) awaitTransfer(r *Replica) {
-	if !slices.Contains(h.transfers.waiting, r) {
-		h.transfers.waiting = append(h.transfers.waiting, r)
-		h.transfers.mostWaiting = max(h.transfers.mostWaiting, len(h.transfers.waiting))
-	}
-}
-
-func (h *Host) resumeTransfers() {
-	line := &h.transfers
-	if h.self().FitToLead() {
-		line.mostWaiting = 0
-	}
-	if h.now < line.next { // the node's prospects may have worsened since
-		line.next = min(line.next, h.now+h.transferGap())
-	}
-	for room := maxTransfers - line.running; room > 0 && len(line.waiting) > 0 && h.now >= line.next; room-- {
-		if l := line.waiting[0].leader; l != nil {
-			l.reconsider()
-		}
-		line.waiting = fifo.Drop(line.waiting, 1)
 	}
 }

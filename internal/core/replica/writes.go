@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/dedup"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
 )
 
 const (
@@ -55,25 +56,43 @@ type proposal struct {
 }
 
 // write tries a write on the event loop, and passes it to a worker if it needs one.
+// A read that has met a lock comes this way too, or a key that is locked again and again would starve it.
 func (l *leader) write(q *request) {
 	l.account.requests++
 	if !l.admitsWrite(q) {
 		return
 	}
 	call := l.r.host.inlineCall()
-	l.prepareWrite(call)
-	call.Start = q.Start
+	body := l.prepareRequest(q, call)
 	call.Tx.Begin(rows.Overlay{Top: l.gatheredRows(), Base: l.proposedRows()})
-	if reply := l.r.host.Evaluator.Evaluate(call, q.Body); call.Unfinished {
+	switch reply := l.r.host.Evaluator.Evaluate(call, body); {
+	case call.Blocked != nil:
+		call.Tx.Rollback(0)
+		l.block(q, call.Blocked)
+	case call.Unfinished:
 		call.Tx.Rollback(0)
 		l.offloadWrite(q, call.Needs, call.Tx.FirstRead())
-	} else {
+	default:
 		l.finishWrite(q, call, reply)
 	}
 }
 
+// prepareRequest sets up a call for a request that is to see the end of the log, and returns what to evaluate.
+func (l *leader) prepareRequest(q *request, call *eval.Call) (body []byte) {
+	l.prepareWrite(call)
+	call.Writable, call.Start, call.Outwaited = q.Write, q.Start, q.wait != nil && q.wait.outwaited
+	if q.step != nil {
+		call.Owner = txns.Owner(q.step.ID)
+		return l.rule(q).Evaluate
+	}
+	return q.Body
+}
+
 // admitsWrite reports whether a write may enter the log now, and otherwise answers or holds it.
 func (l *leader) admitsWrite(q *request) bool {
+	if !q.Write {
+		return l.admitsReadAtEnd(q)
+	}
 	known, abandoned := l.tip.Recall(q.from, q.Seq)
 	switch {
 	case known != nil:
@@ -95,27 +114,37 @@ func (l *leader) admitsWrite(q *request) bool {
 	case q.Offer > 0:
 		l.r.refuse(q, wire.Wanted)
 	default:
-		return true
+		return q.step == nil || l.admitsStep(q)
 	}
 	return false
 }
 
 // finishWrite adds an evaluated write to the entry being gathered, unless it must wait for a latch.
 func (l *leader) finishWrite(q *request, call *eval.Call, reply []byte) {
-	if row := l.latched(call.Tx.Changes()); row != nil {
+	if !q.Write {
+		l.finishReadAtEnd(q, call, reply)
+		return
+	}
+	if row := l.latched(call.Tx.Changes(), call.Prepared); row != nil {
 		call.Tx.Rollback(0)
 		l.offloadWrite(q, eval.Light, row)
 		return
 	}
-	if l.refusesGrowth(q, call) || l.refusesSize(q, call, reply) {
-		return
-	}
 	l.r.logPanic(call)
-	l.addChanges(call)
-	done := dedup.Record{Session: q.from, Seq: q.Seq, Floor: q.Floor, Deadline: q.Deadline, Reply: dedup.Quote(reply, q.Body)}
+	if q.step != nil {
+		l.finishStep(q, call, reply)
+	} else if !l.refusesGrowth(q, call) && !l.refusesSize(q, call, reply) {
+		l.addChanges(call)
+		q.written = call.Tx.Size()
+		l.recordReply(q, reply, reply)
+	}
+}
+
+// recordReply ends a write in the entry being gathered. Kept is the reply to a repeat of it.
+func (l *leader) recordReply(q *request, reply, kept []byte) {
+	done := dedup.Record{Session: q.from, Seq: q.Seq, Floor: q.Floor, Deadline: q.Deadline, Reply: dedup.Quote(kept, q.Body)}
 	l.tip.Add(done, l.last+1)
 	l.batch = entry.AppendRecord(l.batch, &done)
-	q.written = call.Tx.Size()
 	l.answerOnceSaved(q, reply, l.last+1)
 	l.proposeIfFull()
 }
@@ -142,12 +171,13 @@ func (l *leader) prepareWrite(call *eval.Call) {
 	}
 	l.stamps++
 	l.r.prepareCall(call, l.tip, l.r.host.time)
-	call.Writable, call.Stamp = true, (l.last+1)<<16+uint64(l.stamps)
+	call.Writable, call.Stamp, call.Index = true, (l.last+1)<<16+uint64(l.stamps), l.last
 }
 
 func (r *Replica) prepareCall(call *eval.Call, at *ledger, now cluster.Millis) {
 	call.Span, call.Now, call.Keys, call.Due = r.span, max(at.Time, now), at.Keys, at.NextExpiry
 	call.Clock, call.Format = &r.clock, r.host.Format
+	call.Locks, call.Index, call.Deleted = at.Txns.Locks(), r.Applied(), at.deleted
 }
 
 // inlineCall returns the event loop's one call, cleared.
@@ -185,6 +215,9 @@ func (l *leader) addChanges(call *eval.Call) {
 		l.batchRows = rows.Merge(call.Tx.Top(), l.batchRows)
 	}
 	l.noteChanges(call.Tx.Changes())
+	if slices.ContainsFunc(call.Tx.Changes(), func(c rows.Change) bool { return c.Value == nil }) {
+		l.tip.deleted = l.last + 1
+	}
 	l.tip.addTotals(call.Effects)
 	l.r.host.resized.Note(l.r.shard, call.Resized)
 	l.noteForSweep(&call.Effects)

@@ -90,6 +90,8 @@ func (r *Roster) Time(p *Peer, f *wire.Frame, wall cluster.Millis) {
 			t.trip = trip
 		}
 		t.tripAt = r.now
+		r.noteTrip(p, trip)
+		r.noteFrame(p, trip)
 		r.lag.watchful = r.lag.watchful || trip >= margins[network]
 	}
 }

@@ -17,15 +17,12 @@ type cell struct {
 	now    time.Duration
 	delays map[cluster.NodeID]time.Duration
 	pongs  map[time.Duration][]cluster.NodeID
-	// These count the Suspect messages about each machine, and the pings to it.
-	alarms, pings map[cluster.NodeID]int
+	// pings counts those to each machine.
+	pings map[cluster.NodeID]int
 }
 
 func (c *cell) Send(to cluster.Contact, f *wire.Frame) {
 	for _, m := range f.Control {
-		if s, ok := m.(*wire.Suspect); ok {
-			c.alarms[s.Node]++
-		}
 		_, ping := m.(*wire.Ping)
 		if ping {
 			c.pings[to.ID]++
@@ -38,7 +35,7 @@ func (c *cell) Send(to cluster.Contact, f *wire.Frame) {
 
 func newCell() *cell {
 	c := &cell{now: time.Second, delays: map[cluster.NodeID]time.Duration{}, pongs: map[time.Duration][]cluster.NodeID{}}
-	c.alarms, c.pings = map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
+	c.pings = map[cluster.NodeID]int{}
 	c.out = wire.NewOutbox(c)
 	c.Roster = New(cluster.Machine{ID: 1}, c.out, rand.New(rand.NewPCG(1, 1)), c.now)
 	for id := cluster.NodeID(2); id <= 8; id++ {
@@ -103,27 +100,6 @@ func TestASlowCellStopsRaisingFalseAlarms(t *testing.T) {
 	}
 	if c.run(12 * time.Second); c.SuspicionTimeout() != leastSuspicionTimeout {
 		t.Errorf("the suspicion timeout stays at %v", c.SuspicionTimeout())
-	}
-}
-
-func TestFalseAlarmsSpareTheCellEarlyOnesButNotVerdicts(t *testing.T) {
-	c := newCell()
-	hearFalseAlarms := func() {
-		for range 100 {
-			c.OnSuspect(2)
-			c.OnPong(2, &wire.Pong{})
-		}
-	}
-	hearFalseAlarms()
-	c.delays[3], c.delays[4] = 100*time.Millisecond, 0
-	if c.run(220 * time.Millisecond); c.alarms[3] != 0 || c.alarms[4] == 0 {
-		t.Errorf("told the cell of the slow machine %d times, and of the dead one %d", c.alarms[3], c.alarms[4])
-	}
-	c.delays[3] = time.Millisecond
-	c.run(2 * time.Second)
-	c.delays[5] = 0
-	if c.run(100 * time.Millisecond); c.alarms[5] == 0 {
-		t.Error("alarms stay late in a cell that is well again")
 	}
 }
 

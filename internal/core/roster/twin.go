@@ -1,10 +1,6 @@
 package roster
 
-import (
-	"slices"
-
-	"github.com/spotkv/spotkv/internal/base/cluster"
-)
+import "github.com/spotkv/spotkv/internal/base/cluster"
 
 // refute deals with a record of this node that it did not write in this run. One
 // that has outbid this very boot was written while this process ran, so it is a
@@ -36,24 +32,9 @@ func (r *Roster) Outbid(m cluster.Machine) {
 	})
 }
 
-// TakeTwin returns the record of a live process with this node's id that has
-// outbid this one. The caller must stop, or call Outbid.
+// TakeTwin returns the record of a process with this node's id that has
+// outbid this one while it ran. The caller must stop, or call Outbid.
 func (r *Roster) TakeTwin() (twin cluster.Machine, found bool) {
 	twin, r.twin = r.twin, cluster.Machine{}
 	return twin, twin.ID != 0
-}
-
-// Lost reports whether a machine fell silent while others still answered this
-// node. Once a twin has taken the node's place, all fall silent, though they are well.
-// The choice between twins cannot wait for the longer timeout of a first contact.
-func (r *Roster) Lost(id cluster.NodeID) bool {
-	p := r.byID[id]
-	if p == nil {
-		return true
-	}
-	since := p.SilentSince
-	if p.probe.started != 0 {
-		since = max(p.probe.started, p.heard) + r.SuspicionTimeout()
-	}
-	return since != 0 && slices.ContainsFunc(r.peers, func(other *Peer) bool { return other.answered > since })
 }

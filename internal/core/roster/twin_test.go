@@ -72,16 +72,3 @@ func TestATwinThatKeepsAnnouncingLearnsThatItWasOutbid(t *testing.T) {
 		t.Errorf("the busy twin finds %+v, want the one that has outbid it", twin)
 	}
 }
-
-func TestAMachineIsLostBeforeItsFirstContactTimesOut(t *testing.T) {
-	for _, othersAnswer := range []bool{true, false} {
-		c := newCell()
-		c.Merge([]cluster.Machine{{ID: 9}})
-		if !othersAnswer {
-			clear(c.delays)
-		}
-		if c.run(firstContactTimeout / 4); c.Get(9).Silent() || c.Lost(9) != othersAnswer {
-			t.Errorf("others answer: %t, and it is silent: %t, lost: %t", othersAnswer, c.Get(9).Silent(), c.Lost(9))
-		}
-	}
-}

@@ -2,43 +2,63 @@ package router
 
 import "time"
 
-// A second try is one made while the first may still be answered: a read's hedge, or a resend. It
-// helps when one machine is slow or a frame is lost. When all are slow it is only more load, which
-// makes them slower. So second tries share a budget, which grows with the calls that are made.
+// A reaction is a message that is sent because an answer is late: a hedge, a resend, a ping, another try at
+// a shard without a leader, a hurried map query. It helps when one machine is slow or a frame is lost.
+// When all are slow it is only more load, which makes them slower. So all reactions to one cell share a
+// budget, which only prompt answers fill: under overload an operation costs less than in the calm.
 
 const (
-	// A second try costs callsPerTry credits, and each call earns one.
-	callsPerTry = 5
-	// A credit also comes with each creditInterval, for a router with few calls: 100 tries a second.
-	creditInterval = 2 * time.Millisecond
-	// maxCredits is what can be saved up, as for the calls that await a machine when it dies.
-	maxCredits = 2048 * callsPerTry
-	// hedgeReserve is what hedges leave for resends. A call that lacks a hedge is late, and one that lacks a resend fails.
-	hedgeReserve = maxCredits / 2
-	// A resend costs one more try for each bytesPerTry of its body.
-	bytesPerTry = 2 << 10
+	// A call that a cell answers while it is not congested earns so much of a reaction.
+	reactionsPerCall = 0.2
+	// The budget holds baseReactions, as for the calls that await a pool when it dies, and refills to that at
+	// reactionsPerSecond. What it earns beyond that fades within about savingsLife.
+	baseReactions      = 128
+	reactionsPerSecond = 20
+	savingsLife        = time.Second
+	// A resend costs one more reaction for each bytesPerReaction of its body.
+	bytesPerReaction = 2 << 10
 )
 
-// tryBudget is the budget for second tries. The zero value is full.
-type tryBudget struct {
-	// spent is in credits, as of refilled.
-	spent    int
-	refilled time.Duration
+// need is how much a reaction matters, as what it must leave in the budget for those that matter more.
+type need float64
+
+const (
+	// Without a vital reaction a call fails, and without a useful one it is late.
+	vital  need = 0
+	useful need = baseReactions / 4
+	// An optional one may save a later call some time.
+	optional need = baseReactions * 3 / 4
+)
+
+// reactions is a cell's budget. The zero value is full.
+type reactions struct {
+	// spent is how far it was under baseReactions at a time. Savings are negative.
+	spent float64
+	at    time.Duration
 }
 
-func (b *tryBudget) advance(now time.Duration) {
-	intervals := (now - b.refilled) / creditInterval
-	b.refilled += intervals * creditInterval
-	b.earn(int(intervals))
+func (b *reactions) advance(now time.Duration) {
+	if passed := now - b.at; b.spent > 0 {
+		b.spent = max(b.spent-reactionsPerSecond*passed.Seconds(), 0)
+	} else {
+		b.spent = fade(b.spent, passed, savingsLife)
+	}
+	b.at = now
 }
 
-func (b *tryBudget) earn(credits int) { b.spent = max(b.spent-credits, 0) }
+func (b *reactions) allows(n need) bool { return baseReactions-b.spent >= float64(n)+1 }
 
-func (b *tryBudget) spend(credits int) { b.spent += credits }
+func (b *reactions) spend(reactions float64) { b.spent += reactions }
 
-func (b *tryBudget) allowsHedge() bool { return b.spent < maxCredits-hedgeReserve }
+func (b *reactions) earn(reactions float64) { b.spent -= reactions }
 
-func (b *tryBudget) allowsResend() bool { return b.spent < maxCredits }
+// mayReact spends one reaction of a cell's budget, if one of that need is allowed.
+func (r *Router) mayReact(c *cell, n need) bool {
+	allowed := c.reactions.allows(n)
+	if allowed {
+		c.reactions.spend(1)
+	}
+	return allowed
+}
 
-// tryCost returns the credits for a second try that carries so many bytes.
-func tryCost(bytes int) int { return callsPerTry * (1 + bytes/bytesPerTry) }
+func resendCost(bytes int) float64 { return float64(1 + bytes/bytesPerReaction) }

@@ -18,14 +18,28 @@ import (
 // maxFencedTags bounds the tags that a router keeps apart. Beyond it, a write is fenced as if it had no tag.
 const maxFencedTags = 1 << 16
 
+// Fencing says how a call is ordered with the writes that were given up.
+type Fencing uint8
+
+const (
+	// ByTag goes by the call's Tag.
+	ByTag Fencing = iota
+	// AllTags is for a read of several tags. It waits for every such write to its shard.
+	AllTags
+	// AwaitsOnly is for a write that does no harm if it lands late. It waits as ByTag does, and nothing waits for it.
+	AwaitsOnly
+	// Unfenced is for such a write that ends a transaction's locks. It waits for nothing, since what holds a fence up may want those.
+	Unfenced
+)
+
 // Ticket names the latest call that carried it. Only the router's thread may touch its contents.
 type Ticket struct{ seq uint64 }
 
 // fence is a shard's writes that were given up and may yet land, and the calls that wait for them.
 type fence struct {
 	byTag map[uint64]givenUp
-	// last is the highest Seq in byTag.
-	last uint64
+	// givenUp has the highest numbers in byTag.
+	givenUp
 	// deadline is the latest of the writes'. A shard keeps a Floor only until the deadline
 	// of the write that brought it, so no later write may have an earlier one.
 	deadline cluster.Millis
@@ -67,6 +81,9 @@ func (r *Router) GiveUp(t *Ticket) {
 const callerLeft = "its caller stopped waiting"
 
 func (r *Router) raiseFence(c *call, add givenUp) {
+	if c.Fencing >= AwaitsOnly {
+		return
+	}
 	s := &r.shards[c.Shard]
 	if s.fence == nil {
 		s.fence = &fence{byTag: map[uint64]givenUp{}}
@@ -80,7 +97,7 @@ func (r *Router) raiseFence(c *call, add givenUp) {
 		r.fencedTags++
 	}
 	f.byTag[tag] = givenUp{max(was.last, add.last), max(was.unknown, add.unknown)}
-	f.last, f.deadline = max(f.last, c.seq), max(f.deadline, c.deadline)
+	f.last, f.unknown, f.deadline = max(f.last, c.seq), max(f.unknown, add.unknown), max(f.deadline, c.deadline)
 }
 
 // on returns the writes that may change a tag's keys.
@@ -92,9 +109,9 @@ func (f *fence) on(tag uint64) givenUp {
 // awaited returns the Seq of the last write that a new call must not overtake, or zero.
 func (f *fence) awaited(c *call) uint64 {
 	switch {
-	case f == nil || c.empty():
+	case f == nil || c.empty() || c.Fencing == Unfenced || c.Patience == Exempt:
 		return 0
-	case c.Write && c.Tag == 0:
+	case c.Fencing == AllTags || (c.Write && c.Tag == 0):
 		return f.last
 	}
 	return f.on(c.Tag).last
@@ -105,7 +122,15 @@ func (f *fence) bars(seq uint64) bool { return seq == 0 || seq < f.savedFloor }
 
 // passes reports whether a call may go ahead.
 func (s *shard) passes(c *call) bool {
-	return s.floor() > c.awaits && (c.Write || s.fence.bars(min(c.awaits, s.fence.on(c.Tag).unknown)))
+	return s.floor() > c.awaits && (c.Write || s.fence.bars(min(c.awaits, s.fence.unknownTo(c))))
+}
+
+// unknownTo returns the highest Seq of the writes that may change a read's keys and have ended as ErrUnknown.
+func (f *fence) unknownTo(c *call) uint64 {
+	if c.Fencing == AllTags {
+		return f.unknown
+	}
+	return f.on(c.Tag).unknown
 }
 
 func (r *Router) awaitFence(c *call) {
@@ -156,7 +181,7 @@ func (r *Router) reviewFence(id cluster.ShardID) {
 		next := c.links[placeLink].next
 		if s.passes(c) {
 			c.detach()
-			r.start(c)
+			r.admit(c)
 		} else if s.floor() > c.awaits {
 			wantsWrite = true
 		}
@@ -176,7 +201,7 @@ func (r *Router) reviewFence(id cluster.ShardID) {
 
 // emptyWrite changes nothing, but brings its Floor into a shard's log.
 func emptyWrite(id cluster.ShardID) Call {
-	return Call{Shard: id, Write: true, Done: func(Result) {}}
+	return Call{Shard: id, Write: true, Patience: Exempt, Done: func(Result) {}}
 }
 
 func (c *call) empty() bool { return c.Write && len(c.Body) == 0 }

@@ -12,6 +12,10 @@ const (
 	maxBackoff = 20 * time.Millisecond
 	// electionBackoff is the longest pause while a new leader is expected.
 	electionBackoff = 8 * time.Millisecond
+	// An election takes up to electionPolls of those. A shard that needs more is in no hurry.
+	electionPolls = 32
+	// Without budget for reactions, the lanes take turns at one try in maxBackoff, but none waits over rationedBackoff.
+	rationedBackoff = 100 * time.Millisecond
 	// failingMemory is how long a shard that nobody calls is still taken to be failing.
 	failingMemory = 30 * time.Second
 )
@@ -42,13 +46,17 @@ func (r *Router) hold(c *call, why obstacle) {
 	if why != busy && why != parked {
 		r.hurryMap(c.Shard)
 	}
-	failing := s.failingUntil[kind] > r.now.Mono
+	// A read that has long been behind other commands also takes the word of a write that found no leader.
+	failing := s.failingUntil[kind] > r.now.Mono || (c.Waited > SlowAfter && s.outages[kind].at != 0)
 	if failing {
 		s.failingUntil[kind] = r.now.Mono + failingMemory
 	}
 	hopeless := why == parked || (failing && ((why != noLeader && why != silentLeader) || r.allRefused(s)))
 	l := s.lanes[c.laneKind()]
 	if hopeless && r.mayFailEarly(c) {
+		if why.leaderless() {
+			r.noteOutage(c) // each such refusal takes a round of the voters
+		}
 		r.fail(c, why.describe(c.Shard))
 	} else {
 		if l == nil {
@@ -75,7 +83,14 @@ func (r *Router) schedule(l *lane) {
 	if l.obstacle == noLeader || l.obstacle == silentLeader {
 		longest = electionBackoff
 	}
-	l.due = r.now.Mono + min(minBackoff<<min(l.polls, 8), longest)
+	l.due = r.now.Mono + min(time.Duration(len(r.lanes)+1)*maxBackoff, rationedBackoff)
+	need := useful
+	if l.polls > electionPolls {
+		need = optional
+	}
+	if r.mayReact(r.cellOf(l.shard), need) {
+		l.due = r.now.Mono + min(minBackoff<<min(l.polls, 8), longest)
+	}
 	heap.Push(&r.lanes, l)
 }
 

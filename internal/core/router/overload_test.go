@@ -49,14 +49,14 @@ func TestSecondTriesKeepToTheirBudget(t *testing.T) {
 		w := pollWorld(t)
 		w.script(lost)
 		w.mute = true
-		calls, first := len(w.offer(write, 50, time.Second)), 3
-		if write {
-			first = 1
+		calls := len(w.offer(write, 50, time.Second))
+		// A resend may take two requests, with a hop by way of another voter.
+		tries, allowed := len(w.requests)-calls, 2*(baseReactions+reactionsPerSecond)
+		if !write {
+			tries, allowed = int(w.router.Counts().Hedged), baseReactions+reactionsPerSecond
 		}
-		// A try takes about two requests: one for each stand-in, or a hop by way of another voter.
-		allowed := 2 * (maxCredits + calls + int(time.Second/creditInterval)) / callsPerTry
-		if extra := len(w.requests) - first*calls; extra == 0 || extra > allowed {
-			t.Errorf("%s: %d more requests for %d calls, want up to %d", name, extra, calls, allowed)
+		if tries <= 0 || tries > allowed {
+			t.Errorf("%s: %d for %d calls, want up to %d", name, tries, calls, allowed)
 		}
 	}
 }
@@ -98,11 +98,11 @@ func TestSaturatedNodesAreReadAtTheirLeadersUntilTheyRecover(t *testing.T) {
 }
 
 func TestTheLeaderGetsHalfOfAReadsHold(t *testing.T) {
-	for _, spent := range []int{0, 100 * maxCredits} {
+	for _, spent := range []float64{0, 100 * baseReactions} {
 		w := pollWorld(t)
 		w.mute = true
-		w.router.polls.typical.Observe(time.Second)
-		w.router.secondTries.spend(spent)
+		w.router.cells[0].polls.typical.Observe(time.Second)
+		w.router.cells[0].reactions.spend(spent)
 		_, e := w.poll()
 		e.want(t, nil, DefaultHold/2+10*ms)
 	}
@@ -118,7 +118,7 @@ func TestManySlowPollsMeanQueuesButEitherAloneDoesNot(t *testing.T) {
 		"queues":     {5 * ms, 2000, 128},
 	} {
 		w := pollWorld(t)
-		w.router.polls.typical.Observe(c.typical)
+		w.router.cells[0].polls.typical.Observe(c.typical)
 		w.offer(false, c.reads, 10*ms)
 		if polled := c.reads - int(w.router.Counts().Unpolled); polled != c.polled {
 			t.Errorf("%s: %d of %d reads were polled, want %d", name, polled, c.reads, c.polled)

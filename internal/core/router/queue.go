@@ -1,12 +1,13 @@
 package router
 
-// A call is in up to three queues at once, each through a link of its own.
+// A call is in up to four queues at once, each through a link of its own.
 type linkKind uint8
 
 const (
-	ageLink   linkKind = iota // every unfinished read or write, oldest first
-	writeLink                 // a shard's unfinished writes, oldest first
-	placeLink                 // the calls that await one peer, or wait in one lane or at one fence
+	ageLink    linkKind = iota // every unfinished read or write, oldest first
+	writeLink                  // a shard's unfinished writes, oldest first
+	windowLink                 // the calls in a cell's window, oldest first
+	placeLink                  // the calls that await one peer, or wait in one lane, at one fence or for the window
 	linkKinds
 )
 

@@ -18,7 +18,7 @@ func (r *Router) Reach() (lost []cluster.CellID, answering []cluster.Contact) {
 		// Queries are counted as well as time, so that the router's own pause loses nothing.
 		if at := slices.IndexFunc(c.peers, func(p *peer) bool { return p.heard != 0 && r.now.Mono-p.heard < lostAfter && !p.silent }); at >= 0 {
 			answering = append(answering, c.peers[at].Contact())
-		} else if c.unanswered > int(lostAfter/mapTimeout) {
+		} else if c.unanswered >= secondOpinion {
 			lost = append(lost, cluster.CellID(i))
 		}
 	}

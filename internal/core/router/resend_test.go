@@ -170,7 +170,7 @@ func TestGoingRoundALeaderChecksOnIt(t *testing.T) {
 		w.step(func() {})
 		w.run(time.Second + phase)
 		w.dead[1] = false
-		w.run(w.router.pingAfter())
+		w.run(w.router.pingAfter(w.router.peers.byID[1]))
 		w.submit(0, true)
 		w.run(2 * ms)
 		w.requests = nil

@@ -173,7 +173,7 @@ func TestOnePausedNodeDoesNotStretchTheSuspicionTimeout(t *testing.T) {
 		w.dead[1] = false
 		w.run(50 * ms)
 	}
-	if got := w.router.silentAfter(); got != leastSuspicionTimeout {
+	if got := w.router.cells[0].delays.suspicionTimeout(w.now); got != leastSuspicionTimeout {
 		t.Errorf("the suspicion timeout is %v", got)
 	}
 }

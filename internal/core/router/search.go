@@ -7,8 +7,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Routes come from the planner. A gateway that is cut off from it, or whose planner is cut
-// off from a leader, finds a shard by asking the machines of its cell in turn.
+// A gateway whose route leads nowhere asks the planner. If it is cut off from that, or the planner
+// is cut off from the shard's leader, it finds the shard by asking the machines of its cell in turn.
 
 // search returns the next machine to ask for a shard, or nil if the route is the better guide.
 func (r *Router) search(id cluster.ShardID, voterAnswers bool) *peer {
@@ -16,7 +16,7 @@ func (r *Router) search(id cluster.ShardID, voterAnswers bool) *peer {
 	if voterAnswers && int(s.leaderless) < len(s.voters) {
 		return nil
 	}
-	if plannerAnswers := c.unanswered <= 1; plannerAnswers && (s.routed || !c.mapped) {
+	if plannerAnswers := c.missed <= 1; plannerAnswers && (s.routed || !c.mapped) {
 		return nil
 	}
 	for range c.peers {
@@ -36,11 +36,11 @@ func (r *Router) noteGuide(s *shard, c *call, asked *peer, reply *wire.Reply) {
 		return
 	}
 	s.leaderless, s.refusals = 0, refusals{}
-	if !c.searching || slices.Contains(s.voters[:], asked.ID) {
+	if !c.searching || reply.Route != nil || slices.Contains(s.voters[:], asked.ID) {
 		return
 	}
 	if i := slices.Index(s.voters[:], 0); i >= 0 {
 		s.turn = uint8(i)
 	}
-	s.voters[s.turn] = asked.ID
+	s.voters[s.turn], s.epoch = asked.ID, 0 // it is of an earlier release, which sends no routes
 }

@@ -16,10 +16,14 @@ type shard struct {
 	ledTerm uint64
 	// voters has room for a swap in progress, and ends with zeros.
 	voters [cluster.ReplicationFactor + 1]cluster.NodeID
+	// epoch is that of the voters' route, or zero if it is not known.
+	epoch uint64
+	// heldAt is when it last held a call, or zero if it has held none since its cell was last asked for the map.
+	heldAt time.Duration
 	// turn is the position of the voter to ask when the leader will not do.
 	turn uint8
 	// leaderless counts the answers in a row that named no leader, and searched the
-	// machines that were asked for want of a route. routed means that a planner gave one.
+	// machines that were asked for want of a route. routed means that it has had one.
 	leaderless uint8
 	searched   uint16
 	routed     bool
@@ -36,6 +40,7 @@ type shard struct {
 	// These are kept for reads and for writes.
 	served       [2]time.Duration
 	failingUntil [2]time.Duration
+	outages      [2]outage
 	refusals     refusals
 }
 
@@ -54,7 +59,7 @@ func (r *Router) choose(s *shard, avoid *peer) (target *peer, suspect cluster.No
 	}
 	for range s.voters {
 		if p := r.peers.byID[s.voters[s.turn]]; p != nil && p != avoid && r.answers(p) {
-			if target = p; r.quiet(p) < r.pingAfter() {
+			if target = p; r.quiet(p) < r.pingAfter(p) {
 				break
 			}
 		}
@@ -101,7 +106,7 @@ func (r *Router) learnLeader(s *shard, term uint64, leader cluster.NodeID) {
 		return
 	}
 	// Only an election frees all that wait: hints within a term may form a loop.
-	s.ledTerm, s.failingUntil = term, [2]time.Duration{}
+	s.ledTerm, s.failingUntil, s.outages = term, [2]time.Duration{}, [2]outage{}
 	for _, l := range s.lanes {
 		if l != nil {
 			r.release(l)

@@ -39,6 +39,9 @@ type world struct {
 	// answer, if set, replaces the leader's part. A nil reply is none.
 	answer func(*wire.Request) *wire.Reply
 
+	// gateways is how many the nodes say that they have. Zero is what an older release says.
+	gateways uint32
+
 	// unaware means that no other voter knows of the leader.
 	unaware bool
 	// mute means that polls get no answer.
@@ -155,12 +158,12 @@ func (w *world) Send(to cluster.Contact, sent *wire.Frame) {
 		} else if ok {
 			out.Control = append(out.Control, w.mapReply(id, q))
 		} else {
-			out.Control = append(out.Control, &wire.Pong{})
+			out.Control = append(out.Control, &wire.Pong{Sent: c.(*wire.Ping).Sent})
 		}
 	}
 	for _, q := range f.Requests {
 		if reply := w.reply(id, &q); reply != nil {
-			reply.Seq, reply.Attempt = q.Seq, q.Attempt
+			reply.Seq, reply.Attempt, reply.Stamp, reply.Gateways = q.Seq, q.Attempt, q.Stamp, w.gateways
 			out.Replies = append(out.Replies, *reply)
 		}
 	}

@@ -35,4 +35,4 @@ func (z *zones) observe(zone cluster.ZoneID, trip time.Duration) {
 	}
 }
 
-func (r *Router) homeZone() cluster.ZoneID { return cmp.Or(r.options.Zone, r.polls.zones.nearest) }
+func (r *Router) homeZone() cluster.ZoneID { return cmp.Or(r.options.Zone, r.zones.nearest) }

@@ -78,5 +78,9 @@ func (l *link) count(now time.Duration, bytes int64) {
 
 func (l *link) setRates() {
 	l.rate = l.stated*linkShare - min(l.requests, l.stated*requestShare)
-	l.spare.rate = l.rate * spareLink
+}
+
+func (l *link) fillSpare(now, slack time.Duration, rate float64) {
+	l.spare.fill(now, slack)
+	l.spare.rate = min(rate, l.rate*spareLink)
 }

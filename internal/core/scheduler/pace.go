@@ -12,12 +12,8 @@ import (
 // it then queues for the path and the link like any other.
 
 const (
-	// SpareRate is what background work of all kinds may take together without a deadline,
-	// if that is under spareLink of its link. No request should notice it.
-	SpareRate = 16 << 20
-	spareLink = 0.5
-	// Routine moves and backups have no deadline, and need only to end some time:
-	// undatedShare of what would be spare.
+	// Routine moves and backups have no deadline. Beside more urgent snapshots they
+	// need only to end some time, and get undatedShare of the least that would be spare.
 	undatedShare = 1. / 16
 
 	// Compaction needs gentleCompaction, multiplied by compactionStep at each step of its urgency.
@@ -67,16 +63,17 @@ func (s *Scheduler) untilPaced(j *Job) time.Duration {
 	if j.Class == wire.UrgentRepair || j.pacedByPeer() {
 		return 0
 	}
-	untilSpare := s.spare.wait()
+	spare := &s.upkeep
 	if l := s.link(j); l != nil {
-		untilSpare = max(untilSpare, l.spare.wait())
+		spare = &l.spare
 	}
-	return min(untilSpare, s.paceOf(j).wait())
+	return min(spare.wait(), s.paceOf(j).wait())
 }
 
 // chargePace counts bytes against what is spare, whoever takes them, so that lesser work makes way.
+// Compaction does not count against snapshots: it lasts as long as the writes do, and would starve them.
 func (s *Scheduler) chargePace(j *Job, bytes float64) {
-	s.spare.charge(bytes)
+	s.upkeep.charge(bytes)
 	if l := s.link(j); l != nil {
 		l.spare.charge(bytes)
 	}

@@ -55,8 +55,10 @@ func (r Resource) String() string {
 type Scheduler struct {
 	in, out link
 	paths   map[cluster.ZoneID]*path
-	// spare meters SpareRate, and paces what each class needs beyond it.
-	spare bucket
+	spare   spareRate
+	// upkeep meters what snapshots leave of SpareRate, for compaction and the scrub.
+	upkeep bucket
+	// paces meter what each class needs when nothing is spare.
 	paces [wire.Classes]bucket
 	// wake is what Grant last returned, and lateness a moving average of how long after that it was called.
 	wake, lateness time.Duration
@@ -72,7 +74,8 @@ type Scheduler struct {
 
 // New returns the scheduler of a machine with some bandwidth each way, or zero if that is unknown.
 func New(linkRate int64) *Scheduler {
-	s := &Scheduler{in: newLink(linkRate), out: newLink(linkRate), paths: map[cluster.ZoneID]*path{}, spare: bucket{rate: SpareRate}, wake: Never}
+	s := &Scheduler{in: newLink(linkRate), out: newLink(linkRate), paths: map[cluster.ZoneID]*path{}, wake: Never}
+	s.spare.rate, s.upkeep.rate = SpareRate, SpareRate
 	for class := range s.paces {
 		s.paces[class].rate = s.undatedPace()
 	}
@@ -99,12 +102,28 @@ func (s *Scheduler) Ask(now time.Duration, j *Job, bytes int) {
 		s.jobs++
 		j.number = s.jobs
 	}
+	if j.Class == wire.RoutineMove {
+		s.spare.noteMove(now)
+	}
 	j.bytes, j.needs = bytes, Pace
-	at, _ := slices.BinarySearchFunc(s.waiting, j, (*Job).compare)
-	s.waiting = slices.Insert(s.waiting, at, j)
+	s.enqueue(j)
 	if j.Work == Compact { // merges share the pace of the most urgent
 		first := slices.IndexFunc(s.waiting, func(other *Job) bool { return other.Work == Compact })
 		s.paceOf(j).rate = s.waiting[first].pace
+	}
+}
+
+func (s *Scheduler) enqueue(j *Job) {
+	at, _ := slices.BinarySearchFunc(s.waiting, j, (*Job).compare)
+	s.waiting = slices.Insert(s.waiting, at, j)
+}
+
+// Hurry moves a snapshot that is under way to a more urgent class.
+func (s *Scheduler) Hurry(j *Job, class wire.Class, urgency wire.Urgency) {
+	j.Class, j.Urgency = min(max(class, wire.UrgentRepair), j.Class), urgency
+	if slices.Contains(s.waiting, j) {
+		s.Withdraw(j)
+		s.enqueue(j)
 	}
 }
 
@@ -182,9 +201,9 @@ func (s *Scheduler) advance(now time.Duration) {
 	paceSlack := slack + 2*s.lateness
 	s.in.fill(now, slack)
 	s.out.fill(now, slack)
-	s.in.spare.fill(now, paceSlack)
-	s.out.spare.fill(now, paceSlack)
-	s.spare.fill(now, paceSlack)
+	s.in.fillSpare(now, paceSlack, s.spare.rate)
+	s.out.fillSpare(now, paceSlack, s.spare.rate)
+	s.upkeep.fill(now, paceSlack)
 	for class := range s.paces {
 		s.paces[class].fill(now, paceSlack)
 	}

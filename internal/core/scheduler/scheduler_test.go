@@ -27,6 +27,8 @@ type machine struct {
 	thin float64
 	// These delays are not the jobs' doing. Each timer is cpuDelay late.
 	pathDelay, cpuDelay time.Duration
+	// waits, if set, returns a round's sample of requests, given the rate of the first job in that round.
+	waits func(rate float64) []time.Duration
 }
 
 // queue drains at a fixed rate, or at once if that is zero.
@@ -86,6 +88,12 @@ func (m machine) run(jobs ...Job) outcome {
 	s, o := New(m.link), outcome{rates: make([]float64, len(jobs))}
 	s.SetPace(0, m.pace)
 	var path queue
+	roundEnds, roundBytes := RequestRound, 0.0
+	if m.waits != nil {
+		for range 100 {
+			s.TimeRequests(0, m.waits(0))
+		}
+	}
 	flows := make([]flow, len(jobs))
 	for i, j := range jobs {
 		flows[i].Job = j
@@ -93,6 +101,10 @@ func (m machine) run(jobs ...Job) outcome {
 	}
 	for now, probeAt := time.Duration(0), runTime; now < 2*runTime; {
 		s.CountRequests(now, int64(m.requests*now.Seconds()), int64(m.requests*now.Seconds()))
+		if m.waits != nil && now >= roundEnds {
+			s.TimeRequests(now, m.waits(roundBytes/RequestRound.Seconds()))
+			roundEnds, roundBytes = roundEnds+RequestRound, 0
+		}
 		for ; probeAt <= now; probeAt += probeInterval {
 			o.pathWait += path.add(probeAt, 0, m.thin) / (runTime / probeInterval)
 		}
@@ -110,6 +122,9 @@ func (m machine) run(jobs ...Job) outcome {
 				}
 				f := &flows[i]
 				f.asking, wake = false, now
+				if i == 0 {
+					roundBytes += float64(j.bytes)
+				}
 				if now >= runTime {
 					o.rates[i] += float64(j.bytes) / runTime.Seconds()
 				}
@@ -262,7 +277,16 @@ func TestAMoreUrgentSnapshotNeverGetsLessAlone(t *testing.T) {
 	}
 }
 
-// Compaction can take all that is spare for as long as the writes go on. Repairs end.
+// Compaction lasts as long as the writes do, so a busy shard would outrun a standby that made way for it.
+func TestCompactionTakesNothingFromARoutineMove(t *testing.T) {
+	for _, work := range []Work{Receive, Send} {
+		rates := machine{link: 100 * mib}.run(snapshot(work, wire.RoutineMove), *Compaction(3)).rates
+		near(t, "the move", rates[0], SpareRate)
+		near(t, "compaction", rates[1], compactionStep*compactionStep*compactionStep*gentleCompaction)
+	}
+}
+
+// Compaction goes on for as long as the writes do. Repairs end.
 func TestNoClassStarvesBesideEndlessCompaction(t *testing.T) {
 	for seed := range uint64(100) {
 		rnd := rand.New(rand.NewPCG(seed, 2))

@@ -18,7 +18,7 @@ import (
 const (
 	maxPasswordBytes = 1024
 	// minPasswordBytes holds off loopback, and in a file of several lines. It rules out what tools
-	// print for a missing value, such as None or undefined, and the tail of a wrapped line.
+	// print for a missing value, such as None or undefined, a brace or --- on a line of its own, and the tail of a wrapped line.
 	minPasswordBytes = 12
 	// maxPasswords is enough for a rotation, and few enough that a key or a certificate is not taken for passwords.
 	maxPasswords = 4
@@ -178,6 +178,7 @@ func split(text string) (lines []string, err error) {
 	return lines, nil
 }
 
+// check goes by length alone. Any text can be a password, so a rule on its form would refuse some real ones.
 func check(password string, alone bool) error {
 	switch {
 	case strings.TrimSpace(password) == "":
@@ -186,11 +187,7 @@ func check(password string, alone bool) error {
 		return errors.New("it has zero bytes; save it as UTF-8, not UTF-16")
 	case len(password) > maxPasswordBytes:
 		return fmt.Errorf("it is longer than %d bytes", maxPasswordBytes)
-	}
-	if err := CheckLine(strings.TrimSpace(password), alone); err != nil {
-		return err
-	}
-	if !alone && isShort(password) {
+	case !alone && isShort(password):
 		return fmt.Errorf("every line is a password, so each needs at least %d characters: remove any markup, and join a wrapped line", minPasswordBytes)
 	}
 	return nil

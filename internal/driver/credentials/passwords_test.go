@@ -2,6 +2,7 @@ package credentials
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,7 +24,7 @@ func TestPasswordFilesAsEditorsSaveThem(t *testing.T) {
 		}
 	}
 	for content, cause := range map[string]string{
-		" \n": "empty", "\xff\xfeo\x00k\x00": "UTF-16", "# ours\nsesame\n": "comment", "a\nb\nc\nd\ne\n": "at most 4", strings.Repeat("x", 1025): "longer",
+		" \n": "empty", "\xff\xfeo\x00k\x00": "UTF-16", "# ours\nsesame\n": "at least 12", "a\nb\nc\nd\ne\n": "at most 4", strings.Repeat("x", 1025): "longer",
 	} {
 		write(t, path, content)
 		if _, err := Load(path, ""); err == nil || !strings.Contains(err.Error(), cause) || !strings.Contains(err.Error(), path) {
@@ -34,16 +35,9 @@ func TestPasswordFilesAsEditorsSaveThem(t *testing.T) {
 
 const secret = "Qm7vXr2LpT9sKd4WzN8cHy3BfJ6uAe5G"
 
-func TestADocumentIsNoPasswordFile(t *testing.T) {
+func TestAFileWithAShortStrayLineIsRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "password")
-	for _, form := range []string{
-		"{\n  \"password\": \"%s\"\n}\n", "{\"name\":\"spotkv/clients\",\n\"value\":\"%s\"}", "[\"first-password\",\n\"%s\"]",
-		"---\npassword: %s\n", "user: application\npassword: %s\n", "spotkv-passwords:\n  %s\n", "[credentials]\n%s\n",
-		"REDIS_USER=default\nREDIS_PASSWORD=%s\n", "REDIS_USERNAME=\n%s\n", "username,password\n%s\n", "redis://cache:6379\n%s\n",
-		"-----BEGIN PRIVATE KEY-----\n%s\n-----END PRIVATE KEY-----\n", "<credentials>\n%s\n</credentials>\n", "%s\nY6Y=\n",
-		"Password for production\n%s\n", "#rotated-in-march\n%s\n", "//rotated-in-march\n%s\n",
-		`{"errors":["permission denied"]}%.0s`, "${REDIS_PASSWORD}%.0s", "<no value>%.0s", "# put the password here%.0s\n",
-	} {
+	for _, form := range []string{"{\n  \"password\": \"%s\"\n}\n", "---\npassword: %s\n", "%s\nY6Y=\n", "[default]\n%s\n", "%s\n            }\n"} {
 		write(t, path, fmt.Sprintf(form, secret))
 		if _, err := Load(path, ""); err == nil || strings.Contains(err.Error(), secret) {
 			t.Errorf("%q: got %v, want an error that does not quote the file", form, err)
@@ -51,9 +45,20 @@ func TestADocumentIsNoPasswordFile(t *testing.T) {
 	}
 }
 
-func TestGeneratedPasswordsCanRotate(t *testing.T) {
+func TestAPasswordOfAnyFormCanRotate(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "password")
-	for _, old := range []string{"old-password", "dGhlIHF1aWNrIGJyb3duIGZveA==", "qUiCkBrOwNfOxJuMpSoVeRtHeLaZyDoGaBcDeFgHiJk=", `{7r$!x;Pq"2=@m:K]z`} {
+	all := []string{
+		"old-password", "dGhlIHF1aWNrIGJyb3duIGZveA==", "qUiCkBrOwNfOxJuMpSoVeRtHeLaZyDoGaBcDeFgHiJk=", `{7r$!x;Pq"2=@m:K]z`,
+		"correct horse battery staple", "//7fJuIRBB86zy2W", "{7r$!x;Pq2=@m:K}", "Kennwort für später:",
+	}
+	for random := rand.New(rand.NewPCG(1, 0)); len(all) < 200; {
+		generated := make([]byte, minPasswordBytes)
+		for i := range generated {
+			generated[i] = byte('!' + random.IntN('~'-'!'+1))
+		}
+		all = append(all, string(generated))
+	}
+	for _, old := range all {
 		for _, between := range []string{"\n", "\r", "\r\n \r\n"} {
 			write(t, path, old+between+secret)
 			if p, err := Load(path, ""); err != nil || !p.Accepts([]byte(old)) || !p.Accepts([]byte(secret)) {

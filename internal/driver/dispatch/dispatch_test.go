@@ -26,7 +26,7 @@ const unanswered = "unanswered"
 
 // dialEchoes starts nodes that answer each request with its body, and a dispatcher.
 func dialEchoes(t testing.TB, nodes int, secret string) *Dispatcher {
-	atlas := wire.MapReply{Spec: cluster.Spec{ID: 1, Shards: shards, Cells: 1}, Planner: 1}
+	atlas := wire.MapReply{Spec: cluster.Spec{ID: 1, Shards: shards, Cells: 1}, Planner: 1, Cursor: wire.MapCursor{Epoch: 1}, Format: cluster.Format3}
 	networks, ready := make([]*transport.Transport, nodes), make(chan struct{})
 	for i := range networks {
 		id := cluster.NodeID(i + 1)
@@ -61,6 +61,12 @@ func dialEchoes(t testing.TB, nodes int, secret string) *Dispatcher {
 	}
 	t.Cleanup(func() { d.Close() })
 	return d
+}
+
+func TestTheFormatIsKnownOnceDialReturns(t *testing.T) {
+	if got := dialEchoes(t, 1, "").Format(); got != cluster.Format3 {
+		t.Errorf("the format is %d", got)
+	}
 }
 
 func TestEachCallerGetsItsOwnReply(t *testing.T) {

@@ -26,7 +26,7 @@ type Reach struct {
 	CutOff error
 	// Nodes are some that answered lately.
 	Nodes []cluster.Contact
-	Reads router.Counts
+	Calls router.Counts
 }
 
 // reachWatch keeps the Reach, and logs what is wrong with it. All but latest
@@ -72,7 +72,7 @@ func (d *Dispatcher) watchReach(now time.Time, frames []*wire.Frame) {
 	}
 	trouble = d.network.Explain(trouble)
 	w.trouble.Note(w.log, now, trouble)
-	reach := &Reach{Nodes: nodes, Reads: d.router.Counts()}
+	reach := &Reach{Nodes: nodes, Calls: d.router.Counts()}
 	if len(lost) == int(d.router.Spec().Cells) {
 		reach.CutOff = trouble
 	}

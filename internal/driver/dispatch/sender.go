@@ -31,6 +31,6 @@ func (s *sender) Send(to cluster.Contact, f *wire.Frame) {
 	if s.handOff {
 		s.network.HandOff(to, f)
 	} else {
-		s.network.Send(to, f)
+		s.network.Gather(to, f)
 	}
 }

@@ -29,6 +29,7 @@ func (c *session) setLabel(label *string, what string, value []byte) error {
 	defer c.mu.Unlock()
 	*label = string(value)
 	c.name.Store(new(c.labels.name))
+	c.optedOut = optsOut(c.labels.name)
 	return nil
 }
 

@@ -177,20 +177,17 @@ func memberNames() []string {
 	return names
 }
 
-func expand(random *rand.Rand, template string, inTransaction bool) (args []string) {
+func expand(random *rand.Rand, template string) (args []string) {
 	for word := range strings.FieldsSeq(template) {
 		word, optional := strings.CutPrefix(word, "?")
 		if optional && random.IntN(2) == 0 {
 			continue
 		}
-		if word == "A" && inTransaction {
-			word = "K"
-		}
 		var most int
 		if _, err := fmt.Sscanf(word, "%d*%s", &most, &word); err == nil {
-			args = append(args, expand(random, strings.Repeat(word+" ", 1+random.IntN(most)), inTransaction)...)
+			args = append(args, expand(random, strings.Repeat(word+" ", 1+random.IntN(most)))...)
 		} else if choices := phrases[word]; choices != nil {
-			args = append(args, expand(random, choices[random.IntN(len(choices))], inTransaction)...)
+			args = append(args, expand(random, choices[random.IntN(len(choices))])...)
 		} else if choices := words[word]; choices != nil {
 			args = append(args, choices[random.IntN(len(choices))])
 		} else {
@@ -208,11 +205,7 @@ func draw(random *rand.Rand, inTransaction bool) []string {
 	} else if random.IntN(3) > 0 {
 		from = collectionTemplates
 	}
-	template := from[random.IntN(len(from))]
-	if template == "mset A V A V" && *running != "" {
-		template = "mset K V K V" // by default a gateway refuses one across tags
-	}
-	args := expand(random, template, inTransaction)
+	args := expand(random, from[random.IntN(len(from))])
 	if len(args) > 1 && random.IntN(50) == 0 {
 		args = args[:len(args)-1]
 	}
@@ -223,12 +216,11 @@ func draw(random *rand.Rand, inTransaction bool) []string {
 // field, a comparison of relative times, or a script on a key it does not declare.
 // And a refused WATCH or SELECT has us refuse what follows, where Valkey carries on.
 func repeatable(args []string) bool {
-	if spec, err := command.Find(command.Words(args...)); err == nil && spec.Keys.Count > 0 && !new(command.Place).Add(spec, command.Words(args...)) {
-		return false // it takes an option for a key, with another tag
-	}
 	switch args[0] {
 	case "object", "memory":
 		return len(args) > 2 // or Valkey refuses it at once, and we at EXEC
+	case "restore":
+		return !slices.Contains(args, "9223372036854775807") || slices.Contains(args, "absttl") // or Valkey's sum overflows, and we refuse it
 	case "watch", "select":
 		return len(args) > 1
 	case "hrandfield", "srandmember", "zrandmember", "spop":
@@ -301,15 +293,15 @@ func TestRepliesMatchValkey(t *testing.T) {
 				p.send("flushall")
 				p.expect("+OK")
 			}
-			if err := compare(rand.New(rand.NewPCG(seed, 0)), valkey, ours); err != nil {
+			if err := compare(rand.New(rand.NewPCG(seed, 0)), seed%2 == 1, valkey, ours); err != nil {
 				t.Errorf("-seed %d, RESP%s: %v", seed, proto, err)
 			}
 		}
 	}
 }
 
-// compare asks Valkey one command at a time, and us in pipelines.
-func compare(random *rand.Rand, valkey, ours *peer) error {
+// compare asks Valkey one command at a time, and us in pipelines. With manyTags, each key has a tag of its own.
+func compare(random *rand.Rand, manyTags bool, valkey, ours *peer) error {
 	type exchange struct {
 		args, queued []string
 		want         []byte
@@ -323,6 +315,11 @@ func compare(random *rand.Rand, valkey, ours *peer) error {
 			args := draw(random, inTransaction)
 			if !repeatable(args) {
 				continue
+			}
+			for i := range args {
+				if manyTags {
+					args[i] = strings.ReplaceAll(args[i], "{t}", "(t)")
+				}
 			}
 			encoded := resp.AppendCommand(nil, args...)
 			valkey.write(encoded)

@@ -10,10 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-const (
-	errNoAuth    resp.Error = "NOAUTH Authentication required."
-	errSplitMSET resp.Error = "CROSSSLOT MSET across hash tags would not be atomic: give the keys one {tag}, send a SET for each, or start the gateway with --split-mset"
-)
+const errNoAuth resp.Error = "NOAUTH Authentication required."
 
 var okReply = []byte(resp.OK)
 
@@ -110,39 +107,20 @@ func (c *session) refuse(err error) {
 	c.reply(c.server.failure(err))
 }
 
-// forward queues a command for the shard of its keys, or for several.
+// forward queues a command for the shards of its keys.
 func (c *session) forward(spec *command.Spec, args command.Args) error {
-	var place command.Place
-	if place.Add(spec, args) {
-		c.submit(place.Hash(), spec.Has(command.Write), args, part{})
-		return nil
+	var on tags
+	if on.add(spec, args); on.several() && !c.server.acrossTags() {
+		return c.split(spec, args)
 	}
-	if !spec.Has(command.Spans) {
-		return command.ErrCrossSlot
-	}
-	keys, step := spec.KeysIn(args)
-	if len(keys)%step != 0 {
-		return command.ArityError(spec.Name)
-	}
-	kind := summed
-	switch spec.Name {
-	case "mget":
-		kind = listed
-	case "mset":
-		if !c.server.SplitMSET {
-			return errSplitMSET
-		}
-		kind = agreed
-	}
-	one := append(make(command.Args, 0, 1+step), args[0])
-	for i := 0; i < len(keys); i += step {
-		c.submit(cluster.Hash(keys[i]), spec.Has(command.Write), append(one, keys[i:i+step]...), part{kind, i+step == len(keys)})
-	}
+	c.submit(op{hash: on.first(), others: on.others, write: spec.Has(command.Write)}, args)
 	return nil
 }
 
-func (c *session) submit(hash uint64, write bool, args command.Args, p part) {
+// submit queues an op that has yet to get its body.
+func (c *session) submit(o op, args command.Args) {
 	args = c.tx.db.In(args)
 	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), c.proto, command.Prefix)
-	c.pipe.add(op{body: command.Append(body, args...), proto: c.proto, hash: hash, write: write, part: p})
+	o.body, o.proto, o.ordered = command.Append(body, args...), c.proto, c.ordered()
+	c.pipe.add(o)
 }

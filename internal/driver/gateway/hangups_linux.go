@@ -3,7 +3,9 @@ package gateway
 import (
 	"errors"
 	"net"
+	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,25 +13,69 @@ import (
 
 // hangups asks the kernel which connections their clients have closed, even those with input unread.
 // It is safe for concurrent use.
-type hangups struct{ epoll int }
-
-func newHangups() (*hangups, error) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	return &hangups{epoll}, err
+type hangups struct {
+	epoll int
+	// listener is a copy of the listening socket, or nil. A net.Listener cannot wait for a connection without accepting it.
+	listener *os.File
 }
 
-func (h *hangups) close() { unix.Close(h.epoll) }
+// listenerID stands for the listening socket among the ids of connections.
+const listenerID = -1
+
+func newHangups(listener net.Listener) (*hangups, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	h := &hangups{epoll: epoll}
+	if socket, ok := listener.(interface{ File() (*os.File, error) }); ok {
+		if h.listener, err = socket.File(); err == nil {
+			err = h.control(h.listener, unix.EPOLL_CTL_ADD, eventFor(listenerID, unix.EPOLLIN))
+		}
+	}
+	if err != nil {
+		h.close()
+	}
+	return h, err
+}
+
+func (h *hangups) close() {
+	h.stopListening()
+	unix.Close(h.epoll)
+}
+
+// stopListening ends awaitArrival, and lets the listening socket close.
+func (h *hangups) stopListening() { h.listener.Close() }
+
+// awaitArrival returns once there is a connection to accept, or no more will come.
+func (h *hangups) awaitArrival(a *arrivals) {
+	if raw, err := h.listener.SyscallConn(); err == nil {
+		_ = raw.Read(func(fd uintptr) bool { // on failure, so will Accept
+			return a.waiting(func() bool {
+				for {
+					if n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); !errors.Is(err, unix.EINTR) {
+						return n != 0
+					}
+				}
+			})
+		})
+	}
+}
+
+func eventFor(id int64, events uint32) *unix.EpollEvent {
+	return &unix.EpollEvent{Events: events, Fd: int32(id), Pad: int32(id >> 32)}
+}
 
 // watch lasts until forget, or until the connection is closed at this end.
 func (h *hangups) watch(conn net.Conn, id int64) error {
-	return h.control(conn, unix.EPOLL_CTL_ADD, &unix.EpollEvent{Events: unix.EPOLLRDHUP, Fd: int32(id), Pad: int32(id >> 32)})
+	return h.control(conn, unix.EPOLL_CTL_ADD, eventFor(id, unix.EPOLLRDHUP))
 }
 
 func (h *hangups) forget(conn net.Conn) {
 	_ = h.control(conn, unix.EPOLL_CTL_DEL, nil) // which fails only if it is forgotten already
 }
 
-func (h *hangups) control(conn net.Conn, op int, event *unix.EpollEvent) error {
+func (h *hangups) control(conn any, op int, event *unix.EpollEvent) error {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return nil
@@ -44,19 +90,47 @@ func (h *hangups) control(conn net.Conn, op int, event *unix.EpollEvent) error {
 }
 
 // each visits every closed connection but one. The visitor must forget it.
-func (h *hangups) each(except int64, visit func(id int64)) {
+// It reports whether connections are waiting to be accepted.
+func (h *hangups) each(except int64, visit func(id int64)) (queued bool) {
 	var events [16]unix.EpollEvent
 	for n := len(events); n == len(events); {
 		// It never blocks, so Go's scheduler need not hear of it: see transport.Direct.
 		found, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(h.epoll), uintptr(unsafe.Pointer(&events)), uintptr(len(events)), 0, 0, 0)
 		if errno != 0 {
-			return // which takes a bad descriptor, since nothing can interrupt it
+			return queued // which takes a bad descriptor, since nothing can interrupt it
 		}
 		n = int(found)
 		for _, e := range events[:n] {
-			if id := int64(e.Pad)<<32 | int64(uint32(e.Fd)); id != except {
+			if id := int64(e.Pad)<<32 | int64(uint32(e.Fd)); id == listenerID {
+				queued = true
+			} else if id != except {
 				visit(id)
 			}
 		}
 	}
+	return queued
+}
+
+// onSocket does nothing for a connection that is closed, or is not TCP.
+func onSocket(conn net.Conn, do func(fd int)) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		raw, _ := tcp.SyscallConn() // fails only on a nil connection
+		_ = raw.Control(func(fd uintptr) { do(int(fd)) })
+	}
+}
+
+// unreadBytes returns how much input the kernel holds, or zero if it does not say.
+func unreadBytes(conn net.Conn) (n int) {
+	onSocket(conn, func(fd int) { n, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
+	return n
+}
+
+func outputOf(conn net.Conn) (o output) {
+	onSocket(conn, func(fd int) {
+		unacknowledged, queueErr := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && queueErr == nil {
+			o = output{true, unacknowledged, time.Duration(info.Min_rtt) * time.Microsecond}
+		}
+	})
+	return o
 }

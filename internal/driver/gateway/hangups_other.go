@@ -7,12 +7,20 @@ import "net"
 // Gateways run on Linux. Elsewhere a closed connection is noticed only by its own reader.
 type hangups struct{}
 
-func newHangups() (*hangups, error) { return &hangups{}, nil }
+func newHangups(net.Listener) (*hangups, error) { return &hangups{}, nil }
 
 func (*hangups) close() {}
+
+func (*hangups) stopListening() {}
+
+func (*hangups) awaitArrival(*arrivals) {}
 
 func (*hangups) watch(net.Conn, int64) error { return nil }
 
 func (*hangups) forget(net.Conn) {}
 
-func (*hangups) each(int64, func(int64)) {}
+func (*hangups) each(int64, func(int64)) bool { return false }
+
+func unreadBytes(net.Conn) int { return 0 }
+
+func outputOf(net.Conn) output { return output{} }

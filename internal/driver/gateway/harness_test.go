@@ -25,6 +25,10 @@ func start(t testing.TB, backend Backend, o Options) (addr string, stop func()) 
 	if err != nil {
 		t.Fatal(err)
 	}
+	return startOn(t, listener, backend, o)
+}
+
+func startOn(t testing.TB, listener net.Listener, backend Backend, o Options) (addr string, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() {
@@ -43,7 +47,7 @@ func target(t testing.TB) string {
 	if *running != "" {
 		return *running
 	}
-	addr, _ := start(t, commandtest.NewCluster(256), Options{AllowFlush: true, SplitMSET: true})
+	addr, _ := start(t, commandtest.NewCluster(256), Options{AllowFlush: true})
 	return addr
 }
 

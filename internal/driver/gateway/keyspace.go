@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"math/rand/v2"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -34,14 +33,6 @@ func (c *session) setDB(db command.DB) {
 	c.labels.db = db
 }
 
-// start submits a call, and returns where its result will be.
-func (s *server) start(call router.Call) <-chan router.Result {
-	done := make(chan router.Result, 1)
-	call.Done = func(r router.Result) { done <- r }
-	s.backend.Submit(call)
-	return done
-}
-
 // keyspaceOver returns a keyspace that makes its calls through a function.
 func (s *server) keyspaceOver(call func(router.Call) router.Result) command.Keyspace {
 	return command.Keyspace{Spec: s.spec, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
@@ -53,28 +44,23 @@ func (s *server) keyspaceOver(call func(router.Call) router.Result) command.Keys
 	}}
 }
 
-// keyspace is for stored scripts. Storing one changes no key, so it
+// scriptStore is for stored scripts. Storing one changes no key, so it
 // has a tag of its own, and holds up no key if its outcome is unknown.
-func (s *server) keyspace() command.Keyspace {
+func (c *session) scriptStore() command.Keyspace {
 	const scriptsTag = 1
-	return s.keyspaceOver(func(call router.Call) router.Result {
+	c.pipe.flush()
+	return c.server.keyspaceOver(func(call router.Call) router.Result {
 		if call.Write {
 			call.Tag = scriptsTag
 		}
-		return <-s.start(call)
+		return c.pipe.call(call)
 	})
 }
 
 // keyspace waits for the connection's earlier commands, and returns its database.
-func (c *session) keyspace() command.Keyspace { return c.keysOfTag(0) }
-
-// keysOfTag is keyspace for commands on one hash tag.
-func (c *session) keysOfTag(tag uint64) command.Keyspace {
+func (c *session) keyspace() command.Keyspace {
 	c.pipe.settle()
-	k := c.server.keyspaceOver(func(call router.Call) router.Result {
-		call.Tag = tag
-		return c.pipe.call(call)
-	})
+	k := c.server.keyspaceOver(c.pipe.call)
 	k.DB = c.tx.db
 	return k
 }
@@ -104,29 +90,6 @@ func (c *session) randomKey(command.Args) ([]byte, error) {
 		return c.proto.AppendNil(nil), nil
 	}
 	return resp.AppendBulk(nil, key), nil
-}
-
-func (c *session) dbsize(command.Args) ([]byte, error) {
-	census, err := c.keyspace().Census(false)
-	if err != nil {
-		return nil, readFailure(err)
-	}
-	return resp.AppendInt(nil, census[c.tx.db].Keys), nil
-}
-
-// keyspaceSection is that part of INFO.
-func (c *session) keyspaceSection() ([]any, error) {
-	census, err := c.keyspace().Census(true)
-	if err != nil {
-		return nil, readFailure(err)
-	}
-	section := []any{"Keyspace"}
-	for db, n := range census {
-		if n.Keys > 0 {
-			section = append(section, fmt.Sprint("db", db), fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", n.Keys, n.Expiring))
-		}
-	}
-	return section, nil
 }
 
 // flush returns FLUSHDB or FLUSHALL.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,11 +22,11 @@ const (
 
 var errReplyDropped = &router.Error{Outcome: router.ErrUnknown, Reason: "the gateway had no memory for the reply"}
 
-// lane is a connection's unanswered commands on one hash tag. Calls in flight
-// together have no order, so a lane has one at a time, which carries all the
-// commands that queued up behind the last.
+// lane is unanswered commands that take effect in order: a connection's queue, or those on one
+// hash tag. Calls in flight together have no order, so a lane has one at a time, which carries
+// all the commands that queued up behind the last.
 type lane struct {
-	hash      uint64
+	hash      uint64 // in the queue, that of the call in flight
 	ops       []*op
 	sent      int  // how many of ops are in flight
 	write     bool // whether the call in flight is a write
@@ -35,16 +36,29 @@ type lane struct {
 	done      func(router.Result)
 }
 
-func (p *pipeline) enqueue(o *op) {
-	l := p.lanes[o.hash]
-	if l == nil {
-		l = p.newLane(o.hash)
+func (p *pipeline) allLanes(yield func(*lane) bool) {
+	if yield(&p.queue) {
+		maps.Values(p.lanes)(yield)
 	}
-	l.ops = append(l.ops, o)
+}
+
+func (p *pipeline) enqueue(o *op) {
+	if o.queues() || len(p.queue.ops) > 0 {
+		p.join(&p.queue, o)
+	} else {
+		p.join(p.laneOf(o.hash), o)
+	}
+}
+
+func (p *pipeline) join(l *lane, o *op) {
+	o.lane, l.ops = l, append(l.ops, o)
 	p.schedule(l)
 }
 
-func (p *pipeline) newLane(hash uint64) *lane {
+func (p *pipeline) laneOf(hash uint64) *lane {
+	if l := p.lanes[hash]; l != nil {
+		return l
+	}
 	l := reuse(&p.spareLanes)
 	if l.done == nil {
 		l.done = func(result router.Result) { p.finish(l, result) }
@@ -59,25 +73,50 @@ func (p *pipeline) schedule(l *lane) {
 	}
 }
 
-// takeCalls starts a call for each ready lane that has something to send.
+// takeCalls starts a call for each ready lane that has something to send. The queue may start a batch instead.
 func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
-	var now time.Duration
-	for _, l := range p.ready {
-		l.scheduled = false
+	now := time.Since(p.server.started)
+	for i := 0; i < len(p.ready); i++ { // spread adds to it
+		l := p.ready[i]
+		queue := l == &p.queue
+		if l.scheduled = false; queue {
+			p.spread()
+		}
 		if len(l.ops) == 0 {
-			delete(p.lanes, l.hash)
-			keep(&p.spareLanes, l)
-		} else if next := l.ops[0] == p.ops.Front() && !p.backedUp(); next || !l.ops[0].large {
-			if now == 0 {
-				now = time.Since(p.server.started)
+			p.retire(l)
+			continue
+		}
+		first, batched := l.ops[0], 0
+		front := first == p.ops.Front()
+		if queue && front {
+			batched = p.batchLen()
+		}
+		switch next := front && !p.backedUp(); {
+		case queue && !front, !next && (first.large || batched > 0): // advance schedules it again
+		case batched > 0:
+			p.startBatch(batched, now)
+		default:
+			body := l.takeRun(next && (first.large || p.server.finishes(lightBytes)))
+			l.hash, l.sentAt = first.hash, now
+			call := router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Tag: l.hash, Ticket: &l.ticket, Waited: first.waited(now), Body: body, Done: l.done}
+			if first.lone && p.ops.Len() == 1 {
+				call.Patience = router.Impatient
 			}
-			body := l.takeRun(next && (l.ops[0].large || p.server.finishes(lightBytes)))
-			l.sentAt = now
-			calls = append(calls, router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Tag: l.hash, Ticket: &l.ticket, Body: body, Done: l.done})
+			calls = append(calls, call)
 		}
 	}
 	p.ready = p.ready[:0]
 	return calls
+}
+
+// retire is for a lane that has no commands left.
+func (p *pipeline) retire(l *lane) {
+	if l == &p.queue {
+		p.setPipelining(false)
+	} else {
+		delete(p.lanes, l.hash)
+		keep(&p.spareLanes, l)
+	}
 }
 
 // takeRun marks the first commands as sent, and returns their body. Only the
@@ -88,7 +127,7 @@ func (l *lane) takeRun(whole bool) []byte {
 	size := len(first.body)
 	l.sent, l.write = 1, first.write
 	for _, o := range l.ops[1:min(len(l.ops), runOps)] {
-		if first.large || o.proto != first.proto || size+len(o.body) > runBytes {
+		if first.large || !o.sharesTag(first) || o.proto != first.proto || size+len(o.body) > runBytes {
 			break
 		}
 		l.sent, l.write, size = l.sent+1, l.write || o.write, size+len(o.body)
@@ -122,10 +161,6 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	p.server.calls.Add(-1)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	took := time.Since(p.server.started) - l.sentAt
-	if p.server.callTimes.observe(l.write, took); took >= p.server.SlowlogOver {
-		p.server.slow.note(p.session, l.ops[0].body, took)
-	}
 	switch size := len(result.Body); {
 	case result.Err != nil:
 		p.fail(l, result.Err)
@@ -140,6 +175,16 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	default:
 		p.distribute(l, bytes.Clone(result.Body)) // or it would pin its whole frame
 	}
+	p.endCall(l)
+}
+
+// endCall goes on with a lane, once the replies to its call or batch are handed out.
+func (p *pipeline) endCall(l *lane) {
+	took := time.Since(p.server.started) - l.sentAt
+	if p.server.callTimes.observe(l.write, took); took >= p.server.SlowlogOver {
+		p.server.slow.note(p.session, l.ops[0].body, took)
+	}
+	p.noteEnd()
 	l.ops, l.sent = slices.DeleteFunc(l.ops, (*op).answered), 0
 	if p.hungUp {
 		p.dropRefused(l)
@@ -201,13 +246,14 @@ func (p *pipeline) distribute(l *lane, replies []byte) {
 	}
 }
 
-// fail answers a lane whose call failed. The commands behind it fail too, since
+// fail answers a lane whose call failed. The commands behind it on its tag fail too, since
 // they have been held about as long. But reads that only shared the fate of a
 // refused write get a call of their own: a parked shard still serves them.
 func (p *pipeline) fail(l *lane, err error) {
 	refused := errors.Is(err, router.ErrNotApplied)
 	for i, o := range l.ops {
 		switch {
+		case !o.sharesTag(l.ops[0]):
 		case i >= l.sent && (o.write || !l.write):
 			p.answer(o, p.server.failure(errBehind))
 		case o.write:

@@ -23,13 +23,23 @@ func connectionLimits(o *Options) (all, roomy int) {
 	return max(o.Memory.Connections*3/4/each, 1), o.Memory.Connections / 4 / roomyBytes
 }
 
-// admits reports whether there is room for a command. While there is none for
-// large ones, heavy clients wait.
-func (s *server) admits(bytes int) bool { return s.Memory.Commands.Admits(int(s.held.Load()), bytes) }
+// pressed reports whether there is no room for a new large command. Heavy clients then wait, and dropHoarders wakes.
+func (s *server) pressed() bool {
+	if !s.pressedAt(s.held.Load()) {
+		return false
+	}
+	select {
+	case s.shortage <- struct{}{}:
+	default:
+	}
+	return true
+}
 
-func (s *server) pressed() bool { return !s.admits(budget.SmallBytes + 1) }
+func (s *server) pressedAt(held int64) bool {
+	return !s.Memory.Commands.Admits(int(held), budget.SmallBytes+1)
+}
 
-// finishes is admits for what is already under way: a command that is partly
+// finishes reports whether there is room for what is already under way: a command that is partly
 // read, or a reply. Large ones may go on to three quarters of the reservation.
 func (s *server) finishes(bytes int) bool {
 	held := int(s.held.Load())
@@ -40,5 +50,6 @@ func (s *server) finishes(bytes int) bool {
 func (p *pipeline) slim() {
 	if p.lean && p.ops.Len() == 0 && len(p.lanes) == 0 && p.deepest > leanOps {
 		p.lanes, p.ready, p.calls, p.spareOps, p.spareLanes, p.deepest = map[uint64]*lane{}, nil, nil, nil, nil, 0
+		p.queue.ops, p.queue.scheduled = nil, false
 	}
 }

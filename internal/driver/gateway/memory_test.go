@@ -16,7 +16,7 @@ import (
 func TestRepliesOnTheirWayStayInTheBudget(t *testing.T) {
 	const limit, clients, keys, valueBytes = 4 << 20, 8, 50, 60_000
 	backend := &heldBackend{Cluster: commandtest.NewCluster(16)}
-	addr, _ := start(t, backend, Options{Memory: budget.Gateway{Heap: 4 * limit, Connections: limit, Commands: limit}})
+	addr, _ := start(t, backend, Options{Unordered: true, Memory: budget.Gateway{Heap: 4 * limit, Connections: limit, Commands: limit}})
 	commands := []string{"get first"}
 	for i := range keys {
 		commands = append(commands, fmt.Sprint("get k", i))

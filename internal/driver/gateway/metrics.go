@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 // callBuckets have edges at the 50 ms and 2 s that a notice must not exceed.
@@ -40,6 +42,17 @@ func (s *server) registerMetrics() {
 			Name: "spotkv_gateway_failures_total", Help: "Commands that failed, by reply.", ConstLabels: prometheus.Labels{"reply": reply},
 		}, read(&s.failures[i]))
 	}
+	for outcome, count := range map[string]func(txn.Counts) uint64{
+		"committed": func(c txn.Counts) uint64 { return c.Committed },
+		"read":      func(c txn.Counts) uint64 { return c.Read },
+		"conflict":  func(c txn.Counts) uint64 { return c.Conflicts },
+		"aborted":   func(c txn.Counts) uint64 { return c.Aborted },
+	} {
+		metrics.NewCounterFunc(prometheus.CounterOpts{
+			Name: "spotkv_gateway_transactions_total", Help: "Attempts at transactions and batches across shards, by outcome.", ConstLabels: prometheus.Labels{"outcome": outcome},
+		}, func() float64 { return float64(count(s.coordinator.Counts())) })
+	}
+	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "spotkv_gateway_dropped_clients_total", Help: "Slow or idle clients disconnected because memory was short."}, read(&s.dropped))
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "spotkv_gateway_held_bytes", Help: "Memory held for requests and unread replies."}, read(&s.held))
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "spotkv_gateway_clients", Help: "Open connections from clients."}, func() float64 {
 		s.mu.Lock()

@@ -3,12 +3,14 @@ package gateway
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gammazero/deque"
 
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 const (
@@ -35,8 +37,16 @@ const (
 type op struct {
 	body  []byte // a whole request of this command alone
 	proto resp.Proto
-	hash  uint64
-	write bool
+	// hash is the first key's tag, and others are those of a command that has several.
+	hash   uint64
+	others []uint64
+	// ordered means that it takes effect after all earlier commands of its connection, not only those on its tags.
+	ordered bool
+	write   bool
+	// lone means that no command was unanswered when it came.
+	lone bool
+	// queued is when it came, since the server started, unless it is lone or needs no order.
+	queued time.Duration
 	// command is the Number of its command.Spec.
 	command uint16
 	// large means that the reply is too big to fetch before its turn.
@@ -45,10 +55,27 @@ type op struct {
 	echo  []byte
 	part  part
 	reply []byte // nil until answered
+	// replied, if not nil, gets the reply too.
+	replied *[]byte
+	lane    *lane
 }
 
+func (o *op) bytes() int { return opBytes + len(o.body) + 8*len(o.others) + len(o.reply) }
+
+func (o *op) waited(now time.Duration) time.Duration {
+	if o.queued == 0 {
+		return 0
+	}
+	return now - o.queued
+}
+
+// queues reports whether it must pass through the connection's queue.
+func (o *op) queues() bool { return o.ordered || o.others != nil }
+
+func (o *op) sharesTag(other *op) bool { return o.hash == other.hash && o.others == nil }
+
 // pipeline holds one connection's commands from when they are read until their
-// replies are written. Commands on different tags run concurrently; see lane.
+// replies are written. They wait in the queue, or if they need no order, in the lane of their tag.
 type pipeline struct {
 	server  *server
 	session *session
@@ -59,19 +86,29 @@ type pipeline struct {
 	progress sync.Cond // wakes the reader, once there is room
 	output   sync.Cond // wakes the writer
 
-	ops     deque.Deque[*op] // unanswered, or answered out of turn
-	lanes   map[uint64]*lane
-	ready   []*lane // have ops to send and none in flight
-	merge   merge
-	out     []byte
-	writing int // bytes that the writer has taken
+	in       input
+	ops      deque.Deque[*op] // unanswered, or answered out of turn
+	queue    lane
+	lanes    map[uint64]*lane
+	ready    []*lane // have ops to send and none in flight
+	merge    merge
+	out      []byte
+	writing  int   // bytes that the writer has taken
+	unread   hoard // those two
+	inFlight int   // calls and batches
 
 	held, reported int // bytes
 	// hungUp means that the client has closed its end, so no more writes are sent for it.
 	// left means that the reader has come to that end too, or cannot be answered, so nothing is.
 	hungUp, left bool
-	// tickets are those of the writes in flight outside the lanes, such as a FLUSHALL's to several shards.
-	tickets []*router.Ticket
+	// outside are the writes in flight outside the lanes, such as a FLUSHALL's to several shards.
+	outside []*router.Call
+	// batch is what the queue has in flight at the coordinator, or nil.
+	batch  []txn.Request
+	stream *txn.Stream
+	// pipelining means that it counts in server.pipelining.
+	pipelining bool
+	fence      *fence
 	// ended means that no more replies will come, and broken that none can be written.
 	ended, broken bool
 
@@ -86,6 +123,7 @@ type pipeline struct {
 
 func (p *pipeline) init(c *session) {
 	p.server, p.session, p.lanes = c.server, c, map[uint64]*lane{}
+	p.queue.done = func(result router.Result) { p.finish(&p.queue, result) }
 	p.ops.SetBaseCap(spareOps)
 	p.progress.L, p.output.L = &p.mu, &p.mu
 }
@@ -110,8 +148,7 @@ func (p *pipeline) tooMuch(bytes int) bool {
 // crowded reports whether the reader should wait. A half-merged reply does not
 // count, since only more commands can complete it.
 func (p *pipeline) crowded() bool {
-	n := p.ops.Len()
-	return n >= window || (n >= busyWindow && p.server.calls.Load() > busyCalls) || p.tooMuch(p.held-len(p.merge.items))
+	return p.windowFull() || (p.ops.Len() >= busyWindow && p.server.calls.Load() > busyCalls) || p.tooMuch(p.held-len(p.merge.items))
 }
 
 // backedUp reports whether large replies should wait for the client to read.
@@ -122,18 +159,31 @@ func (p *pipeline) await(condition func() bool) {
 	if !condition() {
 		return
 	}
-	for p.send(); condition(); {
+	if p.send(); !condition() {
+		return
+	}
+	for p.beginWait(); condition(); {
 		p.progress.Wait()
 	}
+	p.endWait()
 }
 
 // send passes on the replies whose turn has come, and submits the ready lanes.
 func (p *pipeline) send() {
-	p.advance()
+	if p.advance(); len(p.ready) > 0 && !p.mustWait() {
+		p.startCalls()
+	}
+}
+
+func (p *pipeline) startCalls() {
 	if p.calls = p.takeCalls(p.calls[:0]); len(p.calls) > 0 {
+		p.inFlight += len(p.calls)
 		p.server.calls.Add(int64(len(p.calls)))
 		p.server.backend.Submit(p.calls...)
 		clear(p.calls)
+	}
+	if p.in.blind && !p.hungUp {
+		p.fenceWrites()
 	}
 }
 
@@ -148,7 +198,7 @@ func (p *pipeline) flush() {
 func (p *pipeline) settle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.await(func() bool { return p.ops.Len() > 0 })
+	p.await(func() bool { return p.ops.Len() > 0 || p.mustWait() })
 }
 
 // awaitWritten waits until every reply is written, so that a client who has not
@@ -164,27 +214,34 @@ func (p *pipeline) awaitWritten() {
 func (p *pipeline) add(o op) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.await(p.crowded)
-	switch {
-	case o.reply != nil:
-	case p.refuses(&o):
-		o.reply = p.server.failure(errLeft)
-	case !p.server.finishes(len(o.body)):
-		o.reply = p.server.failure(errOverloaded)
+	if o.reply == nil {
+		p.awaitFences(o.hash, o.others)
 	}
-	queued := reuse(&p.spareOps)
-	o.command = p.command
+	p.await(p.crowded)
+	queued, fits := reuse(&p.spareOps), p.server.finishes(len(o.body))
+	o.command, o.lone = p.command, p.ops.Len() == 0
+	if o.ordered && !o.lone {
+		o.queued = time.Since(p.server.started)
+	}
 	*queued = o
-	p.charge(opBytes + len(o.body) + len(o.reply))
+	p.charge(o.bytes())
 	p.ops.PushBack(queued)
 	p.deepest = max(p.deepest, p.ops.Len())
-	if o.reply == nil {
+	switch {
+	case o.reply != nil:
+	case p.refuses(queued):
+		p.answer(queued, p.server.failure(errLeft))
+	case !fits:
+		p.answer(queued, p.server.failure(errOverloaded))
+	default:
 		p.enqueue(queued)
 	}
 }
 
 func (p *pipeline) answer(o *op, reply []byte) {
-	o.reply = reply
+	if o.reply = reply; o.replied != nil {
+		*o.replied = reply
+	}
 	p.charge(len(reply))
 }
 
@@ -194,12 +251,13 @@ func (p *pipeline) advance() {
 	for p.ops.Len() > 0 {
 		o := p.ops.Front()
 		if o.reply == nil {
-			if o.large && !p.backedUp() {
-				p.schedule(p.lanes[o.hash])
+			if o.lane.sent == 0 && !o.lane.scheduled && !p.backedUp() {
+				p.schedule(o.lane) // it was waiting for its turn
 			}
 			break
 		}
 		start := len(p.out)
+		p.in.replied = true
 		switch {
 		case o.part.kind != whole:
 			p.out = p.merge.add(p.out, o)
@@ -211,7 +269,7 @@ func (p *pipeline) advance() {
 		if reply := p.out[start:]; len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure {
 			p.server.counts.countError(o.command, reply)
 		}
-		p.charge(-opBytes - len(o.body) - len(o.reply))
+		p.charge(-o.bytes())
 		p.ops.PopFront()
 		*o = op{}
 		keep(&p.spareOps, o)
@@ -219,11 +277,12 @@ func (p *pipeline) advance() {
 	if p.broken {
 		p.out = nil
 	}
+	p.unread.set(len(p.out) + p.writing)
 	p.charge(len(p.out) + len(p.merge.items) - before)
 	if len(p.out) > 0 {
 		p.output.Signal()
 	}
-	if p.ops.Len() <= window*3/4 { // so that the reader works in batches
+	if p.ops.Len() <= window*3/4 || p.in.blind { // so that the reader works in batches
 		p.progress.Signal()
 	}
 }
@@ -242,9 +301,12 @@ func (p *pipeline) push(message []byte) {
 func (p *pipeline) takeOutput(written []byte) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.charge(-p.writing)
-	p.writing = 0
-	p.send()
+	// A writer that has only just started would send part of the pipeline that the reader is adding.
+	if p.writing > 0 {
+		p.charge(-p.writing)
+		p.writing = 0
+		p.send()
+	}
 	if p.slim(); cap(written) > command.PrefixReplyBytes || (p.lean && cap(written) > leanOutput) {
 		written = nil
 	}
@@ -280,11 +342,14 @@ func (p *pipeline) abandon(broken bool) {
 }
 
 func (p *pipeline) hangUp() {
-	p.hungUp = true
-	for _, ticket := range p.tickets {
-		p.server.backend.GiveUp(ticket)
+	if p.batch != nil && p.queue.write && !p.hungUp {
+		p.giveUpBatch()
 	}
-	for _, l := range p.lanes {
+	p.hungUp = true
+	for _, call := range p.outside {
+		p.server.backend.GiveUp(call.Ticket)
+	}
+	for l := range p.allLanes {
 		if l.sent > 0 && l.write {
 			p.server.backend.GiveUp(&l.ticket)
 		}
@@ -294,24 +359,27 @@ func (p *pipeline) hangUp() {
 }
 
 // call sends a call outside the lanes and waits for it. To keep order, settle the pipeline first.
-func (p *pipeline) call(call router.Call) router.Result {
-	if !call.Write {
-		return <-p.server.start(call)
-	}
-	p.mu.Lock()
-	if p.hungUp {
-		p.mu.Unlock()
-		return router.Result{Err: errLeft}
-	}
-	call.Ticket = new(router.Ticket)
-	p.tickets = append(p.tickets, call.Ticket)
-	done := p.server.start(call)
-	p.mu.Unlock()
-
-	result := <-done
+// The reader may use it, and goroutines that the reader waits for.
+func (p *pipeline) call(call router.Call) (result router.Result) {
+	done := make(chan router.Result, 1)
+	call.Done = func(r router.Result) { done <- r }
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.tickets = slices.DeleteFunc(p.tickets, func(t *router.Ticket) bool { return t == call.Ticket })
+	if call.Write {
+		if p.awaitFences(call.Tag, nil); p.hungUp {
+			return router.Result{Err: errLeft}
+		}
+		call.Ticket, p.outside = new(router.Ticket), append(p.outside, &call)
+		defer func() { p.outside = slices.DeleteFunc(p.outside, func(c *router.Call) bool { return c == &call }) }()
+		if p.in.blind {
+			p.fenceTags([]uint64{call.Tag})
+		}
+	}
+	p.inFlight++
+	p.server.backend.Submit(call)
+	p.unlocked(func() { result = <-done })
+	p.noteEnd()
+	p.send()
 	return result
 }
 
@@ -321,6 +389,9 @@ func (p *pipeline) end() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.ended = true
+	p.setPipelining(false)
+	p.in.chunks.Clear()
+	p.holdAhead(-p.in.bytes)
 	p.output.Signal()
 }
 

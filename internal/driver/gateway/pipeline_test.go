@@ -86,19 +86,8 @@ func TestAPipelineKeepsOrderPerKeyAndSharesCalls(t *testing.T) {
 	}
 }
 
-func TestAStalledShardHoldsRepliesButNotOtherKeys(t *testing.T) {
-	backend, arrived, release := gated()
-	addr, _ := start(t, backend, Options{})
-	p, other := dial(t, addr), dial(t, addr)
-	p.send("incr slow", "set quick 1", "ping")
-	<-arrived
-	eventually(t, "the later write", func() bool { return other.do("exists", "quick").Int == 1 })
-	close(release)
-	p.expect("1", "+OK", "+PONG")
-}
-
 func TestLargeRepliesWaitTheirTurnAndApplyOnce(t *testing.T) {
-	addr, _ := start(t, commandtest.NewCluster(16), Options{SplitMSET: true})
+	addr, _ := start(t, commandtest.NewCluster(16), Options{})
 	p, big := dial(t, addr), strings.Repeat("v", command.MaxValueBytes)
 	p.do("mset", "{a}", big, "b", big)
 	p.send("incr {a}n", "get b", "getdel {a}", "incr {a}n", "mget b {a} b", "strlen b")
@@ -107,8 +96,9 @@ func TestLargeRepliesWaitTheirTurnAndApplyOnce(t *testing.T) {
 	p.expect("-ERR the reply exceeds", "+PONG")
 }
 
-func TestFailuresSayWhatMayHaveHappened(t *testing.T) {
-	addr, _ := start(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+// troubled returns a cluster whose calls fail by the words in them.
+func troubled() *commandtest.Cluster {
+	return intercepted(func(call router.Call, apply applyFunc) router.Result {
 		switch {
 		case mentions(call, "down"), mentions(call, "parked") && call.Write:
 			return failed(router.ErrNotApplied)
@@ -116,12 +106,16 @@ func TestFailuresSayWhatMayHaveHappened(t *testing.T) {
 			return failed(router.ErrUnknown)
 		}
 		return apply()
-	}), Options{SplitMSET: true})
+	})
+}
+
+func TestFailuresSayWhatMayHaveHappened(t *testing.T) {
+	addr, _ := start(t, troubled(), Options{})
 	p := dial(t, addr)
 	for _, tt := range [][2]string{
 		{"get down", "-NOTAPPLIED"}, {"set down 1", "-NOTAPPLIED"}, {"set lost 1", "-UNKNOWN"}, {"get lost", "-NOTAPPLIED"},
 		{"mget a down b", "-NOTAPPLIED"}, {"exists a lost", "-NOTAPPLIED"}, {"del down1 down2", "-NOTAPPLIED"},
-		{"mset a 1 down 1", "-UNKNOWN"}, {"del down lost", "-UNKNOWN"}, {"mget a parked", "*[$1 nil]"},
+		{"mset a 1 down 1", "-NOTAPPLIED"}, {"mset a 1 lost 1", "-NOTAPPLIED"}, {"mget a parked", "*[nil nil]"},
 	} {
 		p.send(tt[0])
 		p.expect(tt[1])
@@ -130,12 +124,6 @@ func TestFailuresSayWhatMayHaveHappened(t *testing.T) {
 	p.expect("nil", "-NOTAPPLIED", "nil")
 	p.send("watch parked", "multi", "get parked", "exec")
 	p.expect("-NOTAPPLIED", "+OK", "+QUEUED", "-EXECABORT")
-}
-
-func TestAnMSETAcrossTagsIsRefusedWhole(t *testing.T) {
-	p := connect(t, Options{})
-	p.send("mset a 1 b 2", "exists a b", "mset {t}a 1 {t}b 2", "mget {t}a {t}b a")
-	p.expect("-CROSSSLOT MSET across hash tags", "0", "+OK", "*[$1 $2 nil]")
 }
 
 func TestCommandsNotYetSentAreDroppedOnDisconnect(t *testing.T) {
@@ -205,7 +193,7 @@ func TestAClientThatNeverReadsIsHeldBack(t *testing.T) {
 func TestManyDeepPipelinesWaitRatherThanFloodTheDispatcher(t *testing.T) {
 	const clients = 4 * busyCalls / window
 	backend := &heldBackend{Cluster: commandtest.NewCluster(16)}
-	addr, _ := start(t, backend, Options{})
+	addr, _ := start(t, backend, Options{Unordered: true})
 	var commands []string
 	for i := range window / 2 {
 		commands = append(commands, fmt.Sprint("get ", i))
@@ -252,8 +240,10 @@ func (b *heldBackend) count() int {
 func (b *heldBackend) release() (held int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.released = true
-	b.Cluster.Submit(b.calls...)
+	if !b.released {
+		b.released = true
+		b.Cluster.Submit(b.calls...)
+	}
 	return len(b.calls)
 }
 
@@ -296,7 +286,7 @@ func TestAGetAfterASetInOneCallIsNotSent(t *testing.T) {
 		gets.Add(int64(bytes.Count(call.Body, []byte("get"))))
 		return gate(call, apply)
 	}
-	addr, _ := start(t, c, Options{})
+	addr, _ := start(t, c, Options{Unordered: true})
 	p := dial(t, addr)
 	p.send("set {a}slow 0")
 	<-arrived
@@ -307,5 +297,29 @@ func TestAGetAfterASetInOneCallIsNotSent(t *testing.T) {
 	close(release)
 	if p.expect("+OK", "+OK", "$1", "$1", "nil", "$1", "+OK", "$2", "+OK", "4", "$4", "+OK"); gets.Load() > 4 {
 		t.Errorf("%d reads were sent", gets.Load())
+	}
+}
+
+func TestWatchSharesCallsAmongItsKeys(t *testing.T) {
+	var calls atomic.Int64
+	addr, _ := start(t, intercepted(func(_ router.Call, apply applyFunc) router.Result {
+		calls.Add(1)
+		return apply()
+	}), Options{})
+	p, other, watch := dial(t, addr), dial(t, addr), []string{"watch"}
+	for i := range 3000 {
+		watch = append(watch, fmt.Sprint("{t}", i))
+	}
+	other.do("set", "{t}7", "present")
+	for _, changed := range []string{"{t}2999", "{t}7", "{t}unwatched"} {
+		calls.Store(0)
+		if v := p.do(watch...); v.Err() != nil || calls.Load() > 12 {
+			t.Fatalf("got %v after %d calls", v, calls.Load())
+		}
+		other.do("set", changed, "v")
+		p.send("multi", "exec")
+		if p.expect("+OK"); (p.read().Kind == resp.Nil) != slices.Contains(watch, changed) {
+			t.Errorf("EXEC is wrong after a change to %s", changed)
+		}
 	}
 }

@@ -37,7 +37,6 @@ func TestARefusedWatchDoomsItsTransaction(t *testing.T) {
 	for name, watch := range map[string][]string{
 		"no key":         {"watch"},
 		"a long key":     {"watch", strings.Repeat("k", command.MaxKeyBytes+1)},
-		"two tags":       {"watch", "k", "other"},
 		"too many words": append([]string{"watch"}, slices.Repeat([]string{"k"}, command.MaxArgs)...),
 		"too many bytes": {"watch", "k", strings.Repeat("k", command.MaxRequestBytes)},
 	} {

@@ -23,12 +23,12 @@ func (s *server) rememberScript(sha string, source []byte) {
 }
 
 // findScript returns a script's source, or nil if no gateway has loaded it.
-func (s *server) findScript(name []byte) ([]byte, error) {
-	sha := strings.ToLower(string(name))
+func (c *session) findScript(name []byte) ([]byte, error) {
+	s, sha := c.server, strings.ToLower(string(name))
 	if source, ok := s.scripts.Get(sha); ok {
 		return source, nil
 	}
-	source, err := s.keyspace().Script(sha)
+	source, err := c.scriptStore().Script(sha)
 	if err != nil {
 		return nil, readFailure(err)
 	}
@@ -46,7 +46,7 @@ func (c *session) resolveScript(spec *command.Spec, args command.Args) (*command
 		c.server.rememberScript(script.SHA(args[1]), args[1])
 		return spec, args, nil
 	}
-	source, err := c.server.findScript(args[1])
+	source, err := c.findScript(args[1])
 	if source != nil {
 		args[0], args[1] = []byte(strings.Replace(spec.Name, "sha", "", 1)), source
 	}
@@ -58,9 +58,8 @@ func (c *session) script(args command.Args) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.pipe.flush()
 	if sub == "load" {
-		sha, err := c.server.keyspace().LoadScript(args[2])
+		sha, err := c.scriptStore().LoadScript(args[2])
 		if err == nil {
 			c.server.rememberScript(sha, args[2])
 		}
@@ -68,7 +67,7 @@ func (c *session) script(args command.Args) ([]byte, error) {
 	}
 	out := resp.AppendArray(nil, len(args)-2)
 	for _, name := range args[2:] {
-		exists, err := c.server.shareScript(strings.ToLower(string(name)))
+		exists, err := c.shareScript(strings.ToLower(string(name)))
 		if err != nil {
 			return nil, err
 		}
@@ -80,17 +79,17 @@ func (c *session) script(args command.Args) ([]byte, error) {
 // shareScript reports whether EVALSHA can run a script. A client that is told so
 // will not load it, and may next reach another gateway. So a script that only
 // this gateway remembers is stored first.
-func (s *server) shareScript(sha string) (bool, error) {
-	stored, err := s.keyspace().Script(sha)
+func (c *session) shareScript(sha string) (bool, error) {
+	stored, err := c.scriptStore().Script(sha)
 	if err != nil {
 		return false, readFailure(err)
 	} else if stored != nil {
 		return true, nil
 	}
-	source, remembered := s.scripts.Get(sha)
+	source, remembered := c.server.scripts.Get(sha)
 	if runs := remembered && script.Check(source) == nil; !runs {
 		return false, nil
 	}
-	_, err = s.keyspace().LoadScript(source)
+	_, err = c.scriptStore().LoadScript(source)
 	return err == nil, err
 }

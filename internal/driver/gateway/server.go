@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/driver/credentials"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 // Defaults for Options.
@@ -47,6 +49,8 @@ type Backend interface {
 	Submit(calls ...router.Call)
 	// GiveUp is router.Router.GiveUp, in order with Submit. It does not block.
 	GiveUp(*router.Ticket)
+	// Format is the highest that a node has reported.
+	Format() cluster.Format
 }
 
 // Options configure a gateway.
@@ -57,7 +61,11 @@ type Options struct {
 	TLS *tls.Config
 	// AllowFlush turns on FLUSHALL, FLUSHDB and KEYS.
 	AllowFlush bool
-	// SplitMSET runs an MSET across hash tags key by key, where it would be refused.
+	// Unordered lets a connection's commands on different hash tags take effect in any order.
+	Unordered bool
+	// Hold and WriteHold are the backend's, as in router.Options.
+	Hold, WriteHold time.Duration
+	// SplitMSET runs an MSET across hash tags key by key while the cluster is below cluster.Format3, where it would be refused.
 	SplitMSET bool
 	// Successor is the address that clients who ask are sent to when this gateway stops.
 	Successor  string
@@ -90,22 +98,29 @@ func (o *Options) Check(addr net.Addr) error {
 
 type server struct {
 	Options
-	backend Backend
-	spec    cluster.Spec
-	addr    net.Addr
-	started time.Time
-	scripts *scriptCache
-	hangups *hangups
+	backend     Backend
+	spec        cluster.Spec
+	addr        net.Addr
+	started     time.Time
+	scripts     *scriptCache
+	hangups     *hangups
+	arrivals    arrivals
+	fences      fences
+	coordinator *txn.Coordinator
+	shortage    chan struct{} // see pressed
 	// lastHeard is the connection that was last accepted or read from.
 	lastHeard atomic.Int64
 
 	calls      atomic.Int64 // in flight
+	pipelining atomic.Int64 // connections whose queue has had commands on several tags since it was empty
 	held       atomic.Int64 // bytes, as the pipelines last reported them
 	commands   atomic.Int64
+	dropped    atomic.Int64    // clients, for hoarding
 	failures   [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
 	callTimes  callTimes
 	counts     *commandCounts
 	slow       slowlog
+	lastCount  lastCount
 	handshakes *credentials.HandshakeLog
 
 	mu       sync.Mutex
@@ -139,33 +154,57 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 		o.MaxClients = most
 		o.Log.Info("memory limits the number of clients", "max_clients", most)
 	}
-	watch, err := newHangups()
+	watch, err := newHangups(listener)
 	if err != nil {
 		return fmt.Errorf("watch for closed connections: %w", err)
 	}
 	defer watch.close()
 	s := &server{
 		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), counts: newCommandCounts(), hangups: watch,
-		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{},
+		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{}, shortage: make(chan struct{}, 1),
 	}
+	s.coordinator = txn.New(backend, txn.Options{Session: rand.Uint64(), Now: s.now, Hold: o.Hold, WriteHold: o.WriteHold})
 	s.handshakes = credentials.NewHandshakeLog(o.Log, "clients")
 	s.registerMetrics()
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	defer context.AfterFunc(ctx, func() { listener.Close(); watch.stopListening() })()
+	serving, stop := context.WithCancel(ctx)
+	defer stop()
+	go s.dropHoarders(serving)
 	var running sync.WaitGroup
 	for {
-		conn, err := listener.Accept()
+		c, err := s.accept(listener)
 		if errors.Is(err, net.ErrClosed) {
 			break
 		}
 		if err != nil { // out of descriptors, most likely
 			s.Log.Warn("cannot accept a client", "error", err)
 			time.Sleep(acceptPause)
-		} else if c := s.admit(conn); c != nil {
+		} else if c != nil {
 			running.Go(c.serve)
 		}
 	}
 	s.drain(&running)
 	return nil
+}
+
+func (s *server) now() cluster.Now {
+	now := time.Now()
+	return cluster.Now{Mono: now.Sub(s.started), Wall: cluster.Millis(now.UnixMilli())}
+}
+
+// accept waits for a connection. It returns no session for one that was turned away.
+func (s *server) accept(listener net.Listener) (c *session, err error) {
+	s.hangups.awaitArrival(&s.arrivals)
+	overtaken := s.arrivals.admit(func() {
+		var conn net.Conn
+		if conn, err = listener.Accept(); err == nil {
+			c = s.admit(conn)
+		}
+	})
+	if overtaken {
+		s.lastHeard.Store(0) // so its own close counts: see noticeHangups
+	}
+	return c, err
 }
 
 func (s *server) admit(conn net.Conn) *session {
@@ -206,6 +245,21 @@ func (s *server) eachSession(visit func(*session)) {
 	defer s.mu.Unlock()
 	for _, c := range s.sessions {
 		visit(c)
+	}
+}
+
+// giveUpClosed gives up the writes of every connection that its client has closed, except one.
+func (s *server) giveUpClosed(spared int64) {
+	s.arrivals.look(func() bool { return s.hangups.each(spared, s.giveUp) })
+}
+
+func (s *server) giveUp(id int64) {
+	s.mu.Lock()
+	closed := s.sessions[id]
+	s.mu.Unlock()
+	if closed != nil {
+		closed.pipe.giveUpWrites()
+		s.hangups.forget(closed.socket) // only now, or a third reader could get ahead
 	}
 }
 

@@ -43,6 +43,9 @@ type session struct {
 	// name repeats labels.name for those who hold the pipeline's lock, which comes after mu.
 	name atomic.Pointer[string]
 
+	// unfinished is a command that is still arriving, and queued an open transaction.
+	unfinished, queued hoard
+
 	// These belong to the reading goroutine.
 	reader     resp.Reader
 	readerHeld int
@@ -50,6 +53,8 @@ type session struct {
 	trusted    bool
 	greeted    time.Time // when the wait for a password began
 	quitting   bool
+	streaming  bool // a read has filled the buffer since the last flush
+	optedOut   bool // of order, by its name
 	tx         transaction
 
 	writeDeadline time.Time // the writing goroutine's
@@ -98,7 +103,11 @@ func (c *session) readCommands() (left bool) {
 	c.reader.Lean = c.pipe.lean
 	for {
 		c.handleBuffered()
-		if c.pipe.flush(); c.quitting {
+		if c.quitting || !c.moreHasArrived() {
+			c.pipe.flush()
+			c.streaming = false
+		}
+		if c.quitting {
 			return false
 		}
 		if !c.trusted {
@@ -110,14 +119,24 @@ func (c *session) readCommands() (left bool) {
 			c.holdReader(max(c.reader.Size()-lightBytes, 0))
 		}
 		c.limitWait()
-		if err := c.reader.Fill(c.conn); err != nil {
+		if err := c.reader.Fill(&c.pipe); err != nil {
 			if secure, ok := c.conn.(*tls.Conn); ok && !secure.ConnectionState().HandshakeComplete {
 				c.server.handshakes.Note(c.socket.RemoteAddr(), err)
 			}
 			return !errors.Is(err, os.ErrDeadlineExceeded)
 		}
-		c.noticeHangups()
+		if c.streaming = c.streaming || c.reader.Full(); c.streaming {
+			c.pipe.catchUp(c.noticeHangups)
+		} else {
+			c.noticeHangups()
+		}
 	}
+}
+
+// moreHasArrived reports whether a long pipeline has input left to read. An ordered connection then goes
+// on reading, since one batch takes fewer rounds than two, and a close may be waiting behind that input.
+func (c *session) moreHasArrived() bool {
+	return c.streaming && c.trusted && c.ordered() && (c.pipe.hasReadAhead() || unreadBytes(c.socket) > 0)
 }
 
 // noticeHangups gives up the writes of every other connection that its client has closed. What was
@@ -130,15 +149,7 @@ func (c *session) noticeHangups() {
 	if s.lastHeard.Swap(c.id) != c.id {
 		spared = 0 // ids start at 1
 	}
-	s.hangups.each(spared, func(id int64) {
-		s.mu.Lock()
-		other := s.sessions[id]
-		s.mu.Unlock()
-		if other != nil {
-			other.pipe.giveUpWrites()
-			s.hangups.forget(other.socket) // only now, or a third reader could get ahead
-		}
-	})
+	s.giveUpClosed(spared)
 }
 
 func (c *session) handleBuffered() {
@@ -161,6 +172,7 @@ func (c *session) handleBuffered() {
 		case args == nil:
 			return
 		default:
+			c.unfinished.set(0)
 			c.handle(args)
 		}
 	}
@@ -187,6 +199,7 @@ func (c *session) holdReader(bytes int) {
 		c.server.held.Add(int64(bytes - c.readerHeld))
 		c.readerHeld = bytes
 	}
+	c.unfinished.set(bytes)
 }
 
 // limitWait sets the deadline for the next read. An idle client has none.

@@ -54,7 +54,7 @@ func TestRefusalsKeepTheConnection(t *testing.T) {
 	p := connect(t, Options{})
 	for _, tt := range [][2]string{
 		{"flushall", "-ERR FLUSHALL is turned off"}, {"keys *", "-ERR KEYS is turned off"}, {"_flush x", "-ERR unknown command"},
-		{"rename a b", "-CROSSSLOT"}, {"msetnx a 1 b 2", "-CROSSSLOT"}, {"eval return 2 a b", "-CROSSSLOT"}, {"select 16", "-ERR DB index"},
+		{"mset a 1 b", "-ERR wrong number"}, {"select 16", "-ERR DB index"},
 		{"script flush", "-ERR unknown subcommand"}, {"config set save x", "-ERR unknown subcommand"}, {"client tracking on", "-ERR spotkv does not"},
 		{"set k " + strings.Repeat("v", command.MaxValueBytes+1), "-ERR string exceeds"},
 		{"set k " + strings.Repeat("v", command.MaxRequestBytes), "-ERR the request exceeds"},
@@ -72,15 +72,6 @@ func TestGarbageEndsTheConnectionAfterEarlierReplies(t *testing.T) {
 		p.expect("1", want)
 		p.expectClosed()
 	}
-}
-
-func TestTransactionsGoByTagAndNotByShard(t *testing.T) {
-	addr, _ := start(t, commandtest.NewCluster(1), Options{})
-	p := dial(t, addr)
-	p.send("multi", "set a 1", "set b 1", "exec", "exists a b")
-	p.expect("+OK", "+QUEUED", "-CROSSSLOT", "-EXECABORT", "0")
-	p.send("watch a", "multi", "set b 1", "exec")
-	p.expect("+OK", "+OK", "-CROSSSLOT", "-EXECABORT")
 }
 
 func TestCachedReadsFailLoudly(t *testing.T) {

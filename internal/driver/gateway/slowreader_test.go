@@ -118,3 +118,38 @@ func TestOnlyAClientThatStopsReadingIsDropped(t *testing.T) {
 		}
 	})
 }
+
+func TestAFewSlowClientsDoNotKeepOthersRefused(t *testing.T) {
+	large := strings.Repeat("v", largeValueBytes)
+	for name, hoard := range map[string]func(p *peer){
+		"replies that are not read": func(p *peer) { p.send("get large") },
+		"a transaction that is left open": func(p *peer) {
+			p.do("multi")
+			p.do("set", "k", large)
+		},
+		"a command that is not finished": func(p *peer) { p.write(resp.AppendCommand(nil, "set", "k", large)[:largeValueBytes]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				dial := servePipes(t)
+				other, slow := dial(), 0
+				for ; other.do("set", "page", large[:2*lightBytes]).Err() == nil; slow++ {
+					if slow > 8 {
+						t.Fatal("memory is not short")
+					}
+					time.Sleep(hoardTime / 20)
+					hoard(dial())
+					time.Sleep(hoardTime / 20)
+				}
+				time.Sleep(hoardTime)
+				if v := other.do("set", "page", large); v.Err() != nil {
+					t.Errorf("beside %d slow clients: %v", slow, v)
+				}
+				// One was enough to drop. The others are the two that set the pages.
+				if left := other.infoField("connected_clients") - 2; left != slow-1 {
+					t.Errorf("%d of %d slow clients are left", left, slow)
+				}
+			})
+		})
+	}
+}

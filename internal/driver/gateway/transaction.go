@@ -8,7 +8,7 @@ import (
 
 var queuedReply = resp.AppendSimple(nil, "QUEUED")
 
-// transaction gathers what EXEC sends to a shard as one command.
+// transaction gathers what EXEC sends as one command.
 type transaction struct {
 	selection // outlasts the transaction
 
@@ -16,7 +16,7 @@ type transaction struct {
 	// doomed means that a command or a WATCH failed, so EXEC must not go ahead.
 	doomed   bool
 	write    bool
-	place    command.Place
+	tags     tags
 	tokens   []byte
 	commands [][]byte
 	// selects is the last SELECT among the commands, if any.
@@ -36,6 +36,7 @@ func (c *session) grow(words, bytes int) error {
 	}
 	t.words, t.bytes = t.words+words, t.bytes+bytes
 	c.server.held.Add(int64(bytes))
+	c.queued.set(t.bytes)
 	return nil
 }
 
@@ -43,8 +44,21 @@ func (c *session) grow(words, bytes int) error {
 func (c *session) endTransaction() transaction {
 	t := c.tx
 	c.server.held.Add(int64(-t.bytes))
+	c.queued.set(0)
 	c.tx = transaction{selection: t.selection}
 	return t
+}
+
+// admitTags adds a command's keys to the transaction's, unless the command is refused for them.
+func (c *session) admitTags(spec *command.Spec, args command.Args) error {
+	on := c.tx.tags
+	if on.add(spec, args); on.several() && !c.server.acrossTags() {
+		return errOneTag
+	} else if len(on.others) > command.MaxArgs {
+		return command.ErrRequestSize
+	}
+	c.tx.tags = on
+	return nil
 }
 
 func (c *session) multi(command.Args) ([]byte, error) {
@@ -64,9 +78,8 @@ func (c *session) queue(spec *command.Spec, args command.Args) error {
 		}
 		c.tx.selects = &db
 	}
-	together := c.tx.place.Add(spec, args)
-	if c.tx.place.Detach(); !together {
-		return command.ErrCrossSlot
+	if err := c.admitTags(spec, args); err != nil {
+		return err
 	}
 	encoded := command.Append(nil, args...)
 	if err := c.grow(len(args), len(encoded)); err != nil {
@@ -85,17 +98,16 @@ func (c *session) exec(command.Args) ([]byte, error) {
 	if t.doomed {
 		return nil, resp.Error("EXECABORT Transaction discarded because of previous errors.")
 	}
-	args := command.Transaction(t.tokens, t.commands)
+	args, o := command.Transaction(t.tokens, t.commands), op{hash: t.tags.first(), others: t.tags.others, write: t.write}
 	if t.selects == nil || *t.selects == t.db {
-		c.submit(t.place.Hash(), t.write, args, part{})
+		c.submit(o, args)
 		return nil, nil
 	}
 	// The database of the next command depends on whether the transaction runs.
+	var reply []byte
+	o.replied = &reply
+	c.submit(o, args)
 	c.pipe.settle()
-	body := command.Append(command.AppendHeader(nil, c.proto, command.Whole), t.db.In(args)...)
-	tag := t.place.Hash()
-	result := c.pipe.call(router.Call{Shard: c.server.spec.ShardOf(tag), Tag: tag, Write: t.write, Body: body})
-	reply, err := result.Body, result.Err
 	switch v, _, _ := resp.Parse(reply); v.Kind {
 	case resp.Array:
 		c.setDB(*t.selects)
@@ -103,10 +115,7 @@ func (c *session) exec(command.Args) ([]byte, error) {
 	default:
 		c.tx.unselected = true
 	}
-	if err != nil && !t.write {
-		err = readFailure(err)
-	}
-	return reply, err
+	return nil, nil
 }
 
 func (c *session) discard(args command.Args) ([]byte, error) {
@@ -122,25 +131,22 @@ func (c *session) unwatch(command.Args) ([]byte, error) {
 }
 
 func (c *session) watch(args command.Args) ([]byte, error) {
-	for _, key := range args[1:] {
-		if err := c.watchKey(key); err != nil {
-			return nil, readFailure(err)
+	if err := c.admitTags(command.Lookup(args[0]), args); err != nil {
+		return nil, err
+	}
+	c.pipe.settle()
+	tokens, err := command.Watch(c.tx.db, args[1:], func(tag uint64, write bool, body []byte) ([]byte, error) {
+		result := c.pipe.call(router.Call{Shard: c.server.spec.ShardOf(tag), Tag: tag, Write: write, Body: body})
+		return result.Body, result.Err
+	})
+	if err != nil {
+		return nil, readFailure(err)
+	}
+	for _, token := range tokens {
+		if err := c.grow(1, len(token)); err != nil {
+			return nil, err
 		}
-	}
-	return okReply, nil
-}
-
-func (c *session) watchKey(key []byte) error {
-	together := c.tx.place.AddKey(key)
-	if c.tx.place.Detach(); !together {
-		return command.ErrCrossSlot
-	}
-	token, err := c.keysOfTag(c.tx.place.Hash()).Watch(key)
-	if err == nil {
-		err = c.grow(1, len(token))
-	}
-	if err == nil {
 		c.tx.tokens = append(c.tx.tokens, token...)
 	}
-	return err
+	return okReply, nil
 }

@@ -16,8 +16,8 @@ type kernelAlarm struct {
 	file *os.File
 }
 
-// newAlarm may ring once at the start.
-func newAlarm(ring func()) alarm {
+// NewAlarm returns one that may also ring once at the start. Stop waits for a ring that is under way.
+func NewAlarm(ring func()) Alarm {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return goAlarm(ring) // the process has no descriptor to spare

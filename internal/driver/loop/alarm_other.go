@@ -2,4 +2,5 @@
 
 package loop
 
-func newAlarm(ring func()) alarm { return goAlarm(ring) }
+// NewAlarm returns one of Go's timers.
+func NewAlarm(ring func()) Alarm { return goAlarm(ring) }

@@ -11,7 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/threads"
 )
 
-// Mail is the input of one step. Its slices are reused afterwards.
+// Mail is the input of one step. Its slices and frames are reused afterwards.
 type Mail[T any] struct {
 	Calls  []T
 	Frames []*wire.Frame
@@ -22,7 +22,7 @@ type Loop[T any] struct {
 	// frameLimit bounds the bytes of the frames that wait, but for the last one in.
 	frameLimit int
 	due        chan struct{}
-	newAlarm   func(ring func()) alarm
+	newAlarm   func(ring func()) Alarm
 
 	mu         sync.Mutex
 	room       sync.Cond
@@ -33,7 +33,7 @@ type Loop[T any] struct {
 
 // New returns a loop that takes mail at once, and steps when Run is called.
 func New[T any](frameLimit int) *Loop[T] {
-	l := &Loop[T]{frameLimit: frameLimit, due: make(chan struct{}, 1), newAlarm: newAlarm}
+	l := &Loop[T]{frameLimit: frameLimit, due: make(chan struct{}, 1), newAlarm: NewAlarm}
 	l.room.L = &l.mu
 	return l
 }
@@ -88,7 +88,7 @@ func (l *Loop[T]) Run(step func(now time.Time, mail *Mail[T]) (wake time.Time)) 
 	timer := l.newAlarm(l.wake)
 	defer timer.Stop()
 	var mail Mail[T]
-	for armed := (time.Time{}); l.swap(&mail); <-l.due {
+	for armed := (time.Time{}); l.swap(&mail); l.await() {
 		threads.Observe()
 		now := time.Now()
 		// Moving the timer costs far less than waking for nothing.
@@ -97,9 +97,21 @@ func (l *Loop[T]) Run(step func(now time.Time, mail *Mail[T]) (wake time.Time)) 
 			timer.Reset(time.Until(wake))
 		}
 		clear(mail.Calls)
+		for _, f := range mail.Frames {
+			f.Recycle()
+		}
 		clear(mail.Frames)
 	}
 	return mail.Calls
+}
+
+func (l *Loop[T]) await() {
+	<-l.due
+	threads.Gather()
+	select {
+	case <-l.due: // the step takes that mail too
+	default:
+	}
 }
 
 // swap trades mail that was handled for all that waits, and reports whether the loop is open.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 	"github.com/spotkv/spotkv/internal/driver/store"
@@ -27,7 +28,9 @@ type reading struct {
 	store  store.Stats
 	closes map[string]uint64
 	waited [scheduler.Resources]time.Duration
+	spare  float64
 	taken  time.Time
+	dials  func() uint64
 }
 
 // counts belong to the node's thread.
@@ -40,7 +43,7 @@ func (l *life) publish(now time.Time) {
 	stats := l.node.Stats()
 	stats.Trouble = l.network.Explain(stats.Trouble)
 	l.server.trouble.Note(l.server.config.Log, now, stats.Trouble)
-	l.server.reading.Store(&reading{stats, l.server.counts, l.store.Stats(), l.network.Closes(), l.snapshots.Waited(), now})
+	l.server.reading.Store(&reading{stats, l.server.counts, l.store.Stats(), l.network.Closes(), l.snapshots.Waited(), l.snapshots.Spare(), now, l.network.Dials})
 }
 
 // Cluster returns the id of the node's cluster, or zero while it has none.
@@ -57,6 +60,14 @@ func (s *Server) Closes() map[string]uint64 {
 		return r.closes
 	}
 	return nil
+}
+
+// Traffic is a monitor.Traffic.
+func (s *Server) Traffic() (counters *wire.Counters, dials uint64) {
+	if r := s.reading.Load(); r != nil {
+		return r.Sent, r.dials()
+	}
+	return nil, 0
 }
 
 // Healthy fails if the node's thread is stuck.
@@ -111,6 +122,7 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 		{gauge, "leaders", "Shards that the node leads.", float64(r.Leaders)},
 		{gauge, "copies_waiting", "Copies that the node is to receive and has not started.", float64(r.SnapshotsWaiting)},
 		{gauge, "copies_arriving", "Copies that the node is receiving.", float64(r.SnapshotsArriving)},
+		{gauge, "spare_bytes_per_second", "The rate at which requests let the node send snapshots that have no deadline.", r.spare},
 		{gauge, "silent_peers", "Machines of the cell that do not answer.", float64(r.SilentPeers)},
 		{gauge, "replica_bytes", "Bytes of replicas that the node holds.", float64(r.UsedBytes)},
 		{gauge, "disk_free_bytes", "Free bytes on the data directory's disk.", float64(r.FreeBytes)},

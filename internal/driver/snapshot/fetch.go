@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
@@ -18,17 +19,38 @@ import (
 
 var _ node.Fetcher = (*Service)(nil)
 
+// transfer implements node.Transfer. It outlasts a connection that was stale.
+type transfer struct {
+	service *Service
+	job     *scheduler.Job
+	// wake tells the goroutine which grants chunks that one has arrived, or that the class has changed.
+	wake   chan struct{}
+	cancel func()
+}
+
+func (s *Service) newTransfer(source *cluster.Machine, request *wire.SnapshotRequest) *transfer {
+	return &transfer{service: s, job: scheduler.Receiving(request, source.Zone), wake: make(chan struct{}, 1)}
+}
+
+func (t *transfer) Cancel() { t.cancel() }
+
+func (t *transfer) Hurry(class wire.Class, urgency wire.Urgency) {
+	t.service.schedule(func(time.Duration) { t.service.scheduler.Hurry(t.job, class, urgency) })
+	signal(t.wake)
+}
+
 // Fetch implements node.Fetcher.
-func (s *Service) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Fetched, error)) (cancel func()) {
+func (s *Service) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Fetched, error)) node.Transfer {
 	ctx, cancel := context.WithCancel(s.ctx)
-	if !s.enter() {
-		return cancel // the node has stopped, and runs no callbacks
+	t := s.newTransfer(&source, &request)
+	if t.cancel = cancel; !s.enter() {
+		return t // the node has stopped, and runs no callbacks
 	}
 	go func() {
 		defer s.running.Done()
 		defer cancel()
 		staged := s.options.Stage()
-		state, err := s.Receive(ctx, source, request, staged)
+		state, err := t.receive(ctx, source, request, staged)
 		result := node.Fetched{State: state, Rows: staged}
 		if err != nil {
 			staged.Discard()
@@ -39,13 +61,17 @@ func (s *Service) Fetch(source cluster.Machine, request wire.SnapshotRequest, do
 		}
 		s.options.Post(func() { done(result, err) })
 	}()
-	return cancel
+	return t
 }
 
 // Receive takes a shard's rows and returns its state. Unlike Fetch it waits, and
 // needs no node. The rows are whole only if there is no error.
 func (s *Service) Receive(ctx context.Context, source cluster.Machine, request wire.SnapshotRequest, sink Sink) ([]byte, error) {
-	for {
+	return s.newTransfer(&source, &request).receive(ctx, source, request, sink)
+}
+
+func (t *transfer) receive(ctx context.Context, source cluster.Machine, request wire.SnapshotRequest, sink Sink) ([]byte, error) {
+	for s := t.service; ; {
 		c := s.pool.take(func(i idleConn) bool { return i.addr == source.Addr })
 		reused := c != nil
 		if !reused {
@@ -57,7 +83,7 @@ func (s *Service) Receive(ctx context.Context, source cluster.Machine, request w
 			}
 			c = newConn(raw)
 		}
-		in := &inflow{service: s, conn: c, job: scheduler.Receiving(&request, source.Zone), arrived: make(chan struct{}, 1)}
+		in := &inflow{transfer: t, conn: c}
 		disarm := context.AfterFunc(ctx, func() { _ = c.Close() })
 		state, err := in.run(ctx, request, sink)
 		if disarm() && in.ended {
@@ -74,12 +100,10 @@ func (s *Service) Receive(ctx context.Context, source cluster.Machine, request w
 
 // inflow is one snapshot that is arriving. It reads as the snapshot's stream.
 type inflow struct {
-	service *Service
-	conn    *conn
-	job     *scheduler.Job
+	*transfer
+	conn *conn
 	// owed is the bytes granted that have not arrived.
-	owed    atomic.Int64
-	arrived chan struct{}
+	owed atomic.Int64
 
 	unread []byte
 	err    error
@@ -103,7 +127,7 @@ func (in *inflow) run(ctx context.Context, request wire.SnapshotRequest, sink Si
 	granting := make(chan struct{})
 	go func() {
 		defer close(granting)
-		_ = in.grant(ctx) // a broken connection fails the read too
+		_ = in.grant(ctx, request.Class) // a broken connection fails the read too
 	}()
 	state, err := sink.Receive(in)
 	stop()
@@ -112,16 +136,23 @@ func (in *inflow) run(ctx context.Context, request wire.SnapshotRequest, sink Si
 	return state, err
 }
 
-// grant allows the sender chunk after chunk, until the context ends.
-func (in *inflow) grant(ctx context.Context) error {
+// grant allows the sender chunk after chunk, until the context ends. Told is the class that the sender knows of.
+func (in *inflow) grant(ctx context.Context, told wire.Class) error {
 	s, w := in.service, newWaiter(ctx, in.conn)
 	for {
 		s.mu.Lock()
 		chunk, window := s.scheduler.Chunk(in.job), s.scheduler.Window(in.job)
+		current := hurry{in.job.Class, in.job.Urgency}
 		s.mu.Unlock()
+		if current.Class != told {
+			told = current.Class
+			if err := in.conn.send(message{kind: kindHurry, body: codec.Marshal(current)}); err != nil {
+				return err
+			}
+		}
 		// Half a chunk of leeway, since the chunk's size drifts with the rate.
 		if int(in.owed.Load())+chunk/2 > window {
-			if err := w.await(in.arrived); err != nil {
+			if err := w.await(in.wake); err != nil {
 				return err
 			}
 			continue
@@ -190,6 +221,6 @@ func (in *inflow) accept(m message) error {
 	in.conn.shortest = min(cmp.Or(in.conn.shortest, trip), trip)
 	s.scheduler.Arrived(now, in.job, trip, in.conn.shortest)
 	s.mu.Unlock()
-	signal(in.arrived)
+	signal(in.wake)
 	return nil
 }

@@ -52,11 +52,20 @@ const (
 	kindBusy
 	// From either: the peer is alive, and waiting its turn.
 	kindWaiting
+	// From the receiver: the snapshot has become more urgent. A sender that does not know
+	// this kind closes the connection, and the receiver starts again in the new class.
+	kindHurry
 )
+
+// hurry is the body of a kindHurry, in CBOR.
+type hurry struct {
+	Class   wire.Class
+	Urgency wire.Urgency
+}
 
 // versioned reports whether a message's meaning may depend on its version.
 func (k kind) versioned() bool {
-	return k != kindRequest && k != kindGrant && k != kindWaiting && k != kindRefusal
+	return k != kindRequest && k != kindGrant && k != kindWaiting && k != kindRefusal && k != kindHurry
 }
 
 const (

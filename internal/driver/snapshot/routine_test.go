@@ -108,3 +108,36 @@ func TestAnOccasionalSmallSnapshotTakesFewMessagesAndLittleMemory(t *testing.T) 
 		}
 	})
 }
+
+func TestAHurriedSnapshotSpeedsUpAtBothEnds(t *testing.T) {
+	const link, count = 128 << 20, 64 << 10 // four seconds at the spare rate
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, options(link), options(link))
+		m := r.meter()
+		result, transfer := fetch(r.receiver, cluster.Machine{Addr: "0"}, count, wire.RoutineMove)
+		time.Sleep(2 * time.Second)
+		transfer.Hurry(wire.Repair, wire.Urgency{Safe: 4})
+		d, sent := took(t, result), 0
+		for _, bytes := range m.tenths {
+			sent += bytes
+		}
+		if d > 3*time.Second || sent > count<<10*101/100 {
+			t.Errorf("64 MiB took %v, and %d MiB were sent", d, sent>>20)
+		}
+	})
+}
+
+func TestEndingRoutineSendsSparesRepairs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, options(1<<20), options(0))
+		routine, repair := r.start(0, 5000, wire.RoutineMove), r.start(0, 5000, wire.Repair)
+		time.Sleep(time.Second)
+		if !r.senders["0"].EndRoutineSends() || (<-routine).err == nil {
+			t.Error("the routine snapshot went on")
+		}
+		if synctest.Wait(); r.senders["0"].EndRoutineSends() {
+			t.Error("a repair was ended too")
+		}
+		took(t, repair)
+	})
+}

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
@@ -43,7 +45,7 @@ func (s *Service) Serve(raw net.Conn) {
 				return
 			}
 			sending.Wait() // for the last word on the previous snapshot to be written
-			out = &outflow{service: s, conn: c, job: scheduler.Sending(&request.SnapshotRequest), granted: make(chan struct{}, 1)}
+			out = &outflow{service: s, conn: c, job: scheduler.Sending(&request.SnapshotRequest), granted: make(chan struct{}, 1), hangUp: cancel}
 			current := out
 			sending.Go(func() {
 				if current.run(ctx, request) != nil {
@@ -52,22 +54,46 @@ func (s *Service) Serve(raw net.Conn) {
 			})
 		case m.kind == kindGrant && out != nil && m.count > 0 && m.count <= scheduler.MaxChunkBytes:
 			out.grant(m)
+		case m.kind == kindHurry && out != nil:
+			var h hurry
+			if codec.Unmarshal(m.body, &h) != nil {
+				return
+			}
+			s.schedule(func(time.Duration) { s.scheduler.Hurry(out.job, h.Class, h.Urgency) })
 		case m.kind != kindWaiting:
 			return
 		}
 	}
 }
 
-func (s *Service) admit(j *scheduler.Job) bool {
+func (s *Service) admit(o *outflow) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.scheduler.Admit(j)
+	admitted := s.scheduler.Admit(o.job)
+	if admitted {
+		s.sending = append(s.sending, o)
+	}
+	return admitted
 }
 
-func (s *Service) dismiss(j *scheduler.Job) {
+func (s *Service) dismiss(o *outflow) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.scheduler.Dismiss(j)
+	s.scheduler.Dismiss(o.job)
+	s.sending = slices.DeleteFunc(s.sending, func(other *outflow) bool { return other == o })
+}
+
+// EndRoutineSends is for node.Env.
+func (s *Service) EndRoutineSends() (ended bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.sending {
+		if o.job.Class == wire.RoutineMove {
+			o.hangUp()
+			ended = true
+		}
+	}
+	return ended
 }
 
 // outflow is one snapshot that is leaving. The snapshot's stream is written to it.
@@ -77,6 +103,8 @@ type outflow struct {
 	job     *scheduler.Job
 	waiter  waiter
 	granted chan struct{}
+	// hangUp closes the connection, and does not wait.
+	hangUp func()
 	// chunk is the message being filled: room for its header, and then up to room bytes.
 	chunk []byte
 	room  int
@@ -125,10 +153,10 @@ func (o *outflow) copy(request request) (message, error) {
 	if err := o.conn.agree(request.Versions); err != nil {
 		return refusal(err), nil
 	}
-	if !o.service.admit(o.job) {
+	if !o.service.admit(o) {
 		return message{kind: kindBusy}, nil
 	}
-	defer o.service.dismiss(o.job)
+	defer o.service.dismiss(o)
 	source, err := o.service.options.Open(request.SnapshotRequest)
 	if err != nil {
 		return refusal(err), nil

@@ -77,6 +77,8 @@ type Service struct {
 	// turns has a channel for each job that waits, to close when it may go on.
 	turns map[*scheduler.Job]chan struct{}
 	timer *time.Timer
+	// sending has the snapshots that were admitted and have not ended.
+	sending []*outflow
 }
 
 // New returns a service. It uses no goroutine until there is a snapshot to make.

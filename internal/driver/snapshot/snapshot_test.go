@@ -116,7 +116,7 @@ type outcome struct {
 	took time.Duration
 }
 
-func fetch(s *Service, source cluster.Machine, count int, class wire.Class) (<-chan outcome, func()) {
+func fetch(s *Service, source cluster.Machine, count int, class wire.Class) (<-chan outcome, node.Transfer) {
 	result, began := make(chan outcome, 1), time.Now()
 	return result, s.Fetch(source, wire.SnapshotRequest{Shard: cluster.ShardID(count), Class: class}, func(c node.Fetched, err error) {
 		if err == nil && (string(c.State) != "state" || *c.Rows.(*sink) != sink{count, true}) {
@@ -262,9 +262,9 @@ func TestCancelFreesTheSender(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, options(1<<20), options(0))
 		for range 2 * scheduler.MaxSending {
-			result, cancel := fetch(r.receiver, cluster.Machine{Addr: "0"}, 5000, wire.Repair)
+			result, transfer := fetch(r.receiver, cluster.Machine{Addr: "0"}, 5000, wire.Repair)
 			time.Sleep(50 * time.Millisecond)
-			cancel()
+			transfer.Cancel()
 			if o := <-result; !errors.Is(o.err, context.Canceled) {
 				t.Fatal(o.err)
 			}

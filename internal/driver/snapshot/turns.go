@@ -49,6 +49,18 @@ func (s *Service) Steer(pace float64) {
 	s.schedule(func(now time.Duration) { s.scheduler.SetPace(now, pace) })
 }
 
+// TimeRequests is for node.Env.
+func (s *Service) TimeRequests(waits []time.Duration) {
+	s.schedule(func(now time.Duration) { s.scheduler.TimeRequests(now, waits) })
+}
+
+// Spare returns the rate that snapshots without a deadline may send at.
+func (s *Service) Spare() float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.scheduler.Spare()
+}
+
 // PaceCompaction waits until a merge of some urgency may write some bytes, or the context ends.
 func (s *Service) PaceCompaction(ctx context.Context, bytes int, urgency float64) {
 	_ = s.takeTurn(scheduler.Compaction(urgency), bytes, waiter{ctx: ctx})

@@ -36,7 +36,7 @@ type aioRequest struct {
 	opcode, _            uint16
 	fd                   uint32
 	buffer, size, offset uint64
-	_                    uint64
+	reserved             uint64
 	flags, eventFD       uint32
 }
 
@@ -74,7 +74,7 @@ type linuxAIO struct {
 	events   *os.File
 	eventFD  uint32
 	poller   syscall.RawConn
-	requests [1]*aioRequest
+	requests [3]*aioRequest
 	result   *aioResult
 	collect  func(uintptr) bool
 }
@@ -105,9 +105,15 @@ func newDirectWriter() *directWriter {
 	return &directWriter{kernel: k}
 }
 
+// refused is a request at which io_submit stops.
+var refused = aioRequest{reserved: 1}
+
+// start offers three requests for the sake of one. With more than two, Linux holds back their blocks until the
+// end of the call. Otherwise a quick disk may have written them by then, which makes the call itself do the
+// sync, and a node on one processor would stand still for that long.
 func (k *linuxAIO) start(r *aioRequest) (started bool, errno unix.Errno) {
-	k.requests[0] = r
-	n, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, k.context, 1, uintptr(unsafe.Pointer(&k.requests)))
+	k.requests = [...]*aioRequest{r, &refused, &refused}
+	n, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, k.context, uintptr(len(k.requests)), uintptr(unsafe.Pointer(&k.requests)))
 	return n == 1, errno
 }
 

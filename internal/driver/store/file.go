@@ -13,12 +13,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/spotkv/spotkv/internal/driver/table"
+	"github.com/spotkv/spotkv/internal/driver/threads"
 )
 
 const (
 	fileName = "%08d.tables"
 	// bytesPerSync trickles a file to the disk, so the log's syncs meet no burst.
 	bytesPerSync = 256 << 10
+	// yieldBytes of tables take a fraction of a millisecond to make.
+	yieldBytes = 64 << 10
 	// ownFileBytes is the size from which a table gets a file to itself, so that its
 	// space is free once it goes. For smaller ones that would take too many syncs.
 	ownFileBytes = 1 << 20
@@ -38,6 +41,8 @@ type file struct {
 	// uncached has whole buffers go straight to the disk, if the file system allows. That
 	// needs them aligned, and Go starts an allocation of their size on a page.
 	uncached bool
+	// yields has its writer let requests go first.
+	yields bool
 	// refs counts its tables in every version, and one for whoever is writing it.
 	refs atomic.Int32
 
@@ -70,7 +75,9 @@ func (f *file) Write(b []byte) (int, error) {
 		f.buffer.Reset(vfs.NewSyncingFile(writebackFile{created}, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync}))
 		f.store.openFiles.Store(f, nil)
 	}
-	f.size += int64(len(b))
+	if f.size += int64(len(b)); f.yields && f.size%yieldBytes < int64(len(b)) {
+		threads.Yield()
+	}
 	// A vfs.File may change what it is given, and the buffer would hand it a larger piece as it is.
 	for piece := range slices.Chunk(b, bytesPerSync) {
 		if _, err := f.buffer.Write(piece); err != nil {
@@ -126,6 +133,7 @@ type output struct {
 func (o *output) newFile() (*file, *table.Writer) {
 	f := o.store.newFile(o.fs)
 	o.files = append(o.files, f)
+	f.yields = true
 	return f, table.NewWriter(f, o.store.tableFormat(), o.store.cache)
 }
 

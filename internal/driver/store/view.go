@@ -57,6 +57,14 @@ type Snapshot struct {
 	met     func()
 }
 
+// Clone implements disk.Snapshot.
+func (s *Snapshot) Clone() disk.Snapshot {
+	if s.version != nil {
+		s.version.retain()
+	}
+	return &Snapshot{store: s.store, version: s.version, tables: s.tables}
+}
+
 // Limit implements disk.Snapshot. A large row has a block to itself.
 func (s *Snapshot) Limit(rowBytes int, met func()) { s.largest, s.met = int64(rowBytes), met }
 

@@ -38,12 +38,16 @@ type conn struct {
 	closed     atomic.Uint32 // a cause
 	// unanswered counts the frames sent since a packet last came. See stuck.go.
 	unanswered atomic.Uint32
-	bypassing  atomic.Bool
+	bypassed   atomic.Bool // a second connection has been dialled since then
 	// These are for Transport.Packets.
 	countsLeft atomic.Int32
 	tally      tally
 	// heardAt is when a packet last came, or zero if it is not in Transport.acks.
 	heardAt atomic.Int64
+
+	shortcut shortcut
+	// These are the first headers that named their receiver, each way. See noteFirst.
+	firstSent, firstHeard atomic.Pointer[wire.Header]
 
 	mu     sync.Mutex
 	socket *socket  // nil until connected
@@ -75,6 +79,7 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 	c.socket, c.stream = s, stream
 	c.startWriting(&t.sending)
 	c.mu.Unlock()
+	defer t.attachShortcut(c, stream)()
 	c.used.Store(true)
 	t.mu.Lock()
 	t.conns[c] = struct{}{}
@@ -86,7 +91,7 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 		t.warn(fmt.Errorf("read from %s: %w", s.RemoteAddr(), err))
 	}
 	c.close(why)
-	c.dropWaiting(&t.sending, true)
+	c.dropWaiting(&t.sending)
 	c.writer.Wait() // it may know the cause
 	t.closes[c.closed.Load()].Add(1)
 }
@@ -108,10 +113,13 @@ func (t *Transport) deliverAll(c *conn) error {
 		c.heard.Store(true)
 		t.acks.heard(c)
 		c.unanswered.Store(0)
+		c.bypassed.Store(false)
 		c.unfinished.Store(packets.Unfinished())
+		noteFirst(&c.firstHeard, f)
 		if f.From != 0 && (f.From != c.peer.ID || !c.adopted.Load()) {
 			t.adopt(c, f.Header)
 		}
+		t.datagrams.noteAnswers(c, f)
 		if f.Arriving && time.Since(told) >= arrivingInterval {
 			told = time.Now()
 			t.onFrame(f)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -83,14 +84,29 @@ func (d *directIO) tally() (tally, bool) {
 	return tally{info.Data_segs_out, info.Total_retrans - info.Dsack_dups, info.Rcv_ooopack}, ok
 }
 
+// infoCall is the result of asking for TCP_INFO, kept to save allocations.
+type infoCall struct {
+	info unix.TCPInfo
+	ok   bool
+	step func(fd uintptr)
+}
+
+var infoCalls = sync.Pool{New: func() any {
+	c := &infoCall{}
+	c.step = func(fd uintptr) {
+		size := uint32(unix.SizeofTCPInfo)
+		_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&c.info)), uintptr(unsafe.Pointer(&size)), 0)
+		c.ok = errno == 0
+	}
+	return c
+}}
+
 // info fails on a closed socket.
 func (d *directIO) info() (info unix.TCPInfo, ok bool) {
-	_ = d.raw.Control(func(fd uintptr) {
-		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			info, ok = *got, true
-		}
-	})
-	return info, ok
+	c := infoCalls.Get().(*infoCall)
+	defer infoCalls.Put(c)
+	err := d.raw.Control(c.step)
+	return c.info, err == nil && c.ok
 }
 
 // tryWrite returns how much the kernel took without waiting.

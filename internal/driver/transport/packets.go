@@ -7,7 +7,7 @@ const (
 	// it. The kernel may take 200 ms to find that the frame was lost.
 	countsAfterUse = 4
 	// mostCounted bounds the system calls of one. Connections that it passes over keep their counts for a later one.
-	mostCounted = 128
+	mostCounted = 32
 )
 
 // tally is what the kernel has counted on a connection, and may wrap.

@@ -23,9 +23,9 @@ func routeKey(to cluster.Contact) cluster.Contact {
 	return to
 }
 
-// route returns the connection for a contact, or nil if there is neither one nor
-// an address. A new one queues frames while it is being dialled.
-func (t *Transport) route(to cluster.Contact) *conn {
+// route returns the connection for a contact, or nil if there is none and no dial
+// is due. A new one queues frames while it is being dialled.
+func (t *Transport) route(to cluster.Contact, news uint64) *conn {
 	key := routeKey(to)
 	t.mu.RLock()
 	c := t.routes[key]
@@ -34,12 +34,16 @@ func (t *Transport) route(to cluster.Contact) *conn {
 	if usable {
 		return c
 	}
+	wait := t.outages.wait(to, news, time.Now())
+	if wait > redialPause {
+		return nil
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.routes[key].leadsTo(to) && t.ctx.Err() == nil {
 		c = &conn{dialled: key, addr: to.Addr, opened: time.Now()}
 		t.routes[key] = c
-		go t.dialAndServe(c)
+		go t.dialAndServe(c, to, news, wait)
 	}
 	return t.routes[key]
 }
@@ -58,6 +62,7 @@ func (t *Transport) adopt(c *conn, h wire.Header) {
 	if key != c.peer {
 		t.unroute(c.peer, c)
 		c.peer = key
+		t.outages.end(key, time.Now())
 	}
 	if old := t.routes[key]; old != nil && old != c && old.peer == key {
 		if !c.supersedes(old, h) {

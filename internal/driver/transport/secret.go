@@ -10,14 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/big"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
-
-	"github.com/spotkv/spotkv/internal/driver/credentials"
 )
 
 const (
@@ -73,27 +71,26 @@ func (k *keyring) reload() error {
 	return nil
 }
 
+// placeholder matches what a failed script leaves on every machine alike. Nobody types a cluster's
+// secret, so the cluster would run on that text unnoticed.
+var placeholder = regexp.MustCompile(`^(\$?\{.*\}|<.*>|-----.*-----)$`)
+
 func parseSecrets(text string) (*keys, error) {
 	if len(text) > maxSecretFileBytes {
 		return nil, fmt.Errorf("it is over %d bytes", maxSecretFileBytes)
 	}
 	k := &keys{text: text}
-	secrets := map[int]string{} // by line, from 0
 	for i, line := range strings.Split(text, "\n") {
-		if secret := strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")); secret != "" && secret[0] != '#' {
-			secrets[i] = secret
-		}
-	}
-	for _, i := range slices.Sorted(maps.Keys(secrets)) {
-		secret := secrets[i]
+		secret := strings.TrimSpace(strings.TrimPrefix(line, "\ufeff"))
 		switch {
+		case secret == "" || secret[0] == '#':
+			continue
 		case strings.ContainsFunc(secret, func(r rune) bool { return r < ' ' || r > '~' }):
 			return nil, fmt.Errorf("line %d is not ASCII text: was it saved as UTF-16?", i+1)
 		case len(secret) < minSecretChars:
 			return nil, fmt.Errorf("line %d has under %d characters: make a secret with `spotkv secret FILE`", i+1, minSecretChars)
-		}
-		if err := credentials.CheckLine(secret, len(secrets) == 1); err != nil {
-			return nil, fmt.Errorf("line %d: %w", i+1, err)
+		case placeholder.MatchString(secret):
+			return nil, fmt.Errorf("line %d is in braces, angle brackets or dashes, as an error, a template or a PEM header is: make a secret with `spotkv secret FILE`", i+1)
 		}
 		if err := k.add(secret); err != nil {
 			return nil, fmt.Errorf("derive a key from line %d: %w", i+1, err)

@@ -55,16 +55,23 @@ func TestADocumentIsNoSecretFile(t *testing.T) {
 	secret := strings.Repeat("s3cret", 8)
 	for _, text := range []string{
 		"-----BEGIN OPENSSH PRIVATE KEY-----\n" + secret + "\n-----END OPENSSH PRIVATE KEY-----\n",
-		"SPOTKV_SEED=10.0.1.10:7000,10.0.2.10:7000\nSECRET=" + secret,
-		"The secret of the production cluster\n" + secret,
+		"${SPOTKV_CLUSTER_SECRET_FOR_PRODUCTION}",
 		`{"errors":["1 error occurred: permission denied"]}`,
 	} {
 		if _, err := parseSecrets(text); err == nil || strings.Contains(err.Error(), secret) {
 			t.Errorf("%q: got %v, want an error that does not quote the file", text, err)
 		}
 	}
-	if _, err := parseSecrets("# ours\na phrase of many words may stand alone\n"); err != nil {
-		t.Error(err)
+}
+
+func TestASecretThatWorksAloneWorksBesideAnother(t *testing.T) {
+	tail := strings.Repeat("x", minSecretChars)
+	for _, secret := range []string{"a phrase of many words may be a secret", "//" + tail, "Key=" + tail, tail + ":"} {
+		for _, text := range []string{"# ours\n" + secret, secret + "\n" + tail} {
+			if _, err := parseSecrets(text); err != nil {
+				t.Errorf("%q: %v", text, err)
+			}
+		}
 	}
 }
 

@@ -72,6 +72,7 @@ func (c *conn) send(f *wire.Frame, shared *room, own *link, handOff bool) {
 	if c.ended || len(*c.ready) >= ownLimit {
 		return
 	}
+	noteFirst(&c.firstSent, f)
 	*c.ready = c.out.Append(*c.ready, f, func(copies int) bool {
 		c.account(shared)
 		queued, copied := c.out.Backlog()
@@ -173,17 +174,10 @@ func (c *conn) seal(packets *[]byte) *[]byte {
 	return sealed
 }
 
-// dropWaiting forgets all that has not been written. Unless the connection has ended, it
-// can start afresh.
-func (c *conn) dropWaiting(shared *room, ended bool) {
+// dropWaiting forgets all that has not been written, once the connection has ended.
+func (c *conn) dropWaiting(shared *room) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.ready, c.out, c.ended = nil, wire.Sender{}, ended
+	c.ready, c.out, c.ended = nil, wire.Sender{}, true
 	c.account(shared)
-}
-
-func (c *conn) hasWaiting() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.ready != nil
 }

@@ -18,14 +18,35 @@ const (
 
 // Redis returns a Dialer for the Redis protocol, which deals connections round some addresses.
 func Redis(addrs []string, password string) Dialer {
+	return RedisOver(new(net.Dialer).DialContext, addrs, password)
+}
+
+// RedisOver is Redis with another way to open connections, such as TLS.
+func RedisOver(dial loadgen.DialFunc, addrs []string, password string) Dialer {
 	return func(ctx context.Context, n int) (Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, redisTimeout)
 		defer cancel()
-		conn, err := loadgen.Dial(ctx, new(net.Dialer).DialContext, addrs[n%len(addrs)], password, socketBytes)
+		conn, err := loadgen.Dial(ctx, dial, addrs[n%len(addrs)], password, socketBytes)
 		if err != nil {
 			return nil, err
 		}
 		return &redisConn{Conn: conn}, nil
+	}
+}
+
+// Unordered has the connections of a Dialer from Redis or RedisOver opt out of a gateway's order across keys.
+func Unordered(dial Dialer) Dialer {
+	return func(ctx context.Context, n int) (Conn, error) {
+		conn, err := dial(ctx, n)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, redisTimeout)
+		defer cancel()
+		if err := conn.(*redisConn).Unorder(ctx); err != nil {
+			return nil, err
+		}
+		return conn, nil
 	}
 }
 

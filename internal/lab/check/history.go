@@ -5,6 +5,8 @@
 // There is one model of a key, in model.go, and Search judges any history by it.
 // Key is a much quicker way to the same verdict for strings and counters,
 // and Freshness finds some violations without keeping a history.
+//
+// Serializable judges a short history of a few keys together, by the model in keyspace.go.
 package check
 
 import (

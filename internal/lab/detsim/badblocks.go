@@ -116,3 +116,7 @@ func (s *spoiltRows) Scan(span rows.Span, visit func(key, value []byte) bool) {
 }
 
 func (s *spoiltRows) Close() error { return s.err }
+
+func (s *spoiltRows) Clone() disk.Snapshot {
+	return &spoiltRows{table: s.table, drive: s.drive, bad: s.bad}
+}

@@ -2,6 +2,7 @@ package detsim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"time"
 
@@ -51,7 +52,7 @@ type transfer struct {
 	receiving, sending *scheduler.Job
 }
 
-func (c *fetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Fetched, error)) (cancel func()) {
+func (c *fetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(node.Fetched, error)) node.Transfer {
 	w := c.p.w
 	t := &transfer{fetcher: c, request: request, done: done, heard: w.now, receiving: scheduler.Receiving(&request, source.Zone), sending: scheduler.Sending(&request)}
 	if h := c.p.resolve(source.Contact()); h != nil {
@@ -63,7 +64,17 @@ func (c *fetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, do
 	}
 	w.after(min(copyPoll, w.setup.copyTime), t.progress)
 	w.copyStarted(c.m, w.homes[source.ID])
-	return func() { t.finish(node.Fetched{}, errFetchCancelled) }
+	return t
+}
+
+func (t *transfer) Cancel() { t.finish(node.Fetched{}, errFetchCancelled) }
+
+func (t *transfer) Hurry(class wire.Class, urgency wire.Urgency) {
+	t.scheduler.Hurry(t.receiving, class, urgency)
+	t.grant()
+	sender := cmp.Or(t.sender, t.turns) // a job that has not been admitted is in no queue
+	sender.scheduler.Hurry(t.sending, class, urgency)
+	sender.grant()
 }
 
 func (t *transfer) connected() bool {

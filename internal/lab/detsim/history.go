@@ -53,6 +53,9 @@ func (w *world) checkHistory() {
 	for _, k := range w.traffic.keys {
 		k.check()
 	}
+	for _, g := range w.cross.groups {
+		g.check()
+	}
 }
 
 func (k *key) check() {

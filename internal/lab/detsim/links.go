@@ -17,6 +17,8 @@ type links struct {
 	ports map[*host]*port
 	// carried counts the bytes of pieces.
 	carried int
+	// carriedTo has the same for each receiver.
+	carriedTo map[*host]int
 }
 
 // port is one host's end of its link.
@@ -46,7 +48,7 @@ func (amplyRoomy) Give(int)      {}
 // limitLinks lasts until lift. What is on its way then still arrives.
 func (w *world) limitLinks(rate int) (l *links, lift func()) {
 	w.note("fault: limited links", "%d bytes a second", rate)
-	w.network.links = &links{rate: rate, ports: map[*host]*port{}}
+	w.network.links = &links{rate: rate, ports: map[*host]*port{}, carriedTo: map[*host]int{}}
 	return w.network.links, func() { w.network.links = nil }
 }
 
@@ -81,6 +83,7 @@ func (l *links) takeTurn(w *world, p *port) {
 	c := p.waiting[0]
 	packets := c.out.AppendPieces(c.ready, 1)
 	l.carried += len(packets) - len(c.ready)
+	l.carriedTo[c.to.host] += len(packets) - len(c.ready)
 	c.ready, p.waiting = nil, p.waiting[1:]
 	if queued, _ := c.out.Backlog(); queued > 0 {
 		p.waiting = append(p.waiting, c)

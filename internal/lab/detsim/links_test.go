@@ -51,6 +51,21 @@ func TestALargeValueCrossesEachLinkOnce(t *testing.T) {
 	})
 }
 
+// The gateway's readings of most nodes' clocks are then behind, by as long as it slept.
+func TestALargeValueHasItsWholeHoldAfterASuspend(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		s.rest()
+		for _, k := range s.traffic.keys {
+			s.call(s.near, k, s.drawWrite(k))
+		}
+		resume := s.near.process.pause(true)
+		s.pass(2 * time.Second)
+		resume()
+		s.carryAt(slowestLink)
+	})
+}
+
 // With so little memory for the log, entries leave it while a relay still holds them.
 func TestALargeValueFollowsRelayedEntries(t *testing.T) {
 	t.Parallel()
@@ -115,6 +130,38 @@ func TestAPartialPartitionCostsNoRequest(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The hub is the only voter that reaches a majority. It must take over, unless its log is too short for that.
+func TestOnlyALongerLogExcusesAShardWithinReach(t *testing.T) {
+	t.Parallel()
+	for _, behind := range []bool{false, true} {
+		onStage(t, func(s *stage, _ *machine) {
+			s.rest()
+			s.write(s.near)
+			s.pass(time.Second)
+			hub, release := s.followers[0], func(bool) {}
+			if behind {
+				release = s.ensnare(func(_, to *host, f *wire.Frame) bool { return to == &hub.host && s.carries(f, wire.Append) })
+				s.call(s.near, s.key, request{verb: "SET", value: "ahead"})
+				s.pass(wire.RideWait + 50*time.Millisecond) // a relay may still hold it for the hub
+			}
+			mends := []func(){s.sever(&s.lead.host), s.sever(&s.followers[3].host)}
+			spokes := &cut{inside: hostsOf(s.followers[1:2]), outside: hostsOf(s.followers[2:3]), in: true, out: true}
+			s.network.cuts = append(s.network.cuts, spokes)
+			release(false)
+			op := s.call(s.near, s.key, s.drawWrite(s.key))
+			if !s.withinReach() || (op.err != nil) != behind || s.heldUpByALongerLog() != behind {
+				t.Errorf("behind: %t, within reach: %t, excused: %t, and %v", behind, s.withinReach(), s.heldUpByALongerLog(), op)
+			}
+			if s.mend(spokes); s.heldUpByALongerLog() {
+				t.Error("three voters reach each other, and the shard is still excused")
+			}
+			for _, mend := range mends {
+				mend()
+			}
+		})
 	}
 }
 
@@ -224,8 +271,9 @@ func TestAFollowerThatMissedALargeEntryIsSentItOnce(t *testing.T) {
 		links, lift := s.limitLinks(slowestLink)
 		s.pass(3 * time.Second)
 		lift()
-		if got, want := late.replicas[s.shard].applied, s.lead.replicas[s.shard].applied; got != want || links.carried/largeValueBytes != 1 {
-			t.Errorf("it applied %d of %d entries, for %d bytes", got, want, links.carried)
+		carried := links.carriedTo[&late.host] // a follower whose relay it was may lack the entry too
+		if got, want := late.replicas[s.shard].applied, s.lead.replicas[s.shard].applied; got != want || carried/largeValueBytes != 1 {
+			t.Errorf("it applied %d of %d entries, for %d bytes", got, want, carried)
 		}
 	})
 }

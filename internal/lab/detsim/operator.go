@@ -104,13 +104,21 @@ func (w *world) found() {
 
 // gather starts the fleet, and waits until the seed lists it.
 func (w *world) gather() {
-	w.operator = operator{host: w.newHost("op"), id: cluster.NodeID(w.rand.Uint64())}
-	w.newProcess(&w.operator.host).logic = &w.operator
+	var fleet []cluster.Machine
 	for i := range w.setup.onDemand {
-		w.addMachine(onDemandMachine(i))
+		fleet = append(fleet, onDemandMachine(i))
 	}
 	for i := range w.setup.spot {
-		w.addMachine(spotMachine(i % w.setup.pools))
+		fleet = append(fleet, spotMachine(i%w.setup.pools))
+	}
+	w.gatherFleet(fleet)
+}
+
+func (w *world) gatherFleet(fleet []cluster.Machine) {
+	w.operator = operator{host: w.newHost("op"), id: cluster.NodeID(w.rand.Uint64())}
+	w.newProcess(&w.operator.host).logic = &w.operator
+	for _, facts := range fleet {
+		w.addMachine(facts)
 	}
 	var seen *wire.Description
 	if !w.await(10*time.Second, func() (ok bool) {

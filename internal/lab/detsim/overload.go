@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -150,8 +151,8 @@ func (s *stage) moveBusy(changeLeader bool) {
 	leaving := s.followers[:1:1]
 	s.spare(leaving[0])
 	s.pass(time.Second)
-	members := s.members(s.shard)
-	b, lift := s.outrunLinks(members)
+	firstNew := s.ledger(s.shard).newest().NextID
+	b, lift := s.outrunLinks(s.members(s.shard))
 	if s.standby(s.shard) != nil {
 		leaving = append(leaving, s.followers[2])
 	}
@@ -161,14 +162,14 @@ func (s *stage) moveBusy(changeLeader bool) {
 	// The spare may have gone to another cell, which leaves nowhere to move to.
 	moving := s.await(5*time.Second, func() bool {
 		s.forgetOutrunStandby()
-		return len(s.newcomers(members)) > 0
+		return len(s.newcomers(firstNew)) > 0
 	})
 	if moving && changeLeader {
 		s.pass(700 * time.Millisecond)
 		s.moveLeader(s.followers[1])
 		s.reachedIf(s.awaitSuccessor(300*time.Millisecond), copyOutlivedLead)
 	}
-	if moving && !s.await(time.Minute, func() bool { return s.newcomerKeepsUp(members) }) {
+	if moving && !s.await(time.Minute, func() bool { return s.newcomerKeepsUp(firstNew) }) {
 		fail("a busy shard's new member never caught up", "shard %d", s.shard)
 	}
 	if b.failure != nil {
@@ -181,11 +182,12 @@ func (s *stage) moveBusy(changeLeader bool) {
 	s.traffic.resting = false
 }
 
-// newcomers returns the machines, other than some, that are or are to become the shard's voters.
-func (s *stage) newcomers(old []*machine) []*machine {
+// newcomers returns the machines whose replicas, from some id on, are or are to become the shard's voters.
+// A machine that was a member before may have been dropped and added again.
+func (s *stage) newcomers(firstNew cluster.ReplicaID) []*machine {
 	return s.machinesWhere(func(m *machine) bool {
 		member := s.ledger(s.shard).newest().On(m.id)
-		return member != nil && !member.Standby && !slices.Contains(old, m)
+		return member != nil && !member.Standby && member.ID >= firstNew
 	})
 }
 
@@ -199,7 +201,7 @@ func (s *stage) forgetOutrunStandby() {
 }
 
 // newcomerKeepsUp reports whether one of those gets all that is applied now within half a second.
-func (s *stage) newcomerKeepsUp(old []*machine) bool {
+func (s *stage) newcomerKeepsUp(firstNew cluster.ReplicaID) bool {
 	applied := s.furthestApplied()
 	keepsUp := func() bool {
 		s.forgetOutrunStandby()
@@ -208,7 +210,7 @@ func (s *stage) newcomerKeepsUp(old []*machine) bool {
 				fail(copiedAgain, "shard %d to %s", s.shard, m.name)
 			}
 		}
-		return slices.ContainsFunc(s.newcomers(old), func(m *machine) bool {
+		return slices.ContainsFunc(s.newcomers(firstNew), func(m *machine) bool {
 			r := m.replicas[s.shard]
 			return r != nil && r.applied >= applied
 		})

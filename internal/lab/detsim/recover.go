@@ -2,6 +2,7 @@ package detsim
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ const operatorDelay = 6 * time.Second
 const (
 	lossAfterRecovery = "hazard: a recovered shard loses its only voter"
 	repeatedRecovery  = "hazard: a recovered shard loses every replica"
+	twinsRefused      = "state: a recovery refuses to go on beside twins"
 )
 
 // recoverLostShards does what `spotkv recover` does, if a shard is past the promise.
@@ -42,8 +44,9 @@ func (w *world) recoverOnce(cluster.ShardID) { w.recoverCells() }
 // recoverAndLoseTheCopy loses the replica that a shard was rebuilt from before
 // any copy of it ends. The next recovery must find what the other survivors held.
 func (w *world) recoverAndLoseTheCopy(shard cluster.ShardID) {
-	held := map[*machine]entryID{}
+	held, ids := map[*machine]entryID{}, map[*machine]cluster.NodeID{}
 	for _, m := range w.running() {
+		ids[m] = m.id
 		if s := m.replicas[shard]; s != nil && votes(w.ledger(shard).newest().On(m.id)) && m.image.badBlocks[shard] == nil {
 			held[m] = entryID{s.replica.Facts().LastIndex, s.replica.Facts().LastTerm}
 		}
@@ -65,12 +68,19 @@ func (w *world) recoverAndLoseTheCopy(shard cluster.ShardID) {
 	}
 	for _, m := range w.running() {
 		had, ok := held[m]
+		if other := held[m.twin]; m.twin != nil && m.id != ids[m] && other.before(had) {
+			had = other // it has given way to its twin, which a doubtful replica does even with the longer log
+		}
 		w.reachedIf(ok, lossAfterRecovery)
-		if ok && cmp.Or(cmp.Compare(found.term, had.term), cmp.Compare(found.index, had.index)) < 0 {
+		if ok && found.before(had) {
 			fail("a copy was dropped while its shard needed it", "%s held shard %s up to %+v, and a recovery finds %+v", m.name, shardName(shard), had, found)
 		}
 	}
 	w.recoverCells()
+}
+
+func (e entryID) before(other entryID) bool {
+	return cmp.Or(cmp.Compare(e.term, other.term), cmp.Compare(e.index, other.index)) < 0
 }
 
 // recoverAndLoseAll loses every replica of a shard that has healed, so that the next
@@ -120,14 +130,32 @@ func (w *world) recoverCells() {
 	}
 }
 
+// planRecovery inspects a cell. If the command would refuse because of twins, the operator does as it says and tries again.
 func (w *world) planRecovery(cell cluster.CellID) []admin.Repair {
 	shards := slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return w.spec.CellOf(shard) != cell })
-	var survivors []admin.Survivor
+	inspect := func(m *machine) admin.Survivor {
+		return admin.Survivor{Node: m.id, Addr: m.facts.Addr, Inspection: *insist[*wire.Inspection](w, m, &wire.Inspect{Shards: shards})}
+	}
+	var survivors, twins []admin.Survivor
 	for _, m := range w.inCell(cell) {
-		// The command has one address for each node, so of twins it inspects the one that it will send its order to.
-		if m == w.homes[m.id] || !m.twinned() || !m.twin.up() {
-			survivors = append(survivors, admin.Survivor{Node: m.id, Inspection: *insist[*wire.Inspection](w, m, &wire.Inspect{Shards: shards})})
+		// The command has one address for each node, and learns of a twin only from the process there.
+		if m != w.homes[m.id] && m.twinned() && m.twin.up() {
+			continue
 		}
+		s := inspect(m)
+		if survivors = append(survivors, s); m.twinned() && m.twin.up() && m.twin.facts.Addr == s.Twin {
+			twins = append(twins, inspect(m.twin))
+		}
+	}
+	if refusal := (*admin.TwinsError)(nil); errors.As(admin.CheckTwins(shards, survivors, twins), &refusal) {
+		w.note(twinsRefused, "%v", refusal)
+		for _, m := range w.machinesWhere(func(m *machine) bool { return m.twinned() && m.facts.Addr == refusal.Stop }) {
+			w.destroy(m)
+			w.homes[m.twin.id] = m.twin
+		}
+		w.stopFaults()
+		w.pass(operatorDelay)
+		return w.planRecovery(cell)
 	}
 	return admin.Plan(shards, survivors)
 }
@@ -150,6 +178,7 @@ func (w *world) rebuild(repair *admin.Repair) {
 		w.awaitAnswers()
 		w.checkHistory()
 		w.traffic.keys = slices.DeleteFunc(w.traffic.keys, func(k *key) bool { return k.shard == shard })
+		w.forgetGroupsIn(shard)
 	}
 	l.rebuilds = append(l.rebuilds, max(repair.Rebuild.Version, l.newest().Version))
 	w.order(w.homes[repair.Node], &repair.Rebuild)

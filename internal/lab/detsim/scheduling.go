@@ -35,6 +35,11 @@ func (t *turns) steer(pace float64) {
 	t.grant()
 }
 
+func (t *turns) timeRequests(waits []time.Duration) {
+	t.scheduler.TimeRequests(t.w.now, waits)
+	t.grant()
+}
+
 func (t *turns) ask(j *scheduler.Job, bytes int, then func()) {
 	t.waiting[j] = then
 	t.scheduler.Ask(t.w.now, j, bytes)
@@ -57,7 +62,7 @@ func (t *turns) grant() {
 	}
 }
 
-// compact gives the node merges for some time, at any urgency. They alone take all that is spare.
+// compact gives the node merges for some time, at any urgency.
 func (t *turns) compact(lasting time.Duration) {
 	t.mergeUntil = max(t.mergeUntil, t.w.now+lasting)
 	if !t.merging {

@@ -111,6 +111,20 @@ func TestASlowMachineLosesItsLeadersWithinASecond(t *testing.T) {
 	}
 }
 
+func TestABusyCellPassesOverOnlyAMachineThatStaysSlow(t *testing.T) {
+	underLoad(t, func(l *load, victim *machine) {
+		l.gap *= 10
+		l.slowFor(time.Hour, latePackets, l.machinesWhere(func(m *machine) bool { return m != victim })...)
+		l.pass(2 * time.Second)
+		l.slowFor(time.Hour, pausingDisk, victim)
+		if l.await(4*time.Second, victim.saysSlow) {
+			t.Error("it gave up its leaders for what may be a moment's trouble")
+		} else if !l.await(5*time.Second, victim.saysSlow) {
+			t.Error("it is never passed over")
+		}
+	})
+}
+
 // The neighbours remember the shared trouble, but that excuses only a burst.
 func TestASlowMachineIsFoundSoonAfterASharedTrouble(t *testing.T) {
 	for _, kind := range []slowness{latePackets, starvedCPU, pausingDisk} {
@@ -124,6 +138,7 @@ func TestASlowMachineIsFoundSoonAfterASharedTrouble(t *testing.T) {
 					const shared, calm = 5600 * time.Millisecond, 4 * time.Second
 					s.slowFor(shared, kind, s.running()...)
 					s.writeWhile(shared+calm, func() bool { return true })
+					s.lead = s.leader(s.shard) // the planner may have moved it, and a machine with no leader passes unseen
 					if s.slowFor(time.Hour, kind, s.lead); !s.writeWhile(2*time.Second, s.lead.leadsAny) || !s.lead.saysSlow() {
 						t.Errorf("it leads: %t, and says slow: %t", s.lead.leadsAny(), s.lead.saysSlow())
 					}

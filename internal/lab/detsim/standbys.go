@@ -202,11 +202,11 @@ func (s *stage) loseVoterAndStandby() {
 
 // outrunStandby writes a shard faster than its standby's link. The writers must keep their rate, and the standby must go.
 func (s *stage) outrunStandby() {
+	s.rest()
 	standby := s.standby(s.shard)
 	if standby == nil {
 		return
 	}
-	s.rest()
 	id := s.ledger(s.shard).newest().On(standby.id).ID
 	b, lift := s.outrunLinks(s.machinesWhere(func(m *machine) bool { return m != standby }))
 	isStandby := func() bool {

@@ -19,7 +19,7 @@ func allStories() []func(*stage) {
 		(*stage).rollBackBesideStaleWitness, (*stage).rollBackAfterSecondParking,
 		(*stage).carryLargeValue, (*stage).cutAtRandom, (*stage).fillDisks, (*stage).churnAtRandom, (*stage).slowLeader, (*stage).slowEverywhere,
 		(*stage).expireUnderOverload, (*stage).wakeToALifetime, (*stage).slewLeaderClock, (*stage).cutOffFastVoters,
-		(*stage).promoteLaggard, (*stage).loseVoterAndStandby,
+		(*stage).promoteLaggard, (*stage).loseVoterAndStandby, (*stage).stopGatewayHoldingLocks, (*stage).backUpAmidTransfers, (*stage).upsetTransactions, (*stage).crowdOneGateway,
 	}, voiceStories()...)
 }
 
@@ -55,15 +55,19 @@ func (s *stage) readAtFreshLeader() {
 
 // delayTransfer delivers the order to take over when the leader has gone back to work.
 func (s *stage) delayTransfer() {
-	release, term := s.withhold(wire.TimeoutNow), s.lead.replicas[s.shard].term
+	sent, term := false, s.lead.replicas[s.shard].term
+	release := s.ensnare(func(_, _ *host, f *wire.Frame) bool {
+		order := s.carries(f, wire.TimeoutNow)
+		sent = sent || order
+		return order
+	})
 	s.moveLeader(s.followers[0])
 	s.pass(300 * time.Millisecond)
 	s.write(s.near)
 	stayed := s.leader(s.shard) == s.lead && s.lead.replicas[s.shard].term == term
 	release(true)
 	s.keepReading(s.lead, 8*(s.setup.networkDelay+s.setup.syncTime))
-	theirs := s.followers[0].replicas[s.shard]
-	s.reachedIf(stayed && theirs != nil && theirs.term > term, lateTransfer)
+	s.reachedIf(stayed && sent && s.followers[0].replicas[s.shard] != nil, lateTransfer)
 }
 
 // deposeInTransfer freezes a leader that is handing over, and later makes it leader again.

@@ -10,8 +10,10 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/lab/check"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 const (
@@ -32,6 +34,8 @@ type gateway struct {
 	session cluster.NodeID
 	router  *router.Router
 	pending []*operation
+	// coordinator runs transactions on the router.
+	coordinator *txn.Coordinator
 }
 
 type requestID struct {
@@ -83,8 +87,10 @@ func (w *world) bootGateway(g *gateway) {
 	}
 	p := w.newProcess(&g.host)
 	g.session = cluster.NodeID(w.rand.Uint64())
-	g.router = router.New(router.Options{Session: g.session, Seeds: w.seedAddrs(), Hold: hold, Zone: pick(w, "", pick(w, w.machines...).facts.Zone)}, p, w.newRand())
+	zone := pick(w, "", pick(w, w.machines...).facts.Zone)
+	g.router = router.New(router.Options{Session: g.session, Seeds: w.seedAddrs(), Hold: hold, Zone: zone, ConnectAhead: g.session%2 == 0}, p, w.newRand())
 	p.logic = g.router
+	w.bootCoordinator(g)
 	p.sent = func(f *wire.Frame) {
 		for i := range f.Requests {
 			r := &f.Requests[i]
@@ -213,6 +219,8 @@ func appendWords(words []string, v resp.Value) []string {
 	switch v.Kind {
 	case resp.Nil:
 		return append(words, null)
+	case resp.Failure:
+		return append(words, check.Failed)
 	case resp.Integer:
 		return append(words, fmt.Sprint(v.Int))
 	case resp.Array, resp.Set, resp.Map:
@@ -225,6 +233,7 @@ func appendWords(words []string, v resp.Value) []string {
 }
 
 func (w *world) awaitAnswers() {
+	w.awaitPipelines()
 	if !w.await(2*hold, func() bool {
 		return !slices.ContainsFunc(w.gateways, func(g *gateway) bool { return len(g.pending) > 0 })
 	}) {

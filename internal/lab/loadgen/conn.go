@@ -42,8 +42,26 @@ func Dial(ctx context.Context, dial DialFunc, addr, password string, buffer int)
 	if password == "" {
 		return c, nil
 	}
-	deadline, _ := ctx.Deadline()
 	c.Command(2, "AUTH").Text(password)
+	if err := c.expectOK(ctx); err != nil {
+		return nil, fmt.Errorf("authenticate to %s: %w", addr, err)
+	}
+	return c, nil
+}
+
+// Unorder lets a gateway apply this connection's commands on different keys in any order.
+// To other servers it is only a name. If it fails, the connection is closed.
+func (c *Conn) Unorder(ctx context.Context) error {
+	c.Command(3, "CLIENT").Text("SETNAME").Text("unordered")
+	if err := c.expectOK(ctx); err != nil {
+		return fmt.Errorf("name the connection to %s: %w", c.RemoteAddr(), err)
+	}
+	return nil
+}
+
+// expectOK sends one command, and closes the connection unless it succeeds.
+func (c *Conn) expectOK(ctx context.Context) (err error) {
+	deadline, _ := ctx.Deadline()
 	var reply Reply
 	if err = errors.Join(c.SetDeadline(deadline), c.Flush()); err == nil {
 		reply, err = c.Receive()
@@ -53,9 +71,8 @@ func Dial(ctx context.Context, dial DialFunc, addr, password string, buffer int)
 	}
 	if err = errors.Join(err, c.SetDeadline(time.Time{})); err != nil {
 		c.Close()
-		return nil, fmt.Errorf("authenticate to %s: %w", addr, err)
 	}
-	return c, nil
+	return err
 }
 
 func (c *Conn) header(kind byte, n int) {

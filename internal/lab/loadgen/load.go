@@ -18,6 +18,12 @@ import (
 // all have ended. It must not keep the slice. An error ends the load.
 type Caller[J any] func(jobs []J) error
 
+// RateChange makes an open loop's rate a multiple of the first, from some time after its start.
+type RateChange struct {
+	At    time.Duration
+	Times float64
+}
+
 // Load is a way to keep some callers busy.
 type Load[J any] struct {
 	Callers []Caller[J]
@@ -28,6 +34,8 @@ type Load[J any] struct {
 	// Rate, if above zero, makes the loop open: that many jobs a second fall due
 	// whatever the callers do. The fields below are for an open loop.
 	Rate float64
+	// Changes, in order of time, multiply Rate.
+	Changes []RateChange
 	// Lanes each get an equal share of the jobs. Caller i is in lane i modulo Lanes. Zero is one.
 	Lanes int
 	// Rotate gives a job to the caller that has rested longest. Otherwise it goes to the
@@ -56,7 +64,7 @@ func (l Load[J]) Run(ctx context.Context, start time.Time, rng *rand.Rand) error
 		lane.idle.PushBack(inbox)
 		callers.Go(func() error { return l.serve(lane, call, inbox) })
 	}
-	Pace(ctx, start, l.Rate, rng, func(due time.Time) {
+	Pace(ctx, start, l.rateAt, rng, func(due time.Time) {
 		job, lane := l.Draw(rng, due), &lanes[rng.IntN(len(lanes))]
 		for !lane.offer(job, l.Backlog) {
 			if l.Drop != nil {
@@ -72,6 +80,16 @@ func (l Load[J]) Run(ctx context.Context, start time.Time, rng *rand.Rand) error
 		lanes[i].close()
 	}
 	return callers.Wait()
+}
+
+func (l Load[J]) rateAt(elapsed time.Duration) float64 {
+	times := 1.0
+	for _, c := range l.Changes {
+		if c.At <= elapsed {
+			times = c.Times
+		}
+	}
+	return l.Rate * times
 }
 
 func (l Load[J]) repeat(ctx context.Context, call Caller[J], rng *rand.Rand) error {

@@ -61,7 +61,7 @@ func TestPaceKeepsItsScheduleWhenLate(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	start, calls := time.Now(), 0
-	Pace(ctx, start, 20_000, rand.New(rand.NewPCG(1, 2)), func(due time.Time) {
+	Pace(ctx, start, func(time.Duration) float64 { return 20_000 }, rand.New(rand.NewPCG(1, 2)), func(due time.Time) {
 		if time.Now().Before(due) {
 			t.Error("called early")
 		}

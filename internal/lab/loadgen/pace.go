@@ -12,12 +12,13 @@ import (
 // longestSleep is how late Pace may see that its context has ended.
 const longestSleep = 20 * time.Millisecond
 
-// Pace calls emit at random times from start, rate times a second on average,
-// until ctx ends. The times do not depend on how long emit takes: when it falls
+// Pace calls emit at random times from start, on average as many times a second as
+// rate gives for the time since then, until ctx ends.
+// The times do not depend on how long emit takes: when it falls
 // behind it catches up, and due still says when each call should have come.
-func Pace(ctx context.Context, start time.Time, rate float64, rng *rand.Rand, emit func(due time.Time)) {
+func Pace(ctx context.Context, start time.Time, rate func(time.Duration) float64, rng *rand.Rand, emit func(due time.Time)) {
 	for elapsed := 0.0; ; {
-		elapsed += rng.ExpFloat64() / rate
+		elapsed += rng.ExpFloat64() / rate(time.Duration(elapsed*float64(time.Second)))
 		due := start.Add(time.Duration(elapsed * float64(time.Second)))
 		if time.Until(due) > 0 {
 			// Goroutines that emit woke run on this thread now, instead of waiting for another to wake.

@@ -30,6 +30,7 @@ type process struct {
 
 func (m *machine) command() *exec.Cmd {
 	f := m.fleet
+	program := cmp.Or(f.opts.Servers, f.opts.Binary)
 	args := []string{"--secret-file", f.secretPath()}
 	if seeds := f.seedsFor(m); len(seeds) > 0 {
 		args = append(args, "--seed", strings.Join(seeds, ","))
@@ -39,7 +40,7 @@ func (m *machine) command() *exec.Cmd {
 		if f.opts.AllowFlush {
 			args = append(args, "--allow-flush")
 		}
-		cmd := exec.Command(f.opts.Binary, append([]string{"gateway"}, args...)...)
+		cmd := exec.Command(program, append([]string{"gateway"}, args...)...)
 		cmd.Env, cmd.ExtraFiles = cleanEnviron(), []*os.File{m.door.file}
 		return cmd
 	}
@@ -61,7 +62,7 @@ func (m *machine) command() *exec.Cmd {
 	if f.opts.DiskReadDelay > 0 {
 		args = append(args, "--disk-read-delay", f.opts.DiskReadDelay.String())
 	}
-	cmd := exec.Command(f.opts.Binary, append([]string{"node"}, args...)...)
+	cmd := exec.Command(program, append([]string{"node"}, args...)...)
 	cmd.Env = append(cleanEnviron(), fmt.Sprint("GOMAXPROCS=", cmp.Or(f.opts.CPUs, defaultCPUs)))
 	return cmd
 }
@@ -125,7 +126,9 @@ func (m *machine) start() error {
 // confine gives the calling thread the machine's processors and disk, for a process that runs until ended.
 func (m *machine) confine(ended <-chan struct{}) (err error) {
 	if cores := m.fleet.opts.Cores; cores > 0 && m.spec.Role != Gateway {
-		err = keepToCores(cores)
+		err = keepToCores(cores, slices.Backward)
+	} else if cores := m.fleet.opts.GatewayCores; cores > 0 && m.spec.Role == Gateway {
+		err = keepToCores(cores, slices.All)
 	}
 	if err == nil && m.hasSlowDisk() {
 		err = m.disk.intercept(ended)

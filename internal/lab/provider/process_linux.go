@@ -3,6 +3,7 @@ package provider
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"strings"
 	"syscall"
@@ -19,19 +20,27 @@ func awaitStop(pid int) {
 	}
 }
 
-// keepToCores leaves the calling thread only the last n of its processors.
-func keepToCores(n int) error {
-	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &set); err != nil {
+// keepToCores leaves the calling thread only the first n of its processors, in some order.
+func keepToCores(n int, order func([]int) iter.Seq2[int, int]) error {
+	var allowed, kept unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return err
 	}
-	if set.Count() < n {
-		return fmt.Errorf("the nodes are to share %d cores, but this box has %d", n, set.Count())
+	if allowed.Count() < n {
+		return fmt.Errorf("the machines are to share %d cores, but this box has %d", n, allowed.Count())
 	}
-	for cpu := 0; set.Count() > n; cpu++ {
-		set.Clear(cpu)
+	var cpus []int
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
 	}
-	return unix.SchedSetaffinity(0, &set)
+	for _, cpu := range order(cpus) {
+		if kept.Count() < n {
+			kept.Set(cpu)
+		}
+	}
+	return unix.SchedSetaffinity(0, &kept)
 }
 
 // workOf returns what a process has used so far, or nothing if it has ended.

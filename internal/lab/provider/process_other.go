@@ -4,6 +4,7 @@ package provider
 
 import (
 	"errors"
+	"iter"
 	"syscall"
 	"time"
 )
@@ -12,7 +13,9 @@ func dieWithParent() *syscall.SysProcAttr { return nil }
 
 func awaitStop(int) { time.Sleep(50 * time.Millisecond) }
 
-func keepToCores(int) error { return errors.New("only Linux can keep nodes to some cores") }
+func keepToCores(int, func([]int) iter.Seq2[int, int]) error {
+	return errors.New("only Linux can keep machines to some cores")
+}
 
 func workOf(int) Work { return Work{} }
 

@@ -116,6 +116,8 @@ type Options struct {
 	Dir string
 	// Binary is the spotkv program.
 	Binary string
+	// Servers, if set, is another build of it, which the nodes and gateways run.
+	Servers string
 	// Machines, Shards and Cells are ignored when Dir holds a cluster to resume,
 	// except that its spot machines take the link limits of the last one here.
 	Machines []Spec
@@ -136,6 +138,8 @@ type Options struct {
 	MemoryMB, CPUs int
 	// Cores, if not zero, is how many of the box's processors all the nodes share.
 	Cores int
+	// GatewayCores is the same for the gateways, which get processors from the other end of the list.
+	GatewayCores int
 	// DiskReadDelay is added to every read that a node's own caches miss.
 	DiskReadDelay time.Duration
 	// SlowDisks are the machines that a Slowness of the disk may meet.

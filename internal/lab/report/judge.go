@@ -41,6 +41,7 @@ func (r *Report) Judge(limits Limits) {
 	if limits.ClientErrors != nil {
 		r.judge("Client errors", when(h.Operations > 0, h.ClientErrors), float64(*limits.ClientErrors), "")
 	}
+	r.judgeOverload(limits)
 	r.judgeIfSet("Longest stall of any shard", when(h.Operations > 0, h.StallMillis), latency.Millis(limits.Stall), "ms")
 	r.judgeIfSet("Longest wait of a read with no write pending", when(h.ReadWaitMillis > 0, h.ReadWaitMillis), latency.Millis(limits.ReadWait), "ms")
 	r.judgeIfSet("Longest wait of a write", when(h.WriteWaitMillis > 0, h.WriteWaitMillis), latency.Millis(limits.WriteWait), "ms")

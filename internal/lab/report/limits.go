@@ -8,6 +8,15 @@ import "time"
 type Limits struct {
 	// ClientErrors is the most requests that may fail. Nil allows any number.
 	ClientErrors *int `yaml:"client_errors"`
+	// RefusedShare is the most of the requests that may be refused for overload. With ClientErrors it is judged even if zero.
+	RefusedShare float64 `yaml:"refused_share"`
+	// These bound their namesakes in Overload.
+	RefusedWithin   time.Duration `yaml:"refused_within"`
+	InFlightP99     time.Duration `yaml:"in_flight_p99"`
+	CalmWithin      time.Duration `yaml:"calm_within"`
+	FramesOverCalm  float64       `yaml:"frames_over_calm"`
+	FramesPerServed float64       `yaml:"frames_per_served"`
+	FalseVerdicts   *int          `yaml:"false_verdicts"`
 	// Stall bounds the longest stall of any shard.
 	Stall time.Duration `yaml:"stall"`
 	// P99 and P999 bound the worst ten seconds, for reads and for writes.

@@ -40,6 +40,7 @@ type Headline struct {
 	ClientErrors    int             `json:"client_errors"`
 	StallMillis     float64         `json:"longest_stall_ms"`
 	GeneratorLag    latency.Summary `json:"generator_lag"`
+	Overload        Overload        `json:"overload"`
 
 	FiveCopiesSeconds *float64 `json:"five_copies_s"`
 	// StandbysSeconds is the same until every shard had its standby for good.
@@ -108,6 +109,7 @@ func (r *Report) measure(grace time.Duration) {
 	h.measureSamples(r.Samples)
 	h.measureBalance(r.Machines)
 	h.StatusLagSeconds = r.statusLag()
+	h.Overload = r.overload(&all, calmFrom, calmEnd)
 	h.UrgentSeconds, h.UrgentShare = urgency(r.Samples, fault, h.FiveCopiesSeconds)
 	r.Headline, r.Cost = h, r.cost()
 }

@@ -95,6 +95,9 @@ func Merge(parts []*Part) (*Report, error) {
 			}
 		}
 		addSamples(r.Samples, p.Report.Samples)
+		for second, sent := range p.Report.Sent {
+			r.SentIn(second).Add(sent, 1)
+		}
 	}
 	r.Traffic = all
 	slices.SortStableFunc(r.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })

@@ -34,6 +34,8 @@ type Report struct {
 	Notes   []string `json:"notes,omitempty"`
 	Events  []Event  `json:"events"`
 	Samples []Sample `json:"samples"`
+	// Sent has what nodes and gateways counted in each second. It is empty for a build that counts nothing.
+	Sent []Sent `json:"sent,omitempty"`
 	// Crashes are the processes that ended with no cause. One fails any run.
 	Crashes []string `json:"crashes,omitempty"`
 	// CopyBound is the least time in which the links, at full rate, could

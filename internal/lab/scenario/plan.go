@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/lab/loadgen"
 	"github.com/spotkv/spotkv/internal/lab/provider"
 	"github.com/spotkv/spotkv/internal/lab/report"
 )
@@ -31,14 +32,19 @@ type Step struct {
 	Kind report.EventKind
 	// Text follows the machines' names to make a sentence.
 	Text string
+	// Times goes with Rate.
+	Times float64
 }
 
 // PlannerPrefix starts a stand-in for the id of whichever machine is the planner
 // when the stand-in is first used. It is the one choice that a seed cannot make.
 const PlannerPrefix = "planner#"
 
-// HotKey is the one verb that is the traffic's to carry out, and not the provider's.
-const HotKey provider.Verb = "hot-key"
+// These verbs are the traffic's to carry out, and not the provider's.
+const (
+	HotKey provider.Verb = "hot-key"
+	Rate   provider.Verb = "rate"
+)
 
 // oldDiskAge is how long before a crash an old disk's image is taken.
 const oldDiskAge = 10 * time.Second
@@ -86,6 +92,10 @@ func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 			t.add(e.At, t.gateways()[:1], provider.Action{Do: provider.Backup}, report.Work, "began a backup")
 		case "hot-key":
 			t.add(e.At, t.gateways(), provider.Action{Do: HotKey}, report.Work, fmt.Sprintf("began to get %.0f%% of the reads for one key", 100*s.Traffic.HotReads))
+		case "rate":
+			if t.changeRate(e.At, e.Times, report.Work); e.For > 0 {
+				t.changeRate(e.At+e.For, 1, report.Arrival)
+			}
 		case "replay":
 			if t.replay(e) == 0 {
 				return nil, s.mistake(fmt.Sprint("events.", i), "the trace loses too little in this time to take any machine: change from or speed")
@@ -137,6 +147,21 @@ func (p *Plan) HotFrom() time.Duration {
 		return p.Steps[i].At
 	}
 	return 0
+}
+
+// RateChanges returns those of the traffic.
+func (p *Plan) RateChanges() (changes []loadgen.RateChange) {
+	for _, step := range p.Steps {
+		if step.Do == Rate {
+			changes = append(changes, loadgen.RateChange{At: step.At, Times: step.Times})
+		}
+	}
+	return changes
+}
+
+func (t *timetable) changeRate(at time.Duration, times float64, kind report.EventKind) {
+	t.add(at, t.gateways(), provider.Action{Do: Rate}, kind, fmt.Sprintf("began to get %.0f operations a second", times*float64(t.Traffic.Rate)))
+	t.steps[len(t.steps)-1].Times = times
 }
 
 func (t *timetable) gateways() []*unit {
@@ -211,7 +236,24 @@ func (t *timetable) choose(e Event, before []*unit) []*unit {
 	}
 	t.random.Shuffle(len(units), func(i, j int) { units[i], units[j] = units[j], units[i] })
 	wanted := cmp.Or(e.Count, int(math.Ceil(cmp.Or(e.Share, 1)*float64(len(units))-1e-9)))
-	return units[:min(wanted, len(units))]
+	if units = units[:min(wanted, len(units))]; e.WholeBox {
+		return t.onBoxesOf(units, e.At)
+	}
+	return units
+}
+
+// onBoxesOf returns the machines that, at some time, share a box with any of some.
+func (t *timetable) onBoxesOf(some []*unit, at time.Duration) (all []*unit) {
+	boxes := map[int]bool{}
+	for _, u := range some {
+		boxes[slices.Index(t.units, u)%t.boxes] = true
+	}
+	for i, u := range t.units {
+		if boxes[i%t.boxes] && !u.taken && u.arrives <= at {
+			all = append(all, u)
+		}
+	}
+	return all
 }
 
 func (t *timetable) spread(e Event, units []*unit) {
@@ -256,6 +298,8 @@ func (t *timetable) happen(e Event, units []*unit) {
 			action, back = provider.Action{Do: diskFaults[e.Disk], Seed: t.random.Uint64()}, "restarted, disk "+e.Disk
 		}
 		fault(action, report.Fault, "crashed", provider.Restart, back)
+	case "restart":
+		t.add(e.At, units, provider.Action{Do: provider.Restart}, report.Fault, "crashed and restarted at once")
 	case "power-off":
 		fault(provider.Action{Do: provider.PowerOff}, report.Fault, "lost power", provider.Restart, "rebooted")
 	case "slow":
@@ -324,6 +368,8 @@ func (p *Plan) Sentence(s Step) string {
 	}
 	who := strings.Join(names, ", ")
 	switch {
+	case len(names) > 3 && len(pools) == 0:
+		who = fmt.Sprintf("%d gateways", len(names))
 	case len(names) > 3 && len(pools) > 3:
 		who = fmt.Sprintf("%d machines in %d pools", len(names), len(pools))
 	case len(names) > 3:

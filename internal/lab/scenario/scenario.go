@@ -56,6 +56,8 @@ type Fleet struct {
 	CPUs          int `yaml:"cpus"`
 	// Cores, if set, is how many of a box's processors all its nodes share.
 	Cores int `yaml:"cores"`
+	// GatewayCores is the same for its gateways. They get other processors if there are enough.
+	GatewayCores int `yaml:"gateway_cores"`
 	// NoStandbys founds the cluster with its standbys turned off.
 	NoStandbys bool `yaml:"no_standbys"`
 	// DiskReadDelay is added to every read that a node's own caches miss.
@@ -127,6 +129,8 @@ type Event struct {
 	// Count or Share picks some of them at random.
 	Count int     `yaml:"count"`
 	Share float64 `yaml:"share"`
+	// WholeBox then takes every machine on the same box as one of those.
+	WholeBox bool `yaml:"whole_box"`
 
 	// Over spreads the event over its machines. For is how long it lasts for each.
 	Over time.Duration `yaml:"over"`
@@ -139,6 +143,8 @@ type Event struct {
 	OneWay    bool           `yaml:"one_way"`
 	Mbit      float64        `yaml:"mbit"`
 	Fault     metadata.Fault `yaml:"fault"`
+	// Times multiplies the traffic's rate.
+	Times float64 `yaml:"times"`
 	// These are a provider.Slowness.
 	Delay     time.Duration `yaml:"delay"`
 	Loss      float64       `yaml:"loss"`

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/lab/loadgen"
 	"github.com/spotkv/spotkv/internal/lab/provider"
 )
 
@@ -47,11 +49,13 @@ func story(plan *Plan) (lines []string) {
 
 func TestShippedScenariosDependOnlyOnTheSeed(t *testing.T) {
 	full, _ := filepath.Glob(shipped + "/*.yaml")
+	full = slices.DeleteFunc(full, func(path string) bool { return filepath.Base(path) == "short.yaml" }) // only laid over others
 	small, _ := filepath.Glob(shipped + "/small/[a-z]*.yaml")
+	counted, _ := filepath.Glob(shipped + "/counted/*.yaml")
 	if len(full) == 0 || len(small) == 0 {
 		t.Fatal("found no scenarios")
 	}
-	for _, path := range append(full, small...) {
+	for _, path := range slices.Concat(full, small, counted) {
 		s, err := Load(path, Overrides{Trace: shipped + "/small/made-up-trace.csv"})
 		for seed := range uint64(50) {
 			if !reflect.DeepEqual(planOf(t, s, err, seed), planOf(t, s, err, seed)) {
@@ -194,14 +198,17 @@ func TestEveryTraceFormatTellsTheSameStory(t *testing.T) {
 		"0,add,x\n0,add,y\n60000,remove,x\n120000,add,z\n",
 		"\uFEFF2020-01-01, 10:00:00, 2\r\n2020-01-01, 10:01:00, 1\r\n\r\n2020-01-01, 10:02:00, 2\r\n",
 		"zone,type,from,to,why\nz,t,100,160,preempted\nz,t,100,300,stopped\nz,t,220,90000,preempted\n",
+		"z,t,100,160,PREEMPTED\nz,t,100,300,Stopped\nz,t,220,90000,Preempted\n",
 	} {
 		s, err := Load(path, Overrides{Trace: write(t, dir, "trace", trace)})
 		if got := story(planOf(t, s, err, 1)); !slices.Equal(got, []string{"7s destroy mm", "13s arrive m", "13s arrive m"}) {
 			t.Errorf("%q: got %q", trace, got)
 		}
 	}
-	if _, err := Load(path, Overrides{Trace: write(t, dir, "trace", "0,add,x\nsoon,add,y\n")}); err == nil || !strings.Contains(err.Error(), "trace:2:") {
-		t.Errorf("a bad row gave %v", err)
+	for _, row := range []string{"soon,add,y", "z,t,100,160,prempted", "z,t,100,160,", "z,t,160,100,preempted"} {
+		if _, err := Load(path, Overrides{Trace: write(t, dir, "trace", "0,add,x\n"+row)}); err == nil || !strings.Contains(err.Error(), "trace:2:") {
+			t.Errorf("the row %q gave %v", row, err)
+		}
 	}
 }
 
@@ -237,5 +244,21 @@ func TestChaosStaysWithinThePromise(t *testing.T) {
 		if !seen[verb] {
 			t.Errorf("%s never happens", verb)
 		}
+	}
+}
+
+func TestRateChangesAndWholeBoxes(t *testing.T) {
+	path := write(t, t.TempDir(), "x.yaml", base+`events:
+  - {at: 5s, do: rate, times: 3, for: 10s}
+  - {at: 20s, do: pause, machine: spot-1, whole_box: true}
+`)
+	s, err := Load(path, Overrides{Boxes: 4})
+	plan := planOf(t, s, err, 1)
+	if got, want := plan.RateChanges(), []loadgen.RateChange{{At: 5 * time.Second, Times: 3}, {At: 15 * time.Second, Times: 1}}; !slices.Equal(got, want) {
+		t.Errorf("the rate changes are %v, not %v", got, want)
+	}
+	box := provider.Boxes{Addrs: make([]netip.Addr, 4), Index: 1, Roster: plan.Roster}.Local()
+	if got := slices.Sorted(slices.Values(plan.Steps[2].Machines)); !box["spot-1"] || !slices.Equal(got, slices.Sorted(maps.Keys(box))) {
+		t.Errorf("%v froze, but the box has %v", got, box)
 	}
 }

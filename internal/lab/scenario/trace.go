@@ -29,11 +29,11 @@ type change struct {
 	voluntary bool
 }
 
-// readTrace reads a CSV file whose rows have one of these forms:
+// readTrace reads a CSV file whose rows have one of these forms, in upper or lower case:
 //
 //	offset_ms, add|remove, name
 //	YYYY-MM-DD, HH:MM:SS, machines_running
-//	zone, machine_type, requested_unix, ended_unix, end_reason
+//	zone, machine_type, requested_unix, ended_unix, preempted|stopped
 func readTrace(path string) ([]change, error) {
 	text, err := readFile(path, maxTraceBytes)
 	if err != nil {
@@ -50,13 +50,13 @@ func readTrace(path string) ([]change, error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		for i := range row {
-			row[i] = strings.TrimSpace(row[i])
+			row[i] = strings.ToLower(strings.TrimSpace(row[i]))
 		}
 		joined := strings.Join(row, "")
 		header := first && !strings.ContainsAny(joined, "0123456789")
 		if joined != "" && !header && !trace.add(row) {
 			line, _ := reader.FieldPos(0)
-			return nil, fmt.Errorf("%s:%d: want `offset_ms,add|remove,name`, `YYYY-MM-DD,HH:MM:SS,running` or `zone,type,requested_unix,ended_unix,reason`", path, line)
+			return nil, fmt.Errorf("%s:%d: want `offset_ms,add|remove,name`, `YYYY-MM-DD,HH:MM:SS,running` or `zone,type,requested_unix,ended_unix,preempted|stopped`", path, line)
 		}
 	}
 	if changes := trace.finish(); len(changes) > 0 {
@@ -88,7 +88,7 @@ func (t *traceReader) add(row []string) bool {
 		to, badTo := time.ParseDuration(row[3] + "s")
 		t.changes = append(t.changes, change{at: from, machines: 1},
 			change{at: to, machines: -1, voluntary: row[4] != "preempted" || to-from >= cappedLife})
-		return badFrom == nil && badTo == nil
+		return badFrom == nil && badTo == nil && from <= to && (row[4] == "preempted" || row[4] == "stopped")
 	}
 	return false
 }

@@ -35,7 +35,9 @@ var eventFields = map[string]string{
 	"arrive":    "pool pools count over",
 	"backup":    "",
 	"hot-key":   "",
-	"pause":     choosers + "over for",
+	"rate":      "times for",
+	"restart":   choosers + "over",
+	"pause":     choosers + "over for whole_box",
 	"cut":       choosers + "over for one_way",
 	"partition": choosers + "for one_way",
 	"throttle":  choosers + "over for mbit",
@@ -180,6 +182,10 @@ func (c *checker) event(i int) {
 		c.require(e.Count > 0 && e.Count <= maxNodes && (e.Pool == "") != (len(e.Pools) == 0), at+"do", "arrive needs a count of 1 to %d, and pool or pools", maxNodes)
 	case "hot-key":
 		c.require(c.Traffic.HotReads > 0, at+"do", "hot-key needs hot_reads in the traffic")
+	case "rate":
+		c.require(e.Times >= 0.01 && e.Times <= 100, at+"times", "rate needs times, from 0.01 to 100")
+	case "pause":
+		c.require(!e.WholeBox || e.Role != rolePlanner, at+"role", "whole_box does not go with role planner")
 	case "throttle":
 		c.require(e.Mbit > 0, at+"mbit", "throttle needs mbit")
 	case "metadata":

@@ -60,7 +60,7 @@ func (g *Generator) sweep(ctx context.Context, kind check.Kind, skip func(keyID)
 	g.sweeping.Store(sweep)
 	var sweepers []loadgen.Sweeper
 	for i := range bulkConnections {
-		c := &client{g: g, home: i % len(g.gateways)}
+		c := &client{g: g, home: i % len(g.gateways), unordered: true}
 		defer c.close()
 		sweepers = append(sweepers, func(keys []int, failed func(int, error)) error {
 			var requests []request

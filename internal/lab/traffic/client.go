@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,24 @@ type gateway struct {
 	breaks atomic.Int64
 	// shunned is a time on the generator's clock.
 	shunned atomic.Int64
+	// restarts goes up as each planned restart begins, and again as it ends.
+	restarts atomic.Int64
+}
+
+// restartedSince reports whether a planned restart has been under way since restarts had some value.
+func (gw *gateway) restartedSince(restarts int64) bool {
+	return restarts%2 == 1 || gw.restarts.Load() != restarts
+}
+
+// Restarting says that a gateway is being restarted on purpose, until done is called.
+// The requests that lose their connections to it are then counted apart from errors.
+func (g *Generator) Restarting(addr string) (done func()) {
+	gw := g.gateways[slices.Index(g.cfg.Gateways, addr)]
+	gw.restarts.Add(1)
+	return func() {
+		gw.shunned.Store(0)
+		gw.restarts.Add(1)
+	}
 }
 
 // client is one connection, opened again whenever it is lost.
@@ -32,16 +51,20 @@ type client struct {
 	home    int
 	conn    *loadgen.Conn
 	gateway *gateway
-	breaks  int64
+	// These are the gateway's counts when the connection was opened.
+	breaks, restarts int64
+	// unordered means that its requests need no order among them.
+	unordered bool
 }
 
-// connect makes sure of a connection to some gateway.
+// connect makes sure of a connection to some gateway. It goes home when it can, so that
+// the first gateway to come back does not keep the others' share.
 func (c *client) connect() error {
-	if c.conn != nil && c.breaks == c.gateway.breaks.Load() {
+	g, home := c.g, c.g.gateways[c.home]
+	if c.conn != nil && c.breaks == c.gateway.breaks.Load() && (c.gateway == home || g.now() < time.Duration(home.shunned.Load())) {
 		return nil
 	}
 	c.close()
-	g := c.g
 	var preferred, shunned []*gateway
 	for i := range g.gateways {
 		if gw := g.gateways[(c.home+i)%len(g.gateways)]; g.now() < time.Duration(gw.shunned.Load()) {
@@ -52,12 +75,15 @@ func (c *client) connect() error {
 	}
 	var failures error
 	for _, gw := range append(preferred, shunned...) {
-		breaks := gw.breaks.Load()
+		breaks, restarts := gw.breaks.Load(), gw.restarts.Load()
 		ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 		conn, err := loadgen.Dial(ctx, g.cfg.Dial, gw.addr, g.cfg.Password, replyBuffer)
+		if err == nil && c.unordered {
+			err = conn.Unorder(ctx)
+		}
 		cancel()
 		if err == nil {
-			c.conn, c.gateway, c.breaks = conn, gw, breaks
+			c.conn, c.gateway, c.breaks, c.restarts = conn, gw, breaks, restarts
 			return nil
 		}
 		gw.shunned.Store(int64(g.now() + shunFor))
@@ -76,10 +102,12 @@ func (c *client) close() {
 // exchange sends some requests together, once, and reports on each in order.
 func (c *client) exchange(requests []request, report func(r request, a answer, sent, ended time.Duration)) {
 	var all answer // once set, the fate of every request that is left
+	home := c.g.gateways[c.home]
+	restarts := home.restarts.Load()
 	err := c.connect()
 	sent := c.g.now()
 	if err != nil {
-		all = answer{failure: Unreachable, detail: err.Error()}
+		all = answer{failure: Unreachable, detail: err.Error(), restarted: home.restartedSince(restarts)}
 	} else {
 		for _, r := range requests {
 			c.g.keys.encode(c.conn, r)
@@ -95,6 +123,9 @@ func (c *client) exchange(requests []request, report func(r request, a answer, s
 			if a = c.g.keys.decode(c.conn, r); a.hangUp {
 				all = a
 			}
+		}
+		if a.failure == Broken {
+			a.restarted = c.gateway.restartedSince(c.restarts)
 		}
 		report(r, a, sent, c.g.now())
 	}

@@ -37,6 +37,8 @@ type answer struct {
 	detail  string
 	// hangUp means that the connection is out of step, and must be closed.
 	hangUp bool
+	// restarted means that the connection failed because its gateway was restarted on purpose.
+	restarted bool
 }
 
 func (k *keyspace) encode(c *loadgen.Conn, r request) {
@@ -74,6 +76,8 @@ func (k *keyspace) decode(c *loadgen.Conn, r request) answer {
 	}
 	f := k.family(r.key)
 	switch {
+	case reply.Type == '-' && bytes.HasPrefix(reply.Data, []byte("NOTAPPLIED")) && bytes.Contains(reply.Data, []byte(Refusal)):
+		return answer{failure: Overloaded, detail: reply.String()}
 	case reply.Type == '-' && bytes.HasPrefix(reply.Data, []byte("NOTAPPLIED")):
 		return answer{failure: NotApplied, detail: reply.String()}
 	case reply.Type == '-' && bytes.HasPrefix(reply.Data, []byte("UNKNOWN")):
@@ -161,7 +165,7 @@ func (a answer) outcome() check.Outcome {
 	switch a.failure {
 	case "":
 		return check.Done
-	case NotApplied, Unreachable, Dropped:
+	case Overloaded, NotApplied, Unreachable, Dropped:
 		return check.Refused
 	}
 	return check.Unknown

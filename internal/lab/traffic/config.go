@@ -44,7 +44,8 @@ type Workload struct {
 	ClockTolerance time.Duration `yaml:"clock_tolerance" json:"clock_tolerance_ns"`
 	// ProbeRate is probes a second, dealt round the shards: a tenth of Rate.
 	ProbeRate int `yaml:"probe_rate" json:"probe_rate"`
-	// Connections bounds each generator's requests in flight: 2,048.
+	// Connections bounds each generator's requests in flight: two seconds of its
+	// highest rate, from 2,048 to 16,000, and at most 2,048 for each gateway.
 	Connections int `yaml:"connections" json:"connections"`
 	// Timeout is how long a request waits for its reply: 10 s.
 	Timeout time.Duration `yaml:"timeout" json:"timeout_ns"`
@@ -55,6 +56,8 @@ const (
 	maxValueBytes = 1 << 20
 	maxKeys       = 1 << 26
 	maxRate       = 10_000_000
+	// The default for Connections keeps within common limits on a process's open files.
+	leastConnections, mostConnections = 2048, 16_000
 )
 
 // Validate says what is wrong with a workload.
@@ -89,6 +92,8 @@ func (w Workload) Probes() int { return cmp.Or(w.ProbeRate, max(w.Rate/10, 1)) }
 // Config is what one generator needs.
 type Config struct {
 	Workload
+	// RateChanges multiply Rate and ProbeRate.
+	RateChanges []loadgen.RateChange
 	// Gateways are host:port addresses. Requests are dealt round them.
 	Gateways []string
 	Password string
@@ -126,10 +131,20 @@ func (c Config) withDefaults() (Config, error) {
 	c.SessionTTL = cmp.Or(c.SessionTTL, 20*time.Second)
 	c.ClockTolerance = cmp.Or(c.ClockTolerance, time.Second)
 	c.ProbeRate = c.Probes()
-	c.Connections = cmp.Or(c.Connections, 2048)
+	c.Connections = cmp.Or(c.Connections, c.enoughConnections())
 	c.Timeout = cmp.Or(c.Timeout, 10*time.Second)
 	if c.Dial == nil {
 		c.Dial = new(net.Dialer).DialContext
 	}
 	return c, nil
+}
+
+// enoughConnections returns so many that an overloaded cluster, and not the generator, is where requests wait.
+func (c Config) enoughConnections() int {
+	highest := 1.0
+	for _, change := range c.RateChanges {
+		highest = max(highest, change.Times)
+	}
+	inTwoSeconds := int(2 * highest * float64(c.Rate) / float64(c.Count))
+	return min(max(inTwoSeconds, leastConnections), leastConnections*len(c.Gateways), mostConnections)
 }

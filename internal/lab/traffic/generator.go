@@ -93,7 +93,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	load := loadgen.Load[job]{Rate: float64(rate) / float64(g.cfg.Count), Lanes: len(g.gateways), Backlog: maxBacklog, Drop: g.drop}
+	load := loadgen.Load[job]{Rate: float64(rate) / float64(g.cfg.Count), Changes: g.cfg.RateChanges, Lanes: len(g.gateways), Backlog: maxBacklog, Drop: g.drop}
 	for _, c := range g.clients {
 		defer c.close()
 		load.Callers = append(load.Callers, func(jobs []job) error {
@@ -159,7 +159,7 @@ func (g *Generator) serve(c *client, j job) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.recordLocked(r, a, sent, ended)
-		g.measureLocked(j, a, ended)
+		g.measureLocked(j, a, sent, ended)
 		g.result.Lag.Add(sent - j.due)
 	})
 }
@@ -168,7 +168,7 @@ func (g *Generator) serve(c *client, j job) {
 func (g *Generator) drop(j job) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.measureLocked(j, answer{failure: Dropped, detail: "every connection was busy"}, max(g.now(), j.due+g.cfg.Timeout))
+	g.measureLocked(j, answer{failure: Dropped, detail: "every connection was busy"}, g.now(), max(g.now(), j.due+g.cfg.Timeout))
 }
 
 func (g *Generator) recordLocked(r request, a answer, sent, ended time.Duration) {
@@ -182,9 +182,24 @@ func (g *Generator) recordLocked(r request, a answer, sent, ended time.Duration)
 	}
 }
 
-func (g *Generator) measureLocked(j job, a answer, ended time.Duration) {
-	due, ended := j.due-g.start, ended-g.start
-	second := g.result.second(int(due / time.Second))
+func (g *Generator) measureLocked(j job, a answer, sent, ended time.Duration) {
+	due, sent, ended := j.due-g.start, sent-g.start, ended-g.start
+	served := a.failure == "" && j.key < g.keys.active
+	if served {
+		g.result.Second(int(ended/time.Second)).Completed++
+	}
+	second := g.result.Second(int(due / time.Second))
+	if second.Lag = max(second.Lag, sent-due); served {
+		second.Served.Add(ended - due)
+		second.InFlight.Add(ended - sent)
+	}
+	if a.failure == Overloaded {
+		second.Refused.Add(ended - due)
+		if j.kind != check.Read {
+			g.writes[j.key].pending.Add(-1)
+		}
+		return
+	}
 	switch {
 	case j.key >= g.keys.active:
 		g.result.Probes++
@@ -201,8 +216,14 @@ func (g *Generator) measureLocked(j job, a answer, ended time.Duration) {
 	} else if writes.pending.Load() == 0 && writes.ended <= due {
 		second.ReadWait = max(second.ReadWait, ended-due)
 	}
+	if a.restarted {
+		second.Disconnected++
+		return
+	}
 	if a.failure != "" {
-		second.Errors++
+		if second.Errors++; a.outcome() == check.Unknown {
+			second.Unknown++
+		}
 		g.result.countErrors(a.failure, 1, a.detail)
 	}
 	stall := g.stalls.observe(lane{g.keys.shardOf(g.keys.name(j.key)), j.kind == check.Read}, due, ended, a.failure != "")

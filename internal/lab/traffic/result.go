@@ -11,8 +11,10 @@ import (
 // ErrorKind is a way for a request to fail.
 type ErrorKind string
 
-// The first three are a definite no. After the others a write may have happened.
+// The first four are a definite no. After the others a write may have happened.
 const (
+	// Overloaded is a gateway's refusal of a request that it never sent. It is counted apart from errors.
+	Overloaded  ErrorKind = "overloaded"
 	NotApplied  ErrorKind = "not_applied"
 	Unreachable ErrorKind = "unreachable" // no gateway took a connection
 	Dropped     ErrorKind = "dropped"     // the generator's own queue was full
@@ -22,15 +24,31 @@ const (
 	Unexpected  ErrorKind = "unexpected_reply"
 )
 
+// Refusal is in the text of an Overloaded reply, and of no other.
+const Refusal = "the cluster is overloaded"
+
 // Second holds the requests that fell due in one second of a run. Latency runs
 // from then to the reply or failure. Probes count only from Errors on.
+// A refusal for overload is in Refused alone.
 type Second struct {
 	Reads  latency.Histogram `json:"reads"`
 	Writes latency.Histogram `json:"writes"`
 	// Hot has the hot key's requests, which are then in neither of those.
-	Hot    latency.Histogram `json:"hot,omitzero"`
-	Errors int               `json:"errors,omitempty"`
-	Stall  time.Duration     `json:"stall_ns,omitempty"`
+	Hot latency.Histogram `json:"hot,omitzero"`
+	// Served has the requests that succeeded, and InFlight the same timed from when they were sent.
+	Served   latency.Histogram `json:"served,omitzero"`
+	InFlight latency.Histogram `json:"in_flight,omitzero"`
+	// Completed counts the requests that succeeded in this second, whenever they fell due.
+	Completed int `json:"completed,omitempty"`
+	Errors    int `json:"errors,omitempty"`
+	// Unknown counts those of the errors after which a write may have happened.
+	Unknown int               `json:"unknown,omitempty"`
+	Refused latency.Histogram `json:"refused,omitzero"`
+	// Disconnected counts the requests that failed because their gateway was restarted on purpose.
+	Disconnected int `json:"disconnected,omitempty"`
+	// Lag is the longest that the generator took to send a request.
+	Lag   time.Duration `json:"lag_ns,omitempty"`
+	Stall time.Duration `json:"stall_ns,omitempty"`
 	// WriteWait is the longest of any write, and ReadWait of any read that no write to its key overlapped.
 	ReadWait  time.Duration `json:"read_wait_ns,omitempty"`
 	WriteWait time.Duration `json:"write_wait_ns,omitempty"`
@@ -41,11 +59,18 @@ func (s *Second) merge(other *Second) {
 	s.Writes.Merge(&other.Writes)
 	s.Hot.Merge(&other.Hot)
 	s.ReadWait, s.WriteWait = max(s.ReadWait, other.ReadWait), max(s.WriteWait, other.WriteWait)
+	s.Served.Merge(&other.Served)
+	s.InFlight.Merge(&other.InFlight)
+	s.Refused.Merge(&other.Refused)
+	s.Completed += other.Completed
 	s.Errors += other.Errors
+	s.Unknown += other.Unknown
+	s.Disconnected += other.Disconnected
+	s.Lag = max(s.Lag, other.Lag)
 	s.Stall = max(s.Stall, other.Stall)
 }
 
-// Operations counts the requests, probes aside.
+// Operations counts the requests, probes and refusals aside.
 func (s *Second) Operations() uint64 { return s.Reads.Total + s.Writes.Total + s.Hot.Total }
 
 // Sum merges some seconds into one.
@@ -128,7 +153,7 @@ func (r *Result) ErrorCount() int {
 func (r *Result) Merge(other *Result) {
 	r.Workload = other.Workload
 	for i := range other.Seconds {
-		r.second(i).merge(&other.Seconds[i])
+		r.Second(i).merge(&other.Seconds[i])
 	}
 	for kind, n := range other.Errors {
 		r.countErrors(kind, n, other.ErrorSamples[kind])
@@ -147,7 +172,8 @@ func (r *Result) Merge(other *Result) {
 	r.addFindings(other.Findings...)
 }
 
-func (r *Result) second(i int) *Second {
+// Second returns the figures of one second, to be added to.
+func (r *Result) Second(i int) *Second {
 	for len(r.Seconds) <= i {
 		r.Seconds = append(r.Seconds, Second{})
 	}

@@ -319,10 +319,10 @@ func TestReadWaitLeavesOutReadsBehindAWrite(t *testing.T) {
 		t.Fatal(err)
 	}
 	g.writes[1].pending.Add(1)
-	g.measureLocked(job{key: 1, kind: check.Read, due: 10}, answer{}, 90)
-	g.measureLocked(job{key: 1, kind: check.Write, due: 0}, answer{}, 100)
-	g.measureLocked(job{key: 1, kind: check.Read, due: 50}, answer{}, 110)
-	g.measureLocked(job{key: 1, kind: check.Read, due: 105}, answer{}, 112)
+	g.measureLocked(job{key: 1, kind: check.Read, due: 10}, answer{}, 0, 90)
+	g.measureLocked(job{key: 1, kind: check.Write, due: 0}, answer{}, 0, 100)
+	g.measureLocked(job{key: 1, kind: check.Read, due: 50}, answer{}, 0, 110)
+	g.measureLocked(job{key: 1, kind: check.Read, due: 105}, answer{}, 0, 112)
 	if s := g.result.Seconds[0]; s.ReadWait != 7 || s.WriteWait != 100 {
 		t.Errorf("a read waited %d, and a write %d", s.ReadWait, s.WriteWait)
 	}

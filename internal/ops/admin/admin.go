@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -132,7 +133,8 @@ func called(m *cluster.Machine, word string) bool {
 	if number, err := strconv.ParseFloat(bare, 64); err == nil && number == float64(m.ID) {
 		return true
 	}
-	return bare != "" && (word == m.Name || bare == m.Name || bare == m.Addr || bare == m.ID.String())
+	host, _, _ := net.SplitHostPort(m.Addr)
+	return bare != "" && (word == m.Name || bare == m.Name || bare == m.Addr || bare == host || bare == m.ID.String())
 }
 
 // Label names a machine for a terminal.

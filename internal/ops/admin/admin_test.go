@@ -23,6 +23,7 @@ type fleet struct {
 	machines []cluster.Machine
 	planners [2]cluster.NodeID
 	dead     []cluster.NodeID
+	twins    map[cluster.NodeID]string
 	replicas int
 	commands []string
 }
@@ -85,7 +86,7 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 		}
 		return page
 	case *wire.Inspect:
-		return &wire.Inspection{Replicas: []wire.ReplicaFacts{
+		return &wire.Inspection{Twin: f.twins[self.ID], Replicas: []wire.ReplicaFacts{
 			{Replica: cluster.ReplicaID(self.ID), LastIndex: uint64(self.ID), Config: voters(5)},
 			{Shard: 1, HasLeader: true},
 		}}

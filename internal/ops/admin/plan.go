@@ -11,6 +11,7 @@ import (
 // Survivor is a live node of a cell, with its answer to an Inspect.
 type Survivor struct {
 	Node cluster.NodeID
+	Addr string
 	wire.Inspection
 }
 
@@ -105,7 +106,12 @@ func compareLogs(a, b held) int {
 		}
 		return 1
 	}
-	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), whole(a)-whole(b), cmp.Compare(b.node, a.node))
+	return cmp.Or(compareEnds(a.ReplicaFacts, b.ReplicaFacts), whole(a)-whole(b), cmp.Compare(b.node, a.node))
+}
+
+// compareEnds orders logs by their last entries.
+func compareEnds(a, b wire.ReplicaFacts) int {
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
 }
 
 func (h *held) configs() []cluster.Config { return append([]cluster.Config{h.Config}, h.Later...) }

@@ -59,7 +59,7 @@ func TestPlan(t *testing.T) {
 				if f.Replica = cluster.ReplicaID(i + 1); f.Config.Version == 0 {
 					f.Config = c.config
 				}
-				survivors = append(survivors, Survivor{cluster.NodeID(i + 1), wire.Inspection{Replicas: facts{f}}})
+				survivors = append(survivors, Survivor{Node: cluster.NodeID(i + 1), Inspection: wire.Inspection{Replicas: facts{f}}})
 			}
 			repairs := append(Plan([]cluster.ShardID{0}, survivors), Repair{})
 			if got := repairs[0]; got.Node != c.from || got.Loss != c.loss {
@@ -71,8 +71,8 @@ func TestPlan(t *testing.T) {
 
 func TestPlanOutbidsEverySurvivor(t *testing.T) {
 	repairs := Plan([]cluster.ShardID{3, 4}, []Survivor{
-		{1, wire.Inspection{Replicas: []wire.ReplicaFacts{{Shard: 3, Replica: 1, Term: 2, LastTerm: 2, Config: voters(5)}, {Shard: 4, Replica: 8, Term: 6}}}},
-		{2, wire.Inspection{Replicas: []wire.ReplicaFacts{{Shard: 3, Replica: 2, Term: 7, LastTerm: 1, Config: voters(5), Later: []cluster.Config{{Version: 2, NextID: 9}}}}}},
+		{Node: 1, Inspection: wire.Inspection{Replicas: []wire.ReplicaFacts{{Shard: 3, Replica: 1, Term: 2, LastTerm: 2, Config: voters(5)}, {Shard: 4, Replica: 8, Term: 6}}}},
+		{Node: 2, Inspection: wire.Inspection{Replicas: []wire.ReplicaFacts{{Shard: 3, Replica: 2, Term: 7, LastTerm: 1, Config: voters(5), Later: []cluster.Config{{Version: 2, NextID: 9}}}}}},
 	})
 	if r := repairs[0]; r.Node != 1 || r.Rebuild.Term != 7 || r.Rebuild.Version != 2 || r.Rebuild.NextID != 9 || !slices.Equal(r.Absent, []cluster.NodeID{3, 4, 5}) {
 		t.Errorf("shard 3: %+v", r)
@@ -84,7 +84,7 @@ func TestPlanOutbidsEverySurvivor(t *testing.T) {
 
 func TestPlanOutbidsARecoveryThatLeftNoTrace(t *testing.T) {
 	at := func(time cluster.Millis) wire.Rebuild {
-		return Plan([]cluster.ShardID{0}, []Survivor{{1, wire.Inspection{Time: time}}})[0].Rebuild
+		return Plan([]cluster.ShardID{0}, []Survivor{{Node: 1, Inspection: wire.Inspection{Time: time}}})[0].Rebuild
 	}
 	// A rebuild leaps by 1<<20, and the shard then goes through as many changes again.
 	const used = 2 << 20

@@ -178,7 +178,14 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 		if answers[m.ID] == nil {
 			return fmt.Errorf("inspect %s: %w", Label(&m), errNoAnswer)
 		}
-		survivors = append(survivors, Survivor{m.ID, *answers[m.ID]})
+		survivors = append(survivors, Survivor{m.ID, m.Addr, *answers[m.ID]})
+	}
+	twins, err := c.inspectTwins(ctx, cell.spec.ID, shards, survivors)
+	if err != nil {
+		return fmt.Errorf("inspect the twins in cell %d: %w", cell.cell, err)
+	}
+	if err := CheckTwins(shards, survivors, twins); err != nil {
+		return err
 	}
 	cell.repairs = Plan(shards, survivors)
 	for _, repair := range cell.repairs {
@@ -187,6 +194,23 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 	slices.Sort(cell.lost)
 	cell.lost = slices.Compact(cell.lost)
 	return nil
+}
+
+// inspectTwins asks at each address that a survivor gives for a twin. One that does not answer has stopped.
+func (c *Client) inspectTwins(ctx context.Context, id cluster.ID, shards []cluster.ShardID, survivors []Survivor) (twins []Survivor, err error) {
+	var contacts []cluster.Contact
+	for _, s := range survivors {
+		if s.Twin != "" {
+			contacts = append(contacts, cluster.Contact{ID: s.Node, Addr: s.Twin})
+		}
+	}
+	answers, err := askAll[wire.Inspection](ctx, c, id, contacts, c.timeout, &wire.Inspect{Shards: shards})
+	for _, contact := range contacts {
+		if answer := answers[contact.ID]; answer != nil {
+			twins = append(twins, Survivor{contact.ID, contact.Addr, *answer})
+		}
+	}
+	return twins, err
 }
 
 func (c *Client) fence(ctx context.Context, cell *cellRecovery) error {

@@ -21,6 +21,8 @@ type StandbyOutlook struct {
 	StandbysWanted int `json:"standbys_wanted"`
 	// StandbysNote says why some shards will stay without one. If it is empty, those that are missing will come.
 	StandbysNote string `json:"standbys_note,omitempty"`
+	// StandbyWaits says what holds up those that the planners are not building now.
+	StandbyWaits []wire.Wait `json:"standby_waits,omitempty"`
 }
 
 func outlookOf(cell *wire.CellStatus) StandbyOutlook {
@@ -42,7 +44,7 @@ func outlookOf(cell *wire.CellStatus) StandbyOutlook {
 	case len(pools) < standbyPools:
 		return StandbyOutlook{StandbysOn: true, StandbysNote: fmt.Sprintf("they need %d spot pools, and %d have machines that are staying", standbyPools, len(pools))}
 	}
-	outlook := StandbyOutlook{StandbysOn: true, StandbysWanted: cell.Shards.Total}
+	outlook := StandbyOutlook{StandbysOn: true, StandbysWanted: cell.Shards.Total, StandbyWaits: cell.StandbyWaits}
 	switch {
 	case cell.Shards.Standbys == cell.Shards.Total:
 	case crowded:
@@ -70,6 +72,13 @@ func mergeOutlooks(cells []CellStatus) (all StandbyOutlook) {
 	for _, cell := range cells {
 		all.StandbysOn = all.StandbysOn || cell.StandbysOn
 		all.StandbysWanted += cell.StandbysWanted
+		for _, wait := range cell.StandbyWaits {
+			if i := slices.IndexFunc(all.StandbyWaits, func(w wire.Wait) bool { return w.Why == wait.Why }); i >= 0 {
+				all.StandbyWaits[i].Shards += wait.Shards
+			} else {
+				all.StandbyWaits = append(all.StandbyWaits, wait)
+			}
+		}
 		if all.StandbysNote == "" && cell.StandbysNote != "" {
 			all.StandbysNote = cell.StandbysNote
 			if slices.ContainsFunc(cells, func(c CellStatus) bool { return c.StandbysNote != cell.StandbysNote }) {
@@ -84,11 +93,14 @@ func mergeOutlooks(cells []CellStatus) (all StandbyOutlook) {
 // planner wants room for the new one and the largest shard, and the mean replica stands in for both.
 func standbySpace(space, replica float64) float64 { return cluster.StandbyFill*space - 2*replica }
 
-// StandbysText says how many standbys are ready, and why the rest will not come.
+// StandbysText says how many standbys are ready, and why the rest will not come or are not on their way yet.
 func (s *Status) StandbysText() string {
 	text := fmt.Sprintf("%d of %d shards have a standby ready", s.Shards.Standbys, s.Shards.Total)
 	if s.StandbysNote != "" {
-		text += ": " + s.StandbysNote
+		return text + ": " + s.StandbysNote
+	}
+	for _, wait := range s.StandbyWaits {
+		text += fmt.Sprintf("; %d %s", wait.Shards, wait.Why)
 	}
 	return text
 }

@@ -27,6 +27,7 @@ func TestStatusSaysWhyStandbysAreMissing(t *testing.T) {
 		wanted int
 		text   string
 	}{
+		"waiting":         {func(c *wire.CellStatus) { c.StandbyWaits = []wire.Wait{{Shards: 6, Why: "wait"}} }, true, 10, "ready; 6 wait.\n"},
 		"on their way":    {func(*wire.CellStatus) {}, true, 10, "4 of 10 shards have a standby ready.\n"},
 		"off":             {func(c *wire.CellStatus) { c.NoStandbys = true }, false, 0, "ready: they are off"},
 		"an old planner":  {func(c *wire.CellStatus) { c.Machines[0].Formats.Newest = 1 }, false, 0, "once every machine is upgraded"},

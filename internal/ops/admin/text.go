@@ -45,19 +45,12 @@ func (s *Status) WriteText(w io.Writer) error {
 }
 
 func (s *Status) state(m *wire.MachineStatus) string {
-	var words []string
-	for _, flag := range []struct {
-		set  bool
-		word string
-	}{
-		{!m.Silent && !m.Gone && !m.Fenced, "up"}, {m.Silent, "silent"}, {m.Gone, "gone"}, {m.Fenced, "fenced"},
-		{m.Doomed(), "doomed"}, {m.AtRisk, "at risk"}, {m.Draining, "draining"}, {m.Full, "full"}, {m.Ailing, "ailing"},
-		{m.Slow && !m.LongSlow, "slow"}, {m.LongSlow, "long slow"}, {m.OnDemand, "on-demand"},
-		{slices.ContainsFunc(s.Cells, func(c CellStatus) bool { return c.Planner == m.ID }), "planner"},
-	} {
-		if flag.set {
-			words = append(words, flag.word)
-		}
+	words := m.Conditions(m.Silent)
+	if m.OnDemand {
+		words = append(words, "on-demand")
+	}
+	if slices.ContainsFunc(s.Cells, func(c CellStatus) bool { return c.Planner == m.ID }) {
+		words = append(words, "planner")
 	}
 	return strings.Join(words, ", ")
 }

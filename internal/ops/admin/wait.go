@@ -3,15 +3,19 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
+	"net"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // Goal is what Await waits for, beside every shard being healthy.
 type Goal struct {
-	// Machine, a name, id or address, must answer and be staying.
+	// Machine, a name, id, address or host, must answer and be staying.
 	Machine string
 	// Standbys wants every shard's standby ready.
 	Standbys bool
@@ -21,8 +25,7 @@ type Goal struct {
 
 // unmet says what keeps a status from the goal, or nothing.
 func (g Goal) unmet(s *Status) string {
-	back := func(m wire.MachineStatus) bool { return called(&m.Machine, g.Machine) && !m.Silent && !m.Leaving() }
-	if g.Machine != "" && !slices.ContainsFunc(s.Machines, back) {
+	if g.Machine != "" && !s.isBack(g.Machine) {
 		return fmt.Sprintf("machine %q is silent, leaving or unknown", g.Machine)
 	}
 	var why string
@@ -36,6 +39,22 @@ func (g Goal) unmet(s *Status) string {
 		return s.StandbysText()
 	}
 	return ""
+}
+
+// isBack reports whether the machine that a word names answers and is staying. If the word is a host, that
+// must hold at each of its ports. A machine that came back with an empty disk stands for its past self.
+func (s *Status) isBack(word string) bool {
+	byPort := map[string]bool{}
+	for i := range s.Machines {
+		if m := &s.Machines[i]; called(&m.Machine, word) && m.Health() != cluster.Gone {
+			host, port, _ := net.SplitHostPort(m.Addr)
+			if host != strings.TrimSpace(word) {
+				port = ""
+			}
+			byPort[port] = byPort[port] || (!m.Silent && !m.Leaving())
+		}
+	}
+	return len(byPort) > 0 && !slices.Contains(slices.Collect(maps.Values(byPort)), false)
 }
 
 // Await returns once the goal is met, and tells waiting each time it is not.

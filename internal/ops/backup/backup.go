@@ -17,11 +17,15 @@ import (
 // checkpoints is how often one backup records its progress, at most. Each record lists every shard.
 const checkpoints = 100
 
-// copier is reader.copyShard.
-type copier func(context.Context, cluster.ShardID, encoder) (Copied, error)
+// copier is a reader. The copies are of one cut only once it has confirmed them.
+type copier interface {
+	copyShard(context.Context, cluster.ShardID, encoder) (Copied, error)
+	confirm(context.Context, *Options) error
+}
 
 // Write backs up a running cluster. Each shard is copied as of one moment, which
-// is after the manifest's Started. A backup that fails has no manifest. One that could
+// is after the manifest's Started, and each transaction whole or not at all.
+// A backup that fails has no manifest. One that could
 // copy only some shards fails with ErrPartial. With resume, the shards that the last
 // unfinished backup in that place had copied are kept.
 func Write(ctx context.Context, from Source, to Storage, resume bool, o Options) (*Manifest, error) {
@@ -29,12 +33,18 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 	if err != nil {
 		return nil, err
 	}
-	r, err := newReader(from, o.Rate)
-	if err != nil {
-		return nil, err
-	}
-	defer r.close()
-	if err := m.fill(ctx, r.copyShard, to, &o); errors.Is(err, ErrPartial) {
+	err = o.atOneCut(ctx, from, m.Cut, true, func(r *reader) error {
+		if m.Cut != r.cut {
+			// What has been copied may be the last copy of some shards, so it stays on record.
+			if err := m.write(ctx, to, "progress-"+m.ID+".json", &o); err != nil {
+				return err
+			}
+			m = newManifest(m.Cluster)
+			m.Cut, m.Started = r.cut, r.began
+		}
+		return m.fill(ctx, r, to, &o)
+	})
+	if errors.Is(err, ErrPartial) {
 		return nil, fmt.Errorf("%w\nTo complete it, run the same command with --resume. To use it as it is, restore with --partial", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w\nNo backup was made. To keep the shards that were copied, run the same command with --resume", err)
@@ -42,13 +52,17 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 	return m, nil
 }
 
+func newManifest(spec cluster.Spec) *Manifest {
+	now := time.Now().UTC()
+	return &Manifest{
+		ID:      fmt.Sprintf("%s-%08x", now.Format("20060102T150405Z"), rand.Uint32()),
+		Cluster: spec, Started: now, Shards: make([]ShardFile, spec.Shards), Cut: &Cut{},
+	}
+}
+
 // startManifest gives even a resumed backup an ID of its own, since the earlier one may still be running.
 func (o *Options) startManifest(ctx context.Context, spec cluster.Spec, to Storage, resume bool) (*Manifest, error) {
-	now := time.Now().UTC()
-	m := &Manifest{
-		ID:      fmt.Sprintf("%s-%08x", now.Format("20060102T150405Z"), rand.Uint32()),
-		Cluster: spec, Started: now, Shards: make([]ShardFile, spec.Shards),
-	}
+	m := newManifest(spec)
 	if err := o.checkVacant(ctx, to); err != nil {
 		return nil, err
 	}
@@ -62,8 +76,11 @@ func (o *Options) startManifest(ctx context.Context, spec cluster.Spec, to Stora
 	case earlier.Cluster != spec:
 		return nil, fmt.Errorf("the unfinished backup in %s is of another cluster, and cannot be resumed", to)
 	default:
-		m.Started, m.Finished, m.Shards = earlier.Started, earlier.Finished, earlier.Shards
+		m.Started, m.Finished, m.Shards, m.Cut = earlier.Started, earlier.Finished, earlier.Shards, cmp.Or(earlier.Cut, m.Cut)
 		for i := range m.Shards {
+			if earlier.Cut == nil && m.Shards[i].saved() { // by a release that copies no shard that has been in a transaction
+				m.Cut.noteUntold(cluster.ShardID(i), 0)
+			}
 			m.Shards[i].Run = cmp.Or(m.Shards[i].Run, earlier.ID)
 		}
 	}
@@ -72,7 +89,7 @@ func (o *Options) startManifest(ctx context.Context, spec cluster.Spec, to Stora
 
 // fill copies the shards that the manifest lacks, and then writes it. A shard that cannot be
 // copied waits behind the others, so that in an outage those that still serve are saved first.
-func (m *Manifest) fill(ctx context.Context, copyShard copier, to Storage, o *Options) error {
+func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options) error {
 	var mu sync.Mutex // over progress, copied and lastFailure
 	progress, copied := *m, 0
 	progress.Shards = slices.Clone(m.Shards)
@@ -99,7 +116,7 @@ func (m *Manifest) fill(ctx context.Context, copyShard copier, to Storage, o *Op
 	err := o.eachShard(ctx, "copied", len(m.Shards), func(s spool) (worker, error) {
 		w, err := newShardWriter(s)
 		return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-			if file := &m.Shards[shard]; file.saved() {
+			if file := &m.Shards[shard]; file.saved() && !file.Undecided {
 				if found, err := o.exists(ctx, to, m.fileName(shard)); found || err != nil {
 					return file.Contents, err
 				}
@@ -108,11 +125,11 @@ func (m *Manifest) fill(ctx context.Context, copyShard copier, to Storage, o *Op
 			if err := tries[shard].wait(ctx); err != nil {
 				return Contents{}, err
 			}
-			c, err := copyShard(ctx, shard, w)
-			if err != nil && (isLocal(err) || ctx.Err() != nil) {
-				return Contents{}, cmp.Or(ctx.Err(), err)
-			} else if err != nil {
-				return Contents{}, putOff(shard, err)
+			c, failure := from.copyShard(ctx, shard, w)
+			if failure != nil && (isFinal(failure) || ctx.Err() != nil) {
+				return Contents{}, cmp.Or(ctx.Err(), failure)
+			} else if failure != nil && !c.Undecided {
+				return Contents{}, putOff(shard, failure)
 			}
 			file, content, err := w.finish()
 			if err != nil {
@@ -123,9 +140,15 @@ func (m *Manifest) fill(ctx context.Context, copyShard copier, to Storage, o *Op
 			if err := o.put(ctx, to, m.fileName(shard), content); err != nil {
 				return Contents{}, err
 			}
-			return c.Contents, record(ctx, shard)
+			if err := record(ctx, shard); err != nil || failure == nil {
+				return c.Contents, err
+			}
+			return Contents{}, putOff(shard, failure) // the file serves a partial backup, if no better one follows
 		}, err
 	})
+	if err == nil && lastFailure == nil {
+		err = from.confirm(ctx, o)
+	}
 	if err != nil {
 		return err
 	}
@@ -141,6 +164,7 @@ func (m *Manifest) finish(ctx context.Context, to Storage, failure error, o *Opt
 		return err
 	}
 	if m.Finished = time.Now().UTC(); failure == nil {
+		m.Cut = nil
 		return m.write(ctx, to, manifestName, o)
 	}
 	if err := m.write(ctx, to, progressName, o); err != nil {

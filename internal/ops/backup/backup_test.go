@@ -37,6 +37,15 @@ func sample(t *testing.T, to Storage, id string) *Manifest {
 	return writeEntries(t, to, id, entries)
 }
 
+// copyFunc is a cluster without transactions.
+type copyFunc func(context.Context, cluster.ShardID, encoder) (Copied, error)
+
+func (f copyFunc) copyShard(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
+	return f(ctx, shard, w)
+}
+
+func (copyFunc) confirm(context.Context, *Options) error { return nil }
+
 func writeEntries(t *testing.T, to Storage, id string, entries []command.Entry) *Manifest {
 	t.Helper()
 	m := &Manifest{ID: id, Cluster: sampleSpec, Shards: make([]ShardFile, sampleSpec.Shards)}
@@ -47,7 +56,7 @@ func writeEntries(t *testing.T, to Storage, id string, entries []command.Entry) 
 var sampleSpec = cluster.Spec{ID: 1, Shards: 4, Cells: 1}
 
 // copyOf stands in for a cluster of sampleSpec that holds the entries.
-func copyOf(entries []command.Entry) copier {
+func copyOf(entries []command.Entry) copyFunc {
 	return func(_ context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
 		c, err := Copied{Index: 1}, w.begin()
 		for i := range entries {
@@ -84,14 +93,14 @@ func restoreFrom(ctx context.Context, from Storage, to Cluster, existing Existin
 
 func do(t *testing.T, c Cluster, words ...string) resp.Value {
 	t.Helper()
-	v, _, err := ask(t.Context(), c, c.Spec().ShardOf(cluster.Hash([]byte(words[1]))), words[0] == "set", command.Words(words...))
+	v, err := ask(t.Context(), c, c.Spec().ShardOf(cluster.Hash([]byte(words[1]))), words[0] == "set", command.Words(words...))
 	must(t, err)
 	return v
 }
 
 func countKeys(t *testing.T, c Cluster) (keys int64) {
 	for shard := range cluster.ShardID(c.Spec().Shards) {
-		v, _, err := ask(t.Context(), c, shard, false, command.Words("_count"))
+		v, err := ask(t.Context(), c, shard, false, command.Words("_count"))
 		must(t, err)
 		keys += v.Int
 	}
@@ -182,7 +191,7 @@ func TestKeysAppearWholeDespiteLostReplies(t *testing.T) {
 					result = router.Result{Err: router.ErrUnknown}
 				}
 			}
-			v, _, err := ask(t.Context(), inner, inner.Spec().ShardOf(cluster.Hash([]byte("big"))), false, command.Words("hlen", "big"))
+			v, err := ask(t.Context(), inner, inner.Spec().ShardOf(cluster.Hash([]byte("big"))), false, command.Words("hlen", "big"))
 			if err != nil || (v.Int != 0 && v.Int != 3000) {
 				t.Errorf("a reader saw %d fields: %v", v.Int, err)
 			}
@@ -277,7 +286,7 @@ func TestEveryKindOfEntrySurvivesAFile(t *testing.T) {
 		"1 hpexpiretime k fields 1 f": "*[4000000000000]", "2 smembers k": `*[$"m"]`, "2 pexpiretime k": "5000000000000",
 		"3 zscore k m": `$"-2.5"`, "15 lrange k 0 -1": `*[$"a" $"b" $"c"]`, "0 exists k": "0",
 	} {
-		got, _, err := ask(t.Context(), to, to.Spec().ShardOf(cluster.Hash(name)), false, command.Words(strings.Fields("_in "+words)...))
+		got, err := ask(t.Context(), to, to.Spec().ShardOf(cluster.Hash(name)), false, command.Words(strings.Fields("_in "+words)...))
 		if err != nil || got.String() != want {
 			t.Errorf("in database %s: got %v, %v", words, got, err)
 		}

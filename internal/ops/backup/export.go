@@ -15,18 +15,17 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
 
-// Export writes a running cluster's keys to a new RDB file, each shard as of one
-// moment after the call. It returns what the file holds.
-func Export(ctx context.Context, from Source, path string, d rdb.Dialect, o Options) (Contents, error) {
-	r, err := newReader(from, o.Rate)
-	if err != nil {
-		return Contents{}, err
-	}
-	defer r.close()
-	return o.export(ctx, from.Cluster.Spec(), r.copyShard, path, d)
+// Export writes a running cluster's keys to a new RDB file, each shard as of one moment after
+// the call, and each transaction whole or not at all. It returns what the file holds.
+func Export(ctx context.Context, from Source, path string, d rdb.Dialect, o Options) (total Contents, err error) {
+	err = o.atOneCut(ctx, from, &Cut{}, false, func(r *reader) (err error) {
+		total, err = o.export(ctx, from.Cluster.Spec(), r, path, d)
+		return err
+	})
+	return total, err
 }
 
-func (o *Options) export(ctx context.Context, spec cluster.Spec, copyShard copier, path string, d rdb.Dialect) (total Contents, err error) {
+func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, path string, d rdb.Dialect) (total Contents, err error) {
 	if _, err := os.Lstat(path); err == nil {
 		return total, fmt.Errorf("%s exists already: name a new file", path)
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -39,8 +38,8 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, copyShard copie
 			w := &rdbEncoder{spool: s, dialect: d, buffer: bufio.NewWriterSize(s, 256<<10)}
 			return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
 				var c Copied
-				err := o.retry(ctx, func(err error) bool { return !isLocal(err) }, func() (err error) {
-					c, err = copyShard(ctx, shard, w)
+				err := o.retry(ctx, func(err error) bool { return !isFinal(err) }, func() (err error) {
+					c, err = from.copyShard(ctx, shard, w)
 					return err
 				})
 				if err != nil {
@@ -57,6 +56,9 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, copyShard copie
 				return c.Contents, err
 			}, nil
 		})
+		if err == nil {
+			err = from.confirm(ctx, o)
+		}
 		if err != nil {
 			return err
 		}

@@ -43,14 +43,14 @@ func loadExport(t *testing.T, c *commandtest.Cluster, program string) *rdbtest.S
 	if program == rdbtest.Valkey {
 		dialect = rdb.Valkey
 	}
-	_, err := testOptions.export(t.Context(), c.Spec(), func(_ context.Context, id cluster.ShardID, w encoder) (Copied, error) {
+	_, err := testOptions.export(t.Context(), c.Spec(), copyFunc(func(_ context.Context, id cluster.ShardID, w encoder) (Copied, error) {
 		shard, exporter, err := c.Shard(id), command.Exporter{Emit: w.add}, w.begin()
 		(&rows.Overlay{Top: shard.Rows, Base: rows.Empty{}}).Scan(shard.Span, func(key, value []byte) bool {
 			err = errors.Join(err, exporter.Add(key, value))
 			return true
 		})
 		return Copied{}, errors.Join(err, exporter.Finish())
-	}, path, dialect)
+	}), path, dialect)
 	must(t, err)
 	return rdbtest.Start(t, program, path)
 }
@@ -94,7 +94,7 @@ func TestPayloadsPassBothWays(t *testing.T) {
 			server, target := rdbtest.Start(t, program, ""), commandtest.NewCluster(1)
 			server.Fill()
 			run := func(words ...string) (string, error) {
-				v, _, err := ask(t.Context(), target, 0, words[0] == "restore", command.Words(words...))
+				v, err := ask(t.Context(), target, 0, words[0] == "restore", command.Words(words...))
 				return string(v.Text), err
 			}
 			for _, key := range server.Do("keys", "*").([]any) {
@@ -229,7 +229,7 @@ func TestServersLoadAnExportOfExtremeValues(t *testing.T) {
 		"hset h a 1 b 2 c 3", "hpexpireat h " + last + " fields 1 a", "hpexpire h 1000000 fields 1 b",
 		"set s v pxat " + last, "zadd z -inf a inf b 5e-324 c", "hset brief a 1 b 2", "hpexpire brief 1 fields 2 a b",
 	} {
-		_, _, err := ask(t.Context(), source, 0, true, command.Words(strings.Fields(words)...))
+		_, err := ask(t.Context(), source, 0, true, command.Words(strings.Fields(words)...))
 		must(t, err)
 	}
 	for _, program := range rdbtest.Programs() {

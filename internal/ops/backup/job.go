@@ -206,21 +206,26 @@ func (p pacer) wait(ctx context.Context, bytes int) error {
 	return nil
 }
 
-// ask runs one command on a shard, and returns a log position that its reply reflects.
-func ask(ctx context.Context, c Cluster, shard cluster.ShardID, write bool, args command.Args) (resp.Value, uint64, error) {
+// call sends a shard's leader one request, and waits for the result.
+func call(ctx context.Context, c Cluster, shard cluster.ShardID, write bool, body []byte) router.Result {
 	if err := ctx.Err(); err != nil {
-		return resp.Value{}, 0, err
+		return router.Result{Err: err}
 	}
 	done := make(chan router.Result, 1)
-	c.Submit(router.Call{Shard: shard, Write: write, AtLeader: true, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
+	c.Submit(router.Call{Shard: shard, Write: write, AtLeader: true, Body: body, Done: func(r router.Result) { done <- r }})
 	select {
 	case <-ctx.Done():
-		return resp.Value{}, 0, ctx.Err()
+		return router.Result{Err: ctx.Err()}
 	case result := <-done:
-		if result.Err != nil {
-			return resp.Value{}, 0, result.Err
-		}
-		v, err := command.Reply(result.Body)
-		return v, result.Index, err
+		return result
 	}
+}
+
+// ask runs one command on a shard.
+func ask(ctx context.Context, c Cluster, shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	result := call(ctx, c, shard, write, command.Body(args))
+	if result.Err != nil {
+		return resp.Value{}, result.Err
+	}
+	return command.Reply(result.Body)
 }

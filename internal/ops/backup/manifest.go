@@ -51,6 +51,8 @@ type Manifest struct {
 	Finished time.Time `json:"finished"`
 	// Shards are in order.
 	Shards []ShardFile `json:"shards"`
+	// Cut is nil once the backup is whole.
+	Cut *Cut `json:"cut,omitempty"`
 }
 
 // ShardFile describes one shard's file.
@@ -78,7 +80,9 @@ func (m *Manifest) Missing() (shards []cluster.ShardID) {
 func (m *Manifest) CheckWhole() error {
 	const named = 20
 	missing := m.Missing()
-	if len(missing) == 0 {
+	if undecided := slices.IndexFunc(m.Shards, func(f ShardFile) bool { return f.Undecided }); len(missing) == 0 && undecided >= 0 {
+		return fmt.Errorf("%w: shard %d may lack its part of a transaction", ErrPartial, undecided)
+	} else if len(missing) == 0 {
 		return nil
 	}
 	list := strings.Trim(fmt.Sprint(missing[:min(len(missing), named)]), "[]")

@@ -45,8 +45,7 @@ func writeRDB(t *testing.T, entries []command.Entry) string {
 
 func keyspaceOf(t *testing.T, c Cluster) command.Keyspace {
 	return command.Keyspace{Spec: c.Spec(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
-		v, _, err := ask(t.Context(), c, shard, write, args)
-		return v, err
+		return ask(t.Context(), c, shard, write, args)
 	}}
 }
 

@@ -33,6 +33,8 @@ type RDBFiles struct {
 	Skipped int64
 	// Useless has the keys that can be imported but not used, by the reason, which follows "N keys".
 	Useless map[string]Useless
+	// Incomplete is an ErrShardMissing, or nil.
+	Incomplete error
 
 	files []*rdbFile
 	size  int64
@@ -74,6 +76,9 @@ func (f *RDBFiles) open(path string) error {
 		return fmt.Errorf("%s is a directory: name an RDB file, or for a spotkv backup use restore", path)
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("%s is a pipe or a device, and an import reads its file twice: save it first", path)
+	}
+	if err := checkNotBase(path); err != nil {
+		return err
 	}
 	file, err := os.Open(path)
 	if err == nil {
@@ -140,8 +145,10 @@ func (f *rdbFile) eachKey(ctx context.Context, o *Options, visit keyVisitor) err
 
 func (f *RDBFiles) check(ctx context.Context, skip func(error), o *Options) error {
 	var first error
+	var slots slotsUsed
 	seen := newOverlap(overlapKeys)
 	err := f.eachKey(ctx, o, func(file *rdbFile, r *rdb.Reader, key rdb.Key) error {
+		slots.add(key.Name)
 		if len(f.files) > 1 && fits(key) {
 			if earlier, found := seen.add(file.index, key); found {
 				return fmt.Errorf("%s and %s both have %.128q in database %d, so one of the two values would be lost: name the files of one snapshot only",
@@ -170,6 +177,7 @@ func (f *RDBFiles) check(ctx context.Context, skip func(error), o *Options) erro
 		}
 		return nil
 	})
+	f.Incomplete = slots.check()
 	switch {
 	case err != nil:
 		return err

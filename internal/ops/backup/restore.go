@@ -120,7 +120,7 @@ func (r *restore) do(ctx context.Context, step func(command.Keyspace) error) err
 				return resp.Value{}, err
 			}
 		}
-		v, _, err := ask(ctx, r.to, shard, write, args)
+		v, err := ask(ctx, r.to, shard, write, args)
 		return v, err
 	}}
 	return r.retry(ctx, unanswered, func() error { return step(keyspace) })

@@ -27,13 +27,13 @@ func TestBackupResumesOnlyWhenAsked(t *testing.T) {
 		m, err := o.startManifest(t.Context(), sampleSpec, dir, resume)
 		must(t, err)
 		var copied []cluster.ShardID
-		err = m.fill(t.Context(), func(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
+		err = m.fill(t.Context(), copyFunc(func(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
 			if shard == failAt {
 				return Copied{}, local(errors.ErrUnsupported)
 			}
 			copied = append(copied, shard)
 			return copyOf(entries)(ctx, shard, w)
-		}, dir, o)
+		}), dir, o)
 		if (err == nil) != (uint32(failAt) == sampleSpec.Shards) || !slices.Equal(copied, want) {
 			t.Fatalf("it copied %v, want %v: %v", copied, want, err)
 		}
@@ -71,12 +71,12 @@ func TestAnOutageLeavesAPartialBackup(t *testing.T) {
 		if tried = nil; err != nil {
 			return err
 		}
-		return m.fill(t.Context(), func(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
+		return m.fill(t.Context(), copyFunc(func(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
 			if tried = append(tried, shard); slices.Contains(down, shard) {
 				return Copied{}, errors.New("no leader")
 			}
 			return copyOf(entries)(ctx, shard, w)
-		}, dir, o)
+		}), dir, o)
 	}
 	if err := run(false, 0, 1, 2, 3); err == nil || errors.Is(err, ErrPartial) {
 		t.Fatalf("with every shard down: %v", err)
@@ -112,5 +112,35 @@ func TestNoShardIsAskedForWhileNoNodeAnswers(t *testing.T) {
 	r := &reader{cutOff: func() error { return gone }}
 	if _, err := r.copyShard(t.Context(), 0, nil); !errors.Is(err, gone) {
 		t.Error(err)
+	}
+}
+
+// A shard whose transaction's home is down serves a partial backup, and is copied again for a whole one.
+func TestAnUndecidedCopyIsKeptOnlyForAPartialBackup(t *testing.T) {
+	entries, dir, o := numbered("key", 100), Dir(t.TempDir()), &Options{Parallel: 1}
+	run := func(undecided cluster.ShardID) (copied []cluster.ShardID, err error) {
+		m, err := o.startManifest(t.Context(), sampleSpec, dir, true)
+		must(t, err)
+		err = m.fill(t.Context(), copyFunc(func(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
+			c, err := copyOf(entries)(ctx, shard, w)
+			if copied = append(copied, shard); shard == undecided {
+				c.Undecided, err = true, errors.New("no leader")
+			}
+			return c, err
+		}), dir, o)
+		return copied, err
+	}
+	_, err := run(2)
+	wantError(t, err, "partial: shard 2 may lack its part of a transaction")
+	if _, err := ReadManifest(t.Context(), dir, *o); !errors.Is(err, ErrPartial) {
+		t.Fatalf("it was taken for whole: %v", err)
+	}
+	m, err := ReadAnyManifest(t.Context(), dir, *o)
+	must(t, err)
+	if tally, err := m.Restore(t.Context(), dir, commandtest.NewCluster(2), Refuse, *o); err != nil || tally.Written != 100 {
+		t.Errorf("%+v, %v", tally, err)
+	}
+	if copied, err := run(4); err != nil || !slices.Equal(copied, []cluster.ShardID{2}) {
+		t.Errorf("it resumed with %v: %v", copied, err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"net"
@@ -145,19 +146,28 @@ func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) 
 
 func (b *bucket) key(name string) *string { return aws.String(path.Join(b.prefix, name)) }
 
-// Put sends the content's MD5, which a bucket with Object Lock requires, and every server understands.
+// Put sends a checksum of the content. That is its MD5, which Object Lock requires and other
+// makers' servers understand, except to a directory bucket, which refuses an MD5.
 func (b *bucket) Put(ctx context.Context, name string, content io.ReadSeeker) error {
-	sum := md5.New()
+	input := &s3.PutObjectInput{Bucket: &b.name, Key: b.key(name), Body: content}
+	sum, field := md5.New(), &input.ContentMD5
+	if b.isDirectory() {
+		sum, field = crc32.NewIEEE(), &input.ChecksumCRC32
+	}
 	if _, err := io.Copy(sum, content); err != nil {
 		return err
 	}
 	if _, err := content.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: &b.name, Key: b.key(name), Body: content, ContentMD5: aws.String(base64.StdEncoding.EncodeToString(sum.Sum(nil))),
-	})
+	*field = aws.String(base64.StdEncoding.EncodeToString(sum.Sum(nil)))
+	_, err := b.client.PutObject(ctx, input)
 	return b.classify(err)
+}
+
+// isDirectory goes by the endings that Amazon reserves for directory buckets and their access points.
+func (b *bucket) isDirectory() bool {
+	return strings.HasSuffix(b.name, "--x-s3") || strings.HasSuffix(b.name, "--xa-s3")
 }
 
 // sendAgain has the answers that may pass, beyond those that the library knows.

@@ -127,12 +127,14 @@ func TestADownloadThatBreaksOffIsRepeated(t *testing.T) {
 }
 
 // bucketAt opens a bucket on a mock, which it closes after the test.
-func bucketAt(t *testing.T, mock *httptest.Server) Storage {
+func bucketAt(t *testing.T, mock *httptest.Server) Storage { return namedBucketAt(t, "bucket", mock) }
+
+func namedBucketAt(t *testing.T, name string, mock *httptest.Server) Storage {
 	t.Cleanup(mock.Close)
 	s3test.Isolate(t, mock.URL)
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	storage, err := OpenStorage(t.Context(), "s3://bucket", S3Options{Endpoint: mock.URL, quiet: 300 * time.Millisecond})
+	storage, err := OpenStorage(t.Context(), "s3://"+name, S3Options{Endpoint: mock.URL, quiet: 300 * time.Millisecond})
 	must(t, err)
 	return storage
 }
@@ -158,6 +160,21 @@ func TestUploadsAreSummedAndRepeatedWhenTheServerAsks(t *testing.T) {
 			t.Errorf("after %s: %v", answer, err)
 		}
 	}
+}
+
+func TestADirectoryBucketGetsACRCAndNoMD5(t *testing.T) {
+	storage := namedBucketAt(t, "shop--use1-az4--x-s3", httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("session") {
+			fmt.Fprint(w, "<CreateSessionResult><Credentials><AccessKeyId>id</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>"+
+				"<SessionToken>token</SessionToken><Expiration>2099-01-01T00:00:00Z</Expiration></Credentials></CreateSessionResult>")
+			return
+		}
+		const crc = "y/Q5Jg==" // 0xcbf43926
+		if body, _ := io.ReadAll(r.Body); string(body) != "123456789" || r.Header.Get("Content-MD5") != "" || r.Header.Get("X-Amz-Checksum-Crc32") != crc {
+			w.WriteHeader(http.StatusNotImplemented)
+		}
+	})))
+	must(t, storage.Put(t.Context(), "file", strings.NewReader("123456789")))
 }
 
 func TestAStalledTransferIsRepeated(t *testing.T) {

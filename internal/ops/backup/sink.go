@@ -2,43 +2,54 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
-// sink takes a shard as nodes send it to each other, and gives its rows in order to add.
+// received takes a shard as nodes send it to each other, and is then a reader of its rows.
 // Merging the tables here, in a temporary file, spares the node that serves requests.
-type sink struct {
-	add func(key, value []byte) error
+type received struct {
+	file   spool
+	tables table.Stack
+	state  replica.State
+	// err is the first failure to read the file.
+	err error
 }
 
-func (sink) Format() table.Format { return table.Newest }
+func (*received) Format() table.Format { return table.Newest }
 
-func (s sink) Receive(r io.Reader) (state []byte, err error) {
-	temporary, err := newSpool()
-	if err != nil {
-		return nil, localError{err}
+func (c *received) Receive(r io.Reader) (state []byte, err error) {
+	if err := c.file.reset(); err != nil {
+		return nil, local(err)
 	}
-	defer temporary.Close()
-	file := tableFile{temporary, bufio.NewWriterSize(temporary, 256<<10)}
-	snapshot, err := table.NewWriter(file, s.Format(), nil).Receive(r)
+	file := tableFile{c.file, bufio.NewWriterSize(c.file, 256<<10)}
+	snapshot, err := table.NewWriter(file, c.Format(), nil).Receive(r)
 	if err != nil {
 		return nil, err
 	}
-	if err := file.buffer.Flush(); err != nil {
-		return nil, local(err)
-	}
-	adding, reading := snapshot.Tables.All(func(key, value []byte) error {
-		if value == nil {
+	c.tables = snapshot.Tables
+	return snapshot.State, local(file.buffer.Flush())
+}
+
+func (c *received) Get(key []byte) ([]byte, bool) {
+	value, err := c.tables.Get(key)
+	c.err = cmp.Or(c.err, err)
+	return value, value != nil
+}
+
+// Scan reads far ahead from the first row on, which suits one pass over the whole shard.
+func (c *received) Scan(span rows.Span, visit func(key, value []byte) bool) {
+	_, err := c.tables.All(func(key, value []byte) error {
+		if value == nil || !span.Contains(key) || visit(key, value) {
 			return nil
 		}
-		return s.add(key, value)
+		return io.EOF
 	})
-	if adding != nil {
-		return nil, adding
-	}
-	return snapshot.State, local(reading)
+	c.err = cmp.Or(c.err, err)
 }
 
 type tableFile struct {

@@ -49,6 +49,11 @@ type reader struct {
 	network *transport.Transport
 	copier  *snapshot.Service
 	cells   []cellMap
+	// cut is the backup's. Unless that is resumed, it is after began.
+	cut   *Cut
+	began time.Time
+	// By shard, decisions has its commit records before the cut, and awaited the homes that its last copy could not consult.
+	decisions, awaited sync.Map
 
 	mu     sync.Mutex
 	failed map[cluster.NodeID]time.Time
@@ -92,39 +97,62 @@ type Copied struct {
 	// Index is the position in the shard's log at which it was copied.
 	Index uint64 `json:"index"`
 	Contents
+	// Undecided means that it leaves out a transaction whose home did not answer, and which may have committed.
+	Undecided bool `json:"undecided,omitempty"`
 }
 
-// copyShard writes a shard as of some moment after the call. It tries each replica once.
-func (r *reader) copyShard(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
-	c, err := r.tryReplicas(ctx, shard, w)
-	if err != nil {
+// copyShard writes a shard as it was at some moment before it crossed the cut. It tries each replica once.
+// A copy that is Undecided is whole, and comes with the error that made it so.
+func (r *reader) copyShard(ctx context.Context, shard cluster.ShardID, w encoder) (copied Copied, err error) {
+	if homes, ok := r.awaited.Load(shard); ok { // another copy is of no use before they answer
+		err = r.consult(ctx, homes.([]cluster.ShardID))
+	}
+	var undecided error
+	if err == nil {
+		err = r.tryReplicas(ctx, shard, false, func(c *received) (err error) {
+			if undecided = r.consult(ctx, homesOf(&c.state)); undecided != nil {
+				r.awaited.Store(shard, homesOf(&c.state))
+			}
+			copied, err = r.encode(shard, c, w)
+			return err
+		})
+	}
+	copied.Undecided = err == nil && undecided != nil
+	if err = cmp.Or(err, undecided); err != nil {
 		err = fmt.Errorf("copy shard %d: %w", shard, err)
 	}
-	return c, err
+	return copied, err
 }
 
-// tryReplicas uses the first replica that will serve the shard.
-func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, w encoder) (c Copied, err error) {
-	// With the whole cluster gone, each shard in turn would wait out a hold to learn that.
-	if r.cutOff != nil {
-		if err := r.cutOff(); err != nil {
-			return c, err
-		}
-	}
-	// A linearizable read reflects every acknowledged write, and so does any
-	// replica that has applied as much.
-	_, least, err := ask(ctx, r.cluster, shard, false, command.Words("_count"))
+// tryReplicas uses the first replica that will serve the shard, with its rows or without.
+func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOnly bool, use func(*received) error) error {
+	at, err := r.position(ctx, shard)
 	if err != nil {
-		return c, err
+		return err
 	}
+	file, err := newSpool()
+	if err != nil {
+		return localError{err}
+	}
+	defer file.Close()
+	request := wire.SnapshotRequest{Cluster: r.cluster.Spec().ID, Shard: shard, MinIndex: at.least, Class: wire.Backup, Cut: r.cut.Number, StateOnly: stateOnly}
 	cell := &r.cells[r.cluster.Spec().CellOf(shard)]
 	holding, err := r.locate(ctx, cell, shard)
 	err = cmp.Or(err, errors.New("the planner knows of no replica"))
+	notKept := 0
 	for _, m := range r.rank(holding) {
-		if c, err = r.copyFrom(ctx, m, shard, least, w); err == nil || ctx.Err() != nil || isLocal(err) {
-			return c, err
+		c := &received{file: file}
+		if err = r.receive(ctx, m, request, at, c); err == nil {
+			err = use(c)
 		}
-		if !errors.Is(err, snapshot.ErrBusy) && !errors.Is(err, snapshot.ErrRefused) {
+		if err == nil || ctx.Err() != nil || isLocal(err) {
+			return err
+		}
+		if errors.Is(err, errNotKept) {
+			if notKept++; notKept == len(holding.Voters) {
+				return errCutLost
+			}
+		} else if !errors.Is(err, snapshot.ErrBusy) && !errors.Is(err, snapshot.ErrRefused) {
 			r.mu.Lock()
 			r.failed[m.ID] = time.Now()
 			r.mu.Unlock()
@@ -134,7 +162,7 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, w encod
 	cell.mu.Lock()
 	defer cell.mu.Unlock()
 	cell.stale = true
-	return c, err
+	return err
 }
 
 // locate falls back on the last map, with an error, while a cell has no planner.
@@ -179,6 +207,9 @@ func (e localError) Unwrap() error { return e.error }
 
 func isLocal(err error) bool { return errors.As(err, new(localError)) }
 
+// isFinal reports whether it is of no use to try again at this cut.
+func isFinal(err error) bool { return isLocal(err) || errors.Is(err, errCutLost) }
+
 func local(err error) error {
 	if err == nil {
 		return nil
@@ -186,30 +217,51 @@ func local(err error) error {
 	return localError{fmt.Errorf("write a temporary file (TMPDIR says where): %w", err)}
 }
 
-func (r *reader) copyFrom(ctx context.Context, m *cluster.Machine, shard cluster.ShardID, least uint64, w encoder) (c Copied, err error) {
+func (r *reader) receive(ctx context.Context, m *cluster.Machine, request wire.SnapshotRequest, at position, into *received) error {
+	request.Source = m.ID
+	encoded, err := r.copier.Receive(ctx, *m, request, into)
+	if err == nil {
+		into.state, err = replica.DecodeState(encoded)
+	}
+	if err != nil {
+		return err
+	}
+	cuts := into.state.Ledger.Txns.Cuts()
+	if cuts.Crossed >= request.Cut {
+		return errNotKept
+	} else if into.state.Applied < at.least && cuts.Heard < request.Cut {
+		return fmt.Errorf("the copy is as of entry %d, and should be as of entry %d or later", into.state.Applied, at.least)
+	}
+	if !at.told {
+		r.cut.noteUntold(request.Shard, cuts.LastStep)
+	}
+	r.noteDecisions(request.Shard, &into.state)
+	return nil
+}
+
+// encode writes a copy's keys.
+func (r *reader) encode(shard cluster.ShardID, from *received, w encoder) (c Copied, err error) {
 	if err := w.begin(); err != nil {
 		return c, local(err)
 	}
-	spec := r.cluster.Spec()
-	rows := &command.Exporter{Emit: func(e *command.Entry) error {
+	span := r.cluster.Spec().Span(shard)
+	settled, keys, err := Settle(span, &from.state, from, r.decided)
+	if err != nil {
+		return c, err
+	}
+	exporter := &command.Exporter{Emit: func(e *command.Entry) error {
 		c.add(contentsOf(e))
 		return local(w.add(e))
 	}}
-	request := wire.SnapshotRequest{Cluster: spec.ID, Source: m.ID, Shard: shard, MinIndex: least, Class: wire.Backup}
-	encoded, err := r.copier.Receive(ctx, *m, request, sink{rows.Add})
-	if err == nil {
-		err = rows.Finish()
-	}
-	if err != nil {
+	settled.Scan(span, func(key, value []byte) bool {
+		err = exporter.Add(key, value)
+		return err == nil
+	})
+	if err = cmp.Or(local(from.err), err, exporter.Finish()); err != nil {
 		return c, err
 	}
-	state, err := replica.DecodeState(encoded)
-	if err != nil {
-		return c, err
+	if c.Index = from.state.Applied; keys != c.Keys {
+		return c, fmt.Errorf("the copy has %d keys as of entry %d, and should have %d", c.Keys, c.Index, keys)
 	}
-	if state.Applied < least || state.Ledger.Keys != c.Keys {
-		return c, fmt.Errorf("the copy has %d keys as of entry %d, and should have %d as of entry %d or later", c.Keys, state.Applied, state.Ledger.Keys, least)
-	}
-	c.Index = state.Applied
 	return c, nil
 }

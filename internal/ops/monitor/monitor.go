@@ -30,6 +30,8 @@ const maxConnections = 256
 type Process struct {
 	// Metrics are the process's own.
 	Metrics prometheus.Gatherer
+	// Traffic adds to them, and may be nil.
+	Traffic Traffic
 	// Healthy fails when a restart would help, and Ready while the process should get no work.
 	Healthy, Ready func() error
 	// Status asks the cluster.
@@ -90,11 +92,16 @@ func Handler(p Process, o Options) http.Handler {
 	view := &view{ask: p.Status, sizing: o.Sizing}
 	whole := prometheus.NewRegistry()
 	whole.MustRegister(clusterMetrics{view})
+	traffic := prometheus.NewRegistry()
+	if p.Traffic != nil {
+		traffic.MustRegister(p.Traffic)
+	}
 
 	private := http.NewServeMux()
 	private.Handle("GET /", page())
 	private.Handle("GET /status.json", view.handler())
-	private.Handle("GET /metrics", promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{}))
+	private.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{p.Metrics, traffic}, promhttp.HandlerOpts{}))
+	private.Handle("GET "+TrafficPath, promhttp.HandlerFor(traffic, promhttp.HandlerOpts{DisableCompression: true}))
 	private.Handle("GET /metrics/cluster", promhttp.HandlerFor(whole, promhttp.HandlerOpts{}))
 	private.HandleFunc("GET /debug/pprof/", pprof.Index)
 	private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -89,7 +89,7 @@ func (o operand) lookup(name []byte) (float64, bool) {
 }
 
 func (o operand) visit(each func(name []byte, score float64) bool) {
-	o.scan(0, func(_ uint32, name, value []byte) bool {
+	o.scan(func(_ uint32, name, value []byte) bool {
 		if o.family == setKind {
 			return each(name, o.weight)
 		}

@@ -52,9 +52,9 @@ func (id ownerID) span(hash uint64, from, to part) rows.Span {
 	return rows.Span{Lo: id.appendKey(nil, hash, from), Hi: id.appendKey(nil, hash, to)}
 }
 
-func (x *request) newOwnerID() (id ownerID) {
+func (x *request) newOwnerID(hash uint64) (id ownerID) {
 	x.spills++
-	binary.BigEndian.PutUint64(id[:], x.Stamp)
+	binary.BigEndian.PutUint64(id[:], x.stampFor(hash))
 	binary.BigEndian.PutUint32(id[8:], x.spills<<8)
 	return id
 }
@@ -62,7 +62,7 @@ func (x *request) newOwnerID() (id ownerID) {
 // shape is the payload of a collection's key.
 type shape struct {
 	// due is when the first of a hash's fields expires, and end when none will be
-	// left. Zero is never.
+	// left. Zero is never. A list's or sorted set's due is zero or dueAtOnce.
 	due, end cluster.Millis
 	id       ownerID    // zero until there are rows
 	rows     [parts]int // how many each part has
@@ -71,6 +71,7 @@ type shape struct {
 	lastNode uint64     // the highest number that a node of the order has had
 	inline   []byte     // names and values behind their lengths, unless they have rows
 	root     []byte     // of the order
+	detached item       // the node over those that have left the order (detached.go); none before cluster.Format3
 }
 
 func (s *shape) allRows() int { return s.rows[valuePart] + s.rows[scorePart] + s.rows[orderPart] }
@@ -92,6 +93,9 @@ func (rec *record) decodeShape() (s shape, ok bool) {
 			s.rows = [parts]int{int(r.Uint()), int(r.Uint()), int(r.Uint())}
 			if s.bytes, s.lastNode = int(r.Uint()), r.Uint(); r.More() {
 				s.overhead = int(r.Uint())
+			}
+			if r.More() {
+				s.detached = item{number: r.Uint(), count: int(r.Uint())}
 			}
 		}
 		return s, r.Err() == nil
@@ -119,7 +123,9 @@ func (s *shape) encode(family kind, buffer *[]byte) (kind, []byte) {
 	} else {
 		*buffer = codec.AppendUints(codec.AppendBytes(b, s.id[:]),
 			uint64(s.rows[valuePart]), uint64(s.rows[scorePart]), uint64(s.rows[orderPart]), uint64(s.bytes), s.lastNode)
-		if s.overhead > 0 {
+		if s.hasDetached() {
+			*buffer = codec.AppendUints(*buffer, uint64(max(s.overhead, 0)), s.detached.number, uint64(s.detached.count))
+		} else if s.overhead > 0 {
 			*buffer = codec.AppendUints(*buffer, uint64(s.overhead))
 		}
 	}
@@ -170,7 +176,7 @@ func (x *request) collectionOf(h *head, family kind) *collection {
 	var ok bool
 	c.shape, ok = c.decodeShape()
 	c.damaged = !ok
-	if c.class == keyRows && x.expired(c.due) {
+	if c.class == keyRows && family == hashKind && x.expired(c.due) {
 		c.lapsed = c.rank(func(item []byte) bool { return scoreOf(item) <= score(x.Now) })
 		// The request relies on the last that has expired, and on the first that has not.
 		c.each(c.lapsed-1, c.lapsed+1, false, func(item []byte) bool { return x.expired(cluster.Millis(scoreOf(item))) })
@@ -253,6 +259,8 @@ func (c *collection) pack() error {
 		if n := c.ordered(); n == c.values() {
 			c.end = cluster.Millis(scoreOf(c.at(n - 1)))
 		}
+	} else if c.hasDetached() {
+		c.due = dueAtOnce
 	}
 	if len(c.inline)+len(c.root)+c.rows[valuePart] == 0 || (c.class == keyRows && c.x.expired(c.end)) {
 		c.record = record{}
@@ -268,19 +276,25 @@ func (c *collection) pack() error {
 // newRow returns the start of a row's key, with room for that many more bytes.
 func (c *collection) newRow(p part, room int) []byte {
 	if c.id == (ownerID{}) {
-		c.id = c.x.newOwnerID()
+		c.id = c.x.newOwnerID(c.hash)
 	}
 	return c.id.appendKey(make([]byte, 0, partOffset+room), c.hash, p)
 }
 
-// copyRows gives the collection a copy of its rows, and leaves the first to their key.
-func (c *collection) copyRows() {
-	if c.allRows() == 0 {
-		c.id = ownerID{}
+// copyTo makes the collection that of another key, with a copy of its rows. The first stay with their key.
+func (c *collection) copyTo(to *head) {
+	if c.changed = true; c.allRows() == 0 {
+		c.head, c.id = *to, ownerID{}
+		return
+	}
+	if c.hasDetached() {
+		items := c.slice(0, c.ordered(), false)
+		c.head, c.shape, c.top = *to, shape{}, nil
+		c.refill(items)
 		return
 	}
 	x, from := c.x, c.id.span(c.hash, 0, parts)
-	c.id = x.newOwnerID()
+	c.head, c.id = *to, x.newOwnerID(to.hash)
 	var copies []rows.Change
 	size := 0
 	x.scan(from, func(key, value []byte) bool {

@@ -78,7 +78,7 @@ func (x *request) loadCounts() (h head, counts [Databases]int64) {
 }
 
 func (x *request) addKeys(db DB, n int64) {
-	if x.AddedKeys += n; db == 0 || n == 0 {
+	if x.AddedKeys += n; db == 0 || n == 0 || x.sharing != nil { // a transaction's keys are counted when it commits
 		return
 	}
 	h, counts := x.loadCounts()
@@ -108,7 +108,7 @@ var errSameKey = Errorf("source and destination objects are the same")
 
 // loadBoth loads a key of this database, and the place that it is to go to.
 func (x *request) loadBoth(source []byte, db DB, destination []byte) (from, to head, err error) {
-	if !bytes.Equal(cluster.Tag(source), cluster.Tag(destination)) {
+	if x.Format < cluster.Format3 && !bytes.Equal(cluster.Tag(source), cluster.Tag(destination)) {
 		return from, to, ErrCrossSlot
 	}
 	if from, err = x.load(source); err == nil {
@@ -117,7 +117,7 @@ func (x *request) loadBoth(source []byte, db DB, destination []byte) (from, to h
 	return from, to, err
 }
 
-// transfer gives one head's value and rows to another.
+// transfer gives one head's value and rows to another of the same hash.
 func (x *request) transfer(from, to *head) {
 	to.record = from.record
 	x.save(to)
@@ -169,12 +169,16 @@ func copyKey(x *request, args Args) (err error) {
 		return x.integer(0)
 	}
 	_ = x.integer(1)
+	return x.copyValue(&from, &to)
+}
+
+// copyValue gives one head a copy of another's value and rows.
+func (x *request) copyValue(from, to *head) error {
 	if to.record = from.record; to.kind == stringKind {
-		x.save(&to)
+		x.save(to)
 		return nil
 	}
-	c := x.collectionOf(&to, to.kind.family())
-	c.copyRows()
-	c.changed = true
+	c := x.collectionOf(from, from.kind.family())
+	c.copyTo(to)
 	return c.commit()
 }

@@ -171,10 +171,17 @@ func restoreKey(x *request, args Args) error {
 		return err
 	}
 	if ttl != 0 {
-		if e.Expiry = expiry; expiry <= x.Now {
+		if expiry <= x.Now {
+			// Nothing is kept, but only storing the value shows whether a member comes twice.
+			before, trial := x.mark(), h
+			if err := x.saveEntry(&trial, &e); err != nil {
+				return err
+			}
+			x.undo(before)
 			x.saveUntil(&h, expiry)
 			return x.ok()
 		}
+		e.Expiry = expiry
 	}
 	if err := x.saveEntry(&h, &e); err != nil {
 		return err

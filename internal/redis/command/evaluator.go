@@ -63,6 +63,8 @@ type request struct {
 	instant   eval.Micros
 	scripts   scripting.Engine // made on first use
 	newEngine func() scripting.Engine
+	// sharing is nil outside a transaction across shards.
+	sharing *sharing
 
 	args    Args
 	rowKey  []byte
@@ -72,7 +74,7 @@ type request struct {
 
 func (e *Evaluator) begin(c *eval.Call) *request {
 	x := &e.x
-	x.Call, x.out, x.work, x.held, x.spills, x.refused = c, x.out[:0], 0, 0, 0, nil
+	x.Call, x.out, x.work, x.held, x.spills, x.refused, x.sharing = c, x.out[:0], 0, 0, 0, nil, nil
 	return x
 }
 
@@ -82,10 +84,11 @@ func (e *Evaluator) Evaluate(c *eval.Call, body []byte) []byte {
 	start := x.mark()
 	if err := x.runBody(body); err != nil {
 		x.undo(start)
+		x.Prepared = nil
 		x.out = resp.AppendError(x.out, err)
 	}
 	reply := x.out
-	x.Call = nil // or an idle worker would keep its last changes in memory
+	x.Call, x.sharing = nil, nil // or an idle worker would keep its last changes in memory
 	if cap(reply) > 2*PrefixReplyBytes {
 		x.out, x.args, x.payload = nil, nil, nil
 		if len(reply) > cap(reply)/2 {
@@ -195,7 +198,7 @@ func (x *request) exceeded() error {
 func (x *request) overLimit() error {
 	switch {
 	case x.refused != nil:
-	case len(x.out) > MaxReplyBytes:
+	case len(x.out) > MaxReplyBytes || (x.sharing != nil && x.sharing.overLimit(x.out)):
 		x.refused = ErrReplySize
 	case x.work > maxWork || len(x.Tx.Changes()) > maxChanges || x.Tx.Size() > eval.MaxChangeBytes:
 		x.refused = errWork

@@ -32,6 +32,13 @@ func (s *shard) ask(_ cluster.ShardID, write bool, args command.Args) (resp.Valu
 	return command.Reply(s.Evaluate(s.now, write, command.Body(args)))
 }
 
+func (s *shard) watch(key string) ([]byte, error) {
+	tokens, err := command.Watch(0, command.Words(key), func(_ uint64, write bool, body []byte) ([]byte, error) {
+		return s.Evaluate(s.now, write, body), nil
+	})
+	return tokens[0], err
+}
+
 func (s *shard) keyspace() command.Keyspace { return command.Keyspace{Spec: oneShard, Ask: s.ask} }
 
 func (s *shard) do(words ...string) string {
@@ -102,7 +109,7 @@ func TestTotalsStayExactAndNothingLeaks(t *testing.T) {
 				func() { s.do(pick("del", "persist", "getdel", "incr"), key()) },
 				func() { s.do("rename", key(), key()) },
 				func() { s.do("eval", "redis.call('del', KEYS[1]) error('undo')", "1", key()) },
-				func() { _, _ = s.keyspace().Watch([]byte(key())) },
+				func() { _, _ = s.watch(key()) },
 				func() { s.now += 15 },
 				func() {
 					s.do(slices.Concat(in(), []string{pick("sadd", "rpush", "lpush", "srem", "zrem"), key()}, some(""))...)
@@ -241,7 +248,7 @@ func TestWatchAbortsOnlyOnAChange(t *testing.T) {
 			for step := range strings.SplitSeq(story, "; ") {
 				switch words := strings.Split(step, " "); words[0] {
 				case "watch":
-					_, _ = s.keyspace().Watch([]byte("k"))
+					_, _ = s.watch("k")
 				case "flush":
 					_ = s.keyspace().Flush()
 				case "wait", "pass":
@@ -255,7 +262,7 @@ func TestWatchAbortsOnlyOnAChange(t *testing.T) {
 			}
 		}
 		play(tt.before)
-		token, _ := s.keyspace().Watch([]byte("k"))
+		token, _ := s.watch("k")
 		play(tt.between)
 		if got := s.do("_exec", string(token)); !strings.HasPrefix(got, tt.want) {
 			t.Errorf("%q, WATCH, %q: got %s, want %s", tt.before, tt.between, got, tt.want)

@@ -64,7 +64,7 @@ func (c *collection) export(w *entryWriter, rest func()) (err error) {
 	if c.family == listKind {
 		c.each(0, c.ordered(), false, func(element []byte) bool { return add(0, element, nil) })
 	} else {
-		c.scan(0, add)
+		c.scan(add)
 	}
 	return cmp.Or(err, c.err(), w.checkWhole())
 }
@@ -72,8 +72,8 @@ func (c *collection) export(w *entryWriter, rest func()) (err error) {
 // Exporter turns a shard's rows, given in order, into entries. It leaves out only
 // what users cannot see, and keeps expired keys and fields that are not yet swept.
 //
-// It holds one entry at a time, but for a list or a hash with expiring fields: the
-// rows of those are not in the order of their members, so it holds one such key.
+// It holds one entry at a time, but for a list, a hash with expiring fields or a sorted set with
+// detached nodes: no row of those can be read by itself, so it holds one such key.
 type Exporter struct {
 	// Emit must not keep the entry.
 	Emit func(*Entry) error
@@ -130,7 +130,7 @@ func (e *Exporter) addHead(h *head, ifString EntryKind, value []byte) error {
 	if a.left == 0 {
 		return a.export(a.writer, func() {})
 	}
-	if c.kind == listKind || c.kind == timedHash {
+	if c.kind == listKind || c.kind == timedHash || c.hasDetached() {
 		a.held = rows.NewLayer()
 	}
 	if e.waiting == nil {
@@ -141,8 +141,7 @@ func (e *Exporter) addHead(h *head, ifString EntryKind, value []byte) error {
 }
 
 func (e *Exporter) addMember(key, value []byte) (err error) {
-	owner := ownerName{rowHash(key), ownerID(key[nameOffset:])}
-	owner.id[idLen-1] = 0
+	owner := ownerOf(key)
 	a := e.waiting[owner]
 	if a == nil {
 		return nil // its key is deleted, or still being restored

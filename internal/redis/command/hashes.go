@@ -58,7 +58,7 @@ func hlist(names, values bool) func(*request, Args) error {
 		} else {
 			x.out = resp.AppendArray(x.out, c.len())
 		}
-		c.scan(0, func(_ uint32, field, value []byte) bool {
+		c.scan(func(_ uint32, field, value []byte) bool {
 			if names {
 				x.out = resp.AppendBulk(x.out, field)
 			}

@@ -113,19 +113,22 @@ func parseHead(key []byte) head {
 	return h
 }
 
-// fieldTimes returns the due and end of a key's shape. Fields expire only in a key.
-func (h *head) fieldTimes(rec *record) (due, end cluster.Millis) {
+// fieldsEnd returns the end of a key's shape. Fields expire only in a key.
+func (h *head) fieldsEnd(rec *record) cluster.Millis {
 	if rec.kind != timedHash || h.class != keyRows {
-		return 0, 0
+		return 0
 	}
 	s, _ := rec.decodeShape()
-	return s.due, s.end
+	return s.end
 }
 
 // nextExpiry is when the sweep will next have something to do about a head, or zero.
 func (h *head) nextExpiry() cluster.Millis {
-	due, _ := h.fieldTimes(&h.record)
-	return cluster.Earliest(h.expiry, due)
+	if h.class != keyRows || h.kind <= spilledHash {
+		return h.expiry
+	}
+	s, _ := h.decodeShape()
+	return cluster.Earliest(h.expiry, s.due)
 }
 
 func (x *request) load(key []byte) (head, error) { return x.loadIn(x.db, key) }
@@ -156,7 +159,13 @@ func (x *request) read(h *head) error {
 	if !x.Span.Contains(x.rowKey) {
 		return errMisrouted
 	}
+	if err := x.checkLock(x.rowKey); err != nil {
+		return err
+	}
 	value, ok := x.get(x.rowKey)
+	if x.sharing != nil && h.class == keyRows {
+		x.sharing.note(x.rowKey, value)
+	}
 	if !ok {
 		return nil
 	}
@@ -170,7 +179,7 @@ func (x *request) fill(h *head, value []byte) error {
 		return errBadRow
 	}
 	h.stored, h.size = rec, h.keyLen()+len(value)
-	if _, end := h.fieldTimes(&rec); !x.expired(cluster.Earliest(rec.expiry, end)) {
+	if !x.expired(cluster.Earliest(rec.expiry, h.fieldsEnd(&rec))) {
 		h.record = rec
 	}
 	return nil
@@ -221,7 +230,7 @@ func (x *request) save(h *head) {
 	if old := h.stored.owner(); old != (ownerID{}) && old != h.owner() {
 		x.discardStored(h)
 	}
-	h.stamp = x.Stamp
+	h.stamp = x.stampFor(h.hash)
 	x.putHead(h)
 }
 
@@ -265,14 +274,22 @@ func (x *request) settle(h *head, size int) {
 // put and delete are the only writers of rows. They take the size of the old row.
 func (x *request) put(key, value []byte, oldSize int) {
 	x.Tx.Put(key, value)
-	x.AddedBytes += int64(len(key) + len(value) - oldSize)
+	x.addBytes(len(key) + len(value) - oldSize)
 	x.work += 1 + len(value)/workBytes
 }
 
 func (x *request) delete(key []byte, oldSize int) {
 	x.Tx.Delete(key)
-	x.AddedBytes -= int64(oldSize)
+	x.addBytes(-oldSize)
 	x.work++
+}
+
+// addBytes counts what the last change has added.
+func (x *request) addBytes(n int) {
+	x.AddedBytes += int64(n)
+	if m := x.image(); m != nil {
+		m.added = append(m.added[:len(x.Tx.Changes())-1], n)
+	}
 }
 
 // saveUntil saves a key with a new expiry, or removes it if that time has come.

@@ -181,6 +181,10 @@ func (x *request) move(fromKey, toKey []byte, overwrite bool) (moved bool, err e
 		return false, errNoKey
 	case bytes.Equal(fromKey, toKey) || (to.exists() && !overwrite):
 		return false, nil
+	case from.hash != to.hash: // a collection's rows lie at its key's hash
+		err = x.copyValue(&from, &to)
+		x.remove(&from)
+		return true, err
 	}
 	x.transfer(&from, &to)
 	return true, nil

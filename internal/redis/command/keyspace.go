@@ -36,7 +36,7 @@ func startsSlot(rowKey []byte) bool {
 // Keyspace carries out the commands that visit every shard, in bounded steps.
 type Keyspace struct {
 	Spec cluster.Spec
-	// DB is the database of Scan, Keys, RandomKey, Watch and FlushDB.
+	// DB is the database of Scan, Keys, RandomKey and FlushDB.
 	DB DB
 	// Ask runs one command on a shard and waits. It returns an error reply as an
 	// error, and must be safe for concurrent use.

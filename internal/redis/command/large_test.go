@@ -54,8 +54,8 @@ func TestLargeCommands(t *testing.T) {
 	}{
 		{words("zremrangebyscore {t}z -inf 299999"), ":300000"},
 		{words("zremrangebyrank {t}z 10 99999"), ":99990"},
-		{words("zremrangebyrank {t}z 0 158999"), tooManyRows},
-		{words("zpopmax {t}z 159000"), tooManyRows},
+		{words("zremrangebyrank {t}z 0 158999"), ":159000"},
+		{words("zpopmax {t}z 159000"), "*318000"},
 		{words("zrangestore {t}d {t}z 0 -1"), tooManyRows},
 		{words("copy {t}z {t}d"), tooManyRows},
 		{words("sunionstore {t}d {t}s"), tooManyRows},

@@ -82,7 +82,11 @@ func (c *collection) checkSize() error {
 	if max(c.rows[valuePart], c.ordered()) > MaxMembers {
 		return errCollectionSize
 	}
-	if c.memberBytes() > MaxCollectionBytes && c.class != stagedRows {
+	size := c.memberBytes()
+	if c.hasDetached() { // whose bytes are not known, and are taken to be their share
+		size = int(int64(size) * int64(c.ordered()) / int64(c.ordered()+c.detached.count))
+	}
+	if size > MaxCollectionBytes && c.class != stagedRows {
 		if before, _ := c.stored.decodeShape(); c.memberBytes() > before.memberBytes() {
 			return errCollectionSize
 		}

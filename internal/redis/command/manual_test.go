@@ -21,9 +21,7 @@ Arguments, replies and error texts follow Valkey 9. Any other command gets ~ERR 
 blocks, such as ~BLPOP~, an error that says so.
 [Clients](clients.md) lists what differs.
 
-The keys of one command must share a hash tag, as ~{u7}:cart~ and ~{u7}:order~ do, unless the command is marked
-*any keys*. That kind is atomic for keys that share a tag, and otherwise key by key. But a gateway
-refuses an ~MSET~ across tags unless it has ~--split-mset~.
+A command, transaction or script may have keys of [any hash tags](clients.md#transactions-and-hash-tags), and is atomic.
 A gateway refuses the commands marked *off by default* unless it has ~--allow-flush~.
 
 ## Limits
@@ -36,6 +34,8 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 | String, field value, list element or other argument | %d MiB |
 | Hash, set, sorted set or list | %d members and %d MiB, of which a sorted set's names take two shares |
 | Command or transaction | %d words and %d MiB |
+| Shards of a command or transaction | No limit |
+| Rows that a script, or a command that moves or combines values, reads across shards, and again those that it writes | %d MiB |
 | Reply | %d MiB |
 | Work of a command, transaction or script | %d rows touched (a row counts again for each %d bytes), %d rows and %d MiB written, and %d MiB of memory |
 | ~MATCH~ pattern | %d bytes |
@@ -44,13 +44,13 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 | ~WATCH~ on an absent key | at least %v; later, ~EXEC~ may get ~EXECABORT~ |
 
 A member of a large hash, set or sorted set is a row, and so is each kilobyte of a list or of a sorted set's order. So one command
-copies, stores or removes about 100,000 members at most: do more in steps. To delete a key costs little at any size, and so does
-a trim or a removal by range that leaves few members. Scattered changes to a large sorted set take about 4 KiB of memory each.
+copies, stores or pops at random about 100,000 members at most: do more in steps. To delete a key costs little at any size, and so does
+a trim or a removal by range, once every machine is upgraded to cluster format 3. Scattered changes to a large sorted set take about 4 KiB of memory each.
 `
 
 func manual() string {
 	page := fmt.Sprintf(preface, MaxKeyBytes>>10, MaxValueBytes>>20, MaxMembers, MaxCollectionBytes>>20, MaxArgs, MaxRequestBytes>>20,
-		MaxReplyBytes>>20, maxWork, workBytes, maxChanges, eval.MaxChangeBytes>>20, maxMemory>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
+		MaxComputedBytes>>20, MaxReplyBytes>>20, maxWork, workBytes, maxChanges, eval.MaxChangeBytes>>20, maxMemory>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
 		script.MaxSteps, script.MaxBytes>>20, WatchLife)
 	titles := map[string]string{"string": "Strings", "hash": "Hashes", "set": "Sets", "sorted-set": "Sorted sets", "list": "Lists",
 		"generic": "Keys", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}
@@ -61,9 +61,6 @@ func manual() string {
 			page += "\n## " + titles[group] + "\n\n| Command | What it does |\n|---|---|\n"
 		}
 		summary := spec.Summary
-		if spec.Has(Spans) {
-			summary += " *Any keys.*"
-		}
 		if spec.Has(Guarded) {
 			summary += " *Off by default.*"
 		}

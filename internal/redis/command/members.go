@@ -58,17 +58,30 @@ func scanMembers(family kind) func(*request, Args) error {
 
 func (x *request) scanPage(c *collection, from uint32, o *scanOptions) {
 	var (
-		found       []byte
-		items, seen int
-		last, next  uint32
+		found               []byte
+		items, seen, passed int
+		last, next          uint32
 	)
 	stop := x.work + maxWork/4
-	c.scan(from, func(position uint32, name, value []byte) bool {
-		if position != last && seen > 0 && (seen >= o.count || len(found) > scanBytes || x.work > stop) {
+	// A page ends only between positions. It may be empty, since rows that are no members also fill it.
+	reach := func(position uint32) bool {
+		if position != last && seen+passed > 0 && (seen >= o.count || passed >= stepKeys || len(found) > scanBytes || x.work > stop) {
 			next = position
 			return false
 		}
-		if seen, last = seen+1, position; !x.match(o.pattern, name) {
+		last = position
+		return true
+	}
+	pass := func(position uint32) bool {
+		goesOn := reach(position)
+		passed++
+		return goesOn
+	}
+	c.scanBetween(uint64(from), positions, func(position uint32, name, value []byte) bool {
+		if !reach(position) {
+			return false
+		}
+		if seen++; !x.match(o.pattern, name) {
 			return true
 		}
 		found, items = resp.AppendBulk(found, name), items+1
@@ -80,7 +93,7 @@ func (x *request) scanPage(c *collection, from uint32, o *scanOptions) {
 			found, items = resp.RESP2.AppendDouble(found, scoreOf(value).float()), items+1
 		}
 		return true
-	})
+	}, pass)
 	x.out = append(appendPage(x.out, uint64(next), items), found...)
 }
 
@@ -177,17 +190,18 @@ func (c *collection) population(want int) population {
 		}
 		return c.x.holding(size) == nil
 	}
-	if c.family == sortedSetKind {
+	byRank := c.family == sortedSetKind || c.mostlyLapsed()
+	if byRank {
 		all.positions, all.perWindow = uint64(all.size), 1
-		all.read = func(from, to uint64, offer offerFunc) error {
-			c.each(int(from), int(to), false, func(item []byte) bool { return keep(offer, scored(item)) })
-			return c.err()
+	}
+	all.read = func(from, to uint64, offer offerFunc) error {
+		visit := func(_ uint32, name, value []byte) bool { return keep(offer, member{name, value}) }
+		if byRank {
+			c.scanRanks(int(from), int(to), visit)
+		} else {
+			c.scanBetween(from, to, visit, nil)
 		}
-	} else {
-		all.read = func(from, to uint64, offer offerFunc) error {
-			c.scanBetween(from, to, func(_ uint32, name, value []byte) bool { return keep(offer, member{name, value}) })
-			return c.err()
-		}
+		return c.err()
 	}
 	if c.rows[c.named()] == 0 || want*windowItems >= all.size {
 		all.perWindow = all.size

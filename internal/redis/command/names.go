@@ -85,23 +85,49 @@ func (c *collection) named() part {
 	return valuePart
 }
 
-// scan visits the members from a position on, with a hash's values or a sorted
-// set's scores. Those in the key's row are all at position zero.
-func (c *collection) scan(from uint32, visit visitor) { c.scanBetween(uint64(from), positions, visit) }
+// scan visits all the members, with a hash's values or a sorted set's scores.
+func (c *collection) scan(visit visitor) {
+	if c.hasDetached() || c.mostlyLapsed() {
+		c.scanRanks(0, c.len(), visit)
+	} else {
+		c.scanBetween(0, positions, visit, nil)
+	}
+}
 
-// scanBetween is scan up to a position, which matters only if the members have rows.
-func (c *collection) scanBetween(from, to uint64, visit visitor) {
+// mostlyLapsed reports whether most of a hash's fields have expired, and the order has all the others.
+func (c *collection) mostlyLapsed() bool {
+	return c.lapsed > 0 && c.lapsed > c.len() && c.ordered() == c.values()
+}
+
+// scanRanks visits the members from one rank up to another, all at position zero. The order
+// leads to them past any number of removed or expired ones, for which a hash has no rank.
+func (c *collection) scanRanks(lo, hi int, visit visitor) {
+	c.each(c.lapsed+lo, c.lapsed+hi, false, func(item []byte) bool {
+		name, value := item[scoreLen:], item[:scoreLen]
+		if c.family == hashKind {
+			value, _ = c.storedValue(name)
+		}
+		return visit(0, name, value)
+	})
+}
+
+// scanBetween visits the members from one position up to another. Those in the key's row are all at
+// position zero, and always visited. Pass, unless it is nil, says whether to go on past a row that is no member.
+func (c *collection) scanBetween(from, to uint64, visit visitor, pass func(position uint32) bool) {
 	live := visit
-	if c.lapsed > 0 {
+	if c.lapsed > 0 || c.hasDetached() {
 		live = func(position uint32, name, value []byte) bool {
-			return c.hasLapsed(name) || visit(position, name, value)
+			if c.hasLapsed(name) || (c.hasDetached() && !c.holds(scoreOf(value).item(name))) {
+				return pass == nil || pass(position)
+			}
+			return visit(position, name, value)
 		}
 	}
 	switch p := c.named(); {
 	case c.rows[p] > 0:
 		c.scanRows(p, from, to, live)
 	case p == scorePart:
-		c.each(0, c.ordered(), false, func(item []byte) bool { return live(0, item[scoreLen:], item[:scoreLen]) })
+		c.scanRanks(0, c.ordered(), visit)
 	default:
 		c.scanInline(live)
 	}

@@ -90,7 +90,7 @@ func TestExportAndRestore(t *testing.T) {
 	from.do("del", "{t}deleted")
 	// With the lengths of its fields, this is more than one request can hold.
 	from.fillHash("largest", 100_000, 161)
-	_, watched := from.keyspace().Watch([]byte("absent"))
+	_, watched := from.watch("absent")
 	sha, loaded := from.keyspace().LoadScript([]byte("return 1"))
 	if err := errors.Join(watched, loaded, from.keyspace().SetRestoreNote("note")); err != nil {
 		t.Fatal(err)

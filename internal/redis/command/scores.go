@@ -37,13 +37,22 @@ func (s score) item(name []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(make([]byte, 0, scoreLen+len(name)), uint64(s)), name...)
 }
 
+// lookUpScore reads a name's row. One that is stored is not live if its item has been detached.
+func (c *collection) lookUpScore(name []byte) (s score, stored, live bool) {
+	value, stored := c.getRow(scorePart, name)
+	if !stored {
+		return 0, false, false
+	}
+	s = scoreOf(value)
+	return s, true, !c.hasDetached() || c.holds(s.item(name))
+}
+
 func (c *collection) score(name []byte) (s score, ok bool) {
 	if c.rows[scorePart] > 0 {
-		value, ok := c.getRow(scorePart, name)
-		if !ok {
+		if s, _, ok = c.lookUpScore(name); !ok {
 			return 0, false
 		}
-		return scoreOf(value), true
+		return s, true
 	}
 	if c.ordered() == 0 {
 		return 0, false
@@ -75,6 +84,10 @@ func (c *collection) setScore(name []byte, s score) error {
 		at := c.rankOf(old.item(name))
 		c.cut(at, at+1)
 		oldLen = scoreLen
+	} else if c.hasDetached() {
+		if _, stored := c.getRow(scorePart, name); stored {
+			oldLen = scoreLen
+		}
 	}
 	item := s.item(name)
 	c.insert(c.rankOf(item), item)
@@ -109,10 +122,12 @@ func (c *collection) removeRanks(lo, hi int) {
 	case hi-lo == c.ordered():
 		c.clear()
 		return
-	case c.rows[scorePart] == 0:
 	case hi-lo > lightWork && c.rebuildFrom(rankRange{0, lo}, rankRange{hi, c.ordered()}):
 		return
-	default:
+	case hi-lo > lightWork && c.mayDetach():
+		c.detach(lo, hi)
+		return
+	case c.rows[scorePart] > 0:
 		if forEach(c.x, c.slice(lo, hi, false), func(item []byte) error {
 			c.deleteRow(scorePart, item[scoreLen:], scoreLen)
 			return nil
@@ -128,7 +143,7 @@ type rankRange struct{ lo, hi int }
 
 // rebuildFrom removes all of a list or sorted set but some ranges, by writing those anew and leaving
 // the old rows to the sweep. It does nothing, and reports false, if what stays is the larger part,
-// or is too much to write.
+// is too much to write, or is so much that detaching the rest is cheaper.
 func (c *collection) rebuildFrom(stay ...rankRange) bool {
 	count, left := 0, eval.MaxChangeBytes/2
 	for _, r := range stay {
@@ -137,7 +152,7 @@ func (c *collection) rebuildFrom(stay ...rankRange) bool {
 	if c.family == sortedSetKind {
 		left /= 2 // each member is written twice
 	}
-	if left -= count * itemBytes; left < 0 || 2*count >= c.ordered() {
+	if left -= count * itemBytes; left < 0 || 2*count >= c.ordered() || (count > lightWork && c.mayDetach()) {
 		return false
 	}
 	var items Args
@@ -151,6 +166,12 @@ func (c *collection) rebuildFrom(stay ...rankRange) bool {
 		return false
 	}
 	c.clear()
+	c.refill(items)
+	return true
+}
+
+// refill puts items of the order, in that order, into an empty list or sorted set.
+func (c *collection) refill(items Args) {
 	_ = forEach(c.x, items, func(item []byte) error { // a limit fails the commit
 		if c.x.held += sliceBytes + len(item); c.family == listKind {
 			c.push(item, right)
@@ -158,5 +179,4 @@ func (c *collection) rebuildFrom(stay ...rankRange) bool {
 		}
 		return c.setScore(item[scoreLen:], scoreOf(item))
 	})
-	return true
 }

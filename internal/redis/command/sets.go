@@ -27,7 +27,7 @@ func sadd(x *request, c *collection, args Args) error {
 
 func smembers(x *request, c *collection, _ Args) error {
 	x.out = x.proto.AppendSet(x.out, c.len())
-	c.scan(0, func(_ uint32, name, _ []byte) bool { return x.bulk(name) == nil })
+	c.scan(func(_ uint32, name, _ []byte) bool { return x.bulk(name) == nil })
 	return nil
 }
 

@@ -25,8 +25,8 @@ const (
 	eagerBytes = 1 << 20
 	// sweptBytes of a row count as one more row in a step's limit.
 	sweptBytes = 2 << 10
-	// sweptFields is the most fields with rows that a step removes. Each takes two reads from the disk.
-	sweptFields = 128
+	// sweptMembers is the most fields with rows, or detached scores, that a step removes. Each takes up to two reads from the disk.
+	sweptMembers = 128
 
 	queuedNameLen = idLen + 8
 )
@@ -39,12 +39,12 @@ func (x *request) discard(hash uint64, s *shape) {
 	before := x.AddedBytes
 	// Many small collections add up, and one may still lie among too many rows that were deleted earlier.
 	small := s.allRows() <= eagerRows && s.bytes <= eagerBytes && len(x.Tx.Changes()) < lightWork
-	if small && x.deleteRows(s.id.span(hash, 0, parts), lightWork) == nil {
+	if span := s.id.span(hash, 0, parts); small && x.atHand(span) && x.deleteRows(span, lightWork) == nil {
 		return
 	}
 	h := head{hash: hash, class: garbageRows, name: s.id[:], record: record{expiry: max(x.Now, 1)}}
 	if x.Format >= cluster.Format2 {
-		h = head{hash: rowHash(x.Span.Lo), class: garbageRows, name: binary.BigEndian.AppendUint64(s.id[:], hash)}
+		h = head{hash: x.firstHashOf(hash), class: garbageRows, name: binary.BigEndian.AppendUint64(s.id[:], hash)}
 		x.Dead = true
 	}
 	x.putHead(&h)
@@ -100,7 +100,9 @@ func (e *Evaluator) FindGarbage(c *eval.Call, s eval.Search, limit int) (f eval.
 	}
 	f.Next = x.walk(from, to, limit, func(h *head) {
 		x.work += h.size / sweptBytes
-		if h.gone() || x.expired(h.nextExpiry()) {
+		if due := h.gone() || x.expired(h.nextExpiry()); due && x.Locks != nil && x.lockedOut(h.appendKey(nil)) {
+			x.NextExpiry = cluster.Earliest(x.NextExpiry, x.Now) // for the next pass
+		} else if due {
 			f.Garbage = append(f.Garbage, eval.Garbage{Row: h.appendKey(nil), Shared: x.sharedWith(h)})
 		} else {
 			f.KeptBytes += int64(h.size)
@@ -121,8 +123,8 @@ func (x *request) sharedWith(h *head) []byte {
 
 // RemoveGarbage implements eval.Evaluator. What it has begun comes last in what is left.
 func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (left []eval.Garbage) {
-	s := sweeper{x: e.begin(c), limit: limit, fields: sweptFields}
-	for len(all) > 0 && s.room() > 0 && s.fields > 0 {
+	s := sweeper{x: e.begin(c), limit: limit, members: sweptMembers}
+	for len(all) > 0 && s.room() > 0 && s.members > 0 {
 		g := all[0]
 		if all = all[1:]; !s.remove(&g) {
 			left = append(left, g)
@@ -134,8 +136,8 @@ func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (
 // sweeper is one step of removal.
 type sweeper struct {
 	x *request
-	// limit is the rows that the step may delete, and fields is how many of those it still may.
-	limit, fields int
+	// limit is the rows that the step may delete, and members is what is left of sweptMembers.
+	limit, members int
 }
 
 // room returns how many more rows may go. A row takes a read or two beside its deletion.
@@ -147,12 +149,16 @@ func (s *sweeper) room() int {
 // remove reports whether it is done with some garbage. A write may have come since that was found.
 func (s *sweeper) remove(g *eval.Garbage) (done bool) {
 	x, h := s.x, parseHead(g.Row)
+	if x.lockedOut(g.Row) {
+		x.NextExpiry = cluster.Earliest(x.NextExpiry, x.Now)
+		return true
+	}
 	if x.read(&h) != nil || h.size == 0 {
 		return true
 	}
 	switch {
 	case !h.gone():
-		return !h.exists() || s.removeFields(&h)
+		return !h.exists() || s.removeMembers(&h)
 	case h.db != 0 && g.Shared == nil:
 		g.Shared = x.sharedWith(&h) // the last of its fields has expired meanwhile
 		return false
@@ -173,26 +179,35 @@ func (s *sweeper) remove(g *eval.Garbage) (done bool) {
 	return true
 }
 
-// removeFields removes some of a hash's expired fields, and reports whether that was
-// all. No reader can tell, so the key keeps its stamp.
-func (s *sweeper) removeFields(h *head) (done bool) {
-	if due, _ := h.fieldTimes(&h.record); !s.x.expired(due) {
+// removeMembers removes some of the members that a key stores and no longer has, and reports
+// whether that was all. No reader can tell, so the key keeps its stamp.
+func (s *sweeper) removeMembers(h *head) (done bool) {
+	if !s.x.expired(h.nextExpiry()) {
 		return true
 	}
 	before := s.x.mark()
-	c := s.x.collectionOf(h, hashKind)
-	for i, item := range c.slice(0, min(c.lapsed, s.fields), false) {
-		if i > 0 && s.room() <= 0 {
-			break
-		}
-		if c.drop(item[scoreLen:]); c.allRows() > 0 {
-			s.fields--
-		}
+	c := s.x.collectionOf(h, h.kind.family())
+	if c.family == hashKind {
+		done = s.removeFields(c)
+	} else {
+		done = s.removeDetached(c)
 	}
 	if c.pack() != nil || !c.changed {
 		s.x.undo(before)
 		return true
 	}
 	s.x.putHead(&c.head)
+	return done
+}
+
+func (s *sweeper) removeFields(c *collection) (done bool) {
+	for i, item := range c.slice(0, min(c.lapsed, s.members), false) {
+		if i > 0 && s.room() <= 0 {
+			break
+		}
+		if c.drop(item[scoreLen:]); c.allRows() > 0 {
+			s.members--
+		}
+	}
 	return c.lapsed == 0
 }

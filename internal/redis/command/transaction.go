@@ -1,20 +1,12 @@
 package command
 
 import (
+	"iter"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
-
-// Watch returns a token for a key's present state, to pass to Transaction.
-func (k Keyspace) Watch(key []byte) ([]byte, error) {
-	shard, args := k.Spec.ShardOf(cluster.Hash(key)), k.DB.In(Args{[]byte("_watch"), key})
-	v, err := k.Ask(shard, false, args)
-	if err == nil && v.Kind == resp.Nil {
-		v, err = k.Ask(shard, true, args)
-	}
-	return v.Text, err
-}
 
 // watch is "_watch key". In an absent key's place it leaves a marker, which any
 // change to the key destroys. If that takes a write and this is a read, it replies nil.
@@ -51,9 +43,25 @@ func Transaction(tokens []byte, commands [][]byte) Args {
 	return append(Args{[]byte("_exec"), tokens}, commands...)
 }
 
+func readToken(r *codec.Reader) (key []byte, db, stamp uint64, until cluster.Millis, fields uint64) {
+	return r.Bytes(), r.Uint(), r.Uint(), cluster.Millis(r.Uint()), r.Uint()
+}
+
+// WatchedKeys parts tokens that were joined, and gives each with its key.
+func WatchedKeys(tokens []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, token []byte) bool) {
+		for r := codec.NewReader(tokens); r.More(); {
+			start := len(tokens) - r.Len()
+			if key, _, _, _, _ := readToken(&r); !yield(key, tokens[start:len(tokens)-r.Len()]) {
+				return
+			}
+		}
+	}
+}
+
 func exec(x *request, args Args) error {
 	for r := codec.NewReader(args[1]); r.More(); {
-		key, db, stamp, until, fields := r.Bytes(), r.Uint(), r.Uint(), cluster.Millis(r.Uint()), r.Uint()
+		key, db, stamp, until, fields := readToken(&r)
 		if r.Err() != nil || db >= Databases {
 			return errMalformed
 		}

@@ -238,14 +238,19 @@ func (c *collection) insertUnder(n *node, rank int, data []byte) {
 func (c *collection) cut(lo, hi int) {
 	if lo < hi && c.ordered() > 0 {
 		c.x.work++
-		c.cutUnder(c.top, lo, hi)
+		c.cutUnder(c.top, lo, hi, nil)
 		c.mendRoot()
 	}
 }
 
-func (c *collection) cutUnder(n *node, lo, hi int) {
+// cutUnder with a bundle moves whole children there, and deletes the scores of the other items that it cuts.
+func (c *collection) cutUnder(n *node, lo, hi int, bundle *node) {
 	if n.dirty = true; n.height == 0 {
-		n.items = slices.Delete(n.items, min(max(lo, 0), len(n.items)), min(hi, len(n.items)))
+		lo, hi = min(max(lo, 0), len(n.items)), min(hi, len(n.items))
+		for i := lo; i < hi && bundle != nil && c.rows[scorePart] > 0; i++ {
+			c.deleteRow(scorePart, n.items[i].data[scoreLen:], scoreLen)
+		}
+		n.items = slices.Delete(n.items, lo, hi)
 		return
 	}
 	first := -1
@@ -256,7 +261,9 @@ func (c *collection) cutUnder(n *node, lo, hi int) {
 			if first < 0 {
 				first = i
 			}
-			if c.cutUnder(c.child(it), lo-start, hi-start); len(it.child.items) == 0 {
+			if bundle != nil && lo <= start && end <= hi {
+				bundle.items, *it = append(bundle.items, *it), item{}
+			} else if c.cutUnder(c.child(it), lo-start, hi-start, bundle); len(it.child.items) == 0 {
 				c.freeNode(it)
 			} else {
 				c.summarize(it)
@@ -348,6 +355,9 @@ func (c *collection) freeNode(it *item) {
 
 // flushOrder stores the changed nodes, and encodes the root.
 func (c *collection) flushOrder() {
+	if c.detached.child != nil {
+		c.flushChildren(&node{items: []item{c.detached}})
+	}
 	if c.top == nil || !c.top.dirty {
 		return
 	}

@@ -93,6 +93,9 @@ func flushStep(x *request, args Args) error {
 		if x.work >= stop || x.Tx.Size() > scanBytes {
 			return x.bulk(keys[i].appendKey(nil))
 		}
+		if err := x.checkLock(keys[i].appendKey(nil)); err != nil {
+			return err
+		}
 		x.remove(&keys[i])
 	}
 	return x.bulk(next)

@@ -102,11 +102,14 @@ func (r *Reader) undamaged() bool {
 	return r.version > newestValkeyVersion || (r.dialect == Redis && r.version > newestRedisVersion)
 }
 
+// ErrLogBase means that a file is only the first part of an append-only log.
+var ErrLogBase = errors.New("it is the base of a log of commands (AOF), and lacks every write since that log was last rewritten: " +
+	"take a snapshot with redis-cli --rdb, or start a server on the whole log and run SAVE")
+
 // setting refuses the first part of a log of commands, which is an RDB file but for this.
 func (r *Reader) setting(name, value string) {
 	if (name == "aof-base" || name == "aof-preamble") && value != "0" {
-		r.fail(errors.New("it is the base of a log of commands (AOF), and lacks every write since that log was last rewritten: " +
-			"take a snapshot with redis-cli --rdb, or start a server on the whole log and run SAVE"))
+		r.fail(ErrLogBase)
 	}
 }
 

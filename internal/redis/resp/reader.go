@@ -71,6 +71,9 @@ func (r *Reader) Size() int {
 	return max(need+BufferBytes, cap(r.buf)*3/2)
 }
 
+// Full reports whether the last Fill took all that there was room for.
+func (r *Reader) Full() bool { return len(r.buf) > 0 && len(r.buf) == cap(r.buf) }
+
 // Fill reads once. It ends the life of the words that Next has returned.
 func (r *Reader) Fill(src io.Reader) error {
 	if size := r.Size(); size != cap(r.buf) {

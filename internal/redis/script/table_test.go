@@ -85,3 +85,12 @@ func TestSortIsStableAndSurvivesAnyOrder(t *testing.T) {
 		hundred + "table.sort(t, function() t[#t] = nil return #t % 2 == 0 end) return t[#t + 1] == nil":                 "1",
 	})
 }
+
+// The answers are Valkey's.
+func TestTheFirstZeroOfAFunctionGivesAllItsZerosTheirSign(t *testing.T) {
+	expectAll(t, map[string]string{
+		"return (function() return tostring(-0 / math.ldexp(2, 0)) end)()":        `$"0"`,
+		"return (function() return tostring(0 * math.max(1, -0)) end)()":          `$"-0"`,
+		"return (function() local _ = -0 < math.abs(0) return tostring(0) end)()": `$"-0"`,
+	})
+}

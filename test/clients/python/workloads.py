@@ -38,6 +38,9 @@ def redis_py(url):
 
         cart = f"redis-py:{{{n}}}:cart"
         expect(client.pipeline().hset(cart, "tea", n).expire(cart, 600).hlen(cart).execute(), [1, True, 1])
+        # By default a pipeline is a transaction, here on three tags.
+        order = f"redis-py:order:{n}"
+        expect(client.pipeline().set(order, "placed").rpush("redis-py:queue", order).incr("redis-py:orders").execute(), [True, n, n])
         expect(int(client.transaction(add_one, "redis-py:watched")[0] or 0), n - 1)
 
         with client.lock(f"redis-py:lock:{n}", timeout=60) as lock:
@@ -87,9 +90,11 @@ def django_sessions(url):
     def play(n):
         # Django takes a failed read for a new session, so the count would start over.
         expect([int(shopper.post("/").content) for shopper in shoppers], [n] * len(shoppers))
-        menu = {"{menu}:tea": n, "{menu}:rice": n}
-        cache.set_many(menu)
+        menu = {f"menu:{dish}": n for dish in range(20)}
+        expect(cache.set_many(menu), [])
         expect(cache.get_many(menu), menu)
+        cache.delete_many(list(menu)[1:])
+        expect(cache.get_many(menu), {"menu:0": n})
 
     return play
 

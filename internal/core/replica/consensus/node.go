@@ -34,16 +34,43 @@ type Options struct {
 
 // Node is one replica's Raft. Its methods only change memory; Next says what must then be done.
 type Node struct {
-	id  cluster.ReplicaID
+	id cluster.ReplicaID
+	// hard, lead and leads are as of the last Work, and applied is the last entry that one has had.
+	hard    disk.HardState
+	lead    cluster.ReplicaID
+	leads   bool
+	applied uint64
+	log     Log
+
+	// raw is nil while the replica only follows; see following.go. Use library to change it.
 	raw *raft.RawNode
+	// stepped means that the library has had input since the last Work, and busy that it may have more work.
+	stepped, busy bool
+	routine       routine
+
+	config                   *raftpb.ConfState
+	messageBytes, applyBytes uint64
 }
 
 // New returns a follower that knows of no leader.
 func New(o Options) *Node {
+	n := &Node{
+		id: o.ID, hard: o.Hard, applied: o.Applied, log: o.Log, config: confState(o.Config),
+		messageBytes: uint64(o.MessageBytes), applyBytes: uint64(o.ApplyBytes),
+	}
+	n.library()
+	return n
+}
+
+// library returns the library's node, for input. If there is none, it makes one as a restart would.
+func (n *Node) library() *raft.RawNode {
+	if n.stepped, n.busy = true, true; n.raw != nil {
+		return n.raw
+	}
 	raw, err := raft.NewRawNode(&raft.Config{
-		ID:                          uint64(o.ID),
-		Storage:                     storage{o.Log, o.Hard, confState(o.Config)},
-		Applied:                     o.Applied,
+		ID:                          uint64(n.id),
+		Storage:                     storage{n.log, n.hard, n.config},
+		Applied:                     n.applied,
 		ElectionTick:                2,
 		HeartbeatTick:               1,
 		AsyncStorageWrites:          true,
@@ -51,8 +78,8 @@ func New(o Options) *Node {
 		StepDownOnRemoval:           true,
 		DisableProposalForwarding:   true,
 		DisableConfChangeValidation: true, // membership.CheckSuccessor checks more, and on every replica
-		MaxSizePerMsg:               uint64(o.MessageBytes),
-		MaxCommittedSizePerReady:    uint64(o.ApplyBytes),
+		MaxSizePerMsg:               n.messageBytes,
+		MaxCommittedSizePerReady:    n.applyBytes,
 		MaxInflightMsgs:             512,
 		MaxInflightBytes:            8 << 20,
 		Logger:                      quietLogger{},
@@ -60,44 +87,57 @@ func New(o Options) *Node {
 	if err != nil {
 		panic(err)
 	}
-	return &Node{o.ID, raw}
+	if n.raw = raw; n.lead != 0 {
+		n.handOver()
+	}
+	return raw
 }
 
 // Step takes a message of one of Raft's own kinds. The library's only errors are for messages that it ignores.
-func (n *Node) Step(m *wire.ShardMessage) { _ = n.raw.Step(toRaft(m)) }
+func (n *Node) Step(m *wire.ShardMessage) {
+	if !n.takeRoutine(m) {
+		_ = n.library().Step(toRaft(m))
+	}
+}
 
 // Role returns the current term, its leader or zero, and whether that is this replica.
 func (n *Node) Role() (term uint64, lead cluster.ReplicaID, leads bool) {
+	if !n.stepped {
+		return n.hard.Term, n.lead, n.leads
+	}
 	status := n.raw.BasicStatus()
 	return status.GetTerm(), cluster.ReplicaID(status.Lead), status.RaftState == raft.StateLeader
 }
 
 // Propose appends an entry to a leader's log. It copies the data.
-func (n *Node) Propose(data []byte) error { return n.raw.Propose(data) }
+func (n *Node) Propose(data []byte) error { return n.library().Propose(data) }
 
 // ProposeConfig appends a configuration, which takes effect with ApplyConfig.
 func (n *Node) ProposeConfig(next *cluster.Config) error {
-	return n.raw.ProposeConfChange(entry.ConfigChange(next))
+	return n.library().ProposeConfChange(entry.ConfigChange(next))
 }
 
 // ApplyConfig moves from one configuration to a successor whose entry has committed.
 func (n *Node) ApplyConfig(from, to *cluster.Config) {
+	if n.config = confState(to); n.raw == nil {
+		return
+	}
 	for _, step := range confSteps(from, to) {
-		n.raw.ApplyConfChange(step)
+		n.library().ApplyConfChange(step)
 	}
 }
 
 // Campaign asks for pre-votes.
-func (n *Node) Campaign() { _ = n.raw.Campaign() }
+func (n *Node) Campaign() { _ = n.library().Campaign() }
 
 // ForgetLeader has a follower grant pre-votes again. It stays in its term.
-func (n *Node) ForgetLeader() { _ = n.raw.ForgetLeader() }
+func (n *Node) ForgetLeader() { _ = n.library().ForgetLeader() }
 
 // StepDown makes a leader a follower in the same term. The library does so when two
 // checks in a row find no follower active.
 func (n *Node) StepDown() {
 	for range 2 {
-		_ = n.raw.Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+		_ = n.library().Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }
 

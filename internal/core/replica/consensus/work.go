@@ -3,6 +3,7 @@ package consensus
 import (
 	"iter"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -24,24 +25,36 @@ type Work struct {
 	node             *Node
 	messages         []*raftpb.Message
 	toStore, toApply *raftpb.Message
+	// acknowledge is the index to acknowledge to the leader after a routine append, or zero.
+	acknowledge uint64
 }
 
 // Next returns the work that is ready, if there is any.
 func (n *Node) Next() (w Work, ok bool) {
-	if !n.raw.HasReady() {
+	if n.raw == nil {
+		return n.nextRoutine()
+	}
+	if n.busy = n.busy && n.raw.HasReady(); !n.busy {
+		n.stepped = false
 		return w, false
 	}
 	ready := n.raw.Ready()
 	w = Work{node: n, messages: ready.Messages, Entries: ready.Entries, MustSync: ready.MustSync}
 	if h := ready.HardState; h != nil {
 		w.Hard = disk.HardState{Term: h.GetTerm(), Vote: cluster.ReplicaID(h.GetVote()), Commit: h.GetCommit()}
+		n.hard = w.Hard
 	}
+	if s := ready.SoftState; s != nil {
+		n.lead, n.leads = cluster.ReplicaID(s.Lead), s.RaftState == raft.StateLeader
+	}
+	n.stepped = false
 	for _, m := range ready.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
 			w.toStore = m
 		case raftpb.MsgStorageApply:
 			w.toApply, w.Committed = m, m.Entries
+			n.applied += uint64(len(m.Entries))
 		default:
 		}
 	}
@@ -67,6 +80,9 @@ func (w *Work) Messages() iter.Seq[wire.ShardMessage] {
 // leader apply what others have made durable without waiting for its own disk, and is safe
 // because only promises count towards a commit or an election.
 func (w *Work) Logged(promise func(wire.ShardMessage)) {
+	if n := w.node; w.acknowledge != 0 {
+		promise(wire.ShardMessage{Kind: wire.AppendReply, From: n.id, To: n.lead, Term: n.hard.Term, Index: w.acknowledge})
+	}
 	for _, m := range w.toStore.GetResponses() {
 		if m.GetType() == raftpb.MsgStorageAppendResp {
 			_ = w.node.raw.Step(m)

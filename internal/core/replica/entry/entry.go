@@ -13,6 +13,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/dedup"
 )
 
@@ -25,6 +26,7 @@ const (
 	itemTotals            // added keys, added bytes, next expiry
 	itemRecord            // session, seq, floor, deadline, reply
 	itemSwept             // next expiry
+	itemStep              // a wire.Step; needs cluster.Format3
 
 	// admissionTag starts an admission entry. Pairs of a replica id and a nonce follow.
 	admissionTag = 0x7f
@@ -82,6 +84,9 @@ func AppendSwept(data []byte, nextExpiry cluster.Millis) []byte {
 	return codec.AppendUints(data, itemSwept, uint64(nextExpiry))
 }
 
+// AppendStep adds a step of a transaction. The rows that it commits are items of their own.
+func AppendStep(data []byte, s *wire.Step) []byte { return s.Append(append(data, itemStep)) }
+
 // Visitor says what to do with each kind of item. Any may be nil.
 type Visitor struct {
 	Time   func(cluster.Millis)
@@ -89,6 +94,7 @@ type Visitor struct {
 	Totals func(eval.Effects)
 	Record func(dedup.Record)
 	Swept  func(nextExpiry cluster.Millis)
+	Step   func(*wire.Step)
 }
 
 // ReadChanges visits the items of an entry of changes, which keep parts of its data.
@@ -110,11 +116,19 @@ func ReadChanges(data []byte, visit Visitor) error {
 			})
 		case itemSwept:
 			give(visit.Swept, cluster.Millis(r.Uint()))
+		case itemStep:
+			give(visit.Step, wire.ReadStep(&r))
 		default:
 			r.Fail()
 		}
 	}
 	return r.Err()
+}
+
+// HasStepOfTransaction reports whether an entry of changes has one.
+func HasStepOfTransaction(e *raftpb.Entry) (found bool) {
+	_ = ReadChanges(e.Data, Visitor{Step: func(s *wire.Step) { found = found || s.Kind.OfTransaction() }})
+	return found
 }
 
 func give[T any](to func(T), item T) {

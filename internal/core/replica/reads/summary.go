@@ -11,7 +11,7 @@ import (
 
 // Summary is what attestations say of a log, committed or not.
 type Summary struct {
-	// Written has, for each bucket, an index after which no entry changes its rows.
+	// Written has, for each bucket, an index after which no entry changes or locks its rows.
 	Written [wire.Buckets + 1]uint64
 	// Time is the latest in any entry.
 	Time cluster.Millis
@@ -40,6 +40,11 @@ func (s *Summary) Add(entries []*raftpb.Entry) {
 		_ = entry.ReadChanges(e.Data, entry.Visitor{
 			Time: func(now cluster.Millis) { s.Time = max(s.Time, now) },
 			Row:  func(c rows.Change) { s.Written[BucketOf(c.Key)] = e.GetIndex() },
+			Step: func(step *wire.Step) {
+				for _, row := range step.Locks {
+					s.Written[BucketOf(row)] = e.GetIndex()
+				}
+			},
 		})
 	}
 }

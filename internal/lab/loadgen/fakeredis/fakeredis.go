@@ -80,6 +80,8 @@ func (s *Server) serve(conn net.Conn) {
 				trusted, reply = true, []byte("+OK\r\n")
 			case !trusted:
 				reply = []byte("-WRONGPASS wrong or no password\r\n")
+			case command[0] == "CLIENT":
+				reply = []byte("+OK\r\n")
 			case s.hook != nil:
 				reply = s.hook(command, s.apply)
 			default:

@@ -38,11 +38,20 @@ func (r *run) polls() bool {
 	})
 }
 
-// awaitGateway returns once this box's gateway answers, which it does when it has found the cluster.
-func (r *run) awaitGateway(ctx context.Context) error {
+// awaitGateways returns once this box's gateways answer, which each does when it has connected to the cluster.
+func (r *run) awaitGateways(ctx context.Context) error {
+	for _, addr := range r.sim.Gateways {
+		if err := awaitGateway(ctx, addr); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func awaitGateway(ctx context.Context, addr string) error {
 	const poll = time.Second
 	for {
-		conn, err := loadgen.Dial(ctx, new(net.Dialer).DialContext, r.sim.Gateways[0], "", 64)
+		conn, err := loadgen.Dial(ctx, new(net.Dialer).DialContext, addr, "", 64)
 		if err == nil {
 			_ = conn.SetDeadline(time.Now().Add(poll)) // the next call would fail too
 			conn.Command(1, "PING")

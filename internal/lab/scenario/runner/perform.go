@@ -58,8 +58,8 @@ func (r *run) take(step scenario.Step, sentence string) {
 	event := report.Event{At: time.Since(r.report.Start), Kind: step.Kind, Text: sentence}
 	r.say("* %s", sentence)
 	var err error
-	if len(step.Machines) > 0 && step.Do != scenario.HotKey {
-		err = r.sim.Act(step.Action)
+	if len(step.Machines) > 0 && step.Do != scenario.HotKey && step.Do != scenario.Rate {
+		err = r.act(step.Action)
 	}
 	if step.Do == provider.Backup && len(step.Machines) > 0 && err == nil {
 		took := (time.Since(r.report.Start) - event.At).Seconds()
@@ -84,6 +84,16 @@ func (r *run) take(step scenario.Step, sentence string) {
 	}
 	at, _ := slices.BinarySearchFunc(r.report.Events, event.At, func(e report.Event, at time.Duration) int { return cmp.Compare(e.At, at) })
 	r.report.Events = slices.Insert(r.report.Events, at, event)
+}
+
+// act tells the traffic of gateways that are restarted, whose connections may fail.
+func (r *run) act(action provider.Action) error {
+	for _, m := range r.lastMachines() {
+		if action.Do == provider.Restart && m.Role == provider.Gateway && slices.Contains(action.Machines, m.ID) {
+			defer r.generator.Restarting(m.Addr)()
+		}
+	}
+	return r.sim.Act(action)
 }
 
 // resolve returns the machine behind a stand-in: the first cell's planner, as

@@ -29,7 +29,9 @@ const (
 
 // Options say where and how to run.
 type Options struct {
-	Dir, Binary  string
+	Dir, Binary string
+	// Servers, if set, is another build for the nodes and gateways to run.
+	Servers      string
 	Seed         uint64
 	NoNamespaces bool
 	// With several Boxes the traffic begins at Start, and the machines stay up for
@@ -56,9 +58,11 @@ type run struct {
 	report *report.Report
 	// status is the cluster's last answer, and calm its last before any event.
 	status, calm *admin.Status
-	planners     map[string]string // stand-ins to machine ids
-	received     map[cluster.BootID]wire.Received
-	failures     []error
+	// machines are this box's, at the last sample.
+	machines []provider.Machine
+	planners map[string]string // stand-ins to machine ids
+	received map[cluster.BootID]wire.Received
+	failures []error
 }
 
 // Run plays this box's share of a scenario, and leaves the disks. An error means
@@ -77,9 +81,9 @@ func Run(ctx context.Context, s *scenario.Scenario, opts Options) (*report.Part,
 	preparing, cancel := r.preparing(ctx)
 	defer cancel()
 	r.sim, err = provider.Launch(preparing, provider.Options{
-		Dir: opts.Dir, Binary: opts.Binary, Machines: machines, Boxes: r.opts.Boxes, Shards: uint32(s.Shards()), Cells: uint16(s.Fleet.Cells),
+		Dir: opts.Dir, Binary: opts.Binary, Servers: opts.Servers, Machines: machines, Boxes: r.opts.Boxes, Shards: uint32(s.Shards()), Cells: uint16(s.Fleet.Cells),
 		MemoryMB: s.Fleet.MemoryMB, CPUs: s.Fleet.CPUs, Cloud: s.Fleet.Cloud, ZoneMbit: s.Links.ZoneMbit,
-		NoStandbys: s.Fleet.NoStandbys, Cores: s.Fleet.Cores, DiskReadDelay: s.Fleet.DiskReadDelay, SlowDisks: plan.SlowDisks(), ZoneDelay: s.Links.ZoneDelay,
+		NoStandbys: s.Fleet.NoStandbys, Cores: s.Fleet.Cores, GatewayCores: s.Fleet.GatewayCores, DiskReadDelay: s.Fleet.DiskReadDelay, SlowDisks: plan.SlowDisks(), ZoneDelay: s.Links.ZoneDelay,
 		Scratch: true, ShapeLater: true, Supervise: true, NoNamespaces: opts.NoNamespaces,
 	}, func(text string) { r.say("%s", text) })
 	var part *report.Part
@@ -147,18 +151,19 @@ func (r *run) fill(ctx context.Context) (err error) {
 		r.say("This box has no gateway, so it sends nothing")
 		return nil
 	}
-	await := r.awaitHealthy
-	if r.opts.Boxes.Several() {
-		await = r.awaitGateway
+	if !r.opts.Boxes.Several() {
+		if err := r.awaitHealthy(ctx); err != nil {
+			return err
+		}
 	}
-	if err := await(ctx); err != nil {
+	if err := r.awaitGateways(ctx); err != nil {
 		return err
 	}
 	workload := r.Traffic
 	workload.HotFrom = r.plan.HotFrom()
 	r.generator, err = traffic.New(traffic.Config{
 		Workload: workload, Gateways: r.sim.Gateways, DataBytes: r.DataBytes(), Seed: r.opts.Seed,
-		Index: index, Count: len(senders),
+		Index: index, Count: len(senders), RateChanges: r.plan.RateChanges(),
 		Spec: cluster.Spec{Shards: uint32(r.Shards()), Cells: uint16(r.Fleet.Cells)},
 	})
 	if err != nil {
@@ -237,6 +242,7 @@ func (r *run) serve(ctx context.Context) error {
 	if err := r.sim.Shape(true); err != nil {
 		return err
 	}
+	defer takePriority()()
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var wg sync.WaitGroup
@@ -251,6 +257,7 @@ func (r *run) serve(ctx context.Context) error {
 			stop()
 		}
 	})
+	wg.Go(func() { r.countSent(running) })
 	played := make(chan struct{})
 	wg.Go(func() {
 		defer close(played)

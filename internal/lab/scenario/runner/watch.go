@@ -33,6 +33,7 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 	if err != nil {
 		return err
 	}
+	r.noteMachines(before)
 	beforeAt := time.Since(r.report.Start)
 	polls, sampleEvery := r.polls(), sampleTime*time.Duration(1+r.Fleet.Cells/cellsPerSample)
 	if polls && r.Limits.StatusLag > 0 {
@@ -47,6 +48,7 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 		if err != nil {
 			return err
 		}
+		r.noteMachines(snapshot)
 		var status *admin.Status
 		if polls {
 			status = r.ask()
@@ -82,6 +84,18 @@ func (r *run) watch(ctx context.Context, played <-chan struct{}) error {
 		}
 	}
 	return nil
+}
+
+func (r *run) noteMachines(snapshot provider.Snapshot) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.machines = snapshot.Machines
+}
+
+func (r *run) lastMachines() []provider.Machine {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.machines
 }
 
 // stepBefore returns the time of the last step up to some time, or zero.
@@ -214,5 +228,5 @@ func (r *run) tell(sample report.Sample) {
 		r.say("  no recent request has been answered; shards: %s", shards)
 		return
 	}
-	r.say("  p99 read %.1f ms, write %.1f ms, %d errors; shards: %s", latency.Millis(recent.Reads.Quantile(0.99)), latency.Millis(recent.Writes.Quantile(0.99)), recent.Errors, shards)
+	r.say("  p99 read %.1f ms, write %.1f ms, %d errors, %d refused; shards: %s", latency.Millis(recent.Reads.Quantile(0.99)), latency.Millis(recent.Writes.Quantile(0.99)), recent.Errors, recent.Refused.Total, shards)
 }

@@ -2,14 +2,13 @@
 package commandtest
 
 import (
-	"bytes"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/script"
@@ -30,6 +29,9 @@ type Shard struct {
 	clock     eval.Clock
 	stamp     uint64
 	due       cluster.Millis
+	txns      *txns.Table
+	// deleted is the stamp of the last request that deleted a row.
+	deleted uint64
 }
 
 // NewShard returns an empty shard.
@@ -40,24 +42,36 @@ func NewShard(spec cluster.Spec, id cluster.ShardID) *Shard {
 func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call {
 	s.stamp++
 	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Format: s.Format, Now: now, Clock: &s.clock, Start: s.Start, Stamp: s.stamp, Keys: s.Keys, Due: s.due, Lane: lane}
+	s.Last.Locks, s.Last.Index, s.Last.Deleted = s.txns.Locks(), s.stamp, s.deleted
 	s.Last.Tx.Begin(rows.Overlay{Top: s.Rows, Base: rows.Empty{}})
 	return &s.Last
 }
 
 func (s *Shard) end() {
+	if s.Last.Prepared != nil {
+		return
+	}
+	if slices.ContainsFunc(s.Last.Tx.Changes(), func(c rows.Change) bool { return c.Value == nil }) {
+		s.deleted = s.stamp
+	}
 	s.Keys, s.Bytes = s.Keys+s.Last.AddedKeys, s.Bytes+s.Last.AddedBytes
 	s.due = cluster.Earliest(s.due, s.Last.NextExpiry)
 }
 
-// Evaluate runs a request, in one lane after another as a leader does.
+// Evaluate runs a request, in one lane after another as a leader does. One that meets a lock sets Last.Blocked.
 func (s *Shard) Evaluate(now cluster.Millis, write bool, body []byte) []byte {
+	return s.evaluate(now, write, body, nil)
+}
+
+func (s *Shard) evaluate(now cluster.Millis, write bool, body, owner []byte) []byte {
 	defer s.end()
 	for lane := eval.Inline; ; lane = s.Last.Needs {
-		reply := s.evaluator.Evaluate(s.begin(now, write, lane), body)
+		s.begin(now, write, lane).Owner = owner
+		reply := s.evaluator.Evaluate(&s.Last, body)
 		if s.Last.Panic != "" {
 			panic(s.Last.Panic)
 		}
-		if !s.Last.Unfinished {
+		if !s.Last.Unfinished || s.Last.Blocked != nil {
 			return reply
 		}
 	}
@@ -87,11 +101,13 @@ type Cluster struct {
 	spec   cluster.Spec
 	shards []*Shard
 	locks  []sync.Mutex
+	// blocked has each shard's calls that wait for a lock.
+	blocked [][]router.Call
 }
 
 // NewCluster returns an empty cluster.
 func NewCluster(shards int) *Cluster {
-	c := &Cluster{spec: cluster.Spec{ID: 1, Shards: uint32(shards), Cells: 1}, locks: make([]sync.Mutex, shards)}
+	c := &Cluster{spec: cluster.Spec{ID: 1, Shards: uint32(shards), Cells: 1}, locks: make([]sync.Mutex, shards), blocked: make([][]router.Call, shards)}
 	for id := range shards {
 		c.shards = append(c.shards, NewShard(c.spec, cluster.ShardID(id)))
 	}
@@ -100,6 +116,9 @@ func NewCluster(shards int) *Cluster {
 
 // Spec returns the cluster's shape.
 func (c *Cluster) Spec() cluster.Spec { return c.spec }
+
+// Format returns the first shard's. Change a shard's only while no call is under way.
+func (c *Cluster) Format() cluster.Format { return c.shards[0].Format }
 
 // Shard returns one shard, for use while no call is under way.
 func (c *Cluster) Shard(id cluster.ShardID) *Shard { return c.shards[id] }
@@ -118,7 +137,7 @@ func (c *Cluster) Submit(calls ...router.Call) {
 	batch := slices.Clone(calls)
 	go func() {
 		for _, call := range slices.Backward(batch) {
-			call.Done(c.apply(call))
+			c.run(call)
 		}
 	}()
 }
@@ -127,7 +146,8 @@ func (c *Cluster) Submit(calls ...router.Call) {
 func (c *Cluster) GiveUp(*router.Ticket) {}
 
 func (c *Cluster) apply(call router.Call) router.Result {
-	c.locks[call.Shard].Lock()
-	defer c.locks[call.Shard].Unlock()
-	return router.Result{Body: c.shards[call.Shard].Evaluate(cluster.Millis(time.Now().UnixMilli()), call.Write, bytes.Clone(call.Body))}
+	done := make(chan router.Result, 1)
+	call.Done = func(r router.Result) { done <- r }
+	c.run(call)
+	return <-done
 }

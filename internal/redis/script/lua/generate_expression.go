@@ -208,7 +208,14 @@ func (g *generator) child(f *function) int32 {
 // result is, which is into unless the last link is a call.
 func (g *generator) chain(c *chain, into int32) int32 {
 	work := g.free
-	value := g.operand(c.head)
+	// Valkey makes a constant of a numeral on the left of arithmetic only after those on the
+	// right. The order shows, since whichever of 0 and -0 comes first stands for both.
+	_, late := c.head.(numeral)
+	late = late && c.links[0].op.isArithmetic()
+	var value operand
+	if !late {
+		value = g.operand(c.head)
+	}
 	for i := range c.links {
 		k, result := &c.links[i], work
 		if k.op == opCall || k.op == opMethod {
@@ -217,7 +224,11 @@ func (g *generator) chain(c *chain, into int32) int32 {
 			if i == len(c.links)-1 {
 				result = into
 			}
-			g.binary(value, k, result)
+			right := g.operand(k.operand)
+			if i == 0 && late {
+				value = g.operand(c.head)
+			}
+			g.binary(value, right, k, result)
 		}
 		g.holdUpTo(work + 1)
 		value = operand{result, k.name()}
@@ -225,8 +236,7 @@ func (g *generator) chain(c *chain, into int32) int32 {
 	return value.slot
 }
 
-func (g *generator) binary(left operand, k *link, into int32) {
-	right := g.operand(k.operand)
+func (g *generator) binary(left, right operand, k *link, into int32) {
 	switch k.op {
 	case opEqual, opNotEqual, opLess, opLessOrEqual: // whose errors name nothing
 	case opGetIndex:

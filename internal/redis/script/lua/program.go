@@ -44,6 +44,8 @@ const (
 	opVarargs     // c values from R[a] on = ...
 )
 
+func (op opcode) isArithmetic() bool { return op >= opAdd && op <= opPower }
+
 const many = -1
 
 type instruction struct {

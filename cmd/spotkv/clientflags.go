@@ -1,0 +1,40 @@
+package main
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/spotkv/spotkv/internal/driver/credentials"
+	"github.com/spotkv/spotkv/internal/lab/loadgen"
+)
+
+// clientFlags say how a tool that speaks the Redis protocol gets into a gateway.
+type clientFlags struct {
+	PasswordFile  string `placeholder:"FILE" help:"The password, unless it is in SPOTKV_PASSWORD."`
+	TLS           bool   `name:"tls" help:"Connect over TLS. The next two flags imply it."`
+	TLSCA         string `name:"tls-ca" placeholder:"FILE" help:"The PEM certificates to trust, in place of the system's."`
+	TLSServerName string `name:"tls-server-name" placeholder:"NAME" help:"The name in the certificate, if not the host of --addr."`
+}
+
+func (f *clientFlags) access() (dial loadgen.DialFunc, password string, err error) {
+	if password, err = credentials.First(f.PasswordFile, passwordVariable); err != nil {
+		return nil, "", err
+	}
+	if !f.TLS && f.TLSCA == "" && f.TLSServerName == "" {
+		return new(net.Dialer).DialContext, password, nil
+	}
+	config := &tls.Config{ServerName: f.TLSServerName}
+	if f.TLSCA != "" {
+		text, err := os.ReadFile(f.TLSCA)
+		if err != nil {
+			return nil, "", fmt.Errorf("read --tls-ca: %w", err)
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(text) {
+			return nil, "", fmt.Errorf("--tls-ca: %s has no PEM certificate", f.TLSCA)
+		}
+	}
+	return (&tls.Dialer{Config: config}).DialContext, password, nil
+}

@@ -1,0 +1,47 @@
+package wire
+
+import (
+	"bytes"
+	"sync"
+)
+
+// Most frames hold one short message, and are done with within a step. New memory for each would
+// be memory that is in no cache, so decoding reuses the frames that their owners give back.
+
+// mostRecycled bounds the lists that are kept. A longer one's allocation is shared by many messages.
+const mostRecycled = 32
+
+var spareFrames = sync.Pool{New: func() any { return new(Frame) }}
+
+// Recycle ends the use of a frame and its lists. What its messages point to stays good: bodies, entries, routes and control messages.
+func (f *Frame) Recycle() {
+	*f = Frame{Shard: recycled(f.Shard), Requests: recycled(f.Requests), Replies: recycled(f.Replies)}
+	spareFrames.Put(f)
+}
+
+func recycled[T any](list []T) []T {
+	if cap(list) > mostRecycled {
+		return nil
+	}
+	return emptied(list)
+}
+
+// DecodeCopy is Decode for a buffer that will be reused. It copies only bodies and entries, which most short frames lack.
+func (s *Stream) DecodeCopy(b []byte) (*Frame, error) {
+	f, err := s.Decode(b)
+	if err != nil {
+		return nil, err
+	}
+	for i := range f.Shard {
+		for _, e := range f.Shard[i].Entries {
+			e.Data = bytes.Clone(e.Data)
+		}
+	}
+	for i := range f.Requests {
+		f.Requests[i].Body = bytes.Clone(f.Requests[i].Body)
+	}
+	for i := range f.Replies {
+		f.Replies[i].Body = bytes.Clone(f.Replies[i].Body)
+	}
+	return f, nil
+}

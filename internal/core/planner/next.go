@@ -1,0 +1,288 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// This file decides what a shard does next, and changes nothing. The queue decides when.
+
+// class is a step's place in the queue.
+type class uint8
+
+const (
+	none       class = iota // not in the queue
+	rescue                  // a promotion or a repair that the shard's majority depends on
+	promotion               // the standby takes a voter's place
+	repair                  // a copy for a voter that is lacking, failing or on a full machine
+	leadership              // the leader moves to a cooler machine
+	mending                 // a voter leaves a crowded zone, or an on-demand or nearly full machine
+	rebuild                 // a standby is built, or dropped
+	refining                // a move for any other gain in spread
+	levelling               // a move to a lighter machine
+	classes
+)
+
+// step is an order and its class. Without an action, it says why the shard waits.
+type step struct {
+	class class
+	order
+	why string
+}
+
+const (
+	whyNoPlace  = "no machine in a pool that it lacks can take a replica: add machines (`spotkv node`) or disk space"
+	whyZoneAway = "its fifth copy would be the third in one zone, so it waits up to two minutes for a silent machine in another"
+	// These are about a standby, and follow a count of shards.
+	whyNoSixthPlace = "have no spot machine in a sixth pool that can take one"
+	whyReplacements = "wait up to ten minutes for lost machines to return or be replaced"
+	whyGivenUp      = "try again within a minute, since the last one was refused, outrun by the writers or short of disk"
+
+	// zoneWait is how long a fifth copy waits for an absent zone. Four copies in two
+	// zones outlast any one machine, and a third in one zone has to be moved again.
+	zoneWait = 2 * time.Minute
+)
+
+// next returns a shard's next step. The first case that applies decides.
+func (p *Planner) next(s *shard) step {
+	switch {
+	case !s.orderable():
+		return step{}
+	case p.now < s.retryAt: // it has ignored orders
+		return step{class: s.ticket.class}
+	case s.short():
+		return p.replaceVoter(s)
+	case s.missing != 0 && p.mayStandIn(s):
+		return p.promoteFor(s, first(s.missing)) // if the voter returns it is the standby, and no byte has moved
+	case s.useless != 0:
+		return step{class: repair, order: s.drop(s.useless)}
+	case !p.informed():
+		return step{}
+	}
+	if to := p.betterLeader(s); to != nil {
+		return step{class: leadership, order: order{action: wire.MoveLeader, to: to}}
+	}
+	standby, before := p.replaceStandby(s), classes
+	if standby.class != none || p.now < p.calmAt {
+		before = rebuild
+	}
+	if move := p.bestMove(s, before); move.class != none {
+		return move
+	}
+	return standby
+}
+
+// replaceVoter makes up for a voter that is lacking or must go: by a promotion, unless there
+// is no standby, or that would worsen the spread and a copy can keep it in time.
+func (p *Planner) replaceVoter(s *shard) step {
+	voter := -1
+	if s.vacancies == 0 {
+		voter = s.firstLost(s.failing)
+	}
+	// A standby that cannot be promoted gives up its pool, unless it is one of few sources.
+	promotable, spare := s.promotable(), s.standby|s.lapsed
+	if promotable || (s.safe < cluster.SavePools && spare&^s.behind != 0 && s.nodes[first(spare)].cond == leaving) {
+		spare = 0
+	}
+	if promotable && (s.safe < cluster.ReplicationFactor-1 || voter < 0 || !s.promotionWorsens(voter)) {
+		return p.promoteFor(s, voter)
+	}
+	opening := s.opening(s.failing|spare|s.useless, false, min(s.safe, cluster.ReplicationFactor-1))
+	to := p.destination(s, &opening)
+	if to != nil && s.unreached != nil && opening.asVoter(to) >= zoneCrowded && p.mayAwaitZone(s, &opening) {
+		to = p.bestDestination(s, &opening, nil) // another try at an unreached machine beats waiting
+	}
+	if promotable {
+		standby := s.nodes[first(s.standby)]
+		if to == nil || to.group.resort() > 0 || opening.asVoter(to) >= opening.asVoter(standby) {
+			to = standby
+		}
+	}
+	class := repair
+	if s.urgent() {
+		class = rescue
+	}
+	switch {
+	case to != nil && opening.asVoter(to) >= zoneCrowded && p.mayAwaitZone(s, &opening):
+		return step{class: class, why: whyZoneAway}
+	case promotable && to == s.nodes[first(s.standby)]:
+		return p.promoteFor(s, voter)
+	case s.useless != 0:
+		return step{class: class, order: s.drop(s.useless)}
+	case to == nil:
+		return step{class: class, why: whyNoPlace}
+	case spare != 0 && (!s.admits(to, s.failing) || len(s.nodes) == cluster.MaxMembers):
+		return step{class: class, order: s.drop(spare)}
+	case len(s.nodes) == cluster.MaxMembers: // until a learner has caught up
+		return step{class: class}
+	}
+	for i, m := range s.config.Members {
+		if s.failing.Has(i) && m.Pool == to.Pool {
+			voter = i
+		}
+	}
+	return step{class: class, order: opening.order(to, s.idOf(voter))}
+}
+
+// mayStandIn reports whether the standby should change places with a voter that is only missing.
+// A new planner may be part of a fleet whose machines are still starting.
+func (p *Planner) mayStandIn(s *shard) bool {
+	return s.standbyReady() && !s.promotionWorsens(first(s.missing)) && p.now-p.started >= deadAfter
+}
+
+// promoteFor calls up the standby for a voter, or at -1 for a vacancy. One that is still being built finishes as a repair.
+func (p *Planner) promoteFor(s *shard, voter int) step {
+	class := promotion
+	if s.urgent() || (s.deadline != 0 && s.deadline.Sub(p.agreed) < 2*promotionTime) {
+		class = rescue
+	}
+	return step{class: class, order: order{action: wire.Promote, replica: s.idOf(voter)}}
+}
+
+// mayAwaitZone reports whether a shard lacks only its fifth copy and has no doomed member, and a
+// pool in an absent zone could hold that without crowding a zone if it came back.
+func (p *Planner) mayAwaitZone(s *shard, o *opening) bool {
+	if s.safe < cluster.ReplicationFactor-1 || s.deadline != 0 || p.now-s.shortSince >= zoneWait {
+		return false
+	}
+	for _, g := range p.groups {
+		if g.away && o.voters.crowding(g.site) < zoneCrowded && !o.voters.hasPool(g.pool) {
+			return true
+		}
+	}
+	return false
+}
+
+// replaceStandby is for a shard without a standby that is staying. Built on the survivors of a loss, one
+// would move again when the replacements came. So a shard waits for those of the losses that left it bare.
+func (p *Planner) replaceStandby(s *shard) step {
+	if s.standby != 0 {
+		return step{}
+	}
+	build, waits := step{}, p.awaitsReplacement(s)
+	switch {
+	case !p.standbys || !s.atRest():
+	case p.now < s.standbyAt:
+		build = step{class: rebuild, why: whyGivenUp}
+	default:
+		opening := s.opening(s.lapsed, true, cluster.ReplicationFactor)
+		if to := p.destination(s, &opening); to == nil {
+			build.why = whyNoSixthPlace
+		} else if waits && !p.newcomer(to) {
+			build = step{class: rebuild, order: order{to: to}, why: whyReplacements}
+		} else {
+			build = step{class: rebuild, order: opening.order(to, 0)}
+		}
+	}
+	if s.lapsed == 0 || p.mayStart(s, build) { // a new standby takes the old one's place in one step
+		return build
+	}
+	if old := s.nodes[first(s.lapsed)]; waits && p.standbys && old.absentSince() != 0 && !old.Departing() && !old.Full {
+		return build // if that returns, it needs only the log
+	}
+	return step{class: rebuild, order: s.drop(s.lapsed)}
+}
+
+// bestMove returns the best improvement to a shard at rest, among the classes before some. Each lowers, in this order, the
+// use of on-demand and nearly full machines, the crowding of the voters, that of all six copies,
+// the sum of the squares of the machines' weights, or the same for voters alone. So the moves come to an end.
+func (p *Planner) bestMove(s *shard, before class) step {
+	var best gain
+	if !s.atRest() || (s.standby != 0 && !s.standbyReady()) {
+		return step{}
+	}
+	for i := range s.nodes {
+		if s.lapsed.Has(i) {
+			continue
+		}
+		for _, g := range [...]gain{p.swap(s, i), p.move(s, i, before)} {
+			if g.class < before && g.beats(best) {
+				best = g
+			}
+		}
+	}
+	return best.step
+}
+
+// gain is a step, what it takes off the crowding, and the gap in weight that it narrows.
+type gain struct {
+	step
+	spread int
+	gap    float64
+}
+
+// beats puts a swap, which moves no byte, before a move of its class.
+func (g gain) beats(h gain) bool {
+	switch {
+	case g.class == none || h.class == none:
+		return g.class != none
+	case g.class != h.class:
+		return g.class < h.class
+	case g.action != h.action:
+		return g.action == wire.Promote
+	}
+	return g.spread > h.spread || (g.spread == h.spread && g.gap > h.gap)
+}
+
+// swap weighs a voter's changing places with the standby.
+func (p *Planner) swap(s *shard, voter int) (g gain) {
+	if s.standby == 0 || !s.votes(voter) {
+		return g
+	}
+	from, to := s.nodes[voter], s.nodes[first(s.standby)]
+	g.order = order{action: wire.Promote, replica: s.idOf(voter), standby: true}
+	g.spread, g.gap = -s.crowdingAdded(voter, to), float64(from.voting()-to.voting()-s.weight())
+	switch {
+	case to.AtRisk:
+	case from.Full && g.spread >= 0:
+		g.class = repair
+	case g.spread > 0 || (g.spread == 0 && from.cramped()) || (from.OnDemand && !to.group.thinning):
+		g.class = mending
+	case g.spread == 0 && from != s.leader && p.trusted(to) && !to.group.thinning && from.fill(p.largest) <= cluster.StandbyFill &&
+		g.gap > weightSlack*float64(from.voting()):
+		g.class = levelling
+	}
+	return g
+}
+
+// move weighs copying a member to the best machine for it.
+func (p *Planner) move(s *shard, member int, before class) (g gain) {
+	from, standby, safe := s.nodes[member], s.standby.Has(member), cluster.ReplicationFactor
+	if from.needsRelief() { // it stops the growth of every shard that it holds
+		safe = reliefUrgency
+	}
+	opening := s.opening(only(member), standby, safe)
+	if opening.fill = routineFill; from.OnDemand {
+		opening.fill = crampedFill // their space is kept for waves
+	}
+	if before <= refining && !from.OnDemand && !from.cramped() && opening.asVoter(from) < zoneCrowded {
+		return g // no destination could make it mending
+	}
+	to := p.destination(s, &opening)
+	if to == nil {
+		return g
+	}
+	g.order = opening.order(to, s.idOf(member))
+	g.spread, g.gap = opening.crowding(from.group.site)-opening.crowding(to.group.site), float64(from.weight-to.weight-s.weight())
+	if g.gap > 0 && p.usual(&opening) == to {
+		g.gap += weightSlack * float64(from.weight) // it follows its copyset
+	}
+	switch {
+	case safe == reliefUrgency:
+		g.class = repair
+	case opening.asVoter(from)/zoneCrowded > opening.asVoter(to)/zoneCrowded:
+		g.class = mending
+	case to.group.thinning: // it might have to move again
+	case from.OnDemand || from.cramped():
+		g.class = mending
+	case from == s.leader && slices.ContainsFunc(s.nodes, func(m *machine) bool { return !p.trusted(m) }): // that one might take over
+	case g.spread > 0:
+		g.class = refining
+	case g.spread == 0 && g.gap > weightSlack*float64(from.weight):
+		g.class = levelling
+	}
+	return g
+}

@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
+)
+
+// Leaders finish the transactions that their gateways have left open, by sending each other
+// errands. Those may be lost, so a leader repeats its own until the transaction is gone.
+
+const (
+	// An errand is repeated after an eighth of the time for which the transaction has been overdue, within these bounds.
+	leastErrandPause, mostErrandPause = 50 * time.Millisecond, 2 * time.Second
+	// settleBeforeParking is how long parking waits for the shard's locks to end.
+	settleBeforeParking = 300 * time.Millisecond
+)
+
+// settling is a leader's watch on its open transactions.
+type settling struct {
+	timers map[wire.TxnID]*settleTimer
+	// closingSince is when it stopped taking prepares in order to park, or zero.
+	closingSince time.Duration
+}
+
+// settleTimer says when a transaction's patience is over, and when its next errands are to go.
+type settleTimer struct {
+	overdue, next time.Duration
+	// index is an entry that has its last step, or is after it.
+	index uint64
+}
+
+func (l *leader) inheritTransactions() {
+	for _, txn := range l.tip.Txns.All() {
+		l.restartPatience(txn.ID)
+	}
+}
+
+// restartPatience follows a step that has opened, moved on or ended a transaction.
+func (l *leader) restartPatience(id wire.TxnID) {
+	s, txn := &l.settling, l.tip.Txns.Get(id)
+	if txn == nil {
+		delete(s.timers, id)
+		return
+	}
+	if s.timers == nil {
+		s.timers = map[wire.TxnID]*settleTimer{}
+	}
+	s.timers[id] = &settleTimer{l.r.now() + txn.Patience, l.r.now() + txn.Patience, l.end()}
+	l.r.doze()
+}
+
+func (l *leader) settleOverdue() {
+	h := l.r.host
+	if !h.lazyTick || len(l.settling.timers) == 0 {
+		return
+	}
+	for _, txn := range l.tip.Txns.All() {
+		// A commit record that is not saved may yet be lost, and the transaction aborted.
+		if t := l.settling.timers[txn.ID]; h.now >= t.next && l.saved >= t.index {
+			t.next = h.now + min(max((h.now-t.overdue)/8, leastErrandPause), mostErrandPause)
+			h.errands = append(h.errands, l.tip.Txns.Settle(l.r.shard, txn, false)...)
+		}
+	}
+}
+
+// settledForParking stops new prepares and hurries the others' end. It reports whether parking may go ahead.
+func (l *leader) settledForParking() bool {
+	h := l.r.host
+	if l.tip.Txns.Locks() == nil || l.config().Parked() {
+		return true
+	}
+	if !l.closing() {
+		l.settling.closingSince = h.now
+	}
+	if h.now-l.settling.closingSince >= settleBeforeParking {
+		return true
+	}
+	for _, txn := range l.tip.Txns.All() {
+		if t := l.settling.timers[txn.ID]; txn.Prepared() && (t.overdue > l.settling.closingSince || h.now >= t.next) {
+			t.overdue, t.next = l.settling.closingSince, h.now+leastErrandPause
+			h.errands = append(h.errands, l.tip.Txns.Settle(l.r.shard, txn, true)...)
+		}
+	}
+	return false
+}
+
+// closing reports whether the leader is settling its locks in order to park. That lapses if parking is called off.
+func (l *leader) closing() bool {
+	since := l.settling.closingSince
+	return since != 0 && l.r.now()-since < settleBeforeParking+2*lazyInterval
+}
+
+// Transactions returns those that are open as of the applied entries. The table must not be changed.
+func (r *Replica) Transactions() *txns.Table { return r.state.Ledger.Txns }
+
+// Errands returns those that this node's leaders have sent since it was last called, for the node to pass on.
+func (h *Host) Errands() []wire.Errand {
+	errands := h.errands
+	h.errands = nil
+	return errands
+}
+
+// TakeErrand carries an errand out if this node leads its shard. Otherwise it returns the leader, if it knows one.
+func (h *Host) TakeErrand(e *wire.Errand) (taken bool, leader cluster.NodeID) {
+	r := h.Replica(e.To)
+	if r == nil {
+		return false, 0
+	}
+	l, step := r.leader, wire.DecodeStep(e.Step)
+	if l == nil {
+		return false, r.liveLeader()
+	}
+	if l.tip == nil || step == nil || h.Format < cluster.Format3 || !h.Memory.Waiting.Admits(h.waitingBytes, len(e.Step)) {
+		return true, 0
+	}
+	q := &request{Request: wire.Request{Shard: e.To, Write: true, Deadline: max(l.tip.Time, h.time).Add(waitFor)}, arrived: h.now, step: step}
+	if ruling := l.rule(q); ruling.Log == nil {
+		l.endStepWith(q, &ruling, nil) // which a shard that takes no writes can do too
+	} else {
+		l.write(q)
+	}
+	return true, 0
+}
+
+func (q *request) isErrand() bool { return q.step != nil && q.from == 0 }
+
+// encodeAnswer returns the errand that answers one, in the form of a reply that can wait to be saved.
+func (l *leader) encodeAnswer(ruling *txns.Ruling) []byte {
+	if ruling.Answer == nil {
+		return nil
+	}
+	ruling.Answer.Cut = l.tip.Txns.Cut()
+	return ruling.Answer.Append(codec.AppendUints(nil, uint64(ruling.AnswerTo)))
+}
+
+// answerErrand sends what encodeAnswer made. A refusal is dropped.
+func (h *Host) answerErrand(reply *wire.Reply) {
+	if r := codec.NewReader(reply.Body); reply.Status == wire.OK && r.More() {
+		h.errands = append(h.errands, wire.Errand{To: cluster.ShardID(r.Uint()), Step: r.Take(uint64(r.Len()))})
+	}
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/fifo"
+)
+
+const (
+	// maxTransfers bounds a node's leadership transfers at one time. Each pauses its shard
+	// for as long as the whole group takes, so small groups keep the pause short.
+	maxTransfers = 16
+	// hintedTime is for the leadership transfers after a hint or a drain. A whole pool may get a hint at once.
+	hintedTime = 2 * time.Second
+	// hintedGap is the most that is left between two of those, so that a small node is quick.
+	hintedGap = 20 * time.Millisecond
+)
+
+// transfers paces the leadership transfers of a whole node.
+type transfers struct {
+	running int
+	waiting []*Replica
+	// mostWaiting is the longest that waiting has been since the node was last fit to lead.
+	mostWaiting int
+	// next is when the node may start another.
+	next time.Duration
+}
+
+// admitTransfer reports whether a leader may start one now, and otherwise has it reconsider when it may.
+func (h *Host) admitTransfer(r *Replica, awaited bool) bool {
+	line := &h.transfers
+	if line.running >= maxTransfers || (h.now < line.next && !awaited) {
+		h.awaitTransfer(r)
+		return false
+	}
+	line.running++
+	if !awaited {
+		// An idle node wakes only for lazy ticks, and then catches up.
+		if h.now-line.next > lazyInterval {
+			line.next = h.now
+		}
+		line.next += h.transferGap()
+	}
+	return true
+}
+
+// transferGap spreads a doomed node's leadership transfers over about half of its spare time.
+// It is taken to lead a fifth of its replicas, unless more have queued. A whole pool's at once would
+// keep the cell's processors from requests, and every new leader starts with a cold cache.
+func (h *Host) transferGap() time.Duration {
+	leaders := time.Duration(max(len(h.ordered)/cluster.ReplicationFactor, h.transfers.mostWaiting+1))
+	switch self := h.self(); {
+	case !self.Prompt():
+	case self.Doomed():
+		return max(self.Deadline.Sub(h.time)-parkAhead, 0) / 2 / leaders
+	case self.AtRisk || self.Draining:
+		return min(hintedTime/leaders, hintedGap)
+	}
+	return 0
+}
+
+func (h *Host) awaitTransfer(r *Replica) {
+	if !slices.Contains(h.transfers.waiting, r) {
+		h.transfers.waiting = append(h.transfers.waiting, r)
+		h.transfers.mostWaiting = max(h.transfers.mostWaiting, len(h.transfers.waiting))
+	}
+}
+
+func (h *Host) resumeTransfers() {
+	line := &h.transfers
+	if h.self().FitToLead() {
+		line.mostWaiting = 0
+	}
+	if h.now < line.next { // the node's prospects may have worsened since
+		line.next = min(line.next, h.now+h.transferGap())
+	}
+	for room := maxTransfers - line.running; room > 0 && len(line.waiting) > 0 && h.now >= line.next; room-- {
+		if l := line.waiting[0].leader; l != nil {
+			l.reconsider()
+		}
+		line.waiting = fifo.Drop(line.waiting, 1)
+	}
+}

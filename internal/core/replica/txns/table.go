@@ -1,0 +1,231 @@
+// Package txns is a shard's part in transactions across shards: its locks, staged changes and
+// commit records, and the rules by which a step changes them. The table is replicated state:
+// every replica builds the same one from the steps in its log. docs/replication.md has the protocol.
+package txns
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// txnOverhead and lockOverhead are about what a transaction and a lock take in memory beyond their bytes.
+const txnOverhead, lockOverhead = 256, 96
+
+// Txn is a transaction that is open in a shard. It never changes. Its Kind is Prepare while it has
+// locks, and Body is then what its commit evaluates. Otherwise it is Decide: a commit record,
+// whose Shards have yet to say that they have committed.
+type Txn struct {
+	wire.Step
+	// Since is the index of the entry that first prepared it.
+	Since uint64
+}
+
+// Prepared reports whether the transaction, which may be nil, holds locks.
+func (t *Txn) Prepared() bool { return t != nil && t.Kind == wire.Prepare }
+
+// Decided reports whether the transaction, which may be nil, is a commit record.
+func (t *Txn) Decided() bool { return t != nil && t.Kind == wire.Decide }
+
+func (t *Txn) memory() int {
+	size := txnOverhead + len(t.Body) + 4*len(t.Shards)
+	for _, row := range t.Locks {
+		size += lockOverhead + len(row)
+	}
+	return size
+}
+
+// Table is one shard's open transactions. A nil *Table reads as empty.
+type Table struct {
+	// horizon is the latest Birth that this shard has aborted as a home.
+	horizon uint64
+	cuts    Cuts
+	open    map[wire.TxnID]*Txn
+	// locks has the id of each locked row's holder.
+	locks *rows.Layer
+	bytes int
+}
+
+// Get returns an open transaction, or nil.
+func (t *Table) Get(id wire.TxnID) *Txn {
+	if t == nil {
+		return nil
+	}
+	return t.open[id]
+}
+
+// Len counts the open transactions.
+func (t *Table) Len() int {
+	if t == nil {
+		return 0
+	}
+	return len(t.open)
+}
+
+// All returns the open transactions, in the order in which they were prepared.
+func (t *Table) All() []*Txn {
+	if t == nil {
+		return nil
+	}
+	return slices.SortedFunc(maps.Values(t.open), func(a, b *Txn) int {
+		return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.ID.Session, b.ID.Session), cmp.Compare(a.ID.Number, b.ID.Number))
+	})
+}
+
+// PreparedBy reports whether a transaction that was prepared at an index or before still holds its locks.
+func (t *Table) PreparedBy(index uint64) bool {
+	if t.Locks() == nil {
+		return false
+	}
+	for _, txn := range t.open {
+		if txn.Prepared() && txn.Since <= index {
+			return true
+		}
+	}
+	return false
+}
+
+// Locks returns the locked rows, or nil if there are none. The layer changes with the table.
+func (t *Table) Locks() *rows.Layer {
+	if t == nil || t.locks.Len() == 0 {
+		return nil
+	}
+	return t.locks
+}
+
+// Owner returns the value that a transaction's rows have in Locks.
+func Owner(id wire.TxnID) []byte { return codec.AppendUints(nil, id.Session, id.Number) }
+
+// Holder returns the transaction that has locked a row, or nil.
+func (t *Table) Holder(row []byte) *Txn {
+	lock, ok := t.Locks().Get(row)
+	if !ok {
+		return nil
+	}
+	r := codec.NewReader(lock.Value)
+	return t.open[wire.TxnID{Session: r.Uint(), Number: r.Uint()}]
+}
+
+// Cut returns the highest that the shard has heard of.
+func (t *Table) Cut() wire.Cut { return t.Cuts().Heard }
+
+// Horizon returns the latest Birth that the shard has aborted as a home.
+func (t *Table) Horizon() uint64 {
+	if t == nil {
+		return 0
+	}
+	return t.horizon
+}
+
+// Memory returns about how many bytes the table takes.
+func (t *Table) Memory() int {
+	if t == nil {
+		return 0
+	}
+	return t.bytes
+}
+
+// Clone returns a table that changes apart from this one.
+func (t *Table) Clone() *Table {
+	if t == nil {
+		return nil
+	}
+	c := *t
+	c.open, c.locks = maps.Clone(t.open), t.locks.Clone()
+	return &c
+}
+
+// Apply takes in a step of the entry at an index, and returns the table, which it makes if t is nil.
+// It keeps nothing of the step's.
+func (t *Table) Apply(s *wire.Step, index uint64) *Table {
+	if t == nil {
+		t = &Table{}
+	}
+	t.cuts.take(s, index)
+	old := t.open[s.ID]
+	switch {
+	case s.Kind == wire.Prepare:
+		next := &Txn{Step: *s, Since: index}
+		if next.Body, next.Locks = bytes.Clone(s.Body), nil; old != nil {
+			next.Since, next.Locks = old.Since, slices.Clip(old.Locks)
+		}
+		for _, row := range s.Locks {
+			next.Locks = append(next.Locks, bytes.Clone(row))
+		}
+		t.replace(old, next)
+	case s.Kind == wire.Decide && old.Prepared():
+		t.replace(old, record(old, slices.Clone(s.Shards)))
+	case s.Kind == wire.Forget && old.Decided():
+		done := slices.Sorted(slices.Values(s.Shards))
+		t.replace(old, record(old, slices.DeleteFunc(slices.Clone(old.Shards), func(shard cluster.ShardID) bool {
+			_, found := slices.BinarySearch(done, shard)
+			return found
+		})))
+	case s.Kind == wire.Abort && !old.Decided():
+		t.horizon = max(t.horizon, s.Birth)
+		t.replace(old, nil)
+	case (s.Kind == wire.Commit || s.Kind == wire.Release) && old.Prepared():
+		t.replace(old, nil)
+	}
+	return t
+}
+
+// record returns a transaction's commit record, or nil if it waits for no shard.
+func record(of *Txn, waiting []cluster.ShardID) *Txn {
+	if len(waiting) == 0 {
+		return nil
+	}
+	return &Txn{wire.Step{Kind: wire.Decide, ID: of.ID, Home: of.Home, Birth: of.Birth, Patience: of.Patience, Shards: waiting}, of.Since}
+}
+
+// replace puts one state of a transaction in the place of another. Either may be nil.
+func (t *Table) replace(old, next *Txn) {
+	if old != nil {
+		for _, row := range old.Locks {
+			t.locks.Forget(row)
+		}
+		delete(t.open, old.ID)
+		t.bytes -= old.memory()
+	}
+	if next == nil {
+		return
+	}
+	if t.open == nil {
+		t.open = map[wire.TxnID]*Txn{}
+	}
+	if t.locks == nil {
+		t.locks = rows.NewLayer()
+	}
+	holder := Owner(next.ID)
+	for _, row := range next.Locks {
+		t.locks.Set(rows.Change{Key: row, Value: holder})
+	}
+	t.open[next.ID] = next
+	t.bytes += next.memory()
+}
+
+// MarshalBinary returns the table's stored form.
+func (t *Table) MarshalBinary() ([]byte, error) {
+	b := t.cuts.append(codec.AppendUints(nil, t.horizon))
+	for _, txn := range t.All() {
+		b = txn.Append(codec.AppendUints(b, txn.Since))
+	}
+	return b, nil
+}
+
+// UnmarshalBinary reads the stored form into an empty table.
+func (t *Table) UnmarshalBinary(b []byte) error {
+	r := codec.NewReader(bytes.Clone(b))
+	t.horizon, t.cuts = r.Uint(), readCuts(&r)
+	for r.More() {
+		since := r.Uint()
+		t.replace(nil, &Txn{*wire.ReadStep(&r), since})
+	}
+	return r.Err()
+}

@@ -1,0 +1,19 @@
+package roster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+func TestANodeThatMayBeCutOffKeepsOnlySoManyOfTheGone(t *testing.T) {
+	r := New(cluster.Machine{ID: 1}, nil, nil, time.Second)
+	for id := range cluster.NodeID(2 * maxGone) {
+		r.RestoreGone([]cluster.Machine{{ID: id + 2, Gone: true}})
+	}
+	r.Advance(2 * forgetAfter)
+	if r.forget(); len(r.Peers()) != 1+maxGone || r.Clocks(true, false) != 1+maxGone || r.Clocks(false, false) != 1+maxGone {
+		t.Errorf("it lists %d machines, and counts %d clocks, or %d after a start", len(r.Peers()), r.Clocks(true, false), r.Clocks(false, false))
+	}
+}

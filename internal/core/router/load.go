@@ -1,0 +1,81 @@
+package router
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/stat"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// load is what a router asks of one cell, and how the cell bears it. Cells share none of
+// it, so one cell's trouble takes nothing from the calls to another.
+type load struct {
+	delays    delays
+	admission admission
+	reactions reactions
+	polls     polls
+	// typical is how long a leader takes to answer a first attempt.
+	typical       stat.Median
+	witnessSought time.Duration
+}
+
+// noteServed takes in a call that succeeded. Only while the cell is not congested does that show what it can bear.
+func (l *load) noteServed() {
+	if !l.delays.congested() {
+		l.reactions.earn(reactionsPerCall)
+		l.admission.calm++
+	}
+}
+
+// fade returns what is left of a sum after some time, if its parts last for about a given life.
+func fade(sum float64, passed, life time.Duration) float64 {
+	return sum / (1 + float64(passed)/float64(life))
+}
+
+func (r *Router) cellOf(shard cluster.ShardID) *cell { return &r.cells[r.spec.CellOf(shard)] }
+
+const (
+	// stampInterval spaces the stamps that go to one node.
+	stampInterval = time.Millisecond
+	// A step that comes ownPause late shows that the router's process was not running.
+	ownPause = 250 * time.Millisecond
+)
+
+// request sends a node a request, and waits for a word from it.
+func (r *Router) request(p *peer, q *wire.Request) {
+	if r.now.Mono-p.stamped >= stampInterval && len(q.Body) < wire.LargeBytes {
+		p.stamped, q.Stamp = r.now.Mono, wire.StampAt(r.now.Mono)
+	}
+	r.out.Request(p.Contact(), q)
+	r.watch(p)
+}
+
+// timeAnswers takes in the round trips that a node's frame shows. A large
+// reply, or one that was passed on, had further to go.
+func (r *Router) timeAnswers(p *peer, f *wire.Frame) {
+	for i := range f.Replies {
+		if reply := &f.Replies[i]; reply.Stamp != 0 && reply.From == 0 && len(reply.Body) < wire.LargeBytes {
+			r.noteTrip(p, reply.Stamp.Age(r.now.Mono), reply.Gateways)
+		}
+	}
+	for _, c := range f.Control {
+		if pong, ok := c.(*wire.Pong); ok && pong.Sent != 0 && pong.Sent <= r.now.Mono {
+			r.noteTrip(p, r.now.Mono-pong.Sent, 0)
+		}
+	}
+}
+
+// noteTrip takes in a round trip to a node, and the number of gateways that the node has, if it said.
+func (r *Router) noteTrip(p *peer, trip time.Duration, gateways uint32) {
+	c := &r.cells[p.Cell]
+	c.delays.asked = max(c.delays.asked, r.now.Mono-trip-wire.StampUnit)
+	if gateways != 0 {
+		c.admission.share(len(c.peers), int(gateways), r.now.Mono)
+	}
+	// A first contact, with its handshake, or a trip across the router's own pause only bounds the length of the way.
+	queueing := p.path.queueing(trip, r.now.Mono)
+	if p.heard != 0 && r.now.Mono-trip >= r.resumed && c.delays.observe(sample{p.ID, r.now.Mono, trip, queueing}) {
+		c.admission.adjust(c.delays.queueing, r.now.Mono)
+	}
+}

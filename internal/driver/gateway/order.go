@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/txn"
+)
+
+// A connection's commands take effect in the order sent because they pass through one lane, its queue.
+// Commands on one tag leave it as a plain call. Any others leave as a batch, which the coordinator
+// carries out in a few rounds however long it is. journal/one-redis.md has the options and figures.
+
+const (
+	// unorderedName, as a client's name or the part after its last colon, lets its commands on different tags overtake each other.
+	unorderedName = "unordered"
+	// batchBytes bounds the commands of a batch, unless it has only one.
+	batchBytes = 4 << 20
+	// batchGrace is how long a batch may go on after its client has closed its end. One that
+	// only ended its input, as `nc -N` does, is then still served.
+	batchGrace = 100 * time.Millisecond
+	// A node may learn of the cluster's format after the gateway. A batch that it refuses
+	// is tried again after formatPause, for formatWait in all.
+	formatPause, formatWait = 50 * time.Millisecond, DefaultWriteHold
+)
+
+// acrossTags reports whether the cluster can run a command on several tags as one.
+func (s *server) acrossTags() bool { return s.backend.Format() >= cluster.Format3 }
+
+// ordered reports whether the connection's next command must take effect after all before it.
+func (c *session) ordered() bool { return !c.optedOut && !c.server.Unordered && c.server.acrossTags() }
+
+func optsOut(name string) bool { return name[strings.LastIndexByte(name, ':')+1:] == unorderedName }
+
+// spread moves the commands at the front of the queue that need no order to the lanes of their tags.
+func (p *pipeline) spread() {
+	n := 0
+	for ; n < len(p.queue.ops) && !p.queue.ops[n].queues(); n++ {
+		p.join(p.laneOf(p.queue.ops[n].hash), p.queue.ops[n])
+	}
+	p.queue.ops = slices.Delete(p.queue.ops, 0, n)
+}
+
+// batchLen returns how many of the queue's commands go to the coordinator, or zero if the first goes as a plain call.
+//
+// A batch saves its connection time, but costs the cluster several times what plain calls do. Where many connections
+// pipeline, their plain calls keep the cluster busy anyway, so only a queue that is longer than their number is batched.
+// Nor is one while memory is short, since its replies are of unknown size.
+func (p *pipeline) batchLen() int {
+	ops := p.queue.ops
+	first := ops[0]
+	if slices.ContainsFunc(ops[1:min(len(ops), runOps)], func(o *op) bool { return first.others != nil || !o.sharesTag(first) }) {
+		p.setPipelining(true)
+		if !first.large && int64(len(ops)) > p.server.pipelining.Load() && p.server.finishes(lightBytes) {
+			return len(ops)
+		}
+	}
+	return min(len(first.others), 1)
+}
+
+func (p *pipeline) setPipelining(is bool) {
+	if is && !p.pipelining {
+		p.server.pipelining.Add(1)
+	} else if p.pipelining && !is {
+		p.server.pipelining.Add(-1)
+	}
+	p.pipelining = is
+}
+
+// startBatch hands some of the queue to the coordinator, which answers as many of those as suits it.
+func (p *pipeline) startBatch(n int, now time.Duration) {
+	l, size := &p.queue, 0
+	requests := make([]txn.Request, 0, n)
+	l.write, l.sentAt = false, now
+	for _, o := range l.ops[:n] {
+		if size += len(o.body); len(requests) > 0 && size > batchBytes {
+			break
+		}
+		u := command.Unpack(o.body)
+		requests = append(requests, txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Waited: o.waited(now)})
+		l.write = l.write || o.write
+	}
+	if p.stream == nil {
+		p.stream = p.server.coordinator.NewStream()
+	}
+	l.sent, p.batch = len(requests), requests
+	p.inFlight++
+	p.server.calls.Add(int64(l.sent))
+	p.stream.Run(requests, p.finishBatch)
+}
+
+// finishBatch takes in the results of the first commands of a batch, on a dispatcher's goroutine.
+func (p *pipeline) finishBatch(results []txn.Result) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := &p.queue
+	unavailable := len(results) == 1 && errors.Is(results[0].Err, txn.ErrUnavailable)
+	if unavailable && time.Since(p.server.started)-l.sentAt < formatWait && !p.hungUp {
+		time.AfterFunc(formatPause, p.repeatBatch)
+		return
+	}
+	p.server.calls.Add(int64(-l.sent))
+	for i, result := range results {
+		p.answer(l.ops[i], p.replyTo(l.ops[i], result))
+	}
+	p.batch = nil
+	p.endCall(l)
+}
+
+func (p *pipeline) repeatBatch() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stream.Run(p.batch, p.finishBatch)
+}
+
+func (p *pipeline) replyTo(o *op, result txn.Result) []byte {
+	size, err := len(result.Reply), result.Err
+	switch {
+	case err != nil:
+	case !p.server.pressed():
+		return result.Reply
+	case size > opBytes && !o.write && !p.server.finishes(p.held+size):
+		err = errOverloaded
+	case size > opBytes && !p.server.finishes(0):
+		err = errReplyDropped
+	case size > command.PrefixReplyBytes:
+		return result.Reply
+	default:
+		return bytes.Clone(result.Reply) // or it would pin its whole frame
+	}
+	if !o.write {
+		err = readFailure(err)
+	}
+	return p.server.failure(err)
+}
+
+// giveUpBatch is for a batch with writes whose client has closed its end. None starts after that.
+func (p *pipeline) giveUpBatch() {
+	p.fenceWrites()
+	time.AfterFunc(batchGrace, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.batch != nil && p.queue.write {
+			p.stream.GiveUp()
+		}
+	})
+}

@@ -1,0 +1,289 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+)
+
+// jittery returns a cluster whose calls take effect in a random order.
+func jittery() *commandtest.Cluster {
+	return intercepted(func(_ router.Call, apply applyFunc) router.Result {
+		time.Sleep(rand.N(time.Millisecond))
+		return apply()
+	})
+}
+
+// numbered returns a command for each number from zero.
+func numbered(n int, format string) (commands []string) {
+	for i := range n {
+		commands = append(commands, fmt.Sprintf(format, i))
+	}
+	return commands
+}
+
+// One connection counts each key up in turn, and another reads them from the last to the first.
+func TestAConnectionsCommandsTakeEffectInOrder(t *testing.T) {
+	for _, keys := range []int{2, 3, 40} {
+		addr, _ := start(t, jittery(), Options{})
+		writer, reader := dial(t, addr), dial(t, addr)
+		writes, reads := numbered(keys, "incr k%d"), numbered(keys, "get k%d")
+		slices.Reverse(reads)
+		var writing sync.WaitGroup
+		var enough atomic.Bool
+		writing.Go(func() {
+			for !enough.Load() {
+				writer.send(writes...)
+				for range writes {
+					writer.raw()
+				}
+			}
+		})
+		for range 200 {
+			reader.send(reads...)
+			var counts []int
+			for range reads {
+				v := reader.read()
+				if v.Err() != nil {
+					t.Error(v)
+				}
+				n, _ := strconv.Atoi(string(v.Text))
+				counts = append(counts, n)
+			}
+			if !slices.IsSorted(counts) {
+				t.Errorf("a key is ahead of one that is written before it: %v", counts)
+				break
+			}
+		}
+		enough.Store(true)
+		writing.Wait()
+	}
+}
+
+func TestALongPipelineTakesFewRounds(t *testing.T) {
+	const commands, shards = 20 * window, 16
+	var calls atomic.Int64
+	addr, _ := start(t, intercepted(func(_ router.Call, apply applyFunc) router.Result {
+		calls.Add(1)
+		time.Sleep(time.Millisecond)
+		return apply()
+	}), Options{})
+	p := dial(t, addr)
+	p.send(numbered(commands, "incr k%d")...)
+	p.expect(slices.Repeat([]string{"1"}, commands)...)
+	if calls.Load() > commands/8 {
+		t.Errorf("%d commands on %d shards took %d calls", commands, shards, calls.Load())
+	}
+}
+
+func TestWorkOnOneTagIsOnePlainCall(t *testing.T) {
+	var calls atomic.Int64
+	addr, _ := start(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+		if calls.Add(1); wire.IsStep(call.Body) || call.Tag == 0 {
+			t.Errorf("a call is %q, on tag %d", call.Body, call.Tag)
+		}
+		return apply()
+	}), Options{})
+	p := dial(t, addr)
+	for _, commands := range [][]string{{"set a 1"}, {"get b"}, {"mset {t}a 1 {t}b 2", "get {t}a"}, {"multi", "incr {u}a", "incr {u}b", "exec"}} {
+		calls.Store(0)
+		p.send(commands...)
+		for range commands {
+			p.read()
+		}
+		if calls.Load() != 1 {
+			t.Errorf("%q took %d calls", commands, calls.Load())
+		}
+	}
+}
+
+func TestEachCommandOfABatchFailsAlone(t *testing.T) {
+	addr, _ := start(t, troubled(), Options{})
+	p := dial(t, addr)
+	p.send("set a x", "incr a", "set down 1", "set b 1", "mset b 2 down 2", "lpush b y", "get lost", "incr c", "mget a b c")
+	p.expect("+OK", "-ERR value is not", "-NOTAPPLIED", "+OK", "-NOTAPPLIED", "-WRONGTYPE", "-NOTAPPLIED", "1", "*[$x $1 $1]")
+}
+
+func TestOnlyAConnectionThatOptsOutOvertakesAStalledShard(t *testing.T) {
+	for _, tt := range []struct {
+		name      string
+		options   Options
+		overtakes bool
+	}{
+		{"worker", Options{}, false}, {"unordered-orders", Options{}, false},
+		{"unordered", Options{}, true}, {"worker:7:unordered", Options{}, true}, {"worker", Options{Unordered: true}, true},
+	} {
+		backend, arrived, release := gated()
+		addr, _ := start(t, backend, tt.options)
+		p, other := dial(t, addr), dial(t, addr)
+		p.send("client setname "+tt.name, "incr slow")
+		<-arrived
+		p.send("set quick 1", "ping")
+		if tt.overtakes {
+			eventually(t, "the later write", func() bool { return other.do("exists", "quick").Int == 1 })
+		}
+		for range 20 {
+			if !tt.overtakes && other.do("exists", "quick").Int == 1 {
+				t.Errorf("a write of %q overtook the one before it", tt.name)
+			}
+		}
+		close(release)
+		p.expect("+OK", "1", "+OK", "+PONG")
+	}
+}
+
+func TestAnUnorderedConnectionKeepsOrderOnEachTag(t *testing.T) {
+	addr, _ := start(t, jittery(), Options{Unordered: true})
+	var commands, wants []string
+	var counts [6]int
+	for range 3000 {
+		switch a, b := rand.N(3), 3+rand.N(3); rand.N(20) {
+		case 0:
+			counts[a], counts[b] = 0, 0
+			commands, wants = append(commands, fmt.Sprintf("mset k%d 0 k%d 0", a, b)), append(wants, "+OK")
+		default:
+			key := rand.N(len(counts))
+			counts[key]++
+			commands, wants = append(commands, fmt.Sprint("incr k", key)), append(wants, fmt.Sprint(counts[key]))
+		}
+	}
+	p := dial(t, addr)
+	p.send(commands...)
+	p.expect(wants...)
+}
+
+func TestWatchGuardsKeysOfSeveralTags(t *testing.T) {
+	addr := target(t)
+	p, other := dial(t, addr), dial(t, addr)
+	for _, tt := range [][2]string{{"stock", "nil"}, {"cart", "nil"}, {"unwatched", "*[1 1]"}} {
+		p.do("watch", "stock", "cart")
+		other.do("set", tt[0], "changed")
+		p.send("multi", "incr order", "lpush queue 1", "exec")
+		p.expect("+OK", "+QUEUED", "+QUEUED", tt[1])
+	}
+}
+
+// upgrading is a cluster whose format the gateway may learn before its shards do.
+type upgrading struct {
+	*commandtest.Cluster
+	told, reached atomic.Bool
+	refusals      atomic.Int64
+}
+
+func newUpgrading(c *commandtest.Cluster) *upgrading { return &upgrading{Cluster: c} }
+
+func (b *upgrading) Format() cluster.Format {
+	if b.told.Load() {
+		return cluster.Format3
+	}
+	return cluster.Format2
+}
+
+func (b *upgrading) Submit(calls ...router.Call) {
+	for _, call := range calls {
+		if wire.IsStep(call.Body) && !b.reached.Load() {
+			b.refusals.Add(1)
+			go call.Done(router.Result{Body: []byte("-ERR request version 2 is unknown to this node\r\n")})
+		} else {
+			b.Cluster.Submit(call)
+		}
+	}
+}
+
+func TestBeforeTheUpgradeCommandsAcrossTagsAreSplitOrRefused(t *testing.T) {
+	backend := newUpgrading(troubled())
+	addr, _ := start(t, backend, Options{})
+	p := dial(t, addr)
+	p.send("mset a 1 b 2", "exists a b", "mset {t}a 1 {t}b 2", "mget {t}a {t}b a", "rename {t}a a", "del a {t}b")
+	p.expect("-CROSSSLOT MSET across hash tags", "0", "+OK", "*[$1 $2 nil]", "-CROSSSLOT", "1")
+	p.send("msetnx a 1 b 2", "eval return 2 a b", "watch a", "multi", "set b 1", "exec")
+	p.expect("-CROSSSLOT", "-CROSSSLOT", "+OK", "+OK", "-CROSSSLOT", "-EXECABORT")
+	p.send("multi", "incr a", "incr b", "exec", "watch a b", "multi", "incr a", "exec", "exists a")
+	p.expect("+OK", "+QUEUED", "-CROSSSLOT", "-EXECABORT", "-CROSSSLOT", "+OK", "+QUEUED", "-EXECABORT", "0")
+
+	addr, _ = start(t, backend, Options{SplitMSET: true})
+	p = dial(t, addr)
+	for _, tt := range [][2]string{
+		{"mget a down b", "-NOTAPPLIED"}, {"exists a lost", "-NOTAPPLIED"}, {"del down1 down2", "-NOTAPPLIED"},
+		{"mset a 1 down 1", "-UNKNOWN"}, {"del down lost", "-UNKNOWN"}, {"mget a parked", "*[$1 nil]"}, {"mset a 1 b 2", "+OK"},
+	} {
+		p.send(tt[0])
+		p.expect(tt[1])
+	}
+	if n := backend.refusals.Load(); n > 0 {
+		t.Errorf("%d steps of transactions were sent", n)
+	}
+}
+
+func TestNoCommandFailsWhileNodesLearnOfTheFormat(t *testing.T) {
+	backend := newUpgrading(commandtest.NewCluster(16))
+	addr, _ := start(t, backend, Options{})
+	p := dial(t, addr)
+	p.send(numbered(10, "set k%d v")...)
+	p.expect(slices.Repeat([]string{"+OK"}, 10)...)
+	backend.told.Store(true)
+	p.send("del "+strings.Join(numbered(10, "k%d"), " "), "incr a", "incr b", "incr c")
+	eventually(t, "a refusal", func() bool { return backend.refusals.Load() > 0 })
+	backend.reached.Store(true)
+	p.expect("10", "1", "1", "1")
+}
+
+func TestManyShortPipelinesTakeNoLocksButALongOneIsBatched(t *testing.T) {
+	const clients, depth = 64, 16
+	backend := &heldBackend{Cluster: commandtest.NewCluster(256)}
+	addr, _ := start(t, backend, Options{})
+	send := func(commands int) (p *peer, steps bool) {
+		before, p := backend.count(), dial(t, addr)
+		p.send(numbered(commands, fmt.Sprint("incr ", before, ":%d"))...)
+		eventually(t, "a call", func() bool { return backend.count() > before })
+		backend.mu.Lock()
+		defer backend.mu.Unlock()
+		return p, wire.IsStep(backend.calls[before].Body)
+	}
+	defer backend.release()
+	for i := range clients {
+		if _, steps := send(depth); steps != (i+1 < depth) {
+			t.Errorf("beside %d others, a pipeline of %d is batched: %t", i, depth, steps)
+		}
+	}
+	long, steps := send(4 * clients)
+	if backend.release(); !steps {
+		t.Error("the long pipeline is not batched")
+	}
+	long.expect(slices.Repeat([]string{"1"}, 4*clients)...)
+}
+
+func TestCallsSayHowLongTheirCommandsHaveWaited(t *testing.T) {
+	const stall = 20 * time.Millisecond
+	for _, behind := range [][]string{{"set late 1"}, numbered(20, "set late%d 1")} {
+		backend, arrived, release := gated()
+		gate := backend.Intercept
+		backend.Intercept = func(call router.Call, apply applyFunc) router.Result {
+			if mentions(call, "late") && call.Waited < stall {
+				t.Errorf("%q has waited for %v", call.Body, call.Waited)
+			}
+			return gate(call, apply)
+		}
+		addr, _ := start(t, backend, Options{})
+		p, other := dial(t, addr), dial(t, addr)
+		p.send("set slow 1")
+		<-arrived
+		before := other.infoField("mem_clients_normal")
+		p.send(append(behind, "echo "+strings.Repeat("v", lightBytes))...)
+		eventually(t, "the commands queued", func() bool { return other.infoField("mem_clients_normal") >= before+lightBytes })
+		time.Sleep(stall)
+		close(release)
+		p.expect(slices.Repeat([]string{"+OK"}, 1+len(behind))...)
+	}
+}

@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// sockaddr is an address as the kernel takes it, for IPv4 or IPv6.
+type sockaddr struct {
+	raw  [unix.SizeofSockaddrInet6]byte
+	size uint32
+}
+
+func sockaddrOf(at netip.AddrPort) (a sockaddr) {
+	// The address follows the family and the port, and in IPv6 a flow label too.
+	family, offset := uint16(unix.AF_INET6), 8
+	if a.size = unix.SizeofSockaddrInet6; at.Addr().Unmap().Is4() {
+		family, offset, a.size = unix.AF_INET, 4, unix.SizeofSockaddrInet4
+	}
+	binary.NativeEndian.PutUint16(a.raw[:], family)
+	binary.BigEndian.PutUint16(a.raw[2:], at.Port())
+	copy(a.raw[offset:], at.Addr().Unmap().AsSlice())
+	return a
+}
+
+func (a *sockaddr) takePort(of *sockaddr) { copy(a.raw[2:4], of.raw[2:4]) }
+
+// batchDatagrams is the most that one system call sends or receives.
+const batchDatagrams = 8
+
+// batch is the arguments of sendmmsg or recvmmsg.
+type batch struct {
+	headers [batchDatagrams]struct {
+		unix.Msghdr
+		size uint32
+	}
+	parts [batchDatagrams]unix.Iovec
+	peers [batchDatagrams]sockaddr
+	data  [batchDatagrams][datagramBytes]byte
+
+	// These are kept to save allocations.
+	from, to, done int
+	call           func(fd uintptr)
+}
+
+func (b *batch) init(trap uintptr) {
+	b.call = func(fd uintptr) {
+		if n, _, errno := syscall.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&b.headers[b.from])), uintptr(b.to-b.from), unix.MSG_DONTWAIT, 0, 0); errno == 0 {
+			b.done = int(n)
+		}
+	}
+	for i := range b.headers {
+		b.parts[i] = unix.Iovec{Base: &b.data[i][0], Len: datagramBytes}
+		b.headers[i].Msghdr = unix.Msghdr{Name: &b.peers[i].raw[0], Namelen: unix.SizeofSockaddrInet6, Iov: &b.parts[i], Iovlen: 1}
+	}
+}
+
+// transfer returns how many of the datagrams from one place up to another the kernel took or gave.
+func (b *batch) transfer(socket syscall.RawConn, from, to int) int {
+	b.from, b.to, b.done = from, to, 0
+	_ = socket.Control(b.call) // fails once it is closed
+	return b.done
+}
+
+// datagramSocket makes its system calls as directIO does, and for the same reason.
+//
+// Go's poller would also wake the process whenever a datagram has left the network card, to say that
+// there is room for more. So it does not watch the socket, but an epoll that asks only for input.
+type datagramSocket struct {
+	udp, epoll *os.File
+	raw        syscall.RawConn
+	in, out    batch
+	queued     int
+}
+
+func listenDatagrams(at *net.UDPAddr) (*datagramSocket, error) {
+	watched, err := net.ListenUDP("udp", at)
+	if err != nil {
+		return nil, err
+	}
+	defer watched.Close()
+	_ = watched.SetReadBuffer(datagramBuffer) // what does not fit is sent again
+
+	udp, epoll := -1, -1
+	raw, _ := watched.SyscallConn() // fails only on a nil connection
+	_ = raw.Control(func(fd uintptr) { udp, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err == nil {
+		epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	}
+	if err == nil { // Go watches only files that do not block
+		err = errors.Join(unix.SetNonblock(udp, false), unix.SetNonblock(epoll, true), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, udp, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	}
+	s := &datagramSocket{udp: os.NewFile(uintptr(udp), "datagrams"), epoll: os.NewFile(uintptr(epoll), "datagrams' epoll")}
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	s.raw, _ = s.udp.SyscallConn()
+	s.in.init(unix.SYS_RECVMMSG)
+	s.out.init(unix.SYS_SENDMMSG)
+	return s, nil
+}
+
+func (s *datagramSocket) close() {
+	s.udp.Close()
+	go s.epoll.Close() // which waits for a frame that is being delivered
+}
+
+// room returns the buffer for the next datagram, which queue then takes.
+func (s *datagramSocket) room() []byte { return s.out.data[s.queued][:0] }
+
+// queue has a datagram leave with the next flush.
+func (s *datagramSocket) queue(datagram []byte, to *sockaddr) {
+	s.out.parts[s.queued].SetLen(len(datagram))
+	s.out.peers[s.queued], s.out.headers[s.queued].Namelen = *to, to.size
+	if s.queued++; s.queued == batchDatagrams {
+		s.flush()
+	}
+}
+
+// flush never waits. A datagram that the kernel refuses is lost.
+func (s *datagramSocket) flush() {
+	for next := 0; next < s.queued; {
+		next += max(s.out.transfer(s.raw, next, s.queued), 1)
+	}
+	s.queued = 0
+}
+
+// receive calls take for each datagram until the socket is closed. Its arguments are reused.
+func (s *datagramSocket) receive(take func(datagram []byte, from *sockaddr)) {
+	epoll, _ := s.epoll.SyscallConn()
+	// Returning from Read would forget whether more has come, and take another system call to find out.
+	_ = epoll.Read(func(uintptr) (done bool) {
+		for n := batchDatagrams; n == batchDatagrams; {
+			n = s.in.transfer(s.raw, 0, batchDatagrams)
+			for i := range n {
+				take(s.in.data[i][:s.in.headers[i].size], &s.in.peers[i])
+			}
+		}
+		return false
+	})
+}

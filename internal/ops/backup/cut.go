@@ -1,0 +1,213 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
+)
+
+// Shards are copied at different moments, yet a transaction across them must be in the backup whole or not at all.
+// So each is told of a cut, and copied as it was before it crossed that. docs/replication.md has the argument.
+
+const (
+	// stepsAtOnce is how many shards are asked or told of a cut together.
+	stepsAtOnce = 256
+	// cutsTried is how many cuts a backup or export may lose before it gives up.
+	cutsTried = 3
+)
+
+var (
+	errNotKept = errors.New("the replica has not kept the shard as it was when the backup began")
+	errCutLost = errors.New("the shard is no longer to be had as it was when the backup began")
+)
+
+// atOneCut runs a backup or an export at a cut, and again at a new one if a shard has lost that.
+// It leaves the last cut open if that can be resumed.
+func (o *Options) atOneCut(ctx context.Context, from Source, cut *Cut, resumable bool, copyAll func(*reader) error) error {
+	for tries := 1; ; tries, cut = tries+1, (&Cut{}) {
+		r, err := newReader(from, o.Rate)
+		if err != nil {
+			return err
+		}
+		r.begin(ctx, cut)
+		err = copyAll(r)
+		lost := errors.Is(err, errCutLost)
+		if err == nil || lost || !resumable {
+			r.dismiss(ctx)
+		}
+		if r.close(); !lost || tries == cutsTried {
+			return err
+		}
+		if o.Retrying != nil {
+			o.Retrying(fmt.Errorf("from the beginning: %w", err))
+		}
+	}
+}
+
+// Cut is the moment of a backup that is not finished.
+type Cut struct {
+	mu     sync.Mutex
+	Number wire.Cut `json:"number"`
+	// Untold has the shards that were read without having been told, as when parked, each with its
+	// txns.Cuts.LastStep. What was read holds only if that is still its last step before the cut.
+	Untold map[cluster.ShardID]uint64 `json:"untold,omitempty"`
+}
+
+// MarshalJSON may be called while shards are being copied.
+func (c *Cut) MarshalJSON() ([]byte, error) {
+	type plain Cut
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return json.Marshal((*plain)(c))
+}
+
+func (c *Cut) noteUntold(shard cluster.ShardID, lastStep uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, known := c.Untold[shard]; known {
+		return
+	}
+	if c.Untold == nil {
+		c.Untold = map[cluster.ShardID]uint64{}
+	}
+	c.Untold[shard] = lastStep
+}
+
+// step sends a shard a step that belongs to no transaction, and returns a log position that the reply reflects.
+func (r *reader) step(ctx context.Context, shard cluster.ShardID, write bool, s wire.Step) (wire.StepReply, uint64, error) {
+	// With the whole cluster gone, each shard in turn would wait out a hold to learn that.
+	if r.cutOff != nil {
+		if err := r.cutOff(); err != nil {
+			return wire.StepReply{}, 0, err
+		}
+	}
+	result := call(ctx, r.cluster, shard, write, s.Append(nil))
+	return wire.DecodeStepReply(result.Body), result.Index, result.Err
+}
+
+// askCut reads the highest cut that a shard has heard of. The outcome is StepDone if it can be told of one,
+// StepDeclined if it is parked, and StepUnsupported if the cluster has no transactions.
+func (r *reader) askCut(ctx context.Context, shard cluster.ShardID) (wire.StepReply, uint64, error) {
+	return r.step(ctx, shard, false, wire.Step{Kind: wire.Announce})
+}
+
+func together(shards []cluster.ShardID, do func(cluster.ShardID)) {
+	var group errgroup.Group
+	group.SetLimit(stepsAtOnce)
+	for _, shard := range shards {
+		group.Go(func() error { do(shard); return nil })
+	}
+	_ = group.Wait()
+}
+
+func (r *reader) allShards() []cluster.ShardID {
+	shards := make([]cluster.ShardID, r.cluster.Spec().Shards)
+	for i := range shards {
+		shards[i] = cluster.ShardID(i)
+	}
+	return shards
+}
+
+// begin tells the shards of a cut. Unless that has a number, it draws one that no shard has heard of, so that none
+// has crossed it yet. A shard that does not answer is told later.
+func (r *reader) begin(ctx context.Context, cut *Cut) {
+	r.cut, r.began = cut, time.Now().UTC()
+	highest, writable := wire.Cut(r.began.UnixMicro()), []cluster.ShardID{}
+	together(r.allShards(), func(shard cluster.ShardID) {
+		reply, _, err := r.askCut(ctx, shard)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if highest = max(highest, reply.Cut); err == nil && reply.Outcome == wire.StepDone {
+			writable = append(writable, shard)
+		}
+	})
+	if cut.Number == 0 {
+		cut.Number = highest + 1
+	}
+	together(writable, func(shard cluster.ShardID) { r.tell(ctx, shard) })
+}
+
+// tell reports whether a shard has saved the cut.
+func (r *reader) tell(ctx context.Context, shard cluster.ShardID) bool {
+	reply, _, err := r.step(ctx, shard, true, wire.Step{Kind: wire.Announce, Cut: r.cut.Number})
+	return err == nil && reply.Outcome == wire.StepDone
+}
+
+// position is what a shard's leader has said of it.
+type position struct {
+	// least is a log position with every acknowledged write.
+	least uint64
+	// told says that all the shard's steps from now on carry the cut.
+	told bool
+}
+
+func (r *reader) position(ctx context.Context, shard cluster.ShardID) (position, error) {
+	reply, least, err := r.askCut(ctx, shard)
+	if err != nil {
+		return position{}, err
+	}
+	p := position{least: least, told: reply.Cut >= r.cut.Number}
+	if p.told || reply.Outcome != wire.StepDone || !r.tell(ctx, shard) {
+		return p, nil
+	}
+	// Steps from before it was told are in the backup, so a replica must have those too.
+	_, p.least, err = r.askCut(ctx, shard)
+	p.told = true
+	return p, err
+}
+
+// stateBefore returns a shard's transactions as they were before the cut.
+func (r *reader) stateBefore(ctx context.Context, shard cluster.ShardID) (state replica.State, err error) {
+	err = r.tryReplicas(ctx, shard, true, func(c *received) error {
+		state = c.state
+		return nil
+	})
+	return state, err
+}
+
+// confirm checks what was read of shards that had not been told.
+func (r *reader) confirm(ctx context.Context, o *Options) error {
+	untold := maps.Clone(r.cut.Untold)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(o.Parallel, 1))
+	for _, shard := range slices.Sorted(maps.Keys(untold)) {
+		group.Go(func() error {
+			var state replica.State
+			err := o.retry(ctx, func(err error) bool { return !isFinal(err) }, func() error {
+				reply, _, err := r.askCut(ctx, shard)
+				if err == nil && reply.Outcome != wire.StepUnsupported {
+					state, err = r.stateBefore(ctx, shard)
+				}
+				return err
+			})
+			if err == nil && state.Ledger.Txns.Cuts().LastStep != untold[shard] {
+				err = errCutLost
+			}
+			if err != nil {
+				return fmt.Errorf("confirm the copy of shard %d: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// dismiss lets the replicas drop what they have kept. One that does not hear of it does so within a day.
+func (r *reader) dismiss(ctx context.Context) {
+	together(r.allShards(), func(shard cluster.ShardID) {
+		if reply, _, err := r.askCut(ctx, shard); err == nil && reply.Outcome == wire.StepDone && reply.Cut >= r.cut.Number {
+			_, _, _ = r.step(ctx, shard, true, wire.Step{Kind: wire.Dismiss, Cut: r.cut.Number})
+		}
+	})
+}

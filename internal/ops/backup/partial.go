@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spotkv/spotkv/internal/redis/rdb"
+)
+
+// This file recognizes sound RDB files that hold only part of a data set.
+
+var baseName = regexp.MustCompile(`\.\d+\.base\.(rdb|aof)$`)
+
+// checkNotBase refuses the base of an append-only log by its name, or by a manifest beside it that lists it.
+// The file itself may not say so: a replica makes its base by renaming the snapshot of its last full sync.
+func checkNotBase(path string) error {
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	dir, name := filepath.Split(target)
+	if baseName.MatchString(path) || baseName.MatchString(name) || inManifest(os.DirFS(filepath.Clean(dir)), name) {
+		return fmt.Errorf("read %s: %w", path, rdb.ErrLogBase)
+	}
+	return nil
+}
+
+// inManifest looks for a line such as "file NAME seq 2 type b". A manifest that cannot be read lists nothing.
+func inManifest(dir fs.FS, name string) bool {
+	listed := regexp.MustCompile(`(?m)^file "?` + regexp.QuoteMeta(strings.ToValidUTF8(name, "")) + `"? seq `)
+	manifests, _ := fs.Glob(dir, "*.manifest") // fails only on a bad pattern
+	return slices.ContainsFunc(manifests, func(manifest string) bool {
+		text, _ := fs.ReadFile(dir, manifest)
+		return listed.Match(text)
+	})
+}
+
+const (
+	slotCount = 16384
+	// Keys that differ only in a counter fall in clumps, so fewer slots in use than this prove nothing.
+	leastSlotsUsed = 1000
+	// leastSlotsMissed is how many slots of an empty range would be in use, if it were like the rest.
+	leastSlotsMissed = 100
+)
+
+// ErrShardMissing means that the files are those of only some shards of a Redis or Valkey cluster.
+var ErrShardMissing = errors.New("a shard's file seems to be missing")
+
+// slotsUsed marks the hash slots of Redis Cluster in which keys fall. No file says which slots its
+// server owned. But many keys spread over all of them, so a long empty range is a shard that was left out.
+type slotsUsed [slotCount]bool
+
+func (s *slotsUsed) add(key []byte) {
+	if _, rest, opened := bytes.Cut(key, []byte("{")); opened {
+		if tag, _, closed := bytes.Cut(rest, []byte("}")); closed && len(tag) > 0 {
+			key = tag
+		}
+	}
+	var sum uint16
+	for _, b := range key {
+		sum = sum<<8 ^ crc16[byte(sum>>8)^b]
+	}
+	s[sum%slotCount] = true
+}
+
+// crc16 is the table for XMODEM's checksum.
+var crc16 = func() (table [256]uint16) {
+	for i := range table {
+		sum := uint16(i) << 8
+		for range 8 {
+			sum = sum<<1 ^ (sum>>15)*0x1021
+		}
+		table[i] = sum
+	}
+	return table
+}()
+
+func (s *slotsUsed) check() error {
+	var used, empty, longest, last int
+	for slot, inUse := range s {
+		if inUse {
+			used, empty = used+1, 0
+		} else if empty++; empty > longest {
+			longest, last = empty, slot
+		}
+	}
+	if used < leastSlotsUsed || longest*used < leastSlotsMissed*(slotCount-longest) {
+		return nil
+	}
+	return fmt.Errorf("%w: the keys are in %d of a cluster's hash slots, but in none from %d to %d", ErrShardMissing, used, last-longest+1, last)
+}

@@ -1,0 +1,90 @@
+package commandtest
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
+	"github.com/spotkv/spotkv/internal/core/router"
+)
+
+// A Cluster follows a leader's rules for transactions, but a call waits for a lock without limit.
+
+// Open returns how many transactions are prepared or recorded in all shards.
+func (c *Cluster) Open() (n int) {
+	for id, s := range c.shards {
+		c.locks[id].Lock()
+		n += s.txns.Len()
+		c.locks[id].Unlock()
+	}
+	return n
+}
+
+// run carries a call out, now or once it meets no lock. After a step, it tries the calls that wait.
+func (c *Cluster) run(call router.Call) {
+	var again []router.Call
+	c.locks[call.Shard].Lock()
+	s, now := c.shards[call.Shard], cluster.Millis(time.Now().UnixMilli())
+	var reply []byte
+	s.Last.Blocked = nil
+	if step := wire.DecodeStep(call.Body); step == nil || s.Format < cluster.Format3 {
+		reply = s.Evaluate(now, call.Write, bytes.Clone(call.Body))
+	} else if reply = c.step(call.Shard, now, step); s.Last.Blocked == nil {
+		again, c.blocked[call.Shard] = c.blocked[call.Shard], nil
+	}
+	blocked := s.Last.Blocked != nil
+	if blocked {
+		c.blocked[call.Shard] = append(c.blocked[call.Shard], call)
+	}
+	c.locks[call.Shard].Unlock()
+	if !blocked {
+		call.Done(router.Result{Body: reply})
+	}
+	for _, call := range again {
+		c.run(call)
+	}
+}
+
+func (c *Cluster) step(id cluster.ShardID, now cluster.Millis, step *wire.Step) (reply []byte) {
+	s := c.shards[id]
+	ruling := s.txns.Rule(id, step)
+	if len(ruling.Evaluate) > 0 {
+		reply = s.evaluate(now, true, ruling.Evaluate, txns.Owner(step.ID))
+		switch holder := s.txns.Holder(s.Last.Blocked); {
+		case holder != nil && !txns.MayWait(step, holder):
+			ruling, reply, s.Last.Blocked = txns.Ruling{Outcome: wire.StepConflict}, nil, nil
+		case holder != nil:
+			return nil
+		case step.Kind == wire.Prepare:
+			ruling.Evaluated(s.Last.Prepared)
+		}
+	}
+	if ruling.Log != nil {
+		s.txns = s.txns.Apply(ruling.Log, s.stamp)
+	}
+	if txn := s.txns.Get(step.ID); txn != nil && ruling.Log != nil {
+		time.AfterFunc(txn.Patience, func() { c.settle(id, txn) })
+	}
+	if ruling.Answer != nil && (step.Kind != wire.Commit || step.Birth != 0) { // only an errand's commit has a birth
+		c.send(wire.Errand{To: ruling.AnswerTo, Step: ruling.Answer.Append(nil)})
+	}
+	return s.txns.Reply(&ruling, now, reply)
+}
+
+// settle sends errands about a transaction until it has moved on.
+func (c *Cluster) settle(id cluster.ShardID, txn *txns.Txn) {
+	c.locks[id].Lock()
+	defer c.locks[id].Unlock()
+	if table := c.shards[id].txns; table.Get(txn.ID) == txn {
+		for _, e := range table.Settle(id, txn, false) {
+			c.send(e)
+		}
+		time.AfterFunc(50*time.Millisecond, func() { c.settle(id, txn) })
+	}
+}
+
+func (c *Cluster) send(e wire.Errand) {
+	go c.run(router.Call{Shard: e.To, Write: true, Body: e.Step, Done: func(router.Result) {}})
+}

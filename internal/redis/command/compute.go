@@ -1,0 +1,152 @@
+package command
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// MaxComputedBytes bounds the commands and the image of a computed transaction together, and again its changes.
+const MaxComputedBytes = 12 << 20
+
+// ErrComputedSize is the reply to a transaction past that limit.
+var ErrComputedSize = Errorf("a script or command on keys of several shards exceeds the limit of %d bytes read or written: give the keys one {tag}", MaxComputedBytes)
+
+// Computed is what commands have done on an image.
+type Computed struct {
+	// If there are Gaps, the rest is not set: the commands must run again once those are filled.
+	Gaps    []Gap
+	Replies [][]byte
+	// Changes are for Share.Stage.
+	Changes []ShardChanges
+	// The commands took the time to be at least Expired and before Unexpired. Either may be zero.
+	Expired, Unexpired cluster.Millis
+	// Earliest is the earliest time of any shard in the image.
+	Earliest cluster.Millis
+}
+
+// ShardChanges is the changes to the shard that starts at a hash.
+type ShardChanges struct {
+	Hash    uint64
+	Changes []byte
+}
+
+// ComputeBody returns a read that any shard can answer, since it runs the share's commands on an image alone.
+// Rounds is how often they have found gaps in it.
+func (s *Share) ComputeBody(proto resp.Proto, write bool, image []byte, rounds int) []byte {
+	return Append(AppendHeader(nil, proto, Whole), []byte("_compute"), strconv.AppendBool(nil, write), image, s.commands, strconv.AppendInt(nil, int64(rounds), 10))
+}
+
+// Computed reads the reply to a ComputeBody. An error reply is a resp.Error.
+func (s *Share) Computed(reply []byte) (c Computed, err error) {
+	v, err := Reply(reply)
+	if err != nil {
+		return c, err
+	}
+	r := codec.NewReader(v.Text)
+	for range r.Count(nameOffset) {
+		g := Gap{rows.Span{Lo: r.Bytes(), Hi: r.Bytes()}, int(r.Uint())}
+		if c.Gaps = append(c.Gaps, g); len(g.Lo) < nameOffset {
+			return c, resp.ErrMalformed
+		}
+	}
+	if len(c.Gaps) > 0 {
+		return c, r.Err()
+	}
+	c.Expired, c.Unexpired, c.Earliest = cluster.Millis(r.Uint()), cluster.Millis(r.Uint()), cluster.Millis(r.Uint())
+	for range r.Count(2) {
+		c.Changes = append(c.Changes, ShardChanges{r.Uint(), r.Bytes()})
+	}
+	var ok bool
+	if c.Replies, _, ok = s.Replies(r.Bytes()); !ok {
+		return c, resp.ErrMalformed
+	}
+	return c, nil
+}
+
+// compute is "_compute write image commands rounds".
+func compute(x *request, args Args) error {
+	m, err := decodeImage(args[2])
+	rounds, counted := resp.ParseInt(args[4])
+	if err != nil || !counted || x.sharing != nil {
+		return errMalformed
+	}
+	on := &eval.Call{Span: cluster.Spec{Shards: 1}.Span(0), Writable: Is(args[1], "true"), Format: x.Format, Clock: x.Clock, Lane: x.Lane}
+	earliest := cluster.Millis(math.MaxInt64)
+	for _, shard := range m.shards {
+		on.Now, on.Start, earliest = max(on.Now, shard.now), max(on.Start, shard.start), min(earliest, shard.now)
+	}
+	on.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: m})
+	start := len(x.out)
+	x.held += len(args[2]) + 2*sliceBytes*m.rows.Len()
+	changes, err := x.runOnImage(on, m, args[3])
+	replies := bytes.Clone(x.out[start:])
+	if x.out = x.out[:start]; on.Unfinished && len(m.misses) == 0 {
+		return x.needs(on.Needs)
+	} else if len(m.misses) > 0 {
+		x.refused = nil // it ran on rows that are not there
+	} else if err != nil {
+		return err
+	}
+	var gaps []Gap
+	if len(m.misses) > 0 {
+		gaps = m.gaps(int(rounds), MaxComputedBytes-len(args[2])-len(args[3]))
+	}
+	result := codec.AppendUints(nil, uint64(len(gaps)))
+	for _, g := range gaps {
+		result = codec.AppendUints(codec.AppendBytes(codec.AppendBytes(result, g.Lo), g.Hi), uint64(g.Bytes))
+	}
+	if len(m.misses) == 0 {
+		result = codec.AppendUints(result, uint64(on.Expired), uint64(on.Unexpired), uint64(earliest), uint64(len(changes)))
+		for _, c := range changes {
+			result = codec.AppendBytes(codec.AppendUints(result, c.Hash), c.Changes)
+		}
+		result = codec.AppendBytes(result, replies)
+	}
+	x.work, x.held = 0, 0
+	return x.bulk(result)
+}
+
+// runOnImage runs commands in a call of their own, and appends their replies.
+func (x *request) runOnImage(on *eval.Call, m *image, commands []byte) (changes []ShardChanges, err error) {
+	outer := x.Call
+	defer func() {
+		if x.Call, x.sharing = outer, nil; len(m.misses) > 0 && recover() != nil {
+			x.scripts = nil // rows that seem to be missing can look like damage that no command expects
+		}
+	}()
+	x.Call, x.sharing, x.out = on, &sharing{image: m}, append(x.out, shareRan...)
+	if err := x.answerEach(commands); err != nil || len(m.misses) > 0 {
+		return nil, err
+	}
+	byShard := map[uint64]*staged{}
+	for i, c := range x.Tx.Changes() {
+		first := m.shardOf(rowHash(c.Key)).first
+		if byShard[first] == nil {
+			byShard[first] = &staged{effects: eval.Effects{ExcusedBytes: on.ExcusedBytes}}
+			changes = append(changes, ShardChanges{Hash: first})
+		}
+		byShard[first].effects.AddedBytes += int64(m.added[i])
+	}
+	x.lastChanges().All(func(c rows.Change) bool {
+		old, _ := m.rows.Get(c.Key)
+		byShard[m.shardOf(rowHash(c.Key)).first].add(c, old.Value)
+		return true
+	})
+	size := 0
+	for i := range changes {
+		if changes[i].Changes, err = byShard[changes[i].Hash].encode(); err != nil {
+			return nil, err
+		}
+		if size += len(changes[i].Changes); size > MaxComputedBytes {
+			return nil, ErrComputedSize
+		}
+	}
+	return changes, nil
+}

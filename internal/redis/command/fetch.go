@@ -1,0 +1,124 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// This file hands out a shard's rows, for an image.
+
+// A collection comes along with its key if it has at most wholeBytes, until the reply has allWholeBytes.
+const wholeBytes, allWholeBytes = 16 << 10, 256 << 10
+
+// KeyRow returns the row of a key, for Share.Fetch.
+func KeyRow(db DB, key []byte) []byte {
+	h := head{hash: cluster.Hash(key), class: keyRows, db: db, name: key}
+	return h.appendKey(nil)
+}
+
+// Fetch adds a command whose reply is a bulk string: an image with some keys' rows.
+func (s *Share) Fetch(keyRows [][]byte) {
+	var list []byte
+	for _, row := range keyRows {
+		list = codec.AppendBytes(list, row)
+	}
+	s.Add(0, Args{[]byte("_fetch"), list})
+}
+
+// fetchKeys is "_fetch rows".
+func fetchKeys(x *request, args Args) error {
+	if x.sharing == nil {
+		return errMalformed
+	}
+	x.sharing.fetched = true
+	m := codec.AppendUints(nil, imageShard, rowHash(x.Span.Lo), x.Stamp, uint64(x.Now), uint64(x.Start))
+	for r := codec.NewReader(args[1]); r.More(); {
+		row := r.Bytes()
+		if len(row) < nameOffset {
+			return errMalformed
+		}
+		h, err := x.loadHead(parseHead(row))
+		if err != nil {
+			return err
+		}
+		m = x.appendRow(m, row)
+		if s, _ := h.decodeShape(); s.allRows() > 0 && s.rowBytes() <= wholeBytes && len(m) < allWholeBytes {
+			m = x.appendRows(m, s.id.span(h.hash, 0, parts), 2*wholeBytes)
+		}
+		if err := x.holdingImage(m); err != nil {
+			return err
+		}
+	}
+	return x.bulk(m)
+}
+
+func (x *request) holdingImage(m []byte) error {
+	if len(m) > MaxComputedBytes {
+		return ErrComputedSize
+	}
+	return x.holding(len(m))
+}
+
+func (x *request) appendRow(m, row []byte) []byte {
+	if value, ok := x.get(row); ok {
+		m = appendImageRow(m, row, value)
+	}
+	return appendImageSpan(m, only(row))
+}
+
+// appendRows adds a span's rows to an image, until they have some bytes.
+func (x *request) appendRows(m []byte, span rows.Span, most int) []byte {
+	end := len(m) + most
+	x.scan(span, func(key, value []byte) bool {
+		if len(m) >= end {
+			span.Hi = bytes.Clone(key)
+			return false
+		}
+		x.work++
+		m = appendImageRow(m, key, value)
+		return x.holding(len(m)) == nil
+	})
+	return appendImageSpan(m, span)
+}
+
+// Page asks a shard for more rows of keys that have been fetched.
+type Page struct{ wanted []byte }
+
+// Add asks for a gap's rows.
+func (p *Page) Add(g *Gap) {
+	p.wanted = codec.AppendUints(codec.AppendBytes(codec.AppendBytes(p.wanted, g.Lo), g.Hi), uint64(g.Bytes))
+}
+
+// Body returns a read that replies with an image, or with nil if the keys no longer have their versions. It waits for no lock.
+func (p *Page) Body(v Versions) []byte { return Body(Args{[]byte("_page"), v, p.wanted}) }
+
+// pageRows is "_page versions wanted".
+func pageRows(x *request, args Args) error {
+	if same, err := x.matches(args[1], false); err != nil {
+		return err
+	} else if !same {
+		x.out = resp.RESP2.AppendNil(x.out)
+		return nil
+	}
+	var m []byte
+	for r := codec.NewReader(args[2]); r.More(); {
+		span, most := rows.Span{Lo: r.Bytes(), Hi: r.Bytes()}, int(min(r.Uint(), MaxComputedBytes))
+		if !x.Span.Contains(span.Lo) || bytes.Compare(span.Hi, x.Span.Hi) > 0 {
+			return errMisrouted
+		}
+		if most == 0 {
+			m = x.appendRow(m, span.Lo)
+		} else {
+			m = x.appendRows(m, span, most)
+		}
+		if err := cmp.Or(x.holdingImage(m), malformedIf(r.Err())); err != nil {
+			return err
+		}
+	}
+	return x.bulk(m)
+}

@@ -1,0 +1,174 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+// An image is a partial copy of several shards' rows, on which one node runs commands that need them all.
+// A row that it lacks reads as absent and is noted as a miss, so that one run finds many. The result of such a run is thrown away.
+//
+// Encoded, it is items in any order, each a tag and its fields. So two are joined by appending.
+const (
+	imageShard = iota + 1 // first hash, stamp, time, start of lifetimes
+	imageSpan             // from, to: the image has every row of that span
+	imageRow              // key, value
+)
+
+// imageRowOverhead is about the most that a row takes in an image beyond its key and value.
+const imageRowOverhead = 5
+
+func appendImageSpan(dst []byte, s rows.Span) []byte {
+	return codec.AppendBytes(codec.AppendBytes(append(dst, imageSpan), s.Lo), s.Hi)
+}
+
+func appendImageRow(dst, key, value []byte) []byte {
+	return codec.AppendBytes(codec.AppendBytes(append(dst, imageRow), key), value)
+}
+
+// only returns the span of one row.
+func only(row []byte) rows.Span { return rows.Span{Lo: row, Hi: append(slices.Clip(row), 0)} }
+
+type image struct {
+	rows *rows.Layer
+	// known are sorted, and apart.
+	known []rows.Span
+	// shards are in the order of their hashes.
+	shards []shardState
+	misses []miss
+	noted  map[string]bool
+	// added has the bytes that each change has added, since each shard counts its own.
+	added []int
+}
+
+// shardState is what a write needs to know of its shard.
+type shardState struct {
+	first, stamp uint64
+	now, start   cluster.Millis
+}
+
+func decodeImage(b []byte) (*image, error) {
+	m := &image{rows: rows.NewLayer(), noted: map[string]bool{}}
+	var spans []rows.Span
+	r := codec.NewReader(b)
+	for r.More() {
+		switch r.Uint() {
+		case imageShard:
+			m.shards = append(m.shards, shardState{r.Uint(), r.Uint(), cluster.Millis(r.Uint()), cluster.Millis(r.Uint())})
+		case imageSpan:
+			spans = append(spans, rows.Span{Lo: r.Bytes(), Hi: r.Bytes()})
+		case imageRow:
+			m.rows.Set(rows.Change{Key: r.Bytes(), Value: r.Bytes()})
+		default:
+			r.Fail()
+		}
+	}
+	if r.Err() != nil || len(m.shards) == 0 {
+		return nil, errMalformed
+	}
+	m.known = rows.Join(spans)
+	slices.Reverse(m.shards) // a shard that was asked again counts as it was last
+	slices.SortStableFunc(m.shards, func(a, b shardState) int { return cmp.Compare(a.first, b.first) })
+	m.shards = slices.CompactFunc(m.shards, func(a, b shardState) bool { return a.first == b.first })
+	return m, nil
+}
+
+// shardOf returns the shard of a hash. A hash of a shard that the image lacks has been missed anyway.
+func (m *image) shardOf(hash uint64) *shardState {
+	after := sort.Search(len(m.shards), func(i int) bool { return m.shards[i].first > hash })
+	return &m.shards[max(after-1, 0)]
+}
+
+// extent returns the end of the known rows from one on. If that row is not known, it returns nil, and the next that is, if any.
+func (m *image) extent(row []byte) (end, next []byte) {
+	if class(row[nameOffset-1]) == memberRows && binary.BigEndian.Uint64(row[nameOffset:]) == m.shardOf(rowHash(row)).stamp {
+		return ownerID(row[nameOffset:]).appendKey(nil, rowHash(row), parts), nil // these commands have made its owner
+	}
+	after := sort.Search(len(m.known), func(i int) bool { return bytes.Compare(row, m.known[i].Lo) < 0 })
+	if after > 0 && m.known[after-1].Contains(row) {
+		return m.known[after-1].Hi, nil
+	} else if after < len(m.known) {
+		return nil, m.known[after].Lo
+	}
+	return nil, nil
+}
+
+// covers reports whether the image has all of a span's rows.
+func (m *image) covers(span rows.Span) bool {
+	end, _ := m.extent(span.Lo)
+	return bytes.Compare(end, span.Hi) >= 0
+}
+
+func (m *image) noteMiss(span rows.Span, scanned int) {
+	if _, next := m.extent(span.Lo); next != nil && bytes.Compare(next, span.Hi) < 0 {
+		span.Hi = next
+	}
+	if !m.noted[string(span.Lo)] {
+		m.noted[string(span.Lo)] = true
+		m.misses = append(m.misses, miss{rows.Span{Lo: bytes.Clone(span.Lo), Hi: bytes.Clone(span.Hi)}, scanned})
+	}
+}
+
+// Get implements rows.Reader.
+func (m *image) Get(key []byte) ([]byte, bool) {
+	if c, ok := m.rows.Get(key); ok {
+		return c.Value, true
+	}
+	if end, _ := m.extent(key); end == nil {
+		m.noteMiss(only(key), -1)
+	}
+	return nil, false
+}
+
+// Scan implements rows.Reader.
+func (m *image) Scan(span rows.Span, visit func(key, value []byte) bool) {
+	end, _ := m.extent(span.Lo)
+	if end == nil {
+		end = span.Lo
+	}
+	wanted, scanned := true, 0
+	m.rows.From(span.Lo, func(c rows.Change) bool {
+		if bytes.Compare(c.Key, end) >= 0 || bytes.Compare(c.Key, span.Hi) >= 0 {
+			return false
+		}
+		wanted, scanned = visit(c.Key, c.Value), scanned+c.Size()
+		return wanted
+	})
+	if wanted && bytes.Compare(end, span.Hi) < 0 {
+		m.noteMiss(rows.Span{Lo: end, Hi: span.Hi}, scanned)
+	}
+}
+
+// image returns the one that the request runs on, or nil.
+func (x *request) image() *image {
+	if x.sharing == nil {
+		return nil
+	}
+	return x.sharing.image
+}
+
+// stampFor returns the request's stamp in the shard of a hash.
+func (x *request) stampFor(hash uint64) uint64 {
+	if m := x.image(); m != nil {
+		return m.shardOf(hash).stamp
+	}
+	return x.Stamp
+}
+
+// firstHashOf returns the first hash in the shard of another.
+func (x *request) firstHashOf(hash uint64) uint64 {
+	if m := x.image(); m != nil {
+		return m.shardOf(hash).first
+	}
+	return rowHash(x.Span.Lo)
+}
+
+// atHand reports whether a span's rows can be read without fetching them from another shard.
+func (x *request) atHand(span rows.Span) bool { return x.image() == nil || x.image().covers(span) }

@@ -1,0 +1,167 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+// staged is a transaction's changes to one shard, from its prepare until its commit. It leaves out
+// the shard's row of counts, which other writes go on changing, and has the keys added in its place.
+type staged struct {
+	addedKeys [Databases]int64
+	effects   eval.Effects
+	changes   []rows.Change
+}
+
+// Staged changes leave this much of a request's limits, so that applying them cannot pass one.
+const stagedSpareRows, stagedSpareBytes = 2 * Databases, 8 << 10
+
+// add takes in the last change to a row, given what a key's own row held before.
+func (s *staged) add(c rows.Change, old []byte) {
+	if c.Value == nil && old == nil && isHead(c.Key) {
+		return
+	}
+	s.changes = append(s.changes, c)
+	switch h := parseHead(c.Key); h.class {
+	case keyRows:
+		h.stored, _ = decodeRecord(old)
+		h.record, _ = decodeRecord(c.Value)
+		s.addedKeys[h.db] += int64(codec.Flag(h.exists())) - int64(codec.Flag(h.stored.kind != absent))
+		s.effects.NextExpiry = cluster.Earliest(s.effects.NextExpiry, h.nextExpiry())
+	case garbageRows:
+		s.effects.Dead = true
+	}
+}
+
+// isHead reports whether a row is a key's own.
+func isHead(row []byte) bool { return parseHead(row).class == keyRows }
+
+func (s *staged) encode() ([]byte, error) {
+	size := 0
+	for _, c := range s.changes {
+		size += c.Size()
+	}
+	if len(s.changes) > maxChanges-stagedSpareRows || size > eval.MaxChangeBytes-stagedSpareBytes {
+		return nil, errWork
+	}
+	b := make([]byte, 0, 64+size+6*len(s.changes))
+	for _, n := range s.addedKeys {
+		b = binary.AppendVarint(b, n)
+	}
+	e := &s.effects
+	b = binary.AppendVarint(binary.AppendVarint(b, e.AddedBytes), e.ExcusedBytes)
+	b = codec.AppendUints(b, uint64(e.NextExpiry), codec.Flag(e.Dead))
+	for _, c := range s.changes {
+		if b = codec.AppendUints(codec.AppendBytes(b, c.Key), codec.Flag(c.Value != nil)); c.Value != nil {
+			b = codec.AppendBytes(b, c.Value)
+		}
+	}
+	return b, nil
+}
+
+func decodeStaged(b []byte, within rows.Span) (s staged, err error) {
+	r := codec.NewReader(b)
+	for db := range s.addedKeys {
+		s.addedKeys[db] = r.Int()
+	}
+	s.effects = eval.Effects{AddedBytes: r.Int(), ExcusedBytes: r.Int(), NextExpiry: cluster.Millis(r.Uint()), Dead: r.Bool()}
+	for r.More() {
+		c := rows.Change{Key: r.Bytes()}
+		if r.Bool() {
+			c.Value = r.Bytes()
+		}
+		if len(c.Key) < nameOffset || !within.Contains(c.Key) {
+			return s, errMisrouted
+		}
+		s.changes = append(s.changes, c)
+	}
+	return s, malformedIf(r.Err())
+}
+
+// lastChanges returns each row's last change, and takes them all back.
+func (x *request) lastChanges() *rows.Layer {
+	last := rows.NewLayer()
+	for _, c := range x.Tx.Changes() {
+		last.Set(c)
+	}
+	x.Tx.Rollback(0)
+	return last
+}
+
+// stageOwnChanges turns what the request has written into staged changes.
+func (x *request) stageOwnChanges() ([]byte, error) {
+	var s staged
+	x.lastChanges().All(func(c rows.Change) bool {
+		var old []byte
+		if isHead(c.Key) {
+			old, _ = x.Tx.Get(c.Key)
+		}
+		s.add(c, old)
+		return true
+	})
+	s.effects.AddedBytes, s.effects.ExcusedBytes = x.AddedBytes, x.ExcusedBytes
+	return s.encode()
+}
+
+// Stage adds the changes that a Computed has for the share's shard, whose keys the transaction has locked.
+func (s *Share) Stage(changes []byte) { s.Add(0, Args{[]byte("_stage"), changes}) }
+
+// stageChanges is "_stage changes".
+func stageChanges(x *request, args Args) error {
+	s, err := decodeStaged(args[1], x.Span)
+	if err != nil || x.sharing == nil {
+		return errMalformed
+	}
+	x.sharing.staged = args[1]
+	x.addEffects(&s)
+	return x.ok()
+}
+
+// applyChanges is "_apply changes", which commits them.
+func applyChanges(x *request, args Args) error {
+	s, err := decodeStaged(args[1], x.Span)
+	if err != nil {
+		return err
+	} else if len(s.changes) > lightWork && x.Lane < eval.Large {
+		return x.needs(eval.Large)
+	}
+	x.addEffects(&s)
+	for _, c := range s.changes {
+		if c.Value == nil {
+			x.Tx.Delete(c.Key)
+		} else {
+			x.Tx.Put(c.Key, c.Value)
+		}
+	}
+	return x.ok()
+}
+
+func (x *request) addEffects(s *staged) {
+	for db, n := range s.addedKeys {
+		x.addKeys(DB(db), n)
+	}
+	e := &s.effects
+	x.AddedBytes, x.ExcusedBytes = x.AddedBytes+e.AddedBytes, x.ExcusedBytes+e.ExcusedBytes
+	x.NextExpiry, x.Dead = cluster.Earliest(x.NextExpiry, e.NextExpiry), x.Dead || e.Dead
+}
+
+// StagedRows returns the changes of a prepared transaction's commit, in the order of their rows, and how many keys they add.
+func StagedRows(commit []byte, within rows.Span) (changes []rows.Change, addedKeys int64, err error) {
+	if len(commit) == 0 {
+		return nil, 0, nil
+	}
+	r := codec.NewReader(commit[min(HeaderLen, len(commit)):])
+	args, err := readArgs(&r, nil)
+	if err != nil || len(args) != 2 {
+		return nil, 0, errMalformed
+	}
+	s, err := decodeStaged(args[1], within)
+	for _, n := range s.addedKeys {
+		addedKeys += n
+	}
+	return s.changes, addedKeys, err
+}

@@ -1,0 +1,123 @@
+package txn
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// Commands that need keys of several shards run at the home, on an image of the rows that they touch.
+// Nobody knows those in advance, so they run again and again until they find no gap in it.
+
+const (
+	// An image of over slowImageBytes takes so long to move and to run on, that the shards are asked for imagePatience.
+	slowImageBytes = 256 << 10
+	imagePatience  = 2 * time.Second
+)
+
+// fetch returns a call that adds some keys to the image, after what a share has already.
+func (a *attempt) fetch(p *part, share command.Share, keys [][]byte, alone bool) ask {
+	share.Fetch(keys)
+	return a.visit(p, &share, alone, func(replies [][]byte) { a.addToImage(p, replies[0]) })
+}
+
+func (a *attempt) addToImage(p *part, reply []byte) {
+	switch v, err := command.Reply(reply); {
+	case err != nil:
+		a.failedWhole(p, reply, false)
+	case v.Kind == resp.Nil:
+		a.changed()
+	default:
+		if a.image = append(a.image, v.Text...); len(a.image)+a.plan.all.Size() > command.MaxComputedBytes {
+			a.end()
+			a.declinedWith(command.ErrComputedSize)
+		}
+	}
+}
+
+// compute runs the commands, after so many earlier rounds.
+func (a *attempt) compute(rounds int) {
+	if err := a.obstacle(); err != nil {
+		a.end()
+		a.fail(err)
+		return
+	}
+	var c command.Computed
+	home := a.plan.parts[0]
+	q := a.read(home, a.plan.all.ComputeBody(a.items[0].Proto, a.write, a.image, rounds), func(reply []byte) {
+		var err error
+		if c, err = a.plan.all.Computed(reply); err != nil {
+			if _, isReply := errors.AsType[resp.Error](err); !isReply {
+				reply = resp.AppendError(nil, command.Errorf("%v", err))
+			}
+			a.failedWhole(home, reply, false)
+		}
+	})
+	q.AtLeader = true
+	asks := []ask{q}
+	if a.locking && len(a.image) > slowImageBytes && a.patience < imagePatience {
+		a.patience = imagePatience
+		asks = append(asks, a.prepare(home, nil, false, func([]byte) {}))
+	}
+	a.round(asks, func() {
+		if len(c.Gaps) > 0 {
+			a.round(a.fill(c.Gaps), func() { a.compute(rounds + 1) })
+		} else {
+			a.stage(&c)
+		}
+	})
+}
+
+// fill returns the calls that fill gaps in the image. A script's keys share their tags with those that it has declared, so each has a part.
+func (a *attempt) fill(gaps []command.Gap) (asks []ask) {
+	spec := a.stream.c.backend.Spec()
+	keys, pages := make([][][]byte, len(a.visits)), make([]*command.Page, len(a.visits))
+	for i := range gaps {
+		g := &gaps[i]
+		at := a.plan.byShard[spec.ShardOf(g.Hash())].index
+		if g.IsKey() {
+			keys[at] = append(keys[at], slices.Clone(g.Lo))
+			continue
+		}
+		if pages[at] == nil {
+			pages[at] = &command.Page{}
+		}
+		pages[at].Add(g)
+	}
+	for i, p := range a.plan.parts {
+		if keys[i] != nil {
+			p.keys = append(p.keys, keys[i]...) // so that a later attempt waits its turn for them
+			asks = append(asks, a.fetch(p, command.Share{}, keys[i], false))
+		}
+		if pages[i] != nil {
+			q := a.read(p, pages[i].Body(a.visits[i].versions), func(reply []byte) { a.addToImage(p, reply) })
+			q.AtLeader = true
+			asks = append(asks, q)
+		}
+	}
+	return asks
+}
+
+// stage sends each shard its changes, and concludes.
+func (a *attempt) stage(c *command.Computed) {
+	if a.locking && c.Expired > c.Earliest {
+		// The key's own shard may not have logged that time, and could bring it back.
+		a.changed()
+		return
+	}
+	var asks []ask
+	for _, changes := range c.Changes {
+		var share command.Share
+		share.Stage(changes.Changes)
+		p := a.plan.byShard[a.stream.c.backend.Spec().ShardOf(changes.Hash)]
+		asks = append(asks, a.visit(p, &share, false, func(replies [][]byte) {
+			if _, err := command.Reply(replies[0]); err != nil {
+				a.failedWhole(p, replies[0], false)
+			}
+		}))
+	}
+	a.round(asks, func() { a.conclude(c.Replies, c.Expired, c.Unexpired) })
+}

@@ -1,0 +1,169 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const (
+	// The shards leave a transaction to its gateway for leastPatience, and longer for each shard and each KiB.
+	// Every abort doubles that, so that a transaction gets through a cluster that is merely slow.
+	leastPatience    = 400 * time.Millisecond
+	patiencePerShard = 100 * time.Microsecond
+	patiencePerKiB   = 100 * time.Microsecond
+)
+
+// job is a batch of requests, which take effect together.
+type job struct {
+	stream *Stream
+	run    *run
+	items  []*item
+	write  bool
+	size   int
+	began  time.Duration
+	// ticket is set if the job is one call to one shard.
+	ticket *router.Ticket
+
+	plan     *plan
+	rank     wire.Rank
+	patience time.Duration
+	// conflicts counts the attempts that have given way, or whose reads have changed.
+	conflicts int
+	// A job that only reads takes locks once its reads have changed, unless a shard has refused that.
+	locks, locksRefused bool
+	// largeReplies means that a shard's replies were over their limit. They now have none, and few shards are asked at once.
+	largeReplies bool
+}
+
+func (j *job) start() {
+	first := j.items[0]
+	for _, it := range j.items {
+		j.write, j.size = j.write || it.write, j.size+it.size
+	}
+	if !slices.ContainsFunc(j.items, func(it *item) bool { return it.spans() || it.shards[0] != first.shards[0] }) {
+		j.callShard(len(j.items) == 1)
+		return
+	}
+	if s := j.stream; len(j.items) > 1 && s.c.mono() < s.crowdedUntil {
+		s.c.join(j)
+		return
+	}
+	j.plan = newPlan(j.stream.c.backend.Spec(), j.items)
+	j.patience = leastPatience + time.Duration(len(j.plan.parts))*patiencePerShard + time.Duration(j.size>>10)*patiencePerKiB
+	j.attempt(nil)
+}
+
+// callShard runs a job whose keys are all in one shard, or with whole just its first request.
+func (j *job) callShard(whole bool) {
+	var tags tagSet
+	extent, shard := command.Prefix, j.items[0].shards[0]
+	if whole {
+		extent, j.items, j.write = command.Whole, j.items[:1], j.items[0].write
+	}
+	body := command.AppendHeader(nil, j.items[0].Proto, extent)
+	for _, it := range j.items {
+		body = command.Append(body, it.whole()...)
+		tags.add(it.tags.hash)
+		tags.many = tags.many || it.tags.many
+	}
+	j.ticket = new(router.Ticket)
+	call := router.Call{Shard: shard, Write: j.write, Tag: tags.only(), Ticket: j.ticket, Waited: j.waited(), Body: body}
+	if tags.many {
+		call.Fencing = router.AllTags
+	}
+	call.Done = func(r router.Result) {
+		j.stream.enter(func() {
+			switch {
+			case r.Err != nil:
+				j.refused(shard, r.Err)
+			case whole:
+				j.items[0].answer(r.Body)
+				j.succeed()
+			default:
+				j.takePrefix(r.Body)
+			}
+		})
+	}
+	j.stream.c.backend.Submit(call)
+}
+
+// takePrefix hands out the replies of as many requests as a shard has run.
+func (j *job) takePrefix(replies []byte) {
+	for _, it := range j.items {
+		reply, rest, err := resp.Cut(replies)
+		if err != nil {
+			break
+		}
+		it.answer(reply)
+		replies = rest
+	}
+	switch {
+	case j.items[0].ended:
+		j.succeed()
+	case j.run.left():
+		j.fail(errLeft)
+	default:
+		j.callShard(true)
+	}
+}
+
+// waited returns the Waited of a call that begins the job's work in a shard.
+func (j *job) waited() time.Duration {
+	if j.isConvoy() {
+		return 0
+	}
+	return j.items[0].Waited + j.stream.c.mono() - j.run.began
+}
+
+// obstacle returns why the job must not begin another attempt or decide one, if there is a reason.
+func (j *job) obstacle() error {
+	switch c := j.stream.c; {
+	case j.run.left():
+		return errLeft
+	case c.mono()-j.began >= c.hold(j.write):
+		return notApplied("the transaction did not get all its keys together within " + c.hold(j.write).String())
+	}
+	return nil
+}
+
+// retry begins another attempt, if there may be one. It first waits for one part alone, unless that is nil.
+func (j *job) retry(first *part) {
+	if err := j.obstacle(); err != nil {
+		j.fail(err)
+	} else {
+		j.attempt(first)
+	}
+}
+
+// replyLimit bounds one shard's replies, so that a few bytes of request cannot bring gigabytes at once.
+func (j *job) replyLimit() int {
+	switch {
+	case len(j.items) > 1:
+		return min(max(len(j.run.members), 1)*command.PrefixReplyBytes, convoyReplyBytes)
+	case j.largeReplies:
+		return 0
+	}
+	return max(command.PrefixReplyBytes, command.MaxReplyBytes/len(j.plan.parts))
+}
+
+// window is how many calls of a round may be in flight.
+func (j *job) window() int {
+	if j.largeReplies {
+		return 4
+	}
+	return 1024
+}
+
+// answer hands out the replies of all the commands.
+func (j *job) answer(replies [][]byte) {
+	for _, it := range j.items {
+		it.answerWith(replies[:len(it.commands)])
+		replies = replies[len(it.commands):]
+	}
+	j.succeed()
+}

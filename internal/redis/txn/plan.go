@@ -1,0 +1,273 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// item is a request, and what is known of it.
+type item struct {
+	*Request
+	commands []placed
+	// shards are those of its keys, sorted. It has one at least.
+	shards []cluster.ShardID
+	tags   tagSet
+	size   int
+	write  bool
+	// computed means that one of its commands needs keys of several shards together.
+	computed bool
+
+	ended  bool
+	result Result
+}
+
+// placed is a command, with the shard of each of its keys.
+type placed struct {
+	db     command.DB
+	args   command.Args
+	spec   *command.Spec
+	shards []cluster.ShardID
+	// spans means that those are not all the same.
+	spans bool
+}
+
+// tagSet tells one hash tag from several.
+type tagSet struct {
+	hash      uint64
+	any, many bool
+}
+
+func (t *tagSet) add(hash uint64) {
+	t.many = t.many || (t.any && t.hash != hash)
+	t.hash, t.any = hash, true
+}
+
+// only returns what a router.Call has for its Tag.
+func (t *tagSet) only() uint64 {
+	if t.many {
+		return 0
+	}
+	return t.hash
+}
+
+func newItem(spec cluster.Spec, r *Request) *item {
+	it := &item{Request: r, size: len(r.Watches), commands: make([]placed, len(r.Commands))}
+	shardOf := func(key []byte) cluster.ShardID {
+		hash := cluster.Hash(key)
+		it.tags.add(hash)
+		it.shards = append(it.shards, spec.ShardOf(hash))
+		return spec.ShardOf(hash)
+	}
+	for key := range command.WatchedKeys(r.Watches) {
+		shardOf(key)
+	}
+	db := r.DB
+	for i, args := range r.Commands {
+		p := placed{db: db, args: args, spec: command.Lookup(args[0])}
+		keys, step := p.spec.KeysIn(args)
+		if len(keys)%step != 0 {
+			keys = keys[:1] // whose shard says that the command is wrong
+		}
+		for k := 0; k < len(keys); k += step {
+			p.shards = append(p.shards, shardOf(keys[k]))
+			p.spans = p.spans || p.shards[0] != p.shards[len(p.shards)-1]
+		}
+		if p.spec.Name == "select" {
+			if next, err := command.ParseDB(args[1]); err == nil {
+				db = next
+			}
+		}
+		it.commands[i], it.size = p, it.size+command.EncodedLen(args)
+		it.write = it.write || p.spec.Has(command.Write)
+		it.computed = it.computed || (p.spans && !p.spec.Has(command.Spans))
+	}
+	if len(it.shards) == 0 {
+		shardOf(nil)
+	}
+	slices.Sort(it.shards)
+	it.shards = slices.Compact(it.shards)
+	return it
+}
+
+func (it *item) spans() bool { return len(it.shards) > 1 }
+
+// alone reports whether the request cannot be part of a batch: it may fail as a whole, or does not run where its keys are.
+func (it *item) alone() bool { return len(it.Watches) > 0 || it.computed }
+
+// whole returns the request as one command, for a shard that has all its keys.
+func (it *item) whole() command.Args {
+	if !it.Exec {
+		return it.DB.In(it.Commands[0])
+	}
+	encoded := make([][]byte, len(it.Commands))
+	for i, args := range it.Commands {
+		encoded[i] = command.Append(nil, args...)
+	}
+	return it.DB.In(command.Transaction(it.Watches, encoded))
+}
+
+func (it *item) answer(reply []byte) { it.ended, it.result = true, Result{Reply: reply} }
+
+// answerWith takes the reply of each command.
+func (it *item) answerWith(replies [][]byte) {
+	if it.Exec {
+		it.answer(bytes.Join(append([][]byte{resp.AppendArray(nil, len(replies))}, replies...), nil))
+	} else {
+		it.answer(replies[0])
+	}
+}
+
+func (it *item) fail(err error) {
+	if !it.write {
+		err = asNotApplied(err)
+	}
+	it.ended, it.result = true, Result{Err: err}
+}
+
+// plan is how a job's commands are shared among shards.
+type plan struct {
+	// parts are in the order in which the commands name their shards. The first is the home.
+	parts   []*part
+	byShard map[cluster.ShardID]*part
+	// sources has, for each command of each item, where its reply comes from.
+	sources [][]source
+	// all has every command if they are computed. The parts then have only watches and keys.
+	all *command.Share
+}
+
+// part is one shard's share.
+type part struct {
+	// index is its place in the plan.
+	index int
+	shard cluster.ShardID
+	tags  tagSet
+	share command.Share
+	// keys are the rows that a computed job fetches.
+	keys [][]byte
+}
+
+// source is a command of a part. For a piece of a command that was cut up, places has the numbers of its keys.
+type source struct {
+	part, command int
+	places        []int
+}
+
+func newPlan(spec cluster.Spec, items []*item) *plan {
+	p := &plan{byShard: map[cluster.ShardID]*part{}}
+	for _, it := range items {
+		for key, token := range command.WatchedKeys(it.Watches) {
+			to := p.partOf(spec, cluster.Hash(key))
+			to.share.Watches = append(to.share.Watches, token...)
+		}
+		if it.computed {
+			p.all = &command.Share{}
+		}
+		for i := range it.commands {
+			p.add(spec, it, &it.commands[i])
+		}
+	}
+	return p
+}
+
+// partOf returns the part for a tag, which it notes.
+func (p *plan) partOf(spec cluster.Spec, hash uint64) *part {
+	to := p.partFor(spec.ShardOf(hash))
+	to.tags.add(hash)
+	return to
+}
+
+func (p *plan) partFor(shard cluster.ShardID) *part {
+	if p.byShard[shard] == nil {
+		p.byShard[shard] = &part{index: len(p.parts), shard: shard}
+		p.parts = append(p.parts, p.byShard[shard])
+	}
+	return p.byShard[shard]
+}
+
+func (p *plan) add(spec cluster.Spec, it *item, c *placed) {
+	keys, step := c.spec.KeysIn(c.args)
+	to := (*part)(nil)
+	for i := range c.shards {
+		if to = p.partOf(spec, cluster.Hash(keys[i*step])); p.all != nil {
+			to.keys = append(to.keys, command.KeyRow(c.db, keys[i*step]))
+		}
+	}
+	switch {
+	case p.all != nil:
+		p.all.Add(c.db, c.args)
+	case c.spans:
+		p.sources = append(p.sources, p.cut(c, keys, step))
+	default:
+		if to == nil {
+			to = p.partFor(it.shards[0])
+		}
+		p.sources = append(p.sources, []source{{part: to.index, command: to.share.Len()}})
+		to.share.Add(c.db, c.args)
+	}
+}
+
+// cut gives each shard the command with its own keys only.
+func (p *plan) cut(c *placed, keys command.Args, step int) (sources []source) {
+	var pieces []command.Args
+	numbers := map[cluster.ShardID]int{}
+	for i, shard := range c.shards {
+		n, known := numbers[shard]
+		if to := p.byShard[shard]; !known {
+			n, numbers[shard] = len(pieces), len(pieces)
+			pieces, sources = append(pieces, command.Args{c.args[0]}), append(sources, source{part: to.index, command: to.share.Len()})
+		}
+		pieces[n], sources[n].places = append(pieces[n], keys[i*step:][:step]...), append(sources[n].places, i)
+	}
+	for n, piece := range pieces {
+		p.parts[sources[n].part].share.Add(c.db, piece)
+	}
+	return sources
+}
+
+// replies returns each command's, given those of each part.
+func (p *plan) replies(ofParts [][][]byte) [][]byte {
+	replies := make([][]byte, len(p.sources))
+	for i, sources := range p.sources {
+		if replies[i] = ofParts[sources[0].part][sources[0].command]; len(sources) > 1 {
+			replies[i] = join(sources, ofParts)
+		}
+	}
+	return replies
+}
+
+// join makes one reply of those to a command's pieces. Counts add up, values go in the order of their keys, and OKs agree.
+func join(sources []source, ofParts [][][]byte) []byte {
+	var (
+		reply  []byte
+		sum    int64
+		values [][]byte
+	)
+	for _, s := range sources {
+		values = append(values, make([][]byte, len(s.places))...)
+	}
+	for _, s := range sources {
+		switch reply = ofParts[s.part][s.command]; resp.Kind(reply[0]) {
+		case resp.Failure:
+			return reply
+		case resp.Integer:
+			v, _, _ := resp.Parse(reply)
+			sum += v.Int
+		case resp.Array:
+			_, rest, _ := bytes.Cut(reply, []byte{'\n'})
+			for _, place := range s.places {
+				values[place], rest, _ = resp.Cut(rest)
+			}
+		}
+	}
+	switch resp.Kind(reply[0]) {
+	case resp.Integer:
+		return resp.AppendInt(nil, sum)
+	case resp.Array:
+		return bytes.Join(append([][]byte{resp.AppendArray(nil, len(values))}, values...), nil)
+	}
+	return reply
+}

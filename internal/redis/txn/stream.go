@@ -1,0 +1,279 @@
+package txn
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const (
+	// batchRequests and batchBytes bound the requests that run together.
+	batchRequests = 1024
+	batchBytes    = 4 << 20
+	// Requests go one after another if that takes no longer than a transaction would. These are the times of each, in reads.
+	writeTime, transactionTime = 3, 10
+	// A crowded batch of up to smallBatch requests goes one by one, and a larger one in quarters.
+	smallBatch = 32
+	// Batches then stay smaller for smallerFor times as long as that one has taken, which bounds the time lost.
+	smallerFor = 8
+)
+
+var errLeft = notApplied("its caller stopped waiting")
+
+// Stream is one connection's requests, which take effect in order.
+type Stream struct {
+	c *Coordinator
+
+	// mu guards the stream, and all its jobs and attempts.
+	mu sync.Mutex
+	// most is how many requests a batch may have. It shrinks when their replies turn out too large
+	// or their keys crowded, and grows again from growAt on.
+	most   int
+	growAt time.Duration
+	// crowdedUntil is how long its batches go in convoys.
+	crowdedUntil time.Duration
+	run          *run
+	// ended is a run whose caller is to be told once mu is free.
+	ended *run
+}
+
+// run is one call of Run.
+type run struct {
+	items   []*item
+	done    func([]Result)
+	results []Result
+	job     *job
+	givenUp atomic.Bool
+	// began is when Run was called. A convoy leaves it out.
+	began time.Duration
+	// members is set in a convoy's.
+	members []*job
+}
+
+// left reports whether any of the run's callers has given it up.
+func (r *run) left() bool {
+	return r.givenUp.Load() || slices.ContainsFunc(r.members, func(j *job) bool { return j.run.left() })
+}
+
+// NewStream returns a stream with nothing under way.
+func (c *Coordinator) NewStream() *Stream { return &Stream{c: c, most: batchRequests} }
+
+// Run carries out a prefix of the requests, the first at least, in order. Each is atomic, and succeeds or fails alone.
+// It calls done once, with a result for each of that prefix, from one of the backend's calls. Only then may Run be
+// called again, which done may do. The requests must not change meanwhile.
+func (s *Stream) Run(requests []Request, done func([]Result)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	spec, r := s.c.backend.Spec(), &run{done: done, began: s.c.mono()}
+	for i, size := 0, 0; i < min(len(requests), s.most); i++ {
+		it := newItem(spec, &requests[i])
+		if size += it.size; i > 0 && (size > batchBytes || it.Proto != requests[0].Proto || it.alone() || r.items[0].alone()) {
+			break
+		}
+		r.items = append(r.items, it)
+	}
+	s.run = r
+	s.start(r)
+}
+
+// GiveUp says that nobody waits for the Run under way. If it takes effect, it does so before any
+// command on its keys that is submitted from now on. Its done is still called.
+func (s *Stream) GiveUp() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := s.run; r != nil && !r.givenUp.Swap(true) && r.job.ticket != nil {
+		s.c.backend.GiveUp(r.job.ticket)
+	}
+}
+
+// enter handles the end of a call.
+func (s *Stream) enter(handle func()) {
+	s.mu.Lock()
+	handle()
+	r := s.ended
+	s.ended = nil
+	s.mu.Unlock()
+	if r != nil {
+		r.done(r.results)
+	}
+}
+
+// start begins a job for as many of a run's requests as should go together. Those that have failed already are passed over.
+func (s *Stream) start(r *run) {
+	r.items = r.items[:s.batchLen(r.items)]
+	batch := slices.DeleteFunc(slices.Clone(r.items), func(it *item) bool { return it.ended })
+	if len(batch) == 0 {
+		s.finish(r)
+		return
+	}
+	r.job = &job{stream: s, run: r, items: batch, began: s.c.mono()}
+	r.job.start()
+}
+
+// batchLen returns how many of the first items go together.
+func (s *Stream) batchLen(items []*item) int {
+	refusing := s.c.refusing()
+	var live []*item
+	for _, it := range items {
+		if it.ended {
+			continue
+		}
+		refused := it.touchesAny(refusing) // and so goes alone
+		if !refused || len(live) == 0 {
+			live = append(live, it)
+		}
+		if refused || len(live) == s.most {
+			break
+		}
+	}
+	if len(live) == 0 {
+		return len(items)
+	}
+	n, _ := firstStep(live, s.c.Available())
+	if s.c.Available() && !quickInTurn(live) {
+		n = len(live)
+	}
+	for n = slices.Index(items, live[n-1]) + 1; n < len(items) && items[n].ended; {
+		n++
+	}
+	return n
+}
+
+// firstStep returns how many of the first items can go together without making a transaction of them, and
+// how many reads' time they take. They are those on the first one's shard or, with acrossShards, reads only.
+func firstStep(items []*item, acrossShards bool) (n, took int) {
+	first, write := items[0], false
+	for ; n < len(items) && !items[n].spans() && items[n].shards[0] == first.shards[0]; n++ {
+		write = write || items[n].write
+	}
+	reads := slices.IndexFunc(items, func(it *item) bool { return it.write })
+	if reads < 0 {
+		reads = len(items)
+	}
+	switch {
+	case acrossShards && reads > 0 && (n == 0 || reads > n+1):
+		return reads, 2
+	case n == 0:
+		return 1, transactionTime
+	case write:
+		return n, writeTime
+	}
+	return n, 1
+}
+
+// quickInTurn reports whether items take no longer step by step than as one transaction, which makes more calls too.
+func quickInTurn(items []*item) bool {
+	total := 0
+	for len(items) > 0 && total <= transactionTime {
+		n, took := firstStep(items, true)
+		items, total = items[n:], total+took
+	}
+	return total <= transactionTime
+}
+
+func (it *item) touchesAny(shards map[cluster.ShardID]time.Duration) bool {
+	return len(shards) > 0 && slices.ContainsFunc(it.shards, func(shard cluster.ShardID) bool { return shards[shard] != 0 })
+}
+
+// finish ends a run with its first requests that have results.
+func (s *Stream) finish(r *run) {
+	for _, it := range r.items {
+		if !it.ended {
+			break
+		}
+		r.results = append(r.results, it.result)
+	}
+	s.run, s.ended = nil, r
+}
+
+// succeed ends a job whose first items have been given their replies.
+func (j *job) succeed() {
+	if s := j.stream; s.most < batchRequests && s.c.mono() >= s.growAt {
+		s.most = min(2*s.most, batchRequests)
+	}
+	j.stream.finish(j.run)
+}
+
+// fail ends a job, and all its items with one error. A convoy that has had no effect is dissolved instead.
+func (j *job) fail(err error) {
+	if !j.isConvoy() || errors.Is(err, router.ErrUnknown) {
+		for _, it := range j.items {
+			it.fail(err)
+		}
+	}
+	j.stream.finish(j.run)
+}
+
+// refused ends a job that a shard has failed. Unless it may have taken effect, the other shards' requests go on.
+func (j *job) refused(shard cluster.ShardID, err error) {
+	c := j.stream.c
+	c.noteRefusal(shard)
+	if len(j.items) == 1 || j.isConvoy() || j.run.left() || errors.Is(err, router.ErrUnknown) {
+		j.fail(err)
+		return
+	}
+	// A prompt refusal may be of one request only, such as a write to a full shard. After a long wait all have had their chance.
+	if c.mono()-j.began >= c.hold(j.write)/2 {
+		for _, it := range j.items {
+			if slices.Contains(it.shards, shard) {
+				it.fail(err)
+			}
+		}
+	}
+	j.stream.start(j.run)
+}
+
+// declined ends a job that has changed nothing, and has one reply as a whole: a watched key has changed, or it is past a limit.
+func (j *job) declined(reply []byte) {
+	switch s := j.stream; {
+	case j.run.left():
+		j.fail(errLeft)
+	case len(j.items) > 1:
+		j.breakUp(len(j.items) / 4)
+	default:
+		j.items[0].answer(reply)
+		s.finish(j.run)
+	}
+}
+
+// breakUp ends a job that has changed nothing, and starts on fewer of its requests.
+func (j *job) breakUp(most int) {
+	s, now := j.stream, j.stream.c.mono()
+	if j.isConvoy() {
+		s.finish(j.run)
+		return
+	}
+	s.most, s.growAt = max(most, 1), max(s.growAt, now)+smallerFor*(now-j.began)
+	s.start(j.run)
+}
+
+// gaveWay goes on after a conflict in a part, or with nil after its reads have changed. A batch need not be atomic, so it does not wait its turn.
+func (j *job) gaveWay(p *part) {
+	j.conflicts++
+	switch s := j.stream; {
+	case len(j.items) == 1 || j.run.left() || (j.isConvoy() && j.conflicts < convoyConflicts):
+		j.retry(p)
+	case j.isConvoy() || s.c.mono() < s.growAt:
+		j.thinOut()
+	default:
+		s.crowdedUntil = s.c.mono() + remembered
+		s.c.join(j)
+	}
+}
+
+// thinOut breaks up a batch whose keys are crowded.
+func (j *job) thinOut() {
+	if n := len(j.items); n > smallBatch {
+		j.breakUp(n / 4)
+	} else {
+		j.breakUp(1)
+	}
+}
+
+func (j *job) declinedWith(err error) { j.declined(resp.AppendError(nil, err)) }

@@ -1,0 +1,5 @@
+description: One cell is offered 150,000 operations a second, and loses no machine.
+extends: [cell-calm.yaml]
+traffic: {rate: 150000}
+# It must also serve nine tenths of the best rate, which is the highest that it serves with no refusal. Find that with --rate.
+limits: {client_errors: 0, refused_share: 0.78, refused_within: 1s, false_verdicts: 0, healthy_at_end: true}

@@ -1,0 +1,56 @@
+package mutants
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+)
+
+// The checks of a busy cell, as the simulation names them.
+const (
+	stayedStormy  = "a busy cell did not return to its calm traffic"
+	failedInStorm = "a request failed in a busy cell"
+	costMore      = "an operation cost more under overload"
+	falseDeaths   = "an overloaded cell took live machines for dead"
+)
+
+// stormMutants make lateness cause more work. None gives a wrong answer, and none shows on machines of infinite speed.
+var stormMutants = []struct {
+	name, storm, caughtBy string
+	edits                 []edit
+}{
+	{"a gateway that sends all that it is offered", "burst", failedInStorm, []edit{
+		{"core/router/admission.go", "return a.window == 0 ||", "return true ||"},
+	}},
+	{"hedges by a fixed time and without a budget", "burst", costMore, []edit{
+		{"core/router/poll.go", "max(cell.polls.typical.Late(), lateTrips*cell.delays.trip)", "5 * time.Millisecond"},
+		{"core/router/poll.go", "case overtaken && r.mayReact(cell, need):", "case overtaken || need >= 0:"},
+	}},
+	{"resends by a fixed time and without a budget", "burst", costMore, []edit{
+		{"core/router/resend.go", ">= r.overdueAfter(cell) && cell.reactions.allows(vital)", ">= 25*time.Millisecond"},
+	}},
+	{"a gateway whose suspicion timeout ignores the load", "burst", falseDeaths, []edit{
+		{"core/router/delays.go", "return max(leastSuspicionTimeout, min(", "return leastSuspicionTimeout + 0*max(min("},
+	}},
+	{"a planner that orders all repairs at once", "two-losses", stayedStormy, []edit{
+		{"core/planner/queue.go", "t.class != rescue &&", "t.class != rescue && t.class != repair &&"},
+	}},
+}
+
+// TestStormMutants plays the seed that detsim's own test shows to pass without them.
+func TestStormMutants(t *testing.T) {
+	for _, m := range stormMutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			overlay := writeOverlay(t, m.edits)
+			if !*plant {
+				return
+			}
+			out, err := exec.Command(buildSimulation(t, overlay), "-storm", m.storm).CombinedOutput()
+			if !regexp.MustCompile(`FAILED: ` + regexp.QuoteMeta(m.caughtBy)).Match(out) {
+				t.Fatalf("the storm never showed %q (%v):\n%s", m.caughtBy, err, out)
+			}
+			t.Logf("%s", out)
+		})
+	}
+}
