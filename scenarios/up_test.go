@@ -49,7 +49,8 @@ func up(t *testing.T, dir string, flags ...string) *simulation {
 	for lines := bufio.NewScanner(stdout); lines.Scan(); {
 		t.Log(lines.Text())
 		if words := strings.Fields(lines.Text()); strings.HasPrefix(lines.Text(), "ready") {
-			client := redis.NewClient(&redis.Options{Addr: words[len(words)-1]})
+			// A second try could apply an INCR twice. The timeout outlasts the gateway's holds.
+			client := redis.NewClient(&redis.Options{Addr: words[len(words)-1], MaxRetries: -1, ReadTimeout: 5 * time.Second})
 			t.Cleanup(func() { client.Close() })
 			return &simulation{t, dir, cmd, client}
 		}

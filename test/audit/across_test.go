@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -22,7 +21,7 @@ func keepActing(t *testing.T, addrs []string, act func(*conn)) (stop func()) {
 				if err != nil {
 					continue
 				}
-				for ; !stopped.Load() && !c.broken; time.Sleep(rand.N(100 * time.Millisecond)) {
+				for ; !stopped.Load() && !c.broken; time.Sleep(below(100 * time.Millisecond)) {
 					act(c)
 				}
 				c.Close()

@@ -3,7 +3,6 @@ package audit
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -72,16 +71,16 @@ func (a *appends) act(c *conn) {
 	}
 	round := len(a.rounds) - 1
 	a.mu.Unlock()
-	steps, writes := make([]listStep, 1+rand.IntN(listsInRound)), rand.IntN(3) > 0
+	steps, writes := make([]listStep, 1+random.IntN(listsInRound)), random.IntN(3) > 0
 	script, elements, commands := cmd("EVAL", appendScript, fmt.Sprint(len(steps))), cmd(), [][]string{}
-	for i, list := range rand.Perm(listsInRound)[:len(steps)] {
-		if steps[i].list = listName(round, list); writes && rand.IntN(4) > 0 {
-			steps[i].element = fmt.Sprintf("%x", rand.Uint64())
+	for i, list := range random.Perm(listsInRound)[:len(steps)] {
+		if steps[i].list = listName(round, list); writes && random.IntN(4) > 0 {
+			steps[i].element = fmt.Sprintf("%x", random.Uint64())
 		}
 		script, elements, commands = append(script, steps[i].list), append(elements, steps[i].element), append(commands, steps[i].words())
 	}
 	call := time.Since(a.began)
-	switch rand.IntN(3) {
+	switch random.IntN(3) {
 	case 0:
 		r := c.do(append(script, elements...)...)
 		a.record(round, &listCall{steps: steps, call: call}, r, r.items)

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -21,7 +20,7 @@ func TestBackupsAmidFaults(t *testing.T) {
 		var faults sync.WaitGroup
 		leader, _, standby := c.sixCopies(round)
 		faults.Go(func() {
-			time.Sleep(100*time.Millisecond + rand.N(300*time.Millisecond))
+			time.Sleep(100*time.Millisecond + below(300*time.Millisecond))
 			c.do(fault[0], leader, standby)
 			briefly()
 			c.do(fault[1], leader, standby)

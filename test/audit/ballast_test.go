@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -85,12 +84,12 @@ func (c *cluster) startBallastOf(keys, size int) *ballast {
 			filling.Done()
 			for last := time.Now(); !stopped.Load(); {
 				if time.Since(last) < time.Duration(b.rest.Load()) {
-					time.Sleep(time.Millisecond + rand.N(20*time.Millisecond))
+					time.Sleep(time.Millisecond + below(20*time.Millisecond))
 					continue
 				}
 				last = time.Now()
 				// A blind write hides the loss of the one before, so half of the loaders read first.
-				b.exchange(i*share+rand.IntN(share-loadBatch+1), i%2 == 0, true)
+				b.exchange(i*share+random.IntN(share-loadBatch+1), i%2 == 0, true)
 			}
 		})
 	}
@@ -133,7 +132,7 @@ func (b *ballast) exchange(first int, read, write bool) (ok bool) {
 		}
 		if write {
 			version, request := 0, del
-			if s.saved == 0 || rand.IntN(16) > 0 {
+			if s.saved == 0 || random.IntN(16) > 0 {
 				version = int(b.versions.Add(1))
 				request = slices.Concat(set, cmd(content(name, version, b.size)))
 			}

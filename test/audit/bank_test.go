@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 	"sync"
 	"testing"
@@ -47,12 +46,12 @@ func openBank(t *testing.T, addr string) *bank {
 }
 
 func (b *bank) act(c *conn) {
-	if rand.IntN(4) == 0 {
+	if random.IntN(4) == 0 {
 		b.balances(c)
 		return
 	}
-	pair := rand.Perm(accounts)
-	x := &transfer{from: pair[0], to: pair[1], amount: 1 + rand.IntN(100), receipt: fmt.Sprint("receipt:", rand.Uint64()), outcome: unknown}
+	pair := random.Perm(accounts)
+	x := &transfer{from: pair[0], to: pair[1], amount: 1 + random.IntN(100), receipt: fmt.Sprint("receipt:", random.Uint64()), outcome: unknown}
 	b.mu.Lock()
 	b.transfers = append(b.transfers, x)
 	b.mu.Unlock()
@@ -79,7 +78,7 @@ func (b *bank) count() int {
 // send makes the transfer in one of the three ways in which applications do.
 func (x *transfer) send(c *conn) reply {
 	from, to, amount := account(x.from), account(x.to), strconv.Itoa(x.amount)
-	switch rand.IntN(3) {
+	switch random.IntN(3) {
 	case 0:
 		return c.do("EVAL", transferScript, "3", from, to, x.receipt, amount)
 	case 1:

@@ -31,6 +31,7 @@ func TestMain(m *testing.M) {
 		m.Run()
 		return
 	}
+	fmt.Printf("SPOTKV_AUDIT_SEED=%d\n", seed)
 	dir, err := os.MkdirTemp("", "audit")
 	if err != nil {
 		panic(err)
@@ -114,12 +115,19 @@ func workDir(t *testing.T) string {
 	return dir
 }
 
-func await(t *testing.T, what string, patience time.Duration, holds func() bool) {
-	t.Helper()
+func within(patience time.Duration, holds func() bool) bool {
 	for deadline := time.Now().Add(patience); !holds(); time.Sleep(250 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("waited %v for %s", patience, what)
+			return false
 		}
+	}
+	return true
+}
+
+func await(t *testing.T, what string, patience time.Duration, holds func() bool) {
+	t.Helper()
+	if !within(patience, holds) {
+		t.Fatalf("waited %v for %s", patience, what)
 	}
 }
 
@@ -230,7 +238,7 @@ func (c *cluster) shardOfTag() []int {
 	shard := make([]int, tags)
 	each(tags, func(tag int) {
 		var p placement
-		if !c.ask(&p, "locate", "--key", key(tag, "")) {
+		if !within(time.Minute, func() bool { return c.ask(&p, "locate", "--key", key(tag, "")) }) {
 			c.t.Errorf("cannot locate tag %d", tag)
 		}
 		shard[tag] = p.Shard
@@ -247,6 +255,13 @@ func (c *cluster) status() counts {
 		c.t.Errorf("status does not count each shard once: %+v", n)
 	}
 	return s.Shards
+}
+
+// answeredStatus asks again when a status gets no answer, which says nothing of the shards.
+func (c *cluster) answeredStatus() (n counts) {
+	c.t.Helper()
+	await(c.t, "a status", 10*time.Second, func() bool { n = c.status(); return n.Total != 0 })
+	return n
 }
 
 // heal waits for every shard to be healthy, by a status that is newer than the call.

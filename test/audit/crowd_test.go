@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -62,9 +61,9 @@ func (tr *traffic) startCrowd(addr, name string, lists []string, connections, de
 		clients.Go(func() {
 			defer c.Close()
 			for !stopped.Load() && !c.broken {
-				first := rand.IntN(len(lists) - depth)
+				first := random.IntN(len(lists) - depth)
 				if !w.count(tr.appendTo(c, lists[first:first+depth]...)) {
-					time.Sleep(rand.N(200 * time.Millisecond))
+					time.Sleep(below(200 * time.Millisecond))
 				}
 			}
 		})

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"regexp"
@@ -112,7 +111,7 @@ func TestGarbageDatagrams(t *testing.T) {
 		}
 		defer socket.Close()
 		for range 5000 {
-			if _, err := socket.Write(noise(rand.IntN([]int{4, 64, 1500, 65_000}[rand.IntN(4)]))); err != nil {
+			if _, err := socket.Write(noise(random.IntN([]int{4, 64, 1500, 65_000}[random.IntN(4)]))); err != nil {
 				t.Errorf("%s takes no datagrams: %v", c.nodes[i], err)
 				return
 			}

@@ -2,10 +2,9 @@ package audit
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"io"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -20,7 +19,10 @@ import (
 
 func noise(n int) []byte {
 	b := make([]byte, n)
-	_, _ = rand.Read(b)
+	source := rand.NewPCG(random.Uint64(), 0)
+	for i := range b {
+		b[i] = byte(source.Uint64())
+	}
 	return b
 }
 
@@ -55,18 +57,18 @@ func overhear(t *testing.T, node string, args ...string) []byte {
 
 // mangle spoils a real message at a random place.
 func mangle(sample []byte) []byte {
-	b, at := slices.Clone(sample), mathrand.IntN(len(sample))
-	switch mathrand.IntN(5) {
+	b, at := slices.Clone(sample), random.IntN(len(sample))
+	switch random.IntN(5) {
 	case 0:
-		b[at] ^= 1 << mathrand.IntN(8)
+		b[at] ^= 1 << random.IntN(8)
 	case 1:
-		copy(b[at:], bytes.Repeat([]byte{0xff}, 1+mathrand.IntN(9)))
+		copy(b[at:], bytes.Repeat([]byte{0xff}, 1+random.IntN(9)))
 	case 2:
-		copy(b[at:], noise(1+mathrand.IntN(4)))
+		copy(b[at:], noise(1+random.IntN(4)))
 	case 3:
 		b = b[:at]
 	default:
-		b = append(b[:at], noise(mathrand.IntN(4096))...)
+		b = append(b[:at], noise(random.IntN(4096))...)
 	}
 	return b
 }

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
@@ -32,14 +31,14 @@ func (tr *traffic) giveUp(c *conn, tag int, patience time.Duration) (judged bool
 	// Close alone would send nothing while a child that the test has just forked holds the socket too.
 	socket := impatient.Conn.(*net.TCPConn)
 	_ = socket.CloseWrite()
-	if rand.IntN(2) == 0 {
+	if random.IntN(2) == 0 {
 		_ = socket.SetLinger(0) // a reset, as from a client that crashed
 	}
 	impatient.Close()
 	first = tr.end(first, r, func(o *op) { o.length = r.number() })
 
 	via := c
-	if rand.IntN(2) == 0 {
+	if random.IntN(2) == 0 {
 		if via, err = dial(gateway); err != nil {
 			return false
 		}
@@ -47,7 +46,7 @@ func (tr *traffic) giveUp(c *conn, tag int, patience time.Duration) (judged bool
 	}
 	next := tr.begin(list, tag)
 	words := cmd("STRLEN", next.key)
-	if rand.IntN(2) == 0 {
+	if random.IntN(2) == 0 {
 		next.wrote = tr.unique()
 		words = cmd("APPEND", next.key, next.wrote)
 	}
@@ -62,7 +61,7 @@ func (tr *traffic) giveUp(c *conn, tag int, patience time.Duration) (judged bool
 
 // anyPatience is from none to beyond the gateway's hold, which ends a write as UNKNOWN.
 func anyPatience() time.Duration {
-	return rand.N([]time.Duration{100 * time.Microsecond, 2 * time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second}[rand.IntN(5)])
+	return below([]time.Duration{100 * time.Microsecond, 2 * time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second}[random.IntN(5)])
 }
 
 // Impatient clients use the tags of one shard, while their writes are held up at each stage of the way.
@@ -75,7 +74,7 @@ func TestGivenUpWrites(t *testing.T) {
 	defer stop()
 	for range 32 {
 		clients.Go(func() {
-			for ; !stopped.Load(); time.Sleep(rand.N(400 * time.Millisecond)) {
+			for ; !stopped.Load(); time.Sleep(below(400 * time.Millisecond)) {
 				c.with(func(conn *conn) {
 					if c.giveUp(conn, int(target.Load()), anyPatience()) {
 						judged.Add(1)
@@ -119,7 +118,7 @@ func TestGivenUpWrites(t *testing.T) {
 	stop()
 	// With no patience at all, the next command races the gateway's reading of the first.
 	each(20_000, func(i int) {
-		c.with(func(conn *conn) { c.giveUp(conn, i%tags, rand.N(50*time.Microsecond)) })
+		c.with(func(conn *conn) { c.giveUp(conn, i%tags, below(50*time.Microsecond)) })
 	})
 	if t.Logf("%d commands followed a write that was given up", judged.Load()); judged.Load() < 200 {
 		t.Error("unfinished: too few writes were given up")

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,11 +64,11 @@ func (tr *traffic) startHot(gateways map[string]string) *hot {
 		h.running.Go(func() {
 			for due := time.Now(); !h.stopped.Load(); due = due.Add(hotEvery) {
 				time.Sleep(time.Until(due))
-				k := h.keys[rand.IntN(len(h.keys))]
-				if focus := h.keys[int(tr.now()/focusFor)%len(h.keys)]; rand.IntN(3) == 0 && focus.name != "large" {
+				k := h.keys[random.IntN(len(h.keys))]
+				if focus := h.keys[int(tr.now()/focusFor)%len(h.keys)]; random.IntN(3) == 0 && focus.name != "large" {
 					k = focus
 				}
-				h.start(d, k, rand.Float64() < k.writeShare)
+				h.start(d, k, random.Float64() < k.writeShare)
 			}
 		})
 	}
@@ -88,7 +87,7 @@ func (tr *traffic) startHot(gateways map[string]string) *hot {
 func (h *hot) stop() { h.stopped.Store(true); h.running.Wait() }
 
 // anyTag is the tag of one of the keys.
-func (h *hot) anyTag() int { return h.keys[rand.IntN(len(h.keys))].tag }
+func (h *hot) anyTag() int { return h.keys[random.IntN(len(h.keys))].tag }
 
 func (h *hot) fill(k *hotKey) {
 	if k.fill == nil {
@@ -130,7 +129,7 @@ func (h *hot) start(d *door, k *hotKey, write bool) {
 		if write {
 			forms = k.writes
 		}
-		s := h.send(d, k, forms[rand.IntN(len(forms))], write)
+		s := h.send(d, k, forms[random.IntN(len(forms))], write)
 		<-d.slots
 		if seen := k.highest.Load(); s.outcome == done && int64(s.version) > seen && k.highest.CompareAndSwap(seen, int64(s.version)) {
 			for _, other := range h.doors {

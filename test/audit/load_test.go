@@ -3,7 +3,6 @@ package audit
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -142,7 +141,7 @@ func TestStorageBehind(t *testing.T) {
 	for name, faults := range map[string]func(*cluster){
 		"crashes": func(c *cluster) {
 			for tag := range 6 {
-				c.bounce(rand.N(3*time.Second), c.locate(tag).Voters[:1+tag%2]...)
+				c.bounce(below(3*time.Second), c.locate(tag).Voters[:1+tag%2]...)
 				time.Sleep(4 * time.Second)
 			}
 			c.heal()
@@ -192,14 +191,14 @@ func TestBurstsAndKills(t *testing.T) {
 	for round := range 20 {
 		victim := c.locate(round).Leader
 		b.rest.Store(int64(time.Hour) * int64(1-round%2))
-		time.Sleep(rand.N(300 * time.Millisecond))
+		time.Sleep(below(300 * time.Millisecond))
 		if round == 9 {
 			c.sim("reclaim", "--machine", victim, "--notice", "0s")
 			c.heal()
 			continue
 		}
-		c.bounce(rand.N(time.Second), victim)
-		time.Sleep(rand.N(3 * time.Second))
+		c.bounce(below(time.Second), victim)
+		time.Sleep(below(3 * time.Second))
 	}
 	c.judge(nil)
 }

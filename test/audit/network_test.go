@@ -3,7 +3,6 @@ package audit
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -109,7 +108,7 @@ func (c *spread) startGateway(g *guest) {
 	await(c.t, "a gateway", time.Minute, func() bool { return once(g.addr, "GET", "any").ok() })
 }
 
-func (c *spread) anyGateway() *guest { return c.gateways[rand.IntN(len(c.gateways))] }
+func (c *spread) anyGateway() *guest { return c.gateways[random.IntN(len(c.gateways))] }
 
 // sever drops all packets between two groups of machines, and returns a way to end that.
 func (c *spread) sever(some, others []string) (mend func()) {
@@ -162,7 +161,7 @@ func (c *spread) votersOf(tag func() int) (leader string, followers []string) {
 		leader, followers = p.Leader, without(p.Voters, p.Leader)
 		return len(followers) == 4 && !slices.ContainsFunc(c.gateways, func(g *guest) bool { return slices.Contains(p.Voters, g.host) })
 	})
-	rand.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
 	return leader, followers
 }
 

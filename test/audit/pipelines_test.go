@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
@@ -24,18 +23,18 @@ func (tr *traffic) abandon(c *conn) (judged []string) {
 	defer leaver.Close()
 	name := tr.unique()
 	var lists []string
-	for i := range []int{1, 4, 40}[rand.IntN(3)] {
+	for i := range []int{1, 4, 40}[random.IntN(3)] {
 		lists = append(lists, fmt.Sprint("left:", name, i))
 	}
 	var commands [][]string
-	for i := range []int{10, 500, 3000, 20_000}[rand.IntN(4)] {
+	for i := range []int{10, 500, 3000, 20_000}[random.IntN(4)] {
 		commands = append(commands, cmd("APPEND", lists[i%len(lists)], fmt.Sprint(i, ";")))
 	}
-	hidden := rand.IntN(3) == 0
+	hidden := random.IntN(3) == 0
 	if hidden {
 		commands = commands[:10]
 		padding := strings.Repeat(";", 1000)
-		for i := range []int{3000, 3000, 16_000}[rand.IntN(3)] {
+		for i := range []int{3000, 3000, 16_000}[random.IntN(3)] {
 			commands = append(commands, cmd("SET", lists[i%len(lists)], padding))
 		}
 	}
@@ -52,7 +51,7 @@ func (tr *traffic) abandon(c *conn) (judged []string) {
 		time.Sleep(100 * time.Millisecond)
 	} else {
 		_, err := leaver.Write(request)
-		time.Sleep(rand.N([]time.Duration{time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond}[rand.IntN(3)]))
+		time.Sleep(below([]time.Duration{time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond}[random.IntN(3)]))
 		if err != nil || !hangUp(leaver.Conn.(*net.TCPConn)) {
 			return nil
 		}
@@ -77,7 +76,7 @@ func hangUp(socket *net.TCPConn) (known bool) {
 			known = err == nil && unsent <= 1 // the close itself counts until it is acknowledged
 		})
 	}
-	if rand.IntN(2) == 0 {
+	if random.IntN(2) == 0 {
 		_ = socket.SetLinger(0)
 	}
 	return socket.Close() == nil && known
@@ -101,8 +100,8 @@ func (tr *traffic) climb(c *conn, other string) (looks int) {
 	go func() { answered <- c.pipeline(commands...) }()
 	var wrong string
 	for ; len(answered) == 0 && !observer.broken; looks++ {
-		i := 1 + rand.IntN(counters-1)
-		later, earlier := observer.do("GET", fmt.Sprint(name, i)), observer.do("GET", fmt.Sprint(name, rand.IntN(i)))
+		i := 1 + random.IntN(counters-1)
+		later, earlier := observer.do("GET", fmt.Sprint(name, i)), observer.do("GET", fmt.Sprint(name, random.IntN(i)))
 		if later.ok() && earlier.ok() && !later.null && (earlier.null || earlier.number() < later.number()) {
 			wrong = fmt.Sprintf("%s%d was %s, and then an earlier counter was %s", name, i, later.value(), earlier.value())
 		}
@@ -132,8 +131,8 @@ func TestLongPipelines(t *testing.T) {
 	var looks atomic.Int64
 	left := make(chan string, 1<<20)
 	stop := keepActing(t, addrs, func(conn *conn) {
-		if rand.IntN(2) == 0 {
-			looks.Add(int64(c.climb(conn, addrs[rand.IntN(len(addrs))])))
+		if random.IntN(2) == 0 {
+			looks.Add(int64(c.climb(conn, addrs[random.IntN(len(addrs))])))
 			return
 		}
 		for _, name := range c.abandon(conn) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,7 +35,7 @@ type cachingDisk struct {
 func (d *cachingDisk) afterPowerCut(share float64) *cachingDisk {
 	left := &cachingDisk{durable: maps.Clone(d.durable), cached: map[int64][]byte{}}
 	for n, block := range d.cached {
-		if rand.Float64() < share {
+		if random.Float64() < share {
 			left.durable[n] = block
 		}
 	}
@@ -85,7 +84,7 @@ func words32(size int, words ...uint32) []byte {
 
 func (d *cachingDisk) answer(kind uint32, in []byte) (out []byte, errno syscall.Errno) {
 	if kind == fuseSync {
-		time.Sleep(rand.N(longestFlush))
+		time.Sleep(below(longestFlush))
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -184,7 +183,7 @@ func TestPowerCutsDropUnsyncedWrites(t *testing.T) {
 	earlier := map[string]*cachingDisk{}
 	for round := range 12 {
 		await(t, "a stream of saved writes", time.Minute, crowd.gains(300))
-		time.Sleep(rand.N(2 * time.Second))
+		time.Sleep(below(2 * time.Second))
 		if round == 0 {
 			counts := regexp.MustCompile(`(?m)^spotkv_node_log_(blocking_)?writes_total.*`).FindAllString(metrics(t, c.pages[0]), -1)
 			t.Logf("node0 has %v", counts)
@@ -202,7 +201,7 @@ func TestPowerCutsDropUnsyncedWrites(t *testing.T) {
 			d.mu.Unlock()
 		}
 		if round%3 == 2 {
-			for _, i := range rand.Perm(len(disks))[:2] {
+			for _, i := range random.Perm(len(disks))[:2] {
 				name := fmt.Sprint("node", i)
 				t.Logf("%s gets an old disk", name)
 				disks[name] = earlier[name]

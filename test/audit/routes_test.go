@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -88,7 +87,7 @@ func TestSwapsUnderATroubledPlanner(t *testing.T) {
 			mend()
 		case 1:
 			c.reclaim("5s", c.machine(leader).Pool)
-			time.Sleep(rand.N(time.Second))
+			time.Sleep(below(time.Second))
 			c.bounce(time.Second, planners...)
 			time.Sleep(5 * time.Second)
 		default:

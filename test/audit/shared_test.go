@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +18,7 @@ func startSmallSpread(t *testing.T, flags ...string) *spread {
 }
 
 // briefly is long enough for an election, and often too short for a machine to be replaced.
-func briefly() { time.Sleep(500*time.Millisecond + rand.N(2500*time.Millisecond)) }
+func briefly() { time.Sleep(500*time.Millisecond + below(2500*time.Millisecond)) }
 
 func TestSharedKeysPausesAndKills(t *testing.T) {
 	c := startSmallSpread(t, "--zone-delay", "1ms")
@@ -284,10 +283,10 @@ func faultsInMidMove(t *testing.T, standbys string) {
 		deadline := c.now() + notice
 		c.reclaim(notice.String(), c.machine(doomed).Pool)
 		for c.now() < deadline-3*time.Second {
-			rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
-			victims := voters[:1+rand.IntN(2)]
+			random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+			victims := voters[:1+random.IntN(2)]
 			var undo func()
-			switch rand.IntN(3) {
+			switch random.IntN(3) {
 			case 0:
 				undo = c.island(append(slices.Clone(victims), c.anyGateway().host)...)
 			case 1:
@@ -297,9 +296,9 @@ func faultsInMidMove(t *testing.T, standbys string) {
 				c.sim("slow", "--machine", victims[0], "--delay", "100ms")
 				undo = func() { c.do("slow", victims[0]) }
 			}
-			time.Sleep(100*time.Millisecond + rand.N(700*time.Millisecond))
+			time.Sleep(100*time.Millisecond + below(700*time.Millisecond))
 			undo()
-			time.Sleep(rand.N(400 * time.Millisecond))
+			time.Sleep(below(400 * time.Millisecond))
 		}
 		time.Sleep(deadline - c.now())
 		c.heal()

@@ -50,9 +50,13 @@ func TestOneBadBlockCostsOneReplica(t *testing.T) {
 	const bad = 4
 	c := startCluster(t, "--nodes", "6", "--replace-after", "1s")
 	c.startBallast(20_000).stop()
-	survivors := without(c.ids("spot"), c.ids("pool-1")...)
+	reclaimed := c.ids("pool-1")
+	survivors := without(c.ids("spot"), reclaimed...)
 	c.reclaim("0s", "pool-1")
-	time.Sleep(5 * time.Second)
+	await(t, "a replacement that holds replicas", time.Minute, func() bool {
+		added := without(c.ids("pool-1"), reclaimed...)
+		return len(added) == 1 && c.holdings()[added[0]].Replicas > 0
+	})
 	c.awaitStandbys(shards)
 	victim := c.machine(without(c.ids("spot"), survivors...)[0])
 	// It must vote, or no client would depend on it.

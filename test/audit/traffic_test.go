@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -148,8 +147,8 @@ func outcomeOf(r reply) (_ outcome, problem string) {
 var refused = reply{kind: '-', text: "NOTAPPLIED as expected"}
 
 func (tr *traffic) act(c *conn) {
-	tag := rand.IntN(tags)
-	switch n := rand.IntN(21); {
+	tag := random.IntN(tags)
+	switch n := random.IntN(21); {
 	case n < 4:
 		tr.read(c, tr.begin([]object{register, pair, token, list}[n], tag))
 	case n < 6:
@@ -222,7 +221,7 @@ func (tr *traffic) appendAll(c *conn, tag int) {
 func (tr *traffic) writePair(c *conn, tag int) {
 	o, a, b := tr.begin(pair, tag), key(tag, "a"), key(tag, "b")
 	o.wrote = tr.unique()
-	switch rand.IntN(4) {
+	switch random.IntN(4) {
 	case 0:
 		tr.end(o, c.do("MSET", a, o.wrote, b, o.wrote), nil)
 	case 1:
@@ -248,7 +247,7 @@ func (tr *traffic) watch(c *conn, tag int) {
 		c.do("UNWATCH")
 		return
 	}
-	time.Sleep(rand.N(100 * time.Millisecond))
+	time.Sleep(below(100 * time.Millisecond))
 	o := tr.begin(pair, tag)
 	o.wrote, o.expect = tr.unique(), old.saw
 	r := c.pipeline(cmd("MULTI"), cmd("SET", a, o.wrote), cmd("SET", b, o.wrote), cmd("EXEC"))[3]
@@ -259,7 +258,7 @@ func (tr *traffic) watch(c *conn, tag int) {
 }
 
 func (tr *traffic) rename(c *conn, tag int) {
-	o, from := tr.begin(token, tag), rand.IntN(2)
+	o, from := tr.begin(token, tag), random.IntN(2)
 	names := []string{key(tag, "x"), key(tag, "y")}
 	o.wrote = names[1-from]
 	r := c.do("RENAME", names[from], o.wrote)
@@ -273,7 +272,7 @@ func (tr *traffic) rename(c *conn, tag int) {
 // expire sets a key, and reads it around the time that it should go.
 func (tr *traffic) expire(c *conn, tag int) {
 	o := tr.begin(lease, tag)
-	o.wrote, o.ttl = tr.unique(), time.Duration(200+rand.IntN(3000))*time.Millisecond
+	o.wrote, o.ttl = tr.unique(), time.Duration(200+random.IntN(3000))*time.Millisecond
 	o.key += o.wrote
 	tr.end(o, c.do("SET", o.key, o.wrote, "PX", strconv.FormatInt(o.ttl.Milliseconds(), 10)), nil)
 	for _, ms := range []time.Duration{-150, -30, -8, 5, 30, 500} {
