@@ -124,6 +124,7 @@ var mutants = []struct {
 func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			if overlay := writeOverlay(t, m.edits); *plant {
 				catchInSeeds(t, overlay, m.caughtBy)
 			}

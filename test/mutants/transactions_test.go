@@ -104,6 +104,7 @@ var transactionMutants = []struct {
 func TestTransactionMutants(t *testing.T) {
 	for _, m := range transactionMutants {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			switch overlay := writeOverlay(t, m.edits); {
 			case !*plant:
 			case m.test == "":

@@ -42,6 +42,7 @@ var voiceMutants = []struct {
 func TestVoiceMutants(t *testing.T) {
 	for _, m := range voiceMutants {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			if overlay := writeOverlay(t, m.edits); *plant {
 				catchInTest(t, overlay, m.caughtBy, "-run", "TestOneVoice/standbys/"+m.story)
 			}
