@@ -23,6 +23,8 @@ type catalog struct {
 	identity []byte
 	mark     logMark
 	shards   map[cluster.ShardID]*version
+	// position is the manifest's, as far as that is durable. It needs no lock.
+	position atomic.Uint64
 }
 
 // logMark says where the log starts. It moves atomically with a checkpoint.
@@ -104,6 +106,7 @@ func (s *Store) commit(newFiles bool, build func(*change), done func()) error {
 		s.fail(fmt.Errorf("write the manifest: %w", err))
 		return s.Err()
 	}
+	c.position.Store(c.manifest.position())
 	s.post(func() {
 		s.view.show(&next)
 		done()
@@ -189,6 +192,7 @@ func (s *Store) openCatalog() error {
 	if err := c.manifest.sync(); err != nil {
 		return fmt.Errorf("sync the manifest: %w", err)
 	}
+	c.position.Store(c.manifest.position())
 	if err := s.deleteStrays(files); err != nil {
 		return fmt.Errorf("delete unfinished tables: %w", err)
 	}

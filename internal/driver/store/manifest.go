@@ -148,6 +148,7 @@ func (m *manifest) read() (*edit, error) {
 	if len(bodies) == 0 || highest > uint64(len(bodies))+1 {
 		return nil, fmt.Errorf("%w: batch %d of %s fails its checksum", disk.ErrDamaged, len(bodies)+1, m.path)
 	}
+	m.salt, m.seq = first.salt, uint64(len(bodies))
 	whole := &edit{Shards: map[cluster.ShardID]*shardEdit{}}
 	for _, body := range bodies {
 		var e edit
@@ -179,13 +180,16 @@ func (m *manifest) append(e *edit) error {
 
 func (m *manifest) bloated() bool { return m.size > manifestGrowth*m.first+leastManifestBytes }
 
-// rewrite atomically replaces the manifest by one with a single edit.
+// position rises by one with each edit, from a random start.
+func (m *manifest) position() uint64 { return m.salt + m.seq }
+
+// rewrite atomically replaces the manifest by one with a single edit, at the same position.
 func (m *manifest) rewrite(whole *edit) (err error) {
 	m.close()
 	if m.file, err = m.fs.Create(m.path+draftSuffix, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	m.salt, m.seq, m.size = rand.Uint64(), 0, 0
+	m.salt, m.seq, m.size = m.position()-1, 0, 0
 	if err := m.append(whole); err != nil {
 		return err
 	}
@@ -201,7 +205,7 @@ func (m *manifest) close() {
 }
 
 func writeEmptyManifest(fs vfs.FS, path string) error {
-	m := manifest{fs: fs, path: path}
+	m := manifest{fs: fs, path: path, salt: rand.Uint64()}
 	defer m.close()
 	return m.rewrite(&edit{})
 }

@@ -66,7 +66,9 @@ func (l *logWriter) recover(start uint64) (foundLog, error) {
 		found.next++
 	}
 	// Batch next alone may be torn: it is the one that a crash cut short.
-	found.damaged = found.highest > found.next || !intact[last.in] || (last.spare != 0 && !intact[last.spare])
+	var forgot bool
+	found.records, forgot = checkManifest(found.records, l.store.catalog.position.Load())
+	found.damaged = forgot || found.highest > found.next || !intact[last.in] || (last.spare != 0 && !intact[last.spare])
 	return found, nil
 }
 

@@ -181,7 +181,9 @@ func (s *Store) open() (contents disk.Contents, err error) {
 	if err := s.log.begin(found, contents.LogDamaged); err != nil {
 		return contents, fmt.Errorf("start the log: %w", err)
 	}
-	if fresh {
+	// Without a replica no checkpoint is due to close a gap, and no start would read what follows it.
+	if fresh || (found.damaged && len(contents.States) == 0) {
+		mark.Start = s.log.pending.seq - 1
 		err = s.commit(false, func(c *change) { c.mark = &mark }, func() {})
 	}
 	return contents, err
