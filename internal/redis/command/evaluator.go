@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"runtime/debug"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -34,14 +35,19 @@ type Evaluator struct{ x request }
 
 var _ eval.Evaluator = (*Evaluator)(nil)
 
-// NewEvaluator returns an Evaluator, which can serve any number of shards.
+// NewEvaluator returns an Evaluator, which can serve any number of shards. Its random
+// choices are the same in every run, as a simulation needs. A node uses Evaluators.
 func NewEvaluator(newEngine func() scripting.Engine) *Evaluator {
 	return &Evaluator{request{newEngine: newEngine}}
 }
 
-// Evaluators returns NewEvaluator for a driver that knows only the contract.
+// Evaluators makes a node's evaluators, each of which draws random numbers of its own.
 func Evaluators(newEngine func() scripting.Engine) func() eval.Evaluator {
-	return func() eval.Evaluator { return NewEvaluator(newEngine) }
+	return func() eval.Evaluator {
+		e := NewEvaluator(newEngine)
+		e.x.salt, e.x.draws = rand.Uint64(), rand.Uint64()
+		return e
+	}
 }
 
 // request is the state of one evaluation, and buffers that outlive it.
@@ -57,8 +63,8 @@ type request struct {
 	refused error
 	// spills counts the collections that this request moved into rows of their own.
 	spills uint32
-	// draws counts the random sources ever made.
-	draws uint64
+	// draws rises with each random source. Where it starts, and salt, set this evaluator's apart from all others.
+	salt, draws uint64
 	// instant is what TIME has told the running command, transaction or script, or zero.
 	instant   eval.Micros
 	scripts   scripting.Engine // made on first use

@@ -212,7 +212,7 @@ func (c *collection) population(want int) population {
 // random returns a source that differs from call to call, yet replays from a seed.
 func (x *request) random() *rand.Rand {
 	x.draws++
-	return rand.New(rand.NewPCG(uint64(x.Now), x.draws))
+	return rand.New(rand.NewPCG(x.salt+uint64(x.Now), x.draws))
 }
 
 // parseRanks reads the first and last index of a range. Negative ones count from the end.

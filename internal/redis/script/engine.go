@@ -94,7 +94,7 @@ func (e *Engine) Run(run Run) (reply []byte, steps int, err error) {
 		return nil, 0, resp.Error("ERR Can not execute a script with write flag using *_ro command.")
 	}
 	e.run, e.proto = run, resp.RESP2
-	e.settings.Reset(run.Random.Uint64())
+	e.settings.Reset(run.Random)
 	defer e.finish()
 	l, failure := e.state, ""
 	limit := l.Run(limits, func() {

@@ -5,6 +5,7 @@ package library
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/redis/script/lua"
@@ -21,12 +22,14 @@ type Fields map[string]lua.Value
 
 // Settings is all that scripts can change in the libraries.
 type Settings struct {
-	random uint64 // the generator's 48 bits
+	// source is what math.random draws from. Once the script has chosen a seed it is nil, and seeded has the generator's 48 bits.
+	source rand.Source
+	seeded uint64
 	json   jsonSettings
 }
 
-// Reset prepares for a run, in which math.random starts from a seed.
-func (s *Settings) Reset(seed uint64) { *s = Settings{random: seed, json: defaultJSON} }
+// Reset prepares for a run, in which math.random draws from a source.
+func (s *Settings) Reset(source rand.Source) { *s = Settings{source: source, json: defaultJSON} }
 
 // Open makes the libraries, and those in more, the read-only globals of a new State.
 func Open(l *lua.State, more Fields) *Settings {

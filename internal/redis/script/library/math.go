@@ -36,7 +36,7 @@ func (s *Settings) mathLibrary(l *lua.State) lua.Value {
 			return c.Push(lua.Number(whole), lua.Number(fraction))
 		},
 		"randomseed": func(c lua.Call) int {
-			s.random = uint64(uint32(c.Int(1)))<<16 | 0x330e
+			s.source, s.seeded = nil, uint64(uint32(c.Int(1)))<<16|0x330e
 			return 0
 		},
 	}
@@ -87,10 +87,17 @@ func extreme(beats func(a, b float64) bool) lua.Native {
 	}
 }
 
-// drawRandom uses POSIX's lrand48, so that a seed gives what it does in Valkey.
+// draw returns 31 bits. After a seed it is POSIX's lrand48, which gives what Valkey does.
+func (s *Settings) draw() uint64 {
+	if s.source != nil {
+		return s.source.Uint64() >> 33
+	}
+	s.seeded = (s.seeded*0x5deece66d + 0xb) & (1<<48 - 1)
+	return s.seeded >> 17
+}
+
 func (s *Settings) drawRandom(c lua.Call) int {
-	s.random = (s.random*0x5deece66d + 0xb) & (1<<48 - 1)
-	r, low := float64(s.random>>17%math.MaxInt32)/math.MaxInt32, 1
+	r, low := float64(s.draw()%math.MaxInt32)/math.MaxInt32, 1
 	switch c.N {
 	case 0:
 		return c.Push(lua.Number(r))
