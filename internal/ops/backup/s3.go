@@ -106,7 +106,8 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 // watchForStalls makes a request fail when its connection has been quiet for some time.
 func watchForStalls(quiet time.Duration) func(*http.Transport) {
 	return func(t *http.Transport) {
-		t.ForceAttemptHTTP2 = false // under which other requests would keep the connection busy
+		// Under HTTP/2 other requests would keep the connection busy. A cloned transport already offers it.
+		t.ForceAttemptHTTP2, t.TLSClientConfig.NextProtos = false, []string{"http/1.1"}
 		dial := t.DialContext
 		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := dial(ctx, network, address)
@@ -173,6 +174,14 @@ func (b *bucket) isDirectory() bool {
 // sendAgain has the answers that may pass, beyond those that the library knows.
 var sendAgain = retry.IsErrorRetryables{
 	retry.RetryableHTTPStatusCode{Codes: map[int]struct{}{http.StatusRequestTimeout: {}, http.StatusTooManyRequests: {}}},
+	retry.IsErrorRetryableFunc(func(err error) aws.Ternary {
+		answer, ok := errors.AsType[*awshttp.ResponseError](err)
+		if errors.Is(err, io.ErrUnexpectedEOF) ||
+			(ok && answer.HTTPStatusCode() >= http.StatusInternalServerError && answer.HTTPStatusCode() != http.StatusNotImplemented) {
+			return aws.TrueTernary
+		}
+		return aws.UnknownTernary
+	}),
 	// The first three mean that the content was cut or changed on its way.
 	retry.RetryableErrorCode{Codes: map[string]struct{}{
 		"IncompleteBody": {}, "BadDigest": {}, "XAmzContentSHA256Mismatch": {}, "OperationAborted": {}, "ConditionalRequestConflict": {},
