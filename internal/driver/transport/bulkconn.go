@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"net"
 	"sync"
 )
@@ -9,7 +10,26 @@ import (
 // each 16 KiB costs a system call, a packet's way through the stack, and a wake-up of the peer.
 type bulkConn struct {
 	net.Conn
-	socket *socket
+	socket    *socket
+	transport *Transport
+}
+
+// openBulk keeps the peer's key until the connection is closed, for the sweep to judge.
+func (t *Transport) openBulk(s *socket, stream net.Conn) bulkConn {
+	if secured, ok := stream.(*tls.Conn); ok {
+		t.mu.Lock()
+		t.bulkKeys[s] = peerKey(secured.ConnectionState())
+		t.mu.Unlock()
+	}
+	return bulkConn{stream, s, t}
+}
+
+func (c bulkConn) Close() error {
+	err := c.Conn.Close()
+	c.transport.mu.Lock()
+	defer c.transport.mu.Unlock()
+	delete(c.transport.bulkKeys, c.socket)
+	return err
 }
 
 var bulkBuffers = sync.Pool{New: func() any { return new([]byte) }}

@@ -64,6 +64,9 @@ type conn struct {
 	checked time.Time // when the kernel was last asked whether it is stuck
 }
 
+// isRevoked reports whether its secret was deleted. What has come from it and is still unread is then dropped.
+func (c *conn) isRevoked() bool { return cause(c.closed.Load()) == revoked }
+
 // serve sends what was waiting, then delivers frames until the connection ends.
 func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 	defer context.AfterFunc(t.ctx, func() { s.Close() })()
@@ -104,7 +107,7 @@ func (t *Transport) deliverAll(c *conn) error {
 	in, packets := bufio.NewReaderSize(c.stream, size), wire.Receiver{Room: &t.receiving}
 	defer packets.Close()
 	var told time.Time
-	for t.ctx.Err() == nil {
+	for t.ctx.Err() == nil && !c.isRevoked() {
 		f, err := packets.Next(in)
 		if err != nil {
 			return err

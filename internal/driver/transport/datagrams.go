@@ -209,7 +209,7 @@ func (d *datagrams) take(datagram []byte, from *sockaddr) (*conn, *wire.Frame) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c := d.byID[idOf(datagram)]
-	if c == nil {
+	if c == nil || c.isRevoked() {
 		return nil, nil
 	}
 	s, dialled := &c.shortcut, c.addr != ""
