@@ -83,7 +83,7 @@ var mutants = []struct {
 		{"base/cluster/tally.go", "return t.Admitted&voters != 0", "return (t.Admitted|t.Doubtful)&voters != 0"},
 	}},
 	{"keeping a script whose rows have changed", notLinearizable, []edit{
-		{"core/replica/concurrency.go", "|| row != nil ||", "||"},
+		{"core/replica/concurrency.go", "case row != nil || ", "case "},
 	}},
 	{"deleting the copies that a recovery did not choose", copyDropped, []edit{
 		{"core/replica/removal.go", "Reject: !spare", "Reject: !spare && false"},

@@ -39,7 +39,7 @@ var scriptedMutants = []struct {
 
 	// Expiry.
 	{"keeping a script whose key has expired", story("job_runs_again_after_an_expiry", "GET k: alive"),
-		edit{"core/replica/concurrency.go", " || expiredBy(call, l.tip.Time)", ""}},
+		edit{"core/replica/concurrency.go", " || expiredBy(call, l.tip.Time) ||", " ||"}},
 	{"holding the time by a clock that a daemon slews",
 		catcher{"base/cluster", "TestAgreedTimeIsNeitherEarlyNorLate", "a daemon slews our clock ahead (on a node: true): the agreed time is off"},
 		edit{"base/cluster/clock.go", "return n.Mono - n.Slewed", "return n.Mono"}},

@@ -135,6 +135,8 @@ type Call struct {
 	// Unexpired is the earliest expiry time of anything that the request took for
 	// alive, or zero. From that time on it would have gone another way.
 	Unexpired cluster.Millis
+	// ToldTime means that the request has read the time itself, so the log must reach Now with it.
+	ToldTime bool
 	// Skipped counts the deleted rows that scans have stepped over.
 	Skipped int
 	// Panic describes a bug that failed the request, for the log.

@@ -15,15 +15,16 @@ import (
 // have done the same there: no row that it touched has changed, and no key that
 // it found alive has expired. Otherwise it runs again. That is all that safety needs.
 //
-// Latches make sure that it ends. A job holds the first row that it read, and any
-// row over which it has had to run again. Other writes that would change those
-// rows queue behind it. Reads never do. A job waits only while it holds no latch,
-// so there is no deadlock.
+// Latches and claims (claims.go) make sure that it ends. A job holds the first row that
+// it read, and any row over which it has had to run again. Other writes that would change
+// those rows queue behind it. A job waits only while it holds no latch, so there is no deadlock.
 
 // concurrency is a leader's record of the writes that are with workers.
 type concurrency struct {
 	// latches has a queue of waiting writes for each row that is held.
 	latches map[string]*latch
+	// claimed is the claim in force, or nil.
+	claimed *claim
 	// changed has the keys of the rows written since the oldest running job began,
 	// and dropped counts those before. Watchers are the positions at which the
 	// running jobs began, in order.
@@ -113,6 +114,9 @@ func (c *concurrency) acquire(q *request) bool {
 		}
 		c.latches[row].held = true
 	}
+	if q.claim != nil {
+		c.claimed = q.claim
+	}
 	return true
 }
 
@@ -166,7 +170,7 @@ type writeTask struct {
 
 func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 	l := t.leader
-	if l.r.now()-t.arrived >= waitFor {
+	if l.r.now()-max(t.arrived, t.lost) >= waitFor {
 		t.end(func() { l.r.refuse(&t.request, wire.Busy) })
 		return nil, false
 	}
@@ -175,6 +179,9 @@ func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 		return nil, false
 	}
 	t.body = l.prepareRequest(&t.request, call)
+	if t.claim != nil && t.claim.holdsTime {
+		t.claim.time = call.Now
+	}
 	t.since = l.watch()
 	return l.unappliedRows(), true
 }
@@ -192,8 +199,11 @@ func (t *writeTask) finish(call *eval.Call) {
 		case !l.admitsWrite(q):
 		case call.Blocked != nil:
 			l.block(q, call.Blocked)
-		case call.Unfinished || row != nil || expiredBy(call, l.tip.Time):
+		case call.Unfinished:
 			l.offloadWrite(q, call.Needs, row)
+		case row != nil || expiredBy(call, l.tip.Time) || l.claimed.spoils(q, call):
+			t.widenClaim(row, expiredBy(call, l.tip.Time))
+			l.offloadWrite(q, t.lane, row)
 		default:
 			l.finishWrite(q, call, t.reply)
 		}
@@ -210,6 +220,9 @@ func (t *writeTask) cancel() { t.end(func() { t.leader.r.hold(&t.request) }) }
 // end lets go of the request and its rows, and then decides what becomes of it.
 func (t *writeTask) end(decide func()) {
 	t.leader.r.host.release(&t.request)
+	if t.claim != nil {
+		t.leader.claimed, t.claim.time = nil, 0
+	}
 	t.leader.unlatch(t.rows, decide, t.leader.resume)
 }
 

@@ -171,7 +171,7 @@ func (l *leader) admitsReadAtEnd(q *request) bool {
 // finishReadAtEnd answers such a read once all that it has seen is saved, the time of any expiry too.
 func (l *leader) finishReadAtEnd(q *request, call *eval.Call, reply []byte) {
 	if call.Expired > l.tip.Time {
-		l.openBatch(call.Now)
+		l.openBatch(l.claimed.loggedTime(call))
 	}
 	l.r.logPanic(call)
 	l.answerOnceSaved(q, reply, l.end())

@@ -177,11 +177,13 @@ func (t *readTask) conclude(call *eval.Call) {
 		l.answerOnceSaved(q, t.reply, t.lastWrite)
 	case l.transfer.pausing():
 		l.r.hold(q)
+	case l.claimed.holdsBack(call.Expired):
+		l.awaitClaim(q)
 	default:
 		// Until the log has passed the expiry, a leader with a slower clock could
 		// bring the key back, and so could a write already proposed.
 		if l.tip.Time < call.Expired {
-			l.openBatch(call.Now)
+			l.openBatch(l.claimed.loggedTime(call))
 		}
 		l.wait(waiter{request: *q, until: l.end(), again: true})
 	}

@@ -29,6 +29,9 @@ type request struct {
 	// lane is the latest that a write has needed, and rows are those that it latches there.
 	lane eval.Lane
 	rows []string
+	// lost is when a worker's run of it was last thrown away, or zero. From then on it may have a claim.
+	lost  time.Duration
+	claim *claim
 	// sweeps marks no attempt, but the place of the leader's sweep in the queue for a latch.
 	sweeps bool
 	// step is set if the body is a step of a transaction. With no session, it came as an errand.

@@ -41,7 +41,7 @@ func (r *Replica) randomRow() []byte {
 
 // prepareStep returns the size of a step, or zero if it must not run now.
 func (l *leader) prepareStep(call *eval.Call) (limit int) {
-	if !l.takesOwnWrites() {
+	if !l.takesOwnWrites() || l.claimed != nil {
 		return 0
 	}
 	l.prepareWrite(call)

@@ -119,8 +119,13 @@ func (l *leader) admitsWrite(q *request) bool {
 	return false
 }
 
-// finishWrite adds an evaluated write to the entry being gathered, unless it must wait for a latch.
+// finishWrite adds an evaluated write to the entry being gathered, unless it must wait for a claim or a latch.
 func (l *leader) finishWrite(q *request, call *eval.Call, reply []byte) {
+	if l.claimed.spoils(q, call) {
+		call.Tx.Rollback(0)
+		l.awaitClaim(q)
+		return
+	}
 	if !q.Write {
 		l.finishReadAtEnd(q, call, reply)
 		return
@@ -210,7 +215,7 @@ func (l *leader) unappliedRows() []*rows.Layer {
 
 // addChanges puts what a call did in the entry being gathered.
 func (l *leader) addChanges(call *eval.Call) {
-	l.openBatch(call.Now)
+	l.openBatch(l.claimed.loggedTime(call))
 	if call.Lane != eval.Inline { // which wrote there directly
 		l.batchRows = rows.Merge(call.Tx.Top(), l.batchRows)
 	}

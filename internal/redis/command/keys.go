@@ -209,6 +209,7 @@ func acknowledge(x *request, _ Args) error { return x.ok() }
 
 // timeNow is TIME, which stands still during a script, as in Valkey.
 func timeNow(x *request, _ Args) error {
+	x.ToldTime = true
 	if x.Clock == nil {
 		x.instant = eval.MicrosOf(x.Now)
 	} else if x.instant == 0 {
