@@ -24,6 +24,51 @@ type CellSummary struct {
 	Required Format `json:"required,omitempty"`
 	// NoStandbys means that an operator has turned the cell's standbys off.
 	NoStandbys bool `json:"no_standbys,omitempty"`
+	// StandbysSet rises whenever an operator sets NoStandbys. It waits for Format3.
+	StandbysSet Millis `json:"standbys_set,omitempty"`
+	// Fenced are all of its machines that a recovery has given up, in order. It waits for Format3.
+	Fenced []NodeID `json:"fenced,omitempty"`
+}
+
+// Merge returns the later of two rows of a cell, with what only an operator or an upgrade can change taken from
+// both: a row's author may have been away. If that adds anything the stamp rises, so that the result spreads.
+func (s CellSummary) Merge(other CellSummary) CellSummary {
+	if other.Stamp > s.Stamp {
+		s, other = other, s
+	}
+	s.Required = max(s.Required, other.Required)
+	added := other.StandbysSet > s.StandbysSet
+	if added {
+		s.NoStandbys, s.StandbysSet = other.NoStandbys, other.StandbysSet
+	}
+	if fenced := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Fenced, other.Fenced)))); len(fenced) > len(s.Fenced) {
+		s.Fenced, added = fenced, true
+	}
+	if s.Contacts = s.unfenced(s.Contacts); len(s.Contacts) == 0 {
+		s.Contacts = s.unfenced(other.Contacts)
+	}
+	if added {
+		s.Stamp++
+	}
+	return s
+}
+
+func (s *CellSummary) unfenced(contacts []Contact) []Contact {
+	return slices.DeleteFunc(slices.Clone(contacts), func(c Contact) bool { return s.Fences(c.ID) })
+}
+
+// Fences reports whether a machine is among the row's fenced ones.
+func (s *CellSummary) Fences(id NodeID) bool {
+	_, found := slices.BinarySearch(s.Fenced, id)
+	return found
+}
+
+// FencedMachines returns a record for each of them.
+func (s *CellSummary) FencedMachines() (list []Machine) {
+	for _, id := range s.Fenced {
+		list = append(list, Machine{ID: id, Cell: s.Cell, Gone: true, Fenced: true})
+	}
+	return list
 }
 
 // Brief returns the row with only its first contacts.
@@ -33,7 +78,7 @@ func (s CellSummary) Brief() CellSummary {
 }
 
 // Atlas has a summary of every cell, indexed by CellID. Every node keeps a copy
-// on its disk. Of two rows for a cell, the one with the later stamp wins.
+// on its disk. Two rows for a cell are merged.
 type Atlas []CellSummary
 
 // Standbys reports whether a cell's shards should have standbys.

@@ -66,3 +66,9 @@ func (f Formats) Check(a Atlas) error {
 	}
 	return nil
 }
+
+// KeepsWayBack reports whether a machine holds up the move to a format for however long it is
+// silent. No cloud takes an on-demand machine, so one that has not said that it leaves is expected back.
+func (m *Machine) KeepsWayBack(format Format) bool {
+	return max(m.Formats.Newest, 1) < format && m.OnDemand && !m.Doomed() && !m.Draining && !m.Gone && !m.Fenced
+}

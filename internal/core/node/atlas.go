@@ -40,6 +40,10 @@ type cells struct {
 	next   time.Duration
 	// unanswered counts the rounds since the planner answered.
 	unanswered int
+	// fenced has the cell of each machine that the atlas fences.
+	fenced map[cluster.NodeID]cluster.CellID
+	// heardOther means that a node of another cell has sent its atlas since this one started.
+	heardOther bool
 
 	// links is nil unless this node was its cell's planner in the last round too. A
 	// newcomer, which is its own planner for a moment, so never writes a row.
@@ -121,9 +125,9 @@ func (n *Node) writeRow() {
 		row.Contacts = row.Contacts[:min(len(row.Contacts), maxContacts)]
 		row.Readable = min(row.Readable, max(old.Readable, 1))
 	}
-	row.NoStandbys = old.NoStandbys
+	row.NoStandbys, row.StandbysSet, row.Fenced = old.NoStandbys, old.StandbysSet, n.fencedForRow()
 	row.Required = max(c.atlas.RequiredFormat(), min(c.atlas.ReadableFormat(), row.Readable))
-	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) ||
+	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) || len(row.Fenced) > len(old.Fenced) ||
 		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required
 	changed := !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
 	if urgent || (changed && n.now.Mono >= c.rowDue) {
@@ -144,6 +148,9 @@ func (n *Node) setStandbys(on bool) error {
 	}
 	row := c.atlas[n.Self().Cell]
 	row.NoStandbys, row.Stamp = !on, max(row.Stamp+1, n.time)
+	if c.atlas.ActiveFormat() >= cluster.Format3 {
+		row.StandbysSet = row.Stamp
+	}
 	n.mergeAtlas([]cluster.CellSummary{row})
 	for _, p := range n.roster.Peers() {
 		if p != n.roster.Self() && !p.Gone {
@@ -192,6 +199,7 @@ func (n *Node) onAtlasQuery(from cluster.NodeID, query *wire.AtlasQuery) {
 func (n *Node) onAtlasNews(from cluster.NodeID, news *wire.AtlasNews) {
 	c := &n.cells
 	n.mergeAtlas(news.Rows)
+	c.heardOther = c.heardOther || news.Cell != n.Self().Cell
 	if from == n.reporting.to {
 		c.silent, c.unanswered = news.Silent, 0
 		if news.Served {
@@ -208,17 +216,19 @@ func (n *Node) onAtlasNews(from cluster.NodeID, news *wire.AtlasNews) {
 	}
 }
 
-// mergeAtlas takes in the rows that are later than this node's.
+// mergeAtlas takes in whatever is news in some rows.
 func (n *Node) mergeAtlas(rows []cluster.CellSummary) {
 	c := &n.cells
 	for _, row := range rows {
-		if int(row.Cell) >= len(c.atlas) || row.Stamp <= c.atlas[row.Cell].Stamp {
+		if int(row.Cell) >= len(c.atlas) {
 			continue
 		}
-		row.Required = max(row.Required, c.atlas[row.Cell].Required)
-		c.atlas, n.keeper.stale = slices.Clone(c.atlas), true
-		c.atlas[row.Cell] = row
-		n.joining.refusal = n.Self().Formats.Check(c.atlas)
+		if row = c.atlas[row.Cell].Merge(row); row.Stamp > c.atlas[row.Cell].Stamp {
+			c.atlas, n.keeper.stale = slices.Clone(c.atlas), true
+			c.atlas[row.Cell] = row
+			n.joining.refusal = n.Self().Formats.Check(c.atlas)
+			n.heedRow(&row)
+		}
 	}
 }
 

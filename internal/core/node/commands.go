@@ -37,6 +37,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 		n.env.Log.Warn("fencing machines", "nodes", c.Nodes)
 		n.roster.Condemn(c.Nodes, true)
 		n.abandonClaim()
+		n.cells.next = 0 // a planner tells the other cells at once
 		n.save(func() { n.done(from, 0, nil) })
 	case *wire.Inspect:
 		inspection := &wire.Inspection{Time: n.time, Twin: n.rivalry.lastAddr}

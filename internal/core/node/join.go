@@ -159,6 +159,9 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	n.founding.waiting, n.joining.next, n.joining.entered = nil, 0, n.now.Mono
 	n.roster = roster.New(self, n.out, n.env.Rand, n.now.Mono)
 	n.roster.Merge(machines)
+	for i := range n.cells.atlas {
+		n.heedRow(&n.cells.atlas[i])
+	}
 	n.roster.Announce(func(*cluster.Machine) {})
 	n.host = replica.NewHost(replica.Env{
 		Spec: spec, Roster: n.roster, Out: n.out, Disk: n.env.Disk, Evaluator: n.env.Evaluator, FirstKey: n.options.FirstKey,

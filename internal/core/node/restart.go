@@ -148,6 +148,9 @@ func (n *Node) inquire(ask *wire.Progress) {
 			}
 		}
 	}
+	if s.asking && n.awaitsOtherCell() {
+		n.askOtherCells()
+	}
 	if s.stop != nil {
 		claim := n.claim()
 		for _, id := range s.stop.Witnesses {
@@ -183,7 +186,7 @@ func (n *Node) abandonClaim() {
 
 func (n *Node) updateInquiry() {
 	s := &n.restart
-	checking := s.asking && n.now.Mono-s.began < inquireFor
+	checking := s.asking && (n.now.Mono-s.began < inquireFor || n.awaitsOtherCell())
 	// The witnesses may all be on images as old as this one, so the rest of the cell has its say first.
 	if s.stop != nil && len(s.granted) >= grantsNeeded(len(s.stop.Witnesses)) && !checking {
 		n.env.Log.Info("resumed after a graceful stop", "replicas", n.host.Resume(s.stop.Mark))

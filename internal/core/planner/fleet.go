@@ -197,11 +197,17 @@ func (p *Planner) regroup() {
 func (p *Planner) Forgettable() []cluster.NodeID {
 	var ids []cluster.NodeID
 	for _, m := range p.machines {
-		if m.listed && !m.Gone && p.holdsNothing(m) && m.silent() && (p.now-m.SilentSince >= forgetAfter || p.overdue(m)) {
+		if m.listed && !m.Gone && p.holdsNothing(m) && m.silent() && (p.now-m.SilentSince >= forgetAfter || p.overdue(m)) && !p.awaitsUpgrade(m) {
 			ids = append(ids, m.ID)
 		}
 	}
 	return ids
+}
+
+// awaitsUpgrade reports whether an upgrade would end if a machine were given up.
+func (p *Planner) awaitsUpgrade(m *machine) bool {
+	self := p.byID[p.self]
+	return self != nil && m.KeepsWayBack(self.Formats.Newest)
 }
 
 // holdsNothing goes by the machine's own reports for the shards that no leader has reported.

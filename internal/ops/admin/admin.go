@@ -3,9 +3,7 @@
 package admin
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"strconv"
@@ -70,52 +68,6 @@ func (c *Client) Follow(id cluster.ID, nodes []cluster.Contact) {
 	c.cluster = id
 	rest := slices.DeleteFunc(slices.Clone(c.known), func(known cluster.Contact) bool { return slices.Contains(nodes, known) })
 	c.known = slices.Concat(nodes, rest[:min(len(rest), maxKnown)])
-}
-
-// describe returns the view of the first node to answer from within a cluster.
-func (c *Client) describe(ctx context.Context, s *session) (*wire.Description, error) {
-	c.mu.Lock()
-	nodes := slices.Clone(c.known)
-	s.cluster = c.cluster
-	c.mu.Unlock()
-	var seeds []cluster.Contact
-	for _, addr := range c.seeds {
-		seeds = append(seeds, cluster.Contact{Addr: addr})
-	}
-	nodes = slices.Insert(nodes, min(1, len(nodes)), seeds...)
-
-	var found *wire.Description
-	asked, unfounded := 1, false
-	err := s.converse(ctx, c.timeout, quickResend, func() {
-		for _, node := range nodes[:asked] {
-			s.send(node, &wire.Describe{})
-		}
-		asked = min(4*asked, len(nodes))
-	}, func(_ cluster.NodeID, reply wire.Control) bool {
-		d, ok := reply.(*wire.Description)
-		if ok && d.Spec.Validate() == nil && d.Self.Cell < cluster.CellID(d.Spec.Cells) && !d.Self.Fenced {
-			found = d
-		}
-		unfounded = unfounded || (ok && d.Spec.ID == 0)
-		return found != nil
-	})
-	switch {
-	case found == nil && unfounded:
-		return nil, ErrNoCluster
-	case found == nil:
-		return nil, fmt.Errorf("ask %s: %w", strings.Join(c.seeds, ", "), err)
-	}
-	s.cluster = found.Spec.ID
-	known := []cluster.Contact{found.Self.Contact()}
-	for _, m := range found.Machines {
-		if !m.Leaving() && m.ID != found.Self.ID {
-			known = append(known, m.Contact())
-		}
-	}
-	c.mu.Lock()
-	c.known = known
-	c.mu.Unlock()
-	return found, nil
 }
 
 // machinesOf returns the machines in a description, its author among them.

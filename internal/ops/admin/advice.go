@@ -16,6 +16,12 @@ const (
 
 // advise says what only an operator can do about a status.
 func (s *Status) advise() (advice []string) {
+	for _, cell := range s.Cells {
+		if s.cutOff(cell) {
+			advice = append(advice, fmt.Sprintf("The planner of cell %d hears no more than half of the machines that it knows, so the cell may have gone on without it. "+
+				"If any machine runs that is not listed here, give it as a --seed too, before you believe what follows.", cell.Cell))
+		}
+	}
 	if s.Stuck > 0 {
 		advice = append(advice, fmt.Sprintf("%d of %d shards cannot elect a leader. Bring back the silent machines. If that cannot be done, or does not help, "+
 			"run `%s`, first with --dry-run.", s.Stuck, s.Shards.Total, wire.RecoverCommand))
@@ -24,6 +30,16 @@ func (s *Status) advise() (advice []string) {
 		if cell.Planner == 0 {
 			advice = append(advice, fmt.Sprintf("Cell %d does not answer, so its %d shards count as unavailable. If all its machines are lost, start new ones "+
 				"and run `%s`, which recreates those shards empty.", cell.Cell, cell.Shards.Total, wire.RecoverCommand))
+		}
+	}
+	newest := cluster.Format(0)
+	for i := range s.Machines {
+		newest = max(newest, s.Machines[i].Formats.Newest)
+	}
+	for i := range s.Machines {
+		if m := &s.Machines[i]; m.Silent && m.KeepsWayBack(newest) {
+			advice = append(advice, fmt.Sprintf("The upgrade waits for %s, which is silent and ran an older release. "+
+				"Bring it back, or if it is lost for good, run `spotkv recover %v`.", Label(&m.Machine), m.ID))
 		}
 	}
 	spot, zones := 0, map[cluster.ZoneID]bool{}
@@ -42,6 +58,27 @@ func (s *Status) advise() (advice []string) {
 	if replicas := s.Shards.Total*cluster.ReplicationFactor + s.StandbysWanted; replicas < spot {
 		advice = append(advice, fmt.Sprintf("There are %d replicas for %d spot machines, so %d or more hold nothing. For more shards, "+
 			"use `spotkv backup` and `spotkv restore` into a new cluster.", replicas, spot, spot-replicas))
+	}
+	return advice
+}
+
+// cutOff reports whether a cell's status may be that of a few machines which the rest have left behind.
+func (s *Status) cutOff(cell CellStatus) bool {
+	heard, known := 0, 0
+	for i := range s.Machines {
+		if m := &s.Machines[i]; m.Cell == cell.Cell && !m.Gone && !m.Fenced {
+			if known++; !m.Silent {
+				heard++
+			}
+		}
+	}
+	return known > 0 && 2*heard <= known && cell.Shards.Unavailable == cell.Shards.Total
+}
+
+func adviseOnSeeds(seeds hearing) (advice []string) {
+	for _, addr := range seeds.strays() {
+		advice = append(advice, fmt.Sprintf("The seed %s hears none of the machines of its cell that are listed here, so its word was not taken. "+
+			"Check its network, or restart it with one of them as --seed.", Printable(addr)))
 	}
 	return advice
 }

@@ -20,6 +20,9 @@ type census struct {
 // takeCensus asks every machine directly, since a planner may be among the lost.
 func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 	asked, answered := map[cluster.Contact]bool{}, map[cluster.NodeID]bool{}
+	for _, d := range v.seeds {
+		v.learn(d.Self.Cell, d.Planner, machinesOf(d), d.Atlas)
+	}
 	for {
 		var fresh []cluster.Contact
 		for i := range v.cells {

@@ -18,7 +18,7 @@ type Holding struct {
 // Holdings asks a cell's planner where the cell's shards are. It leaves out
 // those that the planner has not heard from, and machines that are fenced.
 func (c *Client) Holdings(ctx context.Context, cell cluster.CellID) (map[cluster.ShardID]Holding, error) {
-	v, err := c.survey(ctx)
+	v, err := c.survey(ctx, briefly)
 	if err != nil {
 		return nil, err
 	}

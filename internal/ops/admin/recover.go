@@ -54,6 +54,8 @@ type cellRecovery struct {
 	spec    cluster.Spec
 	lost    []cluster.NodeID
 	repairs []Repair
+	// endsUpgrade means that a named machine holds up an upgrade until it is fenced.
+	endsUpgrade bool
 }
 
 // Recover rebuilds the shards that cannot elect a leader without the lost
@@ -74,7 +76,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		}
 	}
 	// A cell whose shards all return by themselves is left alone.
-	cells = slices.DeleteFunc(cells, func(cell *cellRecovery) bool { return len(cell.repairs) == 0 })
+	cells = slices.DeleteFunc(cells, func(cell *cellRecovery) bool { return len(cell.repairs) == 0 && !cell.endsUpgrade })
 	if len(cells) == 0 && unfinished != nil {
 		return nil, unfinished
 	}
@@ -117,7 +119,7 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) ([]*cellR
 	if len(options.Lost) == 0 && !options.AllSilent {
 		return nil, errors.New("name the lost machines, or pass --all-silent")
 	}
-	v, err := c.survey(ctx)
+	v, err := c.survey(ctx, fully)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +139,11 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) ([]*cellR
 		var unnamed []string
 		for _, m := range census.quiet {
 			idle := m.Gone || m.Fenced
-			if slices.ContainsFunc(options.Lost, func(word string) bool { return called(&m, word) }) || (options.AllSilent && !idle) {
+			named := slices.ContainsFunc(options.Lost, func(word string) bool { return called(&m, word) })
+			if named && slices.ContainsFunc(census.answering, func(other cluster.Machine) bool { return m.KeepsWayBack(other.Formats.Newest) }) {
+				cell.endsUpgrade = true
+			}
+			if named || (options.AllSilent && !idle) {
 				cell.lost = append(cell.lost, m.ID)
 			} else if !idle {
 				unnamed = append(unnamed, Label(&m))

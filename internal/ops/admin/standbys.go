@@ -107,12 +107,12 @@ func (s *Status) StandbysText() string {
 
 // SetStandbys turns the standbys of every cell on or off. It tells no cell unless all answer.
 func (c *Client) SetStandbys(ctx context.Context, on bool) error {
-	status, err := c.Status(ctx)
+	status, err := c.status(ctx, fully)
 	if err != nil {
 		return err
 	}
-	if status.anyCellSilent() {
-		return errors.New("some cell does not answer: see `spotkv status`")
+	if status.anyCellSilent() || slices.ContainsFunc(status.Cells, status.cutOff) {
+		return errors.New("some cell, or most of one, does not answer: see `spotkv status`")
 	}
 	for told, cell := range status.Cells {
 		at := slices.IndexFunc(status.Machines, func(m wire.MachineStatus) bool { return m.ID == cell.Planner })

@@ -46,8 +46,10 @@ type CellStatus struct {
 }
 
 // Status asks the planner of every cell.
-func (c *Client) Status(ctx context.Context) (*Status, error) {
-	v, err := c.survey(ctx)
+func (c *Client) Status(ctx context.Context) (*Status, error) { return c.status(ctx, briefly) }
+
+func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
+	v, err := c.survey(ctx, wait)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +85,9 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		return nil, fmt.Errorf("ask the planners: %w", err)
 	}
 	c.rememberPlanners(answers)
-	return merge(v.spec, answers), nil
+	status := merge(v.spec, answers)
+	status.Advice = append(adviseOnSeeds(v.seeds), status.Advice...)
+	return status, nil
 }
 
 func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
@@ -143,7 +147,7 @@ type Location struct {
 
 // Locate asks the planner of a key's cell.
 func (c *Client) Locate(ctx context.Context, key []byte) (*Location, error) {
-	v, err := c.survey(ctx)
+	v, err := c.survey(ctx, briefly)
 	if err != nil {
 		return nil, err
 	}

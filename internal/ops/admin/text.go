@@ -60,7 +60,7 @@ func (l *Location) String() string {
 }
 
 func (r *Recovery) String() string {
-	if len(r.Repairs) == 0 {
+	if len(r.Repairs) == 0 && len(r.Fenced) == 0 {
 		return "No shard needs rebuilding: each has a leader or can elect one. Restarted voters first wait up to 65 s for absent ones."
 	}
 	var lines, fenced []string

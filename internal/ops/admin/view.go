@@ -11,6 +11,7 @@ import (
 // view is a session, and what it has learned of the way to each cell's planner.
 type view struct {
 	*session
+	seeds hearing
 	spec  cluster.Spec
 	cells []cellView
 }
@@ -23,17 +24,18 @@ type cellView struct {
 }
 
 // survey opens a session and finds the cluster. The caller closes the view.
-func (c *Client) survey(ctx context.Context) (*view, error) {
+func (c *Client) survey(ctx context.Context, wait patience) (*view, error) {
 	s, err := c.open(0)
 	if err != nil {
 		return nil, err
 	}
-	d, err := c.describe(ctx, s)
+	seeds, err := c.hear(ctx, s, wait)
 	if err != nil {
 		s.close()
 		return nil, err
 	}
-	v := &view{session: s, spec: d.Spec, cells: make([]cellView, d.Spec.Cells)}
+	d := seeds[0]
+	v := &view{session: s, seeds: seeds, spec: d.Spec, cells: make([]cellView, d.Spec.Cells)}
 	for i := range v.cells {
 		v.cells[i].machines = map[cluster.NodeID]cluster.Machine{}
 	}

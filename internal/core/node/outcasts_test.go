@@ -1,0 +1,184 @@
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// town is some nodes without replicas, on a network that loses only what is sent to the absent.
+type town struct {
+	seedWorld
+	t     *testing.T
+	now   cluster.Now
+	nodes []*Node
+	mail  []letter
+}
+
+type letter struct {
+	to    cluster.Contact
+	frame wire.Frame
+}
+
+func newTown(t *testing.T) *town {
+	return &town{t: t, now: cluster.Now{Mono: time.Second, Wall: epoch}}
+}
+
+func (w *town) Send(to cluster.Contact, f *wire.Frame) {
+	w.mail = append(w.mail, letter{to, wire.Frame{Header: f.Header, Control: slices.Clone(f.Control)}})
+}
+
+func (*town) Append(_ []disk.LogRecord, done func()) { done() }
+
+func citizen(id cluster.NodeID, cell cluster.CellID) cluster.Machine {
+	return cluster.Machine{ID: id, Addr: id.String(), Pool: cluster.PoolID(id.String()), Cell: cell, Formats: cluster.BuildFormats}
+}
+
+// atlasOf returns the atlas of a cluster at some format.
+func atlasOf(format cluster.Format, cells ...[]cluster.Machine) (atlas cluster.Atlas) {
+	for i, machines := range cells {
+		row := cluster.CellSummary{Cell: cluster.CellID(i), Stamp: 1, Readable: format, Required: format}
+		for _, m := range machines {
+			row.Contacts = append(row.Contacts, m.Contact())
+		}
+		atlas = append(atlas, row)
+	}
+	return atlas
+}
+
+func (w *town) start(self cluster.Machine, table []cluster.Machine, atlas cluster.Atlas) *Node {
+	id := identity{Format: identityFormat, Self: self, Spec: cluster.Spec{ID: 7, Shards: 2, Cells: uint16(len(atlas))}, Machines: table, Atlas: atlas}
+	env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(uint64(self.ID), uint64(w.now.Mono))), Log: slog.New(slog.DiscardHandler)}
+	n, err := New(Options{Machine: self, Memory: budget.ForNode(32 << 20)}, env, disk.Contents{Identity: codec.Marshal(&id)}, w.now)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.nodes = append(w.nodes, n)
+	return n
+}
+
+func (w *town) stop(n *Node) {
+	w.nodes = slices.DeleteFunc(w.nodes, func(m *Node) bool { return m == n })
+}
+
+// pass runs the nodes for a time, and calls each of watch after every step.
+func (w *town) pass(d time.Duration, watch ...func()) {
+	const step = 10 * time.Millisecond
+	for range d / step {
+		w.now = cluster.Now{Mono: w.now.Mono + step, Wall: w.now.Wall.Add(step)}
+		mail := w.mail
+		w.mail = nil
+		for _, n := range w.nodes {
+			n.Advance(w.now)
+			for _, l := range mail {
+				if l.to.ID == n.Self().ID || (l.to.ID == 0 && l.to.Addr == n.Self().Addr) {
+					n.Receive(&l.frame)
+				}
+			}
+			n.Flush()
+		}
+		for _, f := range watch {
+			f()
+		}
+	}
+}
+
+func (w *town) order(n *Node, c wire.Control) {
+	n.Receive(&wire.Frame{Header: wire.Header{Cluster: 7, From: 99, To: n.Self().ID}, Control: []wire.Control{c}})
+}
+
+// The machines know nobody of their cell but each other, and that cell's new machine is down.
+func TestFencedMachinesHearOfItFromAnotherCellBeforeTheyServe(t *testing.T) {
+	w := newTown(t)
+	well, lost, fresh := []cluster.Machine{citizen(1, 0)}, []cluster.Machine{citizen(2, 1), citizen(3, 1)}, []cluster.Machine{citizen(4, 1)}
+	atlas := atlasOf(cluster.Format3, well, lost)
+	other, heir := w.start(well[0], well, atlas), w.start(fresh[0], fresh, atlas)
+	w.pass(10 * time.Second)
+	w.order(heir, &wire.Fence{Nodes: []cluster.NodeID{2, 3}})
+	w.pass(time.Second)
+	w.stop(heir)
+
+	w.stop(other)
+	returned := []*Node{w.start(lost[0], lost, atlas), w.start(lost[1], lost, atlas)}
+	watch := func() {
+		for _, n := range returned {
+			if !errors.Is(n.Err(), ErrFenced) && !n.host.Inquiry.Checking {
+				t.Fatalf("node %v is fenced, and its replicas may serve", n.Self().ID)
+			}
+		}
+	}
+	w.pass(3*time.Second, watch)
+	w.nodes = append(w.nodes, other)
+	w.pass(20*time.Second, watch)
+	if got := other.cells.atlas[1].Contacts; !slices.Equal(got, []cluster.Contact{fresh[0].Contact()}) {
+		t.Errorf("gateways are sent to %v", got)
+	}
+}
+
+// An earlier release refuses an identity with a field that it does not know.
+func TestNoFenceIsInTheAtlasWhileThereIsAWayBack(t *testing.T) {
+	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0)}
+	table[1].Formats.Newest = cluster.Format2
+	n := w.start(table[0], table, atlasOf(cluster.Format2, table))
+	w.order(n, &wire.Fence{Nodes: []cluster.NodeID{3}})
+	w.order(n, &wire.SetStandbys{})
+	if w.pass(10 * time.Second); n.cells.atlas[0].Fenced != nil || n.cells.atlas[0].StandbysSet != 0 {
+		t.Errorf("the row is %+v", n.cells.atlas[0])
+	}
+}
+
+func TestAMachineThatMissedTheStandbysSettingDoesNotUndoIt(t *testing.T) {
+	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0)}
+	atlas := atlasOf(cluster.Format3, table)
+	told := w.start(table[1], table, atlas)
+	w.pass(10 * time.Second)
+	w.order(told, &wire.SetStandbys{On: false})
+	w.stop(told)
+	absent := w.start(table[0], table, atlas)
+	w.pass(10 * time.Second)
+	told = w.start(table[1], table, told.cells.atlas)
+	if w.pass(10 * time.Second); told.cells.atlas.Standbys(0) || absent.cells.atlas.Standbys(0) {
+		t.Error("the standbys are on again")
+	}
+}
+
+func TestAnOldReleaseThatStartsAfterTheUpgradeChangesNothing(t *testing.T) {
+	for _, forgotten := range []bool{false, true} {
+		w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
+		table[0].OnDemand, table[0].Formats.Newest = true, cluster.Format2
+		now := slices.Clone(table)
+		if now[0].Gone = true; forgotten {
+			now = now[1:]
+		}
+		atlas := atlasOf(cluster.Format3, table[1:])
+		upgraded := []*Node{w.start(table[1], now, atlas), w.start(table[2], now, atlas)}
+		w.pass(10 * time.Second)
+		for range 3 {
+			old := w.start(table[0], table, atlasOf(cluster.Format2, table))
+			w.pass(5*time.Second, func() {
+				for _, n := range upgraded {
+					if n.reporting.to == old.Self().ID || n.Format() != cluster.Format3 {
+						t.Fatalf("the planner is %v, and the format %d", n.reporting.to, n.Format())
+					}
+				}
+			})
+			if w.stop(old); old.Err() == nil {
+				t.Fatal("the old release goes on running")
+			}
+		}
+		table[0].Formats = cluster.BuildFormats
+		w.start(table[0], table, atlasOf(cluster.Format2, table))
+		if w.pass(5 * time.Second); upgraded[0].reporting.to != 1 {
+			t.Errorf("once it is upgraded, the planner is %v", upgraded[0].reporting.to)
+		}
+	}
+}

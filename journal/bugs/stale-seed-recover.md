@@ -1,0 +1,15 @@
+# One stale seed made recover roll back a healthy cluster
+
+**Found by.** A model-made test of founding, recovery and the status.
+
+**How it showed.** The first node was off while the fleet turned over, and came back at a new address. Given as the first of two seeds, it made the status advise `recover`, which rebuilt every shard from its disk. When the two parts met, 64 of 64 keys went back to old values (test/faults/stale_seed_recover.py).
+
+**Cause.** Every command took the first seed's answer, and `recover` began its census from that one table.
+
+**Fix.** Commands ask every seed (`admin/seeds.go`) and believe one that hears most of its cell. `recover` and `standbys` give each seed the whole timeout, and the census starts from all their tables, so it meets the live leaders. Seeds in different clusters are refused. A status that may be a left-behind machine's says so first, and `standbys` refuses to act on it.
+
+**What else was tried.** Nothing.
+
+**Cost.** A dead seed delays a status by up to 0.4 s, or 1.1 s if no seed is in touch with its cell. It delays `recover` and `standbys` by 3 s, as does a seed given by another name than it advertises.
+
+**Test.** `TestAStaleSeedIsNotBelievedBesideALiveOne`, `TestRecoverAsksTheMachinesOfEverySeed`, `TestAStaleSeedAloneSaysSoAndSetsNothing` and `TestSeedsOfTwoClustersAreRefused` in `internal/ops/admin`.
