@@ -28,7 +28,7 @@ type amazon struct{ client *imds.Client }
 func AWS(url string) Provider {
 	return amazon{imds.New(imds.Options{
 		Endpoint:          url,
-		HTTPClient:        unproxied(),
+		HTTPClient:        unproxied().Freeze(), // or the library allows an answer only 500 ms
 		ClientEnableState: imds.ClientEnabled,
 		// With the fallback, one slow answer turns tokens off for good.
 		EnableFallback: aws.FalseTernary,
@@ -41,7 +41,10 @@ func unproxied() *awshttp.BuildableClient {
 	return awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) { t.Proxy = nil })
 }
 
+// get gives each item its own time, so that a slow service hides none of the later ones.
 func (a amazon) get(ctx context.Context, path string) (item string, found bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
 	out, err := a.client.GetMetadata(ctx, &imds.GetMetadataInput{Path: path})
 	// The client drops a rejected token, in an error that hides its status.
 	if err != nil && status(err) == 0 {
@@ -66,29 +69,32 @@ func status(err error) int {
 }
 
 func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	action, doomed, err := a.get(ctx, "spot/instance-action")
+	action, spot, err := a.get(ctx, "spot/instance-action")
 	if err != nil {
 		return word, err
 	}
-	if doomed {
+	if spot {
 		var parsed struct{ Time time.Time }
 		_ = json.Unmarshal([]byte(action), &parsed) // a garbled notice is still a notice
-		word.Doomed, word.Deadline = true, parsed.Time
-		return word, nil // the rest adds nothing, and asking could delay the notice
+		if !word.Doomed || !word.Deadline.Equal(parsed.Time) {
+			word.Doomed, word.Deadline = true, parsed.Time
+			return word, nil // asking for the rest could delay the notice
+		}
 	}
 	// An Auto Scaling group that removes a machine names no time. Its lifecycle hook is to allow this long.
 	state, _, err := a.get(ctx, "autoscaling/target-lifecycle-state")
-	switch {
-	case err != nil:
+	if err != nil {
 		return word, err
-	case !slices.Contains(removedStates, strings.TrimSpace(state)):
+	}
+	word.Lasting = slices.Contains(removedStates, strings.TrimSpace(state))
+	switch {
+	case spot:
+		return word, nil
+	case !word.Lasting:
 		word.Doomed, word.Deadline = false, time.Time{}
 	case !word.Doomed:
 		word.Doomed, word.Deadline = true, time.Now().Add(longestNotice)
-	default:
-		word.Deadline = renewed(word.Deadline)
+		return word, nil
 	}
 	hint, err := a.hint(ctx)
 	if err == nil {

@@ -75,8 +75,8 @@ func (a *azure) Poll(ctx context.Context, last Word) (Word, error) {
 		case "Freeze", "Reboot":
 			word.Hint = cmp.Or(word.Hint, maintenanceHint(e.EventType, notBefore))
 		case "Preempt", "Terminate", "Redeploy": // a redeployed machine loses its local disk
-			if deadline := renewed(notBefore); !word.Doomed || deadline.Before(word.Deadline) {
-				word.Doomed, word.Deadline = true, deadline
+			if !word.Doomed || notBefore.Before(word.Deadline) {
+				word.Doomed, word.Deadline, word.Lasting = true, notBefore, true
 			}
 		}
 	}

@@ -4,6 +4,7 @@ package cloud
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/core/node"
@@ -27,17 +28,10 @@ type Word struct {
 	// from a cloud that gave none or a garbled one, means now.
 	Doomed   bool
 	Deadline time.Time
+	// Lasting means that Deadline is only the earliest time, so that to outlive it is no false alarm.
+	Lasting bool
 	// Hint is not empty while the cloud sees a raised risk, and differs for each warning.
 	Hint string
-}
-
-// renewed moves a deadline that has passed up to now. It is for one that is only
-// the earliest time, so that outliving it is not taken for a false alarm.
-func renewed(deadline time.Time) time.Time {
-	if now := time.Now(); deadline.Before(now) {
-		return now
-	}
-	return deadline
 }
 
 // maintenanceHint returns the hint for an event that may begin at some time, or "" if that is
@@ -64,13 +58,49 @@ type Place struct{ Type, Family, Zone string }
 // Pool names the machines of this type in this zone.
 func (p Place) Pool() string { return p.Type + "/" + p.Zone }
 
-// Watch polls until the context ends, and calls notify whenever the word changes.
-// A notice whose time is garbled or already past means "at any moment", and is repeated.
+// Watch polls until the context ends, and calls notify whenever the word changes. A notice whose time
+// is garbled or already past means "at any moment", and so does a lasting one once it is due. Those are
+// repeated, however long a poll takes and whether or not it succeeds.
 func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func(node.Notice)) {
+	words := make(chan Word)
+	var polling sync.WaitGroup
+	polling.Go(func() { poll(ctx, provider, log, words) })
+	defer polling.Wait()
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	var last Word
 	var told, remindUntil time.Time
+	for {
+		select {
+		case word := <-words:
+			if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
+				notice := node.Notice{Doomed: word.Doomed, AtRisk: word.Hint != ""}
+				told, remindUntil = time.Now(), time.Time{}
+				if word.Doomed {
+					if notice.Left = max(time.Until(word.Deadline), 0); notice.Left == 0 {
+						remindUntil = told.Add(longestNotice)
+					}
+				}
+				notify(notice)
+			}
+			last = word
+		case <-ticker.C:
+			now := time.Now()
+			if (now.Before(remindUntil) || (last.Lasting && now.After(last.Deadline))) && now.Sub(told) >= remindAfter {
+				told = now
+				notify(node.Notice{Doomed: true})
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// poll sends the outcome of each poll until the context ends.
+func poll(ctx context.Context, provider Provider, log *slog.Logger, words chan<- Word) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	var last Word
 	failing := false
 	for {
 		word, err := provider.Poll(ctx, last)
@@ -82,19 +112,11 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 		} else if err == nil && failing {
 			log.Info("the metadata service answers again")
 		}
-		failing = err != nil
-		if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
-			notice := node.Notice{Doomed: word.Doomed, AtRisk: word.Hint != ""}
-			last, told, remindUntil = word, time.Now(), time.Time{}
-			if word.Doomed {
-				if notice.Left = max(time.Until(word.Deadline), 0); notice.Left == 0 {
-					remindUntil = told.Add(longestNotice)
-				}
-			}
-			notify(notice)
-		} else if now := time.Now(); now.Before(remindUntil) && now.Sub(told) >= remindAfter {
-			told = now
-			notify(node.Notice{Doomed: true})
+		last, failing = word, err != nil
+		select {
+		case words <- word:
+		case <-ctx.Done():
+			return
 		}
 		select {
 		case <-ticker.C:

@@ -24,6 +24,8 @@ type mock struct {
 	header, value string
 	status        int // answers everything, if set
 	hang          bool
+	// delay comes before every answer. It is not changed while the service runs.
+	delay time.Duration
 }
 
 func (m *mock) set(change func()) {
@@ -37,6 +39,7 @@ func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	item, found := m.items[r.URL.Path]
 	value, status, hang := m.value, m.status, m.hang
 	m.mu.Unlock()
+	time.Sleep(m.delay)
 	switch {
 	case hang:
 		<-r.Context().Done()
@@ -241,10 +244,12 @@ func TestNoticeWithoutATimeOutlastsTheFalseAlarmDelay(t *testing.T) {
 }
 
 func TestOutlivingAnEarliestTimeIsNoFalseAlarm(t *testing.T) {
-	aws := func(state string) Provider {
-		return AWS(serve(t, &mock{header: "X-Aws-Ec2-Metadata-Token", value: "token", items: map[string]string{
-			"/latest/meta-data/autoscaling/target-lifecycle-state": state,
-		}}))
+	aws := func(state, action string) Provider {
+		items := map[string]string{"/latest/meta-data/autoscaling/target-lifecycle-state": state}
+		if action != "" {
+			items["/latest/meta-data/spot/instance-action"] = action
+		}
+		return AWS(serve(t, &mock{header: "X-Aws-Ec2-Metadata-Token", value: "token", items: items}))
 	}
 	azure := func(notBefore string) Provider {
 		return Azure(serve(t, &mock{header: "Metadata", value: "true", items: map[string]string{
@@ -253,17 +258,66 @@ func TestOutlivingAnEarliestTimeIsNoFalseAlarm(t *testing.T) {
 		}}))
 	}
 	for name, p := range map[string]Provider{
-		"group":          aws("Terminated"),
-		"warm pool":      aws("Warmed:Stopped"),
+		"group":          aws("Terminated", ""),
+		"group and spot": aws("Terminated", `{"time":"2022-04-11T22:26:58Z"}`),
+		"warm pool":      aws("Warmed:Stopped", ""),
 		"gcp":            GCP(serve(t, &mock{header: "Metadata-Flavor", value: "Google", items: map[string]string{"/computeMetadata/v1/instance/preempted": "TRUE"}}), 0),
 		"azure, late":    azure("Mon, 11 Apr 2022 22:26:58 GMT"),
 		"azure, started": azure(""),
 	} {
-		before := time.Now()
-		word, err := p.Poll(t.Context(), Word{Doomed: true, Deadline: before.Add(-time.Minute)})
-		if err != nil || !word.Doomed || word.Deadline.Before(before) || word.Deadline.After(time.Now()) {
+		word, err := p.Poll(t.Context(), Word{Doomed: true, Deadline: time.Date(2022, 4, 11, 22, 26, 58, 0, time.UTC)})
+		if err != nil || !word.Doomed || !word.Lasting || word.Deadline.After(time.Now()) {
 			t.Errorf("%s: %+v and %v", name, word, err)
 		}
+	}
+}
+
+// outage is a provider that gives one word, and then fails each poll after a while.
+type outage struct {
+	Provider
+	word  Word
+	takes time.Duration
+}
+
+func (o outage) Poll(_ context.Context, last Word) (Word, error) {
+	if !last.Doomed {
+		return o.word, nil
+	}
+	time.Sleep(o.takes)
+	return last, errors.New("unavailable")
+}
+
+func TestALastingNoticeOutlastsAnOutageOfTheService(t *testing.T) {
+	for _, takes := range []time.Duration{0, 4 * pollTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			end, due := time.Now().Add(time.Hour), time.Now().Add(20*time.Second)
+			Watch(ctx, outage{word: Word{Doomed: true, Deadline: due, Lasting: true}, takes: takes}, slog.New(slog.DiscardHandler), func(n node.Notice) {
+				if !n.Doomed || time.Since(due) >= 5*time.Second || time.Now().Add(n.Left).Before(due) {
+					t.Errorf("%+v, %v after the last deadline", n, time.Since(due))
+				}
+				due = time.Now().Add(n.Left)
+			})
+			if end.Sub(due) >= 5*time.Second {
+				t.Errorf("with polls of %v, the notice was forgotten %v before the end", takes, end.Sub(due))
+			}
+		})
+	}
+}
+
+func TestASlowAWSServiceHidesNoNotice(t *testing.T) {
+	t.Parallel()
+	p := AWS(serve(t, &mock{header: "X-Aws-Ec2-Metadata-Token", value: "token", delay: 600 * time.Millisecond, items: map[string]string{
+		"/latest/meta-data/spot/instance-action": `{"action":"terminate","time":"2030-01-02T12:00:00Z"}`,
+	}}))
+	var word Word
+	var err error
+	for try := 0; try < 5 && !word.Doomed; try++ { // as Watch does, should this machine stall
+		word, err = p.Poll(t.Context(), word)
+	}
+	if !word.Doomed {
+		t.Fatal(err)
 	}
 }
 
