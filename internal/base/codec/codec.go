@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -105,9 +106,12 @@ func (r *Reader) Err() error {
 
 var (
 	// Sorted maps make equal values encode equally.
-	cborEncoder, _   = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
-	cborDecoder, _   = cbor.DecOptions{MaxArrayElements: 1 << 20}.DecMode()
-	strictDecoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 20, ExtraReturnErrors: cbor.ExtraDecErrorUnknownField}.DecMode()
+	cborEncoder, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
+	cborDecoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 20}.DecMode()
+	// The library checks every length against the input before it allocates.
+	strictDecoder, _ = cbor.DecOptions{
+		MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid, ExtraReturnErrors: cbor.ExtraDecErrorUnknownField,
+	}.DecMode()
 )
 
 // Opaque is bytes that are passed on unread. Unlike a slice, it can be compared.
@@ -133,6 +137,7 @@ func Unmarshal(b []byte, v any) error {
 
 // UnmarshalStrict is Unmarshal for what will be encoded again, and so must lose nothing:
 // it refuses a field that v does not have, at any depth. A field that was ever stored must stay.
+// It takes all that Marshal can write, however long, since a node must open what it has stored.
 func UnmarshalStrict(b []byte, v any) error {
 	if err := strictDecoder.Unmarshal(b, v); err != nil {
 		return fmt.Errorf("decode %T: %w", v, err)

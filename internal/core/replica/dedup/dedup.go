@@ -93,6 +93,24 @@ func (t *Table) Recall(id cluster.NodeID, seq uint64) (known *Outcome, abandoned
 	return nil, seq < s.Floor
 }
 
+// Outcomes returns those that are kept for a session. They must not be changed.
+func (t *Table) Outcomes(id cluster.NodeID) []Outcome {
+	if s := t.Sessions[id]; s != nil {
+		return s.Outcomes
+	}
+	return nil
+}
+
+// HeldBackBy returns the bytes of the outcomes that a session keeps for writes after one.
+func (t *Table) HeldBackBy(id cluster.NodeID, seq uint64) (bytes int) {
+	for _, o := range t.Outcomes(id) {
+		if o.Seq > seq {
+			bytes += outcomeOverhead + len(o.Reply)
+		}
+	}
+	return bytes
+}
+
 // Add remembers a write in the entry at an index. It keeps the reply.
 func (t *Table) Add(r Record, index uint64) {
 	s := t.Sessions[r.Session]
