@@ -30,6 +30,8 @@ const (
 	terminationNotice = 30 * time.Second
 	// stepDownLimit is how long SIGUSR1 waits for leadership to be handed over.
 	stepDownLimit = 5 * time.Second
+	// closeWithin is how long after either limit the node may take to write its stop record and close.
+	closeWithin = server.RecordWithin + time.Second
 	// maxNodeThreads is more than a node can keep busy; further ones would only spin.
 	maxNodeThreads = 8
 	minMemoryMB    = 64
@@ -176,11 +178,11 @@ func supervise(ctx context.Context, s *server.Server, signals <-chan os.Signal, 
 			case received == syscall.SIGUSR1:
 				log.Info("stopping for a restart; handing over leadership first", "within", stepDownLimit)
 				s.StepDown(stepDownLimit)
-				overdue = time.After(stepDownLimit + 2*time.Second)
+				overdue = time.After(stepDownLimit + closeWithin)
 			default:
 				log.Info("terminating; handing over the replicas first", "within", terminationNotice)
 				s.Terminate(terminationNotice)
-				overdue = time.After(terminationNotice + 2*time.Second)
+				overdue = time.After(terminationNotice + closeWithin)
 			}
 		}
 	}

@@ -30,7 +30,7 @@ const (
 	Superseded
 	// AskLeader asks a leader to show that it still leads.
 	AskLeader
-	// Offer asks a follower whether it would take over now.
+	// Offer asks a follower whether it would take over now. Index is for how many milliseconds its yes is to hold, at least.
 	Offer
 	OfferReply
 	// Removed says that the receiver is no longer a member, for good. With Reject

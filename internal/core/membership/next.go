@@ -17,6 +17,8 @@ type Condition struct {
 	Leaving, Expiring bool
 	// Departing ones are leaving by their machine's own word, and are not only silent.
 	Departing bool
+	// Stranded ones are soon taken too, and have no machine to pass the shard on to.
+	Stranded bool
 	// Refused learners are on a node that will not take them, or are standbys that cost too much.
 	Refused bool
 }
@@ -139,8 +141,10 @@ func firstVoter(c *cluster.Config, conditions []Condition, match func(Condition)
 // park is the last resort before deadlines that would leave fewer than three
 // voters: those that will remain become the only ones, and so keep a majority.
 // Two would each be needed, so a doomed voter breaks their tie for as long as it answers.
+// A stranded voter is never left alone: that gains moments, and its word would not count after a reboot.
 func park(c *cluster.Config, conditions []Condition) {
 	remaining, staying, threatened, tieBreaker := 0, 0, false, -1
+	stranded := false
 	for i := range c.Members {
 		m, its := &c.Members[i], conditions[i]
 		was := m.TieBreaker
@@ -153,12 +157,12 @@ func park(c *cluster.Config, conditions []Condition) {
 				tieBreaker = i
 			}
 		case its.CaughtUp:
-			remaining, staying = remaining+1, staying+1
+			remaining, staying, stranded = remaining+1, staying+1, its.Stranded
 		default:
 			remaining++
 		}
 	}
-	if !threatened || staying == 0 || remaining >= cluster.SavePools {
+	if !threatened || staying == 0 || (staying == 1 && stranded) || remaining >= cluster.SavePools {
 		return
 	}
 	for i := range c.Members {

@@ -8,7 +8,7 @@ import (
 )
 
 // A member is written as its pool, its role (Voter, Learner, In, Out), and marks:
-// ! expiring, ~ leaving, x dead, . still copying, - lagging, # refused, r retired, t tie-breaker, s standby. The first one leads,
+// ! expiring, ~ leaving, $ stranded, x dead, . still copying, - lagging, # refused, r retired, t tie-breaker, s standby. The first one leads,
 // and learners replace the last voter.
 func parseMembers(text string) (c cluster.Config, conditions []Condition) {
 	roles := map[byte]cluster.Role{'V': cluster.Voter, 'L': cluster.Learner, 'I': cluster.Incoming, 'O': cluster.Outgoing}
@@ -23,7 +23,7 @@ func parseMembers(text string) (c cluster.Config, conditions []Condition) {
 		}
 		c.Members, c.NextID = append(c.Members, m), m.ID+1
 		conditions = append(conditions, Condition{
-			Able: !has("x."), CaughtUp: !has("x.-"), Leaving: has("!~x"), Departing: has("!~"), Expiring: has("!"), Refused: has("#"),
+			Able: !has("x."), CaughtUp: !has("x.-"), Leaving: has("!~x"), Departing: has("!~"), Expiring: has("!"), Refused: has("#"), Stranded: has("$"),
 		})
 	}
 	return c, conditions
@@ -49,6 +49,8 @@ func TestNextConfig(t *testing.T) {
 		{"it saves writes again if it outlives its notice", "aV bV cVt", "aV bV cV"},
 		{"or if a third voter comes", "aV bV cV!t fL", "aV bV cV fI"},
 		{"one that remains needs none", "aV bV! cV! dV! eV!", "aV bO cO dO eO"},
+		{"but is not left alone if it is stranded", "aV~$ bV! cV! dV! eV!", ""},
+		{"two that are stranded can vouch for each other", "aV~$ bV~$ cV! dV! eV!", "aV bV cVt dO eO"},
 		{"the dead are demoted with the doomed", "aV bV cVx dV! eV!", "aV bV cO dVt eO"},
 		{"a shard with no survivor never parks", "aV! bV! cV! dV! eV!", ""},
 		{"nor one that has lost its majority", "aV bV! cVx dVx eVx", ""},

@@ -46,6 +46,17 @@ func (l *leader) awaitsLargeWrite() bool {
 	return len(l.waiters) > 0 && l.waiters[0].until <= l.r.Applied()+1 && l.carrying(&l.waiters[0])
 }
 
+// stuck reports whether nothing has committed for too long. The entries that are next have the time to cross the links,
+// whether or not anyone waits for them: a new term would only have them sent again. That time doubles whenever it was too little.
+func (l *leader) stuck() bool {
+	late := l.r.now() - l.progressed - max(stuckAfter, 4*l.r.suspicionTimeout())
+	if late <= 0 || l.awaitsSnapshot() || l.awaitsLargeWrite() {
+		return false
+	}
+	next := l.r.log.bytesBetween(l.r.Applied(), max(l.r.Applied()+1, l.first))
+	return next < wire.LargeBytes || late > l.crossing(next)<<min(l.r.stuckTerms, 6)
+}
+
 // lightenProbe takes large entries off an append that only looks for the end of a follower's
 // log. Raft repeats those at every heartbeat, and sends the entries once one is accepted.
 func (l *leader) lightenProbe(m *wire.ShardMessage) {

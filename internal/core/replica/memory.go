@@ -68,14 +68,42 @@ func (l *leader) hasRoom(bytes int) bool {
 // refusesSize takes back a write that was just evaluated, if its rows or its reply
 // have turned out large and there is no memory for them.
 func (l *leader) refusesSize(q *request, call *eval.Call, reply []byte) bool {
-	h, kept := l.r.host, len(reply)
+	kept := len(reply)
 	if call.Prepared != nil {
 		kept = len(call.Prepared.Commit)
 	}
-	if l.hasRoom(call.Tx.Size()+kept) && (kept <= budget.SmallBytes || h.Memory.Remembered.Admits(h.remembered()-h.stagedFor(q.step), kept)) {
+	if size := call.Tx.Size() + kept; l.hasRoom(size) && l.hasTimeFor(q, size) && l.mayRemember(q, kept) {
 		return false
 	}
 	call.Tx.Rollback(0)
 	l.r.refuse(q, wire.Busy)
 	return true
+}
+
+const (
+	// maxOutcomes bounds the replies that a shard keeps for one session. Older releases cannot read a copy with over twice as many.
+	maxOutcomes = 1 << 19
+	// fewOutcomes is how many small ones a session may have, whatever the others hold.
+	fewOutcomes = 128
+)
+
+// mayRemember reports whether there is memory to keep some bytes for a write. A session's replies are kept until its
+// oldest write has ended, so that one never waits for them, and the later ones wait for it.
+func (l *leader) mayRemember(q *request, bytes int) bool {
+	h, oldest := l.r.host, q.Seq == q.Floor
+	if kept := len(l.tip.Outcomes(q.from)); !oldest && (kept >= maxOutcomes || (kept >= fewOutcomes && l.tip.Memory() >= int(h.Memory.Remembered))) {
+		return false
+	}
+	if bytes <= budget.SmallBytes {
+		return true
+	}
+	used := h.remembered() - h.stagedFor(q.step)
+	if h.Memory.Remembered.Admits(used, bytes) {
+		return true
+	}
+	if !oldest {
+		return false
+	}
+	freed := l.tip.HeldBackBy(q.from, q.Seq)
+	return freed >= bytes || h.Memory.Remembered.Admits(used-freed, bytes)
 }

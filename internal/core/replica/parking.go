@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -11,13 +12,22 @@ const (
 	// parkAhead is how long before a deadline its machine is written off. Parking
 	// takes milliseconds, but a cloud's deadline is only approximate.
 	parkAhead = 3 * time.Second
-	// sealWait is how long parking waits for the writes in flight to be saved.
+	// shutdownNotice is the most that is left to a machine that is being shut down.
+	shutdownNotice = 30 * time.Second
+	// sealWait is how long parking waits for the writes in flight to be saved, once the voters that stay have them.
 	sealWait = 500 * time.Millisecond
 )
 
 // takenWithin reports whether a machine's deadline is at most so far away.
 func (h *Host) takenWithin(p *roster.Peer, d time.Duration) bool {
 	return p != nil && p.Doomed() && p.Deadline.Sub(h.time) <= d
+}
+
+// stranded reports whether a machine is soon taken, and so is every other of its cell.
+func (h *Host) stranded(p *roster.Peer) bool {
+	return h.takenWithin(p, shutdownNotice) && !slices.ContainsFunc(h.Roster.Peers(), func(other *roster.Peer) bool {
+		return !other.Silent() && !other.Leaving()
+	})
 }
 
 // prepareToPark stops writes, and reports whether those in flight are done with.
@@ -31,10 +41,19 @@ func (l *leader) prepareToPark(next *cluster.Config) bool {
 		l.parking = l.r.now()
 		l.proposeEmpty()
 	}
+	if l.r.Applied() < l.last {
+		l.drained = l.r.now()
+	}
 	staying := next.Select(func(m *cluster.Member) bool { return m.Role&cluster.Incoming != 0 && !m.TieBreaker })
 	if staying&^l.members(func(f *follower) bool { return f.match >= l.last }) != 0 {
+		l.stayersLacked = l.r.now()
 		return false
 	}
 	next.Sealed = next.Sealed || (next.Parked() && l.r.Applied() == l.last && l.saved >= l.lastWrite)
-	return next.Sealed || l.config().Parked() || l.r.now()-l.parking >= sealWait
+	return next.Sealed || l.config().Parked() || l.r.now()-max(l.parking, l.stayersLacked) >= sealWait
+}
+
+// holdsUpParking reports whether a follower still lacks entries that have long committed, so that the shard must park without it.
+func (l *leader) holdsUpParking(f *follower) bool {
+	return l.parking != 0 && f.id != l.r.ID() && f.match < l.r.Applied() && l.r.now()-l.drained >= behindAfter
 }

@@ -97,7 +97,13 @@ func (w *world) do(verb string, args []string) {
 		for _, id := range w.ids(args[1:]) {
 			w.machines[id-1].stalled[args[0]] = verb == "stall"
 		}
-	case "clock", "notice", "rate":
+	case "pin-floor":
+		w.floor = uint64(len(w.requests) + 1)
+	case "load":
+		w.loads = append(w.loads, w.newLoad(w.duration(args[0]), args[1:]))
+	case "unload":
+		w.endLoads()
+	case "clock", "notice", "rate", "link":
 		for _, id := range w.ids(args[1:]) {
 			w.setMachine(verb, w.machines[id-1], args[0])
 		}
@@ -186,6 +192,9 @@ func (w *world) setMachine(verb string, m *machine, value string) {
 		m.skew = w.duration(value)
 	case "notice":
 		m.host.Roster.Announce(func(self *cluster.Machine) { self.Deadline = w.wall().Add(w.duration(value)) })
+	case "link":
+		m.link.rate = w.number(value) * 1e6 / 8
+		m.host.Roster.Announce(func(self *cluster.Machine) { self.LinkRate = int64(m.link.rate) })
 	case "rate":
 		m.writeRate = int64(w.number(value))
 	}
@@ -274,7 +283,7 @@ func isWrite(name string) bool {
 
 func (w *world) newRequest(words []string) *storyRequest {
 	q := &storyRequest{text: strings.Join(words, " "), Request: wire.Request{
-		Seq: uint64(len(w.requests) + 1), Write: isWrite(words[0]),
+		Seq: uint64(len(w.requests) + 1), Floor: w.floor, Write: isWrite(words[0]),
 		Deadline: w.wall().Add(11 * time.Second), Body: w.body(words),
 	}}
 	w.requests = append(w.requests, q)

@@ -46,6 +46,7 @@ type world struct {
 	cuts    map[[2]cluster.NodeID]bool
 	filters []filter
 	held    []*wire.Frame
+	loads   []*load
 
 	gateway  *router.Router
 	gateways cluster.NodeID
@@ -54,6 +55,8 @@ type world struct {
 	learning  bool
 	requests  []*storyRequest
 	narration strings.Builder
+	// floor is that of the story's own requests.
+	floor uint64
 }
 
 // filter loses or holds back messages between replicas. Their machines still hear each other.
@@ -67,6 +70,7 @@ type machine struct {
 	cluster.Machine
 	skew   time.Duration
 	backup *diskImage
+	link   link
 	// process is the latest, even if it is down. Twin is another that is frozen meanwhile.
 	*process
 	twin *process
@@ -144,6 +148,7 @@ func (w *world) Send(to cluster.Contact, sent *wire.Frame) {
 			}
 		}
 	}
+	w.queueAppends(f)
 	w.frames = append(w.frames, f)
 }
 
@@ -174,6 +179,8 @@ func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false 
 
 func (w *world) step() {
 	w.now += storyStep
+	w.stepLoads()
+	w.stepLinks()
 	arrived := w.frames
 	w.frames = nil
 	for _, m := range w.machines {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -13,6 +14,11 @@ import (
 
 // transferPatience bounds each stage of a transfer, and so how long writes wait on a bad successor.
 func (r *Replica) transferPatience() time.Duration { return r.suspicionTimeout() * 2 / 3 }
+
+func (l *leader) patience() time.Duration { return l.transfer.patience(l.r.transferPatience()) }
+
+// leaveAfter is how long an outgoing leader tries to hand over, before it leaves its successor to an election.
+const leaveAfter = time.Second
 
 // standing ranks machines as leaders: by health, and the doomed by their deadlines.
 // A leader yields to any that stands higher.
@@ -70,6 +76,9 @@ func (l *leader) bestSuccessor(floor cluster.Millis) *follower {
 		if !f.peer.OnDemand && !h.Roster.HasNotice(f.peer.Pool) {
 			luck++
 		}
+		if f.match < l.r.Applied() && l.r.log.bytesBetween(f.match, l.r.Applied()) > 4*fullEntryBytes {
+			luck -= 2 // writes would wait for it to catch up
+		}
 		if best == nil || standing(f.peer) > standing(best.peer) || (standing(f.peer) == standing(best.peer) && luck > bestLuck) {
 			best, bestLuck = f, luck
 		}
@@ -83,14 +92,28 @@ func (l *leader) mayLead(position int) bool {
 }
 
 // offerLead starts a leadership transfer, now or when the node has room for one more.
-// One that a change of members waits for is not spaced out, since those changes are already.
+// One that a change of members waits for is not spaced out, since those changes are already. Nor is one that has had its turn.
 func (l *leader) offerLead(f *follower, awaited bool) {
-	if h := l.r.host; l.transfer.mayBegin(h.now) && h.admitTransfer(l.r, awaited) {
-		l.transfer.offer(f.id, h.now+l.r.transferPatience())
+	if h := l.r.host; l.transfer.mayBegin(h.now) && h.admitTransfer(l.r, awaited || l.transfer.failures > 0) {
+		l.transfer.offer(f.id, h.now, l.patience())
 		l.hurry()
-		l.send(f, wire.Offer, 0)
+		l.sendOffer(f)
 		l.r.wake()
 	}
+}
+
+// sendOffer says for how many milliseconds an acceptance is to hold.
+func (l *leader) sendOffer(f *follower) { l.send(f, wire.Offer, uint64(l.patience().Milliseconds())) }
+
+// leavesUnrelieved reports whether an outgoing leader is to end the joint configuration itself, and so its term.
+// Nothing else can be done for the shard until that has ended.
+func (l *leader) leavesUnrelieved() bool {
+	if !l.outgoing() || l.awaitsNewVoters() {
+		l.outgoingSince = 0
+		return false
+	}
+	l.outgoingSince = cmp.Or(l.outgoingSince, l.r.now())
+	return l.r.now()-l.outgoingSince >= leaveAfter
 }
 
 // handsOverFirst reports whether a configuration would take this replica's vote, and is left to a successor. That one
@@ -99,7 +122,7 @@ func (l *leader) offerLead(f *follower, awaited bool) {
 // So too if the lead has come back: voters that are all to go would otherwise hand it round for ever.
 func (l *leader) handsOverFirst(next *cluster.Config) bool {
 	e := &l.r.election
-	if self := next.Member(l.r.ID()); l.transfer.failed || e.handedOver == next.Version || self == nil || self.Role != cluster.Outgoing {
+	if self := next.Member(l.r.ID()); l.transfer.failures > 0 || e.handedOver == next.Version || self == nil || self.Role != cluster.Outgoing {
 		return false
 	}
 	f := l.bestSuccessor(standing(l.r.host.self()) - 1)
@@ -117,14 +140,14 @@ func (r *Replica) onOffer(m *wire.ShardMessage) (accepted bool) {
 	if r.doubt != 0 || r.host.Inquiry.Checking || r.host.self().Ailing {
 		return false
 	}
-	r.election.succession.accept(m.Term, r.now()+r.transferPatience())
+	r.election.succession.accept(m.Term, r.now()+max(r.transferPatience(), time.Duration(m.Index)*time.Millisecond))
 	return true
 }
 
 func (l *leader) onOfferReply(f *follower, accepted bool) {
 	switch {
 	case accepted:
-		l.transfer.onAccepted(f.id, l.r.now()+l.r.transferPatience())
+		l.transfer.onAccepted(f.id, l.r.now()+l.patience())
 		l.r.touch()
 	case l.transfer.isTo(f.id):
 		l.abandonTransfer()
@@ -136,11 +159,16 @@ func (l *leader) passLead() {
 	if l.transfer.stage != draining || l.r.Applied() < l.end() {
 		return
 	}
-	if f := l.follower(l.transfer.to); f != nil && f.match >= l.last {
+	switch f := l.follower(l.transfer.to); {
+	case f == nil || f.match < l.last:
+	case l.r.now() > l.transfer.freshUntil:
+		l.transfer.renew(l.r.now() + l.patience())
+		l.sendOffer(f)
+	default:
 		// It will not campaign with a committed configuration still to apply.
 		l.send(f, wire.Committed, 0)
 		l.send(f, wire.TimeoutNow, 0)
-		l.transfer.pass(l.r.now() + l.r.transferPatience())
+		l.transfer.pass(l.r.now() + l.patience())
 	}
 }
 
@@ -155,7 +183,22 @@ func (r *Replica) onTimeoutNow(m *wire.ShardMessage) {
 	}
 }
 
+// extendDraining gives the entries on their way the time that they need. Until they commit, a write that
+// was let in would only wait behind them. After that, only a leader that must go waits for a successor that lags.
+func (l *leader) extendDraining() {
+	t := &l.transfer
+	f := l.follower(t.to)
+	if t.stage != draining || f == nil || !f.able() || !l.config().Quorum(l.members((*follower).able)) {
+		return
+	}
+	if l.r.Applied() < l.end() || (f.match > t.match && (t.match == 0 || l.wantsSuccessor())) {
+		next := l.crossing(l.r.log.bytesBetween(f.match, f.match+1))
+		t.match, t.until = f.match, l.r.now()+l.patience()+t.patience(next)
+	}
+}
+
 func (l *leader) tickTransfer() {
+	l.extendDraining()
 	if l.transfer.expired(l.r.now()) {
 		l.abandonTransfer()
 	}
@@ -163,7 +206,7 @@ func (l *leader) tickTransfer() {
 
 func (l *leader) abandonTransfer() {
 	l.endTransfer()
-	l.transfer.fail(l.r.now() + l.r.transferPatience())
+	l.transfer.fail(l.r.now() + l.patience())
 	l.r.retryHeld()
 	l.reconsider()
 }

@@ -6,12 +6,14 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-// A leadership transfer has three stages, each with a deadline. Any of its messages may come after that:
+// A leadership transfer has up to four stages, each with a deadline. That of draining moves on with
+// the entries that are on their way. Any of its messages may come after that:
 //
 //	Stage     The leader                         Late message  What becomes of it
 //	offered   asks a successor; writes go on     Offer         Accepted, and never followed up
 //	                                             OfferReply    Ignored, unless that follower is being asked again
 //	draining  holds writes until it has them all
+//	renewing  asks it again, if that took long   Offer         As above
 //	passed    tells it to campaign               TimeoutNow    Refused, since the acceptance has lapsed
 //	                                             Vote          Deposes the leader, which stands again at once if it has written since
 //
@@ -23,6 +25,7 @@ type transferStage uint8
 const (
 	offered transferStage = iota + 1
 	draining
+	renewing
 	passed
 )
 
@@ -32,9 +35,16 @@ type transfer struct {
 	stage transferStage
 	// until is when the stage runs out of time. With no stage, it is when another may begin.
 	until time.Duration
-	// failed means that one has in this term.
-	failed bool
+	// freshUntil is how long the successor's acceptance can be relied on.
+	freshUntil time.Duration
+	// match is the successor's, as of when draining was last given more time.
+	match uint64
+	// failures counts those of this term.
+	failures int
 }
+
+// patience doubles a stage's usual time with each failure, up to eight times.
+func (t *transfer) patience(usual time.Duration) time.Duration { return usual << min(t.failures, 3) }
 
 // pausing reports whether the leader must propose nothing.
 func (t *transfer) pausing() bool { return t.stage >= draining }
@@ -45,12 +55,17 @@ func (t *transfer) isTo(id cluster.ReplicaID) bool { return t.stage != 0 && t.to
 
 func (t *transfer) expired(now time.Duration) bool { return t.stage != 0 && now >= t.until }
 
-func (t *transfer) offer(to cluster.ReplicaID, until time.Duration) {
-	t.to, t.stage, t.until = to, offered, until
+func (t *transfer) offer(to cluster.ReplicaID, now, patience time.Duration) {
+	t.to, t.stage, t.until, t.freshUntil, t.match = to, offered, now+patience, now+patience/2, 0
+}
+
+// renew is for a successor that has every entry. It is told to campaign as soon as it answers.
+func (t *transfer) renew(until time.Duration) {
+	t.stage, t.until, t.freshUntil = renewing, until, never
 }
 
 func (t *transfer) onAccepted(by cluster.ReplicaID, until time.Duration) {
-	if t.stage == offered && t.to == by {
+	if (t.stage == offered || t.stage == renewing) && t.to == by {
 		t.stage, t.until = draining, until
 	}
 }
@@ -58,7 +73,9 @@ func (t *transfer) onAccepted(by cluster.ReplicaID, until time.Duration) {
 func (t *transfer) pass(until time.Duration) { t.stage, t.until = passed, until }
 
 // fail bars another for a while. Transfers that keep failing must leave room for writes, and for parking.
-func (t *transfer) fail(restUntil time.Duration) { *t = transfer{until: restUntil, failed: true} }
+func (t *transfer) fail(restUntil time.Duration) {
+	*t = transfer{until: restUntil, failures: t.failures + 1}
+}
 
 // succession is the successor's side: an offer that it has accepted. It lapses before
 // the leader can have gone back to its writes, since that waits as long from a later moment.

@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/fifo"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
+)
+
+// A transfer, a change of members and parking all wait for the entries before them, and no entry
+// can be taken back. So a leader bounds those in time, and not only by memory. Before a deadline
+// that it must act on, it takes only what will have reached the others by then.
+
+const (
+	// mostQueueAge is how long an entry may be on its way before no write is put behind it.
+	mostQueueAge = waitFor
+	// mostQueueTime is the longest that the queue may need on the links. It is half of the shortest notice.
+	mostQueueTime = 15 * time.Second
+	// assumedLinkRate, in bytes a second, stands in for a link's that was not stated.
+	assumedLinkRate = 100e6 / 8
+	// linkShares is how many copies of an entry a link must have the time for: five, and room for other traffic.
+	linkShares = 8
+	// lastWrites is the length of the queue that parking can still afford when it begins.
+	lastWrites = 200 * time.Millisecond
+)
+
+// queue is a leader's record of its entries that are not yet applied.
+type queue struct {
+	// proposedAt has the time of each, oldest first and up to the entry at last.
+	proposedAt []time.Duration
+	last       uint64
+	// slowest is the longest that one has lately taken. It tells of links that other shards keep full.
+	slowest time.Duration
+}
+
+func (q *queue) age(now time.Duration) time.Duration {
+	if len(q.proposedAt) == 0 {
+		return 0
+	}
+	return now - q.proposedAt[0]
+}
+
+// trackQueue notes the entries that have been proposed or applied since it was last called.
+func (l *leader) trackQueue() {
+	q, now := &l.queue, l.r.now()
+	for ; q.last < l.last; q.last++ {
+		q.proposedAt = append(q.proposedAt, now)
+	}
+	if applied := len(q.proposedAt) - int(l.last-min(l.last, l.r.Applied())); applied > 0 {
+		q.slowest = max(q.slowest, q.age(now))
+		q.proposedAt = fifo.Drop(q.proposedAt, applied)
+	}
+}
+
+// forgetSlowness lets the memory of slow entries fade, unless a deadline still calls for it.
+func (l *leader) forgetSlowness() {
+	if l.actsBy() == noDeadline {
+		l.queue.slowest /= 2
+	}
+}
+
+// linkRate returns the bytes a second of new entries that the members' links are sure to carry.
+func (l *leader) linkRate() float64 {
+	least := int64(math.MaxInt64)
+	for i := range l.followers {
+		if p := l.followers[i].peer; p != nil {
+			least = min(least, cmp.Or(p.LinkRate, assumedLinkRate))
+		}
+	}
+	return float64(least) / linkShares
+}
+
+// crossing returns how long some bytes of entries may take to reach the members.
+func (l *leader) crossing(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / l.linkRate() * float64(time.Second))
+}
+
+// bytesBetween returns the size of the entries after one index and up to another, as far as they are in memory.
+func (l *raftLog) bytesBetween(after, until uint64) int {
+	after, until = max(after, l.base()), min(until, l.last())
+	if until <= after {
+		return 0
+	}
+	return entry.Memory(l.after(after)[:until-after])
+}
+
+// lag returns the bytes of the log that a follower has yet to acknowledge, or that are in memory at least.
+func (l *leader) lag(f *follower) int { return l.r.log.bytesBetween(f.match, l.last) }
+
+const noDeadline = cluster.Millis(math.MaxInt64)
+
+func (f *follower) deadline() cluster.Millis {
+	if f.peer == nil || !f.peer.Doomed() {
+		return noDeadline
+	}
+	return f.peer.Deadline
+}
+
+// actsBy returns the first deadline that takes the leader, or leaves fewer than three voters.
+func (l *leader) actsBy() cluster.Millis {
+	deadlines := make([]cluster.Millis, 0, cluster.MaxMembers)
+	for i := range l.followers {
+		if f := &l.followers[i]; f.able() && l.config().Members[i].Role&cluster.Incoming != 0 {
+			deadlines = append(deadlines, f.deadline())
+		}
+	}
+	own := l.follower(l.r.ID()).deadline()
+	if len(deadlines) == 0 {
+		return own
+	}
+	slices.Sort(deadlines)
+	return min(own, deadlines[max(len(deadlines)-cluster.SavePools, 0)])
+}
+
+// hasTime reports whether the log may take a write of some bytes, and still leave time for what a notice calls for.
+func (l *leader) hasTime(bytes int) bool {
+	queued := l.unapplied + len(l.batch) + l.batchBytes
+	if l.queue.age(l.r.now()) > mostQueueAge || (queued > fullEntryBytes && l.crossing(queued) > mostQueueTime) {
+		return false
+	}
+	if !slices.ContainsFunc(l.followers, func(f follower) bool { return f.deadline() != noDeadline }) {
+		return true
+	}
+	h, deadline := l.r.host, l.actsBy()
+	lag, outlasted := l.leastLagBeyond(deadline)
+	if !outlasted {
+		return true
+	}
+	// A prepared transaction's rows are logged again when it commits.
+	queued = max(queued, lag) + l.tip.Txns.Memory() + bytes
+	if queued < wire.LargeBytes {
+		return true // which passes other shards' large entries on the links
+	}
+	left := max(deadline.Sub(h.time)-parkAhead, 0) + lastWrites
+	return l.crossing(max(queued, h.unsavedBytes+bytes))+2*l.queue.slowest <= left
+}
+
+// leastLagBeyond returns the lag of the best voter that outlasts a deadline, and whether any member does.
+func (l *leader) leastLagBeyond(deadline cluster.Millis) (lag int, outlasted bool) {
+	var best *follower
+	for i := range l.followers {
+		f := &l.followers[i]
+		if !f.present() || f.deadline() <= deadline {
+			continue
+		}
+		outlasted = true
+		if f.able() && l.config().Members[i].Role&cluster.Incoming != 0 && (best == nil || f.match > best.match) {
+			best = f
+		}
+	}
+	if best == nil {
+		return 0, outlasted
+	}
+	return l.lag(best), true
+}
+
+// hasTimeFor is hasTime for a request. A step that ends a transaction's locks was paid for by its prepare.
+func (l *leader) hasTimeFor(q *request, bytes int) bool {
+	return (q.step != nil && q.step.Kind != wire.Prepare) || l.hasTime(bytes)
+}

@@ -1,0 +1,17 @@
+# A clean shutdown of every machine left all shards down
+
+**Found by** model-made tests of the operator's tools, and of replication and membership.
+
+**How it showed.** Eight machines got `SIGTERM` 0.3 s apart, and booted again. No shard had a leader until `recover --accept-data-loss` (`test/faults/shutdown_all.py`).
+
+**Cause.** Each shard parked on the voter with the latest deadline, which gained it moments. That node had no witnesses left for a stop record, and a lone voter without a proof never counts.
+
+**Fix.** A shard is not left to one voter that has 30 s or less itself while no machine of the cell stays. It keeps at least two, and those elect a leader once all are back.
+The process also waited only 2 s beyond its limit, though the stop record is allowed 8 s. It now waits for that.
+
+**What else was tried.** Nothing was built. Leaving machines as witnesses, or kept copies that vouch, would let a lone voter serve an old disk.
+
+**Cost.** If a whole cell is taken within 30 s, a new machine that comes only between the last two deadlines no longer finds a parked shard to copy.
+A shard still parks on the last machine if that gets its signal over 27 s after the one before, since nothing tells that from a wave.
+
+**Test.** The story `parking_with_nowhere_to_go`, and two rows of `TestNextConfig`. The longer wait for the stop record has no test.
