@@ -111,6 +111,8 @@ func (l *leader) admitsWrite(q *request) bool {
 		l.r.refuse(q, wire.Busy)
 	case len(l.batch) == 0 && !l.config().Saves(l.members((*follower).able)):
 		l.r.refuse(q, wire.Unsafe)
+	case !l.hasTimeFor(q, q.size()):
+		l.r.refuse(q, wire.Busy)
 	case q.Offer > 0:
 		l.r.refuse(q, wire.Wanted)
 	default:
@@ -307,7 +309,7 @@ func (l *leader) mayWrite() bool {
 	return l.tip != nil && !l.transfer.pausing() && l.parking == 0 && !l.config().Parked()
 }
 
-func (l *leader) takesOwnWrites() bool { return l.mayWrite() && l.hasRoom(0) }
+func (l *leader) takesOwnWrites() bool { return l.mayWrite() && l.hasRoom(0) && l.hasTime(0) }
 
 // takeBuffer lends memory for an entry, so that a quiet leader holds none.
 func (h *Host) takeBuffer() []byte {
