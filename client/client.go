@@ -8,7 +8,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"strconv"
@@ -60,7 +59,7 @@ type Options struct {
 	Seeds []string
 	// SecretFile holds the cluster's secret. It is needed off loopback.
 	SecretFile string
-	// Hold is how long a call is retried. Zero means 4 seconds.
+	// Hold is how long a call is retried. Zero means 4 seconds, and over a day means a day.
 	Hold time.Duration
 	// Zone is the availability zone in which to read. If it is empty, the nearest is found by round trips.
 	Zone string
@@ -78,11 +77,12 @@ type backend interface {
 type Client struct {
 	backend backend
 	txns    *txn.Coordinator
+	writes  *writes
 	db      command.DB
 }
 
 func newClient(b backend, hold time.Duration) *Client {
-	return &Client{backend: b, txns: txn.New(b, txn.Options{Session: rand.Uint64(), Now: dispatch.Now, Hold: hold})}
+	return &Client{backend: b, writes: &writes{byTag: map[uint64]map[*request]struct{}{}}, txns: txn.New(b, txn.Options{Session: rand.Uint64(), Now: dispatch.Now, Hold: hold})}
 }
 
 // Database returns a client for one of the databases 0 to 15; Dial's is for 0.
@@ -92,7 +92,7 @@ func (c *Client) Database(number int) (*Client, error) {
 	if err != nil {
 		return nil, typed(err)
 	}
-	return &Client{c.backend, c.txns, db}, nil
+	return &Client{c.backend, c.txns, c.writes, db}, nil
 }
 
 // Dial waits until a seed has described the cluster, or ctx ends.
@@ -162,7 +162,7 @@ func (c *Client) runAcrossTags(ctx context.Context, r txn.Request, write bool) (
 	}
 	r.Proto, r.DB = resp.RESP2, c.db
 	stream := c.txns.NewStream()
-	reply, err := await(ctx, write, stream.GiveUp, func(done func([]byte, error)) {
+	reply, err := c.writes.await(&request{ctx: ctx, tag: anyTag, write: write, giveUp: stream.GiveUp}, func(done func([]byte, error)) {
 		stream.Run([]txn.Request{r}, func(results []txn.Result) { done(results[0].Reply, results[0].Err) })
 	})
 	if err != nil {
@@ -183,29 +183,10 @@ func (c *Client) ask(ctx context.Context, call router.Call, args command.Args) (
 
 func (c *Client) call(ctx context.Context, call router.Call) ([]byte, error) {
 	call.Ticket = new(router.Ticket)
-	return await(ctx, call.Write, func() { c.backend.GiveUp(call.Ticket) }, func(done func([]byte, error)) {
+	return c.writes.await(&request{ctx: ctx, tag: call.Tag, write: call.Write, giveUp: func() { c.backend.GiveUp(call.Ticket) }}, func(done func([]byte, error)) {
 		call.Done = func(r router.Result) { done(r.Body, r.Err) }
 		c.backend.Submit(call)
 	})
-}
-
-// await starts a request and waits for its reply. If the context ends first, a write is given up.
-func await(ctx context.Context, write bool, giveUp func(), start func(done func([]byte, error))) ([]byte, error) {
-	outcome := ErrNotApplied
-	if ctx.Err() == nil {
-		done := make(chan txn.Result, 1)
-		start(func(reply []byte, err error) { done <- txn.Result{Reply: reply, Err: err} })
-		select {
-		case result := <-done:
-			return result.Reply, result.Err
-		case <-ctx.Done():
-			if write {
-				giveUp()
-				outcome = ErrUnknown
-			}
-		}
-	}
-	return nil, fmt.Errorf("%w: %w", outcome, ctx.Err())
 }
 
 func (c *Client) keyspace(ctx context.Context) command.Keyspace {

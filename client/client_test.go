@@ -92,7 +92,7 @@ func (b *givingUp) Submit(calls ...router.Call) {
 
 func (b *givingUp) GiveUp(t *router.Ticket) { b.tickets = append(b.tickets, t) }
 
-func TestAWriteWhoseContextEndsIsGivenUp(t *testing.T) {
+func TestACallWhoseContextEndsIsGivenUp(t *testing.T) {
 	b := &givingUp{Cluster: commandtest.NewCluster(1)}
 	for _, words := range [][]string{{"incr", "{t}a"}, {"get", "{t}b"}} {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -100,7 +100,7 @@ func TestAWriteWhoseContextEndsIsGivenUp(t *testing.T) {
 		_, _ = (newClient(b, 0)).Do(ctx, words...)
 	}
 	write, read := b.calls[0], b.calls[1]
-	if len(b.tickets) != 1 || b.tickets[0] != write.Ticket || write.Tag == 0 || write.Tag != read.Tag {
+	if len(b.tickets) != 2 || b.tickets[0] != write.Ticket || b.tickets[1] != read.Ticket || write.Tag == 0 || write.Tag != read.Tag {
 		t.Errorf("gave up %v, after calls %+v", b.tickets, b.calls)
 	}
 }

@@ -63,13 +63,13 @@ func (s *shard) floor() uint64 {
 	return math.MaxUint64
 }
 
-// GiveUp says that the caller of a write no longer waits for it. The write gets no further attempt,
+// GiveUp says that the caller of a call no longer waits for it. A read ends at once. A write gets no further attempt,
 // and never lands after a call on its tag that is submitted from now on. Its Done is still called.
 func (r *Router) GiveUp(t *Ticket) {
 	c := r.calls[t.seq]
 	switch {
-	case c == nil || !c.Write:
-	case c.peer == nil:
+	case c == nil:
+	case c.peer == nil || !c.Write:
 		r.fail(c, callerLeft)
 	default:
 		// The answer to this attempt is the cheapest way to settle it.

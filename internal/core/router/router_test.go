@@ -57,7 +57,7 @@ func TestLateWriteIsRestampedAndTheLeadRemembered(t *testing.T) {
 	w.call(true).want(t, nil, 2*ms)
 	w.call(true).want(t, nil, ms)
 	for _, q := range w.requests[1:] {
-		if ahead := q.Deadline.Sub(w.clock().Wall) - time.Hour; ahead < DefaultHold || ahead > DefaultHold+deadlineSlack {
+		if ahead := q.Deadline.Sub(w.clock().Wall) - time.Hour; ahead < DefaultHold-2*deadlineMargin || ahead >= DefaultHold {
 			t.Fatalf("the deadline is %v past the shard's time", ahead)
 		}
 	}

@@ -1,0 +1,15 @@
+# Go client: a cancelled write overwrote a later one
+
+**Found by** a model-made test of clients and connectors.
+
+**How it showed.** A program cancelled a `Set`, and without waiting for it set the key again. The old value won in 95 of 247 tries at 300 KB, and 3 of 3,886 at 100 bytes.
+
+**Cause.** A write was given up only when its own goroutine woke. Its context was also checked apart from submitting it.
+
+**Fix.** The client keeps its writes in flight by tag. Under one lock, each call checks its own context, gives up those on its tags whose contexts have ended, and is submitted (`client/giveup.go`).
+
+**What else was tried.** Nothing.
+
+**Cost.** One lock for each call, and a look at each write in flight on its tag, or at all of them for a call across tags.
+
+**Test.** `TestNoCallOvertakesAWriteWhoseContextHasEnded`; `test/faults/go_client_cancel.py`.
