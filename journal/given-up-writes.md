@@ -93,6 +93,8 @@ writer started whatever was queued while the reader was still emptying the socke
 In both of the last column's failures a batch was already in flight when the client closed behind megabytes more, and its next command was read before those. Only fencing every deep pipeline would cover that, and hot keys would take turns.
 A last run, on a machine three times oversubscribed, had 0 of 168, 1 of 160, 0 of 115 and 5 of 113 for the four rows. The unordered ones were not traced.
 
+Those gaps, and the unordered ones, are in [hidden-close.md](bugs/hidden-close.md), whose design replaces waiting for a backlog to be read.
+
 ## Wrong guesses
 
 - **That if nobody else has seen a hangup, no later command has come.** Clients that closed within 60 µs of a write and then read had the write sent after the read in 7 of 487,000 tries,

@@ -105,7 +105,13 @@ func (p *pipeline) fenceTags(tags []uint64) {
 
 // noteEnd takes in that a call or a batch has ended.
 func (p *pipeline) noteEnd() {
-	if p.inFlight--; p.inFlight == 0 && p.fence != nil {
+	if p.inFlight--; p.inFlight == 0 {
+		p.liftFence()
+	}
+}
+
+func (p *pipeline) liftFence() {
+	if p.fence != nil {
 		p.server.fences.lift(p.fence)
 		p.fence = nil
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -57,7 +58,7 @@ func (c *session) handle(args command.Args) {
 		err = c.route(spec, args)
 	}
 	if err != nil {
-		c.refuse(err)
+		c.refuse(err, args)
 	}
 }
 
@@ -92,8 +93,9 @@ func (c *session) reply(reply []byte) { c.pipe.add(op{reply: reply}) }
 
 // refuse answers the command last read with an error. Clients send on without
 // waiting, or ignore the reply, so whatever relied on that command is refused too.
-func (c *session) refuse(err error) {
-	name := c.reader.Name()
+// Args are its words, or the first of them.
+func (c *session) refuse(err error, args command.Args) {
+	name, o := c.reader.Name(), c.failedWrite(err, args)
 	if c.tx.open || command.Is(name, "watch") {
 		c.tx.doomed = true
 	}
@@ -104,7 +106,21 @@ func (c *session) refuse(err error) {
 		c.endTransaction()
 		err = resp.Error("EXECABORT Transaction discarded because of: " + strings.TrimPrefix(err.Error(), "ERR "))
 	}
-	c.reply(c.server.failure(err))
+	o.refusal = err
+	c.pipe.add(o)
+}
+
+// failedWrite returns an op with the tags that a refused command was to write, unless it is refused for a mistake of the client's.
+func (c *session) failedWrite(err error, args command.Args) op {
+	spec := command.Lookup(c.reader.Name())
+	coded, _ := errors.AsType[resp.Error](err)
+	switch mistake := coded != "" && !strings.HasPrefix(string(coded), notApplied) && !strings.HasPrefix(string(coded), unknown); {
+	case mistake || spec == nil || (!spec.Has(command.Write) && !c.tx.open):
+		return op{}
+	case !c.tx.open && len(args) > 1 && spec.Keys == command.KeyRange{First: 1, Last: 1, Step: 1}:
+		return op{write: true, hash: cluster.Hash(args[1])}
+	}
+	return op{write: true, hash: anyTag}
 }
 
 // forward queues a command for the shards of its keys.

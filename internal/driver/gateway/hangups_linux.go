@@ -11,10 +11,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hangups asks the kernel which connections their clients have closed, even those with input unread.
-// It is safe for concurrent use.
+// hangups asks the kernel which connections their clients have closed, even those with input unread, and which have new input.
+// Only one goroutine at a time may call each or close.
 type hangups struct {
-	epoll int
+	epoll  int
+	events [128]unix.EpollEvent
 	// listener is a copy of the listening socket, or nil. A net.Listener cannot wait for a connection without accepting it.
 	listener *os.File
 }
@@ -30,7 +31,7 @@ func newHangups(listener net.Listener) (*hangups, error) {
 	h := &hangups{epoll: epoll}
 	if socket, ok := listener.(interface{ File() (*os.File, error) }); ok {
 		if h.listener, err = socket.File(); err == nil {
-			err = h.control(h.listener, unix.EPOLL_CTL_ADD, eventFor(listenerID, unix.EPOLLIN))
+			err = h.add(h.listener, eventFor(listenerID, unix.EPOLLIN))
 		}
 	}
 	if err != nil {
@@ -42,6 +43,7 @@ func newHangups(listener net.Listener) (*hangups, error) {
 func (h *hangups) close() {
 	h.stopListening()
 	unix.Close(h.epoll)
+	h.epoll = -1
 }
 
 // stopListening ends awaitArrival, and lets the listening socket close.
@@ -66,16 +68,12 @@ func eventFor(id int64, events uint32) *unix.EpollEvent {
 	return &unix.EpollEvent{Events: events, Fd: int32(id), Pad: int32(id >> 32)}
 }
 
-// watch lasts until forget, or until the connection is closed at this end.
+// watch lasts until the connection is closed at this end.
 func (h *hangups) watch(conn net.Conn, id int64) error {
-	return h.control(conn, unix.EPOLL_CTL_ADD, eventFor(id, unix.EPOLLRDHUP))
+	return h.add(conn, eventFor(id, unix.EPOLLIN|unix.EPOLLRDHUP|unix.EPOLLET))
 }
 
-func (h *hangups) forget(conn net.Conn) {
-	_ = h.control(conn, unix.EPOLL_CTL_DEL, nil) // which fails only if it is forgotten already
-}
-
-func (h *hangups) control(conn any, op int, event *unix.EpollEvent) error {
+func (h *hangups) add(conn any, event *unix.EpollEvent) error {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return nil
@@ -85,17 +83,17 @@ func (h *hangups) control(conn any, op int, event *unix.EpollEvent) error {
 		return err
 	}
 	var refusal error
-	err = raw.Control(func(fd uintptr) { refusal = unix.EpollCtl(h.epoll, op, int(fd), event) })
+	err = raw.Control(func(fd uintptr) { refusal = unix.EpollCtl(h.epoll, unix.EPOLL_CTL_ADD, int(fd), event) })
 	return errors.Join(err, refusal)
 }
 
-// each visits every closed connection but one. The visitor must forget it.
+// each visits every connection that has been closed, or has input that came, since the last call.
 // It reports whether connections are waiting to be accepted.
-func (h *hangups) each(except int64, visit func(id int64)) (queued bool) {
-	var events [16]unix.EpollEvent
+func (h *hangups) each(visit func(id int64, closed bool)) (queued bool) {
+	events := &h.events
 	for n := len(events); n == len(events); {
 		// It never blocks, so Go's scheduler need not hear of it: see transport.Direct.
-		found, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(h.epoll), uintptr(unsafe.Pointer(&events)), uintptr(len(events)), 0, 0, 0)
+		found, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(h.epoll), uintptr(unsafe.Pointer(events)), uintptr(len(events)), 0, 0, 0)
 		if errno != 0 {
 			return queued // which takes a bad descriptor, since nothing can interrupt it
 		}
@@ -103,8 +101,8 @@ func (h *hangups) each(except int64, visit func(id int64)) (queued bool) {
 		for _, e := range events[:n] {
 			if id := int64(e.Pad)<<32 | int64(uint32(e.Fd)); id == listenerID {
 				queued = true
-			} else if id != except {
-				visit(id)
+			} else {
+				visit(id, e.Events != unix.EPOLLIN)
 			}
 		}
 	}
@@ -125,12 +123,16 @@ func unreadBytes(conn net.Conn) (n int) {
 	return n
 }
 
-func outputOf(conn net.Conn) (o output) {
+func trafficOf(conn net.Conn) (t traffic) {
 	onSocket(conn, func(fd int) {
-		unacknowledged, queueErr := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && queueErr == nil {
-			o = output{true, unacknowledged, time.Duration(info.Min_rtt) * time.Microsecond}
+		unread, inErr := unix.IoctlGetInt(fd, unix.SIOCINQ)
+		unacknowledged, outErr := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); errors.Join(err, inErr, outErr) == nil {
+			t = traffic{
+				known: true, closed: info.State != unix.BPF_TCP_ESTABLISHED, unread: unread, unacknowledged: unacknowledged, received: info.Bytes_received,
+				roundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, quiet: time.Duration(info.Last_data_recv) * time.Millisecond,
+			}
 		}
 	})
-	return o
+	return t
 }

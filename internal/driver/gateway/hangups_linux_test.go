@@ -1,12 +1,13 @@
 package gateway
 
 import (
-	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
@@ -91,13 +92,16 @@ func TestAWriteFromAClosedConnectionDoesNotFollowAnothersCommand(t *testing.T) {
 
 func TestAClientThatOnlyEndsItsInputIsServed(t *testing.T) {
 	addr := target(t)
-	for i := range 50 {
-		p := dial(t, addr)
+	for served := 0; served < 50; {
+		p, began := dial(t, addr), time.Now()
 		p.send("incr n")
-		if err := p.Conn.(*net.TCPConn).CloseWrite(); err != nil {
-			t.Fatal(err)
+		p.endInput()
+		reply := p.read()
+		if reply.Int == int64(served+1) {
+			served++
+		} else if !strings.Contains(reply.String(), "NOTAPPLIED") || time.Since(began) < freshFor/2 { // the kernel's ages are coarse
+			t.Fatalf("got %s after %d", reply, served)
 		}
-		p.expect(fmt.Sprint(i + 1))
 	}
 }
 

@@ -17,10 +17,8 @@ func (*hangups) awaitArrival(*arrivals) {}
 
 func (*hangups) watch(net.Conn, int64) error { return nil }
 
-func (*hangups) forget(net.Conn) {}
-
-func (*hangups) each(int64, func(int64)) bool { return false }
+func (*hangups) each(func(int64, bool)) bool { return false }
 
 func unreadBytes(net.Conn) int { return 0 }
 
-func outputOf(net.Conn) output { return output{} }
+func trafficOf(net.Conn) traffic { return traffic{} }

@@ -98,7 +98,11 @@ func flush(do func(command.Keyspace) error) handler {
 		if len(args) > 2 || (len(args) == 2 && !command.Is(args[1], "sync") && !command.Is(args[1], "async")) {
 			return nil, command.ErrSyntax
 		}
-		if err := do(c.keyspace()); err != nil {
+		keyspace := c.keyspace()
+		if err := c.pipe.banOnAny(); err != nil {
+			return nil, err
+		}
+		if err := do(keyspace); err != nil {
 			return nil, resp.Error(unknown + "some keys may be left: " + reason(err))
 		}
 		return okReply, nil

@@ -89,7 +89,9 @@ func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
 		first, batched := l.ops[0], 0
 		front := first == p.ops.Front()
 		if queue && front {
-			batched = p.batchLen()
+			if batched = p.batchLen(); p.sight.blind.Load() && !p.hungUp {
+				batched = min(batched, p.sight.next)
+			}
 		}
 		switch next := front && !p.backedUp(); {
 		case queue && !front, !next && (first.large || batched > 0): // advance schedules it again
@@ -186,7 +188,7 @@ func (p *pipeline) endCall(l *lane) {
 	}
 	p.noteEnd()
 	l.ops, l.sent = slices.DeleteFunc(l.ops, (*op).answered), 0
-	if p.hungUp {
+	if p.spreadBans(); p.hungUp {
 		p.dropRefused(l)
 	}
 	p.schedule(l)
@@ -210,7 +212,7 @@ func (p *pipeline) dropRefused(l *lane) {
 // Its first command is tried again alone in its turn, and refused if that is now.
 func (p *pipeline) putOff(l *lane) {
 	if first := l.ops[0]; first == p.ops.Front() {
-		p.answer(first, p.server.failure(errOverloaded))
+		p.refuse(first, errOverloaded)
 	} else {
 		first.large = true
 	}
@@ -255,11 +257,11 @@ func (p *pipeline) fail(l *lane, err error) {
 		switch {
 		case !o.sharesTag(l.ops[0]):
 		case i >= l.sent && (o.write || !l.write):
-			p.answer(o, p.server.failure(errBehind))
+			p.refuse(o, errBehind)
 		case o.write:
-			p.answer(o, p.server.failure(err))
+			p.refuse(o, err)
 		case !l.write || (i < l.sent && !refused):
-			p.answer(o, p.server.failure(readFailure(err)))
+			p.refuse(o, readFailure(err))
 		}
 	}
 }

@@ -106,7 +106,7 @@ func (p *pipeline) finishBatch(results []txn.Result) {
 	}
 	p.server.calls.Add(int64(-l.sent))
 	for i, result := range results {
-		p.answer(l.ops[i], p.replyTo(l.ops[i], result))
+		p.takeResult(l.ops[i], result)
 	}
 	p.batch = nil
 	p.endCall(l)
@@ -118,25 +118,25 @@ func (p *pipeline) repeatBatch() {
 	p.stream.Run(p.batch, p.finishBatch)
 }
 
-func (p *pipeline) replyTo(o *op, result txn.Result) []byte {
+func (p *pipeline) takeResult(o *op, result txn.Result) {
 	size, err := len(result.Reply), result.Err
 	switch {
-	case err != nil:
-	case !p.server.pressed():
-		return result.Reply
+	case err != nil || !p.server.pressed():
 	case size > opBytes && !o.write && !p.server.finishes(p.held+size):
 		err = errOverloaded
 	case size > opBytes && !p.server.finishes(0):
 		err = errReplyDropped
-	case size > command.PrefixReplyBytes:
-		return result.Reply
+	case size <= command.PrefixReplyBytes:
+		result.Reply = bytes.Clone(result.Reply) // or it would pin its whole frame
+	}
+	switch {
+	case err == nil:
+		p.answer(o, result.Reply)
+	case o.write:
+		p.refuse(o, err)
 	default:
-		return bytes.Clone(result.Reply) // or it would pin its whole frame
+		p.refuse(o, readFailure(err))
 	}
-	if !o.write {
-		err = readFailure(err)
-	}
-	return p.server.failure(err)
 }
 
 // giveUpBatch is for a batch with writes whose client has closed its end. None starts after that.

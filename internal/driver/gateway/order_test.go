@@ -111,8 +111,8 @@ func TestWorkOnOneTagIsOnePlainCall(t *testing.T) {
 func TestEachCommandOfABatchFailsAlone(t *testing.T) {
 	addr, _ := start(t, troubled(), Options{})
 	p := dial(t, addr)
-	p.send("set a x", "incr a", "set down 1", "set b 1", "mset b 2 down 2", "lpush b y", "get lost", "incr c", "mget a b c")
-	p.expect("+OK", "-ERR value is not", "-NOTAPPLIED", "+OK", "-NOTAPPLIED", "-WRONGTYPE", "-NOTAPPLIED", "1", "*[$x $1 $1]")
+	p.send("set a x", "incr a", "set down 1", "set b 1", "mset b 2 down 2", "lpush b y", "lpush a y", "get lost", "incr c", "mget a b c")
+	p.expect("+OK", "-ERR value is not", "-NOTAPPLIED", "+OK", "-NOTAPPLIED", "-NOTAPPLIED an earlier", "-WRONGTYPE", "-NOTAPPLIED", "1", "*[$x $1 $1]")
 }
 
 func TestOnlyAConnectionThatOptsOutOvertakesAStalledShard(t *testing.T) {

@@ -58,6 +58,11 @@ type op struct {
 	// replied, if not nil, gets the reply too.
 	replied *[]byte
 	lane    *lane
+	// refusal, on one that is being added, is its answer.
+	refusal error
+	// failed means that it is a write that was refused or got UNKNOWN, and ban is what that has banned, or nil.
+	failed bool
+	ban    *ban
 }
 
 func (o *op) bytes() int { return opBytes + len(o.body) + 8*len(o.others) + len(o.reply) }
@@ -79,14 +84,17 @@ func (o *op) sharesTag(other *op) bool { return o.hash == other.hash && o.others
 type pipeline struct {
 	server  *server
 	session *session
-	// command is for the ops being added. It belongs to the reader.
+	// command is for the ops being added, and at is a place in the input that is not after theirs. They belong to the reader.
 	command uint16
+	at      uint64
 
 	mu       sync.Mutex
 	progress sync.Cond // wakes the reader, once there is room
 	output   sync.Cond // wakes the writer
 
 	in       input
+	sight    sight
+	bans     bans
 	ops      deque.Deque[*op] // unanswered, or answered out of turn
 	queue    lane
 	lanes    map[uint64]*lane
@@ -170,7 +178,10 @@ func (p *pipeline) await(condition func() bool) {
 
 // send passes on the replies whose turn has come, and submits the ready lanes.
 func (p *pipeline) send() {
-	if p.advance(); len(p.ready) > 0 && !p.mustWait() {
+	if p.advance(); len(p.ready) == 0 {
+		return
+	}
+	if p.recheck(); !p.mustWait() {
 		p.startCalls()
 	}
 }
@@ -181,9 +192,6 @@ func (p *pipeline) startCalls() {
 		p.server.calls.Add(int64(len(p.calls)))
 		p.server.backend.Submit(p.calls...)
 		clear(p.calls)
-	}
-	if p.in.blind && !p.hungUp {
-		p.fenceWrites()
 	}
 }
 
@@ -198,7 +206,7 @@ func (p *pipeline) flush() {
 func (p *pipeline) settle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.await(func() bool { return p.ops.Len() > 0 || p.mustWait() })
+	p.await(func() bool { return p.ops.Len() > 0 || p.sight.probing })
 }
 
 // awaitWritten waits until every reply is written, so that a client who has not
@@ -214,7 +222,7 @@ func (p *pipeline) awaitWritten() {
 func (p *pipeline) add(o op) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if o.reply == nil {
+	if o.reply == nil && o.refusal == nil {
 		p.awaitFences(o.hash, o.others)
 	}
 	p.await(p.crowded)
@@ -227,12 +235,17 @@ func (p *pipeline) add(o op) {
 	p.charge(o.bytes())
 	p.ops.PushBack(queued)
 	p.deepest = max(p.deepest, p.ops.Len())
+	if o.write && o.refusal == nil {
+		o.refusal = p.banOn(o.hash, o.others)
+	}
 	switch {
 	case o.reply != nil:
+	case o.refusal != nil:
+		p.refuse(queued, o.refusal)
 	case p.refuses(queued):
 		p.answer(queued, p.server.failure(errLeft))
 	case !fits:
-		p.answer(queued, p.server.failure(errOverloaded))
+		p.refuse(queued, errOverloaded)
 	default:
 		p.enqueue(queued)
 	}
@@ -257,7 +270,9 @@ func (p *pipeline) advance() {
 			break
 		}
 		start := len(p.out)
-		p.in.replied = true
+		if o.ban != nil {
+			p.bans.due = append(p.bans.due, o.ban)
+		}
 		switch {
 		case o.part.kind != whole:
 			p.out = p.merge.add(p.out, o)
@@ -282,7 +297,7 @@ func (p *pipeline) advance() {
 	if len(p.out) > 0 {
 		p.output.Signal()
 	}
-	if p.ops.Len() <= window*3/4 || p.in.blind { // so that the reader works in batches
+	if p.ops.Len() <= window*3/4 || p.sight.blind.Load() { // so that the reader works in batches
 		p.progress.Signal()
 	}
 }
@@ -310,7 +325,7 @@ func (p *pipeline) takeOutput(written []byte) []byte {
 	if p.slim(); cap(written) > command.PrefixReplyBytes || (p.lean && cap(written) > leanOutput) {
 		written = nil
 	}
-	for len(p.out) == 0 {
+	for p.reportBans(); len(p.out) == 0; p.reportBans() {
 		if p.ended {
 			return nil
 		}
@@ -366,18 +381,22 @@ func (p *pipeline) call(call router.Call) (result router.Result) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if call.Write {
-		if p.awaitFences(call.Tag, nil); p.hungUp {
-			return router.Result{Err: errLeft}
-		}
+		p.awaitFences(call.Tag, nil)
 		call.Ticket, p.outside = new(router.Ticket), append(p.outside, &call)
 		defer func() { p.outside = slices.DeleteFunc(p.outside, func(c *router.Call) bool { return c == &call }) }()
-		if p.in.blind {
-			p.fenceTags([]uint64{call.Tag})
-		}
 	}
 	p.inFlight++
-	p.server.backend.Submit(call)
-	p.unlocked(func() { result = <-done })
+	if p.recheck(); call.Write && call.Tag == anyTag && p.sight.blind.Load() { // the others change no key
+		p.fenceTags([]uint64{anyTag})
+		f := p.fence
+		p.unlocked(func() { p.awaitMoreInput(f); p.server.look(nil, nil) })
+	}
+	if call.Write && p.hungUp {
+		result.Err = errLeft
+	} else {
+		p.server.backend.Submit(call)
+		p.unlocked(func() { result = <-done })
+	}
 	p.noteEnd()
 	p.send()
 	return result

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -12,69 +13,95 @@ import (
 
 // A client's close travels behind all that it has sent, so a gateway that stopped reading would not see it,
 // and would go on with writes that the client has since replaced on another connection. So while a
-// connection's reader waits, another goroutine reads ahead.
-//
-// When that has no more room the connection is blind. Its writes in flight are then fenced, and further
-// calls start only once a reply has had time to reach the client, whose kernel resets a closed connection.
-// Their writes are fenced before that reply leaves, since the client may close as soon as it has read it.
-// journal/given-up-writes.md has the options.
+// connection's reader waits, another goroutine reads ahead. blind.go is for when that is not enough.
 
 const (
-	// aheadBytes bounds what is read ahead for a connection.
+	// aheadBytes bounds what is read ahead for a connection, except for a probe.
 	aheadBytes = 4 << 20
-	// backlogBytes is well below what a socket takes before it holds its sender back.
-	backlogBytes = 16 << 10
 	// idleAheadBytes is the buffer of a read that may wait for long.
 	idleAheadBytes = 512
-	// probeSlack is how long a reset may take beyond two round trips, and probeStep how often it is looked for.
-	probeSlack, probeStep = time.Millisecond, 100 * time.Microsecond
 )
 
 // input is what has been read ahead. The pipeline's lock guards it.
 type input struct {
-	chunks deque.Deque[[]byte]
+	chunks deque.Deque[chunk]
 	bytes  int
 	// waits counts the things other than input that the reader is waiting for.
 	waits int
 	// reading means that the goroutine which reads ahead has the connection.
 	reading bool
-	// catchingUp means that the reader is waiting for it to empty the socket.
-	catchingUp bool
-	// blind means that the client may have closed its end unseen.
-	blind bool
-	// replied means that there has been output since the last probe, and probing that one is under way.
-	replied, probing bool
+	// probes counts those that wait for more input, which lift aheadBytes.
+	probes int
+}
+
+// chunk is what one read returned.
+type chunk struct {
+	data []byte
+	// from is the meter's, just after that read.
+	from uint64
+}
+
+// meter counts the bytes that are read from a socket, below any TLS, as the kernel does.
+type meter struct {
+	net.Conn
+	// from and to are the places in the stream of the latest read that returned any.
+	from, to atomic.Uint64
+}
+
+func (m *meter) Read(b []byte) (int, error) {
+	n, err := m.Conn.Read(b)
+	if n > 0 {
+		m.from.Store(m.to.Add(uint64(n)) - uint64(n))
+	}
+	return n, err
 }
 
 // Read is for the reader. It returns what was read ahead before it reads the connection.
 func (p *pipeline) Read(b []byte) (int, error) {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	in := &p.in
 	for in.reading && in.chunks.Len() == 0 {
 		p.progress.Wait()
 	}
 	if in.chunks.Len() == 0 {
-		blind := in.blind
-		p.mu.Unlock()
-		n, err := p.session.conn.Read(b)
-		if blind {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			p.seeIfDrained()
-		}
+		n, err := p.readSocket(b)
+		p.session.readFrom = p.session.meter.from.Load()
 		return n, err
 	}
-	defer p.mu.Unlock()
 	n := 0
-	for n < len(b) && in.chunks.Len() > 0 {
-		chunk := in.chunks.PopFront()
-		taken := copy(b[n:], chunk)
-		if n += taken; taken < len(chunk) {
-			in.chunks.PushFront(chunk[taken:])
+	for p.session.readFrom = in.chunks.Front().from; n < len(b) && in.chunks.Len() > 0; {
+		c := in.chunks.PopFront()
+		taken := copy(b[n:], c.data)
+		if n += taken; taken < len(c.data) {
+			in.chunks.PushFront(chunk{c.data[taken:], c.from})
 		}
 	}
 	p.holdAhead(-n)
 	return n, nil
+}
+
+// readSocket lets go of the lock while it reads.
+func (p *pipeline) readSocket(b []byte) (int, error) {
+	p.mu.Unlock()
+	began, first := time.Now(), p.session.meter.to.Load() == 0
+	n, err := p.session.conn.Read(b)
+	// Input that waited to be accepted, or while a thread was asking for it, shows that the gateway stood still.
+	stale := n > 0 && (first || time.Since(began) > p.server.WriteHold) && p.server.isStale(trafficOf(p.session.socket).quiet)
+	p.mu.Lock()
+	if stale {
+		p.banStaleInput()
+	}
+	if n >= 2*backlogBytes {
+		p.goBlind() // it may have emptied a full socket
+	}
+	p.watchForCalm()
+	return n, err
+}
+
+// isStale reports whether input of some age has had its hold. What came before the gateway was ready has not.
+func (s *server) isStale(age time.Duration) bool {
+	return age > s.WriteHold && age < time.Since(s.started)
 }
 
 func (p *pipeline) hasReadAhead() bool {
@@ -90,30 +117,23 @@ func (p *pipeline) holdAhead(n int) {
 
 // beginWait says that the reader waits for something other than input, until endWait.
 func (p *pipeline) beginWait() {
-	if p.in.waits++; !p.in.reading && !p.hungUp && p.session.trusted && p.roomAhead() {
-		p.in.reading = true
-		go p.keepReading(p.session.conn)
+	if p.session.trusted {
+		p.in.waits++
+		p.readAhead()
 	}
 }
 
-func (p *pipeline) endWait() { p.in.waits-- }
-
-// catchUp reads ahead at once if the kernel has so much input that a close may be waiting behind it,
-// and then looks for closes. No call starts meanwhile: the reader's next flush or wait starts them.
-func (p *pipeline) catchUp(noticeHangups func()) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !p.in.blind && unreadBytes(p.session.socket) >= backlogBytes {
-		p.in.catchingUp = true
-		for p.beginWait(); p.in.reading && unreadBytes(p.session.socket) > 0; {
-			p.progress.Wait()
-		}
-		p.endWait()
+func (p *pipeline) endWait() {
+	if p.session.trusted {
+		p.in.waits--
 	}
-	p.mu.Unlock()
-	noticeHangups()
-	p.mu.Lock()
-	p.in.catchingUp = false
+}
+
+func (p *pipeline) readAhead() {
+	if !p.in.reading && p.in.waits > 0 && !p.hungUp && p.roomAhead() {
+		p.in.reading = true
+		go p.keepReading()
+	}
 }
 
 // unlocked lets go of the lock while the reader waits.
@@ -125,114 +145,28 @@ func (p *pipeline) unlocked(wait func()) {
 	p.endWait()
 }
 
-// roomAhead reports whether more may be read ahead, and if not turns the connection blind.
-// Reading ahead stops well before the gateway is short of memory, so that it causes no refusal.
+// roomAhead reports whether more may be read ahead. That stops before the gateway is short of memory, so that it causes no refusal.
 func (p *pipeline) roomAhead() bool {
-	if p.in.bytes < aheadBytes && p.server.held.Load() < int64(p.server.Memory.Commands/4) {
-		return true
-	}
-	if !p.in.blind {
-		p.in.blind = true
-		p.fenceWrites()
-	}
-	return false
+	held, all := p.server.held.Load(), int64(p.server.Memory.Commands)
+	return (p.in.bytes < aheadBytes && held < all/4) || (p.in.probes > 0 && held < all*3/8)
 }
 
 // keepReading leaves an error for the reader, whose own read gets one too.
-func (p *pipeline) keepReading(conn net.Conn) {
-	size := idleAheadBytes
-	for more := true; more; {
-		buf := make([]byte, size)
-		n, err := conn.Read(buf)
-		if size = resp.BufferBytes; n < len(buf) {
-			size, buf = idleAheadBytes, bytes.Clone(buf[:n])
-		}
-		p.mu.Lock()
-		if n > 0 && !p.ended {
-			p.in.chunks.PushBack(buf)
-			p.holdAhead(n)
-			p.seeIfDrained()
-		}
-		more = err == nil && p.in.waits > 0 && p.roomAhead()
-		p.in.reading = more
-		p.progress.Signal()
-		p.mu.Unlock()
-	}
-}
-
-// seeIfDrained ends blindness once the kernel holds no input for a close to wait behind.
-func (p *pipeline) seeIfDrained() {
-	if p.in.blind && unreadBytes(p.session.socket) == 0 {
-		p.in.blind = false
-		p.send()
-	}
-}
-
-// mustWait reports whether calls may not start yet. A fence is lifted only once no call is in flight,
-// so that none starts beside it. A probe counts as one. With no reply to come, there is no probe to wait for.
-func (p *pipeline) mustWait() bool {
-	switch {
-	case p.hungUp:
-		return false
-	case p.fence != nil || p.in.probing || p.in.catchingUp || (p.in.blind && p.inFlight > 0):
-		return true
-	case p.in.blind && p.in.replied:
-		p.in.probing = true
-		p.inFlight++
-		p.fenceOps(p.nextOps)
-		go p.probe()
-		return true
-	}
-	return false
-}
-
-// nextOps returns the commands of a lane that may be in its next call. Fencing all of a queue that goes
-// one by one would make every other connection wait, when many are blind for want of memory.
-func (p *pipeline) nextOps(l *lane) []*op {
-	if l != &p.queue || len(l.ops) == 0 || !l.ops[0].queues() || p.batchLen() > 0 {
-		return l.ops
-	}
-	n := 1
-	for n < len(l.ops) && l.ops[n].sharesTag(l.ops[0]) {
-		n++
-	}
-	return l.ops[:n]
-}
-
-// windowFull reports whether the reader has added enough commands for now. On a blind connection it adds
-// a second window behind the calls in flight, for the next probe to fence, and none during that probe.
-func (p *pipeline) windowFull() bool {
-	if p.in.blind && p.inFlight > 0 {
-		return p.in.probing || p.ops.Len() >= 2*window
-	}
-	return p.ops.Len() >= window
-}
-
-// probe waits until the latest replies have reached the client, and then starts the calls that waited.
-func (p *pipeline) probe() {
-	for sent := time.Now(); ; time.Sleep(probeStep) {
-		p.mu.Lock()
-		unwritten := len(p.out)+p.writing > 0 && !p.broken
-		p.mu.Unlock()
-		q := outputOf(p.session.socket)
-		if q.unacknowledged == 0 && unwritten && q.known {
-			sent = time.Now()
-		} else if q.unacknowledged == 0 || time.Since(sent) > 2*q.roundTrip+probeSlack {
-			break // a client that leaves replies unread resets the connection as it closes
-		}
-	}
-	p.server.giveUpClosed(0)
+func (p *pipeline) keepReading() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.in.replied, p.in.probing = false, false
-	p.startCalls() // before the probe ends, which would lift the fence
-	p.noteEnd()
-	p.send()
-}
-
-// output is what the kernel knows of a connection's replies.
-type output struct {
-	known          bool
-	unacknowledged int           // bytes
-	roundTrip      time.Duration // the least seen
+	for size := idleAheadBytes; p.in.reading; p.progress.Signal() {
+		buf := make([]byte, size)
+		n, err := p.readSocket(buf)
+		if size = resp.BufferBytes; n < len(buf) {
+			size, buf = idleAheadBytes, bytes.Clone(buf[:n])
+		} else if !p.sight.blind.Load() && unreadBytes(p.session.socket) >= backlogBytes {
+			p.goBlind()
+		}
+		if n > 0 && !p.ended {
+			p.in.chunks.PushBack(chunk{buf, p.session.meter.from.Load()})
+			p.holdAhead(n)
+		}
+		p.in.reading = err == nil && p.in.waits > 0 && p.roomAhead()
+	}
 }

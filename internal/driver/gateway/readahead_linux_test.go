@@ -12,9 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/core/router"
-	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -196,31 +194,4 @@ func TestABatchOfAClientThatOnlyEndsItsInputIsServed(t *testing.T) {
 		}
 		return p.read().Err() == nil
 	})
-}
-
-// The writer, and each call that ends, start whatever is queued. But a close may be just behind the socket's input.
-func TestNoWriteStartsWhileTheReaderCatchesUp(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	dial(t, listener.Addr().String()).write(make([]byte, 2*backlogBytes))
-	socket, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer socket.Close()
-	eventually(t, "a backlog", func() bool { return unreadBytes(socket) == 2*backlogBytes })
-	backend := &heldBackend{Cluster: commandtest.NewCluster(1)}
-	c := newSession(&server{Options: Options{Memory: budget.ForGateway(DefaultMemory)}, backend: backend, spec: backend.Spec()}, 1, socket)
-	c.submit(op{write: true}, command.Args{[]byte("del"), []byte("k")})
-	c.pipe.catchUp(func() {
-		if c.pipe.flush(); backend.count() > 0 {
-			t.Error("a write started before closes were looked for")
-		}
-	})
-	if c.pipe.flush(); backend.count() != 1 {
-		t.Error("the write did not start afterwards")
-	}
 }

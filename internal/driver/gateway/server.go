@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -104,6 +105,7 @@ type server struct {
 	started     time.Time
 	scripts     *scriptCache
 	hangups     *hangups
+	lookout     lookout
 	arrivals    arrivals
 	fences      fences
 	coordinator *txn.Coordinator
@@ -146,6 +148,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	if o.Memory.Heap == 0 {
 		o.Memory = budget.ForGateway(DefaultMemory)
 	}
+	o.WriteHold = cmp.Or(o.WriteHold, o.Hold, router.DefaultHold)
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
@@ -158,11 +161,11 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	if err != nil {
 		return fmt.Errorf("watch for closed connections: %w", err)
 	}
-	defer watch.close()
 	s := &server{
 		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), counts: newCommandCounts(), hangups: watch,
 		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{}, shortage: make(chan struct{}, 1),
 	}
+	defer s.look(nil, watch.close) // a connection may have a last look to come
 	s.coordinator = txn.New(backend, txn.Options{Session: rand.Uint64(), Now: s.now, Hold: o.Hold, WriteHold: o.WriteHold})
 	s.handshakes = credentials.NewHandshakeLog(o.Log, "clients")
 	s.registerMetrics()
@@ -245,21 +248,6 @@ func (s *server) eachSession(visit func(*session)) {
 	defer s.mu.Unlock()
 	for _, c := range s.sessions {
 		visit(c)
-	}
-}
-
-// giveUpClosed gives up the writes of every connection that its client has closed, except one.
-func (s *server) giveUpClosed(spared int64) {
-	s.arrivals.look(func() bool { return s.hangups.each(spared, s.giveUp) })
-}
-
-func (s *server) giveUp(id int64) {
-	s.mu.Lock()
-	closed := s.sessions[id]
-	s.mu.Unlock()
-	if closed != nil {
-		closed.pipe.giveUpWrites()
-		s.hangups.forget(closed.socket) // only now, or a third reader could get ahead
 	}
 }
 

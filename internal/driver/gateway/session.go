@@ -38,7 +38,8 @@ type session struct {
 	id     int64
 	opened time.Time
 	socket net.Conn
-	conn   net.Conn // the socket, or TLS over it
+	meter  meter
+	conn   net.Conn // the meter, or TLS over it
 	pipe   pipeline
 	// name repeats labels.name for those who hold the pipeline's lock, which comes after mu.
 	name atomic.Pointer[string]
@@ -49,6 +50,7 @@ type session struct {
 	// These belong to the reading goroutine.
 	reader     resp.Reader
 	readerHeld int
+	readFrom   uint64 // the meter's, for what was last read
 	proto      resp.Proto
 	trusted    bool
 	greeted    time.Time // when the wait for a password began
@@ -68,8 +70,9 @@ type session struct {
 }
 
 func newSession(s *server, id int64, socket net.Conn) *session {
-	c := &session{server: s, id: id, opened: time.Now(), greeted: time.Now(), socket: socket, conn: transport.Direct(socket), proto: resp.RESP2, trusted: s.Passwords == nil}
-	if s.TLS != nil {
+	c := &session{server: s, id: id, opened: time.Now(), greeted: time.Now(), socket: socket, proto: resp.RESP2, trusted: s.Passwords == nil}
+	c.meter.Conn = transport.Direct(socket)
+	if c.conn = &c.meter; s.TLS != nil {
 		c.conn = tls.Server(c.conn, s.TLS)
 	}
 	c.name.Store(new(""))
@@ -92,7 +95,11 @@ func (c *session) serve() {
 	c.pipe.end()
 	writer.Wait()
 	// Closing with input unread resets the connection, and can destroy replies on their way.
-	if half, ok := c.conn.(interface{ CloseWrite() error }); ok && !left && half.CloseWrite() == nil {
+	ending := c.conn
+	if c.server.TLS == nil {
+		ending = c.socket
+	}
+	if half, ok := ending.(interface{ CloseWrite() error }); ok && !left && half.CloseWrite() == nil {
 		_ = c.socket.SetReadDeadline(time.Now().Add(linger))
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
@@ -119,17 +126,18 @@ func (c *session) readCommands() (left bool) {
 			c.holdReader(max(c.reader.Size()-lightBytes, 0))
 		}
 		c.limitWait()
+		midway := c.reader.Midway()
 		if err := c.reader.Fill(&c.pipe); err != nil {
 			if secure, ok := c.conn.(*tls.Conn); ok && !secure.ConnectionState().HandshakeComplete {
 				c.server.handshakes.Note(c.socket.RemoteAddr(), err)
 			}
 			return !errors.Is(err, os.ErrDeadlineExceeded)
 		}
-		if c.streaming = c.streaming || c.reader.Full(); c.streaming {
-			c.pipe.catchUp(c.noticeHangups)
-		} else {
-			c.noticeHangups()
+		if !midway && !c.tx.open {
+			c.pipe.at = c.readFrom
 		}
+		c.noticeHangups(midway)
+		c.streaming = c.streaming || c.reader.Full()
 	}
 }
 
@@ -137,19 +145,6 @@ func (c *session) readCommands() (left bool) {
 // on reading, since one batch takes fewer rounds than two, and a close may be waiting behind that input.
 func (c *session) moreHasArrived() bool {
 	return c.streaming && c.trusted && c.ordered() && (c.pipe.hasReadAhead() || unreadBytes(c.socket) > 0)
-}
-
-// noticeHangups gives up the writes of every other connection that its client has closed. What was
-// just read may be from such a client, and the old connection's own reader may not run for a while.
-//
-// This connection's own close counts too if another has been heard since its last read. The kernel
-// hides a close while a thread is in a system call on that socket, so the other may have missed it.
-func (c *session) noticeHangups() {
-	s, spared := c.server, c.id
-	if s.lastHeard.Swap(c.id) != c.id {
-		spared = 0 // ids start at 1
-	}
-	s.giveUpClosed(spared)
 }
 
 func (c *session) handleBuffered() {
@@ -190,7 +185,7 @@ func (c *session) refuseUnread(err error) {
 	default:
 		err = command.ErrRequestSize
 	}
-	c.refuse(err)
+	c.refuse(err, c.reader.Begun())
 }
 
 // holdReader counts the memory of a command that is still arriving.

@@ -52,6 +52,17 @@ type Reader struct {
 // or nil if that word was itself too large. It is valid until Fill.
 func (r *Reader) Name() []byte { return r.name }
 
+// Begun returns the words that had arrived of a command that Next has just refused. They are valid until Fill.
+func (r *Reader) Begun() (args [][]byte) {
+	for _, w := range r.words {
+		args = append(args, r.word(w))
+	}
+	return args
+}
+
+// Midway reports whether part of a command has been read, once Next needs Fill.
+func (r *Reader) Midway() bool { return r.left > 0 || r.pos < len(r.buf) }
+
 // Size returns the memory that the Reader holds, or will after the next Fill.
 func (r *Reader) Size() int {
 	need := len(r.buf) - r.start + 1

@@ -225,6 +225,10 @@ func (j *job) refused(shard cluster.ShardID, err error) {
 				it.fail(err)
 			}
 		}
+		// The caller decides what may follow a failed write in its other shards.
+		if i := slices.IndexFunc(j.run.items, func(it *item) bool { return it.ended && it.write && it.spans() }); i >= 0 {
+			j.run.items = j.run.items[:i+1]
+		}
 	}
 	j.stream.start(j.run)
 }

@@ -1,0 +1,16 @@
+# Writes behind a failed one were applied
+
+**Found by** model-made tests of commands, and of recorded histories.
+
+**How it showed.** `SET new` was refused for want of memory, and the `DEL old` behind it was applied, so both versions were gone. A pipeline of 3,000 `RPUSH`es across an outage left a list with a hole.
+
+**Cause.** A failure reached only the commands that were in its lane at that moment. Those still in the socket, and those behind a refusal that never entered a lane, started afresh.
+
+**Fix.** A failed write bans its tags on its connection (`gateway/bans.go`). Just before its reply is written, the gateway notes how many bytes the kernel has received. The ban ends at the first read that begins past that, and at the start of a command.
+So a retry that was sent after reading the reply is served. On a blind connection the place is noted only once input is calm, and the reply waits up to 50 ms for that. A batch stops after a failed write across shards.
+
+**What else was tried.** Nothing. The gateway cannot tell a pipeline that goes on after a pause from a client that has read the reply.
+
+**Cost.** Callers that share a connection share its bans: for every tag, if a refused command's tags are unknown. A connection that never pauses for a millisecond, at over 16 MB/s, keeps a ban until it does.
+
+**Test.** `TestWritesBehindAFailedOneAreRefused`, `TestAWriteThatIsRefusedUnreadHoldsBackThoseBehindIt`, `TestARetryAfterReadingTheFailureIsServed`; `test/faults/behind_failed_write.py`.

@@ -1,0 +1,25 @@
+# A closed connection's writes overwrote later ones
+
+**Found by** a model-made check of recorded histories (one large `SET`), and earlier fault tests (long pipelines).
+
+**How it showed.** A client closed its connection, wrote the same key on another, got `OK`, and read the old value. At 19472a2 one `SET` of 300 KB did it with no fault.
+Reading ahead then made both scripts pass, but closing at a random moment of a 22 MB pipeline still lost a write in 12 of 150 tries, and 5 of 150 unordered.
+
+**Cause.** A close waits behind input in the client's kernel, and the gateway went by single glances at its own socket:
+
+1. A socket that was empty for a moment passed for the end of a pipeline, though its sender only had yet to hear of the room.
+2. Only a connection's own reader noticed a backlog. Another's command, read first, overtook the writes in flight.
+3. A reply counted as a probe even if it had left before the next writes were fenced. A first batch had no probe at all.
+4. A queue could be fenced for one call and then start as a batch.
+5. A reader spared its own close even when that had come behind earlier reads.
+
+**Fix.** A connection is *blind* from when anybody sees a backlog until its input has been calm for two round trips and 1 ms (`gateway/blind.go`). The `epoll` set reports new input too, once for each arrival,
+so every reader finds the others' backlogs (`look.go`). A blind connection's writes are fenced first, and start after a sign of life from after that: replies that had yet to leave, calm, or more input than a closed socket holds.
+
+**What else was tried.** Nothing else was built. Refusing a first batch whose tags others had used would close the case without memory to read ahead, but would fail bulk loads on a hot key.
+
+**Cost.** A write or pipeline with a backlog of 16 KiB starts about 1 ms and two round trips later. Looks take turns under one lock. A client that ends its input behind a write of over 16 KiB gets `NOTAPPLIED`.
+[What is left](../../docs/gateway.md#closed-connections).
+
+**Test.** `TestAnotherReaderFencesTheWritesInFlightAheadOfABacklog`, `TestNoWriteStartsUntilTheClientIsKnownToBeThere`, `TestACloseBehindALargeWriteCounts`;
+`test/faults/large_write_closed.py`, `closed_pipeline.py` and `closed_at_random.py`, which now has 0 of 150 in each case.
