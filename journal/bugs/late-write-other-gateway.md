@@ -7,15 +7,15 @@
 **Cause.** The gateway spared the close of the connection that it had heard last, however old, and counted a hold from when the router got to the call. A write's deadline was a second *after* its hold.
 
 **Fix.** A close is spared only behind input that is under 100 ms old, and a connection's socket is looked at again before calls start if its last look is older than that. Input that waited a whole hold for a stalled gateway has its writes refused.
-A hold counts from `Submit`. A write's deadline is 50 ms before its hold ends, and a write that may have applied is never answered `UNKNOWN` sooner, unless its caller has left.
+A hold counts from `Submit`. A write's deadline is 50 ms before its hold ends, and a write that may have applied is never answered `UNKNOWN` sooner, unless its caller has left or two nodes have failed under it.
 
 **What cannot be fixed.** A client that closes after its write has left the gateway, or whose gateway dies, has a request on its way that nobody can recall: the leader may be paused with it in its socket, or the gateway cut off.
 The second gateway's write is, to the leader, just another client's. To order the two takes a token from the client, or delaying every write by a hold. The bound is now one hold from the start of the write.
 An entry in a cut-off leader's log overwrites nothing, but can appear after a read without it. Ending that would take away reads from a shard without a leader.
 
-**What else was tried.** Nothing.
+**What else was tried.** Having a request under which two nodes failed wait out its hold too. `TestARequestThatEndsLeadersStopsAtTwo` requires that to end promptly.
 
-**Cost.** A write is tried for 50 ms less. A gateway whose clock is behind a shard's has no spare second before its first attempt is restamped. A request that is refused as harmful waits out its hold.
+**Cost.** A write is tried for 50 ms less. A gateway whose clock is behind a shard's has no spare second before its first attempt is restamped.
 
 **Test.** `TestAGatewayThatStoodStillStartsNoClosedWrite`, `TestAWritesHoldCountsFromItsArrival`, `TestAWritesDeadlineHasPassedWhenItEndsAsUnknown`, `TestAHoldCountsFromWhenTheCallWasSubmitted`;
 `test/faults/stalled_gateway_late_write.py`, and the case `UNKNOWN` of `given_up_other_gateway.py`.

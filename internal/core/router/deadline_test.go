@@ -9,7 +9,7 @@ import (
 
 // Its client may go on through another gateway, which knows of no fence.
 func TestAWritesDeadlineHasPassedWhenItEndsAsUnknown(t *testing.T) {
-	for _, script := range [][]wire.Status{{lost}, {wire.Uncertain, wire.Harmful}, {wire.Uncertain, wire.Locked}} {
+	for _, script := range [][]wire.Status{{lost}, {wire.Uncertain, wire.Locked}} {
 		w := newWorld(t, 1)
 		w.script(script...)
 		w.call(true).want(t, ErrUnknown, DefaultHold)
