@@ -19,10 +19,10 @@ type Tx struct {
 	// alone means that Top was empty at first, so it has only these changes.
 	alone bool
 
-	// gotKeys has the keys given to Get, one after another, and gotEnds where each ends.
-	gotKeys []byte
-	gotEnds []int
+	got     keyList
 	scanned []Span
+	// readBytes is about the memory of those two.
+	readBytes int
 }
 
 // replacement is what the change at an index replaced in Top.
@@ -32,20 +32,20 @@ type replacement struct {
 }
 
 // changeOverhead is about what a change takes in memory beyond its bytes, in the list and in Top.
-// scanOverhead is the same for a scan, with its bounds.
-const changeOverhead, scanOverhead = 140, 160
+// getOverhead and scanOverhead are the same for a key that was got, and for a scan's bounds.
+const changeOverhead, getOverhead, scanOverhead = 140, 8, 96
 
 // Begin starts a transaction on an overlay, reusing the last one's memory.
 func (t *Tx) Begin(o Overlay) {
 	clear(t.changes)
 	clear(t.undo)
-	*t = Tx{view: o, changes: t.changes[:0], undo: t.undo[:0], gotKeys: t.gotKeys[:0], gotEnds: t.gotEnds[:0], alone: o.Top.Len() == 0}
+	*t = Tx{view: o, changes: t.changes[:0], undo: t.undo[:0], got: keyList{last: t.got.last[:0]}, alone: o.Top.Len() == 0}
 }
 
 // Get implements Reader.
 func (t *Tx) Get(key []byte) ([]byte, bool) {
-	t.gotKeys = append(t.gotKeys, key...)
-	t.gotEnds = append(t.gotEnds, len(t.gotKeys))
+	t.got.add(key)
+	t.readBytes += getOverhead + len(key)
 	return t.view.Get(key)
 }
 
@@ -62,11 +62,12 @@ func (t *Tx) ScanAll(span Span, visit func(key, value []byte) bool) {
 		}
 		more := visit(key, value)
 		if !more {
-			seen.Hi = append(bytes.Clone(key), 0)
+			seen.Hi = slices.Concat(key, []byte{0})
 		}
 		return more
 	})
 	t.scanned = append(t.scanned, seen)
+	t.readBytes += scanOverhead + cap(seen.Lo) + cap(seen.Hi)
 }
 
 // Put sets a row. It keeps both slices, which must not change afterwards.
@@ -96,7 +97,7 @@ func (t *Tx) Size() int { return t.size }
 
 // Memory returns about how many bytes it holds for what it has written and read.
 func (t *Tx) Memory() int {
-	return t.size + changeOverhead*len(t.changes) + len(t.gotKeys) + 8*len(t.gotEnds) + scanOverhead*len(t.scanned)
+	return t.size + changeOverhead*len(t.changes) + t.readBytes
 }
 
 // Top returns the layer that it writes into.
@@ -124,21 +125,19 @@ func (t *Tx) Rollback(keep int) {
 
 // FirstRead returns the key of the first Get, or nil. It is valid until the next Begin.
 func (t *Tx) FirstRead() []byte {
-	if len(t.gotEnds) == 0 {
-		return nil
+	for key := range t.got.all {
+		return key
 	}
-	return t.gotKeys[:t.gotEnds[0]]
+	return nil
 }
 
 // ReadWithin reports whether every row that was read, present or not, has a key whose
 // first n bytes are accepted.
 func (t *Tx) ReadWithin(n int, accept func(prefix []byte) bool) bool {
-	start := 0
-	for _, end := range t.gotEnds {
-		if end-start < n || !accept(t.gotKeys[start:start+n]) {
+	for key := range t.got.all {
+		if len(key) < n || !accept(key[:n]) {
 			return false
 		}
-		start = end
 	}
 	return !slices.ContainsFunc(t.scanned, func(s Span) bool {
 		return len(s.Lo) < n || !bytes.HasPrefix(s.Hi, s.Lo[:n]) || !accept(s.Lo[:n])
@@ -156,11 +155,7 @@ func (t *Tx) Written() Footprint { return t.footprint(nil, nil) }
 
 // Touched returns the rows that it has read or changed. It is valid until the next Begin.
 func (t *Tx) Touched() Footprint {
-	keys, start := make([][]byte, 0, len(t.gotEnds)+len(t.changes)), 0
-	for _, end := range t.gotEnds {
-		keys, start = append(keys, t.gotKeys[start:end]), end
-	}
-	return t.footprint(keys, t.scanned)
+	return t.footprint(slices.AppendSeq(make([][]byte, 0, t.got.count+len(t.changes)), t.got.all), t.scanned)
 }
 
 func (t *Tx) footprint(keys [][]byte, spans []Span) Footprint {

@@ -127,8 +127,8 @@ func (a *algebra) compute(x *request) (results []result, err error) {
 		a.operands[0].visit(func(name []byte, score float64) bool {
 			for _, o := range a.operands[1:] {
 				other, ok := o.lookup(name)
-				if ok != (a.operation == intersection) {
-					return x.exceeded() == nil
+				if err := x.exceeded(); err != nil || ok != (a.operation == intersection) {
+					return err == nil
 				}
 				if ok {
 					score = a.aggregate(score, other)

@@ -22,6 +22,8 @@ const prefixWork = 2000
 const (
 	lightWork  = 2 * prefixWork
 	lightBytes = eval.LightBytes
+	// lightMemory is to those lanes what maxMemory is to the others. Many workers may each have so much.
+	lightMemory = 4 * lightBytes
 )
 
 const (
@@ -194,11 +196,14 @@ func (x *request) exceeded() error {
 	switch {
 	case x.Unfinished:
 		return errDeferred
-	case x.Lane < eval.Large && (x.work > lightWork || len(x.out)+x.Tx.Size() > lightBytes):
+	case x.Lane < eval.Large && (x.work > lightWork || len(x.out)+x.Tx.Size() > lightBytes || x.memory() > lightMemory):
 		return x.needs(eval.Large)
 	}
 	return x.overLimit()
 }
+
+// memory is about the bytes that the request holds.
+func (x *request) memory() int { return x.held + len(x.out) + x.Tx.Memory() }
 
 // overLimit says which limit on a whole request has been passed.
 func (x *request) overLimit() error {
@@ -208,7 +213,7 @@ func (x *request) overLimit() error {
 		x.refused = ErrReplySize
 	case x.work > maxWork || len(x.Tx.Changes()) > maxChanges || x.Tx.Size() > eval.MaxChangeBytes:
 		x.refused = errWork
-	case x.held+len(x.out)+x.Tx.Memory() > maxMemory:
+	case x.memory() > maxMemory:
 		x.refused = errMemory
 	}
 	return x.refused

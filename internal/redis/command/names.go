@@ -20,7 +20,12 @@ func appendMember(dst, name []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(dst, uint32(xxhash.Sum64(name))), name...)
 }
 
+// getRow finds nothing once the request must not go on. Each name that is looked up takes
+// memory, so this bounds it whether or not the caller's loop looks at the limits.
 func (c *collection) getRow(p part, name []byte) ([]byte, bool) {
+	if c.x.exceeded() != nil {
+		return nil, false
+	}
 	c.x.rowKey = appendMember(c.id.appendKey(c.x.rowKey[:0], c.hash, p), name)
 	return c.x.get(c.x.rowKey)
 }

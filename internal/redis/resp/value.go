@@ -66,7 +66,7 @@ func (v Value) String() string {
 func Parse(b []byte) (v Value, rest []byte, err error) { return parse(b, maxDepth) }
 
 func parse(b []byte, depth int) (Value, []byte, error) {
-	v, items, b, err := token(b)
+	v, items, b, err := Token(b)
 	if err != nil || items == 0 {
 		return v, b, err
 	}
@@ -89,7 +89,7 @@ func Cut(b []byte) (first, rest []byte, err error) {
 	rest = b
 	for left := 1; left > 0; left-- {
 		var items int
-		if _, items, rest, err = token(rest); err != nil {
+		if _, items, rest, err = Token(rest); err != nil {
 			return nil, nil, err
 		}
 		left += items
@@ -97,8 +97,8 @@ func Cut(b []byte) (first, rest []byte, err error) {
 	return b[:len(b)-len(rest)], rest, nil
 }
 
-// token reads a scalar, or the header of a reply with that many items.
-func token(b []byte) (v Value, items int, rest []byte, err error) {
+// Token reads a scalar, or the header of a reply with that many items.
+func Token(b []byte) (v Value, items int, rest []byte, err error) {
 	end := bytes.IndexByte(b, '\n')
 	if end < 0 {
 		return v, 0, nil, io.ErrUnexpectedEOF

@@ -147,15 +147,18 @@ func (e *Engine) call(c lua.Call) (reply lua.Value, failed bool) {
 		c.Allocate(len(s))
 		args[i], held = []byte(s), held+len(s)
 	}
-	v, _, err := resp.Parse(e.run.Call(Command{Args: args, Proto: e.proto, NoWrites: e.run.ReadOnly || e.script.noWrites}))
-	if err != nil {
-		c.Errorf("%v", err)
-	}
-	return e.toLua(v), v.Kind == resp.Failure
+	encoded := e.run.Call(Command{Args: args, Proto: e.proto, NoWrites: e.run.ReadOnly || e.script.noWrites})
+	failed = len(encoded) > 0 && resp.Kind(encoded[0]) == resp.Failure
+	return e.toLua(&encoded), failed
 }
 
-func (e *Engine) toLua(v resp.Value) lua.Value {
+// toLua takes a reply off the front of some bytes. It builds nothing that the script is not charged for.
+func (e *Engine) toLua(encoded *[]byte) lua.Value {
 	l := e.state
+	v, items, rest, err := resp.Token(*encoded)
+	if *encoded = rest; err != nil {
+		l.Errorf("%v", err)
+	}
 	switch v.Kind {
 	case resp.Integer:
 		return lua.Number(float64(v.Int))
@@ -165,9 +168,9 @@ func (e *Engine) toLua(v resp.Value) lua.Value {
 		n, _ := strconv.ParseFloat(string(v.Text), 64)
 		return e.wrap(fieldDouble, lua.Number(n))
 	case resp.Set:
-		t := l.NewTable(0, len(v.Items))
-		for _, member := range v.Items {
-			l.RawSet(t, e.toLua(member), lua.True)
+		t := l.NewTable(0, items)
+		for range items {
+			l.RawSet(t, e.toLua(encoded), lua.True)
 		}
 		return e.wrap(fieldSet, t.Value())
 	case resp.Simple:
@@ -184,15 +187,15 @@ func (e *Engine) toLua(v resp.Value) lua.Value {
 	}
 	// No command that a script may call replies with a verbatim string.
 	if v.Kind == resp.Map {
-		t := l.NewTable(0, len(v.Items)/2)
-		for i := 0; i < len(v.Items); i += 2 {
-			l.RawSet(t, e.toLua(v.Items[i]), e.toLua(v.Items[i+1]))
+		t := l.NewTable(0, items/2)
+		for range items / 2 {
+			l.RawSet(t, e.toLua(encoded), e.toLua(encoded))
 		}
 		return e.wrap(fieldMap, t.Value())
 	}
-	t := l.NewTable(len(v.Items), 0)
-	for i, item := range v.Items {
-		l.RawSet(t, lua.Int(i+1), e.toLua(item))
+	t := l.NewTable(items, 0)
+	for i := range items {
+		l.RawSet(t, lua.Int(i+1), e.toLua(encoded))
 	}
 	return t.Value()
 }
