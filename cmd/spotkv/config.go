@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -18,8 +19,13 @@ type configFlag struct {
 	Config string `placeholder:"FILE" help:"A YAML file of settings, unless it is named in SPOTKV_CONFIG. Variables such as SPOTKV_SEED override it, and flags override those."`
 }
 
-// tidyValues spares the flags that hold keys, or parts of them.
-func tidyValues() kong.Option { return settings.Tidy("key", "match", "prefix") }
+// tidyValues spares the flags that hold keys, or parts of them. A data directory keeps the name
+// that it has always been made under, also where the flag is not UTF-8.
+func tidyValues() kong.Option {
+	return kong.OptionFunc(func(k *kong.Kong) error {
+		return errors.Join(settings.WholeStrings("dir").Apply(k), settings.Tidy("key", "match", "prefix").Apply(k))
+	})
+}
 
 // withSettings makes the command that was chosen read its settings, if it has a configFlag.
 func withSettings() kong.Option {

@@ -36,3 +36,14 @@ func TestValuesAsPeoplePasteThem(t *testing.T) {
 		}
 	}
 }
+
+func TestValuesNeedNotBeUTF8(t *testing.T) {
+	const word = "\xac\xed*"
+	if c, err := parseWith(t, sample, "locate", "--key", word); err != nil || c.Locate.Key != word {
+		t.Errorf("a key became %q: %v", c.Locate.Key, err)
+	}
+	c, err := parseWith(t, sample, "import", "--match="+word, "--from", word, word)
+	if got := slices.Concat(c.Import.Match, c.Import.From, c.Import.More); err != nil || !slices.Equal(got, []string{word, word, word}) {
+		t.Errorf("a pattern and two files became %q: %v", got, err)
+	}
+}

@@ -26,6 +26,18 @@ func Tidy(verbatim ...string) kong.Option {
 	})
 }
 
+// WholeStrings keeps every byte of a string. The parser's own way replaces those that are not UTF-8, which keys and paths may have.
+func WholeStrings(except ...string) kong.Option {
+	return kong.KindMapper(reflect.String, kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+		given := ctx.Scan.Peek().Value
+		err := ctx.Scan.PopValueInto("string", target.Addr().Interface())
+		if text, ok := given.(string); ok && err == nil && !slices.Contains(except, ctx.Value.Name) {
+			target.SetString(text)
+		}
+		return err
+	}))
+}
+
 type tidyMapper struct{ kong.Mapper }
 
 func (m tidyMapper) Decode(ctx *kong.DecodeContext, target reflect.Value) error {
