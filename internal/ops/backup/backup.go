@@ -35,8 +35,7 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 	}
 	err = o.atOneCut(ctx, from, m.Cut, true, func(r *reader) error {
 		if m.Cut != r.cut {
-			// What has been copied may be the last copy of some shards, so it stays on record.
-			if err := m.write(ctx, to, "progress-"+m.ID+".json", &o); err != nil {
+			if err := m.setAside(ctx, to, &o); err != nil {
 				return err
 			}
 			m = newManifest(m.Cluster)
@@ -72,7 +71,13 @@ func (o *Options) startManifest(ctx context.Context, spec cluster.Spec, to Stora
 		return nil, err
 	case !resume && !earlier.Finished.IsZero():
 		return nil, fmt.Errorf("%s holds a partial backup, which may be the last copy of some shards: pass --resume to complete it, or name another place", to)
+	case earlier.Done:
 	case !resume:
+		// If this run fails before its first record, to resume it must not be to resume the earlier one.
+		if err := earlier.setAside(ctx, to, o); err != nil {
+			return nil, err
+		}
+		return m, m.write(ctx, to, progressName, o)
 	case earlier.Cluster != spec:
 		return nil, fmt.Errorf("the unfinished backup in %s is of another cluster, and cannot be resumed", to)
 	default:
@@ -90,13 +95,16 @@ func (o *Options) startManifest(ctx context.Context, spec cluster.Spec, to Stora
 // fill copies the shards that the manifest lacks, and then writes it. A shard that cannot be
 // copied waits behind the others, so that in an outage those that still serve are saved first.
 func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options) error {
-	var mu sync.Mutex // over progress, copied and lastFailure
+	var mu sync.Mutex // over progress, copied, lastCopy and lastFailure
+	var lastCopy time.Time
 	progress, copied := *m, 0
 	progress.Shards = slices.Clone(m.Shards)
 	record := func(ctx context.Context, shard cluster.ShardID) error {
 		mu.Lock()
 		defer mu.Unlock()
-		progress.Shards[shard] = m.Shards[shard]
+		if progress.Shards[shard] = m.Shards[shard]; !m.Shards[shard].Undecided {
+			lastCopy = time.Now()
+		}
 		if copied++; copied%(len(m.Shards)/checkpoints+1) != 0 {
 			return nil
 		}
@@ -105,11 +113,14 @@ func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options
 	var lastFailure error
 	tries := make([]backoff, len(m.Shards))
 	putOff := func(shard cluster.ShardID, err error) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if tries[shard].failedAt.Before(lastCopy) { // it has waited behind others, and may have served meanwhile
+			tries[shard].failedAt = time.Time{}
+		}
 		if err = tries[shard].fail(o, err); err == nil {
 			return errLater
 		}
-		mu.Lock()
-		defer mu.Unlock()
 		lastFailure = err
 		return errLeftOut
 	}
@@ -117,7 +128,7 @@ func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options
 		w, err := newShardWriter(s)
 		return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
 			if file := &m.Shards[shard]; file.saved() && !file.Undecided {
-				if found, err := o.exists(ctx, to, m.fileName(shard)); found || err != nil {
+				if err := m.fetchShard(ctx, to, shard, s, o); !errors.Is(err, ErrDamaged) {
 					return file.Contents, err
 				}
 				*file = ShardFile{}
@@ -149,10 +160,14 @@ func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options
 	if err == nil && lastFailure == nil {
 		err = from.confirm(ctx, o)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = m.finish(ctx, to, lastFailure, o)
 	}
-	return m.finish(ctx, to, lastFailure, o)
+	if err == nil {
+		progress.Done, progress.Finished = true, time.Time{}
+		_ = progress.write(ctx, to, progressName, o) // the backup is whole without it
+	}
+	return err
 }
 
 // finish writes the manifest. If a failure has left shards out, it writes the record of progress instead.
@@ -165,7 +180,7 @@ func (m *Manifest) finish(ctx context.Context, to Storage, failure error, o *Opt
 	}
 	if m.Finished = time.Now().UTC(); failure == nil {
 		m.Cut = nil
-		return m.write(ctx, to, manifestName, o)
+		return m.publish(ctx, to, o)
 	}
 	if err := m.write(ctx, to, progressName, o); err != nil {
 		return err
@@ -177,7 +192,11 @@ func (o *Options) checkVacant(ctx context.Context, to Storage) error {
 	if found, err := o.exists(ctx, to, manifestName); err != nil {
 		return fmt.Errorf("look for an earlier backup in %s: %w", to, err)
 	} else if found {
-		return fmt.Errorf("%s already holds a backup: give each backup a place of its own", to)
+		return errOccupied(to)
 	}
 	return nil
+}
+
+func errOccupied(place Storage) error {
+	return fmt.Errorf("%s already holds a backup: give each backup a place of its own", place)
 }

@@ -26,12 +26,13 @@ func Export(ctx context.Context, from Source, path string, d rdb.Dialect, o Opti
 }
 
 func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, path string, d rdb.Dialect) (total Contents, err error) {
+	errTaken := fmt.Errorf("%s exists already: name a new file", path)
 	if _, err := os.Lstat(path); err == nil {
-		return total, fmt.Errorf("%s exists already: name a new file", path)
+		return total, errTaken
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return total, err
 	}
-	err = writeWhole(path, func(draft *os.File) error {
+	err = writeWhole(path, renameToNew, func(draft *os.File) error {
 		var mu sync.Mutex // over file, timedHashes and total
 		file, timedHashes := rdb.NewWriter(draft, d), false
 		err := o.eachShard(ctx, "exported", int(spec.Shards), func(s spool) (worker, error) {
@@ -64,6 +65,9 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, pa
 		}
 		return file.Finish(timedHashes)
 	})
+	if errors.Is(err, fs.ErrExist) {
+		return total, errTaken
+	}
 	return total, err
 }
 

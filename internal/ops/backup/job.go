@@ -14,6 +14,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/driver/snapshot"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -154,12 +155,15 @@ type backoff struct {
 }
 
 // fail takes a failure that may pass, and returns an error if it is time to give up.
+// A busy replica is serving, often this very job, so that uses up no patience.
 func (b *backoff) fail(o *Options, err error) error {
 	now := time.Now()
 	if b.failedAt.IsZero() {
 		b.failedAt = now
 	}
-	if now.Sub(b.failedAt) >= o.Patience {
+	if errors.Is(err, snapshot.ErrBusy) {
+		b.failedAt = time.Time{}
+	} else if now.Sub(b.failedAt) >= o.Patience {
 		return fmt.Errorf("gave up after %v: %w", o.Patience, err)
 	}
 	if o.Retrying != nil {

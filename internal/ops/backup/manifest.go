@@ -53,6 +53,8 @@ type Manifest struct {
 	Shards []ShardFile `json:"shards"`
 	// Cut is nil once the backup is whole.
 	Cut *Cut `json:"cut,omitempty"`
+	// Done marks the record of progress of a backup that got its manifest. It is not to be resumed, even if that is deleted.
+	Done bool `json:"done,omitempty"`
 }
 
 // ShardFile describes one shard's file.
@@ -131,6 +133,28 @@ func checksum(b []byte) string {
 }
 
 func (m *Manifest) write(ctx context.Context, to Storage, name string, o *Options) error {
+	return m.writeBy(ctx, to.Put, name, o)
+}
+
+// setAside keeps a record of progress that is about to be replaced. Its files may be the last copy of some shards.
+func (m *Manifest) setAside(ctx context.Context, to Storage, o *Options) error {
+	return m.write(ctx, to, "progress-"+m.ID+".json", o)
+}
+
+// publish writes the manifest, unless another backup has the place.
+func (m *Manifest) publish(ctx context.Context, to Storage, o *Options) error {
+	if err := m.writeBy(ctx, to.Create, manifestName, o); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// A repeated upload may have met its own file, and a server may have let another replace it.
+	found, err := o.readManifest(ctx, to, manifestName)
+	if err == nil && found.ID != m.ID {
+		return errOccupied(to)
+	}
+	return err
+}
+
+func (m *Manifest) writeBy(ctx context.Context, put func(context.Context, string, io.ReadSeeker) error, name string, o *Options) error {
 	body, err := json.Marshal(m)
 	if err != nil {
 		return err
@@ -139,7 +163,7 @@ func (m *Manifest) write(ctx context.Context, to Storage, name string, o *Option
 	if err != nil {
 		return err
 	}
-	return o.put(ctx, to, name, bytes.NewReader(append(text, '\n')))
+	return o.putBy(ctx, put, name, bytes.NewReader(append(text, '\n')))
 }
 
 // ReadManifest reads and checks the manifest of a whole backup, but none of its other files.

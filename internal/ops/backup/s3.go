@@ -147,10 +147,37 @@ func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) 
 
 func (b *bucket) key(name string) *string { return aws.String(path.Join(b.prefix, name)) }
 
-// Put sends a checksum of the content. That is its MD5, which Object Lock requires and other
-// makers' servers understand, except to a directory bucket, which refuses an MD5.
+// Put implements Storage.
 func (b *bucket) Put(ctx context.Context, name string, content io.ReadSeeker) error {
-	input := &s3.PutObjectInput{Bucket: &b.name, Key: b.key(name), Body: content}
+	return b.upload(ctx, name, content, nil)
+}
+
+// Create does without the condition on a server that says it has none.
+func (b *bucket) Create(ctx context.Context, name string, content io.ReadSeeker) error {
+	err := b.upload(ctx, name, content, aws.String("*"))
+	switch statusOf(err) {
+	case http.StatusPreconditionFailed:
+		return fs.ErrExist
+	case http.StatusNotImplemented:
+		if _, err = content.Seek(0, io.SeekStart); err == nil {
+			return b.Put(ctx, name, content)
+		}
+	}
+	return err
+}
+
+// statusOf returns the status of the answer that an error came with, or zero.
+func statusOf(err error) int {
+	if answer, ok := errors.AsType[*awshttp.ResponseError](err); ok {
+		return answer.HTTPStatusCode()
+	}
+	return 0
+}
+
+// upload sends a checksum of the content. That is its MD5, which Object Lock requires and other
+// makers' servers understand, except to a directory bucket, which refuses an MD5.
+func (b *bucket) upload(ctx context.Context, name string, content io.ReadSeeker, ifNoneMatch *string) error {
+	input := &s3.PutObjectInput{Bucket: &b.name, Key: b.key(name), Body: content, IfNoneMatch: ifNoneMatch}
 	sum, field := md5.New(), &input.ContentMD5
 	if b.isDirectory() {
 		sum, field = crc32.NewIEEE(), &input.ChecksumCRC32
@@ -175,9 +202,8 @@ func (b *bucket) isDirectory() bool {
 var sendAgain = retry.IsErrorRetryables{
 	retry.RetryableHTTPStatusCode{Codes: map[int]struct{}{http.StatusRequestTimeout: {}, http.StatusTooManyRequests: {}}},
 	retry.IsErrorRetryableFunc(func(err error) aws.Ternary {
-		answer, ok := errors.AsType[*awshttp.ResponseError](err)
-		if errors.Is(err, io.ErrUnexpectedEOF) ||
-			(ok && answer.HTTPStatusCode() >= http.StatusInternalServerError && answer.HTTPStatusCode() != http.StatusNotImplemented) {
+		status := statusOf(err)
+		if errors.Is(err, io.ErrUnexpectedEOF) || (status >= http.StatusInternalServerError && status != http.StatusNotImplemented) {
 			return aws.TrueTernary
 		}
 		return aws.UnknownTernary

@@ -97,13 +97,9 @@ func contentsOf(e *command.Entry) Contents {
 	return Contents{Keys: 1, Bytes: int64(e.Size())}
 }
 
-// readShard visits a shard's entries, once its whole file has passed its checksum.
-// The visit may keep them.
-func (m *Manifest) readShard(ctx context.Context, from Storage, shard cluster.ShardID, s spool, o *Options, visit func(command.Entry) error) error {
+// fetchShard copies a shard's file to a spool, and fails with ErrDamaged unless it is as it was written.
+func (m *Manifest) fetchShard(ctx context.Context, from Storage, shard cluster.ShardID, s spool, o *Options) error {
 	name, want := m.fileName(shard), &m.Shards[shard]
-	if !want.saved() {
-		return errLeftOut
-	}
 	size, sum, err := o.download(ctx, from, name, want.Size+1, s)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -115,7 +111,20 @@ func (m *Manifest) readShard(ctx context.Context, from Storage, shard cluster.Sh
 	case sum != want.SHA256:
 		return fmt.Errorf("%w: %s fails its checksum", ErrDamaged, name)
 	}
-	unzip, err := zstd.NewReader(io.NewSectionReader(s, 0, size), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxRecordBytes))
+	return nil
+}
+
+// readShard visits a shard's entries, once its whole file has passed its checksum.
+// The visit may keep them.
+func (m *Manifest) readShard(ctx context.Context, from Storage, shard cluster.ShardID, s spool, o *Options, visit func(command.Entry) error) error {
+	name, want := m.fileName(shard), &m.Shards[shard]
+	if !want.saved() {
+		return errLeftOut
+	}
+	if err := m.fetchShard(ctx, from, shard, s, o); err != nil {
+		return err
+	}
+	unzip, err := zstd.NewReader(io.NewSectionReader(s, 0, want.Size), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxRecordBytes))
 	if err != nil {
 		return err
 	}

@@ -140,6 +140,7 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 	holding, err := r.locate(ctx, cell, shard)
 	err = cmp.Or(err, errors.New("the planner knows of no replica"))
 	notKept := 0
+	var busy error
 	for _, m := range r.rank(holding) {
 		c := &received{file: file}
 		if err = r.receive(ctx, m, request, at, c); err == nil {
@@ -148,11 +149,14 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 		if err == nil || ctx.Err() != nil || isLocal(err) {
 			return err
 		}
-		if errors.Is(err, errNotKept) {
+		switch {
+		case errors.Is(err, errNotKept):
 			if notKept++; notKept == len(holding.Voters) {
 				return errCutLost
 			}
-		} else if !errors.Is(err, snapshot.ErrBusy) && !errors.Is(err, snapshot.ErrRefused) {
+		case errors.Is(err, snapshot.ErrBusy):
+			busy = fmt.Errorf("from %s: %w", admin.Label(m), err)
+		case !errors.Is(err, snapshot.ErrRefused):
 			r.mu.Lock()
 			r.failed[m.ID] = time.Now()
 			r.mu.Unlock()
@@ -162,7 +166,7 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 	cell.mu.Lock()
 	defer cell.mu.Unlock()
 	cell.stale = true
-	return err
+	return cmp.Or(busy, err)
 }
 
 // locate falls back on the last map, with an error, while a cell has no planner.

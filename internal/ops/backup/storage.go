@@ -16,6 +16,8 @@ import (
 type Storage interface {
 	// Put makes a file durable. It appears whole or not at all.
 	Put(ctx context.Context, name string, content io.ReadSeeker) error
+	// Create is Put, but fails with fs.ErrExist if there is such a file. An S3 server may not check that.
+	Create(ctx context.Context, name string, content io.ReadSeeker) error
 	// Open fails with fs.ErrNotExist if there is no such file.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	fmt.Stringer
@@ -29,10 +31,14 @@ func isPassing(err error) bool { return errors.As(err, new(passingError)) }
 
 // put writes a file, with patience.
 func (o *Options) put(ctx context.Context, to Storage, name string, content io.ReadSeeker) error {
+	return o.putBy(ctx, to.Put, name, content)
+}
+
+func (o *Options) putBy(ctx context.Context, put func(context.Context, string, io.ReadSeeker) error, name string, content io.ReadSeeker) error {
 	return o.retry(ctx, isPassing, func() error {
 		_, err := content.Seek(0, io.SeekStart)
 		if err == nil {
-			err = to.Put(ctx, name, content)
+			err = put(ctx, name, content)
 		}
 		if err != nil {
 			return fmt.Errorf("write %s: %w", name, err)
@@ -93,14 +99,36 @@ func (d Dir) Open(_ context.Context, name string) (io.ReadCloser, error) {
 
 // Put implements Storage.
 func (d Dir) Put(_ context.Context, name string, content io.ReadSeeker) error {
-	return writeWhole(filepath.Join(string(d), name), func(draft *os.File) error {
+	return d.write(name, content, os.Rename)
+}
+
+// Create implements Storage.
+func (d Dir) Create(_ context.Context, name string, content io.ReadSeeker) error {
+	return d.write(name, content, renameToNew)
+}
+
+func (d Dir) write(name string, content io.Reader, rename func(from, to string) error) error {
+	return writeWhole(filepath.Join(string(d), name), rename, func(draft *os.File) error {
 		_, err := io.Copy(draft, content)
 		return err
 	})
 }
 
+// renameToNew is os.Rename, but fails with fs.ErrExist if the name is taken.
+func renameToNew(from, to string) error {
+	if os.Link(from, to) == nil {
+		return os.Remove(from)
+	}
+	// Some file systems have no links. There the name is for a moment that of an empty file.
+	claim, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(claim.Close(), os.Rename(from, to))
+}
+
 // writeWhole makes a durable file that appears whole or not at all, and that only its owner can read.
-func writeWhole(path string, fill func(draft *os.File) error) error {
+func writeWhole(path string, rename func(from, to string) error, fill func(draft *os.File) error) error {
 	dir := filepath.Dir(path)
 	if err := makeDir(dir); err != nil {
 		return err
@@ -110,7 +138,7 @@ func writeWhole(path string, fill func(draft *os.File) error) error {
 		return err
 	}
 	if err = errors.Join(fill(draft), draft.Sync(), draft.Close()); err == nil {
-		err = os.Rename(draft.Name(), path)
+		err = rename(draft.Name(), path)
 	}
 	if err != nil {
 		_ = os.Remove(draft.Name())

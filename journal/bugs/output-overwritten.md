@@ -1,0 +1,16 @@
+# An export or a backup replaced another
+
+**Found by** a model-made test of backups, imports and upgrades (`test/faults/export_replaces_a_file.py`, `test/faults/two_backups_one_place.py`).
+
+**How it showed.** A file that appeared during an export was replaced. Two backups to one place both exited with 0 in 55 of 150 tries, and the manifest had only one.
+
+**Cause.** Each looked whether the name was free, and later wrote it with a rename or an upload that replaces.
+
+**Fix.** The export's file and the manifest are created exclusively: by a hard link, or where there are none by claiming the name with `O_EXCL`, and on S3 with `If-None-Match`.
+The backup then reads the manifest back and compares its id. That also tells an upload that was repeated from a rival's.
+
+**What else was tried.** Nothing.
+
+**Cost.** One more read. An S3 server that lacks conditional writes still lets two backups that finish in the same instant both succeed.
+
+**Test.** `TestAnExportReplacesNoFile` and `TestOnlyOneOfTwoBackupsGetsAPlace` in `internal/ops/backup`.
