@@ -41,7 +41,7 @@ func TestOnlyABlankLocalDiskIsFormatted(t *testing.T) {
 	for _, c := range []struct{ name, mountpoint, blkid, wipefs, want string }{
 		{"mounted", "true", "true", "true", ""},
 		{"after a reboot", "false", "true", "true", mounted},
-		{"after a stop", "false", "false", `[ "$3" = local2 ] || echo xfs`, "mkfs.ext4 -q -L spotkv local2\n" + mounted},
+		{"after a stop", "false", "false", `[ "$3" = local2 ] || [ "$3" = spare ] || echo xfs`, "mkfs.ext4 -q -L spotkv local2\n" + mounted},
 		{"all in use", "false", "false", "echo xfs", "no disk is labelled"},
 		{"unreadable", "false", "false", "echo cannot read >&2; false", "cannot read"},
 	} {
@@ -49,7 +49,7 @@ func TestOnlyABlankLocalDiskIsFormatted(t *testing.T) {
 		// The script finds only these, so it can touch no real disk.
 		fakes := map[string]string{
 			"mountpoint": c.mountpoint, "blkid": c.blkid, "wipefs": c.wipefs, "udevadm": "true", "mkdir": "true",
-			"lsblk": `printf 'root Block Store\nlocal1 Instance Storage\nlocal2 Instance Storage\n'`,
+			"lsblk": `printf 'root Block Store\nspare Instance Storage-pd\nlocal1 Instance Storage\nlocal2 Instance Storage\n'`,
 			"mount": `echo mount "$@"`, "mkfs.ext4": `echo mkfs.ext4 "$@"`, "awk": `PATH=/usr/bin:/bin exec awk "$@"`,
 		}
 		for name, body := range fakes {
