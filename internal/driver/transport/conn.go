@@ -67,8 +67,8 @@ type conn struct {
 // isRevoked reports whether its secret was deleted. What has come from it and is still unread is then dropped.
 func (c *conn) isRevoked() bool { return cause(c.closed.Load()) == revoked }
 
-// serve sends what was waiting, then delivers frames until the connection ends.
-func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
+// serve sends what was waiting, then delivers frames until the connection ends. It returns what ended the reading.
+func (t *Transport) serve(c *conn, s *socket, stream net.Conn) error {
 	defer context.AfterFunc(t.ctx, func() { s.Close() })()
 	if secured, ok := stream.(*tls.Conn); ok {
 		c.peerKey = peerKey(secured.ConnectionState())
@@ -97,6 +97,7 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) {
 	c.dropWaiting(&t.sending)
 	c.writer.Wait() // it may know the cause
 	t.closes[c.closed.Load()].Add(1)
+	return err
 }
 
 func (t *Transport) deliverAll(c *conn) error {

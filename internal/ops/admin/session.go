@@ -59,7 +59,7 @@ func (s *session) send(to cluster.Contact, message wire.Control) {
 
 // converse calls ask at intervals, and gives each reply to take until that reports true.
 func (s *session) converse(ctx context.Context, timeout, interval time.Duration, ask func(), take func(cluster.NodeID, wire.Control) bool) error {
-	again, expired := time.NewTicker(interval), time.After(timeout)
+	again, expired := time.NewTicker(interval), time.NewTimer(timeout)
 	defer again.Stop()
 	ask()
 	for {
@@ -76,8 +76,11 @@ func (s *session) converse(ctx context.Context, timeout, interval time.Duration,
 			if timeout == forever && (errors.Is(trouble, transport.ErrNeedsSecret) || errors.Is(trouble, transport.ErrMismatch)) {
 				return trouble
 			}
+			if s.network.Resolving() {
+				expired.Reset(timeout) // which is the nodes' time, not the name servers'
+			}
 			ask()
-		case <-expired:
+		case <-expired.C:
 			return s.explain(errNoAnswer)
 		case <-ctx.Done():
 			return s.explain(ctx.Err())
