@@ -18,6 +18,9 @@ func TestNamesResolvePastASilentServer(t *testing.T) {
 			sender, other := newEnd(t, 1, "127.0.0.1:0", ""), newEnd(t, 2, "127.0.0.1:0", "")
 			var answered atomic.Bool
 			sender.lookupHost = func(ctx context.Context, _ string) ([]string, error) {
+				if !answered.Load() && !sender.Resolving() {
+					t.Error("a command would count the lookup against the node")
+				}
 				select {
 				case <-time.After(5200 * time.Millisecond):
 					answered.Store(true)
@@ -30,9 +33,6 @@ func TestNamesResolvePastASilentServer(t *testing.T) {
 			for end := time.Now().Add(30 * time.Second); len(other.frames) == 0; time.Sleep(50 * time.Millisecond) {
 				if sender.say(cluster.Contact{ID: id, Addr: "node.test:" + port}, 0, nil); time.Now().After(end) {
 					t.Fatalf("nothing arrived; a lookup was answered: %t", answered.Load())
-				}
-				if !sender.Resolving() && !answered.Load() {
-					t.Fatal("a command would count the lookup against the node")
 				}
 			}
 		})
