@@ -17,7 +17,7 @@ type initCommand struct {
 	Cells      uint16        `default:"1" help:"Number of cells, one for about 128 machines. It cannot change later."`
 	Machines   uint16        `default:"5" help:"Wait until this many machines are at the seed, itself included."`
 	NoStandbys bool          `help:"Keep no sixth copy of each shard, until 'spotkv standbys on'."`
-	Timeout    time.Duration `default:"5m" help:"How long to wait for them."`
+	Timeout    time.Duration `default:"5m" help:"How long to wait for them, and for their shards to be stored."`
 	configFlag
 }
 
@@ -29,19 +29,22 @@ func (c *initCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	fmt.Printf("Waiting for %d machines at %s.\n", c.Machines, strings.Join(client.Seeds(), ", "))
-	machines := int(c.Machines)
+	machines, isNew := int(c.Machines), false
 	spec, err := client.Init(ctx, admin.InitOptions{
 		Shards: c.Shards, Cells: c.Cells, Machines: int(c.Machines), NoStandbys: c.NoStandbys,
 		Waiting: func(n int) {
-			machines = max(machines, n)
+			machines, isNew = max(machines, n), true
 			fmt.Printf("%d of %d are there.\n", n, c.Machines)
 		},
 	})
+	if err == nil && isNew {
+		err = client.AwaitFounding(ctx)
+	}
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Cluster %016x is founded. Shards: %d. Cells: %d.\n", uint64(spec.ID), spec.Shards, spec.Cells)
-	if int(spec.Shards) < admin.FewShardsPerMachine*machines {
+	if isNew && int(spec.Shards) < admin.FewShardsPerMachine*machines {
 		fmt.Fprintf(os.Stderr, "Warning: so few shards cannot be spread evenly over %d machines, and their number cannot change. About %d would suit them. "+
 			"To choose again, stop the nodes, empty their directories and start over.\n", machines, admin.ShardsPerMachine*machines)
 	}

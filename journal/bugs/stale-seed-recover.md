@@ -6,10 +6,10 @@
 
 **Cause.** Every command took the first seed's answer, and `recover` began its census from that one table.
 
-**Fix.** Commands ask every seed (`admin/seeds.go`) and believe one that hears most of its cell. `recover` and `standbys` give each seed the whole timeout, and the census starts from all their tables, so it meets the live leaders. Seeds in different clusters are refused. A status that may be a left-behind machine's says so first, and `standbys` refuses to act on it.
+**Fix.** Commands ask every seed (`admin/seeds.go`) and believe one that hears most of its cell. `recover` and `standbys` give each seed the whole timeout, and the census starts from all their tables, so it meets the live leaders. Seeds in different clusters are refused. A status that may be a left-behind machine's says so first, and `standbys` refuses to act on it. If `recover` is given only the stale seed all the same, the planner no longer drops the live history when the two meet: it halts the shard and names both (`planner/fork.go`).
 
 **What else was tried.** Nothing.
 
-**Cost.** A dead seed delays a status by up to 0.4 s, or 1.1 s if no seed is in touch with its cell. It delays `recover` and `standbys` by 3 s, as does a seed given by another name than it advertises.
+**Cost.** A dead seed delays a status by up to 0.4 s, or 1.1 s if no seed is in touch with its cell. It delays `recover` and `standbys` by 3 s, as does a seed given by another name than it advertises. A shard with two histories is down until an operator gives one up.
 
-**Test.** `TestAStaleSeedIsNotBelievedBesideALiveOne`, `TestRecoverAsksTheMachinesOfEverySeed`, `TestAStaleSeedAloneSaysSoAndSetsNothing` and `TestSeedsOfTwoClustersAreRefused` in `internal/ops/admin`.
+**Test.** `TestAStaleSeedIsNotBelievedBesideALiveOne`, `TestRecoverAsksTheMachinesOfEverySeed`, `TestAStaleSeedAloneSaysSoAndSetsNothing` and `TestSeedsOfTwoClustersAreRefused` in `internal/ops/admin`; `TestALiveHistoryThatNoRecoveryFencedIsKept` in `internal/core/planner`; `TestAShardWithTwoHistoriesTakesNoRequest` in `internal/core/node`.

@@ -96,6 +96,12 @@ func (c *Config) Standby() int {
 // Removed reports whether id was once a member and no longer is.
 func (c *Config) Removed(id ReplicaID) bool { return id < c.NextID && c.Member(id) == nil }
 
+// RecoveryLeap puts a rebuilt shard's term, version and ids beyond any that the lost machines may have reached.
+const RecoveryLeap = 1 << 20
+
+// Predates reports whether a recovery lies between this configuration and another.
+func (c *Config) Predates(other *Config) bool { return other.Version > c.Version+RecoveryLeap/2 }
+
 // Joint reports whether the voters are being changed.
 func (c *Config) Joint() bool {
 	return c.find(func(m Member) bool { return m.Role == Incoming || m.Role == Outgoing }) != nil

@@ -63,6 +63,8 @@ type ReplicaFacts struct {
 	Damaged bool
 	// Unreadable means that some of its stored rows cannot be read, so no copy can be made of it.
 	Unreadable bool `cbor:",omitempty"`
+	// Unled means that it has had no leader since its node started.
+	Unled bool `cbor:",omitempty"`
 	// HasLeader means that it leads. A follower's word on that may be stale.
 	HasLeader bool
 }

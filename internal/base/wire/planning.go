@@ -22,6 +22,7 @@ type Report struct {
 	// DiskFree is the bytes left on its file system.
 	DiskFree int64    `cbor:"21,keyasint,omitempty"`
 	Received Received `cbor:"22,keyasint,omitzero"`
+	Held     Held     `cbor:"23,keyasint,omitzero"`
 	// Shards are shards that it leads, and Resigned those it no longer does.
 	Shards   []ShardReport     `cbor:"5,keyasint,omitempty"`
 	Resigned []cluster.ShardID `cbor:"6,keyasint,omitempty"`
@@ -30,6 +31,12 @@ type Report struct {
 	// HotKeys has requests a second, every few seconds. Resized has the bytes of large keys that were written.
 	HotKeys []KeyFigure `cbor:"30,keyasint,omitempty"`
 	Resized []KeyFigure `cbor:"31,keyasint,omitempty"`
+}
+
+// Held sums all the replicas on a node.
+type Held struct {
+	Replicas int   `cbor:"1,keyasint,omitempty"`
+	Bytes    int64 `cbor:"2,keyasint,omitempty"`
 }
 
 // Received sums the rows of the snapshots that a node has installed since it started.
@@ -78,6 +85,8 @@ type ReportAck struct {
 	WantFull bool
 	// Removed are the strays that their shards' configurations have removed.
 	Removed []Stray
+	// Halted are the shards that have two histories. The node takes no request for them.
+	Halted []cluster.ShardID `cbor:",omitempty"`
 }
 
 // Action is what an Order asks for.

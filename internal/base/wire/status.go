@@ -4,7 +4,10 @@ import "github.com/spotkv/spotkv/internal/base/cluster"
 
 // StatusQuery asks a cell's planner for a CellStatus. Any other node answers
 // with a Description, which names the planner.
-type StatusQuery struct{}
+type StatusQuery struct {
+	// Relay asks such a node to fetch the status as well, for one who cannot reach the planner.
+	Relay bool `cbor:",omitempty"`
+}
 
 // ShardCounts counts each shard once, by its state.
 type ShardCounts struct {
@@ -34,6 +37,8 @@ type CellStatus struct {
 	NoStandbys bool `json:"no_standbys,omitempty"`
 	// StandbyWaits says why shards that lack a standby are not being given one now.
 	StandbyWaits []Wait `json:"standby_waits,omitempty" cbor:",omitempty"`
+	// Unknown counts the shards that no leader has reported.
+	Unknown int `json:"unknown,omitempty" cbor:",omitempty"`
 	// Stuck counts the shards that wait for their machines or for an operator.
 	Stuck int `json:"stuck"`
 	// Troubles are some of the shards that are not healthy, the worst first.

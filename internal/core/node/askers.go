@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 const (
@@ -32,14 +33,17 @@ func (a *askers) add(id cluster.NodeID, now time.Duration) {
 
 func (n *Node) answerAskers() {
 	a := &n.planning.askers
-	if len(a.ids) == 0 {
+	if len(a.ids) == 0 || n.planning.planner == nil {
 		return
 	}
 	if p := n.currentPlanner(); p.Informed() || n.now.Mono-a.since >= statusHold {
-		status := n.status(p)
-		for _, id := range a.ids {
-			n.send(id, status)
-		}
-		a.ids = nil
+		a.answer(n, n.status(p))
 	}
+}
+
+func (a *askers) answer(n *Node, status *wire.CellStatus) {
+	for _, id := range a.ids {
+		n.send(id, status)
+	}
+	a.ids = nil
 }

@@ -16,8 +16,15 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 	case *wire.StatusQuery:
 		if n.planning.planner != nil {
 			n.planning.askers.add(from, n.now.Mono)
-		} else {
-			n.send(from, n.describe())
+			return
+		}
+		if n.send(from, n.describe()); c.Relay {
+			n.planning.askers.add(from, n.now.Mono)
+			n.send(n.reporting.to, &wire.StatusQuery{})
+		}
+	case *wire.CellStatus:
+		if from == n.reporting.to {
+			n.planning.askers.answer(n, c)
 		}
 	case *wire.Create:
 		if c.Spec != n.spec {
@@ -70,7 +77,7 @@ func (n *Node) describe() *wire.Description {
 		return &wire.Description{Self: n.Self(), Machines: n.applicants()}
 	}
 	d := &wire.Description{Spec: n.spec, Self: n.Self(), Planner: n.reporting.to, Machines: n.roster.Machines(), Atlas: n.cells.atlas.Brief()}
-	if n.cells.atlas[d.Self.Cell].Leaderless {
+	if n.cells.atlas[d.Self.Cell].Leaderless || n.host.Empty() {
 		// They may hold the cell's shards, so a recovery must ask them, and fence them.
 		for _, c := range n.strangers() {
 			d.Machines = append(d.Machines, cluster.Machine{ID: c.ID, Addr: c.Addr, Name: c.Addr, Cell: d.Self.Cell})

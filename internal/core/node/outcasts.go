@@ -103,3 +103,16 @@ func (n *Node) askOtherCells() {
 		}
 	}
 }
+
+// ExileError is the node's Err if it must start again as a new node. Its seeds may be long gone.
+type ExileError struct {
+	error
+	// Seeds are the addresses of the machines that it heard from last.
+	Seeds []string
+}
+
+func (e *ExileError) Unwrap() error { return e.error }
+
+func (n *Node) exile(cause error) error {
+	return &ExileError{cause, n.roster.LastHeard(cluster.BriefContacts)}
+}

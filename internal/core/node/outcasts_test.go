@@ -182,3 +182,14 @@ func TestAnOldReleaseThatStartsAfterTheUpgradeChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAFencedNodeLeavesItsNextLifeAWayToTheCluster(t *testing.T) {
+	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
+	atlas := atlasOf(cluster.Format3, table)
+	w.order(w.start(table[0], table, atlas), &wire.Fence{Nodes: []cluster.NodeID{2, 3}})
+	fenced := w.start(table[1], table, atlas)
+	w.pass(time.Second)
+	if exile, ok := errors.AsType[*ExileError](fenced.Err()); !ok || !slices.Equal(exile.Seeds, []string{table[0].Addr}) {
+		t.Errorf("it ends with %#v", fenced.Err())
+	}
+}

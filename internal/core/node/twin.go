@@ -124,7 +124,7 @@ func (n *Node) tickRivalry() time.Duration {
 		r.answered, r.admitted = nil, nil
 		return never
 	case twinAnswers && !n.host.Needed(n.canCarry):
-		r.err = fmt.Errorf("%w, at %s", ErrTwin, r.twin.Addr)
+		r.err = n.exile(fmt.Errorf("%w, at %s", ErrTwin, r.twin.Addr))
 	case n.now.Mono >= r.nextAsk:
 		r.nextAsk = n.now.Mono + askAgainAfter
 		ping := &wire.Ping{Sent: n.now.Mono, ReplyTo: self.Addr}

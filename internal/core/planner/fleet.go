@@ -48,6 +48,7 @@ type machine struct {
 	reported, synced            bool
 	room, space, diskFree       int64
 	received                    wire.Received
+	held                        wire.Held
 	// holdsUnknown means that since firstHeardAt it has reported a replica of a shard that no leader had.
 	firstHeardAt time.Duration
 	holdsUnknown bool

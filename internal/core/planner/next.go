@@ -49,7 +49,7 @@ const (
 // next returns a shard's next step. The first case that applies decides.
 func (p *Planner) next(s *shard) step {
 	switch {
-	case !s.orderable():
+	case !s.orderable() || p.forked(s):
 		return step{}
 	case p.now < s.retryAt: // it has ignored orders
 		return step{class: s.ticket.class}

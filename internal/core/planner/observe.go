@@ -41,18 +41,20 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	m.synced = r.Full || (m.synced && r.Seq == m.seq+1)
 	m.seq, m.heardAt, m.reported, m.room = r.Seq, p.now, true, r.Room
 	m.space, m.diskFree, m.received = r.Space, r.DiskFree, r.Received
+	m.held = r.Held
 	if m.synced {
 		m.currentAt = p.now
 	}
 
 	if r.Full || len(r.Resigned) > 0 {
+		p.dropRivals(m, r)
 		p.resign(m, p.resigned(m, r), p.now)
 	}
 	for i := range r.Shards {
 		p.observeShard(m, &r.Shards[i])
 	}
 
-	var ack wire.ReportAck
+	ack := wire.ReportAck{Halted: p.halted()}
 	if !m.synced && (m.askedAt == 0 || p.now-m.askedAt >= askAgainAfter+p.slack) {
 		ack.WantFull, m.askedAt = true, p.now
 	}
@@ -66,13 +68,13 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		p.observeStray(m, stray)
 		judge(stray)
 	}
-	// Machines that a recovery did not know to fence can bring back a shard's former self, leader and all.
+	// A machine that a recovery did not know to fence may still lead a shard's former self. A forked shard is unavailable, and keeps it.
 	for i := range r.Shards {
 		if leader := r.Shards[i].Config.On(from); leader != nil {
 			judge(wire.Stray{Shard: r.Shards[i].Shard, Replica: leader.ID})
 		}
 	}
-	if !ack.WantFull && ack.Removed == nil {
+	if !ack.WantFull && ack.Removed == nil && ack.Halted == nil {
 		return nil
 	}
 	return new(ack)
@@ -132,7 +134,10 @@ func (s *shard) setLeader(m *machine) {
 
 func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
 	s := p.shard(r.Shard)
-	if s == nil || cmp.Or(cmp.Compare(r.Config.Version, s.config.Version), cmp.Compare(r.Term, s.term)) < 0 {
+	if s == nil {
+		return
+	}
+	if p.noteRival(s, from, r); cmp.Or(cmp.Compare(r.Config.Version, s.config.Version), cmp.Compare(r.Term, s.term)) < 0 {
 		return
 	}
 	reconfigured := r.Config.Version != s.config.Version || !s.known()

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -151,24 +150,6 @@ func TestStraysAreKeptWhileTheirShardTakesNoWrites(t *testing.T) {
 		r.Observe(1, report)
 		if ack := r.Observe(6, &wire.Report{Seq: 1, Full: true, Strays: []wire.Stray{{Replica: 7}}}); ack != nil {
 			t.Errorf("at service %d, removed: %v", service, ack.Removed)
-		}
-	}
-}
-
-// A recovery cannot fence machines that its side of a partition never knew, and they may come back as a majority.
-func TestALeaderFromBeforeARecoveryIsRemoved(t *testing.T) {
-	for service, want := range map[wire.Service][]wire.Stray{wire.ServesWrites: {{Replica: 2}}, wire.ServesReads: nil} {
-		r := newRig(1)
-		former := r.leads(1, 3, 1)
-		r.config.Members, r.config.NextID = slices.Clone(r.config.Members), 200
-		for i := range r.config.Members {
-			r.config.Members[i].ID += 100
-		}
-		rebuilt := r.leads(1, 1<<20, 1<<20)
-		rebuilt.Shards[0].Service = service
-		r.Observe(1, rebuilt)
-		if got := cmp.Or(r.Observe(2, former), &wire.ReportAck{}).Removed; !slices.Equal(got, want) {
-			t.Errorf("at service %d, removed: %v, want %v", service, got, want)
 		}
 	}
 }

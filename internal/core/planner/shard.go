@@ -39,6 +39,7 @@ type shard struct {
 	waitSeen, waitEnds time.Duration
 	// strays are the machines that have reported a voter without a leader, while no leader has reported the shard.
 	strays []*machine
+	rival  *rival
 	// shortSince is when it last had five safe copies, and bareSince a standby. Each is zero while it has.
 	shortSince, bareSince time.Duration
 

@@ -72,7 +72,7 @@ func (p *Planner) examine(s *shard) finding {
 		}
 	}
 	switch {
-	case !p.vouched(s) || s.service == wire.ServesNothing:
+	case !p.vouched(s) || s.service == wire.ServesNothing || p.forked(s):
 	case s.service == wire.ServesWrites && f.safe == cluster.ReplicationFactor && outgoingFit && s.config.Voters(cluster.Outgoing) == cluster.ReplicationFactor:
 		f.state = healthy
 	case !s.quorate(): // an idle leader may not have noticed
@@ -118,7 +118,7 @@ func (p *Planner) Informed() bool {
 
 // Status returns the planner's view of its cell.
 func (p *Planner) Status() *wire.CellStatus {
-	status := &wire.CellStatus{Cell: p.cell, Planner: p.self, Copies: p.repairs + p.moves, NoStandbys: !p.standbys}
+	status := &wire.CellStatus{Cell: p.cell, Planner: p.self, Copies: p.repairs + p.moves, NoStandbys: !p.standbys, Unknown: len(p.shards) - p.known}
 	counts := &status.Shards
 	byState := [...]*int{&counts.Unavailable, &counts.Parked, &counts.Degraded, &counts.Healthy}
 	var worst []finding
@@ -151,7 +151,7 @@ func (p *Planner) Status() *wire.CellStatus {
 	}
 	for _, f := range worst {
 		trouble := wire.Trouble{Shard: f.shard.id, State: f.state.String(), SafeCopies: f.safe, Nodes: f.shard.config.VoterNodes(), Why: p.why(f)}
-		if p.stuck(f) {
+		if p.stuck(f) && f.shard.ailingVoters() == nil {
 			trouble.Command = wire.RecoverCommand
 		}
 		status.Troubles = append(status.Troubles, trouble)
@@ -163,6 +163,10 @@ func (p *Planner) Status() *wire.CellStatus {
 				Replicas: m.replicas, Standbys: m.standbys, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.ReplicationFactor).bytes, Load: max(m.load, 0),
 				Room: m.roomInAll(), DiskFree: m.diskFree, Received: m.received, Incoming: m.queued(cluster.ReplicationFactor).copies,
 			})
+			// The books have only the shards that a leader has reported, and none of the copies that are kept for a recovery.
+			if row := &status.Machines[len(status.Machines)-1]; counts.Unavailable+counts.Parked > 0 && !m.Gone && !m.Fenced {
+				row.Replicas, row.Bytes = max(row.Replicas, m.held.Replicas), max(row.Bytes, m.held.Bytes)
+			}
 		}
 	}
 	return status
@@ -173,6 +177,8 @@ func (p *Planner) why(f finding) string {
 	s := f.shard
 	next := p.next(s)
 	switch {
+	case p.forked(s):
+		return p.whyForked(s)
 	case p.stuck(f):
 		return p.whyStuck(s)
 	case p.waitsOut(f):

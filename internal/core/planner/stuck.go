@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -15,7 +16,7 @@ const stuckAfter = 10 * time.Second
 func (p *Planner) stuck(f finding) bool {
 	s := f.shard
 	switch {
-	case f.state != unavailable:
+	case f.state != unavailable || p.forked(s):
 		return false
 	case s.known() && !s.quorate():
 		return true
@@ -37,7 +38,28 @@ func (p *Planner) whyWaiting(s *shard) string {
 		max(s.waitEnds-p.now, 0).Seconds())
 }
 
+// ailingVoters names the machines whose disks keep a shard from a majority that answers. No recovery could write to them.
+func (s *shard) ailingVoters() (names []string) {
+	var sound cluster.MemberSet
+	for i, m := range s.nodes {
+		switch {
+		case m.silent() || m.cond == dead:
+		case !m.Ailing:
+			sound = sound.With(i)
+		case s.config.Voting().Has(i):
+			names = append(names, m.name())
+		}
+	}
+	if !s.quorate() || s.config.Quorum(sound) {
+		return nil
+	}
+	return names
+}
+
 func (p *Planner) whyStuck(s *shard) string {
+	if ailing := s.ailingVoters(); ailing != nil {
+		return fmt.Sprintf("the disks of %s are full or hung: mend them", strings.Join(ailing, ", "))
+	}
 	var down []string
 	for _, id := range s.config.VoterNodes() {
 		if m := p.byID[id]; m.silent() && !m.Fenced {

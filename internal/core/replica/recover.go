@@ -9,16 +9,12 @@ import (
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
-// recoveryLeap puts a rebuilt shard's term, version and ids beyond any that the
-// lost machines may have reached.
-const recoveryLeap = 1 << 20
-
 // Facts returns what an operator's recovery needs to know of the replica.
 func (r *Replica) Facts() wire.ReplicaFacts {
 	return wire.ReplicaFacts{
 		Shard: r.shard, Replica: r.ID(), Term: r.Term(), LastTerm: r.log.lastTerm(), LastIndex: r.log.last(), Config: r.state.Config,
 		Doubtful: r.doubt != 0, Damaged: r.doubt&blankBit != 0, HasLeader: r.leader != nil && r.leader.ready(),
-		OldDisk: r.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(), Later: r.laterConfigs(),
+		OldDisk: r.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(), Later: r.laterConfigs(), Unled: !r.election.led,
 	}
 }
 
@@ -41,7 +37,7 @@ var ErrRebuilding = errors.New("the shard is being rebuilt")
 // committed. The shard serves nothing until three pools hold it again. It returns
 // ErrRebuilding until a repeat of the order finds the work done.
 func (h *Host) Rebuild(order *wire.Rebuild) error {
-	shard, id := order.Replica.Shard, order.NextID+recoveryLeap
+	shard, id := order.Replica.Shard, order.NextID+cluster.RecoveryLeap
 	old := h.replicas[shard]
 	switch {
 	case !h.Spec.Has(shard):
@@ -55,7 +51,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 		return errors.New("the replica has changed since it was inspected")
 	}
 	self := cluster.Member{ID: id, Node: h.self().ID, Pool: h.self().Pool, Role: cluster.Voter}
-	s := firstState(id, cluster.Config{Version: order.Version + recoveryLeap, Members: []cluster.Member{self}, NextID: id + 1})
+	s := firstState(id, cluster.Config{Version: order.Version + cluster.RecoveryLeap, Members: []cluster.Member{self}, NextID: id + 1})
 	if old != nil {
 		h.checkpoints.finishDraft() // while its rows still match its state
 		old.close()
@@ -66,7 +62,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 		}
 		s.Ledger, s.Applied, s.AppliedTerm = old.state.Ledger, old.log.last(), old.log.lastTerm()
 	}
-	s.Life, s.Hard = h.draw(false), disk.HardState{Term: order.Term + recoveryLeap, Commit: s.Applied}
+	s.Life, s.Hard = h.draw(false), disk.HardState{Term: order.Term + cluster.RecoveryLeap, Commit: s.Applied}
 	r := h.newReplica(shard, s)
 	if old != nil {
 		r.recent.Top = old.recent.Top

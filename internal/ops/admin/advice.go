@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -15,20 +16,25 @@ const (
 )
 
 // advise says what only an operator can do about a status.
-func (s *Status) advise() (advice []string) {
+func (s *Status) advise(heard []cluster.CellID) (advice []string) {
 	for _, cell := range s.Cells {
 		if s.cutOff(cell) {
 			advice = append(advice, fmt.Sprintf("The planner of cell %d hears no more than half of the machines that it knows, so the cell may have gone on without it. "+
 				"If any machine runs that is not listed here, give it as a --seed too, before you believe what follows.", cell.Cell))
 		}
 	}
-	if s.Stuck > 0 {
+	if s.Stuck > 0 && len(s.Troubles) > 0 && !slices.ContainsFunc(s.Troubles, func(t wire.Trouble) bool { return t.Command != "" }) {
+		advice = append(advice, fmt.Sprintf("%d of %d shards cannot elect a leader. The worst shards say why.", s.Stuck, s.Shards.Total))
+	} else if s.Stuck > 0 {
 		advice = append(advice, fmt.Sprintf("%d of %d shards cannot elect a leader. Bring back the silent machines. If that cannot be done, or does not help, "+
 			"run `%s`, first with --dry-run.", s.Stuck, s.Shards.Total, wire.RecoverCommand))
 	}
 	for _, cell := range s.Cells {
-		if cell.Planner == 0 {
-			advice = append(advice, fmt.Sprintf("Cell %d does not answer, so its %d shards count as unavailable. If all its machines are lost, start new ones "+
+		if cell.Planner == 0 && slices.Contains(heard, cell.Cell) {
+			advice = append(advice, fmt.Sprintf("Machines of cell %d answer, but not its planner, so its %d shards count as unavailable though they may serve. "+
+				"Ask again: a planner that is dead is replaced within seconds.", cell.Cell, cell.Shards.Total))
+		} else if cell.Planner == 0 {
+			advice = append(advice, fmt.Sprintf("Cell %d does not answer, so its %d shards count as unavailable. If its machines run, check the way to them. If all its machines are lost, start new ones "+
 				"and run `%s`, which recreates those shards empty.", cell.Cell, cell.Shards.Total, wire.RecoverCommand))
 		}
 	}
@@ -79,6 +85,17 @@ func adviseOnSeeds(seeds hearing) (advice []string) {
 	for _, addr := range seeds.strays() {
 		advice = append(advice, fmt.Sprintf("The seed %s hears none of the machines of its cell that are listed here, so its word was not taken. "+
 			"Check its network, or restart it with one of them as --seed.", Printable(addr)))
+	}
+	return advice
+}
+
+// adviseOnPlanners names those whose status came only through another machine.
+func (s *Status) adviseOnPlanners(relayed []bool) (advice []string) {
+	for i := range s.Machines {
+		if m := &s.Machines[i]; int(m.Cell) < len(relayed) && relayed[m.Cell] && m.ID == s.Cells[m.Cell].Planner {
+			advice = append(advice, fmt.Sprintf("The planner of cell %d, %s, answered only through another machine. Check its --advertise, and that %s is open from here.",
+				m.Cell, Label(&m.Machine), Printable(m.Addr)))
+		}
 	}
 	return advice
 }

@@ -3,8 +3,11 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,9 +15,13 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// hearAllSeeds is how long Init listens for a seed that is in a cluster already,
-// before it founds one at another.
-const hearAllSeeds = 500 * time.Millisecond
+const (
+	// hearAllSeeds is how long Init listens for a seed that is in a cluster already,
+	// before it founds one at another.
+	hearAllSeeds = 500 * time.Millisecond
+	// seedsAgreeWithin is how long it waits, once one seed has enough machines, for all to have. Machines ask every seed twice a second at least.
+	seedsAgreeWithin = 2 * time.Second
+)
 
 // InitOptions describes a new cluster.
 type InitOptions struct {
@@ -42,28 +49,67 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, e
 		return cluster.Spec{}, err
 	case d.Spec.ID == 0:
 		// By its id, so that a repeat cannot reach another node and found a second cluster.
-		if err := c.command(ctx, 0, d.Self.Contact(), createTimeouts*c.timeout, &wire.Create{Spec: spec, NoStandbys: options.NoStandbys}); err != nil {
-			return cluster.Spec{}, fmt.Errorf("create the cluster at %s: %w", Printable(d.Self.Addr), err)
+		err := c.command(ctx, 0, d.Self.Contact(), createTimeouts*c.timeout, &wire.Create{Spec: spec, NoStandbys: options.NoStandbys})
+		if err == nil {
+			return spec, nil
 		}
-		return spec, nil
+		// Another command may have come first.
+		answers, _ := askAll[wire.Description](ctx, c, 0, []cluster.Contact{d.Self.Contact()}, c.timeout, &wire.Describe{})
+		if now := answers[d.Self.ID]; now != nil && now.Spec.Shards == spec.Shards && now.Spec.Cells == spec.Cells {
+			return now.Spec, nil
+		}
+		return cluster.Spec{}, fmt.Errorf("create the cluster at %s: %w", Printable(d.Self.Addr), err)
 	case d.Spec.Shards != spec.Shards || d.Spec.Cells != spec.Cells:
 		return cluster.Spec{}, fmt.Errorf("%s is already in a cluster of %d shards in %d cells, and that cannot change", Printable(d.Self.Addr), d.Spec.Shards, d.Spec.Cells)
 	}
 	return d.Spec, nil
 }
 
-// awaitMachines returns the word of a seed that is in a cluster, or else of the
-// one at which most machines wait, once they are enough. Among equals the lowest
-// id wins, so that two commands at once choose the same seed.
+// AwaitFounding returns once a new cluster would outlive a restart of every node, since its
+// founders have stored their shards. It fails if the seeds have ended up in different clusters.
+func (c *Client) AwaitFounding(ctx context.Context) error {
+	for {
+		status, err := c.Status(ctx)
+		switch {
+		case errors.Is(err, errTwoClusters):
+			return err
+		case err == nil && status.stored():
+			return nil
+		case err == nil:
+			err = errors.New(Goal{}.unmet(status))
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster is founded, but not all its machines have stored their shards: %w: %w", err, ctx.Err())
+		case <-time.After(quickResend):
+		}
+	}
+}
+
+// stored reports whether every shard takes writes, with five voters or, if a founder has died or is leaving, with four.
+func (s *Status) stored() bool {
+	voters := s.Shards.BySafeCopies[cluster.ReplicationFactor]
+	if slices.ContainsFunc(s.Machines, func(m wire.MachineStatus) bool { return m.Silent || m.Leaving() }) {
+		voters += s.Shards.BySafeCopies[cluster.ReplicationFactor-1]
+	}
+	return s.Shards.Unavailable+s.Shards.Parked == 0 && voters == s.Shards.Total
+}
+
+// awaitMachines returns the word of a seed that is in a cluster, or else of the one of lowest id among those at which enough
+// machines wait. The last machine reaches the seeds at different moments, so all get their time, and two commands at once choose the same.
 func (c *Client) awaitMachines(ctx context.Context, options InitOptions) (*wire.Description, error) {
 	s, err := c.open(0)
 	if err != nil {
 		return nil, err
 	}
 	defer s.close()
+	type word struct {
+		*wire.Description
+		at time.Time
+	}
 	var best *wire.Description
-	var firstAnswer, bestHeard time.Time
-	waiting := 0
+	var firstAnswer, enoughSince time.Time
+	words, waiting := map[cluster.NodeID]word{}, 0
 	err = s.converse(ctx, forever, quickResend, func() {
 		for _, addr := range c.seeds {
 			s.send(cluster.Contact{Addr: addr}, &wire.Describe{})
@@ -73,21 +119,29 @@ func (c *Client) awaitMachines(ctx context.Context, options InitOptions) (*wire.
 		if !ok {
 			return false
 		}
-		if d.Spec.ID != 0 {
-			best = d
+		if best = d; d.Spec.ID != 0 {
 			return true
 		}
-		n := len(machinesOf(d))
-		if best == nil {
-			firstAnswer = time.Now()
-		} else if time.Since(bestHeard) < c.timeout && cmp.Or(cmp.Compare(n, waiting), cmp.Compare(best.Self.ID, from)) < 0 && from != best.Self.ID {
+		words[from], firstAnswer = word{d, time.Now()}, cmp.Or(firstAnswer, time.Now())
+		maps.DeleteFunc(words, func(_ cluster.NodeID, w word) bool { return time.Since(w.at) >= c.timeout })
+		var ready []cluster.NodeID
+		most := 0
+		for id, w := range words {
+			n := len(machinesOf(w.Description))
+			if most = max(most, n); n >= options.Machines {
+				ready = append(ready, id)
+			}
+		}
+		if most != waiting && options.Waiting != nil {
+			options.Waiting(most)
+		}
+		if waiting = most; len(ready) == 0 {
+			enoughSince = time.Time{}
 			return false
 		}
-		if n != waiting && options.Waiting != nil {
-			options.Waiting(n)
-		}
-		best, bestHeard, waiting = d, time.Now(), n
-		return waiting >= options.Machines && time.Since(firstAnswer) >= hearAllSeeds
+		best, enoughSince = words[slices.Min(ready)].Description, cmp.Or(enoughSince, time.Now())
+		all := len(ready) == len(words) && len(words) >= len(c.seeds)
+		return time.Since(firstAnswer) >= hearAllSeeds && (all || time.Since(enoughSince) >= seedsAgreeWithin)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("wait at %s, with %d of %d machines there: %w", strings.Join(c.seeds, ", "), waiting, options.Machines, err)

@@ -2,8 +2,10 @@ package admin
 
 import (
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // A seed that was replaced by an empty node must not become a second cluster.
@@ -29,4 +31,46 @@ func TestAClientThatFollowsAClusterNeedsNoSeedAndTakesNoOther(t *testing.T) {
 	if status, err := other.Status(t.Context()); err == nil {
 		t.Errorf("with its own cluster down, got the status of %+v", status.Spec)
 	}
+}
+
+// The last machine reaches the seeds one after another, and two commands may see that in either order.
+func TestInitChoosesTheSameSeedWhicheverHasEnoughFirst(t *testing.T) {
+	f := newFleet(t, cluster.Spec{})
+	f.seeds, f.timeout = nil, time.Minute
+	asked := map[cluster.NodeID]int{}
+	// The lower has its last machine as soon as the command has had the other's word twice.
+	const enoughAt = 8
+	for _, id := range []cluster.NodeID{21, 22} {
+		f.addSeed(t, 0, cluster.Machine{ID: id}, func(self cluster.Machine, _ wire.Control) wire.Control {
+			d := &wire.Description{Self: self}
+			if asked[id]++; asked[22] >= enoughAt+2*int(22-id) {
+				d.Machines = f.machines
+			}
+			return d
+		})
+	}
+	if d, err := f.awaitMachines(t.Context(), InitOptions{Machines: 5}); err != nil || d.Self.ID != 21 {
+		t.Errorf("got %+v, %v", d, err)
+	}
+}
+
+func TestAFoundingEndsOnceTheFoundersHaveStoredTheirShards(t *testing.T) {
+	f := newFleet(t, oneCell)
+	f.seeds = nil
+	asked := 0
+	f.addSeed(t, oneCell.ID, cluster.Machine{ID: 21}, func(self cluster.Machine, question wire.Control) wire.Control {
+		if _, ok := question.(*wire.StatusQuery); !ok {
+			return &wire.Description{Spec: oneCell, Self: self, Planner: self.ID}
+		}
+		asked++
+		shards := wire.ShardCounts{Total: 1}
+		shards.BySafeCopies[min(asked, cluster.ReplicationFactor)] = 1
+		return &wire.CellStatus{Shards: shards}
+	})
+	err := f.AwaitFounding(t.Context())
+	f.change(func() {
+		if err != nil || asked < cluster.ReplicationFactor {
+			t.Errorf("it ended with %d voters: %v", asked, err)
+		}
+	})
 }

@@ -12,6 +12,8 @@ import (
 type Survivor struct {
 	Node cluster.NodeID
 	Addr string
+	// Ailing means that it can store nothing.
+	Ailing bool
 	wire.Inspection
 }
 
@@ -22,6 +24,8 @@ type Loss uint8
 const (
 	// NoLoss means that every quorum includes a survivor whose log can be trusted.
 	NoLoss Loss = iota
+	// Unwitnessed means that those survivors have all been off since the shard last had a leader.
+	Unwitnessed
 	// UnknownConfig means that the other voters were a majority without those survivors.
 	UnknownConfig
 	// SavedElsewhere means that they were even enough to save a write.
@@ -33,6 +37,7 @@ const (
 func (l Loss) String() string {
 	return [...]string{
 		NoLoss:         "no saved write is missing",
+		Unwitnessed:    "a saved write COULD BE MISSING: only if `recover` was run while its survivors were off, which they cannot know",
 		UnknownConfig:  "a saved write COULD BE MISSING: the lost or doubtful voters could have changed the membership by themselves",
 		SavedElsewhere: "a saved write COULD BE MISSING: the lost or doubtful voters could have saved one by themselves",
 		AllLost:        "ALL ITS DATA IS LOST: no readable copy survives",
@@ -143,6 +148,9 @@ func highest(shard cluster.ShardID, replicas []held, floor uint64) wire.Rebuild 
 // host spreads empty shards over the survivors, away from their leftover replicas.
 // Two recoveries at once must choose the same one, which then refuses the second.
 func host(survivors []Survivor, leftovers []held, turn int) cluster.NodeID {
+	if sound := slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Ailing }); len(sound) > 0 {
+		survivors = sound
+	}
 	for i := range survivors {
 		node := survivors[(turn+i)%len(survivors)].Node
 		if !slices.ContainsFunc(leftovers, func(h held) bool { return h.node == node }) {
@@ -208,6 +216,10 @@ func judge(copies []held, alive map[cluster.NodeID]bool) (loss Loss, absent []cl
 				}
 			}
 		}
+	}
+	// A recovery needs no quorum. One that has run throughout would have been told of it.
+	if !slices.ContainsFunc(copies, func(h held) bool { return !h.Unled }) {
+		loss = max(loss, Unwitnessed)
 	}
 	slices.Sort(absent)
 	return loss, slices.Compact(absent)

@@ -103,3 +103,13 @@ func TestAnEmptyShardsHostDoesNotDependOnOtherRepairs(t *testing.T) {
 		t.Errorf("one plan has shard 1 on node %v, and the next is %+v", first[1].Node, second)
 	}
 }
+
+// They may have been fenced meanwhile, and the shard rebuilt on the other of the pair.
+func TestSurvivorsThatWereOffCannotSayThatNothingIsMissing(t *testing.T) {
+	for unled, want := range map[bool]Loss{false: NoLoss, true: Unwitnessed} {
+		facts := wire.ReplicaFacts{Replica: 1, Config: voters(2), Unled: unled}
+		if got := Plan([]cluster.ShardID{0}, []Survivor{{Node: 1, Inspection: wire.Inspection{Replicas: []wire.ReplicaFacts{facts}}}}); got[0].Loss != want {
+			t.Errorf("got %q, want %q", got[0].Loss, want)
+		}
+	}
+}

@@ -51,6 +51,9 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 	var all Pool
 	var ops float64
 	for _, m := range s.Machines {
+		if m.Fenced && m.Pool == "" {
+			continue // it was known only by its id
+		}
 		name := cluster.PoolID(strings.ToValidUTF8(string(m.Pool), "\uFFFD"))
 		p, seen := byName[name]
 		p.Name, p.Zone, p.OnDemand = name, m.Zone, m.OnDemand && (p.OnDemand || !seen)
@@ -115,6 +118,9 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 			need = max(need, poolBytes/usable)
 		}
 		p.Wanted = max(int(math.Ceil(need)), least)
+		if s.Unknown > 0 { // any of its machines may have a last copy
+			p.Wanted = max(p.Wanted, p.Staying)
+		}
 	}
 	return pools
 }

@@ -51,9 +51,11 @@ func (r *Recovery) Name(id cluster.NodeID) string {
 // cellRecovery is one cell's part.
 type cellRecovery struct {
 	census
-	spec    cluster.Spec
-	lost    []cluster.NodeID
-	repairs []Repair
+	spec cluster.Spec
+	lost []cluster.NodeID
+	// survivors are the machines that answer, in the same order.
+	survivors []Survivor
+	repairs   []Repair
 	// endsUpgrade means that a named machine holds up an upgrade until it is fenced.
 	endsUpgrade bool
 }
@@ -184,7 +186,7 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 		if answers[m.ID] == nil {
 			return fmt.Errorf("inspect %s: %w", Label(&m), errNoAnswer)
 		}
-		survivors = append(survivors, Survivor{m.ID, m.Addr, *answers[m.ID]})
+		survivors = append(survivors, Survivor{m.ID, m.Addr, m.Ailing, *answers[m.ID]})
 	}
 	twins, err := c.inspectTwins(ctx, cell.spec.ID, shards, survivors)
 	if err != nil {
@@ -193,7 +195,7 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 	if err := CheckTwins(shards, survivors, twins); err != nil {
 		return err
 	}
-	cell.repairs = Plan(shards, survivors)
+	cell.survivors, cell.repairs = survivors, Plan(shards, survivors)
 	for _, repair := range cell.repairs {
 		cell.lost = append(cell.lost, repair.Absent...)
 	}
@@ -213,20 +215,35 @@ func (c *Client) inspectTwins(ctx context.Context, id cluster.ID, shards []clust
 	answers, err := askAll[wire.Inspection](ctx, c, id, contacts, c.timeout, &wire.Inspect{Shards: shards})
 	for _, contact := range contacts {
 		if answer := answers[contact.ID]; answer != nil {
-			twins = append(twins, Survivor{contact.ID, contact.Addr, *answer})
+			twins = append(twins, Survivor{Node: contact.ID, Addr: contact.Addr, Inspection: *answer})
 		}
 	}
 	return twins, err
 }
 
+// hasPart reports whether a survivor has a copy of a shard that is to be rebuilt, or is to get one.
+func (cell *cellRecovery) hasPart(s *Survivor) bool {
+	return slices.ContainsFunc(cell.repairs, func(r Repair) bool {
+		return r.Node == s.Node || slices.ContainsFunc(s.Replicas, func(facts wire.ReplicaFacts) bool { return facts.Shard == r.Shard() })
+	})
+}
+
+// fence has the survivors store the fence. One without a part need not, and hears of it from the others if its disk is full or hung.
 func (c *Client) fence(ctx context.Context, cell *cellRecovery) error {
-	answers, err := askAll[wire.Done](ctx, c, cell.spec.ID, cell.contacts(), commandTimeouts*c.timeout, &wire.Fence{Nodes: cell.lost})
+	var asked []cluster.Contact
+	for _, s := range cell.survivors {
+		if !s.Ailing || cell.hasPart(&s) {
+			asked = append(asked, cluster.Contact{ID: s.Node, Addr: s.Addr})
+		}
+	}
+	answers, err := askAll[wire.Done](ctx, c, cell.spec.ID, asked, commandTimeouts*c.timeout, &wire.Fence{Nodes: cell.lost})
 	if err != nil {
 		return fmt.Errorf("fence in cell %d: %w", cell.cell, err)
 	}
-	for _, m := range cell.answering {
-		if err := refusal(answers[m.ID]); err != nil {
-			return fmt.Errorf("fence on %s: %w", Label(&m), err)
+	for i := range cell.survivors {
+		s := &cell.survivors[i]
+		if err := refusal(answers[s.Node]); err != nil && (cell.hasPart(s) || len(answers) == 0) {
+			return fmt.Errorf("fence on %s: %w. If its disk is full or hung, mend that, or stop its node and give it up too", Label(&cell.answering[i]), err)
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,8 @@ import (
 
 // Any one seed may be a machine that was long away, and whose cell has gone on without
 // it. So every seed is asked, and the answer of one that is in touch with its cell is believed.
+
+var errTwoClusters = errors.New("the seeds are in different clusters")
 
 // patience is how long the seeds that have not answered are awaited, once one has.
 type patience bool
@@ -76,7 +79,7 @@ func (h hearing) hasAll(addrs []string) bool {
 func (h hearing) check() error {
 	for _, d := range h {
 		if d.Spec.ID != h[0].Spec.ID {
-			return fmt.Errorf("the seeds are in different clusters: %s is in %v, and %s in %v. Give the seeds of one",
+			return fmt.Errorf("%w: %s is in %v, and %s in %v. Give the seeds of one", errTwoClusters,
 				Printable(h[0].Self.Addr), h[0].Spec.ID, Printable(d.Self.Addr), d.Spec.ID)
 		}
 	}

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +31,8 @@ type Status struct {
 	Troubles []wire.Trouble `json:"troubles,omitempty"`
 	// Stuck counts the shards that wait for their machines or for an operator.
 	Stuck int `json:"stuck"`
+	// Unknown counts the shards that no leader has reported to its planner. The load and the machines wanted leave them out.
+	Unknown int `json:"unknown,omitempty"`
 	// Advice has a sentence or two, with the command, for each thing that needs an operator.
 	Advice []string `json:"advice,omitempty"`
 	Hotspots
@@ -55,7 +59,8 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 	}
 	defer v.close()
 	answers, answered := make([]*wire.CellStatus, len(v.cells)), make([]time.Time, len(v.cells))
-	round := 0
+	heard := map[cluster.CellID]bool{}
+	round, began, relayed := 0, time.Now(), make([]bool, len(v.cells))
 	err = v.converse(ctx, c.timeout, quickResend, func() {
 		// With many cells, answers are mostly late because this machine is busy with them.
 		if round++; round > 1 && round%(1+len(v.cells)/4) != 0 {
@@ -64,18 +69,20 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 		for cell := range cluster.CellID(v.spec.Cells) {
 			// An answer must not grow stale while another cell is awaited.
 			if time.Since(answered[cell]) > slowResend {
-				v.askCell(cell, &wire.StatusQuery{})
+				v.askCell(cell, &wire.StatusQuery{Relay: answers[cell] == nil && time.Since(began) > c.timeout/3})
 			}
 		}
 	}, func(from cluster.NodeID, reply wire.Control) bool {
 		switch reply := reply.(type) {
 		case *wire.Description:
+			heard[reply.Self.Cell] = true
 			if v.learn(reply.Self.Cell, reply.Planner, machinesOf(reply), reply.Atlas) && v.cells[reply.Self.Cell].asked <= 1 {
 				v.askPlanner(reply.Self.Cell, &wire.StatusQuery{})
 			}
 		case *wire.CellStatus:
 			if int(reply.Cell) < len(answers) {
-				reply.Planner = from
+				reply.Planner = cmp.Or(reply.Planner, from)
+				relayed[reply.Cell] = reply.Planner != from
 				answers[reply.Cell], answered[reply.Cell] = reply, time.Now()
 			}
 		}
@@ -85,12 +92,13 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 		return nil, fmt.Errorf("ask the planners: %w", err)
 	}
 	c.rememberPlanners(answers)
-	status := merge(v.spec, answers)
-	status.Advice = append(adviseOnSeeds(v.seeds), status.Advice...)
+	status := merge(v.spec, answers, slices.Collect(maps.Keys(heard))...)
+	status.Advice = slices.Concat(adviseOnSeeds(v.seeds), status.adviseOnPlanners(relayed), status.Advice)
 	return status, nil
 }
 
-func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
+// merge sums the planners' answers. Heard are the cells of which any other machine has answered.
+func merge(spec cluster.Spec, cells []*wire.CellStatus, heard ...cluster.CellID) *Status {
 	status := &Status{Spec: spec, Directory: "healthy", Machines: []wire.MachineStatus{}}
 	for i, cell := range cells {
 		var outlook StandbyOutlook
@@ -117,6 +125,7 @@ func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
 		}
 		status.Copies += cell.Copies
 		status.Stuck += cell.Stuck
+		status.Unknown += cell.Unknown
 		status.Machines = append(status.Machines, cell.Machines...)
 		status.Troubles = append(status.Troubles, cell.Troubles...)
 	}
@@ -133,7 +142,7 @@ func merge(spec cluster.Spec, cells []*wire.CellStatus) *Status {
 	}
 	status.StandbyOutlook = mergeOutlooks(status.Cells)
 	status.Hotspots = mergeHotspots(cells, status.Machines)
-	status.Advice = status.advise()
+	status.Advice = status.advise(heard)
 	return status
 }
 

@@ -68,7 +68,7 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 		machines(float64(p.Leaving), name, market, "leaving")
 		machines(float64(p.Silent), name, market, "silent")
 		bytes(float64(p.Bytes), name)
-		if silent == 0 { // a part of the fleet would give too low a figure
+		if silent == 0 && s.Unknown == 0 { // a part of the fleet or of the shards would give too low a figure
 			wanted(float64(p.Wanted), name)
 		}
 	}

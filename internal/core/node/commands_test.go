@@ -1,0 +1,73 @@
+package node
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+func TestANewcomerToALostCellNamesAllItsMachinesAtOnce(t *testing.T) {
+	var lost []cluster.Machine
+	for id := range cluster.NodeID(2 * cluster.BriefContacts) {
+		lost = append(lost, citizen(id+2, 0))
+	}
+	if d := newTown(t).start(citizen(1, 0), nil, atlasOf(cluster.Format3, lost)).describe(); len(d.Silent) != len(lost) {
+		t.Errorf("it names %d of %d", len(d.Silent), len(lost))
+	}
+}
+
+func TestANodeFetchesTheStatusForOneWhoCannotReachThePlanner(t *testing.T) {
+	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0)}
+	atlas := atlasOf(cluster.Format3, table)
+	w.start(table[0], table, atlas)
+	other := w.start(table[1], table, atlas)
+	w.pass(time.Second)
+	w.order(other, &wire.StatusQuery{Relay: true})
+	var planner cluster.NodeID
+	w.pass(time.Second, func() {
+		for _, l := range w.mail {
+			for _, c := range l.frame.Control {
+				if status, ok := c.(*wire.CellStatus); ok && l.to.ID == 99 {
+					planner = status.Planner
+				}
+			}
+		}
+	})
+	if planner != 1 {
+		t.Errorf("the operator has the status of planner %v", planner)
+	}
+}
+
+func (w *town) startOnAVoter() *Node {
+	env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+	n, err := New(Options{Machine: cluster.Machine{Pool: "1"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), w.now)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return n
+}
+
+func TestAReplicaSaysThatItHasHadNoLeaderSinceItsStart(t *testing.T) {
+	if !newTown(t).startOnAVoter().Replicas()[0].Facts().Unled {
+		t.Error("it passes for one that has run throughout")
+	}
+}
+
+func TestAShardWithTwoHistoriesTakesNoRequest(t *testing.T) {
+	for _, halted := range [][]cluster.ShardID{nil, {0}} {
+		w := newTown(t)
+		n := w.startOnAVoter()
+		w.order(n, &wire.ReportAck{Halted: halted})
+		n.Receive(&wire.Frame{Header: wire.Header{Cluster: 7, From: 99, To: 1}, Requests: []wire.Request{{Seq: 1, Inquiry: true}}})
+		n.out.Flush()
+		if answered := slices.ContainsFunc(w.mail, func(l letter) bool { return l.to.ID == 99 }); answered != (halted == nil) {
+			t.Errorf("with %v halted, answered: %t", halted, answered)
+		}
+	}
+}

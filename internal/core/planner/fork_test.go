@@ -1,0 +1,65 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// histories returns the reports of shard 0's leader on machine 2, and of the one that a recovery made on machine 6.
+func (r *rig) histories() (former, rebuilt *wire.Report) {
+	former, rebuilt = r.leads(1, 3, 1), r.leads(1, 1<<40, 1<<40)
+	c := &rebuilt.Shards[0].Config
+	c.Members, c.NextID = []cluster.Member{{ID: 100, Node: 6, Pool: r.table[5].Pool, Role: cluster.Voter}}, 101
+	return former, rebuilt
+}
+
+func TestALiveHistoryThatNoRecoveryFencedIsKept(t *testing.T) {
+	for _, formerFirst := range []bool{false, true} {
+		r := newRig(1)
+		former, rebuilt := r.histories()
+		if formerFirst {
+			r.Observe(2, former)
+		}
+		if r.Observe(6, rebuilt); !formerFirst {
+			if ack := cmp.Or(r.Observe(2, former), &wire.ReportAck{}); ack.Removed != nil {
+				t.Errorf("its leader is told to drop %v", ack.Removed)
+			}
+		}
+		ack := cmp.Or(r.Observe(3, &wire.Report{Seq: 1, Full: true, Strays: []wire.Stray{{Replica: 3}}}), &wire.ReportAck{})
+		if ack.Removed != nil || !slices.Equal(ack.Halted, []cluster.ShardID{0}) {
+			t.Errorf("a voter is told %+v", ack)
+		}
+		if status := r.Status(); status.Stuck > 0 || !strings.Contains(status.Troubles[0].Why, "two histories") {
+			t.Errorf("the status has %+v", status.Troubles)
+		}
+		if orders := r.Plan(); len(orders) > 0 {
+			t.Errorf("it orders %+v", orders)
+		}
+		r.table[1].SilentSince = r.now
+		if r.SetMachines(r.table); r.halted() != nil {
+			t.Error("it stays halted once the former leader is stopped")
+		}
+	}
+}
+
+// A recovery cannot fence a machine that its side of a partition never knew.
+func TestALeaderWhoseVotersWereFencedIsRemoved(t *testing.T) {
+	for service, want := range map[wire.Service][]wire.Stray{wire.ServesWrites: {{Replica: 2}}, wire.ServesReads: nil} {
+		r := newRig(1)
+		for i := 2; i < 5; i++ {
+			r.table[i].Gone, r.table[i].Fenced = true, true
+		}
+		r.SetMachines(r.table)
+		former, rebuilt := r.histories()
+		rebuilt.Shards[0].Service = service
+		r.Observe(6, rebuilt)
+		if got := cmp.Or(r.Observe(2, former), &wire.ReportAck{}); !slices.Equal(got.Removed, want) || got.Halted != nil {
+			t.Errorf("at service %d, got %+v, want %v removed", service, got, want)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# Two inits founded two clusters, and init exited before anything was stored
+
+**Found by.** Model-made tests of founding and of power cuts.
+
+**How it showed.** Three identical commands all exited 0, and the nodes ended in two clusters (test/faults/two_inits.py). Founders that were killed just after `init` came back under new ids, and no shard ever served (test/faults/init_not_durable.py).
+
+**Cause.** The first seed to have enough machines ended the wait, and each command could see another first. The seed answered after its own save, before it had told any founder.
+
+**Fix.** Once one seed has enough machines, `init` waits until all have, or for 2 s, and takes the lowest id. A command that comes second there succeeds too. It then waits until every shard has its voters, and fails if the seeds are in different clusters. Run on a live cluster, it no longer advises to start over.
+
+**What else was tried.** Nothing.
+
+**Cost.** `init` returns when the shards serve, and 2 s later if a seed is dead or unused. The seeds do not agree among themselves, so commands that reach different seeds can still found two clusters.
+
+**Test.** `TestInitChoosesTheSameSeedWhicheverHasEnoughFirst` and `TestAFoundingEndsOnceTheFoundersHaveStoredTheirShards` in `internal/ops/admin`.

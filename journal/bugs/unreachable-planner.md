@@ -1,0 +1,15 @@
+# A wrong --advertise blinded the status, which advised recover
+
+**Found by.** A model-made test of founding, recovery and the status.
+
+**How it showed.** An on-demand machine joined with an address that nobody could dial, and became the planner. The status had 32 of 32 shards unavailable and advised `recover`, while no write failed (test/faults/unreachable_planner.py).
+
+**Cause.** Nodes answer it on the connections that it opened, but commands had to dial it.
+
+**Fix.** After a second without the planner's answer, any node of the cell fetches the status for the command, which then names the planner and its address. `recover` is not advised for a cell whose other machines answer, nor for a shard that lacks only sound disks.
+
+**What else was tried.** Nothing.
+
+**Cost.** Such a status takes a second. The machine is still used, and `drain`, `locate`, `standbys` and backups still have to dial it.
+
+**Test.** `TestTheStatusComesByAnotherMachineIfThePlannerCannotBeReached` and `TestNoRecoveryIsAdvisedForACellThatOnlyLacksItsPlanner` in `internal/ops/admin`; `TestANodeFetchesTheStatusForOneWhoCannotReachThePlanner` in `internal/core/node`; `TestNoRecoveryIsAdvisedForDisksThatAreFullOrHung` in `internal/core/planner`.
