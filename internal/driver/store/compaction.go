@@ -33,7 +33,10 @@ type compactor struct {
 func (s *Store) survey() survey {
 	// A damaged replica's tables cannot be merged, and their depth must not slow the other shards.
 	sound := slices.DeleteFunc(slices.Collect(maps.Values(s.catalog.shards)), func(v *version) bool { return !v.wanted() })
-	found := surveyor{busy: s.busy, free: s.Free(), now: time.Now()}.survey(sound)
+	found := surveyor{busy: s.busy, free: s.Free(), merging: s.merging.Load(), now: time.Now()}.survey(sound)
+	if len(found.merges[0])+len(found.merges[1])+len(s.busy) == 0 {
+		found.depth = min(found.depth, stallDepth-1) // no merge fits, and only a checkpoint can free the log or bring deletions
+	}
 	s.depth.Store(int32(found.depth))
 	s.counters.garbage.Store(found.garbage)
 	for i, merges := range found.merges {
@@ -58,8 +61,12 @@ func (s *Store) review() {
 func (s *Store) compact(worker int) {
 	for s.wait(s.compactors[worker].wake) {
 		for batch := s.takeMerges(worker); len(batch) > 0; batch = s.takeMerges(worker) {
-			err := s.runMerges(batch, &s.compactors[worker])
+			// On a full disk a merge had better give its space back than wait for more.
+			out := output{store: s, fs: s.dir.fs, tally: &s.merging}
+			err := s.runMerges(batch, &s.compactors[worker], &out)
+			out.release()
 			s.returnMerges(batch)
+			s.countBack(out.size(), err == nil)
 			if isShortage(err) {
 				s.reserve.onFull()
 				break // until the next review
@@ -72,6 +79,21 @@ func (s *Store) compact(worker int) {
 	}
 }
 
+// countBack takes a merge's bytes out of merging, once the node's thread has let go of
+// the tables that it replaced and those are deleted. Others may fit then.
+func (s *Store) countBack(written int64, more bool) {
+	s.post(func() {
+		s.chores.push(func() {
+			s.merging.Add(-written)
+			if s.measureFree(); more {
+				for i := range s.compactors {
+					signal(s.compactors[i].wake)
+				}
+			}
+		})
+	})
+}
+
 // takeMerges claims a worker's next batch, which has each shard once.
 func (s *Store) takeMerges(worker int) (batch []merge) {
 	s.catalog.mu.Lock()
@@ -81,7 +103,7 @@ func (s *Store) takeMerges(worker int) (batch []merge) {
 	}
 	size := int64(0)
 	for _, m := range s.survey().merges[worker] {
-		if size += m.tables.Size(); len(batch) > 0 && size > min(batchBytes, s.Free()/2) {
+		if size += m.tables.Size(); len(batch) > 0 && size > min(batchBytes, (s.Free()-s.merging.Load())/2) {
 			break
 		}
 		if slices.ContainsFunc(batch, func(other merge) bool { return other.of == m.of }) {
@@ -107,10 +129,7 @@ func (s *Store) returnMerges(batch []merge) {
 	}
 }
 
-func (s *Store) runMerges(batch []merge, worker *compactor) error {
-	// On a full disk a merge had better give its space back than wait for more.
-	out := output{store: s, fs: s.dir.fs}
-	defer out.release()
+func (s *Store) runMerges(batch []merge, worker *compactor, out *output) error {
 	unpaced := 0
 	merged := make([]table.Stack, len(batch))
 	for i, m := range batch {

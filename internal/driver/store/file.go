@@ -43,6 +43,8 @@ type file struct {
 	uncached bool
 	// yields has its writer let requests go first.
 	yields bool
+	// tally, unless it is nil, counts the bytes written.
+	tally *atomic.Int64
 	// refs counts its tables in every version, and one for whoever is writing it.
 	refs atomic.Int32
 
@@ -74,6 +76,9 @@ func (f *file) Write(b []byte) (int, error) {
 		f.handle, f.buffer = created, fileBuffers.Get().(*bufio.Writer)
 		f.buffer.Reset(vfs.NewSyncingFile(writebackFile{created}, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync}))
 		f.store.openFiles.Store(f, nil)
+	}
+	if f.tally != nil {
+		f.tally.Add(int64(len(b)))
 	}
 	if f.size += int64(len(b)); f.yields && f.size%yieldBytes < int64(len(b)) {
 		threads.Yield()
@@ -128,12 +133,14 @@ type output struct {
 	files []*file
 	// shared takes the small tables.
 	shared *table.Writer
+	// tally is given to its files.
+	tally *atomic.Int64
 }
 
 func (o *output) newFile() (*file, *table.Writer) {
 	f := o.store.newFile(o.fs)
 	o.files = append(o.files, f)
-	f.yields = true
+	f.yields, f.tally = true, o.tally
 	return f, table.NewWriter(f, o.store.tableFormat(), o.store.cache)
 }
 
@@ -166,6 +173,13 @@ func (o *output) finish() error {
 		}
 	}
 	return nil
+}
+
+func (o *output) size() (size int64) {
+	for _, f := range o.files {
+		size += f.size
+	}
+	return size
 }
 
 // release deletes the files that the catalog has not taken.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
@@ -21,7 +22,7 @@ const (
 	// A shard is merged whole once its garbage passes a share of its rows: the most
 	// while space is plentiful, falling to the least as it runs out.
 	mostGarbage  = 1. / 4
-	leastGarbage = 1. / 64
+	leastGarbage = 1. / (2 * disk.RowsPerGarbage)
 	// Garbage below leastGarbageBytes, in a shard or a file, is not worth a merge.
 	leastGarbageBytes = 16 << 10
 	// Garbage below idleGarbageBytes in all is no reason to hurry, while space is plentiful.
@@ -31,6 +32,12 @@ const (
 	skippedTimes = 4
 	// A file that lost a table within settleTime is probably about to lose the others.
 	settleTime = 3 * time.Second
+	// Merges that free space hurry as the room beyond the largest shard falls from tightBelow
+	// to urgentBelow. There they reach fullUrgency, at which they have no pace.
+	urgentBelow = 128 << 20
+	fullUrgency = 5
+	// Shared files are emptied first once their unused parts pass this share of that room.
+	mostUnused = 1. / 4
 
 	// smallMergeBytes divides merges between two workers, so that the many small ones
 	// which keep reads short never wait behind a large one.
@@ -45,6 +52,8 @@ type merge struct {
 	overdue float64
 	// urgency is how many times to double the gentle rate for it.
 	urgency float64
+	// clears means that it is for the sake of a shared file, whose space is wanted now.
+	clears bool
 }
 
 // whole reports whether the merge takes in the oldest table, and so may forget deletions.
@@ -57,6 +66,18 @@ func (m *merge) size() int64 {
 	}
 	// Garbage counts whole keys, so it may take less room in the tables than that.
 	return min(max(m.tables.Size()-m.of.garbage(), m.of.rowBytes), m.tables.Size())
+}
+
+// frees sums the files that go with the merge's tables.
+func (m *merge) frees() (size int64) {
+	taken := map[*file]int64{}
+	for _, t := range m.tables {
+		f := fileOf(t)
+		if taken[f] += t.Size(); taken[f] == f.used {
+			size += f.size
+		}
+	}
+	return size
 }
 
 func (v *version) garbage() int64 {
@@ -79,25 +100,33 @@ type survey struct {
 type surveyor struct {
 	// busy has the tables that are being merged.
 	busy map[*table.Table]bool
-	free int64
-	now  time.Time
+	// free is as Disk.Free, and merging the part of it that is taken for now.
+	free, merging int64
+	now           time.Time
 	// allowed is the share of garbage, and urgency that of removing what is beyond it.
 	allowed, urgency float64
 }
 
 func (s surveyor) survey(versions []*version) (found survey) {
-	var rows, garbage float64
+	var rows, largest, garbage float64
 	for _, v := range versions {
-		rows, garbage = rows+float64(v.rowBytes), garbage+float64(v.garbage())
+		rows, largest, garbage = rows+float64(v.rowBytes), max(largest, float64(v.rowBytes)), garbage+float64(v.garbage())
 	}
-	found.garbage = int64(garbage)
+	room, unused := float64(s.free)-largest, unusedBytes(versions)
+	found.garbage = int64(garbage) + unused
 	// Garbage may take half of the space that is otherwise spare.
-	spare := max(float64(s.free-tightBelow)+garbage, 0) / 2
+	spare := max(room-tightBelow-rows/disk.RowsPerGarbage+garbage, 0) / 2
 	s.allowed = min(max(spare/(rows+1), leastGarbage), mostGarbage)
 	s.urgency = max(2*(garbage/(s.allowed*rows+min(spare, idleGarbageBytes)+ownFileBytes)-1), 0)
+	s.urgency = max(s.urgency, fullUrgency*(tightBelow-room)/(tightBelow-urgentBelow))
 
+	// A merge out of shared files takes space, and frees it only when all their other tables have left too.
+	var clearing []merge
+	if float64(unused) > mostUnused*room {
+		clearing = s.forSparsestFiles(versions)
+	}
 	add := func(m merge) bool {
-		if m.tables == nil || m.size() > s.free {
+		if m.tables == nil || !s.fits(m.size()) || (len(clearing) > 0 && !m.clears && m.size() > m.frees()) {
 			return false
 		}
 		large := 0
@@ -106,6 +135,9 @@ func (s surveyor) survey(versions []*version) (found survey) {
 		}
 		found.merges[large] = append(found.merges[large], m)
 		return true
+	}
+	for _, m := range clearing {
+		add(m)
 	}
 	for _, v := range versions {
 		tiers, depth := s.deepest(v, math.MaxInt64)
@@ -126,6 +158,8 @@ func (s surveyor) survey(versions []*version) (found survey) {
 	return found
 }
 
+func (s surveyor) fits(size int64) bool { return size <= s.free-s.merging }
+
 // deepest finds the adjacent tables, within some bytes, that are most times their
 // largest. That is their depth. The merge has no tables unless it is due.
 func (s surveyor) deepest(v *version, limit int64) (m merge, depth float64) {
@@ -139,7 +173,7 @@ func (s surveyor) deepest(v *version, limit int64) (m merge, depth float64) {
 			sum, largest = sum+weight, max(largest, weight)
 			if d := float64(sum) / float64(largest); d > depth {
 				if depth = d; depth >= compactDepth {
-					m = merge{v, v.tables[first : first+i+1], depth / compactDepth, depth - compactDepth}
+					m = merge{of: v, tables: v.tables[first : first+i+1], overdue: depth / compactDepth, urgency: depth - compactDepth}
 				}
 			}
 		}
@@ -153,23 +187,66 @@ func (s surveyor) forGarbage(v *version) merge {
 	if overdue < 1 || slices.ContainsFunc(v.tables, func(t *table.Table) bool { return s.busy[t] }) {
 		return merge{}
 	}
-	return merge{v, v.tables, overdue, s.urgency}
+	return merge{of: v, tables: v.tables, overdue: overdue, urgency: s.urgency}
 }
 
 // forSparseFiles moves tables out of shared files that are largely unused, so that those can go.
 func (s surveyor) forSparseFiles(v *version) merge {
 	inSparse := func(t *table.Table) bool {
 		f := fileOf(t)
-		return float64(f.size-f.used) > max(2*s.allowed*float64(f.size), leastGarbageBytes) &&
-			(s.now.Sub(f.shrunk) >= settleTime || s.allowed == leastGarbage) && !s.busy[t]
+		return f.sparse(2*s.allowed) && (s.now.Sub(f.shrunk) >= settleTime || s.allowed == leastGarbage)
 	}
-	first := slices.IndexFunc(v.tables, inSparse)
+	return merge{of: v, tables: s.firstRun(v, inSparse), overdue: 1, urgency: s.urgency}
+}
+
+// forSparsestFiles has each shard leave the file in which the largest share is unused. The
+// sparsest go first, ahead of any other merge, so that one file is freed before the next is begun.
+func (s surveyor) forSparsestFiles(versions []*version) (merges []merge) {
+	for _, v := range versions {
+		var sparsest *file
+		for _, t := range v.tables {
+			f := fileOf(t)
+			if !s.busy[t] && f.sparse(leastGarbage) && s.fits(f.used) && (sparsest == nil || f.unusedShare() > sparsest.unusedShare()) {
+				sparsest = f
+			}
+		}
+		if sparsest != nil {
+			tables := s.firstRun(v, func(t *table.Table) bool { return fileOf(t) == sparsest })
+			merges = append(merges, merge{v, tables, math.MaxInt32 * (1 + sparsest.unusedShare()), s.urgency, true})
+		}
+	}
+	return merges
+}
+
+// firstRun returns the newest adjacent tables that are of some kind and not busy, or nil.
+func (s surveyor) firstRun(v *version, kind func(*table.Table) bool) table.Stack {
+	wanted := func(t *table.Table) bool { return kind(t) && !s.busy[t] }
+	first := slices.IndexFunc(v.tables, wanted)
 	if first < 0 {
-		return merge{}
+		return nil
 	}
 	end := first + 1
-	for end < len(v.tables) && inSparse(v.tables[end]) {
+	for end < len(v.tables) && wanted(v.tables[end]) {
 		end++
 	}
-	return merge{v, v.tables[first:end], 1, s.urgency}
+	return v.tables[first:end]
+}
+
+func (f *file) unusedShare() float64 { return float64(f.size-f.used) / float64(f.size) }
+
+func (f *file) sparse(share float64) bool {
+	return f.size-f.used > leastGarbageBytes && f.unusedShare() > share
+}
+
+// unusedBytes sums the parts of files whose tables have left.
+func unusedBytes(versions []*version) (unused int64) {
+	counted := map[*file]bool{}
+	for _, v := range versions {
+		for _, t := range v.tables {
+			if f := fileOf(t); f.size > f.used && !counted[f] {
+				unused, counted[f] = unused+f.size-f.used, true
+			}
+		}
+	}
+	return unused
 }

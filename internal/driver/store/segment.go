@@ -135,6 +135,7 @@ func (l *logWriter) openSegment() (*segment, error) {
 		if err := writeFile(fs, l.path(id), make([]byte, size)); err != nil {
 			return nil, err
 		}
+		l.store.measureFree()
 	}
 	file, err := fs.OpenReadWrite(l.path(id), vfs.WriteCategoryUnspecified)
 	if err != nil {

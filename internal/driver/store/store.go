@@ -79,8 +79,12 @@ type Store struct {
 	ctx     context.Context
 	workers sync.WaitGroup
 
-	err       atomic.Pointer[error]
+	err atomic.Pointer[error]
+	// measuring keeps an older figure for free from replacing a newer one.
+	measuring sync.Mutex
 	free      atomic.Int64
+	// merging is what merges have written, until the tables that they replace are deleted.
+	merging   atomic.Int64
 	resources resources
 	counters  counters
 }
@@ -252,9 +256,11 @@ func damage(err error) error {
 func (s *Store) Free() int64 { return s.free.Load() }
 
 func (s *Store) measureFree() {
+	s.measuring.Lock()
+	defer s.measuring.Unlock()
 	usage, err := s.fs.GetDiskUsage(s.dir.path)
 	if err == nil {
-		s.free.Store(int64(min(usage.AvailBytes, math.MaxInt64)))
+		s.free.Store(int64(min(usage.AvailBytes, math.MaxInt64/2)) + s.merging.Load())
 		s.reserve.refill(usage.AvailBytes)
 	}
 }
