@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/rows"
@@ -94,6 +96,9 @@ func (s *Store) commit(newFiles bool, build func(*change), done func()) error {
 	}
 	build(&next)
 	err := c.manifest.append(c.editFor(&next))
+	if err == nil {
+		err = c.manifest.name.check(s.fs)
+	}
 	if err != nil {
 		// It may be durable all the same, so its files must stay.
 		for _, v := range next.shards {
@@ -163,7 +168,8 @@ func (v *version) retire(next *version) {
 func (s *Store) openCatalog() error {
 	c := &s.catalog
 	c.shards, c.manifest = map[cluster.ShardID]*version{}, manifest{fs: s.fs, path: s.dir.data(manifestName)}
-	whole, err := c.manifest.read()
+	var whole *edit
+	err := s.reread(func() (err error) { whole, err = c.manifest.read(); return err })
 	if err != nil {
 		return fmt.Errorf("read the manifest: %w", err)
 	}
@@ -203,7 +209,8 @@ func (s *Store) openCatalog() error {
 func (s *Store) openFile(id fileID) (*file, error) {
 	f := &file{store: s, id: id}
 	s.lastFile.Store(max(s.lastFile.Load(), uint64(id))) // no new file may take a lost one's name
-	handle, err := s.fs.Open(f.path())
+	var handle vfs.File
+	err := s.reread(func() (err error) { handle, err = s.fs.Open(f.path()); return err })
 	if err != nil && errors.Is(damage(err), disk.ErrDamaged) {
 		return f, nil
 	} else if err != nil {

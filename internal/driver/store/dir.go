@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,8 +25,10 @@ const (
 )
 
 const (
-	dataName     = "replicas"
-	asideName    = "replicas.aside"
+	dataName  = "replicas"
+	asideName = "replicas.aside"
+	// laterName is within that, for data that is likely to be worth less.
+	laterName    = "later"
 	formatName   = "FORMAT"
 	logName      = "log"
 	manifestName = "MANIFEST"
@@ -43,7 +46,7 @@ type Dir struct {
 
 // Lock creates a node's directory if need be, and locks it.
 func Lock(fs vfs.FS, path string) (*Dir, error) {
-	if err := fs.MkdirAll(path, 0o700); err != nil {
+	if err := makeDir(fs, fs.PathJoin(path)); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
 	lock, err := fs.Lock(fs.PathJoin(path, "LOCK"))
@@ -57,16 +60,21 @@ func Lock(fs vfs.FS, path string) (*Dir, error) {
 func (d *Dir) Close() error { return d.lock.Close() }
 
 // SetAside moves the data, which must not be open, out of the way, in place of
-// what was last set aside. It returns the new path. The next Open finds an empty disk.
+// what was last set aside. Data without a table, such as that of the node which followed the last,
+// goes inside that instead. It returns the new path. The next Open finds an empty disk.
 func (d *Dir) SetAside() (string, error) {
 	aside := d.fs.PathJoin(d.path, asideName)
+	_, err := d.fs.Stat(aside)
+	if tables, _ := d.fs.List(d.data(tablesName)); len(tables) == 0 && !errors.Is(err, os.ErrNotExist) {
+		aside = d.fs.PathJoin(aside, laterName)
+	}
 	if err := d.fs.RemoveAll(aside); err != nil {
 		return "", fmt.Errorf("delete what was set aside before: %w", err)
 	}
 	if err := d.fs.Rename(d.data(), aside); err != nil {
 		return "", fmt.Errorf("set the data aside: %w", err)
 	}
-	return aside, syncDir(d.fs, d.path)
+	return aside, errors.Join(syncDir(d.fs, d.fs.PathDir(aside)), syncDir(d.fs, d.path))
 }
 
 // data returns the path of something in the node's data.
@@ -116,7 +124,9 @@ func formatText(version int) []byte {
 
 func (d *Dir) readFormat() (int, error) {
 	text, err := readFile(d.fs, d.data(formatName))
-	if err != nil {
+	if errors.Is(err, syscall.EIO) {
+		return 0, fmt.Errorf("%w: %w", errUnreadable, err)
+	} else if err != nil {
 		return 0, fmt.Errorf("read the data's format: %w", damage(err))
 	}
 	var version, check int

@@ -38,6 +38,8 @@ type file struct {
 	buffer *bufio.Writer
 	handle vfs.File
 	size   int64
+	// refused is why it could not be created. Its writer has lost bytes, so that is final.
+	refused error
 	// uncached has whole buffers go straight to the disk, if the file system allows. That
 	// needs them aligned, and Go starts an allocation of their size on a page.
 	uncached bool
@@ -67,9 +69,12 @@ func (s *Store) newFile(fs vfs.FS) *file {
 var fileBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bytesPerSync) }}
 
 func (f *file) Write(b []byte) (int, error) {
+	if f.refused != nil {
+		return 0, f.refused
+	}
 	if f.handle == nil {
 		created, err := f.fs.Create(f.path(), vfs.WriteCategoryUnspecified)
-		if err != nil {
+		if f.refused = err; err != nil {
 			return 0, err
 		}
 		f.uncached = f.uncached && bypassCache(created, true) == nil

@@ -29,6 +29,7 @@ type manifest struct {
 	fs   vfs.FS
 	path string
 	file vfs.File
+	name fileEntry
 
 	salt, seq   uint64
 	first, size int
@@ -194,6 +195,9 @@ func (m *manifest) rewrite(whole *edit) (err error) {
 		return err
 	}
 	m.first = m.size
+	if m.name, err = entryOf(m.path, m.file); err != nil {
+		return err
+	}
 	return publish(m.fs, m.path)
 }
 

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"syscall"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
 )
@@ -30,13 +33,14 @@ func (l *logWriter) recover(start uint64) (foundLog, error) {
 		return found, damage(err)
 	}
 	batches := map[uint64]foundBatch{}
-	intact := map[segmentID]bool{}
+	intact, unread := map[segmentID]bool{}, map[segmentID][]int{}
 	for _, name := range names {
 		id, ok := numbered[segmentID](name, segmentName)
 		if !ok {
 			continue
 		}
-		content, err := l.readSegment(id)
+		var content []byte
+		content, unread[id], err = l.readSegment(id)
 		if err != nil {
 			return found, damage(err)
 		}
@@ -69,16 +73,24 @@ func (l *logWriter) recover(start uint64) (foundLog, error) {
 	var forgot bool
 	found.records, forgot = checkManifest(found.records, l.store.catalog.position.Load())
 	found.damaged = forgot || found.highest > found.next || !intact[last.in] || (last.spare != 0 && !intact[last.spare])
+	// A block that cannot be read may hide the batches that follow.
+	found.damaged = found.damaged || len(unread[last.in]) > 0 || slices.Contains(unread[last.spare], 0)
 	return found, nil
 }
 
 // readSegment also syncs, since the process may have died between a write and
 // its sync, and the node will now count on what it reads.
-func (l *logWriter) readSegment(id segmentID) ([]byte, error) {
-	if err := syncFile(l.store.fs, l.path(id)); err != nil {
-		return nil, err
+// Unread has the offsets of the blocks that the disk has lost, which are zeros in the content.
+func (l *logWriter) readSegment(id segmentID) (content []byte, unread []int, err error) {
+	s, path := l.store, l.path(id)
+	err = s.reread(func() (err error) { content, err = readFile(s.fs, path); return err })
+	if err == nil {
+		err = syncFile(s.fs, path)
 	}
-	return readFile(l.store.fs, l.path(id))
+	if errors.Is(err, syscall.EIO) && !errors.Is(err, errUnreadable) {
+		return s.salvage(path)
+	}
+	return content, nil, err
 }
 
 // begin goes on in a new segment. After damage it skips a number, so that the

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ type segmentID uint32
 type segment struct {
 	id        segmentID
 	file      vfs.File
+	name      fileEntry
 	size, end int
 	// direct is nil unless the file can be written without blocking a thread.
 	direct *directWriter
@@ -96,6 +98,13 @@ func (p *segmentPool) retire(id segmentID, lastSeq uint64) {
 	p.full = append(p.full, fullSegment{id, lastSeq})
 }
 
+// needed returns the segments that a start would read, but for the current one.
+func (p *segmentPool) needed() []fullSegment {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.full)
+}
+
 // release frees the segments before a batch. It returns those which the log
 // did not need since the last release, and which should be deleted.
 func (p *segmentPool) release(start uint64) (surplus []segmentID) {
@@ -142,6 +151,9 @@ func (l *logWriter) openSegment() (*segment, error) {
 		return nil, err
 	}
 	s := &segment{id: id, file: file, size: size, counters: &l.store.counters}
+	if s.name, err = entryOf(l.path(id), file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	if l.direct != nil && l.direct.takes(file) {
 		s.direct = l.direct
 	}

@@ -40,6 +40,7 @@ type Options struct {
 	segmentBytes   int
 	migrationBytes int64
 	scrubRest      time.Duration
+	rereadFor      time.Duration
 	stocks         func(path string) []stock
 	newDirect      func() *directWriter
 }
@@ -103,6 +104,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 		options.PaceScrub = func(context.Context, int) {}
 	}
 	options.scrubRest = cmp.Or(options.scrubRest, defaultScrubRest)
+	options.rereadFor = cmp.Or(options.rereadFor, defaultRereadFor)
 	if options.stocks == nil {
 		options.stocks = systemStocks
 	}
@@ -134,6 +136,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	s.workers.Go(s.work)
 	s.workers.Go(s.tidy)
 	s.workers.Go(s.scrub)
+	s.workers.Go(s.watchFiles)
 	s.workers.Go(func() {
 		for pause(s.stopped, time.Second) {
 			s.countResources()
@@ -148,8 +151,8 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 }
 
 func (s *Store) open() (contents disk.Contents, err error) {
-	format, err := s.dir.prepare()
-	if err != nil {
+	var format int
+	if err := s.reread(func() (err error) { format, err = s.dir.prepare(); return err }); err != nil {
 		return contents, err
 	}
 	s.format.Store(int32(format))
@@ -246,7 +249,7 @@ func (s *Store) fail(err error) {
 // such as a lack of permission or of file descriptors.
 func damage(err error) error {
 	var errno syscall.Errno
-	if errors.Is(err, disk.ErrDamaged) || (errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO) {
+	if errors.Is(err, disk.ErrDamaged) || errors.Is(err, errUnreadable) || (errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", disk.ErrDamaged, err)

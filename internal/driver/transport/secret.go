@@ -12,6 +12,7 @@ import (
 	"io"
 	"math/big"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -31,10 +32,18 @@ func WriteSecret(path string) error {
 		return fmt.Errorf("create the secret file: %w", err)
 	}
 	_, err = fmt.Fprintln(file, rand.Text()+rand.Text())
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(err, file.Sync(), file.Close(), syncParent(path)); err != nil {
 		return fmt.Errorf("write the secret file: %w", errors.Join(err, os.Remove(path)))
 	}
 	return nil
+}
+
+func syncParent(path string) error {
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // keyring follows a secret file. Each line yields a key pair: a process proves

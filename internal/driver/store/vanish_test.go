@@ -1,0 +1,67 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+func TestNoWriteToADeletedFileIsDone(t *testing.T) {
+	for name, harm := range map[string]func(data string) error{
+		"deleted": func(data string) error {
+			must(t, os.Rename(data, data+".old")) // so that the store adds no file to it meanwhile
+			return os.RemoveAll(data + ".old")
+		},
+		"put back from a copy": func(data string) error {
+			must(t, os.Rename(data, data+".old"))
+			return os.CopyFS(data, os.DirFS(data+".old"))
+		},
+	} {
+		for queue, write := range map[string]func(o *opened, done func()){
+			"log":      func(o *opened, done func()) { o.Append(record(1, 10), done) },
+			"manifest": func(o *opened, done func()) { o.SaveIdentity([]byte("identity"), done) },
+		} {
+			o := must2(tryOpen(t, vfs.Default, t.TempDir(), smallStore))
+			for len(must2(os.ReadDir(o.dir.data(logName)))) < 3 { // or the next segment would appear amid the harm
+				time.Sleep(time.Millisecond)
+			}
+			must(t, harm(o.dir.data()))
+			done := false
+			for write(o, func() { done = true }); !done && o.Err() == nil; {
+				(<-o.posted)()
+			}
+			if o.close(); done {
+				t.Errorf("%s: a write to the %s is done", name, queue)
+			}
+		}
+	}
+}
+
+func TestAnIdleStoreMissesItsFiles(t *testing.T) {
+	fs := vfs.NewMem()
+	o := open(t, fs)
+	defer o.close()
+	o.do(func(done func()) { o.Install(1, testSpec.Span(1), nil, stage(o, 1, 5, []byte("row")), done) })
+	o.do(func(done func()) { o.Install(2, testSpec.Span(2), nil, stage(o, 2, 5, []byte("row")), done) })
+	for i := range uint64(4) {
+		o.do(func(done func()) { o.Append(record(i+1, 6000), done) })
+	}
+	must(t, o.lookForFiles())
+	must(t, fs.Remove(fileOf(o.view.versions[0].tables[0]).path()))
+	if must(t, o.lookForFiles()); !slices.Equal(o.damagedShards(), []cluster.ShardID{1}) {
+		t.Errorf("without a table of shard 1, damaged are %v", o.damagedShards())
+	}
+	for _, path := range []string{o.dir.data(formatName), o.dir.data(manifestName), o.log.path(o.log.segments.needed()[0].id)} {
+		must(t, fs.Rename(path, path+".away"))
+		if o.lookForFiles() == nil {
+			t.Errorf("%s is not missed", filepath.Base(path))
+		}
+		must(t, fs.Rename(path+".away", path))
+	}
+}
