@@ -51,6 +51,25 @@ type Machine struct {
 	Fenced bool `json:"fenced,omitempty"`
 }
 
+// laterFields is the content of Machine.Later.
+type laterFields struct {
+	Choked bool `cbor:"choked,omitempty"`
+}
+
+// Choked reports whether a full machine is down to the room that it needs
+// to delete. Its shards then refuse all writes but removals.
+func (m *Machine) Choked() bool {
+	var later laterFields
+	return m.Full && m.Later != "" && codec.Unmarshal([]byte(m.Later), &later) == nil && later.Choked
+}
+
+// SetChoked is for the machine's owner.
+func (m *Machine) SetChoked(choked bool) {
+	if m.Later = ""; choked {
+		m.Later = codec.Opaque(codec.Marshal(laterFields{Choked: true}))
+	}
+}
+
 // Doomed reports whether the machine has a reclamation notice.
 func (m *Machine) Doomed() bool { return m.Deadline != 0 }
 

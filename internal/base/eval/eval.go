@@ -174,6 +174,8 @@ type Effects struct {
 	// ExcusedBytes is the part of AddedBytes that needs no lasting space: it is offset by
 	// rows that are left to the sweep, or is a by-product of removing members.
 	ExcusedBytes int64
+	// StoredBytes sums the rows that it puts, but for those that are a by-product of removing something.
+	StoredBytes int64
 	// Dead means that a collection has joined the queue of deleted ones.
 	Dead bool
 	// NextExpiry is the earliest expiry time that the request stored, or zero.

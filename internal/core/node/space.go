@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
 )
 
 const (
@@ -39,8 +40,18 @@ func (n *Node) reserve() int64 {
 // than this node must have taken the reserve.
 func (n *Node) outOfSpace() bool { return n.env.Disk.Free() < n.reserve()/8 }
 
-// diskSpare leaves room to compact the largest replica, which takes its size again for a moment.
-func (n *Node) diskSpare() int64 { return n.env.Disk.Free() - n.reserve() - n.space.largest }
+// diskSpare leaves room to compact the largest replica, which takes its size again for
+// a moment, and for the garbage that gathers until that is worth it.
+func (n *Node) diskSpare() int64 {
+	return n.env.Disk.Free() - n.reserve() - n.space.largest - n.space.used/disk.RowsPerGarbage
+}
+
+// chokes reports whether one more write of any kind but a removal could leave too little to merge the largest
+// replica. Garbage could then only grow. What is left is for the removals, and for the writes that are under way.
+func (n *Node) chokes(already bool) bool {
+	left := n.env.Disk.Free() - n.space.largest - n.host.Unstored()
+	return left < n.reserve()/3 || (already && left < n.reserve()/2)
+}
 
 // spare returns how many bytes the replicas may grow by before the machine is full.
 func (n *Node) spare() int64 {
@@ -78,7 +89,7 @@ func (n *Node) awaitsRelease() bool {
 
 // tickSpace tells the cell when the machine becomes full, and when it no longer is.
 func (n *Node) tickSpace() {
-	s, wasFull := &n.space, n.roster.Self().Full
+	s, wasFull, wasChoked := &n.space, n.roster.Self().Full, n.roster.Self().Choked()
 	if n.now.Mono < s.measureAt {
 		return
 	}
@@ -88,9 +99,13 @@ func (n *Node) tickSpace() {
 	n.host.SetRoom(n.diskSpare() - n.margin())
 	// Half a margin keeps a machine at the limit from flooding its cell with news.
 	full := (!n.awaitsRelease() && n.spare() < 0) || (wasFull && n.spare() < n.margin()/2)
-	if full != wasFull {
-		n.env.Log.Warn("space changed", "full", full, "replica_bytes", s.used, "disk_free", n.env.Disk.Free())
-		n.roster.Announce(func(m *cluster.Machine) { m.Full = full })
+	choked := n.diskSpare() < 0 && n.chokes(wasChoked)
+	if full = full || choked; full != wasFull || choked != wasChoked {
+		n.env.Log.Warn("space changed", "full", full, "only_removals", choked, "replica_bytes", s.used, "disk_free", n.env.Disk.Free())
+		n.roster.Announce(func(m *cluster.Machine) {
+			m.Full = full
+			m.SetChoked(choked)
+		})
 	}
 	if full && n.now.Mono >= s.reclaimAt {
 		s.reclaimAt = n.now.Mono + fullCheckpointInterval

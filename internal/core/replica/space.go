@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/invariant"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -24,12 +25,23 @@ func grows(e *eval.Effects) bool {
 	return added > 0
 }
 
-// lacksSpace reports whether the shard must not grow. One full member is enough,
+// overwrites reports whether a write stores more than it frees, other than by removing members.
+// That takes space until the next merge, even if the shard does not grow.
+func overwrites(e *eval.Effects) bool { return e.StoredBytes > max(e.ExcusedBytes-e.AddedBytes, 0) }
+
+// lacksSpace reports whether the shard must not grow.
+func (l *leader) lacksSpace() bool {
+	return l.heldBackBy(func(m *cluster.Machine) bool { return m.Full })
+}
+
+// heldBackBy reports whether the shard must spare machines that are short of space. One member is enough,
 // since left behind it could never catch up: the deletes come after the growth.
 // A member that is ailing too stores nothing anyway, and is being replaced.
 // A full standby is dropped instead.
-func (l *leader) lacksSpace() bool {
-	full := l.members(func(f *follower) bool { return f.present() && f.peer.Full && !l.config().Member(f.id).Standby })
+func (l *leader) heldBackBy(short func(*cluster.Machine) bool) bool {
+	full := l.members(func(f *follower) bool {
+		return f.present() && short(&f.peer.Machine) && !l.config().Member(f.id).Standby
+	})
 	if full == 0 {
 		return false
 	}
@@ -63,6 +75,9 @@ func (h *Host) Sizes() (sum, largest int64) {
 	return h.sizes.sum, h.sizes.largest
 }
 
+// Unstored is about the space that checkpoints will take for the rows that are only in the log so far.
+func (h *Host) Unstored() int64 { return int64(h.checkpoints.backlog()) }
+
 // CheckpointSoon has changed rows written without waiting for the log to grow.
 // The disk frees a deleted row's space only after that.
 func (h *Host) CheckpointSoon() {
@@ -83,13 +98,14 @@ func (l *leader) offerAwaitsSweep(q *request) bool {
 // refusesGrowth takes back a write that was just evaluated, if there is no space for it,
 // or if the sweep must first catch up.
 func (l *leader) refusesGrowth(q *request, call *eval.Call) bool {
-	if call.AddedBytes <= 0 {
+	if call.AddedBytes <= 0 && !overwrites(&call.Effects) {
 		return false
 	}
 	full, status := l.lacksSpace(), wire.Full
 	switch {
 	case full && grows(&call.Effects):
-	case !l.debtLimit(full).Admits(int(l.sweep.debt), int(call.AddedBytes)):
+	case full && overwrites(&call.Effects) && l.heldBackBy((*cluster.Machine).Choked):
+	case call.AddedBytes > 0 && !l.debtLimit(full).Admits(int(l.sweep.debt), int(call.AddedBytes)):
 		status = wire.Busy
 		l.r.host.sweepSoon()
 	default:

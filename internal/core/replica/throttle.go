@@ -25,7 +25,7 @@ const (
 type backlogs struct {
 	// compaction is the rate that the disk asks for, or zero if compaction keeps up.
 	compaction int64
-	// free is the bytes left on the disk.
+	// free is the bytes left on the disk, beyond those for merging the largest replica.
 	free int64
 	// unstored is the share of its reservation that the log takes while it awaits a checkpoint.
 	unstored float64
@@ -45,7 +45,7 @@ func (b backlogs) writeRate() int64 {
 }
 
 func (h *Host) backlogs() backlogs {
-	return backlogs{h.Disk.WriteRate(), h.Disk.Free(), float64(h.checkpoints.backlog()) / float64(max(h.Memory.Backlog, 1))}
+	return backlogs{h.Disk.WriteRate(), h.Disk.Free() - h.sizes.largest, float64(h.checkpoints.backlog()) / float64(max(h.Memory.Backlog, 1))}
 }
 
 // throttle lets writes in no faster than the backlogs allow. Otherwise they would run

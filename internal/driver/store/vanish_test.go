@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,31 +12,27 @@ import (
 )
 
 func TestNoWriteToADeletedFileIsDone(t *testing.T) {
-	for name, harm := range map[string]func(data string) error{
-		"deleted": func(data string) error {
-			must(t, os.Rename(data, data+".old")) // so that the store adds no file to it meanwhile
-			return os.RemoveAll(data + ".old")
-		},
-		"put back from a copy": func(data string) error {
-			must(t, os.Rename(data, data+".old"))
-			return os.CopyFS(data, os.DirFS(data+".old"))
-		},
-	} {
-		for queue, write := range map[string]func(o *opened, done func()){
-			"log":      func(o *opened, done func()) { o.Append(record(1, 10), done) },
-			"manifest": func(o *opened, done func()) { o.SaveIdentity([]byte("identity"), done) },
-		} {
-			o := must2(tryOpen(t, vfs.Default, t.TempDir(), smallStore))
-			for len(must2(os.ReadDir(o.dir.data(logName)))) < 3 { // or the next segment would appear amid the harm
-				time.Sleep(time.Millisecond)
+	for _, toLog := range []bool{true, false} {
+		for _, putBack := range []bool{false, true} {
+			o, done := must2(tryOpen(t, vfs.Default, t.TempDir(), smallStore)), false
+			path := o.dir.data(manifestName)
+			if toLog {
+				path = o.log.path(o.log.current.id)
 			}
-			must(t, harm(o.dir.data()))
-			done := false
-			for write(o, func() { done = true }); !done && o.Err() == nil; {
+			content := must2(os.ReadFile(path))
+			if must(t, os.Remove(path)); putBack {
+				must(t, os.WriteFile(path, content, 0o600))
+			}
+			if toLog {
+				o.Append(record(1, 10), func() { done = true })
+			} else {
+				o.SaveIdentity([]byte("identity"), func() { done = true })
+			}
+			for !done && o.Err() == nil {
 				(<-o.posted)()
 			}
 			if o.close(); done {
-				t.Errorf("%s: a write to the %s is done", name, queue)
+				t.Errorf("a write to %s is done; put back: %t", filepath.Base(path), putBack)
 			}
 		}
 	}

@@ -90,7 +90,9 @@ func (x *request) addKeys(db DB, n int64) {
 	for _, count := range counts {
 		h.payload = codec.AppendUints(h.payload, uint64(count))
 	}
+	stored := x.StoredBytes
 	x.putHead(&h)
+	x.StoredBytes = stored // a removal brings this too
 }
 
 // storedKeys counts each database's keys, with those that have expired and are not yet swept.

@@ -231,7 +231,15 @@ func (x *request) save(h *head) {
 		x.discardStored(h)
 	}
 	h.stamp = x.stampFor(h.hash)
+	if h.stored.kind != absent { // a stamp lengthens with the log, which is not the key's growth
+		x.ExcusedBytes += int64(max(stampBytes(h.stamp)-stampBytes(h.stored.stamp), 0))
+	}
 	x.putHead(h)
+}
+
+func stampBytes(stamp uint64) int {
+	var b [binary.MaxVarintLen64]byte
+	return binary.PutUvarint(b[:], stamp)
 }
 
 func (x *request) putHead(h *head) {
@@ -275,6 +283,7 @@ func (x *request) settle(h *head, size int) {
 func (x *request) put(key, value []byte, oldSize int) {
 	x.Tx.Put(key, value)
 	x.addBytes(len(key) + len(value) - oldSize)
+	x.StoredBytes += int64(len(key) + len(value))
 	x.work += 1 + len(value)/workBytes
 }
 

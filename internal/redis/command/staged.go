@@ -118,6 +118,11 @@ func stageChanges(x *request, args Args) error {
 	}
 	x.sharing.staged = args[1]
 	x.addEffects(&s)
+	for _, c := range s.changes {
+		if c.Value != nil {
+			x.StoredBytes += int64(c.Size())
+		}
+	}
 	return x.ok()
 }
 

@@ -79,9 +79,9 @@ func (x *request) deleteRows(span rows.Span, limit int) (rest []byte) {
 // when a longer member becomes the first of a node, but a full machine must take it.
 func removal(run func(*request, Args) error) func(*request, Args) error {
 	return func(x *request, args Args) error {
-		before := x.AddedBytes - x.ExcusedBytes
+		before, stored := x.AddedBytes-x.ExcusedBytes, x.StoredBytes
 		err := run(x, args)
-		x.ExcusedBytes = max(x.ExcusedBytes, x.AddedBytes-before)
+		x.ExcusedBytes, x.StoredBytes = max(x.ExcusedBytes, x.AddedBytes-before), stored
 		return err
 	}
 }
