@@ -69,13 +69,14 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return nil
 	}
 	var tally command.Tally
-	var resumedAt int64
+	var earlier int64
 	err = c.showing(ctx, c.Match, func(o backup.Options) (err error) {
-		tally, resumedAt, err = file.Import(ctx, target, c.Existing, o)
+		o.Afresh = c.Afresh
+		tally, earlier, err = file.Import(ctx, target, c.Existing, o)
 		return err
 	})
-	if resumedAt > 0 {
-		fmt.Printf("An earlier run had imported the first %s, and those keys are still there.\n", humanize.Bytes(uint64(resumedAt)))
+	if earlier > 0 {
+		fmt.Printf("An earlier run had imported %s of the keys.\n", humanize.Comma(earlier))
 	}
 	return c.report("Imported", tally, err)
 }

@@ -45,6 +45,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			return err
 		}
 		defer session.Close()
+		o.Afresh = c.Afresh
 		tally, err := manifest.Restore(ctx, storage, session, c.Existing, o)
 		return errors.Join(c.report("Restored", tally, err), manifest.CheckWhole())
 	})

@@ -48,6 +48,7 @@ type loadFlags struct {
 	VerifyOnly bool            `help:"Read and check everything, and touch no cluster."`
 	Existing   backup.Existing `default:"refuse" enum:"refuse,keep,overwrite" help:"If the cluster holds keys: refuse, keep them and add the rest, or overwrite those that both have."`
 	Match      []string        `sep:"none" placeholder:"PATTERN" help:"Take only keys that fit this pattern, as SCAN reads it, such as 'cart:*'. May be repeated."`
+	Afresh     bool            `help:"Start from the beginning, even if an earlier run was interrupted."`
 }
 
 func (f *loadFlags) check() error {
@@ -58,10 +59,14 @@ func (f *loadFlags) check() error {
 }
 
 func (f *loadFlags) report(verb string, t command.Tally, err error) error {
-	if errors.Is(err, backup.ErrNotEmpty) {
+	switch {
+	case errors.Is(err, backup.ErrNotEmpty):
 		return fmt.Errorf("%w\nNothing was changed. Use an empty cluster, or pass --existing=keep or --existing=overwrite. "+
 			"Neither deletes a key, and with keep the cluster's values stay, however old they are", err)
-	} else if err != nil && !errors.Is(err, backup.ErrRefused) {
+	case errors.Is(err, backup.ErrCannotResume):
+		return fmt.Errorf("%w\nNo key was changed. Empty the cluster and run it again. Or pass --existing=keep to add every key that is missing, "+
+			"or --existing=overwrite --afresh to replace the others too. Both bring back deleted keys", err)
+	case err != nil && !errors.Is(err, backup.ErrRefused):
 		return err
 	}
 	fmt.Printf("%s %s keys. %s were there already, and %s have expired.\n", verb, humanize.Comma(t.Written), humanize.Comma(t.Kept), humanize.Comma(t.Expired))

@@ -2,11 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"strconv"
-	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,92 +10,49 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
 
-const (
-	// roundWeight is about how much of a file is sorted by shard at a time. An import holds two rounds.
-	roundWeight = 32 << 20
-	// clockMargin is how far the cluster's time may be ahead of this machine's. If it is further,
-	// an expired key can pass for a deleted one, and an import starts again where it could have resumed.
-	clockMargin = time.Minute
-)
+// roundWeight is about how much of a file is sorted by shard at a time. An import holds two rounds.
+const roundWeight = 32 << 20
 
 // round is a stretch of a file, whose keys come in no useful order.
 type round struct {
-	shards map[cluster.ShardID][]command.Entry
+	shards map[cluster.ShardID][]item
 	weight int
-	// Once this round and all before it are written, so is every key whose value starts before done.
-	done int64
 	// end is where the round ends in the files, and read what this run has read up to there.
 	end  int64
 	read Contents
 }
 
 // Import writes the files' keys into a cluster. If an import of the same files was interrupted,
-// and the cluster still has what that wrote, it goes on from there, and says from what byte.
-func (f *RDBFiles) Import(ctx context.Context, to Cluster, existing Existing, o Options) (tally command.Tally, resumedAt int64, err error) {
+// it goes on from there, and says how many keys that had written.
+func (f *RDBFiles) Import(ctx context.Context, to Cluster, existing Existing, o Options) (tally command.Tally, earlier int64, err error) {
 	return f.importIn(ctx, roundWeight, newRestore(to, existing, o))
 }
 
-func (f *RDBFiles) importIn(ctx context.Context, weight int, r *restore) (tally command.Tally, resumedAt int64, err error) {
-	id := r.jobID(f.id())
-	place, err := r.admit(ctx, id)
-	if err != nil {
-		return tally, 0, err
-	}
-	// Keys that were kept the first time may be due to be overwritten now.
-	if rule, offset, _ := strings.Cut(place, " "); r.existing != Overwrite || Existing(rule) == Overwrite {
-		resumedAt, _ = strconv.ParseInt(offset, 10, 64) // zero if there is none
-	}
-	noteOf := func(done int64) string { return fmt.Sprint(id, placeMark, r.existing, " ", done) }
-	if err := r.start(ctx, noteOf(resumedAt)); err != nil {
-		return tally, 0, err
-	}
-	if resumedAt > 0 {
-		err = f.eachRound(ctx, r, 0, resumedAt, weight, func(ctx context.Context, next *round) error {
-			r.report(Progress{Pass: "compared", Offset: next.end, Size: f.size, Contents: next.read})
-			return r.sendRound(ctx, next, r.expect)
-		})
-		if errors.Is(err, errKeyGone) {
-			resumedAt, err = 0, nil
-		}
-	}
-	if done := resumedAt; err == nil {
-		err = f.eachRound(ctx, r, resumedAt, f.size, weight, func(ctx context.Context, next *round) error {
-			if err := r.sendRound(ctx, next, r.write); err != nil {
+func (f *RDBFiles) importIn(ctx context.Context, weight int, r *restore) (tally command.Tally, earlier int64, err error) {
+	over := func(pass string, send sender) error {
+		return f.eachRound(ctx, r, weight, func(ctx context.Context, next *round) error {
+			if err := r.sendRound(ctx, next, send); err != nil {
 				return err
 			}
-			if r.refusals == 0 { // or a resumed import would not meet them
-				done = next.done
-			}
-			if err := r.note(ctx, noteOf(done)); err != nil {
-				return err
-			}
-			r.report(Progress{Pass: "imported", Offset: next.end, Size: f.size, Contents: next.read})
+			r.report(Progress{Pass: pass, Offset: next.end, Size: f.size, Contents: next.read})
 			return nil
 		})
 	}
-	return r.tally, resumedAt, r.finish(ctx, "import", id, err)
-}
-
-var errKeyGone = errors.New("a key that was imported is gone")
-
-// expect is a sender that writes nothing. It fails with errKeyGone unless the cluster has the keys.
-func (r *restore) expect(ctx context.Context, shard cluster.ShardID, entries []command.Entry) error {
-	return r.do(ctx, func(k command.Keyspace) error {
-		held, err := k.Holds(shard, entries, cluster.Millis(time.Now().Add(clockMargin).UnixMilli()))
-		if err == nil && !held {
-			return errKeyGone
-		}
-		return err
-	})
+	r.name(f.id())
+	if err := r.begin(ctx, over); err != nil {
+		return tally, 0, err
+	}
+	err = over("imported", r.write)
+	return r.tally, r.skipped, r.finish(ctx, "import", err)
 }
 
 // eachRound uses the rounds in turn, and reads each while the one before is in use.
-func (f *RDBFiles) eachRound(ctx context.Context, r *restore, from, until int64, weight int, use func(context.Context, *round) error) error {
+func (f *RDBFiles) eachRound(ctx context.Context, r *restore, weight int, use func(context.Context, *round) error) error {
 	rounds := make(chan *round)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(rounds)
-		return f.readRounds(ctx, r, from, until, weight, rounds)
+		return f.readRounds(ctx, r, weight, rounds)
 	})
 	group.Go(func() error {
 		for next := range rounds {
@@ -113,12 +65,12 @@ func (f *RDBFiles) eachRound(ctx context.Context, r *restore, from, until int64,
 	return group.Wait()
 }
 
-// readRounds cuts the keys whose values start from one offset up to another into rounds.
-func (f *RDBFiles) readRounds(ctx context.Context, r *restore, from, until int64, weight int, rounds chan<- *round) error {
-	spec, next := r.to.Spec(), &round{shards: map[cluster.ShardID][]command.Entry{}}
-	send := func(done, end int64) error {
-		following := &round{shards: map[cluster.ShardID][]command.Entry{}, read: next.read}
-		next.done, next.end = done, end
+// readRounds cuts the keys into rounds.
+func (f *RDBFiles) readRounds(ctx context.Context, r *restore, weight int, rounds chan<- *round) error {
+	spec, next := r.to.Spec(), &round{shards: map[cluster.ShardID][]item{}}
+	send := func(end int64) error {
+		following := &round{shards: map[cluster.ShardID][]item{}, read: next.read}
+		next.end = end
 		select {
 		case rounds <- next:
 			next = following
@@ -127,30 +79,24 @@ func (f *RDBFiles) readRounds(ctx context.Context, r *restore, from, until int64
 			return ctx.Err()
 		}
 	}
-	errFarEnough := errors.New("far enough")
 	err := f.eachKey(ctx, &r.Options, func(file *rdbFile, reader *rdb.Reader, key rdb.Key) error {
 		at := file.start + reader.Offset()
-		if at >= until {
-			return errFarEnough
-		} else if at < from || !fits(key) || f.oversized[at] {
+		if !fits(key) || f.oversized[at] {
 			return nil
 		}
 		shard := spec.ShardOf(cluster.Hash(key.Name))
 		return eachEntry(reader, key, func(e command.Entry) error {
-			next.shards[shard], next.weight = append(next.shards[shard], e), next.weight+e.Weight()
-			switch next.read.add(contentsOf(&e)); {
-			case next.weight < weight:
+			next.shards[shard], next.weight = append(next.shards[shard], item{Entry: e, position: uint64(at)}), next.weight+e.Weight()
+			if next.read.add(contentsOf(&e)); next.weight < weight {
 				return nil
-			case e.More:
-				return send(at, file.start+reader.Offset())
 			}
-			return send(at+1, file.start+reader.Offset())
+			return send(file.start + reader.Offset())
 		})
 	})
-	if err != nil && !errors.Is(err, errFarEnough) {
+	if err != nil {
 		return err
 	}
-	return send(until, until)
+	return send(f.size)
 }
 
 // eachEntry cuts a key into entries of about command.RestoreWeight. An empty collection has none.

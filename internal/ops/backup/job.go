@@ -43,6 +43,10 @@ type Options struct {
 	Refused func(error)
 	// Match, unless empty, has glob patterns. A restore or import leaves out keys that fit none.
 	Match []string
+	// Afresh has a restore or import take no notice of an earlier run that was interrupted.
+	Afresh bool
+
+	overlapKeys int // in place of the constant
 }
 
 func (o *Options) matches(key []byte) bool {

@@ -79,7 +79,7 @@ func TestImportResumesOnlyIfItsKeysAreStillThere(t *testing.T) {
 		"DEL": {func(k command.Keyspace) error {
 			_, err := k.Ask(k.Spec.ShardOf(cluster.Hash([]byte("key5"))), true, command.DB(7).In(command.Words("del", "key5")))
 			return err
-		}, Refuse, false},
+		}, Keep, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			target := commandtest.NewCluster(3)
@@ -159,7 +159,7 @@ func TestSeveralFilesAreOneImport(t *testing.T) {
 	must(t, err)
 	defer files.Close()
 	_, at, err := files.Import(t.Context(), target, Refuse, testOptions)
-	if must(t, err); countKeys(t, target) != 4000 || at < files.files[1].start {
+	if must(t, err); countKeys(t, target) != 4000 || at <= 1000 { // the first file has so many
 		t.Errorf("it resumed at %d, and left %d keys", at, countKeys(t, target))
 	}
 	if _, _, err = files.Import(t.Context(), target, Refuse, testOptions); !errors.Is(err, ErrNotEmpty) {
@@ -169,19 +169,19 @@ func TestSeveralFilesAreOneImport(t *testing.T) {
 	wantError(t, err, `both have "b0" in database 0`)
 }
 
-func TestOverlapFindsASecondSnapshotInLittleMemory(t *testing.T) {
-	o, found := newOverlap(100), 0
-	for file, prefix := range []string{"a", "b", "a"} {
-		for _, e := range numbered(prefix, 10_000) {
-			if earlier, ok := o.add(file, rdb.Key{Name: e.Name}); ok && (file != 2 || earlier != 0) {
-				t.Fatalf("%s is in files %d and %d", e.Name, earlier, file)
-			} else if ok {
-				found++
-			}
+func TestOneSharedKeyIsFoundAmongMoreThanMemoryHolds(t *testing.T) {
+	first, second := writeRDB(t, numbered("a", 5000)), numbered("b", 5000)
+	check := func(entries []command.Entry) error {
+		files, err := OpenRDB(t.Context(), []string{first, writeRDB(t, entries)}, nil, Options{overlapKeys: 100})
+		if err == nil {
+			err = files.Close()
 		}
+		return err
 	}
-	if found == 0 || len(o.files) > 100 {
-		t.Errorf("it found %d keys, and holds %d", found, len(o.files))
+	for _, shared := range numbered("a", 8) {
+		wantError(t, check(append(second, shared)), fmt.Sprintf("both have %q in database 0", shared.Name))
+		shared.DB = 1
+		must(t, check(append(second, shared)))
 	}
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,7 +46,6 @@ type RDBFiles struct {
 
 type rdbFile struct {
 	*os.File
-	index       int
 	start, size int64
 	checksum    *uint64 // nil until the file has been read once
 }
@@ -82,7 +82,7 @@ func (f *RDBFiles) open(path string) error {
 	}
 	file, err := os.Open(path)
 	if err == nil {
-		f.files = append(f.files, &rdbFile{File: file, index: len(f.files), start: f.size, size: info.Size()})
+		f.files = append(f.files, &rdbFile{File: file, start: f.size, size: info.Size()})
 		f.size += info.Size()
 	}
 	return err
@@ -146,13 +146,13 @@ func (f *rdbFile) eachKey(ctx context.Context, o *Options, visit keyVisitor) err
 func (f *RDBFiles) check(ctx context.Context, skip func(error), o *Options) error {
 	var first error
 	var slots slotsUsed
-	seen := newOverlap(overlapKeys)
+	seen := &overlap{limit: cmp.Or(o.overlapKeys, overlapKeys)}
+	defer seen.close()
 	err := f.eachKey(ctx, o, func(file *rdbFile, r *rdb.Reader, key rdb.Key) error {
 		slots.add(key.Name)
 		if len(f.files) > 1 && fits(key) {
-			if earlier, found := seen.add(file.index, key); found {
-				return fmt.Errorf("%s and %s both have %.128q in database %d, so one of the two values would be lost: name the files of one snapshot only",
-					f.files[earlier].Name(), file.Name(), key.Name, key.DB)
+			if err := seen.add(key); err != nil {
+				return err
 			}
 		}
 		at := file.start + r.Offset()
@@ -177,6 +177,9 @@ func (f *RDBFiles) check(ctx context.Context, skip func(error), o *Options) erro
 		}
 		return nil
 	})
+	if err == nil {
+		err = f.checkApart(ctx, seen, o)
+	}
 	f.Incomplete = slots.check()
 	switch {
 	case err != nil:

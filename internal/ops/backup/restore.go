@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
+
+	"golang.org/x/time/rate"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -44,42 +45,44 @@ func (m *Manifest) Verify(ctx context.Context, from Storage, o Options) error {
 // Restore verifies a whole backup, and only then writes it into a cluster of any shape.
 func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existing Existing, o Options) (command.Tally, error) {
 	r := newRestore(to, existing, o)
-	id := r.jobID(m.ID)
-	admit := func() error {
-		_, err := r.admit(ctx, id)
-		return err
-	}
-	// The first look saves waiting for a refusal, and the second is the one that counts.
-	if err := admit(); err != nil {
+	r.name(m.ID)
+	// This look saves waiting for a refusal. A later one is the one that counts.
+	if _, err := r.admit(ctx); err != nil {
 		return r.tally, err
 	}
 	if err := m.Verify(ctx, from, o); err != nil {
 		return r.tally, err
 	}
-	if err := admit(); err != nil {
-		return r.tally, err
-	}
-	if err := r.start(ctx, id); err != nil {
-		return r.tally, err
-	}
-	err := o.eachShard(ctx, "restored", len(m.Shards), func(s spool) (worker, error) {
-		return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-			b := batch{spec: to.Spec(), send: r.write}
-			err := m.readShard(ctx, from, shard, s, &o, func(e command.Entry) error {
-				if e.Kind == command.ScriptEntry {
-					return r.loadScript(ctx, &e)
-				} else if !o.matches(e.Name) {
-					return nil
+	over := func(pass string, send sender, script func(context.Context, *command.Entry) error) error {
+		return o.eachShard(ctx, pass, len(m.Shards), func(s spool) (worker, error) {
+			return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
+				b, position := batch{spec: to.Spec(), send: send}, uint64(0)
+				err := m.readShard(ctx, from, shard, s, &o, func(e command.Entry) error {
+					if e.Offset == 0 {
+						position++
+					}
+					if e.Kind == command.ScriptEntry {
+						return script(ctx, &e)
+					} else if !o.matches(e.Name) {
+						return nil
+					}
+					return b.add(ctx, item{e, uint64(shard), position})
+				})
+				if err != nil {
+					return Contents{}, err
 				}
-				return b.add(ctx, e)
-			})
-			if err != nil {
-				return Contents{}, err
-			}
-			return m.Shards[shard].Contents, b.flush(ctx)
-		}, nil
+				return m.Shards[shard].Contents, b.flush(ctx)
+			}, nil
+		})
+	}
+	err := r.begin(ctx, func(pass string, send sender) error {
+		return over(pass, send, func(context.Context, *command.Entry) error { return nil })
 	})
-	return r.tally, r.finish(ctx, "restore", id, err)
+	if err != nil {
+		return r.tally, err
+	}
+	err = over("restored", r.write, r.loadScript)
+	return r.tally, r.finish(ctx, "restore", err)
 }
 
 type restore struct {
@@ -88,8 +91,18 @@ type restore struct {
 	existing Existing
 	pace     pacer
 
+	note     note
+	renewals rate.Sometimes
+	// era and run are zero if the cluster is below cluster.Format3.
+	era     command.Era
+	run     uint64
+	resumed bool
+
 	mu    sync.Mutex
 	tally command.Tally
+	// skipped counts the keys that an earlier run had sent. The tally has them as kept.
+	skipped int64
+	streams map[streamKey]*stream
 	// refusals counts the keys and scripts that were refused. The later entries of abandoned keys are not sent.
 	refusals  int
 	abandoned map[keyName]bool
@@ -101,15 +114,17 @@ type keyName struct {
 }
 
 func newRestore(to Cluster, existing Existing, o Options) *restore {
-	return &restore{Options: o, to: to, existing: existing, pace: o.pacer(), abandoned: map[keyName]bool{}}
+	return &restore{
+		Options: o, to: to, existing: existing, pace: o.pacer(), renewals: rate.Sometimes{Interval: renewEvery},
+		streams: map[streamKey]*stream{}, abandoned: map[keyName]bool{},
+	}
 }
 
-// jobID tells the parts of one source apart, so that finishing one does not pass for finishing another.
-func (r *restore) jobID(source string) string {
-	if len(r.Match) == 0 {
-		return source
+// name gives the job its id. That tells the parts of one source apart, so that finishing one does not pass for finishing another.
+func (r *restore) name(source string) {
+	if r.note = (note{id: source, rule: r.existing}); len(r.Match) > 0 {
+		r.note.id = fmt.Sprintf("%s matching %q", source, r.Match)
 	}
-	return fmt.Sprintf("%s matching %q", source, r.Match)
 }
 
 // do runs a step that is safe to repeat, until it gets an answer.
@@ -126,54 +141,13 @@ func (r *restore) do(ctx context.Context, step func(command.Keyspace) error) err
 	return r.retry(ctx, unanswered, func() error { return step(keyspace) })
 }
 
-// placeMark separates a job's id from how far it got, in the note that it leaves in the cluster.
-const placeMark = "\n"
-
-// admit applies the rule for existing keys. If the same job was interrupted, it returns
-// the place that it noted. Keys from before that place may have been deleted since.
-func (r *restore) admit(ctx context.Context, id string) (place string, err error) {
-	var keys int64
-	var note string
-	err = r.do(ctx, func(k command.Keyspace) (err error) {
-		if note, err = k.RestoreNote(); err == nil && (r.existing == Refuse || note != "") {
-			keys, err = k.Count()
-		}
-		return err
-	})
-	switch unfinished, place, _ := strings.Cut(note, placeMark); {
-	case err != nil:
-		return "", fmt.Errorf("see whether the cluster is empty: %w", err)
-	case keys > 0 && unfinished == id:
-		return place, nil
-	case keys == 0 || r.existing != Refuse:
-		return "", nil
-	case unfinished != "":
-		return "", fmt.Errorf("%w: it holds %d keys, and a restore of another backup, %.64q, did not finish", ErrNotEmpty, keys, unfinished)
-	}
-	return "", fmt.Errorf("%w: it holds %d keys", ErrNotEmpty, keys)
-}
-
-// start leaves the job's first note.
-func (r *restore) start(ctx context.Context, note string) error {
-	if err := r.do(ctx, func(k command.Keyspace) error { return k.SetRestoreNote(note) }); err != nil {
-		return fmt.Errorf("record the job in the cluster: %w", err)
-	}
-	return nil
-}
-
-// note replaces it, and fails with command.ErrFlushed after a flush.
-func (r *restore) note(ctx context.Context, note string) error {
-	return r.do(ctx, func(k command.Keyspace) error { return k.UpdateRestoreNote(note) })
-}
-
 // finish ends a job whose writing has ended with err, and says what the operator can do next.
-// After refusals the note stays, so that the same job is admitted again, and starts from its beginning.
-func (r *restore) finish(ctx context.Context, job, id string, err error) error {
-	if r.refusals == 0 {
-		id = ""
-	}
-	if err == nil {
-		err = r.note(ctx, id)
+// After refusals the note stays, so that the same job is admitted again.
+func (r *restore) finish(ctx context.Context, job string, err error) error {
+	if err == nil && r.refusals > 0 {
+		err = r.writeNote(ctx, r.note.String())
+	} else if err == nil {
+		err = r.writeNote(ctx, "")
 	}
 	switch {
 	case errors.Is(err, command.ErrFlushed):
@@ -207,28 +181,58 @@ func (r *restore) refuse(e *command.Entry, err error) error {
 	return nil
 }
 
-// write is a sender. A refusal undoes its whole request, so the entries then go one by one.
-func (r *restore) write(ctx context.Context, shard cluster.ShardID, entries []command.Entry) error {
+// write is a sender. It leaves out what an earlier run has sent, unless some of that was refused.
+func (r *restore) write(ctx context.Context, shard cluster.ShardID, items []item) error {
+	s, sent, rest, err := r.split(ctx, shard, items)
+	if err == nil {
+		err = r.renew(ctx)
+	}
+	if err == nil && s.earlier.Refused > 0 {
+		sent, err = nil, r.send(ctx, s, sent)
+	}
+	if err != nil {
+		return err
+	}
 	r.mu.Lock()
-	entries = slices.DeleteFunc(entries, func(e command.Entry) bool { return e.Offset > 0 && r.abandoned[keyName{e.DB, string(e.Name)}] })
+	for i := range sent {
+		if !sent[i].More {
+			r.skipped++
+			r.tally.Kept++
+		}
+	}
 	r.mu.Unlock()
+	return r.send(ctx, s, rest)
+}
+
+// send writes items of a stream. A refusal undoes its whole request, so they then go one by one.
+func (r *restore) send(ctx context.Context, s *stream, items []item) error {
+	r.mu.Lock()
+	items = slices.DeleteFunc(items, func(e item) bool { return e.Offset > 0 && r.abandoned[keyName{e.DB, string(e.Name)}] })
+	r.mu.Unlock()
+	load := command.Load{Overwrite: r.existing == Overwrite, Run: r.run, Stream: s.Stream}
+	for i := range items {
+		if it := &items[i]; !it.More && it.position > s.earlier.Position {
+			load.Mark = command.Mark{Position: it.position, Refused: s.refused}
+		}
+	}
 	var t command.Tally
 	err := r.do(ctx, func(k command.Keyspace) (err error) {
-		t, err = k.Restore(shard, entries, r.existing == Overwrite)
+		t, err = k.Restore(s.shard, entriesOf(items), load)
 		return err
 	})
 	switch _, refused := errors.AsType[resp.Error](err); {
-	case refused && len(entries) == 1:
-		return r.refuse(&entries[0], err)
+	case refused && len(items) == 1:
+		s.refused++
+		return r.refuse(&items[0].Entry, err)
 	case refused:
-		for one := range slices.Chunk(entries, 1) {
-			if err := r.write(ctx, shard, one); err != nil {
+		for one := range slices.Chunk(items, 1) {
+			if err := r.send(ctx, s, one); err != nil {
 				return err
 			}
 		}
 		return nil
 	case err != nil:
-		return fmt.Errorf("write to shard %d: %w", shard, err)
+		return fmt.Errorf("write to shard %d: %w", s.shard, err)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -247,8 +251,22 @@ func (r *restore) loadScript(ctx context.Context, e *command.Entry) error {
 	return nil
 }
 
-// sender takes entries of one shard, which weigh at most command.RestoreWeight if there are several.
-type sender func(ctx context.Context, shard cluster.ShardID, entries []command.Entry) error
+// item is an entry with its place in the source: the part that it is in, and there its key's position, which is above zero.
+type item struct {
+	command.Entry
+	part, position uint64
+}
+
+func entriesOf(items []item) []command.Entry {
+	entries := make([]command.Entry, len(items))
+	for i := range items {
+		entries[i] = items[i].Entry
+	}
+	return entries
+}
+
+// sender takes the next items of one part for one shard, which weigh at most command.RestoreWeight if there are several.
+type sender func(ctx context.Context, shard cluster.ShardID, items []item) error
 
 // batch gathers keys for one shard. A file is in hash order, so it meets the
 // shards of any cluster one after another.
@@ -256,11 +274,11 @@ type batch struct {
 	spec   cluster.Spec
 	send   sender
 	shard  cluster.ShardID
-	keys   []command.Entry
+	keys   []item
 	weight int
 }
 
-func (b *batch) add(ctx context.Context, e command.Entry) error {
+func (b *batch) add(ctx context.Context, e item) error {
 	shard, weight := b.spec.ShardOf(cluster.Hash(e.Name)), e.Weight()
 	if shard != b.shard || b.weight+weight > command.RestoreWeight {
 		if err := b.flush(ctx); err != nil {

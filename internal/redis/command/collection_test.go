@@ -280,7 +280,7 @@ func TestARestoreInPiecesCanRepeatItsLastCall(t *testing.T) {
 		want = append(want, nth(i))
 		piece := []command.Entry{{Kind: command.ListEntry, Name: []byte("l"), Values: command.Words(nth(i)), Offset: i, More: i < 3}}
 		for range 2 {
-			if _, err := s.keyspace().Restore(0, piece, true); err != nil {
+			if _, err := s.keyspace().Restore(0, piece, command.Load{Overwrite: true}); err != nil {
 				t.Fatal(err)
 			}
 			s.expect(strconv.Itoa(i/3), "exists", "l")
@@ -290,7 +290,7 @@ func TestARestoreInPiecesCanRepeatItsLastCall(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 	gap := []command.Entry{{Kind: command.SetEntry, Name: []byte("s"), Values: command.Words("m"), Offset: 1}}
-	if _, err := s.keyspace().Restore(0, gap, true); err == nil || s.do("exists", "s") != "0" {
+	if _, err := s.keyspace().Restore(0, gap, command.Load{Overwrite: true}); err == nil || s.do("exists", "s") != "0" {
 		t.Errorf("a key without its first entry: %v", err)
 	}
 }

@@ -1,15 +1,16 @@
 package command
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// A restore or import keeps a note in the cluster, out of users' sight, of what it is and how
-// far it has got. A flush deletes the note's row, and nothing else does before NoteLife. So a
-// job that finds the row gone knows that the keys it wrote may be gone too.
+// A restore or import keeps a note in the cluster, out of users' sight, of what it is.
+// A flush deletes the note's row, and nothing else does before NoteLife. So a
+// job that finds the row gone, or made anew, knows that the keys it wrote may be gone too.
 const (
 	// NoteLife is how long a note lasts after it was written.
 	NoteLife = 7 * 24 * time.Hour
@@ -20,29 +21,34 @@ const (
 	ErrFlushed resp.Error = "ERR the cluster was flushed meanwhile"
 )
 
-func (k Keyspace) askNote(write bool, words ...string) (string, error) {
-	v, err := k.Ask(k.Spec.ShardOf(cluster.Hash([]byte(noteName))), write, Words(append([]string{"_note"}, words...)...))
-	return string(v.Text), err
+// Era is the stamp of the write that made the note's row. It is zero below cluster.Format3.
+type Era int64
+
+func (k Keyspace) askNote(write bool, words ...string) (resp.Value, error) {
+	return k.Ask(k.Spec.ShardOf(cluster.Hash([]byte(noteName))), write, Words(append([]string{"_note"}, words...)...))
 }
 
 // RestoreNote returns the note, which is empty if no job is unfinished.
-func (k Keyspace) RestoreNote() (string, error) { return k.askNote(false) }
-
-// SetRestoreNote stores a note.
-func (k Keyspace) SetRestoreNote(note string) error {
-	_, err := k.askNote(true, note)
-	return err
+func (k Keyspace) RestoreNote() (string, error) {
+	v, err := k.askNote(false)
+	return string(v.Text), err
 }
 
-// UpdateRestoreNote is SetRestoreNote, unless the cluster has been flushed since that was last called.
-func (k Keyspace) UpdateRestoreNote(note string) error {
-	_, err := k.askNote(true, note, "xx")
+// SetRestoreNote stores a note.
+func (k Keyspace) SetRestoreNote(note string) (Era, error) {
+	v, err := k.askNote(true, note)
+	return Era(v.Int), err
+}
+
+// UpdateRestoreNote is SetRestoreNote, unless the cluster has been flushed since that returned an era.
+func (k Keyspace) UpdateRestoreNote(note string, era Era) error {
+	_, err := k.askNote(true, note, "xx", strconv.FormatInt(int64(era), 10))
 	return err
 }
 
 func (x *request) loadNote() (head, error) { return x.loadRow(scriptRows, []byte(noteName)) }
 
-// restoreNote is "_note [text [xx]]". With xx, there must be a note already.
+// restoreNote is "_note [text [xx [era]]]". With xx, there must be a note already, and of that era unless it is zero.
 func restoreNote(x *request, args Args) error {
 	h, err := x.loadNote()
 	switch {
@@ -54,10 +60,19 @@ func restoreNote(x *request, args Args) error {
 		return errReadOnly
 	case len(args) > 2 && !h.exists():
 		return ErrFlushed
+	case len(args) > 3:
+		if era, _ := resp.ParseInt(args[3]); era != 0 && uint64(era) != h.stamp {
+			return ErrFlushed
+		}
 	}
-	h.kind, h.payload = stringKind, args[1]
-	x.saveUntil(&h, x.Now.Add(NoteLife))
-	return x.ok()
+	if !h.exists() {
+		h.stamp = x.Stamp
+	}
+	h.kind, h.payload, h.expiry = stringKind, args[1], x.Now.Add(NoteLife)
+	if x.putHead(&h); x.Format < cluster.Format3 { // an older leader would change the stamp
+		return x.ok()
+	}
+	return x.integer(int64(h.stamp))
 }
 
 // deleteNote deletes the note, if this is its shard.

@@ -3,10 +3,10 @@ package command
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -52,13 +52,14 @@ func (t *Tally) Add(other Tally) {
 	t.Written, t.Kept, t.Expired = t.Written+other.Written, t.Kept+other.Kept, t.Expired+other.Expired
 }
 
-// Restore writes entries that all belong to one shard. Without overwrite it leaves a
-// key that exists alone. The last call is safe to repeat.
+// Restore writes entries that all belong to one shard. The last call is safe to repeat.
+// With a Mark, several entries may weigh RestoreWeight together.
 //
 // A key's entries must come in order, in any number of calls, and may be of any size.
 // The key is built out of sight, and appears whole with its last entry.
-func (k Keyspace) Restore(shard cluster.ShardID, entries []Entry, overwrite bool) (t Tally, err error) {
-	request, weight := Words("_restore", strconv.FormatBool(overwrite)), 0
+func (k Keyspace) Restore(shard cluster.ShardID, entries []Entry, how Load) (t Tally, err error) {
+	unmarked := Load{Overwrite: how.Overwrite, Run: how.Run} // for all requests but the last
+	request, weight := Args{[]byte("_restore"), unmarked.encode()}, 0
 	send := func() error {
 		v, err := k.Ask(shard, true, request)
 		if err != nil {
@@ -84,42 +85,31 @@ func (k Keyspace) Restore(shard cluster.ShardID, entries []Entry, overwrite bool
 			request, weight = append(request, piece.Append(nil)), weight+piece.Weight()
 		}
 	}
-	if weight > 0 {
+	if request[1] = how.encode(); weight > 0 {
 		err = send()
 	}
 	return t, err
 }
 
-// Holds reports whether a shard has the keys of all the entries, which may weigh RestoreWeight
-// together. It passes over those that will have expired by some time.
-func (k Keyspace) Holds(shard cluster.ShardID, entries []Entry, by cluster.Millis) (bool, error) {
-	var names [Databases]Args
-	for i := range entries {
-		e := &entries[i]
-		if end := cluster.Earliest(e.Expiry, e.lastFieldExpiry()); e.Offset == 0 && (end == 0 || end > by) {
-			names[e.DB] = append(names[e.DB], e.Name)
-		}
-	}
-	for db, names := range names {
-		if len(names) == 0 {
-			continue
-		}
-		if v, err := k.Ask(shard, false, DB(db).In(append(Words("exists"), names...))); err != nil || v.Int != int64(len(names)) {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-// restoreStep is "_restore overwrite entry...". It replies with a Tally.
+// restoreStep is "_restore load entry...". It replies with a Tally.
 func restoreStep(x *request, args Args) error {
-	r := restorer{x: x, overwrite: Is(args[1], "true")}
+	how, err := decodeLoad(args[1])
+	if err != nil {
+		return err
+	}
+	isNew, err := x.advance(&how)
+	if err != nil {
+		return err
+	}
+	r := restorer{x: x, Load: how}
 	for _, encoded := range args[2:] {
 		e, err := DecodeEntry(encoded)
 		if err != nil || e.Kind == ScriptEntry {
 			return errMalformed
 		}
-		if err := r.apply(&e); err != nil {
+		if !isNew {
+			r.Written += int64(codec.Flag(!e.More))
+		} else if err := r.apply(&e); err != nil {
 			return err
 		}
 	}
@@ -129,8 +119,8 @@ func restoreStep(x *request, args Args) error {
 
 type restorer struct {
 	Tally
-	x         *request
-	overwrite bool
+	Load
+	x *request
 }
 
 func (r *restorer) apply(e *Entry) error {
@@ -170,7 +160,7 @@ func (r *restorer) write(e *Entry, save func(*head) error) error {
 		return err
 	case r.x.expired(cluster.Earliest(e.Expiry, e.lastFieldExpiry())):
 		r.Expired++
-	case h.exists() && !r.overwrite:
+	case h.exists() && !r.Overwrite:
 		r.Kept++
 	default:
 		r.Written++
@@ -195,7 +185,7 @@ func (e *Entry) lastFieldExpiry() (last cluster.Millis) {
 // which it knows a repeat of any but the first.
 func (r *restorer) stage(e *Entry) error {
 	x := r.x
-	h, err := x.loadHead(head{hash: cluster.Hash(e.Name), class: stagedRows, name: append([]byte{byte(e.DB)}, e.Name...)})
+	h, err := x.loadHead(head{hash: cluster.Hash(e.Name), class: stagedRows, name: r.stagedName(e)})
 	switch {
 	case err != nil:
 		return err

@@ -92,7 +92,8 @@ func TestExportAndRestore(t *testing.T) {
 	from.fillHash("largest", 100_000, 161)
 	_, watched := from.watch("absent")
 	sha, loaded := from.keyspace().LoadScript([]byte("return 1"))
-	if err := errors.Join(watched, loaded, from.keyspace().SetRestoreNote("note")); err != nil {
+	_, noted := from.keyspace().SetRestoreNote("note")
+	if err := errors.Join(watched, loaded, noted); err != nil {
 		t.Fatal(err)
 	}
 	want := from.export()
@@ -118,7 +119,7 @@ func TestExportAndRestore(t *testing.T) {
 		overwrite bool
 		want      command.Tally
 	}{{false, command.Tally{Written: 21, Kept: 3, Expired: 1}}, {true, command.Tally{Written: 24, Expired: 1}}} {
-		if tally, err := keyspace.Restore(0, keys, run.overwrite); err != nil || tally != run.want {
+		if tally, err := keyspace.Restore(0, keys, command.Load{Overwrite: run.overwrite}); err != nil || tally != run.want {
 			t.Fatalf("with overwrite %v: %+v, %v", run.overwrite, tally, err)
 		}
 	}
@@ -144,7 +145,7 @@ func TestHalfRestoredHashIsUnseenAndSwept(t *testing.T) {
 		}
 		return to.ask(shard, write, args)
 	}
-	if _, err := keyspace.Restore(0, []command.Entry{from.export()["h"]}, false); err == nil || to.Bytes == 0 {
+	if _, err := keyspace.Restore(0, []command.Entry{from.export()["h"]}, command.Load{}); err == nil || to.Bytes == 0 {
 		t.Fatalf("%d bytes were written: %v", to.Bytes, err)
 	}
 	if listed, err := to.keyspace().Keys([]byte("*")); err != nil || len(listed) != 0 || len(to.export()) != 0 || to.do("exists", "h") != "0" {
@@ -164,7 +165,7 @@ func TestAListAtItsLimitIsRestored(t *testing.T) {
 		continue
 	}
 	length := from.do("llen", "jobs")
-	if _, err := to.keyspace().Restore(0, []command.Entry{from.export()["jobs"]}, false); err != nil {
+	if _, err := to.keyspace().Restore(0, []command.Entry{from.export()["jobs"]}, command.Load{}); err != nil {
 		t.Fatal(err)
 	}
 	to.expect(length, "llen", "jobs")

@@ -244,6 +244,7 @@ func table() []group {
 			def("_census", 3, internal, none, outwaiting(censusStep), "", ""),
 			def("_flush", -2, internal|Write, none, outwaiting(flushStep), "", ""),
 			def("_restore", -3, internal|Write, none, restoreStep, "", ""),
+			def("_restored", -2, internal, none, restored, "", ""),
 			def("_note", -1, internal, none, restoreNote, "", ""),
 			def("_prepare", 4, internal|Write, none, prepareShare, "", ""),
 			def("_read", 4, internal, none, readShare, "", ""),

@@ -1,0 +1,191 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// This file decides whether a restore or import may begin, and whether it goes on from a run that was interrupted.
+// The job's note in the cluster names the marks that the shards keep of what they have been sent.
+
+const (
+	// renewEvery spaces the writes of a job's note, which is also how it learns of a flush.
+	renewEvery = 10 * time.Second
+	// clockMargin is how far the cluster's time may be ahead of this machine's. If it is further,
+	// an expired key can pass for a deleted one.
+	clockMargin = time.Minute
+)
+
+// ErrCannotResume means that to go on from an interrupted run might undo what others have written since.
+var ErrCannotResume = errors.New("an earlier run was interrupted, and this one cannot go on from there")
+
+var (
+	errUnmarked   = fmt.Errorf("%w: the cluster has no record of which keys it wrote", ErrCannotResume)
+	errKeyGone    = fmt.Errorf("%w: keys that it wrote have been deleted", ErrCannotResume)
+	errKeyChanged = fmt.Errorf("%w: keys that it wrote have been changed", ErrCannotResume)
+)
+
+// note is what a job keeps in the cluster.
+type note struct {
+	// id names the source. It is empty if no job is unfinished.
+	id   string
+	rule Existing
+	// marks is the Job of its streams, or zero if the shards keep none. The first was written after began, in Unix seconds.
+	marks uint64
+	began int64
+}
+
+func (n note) String() string { return fmt.Sprintf("%s\n%s %d %d", n.id, n.rule, n.marks, n.began) }
+
+func parseNote(text string) (n note) {
+	n.id, text, _ = strings.Cut(text, "\n")
+	if _, err := fmt.Sscan(text, &n.rule, &n.marks, &n.began); err != nil || time.Since(time.Unix(n.began, 0)) > command.NoteLife {
+		n.marks = 0
+	}
+	return n
+}
+
+// admit applies the rule for existing keys. It returns the note of an interrupted run to go on from, if there is one.
+func (r *restore) admit(ctx context.Context) (*note, error) {
+	var keys int64
+	var text string
+	err := r.do(ctx, func(k command.Keyspace) (err error) {
+		if text, err = k.RestoreNote(); err == nil && (r.existing == Refuse || text != "") {
+			keys, err = k.Count()
+		}
+		return err
+	})
+	switch earlier := parseNote(text); {
+	case err != nil:
+		return nil, fmt.Errorf("see whether the cluster is empty: %w", err)
+	case keys == 0:
+		return nil, nil
+	// Keys that were kept the first time may be due to be overwritten now.
+	case earlier.id == r.note.id && !r.Afresh && (r.existing != Overwrite || earlier.rule == Overwrite):
+		return &earlier, nil
+	case r.existing != Refuse:
+		return nil, nil
+	case earlier.id != "" && earlier.id != r.note.id:
+		return nil, fmt.Errorf("%w: it holds %d keys, and a restore of another backup, %.64q, did not finish", ErrNotEmpty, keys, earlier.id)
+	}
+	return nil, fmt.Errorf("%w: it holds %d keys", ErrNotEmpty, keys)
+}
+
+// A pass gives all of a source's keys to a sender, and reports its progress under a name.
+type pass func(name string, send sender) error
+
+// begin admits the job and records it. If it is to go on from an earlier run, it first makes a pass to see that it can.
+func (r *restore) begin(ctx context.Context, over pass) error {
+	earlier, err := r.admit(ctx)
+	if err != nil {
+		return err
+	}
+	if earlier != nil {
+		r.note = *earlier
+	}
+	// From here on no flush goes unnoticed.
+	err = r.do(ctx, func(k command.Keyspace) (err error) {
+		r.era, err = k.SetRestoreNote(r.note.String())
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("record the job in the cluster: %w", err)
+	}
+	if r.resumed = earlier != nil; r.resumed && (r.note.marks == 0 || r.era == 0) {
+		err = errUnmarked
+	} else if r.resumed {
+		err = over("compared", r.expect)
+	}
+	if errors.Is(err, ErrCannotResume) && r.existing == Keep { // which asks for every key that the cluster lacks
+		r.resumed, r.streams, err = false, map[streamKey]*stream{}, nil
+	}
+	if err != nil {
+		return err
+	}
+	if r.note.rule = r.existing; !r.resumed {
+		r.note.marks, r.note.began = 0, time.Now().Unix()
+	}
+	if r.era != 0 {
+		r.run = rand.Uint64() | 1
+		r.note.marks = cmp.Or(r.note.marks, r.run)
+	}
+	return r.renew(ctx)
+}
+
+// renew writes the note if that is due, and fails with command.ErrFlushed after a flush.
+func (r *restore) renew(ctx context.Context) (err error) {
+	r.renewals.Do(func() { err = r.writeNote(ctx, r.note.String()) })
+	return err
+}
+
+func (r *restore) writeNote(ctx context.Context, text string) error {
+	return r.do(ctx, func(k command.Keyspace) error { return k.UpdateRestoreNote(text, r.era) })
+}
+
+type streamKey struct {
+	shard cluster.ShardID
+	part  uint64
+}
+
+// stream is the keys of one part of the source for one shard. One goroutine has it at a time.
+type stream struct {
+	command.Stream
+	shard cluster.ShardID
+	// earlier is how far interrupted runs had got, and missing counts the keys up to there that the shard lacks.
+	earlier command.Mark
+	missing int64
+	refused uint64
+}
+
+// split returns the stream of some items, and parts those that an earlier run has sent from the rest.
+func (r *restore) split(ctx context.Context, shard cluster.ShardID, items []item) (s *stream, sent, rest []item, err error) {
+	key := streamKey{shard, items[0].part}
+	r.mu.Lock()
+	s, known := r.streams[key]
+	if !known {
+		s = &stream{Stream: command.Stream{Job: r.note.marks, Part: key.part}, shard: shard}
+		r.streams[key] = s
+	}
+	r.mu.Unlock()
+	if !known && r.resumed {
+		err = r.do(ctx, func(k command.Keyspace) (err error) {
+			s.earlier, err = k.MarkOf(shard, s.Stream)
+			return err
+		})
+	}
+	at := slices.IndexFunc(items, func(it item) bool { return it.position > s.earlier.Position })
+	if at < 0 {
+		at = len(items)
+	}
+	return s, items[:at], items[at:], err
+}
+
+// expect is a sender that writes nothing. It fails with ErrCannotResume unless the keys that were sent earlier are as they were left.
+func (r *restore) expect(ctx context.Context, shard cluster.ShardID, items []item) error {
+	s, sent, _, err := r.split(ctx, shard, items)
+	var fate command.Fate
+	if err == nil {
+		err = r.do(ctx, func(k command.Keyspace) (err error) {
+			fate, err = k.FateOf(shard, s.Stream, entriesOf(sent), cluster.Millis(time.Now().Add(clockMargin).UnixMilli()))
+			return err
+		})
+	}
+	switch s.missing += fate.Missing; {
+	case err != nil:
+		return fmt.Errorf("see what an earlier run has written to shard %d: %w", shard, err)
+	case s.missing > int64(s.earlier.Refused):
+		return errKeyGone
+	case fate.Changed > 0 && r.existing == Overwrite:
+		return errKeyChanged
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+)
+
+// These tests are of jobs that meet another job, or an earlier run of themselves.
+
+// job restores or imports some keys.
+type job func(context.Context, Cluster, Existing, Options) error
+
+func bothTools(t *testing.T, test func(t *testing.T, jobOf func([]command.Entry) job)) {
+	t.Run("restore", func(t *testing.T) {
+		test(t, func(entries []command.Entry) job {
+			dir := Dir(t.TempDir())
+			m := writeEntries(t, dir, newManifest(sampleSpec).ID, entries)
+			return func(ctx context.Context, to Cluster, existing Existing, o Options) error {
+				_, err := m.Restore(ctx, dir, to, existing, o)
+				return err
+			}
+		})
+	})
+	t.Run("import", func(t *testing.T) {
+		test(t, func(entries []command.Entry) job {
+			path := writeRDB(t, entries)
+			return func(_ context.Context, to Cluster, existing Existing, o Options) error {
+				_, _, err := importFile(t, path, to, nil, existing, o)
+				return err
+			}
+		})
+	})
+}
+
+// meddled is a cluster as one job sees it. After the job's nth write of keys it calls a function, whose error takes the reply's place.
+func meddled(c Cluster, n int, meddle func() error) Cluster {
+	front := commandtest.NewCluster(int(c.Spec().Shards))
+	front.Intercept = func(call router.Call, _ func() router.Result) router.Result {
+		done := make(chan router.Result, 1)
+		call.Done = func(r router.Result) { done <- r }
+		c.Submit(call)
+		result := <-done
+		if call.Write && strings.Contains(string(call.Body), "_restore") {
+			if n--; n == 0 {
+				result.Err = meddle()
+			}
+		}
+		return result
+	}
+	return front
+}
+
+func write(t *testing.T, c Cluster, words ...string) {
+	t.Helper()
+	if _, err := ask(t.Context(), c, c.Spec().ShardOf(cluster.Hash([]byte(words[1]))), true, command.Words(words...)); err != nil {
+		t.Error(err)
+	}
+}
+
+func keysOf(t *testing.T, c Cluster) [][]byte {
+	keys, err := keyspaceOf(t, c).Keys([]byte("*"))
+	if err != nil {
+		t.Error(err)
+	}
+	return keys
+}
+
+func TestTwoJobsDoNotMixAKey(t *testing.T) {
+	list := func(item string) []command.Entry {
+		return []command.Entry{{Kind: command.ListEntry, Name: []byte("jobs"), Values: command.Words(strings.Fields(strings.Repeat(item+" ", 3000))...)}}
+	}
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		east, west, target := jobOf(list("east")), jobOf(list("west")), commandtest.NewCluster(1)
+		must(t, east(t.Context(), meddled(target, 2, func() error {
+			// The other gets just as far.
+			if west(t.Context(), meddled(target, 2, func() error { return errors.ErrUnsupported }), Keep, Options{}) == nil {
+				t.Error("the second job was not stopped")
+			}
+			return nil
+		}), Keep, Options{}))
+		if got := do(t, target, "lrange", "jobs", "0", "-1"); strings.Count(got.String(), "east") != 3000 {
+			t.Errorf("the list has %d elements of the other source", strings.Count(got.String(), "west"))
+		}
+	})
+}
+
+func TestASecondJobHidesNoFlush(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		first, second, target := jobOf(numbered("cart", 4000)), jobOf(numbered("menu", 1)), commandtest.NewCluster(3)
+		wantError(t, first(t.Context(), meddled(target, 1, func() error {
+			return errors.Join(keyspaceOf(t, target).Flush(), second(t.Context(), target, Keep, Options{}))
+		}), Refuse, Options{}), "flushed during")
+	})
+}
+
+func TestJobsSideBySideBothFinish(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		first, second, target := jobOf(numbered("cart", 4000)), jobOf(numbered("menu", 4000)), commandtest.NewCluster(3)
+		must(t, first(t.Context(), meddled(target, 1, func() error { return second(t.Context(), target, Keep, Options{}) }), Refuse, Options{}))
+		if keys := countKeys(t, target); keys != 8000 {
+			t.Errorf("there are %d keys", keys)
+		}
+	})
+}
+
+// The first run dies without the reply to its last write, so only the cluster knows what it wrote.
+func TestASecondRunUndoesNoWrite(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		run := jobOf(numbered("key", 4000))
+		for _, c := range []struct {
+			existing Existing
+			change   string
+			refused  bool
+		}{
+			{Refuse, "del %s", true}, {Refuse, "set %s newer", false},
+			{Overwrite, "del %s", true}, {Overwrite, "set %s newer", true}, {Overwrite, "get %s", false},
+			{Keep, "set %s newer", false},
+		} {
+			target := commandtest.NewCluster(3)
+			wantError(t, run(t.Context(), meddled(target, 1, func() error { return errors.ErrUnsupported }), c.existing, Options{}), "incomplete")
+			for _, key := range keysOf(t, target) {
+				write(t, target, strings.Fields(fmt.Sprintf(c.change, key))...)
+			}
+			changed := fmt.Sprint(countKeys(t, target))
+			write(t, target, "set", "health", "ok")
+			err := run(t.Context(), target, c.existing, Options{})
+			newer := 0
+			for _, key := range keysOf(t, target) {
+				if string(do(t, target, "get", string(key)).Text) == "newer" {
+					newer++
+				}
+			}
+			switch keys := countKeys(t, target) - 1; {
+			case (err != nil) != c.refused, c.refused && fmt.Sprint(keys) != changed, !c.refused && keys != 4000:
+				t.Errorf("%+v: %s keys became %d, with the error %v", c, changed, keys, err)
+			case strings.HasSuffix(c.change, "newer") && fmt.Sprint(newer) != changed:
+				t.Errorf("%+v: %d of %s newer values are left", c, newer, changed)
+			}
+		}
+	})
+}
+
+func TestAWriteThatIsSentAgainUndoesNoWrite(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		target, deleted := commandtest.NewCluster(3), 0
+		must(t, jobOf(numbered("key", 100))(t.Context(), meddled(target, 1, func() error {
+			for _, key := range keysOf(t, target) {
+				write(t, target, "del", string(key))
+				deleted++
+			}
+			return router.ErrUnknown
+		}), Refuse, Options{Patience: testOptions.Patience}))
+		if keys := countKeys(t, target); deleted == 0 || int(keys) != 100-deleted {
+			t.Errorf("%d of 100 keys were deleted, and there are %d", deleted, keys)
+		}
+	})
+}
+
+func TestAnOlderClusterTakesASecondRunOnlyIfItIsAskedTo(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		run, target := jobOf(numbered("key", 4000)), commandtest.NewCluster(1)
+		target.Shard(0).Format = cluster.Format2
+		wantError(t, run(t.Context(), meddled(target, 1, func() error { return errors.ErrUnsupported }), Overwrite, Options{}), "incomplete")
+		for _, existing := range []Existing{Refuse, Overwrite} {
+			if err := run(t.Context(), target, existing, Options{}); !errors.Is(err, ErrCannotResume) {
+				t.Errorf("with %s: %v", existing, err)
+			}
+		}
+		if err := run(t.Context(), target, Overwrite, Options{Afresh: true}); err != nil || countKeys(t, target) != 4000 {
+			t.Errorf("afresh it left %d keys: %v", countKeys(t, target), err)
+		}
+	})
+}

@@ -1,0 +1,165 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// A restore sends a shard its keys in a fixed order, as one or more streams. Each write of keys also
+// stores how far its stream has got. So a write that is repeated, and a job that is run again, can
+// tell a key that was never written from one that somebody has deleted or changed since.
+
+// markLife outlasts the note of any job that may be resumed.
+const markLife = 2 * NoteLife
+
+// The names of heads of stagedRows start with a database, to which a Load with a Run adds ofRun, or with ofMark.
+const ofRun, ofMark = 0x80, 0xff
+
+// Stream names a sequence of keys for one shard.
+type Stream struct{ Job, Part uint64 }
+
+func (s Stream) name() []byte {
+	return codec.AppendUints([]byte{ofMark}, s.Job, s.Part)
+}
+
+// Mark is how far a Stream has got.
+type Mark struct {
+	// Position is that of the last key that the shard has dealt with, or zero. Refused counts those before it that it would not take.
+	Position, Refused uint64
+}
+
+// Load says how Restore writes. A cluster below cluster.Format3 takes only Overwrite.
+type Load struct {
+	// Overwrite replaces a key that exists.
+	Overwrite bool
+	// Run, unless it is zero, keeps the collections that are being built apart from those of other runs.
+	Run uint64
+	// Mark, unless it is zero, is stored for the Stream along with the keys. They are not written if the Stream has got so far already.
+	Stream Stream
+	Mark   Mark
+}
+
+func (l *Load) encode() []byte {
+	word := []byte("false")
+	if l.Overwrite {
+		word = []byte("true")
+	}
+	if l.Run == 0 {
+		return word
+	}
+	return codec.AppendUints(append(word, ' '), l.Run, l.Stream.Job, l.Stream.Part, l.Mark.Position, l.Mark.Refused)
+}
+
+func decodeLoad(b []byte) (l Load, err error) {
+	word, rest, more := bytes.Cut(b, []byte{' '})
+	if l.Overwrite = Is(word, "true"); !more {
+		return l, nil
+	}
+	r := codec.NewReader(rest)
+	l.Run, l.Stream, l.Mark = r.Uint(), Stream{r.Uint(), r.Uint()}, Mark{r.Uint(), r.Uint()}
+	return l, malformedIf(r.Err())
+}
+
+// stagedName names the head under which a key is built.
+func (l *Load) stagedName(e *Entry) []byte {
+	if l.Run == 0 {
+		return append([]byte{byte(e.DB)}, e.Name...)
+	}
+	return append(binary.BigEndian.AppendUint64([]byte{ofRun | byte(e.DB)}, l.Run), e.Name...)
+}
+
+func (x *request) loadMark(name []byte) (head, Mark, error) {
+	h, err := x.loadHead(head{hash: rowHash(x.Span.Lo), class: stagedRows, name: name})
+	if !h.exists() {
+		return h, Mark{}, err
+	}
+	r := codec.NewReader(h.payload)
+	return h, Mark{r.Uint(), r.Uint()}, err
+}
+
+// advance stores a load's mark, if it has one. It reports false if the stream has got so far already.
+func (x *request) advance(l *Load) (bool, error) {
+	if l.Mark.Position == 0 {
+		return true, nil
+	}
+	h, stored, err := x.loadMark(l.Stream.name())
+	if err != nil || stored.Position >= l.Mark.Position {
+		return false, err
+	}
+	h.kind, h.payload = stringKind, codec.AppendUints(nil, l.Mark.Position, l.Mark.Refused)
+	x.saveUntil(&h, x.Now.Add(markLife))
+	return true, nil
+}
+
+// Fate is what has become of some keys of a Stream.
+type Fate struct {
+	// Changed counts those that have been written since the stream last was.
+	Missing, Changed int64
+}
+
+// MarkOf returns how far a stream has got.
+func (k Keyspace) MarkOf(shard cluster.ShardID, s Stream) (Mark, error) {
+	mark, _, err := k.askRestored(shard, 0, s, nil)
+	return mark, err
+}
+
+// FateOf looks up the keys of some entries, which may weigh RestoreWeight together.
+// It passes over those that will have expired by some time.
+func (k Keyspace) FateOf(shard cluster.ShardID, s Stream, entries []Entry, by cluster.Millis) (all Fate, err error) {
+	var names [Databases]Args
+	for i := range entries {
+		e := &entries[i]
+		if end := cluster.Earliest(e.Expiry, e.lastFieldExpiry()); e.Offset == 0 && (end == 0 || end > by) {
+			names[e.DB] = append(names[e.DB], e.Name)
+		}
+	}
+	for db, names := range names {
+		if len(names) == 0 {
+			continue
+		}
+		_, some, err := k.askRestored(shard, DB(db), s, names)
+		if err != nil {
+			return all, err
+		}
+		all.Missing, all.Changed = all.Missing+some.Missing, all.Changed+some.Changed
+	}
+	return all, nil
+}
+
+func (k Keyspace) askRestored(shard cluster.ShardID, db DB, s Stream, keys Args) (Mark, Fate, error) {
+	v, err := k.Ask(shard, false, db.In(append(Args{[]byte("_restored"), s.name()}, keys...)))
+	if err != nil {
+		return Mark{}, Fate{}, err
+	} else if len(v.Items) != 4 {
+		return Mark{}, Fate{}, resp.ErrMalformed
+	}
+	return Mark{uint64(v.Items[0].Int), uint64(v.Items[1].Int)}, Fate{v.Items[2].Int, v.Items[3].Int}, nil
+}
+
+// restored is "_restored stream key...". It replies with a Mark and a Fate.
+func restored(x *request, args Args) error {
+	last, mark, err := x.loadMark(args[1])
+	if err != nil {
+		return err
+	}
+	var fate Fate
+	for _, key := range args[2:] {
+		switch h, err := x.load(key); {
+		case err != nil:
+			return err
+		case !h.exists():
+			fate.Missing++
+		case h.stamp > last.stamp:
+			fate.Changed++
+		}
+	}
+	x.out = resp.AppendArray(x.out, 4)
+	for _, n := range []int64{int64(mark.Position), int64(mark.Refused), fate.Missing, fate.Changed} {
+		_ = x.integer(n)
+	}
+	return nil
+}

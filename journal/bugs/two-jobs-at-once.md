@@ -1,0 +1,17 @@
+# Two restores spliced a collection, or hid a flush from each other
+
+**Found by** a model-made test of backups, imports and upgrades (`test/faults/two_jobs_mix_a_key.py`, `test/faults/flush_hidden_by_second_job.py`).
+
+**How it showed.** Two sources with a long list of one name were loaded side by side. Both exited with 0, and the list had elements of each.
+A restore during which the cluster was flushed exited with 0, a quarter of its keys missing, if a second job had started since.
+
+**Cause.** A large key is built under a hidden name, which had only the database and the key. And a job looked for a flush by whether any note existed, which any job's start makes so.
+
+**Fix.** The hidden name has the run's random id. The note's row keeps the stamp of the write that made it, and each job compares that with the one at its start.
+A job now also writes its note every 10 s, so it learns of a flush early, and may last longer than the note's 7 days.
+
+**What else was tried.** Nothing.
+
+**Cost.** Both need cluster format 3, since an older leader knows neither. Below it, jobs side by side have the old faults. An interrupted run's half-built key stays for its hour.
+
+**Test.** `TestTwoJobsDoNotMixAKey` and `TestASecondJobHidesNoFlush` in `internal/ops/backup`.
