@@ -59,6 +59,9 @@ func TestLibrariesRideOutAReclaimedPool(t *testing.T) {
 	sim.reclaimPool()
 	finish()
 
+	t.Run("the manual's loop for redis-py applies once", func(t *testing.T) {
+		t.Log(output(t, "python", "python/lost_exec.py", sim.addr))
+	})
 	t.Run("replies match Valkey's", func(t *testing.T) {
 		t.Log(output(t, "go", "-C", "../..", "test", "./internal/driver/gateway", "-count=1", "-run=TestRepliesMatchValkey", "-seeds=2", "-gateway="+sim.addr))
 	})

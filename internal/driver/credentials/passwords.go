@@ -13,13 +13,16 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"unicode"
 )
 
 const (
 	maxPasswordBytes = 1024
-	// minPasswordBytes holds off loopback, and in a file of several lines. It rules out what tools
+	// minPasswordBytes holds off loopback. It rules out what tools
 	// print for a missing value, such as None or undefined, a brace or --- on a line of its own, and the tail of a wrapped line.
 	minPasswordBytes = 12
+	// wrapBytes is the shortest line at which tools wrap base64 or hexadecimal.
+	wrapBytes = 60
 	// maxPasswords is enough for a rotation, and few enough that a key or a certificate is not taken for passwords.
 	maxPasswords = 4
 	maxFileBytes = 16 << 10
@@ -35,7 +38,11 @@ type Passwords struct {
 	exposed bool // the port is off loopback
 }
 
-var errShort = fmt.Errorf("it needs a password of at least %d characters", minPasswordBytes)
+var (
+	errShort = fmt.Errorf("it needs a password of at least %d characters", minPasswordBytes)
+	errStray = fmt.Errorf("every line is a password, so one that looks like markup or follows a long line needs at least %d characters: "+
+		"remove any markup, and join a wrapped line", minPasswordBytes)
+)
 
 // Fixed returns a password that never changes, or nil for the empty one.
 func Fixed(password string) *Passwords {
@@ -115,12 +122,38 @@ func (p *Passwords) set(lines []string) {
 
 // Accepts takes a time that tells nothing of the passwords, not even their lengths.
 func (p *Passwords) Accepts(given []byte) bool {
+	_, ok := p.Grant(given)
+	return ok
+}
+
+// Grant stands for a password that was accepted.
+type Grant struct {
+	digest [sha256.Size]byte
+	// among are the passwords that it was last found in.
+	among *[][sha256.Size]byte
+}
+
+// Grant is Accepts for a connection that goes on.
+func (p *Passwords) Grant(given []byte) (Grant, bool) {
+	g := Grant{digest: sha256.Sum256(given)}
+	ok := p.Honours(&g)
+	return g, ok
+}
+
+// Honours reports whether a grant's password is still one. That costs next to nothing between reloads.
+func (p *Passwords) Honours(g *Grant) bool {
 	if p == nil {
 		return true
 	}
-	digest, matches := sha256.Sum256(given), 0
-	for _, known := range *p.digests.Load() {
-		matches |= subtle.ConstantTimeCompare(digest[:], known[:])
+	digests, matches := p.digests.Load(), 0
+	if g.among == digests {
+		return true
+	}
+	for _, known := range *digests {
+		matches |= subtle.ConstantTimeCompare(g.digest[:], known[:])
+	}
+	if matches == 1 {
+		g.among = digests
 	}
 	return matches == 1
 }
@@ -137,7 +170,7 @@ func read(path, variable string) ([]string, error) {
 	if err == nil && path != "" {
 		lines, err = split(text)
 	} else if err == nil {
-		lines, err = []string{text}, check(text, true)
+		lines, err = []string{text}, check(text)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the password in %s: %w", source, err)
@@ -171,15 +204,28 @@ func split(text string) (lines []string, err error) {
 		return nil, fmt.Errorf("the file has %d lines, and may have at most %d passwords", len(lines), maxPasswords)
 	}
 	for i, line := range lines {
-		if err := check(line, len(lines) == 1); err != nil {
+		if err = check(line); err == nil && len(lines) > 1 && isStray(line, lines[:i]) {
+			err = errStray
+		}
+		if err != nil {
 			return nil, fmt.Errorf("password %d of %d: %w", i+1, len(lines), err)
 		}
 	}
 	return lines, nil
 }
 
-// check goes by length alone. Any text can be a password, so a rule on its form would refuse some real ones.
-func check(password string, alone bool) error {
+// isStray reports whether a line beside others is too likely markup or the tail of a wrapped line. A long line never
+// is: any text can be a password, so a rule on its form would refuse some real ones.
+func isStray(line string, before []string) bool {
+	text := strings.TrimSpace(line)
+	wrapped := len(before) > 0 && len(before[len(before)-1]) >= wrapBytes
+	return isShort(line) && (wrapped || !strings.ContainsFunc(text, isAlphanumeric) || strings.HasPrefix(text, "# ") ||
+		strings.HasSuffix(text, ":") || (text[0] == '[' && strings.HasSuffix(text, "]")))
+}
+
+func isAlphanumeric(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
+
+func check(password string) error {
 	switch {
 	case strings.TrimSpace(password) == "":
 		return errors.New("it is only white space")
@@ -187,8 +233,6 @@ func check(password string, alone bool) error {
 		return errors.New("it has zero bytes; save it as UTF-8, not UTF-16")
 	case len(password) > maxPasswordBytes:
 		return fmt.Errorf("it is longer than %d bytes", maxPasswordBytes)
-	case !alone && isShort(password):
-		return fmt.Errorf("every line is a password, so each needs at least %d characters: remove any markup, and join a wrapped line", minPasswordBytes)
 	}
 	return nil
 }

@@ -34,17 +34,26 @@ func (c *session) dbsize(command.Args) ([]byte, error) {
 	return resp.AppendInt(nil, census[c.tx.db].Keys), nil
 }
 
+func (c *session) census(expiring bool) (census command.Census, err error) {
+	err = c.survey(func(k command.Keyspace) (err error) {
+		census, err = k.Census(expiring)
+		return err
+	})
+	return census, err
+}
+
 func (c *session) countKeys() (command.Census, error) {
-	keyspace, last := c.keyspace(), &c.server.lastCount
+	last := &c.server.lastCount
 	if c.server.spec.Shards <= hugeShards {
-		return keyspace.Census(false)
+		return c.census(false)
 	}
+	c.pipe.settle()
 	c.pipe.mu.Lock()
 	c.pipe.unlocked(last.mu.Lock)
 	c.pipe.mu.Unlock()
 	defer last.mu.Unlock()
 	if last.ended.IsZero() || time.Since(last.ended) >= countRest {
-		census, err := keyspace.Census(false)
+		census, err := c.census(false)
 		if err != nil {
 			return census, err
 		}
@@ -58,7 +67,7 @@ func (c *session) keyspaceSection() ([]any, error) {
 	if c.server.spec.Shards > hugeShards {
 		return nil, errHugeCensus
 	}
-	census, err := c.keyspace().Census(true)
+	census, err := c.census(true)
 	if err != nil {
 		return nil, readFailure(err)
 	}

@@ -39,14 +39,6 @@ func (c *session) setMovable(movable bool) {
 	c.movable = movable
 }
 
-func (c *session) logIn(user, password []byte) error {
-	if !c.server.Passwords.Accepts(password) || string(user) != "default" {
-		return resp.Error("WRONGPASS invalid username-password pair or user is disabled.")
-	}
-	c.trusted = true
-	return nil
-}
-
 func (c *session) auth(args command.Args) ([]byte, error) {
 	switch {
 	case len(args) > 3:
@@ -114,7 +106,10 @@ func (c *session) reset(command.Args) ([]byte, error) {
 	c.endTransaction()
 	c.setDB(0)
 	c.setMovable(false)
-	c.proto, c.trusted, c.greeted = resp.RESP2, c.server.Passwords == nil, time.Now()
+	if c.trusted {
+		c.greeted = time.Now()
+	}
+	c.proto, c.trusted = resp.RESP2, c.server.Passwords == nil
 	return resp.AppendSimple(nil, "RESET"), c.setLabel(&c.labels.name, "", nil)
 }
 

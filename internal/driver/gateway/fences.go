@@ -81,7 +81,9 @@ func (p *pipeline) fenceWrites() { p.fenceOps(func(l *lane) []*op { return l.ops
 func (p *pipeline) fenceOps(of func(*lane) []*op) {
 	var tags []uint64
 	for _, call := range p.outside {
-		tags = append(tags, call.Tag)
+		if call.Write {
+			tags = append(tags, call.Tag)
+		}
 	}
 	for l := range p.allLanes {
 		for _, o := range of(l) {

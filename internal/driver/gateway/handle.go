@@ -46,6 +46,8 @@ func (c *session) handle(args command.Args) {
 	case err != nil:
 	case !c.trusted && !slices.Contains(beforeAuth, spec.Name):
 		err = errNoAuth
+	case c.revoked() && !slices.Contains(beforeAuth, spec.Name):
+		err, c.quitting = errRevoked, true
 	case c.tx.unselected && spec.UsesDatabase():
 		err = errUnselected
 	case spec.Has(command.Guarded) && !c.server.AllowFlush:

@@ -66,30 +66,31 @@ func (c *session) keyspace() command.Keyspace {
 }
 
 func (c *session) scan(args command.Args) ([]byte, error) {
-	cursor, keys, err := c.keyspace().Scan(args[1:])
-	if err != nil {
-		return nil, readFailure(err)
-	}
-	return command.AppendPage(nil, cursor, keys), nil
+	return c.gather(func(k command.Keyspace) ([]byte, error) {
+		cursor, keys, err := k.Scan(args[1:])
+		return command.AppendPage(nil, cursor, keys), err
+	})
 }
 
 func (c *session) keys(args command.Args) ([]byte, error) {
-	keys, err := c.keyspace().Keys(args[1])
+	return c.gather(func(k command.Keyspace) ([]byte, error) {
+		keys, err := k.Keys(args[1])
+		return resp.AppendCommand(nil, keys...), err
+	})
+}
+
+func (c *session) randomKey(command.Args) (reply []byte, err error) {
+	err = c.survey(func(k command.Keyspace) error {
+		key, err := k.RandomKey(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+		if reply = c.proto.AppendNil(nil); key != nil {
+			reply = resp.AppendBulk(nil, key)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, readFailure(err)
 	}
-	return resp.AppendCommand(nil, keys...), nil
-}
-
-func (c *session) randomKey(command.Args) ([]byte, error) {
-	key, err := c.keyspace().RandomKey(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	switch {
-	case err != nil:
-		return nil, readFailure(err)
-	case key == nil:
-		return c.proto.AppendNil(nil), nil
-	}
-	return resp.AppendBulk(nil, key), nil
+	return reply, nil
 }
 
 // flush returns FLUSHDB or FLUSHALL.
@@ -98,13 +99,14 @@ func flush(do func(command.Keyspace) error) handler {
 		if len(args) > 2 || (len(args) == 2 && !command.Is(args[1], "sync") && !command.Is(args[1], "async")) {
 			return nil, command.ErrSyntax
 		}
-		keyspace := c.keyspace()
-		if err := c.pipe.banOnAny(); err != nil {
-			return nil, err
-		}
-		if err := do(keyspace); err != nil {
-			return nil, resp.Error(unknown + "some keys may be left: " + reason(err))
-		}
-		return okReply, nil
+		return okReply, c.survey(func(k command.Keyspace) error {
+			if err := c.pipe.banOnAny(); err != nil {
+				return err
+			}
+			if err := do(k); err != nil {
+				return resp.Error(unknown + "some keys may be left: " + reason(err))
+			}
+			return nil
+		})
 	}
 }

@@ -109,7 +109,9 @@ type pipeline struct {
 	// hungUp means that the client has closed its end, so no more writes are sent for it.
 	// left means that the reader has come to that end too, or cannot be answered, so nothing is.
 	hungUp, left bool
-	// outside are the writes in flight outside the lanes, such as a FLUSHALL's to several shards.
+	// over means that calls in flight are given up too, even reads.
+	over bool
+	// outside are the calls in flight outside the lanes, such as a FLUSHALL's to several shards.
 	outside []*router.Call
 	// batch is what the queue has in flight at the coordinator, or nil.
 	batch  []txn.Request
@@ -171,6 +173,8 @@ func (p *pipeline) await(condition func() bool) {
 		return
 	}
 	for p.beginWait(); condition(); {
+		p.readAhead()
+		p.watchForJam()
 		p.progress.Wait()
 	}
 	p.endWait()
@@ -226,6 +230,9 @@ func (p *pipeline) add(o op) {
 		p.awaitFences(o.hash, o.others)
 	}
 	p.await(p.crowded)
+	if len(o.reply) > lightBytes && !p.server.finishes(len(o.reply)) { // the gateway's own large replies come from no change
+		o = op{refusal: errOverloaded}
+	}
 	queued, fits := reuse(&p.spareOps), p.server.finishes(len(o.body))
 	o.command, o.lone = p.command, p.ops.Len() == 0
 	if o.ordered && !o.lone {
@@ -352,7 +359,7 @@ func (p *pipeline) giveUpWrites() {
 func (p *pipeline) abandon(broken bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.left, p.broken = true, p.broken || broken
+	p.left, p.broken, p.over = true, p.broken || broken, p.over || broken
 	p.hangUp()
 }
 
@@ -362,10 +369,12 @@ func (p *pipeline) hangUp() {
 	}
 	p.hungUp = true
 	for _, call := range p.outside {
-		p.server.backend.GiveUp(call.Ticket)
+		if call.Write || p.over {
+			p.server.backend.GiveUp(call.Ticket)
+		}
 	}
 	for l := range p.allLanes {
-		if l.sent > 0 && l.write {
+		if l.sent > 0 && (l.write || p.over) {
 			p.server.backend.GiveUp(&l.ticket)
 		}
 		p.dropRefused(l)
@@ -382,16 +391,16 @@ func (p *pipeline) call(call router.Call) (result router.Result) {
 	defer p.mu.Unlock()
 	if call.Write {
 		p.awaitFences(call.Tag, nil)
-		call.Ticket, p.outside = new(router.Ticket), append(p.outside, &call)
-		defer func() { p.outside = slices.DeleteFunc(p.outside, func(c *router.Call) bool { return c == &call }) }()
 	}
+	call.Ticket, p.outside = new(router.Ticket), append(p.outside, &call)
+	defer func() { p.outside = slices.DeleteFunc(p.outside, func(c *router.Call) bool { return c == &call }) }()
 	p.inFlight++
 	if p.recheck(); call.Write && call.Tag == anyTag && p.sight.blind.Load() { // the others change no key
 		p.fenceTags([]uint64{anyTag})
 		f := p.fence
 		p.unlocked(func() { p.awaitMoreInput(f); p.server.look(nil, nil) })
 	}
-	if call.Write && p.hungUp {
+	if p.over || (call.Write && p.hungUp) {
 		result.Err = errLeft
 	} else {
 		p.server.backend.Submit(call)

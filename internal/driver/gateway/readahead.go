@@ -16,7 +16,7 @@ import (
 // connection's reader waits, another goroutine reads ahead. blind.go is for when that is not enough.
 
 const (
-	// aheadBytes bounds what is read ahead for a connection, except for a probe.
+	// aheadBytes bounds what is read ahead for a connection, except for a probe, or a client that has yet to read.
 	aheadBytes = 4 << 20
 	// idleAheadBytes is the buffer of a read that may wait for long.
 	idleAheadBytes = 512
@@ -30,8 +30,12 @@ type input struct {
 	waits int
 	// reading means that the goroutine which reads ahead has the connection.
 	reading bool
+	// failed means that it has met the end of the input, or an error.
+	failed bool
 	// probes counts those that wait for more input, which lift aheadBytes.
 	probes int
+	// watchingJam means that watchForJam has a timer.
+	watchingJam bool
 }
 
 // chunk is what one read returned.
@@ -130,7 +134,7 @@ func (p *pipeline) endWait() {
 }
 
 func (p *pipeline) readAhead() {
-	if !p.in.reading && p.in.waits > 0 && !p.hungUp && p.roomAhead() {
+	if !p.in.reading && !p.in.failed && p.in.waits > 0 && !p.hungUp && p.roomAhead() {
 		p.in.reading = true
 		go p.keepReading()
 	}
@@ -148,7 +152,34 @@ func (p *pipeline) unlocked(wait func()) {
 // roomAhead reports whether more may be read ahead. That stops before the gateway is short of memory, so that it causes no refusal.
 func (p *pipeline) roomAhead() bool {
 	held, all := p.server.held.Load(), int64(p.server.Memory.Commands)
-	return (p.in.bytes < aheadBytes && held < all/4) || (p.in.probes > 0 && held < all*3/8)
+	return (p.in.bytes < aheadBytes && held < all/4) || ((p.in.probes > 0 || p.awaitsClient()) && held < all*3/8)
+}
+
+// awaitsClient reports whether commands wait because replies are unread. Many clients read none until they have written a whole pipeline.
+func (p *pipeline) awaitsClient() bool { return p.tooMuch(2 * (len(p.out) + p.writing)) }
+
+// watchForJam is for a reader that waits. It drops a client that reads no reply while the gateway can take no more of its input.
+func (p *pipeline) watchForJam() {
+	if p.in.watchingJam || !p.awaitsClient() {
+		return
+	}
+	p.in.watchingJam = true
+	time.AfterFunc(jamTime/10, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		c := p.session
+		p.in.watchingJam = false
+		p.readAhead()
+		began := time.Duration(c.writeBegan.Load())
+		switch {
+		case p.in.waits == 0 || p.broken:
+		case p.in.reading || began == 0 || time.Since(p.server.started)-began < jamTime || unreadBytes(c.socket) < backlogBytes:
+			p.watchForJam()
+		default:
+			p.server.Log.Warn("dropping a client that writes a pipeline too long to hold, and reads no reply", "addr", c.socket.RemoteAddr(), "name", *c.name.Load(), "bytes", p.held+p.in.bytes)
+			c.socket.Close()
+		}
+	})
 }
 
 // keepReading leaves an error for the reader, whose own read gets one too.
@@ -167,6 +198,7 @@ func (p *pipeline) keepReading() {
 			p.in.chunks.PushBack(chunk{buf, p.session.meter.from.Load()})
 			p.holdAhead(n)
 		}
-		p.in.reading = err == nil && p.in.waits > 0 && p.roomAhead()
+		p.in.failed = err != nil
+		p.in.reading = !p.in.failed && p.in.waits > 0 && p.roomAhead()
 	}
 }

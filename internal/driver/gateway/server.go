@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gammazero/deque"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
@@ -35,13 +36,7 @@ const (
 // unavailable, and ends before the 3 s after which go-redis would send the write again as a new one.
 const DefaultWriteHold = 2500 * time.Millisecond
 
-const (
-	// drainLimit is how long a stopping gateway waits for its clients.
-	drainLimit = 15 * time.Second
-	// moveGrace is how long clients get to switch to the successor.
-	moveGrace   = 5 * time.Second
-	acceptPause = 50 * time.Millisecond
-)
+const acceptPause = 50 * time.Millisecond
 
 // Backend carries calls to shards. A *dispatch.Dispatcher is one.
 type Backend interface {
@@ -110,12 +105,14 @@ type server struct {
 	fences      fences
 	coordinator *txn.Coordinator
 	shortage    chan struct{} // see pressed
+	surveys     chan struct{} // has an item for each under way
 	// lastHeard is the connection that was last accepted or read from.
 	lastHeard atomic.Int64
 
 	calls      atomic.Int64 // in flight
 	pipelining atomic.Int64 // connections whose queue has had commands on several tags since it was empty
 	held       atomic.Int64 // bytes, as the pipelines last reported them
+	gathering  atomic.Int64 // commands in gather
 	commands   atomic.Int64
 	dropped    atomic.Int64    // clients, for hoarding
 	failures   [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
@@ -128,12 +125,14 @@ type server struct {
 	mu       sync.Mutex
 	sessions map[int64]*session
 	lastID   int64
+	// strangers has the ids of connections that may never have given a password, oldest first.
+	strangers deque.Deque[int64]
 	// roomyLeft is how many more connections need not be lean.
 	roomyLeft int
 }
 
 // Serve answers clients until the context ends. It then finishes the commands
-// that it has read, and returns once their replies are out.
+// that it has read, and returns once their replies are out, or after drainLimit.
 func Serve(ctx context.Context, listener net.Listener, backend Backend, o Options) error {
 	defer listener.Close()
 	if err := o.Check(listener.Addr()); err != nil {
@@ -148,7 +147,8 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	if o.Memory.Heap == 0 {
 		o.Memory = budget.ForGateway(DefaultMemory)
 	}
-	o.WriteHold = cmp.Or(o.WriteHold, o.Hold, router.DefaultHold)
+	o.Hold = cmp.Or(o.Hold, router.DefaultHold)
+	o.WriteHold = cmp.Or(o.WriteHold, o.Hold)
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
@@ -164,6 +164,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	s := &server{
 		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), counts: newCommandCounts(), hangups: watch,
 		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{}, shortage: make(chan struct{}, 1),
+		surveys: make(chan struct{}, maxSurveys),
 	}
 	defer s.look(nil, watch.close) // a connection may have a last look to come
 	s.coordinator = txn.New(backend, txn.Options{Session: rand.Uint64(), Now: s.now, Hold: o.Hold, WriteHold: o.WriteHold})
@@ -213,7 +214,7 @@ func (s *server) accept(listener net.Listener) (c *session, err error) {
 func (s *server) admit(conn net.Conn) *session {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.sessions) >= s.MaxClients {
+	if len(s.sessions) >= s.MaxClients && !s.dropStranger() {
 		// A new socket has room for this much.
 		_, _ = io.WriteString(conn, "-ERR max number of clients reached\r\n")
 		conn.Close()
@@ -231,6 +232,7 @@ func (s *server) admit(conn net.Conn) *session {
 		s.roomyLeft--
 	}
 	s.sessions[c.id] = c
+	s.noteStranger(c)
 	return c
 }
 
@@ -249,13 +251,4 @@ func (s *server) eachSession(visit func(*session)) {
 	for _, c := range s.sessions {
 		visit(c)
 	}
-}
-
-func (s *server) drain(running *sync.WaitGroup) {
-	s.eachSession((*session).stop)
-	cutOff := time.AfterFunc(drainLimit, func() {
-		s.eachSession(func(c *session) { c.socket.Close() })
-	})
-	defer cutOff.Stop()
-	running.Wait()
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -21,6 +22,8 @@ const (
 	// large command, or to read the next writeBytes of its replies.
 	clientTimeout = 30 * time.Second
 	writeBytes    = 256 << 10
+	// jamTime is the same for a client that reads no reply while the gateway can take no more of its input.
+	jamTime = 5 * time.Second
 	// linger is how long a closing connection waits for the client to close its end.
 	linger = time.Second
 )
@@ -28,7 +31,7 @@ const (
 var (
 	userLimits     = resp.Limits{Args: command.MaxArgs, Bytes: command.MaxRequestBytes}
 	pressedLimits  = resp.Limits{Args: lightBytes / 16, Bytes: lightBytes}
-	strangerLimits = resp.Limits{Args: 10, Bytes: resp.BufferBytes / 2}
+	strangerLimits = resp.Limits{Args: 10, Bytes: resp.BufferBytes / 2, Line: resp.BufferBytes / 4}
 )
 
 // session is one client's connection. One goroutine reads and handles its
@@ -44,6 +47,9 @@ type session struct {
 	// name repeats labels.name for those who hold the pipeline's lock, which comes after mu.
 	name atomic.Pointer[string]
 
+	// known means that it has given a password at some time.
+	known atomic.Bool
+
 	// unfinished is a command that is still arriving, and queued an open transaction.
 	unfinished, queued hoard
 
@@ -53,6 +59,7 @@ type session struct {
 	readFrom   uint64 // the meter's, for what was last read
 	proto      resp.Proto
 	trusted    bool
+	grant      credentials.Grant
 	greeted    time.Time // when the wait for a password began
 	quitting   bool
 	streaming  bool // a read has filled the buffer since the last flush
@@ -60,6 +67,8 @@ type session struct {
 	tx         transaction
 
 	writeDeadline time.Time // the writing goroutine's
+	// writeBegan is when the write under way began, since the server started, or zero.
+	writeBegan atomic.Int64
 
 	mu       sync.Mutex
 	labels   labels
@@ -117,9 +126,6 @@ func (c *session) readCommands() (left bool) {
 		if c.quitting {
 			return false
 		}
-		if !c.trusted {
-			c.pipe.awaitWritten()
-		}
 		if c.pipe.lean {
 			c.holdReader(c.reader.Size() - resp.BufferBytes)
 		} else {
@@ -153,6 +159,7 @@ func (c *session) handleBuffered() {
 	for ; !c.quitting; handled++ {
 		switch {
 		case !c.trusted:
+			c.pipe.awaitWritten()
 			c.reader.Limits = strangerLimits
 		case c.server.pressed() && (c.readerHeld == 0 || !c.server.finishes(lightBytes)):
 			c.reader.Limits = pressedLimits
@@ -215,19 +222,6 @@ func (c *session) limitWait() {
 	}
 }
 
-// stop ends the reading of commands. Those already read are still answered.
-func (c *session) stop() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.stopAt = time.Now(); c.movable {
-		c.stopAt = c.stopAt.Add(moveGrace)
-		notice := resp.AppendBulk([]byte(">4\r\n"), "MOVING")
-		notice = resp.AppendInt(resp.AppendInt(notice, c.server.started.UnixMilli()), int64(moveGrace/time.Second))
-		c.pipe.push(resp.AppendBulk(notice, c.server.Successor))
-	}
-	_ = c.socket.SetReadDeadline(c.stopAt)
-}
-
 func (c *session) writeReplies() {
 	var err error
 	for out := c.pipe.takeOutput(nil); out != nil; out = c.pipe.takeOutput(out) {
@@ -251,7 +245,9 @@ func (c *session) write(out []byte) error {
 				return err
 			}
 		}
-		if _, err := c.conn.Write(chunk); err != nil {
+		c.writeBegan.Store(int64(time.Since(c.server.started)))
+		_, err := c.conn.Write(chunk)
+		if c.writeBegan.Store(0); err != nil {
 			return err
 		}
 	}

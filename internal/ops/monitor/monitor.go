@@ -83,6 +83,7 @@ func Start(listener net.Listener, p Process, o Options) (io.Closer, error) {
 			}
 		}
 	}
+	new(places).guard(server)
 	go server.Serve(listener) //nolint:errcheck // it ends when it is closed
 	return server, nil
 }

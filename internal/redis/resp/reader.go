@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -25,7 +26,11 @@ const (
 var ErrTooLarge = errors.New("command too large")
 
 // Limits bound one command's words, and the sum of their lengths.
-type Limits struct{ Args, Bytes int }
+type Limits struct {
+	Args, Bytes int
+	// Line, unless zero, bounds an inline command more tightly than maxLine.
+	Line int
+}
 
 // Reader cuts a stream into commands, as arrays or inline. It never waits except
 // in Fill, so its user can handle all that one read brought as a batch.
@@ -127,7 +132,7 @@ func (r *Reader) Next() ([][]byte, error) {
 			continue
 		}
 		end := bytes.IndexByte(r.buf[r.pos:], '\n')
-		if end > maxLine || (end < 0 && len(r.buf)-r.pos > maxLine) {
+		if most := cmp.Or(r.Limits.Line, maxLine); end > most || (end < 0 && len(r.buf)-r.pos > most) {
 			return nil, protocolError("too big inline request")
 		}
 		if end < 0 {

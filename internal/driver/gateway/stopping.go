@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const (
+	// drainLimit is how long a stopping gateway waits for its clients. For the last answerTime of that, it only fails their commands.
+	drainLimit, answerTime = 14 * time.Second, time.Second
+	// moveGrace is how long clients get to switch to the successor.
+	moveGrace = 5 * time.Second
+)
+
+// safeMovers are the libraries that are known to move to a successor safely. node-redis is not one: it loses a WATCH or a SELECT,
+// cuts a MULTI in two, and may never reconnect. It can also be set to give no name, so a list of the unsafe ones would not do.
+var safeMovers = []string{"go-redis", "ioredis", "redis-py"}
+
+func movesSafely(library string) bool {
+	name, _, _ := strings.Cut(library, "(") // after which a framework adds its own
+	return slices.Contains(safeMovers, name)
+}
+
+// drain returns once every connection has ended, or at the limit.
+func (s *server) drain(running *sync.WaitGroup) {
+	s.eachSession((*session).stop)
+	failing := time.AfterFunc(drainLimit-answerTime, func() {
+		s.eachSession(func(c *session) { c.pipe.failAll() })
+	})
+	defer failing.Stop()
+	ended := make(chan struct{})
+	go func() { running.Wait(); close(ended) }()
+	select {
+	case <-ended:
+	case <-time.After(drainLimit):
+		s.eachSession(func(c *session) { c.socket.Close() })
+	}
+}
+
+// stop ends the reading of commands. Those already read are still answered.
+func (c *session) stop() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stopAt = time.Now(); c.movable && movesSafely(c.labels.library) {
+		c.stopAt = c.stopAt.Add(moveGrace)
+		notice := resp.AppendBulk([]byte(">4\r\n"), "MOVING")
+		notice = resp.AppendInt(resp.AppendInt(notice, c.server.started.UnixMilli()), int64(moveGrace/time.Second))
+		c.pipe.push(resp.AppendBulk(notice, c.server.Successor))
+	}
+	_ = c.socket.SetReadDeadline(c.stopAt)
+}
+
+// failAll gives up reads as well as writes, and lets no further call start. Their errors are still written.
+func (p *pipeline) failAll() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.left, p.over = true, true
+	p.hangUp()
+	if p.batch != nil {
+		p.stream.GiveUp()
+	}
+}

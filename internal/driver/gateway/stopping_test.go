@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+)
+
+func TestOnlyALibraryThatMovesSafelyIsSentToTheSuccessor(t *testing.T) {
+	for library, moves := range map[string]bool{"node-redis": false, "node-redis(connect-redis)": false, "": false, "go-redis(,go1.26)": true} {
+		addr, stop := start(t, commandtest.NewCluster(1), Options{Successor: "127.0.0.1:1"})
+		p := dial(t, addr)
+		p.do("hello", "3")
+		p.do("client", "maint_notifications", "on")
+		p.do("client", "setinfo", "lib-name", library)
+		stop()
+		if n, _ := p.Read(make([]byte, 100)); (n > 0) != moves {
+			t.Errorf("%q got %d bytes", library, n)
+		}
+		p.Close()
+	}
+}
+
+// unanswering ends a call only once it is given up, and not even then if it is a step of a transaction.
+type unanswering struct {
+	Backend
+	mu    sync.Mutex
+	calls map[*router.Ticket]router.Call
+}
+
+func (b *unanswering) Submit(calls ...router.Call) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, call := range calls {
+		b.calls[call.Ticket] = call
+	}
+}
+
+func (b *unanswering) GiveUp(t *router.Ticket) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if call, held := b.calls[t]; held {
+		delete(b.calls, t)
+		go call.Done(failed(router.ErrNotApplied))
+	}
+}
+
+// servePipesOver starts a gateway, and returns a way to dial it, and one to stop it and wait.
+func servePipesOver(t *testing.T, backend Backend, o Options) (dial func() *peer, stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	l := &pipes{make(chan net.Conn), ctx}
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := Serve(ctx, l, backend, o); err != nil {
+			t.Error(err)
+		}
+	})
+	return func() *peer {
+		near, far := net.Pipe()
+		t.Cleanup(func() { near.Close() })
+		l.conns <- far
+		return &peer{t: t, Conn: near}
+	}, func() { cancel(); serving.Wait() }
+}
+
+func TestAGatewayStopsInTimeWhateverItsHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := &unanswering{Backend: commandtest.NewCluster(4), calls: map[*router.Ticket]router.Call{}}
+		dial, stop := servePipesOver(t, backend, Options{Hold: time.Hour})
+		var clients sync.WaitGroup
+		for _, command := range []string{"get k", "set k v", "watch k", "dbsize", "script exists " + strings.Repeat("a", 40)} {
+			p := dial()
+			p.send(command)
+			clients.Go(func() { p.expect("-NOTAPPLIED") })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if stop(); time.Since(began) > 15*time.Second {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		clients.Wait()
+	})
+}
