@@ -12,4 +12,4 @@
 
 **Cost.** A new field in the atlas, 9 bytes for each fenced machine, written from format 3 on. With several cells, a node that can reach no other cell serves 10 s after its start instead of 1 s.
 
-**Test.** `TestFencedMachinesHearOfItFromAnotherCellBeforeTheyServe` and `TestNoFenceIsInTheAtlasWhileThereIsAWayBack` in `internal/core/node`.
+**Test.** `TestFencedMachinesHearOfItFromAnotherCellBeforeTheyServe` and `TestNoFenceIsInTheAtlasWhileThereIsAWayBack` in `internal/core/node`; `TestVotersThatOnlyTheAtlasFencesSettleNoRead` in `internal/core/router`.

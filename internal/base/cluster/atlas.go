@@ -71,6 +71,9 @@ func (s *CellSummary) FencedMachines() (list []Machine) {
 	return list
 }
 
+// ShortOfPools reports whether the cell's shards cannot have all their voters.
+func (s *CellSummary) ShortOfPools() bool { return len(s.Pools) < ReplicationFactor }
+
 // Brief returns the row with only its first contacts.
 func (s CellSummary) Brief() CellSummary {
 	s.Contacts = s.Contacts[:min(len(s.Contacts), BriefContacts)]

@@ -63,10 +63,7 @@ func (n *Node) tickCells() {
 		return
 	}
 	c.next = n.now.Mono.Truncate(atlasInterval) + atlasInterval
-	n.host.Format = n.Format()
-	if n.env.UseFormat != nil {
-		n.env.UseFormat(n.host.Format)
-	}
+	n.useFormat()
 	switch {
 	case n.planning.planner == nil:
 		c.links = nil
@@ -128,11 +125,11 @@ func (n *Node) writeRow() {
 	row.NoStandbys, row.StandbysSet, row.Fenced = old.NoStandbys, old.StandbysSet, n.fencedForRow()
 	row.Required = max(c.atlas.RequiredFormat(), min(c.atlas.ReadableFormat(), row.Readable))
 	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) || len(row.Fenced) > len(old.Fenced) ||
-		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required
+		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required || row.ShortOfPools() != old.ShortOfPools()
 	changed := !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
 	if urgent || (changed && n.now.Mono >= c.rowDue) {
 		row.Stamp, c.rowDue = max(old.Stamp+1, n.time), n.now.Mono+time.Duration(len(row.Contacts))*rowCost
-		n.mergeAtlas([]cluster.CellSummary{row})
+		n.mergeFirsthand([]cluster.CellSummary{row})
 	}
 }
 
@@ -152,12 +149,28 @@ func (n *Node) setStandbys(on bool) error {
 		row.StandbysSet = row.Stamp
 	}
 	n.mergeAtlas([]cluster.CellSummary{row})
-	for _, p := range n.roster.Peers() {
-		if p != n.roster.Self() && !p.Gone {
-			n.send(p.ID, &wire.AtlasNews{Cell: row.Cell, Rows: []cluster.CellSummary{row}, Silent: c.silent})
-		}
-	}
+	n.tellCell(row)
 	return nil
+}
+
+func (n *Node) tellCell(rows ...cluster.CellSummary) {
+	n.roster.Broadcast(&wire.AtlasNews{Cell: n.Self().Cell, Rows: rows, Silent: n.cells.silent})
+}
+
+// mergeFirsthand takes rows that this node is the first of its cell to see. If they raise the format the
+// whole cell hears at once, since a gateway uses it with every leader as soon as one node has told of it.
+func (n *Node) mergeFirsthand(rows []cluster.CellSummary) {
+	before := n.cells.atlas.ActiveFormat()
+	if n.mergeAtlas(rows); n.cells.atlas.ActiveFormat() > before {
+		n.tellCell(n.cells.atlas...)
+	}
+}
+
+func (n *Node) useFormat() {
+	n.host.Format = n.Format()
+	if n.env.UseFormat != nil {
+		n.env.UseFormat(n.host.Format)
+	}
 }
 
 // askCells starts an exchange with every other cell, and with a seed. That is
@@ -198,8 +211,12 @@ func (n *Node) onAtlasQuery(from cluster.NodeID, query *wire.AtlasQuery) {
 
 func (n *Node) onAtlasNews(from cluster.NodeID, news *wire.AtlasNews) {
 	c := &n.cells
-	n.mergeAtlas(news.Rows)
-	c.heardOther = c.heardOther || news.Cell != n.Self().Cell
+	if news.Cell == n.Self().Cell {
+		n.mergeAtlas(news.Rows)
+	} else {
+		c.heardOther = true
+		n.mergeFirsthand(news.Rows)
+	}
 	if from == n.reporting.to {
 		c.silent, c.unanswered = news.Silent, 0
 		if news.Served {
@@ -228,6 +245,7 @@ func (n *Node) mergeAtlas(rows []cluster.CellSummary) {
 			c.atlas[row.Cell] = row
 			n.joining.refusal = n.Self().Formats.Check(c.atlas)
 			n.heedRow(&row)
+			n.useFormat()
 		}
 	}
 }

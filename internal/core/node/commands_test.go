@@ -4,12 +4,17 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
 )
 
 func TestANewcomerToALostCellNamesAllItsMachinesAtOnce(t *testing.T) {
@@ -44,9 +49,9 @@ func TestANodeFetchesTheStatusForOneWhoCannotReachThePlanner(t *testing.T) {
 	}
 }
 
-func (w *town) startOnAVoter() *Node {
+func (w *town) startOn(contents disk.Contents) *Node {
 	env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
-	n, err := New(Options{Machine: cluster.Machine{Pool: "1"}, Memory: budget.ForNode(32 << 20)}, env, stoppedDisk(), w.now)
+	n, err := New(Options{Machine: cluster.Machine{Pool: "1"}, Memory: budget.ForNode(32 << 20)}, env, contents, w.now)
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -54,7 +59,7 @@ func (w *town) startOnAVoter() *Node {
 }
 
 func TestAReplicaSaysThatItHasHadNoLeaderSinceItsStart(t *testing.T) {
-	if !newTown(t).startOnAVoter().Replicas()[0].Facts().Unled {
+	if !newTown(t).startOn(stoppedDisk()).Replicas()[0].Facts().Unled {
 		t.Error("it passes for one that has run throughout")
 	}
 }
@@ -62,12 +67,27 @@ func TestAReplicaSaysThatItHasHadNoLeaderSinceItsStart(t *testing.T) {
 func TestAShardWithTwoHistoriesTakesNoRequest(t *testing.T) {
 	for _, halted := range [][]cluster.ShardID{nil, {0}} {
 		w := newTown(t)
-		n := w.startOnAVoter()
+		n := w.startOn(stoppedDisk())
 		w.order(n, &wire.ReportAck{Halted: halted})
 		n.Receive(&wire.Frame{Header: wire.Header{Cluster: 7, From: 99, To: 1}, Requests: []wire.Request{{Seq: 1, Inquiry: true}}})
 		n.out.Flush()
 		if answered := slices.ContainsFunc(w.mail, func(l letter) bool { return l.to.ID == 99 }); answered != (halted == nil) {
 			t.Errorf("with %v halted, answered: %t", halted, answered)
 		}
+	}
+}
+
+func TestABackupWithoutACutIsRefusedOnceAShardHasBeenInATransaction(t *testing.T) {
+	contents := stoppedDisk()
+	var state replica.State
+	if err := codec.UnmarshalStrict(contents.States[0], &state); err != nil {
+		t.Fatal(err)
+	}
+	state.Ledger.Txns = &txns.Table{}
+	contents.States[0] = codec.Marshal(&state)
+	// No replica has come so far, so that nothing is read in any case.
+	request := wire.SnapshotRequest{Cluster: 7, Source: 1, Class: wire.Backup, MinIndex: 99}
+	if _, err := newTown(t).startOn(contents).OpenSnapshot(request); err == nil || !strings.Contains(err.Error(), "tear a transaction") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -21,6 +22,8 @@ const (
 	greetings = 3
 	// pingEvery is how many of a waiting machine's Joins go with one Ping, whose answer shows that a seed is up.
 	pingEvery = 8
+	// deathKnownWithin is how long a death takes to reach every atlas: the planner's 5 s, and three rounds.
+	deathKnownWithin = 6*time.Second + 3*atlasInterval
 )
 
 // joining is a node's way into a cluster.
@@ -32,6 +35,8 @@ type joining struct {
 	// seedAnsweredAt is when a seed that is in no cluster last answered, and foreignAt one in the cluster foreign.
 	seedAnsweredAt, foreignAt time.Duration
 	foreign                   cluster.ID
+	// held has when each new machine first asked that has lately been kept waiting for its cell.
+	held map[cluster.NodeID]time.Duration
 	// refusal says why this release cannot be in the cluster.
 	refusal error
 }
@@ -114,7 +119,7 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 	}
 	m := join.Machines[0]
 	if h.Cluster == 0 {
-		if n.answerFounder(m) {
+		if n.answerFounder(m) || n.holdsBack(&m) {
 			return
 		}
 		m.Cell = planner.ChooseCell(n.cells.atlas, n.cells.silent, &m)
@@ -127,6 +132,22 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 		welcome.Machines = n.roster.Machines()
 	}
 	n.out.Control(m.Contact(), welcome)
+}
+
+// holdsBack reports whether a new machine must wait for the atlas to show if some cell needs it.
+func (n *Node) holdsBack(m *cluster.Machine) bool {
+	j := &n.joining
+	if !planner.MayReplace(n.cells.atlas, n.cells.silent, m.Pool) {
+		return false
+	}
+	if _, asked := j.held[m.ID]; !asked {
+		if j.held == nil {
+			j.held = map[cluster.NodeID]time.Duration{}
+		}
+		maps.DeleteFunc(j.held, func(_ cluster.NodeID, since time.Duration) bool { return n.now.Mono-since > 2*deathKnownWithin })
+		j.held[m.ID] = n.now.Mono
+	}
+	return n.now.Mono-j.held[m.ID] < deathKnownWithin
 }
 
 func (n *Node) onWelcome(w *wire.Welcome) {

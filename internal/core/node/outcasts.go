@@ -107,12 +107,12 @@ func (n *Node) askOtherCells() {
 // ExileError is the node's Err if it must start again as a new node. Its seeds may be long gone.
 type ExileError struct {
 	error
-	// Seeds are the addresses of the machines that it heard from last.
+	// Seeds are the addresses of some machines of its cell. It may have heard only from others that were fenced.
 	Seeds []string
 }
 
 func (e *ExileError) Unwrap() error { return e.error }
 
 func (n *Node) exile(cause error) error {
-	return &ExileError{cause, n.roster.LastHeard(cluster.BriefContacts)}
+	return &ExileError{cause, n.roster.LastHeard(2 * cluster.BriefContacts)}
 }

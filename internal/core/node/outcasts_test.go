@@ -186,9 +186,8 @@ func TestAnOldReleaseThatStartsAfterTheUpgradeChangesNothing(t *testing.T) {
 func TestAFencedNodeLeavesItsNextLifeAWayToTheCluster(t *testing.T) {
 	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
 	atlas := atlasOf(cluster.Format3, table)
-	w.order(w.start(table[0], table, atlas), &wire.Fence{Nodes: []cluster.NodeID{2, 3}})
-	fenced := w.start(table[1], table, atlas)
-	w.pass(time.Second)
+	fenced, news := w.start(table[1], table, atlas), cluster.CellSummary{Fenced: []cluster.NodeID{2, 3}}
+	fenced.Receive(&wire.Frame{Header: wire.Header{Cluster: 7, From: 3, To: 2}, Control: []wire.Control{&wire.Machines{List: news.FencedMachines()}}})
 	if exile, ok := errors.AsType[*ExileError](fenced.Err()); !ok || !slices.Equal(exile.Seeds, []string{table[0].Addr}) {
 		t.Errorf("it ends with %#v", fenced.Err())
 	}

@@ -45,6 +45,7 @@ func Found(spec cluster.Spec, machines []cluster.Machine) error {
 // ChooseCell returns the cell for a new machine. Cells are drawn by how far they
 // are short of its pool and of machines, with its id as the seed, so that a burst
 // of machines that see the same atlas spreads out. A silent cell counts as empty.
+// One that is short of pools and lacks this one comes before all others.
 func ChooseCell(atlas cluster.Atlas, silent []cluster.CellID, m *cluster.Machine) cluster.CellID {
 	type tally struct{ own, all, pools int }
 	tallies, most := make([]tally, len(atlas)), tally{pools: 1}
@@ -62,7 +63,12 @@ func ChooseCell(atlas cluster.Atlas, silent []cluster.CellID, m *cluster.Machine
 	const levelShare = 0.1
 	rnd := rand.New(rand.NewPCG(uint64(m.ID), 0))
 	best, soonest := 0, math.Inf(1)
+	lacks := func(t tally) bool { return t.own == 0 && t.pools < cluster.ReplicationFactor }
+	needed := slices.ContainsFunc(tallies, lacks)
 	for i, t := range tallies {
+		if needed && !lacks(t) {
+			continue
+		}
 		need := float64(most.own-t.own) + float64(most.all-t.all)/float64(most.pools) + levelShare
 		if t.own == 0 {
 			need += float64(max(cluster.ReplicationFactor-t.pools, 0)) // each missing pool costs every shard a copy
@@ -72,6 +78,16 @@ func ChooseCell(atlas cluster.Atlas, silent []cluster.CellID, m *cluster.Machine
 		}
 	}
 	return cluster.CellID(best)
+}
+
+// MayReplace reports whether a new machine could be the replacement of one whose death the atlas does
+// not show yet, and without which its cell is short of pools. No machine can change its cell later.
+func MayReplace(atlas cluster.Atlas, silent []cluster.CellID, pool cluster.PoolID) bool {
+	needed := slices.ContainsFunc(atlas, func(row cluster.CellSummary) bool { return row.Pools[pool] == 0 && row.ShortOfPools() })
+	return len(atlas) > 1 && len(silent) == 0 && !needed &&
+		slices.ContainsFunc(atlas, func(row cluster.CellSummary) bool {
+			return row.Pools[pool] == 1 && len(row.Pools) <= cluster.ReplicationFactor
+		})
 }
 
 // Summary returns the cell's row for the atlas. A brief silence does not change it.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -76,11 +77,14 @@ func (h *Host) TidyKept(short bool) {
 // OpenSnapshot returns a shard as applied here, or as it was before it crossed the request's cut.
 // If that is no longer kept, it returns the present state alone, which shows so.
 func (h *Host) OpenSnapshot(q *wire.SnapshotRequest) (Snapshot, error) {
+	r := h.Replica(q.Shard)
+	if r != nil && r.Transactions() != nil && q.Class == wire.Backup && q.Cut == 0 {
+		return Snapshot{}, errors.New("a backup or export by this older program could tear a transaction: use the release that the nodes run")
+	}
 	s, err := h.Snapshot(q.Shard, q.MinIndex)
 	if err != nil {
 		return s, err
 	}
-	r := h.Replica(q.Shard)
 	crossed := q.Cut != 0 && r.state.Ledger.Txns.Cuts().Crossed >= q.Cut
 	at := slices.IndexFunc(r.kept, func(k keptSnapshot) bool { return k.after < q.Cut && q.Cut <= k.upTo })
 	if crossed && at >= 0 {

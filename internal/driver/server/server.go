@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -77,6 +78,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	defer dir.Close()
 	var restarted time.Time
+	seeds := s.config.Node.Seeds
 	for {
 		cause := s.live(ctx, dir)
 		if !errors.Is(cause, disk.ErrDamaged) && !errors.Is(cause, node.ErrFenced) && !errors.Is(cause, node.ErrTwin) {
@@ -85,6 +87,9 @@ func (s *Server) Run(ctx context.Context) error {
 		aside, err := dir.SetAside()
 		if err != nil {
 			return errors.Join(cause, err)
+		}
+		if exile, ok := errors.AsType[*node.ExileError](cause); ok {
+			s.config.Node.Seeds = slices.Concat(seeds, exile.Seeds)
 		}
 		s.config.Log.Error("set the data aside; starting again as a new node", "cause", cause, "path", aside)
 		select {

@@ -1,0 +1,15 @@
+# A fenced machine whose seed was dead never joined again
+
+**Found by.** A model-made test of founding, recovery and the status.
+
+**How it showed.** It heard of its fence from its cell, set its data aside, and then ran unjoined (test/faults/fenced_stranded.py).
+
+**Cause.** Its table of machines went aside with the data, and its only seed was among the lost.
+
+**Fix.** A node that is fenced, or gives way to a twin, hands up to 16 addresses of its cell to its next life as further seeds.
+
+**What else was tried.** Passing on only machines that it had heard from. One that learned of its fence from another fenced machine had heard no other, and the script still failed.
+
+**Cost.** None. A node whose disk is found damaged still has only its `--seed`.
+
+**Test.** `TestAFencedNodeLeavesItsNextLifeAWayToTheCluster` in `internal/core/node`.
