@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
 // ReportInterval is the longest time between a node's reports.
@@ -175,4 +176,6 @@ type SnapshotRequest struct {
 	// Cut, unless it is zero, asks for the shard as it was before it crossed that. StateOnly leaves the rows out.
 	Cut       Cut  `cbor:",omitempty"`
 	StateOnly bool `cbor:",omitempty"`
+	// Only, unless it is empty, has the spans whose rows are wanted, in order. Others may be sent too.
+	Only []rows.Span `cbor:",omitempty"`
 }

@@ -42,6 +42,7 @@ type fetches struct {
 	// busyUntil has the sources that have lately refused a routine snapshot for that reason.
 	busyUntil map[cluster.NodeID]time.Duration
 	received  wire.Received
+	mends     mends
 }
 
 type fetch struct {
@@ -93,6 +94,7 @@ func (n *Node) hasRoomFor(bytes int64) bool {
 // tickFetches keeps the most urgent snapshots running.
 func (n *Node) tickFetches() time.Duration {
 	n.timeRequests()
+	n.tickMends()
 	q := &n.fetches
 	if n.now.Mono < q.next {
 		return q.next

@@ -7,17 +7,17 @@ import (
 )
 
 // A damaged replica has stored rows that cannot be read. Its log and its votes are sound, so it
-// goes on counting, and only the requests that meet the bad rows are turned away. It is deleted
-// once its leader finds that the shard can spare it, and comes back from a snapshot, blank. A voter first
-// changes places with the standby, if there is one, so that the shard keeps five votes.
-// So damage in several replicas heals one at a time, and a last copy is never deleted.
+// goes on counting, and only the requests that meet the bad rows are turned away. It is mended in place (mend.go).
+//
+// Only without room for that is it deleted, once its leader finds that the shard can spare it. It comes back from
+// a snapshot, blank. A voter first changes places with the standby, if there is one, so that the shard keeps five votes.
 
 // Unreadable reports whether the disk has found damage in the replica's rows.
 func (r *Replica) Unreadable() bool { return r.host.Disk.Damaged(r.span) }
 
 // seekRepair takes a damaged replica's next step. Each upkeep repeats it, so its messages may be lost.
 func (r *Replica) seekRepair() {
-	if r.phase != running || !r.Unreadable() {
+	if r.phase != running || !r.Unreadable() || (r.leader == nil && r.mendsInPlace()) {
 		return
 	}
 	if l := r.leader; l == nil {
@@ -70,7 +70,7 @@ func (l *leader) discardSwapped() {
 }
 
 func (r *Replica) onDiscard(m *wire.ShardMessage) {
-	if m.Term == r.Term() && r.leader == nil && r.Unreadable() {
+	if m.Term == r.Term() && r.leader == nil && r.Unreadable() && !r.mendsInPlace() {
 		r.host.Log.Warn("deleting a damaged replica; a copy from another will replace it", "shard", r.shard)
 		r.phase = removed
 	}

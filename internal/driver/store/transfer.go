@@ -21,6 +21,12 @@ func NewOutgoing(stored disk.Snapshot, state []byte, rowBytes int64, newer []*ro
 	return Outgoing{s, table.Snapshot{State: state, RowBytes: rowBytes, Newer: newer, Tables: s.tables}}
 }
 
+// Only has it leave out stored rows beyond some spans, unless there are none, so that damage there does not matter.
+func (o Outgoing) Only(spans []rows.Span) Outgoing {
+	o.content.Only = spans
+	return o
+}
+
 // Send writes what a Staged of some Format receives, and returns only the writer's errors.
 func (o Outgoing) Send(w io.Writer, newest table.Format) error {
 	writeErr, readErr := o.content.Send(w, newest)

@@ -21,6 +21,8 @@ type Snapshot struct {
 	// Newer lies above Tables, the newest first. It arrives as more tables.
 	Newer  []*rows.Layer
 	Tables Stack
+	// Only, unless it is empty, has the spans whose rows are wanted, in order. Others may be sent too.
+	Only []rows.Span
 }
 
 // maxHeaderBytes has room for a state with many remembered replies.
@@ -46,10 +48,16 @@ func (s *Snapshot) Send(w io.Writer, newest Format) (writeErr, readErr error) {
 		h.Newer = append(h.Newer, layer.Len())
 	}
 	asTheyAre, asRows := s.Tables, Stack(nil)
-	if slices.ContainsFunc(s.Tables, func(t *Table) bool { return t.format() > h.Format }) {
+	stored := func(visit func(key, value []byte) error) (visitErr, readErr error) {
+		if len(s.Only) > 0 {
+			return asRows.Within(s.Only, visit)
+		}
+		return asRows.All(visit)
+	}
+	if len(s.Only) > 0 || slices.ContainsFunc(s.Tables, func(t *Table) bool { return t.format() > h.Format }) {
 		asTheyAre, asRows = nil, s.Tables
 		count := 0
-		_, err := asRows.All(func(_, _ []byte) error { count++; return nil })
+		_, err := stored(func(_, _ []byte) error { count++; return nil })
 		if err != nil {
 			return nil, err
 		}
@@ -72,7 +80,7 @@ func (s *Snapshot) Send(w io.Writer, newest Format) (writeErr, readErr error) {
 	if writeErr != nil || readErr != nil {
 		return writeErr, readErr
 	}
-	return asRows.All(rowSender(w, h.Format))
+	return stored(rowSender(w, h.Format))
 }
 
 // rowSender returns a function that sends the next row of one layer.

@@ -1,0 +1,20 @@
+package disk
+
+import "github.com/spotkv/spotkv/internal/base/rows"
+
+// Mender is a Disk that can replace only the unreadable rows of a damaged shard, and keep the rest.
+type Mender interface {
+	// Inspect fixes a shard's stored rows as they are now, and finds those that cannot be read.
+	// It calls done later, on the node's thread.
+	Inspect(span rows.Span, done func(Mend))
+}
+
+// Mend is a shard's rows as they were inspected. It needs one call of Finish or Abandon.
+type Mend interface {
+	// Holes returns a few spans, in order, outside which every row can be read. There may be none.
+	Holes() []rows.Span
+	// Finish replaces the inspected rows by a patch on top of those outside the holes. What checkpoints have stored since stays
+	// above both. It takes over the patch, which may be nil without holes. Unless it fails, the shard is no longer damaged.
+	Finish(patch Staged, done func(error))
+	Abandon()
+}

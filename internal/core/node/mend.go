@@ -1,0 +1,131 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
+)
+
+const (
+	mendInterval = 200 * time.Millisecond
+	// A shard's mend that fails is tried again after twice as long each time, since each try reads all of it.
+	leastMendPause, mostMendPause = time.Second, time.Minute
+	// patchWait is how long a replica may take to store the log up to its patch.
+	patchWait = 10 * time.Second
+)
+
+// mends repairs the node's damaged replicas in place, one at a time. See replica/mend.go.
+type mends struct {
+	next time.Duration
+	// current is nil between two.
+	current *mend
+	// failed has the shards whose last one did.
+	failed map[cluster.ShardID]setback
+}
+
+type setback struct{ pause, until time.Duration }
+
+type mend struct {
+	replica *replica.Replica
+	rows    disk.Mend
+	least   uint64
+	// sources have not been asked yet.
+	sources []cluster.NodeID
+	// patch is nil unless one has arrived, as of state, and waits for the replica until a deadline.
+	patch    disk.Staged
+	state    replica.State
+	deadline time.Duration
+}
+
+func (n *Node) tickMends() {
+	q := &n.fetches.mends
+	if n.now.Mono < q.next {
+		return
+	}
+	q.next = n.now.Mono + mendInterval
+	if m := q.current; m != nil {
+		if m.patch != nil {
+			n.placePatch(m)
+		}
+		return
+	}
+	r := n.host.FindReplica(func(r *replica.Replica) bool { return r.NeedsMend() && n.now.Mono >= q.failed[r.Shard()].until })
+	if r == nil {
+		return
+	}
+	m := &mend{replica: r, sources: r.PatchSources()}
+	n.env.Rand.Shuffle(len(m.sources), func(i, j int) { m.sources[i], m.sources[j] = m.sources[j], m.sources[i] })
+	q.current, m.least = m, r.Inspect(func(rows disk.Mend) {
+		if m.rows = rows; len(rows.Holes()) == 0 {
+			rows.Finish(nil, n.endMend) // the fault has passed, or the files have only lost their names
+		} else {
+			n.fetchPatch(m, errors.New("no other replica answers"))
+		}
+	})
+}
+
+// fetchPatch asks the next source, or gives up with the last one's error.
+func (n *Node) fetchPatch(m *mend, last error) {
+	m.sources = slices.DeleteFunc(m.sources, func(id cluster.NodeID) bool { return n.roster.Get(id).Silent() })
+	if len(m.sources) == 0 || !m.replica.NeedsMend() {
+		m.rows.Abandon()
+		n.endMend(last)
+		return
+	}
+	source := n.roster.Get(m.sources[0]).Machine
+	m.sources = m.sources[1:]
+	request := wire.SnapshotRequest{
+		Cluster: n.spec.ID, Source: source.ID, Shard: m.replica.Shard(), MinIndex: m.least, Only: m.rows.Holes(),
+		Class: wire.Repair, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor - 1},
+	}
+	n.env.Fetcher.Fetch(source, request, func(c Fetched, err error) {
+		if err == nil {
+			if m.state, err = replica.DecodeState(c.State); err != nil {
+				c.Rows.Discard()
+			}
+		}
+		if err != nil {
+			n.fetchPatch(m, err)
+			return
+		}
+		m.patch, m.deadline = c.Rows, n.now.Mono+patchWait
+		n.placePatch(m)
+	})
+}
+
+func (n *Node) placePatch(m *mend) {
+	patch, wanted := m.patch, m.replica.NeedsMend()
+	reached, fits := m.replica.AwaitPatch(&m.state)
+	switch {
+	case wanted && reached && fits:
+		m.patch = nil
+		m.rows.Finish(patch, n.endMend)
+	case !wanted || reached || n.now.Mono >= m.deadline:
+		m.patch = nil
+		patch.Discard()
+		n.fetchPatch(m, errors.New("the replica's log does not reach the rows that it was sent"))
+	}
+}
+
+func (n *Node) endMend(err error) {
+	q := &n.fetches.mends
+	r, shard := q.current.replica, q.current.replica.Shard()
+	if q.current = nil; err == nil {
+		n.env.Log.Info("mended a damaged replica", "shard", shard)
+	}
+	if err == nil || n.host.Replica(shard) != r {
+		delete(q.failed, shard)
+		return
+	}
+	if q.failed == nil {
+		q.failed = map[cluster.ShardID]setback{}
+	}
+	pause := min(max(2*q.failed[shard].pause, leastMendPause), mostMendPause)
+	q.failed[shard] = setback{pause, n.now.Mono + pause}
+	n.env.Log.Warn("could not mend a damaged replica; it is kept as it is", "shard", shard, "error", err, "next_try", pause)
+}

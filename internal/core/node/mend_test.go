@@ -1,0 +1,59 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/core/replica"
+)
+
+// holedDisk has a hole in every replica. It is its own mend and patch.
+type holedDisk struct {
+	disk.Disk
+	inspected func(disk.Mend)
+	events    []string
+}
+
+func (*holedDisk) Damaged(rows.Span) bool                      { return true }
+func (d *holedDisk) Inspect(_ rows.Span, done func(disk.Mend)) { d.inspected = done }
+func (*holedDisk) Holes() []rows.Span                          { return []rows.Span{{Hi: []byte{1}}} }
+func (d *holedDisk) Finish(disk.Staged, func(error))           { d.events = append(d.events, "finish") }
+func (d *holedDisk) Abandon()                                  { d.events = append(d.events, "abandon") }
+func (d *holedDisk) Discard()                                  { d.events = append(d.events, "discard") }
+
+func TestAPatchIsUsedOnlyOnceTheReplicaHasStoredItsEntry(t *testing.T) {
+	for name, c := range map[string]struct {
+		index, term uint64
+		want        []string
+	}{
+		"of its stored entry":     {1, 1, []string{"finish"}},
+		"of another log":          {1, 2, []string{"discard", "abandon"}},
+		"of an entry yet to come": {2, 1, []string{"discard", "abandon"}},
+	} {
+		fetcher := &stuckFetcher{}
+		n := fetchingNode(t, fetcher)
+		d := &holedDisk{Disk: n.env.Disk}
+		n.host.Disk = d
+		n.tickMends()
+		d.inspected(d)
+		fetcher.last.done(Fetched{}, errors.New("it is damaged there too"))
+		state, err := replica.DecodeState(stoppedDisk().States[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		state.Applied, state.AppliedTerm = c.index, c.term
+		fetcher.last.done(Fetched{State: codec.Marshal(&state), Rows: d}, nil)
+		if c.index > 1 {
+			n.now.Mono += patchWait
+			n.tickMends()
+		}
+		if slices.Sort(fetcher.sources); !slices.Equal(d.events, c.want) || !slices.Equal(fetcher.sources, []cluster.NodeID{2, 3}) {
+			t.Errorf("a patch %s: %v after asking %v, want %v", name, d.events, fetcher.sources, c.want)
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/driver/table"
+)
+
+// mendUrgency has a mend go at about 80 MiB/s however busy the node is: the shard cannot be copied from here meanwhile.
+const mendUrgency = fullUrgency - 1
+
+var _ disk.Mender = (*Store)(nil)
+
+// mend implements disk.Mend. A damaged shard is not merged, so its inspected tables stay at the bottom.
+type mend struct {
+	store *Store
+	// of is nil if the store does not have the shard.
+	of      *version
+	holes   []rows.Span
+	unpaced int
+}
+
+// Inspect implements disk.Mender.
+func (s *Store) Inspect(span rows.Span, done func(disk.Mend)) {
+	m := &mend{store: s, of: s.Snapshot(span).(*Snapshot).version}
+	s.workers.Go(func() {
+		if m.of != nil {
+			m.holes = m.of.tables.Holes(span, m.goOn)
+		}
+		s.post(func() { done(m) })
+	})
+}
+
+// goOn waits until some more bytes may be read or written, and reports whether they are still wanted.
+func (m *mend) goOn(bytes int) bool {
+	if m.unpaced += bytes; m.unpaced >= paceBytes {
+		m.store.options.Pace(m.store.ctx, m.unpaced, mendUrgency)
+		m.unpaced = 0
+	}
+	return !m.store.stopping() && !m.of.gone.Load()
+}
+
+func (m *mend) Holes() []rows.Span { return m.holes }
+
+func (m *mend) Abandon() {
+	if m.of != nil {
+		m.of.release()
+	}
+}
+
+func (m *mend) Finish(patch disk.Staged, done func(error)) {
+	s := m.store
+	arrived, _ := patch.(*Staged)
+	s.workers.Go(func() {
+		out := output{store: s, fs: s.dir.fs, tally: &s.merging}
+		err := m.rewrite(arrived, &out)
+		if arrived != nil && err != nil {
+			arrived.Discard()
+		} else if arrived != nil {
+			arrived.file.release()
+		}
+		out.release()
+		m.Abandon()
+		s.countBack(out.size(), true)
+		s.post(func() { done(err) })
+	})
+}
+
+// sound returns the spans between the holes.
+func (m *mend) sound() (spans []rows.Span) {
+	from := m.of.span.Lo
+	for _, hole := range m.holes {
+		spans, from = append(spans, rows.Span{Lo: from, Hi: hole.Lo}), hole.Hi
+	}
+	return append(spans, rows.Span{Lo: from, Hi: m.of.span.Hi})
+}
+
+func (m *mend) rewrite(patch *Staged, out *output) error {
+	if m.of == nil || (patch == nil && len(m.holes) > 0) {
+		return errAbandoned
+	}
+	tables, err := out.write(m.of.rowBytes, func(w *table.Writer) error {
+		return errors.Join(m.of.tables.Within(m.sound(), func(key, value []byte) error {
+			if !m.goOn(len(key) + len(value)) {
+				return errAbandoned
+			}
+			return w.Add(key, value)
+		}))
+	})
+	if err := cmp.Or(err, out.finish()); err != nil {
+		return err
+	}
+	if patch != nil {
+		tables = slices.Concat(patch.content.Tables, tables)
+	}
+	overtaken := errAbandoned
+	err = m.store.commit(true, func(c *change) {
+		now := m.store.catalog.shards[m.of.shard]
+		if m.of.gone.Load() {
+			return
+		}
+		// A merge may have ended just as the damage was found.
+		if newer := len(now.tables) - len(m.of.tables); newer >= 0 && slices.Equal(now.tables[newer:], m.of.tables) {
+			next := *now
+			next.tables, next.life = slices.Concat(now.tables[:newer], tables), new(life)
+			c.shards[next.shard], overtaken = &next, nil
+		}
+	}, func() {})
+	return cmp.Or(err, overtaken)
+}

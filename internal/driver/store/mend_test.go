@@ -1,0 +1,97 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+// alike has several stores checkpoint the same rows of shard 0.
+func alike(stores []*filler, numbers []int, size int) {
+	first := stores[0]
+	first.write(1, numbers, size)
+	layer := rows.NewLayer()
+	for _, n := range numbers {
+		c := rows.Change{Key: rowKey(0, n)}
+		if size >= 0 {
+			c.Value = []byte(first.want[string(c.Key)])
+		}
+		layer.Set(c)
+	}
+	for _, f := range stores[1:] {
+		f.want, f.rowBytes = maps.Clone(first.want), maps.Clone(first.rowBytes)
+		f.do(func(done func()) {
+			f.Checkpoint(nil, []disk.ShardChanges{{Span: testSpec.Span(0), RowBytes: f.rowBytes[0], Rows: layer}}, done)
+		})
+	}
+}
+
+func (o *opened) inspect() (m disk.Mend) {
+	o.do(func(done func()) { o.Inspect(testSpec.Span(0), func(found disk.Mend) { m = found; done() }) })
+	return m
+}
+
+func (o *opened) finishMend(m disk.Mend, patch disk.Staged) (err error) {
+	o.do(func(done func()) { m.Finish(patch, func(result error) { err = result; done() }) })
+	return err
+}
+
+func (o *opened) patchFrom(source *filler, holes []rows.Span) *Staged {
+	var stream bytes.Buffer
+	out, patch := NewOutgoing(source.Snapshot(testSpec.Span(0)), nil, 0, nil).Only(holes), o.Stage()
+	must(o.t, errors.Join(out.Send(&stream, patch.Format()), out.Close()))
+	must2(patch.Receive(&stream))
+	return patch
+}
+
+func TestTwoDamagedReplicasMendEachOther(t *testing.T) {
+	disks, options := []vfs.FS{vfs.NewMem(), vfs.NewMem()}, Options{segmentBytes: 2 * blockBytes}
+	both := []*filler{newFiller(t, roomy{disks[0]}, options), newFiller(t, roomy{disks[1]}, options)}
+	random := rand.New(rand.NewPCG(1, 1))
+	alike(both, between(0, 2000), 1000)
+	for i, f := range both {
+		f.harm(0, func(size int64) int64 { return size * int64(1+i) / 3 })
+		f.image()
+		f.wantDamaged(0)
+	}
+	alike(both, random.Perm(2000)[:500], 900)
+	mends := []disk.Mend{both[0].inspect(), both[1].inspect()}
+	alike(both, random.Perm(2000)[:500], -1)
+	patches := []*Staged{both[0].patchFrom(both[1], mends[0].Holes()), both[1].patchFrom(both[0], mends[1].Holes())}
+	alike(both, random.Perm(2000)[:500], 800)
+	for i, f := range both {
+		if size := patches[i].content.Tables.Size(); size > 32<<10 {
+			t.Errorf("the patch for one block has %d bytes", size)
+		}
+		must(t, f.finishMend(mends[i], patches[i]))
+		if overhead := f.overhead(); overhead > 1.3 {
+			t.Errorf("the files take %.2f times the rows", overhead)
+		}
+		f.wantDamaged()
+		restarted := open(t, copyOf(t, disks[i]))
+		found := restarted.image()
+		if delete(found, stateKey(0)); !maps.Equal(found, f.want) || restarted.damage() != nil {
+			t.Errorf("the rows are wrong after a restart: %v", restarted.damage())
+		}
+		restarted.close()
+	}
+}
+
+func TestAMendDoesNotBringBackAReplicaThatHasGone(t *testing.T) {
+	f := newFiller(t, roomy{vfs.NewMem()}, smallStore)
+	f.write(1, between(0, 10), 100)
+	m := f.inspect()
+	f.drop(0)
+	f.write(1, between(20, 30), 100)
+	if err := f.finishMend(m, nil); err == nil {
+		t.Error("the mend is done")
+	}
+	f.overhead()
+}
