@@ -43,12 +43,25 @@ func (n *Node) Notify(notice Notice) {
 	}
 }
 
-// diskWait returns how long the oldest read, or write to the log, has been waiting.
-func (n *Node) diskWait() time.Duration { return max(n.host.DiskWait(), n.host.ReadWait()) }
+// blame returns how much of a wait can be the fault of a single call to the disk.
+func blame(wait time.Duration, longestCall func() time.Duration) time.Duration {
+	if wait == 0 || longestCall == nil {
+		return wait
+	}
+	return min(wait, longestCall())
+}
+
+// readWait returns how long one read has kept a job waiting. A job may make thousands.
+func (n *Node) readWait() time.Duration { return blame(n.host.ReadWait(), n.env.LongestRead) }
+
+// hung reports whether one read or one write to the log takes too long. A disk that works off a queue is at worst slow.
+func (n *Node) hung() bool {
+	return n.readWait() > hungAfter || (n.host.DiskWait() > hungAfter && blame(n.host.DiskWait(), n.env.LongestLogWrite) > hungAfter)
+}
 
 // timeDisk must run before a step learns what the disk has finished.
 func (n *Node) timeDisk() {
-	wait := n.diskWait()
+	wait := max(n.host.DiskWait(), n.readWait())
 	if n.health.probing != 0 {
 		wait = max(wait, n.now.Mono-n.health.probing)
 	}
@@ -89,7 +102,7 @@ func (n *Node) tickHealth() {
 	n.tickSpace()
 	n.tickSlowness()
 	shortage := n.env.Disk.Shortage()
-	ailing := n.diskWait() > hungAfter || n.outOfSpace() || shortage != nil
+	ailing := n.hung() || n.outOfSpace() || shortage != nil
 	if deadline.Sub(self.Deadline).Abs() <= time.Second/2 {
 		h.accurate = n.now.Mono
 	}

@@ -118,6 +118,7 @@ func (f *file) ReadAt(b []byte, offset int64) (int, error) {
 	if f.handle == nil {
 		return 0, os.ErrNotExist
 	}
+	defer f.store.reads.end(f.store.reads.begin())
 	return f.handle.ReadAt(b, offset)
 }
 

@@ -88,6 +88,8 @@ type Store struct {
 	merging   atomic.Int64
 	resources resources
 	counters  counters
+
+	reads, logWrites callTimer
 }
 
 var _ disk.Disk = (*Store)(nil)

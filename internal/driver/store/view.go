@@ -85,7 +85,7 @@ func (s *Store) failRead(v *version, err error) error {
 		s.fail(err)
 	} else if v.damaged.CompareAndSwap(false, true) {
 		s.counters.damaged.Add(1)
-		s.options.Log.Error("a replica is damaged; it is replaced once its shard can spare it", "shard", v.shard, "error", err)
+		s.options.Log.Error("a replica is damaged; it is mended from the others", "shard", v.shard, "error", err)
 	}
 	return err
 }
