@@ -58,6 +58,9 @@ const (
 // OfTransaction tells the steps of transactions from those of backups.
 func (k StepKind) OfTransaction() bool { return k != Announce && k != Dismiss }
 
+// Drops reports whether a step ends a transaction that has not committed.
+func (k StepKind) Drops() bool { return k == Abort || k == Release }
+
 // Step is one step of a transaction in one shard.
 type Step struct {
 	Kind StepKind

@@ -64,6 +64,11 @@ func (l *leader) forgetSlowness() {
 	}
 }
 
+// fillsLink reports whether writes queue for the leader's link, so that a snapshot from here would crawl.
+func (l *leader) fillsLink() bool {
+	return l.queue.slowest > lastWrites && (l.unapplied >= fullEntryBytes || l.r.host.unsavedBytes >= fullEntryBytes)
+}
+
 // linkRate returns the bytes a second of new entries that the members' links are sure to carry.
 func (l *leader) linkRate() float64 {
 	least := int64(math.MaxInt64)

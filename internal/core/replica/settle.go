@@ -120,10 +120,18 @@ func (h *Host) TakeErrand(e *wire.Errand) (taken bool, leader cluster.NodeID) {
 	q := &request{Request: wire.Request{Shard: e.To, Write: true, Deadline: max(l.tip.Time, h.time).Add(waitFor)}, arrived: h.now, step: step}
 	if ruling := l.rule(q); ruling.Log == nil {
 		l.endStepWith(q, &ruling, nil) // which a shard that takes no writes can do too
+	} else if l.dropsWhileParked(ruling.Log) {
+		l.admitsStep(q) // which ends it, having nothing to evaluate
 	} else {
 		l.write(q)
 	}
 	return true, 0
+}
+
+// dropsWhileParked reports whether a parked shard may log a step. One that only drops a transaction acknowledges
+// no write, and without it a dead gateway's locks would stay, in other shards too, until this one had three voters again.
+func (l *leader) dropsWhileParked(s *wire.Step) bool {
+	return s.Kind.Drops() && l.config().Sealed && l.config().Parked() && l.parking == 0 && !l.transfer.pausing()
 }
 
 func (q *request) isErrand() bool { return q.step != nil && q.from == 0 }

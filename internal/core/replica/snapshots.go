@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/membership"
@@ -49,6 +51,9 @@ func (l *leader) orderSnapshots() {
 		} else if l.config().Members[i].Role != cluster.Learner {
 			order.Urgency.Deadline = cluster.Earliest(order.Urgency.Deadline, f.peer.Deadline)
 		}
+	}
+	if l.fillsLink() && len(order.Sources) >= cluster.ReplicationFactor {
+		order.Sources = slices.DeleteFunc(order.Sources, func(id cluster.NodeID) bool { return id == l.r.host.self().ID })
 	}
 	for i := range l.followers {
 		f := &l.followers[i]

@@ -97,6 +97,8 @@ func (w *world) do(verb string, args []string) {
 		for _, id := range w.ids(args[1:]) {
 			w.machines[id-1].stalled[args[0]] = verb == "stall"
 		}
+	case "sources":
+		w.say("the last snapshot was to come from %v", w.sources)
 	case "pin-floor":
 		w.floor = uint64(len(w.requests) + 1)
 	case "load":

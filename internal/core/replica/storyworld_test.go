@@ -55,6 +55,8 @@ type world struct {
 	learning  bool
 	requests  []*storyRequest
 	narration strings.Builder
+	// sources are those of the latest order to fetch a snapshot.
+	sources []string
 	// floor is that of the story's own requests.
 	floor uint64
 }
@@ -253,6 +255,10 @@ func (w *world) receive(m *machine, f *wire.Frame) {
 
 // fetch takes a snapshot from the leader that ordered it, and installs it later.
 func (w *world) fetch(m *machine, leader cluster.NodeID, order *wire.Fetch) {
+	w.sources = nil
+	for _, id := range order.Sources {
+		w.sources = append(w.sources, w.machines[id-1].Addr)
+	}
 	p := m.process
 	image, err := w.machines[leader-1].host.Snapshot(0, order.MinIndex)
 	if p.fetching || !p.host.Wants(order) || err != nil {

@@ -125,12 +125,17 @@ func (l *leader) handsOverFirst(next *cluster.Config) bool {
 	if self := next.Member(l.r.ID()); l.transfer.failures > 0 || e.handedOver == next.Version || self == nil || self.Role != cluster.Outgoing {
 		return false
 	}
+	return l.handOverBefore(next.Version)
+}
+
+// handOverBefore leaves a version of the configuration to a successor that is no worse, and reports whether there is one.
+func (l *leader) handOverBefore(version uint64) bool {
 	f := l.bestSuccessor(standing(l.r.host.self()) - 1)
 	if f == nil {
 		return false
 	}
 	if l.offerLead(f, true); l.transfer.stage != 0 {
-		e.handedOver = next.Version
+		l.r.election.handedOver = version
 	}
 	return true
 }

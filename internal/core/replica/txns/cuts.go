@@ -13,7 +13,8 @@ const maxOpenCuts = 4
 // Cuts is what a shard knows of backups. It crosses a cut with its first step of a transaction after it has
 // heard of that cut, and a backup takes it as it is at any time before then. docs/replication.md has the argument.
 type Cuts struct {
-	// Heard is the highest cut, and Crossed is what Heard was at the last step of a transaction, which is in the entry at LastStep.
+	// Heard is the highest cut, and Crossed is what Heard was at the last step of a transaction.
+	// LastStep is the entry of the last that did more than drop one, which a backup leaves out in any case.
 	Heard, Crossed wire.Cut
 	LastStep       uint64
 	// Open has the cuts whose backups have not ended, the latest to be heard of first, and then zeros.
@@ -36,6 +37,8 @@ func (c Cuts) OpenBetween(after, upTo wire.Cut) bool {
 // take notes a step of the entry at an index.
 func (c *Cuts) take(s *wire.Step, index uint64) {
 	switch at := slices.Index(c.Open[:], s.Cut); {
+	case s.Kind.Drops():
+		c.Crossed = c.Heard
 	case s.Kind.OfTransaction():
 		c.Crossed, c.LastStep = c.Heard, index
 	case s.Kind == wire.Announce && at < 0:
