@@ -55,6 +55,12 @@ var scriptedMutants = []struct {
 	{"a full standby stops growth", story("standby_on_a_full_machine", "refused, full"), edit{"core/replica/space.go", " && !l.config().Member(f.id).Standby", ""}},
 	{"a standby that is outrun stays", story("standby_that_is_outrun", "6:learner:standby"), edit{"core/replica/reconfigure.go", "f.outrun || ", ""}},
 
+	// Doubtful voters.
+	{"no wait for the fifth voter of a new shard", story("admission_waits_for_a_longer_log_last_heard", "k is nil"),
+		edit{"core/replica/doubt.go", "absentFor = 65 * time.Second", "absentFor = time.Second / 2"}},
+	{"no veto by a longer log", story("admission_waits_for_a_longer_log_last_heard", "k is nil"),
+		edit{"core/replica/ballot.go", "vetoFor = absentFor", "vetoFor = 0"}},
+
 	// Leadership transfers.
 	{"a late TimeoutNow is obeyed", story("transfer_with_a_late_timeout_now", "leader [3]"),
 		edit{"core/replica/transferstages.go", " && now < s.until", ""}},

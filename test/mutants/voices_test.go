@@ -17,10 +17,10 @@ var voiceMutants = []struct {
 		{"core/replica/admission.go", "f.trial.probe != 0 && l.holds(f.trial.probe)", "f.trial.probe != 0"},
 	}},
 	{"no wait for the fifth voter", "two_old_disks", notLinearizable, []edit{
-		{"core/replica/doubt.go", "absentFor = 65 * time.Second", "absentFor = time.Second / 2"},
+		{"core/replica/doubt.go", " && r.mayGiveUpOnAbsent() {", " {"},
 	}},
-	{"no veto by a longer log", "a_longer_log_vetoes", notLinearizable, []edit{
-		{"core/replica/ballot.go", "vetoFor = absentFor", "vetoFor = 0"},
+	{"a clean stop that is forgotten", "a_clean_stop_of_all", "waited for good for one voter", []edit{
+		{"core/node/restart.go", "s.graceful = id.Stop != nil && !s.oldDisk", "s.graceful = false"},
 	}},
 	{"witnesses that remember nothing", "three_old_disks", notLinearizable, []edit{
 		{"core/node/witness.go", "return earlier", "return 0"},

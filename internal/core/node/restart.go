@@ -30,7 +30,7 @@ const (
 	maxSinceOld = 16
 )
 
-// stopRecord is what a graceful stop leaves on the disk.
+// stopRecord is what a graceful stop leaves on the disk. One that had too few witnesses leaves it empty, which proves nothing.
 type stopRecord struct {
 	Mark      wal.Mark
 	Witnesses []cluster.NodeID
@@ -44,6 +44,8 @@ type restart struct {
 	// stop is the record that is being claimed, or that Stop has made. Granted and refused are witnesses.
 	stop             *stopRecord
 	granted, refused []cluster.NodeID
+	// graceful means that the disk has a stop record, empty or not, and that nothing speaks against it.
+	graceful bool
 	// oldDisk means that the disk was found to be old, and some replica has not been admitted since.
 	// FoundOld means that this run found it so.
 	oldDisk, foundOld bool
@@ -67,8 +69,9 @@ func (n *Node) openReplicas(id *identity, contents disk.Contents) error {
 	if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {
 		s.stop = id.Stop
 	}
+	s.graceful = id.Stop != nil && !s.oldDisk
 	n.testimony = id.Testimony
-	n.host.Inquiry = replica.Inquiry{Checking: true, Claiming: s.stop != nil, Old: s.oldDisk, Since: s.sinceOld}
+	n.host.Inquiry = replica.Inquiry{Checking: true, Claiming: s.stop != nil, Stopped: s.graceful, Old: s.oldDisk, Since: s.sinceOld}
 	if err := n.host.Open(contents); err != nil {
 		return fmt.Errorf("open replicas: %w", err)
 	}
@@ -96,14 +99,26 @@ func (n *Node) witnesses() []cluster.NodeID {
 func (n *Node) Stop(done func()) {
 	s := &n.restart
 	witnesses := n.witnesses()
-	// Otherwise the mark in the machine's memory is the better proof, or a claim is still open.
-	record := n.host != nil && !s.stopped && s.stop == nil && !n.Self().Ailing && !n.Empty() && grantsNeeded(len(witnesses)) <= len(witnesses)
-	if s.stopped = true; !record {
+	// Otherwise a claim may still be open.
+	record := n.host != nil && !s.stopped && s.stop == nil && !n.Self().Ailing && !n.Empty()
+	switch s.stopped = true; {
+	case record && grantsNeeded(len(witnesses)) <= len(witnesses):
+		s.stop = &stopRecord{n.host.Stop(), witnesses}
+	case record && !n.host.Doubtful():
+		s.graceful = true // and the mark in the machine's memory stays, as the better proof
+	default:
 		done()
 		return
 	}
-	s.stop = &stopRecord{n.host.Stop(), witnesses}
 	n.save(done)
+}
+
+// storedStop returns the stop record that the disk is to have, or nil.
+func (s *restart) storedStop() *stopRecord {
+	if s.stop == nil && s.graceful {
+		return &stopRecord{}
+	}
+	return s.stop
 }
 
 func (n *Node) tickRestart() time.Duration {
@@ -132,11 +147,11 @@ func (n *Node) tickRestart() time.Duration {
 func (n *Node) inquire(ask *wire.Progress) {
 	s, waited := &n.restart, n.now.Mono-n.restart.began
 	if !n.host.Doubtful() && !n.host.Inquiry.Checking {
-		n.keeper.stale = n.keeper.stale || s.oldDisk || s.stop != nil
+		n.keeper.stale = n.keeper.stale || s.oldDisk || s.storedStop() != nil
 		if s.oldDisk {
 			s.reported = 0 // from now on its progress counts against any disk
 		}
-		s.asking, s.oldDisk, s.sinceOld, s.stop, s.answered = false, false, nil, nil, nil
+		s.asking, s.graceful, s.oldDisk, s.sinceOld, s.stop, s.answered = false, false, false, nil, nil, nil
 	} else {
 		if s.oldDisk && n.noteLineage() {
 			n.save(nil)
@@ -180,7 +195,7 @@ func (n *Node) claim() wire.Claim {
 // abandonClaim keeps doubtful replicas so until a leader admits them. A recovery is about to
 // rebuild the shards that they cannot bring back, and none of those may then return beside it.
 func (n *Node) abandonClaim() {
-	n.restart.stop = nil
+	n.restart.stop, n.restart.graceful = nil, false
 	n.updateInquiry()
 }
 
@@ -190,9 +205,9 @@ func (n *Node) updateInquiry() {
 	// The witnesses may all be on images as old as this one, so the rest of the cell has its say first.
 	if s.stop != nil && len(s.granted) >= grantsNeeded(len(s.stop.Witnesses)) && !checking {
 		n.env.Log.Info("resumed after a graceful stop", "replicas", n.host.Resume(s.stop.Mark))
-		s.stop, n.keeper.stale = nil, true
+		s.stop, s.graceful, n.keeper.stale = nil, false, true
 	}
-	n.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: checking && s.stop != nil, Old: s.oldDisk, Since: s.sinceOld}
+	n.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: checking && s.stop != nil, Stopped: s.graceful, Old: s.oldDisk, Since: s.sinceOld}
 }
 
 func (n *Node) onRecollection(from cluster.NodeID, r *wire.Recollection) {
@@ -203,7 +218,7 @@ func (n *Node) onRecollection(from cluster.NodeID, r *wire.Recollection) {
 	s.answered[from] = true
 	if n.host.Behind(r.Batch) && (!s.foundOld || s.stop != nil) {
 		n.env.Log.Warn("this disk is old: another machine remembers later writes of this node; its replicas will catch up before they count", "witness", from)
-		s.oldDisk, s.foundOld, s.sinceOld, s.stop = true, true, nil, nil
+		s.oldDisk, s.foundOld, s.sinceOld, s.stop, s.graceful = true, true, nil, nil, false
 		n.noteLineage()
 		n.save(nil)
 	}
@@ -222,7 +237,7 @@ func (n *Node) onClaimReply(from cluster.NodeID, r *wire.ClaimReply) {
 	}
 	if all := len(s.stop.Witnesses); len(s.refused) > all-grantsNeeded(all) {
 		n.env.Log.Warn("this disk has been started before, since its graceful stop; its replicas will catch up before they count")
-		s.stop, n.keeper.stale = nil, true
+		s.stop, s.graceful, n.keeper.stale = nil, false, true
 	}
 	n.updateInquiry()
 }

@@ -89,7 +89,7 @@ func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) 
 			sure = sure.With(i)
 		}
 	}
-	return config.QuorumDespiteOne(sure, doubtful|old)
+	return config.Carries(cluster.Tally{Admitted: sure, Doubtful: doubtful | old})
 }
 
 // mayRollBack reports whether the last old or damaged disk has been readmitted

@@ -162,7 +162,7 @@ func (s *stage) blackOutOnOldDisks() {
 
 func (s *stage) returnTwoOldDisks() {
 	s.blackOutOnOldDisks()
-	s.readAll(pick(s.world, 5*time.Second, 59*time.Second), s.followers...)
+	s.readAll(pick(s.world, 5*time.Second, 90*time.Second), s.followers...)
 	s.boot(s.lead)
 	s.pass(3 * time.Second)
 	s.mustWrite("a shard stayed down with all its voters back", 3*hold)

@@ -3,6 +3,7 @@ package detsim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,6 +31,7 @@ func tellVoiceStories(t *testing.T) {
 		"third of three restarts":      {(*stage).restartThirdVoter, thirdResumed},
 		"parked voter restarts":        {(*stage).restartLoneVoter, loneVoterResumed},
 		"parking on a dying machine":   {(*stage).parkOnDyingMachine, parkedOnTheDead},
+		"a clean stop of all":          {(*stage).stopAllAndLoseOne, "state: cold election"},
 		"power returns to all five":    {(*stage).blackOutBriefly, "state: cold election"},
 	} {
 		for seed := range uint64(3) {
@@ -118,6 +120,25 @@ func (s *stage) blackOutBriefly() {
 		s.restartNow(m)
 	}
 	s.mustWrite("a shard was slow to return after a power loss", maxStall)
+}
+
+// stopAllAndLoseOne stops the machines in turn, so that the last have no witnesses. The shard must not need an operator for that.
+func (s *stage) stopAllAndLoseOne() {
+	s.rest()
+	s.holdCopies()
+	s.overwrite()
+	voters := append([]*machine{s.lead}, s.followers...)
+	others := s.machinesWhere(func(m *machine) bool { return m.up() && !slices.Contains(voters, m) })
+	for _, m := range append(others, voters...) {
+		s.stopNow(m, true)
+		s.pass(1200 * time.Millisecond)
+	}
+	for _, m := range append(others, voters[1:]...) {
+		s.boot(m)
+	}
+	s.pass(70 * time.Second)
+	s.mustWrite("a shard that was stopped cleanly waited for good for one voter", 3*hold)
+	s.boot(voters[0])
 }
 
 // A replica that has been admitted holds all that its old disk lacked, however soon the power fails again.

@@ -161,7 +161,7 @@ func host(survivors []Survivor, leftovers []held, turn int) cluster.NodeID {
 }
 
 // tally counts the members of a configuration that survive undamaged, as an
-// election will once they have given up on the absent.
+// election will. It does not count on their giving up on the absent, which few may.
 func tally(c *cluster.Config, replicas []held) (t cluster.Tally) {
 	for i, m := range c.Members {
 		switch at := slices.IndexFunc(replicas, func(h held) bool { return h.node == m.Node && h.Replica == m.ID }); {
@@ -169,9 +169,9 @@ func tally(c *cluster.Config, replicas []held) (t cluster.Tally) {
 		case !replicas[at].Doubtful:
 			t.Admitted = t.Admitted.With(i)
 		case replicas[at].OldDisk:
-			t.AddDoubtful(i, cluster.Checked|cluster.Waited|cluster.OldDisk)
+			t.AddDoubtful(i, cluster.Checked|cluster.OldDisk)
 		default:
-			t.AddDoubtful(i, cluster.Checked|cluster.Waited)
+			t.AddDoubtful(i, cluster.Checked)
 		}
 	}
 	return t

@@ -41,7 +41,7 @@ func TestPlan(t *testing.T) {
 		{"one of three", voters(3), facts{{}}, 1, UnknownConfig},
 		{"one of two", voters(2), facts{{}}, 1, NoLoss},
 		{"three, one of them restarted", voters(5), facts{{}, {}, {Doubtful: true, LastIndex: 1}}, 3, SavedElsewhere},
-		{"four, all restarted", voters(5), slices.Repeat(facts{{Doubtful: true}}, 4), 0, NoLoss},
+		{"four, all restarted", voters(5), slices.Repeat(facts{{Doubtful: true}}, 4), 1, SavedElsewhere},
 		{"three, one of them damaged", voters(5), facts{{Damaged: true}, {}, {}}, 2, SavedElsewhere},
 		{"a majority, one of them unreadable", voters(5), facts{{Unreadable: true}, {}, {}}, 0, NoLoss},
 		{"two of four, the longer log unreadable", voters(4), facts{{LastIndex: 9, Unreadable: true}, {LastIndex: 5}}, 2, SavedElsewhere},

@@ -61,7 +61,7 @@ func (l *Location) String() string {
 
 func (r *Recovery) String() string {
 	if len(r.Repairs) == 0 && len(r.Fenced) == 0 {
-		return "No shard needs rebuilding: each has a leader or can elect one. Restarted voters first wait up to 65 s for absent ones."
+		return "No shard needs rebuilding: each has a leader or can elect one. Restarted voters may need a few seconds."
 	}
 	var lines, fenced []string
 	for _, id := range r.Fenced {
