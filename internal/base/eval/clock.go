@@ -30,5 +30,12 @@ func (c *Clock) Read(now cluster.Millis) Micros {
 	}
 }
 
+// Pass makes all later readings later than a time that another shard's Clock has given.
+func (c *Clock) Pass(t Micros) {
+	for last := c.last.Load(); last < int64(t) && !c.last.CompareAndSwap(last, int64(t)); {
+		last = c.last.Load()
+	}
+}
+
 // Skip gives up the rest of a millisecond, in which an earlier leader may have read its own Clock.
 func (c *Clock) Skip(used cluster.Millis) { c.Read(used + 1) }

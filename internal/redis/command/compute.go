@@ -29,6 +29,8 @@ type Computed struct {
 	Expired, Unexpired cluster.Millis
 	// Earliest is the earliest time of any shard in the image.
 	Earliest cluster.Millis
+	// Told is the last time that TIME gave, or zero.
+	Told eval.Micros
 }
 
 // ShardChanges is the changes to the shard that starts at a hash.
@@ -60,6 +62,7 @@ func (s *Share) Computed(reply []byte) (c Computed, err error) {
 		return c, r.Err()
 	}
 	c.Expired, c.Unexpired, c.Earliest = cluster.Millis(r.Uint()), cluster.Millis(r.Uint()), cluster.Millis(r.Uint())
+	c.Told = eval.Micros(r.Uint())
 	for range r.Count(2) {
 		c.Changes = append(c.Changes, ShardChanges{r.Uint(), r.Bytes()})
 	}
@@ -103,7 +106,7 @@ func compute(x *request, args Args) error {
 		result = codec.AppendUints(codec.AppendBytes(codec.AppendBytes(result, g.Lo), g.Hi), uint64(g.Bytes))
 	}
 	if len(m.misses) == 0 {
-		result = codec.AppendUints(result, uint64(on.Expired), uint64(on.Unexpired), uint64(earliest), uint64(len(changes)))
+		result = codec.AppendUints(result, uint64(on.Expired), uint64(on.Unexpired), uint64(earliest), uint64(m.told), uint64(len(changes)))
 		for _, c := range changes {
 			result = codec.AppendBytes(codec.AppendUints(result, c.Hash), c.Changes)
 		}

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -15,6 +16,9 @@ import (
 // A collection comes along with its key if it has at most wholeBytes, until the reply has allWholeBytes.
 const wholeBytes, allWholeBytes = 16 << 10, 256 << 10
 
+// guessedBytes bounds the keys that come along on a guess. If there are more, none does.
+const guessedBytes = 1 << 20
+
 // KeyRow returns the row of a key, for Share.Fetch.
 func KeyRow(db DB, key []byte) []byte {
 	h := head{hash: cluster.Hash(key), class: keyRows, db: db, name: key}
@@ -22,22 +26,25 @@ func KeyRow(db DB, key []byte) []byte {
 }
 
 // Fetch adds a command whose reply is a bulk string: an image with some keys' rows.
-func (s *Share) Fetch(keyRows [][]byte) {
+// With a guess, it also has the other keys whose rows start with that, unless they are many.
+func (s *Share) Fetch(keyRows [][]byte, guess []byte) {
 	var list []byte
 	for _, row := range keyRows {
 		list = codec.AppendBytes(list, row)
 	}
-	s.Add(0, Args{[]byte("_fetch"), list})
+	s.Add(0, Args{[]byte("_fetch"), list, guess})
 }
 
-// fetchKeys is "_fetch rows".
+// fetchKeys is "_fetch rows guess".
 func fetchKeys(x *request, args Args) error {
 	if x.sharing == nil {
 		return errMalformed
 	}
 	x.sharing.fetched = true
-	m := codec.AppendUints(nil, imageShard, rowHash(x.Span.Lo), x.Stamp, uint64(x.Now), uint64(x.Start))
-	for r := codec.NewReader(args[1]); r.More(); {
+	random := x.random()
+	m := codec.AppendUints(nil, imageShard, rowHash(x.Span.Lo), x.Stamp, uint64(x.Now), uint64(x.Start),
+		uint64(x.Clock.Read(x.Now)), random.Uint64(), random.Uint64())
+	for r := codec.NewReader(append(x.rowsUnder(args[2]), args[1]...)); r.More(); {
 		row := r.Bytes()
 		if len(row) < nameOffset {
 			return errMalformed
@@ -55,6 +62,24 @@ func fetchKeys(x *request, args Args) error {
 		}
 	}
 	return x.bulk(m)
+}
+
+// rowsUnder lists the rows of a tag's keys that have a prefix, each behind its length, or none if they are many.
+func (x *request) rowsUnder(prefix []byte) (list []byte) {
+	if len(prefix) < nameOffset || !isHead(prefix) || !x.Span.Contains(prefix) {
+		return nil
+	}
+	size := 0
+	x.scan(rows.Span{Lo: prefix, Hi: append(slices.Clip(prefix), 0xff)}, func(key, value []byte) bool {
+		x.work++
+		if size += 3*len(key) + len(value); size > guessedBytes { // an image has the key also as a span
+			list = nil
+		} else if parseHead(key).class == keyRows {
+			list = codec.AppendBytes(list, key)
+		}
+		return size <= guessedBytes && x.exceeded() == nil
+	})
+	return list
 }
 
 func (x *request) holdingImage(m []byte) error {

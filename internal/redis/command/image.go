@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
@@ -17,7 +18,7 @@ import (
 //
 // Encoded, it is items in any order, each a tag and its fields. So two are joined by appending.
 const (
-	imageShard = iota + 1 // first hash, stamp, time, start of lifetimes
+	imageShard = iota + 1 // first hash, stamp, time, start of lifetimes, a reading of its Clock, a seed of two numbers
 	imageSpan             // from, to: the image has every row of that span
 	imageRow              // key, value
 )
@@ -46,6 +47,16 @@ type image struct {
 	noted  map[string]bool
 	// added has the bytes that each change has added, since each shard counts its own.
 	added []int
+	// Every run must name the same rows, or the image would never be complete. So TIME and random choices
+	// start from what the shards said when they were first asked. Told is the last time that was given, or zero.
+	instant, told eval.Micros
+	seed          [2]uint64
+}
+
+// tell is to the commands on an image what eval.Clock.Read is to those of a shard.
+func (m *image) tell() eval.Micros {
+	m.told = max(m.told+1, m.instant)
+	return m.told
 }
 
 // shardState is what a write needs to know of its shard.
@@ -57,11 +68,16 @@ type shardState struct {
 func decodeImage(b []byte) (*image, error) {
 	m := &image{rows: rows.NewLayer(), noted: map[string]bool{}}
 	var spans []rows.Span
+	asked := map[uint64]bool{}
 	r := codec.NewReader(b)
 	for r.More() {
 		switch r.Uint() {
 		case imageShard:
-			m.shards = append(m.shards, shardState{r.Uint(), r.Uint(), cluster.Millis(r.Uint()), cluster.Millis(r.Uint())})
+			s := shardState{r.Uint(), r.Uint(), cluster.Millis(r.Uint()), cluster.Millis(r.Uint())}
+			if instant, seed := eval.Micros(r.Uint()), [2]uint64{r.Uint(), r.Uint()}; !asked[s.first] {
+				m.instant, m.seed, asked[s.first] = max(m.instant, instant), seed, true
+			}
+			m.shards = append(m.shards, s)
 		case imageSpan:
 			spans = append(spans, rows.Span{Lo: r.Bytes(), Hi: r.Bytes()})
 		case imageRow:

@@ -210,9 +210,13 @@ func acknowledge(x *request, _ Args) error { return x.ok() }
 // timeNow is TIME, which stands still during a script, as in Valkey.
 func timeNow(x *request, _ Args) error {
 	x.ToldTime = true
-	if x.Clock == nil {
+	switch m := x.image(); {
+	case x.instant != 0:
+	case m != nil:
+		x.instant = m.tell()
+	case x.Clock == nil:
 		x.instant = eval.MicrosOf(x.Now)
-	} else if x.instant == 0 {
+	default:
 		x.instant = x.Clock.Read(x.Now)
 	}
 	x.out = resp.AppendCommand(x.out, strconv.FormatInt(int64(x.instant/1e6), 10), strconv.FormatInt(int64(x.instant%1e6), 10))

@@ -211,6 +211,10 @@ func (c *collection) population(want int) population {
 
 // random returns a source that differs from call to call, yet replays from a seed.
 func (x *request) random() *rand.Rand {
+	if m := x.image(); m != nil {
+		m.seed[1]++
+		return rand.New(rand.NewPCG(m.seed[0], m.seed[1]))
+	}
 	x.draws++
 	return rand.New(rand.NewPCG(x.salt+uint64(x.Now), x.draws))
 }

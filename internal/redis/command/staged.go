@@ -108,14 +108,19 @@ func (x *request) stageOwnChanges() ([]byte, error) {
 }
 
 // Stage adds the changes that a Computed has for the share's shard, whose keys the transaction has locked.
-func (s *Share) Stage(changes []byte) { s.Add(0, Args{[]byte("_stage"), changes}) }
+// The shard's later scripts get a later time than these commands were told.
+func (s *Share) Stage(changes []byte, told eval.Micros) {
+	s.Add(0, Args{[]byte("_stage"), changes, codec.AppendUints(nil, uint64(told))})
+}
 
-// stageChanges is "_stage changes".
+// stageChanges is "_stage changes told".
 func stageChanges(x *request, args Args) error {
 	s, err := decodeStaged(args[1], x.Span)
 	if err != nil || x.sharing == nil {
 		return errMalformed
 	}
+	told := codec.NewReader(args[2])
+	x.Clock.Pass(eval.Micros(told.Uint()))
 	x.sharing.staged = args[1]
 	x.addEffects(&s)
 	for _, c := range s.changes {

@@ -249,10 +249,10 @@ func table() []group {
 			def("_prepare", 4, internal|Write, none, prepareShare, "", ""),
 			def("_read", 4, internal, none, readShare, "", ""),
 			def("_check", 3, internal, none, checkVersions, "", ""),
-			def("_fetch", 2, internal, none, fetchKeys, "", ""),
+			def("_fetch", 3, internal, none, fetchKeys, "", ""),
 			def("_page", 3, internal, none, pageRows, "", ""),
 			def("_compute", 5, internal, none, compute, "", ""),
-			def("_stage", 2, internal|Write, none, stageChanges, "", ""),
+			def("_stage", 3, internal|Write, none, stageChanges, "", ""),
 			def("_apply", 2, internal|Write, none, applyChanges, "", ""),
 		}},
 	}

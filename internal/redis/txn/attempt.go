@@ -36,6 +36,7 @@ type visit struct {
 	locked, busy bool
 	replies      [][]byte
 	versions     command.Versions
+	guess        guess
 }
 
 // ask is a call that has yet to be submitted, and what to do with its result.
@@ -114,7 +115,7 @@ func (s *Stream) submit(asks []ask, window int, wanted func(*ask) bool, then fun
 // begin returns the first call to a part's shard.
 func (a *attempt) begin(p *part, alone bool) ask {
 	if a.plan.all != nil {
-		return a.fetch(p, p.share, p.keys, alone)
+		return a.fetch(p, p.share, p.keys, nil, alone)
 	}
 	share := p.share
 	share.ReplyLimit = a.replyLimit()

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -16,11 +17,40 @@ const (
 	// An image of over slowImageBytes takes so long to move and to run on, that the shards are asked for imagePatience.
 	slowImageBytes = 256 << 10
 	imagePatience  = 2 * time.Second
+	// A script that fails without a key that it has not declared finds one a round. After every
+	// guessEvery such rounds, a shard is asked for all keys whose names start as those did.
+	guessEvery = 4
+	maxRounds  = 128
 )
 
+var errRounds = command.Errorf("a script on keys of several shards exceeds the limit of %d fetches in turn: declare its keys in KEYS, or give them one {tag}", maxRounds)
+
+// guess predicts which keys of a shard a script will go on to use.
+type guess struct {
+	// prefix is what the rows of the keys that it has missed in one tag start with. Asked is how long that was when it was last tried.
+	prefix        []byte
+	tag           uint64
+	misses, asked int
+}
+
+// next takes in a round's first missing key, and returns a prefix to try, or nil.
+func (g *guess) next(key *command.Gap) []byte {
+	if g.prefix == nil || g.tag != key.Hash() {
+		*g = guess{prefix: key.Lo, tag: key.Hash()}
+	}
+	for !bytes.HasPrefix(key.Lo, g.prefix) {
+		g.prefix = g.prefix[:len(g.prefix)-1]
+	}
+	if g.misses++; g.misses%guessEvery != 0 || g.asked == len(g.prefix) {
+		return nil
+	}
+	g.asked = len(g.prefix)
+	return g.prefix
+}
+
 // fetch returns a call that adds some keys to the image, after what a share has already.
-func (a *attempt) fetch(p *part, share command.Share, keys [][]byte, alone bool) ask {
-	share.Fetch(keys)
+func (a *attempt) fetch(p *part, share command.Share, keys [][]byte, guess []byte, alone bool) ask {
+	share.Fetch(keys, guess)
 	return a.visit(p, &share, alone, func(replies [][]byte) { a.addToImage(p, replies[0]) })
 }
 
@@ -63,10 +93,14 @@ func (a *attempt) compute(rounds int) {
 		asks = append(asks, a.prepare(home, nil, false, func([]byte) {}))
 	}
 	a.round(asks, func() {
-		if len(c.Gaps) > 0 {
-			a.round(a.fill(c.Gaps), func() { a.compute(rounds + 1) })
-		} else {
+		switch {
+		case len(c.Gaps) == 0:
 			a.stage(&c)
+		case rounds == maxRounds:
+			a.end()
+			a.declinedWith(errRounds)
+		default:
+			a.round(a.fill(c.Gaps), func() { a.compute(rounds + 1) })
 		}
 	})
 }
@@ -75,10 +109,14 @@ func (a *attempt) compute(rounds int) {
 func (a *attempt) fill(gaps []command.Gap) (asks []ask) {
 	spec := a.stream.c.backend.Spec()
 	keys, pages := make([][][]byte, len(a.visits)), make([]*command.Page, len(a.visits))
+	guesses := make([][]byte, len(a.visits))
 	for i := range gaps {
 		g := &gaps[i]
 		at := a.plan.byShard[spec.ShardOf(g.Hash())].index
 		if g.IsKey() {
+			if keys[at] == nil {
+				guesses[at] = a.visits[at].guess.next(g)
+			}
 			keys[at] = append(keys[at], slices.Clone(g.Lo))
 			continue
 		}
@@ -90,7 +128,7 @@ func (a *attempt) fill(gaps []command.Gap) (asks []ask) {
 	for i, p := range a.plan.parts {
 		if keys[i] != nil {
 			p.keys = append(p.keys, keys[i]...) // so that a later attempt waits its turn for them
-			asks = append(asks, a.fetch(p, command.Share{}, keys[i], false))
+			asks = append(asks, a.fetch(p, command.Share{}, keys[i], guesses[i], false))
 		}
 		if pages[i] != nil {
 			q := a.read(p, pages[i].Body(a.visits[i].versions), func(reply []byte) { a.addToImage(p, reply) })
@@ -111,7 +149,7 @@ func (a *attempt) stage(c *command.Computed) {
 	var asks []ask
 	for _, changes := range c.Changes {
 		var share command.Share
-		share.Stage(changes.Changes)
+		share.Stage(changes.Changes, c.Told)
 		p := a.plan.byShard[a.stream.c.backend.Spec().ShardOf(changes.Hash)]
 		asks = append(asks, a.visit(p, &share, false, func(replies [][]byte) {
 			if _, err := command.Reply(replies[0]); err != nil {

@@ -1,0 +1,74 @@
+package txn
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+)
+
+// inFewCalls runs a test on two keys of different shards, each its own tag. Every call takes a millisecond, and a request may make 300.
+func inFewCalls(t *testing.T, test func(w *world, a, b string)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		w.options.Hold, w.options.WriteHold = 300*time.Millisecond, 300*time.Millisecond
+		w.fault = func(router.Call, *wire.Step) (bool, error) {
+			time.Sleep(time.Millisecond)
+			return false, nil
+		}
+		keys := w.keysApart(2)
+		test(w, "{"+keys[0]+"}", "{"+keys[1]+"}")
+		time.Sleep(time.Second)
+		w.checkTotals()
+	})
+}
+
+func TestAScriptMayNameKeysByTimeOrChance(t *testing.T) {
+	for _, name := range []string{"table.concat(redis.call('TIME'))", "math.random(2^30)"} {
+		inFewCalls(t, func(w *world, a, b string) {
+			place := "local order = KEYS[1] .. " + name + " redis.call('SET', order, 'placed') return redis.call('SADD', KEYS[2], order)"
+			for range 3 {
+				w.want(one("eval", place, "2", a, b), "1")
+			}
+		})
+	}
+}
+
+func TestAScriptMayReadManyKeysThatItHasNotDeclared(t *testing.T) {
+	const sum = "local n = 0 for i = ARGV[1], ARGV[2], ARGV[3] do n = n + redis.call('GET', KEYS[1] .. ARGV[4] .. i) end return n"
+	inFewCalls(t, func(w *world, a, b string) {
+		for i := range 2000 {
+			w.want(one("mset", fmt.Sprint(a, "small", i), "1", fmt.Sprint(a, "large", i), "1."+strings.Repeat("0", 2000)), `+"OK"`)
+		}
+		w.want(one("eval", sum, "2", a, b, "0", "1999", "1", "small"), "2000")
+		w.want(one("eval_ro", sum, "2", a, b, "1999", "0", "-1", "small"), "2000")
+		w.options.Hold = time.Hour
+		if got := w.value(one("eval_ro", sum, "2", a, b, "0", "1999", "7", "large")).String(); !strings.Contains(got, "declare") {
+			t.Errorf("with more keys than may be taken on a guess: %s", got)
+		}
+	})
+}
+
+func TestTimeRisesOnAKeyWhicheverShardIsTheHome(t *testing.T) {
+	const stamp = "local t = redis.call('TIME') redis.call('SET', KEYS[#KEYS], 1) return t[1] .. string.format('%06d', t[2])"
+	synctest.Test(t, func(t *testing.T) { // in which the millisecond never ends
+		w, last := newWorld(t, 4), 0
+		keys := w.keysApart(2)
+		for _, turn := range "aaaaxbbbbbbbbxbaaaaaaaaaaaaxb" {
+			words := map[rune][]string{'a': {"1", keys[0]}, 'b': {"1", keys[1]}, 'x': {"2", keys[0], keys[1]}}[turn]
+			now, _ := strconv.Atoi(string(w.value(one(append([]string{"eval", stamp}, words...)...)).Text))
+			if turn == 'a' {
+				continue
+			} else if now <= last {
+				t.Errorf("%d came after %d", now, last)
+			}
+			last = now
+		}
+		synctest.Wait()
+	})
+}
