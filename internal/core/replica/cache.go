@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"maps"
 
 	"github.com/gammazero/deque"
 
@@ -22,13 +23,17 @@ const (
 type rowCache struct {
 	host *Host
 	rows map[string]*cachedRow
+	// most is the most rows that the map has had. It keeps the memory for those.
+	most int
+	// link is what its rows know it by. Cutting that lets go of its replica, though the rows stay a while.
+	link **rowCache
 }
 
 type cachedRow struct {
 	key   string
 	value []byte // nil if there is no such row
-	// in is the map that it was put in.
-	in   map[string]*cachedRow
+	// in leads to the cache that it was put in, until that is cleared.
+	in   **rowCache
 	used bool
 }
 
@@ -66,10 +71,11 @@ func (c *rowCache) fill(stored []rows.Change) {
 			continue
 		}
 		if c.rows == nil {
-			c.rows = map[string]*cachedRow{}
+			c.rows, c.link = map[string]*cachedRow{}, new(c)
 		}
-		row := &cachedRow{key: string(s.Key), value: s.Value, in: c.rows}
+		row := &cachedRow{key: string(s.Key), value: s.Value, in: c.link}
 		c.rows[row.key] = row
+		c.most = max(c.most, len(c.rows))
 		all.order.PushBack(row)
 		all.bytes += cachedRowOverhead + len(row.key) + len(row.value)
 	}
@@ -95,7 +101,7 @@ func (c *rowCache) refresh(changes *rows.Layer, from []byte, work *int) (next []
 		}
 		all.bytes -= len(row.value)
 		if row.value = nil; !c.fits(change.Value) {
-			delete(c.rows, row.key)
+			c.drop(row)
 			return true
 		}
 		row.value = bytes.Clone(change.Value) // or it would pin its log entry
@@ -107,7 +113,24 @@ func (c *rowCache) refresh(changes *rows.Layer, from []byte, work *int) (next []
 	return next
 }
 
-func (c *rowCache) clear() { c.rows = nil }
+// drop lets go of a row, and of the map's memory once that is mostly unused.
+func (c *rowCache) drop(row *cachedRow) {
+	if c.rows[row.key] != row {
+		return
+	}
+	if delete(c.rows, row.key); 4*len(c.rows) < c.most {
+		smaller := make(map[string]*cachedRow, len(c.rows))
+		maps.Copy(smaller, c.rows)
+		c.rows, c.most = smaller, len(smaller)
+	}
+}
+
+func (c *rowCache) clear() {
+	if c.link != nil {
+		*c.link = nil
+	}
+	c.rows, c.most, c.link = nil, 0, nil
+}
 
 // evict frees rows down to a limit. One that was used since it last came up goes to the back instead.
 func (all *cachedRows) evict(limit int) {
@@ -119,8 +142,8 @@ func (all *cachedRows) evict(limit int) {
 			reprieves++
 			continue
 		}
-		if row.in[row.key] == row {
-			delete(row.in, row.key)
+		if c := *row.in; c != nil {
+			c.drop(row)
 		}
 		all.bytes -= cachedRowOverhead + len(row.key) + len(row.value)
 		reprieves = 0

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -28,10 +29,14 @@ type concurrency struct {
 	// changed has the keys of the rows written since the oldest running job began,
 	// and dropped counts those before. Watchers are the positions at which the
 	// running jobs began, in order.
-	changed  [][]byte
-	dropped  int
-	watchers []int
+	changed      [][]byte
+	changedBytes int
+	dropped      int
+	watchers     []int
 }
+
+// maxChangedBytes bounds what a leader remembers of the writes during its jobs. A key takes changedOverhead beyond its bytes.
+const maxChangedBytes, changedOverhead = 16 << 20, 32
 
 type latch struct {
 	held    bool
@@ -47,21 +52,43 @@ func (c *concurrency) watch() int {
 func (c *concurrency) noteChanges(changes []rows.Change) {
 	if len(c.watchers) > 0 {
 		for _, change := range changes {
-			c.changed = append(c.changed, change.Key)
+			c.note(change.Key)
 		}
 	}
+}
+
+// note keeps a copy of a key, which may share its memory with a large value. Past the bound, the oldest jobs lose.
+func (c *concurrency) note(row []byte) {
+	c.changed, c.changedBytes = append(c.changed, bytes.Clone(row)), c.changedBytes+changedOverhead+len(row)
+	if c.changedBytes > maxChangedBytes {
+		c.forget(c.dropped + (len(c.changed)+1)/2)
+	}
+}
+
+// forget drops the changes before a position.
+func (c *concurrency) forget(position int) {
+	n := max(position-c.dropped, 0)
+	for _, row := range c.changed[:n] {
+		c.changedBytes -= changedOverhead + len(row)
+	}
+	c.changed, c.dropped = fifo.Drop(c.changed, n), c.dropped+n
 }
 
 // noteLocks counts new locks as changes.
 func (c *concurrency) noteLocks(locked [][]byte) {
 	if len(c.watchers) > 0 {
-		c.changed = append(c.changed, locked...)
+		for _, row := range locked {
+			c.note(row)
+		}
 	}
 }
 
 // conflict ends a watch, and returns a row in a footprint that has changed during it, or nil.
+// If too much has changed to tell, the row is empty.
 func (c *concurrency) conflict(since int, touched *rows.Footprint) (row []byte) {
-	if i := slices.IndexFunc(c.changed[since-c.dropped:], touched.Contains); i >= 0 {
+	if since < c.dropped {
+		row = []byte{}
+	} else if i := slices.IndexFunc(c.changed[since-c.dropped:], touched.Contains); i >= 0 {
 		row = c.changed[since-c.dropped+i]
 	}
 	at := slices.Index(c.watchers, since)
@@ -70,7 +97,7 @@ func (c *concurrency) conflict(since int, touched *rows.Footprint) (row []byte) 
 	if len(c.watchers) > 0 {
 		oldest = c.watchers[0]
 	}
-	c.changed, c.dropped = fifo.Drop(c.changed, oldest-c.dropped), oldest
+	c.forget(oldest)
 	return row
 }
 
@@ -199,6 +226,8 @@ func (t *writeTask) finish(call *eval.Call) {
 		case !l.admitsWrite(q):
 		case call.Blocked != nil:
 			l.block(q, call.Blocked)
+		case row != nil && len(row) == 0:
+			l.r.refuse(q, wire.Busy)
 		case call.Unfinished:
 			l.offloadWrite(q, call.Needs, row)
 		case row != nil || expiredBy(call, l.tip.Time) || l.claimed.spoils(q, call):

@@ -107,7 +107,7 @@ func (h *Host) startJob(j *job) {
 		return
 	}
 	call.Locks = call.Locks.Clone()
-	stored, storedIndex := &storedRows{Snapshot: h.Disk.Snapshot(r.span), call: call}, r.stored
+	stored, storedIndex := &storedRows{Snapshot: h.Disk.Snapshot(r.span), call: call, cache: &r.cache}, r.stored
 	if call.Lane == eval.Light {
 		stored.Limit(eval.LightBytes, stored.giveUp)
 	}
@@ -163,7 +163,9 @@ func (r *Replica) appliedOver(stored rows.Reader) rows.Reader {
 type storedRows struct {
 	disk.Snapshot
 	call *eval.Call
-	// fetched has the first rows that were got, with nil values for missing ones.
+	// cache is only asked what fits it.
+	cache *rowCache
+	// fetched has the first rows that were got and that fit, with nil values for missing ones.
 	fetched []rows.Change
 	// loaded counts the bytes that were read, which a light job may have only so many of.
 	loaded int
@@ -188,7 +190,7 @@ func (s *storedRows) Get(key []byte) ([]byte, bool) {
 		value = []byte{}
 	}
 	// A row that was too large to load only seems to be missing.
-	if s.loaded += len(value); len(s.fetched) < maxFetched && !s.call.Unfinished {
+	if s.loaded += len(value); len(s.fetched) < maxFetched && s.cache.fits(value) && !s.call.Unfinished {
 		s.fetched = append(s.fetched, rows.Change{Key: slices.Clone(key), Value: value})
 	}
 	return value, ok
