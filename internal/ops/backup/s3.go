@@ -23,6 +23,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -34,6 +35,8 @@ const (
 	s3Attempts = 2
 	// quietTime is how long a connection may carry nothing in either direction, before its request is sent again.
 	quietTime = time.Minute
+	// metadataTime is how long the metadata service may take over one answer.
+	metadataTime = 10 * time.Second
 )
 
 // S3Options says how to reach a bucket. Credentials come from where AWS's own
@@ -66,7 +69,9 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 	if options.MachineRole {
 		metadata = imds.ClientDefaultEnableState
 	}
+	var instance struct{ *imds.Client } // made once the configuration has been read
 	c, err := config.LoadDefaultConfig(ctx,
+		config.WithEC2RoleCredentialOptions(func(o *ec2rolecreds.Options) { o.Client = &instance }),
 		config.WithRegion(options.Region),
 		config.WithEC2IMDSClientEnableState(metadata),
 		config.WithDefaultsMode(aws.DefaultsModeStandard), // "auto" would ask the metadata service
@@ -80,6 +85,10 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 	if err != nil {
 		return nil, fmt.Errorf("read the AWS configuration: %w", err)
 	}
+	instance.Client = imds.NewFromConfig(c, func(o *imds.Options) {
+		// The library would allow an answer 500 ms, and all tries together 5 s.
+		o.HTTPClient, o.DisableDefaultTimeout = awshttp.NewBuildableClient().WithTimeout(metadataTime).Freeze(), true
+	})
 	if !options.MachineRole && fromMetadata(c.Credentials) {
 		return nil, errors.New("found no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, " +
 			"or put them in ~/.aws/credentials, or pass --s3-machine-role to ask the metadata service")

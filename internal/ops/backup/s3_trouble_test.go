@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/ops/backup/s3test"
 )
@@ -63,4 +64,25 @@ func TestAnErrorReplyThatBreaksOffIsAskedForAgain(t *testing.T) {
 	if found, err := testOptions.exists(t.Context(), storage, "file"); found || err != nil {
 		t.Errorf("found %t, with the error %v", found, err)
 	}
+}
+
+func TestASlowMetadataServiceGivesCredentials(t *testing.T) {
+	mock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodPut:
+			w.Header().Set("X-Aws-Ec2-Metadata-Token-Ttl-Seconds", "60")
+			fmt.Fprint(w, "token")
+		case strings.HasSuffix(r.URL.Path, "/"):
+			fmt.Fprint(w, "role")
+		default:
+			time.Sleep(700 * time.Millisecond)
+			fmt.Fprint(w, `{"Code": "Success", "AccessKeyId": "id", "SecretAccessKey": "secret", "Expiration": "2099-01-01T00:00:00Z"}`)
+		}
+	}))
+	defer mock.Close()
+	s3test.Isolate(t, mock.URL)
+	b, err := openBucket(t.Context(), "bucket", S3Options{Endpoint: mock.URL, MachineRole: true})
+	must(t, err)
+	_, err = b.client.Options().Credentials.Retrieve(t.Context())
+	must(t, err)
 }
