@@ -15,7 +15,8 @@ type Tx struct {
 	view    Overlay
 	changes []Change
 	undo    []replacement
-	size    int
+	// size is the bytes in changes, and replaced those of what they have replaced in Top.
+	size, replaced int
 	// alone means that Top was empty at first, so it has only these changes.
 	alone bool
 
@@ -84,6 +85,7 @@ func (t *Tx) Delete(key []byte) { t.change(Change{Key: key}) }
 func (t *Tx) change(c Change) {
 	if old, replaced := t.view.Top.Set(c); replaced {
 		t.undo = append(t.undo, replacement{len(t.changes), old})
+		t.replaced += old.Size()
 	}
 	t.changes = append(t.changes, c)
 	t.size += c.Size()
@@ -92,8 +94,13 @@ func (t *Tx) change(c Change) {
 // Changes returns what was written, in order. Its length is a mark for Rollback.
 func (t *Tx) Changes() []Change { return t.changes }
 
-// Size returns the bytes in Changes.
-func (t *Tx) Size() int { return t.size }
+// Size returns the bytes in Changes. If Top was empty at first, each row counts once.
+func (t *Tx) Size() int {
+	if t.alone {
+		return t.size - t.replaced
+	}
+	return t.size
+}
 
 // Memory returns about how many bytes it holds for what it has written and read.
 func (t *Tx) Memory() int {
@@ -108,13 +115,13 @@ func (t *Tx) Top() *Layer { return t.view.Top }
 func (t *Tx) Rollback(keep int) {
 	if keep == 0 && t.alone && len(t.changes) > 0 {
 		t.view.Top.clear()
-		t.changes, t.undo, t.size = t.changes[:0], t.undo[:0], 0
+		t.changes, t.undo, t.size, t.replaced = t.changes[:0], t.undo[:0], 0, 0
 		return
 	}
 	for i := len(t.changes) - 1; i >= keep; i-- {
 		if last := len(t.undo) - 1; last >= 0 && t.undo[last].index == i {
 			t.view.Top.Set(t.undo[last].old)
-			t.undo = t.undo[:last]
+			t.undo, t.replaced = t.undo[:last], t.replaced-t.undo[last].old.Size()
 		} else {
 			t.view.Top.Forget(t.changes[i].Key)
 		}
