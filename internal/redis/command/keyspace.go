@@ -151,7 +151,7 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 				from = slotStart(slotOf(from))
 				continue
 			}
-		} else if left == o.count {
+		} else if left == o.count && shard-first < scanShards {
 			continue // past deleted rows, or a caller that starts anew after each page would get nowhere
 		}
 		if startsSlot(from) {

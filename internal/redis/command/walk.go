@@ -126,14 +126,14 @@ func scanStep(x *request, args Args) error {
 		last        uint64
 	)
 	from, to := args[1], x.Span.Hi
-	if x.storedKeys()[x.db].Keys == 0 {
-		from = to // or it would page through the other databases
-	}
 	if len(from) >= cluster.RowPrefixLen && !startsSlot(from) {
 		o.count = stepKeys
 		if end := slotStart(slotOf(from) + 1); bytes.Compare(from, end) < 0 && x.Span.Contains(end) {
 			to = end
 		}
+	}
+	if x.storedKeys()[x.db].Keys == 0 {
+		from = to // or it would page through the other databases
 	}
 	next := x.walk(from, to, o.count, func(h *head) {
 		seen, last = seen+1, h.hash
