@@ -205,7 +205,7 @@ func sintercard(x *request, args Args) error {
 		return Errorf("Number of keys can't be greater than number of args")
 	}
 	a := algebra{operation: intersection, family: setKind, aggregate: sum}
-	if err := a.parseOptions(args[2+n:], counted); err != nil {
+	if err := a.parseOptions(x, args[2+n:], counted); err != nil {
 		return err
 	}
 	if err := a.open(x, args[2:2+n]); err != nil {
@@ -234,21 +234,21 @@ func combineSorted(name string, op operation, to outcome) func(*request, Args) e
 		if err := a.open(x, rest[1:1+n]); err != nil {
 			return err
 		}
-		if err := a.parseOptions(rest[1+n:], to); err != nil {
+		if err := a.parseOptions(x, rest[1+n:], to); err != nil {
 			return err
 		}
 		return a.finish(x, to, args[1])
 	}
 }
 
-func (a *algebra) parseOptions(rest Args, to outcome) (err error) {
+func (a *algebra) parseOptions(x *request, rest Args, to outcome) (err error) {
 	weighs := a.operation != difference && to != counted
 	for len(rest) > 0 && err == nil {
 		switch word := rest[0]; {
 		case weighs && len(rest) > len(a.operands) && Is(word, "weights"):
 			for i := range a.operands {
 				var ok bool
-				if a.operands[i].weight, ok = parseScore(rest[1+i]); !ok {
+				if a.operands[i].weight, ok = x.parseScore(rest[1+i]); !ok {
 					return resp.Error("ERR weight value is not a float")
 				}
 			}

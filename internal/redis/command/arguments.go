@@ -63,21 +63,31 @@ func setFlag(arg []byte, words []string, flags ...*bool) bool {
 }
 
 // parseScore refuses a number that is too large or too small for a float64.
-func parseScore(text []byte) (float64, bool) {
-	f, ok := parseLooseScore(text)
+func (x *request) parseScore(text []byte) (float64, bool) {
+	f, ok := x.parseLooseScore(text)
 	digits, _, _ := bytes.Cut(bytes.ToLower(text), []byte("e"))
 	rounded := (f == 0 || math.IsInf(f, 0)) && bytes.ContainsAny(digits, "123456789")
 	return f, ok && len(text) > 0 && !rounded
 }
 
-// parseLooseScore reads the end of a range, where an empty text is zero.
-func parseLooseScore(text []byte) (float64, bool) {
+// parseLooseScore reads the end of a range, where an empty text is zero. It reads nothing once the request must not go on.
+func (x *request) parseLooseScore(text []byte) (float64, bool) {
 	if len(text) == 0 {
 		return 0, true
 	}
-	if len(text) >= floatMaxText || bytes.ContainsAny(text, "xX_") {
+	if len(text) >= floatMaxText || bytes.ContainsAny(text, "xX_") || x.exceeded() != nil {
 		return 0, false
 	}
 	f, err := strconv.ParseFloat(string(text), 64)
+	x.payForNumber(text, f)
 	return f, (err == nil || errors.Is(err, strconv.ErrRange)) && !math.IsNaN(f)
+}
+
+// payForNumber counts the work of a numeral that is long or extreme. Those are converted in decimal arithmetic, some hundred times slower.
+func (x *request) payForNumber(text []byte, f float64) {
+	const quickBytes, leastQuick, slowWork, bytesPerWork = 32, 1e-300, 20, 16
+	rounded := (f == 0 || math.IsInf(f, 0)) && bytes.ContainsAny(text, "eE")
+	if len(text) > quickBytes || rounded || (f != 0 && math.Abs(f) < leastQuick) {
+		x.work += slowWork + len(text)/bytesPerWork
+	}
 }

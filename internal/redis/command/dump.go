@@ -117,6 +117,8 @@ const (
 
 	// inlinePayloadBytes is the most that the event loop unpacks. It may expand to lightBytes.
 	inlinePayloadBytes = 8 << 10
+	// expandedBytesPerWork take about as long to expand as a row takes to read.
+	expandedBytesPerWork = 256
 	// maxPackedBytes has room for a packed list node around the largest element.
 	maxPackedBytes = MaxValueBytes + 1<<10
 )
@@ -204,12 +206,18 @@ func (x *request) unpack(payload []byte) (e Entry, err error) {
 		return e, Errorf("the payload is of a stream or a module's type, which spotkv lacks")
 	}
 	e.Kind = EntryKindOf(p.Type())
+	p.Meter(func(size int) error {
+		x.work += size / expandedBytesPerWork
+		return x.exceeded()
+	})
 	var gauge Gauge
 	err = p.Members(func(m rdb.Member) error {
 		if err := gauge.Add(p.Type(), m); err != nil {
 			return err
 		}
-		e.AddMember(m)
+		if e.AddMember(m); m.Score != 0 {
+			x.payForNumber(nil, m.Score)
+		}
 		x.work, x.held = x.work+1, x.held+e.Kind.Stride()*sliceBytes+len(m.Name)+len(m.Value)
 		return x.holding(gauge.Bytes)
 	})

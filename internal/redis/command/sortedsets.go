@@ -28,11 +28,6 @@ func (o *zaddOptions) parse(rest Args) (Args, error) {
 	case o.incr && len(rest) > 2:
 		return nil, Errorf("INCR option supports a single increment-element pair")
 	}
-	for i := 0; i < len(rest); i += 2 {
-		if _, ok := parseScore(rest[i]); !ok {
-			return nil, errNotFloat
-		}
-	}
 	return rest, nil
 }
 
@@ -44,14 +39,21 @@ func zadd(incr bool) func(*request, Args) error {
 		if err != nil {
 			return err
 		}
-		return x.with(args[1], sortedSetKind, func(c *collection) error { return o.apply(x, c, pairs) })
+		scores := make([]float64, len(pairs)/2)
+		for i := range scores {
+			var ok bool
+			if scores[i], ok = x.parseScore(pairs[2*i]); !ok {
+				return errNotFloat
+			}
+		}
+		return x.with(args[1], sortedSetKind, func(c *collection) error { return o.apply(x, c, pairs, scores) })
 	}
 }
 
-func (o *zaddOptions) apply(x *request, c *collection, pairs Args) error {
+func (o *zaddOptions) apply(x *request, c *collection, pairs Args, scores []float64) error {
 	var count int64
-	for ; len(pairs) > 0 && x.exceeded() == nil; pairs = pairs[2:] {
-		f, _ := parseScore(pairs[0])
+	for ; len(pairs) > 0 && x.exceeded() == nil; pairs, scores = pairs[2:], scores[1:] {
+		f := scores[0]
 		was, exists := c.score(pairs[1])
 		if (exists && o.nx) || (!exists && o.xx) {
 			continue
@@ -156,9 +158,9 @@ const (
 // A bound reports whether an item sorts before one end of a range.
 type bound func(item []byte) bool
 
-func parseScoreBound(arg []byte, upper bool) (bound, error) {
+func (x *request) parseScoreBound(arg []byte, upper bool) (bound, error) {
 	text, exclusive := bytes.CutPrefix(arg, []byte("("))
-	f, ok := parseLooseScore(text)
+	f, ok := x.parseLooseScore(text)
 	if !ok {
 		return nil, Errorf("min or max is not a float")
 	}
@@ -180,8 +182,8 @@ func parseLexBound(arg []byte, upper bool) (bound, error) {
 	}, nil
 }
 
-func (k rangeKind) parse(low, high []byte) (ranker, error) {
-	parseBound := parseScoreBound
+func (k rangeKind) parse(x *request, low, high []byte) (ranker, error) {
+	parseBound := x.parseScoreBound
 	switch k {
 	case byRank:
 		return parseRanks(low, high)
@@ -202,7 +204,7 @@ func (k rangeKind) parse(low, high []byte) (ranker, error) {
 // countRange returns ZCOUNT and ZLEXCOUNT, or with remove the ZREMRANGE commands.
 func countRange(k rangeKind, remove bool) func(*request, Args) error {
 	return func(x *request, args Args) error {
-		ranks, err := k.parse(args[2], args[3])
+		ranks, err := k.parse(x, args[2], args[3])
 		if err != nil {
 			return err
 		}
@@ -290,7 +292,7 @@ func zrange(preset rangeQuery) func(*request, Args) error {
 		if q.reverse && q.kind != byRank {
 			low, high = high, low
 		}
-		ranks, err := q.kind.parse(low, high)
+		ranks, err := q.kind.parse(x, low, high)
 		if err != nil {
 			return err
 		}

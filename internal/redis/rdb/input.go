@@ -21,6 +21,8 @@ type input struct {
 	// A string of over limit bytes is passed over, and sets tooLong.
 	limit   uint64
 	tooLong bool
+	// expanding, if set, is told of a compressed string's size first. Its error ends all reading.
+	expanding func(size int) error
 }
 
 func (in *input) fail(err error) {
@@ -147,7 +149,10 @@ func (in *input) string() []byte {
 	}
 	stored, size := in.length(), in.length()
 	compressed := in.bytes(stored, size)
-	if compressed == nil {
+	if compressed != nil && in.expanding != nil {
+		in.fail(in.expanding(int(size)))
+	}
+	if compressed == nil || in.err != nil {
 		return nil
 	}
 	b, ok := expand(compressed, int(size))

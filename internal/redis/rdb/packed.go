@@ -6,8 +6,8 @@ import (
 )
 
 // A small collection is stored as one string of packed items. An unpacker gives
-// them in order, with integers spelled out, and reports whether the string was sound.
-type unpacker func(packed []byte, item func([]byte)) (ok bool)
+// them in order, with integers spelled out, until item returns false. It reports whether the string was sound and read whole.
+type unpacker func(packed []byte, item func([]byte) bool) (ok bool)
 
 // cursor walks a packed string. Past its end it is broken, and gives zeros.
 type cursor struct {
@@ -29,7 +29,7 @@ func (c *cursor) byte() int { return int(c.take(1)[0]) }
 
 // unpack reads the frame that ziplists and listpacks share: their size, a header that
 // ends with a count, the items, and an end mark.
-func unpack(packed []byte, headerLen int, next func(*cursor) []byte, item func([]byte)) bool {
+func unpack(packed []byte, headerLen int, next func(*cursor) []byte, item func([]byte) bool) bool {
 	const endMark, manyItems = 0xff, 0xffff
 	if len(packed) <= headerLen || int(binary.LittleEndian.Uint32(packed)) != len(packed) || packed[len(packed)-1] != endMark {
 		return false
@@ -37,16 +37,17 @@ func unpack(packed []byte, headerLen int, next func(*cursor) []byte, item func([
 	c, found := cursor{rest: packed[headerLen : len(packed)-1]}, 0
 	for ; len(c.rest) > 0; found++ {
 		b := next(&c)
-		if c.broken {
+		if c.broken || !item(b) {
 			return false
 		}
-		item(b)
 	}
 	count := int(binary.LittleEndian.Uint16(packed[headerLen-2:]))
 	return count == found || count == manyItems
 }
 
-func listpack(packed []byte, item func([]byte)) bool { return unpack(packed, 6, listpackItem, item) }
+func listpack(packed []byte, item func([]byte) bool) bool {
+	return unpack(packed, 6, listpackItem, item)
+}
 
 func listpackItem(c *cursor) (b []byte) {
 	before := len(c.rest)
@@ -76,7 +77,9 @@ func listpackItem(c *cursor) (b []byte) {
 	return b
 }
 
-func ziplist(packed []byte, item func([]byte)) bool { return unpack(packed, 10, ziplistItem, item) }
+func ziplist(packed []byte, item func([]byte) bool) bool {
+	return unpack(packed, 10, ziplistItem, item)
+}
 
 func ziplistItem(c *cursor) []byte {
 	if c.byte() == 0xfe { // the size of the item before, in one byte or five
@@ -101,14 +104,16 @@ func ziplistItem(c *cursor) []byte {
 // ziplistIntegers has the size of the integer that follows each mark.
 var ziplistIntegers = [256]int{0xfe: 1, 0xc0: 2, 0xf0: 3, 0xd0: 4, 0xe0: 8}
 
-func intset(packed []byte, item func([]byte)) bool {
+func intset(packed []byte, item func([]byte) bool) bool {
 	c := cursor{rest: packed}
 	size, count := int(binary.LittleEndian.Uint32(c.take(4))), int(binary.LittleEndian.Uint32(c.take(4)))
 	if c.broken || (size != 2 && size != 4 && size != 8) || len(c.rest) != size*count {
 		return false
 	}
 	for range count {
-		item(decimal(signed(c.take(size))))
+		if !item(decimal(signed(c.take(size)))) {
+			return false
+		}
 	}
 	return true
 }

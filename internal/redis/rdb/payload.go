@@ -43,6 +43,9 @@ func OpenPayload(b []byte, limit int) (*Payload, error) {
 // Type is what the payload holds.
 func (p *Payload) Type() Type { return p.d.Type }
 
+// Meter has a function told of each compressed string's size before it is expanded. Its error ends all reading.
+func (p *Payload) Meter(expanding func(size int) error) { p.d.expanding = expanding }
+
 // Members is as a Reader's.
 func (p *Payload) Members(visit func(Member) error) error {
 	err := p.d.members(visit)

@@ -111,7 +111,7 @@ func (d *decoder) unpack(with unpacker) {
 	}
 	var m Member
 	place := 0
-	ok := with(b, func(item []byte) {
+	ok := with(b, func(item []byte) bool {
 		switch {
 		case place == 0:
 			m = Member{Name: item}
@@ -128,6 +128,7 @@ func (d *decoder) unpack(with unpacker) {
 		if place = (place + 1) % itemsPerMember[d.Type]; place == 0 {
 			d.emit(m)
 		}
+		return d.err == nil
 	})
 	if !ok || place != 0 {
 		d.corrupt("a packed collection does not unpack")
