@@ -82,9 +82,13 @@ func (m *Manifest) Missing() (shards []cluster.ShardID) {
 func (m *Manifest) CheckWhole() error {
 	const named = 20
 	missing := m.Missing()
-	if undecided := slices.IndexFunc(m.Shards, func(f ShardFile) bool { return f.Undecided }); len(missing) == 0 && undecided >= 0 {
+	switch undecided := slices.IndexFunc(m.Shards, func(f ShardFile) bool { return f.Undecided }); {
+	case len(missing) > 0:
+	case undecided >= 0:
 		return fmt.Errorf("%w: shard %d may lack its part of a transaction", ErrPartial, undecided)
-	} else if len(missing) == 0 {
+	case m.Cut != nil:
+		return fmt.Errorf("%w: it has every shard but no manifest, so it may have parts of transactions", ErrPartial)
+	default:
 		return nil
 	}
 	list := strings.Trim(fmt.Sprint(missing[:min(len(missing), named)]), "[]")

@@ -166,3 +166,27 @@ func TestPatienceCountsOnlyTimeWithoutProgress(t *testing.T) {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, run) })
 	}
 }
+
+// unconfirmed is a cluster whose copies cannot be shown to be of one cut.
+type unconfirmed struct{ copyFunc }
+
+func (unconfirmed) confirm(context.Context, *Options) error { return errCutLost }
+
+func TestABackupThatWasNeverConfirmedIsNotWhole(t *testing.T) {
+	dir, o := Dir(t.TempDir()), &Options{Parallel: 1}
+	outage := copyFunc(func(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
+		if shard == 2 {
+			return Copied{}, errors.New("no leader")
+		}
+		return copyOf(nil)(ctx, shard, w)
+	})
+	for _, from := range []copier{outage, unconfirmed{copyOf(nil)}} {
+		m, err := o.startManifest(t.Context(), sampleSpec, dir, true)
+		if must(t, err); m.fill(t.Context(), from, dir, o) == nil {
+			t.Fatal("the backup succeeded")
+		}
+	}
+	if _, err := ReadManifest(t.Context(), dir, *o); !errors.Is(err, ErrPartial) {
+		t.Errorf("it was taken for whole: %v", err)
+	}
+}
