@@ -122,9 +122,11 @@ func (c *collection) removeRanks(lo, hi int) {
 	case hi-lo == c.ordered():
 		c.clear()
 		return
-	case hi-lo > lightWork && c.rebuildFrom(rankRange{0, lo}, rankRange{hi, c.ordered()}):
+	}
+	switch large := c.isLarge(lo, hi); {
+	case large && c.rebuildFrom(rankRange{0, lo}, rankRange{hi, c.ordered()}):
 		return
-	case hi-lo > lightWork && c.mayDetach():
+	case large && c.mayDetach():
 		c.detach(lo, hi)
 		return
 	case c.rows[scorePart] > 0:
@@ -136,6 +138,19 @@ func (c *collection) removeRanks(lo, hi int) {
 		}
 	}
 	c.cut(lo, hi)
+}
+
+// isLarge reports whether a range is too much to remove member by member. Each deleted score has its member's name in its key.
+func (c *collection) isLarge(lo, hi int) bool {
+	left := 2 << 20
+	if hi-lo > lightWork || c.rows[scorePart] == 0 || min(c.bytes, (hi-lo)*MaxKeyBytes) <= left {
+		return hi-lo > lightWork
+	}
+	c.each(lo, hi, false, func(item []byte) bool {
+		left -= len(item)
+		return left >= 0
+	})
+	return left < 0
 }
 
 // rankRange is the ranks from lo up to hi.
