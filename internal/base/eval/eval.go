@@ -122,7 +122,8 @@ type Call struct {
 	// Outwaited means that all locks that the shard had when the request arrived have ended.
 	Outwaited bool
 	// The request sees the whole log up to Index, and perhaps more. No row was deleted after the entry at Deleted.
-	Index, Deleted uint64
+	// Those deleted after the entry at Stored are still deletions in the overlays of Tx.
+	Index, Deleted, Stored uint64
 
 	// Unfinished means that the request needs at least the lane in Needs. Its
 	// changes, effects and reply are then worthless.

@@ -50,6 +50,16 @@ func (t *Tx) Get(key []byte) ([]byte, bool) {
 	return t.view.Get(key)
 }
 
+// HasChange reports whether any of the overlays has a change to a row, such as its deletion. It does not count as a read.
+func (t *Tx) HasChange(key []byte) bool {
+	for o := &t.view; o != nil; o, _ = o.Base.(*Overlay) {
+		if _, found := o.Top.Get(key); found {
+			return true
+		}
+	}
+	return false
+}
+
 // Scan implements Reader.
 func (t *Tx) Scan(span Span, visit func(key, value []byte) bool) { t.ScanAll(span, Live(visit)) }
 

@@ -185,6 +185,7 @@ func (r *Replica) prepareCall(call *eval.Call, at *ledger, now cluster.Millis) {
 	call.Span, call.Now, call.Keys, call.Due = r.span, max(at.Time, now), at.Keys, at.NextExpiry
 	call.Clock, call.Format = &r.clock, r.host.Format
 	call.Locks, call.Index, call.Deleted = at.Txns.Locks(), r.Applied(), at.deleted
+	call.Stored = r.stored
 }
 
 // inlineCall returns the event loop's one call, cleared.

@@ -78,3 +78,38 @@ func TestAScanOfAnEmptyDatabaseEndsItsPages(t *testing.T) {
 		t.Errorf("it asked %d shards, and gave the cursor %d: %v", asked, cursor, err)
 	}
 }
+
+func TestARangeOfFewLongMembersIsRemoved(t *testing.T) {
+	s := newShard(t)
+	for i := range 40 {
+		s.do(repeat("zadd z", "# #"+strings.Repeat("x", 16_000), 100, 100*i, 1)...)
+	}
+	s.expect("1900", "zremrangebyscore", "z", "0", "(1900")
+	s.expect("*[nil $1900]", "zmscore", "z", "1899"+strings.Repeat("x", 16_000), "1900"+strings.Repeat("x", 16_000))
+	s.expect("2100", "zcard", "z")
+}
+
+func TestAnAbsentKeyIsCheckedByItsOwnDeletion(t *testing.T) {
+	var share command.Share
+	share.Add(0, command.Words("get", "k"))
+	for _, c := range []struct {
+		cameAndWent string
+		// stored means that a checkpoint has since taken the deletions out of memory.
+		stored bool
+		want   string
+	}{{"other", false, ":1\r\n"}, {"k", false, ":0\r\n"}, {"k", true, ":0\r\n"}} {
+		s := newShard(t)
+		_, versions, _ := share.Replies(s.Evaluate(s.now, false, share.ReadBody(resp.RESP2)))
+		s.do("set", c.cameAndWent, "v")
+		s.do("del", c.cameAndWent)
+		call, _ := callOn(&rows.Overlay{Top: s.Rows, Base: rows.Empty{}}, eval.Inline)
+		if c.stored {
+			call, _ = callOn(rows.Empty{}, eval.Inline)
+			call.Stored = s.Last.Index
+		}
+		call.Deleted = s.Last.Index
+		if got := command.NewEvaluator(script.New).Evaluate(call, command.CheckBody(versions, 0, 0)); string(got) != c.want {
+			t.Errorf("%+v: got %q", c, got)
+		}
+	}
+}

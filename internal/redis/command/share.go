@@ -235,12 +235,17 @@ func (x *request) matches(v Versions, throughout bool) (bool, error) {
 				_ = x.checkLock(row) // which exceeded reports
 			}
 			value, _ := x.get(row)
-			if err := x.exceeded(); err != nil || versionOf(value) != version || (throughout && version == 0 && x.Deleted > index) {
+			if err := x.exceeded(); err != nil || versionOf(value) != version || (throughout && version == 0 && x.mayHaveGone(row, index)) {
 				return false, err
 			}
 		}
 	}
 	return true, malformedIf(r.Err())
+}
+
+// mayHaveGone reports whether an absent row may have been deleted after an entry of the log.
+func (x *request) mayHaveGone(row []byte, since uint64) bool {
+	return x.Deleted > since && (x.Stored > since || x.Tx.HasChange(row))
 }
 
 func malformedIf(err error) error {

@@ -278,12 +278,15 @@ func (a *attempt) failedWhole(p *part, reply []byte, limited bool) {
 	}
 }
 
+// unlockedTries is how often a read is tried before it takes locks, which hold up other reads too.
+const unlockedTries = 5
+
 // changed ends an attempt whose keys are no longer as it has read them.
 func (a *attempt) changed() {
 	a.end()
 	c := a.stream.c
 	c.update(func() { c.counts.Conflicts++ })
-	a.locks = !a.locksRefused
+	a.locks = !a.locksRefused && a.conflicts+1 >= unlockedTries
 	a.gaveWay(nil)
 }
 
