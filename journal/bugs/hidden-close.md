@@ -16,10 +16,11 @@ Reading ahead then made both scripts pass, but closing at a random moment of a 2
 **Fix.** A connection is *blind* from when anybody sees a backlog until its input has been calm for two round trips and 1 ms (`gateway/blind.go`). The `epoll` set reports new input too, once for each arrival,
 so every reader finds the others' backlogs (`look.go`). A blind connection's writes are fenced first, and start after a sign of life from after that: replies that had yet to leave, calm, or more input than a closed socket holds.
 
-**What else was tried.** Nothing else was built. Refusing a first batch whose tags others had used would close the case without memory to read ahead, but would fail bulk loads on a hot key.
+**What else was tried.** To trace the losses, the fixes of causes 1, 2 and 3 were undone one at a time, in one run of 150 tries for each case. Unordered pipelines of 22 MB then lost a write 2, 1 and 1 times.
+Beside them the code before had 6 ordered and 1 unordered, and the whole fix none. Causes 4 and 5 are from reading. No other design was built. Refusing a first batch whose tags others had used would close the case without memory to read ahead, but would fail bulk loads on a hot key.
 
 **Cost.** A write or pipeline with a backlog of 16 KiB starts about 1 ms and two round trips later. Looks take turns under one lock. A client that ends its input behind a write of over 16 KiB gets `NOTAPPLIED`.
 [What is left](../../docs/gateway.md#closed-connections).
 
-**Test.** `TestAnotherReaderFencesTheWritesInFlightAheadOfABacklog`, `TestNoWriteStartsUntilTheClientIsKnownToBeThere`, `TestACloseBehindALargeWriteCounts`;
+**Test.** `TestAnotherReaderFencesTheWritesInFlightAheadOfABacklog`, `TestNoWriteStartsUntilTheClientIsKnownToBeThere`, `TestABacklogHoldsWritesBackUntilInputIsCalm`, `TestACloseBehindALargeWriteCounts`;
 `test/faults/large_write_closed.py`, `closed_pipeline.py` and `closed_at_random.py`, which now has 0 of 150 in each case.

@@ -13,7 +13,7 @@ func TestAWritesDeadlineHasPassedWhenItEndsAsUnknown(t *testing.T) {
 		w := newWorld(t, 1)
 		w.script(script...)
 		w.call(true).want(t, ErrUnknown, DefaultHold)
-		for _, q := range w.requests {
+		for _, q := range w.sent("body") {
 			if left := q.Deadline.Sub(w.clock().Wall); left >= 0 {
 				t.Fatalf("after %v, an attempt could be applied for another %v", script, left)
 			}
@@ -53,4 +53,43 @@ func TestTheLongestHoldWorks(t *testing.T) {
 	w := newWorld(t, 1)
 	w.router.options = New(Options{Session: session, Hold: never}, w, nil).options
 	w.call(true).want(t, nil, ms)
+}
+
+func TestACallWithLittleTimeLeftEndsBeforeOlderOnes(t *testing.T) {
+	w := newWorld(t, 1)
+	w.script(wire.Busy)
+	older, hasty, start := w.submit(0, true), &ended{}, w.now
+	w.step(func() {
+		w.router.Submit(Call{Write: true, Within: time.Second, Body: []byte("body"), Done: func(r Result) { *hasty = ended{r, true, w.now - start} }})
+	})
+	w.run(DefaultHold)
+	hasty.want(t, ErrNotApplied, time.Second)
+	if older.want(t, ErrNotApplied, DefaultHold); older.took < DefaultHold {
+		t.Errorf("the other ended after %v", older.took)
+	}
+}
+
+func TestAFenceIsSavedBeforeItsShardParks(t *testing.T) {
+	w := pollWorld(t)
+	w.script(wire.Uncertain)
+	unknown, _ := w.on(ownTag, true, "old")
+	w.run(2 * DefaultHold)
+	unknown.want(t, ErrUnknown, DefaultHold)
+	w.script(wire.OK)
+	w.run(DefaultHold)
+	w.script(wire.Parked)
+	read, _ := w.on(ownTag, false, "read")
+	w.run(DefaultHold)
+	read.want(t, nil, time.Second)
+}
+
+func TestAParkedShardIsNotPolledForAFenceForLong(t *testing.T) {
+	w := pollWorld(t)
+	w.script(wire.Uncertain, wire.Parked)
+	w.on(ownTag, true, "old")
+	w.run(2 * eagerFor)
+	w.requests = nil
+	if w.run(eagerFor); len(w.requests) > 0 {
+		t.Errorf("%d requests were sent", len(w.requests))
+	}
 }

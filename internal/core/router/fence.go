@@ -3,6 +3,7 @@ package router
 import (
 	"maps"
 	"math"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
@@ -48,6 +49,8 @@ type fence struct {
 	waiting    queue
 	// emptyWrite is in flight to raise savedFloor, or nil.
 	emptyWrite *call
+	// eagerUntil is how long one is tried unasked, or zero.
+	eagerUntil time.Duration
 	// due means that the shard is in Router.fencesDue.
 	due bool
 }
@@ -143,7 +146,9 @@ func (r *Router) awaitFence(c *call) {
 // noteEnd takes in how a write has ended.
 func (r *Router) noteEnd(c *call, succeeded bool) {
 	if !succeeded && c.mayApply() && !c.empty() {
-		r.raiseFence(c, givenUp{c.seq, c.seq})
+		if r.raiseFence(c, givenUp{c.seq, c.seq}); c.Fencing < AwaitsOnly {
+			r.beEager(c.Shard)
+		}
 	}
 	f := r.shards[c.Shard].fence
 	if f == nil {

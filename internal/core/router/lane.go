@@ -42,7 +42,10 @@ func (l *lane) join(c *call) {
 // hold makes a call wait, or fails it if waiting is known to be useless.
 func (r *Router) hold(c *call, why obstacle) {
 	s, kind := &r.shards[c.Shard], c.kind()
-	c.obstacle = why
+	if c.obstacle = why; c.eager {
+		r.fail(c, why.describe(c.Shard))
+		return
+	}
 	if why != busy && why != parked {
 		r.hurryMap(c.Shard)
 	}

@@ -323,7 +323,9 @@ func TestRandomFaults(t *testing.T) {
 			return &wire.Reply{Status: status, Term: w.term, Leader: cluster.NodeID(random.IntN(7)), Time: w.clock().Wall}
 		}
 		var calls []*ended
+		var seqs []uint64
 		for range 200 {
+			seqs = append(seqs, w.router.lastSeq+1)
 			calls = append(calls, w.submit(cluster.ShardID(random.IntN(3)), true))
 			if len(w.inFlight) > 0 {
 				w.inFlight = append(w.inFlight, delivery{w.now + ms<<random.IntN(10), w.inFlight[0].frame})
@@ -333,7 +335,7 @@ func TestRandomFaults(t *testing.T) {
 		}
 		w.run(DefaultHold)
 		for i, e := range calls {
-			_, took := applied[uint64(i+1)]
+			_, took := applied[seqs[i]]
 			if !e.done || (took && errors.Is(e.Err, ErrNotApplied)) || (!took && e.Err == nil) {
 				t.Fatalf("seed %d: write %d: applied %v, but ended as %+v", seed, i+1, took, e)
 			}

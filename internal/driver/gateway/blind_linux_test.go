@@ -3,6 +3,7 @@ package gateway
 import (
 	"io"
 	"net"
+	"runtime"
 	"testing"
 	"time"
 
@@ -93,5 +94,28 @@ func TestNoWriteStartsUntilTheClientIsKnownToBeThere(t *testing.T) {
 		} else if backend.count() > 0 {
 			t.Error("the write started after the close")
 		}
+	}
+}
+
+func TestABacklogHoldsWritesBackUntilInputIsCalm(t *testing.T) {
+	c, client, backend := unserved(t)
+	c.awaitBacklog(t, client)
+	c.server.look(nil, nil)
+	c.queueWrite()
+	began := time.Now()
+	c.pipe.flush()
+	time.Sleep(20 * probeSlack)
+	if backend.count() > 0 && time.Since(began) < probeSteps*probeStep {
+		t.Fatal("a write started with no sign of its client")
+	}
+	began = time.Now()
+	if _, err := io.ReadFull(&c.pipe, make([]byte, 2*backlogBytes)); err != nil {
+		t.Fatal(err)
+	}
+	for c.pipe.sight.blind.Load() {
+		runtime.Gosched()
+	}
+	if took := time.Since(began); took < probeSlack {
+		t.Errorf("input was taken to be calm after %v", took)
 	}
 }

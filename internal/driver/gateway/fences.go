@@ -3,6 +3,7 @@ package gateway
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // anyTag is the tag of a write that may change any key, as in router.Call.
@@ -119,13 +120,16 @@ func (p *pipeline) liftFence() {
 	}
 }
 
-// awaitFences waits for the writes that other connections have fenced on some tags so far. It is for the reader.
-func (p *pipeline) awaitFences(first uint64, others []uint64) {
+// awaitFences waits for the writes that other connections have fenced on some tags so far, and returns how long that took. It is for the reader.
+func (p *pipeline) awaitFences(first uint64, others []uint64) (took time.Duration) {
 	if !p.server.fences.any.Load() {
-		return
+		return 0
 	}
 	for _, f := range p.server.fences.on(first, others, p.fence) {
 		p.send()
+		began := time.Now()
 		p.unlocked(func() { <-f.lifted })
+		took += time.Since(began)
 	}
+	return took
 }

@@ -39,6 +39,7 @@ var (
 func (c *session) handle(args command.Args) {
 	spec, err := command.Find(args)
 	c.begin(spec)
+	c.spent = 0
 	switch {
 	case spec == nil && (command.Is(args[0], "post") || command.Is(args[0], "host:")):
 		// A web page can make a browser send commands to loopback, inside an HTTP request.
@@ -139,6 +140,6 @@ func (c *session) forward(spec *command.Spec, args command.Args) error {
 func (c *session) submit(o op, args command.Args) {
 	args = c.tx.db.In(args)
 	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), c.proto, command.Prefix)
-	o.body, o.proto, o.ordered = command.Append(body, args...), c.proto, c.ordered()
+	o.body, o.proto, o.ordered, o.spent = command.Append(body, args...), c.proto, c.ordered(), c.spent
 	c.pipe.add(o)
 }

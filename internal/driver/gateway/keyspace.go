@@ -50,7 +50,7 @@ func (c *session) scriptStore() command.Keyspace {
 	const scriptsTag = 1
 	c.pipe.flush()
 	return c.server.keyspaceOver(func(call router.Call) router.Result {
-		if call.Write {
+		if call.Within = c.server.WriteHold; call.Write { // a lookup may be for a write
 			call.Tag = scriptsTag
 		}
 		return c.pipe.call(call)

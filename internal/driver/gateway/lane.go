@@ -100,7 +100,7 @@ func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
 		default:
 			body := l.takeRun(next && (first.large || p.server.finishes(lightBytes)))
 			l.hash, l.sentAt = first.hash, now
-			call := router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Tag: l.hash, Ticket: &l.ticket, Waited: first.waited(now), Body: body, Done: l.done}
+			call := router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Tag: l.hash, Ticket: &l.ticket, Waited: first.waited(now), Within: p.within(first, l.write, now), Body: body, Done: l.done}
 			if first.lone && p.ops.Len() == 1 {
 				call.Patience = router.Impatient
 			}
@@ -165,6 +165,7 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	defer p.mu.Unlock()
 	switch size := len(result.Body); {
 	case result.Err != nil:
+		p.noteFailure(l)
 		p.fail(l, result.Err)
 	case !p.server.pressed():
 		p.distribute(l, result.Body)

@@ -85,6 +85,9 @@ func (p *pipeline) startBatch(n int, now time.Duration) {
 		requests = append(requests, txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Waited: o.waited(now)})
 		l.write = l.write || o.write
 	}
+	for i := range requests {
+		requests[i].Within = p.within(l.ops[i], l.write, now)
+	}
 	if p.stream == nil {
 		p.stream = p.server.coordinator.NewStream()
 	}
@@ -105,6 +108,9 @@ func (p *pipeline) finishBatch(results []txn.Result) {
 		return
 	}
 	p.server.calls.Add(int64(-l.sent))
+	if slices.ContainsFunc(results, func(r txn.Result) bool { return r.Err != nil }) {
+		p.noteFailure(l)
+	}
 	for i, result := range results {
 		p.takeResult(l.ops[i], result)
 	}

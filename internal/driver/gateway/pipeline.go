@@ -47,6 +47,8 @@ type op struct {
 	lone bool
 	// queued is when it came, since the server started, unless it is lone or needs no order.
 	queued time.Duration
+	// spent is how much of its hold went on finding its script, or on fences.
+	spent time.Duration
 	// command is the Number of its command.Spec.
 	command uint16
 	// large means that the reply is too big to fetch before its turn.
@@ -119,6 +121,7 @@ type pipeline struct {
 	// pipelining means that it counts in server.pipelining.
 	pipelining bool
 	fence      *fence
+	haste      haste
 	// ended means that no more replies will come, and broken that none can be written.
 	ended, broken bool
 
@@ -227,7 +230,7 @@ func (p *pipeline) add(o op) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if o.reply == nil && o.refusal == nil {
-		p.awaitFences(o.hash, o.others)
+		o.spent += p.awaitFences(o.hash, o.others)
 	}
 	p.await(p.crowded)
 	if len(o.reply) > lightBytes && !p.server.finishes(len(o.reply)) { // the gateway's own large replies come from no change

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"strings"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -28,8 +29,9 @@ func (c *session) findScript(name []byte) ([]byte, error) {
 	if source, ok := s.scripts.Get(sha); ok {
 		return source, nil
 	}
+	began := time.Now()
 	source, err := c.scriptStore().Script(sha)
-	if err != nil {
+	if c.spent = time.Since(began); err != nil {
 		return nil, readFailure(err)
 	}
 	if source != nil {

@@ -65,6 +65,8 @@ type session struct {
 	streaming  bool // a read has filled the buffer since the last flush
 	optedOut   bool // of order, by its name
 	tx         transaction
+	// spent is how long the command being handled has waited for its script.
+	spent time.Duration
 
 	writeDeadline time.Time // the writing goroutine's
 	// writeBegan is when the write under way began, since the server started, or zero.

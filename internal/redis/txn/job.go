@@ -16,6 +16,8 @@ const (
 	leastPatience    = 400 * time.Millisecond
 	patiencePerShard = 100 * time.Microsecond
 	patiencePerKiB   = 100 * time.Microsecond
+	// lastCall is what a call has even at the end of its job's hold.
+	lastCall = 250 * time.Millisecond
 )
 
 // job is a batch of requests, which take effect together.
@@ -72,7 +74,7 @@ func (j *job) callShard(whole bool) {
 		tags.many = tags.many || it.tags.many
 	}
 	j.ticket = new(router.Ticket)
-	call := router.Call{Shard: shard, Write: j.write, Tag: tags.only(), Ticket: j.ticket, Waited: j.waited(), Body: body}
+	call := router.Call{Shard: shard, Write: j.write, Tag: tags.only(), Ticket: j.ticket, Waited: j.waited(), Within: j.within(), Body: body}
 	if tags.many {
 		call.Fencing = router.AllTags
 	}
@@ -118,6 +120,19 @@ func (j *job) waited() time.Duration {
 		return 0
 	}
 	return j.items[0].Waited + j.stream.c.mono() - j.run.began
+}
+
+// within returns the Within of a call that the job waits for. Each having a whole hold, a request could outlast its client's patience.
+func (j *job) within() time.Duration {
+	c, began := j.stream.c, j.began
+	if j.run.overdue {
+		began = j.run.began
+	}
+	hold := c.hold(j.write)
+	if own := j.items[0].Within; own != 0 && !j.isConvoy() {
+		hold = own
+	}
+	return max(hold-(c.mono()-began), min(lastCall, hold))
 }
 
 // obstacle returns why the job must not begin another attempt or decide one, if there is a reason.

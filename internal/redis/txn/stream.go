@@ -52,6 +52,8 @@ type run struct {
 	givenUp atomic.Bool
 	// began is when Run was called. A convoy leaves it out.
 	began time.Duration
+	// overdue means that a job has failed some of its requests after a long wait, so the rest have no hold of their own.
+	overdue bool
 	// members is set in a convoy's.
 	members []*job
 }
@@ -220,6 +222,7 @@ func (j *job) refused(shard cluster.ShardID, err error) {
 	}
 	// A prompt refusal may be of one request only, such as a write to a full shard. After a long wait all have had their chance.
 	if c.mono()-j.began >= c.hold(j.write)/2 {
+		j.run.overdue = true
 		for _, it := range j.items {
 			if slices.Contains(it.shards, shard) {
 				it.fail(err)

@@ -58,6 +58,8 @@ type Request struct {
 	Watches []byte
 	// Waited is how long it had been queued when Run was called.
 	Waited time.Duration
+	// Within, unless zero, is what it has left of its hold.
+	Within time.Duration
 }
 
 // Result is how a request ended.
