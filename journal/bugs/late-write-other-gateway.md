@@ -15,6 +15,8 @@ An entry in a cut-off leader's log overwrites nothing, but can appear after a re
 
 **What else was tried.** Having a request under which two nodes failed wait out its hold too. `TestARequestThatEndsLeadersStopsAtTwo` requires that to end promptly.
 
+A leader at first also stopped waiting for a large write in its log at the new deadline, which failed `TestALargeValueHasItsWholeHoldAfterASuspend`. It waits a second longer, as it did.
+
 **Cost.** A write is tried for 50 ms less. A gateway whose clock is behind a shard's has no spare second before its first attempt is restamped.
 
 **Test.** `TestAGatewayThatStoodStillStartsNoClosedWrite`, `TestAWritesHoldCountsFromItsArrival`, `TestAWritesDeadlineHasPassedWhenItEndsAsUnknown`, `TestAHoldCountsFromWhenTheCallWasSubmitted`;

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -35,10 +37,13 @@ func (held *largeRequests) add(q *request, n int) {
 
 func (held largeRequests) has(q *request) bool { return held[requestID{q.from, q.Seq}] > 0 }
 
+// carrySlack is how long after a write's deadline its gateway may still wait: its hold ends later, and by another clock.
+const carrySlack = time.Second
+
 // carrying reports whether a waiter is a large write that its gateway still waits for.
 // To give up on it would only have it sent again.
 func (l *leader) carrying(w *waiter) bool {
-	return w.Write && w.large() && l.r.host.time <= w.Deadline
+	return w.Write && w.large() && l.r.host.time <= w.Deadline.Add(carrySlack)
 }
 
 // awaitsLargeWrite reports whether such a write is all that keeps the log from committing.
