@@ -71,7 +71,7 @@ func (j *job) attempt(first *part) {
 // round submits calls, and goes on once all have ended, unless the attempt is over by then.
 func (a *attempt) round(asks []ask, then func()) {
 	a.stream.submit(asks, a.window(), func(q *ask) bool {
-		if a.isConvoy() && q.Fencing != router.Unfenced {
+		if q.Within = a.within(); a.isConvoy() && q.Fencing != router.Unfenced {
 			q.Slow = func() { a.stream.enter(func() { a.heldUp(q.Shard) }) }
 		}
 		if q.prepares != nil && !a.over {
