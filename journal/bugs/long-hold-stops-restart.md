@@ -11,7 +11,8 @@ Large replies had a limit, which also refused the one write whose end would free
 **Fix.** The decoder of stored state takes all that the encoder can write. Starts, copies and backups share it, so such disks open again. A gateway's oldest write is no longer refused for the replies that it holds back.
 Its later writes are refused as busy once the shard's replies fill the reservation, or at 2^19 of them, which keeps copies readable for older releases. No reply is dropped, since its write could then apply twice.
 
-**What else was tried.** Nothing was built. To admit every oldest write, as the review proposed, would let a gateway that sends one write at a time pass the reservation by a large reply in every shard.
+**What else was tried.** At first only the oldest write was let past. Three scripts then each ran twice, and on busy processors one still missed its hold. So a long script or large command passes too, up to twice the reservation.
+To admit every oldest write, as the review proposed, would let a gateway that sends one write at a time pass the reservation by a large reply in every shard.
 
 **Cost.** A gateway's writes to a shard wait for its oldest once it has that many replies behind it.
 

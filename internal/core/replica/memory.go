@@ -88,22 +88,27 @@ const (
 )
 
 // mayRemember reports whether there is memory to keep some bytes for a write. A session's replies are kept until its
-// oldest write has ended, so that one never waits for them, and the later ones wait for it.
+// oldest write has ended, so that one never waits for them, and the later ones wait for it. Nor does a write from a
+// lane that runs one at a time, which is slow enough for the replies of others to pass it at every try.
 func (l *leader) mayRemember(q *request, bytes int) bool {
-	h, oldest := l.r.host, q.Seq == q.Floor
-	if kept := len(l.tip.Outcomes(q.from)); !oldest && (kept >= maxOutcomes || (kept >= fewOutcomes && l.tip.Memory() >= int(h.Memory.Remembered))) {
+	h := l.r.host
+	limit := h.Memory.Remembered
+	passes := q.Seq == q.Floor || (q.lane >= eval.Large && h.remembered() < 2*int(limit))
+	kept := l.tip.Outcomes(q.from)
+	crowded := len(kept) >= maxOutcomes || (len(kept) >= fewOutcomes && l.tip.Memory() >= int(limit))
+	if crowded && !passes && kept[0].Seq >= q.Floor { // or else its floor frees some
 		return false
 	}
 	if bytes <= budget.SmallBytes {
 		return true
 	}
 	used := h.remembered() - h.stagedFor(q.step)
-	if h.Memory.Remembered.Admits(used, bytes) {
+	if limit.Admits(used, bytes) {
 		return true
 	}
-	if !oldest {
+	if !passes {
 		return false
 	}
 	freed := l.tip.HeldBackBy(q.from, q.Seq)
-	return freed >= bytes || h.Memory.Remembered.Admits(used-freed, bytes)
+	return freed >= bytes || limit.Admits(used-freed, bytes)
 }
