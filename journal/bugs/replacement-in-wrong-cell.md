@@ -6,7 +6,7 @@
 
 **Cause.** The cell is drawn once, at the join, from an atlas that still counted the dead machine. Even a cell that was known to lack the pool was only likely to be drawn.
 
-**Fix.** A cell that is short of pools and lacks a newcomer's comes before all others, and its row is written at once. If some cell has only five pools and one machine of the newcomer's, the newcomer waits until a death would have reached the atlas, or until one has.
+**Fix.** A cell that is short of pools and lacks a newcomer's comes before all that have enough, and its row is written at once. If some cell has only five pools and one machine of the newcomer's, the newcomer waits until a death would have reached the atlas, or until one has.
 
 **What else was tried.** Nothing.
 

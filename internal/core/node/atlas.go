@@ -250,15 +250,18 @@ func (n *Node) mergeAtlas(rows []cluster.CellSummary) {
 	}
 }
 
-// Format returns the newest format that this node's leaders may write: every
-// machine of the cluster reads it, and no machine that does not can get in.
+// Format returns the newest format that this node's leaders may write: every machine of the cluster reads it,
+// and no machine that does not can get in. It never falls, since what was begun in it must be finished.
 func (n *Node) Format() cluster.Format {
 	format := n.cells.atlas.ActiveFormat()
 	for _, p := range n.roster.Peers() {
-		// One may have slipped in while its cell closed the door. It will soon stop.
-		if !p.Gone && !p.Fenced {
+		// One may have slipped in while its cell closed the door. It is told to stop, and is soon silent.
+		if !p.Gone && !p.Silent() && p.AnsweredSince(0) {
 			format = min(format, max(p.Formats.Newest, 1))
 		}
+	}
+	if n.host != nil {
+		format = max(format, n.host.Format)
 	}
 	return format
 }

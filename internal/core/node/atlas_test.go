@@ -71,3 +71,27 @@ func TestAPromptReplacementJoinsTheCellThatNeedsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFormatNeverFalls(t *testing.T) {
+	w := newTown(t)
+	w.startCells(1, cluster.Format3)
+	w.pass(5 * time.Second)
+	fall := func() {
+		for _, n := range w.nodes {
+			if n.Format() != cluster.Format3 {
+				t.Fatalf("node %v is at format %d", n.Self().ID, n.Format())
+			}
+		}
+	}
+	// One that was off during the upgrade remembers a machine of the old release, which the others have forgotten.
+	back, forgotten := citizen(6, 0), citizen(7, 0)
+	forgotten.Formats.Newest = cluster.Format2
+	w.start(back, append(w.nodes[0].roster.Machines(), forgotten), w.nodes[0].cells.atlas)
+	w.pass(5*time.Second, fall)
+	// Another is rolled back before it has stored the rise.
+	old := w.nodes[1].Self()
+	old.Formats.Newest, old.Version = cluster.Format2, old.Version+1
+	w.stop(w.nodes[1])
+	w.nodes[0].roster.Merge([]cluster.Machine{old})
+	w.pass(5*time.Second, fall)
+}

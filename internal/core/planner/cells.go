@@ -45,7 +45,7 @@ func Found(spec cluster.Spec, machines []cluster.Machine) error {
 // ChooseCell returns the cell for a new machine. Cells are drawn by how far they
 // are short of its pool and of machines, with its id as the seed, so that a burst
 // of machines that see the same atlas spreads out. A silent cell counts as empty.
-// One that is short of pools and lacks this one comes before all others.
+// One that is short of pools and lacks this one comes before all that have enough.
 func ChooseCell(atlas cluster.Atlas, silent []cluster.CellID, m *cluster.Machine) cluster.CellID {
 	type tally struct{ own, all, pools int }
 	tallies, most := make([]tally, len(atlas)), tally{pools: 1}
@@ -66,7 +66,7 @@ func ChooseCell(atlas cluster.Atlas, silent []cluster.CellID, m *cluster.Machine
 	lacks := func(t tally) bool { return t.own == 0 && t.pools < cluster.ReplicationFactor }
 	needed := slices.ContainsFunc(tallies, lacks)
 	for i, t := range tallies {
-		if needed && !lacks(t) {
+		if needed && t.pools >= cluster.ReplicationFactor {
 			continue
 		}
 		need := float64(most.own-t.own) + float64(most.all-t.all)/float64(most.pools) + levelShare
