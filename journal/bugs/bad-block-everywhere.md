@@ -9,6 +9,7 @@
 **Fix.** A damaged replica is mended in place. It finds the spans that it cannot read, asks any other replica for just those rows, and writes its tables again with them.
 It keeps its log and its vote throughout, and is not deleted if no source has the rows. The patch is as of a later entry than the tables,
 so it is used only once a checkpoint has passed that entry, and only if the entry is of the replica's own log. A fault that has passed needs no patch at all.
+Other replicas then move out of the files that it shared. Without that `TestOneBadBlockCostsOneReplica` failed once: all four replicas were mended, but a file with a bad block stayed.
 
 **What else was tried.** Nothing else was built. Splicing a new replica from two sources was set aside: its rows would be of no single entry until it had caught up, and it could be a source meanwhile.
 

@@ -54,6 +54,8 @@ type file struct {
 	// shrunk, when that last fell.
 	used   int64
 	shrunk time.Time
+	// suspect, which it guards too, means that it held a replica with a bad block. The others move out.
+	suspect bool
 }
 
 func fileOf(t *table.Table) *file { return t.File.(*file) }

@@ -108,6 +108,9 @@ func (m *mend) rewrite(patch *Staged, out *output) error {
 			next := *now
 			next.tables, next.life = slices.Concat(now.tables[:newer], tables), new(life)
 			c.shards[next.shard], overtaken = &next, nil
+			for _, t := range m.of.tables {
+				fileOf(t).suspect = true
+			}
 		}
 	}, func() {})
 	return cmp.Or(err, overtaken)

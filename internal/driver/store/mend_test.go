@@ -95,3 +95,17 @@ func TestAMendDoesNotBringBackAReplicaThatHasGone(t *testing.T) {
 	}
 	f.overhead()
 }
+
+func TestAMendEmptiesASharedFileThatHadABadBlock(t *testing.T) {
+	f, sound := newFiller(t, roomy{vfs.NewMem()}, smallStore), newFiller(t, roomy{vfs.NewMem()}, smallStore)
+	f.write(4, between(0, 100), 1000) // in one file
+	sound.write(1, between(0, 100), 1000)
+	bad := fileOf(f.view.versions[0].tables[0]).path()
+	f.harm(0, middle)
+	m := f.inspect()
+	must(t, f.finishMend(m, f.patchFrom(sound, m.Holes())))
+	f.settle()
+	if _, err := f.fs.Stat(bad); err == nil {
+		t.Error("the other replicas stay in it")
+	}
+}

@@ -194,7 +194,7 @@ func (s surveyor) forGarbage(v *version) merge {
 func (s surveyor) forSparseFiles(v *version) merge {
 	inSparse := func(t *table.Table) bool {
 		f := fileOf(t)
-		return f.sparse(2*s.allowed) && (s.now.Sub(f.shrunk) >= settleTime || s.allowed == leastGarbage)
+		return f.suspect || (f.sparse(2*s.allowed) && (s.now.Sub(f.shrunk) >= settleTime || s.allowed == leastGarbage))
 	}
 	return merge{of: v, tables: s.firstRun(v, inSparse), overdue: 1, urgency: s.urgency}
 }
