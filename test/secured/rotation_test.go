@@ -3,9 +3,11 @@ package secured
 import (
 	"syscall"
 	"testing"
+
+	"github.com/redis/go-redis/v9"
 )
 
-// rotatePassword goes to a new password and back, while one client stays connected.
+// rotatePassword goes to a new password and back, with a client of each that stays. Those work just while their passwords do.
 func (c *cluster) rotatePassword(t *testing.T) {
 	const next = "the-next-password"
 	hangUp := func(i int, logged string) {
@@ -16,7 +18,7 @@ func (c *cluster) rotatePassword(t *testing.T) {
 		c.awaitLog(t, i, logged, before+1)
 	}
 	hangUp(0, `"reloaded credentials","port":"http"`)
-	connected := c.redis(t, password, c.tls)
+	connected := map[string]*redis.Client{password: c.redis(t, password, c.tls), next: c.redis(t, next, c.tls)}
 	const reloaded = `"reloaded credentials","port":"clients"`
 	for _, step := range []struct {
 		file, logged  string
@@ -33,9 +35,12 @@ func (c *cluster) rotatePassword(t *testing.T) {
 			if err := c.redis(t, given, c.tls).Ping(t.Context()).Err(); (err == nil) != want {
 				t.Errorf("with %q in the file, %s got %v", step.file, given, err)
 			}
-		}
-		if err := connected.Incr(t.Context(), "rotations").Err(); err != nil {
-			t.Errorf("with %q in the file, a connected client got %v", step.file, err)
+			if err := connected[given].Incr(t.Context(), "rotations").Err(); (err == nil) != want {
+				t.Errorf("with %q in the file, a client that connected with %s got %v", step.file, given, err)
+			}
+			if !want { // its connection is closed
+				connected[given] = c.redis(t, given, c.tls)
+			}
 		}
 	}
 }
