@@ -11,8 +11,10 @@ sector in an unused log segment made a node start afresh.
 A log segment that stays unreadable is read block by block and replaced by what was read, so that a lost batch cannot return after its number was reused.
 The log then counts as damaged if a lost block could hide later batches. Data without a table never replaces what was set aside.
 
-**What else was tried.** A second directory beside `replicas.aside`. `TestDamagedDataIsSetAside` wants one, so it went inside.
+**What else was tried.** The first version read `FORMAT` through the kernel's cache, and overwrote the segment. A model-made test of the fix (`test/faults/failed_reads_wipe_log.py`) showed that
+5 s of failed reads then replaced every node's log by zeros. Now the probe bypasses the cache, a segment with no readable block ends the start, and a replaced segment is kept.
+A second directory beside `replicas.aside`. `TestDamagedDataIsSetAside` wants one, so it went inside.
 
-**Cost.** A bad sector under `FORMAT` now needs an operator, where the node used to join afresh. Each unreadable file delays a start by 3 s.
+**Cost.** A bad sector under `FORMAT`, or a segment that is wholly unreadable, now needs an operator, where the node used to join afresh. Each unreadable file delays a start by 3 s.
 
-**Test.** `TestReadsThatFailAtAStartCostNothing`, `TestABadSectorInTheLogCostsOnlyWhatItMayHold` and `TestAnEmptyNodeDoesNotReplaceWhatWasSetAside` in `internal/driver/store`.
+**Test.** `TestReadsThatFailAtAStartCostNothing`, `TestALogThatCannotBeReadIsNeverOverwritten`, `TestABadSectorInTheLogCostsOnlyWhatItMayHold` and `TestAnEmptyNodeDoesNotReplaceWhatWasSetAside` in `internal/driver/store`.

@@ -137,3 +137,21 @@ func TestAMergeWaitsOutABriefShortage(t *testing.T) {
 		t.Errorf("the files take %.2f times the rows; refused: %t", overhead, refused.Load())
 	}
 }
+
+// The kernel's cache may serve the small files, or some blocks, of a disk that fails every read.
+func TestALogThatCannotBeReadIsNeverOverwritten(t *testing.T) {
+	fs, current, _ := written(t)
+	before := must2(readFile(fs, current))
+	_, err := tryOpen(t, failingReads(fs, func(op errorfs.Op) bool { return strings.HasSuffix(op.Path, ".seg") }), testDir, rereading(time.Millisecond))
+	if !errors.Is(err, errUnreadable) || errors.Is(err, disk.ErrDamaged) {
+		t.Fatalf("with no block of the log readable, the start gives %v", err)
+	}
+	o := open(t, copyOf(t, fs))
+	if o.close(); o.contents.LogDamaged || len(o.contents.Log) != 3 {
+		t.Errorf("once reads work: %+v", o.contents)
+	}
+	must2(tryOpen(t, failingReads(fs, func(op errorfs.Op) bool { return op.Path == current && op.Offset == 0 }), testDir, rereading(time.Millisecond))).close()
+	if kept, err := readFile(fs, current+".unread"); !slices.Equal(kept, before) {
+		t.Errorf("a segment with one unreadable block is not kept: %v", err)
+	}
+}
