@@ -10,4 +10,4 @@ A gateway's window protects a cell and not a shard: a call leaves it after four 
 
 **Fix.** None that is known to be whole. A leader now refuses a write that would wait over a second behind others, which should remove the queue, but not a starved leader.
 
-**Test.** `TestBusyCell/cell-overload.yaml`, with its limits and rate unchanged. It is expected to fail.
+**Test.** `TestBusyCell/cell-overload.yaml`, with its limits and rate unchanged. It is expected to break its limit on client errors, and no other.

@@ -257,13 +257,6 @@ func (c *cluster) status() counts {
 	return s.Shards
 }
 
-// answeredStatus asks again when a status gets no answer, which says nothing of the shards.
-func (c *cluster) answeredStatus() (n counts) {
-	c.t.Helper()
-	await(c.t, "a status", 10*time.Second, func() bool { n = c.status(); return n.Total != 0 })
-	return n
-}
-
 // heal waits for every shard to be healthy, by a status that is newer than the call.
 func (c *cluster) heal() {
 	c.t.Helper()

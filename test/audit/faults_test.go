@@ -300,7 +300,7 @@ func TestTwoPoolsLeft(t *testing.T) {
 	c := startCluster(t, "--replace-after", "20s")
 	c.reclaim("30s", "pool-1", "pool-2", "pool-3", "pool-4", "pool-5", "zone-b-on-demand", "zone-c-on-demand")
 	time.Sleep(34 * time.Second)
-	if n := c.answeredStatus(); n.Parked != shards {
+	if n := c.status(); n.Parked != shards {
 		t.Errorf("status with two pools: %+v", n)
 	}
 	each(tags, func(tag int) {
@@ -348,14 +348,14 @@ func TestRecover(t *testing.T) {
 	}
 	c.reclaim("0s", threePools...)
 	time.Sleep(12 * time.Second)
-	stuck := c.answeredStatus().Unavailable
+	stuck := c.status().Unavailable
 	if out, err := c.operate(append(cmd("recover", "--dry-run", "--accept-data-loss"), lost...)...); err != nil {
 		t.Errorf("dry run: %v: %s", err, out)
 	}
 	if out, err := c.operate(append(cmd("recover"), lost...)...); err == nil {
 		t.Errorf("recover went on without --accept-data-loss: %s", out)
 	}
-	if n := c.answeredStatus(); stuck == 0 || n.Unavailable != stuck {
+	if n := c.status(); stuck == 0 || n.Unavailable != stuck {
 		t.Errorf("%d shards were unavailable, and before any recovery: %+v", stuck, n)
 	}
 	out, err := c.operate(append(cmd("recover", "--accept-data-loss"), lost...)...)
