@@ -287,7 +287,12 @@ func TestAnExemptCallDoesNotQueue(t *testing.T) {
 	load := w.openLoop(3*crowdCapacity, w.inCell(0))
 	w.run(2*time.Second, load)
 	start, took := w.now, time.Duration(0)
+	a := &w.routers[0].cellOf(0).admission
+	queued := a.queued
 	w.submit(w.routers[0], Call{Write: true, Patience: Exempt}, func() { took = w.now - start })
+	if queued == 0 || a.queued > queued {
+		t.Errorf("%d calls waited for the window, and now %d do", queued, a.queued)
+	}
 	if w.run(time.Second, load); took == 0 || took > overloadWait {
 		t.Errorf("it took %v", took)
 	}
