@@ -169,6 +169,7 @@ func (r *Router) admitWaiting(cell *cell) (wake time.Duration) {
 	for r.refuseOverdue(a); a.queued > 0 && a.hasRoom(); r.refuseOverdue(a) {
 		a.turn = (a.turn + 1) % len(a.waiting)
 		if c := a.waiting[a.turn].first; c != nil {
+			c.held = r.now.Mono - c.admitted
 			a.leave(c)
 			r.place(a, c)
 		}

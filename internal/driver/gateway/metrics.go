@@ -47,6 +47,7 @@ func (s *server) registerMetrics() {
 		"read":      func(c txn.Counts) uint64 { return c.Read },
 		"conflict":  func(c txn.Counts) uint64 { return c.Conflicts },
 		"aborted":   func(c txn.Counts) uint64 { return c.Aborted },
+		"refused":   func(c txn.Counts) uint64 { return c.Refused },
 	} {
 		metrics.NewCounterFunc(prometheus.CounterOpts{
 			Name: "spotkv_gateway_transactions_total", Help: "Attempts at transactions and batches across shards, by outcome.", ConstLabels: prometheus.Labels{"outcome": outcome},

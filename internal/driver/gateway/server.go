@@ -167,7 +167,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 		surveys: make(chan struct{}, maxSurveys),
 	}
 	defer s.look(nil, watch.close) // a connection may have a last look to come
-	s.coordinator = txn.New(backend, txn.Options{Session: rand.Uint64(), Now: s.now, Hold: o.Hold, WriteHold: o.WriteHold})
+	s.coordinator = txn.New(backend, txn.Options{Session: rand.Uint64(), Now: s.now, Hold: o.Hold, WriteHold: o.WriteHold, ImageBytes: int(o.Memory.Commands / 2)})
 	s.handshakes = credentials.NewHandshakeLog(o.Log, "clients")
 	s.registerMetrics()
 	defer context.AfterFunc(ctx, func() { listener.Close(); watch.stopListening() })()

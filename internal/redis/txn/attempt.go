@@ -74,7 +74,7 @@ func (a *attempt) round(asks []ask, then func()) {
 		if q.Within = a.within(); a.isConvoy() && q.Fencing != router.Unfenced {
 			q.Slow = func() { a.stream.enter(func() { a.heldUp(q.Shard) }) }
 		}
-		if q.prepares != nil && !a.over {
+		if a.pace(q); q.prepares != nil && !a.over {
 			a.visits[q.prepares.index].busy = true
 		}
 		return !a.over
@@ -254,6 +254,9 @@ func (a *attempt) turnedAway(p *part, outcome wire.Outcome) {
 	switch c := a.stream.c; outcome {
 	case wire.StepConflict:
 		c.update(func() { c.counts.Conflicts++ })
+		if len(a.items) == 1 {
+			a.contendFor(p.names...)
+		}
 		a.gaveWay(p)
 	case wire.StepAborted, wire.StepRepeated:
 		c.update(func() { c.counts.Aborted++ })
@@ -292,7 +295,7 @@ func (a *attempt) changed() {
 
 // end gives the attempt up.
 func (a *attempt) end() {
-	a.over = true
+	a.over, a.image = true, nil
 	a.release()
 }
 

@@ -60,7 +60,7 @@ func (a *attempt) addToImage(p *part, reply []byte) {
 		a.failedWhole(p, reply, false)
 	case v.Kind == resp.Nil:
 		a.changed()
-	default:
+	case a.roomFor(len(a.image) + len(v.Text)):
 		if a.image = append(a.image, v.Text...); len(a.image)+a.plan.all.Size() > command.MaxComputedBytes {
 			a.end()
 			a.declinedWith(command.ErrComputedSize)
@@ -99,10 +99,18 @@ func (a *attempt) compute(rounds int) {
 		case rounds == maxRounds:
 			a.end()
 			a.declinedWith(errRounds)
-		default:
+		case a.roomFor(len(a.image) + bytesOf(c.Gaps)):
 			a.round(a.fill(c.Gaps), func() { a.compute(rounds + 1) })
 		}
 	})
+}
+
+// bytesOf returns about how much some gaps will add to an image, as far as that is known.
+func bytesOf(gaps []command.Gap) (n int) {
+	for _, g := range gaps {
+		n += g.Bytes
+	}
+	return n
 }
 
 // fill returns the calls that fill gaps in the image. A script's keys share their tags with those that it has declared, so each has a part.

@@ -29,6 +29,7 @@ type convoy struct {
 
 // join has a job's requests carried out by the next convoy.
 func (c *Coordinator) join(j *job) {
+	j.leaveGate()
 	var idle bool
 	c.update(func() {
 		idle = !c.convoy.running

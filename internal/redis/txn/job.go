@@ -40,6 +40,13 @@ type job struct {
 	locks, locksRefused bool
 	// largeReplies means that a shard's replies were over their limit. They now have none, and few shards are asked at once.
 	largeReplies bool
+
+	// places are what it needs of the gate, in order. They include memory once it has had a large image, and some keys if it contends.
+	places   []*place
+	memory   *place
+	contends bool
+	// first is the part that its next attempt begins with, while it waits at the gate.
+	first *part
 }
 
 func (j *job) start() {
@@ -57,7 +64,7 @@ func (j *job) start() {
 	}
 	j.plan = newPlan(j.stream.c.backend.Spec(), j.items)
 	j.patience = leastPatience + time.Duration(len(j.plan.parts))*patiencePerShard + time.Duration(j.size>>10)*patiencePerKiB
-	j.attempt(nil)
+	j.arrive()
 }
 
 // callShard runs a job whose keys are all in one shard, or with whole just its first request.
@@ -151,7 +158,7 @@ func (j *job) retry(first *part) {
 	if err := j.obstacle(); err != nil {
 		j.fail(err)
 	} else {
-		j.attempt(first)
+		j.attemptInTurn(first)
 	}
 }
 

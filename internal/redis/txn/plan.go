@@ -148,6 +148,8 @@ type part struct {
 	share command.Share
 	// keys are the rows that a computed job fetches.
 	keys [][]byte
+	// names are the keys that its commands name.
+	names [][]byte
 }
 
 // source is a command of a part. For a piece of a command that was cut up, places has the numbers of its keys.
@@ -192,7 +194,8 @@ func (p *plan) add(spec cluster.Spec, it *item, c *placed) {
 	keys, step := c.spec.KeysIn(c.args)
 	to := (*part)(nil)
 	for i := range c.shards {
-		if to = p.partOf(spec, cluster.Hash(keys[i*step])); p.all != nil {
+		to = p.partOf(spec, cluster.Hash(keys[i*step]))
+		if to.names = append(to.names, keys[i*step]); p.all != nil {
 			to.keys = append(to.keys, command.KeyRow(c.db, keys[i*step]))
 		}
 	}

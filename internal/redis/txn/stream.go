@@ -95,9 +95,15 @@ func (s *Stream) GiveUp() {
 }
 
 // enter handles the end of a call.
-func (s *Stream) enter(handle func()) {
+func (s *Stream) enter(event func()) {
+	s.handle(event)
+	s.c.admitWaiting()
+}
+
+// handle runs an event under the stream's lock, and then tells the caller of a run that it has ended.
+func (s *Stream) handle(event func()) {
 	s.mu.Lock()
-	handle()
+	event()
 	r := s.ended
 	s.ended = nil
 	s.mu.Unlock()
@@ -108,6 +114,7 @@ func (s *Stream) enter(handle func()) {
 
 // start begins a job for as many of a run's requests as should go together. Those that have failed already are passed over.
 func (s *Stream) start(r *run) {
+	r.job.leaveGate()
 	r.items = r.items[:s.batchLen(r.items)]
 	batch := slices.DeleteFunc(slices.Clone(r.items), func(it *item) bool { return it.ended })
 	if len(batch) == 0 {
@@ -185,6 +192,7 @@ func (it *item) touchesAny(shards map[cluster.ShardID]time.Duration) bool {
 
 // finish ends a run with its first requests that have results.
 func (s *Stream) finish(r *run) {
+	r.job.leaveGate()
 	for _, it := range r.items {
 		if !it.ended {
 			break

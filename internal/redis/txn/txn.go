@@ -7,6 +7,8 @@
 //	convoy.go   batches of several connections that want the same keys
 //	plan.go     how their commands are shared among shards, and their replies put together
 //	job.go      one batch, over as many attempts as it takes
+//	gate.go     the lines in which jobs wait for a cell, a contended key or memory
+//	places.go   which of those a job needs, and when
 //	attempt.go  one attempt's rounds
 //	compute.go  the rounds of an attempt whose commands need keys of several shards
 package txn
@@ -43,6 +45,8 @@ type Options struct {
 	Now     func() cluster.Now
 	// Hold and WriteHold are the router's. No attempt at a request begins, and none is decided, after so long.
 	Hold, WriteHold time.Duration
+	// ImageBytes bounds the rows that computed requests have fetched, all together. Each is held about three times. Zero means 128 MiB.
+	ImageBytes int
 }
 
 // Request is one command, or one MULTI and its EXEC.
@@ -79,6 +83,8 @@ type Counts struct {
 	Conflicts, Aborted uint64
 	// Convoys are the transactions that carried crowded batches together, and Convoyed are those batches.
 	Convoys, Convoyed uint64
+	// Refused are the requests and batches that waited too long for their turn.
+	Refused uint64
 }
 
 // remembered is how long a shard is taken to be refusing calls after it has failed one, and a stream's keys to be crowded.
@@ -88,6 +94,7 @@ const remembered = time.Second
 type Coordinator struct {
 	backend Backend
 	options Options
+	gate    gate
 
 	mu       sync.Mutex
 	counts   Counts
@@ -108,6 +115,7 @@ func New(b Backend, o Options) *Coordinator {
 	o.Hold = cmp.Or(o.Hold, router.DefaultHold)
 	o.WriteHold = cmp.Or(o.WriteHold, o.Hold)
 	c := &Coordinator{backend: b, options: o, refusingUntil: map[cluster.ShardID]time.Duration{}}
+	c.gate.memory, c.gate.lines = cmp.Or(o.ImageBytes, 128<<20), map[lineID]*line{}
 	c.convoy.stream = c.NewStream()
 	return c
 }
