@@ -13,16 +13,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"unicode"
 )
 
 const (
 	maxPasswordBytes = 1024
-	// minPasswordBytes holds off loopback. It rules out what tools
+	// minPasswordBytes holds off loopback, and for a new line in a file of several. It rules out what tools
 	// print for a missing value, such as None or undefined, a brace or --- on a line of its own, and the tail of a wrapped line.
 	minPasswordBytes = 12
-	// wrapBytes is the shortest line at which tools wrap base64 or hexadecimal.
-	wrapBytes = 60
 	// maxPasswords is enough for a rotation, and few enough that a key or a certificate is not taken for passwords.
 	maxPasswords = 4
 	maxFileBytes = 16 << 10
@@ -40,8 +37,7 @@ type Passwords struct {
 
 var (
 	errShort = fmt.Errorf("it needs a password of at least %d characters", minPasswordBytes)
-	errStray = fmt.Errorf("every line is a password, so one that looks like markup or follows a long line needs at least %d characters: "+
-		"remove any markup, and join a wrapped line", minPasswordBytes)
+	errStray = fmt.Errorf("every line is a password, so each needs at least %d characters: remove any markup, and join a wrapped line", minPasswordBytes)
 )
 
 // Fixed returns a password that never changes, or nil for the empty one.
@@ -56,7 +52,7 @@ func Fixed(password string) *Passwords {
 
 // Load returns the passwords in a file or, if none is named, the one in a variable.
 func Load(path, variable string) (*Passwords, error) {
-	lines, err := read(path, variable)
+	lines, err := read(path, variable, nil)
 	if len(lines) == 0 {
 		return nil, err
 	}
@@ -67,7 +63,7 @@ func Load(path, variable string) (*Passwords, error) {
 
 // First returns the password that a client presents, from where Load looks.
 func First(path, variable string) (string, error) {
-	lines, err := read(path, variable)
+	lines, err := read(path, variable, nil)
 	if len(lines) == 0 {
 		return "", err
 	}
@@ -80,7 +76,7 @@ func (p *Passwords) Reload() (int, error) {
 	if p == nil || p.path == "" {
 		return 0, nil
 	}
-	lines, err := read(p.path, "")
+	lines, err := read(p.path, "", p)
 	if err != nil {
 		return 0, err
 	}
@@ -158,7 +154,7 @@ func (p *Passwords) Honours(g *Grant) bool {
 	return matches == 1
 }
 
-func read(path, variable string) ([]string, error) {
+func read(path, variable string, current *Passwords) ([]string, error) {
 	text, source, err := os.Getenv(variable), variable, error(nil)
 	if path != "" {
 		source = path
@@ -168,7 +164,7 @@ func read(path, variable string) ([]string, error) {
 	}
 	var lines []string
 	if err == nil && path != "" {
-		lines, err = split(text)
+		lines, err = split(text, current)
 	} else if err == nil {
 		lines, err = []string{text}, check(text)
 	}
@@ -192,7 +188,8 @@ func readFile(path string) (string, error) {
 }
 
 // split ignores what editors add: a byte order mark, blank lines and the ends of lines.
-func split(text string) (lines []string, err error) {
+// A short line may stand beside others only if it is one of the current passwords, which may be nil.
+func split(text string, current *Passwords) (lines []string, err error) {
 	for _, line := range strings.FieldsFunc(strings.TrimPrefix(text, "\uFEFF"), func(r rune) bool { return r == '\r' || r == '\n' }) {
 		if strings.TrimSpace(line) != "" {
 			lines = append(lines, line)
@@ -204,7 +201,7 @@ func split(text string) (lines []string, err error) {
 		return nil, fmt.Errorf("the file has %d lines, and may have at most %d passwords", len(lines), maxPasswords)
 	}
 	for i, line := range lines {
-		if err = check(line); err == nil && len(lines) > 1 && isStray(line, lines[:i]) {
+		if err = check(line); err == nil && len(lines) > 1 && isShort(line) && (current == nil || !current.Accepts([]byte(line))) {
 			err = errStray
 		}
 		if err != nil {
@@ -214,17 +211,7 @@ func split(text string) (lines []string, err error) {
 	return lines, nil
 }
 
-// isStray reports whether a line beside others is too likely markup or the tail of a wrapped line. A long line never
-// is: any text can be a password, so a rule on its form would refuse some real ones.
-func isStray(line string, before []string) bool {
-	text := strings.TrimSpace(line)
-	wrapped := len(before) > 0 && len(before[len(before)-1]) >= wrapBytes
-	return isShort(line) && (wrapped || !strings.ContainsFunc(text, isAlphanumeric) || strings.HasPrefix(text, "# ") ||
-		strings.HasSuffix(text, ":") || (text[0] == '[' && strings.HasSuffix(text, "]")))
-}
-
-func isAlphanumeric(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
-
+// check goes by length alone. Any text can be a password, so a rule on its form would refuse some real ones.
 func check(password string) error {
 	switch {
 	case strings.TrimSpace(password) == "":

@@ -37,7 +37,7 @@ const secret = "Qm7vXr2LpT9sKd4WzN8cHy3BfJ6uAe5G"
 
 func TestAFileWithAShortStrayLineIsRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "password")
-	for _, form := range []string{"{\n  \"password\": \"%s\"\n}\n", "---\npassword: %s\n", "%[1]s%[1]s\nY6Y=\n", "[default]\n%s\n", "%s\n            }\n"} {
+	for _, form := range []string{"{\n  \"password\": \"%s\"\n}\n", "---\npassword: %s\n", "%s\nY6Y=\n", "[default]\n%s\n", "%s\n            }\n"} {
 		write(t, path, fmt.Sprintf(form, secret))
 		if _, err := Load(path, ""); err == nil || strings.Contains(err.Error(), secret) {
 			t.Errorf("%q: got %v, want an error that does not quote the file", form, err)
@@ -49,7 +49,6 @@ func TestAPasswordOfAnyFormCanRotate(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "password")
 	all := []string{
 		"old-password", "dGhlIHF1aWNrIGJyb3duIGZveA==", "qUiCkBrOwNfOxJuMpSoVeRtHeLaZyDoGaBcDeFgHiJk=", `{7r$!x;Pq"2=@m:K]z`,
-		"sesame", "pw", "p@ss=1!", "#hash", "dev_pass",
 		"correct horse battery staple", "//7fJuIRBB86zy2W", "{7r$!x;Pq2=@m:K}", "Kennwort für später:",
 	}
 	for random := rand.New(rand.NewPCG(1, 0)); len(all) < 200; {
@@ -65,6 +64,22 @@ func TestAPasswordOfAnyFormCanRotate(t *testing.T) {
 			if p, err := Load(path, ""); err != nil || !p.Accepts([]byte(old)) || !p.Accepts([]byte(secret)) {
 				t.Errorf("%q, then %q: %v", old, between, err)
 			}
+		}
+	}
+}
+
+func TestAShortPasswordThatIsInUseCanRotate(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "password")
+	for _, old := range []string{"sesame", "pw", "[x]", "# hash", "---"} {
+		write(t, path, old)
+		p, _ := Load(path, "")
+		write(t, path, old+"\n"+secret)
+		if _, err := p.Reload(); err != nil || !p.Accepts([]byte(old)) || !p.Accepts([]byte(secret)) {
+			t.Errorf("%q: %v", old, err)
+		}
+		write(t, path, "passwords\n"+secret)
+		if _, err := p.Reload(); err == nil || p.Accepts([]byte("passwords")) {
+			t.Errorf("after %q, a title became a password", old)
 		}
 	}
 }
