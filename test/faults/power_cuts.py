@@ -11,7 +11,7 @@ or old, the backup restores every write, and the export is unchanged.
 
   control   the same kills, but the disks keep everything
   upgrade   begins on the release that OLD_SPOTKV names, and cuts the power all through the migration
-  gone      ends with a cut of all from which one machine never returns, so that shards wait their 65 s
+  gone      ends with a cut of all from which one machine never returns, so that its shards wait until `recover` is run
   founding  cuts the power as soon as `init` has exited 0, and not once the shards are healthy
   lying     the nodes' disks ignore syncs just before a cut; must exit 1, which shows that a loss is noticed
   lying-backup, lying-export   the same for those disks
@@ -45,7 +45,7 @@ def build_helper():
     if os.environ.get("POWERFS"):
         return
     place = tempfile.mkdtemp(prefix="powerfs-")
-    shutil.copy(os.path.join(os.path.dirname(os.path.abspath(__file__)), "testdata", "powerfs.go"), place)
+    shutil.copy(os.path.join(os.path.dirname(os.path.abspath(__file__)), "testdata", "testdata", "powerfs.go"), place)
     try:
         for words in "mod init powerfs", "get github.com/hanwen/go-fuse/v2/fuse@v2.12.1", "build -o powerfs powerfs.go":
             subprocess.run(["go", *words.split()], cwd=place, check=True, capture_output=True)
@@ -268,6 +268,9 @@ def lose_one(fleet, writers, client):
     for name in names[1:]:
         fleet.restart(name)
     writers.stop()
+    expect(within(30, lambda: "spotkv recover" in fleet.command("status").stdout, pause=1), f"the status does not call for a recovery: {fleet.health()}")
+    done = fleet.command("recover", "--all-silent", "--accept-data-loss")
+    expect(done.returncode == 0, f"recover failed: {done.stdout[-300:]} {done.stderr}")
     writers.verify(client, "after a cut of all and the loss of one", 100)
 
 
