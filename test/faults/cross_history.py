@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A copy of history.py for commands across hash tags. It records what many clients send and get through three gateways
- while machines fail, and checks the record.
+"""history.py's story for commands across hash tags. It records what many clients send and get through three gateways
+while machines fail, and checks the record.
 
 USAGE
     SPOTKV=BINARY python3 cross_history.py [control]          # `go`, `valkey-server`, `nft`, `ip`, `nsenter`, `unshare` on PATH

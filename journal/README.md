@@ -1,0 +1,127 @@
+# Journal
+
+Each file in this folder records a design decision, with its numbers and what failed. `bugs/` has one file for each bug: who found it, how it showed, its cause, its fix, its cost and its test.
+Where a fix left something, its file says so, and the README's [known issues](../README.md#known-issues) list it.
+
+## Open bugs
+
+- [`cjson.encode` gives another text than Valkey and release `16adb7a`](bugs/cjson-text-changes.md)
+- [Clocks that jump ahead together delete live keys](bugs/clocks-jump-together.md)
+- [In a saturated cell some writes outlast their hold](bugs/unknown-under-overload.md)
+
+## Fixed bugs
+
+- [`test/ablation/build` failed](bugs/ablation-build.md)
+- [A large range could not be removed](bugs/backlog-removal.md)
+- [A backup gave up on shards that served](bugs/backup-patience.md)
+- [A bad block deleted a voter while its standby idled](bugs/bad-block-beside-standby.md)
+- [With a different bad block in each replica, two were deleted and a notice lost the shard](bugs/bad-block-everywhere.md)
+- [Writes behind a failed one were applied](bugs/behind-failed-write.md)
+- [Brief blips a minute apart emptied a sound machine](bugs/blips-empty-a-machine.md)
+- [A brief shortage at a merge ended the node with "a table is corrupt"](bugs/brief-shortage-exits.md)
+- [A busy cell collapsed, and stayed down](bugs/busy-cell-collapses.md)
+- [Voters that fell behind caught up slowly](bugs/catch-up-tail.md)
+- [The simulation's check of reach omitted a documented exception](bugs/check-omits-an-exception.md)
+- [`EVALSHA` waited 4 s for another shard](bugs/cold-script-waits.md)
+- [A copy from a busy leader missed its deadline](bugs/copy-from-busy-leader.md)
+- [Dead machines counted as clocks, so locks lasted too long](bugs/dead-count-as-clocks.md)
+- [A node whose directory was deleted confirmed writes](bugs/directory-deleted.md)
+- [A disk that hung briefly had its machine copied](bugs/disk-hiccup.md)
+- [`spotkv-disk` formatted a disk of another model](bugs/disk-of-another-model.md)
+- [Overwrites or a bulk load filled every disk for good](bugs/disks-filled-for-good.md)
+- [A hash's expired fields made reads slow (partly open)](bugs/expired-fields-cost.md)
+- [A write never ended while its hash's fields kept expiring](bugs/expiring-fields-starve.md)
+- [Failed reads at a start deleted a node's data, and one bad sector set all of it aside](bugs/failed-reads-at-a-start.md)
+- [Fenced machines that returned served old values and confirmed writes that vanished](bugs/fenced-cell-returns.md)
+- [A fenced machine whose seed was dead never joined again](bugs/fenced-stranded.md)
+- [recover said falsely that no saved write was missing](bugs/fenced-voter-vouches.md)
+- [A flapping machine got its leaders back each time](bugs/flapping-machine.md)
+- [A faultless upgrade refused MGET and DEL when the format rose](bugs/format-rise-refuses.md)
+- [A log that was damaged while the node was empty dropped all later writes](bugs/gap-on-empty-node.md)
+- [Commands across tags took a gateway to three times its memory](bugs/gateway-holds-images.md)
+- [`SCAN` and `DBSIZE` took a gateway past its memory](bugs/gateway-own-replies.md)
+- [Go client: a cancelled write overwrote a later one](bugs/go-client-cancel.md)
+- [Go client: abandoned reads blocked every shard, and the longest hold overflowed](bugs/go-client-hold.md)
+- [A closed connection's writes overwrote later ones](bugs/hidden-close.md)
+- [A busy shard never got its standby back](bugs/hot-standby.md)
+- [Transactions on two hot keys collapsed to zero under a small overload](bugs/hot-transactions-collapse.md)
+- [A replica's AOF base was imported as whole](bugs/import-replica-base.md)
+- [One SINTER took a majority of nodes past their memory](bugs/intersection-memory.md)
+- [One large write on thin links stopped its shard for minutes](bugs/large-write-stops-shard.md)
+- [A reboot of the last old node closed an upgrade's way back](bugs/last-old-node-away.md)
+- [A write that was given up overwrote one that another gateway confirmed](bugs/late-write-other-gateway.md)
+- [The leader of a busy shard never handed over](bugs/leader-never-hands-over.md)
+- [A lost or stuck reader of the log stopped a cell](bugs/log-reader-gone.md)
+- [After one long wait, no node could start again](bugs/long-hold-stops-restart.md)
+- [A long pipeline hung for 31 s, and was cut](bugs/long-pipeline.md)
+- [No log told of a notice, a loss or a drain](bugs/losses-unlogged.md)
+- [A damaged end of the manifest brought back an older replica, which voted](bugs/manifest-forgets-install.md)
+- [A pattern or key that is not UTF-8 was misread](bugs/match-binary-pattern.md)
+- [Plain MGETs took locks and failed, if anybody deleted other keys](bugs/mget-takes-locks.md)
+- [Rails kept stale values](bugs/mset-across-tags.md)
+- [New parents of the data directory were not synced](bugs/new-parents-unsynced.md)
+- [A node's memory passed its bound in three ways](bugs/node-memory-kept.md)
+- [A slow metadata service hid notices, and a doomed machine forgot its own](bugs/notices-missed-or-forgotten.md)
+- [The second release's backup tore transactions, and exited 0](bugs/old-backup-tears.md)
+- [An old node that started for a moment deleted every standby](bugs/old-node-deletes-standbys.md)
+- [A secret that only one side refused was never named](bugs/one-sided-secret.md)
+- [In an outage the machines with the last copies were shown as empty](bugs/outage-looks-empty.md)
+- [An export or a backup replaced another](bugs/output-overwritten.md)
+- [An overloaded shard was not parked](bugs/overload-not-parked.md)
+- [A parked shard refused reads of a key that had once got `UNKNOWN`](bugs/parked-fenced-read.md)
+- [A parked home left other shards' keys locked](bugs/parked-home-keeps-locks.md)
+- [A password that worked alone was refused beside another](bugs/password-beside-another.md)
+- [A worker found an id before its order](bugs/pipeline-out-of-order.md)
+- [One cut link to the planner ended repair](bugs/planner-link-cut.md)
+- [Promotions crowded a zone or a family](bugs/promotion-crowds.md)
+- [A range of few, long members could not be removed](bugs/range-of-long-members.md)
+- [After a cell's loss, recover fenced only eight machines, and machines were wanted in a nameless pool](bugs/recover-fences-eight.md)
+- [recover beside twins took the short log](bugs/recover-sees-one-twin.md)
+- [redis-py applied a transaction twice at the settings of the manual](bugs/redis-py-transaction-twice.md)
+- [A prompt replacement joined the wrong cell](bugs/replacement-in-wrong-cell.md)
+- [Three fast clocks of eight expired a key early](bugs/restart-after-growth.md)
+- [`backup --resume` passed off an older backup, or kept a short file](bugs/resume-trusts-the-place.md)
+- [A removed password went on working, and guesses were not slowed](bugs/revoked-password.md)
+- [A few thousand small changes were refused as 24 MiB written](bugs/rewrites-count-as-written.md)
+- [A deleted secret went on reading data](bugs/rotated-secret-copy.md)
+- [No backup could be written to an S3 directory bucket](bugs/s3-directory-bucket.md)
+- [No backup or restore worked with an HTTPS server that prefers HTTP/2](bugs/s3-http2.md)
+- [One passing failure of an S3 server ended a backup](bugs/s3-more-trouble.md)
+- [`--s3-machine-role` failed if the metadata service took 0.6 s](bugs/s3-slow-metadata.md)
+- [A full machine refused overwrites of the same size](bugs/same-size-refused.md)
+- [One SCAN of an empty database asked every shard](bugs/scan-empty-database.md)
+- [Ordinary scripts on keys of two shards never ended](bugs/script-across-shards-never-ends.md)
+- [Scripts in the same millisecond drew the same random numbers](bugs/script-random-repeats.md)
+- [A script on two shards got a TIME that another script had](bugs/script-time-across-shards.md)
+- [A restore or import that was run again revived deleted keys](bugs/second-run-revives-keys.md)
+- [A clean shutdown of every machine left all shards down](bugs/shutdown-of-all.md)
+- [A zero in a script had the wrong sign](bugs/sign-of-zero.md)
+- [One silent name server stopped joins and repairs](bugs/silent-name-server.md)
+- [A few slow clients made a gateway refuse the others](bugs/slow-clients.md)
+- [In a slow drought no standby was rebuilt](bugs/slow-drought.md)
+- [A gateway took a minute to stop](bugs/slow-gateway-stop.md)
+- [Cold reads or the sweep made sound machines ailing](bugs/slow-work-taken-for-a-hung-disk.md)
+- [One stale seed made recover roll back a healthy cluster](bugs/stale-seed-recover.md)
+- [A machine that was off during the upgrade lowered the format](bugs/stale-table-stops-transactions.md)
+- [Building a standby filled the voters' disks](bugs/standby-fills-disk.md)
+- [A half-built standby started again when it was called up](bugs/standby-starts-again.md)
+- [A machine that missed `standbys on` or `off` undid it](bugs/standbys-undone.md)
+- [node-redis lost a `WATCH`, tore a `MULTI` or changed database at a move](bugs/successor-node-redis.md)
+- [One full or hung disk blocked recover](bugs/survivor-disk-blocks-recover.md)
+- [`bench` and `traffic` could not use a gateway with TLS](bugs/tools-over-tls.md)
+- [A trace's `PREEMPTED` counted as stopped](bugs/trace-words.md)
+- [A transfer of leadership stalled its shard in three ways](bugs/transfer-stalls.md)
+- [A twin gave way on stale knowledge](bugs/twin-stale-knowledge.md)
+- [Two inits founded two clusters, and init exited before anything was stored](bugs/two-inits.md)
+- [Two restores spliced a collection, or hid a flush from each other](bugs/two-jobs-at-once.md)
+- [Two old disks outvoted the good one after 65 s](bugs/two-old-disks.md)
+- [A restore took a failed, torn backup for whole](bugs/unconfirmed-backup-restores.md)
+- [A malformed RESTORE, or tiny scores, froze nodes](bugs/unmetered-parsing.md)
+- [A wrong --advertise blinded the status, which advised recover](bugs/unreachable-planner.md)
+- [A standby that its leader could not reach was called up](bugs/unreachable-standby.md)
+- [The manual's restart loop failed with its own AWS settings](bugs/wait-by-host.md)
+- [`WATCH` of many absent keys took seconds](bugs/watch-many.md)
+- [An overload of transactions collapsed a cell to zero, even if no two shared a key](bugs/wide-transactions-collapse.md)
+- [A write over many keys never ended while others wrote to some of them](bugs/wide-write-starves.md)
+- [Connections without a password stopped those with one](bugs/without-password.md)
+- [Pipelines and transactions outlasted the hold, so clients counted twice](bugs/writes-outlast-hold.md)
