@@ -21,7 +21,9 @@ A bulk load alone did the same to single nodes whose disks were only two thirds 
 - What a merge has written counts as free, or each large merge would stop writes. Writes are slowed by the room, not by the free space.
 - Checkpoints wait for merges only while there are some.
 
-**What else was tried.** Nothing else was built. The reserve file is still given up only for a drop: a checkpoint would use it up, and then no replica could be deleted.
+**What else was tried.** At first every row that a command across tags put counted as stored, and so did the removal of a field by a lifetime that had passed.
+A model-made test of the fix (`test/faults/choked_refuses_removals.py`) found those removals refused. Staged changes now carry the figure.
+The reserve file is still given up only for a drop: a checkpoint would use it up, and then no replica could be deleted.
 
 **Cost.** A disk holds about 3% less. A choked machine refuses overwrites and new lifetimes, which a full one takes. Leaders of earlier releases ignore that state.
 

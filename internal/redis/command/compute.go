@@ -132,7 +132,7 @@ func (x *request) runOnImage(on *eval.Call, m *image, commands []byte) (changes 
 	for i, c := range x.Tx.Changes() {
 		first := m.shardOf(rowHash(c.Key)).first
 		if byShard[first] == nil {
-			byShard[first] = &staged{effects: eval.Effects{ExcusedBytes: on.ExcusedBytes}}
+			byShard[first] = &staged{effects: eval.Effects{ExcusedBytes: on.ExcusedBytes, StoredBytes: on.StoredBytes}}
 			changes = append(changes, ShardChanges{Hash: first})
 		}
 		byShard[first].effects.AddedBytes += int64(m.added[i])

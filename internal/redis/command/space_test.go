@@ -14,6 +14,7 @@ func TestOnlyRemovalsStoreNoMoreThanTheyFree(t *testing.T) {
 		s.fillWith(family, "{t}"+family, 2000)
 	}
 	s.do("set", "{t}string", "a long enough value")
+	s.do("hset", "{t}small", "a", "1", "b", "2", "c", "3")
 	s.do("set", "{t}a", "1")
 	s.do("set", "{t}b", "1")
 	s.do("move", "{t}a", "1")
@@ -27,7 +28,7 @@ func TestOnlyRemovalsStoreNoMoreThanTheyFree(t *testing.T) {
 	for _, line := range []string{"set {t}string shorter-by-a-little", "set {t}string a-bit-shorter", "lset {t}list 0 x", "hset {t}hash " + nth(1) + " x"} {
 		check(line, false)
 	}
-	for _, line := range []string{"lpop {t}list", "ltrim {t}list 0 99", "zpopmin {t}zset", "spop {t}set", "hdel {t}hash " + nth(1), "del {t}zset", "unlink {t}hash", "getdel {t}string"} {
+	for _, line := range []string{"lpop {t}list", "ltrim {t}list 0 99", "zpopmin {t}zset", "spop {t}set", "hdel {t}hash " + nth(1), "hexpire {t}small 0 fields 1 a", "hgetex {t}small pxat 1 fields 1 b", "del {t}zset", "unlink {t}hash", "getdel {t}string"} {
 		check(line, true)
 	}
 	s.Evaluate(s.now, true, command.Body(command.DB(1).In(command.Words("del", "{t}a"))))

@@ -54,6 +54,7 @@ func (s *staged) encode() ([]byte, error) {
 	}
 	e := &s.effects
 	b = binary.AppendVarint(binary.AppendVarint(b, e.AddedBytes), e.ExcusedBytes)
+	b = binary.AppendVarint(b, e.StoredBytes)
 	b = codec.AppendUints(b, uint64(e.NextExpiry), codec.Flag(e.Dead))
 	for _, c := range s.changes {
 		if b = codec.AppendUints(codec.AppendBytes(b, c.Key), codec.Flag(c.Value != nil)); c.Value != nil {
@@ -68,7 +69,7 @@ func decodeStaged(b []byte, within rows.Span) (s staged, err error) {
 	for db := range s.addedKeys {
 		s.addedKeys[db] = r.Int()
 	}
-	s.effects = eval.Effects{AddedBytes: r.Int(), ExcusedBytes: r.Int(), NextExpiry: cluster.Millis(r.Uint()), Dead: r.Bool()}
+	s.effects = eval.Effects{AddedBytes: r.Int(), ExcusedBytes: r.Int(), StoredBytes: r.Int(), NextExpiry: cluster.Millis(r.Uint()), Dead: r.Bool()}
 	for r.More() {
 		c := rows.Change{Key: r.Bytes()}
 		if r.Bool() {
@@ -103,7 +104,7 @@ func (x *request) stageOwnChanges() ([]byte, error) {
 		s.add(c, old)
 		return true
 	})
-	s.effects.AddedBytes, s.effects.ExcusedBytes = x.AddedBytes, x.ExcusedBytes
+	s.effects.AddedBytes, s.effects.ExcusedBytes, s.effects.StoredBytes = x.AddedBytes, x.ExcusedBytes, x.StoredBytes
 	return s.encode()
 }
 
@@ -123,11 +124,6 @@ func stageChanges(x *request, args Args) error {
 	x.Clock.Pass(eval.Micros(told.Uint()))
 	x.sharing.staged = args[1]
 	x.addEffects(&s)
-	for _, c := range s.changes {
-		if c.Value != nil {
-			x.StoredBytes += int64(c.Size())
-		}
-	}
 	return x.ok()
 }
 
@@ -154,7 +150,13 @@ func (x *request) addEffects(s *staged) {
 	for db, n := range s.addedKeys {
 		x.addKeys(DB(db), n)
 	}
-	e := &s.effects
+	e, put := &s.effects, int64(0)
+	for _, c := range s.changes {
+		if c.Value != nil {
+			put += int64(c.Size())
+		}
+	}
+	x.StoredBytes += min(e.StoredBytes, put) // the figure may be that of several shards
 	x.AddedBytes, x.ExcusedBytes = x.AddedBytes+e.AddedBytes, x.ExcusedBytes+e.ExcusedBytes
 	x.NextExpiry, x.Dead = cluster.Earliest(x.NextExpiry, e.NextExpiry), x.Dead || e.Dead
 }

@@ -86,6 +86,18 @@ func removal(run func(*request, Args) error) func(*request, Args) error {
 	}
 }
 
+// retiming adapts a command that sets the lifetimes of fields. With one that has passed it is a removal.
+func retiming(run func(*request, Args) error) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		added, stored := x.AddedBytes, x.StoredBytes
+		err := run(x, args)
+		if x.AddedBytes < added {
+			x.StoredBytes = stored
+		}
+		return err
+	}
+}
+
 // gone reports whether a stored head is no key and no marker. What has expired has an empty record.
 func (h *head) gone() bool { return !h.exists() && h.expiry == 0 }
 
