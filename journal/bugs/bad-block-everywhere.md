@@ -11,7 +11,9 @@ It keeps its log and its vote throughout, and is not deleted if no source has th
 so it is used only once a checkpoint has passed that entry, and only if the entry is of the replica's own log. A fault that has passed needs no patch at all.
 Other replicas then move out of the files that it shared. Without that `TestOneBadBlockCostsOneReplica` failed once: all four replicas were mended, but a file with a bad block stayed.
 
-**What else was tried.** Nothing else was built. Splicing a new replica from two sources was set aside: its rows would be of no single entry until it had caught up, and it could be a source meanwhile.
+**What else was tried.** At first a source said nothing while it counted a patch's rows, block by block. A model-made test of the fix (`test/faults/large_hole_never_mended.py`) showed that
+a lost table of 100 MB was then never mended, since the receiver gave up after 2 s. The source now reads ahead and sends heartbeats (`TestASourceThatCountsRowsForLongIsWaitedFor`).
+Splicing a new replica from two sources was set aside: its rows would be of no single entry until it had caught up, and it could be a source meanwhile.
 
 **Cost.** A mend reads the shard twice and writes it once. A snapshot's request has a new field, which earlier releases ignore and answer with the whole shard.
 A node whose disk has less free space than the replica's size still deletes it first. The simulation's disk cannot mend, so it plays only that way.

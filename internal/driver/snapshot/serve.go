@@ -181,7 +181,11 @@ func refusal(reason error) message {
 	return message{kind: kindRefusal, body: fmt.Appendf(nil, "%.200v", reason)}
 }
 
+// Write takes an empty piece for a sign that the source is still at work.
 func (o *outflow) Write(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, o.waiter.pulse()
+	}
 	for rest := b; len(rest) > 0; {
 		if o.room == 0 {
 			if err := o.takeCredit(); err != nil {

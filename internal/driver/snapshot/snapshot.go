@@ -121,6 +121,16 @@ type waiter struct {
 
 func newWaiter(ctx context.Context, c *conn) waiter { return waiter{ctx, c, time.Tick(heartbeat)} }
 
+// pulse is await for one that is busy, and does not block.
+func (w waiter) pulse() error {
+	select {
+	case <-w.beat:
+		return w.conn.send(message{kind: kindWaiting})
+	default:
+		return context.Cause(w.ctx)
+	}
+}
+
 func (w waiter) await(event <-chan struct{}) error {
 	for {
 		select {

@@ -87,6 +87,8 @@ func (m *mend) rewrite(patch *Staged, out *output) error {
 		return errors.Join(m.of.tables.Within(m.sound(), func(key, value []byte) error {
 			if !m.goOn(len(key) + len(value)) {
 				return errAbandoned
+			} else if value == nil {
+				return nil
 			}
 			return w.Add(key, value)
 		}))

@@ -126,7 +126,10 @@ func (c *cursor) loadBlock() bool {
 	default:
 		if end > c.windowAt+int64(len(c.window)) {
 			c.window, c.windowAt = c.window[:min(readAhead, t.Size()-at)], at
-			c.err = t.read(c.window, at)
+			if c.err = t.read(c.window, at); c.err != nil { // the bad sector may be in a block that is not wanted
+				c.window = c.window[:end-at]
+				c.err = t.read(c.window, at)
+			}
 		}
 		if c.err == nil {
 			c.rest, c.err = unframe(c.window[at-c.windowAt:end-c.windowAt], at)

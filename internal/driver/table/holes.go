@@ -93,13 +93,12 @@ func coalesce(spans []rows.Span) (joined []rows.Span) {
 	return few
 }
 
-// Within is All for the live rows of some spans, which must be in order. It reads no block outside them.
+// Within is All for some spans, which must be in order. It needs no block outside them.
 func (s Stack) Within(spans []rows.Span, visit func(key, value []byte) error) (visitErr, readErr error) {
 	for i := 0; i < len(spans) && visitErr == nil && readErr == nil; i++ {
-		readErr = s.Scan(spans[i], func(key, value []byte) bool {
-			visitErr = visit(key, value)
-			return visitErr == nil
-		})
+		if bytes.Compare(spans[i].Lo, spans[i].Hi) < 0 {
+			visitErr, readErr = s.between(spans[i].Lo, spans[i].Hi, visit)
+		}
 	}
 	return visitErr, readErr
 }

@@ -95,13 +95,18 @@ var windows = sync.Pool{New: func() any { return new([readAhead]byte) }}
 // All visits every row and deletion that is not hidden, in order, until visit returns
 // an error. It reads far ahead, and leaves the cached rows alone. The slices are valid only during the visit.
 func (s Stack) All(visit func(key, value []byte) error) (visitErr, readErr error) {
+	return s.between(nil, nil, visit)
+}
+
+// between is All from one key to before another. Either may be nil.
+func (s Stack) between(lo, hi []byte, visit func(key, value []byte) error) (visitErr, readErr error) {
 	cursors := make([]cursor, len(s))
 	for i := range cursors {
 		window := windows.Get().(*[readAhead]byte)
 		defer windows.Put(window)
-		cursors[i].window = window[:0]
+		cursors[i].window, cursors[i].hi = window[:0], hi
 	}
-	readErr = s.merge(cursors, nil, func(key, value []byte) bool {
+	readErr = s.merge(cursors, lo, func(key, value []byte) bool {
 		visitErr = visit(key, value)
 		return visitErr == nil
 	})

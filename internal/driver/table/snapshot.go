@@ -42,6 +42,7 @@ type header struct {
 
 // Send writes the snapshot, or less of it after an error, for a receiver that takes formats up
 // to some newest. If a table is too new for it, all the tables go as one more layer of rows.
+// Those must first be counted, and meanwhile it makes empty writes, as a sign of life.
 func (s *Snapshot) Send(w io.Writer, newest Format) (writeErr, readErr error) {
 	h := header{Format: min(max(newest, WholeKeys), Newest), State: s.State, RowBytes: s.RowBytes}
 	for _, layer := range s.Newer {
@@ -57,9 +58,13 @@ func (s *Snapshot) Send(w io.Writer, newest Format) (writeErr, readErr error) {
 	if len(s.Only) > 0 || slices.ContainsFunc(s.Tables, func(t *Table) bool { return t.format() > h.Format }) {
 		asTheyAre, asRows = nil, s.Tables
 		count := 0
-		_, err := stored(func(_, _ []byte) error { count++; return nil })
-		if err != nil {
-			return nil, err
+		writeErr, readErr = stored(func(_, _ []byte) error {
+			count++
+			_, err := w.Write(nil)
+			return err
+		})
+		if writeErr != nil || readErr != nil {
+			return writeErr, readErr
 		}
 		h.Newer = append(h.Newer, count)
 	}
