@@ -45,7 +45,7 @@ def build_helper():
     if os.environ.get("POWERFS"):
         return
     place = tempfile.mkdtemp(prefix="powerfs-")
-    shutil.copy(os.path.join(os.path.dirname(os.path.abspath(__file__)), "testdata", "testdata", "powerfs.go"), place)
+    shutil.copy(os.path.join(os.path.dirname(os.path.abspath(__file__)), "testdata", "powerfs.go"), place)
     try:
         for words in "mod init powerfs", "get github.com/hanwen/go-fuse/v2/fuse@v2.12.1", "build -o powerfs powerfs.go":
             subprocess.run(["go", *words.split()], cwd=place, check=True, capture_output=True)
