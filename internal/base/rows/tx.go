@@ -51,13 +51,15 @@ func (t *Tx) Get(key []byte) ([]byte, bool) {
 }
 
 // HasChange reports whether any of the overlays has a change to a row, such as its deletion. It does not count as a read.
-func (t *Tx) HasChange(key []byte) bool {
-	for o := &t.view; o != nil; o, _ = o.Base.(*Overlay) {
-		if _, found := o.Top.Get(key); found {
-			return true
-		}
+func (t *Tx) HasChange(key []byte) bool { return t.view.hasChange(key) }
+
+// hasChange goes by the method and not the type, so that it sees through whatever embeds an Overlay.
+func (o *Overlay) hasChange(key []byte) bool {
+	if _, found := o.Top.Get(key); found {
+		return true
 	}
-	return false
+	below, ok := o.Base.(interface{ hasChange([]byte) bool })
+	return ok && below.hasChange(key)
 }
 
 // Scan implements Reader.
