@@ -1,0 +1,15 @@
+# One full machine refuses growing writes on all its shards (open)
+
+**Found by** a model-made test of the documented limits.
+
+**How it showed.** Another program filled the disk of one of five machines in five pools. Every new key was refused, 3,445 in 45 s, though the other four were nearly empty. With seven machines, 69 were, and that ended after 4.2 s.
+
+**Cause.** Any full member but a standby stops its shard's growth (`replica/space.go`), since one that is left behind could never catch up. That lasts while the planner has nowhere to move its replicas.
+
+**Fix.** None. The leader could pass it over while four other pools have room, and let it return by a snapshot.
+
+**What else was tried.** Nothing since the rule was chosen ([full-disks.md](../full-disks.md)).
+
+**Cost.** Such writes get `NOTAPPLIED` until space is freed or a machine is added.
+
+**Test.** `test/faults/full_machine_refuses.py`, which is expected to fail.

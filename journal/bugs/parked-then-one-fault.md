@@ -1,0 +1,15 @@
+# One more fault stops a parked shard (open)
+
+**Found by** a model-made test of the documented limits.
+
+**How it showed.** A shard was parked on two machines, and lost one. Another was parked on one, which lost power and returned intact. Neither served a read until `recover`, which for the second wants `--accept-data-loss`. No answer was wrong.
+
+**Cause.** One of two voters cannot tell the other's death from a partition. A lone voter cannot tell its disk from one of an earlier parking.
+
+**Fix.** None. It needs voters without rows, on machines that have no room for them, which is a new kind of member.
+
+**What else was tried.** No code. Trusting a lone doubtful voter would let an old disk serve ([one-voice.md](../one-voice.md)).
+
+**Cost.** The shard waits for the machine, or for `recover`.
+
+**Test.** `test/faults/parked_then_one_fault.py`, which is expected to fail.
