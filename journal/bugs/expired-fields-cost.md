@@ -13,4 +13,4 @@
 
 **Cost.** A page may be empty.
 
-**Test.** `TestExpiredFieldsDoNotAddToACommandsCost`, which fails without either part. `TestAFieldThatNeverExpiresDoesNotMakeAReadPassTheExpired` is expected to fail.
+**Test.** `TestExpiredFieldsDoNotAddToACommandsCost`, which fails without either part. `TestOpenBugAFieldThatNeverExpiresMakesAReadPassTheExpired` is expected to fail.

@@ -24,3 +24,4 @@ Beside them the code before had 6 ordered and 1 unordered, and the whole fix non
 
 **Test.** `TestAnotherReaderFencesTheWritesInFlightAheadOfABacklog`, `TestNoWriteStartsUntilTheClientIsKnownToBeThere`, `TestABacklogHoldsWritesBackUntilInputIsCalm`, `TestACloseBehindALargeWriteCounts`;
 `test/faults/large_write_closed.py`, `closed_pipeline.py` and `closed_at_random.py`, which now has 0 of 150 in each case.
+`close_held_back.py` shows what is left behind a proxy, and is expected to fail.

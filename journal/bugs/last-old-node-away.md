@@ -13,3 +13,4 @@
 **Cost.** If such a machine is lost without notice, the upgrade ends only on an operator's command. `SIGTERM` is a notice, so a reboot must be preceded by `SIGUSR1`.
 
 **Test.** `TestTheOldMachineThatIsKeptForLastIsNotGivenUp` in `internal/core/planner`, and `TestRecoverEndsAnUpgradeThatWaitsForANamedMachine` in `internal/ops/admin`.
+`test/faults/last_old_node_rebooted.py` shows what is left, and is expected to fail.

@@ -14,3 +14,4 @@ The backup then reads the manifest back and compares its id. That also tells an 
 **Cost.** One more read. An S3 server that lacks conditional writes still lets two backups that finish in the same instant both succeed.
 
 **Test.** `TestAnExportReplacesNoFile` and `TestOnlyOneOfTwoBackupsGetsAPlace` in `internal/ops/backup`.
+`TestOpenBugTwoBackupsGetOnePlaceInABucketWithoutConditions` shows what is left, and is expected to fail.

@@ -13,3 +13,4 @@
 **Cost.** Up to 120 empty writes for a shard. A shard that takes no write in that minute and then is parked still refuses the read: ending that needs its sealing entry to carry the time.
 
 **Test.** `TestAFenceIsSavedBeforeItsShardParks`, `TestAParkedShardIsNotPolledForAFenceForLong`; `test/faults/parked_fenced_read.py`.
+`unknown_then_parked.py` shows what is left, and is expected to fail.

@@ -14,3 +14,4 @@ of a line of 32 characters, became a password, and a test had to be weakened for
 **Cost.** A process that starts in the middle of such a rotation refuses the file, and says why. It cannot tell a short password from a stray line.
 
 **Test.** `TestAPasswordOfAnyFormCanRotate`, `TestAShortPasswordThatIsInUseCanRotate`, `TestAFileWithAShortStrayLineIsRefused`; `test/faults/password_rotation.py`, `rotate_generated_password.py`.
+`short_password_at_start.py` shows what is left, and is expected to fail.

@@ -15,3 +15,4 @@ The process also waited only 2 s beyond its limit, though the stop record is all
 A shard still parks on the last machine if that gets its signal over 27 s after the one before, since nothing tells that from a wave.
 
 **Test.** The story `parking_with_nowhere_to_go`, and two rows of `TestNextConfig`. The longer wait for the stop record has no test.
+`test/faults/shutdown_far_apart.py` shows what is left, and is expected to fail.

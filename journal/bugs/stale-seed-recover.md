@@ -13,3 +13,4 @@
 **Cost.** A dead seed delays a status by up to 0.4 s, or 1.1 s if no seed is in touch with its cell. It delays `recover` and `standbys` by 3 s, as does a seed given by another name than it advertises. A shard with two histories is down until an operator gives one up.
 
 **Test.** `TestAStaleSeedIsNotBelievedBesideALiveOne`, `TestRecoverAsksTheMachinesOfEverySeed`, `TestAStaleSeedAloneSaysSoAndSetsNothing` and `TestSeedsOfTwoClustersAreRefused` in `internal/ops/admin`; `TestALiveHistoryThatNoRecoveryFencedIsKept` in `internal/core/planner`; `TestAShardWithTwoHistoriesTakesNoRequest` in `internal/core/node`.
+With only the stale seed, the rebuilt shards still serve old values until the two parts meet: `test/faults/stale_seed_serves.py` shows that, and is expected to fail.

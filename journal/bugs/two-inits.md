@@ -13,3 +13,4 @@
 **Cost.** `init` returns when the shards serve, and 2 s later if a seed is dead or unused. The seeds do not agree among themselves, so commands that reach different seeds can still found two clusters.
 
 **Test.** `TestInitChoosesTheSameSeedWhicheverHasEnoughFirst` and `TestAFoundingEndsOnceTheFoundersHaveStoredTheirShards` in `internal/ops/admin`.
+`test/faults/two_inits_two_seeds.py` shows what is left, and is expected to fail.

@@ -15,3 +15,4 @@ A job now also writes its note every 10 s, so it learns of a flush early, and ma
 **Cost.** Both need cluster format 3, since an older leader knows neither. Below it, jobs side by side have the old faults. An interrupted run's half-built key stays for its hour.
 
 **Test.** `TestTwoJobsDoNotMixAKey` and `TestASecondJobHidesNoFlush` in `internal/ops/backup`.
+Two restores that start together on an empty cluster are still both admitted: `test/faults/two_restores_at_once.py` shows that, and is expected to fail.

@@ -16,3 +16,4 @@ Time still ends the wait for a voter that was stopped gracefully, or has never h
 Two images that were both taken during a graceful stop, or before a shard's first write, can still outvote a voter that stays away, unless a witness remembers later writes.
 
 **Test.** The stories `admission_of_two_old_disks` and `admission_to_a_shard_that_is_still_empty`, and in the simulation `TestOneVoice` with "two old disks" and "a clean stop of all", each with a planted bug.
+`test/faults/images_of_a_graceful_stop.py` shows what is left, and is expected to fail.

@@ -13,3 +13,4 @@
 **Cost.** Such a status takes a second. The machine is still used, and `drain`, `locate`, `standbys` and backups still have to dial it.
 
 **Test.** `TestTheStatusComesByAnotherMachineIfThePlannerCannotBeReached` and `TestNoRecoveryIsAdvisedForACellThatOnlyLacksItsPlanner` in `internal/ops/admin`; `TestANodeFetchesTheStatusForOneWhoCannotReachThePlanner` in `internal/core/node`; `TestNoRecoveryIsAdvisedForDisksThatAreFullOrHung` in `internal/core/planner`.
+`test/faults/drain_wrong_advertise.py` shows what is left, and is expected to fail.

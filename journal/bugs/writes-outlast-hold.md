@@ -15,3 +15,4 @@ or with over three shards away.
 **Cost.** Behind such a failure, a command that needs over 250 ms fails too.
 
 **Test.** `TestWritesAreAnsweredWithinOneHold`, `TestAWaitForAFenceIsPartOfAWritesHold`, `TestACallWithLittleTimeLeftEndsBeforeOlderOnes`; `test/faults/pipeline_outlasts_hold.py`, `transaction_outlasts_hold.py`.
+`pipeline_meets_two_stalls.py` shows what is left, and is expected to fail.

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestAFieldThatNeverExpiresDoesNotMakeAReadPassTheExpired(t *testing.T) {
+func TestOpenBugAFieldThatNeverExpiresMakesAReadPassTheExpired(t *testing.T) {
 	s := newShard(t)
 	s.do(repeat("hsetex h px 10 fields 20000", "old# v", 20_000, 0, 1)...)
 	s.do("hset", "h", "lasting", "1")
