@@ -82,7 +82,7 @@ type Client struct {
 }
 
 func newClient(b backend, hold time.Duration) *Client {
-	return &Client{backend: b, writes: &writes{byTag: map[uint64]map[*request]struct{}{}}, txns: txn.New(b, txn.Options{Session: rand.Uint64(), Now: dispatch.Now, Hold: hold})}
+	return &Client{backend: b, writes: newWrites(), txns: txn.New(b, txn.Options{Session: rand.Uint64(), Now: dispatch.Now, Hold: hold})}
 }
 
 // Database returns a client for one of the databases 0 to 15; Dial's is for 0.

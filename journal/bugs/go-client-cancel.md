@@ -8,8 +8,9 @@
 
 **Fix.** The client keeps its writes in flight by tag. Under one lock, each call checks its own context, gives up those on its tags whose contexts have ended, and is submitted (`client/giveup.go`).
 
-**What else was tried.** Nothing.
+**What else was tried.** At first every call looked at the writes in flight by itself. A model-made test of that fix had 10,000 goroutines on one key, and got 3,000 to 5,000 calls a second where there had been over 85,000
+(`test/faults/go_client_crowd.py`). The calls that wait for the lock now share one look. On a busy machine the script then had 38,500 a second on one key, and 72,600 on many.
 
-**Cost.** One lock for each call, and a look at each write in flight on its tag, or at all of them for a call across tags.
+**Cost.** One lock for each call, and a shared look at each write in flight on its tag, or at all of them for a call across tags.
 
-**Test.** `TestNoCallOvertakesAWriteWhoseContextHasEnded`; `test/faults/go_client_cancel.py`.
+**Test.** `TestNoCallOvertakesAWriteWhoseContextHasEnded`, `TestCallsThatArriveTogetherShareALookAtTheWritesInFlight`; `test/faults/go_client_cancel.py`.

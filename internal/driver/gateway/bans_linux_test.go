@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -78,4 +79,50 @@ func TestARetryAfterReadingTheFailureIsServed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The client was still sending as the failure was written, so what follows is of the same pipeline.
+func TestABanOutlastsInputThatStopsWithinACommand(t *testing.T) {
+	addr, _ := start(t, troubled(), Options{})
+	p := dial(t, addr)
+	for _, piece := range [][]string{
+		{"set {t}down 1\r\nset {t}new", "-NOTAPPLIED"},
+		{" 1\r\ndel {t}old\r\n", "-NOTAPPLIED an earlier", "-NOTAPPLIED an earlier"},
+	} {
+		if _, err := io.WriteString(p.Conn, piece[0]); err != nil {
+			t.Fatal(err)
+		}
+		p.expect(piece[1:]...)
+	}
+}
+
+func TestABannedConnectionsPausesSurviveReadingAhead(t *testing.T) {
+	p := &pipeline{session: &session{}, server: &server{}}
+	p.bans.open([]uint64{anyTag})
+	if p.in.bytes = aheadBytes; p.roomAhead() {
+		t.Fatal("there is room past the bound")
+	}
+	p.server.Memory.Commands, p.bans.reported = 64<<20, []*ban{{}}
+	if !p.roomAhead() {
+		t.Error("a backlog keeps the connection from ever being calm")
+	}
+	for _, c := range []chunk{{data: []byte("pi")}, {data: []byte("ng\r\n"), last: true}, {data: []byte("ping\r\n")}} {
+		p.in.chunks.PushBack(c)
+	}
+	if n, _ := p.Read(make([]byte, 64)); n != len("ping\r\n") {
+		t.Errorf("a read of %d bytes passed the pause", n)
+	}
+}
+
+func TestAFailedLookupOfAScriptBansOnlyItsTags(t *testing.T) {
+	sha := strings.Repeat("ab", 20)
+	addr, _ := start(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+		if mentions(call, sha) {
+			return failed(router.ErrNotApplied)
+		}
+		return apply()
+	}), Options{})
+	p := dial(t, addr)
+	p.send("evalsha "+sha+" 2 a b", "set b 1", "set other 1")
+	p.expect("-NOTAPPLIED", "-NOTAPPLIED an earlier", "+OK")
 }

@@ -61,7 +61,7 @@ func (c *session) handle(args command.Args) {
 		err = c.route(spec, args)
 	}
 	if err != nil {
-		c.refuse(err, args)
+		c.refuse(err, args, true)
 	}
 }
 
@@ -96,9 +96,9 @@ func (c *session) reply(reply []byte) { c.pipe.add(op{reply: reply}) }
 
 // refuse answers the command last read with an error. Clients send on without
 // waiting, or ignore the reply, so whatever relied on that command is refused too.
-// Args are its words, or the first of them.
-func (c *session) refuse(err error, args command.Args) {
-	name, o := c.reader.Name(), c.failedWrite(err, args)
+// Args are its words, or unless whole, the first of them.
+func (c *session) refuse(err error, args command.Args, whole bool) {
+	name, o := c.reader.Name(), c.failedWrite(err, args, whole)
 	if c.tx.open || command.Is(name, "watch") {
 		c.tx.doomed = true
 	}
@@ -114,14 +114,17 @@ func (c *session) refuse(err error, args command.Args) {
 }
 
 // failedWrite returns an op with the tags that a refused command was to write, unless it is refused for a mistake of the client's.
-func (c *session) failedWrite(err error, args command.Args) op {
+func (c *session) failedWrite(err error, args command.Args, whole bool) op {
 	spec := command.Lookup(c.reader.Name())
 	coded, _ := errors.AsType[resp.Error](err)
 	switch mistake := coded != "" && !strings.HasPrefix(string(coded), notApplied) && !strings.HasPrefix(string(coded), unknown); {
 	case mistake || spec == nil || (!spec.Has(command.Write) && !c.tx.open):
 		return op{}
-	case !c.tx.open && len(args) > 1 && spec.Keys == command.KeyRange{First: 1, Last: 1, Step: 1}:
-		return op{write: true, hash: cluster.Hash(args[1])}
+	case c.tx.open:
+	case (whole && spec.OnShard()) || (len(args) > 1 && spec.Keys == command.KeyRange{First: 1, Last: 1, Step: 1}):
+		var on tags
+		on.add(spec, args)
+		return op{write: true, hash: on.first(), others: on.others}
 	}
 	return op{write: true, hash: anyTag}
 }

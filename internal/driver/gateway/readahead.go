@@ -16,7 +16,7 @@ import (
 // connection's reader waits, another goroutine reads ahead. blind.go is for when that is not enough.
 
 const (
-	// aheadBytes bounds what is read ahead for a connection, except for a probe, or a client that has yet to read.
+	// aheadBytes bounds what is read ahead for a connection, except for a probe, a ban that awaits calm, or a client that has yet to read.
 	aheadBytes = 4 << 20
 	// idleAheadBytes is the buffer of a read that may wait for long.
 	idleAheadBytes = 512
@@ -43,6 +43,8 @@ type chunk struct {
 	data []byte
 	// from is the meter's, just after that read.
 	from uint64
+	// last means that no more had arrived, so the client may have paused after it.
+	last bool
 }
 
 // meter counts the bytes that are read from a socket, below any TLS, as the kernel does.
@@ -78,7 +80,9 @@ func (p *pipeline) Read(b []byte) (int, error) {
 		c := in.chunks.PopFront()
 		taken := copy(b[n:], c.data)
 		if n += taken; taken < len(c.data) {
-			in.chunks.PushFront(chunk{c.data[taken:], c.from})
+			in.chunks.PushFront(chunk{c.data[taken:], c.from, c.last})
+		} else if c.last && len(p.bans.counts) > 0 {
+			break // a ban ends only at a pause, which the reader must see
 		}
 	}
 	p.holdAhead(-n)
@@ -152,7 +156,7 @@ func (p *pipeline) unlocked(wait func()) {
 // roomAhead reports whether more may be read ahead. That stops before the gateway is short of memory, so that it causes no refusal.
 func (p *pipeline) roomAhead() bool {
 	held, all := p.server.held.Load(), int64(p.server.Memory.Commands)
-	return (p.in.bytes < aheadBytes && held < all/4) || ((p.in.probes > 0 || p.awaitsClient()) && held < all*3/8)
+	return (p.in.bytes < aheadBytes && held < all/4) || ((p.in.probes > 0 || len(p.bans.reported) > 0 || p.awaitsClient()) && held < all*3/8)
 }
 
 // awaitsClient reports whether commands wait because replies are unread. Many clients read none until they have written a whole pipeline.
@@ -189,13 +193,14 @@ func (p *pipeline) keepReading() {
 	for size := idleAheadBytes; p.in.reading; p.progress.Signal() {
 		buf := make([]byte, size)
 		n, err := p.readSocket(buf)
-		if size = resp.BufferBytes; n < len(buf) {
+		last := n < len(buf)
+		if size = resp.BufferBytes; last {
 			size, buf = idleAheadBytes, bytes.Clone(buf[:n])
 		} else if !p.sight.blind.Load() && unreadBytes(p.session.socket) >= backlogBytes {
 			p.goBlind()
 		}
 		if n > 0 && !p.ended {
-			p.in.chunks.PushBack(chunk{buf, p.session.meter.from.Load()})
+			p.in.chunks.PushBack(chunk{buf, p.session.meter.from.Load(), last})
 			p.holdAhead(n)
 		}
 		p.in.failed = err != nil

@@ -194,7 +194,7 @@ func (c *session) refuseUnread(err error) {
 	default:
 		err = command.ErrRequestSize
 	}
-	c.refuse(err, c.reader.Begun())
+	c.refuse(err, c.reader.Begun(), false)
 }
 
 // holdReader counts the memory of a command that is still arriving.
