@@ -15,6 +15,9 @@ The gateway now reads such a connection further ahead, until its client has no m
 **What else was tried.** Ending a ban at the first command that begins past its place, pause or none. `behind_failed_write.py` then lost a document in one run: its client had been held up in the middle of a `SET`, which was refused, and the `DEL` behind it was applied.
 The gateway cannot tell a pipeline that goes on after a pause from a client that has read the reply.
 
+**What is left.** Input counts as calm below about 130 Mbit/s, so on a slower link a ban ends within an unbroken stream: at 100 Mbit/s, 60,000 of 100,000 `RPUSH`es behind a failed one were applied (`test/faults/behind_failed_write_on_a_link.py`).
+A stricter calm would keep a busy shared connection banned. One rule must serve both, and none has been tried.
+
 **Cost.** Callers that share a connection share its bans: for every tag, if a refused command's tags are unknown. A connection that never pauses for a millisecond, at over 16 MB/s, keeps a ban until it does.
 
 **Test.** `TestWritesBehindAFailedOneAreRefused`, `TestAWriteThatIsRefusedUnreadHoldsBackThoseBehindIt`, `TestARetryAfterReadingTheFailureIsServed`, `TestABanOutlastsInputThatStopsWithinACommand`, `TestABannedConnectionsPausesSurviveReadingAhead`, `TestAFailedLookupOfAScriptBansOnlyItsTags`; `test/faults/behind_failed_write.py`.

@@ -17,7 +17,7 @@ var voiceMutants = []struct {
 		{"core/replica/admission.go", "f.trial.probe != 0 && l.holds(f.trial.probe)", "f.trial.probe != 0"},
 	}},
 	{"no wait for the fifth voter", "two_old_disks", notLinearizable, []edit{
-		{"core/replica/doubt.go", " && r.mayGiveUpOnAbsent() {", " {"},
+		{"core/replica/doubt.go", " && r.MayGiveUpOnAbsent() {", " {"},
 	}},
 	{"a clean stop that is forgotten", "a_clean_stop_of_all", "waited for good for one voter", []edit{
 		{"core/node/restart.go", "s.graceful = id.Stop != nil && !s.oldDisk", "s.graceful = false"},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -39,6 +40,25 @@ func TestAPipelineThatIsTooLongToHoldEndsSoon(t *testing.T) {
 			t.Fatal("it hangs")
 		} else if err != nil {
 			return
+		}
+	}
+}
+
+func TestAPipelineThatIsBeingServedIsNotCut(t *testing.T) {
+	addr, _ := start(t, intercepted(func(_ router.Call, apply applyFunc) router.Result {
+		time.Sleep(50 * time.Millisecond)
+		return apply()
+	}), Options{})
+	p := dial(t, addr)
+	unread, _ := echoes(connectionBytes * 3 / 4)
+	p.write(unread)
+	writes := bytes.Repeat(resp.AppendCommand(nil, "set", "k", strings.Repeat("v", 400)), 1000)
+	_ = p.SetWriteDeadline(time.Now().Add(jamTime + 3*time.Second))
+	for {
+		if _, err := p.Write(writes); os.IsTimeout(err) {
+			return
+		} else if err != nil {
+			t.Fatal(err)
 		}
 	}
 }

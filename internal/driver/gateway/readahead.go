@@ -36,6 +36,8 @@ type input struct {
 	probes int
 	// watchingJam means that watchForJam has a timer.
 	watchingJam bool
+	// taken is when the reader last took any. While it goes on, it is only waiting its turn.
+	taken time.Time
 }
 
 // chunk is what one read returned.
@@ -86,6 +88,7 @@ func (p *pipeline) Read(b []byte) (int, error) {
 		}
 	}
 	p.holdAhead(-n)
+	in.taken = time.Now()
 	return n, nil
 }
 
@@ -177,7 +180,7 @@ func (p *pipeline) watchForJam() {
 		began := time.Duration(c.writeBegan.Load())
 		switch {
 		case p.in.waits == 0 || p.broken:
-		case p.in.reading || began == 0 || time.Since(p.server.started)-began < jamTime || unreadBytes(c.socket) < backlogBytes:
+		case p.in.reading || time.Since(p.in.taken) < jamTime || began == 0 || time.Since(p.server.started)-began < jamTime || unreadBytes(c.socket) < backlogBytes:
 			p.watchForJam()
 		default:
 			p.server.Log.Warn("dropping a client that writes a pipeline too long to hold, and reads no reply", "addr", c.socket.RemoteAddr(), "name", *c.name.Load(), "bytes", p.held+p.in.bytes)

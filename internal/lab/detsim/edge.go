@@ -76,7 +76,7 @@ func (w *world) survivor(shard cluster.ShardID, member *cluster.Member, h harm) 
 }
 
 func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) bool {
-	var sure, doubtful, old cluster.MemberSet
+	var sure, doubtful, old, patient cluster.MemberSet
 	for i := range config.Members {
 		switch m, s := w.survivor(shard, &config.Members[i], h); {
 		case s == nil:
@@ -85,11 +85,15 @@ func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) 
 			old = cluster.MemberSet(0).With(i)
 		case s.doubtful || w.superseded(shard, s) || !m.up() || m.stopping || slices.Contains(h.restarted, m):
 			doubtful = doubtful.With(i)
+			// Whether a stop that has yet to end will count as graceful is not known.
+			if s.doubtful && m.up() && !m.stopping && !slices.Contains(h.restarted, m) && s.replica.MayGiveUpOnAbsent() {
+				patient = patient.With(i)
+			}
 		default:
 			sure = sure.With(i)
 		}
 	}
-	return config.Carries(cluster.Tally{Admitted: sure, Doubtful: doubtful | old})
+	return config.Carries(cluster.Tally{Admitted: sure, Doubtful: doubtful | old, Waited: patient})
 }
 
 // mayRollBack reports whether the last old or damaged disk has been readmitted
