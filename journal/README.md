@@ -5,8 +5,16 @@ Where a fix left something, its file says so, and the README's [known issues](..
 
 ## Open bugs
 
+- [On busy processors p99 is over 50 ms, and the full fleet has not carried its rate](bugs/busy-processors.md)
 - [`cjson.encode` gives another text than Valkey and release `16adb7a`](bugs/cjson-text-changes.md)
 - [Clocks that jump ahead together delete live keys](bugs/clocks-jump-together.md)
+- [In databases 1 to 15, a long script holds up its shard's new keys](bugs/database-convoy.md)
+- [A shard has no leader, though one voter reaches a majority](bugs/hub-with-short-log.md)
+- [One full machine refuses growing writes on all its shards](bugs/one-full-machine.md)
+- [One more fault stops a parked shard](bugs/parked-then-one-fault.md)
+- [A shard parks on, or promotes, a machine that has just died](bugs/parks-on-a-dead-machine.md)
+- [After `recover`, a majority that was only cut off confirms writes that vanish](bugs/recover-cut-off-majority.md)
+- [`SCAN` fails at one large hash tag](bugs/scan-large-tag.md)
 - [In a saturated cell some writes outlast their hold](bugs/unknown-under-overload.md)
 
 ## Fixed bugs
@@ -29,6 +37,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A disk that hung briefly had its machine copied](bugs/disk-hiccup.md)
 - [`spotkv-disk` formatted a disk of another model](bugs/disk-of-another-model.md)
 - [Overwrites or a bulk load filled every disk for good](bugs/disks-filled-for-good.md)
+- [The documents contradicted each other in 15 places](bugs/documents-contradict.md)
 - [A hash's expired fields made reads slow (partly open)](bugs/expired-fields-cost.md)
 - [A write never ended while its hash's fields kept expiring](bugs/expiring-fields-starve.md)
 - [Failed reads at a start deleted a node's data, and one bad sector set all of it aside](bugs/failed-reads-at-a-start.md)
@@ -57,6 +66,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [No log told of a notice, a loss or a drain](bugs/losses-unlogged.md)
 - [A damaged end of the manifest brought back an older replica, which voted](bugs/manifest-forgets-install.md)
 - [A pattern or key that is not UTF-8 was misread](bugs/match-binary-pattern.md)
+- [An MGET across shards gave nil for a key that existed](bugs/mget-misses-a-deletion.md)
 - [Plain MGETs took locks and failed, if anybody deleted other keys](bugs/mget-takes-locks.md)
 - [Rails kept stale values](bugs/mset-across-tags.md)
 - [New parents of the data directory were not synced](bugs/new-parents-unsynced.md)
