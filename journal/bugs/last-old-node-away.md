@@ -10,7 +10,7 @@
 
 **What else was tried.** Nothing.
 
-**Cost.** If such a machine is lost without notice, the upgrade ends only on an operator's command. `SIGTERM` is a notice, so a reboot must be preceded by `SIGUSR1`.
+**Cost.** If such a machine is lost without notice, the upgrade ends only on an operator's command. `SIGTERM` is a notice, so a reboot must be preceded by `SIGUSR1`. A planner of the older release still gives the machine up, and the format then rises without it. That stays open (test/faults/kept_for_last_given_up.py).
 
 **Test.** `TestTheOldMachineThatIsKeptForLastIsNotGivenUp` in `internal/core/planner`, and `TestRecoverEndsAnUpgradeThatWaitsForANamedMachine` in `internal/ops/admin`.
 `test/faults/last_old_node_rebooted.py` shows what is left, and is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Every command took the first seed's answer, and `recover` began its census from that one table.
 
-**Fix.** Commands ask every seed (`admin/seeds.go`) and believe one that hears most of its cell. `recover` and `standbys` give each seed the whole timeout, and the census starts from all their tables, so it meets the live leaders. Seeds in different clusters are refused. A status that may be a left-behind machine's says so first, and `standbys` refuses to act on it. If `recover` is given only the stale seed all the same, the planner no longer drops the live history when the two meet: it halts the shard and names both (`planner/fork.go`).
+**Fix.** Commands ask every seed (`admin/seeds.go`) and believe one that hears most of its cell. `recover` and `standbys` give each seed the whole timeout, and the census starts from all their tables, so it meets the live leaders. Seeds in different clusters are refused. A status that may be a left-behind machine's says so first, and `standbys` refuses to act on it. If `recover` is given only the stale seed all the same, the planner no longer drops the live history when the two meet: it halts the shard and names both (`planner/fork.go`, and [its sequel](two-histories-lose-one.md)).
 
 **What else was tried.** Nothing.
 

@@ -8,9 +8,9 @@
 
 **Fix.** Once one seed has enough machines, `init` waits until all have, or for 2 s, and takes the lowest id. A command that comes second there succeeds too. It then waits until every shard has its voters, and fails if the seeds are in different clusters. Run on a live cluster, it no longer advises to start over.
 
-**What else was tried.** Nothing.
+**What else was tried.** Waiting only in the command that had seen an unfounded seed. A model-made test of that fix ran a second `init` a second later, which exited 0 with nothing stored (test/faults/init_again_not_durable.py). A node now says whether it still remembers the founders, as it does for ten minutes, and `init` then waits too.
 
-**Cost.** `init` returns when the shards serve, and 2 s later if a seed is dead or unused. The seeds do not agree among themselves, so commands that reach different seeds can still found two clusters.
+**Cost.** `init` returns when the shards serve, and 2 s later if a seed is dead or unused. Repeated during an outage in those ten minutes, it waits for the outage to end. The seeds do not agree among themselves, so commands that reach different seeds can still found two clusters.
 
-**Test.** `TestInitChoosesTheSameSeedWhicheverHasEnoughFirst` and `TestAFoundingEndsOnceTheFoundersHaveStoredTheirShards` in `internal/ops/admin`.
+**Test.** `TestInitChoosesTheSameSeedWhicheverHasEnoughFirst` and `TestAFoundingEndsOnceTheFoundersHaveStoredTheirShards`, and `TestASecondInitWaitsOnlyForAFoundingThatIsUnderWay`, in `internal/ops/admin`.
 `test/faults/two_inits_two_seeds.py` shows what is left, and is expected to fail.

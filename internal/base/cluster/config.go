@@ -102,6 +102,12 @@ const RecoveryLeap = 1 << 20
 // Predates reports whether a recovery lies between this configuration and another.
 func (c *Config) Predates(other *Config) bool { return other.Version > c.Version+RecoveryLeap/2 }
 
+// PredatesReplica reports whether a recovery lies between this configuration and the giving of an id.
+func (c *Config) PredatesReplica(id ReplicaID) bool { return id > c.NextID+RecoveryLeap/2 }
+
+// Rebuilt reports whether the shard has ever been recovered.
+func (c *Config) Rebuilt() bool { return c.Version >= RecoveryLeap }
+
 // Joint reports whether the voters are being changed.
 func (c *Config) Joint() bool {
 	return c.find(func(m Member) bool { return m.Role == Incoming || m.Role == Outgoing }) != nil

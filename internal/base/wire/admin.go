@@ -17,6 +17,8 @@ type Description struct {
 	// Silent are the machines that do not answer this node.
 	Silent []cluster.NodeID
 	Atlas  cluster.Atlas
+	// Founding means that the cluster is so new that some founder may not have stored its shards.
+	Founding bool `cbor:",omitempty"`
 }
 
 // Create asks a seed to found a cluster of the machines waiting there. Done answers it.

@@ -34,7 +34,7 @@ const (
 	Offer
 	OfferReply
 	// Removed says that the receiver is no longer a member, for good. With Reject
-	// it is to keep its rows, since the shard is short of copies.
+	// it is to keep its rows, since the shard is short of copies. Hint is the sender's own id, if its shard has ever been recovered.
 	Removed
 	// Missing says that the node has no such replica. With Reject it wants none.
 	Missing

@@ -77,6 +77,7 @@ func (n *Node) describe() *wire.Description {
 		return &wire.Description{Self: n.Self(), Machines: n.applicants()}
 	}
 	d := &wire.Description{Spec: n.spec, Self: n.Self(), Planner: n.reporting.to, Machines: n.roster.Machines(), Atlas: n.cells.atlas.Brief()}
+	d.Founding = n.founding.founders != nil
 	if n.cells.atlas[d.Self.Cell].Leaderless || n.host.Empty() {
 		// They may hold the cell's shards, so a recovery must ask them, and fence them.
 		for _, c := range n.strangers() {

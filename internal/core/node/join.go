@@ -2,6 +2,7 @@ package node
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -37,8 +38,15 @@ type joining struct {
 	foreign                   cluster.ID
 	// held has when each new machine first asked that has lately been kept waiting for its cell.
 	held map[cluster.NodeID]time.Duration
+	// sent are the machines that this node has lately sent to a cell that had none of their pool.
+	sent []arrival
 	// refusal says why this release cannot be in the cluster.
 	refusal error
+}
+
+type arrival struct {
+	cluster.Machine
+	at time.Duration
 }
 
 func (n *Node) join() *wire.Join {
@@ -119,10 +127,9 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 	}
 	m := join.Machines[0]
 	if h.Cluster == 0 {
-		if n.answerFounder(m) || n.holdsBack(&m) {
+		if n.answerFounder(m) || !n.assignCell(&m) {
 			return
 		}
-		m.Cell = planner.ChooseCell(n.cells.atlas, n.cells.silent, &m)
 	} else {
 		n.roster.Merge([]cluster.Machine{m})
 		n.tellOutbid(&m)
@@ -134,10 +141,37 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 	n.out.Control(m.Contact(), welcome)
 }
 
-// holdsBack reports whether a new machine must wait for the atlas to show if some cell needs it.
-func (n *Node) holdsBack(m *cluster.Machine) bool {
+// assignCell sets a new machine's cell, or reports that it must wait. It counts those
+// that the atlas may not show yet, or all the replacements of a pool could fill the same gap.
+func (n *Node) assignCell(m *cluster.Machine) bool {
 	j := &n.joining
-	if !planner.MayReplace(n.cells.atlas, n.cells.silent, m.Pool) {
+	j.sent = slices.DeleteFunc(j.sent, func(a arrival) bool { return n.now.Mono-a.at > deathKnownWithin })
+	atlas := slices.Clone(n.cells.atlas)
+	for _, a := range j.sent {
+		if a.ID == m.ID {
+			m.Cell = a.Cell
+			return true
+		}
+		// One at the same address has started again, with a new id.
+		if row := &atlas[a.Cell]; row.Pools[a.Pool] == 0 && a.Addr != m.Addr {
+			pools := map[cluster.PoolID]int{}
+			maps.Copy(pools, row.Pools)
+			row.Pools, pools[a.Pool] = pools, 1
+		}
+	}
+	if n.holdsBack(atlas, m) {
+		return false
+	}
+	if m.Cell = planner.ChooseCell(atlas, n.cells.silent, m); atlas[m.Cell].Pools[m.Pool] == 0 {
+		j.sent = append(j.sent, arrival{*m, n.now.Mono})
+	}
+	return true
+}
+
+// holdsBack reports whether a new machine must wait for the atlas to show if some cell needs it.
+func (n *Node) holdsBack(atlas cluster.Atlas, m *cluster.Machine) bool {
+	j := &n.joining
+	if !planner.MayReplace(atlas, n.cells.silent, m.Pool) {
 		return false
 	}
 	if _, asked := j.held[m.ID]; !asked {

@@ -107,12 +107,20 @@ func (n *Node) askOtherCells() {
 // ExileError is the node's Err if it must start again as a new node. Its seeds may be long gone.
 type ExileError struct {
 	error
-	// Seeds are the addresses of some machines of its cell. It may have heard only from others that were fenced.
+	// Seeds are the addresses of some machines of its cell, and of others, since all that it knew in its own may be fenced.
 	Seeds []string
 }
 
 func (e *ExileError) Unwrap() error { return e.error }
 
 func (n *Node) exile(cause error) error {
-	return &ExileError{cause, n.roster.LastHeard(2 * cluster.BriefContacts)}
+	var others []string
+	for i := range 2 * cluster.BriefContacts { // each cell has one before any has two
+		for _, row := range n.cells.atlas {
+			if row.Cell != n.Self().Cell && i < len(row.Contacts) && len(others) < 2*cluster.BriefContacts {
+				others = append(others, row.Contacts[i].Addr)
+			}
+		}
+	}
+	return &ExileError{cause, append(n.roster.LastHeard(2*cluster.BriefContacts), others...)}
 }

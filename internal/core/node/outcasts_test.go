@@ -192,3 +192,12 @@ func TestAFencedNodeLeavesItsNextLifeAWayToTheCluster(t *testing.T) {
 		t.Errorf("it ends with %#v", fenced.Err())
 	}
 }
+
+func TestANodeOfAFencedCellLeavesItsNextLifeAWayToAnother(t *testing.T) {
+	own, other := []cluster.Machine{citizen(1, 0), citizen(2, 0)}, []cluster.Machine{citizen(3, 1)}
+	fenced, news := newTown(t).start(own[1], own, atlasOf(cluster.Format3, own, other)), cluster.CellSummary{Fenced: []cluster.NodeID{1, 2}}
+	fenced.Receive(&wire.Frame{Header: wire.Header{Cluster: 7, From: 3, To: 2}, Control: []wire.Control{&wire.Machines{List: news.FencedMachines()}}})
+	if exile, ok := errors.AsType[*ExileError](fenced.Err()); !ok || !slices.Equal(exile.Seeds, []string{other[0].Addr}) {
+		t.Errorf("it ends with %#v", fenced.Err())
+	}
+}

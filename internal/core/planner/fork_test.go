@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -40,10 +41,47 @@ func TestALiveHistoryThatNoRecoveryFencedIsKept(t *testing.T) {
 		if orders := r.Plan(); len(orders) > 0 {
 			t.Errorf("it orders %+v", orders)
 		}
-		r.table[1].SilentSince = r.now
+		r.table[1].SilentSince, r.table[2].SilentSince, r.table[3].SilentSince = r.now, r.now, r.now
 		if r.SetMachines(r.table); r.halted() != nil {
-			t.Error("it stays halted once the former leader is stopped")
+			t.Error("it stays halted once the former majority is stopped")
 		}
+	}
+}
+
+func TestARivalOutlastsAnElection(t *testing.T) {
+	for name, lose := range map[string]func(*rig){
+		"handover": func(r *rig) { r.Observe(2, &wire.Report{Seq: 2, Resigned: []cluster.ShardID{0}}) },
+		"restart":  func(r *rig) { r.Observe(2, &wire.Report{Seq: 2, Full: true}) },
+		"death":    func(r *rig) { r.table[1].SilentSince = r.now; r.SetMachines(r.table) },
+	} {
+		r := newRig(1)
+		former, rebuilt := r.histories()
+		r.Observe(6, rebuilt)
+		r.Observe(2, former)
+		lose(r)
+		ack := cmp.Or(r.Observe(3, &wire.Report{Seq: 1, Full: true, Strays: []wire.Stray{{Replica: 3}}}), &wire.ReportAck{})
+		if ack.Removed != nil || ack.Halted == nil {
+			t.Errorf("after a %s a voter is told %+v", name, ack)
+		}
+		if r.wait(time.Minute); r.halted() != nil {
+			t.Errorf("after a %s it stays halted for a history that elects nobody", name)
+		}
+	}
+}
+
+func TestARebuiltShardWaitsForTheReportsOfNewMachines(t *testing.T) {
+	r := newRig(1)
+	_, rebuilt := r.histories()
+	r.Observe(6, rebuilt)
+	for _, id := range []cluster.NodeID{1, 3, 4, 5} {
+		r.Observe(id, &wire.Report{Seq: 1, Full: true})
+	}
+	if orders := r.Plan(); len(orders) > 0 {
+		t.Errorf("before machine 2 has said what it leads, it orders %+v", orders)
+	}
+	r.Observe(2, &wire.Report{Seq: 1, Full: true})
+	if r.wait(time.Second); len(r.Plan()) == 0 {
+		t.Error("it orders nothing once all have reported")
 	}
 }
 

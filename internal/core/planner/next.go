@@ -51,7 +51,7 @@ func (p *Planner) next(s *shard) step {
 	switch {
 	case !s.orderable() || p.forked(s):
 		return step{}
-	case p.now < s.retryAt: // it has ignored orders
+	case p.now < s.retryAt || p.mayBeForked(s): // it has ignored orders, or must wait for reports
 		return step{class: s.ticket.class}
 	case s.short():
 		return p.replaceVoter(s)

@@ -47,7 +47,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	}
 
 	if r.Full || len(r.Resigned) > 0 {
-		p.dropRivals(m, r)
+		p.resignRivals(m, r)
 		p.resign(m, p.resigned(m, r), p.now)
 	}
 	for i := range r.Shards {
@@ -68,9 +68,10 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		p.observeStray(m, stray)
 		judge(stray)
 	}
-	// A machine that a recovery did not know to fence may still lead a shard's former self. A forked shard is unavailable, and keeps it.
+	// A machine that a recovery did not know to fence may still lead a shard's former self. That is kept while it has a majority.
 	for i := range r.Shards {
-		if leader := r.Shards[i].Config.On(from); leader != nil {
+		c, s := &r.Shards[i].Config, p.shard(r.Shards[i].Shard)
+		if leader := c.On(from); leader != nil && s != nil && (!c.Predates(&s.config) || !p.lives(c)) {
 			judge(wire.Stray{Shard: r.Shards[i].Shard, Replica: leader.ID})
 		}
 	}

@@ -12,7 +12,11 @@ import (
 // removalNotice tells a former member that it has been removed, and whether to keep its rows.
 func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
 	spare := r.leader != nil && r.state.Config.Saves(r.leader.members((*follower).able))
-	return &wire.ShardMessage{Kind: wire.Removed, Shard: r.shard, From: r.ID(), To: to, Reject: !spare}
+	notice := &wire.ShardMessage{Kind: wire.Removed, Shard: r.shard, From: r.ID(), To: to, Reject: !spare}
+	if r.state.Config.Rebuilt() {
+		notice.Hint = uint64(r.ID())
+	}
+	return notice
 }
 
 func (r *Replica) onRemoved(keep bool) {

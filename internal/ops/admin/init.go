@@ -37,7 +37,7 @@ type InitOptions struct {
 }
 
 // Init founds a cluster of the machines that wait at one of the seeds. If any
-// seed is in a cluster with the same counts already, it changes nothing.
+// seed is in a cluster with the same counts already, it changes nothing, but waits for a founding that is under way.
 func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, error) {
 	spec := cluster.Spec{ID: cluster.ID(rand.Uint64() | 1), Shards: options.Shards, Cells: max(options.Cells, 1)}
 	if err := spec.Validate(); err != nil {
@@ -61,6 +61,8 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, e
 		return cluster.Spec{}, fmt.Errorf("create the cluster at %s: %w", Printable(d.Self.Addr), err)
 	case d.Spec.Shards != spec.Shards || d.Spec.Cells != spec.Cells:
 		return cluster.Spec{}, fmt.Errorf("%s is already in a cluster of %d shards in %d cells, and that cannot change", Printable(d.Self.Addr), d.Spec.Shards, d.Spec.Cells)
+	case d.Founding:
+		return d.Spec, c.AwaitFounding(ctx)
 	}
 	return d.Spec, nil
 }

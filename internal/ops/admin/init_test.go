@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -73,4 +74,29 @@ func TestAFoundingEndsOnceTheFoundersHaveStoredTheirShards(t *testing.T) {
 			t.Errorf("it ended with %d voters: %v", asked, err)
 		}
 	})
+}
+
+func TestASecondInitWaitsOnlyForAFoundingThatIsUnderWay(t *testing.T) {
+	for _, founding := range []bool{true, false} {
+		t.Run(strconv.FormatBool(founding), func(t *testing.T) {
+			f := newFleet(t, oneCell)
+			f.seeds = nil
+			asked := 0
+			f.addSeed(t, oneCell.ID, cluster.Machine{ID: 21}, func(self cluster.Machine, question wire.Control) wire.Control {
+				if _, ok := question.(*wire.StatusQuery); !ok {
+					return &wire.Description{Spec: oneCell, Self: self, Planner: self.ID, Founding: founding}
+				}
+				asked++
+				shards := wire.ShardCounts{Total: 1}
+				shards.BySafeCopies[min(asked, cluster.ReplicationFactor)] = 1
+				return &wire.CellStatus{Shards: shards}
+			})
+			_, err := f.Init(t.Context(), InitOptions{Shards: oneCell.Shards})
+			f.change(func() {
+				if err != nil || (asked >= cluster.ReplicationFactor) != founding {
+					t.Errorf("with founding %t, it ended with %d voters: %v", founding, asked, err)
+				}
+			})
+		})
+	}
 }

@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""The on-demand machine that is kept for last goes down early in an upgrade from 19472a2, while a node of that release still plans.
+
+It is stopped with SIGUSR1, as the manual says. 75 s later the operator restarts the other nodes with the new release.
+
+Right: the format stays, so that there is still a way back.
+Control: it is stopped after those restarts. PREVIOUS_SPOTKV names the release 19472a2.
+"""
+import lib
+from lib import *
+
+
+def story():
+    new, old = lib._binary, shutil.which(os.environ.get("PREVIOUS_SPOTKV", ""))
+    need(old, "PREVIOUS_SPOTKV must name the release 19472a2")
+    fleet = Fleet(memory_mb=128)
+
+    def stop_last():
+        fleet.send(signal.SIGUSR1, last)
+        fleet.processes[last].wait(30)
+        time.sleep(75)
+
+    lib._binary = old
+    spot, (last,) = fleet.spot(range(1, 7)), fleet.on_demand([1])
+    fleet.found(16)
+    time.sleep(6)
+    lib._binary = new
+    if not CONTROL:
+        stop_last()
+    for name in spot:
+        fleet.send(signal.SIGUSR1, name)
+        fleet.processes[name].wait(30)
+        fleet.node(name, *fleet.place[name], at=fleet.address[name], seeds=fleet.addresses(fleet.awake()))
+        need(fleet.command("wait", "--machine", name, "--steady", "500ms").returncode == 0, f"{name} did not come back")
+    if CONTROL:
+        stop_last()
+    client = fleet.gateway()
+    expect(not within(15, lambda: b"cluster_format:3" in client("INFO")), "the format rose without the machine that was kept for last")
+    return "the format stayed"
+
+
+check(story)
