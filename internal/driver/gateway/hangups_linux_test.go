@@ -92,7 +92,10 @@ func TestAWriteFromAClosedConnectionDoesNotFollowAnothersCommand(t *testing.T) {
 
 func TestAClientThatOnlyEndsItsInputIsServed(t *testing.T) {
 	addr := target(t)
-	for served := 0; served < 50; {
+	for served, tries := 0, 0; served < 50; tries++ {
+		if tries == 100 {
+			t.Fatalf("only %d of %d were served", served, tries)
+		}
 		p, began := dial(t, addr), time.Now()
 		p.send("incr n")
 		p.endInput()
