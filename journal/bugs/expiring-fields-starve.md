@@ -8,7 +8,7 @@ got `UNKNOWN` every time (`test/faults/expiring_fields_starve.py`). Many keys of
 **Cause.** A worker's write is thrown away if the log's time has passed an expiry that it took for the future, since a reader may have been told of it. Every write moves the log's time.
 So a job that lasts longer than the gap between two expiries always lost, and no latch helped.
 
-**Fix.** After such a loss the job's [claim](wide-write-starves.md) holds the log's time for its next run. Other writes are logged with the held time. A request that relies on a later time
+**Fix.** After such a loss, [unless it is the job's first](one-expiry-holds-shard.md), the job's [claim](wide-write-starves.md) holds the log's time for its next run. Other writes are logged with the held time. A request that relies on a later time
 waits until the run ends: one that has seen a later expiry, a script that read `TIME`, and a step of a transaction. So nobody gets an old value, and no key goes early.
 The check that throws a write away is unchanged, and a write is never logged with a time before an expiry that it saw. Safety therefore does not rest on the claim.
 

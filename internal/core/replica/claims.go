@@ -28,9 +28,10 @@ func (c *claim) covers(row []byte) bool { return c.all || c.rows.Contains(row) }
 
 // widenClaim takes in a run that was lost to a changed row, unless that is nil, or to an expiry.
 // A light job's first loss claims nothing, since it would then queue behind long ones.
+// No first loss holds the time: after a single expiry the next run wins anyway.
 func (t *writeTask) widenClaim(row []byte, expired bool) {
 	if t.lane > eval.Light || t.lost != 0 {
-		wider := &claim{rows: t.touched, holdsTime: expired}
+		wider := &claim{rows: t.touched, holdsTime: expired && t.lost != 0}
 		if old := t.claim; old != nil {
 			wider.all, wider.holdsTime = old.all || (row != nil && !old.covers(row)), old.holdsTime || expired
 		}
