@@ -166,5 +166,9 @@ func (l *leader) leastLagBeyond(deadline cluster.Millis) (lag int, outlasted boo
 
 // hasTimeFor is hasTime for a request. A step that ends a transaction's locks was paid for by its prepare.
 func (l *leader) hasTimeFor(q *request, bytes int) bool {
-	return (q.step != nil && q.step.Kind != wire.Prepare) || l.hasTime(bytes)
+	if (q.step != nil && q.step.Kind != wire.Prepare) || (l.hasTime(bytes) && !l.yieldsLink(bytes)) {
+		return true
+	}
+	l.r.noteLoad(bytes)
+	return false
 }

@@ -152,6 +152,7 @@ func (l *leader) recordReply(q *request, reply, kept []byte) {
 	done := dedup.Record{Session: q.from, Seq: q.Seq, Floor: q.Floor, Deadline: q.Deadline, Reply: dedup.Quote(kept, q.Body)}
 	l.tip.Add(done, l.last+1)
 	l.batch = entry.AppendRecord(l.batch, &done)
+	l.noteFlight(q.written)
 	l.answerOnceSaved(q, reply, l.last+1)
 	l.proposeIfFull()
 }
