@@ -8,12 +8,13 @@
 **Cause.** Each computed request gathers an image of up to 12 MiB and copies it for each round. No reservation counted that. All grew together, and ran out of time together.
 
 **Fix.** Images of over 16 KiB share an eighth of the gateway's memory (`roomFor` in `txn/places.go`). Room is taken before a fetch whose size is known, and otherwise as its reply comes. A request that finds none lets go of its locks and its image,
-and waits for room for the largest image, so that it starts over only once. It is refused with `NOTAPPLIED` after half its hold, or 150 ms in an overload.
+and waits for as much as it needed. One that has room grows ahead of the line, and if it cannot, waits for four times its size. It is refused with `NOTAPPLIED` after half its hold, or 150 ms in an overload.
 
 The same load then took 228 MiB, and 74 commands were served.
 
-**What else was tried.** Nothing.
+**What else was tried.** At first a request waited for room for the largest image, 12 MiB, so as to start over only once. A model-made test of that fix found that the line then fed itself (`test/faults/image_line_never_drains.py`).
+Any request that met a waiter joined the line, and they went two at a time at `--memory-mb 256`. After one second of large commands, 200 connections with images of 20 KB fell from 3,852 calls a second to 356, and stayed there.
 
-**Cost.** While any request waits for room, those with images of over 16 KiB go few at a time: 2 at `--memory-mb 256`, and 10 at the default.
+**Cost.** While any request waits for room, each new one with an image of over 16 KiB starts over once, and one that keeps outgrowing its room up to five times more.
 
-**Test.** `TestImagesTogetherStayWithinTheirMemory` in `internal/redis/txn` fails without the gate.
+**Test.** `TestImagesTogetherStayWithinTheirMemory` in `internal/redis/txn` fails without the gate. `TestTheLineForMemoryEmptiesOnceItsCauseHasGone` and `TestAnImageWithRoomGrowsAheadOfThoseThatWait` fail with its first form.

@@ -132,12 +132,13 @@ func (g *gate) take(j *job, now, patience time.Duration) bool {
 	return true
 }
 
-// grow reports whether a place could be given a larger weight at once.
+// grow reports whether a place could be given a larger weight at once. One that is held goes ahead of the line, since its job is under way.
 func (g *gate) grow(p *place, weight int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	l := g.line(p.lineID)
-	if g.vacate([]*place{p}); !l.empty() || !l.fits(weight) {
+	inTurn := p.held || l.empty()
+	if g.vacate([]*place{p}); !inTurn || !l.fits(weight) {
 		return false
 	}
 	p.weight = weight

@@ -179,3 +179,71 @@ func TestTransactionsThatWaitForADeadShardHoldUpNoOthers(t *testing.T) {
 		w.atRest()
 	})
 }
+
+// The images of the steady load fit the room together, so nothing keeps the line once the room is free again.
+func TestTheLineForMemoryEmptiesOnceItsCauseHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clients, valueBytes = 20, 20_000
+		w := newTimedWorld(t, 8)
+		w.gate.memory = clients * valueBytes * 5 / 4
+		k := w.keysApart(2)
+		w.value(one("set", k[0], strings.Repeat("x", valueBytes)))
+		w.cluster.Intercept = func(_ router.Call, apply func() router.Result) router.Result {
+			time.Sleep(5 * time.Millisecond)
+			return apply()
+		}
+		var (
+			group  sync.WaitGroup
+			served atomic.Int64
+			stop   atomic.Bool
+		)
+		for i := range clients {
+			group.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				for !stop.Load() {
+					if w.pipeline(one("eval_ro", "return #redis.call('get', KEYS[1]) + redis.call('exists', KEYS[2])", "2", k[0], k[1]))[0].Err == nil {
+						served.Add(1)
+					}
+				}
+			})
+		}
+		rate := func() int64 {
+			time.Sleep(200 * time.Millisecond)
+			served.Store(0)
+			time.Sleep(200 * time.Millisecond)
+			return served.Load()
+		}
+		before := rate()
+		large := &place{lineID: lineID{scarcity: ofMemory}, weight: w.gate.memory}
+		w.gate.mu.Lock()
+		w.gate.line(large.lineID).seat(large)
+		w.gate.mu.Unlock()
+		time.Sleep(50 * time.Millisecond)
+		if w.gate.waiters.Load() == 0 {
+			t.Error("none waits for a full room")
+		}
+		w.gate.leave([]*place{large})
+		w.admitWaiting()
+		if after := rate(); after < before*9/10 || w.gate.waiters.Load() > 0 {
+			t.Errorf("%d were served before and %d after, and %d still wait", before, after, w.gate.waiters.Load())
+		}
+		stop.Store(true)
+		group.Wait()
+		w.atRest()
+	})
+}
+
+func TestAnImageWithRoomGrowsAheadOfThoseThatWait(t *testing.T) {
+	g := &gate{memory: 100, lines: map[lineID]*line{}}
+	id := lineID{scarcity: ofMemory}
+	begun, waiting := &place{lineID: id}, &job{items: make([]*item, 1), places: []*place{{lineID: id, weight: 100}}}
+	if !g.grow(begun, 10) || g.take(waiting, 0, time.Second) {
+		t.Fatal("the room is not the first's alone")
+	}
+	if g.grow(&place{lineID: id}, 10) {
+		t.Error("a newcomer passed the line")
+	}
+	if !g.grow(begun, 20) {
+		t.Error("one that had begun must start over, though there is room")
+	}
+}

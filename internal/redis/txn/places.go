@@ -12,6 +12,9 @@ import (
 // contendedKeys is how many of a part's keys a job queues for. A conflict does not say which it was over.
 const contendedKeys = 16
 
+// headroom is how many times its size an image waits for once it has outgrown its room, so that it starts over only a few times.
+const headroom = 4
+
 // arrive begins a job's first attempt, once the gate lets it. A convoy need not ask, since there is one at a time.
 func (j *job) arrive() {
 	if c := j.stream.c; !j.isConvoy() {
@@ -113,8 +116,8 @@ func (a *attempt) pace(q *ask) {
 	}
 }
 
-// roomFor reports whether an attempt may have an image of some size. If not, it has ended,
-// and the job waits for room for the largest, so that it need not start over again.
+// roomFor reports whether an attempt may have an image of some size. If not, it has ended, and the job waits for room.
+// At first it waits for no more than it needs, or a load that fits the room could keep the line from ever emptying.
 func (a *attempt) roomFor(size int) bool {
 	if size = min(size, command.MaxComputedBytes); size <= budget.SmallBytes || (a.memory != nil && size <= a.memory.weight) {
 		return true
@@ -127,7 +130,10 @@ func (a *attempt) roomFor(size int) bool {
 	if a.stream.c.gate.grow(a.memory, size) {
 		return true
 	}
-	a.memory.weight = command.MaxComputedBytes
+	if a.memory.weight > 0 {
+		size = min(headroom*size, command.MaxComputedBytes)
+	}
+	a.memory.weight = size
 	a.end()
 	a.retry(nil)
 	return false
