@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,6 +34,35 @@ func TestNoWriteToADeletedFileIsDone(t *testing.T) {
 			}
 			if o.close(); done {
 				t.Errorf("a write to %s is done; put back: %t", filepath.Base(path), putBack)
+			}
+		}
+	}
+}
+
+func TestNoWriteToADeletedDirectoryIsDone(t *testing.T) {
+	for name, harm := range map[string]func(data string) error{
+		"deleted": func(data string) error { return os.RemoveAll(data + ".old") },
+		"put back from a copy": func(data string) error {
+			must(t, os.CopyFS(data+".new", os.DirFS(data+".old"))) // out of the store's reach until it is whole
+			return os.Rename(data+".new", data)
+		},
+	} {
+		for queue, write := range map[string]func(o *opened, done func()){
+			"log":      func(o *opened, done func()) { o.Append(record(1, 10), done) },
+			"manifest": func(o *opened, done func()) { o.SaveIdentity([]byte("identity"), done) },
+		} {
+			o := must2(tryOpen(t, vfs.Default, t.TempDir(), smallStore))
+			for len(must2(os.ReadDir(o.dir.data(logName)))) < 3 { // or the next segment would appear amid the harm
+				time.Sleep(time.Millisecond)
+			}
+			must(t, os.Rename(o.dir.data(), o.dir.data()+".old")) // so that the store adds no file to it meanwhile
+			must(t, harm(o.dir.data()))
+			done := false
+			for write(o, func() { done = true }); !done && o.Err() == nil; {
+				(<-o.posted)()
+			}
+			if o.close(); done {
+				t.Errorf("%s: a write to the %s is done", name, queue)
 			}
 		}
 	}

@@ -185,6 +185,21 @@ func TestOneSharedKeyIsFoundAmongMoreThanMemoryHolds(t *testing.T) {
 	}
 }
 
+func TestAnOverlapHoldsNoMoreHashesThanItsLimit(t *testing.T) {
+	seen := &overlap{limit: 100}
+	defer seen.close()
+	for _, e := range numbered("a", 5000) {
+		must(t, seen.add(rdb.Key{Name: e.Name}))
+		held := 0
+		for i := range seen.buckets {
+			held += len(seen.buckets[i].hashes) / hashBytes
+		}
+		if held > seen.limit {
+			t.Fatalf("at %s it holds %d hashes", e.Name, held)
+		}
+	}
+}
+
 func TestKeysWithoutTheirCommandsAreNamed(t *testing.T) {
 	server := rdbtest.Start(t, rdbtest.Valkey, "")
 	server.Do("pfadd", "visitors", "a", "b")
