@@ -194,6 +194,12 @@ func (fetcher) Hurry(wire.Class, wire.Urgency) {}
 
 func (r *revived) Spec() cluster.Spec { return r.spec }
 
+func (r *revived) Format() cluster.Format {
+	format := make(chan cluster.Format, 1)
+	r.post(func() { format <- r.router.Format() })
+	return <-format
+}
+
 func (r *revived) Submit(calls ...router.Call) {
 	for _, call := range calls {
 		r.post(func() { r.router.Submit(call) })

@@ -12,9 +12,12 @@ A write that was sent again after a lost reply had the same fault. The check of 
 A second run looks up the keys before each mark. It refuses if one is gone, or when overwriting if one has a later stamp than the mark, and otherwise writes only the rest.
 It does not just pass over missing keys, since they may have been wiped or lost ([why](../resuming-an-import.md)). The check of several files keeps every key's hash, in a temporary file, and confirms a repeat by name.
 
-**What else was tried.** Nothing.
+Each unfinished job has its note, which names its marks, in a row of its own (`command/note.go`). The row's name has the stamp of the shared note's row, so a flush ends them all.
+
+**What else was tried.** At first the cluster kept only the last job's note. A model-made test of that fix ran a second restore between the two runs (`test/faults/other_job_hides_a_run.py`).
+The rerun then passed for a first run: with `--existing overwrite` it exited with 0, having revived all 105 deleted keys and undone all 118 newer values.
 
 **Cost.** A second run is refused where it used to revive keys, and always below cluster format 3 or after a run of an older release. `--existing keep`, or `--existing overwrite --afresh`, then goes ahead.
-A resumed restore reads its files once more. Each job leaves a small hidden row for each pair of source and target shard, for 14 days.
+A resumed restore reads its files once more. Each job leaves a small hidden row for each pair of source and target shard, for 14 days, and an unfinished one another for 7.
 
-**Test.** `TestASecondRunUndoesNoWrite`, `TestAWriteThatIsSentAgainUndoesNoWrite` and `TestOneSharedKeyIsFoundAmongMoreThanMemoryHolds` in `internal/ops/backup`.
+**Test.** `TestASecondRunUndoesNoWrite`, `TestAnotherJobHidesNoInterruptedRun`, `TestAWriteThatIsSentAgainUndoesNoWrite` and `TestOneSharedKeyIsFoundAmongMoreThanMemoryHolds` in `internal/ops/backup`.

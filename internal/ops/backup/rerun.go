@@ -59,7 +59,7 @@ func (r *restore) admit(ctx context.Context) (*note, error) {
 	var keys int64
 	var text string
 	err := r.do(ctx, func(k command.Keyspace) (err error) {
-		if text, err = k.RestoreNote(); err == nil && (r.existing == Refuse || text != "") {
+		if text, err = r.readNote(k); err == nil && (r.existing == Refuse || text != "") {
 			keys, err = k.Count()
 		}
 		return err
@@ -78,6 +78,16 @@ func (r *restore) admit(ctx context.Context) (*note, error) {
 		return nil, fmt.Errorf("%w: it holds %d keys, and a restore of another backup, %.64q, did not finish", ErrNotEmpty, keys, earlier.id)
 	}
 	return nil, fmt.Errorf("%w: it holds %d keys", ErrNotEmpty, keys)
+}
+
+// readNote returns the note of an unfinished run of this job, or else that of the last job.
+func (r *restore) readNote(k command.Keyspace) (string, error) {
+	last, err := k.RestoreNote()
+	if err != nil || parseNote(last).id == r.note.id || r.to.Format() < cluster.Format3 {
+		return last, err
+	}
+	own, err := k.JobNote(r.note.id)
+	return cmp.Or(own, last), err
 }
 
 // A pass gives all of a source's keys to a sender, and reports its progress under a name.
@@ -128,7 +138,7 @@ func (r *restore) renew(ctx context.Context) (err error) {
 }
 
 func (r *restore) writeNote(ctx context.Context, text string) error {
-	return r.do(ctx, func(k command.Keyspace) error { return k.UpdateRestoreNote(text, r.era) })
+	return r.do(ctx, func(k command.Keyspace) error { return k.UpdateRestoreNote(r.note.id, text, r.era) })
 }
 
 type streamKey struct {

@@ -179,3 +179,44 @@ func TestAnOlderClusterTakesASecondRunOnlyIfItIsAskedTo(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherJobHidesNoInterruptedRun(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		first, other := jobOf(numbered("session", 4000)), jobOf(numbered("cart", 4000))
+		interrupt := func(run job, target Cluster, existing Existing) {
+			wantError(t, run(t.Context(), meddled(target, 1, func() error { return errors.ErrUnsupported }), existing, Options{}), "incomplete")
+		}
+		for _, otherEnds := range []bool{true, false} {
+			target := commandtest.NewCluster(3)
+			interrupt(first, target, Overwrite)
+			deleted := string(keysOf(t, target)[0])
+			if otherEnds {
+				must(t, other(t.Context(), target, Keep, Options{}))
+			} else {
+				interrupt(other, target, Keep)
+			}
+			write(t, target, "del", deleted)
+			before := countKeys(t, target)
+			if err := first(t.Context(), target, Overwrite, Options{}); !errors.Is(err, errKeyGone) || countKeys(t, target) != before {
+				t.Errorf("the other ended: %t. %d keys became %d, with the error %v", otherEnds, before, countKeys(t, target), err)
+			}
+
+			// A job is forgotten once it has finished, and after a flush.
+			must(t, first(t.Context(), target, Overwrite, Options{Afresh: true}))
+			write(t, target, "del", deleted)
+			interrupt(first, target, Overwrite)
+			must(t, keyspaceOf(t, target).Flush())
+			must(t, other(t.Context(), target, Refuse, Options{}))
+			if err := first(t.Context(), target, Refuse, Options{}); !errors.Is(err, ErrNotEmpty) {
+				t.Errorf("after a flush: %v", err)
+			}
+		}
+
+		target := commandtest.NewCluster(3)
+		interrupt(first, target, Refuse)
+		must(t, other(t.Context(), target, Keep, Options{}))
+		if err := first(t.Context(), target, Refuse, Options{}); err != nil || countKeys(t, target) != 8000 {
+			t.Errorf("the second run left %d keys: %v", countKeys(t, target), err)
+		}
+	})
+}

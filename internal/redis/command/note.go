@@ -1,6 +1,8 @@
 package command
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"strconv"
 	"time"
 
@@ -11,6 +13,9 @@ import (
 // A restore or import keeps a note in the cluster, out of users' sight, of what it is.
 // A flush deletes the note's row, and nothing else does before NoteLife. So a
 // job that finds the row gone, or made anew, knows that the keys it wrote may be gone too.
+//
+// That row has the note that was written last. From cluster.Format3 each unfinished job also has its note
+// in a row of its own, which no other job replaces. Its name has the era, so a flush ends it as well.
 const (
 	// NoteLife is how long a note lasts after it was written.
 	NoteLife = 7 * 24 * time.Hour
@@ -25,30 +30,73 @@ const (
 type Era int64
 
 func (k Keyspace) askNote(write bool, words ...string) (resp.Value, error) {
-	return k.Ask(k.Spec.ShardOf(cluster.Hash([]byte(noteName))), write, Words(append([]string{"_note"}, words...)...))
+	return k.Ask(k.Spec.ShardOf(cluster.Hash([]byte(noteName))), write, Words(words...))
 }
 
-// RestoreNote returns the note, which is empty if no job is unfinished.
+// RestoreNote returns the note that was written last, which is empty if its job has finished.
 func (k Keyspace) RestoreNote() (string, error) {
-	v, err := k.askNote(false)
+	v, err := k.askNote(false, "_note")
+	return string(v.Text), err
+}
+
+// JobNote returns a job's own note, which is empty unless it is unfinished. It needs cluster.Format3.
+func (k Keyspace) JobNote(job string) (string, error) {
+	v, err := k.askNote(false, "_noted", job)
 	return string(v.Text), err
 }
 
 // SetRestoreNote stores a note.
 func (k Keyspace) SetRestoreNote(note string) (Era, error) {
-	v, err := k.askNote(true, note)
+	v, err := k.askNote(true, "_note", note)
 	return Era(v.Int), err
 }
 
 // UpdateRestoreNote is SetRestoreNote, unless the cluster has been flushed since that returned an era.
-func (k Keyspace) UpdateRestoreNote(note string, era Era) error {
-	_, err := k.askNote(true, note, "xx", strconv.FormatInt(int64(era), 10))
+// If that is not zero, it also stores the note as a job's own.
+func (k Keyspace) UpdateRestoreNote(job, note string, era Era) error {
+	_, err := k.askNote(true, "_note", note, "xx", strconv.FormatInt(int64(era), 10), job)
 	return err
 }
 
 func (x *request) loadNote() (head, error) { return x.loadRow(scriptRows, []byte(noteName)) }
 
-// restoreNote is "_note [text [xx [era]]]". With xx, there must be a note already, and of that era unless it is zero.
+// loadJobNote loads a job's row in the era of the last note's.
+func (x *request) loadJobNote(last *head, job []byte) (head, error) {
+	sum := sha256.Sum256(job)
+	name := append(binary.BigEndian.AppendUint64([]byte{ofNote}, last.stamp), sum[:]...)
+	return x.loadHead(head{hash: last.hash, class: stagedRows, name: name})
+}
+
+// jobNote is "_noted job".
+func jobNote(x *request, args Args) error {
+	h, err := x.loadNote()
+	if err == nil && h.exists() {
+		h, err = x.loadJobNote(&h, args[1])
+	}
+	if err != nil {
+		return err
+	} else if !h.exists() {
+		return x.bulk(nil)
+	}
+	return x.bulk(h.payload)
+}
+
+// saveJobNote stores a job's own note, or deletes it if the text is empty.
+func (x *request) saveJobNote(last *head, job, text []byte) error {
+	h, err := x.loadJobNote(last, job)
+	if err != nil {
+		return err
+	}
+	expiry := x.Now.Add(NoteLife)
+	if len(text) == 0 {
+		expiry = x.Now
+	}
+	h.kind, h.payload = stringKind, text
+	x.saveUntil(&h, expiry)
+	return nil
+}
+
+// restoreNote is "_note [text [xx [era [job]]]]". With xx, there must be a note already, and of that era unless it is zero.
 func restoreNote(x *request, args Args) error {
 	h, err := x.loadNote()
 	switch {
@@ -63,6 +111,10 @@ func restoreNote(x *request, args Args) error {
 	case len(args) > 3:
 		if era, _ := resp.ParseInt(args[3]); era != 0 && uint64(era) != h.stamp {
 			return ErrFlushed
+		} else if era != 0 && len(args) > 4 {
+			if err := x.saveJobNote(&h, args[4], args[1]); err != nil {
+				return err
+			}
 		}
 	}
 	if !h.exists() {
