@@ -28,6 +28,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [Brief blips a minute apart emptied a sound machine](bugs/blips-empty-a-machine.md)
 - [A brief shortage at a merge ended the node with "a table is corrupt"](bugs/brief-shortage-exits.md)
 - [A busy cell collapsed, and stayed down](bugs/busy-cell-collapses.md)
+- [With large rows written in many shards, some were neither moved nor parked](bugs/busy-shards-not-parked.md)
 - [Voters that fell behind caught up slowly](bugs/catch-up-tail.md)
 - [The simulation's check of reach omitted a documented exception](bugs/check-omits-an-exception.md)
 - [`EVALSHA` waited 4 s for another shard](bugs/cold-script-waits.md)
@@ -74,6 +75,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A slow metadata service hid notices, and a doomed machine forgot its own](bugs/notices-missed-or-forgotten.md)
 - [The second release's backup tore transactions, and exited 0](bugs/old-backup-tears.md)
 - [An old node that started for a moment deleted every standby](bugs/old-node-deletes-standbys.md)
+- [A long script that outlasted one key held up short requests of other tags](bugs/one-expiry-holds-shard.md)
 - [A secret that only one side refused was never named](bugs/one-sided-secret.md)
 - [In an outage the machines with the last copies were shown as empty](bugs/outage-looks-empty.md)
 - [An export or a backup replaced another](bugs/output-overwritten.md)
@@ -114,6 +116,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [One stale seed made recover roll back a healthy cluster](bugs/stale-seed-recover.md)
 - [A machine that was off during the upgrade lowered the format](bugs/stale-table-stops-transactions.md)
 - [Building a standby filled the voters' disks](bugs/standby-fills-disk.md)
+- [A standby in a lost voter's pool kept its shard on four voters](bugs/standby-in-a-lost-voters-pool.md)
 - [A half-built standby started again when it was called up](bugs/standby-starts-again.md)
 - [A machine that missed `standbys on` or `off` undid it](bugs/standbys-undone.md)
 - [node-redis lost a `WATCH`, tore a `MULTI` or changed database at a move](bugs/successor-node-redis.md)
@@ -122,6 +125,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A trace's `PREEMPTED` counted as stopped](bugs/trace-words.md)
 - [A transfer of leadership stalled its shard in three ways](bugs/transfer-stalls.md)
 - [A twin gave way on stale knowledge](bugs/twin-stale-knowledge.md)
+- [A shard with two histories still lost the live one](bugs/two-histories-lose-one.md)
 - [Two inits founded two clusters, and init exited before anything was stored](bugs/two-inits.md)
 - [Two restores spliced a collection, or hid a flush from each other](bugs/two-jobs-at-once.md)
 - [Two old disks outvoted the good one after 65 s](bugs/two-old-disks.md)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
 // This file decides what a shard does next, and changes nothing. The queue decides when.
@@ -112,6 +113,8 @@ func (p *Planner) replaceVoter(s *shard) step {
 		return p.promoteFor(s, voter)
 	case s.useless != 0:
 		return step{class: class, order: s.drop(s.useless)}
+	case to == nil && s.standbyInTheWay():
+		return step{class: class, order: s.drop(s.lapsed)}
 	case to == nil:
 		return step{class: class, why: whyNoPlace}
 	case spare != 0 && (!s.admits(to, s.failing) || len(s.nodes) == cluster.MaxMembers):
@@ -125,6 +128,16 @@ func (p *Planner) replaceVoter(s *shard) step {
 		}
 	}
 	return step{class: class, order: opening.order(to, s.idOf(voter))}
+}
+
+// standbyInTheWay reports whether the standby shares a voter's pool, and so can never be promoted. Its machine may
+// be the only place for that voter's copy. It stays while it is one of few sources.
+func (s *shard) standbyInTheWay() bool {
+	if s.lapsed == 0 || s.safe < cluster.SavePools {
+		return false
+	}
+	_, sharesPool := membership.Target(&s.config, first(s.lapsed))
+	return sharesPool
 }
 
 // mayStandIn reports whether the standby should change places with a voter that is only missing.

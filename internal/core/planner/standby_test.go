@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
 // benchFleet is the fleet of bench/fleet.
@@ -325,4 +326,17 @@ func TestLaterLossesDoNotRenewAShardsWait(t *testing.T) {
 		first = slices.DeleteFunc(first, func(s *replicaSet) bool { return !m.lacksStandby(s) })
 	}
 	atMost(t, "shards of the first loss that never had a standby again", len(first), 0)
+}
+
+// Its machine is the only one in that pool.
+func TestAStandbyInALostVotersPoolGivesWayToItsCopy(t *testing.T) {
+	m := settled(t, layout{pools: []int{1, 1, 1, 1, 1}, shards: 1, bytes: mb, linkRate: 1000 * mbit, standbys: true})
+	m.reclaim(0, m.pool(0)...)
+	m.run(30 * time.Second)
+	replacement := m.join(0, 1)[0]
+	m.commit(m.sets[0], membership.AddStandby(&m.sets[0].config, replacement.ID, replacement.Pool))
+	if m.sets[0].config.Standby() < 0 {
+		t.Fatal("it has no standby")
+	}
+	m.heal(time.Minute)
 }
