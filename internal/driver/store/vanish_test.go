@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,7 +39,9 @@ func TestNoWriteToADeletedFileIsDone(t *testing.T) {
 	}
 }
 
-func TestNoWriteToADeletedDirectoryIsDone(t *testing.T) {
+func TestNoWriteToADeletedDirectoryIsDone(t *testing.T) { synctest.Test(t, writeToADeletedDirectory) }
+
+func writeToADeletedDirectory(t *testing.T) {
 	for name, harm := range map[string]func(data string) error{
 		"deleted": func(data string) error { return os.RemoveAll(data + ".old") },
 		"put back from a copy": func(data string) error {
@@ -52,9 +54,7 @@ func TestNoWriteToADeletedDirectoryIsDone(t *testing.T) {
 			"manifest": func(o *opened, done func()) { o.SaveIdentity([]byte("identity"), done) },
 		} {
 			o := must2(tryOpen(t, vfs.Default, t.TempDir(), smallStore))
-			for len(must2(os.ReadDir(o.dir.data(logName)))) < 3 { // or the next segment would appear amid the harm
-				time.Sleep(time.Millisecond)
-			}
+			synctest.Wait() // or the making of the next segment would fail first
 			must(t, os.Rename(o.dir.data(), o.dir.data()+".old")) // so that the store adds no file to it meanwhile
 			must(t, harm(o.dir.data()))
 			done := false
