@@ -54,7 +54,7 @@ func writeToADeletedDirectory(t *testing.T) {
 			"manifest": func(o *opened, done func()) { o.SaveIdentity([]byte("identity"), done) },
 		} {
 			o := must2(tryOpen(t, vfs.Default, t.TempDir(), smallStore))
-			synctest.Wait() // or the making of the next segment would fail first
+			synctest.Wait()                                       // or the making of the next segment would fail first
 			must(t, os.Rename(o.dir.data(), o.dir.data()+".old")) // so that the store adds no file to it meanwhile
 			must(t, harm(o.dir.data()))
 			done := false
