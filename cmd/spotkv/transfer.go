@@ -160,7 +160,5 @@ func describeBackup(m *backup.Manifest) string {
 }
 
 func dialCluster(ctx context.Context, seeds []string, secretFile string) (*dispatch.Dispatcher, error) {
-	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
-	defer cancel()
-	return dispatch.Dial(ctx, dispatch.Options{Seeds: seeds, SecretFile: secretFile})
+	return dispatch.Dial(ctx, dispatch.Options{Seeds: seeds, SecretFile: secretFile, SeedTimeout: seedTimeout})
 }

@@ -11,7 +11,8 @@ With host names in `--advertise`, no shard was healthy 45 s after a replacement 
 and otherwise takes the last. The operator's commands do not count a first lookup against a node's 3 s.
 
 **What else was tried.** With only the transport mended, the cell healed in 10 s but the script still failed: `status` gave up on the planner during its own lookup, and called every shard unavailable.
+A model-made test of the fix then found the same in `backup` and its kin, whose 10 s also included the lookup (`test/faults/searched_name_stops_backup.py`).
 
 **Cost.** While a name server is silent, each dial by name takes 300 ms longer, and a command takes 5 s longer for each of its steps.
 
-**Test.** `TestNamesResolvePastASilentServer` and `TestADialTakesTheLastAnswerWhileTheResolverHangs`.
+**Test.** `TestNamesResolvePastASilentServer`, `TestALookupDoesNotCountAgainstTheSeeds` and `TestADialTakesTheLastAnswerWhileTheResolverHangs`.

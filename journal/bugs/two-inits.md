@@ -14,3 +14,5 @@
 
 **Test.** `TestInitChoosesTheSameSeedWhicheverHasEnoughFirst` and `TestAFoundingEndsOnceTheFoundersHaveStoredTheirShards`, and `TestASecondInitWaitsOnlyForAFoundingThatIsUnderWay`, in `internal/ops/admin`.
 `test/faults/two_inits_two_seeds.py` shows what is left, and is expected to fail.
+
+A repeated `init` at first allowed for only one lost founder, and waited out its timeout with two. A model-made test of that fix found it (`test/faults/init_again_waits.py`, `TestAFoundingIsStoredWithoutTheMachinesThatAreLost`).

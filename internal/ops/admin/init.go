@@ -88,11 +88,15 @@ func (c *Client) AwaitFounding(ctx context.Context) error {
 	}
 }
 
-// stored reports whether every shard takes writes, with five voters or, if a founder has died or is leaving, with four.
+// stored reports whether every shard takes writes, with five voters, less one for each founder that has died or is leaving.
 func (s *Status) stored() bool {
-	voters := s.Shards.BySafeCopies[cluster.ReplicationFactor]
-	if slices.ContainsFunc(s.Machines, func(m wire.MachineStatus) bool { return m.Silent || m.Leaving() }) {
-		voters += s.Shards.BySafeCopies[cluster.ReplicationFactor-1]
+	copies := cluster.ReplicationFactor
+	voters := s.Shards.BySafeCopies[copies]
+	for _, m := range s.Machines {
+		if (m.Silent || m.Leaving()) && copies > cluster.SavePools {
+			copies--
+			voters += s.Shards.BySafeCopies[copies]
+		}
 	}
 	return s.Shards.Unavailable+s.Shards.Parked == 0 && voters == s.Shards.Total
 }
