@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/txn"
 )
@@ -24,24 +24,29 @@ type request struct {
 // writes are a session's writes in flight. A write's own goroutine may wake long after its context has ended,
 // so each new request first gives up those that it could overtake.
 type writes struct {
-	// arrivals numbers the requests, and inFlight counts the writes. They need no lock.
-	arrivals, inFlight atomic.Int64
+	// arrivals numbers the requests. It needs no lock.
+	arrivals atomic.Int64
 
 	mu    sync.Mutex
 	byTag map[uint64]*tagWrites
-	// allLookedFor is no later than any tag's lookedFor, but for the writes that have begun since.
-	allLookedFor int64
+	// looks are those at the writes of all tags.
+	looks looks
 }
 
 type tagWrites struct {
-	all map[*request]struct{}
-	// lookedFor is the last request that had arrived when they were last looked at. A look takes
-	// as long as there are writes, so all the requests that wait for the lock share one.
-	lookedFor int64
+	all   map[*request]struct{}
+	looks looks
 }
 
-// crowd is how many writes in flight make it worth letting other goroutines arrive first.
-const crowd = 256
+// looks spaces the looks at some writes. Each takes as long as there are writes, so the requests that arrive meanwhile share one.
+type looks struct {
+	// through is the last request that had arrived when the latest began, and next is when another may.
+	through int64
+	next    time.Time
+}
+
+// A look at crowd writes or more is followed by restPerWrite for each, which is several times what it took.
+const crowd, restPerWrite = 256, 300 * time.Nanosecond
 
 func newWrites() *writes { return &writes{byTag: map[uint64]*tagWrites{}} }
 
@@ -72,48 +77,70 @@ func (ws *writes) await(r *request, start func(done func([]byte, error))) ([]byt
 // begin starts a request, unless its context has ended.
 func (ws *writes) begin(r *request, start func()) bool {
 	arrival := ws.arrivals.Add(1)
-	if ws.inFlight.Load() >= crowd {
-		runtime.Gosched()
-	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
+	for wait := ws.clearWay(r.tag, arrival); wait > 0; wait = ws.clearWay(r.tag, arrival) {
+		ws.mu.Unlock()
+		time.Sleep(wait)
+		ws.mu.Lock()
+	}
 	if r.ctx.Err() != nil {
 		return false
-	}
-	if r.tag != anyTag {
-		ws.giveUpEnded(ws.byTag[anyTag], arrival)
-		ws.giveUpEnded(ws.byTag[r.tag], arrival)
-	} else if arrival > ws.allLookedFor {
-		ws.allLookedFor = ws.arrivals.Load()
-		for _, of := range ws.byTag {
-			ws.giveUpEnded(of, ws.allLookedFor)
-		}
 	}
 	if start(); r.write {
 		if ws.byTag[r.tag] == nil {
 			ws.byTag[r.tag] = &tagWrites{all: map[*request]struct{}{}}
 		}
 		ws.byTag[r.tag].all[r] = struct{}{}
-		ws.inFlight.Add(1)
 	}
 	return true
 }
 
-func (ws *writes) giveUpEnded(of *tagWrites, arrival int64) {
-	if of == nil || arrival <= of.lookedFor {
-		return
+// clearWay gives up the ended writes that a request could overtake, or returns how long it must wait for that.
+func (ws *writes) clearWay(tag uint64, arrival int64) (wait time.Duration) {
+	if tag == anyTag {
+		return ws.look(&ws.looks, arrival, func() (n int) {
+			for _, of := range ws.byTag {
+				n += of.giveUpEnded()
+			}
+			return n
+		})
 	}
-	of.lookedFor = ws.arrivals.Load()
+	for _, of := range [...]*tagWrites{ws.byTag[anyTag], ws.byTag[tag]} {
+		if of != nil {
+			wait = max(wait, ws.look(&of.looks, arrival, of.giveUpEnded))
+		}
+	}
+	return wait
+}
+
+// look makes one, unless one has begun since a request arrived. If it is too soon, it returns the wait.
+func (ws *writes) look(l *looks, arrival int64, at func() (writes int)) time.Duration {
+	if arrival <= l.through {
+		return 0
+	}
+	if wait := time.Until(l.next); wait > 0 {
+		return wait
+	}
+	l.through = ws.arrivals.Load()
+	if n := at(); n >= crowd {
+		l.next = time.Now().Add(time.Duration(n) * restPerWrite)
+	}
+	return 0
+}
+
+// giveUpEnded returns how many writes are left.
+func (of *tagWrites) giveUpEnded() int {
 	for r := range of.all {
 		if r.ctx.Err() != nil {
 			r.giveUp()
 			delete(of.all, r)
 		}
 	}
+	return len(of.all)
 }
 
 func (ws *writes) end(r *request) {
-	ws.inFlight.Add(-1)
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if of := ws.byTag[r.tag]; of != nil {
