@@ -71,7 +71,7 @@ var scriptedMutants = []struct {
 	{"a candidate calls off what it is winning", catcher{"core/replica", "TestVotesGetTheirFullTime", "with three votes"},
 		edit{"core/replica/messages.go", "r.awaitRound(r.suspicionTimeout())", ""}},
 	{"voters that are all to go hand the lead round for ever", story("transfer_when_every_voter_is_replaced", "6:learner"),
-		edit{"core/replica/transfer.go", " || e.handedOver == next.Version", ""}},
+		edit{"core/replica/transfer.go", "e.handedOver == next.Version", "e.handedOver == next.Version && false"}},
 	{"a standby refuses the offer that promotes it", story("transfer_to_a_promoted_standby", "outgoing"),
 		edit{"core/replica/transfer.go", "if r.doubt != 0 || r.host", "if !r.mayCampaign() || r.doubt != 0 || r.host"}},
 
