@@ -15,6 +15,9 @@ const Format2 Format = 2
 // and ranges that are detached from a list or sorted set.
 const Format3 Format = 3
 
+// Format4 is the first format that the fourth release (805eb72) does not read. It adds:
+const Format4 Format = 4
+
 // Formats is the range that a release can work in.
 type Formats struct {
 	Oldest Format `json:"oldest"`
@@ -22,7 +25,7 @@ type Formats struct {
 }
 
 // BuildFormats is this release's range.
-var BuildFormats = Formats{Oldest: 1, Newest: Format3}
+var BuildFormats = Formats{Oldest: 1, Newest: Format4}
 
 // A cluster moves to a format in two steps. When every cell can read it, each
 // cell requires it, which turns older machines away. When every cell requires it,
