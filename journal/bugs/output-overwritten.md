@@ -8,10 +8,11 @@
 
 **Fix.** The export's file and the manifest are created exclusively: by a hard link, or where there are none by claiming the name with `O_EXCL`, and on S3 with `If-None-Match`.
 The backup then reads the manifest back and compares its id. That also tells an upload that was repeated from a rival's.
+Where a second exclusive creation of one file succeeds, the server has no conditions. Backups then exclude each other by two small files, with reads and writes alone (`publish.go` has the argument).
 
-**What else was tried.** Nothing.
+**What else was tried.** Reading the manifest back, alone: the first backup has read its own before the second replaces it.
 
-**Cost.** One more read. An S3 server that lacks conditional writes still lets two backups that finish in the same instant both succeed.
+**Cost.** Three more requests, and eight without conditions. There two backups that finish in the same instant may both fail, and one that dies just then leaves a file
+which only its `--resume` passes. The server must show each write to the next read, and the rival must be of this release.
 
-**Test.** `TestAnExportReplacesNoFile` and `TestOnlyOneOfTwoBackupsGetsAPlace` in `internal/ops/backup`.
-`TestOpenBugTwoBackupsGetOnePlaceInABucketWithoutConditions` shows what is left, and is expected to fail.
+**Test.** `TestAnExportReplacesNoFile`, `TestOnlyOneOfTwoBackupsGetsAPlace` and `TestABackupThatSucceedsKeepsItsPlaceInAnyOrderOfRequests` in `internal/ops/backup`.

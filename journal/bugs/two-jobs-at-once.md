@@ -1,18 +1,20 @@
-# Two restores spliced a collection, or hid a flush from each other
+# Two restores spliced a collection, hid a flush from each other, or shared an empty cluster
 
 **Found by** a model-made test of backups, imports and upgrades (`test/faults/two_jobs_mix_a_key.py`, `test/faults/flush_hidden_by_second_job.py`).
 
 **How it showed.** Two sources with a long list of one name were loaded side by side. Both exited with 0, and the list had elements of each.
 A restore during which the cluster was flushed exited with 0, a quarter of its keys missing, if a second job had started since.
+Two that started together on an empty cluster were both admitted (`test/faults/two_restores_at_once.py`).
 
-**Cause.** A large key is built under a hidden name, which had only the database and the key. And a job looked for a flush by whether any note existed, which any job's start makes so.
+**Cause.** A large key is built under a hidden name, which had only the database and the key. And a job looked for a flush by whether any note existed, which any job's start makes so. Nothing stood between counting the keys and writing the first.
 
 **Fix.** The hidden name has the run's random id. The note's row keeps the stamp of the write that made it, and each job compares that with the one at its start.
 A job now also writes its note every 10 s, so it learns of a flush early, and may last longer than the note's 7 days.
+A job that refuses existing keys claims the cluster in one write, counts the keys again, and gives the claim up when it has finished. A flush ends the claim.
 
-**What else was tried.** Nothing.
+**What else was tried.** On paper, a claim from the plain notes of format 3. Both jobs can lose that, and the loser's second run could not tell a live winner from a dead one.
 
-**Cost.** Both need cluster format 3, since an older leader knows neither. Below it, jobs side by side have the old faults. An interrupted run's half-built key stays for its hour.
+**Cost.** Both need cluster format 3, since an older leader knows neither. Below it, jobs side by side have the old faults. The claim needs format 4.
+After a job that died before its first key, another source needs a flush or `--existing`. An interrupted run's half-built key stays for its hour.
 
-**Test.** `TestTwoJobsDoNotMixAKey` and `TestASecondJobHidesNoFlush` in `internal/ops/backup`.
-Two restores that start together on an empty cluster are still both admitted: `test/faults/two_restores_at_once.py` shows that, and is expected to fail.
+**Test.** `TestTwoJobsDoNotMixAKey`, `TestASecondJobHidesNoFlush` and `TestOnlyOneOfTwoJobsGetsAnEmptyCluster` in `internal/ops/backup`.

@@ -16,6 +16,7 @@ const Format2 Format = 2
 const Format3 Format = 3
 
 // Format4 is the first format that the fourth release (805eb72) does not read. It adds:
+//   - the claim of a restore on an empty cluster
 const Format4 Format = 4
 
 // Formats is the range that a release can work in.

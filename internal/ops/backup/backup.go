@@ -95,7 +95,7 @@ func (o *Options) startManifest(ctx context.Context, spec cluster.Spec, to Stora
 // fill copies the shards that the manifest lacks, and then writes it. A shard that cannot be
 // copied waits behind the others, so that in an outage those that still serve are saved first.
 func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options) error {
-	var mu sync.Mutex // over progress, copied, lastCopy and lastFailure
+	var mu sync.Mutex // over progress, copied, aside, lastCopy and lastFailure
 	var lastCopy time.Time
 	progress, copied := *m, 0
 	progress.Shards = slices.Clone(m.Shards)
@@ -109,6 +109,23 @@ func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options
 			return nil
 		}
 		return progress.write(ctx, to, progressName, o)
+	}
+	// An undecided copy is the last there is, if its shard has since been lost and made anew. So its
+	// replacement takes another name, and first the list that has it is set aside.
+	var aside *Manifest
+	asides := 0
+	keepListed := func(ctx context.Context, shard cluster.ShardID) (run string, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if aside == nil || aside.Shards[shard] != progress.Shards[shard] {
+			list := progress
+			list.Shards = slices.Clone(progress.Shards)
+			if err := list.write(ctx, to, fmt.Sprintf("progress-%s-%d.json", m.ID, asides+1), o); err != nil {
+				return "", err
+			}
+			aside, asides = &list, asides+1
+		}
+		return fmt.Sprintf("%s-%d", m.ID, asides), nil
 	}
 	var lastFailure error
 	tries := make([]backoff, len(m.Shards))
@@ -146,7 +163,11 @@ func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options
 			if err != nil {
 				return Contents{}, local(err)
 			}
-			file.Copied = c
+			if file.Copied = c; m.Shards[shard].Undecided {
+				if file.Run, err = keepListed(ctx, shard); err != nil {
+					return Contents{}, err
+				}
+			}
 			m.Shards[shard] = file
 			if err := o.put(ctx, to, m.fileName(shard), content); err != nil {
 				return Contents{}, err
@@ -186,17 +207,4 @@ func (m *Manifest) finish(ctx context.Context, to Storage, failure error, o *Opt
 		return err
 	}
 	return fmt.Errorf("%w. On the last of them it %w", m.CheckWhole(), failure)
-}
-
-func (o *Options) checkVacant(ctx context.Context, to Storage) error {
-	if found, err := o.exists(ctx, to, manifestName); err != nil {
-		return fmt.Errorf("look for an earlier backup in %s: %w", to, err)
-	} else if found {
-		return errOccupied(to)
-	}
-	return nil
-}
-
-func errOccupied(place Storage) error {
-	return fmt.Errorf("%s already holds a backup: give each backup a place of its own", place)
 }

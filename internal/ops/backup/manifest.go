@@ -62,7 +62,7 @@ type ShardFile struct {
 	Copied
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256"`
-	// Run, if set, is the ID of the unfinished backup that this file was taken over from.
+	// Run, if set, is its directory: that of the unfinished backup that it was taken over from, or one for second copies.
 	Run string `json:"run,omitempty"`
 }
 
@@ -143,19 +143,6 @@ func (m *Manifest) write(ctx context.Context, to Storage, name string, o *Option
 // setAside keeps a record of progress that is about to be replaced. Its files may be the last copy of some shards.
 func (m *Manifest) setAside(ctx context.Context, to Storage, o *Options) error {
 	return m.write(ctx, to, "progress-"+m.ID+".json", o)
-}
-
-// publish writes the manifest, unless another backup has the place.
-func (m *Manifest) publish(ctx context.Context, to Storage, o *Options) error {
-	if err := m.writeBy(ctx, to.Create, manifestName, o); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	// A repeated upload may have met its own file, and a server may have let another replace it.
-	found, err := o.readManifest(ctx, to, manifestName)
-	if err == nil && found.ID != m.ID {
-		return errOccupied(to)
-	}
-	return err
 }
 
 func (m *Manifest) writeBy(ctx context.Context, put func(context.Context, string, io.ReadSeeker) error, name string, o *Options) error {

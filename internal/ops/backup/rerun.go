@@ -90,6 +90,36 @@ func (r *restore) readNote(k command.Keyspace) (string, error) {
 	return cmp.Or(own, last), err
 }
 
+// claimEmpty admits a job that must be the first to write, and has seen no key. It returns the era in which it was admitted.
+func (r *restore) claimEmpty(ctx context.Context) (era command.Era, err error) {
+	var rival string
+	var keys int64
+	err = r.do(ctx, func(k command.Keyspace) (err error) {
+		// Another may have begun and ended since this one looked.
+		if era, rival, err = k.Claim(r.note.id); err == nil && rival == "" {
+			keys, err = k.Count()
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return 0, fmt.Errorf("see whether the cluster is empty: %w", err)
+	case rival != "":
+		return 0, fmt.Errorf("%w: a restore of another backup, %.64q, has begun and not finished", ErrNotEmpty, rival)
+	case keys > 0:
+		return 0, errors.Join(fmt.Errorf("%w: it holds %d keys", ErrNotEmpty, keys), r.release(ctx))
+	}
+	return era, nil
+}
+
+// release gives up the claim of this job, or of an earlier run of it.
+func (r *restore) release(ctx context.Context) error {
+	if r.to.Format() < cluster.Format4 {
+		return nil
+	}
+	return r.do(ctx, func(k command.Keyspace) error { return k.Release(r.note.id) })
+}
+
 // A pass gives all of a source's keys to a sender, and reports its progress under a name.
 type pass func(name string, send sender) error
 
@@ -99,8 +129,13 @@ func (r *restore) begin(ctx context.Context, over pass) error {
 	if err != nil {
 		return err
 	}
+	var claimed command.Era
 	if earlier != nil {
 		r.note = *earlier
+	} else if r.existing == Refuse && r.to.Format() >= cluster.Format4 {
+		if claimed, err = r.claimEmpty(ctx); err != nil {
+			return err
+		}
 	}
 	// From here on no flush goes unnoticed.
 	err = r.do(ctx, func(k command.Keyspace) (err error) {
@@ -109,6 +144,8 @@ func (r *restore) begin(ctx context.Context, over pass) error {
 	})
 	if err != nil {
 		return fmt.Errorf("record the job in the cluster: %w", err)
+	} else if claimed != 0 && claimed != r.era { // a flush has taken the claim
+		return r.begin(ctx, over)
 	}
 	if r.resumed = earlier != nil; r.resumed && (r.note.marks == 0 || r.era == 0) {
 		err = errUnmarked

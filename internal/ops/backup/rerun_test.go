@@ -220,3 +220,33 @@ func TestAnotherJobHidesNoInterruptedRun(t *testing.T) {
 		}
 	})
 }
+
+// One job is held up after each of its requests in turn, while the other runs to its end.
+func TestOnlyOneOfTwoJobsGetsAnEmptyCluster(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		east, west := jobOf(numbered("key", 20)), jobOf(numbered("key", 21))
+		for at, reached := 1, true; reached; at++ {
+			target, front := commandtest.NewCluster(1), commandtest.NewCluster(1)
+			calls, other := 0, error(nil)
+			front.Intercept = func(call router.Call, _ func() router.Result) router.Result {
+				done := make(chan router.Result, 1)
+				call.Done = func(r router.Result) { done <- r }
+				target.Submit(call)
+				result := <-done
+				if calls++; calls == at {
+					other = west(t.Context(), target, Refuse, Options{Parallel: 1})
+				}
+				return result
+			}
+			err := east(t.Context(), front, Refuse, Options{Parallel: 1})
+			if reached = calls >= at; reached && ((err == nil) == (other == nil) || !errors.Is(errors.Join(err, other), ErrNotEmpty)) {
+				t.Fatalf("held up after request %d, one ended with %v and the other with %v", at, err, other)
+			}
+			// Neither stands in the way afterwards.
+			for _, key := range keysOf(t, target) {
+				write(t, target, "del", string(key))
+			}
+			must(t, jobOf(numbered("third", 1))(t.Context(), target, Refuse, Options{}))
+		}
+	})
+}

@@ -144,6 +144,9 @@ func (r *restore) do(ctx context.Context, step func(command.Keyspace) error) err
 // finish ends a job whose writing has ended with err, and says what the operator can do next.
 // After refusals the note stays, so that the same job is admitted again.
 func (r *restore) finish(ctx context.Context, job string, err error) error {
+	if err == nil {
+		err = r.release(ctx)
+	}
 	if err == nil && r.refusals > 0 {
 		err = r.writeNote(ctx, r.note.String())
 	} else if err == nil {

@@ -48,12 +48,15 @@ type S3Options struct {
 	// MachineRole allows credentials from the instance's or container's metadata service.
 	MachineRole bool
 
-	quiet time.Duration // in place of quietTime
+	// These are in place of the constants.
+	quiet         time.Duration
+	largestUpload int64
 }
 
 type bucket struct {
-	client       *s3.Client
-	name, prefix string
+	client        *s3.Client
+	name, prefix  string
+	largestUpload int64
 }
 
 // openBucket repeats no address in its errors, in case a secret was put in one.
@@ -109,7 +112,7 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 	if client.Options().Region == "" {
 		return nil, errors.New("the bucket's region is not known: pass --s3-region, or set AWS_REGION")
 	}
-	return &bucket{client, name, strings.Trim(prefix, "/")}, nil
+	return &bucket{client, name, strings.Trim(prefix, "/"), cmp.Or(options.largestUpload, largestUpload)}, nil
 }
 
 // watchForStalls makes a request fail when its connection has been quiet for some time.
@@ -158,6 +161,12 @@ func (b *bucket) key(name string) *string { return aws.String(path.Join(b.prefix
 
 // Put implements Storage.
 func (b *bucket) Put(ctx context.Context, name string, content io.ReadSeeker) error {
+	if whole, ok := content.(interface {
+		io.ReaderAt
+		Size() int64
+	}); ok && whole.Size() > b.largestUpload {
+		return b.uploadParts(ctx, name, whole, whole.Size())
+	}
 	return b.upload(ctx, name, content, nil)
 }
 
@@ -183,23 +192,28 @@ func statusOf(err error) int {
 	return 0
 }
 
-// upload sends a checksum of the content. That is its MD5, which Object Lock requires and other
-// makers' servers understand, except to a directory bucket, which refuses an MD5.
-func (b *bucket) upload(ctx context.Context, name string, content io.ReadSeeker, ifNoneMatch *string) error {
+func (b *bucket) upload(ctx context.Context, name string, content io.ReadSeeker, ifNoneMatch *string) (err error) {
 	input := &s3.PutObjectInput{Bucket: &b.name, Key: b.key(name), Body: content, IfNoneMatch: ifNoneMatch}
-	sum, field := md5.New(), &input.ContentMD5
+	if input.ContentMD5, input.ChecksumCRC32, err = b.checksums(content); err != nil {
+		return err
+	}
+	_, err = b.client.PutObject(ctx, input)
+	return b.classify(err)
+}
+
+// checksums returns one of the two, and rewinds the content. That is its MD5, which Object Lock requires and
+// other makers' servers understand, except for a directory bucket, which refuses an MD5.
+func (b *bucket) checksums(content io.ReadSeeker) (md5Sum, crcSum *string, err error) {
+	sum, field := md5.New(), &md5Sum
 	if b.isDirectory() {
-		sum, field = crc32.NewIEEE(), &input.ChecksumCRC32
+		sum, field = crc32.NewIEEE(), &crcSum
 	}
 	if _, err := io.Copy(sum, content); err != nil {
-		return err
-	}
-	if _, err := content.Seek(0, io.SeekStart); err != nil {
-		return err
+		return nil, nil, err
 	}
 	*field = aws.String(base64.StdEncoding.EncodeToString(sum.Sum(nil)))
-	_, err := b.client.PutObject(ctx, input)
-	return b.classify(err)
+	_, err = content.Seek(0, io.SeekStart)
+	return md5Sum, crcSum, err
 }
 
 // isDirectory goes by the endings that Amazon reserves for directory buckets and their access points.

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"strconv"
@@ -56,6 +57,49 @@ func (k Keyspace) SetRestoreNote(note string) (Era, error) {
 func (k Keyspace) UpdateRestoreNote(job, note string, era Era) error {
 	_, err := k.askNote(true, "_note", note, "xx", strconv.FormatInt(int64(era), 10), job)
 	return err
+}
+
+// Claim reserves the cluster for one job, unless it names a rival that has done so. The claim
+// lasts until Release, a flush or NoteLife. Both need cluster.Format4.
+func (k Keyspace) Claim(job string) (era Era, rival string, err error) {
+	v, err := k.askNote(true, "_claim", job)
+	return Era(v.Int), string(v.Text), err
+}
+
+// Release ends a job's claim, if it has one.
+func (k Keyspace) Release(job string) error {
+	_, err := k.askNote(true, "_claim", job, "release")
+	return err
+}
+
+// claimCluster is "_claim job [release]". The claim is the note of the job without a name.
+func claimCluster(x *request, args Args) error {
+	if !x.Writable {
+		return errReadOnly
+	}
+	last, err := x.loadNote()
+	if err != nil {
+		return err
+	}
+	holder := args[1]
+	if len(args) > 2 {
+		holder = nil
+	}
+	if !last.exists() && holder == nil {
+		return x.ok()
+	} else if !last.exists() {
+		last.stamp, last.kind, last.payload, last.expiry = x.Stamp, stringKind, nil, x.Now.Add(NoteLife)
+		x.putHead(&last)
+	}
+	if claim, err := x.loadJobNote(&last, nil); err != nil {
+		return err
+	} else if claim.exists() && !bytes.Equal(claim.payload, args[1]) {
+		return x.bulk(claim.payload)
+	}
+	if err := x.saveJobNote(&last, nil, holder); err != nil {
+		return err
+	}
+	return x.integer(int64(last.stamp))
 }
 
 func (x *request) loadNote() (head, error) { return x.loadRow(scriptRows, []byte(noteName)) }
