@@ -25,6 +25,8 @@ type Now struct {
 	// Slewed is how far a time daemon has moved Mono ahead of the hardware's count,
 	// from any fixed origin. A process that decides no expiry leaves it zero.
 	Slewed time.Duration
+	// Slept is how long the machine knows that it was suspended, which Mono misses, from any fixed origin.
+	Slept time.Duration
 }
 
 // steady returns the hardware's own count, which no time daemon speeds up.
@@ -74,6 +76,8 @@ type Clock struct {
 	// held is the highest that the time has been, which counts until heldUntil.
 	held      Millis
 	heldUntil time.Duration
+
+	ceiling ceiling
 }
 
 // reading is what a peer's clock said.
@@ -105,12 +109,13 @@ func (c *Clock) Observe(now Now, peer NodeID, wall Millis) {
 	}
 }
 
-// Learn takes a time that Reached once returned, here or on another node. A node
+// Learn takes a time that Expiry once returned, here or on another node. A node
 // that has yet to hear a majority runs on from the latest of them.
-func (c *Clock) Learn(now Now, reached Millis) {
+func (c *Clock) Learn(now Now, expiry Millis) {
 	if !c.settled {
-		c.agreed = max(c.agreed, reached.Add(-now.steady()))
+		c.agreed = max(c.agreed, expiry.Add(-now.steady()))
 	}
+	c.ceiling.raise(now, expiry)
 }
 
 // Settled reports whether a majority of the cell has ever been heard.
@@ -119,6 +124,9 @@ func (c *Clock) Settled() bool { return c.settled }
 // InDoubt reports whether the node should ask its cell for readings. In a large or
 // idle cell it hears no majority otherwise.
 func (c *Clock) InDoubt() bool { return !c.settled || c.disputed }
+
+// NeedsAnswers reports whether readings will not do: peers must say by which time they expire keys.
+func (c *Clock) NeedsAnswers() bool { return !c.settled || !c.ceiling.known || c.ceiling.held > 0 }
 
 // Lacks reports whether a peer has no reading that will still be fresh when others answer.
 func (c *Clock) Lacks(now Now, peer NodeID) bool {
@@ -211,7 +219,7 @@ func (c *Clock) Time(now Now) Millis {
 	return agreed.Add(now.steady())
 }
 
-// Reached returns the time by which a node expires keys. No minority of its cell's
+// Reached returns the time by which a node judges requests' deadlines. No minority of its cell's
 // clocks can make it early. It is Time, once a majority has been heard.
 func (c *Clock) Reached(now Now) Millis {
 	t := c.Time(now)

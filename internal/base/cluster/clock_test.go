@@ -191,3 +191,49 @@ func TestLifetimeStartsWhenTheWriteWasSent(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiryFollowsOnlySmallJumpsOfMostClocks(t *testing.T) {
+	const hour = time.Hour
+	jump := func(w *watch, by time.Duration) { w.jumped = by; w.hear(1, 4, by) }
+	for name, c := range map[string]struct {
+		story func(*watch)
+		off   time.Duration
+	}{
+		"a small jump": {func(w *watch) { jump(w, 800*time.Millisecond) }, 800 * time.Millisecond},
+		"a large one":  {func(w *watch) { jump(w, hour) }, believedJump},
+		"small ones add up to no more": {func(w *watch) {
+			for by := range 10 {
+				jump(w, time.Duration(by)*800*time.Millisecond)
+				w.Expiry(w.now())
+			}
+		}, believedJump},
+		"the clocks come back from behind": {func(w *watch) {
+			jump(w, -hour)
+			w.Expiry(w.now())
+			jump(w, 0)
+		}, 0},
+		"a jump is crept up on": {func(w *watch) {
+			w.elapsed += hour
+			jump(w, hour)
+		}, believedJump + 1800*time.Millisecond},
+		"an operator trusts it":   {func(w *watch) { jump(w, hour); w.Trust(w.now()) }, hour},
+		"a peer saw no such jump": {func(w *watch) { jump(w, hour); w.LearnCeiling(w.now(), 1, w.truth().Add(hour)) }, hour},
+		"most peers restart": {func(w *watch) {
+			jump(w, hour)
+			for peer := range NodeID(4) {
+				w.LearnCeiling(w.now(), peer+1, 0)
+			}
+		}, believedJump},
+	} {
+		w := &watch{}
+		w.SetCell(5)
+		w.hear(1, 4, 0)
+		w.LearnCeiling(w.now(), 1, 0)
+		w.LearnCeiling(w.now(), 2, 0)
+		w.Expiry(w.now())
+		c.story(w)
+		if off := w.Expiry(w.now()).Sub(w.truth()); off != c.off {
+			t.Errorf("%s: keys expire %v early, not %v", name, off, c.off)
+		}
+	}
+}

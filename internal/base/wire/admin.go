@@ -33,6 +33,9 @@ type Drain struct{ Cancel bool }
 // SetStandbys asks a cell's planner to turn its standbys on or off. Done answers it.
 type SetStandbys struct{ On bool }
 
+// TrustClocks tells a cell's planner that its clocks are right, though they have jumped ahead. Done answers it.
+type TrustClocks struct{}
+
 // Fence tells a node that machines of its cell are lost for good. Done answers
 // it, once the node has that on disk.
 type Fence struct{ Nodes []cluster.NodeID }

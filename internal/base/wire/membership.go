@@ -19,10 +19,12 @@ type Ping struct {
 	Suspect cluster.NodeID `cbor:"4,keyasint,omitempty"`
 	// Measure has the receiver time its processor and disk for a while, even if it is idle.
 	Measure bool `cbor:"5,keyasint,omitempty"`
-	// AskTime asks for the receiver's agreed time, since the sender has heard no majority of clocks yet.
+	// AskTime asks for Pong.Time and Pong.Ceiling, since the sender's time is in doubt.
 	AskTime bool `cbor:"6,keyasint,omitempty"`
 	// ReplyTo asks for a Pong at that address too, since frames for the sender's id may all reach its twin.
 	ReplyTo string `cbor:"7,keyasint,omitempty"`
+	// Ceiling goes with AskTime, and is the sender's.
+	Ceiling cluster.Millis `cbor:"8,keyasint,omitempty"`
 }
 
 // Pong answers a Ping.
@@ -37,6 +39,8 @@ type Pong struct {
 	Latest *Lag `cbor:"5,keyasint,omitempty"`
 	// Admitted answers Ping.ReplyTo with the sender's replicas whose votes count.
 	Admitted []AdmittedReplica `cbor:"6,keyasint,omitempty"`
+	// Ceiling goes with Time. The sender would expire no key by a later time, whatever the clocks said. Zero is unknown.
+	Ceiling cluster.Millis `cbor:"7,keyasint,omitempty"`
 }
 
 // AdmittedReplica is a replica that is not doubtful, with the version of the configuration that it has applied.

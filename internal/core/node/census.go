@@ -1,8 +1,10 @@
 package node
 
 import (
+	"errors"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -19,6 +21,8 @@ type census struct {
 	next time.Duration
 	// servedUntil is when the planner's word lapses that every shard of the cell serves.
 	servedUntil time.Duration
+	// held counts the censuses in a row that found expiry held back.
+	held int
 }
 
 func (n *Node) allShardsServe() bool { return n.now.Mono < n.census.servedUntil }
@@ -42,16 +46,46 @@ func (n *Node) noteService() {
 // tickCensus pings the machines that have not been heard lately, if the time is in doubt.
 // Any answer carries a reading, also from an older release.
 func (n *Node) tickCensus() {
-	if !n.clock.InDoubt() || n.now.Mono < n.census.next {
+	if n.clock.Held() == 0 {
+		n.census.held = 0
+	}
+	if n.now.Mono < n.census.next || (!n.clock.InDoubt() && !n.clock.NeedsAnswers()) {
 		return
 	}
 	n.countClocks() // the table forgets machines without a change
-	ping, asked := &wire.Ping{AskTime: !n.clock.Settled()}, 0
+	n.askTime(n.clock.NeedsAnswers())
+	// One census ends it on a machine that was only paused.
+	if n.census.held++; n.census.held == 2 {
+		n.env.Log.Warn("most clocks have jumped ahead, and keys do not expire by them: mend them, or run `spotkv trust-clocks`", "by", n.clock.Held())
+	}
+}
+
+func (n *Node) askTime(everyone bool) {
+	ping, asked := &wire.Ping{AskTime: true, Ceiling: n.clock.Ceiling(n.now)}, 0
 	for _, p := range n.roster.Peers() {
-		if p != n.roster.Self() && !p.Silent() && (ping.AskTime || n.clock.Lacks(n.now, p.ID)) {
+		if p != n.roster.Self() && !p.Silent() && (everyone || n.clock.Lacks(n.now, p.ID)) {
 			n.out.Control(p.Contact(), ping)
 			asked++
 		}
 	}
 	n.census.next = n.now.Mono + max(leastCensusGap, time.Duration(asked)*censusCost)
+}
+
+// learnTime takes what another node says of its time of expiry.
+func (n *Node) learnTime(from cluster.NodeID, expiry, ceiling cluster.Millis) {
+	n.clock.Learn(n.now, expiry)
+	if n.roster.Get(from) != nil {
+		n.clock.LearnCeiling(n.now, from, ceiling)
+	}
+}
+
+// trustClocks has the whole cell expire keys by its clocks again. A node that misses this goes on asking.
+func (n *Node) trustClocks() error {
+	held := n.clock.Held()
+	if !n.clock.Trust(n.now) {
+		return errors.New("its planner has heard no majority of the clocks")
+	}
+	n.env.Log.Warn("an operator trusts the clocks", "ahead_by", held)
+	n.askTime(true)
+	return nil
 }

@@ -40,6 +40,8 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 	case *wire.SetStandbys:
 		err := n.setStandbys(c.On)
 		n.save(func() { n.done(from, 0, err) })
+	case *wire.TrustClocks:
+		n.done(from, 0, n.trustClocks())
 	case *wire.Fence:
 		n.env.Log.Warn("fencing machines", "nodes", c.Nodes)
 		n.roster.Condemn(c.Nodes, true)

@@ -222,7 +222,7 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 		Spec: spec, Roster: n.roster, Out: n.out, Disk: n.env.Disk, Evaluator: n.env.Evaluator, FirstKey: n.options.FirstKey,
 		Marks: n.env.Marks, Boot: self.Boot, Rand: n.env.Rand, Log: n.env.Log, Spool: n.env.Spool, Memory: n.options.Memory,
 	}, n.now.Mono)
-	n.host.Advance(n.now.Mono, n.reached)
+	n.host.Advance(n.now.Mono, n.reached, n.expiry)
 	n.spreadChanges()
 	n.env.Log.Info("in the cluster", "node", self.ID, "cell", cell, "machines", len(n.roster.Peers()))
 }

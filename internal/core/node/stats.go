@@ -22,6 +22,8 @@ type Stats struct {
 	// Standbys counts those of its replicas that are standbys.
 	Standbys int
 	Received wire.Received
+	// ExpiryHeld is how far the time by which it expires keys is behind clocks that have jumped.
+	ExpiryHeld time.Duration
 	// SnapshotsWaiting and SnapshotsArriving count the snapshots that it is to receive.
 	SnapshotsWaiting, SnapshotsArriving int
 	SilentPeers                         int
@@ -41,7 +43,7 @@ func (n *Node) Stats() Stats {
 	if n.host == nil {
 		return s
 	}
-	s.Format, s.Planning = n.Format(), n.planning.planner != nil
+	s.Format, s.Planning, s.ExpiryHeld = n.Format(), n.planning.planner != nil, n.clock.Held()
 	s.UsedBytes, s.DiskWait = n.host.Used(), n.host.DiskWait()
 	s.Memory, s.Lag = n.host.Usage(), n.roster.Lag()
 	s.Received = n.fetches.received

@@ -27,7 +27,7 @@ func TestAnEntryThatCameAtLeisureWaitsForAnothersSync(t *testing.T) {
 			if wake > n.now+wal.MostWait {
 				t.Errorf("it would sleep for %v", wake-n.now)
 			}
-			n.Advance(n.now+wal.MostWait, 0)
+			n.Advance(n.now+wal.MostWait, 0, 0)
 			n.settle()
 		},
 	} {

@@ -80,7 +80,7 @@ func (l *ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 // all five replicas would keep its last replies until its next write.
 func (l *leader) forgetReplies() {
 	h := l.r.host
-	if l.takesOwnWrites() && !l.claimed.holdsBack(h.time) && l.tip.Memory() > int(h.Memory.Remembered)/2/len(h.ordered) && l.tip.AnyExpired(h.time) {
-		l.openBatch(h.time)
+	if l.takesOwnWrites() && !l.claimed.holdsBack(h.expiry) && l.tip.Memory() > int(h.Memory.Remembered)/2/len(h.ordered) && l.tip.AnyExpired(h.expiry) {
+		l.openBatch(h.expiry)
 	}
 }

@@ -102,7 +102,7 @@ func (l *leader) answerConfirmed() {
 	l.rounds.Release(func(round uint64) bool { return l.config().Quorum(l.confirmedBy(round)) }, func(q request) {
 		l.lastAsked, l.askedAll = l.r.now(), false
 		l.r.host.release(&q)
-		l.evaluateRead(&q, l.r.host.time)
+		l.evaluateRead(&q, l.r.host.expiry)
 	})
 }
 

@@ -40,7 +40,7 @@ func (h *Host) Stamp() { h.wal.Stamp() }
 // Progress returns this process's run, and the last batch that is durable.
 func (h *Host) Progress() (run, batch uint64) { return h.wal.Marks.Run(), h.wal.Marks.Synced() }
 
-// LastWritten returns the agreed time of the log's last batch, or zero.
+// LastWritten returns the time of expiry at the log's last batch, or zero.
 func (h *Host) LastWritten() cluster.Millis { return h.wal.Marks.Time() }
 
 // Lineage names this run and those that it has resumed from the machine's memory.

@@ -64,7 +64,7 @@ func (l *leader) endStepWith(q *request, ruling *txns.Ruling, evaluated []byte) 
 		l.proposeIfFull()
 		return
 	}
-	l.openBatch(l.r.host.time)
+	l.openBatch(l.r.host.expiry)
 	reply := l.tip.Txns.Reply(ruling, l.r.host.time, evaluated)
 	kept := reply
 	if len(evaluated) > keptPrepareBytes && ruling.Outcome == wire.StepDone {
@@ -74,7 +74,7 @@ func (l *leader) endStepWith(q *request, ruling *txns.Ruling, evaluated []byte) 
 }
 
 func (l *leader) logStep(s *wire.Step) {
-	l.openBatch(l.r.host.time)
+	l.openBatch(l.r.host.expiry)
 	l.batch = entry.AppendStep(l.batch, s)
 	l.tip.Txns = l.tip.Txns.Apply(s, l.last+1)
 	l.noteLocks(s.Locks)

@@ -203,7 +203,7 @@ func (w *world) step() {
 func (w *world) stepMachine(m *machine, arrived []*wire.Frame) {
 	h := m.host
 	h.Roster.Advance(w.now)
-	h.Advance(w.now, w.wall().Add(m.skew))
+	h.Advance(w.now, w.wall().Add(m.skew), w.wall().Add(m.skew))
 	h.Out.Header.Wall = w.wall()
 	m.finishWork()
 	for _, f := range arrived {
@@ -225,7 +225,7 @@ func (w *world) receive(m *machine, f *wire.Frame) {
 	for _, c := range f.Control {
 		switch c := c.(type) {
 		case *wire.Ping:
-			h.Roster.OnPing(f.From, c, 0)
+			h.Roster.OnPing(f.From, c, 0, 0)
 		case *wire.Pong:
 			h.Roster.OnPong(f.From, c)
 		case *wire.Machines:

@@ -88,7 +88,7 @@ func (l *leader) queuePending() bool {
 
 // keysPending is the same for the keys.
 func (l *leader) keysPending() bool {
-	return l.sweep.from != nil || (l.tip.NextExpiry != 0 && l.tip.NextExpiry <= max(l.tip.Time, l.r.host.time))
+	return l.sweep.from != nil || (l.tip.NextExpiry != 0 && l.tip.NextExpiry <= max(l.tip.Time, l.r.host.expiry))
 }
 
 // mayHoldGarbage reports whether the leader has a reason to think so.

@@ -57,7 +57,7 @@ func (l *leader) endStep() {
 	s, h := &l.sweep, l.r.host
 	s.running, h.nextSweep = false, h.now
 	if s.endsPass && len(s.found) == 0 {
-		l.openBatch(h.time)
+		l.openBatch(h.expiry)
 		l.tip.NextExpiry, s.finished, s.endsPass, s.debt = s.nextExpiry, h.now, false, 0
 		l.batch = entry.AppendSwept(l.batch, l.tip.NextExpiry)
 	} else if !l.mayHoldGarbage() {

@@ -69,7 +69,7 @@ func TestTheThrottleKeepsOrderAndRateAndHoldsNothingForLong(t *testing.T) {
 			}
 		}
 		for node.rate = c.rate; h.now < start+c.after; {
-			h.Advance(h.now+tickInterval, 0)
+			h.Advance(h.now+tickInterval, 0, 0)
 			h.releaseWrites()
 			h.Out.Flush()
 		}
@@ -92,7 +92,7 @@ func TestASmallWritePassesLargeOnesAtTheThrottle(t *testing.T) {
 		h.admitWrite(&request{Request: wire.Request{Seq: seq, Write: true, Body: make([]byte, size)}, arrived: start})
 	}
 	h.admitWrite(&request{Request: wire.Request{Seq: small, Write: true}, arrived: start})
-	h.Advance(start+2*tickInterval, 0)
+	h.Advance(start+2*tickInterval, 0, 0)
 	h.releaseWrites()
 	if h.Out.Flush(); len(node.answered) == 0 || node.answered[0] != small {
 		t.Fatalf("let go: %v", node.answered)

@@ -178,7 +178,7 @@ func (l *leader) prepareWrite(call *eval.Call) {
 		l.proposeEmpty()
 	}
 	l.stamps++
-	l.r.prepareCall(call, l.tip, l.r.host.time)
+	l.r.prepareCall(call, l.tip, l.r.host.expiry)
 	call.Writable, call.Stamp, call.Index = true, (l.last+1)<<16+uint64(l.stamps), l.last
 }
 

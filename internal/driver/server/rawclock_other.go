@@ -4,6 +4,6 @@ package server
 
 import "golang.org/x/sys/unix"
 
-func readRawClock(t *unix.Timespec) bool {
-	return unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, t) == nil
-}
+const sleepingClock = unix.CLOCK_MONOTONIC
+
+func readClock(id int32, t *unix.Timespec) bool { return unix.ClockGettime(id, t) == nil }

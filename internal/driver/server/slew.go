@@ -4,28 +4,32 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
 // slewEvery spaces the system calls. The fastest daemon slews by 8 ms in that time.
 const slewEvery = 100 * time.Millisecond
 
-// slew follows how far a time daemon has moved Go's monotonic clock, which Linux
-// speeds up and slows down along with the wall clock. The raw clock is left alone.
+// slew follows how Go's monotonic clock parts from the hardware's count. Linux speeds it up and
+// slows it down along with the wall clock, and stops it while the machine is suspended.
 type slew struct {
-	by, nextAt time.Duration
+	by, slept time.Duration
+	// readAt is by the wall clock, so that a wakening is noticed at once.
+	readAt cluster.Millis
 }
 
-// at returns cluster.Now.Slewed, given the monotonic time since epoch.
-func (s *slew) at(epoch time.Time, mono time.Duration) time.Duration {
-	if mono < s.nextAt {
-		return s.by
+// now returns the clocks at t.
+func (s *slew) now(epoch, t time.Time) cluster.Now {
+	wall := cluster.Millis(t.UnixMilli())
+	if wall.Sub(s.readAt).Abs() >= slewEvery {
+		var raw, sleeping unix.Timespec
+		before := time.Since(epoch)
+		ok := readClock(unix.CLOCK_MONOTONIC_RAW, &raw) && readClock(sleepingClock, &sleeping)
+		// A thread that was held up between the readings would take that for slew.
+		if ok && (time.Since(epoch)-before < time.Millisecond || s.readAt == 0) {
+			s.by, s.slept, s.readAt = before-time.Duration(raw.Nano()), time.Duration(sleeping.Nano())-before, wall
+		}
 	}
-	var raw unix.Timespec
-	before := time.Since(epoch)
-	ok := readRawClock(&raw)
-	// A thread that was held up between the readings would take that for slew.
-	if ok && (time.Since(epoch)-before < time.Millisecond || s.nextAt == 0) {
-		s.by, s.nextAt = before-time.Duration(raw.Nano()), mono+slewEvery
-	}
-	return s.by
+	return cluster.Now{Mono: t.Sub(epoch), Wall: wall, Slewed: s.by, Slept: s.slept}
 }

@@ -106,11 +106,13 @@ func (s *stage) wakeToALifetime() {
 	}
 	s.pass(200 * time.Millisecond)
 	s.note("fault: every node is suspended", "")
+	const length = 20 * time.Second
 	var resumes []func()
 	for _, m := range s.running() {
 		resumes = append(resumes, m.process.pause(true))
+		m.process.slept += length // or no machine could tell it from a jump of the clocks
 	}
-	s.pass(20 * time.Second)
+	s.pass(length)
 	set := s.start(s.near, write())
 	s.pass(2 * s.setup.networkDelay)
 	for _, resume := range resumes {

@@ -1,28 +1,167 @@
 package detsim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Every node's clock is two hours ahead for half a minute, as with a bad time source.
-func TestOpenBugClocksThatJumpTogetherDeleteLiveKeys(t *testing.T) {
-	inIdleFleet(t, 8, func(w *world) {
-		s, k := &stage{world: w, near: w.gateways[0]}, &key{name: "session", kind: session}
-		k.shard = w.spec.ShardOf(cluster.Hash([]byte(k.name)))
+// sessions are keys of one lifetime, all over a cell.
+type sessions struct {
+	*stage
+	t    *testing.T
+	keys []*key
+}
+
+func (s *stage) startSessions(t *testing.T, lifetime time.Duration) sessions {
+	all := sessions{stage: s, t: t}
+	for i := range 40 {
+		k := &key{name: fmt.Sprint("session", lifetime, i), kind: session}
+		k.shard = s.spec.ShardOf(cluster.Hash([]byte(k.name)))
 		s.mustServe("a session", 2*hold, s.near, k, func() request {
-			return request{verb: "SET", value: "v", expires: w.now + time.Hour, lifetime: time.Hour}
+			return request{verb: "SET", value: "v", expires: s.now + lifetime, lifetime: lifetime}
 		})
-		for _, jump := range []time.Duration{2 * time.Hour, 0} {
-			for _, m := range w.running() {
-				m.jump = jump
-			}
-			w.pass(30 * time.Second)
+		all.keys = append(all.keys, k)
+	}
+	return all
+}
+
+func (s sessions) want(live bool, when string) {
+	s.t.Helper()
+	for _, k := range s.keys {
+		if op := s.call(s.near, k, k.read()); op.err != nil || (op.reply != null) != live {
+			s.t.Fatalf("%s, live should be %v: %v", when, live, op)
 		}
-		if w.call(s.near, k, k.read()).reply == null {
-			t.Skip("expected to fail: a key with an hour to live is gone after a minute (journal/bugs/clocks-jump-together.md)")
+	}
+}
+
+func (w *world) setAllClocks(jump time.Duration) {
+	for _, m := range w.machines {
+		m.jump = jump
+	}
+}
+
+// Every node's clock is two hours ahead, as with a bad time source.
+func TestClocksThatJumpTogetherExpireNoKeyEarly(t *testing.T) {
+	for name, meanwhile := range map[string]func(*stage){
+		"for half a minute": func(s *stage) { s.pass(30 * time.Second) },
+		"for ten minutes":   func(s *stage) { s.pass(10 * time.Minute) },
+		"while every node restarts in turn": func(s *stage) {
+			for _, m := range s.running() {
+				s.kill(m)
+				s.boot(m)
+				s.pass(5 * time.Second)
+			}
+		},
+		"while most nodes are paused, and miss that time": func(s *stage) {
+			s.pauseAll(s.running()[2:], time.Minute)
+			s.pass(10 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inIdleFleet(t, 8, func(w *world) {
+				s := &stage{world: w, near: w.gateways[0]}
+				carts, locks := s.startSessions(t, time.Hour), s.startSessions(t, 20*time.Second)
+				w.setAllClocks(2 * time.Hour)
+				w.pass(10 * time.Second)
+				locks.want(true, "just after the jump")
+				meanwhile(s)
+				carts.want(true, "while the clocks are ahead")
+				locks.want(false, "while the clocks are ahead")
+				w.setAllClocks(0)
+				w.pass(30 * time.Second)
+				carts.want(true, "once the clocks are mended")
+				locks = s.startSessions(t, 5*time.Second)
+				locks.want(true, "at the start of a new lifetime")
+				w.pass(6 * time.Second)
+				locks.want(false, "at its end")
+			})
+		})
+	}
+}
+
+// pauseAll stops machines as a hypervisor does, so that only their wall clocks tell of it.
+func (w *world) pauseAll(machines []*machine, length time.Duration) {
+	var resumes []func()
+	for _, m := range machines {
+		resumes = append(resumes, m.process.pause(true))
+	}
+	w.pass(length)
+	for _, resume := range resumes {
+		resume()
+	}
+}
+
+func (w *world) expiryHeld() (held time.Duration, planner *machine) {
+	for _, m := range w.running() {
+		if stats := m.node.Stats(); stats.Planning {
+			planner = m
+		}
+	}
+	return time.Duration(insist[*wire.CellStatus](w, planner, &wire.StatusQuery{}).ExpiryHeldMillis) * time.Millisecond, planner
+}
+
+func TestOneMachineThatStayedAwakeVouchesForTheTime(t *testing.T) {
+	inIdleFleet(t, 8, func(w *world) {
+		locks := (&stage{world: w, near: w.gateways[0]}).startSessions(t, time.Minute)
+		w.pauseAll(w.running()[1:], 5*time.Minute)
+		w.pass(30 * time.Second)
+		locks.want(false, "after the pause")
+	})
+}
+
+func TestClocksThatJumpedRightlyCountOnceTheyAreTrusted(t *testing.T) {
+	inIdleFleet(t, 8, func(w *world) {
+		s := &stage{world: w, near: w.gateways[0]}
+		locks, carts := s.startSessions(t, 2*time.Minute), s.startSessions(t, time.Hour)
+		w.pauseAll(w.running(), 5*time.Minute)
+		w.pass(30 * time.Second)
+		held, planner := w.expiryHeld()
+		if (held - 5*time.Minute).Abs() > 2*time.Second {
+			t.Fatalf("the status says that expiry is %v behind", held)
+		}
+		w.order(planner, &wire.TrustClocks{})
+		w.pass(time.Second)
+		locks.want(false, "once the clocks are trusted")
+		carts.want(true, "once the clocks are trusted")
+		if held, _ := w.expiryHeld(); held != 0 {
+			t.Errorf("the status still says that expiry is %v behind", held)
+		}
+	})
+}
+
+// restartAll stops every machine, and starts them after so long.
+func (w *world) restartAll(down time.Duration) {
+	all := w.running()
+	for _, m := range all {
+		w.kill(m)
+	}
+	w.pass(down)
+	for _, m := range all {
+		w.boot(m)
+	}
+	w.pass(10 * time.Second)
+}
+
+func TestKeysExpireWhileTheWholeCellIsDown(t *testing.T) {
+	inIdleFleet(t, 8, func(w *world) {
+		locks := (&stage{world: w, near: w.gateways[0]}).startSessions(t, 2*time.Minute)
+		w.restartAll(5 * time.Minute)
+		locks.want(false, "after the start")
+	})
+}
+
+// The nodes see just what they do in the test above.
+func TestOpenBugACellThatStartsOnFastClocksDeletesLiveKeys(t *testing.T) {
+	inIdleFleet(t, 8, func(w *world) {
+		carts := (&stage{world: w, near: w.gateways[0]}).startSessions(t, 2*time.Minute)
+		w.setAllClocks(5 * time.Minute)
+		w.restartAll(0)
+		if k := carts.keys[0]; w.call(carts.near, k, k.read()).reply == null {
+			t.Skip("expected to fail: a key is gone before its time (journal/bugs/cell-starts-on-fast-clocks.md)")
 		}
 	})
 }

@@ -47,6 +47,8 @@ type CellStatus struct {
 	StandbyOutlook
 	// PlannerText is Planner for readers of JSON that round large numbers.
 	PlannerText string `json:"planner_str"`
+	// ExpiryHeldMillis is how far the time by which keys expire is behind clocks that have jumped ahead.
+	ExpiryHeldMillis int64 `json:"expiry_held_ms,omitempty"`
 }
 
 // Status asks the planner of every cell.
@@ -109,7 +111,7 @@ func merge(spec cluster.Spec, cells []*wire.CellStatus, heard ...cluster.CellID)
 			cell = &wire.CellStatus{Shards: wire.ShardCounts{Total: n, Unavailable: n}}
 			cell.Shards.BySafeCopies[0] = n
 		}
-		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards, outlook, cell.Planner.String()})
+		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards, outlook, cell.Planner.String(), cell.ExpiryHeldMillis})
 		sum := &status.Shards
 		sum.Total += cell.Shards.Total
 		sum.Healthy += cell.Shards.Healthy
@@ -142,7 +144,7 @@ func merge(spec cluster.Spec, cells []*wire.CellStatus, heard ...cluster.CellID)
 	}
 	status.StandbyOutlook = mergeOutlooks(status.Cells)
 	status.Hotspots = mergeHotspots(cells, status.Machines)
-	status.Advice = status.advise(heard)
+	status.Advice = append(status.advise(heard), status.adviseOnClocks()...)
 	return status
 }
 
