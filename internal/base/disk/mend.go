@@ -13,8 +13,15 @@ type Mender interface {
 type Mend interface {
 	// Holes returns a few spans, in order, outside which every row can be read. There may be none.
 	Holes() []rows.Span
-	// Finish replaces the inspected rows by a patch on top of those outside the holes. What checkpoints have stored since stays
-	// above both. It takes over the patch, which may be nil without holes. Unless it fails, the shard is no longer damaged.
-	Finish(patch Staged, done func(error))
+	// Finish replaces the inspected rows by patches, which together cover the holes, on top of those outside them. What checkpoints
+	// have stored since stays above all. It takes over the patches. Unless it fails, the shard is no longer damaged.
+	Finish(patches []Patch, done func(error))
 	Abandon()
+}
+
+// Patch is what a Mender's disk has staged of some spans.
+type Patch interface {
+	Staged
+	// Lacks returns those that its source could not read, in order.
+	Lacks() []rows.Span
 }

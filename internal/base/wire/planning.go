@@ -24,6 +24,8 @@ type Report struct {
 	DiskFree int64    `cbor:"21,keyasint,omitempty"`
 	Received Received `cbor:"22,keyasint,omitzero"`
 	Held     Held     `cbor:"23,keyasint,omitzero"`
+	// Damaged are the shards of which it has rows that it cannot read, in order.
+	Damaged []cluster.ShardID `cbor:"24,keyasint,omitempty"`
 	// Shards are shards that it leads, and Resigned those it no longer does.
 	Shards   []ShardReport     `cbor:"5,keyasint,omitempty"`
 	Resigned []cluster.ShardID `cbor:"6,keyasint,omitempty"`
@@ -178,4 +180,6 @@ type SnapshotRequest struct {
 	StateOnly bool `cbor:",omitempty"`
 	// Only, unless it is empty, has the spans whose rows are wanted, in order. Others may be sent too.
 	Only []rows.Span `cbor:",omitempty"`
+	// Partly asks a source that cannot read all of those to send the rest, and say what it lacks. Earlier releases fail instead.
+	Partly bool `cbor:",omitempty"`
 }

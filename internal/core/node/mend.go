@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
 )
@@ -36,8 +37,11 @@ type mend struct {
 	least   uint64
 	// sources have not been asked yet.
 	sources []cluster.NodeID
+	// placed are the patches so far, and wanted the spans that they lack.
+	placed []disk.Patch
+	wanted []rows.Span
 	// patch is nil unless one has arrived, as of state, and waits for the replica until a deadline.
-	patch    disk.Staged
+	patch    disk.Patch
 	state    replica.State
 	deadline time.Duration
 }
@@ -60,9 +64,9 @@ func (n *Node) tickMends() {
 	}
 	m := &mend{replica: r, sources: r.PatchSources()}
 	n.env.Rand.Shuffle(len(m.sources), func(i, j int) { m.sources[i], m.sources[j] = m.sources[j], m.sources[i] })
-	q.current, m.least = m, r.Inspect(func(rows disk.Mend) {
-		if m.rows = rows; len(rows.Holes()) == 0 {
-			rows.Finish(nil, n.endMend) // the fault has passed, or the files have only lost their names
+	q.current, m.least = m, r.Inspect(func(found disk.Mend) {
+		if m.rows, m.wanted = found, found.Holes(); len(m.wanted) == 0 {
+			found.Finish(nil, n.endMend) // the fault has passed, or the files have only lost their names
 		} else {
 			n.fetchPatch(m, errors.New("no other replica answers"))
 		}
@@ -73,6 +77,9 @@ func (n *Node) tickMends() {
 func (n *Node) fetchPatch(m *mend, last error) {
 	m.sources = slices.DeleteFunc(m.sources, func(id cluster.NodeID) bool { return n.roster.Get(id).Silent() })
 	if len(m.sources) == 0 || !m.replica.NeedsMend() {
+		for _, patch := range m.placed {
+			patch.Discard()
+		}
 		m.rows.Abandon()
 		n.endMend(last)
 		return
@@ -80,7 +87,7 @@ func (n *Node) fetchPatch(m *mend, last error) {
 	source := n.roster.Get(m.sources[0]).Machine
 	m.sources = m.sources[1:]
 	request := wire.SnapshotRequest{
-		Cluster: n.spec.ID, Source: source.ID, Shard: m.replica.Shard(), MinIndex: m.least, Only: m.rows.Holes(),
+		Cluster: n.spec.ID, Source: source.ID, Shard: m.replica.Shard(), MinIndex: m.least, Only: m.wanted, Partly: true,
 		Class: wire.Repair, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor - 1},
 	}
 	n.env.Fetcher.Fetch(source, request, func(c Fetched, err error) {
@@ -93,7 +100,7 @@ func (n *Node) fetchPatch(m *mend, last error) {
 			n.fetchPatch(m, err)
 			return
 		}
-		m.patch, m.deadline = c.Rows, n.now.Mono+patchWait
+		m.patch, m.deadline = c.Rows.(disk.Patch), n.now.Mono+patchWait
 		n.placePatch(m)
 	})
 }
@@ -103,8 +110,11 @@ func (n *Node) placePatch(m *mend) {
 	reached, fits := m.replica.AwaitPatch(&m.state)
 	switch {
 	case wanted && reached && fits:
-		m.patch = nil
-		m.rows.Finish(patch, n.endMend)
+		if m.patch, m.placed, m.wanted = nil, append(m.placed, patch), patch.Lacks(); len(m.wanted) == 0 {
+			m.rows.Finish(m.placed, n.endMend)
+		} else {
+			n.fetchPatch(m, errors.New("some rows are damaged in every replica that answers"))
+		}
 	case !wanted || reached || n.now.Mono >= m.deadline:
 		m.patch = nil
 		patch.Discard()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -17,12 +18,14 @@ type holedDisk struct {
 	disk.Disk
 	inspected func(disk.Mend)
 	events    []string
+	lacks     []rows.Span
 }
 
 func (*holedDisk) Damaged(rows.Span) bool                      { return true }
 func (d *holedDisk) Inspect(_ rows.Span, done func(disk.Mend)) { d.inspected = done }
 func (*holedDisk) Holes() []rows.Span                          { return []rows.Span{{Hi: []byte{1}}} }
-func (d *holedDisk) Finish(disk.Staged, func(error))           { d.events = append(d.events, "finish") }
+func (d *holedDisk) Finish([]disk.Patch, func(error))          { d.events = append(d.events, "finish") }
+func (d *holedDisk) Lacks() []rows.Span                        { return d.lacks }
 func (d *holedDisk) Abandon()                                  { d.events = append(d.events, "abandon") }
 func (d *holedDisk) Discard()                                  { d.events = append(d.events, "discard") }
 
@@ -55,5 +58,35 @@ func TestAPatchIsUsedOnlyOnceTheReplicaHasStoredItsEntry(t *testing.T) {
 		if slices.Sort(fetcher.sources); !slices.Equal(d.events, c.want) || !slices.Equal(fetcher.sources, []cluster.NodeID{2, 3}) {
 			t.Errorf("a patch %s: %v after asking %v, want %v", name, d.events, fetcher.sources, c.want)
 		}
+	}
+}
+
+func TestWhatOneSourceLacksIsAskedOfTheNext(t *testing.T) {
+	gap := []rows.Span{{Lo: []byte{0, 1}, Hi: []byte{1}}}
+	for _, c := range []struct {
+		secondLacks []rows.Span
+		want        []string
+	}{{nil, []string{"finish"}}, {gap, []string{"discard", "discard", "abandon"}}} {
+		fetcher := &stuckFetcher{}
+		n := fetchingNode(t, fetcher)
+		d := &holedDisk{Disk: n.env.Disk}
+		n.host.Disk = d
+		n.tickMends()
+		d.inspected(d)
+		for _, d.lacks = range [][]rows.Span{gap, c.secondLacks} {
+			fetcher.last.done(Fetched{State: stoppedDisk().States[0], Rows: d}, nil)
+		}
+		if !slices.Equal(d.events, c.want) {
+			t.Errorf("%v, want %v", d.events, c.want)
+		}
+	}
+}
+
+func TestANodeReportsItsDamagedReplicas(t *testing.T) {
+	n := fetchingNode(t, &stuckFetcher{})
+	n.host.Disk = &holedDisk{Disk: n.env.Disk}
+	n.now.Mono += time.Minute
+	if n.tickReport(); !slices.Equal(n.reporting.damaged, []cluster.ShardID{0}) {
+		t.Errorf("it reports %v", n.reporting.damaged)
 	}
 }

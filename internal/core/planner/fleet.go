@@ -49,6 +49,7 @@ type machine struct {
 	room, space, diskFree       int64
 	received                    wire.Received
 	held                        wire.Held
+	damaged                     []cluster.ShardID
 	// holdsUnknown means that since firstHeardAt it has reported a replica of a shard that no leader had.
 	firstHeardAt time.Duration
 	holdsUnknown bool

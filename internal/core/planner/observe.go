@@ -41,7 +41,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	m.synced = r.Full || (m.synced && r.Seq == m.seq+1)
 	m.seq, m.heardAt, m.reported, m.room = r.Seq, p.now, true, r.Room
 	m.space, m.diskFree, m.received = r.Space, r.DiskFree, r.Received
-	m.held = r.Held
+	m.held, m.damaged = r.Held, r.Damaged
 	if m.synced {
 		m.currentAt = p.now
 	}

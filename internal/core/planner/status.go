@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -126,7 +127,7 @@ func (p *Planner) Status() *wire.CellStatus {
 	p.survey()
 	for i := range p.shards {
 		f := p.examine(&p.shards[i])
-		if f.state == healthy && p.badlySpread(f.shard) {
+		if f.state == healthy && (p.badlySpread(f.shard) || f.shard.damagedVoters() != nil) {
 			f.state = degraded
 		}
 		if p.stuck(f) {
@@ -189,6 +190,8 @@ func (p *Planner) why(f finding) string {
 		return "it is electing a leader"
 	case !p.vouched(s):
 		return fmt.Sprintf("its leader, %s, is not reporting", s.leader.name())
+	case s.damagedVoters() != nil && !s.short():
+		return "some of its rows cannot be read on " + strings.Join(s.damagedVoters(), ", ") + ", whose logs say how the mending goes"
 	case s.config.Joint():
 		return "it is swapping a voter"
 	case s.ignored > 1:
@@ -217,6 +220,16 @@ func (p *Planner) why(f finding) string {
 		}
 	}
 	return "its leader cannot save writes yet"
+}
+
+// damagedVoters names the machines whose voters have rows that cannot be read.
+func (s *shard) damagedVoters() (names []string) {
+	for i, m := range s.nodes {
+		if _, found := slices.BinarySearch(m.damaged, s.id); found && s.votes(i) {
+			names = append(names, m.name())
+		}
+	}
+	return names
 }
 
 // badlySpread reports whether a shard has a majority of its voters in one zone,

@@ -9,7 +9,8 @@ import (
 // A damaged replica has stored rows that cannot be read. Its log and its votes are sound, so it
 // goes on counting, and only the requests that meet the bad rows are turned away. It is mended in place (mend.go).
 //
-// Only without room for that is it deleted, once its leader finds that the shard can spare it. It comes back from
+// Only on a disk that cannot do that, or by an earlier release without room for it, is it deleted,
+// once its leader finds that the shard can spare it. It comes back from
 // a snapshot, blank. A voter first changes places with the standby, if there is one, so that the shard keeps five votes.
 
 // Unreadable reports whether the disk has found damage in the replica's rows.

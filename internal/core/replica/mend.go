@@ -8,20 +8,34 @@ import (
 )
 
 // A damaged replica keeps its log, its vote and the rows that it can read, and takes only the rest from
-// another. So no copy is given up, and a shard heals as long as each row is sound somewhere.
+// others. So no copy is given up, and a shard heals as long as each row is sound somewhere.
 //
-// The rows that it keeps are as of some stored index, and the patch as of any later one of the same
-// log. Every row that differs between the two is in a later checkpoint, once one has passed the patch's
-// index, and those lie above both. The result is then exact. The node runs the steps (node/mend.go).
+// The rows that it keeps are as of some stored index, and each patch as of any later one of the same
+// log. Every row that differs between any two is in a later checkpoint, once one has passed the patches'
+// indexes, and those lie above all. The result is then exact. The node runs the steps (node/mend.go).
 
-// mendsInPlace reports whether the disk can write the replica's rows again beside the damaged ones.
+// mendsInPlace reports whether the disk can write the replica's rows again beside the damaged ones, once it has room.
 func (r *Replica) mendsInPlace() bool {
 	_, able := r.host.Disk.(disk.Mender)
-	return able && r.host.Disk.Free() > r.state.Ledger.Bytes
+	return able
 }
 
-// NeedsMend reports whether the replica is running, is damaged, and can be mended in place.
-func (r *Replica) NeedsMend() bool { return r.phase == running && r.Unreadable() && r.mendsInPlace() }
+// NeedsMend reports whether the replica is running, is damaged, and can be mended now.
+// A machine that lacks the room is full, so the planner moves replicas away until it has some.
+func (r *Replica) NeedsMend() bool {
+	return r.phase == running && r.Unreadable() && r.mendsInPlace() && r.host.Disk.Free() > r.state.Ledger.Bytes
+}
+
+// Damaged returns the shards of the replicas that are Unreadable, in order.
+func (h *Host) Damaged() (shards []cluster.ShardID) {
+	for _, r := range h.ordered {
+		if r.phase == running && r.Unreadable() {
+			shards = append(shards, r.shard)
+		}
+	}
+	slices.Sort(shards)
+	return shards
+}
 
 // Inspect begins a mend. It returns the least index of a patch.
 func (r *Replica) Inspect(done func(disk.Mend)) (least uint64) {

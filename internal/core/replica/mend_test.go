@@ -14,20 +14,25 @@ import (
 type mendableDisk struct {
 	disk.Disk
 	disk.Mender
+	free int64
 }
 
 func (mendableDisk) Damaged(rows.Span) bool                  { return true }
-func (mendableDisk) Free() int64                             { return 1 << 40 }
+func (d mendableDisk) Free() int64                           { return d.free }
 func (mendableDisk) Drop(cluster.ShardID, rows.Span, func()) {}
 
 func TestAReplicaThatCanBeMendedIsNotDeleted(t *testing.T) {
-	n := admittedLoneNode(t)
-	n.Host.Disk = mendableDisk{Disk: n.Host.Disk}
-	n.Replica(0).seekRepair()
-	if r := n.hear(wire.ShardMessage{Kind: wire.Discard, From: 5, Term: 2}); r == nil {
-		t.Error("it has deleted itself")
-	}
-	if slices.ContainsFunc(n.sent, func(m wire.ShardMessage) bool { return m.Kind == wire.Damaged }) {
-		t.Error("it has asked to be deleted")
+	for _, free := range []int64{1 << 40, 0} {
+		n := admittedLoneNode(t)
+		n.Host.Disk = mendableDisk{Disk: n.Host.Disk, free: free}
+		n.Replica(0).seekRepair()
+		if r := n.hear(wire.ShardMessage{Kind: wire.Discard, From: 5, Term: 2}); r == nil {
+			t.Errorf("with %d bytes free it has deleted itself", free)
+		} else if r.NeedsMend() != (free > 0) {
+			t.Errorf("with %d bytes free it is mended: %t", free, r.NeedsMend())
+		}
+		if slices.ContainsFunc(n.sent, func(m wire.ShardMessage) bool { return m.Kind == wire.Damaged }) {
+			t.Errorf("with %d bytes free it has asked to be deleted", free)
+		}
 	}
 }

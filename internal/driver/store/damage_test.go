@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
@@ -142,5 +145,23 @@ func TestAWaitingScrubHoldsNoSpace(t *testing.T) {
 	f.settle()
 	if left := filesUnder(t, fs, f.dir.data(tablesName)); len(left) > 0 {
 		t.Errorf("%v is left", left)
+	}
+}
+
+func TestAFileSystemsOwnCheckCostsOnlyItsReplica(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.EBADMSG, errStructure} {
+		var broken atomic.Bool
+		f := newFiller(t, roomy{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if broken.Load() && op.Kind == errorfs.OpFileReadAt {
+				return errno
+			}
+			return nil
+		}))}, smallStore)
+		f.write(2, between(0, 100), 1000)
+		broken.Store(true)
+		snapshot := f.Snapshot(testSpec.Span(1))
+		snapshot.Scan(testSpec.Span(1), func(_, _ []byte) bool { return true })
+		_ = snapshot.Close()
+		f.wantDamaged(1)
 	}
 }

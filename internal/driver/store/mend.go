@@ -29,7 +29,7 @@ func (s *Store) Inspect(span rows.Span, done func(disk.Mend)) {
 	m := &mend{store: s, of: s.Snapshot(span).(*Snapshot).version}
 	s.workers.Go(func() {
 		if m.of != nil {
-			m.holes = m.of.tables.Holes(span, m.goOn)
+			m.holes = m.of.tables.Holes([]rows.Span{span}, m.goOn)
 		}
 		s.post(func() { done(m) })
 	})
@@ -52,16 +52,17 @@ func (m *mend) Abandon() {
 	}
 }
 
-func (m *mend) Finish(patch disk.Staged, done func(error)) {
+func (m *mend) Finish(patches []disk.Patch, done func(error)) {
 	s := m.store
-	arrived, _ := patch.(*Staged)
 	s.workers.Go(func() {
 		out := output{store: s, fs: s.dir.fs, tally: &s.merging}
-		err := m.rewrite(arrived, &out)
-		if arrived != nil && err != nil {
-			arrived.Discard()
-		} else if arrived != nil {
-			arrived.file.release()
+		err := m.rewrite(patches, &out)
+		for _, patch := range patches {
+			if err != nil {
+				patch.Discard()
+			} else {
+				patch.(*Staged).file.release()
+			}
 		}
 		out.release()
 		m.Abandon()
@@ -70,21 +71,13 @@ func (m *mend) Finish(patch disk.Staged, done func(error)) {
 	})
 }
 
-// sound returns the spans between the holes.
-func (m *mend) sound() (spans []rows.Span) {
-	from := m.of.span.Lo
-	for _, hole := range m.holes {
-		spans, from = append(spans, rows.Span{Lo: from, Hi: hole.Lo}), hole.Hi
-	}
-	return append(spans, rows.Span{Lo: from, Hi: m.of.span.Hi})
-}
-
-func (m *mend) rewrite(patch *Staged, out *output) error {
-	if m.of == nil || (patch == nil && len(m.holes) > 0) {
+func (m *mend) rewrite(patches []disk.Patch, out *output) error {
+	if m.of == nil || (len(patches) == 0 && len(m.holes) > 0) {
 		return errAbandoned
 	}
+	_, sound := rows.Part([]rows.Span{m.of.span}, m.holes)
 	tables, err := out.write(m.of.rowBytes, func(w *table.Writer) error {
-		return errors.Join(m.of.tables.Within(m.sound(), func(key, value []byte) error {
+		return errors.Join(m.of.tables.Within(sound, func(key, value []byte) error {
 			if !m.goOn(len(key) + len(value)) {
 				return errAbandoned
 			} else if value == nil {
@@ -96,8 +89,8 @@ func (m *mend) rewrite(patch *Staged, out *output) error {
 	if err := cmp.Or(err, out.finish()); err != nil {
 		return err
 	}
-	if patch != nil {
-		tables = slices.Concat(patch.content.Tables, tables)
+	for _, patch := range patches {
+		tables = slices.Concat(patch.(*Staged).content.Tables, tables)
 	}
 	overtaken := errAbandoned
 	err = m.store.commit(true, func(c *change) {

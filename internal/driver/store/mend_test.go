@@ -38,14 +38,14 @@ func (o *opened) inspect() (m disk.Mend) {
 	return m
 }
 
-func (o *opened) finishMend(m disk.Mend, patch disk.Staged) (err error) {
-	o.do(func(done func()) { m.Finish(patch, func(result error) { err = result; done() }) })
+func (o *opened) finishMend(m disk.Mend, patches ...disk.Patch) (err error) {
+	o.do(func(done func()) { m.Finish(patches, func(result error) { err = result; done() }) })
 	return err
 }
 
 func (o *opened) patchFrom(source *filler, holes []rows.Span) *Staged {
 	var stream bytes.Buffer
-	out, patch := NewOutgoing(source.Snapshot(testSpec.Span(0)), nil, 0, nil).Only(holes), o.Stage()
+	out, patch := NewOutgoing(source.Snapshot(testSpec.Span(0)), nil, 0, nil).Only(holes, true), o.Stage()
 	must(o.t, errors.Join(out.Send(&stream, patch.Format()), out.Close()))
 	must2(patch.Receive(&stream))
 	return patch
@@ -90,7 +90,7 @@ func TestAMendDoesNotBringBackAReplicaThatHasGone(t *testing.T) {
 	m := f.inspect()
 	f.drop(0)
 	f.write(1, between(20, 30), 100)
-	if err := f.finishMend(m, nil); err == nil {
+	if err := f.finishMend(m); err == nil {
 		t.Error("the mend is done")
 	}
 	f.overhead()
@@ -107,5 +107,38 @@ func TestAMendEmptiesASharedFileThatHadABadBlock(t *testing.T) {
 	f.settle()
 	if _, err := f.fs.Stat(bad); err == nil {
 		t.Error("the other replicas stay in it")
+	}
+}
+
+// The first replica has two bad blocks, and each of the others has one of them.
+func TestAReplicaIsMendedFromSeveralThatShareItsDamage(t *testing.T) {
+	var all []*filler
+	for range 3 {
+		all = append(all, newFiller(t, roomy{vfs.NewMem()}, Options{segmentBytes: 2 * blockBytes}))
+	}
+	f, random := all[0], rand.New(rand.NewPCG(1, 1))
+	alike(all, between(0, 2000), 1000)
+	for i, other := range all[1:] {
+		at := func(size int64) int64 { return size * int64(1+i) / 3 }
+		f.harm(0, at)
+		other.harm(0, at)
+	}
+	f.image()
+	m := f.inspect()
+	wanted := m.Holes()
+	var patches []disk.Patch
+	for _, source := range all[1:] {
+		alike(all, random.Perm(2000)[:500], -1)
+		patch := f.patchFrom(source, wanted)
+		wanted, patches = patch.Lacks(), append(patches, patch)
+		alike(all, random.Perm(2000)[:500], 900)
+	}
+	if len(patches[0].Lacks()) != 1 || len(wanted) != 0 {
+		t.Fatalf("the first source lacks %q, and both %q", patches[0].Lacks(), wanted)
+	}
+	must(t, f.finishMend(m, patches...))
+	found := f.image()
+	if delete(found, stateKey(0)); !maps.Equal(found, f.want) || f.damage() != nil {
+		t.Errorf("the rows are wrong: %v", f.damage())
 	}
 }

@@ -22,8 +22,9 @@ func NewOutgoing(stored disk.Snapshot, state []byte, rowBytes int64, newer []*ro
 }
 
 // Only has it leave out stored rows beyond some spans, unless there are none, so that damage there does not matter.
-func (o Outgoing) Only(spans []rows.Span) Outgoing {
-	o.content.Only = spans
+// With partly it also leaves out, and names, what is damaged within them.
+func (o Outgoing) Only(spans []rows.Span, partly bool) Outgoing {
+	o.content.Only, o.content.Partly = spans, partly
 	return o
 }
 
@@ -42,7 +43,7 @@ type Staged struct {
 	content table.Snapshot
 }
 
-var _ disk.Staged = (*Staged)(nil)
+var _ disk.Patch = (*Staged)(nil)
 
 // Stage may be called from any goroutine.
 func (s *Store) Stage() *Staged {
@@ -64,6 +65,9 @@ func (s *Staged) Receive(r io.Reader) (state []byte, err error) {
 	s.content = *content
 	return content.State, s.file.finish()
 }
+
+// Lacks implements disk.Patch.
+func (s *Staged) Lacks() []rows.Span { return s.content.Lacks }
 
 // Discard implements disk.Staged.
 func (s *Staged) Discard() {

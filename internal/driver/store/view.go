@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/rows"
@@ -80,6 +81,9 @@ func (s *Snapshot) note(err error) {
 
 // failRead blames a replica for a failed read, or stops the store if the fault is the system's.
 func (s *Store) failRead(v *version, err error) error {
+	if errors.Is(err, syscall.EBADMSG) || errors.Is(err, errStructure) {
+		err = fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+	}
 	err = fmt.Errorf("read the rows of shard %d: %w", v.shard, damage(err))
 	if !errors.Is(err, disk.ErrDamaged) {
 		s.fail(err)
@@ -133,3 +137,6 @@ func (s *Snapshot) Close() error {
 	}
 	return s.err
 }
+
+// errStructure is Linux's EUCLEAN. File systems give it, or EBADMSG, for a file that fails their own checks.
+const errStructure syscall.Errno = 117

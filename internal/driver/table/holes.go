@@ -10,57 +10,67 @@ import (
 // mostHoles keeps a list of holes short enough for one message.
 const mostHoles = 64
 
-// Holes reads every block, and returns the parts of a span in which some row may be unreadable, in order.
-// A scan of the rest meets no bad block. It calls goOn before each read with its size, which may end the search.
-func (s Stack) Holes(within rows.Span, goOn func(bytes int) bool) []rows.Span {
+// Holes returns the parts of some spans in which a row may be unreadable. Both lists are in order. If there are many it joins them.
+// A scan of the rest meets no bad block. It calls goOn before it reads each block of the spans, with its size, which may end the search.
+func (s Stack) Holes(within []rows.Span, goOn func(bytes int) bool) []rows.Span {
 	var holes []rows.Span
-	note := func(from, next []byte) {
-		hole := rows.Span{Lo: bytes.Clone(from[:min(len(from), maxBoundBytes)]), Hi: above(next)}
-		if bytes.Compare(hole.Lo, within.Lo) < 0 {
-			hole.Lo = within.Lo
-		}
-		if hole.Hi == nil || bytes.Compare(hole.Hi, within.Hi) > 0 {
-			hole.Hi = within.Hi
-		}
-		holes = append(holes, hole)
-	}
 	for _, t := range s {
 		for part := range t.Parts {
-			if !t.findHoles(part, goOn, note) {
-				return []rows.Span{within}
+			found, ok := t.findHoles(part, within, goOn)
+			if !ok {
+				return within
 			}
+			holes = append(holes, found...)
 		}
 	}
 	slices.SortFunc(holes, func(a, b rows.Span) int { return bytes.Compare(a.Lo, b.Lo) })
 	return coalesce(holes)
 }
 
-// findHoles notes the bound of each piece of a part that is bad, and of the piece after it, which is nil at the table's end.
-func (t *Table) findHoles(part int, goOn func(bytes int) bool, note func(from, next []byte)) bool {
+// covered returns what a piece of a table may hold of some spans, by its bound and that of the next, which is nil at the table's end.
+func covered(within []rows.Span, from, next []byte) []rows.Span {
+	piece := rows.Span{Lo: bytes.Clone(from[:min(len(from), maxBoundBytes)]), Hi: above(next)}
+	if piece.Hi == nil {
+		piece.Hi = within[len(within)-1].Hi
+	}
+	inside, _ := rows.Part([]rows.Span{piece}, within)
+	return inside
+}
+
+func (t *Table) findHoles(part int, within []rows.Span, goOn func(bytes int) bool) (holes []rows.Span, ok bool) {
 	p, start := &t.Parts[part], t.start(part)
 	var nextPart []byte
 	if part+1 < len(t.Parts) {
 		nextPart = t.Parts[part+1].From
 	}
+	whole := covered(within, p.From, nextPart)
+	if whole == nil {
+		return nil, true
+	}
 	content, err := t.load(p.Index, p.End)
 	x := index(content)
 	if err != nil || !x.covers(p.Index-start) {
-		note(p.From, nextPart)
-		return true
+		return whole, true
 	}
 	for block := range x.blocks() {
+		next := nextPart
+		if block+1 < x.blocks() {
+			next = x.from(block + 1)
+		}
+		wanted := covered(within, x.from(block), next)
+		if wanted == nil {
+			continue
+		}
 		at, _ := x.ends(block - 1)
 		end, _ := x.ends(block)
 		if !goOn(int(end - at)) {
-			return false
+			return nil, false
 		}
-		if _, err := t.load(start+at, start+end); err != nil && block+1 < x.blocks() {
-			note(x.from(block), x.from(block+1))
-		} else if err != nil {
-			note(x.from(block), nextPart)
+		if _, err := t.load(start+at, start+end); err != nil {
+			holes = append(holes, wanted...)
 		}
 	}
-	return true
+	return holes, true
 }
 
 // above returns a short key that is above all those of the blocks before a bound, or nil if there is none.

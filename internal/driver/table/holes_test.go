@@ -1,6 +1,8 @@
 package table
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -38,7 +40,7 @@ func TestEveryRowOutsideTheHolesCanBeRead(t *testing.T) {
 			oldest := stack[len(stack)-1]
 			file.content[oldest.Parts[0].Index+5] ^= 1
 		}
-		holes := stack.Holes(all, func(int) bool { return true })
+		holes := stack.Holes([]rows.Span{all}, func(int) bool { return true })
 		sound, from := []rows.Span{}, all.Lo
 		for _, hole := range holes {
 			sound, from = append(sound, rows.Span{Lo: from, Hi: hole.Lo}), hole.Hi
@@ -56,6 +58,36 @@ func TestEveryRowOutsideTheHolesCanBeRead(t *testing.T) {
 		for key := range want {
 			if !slices.ContainsFunc(holes, func(s rows.Span) bool { return s.Contains([]byte(key)) }) {
 				t.Fatalf("seed %d: %s is neither read nor in a hole", seed, key)
+			}
+		}
+	}
+}
+
+func TestASourceSendsWhatItCanOfSomeSpans(t *testing.T) {
+	for seed := range uint64(100) {
+		random, file := rand.New(rand.NewPCG(seed, 0)), &memFile{}
+		keyOf := func(n int) []byte { return fmt.Appendf(nil, "%03d%s%04d", n/100, strings.Repeat("k", n/100%3*100), n) }
+		w := NewWriter(file, Newest, nil)
+		for n := range 1000 {
+			must(t, w.Add(keyOf(n), make([]byte, 400)))
+		}
+		stack, err := w.End(nil)
+		must(t, err)
+		for range 1 + random.IntN(30) {
+			file.content[random.IntN(len(file.content))] ^= 1
+		}
+		source, stream := Snapshot{Tables: stack, Partly: true}, &bytes.Buffer{}
+		for ends := range slices.Chunk(slices.Sorted(slices.Values(random.Perm(1000)[:10])), 2) {
+			source.Only = append(source.Only, rows.Span{Lo: keyOf(ends[0]), Hi: keyOf(ends[1])})
+		}
+		must(t, errors.Join(source.Send(stream, Newest)))
+		patch, err := NewWriter(&memFile{}, Newest, nil).Receive(stream)
+		must(t, err)
+		for n := range 1000 {
+			has := func(s rows.Span) bool { return s.Contains(keyOf(n)) }
+			value, err := patch.Tables.Get(keyOf(n))
+			if want := slices.ContainsFunc(source.Only, has) && !slices.ContainsFunc(patch.Lacks, has); err != nil || (value != nil) != want {
+				t.Fatalf("seed %d: row %d is sent: %t, want %t (%v)", seed, n, value != nil, want, err)
 			}
 		}
 	}

@@ -23,6 +23,9 @@ type Snapshot struct {
 	Tables Stack
 	// Only, unless it is empty, has the spans whose rows are wanted, in order. Others may be sent too.
 	Only []rows.Span
+	// Partly lets the sender leave out the parts of Only that it cannot read. They arrive as Lacks.
+	Partly bool
+	Lacks  []rows.Span
 }
 
 // maxHeaderBytes has room for a state with many remembered replies.
@@ -38,6 +41,8 @@ type header struct {
 	Tables   []Layout `cbor:"4,keyasint"`
 	// Newer counts the rows of each layer. A layer's rows are sent as they would be in one block.
 	Newer []int `cbor:"5,keyasint"`
+	// Lacks goes only to a receiver that has asked for it.
+	Lacks []rows.Span `cbor:"6,keyasint,omitempty"`
 }
 
 // Send writes the snapshot, or less of it after an error, for a receiver that takes formats up
@@ -48,10 +53,20 @@ func (s *Snapshot) Send(w io.Writer, newest Format) (writeErr, readErr error) {
 	for _, layer := range s.Newer {
 		h.Newer = append(h.Newer, layer.Len())
 	}
+	if s.Partly && len(s.Only) > 0 {
+		h.Lacks = s.Tables.Holes(s.Only, func(int) bool {
+			_, writeErr = w.Write(nil)
+			return writeErr == nil
+		})
+		if writeErr != nil {
+			return writeErr, nil
+		}
+	}
+	_, sound := rows.Part(s.Only, h.Lacks)
 	asTheyAre, asRows := s.Tables, Stack(nil)
 	stored := func(visit func(key, value []byte) error) (visitErr, readErr error) {
 		if len(s.Only) > 0 {
-			return asRows.Within(s.Only, visit)
+			return asRows.Within(sound, visit)
 		}
 		return asRows.All(visit)
 	}
@@ -128,7 +143,7 @@ func (w *Writer) Receive(stream io.Reader) (*Snapshot, error) {
 	}
 	switch _, err := r.Peek(1); err { //nolint:errorlint // a reader returns io.EOF itself
 	case io.EOF:
-		return &Snapshot{State: h.State, RowBytes: h.RowBytes, Tables: append(newer, stored...)}, nil
+		return &Snapshot{State: h.State, RowBytes: h.RowBytes, Tables: append(newer, stored...), Lacks: h.Lacks}, nil
 	case nil:
 		return nil, fmt.Errorf("bytes after the end of a snapshot: %w", codec.ErrMalformed)
 	default:
