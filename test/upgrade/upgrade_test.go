@@ -1,4 +1,4 @@
-// Package upgrade runs two builds in one cluster, as real processes: the last release and
+// Package upgrade runs two builds in one cluster, as real processes: each recent release and
 // this tree, and this tree and a later release that is made out of it.
 package upgrade
 
@@ -26,18 +26,27 @@ var upgrade = flag.Bool("upgrade", false, "build other releases, and upgrade clu
 
 const (
 	thisTree = "../.."
-	// lastRelease is a commit, and lastFormat the newest format that it reads.
-	lastRelease = "19472a2ed691c723af52b32ff347a6524ab0640d"
-	lastFormat  = cluster.Format2
 	// mixedFor is several times what the cluster's format takes to rise.
 	mixedFor = 12 * time.Second
 )
 
-func TestUpgradeFromTheLastRelease(t *testing.T) {
+// releases are commits, each with the newest format that it reads.
+var releases = map[string]cluster.Format{
+	"19472a2ed691c723af52b32ff347a6524ab0640d": cluster.Format2,
+	"805eb723e418f52c8d1efacf8d25c509f472f3ad": cluster.Format3,
+}
+
+func TestUpgradeFromEarlierReleases(t *testing.T) {
+	for commit, format := range releases {
+		t.Run(commit[:7], func(t *testing.T) { upgradeFrom(t, commit, format) })
+	}
+}
+
+func upgradeFrom(t *testing.T, commit string, format cluster.Format) {
 	f := newFleet(t)
-	zipped, err := exec.Command("git", "-C", thisTree, "archive", "--format=zip", lastRelease).Output()
+	zipped, err := exec.Command("git", "-C", thisTree, "archive", "--format=zip", commit).Output()
 	if err != nil {
-		t.Skipf("the last release is built from commit %.7s, which git does not find here (%v): use a clone with the whole history", lastRelease, err)
+		t.Skipf("git does not find that release here (%v): use a clone with the whole history", err)
 	}
 	archive, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
 	f.check(err)
@@ -45,7 +54,7 @@ func TestUpgradeFromTheLastRelease(t *testing.T) {
 	f.check(os.CopyFS(tree, archive))
 	f.build(older, tree, "-buildvcs=false")
 	f.build(newer, thisTree)
-	f.upgradeUnderLoad(lastFormat, cluster.BuildFormats.Newest)
+	f.upgradeUnderLoad(format, cluster.BuildFormats.Newest)
 }
 
 func TestUpgradeToALaterRelease(t *testing.T) {
