@@ -63,6 +63,10 @@ func (c *session) gather(run func(command.Keyspace) ([]byte, error)) ([]byte, er
 		}
 		return v, err
 	}
+	keyspace.Dropped = func(name []byte) {
+		held.Add(-int64(nameCost(name)))
+		s.held.Add(-int64(nameCost(name)))
+	}
 	reply, err := run(keyspace)
 	if err != nil {
 		return nil, readFailure(err)
@@ -70,11 +74,13 @@ func (c *session) gather(run func(command.Keyspace) ([]byte, error)) ([]byte, er
 	return reply, nil
 }
 
+func nameCost(name []byte) int { return nameBytes + 2*len(name) }
+
 // gatheredBytes returns the cost of the names in the lists of a shard's reply.
 func gatheredBytes(v resp.Value) (bytes int) {
 	for _, list := range v.Items {
 		for _, name := range list.Items {
-			bytes += nameBytes + 2*len(name.Text)
+			bytes += nameCost(name.Text)
 		}
 	}
 	return bytes

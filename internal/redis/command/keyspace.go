@@ -20,7 +20,7 @@ const (
 
 	// A SCAN cursor is the top cursorBits of a hash. Clients keep it in a signed long
 	// or a double, and some print that with 14 digits. The hashes that share a cursor
-	// are a slot, and a page ends only between slots.
+	// are a slot, and a page ends between slots, unless one is too large for it (page.go).
 	cursorBits = 46
 	slotBits   = 64 - cursorBits
 )
@@ -41,6 +41,8 @@ type Keyspace struct {
 	// Ask runs one command on a shard and waits. It returns an error reply as an
 	// error, and must be safe for concurrent use.
 	Ask func(shard cluster.ShardID, write bool, args Args) (resp.Value, error)
+	// Dropped, unless it is nil, is told of each name from a reply that Scan has let go of.
+	Dropped func(name []byte)
 }
 
 const errCursor resp.Error = "ERR invalid cursor"
@@ -117,7 +119,7 @@ func AppendPage(dst []byte, cursor uint64, keys Args) []byte {
 
 // Scan takes SCAN's arguments, and returns the next cursor and some keys. A
 // cursor is a position in the hash space, so it means the same everywhere, and
-// keys that share a hash tag come in one page.
+// keys that share a hash tag come in one page if they fit.
 func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 	if cursor, err = parseCursor(args[0]); err != nil {
 		return 0, nil, err
@@ -126,25 +128,27 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	if cursor >= 1<<cursorBits {
+	p := page{slot: cursor % (1 << cursorBits), lo: cursor >> cursorBits, hi: slotParts, dropped: k.Dropped}
+	if p.lo >= slotParts {
 		return 0, nil, errCursor
 	}
-	shard, from := k.Spec.ShardOf(cursor<<slotBits), slotStart(cursor)
-	for first, left, size := shard, o.count, 0; ; {
+	shard, from := k.Spec.ShardOf(p.slot<<slotBits), slotStart(p.slot)
+	for first, left := shard, o.count; ; {
 		v, err := k.askScan(shard, from, args[1:])
 		if err != nil {
 			return 0, nil, err
 		}
 		for _, key := range v.Items[2].Items {
-			keys, size = append(keys, key.Text), size+len(key.Text)
-		}
-		if size > MaxReplyBytes {
-			return 0, nil, ErrReplySize
+			if !p.add(key.Text) {
+				return p.endBefore(keySlot(key.Text))
+			} else if p.size > MaxReplyBytes {
+				return 0, nil, ErrReplySize
+			}
 		}
 		from, left = v.Items[0].Text, left-int(v.Items[1].Int)
 		if len(from) == 0 {
 			if shard++; uint32(shard) == k.Spec.Shards {
-				return 0, keys, nil
+				return p.endBefore(0)
 			}
 			// A slot may lie across two shards.
 			if from = k.Spec.Span(shard).Lo; left > 0 && shard-first < scanShards {
@@ -155,7 +159,7 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 			continue // past deleted rows, or a caller that starts anew after each page would get nowhere
 		}
 		if startsSlot(from) {
-			return slotOf(from), keys, nil
+			return p.endBefore(slotOf(from))
 		}
 	}
 }

@@ -79,7 +79,7 @@ func (k Keyspace) population(shard cluster.ShardID, size int) population {
 				return err
 			}
 			for _, key := range v.Items[2].Items {
-				if cluster.Hash(key.Text)>>slotBits >= first+to {
+				if keySlot(key.Text) >= first+to {
 					break
 				}
 				if place := offer(); place != nil {
