@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"math/big"
 	"strconv"
 
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -78,14 +79,31 @@ func (x *request) parseLooseScore(text []byte) (float64, bool) {
 	if len(text) >= floatMaxText || bytes.ContainsAny(text, "xX_") || x.exceeded() != nil {
 		return 0, false
 	}
-	f, err := strconv.ParseFloat(string(text), 64)
+	f, err := parseDouble(text)
 	x.payForNumber(text, f)
 	return f, (err == nil || errors.Is(err, strconv.ErrRange)) && !math.IsNaN(f)
 }
 
-// payForNumber counts the work of a numeral that is long or extreme. Those are converted in decimal arithmetic, some hundred times slower.
+// quickBytes is the most that a numeral has which is not long.
+const quickBytes = 32
+
+// parseDouble is strconv.ParseFloat, which takes five times as long for a short numeral that may be subnormal.
+func parseDouble(text []byte) (float64, error) {
+	at := bytes.IndexAny(text, "eE")
+	if at > 0 && len(text) <= quickBytes && len(bytes.Trim(text[:at], "+-.0123456789")) == 0 {
+		if exponent, ok := resp.ParseInt(text[at+1:]); ok && -360 < exponent && exponent < -307 {
+			if exact, ok := new(big.Rat).SetString(string(text)); ok && exact.Sign() != 0 {
+				f, _ := exact.Float64()
+				return f, nil
+			}
+		}
+	}
+	return strconv.ParseFloat(string(text), 64)
+}
+
+// payForNumber counts the work of a numeral that is long or extreme. Those are converted in long arithmetic, up to some hundred times slower.
 func (x *request) payForNumber(text []byte, f float64) {
-	const quickBytes, leastQuick, slowWork, bytesPerWork = 32, 1e-300, 20, 16
+	const leastQuick, slowWork, bytesPerWork = 1e-300, 20, 16
 	rounded := (f == 0 || math.IsInf(f, 0)) && bytes.ContainsAny(text, "eE")
 	if len(text) > quickBytes || rounded || (f != 0 && math.Abs(f) < leastQuick) {
 		x.work += slowWork + len(text)/bytesPerWork

@@ -327,6 +327,7 @@ func TestScriptsStayWithinTheirTag(t *testing.T) {
 	s.expect("-CROSSSLOT", "eval", "return redis.call('incr', 'other')", "0")
 	s.expect("-ERR Unknown command", "eval", "return redis.call('_flush', '')", "0")
 	s.expect("-ERR This command is not allowed", "eval", "return redis.call('eval', 'return 1', 0)", "0")
+	s.expect("-ERR This command is not allowed", "eval", "return redis.call('unwatch')", "0")
 }
 
 // FuzzEvaluate gives one shard of two any bytes for a body.

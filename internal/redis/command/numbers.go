@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"math/big"
+	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -35,7 +36,14 @@ func parseFloat(text []byte) (*big.Float, bool) {
 	if len(text) >= floatMaxText {
 		return nil, false
 	}
-	f, _, err := big.ParseFloat(string(text), 10, floatPrecision, big.ToNearestEven)
+	// C takes hexadecimal, and only there an exponent of two.
+	numeral, base := strings.Replace(strings.ToLower(string(text)), "infinity", "inf", 1), 10
+	if strings.HasPrefix(strings.TrimLeft(numeral, "+-"), "0x") && !strings.Contains(numeral, "_") {
+		base = 0
+	} else if strings.Contains(numeral, "p") {
+		return nil, false
+	}
+	f, _, err := big.ParseFloat(numeral, base, floatPrecision, big.ToNearestEven)
 	return f, err == nil && inFloatRange(f)
 }
 

@@ -145,7 +145,7 @@ func findForScript(args Args, declared tags, mayWrite bool) (*Spec, error) {
 		return nil, Errorf("Wrong number of args calling command from script")
 	case err != nil:
 		return nil, err
-	case !spec.OnShard() || spec.Has(Script):
+	case !spec.OnShard() || spec.Has(Script) || spec.Group == "transactions":
 		return nil, Errorf("This command is not allowed from script")
 	case spec.Has(Write) && !mayWrite:
 		return nil, Errorf("Write commands are not allowed from read-only scripts.")
