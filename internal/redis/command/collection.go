@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -281,6 +282,26 @@ func (c *collection) newRow(p part, room int) []byte {
 	return c.id.appendKey(make([]byte, 0, partOffset+room), c.hash, p)
 }
 
+// copyLiveFields is copyTo for a hash, without the fields that have expired.
+func (c *collection) copyLiveFields(to *head) {
+	var fields []member
+	size := 0
+	c.scan(func(_ uint32, name, value []byte) bool {
+		fields, size = append(fields, member{bytes.Clone(name), bytes.Clone(value)}), size+len(name)+len(value)
+		c.x.held += 2*sliceBytes + len(name) + len(value)
+		return c.x.holding(size) == nil
+	})
+	from := *c
+	c.head, c.shape, c.top, c.lapsed = *to, shape{}, nil, 0
+	_ = forEach(c.x, fields, func(f member) error { // a limit fails the commit
+		_, err := c.set(f.name, f.value)
+		if at, expires := from.score(f.name); expires && err == nil {
+			err = c.setScore(f.name, at)
+		}
+		return err
+	})
+}
+
 // copyTo makes the collection that of another key, with a copy of its rows. The first stay with their key.
 func (c *collection) copyTo(to *head) {
 	if c.changed = true; c.allRows() == 0 {
@@ -291,6 +312,10 @@ func (c *collection) copyTo(to *head) {
 		items := c.slice(0, c.ordered(), false)
 		c.head, c.shape, c.top = *to, shape{}, nil
 		c.refill(items)
+		return
+	}
+	if c.lapsed > c.len() {
+		c.copyLiveFields(to)
 		return
 	}
 	x, from := c.x, c.id.span(c.hash, 0, parts)

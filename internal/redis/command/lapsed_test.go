@@ -15,3 +15,26 @@ func TestOpenBugAFieldThatNeverExpiresMakesAReadPassTheExpired(t *testing.T) {
 		t.Skipf("expected to fail: HGETALL of one field touched %d rows (journal/bugs/expired-fields-cost.md)", touched)
 	}
 }
+
+func TestACopyLeavesExpiredFieldsBehind(t *testing.T) {
+	s := newShard(t)
+	for i := range 4 {
+		s.do(repeat("hsetex h px 10 fields 20000", "old# v", 20_000, 20_000*i, 1)...)
+	}
+	s.do(repeat("hsetex h px 5000 fields 300", "new# v", 300, 0, 1)...)
+	s.do("hset", "h", "lasting", "1")
+	s.do("pexpire", "h", "9000")
+	s.do(repeat("sadd copy", "m#", 1000, 0, 1)...)
+	s.now = s.now.Add(time.Second)
+	s.expect("1", "copy", "h", "copy", "replace")
+	s.expect("+OK", "rename", "h", "renamed")
+	for _, key := range []string{"copy", "renamed"} {
+		s.expect("301", "hlen", key)
+		s.expect("8000", "pttl", key)
+		s.expect("*[-2 4000 4000 -1]", "hpttl", key, "fields", "4", "old0", "new0", "new299", "lasting")
+		s.expect("*[$v $1]", "hmget", key, "new7", "lasting")
+	}
+	if s.sweepAfter(time.Minute); s.storedBytes() != 0 || s.Bytes != 0 {
+		t.Errorf("%d bytes are left, and %d are counted", s.storedBytes(), s.Bytes)
+	}
+}
