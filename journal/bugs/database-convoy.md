@@ -1,15 +1,16 @@
-# In databases 1 to 15, a long script holds up its shard's new keys (open)
+# In databases 1 to 15, a long script held up its shard's new keys
 
-**Found by** a model-made check of recorded histories.
+**Found by** a model-made check of recorded histories (`test/faults/database_convoy.py`).
 
 **How it showed.** Beside scripts of 0.1 s that each stored a new key, writes that made unrelated keys had a p90 of 94 to 123 ms, against 10 ms for overwrites. Database 0 did not show it.
 
-**Cause.** Each key that is made or deleted outside database 0 rewrites the shard's one row of counts (`command/databases.go`). The long write loses a conflict on that row, and then holds its latch for the whole of its second run.
+**Cause.** Each key that is made or deleted outside database 0 rewrote the shard's one row of counts (`command/databases.go`). The long write lost a conflict on that row, and then held its latch for the whole of its second run.
 
-**Fix.** None. The counts could be effects that the ledger adds up, as those of database 0 are, which changes what is replicated.
+**Fix.** From format 4 the large and the long lane each have a row of counts, and a database's count is the sum of the three. Each of those lanes has one worker, so its row meets no conflict.
+A job that moves on to a later lane no longer takes along the latch of a row that changed during its unfinished run. The p90 is then 9 ms, against 8.
 
-**What else was tried.** Nothing.
+**What else was tried.** Removing rows that cancel out whenever a shard loses its last key: in database 0 too, that `DEL` then had to wait for a worker, which a story showed. Counts in the ledger were not built. They would have needed a migration.
 
-**Cost.** Only time. Database 0 avoids it.
+**Cost.** A census reads three rows. Rows that cancel out may stay until a flush, or until the shard's last key goes from such a database. A job may lose one more run before it has a row's latch.
 
-**Test.** `test/faults/database_convoy.py`, which is expected to fail.
+**Test.** `TestASlowRequestSharesNoRowWithOthersThatMakeKeys`, and the story `job_that_makes_a_key_in_another_database`, which fails without either part.

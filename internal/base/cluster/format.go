@@ -17,6 +17,8 @@ const Format3 Format = 3
 
 // Format4 is the first format that the fourth release (805eb72) does not read. It adds:
 //   - the claim of a restore on an empty cluster
+//   - rows of counts for the large and the long lane
+//   - the reading of a leader's eval.Clock, in entries and in a replica's state
 const Format4 Format = 4
 
 // Formats is the range that a release can work in.

@@ -229,7 +229,7 @@ func (t *writeTask) finish(call *eval.Call) {
 		case row != nil && len(row) == 0:
 			l.r.refuse(q, wire.Busy)
 		case call.Unfinished:
-			l.offloadWrite(q, call.Needs, row)
+			l.offloadWrite(q, call.Needs, nil) // in that lane it may not need the row
 		case row != nil || expiredBy(call, l.tip.Time) || l.claimed.spoils(q, call):
 			t.widenClaim(row, expiredBy(call, l.tip.Time))
 			l.offloadWrite(q, t.lane, row)
@@ -259,7 +259,7 @@ func (t *writeTask) end(decide func()) {
 func (l *leader) resume(q *request) {
 	r := l.r
 	if q.sweeps {
-		l.startRemoval(0)
+		l.resumeStep()
 	} else if r.host.release(q); r.leader == l {
 		l.write(q)
 	} else {

@@ -16,9 +16,19 @@ import (
 // spoil it. A removal takes what a search has found, and latches those rows first, as a
 // write would that had lost a conflict. So it loses none, however busy the rows are.
 
+// startStep waits for the claim in force, but not for those that follow. So it costs a claim's job at most one run.
 func (l *leader) startStep() {
-	s := &l.sweep
-	switch s.running = true; {
+	if l.sweep.running = true; l.claimed == nil {
+		l.resumeStep()
+	} else {
+		latch := l.latches[claimLatch]
+		latch.waiting = append(latch.waiting, request{sweeps: true})
+	}
+}
+
+func (l *leader) resumeStep() {
+	switch s := &l.sweep; {
+	case l.r.leader != l:
 	case len(s.found) > 0:
 		l.startRemoval(0)
 	// The queue comes first, but in debt one that keeps filling takes turns with the keys.
@@ -41,7 +51,7 @@ func (r *Replica) randomRow() []byte {
 
 // prepareStep returns the size of a step, or zero if it must not run now.
 func (l *leader) prepareStep(call *eval.Call) (limit int) {
-	if !l.takesOwnWrites() || l.claimed != nil {
+	if !l.takesOwnWrites() {
 		return 0
 	}
 	l.prepareWrite(call)
@@ -136,9 +146,6 @@ type removalTask struct {
 // startRemoval waits its turn for the first garbage, and takes along all that needs no wait.
 // Latched is since when the sweep has held that garbage's rows, or zero.
 func (l *leader) startRemoval(latched time.Duration) {
-	if l.r.leader != l {
-		return
-	}
 	t := &removalTask{leader: l, latched: cmp.Or(latched, l.r.now())}
 	for i, g := range l.sweep.found {
 		if i > 0 && (l.held(g.Row) || l.held(g.Shared)) {

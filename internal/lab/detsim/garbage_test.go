@@ -199,3 +199,40 @@ func TestAnIdleLeaderSweepsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestClaimsThatFollowEachOtherLeaveTheSweepItsTurn(t *testing.T) {
+	onOneShard(t, func(s *stage) {
+		wide := numbered("MSET", 2500, "{t}#", "v")
+		s.mustRun(wide...)
+		stopped, sent, saved := false, 0, 0
+		var write func(resp.Value, error)
+		write = func(_ resp.Value, err error) {
+			if err == nil {
+				saved++
+			}
+			if sent++; !stopped {
+				s.sendWrite(s.shard, 0, [][]string{append([]string{"MSET", fmt.Sprint("{t}first", sent%16), "v"}, wide[1:]...)}, write)
+			}
+		}
+		var spoil func(resp.Value, error)
+		spoil = func(resp.Value, error) {
+			if !stopped {
+				s.sendWrite(s.shard, 0, [][]string{{"SET", "{t}7", "w"}}, spoil)
+			}
+		}
+		s.workTime = 100 * time.Millisecond
+		spoil(resp.Value{}, nil)
+		for range 4 {
+			write(resp.Value{}, router.ErrNotApplied)
+		}
+		s.pass(2 * time.Second)
+		before := s.storedBytes(s.lead, s.shard)
+		s.mustRun("SET", "brief", strings.Repeat("v", 10_000), "PX", "1")
+		s.pass(20 * time.Second)
+		if left := s.storedBytes(s.lead, s.shard) - before; left > 5000 || saved < 50 {
+			t.Errorf("%d expired bytes are left after %d writes", left, saved)
+		}
+		stopped, s.workTime = true, 0
+		s.pass(2 * hold)
+	})
+}

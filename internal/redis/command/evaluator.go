@@ -59,6 +59,8 @@ type request struct {
 	out   []byte
 	work  int
 	db    DB
+	// counter is the lane in whose row of counts it adds its keys.
+	counter eval.Lane
 	// held is about the bytes that the running command keeps in memory, beside out and Tx.
 	held int
 	// refused is the limit that the request has passed. Undoing a command does not clear it.
@@ -83,6 +85,9 @@ type request struct {
 func (e *Evaluator) begin(c *eval.Call) *request {
 	x := &e.x
 	x.Call, x.out, x.work, x.held, x.spills, x.refused, x.sharing = c, x.out[:0], 0, 0, 0, nil, nil
+	if x.counter = eval.Light; c.Format >= cluster.Format4 {
+		x.counter = max(c.Lane, eval.Light)
+	}
 	return x
 }
 

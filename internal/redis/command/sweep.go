@@ -129,13 +129,14 @@ func (x *request) sharedWith(h *head) []byte {
 	if h.db == 0 || !h.gone() {
 		return nil
 	}
-	counts := x.countsHead()
+	counts := x.countsHead(eval.Light)
 	return counts.appendKey(nil)
 }
 
 // RemoveGarbage implements eval.Evaluator. What it has begun comes last in what is left.
 func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (left []eval.Garbage) {
 	s := sweeper{x: e.begin(c), limit: limit, members: sweptMembers}
+	s.x.counter = eval.Light // whose row the garbage names
 	for len(all) > 0 && s.room() > 0 && s.members > 0 {
 		g := all[0]
 		if all = all[1:]; !s.remove(&g) {
@@ -169,8 +170,11 @@ func (s *sweeper) remove(g *eval.Garbage) (done bool) {
 		return true
 	}
 	switch {
+	case !h.gone() && !x.expired(h.nextExpiry()):
+		x.NextExpiry = cluster.Earliest(x.NextExpiry, h.nextExpiry()) // the search may have had a later time, and then has not noted it
+		return true
 	case !h.gone():
-		return !h.exists() || s.removeMembers(&h)
+		return s.removeMembers(&h)
 	case h.db != 0 && g.Shared == nil:
 		g.Shared = x.sharedWith(&h) // the last of its fields has expired meanwhile
 		return false
@@ -194,9 +198,6 @@ func (s *sweeper) remove(g *eval.Garbage) (done bool) {
 // removeMembers removes some of the members that a key stores and no longer has, and reports
 // whether that was all. No reader can tell, so the key keeps its stamp.
 func (s *sweeper) removeMembers(h *head) (done bool) {
-	if !s.x.expired(h.nextExpiry()) {
-		return true
-	}
 	before := s.x.mark()
 	c := s.x.collectionOf(h, h.kind.family())
 	if c.family == hashKind {

@@ -108,3 +108,20 @@ func TestATrimMayKeepMoreThanOneWriteHolds(t *testing.T) {
 		t.Errorf("%d bytes are left", s.storedBytes())
 	}
 }
+
+// Otherwise the pass would end with no expiry to come, and DBSIZE would count the key for good.
+func TestTheSweepNotesAnExpiryThatItsTimeHasFallenBehind(t *testing.T) {
+	for _, line := range []string{"set k v px 10", "hsetex k px 10 fields 1 f v"} {
+		s, e := newShard(t), command.NewEvaluator(script.New)
+		at := func(now cluster.Millis) *eval.Call {
+			call, _ := callOn(&rows.Overlay{Top: s.Rows, Base: rows.Empty{}}, eval.Large)
+			call.Now = now
+			return call
+		}
+		s.do(strings.Fields(line)...)
+		found, removal := e.FindGarbage(at(s.now+10), eval.Search{}, 100).Garbage, at(s.now+9)
+		if left := e.RemoveGarbage(removal, found, 100); len(found) != 1 || (len(left) == 0 && removal.NextExpiry != s.now+10) {
+			t.Errorf("%s: found %q, left %q, and noted %d", line, found, left, removal.NextExpiry)
+		}
+	}
+}

@@ -98,6 +98,9 @@ func flushStep(x *request, args Args) error {
 		}
 		x.remove(&keys[i])
 	}
+	if next == nil {
+		x.clearCounts()
+	}
 	return x.bulk(next)
 }
 
