@@ -19,6 +19,8 @@ import (
 const (
 	// maxFetched bounds the rows that one job adds to the cache.
 	maxFetched = 64
+	// sideBySideBytes is the least memory for evaluation with which a large and a long job run at once.
+	sideBySideBytes = 64 << 20
 )
 
 // task is the part of a job that differs between reads, writes and sweeps.
@@ -51,6 +53,8 @@ type job struct {
 type lanes [eval.Lanes]struct {
 	running []*job // oldest first
 	waiting bySize[*job]
+	// lastJob orders the lanes by when they last started one.
+	lastJob uint64
 }
 
 // jobs are those of a replica, or of one term in office, that are queued or running.
@@ -89,14 +93,26 @@ func (s *jobs) cancel() {
 
 // startJobs gives work to every worker that is free.
 func (h *Host) startJobs() {
-	for i := range h.lanes {
-		lane := &h.lanes[i]
-		for lane.waiting.len() > 0 && len(lane.running) < eval.Lane(i).Workers() {
+	order := [...]eval.Lane{eval.Light, eval.Large, eval.Long}
+	if h.lanes[eval.Large].lastJob > h.lanes[eval.Long].lastJob { // if they must take turns, neither starves
+		order[1], order[2] = eval.Long, eval.Large
+	}
+	for _, i := range order {
+		for lane := &h.lanes[i]; lane.waiting.len() > 0 && h.hasWorker(i); {
 			if j := lane.waiting.pop(); j.owner.places[j] != 0 {
+				lane.lastJob = max(h.lanes[eval.Large].lastJob, h.lanes[eval.Long].lastJob) + 1
 				h.startJob(j)
 			}
 		}
 	}
+}
+
+// hasWorker reports whether a lane may start a job. A small node has no memory for a large and a long one at once.
+func (h *Host) hasWorker(lane eval.Lane) bool {
+	if lane > eval.Light && h.Memory.Evaluation < sideBySideBytes {
+		return len(h.lanes[eval.Large].running)+len(h.lanes[eval.Long].running) == 0
+	}
+	return len(h.lanes[lane].running) < lane.Workers()
 }
 
 func (h *Host) startJob(j *job) {
