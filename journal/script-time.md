@@ -14,5 +14,4 @@ Only the last was built, and with it exactly 100 get through. A script that runs
 Scripts that share no row get different times, but may enter the log in either order.
 
 A new leader starts at the millisecond after the log's time. Without that, one whose clock is behind gives the old leader's last time again; the story `time_rises_across_leaders` shows it.
-A time can still repeat if the old leader's counter had run past its last millisecond, and the new leader's clock has not got there. That takes over 1,000 readings while the shard's time stands still, or
-two changes of leader in that time. Closing the gap would mean moving the log's time, which expires keys, so it stays.
+That alone let a time repeat if the old leader's counter had run past its last millisecond. Such a counter is [now logged](bugs/script-time-repeats.md).

@@ -30,7 +30,15 @@ func (c *Clock) Read(now cluster.Millis) Micros {
 	}
 }
 
-// Pass makes all later readings later than a time that another shard's Clock has given.
+// Ahead returns the last reading if a Clock that skips a millisecond could give it again, and otherwise zero.
+func (c *Clock) Ahead(of cluster.Millis) Micros {
+	if last := Micros(c.last.Load()); last > MicrosOf(of+1) {
+		return last
+	}
+	return 0
+}
+
+// Pass makes all later readings later than a time that another Clock has given.
 func (c *Clock) Pass(t Micros) {
 	for last := c.last.Load(); last < int64(t) && !c.last.CompareAndSwap(last, int64(t)); {
 		last = c.last.Load()

@@ -26,6 +26,8 @@ type ledger struct {
 	dedup.Table
 	// Txns is nil until the shard's first step of a transaction, and so below cluster.Format3.
 	Txns *txns.Table `cbor:",omitempty"`
+	// Told is the last reading of a leader's clock while that is ahead of Time, or zero, as it is below cluster.Format4.
+	Told eval.Micros `cbor:",omitempty"`
 	// deleted is an index after which no entry has deleted a row.
 	deleted uint64
 }
@@ -46,7 +48,9 @@ func (l *ledger) advance(now cluster.Millis) {
 	if now/second > l.Time/second {
 		l.Expire(now)
 	}
-	l.Time = max(l.Time, now)
+	if l.Time = max(l.Time, now); l.Told < eval.MicrosOf(l.Time) {
+		l.Told = 0
+	}
 }
 
 func (l *ledger) addTotals(e eval.Effects) {
@@ -65,6 +69,7 @@ func (l *ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 				l.deleted = e.GetIndex()
 			}
 		},
+		Told:  func(told eval.Micros) { l.Told = told },
 		Step:  func(s *wire.Step) { l.Txns, write = l.Txns.Apply(s, e.GetIndex()), true },
 		Swept: func(next cluster.Millis) { l.NextExpiry = next },
 		Record: func(r dedup.Record) {

@@ -168,6 +168,9 @@ func (l *leader) openBatch(now cluster.Millis) {
 		l.tip.advance(now)
 		l.batch = entry.AppendTime(l.batch, l.tip.Time)
 	}
+	if told := l.r.clock.Ahead(l.tip.Time); told > l.tip.Told && l.r.host.Format >= cluster.Format4 {
+		l.tip.Told, l.batch = told, entry.AppendTold(l.batch, told)
+	}
 }
 
 // prepareWrite sets up a call that is to see the end of the log.
@@ -178,6 +181,7 @@ func (l *leader) prepareWrite(call *eval.Call) {
 		l.proposeEmpty()
 	}
 	l.stamps++
+	l.r.clock.Pass(l.tip.Told)
 	l.r.prepareCall(call, l.tip, l.r.host.expiry)
 	call.Writable, call.Stamp, call.Index = true, (l.last+1)<<16+uint64(l.stamps), l.last
 }

@@ -27,6 +27,7 @@ const (
 	itemRecord            // session, seq, floor, deadline, reply
 	itemSwept             // next expiry
 	itemStep              // a wire.Step; needs cluster.Format3
+	itemTold              // a reading of the leader's eval.Clock; needs cluster.Format4
 
 	// admissionTag starts an admission entry. Pairs of a replica id and a nonce follow.
 	admissionTag = 0x7f
@@ -50,6 +51,11 @@ func Memory(entries []*raftpb.Entry) int {
 // AppendTime moves the shard's time on, for the items that follow.
 func AppendTime(data []byte, now cluster.Millis) []byte {
 	return codec.AppendUints(data, itemTime, uint64(now))
+}
+
+// AppendTold adds the latest time that requests may have been told.
+func AppendTold(data []byte, told eval.Micros) []byte {
+	return codec.AppendUints(data, itemTold, uint64(told))
 }
 
 // AppendRows adds changed rows.
@@ -90,6 +96,7 @@ func AppendStep(data []byte, s *wire.Step) []byte { return s.Append(append(data,
 // Visitor says what to do with each kind of item. Any may be nil.
 type Visitor struct {
 	Time   func(cluster.Millis)
+	Told   func(eval.Micros)
 	Row    func(rows.Change)
 	Totals func(eval.Effects)
 	Record func(dedup.Record)
@@ -104,6 +111,8 @@ func ReadChanges(data []byte, visit Visitor) error {
 		switch r.Uint() {
 		case itemTime:
 			give(visit.Time, cluster.Millis(r.Uint()))
+		case itemTold:
+			give(visit.Told, eval.Micros(r.Uint()))
 		case itemPut:
 			give(visit.Row, rows.Change{Key: r.Bytes(), Value: r.Bytes()})
 		case itemDelete:
