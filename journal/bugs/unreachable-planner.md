@@ -1,4 +1,4 @@
-# A wrong --advertise blinded the status, which advised recover
+# A wrong --advertise blinded the status, which advised recover (open)
 
 **Found by.** A model-made test of founding, recovery and the status.
 
@@ -7,10 +7,13 @@
 **Cause.** Nodes answer it on the connections that it opened, but commands had to dial it.
 
 **Fix.** After a second without the planner's answer, any node of the cell fetches the status for the command, which then names the planner and its address. `recover` is not advised for a cell whose other machines answer, nor for a shard that lacks only sound disks.
+A `drain` that gets no answer goes through other machines of the cell, and takes the planner's word that it has arrived (`drain_wrong_advertise.py`).
+That also serves a machine whose disk hangs, which obeyed but answered only once it had stored the order (`drain_hung_disk.py`).
 
 **What else was tried.** Nothing.
 
-**Cost.** Such a status takes a second. The machine is still used, and `drain`, `locate`, `standbys` and backups still have to dial it.
+**Cost.** Such a status takes a second. The machine is still used, and if it plans, `locate`, `standbys` and backups still have to dial it.
+Such a drain begins 3 s later, and to pass it on takes nodes of this release.
 
 **Test.** `TestTheStatusComesByAnotherMachineIfThePlannerCannotBeReached` and `TestNoRecoveryIsAdvisedForACellThatOnlyLacksItsPlanner` in `internal/ops/admin`; `TestANodeFetchesTheStatusForOneWhoCannotReachThePlanner` in `internal/core/node`; `TestNoRecoveryIsAdvisedForDisksThatAreFullOrHung` in `internal/core/planner`.
-`test/faults/drain_wrong_advertise.py` shows what is left, and is expected to fail.
+`TestAMachineThatDoesNotAnswerIsDrainedThroughOthers` and `TestAnyMachinePassesOnADrain` are of the drain. `test/faults/locate_wrong_advertise.py` shows what is left, and is expected to fail.

@@ -10,6 +10,10 @@ import lib
 from lib import *
 
 
+def format_of(client):
+    return int(client("INFO").split(b"cluster_format:")[1].split()[0])
+
+
 def story():
     new, old = lib._binary, shutil.which(os.environ.get("PREVIOUS_SPOTKV", ""))
     need(old, "PREVIOUS_SPOTKV must name the release 19472a2")
@@ -25,6 +29,7 @@ def story():
     fleet.found(16)
     time.sleep(6)
     lib._binary = new
+    before = fleet.status()["machines"][0]["formats"]["newest"]
     if not CONTROL:
         stop_last()
     for name in spot:
@@ -35,7 +40,7 @@ def story():
     if CONTROL:
         stop_last()
     client = fleet.gateway()
-    expect(not within(15, lambda: b"cluster_format:3" in client("INFO")), "the format rose without the machine that was kept for last")
+    expect(not within(15, lambda: format_of(client) > before), "the format rose without the machine that was kept for last")
     return "the format stayed"
 
 

@@ -19,6 +19,7 @@ const Format3 Format = 3
 //   - the claim of a restore on an empty cluster
 //   - rows of counts for the large and the long lane
 //   - the reading of a leader's eval.Clock, in entries and in a replica's state
+//   - a seed's referral of a new machine to the node that chooses its cell
 const Format4 Format = 4
 
 // Formats is the range that a release can work in.
@@ -73,8 +74,9 @@ func (f Formats) Check(a Atlas) error {
 	return nil
 }
 
-// KeepsWayBack reports whether a machine holds up the move to a format for however long it is
-// silent. No cloud takes an on-demand machine, so one that has not said that it leaves is expected back.
+// KeepsWayBack reports whether a machine holds up the move to a format though it is silent, unless it is shut out already.
+// No cloud takes an on-demand machine, so one that was not drained is expected back. One that has said that
+// it leaves may only be rebooting, and counts until its cell forgets it. No other is forgotten meanwhile.
 func (m *Machine) KeepsWayBack(format Format) bool {
-	return max(m.Formats.Newest, 1) < format && m.OnDemand && !m.Doomed() && !m.Draining && !m.Gone && !m.Fenced
+	return max(m.Formats.Newest, 1) < format && m.OnDemand && !m.Draining && !m.Fenced
 }

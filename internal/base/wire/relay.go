@@ -16,6 +16,11 @@ type Relay struct {
 	Pace       *Pace       `cbor:"7,keyasint,omitempty"`
 	AtlasQuery *AtlasQuery `cbor:"8,keyasint,omitempty"`
 	AtlasNews  *AtlasNews  `cbor:"9,keyasint,omitempty"`
+
+	// Drain is from an operator who cannot reach the node, and gets no answer.
+	Drain *Drain `cbor:"20,keyasint,omitempty"`
+	// Applicant is a new machine, which a seed refers straight to the node that chooses its cell.
+	Applicant *cluster.Machine `cbor:"21,keyasint,omitempty"`
 }
 
 // Wrap puts a message in the relay, and reports whether that is of a kind which may be relayed.

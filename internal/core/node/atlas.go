@@ -122,6 +122,7 @@ func (n *Node) writeRow() {
 		row.Contacts = row.Contacts[:min(len(row.Contacts), maxContacts)]
 		row.Readable = min(row.Readable, max(old.Readable, 1))
 	}
+	row.Readable = min(row.Readable, n.roster.Readable())
 	row.NoStandbys, row.StandbysSet, row.Fenced = old.NoStandbys, old.StandbysSet, n.fencedForRow()
 	row.Required = max(c.atlas.RequiredFormat(), min(c.atlas.ReadableFormat(), row.Readable))
 	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) || len(row.Fenced) > len(old.Fenced) ||

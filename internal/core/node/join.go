@@ -25,6 +25,8 @@ const (
 	pingEvery = 8
 	// deathKnownWithin is how long a death takes to reach every atlas: the planner's 5 s, and three rounds.
 	deathKnownWithin = 6*time.Second + 3*atlasInterval
+	// referFor is how long a seed leaves a new machine to another node, which may hold it back or be out of reach.
+	referFor = deathKnownWithin + 3*atlasInterval
 )
 
 // joining is a node's way into a cluster.
@@ -127,18 +129,40 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 	}
 	m := join.Machines[0]
 	if h.Cluster == 0 {
-		if n.answerFounder(m) || !n.assignCell(&m) {
+		if n.answerFounder(m) || n.refer(&m) || !n.assignCell(&m) {
 			return
 		}
 	} else {
 		n.roster.Merge([]cluster.Machine{m})
 		n.tellOutbid(&m)
 	}
-	welcome := &wire.Welcome{Spec: n.spec, Cell: m.Cell, Atlas: n.cells.atlas.Since(join.Stamps)}
+	n.welcome(&m, join.Stamps)
+}
+
+func (n *Node) welcome(m *cluster.Machine, stamps []cluster.Millis) {
+	welcome := &wire.Welcome{Spec: n.spec, Cell: m.Cell, Atlas: n.cells.atlas.Since(stamps)}
 	if m.Cell == n.Self().Cell {
 		welcome.Machines = n.roster.Machines()
 	}
 	n.out.Control(m.Contact(), welcome)
+}
+
+// refer reports whether it has left the choice of a new machine's cell to the planner of the first cell that answers.
+// Those that may fill a gap must all be counted by one node, whichever seeds they ask.
+func (n *Node) refer(m *cluster.Machine) bool {
+	c := &n.cells
+	if len(c.atlas) == 1 || n.Format() < cluster.Format4 || !(planner.Needs(c.atlas, m.Pool) || planner.MayReplace(c.atlas, c.silent, m.Pool)) {
+		return false
+	}
+	first := slices.IndexFunc(c.atlas, func(row cluster.CellSummary) bool {
+		return len(row.Contacts) > 0 && !slices.Contains(c.silent, row.Cell)
+	})
+	if first < 0 || c.atlas[first].Contacts[0].ID == n.Self().ID || n.waited(m.ID) >= referFor {
+		return false
+	}
+	to := c.atlas[first].Contacts[0]
+	n.out.Control(to, &wire.Relay{From: n.Self().ID, To: to.ID, Applicant: m})
+	return true
 }
 
 // assignCell sets a new machine's cell, or reports that it must wait. It counts those
@@ -170,18 +194,20 @@ func (n *Node) assignCell(m *cluster.Machine) bool {
 
 // holdsBack reports whether a new machine must wait for the atlas to show if some cell needs it.
 func (n *Node) holdsBack(atlas cluster.Atlas, m *cluster.Machine) bool {
+	return planner.MayReplace(atlas, n.cells.silent, m.Pool) && n.waited(m.ID) < deathKnownWithin
+}
+
+// waited returns how long a new machine has been kept waiting, and begins to count if this is the first time.
+func (n *Node) waited(id cluster.NodeID) time.Duration {
 	j := &n.joining
-	if !planner.MayReplace(atlas, n.cells.silent, m.Pool) {
-		return false
-	}
-	if _, asked := j.held[m.ID]; !asked {
+	if _, asked := j.held[id]; !asked {
 		if j.held == nil {
 			j.held = map[cluster.NodeID]time.Duration{}
 		}
 		maps.DeleteFunc(j.held, func(_ cluster.NodeID, since time.Duration) bool { return n.now.Mono-since > 2*deathKnownWithin })
-		j.held[m.ID] = n.now.Mono
+		j.held[id] = n.now.Mono
 	}
-	return n.now.Mono-j.held[m.ID] < deathKnownWithin
+	return n.now.Mono - j.held[id]
 }
 
 func (n *Node) onWelcome(w *wire.Welcome) {

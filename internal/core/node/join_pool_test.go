@@ -4,27 +4,30 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 func TestTheReplacementsOfAPoolJoinDifferentCells(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(40) {
 		w := newTown(t)
-		w.startCells(2, cluster.Format3)
+		w.startCells(2, cluster.Format4)
 		w.pass(20 * time.Second)
-		seedAddr, lost := w.nodes[1].Self().Addr, []*Node{w.nodes[3], w.nodes[8]}
+		seeds := []string{w.nodes[1].Self().Addr, w.nodes[1+seed/4%2].Self().Addr} // the same one, or two
+		lost := []*Node{w.nodes[3], w.nodes[8]}
 		for _, n := range lost {
 			w.stop(n)
 		}
 		var fresh []*Node
 		for i, dead := range lost {
 			env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(seed, uint64(i))), Log: slog.New(slog.DiscardHandler)}
-			options := Options{Machine: cluster.Machine{Addr: fmt.Sprint("new", i), Pool: dead.Self().Pool}, Seeds: []string{seedAddr}, Memory: budget.ForNode(32 << 20)}
+			options := Options{Machine: cluster.Machine{Addr: fmt.Sprint("new", i), Pool: dead.Self().Pool, Formats: cluster.BuildFormats}, Seeds: seeds[i:][:1], Memory: budget.ForNode(32 << 20)}
 			n, err := New(options, env, disk.Contents{}, w.now)
 			if err != nil {
 				t.Fatal(err)
@@ -35,5 +38,26 @@ func TestTheReplacementsOfAPoolJoinDifferentCells(t *testing.T) {
 		if w.pass(20 * time.Second); fresh[0].host == nil || fresh[1].host == nil || fresh[0].Self().Cell == fresh[1].Self().Cell {
 			t.Errorf("seed %d: they are in cells %d and %d", seed, fresh[0].Self().Cell, fresh[1].Self().Cell)
 		}
+	}
+}
+
+func TestASeedChoosesTheCellItselfIfItsReferralsGoUnanswered(t *testing.T) {
+	w := newTown(t)
+	w.startCells(2, cluster.Format4)
+	w.pass(20 * time.Second)
+	env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+	options := Options{Machine: cluster.Machine{Addr: "new", Pool: "a", Formats: cluster.BuildFormats}, Seeds: []string{w.nodes[6].Self().Addr}, Memory: budget.ForNode(32 << 20)}
+	n, err := New(options, env, disk.Contents{}, w.now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.nodes = append(w.nodes, n)
+	w.pass(30*time.Second, func() {
+		w.mail = slices.DeleteFunc(w.mail, func(l letter) bool {
+			return slices.ContainsFunc(l.frame.Control, func(c wire.Control) bool { _, referral := c.(*wire.Relay); return referral })
+		})
+	})
+	if n.host == nil {
+		t.Error("it has not joined")
 	}
 }

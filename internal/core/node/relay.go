@@ -58,6 +58,15 @@ func (n *Node) onRelay(sender cluster.NodeID, relay *wire.Relay) {
 		}
 		return
 	}
+	if relay.Drain != nil {
+		n.receiveCommand(relay.From, relay.Drain)
+		return
+	} else if m := relay.Applicant; m != nil {
+		if applicant := *m; n.assignCell(&applicant) {
+			n.welcome(&applicant, nil)
+		}
+		return
+	}
 	from := n.roster.Get(relay.From)
 	if from == nil || from.Fenced || from == n.roster.Self() || n.roster.Isolated() {
 		return

@@ -80,11 +80,15 @@ func ChooseCell(atlas cluster.Atlas, silent []cluster.CellID, m *cluster.Machine
 	return cluster.CellID(best)
 }
 
+// Needs reports whether some cell is short of pools, and lacks this one.
+func Needs(atlas cluster.Atlas, pool cluster.PoolID) bool {
+	return slices.ContainsFunc(atlas, func(row cluster.CellSummary) bool { return row.Pools[pool] == 0 && row.ShortOfPools() })
+}
+
 // MayReplace reports whether a new machine could be the replacement of one whose death the atlas does
 // not show yet, and without which its cell is short of pools. No machine can change its cell later.
 func MayReplace(atlas cluster.Atlas, silent []cluster.CellID, pool cluster.PoolID) bool {
-	needed := slices.ContainsFunc(atlas, func(row cluster.CellSummary) bool { return row.Pools[pool] == 0 && row.ShortOfPools() })
-	return len(atlas) > 1 && len(silent) == 0 && !needed &&
+	return len(atlas) > 1 && len(silent) == 0 && !Needs(atlas, pool) &&
 		slices.ContainsFunc(atlas, func(row cluster.CellSummary) bool {
 			return row.Pools[pool] == 1 && len(row.Pools) <= cluster.ReplicationFactor
 		})

@@ -206,10 +206,10 @@ func (p *Planner) Forgettable() []cluster.NodeID {
 	return ids
 }
 
-// awaitsUpgrade reports whether an upgrade would end if a machine were given up.
+// awaitsUpgrade reports whether an upgrade waits for a machine however long it is silent.
 func (p *Planner) awaitsUpgrade(m *machine) bool {
 	self := p.byID[p.self]
-	return self != nil && m.KeepsWayBack(self.Formats.Newest)
+	return self != nil && !m.Doomed() && m.KeepsWayBack(self.Formats.Newest)
 }
 
 // holdsNothing goes by the machine's own reports for the shards that no leader has reported.

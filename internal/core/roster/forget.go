@@ -65,7 +65,7 @@ func (r *Roster) Forget(served bool) {
 	}
 	isCell := 2*absent < known || served
 	r.peers = slices.DeleteFunc(r.peers, func(p *Peer) bool {
-		if !p.Gone || p.Fenced || !r.silentFor(p, forgetAfter) {
+		if !p.Gone || p.Fenced || !r.silentFor(p, forgetAfter) || r.awaited(&p.Machine) {
 			return false
 		}
 		if !isCell && !p.departed() {

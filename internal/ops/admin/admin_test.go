@@ -101,6 +101,8 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 	case *wire.TrustClocks:
 		f.held[self.Cell], f.commands = 0, append(f.commands, self.Name+" trusts the clocks")
 		return &wire.Done{}
+	case *wire.Relay:
+		f.machines[q.To-1].Draining = !q.Drain.Cancel
 	case *wire.Fence:
 		f.commands = append(f.commands, fmt.Sprintf("%s fences %d", self.Name, q.Nodes))
 		return &wire.Done{}

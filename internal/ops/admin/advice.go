@@ -38,16 +38,6 @@ func (s *Status) advise(heard []cluster.CellID) (advice []string) {
 				"and run `%s`, which recreates those shards empty.", cell.Cell, cell.Shards.Total, wire.RecoverCommand))
 		}
 	}
-	newest := cluster.Format(0)
-	for i := range s.Machines {
-		newest = max(newest, s.Machines[i].Formats.Newest)
-	}
-	for i := range s.Machines {
-		if m := &s.Machines[i]; m.Silent && m.KeepsWayBack(newest) {
-			advice = append(advice, fmt.Sprintf("The upgrade waits for %s, which is silent and ran an older release. "+
-				"Bring it back, or if it is lost for good, run `spotkv recover %v`.", Label(&m.Machine), m.ID))
-		}
-	}
 	spot, zones := 0, map[cluster.ZoneID]bool{}
 	for i := range s.Machines {
 		if m := &s.Machines[i]; stayingSpot(m) {
@@ -64,6 +54,21 @@ func (s *Status) advise(heard []cluster.CellID) (advice []string) {
 	if replicas := s.Shards.Total*cluster.ReplicationFactor + s.StandbysWanted; replicas < spot {
 		advice = append(advice, fmt.Sprintf("There are %d replicas for %d spot machines, so %d or more hold nothing. For more shards, "+
 			"use `spotkv backup` and `spotkv restore` into a new cluster.", replicas, spot, spot-replicas))
+	}
+	return advice
+}
+
+// adviseOnUpgrade names the silent machines that keep a cluster at the format which it requires.
+func (s *Status) adviseOnUpgrade(required cluster.Format) (advice []string) {
+	newest := cluster.Format(0)
+	for i := range s.Machines {
+		newest = max(newest, s.Machines[i].Formats.Newest)
+	}
+	for i := range s.Machines {
+		if m := &s.Machines[i]; m.Silent && m.KeepsWayBack(newest) && max(m.Formats.Newest, 1) >= required {
+			advice = append(advice, fmt.Sprintf("The upgrade waits for %s, which is silent and ran an older release. "+
+				"Bring it back, or if it is lost for good, run `spotkv recover %v`.", Label(&m.Machine), m.ID))
+		}
 	}
 	return advice
 }

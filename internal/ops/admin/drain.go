@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -97,12 +99,41 @@ func (c *Client) setDraining(ctx context.Context, words []string, draining bool)
 	}
 	var ids []cluster.NodeID
 	for i, m := range machines {
-		if err := c.command(ctx, status.Spec.ID, m.Contact(), commandTimeouts*c.timeout, &wire.Drain{Cancel: !draining}); err != nil {
+		if err := c.tellToDrain(ctx, status, m, &wire.Drain{Cancel: !draining}); err != nil {
 			return nil, fmt.Errorf("tell machine %q, after %d others were told: %w", words[i], i, err)
 		}
 		ids = append(ids, m.ID)
 	}
 	return ids, nil
+}
+
+// tellToDrain goes through other machines if this one gives no answer, and takes the planner's word for the result.
+// A machine's address may be wrong, and one whose disk hangs cannot store the order, which it does before it answers.
+func (c *Client) tellToDrain(ctx context.Context, status *Status, m *cluster.Machine, order *wire.Drain) error {
+	const ways = 3
+	if err := c.command(ctx, status.Spec.ID, m.Contact(), c.timeout, order); !errors.Is(err, errNoAnswer) {
+		return err
+	}
+	s, err := c.open(status.Spec.ID)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	others := slices.DeleteFunc(slices.Clone(status.Machines), func(o wire.MachineStatus) bool { return o.Cell != m.Cell || o.ID == m.ID || o.Silent })
+	for end := time.Now().Add(commandTimeouts * c.timeout); time.Now().Before(end); {
+		s.send(m.Contact(), order)
+		for _, i := range rand.Perm(len(others))[:min(len(others), ways)] {
+			s.send(others[i].Contact(), &wire.Relay{From: s.id, To: m.ID, Drain: order})
+		}
+		err := s.converse(ctx, c.timeout/10, forever, func() {}, func(cluster.NodeID, wire.Control) bool { return false })
+		if !errors.Is(err, errNoAnswer) {
+			return err
+		}
+		if now, err := c.Status(ctx); err == nil && slices.ContainsFunc(now.Machines, func(o wire.MachineStatus) bool { return o.ID == m.ID && o.Draining != order.Cancel }) {
+			return nil
+		}
+	}
+	return errNoAnswer
 }
 
 // answering returns the one live machine that a word names.

@@ -95,7 +95,7 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 	}
 	c.rememberPlanners(answers)
 	status := merge(v.spec, answers, slices.Collect(maps.Keys(heard))...)
-	status.Advice = slices.Concat(adviseOnSeeds(v.seeds), status.adviseOnPlanners(relayed), status.Advice)
+	status.Advice = slices.Concat(adviseOnSeeds(v.seeds), status.adviseOnPlanners(relayed), status.Advice, status.adviseOnUpgrade(v.seeds[0].Atlas.RequiredFormat()))
 	return status, nil
 }
 
