@@ -117,6 +117,7 @@ func checkWhereKeysAre(t *testing.T, disks string, i int) {
 	for shard := range cluster.ShardID(sampleShards) {
 		span := cluster.Spec{Shards: sampleShards}.Span(shard)
 		snapshot := opened.Snapshot(span)
+		exporter.Rows = snapshot
 		snapshot.Scan(span, func(key, value []byte) bool { return exporter.Add(key, value) == nil })
 		if err := errors.Join(exporter.Finish(), snapshot.Close()); err != nil {
 			t.Fatal(err)

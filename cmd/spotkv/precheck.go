@@ -3,6 +3,9 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,6 +17,7 @@ type precheckCommand struct {
 }
 
 func (c *precheckCommand) Run() error {
+	signal.Reset(os.Interrupt, syscall.SIGTERM) // it changes no data, so it may end at any point
 	dir, err := store.Lock(vfs.Default, c.Dir)
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ def story():
         need(fleet.healthy(seeds=seeds), "the cluster is not healthy")
         return "the machine was not let in"
     time.sleep(5)
-    done = fleet.command("locate", "cart", seeds=seeds)
+    done = fleet.command("locate", "--key", "cart", seeds=seeds)
     expect(done.returncode == 0, f"the status lists the machine, and locate says: {done.stderr}")
     return "the key was located"
 

@@ -74,7 +74,7 @@ func (n *Node) timeDisk() {
 func (n *Node) tickSlowness() {
 	if n.roster.WantsDiskProbe() && n.health.probing == 0 {
 		n.health.probing = n.now.Mono
-		n.env.Disk.Append(nil, func() { n.health.probing = 0 })
+		n.host.ProbeDisk(func() { n.health.probing = 0 })
 	}
 	self := n.roster.Self()
 	if state := [2]bool{self.Slow, self.LongSlow}; state != n.health.logged {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -56,3 +57,6 @@ func TestOpenBugALongShutdownClosesTheWayBack(t *testing.T) {
 		t.Skip("expected to fail: the format no longer waits for it (journal/bugs/last-old-node-away.md)")
 	}
 }
+
+// Checkpoint is for a town that runs long enough for its probes of the disk to add up.
+func (*town) Checkpoint(_ []disk.LogRecord, _ []disk.ShardChanges, _ func()) {}

@@ -40,7 +40,12 @@ func (s *Scheduler) undatedPace() float64 {
 }
 
 // paceOf returns the meter of a job's class. Repairs share one, since the planner's pace is for them all.
-func (s *Scheduler) paceOf(j *Job) *bucket { return &s.paces[max(j.Class, wire.Repair)] }
+func (s *Scheduler) paceOf(j *Job) *bucket {
+	if j.Work == Compact && j.Class == wire.Backup {
+		return &s.scrubPace
+	}
+	return &s.paces[max(j.Class, wire.Repair)]
+}
 
 // late reports whether an arriving snapshot's path holds it below its class's pace.
 func (s *Scheduler) late(j *Job) bool {

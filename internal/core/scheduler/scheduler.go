@@ -60,6 +60,8 @@ type Scheduler struct {
 	upkeep bucket
 	// paces meter what each class needs when nothing is spare.
 	paces [wire.Classes]bucket
+	// scrubPace is the scrub's, which has the class of backups and not their floor.
+	scrubPace bucket
 	// wake is what Grant last returned, and lateness a moving average of how long after that it was called.
 	wake, lateness time.Duration
 
@@ -204,6 +206,7 @@ func (s *Scheduler) advance(now time.Duration) {
 	s.in.fillSpare(now, paceSlack, s.spare.rate)
 	s.out.fillSpare(now, paceSlack, s.spare.rate)
 	s.upkeep.fill(now, paceSlack)
+	s.scrubPace.fill(now, paceSlack)
 	for class := range s.paces {
 		s.paces[class].fill(now, paceSlack)
 	}

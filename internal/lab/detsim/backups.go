@@ -140,7 +140,7 @@ func (w *world) balancesIn(copies []node.Snapshot, accounts []string) (balances 
 			w.reached[map[bool]string{true: committedInCopy, false: droppedFromCopy}[decided]]++
 			return decided
 		})
-		if err == nil {
+		if exporter.Rows = settled; err == nil {
 			settled.Scan(c.Span, func(key, value []byte) bool {
 				err = exporter.Add(key, value)
 				return err == nil

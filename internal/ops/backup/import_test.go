@@ -45,7 +45,8 @@ func loadExport(t *testing.T, c *commandtest.Cluster, program string) *rdbtest.S
 	}
 	_, err := testOptions.export(t.Context(), c.Spec(), copyFunc(func(_ context.Context, id cluster.ShardID, w encoder) (Copied, error) {
 		shard, exporter, err := c.Shard(id), command.Exporter{Emit: w.add}, w.begin()
-		(&rows.Overlay{Top: shard.Rows, Base: rows.Empty{}}).Scan(shard.Span, func(key, value []byte) bool {
+		exporter.Rows = &rows.Overlay{Top: shard.Rows, Base: rows.Empty{}}
+		exporter.Rows.Scan(shard.Span, func(key, value []byte) bool {
 			err = errors.Join(err, exporter.Add(key, value))
 			return true
 		})

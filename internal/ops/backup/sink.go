@@ -10,6 +10,9 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
+// lookupCache is for the keys that are read row by row, such as lists.
+const lookupCache = 8 << 20
+
 // received takes a shard as nodes send it to each other, and is then a reader of its rows.
 // Merging the tables here, in a temporary file, spares the node that serves requests.
 type received struct {
@@ -27,7 +30,7 @@ func (c *received) Receive(r io.Reader) (state []byte, err error) {
 		return nil, local(err)
 	}
 	file := tableFile{c.file, bufio.NewWriterSize(c.file, 256<<10)}
-	snapshot, err := table.NewWriter(file, c.Format(), nil).Receive(r)
+	snapshot, err := table.NewWriter(file, c.Format(), table.NewCache(lookupCache)).Receive(r)
 	if err != nil {
 		return nil, err
 	}
@@ -43,8 +46,8 @@ func (c *received) Get(key []byte) ([]byte, bool) {
 
 // Scan reads far ahead from the first row on, which suits one pass over the whole shard.
 func (c *received) Scan(span rows.Span, visit func(key, value []byte) bool) {
-	_, err := c.tables.All(func(key, value []byte) error {
-		if value == nil || !span.Contains(key) || visit(key, value) {
+	_, err := c.tables.Within([]rows.Span{span}, func(key, value []byte) error {
+		if value == nil || visit(key, value) {
 			return nil
 		}
 		return io.EOF

@@ -253,7 +253,7 @@ func (r *reader) encode(shard cluster.ShardID, from *received, w encoder) (c Cop
 	if err != nil {
 		return c, err
 	}
-	exporter := &command.Exporter{Emit: func(e *command.Entry) error {
+	exporter := &command.Exporter{Rows: settled, Emit: func(e *command.Entry) error {
 		c.add(contentsOf(e))
 		return local(w.add(e))
 	}}

@@ -72,11 +72,13 @@ func (c *collection) export(w *entryWriter, rest func()) (err error) {
 // Exporter turns a shard's rows, given in order, into entries. It leaves out only
 // what users cannot see, and keeps expired keys and fields that are not yet swept.
 //
-// It holds one entry at a time, but for a list, a hash with expiring fields or a sorted set with
-// detached nodes: no row of those can be read by itself, so it holds one such key.
+// It holds one entry at a time. No row of a list, a hash with expiring fields or a sorted set
+// with detached nodes can be read by itself, so it looks those up when it meets their heads.
 type Exporter struct {
 	// Emit must not keep the entry.
 	Emit func(*Entry) error
+	// Rows reads the same rows by key.
+	Rows rows.Reader
 
 	// waiting holds the collections whose rows are still to come. They follow all
 	// the heads of the same tag.
@@ -91,8 +93,7 @@ type ownerName struct {
 type awaited struct {
 	*collection
 	writer *entryWriter
-	left   int         // rows
-	held   *rows.Layer // those so far, or nil if they are passed on as they come
+	left   int // rows
 }
 
 // Add takes the next row. It keeps neither slice.
@@ -126,12 +127,16 @@ func (e *Exporter) addHead(h *head, ifString EntryKind, value []byte) error {
 	h.name, h.payload = bytes.Clone(h.name), bytes.Clone(h.payload)
 	x := &request{Call: &eval.Call{Lane: eval.Large}} // at time zero, nothing has expired
 	c := x.collectionOf(h, h.kind.family())
-	a := &awaited{c, newEntryWriter(c, e.Emit), c.allRows(), nil}
+	a := &awaited{c, newEntryWriter(c, e.Emit), c.allRows()}
 	if a.left == 0 {
 		return a.export(a.writer, func() {})
 	}
 	if c.kind == listKind || c.kind == timedHash || c.hasDetached() {
-		a.held = rows.NewLayer()
+		x.Tx.Begin(rows.Overlay{Base: e.Rows})
+		return a.export(a.writer, func() { // no request's limits apply, and no reads need be remembered
+			x.work = 0
+			x.Tx.Begin(rows.Overlay{Base: e.Rows})
+		})
 	}
 	if e.waiting == nil {
 		e.waiting = map[ownerName]*awaited{}
@@ -144,11 +149,9 @@ func (e *Exporter) addMember(key, value []byte) (err error) {
 	owner := ownerOf(key)
 	a := e.waiting[owner]
 	if a == nil {
-		return nil // its key is deleted, or still being restored
+		return nil // its key was looked up, or is deleted, or still being restored
 	}
 	switch {
-	case a.held != nil:
-		a.held.Set(rows.Change{Key: bytes.Clone(key), Value: append([]byte{}, value...)})
 	case part(key[partOffset-1]) != a.named():
 	case len(key) < memberOffset || (a.kind == sortedSetKind && len(value) != scoreLen):
 		return errBadRow
@@ -158,14 +161,7 @@ func (e *Exporter) addMember(key, value []byte) (err error) {
 	if a.left--; a.left > 0 || err != nil {
 		return err
 	}
-	if delete(e.waiting, owner); a.held != nil {
-		view := rows.Overlay{Top: a.held, Base: rows.Empty{}}
-		a.x.Tx.Begin(view)
-		return a.export(a.writer, func() { // no request's limits apply, and no reads need be remembered
-			a.x.work = 0
-			a.x.Tx.Begin(view)
-		})
-	}
+	delete(e.waiting, owner)
 	return a.writer.checkWhole()
 }
 

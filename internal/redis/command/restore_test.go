@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -21,7 +22,7 @@ func (s *shard) export() map[string]command.Entry {
 	s.t.Helper()
 	entries := map[string]command.Entry{}
 	var keys, size int64
-	exporter := command.Exporter{Emit: func(e *command.Entry) error {
+	exporter := command.Exporter{Rows: &rows.Overlay{Top: s.Rows, Base: rows.Empty{}}, Emit: func(e *command.Entry) error {
 		name := strings.Repeat("db ", int(e.DB)) + string(e.Name)
 		kept := command.Entry{Kind: e.Kind, DB: e.DB, Name: bytes.Clone(e.Name), Expiry: e.Expiry, Values: entries[name].Values}
 		if kept.Members() != e.Offset || (!e.More && e.Offset+e.Members() != e.Total) || (e.Members() > 1 && e.Weight() > 2*command.RestoreWeight) {

@@ -124,7 +124,7 @@ func (w *world) checkTotals() (keys int64) {
 			from = s.Sweep(cluster.Millis(time.Now().UnixMilli()), from, 1000)
 		}
 		var size, exported int64
-		exporter := command.Exporter{Emit: func(e *command.Entry) error {
+		exporter := command.Exporter{Rows: &rows.Overlay{Top: s.Rows, Base: rows.Empty{}}, Emit: func(e *command.Entry) error {
 			if e.Offset == 0 {
 				exported++
 			}
