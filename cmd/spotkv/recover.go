@@ -9,10 +9,11 @@ import (
 
 type recoverCommand struct {
 	operatorFlags
-	Lost           []string `arg:"" optional:"" help:"Names, ids or addresses of the machines that will never return."`
-	AllSilent      bool     `help:"Take every machine that does not answer to be lost."`
-	AcceptDataLoss bool     `help:"Rebuild shards even if a saved write could be missing."`
-	DryRun         bool     `help:"Print the plan and change nothing."`
+	Lost            []string `arg:"" optional:"" help:"Names, ids or addresses of the machines that will never return."`
+	AllSilent       bool     `help:"Take every machine that does not answer to be lost."`
+	AcceptDataLoss  bool     `help:"Rebuild shards even if a saved write could be missing."`
+	NothingElseRuns bool     `help:"Go ahead even if all survivors have been away: the cluster has not gone on among other machines."`
+	DryRun          bool     `help:"Print the plan and change nothing."`
 }
 
 func (c *recoverCommand) Run(ctx context.Context) error {
@@ -22,7 +23,7 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	}
 	var planned string
 	done, err := client.Recover(ctx, admin.RecoverOptions{
-		Lost: c.Lost, AllSilent: c.AllSilent, AcceptDataLoss: c.AcceptDataLoss, DryRun: c.DryRun,
+		Lost: c.Lost, AllSilent: c.AllSilent, AcceptDataLoss: c.AcceptDataLoss, NothingElseRuns: c.NothingElseRuns, DryRun: c.DryRun,
 		Planned: func(plan *admin.Recovery) {
 			planned = plan.String()
 			fmt.Println(planned)

@@ -33,7 +33,7 @@ def story():
     fleet.seeds = ""
     fleet.restart(first, at=free_address())
     time.sleep(15)
-    need(fleet.command("recover", "--all-silent", "--accept-data-loss", seeds=fleet.address[first]).returncode == 0, "recover failed")
+    need(fleet.command("recover", "--all-silent", "--accept-data-loss", "--nothing-else-runs", seeds=fleet.address[first]).returncode == 0, "recover failed")
     fleet.seeds = fleet.address[first]
     added = fleet.spot(range(21, 25))
     time.sleep(10)

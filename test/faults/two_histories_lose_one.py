@@ -45,7 +45,7 @@ def story():
     fleet.restart(first, at=free_address())
     time.sleep(15)
     if not CONTROL:
-        need(fleet.command("recover", "--all-silent", "--accept-data-loss", seeds=fleet.address[first]).returncode == 0, "recover failed")
+        need(fleet.command("recover", "--all-silent", "--accept-data-loss", "--nothing-else-runs", seeds=fleet.address[first]).returncode == 0, "recover failed")
     time.sleep(10)
     fleet.seeds = fleet.address[live[0]]
     restart(first)

@@ -59,6 +59,22 @@ type Config struct {
 	// Sealed means that every write was saved before the shard was parked, so
 	// that it may serve reads with fewer than three voters.
 	Sealed bool `json:"sealed,omitempty"`
+	// Skipped has the ids that each recovery leapt over, the latest last. It needs Format4.
+	Skipped IDRanges `json:"skipped,omitempty"`
+}
+
+// IDRange is the replica ids from From up to, and without, To.
+type IDRange struct {
+	From ReplicaID `json:"from"`
+	To   ReplicaID `json:"to"`
+}
+
+// IDRanges is a set of replica ids.
+type IDRanges []IDRange
+
+// Has reports whether an id is in the set.
+func (s IDRanges) Has(id ReplicaID) bool {
+	return slices.ContainsFunc(s, func(r IDRange) bool { return r.From <= id && id < r.To })
 }
 
 // NewConfig returns a shard's first configuration, with a voter on each machine.
@@ -94,7 +110,13 @@ func (c *Config) Standby() int {
 }
 
 // Removed reports whether id was once a member and no longer is.
-func (c *Config) Removed(id ReplicaID) bool { return id < c.NextID && c.Member(id) == nil }
+func (c *Config) Removed(id ReplicaID) bool {
+	return id < c.NextID && c.Member(id) == nil && !c.Foreign(id)
+}
+
+// Foreign reports whether id was given after all that some recovery of this history knew of. Such a
+// replica belongs to another history, which that recovery has not fenced, and which may hold saved writes.
+func (c *Config) Foreign(id ReplicaID) bool { return c.Skipped.Has(id) }
 
 // RecoveryLeap puts a rebuilt shard's term, version and ids beyond any that the lost machines may have reached.
 const RecoveryLeap = 1 << 20

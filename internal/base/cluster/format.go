@@ -20,6 +20,7 @@ const Format3 Format = 3
 //   - rows of counts for the large and the long lane
 //   - the reading of a leader's eval.Clock, in entries and in a replica's state
 //   - a seed's referral of a new machine to the node that chooses its cell
+//   - the ids that a recovery skipped, in a configuration
 const Format4 Format = 4
 
 // Formats is the range that a release can work in.

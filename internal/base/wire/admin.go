@@ -1,11 +1,20 @@
 package wire
 
-import "github.com/spotkv/spotkv/internal/base/cluster"
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
 
 // An operator's commands send these messages. Each is safe to repeat.
 
 // Describe asks any node for a Description.
-type Describe struct{}
+type Describe struct {
+	// Pledge, unless it is zero, asks a machine that waits for a cluster to take part in no other founding
+	// than that of this one for now. With Release it ends that.
+	Pledge  cluster.ID `cbor:",omitempty"`
+	Release bool       `cbor:",omitempty"`
+}
 
 // Description is a node's view. Before there is a cluster, Spec is zero and
 // Machines are those waiting for one.
@@ -19,6 +28,8 @@ type Description struct {
 	Atlas  cluster.Atlas
 	// Founding means that the cluster is so new that some founder may not have stored its shards.
 	Founding bool `cbor:",omitempty"`
+	// Pledged is the cluster for whose founding a waiting machine is kept, or zero.
+	Pledged cluster.ID `cbor:",omitempty"`
 }
 
 // Create asks a seed to found a cluster of the machines waiting there. Done answers it.
@@ -50,6 +61,8 @@ type Inspection struct {
 	Time cluster.Millis
 	// Twin is the address of the last other process that has shown itself to run as this node. It may have stopped since.
 	Twin string `cbor:",omitempty"`
+	// Heard has how long ago each machine last sent it a frame, since it started or was last paused.
+	Heard map[cluster.NodeID]time.Duration `cbor:",omitempty"`
 }
 
 // ReplicaFacts is what recovery needs to know of one replica.
@@ -68,7 +81,7 @@ type ReplicaFacts struct {
 	Damaged bool
 	// Unreadable means that some of its stored rows cannot be read, so no copy can be made of it.
 	Unreadable bool `cbor:",omitempty"`
-	// Unled means that it has had no leader since its node started.
+	// Unled means that it has had no leader since its node started, or has not heard a majority since that was paused.
 	Unled bool `cbor:",omitempty"`
 	// HasLeader means that it leads. A follower's word on that may be stale.
 	HasLeader bool
@@ -83,6 +96,8 @@ type Rebuild struct {
 	// lower than those of any earlier recovery.
 	Term, Version uint64
 	NextID        cluster.ReplicaID
+	// Unseen is the first id that no survivor knows to have been given. An older command sends zero.
+	Unseen cluster.ReplicaID `cbor:",omitempty"`
 }
 
 // Done answers a command. Error is empty on success.

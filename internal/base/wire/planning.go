@@ -31,6 +31,8 @@ type Report struct {
 	Resigned []cluster.ShardID `cbor:"6,keyasint,omitempty"`
 	// Strays are replicas on the node that have long been without a leader.
 	Strays []Stray `cbor:"7,keyasint,omitempty"`
+	// Halted are the shards for which it takes no request, on a planner's word.
+	Halted []cluster.ShardID `cbor:"40,keyasint,omitempty"`
 	// HotKeys has requests a second, every few seconds. Resized has the bytes of large keys that were written.
 	HotKeys []KeyFigure `cbor:"30,keyasint,omitempty"`
 	Resized []KeyFigure `cbor:"31,keyasint,omitempty"`
@@ -90,6 +92,8 @@ type ReportAck struct {
 	Removed []Stray
 	// Halted are the shards that have two histories. The node takes no request for them.
 	Halted []cluster.ShardID `cbor:",omitempty"`
+	// Resumed are those of the report's halted shards that are known to have one history.
+	Resumed []cluster.ShardID `cbor:",omitempty"`
 }
 
 // Action is what an Order asks for.
@@ -163,6 +167,8 @@ type Fetch struct {
 	Urgency  Urgency
 	// Sources are the nodes that hold a current copy.
 	Sources []cluster.NodeID
+	// Skipped is as in the shard's configuration. A replica with such an id is not replaced.
+	Skipped cluster.IDRanges `cbor:",omitempty"`
 }
 
 // SnapshotRequest opens a connection of its own, asking a node for a snapshot of a shard.

@@ -49,15 +49,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 		n.cells.next = 0 // a planner tells the other cells at once
 		n.save(func() { n.done(from, 0, nil) })
 	case *wire.Inspect:
-		inspection := &wire.Inspection{Time: n.time, Twin: n.rivalry.lastAddr}
-		for _, shard := range c.Shards {
-			if r := n.host.Replica(shard); r != nil {
-				inspection.Replicas = append(inspection.Replicas, r.Facts())
-			} else if n.host.Starting(shard) {
-				return // the operator asks again, and must not take it for absent
-			}
-		}
-		n.send(from, inspection)
+		n.inspect(from, c.Shards)
 	case *wire.Rebuild:
 		if err := n.host.Rebuild(c); !errors.Is(err, replica.ErrRebuilding) {
 			n.env.Log.Warn("rebuild of a shard", "shard", c.Replica.Shard, "error", err)
@@ -76,7 +68,7 @@ func (n *Node) done(to cluster.NodeID, shard cluster.ShardID, err error) {
 
 func (n *Node) describe() *wire.Description {
 	if n.host == nil {
-		return &wire.Description{Self: n.Self(), Machines: n.applicants()}
+		return &wire.Description{Self: n.Self(), Machines: n.applicants(), Pledged: n.pledged()}
 	}
 	d := &wire.Description{Spec: n.spec, Self: n.Self(), Planner: n.reporting.to, Machines: n.roster.Machines(), Atlas: n.cells.atlas.Brief()}
 	d.Founding = n.founding.founders != nil

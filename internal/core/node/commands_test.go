@@ -77,6 +77,44 @@ func TestAShardWithTwoHistoriesTakesNoRequest(t *testing.T) {
 	}
 }
 
+func TestAHaltEndsOnThePlannersWord(t *testing.T) {
+	w := newTown(t)
+	n := w.startOn(stoppedDisk())
+	w.order(n, &wire.ReportAck{Halted: []cluster.ShardID{0, 1}})
+	if w.order(n, &wire.ReportAck{Resumed: []cluster.ShardID{0}}); n.halts(0) || !n.halts(1) {
+		t.Errorf("it halts %v", n.reporting.halted)
+	}
+}
+
+func TestASurvivorThatWasPausedVouchesOnlyOnceItHasHeardAMajority(t *testing.T) {
+	w := newTown(t)
+	n := w.startOn(stoppedDisk())
+	hear := func(after time.Duration) {
+		w.now = cluster.Now{Mono: w.now.Mono + after, Wall: w.now.Wall.Add(after)}
+		n.Advance(w.now)
+		heartbeat := wire.ShardMessage{Kind: wire.Heartbeat, From: 2, To: 1, Term: 2}
+		n.Receive(&wire.Frame{Header: wire.Header{Cluster: 7, From: 2, To: 1, Wall: w.now.Wall}, Shard: []wire.ShardMessage{heartbeat}})
+	}
+	for _, step := range []struct {
+		what    string
+		after   time.Duration
+		vouches bool
+	}{
+		{"with a leader", time.Second, true},
+		{"on a frame that waited out a pause", 3 * time.Second, false},
+		{"on a later one", 1500 * time.Millisecond, true},
+	} {
+		hear(step.after)
+		w.order(n, &wire.Inspect{Shards: []cluster.ShardID{0}})
+		n.out.Flush()
+		i := slices.IndexFunc(w.mail, func(l letter) bool { return l.to.ID == 99 })
+		if got := w.mail[i].frame.Control[0].(*wire.Inspection); got.Replicas[0].Unled == step.vouches {
+			t.Errorf("%s it answers %+v", step.what, got)
+		}
+		w.mail = nil
+	}
+}
+
 func TestABackupWithoutACutIsRefusedOnceAShardHasBeenInATransaction(t *testing.T) {
 	contents := stoppedDisk()
 	var state replica.State

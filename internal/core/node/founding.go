@@ -25,12 +25,17 @@ const (
 	// leaveToFounderFor is how long other nodes leave it to the founding seed to
 	// answer machines that they do not know, which may be founders of other cells.
 	leaveToFounderFor = 10 * time.Second
+	// pledgeFor is how long a waiting machine is kept for one command's founding. Its seed founds only in the first half of that.
+	pledgeFor = 20 * time.Second
 )
 
 // founding is a node's part in the start of a cluster.
 type founding struct {
 	// waiting are the machines that asked this node before there was a cluster.
 	waiting []applicant
+	// pledge is the cluster that this machine last agreed to be kept for, at pledgedAt.
+	pledge    cluster.ID
+	pledgedAt time.Duration
 	// founders are those of this cell, or on the founding seed those of all.
 	founders []cluster.Machine
 	at       time.Duration
@@ -76,12 +81,46 @@ func (n *Node) noteApplicants(machines []cluster.Machine) {
 	}
 }
 
+// pledged returns the cluster for whose founding this machine is kept, or zero.
+func (n *Node) pledged() cluster.ID {
+	if n.now.Mono-n.founding.pledgedAt >= pledgeFor {
+		return 0
+	}
+	return n.founding.pledge
+}
+
+// notePledges serves one command at a time. Machines may wait at several seeds, and each of those could found a cluster of them.
+func (n *Node) notePledges(frame *wire.Frame) {
+	for _, c := range frame.Control {
+		q, ok := c.(*wire.Describe)
+		switch f, held := &n.founding, n.pledged(); {
+		case !ok || q.Pledge == 0 || (held != 0 && held != q.Pledge):
+		case q.Release:
+			f.pledge = 0
+		default:
+			f.pledge, f.pledgedAt = q.Pledge, n.now.Mono
+		}
+	}
+}
+
+// checkPledge refuses a founding that another may have overtaken. An older command asks for no pledges.
+func (n *Node) checkPledge(id cluster.ID) error {
+	f := &n.founding
+	if (f.pledge == id && n.now.Mono-f.pledgedAt >= pledgeFor/2) || (f.pledge != id && n.pledged() != 0) {
+		return errors.New("another `spotkv init` may be founding a cluster of these machines: run this again")
+	}
+	return nil
+}
+
 // create founds a cluster of the machines that are waiting.
 func (n *Node) create(operator cluster.NodeID, order *wire.Create) {
 	spec, founders := order.Spec, n.applicants()
 	err := spec.Validate()
 	if err == nil && spec.ID == 0 {
 		err = errors.New("a cluster needs an id")
+	}
+	if err == nil {
+		err = n.checkPledge(spec.ID)
 	}
 	if err == nil {
 		err = planner.Found(spec, founders)

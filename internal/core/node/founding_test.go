@@ -71,4 +71,32 @@ func TestASeedThatCrashesWhileFoundingWelcomesEveryCell(t *testing.T) {
 	}
 }
 
+func TestAWaitingMachineIsKeptForOneFoundingAtATime(t *testing.T) {
+	w := newTown(t)
+	n := w.startOn(disk.Contents{})
+	ask := func(c wire.Control) cluster.ID {
+		n.Receive(&wire.Frame{Header: wire.Header{From: 99}, Control: []wire.Control{c}})
+		return n.describe().Pledged
+	}
+	wait := func(d time.Duration) {
+		w.now.Mono += d
+		n.Advance(w.now)
+	}
+	if ask(&wire.Describe{Pledge: 7}) != 7 || ask(&wire.Describe{Pledge: 9}) != 7 || ask(&wire.Describe{Pledge: 9, Release: true}) != 7 {
+		t.Fatal("it is not kept for the first that asked")
+	}
+	if n.checkPledge(7) != nil || n.checkPledge(9) == nil {
+		t.Error("it would found another cluster than that")
+	}
+	if ask(&wire.Describe{Pledge: 7, Release: true}) != 0 || ask(&wire.Describe{Pledge: 9}) != 9 {
+		t.Fatal("it is not released")
+	}
+	if wait(pledgeFor / 2); n.checkPledge(9) == nil {
+		t.Error("it would found a cluster on pledges that are about to lapse")
+	}
+	if wait(pledgeFor / 2); ask(&wire.Describe{Pledge: 7}) != 7 {
+		t.Error("it is kept for good")
+	}
+}
+
 const epoch = cluster.Millis(1_000_000)

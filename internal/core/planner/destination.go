@@ -127,7 +127,7 @@ func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 	case o.fill > 0 && (m.Full || m.fill(s.bytes) > o.fill):
 		return false
 	}
-	return m.free() >= s.bytes && s.admits(m, o.vacated)
+	return m.free() >= s.bytes && s.admits(m, o.vacated) && !slices.Contains(p.keepersOf(s), m)
 }
 
 // admits checks a machine against the configuration itself, which is what the

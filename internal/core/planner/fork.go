@@ -51,10 +51,17 @@ func (p *Planner) resignRivals(m *machine, r *wire.Report) {
 	}
 }
 
-// forked reports whether a shard has a rival that is not known to have lost its majority, or to be unable to elect a leader.
+// forked reports whether a shard has a rival of which a copy answers that the recovery never knew. If the recovery
+// did not record that, the rival counts until it is known to have lost its majority, or to be unable to elect a leader.
 func (p *Planner) forked(s *shard) bool {
 	if s.rival == nil {
 		return false
+	}
+	if slices.ContainsFunc(s.rival.config.Members, func(member cluster.Member) bool {
+		m := p.byID[member.Node]
+		return s.config.Foreign(member.ID) && m != nil && !m.silent() && !m.Fenced
+	}) {
+		return true
 	}
 	ended := cmp.Or(s.rival.endedAt, s.rival.leader.SilentSince)
 	return (ended == 0 || p.now-ended < rivalLapse) && p.lives(&s.rival.config)
@@ -83,6 +90,51 @@ func (p *Planner) halted() (ids []cluster.ShardID) {
 		}
 	}
 	return ids
+}
+
+// resumed returns those of some halted shards that have a leader, and can have no rival.
+func (p *Planner) resumed(halted []cluster.ShardID) (ids []cluster.ShardID) {
+	for _, id := range halted {
+		// A planner that is new may not have met the rival yet, and one without a leader does not show itself.
+		if s := p.shard(id); s != nil && p.vouched(s) && !p.forked(s) && (s.rival != nil || (!s.config.Rebuilt() && p.allHaveReported())) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (p *Planner) allHaveReported() bool {
+	return !slices.ContainsFunc(p.machines, func(m *machine) bool { return !m.silent() && !m.synced })
+}
+
+// keeper is a machine that has a copy of another history than its shard's, and when it last said so.
+type keeper struct {
+	*machine
+	at time.Duration
+}
+
+func (p *Planner) noteKeeper(s *shard, m *machine) {
+	s.keepers = append(slices.DeleteFunc(s.keepers, func(k keeper) bool { return k.machine == m || p.now-k.at >= firstReportWithin }), keeper{m, p.now})
+}
+
+// keepersOf returns the machines that take no replica of a shard, since that would replace what they keep.
+func (p *Planner) keepersOf(s *shard) (machines []*machine) {
+	for _, k := range s.keepers {
+		if p.now-k.at < firstReportWithin {
+			machines = append(machines, k.machine)
+		}
+	}
+	return machines
+}
+
+func (p *Planner) whyKept(s *shard) string {
+	var names []string
+	for _, m := range p.keepersOf(s) {
+		names = append(names, m.name())
+	}
+	slices.Sort(names)
+	return fmt.Sprintf("`recover` rebuilt it without knowing of the copies on %s, which may have saved writes that it lacks: stop the machines of the history that you give up",
+		strings.Join(names, ", "))
 }
 
 func (p *Planner) whyForked(s *shard) string {

@@ -101,3 +101,64 @@ func TestALeaderWhoseVotersWereFencedIsRemoved(t *testing.T) {
 		}
 	}
 }
+
+// unseen is histories, after a recovery that knew only the first two ids.
+func (r *rig) unseen() (former, rebuilt *wire.Report) {
+	former, rebuilt = r.histories()
+	rebuilt.Shards[0].Config.Skipped = []cluster.IDRange{{From: 3, To: 100}}
+	return former, rebuilt
+}
+
+func TestAHistoryThatARecoveryNeverSawOutlastsItsLeaderAndMajority(t *testing.T) {
+	r := newRig(1)
+	former, rebuilt := r.unseen()
+	r.Observe(6, rebuilt)
+	r.Observe(2, former)
+	r.table[0].SilentSince, r.table[1].SilentSince, r.table[3].SilentSince = r.now, r.now, r.now
+	r.SetMachines(r.table)
+	r.wait(time.Minute)
+	rebuilt.Seq++
+	r.Observe(6, rebuilt)
+	ack := cmp.Or(r.Observe(3, &wire.Report{Seq: 1, Full: true, Strays: []wire.Stray{{Replica: 3}}, Halted: []cluster.ShardID{0}}), &wire.ReportAck{})
+	if ack.Removed != nil || ack.Halted == nil || ack.Resumed != nil {
+		t.Errorf("a voter is told %+v", ack)
+	}
+	r.table[2].SilentSince, r.table[4].SilentSince = r.now, r.now
+	r.SetMachines(r.table)
+	if ack = cmp.Or(r.Observe(6, &wire.Report{Seq: 3, Halted: []cluster.ShardID{0}}), &wire.ReportAck{}); ack.Halted != nil || ack.Resumed == nil {
+		t.Errorf("once all its machines are stopped, the other history is told %+v", ack)
+	}
+}
+
+func TestANewPlannerKeepsAndNamesTheCopiesThatARecoveryNeverSaw(t *testing.T) {
+	r := newRig(1)
+	_, rebuilt := r.unseen()
+	r.Observe(6, rebuilt)
+	for id := range cluster.NodeID(5) {
+		stray := wire.Stray{Replica: cluster.ReplicaID(id + 1)}
+		ack := cmp.Or(r.Observe(id+1, &wire.Report{Seq: 1, Full: true, Strays: []wire.Stray{stray}}), &wire.ReportAck{})
+		if dropped := ack.Removed != nil; dropped != (stray.Replica < 3) {
+			t.Errorf("replica %d is told %+v", stray.Replica, ack)
+		}
+	}
+	if status := r.Status(); !strings.Contains(status.Troubles[0].Why, "without knowing of the copies") {
+		t.Errorf("the status has %+v", status.Troubles)
+	}
+	r.wait(time.Second)
+	for _, order := range r.Plan() {
+		if order.Node > 2 {
+			t.Errorf("it orders %+v", order)
+		}
+	}
+}
+
+func TestANewPlannerResumesAShardOnceAllHaveReported(t *testing.T) {
+	r := newRig(1)
+	r.Observe(1, r.leads(1, 3, 1))
+	for id := cluster.NodeID(2); id <= 6; id++ {
+		ack := cmp.Or(r.Observe(id, &wire.Report{Seq: 1, Full: true, Halted: []cluster.ShardID{0}}), &wire.ReportAck{})
+		if resumed := ack.Resumed != nil; resumed != (id == 6) {
+			t.Errorf("machine %v is told %+v", id, ack)
+		}
+	}
+}

@@ -54,7 +54,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		p.observeShard(m, &r.Shards[i])
 	}
 
-	ack := wire.ReportAck{Halted: p.halted()}
+	ack := wire.ReportAck{Halted: p.halted(), Resumed: p.resumed(r.Halted)}
 	if !m.synced && (m.askedAt == 0 || p.now-m.askedAt >= askAgainAfter+p.slack) {
 		ack.WantFull, m.askedAt = true, p.now
 	}
@@ -75,7 +75,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 			judge(wire.Stray{Shard: r.Shards[i].Shard, Replica: leader.ID})
 		}
 	}
-	if !ack.WantFull && ack.Removed == nil && ack.Halted == nil {
+	if !ack.WantFull && ack.Removed == nil && ack.Halted == nil && ack.Resumed == nil {
 		return nil
 	}
 	return new(ack)
@@ -85,6 +85,9 @@ func (p *Planner) observeStray(from *machine, stray wire.Stray) {
 	s := p.shard(stray.Shard)
 	if s == nil {
 		return
+	}
+	if s.config.Foreign(stray.Replica) {
+		p.noteKeeper(s, from)
 	}
 	if stray.Waits > 0 {
 		s.waitSeen, s.waitEnds = p.now, max(s.waitEnds, p.now+stray.Waits)

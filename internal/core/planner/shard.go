@@ -40,6 +40,8 @@ type shard struct {
 	// strays are the machines that have reported a voter without a leader, while no leader has reported the shard.
 	strays []*machine
 	rival  *rival
+	// keepers are the machines that have reported a copy of another history, which has no leader.
+	keepers []keeper
 	// shortSince is when it last had five safe copies, and bareSince a standby. Each is zero while it has.
 	shortSince, bareSince time.Duration
 

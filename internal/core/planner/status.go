@@ -127,7 +127,7 @@ func (p *Planner) Status() *wire.CellStatus {
 	p.survey()
 	for i := range p.shards {
 		f := p.examine(&p.shards[i])
-		if f.state == healthy && (p.badlySpread(f.shard) || f.shard.damagedVoters() != nil) {
+		if f.state == healthy && (p.badlySpread(f.shard) || p.keepersOf(f.shard) != nil || f.shard.damagedVoters() != nil) {
 			f.state = degraded
 		}
 		if p.stuck(f) {
@@ -182,6 +182,8 @@ func (p *Planner) why(f finding) string {
 		return p.whyForked(s)
 	case p.stuck(f):
 		return p.whyStuck(s)
+	case p.keepersOf(s) != nil:
+		return p.whyKept(s)
 	case p.waitsOut(f):
 		return p.whyWaiting(s)
 	case !s.known():

@@ -34,7 +34,7 @@ func (l *leader) orderSnapshots() {
 	if wanting == 0 || !l.config().Quorum(l.members((*follower).present)) {
 		return
 	}
-	order := wire.Fetch{Shard: l.r.shard, Leader: l.r.ID(), Bytes: l.r.state.Ledger.Bytes}
+	order := wire.Fetch{Shard: l.r.shard, Leader: l.r.ID(), Bytes: l.r.state.Ledger.Bytes, Skipped: l.config().Skipped}
 	var sound cluster.MemberSet
 	standby := l.config().Select(func(m *cluster.Member) bool { return m.Standby })
 	for i := range l.followers {

@@ -162,7 +162,7 @@ func (w *world) doMachine(verb string, m *machine) {
 		w.run(3 * storyStep)
 	case "recover":
 		facts := h.Replica(0).Facts()
-		order := &wire.Rebuild{Replica: facts, Term: facts.Term, Version: facts.Config.Version, NextID: facts.Config.NextID}
+		order := &wire.Rebuild{Replica: facts, Term: facts.Term, Version: facts.Config.Version, NextID: facts.Config.NextID, Unseen: facts.Config.NextID}
 		var err error
 		w.runUntil(time.Second, func() bool { err = h.Rebuild(order); return !errors.Is(err, ErrRebuilding) })
 		w.say("%s rebuilds the shard, error: %v", m.Addr, err)

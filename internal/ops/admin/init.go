@@ -43,7 +43,7 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, e
 	if err := spec.Validate(); err != nil {
 		return cluster.Spec{}, err
 	}
-	d, err := c.awaitMachines(ctx, options)
+	d, err := c.reserveMachines(ctx, spec.ID, options)
 	switch {
 	case err != nil:
 		return cluster.Spec{}, err
@@ -52,6 +52,9 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, e
 		err := c.command(ctx, 0, d.Self.Contact(), createTimeouts*c.timeout, &wire.Create{Spec: spec, NoStandbys: options.NoStandbys})
 		if err == nil {
 			return spec, nil
+		}
+		if ctx.Err() == nil && !errors.Is(err, errNoAnswer) {
+			c.release(ctx, spec.ID, d)
 		}
 		// Another command may have come first.
 		answers, _ := askAll[wire.Description](ctx, c, 0, []cluster.Contact{d.Self.Contact()}, c.timeout, &wire.Describe{})

@@ -100,3 +100,27 @@ func TestASecondInitWaitsOnlyForAFoundingThatIsUnderWay(t *testing.T) {
 		})
 	}
 }
+
+// Another command, at another seed, has one of this seed's machines, and founds its cluster a little later.
+func TestInitFoundsNothingWhileAMachineIsPledgedToAnother(t *testing.T) {
+	f := newFleet(t, cluster.Spec{})
+	shared, asked := cluster.Machine{ID: 22}, 0
+	shared.Addr = f.addSeed(t, 0, shared, func(self cluster.Machine, _ wire.Control) wire.Control {
+		asked++
+		return &wire.Description{Self: self, Pledged: oneCell.ID}
+	})
+	f.seeds = nil
+	f.addSeed(t, 0, cluster.Machine{ID: 21}, func(self cluster.Machine, question wire.Control) wire.Control {
+		if _, founds := question.(*wire.Create); founds {
+			return &wire.Done{}
+		}
+		d := &wire.Description{Self: self, Machines: []cluster.Machine{self, shared}}
+		if asked >= 3 {
+			d.Spec = oneCell
+		}
+		return d
+	})
+	if spec, err := f.Init(t.Context(), InitOptions{Shards: oneCell.Shards, Machines: 2}); spec != oneCell || err != nil {
+		t.Errorf("got %+v, %v", spec, err)
+	}
+}

@@ -24,7 +24,7 @@ type Loss uint8
 const (
 	// NoLoss means that every quorum includes a survivor whose log can be trusted.
 	NoLoss Loss = iota
-	// Unwitnessed means that those survivors have all been off since the shard last had a leader.
+	// Unwitnessed means that those survivors have all been off or paused since the shard last had a leader.
 	Unwitnessed
 	// UnknownConfig means that the other voters were a majority without those survivors.
 	UnknownConfig
@@ -37,7 +37,7 @@ const (
 func (l Loss) String() string {
 	return [...]string{
 		NoLoss:         "no saved write is missing",
-		Unwitnessed:    "a saved write COULD BE MISSING: only if `recover` was run while its survivors were off, which they cannot know",
+		Unwitnessed:    "a saved write COULD BE MISSING: only if `recover` was run while its survivors were off or paused, which they cannot know",
 		UnknownConfig:  "a saved write COULD BE MISSING: the lost or doubtful voters could have changed the membership by themselves",
 		SavedElsewhere: "a saved write COULD BE MISSING: the lost or doubtful voters could have saved one by themselves",
 		AllLost:        "ALL ITS DATA IS LOST: no readable copy survives",
@@ -135,11 +135,11 @@ func numberingFloor(survivors []Survivor) uint64 {
 }
 
 func highest(shard cluster.ShardID, replicas []held, floor uint64) wire.Rebuild {
-	r := wire.Rebuild{Replica: wire.ReplicaFacts{Shard: shard}, Term: floor, Version: floor, NextID: cluster.ReplicaID(floor)}
+	r := wire.Rebuild{Replica: wire.ReplicaFacts{Shard: shard}, Term: floor, Version: floor, NextID: cluster.ReplicaID(floor), Unseen: 1}
 	for _, h := range replicas {
 		r.Term = max(r.Term, h.Term, h.LastTerm)
 		for _, c := range h.configs() {
-			r.Version, r.NextID = max(r.Version, c.Version), max(r.NextID, c.NextID)
+			r.Version, r.NextID, r.Unseen = max(r.Version, c.Version), max(r.NextID, c.NextID), max(r.Unseen, c.NextID)
 		}
 	}
 	return r

@@ -21,6 +21,8 @@ type RecoverOptions struct {
 	AllSilent bool
 	// AcceptDataLoss allows rebuilding a shard that could lack a saved write.
 	AcceptDataLoss bool
+	// NothingElseRuns is the operator's word that the cluster has not gone on among machines that no survivor knows.
+	NothingElseRuns bool
 	// DryRun stops after the plan.
 	DryRun bool
 	// Planned, if set, is shown the plan before anything changes.
@@ -77,14 +79,23 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 			return nil, err
 		}
 	}
+	mayBeLeftBehind := leftBehind(cells)
 	// A cell whose shards all return by themselves is left alone.
 	cells = slices.DeleteFunc(cells, func(cell *cellRecovery) bool { return len(cell.repairs) == 0 && !cell.endsUpgrade })
 	if len(cells) == 0 && unfinished != nil {
 		return nil, unfinished
 	}
+	for _, cell := range cells {
+		if err := cell.checkUnheard(); err != nil {
+			return nil, err
+		}
+	}
 	plan := summarize(cells)
 	if options.Planned != nil {
 		options.Planned(plan)
+	}
+	if mayBeLeftBehind && !options.NothingElseRuns {
+		return plan, ErrLeftBehind
 	}
 	if options.DryRun {
 		return plan, unfinished

@@ -42,7 +42,7 @@ func (f *fleet) addStaleSeed(t *testing.T) string {
 			machines := []wire.MachineStatus{{Machine: self}, {Machine: table[1], Silent: true}, {Machine: table[2], Silent: true}}
 			return &wire.CellStatus{Shards: wire.ShardCounts{Total: 1, Unavailable: 1}, Stuck: 1, Machines: machines}
 		case *wire.Inspect:
-			return &wire.Inspection{Replicas: []wire.ReplicaFacts{{Replica: 1, Config: cluster.NewConfig(table)}}}
+			return &wire.Inspection{Replicas: []wire.ReplicaFacts{{Replica: 1, Config: cluster.NewConfig(table), Unled: true}}}
 		}
 		f.commands = append(f.commands, "the stale seed was given an order")
 		return &wire.Done{}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A recovery takes a machine for lost that does not answer for 3 s. A node that was paused for that long
+// may have been fenced, just as one that was off, and no machine may be left to tell it.
+
+const (
+	// longPause is shorter than that, and far longer than the gap between two steps.
+	longPause = 2 * time.Second
+	// backlogFor is how long the frames that waited out a pause may take to be read.
+	backlogFor = time.Second
+)
+
+// notePause precedes a change of the time. A suspended machine's monotonic clock may stand still.
+func (n *Node) notePause(now cluster.Now) {
+	if n.now.Wall != 0 && (now.Mono-n.now.Mono >= longPause || now.Wall >= n.now.Wall.Add(longPause)) {
+		n.awakeSince = now.Mono + backlogFor
+	}
+}
+
+// inspect answers an Inspect, unless one of the replicas is about to start: the operator asks again, and must not take it for absent.
+func (n *Node) inspect(operator cluster.NodeID, shards []cluster.ShardID) {
+	inspection := &wire.Inspection{Time: n.time, Twin: n.rivalry.lastAddr, Heard: n.roster.HeardAfter(n.awakeSince)}
+	inTouch := func(m *cluster.Member) bool {
+		_, heard := inspection.Heard[m.Node]
+		return heard || m.Node == n.Self().ID
+	}
+	for _, shard := range shards {
+		if r := n.host.Replica(shard); r != nil {
+			facts := r.Facts()
+			facts.Unled = facts.Unled || (n.awakeSince != 0 && !facts.Config.Quorum(facts.Config.Select(inTouch)))
+			inspection.Replicas = append(inspection.Replicas, facts)
+		} else if n.host.Starting(shard) {
+			return
+		}
+	}
+	n.send(operator, inspection)
+}
