@@ -1,4 +1,4 @@
-# Writes behind a failed one were applied
+# Writes behind a failed one were applied (open)
 
 **Found by** model-made tests of commands, and of recorded histories.
 
@@ -15,9 +15,19 @@ The gateway now reads such a connection further ahead, until its client has no m
 **What else was tried.** Ending a ban at the first command that begins past its place, pause or none. `behind_failed_write.py` then lost a document in one run: its client had been held up in the middle of a `SET`, which was refused, and the `DEL` behind it was applied.
 The gateway cannot tell a pipeline that goes on after a pause from a client that has read the reply.
 
-**What is left.** Input counts as calm below about 130 Mbit/s, so on a slower link a ban ends within an unbroken stream: at 100 Mbit/s, 60,000 of 100,000 `RPUSH`es behind a failed one were applied (`test/faults/behind_failed_write_on_a_link.py`).
-A stricter calm would keep a busy shared connection banned. One rule must serve both, and none has been tried.
+**The second fix.** Input counted as calm below about 130 Mbit/s, so at 100 Mbit/s 60,000 of 100,000 `RPUSH`es behind a failed one were applied. The gateway now goes by where the gaps in the input fall, not by its rate (`gateway/flow.go`).
+A link cuts a stream within commands, within TLS records or after full packets. A client that has run out stops between commands. After such a cut, or 4 KiB of several commands at once, a ban ends only once the client has paused between commands for 250 ms in all.
+A shared connection never pauses so long, so each such gap also counts for an eighth of that, or a 256th after a large burst. The failure's reply waits up to 0.5 s for the pause, so a retry is still served.
+At first that wait ignored input that had been read ahead, and `ban_outlasts_failure.py` had refusals for 17 s.
 
-**Cost.** Callers that share a connection share its bans: for every tag, if a refused command's tags are unknown. A connection that never pauses for a millisecond, at over 16 MB/s, keeps a ban until it does.
+**Why no rule is exact.** Take a client that sends A, is held up, and sends B, and one that sends A, reads its failure, and sends B as a retry. The gateway gets the same bytes at the same times, and the same acknowledgements, which the kernel sends whether or not anybody reads.
+So a rule either applies the first one's B or refuses every retry on that connection for good. The second means closing it, which was weighed and not built: ioredis and Lettuce send what is unanswered again on a new connection, which applies the very writes that were refused,
+and go-redis and redis-py send the whole pipeline again, which also applies its served writes twice. Every other caller on a shared connection would get a lost connection, as bad as `UNKNOWN`, for one clean refusal.
 
-**Test.** `TestWritesBehindAFailedOneAreRefused`, `TestAWriteThatIsRefusedUnreadHoldsBackThoseBehindIt`, `TestARetryAfterReadingTheFailureIsServed`, `TestABanOutlastsInputThatStopsWithinACommand`, `TestABannedConnectionsPausesSurviveReadingAhead`, `TestAFailedLookupOfAScriptBansOnlyItsTags`; `test/faults/behind_failed_write.py`.
+**What is left.** A client that pauses between two commands of a pipeline: for 250 ms, or at all if it has sent under 4 KiB at once. And one that writes whole commands more slowly than the gateway reads them, 256 large pieces in a row, as a shared connection does.
+
+**Cost.** Callers that share a connection share its bans: for every tag, if a refused command's tags are unknown. A connection whose input is always cut, or never pauses for a millisecond at over 16 MB/s, keeps a ban until that ends.
+A write that fails at once in a pipeline of 4 KiB or more is answered 250 ms later, as are the commands behind it, and up to 0.5 s later while input goes on. A lone command's failure does not wait.
+
+**Test.** `TestWritesBehindAFailedOneAreRefused`, `TestAWriteThatIsRefusedUnreadHoldsBackThoseBehindIt`, `TestARetryAfterReadingTheFailureIsServed`, `TestABanOutlastsInputThatStopsWithinACommand`, `TestABannedConnectionsPausesSurviveReadingAhead`, `TestAFailedLookupOfAScriptBansOnlyItsTags`,
+`TestABanLastsWhileItsPipelineIsArriving`, `TestABanEndsOnAConnectionThatNeverPauses`; `test/faults/behind_failed_write.py`, `behind_failed_write_on_a_link.py`. `TestOpenBugAPauseInAPipelineEndsItsBan` shows what is left.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"net"
 	"slices"
 	"time"
 
@@ -11,13 +10,14 @@ import (
 )
 
 // A client sends the commands of a pipeline before it knows how the earlier ones went. So when a write fails, the connection's
-// later writes on its tags are refused, up to the first input that the client can have sent after reading the failure.
+// later writes on its tags are refused, up to the first input that the client can have sent after reading the failure,
+// and that follows a rest: see flow.go.
 
 const (
 	// maxBannedTags bounds the tags that a connection keeps apart. Beyond it, a ban is on their whole shards.
 	maxBannedTags = 4 * window
-	// calmWait is how long the reply to a failed write waits for a blind connection to become calm.
-	calmWait = 50 * time.Millisecond
+	// calmWait is how long the reply to a failed write waits for a blind connection to become calm, and restWait for its client to rest.
+	calmWait, restWait = 50 * time.Millisecond, 2 * restTime
 	// Keys of a ban that are no tags: one for input that is too old, and from firstShardKey on one for each shard.
 	staleKey, firstShardKey = anyTag + 1, anyTag + 2
 )
@@ -50,11 +50,11 @@ func (bs *bans) open(keys []uint64) *ban {
 }
 
 // sealReported is for when all that the client has sent so far has arrived.
-func (bs *bans) sealReported(socket net.Conn) {
+func (bs *bans) sealReported(m *meter) {
 	if len(bs.reported) == 0 {
 		return
 	}
-	received := trafficOf(socket).received
+	received := max(trafficOf(m.socket).received, m.to.Load())
 	for _, b := range bs.reported {
 		b.until = received
 		bs.sealed.PushBack(b)
@@ -155,18 +155,27 @@ func (p *pipeline) banStaleInput() {
 	p.bans.due = append(p.bans.due, p.bans.open([]uint64{anyTag, staleKey}))
 }
 
+// mayGoOn reports whether the reply to a failed write, which has waited so long, should wait on for the end of its pipeline.
+func (p *pipeline) mayGoOn(waited time.Duration) bool {
+	restsAt := time.Duration(p.session.flow.restsAt.Load())
+	if p.readAhead(); p.in.bytes >= bulkBytes { // which the reader has yet to come to
+		restsAt = p.in.chunks.Back().at + restTime
+	}
+	return (time.Since(p.server.started) < restsAt && waited < restWait) || (p.sight.blind.Load() && waited < calmWait)
+}
+
 // reportBans is for the writer, just before it takes the output. A blind connection's pipeline may go on in the client's
-// kernel, so its bans last until it is calm. A client that waits for these replies must not get them before that, or its retry would be refused.
+// kernel, so its bans last until it is calm. A client that waits for these replies must not get them before that, nor before it has rested, or its retry would be refused.
 func (p *pipeline) reportBans() {
 	if len(p.bans.due) == 0 || len(p.out) == 0 {
 		return
 	}
-	for began := time.Now(); p.sight.blind.Load() && !p.hungUp && time.Since(began) < calmWait; {
+	for began := time.Now(); !p.hungUp && p.mayGoOn(time.Since(began)); {
 		p.mu.Unlock()
 		time.Sleep(probeSlack)
 		p.mu.Lock()
 	}
 	if p.bans.reported, p.bans.due = append(p.bans.reported, p.bans.due...), nil; !p.sight.blind.Load() {
-		p.bans.sealReported(p.session.socket)
+		p.bans.sealReported(&p.session.meter)
 	}
 }

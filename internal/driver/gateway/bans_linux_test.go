@@ -106,7 +106,7 @@ func TestABannedConnectionsPausesSurviveReadingAhead(t *testing.T) {
 	if !p.roomAhead() {
 		t.Error("a backlog keeps the connection from ever being calm")
 	}
-	for _, c := range []chunk{{data: []byte("pi")}, {data: []byte("ng\r\n"), last: true}, {data: []byte("ping\r\n")}} {
+	for _, c := range []chunk{{data: []byte("pi")}, {data: []byte("ng\r\n")}, {[]byte("ping\r\n"), arrival{gap: true}}} {
 		p.in.chunks.PushBack(c)
 	}
 	if n, _ := p.Read(make([]byte, 64)); n != len("ping\r\n") {

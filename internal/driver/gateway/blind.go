@@ -41,6 +41,8 @@ type traffic struct {
 	known, closed          bool
 	unread, unacknowledged int // bytes
 	received               uint64
+	// segment is the payload of the largest packet that it has offered to take.
+	segment int
 	// roundTrip is the least seen, and quiet the time since input last came.
 	roundTrip, quiet time.Duration
 }
@@ -90,7 +92,7 @@ func (p *pipeline) regainSight() {
 	if !p.hungUp {
 		p.liftFence()
 	}
-	p.bans.sealReported(p.session.socket)
+	p.bans.sealReported(&p.session.meter)
 }
 
 // mustWait reports whether calls may not start yet. A fence is lifted only once no call is in flight,

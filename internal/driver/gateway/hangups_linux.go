@@ -129,7 +129,7 @@ func trafficOf(conn net.Conn) (t traffic) {
 		unacknowledged, outErr := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); errors.Join(err, inErr, outErr) == nil {
 			t = traffic{
-				known: true, closed: info.State != unix.BPF_TCP_ESTABLISHED, unread: unread, unacknowledged: unacknowledged, received: info.Bytes_received,
+				known: true, closed: info.State != unix.BPF_TCP_ESTABLISHED, unread: unread, unacknowledged: unacknowledged, received: info.Bytes_received, segment: int(info.Advmss),
 				roundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, quiet: time.Duration(info.Last_data_recv) * time.Millisecond,
 			}
 		}

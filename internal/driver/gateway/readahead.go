@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -43,25 +41,7 @@ type input struct {
 // chunk is what one read returned.
 type chunk struct {
 	data []byte
-	// from is the meter's, just after that read.
-	from uint64
-	// last means that no more had arrived, so the client may have paused after it.
-	last bool
-}
-
-// meter counts the bytes that are read from a socket, below any TLS, as the kernel does.
-type meter struct {
-	net.Conn
-	// from and to are the places in the stream of the latest read that returned any.
-	from, to atomic.Uint64
-}
-
-func (m *meter) Read(b []byte) (int, error) {
-	n, err := m.Conn.Read(b)
-	if n > 0 {
-		m.from.Store(m.to.Add(uint64(n)) - uint64(n))
-	}
-	return n, err
+	arrival
 }
 
 // Read is for the reader. It returns what was read ahead before it reads the connection.
@@ -73,32 +53,36 @@ func (p *pipeline) Read(b []byte) (int, error) {
 		p.progress.Wait()
 	}
 	if in.chunks.Len() == 0 {
-		n, err := p.readSocket(b)
-		p.session.readFrom = p.session.meter.from.Load()
+		n, a, err := p.readSocket(b)
+		p.session.came, p.session.cameBytes = a, n
 		return n, err
 	}
 	n := 0
-	for p.session.readFrom = in.chunks.Front().from; n < len(b) && in.chunks.Len() > 0; {
+	for p.session.came = in.chunks.Front().arrival; n < len(b) && in.chunks.Len() > 0; {
+		if n > 0 && in.chunks.Front().gap && len(p.bans.counts) > 0 {
+			break // a ban ends only at a gap, which the reader must see
+		}
 		c := in.chunks.PopFront()
+		p.session.came.at = c.at
 		taken := copy(b[n:], c.data)
 		if n += taken; taken < len(c.data) {
-			in.chunks.PushFront(chunk{c.data[taken:], c.from, c.last})
-		} else if c.last && len(p.bans.counts) > 0 {
-			break // a ban ends only at a pause, which the reader must see
+			in.chunks.PushFront(chunk{c.data[taken:], arrival{from: c.from, at: c.at}})
 		}
 	}
+	p.session.cameBytes = n
 	p.holdAhead(-n)
 	in.taken = time.Now()
 	return n, nil
 }
 
 // readSocket lets go of the lock while it reads.
-func (p *pipeline) readSocket(b []byte) (int, error) {
+func (p *pipeline) readSocket(b []byte) (int, arrival, error) {
 	p.mu.Unlock()
-	began, first := time.Now(), p.session.meter.to.Load() == 0
-	n, err := p.session.conn.Read(b)
+	began, first := time.Since(p.server.started), p.session.meter.to.Load() == 0
+	n, a, err := p.session.meter.readFrom(p.session.conn, b)
+	a.at = time.Since(p.server.started)
 	// Input that waited to be accepted, or while a thread was asking for it, shows that the gateway stood still.
-	stale := n > 0 && (first || time.Since(began) > p.server.WriteHold) && p.server.isStale(trafficOf(p.session.socket).quiet)
+	stale := n > 0 && (first || a.at-began > p.server.WriteHold) && p.server.isStale(trafficOf(p.session.socket).quiet)
 	p.mu.Lock()
 	if stale {
 		p.banStaleInput()
@@ -107,7 +91,7 @@ func (p *pipeline) readSocket(b []byte) (int, error) {
 		p.goBlind() // it may have emptied a full socket
 	}
 	p.watchForCalm()
-	return n, err
+	return n, a, err
 }
 
 // isStale reports whether input of some age has had its hold. What came before the gateway was ready has not.
@@ -159,7 +143,7 @@ func (p *pipeline) unlocked(wait func()) {
 // roomAhead reports whether more may be read ahead. That stops before the gateway is short of memory, so that it causes no refusal.
 func (p *pipeline) roomAhead() bool {
 	held, all := p.server.held.Load(), int64(p.server.Memory.Commands)
-	return (p.in.bytes < aheadBytes && held < all/4) || ((p.in.probes > 0 || len(p.bans.reported) > 0 || p.awaitsClient()) && held < all*3/8)
+	return (p.in.bytes < aheadBytes && held < all/4) || ((p.in.probes > 0 || len(p.bans.due)+len(p.bans.reported) > 0 || p.awaitsClient()) && held < all*3/8)
 }
 
 // awaitsClient reports whether commands wait because replies are unread. Many clients read none until they have written a whole pipeline.
@@ -195,15 +179,14 @@ func (p *pipeline) keepReading() {
 	defer p.mu.Unlock()
 	for size := idleAheadBytes; p.in.reading; p.progress.Signal() {
 		buf := make([]byte, size)
-		n, err := p.readSocket(buf)
-		last := n < len(buf)
-		if size = resp.BufferBytes; last {
+		n, a, err := p.readSocket(buf)
+		if size = resp.BufferBytes; n < len(buf) {
 			size, buf = idleAheadBytes, bytes.Clone(buf[:n])
 		} else if !p.sight.blind.Load() && unreadBytes(p.session.socket) >= backlogBytes {
 			p.goBlind()
 		}
 		if n > 0 && !p.ended {
-			p.in.chunks.PushBack(chunk{buf, p.session.meter.from.Load(), last})
+			p.in.chunks.PushBack(chunk{buf, a})
 			p.holdAhead(n)
 		}
 		p.in.failed = err != nil

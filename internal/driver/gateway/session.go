@@ -56,7 +56,9 @@ type session struct {
 	// These belong to the reading goroutine.
 	reader     resp.Reader
 	readerHeld int
-	readFrom   uint64 // the meter's, for what was last read
+	came       arrival // how the last read's input did
+	cameBytes  int
+	flow       flow
 	proto      resp.Proto
 	trusted    bool
 	grant      credentials.Grant
@@ -82,9 +84,9 @@ type session struct {
 
 func newSession(s *server, id int64, socket net.Conn) *session {
 	c := &session{server: s, id: id, opened: time.Now(), greeted: time.Now(), socket: socket, proto: resp.RESP2, trusted: s.Passwords == nil}
-	c.meter.Conn = transport.Direct(socket)
+	c.meter.Conn, c.meter.socket, c.meter.segment = transport.Direct(socket), socket, trafficOf(socket).segment
 	if c.conn = &c.meter; s.TLS != nil {
-		c.conn = tls.Server(c.conn, s.TLS)
+		c.conn, c.meter.records = tls.Server(c.conn, s.TLS), &records{}
 	}
 	c.name.Store(new(""))
 	c.pipe.init(c)
@@ -121,6 +123,7 @@ func (c *session) readCommands() (left bool) {
 	c.reader.Lean = c.pipe.lean
 	for {
 		c.handleBuffered()
+		c.flow.expect(c.reader.Midway())
 		if c.quitting || !c.moreHasArrived() {
 			c.pipe.flush()
 			c.streaming = false
@@ -141,8 +144,8 @@ func (c *session) readCommands() (left bool) {
 			}
 			return !errors.Is(err, os.ErrDeadlineExceeded)
 		}
-		if !midway && !c.tx.open {
-			c.pipe.at = c.readFrom
+		if c.flow.arrive(c.came, c.cameBytes, midway) && !c.tx.open {
+			c.pipe.at = c.came.from
 		}
 		c.noticeHangups(midway)
 		c.streaming = c.streaming || c.reader.Full()
@@ -169,13 +172,13 @@ func (c *session) handleBuffered() {
 			c.reader.Limits = userLimits
 		}
 		args, err := c.reader.Next()
-		switch {
-		case err != nil:
+		if args == nil && err == nil {
+			return
+		}
+		if c.flow.noteCommand(); err != nil {
 			c.begin(command.Lookup(c.reader.Name()))
 			c.refuseUnread(err)
-		case args == nil:
-			return
-		default:
+		} else {
 			c.unfinished.set(0)
 			c.handle(args)
 		}
