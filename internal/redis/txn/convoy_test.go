@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -97,4 +98,39 @@ func TestAFewRequestsGoOneByOneWithoutLocks(t *testing.T) {
 	if w.calls.Load() != 4 || w.Counts() != (Counts{}) {
 		t.Errorf("%d calls, %+v", w.calls.Load(), w.Counts())
 	}
+}
+
+func TestBatchesGrowAgainSoonAfterAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 16)
+		var requests []Request
+		for _, key := range w.keysApart(12) {
+			requests = append(requests, one("incr", key))
+		}
+		back := time.Now().Add(2 * time.Second)
+		w.fault = func(router.Call, *wire.Step) (bool, error) {
+			if stall := time.Until(back); stall > 0 {
+				time.Sleep(stall)
+				return false, errRefused
+			}
+			return false, nil
+		}
+		s, served := w.NewStream(), make(chan int)
+		run := func() int {
+			s.Run(requests, func(results []Result) { served <- len(results) })
+			return <-served
+		}
+		s.crowdedUntil = time.Hour
+		if n := run(); n != 1 {
+			t.Fatalf("the batch was not broken up: %d requests were served", n)
+		}
+		time.Sleep(time.Until(back) + remembered)
+		for range 4 {
+			run()
+		}
+		if n := run(); n < len(requests) {
+			t.Errorf("a second after the stall, batches have %d requests", n)
+		}
+		w.settled()
+	})
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -250,21 +251,21 @@ func (j *job) declined(reply []byte) {
 	case j.run.left():
 		j.fail(errLeft)
 	case len(j.items) > 1:
-		j.breakUp(len(j.items) / 4)
+		j.breakUp(len(j.items)/4, math.MaxInt64)
 	default:
 		j.items[0].answer(reply)
 		s.finish(j.run)
 	}
 }
 
-// breakUp ends a job that has changed nothing, and starts on fewer of its requests.
-func (j *job) breakUp(most int) {
+// breakUp ends a job that has changed nothing, and starts on fewer of its requests. Batches stay that small for longest at most.
+func (j *job) breakUp(most int, longest time.Duration) {
 	s, now := j.stream, j.stream.c.mono()
 	if j.isConvoy() {
 		s.finish(j.run)
 		return
 	}
-	s.most, s.growAt = max(most, 1), max(s.growAt, now)+smallerFor*(now-j.began)
+	s.most, s.growAt = max(most, 1), now+min(max(s.growAt-now, 0)+smallerFor*(now-j.began), longest)
 	s.start(j.run)
 }
 
@@ -282,12 +283,12 @@ func (j *job) gaveWay(p *part) {
 	}
 }
 
-// thinOut breaks up a batch whose keys are crowded.
+// thinOut breaks up a batch whose keys are crowded. Its time may have gone on a stall, which says nothing of how long they will be.
 func (j *job) thinOut() {
 	if n := len(j.items); n > smallBatch {
-		j.breakUp(n / 4)
+		j.breakUp(n/4, remembered)
 	} else {
-		j.breakUp(1)
+		j.breakUp(1, remembered)
 	}
 }
 
