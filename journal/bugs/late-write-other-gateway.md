@@ -1,4 +1,4 @@
-# A write that was given up overwrote one that another gateway confirmed
+# A write that was given up overwrote one that another gateway confirmed (open)
 
 **Found by** a model-made test of the documented limits.
 
@@ -11,7 +11,12 @@ A hold counts from `Submit`. A write's deadline is 50 ms before its hold ends, a
 
 **What cannot be fixed.** A client that closes after its write has left the gateway, or whose gateway dies, has a request on its way that nobody can recall: the leader may be paused with it in its socket, or the gateway cut off.
 The second gateway's write is, to the leader, just another client's. To order the two takes a token from the client, or delaying every write by a hold. The bound is now one hold from the start of the write.
+Cancelling the write at its shard when the close is seen would not change that bound. A gateway that is dead or cut off sends no cancellation. From any other it travels behind the write, on the same connection,
+and nothing orders either with the second gateway's write: a leader may take that one, then the old write, and then the cancellation.
 An entry in a cut-off leader's log overwrites nothing, but can appear after a read without it. Ending that would take away reads from a shard without a leader.
+
+**A stopping gateway** gave up its writes after 13 s, and answered `UNKNOWN` before their deadlines. A write that starts during the stop now has a hold that ends before that (`TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt`).
+One that was sent earlier, under a `--hold` of over 13 s, has its deadline already, and the gateway must exit before it (`TestOpenBugAStoppingGatewaysUnknownPrecedesTheDeadline`). Closing in place of a reply would have libraries send it again.
 
 **What else was tried.** Having a request under which two nodes failed wait out its hold too. `TestARequestThatEndsLeadersStopsAtTwo` requires that to end promptly.
 

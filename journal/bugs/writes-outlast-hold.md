@@ -1,4 +1,4 @@
-# Pipelines and transactions outlasted the hold, so clients counted twice
+# Pipelines and transactions outlasted the hold, so clients counted twice (open)
 
 **Found by** a model-made test of the core, after transactions across tags were added.
 
@@ -9,10 +9,14 @@
 **Fix.** A call can be given less (`Call.Within`), and its deadline follows. A transaction's rounds share its hold, and a wait for another connection's fence is part of it. Once a command has failed after a long wait, those queued behind it have what is left of theirs,
 and at least 250 ms, which halves at each further failure.
 
-**What else was tried.** Nothing. Counting every queued command's hold from its arrival would fail a long pipeline on a healthy cluster. So a pipeline can still take longer if one command succeeds after a stall and the next meets another,
-or with over three shards away.
+A second fix does the same behind a call of up to 64 KiB that succeeds after 0.4 s or more, unless the connection's calls are often that slow. A read that shares a pipeline with an earlier write has a write's hold: its own 4 s had the write sent again, with only one shard away.
+A call with under a quarter of a hold was refused at once whenever its cell's window was full, so its 250 ms were no grace. It may now wait for half of its time.
 
-**Cost.** Behind such a failure, a command that needs over 250 ms fails too.
+**What else was tried.** Nothing was built. Counting every queued command's hold from its arrival would fail a long pipeline on a healthy cluster, and hurrying behind every slow call would fail a pipeline of slow commands.
 
-**Test.** `TestWritesAreAnsweredWithinOneHold`, `TestAWaitForAFenceIsPartOfAWritesHold`, `TestACallWithLittleTimeLeftEndsBeforeOlderOnes`; `test/faults/pipeline_outlasts_hold.py`, `transaction_outlasts_hold.py`.
-`pipeline_meets_two_stalls.py` shows what is left, and is expected to fail.
+**What is left.** A pipeline can still pass 3 s if two of its commands succeed after stalls, with over three shards away, or if it is simply that long. [No gateway can prevent the second write](resent-write-applies-twice.md).
+
+**Cost.** Behind such a failure or stall, a command can have as little as 250 ms. Of two small commands that each take over 1.25 s, pipelined on a quiet connection, the second fails. A read behind a write is tried for 2.5 s, not 4, which on a busy shared connection is most reads.
+
+**Test.** `TestWritesAreAnsweredWithinOneHold`, `TestAPipelineOfSlowCommandsIsServedWhole`, `TestAWaitForAFenceIsPartOfAWritesHold`, `TestACallWithLittleTimeLeftEndsBeforeOlderOnes`, `TestACallWithLittleTimeLeftMayStillWaitForTheWindow`;
+`test/faults/pipeline_outlasts_hold.py`, `transaction_outlasts_hold.py`, `pipeline_meets_two_stalls.py`. `TestOpenBugAPipelineOfThreeStallsOutlastsItsClient` shows what is left.

@@ -196,9 +196,9 @@ func (r *Router) refuseOverdue(a *admission) {
 }
 
 // refusalTime returns when a call that waits is refused. A write that were sent with
-// less than a quarter of its hold left could too easily end as ErrUnknown.
+// less than a quarter of its hold left could too easily end as ErrUnknown. One that began with little time may wait for half of it.
 func (r *Router) refusalTime(a *admission, c *call) time.Duration {
-	at := c.expires - r.holdOf(c.Write)/4
+	at := c.expires - min(r.holdOf(c.Write)/4, (c.expires-c.admitted)/2)
 	switch {
 	case c.Patience != Impatient:
 		return at

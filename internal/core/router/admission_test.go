@@ -297,3 +297,17 @@ func TestAnExemptCallDoesNotQueue(t *testing.T) {
 		t.Errorf("it took %v", took)
 	}
 }
+
+func TestACallWithLittleTimeLeftMayStillWaitForTheWindow(t *testing.T) {
+	w := newWorld(t, 1)
+	w.call(true)
+	a := &w.router.cellOf(0).admission
+	a.window, a.floor = 1, 1
+	hasty := &ended{}
+	w.step(func() {
+		w.router.Submit(Call{Write: true, Body: []byte("first"), Done: func(Result) {}})
+		w.router.Submit(Call{Write: true, Within: 250 * ms, Body: []byte("second"), Done: func(r Result) { *hasty = ended{Result: r, done: true} }})
+	})
+	w.run(time.Second)
+	hasty.want(t, nil, 0)
+}

@@ -147,21 +147,3 @@ func TestAGapAfterFullPacketsIsTheNetworks(t *testing.T) {
 		}
 	}
 }
-
-func TestOpenBugAPauseInAPipelineEndsItsBan(t *testing.T) {
-	var last error
-	synctest.Test(t, func(t *testing.T) {
-		dial, stop := servePipesOver(t, troubled(), Options{})
-		defer stop()
-		p := dial()
-		p.send("set {t}down 1")
-		time.Sleep(restTime)
-		p.send("del {t}old")
-		p.expect("-NOTAPPLIED")
-		last = p.read().Err()
-	})
-	if last == nil {
-		t.Skip("a write behind a failed one was applied, though its client had not read the failure")
-	}
-	t.Error("the bug no longer shows: make this an ordinary test")
-}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -22,6 +23,8 @@ func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
 	}{
 		"a pipeline on shards that are away": {[]string{"incr a", "incr away1", "incr away2"}, []string{"1", "-NOTAPPLIED", "-NOTAPPLIED"}, time.Millisecond},
 		"and on one that serves":             {[]string{"incr away1", "incr away2", "incr a"}, []string{"-NOTAPPLIED", "-NOTAPPLIED", "1"}, time.Millisecond},
+		"and behind one that stalled":        {[]string{"incr stalls", "incr away"}, []string{"1", "-NOTAPPLIED"}, time.Millisecond},
+		"a read that is behind a write":      {[]string{"incr a", "get away1"}, []string{"1", "-NOTAPPLIED"}, time.Millisecond},
 		"a transaction on slow shards":       {[]string{"mset a 1 b 2 c 3"}, []string{"-NOTAPPLIED"}, 2 * time.Second},
 		"a script on a shard that is away":   {[]string{"evalsha " + sha + " 1 a"}, []string{"-NOTAPPLIED"}, time.Hour},
 		"a slow lookup, and then its shard":  {[]string{"evalsha " + sha + " 1 away"}, []string{"-NOTAPPLIED"}, 2 * time.Second},
@@ -34,7 +37,9 @@ func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
 						time.Sleep(hold)
 						return failed(router.ErrNotApplied)
 					}
-					time.Sleep(tt.delay)
+					if time.Sleep(tt.delay); mentions(call, "stalls") {
+						time.Sleep(2 * time.Second)
+					}
 					return apply()
 				})
 				dial, stop := servePipesOver(t, backend, Options{WriteHold: DefaultWriteHold})
@@ -68,6 +73,47 @@ func TestAWaitForAFenceIsPartOfAWritesHold(t *testing.T) {
 		fresh.send("set a new")
 		if fresh.expect("-NOTAPPLIED"); time.Since(began) >= 3*time.Second {
 			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+func TestAPipelineOfSlowCommandsIsServedWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = time.Second
+		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+			if call.Within != 0 && call.Within < each {
+				return failed(router.ErrUnknown)
+			}
+			time.Sleep(each)
+			return apply()
+		}), Options{WriteHold: DefaultWriteHold})
+		defer stop()
+		p := dial()
+		time.Sleep(time.Second)
+		p.send(slices.Repeat([]string{"set k " + strings.Repeat("v", 1000)}, 3*runOps)...)
+		p.expect(slices.Repeat([]string{"+OK"}, 3*runOps)...)
+		p.send(numbered(3, "incr k%d")...)
+		p.expect("1", "1", "1")
+	})
+}
+
+func TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hold = time.Minute
+		ends := make(chan time.Time, 2)
+		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+			ends <- time.Now().Add(cmp.Or(call.Within, hold))
+			time.Sleep(time.Second)
+			return apply()
+		}), Options{Hold: hold})
+		p := dial()
+		p.send("incr a", "incr b")
+		<-ends
+		began := time.Now()
+		go stop()
+		p.expect("1", "1")
+		if p.Close(); (<-ends).Sub(began) >= drainLimit-answerTime {
+			t.Error("it could get UNKNOWN, and be applied after that")
 		}
 	})
 }

@@ -187,6 +187,7 @@ func (p *pipeline) endCall(l *lane) {
 	if p.server.callTimes.observe(l.write, took); took >= p.server.SlowlogOver {
 		p.server.slow.note(p.session, l.ops[0].body, took)
 	}
+	p.noteTime(l, took)
 	p.noteEnd()
 	l.ops, l.sent = slices.DeleteFunc(l.ops, (*op).answered), 0
 	if p.spreadBans(); p.hungUp {

@@ -238,6 +238,7 @@ func (p *pipeline) add(o op) {
 	}
 	queued, fits := reuse(&p.spareOps), p.server.finishes(len(o.body))
 	o.command, o.lone = p.command, p.ops.Len() == 0
+	p.haste.writing = o.write || (p.haste.writing && !o.lone)
 	if o.ordered && !o.lone {
 		o.queued = time.Since(p.server.started)
 	}

@@ -108,6 +108,8 @@ type server struct {
 	surveys     chan struct{} // has an item for each under way
 	// lastHeard is the connection that was last accepted or read from.
 	lastHeard atomic.Int64
+	// failsAt is when a stopping gateway gives up all calls, since it started, or zero.
+	failsAt atomic.Int64
 
 	calls      atomic.Int64 // in flight
 	pipelining atomic.Int64 // connections whose queue has had commands on several tags since it was empty

@@ -27,6 +27,7 @@ func movesSafely(library string) bool {
 
 // drain returns once every connection has ended, or at the limit.
 func (s *server) drain(running *sync.WaitGroup) {
+	s.failsAt.Store(int64(time.Since(s.started) + drainLimit - answerTime))
 	s.eachSession((*session).stop)
 	failing := time.AfterFunc(drainLimit-answerTime, func() {
 		s.eachSession(func(c *session) { c.pipe.failAll() })
@@ -39,6 +40,14 @@ func (s *server) drain(running *sync.WaitGroup) {
 	case <-time.After(drainLimit):
 		s.eachSession(func(c *session) { c.socket.Close() })
 	}
+}
+
+// beforeStop shortens a write's hold so that it ends before a stopping gateway gives it up. UNKNOWN must not come before its deadline.
+func (s *server) beforeStop(hold, now time.Duration) time.Duration {
+	if at := time.Duration(s.failsAt.Load()); at != 0 {
+		return min(hold, max(at-now-firstGrace, time.Millisecond))
+	}
+	return hold
 }
 
 // stop ends the reading of commands. Those already read are still answered.

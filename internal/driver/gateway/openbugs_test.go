@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"cmp"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+)
+
+// openBug plays a story with no real time, and skips the test for as long as the story shows its bug.
+func openBug(t *testing.T, what string, shows func(*testing.T) bool) {
+	var shown bool
+	if synctest.Test(t, func(t *testing.T) { shown = shows(t) }); shown {
+		t.Skip(what)
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}
+
+func TestOpenBugAPauseInAPipelineEndsItsBan(t *testing.T) {
+	openBug(t, "a write behind a failed one was applied, though its client had not read the failure", func(t *testing.T) bool {
+		dial, stop := servePipesOver(t, troubled(), Options{})
+		defer stop()
+		p := dial()
+		p.send("set {t}down 1")
+		time.Sleep(restTime)
+		p.send("del {t}old")
+		p.expect("-NOTAPPLIED")
+		return p.read().Err() == nil
+	})
+}
+
+// taking has each call take some time, or fail at the end of its hold.
+func taking(each time.Duration) *commandtest.Cluster {
+	return intercepted(func(call router.Call, apply applyFunc) router.Result {
+		hold := cmp.Or(call.Within, map[bool]time.Duration{false: router.DefaultHold, true: DefaultWriteHold}[call.Write])
+		if time.Sleep(min(each, hold)); each > hold {
+			return failed(router.ErrNotApplied)
+		}
+		return apply()
+	})
+}
+
+func TestOpenBugAPipelineOfThreeStallsOutlastsItsClient(t *testing.T) {
+	openBug(t, "go-redis would have sent the pipeline again", func(t *testing.T) bool {
+		dial, stop := servePipesOver(t, taking(1200*time.Millisecond), Options{WriteHold: DefaultWriteHold})
+		defer stop()
+		p := dial()
+		time.Sleep(time.Second)
+		began := time.Now()
+		p.send("incr a", "incr b", "incr c")
+		for range 3 {
+			p.raw()
+		}
+		return time.Since(began) >= 3*time.Second
+	})
+}
+
+func TestOpenBugAWriteThatIsSentAgainAppliesTwice(t *testing.T) {
+	openBug(t, "an INCR whose reply was lost counted twice", func(t *testing.T) bool {
+		dial, stop := servePipesOver(t, commandtest.NewCluster(1), Options{})
+		defer stop()
+		lost := dial()
+		lost.send("incr a")
+		synctest.Wait()
+		lost.Close()
+		return dial().do("incr", "a").Int == 2
+	})
+}
+
+func TestOpenBugAReadFailsInALongOutage(t *testing.T) {
+	openBug(t, "Django would have taken the failed read for a missing session", func(t *testing.T) bool {
+		dial, stop := servePipesOver(t, taking(5*time.Second), Options{WriteHold: DefaultWriteHold})
+		defer stop()
+		return dial().do("get", "session").Err() != nil
+	})
+}
+
+func TestOpenBugAStoppingGatewaysUnknownPrecedesTheDeadline(t *testing.T) {
+	openBug(t, "a write got UNKNOWN while a leader could still take it", func(t *testing.T) bool {
+		const hold = time.Minute
+		backend := &unanswering{Backend: commandtest.NewCluster(1), calls: map[*router.Ticket]router.Call{}}
+		dial, stop := servePipesOver(t, backend, Options{Hold: hold})
+		p, began := dial(), time.Now()
+		p.send("set k v")
+		synctest.Wait()
+		go stop()
+		n, _ := p.Read(make([]byte, 100))
+		p.Close()
+		return n > 0 && time.Since(began) < hold
+	})
+}
