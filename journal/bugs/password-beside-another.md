@@ -1,4 +1,4 @@
-# A password that worked alone was refused beside another
+# A password that worked alone was refused beside another (open)
 
 **Found by** a model-made test of rotating passwords.
 
@@ -11,7 +11,8 @@
 **What else was tried.** Taking any short line that did not look like markup, a heading or the tail of a wrapped line. That was a guess at the file's syntax again: a title of one word, or the tail
 of a line of 32 characters, became a password, and a test had to be weakened for it. It was undone.
 
-**Cost.** A process that starts in the middle of such a rotation refuses the file, and says why. It cannot tell a short password from a stray line.
+**Cost.** A process that starts in the middle of such a rotation refuses the file, and says why. It cannot tell a short password from a stray line: `Y6Y=` below a long line is either, and the file is all that it has.
+Taking it would let a wrapped line's tail in, and refusing short passwords alone too would stop gateways that run today. Ending this takes [another way to give several passwords](title-is-a-password.md).
 
 **Test.** `TestAPasswordOfAnyFormCanRotate`, `TestAShortPasswordThatIsInUseCanRotate`, `TestAFileWithAShortStrayLineIsRefused`; `test/faults/password_rotation.py`, `rotate_generated_password.py`.
 `short_password_at_start.py` shows what is left, and is expected to fail.

@@ -124,3 +124,13 @@ func TestABadFileLeavesTheLastPasswords(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenBugALongTitleIsAPassword(t *testing.T) {
+	const title = "production-gateway"
+	path := filepath.Join(t.TempDir(), "password")
+	write(t, path, title+"\n"+secret)
+	if p, err := Load(path, ""); err == nil && p.Accepts([]byte(title)) {
+		t.Skip("the title of a password file lets a client in")
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}

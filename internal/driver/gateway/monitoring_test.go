@@ -12,16 +12,16 @@ import (
 
 func TestSlowlog(t *testing.T) {
 	p := connect(t, Options{SlowlogOver: time.Nanosecond})
-	p.send("client setname shop", "select 3", "set cart "+strings.Repeat("x", 200), "slowlog len")
+	p.send("client setname shop", "select 3", "set "+strings.Repeat("k", 200)+" secret", "slowlog len")
 	p.expect("+OK", "+OK", "+OK", "1")
 	time.Sleep(2 * slowlogGap)
 	p.do(strings.Fields("sadd many" + strings.Repeat(" m", 40))...)
 	got := strings.ReplaceAll(p.do("slowlog", "get", "-1").String(), "$", "")
-	many, cart := strings.Index(got, `"m" "... (11 more arguments)"`), strings.Index(got, `"set" "cart" "`+strings.Repeat("x", 128)+`... (72 more bytes)"`)
+	many, cart := strings.Index(got, `"(1 bytes)" "... (11 more arguments)"`), strings.Index(got, `"set" "`+strings.Repeat("k", 128)+`... (72 more bytes)" "(6 bytes)"`)
 	if many < 0 || cart < many || !strings.Contains(got, `"`+p.LocalAddr().String()+`" "shop"`) {
 		t.Error(got)
 	}
-	if got := p.do("slowlog", "get", "1").String(); !strings.Contains(got, "many") || strings.Contains(got, "cart") {
+	if got := p.do("slowlog", "get", "1").String(); !strings.Contains(got, "many") || strings.Contains(got, "kkk") {
 		t.Error(got)
 	}
 	p.send("slowlog get -2", "slowlog reset", "slowlog len")

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 	"time"
@@ -36,7 +37,22 @@ type slowCall struct {
 	client, name string
 }
 
-// note records a slow call under the command in a body.
+// isKey reports whether a word of a command is one of its first keys.
+func isKey(args command.Args, word []byte) bool {
+	spec, err := command.Find(args)
+	if err != nil {
+		return false
+	}
+	keys, step := spec.KeysIn(args)
+	for i := 0; i < min(len(keys), slowlogWords); i += step {
+		if bytes.Equal(keys[i], word) {
+			return true
+		}
+	}
+	return false
+}
+
+// note records a slow call under the command in a body. It keeps no values, which would outlive their keys and reach whatever collects the log.
 func (l *slowlog) note(c *session, body []byte, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -50,6 +66,8 @@ func (l *slowlog) note(c *session, body []byte, took time.Duration) {
 		if i == slowlogWords-1 && len(args) > slowlogWords {
 			call.words = append(call.words, fmt.Sprintf("... (%d more arguments)", len(args)-i))
 			break
+		} else if i > 0 && !isKey(args, arg) {
+			arg = fmt.Appendf(nil, "(%d bytes)", len(arg))
 		} else if over := len(arg) - slowlogWordBytes; over > 0 {
 			arg = fmt.Appendf(nil, "%s... (%d more bytes)", arg[:slowlogWordBytes], over)
 		}
