@@ -36,7 +36,7 @@ type visit struct {
 	locked, busy bool
 	replies      [][]byte
 	versions     command.Versions
-	guess        guess
+	guesses      guesses
 }
 
 // ask is a call that has yet to be submitted, and what to do with its result.

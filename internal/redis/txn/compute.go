@@ -25,18 +25,24 @@ const (
 
 var errRounds = command.Errorf("a script on keys of several shards exceeds the limit of %d fetches in turn: declare its keys in KEYS, or give them one {tag}", maxRounds)
 
-// guess predicts which keys of a shard a script will go on to use.
+// guesses predicts, for each tag of a shard, which of its keys a script will go on to use.
+type guesses map[uint64]*guess
+
 type guess struct {
 	// prefix is what the rows of the keys that it has missed in one tag start with. Asked is how long that was when it was last tried.
 	prefix        []byte
-	tag           uint64
 	misses, asked int
 }
 
 // next takes in a round's first missing key, and returns a prefix to try, or nil.
-func (g *guess) next(key *command.Gap) []byte {
-	if g.prefix == nil || g.tag != key.Hash() {
-		*g = guess{prefix: key.Lo, tag: key.Hash()}
+func (all *guesses) next(key *command.Gap) []byte {
+	if *all == nil {
+		*all = guesses{}
+	}
+	g := (*all)[key.Hash()]
+	if g == nil {
+		g = &guess{prefix: key.Lo}
+		(*all)[key.Hash()] = g
 	}
 	for !bytes.HasPrefix(key.Lo, g.prefix) {
 		g.prefix = g.prefix[:len(g.prefix)-1]
@@ -117,13 +123,13 @@ func bytesOf(gaps []command.Gap) (n int) {
 func (a *attempt) fill(gaps []command.Gap) (asks []ask) {
 	spec := a.stream.c.backend.Spec()
 	keys, pages := make([][][]byte, len(a.visits)), make([]*command.Page, len(a.visits))
-	guesses := make([][]byte, len(a.visits))
+	prefixes := make([][]byte, len(a.visits))
 	for i := range gaps {
 		g := &gaps[i]
 		at := a.plan.byShard[spec.ShardOf(g.Hash())].index
 		if g.IsKey() {
 			if keys[at] == nil {
-				guesses[at] = a.visits[at].guess.next(g)
+				prefixes[at] = a.visits[at].guesses.next(g)
 			}
 			keys[at] = append(keys[at], slices.Clone(g.Lo))
 			continue
@@ -136,7 +142,7 @@ func (a *attempt) fill(gaps []command.Gap) (asks []ask) {
 	for i, p := range a.plan.parts {
 		if keys[i] != nil {
 			p.keys = append(p.keys, keys[i]...) // so that a later attempt waits its turn for them
-			asks = append(asks, a.fetch(p, command.Share{}, keys[i], guesses[i], false))
+			asks = append(asks, a.fetch(p, command.Share{}, keys[i], prefixes[i], false))
 		}
 		if pages[i] != nil {
 			q := a.read(p, pages[i].Body(a.visits[i].versions), func(reply []byte) { a.addToImage(p, reply) })

@@ -54,6 +54,20 @@ func TestAScriptMayReadManyKeysThatItHasNotDeclared(t *testing.T) {
 	})
 }
 
+func TestAScriptMayReadUndeclaredKeysOfTwoTagsOfAShardInTurn(t *testing.T) {
+	const sum = "local n = 0 for i = 1, 300 do n = n + redis.call('GET', KEYS[1] .. i) + redis.call('GET', KEYS[2] .. i) end return n"
+	inFewCalls(t, func(w *world, a, b string) {
+		beside := b
+		for i := 0; w.shardOf(beside) != w.shardOf(a); i++ {
+			beside = fmt.Sprint("{beside", i, "}")
+		}
+		for i := 1; i <= 300; i++ {
+			w.want(one("mset", fmt.Sprint(a, i), "1", fmt.Sprint(beside, i), "1"), `+"OK"`)
+		}
+		w.want(one("eval", sum, "3", a, beside, b), "600")
+	})
+}
+
 func TestTimeRisesOnAKeyWhicheverShardIsTheHome(t *testing.T) {
 	const stamp = "local t = redis.call('TIME') redis.call('SET', KEYS[#KEYS], 1) return t[1] .. string.format('%06d', t[2])"
 	synctest.Test(t, func(t *testing.T) { // in which the millisecond never ends
