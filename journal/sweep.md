@@ -50,5 +50,5 @@ One run each on a shared and busy machine: five nodes on loopback, `--memory-mb 
 
 ## Not solved
 
-A collection is still deleted row by row, on all five replicas. The debt and a pass's place are the leader's alone, so each election forgives the one
-and forgets the other; a leader's first pass starts at a random hash for that reason, which does not help within one very large tag.
+A collection is still deleted row by row, on all five replicas. The debt is the leader's alone, so each election forgives it.
+A leader's first pass starts at a random hash, or [where the last one was](bugs/sweep-restarts-in-a-tag.md) within a large tag.

@@ -18,7 +18,7 @@ const Format3 Format = 3
 // Format4 is the first format that the fourth release (805eb72) does not read. It adds:
 //   - the claim of a restore on an empty cluster
 //   - rows of counts for the large and the long lane
-//   - the reading of a leader's eval.Clock, in entries and in a replica's state
+//   - the reading of a leader's eval.Clock, and the sweep's place in a large tag, in entries and in a replica's state
 //   - a seed's referral of a new machine to the node that chooses its cell
 //   - the ids that a recovery skipped, in a configuration
 const Format4 Format = 4

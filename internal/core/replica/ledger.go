@@ -28,6 +28,8 @@ type ledger struct {
 	Txns *txns.Table `cbor:",omitempty"`
 	// Told is the last reading of a leader's clock while that is ahead of Time, or zero, as it is below cluster.Format4.
 	Told eval.Micros `cbor:",omitempty"`
+	// Place is how far the sweep has come within a large tag, or empty, as it is below cluster.Format4.
+	Place []byte `cbor:",omitempty"`
 	// deleted is an index after which no entry has deleted a row.
 	deleted uint64
 }
@@ -70,6 +72,7 @@ func (l *ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 			}
 		},
 		Told:  func(told eval.Micros) { l.Told = told },
+		Place: func(row []byte) { l.Place = bytes.Clone(row) },
 		Step:  func(s *wire.Step) { l.Txns, write = l.Txns.Apply(s, e.GetIndex()), true },
 		Swept: func(next cluster.Millis) { l.NextExpiry = next },
 		Record: func(r dedup.Record) {

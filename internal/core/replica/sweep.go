@@ -26,6 +26,8 @@ const (
 	sweepRest = 5 * time.Second
 	// sweepTurn is how long a sweep that is in debt may keep writers from its rows.
 	sweepTurn = holdFor / 4
+	// placeEvery is the least time between two entries that say how far a pass has come within a tag.
+	placeEvery = time.Second
 	// maxSweeps is how many of a node's steps may be under way, on its light workers.
 	maxSweeps = 4
 )
@@ -74,8 +76,8 @@ type sweep struct {
 	// debt is the bytes of growth that no step has paid for.
 	debt int64
 
-	// stepped is when the last step began, and finished when the last pass ended.
-	stepped, finished time.Duration
+	// stepped is when the last step began, finished when the last pass ended, and placed when its place was last logged.
+	stepped, finished, placed time.Duration
 	// running means that a step is with a worker, or waits for a latch.
 	running bool
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -36,7 +37,9 @@ func (l *leader) resumeStep() {
 		l.r.offload(&l.jobs, &searchTask{leader: l, Search: eval.Search{Dead: true, From: s.queueFrom}}, eval.Light)
 	default:
 		if !s.begun && l.tip.Keys > sweepRows {
-			s.from, s.partial = l.r.randomRow(), true
+			if s.from, s.partial = l.tip.Place, true; len(s.from) == 0 {
+				s.from = l.r.randomRow()
+			}
 		}
 		s.begun = true
 		l.r.offload(&l.jobs, &searchTask{leader: l, Search: eval.Search{From: s.from}}, eval.Light)
@@ -120,10 +123,24 @@ func (t *searchTask) finish(call *eval.Call) {
 		s.from = t.found.Next
 		s.endsPass, s.partial = s.from == nil && !s.partial, s.from != nil && s.partial
 		s.rich = !s.endsPass && t.found.KeptBytes == 0
+		l.notePlace(t.From, s.from)
 	}
 	l.noteForSweep(&call.Effects)
 	s.pay(t.found.KeptBytes)
 	l.endStep()
+}
+
+// notePlace logs now and then where a search has begun, as long as searches end in the tag in which they begin.
+// A random row would lead the next leader only to that tag's start.
+func (l *leader) notePlace(from, next []byte) {
+	s, h := &l.sweep, l.r.host
+	if len(from) < cluster.RowPrefixLen || !bytes.HasPrefix(next, from[:cluster.RowPrefixLen]) {
+		from = nil
+	}
+	if h.Format >= cluster.Format4 && !bytes.Equal(from, l.tip.Place) && (from == nil || h.now-s.placed >= placeEvery) {
+		l.openBatch(l.tip.Time)
+		l.tip.Place, l.batch, s.placed = from, entry.AppendPlace(l.batch, from), h.now
+	}
 }
 
 func (t *searchTask) fail()   { t.leader.dropStep() }

@@ -187,6 +187,24 @@ func TestFrequentElectionsKeepNoKeyFromTheSweep(t *testing.T) {
 	})
 }
 
+func TestFrequentElectionsKeepNoKeyOfALargeTagFromTheSweep(t *testing.T) {
+	onOneShard(t, func(s *stage) {
+		s.mustRun(numbered("MSET", 15_000, "{t}key#", "")...)
+		s.pass(10 * time.Second)
+		s.mustRun("SET", "{t}last", "v", "PX", "2000")
+		for i := range 15 {
+			s.moveLeader(s.followers[i%len(s.followers)])
+			s.pass(4 * time.Second)
+		}
+		s.leader(s.shard).replicas[s.shard].replica.Rows().Scan(s.spec.Span(s.shard), func(key, _ []byte) bool {
+			if strings.HasSuffix(string(key), "{t}last") {
+				t.Error("the expired key is left")
+			}
+			return true
+		})
+	})
+}
+
 func TestAnIdleLeaderSweepsNothing(t *testing.T) {
 	onOneShard(t, func(s *stage) {
 		s.mustRun("SET", "{t}later", "v", "EX", "3600")

@@ -28,6 +28,7 @@ const (
 	itemSwept             // next expiry
 	itemStep              // a wire.Step; needs cluster.Format3
 	itemTold              // a reading of the leader's eval.Clock; needs cluster.Format4
+	itemPlace             // a row, or nothing; needs cluster.Format4
 
 	// admissionTag starts an admission entry. Pairs of a replica id and a nonce follow.
 	admissionTag = 0x7f
@@ -90,6 +91,9 @@ func AppendSwept(data []byte, nextExpiry cluster.Millis) []byte {
 	return codec.AppendUints(data, itemSwept, uint64(nextExpiry))
 }
 
+// AppendPlace adds the row from which the next leader's sweep is to go on, or an empty one for any.
+func AppendPlace(data, row []byte) []byte { return codec.AppendBytes(append(data, itemPlace), row) }
+
 // AppendStep adds a step of a transaction. The rows that it commits are items of their own.
 func AppendStep(data []byte, s *wire.Step) []byte { return s.Append(append(data, itemStep)) }
 
@@ -101,6 +105,7 @@ type Visitor struct {
 	Totals func(eval.Effects)
 	Record func(dedup.Record)
 	Swept  func(nextExpiry cluster.Millis)
+	Place  func(row []byte)
 	Step   func(*wire.Step)
 }
 
@@ -125,6 +130,8 @@ func ReadChanges(data []byte, visit Visitor) error {
 			})
 		case itemSwept:
 			give(visit.Swept, cluster.Millis(r.Uint()))
+		case itemPlace:
+			give(visit.Place, r.Bytes())
 		case itemStep:
 			give(visit.Step, wire.ReadStep(&r))
 		default:
