@@ -74,6 +74,8 @@ type transit struct {
 	at     time.Duration
 	// trip is the shortest round trip in the interval of the last one, which a lost packet does not lengthen.
 	trip, tripAt time.Duration
+	// cellTrip is the slow trip as it was when Peer.trip was measured.
+	cellTrip time.Duration
 }
 
 // Time measures a frame from a peer, by this node's wall clock.
