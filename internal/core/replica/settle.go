@@ -33,9 +33,14 @@ type settleTimer struct {
 	index uint64
 }
 
+// inheritTransactions counts each one's age against its patience, or every change of leaders would begin that
+// again. A quarter is always left, for its gateway to find this leader.
 func (l *leader) inheritTransactions() {
 	for _, txn := range l.tip.Txns.All() {
 		l.restartPatience(txn.ID)
+		age := l.r.host.time.Sub(cluster.Millis(txn.Birth))
+		t, spent := l.settling.timers[txn.ID], min(max(age, 0), txn.Patience*3/4)
+		t.overdue, t.next = t.overdue-spent, t.next-spent
 	}
 }
 
