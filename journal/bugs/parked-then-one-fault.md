@@ -3,8 +3,11 @@
 **Found by** a model-made test of the documented limits.
 
 **How it showed.** A shard was parked on two machines, and lost one. Another was parked on one, which lost power and returned intact. Neither served a read until `recover`, which for the second wants `--accept-data-loss`. No answer was wrong.
+In a directed story the leader dies just as its proposal to park on itself reaches the other four. Their notices are withdrawn, and they still elect nobody.
 
 **Cause.** One of two voters cannot tell the other's death from a partition. A lone voter cannot tell its disk from one of an earlier parking.
+No order of steps helps the four. The one must go on alone once they vanish, so some last message of theirs lets it, and they cannot know whether that arrived.
+If they could elect a leader after sending it, a partition at that moment would leave two. A further round only moves that moment.
 
 **Fix.** None. It needs voters without rows, on machines that have no room for them, which is a new kind of member.
 
@@ -12,4 +15,4 @@
 
 **Cost.** The shard waits for the machine, or for `recover`.
 
-**Test.** `test/faults/parked_then_one_fault.py`, which is expected to fail.
+**Test.** `test/faults/parked_then_one_fault.py` and `TestOpenBugAShardLosesTheVoterThatItIsParkingOn`, which are expected to fail.

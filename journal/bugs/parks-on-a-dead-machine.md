@@ -1,16 +1,18 @@
-# A shard parks on, or promotes, a machine that has just died (open)
+# A shard came to depend on a machine that had just died
 
-**Found by** a model-made reading of the project's own records. The simulation counts such seeds as "slipped past the promise", and fails none.
+**Found by** a model-made reading of the project's own records. The simulation counted such seeds as "slipped past the promise", and failed none.
 
-**How it showed.** In 11 of 100,000 seeds, before tie-breakers and standbys, a shard needed `recover` though its faults were within the promise. A new count found none in 6,240, which is too few to tell.
-A directed story shows it every time. Four voters have a notice, and the leader dies just as its proposal to park on itself reaches them. Their notices are withdrawn, and a minute later the four still have no leader.
+**How it showed.** In 11 of 100,000 seeds, before tie-breakers and standbys, a shard needed `recover` though its faults were within the promise.
+In a directed story two voters and the standby die, and a third voter's last call comes before they are silent. The standby is promoted, and the shard stays joint and without a leader.
 
-**Cause.** A machine's last answer does not show that it is alive now. Once a joint configuration is in force, an election needs a majority of its new half too.
+**Cause.** The old voters alone commit a joint configuration, and the leader chose the new ones by answers that could be seconds old. Only parking asked for fresh ones, and could then wait half a second before it proposed.
 
-**Fix.** None. A tie-breaker covers a shard that parks on two, and a standby must have answered within a second before an ordered promotion. Both only narrow it.
+**Fix.** Every joint configuration waits until a majority of its new voters has confirmed a round of ReadIndex, begun after it was chosen (`replica/muster.go`). If they cannot, the step is chosen afresh.
+The simulation judges its faults against that chosen step too, and now fails any seed that needs a recovery, but in the profile that is meant to.
 
-**What else was tried.** Nothing. Keeping the outgoing voters in charge until the new ones have answered again was proposed, and not built. The case of a promotion has no directed story, and the count was not made a failure.
+**What else was tried.** Keeping the outgoing voters in charge until the new ones have acknowledged the joint configuration was worked through, and not built. It changes the quorum rules, and buys the same one round trip:
+the entry that ends the joint state is then the one after which the new voters are needed. Some entry always is, so a machine that dies after its last answer is [a parked shard's further fault](parked-then-one-fault.md).
 
-**Cost.** The shard waits for the machine, or for `recover`.
+**Cost.** One round trip, and up to ten small messages, for each change of voters. In the storm `notice`, seed 1, the peak was 1.42 times the calm's frames against 1.41, and the longest stall 74 ms against 80.
 
-**Test.** `TestOpenBugAShardParksOnAMachineThatHasJustDied`, which is expected to fail. It passes if the leader dies before it proposes.
+**Test.** The story `promotion_of_a_machine_that_has_just_died`, and every mixed seed.

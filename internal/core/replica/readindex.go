@@ -94,6 +94,7 @@ func (l *leader) confirmedBy(round uint64) cluster.MemberSet {
 func (l *leader) onConfirmed(f *follower, round uint64) {
 	if round > f.confirmed && round <= l.rounds.Latest() {
 		f.confirmed = round
+		l.concludeMuster()
 		l.answerConfirmed()
 	}
 }

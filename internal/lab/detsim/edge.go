@@ -23,8 +23,7 @@ func (w *world) withinPromise(h harm) bool {
 	return true
 }
 
-// pastPromise reports whether a shard needs an operator. Despite withinPromise
-// it can happen, when a leader comes to rely on a machine that is already lost.
+// pastPromise reports whether a shard needs an operator.
 func (w *world) pastPromise(shard cluster.ShardID) bool {
 	return slices.ContainsFunc(w.configsFrom(shard, w.ledger(shard).newest().Version), func(c cluster.Config) bool {
 		return !w.canElect(shard, &c, harm{})
@@ -50,12 +49,15 @@ func (w *world) oldestInForce(shard cluster.ShardID, h harm) uint64 {
 }
 
 // configsFrom returns the applied configurations from a version on, and those
-// that wait in a log.
+// that wait in a log or for their new voters to answer.
 func (w *world) configsFrom(shard cluster.ShardID, version uint64) []cluster.Config {
 	configs := slices.Clone(w.ledger(shard).configs)
 	for _, m := range w.machines {
 		if s := m.replicas[shard]; s != nil {
 			configs = append(configs, s.replica.Facts().Later...)
+			if next := s.replica.Mustering(); next != nil && m.up() {
+				configs = append(configs, *next)
+			}
 		}
 	}
 	return slices.DeleteFunc(configs, func(c cluster.Config) bool { return c.Version < version })
@@ -86,7 +88,7 @@ func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) 
 		case s.doubtful || w.superseded(shard, s) || !m.up() || m.stopping || slices.Contains(h.restarted, m):
 			doubtful = doubtful.With(i)
 			// Whether a stop that has yet to end will count as graceful is not known.
-			if s.doubtful && m.up() && !m.stopping && !slices.Contains(h.restarted, m) && s.replica.MayGiveUpOnAbsent() {
+			if s.doubtful && m.up() && !m.stopping && !slices.Contains(h.restarted, m) && (s.replica.StoppedGracefully() || w.staysUnwritten(shard)) {
 				patient = patient.With(i)
 			}
 		default:
@@ -94,6 +96,15 @@ func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) 
 		}
 	}
 	return config.Carries(cluster.Tally{Admitted: sure, Doubtful: doubtful | old, Waited: patient})
+}
+
+// staysUnwritten reports whether no replica has held a write, and no leader could take one. A voter
+// that is sent one by the leader that it has elected goes back to waiting for the absent.
+func (w *world) staysUnwritten(shard cluster.ShardID) bool {
+	return !slices.ContainsFunc(w.machines, func(m *machine) bool {
+		s := m.replicas[shard]
+		return s != nil && !m.gone && (s.replica.HasHeldWrite() || (m.up() && s.replica.Facts().HasLeader))
+	})
 }
 
 // mayRollBack reports whether the last old or damaged disk has been readmitted

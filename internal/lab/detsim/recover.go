@@ -25,18 +25,11 @@ func (w *world) recoverLostShards() {
 	if w.await(operatorDelay, func() bool { return !slices.ContainsFunc(w.shards(), w.pastPromise) }) {
 		return
 	}
-	switch w.setup.profile {
-	case steady, waves, scripted:
-		shard := w.shards()[slices.IndexFunc(w.shards(), w.pastPromise)]
+	shard := w.shards()[slices.IndexFunc(w.shards(), w.pastPromise)]
+	if w.setup.profile != beyond {
 		fail("faults within the promise cost a shard its majority", "shard %s: %s", shardName(shard), configText(w.ledger(shard).newest()))
-	case mixed:
-		w.note("state: a shard slipped past the promise", "")
-	case beyond:
-		shard := w.shards()[slices.IndexFunc(w.shards(), w.pastPromise)]
-		pick(w, (*world).recoverOnce, (*world).recoverAndLoseTheCopy, (*world).recoverAndLoseAll)(w, shard)
-		return
 	}
-	w.recoverCells()
+	pick(w, (*world).recoverOnce, (*world).recoverAndLoseTheCopy, (*world).recoverAndLoseAll)(w, shard)
 }
 
 func (w *world) recoverOnce(cluster.ShardID) { w.recoverCells() }

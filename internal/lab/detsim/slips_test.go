@@ -10,7 +10,7 @@ import (
 
 // All voters but the leader have a notice, which is later withdrawn. The leader dies just as its
 // proposal to park on itself reaches them. So four of five voters are sound throughout, and hold every write.
-func TestOpenBugAShardParksOnAMachineThatHasJustDied(t *testing.T) {
+func TestOpenBugAShardLosesTheVoterThatItIsParkingOn(t *testing.T) {
 	inIdleFleet(t, 1, func(w *world) {
 		w.setup.copyTime = 15 * time.Second
 		s := &stage{world: w, lead: w.leader(0)}
@@ -32,7 +32,7 @@ func TestOpenBugAShardParksOnAMachineThatHasJustDied(t *testing.T) {
 		w.destroy(s.lead)
 		w.stopFaults()
 		if w.pass(time.Minute); w.leader(0) == nil {
-			t.Skip("expected to fail: four of five voters are sound, and have no leader after a minute (journal/bugs/parks-on-a-dead-machine.md)")
+			t.Skip("expected to fail: four of five voters are sound, and have no leader after a minute (journal/bugs/parked-then-one-fault.md)")
 		}
 	})
 }
