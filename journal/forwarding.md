@@ -46,3 +46,4 @@ a gateway, the voters and the planner, one way or both, cost no request from the
 If the only voter that reaches a majority has a shorter log than one of them, nobody can win. We let stalled voters send it the entries that it lacked (`ff90166`),
 and reverted that. A voter could then replace an entry that it had acknowledged, unknown to its leader, which went on to save the write on two copies. A model-made
 review reproduced the loss; 102,000 seeds had not. Counting only acknowledgements that reach the leader's first entry might make it safe, and was not tried.
+The hub now [relays votes](bugs/hub-with-short-log.md) instead.

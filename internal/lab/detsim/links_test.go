@@ -133,8 +133,8 @@ func TestAPartialPartitionCostsNoRequest(t *testing.T) {
 	}
 }
 
-// The hub is the only voter that reaches a majority. It must take over, unless its log is too short for that.
-func TestOnlyALongerLogExcusesAShardWithinReach(t *testing.T) {
+// The hub is the only voter that reaches a majority. It must take over, even if its log is the shortest.
+func TestAHubTakesOverWhateverItsLog(t *testing.T) {
 	t.Parallel()
 	for _, behind := range []bool{false, true} {
 		onStage(t, func(s *stage, _ *machine) {
@@ -152,12 +152,10 @@ func TestOnlyALongerLogExcusesAShardWithinReach(t *testing.T) {
 			s.network.cuts = append(s.network.cuts, spokes)
 			release(false)
 			op := s.call(s.near, s.key, s.drawWrite(s.key))
-			if !s.withinReach() || (op.err != nil) != behind || s.heldUpByALongerLog() != behind {
-				t.Errorf("behind: %t, within reach: %t, excused: %t, and %v", behind, s.withinReach(), s.heldUpByALongerLog(), op)
+			if !s.withinReach() || op.err != nil {
+				t.Errorf("behind: %t, within reach: %t, and %v", behind, s.withinReach(), op)
 			}
-			if s.mend(spokes); s.heldUpByALongerLog() {
-				t.Error("three voters reach each other, and the shard is still excused")
-			}
+			s.mend(spokes)
 			for _, mend := range mends {
 				mend()
 			}

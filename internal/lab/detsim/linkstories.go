@@ -1,7 +1,6 @@
 package detsim
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -133,7 +132,7 @@ func (s *stage) cutAtRandom() {
 }
 
 // serveDespite requires, from the moment of some cuts, that no call fails while the gateway
-// can reach a voter that can reach a majority, and that shard can have a leader.
+// can reach a voter that can reach a majority.
 func (s *stage) serveDespite(cuts []*cut, length time.Duration) {
 	for _, c := range cuts {
 		s.note("fault: partial partition", "%v from %v (inbound %t, outbound %t)", c.inside, c.outside, c.in, c.out)
@@ -141,7 +140,7 @@ func (s *stage) serveDespite(cuts []*cut, length time.Duration) {
 	s.network.cuts = append(s.network.cuts, cuts...)
 	for end := s.now + length; s.now < end && s.withinReach(); s.pass(s.between(0, 300*time.Millisecond)) {
 		op := s.call(s.near, s.key, s.drawCommand(s.key))
-		if op.err != nil && s.withinReach() && !s.heldUpByALongerLog() {
+		if op.err != nil && s.withinReach() {
 			fail("a partial partition cost a request", "shard %d: %v", s.shard, op)
 		}
 		leader := s.leader(s.shard)
@@ -154,38 +153,12 @@ func (s *stage) serveDespite(cuts []*cut, length time.Duration) {
 
 func (s *stage) linked(a, b *host) bool { return s.network.open(a, b) && s.network.open(b, a) }
 
-// reachingMajority returns the voters that reach a majority, among the members that counts accepts for them.
-func (s *stage) reachingMajority(counts func(voter, other *machine) bool) (voters []*machine) {
-	config := s.ledger(s.shard).newest()
-	for _, member := range config.Members {
-		voter := s.homes[member.Node]
-		reached := config.Select(func(m *cluster.Member) bool {
-			return s.linked(&voter.host, &s.homes[m.Node].host) && counts(voter, s.homes[m.Node])
-		})
-		if votes(&member) && config.Quorum(reached) {
-			voters = append(voters, voter)
-		}
-	}
-	return voters
-}
-
-func anyMember(_, _ *machine) bool { return true }
-
 // withinReach reports whether the near gateway can reach a voter that can reach a majority.
 func (s *stage) withinReach() bool {
-	return slices.ContainsFunc(s.reachingMajority(anyMember), func(m *machine) bool { return s.linked(&s.near.host, &m.host) })
-}
-
-// heldUpByALongerLog reports the first exception of docs/protocol.md: the shard has no leader,
-// just one voter reaches a majority, and that majority needs a voter with a longer log than its own.
-func (s *stage) heldUpByALongerLog() bool {
-	wouldVote := func(voter, other *machine) bool {
-		ours, theirs := voter.replicas[s.shard], other.replicas[s.shard]
-		if ours == nil || theirs == nil {
-			return true // only two logs that can be compared excuse a failure
-		}
-		a, b := ours.replica.Facts(), theirs.replica.Facts()
-		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex)) >= 0
-	}
-	return s.leader(s.shard) == nil && len(s.reachingMajority(anyMember)) == 1 && len(s.reachingMajority(wouldVote)) == 0
+	config := s.ledger(s.shard).newest()
+	return slices.ContainsFunc(config.Members, func(member cluster.Member) bool {
+		voter := &s.homes[member.Node].host
+		reached := config.Select(func(m *cluster.Member) bool { return s.linked(voter, &s.homes[m.Node].host) })
+		return votes(&member) && config.Quorum(reached) && s.linked(&s.near.host, voter)
+	})
 }

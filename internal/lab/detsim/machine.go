@@ -184,7 +184,7 @@ type ack struct {
 
 func (o *outbound) collect(f *wire.Frame) {
 	for i := range f.Shard {
-		if m := &f.Shard[i]; m.Kind == wire.VoteReply && !m.Reject {
+		if m := &f.Shard[i]; m.Kind == wire.VoteReply && !m.Reject && m.Via == 0 { // the others are copies
 			o.votes = append(o.votes, *m)
 		}
 	}
