@@ -8,7 +8,9 @@
 
 **Fix.** None. The leader could pass it over while four other pools have room, and let it return by a snapshot.
 
-**What else was tried.** Nothing since the rule was chosen ([full-disks.md](../full-disks.md)).
+**What else was tried.** No code since the rule was chosen ([full-disks.md](../full-disks.md)). Two forms were worked through.
+Still sending it entries uses up the room that it needs to merge and delete. Sending it none leaves four real copies, so a lost pool and a crash would stop the shard.
+And where a fleet fills evenly, the first machine to fill would never get the deletes that free the others. Telling the two cases apart needs each machine's room at the leader, and only the planner has that.
 
 **Cost.** Such writes get `NOTAPPLIED` until space is freed or a machine is added.
 

@@ -1,4 +1,4 @@
-# A clean shutdown of every machine left all shards down
+# A clean shutdown of every machine left all shards down (open)
 
 **Found by** model-made tests of the operator's tools, and of replication and membership.
 
@@ -9,7 +9,14 @@
 **Fix.** A shard is not left to one voter that has 30 s or less itself while no machine of the cell stays. It keeps at least two, and those elect a leader once all are back.
 The process also waited only 2 s beyond its limit, though the stop record is allowed 8 s. It now waits for that.
 
-**What else was tried.** Nothing was built. Leaving machines as witnesses, or kept copies that vouch, would let a lone voter serve an old disk.
+**What else was tried.** Nothing was built. Leaving machines as witnesses, or kept copies that vouch, would let a lone voter serve an old disk. For what is left, these were worked through:
+
+| Remedy | Why not |
+|---|---|
+| Never park on a cell's last machine | Until its own signal comes, the shutdown is a wave that spares one machine. That wave would then cost every shard its majority |
+| A stop record that names the departed as witnesses | The mark must be erased for it, so after a real wave a mere restart of the last copy would need `recover`. And they are the machines that a recovery fences: if they return beside an image of that stop, it serves its old values |
+| That record, and the mark as well | A twin on the image and the original would both resume, each as the only voter |
+| Promote the demoted again when the last signal comes | It helps only in the 3 s for which they are still there |
 
 **Cost.** If a whole cell is taken within 30 s, a new machine that comes only between the last two deadlines no longer finds a parked shard to copy.
 A shard still parks on the last machine if that gets its signal over 27 s after the one before, since nothing tells that from a wave.
