@@ -7,7 +7,7 @@ No list named the first copy any more. Within one run its file was overwritten t
 
 **Cause.** The second copy was taken to be the better one, and got the first one's name and place in the list.
 
-**Fix.** Before such a copy is replaced, the list that has it is set aside as `progress-ID-N.json`, and the new one goes to a directory of its own.
+**Fix.** Before such a copy is replaced, the list that has it is set aside as `undecided-ID-N.json`, and the new one goes to a directory of its own.
 
 **What else was tried.** On paper, comparing the two copies' log positions. A shard that was made anew can pass the old position.
 

@@ -120,7 +120,7 @@ func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options
 		if aside == nil || aside.Shards[shard] != progress.Shards[shard] {
 			list := progress
 			list.Shards = slices.Clone(progress.Shards)
-			if err := list.write(ctx, to, fmt.Sprintf("progress-%s-%d.json", m.ID, asides+1), o); err != nil {
+			if err := list.write(ctx, to, fmt.Sprintf("undecided-%s-%d.json", m.ID, asides+1), o); err != nil {
 				return "", err
 			}
 			aside, asides = &list, asides+1

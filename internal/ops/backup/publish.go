@@ -16,8 +16,8 @@ import (
 // Of two that go on, the later signed after the earlier had shut the door, so it found that open only
 // if the earlier had opened it again. That is done once the manifest is there, and the later then sees it.
 const (
-	signatureName = "progress-signature"
-	doorName      = "progress-door"
+	signatureName = "finish-signature"
+	doorName      = "finish-door"
 )
 
 // publish writes the manifest, unless another backup has the place.
