@@ -6,11 +6,15 @@
 
 **Cause.** A leader needs only its own voters, and nothing can tell those of the recovery.
 
-**Fix.** None. Until the cut heals, that side gets exactly the same messages whether `recover` ran or the other machines died, and in the second case [it must serve](dead-count-as-clocks.md).
+**Fix.** None for a clean cut. Take three runs: the seven die, the three die, or the two sides are cut apart. The three get the same messages in the first and the third, and in the first [they must serve](dead-count-as-clocks.md).
+The seven and the command get the same in the second and the third, and in the second `recover` must succeed. So in the third both serve, unless one of those two promises is given up.
 
-**What else was tried.** No code. A lease would close it: refuse writes when out of touch with most of the cell, and have `recover` outwait that. But it stops the sound shards of a cell that has really lost half its machines,
-and does not help an operator on the smaller side.
+What can be known is used. `recover` refuses a machine that any survivor still hears (`admin/evidence.go`), which covers an operator who alone is cut off from it. A node that hears of its fence while it leads
+logs that its writes since are lost. They stay in the fenced machines' `replicas.aside`, until such a machine next sets tables aside.
 
-**Cost.** The operator must make sure that the machines are off. The lost writes stay only in the fenced machines' `replicas.aside`.
+**What else was tried.** A lease: a node took no write while it heard no more than half of its cell. The script then passed, with no write confirmed, also from 75 s after the recovery.
+But its control, in which nobody runs `recover`, confirmed none of 8 writes either, on a shard with a leader and three voters in three pools. Every cell that lost half its machines would stop so. The lease also does nothing for an operator on the smaller side.
 
-**Test.** `test/faults/recover_cut_off_majority.py`, which is expected to fail.
+**Cost.** The operator must make sure that the machines are off.
+
+**Test.** `test/faults/recover_cut_off_majority.py`, which is expected to fail. `TestRecoverGoesByWhatTheOnlySurvivorHasHeard` in `internal/ops/admin`, and `TestALeaderThatHearsOfItsFenceSaysWhereItsWritesAre` in `internal/core/node`.

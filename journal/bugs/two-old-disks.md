@@ -8,12 +8,14 @@
 
 **Fix.** The four cannot tell this case from a plain power loss, so they wait for the fifth or for `recover`. The status names the machine and the command, and the recovery says that a write could be missing. The absent machine's data is set aside if it returns.
 
-Time still ends the wait for a voter that was stopped gracefully, or has never held a write, so that a clean stop and a founding need no operator. A node that stops with too few witnesses writes an empty stop record for that, which older releases ignore.
+At first time still ended the wait for a voter that was stopped gracefully, or had never held a write. But an image of such a moment looks the same, and two of them lost a write (`test/faults/images_of_a_graceful_stop.py`).
+Now only a founder that has run since the founding gives up on the absent. A clean stop relies on its witnesses, who grant each stop once. When all machines have a notice, they now witness each other.
 
 **What else was tried.** The first version changed only the voters. A sweep of the simulation then left three seeds of 2,444 without a leader, since `recover` still expected the shard to return by itself.
+Sparing every clean stop is not possible. In that script the four that return have the same disks, and hear the same, as if they had never been started in between.
 
 **Cost.** After a power loss or `SIGINT` and a reboot of two or more voters, a machine that never returns now takes `recover --accept-data-loss`, and its shards are copied anew from one survivor each. Before, they carried on after 65 s.
-Two images that were both taken during a graceful stop, or before a shard's first write, can still outvote a voter that stays away, unless a witness remembers later writes.
+So does a lost machine after a stop that left two of a shard's voters without proof: the last few of a cell that is stopped one by one and rebooted. So does an empty shard after a power loss.
 
-**Test.** The stories `admission_of_two_old_disks` and `admission_to_a_shard_that_is_still_empty`, and in the simulation `TestOneVoice` with "two old disks" and "a clean stop of all", each with a planted bug.
-`test/faults/images_of_a_graceful_stop.py` shows what is left, and is expected to fail.
+**Test.** The stories `admission_of_two_old_disks`, `admission_of_images_from_before_the_first_write` and `admission_to_a_shard_that_is_still_empty`, and in the simulation `TestOneVoice` with "two old disks" and "a clean stop of all", each with a planted bug.
+`TestOneVoice` also has "images of a graceful stop" and "a shutdown of all". [Three old disks](forgotten-by-every-disk.md) are another matter.

@@ -56,9 +56,9 @@ var scriptedMutants = []struct {
 	{"a standby that is outrun stays", story("standby_that_is_outrun", "6:learner:standby"), edit{"core/replica/reconfigure.go", "f.outrun || ", ""}},
 
 	// Doubtful voters.
-	{"no wait for the fifth voter of a new shard", story("admission_waits_for_a_longer_log_last_heard", "k is nil"),
-		edit{"core/replica/doubt.go", "absentFor = 65 * time.Second", "absentFor = time.Second / 2"}},
-	{"no veto by a longer log", story("admission_waits_for_a_longer_log_last_heard", "k is nil"),
+	{"no wait for the fifth voter of a new shard", story("admission_of_images_from_before_the_first_write", "k is nil"),
+		edit{"core/replica/doubt.go", "{ return r.founder }", "{ return r.founder || r.state.Ledger.Time == 0 }"}},
+	{"no veto by a longer log", catcher{"core/replica", "^TestOnlyALongerLogVetoesDoubtfulVotes$", "it asks for votes: true"},
 		edit{"core/replica/ballot.go", "vetoFor = absentFor", "vetoFor = 0"}},
 
 	// Leadership transfers.

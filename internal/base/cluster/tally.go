@@ -7,8 +7,8 @@ type Standing uint8
 const (
 	// Checked means that it is not blank, and has asked its cell whether its disk is old.
 	Checked Standing = 1 << iota
-	// Waited means that it has been doubtful for long enough to give up on absent voters, and may: it was
-	// stopped gracefully, or has never held a write.
+	// Waited means that it has been doubtful for long enough to give up on absent voters, and may: it has
+	// run since the cluster's founding.
 	Waited
 	// OldDisk means that another machine remembers a later disk than its node's.
 	OldDisk

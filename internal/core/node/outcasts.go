@@ -83,6 +83,10 @@ func (n *Node) turnAway(f *wire.Frame) bool {
 func (n *Node) onMachines(news *wire.Machines) {
 	if slices.ContainsFunc(news.List, func(m cluster.Machine) bool { return m.Fenced && m.ID == n.Self().ID }) {
 		n.roster.Broadcast(news)
+		if led := n.Stats().Leaders; led > 0 && !n.Self().Fenced {
+			n.env.Log.Error("a recovery gave this node up while it still led shards: any write that it has confirmed since is lost, "+
+				"and is only in the data that the fenced machines set aside", "shards", led)
+		}
 	}
 	n.roster.Merge(news.List)
 }

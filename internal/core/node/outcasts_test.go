@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
 )
 
 // town is some nodes without replicas, on a network that loses only what is sent to the absent.
@@ -199,5 +201,29 @@ func TestANodeOfAFencedCellLeavesItsNextLifeAWayToAnother(t *testing.T) {
 	fenced.Receive(&wire.Frame{Header: wire.Header{Cluster: 7, From: 3, To: 2}, Control: []wire.Control{&wire.Machines{List: news.FencedMachines()}}})
 	if exile, ok := errors.AsType[*ExileError](fenced.Err()); !ok || !slices.Equal(exile.Seeds, []string{other[0].Addr}) {
 		t.Errorf("it ends with %#v", fenced.Err())
+	}
+}
+
+// It may have been only cut off, and then has confirmed writes that the rebuilt shard lacks.
+func TestALeaderThatHearsOfItsFenceSaysWhereItsWritesAre(t *testing.T) {
+	contents := stoppedDisk()
+	state, err := replica.DecodeState(contents.States[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	state.Config.Members = state.Config.Members[:1]
+	contents.States[0] = codec.Marshal(&state)
+	w, log := newTown(t), &strings.Builder{}
+	n := w.startOn(contents)
+	n.env.Log, w.nodes = slog.New(slog.NewTextHandler(log, nil)), []*Node{n}
+	tell := func(from cluster.NodeID, c wire.Control) {
+		n.Receive(&wire.Frame{Header: wire.Header{Cluster: 7, From: from, To: 1, Wall: w.now.Wall}, Control: []wire.Control{c}})
+	}
+	tell(2, &wire.ClaimReply{Claim: n.claim(), Granted: true})
+	tell(3, &wire.ClaimReply{Claim: n.claim(), Granted: true})
+	w.pass(3 * time.Second)
+	tell(2, &wire.Machines{List: []cluster.Machine{{ID: 1, Fenced: true}}})
+	if !errors.Is(n.Err(), ErrFenced) || !strings.Contains(log.String(), "while it still led shards") {
+		t.Errorf("it ends with %v, and has logged %q", n.Err(), log)
 	}
 }

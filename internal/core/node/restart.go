@@ -30,7 +30,7 @@ const (
 	maxSinceOld = 16
 )
 
-// stopRecord is what a graceful stop leaves on the disk. One that had too few witnesses leaves it empty, which proves nothing.
+// stopRecord is what a graceful stop leaves on the disk. An earlier release may have left it empty, which proves nothing.
 type stopRecord struct {
 	Mark      wal.Mark
 	Witnesses []cluster.NodeID
@@ -44,8 +44,6 @@ type restart struct {
 	// stop is the record that is being claimed, or that Stop has made. Granted and refused are witnesses.
 	stop             *stopRecord
 	granted, refused []cluster.NodeID
-	// graceful means that the disk has a stop record, empty or not, and that nothing speaks against it.
-	graceful bool
 	// oldDisk means that the disk was found to be old, and some replica has not been admitted since.
 	// FoundOld means that this run found it so.
 	oldDisk, foundOld bool
@@ -69,9 +67,8 @@ func (n *Node) openReplicas(id *identity, contents disk.Contents) error {
 	if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {
 		s.stop = id.Stop
 	}
-	s.graceful = id.Stop != nil && !s.oldDisk
 	n.testimony = id.Testimony
-	n.host.Inquiry = replica.Inquiry{Checking: true, Claiming: s.stop != nil, Stopped: s.graceful, Old: s.oldDisk, Since: s.sinceOld}
+	n.host.Inquiry = replica.Inquiry{Checking: true, Claiming: s.stop != nil, Old: s.oldDisk, Since: s.sinceOld}
 	if err := n.host.Open(contents); err != nil {
 		return fmt.Errorf("open replicas: %w", err)
 	}
@@ -79,10 +76,10 @@ func (n *Node) openReplicas(id *identity, contents disk.Contents) error {
 }
 
 // witnesses returns the machines that are likeliest to be there after this node's next start.
-func (n *Node) witnesses() []cluster.NodeID {
+func (n *Node) witnesses(evenLeaving bool) []cluster.NodeID {
 	self := n.roster.Self()
 	peers := slices.DeleteFunc(slices.Clone(n.roster.Peers()), func(p *roster.Peer) bool {
-		return p == self || p.Silent() || p.Leaving() || !p.AnsweredSince(0) // soon after a start, the dead are not yet silent
+		return p == self || p.Silent() || (p.Leaving() && !evenLeaving) || !p.AnsweredSince(0) // soon after a start, the dead are not yet silent
 	})
 	slices.SortFunc(peers, func(a, b *roster.Peer) int {
 		return cmp.Or(cmp.Compare(codec.Flag(b.OnDemand), codec.Flag(a.OnDemand)), cmp.Compare(a.ID-self.ID, b.ID-self.ID))
@@ -98,27 +95,18 @@ func (n *Node) witnesses() []cluster.NodeID {
 // It calls done once the process may end. Ending it earlier is safe too.
 func (n *Node) Stop(done func()) {
 	s := &n.restart
-	witnesses := n.witnesses()
+	witnesses := n.witnesses(false)
+	if grantsNeeded(len(witnesses)) > len(witnesses) && n.roster.Self().Doomed() {
+		witnesses = n.witnesses(true) // all are being shut down, so they may well return together, and without their memory
+	}
 	// Otherwise a claim may still be open.
 	record := n.host != nil && !s.stopped && s.stop == nil && !n.Self().Ailing && !n.Empty()
-	switch s.stopped = true; {
-	case record && grantsNeeded(len(witnesses)) <= len(witnesses):
-		s.stop = &stopRecord{n.host.Stop(), witnesses}
-	case record && !n.host.Doubtful():
-		s.graceful = true // and the mark in the machine's memory stays, as the better proof
-	default:
-		done()
+	if s.stopped = true; !record || grantsNeeded(len(witnesses)) > len(witnesses) {
+		done() // and the mark in the machine's memory stays
 		return
 	}
+	s.stop = &stopRecord{n.host.Stop(), witnesses}
 	n.save(done)
-}
-
-// storedStop returns the stop record that the disk is to have, or nil.
-func (s *restart) storedStop() *stopRecord {
-	if s.stop == nil && s.graceful {
-		return &stopRecord{}
-	}
-	return s.stop
 }
 
 func (n *Node) tickRestart() time.Duration {
@@ -130,7 +118,7 @@ func (n *Node) tickRestart() time.Duration {
 	}
 	if now >= s.nextProgress && batch != s.reported {
 		s.nextProgress, s.reported = now+progressInterval, batch
-		for _, id := range n.witnesses() {
+		for _, id := range n.witnesses(false) {
 			n.send(id, &wire.Progress{Run: run, Batch: batch, Old: s.oldDisk})
 		}
 	}
@@ -147,11 +135,11 @@ func (n *Node) tickRestart() time.Duration {
 func (n *Node) inquire(ask *wire.Progress) {
 	s, waited := &n.restart, n.now.Mono-n.restart.began
 	if !n.host.Doubtful() && !n.host.Inquiry.Checking {
-		n.keeper.stale = n.keeper.stale || s.oldDisk || s.storedStop() != nil
+		n.keeper.stale = n.keeper.stale || s.oldDisk || s.stop != nil
 		if s.oldDisk {
 			s.reported = 0 // from now on its progress counts against any disk
 		}
-		s.asking, s.graceful, s.oldDisk, s.sinceOld, s.stop, s.answered = false, false, false, nil, nil, nil
+		s.asking, s.oldDisk, s.sinceOld, s.stop, s.answered = false, false, nil, nil, nil
 	} else {
 		if s.oldDisk && n.noteLineage() {
 			n.save(nil)
@@ -195,7 +183,7 @@ func (n *Node) claim() wire.Claim {
 // abandonClaim keeps doubtful replicas so until a leader admits them. A recovery is about to
 // rebuild the shards that they cannot bring back, and none of those may then return beside it.
 func (n *Node) abandonClaim() {
-	n.restart.stop, n.restart.graceful = nil, false
+	n.restart.stop = nil
 	n.updateInquiry()
 }
 
@@ -205,9 +193,9 @@ func (n *Node) updateInquiry() {
 	// The witnesses may all be on images as old as this one, so the rest of the cell has its say first.
 	if s.stop != nil && len(s.granted) >= grantsNeeded(len(s.stop.Witnesses)) && !checking {
 		n.env.Log.Info("resumed after a graceful stop", "replicas", n.host.Resume(s.stop.Mark))
-		s.stop, s.graceful, n.keeper.stale = nil, false, true
+		s.stop, n.keeper.stale = nil, true
 	}
-	n.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: checking && s.stop != nil, Stopped: s.graceful, Old: s.oldDisk, Since: s.sinceOld}
+	n.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: checking && s.stop != nil, Old: s.oldDisk, Since: s.sinceOld}
 }
 
 func (n *Node) onRecollection(from cluster.NodeID, r *wire.Recollection) {
@@ -218,7 +206,7 @@ func (n *Node) onRecollection(from cluster.NodeID, r *wire.Recollection) {
 	s.answered[from] = true
 	if n.host.Behind(r.Batch) && (!s.foundOld || s.stop != nil) {
 		n.env.Log.Warn("this disk is old: another machine remembers later writes of this node; its replicas will catch up before they count", "witness", from)
-		s.oldDisk, s.foundOld, s.sinceOld, s.stop, s.graceful = true, true, nil, nil, false
+		s.oldDisk, s.foundOld, s.sinceOld, s.stop = true, true, nil, nil
 		n.noteLineage()
 		n.save(nil)
 	}
@@ -237,7 +225,7 @@ func (n *Node) onClaimReply(from cluster.NodeID, r *wire.ClaimReply) {
 	}
 	if all := len(s.stop.Witnesses); len(s.refused) > all-grantsNeeded(all) {
 		n.env.Log.Warn("this disk has been started before, since its graceful stop; its replicas will catch up before they count")
-		s.stop, s.graceful, n.keeper.stale = nil, false, true
+		s.stop, n.keeper.stale = nil, true
 	}
 	n.updateInquiry()
 }

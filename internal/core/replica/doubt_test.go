@@ -247,6 +247,7 @@ func TestOnlyALongerLogVetoesDoubtfulVotes(t *testing.T) {
 		before := admittedLoneNode(t)
 		before.hearAdmission(2, 0xbeef0, 2)
 		n := startLoneNode(t, 2, before.log, nil)
+		n.replicas[0].founder = true
 		n.Advance(2*absentFor, 0, 0)
 		n.settle()
 		c.refusal.From = 5

@@ -87,8 +87,7 @@ func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) 
 			old = cluster.MemberSet(0).With(i)
 		case s.doubtful || w.superseded(shard, s) || !m.up() || m.stopping || slices.Contains(h.restarted, m):
 			doubtful = doubtful.With(i)
-			// Whether a stop that has yet to end will count as graceful is not known.
-			if s.doubtful && m.up() && !m.stopping && !slices.Contains(h.restarted, m) && (s.replica.StoppedGracefully() || w.staysUnwritten(shard)) {
+			if s.doubtful && m.up() && !m.stopping && !slices.Contains(h.restarted, m) && s.replica.MayGiveUpOnAbsent() {
 				patient = patient.With(i)
 			}
 		default:
@@ -96,15 +95,6 @@ func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) 
 		}
 	}
 	return config.Carries(cluster.Tally{Admitted: sure, Doubtful: doubtful | old, Waited: patient})
-}
-
-// staysUnwritten reports whether no replica has held a write, and no leader could take one. A voter
-// that is sent one by the leader that it has elected goes back to waiting for the absent.
-func (w *world) staysUnwritten(shard cluster.ShardID) bool {
-	return !slices.ContainsFunc(w.machines, func(m *machine) bool {
-		s := m.replicas[shard]
-		return s != nil && !m.gone && (s.replica.HasHeldWrite() || (m.up() && s.replica.Facts().HasLeader))
-	})
 }
 
 // mayRollBack reports whether the last old or damaged disk has been readmitted

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// One voter is lost and two lose power, in a shard that has held no write. It carries on after
-// 65 s, unless its leader has taken one meanwhile. The checker must foresee which.
+// One voter is lost and two lose power, in a shard that has held no write. It waits for
+// the lost one, whether or not its leader has taken a write meanwhile. The checker must foresee that.
 func TestTheCheckerKnowsWhenAnUnwrittenShardWaitsForItsAbsentVoter(t *testing.T) {
 	for name, written := range map[string]bool{"unwritten": false, "one write in the leader's log": true} {
 		t.Run(name, func(t *testing.T) {
@@ -27,7 +27,7 @@ func TestTheCheckerKnowsWhenAnUnwrittenShardWaitsForItsAbsentVoter(t *testing.T)
 				w.boot(followers[2])
 				w.pass(5 * time.Second)
 				past := w.pastPromise(0)
-				if w.pass(90 * time.Second); past != written || (w.leader(0) == nil) != written {
+				if w.pass(90 * time.Second); !past || w.leader(0) != nil {
 					t.Errorf("past the promise: %t, and it has a leader: %t", past, w.leader(0) != nil)
 				}
 			})

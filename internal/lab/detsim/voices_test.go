@@ -31,7 +31,9 @@ func tellVoiceStories(t *testing.T) {
 		"third of three restarts":      {(*stage).restartThirdVoter, thirdResumed},
 		"parked voter restarts":        {(*stage).restartLoneVoter, loneVoterResumed},
 		"parking on a dying machine":   {(*stage).parkOnDyingMachine, parkedOnTheDead},
-		"a clean stop of all":          {(*stage).stopAllAndLoseOne, "state: cold election"},
+		"a clean stop of all":          {func(s *stage) { s.stopAllAndLoseOne(false) }, gracefulStop},
+		"a shutdown of all":            {func(s *stage) { s.stopAllAndLoseOne(true) }, gracefulStop},
+		"images of a graceful stop":    {(*stage).returnImagesOfAStop, twoOldDisks},
 		"power returns to all five":    {(*stage).blackOutBriefly, "state: cold election"},
 	} {
 		for seed := range uint64(3) {
@@ -122,23 +124,61 @@ func (s *stage) blackOutBriefly() {
 	s.mustWrite("a shard was slow to return after a power loss", maxStall)
 }
 
-// stopAllAndLoseOne stops the machines in turn, so that the last have no witnesses. The shard must not need an operator for that.
-func (s *stage) stopAllAndLoseOne() {
+// stopAllAndLoseOne stops every machine at once, with or without a notice to all. The shard must not need an operator for that.
+func (s *stage) stopAllAndLoseOne(notice bool) {
 	s.rest()
 	s.holdCopies()
 	s.overwrite()
-	voters := append([]*machine{s.lead}, s.followers...)
-	others := s.machinesWhere(func(m *machine) bool { return m.up() && !slices.Contains(voters, m) })
-	for _, m := range append(others, voters...) {
-		s.stopNow(m, true)
+	machines := s.running()
+	if notice {
+		for _, m := range machines {
+			s.announce(m, 30*time.Second)
+		}
+		s.pass(time.Second)
+	}
+	for _, m := range machines {
+		s.note(gracefulStop, "%s", m.name)
+		s.stop(m, true, func() {})
+	}
+	s.pass(2 * time.Second)
+	for _, m := range machines {
+		if m.deadline = 0; m != s.lead {
+			s.boot(m)
+		}
+	}
+	s.pass(5 * time.Second)
+	s.mustWrite("a shard that was stopped cleanly waited for good for one voter", 3*hold)
+	s.boot(s.lead)
+}
+
+// returnImagesOfAStop is returnTwoOldDisks with images of a graceful stop, and nobody left up but the leader who could remember better.
+func (s *stage) returnImagesOfAStop() {
+	s.rest()
+	s.holdCopies()
+	s.overwrite()
+	old := s.followers[:2]
+	others := s.machinesWhere(func(m *machine) bool { return m.up() && m != s.lead && !slices.Contains(old, m) })
+	for _, m := range append(others, old...) {
+		s.stopNow(m, false)
 		s.pass(1200 * time.Millisecond)
 	}
-	for _, m := range append(others, voters[1:]...) {
+	images := []*image{old[0].image.clone(), old[1].image.clone()}
+	s.boot(old[1])
+	s.boot(old[0])
+	s.pass(5 * time.Second)
+	s.reachedIf(s.overwrite(), twoOldDisks)
+	for _, m := range slices.Concat(others, old, []*machine{s.lead}) {
+		s.crash(m)
+	}
+	s.nemesis.everRolledBack = append(s.nemesis.everRolledBack, old...)
+	old[0].image, old[1].image = images[0], images[1]
+	for _, m := range append(others, old...) {
 		s.boot(m)
 	}
-	s.pass(70 * time.Second)
-	s.mustWrite("a shard that was stopped cleanly waited for good for one voter", 3*hold)
-	s.boot(voters[0])
+	s.readAll(90*time.Second, s.followers...)
+	s.boot(s.lead)
+	s.pass(3 * time.Second)
+	s.mustWrite("a shard stayed down with all its voters back", 3*hold)
 }
 
 // A replica that has been admitted holds all that its old disk lacked, however soon the power fails again.
