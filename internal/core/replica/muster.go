@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -17,11 +18,20 @@ type muster struct {
 	began, asked time.Duration
 }
 
+// needsMuster reports whether a step could commit without a majority of its new voters. One that only
+// replaces silent voters cannot, unless they return. After a loss thousands of shards take that step at once.
+func (l *leader) needsMuster(next *cluster.Config) bool {
+	demotesLive := slices.ContainsFunc(next.Members, func(m cluster.Member) bool {
+		return m.Role == cluster.Outgoing && !l.follower(m.ID).peer.Silent()
+	})
+	return next.Joint() && (demotesLive || next.Voters(cluster.Incoming)/2 > next.Voters(cluster.Outgoing)/2)
+}
+
 func (l *leader) beginMuster(next cluster.Config) {
 	l.rounds.Begin()
 	l.muster = &muster{next: next, round: l.rounds.Latest(), began: l.r.now()}
 	if l.concludeMuster(); l.muster != nil {
-		l.callMuster()
+		l.callEnough()
 		l.r.wake()
 	}
 }
@@ -32,7 +42,29 @@ func (m *muster) absent(f *follower) bool {
 	return member != nil && member.Role&cluster.Incoming != 0 && f.confirmed < m.round
 }
 
-func (l *leader) callMuster() {
+// callEnough asks a bare majority, if the old voters have one to give.
+func (l *leader) callEnough() {
+	m := l.muster
+	lacking := m.next.Voters(cluster.Incoming)/2 + 1
+	if self := l.follower(l.r.ID()); self.able() && m.absent(self) {
+		lacking--
+	}
+	var chosen []*follower
+	for _, i := range l.askingOrder() {
+		if f := &l.followers[i]; len(chosen) < lacking && l.caughtUp(f) && m.absent(f) && !f.peer.Suspect(l.r.now()) {
+			chosen = append(chosen, f)
+		}
+	}
+	if m.asked = l.r.now(); len(chosen) < lacking {
+		l.callAll()
+		return
+	}
+	for _, f := range chosen {
+		l.send(f, wire.ReadIndex, m.round)
+	}
+}
+
+func (l *leader) callAll() {
 	l.muster.asked = l.r.now()
 	for i := range l.followers {
 		if f := &l.followers[i]; f.id != l.r.ID() && f.able() && l.muster.absent(f) {
@@ -67,7 +99,7 @@ func (l *leader) tickMuster() {
 		l.muster = nil
 		l.reconsider()
 	case l.r.now()-m.asked >= l.r.suspicionTimeout()/3:
-		l.callMuster()
+		l.callAll()
 		for i := range l.followers {
 			if f := &l.followers[i]; f.able() && m.absent(f) {
 				l.r.host.Roster.Check(f.peer.ID)
