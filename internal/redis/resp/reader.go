@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	// pipeline that is read in few pieces has few calls for each of its hot keys.
 	floodBytes = 64 << 10
 	maxLine    = 64 << 10
+	// notedWords is how many words a Reader keeps track of between reads. For short ones, that takes more memory than they do.
+	notedWords = 64
 	// Past these, a length is taken for garbage and not for a mistake.
 	saneBulk = 512 << 20
 	saneArgs = 1<<31 - 1
@@ -47,6 +50,7 @@ type Reader struct {
 	pending    int // bytes still to come of a word whose length is known, with its CRLF
 	size       int
 	words      [][2]int // from start
+	moreWords  int      // that have come after those
 	discarding bool
 	tooMany    bool // words, which is not reported until the first has come
 	args       [][]byte
@@ -58,12 +62,7 @@ type Reader struct {
 func (r *Reader) Name() []byte { return r.name }
 
 // Begun returns the words that had arrived of a command that Next has just refused. They are valid until Fill.
-func (r *Reader) Begun() (args [][]byte) {
-	for _, w := range r.words {
-		args = append(args, r.word(w))
-	}
-	return args
-}
+func (r *Reader) Begun() [][]byte { return r.appendWords(nil) }
 
 // Midway reports whether part of a command has been read, once Next needs Fill.
 func (r *Reader) Midway() bool { return r.left > 0 || r.pos < len(r.buf) }
@@ -94,11 +93,11 @@ func (r *Reader) Full() bool { return len(r.buf) > 0 && len(r.buf) == cap(r.buf)
 func (r *Reader) Fill(src io.Reader) error {
 	if size := r.Size(); size != cap(r.buf) {
 		r.buf, r.args, r.name = append(make([]byte, 0, size), r.buf[r.start:]...), nil, nil
-		if r.left == 0 {
-			r.words = nil
-		}
 	} else if r.start > 0 {
 		r.buf = append(r.buf[:0], r.buf[r.start:]...)
+	}
+	if cap(r.args) > 2*notedWords {
+		r.args = nil
 	}
 	r.start, r.pos = 0, r.pos-r.start
 	n, err := src.Read(r.buf[len(r.buf):cap(r.buf)])
@@ -117,7 +116,7 @@ func (r *Reader) Next() ([][]byte, error) {
 			r.discarding = false
 		}
 		if r.left == 0 || r.discarding {
-			r.start, r.words = r.pos, r.words[:0]
+			r.start, r.words, r.moreWords = r.pos, r.words[:0], 0
 		}
 		if r.pending > 0 {
 			if !r.takeWord() {
@@ -194,6 +193,8 @@ func (r *Reader) takeWord() bool {
 	switch {
 	case r.discarding:
 		r.start = r.pos + n
+	case n == r.pending && len(r.words) == notedWords:
+		r.moreWords++
 	case n == r.pending:
 		r.words = append(r.words, [2]int{r.pos - r.start, r.pos - r.start + n - 2})
 	default:
@@ -205,11 +206,26 @@ func (r *Reader) takeWord() bool {
 
 func (r *Reader) word(w [2]int) []byte { return r.buf[r.start+w[0] : r.start+w[1] : r.start+w[1]] }
 
-func (r *Reader) collect() [][]byte {
-	r.args = r.args[:0]
-	for _, w := range r.words {
-		r.args = append(r.args, r.word(w))
+// appendWords adds the words that have come. It finds those that were not noted by their lengths, which have been checked.
+func (r *Reader) appendWords(args [][]byte) [][]byte {
+	args = slices.Grow(args, len(r.words)+r.moreWords)
+	var last [2]int
+	for _, last = range r.words {
+		args = append(args, r.word(last))
 	}
+	for range r.moreWords {
+		at := last[1] + len("\r\n$")
+		line, _, _ := bytes.Cut(r.buf[r.start+at:], []byte{'\n'})
+		n, _ := ParseInt(bytes.TrimSuffix(line, []byte{'\r'}))
+		at += len(line) + 1
+		last = [2]int{at, at + int(n)}
+		args = append(args, r.word(last))
+	}
+	return args
+}
+
+func (r *Reader) collect() [][]byte {
+	r.args = r.appendWords(r.args[:0])
 	r.start, r.name = r.pos, r.args[0]
 	return r.args
 }
