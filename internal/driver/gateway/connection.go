@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -153,10 +154,7 @@ func (c *session) client(args command.Args) ([]byte, error) {
 		if len(args) > 2 {
 			return nil, command.Errorf("CLIENT LIST takes no filters in spotkv")
 		}
-		var lines []string
-		c.server.eachSession(func(other *session) { lines = append(lines, other.describeClient()) })
-		slices.Sort(lines)
-		return c.proto.AppendVerbatim(nil, strings.Join(lines, "")), nil
+		return c.proto.AppendVerbatim(nil, c.server.listClients()), nil
 	case "tracking":
 		// OPTIN tracks nothing until CLIENT CACHING, so accepting it promises nothing.
 		if (len(args) == 3 && command.Is(args[2], "off")) || (len(args) == 4 && command.Is(args[2], "on") && command.Is(args[3], "optin")) {
@@ -180,6 +178,21 @@ func (c *session) client(args command.Args) ([]byte, error) {
 }
 
 const errNoCaching resp.Error = "ERR spotkv does not support client-side caching"
+
+// listClients lets new clients in meanwhile. One runs at a time, since each takes much memory.
+func (s *server) listClients() string {
+	s.listing.Lock()
+	defer s.listing.Unlock()
+	runtime.Gosched() // or on one thread all who ask would run one after another, ahead of every other client
+	var sessions []*session
+	s.eachSession(func(c *session) { sessions = append(sessions, c) })
+	lines := make([]string, len(sessions))
+	for i, c := range sessions {
+		lines[i] = c.describeClient()
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "")
+}
 
 func (c *session) describeClient() string {
 	c.mu.Lock()

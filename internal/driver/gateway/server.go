@@ -124,6 +124,7 @@ type server struct {
 	lastCount  lastCount
 	handshakes *credentials.HandshakeLog
 
+	listing  sync.Mutex // see listClients
 	mu       sync.Mutex
 	sessions map[int64]*session
 	lastID   int64

@@ -131,10 +131,10 @@ func (c *session) readCommands() (left bool) {
 		if c.quitting {
 			return false
 		}
-		if c.pipe.lean {
-			c.holdReader(c.reader.Size() - resp.BufferBytes)
+		if size := c.reader.Size() + resp.ListBytes(c.reader.Announced()); c.pipe.lean {
+			c.holdReader(size - resp.BufferBytes)
 		} else {
-			c.holdReader(max(c.reader.Size()-lightBytes, 0))
+			c.holdReader(max(size-lightBytes, 0))
 		}
 		c.limitWait()
 		midway := c.reader.Midway()
@@ -180,9 +180,18 @@ func (c *session) handleBuffered() {
 			c.refuseUnread(err)
 		} else {
 			c.unfinished.set(0)
-			c.handle(args)
+			c.handleHolding(args)
 		}
 	}
+}
+
+// handleHolding counts the list of a long command's words while that is handled, which may be a wait. For short words it is most of the memory.
+func (c *session) handleHolding(args command.Args) {
+	if bytes := int64(resp.ListBytes(len(args))); bytes > 0 {
+		c.server.held.Add(bytes)
+		defer c.server.held.Add(-bytes)
+	}
+	c.handle(args)
 }
 
 // refuseUnread answers input that did not become a command.

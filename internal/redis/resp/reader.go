@@ -86,6 +86,23 @@ func (r *Reader) Size() int {
 	return max(need+BufferBytes, cap(r.buf)*3/2)
 }
 
+// ListBytes returns the memory that a list of so many words takes, or zero if a Reader would keep it for reuse.
+func ListBytes(words int) int {
+	const sliceBytes = 24
+	if words <= 2*notedWords {
+		return 0
+	}
+	return sliceBytes * words
+}
+
+// Announced returns how many words the command that is arriving will have, or zero if there is none to be taken.
+func (r *Reader) Announced() int {
+	if r.left == 0 || r.discarding || r.tooMany {
+		return 0
+	}
+	return len(r.words) + r.moreWords + r.left
+}
+
 // Full reports whether the last Fill took all that there was room for.
 func (r *Reader) Full() bool { return len(r.buf) > 0 && len(r.buf) == cap(r.buf) }
 
@@ -96,7 +113,7 @@ func (r *Reader) Fill(src io.Reader) error {
 	} else if r.start > 0 {
 		r.buf = append(r.buf[:0], r.buf[r.start:]...)
 	}
-	if cap(r.args) > 2*notedWords {
+	if ListBytes(cap(r.args)) > 0 {
 		r.args = nil
 	}
 	r.start, r.pos = 0, r.pos-r.start
