@@ -13,13 +13,13 @@ import (
 // readAll returns copies of a stream's commands.
 func readAll(t *testing.T, r *Reader, src io.Reader) (commands [][]string) {
 	for {
-		args, err := r.Next()
-		if err != nil {
+		switch args, err := r.Next(); {
+		case err != nil:
 			t.Fatal(err)
-		} else if args == nil && r.Fill(src) != nil {
-			return commands
-		} else if args != nil {
+		case args != nil:
 			commands = append(commands, strings.Split(string(bytes.Join(args, []byte{0})), "\x00"))
+		case r.Fill(src) != nil:
+			return commands
 		}
 	}
 }
