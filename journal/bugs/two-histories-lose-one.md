@@ -17,3 +17,5 @@ and the status names their machines. Nodes also went on refusing a shard for up 
 
 **Test.** The story `recovery_spares_a_live_history` in `internal/core/replica`; `TestARivalOutlastsAnElection` and `TestARebuiltShardWaitsForTheReportsOfNewMachines` in `internal/core/planner`.
 For the skipped ids, the story `recovery_spares_a_history_without_a_leader`, `TestAHistoryThatARecoveryNeverSawOutlastsItsLeaderAndMajority` and `TestANewPlannerKeepsAndNamesTheCopiesThatARecoveryNeverSaw`. For the refusals, `TestAHaltEndsOnThePlannersWord` and `TestANewPlannerResumesAShardOnceAllHaveReported`.
+On real processes, `test/faults/two_histories_lose_majority.py` freezes most of the live machines, and `test/faults/two_histories_fence_two.py` has the recovery fence two of them. Before the skipped ids, they left 15 and 4 of 16 shards
+unhealthy and keys unreadable, the second in one run of two.
