@@ -1,4 +1,4 @@
-# A parked shard refused reads of a key that had once got `UNKNOWN`
+# A parked shard refused reads of a key that had once got `UNKNOWN` (open)
 
 **Found by** a model-made test of the documented limits.
 
@@ -6,11 +6,15 @@
 
 **Cause.** A read waits for a saved fence, which was made only when a read needed it. A parked shard saves nothing.
 
-**Fix.** For a minute after an `UNKNOWN`, the router tries twice a second to save the fence (`router/eager.go`).
+**Fix.** For a minute after an `UNKNOWN`, the router tries twice a second to save the fence (`router/eager.go`). That missed a shard which parked first, so a sealed shard now logs the empty write too, and answers once it has committed.
+It holds no row, and its kind of entry is an old one, so it needs no new format. The simulation held every acknowledgement to three pools, and seed 8 failed on this one. It now holds an empty write in a sealed shard to a majority of voters, and all others as before.
 
 **What else was tried.** Starting the fence's usual empty write at once. That waits in the shard's lane, so other writes queued behind it where they would have been refused at once (`TestOutageAndReturn`).
 
-**Cost.** Up to 120 empty writes for a shard. A shard that takes no write in that minute and then is parked still refuses the read: ending that needs its sealing entry to carry the time.
+**What is left.** A transaction that commits just as a participant parks keeps its keys locked there. A parked shard could log the commit, but its answer lets the home forget the transaction, and a backup takes a parked shard to change no row.
+So it would have to apply the commit and hold its answer until the shard has three voters again, with a new rule for backups. That has not been built.
 
-**Test.** `TestAFenceIsSavedBeforeItsShardParks`, `TestAParkedShardIsNotPolledForAFenceForLong`; `test/faults/parked_fenced_read.py`.
-`unknown_then_parked.py` shows what is left, and is expected to fail.
+**Cost.** Up to 120 empty writes for a shard, and an entry in a parked shard for each fence.
+
+**Test.** `TestAFenceIsSavedBeforeItsShardParks`, `TestAParkedShardIsNotPolledForAFenceForLong`, the story `fence_while_parked`; `test/faults/parked_fenced_read.py`, `unknown_then_parked.py`.
+`TestOpenBugATransactionThatCommitsAsItsShardParksKeepsItsLocks` shows what is left.

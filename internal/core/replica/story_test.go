@@ -25,11 +25,29 @@ import (
 // answerWait is how long a command waits for its answer. One that comes later is told when it does.
 const answerWait = 600 * time.Millisecond
 
+func newStory(t *testing.T) *world {
+	return &world{t: t, now: time.Second, memory: budget.ForNode(256 << 20), cuts: map[[2]cluster.NodeID]bool{}}
+}
+
+func TestOpenBugATransactionThatCommitsAsItsShardParksKeepsItsLocks(t *testing.T) {
+	w := newStory(t)
+	for _, line := range []string{
+		"cluster 5 5", "notice 4s 3 4 5", "wait 900ms", "send 1 prepare P1 SET a one", "wait 3s", "poweroff 3 4 5", "wait 1s", "errand 1 commit P1", "send 1 GET a",
+	} {
+		words := strings.Fields(line)
+		w.do(words[0], words[1:])
+	}
+	if strings.Contains(w.narration.String(), "GET a: refused, locked") {
+		t.Skip("expected to fail: the key cannot be read (journal/bugs/parked-fenced-read.md)")
+	}
+	t.Errorf("the bug no longer shows:\n%s", w.narration.String())
+}
+
 // TestStories runs each file in testdata/stories. The README in testdata lists the commands.
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata/stories", func(t *testing.T, path string) {
 		t.Parallel()
-		w := &world{t: t, now: time.Second, memory: budget.ForNode(256 << 20), cuts: map[[2]cluster.NodeID]bool{}}
+		w := newStory(t)
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			w.narration.Reset()
 			first := d.Cmd
@@ -262,10 +280,16 @@ type storyRequest struct {
 	outcomes map[string]int
 }
 
+// emptyWrite stands for a gateway's write without a body, which only brings its floor.
+const emptyWrite = "fence"
+
 // body encodes a command. A word such as "x*1000" is repeated so often.
 func (w *world) body(words []string) []byte {
 	if step := w.parseStep(words); step != nil {
 		return step.Append(nil)
+	}
+	if words[0] == emptyWrite {
+		return nil
 	}
 	words = slices.Clone(words)
 	for i, word := range words {
@@ -280,7 +304,7 @@ func bucketOf(key string) wire.Bucket { return wire.BucketOf(cluster.Hash([]byte
 
 func isWrite(name string) bool {
 	spec := command.Lookup([]byte(name))
-	return stepKinds[name] != 0 || (spec != nil && spec.Has(command.Write))
+	return name == emptyWrite || stepKinds[name] != 0 || (spec != nil && spec.Has(command.Write))
 }
 
 func (w *world) newRequest(words []string) *storyRequest {
@@ -346,9 +370,12 @@ var statusNames = map[wire.Status]string{
 
 func (w *world) takeReply(reply *wire.Reply) {
 	q, outcome := w.requests[reply.Seq-1], statusNames[reply.Status]
-	if reply.Status == wire.OK || reply.Status == wire.Attested {
+	switch {
+	case reply.Status == wire.OK && q.text == emptyWrite:
+		outcome = "saved"
+	case reply.Status == wire.OK || reply.Status == wire.Attested:
 		outcome = w.replyText(reply.Body)
-	} else if reply.Status == wire.NotLeader && reply.Leader != 0 {
+	case reply.Status == wire.NotLeader && reply.Leader != 0:
 		outcome += fmt.Sprintf(", try %d", uint64(reply.Leader))
 	}
 	if q.answered = true; q.outcomes != nil {

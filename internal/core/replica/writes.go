@@ -94,6 +94,8 @@ func (l *leader) admitsWrite(q *request) bool {
 		return l.admitsReadAtEnd(q)
 	}
 	known, abandoned := l.tip.Recall(q.from, q.Seq)
+	// An empty write only bars those that its gateway gave up. Until a shard has logged one, that gateway cannot read their keys.
+	sealedFence := l.config().Sealed && len(q.Body) == 0 && q.Offer == 0 && q.step == nil
 	switch {
 	case known != nil:
 		if reply, ok := dedup.Unquote(known.Reply, q.Body); ok {
@@ -103,13 +105,13 @@ func (l *leader) admitsWrite(q *request) bool {
 		}
 	case l.transfer.pausing() || l.parking != 0 || l.paced(len(q.Body)):
 		l.r.hold(q)
-	case l.config().Parked():
+	case l.config().Parked() && !sealedFence:
 		l.r.refuse(q, wire.Parked)
 	case abandoned || q.Deadline < max(l.tip.Time, l.r.host.time):
 		l.r.host.reply(q, wire.Reply{Status: wire.Late, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
 	case !l.hasRoom(q.size()) || l.offerAwaitsSweep(q):
 		l.r.refuse(q, wire.Busy)
-	case len(l.batch) == 0 && !l.config().Saves(l.members((*follower).able)):
+	case len(l.batch) == 0 && !sealedFence && !l.config().Saves(l.members((*follower).able)):
 		l.r.refuse(q, wire.Unsafe)
 	case !l.hasTimeFor(q, q.size()):
 		l.r.refuse(q, wire.Busy)

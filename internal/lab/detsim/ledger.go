@@ -142,7 +142,7 @@ func (w *world) observe(m *machine) {
 	}
 	for _, a := range m.outbound.acks {
 		if shard, isWrite := w.traffic.writes[a.request]; isWrite {
-			w.checkSaved(m, shard, a.index)
+			w.checkSaved(m, shard, a.index, w.traffic.empty[a.request])
 			w.traffic.acknowledgers[a.request] = m
 		}
 	}
@@ -288,8 +288,8 @@ func (w *world) digestRows(m *machine, r *replica.Replica) (sum uint64) {
 	return sum
 }
 
-// checkSaved holds an acknowledgement to the first promise.
-func (w *world) checkSaved(m *machine, shard cluster.ShardID, index uint64) {
+// checkSaved holds an acknowledgement to the first promise. A fence in a sealed shard holds no client's write, and must be on a majority.
+func (w *world) checkSaved(m *machine, shard cluster.ShardID, index uint64, fence bool) {
 	l := w.ledger(shard)
 	term, known := l.terms[l.position(l.newest().Version, index)]
 	if s := m.replicas[shard]; s != nil {
@@ -304,6 +304,12 @@ func (w *world) checkSaved(m *machine, shard cluster.ShardID, index uint64) {
 		}
 	}
 	slices.Sort(holders)
+	if c := l.newest(); fence && c.Sealed {
+		if !c.Quorum(c.Select(func(m *cluster.Member) bool { return slices.Contains(holders, m.Node) })) {
+			fail("a fence was acknowledged before a majority had synced it", "%s shard %s index %d is on %v; %s", m.name, shardName(shard), index, holders, configText(c))
+		}
+		return
+	}
 	var pools []cluster.PoolID
 	for _, id := range holders {
 		if pool := w.truePool(id); (votes(l.newest().On(id)) || l.votedUntil[id] >= index) && !slices.Contains(pools, pool) {

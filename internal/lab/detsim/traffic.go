@@ -54,12 +54,14 @@ type traffic struct {
 	clock int64
 	// writes has the shard of every write sent, and traced that of every request, when tracing.
 	writes, traced map[requestID]cluster.ShardID
+	// empty has the writes without a body, which are gateways' fences.
+	empty map[requestID]bool
 	// acknowledgers has the last machine to acknowledge each write.
 	acknowledgers map[requestID]*machine
 }
 
 func (w *world) startTraffic() {
-	w.traffic = traffic{writes: map[requestID]cluster.ShardID{}, traced: map[requestID]cluster.ShardID{}, acknowledgers: map[requestID]*machine{}}
+	w.traffic = traffic{writes: map[requestID]cluster.ShardID{}, traced: map[requestID]cluster.ShardID{}, empty: map[requestID]bool{}, acknowledgers: map[requestID]*machine{}}
 	for i := range w.setup.keys {
 		k := &key{name: fmt.Sprint("k", w.rand.IntN(1000), "-", i), kind: w.drawKind(i)}
 		k.shard = w.spec.ShardOf(cluster.Hash([]byte(k.name)))
@@ -96,6 +98,7 @@ func (w *world) bootGateway(g *gateway) {
 			r := &f.Requests[i]
 			if r.Write {
 				w.traffic.writes[requestID{f.From, r.Seq}] = r.Shard
+				w.traffic.empty[requestID{f.From, r.Seq}] = len(r.Body) == 0 && r.Offer == 0
 			}
 			if w.trace.To != nil {
 				w.traffic.traced[requestID{f.From, r.Seq}] = r.Shard
