@@ -10,4 +10,7 @@ A gateway's window protects a cell and not a shard: a call leaves it after four 
 
 **Fix.** None that is known to be whole. A leader now refuses a write that would wait over a second behind others, which should remove the queue, but not a starved leader.
 
+A leader that is starved while it has one large command does the same (`test/faults/large_command_unknown.py`: 4 of 6, and no result appeared later). The gateway cannot mend that: it hears nothing, and a leader that has
+logged the write looks the same as one that has not. Only a longer hold would learn which, and libraries send the write again after 3 s.
+
 **Test.** `TestBusyCell/cell-overload.yaml`, with its limits and rate unchanged. It is expected to break its limit on client errors, and no other.

@@ -119,3 +119,21 @@ func TestABacklogHoldsWritesBackUntilInputIsCalm(t *testing.T) {
 		t.Errorf("input was taken to be calm after %v", took)
 	}
 }
+
+func TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden(t *testing.T) {
+	c, client, backend := unserved(t)
+	c.server.held.Store(int64(c.server.Memory.Commands) * 3 / 8)
+	c.awaitBacklog(t, client)
+	c.server.look(nil, nil)
+	c.queueWrite()
+	c.pipe.flush()
+	eventually(t, "the end of the probe", func() bool {
+		c.pipe.mu.Lock()
+		defer c.pipe.mu.Unlock()
+		return !c.pipe.sight.probing
+	})
+	if backend.count() > 0 {
+		t.Skip("a write started with no sign of its client")
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}
