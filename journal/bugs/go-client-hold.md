@@ -7,9 +7,10 @@
 **Cause.** Only writes could be given up, so a read kept its place for its whole hold. The hold was added to the time unchecked.
 
 **Fix.** `Router.GiveUp` ends a read at once, and the client calls it. A hold is at most a day.
+The reads and prepares of a call across several shards at first still ran to their end, and are now given up with it.
 
 **What else was tried.** Nothing.
 
-**Cost.** None. The steps of a call across several shards still run to their end.
+**Cost.** None measured. A shard that may have taken a prepare is still sent its release, for up to a hold.
 
-**Test.** `TestAReadThatIsGivenUpEndsAtOnce`, `TestTheLongestHoldWorks`, `TestACallWhoseContextEndsIsGivenUp`; `test/faults/go_client_hold.py`.
+**Test.** `TestAReadThatIsGivenUpEndsAtOnce`, `TestTheLongestHoldWorks`, `TestARequestThatIsGivenUpLeavesNoCallsWaiting`, `TestACallWhoseContextEndsIsGivenUp`; `test/faults/go_client_hold.py`.

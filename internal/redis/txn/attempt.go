@@ -45,6 +45,7 @@ type ask struct {
 	// prepares is the part for which it is a prepare, or nil.
 	prepares *part
 	take     func(router.Result)
+	ticket   router.Ticket
 }
 
 func (j *job) attempt(first *part) {
@@ -70,7 +71,11 @@ func (j *job) attempt(first *part) {
 
 // round submits calls, and goes on once all have ended, unless the attempt is over by then.
 func (a *attempt) round(asks []ask, then func()) {
+	a.tickets = a.tickets[:0]
 	a.stream.submit(asks, a.window(), func(q *ask) bool {
+		if !q.Write || q.prepares != nil {
+			q.Ticket, a.tickets = &q.ticket, append(a.tickets, &q.ticket)
+		}
 		if q.Within = a.within(); a.isConvoy() && q.Fencing != router.Unfenced {
 			q.Slow = func() { a.stream.enter(func() { a.heldUp(q.Shard) }) }
 		}

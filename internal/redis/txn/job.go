@@ -28,8 +28,8 @@ type job struct {
 	write  bool
 	size   int
 	began  time.Duration
-	// ticket is set if the job is one call to one shard.
-	ticket *router.Ticket
+	// tickets are of its latest calls that may be given up: the one to its only shard, or a round's reads and prepares.
+	tickets []*router.Ticket
 
 	plan     *plan
 	rank     wire.Rank
@@ -80,8 +80,8 @@ func (j *job) callShard(whole bool) {
 		tags.add(it.tags.hash)
 		tags.many = tags.many || it.tags.many
 	}
-	j.ticket = new(router.Ticket)
-	call := router.Call{Shard: shard, Write: j.write, Tag: tags.only(), Ticket: j.ticket, Waited: j.waited(), Within: j.within(), Body: body}
+	j.tickets = []*router.Ticket{{}}
+	call := router.Call{Shard: shard, Write: j.write, Tag: tags.only(), Ticket: j.tickets[0], Waited: j.waited(), Within: j.within(), Body: body}
 	if tags.many {
 		call.Fencing = router.AllTags
 	}

@@ -90,8 +90,10 @@ func (s *Stream) Run(requests []Request, done func([]Result)) {
 func (s *Stream) GiveUp() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r := s.run; r != nil && !r.givenUp.Swap(true) && r.job.ticket != nil {
-		s.c.backend.GiveUp(r.job.ticket)
+	if r := s.run; r != nil && !r.givenUp.Swap(true) {
+		for _, ticket := range r.job.tickets {
+			s.c.backend.GiveUp(ticket)
+		}
 	}
 }
 
@@ -224,7 +226,9 @@ func (j *job) fail(err error) {
 // refused ends a job that a shard has failed. Unless it may have taken effect, the other shards' requests go on.
 func (j *job) refused(shard cluster.ShardID, err error) {
 	c := j.stream.c
-	c.noteRefusal(shard)
+	if !j.run.left() {
+		c.noteRefusal(shard)
+	}
 	if len(j.items) == 1 || j.isConvoy() || j.run.left() || errors.Is(err, router.ErrUnknown) {
 		j.fail(err)
 		return
