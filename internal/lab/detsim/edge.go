@@ -14,7 +14,7 @@ type harm struct{ lost, restarted []*machine }
 // some harm, whichever of its configurations turned out to be in force.
 func (w *world) withinPromise(h harm) bool {
 	for _, shard := range w.shards() {
-		for _, config := range w.configsFrom(shard, w.oldestInForce(shard, h)) {
+		for _, config := range append(w.configsFrom(shard, w.oldestInForce(shard, h)), w.mustering(shard)...) {
 			if !w.canElect(shard, &config, h) {
 				return false
 			}
@@ -49,18 +49,25 @@ func (w *world) oldestInForce(shard cluster.ShardID, h harm) uint64 {
 }
 
 // configsFrom returns the applied configurations from a version on, and those
-// that wait in a log or for their new voters to answer.
+// that wait in a log.
 func (w *world) configsFrom(shard cluster.ShardID, version uint64) []cluster.Config {
 	configs := slices.Clone(w.ledger(shard).configs)
 	for _, m := range w.machines {
 		if s := m.replicas[shard]; s != nil {
 			configs = append(configs, s.replica.Facts().Later...)
-			if next := s.replica.Mustering(); next != nil && m.up() {
-				configs = append(configs, *next)
-			}
 		}
 	}
 	return slices.DeleteFunc(configs, func(c cluster.Config) bool { return c.Version < version })
+}
+
+// mustering returns the configurations that leaders have chosen. The answers that they wait for may be on their way.
+func (w *world) mustering(shard cluster.ShardID) (configs []cluster.Config) {
+	for _, m := range w.running() {
+		if s := m.replicas[shard]; s != nil && s.replica.Mustering() != nil {
+			configs = append(configs, *s.replica.Mustering())
+		}
+	}
+	return configs
 }
 
 // survivor returns a member's machine and replica, if these outlast some harm.
