@@ -36,7 +36,11 @@ func tellVoiceStories(t *testing.T) {
 		"images of a graceful stop":    {(*stage).returnImagesOfAStop, twoOldDisks},
 		"power returns to all five":    {(*stage).blackOutBriefly, "state: cold election"},
 	} {
-		for seed := range uint64(3) {
+		runs := uint64(3)
+		if c.hazard == wokenBesideTwin {
+			runs = 12 // without the fence, a client sees the harm in under a third of them
+		}
+		for seed := range runs {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				inFleet(t, seed, 7, 1, 2, func(w *world) {
