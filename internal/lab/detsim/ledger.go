@@ -304,9 +304,12 @@ func (w *world) checkSaved(m *machine, shard cluster.ShardID, index uint64, fenc
 		}
 	}
 	slices.Sort(holders)
-	if c := l.newest(); fence && c.Sealed {
-		if !c.Quorum(c.Select(func(m *cluster.Member) bool { return slices.Contains(holders, m.Node) })) {
-			fail("a fence was acknowledged before a majority had synced it", "%s shard %s index %d is on %v; %s", m.name, shardName(shard), index, holders, configText(c))
+	// A fence may be answered in the very step that applies the end of the seal.
+	if latest := l.configs[max(len(l.configs)-2, 0):]; fence && slices.ContainsFunc(latest, func(c cluster.Config) bool { return c.Sealed }) {
+		if !slices.ContainsFunc(latest, func(c cluster.Config) bool {
+			return c.Quorum(c.Select(func(m *cluster.Member) bool { return slices.Contains(holders, m.Node) }))
+		}) {
+			fail("a fence was acknowledged before a majority had synced it", "%s shard %s index %d is on %v; %s", m.name, shardName(shard), index, holders, configText(l.newest()))
 		}
 		return
 	}
