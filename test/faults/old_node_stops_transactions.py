@@ -27,10 +27,11 @@ def story():
         fleet.processes[name].wait(30)
         start(name, new)
         need(fleet.command("wait", "--machine", name, "--steady", "1s").returncode == 0, f"{name} did not come back")
+    need(fleet.command("drain", last).returncode == 0, "the drain failed")  # or it would hold the upgrade open
     fleet.send(signal.SIGTERM, last)
     fleet.processes[last].wait(40)
     client = fleet.gateway()
-    need(within(100, lambda: b"cluster_format:3" in client("INFO")), "the format did not rise")
+    need(within(100, lambda: b"cluster_format:4" in client("INFO")), "the format did not rise")
     time.sleep(6)
 
     across = Load(client.port, [("MSET", f"a{i}", 1, f"b{i}", 1) for i in range(8)], pause=0.002)

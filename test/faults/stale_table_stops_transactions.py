@@ -25,7 +25,8 @@ def story():
     lib._binary = old
     spot, (last,) = fleet.spot(range(1, 9)), fleet.on_demand([1])
     fleet.found(16)
-    fleet.send(signal.SIGTERM, last)  # without a notice it would hold the upgrade open
+    need(fleet.command("drain", last).returncode == 0, "the drain failed")  # or it would hold the upgrade open
+    fleet.send(signal.SIGTERM, last)
     fleet.processes[last].wait(30)
     if not CONTROL:
         fleet.send(signal.SIGTERM, reclaimed := spot.pop())
@@ -36,7 +37,7 @@ def story():
         start(name, new)
         need(fleet.command("wait", "--machine", name, "--steady", "1s").returncode == 0, f"{name} did not come back")
     client = fleet.gateway()
-    need(within(100, lambda: b"cluster_format:3" in client("INFO")), "the format did not rise")
+    need(within(100, lambda: b"cluster_format:4" in client("INFO")), "the format did not rise")
     time.sleep(AWAY)
 
     across = Load(client.port, [("MSET", f"a{i}", 1, f"b{i}", 1) for i in range(8)], pause=0.002)
