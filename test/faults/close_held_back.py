@@ -24,7 +24,7 @@ def proxy(port):
 
 def story():
     fleet, client = small_cluster(1, nodes=5)
-    need(within(30, lambda: b"cluster_format:4" in client("INFO")), "the cluster did not reach the newest format")
+    need(within(30, lambda: format_of(client) >= 4), "the cluster did not reach the newest format")
     nodes, confirmed = fleet.awake(), []
     for key in (f"cart{i}" for i in range(5)):
         save(client, {key: b"first"})

@@ -32,7 +32,7 @@ def upgrade(fleet, new, old):
         time.sleep(2)
         need(not load.errors(), "calls failed before the last node was restarted")
         restart(last, old if CONTROL else new)
-        need(within(15 if CONTROL else 40, lambda: b"cluster_format:3" in client("INFO")) != CONTROL, "the format is not as expected")
+        need(within(15 if CONTROL else 40, lambda: format_of(client) >= 3) != CONTROL, "the format is not as expected")
         time.sleep(10)
     errors, longest = load.errors(), load.longest()
     say(f"{len(errors)} calls failed, and the longest took {longest:.1f} s")

@@ -43,7 +43,7 @@ async def offer(port, order, rate, seconds):
 def story():
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     fleet, client = small_cluster(16)
-    need(within(20, lambda: b"cluster_format:3" in client("INFO")), "the cluster is not at format 3")
+    need(within(20, lambda: format_of(client) >= 3), "the cluster is not at format 3")
     keys = fleet.key_of_each_shard(16)
     order = lambda: ["MULTI", f"INCR {{{random.choice(keys[ITEMS:])}}}user{random.randrange(10**6)}", *[f"DECR {item}" for item in keys[:ITEMS]], "EXEC"]
     served = lambda answers, since, until: sum(since <= t < until and reply == "ok" for t, reply in answers) / (until - since)

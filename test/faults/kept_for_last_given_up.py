@@ -10,10 +10,6 @@ import lib
 from lib import *
 
 
-def format_of(client):
-    return int(client("INFO").split(b"cluster_format:")[1].split()[0])
-
-
 def story():
     new, old = lib._binary, shutil.which(os.environ.get("PREVIOUS_SPOTKV", ""))
     need(old, "PREVIOUS_SPOTKV must name the release 19472a2")

@@ -31,7 +31,7 @@ def story():
     fleet.send(signal.SIGTERM, last)
     fleet.processes[last].wait(40)
     client = fleet.gateway()
-    need(within(100, lambda: b"cluster_format:4" in client("INFO")), "the format did not rise")
+    need(within(100, lambda: format_of(client) >= 4), "the format did not rise")
     time.sleep(6)
 
     across = Load(client.port, [("MSET", f"a{i}", 1, f"b{i}", 1) for i in range(8)], pause=0.002)

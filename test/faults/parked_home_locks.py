@@ -12,7 +12,7 @@ def story():
     fleet.spot(range(1, 11), pools=5)
     fleet.found(4, "--cells", 2)
     client = fleet.gateway()
-    need(within(30, lambda: b"cluster_format:3" in client("INFO")), "the cluster is not at format 3")
+    need(within(30, lambda: format_of(client) >= 3), "the cluster is not at format 3")
     keys = fleet.key_of_each_shard(4)
     voters = fleet.voters(parked := keys[0])
     tag = next(key for key in keys if not set(fleet.voters(key)) & set(voters))

@@ -13,7 +13,7 @@ from lib import *
 
 def story():
     fleet, client = small_cluster(16, nodes=10, memory_mb=128)
-    need(within(30, lambda: b"cluster_format:4" in client("INFO")), "the cluster did not reach the newest format")
+    need(within(30, lambda: format_of(client) >= 4), "the cluster did not reach the newest format")
     keys = fleet.key_of_each_shard(16)
     for _ in range(3):
         need(within(30, fleet.healthy), "the cluster is not healthy")

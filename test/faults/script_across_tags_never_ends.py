@@ -16,7 +16,7 @@ WINDOW = """local t = redis.call('TIME') redis.call('ZADD', KEYS[1], t[1], t[1] 
 
 def story():
     fleet, client = small_cluster(16)
-    within(20, lambda: b"cluster_format:3" in client("INFO"))
+    within(20, lambda: format_of(client) >= 3)
     other = "{a}" if CONTROL else next(f"{{b{i}}}" for i in range(99) if fleet.locate(f"{{b{i}}}")["shard"] != fleet.locate("{a}")["shard"])
 
     def case(script, first, second, *arguments):

@@ -37,7 +37,7 @@ def story():
         start(name, new)
         need(fleet.command("wait", "--machine", name, "--steady", "1s").returncode == 0, f"{name} did not come back")
     client = fleet.gateway()
-    need(within(100, lambda: b"cluster_format:4" in client("INFO")), "the format did not rise")
+    need(within(100, lambda: format_of(client) >= 4), "the format did not rise")
     time.sleep(AWAY)
 
     across = Load(client.port, [("MSET", f"a{i}", 1, f"b{i}", 1) for i in range(8)], pause=0.002)

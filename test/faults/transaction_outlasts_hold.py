@@ -12,7 +12,7 @@ CLIENTS = 60
 
 def story():
     fleet, client = small_cluster(16)
-    within(20, lambda: b"cluster_format:3" in client("INFO"))
+    within(20, lambda: format_of(client) >= 3)
     nodes, late, sent = fleet.awake(), [], []
 
     def order(name):

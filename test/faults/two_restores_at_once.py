@@ -10,7 +10,7 @@ from lib import *
 def story():
     fleet, _ = small_cluster(2, nodes=5)
     client, seeds, sources = fleet.gateway("--allow-flush"), fleet.addresses(fleet.awake()), ("east", "west")
-    need(within(30, lambda: b"cluster_format:4" in client("INFO")), "the cluster did not reach the newest format")
+    need(within(30, lambda: format_of(client) >= 4), "the cluster did not reach the newest format")
     for source in sources:
         need(client.insist("FLUSHALL") == "OK", "the flush failed")
         save(client, {f"k{i}": source for i in range(20)})

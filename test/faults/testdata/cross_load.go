@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -163,7 +164,7 @@ func (c *client) connect() bool {
 		c.read()
 		c.read()
 		reply, _ := c.read()
-		if info, _ := reply.(string); strings.Contains(info, "cluster_format:3") {
+		if info, _ := reply.(string); regexp.MustCompile(`cluster_format:[3-9]`).MatchString(info) {
 			_, pid, _ := strings.Cut(info, "process_id:")
 			pid, _, _ = strings.Cut(pid, "\r")
 			c.process = fmt.Sprint(c.g, "/", pid)
