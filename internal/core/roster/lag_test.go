@@ -67,3 +67,18 @@ func TestAnswersToAnotherProcessDoNotHideLaterOnes(t *testing.T) {
 		t.Errorf("it is not slow: %+v", c.slowness)
 	}
 }
+
+func TestFalseAlarmsOfOnePartDoNotDelayTheVerdictOnAnother(t *testing.T) {
+	c := newCell()
+	c.feel(60*time.Millisecond, 2*ownRank)
+	c.feel(0, 2*lagFigures)
+	c.slowness.restedAt = c.Roster.now + askBurst*askEvery // as if it had just used its last turn
+	for range ownRank {
+		c.Advance(c.lag.until)
+		c.noteWait(100*time.Millisecond, processor)
+		c.judge()
+	}
+	if c.slowness.asked != c.Roster.now {
+		t.Errorf("it has not asked its neighbours: %+v", c.slowness)
+	}
+}
