@@ -187,20 +187,30 @@ func TestScriptedMutants(t *testing.T) {
 	for _, m := range scriptedMutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			overlay := writeOverlay(t, []edit{m.edit})
-			if !*plant {
-				return
-			}
-			c := m.caughtBy
-			out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", c.test, "../../internal/"+c.pkg).CombinedOutput()
-			// A story's failure shows what was expected too, which must not count.
-			expected, found, isStory := strings.Cut(string(out), "found:")
-			if !isStory {
-				expected, found = "", expected
-			}
-			if err == nil || strings.Count(found, c.prints) <= strings.Count(expected, c.prints) {
-				t.Fatalf("%s never printed %q (%v):\n%.3000s", c.test, c.prints, err, out)
-			}
+			m.caughtBy.catch(t, m.edit)
 		})
+	}
+}
+
+// Triage is in two places, and either is enough for the test's wave.
+func TestTriageMutant(t *testing.T) {
+	catcher{"core/planner", "^TestThreePoolsAtOnce$", "lost with triage alone"}.catch(t,
+		edit{"core/planner/assess.go", "return wire.ClassOf(", "return false && wire.ClassOf("},
+		edit{"base/wire/planning.go", "case u.Safe != other.Safe:", "case true:\nreturn 0\ncase u.Safe != other.Safe:"})
+}
+
+func (c catcher) catch(t *testing.T, edits ...edit) {
+	overlay := writeOverlay(t, edits)
+	if !*plant {
+		return
+	}
+	out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", c.test, "../../internal/"+c.pkg).CombinedOutput()
+	// A story's failure shows what was expected too, which must not count.
+	expected, found, isStory := strings.Cut(string(out), "found:")
+	if !isStory {
+		expected, found = "", expected
+	}
+	if err == nil || strings.Count(found, c.prints) <= strings.Count(expected, c.prints) {
+		t.Fatalf("%s never printed %q (%v):\n%.3000s", c.test, c.prints, err, out)
 	}
 }

@@ -15,11 +15,16 @@ import (
 )
 
 func TestTheReplacementsOfAPoolJoinDifferentCells(t *testing.T) {
-	for seed := range uint64(40) {
+	t.Run("format 3, at one seed", func(t *testing.T) { replaceAPool(t, cluster.Format3, 1) })
+	t.Run("format 4, at one seed or two", func(t *testing.T) { replaceAPool(t, cluster.Format4, 2) })
+}
+
+func replaceAPool(t *testing.T, format cluster.Format, mostSeeds uint64) {
+	for seed := range 20 * mostSeeds {
 		w := newTown(t)
-		w.startCells(2, cluster.Format4)
+		w.startCells(2, format)
 		w.pass(20 * time.Second)
-		seeds := []string{w.nodes[1].Self().Addr, w.nodes[1+seed/4%2].Self().Addr} // the same one, or two
+		seeds := []string{w.nodes[1].Self().Addr, w.nodes[1+seed/4%mostSeeds].Self().Addr}
 		lost := []*Node{w.nodes[3], w.nodes[8]}
 		for _, n := range lost {
 			w.stop(n)
@@ -27,7 +32,7 @@ func TestTheReplacementsOfAPoolJoinDifferentCells(t *testing.T) {
 		var fresh []*Node
 		for i, dead := range lost {
 			env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(seed, uint64(i))), Log: slog.New(slog.DiscardHandler)}
-			options := Options{Machine: cluster.Machine{Addr: fmt.Sprint("new", i), Pool: dead.Self().Pool, Formats: cluster.BuildFormats}, Seeds: seeds[i:][:1], Memory: budget.ForNode(32 << 20)}
+			options := Options{Machine: cluster.Machine{Addr: fmt.Sprint("new", i), Pool: dead.Self().Pool, Formats: dead.Self().Formats}, Seeds: seeds[i:][:1], Memory: budget.ForNode(32 << 20)}
 			n, err := New(options, env, disk.Contents{}, w.now)
 			if err != nil {
 				t.Fatal(err)

@@ -147,6 +147,7 @@ func TestThreePoolsAtOnce(t *testing.T) {
 		t.Error("all repairs ended within the notice, so the wave is too mild to test triage")
 	}
 	atMost(t, "lost with triage alone", alone.lost(), 0)
+	atMost(t, "lost with triage alone, of five times the data", threePools(t, coarse.with(func(l *layout) { l.bytes *= 5 }), false).lost(), 0)
 
 	m := threePools(t, coarse.with(func(l *layout) { l.bytes *= 10 }), true)
 	if m.planner.Status().Shards.Parked == 0 {

@@ -113,6 +113,32 @@ func TestOneMachineThatStayedAwakeVouchesForTheTime(t *testing.T) {
 	})
 }
 
+// The story wakeToALifetime, with a pause that no kernel knows of. That may lengthen a lifetime by as much, and no more.
+func TestALifetimeThatWaitsOutAPauseOfAllIsWhole(t *testing.T) {
+	inIdleFleet(t, 8, func(w *world) {
+		const lifetime, pause = 10 * time.Second, 20 * time.Second
+		s := (&stage{world: w, near: w.gateways[0]}).startSessions(t, time.Hour)
+		var resumes []func()
+		for _, m := range w.running() {
+			resumes = append(resumes, m.process.pause(true))
+		}
+		w.pass(pause)
+		s.keys = s.keys[:1]
+		set := w.submit(s.near, s.keys[0], request{verb: "SET", value: "v", expires: w.now + lifetime, lifetime: lifetime}, func() {})
+		w.pass(2 * w.setup.networkDelay)
+		for _, resume := range resumes {
+			resume()
+		}
+		if s.finish(set); set.err != nil {
+			t.Fatal(set)
+		}
+		w.pass(set.expires - w.now - time.Second)
+		s.want(true, "a second before its end")
+		w.pass(pause + 2*time.Second)
+		s.want(false, "late by more than the pause")
+	})
+}
+
 func TestClocksThatJumpedRightlyCountOnceTheyAreTrusted(t *testing.T) {
 	inIdleFleet(t, 8, func(w *world) {
 		s := &stage{world: w, near: w.gateways[0]}

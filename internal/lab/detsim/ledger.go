@@ -21,6 +21,8 @@ const promisedPools = 3
 type ledger struct {
 	// configs are those applied anywhere, in order of version.
 	configs []cluster.Config
+	// sealedUntil is the index that the step reached which applied the end of the last seal.
+	sealedUntil uint64
 	// votedUntil is, for a former voter, the last index at which it voted.
 	votedUntil map[cluster.NodeID]uint64
 	// synced has the nodes that ever made an entry durable, and checkpointed
@@ -241,6 +243,9 @@ func (w *world) checkConfig(m *machine, r *replica.Replica) {
 			l.votedUntil[member.Node] = r.Applied()
 		}
 	}
+	if before.Sealed {
+		l.sealedUntil = r.Applied()
+	}
 	w.witnessStandby(l, &before, &config)
 	l.configs = append(l.configs, config)
 	w.tracef(nil, shard, "CONFIG %s", configText(&config))
@@ -305,7 +310,7 @@ func (w *world) checkSaved(m *machine, shard cluster.ShardID, index uint64, fenc
 	}
 	slices.Sort(holders)
 	// A fence may be answered in the very step that applies the end of the seal.
-	if latest := l.configs[max(len(l.configs)-2, 0):]; fence && slices.ContainsFunc(latest, func(c cluster.Config) bool { return c.Sealed }) {
+	if latest := l.configs[max(len(l.configs)-2, 0):]; fence && (l.newest().Sealed || index <= l.sealedUntil) {
 		if !slices.ContainsFunc(latest, func(c cluster.Config) bool {
 			return c.Quorum(c.Select(func(m *cluster.Member) bool { return slices.Contains(holders, m.Node) }))
 		}) {

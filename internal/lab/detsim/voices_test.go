@@ -32,6 +32,7 @@ func tellVoiceStories(t *testing.T) {
 		"parked voter restarts":        {(*stage).restartLoneVoter, loneVoterResumed},
 		"parking on a dying machine":   {(*stage).parkOnDyingMachine, parkedOnTheDead},
 		"a clean stop of all":          {func(s *stage) { s.stopAllAndLoseOne(false) }, gracefulStop},
+		"a clean stop in turn":         {(*stage).stopAllInTurn, gracefulStop},
 		"a shutdown of all":            {func(s *stage) { s.stopAllAndLoseOne(true) }, gracefulStop},
 		"images of a graceful stop":    {(*stage).returnImagesOfAStop, twoOldDisks},
 		"power returns to all five":    {(*stage).blackOutBriefly, "state: cold election"},
@@ -153,6 +154,26 @@ func (s *stage) stopAllAndLoseOne(notice bool) {
 	s.pass(5 * time.Second)
 	s.mustWrite("a shard that was stopped cleanly waited for good for one voter", 3*hold)
 	s.boot(s.lead)
+}
+
+// stopAllInTurn stops the machines one by one, so that the last have no witnesses. The shard may wait for an absent voter, but not once it is back.
+func (s *stage) stopAllInTurn() {
+	s.rest()
+	s.holdCopies()
+	s.overwrite()
+	voters := append([]*machine{s.lead}, s.followers...)
+	others := s.machinesWhere(func(m *machine) bool { return m.up() && !slices.Contains(voters, m) })
+	for _, m := range append(others, voters...) {
+		s.stopNow(m, true)
+		s.pass(1200 * time.Millisecond)
+	}
+	for _, m := range append(others, voters[1:]...) {
+		s.boot(m)
+	}
+	s.readAll(70*time.Second, s.followers...)
+	s.boot(voters[0])
+	s.pass(3 * time.Second)
+	s.mustWrite("a shard stayed down with all its voters back", 3*hold)
 }
 
 // returnImagesOfAStop is returnTwoOldDisks with images of a graceful stop, and nobody left up but the leader who could remember better.

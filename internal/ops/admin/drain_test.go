@@ -2,7 +2,6 @@ package admin
 
 import (
 	"testing"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
@@ -11,7 +10,6 @@ import (
 func TestAMachineThatDoesNotAnswerIsDrainedThroughOthers(t *testing.T) {
 	f := newFleet(t, cluster.Spec{ID: 1, Shards: 1, Cells: 1}, 3)
 	f.change(func() { f.replicas = 0 })
-	f.timeout = time.Second
 	if err := f.Drain(t.Context(), []string{"m3"}, nil); err != nil {
 		t.Error(err)
 	}

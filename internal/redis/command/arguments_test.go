@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
-	"time"
 )
 
 func TestTinyNumeralsAreReadAsStrconvReadsThem(t *testing.T) {
@@ -26,20 +25,11 @@ func TestTinyNumeralsAreReadAsStrconvReadsThem(t *testing.T) {
 	}
 }
 
-// Each is timed by its quickest of many short runs, which a busy machine does not lengthen.
+// The quick way is told from strconv's by the fractions that it allocates. test/faults/tiny_scores.py measures the time.
 func TestATinyScoreIsNotLeftToStrconv(t *testing.T) {
-	least := [2]time.Duration{time.Hour, time.Hour}
-	for range 2000 {
-		for i, parse := range []func(){
-			func() { _, _ = parseDouble([]byte("1e-320")) },
-			func() { _, _ = strconv.ParseFloat("1e-320", 64) },
-		} {
-			began := time.Now()
-			parse()
-			least[i] = min(least[i], time.Since(began))
-		}
-	}
-	if 2*least[0] > least[1] {
-		t.Errorf("it takes %v, and strconv %v", least[0], least[1])
+	tiny, plain := []byte("1e-320"), []byte("1e-20")
+	allocations := func(text []byte) float64 { return testing.AllocsPerRun(100, func() { _, _ = parseDouble(text) }) }
+	if allocations(tiny) <= allocations(plain) {
+		t.Errorf("%s is read as %s is", tiny, plain)
 	}
 }

@@ -1,0 +1,47 @@
+# Changed tests: a second reading
+
+A model-made review, by a model that wrote none of the changes. It asks whether each old test was wrong or outdated, and whether the new one is as strict.
+It covers `805eb72..625215a`, and the older changes named below. "Caught" means that the bug was planted for this review and the test failed. The scripts of `test/faults` were read, not run.
+
+## Since `805eb72`
+
+| Change | The old test | The new one |
+|---|---|---|
+| `checkSaved` for a fence in a sealed shard | Outdated: such a shard logged nothing, and a fence holds no client's write | Was too loose: it excused fences for the whole configuration after a seal. Now only up to the step that ends it. 1,154 fresh seeds pass |
+| A hold before a seed's last flush | Wrong: a write may land until its deadline | As strict: the minute still counts from the flush |
+| 12 seeds of a woken twin | Too few | Stricter. Both planted fences are caught |
+| The checker's `patient` set, and configurations that are being mustered | | `patient` is again as at `805eb72`. Mustered ones spare a few faults. A mixed seed that needs `recover` now fails, which is stricter |
+| No excuse for a hub's short log; relayed votes counted once | Outdated | Stricter |
+| The open bug of parking, renamed | | Same body, and still open |
+| "A clean stop of all" | Outdated by a weaker promise | **Looser**: see below. Its plant is caught. "A clean stop in turn" is added: the old faults, right answers during the wait, and service once the voter is back |
+| Three admission stories, the veto test and their plants | Outdated likewise | Plants caught. **Looser**: an empty shard waits after a power loss, and the veto has a unit test but no story |
+| `--nothing-else-runs` in two scripts | Their set-up is now refused | Same assertions. `stale_seed_serves.py` has the case without the flag |
+| `wakeToALifetime` | Outdated by a weaker promise | **Looser**: the kernels now count the pause. The old fault is back in `TestALifetimeThatWaitsOutAPauseOfAllIsWhole`, where a key is never early, but may be late by the pause |
+| A drain before the last old machine stops | Outdated: a `SIGTERM` now holds the upgrade open | Same assertions. The old machine returns drained, so one that returns with replicas is no longer played |
+| `kept_for_last_given_up.py`, and other waits for a format | Would have passed at format 4 whatever happened, or never started | As strict |
+| `TestSlowlog`, `TestAReplicaThatCanBeMendedIsNotDeleted`, the test of two backups, the upgrade tests | Outdated | As strict, or stricter |
+| `TestTheReplacementsOfAPoolJoinDifferentCells` | Right | Had dropped format 3, which is restored |
+| `TestATinyScoreIsNotLeftToStrconv` | | Compared times. It now counts allocations, and is caught |
+| `TestAMachineThatDoesNotAnswerIsDrainedThroughOthers` | | Halved its package's timeout, and no longer does. Like its neighbours it still gives real sockets 2 s |
+
+**A clean stop now pays.** If a cell is stopped one machine after another and rebooted, and a voter never returns, shards with two voters among the last to stop wait for `recover --accept-data-loss`. They used to carry on after 65 s.
+Stopping all at once costs nothing, and nor does a founding, unless founders restart while another is gone. Some such wait is needed: two images of an unwitnessed stop look like the stop itself, and they [lost a write](bugs/two-old-disks.md).
+That argument has the absent voter running after the others stopped. In the old test it stopped first, before witnesses. Nobody has shown that this order must wait too, or tried a rule that spares it.
+
+## Older
+
+| Change | Verdict |
+|---|---|
+| The plant of `805eb72` | The same bug, and caught |
+| `TestALiveHistoryThatNoRecoveryFencedIsKept` | The old end was wrong: a leader's death must not end the halt. `TestARivalOutlastsAnElection` requires that |
+| `vanish_test.go` | Stricter, and caught in all eight cases |
+| `TestThreePoolsAtOnce` lost its control | It had stopped testing triage: it passed with no rescues and no order by urgency. It now also has five times the data, and a planted bug. Taking out only one of the two still passes it |
+| Three plants moved from seeds to directed tests | All caught. **Looser**: random seeds no longer have to find them |
+| "A fence that waits for its entry to be applied" | Caught, but by diverging replicas and not by a client's history |
+| `recoverAndLoseTheCopy` | Rightly excuses a doubtful twin that gave way. **Looser** than needed, since it does not check that the twin was doubtful |
+| `bandwidth.yaml` | **Looser** at full size, where it now has standbys. The small one keeps the race with the deadline |
+| A rebuild's window from 3 to 8; copysets remembered, from none to one a shard | **Looser**. Both follow the planner's design, and neither is a promise |
+| Password files | **Looser**: only short stray lines are refused. The rest is an open bug, `TestOpenBugALongTitleIsAPassword` |
+| First routes | **Looser**: 2.5 million a second, not one million, [by design](routes-and-dials.md) |
+| 2 s from each call's turn | The old count added up calls that each met the limit. **Looser** for a pipeline as a whole |
+| The audit's load, network and shared tests; the revive, sample and formats tests | As strict, or stricter |
