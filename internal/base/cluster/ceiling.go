@@ -22,6 +22,9 @@ type ceiling struct {
 	// offset is the ceiling less Now.elapsed. Until it is known, it is only a time that has surely come.
 	offset Millis
 	known  bool
+	// owed is the offset of our own wall clock when the clocks were trusted, until the agreed time has come up
+	// to it. Late frames hold that time back, and its return is no jump.
+	owed Millis
 	// blind are the peers that knew none either.
 	blind   []NodeID
 	creptAt time.Duration
@@ -39,6 +42,11 @@ func (c *Clock) Expiry(now Now) Millis {
 	reached, top := c.Reached(now), &c.ceiling
 	if !top.known && len(top.blind) >= c.cell/2 {
 		c.Trust(now) // most of the cell has just started, and nothing but the clocks can tell how long it was down
+	}
+	if owed := top.owed.Add(now.elapsed()); top.owed != 0 {
+		if top.raise(now, min(reached, owed).Add(believedJump)); owed.Sub(reached) <= clockSlack {
+			top.owed = 0
+		}
 	}
 	steps := Millis((now.Mono - top.creptAt) / creepEvery)
 	top.creptAt += time.Duration(steps) * creepEvery
@@ -59,7 +67,7 @@ func (c *Clock) Held() time.Duration { return c.ceiling.held }
 func (c *Clock) Trust(now Now) bool {
 	if reached := c.Reached(now); c.settled {
 		c.ceiling.raise(now, reached.Add(believedJump))
-		c.ceiling.known, c.ceiling.blind = true, nil
+		c.ceiling.known, c.ceiling.blind, c.ceiling.owed = true, nil, now.Wall.Add(-now.elapsed())
 	}
 	return c.settled
 }

@@ -192,6 +192,24 @@ func TestLifetimeStartsWhenTheWriteWasSent(t *testing.T) {
 	}
 }
 
+func TestFramesThatWereLateAtAStartAreNoJump(t *testing.T) {
+	w := &watch{}
+	w.SetCell(5)
+	w.hear(1, 4, -5*time.Second)
+	w.LearnCeiling(w.now(), 1, 0)
+	w.LearnCeiling(w.now(), 2, 0)
+	w.Expiry(w.now())
+	w.hear(1, 4, 0)
+	if off := w.Expiry(w.now()).Sub(w.truth()); off != 0 {
+		t.Errorf("once frames are prompt, expiry is off by %v", off)
+	}
+	w.jumped = time.Hour
+	w.hear(1, 4, time.Hour)
+	if off := w.Expiry(w.now()).Sub(w.truth()); off != believedJump {
+		t.Errorf("after a jump, expiry is off by %v", off)
+	}
+}
+
 func TestExpiryFollowsOnlySmallJumpsOfMostClocks(t *testing.T) {
 	const hour = time.Hour
 	jump := func(w *watch, by time.Duration) { w.jumped = by; w.hear(1, 4, by) }
