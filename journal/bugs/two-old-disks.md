@@ -12,10 +12,13 @@ At first time still ended the wait for a voter that was stopped gracefully, or h
 Now only a founder that has run since the founding gives up on the absent. A clean stop relies on its witnesses, who grant each stop once. When all machines have a notice, they now witness each other.
 
 **What else was tried.** The first version changed only the voters. A sweep of the simulation then left three seeds of 2,444 without a leader, since `recover` still expected the shard to return by itself.
+At first any machines with a notice could witness each other. A model-made test of that fix stopped all with `SIGTERM` and started them without one zone, and no shard returned (`test/faults/stop_all_then_zone.py`):
+a stop record costs the mark in memory, and its claim needs two thirds of the witnesses. A node cannot keep both, or an image could resume beside it. It now takes such witnesses only if they outlast a zone.
 Sparing every clean stop is not possible. In that script the four that return have the same disks, and hear the same, as if they had never been started in between.
 
 **Cost.** After a power loss or `SIGINT` and a reboot of two or more voters, a machine that never returns now takes `recover --accept-data-loss`, and its shards are copied anew from one survivor each. Before, they carried on after 65 s.
-So does a lost machine after a stop that left two of a shard's voters without proof: the last few of a cell that is stopped one by one and rebooted. So does an empty shard after a power loss.
+So does a lost machine after a stop that left two of a shard's voters without proof: the last few of a cell that is stopped one by one and rebooted, or a cell of under nine that all get `SIGTERM` and reboot.
+A larger one that is shut down without a reboot now needs four of each node's six witnesses, as after `SIGINT`. An empty shard waits too after a power loss.
 
 **Test.** The stories `admission_of_two_old_disks`, `admission_of_images_from_before_the_first_write` and `admission_to_a_shard_that_is_still_empty`, and in the simulation `TestOneVoice` with "two old disks" and "a clean stop of all", each with a planted bug.
-`TestOneVoice` also has "images of a graceful stop" and "a shutdown of all". [Three old disks](forgotten-by-every-disk.md) are another matter.
+`TestOneVoice` also has "images of a graceful stop" and "a shutdown of all", and `TestTheWitnessesOfAShutdownOutlastAnyOtherZone` the choice of witnesses. [Three old disks](forgotten-by-every-disk.md) are another matter.

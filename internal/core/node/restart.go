@@ -75,29 +75,49 @@ func (n *Node) openReplicas(id *identity, contents disk.Contents) error {
 	return nil
 }
 
-// witnesses returns the machines that are likeliest to be there after this node's next start.
-func (n *Node) witnesses(evenLeaving bool) []cluster.NodeID {
+// likeliestPeers returns the machines that answer, the likeliest to be there after this node's next start first.
+func (n *Node) likeliestPeers() []*roster.Peer {
 	self := n.roster.Self()
 	peers := slices.DeleteFunc(slices.Clone(n.roster.Peers()), func(p *roster.Peer) bool {
-		return p == self || p.Silent() || (p.Leaving() && !evenLeaving) || !p.AnsweredSince(0) // soon after a start, the dead are not yet silent
+		return p == self || p.Silent() || !p.AnsweredSince(0) // soon after a start, the dead are not yet silent
 	})
 	slices.SortFunc(peers, func(a, b *roster.Peer) int {
 		return cmp.Or(cmp.Compare(codec.Flag(b.OnDemand), codec.Flag(a.OnDemand)), cmp.Compare(a.ID-self.ID, b.ID-self.ID))
 	})
-	var ids []cluster.NodeID
-	for _, p := range peers[:min(len(peers), maxWitnesses)] {
-		ids = append(ids, p.ID)
+	return peers
+}
+
+// witnesses returns the likeliest of those that are staying.
+func (n *Node) witnesses() (ids []cluster.NodeID) {
+	for _, p := range n.likeliestPeers() {
+		if !p.Leaving() && len(ids) < maxWitnesses {
+			ids = append(ids, p.ID)
+		}
 	}
 	return ids
+}
+
+// fellowWitnesses are for a cell that is being shut down, whose machines may well return together, and without their memory.
+// A stop record costs the mark, which needs nobody's word. So there are none unless a claim could do without any other zone.
+func (n *Node) fellowWitnesses() (ids []cluster.NodeID) {
+	inZone := map[cluster.ZoneID]int{}
+	for _, p := range n.likeliestPeers() {
+		if inZone[p.Zone]++; p.Zone == n.Self().Zone || inZone[p.Zone] <= maxWitnesses-grantsNeeded(maxWitnesses) {
+			if ids = append(ids, p.ID); len(ids) == maxWitnesses {
+				return ids
+			}
+		}
+	}
+	return nil
 }
 
 // Stop ends the node's work for a graceful restart, which may include a reboot.
 // It calls done once the process may end. Ending it earlier is safe too.
 func (n *Node) Stop(done func()) {
 	s := &n.restart
-	witnesses := n.witnesses(false)
+	witnesses := n.witnesses()
 	if grantsNeeded(len(witnesses)) > len(witnesses) && n.roster.Self().Doomed() {
-		witnesses = n.witnesses(true) // all are being shut down, so they may well return together, and without their memory
+		witnesses = n.fellowWitnesses()
 	}
 	// Otherwise a claim may still be open.
 	record := n.host != nil && !s.stopped && s.stop == nil && !n.Self().Ailing && !n.Empty()
@@ -118,7 +138,7 @@ func (n *Node) tickRestart() time.Duration {
 	}
 	if now >= s.nextProgress && batch != s.reported {
 		s.nextProgress, s.reported = now+progressInterval, batch
-		for _, id := range n.witnesses(false) {
+		for _, id := range n.witnesses() {
 			n.send(id, &wire.Progress{Run: run, Batch: batch, Old: s.oldDisk})
 		}
 	}
