@@ -7,7 +7,7 @@
 **Cause.** The gateway spared the close of the connection that it had heard last, however old, and counted a hold from when the router got to the call. A write's deadline was a second *after* its hold.
 
 **Fix.** A close is spared only behind input that is under 100 ms old, and a connection's socket is looked at again before calls start if its last look is older than that. Input that waited a whole hold for a stalled gateway has its writes refused.
-A hold counts from `Submit`. A write's deadline is 50 ms before its hold ends, and a write that may have applied is never answered `UNKNOWN` sooner, unless its caller has left or two nodes have failed under it.
+A hold counts from `Submit`. A write's deadline is 50 ms before its hold ends, and a write that may have applied is never answered `UNKNOWN` sooner, unless its caller has left or two nodes have failed under it and its fence is saved.
 
 **What cannot be fixed.** A client that closes after its write has left the gateway, or whose gateway dies, has a request on its way that nobody can recall: the leader may be paused with it in its socket, or the gateway cut off.
 The second gateway's write is, to the leader, just another client's. To order the two takes a token from the client, or delaying every write by a hold. The bound is now one hold from the start of the write.
@@ -18,7 +18,7 @@ An entry in a cut-off leader's log overwrites nothing, but can appear after a re
 **A stopping gateway** gave up its writes after 13 s, and answered `UNKNOWN` before their deadlines. A write that starts during the stop now has a hold that ends before that (`TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt`).
 One that was sent earlier, under a `--hold` of over 13 s, has its deadline already, and the gateway must exit before it (`TestOpenBugAStoppingGatewaysUnknownPrecedesTheDeadline`). Closing in place of a reply would have libraries send it again.
 
-**What else was tried.** Having a request under which two nodes failed wait out its hold too. `TestARequestThatEndsLeadersStopsAtTwo` requires that to end promptly.
+**What else was tried.** Having a request under which two nodes failed wait out its hold too. `TestARequestThatEndsLeadersStopsAtTwo` requires that to end promptly, so it [waits for its fence](harmful-unknown-early.md).
 
 A leader at first also stopped waiting for a large write in its log at the new deadline, which failed `TestALargeValueHasItsWholeHoldAfterASuspend`. It waits a second longer, as it did.
 

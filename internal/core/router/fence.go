@@ -19,13 +19,16 @@ import (
 // maxFencedTags bounds the tags that a router keeps apart. Beyond it, a write is fenced as if it had no tag.
 const maxFencedTags = 1 << 16
 
+// fencedGrace is how long a read waits at the fence of a failing shard. Voters that are back have answered a ping by then.
+const fencedGrace = 200 * time.Millisecond
+
 // Fencing says how a call is ordered with the writes that were given up.
 type Fencing uint8
 
 const (
 	// ByTag goes by the call's Tag.
 	ByTag Fencing = iota
-	// AllTags is for a read of several tags. It waits for every such write to its shard.
+	// AllTags is for a read of several tags. It waits for every such write to its Tags, or without those, to its shard.
 	AllTags
 	// AwaitsOnly is for a write that does no harm if it lands late. It waits as ByTag does, and nothing waits for it.
 	AwaitsOnly
@@ -53,10 +56,17 @@ type fence struct {
 	eagerUntil time.Duration
 	// due means that the shard is in Router.fencesDue.
 	due bool
+	// hopeless means that since the last review the shard, which is failing, has refused a write for an obstacle.
+	hopeless bool
+	obstacle obstacle
 }
 
 // givenUp has the highest Seq of a tag's writes that were given up, and of those among them that ended as ErrUnknown.
 type givenUp struct{ last, unknown uint64 }
+
+func (g givenUp) and(h givenUp) givenUp {
+	return givenUp{max(g.last, h.last), max(g.unknown, h.unknown)}
+}
 
 // floor returns the Seq of the shard's oldest unfinished write, or else a number above every Seq.
 func (s *shard) floor() uint64 {
@@ -99,14 +109,13 @@ func (r *Router) raiseFence(c *call, add givenUp) {
 	if !known {
 		r.fencedTags++
 	}
-	f.byTag[tag] = givenUp{max(was.last, add.last), max(was.unknown, add.unknown)}
+	f.byTag[tag] = was.and(add)
 	f.last, f.unknown, f.deadline = max(f.last, c.seq), max(f.unknown, add.unknown), max(f.deadline, c.deadline)
 }
 
 // on returns the writes that may change a tag's keys.
 func (f *fence) on(tag uint64) givenUp {
-	own, untagged := f.byTag[tag], f.byTag[0]
-	return givenUp{max(own.last, untagged.last), max(own.unknown, untagged.unknown)}
+	return f.byTag[tag].and(f.byTag[0])
 }
 
 // awaited returns the Seq of the last write that a new call must not overtake, or zero.
@@ -114,10 +123,10 @@ func (f *fence) awaited(c *call) uint64 {
 	switch {
 	case f == nil || c.empty() || c.Fencing == Unfenced || c.Patience == Exempt:
 		return 0
-	case c.Fencing == AllTags || (c.Write && c.Tag == 0):
+	case c.Write && c.Tag == 0:
 		return f.last
 	}
-	return f.on(c.Tag).last
+	return f.before(c).last
 }
 
 // bars reports whether the write with a Seq can no longer land. Zero is no write.
@@ -125,22 +134,53 @@ func (f *fence) bars(seq uint64) bool { return seq == 0 || seq < f.savedFloor }
 
 // passes reports whether a call may go ahead.
 func (s *shard) passes(c *call) bool {
-	return s.floor() > c.awaits && (c.Write || s.fence.bars(min(c.awaits, s.fence.unknownTo(c))))
+	return s.floor() > c.awaits && (c.Write || s.fence.bars(min(c.awaits, s.fence.before(c).unknown)))
 }
 
-// unknownTo returns the highest Seq of the writes that may change a read's keys and have ended as ErrUnknown.
-func (f *fence) unknownTo(c *call) uint64 {
-	if c.Fencing == AllTags {
-		return f.unknown
+// before returns the writes that may change a call's keys.
+func (f *fence) before(c *call) (all givenUp) {
+	switch {
+	case c.Fencing != AllTags:
+		return f.on(c.Tag)
+	case len(c.Tags) == 0:
+		return f.givenUp
 	}
-	return f.on(c.Tag).unknown
+	for _, tag := range c.Tags {
+		all = all.and(f.on(tag))
+	}
+	return all
+}
+
+// noteRefused takes in that a shard has refused a write. If it has failed for a whole hold, the reads that wait for a write fail too.
+func (r *Router) noteRefused(id cluster.ShardID, why obstacle) {
+	s := &r.shards[id]
+	if f := s.fence; f != nil && f.waiting.first != nil && why != parked && max(s.failingUntil[0], s.failingUntil[1]) > r.now.Mono && r.conclusive(s, why) {
+		f.hopeless, f.obstacle = true, why
+		r.reviewSoon(id)
+	}
 }
 
 func (r *Router) awaitFence(c *call) {
 	f := r.shards[c.Shard].fence
-	c.obstacle, c.fence = fenced, f
+	c.obstacle, c.fence, c.fencedAt = fenced, f, r.now.Mono
 	f.waiting.push(placeLink, c)
 	r.reviewSoon(c.Shard)
+}
+
+// failForGood ends a call before its hold is over. A silent node may yet take a write, after a later one from another gateway.
+// So its caller is told only once its fence is saved, or else when its deadline has passed.
+func (r *Router) failForGood(c *call, why obstacle) {
+	reason, left := why.describe(c.Shard), c.expires-r.now.Mono
+	switch c.obstacle = why; {
+	case !c.mayApply() || c.empty() || c.Fencing >= AwaitsOnly || left <= 0:
+		r.fail(c, reason)
+	case left <= r.options.Hold: // or a herald would not last, and the write itself waits
+		done := c.Done
+		herald := r.open(Call{Shard: c.Shard, Tag: c.Tag, Ticket: c.Ticket, Within: left, Done: func(Result) { done(Result{Err: &Error{ErrUnknown, reason}}) }})
+		herald.herald, herald.awaits, c.Done = true, c.seq, func(Result) {}
+		r.fail(c, reason)
+		r.awaitFence(herald)
+	}
 }
 
 // noteEnd takes in how a write has ended.
@@ -181,13 +221,21 @@ func (r *Router) reviewFences() {
 func (r *Router) reviewFence(id cluster.ShardID) {
 	s := &r.shards[id]
 	f, wantsWrite := s.fence, false
-	f.due = false
+	hopeless := f.hopeless
+	f.due, f.hopeless = false, false
 	for c := f.waiting.first; c != nil; {
 		next := c.links[placeLink].next
-		if s.passes(c) {
+		switch {
+		case s.passes(c) && c.herald:
+			r.fail(c, "")
+		case s.passes(c):
 			c.detach()
 			r.admit(c)
-		} else if s.floor() > c.awaits {
+		case s.floor() <= c.awaits:
+		case hopeless && !c.herald && r.now.Mono-c.fencedAt >= fencedGrace:
+			c.obstacle = f.obstacle
+			r.failEarly(c)
+		default:
 			wantsWrite = true
 		}
 		c = next

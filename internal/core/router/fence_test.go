@@ -165,3 +165,45 @@ func TestWritesHaveAHoldOfTheirOwn(t *testing.T) {
 		t.Errorf("a read was given up after %v", read.took)
 	}
 }
+
+func TestAReadOfSeveralTagsWaitsOnlyForThose(t *testing.T) {
+	for last, want := range map[uint64]error{ownTag: ErrNotApplied, 7: nil} {
+		w := pollWorld(t)
+		w.script(wire.Uncertain, wire.Parked)
+		w.on(ownTag, true, "old")
+		w.run(DefaultHold)
+		read := &ended{}
+		w.step(func() {
+			w.router.Submit(Call{Fencing: AllTags, Tags: []uint64{otherTag, last, 8}, Body: []byte("read"), Done: func(r Result) { *read = ended{r, true, 0} }})
+		})
+		w.run(DefaultHold)
+		read.want(t, want, 0)
+	}
+}
+
+func TestAFencedReadOfAFailingShardFailsFast(t *testing.T) {
+	for _, status := range []wire.Status{wire.Unsafe, wire.NotLeader} {
+		w := pollWorld(t)
+		w.script(wire.Uncertain, wire.Unsafe)
+		w.run(time.Second)
+		unknown, _ := w.on(ownTag, true, "old")
+		if w.run(time.Second); status == wire.NotLeader {
+			w.leader, w.planner = 0, 0
+		}
+		w.run(DefaultHold)
+		unknown.want(t, ErrUnknown, DefaultHold)
+		for range 3 {
+			read, _ := w.on(ownTag, false, "read")
+			w.run(DefaultHold)
+			read.want(t, ErrNotApplied, 400*ms)
+		}
+		if len(w.sent("read")) > 0 {
+			t.Error("a read was sent though no fence was saved")
+		}
+		w.leader, w.term, w.answer = 2, w.term+1, nil
+		read, _ := w.on(ownTag, false, "read")
+		w.run(time.Second)
+		read.want(t, nil, 250*ms)
+		w.wantNoFence()
+	}
+}

@@ -54,13 +54,13 @@ func (r *Router) hold(c *call, why obstacle) {
 	if failing {
 		s.failingUntil[kind] = r.now.Mono + failingMemory
 	}
-	hopeless := why == parked || (failing && ((why != noLeader && why != silentLeader) || r.allRefused(s)))
+	hopeless := why == parked || (failing && r.conclusive(s, why))
+	if c.Write {
+		r.noteRefused(c.Shard, why)
+	}
 	l := s.lanes[c.laneKind()]
 	if hopeless && r.mayFailEarly(c) {
-		if why.leaderless() {
-			r.noteOutage(c) // each such refusal takes a round of the voters
-		}
-		r.fail(c, why.describe(c.Shard))
+		r.failEarly(c)
 	} else {
 		if l == nil {
 			l = &lane{shard: c.Shard, kind: c.laneKind(), obstacle: why, polls: c.waits}
@@ -72,6 +72,19 @@ func (r *Router) hold(c *call, why obstacle) {
 	if l != nil {
 		l.obstacle, l.hopeless = why, hopeless
 	}
+}
+
+// conclusive reports whether an obstacle is more than one voter's ignorance.
+func (r *Router) conclusive(s *shard, why obstacle) bool {
+	return (why != noLeader && why != silentLeader) || r.allRefused(s)
+}
+
+// failEarly refuses a call for its obstacle, before its hold is over.
+func (r *Router) failEarly(c *call) {
+	if c.obstacle.leaderless() {
+		r.noteOutage(c) // each such refusal takes a round of the voters
+	}
+	r.fail(c, c.obstacle.describe(c.Shard))
 }
 
 // mayFailEarly reports whether a call may be refused before its hold is over. A fence's

@@ -179,3 +179,24 @@ func TestGoingRoundALeaderChecksOnIt(t *testing.T) {
 		}
 	}
 }
+
+// A node that only seemed to have failed may take the write until its deadline, unless a fence is saved.
+func TestAHarmfulWriteIsNotUnknownWhileItCanLand(t *testing.T) {
+	for _, fence := range []wire.Status{wire.OK, wire.Unsafe, lost} {
+		for _, readHold := range []time.Duration{DefaultHold, time.Second} {
+			w := newWorld(t, 1)
+			w.router.options.Hold = readHold
+			w.script(lost, wire.Harmful, fence)
+			e := w.call(true)
+			e.want(t, ErrUnknown, DefaultHold)
+			first, last := w.requests[0], w.requests[len(w.requests)-1]
+			fenced := fence == wire.OK && last.Floor > first.Seq && last.Deadline >= first.Deadline
+			if !fenced && w.clock().Wall <= first.Deadline {
+				t.Errorf("status %d: UNKNOWN came after %v", fence, e.took)
+			}
+			if n := len(w.sent("body")); n != 2 || (fence == wire.OK && readHold == DefaultHold && e.took > time.Second) {
+				t.Errorf("status %d: %d attempts in %v", fence, n, e.took)
+			}
+		}
+	}
+}

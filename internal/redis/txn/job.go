@@ -78,12 +78,14 @@ func (j *job) callShard(whole bool) {
 	for _, it := range j.items {
 		body = command.Append(body, it.whole()...)
 		tags.add(it.tags.hash)
-		tags.many = tags.many || it.tags.many
+		for _, hash := range it.tags.all {
+			tags.add(hash)
+		}
 	}
 	j.tickets = []*router.Ticket{{}}
 	call := router.Call{Shard: shard, Write: j.write, Tag: tags.only(), Ticket: j.tickets[0], Waited: j.waited(), Within: j.within(), Body: body}
 	if tags.many {
-		call.Fencing = router.AllTags
+		call.Fencing, call.Tags = router.AllTags, tags.all
 	}
 	call.Done = func(r router.Result) {
 		j.stream.enter(func() {

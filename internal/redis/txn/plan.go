@@ -39,10 +39,17 @@ type placed struct {
 type tagSet struct {
 	hash      uint64
 	any, many bool
+	// all has every tag, some perhaps several times, if there are many.
+	all []uint64
 }
 
 func (t *tagSet) add(hash uint64) {
-	t.many = t.many || (t.any && t.hash != hash)
+	if t.any && t.hash != hash {
+		if !t.many {
+			t.many, t.all = true, []uint64{t.hash}
+		}
+		t.all = append(t.all, hash)
+	}
 	t.hash, t.any = hash, true
 }
 
