@@ -6,7 +6,7 @@
 
 **Cause.** The gateway sent `MOVING` to every client that asked. node-redis asks by default, and then carries its queue to a new connection without the state of the old one.
 
-**Fix.** `MOVING` goes only to libraries that have been run through moves: ioredis, go-redis and redis-py. It is a list of the safe ones because node-redis can be set to give no name. The request is still accepted, since a refusal stops a client that is set to require it.
+**Fix.** `MOVING` goes only to libraries that have been run through moves: go-redis and redis-py, and at first [ioredis](successor-ioredis.md). It is a list of the safe ones because node-redis can be set to give no name. The request is still accepted, since a refusal stops a client that is set to require it.
 
 **What else was tried.** Nothing. Holding the notice back during a transaction cannot work, as a `MULTI` may be on its way.
 

@@ -62,6 +62,10 @@ func TestLibrariesRideOutAReclaimedPool(t *testing.T) {
 	t.Run("the manual's loop for redis-py applies once", func(t *testing.T) {
 		t.Log(output(t, "python", "python/lost_exec.py", sim.addr))
 	})
+	t.Run("a lost connection loses no WATCH in Go", func(t *testing.T) { lostWatch(t, sim.addr) })
+	t.Run("a lost connection loses no WATCH in Node", func(t *testing.T) {
+		t.Log(output(t, "node", "node/lost_watch.js", sim.addr))
+	})
 	t.Run("replies match Valkey's", func(t *testing.T) {
 		t.Log(output(t, "go", "-C", "../..", "test", "./internal/driver/gateway", "-count=1", "-run=TestRepliesMatchValkey", "-seeds=2", "-gateway="+sim.addr))
 	})

@@ -74,6 +74,9 @@ func (c *session) begin(spec *command.Spec) {
 }
 
 func (c *session) route(spec *command.Spec, args command.Args) error {
+	if spec.Name != "watch" && spec.Name != "ping" {
+		clear(c.tx.failedWatch[:]) // what it reads would not be guarded by a later WATCH
+	}
 	if c.tx.open && !slices.Contains(notQueued, spec.Name) {
 		return c.queue(spec, args)
 	}
@@ -101,6 +104,7 @@ func (c *session) refuse(err error, args command.Args, whole bool) {
 	name, o := c.reader.Name(), c.failedWrite(err, args, whole)
 	if c.tx.open || command.Is(name, "watch") {
 		c.tx.doomed = true
+		clear(c.tx.failedWatch[:])
 	}
 	if command.Is(name, "select") {
 		c.tx.unselected = true

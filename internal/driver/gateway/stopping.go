@@ -18,7 +18,8 @@ const (
 
 // safeMovers are the libraries that are known to move to a successor safely. node-redis is not one: it loses a WATCH or a SELECT,
 // cuts a MULTI in two, and may never reconnect. It can also be set to give no name, so a list of the unsafe ones would not do.
-var safeMovers = []string{"go-redis", "ioredis", "redis-py"}
+// Nor is ioredis: it cuts an open MULTI in two, and forgets for good the address that it was given.
+var safeMovers = []string{"go-redis", "redis-py"}
 
 func movesSafely(library string) bool {
 	name, _, _ := strings.Cut(library, "(") // after which a framework adds its own

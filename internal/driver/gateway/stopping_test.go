@@ -14,7 +14,7 @@ import (
 )
 
 func TestOnlyALibraryThatMovesSafelyIsSentToTheSuccessor(t *testing.T) {
-	for library, moves := range map[string]bool{"node-redis": false, "node-redis(connect-redis)": false, "": false, "go-redis(,go1.26)": true} {
+	for library, moves := range map[string]bool{"node-redis": false, "node-redis(connect-redis)": false, "ioredis": false, "": false, "go-redis(,go1.26)": true} {
 		addr, stop := start(t, commandtest.NewCluster(1), Options{Successor: "127.0.0.1:1"})
 		p := dial(t, addr)
 		p.do("hello", "3")

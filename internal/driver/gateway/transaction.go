@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"crypto/sha256"
+
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -14,7 +16,10 @@ type transaction struct {
 
 	open bool
 	// doomed means that a command or a WATCH failed, so EXEC must not go ahead.
-	doomed   bool
+	doomed bool
+	// failedWatch is the digest of the WATCH that alone has doomed it, while nothing has been read since. To repeat that one mends it.
+	failedWatch [sha256.Size]byte
+
 	write    bool
 	tags     tags
 	tokens   []byte
@@ -139,8 +144,19 @@ func (c *session) watch(args command.Args) ([]byte, error) {
 		result := c.pipe.call(router.Call{Shard: c.server.spec.ShardOf(tag), Tag: tag, Write: write, Body: body})
 		return result.Body, result.Err
 	})
-	if err != nil {
-		return nil, readFailure(err)
+	if err != nil || c.tx.doomed {
+		digest := sha256.Sum256(command.Append(nil, args[1:]...))
+		sound := !c.tx.doomed || c.tx.failedWatch == digest
+		if err != nil {
+			if c.refuse(readFailure(err), args, true); sound {
+				c.tx.failedWatch = digest
+			}
+			return nil, nil
+		}
+		if sound {
+			c.tx.doomed = false
+			clear(c.tx.failedWatch[:])
+		}
 	}
 	for _, token := range tokens {
 		if err := c.grow(1, len(token)); err != nil {

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+)
+
+// absent refuses every call while it is away.
+type absent struct {
+	Backend
+	away atomic.Bool
+}
+
+func (b *absent) Submit(calls ...router.Call) {
+	if !b.away.Load() {
+		b.Backend.Submit(calls...)
+		return
+	}
+	for _, call := range calls {
+		go call.Done(failed(router.ErrNotApplied))
+	}
+}
+
+func TestRepeatingAFailedWatchMendsItsTransaction(t *testing.T) {
+	for name, c := range map[string]struct {
+		failing, then []string
+		want          string
+	}{
+		"at once":           {[]string{"watch a b"}, []string{"ping", "watch a b", "get a"}, "*[+OK]"},
+		"at the third try":  {[]string{"watch a", "watch a"}, []string{"watch a"}, "*[+OK]"},
+		"and then a change": {[]string{"watch a"}, []string{"watch a", "set a 2"}, "nil"},
+		"with fewer keys":   {[]string{"watch a b"}, []string{"watch a"}, "-EXECABORT"},
+		"one of two":        {[]string{"watch a", "watch b"}, []string{"watch b"}, "-EXECABORT"},
+		"the other of two":  {[]string{"watch a", "watch b"}, []string{"watch a"}, "-EXECABORT"},
+		"after a read":      {[]string{"watch a"}, []string{"get a", "watch a"}, "-EXECABORT"},
+		"after a mistake":   {[]string{"watch a"}, []string{"watch", "watch a"}, "-EXECABORT"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			backend := &absent{Backend: commandtest.NewCluster(4)}
+			addr, _ := start(t, backend, Options{})
+			p := dial(t, addr)
+			backend.away.Store(true)
+			for _, command := range c.failing {
+				p.send(command)
+				p.expect("-NOTAPPLIED")
+			}
+			backend.away.Store(false)
+			for _, command := range c.then {
+				p.send(command)
+				p.read()
+			}
+			p.send("multi", "set a 1", "exec")
+			p.expect("+OK", "+QUEUED", c.want)
+		})
+	}
+}
