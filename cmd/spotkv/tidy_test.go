@@ -47,3 +47,10 @@ func TestValuesNeedNotBeUTF8(t *testing.T) {
 		t.Errorf("a pattern and two files became %q: %v", got, err)
 	}
 }
+
+func TestAFileNameIsNotCutAtCommas(t *testing.T) {
+	const name = "dump Jan 5, 2027.rdb"
+	if c, err := parseWith(t, sample, "import", "--from", name); err != nil || !slices.Equal(c.Import.From, []string{name}) {
+		t.Errorf("the name became %q: %v", c.Import.From, err)
+	}
+}

@@ -16,7 +16,7 @@ const Format2 Format = 2
 const Format3 Format = 3
 
 // Format4 is the first format that the fourth release (805eb72) does not read. It adds:
-//   - the claim of a restore on an empty cluster
+//   - the claim of a restore on an empty cluster, its seal on each shard, and the receipts of its writes
 //   - rows of counts for the large and the long lane
 //   - the reading of a leader's eval.Clock, and the sweep's place in a large tag, in entries and in a replica's state
 //   - a seed's referral of a new machine to the node that chooses its cell

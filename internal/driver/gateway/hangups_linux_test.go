@@ -114,6 +114,8 @@ type keeping struct {
 	mu    sync.Mutex
 	calls map[*router.Ticket]router.Call
 	made  int
+	// spared is how many writes it first lets through.
+	spared int
 }
 
 func (b *keeping) Submit(calls ...router.Call) {
@@ -121,6 +123,10 @@ func (b *keeping) Submit(calls ...router.Call) {
 	defer b.mu.Unlock()
 	for _, call := range calls {
 		if !call.Write {
+			b.Backend.Submit(call)
+			continue
+		} else if b.spared > 0 {
+			b.spared--
 			b.Backend.Submit(call)
 			continue
 		}
@@ -149,7 +155,8 @@ func (b *keeping) counts() (made, held int) {
 
 func TestEveryCallOfAFlushIsGivenUp(t *testing.T) {
 	const shards = 4
-	backend := &keeping{Backend: commandtest.NewCluster(shards), calls: map[*router.Ticket]router.Call{}}
+	// A flush begins with one shard alone, and then calls the others together.
+	backend := &keeping{Backend: commandtest.NewCluster(1 + shards), calls: map[*router.Ticket]router.Call{}, spared: 1}
 	addr, _ := start(t, backend, Options{AllowFlush: true})
 	old, fresh := dial(t, addr), dial(t, addr)
 	old.send("flushall")

@@ -149,6 +149,20 @@ func (c *Client) hear(ctx context.Context, s *session, wait patience) (hearing, 
 	return heard, nil
 }
 
+// CheckSeeds asks every seed, and refuses unless all that answer are in a given cluster.
+func (c *Client) CheckSeeds(ctx context.Context, id cluster.ID) error {
+	s, err := c.open(0)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	heard, err := c.hear(ctx, s, fully)
+	if err == nil && heard[0].Spec.ID != id {
+		return fmt.Errorf("%w: %s is in %v, and another in %v. Give the seeds of one", errTwoClusters, Printable(heard[0].Self.Addr), heard[0].Spec.ID, id)
+	}
+	return err
+}
+
 func (c *Client) remember(d *wire.Description) {
 	known := []cluster.Contact{d.Self.Contact()}
 	for _, m := range d.Machines {

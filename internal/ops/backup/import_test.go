@@ -169,7 +169,11 @@ func TestOverwritingDoesNotResumeAnImportThatKeptKeys(t *testing.T) {
 	_, _, err := importFile(t, path, target, nil, Keep, interrupt)
 	wantError(t, err, "incomplete")
 	target.Intercept = nil
-	if tally, _, err := importFile(t, path, target, nil, Overwrite, testOptions); err != nil || tally.Written != 3000 {
+	_, _, err = importFile(t, path, target, nil, Overwrite, testOptions)
+	wantError(t, err, "it had --existing=keep")
+	afresh := testOptions
+	afresh.Afresh = true
+	if tally, _, err := importFile(t, path, target, nil, Overwrite, afresh); err != nil || tally.Written != 3000 {
 		t.Errorf("%+v, %v", tally, err)
 	}
 }

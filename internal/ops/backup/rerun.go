@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -42,13 +45,22 @@ type note struct {
 	// marks is the Job of its streams, or zero if the shards keep none. The first was written after began, in Unix seconds.
 	marks uint64
 	began int64
+	// format is the cluster's at that time. It is zero in the note of an older release.
+	format cluster.Format
 }
 
-func (n note) String() string { return fmt.Sprintf("%s\n%s %d %d", n.id, n.rule, n.marks, n.began) }
+func (n note) String() string {
+	return fmt.Sprintf("%s\n%s %d %d %d", n.id, n.rule, n.marks, n.began, n.format)
+}
+
+// traceable reports whether the shards can tell all that the job's rule needs to know of the keys that it wrote.
+func (n note) traceable(rule Existing) bool {
+	return n.marks != 0 && (rule != Overwrite || n.format >= cluster.Format4)
+}
 
 func parseNote(text string) (n note) {
 	n.id, text, _ = strings.Cut(text, "\n")
-	if _, err := fmt.Sscan(text, &n.rule, &n.marks, &n.began); err != nil || time.Since(time.Unix(n.began, 0)) > command.NoteLife {
+	if _, err := fmt.Sscan(text+" 0", &n.rule, &n.marks, &n.began, &n.format); err != nil || time.Since(time.Unix(n.began, 0)) > command.NoteLife {
 		n.marks = 0
 	}
 	return n
@@ -69,8 +81,10 @@ func (r *restore) admit(ctx context.Context) (*note, error) {
 		return nil, fmt.Errorf("see whether the cluster is empty: %w", err)
 	case keys == 0:
 		return nil, nil
-	// Keys that were kept the first time may be due to be overwritten now.
-	case earlier.id == r.note.id && !r.Afresh && (r.existing != Overwrite || earlier.rule == Overwrite):
+	case earlier.id == r.note.id && !r.Afresh:
+		if r.existing != Keep && (r.existing == Overwrite) != (earlier.rule == Overwrite) {
+			return nil, fmt.Errorf("%w: it had --existing=%s, and this one has --existing=%s", ErrCannotResume, cmp.Or(earlier.rule, Refuse), r.existing)
+		}
 		return &earlier, nil
 	case r.existing != Refuse:
 		return nil, nil
@@ -147,7 +161,7 @@ func (r *restore) begin(ctx context.Context, over pass) error {
 	} else if claimed != 0 && claimed != r.era { // a flush has taken the claim
 		return r.begin(ctx, over)
 	}
-	if r.resumed = earlier != nil; r.resumed && (r.note.marks == 0 || r.era == 0) {
+	if r.resumed = earlier != nil; r.resumed && (!r.note.traceable(r.existing) || r.era == 0) {
 		err = errUnmarked
 	} else if r.resumed {
 		err = over("compared", r.expect)
@@ -159,7 +173,7 @@ func (r *restore) begin(ctx context.Context, over pass) error {
 		return err
 	}
 	if r.note.rule = r.existing; !r.resumed {
-		r.note.marks, r.note.began = 0, time.Now().Unix()
+		r.note.marks, r.note.began, r.note.format = 0, time.Now().Unix(), r.to.Format()
 	}
 	if r.era != 0 {
 		r.run = rand.Uint64() | 1
@@ -176,6 +190,35 @@ func (r *restore) renew(ctx context.Context) (err error) {
 
 func (r *restore) writeNote(ctx context.Context, text string) error {
 	return r.do(ctx, func(k command.Keyspace) error { return k.UpdateRestoreNote(r.note.id, text, r.era) })
+}
+
+// seal seals a shard, and fails with command.ErrFlushed if a flush has touched it since this run first did so.
+func (r *restore) seal(ctx context.Context, shard cluster.ShardID) error {
+	if r.to.Format() < cluster.Format4 {
+		return nil
+	}
+	return r.do(ctx, func(k command.Keyspace) error {
+		era, err := k.Seal(shard)
+		if err != nil {
+			return err
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.seals[shard] = cmp.Or(r.seals[shard], era); r.seals[shard] != era {
+			return command.ErrFlushed
+		}
+		return nil
+	})
+}
+
+// checkSeals fails with command.ErrFlushed if a flush has touched any shard that this run has used.
+func (r *restore) checkSeals(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(r.Parallel, 1))
+	for _, shard := range slices.Sorted(maps.Keys(r.seals)) {
+		group.Go(func() error { return r.seal(ctx, shard) })
+	}
+	return group.Wait()
 }
 
 type streamKey struct {
@@ -203,7 +246,10 @@ func (r *restore) split(ctx context.Context, shard cluster.ShardID, items []item
 		r.streams[key] = s
 	}
 	r.mu.Unlock()
-	if !known && r.resumed {
+	if !known {
+		err = r.seal(ctx, shard)
+	}
+	if !known && r.resumed && err == nil {
 		err = r.do(ctx, func(k command.Keyspace) (err error) {
 			s.earlier, err = k.MarkOf(shard, s.Stream)
 			return err

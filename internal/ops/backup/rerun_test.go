@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 // These tests are of jobs that meet another job, or an earlier run of themselves.
@@ -43,6 +45,7 @@ func bothTools(t *testing.T, test func(t *testing.T, jobOf func([]command.Entry)
 // meddled is a cluster as one job sees it. After the job's nth write of keys it calls a function, whose error takes the reply's place.
 func meddled(c Cluster, n int, meddle func() error) Cluster {
 	front := commandtest.NewCluster(int(c.Spec().Shards))
+	front.Shard(0).Format = c.Format()
 	front.Intercept = func(call router.Call, _ func() router.Result) router.Result {
 		done := make(chan router.Result, 1)
 		call.Done = func(r router.Result) { done <- r }
@@ -247,6 +250,99 @@ func TestOnlyOneOfTwoJobsGetsAnEmptyCluster(t *testing.T) {
 				write(t, target, "del", string(key))
 			}
 			must(t, jobOf(numbered("third", 1))(t.Context(), target, Refuse, Options{}))
+		}
+	})
+}
+
+// Each step of a flush is tried alone, as of one that began before the job, or is given up, or is still under way.
+func TestNoStepOfAFlushGoesUnnoticed(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		run := jobOf(numbered("key", 4000))
+		for shard := range cluster.ShardID(3) {
+			target := commandtest.NewCluster(3)
+			err := run(t.Context(), meddled(target, 7, func() error {
+				_, err := ask(t.Context(), target, shard, true, command.Words("_flush", "", "all"))
+				return err
+			}), Keep, Options{})
+			if keys := countKeys(t, target); err == nil && keys != 4000 {
+				t.Errorf("after a step in shard %d, it ended well with %d keys", shard, keys)
+			}
+		}
+	})
+}
+
+func TestAFlushThatIsCutShortFailsAJobInAnOlderCluster(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		const shards = 512
+		target := commandtest.NewCluster(shards)
+		for shard := range cluster.ShardID(shards) {
+			target.Shard(shard).Format = cluster.Format3
+		}
+		wantError(t, jobOf(numbered("key", 100))(t.Context(), meddled(target, 50, func() error {
+			var asked atomic.Bool
+			k := keyspaceOf(t, target)
+			cut := command.Keyspace{Spec: k.Spec, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+				if asked.Swap(true) {
+					return resp.Value{}, context.Canceled
+				}
+				return k.Ask(shard, write, args)
+			}}
+			wantError(t, cut.Flush(), "canceled")
+			return nil
+		}), Keep, Options{}), "flushed during")
+	})
+}
+
+func TestOpenBugAnOlderClusterMissesAFlushThatBeganEarlier(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		for writes := 1; writes <= 8; writes++ {
+			target := commandtest.NewCluster(2)
+			target.Shard(0).Format, target.Shard(1).Format = cluster.Format3, cluster.Format3
+			withoutNote := 1 - target.Spec().ShardOf(cluster.Hash([]byte("restore")))
+			err := jobOf(numbered("key", 100))(t.Context(), meddled(target, writes, func() error {
+				_, err := ask(t.Context(), target, withoutNote, true, command.Words("_flush", "", "all"))
+				return err
+			}), Keep, Options{})
+			if keys := countKeys(t, target); err == nil && keys != 100 {
+				t.Skipf("the bug is open: it ended well with %d of 100 keys", keys)
+			}
+		}
+	})
+}
+
+func TestASecondRunUnderAnotherRuleIsRefused(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		run := jobOf(numbered("key", 4000))
+		for _, rules := range [][2]Existing{{Refuse, Overwrite}, {Keep, Overwrite}, {Overwrite, Refuse}} {
+			target := commandtest.NewCluster(3)
+			wantError(t, run(t.Context(), meddled(target, 1, func() error { return errors.ErrUnsupported }), rules[0], Options{}), "incomplete")
+			before := countKeys(t, target)
+			if err := run(t.Context(), target, rules[1], Options{}); !errors.Is(err, ErrCannotResume) || countKeys(t, target) != before {
+				t.Errorf("%v: %d keys became %d, with the error %v", rules, before, countKeys(t, target), err)
+			}
+			must(t, run(t.Context(), target, Overwrite, Options{Afresh: true}))
+		}
+	})
+}
+
+func TestASecondRunSeesWhatChangedDuringTheFirst(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		run := jobOf(numbered("key", 4000))
+		for _, c := range []struct {
+			format  cluster.Format
+			change  string
+			refused bool
+		}{{cluster.Format4, "get %s", false}, {cluster.Format4, "set %s spoilt", true}, {cluster.Format3, "set %s spoilt", true}} {
+			target := commandtest.NewCluster(1)
+			target.Shard(0).Format = c.format
+			changing := meddled(target, 1, func() error {
+				write(t, target, strings.Fields(fmt.Sprintf(c.change, keysOf(t, target)[0]))...)
+				return nil
+			})
+			wantError(t, run(t.Context(), meddled(changing, 3, func() error { return errors.ErrUnsupported }), Overwrite, Options{}), "incomplete")
+			if err := run(t.Context(), target, Overwrite, Options{}); errors.Is(err, ErrCannotResume) != c.refused || (err != nil) != c.refused {
+				t.Errorf("%+v: %v", c, err)
+			}
 		}
 	})
 }

@@ -103,6 +103,7 @@ type restore struct {
 	// skipped counts the keys that an earlier run had sent. The tally has them as kept.
 	skipped int64
 	streams map[streamKey]*stream
+	seals   map[cluster.ShardID]command.Era
 	// refusals counts the keys and scripts that were refused. The later entries of abandoned keys are not sent.
 	refusals  int
 	abandoned map[keyName]bool
@@ -116,7 +117,7 @@ type keyName struct {
 func newRestore(to Cluster, existing Existing, o Options) *restore {
 	return &restore{
 		Options: o, to: to, existing: existing, pace: o.pacer(), renewals: rate.Sometimes{Interval: renewEvery},
-		streams: map[streamKey]*stream{}, abandoned: map[keyName]bool{},
+		streams: map[streamKey]*stream{}, seals: map[cluster.ShardID]command.Era{}, abandoned: map[keyName]bool{},
 	}
 }
 
@@ -144,6 +145,9 @@ func (r *restore) do(ctx context.Context, step func(command.Keyspace) error) err
 // finish ends a job whose writing has ended with err, and says what the operator can do next.
 // After refusals the note stays, so that the same job is admitted again.
 func (r *restore) finish(ctx context.Context, job string, err error) error {
+	if err == nil {
+		err = r.checkSeals(ctx)
+	}
 	if err == nil {
 		err = r.release(ctx)
 	}

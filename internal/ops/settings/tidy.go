@@ -45,7 +45,7 @@ func (m tidyMapper) Decode(ctx *kong.DecodeContext, target reflect.Value) error 
 	// A word after a boolean flag is not its value.
 	if text, ok := token.Value.(string); ok && token.IsValue() && (token.Type == kong.FlagValueToken || !ctx.Value.IsBool()) {
 		items, kind := []string{text}, target.Type()
-		if kind.Kind() == reflect.Slice {
+		if kind.Kind() == reflect.Slice && ctx.Value.Tag.Sep == ',' {
 			items = strings.Split(text, ",")
 		}
 		for kind.Kind() == reflect.Slice || kind.Kind() == reflect.Pointer {

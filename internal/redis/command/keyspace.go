@@ -235,14 +235,25 @@ func (k Keyspace) Flush() error { return k.flush([]byte("all")) }
 // FlushDB is Flush for one database.
 func (k Keyspace) FlushDB() error { return k.flush() }
 
+// flush takes its first step in the shard of a restore's note, so that no key goes while the note stays.
 func (k Keyspace) flush(options ...[]byte) error {
-	return k.eachShard(func(shard cluster.ShardID) error {
-		for from := []byte(nil); ; {
-			v, err := k.Ask(shard, true, k.DB.In(append(Args{[]byte("_flush"), from}, options...)))
-			if from = v.Text; err != nil || len(from) == 0 {
-				return err
-			}
+	step := func(shard cluster.ShardID, from []byte) ([]byte, error) {
+		v, err := k.Ask(shard, true, k.DB.In(append(Args{[]byte("_flush"), from}, options...)))
+		return v.Text, err
+	}
+	rest, err := step(k.noteShard(), nil)
+	if err != nil {
+		return err
+	}
+	return k.eachShard(func(shard cluster.ShardID) (err error) {
+		from := rest
+		if shard != k.noteShard() {
+			from, err = step(shard, nil)
 		}
+		for err == nil && len(from) > 0 {
+			from, err = step(shard, from)
+		}
+		return err
 	})
 }
 

@@ -72,8 +72,18 @@ func (l *Load) stagedName(e *Entry) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{ofRun | byte(e.DB)}, l.Run), e.Name...)
 }
 
+func (x *request) loadMarkRow(name []byte) (head, error) {
+	return x.loadHead(head{hash: rowHash(x.Span.Lo), class: stagedRows, name: name})
+}
+
+// loadReceipt loads the row which says that the write with some stamp was a stream's.
+// A stream that overwrites leaves one for each of its writes, from cluster.Format4.
+func (x *request) loadReceipt(stream []byte, stamp uint64) (head, error) {
+	return x.loadMarkRow(codec.AppendUints(bytes.Clone(stream), stamp))
+}
+
 func (x *request) loadMark(name []byte) (head, Mark, error) {
-	h, err := x.loadHead(head{hash: rowHash(x.Span.Lo), class: stagedRows, name: name})
+	h, err := x.loadMarkRow(name)
 	if !h.exists() {
 		return h, Mark{}, err
 	}
@@ -92,12 +102,20 @@ func (x *request) advance(l *Load) (bool, error) {
 	}
 	h.kind, h.payload = stringKind, codec.AppendUints(nil, l.Mark.Position, l.Mark.Refused)
 	x.saveUntil(&h, x.Now.Add(markLife))
+	if l.Overwrite && x.Format >= cluster.Format4 {
+		receipt, err := x.loadReceipt(l.Stream.name(), h.stamp)
+		if err != nil {
+			return false, err
+		}
+		receipt.kind = stringKind
+		x.saveUntil(&receipt, x.Now.Add(markLife))
+	}
 	return true, nil
 }
 
 // Fate is what has become of some keys of a Stream.
 type Fate struct {
-	// Changed counts those that have been written since the stream last was.
+	// Changed counts those whose last write was not the stream's. It holds only for a stream that overwrites.
 	Missing, Changed int64
 }
 
@@ -147,6 +165,7 @@ func restored(x *request, args Args) error {
 		return err
 	}
 	var fate Fate
+	own := last.stamp // a stamp that is known to be the stream's
 	for _, key := range args[2:] {
 		switch h, err := x.load(key); {
 		case err != nil:
@@ -155,6 +174,14 @@ func restored(x *request, args Args) error {
 			fate.Missing++
 		case h.stamp > last.stamp:
 			fate.Changed++
+		case h.stamp != own && x.Format >= cluster.Format4:
+			if receipt, err := x.loadReceipt(args[1], h.stamp); err != nil {
+				return err
+			} else if receipt.exists() {
+				own = h.stamp
+			} else {
+				fate.Changed++
+			}
 		}
 	}
 	x.out = resp.AppendArray(x.out, 4)

@@ -30,8 +30,10 @@ const (
 // Era is the stamp of the write that made the note's row. It is zero below cluster.Format3.
 type Era int64
 
+func (k Keyspace) noteShard() cluster.ShardID { return k.Spec.ShardOf(cluster.Hash([]byte(noteName))) }
+
 func (k Keyspace) askNote(write bool, words ...string) (resp.Value, error) {
-	return k.Ask(k.Spec.ShardOf(cluster.Hash([]byte(noteName))), write, Words(words...))
+	return k.Ask(k.noteShard(), write, Words(words...))
 }
 
 // RestoreNote returns the note that was written last, which is empty if its job has finished.

@@ -247,6 +247,7 @@ func table() []group {
 			def("_restored", -2, internal, none, restored, "", ""),
 			def("_note", -1, internal, none, restoreNote, "", ""),
 			def("_noted", 2, internal, none, jobNote, "", ""),
+			def("_seal", 1, internal|Write, none, seal, "", ""),
 			def("_claim", -2, internal|Write, none, claimCluster, "", ""),
 			def("_prepare", 4, internal|Write, none, prepareShare, "", ""),
 			def("_read", 4, internal, none, readShare, "", ""),

@@ -79,6 +79,9 @@ func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []by
 // where to go on, or an empty string.
 func flushStep(x *request, args Args) error {
 	x.deleteNote()
+	if err := x.breakSeal(); err != nil {
+		return err
+	}
 	if len(args) == 2 && x.storedKeys()[x.db].Keys == 0 {
 		return x.bulk(nil)
 	}

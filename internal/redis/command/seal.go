@@ -1,0 +1,36 @@
+package command
+
+import "github.com/spotkv/spotkv/internal/base/cluster"
+
+// A flush may have passed a job's note before the job began, and delete its keys all the same. So from cluster.Format4
+// a job also seals each shard that it uses, with a row that every step of a flush deletes.
+
+// Seal seals a shard, if it is not sealed. It returns the same era for as long as no flush has touched the shard.
+func (k Keyspace) Seal(shard cluster.ShardID) (Era, error) {
+	v, err := k.Ask(shard, true, Words("_seal"))
+	return Era(v.Int), err
+}
+
+// loadSeal loads the row of the stream that no job has.
+func (x *request) loadSeal() (head, error) { return x.loadMarkRow(Stream{}.name()) }
+
+// seal is "_seal".
+func seal(x *request, _ Args) error {
+	h, err := x.loadSeal()
+	if err != nil {
+		return err
+	} else if !h.exists() {
+		h.stamp = x.Stamp
+	}
+	h.kind, h.payload, h.expiry = stringKind, nil, x.Now.Add(NoteLife)
+	x.putHead(&h)
+	return x.integer(int64(h.stamp))
+}
+
+func (x *request) breakSeal() error {
+	h, err := x.loadSeal()
+	if err == nil {
+		x.saveUntil(&h, x.Now)
+	}
+	return err
+}
