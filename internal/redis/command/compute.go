@@ -99,7 +99,7 @@ func compute(x *request, args Args) error {
 	}
 	var gaps []Gap
 	if len(m.misses) > 0 {
-		gaps = m.gaps(int(rounds), MaxComputedBytes-len(args[2])-len(args[3]))
+		gaps = m.gaps(x, int(rounds), MaxComputedBytes-len(args[2])-len(args[3]))
 	}
 	result := codec.AppendUints(nil, uint64(len(gaps)))
 	for _, g := range gaps {

@@ -1,6 +1,9 @@
 package command
 
 import (
+	"bytes"
+	"sort"
+
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
@@ -11,8 +14,8 @@ const (
 	// A scan gets scanGrowth times what it has passed, and leastScanBytes more.
 	scanGrowth, leastScanBytes = 4, 16 << 10
 	// A collection is fetched whole if it has no more than missBytes for each row that was missed,
-	// or if rows are still missed after more rounds than the way down its order takes.
-	missBytes, treeRounds = 1 << 10, 5
+	// or if rows are still missed after spareRounds more than some ways down its order take.
+	missBytes, spareRounds, waysDown = 1 << 10, 5, 3
 )
 
 // miss is rows that commands wanted. Scanned is the bytes that a scan had passed before them, or -1 for a lookup.
@@ -39,8 +42,28 @@ func ownerOf(memberRow []byte) ownerName {
 	return owner
 }
 
+// bytesIn returns the size of the rows that the image has of a span.
+func (m *image) bytesIn(span rows.Span) (size int) {
+	m.rows.From(span.Lo, func(c rows.Change) bool {
+		if !span.Contains(c.Key) {
+			return false
+		}
+		size += c.Size()
+		return true
+	})
+	return size
+}
+
+// fetchesIn returns how many pieces of a span the image has. So few rounds at most were spent on it, unless pieces have met.
+func (m *image) fetchesIn(span rows.Span) int {
+	before := func(row []byte) int {
+		return sort.Search(len(m.known), func(i int) bool { return bytes.Compare(m.known[i].Lo, row) >= 0 })
+	}
+	return before(span.Hi) - before(span.Lo)
+}
+
 // gaps returns what to fetch after some rounds, given the bytes that the image has room for.
-func (m *image) gaps(rounds, room int) (gaps []Gap) {
+func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 	lookups := map[ownerName]int{}
 	for _, miss := range m.misses {
 		if miss.scanned < 0 && !isHead(miss.Lo) {
@@ -55,8 +78,17 @@ func (m *image) gaps(rounds, room int) (gaps []Gap) {
 		rec, _ := decodeRecord(c.Value)
 		s, _ := rec.decodeShape()
 		owner, size := ownerName{rowHash(c.Key), s.id}, int(s.rowBytes())+imageRowOverhead*s.allRows()
-		if n := lookups[owner]; n > 0 && size < room && (size <= n*missBytes || rounds >= treeRounds) {
-			gaps, whole[owner], room = append(gaps, Gap{s.id.span(owner.hash, 0, parts), size}), true, room-size
+		n := lookups[owner]
+		if n == 0 {
+			return true
+		}
+		span := s.id.span(owner.hash, 0, parts)
+		switch lacking := size - m.bytesIn(span); {
+		case lacking < room && size < MaxComputedBytes && (size <= n*missBytes || min(rounds, m.fetchesIn(span)) >= spareRounds+waysDown*s.height()):
+			gaps, whole[owner], room = append(gaps, Gap{span, size}), true, room-lacking
+		case n <= fewMisses && s.height() > 0:
+			ahead, added := m.ahead(x, owner.hash, &s, room)
+			gaps, room = append(gaps, ahead...), room-added
 		}
 		return true
 	})

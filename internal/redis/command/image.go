@@ -45,6 +45,8 @@ type image struct {
 	shards []shardState
 	misses []miss
 	noted  map[string]bool
+	// used has the nodes of orders that commands have read.
+	used map[string]bool
 	// added has the bytes that each change has added, since each shard counts its own.
 	added []int
 	// Every run must name the same rows, or the image would never be complete. So TIME and random choices
@@ -66,7 +68,7 @@ type shardState struct {
 }
 
 func decodeImage(b []byte) (*image, error) {
-	m := &image{rows: rows.NewLayer(), noted: map[string]bool{}}
+	m := &image{rows: rows.NewLayer(), noted: map[string]bool{}, used: map[string]bool{}}
 	var spans []rows.Span
 	asked := map[uint64]bool{}
 	r := codec.NewReader(b)
@@ -96,36 +98,60 @@ func decodeImage(b []byte) (*image, error) {
 	return m, nil
 }
 
+// CompactImage returns an image that means the same, without the rows that it has twice. A malformed one stays as it is.
+func CompactImage(b []byte) []byte {
+	out, seen := make([]byte, 0, len(b)), map[string][]byte{}
+	var spans []rows.Span
+	r := codec.NewReader(b)
+	for r.More() {
+		switch r.Uint() {
+		case imageShard:
+			out = codec.AppendUints(out, imageShard, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint())
+		case imageSpan:
+			spans = append(spans, rows.Span{Lo: r.Bytes(), Hi: r.Bytes()})
+		case imageRow:
+			key, value := r.Bytes(), r.Bytes()
+			if last, ok := seen[string(key)]; !ok || !bytes.Equal(last, value) {
+				out, seen[string(key)] = appendImageRow(out, key, value), value
+			}
+		default:
+			r.Fail()
+		}
+	}
+	if r.Err() != nil {
+		return b
+	}
+	for _, span := range rows.Join(spans) {
+		out = appendImageSpan(out, span)
+	}
+	return out
+}
+
 // shardOf returns the shard of a hash. A hash of a shard that the image lacks has been missed anyway.
 func (m *image) shardOf(hash uint64) *shardState {
 	after := sort.Search(len(m.shards), func(i int) bool { return m.shards[i].first > hash })
 	return &m.shards[max(after-1, 0)]
 }
 
-// extent returns the end of the known rows from one on. If that row is not known, it returns nil, and the next that is, if any.
-func (m *image) extent(row []byte) (end, next []byte) {
+// extent returns the end of the known rows from one on. If that row is not known, it returns nil.
+func (m *image) extent(row []byte) (end []byte) {
 	if class(row[nameOffset-1]) == memberRows && binary.BigEndian.Uint64(row[nameOffset:]) == m.shardOf(rowHash(row)).stamp {
-		return ownerID(row[nameOffset:]).appendKey(nil, rowHash(row), parts), nil // these commands have made its owner
+		return ownerID(row[nameOffset:]).appendKey(nil, rowHash(row), parts) // these commands have made its owner
 	}
 	after := sort.Search(len(m.known), func(i int) bool { return bytes.Compare(row, m.known[i].Lo) < 0 })
 	if after > 0 && m.known[after-1].Contains(row) {
-		return m.known[after-1].Hi, nil
-	} else if after < len(m.known) {
-		return nil, m.known[after].Lo
+		return m.known[after-1].Hi
 	}
-	return nil, nil
+	return nil
 }
 
 // covers reports whether the image has all of a span's rows.
 func (m *image) covers(span rows.Span) bool {
-	end, _ := m.extent(span.Lo)
-	return bytes.Compare(end, span.Hi) >= 0
+	return bytes.Compare(m.extent(span.Lo), span.Hi) >= 0
 }
 
+// noteMiss does not end a span at the next known row, or a scan would take a round for each that was looked up before.
 func (m *image) noteMiss(span rows.Span, scanned int) {
-	if _, next := m.extent(span.Lo); next != nil && bytes.Compare(next, span.Hi) < 0 {
-		span.Hi = next
-	}
 	if !m.noted[string(span.Lo)] {
 		m.noted[string(span.Lo)] = true
 		m.misses = append(m.misses, miss{rows.Span{Lo: bytes.Clone(span.Lo), Hi: bytes.Clone(span.Hi)}, scanned})
@@ -135,9 +161,12 @@ func (m *image) noteMiss(span rows.Span, scanned int) {
 // Get implements rows.Reader.
 func (m *image) Get(key []byte) ([]byte, bool) {
 	if c, ok := m.rows.Get(key); ok {
+		if class(key[nameOffset-1]) == memberRows && part(key[nameOffset+idLen-1]) == orderPart {
+			m.used[string(key)] = true
+		}
 		return c.Value, true
 	}
-	if end, _ := m.extent(key); end == nil {
+	if m.extent(key) == nil {
 		m.noteMiss(only(key), -1)
 	}
 	return nil, false
@@ -145,7 +174,7 @@ func (m *image) Get(key []byte) ([]byte, bool) {
 
 // Scan implements rows.Reader.
 func (m *image) Scan(span rows.Span, visit func(key, value []byte) bool) {
-	end, _ := m.extent(span.Lo)
+	end := m.extent(span.Lo)
 	if end == nil {
 		end = span.Lo
 	}

@@ -163,7 +163,7 @@ func (c *collection) sample(count int64) []member {
 		return nil
 	}
 	picks, err := c.population(min(want, n)).draw(random, min(want, n))
-	if err != nil || len(picks) < min(want, n) {
+	if err != nil || c.damaged || len(picks) < min(want, n) {
 		c.damaged = c.damaged || c.x.exceeded() == nil
 		return nil
 	}
@@ -195,11 +195,19 @@ func (c *collection) population(want int) population {
 		all.positions, all.perWindow = uint64(all.size), 1
 	}
 	all.read = func(from, to uint64, offer offerFunc) error {
-		visit := func(_ uint32, name, value []byte) bool { return keep(offer, member{name, value}) }
+		found := false
+		visit := func(_ uint32, name, value []byte) bool { found = true; return keep(offer, member{name, value}) }
 		if byRank {
 			c.scanRanks(int(from), int(to), visit)
 		} else {
 			c.scanBetween(from, to, visit, nil)
+		}
+		if m := c.x.image(); m != nil && len(m.misses) > 0 && all.perWindow == 1 {
+			// This run is thrown away. It goes on as if the member were there, to find what the other picks lack.
+			if !found {
+				offer()
+			}
+			return c.x.exceeded()
 		}
 		return c.err()
 	}

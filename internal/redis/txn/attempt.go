@@ -25,7 +25,11 @@ type attempt struct {
 	// over means that it will never be decided, or has been.
 	over bool
 	// stalled means that it is over, and that the job goes on when its call to the home ends.
-	stalled    bool
+	stalled bool
+	// homeSlow means that the prepare that is on its way to the home has taken long.
+	homeSlow bool
+	// keyRounds is how often its commands have lacked a key.
+	keyRounds  int
 	replyBytes int
 	image      []byte
 }
@@ -189,11 +193,17 @@ func (a *attempt) prepare(p *part, body []byte, alone bool, take func([]byte)) a
 		q.Patience = router.Exempt
 	}
 	if !a.isConvoy() && p.index == 0 && a.patience < 2*leastPatience {
-		q.Slow = func() { a.stream.enter(a.stall) }
+		q.Slow = func() {
+			a.stream.enter(func() {
+				a.homeSlow = a.visits[0].busy
+				a.stall()
+			})
+		}
 	}
 	q.take = func(r router.Result) {
 		v, reply := &a.visits[p.index], a.decode(r)
 		v.busy, v.locked = false, v.locked || reply.Outcome == wire.StepDone || reply.Outcome == wire.StepRepeated || errors.Is(r.Err, router.ErrUnknown)
+		a.homeSlow = a.homeSlow && p.index != 0
 		switch {
 		case a.over:
 			a.release()
@@ -209,6 +219,7 @@ func (a *attempt) prepare(p *part, body []byte, alone bool, take func([]byte)) a
 			a.refused(p.shard, asNotApplied(r.Err))
 		case reply.Outcome == wire.StepDone:
 			take(reply.Body)
+			a.stall()
 		case reply.Outcome == wire.StepDeclined:
 			a.failedWhole(p, reply.Body, a.plan.all == nil && a.replyLimit() != 0)
 		default:
@@ -229,7 +240,7 @@ func (a *attempt) decode(r router.Result) wire.StepReply {
 
 // stall frees the other shards' keys while the home does not answer, since they could not ask it either.
 func (a *attempt) stall() {
-	if !a.over && a.visits[0].busy && a.holdsLocks() {
+	if !a.over && a.homeSlow && a.holdsLocks() {
 		a.stalled = true
 		a.end()
 	}

@@ -20,7 +20,8 @@ const (
 	// A script that fails without a key that it has not declared finds one a round. After every
 	// guessEvery such rounds, a shard is asked for all keys whose names start as those did.
 	guessEvery = 4
-	maxRounds  = 128
+	// maxRounds bounds the rounds that fetch keys. The others end with the image's size, or with the hold.
+	maxRounds = 128
 )
 
 var errRounds = command.Errorf("a script on keys of several shards exceeds the limit of %d fetches in turn: declare its keys in KEYS, or give them one {tag}", maxRounds)
@@ -68,6 +69,9 @@ func (a *attempt) addToImage(p *part, reply []byte) {
 		a.changed()
 	case a.roomFor(len(a.image) + len(v.Text)):
 		if a.image = append(a.image, v.Text...); len(a.image)+a.plan.all.Size() > command.MaxComputedBytes {
+			a.image = command.CompactImage(a.image)
+		}
+		if len(a.image)+a.plan.all.Size() > command.MaxComputedBytes {
 			a.end()
 			a.declinedWith(command.ErrComputedSize)
 		}
@@ -80,6 +84,9 @@ func (a *attempt) compute(rounds int) {
 		a.end()
 		a.fail(err)
 		return
+	}
+	if len(a.image) > command.MaxComputedBytes/2 { // the home must know how much room is left
+		a.image = command.CompactImage(a.image)
 	}
 	var c command.Computed
 	home := a.plan.parts[0]
@@ -99,10 +106,13 @@ func (a *attempt) compute(rounds int) {
 		asks = append(asks, a.prepare(home, nil, false, func([]byte) {}))
 	}
 	a.round(asks, func() {
+		if slices.ContainsFunc(c.Gaps, func(g command.Gap) bool { return g.IsKey() }) {
+			a.keyRounds++
+		}
 		switch {
 		case len(c.Gaps) == 0:
 			a.stage(&c)
-		case rounds == maxRounds:
+		case a.keyRounds > maxRounds:
 			a.end()
 			a.declinedWith(errRounds)
 		case a.roomFor(len(a.image) + bytesOf(c.Gaps)):

@@ -1,0 +1,188 @@
+package txn
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+)
+
+// load adds n members of some bytes to a collection, each behind its number if the command takes pairs.
+func (w *world) load(name, key string, n, size int) {
+	for first := 0; first < n; first += 500 {
+		words := []string{name, key}
+		for i := first; i < min(first+500, n); i++ {
+			if name == "zadd" || name == "hset" {
+				words = append(words, strconv.Itoa(i))
+			}
+			words = append(words, fmt.Sprintf("%0*d", size, i))
+		}
+		w.value(one(words...))
+	}
+}
+
+// within runs a script, and checks its reply, its calls and the bytes that they move.
+func (w *world) within(calls, moved int64, want, script string, keys ...string) {
+	w.Helper()
+	w.settled()
+	w.calls.Store(0)
+	w.moved.Store(0)
+	w.want(one(append([]string{"eval", script, strconv.Itoa(len(keys))}, keys...)...), want)
+	if w.calls.Load() > calls || w.moved.Load() > moved {
+		w.Errorf("%s: %d calls have moved %d bytes", script, w.calls.Load(), w.moved.Load())
+	}
+}
+
+func TestAScanPassesTheRowsThatWereLookedUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.load("hset", keys[0], 6000, 10)
+		w.within(30, 4<<20, "12000", "for i = 1, 140 do redis.call('hexists', KEYS[1], i) end return #redis.call('hgetall', KEYS[1])", keys...)
+	})
+}
+
+func TestRowsThatAreFetchedTwiceCountOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.load("hset", keys[0], 100, 100_000)
+		w.within(100, 1<<30, "100", "for i = 1, 70 do redis.call('hexists', KEYS[1], i) end return #redis.call('hvals', KEYS[1])", keys...)
+	})
+}
+
+func TestManyPopsAndDrawsOfALargeCollectionTakeFewRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(3)
+		w.load("rpush", keys[0], 15_000, 1000)
+		w.load("zadd", keys[1], 15_000, 400)
+		const sum = "local n = 0 for i = 1, %d do n = n + %s end return n"
+		w.within(60, 16<<20, "11175", fmt.Sprintf(sum, 150, "redis.call('lmove', KEYS[1], KEYS[3], 'left', 'right')"), keys...)
+		w.within(80, 64<<20, "14499500", fmt.Sprintf(sum, 1000, "redis.call('rpop', KEYS[1])"), keys...)
+		w.within(100, 32<<20, "11175", fmt.Sprintf(sum, 150, "redis.call('zpopmin', KEYS[2])[1]"), keys...)
+		w.within(60, 32<<20, "200", "local n, seen = 0, {} for _, m in ipairs(redis.call('zrandmember', KEYS[2], 200)) do "+
+			"if not seen[m] and #m == 400 and m + 0 >= 150 then seen[m], n = true, n + 1 end end return n", keys...)
+		w.checkTotals()
+	})
+}
+
+func TestOnlyUndeclaredKeysCountTowardTheLimitOfFetches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.load("hset", keys[0], 13_000, 1000)
+		w.within(400, 32<<20, "150", "local at = 0 for i = 1, 150 do at = redis.call('hget', KEYS[1], at) + 1 end return at", keys...)
+	})
+}
+
+func TestScatteredStepsFetchACollectionWholeIfItJustFits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.load("rpush", keys[0], 11_500, 1000)
+		w.within(140, 128<<20, "1", "for i = 1, 300 do redis.call('lindex', KEYS[1], i * 7919 % 11500) end return 1", keys...)
+	})
+}
+
+func TestOnePopFetchesLittleOfADeepOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.load("zadd", keys[0], 8000, 308)
+		for i := range 20 {
+			w.within(50, 256<<10, strconv.Itoa(i+1), "return redis.call('lpush', KEYS[2], redis.call('zpopmin', KEYS[1])[1])", keys...)
+		}
+		w.value(one("del", keys[1]))
+		w.load("sadd", keys[1], 20_000, 100)
+		w.within(50, 256<<10, "1", "return redis.call('sadd', KEYS[2], redis.call('zpopmin', KEYS[1])[1])", keys...)
+	})
+}
+
+func TestDeepOrdersAnswerAcrossShardsAsInOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		many, single, random := newWorld(t, 4), newWorld(t, 1), rand.New(rand.NewPCG(1, 2))
+		keys := many.keysApart(3)
+		for _, w := range []*world{many, single} {
+			w.load("rpush", keys[0], 5000, 700)
+			w.load("zadd", keys[1], 5000, 300)
+			w.load("hset", keys[2], 5000, 20)
+		}
+		steps := []string{
+			"'lpop', KEYS[1]", "'lmove', KEYS[1], KEYS[1], 'right', 'left'", "'lindex', KEYS[1], at", "'lrange', KEYS[1], at, at + 3",
+			"'zpopmin', KEYS[2]", "'zpopmax', KEYS[2]", "'zadd', KEYS[2], at, string.rep('x', 300) .. at", "'zremrangebyrank', KEYS[2], at, at + 1",
+			"'hdel', KEYS[3], at", "'hset', KEYS[3], at, i",
+		}
+		for range 40 {
+			script := "local out = {} "
+			for range 2 {
+				script += fmt.Sprintf("for i = 1, %d do local at = (i * %d) %% 4000 out[#out + 1] = redis.call(%s) end ",
+					1+random.IntN(60), 1+random.IntN(2)*random.IntN(4000), steps[random.IntN(len(steps))])
+			}
+			r := one(append([]string{"eval", script + "return {out, #redis.call('hkeys', KEYS[3])}", "3"}, keys...)...)
+			many.want(r, single.value(r).String())
+		}
+		r := multi("lrange "+keys[0]+" 0 -1", "zrange "+keys[1]+" 0 -1 withscores")
+		many.want(r, single.value(r).String())
+		many.checkTotals()
+	})
+}
+
+// At a few milliseconds a round, some hundreds of these outlast the default hold.
+func TestOpenBugScatteredStepsTakeARoundEach(t *testing.T) {
+	var calls int64
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.load("zadd", keys[0], 15_000, 400)
+		w.calls.Store(0)
+		w.want(one("eval", "for i = 1, 20 do redis.call('zrange', KEYS[1], i * 7919 % 15000, i * 7919 % 15000) end return 1", "2", keys[0], keys[1]), "1")
+		calls = w.calls.Load()
+	})
+	if calls > 100 {
+		t.Skipf("open bug: 20 steps have taken %d calls", calls)
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}
+
+// homeless holds a transaction's prepare at the home, and lets the others pass once that has been called slow.
+type homeless struct {
+	Backend
+	slow chan struct{}
+	held chan router.Call
+}
+
+func (b *homeless) Submit(calls ...router.Call) {
+	for _, call := range calls {
+		if step := wire.DecodeStep(call.Body); step != nil && step.Kind == wire.Prepare && step.Home == call.Shard {
+			b.held <- call
+		} else {
+			go func() { <-b.slow; b.Backend.Submit(call) }()
+		}
+	}
+}
+
+func TestALockThatIsGrantedAfterTheHomeHasStalledIsReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		b := &homeless{w.cluster, make(chan struct{}), make(chan router.Call, 1)}
+		var err error
+		New(b, w.options).NewStream().Run([]Request{one(strings.Fields("mset " + strings.Join(w.keysApart(2), " x ") + " x")...)}, func(r []Result) { err = r[0].Err })
+		home := <-b.held
+		home.Slow()
+		close(b.slow)
+		if time.Sleep(time.Millisecond); w.cluster.Open() > 0 {
+			t.Error("the other shard is still locked")
+		}
+		home.Done(router.Result{Err: router.ErrNotApplied})
+		if synctest.Wait(); err == nil {
+			t.Error("the request has not failed")
+		}
+	})
+}

@@ -1,0 +1,17 @@
+# One pop across tags fetched the whole sorted set
+
+**Found by** a model-made test of clients and connectors.
+
+**How it showed.** Of 330 moves from a sorted set of 11,500 jobs of 300 bytes to a list of another shard, about 70 were made in 8 s. The rest got `NOTAPPLIED`.
+
+**Cause.** A collection was fetched whole after five rounds. With long members, one way down its order takes more.
+
+**Fix.** It is fetched whole after five rounds, and three more for each height of its order. Rounds that were spent on other collections do not count (`command/gaps.go`). A pop of 8,000 such jobs moves under 200 KB, where it moved 16 MB.
+
+**What else was tried.** One more round for each 256 KiB of the collection. A chain of lookups in a set then took 75 calls, where `TestOnlyTheRowsThatAreUsedTravel` allows 25.
+
+**Cost.** A script that does need much of a collection, row by row, takes three more rounds for each height before it gets all of it.
+
+A pop still takes a round for each height, with the key locked ([open](pops-across-tags.md)). On busy processors that is under 40 a second: of five runs of the script with the fix, two that shared their cores had errors.
+
+**Test.** `TestOnePopFetchesLittleOfADeepOrder`, `TestScatteredStepsFetchACollectionWholeIfItJustFits`; `test/faults/one_pop_fetches_all.py`.

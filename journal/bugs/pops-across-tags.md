@@ -1,0 +1,17 @@
+# Many steps on a large collection across tags took a round for each row (open)
+
+**Found by** a model-made test of clients and connectors.
+
+**How it showed.** 150 `LMOVE`s to another shard, 150 `ZPOPMIN`s or one `ZRANDMEMBER key 200` got the error for 128 fetches in turn, once the collection had over 12 MiB. On 2,000,000 members, `SRANDMEMBER key 200` got `NOTAPPLIED`.
+
+**Cause.** A command stops at the first node of an order that the image lacks, so a round brought one node. The limit that is meant for undeclared keys counted these rounds too.
+
+**Fix.** A round also brings the absent nodes nearest to the one that was missed: three for each that was used, and at most 1 MiB that is unused (`command/readahead.go`). A draw by rank goes on past a missing node, so one run finds what all its picks lack. Only rounds that fetch a key count toward the 128. The others end with the image's limit or the hold.
+
+**Still open.** A script's steps at scattered places of a collection that does not fit an image take a round for each node: 100 `ZRANGE`s of 15,000 members of 400 bytes took 1,337 calls. Enough of them outlast the hold, and get `NOTAPPLIED`. The shard could walk down the order itself, which needs a new kind of gap. Draws from a large set or hash are unchanged.
+
+**What else was tried.** Nothing.
+
+**Cost.** Up to about 1 MiB of a collection is fetched and not used, and counts toward the 12 MiB. A request that got the error at once may now keep its keys for its whole hold.
+
+**Test.** `TestManyPopsAndDrawsOfALargeCollectionTakeFewRounds`, `TestOnlyUndeclaredKeysCountTowardTheLimitOfFetches`, `TestDeepOrdersAnswerAcrossShardsAsInOne`; `test/faults/pops_across_tags.py`. `TestOpenBugScatteredStepsTakeARoundEach` shows what is open.
