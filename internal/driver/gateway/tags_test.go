@@ -31,7 +31,7 @@ func (b *tagNoter) Submit(calls ...router.Call) {
 }
 
 func TestAReadOfSeveralTagsNamesThemAll(t *testing.T) {
-	for _, shards := range []int{1} {
+	for _, shards := range []int{1, 2} {
 		backend := &tagNoter{Backend: commandtest.NewCluster(shards)}
 		addr, _ := start(t, backend, Options{})
 		keys := []string{"a", "a", "b", "c", "d", "e", "f", "g"}

@@ -162,7 +162,7 @@ func (a *attempt) visit(p *part, share *command.Share, alone bool, take func([][
 func (a *attempt) read(p *part, body []byte, take func([]byte)) ask {
 	q := ask{Call: router.Call{Shard: p.shard, Tag: p.tags.only(), Waited: a.waited(), Body: body}}
 	if p.tags.many {
-		q.Fencing = router.AllTags
+		q.Fencing, q.Tags = router.AllTags, p.tags.all
 	}
 	if a.holdsLocks() {
 		q.Patience, q.Fencing = router.Exempt, router.Unfenced
