@@ -12,6 +12,7 @@ type recoverCommand struct {
 	Lost            []string `arg:"" optional:"" help:"Names, ids or addresses of the machines that will never return."`
 	AllSilent       bool     `help:"Take every machine that does not answer to be lost."`
 	AcceptDataLoss  bool     `help:"Rebuild shards even if a saved write could be missing."`
+	DiscardDamaged  bool     `help:"Recreate a shard empty even if copies with bad blocks survive, and delete those."`
 	NothingElseRuns bool     `help:"Go ahead even if all survivors have been away: the cluster has not gone on among other machines."`
 	DryRun          bool     `help:"Print the plan and change nothing."`
 }
@@ -24,6 +25,7 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	var planned string
 	done, err := client.Recover(ctx, admin.RecoverOptions{
 		Lost: c.Lost, AllSilent: c.AllSilent, AcceptDataLoss: c.AcceptDataLoss, NothingElseRuns: c.NothingElseRuns, DryRun: c.DryRun,
+		DiscardDamaged: c.DiscardDamaged,
 		Planned: func(plan *admin.Recovery) {
 			planned = plan.String()
 			fmt.Println(planned)

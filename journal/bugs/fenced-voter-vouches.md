@@ -9,7 +9,7 @@
 **Fix.** A replica says whether it has had a leader since its node started. If no surviving copy has, the plan says that a write could be missing, and why.
 A survivor that was paused, not restarted, did the same (test/faults/paused_voter_vouches.py). A node now notices a gap of 2 s in either clock, and vouches for a shard again only once it has heard a majority of it (`node/inspect.go`).
 
-**What else was tried.** Nothing. A survivor that runs throughout, but is cut off while it is fenced, still vouches: it [cannot tell](recover-cut-off-majority.md) that from the others' death.
+**What else was tried.** Nothing. A survivor that runs throughout, but is cut off while it is fenced, [still vouches](cut-off-voter-vouches.md).
 
 **Cost.** `recover` wants `--accept-data-loss` if every survivor was restarted or paused after the loss, or was paused earlier and has not heard that shard's voters since, though there may have been no earlier recovery. A survivor of an earlier release is trusted as before.
 

@@ -52,6 +52,8 @@ type Repair struct {
 	Loss    Loss
 	// Absent are the shard's members that are not on a survivor. Fence them first.
 	Absent []cluster.NodeID
+	// Discards are the survivors whose damaged copies are the last, and would be deleted.
+	Discards []cluster.NodeID
 }
 
 // Shard returns the shard that is repaired.
@@ -90,14 +92,18 @@ func Plan(shards []cluster.ShardID, survivors []Survivor) []Repair {
 			continue
 		}
 		// One with unreadable rows can vote, but a shard rebuilt from it could never gain a member.
-		if copies = slices.DeleteFunc(copies, func(h held) bool { return h.Unreadable }); len(copies) == 0 {
+		readable := slices.DeleteFunc(slices.Clone(copies), func(h held) bool { return h.Unreadable })
+		if len(readable) == 0 {
+			for _, h := range copies {
+				repair.Discards = append(repair.Discards, h.node)
+			}
 			repair.Node = host(survivors, replicas, turn)
 			repairs = append(repairs, repair)
 			continue
 		}
-		best := slices.MaxFunc(copies, compareLogs)
+		best := slices.MaxFunc(readable, compareLogs)
 		repair.Node, repair.Rebuild.Replica = best.node, best.ReplicaFacts
-		repair.Loss, repair.Absent = judge(copies, alive)
+		repair.Loss, repair.Absent = judge(readable, alive)
 		repairs = append(repairs, repair)
 	}
 	return repairs

@@ -14,6 +14,13 @@ import (
 // ErrDataLoss stops a recovery that could lose a saved write without leave to.
 var ErrDataLoss = errors.New("a saved write could be missing: wait for the machines to return, or pass --accept-data-loss")
 
+// ErrDamagedCopies ends a recovery that has spared the last copies of some shard.
+var ErrDamagedCopies = errors.New("some shards stay down, since their last copies have bad blocks and recreating them would delete those. " +
+	"Bring back a machine with a sound copy. Or save the survivors' data directories, and pass --discard-damaged")
+
+// ErrPlanWorsened stops a recovery that would lose more than the plan that it showed.
+var ErrPlanWorsened = errors.New("the plan became worse after fencing, so nothing was rebuilt: read it, and run this again if you accept it")
+
 // RecoverOptions says which machines are lost for good.
 type RecoverOptions struct {
 	// Lost are names, ids or addresses. AllSilent adds every machine that does not answer.
@@ -21,6 +28,8 @@ type RecoverOptions struct {
 	AllSilent bool
 	// AcceptDataLoss allows rebuilding a shard that could lack a saved write.
 	AcceptDataLoss bool
+	// DiscardDamaged allows recreating a shard empty although damaged copies of it survive.
+	DiscardDamaged bool
 	// NothingElseRuns is the operator's word that the cluster has not gone on among machines that no survivor knows.
 	NothingElseRuns bool
 	// DryRun stops after the plan.
@@ -33,6 +42,8 @@ type RecoverOptions struct {
 type Recovery struct {
 	Fenced  []cluster.NodeID
 	Repairs []Repair
+	// Spared are the repairs that are left undone, since they would delete the last copies.
+	Spared []Repair
 	// Names labels the machines.
 	Names map[cluster.NodeID]string
 }
@@ -40,6 +51,26 @@ type Recovery struct {
 // Risky reports whether any shard could lack a saved write.
 func (r *Recovery) Risky() bool {
 	return slices.ContainsFunc(r.Repairs, func(repair Repair) bool { return repair.Loss != NoLoss })
+}
+
+// worseThan reports whether some shard could lack a write, or loses all, that did not in an earlier plan.
+func (r *Recovery) worseThan(shown *Recovery) bool {
+	before := map[cluster.ShardID]Loss{}
+	for _, repair := range shown.Repairs {
+		before[repair.Shard()] = repair.Loss
+	}
+	return slices.ContainsFunc(r.Repairs, func(now Repair) bool {
+		was := before[now.Shard()]
+		return now.Loss > was && (was == NoLoss || now.Loss == AllLost)
+	})
+}
+
+// outcome is the error of a plan that leaves shards down.
+func (r *Recovery) outcome() error {
+	if len(r.Spared) > 0 {
+		return ErrDamagedCopies
+	}
+	return nil
 }
 
 // Name labels a machine.
@@ -56,8 +87,9 @@ type cellRecovery struct {
 	spec cluster.Spec
 	lost []cluster.NodeID
 	// survivors are the machines that answer, in the same order.
-	survivors []Survivor
-	repairs   []Repair
+	survivors       []Survivor
+	repairs, spared []Repair
+	discardDamaged  bool
 	// endsUpgrade means that a named machine holds up an upgrade until it is fenced.
 	endsUpgrade bool
 }
@@ -81,7 +113,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 	}
 	mayBeLeftBehind := leftBehind(cells)
 	// A cell whose shards all return by themselves is left alone.
-	cells = slices.DeleteFunc(cells, func(cell *cellRecovery) bool { return len(cell.repairs) == 0 && !cell.endsUpgrade })
+	cells = slices.DeleteFunc(cells, func(cell *cellRecovery) bool { return len(cell.repairs)+len(cell.spared) == 0 && !cell.endsUpgrade })
 	if len(cells) == 0 && unfinished != nil {
 		return nil, unfinished
 	}
@@ -98,18 +130,25 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		return plan, ErrLeftBehind
 	}
 	if options.DryRun {
-		return plan, unfinished
+		return plan, errors.Join(unfinished, plan.outcome())
 	}
 	if plan.Risky() && !options.AcceptDataLoss {
 		return plan, ErrDataLoss
 	}
+	// Where nothing is rebuilt, the lost machines may yet return with sound copies.
 	for _, cell := range cells {
+		if cell.onlySpares() {
+			continue
+		}
 		if err := c.fence(ctx, cell); err != nil {
 			return plan, err
 		}
 	}
 	// Only now can the lost machines no longer add to a survivor's log.
 	for _, cell := range cells {
+		if cell.onlySpares() {
+			continue
+		}
 		fenced := len(cell.lost)
 		if err := c.inspect(ctx, cell); err != nil {
 			return plan, err
@@ -118,13 +157,22 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 			return plan, fmt.Errorf("the membership in cell %d changed meanwhile: run this again", cell.cell)
 		}
 	}
+	shown := plan
 	if plan = summarize(cells); plan.Risky() && !options.AcceptDataLoss {
 		return plan, ErrDataLoss
+	}
+	if plan.worseThan(shown) {
+		return plan, ErrPlanWorsened
 	}
 	for _, cell := range cells {
 		unfinished = errors.Join(unfinished, c.rebuild(ctx, cell))
 	}
-	return plan, unfinished
+	return plan, errors.Join(unfinished, plan.outcome())
+}
+
+// onlySpares reports whether the cell has spared shards, and no reason to fence.
+func (cell *cellRecovery) onlySpares() bool {
+	return len(cell.spared) > 0 && len(cell.repairs) == 0 && !cell.endsUpgrade
 }
 
 // findLost returns the cells to look at. In each, every machine is a survivor or lost.
@@ -148,7 +196,7 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) ([]*cellR
 	}
 	var cells []*cellRecovery
 	for _, census := range all {
-		cell := &cellRecovery{census: census, spec: v.spec}
+		cell := &cellRecovery{census: census, spec: v.spec, discardDamaged: options.DiscardDamaged}
 		var unnamed []string
 		for _, m := range census.quiet {
 			idle := m.Gone || m.Fenced
@@ -206,8 +254,13 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 	if err := CheckTwins(shards, survivors, twins); err != nil {
 		return err
 	}
-	cell.survivors, cell.repairs = survivors, Plan(shards, survivors)
-	for _, repair := range cell.repairs {
+	cell.survivors, cell.repairs, cell.spared = survivors, nil, nil
+	for _, repair := range Plan(shards, survivors) {
+		if len(repair.Discards) > 0 && !cell.discardDamaged {
+			cell.spared = append(cell.spared, repair)
+			continue
+		}
+		cell.repairs = append(cell.repairs, repair)
 		cell.lost = append(cell.lost, repair.Absent...)
 	}
 	slices.Sort(cell.lost)
@@ -299,7 +352,10 @@ func (c *Client) rebuild(ctx context.Context, cell *cellRecovery) error {
 func summarize(cells []*cellRecovery) *Recovery {
 	r := &Recovery{Names: map[cluster.NodeID]string{}}
 	for _, cell := range cells {
-		r.Fenced = append(r.Fenced, cell.lost...)
+		if !cell.onlySpares() {
+			r.Fenced = append(r.Fenced, cell.lost...)
+		}
+		r.Spared = append(r.Spared, cell.spared...)
 		r.Repairs = append(r.Repairs, cell.repairs...)
 		for _, m := range slices.Concat(cell.answering, cell.quiet) {
 			r.Names[m.ID] = Label(&m)

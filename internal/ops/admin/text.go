@@ -8,6 +8,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -60,15 +61,12 @@ func (l *Location) String() string {
 }
 
 func (r *Recovery) String() string {
-	if len(r.Repairs) == 0 && len(r.Fenced) == 0 {
+	if len(r.Repairs)+len(r.Spared)+len(r.Fenced) == 0 {
 		return "No shard needs rebuilding: each has a leader or can elect one. Restarted voters may need a few seconds."
 	}
-	var lines, fenced []string
-	for _, id := range r.Fenced {
-		fenced = append(fenced, r.Name(id))
-	}
-	if len(fenced) > 0 {
-		lines = append(lines, "Fence for good: "+strings.Join(fenced, ", "))
+	var lines []string
+	if len(r.Fenced) > 0 {
+		lines = append(lines, "Fence for good: "+r.list(r.Fenced))
 	}
 	for _, repair := range r.Repairs {
 		from := repair.Rebuild.Replica
@@ -76,7 +74,21 @@ func (r *Recovery) String() string {
 		if repair.Loss == AllLost {
 			how = fmt.Sprintf("Recreate %s empty on %s", ShardLabel(from.Shard), r.Name(repair.Node))
 		}
+		if len(repair.Discards) > 0 {
+			how += ", and delete its damaged copies on " + r.list(repair.Discards)
+		}
 		lines = append(lines, fmt.Sprintf("%s; %v.", how, repair.Loss))
 	}
+	for _, repair := range r.Spared {
+		lines = append(lines, fmt.Sprintf("Leave %s down: its last copies, on %s, have bad blocks.", ShardLabel(repair.Shard()), r.list(repair.Discards)))
+	}
 	return strings.Join(lines, "\n")
+}
+
+func (r *Recovery) list(ids []cluster.NodeID) string {
+	var names []string
+	for _, id := range ids {
+		names = append(names, r.Name(id))
+	}
+	return strings.Join(names, ", ")
 }
