@@ -1,4 +1,4 @@
-# ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart
+# ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart (open)
 
 **Found by** a model-made test of clients and connectors.
 
@@ -12,4 +12,4 @@
 
 **Cost.** ioredis sees its connection close at a restart, and needs an address that outlasts the gateway. The function opens a connection for each transaction.
 
-**Test.** `TestOnlyALibraryThatMovesSafelyIsSentToTheSuccessor`; `test/clients/node/lost_watch.js` and `lostwatch_test.go`; `test/faults/successor_ioredis.py`, whose transactions use the manual's function.
+**Test.** `TestOnlyALibraryThatMovesSafelyIsSentToTheSuccessor`; `test/clients/node/lost_watch.js` and `lostwatch_test.go`; `test/faults/successor_ioredis.py`, whose transactions use the manual's function. `ioredis_loses_watch.py` shows what is left.

@@ -18,7 +18,9 @@ sys.dont_write_bytecode = True
 from lib import *
 
 MANUAL = (pathlib.Path(__file__).resolve().parents[2] / "docs/clients.md").read_text()
-PROGRAM = re.search(r"```js\n(async function transaction.*?)```", MANUAL, re.S)[1] + """
+SAFE = re.search(r"```js\n(async function transaction.*?)```", MANUAL, re.S)[1]
+PLAIN = "async function transaction(kv, body, key) { await kv.watch(key); if (!await body(kv)) throw new Error('conflict') }"
+PROGRAM = (PLAIN if os.environ.get("PLAIN") else SAFE) + """
 process.stdin.on("end", () => process.exit()).resume();
 const Redis = require("ioredis"), [port, kind] = process.argv.slice(1), sleep = ms => new Promise(wake => setTimeout(wake, ms));
 const work = {
