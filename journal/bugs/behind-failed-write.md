@@ -20,14 +20,17 @@ A link cuts a stream within commands, within TLS records or after full packets. 
 A shared connection never pauses so long, so each such gap also counts for an eighth of that, or a 256th after a large burst. The failure's reply waits up to 0.5 s for the pause, so a retry is still served.
 At first that wait ignored input that had been read ahead, and `ban_outlasts_failure.py` had refusals for 17 s.
 
+**What the second fix broke.** A model-made test of it found that a shared connection with values of 100 KB stayed banned for as long as its traffic lasted: every cut within a value began the 250 ms anew.
+The gateway now also weighs the time in gaps between commands against the time in cuts, and a lead of 250 ms ends a ban. A pipeline that a link cuts is idle within commands, so it gains no lead.
+
 **Why no rule is exact.** Take a client that sends A, is held up, and sends B, and one that sends A, reads its failure, and sends B as a retry. The gateway gets the same bytes at the same times, and the same acknowledgements, which the kernel sends whether or not anybody reads.
 So a rule either applies the first one's B or refuses every retry on that connection for good. The second means closing it, which was weighed and not built: ioredis and Lettuce send what is unanswered again on a new connection, which applies the very writes that were refused,
 and go-redis and redis-py send the whole pipeline again, which also applies its served writes twice. Every other caller on a shared connection would get a lost connection, as bad as `UNKNOWN`, for one clean refusal.
 
-**What is left.** A client that pauses between two commands of a pipeline: for 250 ms, or at all if it has sent under 4 KiB at once. And one that writes whole commands more slowly than the gateway reads them, 256 large pieces in a row, as a shared connection does.
+**What is left.** A client that pauses between two commands of a pipeline: for 250 ms, or at all if it has sent under 4 KiB at once. And one that writes whole commands more slowly than the gateway reads them, 256 large pieces in a row or with a lead of 250 ms, as a shared connection does.
 
-**Cost.** Callers that share a connection share its bans: for every tag, if a refused command's tags are unknown. A connection whose input is always cut, or never pauses for a millisecond at over 16 MB/s, keeps a ban until that ends.
+**Cost.** Callers that share a connection share its bans: for every tag, if a refused command's tags are unknown. A connection whose input is cut for longer than it pauses, as when it fills half of its link, or that never pauses for a millisecond at over 16 MB/s, keeps a ban until that ends.
 A write that fails at once in a pipeline of 4 KiB or more is answered 250 ms later, as are the commands behind it, and up to 0.5 s later while input goes on. A lone command's failure does not wait.
 
 **Test.** `TestWritesBehindAFailedOneAreRefused`, `TestAWriteThatIsRefusedUnreadHoldsBackThoseBehindIt`, `TestARetryAfterReadingTheFailureIsServed`, `TestABanOutlastsInputThatStopsWithinACommand`, `TestABannedConnectionsPausesSurviveReadingAhead`, `TestAFailedLookupOfAScriptBansOnlyItsTags`,
-`TestABanLastsWhileItsPipelineIsArriving`, `TestABanEndsOnAConnectionThatNeverPauses`; `test/faults/behind_failed_write.py`, `behind_failed_write_on_a_link.py`. `TestOpenBugAPauseInAPipelineEndsItsBan` shows what is left.
+`TestABanLastsWhileItsPipelineIsArriving`, `TestABanEndsOnAConnectionThatNeverPauses`, `TestAClientRestsIfItIsIdleMostlyBetweenCommands`; `test/faults/behind_failed_write.py`, `behind_failed_write_on_a_link.py`, `ban_with_large_values.py`, `ban_with_values_in_pieces.py`. `TestOpenBugAPauseInAPipelineEndsItsBan` shows what is left.

@@ -33,6 +33,9 @@ type arrival struct {
 type flow struct {
 	// doubt is how much longer the client must pause before it is taken to have sent all that it had.
 	doubt time.Duration
+	// idle is by how much whole gaps have outlasted the others since the client last rested. A pipeline that a link cuts is idle
+	// within commands. A shared connection with large values is cut as well, but is idle mostly between them.
+	idle time.Duration
 	// bytes and commands are those of the present burst, and last is when its latest input came.
 	bytes, commands int
 	last            time.Duration
@@ -43,16 +46,22 @@ type flow struct {
 // arrive takes in some input, and reports whether the client had rested before it. Midway means that it continues a command.
 func (f *flow) arrive(a arrival, bytes int, midway bool) (rested bool) {
 	if a.gap {
-		switch {
-		case !midway && !a.cut:
+		gap := a.at - f.last
+		if !midway && !a.cut {
 			bursts := time.Duration(smallBursts)
 			if f.bytes >= bulkBytes {
 				bursts = largeBursts
 			}
-			f.doubt = max(f.doubt-(a.at-f.last)-restTime/bursts, 0)
-			rested = f.doubt == 0
-		case f.commands > 0: // or it is only one large command
-			f.doubt = restTime
+			f.doubt = max(f.doubt-gap-restTime/bursts, 0)
+			f.idle += gap
+			if rested = f.doubt == 0 || f.idle >= restTime; rested {
+				f.doubt, f.idle = 0, 0
+			}
+		} else {
+			f.idle = max(f.idle-gap, 0)
+			if f.commands > 0 { // or it is only one large command
+				f.doubt = restTime
+			}
 		}
 		f.bytes, f.commands = 0, 0
 	}

@@ -147,3 +147,25 @@ func TestAGapAfterFullPacketsIsTheNetworks(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientRestsIfItIsIdleMostlyBetweenCommands(t *testing.T) {
+	for _, tt := range []struct {
+		within, between time.Duration
+		rests           bool
+	}{{time.Millisecond, 19 * time.Millisecond, true}, {19 * time.Millisecond, time.Millisecond, false}} {
+		var f flow
+		var now time.Duration
+		rested := false
+		for now < 4*restTime {
+			f.noteCommand()
+			now += tt.within
+			f.arrive(arrival{at: now, gap: true}, bulkBytes, true)
+			f.noteCommand()
+			now += tt.between
+			rested = f.arrive(arrival{at: now, gap: true}, bulkBytes, false) || rested
+		}
+		if rested != tt.rests {
+			t.Errorf("idle for %v within commands and %v between them: rested is %v", tt.within, tt.between, rested)
+		}
+	}
+}
