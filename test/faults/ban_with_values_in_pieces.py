@@ -26,8 +26,12 @@ def story():
                 if GAP:
                     time.sleep(GAP)
     def read():
-        while True:
-            got.append(shared._read())
+        try:
+            while True:
+                got.append(shared._read())
+        except OSError:
+            if not done.is_set():
+                raise
     for f in write, read:
         threading.Thread(target=f, daemon=True).start()
     time.sleep(1)
@@ -35,6 +39,7 @@ def story():
     fleet.freeze(*nodes); time.sleep(4); fleet.wake(*nodes)
     woke = time.monotonic()
     time.sleep(15)
+    done.set()
     other = client("SET", "small", "2")
     late = [(t - woke, r) for t, r in zip(sent, got) if t > woke + 3]
     bad = [x for x in late if isinstance(x[1], Err)]
