@@ -28,6 +28,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A shard rebuilt from a copy with a bad block stays down](bugs/recover-from-bad-block.md)
 - [A write that a library sends again applies twice](bugs/resent-write-applies-twice.md)
 - [Given seeds of two clusters, a session takes whichever answers first](bugs/seeds-of-two-clusters.md)
+- [Four seeds fail on liveness](bugs/seeds-that-fail-on-liveness.md)
 - [A clean shutdown of every machine left all shards down](bugs/shutdown-of-all.md)
 - [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](bugs/successor-ioredis.md)
 - [A long title in a password file is a password](bugs/title-is-a-password.md)

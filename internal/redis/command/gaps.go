@@ -14,7 +14,8 @@ const (
 	// A scan gets scanGrowth times what it has passed, and leastScanBytes more.
 	scanGrowth, leastScanBytes = 4, 16 << 10
 	// A collection is fetched whole if it has no more than missBytes for each row that was missed,
-	// or if rows are still missed after spareRounds more than some ways down its order take.
+	// or if rows are still missed after spareRounds more than some ways down its order take. After spareRounds
+	// it is too if that costs less than the rounds have, each of which sends the image again.
 	missBytes, spareRounds, waysDown = 1 << 10, 5, 3
 )
 
@@ -70,7 +71,10 @@ func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 			lookups[ownerOf(miss.Lo)]++
 		}
 	}
-	whole := map[ownerName]bool{}
+	whole, spent := map[ownerName]bool{}, 0
+	if rounds >= spareRounds {
+		m.rows.All(func(c rows.Change) bool { spent += rounds * c.Size() / 2; return true })
+	}
 	m.rows.All(func(c rows.Change) bool {
 		if !isHead(c.Key) {
 			return true
@@ -84,7 +88,7 @@ func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 		}
 		span := s.id.span(owner.hash, 0, parts)
 		switch lacking := size - m.bytesIn(span); {
-		case lacking < room && size < MaxComputedBytes && (size <= n*missBytes || min(rounds, m.fetchesIn(span)) >= spareRounds+waysDown*s.height()):
+		case lacking < room && size < MaxComputedBytes && (size <= n*missBytes || lacking <= spent || min(rounds, m.fetchesIn(span)) >= spareRounds+waysDown*s.height()):
 			gaps, whole[owner], room = append(gaps, Gap{span, size}), true, room-lacking
 		case n <= fewMisses && s.height() > 0:
 			ahead, added := m.ahead(x, owner.hash, &s, room)

@@ -105,6 +105,15 @@ func TestOnePopFetchesLittleOfADeepOrder(t *testing.T) {
 	})
 }
 
+func TestALargeImageIsNotSentAgainForEachRowOfASmallerGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.load("zadd", keys[0], 7000, 300)
+		w.within(40, 32<<20, "24496500", "local n = 0 for _, m in ipairs(redis.call('zrange', KEYS[1], 0, -1)) do n = n + redis.call('zscore', KEYS[1], m) end return n", keys...)
+	})
+}
+
 func TestDeepOrdersAnswerAcrossShardsAsInOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		many, single, random := newWorld(t, 4), newWorld(t, 1), rand.New(rand.NewPCG(1, 2))
