@@ -1,4 +1,4 @@
-// Package upgrade runs two builds in one cluster, as real processes: each recent release and
+// Package upgrade runs two builds in one cluster, as real processes: each release from the second on and
 // this tree, and this tree and a later release that is made out of it.
 package upgrade
 
@@ -32,8 +32,10 @@ const (
 
 // releases are commits, each with the newest format that it reads.
 var releases = map[string]cluster.Format{
+	"16adb7a6c778111ef38db608355e61d5e6091f4b": 1,
 	"19472a2ed691c723af52b32ff347a6524ab0640d": cluster.Format2,
 	"805eb723e418f52c8d1efacf8d25c509f472f3ad": cluster.Format3,
+	"54dfc730d56b6c265c6505908a8d4a7ca0af610e": cluster.Format4,
 }
 
 func TestUpgradeFromEarlierReleases(t *testing.T) {
