@@ -12,7 +12,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/driver/dispatch"
-	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -160,19 +159,6 @@ func describeBackup(m *backup.Manifest) string {
 		len(m.Shards)-len(m.Missing()), describeContents(total), humanize.Bytes(uint64(size)), m.Started.Format(time.RFC3339))
 }
 
-// dialCluster refuses seeds of several clusters, of which a session would take the first to answer.
 func dialCluster(ctx context.Context, seeds []string, secretFile string) (*dispatch.Dispatcher, error) {
-	operator, err := admin.Connect(seeds, secretFile)
-	if err != nil {
-		return nil, err
-	}
-	session, err := dispatch.Dial(ctx, dispatch.Options{Seeds: seeds, SecretFile: secretFile, SeedTimeout: seedTimeout})
-	if err != nil {
-		return nil, err
-	}
-	if err := operator.CheckSeeds(ctx, session.Spec().ID); err != nil {
-		session.Close()
-		return nil, err
-	}
-	return session, nil
+	return dispatch.Dial(ctx, dispatch.Options{Seeds: seeds, SecretFile: secretFile, SeedTimeout: seedTimeout})
 }

@@ -43,6 +43,7 @@ type machine interface {
 	Err() error
 	Empty() bool
 	Self() cluster.Machine
+	Spec() cluster.Spec
 	Stats() node.Stats
 }
 

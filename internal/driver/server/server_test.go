@@ -67,11 +67,11 @@ type harness struct {
 	slowStop chan struct{}
 }
 
-func start(t *testing.T, dir string, holding bool) *harness {
+func start(t *testing.T, dir string, holding bool, seeds ...string) *harness {
 	h := &harness{holding: holding, started: make(chan cluster.NodeID, 9), notices: make(chan node.Notice, 99), fence: make(chan struct{}, 1), ended: make(chan error, 1)}
 	h.Server = New(Config{
 		Dir: dir, Listen: "127.0.0.1:0", NewEvaluator: command.Evaluators(script.New), Log: slog.New(slog.DiscardHandler),
-		Node: node.Options{Machine: cluster.Machine{Pool: "p", Zone: "z"}, Memory: budget.ForNode(32 << 20)},
+		Node: node.Options{Seeds: seeds, Machine: cluster.Machine{Pool: "p", Zone: "z"}, Memory: budget.ForNode(32 << 20)},
 	})
 	newNode := h.newNode
 	h.newNode = func(o node.Options, env node.Env, c disk.Contents, now cluster.Now) (machine, error) {

@@ -20,7 +20,8 @@ const (
 
 // hostName is what a name stood for when it was last looked up.
 type hostName struct {
-	addrs []string
+	// addrs are those of all that are in use.
+	all, addrs []string
 	// err is why the last lookup failed, which leaves addrs as they were.
 	err   error
 	ended time.Time
@@ -54,13 +55,12 @@ func (t *Transport) lookUp(host string, last hostName) {
 	slices.Sort(addrs)
 	rest := addrs[min(len(addrs), steadyAddrs):]
 	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
-	addrs = addrs[:min(len(addrs), 2*steadyAddrs)]
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err != nil {
-		t.trouble, addrs = err, last.addrs
+		t.trouble, addrs = err, last.all
 	}
-	t.names[host] = hostName{addrs: addrs, err: err, ended: time.Now()}
+	t.names[host] = hostName{all: addrs, addrs: addrs[:min(len(addrs), 2*steadyAddrs)], err: err, ended: time.Now()}
 }
 
 // resolve returns the addresses to dial for a host. The lookup outlives a dial that does not wait for it.

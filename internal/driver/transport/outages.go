@@ -50,6 +50,14 @@ func (o *outages) wait(to cluster.Contact, news uint64, now time.Time) time.Dura
 	return max(out.due.Sub(now), 0)
 }
 
+// has reports whether a peer's last dial failed.
+func (o *outages) has(to cluster.Contact) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	_, out := o.byPeer[routeKey(to)]
+	return out
+}
+
 // fail notes that a dial, which began with some news of the peer, has failed.
 func (o *outages) fail(to cluster.Contact, news uint64, began, now time.Time) {
 	o.mu.Lock()

@@ -38,17 +38,32 @@ func ParseSeeds(list []string) ([]string, error) {
 // seedAddrs returns the addresses that a seed stands for. A name is a list of
 // seeds, since any one of its addresses may be the asker's own, or a node that is
 // in no cluster. It never blocks, so a name has none until its first lookup ends.
-func (t *Transport) seedAddrs(seed string) (addrs []string) {
-	host, port, _ := net.SplitHostPort(seed)
-	if !isName(host) {
-		return []string{seed}
+func (t *Transport) seedAddrs(seed string) []string { return atPortOf(seed, t.seedName(seed).addrs) }
+
+// CountSeeds returns how many addresses a frame to each seed goes to. A name that has none counts as one.
+func (t *Transport) CountSeeds(seeds []string) (n int) {
+	for _, seed := range seeds {
+		n += max(len(t.seedName(seed).addrs), 1)
 	}
-	name := t.name(host, func(name hostName) bool {
+	return n
+}
+
+// seedName returns what is known of a seed's host. An address stands for itself.
+func (t *Transport) seedName(seed string) hostName {
+	host, _, _ := net.SplitHostPort(seed)
+	if !isName(host) {
+		return hostName{all: []string{host}, addrs: []string{host}, ended: time.Now()}
+	}
+	return t.name(host, func(name hostName) bool {
 		age := time.Since(name.ended)
 		return age >= lookupInterval || (name.addrs == nil && age >= dialTimeout)
 	})
-	for _, addr := range name.addrs {
-		addrs = append(addrs, net.JoinHostPort(addr, port))
+}
+
+func atPortOf(seed string, hosts []string) (addrs []string) {
+	_, port, _ := net.SplitHostPort(seed)
+	for _, host := range hosts {
+		addrs = append(addrs, net.JoinHostPort(host, port))
 	}
 	return addrs
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/driver/transport"
 )
 
 const (
@@ -76,7 +77,7 @@ func (c *Client) AwaitFounding(ctx context.Context) error {
 	for {
 		status, err := c.Status(ctx)
 		switch {
-		case errors.Is(err, errTwoClusters):
+		case errors.Is(err, transport.ErrTwoClusters):
 			return err
 		case err == nil && status.stored():
 			return nil

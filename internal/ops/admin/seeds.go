@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,12 +11,11 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/driver/transport"
 )
 
 // Any one seed may be a machine that was long away, and whose cell has gone on without
 // it. So every seed is asked, and the answer of one that is in touch with its cell is believed.
-
-var errTwoClusters = errors.New("the seeds are in different clusters")
 
 // patience is how long the seeds that have not answered are awaited, once one has.
 type patience bool
@@ -77,10 +75,12 @@ func (h hearing) hasAll(addrs []string) bool {
 
 // check refuses seeds that are in different clusters.
 func (h hearing) check() error {
+	sighting := func(d *wire.Description) transport.Sighting {
+		return transport.Sighting{Addr: Printable(d.Self.Addr), Cluster: d.Spec.ID}
+	}
 	for _, d := range h {
-		if d.Spec.ID != h[0].Spec.ID {
-			return fmt.Errorf("%w: %s is in %v, and %s in %v. Give the seeds of one", errTwoClusters,
-				Printable(h[0].Self.Addr), h[0].Spec.ID, Printable(d.Self.Addr), d.Spec.ID)
+		if err := sighting(h[0]).Check(sighting(d)); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -116,7 +116,7 @@ func (c *Client) hear(ctx context.Context, s *session, wait patience) (hearing, 
 			return (heard.hasAll(c.seeds) && asked == len(known)) || time.Since(firstAt) >= c.timeout/3
 		}
 		// The first of the known nodes was the most credible of an earlier hearing.
-		return len(heard) >= len(c.seeds) || (len(known) > 0 && heard[0].Self.Contact() == known[0]) || time.Since(firstAt) >= c.timeout/10
+		return len(heard) >= s.network.CountSeeds(c.seeds) || (len(known) > 0 && heard[0].Self.Contact() == known[0]) || time.Since(firstAt) >= c.timeout/10
 	}
 	err := s.converse(ctx, c.timeout, quickResend, func() {
 		for _, addr := range c.seeds {
@@ -147,20 +147,6 @@ func (c *Client) hear(ctx context.Context, s *session, wait patience) (hearing, 
 	s.cluster = heard[0].Spec.ID
 	c.remember(heard[0])
 	return heard, nil
-}
-
-// CheckSeeds asks every seed, and refuses unless all that answer are in a given cluster.
-func (c *Client) CheckSeeds(ctx context.Context, id cluster.ID) error {
-	s, err := c.open(0)
-	if err != nil {
-		return err
-	}
-	defer s.close()
-	heard, err := c.hear(ctx, s, fully)
-	if err == nil && heard[0].Spec.ID != id {
-		return fmt.Errorf("%w: %s is in %v, and another in %v. Give the seeds of one", errTwoClusters, Printable(heard[0].Self.Addr), heard[0].Spec.ID, id)
-	}
-	return err
 }
 
 func (c *Client) remember(d *wire.Description) {

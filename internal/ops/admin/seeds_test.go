@@ -87,7 +87,6 @@ func TestSeedsOfTwoClustersAreRefused(t *testing.T) {
 	})
 	_, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true})
 	wantError(t, err, "different clusters")
-	wantError(t, f.CheckSeeds(t.Context(), 2), "different clusters")
 }
 
 func TestRecoverEndsAnUpgradeThatWaitsForANamedMachine(t *testing.T) {
