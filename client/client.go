@@ -55,7 +55,7 @@ func typed(err error) error {
 
 // Options say which cluster to use, and how.
 type Options struct {
-	// Seeds are addresses of nodes, as host:port. One that answers is enough.
+	// Seeds are addresses of nodes, as host:port. One that answers is enough, and all that do must be in one cluster.
 	Seeds []string
 	// SecretFile holds the cluster's secret. It is needed off loopback.
 	SecretFile string
@@ -95,7 +95,8 @@ func (c *Client) Database(number int) (*Client, error) {
 	return &Client{c.backend, c.txns, c.writes, db}, nil
 }
 
-// Dial waits until a seed has described the cluster, or ctx ends.
+// Dial waits until a seed has described the cluster, or ctx ends. It then gives the other seeds
+// up to 3 seconds, or half of what ctx has left, to show that they are in the same one.
 func Dial(ctx context.Context, o Options) (*Client, error) {
 	dispatcher, err := dispatch.Dial(ctx, dispatch.Options{Seeds: o.Seeds, SecretFile: o.SecretFile, Hold: o.Hold, Zone: o.Zone, Log: o.Log})
 	if err != nil {
