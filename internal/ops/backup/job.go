@@ -55,7 +55,7 @@ func (o *Options) matches(key []byte) bool {
 
 // Progress is how far one pass has got.
 type Progress struct {
-	// Pass is "copied", "verified", "restored", "exported", "compared" or "imported".
+	// Pass is "copied", "verified", "restored", "exported", "compared", "imported" or "checked".
 	Pass string
 	// Shards of AllShards are done, and Contents is what they hold.
 	Shards, AllShards int

@@ -9,11 +9,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -26,10 +28,21 @@ const (
 	// clockMargin is how far the cluster's time may be ahead of this machine's. If it is further,
 	// an expired key can pass for a deleted one.
 	clockMargin = time.Minute
+	// formatLag is how long a cluster may take to report a format that all its nodes read.
+	formatLag = 10 * time.Second
 )
 
 // ErrCannotResume means that to go on from an interrupted run might undo what others have written since.
 var ErrCannotResume = errors.New("an earlier run was interrupted, and this one cannot go on from there")
+
+// errOldFormat means that the cluster cannot yet keep this job apart from another.
+var errOldFormat = errors.New("the cluster's upgrade is not finished")
+
+// errFormatLags is tried again, since a node hears of a format within seconds of another.
+var errFormatLags = &router.Error{Outcome: router.ErrNotApplied, Reason: "a node has not heard of the cluster's format yet"}
+
+// errVanished means that keys are gone, in a cluster that cannot tell a flush from its clients' deletions.
+var errVanished = errors.New("keys are missing")
 
 var (
 	errUnmarked   = fmt.Errorf("%w: the cluster has no record of which keys it wrote", ErrCannotResume)
@@ -68,6 +81,9 @@ func parseNote(text string) (n note) {
 
 // admit applies the rule for existing keys. It returns the note of an interrupted run to go on from, if there is one.
 func (r *restore) admit(ctx context.Context) (*note, error) {
+	if err := r.awaitFormat(ctx, cluster.Format3, "keep two restores or imports apart. Upgrade its last node first"); err != nil {
+		return nil, err
+	}
 	var keys int64
 	var text string
 	err := r.do(ctx, func(k command.Keyspace) (err error) {
@@ -79,6 +95,8 @@ func (r *restore) admit(ctx context.Context) (*note, error) {
 	switch earlier := parseNote(text); {
 	case err != nil:
 		return nil, fmt.Errorf("see whether the cluster is empty: %w", err)
+	case keys == 0 && r.existing == Refuse:
+		return nil, r.awaitFormat(ctx, cluster.Format4, "be reserved for one restore or import. Upgrade its last node first, or pass --existing=keep")
 	case keys == 0:
 		return nil, nil
 	case earlier.id == r.note.id && !r.Afresh:
@@ -94,10 +112,25 @@ func (r *restore) admit(ctx context.Context) (*note, error) {
 	return nil, fmt.Errorf("%w: it holds %d keys", ErrNotEmpty, keys)
 }
 
+// awaitFormat refuses a cluster that stays below a format, and says what it therefore cannot do.
+func (r *restore) awaitFormat(ctx context.Context, format cluster.Format, cannot string) error {
+	for end := time.Now().Add(min(r.Patience, formatLag)); r.to.Format() < format; {
+		if time.Now().After(end) {
+			return fmt.Errorf("%w: below format %d it cannot %s. Nothing was changed", errOldFormat, format, cannot)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(firstPause):
+		}
+	}
+	return nil
+}
+
 // readNote returns the note of an unfinished run of this job, or else that of the last job.
 func (r *restore) readNote(k command.Keyspace) (string, error) {
 	last, err := k.RestoreNote()
-	if err != nil || parseNote(last).id == r.note.id || r.to.Format() < cluster.Format3 {
+	if err != nil || parseNote(last).id == r.note.id {
 		return last, err
 	}
 	own, err := k.JobNote(r.note.id)
@@ -146,14 +179,17 @@ func (r *restore) begin(ctx context.Context, over pass) error {
 	var claimed command.Era
 	if earlier != nil {
 		r.note = *earlier
-	} else if r.existing == Refuse && r.to.Format() >= cluster.Format4 {
+	} else if r.existing == Refuse {
 		if claimed, err = r.claimEmpty(ctx); err != nil {
 			return err
 		}
 	}
 	// From here on no flush goes unnoticed.
+	r.sealing = r.to.Format() >= cluster.Format4
 	err = r.do(ctx, func(k command.Keyspace) (err error) {
-		r.era, err = k.SetRestoreNote(r.note.String())
+		if r.era, err = k.SetRestoreNote(r.note.String()); err == nil && r.era == 0 {
+			return errFormatLags
+		}
 		return err
 	})
 	if err != nil {
@@ -161,7 +197,7 @@ func (r *restore) begin(ctx context.Context, over pass) error {
 	} else if claimed != 0 && claimed != r.era { // a flush has taken the claim
 		return r.begin(ctx, over)
 	}
-	if r.resumed = earlier != nil; r.resumed && (!r.note.traceable(r.existing) || r.era == 0) {
+	if r.resumed = earlier != nil; r.resumed && !r.note.traceable(r.existing) {
 		err = errUnmarked
 	} else if r.resumed {
 		err = over("compared", r.expect)
@@ -175,10 +211,8 @@ func (r *restore) begin(ctx context.Context, over pass) error {
 	if r.note.rule = r.existing; !r.resumed {
 		r.note.marks, r.note.began, r.note.format = 0, time.Now().Unix(), r.to.Format()
 	}
-	if r.era != 0 {
-		r.run = rand.Uint64() | 1
-		r.note.marks = cmp.Or(r.note.marks, r.run)
-	}
+	r.run = rand.Uint64() | 1
+	r.note.marks = cmp.Or(r.note.marks, r.run)
 	return r.renew(ctx)
 }
 
@@ -194,7 +228,7 @@ func (r *restore) writeNote(ctx context.Context, text string) error {
 
 // seal seals a shard, and fails with command.ErrFlushed if a flush has touched it since this run first did so.
 func (r *restore) seal(ctx context.Context, shard cluster.ShardID) error {
-	if r.to.Format() < cluster.Format4 {
+	if !r.sealing {
 		return nil
 	}
 	return r.do(ctx, func(k command.Keyspace) error {
@@ -209,6 +243,26 @@ func (r *restore) seal(ctx context.Context, shard cluster.ShardID) error {
 		}
 		return nil
 	})
+}
+
+// checkWhole fails if a flush may have taken a key. Without seals it has to look for every one.
+func (r *restore) checkWhole(ctx context.Context, over pass) error {
+	if r.sealing {
+		return r.checkSeals(ctx)
+	} else if r.refusals > 0 { // it fails anyway
+		return nil
+	}
+	var missing atomic.Int64
+	err := over("checked", func(ctx context.Context, shard cluster.ShardID, items []item) error {
+		fate, err := r.fateOf(ctx, shard, command.Stream{}, items)
+		missing.Add(fate.Missing)
+		return err
+	})
+	if err == nil && missing.Load() > 0 {
+		// The note says whether it was a flush, unless that began earlier.
+		return cmp.Or(r.writeNote(ctx, r.note.String()), fmt.Errorf("%d %w", missing.Load(), errVanished))
+	}
+	return err
 }
 
 // checkSeals fails with command.ErrFlushed if a flush has touched any shard that this run has used.
@@ -267,10 +321,7 @@ func (r *restore) expect(ctx context.Context, shard cluster.ShardID, items []ite
 	s, sent, _, err := r.split(ctx, shard, items)
 	var fate command.Fate
 	if err == nil {
-		err = r.do(ctx, func(k command.Keyspace) (err error) {
-			fate, err = k.FateOf(shard, s.Stream, entriesOf(sent), cluster.Millis(time.Now().Add(clockMargin).UnixMilli()))
-			return err
-		})
+		fate, err = r.fateOf(ctx, shard, s.Stream, sent)
 	}
 	switch s.missing += fate.Missing; {
 	case err != nil:
@@ -281,4 +332,12 @@ func (r *restore) expect(ctx context.Context, shard cluster.ShardID, items []ite
 		return errKeyChanged
 	}
 	return nil
+}
+
+func (r *restore) fateOf(ctx context.Context, shard cluster.ShardID, s command.Stream, items []item) (fate command.Fate, err error) {
+	err = r.do(ctx, func(k command.Keyspace) (err error) {
+		fate, err = k.FateOf(shard, s, entriesOf(items), cluster.Millis(time.Now().Add(clockMargin).UnixMilli()))
+		return err
+	})
+	return fate, err
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -167,11 +168,15 @@ func TestAWriteThatIsSentAgainUndoesNoWrite(t *testing.T) {
 	})
 }
 
-func TestAnOlderClusterTakesASecondRunOnlyIfItIsAskedTo(t *testing.T) {
+// The note of a run below cluster.Format3 names no marks.
+func TestARunOfAnOlderReleaseIsFollowedOnlyIfThatIsAskedFor(t *testing.T) {
 	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
 		run, target := jobOf(numbered("key", 4000)), commandtest.NewCluster(1)
-		target.Shard(0).Format = cluster.Format2
 		wantError(t, run(t.Context(), meddled(target, 1, func() error { return errors.ErrUnsupported }), Overwrite, Options{}), "incomplete")
+		text, err := keyspaceOf(t, target).RestoreNote()
+		must(t, err)
+		_, err = keyspaceOf(t, target).SetRestoreNote(note{id: parseNote(text).id, rule: Overwrite, began: time.Now().Unix(), format: cluster.Format2}.String())
+		must(t, err)
 		for _, existing := range []Existing{Refuse, Overwrite} {
 			if err := run(t.Context(), target, existing, Options{}); !errors.Is(err, ErrCannotResume) {
 				t.Errorf("with %s: %v", existing, err)
@@ -274,10 +279,7 @@ func TestNoStepOfAFlushGoesUnnoticed(t *testing.T) {
 func TestAFlushThatIsCutShortFailsAJobInAnOlderCluster(t *testing.T) {
 	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
 		const shards = 512
-		target := commandtest.NewCluster(shards)
-		for shard := range cluster.ShardID(shards) {
-			target.Shard(shard).Format = cluster.Format3
-		}
+		target := clusterAt(cluster.Format3, shards)
 		wantError(t, jobOf(numbered("key", 100))(t.Context(), meddled(target, 50, func() error {
 			var asked atomic.Bool
 			k := keyspaceOf(t, target)
@@ -293,19 +295,64 @@ func TestAFlushThatIsCutShortFailsAJobInAnOlderCluster(t *testing.T) {
 	})
 }
 
-func TestOpenBugAnOlderClusterMissesAFlushThatBeganEarlier(t *testing.T) {
+func clusterAt(format cluster.Format, shards int) *commandtest.Cluster {
+	c := commandtest.NewCluster(shards)
+	for shard := range cluster.ShardID(shards) {
+		c.Shard(shard).Format = format
+	}
+	return c
+}
+
+// rising is a cluster whose format is the one that it is told.
+type rising struct {
+	Cluster
+	format atomic.Uint32
+}
+
+func (r *rising) Format() cluster.Format { return cluster.Format(r.format.Load()) }
+
+func TestAnOlderClusterMissesNoFlushThatBeganEarlier(t *testing.T) {
 	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
-		for writes := 1; writes <= 8; writes++ {
-			target := commandtest.NewCluster(2)
-			target.Shard(0).Format, target.Shard(1).Format = cluster.Format3, cluster.Format3
-			withoutNote := 1 - target.Spec().ShardOf(cluster.Hash([]byte("restore")))
-			err := jobOf(numbered("key", 100))(t.Context(), meddled(target, writes, func() error {
-				_, err := ask(t.Context(), target, withoutNote, true, command.Words("_flush", "", "all"))
-				return err
-			}), Keep, Options{})
-			if keys := countKeys(t, target); err == nil && keys != 100 {
-				t.Skipf("the bug is open: it ended well with %d of 100 keys", keys)
+		for _, then := range []cluster.Format{cluster.Format3, cluster.Format4} {
+			lost := 0
+			for writes := 1; writes <= 8; writes++ {
+				target, front := clusterAt(cluster.Format3, 2), &rising{}
+				withoutNote := 1 - target.Spec().ShardOf(cluster.Hash([]byte("restore")))
+				front.format.Store(uint32(cluster.Format3))
+				front.Cluster = meddled(target, writes, func() error {
+					_, err := ask(t.Context(), target, withoutNote, true, command.Words("_flush", "", "all"))
+					front.format.Store(uint32(then))
+					return err
+				})
+				run := jobOf(numbered("key", 100))
+				err := run(t.Context(), front, Keep, Options{})
+				if keys := countKeys(t, target); (err == nil) != (keys == 100) {
+					t.Errorf("ending at format %d with %d of 100 keys: %v", then, keys, err)
+				} else if keys < 100 {
+					lost++
+				}
+				if err := run(t.Context(), target, Keep, Options{}); err != nil || countKeys(t, target) != 100 {
+					t.Errorf("a second run left %d keys: %v", countKeys(t, target), err)
+				}
 			}
+			if lost == 0 {
+				t.Error("no flush took a key")
+			}
+		}
+	})
+}
+
+func TestAClusterThatCannotKeepJobsApartIsRefused(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		run := jobOf(numbered("key", 100))
+		for existing, least := range map[Existing]cluster.Format{Refuse: cluster.Format4, Keep: cluster.Format3, Overwrite: cluster.Format3} {
+			target := clusterAt(least-1, 2)
+			if err := run(t.Context(), target, existing, Options{}); !errors.Is(err, errOldFormat) || countKeys(t, target) > 0 {
+				t.Errorf("with %s at format %d it wrote %d keys: %v", existing, least-1, countKeys(t, target), err)
+			}
+			front := &rising{Cluster: clusterAt(least, 2)}
+			time.AfterFunc(50*time.Millisecond, func() { front.format.Store(uint32(least)) })
+			must(t, run(t.Context(), front, existing, Options{Patience: time.Minute}))
 		}
 	})
 }

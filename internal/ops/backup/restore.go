@@ -75,14 +75,14 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 			}, nil
 		})
 	}
-	err := r.begin(ctx, func(pass string, send sender) error {
+	overKeys := func(pass string, send sender) error {
 		return over(pass, send, func(context.Context, *command.Entry) error { return nil })
-	})
-	if err != nil {
+	}
+	if err := r.begin(ctx, overKeys); err != nil {
 		return r.tally, err
 	}
-	err = over("restored", r.write, r.loadScript)
-	return r.tally, r.finish(ctx, "restore", err)
+	err := over("restored", r.write, r.loadScript)
+	return r.tally, r.finish(ctx, "restore", overKeys, err)
 }
 
 type restore struct {
@@ -93,10 +93,11 @@ type restore struct {
 
 	note     note
 	renewals rate.Sometimes
-	// era and run are zero if the cluster is below cluster.Format3.
-	era     command.Era
-	run     uint64
-	resumed bool
+	era      command.Era
+	run      uint64
+	resumed  bool
+	// sealing means that the cluster was at cluster.Format4 when this run began.
+	sealing bool
 
 	mu    sync.Mutex
 	tally command.Tally
@@ -144,9 +145,9 @@ func (r *restore) do(ctx context.Context, step func(command.Keyspace) error) err
 
 // finish ends a job whose writing has ended with err, and says what the operator can do next.
 // After refusals the note stays, so that the same job is admitted again.
-func (r *restore) finish(ctx context.Context, job string, err error) error {
+func (r *restore) finish(ctx context.Context, job string, over pass, err error) error {
 	if err == nil {
-		err = r.checkSeals(ctx)
+		err = r.checkWhole(ctx, over)
 	}
 	if err == nil {
 		err = r.release(ctx)
@@ -159,6 +160,9 @@ func (r *restore) finish(ctx context.Context, job string, err error) error {
 	switch {
 	case errors.Is(err, command.ErrFlushed):
 		return fmt.Errorf("the cluster was flushed during the %s, so keys are missing. Empty it, and run the same command again", job)
+	case errors.Is(err, errVanished):
+		return fmt.Errorf("%w, though the %s wrote or found them all. A flush or clients have deleted them, and below format %d the cluster cannot tell which. "+
+			"To bring them back, run it again with --existing=keep", err, job, cluster.Format4)
 	case err != nil:
 		return fmt.Errorf("%w\nThe %s is incomplete. Run the same command again to finish it", err, job)
 	case r.refusals > 0:

@@ -62,6 +62,7 @@ type reader struct {
 type cellMap struct {
 	mu       sync.Mutex
 	holdings map[cluster.ShardID]admin.Holding
+	err      error // why the last question failed
 	asked    time.Time
 	stale    bool
 }
@@ -170,17 +171,17 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 }
 
 // locate falls back on the last map, with an error, while a cell has no planner.
-func (r *reader) locate(ctx context.Context, cell *cellMap, shard cluster.ShardID) (holding admin.Holding, err error) {
+func (r *reader) locate(ctx context.Context, cell *cellMap, shard cluster.ShardID) (admin.Holding, error) {
 	cell.mu.Lock()
 	defer cell.mu.Unlock()
 	if age := time.Since(cell.asked); age > mapLife || (cell.stale && age > staleMapLife) {
 		var holdings map[cluster.ShardID]admin.Holding
-		if holdings, err = r.admin.Holdings(ctx, r.cluster.Spec().CellOf(shard)); err == nil {
+		if holdings, cell.err = r.admin.Holdings(ctx, r.cluster.Spec().CellOf(shard)); cell.err == nil {
 			cell.holdings = holdings
 		}
 		cell.asked, cell.stale = time.Now(), false
 	}
-	return cell.holdings[shard], err
+	return cell.holdings[shard], cell.err
 }
 
 // rank puts the voters in the order in which to try them.
