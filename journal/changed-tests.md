@@ -3,6 +3,12 @@
 A model-made review, by a model that wrote none of the changes. It asks whether each old test was wrong or outdated, and whether the new one is as strict.
 It covers `805eb72..625215a`, and the older changes named below. "Caught" means that the bug was planted for this review and the test failed. The scripts of `test/faults` were read, not run.
 
+## Since `54dfc73`
+
+| Change | The old test | The new one |
+|---|---|---|
+| `TestAnOlderClusterTakesASecondRunOnlyIfItIsAskedTo` | Outdated: it began a run at format 2, which is now refused | `TestARunOfAnOlderReleaseIsFollowedOnlyIfThatIsAskedFor` stores the note of such a run, and asserts the same. Not yet read by another |
+
 ## Since `805eb72`
 
 | Change | The old test | The new one |
