@@ -53,21 +53,43 @@ type Machine struct {
 
 // laterFields is the content of Machine.Later.
 type laterFields struct {
-	Choked bool `cbor:"choked,omitempty"`
+	Choked      bool   `cbor:"choked,omitempty"`
+	OwnDeadline Millis `cbor:"own_deadline,omitempty"`
+}
+
+func (m *Machine) later() laterFields {
+	if m.Later == "" {
+		return laterFields{}
+	}
+	var later laterFields
+	if codec.Unmarshal([]byte(m.Later), &later) != nil {
+		return laterFields{}
+	}
+	return later
+}
+
+func (m *Machine) editLater(edit func(*laterFields)) {
+	later := m.later()
+	edit(&later)
+	if m.Later = ""; later != (laterFields{}) {
+		m.Later = codec.Opaque(codec.Marshal(later))
+	}
 }
 
 // Choked reports whether a full machine is down to the room that it needs
 // to delete. Its shards then refuse all writes but removals.
-func (m *Machine) Choked() bool {
-	var later laterFields
-	return m.Full && m.Later != "" && codec.Unmarshal([]byte(m.Later), &later) == nil && later.Choked
-}
+func (m *Machine) Choked() bool { return m.Full && m.later().Choked }
 
 // SetChoked is for the machine's owner.
-func (m *Machine) SetChoked(choked bool) {
-	if m.Later = ""; choked {
-		m.Later = codec.Opaque(codec.Marshal(laterFields{Choked: true}))
-	}
+func (m *Machine) SetChoked(choked bool) { m.editLater(func(l *laterFields) { l.Choked = choked }) }
+
+// OwnDeadline is Deadline by the machine's own wall clock, however wrong that is. Older releases leave it zero.
+func (m *Machine) OwnDeadline() Millis { return m.later().OwnDeadline }
+
+// SetDeadline is for the machine's owner.
+func (m *Machine) SetDeadline(agreed, own Millis) {
+	m.Deadline = agreed
+	m.editLater(func(l *laterFields) { l.OwnDeadline = own })
 }
 
 // Doomed reports whether the machine has a reclamation notice.

@@ -94,9 +94,13 @@ func (n *Node) tickHealth() {
 	if h.doomedAt != 0 && n.now.Mono > h.doomedAt+outlivedAfter {
 		h.doomedAt = 0
 	}
-	deadline := cluster.Millis(0)
-	if h.doomedAt != 0 {
-		deadline = n.time.Add(h.doomedAt - n.now.Mono)
+	var deadline, own cluster.Millis
+	jumped := false // its wall clock has, so others misread its own deadline
+	if left := h.doomedAt - n.now.Mono; h.doomedAt != 0 {
+		deadline, own = n.time.Add(left), n.now.Wall.Add(left)
+		n.roster.ReadClock(self, n.now.Wall)
+		announced, _ := n.roster.NoticeLeft(self)
+		jumped = (announced - left).Abs() > time.Second/2
 	}
 	atRisk := n.now.Mono < h.atRiskUntil
 	n.tickSpace()
@@ -106,11 +110,14 @@ func (n *Node) tickHealth() {
 	if deadline.Sub(self.Deadline).Abs() <= time.Second/2 {
 		h.accurate = n.now.Mono
 	}
-	if h.accurate == 0 || n.now.Mono-h.accurate >= driftFor || (deadline == 0 && self.Doomed()) || atRisk != self.AtRisk || ailing != self.Ailing {
+	if h.accurate == 0 || jumped || n.now.Mono-h.accurate >= driftFor || (deadline == 0 && self.Doomed()) || atRisk != self.AtRisk || ailing != self.Ailing {
 		if ailing != self.Ailing {
 			n.env.Log.Warn("disk health changed", "ailing", ailing, "waiting", n.host.DiskWait(), "free", n.env.Disk.Free(), "shortage", shortage)
 		}
-		n.roster.Announce(func(m *cluster.Machine) { m.Deadline, m.AtRisk, m.Ailing = deadline, atRisk, ailing })
+		n.roster.Announce(func(m *cluster.Machine) {
+			m.SetDeadline(deadline, own)
+			m.AtRisk, m.Ailing = atRisk, ailing
+		})
 		h.accurate = n.now.Mono
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,15 +13,31 @@ const (
 	// parkAhead is how long before a deadline its machine is written off. Parking
 	// takes milliseconds, but a cloud's deadline is only approximate.
 	parkAhead = 3 * time.Second
+	// deadlineSlack is how late a deadline in agreed time may be. Those are the same for all who compare them.
+	deadlineSlack = 100 * time.Millisecond
+	// noDeadline is that of a machine without a notice.
+	noDeadline = cluster.Millis(math.MaxInt64)
 	// shutdownNotice is the most that is left to a machine that is being shut down.
 	shutdownNotice = 30 * time.Second
 	// sealWait is how long parking waits for the writes in flight to be saved, once the voters that stay have them.
 	sealWait = 500 * time.Millisecond
 )
 
+// deadline returns when a machine is taken, in this node's time. That may trail the machine's, as it does
+// until a majority of the cell has been heard, so the machine's own count prevails where it is clearly shorter.
+func (h *Host) deadline(p *roster.Peer) cluster.Millis {
+	if p == nil || !p.Doomed() {
+		return noDeadline
+	}
+	if left, known := h.Roster.NoticeLeft(p); known && p.Deadline.Sub(h.time)-left > deadlineSlack {
+		return h.time.Add(left)
+	}
+	return p.Deadline
+}
+
 // takenWithin reports whether a machine's deadline is at most so far away.
 func (h *Host) takenWithin(p *roster.Peer, d time.Duration) bool {
-	return p != nil && p.Doomed() && p.Deadline.Sub(h.time) <= d
+	return h.deadline(p) <= h.time.Add(d)
 }
 
 // stranded reports whether a machine is soon taken, and so is every other of its cell.

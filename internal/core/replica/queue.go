@@ -97,24 +97,15 @@ func (l *raftLog) bytesBetween(after, until uint64) int {
 // lag returns the bytes of the log that a follower has yet to acknowledge, or that are in memory at least.
 func (l *leader) lag(f *follower) int { return l.r.log.bytesBetween(f.match, l.last) }
 
-const noDeadline = cluster.Millis(math.MaxInt64)
-
-func (f *follower) deadline() cluster.Millis {
-	if f.peer == nil || !f.peer.Doomed() {
-		return noDeadline
-	}
-	return f.peer.Deadline
-}
-
 // actsBy returns the first deadline that takes the leader, or leaves fewer than three voters.
 func (l *leader) actsBy() cluster.Millis {
 	deadlines := make([]cluster.Millis, 0, cluster.MaxMembers)
 	for i := range l.followers {
 		if f := &l.followers[i]; f.able() && l.config().Members[i].Role&cluster.Incoming != 0 {
-			deadlines = append(deadlines, f.deadline())
+			deadlines = append(deadlines, l.r.host.deadline(f.peer))
 		}
 	}
-	own := l.follower(l.r.ID()).deadline()
+	own := l.r.host.deadline(l.follower(l.r.ID()).peer)
 	if len(deadlines) == 0 {
 		return own
 	}
@@ -128,7 +119,7 @@ func (l *leader) hasTime(bytes int) bool {
 	if l.queue.age(l.r.now()) > mostQueueAge || (queued > fullEntryBytes && l.crossing(queued) > mostQueueTime) {
 		return false
 	}
-	if !slices.ContainsFunc(l.followers, func(f follower) bool { return f.deadline() != noDeadline }) {
+	if !slices.ContainsFunc(l.followers, func(f follower) bool { return l.r.host.deadline(f.peer) != noDeadline }) {
 		return true
 	}
 	h, deadline := l.r.host, l.actsBy()
@@ -150,7 +141,7 @@ func (l *leader) leastLagBeyond(deadline cluster.Millis) (lag int, outlasted boo
 	var best *follower
 	for i := range l.followers {
 		f := &l.followers[i]
-		if !f.present() || f.deadline() <= deadline {
+		if !f.present() || l.r.host.deadline(f.peer) <= deadline {
 			continue
 		}
 		outlasted = true

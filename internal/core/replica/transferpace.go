@@ -54,7 +54,7 @@ func (h *Host) transferGap() time.Duration {
 	switch self := h.self(); {
 	case !self.Prompt():
 	case self.Doomed():
-		return max(self.Deadline.Sub(h.time)-parkAhead, 0) / 2 / leaders
+		return max(h.deadline(self).Sub(h.time)-parkAhead, 0) / 2 / leaders
 	case self.AtRisk || self.Draining:
 		return min(hintedTime/leaders, hintedGap)
 	}

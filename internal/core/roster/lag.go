@@ -76,6 +76,7 @@ type transit struct {
 	trip, tripAt time.Duration
 	// cellTrip is the slow trip as it was when Peer.trip was measured.
 	cellTrip time.Duration
+	notice   notice
 }
 
 // Time measures a frame from a peer, by this node's wall clock.
@@ -85,6 +86,7 @@ func (r *Roster) Time(p *Peer, f *wire.Frame, wall cluster.Millis) {
 	}
 	t := &p.transit
 	t.latest, t.at = wall-f.Wall, r.now
+	r.ReadClock(p, f.Wall)
 	// A longer one spans an outage, or a step of either clock.
 	if out, ok := f.Echo.Transit(); ok && !p.Silent() && t.latest+out < cluster.Millis(mostSuspicionTimeout.Milliseconds()) {
 		trip := time.Duration(max(t.latest+out, 1)) * time.Millisecond

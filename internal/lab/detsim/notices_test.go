@@ -1,0 +1,78 @@
+package detsim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// outlastNotice takes some voters at the end of a notice. The shard must have parked on the others, and not long before.
+func outlastNotice(t *testing.T, w *world, doomed []*machine) {
+	t.Helper()
+	const notice = 20 * time.Second
+	if !w.await(10*time.Second, func() bool { return w.leader(0) != nil }) {
+		t.Fatal("the shard has no leader before the notice")
+	}
+	for _, m := range doomed {
+		w.doom(m, notice)
+	}
+	if w.pass(notice - 4*time.Second); w.ledger(0).newest().Parked() {
+		t.Error("the shard has parked early")
+	}
+	w.pass(3 * time.Second)
+	before := w.ledger(0).newest()
+	for _, m := range doomed {
+		w.destroy(m)
+	}
+	if w.pass(10 * time.Second); !before.Parked() || w.leader(0) == nil {
+		t.Errorf("a second before the deadline the shard was %s, and it has a leader: %t", configText(before), w.leader(0) != nil)
+	}
+}
+
+// Nodes that have heard no majority of their cell count on from their last write.
+func TestANoticeIsHeededAfterARestartAmongAMinority(t *testing.T) {
+	inFleet(t, 1, 7, 1, 1, func(w *world) {
+		w.foundAndSettle()
+		voters := w.voters(0)
+		for _, m := range w.running() {
+			w.kill(m)
+		}
+		w.pass(time.Minute)
+		for _, m := range voters {
+			w.boot(m)
+		}
+		w.pass(5 * time.Second)
+		outlastNotice(t, w, voters[:3])
+	})
+}
+
+// Where a bare majority answers, one slow clock keeps back the time of a node that has just started.
+func TestANoticeIsHeededBesideAClockThatIsBehind(t *testing.T) {
+	for i := range 9 {
+		slow, doomed := i/3, i%3
+		t.Run(fmt.Sprint("slow ", slow, ", doomed ", doomed), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, 1, 5, 1, 1, func(w *world) {
+				w.setup.onDemand, w.setup.pools = 0, 5
+				w.foundAndSettle()
+				voters := w.voters(0)
+				left := voters[:3]
+				restarted := slices.Delete(slices.Clone(left), doomed, doomed+1)
+				for _, m := range restarted {
+					w.kill(m)
+				}
+				w.pass(time.Second)
+				w.destroy(voters[3])
+				w.destroy(voters[4])
+				left[slow].jump = -time.Hour
+				w.pass(time.Minute)
+				for _, m := range restarted {
+					w.boot(m)
+				}
+				w.pass(5 * time.Second)
+				outlastNotice(t, w, left[doomed:doomed+1])
+			})
+		})
+	}
+}
