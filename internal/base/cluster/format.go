@@ -23,6 +23,10 @@ const Format3 Format = 3
 //   - the ids that a recovery skipped, in a configuration
 const Format4 Format = 4
 
+// Format5 is the first format that the fifth release (54dfc73) does not read. It adds:
+//   - a stop record that hands on an open claim
+const Format5 Format = 5
+
 // Formats is the range that a release can work in.
 type Formats struct {
 	Oldest Format `json:"oldest"`
@@ -30,7 +34,7 @@ type Formats struct {
 }
 
 // BuildFormats is this release's range.
-var BuildFormats = Formats{Oldest: 1, Newest: Format4}
+var BuildFormats = Formats{Oldest: 1, Newest: Format5}
 
 // A cluster moves to a format in two steps. When every cell can read it, each
 // cell requires it, which turns older machines away. When every cell requires it,

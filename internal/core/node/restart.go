@@ -34,6 +34,10 @@ const (
 type stopRecord struct {
 	Mark      wal.Mark
 	Witnesses []cluster.NodeID
+	// Batch and Claimant hand on a claim that was open at a later stop, and need cluster.Format5. Batch is claimed
+	// in place of the mark's. If there is a Claimant, that is done in its name, and the next batch in the successor's own.
+	Batch    uint64 `cbor:",omitempty"`
+	Claimant uint32 `cbor:",omitempty"`
 }
 
 // grantsNeeded is so many of some witnesses that two claims would share two. One of those may be on an old disk.
@@ -119,13 +123,17 @@ func (n *Node) Stop(done func()) {
 	if grantsNeeded(len(witnesses)) > len(witnesses) && n.roster.Self().Doomed() {
 		witnesses = n.fellowWitnesses()
 	}
-	// Otherwise a claim may still be open.
-	record := n.host != nil && !s.stopped && s.stop == nil && !n.Self().Ailing && !n.Empty()
-	if s.stopped = true; !record || grantsNeeded(len(witnesses)) > len(witnesses) {
+	record := n.host != nil && !s.stopped && !n.Self().Ailing && !n.Empty()
+	switch s.stopped = true; {
+	case record && s.stop == nil && grantsNeeded(len(witnesses)) <= len(witnesses):
+		s.stop = &stopRecord{Mark: n.host.Stop(), Witnesses: witnesses}
+	case record && s.stop != nil && n.Format() >= cluster.Format5:
+		claim := n.claim()
+		s.stop = &stopRecord{n.host.HandOn(s.stop.Mark), s.stop.Witnesses, claim.Batch, claim.Claimant}
+	default:
 		done() // and the mark in the machine's memory stays
 		return
 	}
-	s.stop = &stopRecord{n.host.Stop(), witnesses}
 	n.save(done)
 }
 
@@ -197,7 +205,16 @@ func (n *Node) noteLineage() bool {
 }
 
 func (n *Node) claim() wire.Claim {
-	return wire.Claim{Batch: n.restart.stop.Mark.Batch, Claimant: n.host.Lineage()}
+	stop := n.restart.stop
+	return wire.Claim{Batch: cmp.Or(stop.Batch, stop.Mark.Batch), Claimant: cmp.Or(stop.Claimant, n.host.Lineage())}
+}
+
+// claimInOwnName follows the grant of a claim that was handed on. Every start of this disk is granted that one, so they
+// compete for the next. A witness remembers only a node's last claim, so the disk should know first that the other is over.
+func (n *Node) claimInOwnName() {
+	s := &n.restart
+	s.stop.Batch, s.stop.Claimant, s.granted, s.refused = s.stop.Batch+1, 0, nil, nil
+	n.save(func() { s.nextAsk = n.now.Mono })
 }
 
 // abandonClaim keeps doubtful replicas so until a leader admits them. A recovery is about to
@@ -210,8 +227,12 @@ func (n *Node) abandonClaim() {
 func (n *Node) updateInquiry() {
 	s := &n.restart
 	checking := s.asking && (n.now.Mono-s.began < inquireFor || n.awaitsOtherCell())
+	granted := func() bool { return s.stop != nil && len(s.granted) >= grantsNeeded(len(s.stop.Witnesses)) }
+	if granted() && s.stop.Claimant != 0 {
+		n.claimInOwnName()
+	}
 	// The witnesses may all be on images as old as this one, so the rest of the cell has its say first.
-	if s.stop != nil && len(s.granted) >= grantsNeeded(len(s.stop.Witnesses)) && !checking {
+	if granted() && !checking {
 		n.env.Log.Info("resumed after a graceful stop", "replicas", n.host.Resume(s.stop.Mark))
 		s.stop, n.keeper.stale = nil, true
 	}

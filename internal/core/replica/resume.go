@@ -34,6 +34,9 @@ func (h *Host) Stop() wal.Mark {
 	return h.wal.Marks.Stop()
 }
 
+// HandOn is wal.Marks.HandOn, with a random lineage. The host must not be flushed or sent anything afterwards.
+func (h *Host) HandOn(claimed wal.Mark) wal.Mark { return h.wal.Marks.HandOn(claimed, h.Rand.Uint64()) }
+
 // Stamp writes a batch, so that the disk is ahead of whatever a twin has reported until now.
 func (h *Host) Stamp() { h.wal.Stamp() }
 

@@ -164,6 +164,16 @@ func (m *Marks) Stop() Mark {
 	return m.synced
 }
 
+// HandOn ends a run that has not been granted the mark that it claims, and returns what a successor may claim.
+// That has only the lineages which the machine's memory does not vouch for. The memory keeps the others, behind
+// a new one, so that no later run can claim in this one's name unless it has been handed the claim.
+func (m *Marks) HandOn(claimed Mark, random uint64) Mark {
+	unused := slices.DeleteFunc(slices.Clone(claimed.Lineages), func(lineage uint32) bool { return slices.Contains(m.synced.Lineages, lineage) })
+	m.synced.Lineages = slices.Insert(m.synced.Lineages, 0, lineageOf(random))
+	m.store()
+	return Mark{m.synced.Run, m.synced.Batch, unused}
+}
+
 // Behind reports whether the disk lacked a batch that an earlier run is known to
 // have synced. New batches are then numbered past it, so that it is held against the disk only once.
 func (m *Marks) Behind(batch uint64) bool {
