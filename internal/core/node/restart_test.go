@@ -26,7 +26,7 @@ func stoppedDisk() disk.Contents {
 	machines := []cluster.Machine{{ID: 1, Pool: "1"}, {ID: 2, Pool: "2"}, {ID: 3, Pool: "3"}}
 	id := identity{
 		Format: identityFormat, Self: machines[0], Spec: cluster.Spec{ID: 7, Shards: 1, Cells: 1}, Machines: machines, Atlas: cluster.Atlas{{}},
-		Stop: &stopRecord{log.Marks.Stop(), []cluster.NodeID{2, 3}},
+		Stop: &stopRecord{Mark: log.Marks.Stop(), Witnesses: []cluster.NodeID{2, 3}},
 	}
 	state := replica.State{
 		Format: 1, Life: 2, Replica: 1, Hard: disk.HardState{Term: 1, Commit: 1}, Applied: 1, AppliedTerm: 1, Config: cluster.NewConfig(machines),

@@ -78,7 +78,7 @@ func TestAClaimOutlastsARebootAtAnyMoment(t *testing.T) {
 	}
 }
 
-// The disk is imaged before and after the second stop. Whichever starts first resumes, and no other after it.
+// The disk is imaged before and after the second stop. No two starts may resume, and a first on the later image must.
 func TestOnlyOneSuccessorTakesOverAClaim(t *testing.T) {
 	const before, after = 0, 1
 	type start struct {
@@ -86,7 +86,7 @@ func TestOnlyOneSuccessorTakesOverAClaim(t *testing.T) {
 		mark  bool
 	}
 	starts := []start{{before, false}, {before, true}, {after, false}, {after, true}}
-	for _, first := range starts[2:] {
+	for _, first := range starts {
 		for _, second := range starts {
 			if first.mark && second.mark {
 				continue // the first overwrites it
@@ -107,14 +107,17 @@ func TestOnlyOneSuccessorTakesOverAClaim(t *testing.T) {
 							return ok && !p.Ask
 						})
 					})
+					once := false
 					for i, next := range []start{first, second} {
 						if m.image, m.marks = images[next.image].clone(), (markStore{}); next.mark {
 							m.marks = marks
 						}
 						s.boot(m)
-						if resumed := s.await(5*time.Second, func() bool { return s.admitted(m) }); resumed != (i == 0) {
+						resumed := s.await(5*time.Second, func() bool { return s.admitted(m) })
+						if (resumed && once) || (!resumed && i == 0 && next.image == after) {
 							t.Fatalf("start %d has resumed: %t", i+1, resumed)
 						}
+						once = resumed
 						s.crash(m)
 					}
 				})
