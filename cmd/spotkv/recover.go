@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
@@ -12,7 +14,8 @@ type recoverCommand struct {
 	Lost            []string `arg:"" optional:"" help:"Names, ids or addresses of the machines that will never return."`
 	AllSilent       bool     `help:"Take every machine that does not answer to be lost."`
 	AcceptDataLoss  bool     `help:"Rebuild shards even if a saved write could be missing."`
-	DiscardDamaged  bool     `help:"Recreate a shard empty even if copies with bad blocks survive, and delete those."`
+	DiscardDamaged  bool     `help:"Rebuild a shard even if its last or latest copies have bad blocks, and delete those."`
+	LeaveDamaged    bool     `help:"Leave such a shard down and rebuild the others, though that fences machines with copies of it."`
 	NothingElseRuns bool     `help:"Go ahead even if all survivors have been away: the cluster has not gone on among other machines."`
 	DryRun          bool     `help:"Print the plan and change nothing."`
 }
@@ -25,7 +28,10 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	var planned string
 	done, err := client.Recover(ctx, admin.RecoverOptions{
 		Lost: c.Lost, AllSilent: c.AllSilent, AcceptDataLoss: c.AcceptDataLoss, NothingElseRuns: c.NothingElseRuns, DryRun: c.DryRun,
-		DiscardDamaged: c.DiscardDamaged,
+		DiscardDamaged: c.DiscardDamaged, LeaveDamaged: c.LeaveDamaged,
+		Reading: func(cell cluster.CellID) {
+			fmt.Fprintf(os.Stderr, "Reading the copies in cell %d for bad blocks.\n", cell)
+		},
 		Planned: func(plan *admin.Recovery) {
 			planned = plan.String()
 			fmt.Println(planned)

@@ -1,4 +1,4 @@
-# A shard rebuilt from a copy with a bad block stays down (open)
+# A shard rebuilt from a copy with a bad block stayed down
 
 **Found by** a model-made test of the core under faults.
 
@@ -6,12 +6,16 @@
 
 **Cause.** The only voter cannot be copied, and cannot be mended from kept copies, which have applied less than it. The plan skips every shard with a leader.
 
-**Fix.** None yet.
+**Fix.** Before it shows a plan, the command has every copy that it would use read through (`admin/verify.go`, `node/verify.go`). It waits for two tries at mending a damaged one, while the other survivors are still its members, and plans again.
+A read counts for one run of the command, since a dry run may be hours old.
+
+A mend without a leader used to need a source that had happened to apply between the damaged copy's checkpoint and its last applied entry. Each now tells the other what has committed (`replica/mend.go`).
 
 **What else was tried.** A replica reported that it had been the only voter ever since a recovery. If it was unreadable too, a second `recover` rebuilt the shard from the best readable copy. Every key was then served, in 5 runs of 5.
-But in both runs that looked, the shard was not healthy 40 s later, with a copy that did not end. The cause was not found, so the change was taken back. The first rebuild's leader and its empty learners are suspects.
-The configuration alone cannot tell such a voter: it looks the same once the shard has served and parked there again.
+But in both runs that looked, the shard was not healthy 40 s later, with a copy that did not end. The cause was not found, so the change was taken back.
 
-**Cost.** The operator must stop that node and give it up too, and the status does not say so. No copy is deleted meanwhile.
+**Cost.** A recovery, and a dry run, take as long as the slowest survivor needs to read its chosen copies, and to mend them. Nodes of earlier releases read nothing.
+If the block goes bad between the read and the first copy, the operator must still stop that node and give it up too.
 
-**Test.** `test/faults/recover_from_bad_block.py`, which is expected to fail.
+**Test.** `TestRecoverBesideABadBlock` in `internal/ops/admin`, `TestEachRecoveryHasACopyReadOnceAndWaitsForItsMend` in `internal/core/node`, `TestAMendNeedsNoLeaderToBringTwoReplicasToOneEntry` in `internal/core/replica`,
+`TestVerifyFindsABlockThatNothingHasRead` in `internal/driver/store`, and `test/faults/recover_from_bad_block.py`.

@@ -10,6 +10,6 @@
 
 **What else was tried.** Nothing. Joining the sound rows of copies at different indexes would serve a state that never was.
 
-**Cost.** The shard stays down, and no tool reads the rows that are kept. A damaged copy is still dropped in favour of a readable one with a shorter log, under `--accept-data-loss`.
+**Cost.** The shard stays down, and no tool reads the rows that are kept. A damaged copy was still [dropped for a readable one with a shorter log](recover-drops-latest-copy.md).
 
 **Test.** `TestRecoverDeletesNoLastCopyUnasked` in `internal/ops/admin`, `test/faults/recover_wipes_two_damaged.py` and `recover_wipes_one_damaged.py`.

@@ -7,6 +7,8 @@ type Mender interface {
 	// Inspect fixes a shard's stored rows as they are now, and finds those that cannot be read.
 	// It calls done later, on the node's thread.
 	Inspect(span rows.Span, done func(Mend))
+	// Verify reads all of a shard's stored rows, so that Damaged knows of any bad block. It calls done as Inspect does.
+	Verify(span rows.Span, done func())
 }
 
 // Mend is a shard's rows as they were inspected. It needs one call of Finish or Abandon.

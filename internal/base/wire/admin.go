@@ -52,7 +52,12 @@ type TrustClocks struct{}
 type Fence struct{ Nodes []cluster.NodeID }
 
 // Inspect asks a node for an Inspection of its replicas of some shards.
-type Inspect struct{ Shards []cluster.ShardID }
+type Inspect struct {
+	Shards []cluster.ShardID
+	// Verify are those to read through, and to mend if they are damaged. That is done once for each Token.
+	Verify []cluster.ShardID `cbor:",omitempty"`
+	Token  uint64            `cbor:",omitempty"`
+}
 
 // Inspection answers Inspect.
 type Inspection struct {
@@ -63,6 +68,8 @@ type Inspection struct {
 	Twin string `cbor:",omitempty"`
 	// Heard has how long ago each machine last sent it a frame, since it started or was last paused.
 	Heard map[cluster.NodeID]time.Duration `cbor:",omitempty"`
+	// Verifying means that it has not yet done all that Inspect.Verify asks.
+	Verifying bool `cbor:",omitempty"`
 }
 
 // ReplicaFacts is what recovery needs to know of one replica.

@@ -38,7 +38,7 @@ const (
 	Removed
 	// Missing says that the node has no such replica. With Reject it wants none.
 	Missing
-	// Settled tells a candidate that the entry at Index with LogTerm is committed.
+	// Settled tells a candidate that the entry at Index with LogTerm is committed. With Reject a damaged replica tells those that could mend it.
 	Settled
 	// Damaged tells a leader that some of the sender's stored rows cannot be read. Discard
 	// answers that the shard can spare it, so it is to delete itself and fetch a snapshot.

@@ -49,7 +49,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 		n.cells.next = 0 // a planner tells the other cells at once
 		n.save(func() { n.done(from, 0, nil) })
 	case *wire.Inspect:
-		n.inspect(from, c.Shards)
+		n.inspect(from, c)
 	case *wire.Rebuild:
 		if err := n.host.Rebuild(c); !errors.Is(err, replica.ErrRebuilding) {
 			n.env.Log.Warn("rebuild of a shard", "shard", c.Replica.Shard, "error", err)

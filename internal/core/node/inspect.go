@@ -25,13 +25,16 @@ func (n *Node) notePause(now cluster.Now) {
 }
 
 // inspect answers an Inspect, unless one of the replicas is about to start: the operator asks again, and must not take it for absent.
-func (n *Node) inspect(operator cluster.NodeID, shards []cluster.ShardID) {
+func (n *Node) inspect(operator cluster.NodeID, ask *wire.Inspect) {
 	inspection := &wire.Inspection{Time: n.time, Twin: n.rivalry.lastAddr, Heard: n.roster.HeardAfter(n.awakeSince)}
+	if inspection.Verifying = n.verify(ask.Token, ask.Verify); inspection.Verifying && n.Self().Ailing {
+		return // or the operator would wait for a hung disk without end
+	}
 	inTouch := func(m *cluster.Member) bool {
 		_, heard := inspection.Heard[m.Node]
 		return heard || m.Node == n.Self().ID
 	}
-	for _, shard := range shards {
+	for _, shard := range ask.Shards {
 		if r := n.host.Replica(shard); r != nil {
 			facts := r.Facts()
 			facts.Unled = facts.Unled || (n.awakeSince != 0 && !facts.Config.Quorum(facts.Config.Select(inTouch)))

@@ -27,6 +27,7 @@ type mends struct {
 	current *mend
 	// failed has the shards whose last one did.
 	failed map[cluster.ShardID]setback
+	verifier
 }
 
 type setback struct{ pause, until time.Duration }

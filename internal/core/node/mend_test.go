@@ -17,12 +17,14 @@ import (
 type holedDisk struct {
 	disk.Disk
 	inspected func(disk.Mend)
+	verified  []func()
 	events    []string
 	lacks     []rows.Span
 }
 
 func (*holedDisk) Damaged(rows.Span) bool                      { return true }
 func (d *holedDisk) Inspect(_ rows.Span, done func(disk.Mend)) { d.inspected = done }
+func (d *holedDisk) Verify(_ rows.Span, done func())           { d.verified = append(d.verified, done) }
 func (*holedDisk) Holes() []rows.Span                          { return []rows.Span{{Hi: []byte{1}}} }
 func (d *holedDisk) Finish([]disk.Patch, func(error))          { d.events = append(d.events, "finish") }
 func (d *holedDisk) Lacks() []rows.Span                        { return d.lacks }
@@ -88,5 +90,36 @@ func TestANodeReportsItsDamagedReplicas(t *testing.T) {
 	n.now.Mono += time.Minute
 	if n.tickReport(); !slices.Equal(n.reporting.damaged, []cluster.ShardID{0}) {
 		t.Errorf("it reports %v", n.reporting.damaged)
+	}
+}
+
+func TestEachRecoveryHasACopyReadOnceAndWaitsForItsMend(t *testing.T) {
+	fetcher := &stuckFetcher{}
+	n := fetchingNode(t, fetcher)
+	d := &holedDisk{Disk: n.env.Disk}
+	n.host.Disk = d
+	shards := []cluster.ShardID{0}
+	for recovery := range 2 {
+		pending := func() bool { return n.verify(uint64(recovery), shards) }
+		for range 2 {
+			if !pending() || len(d.verified) != recovery+1 {
+				t.Fatalf("recovery %d does not wait, or there were %d reads", recovery, len(d.verified))
+			}
+		}
+		d.verified[recovery]()
+		for try := range 2 {
+			if !pending() {
+				t.Fatalf("recovery %d does not wait for try %d at a mend", recovery, try)
+			}
+			n.now.Mono += leastMendPause
+			n.tickMends()
+			d.inspected(d)
+			for n.fetches.mends.current != nil {
+				fetcher.last.done(Fetched{}, errors.New("it is damaged there too"))
+			}
+		}
+		if pending() {
+			t.Fatalf("recovery %d waits for a mend that keeps failing", recovery)
+		}
 	}
 }

@@ -18,10 +18,12 @@ func (r *Replica) Unreadable() bool { return r.host.Disk.Damaged(r.span) }
 
 // seekRepair takes a damaged replica's next step. Each upkeep repeats it, so its messages may be lost.
 func (r *Replica) seekRepair() {
-	if r.phase != running || !r.Unreadable() || (r.leader == nil && r.mendsInPlace()) {
+	if r.phase != running || !r.Unreadable() {
 		return
 	}
-	if l := r.leader; l == nil {
+	if l := r.leader; l == nil && r.mendsInPlace() {
+		r.readySources()
+	} else if l == nil {
 		r.send(&wire.ShardMessage{Kind: wire.Damaged, To: r.election.lead, Term: r.Term()})
 	} else if f := l.chooseSuccessor(); f != nil && l.mayChange() {
 		l.offerLead(f, false)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // A damaged replica keeps its log, its vote and the rows that it can read, and takes only the rest from
@@ -43,6 +44,24 @@ func (r *Replica) Inspect(done func(disk.Mend)) (least uint64) {
 	return r.drafted
 }
 
+// Verify reads the stored rows through, after which Unreadable knows of any bad block. It may call done at once.
+func (r *Replica) Verify(done func()) {
+	if mender, able := r.host.Disk.(disk.Mender); able {
+		mender.Verify(r.span, done)
+	} else {
+		done()
+	}
+}
+
+// readySources has the other members apply what this one has, if no leader will. Only then can they give it a patch.
+func (r *Replica) readySources() {
+	for _, m := range r.state.Config.Members {
+		if m.ID != r.ID() && r.election.lead == 0 {
+			r.send(&wire.ShardMessage{Kind: wire.Settled, To: m.ID, Term: r.Term(), Index: r.Applied(), LogTerm: r.state.AppliedTerm, Reject: true})
+		}
+	}
+}
+
 // PatchSources returns the nodes of the other members.
 func (r *Replica) PatchSources() (nodes []cluster.NodeID) {
 	for _, m := range r.state.Config.Members {
@@ -56,6 +75,10 @@ func (r *Replica) PatchSources() (nodes []cluster.NodeID) {
 // AwaitPatch reports whether the replica has come as far as the state of a patch, and if so whether that is
 // of its own log, which after a recovery it need not be. It brings on the checkpoint that it waits for.
 func (r *Replica) AwaitPatch(s *State) (reached, fits bool) {
+	if r.phase == running && !r.state.Config.Predates(&s.Config) { // a recovery applies entries that had not committed
+		r.onSettled(&wire.ShardMessage{Index: s.Applied, LogTerm: s.AppliedTerm, Reject: true})
+		r.drain()
+	}
 	if r.Applied() >= s.Applied && r.drafted < s.Applied {
 		r.host.checkpoints.bytes = max(r.host.checkpoints.bytes, r.host.Memory.Checkpoint)
 	}

@@ -142,3 +142,15 @@ func TestAReplicaIsMendedFromSeveralThatShareItsDamage(t *testing.T) {
 		t.Errorf("the rows are wrong: %v", f.damage())
 	}
 }
+
+func TestVerifyFindsABlockThatNothingHasRead(t *testing.T) {
+	f := newFiller(t, roomy{vfs.NewMem()}, Options{segmentBytes: 2 * blockBytes})
+	f.write(1, between(0, 2000), 1000)
+	verify := func() { f.do(func(done func()) { f.Verify(testSpec.Span(0), done) }) }
+	verify()
+	f.wantDamaged()
+	f.harm(0, func(size int64) int64 { return size / 2 })
+	f.wantDamaged()
+	verify()
+	f.wantDamaged(0)
+}

@@ -2,11 +2,13 @@ package store
 
 import (
 	"errors"
+	"io"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
 // The scrub reads every table over and over. Without it a bad block in cold rows would
@@ -40,11 +42,27 @@ func (s *Store) scrubShard(shard cluster.ShardID) {
 	if v == nil {
 		return
 	}
+	s.verify(v, func(f *file) io.ReaderAt { return scrubReader{f} })
+}
+
+// Verify implements disk.Mender. It is not paced, since a shard is down until it ends.
+func (s *Store) Verify(span rows.Span, done func()) {
+	v := s.Snapshot(span).(*Snapshot).version
+	s.workers.Go(func() {
+		if v != nil {
+			s.verify(v, func(f *file) io.ReaderAt { return f })
+			v.release()
+		}
+		s.post(done)
+	})
+}
+
+func (s *Store) verify(v *version, reader func(*file) io.ReaderAt) {
 	for _, t := range v.tables {
 		if v.damaged.Load() || s.stopping() {
 			return
 		}
-		if err := t.Verify(scrubReader{fileOf(t)}, t.Offset); err != nil && !errors.Is(err, errAbandoned) {
+		if err := t.Verify(reader(fileOf(t)), t.Offset); err != nil && !errors.Is(err, errAbandoned) {
 			_ = s.failRead(v, err)
 		}
 	}

@@ -52,8 +52,10 @@ type Repair struct {
 	Loss    Loss
 	// Absent are the shard's members that are not on a survivor. Fence them first.
 	Absent []cluster.NodeID
-	// Discards are the survivors whose damaged copies are the last, and would be deleted.
+	// Discards are the survivors whose damaged copies would be deleted, though they are the last or may have saved writes that the rest lack.
 	Discards []cluster.NodeID
+	// Holders are the machines that do not survive, and by any copy's word are members.
+	Holders []cluster.NodeID
 }
 
 // Shard returns the shard that is repaired.
@@ -93,6 +95,7 @@ func Plan(shards []cluster.ShardID, survivors []Survivor) []Repair {
 		}
 		// One with unreadable rows can vote, but a shard rebuilt from it could never gain a member.
 		readable := slices.DeleteFunc(slices.Clone(copies), func(h held) bool { return h.Unreadable })
+		_, repair.Holders = judge(copies, alive)
 		if len(readable) == 0 {
 			for _, h := range copies {
 				repair.Discards = append(repair.Discards, h.node)
@@ -104,6 +107,11 @@ func Plan(shards []cluster.ShardID, survivors []Survivor) []Repair {
 		best := slices.MaxFunc(readable, compareLogs)
 		repair.Node, repair.Rebuild.Replica = best.node, best.ReplicaFacts
 		repair.Loss, repair.Absent = judge(readable, alive)
+		for _, h := range copies {
+			if repair.Loss > Unwitnessed && compareEnds(h.ReplicaFacts, best.ReplicaFacts) > 0 {
+				repair.Discards = append(repair.Discards, h.node)
+			}
+		}
 		repairs = append(repairs, repair)
 	}
 	return repairs

@@ -14,9 +14,13 @@ import (
 // ErrDataLoss stops a recovery that could lose a saved write without leave to.
 var ErrDataLoss = errors.New("a saved write could be missing: wait for the machines to return, or pass --accept-data-loss")
 
-// ErrDamagedCopies ends a recovery that has spared the last copies of some shard.
-var ErrDamagedCopies = errors.New("some shards stay down, since their last copies have bad blocks and recreating them would delete those. " +
-	"Bring back a machine with a sound copy. Or save the survivors' data directories, and pass --discard-damaged")
+// ErrDamagedCopies ends a recovery that has spared the damaged copies of some shard.
+var ErrDamagedCopies = errors.New("some shards stay down, since their latest copies have bad blocks and rebuilding them would delete those. " +
+	"Bring back a machine with a sound copy, unless it was fenced. Or save the survivors' data directories, and pass --discard-damaged")
+
+// ErrFenceBarsCopies ends a recovery that has held back a fence for the sake of a spared shard.
+var ErrFenceBarsCopies = errors.New("other shards stay down too, since rebuilding them fences machines that may hold the only sound copies. " +
+	"If those will never return, pass --leave-damaged")
 
 // ErrPlanWorsened stops a recovery that would lose more than the plan that it showed.
 var ErrPlanWorsened = errors.New("the plan became worse after fencing, so nothing was rebuilt: read it, and run this again if you accept it")
@@ -28,22 +32,28 @@ type RecoverOptions struct {
 	AllSilent bool
 	// AcceptDataLoss allows rebuilding a shard that could lack a saved write.
 	AcceptDataLoss bool
-	// DiscardDamaged allows recreating a shard empty although damaged copies of it survive.
+	// DiscardDamaged allows rebuilding a shard without damaged copies that are its last or latest.
 	DiscardDamaged bool
+	// LeaveDamaged allows fencing the other members of such a shard while it stays down.
+	LeaveDamaged bool
 	// NothingElseRuns is the operator's word that the cluster has not gone on among machines that no survivor knows.
 	NothingElseRuns bool
 	// DryRun stops after the plan.
 	DryRun bool
 	// Planned, if set, is shown the plan before anything changes.
 	Planned func(*Recovery)
+	// Reading, if set, is told when a cell's copies take long to read through.
+	Reading func(cluster.CellID)
 }
 
 // Recovery is what a recovery will do, or did.
 type Recovery struct {
 	Fenced  []cluster.NodeID
 	Repairs []Repair
-	// Spared are the repairs that are left undone, since they would delete the last copies.
+	// Spared are the repairs that are left undone, since they would delete damaged copies that matter.
 	Spared []Repair
+	// Unfenced are the lost machines that are left unfenced for the sake of those shards, which holds up their cells' other repairs.
+	Unfenced []cluster.NodeID
 	// Names labels the machines.
 	Names map[cluster.NodeID]string
 }
@@ -67,6 +77,9 @@ func (r *Recovery) worseThan(shown *Recovery) bool {
 
 // outcome is the error of a plan that leaves shards down.
 func (r *Recovery) outcome() error {
+	if len(r.Unfenced) > 0 {
+		return errors.Join(ErrDamagedCopies, ErrFenceBarsCopies)
+	}
 	if len(r.Spared) > 0 {
 		return ErrDamagedCopies
 	}
@@ -90,6 +103,11 @@ type cellRecovery struct {
 	survivors       []Survivor
 	repairs, spared []Repair
 	discardDamaged  bool
+	// mayBarCopies means that a spared shard does not hold back the fence. Otherwise unfenced are the machines for which it does.
+	mayBarCopies bool
+	unfenced     []cluster.NodeID
+	verified     verified
+	reading      func(cluster.CellID)
 	// endsUpgrade means that a named machine holds up an upgrade until it is fenced.
 	endsUpgrade bool
 }
@@ -150,6 +168,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 			continue
 		}
 		fenced := len(cell.lost)
+		cell.mayBarCopies = true // it is done
 		if err := c.inspect(ctx, cell); err != nil {
 			return plan, err
 		}
@@ -196,7 +215,7 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) ([]*cellR
 	}
 	var cells []*cellRecovery
 	for _, census := range all {
-		cell := &cellRecovery{census: census, spec: v.spec, discardDamaged: options.DiscardDamaged}
+		cell := &cellRecovery{census: census, spec: v.spec, discardDamaged: options.DiscardDamaged, mayBarCopies: options.LeaveDamaged, reading: options.Reading}
 		var unnamed []string
 		for _, m := range census.quiet {
 			idle := m.Gone || m.Fenced
@@ -234,7 +253,26 @@ func checkLost(cells []census, word string) error {
 	return fmt.Errorf("there is no machine %q. If its whole cell is lost, so are the names: give addresses, or pass --all-silent", word)
 }
 
+// inspect plans a cell's repairs, and goes by no copy that has not been read through.
 func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
+	for {
+		if err := c.gather(ctx, cell); err != nil {
+			return err
+		}
+		repairs := Plan(cell.spec.ShardsIn(cell.cell), cell.survivors)
+		wanted := cell.verified.add(repairs)
+		if len(wanted) == 0 {
+			cell.adopt(repairs)
+			return nil
+		}
+		if err := c.verify(ctx, cell, wanted); err != nil {
+			return err
+		}
+	}
+}
+
+// gather asks the survivors what they hold.
+func (c *Client) gather(ctx context.Context, cell *cellRecovery) error {
 	shards := cell.spec.ShardsIn(cell.cell)
 	answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, cell.contacts(), commandTimeouts*c.timeout, &wire.Inspect{Shards: shards})
 	if err != nil {
@@ -251,11 +289,14 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 	if err != nil {
 		return fmt.Errorf("inspect the twins in cell %d: %w", cell.cell, err)
 	}
-	if err := CheckTwins(shards, survivors, twins); err != nil {
-		return err
-	}
-	cell.survivors, cell.repairs, cell.spared = survivors, nil, nil
-	for _, repair := range Plan(shards, survivors) {
+	cell.survivors = survivors
+	return CheckTwins(shards, survivors, twins)
+}
+
+// adopt sorts repairs into those to make and those to leave.
+func (cell *cellRecovery) adopt(repairs []Repair) {
+	cell.repairs, cell.spared = nil, nil
+	for _, repair := range repairs {
 		if len(repair.Discards) > 0 && !cell.discardDamaged {
 			cell.spared = append(cell.spared, repair)
 			continue
@@ -265,7 +306,15 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 	}
 	slices.Sort(cell.lost)
 	cell.lost = slices.Compact(cell.lost)
-	return nil
+	if cell.mayBarCopies || cell.onlySpares() {
+		return
+	}
+	for _, m := range cell.quiet {
+		if !m.Fenced && slices.Contains(cell.lost, m.ID) && slices.ContainsFunc(cell.spared, func(r Repair) bool { return slices.Contains(r.Holders, m.ID) }) {
+			cell.unfenced = append(cell.unfenced, m.ID)
+			cell.repairs, cell.endsUpgrade = nil, false
+		}
+	}
 }
 
 // inspectTwins asks at each address that a survivor gives for a twin. One that does not answer has stopped.
@@ -355,7 +404,7 @@ func summarize(cells []*cellRecovery) *Recovery {
 		if !cell.onlySpares() {
 			r.Fenced = append(r.Fenced, cell.lost...)
 		}
-		r.Spared = append(r.Spared, cell.spared...)
+		r.Spared, r.Unfenced = append(r.Spared, cell.spared...), append(r.Unfenced, cell.unfenced...)
 		r.Repairs = append(r.Repairs, cell.repairs...)
 		for _, m := range slices.Concat(cell.answering, cell.quiet) {
 			r.Names[m.ID] = Label(&m)

@@ -88,6 +88,14 @@ func (s *session) converse(ctx context.Context, timeout, interval time.Duration,
 	}
 }
 
+// listen is converse without a question, for which no answer is no error.
+func (s *session) listen(ctx context.Context, timeout time.Duration, take func(cluster.NodeID, wire.Control) bool) error {
+	if err := s.converse(ctx, timeout, forever, func() {}, take); !errors.Is(err, errNoAnswer) {
+		return err
+	}
+	return nil
+}
+
 func (s *session) explain(err error) error {
 	if trouble := s.network.Trouble(); trouble != nil {
 		return fmt.Errorf("%w: %w", err, trouble)

@@ -80,7 +80,10 @@ func (r *Recovery) String() string {
 		lines = append(lines, fmt.Sprintf("%s; %v.", how, repair.Loss))
 	}
 	for _, repair := range r.Spared {
-		lines = append(lines, fmt.Sprintf("Leave %s down: its last copies, on %s, have bad blocks.", ShardLabel(repair.Shard()), r.list(repair.Discards)))
+		lines = append(lines, fmt.Sprintf("Leave %s down: its latest copies, on %s, have bad blocks.", ShardLabel(repair.Shard()), r.list(repair.Discards)))
+	}
+	if len(r.Unfenced) > 0 {
+		lines = append(lines, fmt.Sprintf("Rebuild nothing in the cells of %s, which may hold sound copies and would be fenced.", r.list(r.Unfenced)))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// A shard that is rebuilt from a copy with a bad block can never gain a member, and has none to be mended from.
+// So a recovery first has the copy read through, and mended while the other survivors are still members.
+
+// maxVerifiers is how many recoveries at once are remembered for a shard.
+const maxVerifiers = 4
+
+// verifier reads replicas through, one at a time.
+type verifier struct {
+	// token and queue are of the latest question.
+	token   uint64
+	queue   []cluster.ShardID
+	reading bool
+	// read has the latest tokens for which each shard was read.
+	read map[cluster.ShardID][]uint64
+}
+
+// verify reports whether any of some replicas is still to be read for a token, or may soon be mended.
+func (n *Node) verify(token uint64, shards []cluster.ShardID) (pending bool) {
+	if len(shards) == 0 {
+		return false
+	}
+	q := &n.fetches.mends
+	q.token, q.queue = token, shards
+	n.verifyNext()
+	return slices.ContainsFunc(shards, func(shard cluster.ShardID) bool {
+		// The first try at a mend may come before its sources have applied what they need.
+		r := n.host.Replica(shard)
+		return r != nil && (!slices.Contains(q.read[shard], token) || (r.NeedsMend() && q.failed[shard].pause <= leastMendPause))
+	})
+}
+
+func (n *Node) verifyNext() {
+	q := &n.fetches.mends
+	for !q.reading && len(q.queue) > 0 {
+		shard, token := q.queue[0], q.token
+		r := n.host.Replica(shard)
+		if q.queue = q.queue[1:]; r == nil || slices.Contains(q.read[shard], token) {
+			continue
+		}
+		q.reading = true
+		r.Verify(func() {
+			if q.read == nil {
+				q.read = map[cluster.ShardID][]uint64{}
+			}
+			earlier := q.read[shard]
+			q.read[shard], q.reading = append(earlier[max(len(earlier)+1-maxVerifiers, 0):], token), false
+			delete(q.failed, shard) // a source may have returned since
+			n.verifyNext()
+		})
+	}
+}
