@@ -52,7 +52,24 @@ type Request struct {
 	// WantedEpoch is one more than the epoch of the route that the request went by. A node that knows
 	// a route of that epoch or a later one sends it with the reply. Zero wants none, and never gets Moved.
 	WantedEpoch uint64
-	Body        []byte
+	// Sent, on a write, is the shard's time as its gateway knew it at this attempt, or zero. The attempt is refused as Overtaken
+	// if the leader has taken a write of its TagGroup that was sent over Leeway later. With no Leeway it never is.
+	Sent, Leeway cluster.Millis
+	TagGroup     uint16
+	// Lapses, unless zero, is the shard's time after which this attempt is refused as Lapsed. Another may have a later one.
+	Lapses cluster.Millis
+	Body   []byte
+}
+
+// TagGroups is how many groups hash tags fall into.
+const TagGroups = 1 << 12
+
+// TagGroup returns the group of a tag's hash. Zero, which stands for every tag, has a group of its own.
+func TagGroup(tag uint64) uint16 {
+	if tag == 0 {
+		return 0
+	}
+	return uint16(1 + tag%(TagGroups-1))
 }
 
 // Wants reports whether a route of some epoch would be news to the sender.
@@ -95,6 +112,9 @@ const (
 	Locked
 	// Moved answers a request or a poll for a shard that has left the node. Reply.Route says where it went.
 	Moved
+	// Overtaken and Lapsed refuse one attempt at a write: see Request.Sent and Request.Lapses. Send it again if it is still wanted.
+	Overtaken
+	Lapsed
 	// statuses counts those of this version.
 	statuses
 )
@@ -114,7 +134,7 @@ type Reply struct {
 	Term uint64
 	// Index, with OK, is a log position that the reply reflects.
 	Index uint64
-	// Time, with Late, is the shard's time.
+	// Time, with Late, Overtaken or Lapsed, is the shard's time.
 	Time cluster.Millis
 	// Trail is the rest of the way back. From is the node that answered, if another sent the frame.
 	Trail       Trail
@@ -135,6 +155,7 @@ func (q *Request) append(dst []byte) []byte {
 		codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Start), uint64(q.Suspect),
 		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualties[0]), uint64(q.Casualties[1]),
 		uint64(q.Offer), uint64(q.Stamp), q.WantedEpoch, uint64(q.Age),
+		uint64(q.Sent), uint64(q.Leeway), uint64(q.TagGroup), uint64(q.Lapses),
 	}, q.Body)
 }
 
@@ -145,7 +166,8 @@ func (q *Request) read(r *codec.Reader) {
 		Poll:  Poll{Want(f.Uint()), Bucket(f.Uint()), uint16(f.Uint()), Position{f.Uint(), f.Uint()}},
 		Write: f.Bool(), Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Start: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()),
 		Inquiry: f.Bool(), Trail: readTrail(&f), Casualties: [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())},
-		Offer: int(min(f.Uint(), MaxRequestBytes)), Stamp: Stamp(f.Uint()), WantedEpoch: f.Uint(), Age: cluster.Millis(f.Uint()), Body: f.Bytes(),
+		Offer: int(min(f.Uint(), MaxRequestBytes)), Stamp: Stamp(f.Uint()), WantedEpoch: f.Uint(), Age: cluster.Millis(f.Uint()),
+		Sent: cluster.Millis(f.Uint()), Leeway: cluster.Millis(f.Uint()), TagGroup: uint16(f.Uint()), Lapses: cluster.Millis(f.Uint()), Body: f.Bytes(),
 	}
 	if f.End(); len(q.Body) > MaxRequestBytes {
 		r.Fail()

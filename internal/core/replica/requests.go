@@ -38,6 +38,8 @@ type request struct {
 	step *wire.Step
 	// wait is set once it has met a lock.
 	wait *lockWait
+	// takenIn is the term in which a leader found a write not to be overtaken, or zero.
+	takenIn uint64
 }
 
 // size returns the bytes of the body, whether it has come or is only offered.

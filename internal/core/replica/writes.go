@@ -45,6 +45,7 @@ type writes struct {
 	// lastWrite is the last applied entry that may hold a client's write.
 	saved, lastWrite uint64
 	waiters          []waiter
+	sent             sentInShard
 
 	concurrency
 	jobs jobs
@@ -109,6 +110,8 @@ func (l *leader) admitsWrite(q *request) bool {
 		l.r.refuse(q, wire.Parked)
 	case abandoned || q.Deadline < max(l.tip.Time, l.r.host.time):
 		l.r.host.reply(q, wire.Reply{Status: wire.Late, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
+	case q.Lapses != 0 && q.Lapses < max(l.tip.Time, l.r.host.time):
+		l.r.host.reply(q, wire.Reply{Status: wire.Lapsed, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
 	case !l.hasRoom(q.size()) || l.offerAwaitsSweep(q):
 		l.r.refuse(q, wire.Busy)
 	case len(l.batch) == 0 && !sealedFence && !l.config().Saves(l.members((*follower).able)):
@@ -117,6 +120,8 @@ func (l *leader) admitsWrite(q *request) bool {
 		l.r.refuse(q, wire.Busy)
 	case q.Offer > 0:
 		l.r.refuse(q, wire.Wanted)
+	case l.overtaken(q):
+		l.r.host.reply(q, wire.Reply{Status: wire.Overtaken, Term: l.term, Time: l.r.host.time})
 	default:
 		return q.step == nil || l.admitsStep(q)
 	}

@@ -45,6 +45,8 @@ type Backend interface {
 	Submit(calls ...router.Call)
 	// GiveUp is router.Router.GiveUp, in order with Submit. It does not block.
 	GiveUp(*router.Ticket)
+	// LapseWritesIn keeps leaders from taking any write after some time, which must be over router.AttemptLife.
+	LapseWritesIn(time.Duration)
 	// Format is the highest that a node has reported.
 	Format() cluster.Format
 }

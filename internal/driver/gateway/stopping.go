@@ -29,6 +29,7 @@ func movesSafely(library string) bool {
 // drain returns once every connection has ended, or at the limit.
 func (s *server) drain(running *sync.WaitGroup) {
 	s.failsAt.Store(int64(time.Since(s.started) + drainLimit - answerTime))
+	s.backend.LapseWritesIn(drainLimit - answerTime - firstGrace) // those under way may have later deadlines
 	s.eachSession((*session).stop)
 	failing := time.AfterFunc(drainLimit-answerTime, func() {
 		s.eachSession(func(c *session) { c.pipe.failAll() })

@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,5 +87,31 @@ func TestAGatewayStopsInTimeWhateverItsHold(t *testing.T) {
 			t.Errorf("it took %v", time.Since(began))
 		}
 		clients.Wait()
+	})
+}
+
+// lapsing notes from when no leader takes its writes.
+type lapsing struct {
+	Backend
+	at atomic.Pointer[time.Time]
+}
+
+func (b *lapsing) LapseWritesIn(left time.Duration) {
+	b.at.Store(new(time.Now().Add(max(left, router.AttemptLife))))
+}
+
+func TestAStoppingGatewayFailsAWriteOnlyOnceItsAttemptsHaveLapsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := &lapsing{Backend: &unanswering{Backend: commandtest.NewCluster(1), calls: map[*router.Ticket]router.Call{}}}
+		dial, stop := servePipesOver(t, backend, Options{Hold: time.Minute})
+		p := dial()
+		defer p.Close()
+		p.send("set k v")
+		synctest.Wait()
+		go stop()
+		p.read()
+		if at := backend.at.Load(); at == nil || !time.Now().After(*at) {
+			t.Error("a leader could still take it")
+		}
 	})
 }

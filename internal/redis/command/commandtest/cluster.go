@@ -4,6 +4,7 @@ package commandtest
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
@@ -151,3 +152,6 @@ func (c *Cluster) apply(call router.Call) router.Result {
 	c.run(call)
 	return <-done
 }
+
+// LapseWritesIn does nothing, since no call is ever on its way.
+func (c *Cluster) LapseWritesIn(time.Duration) {}

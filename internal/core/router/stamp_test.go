@@ -1,0 +1,73 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// onAHotKey has every attempt take some time to a leader that has just taken another gateway's write.
+func (w *world) onAHotKey(way time.Duration) {
+	w.answer = func(q *wire.Request) *wire.Reply {
+		if now := w.clock().Wall.Add(way); q.Leeway != 0 && q.Sent+q.Leeway < now {
+			return &wire.Reply{Status: wire.Overtaken, Term: w.term, Time: now}
+		}
+		return &wire.Reply{Term: w.term}
+	}
+}
+
+func TestAnOvertakenWriteIsRepeatedOnlyIfItsCallerWaits(t *testing.T) {
+	w := newWorld(t, 1)
+	w.onAHotKey(20 * ms)
+	old, ticket := w.on(ownTag, true, "old")
+	w.step(func() { w.router.GiveUp(ticket) })
+	w.run(time.Second)
+	if old.want(t, ErrNotApplied, 5*ms); len(w.sent("old")) != 1 {
+		t.Errorf("it had %d attempts", len(w.sent("old")))
+	}
+}
+
+func TestASlowPathToAHotKeyCostsOneMoreAttempt(t *testing.T) {
+	for way, attempts := range map[time.Duration]int{5 * ms: 1, 20 * ms: 2, time.Second: 2} {
+		w := newWorld(t, 1)
+		w.onAHotKey(way)
+		write, _ := w.on(ownTag, true, "write")
+		w.run(time.Second)
+		if write.want(t, nil, 5*ms); len(w.sent("write")) != attempts {
+			t.Errorf("%v away, it had %d attempts", way, len(w.sent("write")))
+		}
+	}
+}
+
+func TestNoAttemptOutlastsAStoppingRouter(t *testing.T) {
+	w := newWorld(t, 1)
+	w.router.options = New(Options{Session: session, Hold: time.Minute}, w, nil).options
+	w.script(lost)
+	w.on(ownTag, true, "old")
+	w.run(time.Second)
+	end := w.clock().Wall.Add(AttemptLife)
+	w.router.LapseWritesAt(w.now + AttemptLife)
+	w.run(AttemptLife + time.Second)
+	for _, q := range w.sent("old") {
+		if q.Lapses == 0 || q.Lapses > end {
+			t.Fatalf("attempt %d lapses at %d, not by %d", q.Attempt, q.Lapses, end)
+		}
+	}
+}
+
+func TestAWriteOutlastsAttemptsThatLapse(t *testing.T) {
+	w := newWorld(t, 1)
+	w.router.options = New(Options{Session: session, Hold: time.Minute}, w, nil).options
+	w.script(lost)
+	write, _ := w.on(ownTag, true, "write")
+	w.run(2 * AttemptLife)
+	w.answer = func(q *wire.Request) *wire.Reply {
+		if now := w.clock().Wall.Add(AttemptLife + time.Second); q.Lapses < now { // the shard's time is ahead
+			return &wire.Reply{Status: wire.Lapsed, Term: w.term, Time: now}
+		}
+		return &wire.Reply{Term: w.term}
+	}
+	w.run(AttemptLife)
+	write.want(t, nil, 3*AttemptLife)
+}

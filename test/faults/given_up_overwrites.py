@@ -1,0 +1,13 @@
+#!/usr/bin/env python3
+"""The cases of given_up_other_gateway.py in which the first client closes or loses its connection. At the second gateway it only writes.
+
+Right: a key that was confirmed as new stays new.
+Control: the client goes on at the first gateway. Needs nft.
+"""
+import sys
+
+sys.dont_write_bytecode = True
+from given_up_other_gateway import story
+from lib import *
+
+check(lambda: story("closed,killed,closed-blip", reads=False), private=True)
