@@ -17,12 +17,12 @@ const set = (k, v) => { const t = Date.now() / 1000; c.set(k, v).then(r => conso
 setInterval(() => { set("small", "1"); set("page", page) }, 20);
 setTimeout(() => process.exit(), 21000) })()"""
 
-def story():
+def story(rate=RATE):
     fleet, client = small_cluster(4, nodes=5)
-    if RATE != "none":  # only what goes to the gateway
+    if rate != "none":  # only what goes to the gateway
         system("ip", "link", "set", "lo", "mtu", 1500)
         system(*"tc qdisc add dev lo root handle 1: htb".split())
-        system(*f"tc class add dev lo parent 1: classid 1:1 htb rate {RATE}".split())
+        system(*f"tc class add dev lo parent 1: classid 1:1 htb rate {rate}".split())
         system(*f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {client.port} 0xffff flowid 1:1".split())
     service = subprocess.Popen(["node", "-e", SERVICE, str(client.port), SIZE, LIBRARY], stdout=open(fleet.path("calls"), "w"))
     time.sleep(2)
@@ -36,4 +36,6 @@ def story():
     need(late, "no replies")
     expect(not bad, f"{len(bad)} of {len(late)} writes sent over 3 s after the pause failed, the last {bad and bad[-1]}; another connection gets {client('SET', 'small', 2)}")
     return f"none of {len(late)} late writes failed"
-check(story, private=True)
+
+if __name__ == "__main__":
+    check(story, private=True)
