@@ -35,6 +35,8 @@ func (p *pipeline) holdOf(write bool) time.Duration { return p.server.holdOf(wri
 
 func (h haste) concerns(o *op) bool { return o.queued != 0 && o.queued <= h.at }
 
+func (h haste) behindStall(o *op) bool { return o.queued != 0 && o.queued <= h.stall }
+
 // noteFailure takes in that a lane's call or batch has failed a command.
 func (p *pipeline) noteFailure(l *lane) {
 	now := time.Since(p.server.started)
@@ -47,7 +49,7 @@ func (p *pipeline) noteFailure(l *lane) {
 }
 
 // noteTime takes in how long a lane's call or batch took. Large ones, and those of a connection whose calls
-// are often slow, are no stalls: the next may need as long, and would fail for no fault.
+// are often slow, are no stalls: the next may need as long, and would fail for no fault. More stalls in one pipeline do not make them often.
 func (p *pipeline) noteTime(l *lane, took time.Duration) {
 	if took < stallTime {
 		return
@@ -57,8 +59,11 @@ func (p *pipeline) noteTime(l *lane, took time.Duration) {
 		size += len(o.body)
 	}
 	exception := size <= lightBytes && (h.slow == 0 || l.sentAt-h.slow > p.server.WriteHold)
-	if h.slow, h.stall = l.sentAt+took, 0; exception {
+	switch h.slow = l.sentAt + took; {
+	case exception:
 		h.stall = h.slow
+	case size > lightBytes || !h.behindStall(l.ops[0]):
+		h.stall = 0
 	}
 }
 
@@ -68,7 +73,7 @@ func (p *pipeline) within(o *op, write bool, now time.Duration) time.Duration {
 	switch {
 	case p.haste.concerns(o):
 		hold = max(hold-waited-o.spent, p.haste.grace)
-	case o.queued != 0 && o.queued <= p.haste.stall && waited < hold+firstGrace:
+	case p.haste.behindStall(o) && waited < hold+firstGrace:
 		hold = max(hold-waited-o.spent, firstGrace)
 	case o.spent > 0:
 		hold = max(hold-o.spent, firstGrace)

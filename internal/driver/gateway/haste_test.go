@@ -117,3 +117,20 @@ func TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends(t *testing.T) {
+	for _, each := range []time.Duration{1000 * time.Millisecond, 1200 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			dial, stop := servePipesOver(t, taking(each), Options{WriteHold: DefaultWriteHold})
+			defer stop()
+			p, served := dial(), int(DefaultWriteHold/each)
+			time.Sleep(time.Second)
+			began := time.Now()
+			p.send(numbered(served+1, "incr k%d")...)
+			p.expect(slices.Repeat([]string{"1"}, served)...)
+			if p.expect("-NOTAPPLIED"); time.Since(began) >= 3*time.Second {
+				t.Errorf("with stalls of %v it took %v", each, time.Since(began))
+			}
+		})
+	}
+}

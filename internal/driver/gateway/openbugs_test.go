@@ -43,18 +43,36 @@ func taking(each time.Duration) *commandtest.Cluster {
 	})
 }
 
-func TestOpenBugAPipelineOfThreeStallsOutlastsItsClient(t *testing.T) {
+func TestOpenBugAPipelineOnASlowConnectionOutlastsItsClient(t *testing.T) {
 	openBug(t, "go-redis would have sent the pipeline again", func(t *testing.T) bool {
 		dial, stop := servePipesOver(t, taking(1200*time.Millisecond), Options{WriteHold: DefaultWriteHold})
 		defer stop()
 		p := dial()
 		time.Sleep(time.Second)
+		p.do("incr", "earlier")
 		began := time.Now()
 		p.send("incr a", "incr b", "incr c")
 		for range 3 {
 			p.raw()
 		}
 		return time.Since(began) >= 3*time.Second
+	})
+}
+
+func TestOpenBugAFailedWatchAbortsTheNextCallersTransaction(t *testing.T) {
+	openBug(t, "a transaction without a WATCH got EXECABORT", func(t *testing.T) bool {
+		backend := &absent{Backend: commandtest.NewCluster(1)}
+		dial, stop := servePipesOver(t, backend, Options{})
+		defer stop()
+		p := dial()
+		backend.away.Store(true)
+		p.send("watch a")
+		p.expect("-NOTAPPLIED")
+		backend.away.Store(false)
+		time.Sleep(time.Minute) // in a pool
+		p.send("multi", "incr b", "exec")
+		p.expect("+OK", "+QUEUED")
+		return p.read().Err() != nil
 	})
 }
 
@@ -75,20 +93,5 @@ func TestOpenBugAReadFailsInALongOutage(t *testing.T) {
 		dial, stop := servePipesOver(t, taking(5*time.Second), Options{WriteHold: DefaultWriteHold})
 		defer stop()
 		return dial().do("get", "session").Err() != nil
-	})
-}
-
-func TestOpenBugAStoppingGatewaysUnknownPrecedesTheDeadline(t *testing.T) {
-	openBug(t, "a write got UNKNOWN while a leader could still take it", func(t *testing.T) bool {
-		const hold = time.Minute
-		backend := &unanswering{Backend: commandtest.NewCluster(1), calls: map[*router.Ticket]router.Call{}}
-		dial, stop := servePipesOver(t, backend, Options{Hold: hold})
-		p, began := dial(), time.Now()
-		p.send("set k v")
-		synctest.Wait()
-		go stop()
-		n, _ := p.Read(make([]byte, 100))
-		p.Close()
-		return n > 0 && time.Since(began) < hold
 	})
 }
