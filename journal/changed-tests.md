@@ -8,6 +8,9 @@ It covers `805eb72..625215a`, and the older changes named below. "Caught" means 
 | Change | The old test | The new one |
 |---|---|---|
 | `TestAnOlderClusterTakesASecondRunOnlyIfItIsAskedTo` | Outdated: it began a run at format 2, which is now refused | `TestARunOfAnOlderReleaseIsFollowedOnlyIfThatIsAskedFor` stores the note of such a run, and asserts the same. Not yet read by another |
+| `TestOpenBugAStoppingGatewaysUnknownPrecedesTheDeadline` | It took any reply before the hold for the bug, which no gateway that stops in 15 s can avoid | `TestAStoppingGatewayFailsAWriteOnlyOnceItsAttemptsHaveLapsed` and `stopping_gateway_late_write.py` ask that no leader can take the write after the reply. Not yet read by another |
+| `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | It had no later command for the write to land behind | `TestWithoutMemoryNoWriteStartsBehindAnotherConnectionsCommand` has one. Without one, a single write may start. Not yet read by another |
+| `TestOpenBugAPipelineOfThreeStallsOutlastsItsClient` | Its bug is fixed | `TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends` has the same limit. Not yet read by another |
 
 ## Since `805eb72`
 

@@ -10,6 +10,6 @@
 
 **What else was tried.** Letting any later `WATCH` of the same keys do so was rejected: a client that ignored the error may have read them meanwhile, unguarded.
 
-**Cost.** A connection that goes back to a pool after a failed `WATCH`, without `UNWATCH`, still fails one unrelated transaction. The gateway cannot tell that from a client that ignored the error.
+**Cost.** A connection that goes back to a pool after a failed `WATCH`, without `UNWATCH`, still [fails one unrelated transaction](failed-watch-in-a-pool.md). The gateway cannot tell that from a client that ignored the error.
 
 **Test.** `TestRepeatingAFailedWatchMendsItsTransaction`; `test/faults/failed_watch_outlives_retry.py`.

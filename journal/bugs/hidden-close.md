@@ -17,13 +17,16 @@ Reading ahead then made both scripts pass, but closing at a random moment of a 2
 so every reader finds the others' backlogs (`look.go`). A blind connection's writes are fenced first, and start after a sign of life from after that: replies that had yet to leave, calm, or more input than a closed socket holds.
 
 **What else was tried.** To trace the losses, the fixes of causes 1, 2 and 3 were undone one at a time, in one run of 150 tries for each case. Unordered pipelines of 22 MB then lost a write 2, 1 and 1 times.
-Beside them the code before had 6 ordered and 1 unordered, and the whole fix none. Causes 4 and 5 are from reading. No other design was built. Refusing a first batch whose tags others had used would close the case without memory to read ahead, but would fail bulk loads on a hot key.
+Beside them the code before had 6 ordered and 1 unordered, and the whole fix none. Causes 4 and 5 are from reading. No other design was built.
 
-Later, a first batch without memory to read ahead was made to wait 0.2 s for some, and was then refused. In one run each, 16 clients that loaded 8 MB apiece through a gateway of 256 MiB had 12,288 of 128,000 writes refused, where they had none,
-and 32 clients at the default size 8,192 of 256,000, where they had one. That is too much for a load with no fault, and it was undone. Letting one connection at a time read past the bound is untried.
+A gateway that has [no memory to read ahead](hidden-close-without-memory.md) has its own fix.
 
-**What cannot be fixed.** Behind a proxy that holds a close back, the gateway gets the same bytes as from a client that is still waiting, whose write it must apply. It could order writes of one key by their arrival, across connections, which would pass `close_held_back.py`.
-But a proxy can hold the write back as well as the close, and then the old write arrives last. And every writer of a hot key would wait for any connection whose queue is held up by another shard. That was not built.
+Ordering writes by their arrival was built and run: a connection whose call had taken 100 ms fenced all its writes, queued ones too, until they were answered. `close_held_back.py` went from 5 of 5 keys overwritten to none.
+But with a proxy that also held the write back for 1.5 s, it was 5 of 5 again. And a write to a healthy shard took 2.25 s in place of 5 ms, because another connection had one on its key queued behind a shard that was away.
+One shared connection would so spread any shard's outage to every hot key. It was not kept.
+
+**What cannot be fixed.** In one run a client sends `SET k old` to a proxy, closes, and gets `OK` for `SET k new` on another connection. The proxy passes the first write on after that, and the close later still.
+In the other, a second client sends `SET k old` after that `OK`, and waits. The gateway gets the same bytes at the same times until it has to answer. It must drop the write in the first run, and apply it in the second.
 The old write starts no later than the close arrives, or the writes before it on its connection end, and lands within a hold of that.
 
 **Cost.** A write or pipeline with a backlog of 16 KiB starts about 1 ms and two round trips later. Looks take turns under one lock. A client that ends its input behind a write of over 16 KiB gets `NOTAPPLIED`.
@@ -31,4 +34,4 @@ The old write starts no later than the close arrives, or the writes before it on
 
 **Test.** `TestAnotherReaderFencesTheWritesInFlightAheadOfABacklog`, `TestNoWriteStartsUntilTheClientIsKnownToBeThere`, `TestABacklogHoldsWritesBackUntilInputIsCalm`, `TestACloseBehindALargeWriteCounts`;
 `test/faults/large_write_closed.py`, `closed_pipeline.py` and `closed_at_random.py`, which now has 0 of 150 in each case.
-`close_held_back.py` shows what is left behind a proxy, and is expected to fail. `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` shows the case without memory.
+`close_held_back.py` shows what is left behind a proxy, and is expected to fail.

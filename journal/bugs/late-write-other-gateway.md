@@ -9,20 +9,33 @@
 **Fix.** A close is spared only behind input that is under 100 ms old, and a connection's socket is looked at again before calls start if its last look is older than that. Input that waited a whole hold for a stalled gateway has its writes refused.
 A hold counts from `Submit`. A write's deadline is 50 ms before its hold ends, and a write that may have applied is never answered `UNKNOWN` sooner, unless its caller has left or two nodes have failed under it and its fence is saved.
 
-**What cannot be fixed.** A client that closes after its write has left the gateway, or whose gateway dies, has a request on its way that nobody can recall: the leader may be paused with it in its socket, or the gateway cut off.
-The second gateway's write is, to the leader, just another client's. To order the two takes a token from the client, or delaying every write by a hold. The bound is now one hold from the start of the write.
-Cancelling the write at its shard when the close is seen would not change that bound. A gateway that is dead or cut off sends no cancellation. From any other it travels behind the write, on the same connection,
-and nothing orders either with the second gateway's write: a leader may take that one, then the old write, and then the cancellation.
-An entry in a cut-off leader's log overwrites nothing, but can appear after a read without it. Ending that would take away reads from a shard without a leader.
+**The second fix.** A write that had left its gateway could still land for a whole hold, since nobody can recall it. So the leader now asks. Each attempt says when it was sent, and a leader that has taken a later one on its tag
+[sends it back](../../docs/replication.md#writes-that-were-given-up). A gateway that is dead, or has seen the close, does not repeat it. In the cases `closed`, `killed` and `closed-blip`, 96 of 120 confirmed writes were overwritten before, and 0 of 120 after.
+A [stopping gateway's `UNKNOWN`](stopping-gateway-unknown-early.md) has its own fix.
 
-**A stopping gateway** gave up its writes after 13 s, and answered `UNKNOWN` before their deadlines. A write that starts during the stop now has a hold that ends before that (`TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt`).
-One that was sent earlier, under a `--hold` of over 13 s, has its deadline already, and the gateway must exit before it (`TestOpenBugAStoppingGatewaysUnknownPrecedesTheDeadline`). Closing in place of a reply would have libraries send it again.
+**What is left of overwriting.** [The manual](../../docs/gateway.md#through-another-gateway) lists it. Each case ends a hold after the write started, at the latest.
 
-**What else was tried.** Having a request under which two nodes failed wait out its hold too. `TestARequestThatEndsLeadersStopsAtTwo` requires that to end promptly, so it [waits for its fence](harmful-unknown-early.md).
+- The two writes are sent within the leeway of each other. To the leader that is just two clients of a hot key whose paths differ. With no leeway it would send the farther one's every attempt back, for as long as the nearer one writes.
+  To hold the nearer one's writes until the answer comes would have every hot key wait for dead gateways.
+- The gateway repeats the write because it has not seen the close. That is [the hidden close](hidden-close.md).
+- The leader has begun on the write, which waits for a lock or a worker. Asking again after that wait would run every slow script on a busy tag twice.
+
+**What is left for reads.** A read through another gateway can miss the write, which appears afterwards. That history is linearizable, since the write has no known end. A read leaves nothing at the leader that could overtake.
+Attempts that lapse after 60 ms were built and run. `closed`, `killed` and `closed-blip` then passed whole, with 0 of 80 keys each, but `UNKNOWN-split` still had 40 of 40. It was not kept: a write that needs over 60 ms is then never served,
+and with a life that grows at each refusal, a node with a queue of 60 ms would get every write twice, just when it is overloaded.
+
+No rule for attempts can mend `UNKNOWN-split`, where the write is in a log already. Take a shard whose nodes are cut off from each other, and a gateway that reaches three followers. In one run the old leader has logged the write, and in the other it has not.
+The three answer alike. If the read is served in the second run, it is served in the first, and misses a write that commits if that leader's links heal first. So only a shard that serves no read without a leader is free of it.
+
+**What else was tried.** Cancelling the write at its shard was not built. A gateway that is dead or cut off sends no cancellation, and from any other it travels behind the write.
+
+Having a request under which two nodes failed wait out its hold too. `TestARequestThatEndsLeadersStopsAtTwo` requires that to end promptly, so it [waits for its fence](harmful-unknown-early.md).
 
 A leader at first also stopped waiting for a large write in its log at the new deadline, which failed `TestALargeValueHasItsWholeHoldAfterASuspend`. It waits a second longer, as it did.
 
 **Cost.** A write is tried for 50 ms less. A gateway whose clock is behind a shard's has no spare second before its first attempt is restamped.
+A write has about 10 more bytes on the wire, and a node 32 KiB more. One that is overtaken, or waits at a voter through its election, takes one more round trip. No stored byte changes, and earlier releases ignore the fields.
 
 **Test.** `TestAGatewayThatStoodStillStartsNoClosedWrite`, `TestAWritesHoldCountsFromItsArrival`, `TestAWritesDeadlineHasPassedWhenItEndsAsUnknown`, `TestAHoldCountsFromWhenTheCallWasSubmitted`;
-`test/faults/stalled_gateway_late_write.py`, and the case `UNKNOWN` of `given_up_other_gateway.py`.
+`TestAWriteThatWasOvertakenGoesBackToItsGateway`, `TestARepeatOfATakenWriteIsNotOvertaken`, `TestAGatewaysFastClockSendsNoOthersWritesBack`, `TestAnOvertakenWriteIsRepeatedOnlyIfItsCallerWaits`, `TestASlowPathToAHotKeyCostsOneMoreAttempt`;
+`test/faults/stalled_gateway_late_write.py`, `given_up_overwrites.py`, and the case `UNKNOWN` of `given_up_other_gateway.py`. Its other cases show what is left for reads, and are expected to fail.

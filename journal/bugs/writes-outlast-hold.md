@@ -12,11 +12,14 @@ and at least 250 ms, which halves at each further failure.
 A second fix does the same behind a call of up to 64 KiB that succeeds after 0.4 s or more, unless the connection's calls are often that slow. A read that shares a pipeline with an earlier write has a write's hold: its own 4 s had the write sent again, with only one shard away.
 A call with under a quarter of a hold was refused at once whenever its cell's window was full, so its 250 ms were no grace. It may now wait for half of its time.
 
+A third fix: a second stall in the same pipeline made the connection count as often slow, which gave the commands behind it whole holds again. Three stalls of 1.2 s took 3.6 s. The third command now fails at 2.65 s.
+
 **What else was tried.** Nothing was built. Counting every queued command's hold from its arrival would fail a long pipeline on a healthy cluster, and hurrying behind every slow call would fail a pipeline of slow commands.
 
-**What is left.** A pipeline can still pass 3 s if two of its commands succeed after stalls, with over three shards away, or if it is simply that long. [No gateway can prevent the second write](resent-write-applies-twice.md).
+**What is left.** A pipeline can still pass 3 s if its connection had a slow call within a hold before it, if its slow calls have over 64 KiB, with over three shards away, or if it is simply that long.
+The gateway is not told a client's timeout. Two clients that send the same pipeline of 4 s, one with 3 s of patience and one with a minute, look alike until the first has left. To answer it in time is to fail the other's pipeline, however often it tries. [No gateway can prevent the second write](resent-write-applies-twice.md).
 
-**Cost.** Behind such a failure or stall, a command can have as little as 250 ms. Of two small commands that each take over 1.25 s, pipelined on a quiet connection, the second fails. A read behind a write is tried for 2.5 s, not 4, which on a busy shared connection is most reads.
+**Cost.** Behind such a failure or stall, a command can have as little as 250 ms. Of two small commands that each take over 1.25 s, pipelined on a quiet connection, the second fails, and so does the third of three that take a second each. A read behind a write is tried for 2.5 s, not 4, which on a busy shared connection is most reads.
 
-**Test.** `TestWritesAreAnsweredWithinOneHold`, `TestAPipelineOfSlowCommandsIsServedWhole`, `TestAWaitForAFenceIsPartOfAWritesHold`, `TestACallWithLittleTimeLeftEndsBeforeOlderOnes`, `TestACallWithLittleTimeLeftMayStillWaitForTheWindow`;
-`test/faults/pipeline_outlasts_hold.py`, `transaction_outlasts_hold.py`, `pipeline_meets_two_stalls.py`. `TestOpenBugAPipelineOfThreeStallsOutlastsItsClient` shows what is left.
+**Test.** `TestWritesAreAnsweredWithinOneHold`, `TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends`, `TestAPipelineOfSlowCommandsIsServedWhole`, `TestAWaitForAFenceIsPartOfAWritesHold`, `TestACallWithLittleTimeLeftEndsBeforeOlderOnes`, `TestACallWithLittleTimeLeftMayStillWaitForTheWindow`;
+`test/faults/pipeline_outlasts_hold.py`, `transaction_outlasts_hold.py`, `pipeline_meets_two_stalls.py`. `TestOpenBugAPipelineOnASlowConnectionOutlastsItsClient` shows what is left.

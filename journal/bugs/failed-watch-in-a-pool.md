@@ -1,0 +1,15 @@
+# A failed `WATCH` aborts the next caller's transaction (open)
+
+**Found by** a model-made reading of [the fix for its retry](failed-watch-outlives-retry.md).
+
+**How it showed.** With redis-py 7.4.0, a `WATCH` got `NOTAPPLIED` while the nodes were paused. The next `pipeline().incr("b").execute()` on that pool raised `ExecAbortError`. Nothing was applied.
+
+**Cause.** A failed `WATCH` dooms the connection's next `EXEC`. redis-py sends no `UNWATCH` after a `WATCH` that failed, so the doom goes back to the pool.
+
+**Fix.** None. A client that ignores the error and goes on to `MULTI` sends the same bytes, after any pause, as the pool's next caller. The first must be refused, or it commits unguarded. So the second is too.
+
+**What else was tried.** Nothing was built. Closing the connection would clear a pool, but ioredis reconnects and runs the transaction without its `WATCH`.
+
+**Cost.** One transaction fails cleanly for each such connection.
+
+**Test.** `TestOpenBugAFailedWatchAbortsTheNextCallersTransaction`.
