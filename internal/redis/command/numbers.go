@@ -2,7 +2,9 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"math/big"
+	"strconv"
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -16,6 +18,9 @@ const (
 	// floatWork is the cost of parsing and printing one, counted in rows.
 	floatWork = 20
 )
+
+// halfLeastFloat is half of the least subnormal long double.
+var halfLeastFloat = new(big.Float).SetMantExp(big.NewFloat(1), -16446)
 
 // addInt adds to a stored number. A missing one is zero.
 func addInt(stored []byte, exists bool, by int64, notInt error) (int64, error) {
@@ -37,19 +42,26 @@ func parseFloat(text []byte) (*big.Float, bool) {
 		return nil, false
 	}
 	// C takes hexadecimal, and only there an exponent of two.
-	numeral, base := strings.Replace(strings.ToLower(string(text)), "infinity", "inf", 1), 10
+	numeral, base, exponent := strings.Replace(strings.ToLower(string(text)), "infinity", "inf", 1), 10, "e"
 	if strings.HasPrefix(strings.TrimLeft(numeral, "+-"), "0x") && !strings.Contains(numeral, "_") {
-		base = 0
+		base, exponent = 0, "p"
 	} else if strings.Contains(numeral, "p") {
 		return nil, false
 	}
 	f, _, err := big.ParseFloat(numeral, base, floatPrecision, big.ToNearestEven)
-	return f, err == nil && inFloatRange(f)
+	// An extreme exponent gives an error, zero or infinity, whatever the digits are.
+	if digits, _, _ := strings.Cut(numeral, exponent); !strings.ContainsAny(digits, "123456789abcdef") && (err == nil || errors.Is(err, strconv.ErrRange)) {
+		return new(big.Float).SetPrec(floatPrecision), true
+	}
+	return f, err == nil && (strings.HasSuffix(numeral, "inf") || (!f.IsInf() && !overflows(f) && !underflows(f)))
 }
 
-func inFloatRange(f *big.Float) bool {
-	exponent := f.MantExp(nil)
-	return -floatMaxExponent < exponent && exponent <= floatMaxExponent
+func overflows(f *big.Float) bool { return f.MantExp(nil) > floatMaxExponent }
+
+// underflows reports whether C would round to zero the number from which f was rounded.
+func underflows(f *big.Float) bool {
+	order := new(big.Float).Abs(f).Cmp(halfLeastFloat)
+	return order < 0 || (order == 0 && int(f.Acc()) != -f.Sign())
 }
 
 // addFloat is addInt for decimals.
@@ -61,7 +73,7 @@ func (x *request) addFloat(stored []byte, exists bool, by *big.Float, notFloat e
 	if !ok {
 		return nil, notFloat
 	}
-	if sum.IsInf() || by.IsInf() || !inFloatRange(sum.Add(sum, by)) {
+	if sum.IsInf() || by.IsInf() || overflows(sum.Add(sum, by)) {
 		return nil, Errorf("increment would produce NaN or Infinity")
 	}
 	exponent := sum.MantExp(nil)
