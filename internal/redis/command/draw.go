@@ -25,6 +25,8 @@ type population struct {
 	perWindow int
 	// read calls offer for each item from one position up to another.
 	read func(from, to uint64, offer offerFunc) error
+	// lacking, unless it is nil, reports whether some items were not at hand, so that the draw is to be repeated with them.
+	lacking func() bool
 }
 
 // An offerFunc returns where to put an item, over what is there, or nil to pass it by.
@@ -52,17 +54,26 @@ func (p population) draw(random *rand.Rand, want int) (picks []member, err error
 		}
 		return &picks[at]
 	}
+	// Which windows are read must not depend on what is found in them, or a repeat would lack others.
+	ordering := rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
 	for per, done := p.perWindow, false; !done; per *= mostWindows {
 		windows := max(p.size/per, 1)
-		order := shuffle{size: windows, random: random}
+		order := shuffle{size: windows, random: ordering}
 		seen = 0
+		lackedAt := 0
 		for read := 1; !done && read <= mostWindows+2*pool/per; read++ {
 			w := order.next()
 			if err := p.read(p.start(w, windows), p.start(w+1, windows), offer); err != nil {
 				return nil, err
 			}
 			done = read == windows || (seen >= pool && 4*seen*windows >= 3*read*p.size)
+			if lackedAt == 0 && p.lacking != nil && p.lacking() {
+				lackedAt = read
+			}
+			// It has named the windows that a repeat is likely to need, and each repeat that falls short names more.
+			done = done || (lackedAt > 0 && read >= 2*lackedAt+pool/per)
 		}
+		done = done || lackedAt > 0
 	}
 	picks = picks[:min(seen, want)]
 	random.Shuffle(len(picks), func(i, j int) { picks[i], picks[j] = picks[j], picks[i] })

@@ -163,6 +163,9 @@ func (c *collection) sample(count int64) []member {
 		return nil
 	}
 	picks, err := c.population(min(want, n)).draw(random, min(want, n))
+	if len(picks) < min(want, n) && c.x.lacksRows() {
+		picks = c.standIns(random, min(want, n))
+	}
 	if err != nil || c.damaged || len(picks) < min(want, n) {
 		c.damaged = c.damaged || c.x.exceeded() == nil
 		return nil
@@ -194,6 +197,7 @@ func (c *collection) population(want int) population {
 	if byRank {
 		all.positions, all.perWindow = uint64(all.size), 1
 	}
+	all.lacking = c.x.lacksRows
 	all.read = func(from, to uint64, offer offerFunc) error {
 		found := false
 		visit := func(_ uint32, name, value []byte) bool { found = true; return keep(offer, member{name, value}) }
@@ -202,7 +206,7 @@ func (c *collection) population(want int) population {
 		} else {
 			c.scanBetween(from, to, visit, nil)
 		}
-		if m := c.x.image(); m != nil && len(m.misses) > 0 && all.perWindow == 1 {
+		if c.x.lacksRows() && all.perWindow == 1 {
 			// This run is thrown away. It goes on as if the member were there, to find what the other picks lack.
 			if !found {
 				offer()

@@ -2,10 +2,13 @@ package command
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
-// This file guesses which nodes of an order commands will need next. A loop of pops stops at the first
+// This file guesses which rows commands will need next. A loop of pops stops at the first
 // node that an image lacks, so without a guess each node would take a round.
 
 const (
@@ -58,4 +61,26 @@ func (m *image) ahead(x *request, hash uint64, s *shape, room int) (gaps []Gap, 
 		}
 	}
 	return gaps, len(gaps) * each
+}
+
+// lacksRows reports whether the request runs on an image that has lacked a row, so that its result is thrown away.
+func (x *request) lacksRows() bool { return x.image() != nil && len(x.image().misses) > 0 }
+
+// standIns returns members of a set or hash that the image has, in place of those of a draw that it lacks.
+// Where a draw looks depends only on the number of members, so a loop that goes on with these finds what its later draws lack.
+func (c *collection) standIns(random *rand.Rand, want int) (picks []member) {
+	all := c.id.span(c.hash, valuePart, valuePart+1)
+	start := binary.BigEndian.AppendUint32(slices.Clone(all.Lo), random.Uint32())
+	for _, span := range []rows.Span{{Lo: start, Hi: all.Hi}, {Lo: all.Lo, Hi: start}} {
+		c.x.image().rows.From(span.Lo, func(row rows.Change) bool {
+			if len(picks) == want || !span.Contains(row.Key) {
+				return false
+			}
+			if value, ok := c.get(row.Key[memberOffset:]); ok {
+				picks = append(picks, member{slices.Clone(row.Key[memberOffset:]), slices.Clone(value)})
+			}
+			return c.x.exceeded() == nil
+		})
+	}
+	return picks
 }

@@ -73,6 +73,22 @@ func TestManyPopsAndDrawsOfALargeCollectionTakeFewRounds(t *testing.T) {
 	})
 }
 
+func TestADrawFromALargeSetOrHashTakesFewRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.load("sadd", keys[0], 40_000, 400)
+		w.load("hset", keys[1], 40_000, 400)
+		const distinct = "local n, seen = 0, {} for _, m in ipairs(redis.call(%s)) do " +
+			"if not seen[m] and m + 0 < 40000 then seen[m], n = true, n + 1 end end return n"
+		for _, draw := range []string{"'srandmember', KEYS[1], 300", "'hrandfield', KEYS[2], 300", "'spop', KEYS[1], 300"} {
+			w.within(30, 8<<20, "300", fmt.Sprintf(distinct, draw), keys...)
+		}
+		w.within(100, 128<<20, "39500", "for i = 1, 200 do redis.call('spop', KEYS[1]) end return redis.call('scard', KEYS[1])", keys...)
+		w.checkTotals()
+	})
+}
+
 func TestOnlyUndeclaredKeysCountTowardTheLimitOfFetches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 4)
