@@ -11,7 +11,11 @@
 **Still open:** in a hash that also has a field which never expires, `HGETALL` and its kin pass them all. One live field beside 20,000 expired ones costs 40,005 rows, so about 500,000 meet the limit on work.
 Nothing stored leads to such a field, and existing hashes would lack a new index.
 
-**What else was tried.** See [large-ranges.md](../large-ranges.md#expired-fields).
+**What else was tried.** See [large-ranges.md](../large-ranges.md#expired-fields). On paper, keeping lasting fields in the order of expiry, at a time that means never.
+The first `HEXPIRE` on a large plain hash would have to rewrite all of it, and an earlier release's `export` would take that time for a real one. Reading the values and the expiries side by side saves only a constant factor.
+
+A model-made comparison sent 400,000 random hash commands to real nodes and to Valkey 9.1, while fields expired every 400 ms. Only `HLEN` differed: Valkey counts an expired field until it has reclaimed it.
+With the length of Valkey's `HKEYS` in that place, 345,000 of those commands had no difference.
 
 **Cost.** A page may be empty.
 

@@ -11,5 +11,6 @@
 **What else was tried.** Nothing.
 
 **Cost.** The operator stops a twin and runs the command again.
+In 60 simulated runs, the later twin heard of the other about 3 to 7 s after it started. A `recover` before that still sees only one, and warns that a write could be missing.
 
 **Test.** `TestRecoverWaitsUntilATwinIsStopped` in `internal/ops/admin`.

@@ -54,7 +54,13 @@ func TestAVoterAsksTheOthersBeforeItGivesWayToItsTwin(t *testing.T) {
 
 // The twin starts on an older image, and is the one whose address the operator has.
 func TestRecoveryTakesTheTwinWithTheLongerLog(t *testing.T) {
-	inFleet(t, 1, 7, 1, 1, func(w *world) {
+	for seed := range uint64(8) {
+		recoverBesideTwins(t, seed+1)
+	}
+}
+
+func recoverBesideTwins(t *testing.T, seed uint64) {
+	inFleet(t, seed, 7, 1, 1, func(w *world) {
 		w.foundAndSettle()
 		voters := w.voters(0)
 		m, old := voters[0], voters[0].image.clone()
@@ -67,6 +73,12 @@ func TestRecoveryTakesTheTwinWithTheLongerLog(t *testing.T) {
 			return from == &m.host && f.To == 0 && slices.ContainsFunc(f.Control, isPong)
 		})
 		w.pass(operatorDelay)
+		// A recovery finds no twin that the other has never heard of.
+		for end := w.now + operatorDelay; insist[*wire.Inspection](w, twin, &wire.Inspect{}).Twin == ""; w.pass(100 * time.Millisecond) {
+			if w.now > end {
+				t.Fatal("the twins have not met")
+			}
+		}
 		want := m.replicas[0].replica.Facts().LastIndex
 		if !m.twinned() || twin.replicas[0].replica.Facts().LastIndex >= want {
 			t.Fatal("there is no twin with a shorter log")
