@@ -11,6 +11,10 @@
 **What else was tried.** Taking any short line that did not look like markup, a heading or the tail of a wrapped line. That was a guess at the file's syntax again: a title of one word, or the tail
 of a line of 32 characters, became a password, and a test had to be weakened for it. It was undone.
 
+Taking a short line at a start only if it comes first, where a rotation leaves the old password. Built and run, that took `---` and `[default]` above a real password, and `TestAFileWithAShortStrayLineIsRefused` failed.
+No rule can do better: a password may be any text, so the file of a short password in rotation is also the file of a title. A refusal at the start is loud and is mended in a minute, and a guessable password is silent.
+Starting without the short line would lock its clients out of a gateway that reports itself ready, so a rolling restart would go on to the others.
+
 **Cost.** A process that starts in the middle of such a rotation refuses the file, and says why. It cannot tell a short password from a stray line: `Y6Y=` below a long line is either, and the file is all that it has.
 Taking it would let a wrapped line's tail in, and refusing short passwords alone too would stop gateways that run today. Ending this takes [another way to give several passwords](title-is-a-password.md).
 

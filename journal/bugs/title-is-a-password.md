@@ -9,6 +9,7 @@
 **Fix.** None short of a new way to give several passwords, such as a file for each, and refusing today's files of several lines. That would stop the gateways of anyone who upgrades during a rotation. Lines of under 12 characters are refused.
 
 **What else was tried.** Judging lines by their form, which [refused real passwords](password-beside-another.md).
+On paper, taking a second line only at a reload. That catches every title at the start, but any gateway that is restarted or replaced during a rotation would refuse to start, and spot machines are replaced at any time.
 
 **Cost.** None.
 

@@ -254,7 +254,11 @@ func (r *restore) checkWhole(ctx context.Context, over pass) error {
 	}
 	var missing atomic.Int64
 	err := over("checked", func(ctx context.Context, shard cluster.ShardID, items []item) error {
-		fate, err := r.fateOf(ctx, shard, command.Stream{}, items)
+		s, _, _, err := r.split(ctx, shard, items)
+		if err != nil {
+			return err
+		}
+		fate, err := r.fateOf(ctx, s, items)
 		missing.Add(fate.Missing)
 		return err
 	})
@@ -288,6 +292,8 @@ type stream struct {
 	earlier command.Mark
 	missing int64
 	refused uint64
+	// sought means that fateOf has looked up the key of the last entry that it was given.
+	sought bool
 }
 
 // split returns the stream of some items, and parts those that an earlier run has sent from the rest.
@@ -321,7 +327,7 @@ func (r *restore) expect(ctx context.Context, shard cluster.ShardID, items []ite
 	s, sent, _, err := r.split(ctx, shard, items)
 	var fate command.Fate
 	if err == nil {
-		fate, err = r.fateOf(ctx, shard, s.Stream, sent)
+		fate, err = r.fateOf(ctx, s, sent)
 	}
 	switch s.missing += fate.Missing; {
 	case err != nil:
@@ -334,9 +340,21 @@ func (r *restore) expect(ctx context.Context, shard cluster.ShardID, items []ite
 	return nil
 }
 
-func (r *restore) fateOf(ctx context.Context, shard cluster.ShardID, s command.Stream, items []item) (fate command.Fate, err error) {
+// fateOf looks up the keys of a stream's next items, each at the first of its entries that is not about to expire.
+func (r *restore) fateOf(ctx context.Context, s *stream, items []item) (fate command.Fate, err error) {
+	var lasting []command.Entry
+	by := cluster.Millis(time.Now().Add(clockMargin).UnixMilli())
+	for i := range items {
+		it := &items[i]
+		if it.Offset == 0 {
+			s.sought = false
+		}
+		if end := it.End(); !s.sought && (end == 0 || end > by) {
+			lasting, s.sought = append(lasting, it.Entry), true
+		}
+	}
 	err = r.do(ctx, func(k command.Keyspace) (err error) {
-		fate, err = k.FateOf(shard, s, entriesOf(items), cluster.Millis(time.Now().Add(clockMargin).UnixMilli()))
+		fate, err = k.FateOf(s.shard, s.Stream, lasting)
 		return err
 	})
 	return fate, err

@@ -13,6 +13,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/redis/rdb"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -392,4 +393,34 @@ func TestASecondRunSeesWhatChangedDuringTheFirst(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestASecondRunLooksForALargeHashIfAnyFieldLives(t *testing.T) {
+	// Its first and last entries have only expired fields.
+	hash := func(lasting bool) (entries []command.Entry) {
+		for part := range 4 {
+			e := command.Entry{Kind: command.TimedHashEntry, Name: []byte("events"), Offset: part, More: part < 3}
+			field := rdb.Member{Name: fmt.Append(nil, part), Value: make([]byte, command.RestoreWeight), Expiry: 1}
+			if lasting && part > 0 && e.More {
+				field.Expiry = 0
+			}
+			e.AddMember(field)
+			entries = append(entries, e)
+		}
+		return entries
+	}
+	for _, lasting := range []bool{true, false} {
+		dir, target := Dir(t.TempDir()), commandtest.NewCluster(1)
+		m := writeEntries(t, dir, newManifest(sampleSpec).ID, hash(lasting))
+		_, err := m.Restore(t.Context(), dir, meddled(target, 4, func() error { return errors.ErrUnsupported }), Overwrite, Options{})
+		wantError(t, err, "incomplete")
+		if written := countKeys(t, target) == 1; written != lasting {
+			t.Fatalf("written: %t", written)
+		}
+		write(t, target, "del", "events")
+		write(t, target, "set", "health", "ok")
+		if _, err = m.Restore(t.Context(), dir, target, Overwrite, Options{}); errors.Is(err, errKeyGone) != lasting || (err != nil) != lasting {
+			t.Errorf("with a lasting field: %t. The second run ended with %v", lasting, err)
+		}
+	}
 }

@@ -126,14 +126,11 @@ func (k Keyspace) MarkOf(shard cluster.ShardID, s Stream) (Mark, error) {
 }
 
 // FateOf looks up the keys of some entries, which may weigh RestoreWeight together.
-// It passes over those that will have expired by some time.
-func (k Keyspace) FateOf(shard cluster.ShardID, s Stream, entries []Entry, by cluster.Millis) (all Fate, err error) {
+func (k Keyspace) FateOf(shard cluster.ShardID, s Stream, entries []Entry) (all Fate, err error) {
 	var names [Databases]Args
 	for i := range entries {
 		e := &entries[i]
-		if end := cluster.Earliest(e.Expiry, e.lastFieldExpiry()); e.Offset == 0 && (end == 0 || end > by) {
-			names[e.DB] = append(names[e.DB], e.Name)
-		}
+		names[e.DB] = append(names[e.DB], e.Name)
 	}
 	for db, names := range names {
 		if len(names) == 0 {

@@ -154,11 +154,15 @@ func (x *request) saveEntry(h *head, e *Entry) error {
 
 // write decides a key's fate, and has save store it if it is to be written.
 func (r *restorer) write(e *Entry, save func(*head) error) error {
+	end := e.Expiry // in which stage has counted the fields of several entries
+	if e.Offset == 0 {
+		end = e.End()
+	}
 	h, err := r.x.loadIn(e.DB, e.Name)
 	switch {
 	case err != nil:
 		return err
-	case r.x.expired(cluster.Earliest(e.Expiry, e.lastFieldExpiry())):
+	case r.x.expired(end):
 		r.Expired++
 	case h.exists() && !r.Overwrite:
 		r.Kept++
@@ -169,9 +173,11 @@ func (r *restorer) write(e *Entry, save func(*head) error) error {
 	return nil
 }
 
-// lastFieldExpiry is when a hash that is whole in one entry has no fields left, or zero.
+// End is when nothing is left of this entry, or zero for never. Other entries of its key may outlast it.
+func (e *Entry) End() cluster.Millis { return cluster.Earliest(e.Expiry, e.lastFieldExpiry()) }
+
 func (e *Entry) lastFieldExpiry() (last cluster.Millis) {
-	for i := 2; i < len(e.Values) && e.Kind == TimedHashEntry && e.Offset == 0; i += 3 {
+	for i := 2; i < len(e.Values) && e.Kind == TimedHashEntry; i += 3 {
 		at := ValueTime(e.Values[i])
 		if at == 0 {
 			return 0
