@@ -96,6 +96,8 @@ type Notice struct {
 	// Doomed means that the machine will be taken when Left has passed.
 	Doomed bool
 	Left   time.Duration
+	// At is the time that the cloud has named, or zero. Left then rests on the machine's own clock, which may be wrong.
+	At cluster.Millis
 	// AtRisk is a hint that a notice may follow. The node lets it expire.
 	AtRisk bool
 }

@@ -23,6 +23,8 @@ const (
 // health is what a node knows of its own prospects, on its monotonic clock.
 type health struct {
 	doomedAt, atRiskUntil time.Duration
+	// dated is Notice.At.
+	dated cluster.Millis
 	// accurate is when the announced deadline was last right, or zero after a notice.
 	accurate time.Duration
 	// logged is what the log last said of its being slow, and long slow.
@@ -34,9 +36,9 @@ type health struct {
 // Notify takes the cloud's latest word on this machine.
 func (n *Node) Notify(notice Notice) {
 	n.env.Log.Info("notice", "doomed", notice.Doomed, "left", notice.Left, "at_risk", notice.AtRisk)
-	n.health.doomedAt, n.health.atRiskUntil, n.health.accurate = 0, 0, 0
+	n.health.doomedAt, n.health.dated, n.health.atRiskUntil, n.health.accurate = 0, 0, 0, 0
 	if notice.Doomed {
-		n.health.doomedAt = n.now.Mono + max(notice.Left, 0)
+		n.health.doomedAt, n.health.dated = n.now.Mono+max(notice.Left, 0), notice.At
 	}
 	if notice.AtRisk {
 		n.health.atRiskUntil = n.now.Mono + hintFor
@@ -87,13 +89,23 @@ func (n *Node) tickSlowness() {
 	}
 }
 
+// timeNotice ends a notice that has been outlived. Either the machine's clock or the agreed time may be off,
+// so a time that the cloud has named is due by the first of the two, and is outlived only by both.
+func (n *Node) timeNotice() {
+	h := &n.health
+	if h.dated != 0 {
+		h.doomedAt = min(h.doomedAt, n.now.Mono+max(h.dated.Sub(n.time), 0))
+	}
+	if n.now.Mono > h.doomedAt+outlivedAfter && (h.dated == 0 || min(n.now.Wall, n.time).Sub(h.dated) > outlivedAfter) {
+		h.doomedAt, h.dated = 0, 0
+	}
+}
+
 // tickHealth tells the cell of any change in the node's prospects. Its replicas
 // hear too, and hand their leadership on.
 func (n *Node) tickHealth() {
 	h, self := &n.health, n.roster.Self()
-	if h.doomedAt != 0 && n.now.Mono > h.doomedAt+outlivedAfter {
-		h.doomedAt = 0
-	}
+	n.timeNotice()
 	var deadline, own cluster.Millis
 	jumped := false // its wall clock has, so others misread its own deadline
 	if left := h.doomedAt - n.now.Mono; h.doomedAt != 0 {

@@ -77,7 +77,7 @@ func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
 		var parsed struct{ Time time.Time }
 		_ = json.Unmarshal([]byte(action), &parsed) // a garbled notice is still a notice
 		if !word.Doomed || !word.Deadline.Equal(parsed.Time) {
-			word.Doomed, word.Deadline = true, parsed.Time
+			word.Doomed, word.Deadline, word.Dated = true, parsed.Time, true
 			return word, nil // asking for the rest could delay the notice
 		}
 	}
@@ -91,7 +91,7 @@ func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
 	case spot:
 		return word, nil
 	case !word.Lasting:
-		word.Doomed, word.Deadline = false, time.Time{}
+		word.Doomed, word.Deadline, word.Dated = false, time.Time{}, false
 	case !word.Doomed:
 		word.Doomed, word.Deadline = true, time.Now().Add(longestNotice)
 		return word, nil

@@ -76,7 +76,7 @@ func (a *azure) Poll(ctx context.Context, last Word) (Word, error) {
 			word.Hint = cmp.Or(word.Hint, maintenanceHint(e.EventType, notBefore))
 		case "Preempt", "Terminate", "Redeploy": // a redeployed machine loses its local disk
 			if !word.Doomed || notBefore.Before(word.Deadline) {
-				word.Doomed, word.Deadline, word.Lasting = true, notBefore, true
+				word.Doomed, word.Deadline, word.Dated, word.Lasting = true, notBefore, true, true
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/node"
 )
 
@@ -28,6 +29,8 @@ type Word struct {
 	// from a cloud that gave none or a garbled one, means now.
 	Doomed   bool
 	Deadline time.Time
+	// Dated means that the cloud has named Deadline, which is otherwise by this machine's clock.
+	Dated bool
 	// Lasting means that Deadline is only the earliest time, so that to outlive it is no false alarm.
 	Lasting bool
 	// Hint is not empty while the cloud sees a raised risk, and differs for each warning.
@@ -76,6 +79,9 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 			if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
 				notice := node.Notice{Doomed: word.Doomed, AtRisk: word.Hint != ""}
 				told, remindUntil = time.Now(), time.Time{}
+				if word.Dated && !word.Deadline.IsZero() {
+					notice.At = cluster.Millis(word.Deadline.UnixMilli())
+				}
 				if word.Doomed {
 					if notice.Left = max(time.Until(word.Deadline), 0); notice.Left == 0 {
 						remindUntil = told.Add(longestNotice)

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/node"
 )
 
@@ -212,14 +213,15 @@ func (s *script) Poll(_ context.Context, last Word) (Word, error) {
 
 func TestWatchTellsOnlyOfChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		doomed := &Word{Doomed: true, Deadline: time.Now().Add(time.Minute)}
+		doomed := &Word{Doomed: true, Deadline: time.Now().Add(time.Minute), Dated: true}
+		at := cluster.Millis(doomed.Deadline.UnixMilli())
 		past := &Word{Doomed: true, Deadline: time.Now().Add(-time.Hour)}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var got []node.Notice
 		Watch(ctx, &script{words: []*Word{{}, {Hint: "a"}, {Hint: "a"}, doomed, nil, doomed, {}, past, {Doomed: true}, {}}},
 			slog.New(slog.DiscardHandler), func(n node.Notice) { got = append(got, n) })
-		want := []node.Notice{{AtRisk: true}, {Doomed: true, Left: time.Minute - 3*pollInterval}, {}, {Doomed: true}, {Doomed: true}, {}}
+		want := []node.Notice{{AtRisk: true}, {Doomed: true, Left: time.Minute - 3*pollInterval, At: at}, {}, {Doomed: true}, {Doomed: true}, {}}
 		if !slices.Equal(got, want) {
 			t.Fatalf("got %+v", got)
 		}

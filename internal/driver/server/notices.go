@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/node"
 )
 
@@ -15,6 +16,8 @@ type notices struct {
 	// These are deadlines, or zero. At most one of terminate and restart is set.
 	cloud, terminate, restart time.Time
 	atRisk                    bool
+	// dated is the cloud's node.Notice.At.
+	dated cluster.Millis
 	// changed is called after each change.
 	changed func()
 }
@@ -32,6 +35,7 @@ func (n *notices) current() (notice node.Notice, stopAt time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	notice.AtRisk = n.atRisk || !n.restart.IsZero() // which sheds leadership and nothing else
+	notice.At = n.dated
 	for _, deadline := range []time.Time{n.cloud, n.terminate} {
 		if left := max(time.Until(deadline), 0); !deadline.IsZero() && (!notice.Doomed || left < notice.Left) {
 			notice.Doomed, notice.Left = true, left
@@ -50,7 +54,7 @@ func (n *notices) restarting() bool {
 func (s *Server) Notify(notice node.Notice) {
 	n := &s.notices
 	n.update(func() {
-		if n.cloud, n.atRisk = (time.Time{}), notice.AtRisk; notice.Doomed {
+		if n.cloud, n.dated, n.atRisk = (time.Time{}), notice.At, notice.AtRisk; notice.Doomed {
 			n.cloud = time.Now().Add(notice.Left)
 		}
 	})

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/core/node"
 )
 
 // outlastNotice takes some voters at the end of a notice. The shard must have parked on the others, and not long before.
@@ -74,5 +76,66 @@ func TestANoticeIsHeededBesideAClockThatIsBehind(t *testing.T) {
 				outlastNotice(t, w, left[doomed:doomed+1])
 			})
 		})
+	}
+}
+
+// The cloud names a time, which the driver turns into a span by the machine's own clock.
+func TestADatedNoticeIsHeededOnAWrongClock(t *testing.T) {
+	const notice = 30 * time.Second
+	for _, off := range []time.Duration{-time.Hour, -6 * time.Second, 0, 10 * time.Second, 25 * time.Second} {
+		t.Run(fmt.Sprint(off), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, 1, 5, 1, 1, func(w *world) {
+				w.setup.onDemand, w.setup.pools = 0, 5
+				w.foundAndSettle()
+				w.setAllClocks(0)
+				doomed := w.voters(0)[:3]
+				at := doomed[0].process.clocks().Wall.Add(notice)
+				doomed[0].jump = off
+				for _, m := range doomed {
+					m.process.post(func() { m.node.Notify(node.Notice{Doomed: true, Left: at.Sub(m.process.clocks().Wall), At: at}) })
+				}
+				if w.pass(notice - 4*time.Second); w.ledger(0).newest().Parked() {
+					t.Error("the shard has parked early")
+				}
+				if w.pass(3 * time.Second); !w.ledger(0).newest().Parked() {
+					t.Error("a second before the deadline the shard has not parked")
+				}
+				if w.pass(15 * time.Second); off > -time.Minute && w.ledger(0).newest().Parked() {
+					t.Error("the false alarm has not ended")
+				}
+			})
+		})
+	}
+}
+
+// Until it is taken for dead, a voter that has died looks fit to park on.
+func TestAShardDoesNotParkOnAVoterThatHasJustFallenSilent(t *testing.T) {
+	for _, before := range []time.Duration{time.Second, 300 * time.Millisecond, 100 * time.Millisecond, 10 * time.Millisecond} {
+		for staying := 1; staying <= 2; staying++ {
+			t.Run(fmt.Sprint(before, " with ", staying), func(t *testing.T) {
+				t.Parallel()
+				inFleet(t, 1, 7, 1, 1, func(w *world) {
+					w.foundAndSettle()
+					s, voters := &stage{world: w}, w.voters(0)
+					s.holdCopies()
+					for _, m := range voters[staying:] {
+						s.announce(m, 8*time.Second)
+					}
+					w.pass(5*time.Second - before)
+					w.destroy(voters[0])
+					if w.pass(2500*time.Millisecond + before); staying == 1 {
+						w.stopFaults()
+					} else {
+						for _, m := range voters[staying:] {
+							w.destroy(m)
+						}
+					}
+					if w.pass(15 * time.Second); w.leader(0) == nil {
+						t.Errorf("the shard has no leader: %s", configText(w.ledger(0).newest()))
+					}
+				})
+			})
+		}
 	}
 }
