@@ -93,7 +93,8 @@ func (s *stage) churnAtRandom() {
 // ends with a large deletion, and may take the leader away before that has been swept.
 func (s *stage) churn(c churn, db command.DB) {
 	s.rest()
-	key, before := "{"+s.key.name+"}churn", s.storedBytes(s.lead, s.shard)
+	// An earlier story may have left a value of another type.
+	key, before := fmt.Sprint("{", s.key.name, "}churn", s.now.Milliseconds()), s.storedBytes(s.lead, s.shard)
 	writes, writing, end := 0, c.writers, s.now+churnTime
 	var write func()
 	write = func() {

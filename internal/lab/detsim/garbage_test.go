@@ -254,3 +254,11 @@ func TestClaimsThatFollowEachOtherLeaveTheSweepItsTurn(t *testing.T) {
 		s.pass(2 * hold)
 	})
 }
+
+func TestOneChurnFollowsAnotherOfAnotherType(t *testing.T) {
+	onOneShard(t, func(s *stage) {
+		s.churn(churns()["a trimmed list"], 0)
+		s.await(5*time.Second, func() bool { return s.leader(s.shard) != nil })
+		s.churn(churns()["expiring fields"], 0)
+	})
+}

@@ -291,3 +291,19 @@ func TestANodeAnswersAMessageThatIsArriving(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeValueCrossesEachLinkOnceAfterAPartition(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		s.rest()
+		s.call(s.near, s.key, s.drawWrite(s.key))
+		c := &cut{inside: []*host{&s.near.host}, outside: []*host{&s.lead.host}, in: true, out: true}
+		s.network.cuts = append(s.network.cuts, c)
+		for range 20 {
+			s.pass(200 * time.Millisecond)
+			s.call(s.near, s.key, s.drawWrite(s.key))
+		}
+		s.mend(c)
+		s.carryAt(16_000_000)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -21,6 +22,24 @@ const (
 
 func (s *stage) carryLargeValue() {
 	s.carryAt(pick(s.world, slowestLink, 2*slowestLink, 10*slowestLink))
+}
+
+// findLeader has the near gateway write until it goes straight to the leader. That may have just moved, and only a write
+// tells the gateway. Or it has been cut off until now, and a write that goes round it crosses one more link.
+func (s *stage) findLeader() {
+	detour := false
+	defer s.ensnare(func(from, _ *host, f *wire.Frame) bool {
+		detour = detour || (from == &s.near.host && slices.ContainsFunc(f.Requests, func(q wire.Request) bool { return q.Shard == s.shard && q.Suspect != 0 }))
+		return false
+	})(false)
+	for end := s.now + 5*time.Second; ; s.pass(100 * time.Millisecond) {
+		detour = false
+		if s.call(s.near, s.key, s.drawWrite(s.key)); !detour {
+			return
+		} else if s.now > end {
+			fail("a gateway still goes round a live leader after the faults", "shard %d", s.shard)
+		}
+	}
 }
 
 // carryAt writes and reads a large value over limited links. It must cross each link once,
@@ -44,7 +63,7 @@ func (s *stage) carryAt(rate int) {
 		t, v := place()
 		return t != term || v != version
 	}
-	s.call(s.near, s.key, s.drawWrite(s.key)) // the leader may have just moved, and only a write tells the gateway
+	s.findLeader()
 	links, lift := s.limitLinks(rate)
 	copies := len(s.ledger(s.shard).newest().Members)
 	// The counts run on across the calls, since a member that waits for a snapshot gets the value late.

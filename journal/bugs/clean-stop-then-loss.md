@@ -1,0 +1,38 @@
+# A clean stop, a reboot and one lost voter need `recover` (open)
+
+**Found by** a model-made reading of the cost of [the fix for two old disks](two-old-disks.md).
+
+**How it showed.** Five nodes were stopped, their machines rebooted, and four came back. 80 s later no key could be read. That held for `SIGTERM` at once, `SIGINT` at once, and graceful stops in turn.
+The changelog had said that `SIGINT` to all avoids it. It does not, since it writes no stop record. `SIGUSR1` to all at once did, in 9 of 9 runs with five nodes and 3 of 3 with nine.
+
+**Cause.** Two of the four have no proof, and with the fifth they are a majority. Below, C and D are those two, E is absent, and A and B are the others.
+The argument takes one thing as given: **nodes that restart without a reboot count at once**, so that C, D and E can serve by themselves.
+
+| Run | After all have stopped |
+|---|---|
+| Harmless | The machines reboot. A, B, C and D start |
+| Harmful | The disks of C and D are imaged. C, D and E start without a reboot, and save a write. All lose power. A, B, C and D start, C and D on their images |
+
+The four have the same disks and no marks in both runs, and hear the same. If they serve in the first, they lose a write in the second, which has only two old disks. What remains is whether each order allows the second run.
+
+| Order | Why C, D and E can serve alone |
+|---|---|
+| `SIGINT`, in any order | It is a crash, so all three have their marks |
+| `SIGTERM` at once, in a cell of under nine | All three keep their marks |
+| In turn, and E among the shard's last three | C and D were last in the cell, or they would have a proof. If E stopped after one of them it has its mark too. If just before, they may be its only witnesses. Otherwise the next row holds |
+| In turn, and E earlier | A stopping node tells nobody. So let E only be cut off at that moment, keep running, and be reachable again when C and D restart |
+| `SIGTERM` in turn | Shards park on the last machines: see [the shutdown of all](shutdown-of-all.md) |
+
+**Fix.** None. So the wait is needed with these messages and that premise. It can be moved to other runs, as below.
+
+**What else was tried.** No code. These were worked through:
+
+| Remedy | Why not |
+|---|---|
+| Give up the mark at every stop, for witnesses that have stopped too | That drops the premise. A cell that is stopped and started without one zone then stays down, as `test/faults/stop_all_then_zone.py` once showed. So does the third of three voters after a restart, since it cannot tell stopped machines from dead ones |
+| Keep both, and have a start on the mark tell a few witnesses, and one without it ask nearly all | It also drops the premise, though it would outlast a zone in a cell of six to eight. In one of five the two sets cannot share two witnesses |
+| A farewell, so that A and B know that E cannot count without them | The only one that costs no other run, and it mends only the fourth row. It is a new case in which two doubtful voters count, on the word of others, and was judged too great a risk to writes for that |
+
+**Cost.** The shard waits for the machine, or for `recover --accept-data-loss`, which loses nothing unless two disks really are old.
+
+**Test.** `test/faults/clean_stop_then_loss.py`, which is expected to fail. `TestOneVoice` plays the harmful run as "images of a graceful stop".
