@@ -13,6 +13,9 @@ If they could elect a leader after sending it, a partition at that moment would 
 
 **What else was tried.** No code. Trusting a lone doubtful voter would let an old disk serve ([one-voice.md](../one-voice.md)).
 
+A voter that has died, and is not yet taken for dead, is not parked on: it must first [answer](parks-on-a-dead-machine.md). In the simulation it was killed at many moments from 1 s before parking to 0.1 s after,
+as leader and as follower, idle and under load. With one voter to stay, the shard was lost only if it died once the configuration was committed, or in the last 2 ms before. With two it never was, while the tie-breaker lived.
+
 **Cost.** The shard waits for the machine, or for `recover`.
 
-**Test.** `test/faults/parked_then_one_fault.py` and `TestOpenBugAShardLosesTheVoterThatItIsParkingOn`, which are expected to fail.
+**Test.** `test/faults/parked_then_one_fault.py` and `TestOpenBugAShardLosesTheVoterThatItIsParkingOn`, which are expected to fail. `TestAShardDoesNotParkOnAVoterThatHasJustFallenSilent` passes.

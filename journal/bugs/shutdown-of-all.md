@@ -18,6 +18,10 @@ The process also waited only 2 s beyond its limit, though the stop record is all
 | That record, and the mark as well | A twin on the image and the original would both resume, each as the only voter |
 | Promote the demoted again when the last signal comes | It helps only in the 3 s for which they are still there |
 
+What is left must wait, given that a parked shard's voter counts after a restart without a reboot. In one run the last machine stops, all reboot, and all return. In another its disk is imaged at that stop,
+it restarts on its mark, gains two new machines and saves a write with them. Then those two are cut off, and it starts on the image beside the four that it had demoted. The five have the same disks and hear the same in both runs,
+and the second has only one old disk. Nor can it refuse to park: until its own signal, it sees a wave that spares it.
+
 **Cost.** If a whole cell is taken within 30 s, a new machine that comes only between the last two deadlines no longer finds a parked shard to copy.
 A shard still parks on the last machine if that gets its signal over 27 s after the one before, since nothing tells that from a wave.
 

@@ -18,7 +18,7 @@ Sparing every clean stop is not possible. In that script the four that return ha
 
 **Cost.** After a power loss or `SIGINT` and a reboot of two or more voters, a machine that never returns now takes `recover --accept-data-loss`, and its shards are copied anew from one survivor each. Before, they carried on after 65 s.
 So does a lost machine after a stop that left two of a shard's voters without proof: the last few of a cell that is stopped one by one and rebooted, or a cell of under nine that all get `SIGTERM` and reboot.
-A larger one that is shut down without a reboot now needs four of each node's six witnesses, as after `SIGINT`. An empty shard waits too after a power loss.
+A larger one that is shut down without a reboot now needs four of each node's six witnesses, as after `SIGUSR1`. [Those clean stops](clean-stop-then-loss.md) are an open bug. An empty shard waits too after a power loss.
 
 **Test.** The stories `admission_of_two_old_disks`, `admission_of_images_from_before_the_first_write` and `admission_to_a_shard_that_is_still_empty`, and in the simulation `TestOneVoice` with "two old disks" and "a clean stop of all", each with a planted bug.
 `TestOneVoice` also has "images of a graceful stop" and "a shutdown of all", and `TestTheWitnessesOfAShutdownOutlastAnyOtherZone` the choice of witnesses. [Three old disks](forgotten-by-every-disk.md) are another matter.
