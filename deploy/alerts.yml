@@ -109,7 +109,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Most clocks of a cell have jumped ahead, so new lifetimes last too long"
+          summary: "Most clocks of a cell have jumped, so new lifetimes last too long"
       - alert: SpotkvMachineSlow
         expr: spotkv_node_slow == 1
         for: 5m

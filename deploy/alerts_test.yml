@@ -254,7 +254,7 @@ tests:
         alertname: SpotkvClocksJumped
         exp_alerts:
           - exp_labels: {cluster: a, severity: page}
-            exp_annotations: {summary: "Most clocks of a cell have jumped ahead, so new lifetimes last too long"}
+            exp_annotations: {summary: "Most clocks of a cell have jumped, so new lifetimes last too long"}
   - name: a slow machine
     interval: 1m
     input_series:

@@ -17,7 +17,7 @@ func (c *trustClocksCommand) Run(ctx context.Context) error {
 		fmt.Printf("Keys of cell %d expire by its clocks again.\n", cell.Cell)
 	}
 	if err == nil && len(told) == 0 {
-		fmt.Println("No cell's clocks have jumped ahead, so nothing was changed.")
+		fmt.Println("No cell's clocks have jumped, so nothing was changed.")
 	}
 	return err
 }

@@ -174,7 +174,7 @@ var scriptedMutants = []struct {
 	{"a slow voter that is passed over just after its snapshot", story("spool_feeds_a_slow_voter", "5 installs a snapshot"),
 		edit{"core/replica/catchup.go", "!f.move.Restoring() &&", "!f.move.Fetching() &&"}},
 	{"a deadline that goes back with the clocks", catcher{"core/router", "TestADeadlineDoesNotGoBack", "behind the shard's time"},
-		edit{"core/router/call.go", "max(r.agreedTime()+s.lead, r.latest)", "(r.agreedTime() + s.lead)"}},
+		edit{"core/router/stamp.go", "now = max(now, r.unstepped.Add(r.now.Mono))", "_ = now"}},
 	{"a demoted leader that steps down without a word", catcher{"core/replica", "TestALeaderThatAsksForALeader", "a leader that has stepped down"},
 		edit{"core/replica/messages.go", "case m.Kind == wire.AskLeader && ", "case false && "}},
 	{"a late report that hides later ones", catcher{"core/planner", "TestLateReportFromBeforeARestart", "a report was dropped"},

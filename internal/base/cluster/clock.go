@@ -115,7 +115,7 @@ func (c *Clock) Learn(now Now, expiry Millis) {
 	if !c.settled {
 		c.agreed = max(c.agreed, expiry.Add(-now.steady()))
 	}
-	c.ceiling.raise(now, expiry)
+	c.ceiling.learn(now, expiry)
 }
 
 // Settled reports whether a majority of the cell has ever been heard.

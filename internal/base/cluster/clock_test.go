@@ -196,8 +196,8 @@ func TestFramesThatWereLateAtAStartAreNoJump(t *testing.T) {
 	w := &watch{}
 	w.SetCell(5)
 	w.hear(1, 4, -5*time.Second)
-	w.LearnCeiling(w.now(), 1, 0)
-	w.LearnCeiling(w.now(), 2, 0)
+	w.LearnCeiling(w.now(), 1, Ceiling{})
+	w.LearnCeiling(w.now(), 2, Ceiling{})
 	w.Expiry(w.now())
 	w.hear(1, 4, 0)
 	if off := w.Expiry(w.now()).Sub(w.truth()); off != 0 {
@@ -205,7 +205,7 @@ func TestFramesThatWereLateAtAStartAreNoJump(t *testing.T) {
 	}
 	w.jumped = time.Hour
 	w.hear(1, 4, time.Hour)
-	if off := w.Expiry(w.now()).Sub(w.truth()); off != believedJump {
+	if off := w.Expiry(w.now()).Sub(w.truth()); off != BelievedJump {
 		t.Errorf("after a jump, expiry is off by %v", off)
 	}
 }
@@ -218,13 +218,13 @@ func TestExpiryFollowsOnlySmallJumpsOfMostClocks(t *testing.T) {
 		off   time.Duration
 	}{
 		"a small jump": {func(w *watch) { jump(w, 800*time.Millisecond) }, 800 * time.Millisecond},
-		"a large one":  {func(w *watch) { jump(w, hour) }, believedJump},
+		"a large one":  {func(w *watch) { jump(w, hour) }, BelievedJump},
 		"small ones add up to no more": {func(w *watch) {
 			for by := range 10 {
 				jump(w, time.Duration(by)*800*time.Millisecond)
 				w.Expiry(w.now())
 			}
-		}, believedJump},
+		}, BelievedJump},
 		"the clocks come back from behind": {func(w *watch) {
 			jump(w, -hour)
 			w.Expiry(w.now())
@@ -233,25 +233,78 @@ func TestExpiryFollowsOnlySmallJumpsOfMostClocks(t *testing.T) {
 		"a jump is crept up on": {func(w *watch) {
 			w.elapsed += hour
 			jump(w, hour)
-		}, believedJump + 1800*time.Millisecond},
-		"an operator trusts it":   {func(w *watch) { jump(w, hour); w.Trust(w.now()) }, hour},
-		"a peer saw no such jump": {func(w *watch) { jump(w, hour); w.LearnCeiling(w.now(), 1, w.truth().Add(hour)) }, hour},
+		}, BelievedJump + 1800*time.Millisecond},
+		"an operator trusts it": {func(w *watch) { jump(w, hour); w.Trust(w.now()) }, hour},
+		"a peer saw no such jump": {func(w *watch) {
+			jump(w, hour)
+			w.LearnCeiling(w.now(), 1, Ceiling{At: w.truth().Add(hour + BelievedJump)})
+		}, hour},
 		"most peers restart": {func(w *watch) {
 			jump(w, hour)
 			for peer := range NodeID(4) {
-				w.LearnCeiling(w.now(), peer+1, 0)
+				w.LearnCeiling(w.now(), peer+1, Ceiling{})
 			}
-		}, believedJump},
+		}, BelievedJump},
 	} {
 		w := &watch{}
 		w.SetCell(5)
 		w.hear(1, 4, 0)
-		w.LearnCeiling(w.now(), 1, 0)
-		w.LearnCeiling(w.now(), 2, 0)
+		w.LearnCeiling(w.now(), 1, Ceiling{})
+		w.LearnCeiling(w.now(), 2, Ceiling{})
 		w.Expiry(w.now())
 		c.story(w)
 		if off := w.Expiry(w.now()).Sub(w.truth()); off != c.off {
 			t.Errorf("%s: keys expire %v early, not %v", name, off, c.off)
+		}
+	}
+}
+
+// startCell has most of a cell of five start together, and hear each other with frames that are off by so much.
+func (w *watch) startCell(off time.Duration) {
+	w.SetCell(5)
+	w.hear(1, 4, off)
+	w.LearnCeiling(w.now(), 1, Ceiling{})
+	w.LearnCeiling(w.now(), 2, Ceiling{})
+	w.Expiry(w.now())
+}
+
+func TestOneClockThatWasFastAtAStartVouchesForNoJump(t *testing.T) {
+	for name, c := range map[string]struct{ atStart, atJump, after, jump time.Duration }{
+		"it is mended":                  {2 * time.Hour, 0, time.Second, time.Hour},
+		"it stays wrong":                {2 * time.Hour, 2 * time.Hour, time.Second, time.Hour},
+		"a small error is mended":       {8 * time.Second, 0, time.Second, 5 * time.Second},
+		"a small error stays for long":  {8 * time.Second, 8 * time.Second, holdover + time.Second, 5 * time.Second},
+		"a small error, and a big jump": {8 * time.Second, 8 * time.Second, time.Second, time.Hour},
+	} {
+		w := &watch{jumped: c.atStart}
+		w.startCell(0)
+		w.jumped = c.atJump
+		w.run(c.after, func() { w.hear(1, 4, 0); w.Expiry(w.now()) })
+		w.hear(1, 4, c.jump)
+		if off := w.Expiry(w.now()).Sub(w.truth()); off != BelievedJump {
+			t.Errorf("%s: keys expire %v early", name, off)
+		}
+	}
+}
+
+func TestOnlyAnOperatorLowersTheCeiling(t *testing.T) {
+	var planner, peer watch
+	for _, w := range []*watch{&planner, &peer} {
+		w.startCell(0)
+		w.jumped = -time.Hour
+		w.hear(1, 4, -time.Hour)
+		w.Expiry(w.now())
+		if earliest, latest := w.Unstepped(w.now()); earliest != w.truth() || latest != earliest.Add(BelievedJump) || w.Held() != time.Hour {
+			t.Fatalf("after a step back at %d, the time is from %d to %d, and held by %v", w.truth(), earliest, latest, w.Held())
+		}
+	}
+	planner.Trust(planner.now())
+	planner.LearnCeiling(planner.now(), 1, peer.Ceiling(peer.now()))
+	peer.LearnCeiling(peer.now(), 1, planner.Ceiling(planner.now()))
+	for _, w := range []*watch{&planner, &peer} {
+		w.Expiry(w.now())
+		if _, latest := w.Unstepped(w.now()); latest != 0 || w.Held() != 0 {
+			t.Errorf("once the clocks are trusted, lifetimes start at %d, and are held by %v", latest, w.Held())
 		}
 	}
 }

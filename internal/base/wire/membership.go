@@ -23,8 +23,9 @@ type Ping struct {
 	AskTime bool `cbor:"6,keyasint,omitempty"`
 	// ReplyTo asks for a Pong at that address too, since frames for the sender's id may all reach its twin.
 	ReplyTo string `cbor:"7,keyasint,omitempty"`
-	// Ceiling goes with AskTime, and is the sender's.
+	// Ceiling and Trusts go with AskTime, and are the sender's cluster.Ceiling.
 	Ceiling cluster.Millis `cbor:"8,keyasint,omitempty"`
+	Trusts  uint32         `cbor:"9,keyasint,omitempty"`
 }
 
 // Pong answers a Ping.
@@ -39,8 +40,9 @@ type Pong struct {
 	Latest *Lag `cbor:"5,keyasint,omitempty"`
 	// Admitted answers Ping.ReplyTo with the sender's replicas whose votes count.
 	Admitted []AdmittedReplica `cbor:"6,keyasint,omitempty"`
-	// Ceiling goes with Time. The sender would expire no key by a later time, whatever the clocks said. Zero is unknown.
+	// Ceiling and Trusts go with Time, and are the sender's cluster.Ceiling.
 	Ceiling cluster.Millis `cbor:"7,keyasint,omitempty"`
+	Trusts  uint32         `cbor:"8,keyasint,omitempty"`
 }
 
 // AdmittedReplica is a replica that is not doubtful, with the version of the configuration that it has applied.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -75,6 +76,9 @@ func TagGroup(tag uint64) uint16 {
 // Wants reports whether a route of some epoch would be news to the sender.
 func (q *Request) Wants(epoch uint64) bool { return q.WantedEpoch != 0 && epoch >= q.WantedEpoch }
 
+// DatingSlack is how far ahead of its leader's clocks an attempt may be dated. Clocks that are right differ by less.
+const DatingSlack = 100 * time.Millisecond
+
 // Status is the outcome of one attempt.
 type Status uint8
 
@@ -115,6 +119,8 @@ const (
 	// Overtaken and Lapsed refuse one attempt at a write: see Request.Sent and Request.Lapses. Send it again if it is still wanted.
 	Overtaken
 	Lapsed
+	// Early refuses an attempt whose Sent has yet to come, by the shard's time and by its leader's own clock.
+	Early
 	// statuses counts those of this version.
 	statuses
 )
@@ -134,7 +140,7 @@ type Reply struct {
 	Term uint64
 	// Index, with OK, is a log position that the reply reflects.
 	Index uint64
-	// Time, with Late, Overtaken or Lapsed, is the shard's time.
+	// Time, with Late, Overtaken, Lapsed or Early, is the shard's time.
 	Time cluster.Millis
 	// Trail is the rest of the way back. From is the node that answered, if another sent the frame.
 	Trail       Trail

@@ -56,12 +56,13 @@ func (n *Node) tickCensus() {
 	n.askTime(n.clock.NeedsAnswers())
 	// One census ends it on a machine that was only paused.
 	if n.census.held++; n.census.held == 2 {
-		n.env.Log.Warn("most clocks have jumped ahead, and keys do not expire by them: mend them, or run `spotkv trust-clocks`", "by", n.clock.Held())
+		n.env.Log.Warn("most clocks have jumped, so new lifetimes last longer: mend them, or run `spotkv trust-clocks`", "by", n.clock.Held())
 	}
 }
 
 func (n *Node) askTime(everyone bool) {
-	ping, asked := &wire.Ping{AskTime: true, Ceiling: n.clock.Ceiling(n.now)}, 0
+	ceiling := n.clock.Ceiling(n.now)
+	ping, asked := &wire.Ping{AskTime: true, Ceiling: ceiling.At, Trusts: ceiling.Trusts}, 0
 	for _, p := range n.roster.Peers() {
 		if p != n.roster.Self() && !p.Silent() && (everyone || n.clock.Lacks(n.now, p.ID)) {
 			n.out.Control(p.Contact(), ping)
@@ -72,7 +73,7 @@ func (n *Node) askTime(everyone bool) {
 }
 
 // learnTime takes what another node says of its time of expiry.
-func (n *Node) learnTime(from cluster.NodeID, expiry, ceiling cluster.Millis) {
+func (n *Node) learnTime(from cluster.NodeID, expiry cluster.Millis, ceiling cluster.Ceiling) {
 	n.clock.Learn(n.now, expiry)
 	if n.roster.Get(from) != nil {
 		n.clock.LearnCeiling(n.now, from, ceiling)
@@ -85,7 +86,7 @@ func (n *Node) trustClocks() error {
 	if !n.clock.Trust(n.now) {
 		return errors.New("its planner has heard no majority of the clocks")
 	}
-	n.env.Log.Warn("an operator trusts the clocks", "ahead_by", held)
+	n.env.Log.Warn("an operator trusts the clocks", "jump", held)
 	n.askTime(true)
 	return nil
 }

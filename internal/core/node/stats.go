@@ -22,7 +22,7 @@ type Stats struct {
 	// Standbys counts those of its replicas that are standbys.
 	Standbys int
 	Received wire.Received
-	// ExpiryHeld is how far the time by which it expires keys is behind clocks that have jumped.
+	// ExpiryHeld is how much longer new lifetimes last, because most clocks have jumped.
 	ExpiryHeld time.Duration
 	// SnapshotsWaiting and SnapshotsArriving count the snapshots that it is to receive.
 	SnapshotsWaiting, SnapshotsArriving int

@@ -43,7 +43,7 @@ const carrySlack = time.Second
 // carrying reports whether a waiter is a large write that its gateway still waits for.
 // To give up on it would only have it sent again.
 func (l *leader) carrying(w *waiter) bool {
-	return w.Write && w.large() && l.r.host.time <= w.Deadline.Add(carrySlack)
+	return w.Write && w.large() && l.r.host.requestTime() <= w.Deadline.Add(carrySlack)
 }
 
 // awaitsLargeWrite reports whether such a write is all that keeps the log from committing.

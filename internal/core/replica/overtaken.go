@@ -31,10 +31,10 @@ func (l *leader) overtaken(q *request) bool {
 	if q.TagGroup != 0 {
 		latest = max(*group, l.sent.anyKey)
 	}
-	if q.Leeway != 0 && q.Sent+q.Leeway < min(latest, h.time) {
+	if q.Leeway != 0 && q.Sent+q.Leeway < min(latest, h.requestTime()) {
 		return true
 	}
-	sent := min(q.Sent, h.time) // or one clock that is ahead would send everybody's writes back
+	sent := min(q.Sent, h.requestTime()) // or one clock that is ahead would send everybody's writes back
 	if q.takenIn = l.term; q.TagGroup == 0 {
 		l.sent.note(sent)
 	} else {

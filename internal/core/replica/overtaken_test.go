@@ -75,6 +75,7 @@ func TestAGatewaysFastClockSendsNoOthersWritesBack(t *testing.T) {
 	w.do("cluster", []string{"5", "5"})
 	ahead := w.attempt(1, "SET k ahead")
 	ahead.Sent = ahead.Sent.Add(time.Hour)
+	w.machine("1").host.Wall = ahead.Sent // or it is refused as early
 	w.arrives("1", ahead, "OK")
 	w.run(time.Second)
 	slow := w.attempt(1, "SET k slow")
@@ -91,4 +92,22 @@ func TestAnAttemptLapsesBeforeItsWritesDeadline(t *testing.T) {
 	w.arrives("1", q, statusNames[wire.Lapsed])
 	q.Lapses = w.wall().Add(time.Second)
 	w.arrives("1", q, "1")
+}
+
+func TestAWriteThatIsDatedAheadGoesBackToItsGateway(t *testing.T) {
+	w := newStory(t)
+	w.do("cluster", []string{"5", "5"})
+	q := w.attempt(1, "SET k old")
+	q.Sent, q.Deadline = q.Sent.Add(time.Hour), q.Deadline.Add(time.Hour)
+	w.arrives("1", q, statusNames[wire.Early])
+	q.Sent = w.wall()
+	w.arrives("1", q, "OK")
+}
+
+func TestADeadlinePassesThoughTheClocksHaveGoneBack(t *testing.T) {
+	w := newStory(t)
+	w.do("cluster", []string{"5", "5"})
+	q := w.attempt(1, "SET k old")
+	w.machine("1").host.Unstepped = q.Deadline + 1
+	w.arrives("1", q, statusNames[wire.Late])
 }

@@ -122,7 +122,7 @@ func (h *Host) TakeErrand(e *wire.Errand) (taken bool, leader cluster.NodeID) {
 	if l.tip == nil || step == nil || h.Format < cluster.Format3 || !h.Memory.Waiting.Admits(h.waitingBytes, len(e.Step)) {
 		return true, 0
 	}
-	q := &request{Request: wire.Request{Shard: e.To, Write: true, Deadline: max(l.tip.Time, h.time).Add(waitFor)}, arrived: h.now, step: step}
+	q := &request{Request: wire.Request{Shard: e.To, Write: true, Deadline: l.shardTime().Add(waitFor)}, arrived: h.now, step: step}
 	if ruling := l.rule(q); ruling.Log == nil {
 		l.endStepWith(q, &ruling, nil) // which a shard that takes no writes can do too
 	} else if l.dropsWhileParked(ruling.Log) {

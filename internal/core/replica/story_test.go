@@ -365,7 +365,7 @@ func (w *world) flood(m *machine, count int, gap time.Duration, words []string) 
 var statusNames = map[wire.Status]string{
 	wire.Uncertain: "uncertain", wire.NotLeader: "refused, not the leader", wire.Busy: "refused, busy", wire.Unsafe: "refused, unsafe",
 	wire.Parked: "refused, parked", wire.Late: "refused, late", wire.Full: "refused, full", wire.Declined: "declined", wire.LeaderOnly: "only at the leader",
-	wire.Wanted: "wanted", wire.Locked: "refused, locked", wire.Overtaken: "refused, overtaken", wire.Lapsed: "refused, lapsed",
+	wire.Wanted: "wanted", wire.Locked: "refused, locked", wire.Overtaken: "refused, overtaken", wire.Lapsed: "refused, lapsed", wire.Early: "refused, early",
 }
 
 func (w *world) takeReply(reply *wire.Reply) {

@@ -108,10 +108,12 @@ func (l *leader) admitsWrite(q *request) bool {
 		l.r.hold(q)
 	case l.config().Parked() && !sealedFence:
 		l.r.refuse(q, wire.Parked)
-	case abandoned || q.Deadline < max(l.tip.Time, l.r.host.time):
-		l.r.host.reply(q, wire.Reply{Status: wire.Late, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
-	case q.Lapses != 0 && q.Lapses < max(l.tip.Time, l.r.host.time):
-		l.r.host.reply(q, wire.Reply{Status: wire.Lapsed, Term: l.term, Time: max(l.tip.Time, l.r.host.time)})
+	case abandoned || q.Deadline < l.shardTime():
+		l.refuseByTime(q, wire.Late)
+	case q.Lapses != 0 && q.Lapses < l.shardTime():
+		l.refuseByTime(q, wire.Lapsed)
+	case q.Sent.Sub(max(l.shardTime(), l.r.host.Wall)) > wire.DatingSlack:
+		l.refuseByTime(q, wire.Early) // its deadline is as far off, and would not have passed when its gateway gives it up
 	case !l.hasRoom(q.size()) || l.offerAwaitsSweep(q):
 		l.r.refuse(q, wire.Busy)
 	case len(l.batch) == 0 && !sealedFence && !l.config().Saves(l.members((*follower).able)):
@@ -121,11 +123,18 @@ func (l *leader) admitsWrite(q *request) bool {
 	case q.Offer > 0:
 		l.r.refuse(q, wire.Wanted)
 	case l.overtaken(q):
-		l.r.host.reply(q, wire.Reply{Status: wire.Overtaken, Term: l.term, Time: l.r.host.time})
+		l.r.host.reply(q, wire.Reply{Status: wire.Overtaken, Term: l.term, Time: l.r.host.requestTime()})
 	default:
 		return q.step == nil || l.admitsStep(q)
 	}
 	return false
+}
+
+// shardTime is what a write's deadline is judged by.
+func (l *leader) shardTime() cluster.Millis { return max(l.tip.Time, l.r.host.requestTime()) }
+
+func (l *leader) refuseByTime(q *request, status wire.Status) {
+	l.r.host.reply(q, wire.Reply{Status: status, Term: l.term, Time: l.shardTime()})
 }
 
 // finishWrite adds an evaluated write to the entry being gathered, unless it must wait for a claim or a latch.

@@ -108,7 +108,7 @@ func (m *mesh) deliver(f *wire.Frame) {
 	for _, c := range f.Control {
 		switch c := c.(type) {
 		case *wire.Ping:
-			r.OnPing(f.From, c, 0, 0)
+			r.OnPing(f.From, c, 0, cluster.Ceiling{})
 		case *wire.Pong:
 			r.OnPong(f.From, c)
 		case *wire.Suspect:

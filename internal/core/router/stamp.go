@@ -22,6 +22,29 @@ const (
 // LapseWritesAt has every attempt that is sent from now on lapse by a time on the monotonic clock. Zero is never.
 func (r *Router) LapseWritesAt(at time.Duration) { r.lapseAt = at }
 
+// followClocks keeps unstepped to the agreed time, unless that has gone back.
+func (r *Router) followClocks() {
+	if !r.clocksWentBack() {
+		r.unstepped = r.agreedTime().Add(-r.now.Mono)
+	}
+}
+
+func (r *Router) clocksWentBack() bool {
+	return r.unstepped.Add(r.now.Mono).Sub(r.agreedTime()) > cluster.BelievedJump
+}
+
+// shardTime estimates the time by which a node judges a shard's deadlines. A leader corrects it either way, with Late or Early.
+func (r *Router) shardTime(s *shard, p *peer) cluster.Millis {
+	now := r.agreedTime() + s.lead
+	if r.clocksWentBack() {
+		now = max(now, r.unstepped.Add(r.now.Mono))
+	}
+	if now < r.now.Wall { // after a suspend, readings from before it hold the agreed time back
+		now = max(now, r.clock.SharedWith(r.now, p.ID))
+	}
+	return now
+}
+
 // stamp completes an attempt at a write. Now is the shard's time.
 func (r *Router) stamp(c *call, q *wire.Request, now cluster.Millis) {
 	if c.empty() || c.Fencing == Unfenced {
@@ -36,6 +59,9 @@ func (r *Router) stamp(c *call, q *wire.Request, now cluster.Millis) {
 	life := AttemptLife
 	if r.lapseAt != 0 {
 		life = min(life, r.lapseAt-r.now.Mono)
+	}
+	if left := r.timeToDeadline(c); q.Deadline.Sub(now)-left > wire.DatingSlack {
+		life = min(life, left) // the deadline of an earlier attempt is kept, though it was set by a wrong time
 	}
 	if lapses := now.Add(life); lapses < q.Deadline {
 		q.Lapses = lapses

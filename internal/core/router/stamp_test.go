@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -70,4 +71,49 @@ func TestAWriteOutlastsAttemptsThatLapse(t *testing.T) {
 	}
 	w.run(AttemptLife)
 	write.want(t, nil, 3*AttemptLife)
+}
+
+// judgeByTheClocks has the leader refuse what is dated ahead of them.
+func (w *world) judgeByTheClocks() {
+	w.answer = func(q *wire.Request) *wire.Reply {
+		if now := w.clock().Wall; q.Sent.Sub(now) > wire.DatingSlack {
+			return &wire.Reply{Status: wire.Early, Term: w.term, Time: now}
+		}
+		return &wire.Reply{Term: w.term}
+	}
+}
+
+func TestAWrongIdeaOfAShardsTimeIsCorrected(t *testing.T) {
+	for name, mislead := range map[string]func(*world){
+		"the clocks jumped ahead, and were mended": func(w *world) {
+			w.setBack = -time.Hour
+			w.run(time.Minute)
+			w.setBack = 0
+			w.run(time.Minute)
+		},
+		"the shard was ahead of the clocks": func(w *world) {
+			w.script(wire.Late, wire.OK)
+			w.call(true).want(t, nil, 2*ms)
+		},
+	} {
+		for _, firstIsLost := range []bool{false, true} {
+			w := newWorld(t, 1)
+			w.run(time.Second)
+			mislead(w)
+			w.script(lost)
+			if !firstIsLost {
+				w.judgeByTheClocks()
+			}
+			end := w.clock().Wall.Add(DefaultHold)
+			write, _ := w.on(ownTag, true, "write")
+			w.run(10 * ms)
+			w.judgeByTheClocks()
+			w.run(DefaultHold)
+			write.want(t, nil, DefaultHold)
+			attempts := w.sent("write")
+			if q := attempts[len(attempts)-1]; cluster.Earliest(q.Deadline, q.Lapses) > end {
+				t.Errorf("%s (first attempt lost: %t): a leader may take it %v after its hold", name, firstIsLost, cluster.Earliest(q.Deadline, q.Lapses).Sub(end))
+			}
+		}
+	}
 }

@@ -191,3 +191,61 @@ func TestOpenBugACellThatStartsOnFastClocksDeletesLiveKeys(t *testing.T) {
 		}
 	})
 }
+
+// setEveryClock sets the gateways' clocks too.
+func (w *world) setEveryClock(jump time.Duration) {
+	w.setAllClocks(jump)
+	for _, g := range w.gateways {
+		g.jump = jump
+	}
+}
+
+func TestClocksThatGoBackAndAreMendedExpireNoKeyEarly(t *testing.T) {
+	inIdleFleet(t, 8, func(w *world) {
+		s := &stage{world: w, near: w.gateways[0]}
+		s.startSessions(t, time.Hour)
+		w.setEveryClock(-time.Hour)
+		w.pass(time.Minute)
+		locks := s.startSessions(t, 20*time.Second)
+		w.setEveryClock(0)
+		w.pass(10 * time.Second)
+		locks.want(true, "once the clocks are mended")
+		w.pass(12 * time.Second)
+		locks.want(false, "at its end")
+	})
+}
+
+func TestClocksThatWentBackRightlyCountOnceTheyAreTrusted(t *testing.T) {
+	inIdleFleet(t, 8, func(w *world) {
+		s := &stage{world: w, near: w.gateways[0]}
+		w.setEveryClock(-time.Minute)
+		w.pass(2 * time.Minute)
+		held, planner := w.expiryHeld()
+		if (held - time.Minute).Abs() > 2*time.Second {
+			t.Fatalf("the status says that lifetimes last %v longer", held)
+		}
+		w.order(planner, &wire.TrustClocks{})
+		w.pass(time.Second)
+		for _, m := range w.running()[:2] {
+			w.kill(m)
+			w.boot(m)
+			w.pass(10 * time.Second)
+		}
+		locks := s.startSessions(t, 10*time.Second)
+		locks.want(true, "at the start of a lifetime")
+		w.pass(11 * time.Second)
+		locks.want(false, "at its end")
+	})
+}
+
+// Each node creeps toward the clocks, and takes the highest ceiling that it hears of.
+func TestACellCreepsUpOnAJumpNoFasterThanOneNode(t *testing.T) {
+	inIdleFleet(t, 8, func(w *world) {
+		const jump, length, promised = 2 * time.Hour, 10 * time.Minute, time.Second + 300*time.Millisecond
+		w.setAllClocks(jump)
+		w.pass(length)
+		if held, _ := w.expiryHeld(); jump-held > promised+100*time.Millisecond {
+			t.Errorf("after %v keys expire %v early, not %v", length, jump-held, promised)
+		}
+	})
+}

@@ -14,7 +14,7 @@ import (
 func (s *Status) adviseOnClocks() (advice []string) {
 	for _, cell := range s.Cells {
 		if held := cell.expiryHeld().Round(time.Second); held > 0 {
-			advice = append(advice, fmt.Sprintf("Most clocks of cell %d have jumped %v ahead. Keys still expire by the time as it ran before, so new lifetimes last that much longer. "+
+			advice = append(advice, fmt.Sprintf("Most clocks of cell %d have jumped by %v. So that no key expires early, new lifetimes last that much longer. "+
 				"If the clocks are wrong, mend them. If they are right, run `spotkv trust-clocks`.", cell.Cell, held))
 		}
 	}
@@ -25,7 +25,7 @@ func (c CellStatus) expiryHeld() time.Duration {
 	return time.Duration(c.ExpiryHeldMillis) * time.Millisecond
 }
 
-// TrustClocks has keys expire by the clocks again in each cell where those have jumped ahead, and returns these cells.
+// TrustClocks has keys expire by the clocks again in each cell where those have jumped, and returns these cells.
 func (c *Client) TrustClocks(ctx context.Context) (told []CellStatus, err error) {
 	status, err := c.status(ctx, fully)
 	if err != nil {

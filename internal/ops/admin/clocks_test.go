@@ -15,7 +15,7 @@ func TestOnlyClocksThatJumpedAreNamedAndTrusted(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return strings.Contains(strings.Join(status.Advice, "\n"), "clocks of cell 1 have jumped 2h0m0s ahead")
+		return strings.Contains(strings.Join(status.Advice, "\n"), "clocks of cell 1 have jumped by 2h0m0s")
 	}
 	if !named() {
 		t.Error("the status says nothing of the jump")

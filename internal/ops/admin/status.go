@@ -47,7 +47,7 @@ type CellStatus struct {
 	StandbyOutlook
 	// PlannerText is Planner for readers of JSON that round large numbers.
 	PlannerText string `json:"planner_str"`
-	// ExpiryHeldMillis is how far the time by which keys expire is behind clocks that have jumped ahead.
+	// ExpiryHeldMillis is how much longer new lifetimes last, because most clocks have jumped ahead or back.
 	ExpiryHeldMillis int64 `json:"expiry_held_ms,omitempty"`
 }
 
