@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""An on-demand machine joins a healthy cluster with a mistyped --advertise. It becomes the planner, and the operator locates a key.
+"""An on-demand machine joins a healthy cluster with a mistyped --advertise. It becomes the planner, and the operator locates a key,
+turns the standbys off and takes a backup.
 
-Right: the machine is refused, or the command succeeds.
+Right: the machine is refused, or the commands succeed.
 Control: its --advertise is right.
 """
 from lib import *
@@ -15,9 +16,10 @@ def story():
         need(fleet.healthy(seeds=seeds), "the cluster is not healthy")
         return "the machine was not let in"
     time.sleep(5)
-    done = fleet.command("locate", "--key", "cart", seeds=seeds)
-    expect(done.returncode == 0, f"the status lists the machine, and locate says: {done.stderr}")
-    return "the key was located"
+    for words in ("locate", "--key", "cart"), ("standbys", "off"), ("backup", "--to", fleet.path("backup")):
+        done = fleet.command(*words, seeds=seeds)
+        expect(done.returncode == 0, f"the status lists the machine, and {words[0]} says: {done.stderr}")
+    return "all three commands succeeded"
 
 
 check(story, private=True)

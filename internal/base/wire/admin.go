@@ -39,7 +39,12 @@ type Create struct {
 }
 
 // Drain asks a node to give up its replicas, or to stop doing so. Done answers it.
-type Drain struct{ Cancel bool }
+type Drain struct {
+	Cancel bool
+	// After is the Version of the node's record that the operator last saw. If the node has since
+	// taken another Drain or restarted, this one changes nothing. An older command sends zero.
+	After uint64 `cbor:",omitempty"`
+}
 
 // SetStandbys asks a cell's planner to turn its standbys on or off. Done answers it.
 type SetStandbys struct{ On bool }

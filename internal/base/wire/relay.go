@@ -21,6 +21,12 @@ type Relay struct {
 	Drain *Drain `cbor:"20,keyasint,omitempty"`
 	// Applicant is a new machine, which a seed refers straight to the node that chooses its cell.
 	Applicant *cluster.Machine `cbor:"21,keyasint,omitempty"`
+
+	// These are the questions of an operator who cannot reach a planner, and their answers, which go back the same way.
+	MapQuery    *MapQuery    `cbor:"30,keyasint,omitempty"`
+	MapReply    *MapReply    `cbor:"31,keyasint,omitempty"`
+	SetStandbys *SetStandbys `cbor:"32,keyasint,omitempty"`
+	Done        *Done        `cbor:"33,keyasint,omitempty"`
 }
 
 // Wrap puts a message in the relay, and reports whether that is of a kind which may be relayed.
@@ -38,6 +44,14 @@ func (r *Relay) Wrap(c Control) bool {
 		r.AtlasQuery = c
 	case *AtlasNews:
 		r.AtlasNews = c
+	case *MapQuery:
+		r.MapQuery = c
+	case *MapReply:
+		r.MapReply = c
+	case *SetStandbys:
+		r.SetStandbys = c
+	case *Done:
+		r.Done = c
 	default:
 		return false
 	}
@@ -59,6 +73,14 @@ func (r *Relay) Unwrap() Control {
 		return r.AtlasQuery
 	case r.AtlasNews != nil:
 		return r.AtlasNews
+	case r.MapQuery != nil:
+		return r.MapQuery
+	case r.MapReply != nil:
+		return r.MapReply
+	case r.SetStandbys != nil:
+		return r.SetStandbys
+	case r.Done != nil:
+		return r.Done
 	}
 	return nil
 }

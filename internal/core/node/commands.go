@@ -33,10 +33,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 			n.done(from, 0, nil)
 		}
 	case *wire.Drain:
-		if draining := !c.Cancel; draining != n.Self().Draining {
-			n.roster.Announce(func(m *cluster.Machine) { m.Draining = draining })
-		}
-		n.save(func() { n.done(from, 0, nil) })
+		n.onDrain(from, c)
 	case *wire.SetStandbys:
 		err := n.setStandbys(c.On)
 		n.save(func() { n.done(from, 0, err) })
@@ -55,6 +52,18 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 			n.env.Log.Warn("rebuild of a shard", "shard", c.Replica.Shard, "error", err)
 			n.done(from, c.Replica.Shard, err)
 		}
+	}
+}
+
+// onDrain gives no answer to an order that a later one has overruled. If its sender still waits, that looks again and repeats it.
+func (n *Node) onDrain(from cluster.NodeID, order *wire.Drain) {
+	draining := !order.Cancel
+	if order.After >= n.drainedAt || (order.After == 0 && draining != n.Self().Draining) {
+		n.roster.Announce(func(m *cluster.Machine) { m.Draining = draining })
+		n.drainedAt = n.Self().Version
+	}
+	if draining == n.Self().Draining {
+		n.save(func() { n.done(from, 0, nil) })
 	}
 }
 

@@ -53,13 +53,18 @@ func (n *Node) sendByRelay(to cluster.NodeID, c wire.Control) bool {
 
 func (n *Node) onRelay(sender cluster.NodeID, relay *wire.Relay) {
 	if relay.To != n.Self().ID {
-		if to := n.roster.Get(relay.To); relay.From == sender && !to.Silent() {
-			n.out.Control(to.Contact(), relay)
+		forOperator := relay.MapReply != nil || relay.Done != nil
+		if relay.From == sender && (forOperator || !n.roster.Get(relay.To).Silent()) {
+			n.out.Control(n.roster.Contact(relay.To), relay)
 		}
 		return
 	}
 	if relay.Drain != nil {
 		n.receiveCommand(relay.From, relay.Drain)
+		return
+	} else if relay.MapQuery != nil || relay.SetStandbys != nil {
+		n.noteDetour(relay.From, sender)
+		n.receiveControl(&wire.Header{From: relay.From}, relay.Unwrap())
 		return
 	} else if m := relay.Applicant; m != nil {
 		if applicant := *m; n.assignCell(&applicant) {
@@ -72,10 +77,7 @@ func (n *Node) onRelay(sender cluster.NodeID, relay *wire.Relay) {
 		return
 	}
 	wasInTouch := n.inTouch(from)
-	if n.relaying.detours == nil {
-		n.relaying.detours = map[cluster.NodeID]detour{}
-	}
-	if n.relaying.detours[from.ID] = (detour{sender, n.now.Mono}); !wasInTouch {
+	if n.noteDetour(from.ID, sender); !wasInTouch {
 		n.env.Log.Warn("a machine answers only through another", "machine", from.Name)
 		n.followPlanner()
 	}
@@ -85,6 +87,13 @@ func (n *Node) onRelay(sender cluster.NodeID, relay *wire.Relay) {
 	if c := relay.Unwrap(); c != nil {
 		n.receiveControl(&wire.Header{From: from.ID}, c)
 	}
+}
+
+func (n *Node) noteDetour(to, via cluster.NodeID) {
+	if n.relaying.detours == nil {
+		n.relaying.detours = map[cluster.NodeID]detour{}
+	}
+	n.relaying.detours[to] = detour{via, n.now.Mono}
 }
 
 // tickRelay forgets the ways that have closed, and probes a silent machine that would be the planner if it answered.

@@ -51,11 +51,20 @@ func (p *Planner) resignRivals(m *machine, r *wire.Report) {
 	}
 }
 
+// noteHalts takes in the shards that a node refuses, on this planner's word or an earlier one's.
+func (p *Planner) noteHalts(ids []cluster.ShardID) {
+	for _, id := range ids {
+		if s := p.shard(id); s != nil {
+			s.haltSeen, p.anyRival = p.now, true
+		}
+	}
+}
+
 // forked reports whether a shard has a rival of which a copy answers that the recovery never knew. If the recovery
 // did not record that, the rival counts until it is known to have lost its majority, or to be unable to elect a leader.
 func (p *Planner) forked(s *shard) bool {
-	if s.rival == nil {
-		return false
+	if s.rival == nil { // but an earlier planner may have seen it serve
+		return s.haltSeen != 0 && p.now-s.haltSeen < firstReportWithin && p.keepersOf(s) != nil
 	}
 	if slices.ContainsFunc(s.rival.config.Members, func(member cluster.Member) bool {
 		m := p.byID[member.Node]
@@ -138,6 +147,9 @@ func (p *Planner) whyKept(s *shard) string {
 }
 
 func (p *Planner) whyForked(s *shard) string {
+	if s.rival == nil {
+		return "it has two histories, since " + p.whyKept(s)
+	}
 	names := func(c *cluster.Config) string {
 		var list []string
 		for _, id := range c.VoterNodes() {

@@ -162,3 +162,35 @@ func TestANewPlannerResumesAShardOnceAllHaveReported(t *testing.T) {
 		}
 	}
 }
+
+func TestANewPlannerKeepsAHaltWhileTheOtherHistorysCopiesAnswer(t *testing.T) {
+	for _, wasHalted := range [][]cluster.ShardID{nil, {0}} {
+		r := newRig(1)
+		_, rebuilt := r.unseen()
+		r.Observe(6, rebuilt)
+		ack := cmp.Or(r.Observe(3, &wire.Report{Seq: 1, Full: true, Strays: []wire.Stray{{Replica: 3}}, Halted: wasHalted}), &wire.ReportAck{})
+		if !slices.Equal(ack.Halted, wasHalted) || ack.Resumed != nil {
+			t.Errorf("a node that has halted %v is told %+v", wasHalted, ack)
+		}
+		if why := r.Status().Troubles[0].Why; strings.Contains(why, "two histories") != (wasHalted != nil) {
+			t.Errorf("with %v halted the status says: %s", wasHalted, why)
+		}
+		r.wait(time.Minute)
+		if ack = cmp.Or(r.Observe(6, &wire.Report{Seq: 2, Halted: wasHalted}), &wire.ReportAck{}); ack.Halted != nil {
+			t.Errorf("once that copy is stopped, a node is told %+v", ack)
+		}
+	}
+}
+
+// A drain ends when the status gives its machine no replica.
+func TestTheStatusCountsTheCopiesThatARecoveryNeverSaw(t *testing.T) {
+	r := newRig(1)
+	rebuilt := r.leads(1, 1<<40, 1<<40)
+	rebuilt.Shards[0].Config.Skipped = []cluster.IDRange{{From: 50, To: 100}}
+	r.Observe(2, rebuilt)
+	r.Observe(6, &wire.Report{Seq: 1, Full: true, Strays: []wire.Stray{{Replica: 50}}, Held: wire.Held{Replicas: 1}})
+	status := r.Status()
+	if status.Shards.Degraded != 1 || status.Machines[5].Replicas != 1 || !slices.Contains(status.Troubles[0].Nodes, 6) {
+		t.Errorf("the status has %+v, %+v and %+v", status.Shards, status.Machines[5], status.Troubles)
+	}
+}

@@ -54,6 +54,10 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		p.observeShard(m, &r.Shards[i])
 	}
 
+	p.noteHalts(r.Halted)
+	for _, stray := range r.Strays {
+		p.observeStray(m, stray)
+	}
 	ack := wire.ReportAck{Halted: p.halted(), Resumed: p.resumed(r.Halted)}
 	if !m.synced && (m.askedAt == 0 || p.now-m.askedAt >= askAgainAfter+p.slack) {
 		ack.WantFull, m.askedAt = true, p.now
@@ -65,7 +69,6 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		}
 	}
 	for _, stray := range r.Strays {
-		p.observeStray(m, stray)
 		judge(stray)
 	}
 	// A machine that a recovery did not know to fence may still lead a shard's former self. That is kept while it has a majority.

@@ -42,6 +42,8 @@ type shard struct {
 	rival  *rival
 	// keepers are the machines that have reported a copy of another history, which has no leader.
 	keepers []keeper
+	// haltSeen is when a node last said that it refuses the shard for its two histories.
+	haltSeen time.Duration
 	// shortSince is when it last had five safe copies, and bareSince a standby. Each is zero while it has.
 	shortSince, bareSince time.Duration
 

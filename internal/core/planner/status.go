@@ -123,13 +123,14 @@ func (p *Planner) Status() *wire.CellStatus {
 	counts := &status.Shards
 	byState := [...]*int{&counts.Unavailable, &counts.Parked, &counts.Degraded, &counts.Healthy}
 	var worst []finding
-	waits := map[string]int{}
+	waits, mayBeKept := map[string]int{}, false
 	p.survey()
 	for i := range p.shards {
 		f := p.examine(&p.shards[i])
 		if f.state == healthy && (p.badlySpread(f.shard) || p.keepersOf(f.shard) != nil || f.shard.damagedVoters() != nil) {
 			f.state = degraded
 		}
+		mayBeKept = mayBeKept || len(f.shard.config.Skipped) > 0
 		if p.stuck(f) {
 			status.Stuck++
 		}
@@ -155,6 +156,9 @@ func (p *Planner) Status() *wire.CellStatus {
 		if p.stuck(f) && f.shard.ailingVoters() == nil {
 			trouble.Command = wire.RecoverCommand
 		}
+		for _, m := range p.keepersOf(f.shard) {
+			trouble.Nodes = append(trouble.Nodes, m.ID)
+		}
 		status.Troubles = append(status.Troubles, trouble)
 	}
 	for _, m := range p.machines {
@@ -164,8 +168,9 @@ func (p *Planner) Status() *wire.CellStatus {
 				Replicas: m.replicas, Standbys: m.standbys, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.ReplicationFactor).bytes, Load: max(m.load, 0),
 				Room: m.roomInAll(), DiskFree: m.diskFree, Received: m.received, Incoming: m.queued(cluster.ReplicationFactor).copies,
 			})
-			// The books have only the shards that a leader has reported, and none of the copies that are kept for a recovery.
-			if row := &status.Machines[len(status.Machines)-1]; counts.Unavailable+counts.Parked > 0 && !m.Gone && !m.Fenced {
+			// The books have only the shards that a leader has reported, and none of the copies that are kept for a recovery, or that one never saw.
+			unbooked := counts.Unavailable+counts.Parked > 0 || (mayBeKept && !m.silent())
+			if row := &status.Machines[len(status.Machines)-1]; unbooked && !m.Gone && !m.Fenced {
 				row.Replicas, row.Bytes = max(row.Replicas, m.held.Replicas), max(row.Bytes, m.held.Bytes)
 			}
 		}

@@ -45,3 +45,22 @@ func TestVotersThatAreBackAreAskedBeforeACallFails(t *testing.T) {
 	w.run(300 * ms)
 	w.call(true).want(t, nil, 200*ms)
 }
+
+func TestAFailingShardsRouteIsCheckedAfterAPause(t *testing.T) {
+	for _, rebuilt := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.planner = 6
+		w.run(5 * time.Second)
+		for id := cluster.NodeID(1); id <= 5; id++ {
+			w.dead[id] = true
+		}
+		w.call(true)
+		w.call(true).want(t, ErrNotApplied, ms)
+		if w.run(5 * time.Second); !rebuilt {
+			w.call(true).want(t, ErrNotApplied, 100*ms)
+			continue
+		}
+		w.leader, w.term = 6, w.term+1
+		w.call(true).want(t, nil, wire.MapInterval)
+	}
+}

@@ -154,7 +154,7 @@ func (f *fence) before(c *call) (all givenUp) {
 // noteRefused takes in that a shard has refused a write. If it has failed for a whole hold, the reads that wait for a write fail too.
 func (r *Router) noteRefused(id cluster.ShardID, why obstacle) {
 	s := &r.shards[id]
-	if f := s.fence; f != nil && f.waiting.first != nil && why != parked && max(s.failingUntil[0], s.failingUntil[1]) > r.now.Mono && r.conclusive(s, why) {
+	if f := s.fence; f != nil && f.waiting.first != nil && why != parked && max(s.failingUntil[0], s.failingUntil[1]) > r.now.Mono && r.conclusive(id, why) {
 		f.hopeless, f.obstacle = true, why
 		r.reviewSoon(id)
 	}

@@ -54,7 +54,7 @@ func (r *Router) hold(c *call, why obstacle) {
 	if failing {
 		s.failingUntil[kind] = r.now.Mono + failingMemory
 	}
-	hopeless := why == parked || (failing && r.conclusive(s, why))
+	hopeless := why == parked || (failing && r.conclusive(c.Shard, why))
 	if c.Write {
 		r.noteRefused(c.Shard, why)
 	}
@@ -74,8 +74,12 @@ func (r *Router) hold(c *call, why obstacle) {
 	}
 }
 
-// conclusive reports whether an obstacle is more than one voter's ignorance.
-func (r *Router) conclusive(s *shard, why obstacle) bool {
+// conclusive reports whether an obstacle is more than one voter's ignorance, or than a route from before a recovery.
+func (r *Router) conclusive(id cluster.ShardID, why obstacle) bool {
+	s := &r.shards[id]
+	if why.leaderless() && s.unchecked && r.cellOf(id).missed <= 1 {
+		return false
+	}
 	return (why != noLeader && why != silentLeader) || r.allRefused(s)
 }
 

@@ -75,7 +75,8 @@ func (r *Router) hurryMap(id cluster.ShardID) {
 		}
 		c.held = append(c.held, id)
 	}
-	s.heldAt = r.now.Mono
+	s.unchecked = s.unchecked || r.now.Mono-s.lastHeld > refusalMemory
+	s.heldAt, s.lastHeld = r.now.Mono, r.now.Mono
 	soon := c.asked + wire.MapInterval/mapHurry
 	if soon < c.next && r.allRefused(s) && !slices.Contains(c.named, id) && r.mayReact(c, vital) {
 		c.askBy(soon)

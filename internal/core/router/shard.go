@@ -20,6 +20,9 @@ type shard struct {
 	epoch uint64
 	// heldAt is when it last held a call, or zero if it has held none since its cell was last asked for the map.
 	heldAt time.Duration
+	// lastHeld is when it last held one at all. unchecked means that this came after a pause, and that the planner has not been heard on it since.
+	lastHeld  time.Duration
+	unchecked bool
 	// turn is the position of the voter to ask when the leader will not do.
 	turn uint8
 	// leaderless counts the answers in a row that named no leader, and searched the

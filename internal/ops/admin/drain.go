@@ -99,7 +99,7 @@ func (c *Client) setDraining(ctx context.Context, words []string, draining bool)
 	}
 	var ids []cluster.NodeID
 	for i, m := range machines {
-		if err := c.tellToDrain(ctx, status, m, &wire.Drain{Cancel: !draining}); err != nil {
+		if err := c.tellToDrain(ctx, status, m, &wire.Drain{Cancel: !draining, After: m.Version}); err != nil {
 			return nil, fmt.Errorf("tell machine %q, after %d others were told: %w", words[i], i, err)
 		}
 		ids = append(ids, m.ID)
@@ -119,21 +119,39 @@ func (c *Client) tellToDrain(ctx context.Context, status *Status, m *cluster.Mac
 		return err
 	}
 	defer s.close()
-	others := slices.DeleteFunc(slices.Clone(status.Machines), func(o wire.MachineStatus) bool { return o.Cell != m.Cell || o.ID == m.ID || o.Silent })
+	others := status.neighbours(m)
 	for end := time.Now().Add(commandTimeouts * c.timeout); time.Now().Before(end); {
 		s.send(m.Contact(), order)
 		for _, i := range rand.Perm(len(others))[:min(len(others), ways)] {
-			s.send(others[i].Contact(), &wire.Relay{From: s.id, To: m.ID, Drain: order})
+			s.send(others[i], &wire.Relay{From: s.id, To: m.ID, Drain: order})
 		}
-		err := s.converse(ctx, c.timeout/10, forever, func() {}, func(cluster.NodeID, wire.Control) bool { return false })
-		if !errors.Is(err, errNoAnswer) {
+		if err := s.listen(ctx, c.timeout/10, func(cluster.NodeID, wire.Control) bool { return false }); err != nil {
 			return err
 		}
-		if now, err := c.Status(ctx); err == nil && slices.ContainsFunc(now.Machines, func(o wire.MachineStatus) bool { return o.ID == m.ID && o.Draining != order.Cancel }) {
-			return nil
+		now, err := c.Status(ctx)
+		if err != nil {
+			continue
+		}
+		if at := slices.IndexFunc(now.Machines, func(o wire.MachineStatus) bool { return o.ID == m.ID }); at >= 0 {
+			// A cancel must arrive even at a machine that is not draining, since a drain may be on its way.
+			record := &now.Machines[at]
+			if record.Draining != order.Cancel && (!order.Cancel || record.Version > order.After) {
+				return nil
+			}
+			order = &wire.Drain{Cancel: order.Cancel, After: record.Version}
 		}
 	}
 	return errNoAnswer
+}
+
+// neighbours returns the other machines of one's cell that answer.
+func (s *Status) neighbours(m *cluster.Machine) (others []cluster.Contact) {
+	for i := range s.Machines {
+		if o := &s.Machines[i]; o.Cell == m.Cell && o.ID != m.ID && !o.Silent {
+			others = append(others, o.Contact())
+		}
+	}
+	return others
 }
 
 // answering returns the one live machine that a word names.

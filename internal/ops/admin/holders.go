@@ -56,7 +56,16 @@ func (c *Client) Holdings(ctx context.Context, cell cluster.CellID) (map[cluster
 // followMap gives take each page of a cell's map, and then its changes, until take reports true.
 func (v *view) followMap(ctx context.Context, timeout time.Duration, cell cluster.CellID, take func(*wire.MapReply) bool) error {
 	var query wire.MapQuery
-	return v.converse(ctx, timeout, quickResend, func() { v.askCell(cell, &query) }, func(from cluster.NodeID, reply wire.Control) bool {
+	began := time.Now()
+	goRound := func() {
+		if time.Since(began) > timeout/3 {
+			v.sendThrough(v.cells[cell].contacts, v.cells[cell].planner, &query)
+		}
+	}
+	return v.converse(ctx, timeout, quickResend, func() {
+		v.askCell(cell, &query)
+		goRound()
+	}, func(from cluster.NodeID, reply wire.Control) bool {
 		page, ok := reply.(*wire.MapReply)
 		if !ok || page.Cell != cell {
 			return false
@@ -67,6 +76,7 @@ func (v *view) followMap(ctx context.Context, timeout time.Duration, cell cluste
 		}
 		if query.Since = page.Cursor; page.More {
 			v.askPlanner(cell, &query)
+			goRound()
 		}
 		return take(page)
 	})

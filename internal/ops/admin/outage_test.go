@@ -61,3 +61,28 @@ func TestNoRecoveryIsAdvisedForACellThatOnlyLacksItsPlanner(t *testing.T) {
 		t.Errorf("got %+v, %v", status, err)
 	}
 }
+
+func TestAPlannerThatCannotBeReachedIsAskedThroughAnotherMachine(t *testing.T) {
+	f := newFleet(t, oneCell, 5)
+	f.seeds = nil
+	planner := f.machines[4]
+	planner.Formats = cluster.BuildFormats
+	f.addSeed(t, oneCell.ID, cluster.Machine{ID: 21}, func(self cluster.Machine, question wire.Control) wire.Control {
+		switch q := question.(type) {
+		case *wire.StatusQuery:
+			return &wire.CellStatus{Planner: 5, Machines: []wire.MachineStatus{{Machine: planner}, {Machine: self}}}
+		case *wire.Relay:
+			if q.SetStandbys != nil {
+				return &wire.Relay{From: 5, To: q.From, Done: &wire.Done{}}
+			}
+			return &wire.Relay{From: 5, To: q.From, MapReply: &wire.MapReply{Planner: 5, Routes: []wire.Route{{Leader: 5}}}}
+		}
+		return &wire.Description{Spec: oneCell, Self: self, Planner: 5, Machines: []cluster.Machine{planner}}
+	})
+	if place, err := f.Locate(t.Context(), []byte("k")); err != nil || place.Leader != "m5" {
+		t.Errorf("got %v, %v", place, err)
+	}
+	if err := f.SetStandbys(t.Context(), false); err != nil {
+		t.Error(err)
+	}
+}

@@ -57,6 +57,13 @@ func (s *session) send(to cluster.Contact, message wire.Control) {
 	s.network.Send(to, &wire.Frame{Header: header, Control: []wire.Control{message}})
 }
 
+// sendThrough has one of some machines, at random, pass a question on to a planner whose address may be wrong.
+func (s *session) sendThrough(others []cluster.Contact, planner cluster.NodeID, question wire.Control) {
+	if relay := (&wire.Relay{From: s.id, To: planner}); len(others) > 0 && planner != 0 && relay.Wrap(question) {
+		s.send(others[rand.IntN(len(others))], relay)
+	}
+}
+
 // converse calls ask at intervals, and gives each reply to take until that reports true.
 func (s *session) converse(ctx context.Context, timeout, interval time.Duration, ask func(), take func(cluster.NodeID, wire.Control) bool) error {
 	again, expired := time.NewTicker(interval), time.NewTimer(timeout)
@@ -66,7 +73,11 @@ func (s *session) converse(ctx context.Context, timeout, interval time.Duration,
 		select {
 		case f := <-s.frames:
 			for _, reply := range f.Control {
-				if (s.cluster == 0 || f.Cluster == s.cluster) && take(f.From, reply) {
+				from := f.From
+				if relay, ok := reply.(*wire.Relay); ok {
+					from, reply = relay.From, relay.Unwrap()
+				}
+				if (s.cluster == 0 || f.Cluster == s.cluster) && take(from, reply) {
 					return nil
 				}
 			}

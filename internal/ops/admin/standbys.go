@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -119,9 +120,31 @@ func (c *Client) SetStandbys(ctx context.Context, on bool) error {
 		if at < 0 || status.Machines[at].Formats.Newest < cluster.Format2 {
 			return fmt.Errorf("the planner of cell %d runs a release without standbys: finish the upgrade first", cell.Cell)
 		}
-		if err := c.command(ctx, status.Spec.ID, status.Machines[at].Contact(), commandTimeouts*c.timeout, &wire.SetStandbys{On: on}); err != nil {
+		if err := c.tellPlanner(ctx, status, &status.Machines[at].Machine, &wire.SetStandbys{On: on}); err != nil {
 			return fmt.Errorf("tell cell %d, after %d others were told: %w", cell.Cell, told, err)
 		}
 	}
 	return nil
+}
+
+// tellPlanner goes through other machines too if the planner is slow to answer.
+func (c *Client) tellPlanner(ctx context.Context, status *Status, planner *cluster.Machine, order wire.Control) error {
+	s, err := c.open(status.Spec.ID)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	var done *wire.Done
+	began := time.Now()
+	if err := s.converse(ctx, commandTimeouts*c.timeout, c.timeout/10, func() {
+		if s.send(planner.Contact(), order); time.Since(began) > c.timeout/3 {
+			s.sendThrough(status.neighbours(planner), planner.ID, order)
+		}
+	}, func(from cluster.NodeID, reply wire.Control) bool {
+		done, _ = reply.(*wire.Done)
+		return done != nil && from == planner.ID
+	}); err != nil {
+		return err
+	}
+	return refusal(done)
 }

@@ -57,13 +57,28 @@ func (s *Status) isBack(word string) bool {
 	return len(byPort) > 0 && !slices.Contains(slices.Collect(maps.Values(byPort)), false)
 }
 
+// boots returns the runs of the machines that a word names and that answer. A restart can fit between two statuses.
+func (s *Status) boots(word string) map[cluster.NodeID]cluster.BootID {
+	boots := map[cluster.NodeID]cluster.BootID{}
+	for i := range s.Machines {
+		if m := &s.Machines[i]; called(&m.Machine, word) && !m.Silent {
+			boots[m.ID] = m.Boot
+		}
+	}
+	return boots
+}
+
 // Await returns once the goal is met, and tells waiting each time it is not.
 func (c *Client) Await(ctx context.Context, goal Goal, waiting func(unmet string)) error {
 	var since time.Time
+	var boots map[cluster.NodeID]cluster.BootID
 	for unmet := "no answer yet"; ; {
 		status, err := c.Status(ctx)
 		if err == nil {
-			unmet = goal.unmet(status)
+			before := boots
+			if unmet, boots = goal.unmet(status), status.boots(goal.Machine); unmet == "" && !since.IsZero() && !maps.Equal(boots, before) {
+				unmet = fmt.Sprintf("machine %q has restarted", goal.Machine)
+			}
 		} else if ctx.Err() == nil {
 			unmet = err.Error()
 		}
