@@ -1,4 +1,4 @@
-# A parked shard refused reads of a key that had once got `UNKNOWN` (open)
+# A parked shard refused reads of a key that had once got `UNKNOWN`
 
 **Found by** a model-made test of the documented limits.
 
@@ -11,10 +11,7 @@ It holds no row, and its kind of entry is an old one, so it needs no new format.
 
 **What else was tried.** Starting the fence's usual empty write at once. That waits in the shard's lane, so other writes queued behind it where they would have been refused at once (`TestOutageAndReturn`).
 
-**What is left.** A transaction that commits just as a participant parks keeps its keys locked there. A parked shard could log the commit, but its answer lets the home forget the transaction, and a backup takes a parked shard to change no row.
-So it would have to apply the commit and hold its answer until the shard has three voters again, with a new rule for backups. That has not been built.
-
 **Cost.** Up to 120 empty writes for a shard, and an entry in a parked shard for each fence.
 
 **Test.** `TestAFenceIsSavedBeforeItsShardParks`, `TestAParkedShardIsNotPolledForAFenceForLong`, the story `fence_while_parked`; `test/faults/parked_fenced_read.py`, `unknown_then_parked.py`.
-`TestOpenBugATransactionThatCommitsAsItsShardParksKeepsItsLocks` shows what is left.
+[A transaction that committed as its shard parked](commit-as-a-shard-parks.md) kept keys from being read too.

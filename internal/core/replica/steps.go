@@ -15,6 +15,12 @@ const keptPrepareBytes = 512
 
 func (l *leader) rule(q *request) txns.Ruling { return l.tip.Txns.Rule(l.r.shard, q.step) }
 
+// commitsPrepared reports whether a request is a home's errand to commit a transaction that has locks here. A sealed
+// shard may apply that, since the prepare and the decision are both saved, and the home keeps its record until it is answered.
+func (l *leader) commitsPrepared(q *request) bool {
+	return q.isErrand() && q.step.Kind == wire.Commit && l.tip.Txns.Get(q.step.ID).Prepared()
+}
+
 // admitsStep reports whether a step has something to evaluate, and otherwise ends or holds it.
 func (l *leader) admitsStep(q *request) bool {
 	if q.step.Cut > l.tip.Txns.Cut() {
@@ -60,6 +66,9 @@ func (l *leader) endStepWith(q *request, ruling *txns.Ruling, evaluated []byte) 
 		l.logStep(ruling.Log)
 	}
 	if q.isErrand() {
+		if q.step.Kind == wire.Commit && l.config().Parked() {
+			ruling.Answer = nil // the home repeats it, and may forget only what three pools hold
+		}
 		l.answerOnceSaved(q, l.encodeAnswer(ruling), l.end())
 		l.proposeIfFull()
 		return

@@ -29,20 +29,6 @@ func newStory(t *testing.T) *world {
 	return &world{t: t, now: time.Second, memory: budget.ForNode(256 << 20), cuts: map[[2]cluster.NodeID]bool{}}
 }
 
-func TestOpenBugATransactionThatCommitsAsItsShardParksKeepsItsLocks(t *testing.T) {
-	w := newStory(t)
-	for _, line := range []string{
-		"cluster 5 5", "notice 4s 3 4 5", "wait 900ms", "send 1 prepare P1 SET a one", "wait 3s", "poweroff 3 4 5", "wait 1s", "errand 1 commit P1", "send 1 GET a",
-	} {
-		words := strings.Fields(line)
-		w.do(words[0], words[1:])
-	}
-	if strings.Contains(w.narration.String(), "GET a: refused, locked") {
-		t.Skip("expected to fail: the key cannot be read (journal/bugs/parked-fenced-read.md)")
-	}
-	t.Errorf("the bug no longer shows:\n%s", w.narration.String())
-}
-
 // TestStories runs each file in testdata/stories. The README in testdata lists the commands.
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata/stories", func(t *testing.T, path string) {

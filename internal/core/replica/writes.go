@@ -96,7 +96,8 @@ func (l *leader) admitsWrite(q *request) bool {
 	}
 	known, abandoned := l.tip.Recall(q.from, q.Seq)
 	// An empty write only bars those that its gateway gave up. Until a shard has logged one, that gateway cannot read their keys.
-	sealedFence := l.config().Sealed && len(q.Body) == 0 && q.Offer == 0 && q.step == nil
+	fence := len(q.Body) == 0 && q.Offer == 0 && q.step == nil
+	despiteSeal := l.config().Sealed && (fence || l.commitsPrepared(q))
 	switch {
 	case known != nil:
 		if reply, ok := dedup.Unquote(known.Reply, q.Body); ok {
@@ -106,7 +107,7 @@ func (l *leader) admitsWrite(q *request) bool {
 		}
 	case l.transfer.pausing() || l.parking != 0 || l.paced(len(q.Body)):
 		l.r.hold(q)
-	case l.config().Parked() && !sealedFence:
+	case l.config().Parked() && !despiteSeal:
 		l.r.refuse(q, wire.Parked)
 	case abandoned || q.Deadline < l.shardTime():
 		l.refuseByTime(q, wire.Late)
@@ -116,7 +117,7 @@ func (l *leader) admitsWrite(q *request) bool {
 		l.refuseByTime(q, wire.Early) // its deadline is as far off, and would not have passed when its gateway gives it up
 	case !l.hasRoom(q.size()) || l.offerAwaitsSweep(q):
 		l.r.refuse(q, wire.Busy)
-	case len(l.batch) == 0 && !sealedFence && !l.config().Saves(l.members((*follower).able)):
+	case len(l.batch) == 0 && !despiteSeal && !l.config().Saves(l.members((*follower).able)):
 		l.r.refuse(q, wire.Unsafe)
 	case !l.hasTimeFor(q, q.size()):
 		l.r.refuse(q, wire.Busy)

@@ -2,8 +2,11 @@ package detsim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // acrossShards plays a test on four shards, in one cell or two, with clients that use several keys at once.
@@ -92,5 +95,38 @@ func TestContentionStarvesNobody(t *testing.T) {
 			next()
 		}
 		w.pass(end - w.now)
+	})
+}
+
+// No commit arrives until the shard has parked, so some of its transactions are decided by then.
+func TestNoLockOutlastsParking(t *testing.T) {
+	acrossShards(t, 20, func(t *testing.T, w *world) {
+		w.pass(2 * time.Second)
+		s := &stage{world: w}
+		s.holdCopies()
+		for _, m := range w.voters(0)[2:] {
+			s.announce(m, 5*time.Second)
+		}
+		var accounts []string
+		for i := range 200 {
+			accounts = append(accounts, fmt.Sprint("account", i))
+		}
+		w.pass(1700 * time.Millisecond)
+		stop := w.keepTransferring(accounts)
+		release := w.ensnare(func(_, _ *host, f *wire.Frame) bool {
+			return slices.ContainsFunc(f.Control, is[*wire.Errand]) || slices.ContainsFunc(f.Requests, func(q wire.Request) bool { return isStep(q.Body, wire.Commit) })
+		})
+		w.pass(2 * time.Second)
+		release(false)
+		stop()
+		w.traffic.resting = true
+		w.pass(3 * time.Second)
+		if m := w.leader(0); m == nil || !w.ledger(0).newest().Sealed {
+			t.Errorf("the shard is not sealed: %s", configText(w.ledger(0).newest()))
+		} else if m.replicas[0].replica.Transactions().Locks() != nil {
+			t.Error("the parked shard still has locks")
+		}
+		w.traffic.resting = false
+		w.stopFaults()
 	})
 }
