@@ -29,6 +29,8 @@ type arrival struct {
 	at time.Duration
 	// gap means that one came before it, and cut that this lay within a TLS record or after a full packet.
 	gap, cut bool
+	// filled means that it ends with a full packet, and not within a TLS record.
+	filled bool
 }
 
 // flow follows a connection's input. It belongs to the reader.
@@ -44,6 +46,8 @@ type flow struct {
 	// bytes and commands are those of the present burst, and last is when its latest input came.
 	bytes, commands int
 	last            time.Duration
+	// filled is that input's. The client may have ended there too, which only a whole rest shows.
+	filled bool
 	// restsAt is when the doubt will be over if nothing more comes. The writer may read it.
 	restsAt atomic.Int64
 }
@@ -52,7 +56,7 @@ type flow struct {
 func (f *flow) arrive(a arrival, bytes int, midway bool) (rested bool) {
 	if a.gap {
 		gap := a.at - f.last
-		if !midway && !a.cut {
+		if !midway && (!a.cut || (f.filled && gap >= restTime)) {
 			bursts := time.Duration(smallBursts)
 			if f.bytes >= bulkBytes {
 				bursts = largeBursts
@@ -73,7 +77,7 @@ func (f *flow) arrive(a arrival, bytes int, midway bool) (rested bool) {
 		}
 		f.bytes, f.commands = 0, 0
 	}
-	f.bytes, f.last = f.bytes+bytes, a.at
+	f.bytes, f.last, f.filled = f.bytes+bytes, a.at, a.filled
 	f.expect(false)
 	return rested
 }
@@ -89,7 +93,7 @@ func (f *flow) noteCommand() {
 // expect works out restsAt, for input that so far ends within a command or not.
 func (f *flow) expect(midway bool) {
 	doubt := f.doubt
-	if midway && f.commands > 0 {
+	if f.filled || (midway && f.commands > 0) {
 		doubt = restTime
 	}
 	f.restsAt.Store(int64(f.last + doubt))

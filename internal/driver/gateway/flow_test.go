@@ -193,3 +193,25 @@ func TestABanEndsOnASharedConnectionThatKeepsItsLinkBusy(t *testing.T) {
 func TestOpenBugABanLastsWhileManyCommandsKeepALinkBusy(t *testing.T) {
 	openBug(t, "a shared connection was taken for one pipeline", func(*testing.T) bool { return !restsOnABusyLink(100) })
 }
+
+func TestAClientWhoseCommandsFillTheirPacketsRests(t *testing.T) {
+	for _, awaitsReplies := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			near, far := net.Pipe()
+			defer near.Close()
+			m, f, began := &meter{Conn: far, segment: 1448}, flow{}, time.Now()
+			for i := range 5 {
+				go near.Write(make([]byte, m.segment)) //nolint:errcheck // the read shows it
+				n, a, _ := m.readFrom(m, make([]byte, resp.BufferBytes))
+				a.at = time.Since(began)
+				if rested := f.arrive(a, n, false); i > 0 && rested != awaitsReplies {
+					t.Fatalf("command %d of a client that awaits replies (%v): rested is %v", i, awaitsReplies, rested)
+				}
+				f.noteCommand()
+				if time.Sleep(12 * time.Millisecond); awaitsReplies { // a failure's is held until then
+					time.Sleep(time.Duration(f.restsAt.Load()) - time.Since(began))
+				}
+			}
+		})
+	}
+}

@@ -40,9 +40,15 @@ func (m *meter) Read(b []byte) (int, error) {
 // readFrom reads a connection that is over the meter, or is it.
 func (m *meter) readFrom(conn net.Conn, b []byte) (n int, a arrival, err error) {
 	before, emptied := m.to.Load(), !m.flowing
-	cut := (m.records != nil && m.records.midway()) || (m.segment > 0 && m.burst != 0 && m.burst%m.segment == 0)
+	cut := m.inRecord() || m.afterFullPacket()
 	n, err = conn.Read(b)
-	return n, arrival{from: m.from.Load(), gap: emptied && m.to.Load() > before, cut: cut}, err
+	return n, arrival{from: m.from.Load(), gap: emptied && m.to.Load() > before, cut: cut, filled: m.afterFullPacket() && !m.inRecord()}, err
+}
+
+func (m *meter) inRecord() bool { return m.records != nil && m.records.midway() }
+
+func (m *meter) afterFullPacket() bool {
+	return m.segment > 0 && m.burst != 0 && m.burst%m.segment == 0
 }
 
 // records follows the framing of TLS. Its library does not say whether it holds part of a record.

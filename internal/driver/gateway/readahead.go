@@ -63,10 +63,10 @@ func (p *pipeline) Read(b []byte) (int, error) {
 			break // a ban ends only at a gap, which the reader must see
 		}
 		c := in.chunks.PopFront()
-		p.session.came.at = c.at
+		p.session.came.at, p.session.came.filled = c.at, c.filled
 		taken := copy(b[n:], c.data)
 		if n += taken; taken < len(c.data) {
-			in.chunks.PushFront(chunk{c.data[taken:], arrival{from: c.from, at: c.at}})
+			in.chunks.PushFront(chunk{c.data[taken:], arrival{from: c.from, at: c.at, filled: c.filled}})
 		}
 	}
 	p.session.cameBytes = n
