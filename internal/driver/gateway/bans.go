@@ -134,7 +134,8 @@ func (p *pipeline) spreadBans() {
 	failed, lanes := map[uint64]bool{}, map[*lane]bool{}
 	for o := range p.ops.Iter() {
 		tags := append([]uint64{o.hash}, o.others...)
-		behind := failed[anyTag] || slices.ContainsFunc(tags, func(tag uint64) bool { return failed[tag] })
+		// A refusal can wait its turn for longer than its ban lasts. To refuse behind it then would begin the ban anew.
+		behind := slices.ContainsFunc(tags, func(tag uint64) bool { return (failed[anyTag] || failed[tag]) && p.isBanned(tag) })
 		if behind && o.write && !o.answered() && !slices.Contains(o.lane.ops[:o.lane.sent], o) {
 			p.refuse(o, errBehind)
 			lanes[o.lane] = true

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -214,4 +215,32 @@ func TestAClientWhoseCommandsFillTheirPacketsRests(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARefusalThatWaitsItsTurnBeginsNoNewBan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+			if mentions(call, "slowest") {
+				time.Sleep(2 * time.Second)
+			}
+			if mentions(call, "slow") {
+				time.Sleep(time.Second)
+			}
+			if mentions(call, "down") {
+				return failed(router.ErrNotApplied)
+			}
+			return apply()
+		}), Options{Unordered: true})
+		defer stop()
+		p := dial()
+		p.send("set {t}down slow", "get slowest")
+		synctest.Wait()
+		p.send("set {t}behind 1")
+		p.expect("-NOTAPPLIED")
+		time.Sleep(restTime)
+		p.send("set {t}retry slow")
+		synctest.Wait()
+		p.send("set {t}next 1", "set {u}down 1")
+		p.expect("nil", "-NOTAPPLIED an earlier", "+OK", "+OK", "-NOTAPPLIED")
+	})
 }
