@@ -71,12 +71,13 @@ func (p *pipeline) watchForCalm() {
 	}
 }
 
-// awaitCalm ends blindness once the socket has had room for a while, and little has come. It gives up at a backlog.
+// awaitCalm ends blindness once the socket has been empty, and little has come for a while since. It gives up at any
+// unread input: that can pin a large packet's memory, and so hold the sender back.
 func (p *pipeline) awaitCalm() {
 	socket := p.session.socket
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for before := trafficOf(socket); before.unread < backlogBytes && p.sight.blind.Load(); before = trafficOf(socket) {
+	for before := trafficOf(socket); before.unread == 0 && p.sight.blind.Load(); before = trafficOf(socket) {
 		p.mu.Unlock()
 		time.Sleep(before.patience())
 		if trafficOf(socket).received-before.received < backlogBytes {
@@ -211,7 +212,7 @@ func (p *pipeline) awaitMoreInput(f *fence, awaitRoom bool) (noRoom bool) {
 	for range probeSteps {
 		t := trafficOf(socket)
 		known := p.fence != f || p.hungUp || t.received >= enough
-		if noRoom = !known && t.unread >= backlogBytes && !p.roomAhead(); known || (noRoom && !awaitRoom) {
+		if noRoom = !known && t.unread > 0 && !p.roomAhead(); known || (noRoom && !awaitRoom) {
 			break
 		}
 		p.readAhead()

@@ -157,3 +157,19 @@ func TestWithoutMemoryAPipelineOnKeysOfItsOwnIsServed(t *testing.T) {
 		p.expect(slices.Repeat([]string{"+OK"}, commands)...)
 	})
 }
+
+// A few unread bytes can pin a packet's memory, and so keep the sender's window shut.
+func TestASocketThatIsNotEmptyIsNotCalm(t *testing.T) {
+	c, client, _ := unserved(t)
+	c.awaitBacklog(t, client)
+	c.server.look(nil, nil)
+	for _, size := range []int{2*backlogBytes - 100, 100} {
+		if time.Sleep(50 * probeSlack); !c.pipe.sight.blind.Load() {
+			t.Fatalf("it was calm with %d bytes unread", unreadBytes(c.socket))
+		}
+		if _, err := io.ReadFull(&c.pipe, make([]byte, size)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	eventually(t, "calm", func() bool { return !c.pipe.sight.blind.Load() })
+}
