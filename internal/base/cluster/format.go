@@ -25,6 +25,7 @@ const Format4 Format = 4
 
 // Format5 is the first format that the fifth release (54dfc73) does not read. It adds:
 //   - a stop record that hands on an open claim
+//   - a machine's word that it has just restarted, which ranks it lower as a planner
 const Format5 Format = 5
 
 // Formats is the range that a release can work in.

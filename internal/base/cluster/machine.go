@@ -55,6 +55,7 @@ type Machine struct {
 type laterFields struct {
 	Choked      bool   `cbor:"choked,omitempty"`
 	OwnDeadline Millis `cbor:"own_deadline,omitempty"`
+	Restarted   bool   `cbor:"restarted,omitempty"`
 }
 
 func (m *Machine) later() laterFields {
@@ -82,6 +83,14 @@ func (m *Machine) Choked() bool { return m.Full && m.later().Choked }
 
 // SetChoked is for the machine's owner.
 func (m *Machine) SetChoked(choked bool) { m.editLater(func(l *laterFields) { l.Choked = choked }) }
+
+// Restarted reports whether a node has run only briefly since a restart, and so may be crashing again and again. It needs Format5.
+func (m *Machine) Restarted() bool { return m.later().Restarted }
+
+// SetRestarted is for the machine's owner.
+func (m *Machine) SetRestarted(lately bool) {
+	m.editLater(func(l *laterFields) { l.Restarted = lately })
+}
 
 // OwnDeadline is Deadline by the machine's own wall clock, however wrong that is. Older releases leave it zero.
 func (m *Machine) OwnDeadline() Millis { return m.later().OwnDeadline }

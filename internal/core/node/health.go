@@ -9,6 +9,8 @@ import (
 const (
 	// outlivedAfter is how long past its deadline a machine takes the notice for a false alarm.
 	outlivedAfter = 5 * time.Second
+	// provenAfter is how long a restarted node leaves planning to others. It is several times a planner's wait for an absent machine.
+	provenAfter = 20 * time.Second
 	// hintFor is how long a cloud's hint is heeded. Most lead nowhere.
 	hintFor = 5 * time.Minute
 	// hungAfter is how long a read, or a write to the log, may take. It leaves time to
@@ -115,6 +117,9 @@ func (n *Node) tickHealth() {
 		jumped = (announced - left).Abs() > time.Second/2
 	}
 	atRisk := n.now.Mono < h.atRiskUntil
+	if n.now.Mono-n.restart.began >= provenAfter && self.Restarted() {
+		n.roster.Announce(func(m *cluster.Machine) { m.SetRestarted(false) })
+	}
 	n.tickSpace()
 	n.tickSlowness()
 	shortage := n.env.Disk.Shortage()
