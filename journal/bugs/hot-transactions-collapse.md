@@ -15,6 +15,6 @@ With four cores of an overloaded machine, where eight clients got 96 a second, i
 **What else was tried.** Nothing.
 
 **Cost.** A burst on one key that takes over half a hold to clear is partly refused, where it had a whole hold. A conflict does not name its key, so a request queues for up to 16 of its keys in that shard.
-The lines are each gateway's own: a leader's queue is still two for each gateway, so hundreds of gateways on the same two keys could fill a hold. That was not tried.
+The lines are each gateway's own: a leader's queue is still two for each gateway, so [hundreds of gateways on the same two keys still collapse](hot-transactions-many-gateways.md).
 
 **Test.** `TestAnOverloadOfTwoHotKeysIsServedNearCapacity` in `internal/redis/txn` serves 0 of 66 a second without the gate.
