@@ -19,6 +19,7 @@ A [stopping gateway's `UNKNOWN`](stopping-gateway-unknown-early.md) has its own 
   To hold the nearer one's writes until the answer comes would have every hot key wait for dead gateways.
   On starved processors the case `closed`, whose client waits only 20 ms, meets this: 1 of 80 with three clusters on three cores, and up to 53 of 240 with seven. Each traced write had waited in its gateway, or had a leeway that had grown with the load.
   Dating a first attempt from its arrival in the kernel was built, left 33 and 40 of 240 beside those 53, and was not kept.
+  Alone on three cores of a shared machine, three runs had 0, 0 and 2 of 80, which were not traced. So `given_up_overwrites.py` is listed as open too.
 - The gateway repeats the write because it has not seen the close. That is [the hidden close](hidden-close.md).
 - The leader has begun on the write, which waits for a lock or a worker. Asking again after that wait would run every slow script on a busy tag twice.
 
