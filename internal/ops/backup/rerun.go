@@ -25,6 +25,8 @@ import (
 const (
 	// renewEvery spaces the writes of a job's note, which is also how it learns of a flush.
 	renewEvery = 10 * time.Second
+	// resealEvery spaces the renewals of its seals, which last for command.NoteLife.
+	resealEvery = 24 * time.Hour
 	// clockMargin is how far the cluster's time may be ahead of this machine's. If it is further,
 	// an expired key can pass for a deleted one.
 	clockMargin = time.Minute
@@ -216,9 +218,13 @@ func (r *restore) begin(ctx context.Context, over pass) error {
 	return r.renew(ctx)
 }
 
-// renew writes the note if that is due, and fails with command.ErrFlushed after a flush.
+// renew writes the note and the seals if that is due, and fails with command.ErrFlushed after a flush.
 func (r *restore) renew(ctx context.Context) (err error) {
-	r.renewals.Do(func() { err = r.writeNote(ctx, r.note.String()) })
+	r.renewals.Do(func() {
+		if err = r.writeNote(ctx, r.note.String()); err == nil && time.Since(r.sealed) > resealEvery {
+			err = r.checkSeals(ctx)
+		}
+	})
 	return err
 }
 
@@ -271,9 +277,13 @@ func (r *restore) checkWhole(ctx context.Context, over pass) error {
 
 // checkSeals fails with command.ErrFlushed if a flush has touched any shard that this run has used.
 func (r *restore) checkSeals(ctx context.Context) error {
+	r.mu.Lock()
+	shards := slices.Sorted(maps.Keys(r.seals))
+	r.mu.Unlock()
+	r.sealed = time.Now().Round(0) // lifetimes go by the wall clock
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(r.Parallel, 1))
-	for _, shard := range slices.Sorted(maps.Keys(r.seals)) {
+	for _, shard := range shards {
 		group.Go(func() error { return r.seal(ctx, shard) })
 	}
 	return group.Wait()

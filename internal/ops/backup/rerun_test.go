@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -423,4 +424,21 @@ func TestASecondRunLooksForALargeHashIfAnyFieldLives(t *testing.T) {
 			t.Errorf("with a lasting field: %t. The second run ended with %v", lasting, err)
 		}
 	}
+}
+
+func TestAJobOfManyDaysIsNotTakenForFlushed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, target, began := Dir(t.TempDir()), commandtest.NewCluster(12), time.Now()
+		m := writeEntries(t, dir, newManifest(sampleSpec).ID, numbered("key", 1200))
+		target.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+			if call.Write && strings.Contains(string(call.Body), "_restore") {
+				time.Sleep(time.Hour)
+			}
+			return apply()
+		}
+		_, err := m.Restore(t.Context(), dir, target, Keep, Options{Parallel: 1})
+		if took := time.Since(began); err != nil || took < 2*command.NoteLife {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -98,6 +99,8 @@ type restore struct {
 	resumed  bool
 	// sealing means that the cluster was at cluster.Format4 when this run began.
 	sealing bool
+	// sealed is when all its seals were last renewed.
+	sealed time.Time
 
 	mu    sync.Mutex
 	tally command.Tally
