@@ -86,11 +86,11 @@ func Needs(atlas cluster.Atlas, pool cluster.PoolID) bool {
 }
 
 // MayReplace reports whether a new machine could be the replacement of one whose death the atlas does
-// not show yet, and without which its cell is short of pools. No machine can change its cell later.
+// not show yet, and without whose zone, a third of the pools, its cell is short of them. No machine can change its cell later.
 func MayReplace(atlas cluster.Atlas, silent []cluster.CellID, pool cluster.PoolID) bool {
 	return len(atlas) > 1 && len(silent) == 0 && !Needs(atlas, pool) &&
 		slices.ContainsFunc(atlas, func(row cluster.CellSummary) bool {
-			return row.Pools[pool] == 1 && len(row.Pools) <= cluster.ReplicationFactor
+			return row.Pools[pool] == 1 && 2*len(row.Pools)/3 < cluster.ReplicationFactor
 		})
 }
 

@@ -50,6 +50,7 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 	byName := map[cluster.PoolID]Pool{}
 	var all Pool
 	var ops float64
+	poolsOf := map[cluster.CellID]map[cluster.PoolID]bool{} // those in which a cell has a machine that stays
 	for _, m := range s.Machines {
 		if m.Fenced && m.Pool == "" {
 			continue // it was known only by its id
@@ -64,7 +65,10 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 		case m.Leaving():
 			p.Leaving++
 		default:
-			p.Staying++
+			if p.Staying++; poolsOf[m.Cell] == nil {
+				poolsOf[m.Cell] = map[cluster.PoolID]bool{}
+			}
+			poolsOf[m.Cell][name] = true
 		}
 		// Ailing machines count too: when every disk has run out, they are all there is to go by.
 		if space := float64(m.Bytes + m.Room); m.Room != 0 && space > 0 && !m.OnDemand && !m.Gone && !m.Fenced && !m.Silent {
@@ -118,6 +122,16 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 			need = max(need, poolBytes/usable)
 		}
 		p.Wanted = max(int(math.Ceil(need)), least)
+		// No machine changes its cell, so one cell's surplus does not make up for another's lack.
+		lacking := 0
+		for _, has := range poolsOf {
+			if len(has) < cluster.ReplicationFactor && !has[p.Name] {
+				lacking++
+			}
+		}
+		if lacking > 0 {
+			p.Wanted = max(p.Wanted, p.Staying+lacking)
+		}
 		if s.Unknown > 0 { // any of its machines may have a last copy
 			p.Wanted = max(p.Wanted, p.Staying)
 		}

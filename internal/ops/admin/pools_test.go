@@ -91,3 +91,21 @@ func TestGoal(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineIsWantedForACellThatIsShortOfPools(t *testing.T) {
+	status := Status{Spec: cluster.Spec{Cells: 3}}
+	for i := range 18 {
+		m := cluster.Machine{Pool: cluster.PoolID(fmt.Sprint(i % 6)), Cell: cluster.CellID(i / 6)}
+		if i < 2 { // the first cell's machines of two pools have joined the second
+			m.Cell = 1
+		}
+		status.Machines = append(status.Machines, wire.MachineStatus{Machine: m})
+	}
+	var wanted []int
+	for _, p := range status.SumPools(Sizing{Fill: 0.5, Ops: 1000}) {
+		wanted = append(wanted, p.Wanted)
+	}
+	if got := fmt.Sprint(wanted); got != "[4 4 3 3 3 3]" {
+		t.Errorf("with three machines in each pool, %s are wanted", got)
+	}
+}
