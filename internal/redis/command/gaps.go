@@ -15,7 +15,7 @@ const (
 	scanGrowth, leastScanBytes = 4, 16 << 10
 	// A collection is fetched whole if it has no more than missBytes for each row that was missed,
 	// or if rows are still missed after spareRounds more than some ways down its order take. After spareRounds
-	// it is too if that costs less than the rounds have, each of which sends the image again.
+	// it is too if that costs less than its share of them has, since each sends the image again. Only its own rounds count.
 	missBytes, spareRounds, waysDown = 1 << 10, 5, 3
 )
 
@@ -71,9 +71,13 @@ func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 			lookups[ownerOf(miss.Lo)]++
 		}
 	}
-	whole, spent := map[ownerName]bool{}, 0
+	used := map[ownerName]int{}
+	for row := range m.used {
+		used[ownerOf([]byte(row))]++
+	}
+	whole, eachRound := map[ownerName]bool{}, 0
 	if rounds >= spareRounds {
-		m.rows.All(func(c rows.Change) bool { spent += rounds * c.Size() / 2; return true })
+		m.rows.All(func(c rows.Change) bool { eachRound += c.Size() / 2; return true })
 	}
 	m.rows.All(func(c rows.Change) bool {
 		if !isHead(c.Key) {
@@ -87,8 +91,14 @@ func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 			return true
 		}
 		span := s.id.span(owner.hash, 0, parts)
-		switch lacking := size - m.bytesIn(span); {
-		case lacking < room && size < MaxComputedBytes && (size <= n*missBytes || lacking <= spent || min(rounds, m.fetchesIn(span)) >= spareRounds+waysDown*s.height()):
+		own, lacking := min(rounds, m.fetchesIn(span)), size-m.bytesIn(span)
+		// Rounds that were spent on guesses count only while all that is guessed at would fit with room to spare.
+		if lacking*(len(lookups)-len(whole)) > room-MaxComputedBytes/4 {
+			own = min(own, used[owner])
+		}
+		switch {
+		case lacking < room && size < MaxComputedBytes &&
+			(size <= n*missBytes || (own >= spareRounds && lacking <= own*eachRound/len(lookups)) || own >= spareRounds+waysDown*s.height()):
 			gaps, whole[owner], room = append(gaps, Gap{span, size}), true, room-lacking
 		case n <= fewMisses && s.height() > 0:
 			ahead, added := m.ahead(x, owner.hash, &s, room)

@@ -45,7 +45,7 @@ type image struct {
 	shards []shardState
 	misses []miss
 	noted  map[string]bool
-	// used has the nodes of orders that commands have read.
+	// used has the rows of collections that commands have looked up, other than on a guess.
 	used map[string]bool
 	// added has the bytes that each change has added, since each shard counts its own.
 	added []int
@@ -160,10 +160,10 @@ func (m *image) noteMiss(span rows.Span, scanned int) {
 
 // Get implements rows.Reader.
 func (m *image) Get(key []byte) ([]byte, bool) {
+	if class(key[nameOffset-1]) == memberRows {
+		m.used[string(key)] = true
+	}
 	if c, ok := m.rows.Get(key); ok {
-		if class(key[nameOffset-1]) == memberRows && part(key[nameOffset+idLen-1]) == orderPart {
-			m.used[string(key)] = true
-		}
 		return c.Value, true
 	}
 	if m.extent(key) == nil {

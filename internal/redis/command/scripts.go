@@ -87,7 +87,7 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 			return err
 		}
 		x.instant = 0 // each script of a transaction has its own
-		start, proto := len(x.out), x.proto
+		start, proto, loop := len(x.out), x.proto, keyLoop{declared: keys}
 		reply, steps, err := x.engine().Run(scripting.Run{
 			Source: args[1], Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
 			Call: func(call scripting.Command) []byte {
@@ -97,6 +97,9 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 					return resp.AppendError(nil, err)
 				}
 				x.answer(spec, call.Args)
+				if x.image() != nil {
+					loop.follow(x, spec, call.Args, x.out[start] == '-')
+				}
 				return x.out[start:]
 			},
 		})

@@ -89,6 +89,51 @@ func TestADrawFromALargeSetOrHashTakesFewRounds(t *testing.T) {
 	})
 }
 
+func TestAStepOnEachOfManyCollectionsTakesFewRounds(t *testing.T) {
+	for _, c := range []struct {
+		fill          string
+		keys, members int
+		step, want    string
+	}{
+		{"zadd", 40, 5000, "redis.call('zpopmin', k)[2] + 1", "40"},
+		{"zadd", 200, 800, "redis.call('zadd', k, 9999, 'new') + redis.call('zremrangebyrank', k, 0, 0)", "400"},
+		{"rpush", 200, 1000, "redis.call('lpush', k, 'new') + #redis.call('ltrim', k, 0, 999).ok", "200600"},
+	} {
+		play := func(t *testing.T) {
+			w, keys := newWorld(t, 4), make([]string, c.keys)
+			for i := range keys {
+				keys[i] = fmt.Sprint("queue:", i)
+				w.load(c.fill, keys[i], c.members, 36)
+			}
+			w.within(100, 32<<20, c.want, "local n = 0 for _, k in ipairs(KEYS) do n = n + "+c.step+" end return n", keys...)
+			w.checkTotals()
+		}
+		t.Run(fmt.Sprint(c.fill, c.keys), func(t *testing.T) { synctest.Test(t, play) })
+	}
+}
+
+func TestSeveralPassesOverManyCollectionsTakeFewRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, keys := newWorld(t, 4), make([]string, 100)
+		for i := range keys {
+			keys[i] = fmt.Sprint("board:", i)
+			w.load("zadd", keys[i], 500, 26)
+		}
+		w.within(100, 64<<20, "202500", "local n = 0 for i = 1, 9 do for _, k in ipairs(KEYS) do n = n + redis.call('zrange', k, 45 * i, 45 * i)[1] end end return n", keys...)
+	})
+}
+
+func TestALoopThatEndsEarlyHasRoomBesideTheGuess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, keys := newWorld(t, 4), make([]string, 100)
+		for i := range keys {
+			keys[i] = fmt.Sprint("queue:", i)
+			w.load("rpush", keys[i], 3, 200_000)
+		}
+		w.within(100, 128<<20, "1600000", "local n = 0 for i = 1, 8 do n = n + #redis.call('lindex', KEYS[i], 0) end return n", keys...)
+	})
+}
+
 func TestOnlyUndeclaredKeysCountTowardTheLimitOfFetches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 4)
