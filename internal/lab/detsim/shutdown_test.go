@@ -1,0 +1,60 @@
+package detsim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// afterALoop gives every machine SIGTERM in turn, and starts all again without a reboot, but for the last one's zone.
+// It shows each shard that stays down.
+func afterALoop(t *testing.T, machines int, gap time.Duration, down func(config *cluster.Config)) {
+	t.Helper()
+	inFleet(t, 1, machines, 1, 16, func(w *world) {
+		w.setup.onDemand, w.setup.pools, w.setup.copyTime = 0, machines, 50*time.Millisecond
+		w.foundAndSettle()
+		all := w.running()
+		for _, m := range all {
+			w.doom(m, 30*time.Second)
+			w.after(30*time.Second, func() { w.stop(m, false, func() {}) })
+			w.pass(gap)
+		}
+		w.pass(32 * time.Second)
+		for _, m := range all {
+			if m.deadline = 0; m.facts.Zone != all[machines-1].facts.Zone {
+				w.boot(m)
+			}
+		}
+		w.pass(15 * time.Second)
+		for _, shard := range slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return w.leader(shard) != nil }) {
+			down(w.ledger(shard).newest())
+		}
+	})
+}
+
+// Six machines leave no room for three voters in a zone.
+func TestAShutdownInALoopOutlastsAZone(t *testing.T) {
+	inBothModes(t, func(t *testing.T) {
+		for _, gap := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
+			t.Run(fmt.Sprint(gap), func(t *testing.T) {
+				t.Parallel()
+				afterALoop(t, 6, gap, func(config *cluster.Config) { t.Errorf("a shard stays down: %s", configText(config)) })
+			})
+		}
+	})
+}
+
+func TestOpenBugAShutdownInALoopCrowdsAZone(t *testing.T) {
+	down := 0
+	afterALoop(t, 12, 100*time.Millisecond, func(config *cluster.Config) {
+		if down++; config.Parked() {
+			t.Errorf("a shard has parked: %s", configText(config))
+		}
+	})
+	if down > 0 {
+		t.Skipf("expected to fail: %d of 16 shards stay down (journal/bugs/shutdown-in-a-loop.md)", down)
+	}
+}
