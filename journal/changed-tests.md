@@ -7,6 +7,7 @@ It covers `805eb72..625215a`, and the older changes named below. "Caught" means 
 
 | Change | The old test | The new one |
 |---|---|---|
+| `TestNextConfig`, "two that are stranded" | Wrong: it required the parking that [left shards down](bugs/shutdown-in-a-loop.md) | Requires none, and the old result where one of the two has longer. Not yet read by another |
 | The story `settling_while_parked` | Outdated: it required a parked shard to ignore a commit, which was the bug | `committing_while_parked` requires it to apply one, and not to answer until it has three voters. Not yet read by another |
 | The stories `churn` and `carryAt` | Wrong: one [reused a key with another type](bugs/seed-churn-of-another-type.md), and the other [counted a detour as a second sending](bugs/seed-large-value-detour.md) | The same limits. `carryAt` also fails a gateway that still goes round its leader after 5 s. Not yet read by another |
 | `TestRecoveryTakesTheTwinWithTheLongerLog` | Wrong: it took the twins to have met after 6 s, and failed on 28 of 60 seeds. A change in the traffic's draws made its own seed one of those | Waits up to 6 s more for them to meet, and plays 8 seeds. Ignoring twins is caught in all 8. Not yet read by another |
