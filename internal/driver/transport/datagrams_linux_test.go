@@ -20,8 +20,17 @@ type polled struct {
 	seq           uint64
 }
 
+// newPolledNode listens on a port that is free for UDP too. The kernel chooses it by TCP alone.
+func newPolledNode(t *testing.T, id cluster.NodeID, secret string) (e *end) {
+	eventually(t, "a node opens its UDP port", func() bool {
+		e = newEnd(t, id, "127.0.0.1:0", secret)
+		return e.datagrams.socket != nil
+	})
+	return e
+}
+
 func newPolled(t *testing.T, secret string) *polled {
-	p := &polled{T: t, node: newEnd(t, 1, "127.0.0.1:0", secret), gateway: newEnd(t, 2, "", secret)}
+	p := &polled{T: t, node: newPolledNode(t, 1, secret), gateway: newEnd(t, 2, "", secret)}
 	p.gateway.say(p.node.contact, 0, nil)
 	p.node.hear(t)
 	p.node.say(p.gateway.contact, 0, nil)
@@ -206,7 +215,7 @@ func (e *end) envelope() (own envelope) {
 }
 
 func TestADatagramKeepsItsHeaderWithoutRepeatingIt(t *testing.T) {
-	node, gateway := newEnd(t, 1<<63, "127.0.0.1:0", ""), newEnd(t, 1<<62, "", "")
+	node, gateway := newPolledNode(t, 1<<63, ""), newEnd(t, 1<<62, "", "")
 	header := wire.Header{Cluster: 1 << 61, From: gateway.contact.ID, To: node.contact.ID, Wall: 1 << 41}
 	seq := uint64(0)
 	poll := func() {
@@ -244,7 +253,7 @@ func TestGatheredPollsLeaveAsDatagramsAtTheFlush(t *testing.T) {
 	gateway := newEnd(t, 100, "", "")
 	var pairs []*polled
 	for id := range cluster.NodeID(batchDatagrams + 3) {
-		p := &polled{T: t, node: newEnd(t, 1+id, "127.0.0.1:0", ""), gateway: gateway}
+		p := &polled{T: t, node: newPolledNode(t, 1+id, ""), gateway: gateway}
 		eventually(t, "polls are datagrams", func() bool {
 			p.poll(nil)
 			sent, _ := p.node.sent()

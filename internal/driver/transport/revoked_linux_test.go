@@ -9,7 +9,7 @@ import (
 // A connection's reader may be held up for long, and only it takes the connection apart.
 func TestNothingMoreIsTakenFromADeletedSecret(t *testing.T) {
 	stale, rotating, deleteOld := keeper(t)
-	p := &polled{T: t, node: newEnd(t, 1, "127.0.0.1:0", rotating), gateway: newEnd(t, 2, "", stale)}
+	p := &polled{T: t, node: newPolledNode(t, 1, rotating), gateway: newEnd(t, 2, "", stale)}
 	p.gateway.say(p.node.contact, 0, nil)
 	p.node.hear(t)
 	p.node.say(p.gateway.contact, 0, nil)
