@@ -24,7 +24,8 @@ At first that wait ignored input that had been read ahead, and `ban_outlasts_fai
 The gateway now also weighs the time in gaps between commands against the time in cuts, and a lead of 250 ms ends a ban. A pipeline that a link cuts is idle within commands, so it gains no lead.
 
 That left a shared connection that fills over half of its link. With 41 Mbit/s on a link of 52, all 1,226 writes from 3 s to 15 s after a failure were refused, where `805eb72` refused none.
-Now the cuts count for a sixteenth if the client runs out of input again within 16 commands, which a pipeline that fills its link does not. No write is refused on links of 44, 46 and 52 Mbit/s.
+`c052cc1` counted the cuts for a sixteenth if the client ran out of input again within 16 commands, and no write was refused on links of 44, 46 and 52 Mbit/s. It was undone: a pipeline that is written at between a half and 94% of its link's rate
+then passes for a shared connection, and a write that is wrongly applied is worse than one that is refused.
 Going by whether a gap is much longer than the cuts before it was built first, and failed: the input came in lumps of 64 KB, with 12 ms before the second and 8 ms after it.
 
 **Why no rule is exact.** Take a client that sends A, is held up, and sends B, and one that sends A, reads its failure, and sends B as a retry. The gateway gets the same bytes at the same times, and the same acknowledgements, which the kernel sends whether or not anybody reads.
@@ -33,10 +34,9 @@ and go-redis and redis-py send the whole pipeline again, which also applies its 
 
 **What is left.** A client that pauses between two commands of a pipeline: for 250 ms, or at all if it has sent under 4 KiB at once. And one that writes whole commands more slowly than the gateway reads them, 256 large pieces in a row or with a lead of 250 ms, as a shared connection does.
 
-**Cost.** Callers that share a connection share its bans: for every tag, if a refused command's tags are unknown. A connection keeps a ban for as long as it fills its link, fills half of it with over 16 commands between pauses, or never pauses for a millisecond at over 16 MB/s.
-A pipeline whose client writes whole commands at between a half and 94% of its link's rate now passes for a shared connection, as a slower one did.
+**Cost.** Callers that share a connection share its bans: for every tag, if a refused command's tags are unknown. A connection keeps a ban for as long as it fills half of its link, or never pauses for a millisecond at over 16 MB/s.
 A write that fails at once in a pipeline of 4 KiB or more is answered 250 ms later, as are the commands behind it, and up to 0.5 s later while input goes on. A lone command's failure does not wait.
 
 **Test.** `TestWritesBehindAFailedOneAreRefused`, `TestAWriteThatIsRefusedUnreadHoldsBackThoseBehindIt`, `TestARetryAfterReadingTheFailureIsServed`, `TestABanOutlastsInputThatStopsWithinACommand`, `TestABannedConnectionsPausesSurviveReadingAhead`, `TestAFailedLookupOfAScriptBansOnlyItsTags`,
-`TestABanLastsWhileItsPipelineIsArriving`, `TestABanEndsOnAConnectionThatNeverPauses`, `TestAClientRestsIfItIsIdleMostlyBetweenCommands`, `TestABanEndsOnASharedConnectionThatKeepsItsLinkBusy`; `test/faults/behind_failed_write.py`, `behind_failed_write_on_a_link.py`, `ban_with_large_values.py`, `ban_with_values_in_pieces.py`, `ban_on_a_busy_link.py`.
-`TestOpenBugAPauseInAPipelineEndsItsBan` and `TestOpenBugABanLastsWhileManyCommandsKeepALinkBusy` show what is left.
+`TestABanLastsWhileItsPipelineIsArriving`, `TestABanEndsOnAConnectionThatNeverPauses`, `TestAClientRestsIfItIsIdleMostlyBetweenCommands`; `test/faults/behind_failed_write.py`, `behind_failed_write_on_a_link.py`, `ban_with_large_values.py`, `ban_with_values_in_pieces.py`.
+`TestOpenBugAPauseInAPipelineEndsItsBan`, `TestOpenBugABanLastsOnASharedConnectionThatKeepsItsLinkBusy` and `ban_on_a_busy_link.py` show what is left.

@@ -17,8 +17,6 @@ const (
 	bulkBytes = 4 << 10
 	// A connection that many callers share never pauses for that long. So many whole gaps count for the same, after small bursts and after large ones.
 	smallBursts, largeBursts = 8, 256
-	// Whole gaps at most fewCommands apart are no accidents of a pipeline's packets. The cuts between them count for a part in cutDiscount.
-	fewCommands, cutDiscount = 16, 16
 )
 
 // arrival is how some input came.
@@ -38,11 +36,8 @@ type flow struct {
 	// doubt is how much longer the client must pause before it is taken to have sent all that it had.
 	doubt time.Duration
 	// idle is by how much whole gaps have outlasted the others since the client last rested. A pipeline that a link cuts is idle
-	// within commands. A shared connection with large values is cut as well, but runs out of input after every few.
+	// within commands. A shared connection with large values is cut as well, but is idle mostly between them.
 	idle time.Duration
-	// run counts the commands since the last whole gap, and cutTime adds up the gaps among them.
-	run     int
-	cutTime time.Duration
 	// bytes and commands are those of the present burst, and last is when its latest input came.
 	bytes, commands int
 	last            time.Duration
@@ -62,15 +57,12 @@ func (f *flow) arrive(a arrival, bytes int, midway bool) (rested bool) {
 				bursts = largeBursts
 			}
 			f.doubt = max(f.doubt-gap-restTime/bursts, 0)
-			if f.run <= fewCommands {
-				f.cutTime /= cutDiscount
-			}
-			f.idle, f.run, f.cutTime = max(f.idle-f.cutTime, 0)+gap, 0, 0
+			f.idle += gap
 			if rested = f.doubt == 0 || f.idle >= restTime; rested {
 				f.doubt, f.idle = 0, 0
 			}
 		} else {
-			f.cutTime += gap
+			f.idle = max(f.idle-gap, 0)
 			if f.commands > 0 { // or it is only one large command
 				f.doubt = restTime
 			}
@@ -83,7 +75,6 @@ func (f *flow) arrive(a arrival, bytes int, midway bool) (rested bool) {
 }
 
 func (f *flow) noteCommand() {
-	f.run++
 	if f.commands++; f.doubt == 0 && f.commands > 1 && f.bytes >= bulkBytes {
 		f.doubt = restTime
 		f.expect(false)

@@ -171,28 +171,18 @@ func TestAClientRestsIfItIsIdleMostlyBetweenCommands(t *testing.T) {
 	}
 }
 
-// restsOnABusyLink plays input that comes in two lumps every 20 ms, with some commands in them.
-func restsOnABusyLink(commands int) (rested bool) {
-	f := flow{doubt: restTime}
-	for now := time.Duration(0); now < 4*restTime; now += 20 * time.Millisecond {
-		rested = f.arrive(arrival{at: now, gap: true}, 64<<10, false) || rested
-		for range commands - 1 {
+// The input comes in two lumps every 20 ms. A pipeline whose client writes that fast looks the same.
+func TestOpenBugABanLastsOnASharedConnectionThatKeepsItsLinkBusy(t *testing.T) {
+	openBug(t, "a shared connection was taken for one pipeline", func(*testing.T) bool {
+		f, rested := flow{doubt: restTime}, false
+		for now := time.Duration(0); now < 4*restTime; now += 20 * time.Millisecond {
+			rested = f.arrive(arrival{at: now, gap: true}, 64<<10, false) || rested
+			f.noteCommand()
+			f.arrive(arrival{at: now + 12*time.Millisecond, gap: true, cut: true}, 32<<10, true)
 			f.noteCommand()
 		}
-		f.arrive(arrival{at: now + 12*time.Millisecond, gap: true, cut: true}, 32<<10, true)
-		f.noteCommand()
-	}
-	return rested
-}
-
-func TestABanEndsOnASharedConnectionThatKeepsItsLinkBusy(t *testing.T) {
-	if !restsOnABusyLink(2) {
-		t.Error("it runs out of input after every two commands, and is taken for a pipeline")
-	}
-}
-
-func TestOpenBugABanLastsWhileManyCommandsKeepALinkBusy(t *testing.T) {
-	openBug(t, "a shared connection was taken for one pipeline", func(*testing.T) bool { return !restsOnABusyLink(100) })
+		return !rested
+	})
 }
 
 func TestAClientWhoseCommandsFillTheirPacketsRests(t *testing.T) {
