@@ -13,6 +13,7 @@ A node that is in no cluster holds back the first frames from one until it has a
 A seed that is dead cannot be asked. If only seeds of the wrong cluster answer, nothing shows that it is the wrong one. A process never changes cluster afterwards, and logs a later answer from another.
 
 **What else was tried.** Having a node ask before it listens was considered. Founders that list each other would all find closed ports, and join unchecked later.
+The first form held the frames themselves, which the loop reuses after each step. The race detector found that in `TestANewNodeJoinsThoughASeedIsSilent`, and the node now holds copies.
 
 **Cost.** One more connection to each address at a start, unless a client has only one. A seed that drops packets delays a start or a join by 0.9 s, and one that accepts and stays silent by 3 s, or by half of what a Go client's context has left.
 A stale seed whose address now belongs to another cluster with the same secret stops a start.

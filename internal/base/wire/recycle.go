@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 )
 
@@ -17,6 +18,13 @@ var spareFrames = sync.Pool{New: func() any { return new(Frame) }}
 func (f *Frame) Recycle() {
 	*f = Frame{Shard: recycled(f.Shard), Requests: recycled(f.Requests), Replies: recycled(f.Replies)}
 	spareFrames.Put(f)
+}
+
+// Keep returns a copy that stays good when the frame is recycled.
+func (f *Frame) Keep() *Frame {
+	kept := *f
+	kept.Shard, kept.Requests, kept.Replies = slices.Clone(f.Shard), slices.Clone(f.Requests), slices.Clone(f.Replies)
+	return &kept
 }
 
 func recycled[T any](list []T) []T {

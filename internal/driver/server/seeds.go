@@ -28,7 +28,7 @@ func (l *life) receive(f *wire.Frame) {
 	case l.node.Spec().ID != 0 || f.Cluster == 0 || f.Cluster == e.cluster:
 		l.node.Receive(f)
 	case len(e.held) < maxHeldFrames:
-		if e.held = append(e.held, f); len(e.held) == 1 {
+		if e.held = append(e.held, f.Keep()); len(e.held) == 1 {
 			go l.askSeeds(l.server.config.Node.Seeds)
 		}
 	}
