@@ -22,6 +22,8 @@ const (
 	guessEvery = 4
 	// maxRounds bounds the rounds that fetch keys. The others end with the image's size, or with the hold.
 	maxRounds = 128
+	// clockLag is how long an attempt keeps its locks for a shard whose clock is behind another's.
+	clockLag = 250 * time.Millisecond
 )
 
 var errRounds = command.Errorf("a script on keys of several shards exceeds the limit of %d fetches in turn: declare its keys in KEYS, or give them one {tag}", maxRounds)
@@ -110,6 +112,8 @@ func (a *attempt) compute(rounds int) {
 			a.keyRounds++
 		}
 		switch {
+		case len(c.Gaps) == 0 && a.locking && c.Expired > c.Earliest:
+			a.awaitExpiry(&c, a.plan.parts, a.stream.c.mono()+clockLag)
 		case len(c.Gaps) == 0:
 			a.stage(&c)
 		case a.keyRounds > maxRounds:
@@ -163,13 +167,34 @@ func (a *attempt) fill(gaps []command.Gap) (asks []ask) {
 	return asks
 }
 
+// awaitExpiry stages once some shards have logged the latest expiry that the commands relied on. Until then the key's
+// own shard could bring it back. A new attempt would not do: it would meet the next expiry in the same way.
+func (a *attempt) awaitExpiry(c *command.Computed, parts []*part, until time.Duration) {
+	var asks []ask
+	var behind []*part
+	for _, p := range parts {
+		q := a.read(p, command.CheckBody(nil, c.Expired, 0), func(reply []byte) {
+			if v, _ := command.Reply(reply); v.Int != 1 {
+				behind = append(behind, p)
+			}
+		})
+		q.AtLeader = true
+		asks = append(asks, q)
+	}
+	a.round(asks, func() {
+		switch {
+		case behind == nil:
+			a.stage(c)
+		case a.stream.c.mono() < until:
+			a.awaitExpiry(c, behind, until)
+		default:
+			a.changed()
+		}
+	})
+}
+
 // stage sends each shard its changes, and concludes.
 func (a *attempt) stage(c *command.Computed) {
-	if a.locking && c.Expired > c.Earliest {
-		// The key's own shard may not have logged that time, and could bring it back.
-		a.changed()
-		return
-	}
 	var asks []ask
 	for _, changes := range c.Changes {
 		var share command.Share
