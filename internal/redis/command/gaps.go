@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 
 	"github.com/spotkv/spotkv/internal/base/rows"
@@ -63,6 +64,44 @@ func (m *image) fetchesIn(span rows.Span) int {
 	return before(span.Hi) - before(span.Lo)
 }
 
+// imaged is a collection that has rows of its own, and about how large they are in an image.
+type imaged struct {
+	shape
+	owner ownerName
+	size  int
+}
+
+func (s *imaged) span() rows.Span { return s.id.span(s.owner.hash, 0, parts) }
+
+// collections returns those whose keys the image has.
+func (m *image) collections() (all []imaged) {
+	m.rows.All(func(c rows.Change) bool {
+		if isHead(c.Key) {
+			rec, _ := decodeRecord(c.Value)
+			if s, _ := rec.decodeShape(); s.allRows() > 0 {
+				all = append(all, imaged{s, ownerName{rowHash(c.Key), s.id}, int(s.rowBytes()) + imageRowOverhead*s.allRows()})
+			}
+		}
+		return true
+	})
+	return all
+}
+
+// rest returns all that the image lacks of some collections, and about its bytes.
+func (m *image) rest(collections []imaged) (gaps []Gap, bytes int) {
+	for _, c := range collections {
+		if span := c.span(); !m.has(span) {
+			gaps, bytes = append(gaps, Gap{span, c.size}), bytes+max(c.size-m.bytesIn(span), 0)
+		}
+	}
+	return gaps, bytes
+}
+
+// has reports whether the image has all of a span.
+func (m *image) has(span rows.Span) bool {
+	return slices.ContainsFunc(m.known, func(k rows.Span) bool { return k.Contains(span.Lo) && bytes.Compare(span.Hi, k.Hi) <= 0 })
+}
+
 // gaps returns what to fetch after some rounds, given the bytes that the image has room for.
 func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 	lookups := map[ownerName]int{}
@@ -79,18 +118,21 @@ func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 	if rounds >= spareRounds {
 		m.rows.All(func(c rows.Change) bool { eachRound += c.Size() / 2; return true })
 	}
-	m.rows.All(func(c rows.Change) bool {
-		if !isHead(c.Key) {
-			return true
+	collections := m.collections()
+	// Commands that read collections in turn find the gaps of one in a round. They get all, once that costs less than the rounds have.
+	if rounds >= spareRounds && len(collections) > loopKeys && !slices.ContainsFunc(m.misses, func(g miss) bool { return isHead(g.Lo) }) {
+		if rest, lacking := m.rest(collections); lacking <= min(rounds*eachRound, room-MaxComputedBytes/4) {
+			gaps, room = rest, room-lacking
+			for _, g := range rest {
+				whole[ownerOf(g.Lo)] = true
+			}
 		}
-		rec, _ := decodeRecord(c.Value)
-		s, _ := rec.decodeShape()
-		owner, size := ownerName{rowHash(c.Key), s.id}, int(s.rowBytes())+imageRowOverhead*s.allRows()
-		n := lookups[owner]
-		if n == 0 {
-			return true
+	}
+	for _, c := range collections {
+		s, owner, size, span, n := c.shape, c.owner, c.size, c.span(), lookups[c.owner]
+		if n == 0 || whole[owner] {
+			continue
 		}
-		span := s.id.span(owner.hash, 0, parts)
 		own, lacking := min(rounds, m.fetchesIn(span)), size-m.bytesIn(span)
 		// Rounds that were spent on guesses count only while all that is guessed at would fit with room to spare.
 		if lacking*(len(lookups)-len(whole)) > room-MaxComputedBytes/4 {
@@ -104,8 +146,7 @@ func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 			ahead, added := m.ahead(x, owner.hash, &s, room)
 			gaps, room = append(gaps, ahead...), room-added
 		}
-		return true
-	})
+	}
 	for _, miss := range m.misses {
 		switch {
 		case !isHead(miss.Lo) && whole[ownerOf(miss.Lo)]:

@@ -256,3 +256,20 @@ func TestALockThatIsGrantedAfterTheHomeHasStalledIsReleased(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsOfManySmallCollectionsTakeFewRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		var sets, hashes []string
+		for i := range 100 {
+			sets = append(sets, fmt.Sprint("s", i))
+			w.load("sadd", sets[i], 1000, 20)
+		}
+		for i := range 30 {
+			hashes = append(hashes, fmt.Sprint("h", i))
+			w.load("hset", hashes[i], 1500, 40)
+		}
+		w.within(70, 24<<20, "1000", "return #redis.call('sinter', unpack(KEYS))", sets...)
+		w.within(70, 24<<20, "90000", "local n = 0 for _, k in ipairs(KEYS) do n = n + #redis.call('hgetall', k) end return n", hashes...)
+	})
+}
