@@ -1,4 +1,4 @@
-# recover beside twins took the short log
+# recover beside twins took the short log (open)
 
 **Found by.** A model-made test of the documented limits.
 
@@ -11,6 +11,8 @@
 **What else was tried.** Nothing.
 
 **Cost.** The operator stops a twin and runs the command again.
-In 60 simulated runs, the later twin heard of the other about 3 to 7 s after it started. A `recover` before that still sees only one, and warns that a write could be missing.
 
-**Test.** `TestRecoverWaitsUntilATwinIsStopped` in `internal/ops/admin`.
+**What is left.** In 60 simulated runs, the later twin heard of the other about 3 to 7 s after it started. A `recover` before that still sees only one, and warns that a write could be missing.
+Having it wait while a survivor has only just started would cover that, and has not been tried.
+
+**Test.** `TestRecoverWaitsUntilATwinIsStopped` in `internal/ops/admin`, and `TestRecoveryTakesTheTwinWithTheLongerLog`. `TestOpenBugARecoveryMissesATwinThatHasJustStarted` is expected to fail.

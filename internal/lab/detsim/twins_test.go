@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -55,11 +56,22 @@ func TestAVoterAsksTheOthersBeforeItGivesWayToItsTwin(t *testing.T) {
 // The twin starts on an older image, and is the one whose address the operator has.
 func TestRecoveryTakesTheTwinWithTheLongerLog(t *testing.T) {
 	for seed := range uint64(8) {
-		recoverBesideTwins(t, seed+1)
+		if wrong := recoverBesideTwins(t, seed+1, true); wrong != "" {
+			t.Errorf("seed %d: %s", seed+1, wrong)
+		}
 	}
 }
 
-func recoverBesideTwins(t *testing.T, seed uint64) {
+func TestOpenBugARecoveryMissesATwinThatHasJustStarted(t *testing.T) {
+	for seed := range uint64(8) {
+		if wrong := recoverBesideTwins(t, seed+1, false); wrong != "" {
+			t.Skipf("expected to fail: in seed %d %s (journal/bugs/recover-sees-one-twin.md)", seed+1, wrong)
+		}
+	}
+}
+
+// recoverBesideTwins says what is wrong with the plan, if anything.
+func recoverBesideTwins(t *testing.T, seed uint64, onceTheyHaveMet bool) (wrong string) {
 	inFleet(t, seed, 7, 1, 1, func(w *world) {
 		w.foundAndSettle()
 		voters := w.voters(0)
@@ -73,8 +85,7 @@ func recoverBesideTwins(t *testing.T, seed uint64) {
 			return from == &m.host && f.To == 0 && slices.ContainsFunc(f.Control, isPong)
 		})
 		w.pass(operatorDelay)
-		// A recovery finds no twin that the other has never heard of.
-		for end := w.now + operatorDelay; insist[*wire.Inspection](w, twin, &wire.Inspect{}).Twin == ""; w.pass(100 * time.Millisecond) {
+		for end := w.now + operatorDelay; onceTheyHaveMet && insist[*wire.Inspection](w, twin, &wire.Inspect{}).Twin == ""; w.pass(100 * time.Millisecond) {
 			if w.now > end {
 				t.Fatal("the twins have not met")
 			}
@@ -84,9 +95,10 @@ func recoverBesideTwins(t *testing.T, seed uint64) {
 			t.Fatal("there is no twin with a shorter log")
 		}
 		if repairs := w.planRecovery(0); len(repairs) != 1 || repairs[0].Rebuild.Replica.LastIndex != want {
-			t.Errorf("a log ends at %d, and the plan is %+v", want, repairs)
+			wrong = fmt.Sprintf("the plan does not rebuild the shard from the log that ends at %d", want)
 		}
 	})
+	return wrong
 }
 
 func isPong(c wire.Control) bool {
