@@ -9,26 +9,26 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [On busy processors p99 is over 50 ms, and the full fleet has not carried its rate](bugs/busy-processors.md)
 - [A cell that starts on fast clocks deletes live keys](bugs/cell-starts-on-fast-clocks.md)
 - [`cjson.encode` gives another text than Valkey and release `16adb7a`](bugs/cjson-text-changes.md)
+- [A clean stop, a reboot and one lost voter need `recover`](bugs/clean-stop-then-loss.md)
 - [A survivor that was cut off says falsely that no saved write is missing](bugs/cut-off-voter-vouches.md)
 - [Django starts an empty session when a read fails](bugs/django-blank-cart.md)
 - [A hash's expired fields made reads slow](bugs/expired-fields-cost.md)
-- [A restore did not notice a flush that was given up, or had begun before it](bugs/flush-cut-short.md)
+- [A failed `WATCH` aborts the next caller's transaction](bugs/failed-watch-in-a-pool.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](bugs/forgotten-by-every-disk.md)
 - [A closed connection's writes overwrote later ones](bugs/hidden-close.md)
+- [Behind hundreds of gateways, transactions on two hot keys collapse to zero](bugs/hot-transactions-many-gateways.md)
 - [A reboot of the last old node closed an upgrade's way back](bugs/last-old-node-away.md)
 - [A write that was given up overwrote one that another gateway confirmed](bugs/late-write-other-gateway.md)
+- [Under an overload of large writes, not every move ends within the notice](bugs/moves-miss-notice.md)
 - [One full machine refuses growing writes on all its shards](bugs/one-full-machine.md)
 - [`DEL` fails when another program has filled the disks](bugs/others-fill-every-disk.md)
-- [A parked shard refused reads of a key that had once got `UNKNOWN`](bugs/parked-fenced-read.md)
 - [One more fault stops a parked shard](bugs/parked-then-one-fault.md)
 - [A password that worked alone was refused beside another](bugs/password-beside-another.md)
 - [Many steps on a large collection across tags took a round for each row](bugs/pops-across-tags.md)
-- [A second graceful reboot leaves a parked shard to `recover`](bugs/reboot-twice-parked.md)
 - [After `recover`, a majority that was only cut off confirms writes that vanish](bugs/recover-cut-off-majority.md)
-- [A shard rebuilt from a copy with a bad block stays down](bugs/recover-from-bad-block.md)
+- [recover beside twins took the short log](bugs/recover-sees-one-twin.md)
 - [A write that a library sends again applies twice](bugs/resent-write-applies-twice.md)
-- [Given seeds of two clusters, a session takes whichever answers first](bugs/seeds-of-two-clusters.md)
-- [Four seeds fail on liveness](bugs/seeds-that-fail-on-liveness.md)
+- [`SIGTERM` from a loop left shards that needed every last machine](bugs/shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](bugs/shutdown-of-all.md)
 - [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](bugs/successor-ioredis.md)
 - [A long title in a password file is a password](bugs/title-is-a-password.md)
@@ -40,31 +40,43 @@ Where a fix left something, its file says so, and the README's [known issues](..
 
 - [`test/ablation/build` failed](bugs/ablation-build.md)
 - [A large range could not be removed](bugs/backlog-removal.md)
+- [A backup said that the planner knew of no replica, when it had not answered](bugs/backup-blames-planner.md)
 - [A backup held a whole list in memory](bugs/backup-holds-a-list.md)
 - [A backup gave up on shards that served](bugs/backup-patience.md)
 - [A bad block deleted a voter while its standby idled](bugs/bad-block-beside-standby.md)
 - [With a different bad block in each replica, two were deleted and a notice lost the shard](bugs/bad-block-everywhere.md)
+- [On a deep shared connection, bans began anew by themselves](bugs/ban-begins-anew.md)
+- [A client whose command filled its packets was refused for good](bugs/ban-on-a-full-packet.md)
 - [Brief blips a minute apart emptied a sound machine](bugs/blips-empty-a-machine.md)
 - [A brief shortage at a merge ended the node with "a table is corrupt"](bugs/brief-shortage-exits.md)
 - [A busy cell collapsed, and stayed down](bugs/busy-cell-collapses.md)
 - [With large rows written in many shards, some were neither moved nor parked](bugs/busy-shards-not-parked.md)
 - [Voters that fell behind caught up slowly](bugs/catch-up-tail.md)
+- [A cell crept up on a jump of its clocks several times as fast as promised](bugs/ceilings-creep-together.md)
 - [The simulation's check of reach omitted a documented exception](bugs/check-omits-an-exception.md)
 - [The simulation expected a leader of a shard that rightly waited](bugs/checker-and-unwritten-shards.md)
 - [Large writes that contended for keys stopped the sweep](bugs/claims-starve-the-sweep.md)
 - [Many `CLIENT LIST`s kept new clients waiting](bugs/client-list-holds-up.md)
+- [Clocks that went back and were mended ended lifetimes early](bugs/clocks-back-then-mended.md)
 - [Clocks that jumped ahead together deleted live keys](bugs/clocks-jump-together.md)
 - [`EVALSHA` waited 4 s for another shard](bugs/cold-script-waits.md)
 - [`import --from` dropped white space beside a comma in a file's name](bugs/comma-in-file-name.md)
+- [A transaction that committed as its shard parked kept its locks](bugs/commit-as-a-shard-parks.md)
 - [A copy from a busy leader missed its deadline](bugs/copy-from-busy-leader.md)
+- [A planner in a crash loop replaced no lost machine](bugs/crash-looping-planner.md)
 - [In databases 1 to 15, a long script held up its shard's new keys](bugs/database-convoy.md)
+- [One wrong clock kept shards from parking](bugs/dated-notice-on-a-wrong-clock.md)
 - [Dead machines counted as clocks, so locks lasted too long](bugs/dead-count-as-clocks.md)
+- [After a mended jump of the clocks, a write landed after its `UNKNOWN`](bugs/deadline-dated-ahead.md)
 - [A machine that died as congestion ended was found seconds late](bugs/death-as-congestion-ends.md)
 - [A node whose directory was deleted confirmed writes](bugs/directory-deleted.md)
 - [A disk that hung briefly had its machine copied](bugs/disk-hiccup.md)
 - [`spotkv-disk` formatted a disk of another model](bugs/disk-of-another-model.md)
 - [Overwrites or a bulk load filled every disk for good](bugs/disks-filled-for-good.md)
 - [The documents contradicted each other in 15 places](bugs/documents-contradict.md)
+- [A drain called a machine empty that held another history's copies](bugs/drain-misses-kept-copies.md)
+- [A draw from a large set or hash across tags fetched most of it](bugs/draws-across-tags.md)
+- [A script across tags was never served while other fields of its hash expired](bugs/expiring-fields-across-tags.md)
 - [A write never ended while its hash's fields kept expiring](bugs/expiring-fields-starve.md)
 - [Failed reads at a start deleted a node's data, and one bad sector set all of it aside](bugs/failed-reads-at-a-start.md)
 - [The retry of a failed `WATCH` ended in `EXECABORT`](bugs/failed-watch-outlives-retry.md)
@@ -75,6 +87,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [recover said falsely that no saved write was missing](bugs/fenced-voter-vouches.md)
 - [A flapping machine got its leaders back each time](bugs/flapping-machine.md)
 - [`INCRBYFLOAT` read other numerals than Valkey, and a script could call `UNWATCH`](bugs/float-increments.md)
+- [A restore did not notice a flush that was given up, or had begun before it](bugs/flush-cut-short.md)
 - [A faultless upgrade refused MGET and DEL when the format rose](bugs/format-rise-refuses.md)
 - [A log that was damaged while the node was empty dropped all later writes](bugs/gap-on-empty-node.md)
 - [Commands across tags took a gateway to three times its memory](bugs/gateway-holds-images.md)
@@ -83,6 +96,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [Go client: abandoned reads blocked every shard, and the longest hold overflowed](bugs/go-client-hold.md)
 - [A script was refused for reading two tags of one shard in turn](bugs/guess-forgets-a-tag.md)
 - [A write that lost two nodes in turn got `UNKNOWN` before its deadline](bugs/harmful-unknown-early.md)
+- [Short of memory, a gateway started writes whose close was hidden](bugs/hidden-close-without-memory.md)
 - [A busy shard never got its standby back](bugs/hot-standby.md)
 - [Transactions on two hot keys collapsed to zero under a small overload](bugs/hot-transactions-collapse.md)
 - [A shard had no leader, though a voter reached a majority](bugs/hub-with-short-log.md)
@@ -90,6 +104,8 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [One SINTER took a majority of nodes past their memory](bugs/intersection-memory.md)
 - [A large command beside a long script took a small node past its memory](bugs/large-beside-script.md)
 - [One large write on thin links stopped its shard for minutes](bugs/large-write-stops-shard.md)
+- [A delayed drain undid its cancel](bugs/late-drain-undoes-cancel.md)
+- [A leader whose time trailed did not park before a deadline](bugs/late-notice-deadline.md)
 - [The leader of a busy shard never handed over](bugs/leader-never-hands-over.md)
 - [A lost or stuck reader of the log stopped a cell](bugs/log-reader-gone.md)
 - [After one long wait, no node could start again](bugs/long-hold-stops-restart.md)
@@ -102,16 +118,19 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [Plain MGETs took locks and failed, if anybody deleted other keys](bugs/mget-takes-locks.md)
 - [Rails kept stale values](bugs/mset-across-tags.md)
 - [New parents of the data directory were not synced](bugs/new-parents-unsynced.md)
+- [A new planner let a shard with two histories serve old values](bugs/new-planner-ends-a-halt.md)
 - [A node's memory passed its bound in three ways](bugs/node-memory-kept.md)
 - [A slow metadata service hid notices, and a doomed machine forgot its own](bugs/notices-missed-or-forgotten.md)
 - [The second release's backup tore transactions, and exited 0](bugs/old-backup-tears.md)
 - [An old node that started for a moment deleted every standby](bugs/old-node-deletes-standbys.md)
 - [A long script that outlasted one key held up short requests of other tags](bugs/one-expiry-holds-shard.md)
+- [One clock that was fast at a start let a later jump delete live keys](bugs/one-fast-clock-voids-ceiling.md)
 - [One pop across tags fetched the whole sorted set](bugs/one-pop-fetches-all.md)
 - [A secret that only one side refused was never named](bugs/one-sided-secret.md)
 - [In an outage the machines with the last copies were shown as empty](bugs/outage-looks-empty.md)
 - [An export or a backup replaced another](bugs/output-overwritten.md)
 - [An overloaded shard was not parked](bugs/overload-not-parked.md)
+- [A parked shard refused reads of a key that had once got `UNKNOWN`](bugs/parked-fenced-read.md)
 - [A parked home left other shards' keys locked](bugs/parked-home-keeps-locks.md)
 - [A shard came to depend on a machine that had just died](bugs/parks-on-a-dead-machine.md)
 - [A change of leaders doubled the life of a dead gateway's locks](bugs/patience-begins-again.md)
@@ -121,12 +140,18 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [Probes of the disk made an emptied node's log grow](bugs/probes-grow-the-log.md)
 - [Promotions crowded a zone or a family](bugs/promotion-crowds.md)
 - [A range of few, long members could not be removed](bugs/range-of-long-members.md)
+- [Reads of many small collections across tags always timed out](bugs/reads-of-many-collections.md)
+- [A second graceful reboot left a parked shard to `recover`](bugs/reboot-twice-parked.md)
+- [`recover` deleted the only copy of the latest writes for a bad block](bugs/recover-drops-latest-copy.md)
 - [After a cell's loss, recover fenced only eight machines, and machines were wanted in a nameless pool](bugs/recover-fences-eight.md)
-- [recover beside twins took the short log](bugs/recover-sees-one-twin.md)
+- [`recover` fenced the machines that it told the operator to bring back](bugs/recover-fences-sound-copies.md)
+- [A shard rebuilt from a copy with a bad block stayed down](bugs/recover-from-bad-block.md)
 - [`recover` deleted a shard's last copies for one bad block each](bugs/recover-wipes-damaged.md)
 - [redis-py applied a transaction twice at the settings of the manual](bugs/redis-py-transaction-twice.md)
+- [A gateway refused a write to a shard that had been rebuilt](bugs/refused-by-an-old-route.md)
 - [A prompt replacement joined the wrong cell](bugs/replacement-in-wrong-cell.md)
 - [Three fast clocks of eight expired a key early](bugs/restart-after-growth.md)
+- [A restore of over seven days ended by saying that the cluster was flushed](bugs/restore-outlasts-seals.md)
 - [`backup --resume` passed off an older backup, or kept a short file](bugs/resume-trusts-the-place.md)
 - [A removed password went on working, and guesses were not slowed](bugs/revoked-password.md)
 - [A few thousand small changes were refused as 24 MiB written](bugs/rewrites-count-as-written.md)
@@ -145,8 +170,12 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A script's `TIME` could repeat after a change of leader](bugs/script-time-repeats.md)
 - [The scrub took away a backup's pace](bugs/scrub-stalls-backups.md)
 - [A second run with `overwrite` missed keys that were changed during the first](bugs/second-run-misses-changes.md)
+- [A second run of a restore overlooked a large hash](bugs/second-run-overlooks-a-hash.md)
 - [A restore or import that was run again revived deleted keys](bugs/second-run-revives-keys.md)
 - [A second run with another `--existing` undid writes, or ended half done](bugs/second-run-under-another-rule.md)
+- [A seed said that the sweep held up a writer](bugs/seed-churn-of-another-type.md)
+- [A seed said that a large value was sent again](bugs/seed-large-value-detour.md)
+- [Given seeds of two clusters, a program took whichever answered first](bugs/seeds-of-two-clusters.md)
 - [Commands of many short words took a gateway past its memory](bugs/short-words.md)
 - [A zero in a script had the wrong sign](bugs/sign-of-zero.md)
 - [One silent name server stopped joins and repairs](bugs/silent-name-server.md)
@@ -163,10 +192,13 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A standby in a lost voter's pool kept its shard on four voters](bugs/standby-in-a-lost-voters-pool.md)
 - [A half-built standby started again when it was called up](bugs/standby-starts-again.md)
 - [A machine that missed `standbys on` or `off` undid it](bugs/standbys-undone.md)
+- [A script across tags that took one step on each of many collections was never served](bugs/step-on-each-of-many.md)
+- [A stopping gateway answered `UNKNOWN` while a leader could still take the write](bugs/stopping-gateway-unknown-early.md)
 - [node-redis lost a `WATCH`, tore a `MULTI` or changed database at a move](bugs/successor-node-redis.md)
 - [One full or hung disk blocked recover](bugs/survivor-disk-blocks-recover.md)
 - [The sweep forgot an expiry if its time stepped back](bugs/sweep-forgets-an-expiry.md)
 - [Frequent elections kept the sweep from the end of a large tag](bugs/sweep-restarts-in-a-tag.md)
+- [`INCRBYFLOAT` differed from Valkey at the ends of its range](bugs/tiny-increments.md)
 - [`bench` and `traffic` could not use a gateway with TLS](bugs/tools-over-tls.md)
 - [A trace's `PREEMPTED` counted as stopped](bugs/trace-words.md)
 - [A transfer of leadership stalled its shard in three ways](bugs/transfer-stalls.md)
@@ -175,13 +207,16 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [Two inits founded two clusters, and init exited before anything was stored](bugs/two-inits.md)
 - [Two restores spliced a collection, hid a flush from each other, or shared an empty cluster](bugs/two-jobs-at-once.md)
 - [Two old disks outvoted the good one after 65 s](bugs/two-old-disks.md)
+- [The tests of datagrams failed by chance](bugs/udp-port-taken-in-tests.md)
 - [A restore took a failed, torn backup for whole](bugs/unconfirmed-backup-restores.md)
 - [A backup replaced the last copy of a shard](bugs/undecided-copy-replaced.md)
 - [A malformed RESTORE, or tiny scores, froze nodes](bugs/unmetered-parsing.md)
 - [A standby that its leader could not reach was called up](bugs/unreachable-standby.md)
 - [Sound nodes were unready after a large drain](bugs/unready-after-a-drain.md)
 - [The manual's restart loop failed with its own AWS settings](bugs/wait-by-host.md)
+- [`wait --machine` succeeded for a node that kept crashing](bugs/wait-misses-restarts.md)
 - [`WATCH` of many absent keys took seconds](bugs/watch-many.md)
 - [An overload of transactions collapsed a cell to zero, even if no two shared a key](bugs/wide-transactions-collapse.md)
 - [A write over many keys never ended while others wrote to some of them](bugs/wide-write-starves.md)
 - [Connections without a password stopped those with one](bugs/without-password.md)
+- [After a zone's loss, prompt replacements all missed one cell](bugs/zone-replaced-in-wrong-cells.md)

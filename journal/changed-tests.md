@@ -5,16 +5,20 @@ It covers `805eb72..625215a`, and the older changes named below. "Caught" means 
 
 ## Since `54dfc73`
 
+These were read as diffs, by a model that wrote none of them but the last two rows. No bug was planted for that reading. Each is as strict, unless its row says otherwise.
+
 | Change | The old test | The new one |
 |---|---|---|
-| `TestNextConfig`, "two that are stranded" | Wrong: it required the parking that [left shards down](bugs/shutdown-in-a-loop.md) | Requires none, and the old result where one of the two has longer. Not yet read by another |
-| The story `settling_while_parked` | Outdated: it required a parked shard to ignore a commit, which was the bug | `committing_while_parked` requires it to apply one, and not to answer until it has three voters. Not yet read by another |
-| The stories `churn` and `carryAt` | Wrong: one [reused a key with another type](bugs/seed-churn-of-another-type.md), and the other [counted a detour as a second sending](bugs/seed-large-value-detour.md) | The same limits. `carryAt` also fails a gateway that still goes round its leader after 5 s. Not yet read by another |
-| `TestRecoveryTakesTheTwinWithTheLongerLog` | Wrong: it took the twins to have met after 6 s, and failed on 28 of 60 seeds. A change in the traffic's draws made its own seed one of those | Waits up to 6 s more for them to meet, and plays 8 seeds. Ignoring twins is caught in all 8. Not yet read by another |
-| `TestAnOlderClusterTakesASecondRunOnlyIfItIsAskedTo` | Outdated: it began a run at format 2, which is now refused | `TestARunOfAnOlderReleaseIsFollowedOnlyIfThatIsAskedFor` stores the note of such a run, and asserts the same. Not yet read by another |
-| `TestOpenBugAStoppingGatewaysUnknownPrecedesTheDeadline` | It took any reply before the hold for the bug, which no gateway that stops in 15 s can avoid | `TestAStoppingGatewayFailsAWriteOnlyOnceItsAttemptsHaveLapsed` and `stopping_gateway_late_write.py` ask that no leader can take the write after the reply. Not yet read by another |
-| `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | It had no later command for the write to land behind | `TestWithoutMemoryNoWriteStartsBehindAnotherConnectionsCommand` has one. Without one, a single write may start. Not yet read by another |
-| `TestOpenBugAPipelineOfThreeStallsOutlastsItsClient` | Its bug is fixed | `TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends` has the same limit. Not yet read by another |
+| `TestNextConfig`, "two that are stranded" | Wrong: it required the parking that [left shards down](bugs/shutdown-in-a-loop.md) | Requires none, and the old result where one of the two has longer |
+| The story `settling_while_parked` | Outdated: it required a parked shard to ignore a commit, which was the bug | `committing_while_parked` requires it to apply one, and not to answer until it has three voters |
+| The stories `churn` and `carryAt` | Wrong: one [reused a key with another type](bugs/seed-churn-of-another-type.md), and the other [counted a detour as a second sending](bugs/seed-large-value-detour.md) | The same limits. `carryAt` also fails a gateway that still goes round its leader after 5 s |
+| `TestRecoveryTakesTheTwinWithTheLongerLog` | Wrong: it took the twins to have met after 6 s, and failed on 28 of 60 seeds. A change in the traffic's draws made its own seed one of those | Waits up to 6 s more for them to meet, and plays 8 seeds. Ignoring twins is caught in all 8. **Looser**, since the wait hid a real gap. The old timing is now an expected failure |
+| `TestAnOlderClusterTakesASecondRunOnlyIfItIsAskedTo` | Outdated: it began a run at format 2, which is now refused | `TestARunOfAnOlderReleaseIsFollowedOnlyIfThatIsAskedFor` stores the note of such a run, and asserts the same |
+| `TestOpenBugAStoppingGatewaysUnknownPrecedesTheDeadline` | It took any reply before the hold for the bug, which no gateway that stops in 15 s can avoid | `TestAStoppingGatewayFailsAWriteOnlyOnceItsAttemptsHaveLapsed` and `stopping_gateway_late_write.py` ask that no leader can take the write after the reply |
+| `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | It had no later command for the write to land behind | `TestWithoutMemoryNoWriteStartsBehindAnotherConnectionsCommand` has one. **Looser**: without one, a single write may start, which overwrites nothing |
+| `TestOpenBugAPipelineOfThreeStallsOutlastsItsClient` | Its bug is fixed | `TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends` has the same limit |
+| `TestAGatewaysFastClockSendsNoOthersWritesBack`, and the plant of a deadline that goes back | Outdated: a write that is dated ahead is now refused, and the planted line has moved | The leader's own clock is ahead too, and the assertions are the same. The plant is caught. Not read by another |
+| The tests of datagrams | Wrong: they [took a UDP port to be free](bugs/udp-port-taken-in-tests.md) | Same assertions. Not read by another |
 
 ## Since `805eb72`
 
