@@ -53,6 +53,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [With large rows written in many shards, some were neither moved nor parked](bugs/busy-shards-not-parked.md)
 - [Voters that fell behind caught up slowly](bugs/catch-up-tail.md)
 - [A cell crept up on a jump of its clocks several times as fast as promised](bugs/ceilings-creep-together.md)
+- [The simulation's check of expiry omitted the 50 ms that the manual allows](bugs/check-omits-a-believed-clock.md)
 - [The simulation's check of reach omitted a documented exception](bugs/check-omits-an-exception.md)
 - [The simulation expected a leader of a shard that rightly waited](bugs/checker-and-unwritten-shards.md)
 - [Large writes that contended for keys stopped the sweep](bugs/claims-starve-the-sweep.md)
@@ -119,6 +120,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [Rails kept stale values](bugs/mset-across-tags.md)
 - [New parents of the data directory were not synced](bugs/new-parents-unsynced.md)
 - [A new planner let a shard with two histories serve old values](bugs/new-planner-ends-a-halt.md)
+- [A new machine expired no key for its first 2 s](bugs/newcomer-expires-nothing.md)
 - [A node's memory passed its bound in three ways](bugs/node-memory-kept.md)
 - [A slow metadata service hid notices, and a doomed machine forgot its own](bugs/notices-missed-or-forgotten.md)
 - [The second release's backup tore transactions, and exited 0](bugs/old-backup-tears.md)

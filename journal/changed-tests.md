@@ -5,7 +5,7 @@ It covers `805eb72..625215a`, and the older changes named below. "Caught" means 
 
 ## Since `54dfc73`
 
-These were read as diffs, by a model that wrote none of them but the last two rows. No bug was planted for that reading. Each is as strict, unless its row says otherwise.
+These were read as diffs, by a model that wrote none of them but the last three rows. No bug was planted for that reading. Each is as strict, unless its row says otherwise.
 
 | Change | The old test | The new one |
 |---|---|---|
@@ -19,6 +19,7 @@ These were read as diffs, by a model that wrote none of them but the last two ro
 | `TestOpenBugAPipelineOfThreeStallsOutlastsItsClient` | Its bug is fixed | `TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends` has the same limit |
 | `TestAGatewaysFastClockSendsNoOthersWritesBack`, and the plant of a deadline that goes back | Outdated: a write that is dated ahead is now refused, and the planted line has moved | The leader's own clock is ahead too, and the assertions are the same. The plant is caught. Not read by another |
 | The tests of datagrams | Wrong: they [took a UDP port to be free](bugs/udp-port-taken-in-tests.md) | Same assertions. Not read by another |
+| The simulation's earliest time for an expiry | Wrong: it [left out the 50 ms that the manual allows](bugs/check-omits-a-believed-clock.md) | **Looser** by 50 ms, only in a run in which some clocks jump ahead by under 250 ms. Not read by another |
 
 ## Since `805eb72`
 

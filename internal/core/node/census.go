@@ -70,6 +70,9 @@ func (n *Node) askTime(everyone bool) {
 		}
 	}
 	n.census.next = n.now.Mono + max(leastCensusGap, time.Duration(asked)*censusCost)
+	if asked == 0 && ceiling.At == 0 { // a newcomer has yet to learn its table, and expires nothing until it is answered
+		n.census.next = n.now.Mono + censusCost
+	}
 }
 
 // learnTime takes what another node says of its time of expiry.

@@ -23,6 +23,8 @@ type group struct {
 	// lists says that its keys are lists, and not strings.
 	lists bool
 	calls []*crossCall
+	// earlyBy is the world's.
+	earlyBy time.Duration
 }
 
 func (w *world) drawGroup() *group {

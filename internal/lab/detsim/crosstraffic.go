@@ -414,6 +414,10 @@ func (g *group) serializable(until int64) check.Verdict {
 			c.Outcome = check.Unknown
 			defer func() { c.Outcome = check.Done }()
 		}
+		if mortal := c.Mortal; mortal != 0 {
+			c.Mortal = max(mortal-g.earlyBy, 1)
+			defer func() { c.Mortal = mortal }()
+		}
 		if c.Called < until && c.Outcome != check.Refused {
 			history = append(history, &c.Transaction)
 		}

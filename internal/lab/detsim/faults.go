@@ -253,6 +253,9 @@ func (w *world) setClock(h *host, jump, length time.Duration) {
 	w.undoAfter(length, func() { h.jump = 0 })
 }
 
+// believedLead is how far a wrong clock may be ahead of a right one and still count, by docs/guarantees.md.
+const believedLead = 50 * time.Millisecond
+
 // hastenClocks puts any minority of a cell's clocks ahead, those of one shard's members first.
 func (w *world) hastenClocks(m *machine) {
 	candidates := w.running()
@@ -261,6 +264,9 @@ func (w *world) hastenClocks(m *machine) {
 		candidates = append(w.voters(shard), candidates...)
 	}
 	jump, length := w.drawJump(), 2*w.outage()
+	if jump < 2*maxSkew+believedLead {
+		w.earlyBy = believedLead
+	}
 	for _, c := range candidates[:pick(w, 1, len(candidates))] {
 		if c.jump == 0 && w.mayBeFast(c) {
 			w.setClock(&c.host, jump, length)

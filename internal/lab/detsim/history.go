@@ -51,9 +51,11 @@ const checkSteps = 20_000_000
 
 func (w *world) checkHistory() {
 	for _, k := range w.traffic.keys {
+		k.earlyBy = w.earlyBy
 		k.check()
 	}
 	for _, g := range w.cross.groups {
+		g.earlyBy = w.earlyBy
 		g.check()
 	}
 }
@@ -95,6 +97,9 @@ func (k *key) linearizable(until int64) check.Verdict {
 			continue
 		}
 		call := check.Call{Replies: op.replies, Called: op.called, Returned: op.returned, Start: op.start, End: op.end, Expiry: op.expiry(), Lax: !op.punctual, Bars: bars[k.history[i]]}
+		if call.Expiry != (check.Expiry{}) {
+			call.Expiry.Earliest -= k.earlyBy
+		}
 		for _, words := range op.commands(k.name) {
 			call.Commands = append(call.Commands, slices.Delete(words, 1, 2))
 		}

@@ -33,6 +33,9 @@ func (w *world) drawKind(i int) keyKind {
 }
 
 type key struct {
+	// earlyBy is the world's.
+	earlyBy time.Duration
+
 	name    string
 	kind    keyKind
 	shard   cluster.ShardID
