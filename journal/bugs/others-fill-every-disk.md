@@ -11,7 +11,7 @@ Every key could be read, and writes returned once the other program's files were
 
 **What else was tried.** The store's reserve file of 64 MiB (`store/reserve.go`) was given up at any shortage, not only while a drop waits. The check then passed in 2 of 2 runs, and failed without it after 2,368 keys.
 It was not kept, for reasons that were read from the code and not measured. The file is taken only with 128 to 512 MiB free, so a larger disk that fills at once has none. A later drop would find it spent. A program that is still writing takes that space too.
-And where one disk is filled, it would turn an `ailing` machine, which its shards pass over, into one that lets them take only removals. The common case would pay for the rare one.
+And where one disk is filled, it would turn an `ailing` machine, which its shards pass over, into one that lets them take only removals. The common case would pay for the rare one. That did not show in the one run with one disk of five filled: 20,000 keys were deleted, and then all of 200 new ones were taken.
 
 **Cost.** None.
 
