@@ -5,7 +5,7 @@ It covers `805eb72..625215a`, and the older changes named below. "Caught" means 
 
 ## Since `54dfc73`
 
-These were read as diffs, by a model that wrote none of them but the last three rows. No bug was planted for that reading. Each is as strict, unless its row says otherwise.
+These were read as diffs, up to `1208cc0`, by a model that wrote none of them. No bug was planted unless a row says so. Each is as strict, unless its row says otherwise.
 
 | Change | The old test | The new one |
 |---|---|---|
@@ -17,9 +17,11 @@ These were read as diffs, by a model that wrote none of them but the last three 
 | `TestOpenBugAStoppingGatewaysUnknownPrecedesTheDeadline` | It took any reply before the hold for the bug, which no gateway that stops in 15 s can avoid | `TestAStoppingGatewayFailsAWriteOnlyOnceItsAttemptsHaveLapsed` and `stopping_gateway_late_write.py` ask that no leader can take the write after the reply |
 | `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | It had no later command for the write to land behind | `TestWithoutMemoryNoWriteStartsBehindAnotherConnectionsCommand` has one. **Looser**: without one, a single write may start, which overwrites nothing |
 | `TestOpenBugAPipelineOfThreeStallsOutlastsItsClient` | Its bug is fixed | `TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends` has the same limit |
-| `TestAGatewaysFastClockSendsNoOthersWritesBack`, and the plant of a deadline that goes back | Outdated: a write that is dated ahead is now refused, and the planted line has moved | The leader's own clock is ahead too, and the assertions are the same. The plant is caught. Not read by another |
-| The tests of datagrams | Wrong: they [took a UDP port to be free](bugs/udp-port-taken-in-tests.md) | Same assertions. Not read by another |
-| The simulation's earliest time for an expiry | Wrong: it [left out the 50 ms that the manual allows](bugs/check-omits-a-believed-clock.md) | **Looser** by 50 ms, only in a run in which some clocks jump ahead by under 250 ms. Not read by another |
+| `TestAGatewaysFastClockSendsNoOthersWritesBack`, and the plant of a deadline that goes back | Outdated: a write that is dated ahead is now refused, and the planted line has moved | The leader's own clock is ahead too, and the assertions are the same. Both that plant and one of trusting the gateway's clock are caught |
+| The tests of datagrams | Wrong: they [took a UDP port to be free](bugs/udp-port-taken-in-tests.md) | Same assertions, and each catches a plant (below) |
+| The simulation's earliest time for an expiry | Wrong: it [left out the 50 ms that the manual allows](bugs/check-omits-a-believed-clock.md) | **Looser** by 50 ms, only in a run in which some clocks jump ahead by under 250 ms. It matches the manual, but covers every key for the whole of such a run |
+| `TestOpenBugSeedsThatFailOnLiveness`, removed | It could not fail | Each of its three causes has a directed test |
+| `CheckSeeds` in `internal/ops/admin` | Outdated: the check is now in `dispatch.Dial`, which a restore uses | The test of that package catches a plant |
 
 ## Since `805eb72`
 
@@ -62,4 +64,29 @@ That argument has the absent voter running after the others stopped. In the old 
 | Password files | **Looser**: only short stray lines are refused. The rest is an open bug, `TestOpenBugALongTitleIsAPassword` |
 | First routes | **Looser**: 2.5 million a second, not one million, [by design](routes-and-dials.md) |
 | 2 s from each call's turn | The old count added up calls that each met the limit. **Looser** for a pipeline as a whole |
+| `b3a5314`: the calls of a flush, and an import under another rule | Outdated, and as strict, except that nothing there checks that a flush's first, lone call is given up |
+| `842bb99`, `e8e600a`, `7a341c6` | As strict, or stricter |
+| `ef86866` | The same draws, now from a seed. **Looser**: the audit asks again for up to a minute if `locate` gets no answer, and for 10 s if `status` gets none |
+| `.ci/run` | Unchanged since `805eb72`. Its last three changes drop no test. They lengthen some timeouts |
 | The audit's load, network and shared tests; the revive, sample and formats tests | As strict, or stricter |
+
+## Tests that had never been seen to fail
+
+Each bug was planted once, through an overlay at `3a414cb`, on a loaded machine. No test was changed, and none was run beside it without a plant.
+
+| Tests | Planted | Result |
+|---|---|---|
+| The audit's `TestAcrossTags` | Locks are ignored | Caught: the accounts' total is wrong |
+| `TestGivenUpWrites` | No call waits at a fence | Caught: writes land late |
+| `TestCopiesOfTransfers` | Shards are copied as they are now, in two ways | It fails, but because the backup refuses such copies. **Its own check of a restored total has not been seen to fail** |
+| The simulation's two tests of locks that outlive a gateway, and those of upset transactions and of backups | A long patience; no errand straight to a planner; a release after an unanswered decision; dropping all that is prepared | All four caught |
+| `TestConvoysKeepEachPipelineInOrder`, `TestContentionStarvesNobody` | Their plants in `test/mutants` | **Not caught by the default seeds.** CI plants them with `-all-seeds`, which was not tried here |
+| The 8 tests of datagrams in `transport` | A replay; a datagram's own address believed; no resend; no limit of one; no flush; a repeated header; no check for a stuck connection; no datagrams | Each test fails for some plant. **None notices** gathered polls that leave before the flush, which costs only system calls |
+| The 8 tests of routes in `router` | An older route taken; no query by name; needless queries; no jitter; four errors in connecting ahead | Each test fails for some plant |
+| The 12 tests of the detector in `roster` | Ten bugs in alarms, budgets, roll calls, pauses and timeouts | Each test fails for some plant |
+| The 8 unit tests of `cf4a7ab` | Nine parts of its fix, taken out one at a time | Each test fails for some plant |
+| The 3 tests that `d20df31` added to `router`, with that of a harmful write | Each one's fix, taken out | Caught |
+| Seeds of two clusters | No refusal | Caught in `dispatch`. No Go test of the restore command itself was found |
+
+**Not tried:** the audit's `TestPollsByUDP`, and the other tests that `3b3970b` added to it: the four of overload, `TestCheckOfAppendsBites`, `TestBackupsAmidFaults`, `TestGarbageDatagrams`,
+`TestLongPipelines`, `TestPowerCutsDropUnsyncedWrites`, `TestStaleRoutes` and `TestSwapsUnderATroubledPlanner`. Nor were the simulation's other new tests.
