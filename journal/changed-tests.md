@@ -80,7 +80,7 @@ Each bug was planted once, through an overlay at `3a414cb`, on a loaded machine.
 | `TestGivenUpWrites` | No call waits at a fence | Caught: writes land late |
 | `TestCopiesOfTransfers` | Shards are copied as they are now, in two ways | It fails, but because the backup refuses such copies. **Its own check of a restored total has not been seen to fail** |
 | The simulation's two tests of locks that outlive a gateway, and those of upset transactions and of backups | A long patience; no errand straight to a planner; a release after an unanswered decision; dropping all that is prepared | All four caught |
-| `TestConvoysKeepEachPipelineInOrder`, `TestContentionStarvesNobody` | Their plants in `test/mutants` | **Not caught by the default seeds.** CI plants them with `-all-seeds`, which was not tried here |
+| `TestConvoysKeepEachPipelineInOrder`, `TestContentionStarvesNobody` | Their plants in `test/mutants` | Caught in 10 and 9 seeds with `-all-seeds`, as CI plants them. The default seeds miss both |
 | The 8 tests of datagrams in `transport` | A replay; a datagram's own address believed; no resend; no limit of one; no flush; a repeated header; no check for a stuck connection; no datagrams | Each test fails for some plant. **None notices** gathered polls that leave before the flush, which costs only system calls |
 | The 8 tests of routes in `router` | An older route taken; no query by name; needless queries; no jitter; four errors in connecting ahead | Each test fails for some plant |
 | The 12 tests of the detector in `roster` | Ten bugs in alarms, budgets, roll calls, pauses and timeouts | Each test fails for some plant |
