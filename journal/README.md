@@ -95,6 +95,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [`SCAN` and `DBSIZE` took a gateway past its memory](bugs/gateway-own-replies.md)
 - [Go client: a cancelled write overwrote a later one](bugs/go-client-cancel.md)
 - [Go client: abandoned reads blocked every shard, and the longest hold overflowed](bugs/go-client-hold.md)
+- [A script that read 500 bytes was refused as over 12 MiB](bugs/guess-fills-the-image.md)
 - [A script was refused for reading two tags of one shard in turn](bugs/guess-forgets-a-tag.md)
 - [A write that lost two nodes in turn got `UNKNOWN` before its deadline](bugs/harmful-unknown-early.md)
 - [Short of memory, a gateway started writes whose close was hidden](bugs/hidden-close-without-memory.md)

@@ -9,7 +9,6 @@ These were read as diffs, up to `1208cc0`, by a model that wrote none of them. N
 
 | Change | The old test | The new one |
 |---|---|---|
-| `TestNextConfig`, "two that are stranded" | Wrong: it required the parking that [left shards down](bugs/shutdown-in-a-loop.md) | Requires none, and the old result where one of the two has longer |
 | The story `settling_while_parked` | Outdated: it required a parked shard to ignore a commit, which was the bug | `committing_while_parked` requires it to apply one, and not to answer until it has three voters |
 | The stories `churn` and `carryAt` | Wrong: one [reused a key with another type](bugs/seed-churn-of-another-type.md), and the other [counted a detour as a second sending](bugs/seed-large-value-detour.md) | The same limits. `carryAt` also fails a gateway that still goes round its leader after 5 s |
 | `TestRecoveryTakesTheTwinWithTheLongerLog` | Wrong: it took the twins to have met after 6 s, and failed on 28 of 60 seeds. A change in the traffic's draws made its own seed one of those | Waits up to 6 s more for them to meet, and plays 8 seeds. Ignoring twins is caught in all 8. **Looser**, since the wait hid a real gap. The old timing is now an expected failure |
@@ -22,6 +21,9 @@ These were read as diffs, up to `1208cc0`, by a model that wrote none of them. N
 | The simulation's earliest time for an expiry | Wrong: it [left out the 50 ms that the manual allows](bugs/check-omits-a-believed-clock.md) | **Looser** by 50 ms, only in a run in which some clocks jump ahead by under 250 ms. It matches the manual, but covers every key for the whole of such a run |
 | `TestOpenBugSeedsThatFailOnLiveness`, removed | It could not fail | Each of its three causes has a directed test |
 | `CheckSeeds` in `internal/ops/admin` | Outdated: the check is now in `dispatch.Dial`, which a restore uses | The test of that package catches a plant |
+| The plant "starting a lifetime by the leader's readings alone" | Outdated: the ceiling now covers a suspend too, so it planted no bug | It takes out both, and the same seeds must catch it. Not read by another |
+| The plant "a write on a worker that overlooks a new lock" | Wrong: whether 1,000 seeds meet it changes with any change of the code | A story catches it every time. **Looser**: random seeds no longer have to find it. Not read by another |
+| `TestOnlyAnOperatorLowersTheCeiling` | Wrong: it trusted clocks that were still behind the shards' time | Stricter: it requires a refusal until they have caught up. Not read by another |
 
 ## Since `805eb72`
 

@@ -4,13 +4,17 @@
 
 **How it showed.** Six nodes got `SIGTERM` 0.3 s apart, and were started again without one zone. A fifth to a half of the keys could not be read. With the signals 2 s apart, the last node alone was enough.
 
-**Cause.** There were two. A shard was kept from parking on one voter that is about to go too, but not on two. That gained it moments, and it then needed both.
+**Cause.** There are two. A shard is kept from parking on one voter that is about to go too, but not on two. That gains it moments, and it then needs both.
 Also, until the last signal comes, a loop is a wave that spares some machines. The planner moves voters to those, and puts three in a zone if they leave it no choice.
 
-**Fix.** A shard does not park if all its voters that would stay have 30 s or less, while no machine of the cell stays. The second cause is left: it needs three pools in a zone, and showed with 9 and 12 machines.
+**Fix.** None.
 
-**What else was tried.** Nothing was built for the second. A planner that never crowds a zone would leave voters on machines that a real wave takes. One that spreads them again once all machines are doomed would copy to machines that are leaving.
+**What was tried.** In `7254f30` a shard did not park if all its voters that would stay had 30 s or less, while no machine of the cell stayed. That mended the first cause, and was undone when a model-made test of it lost a cell's data.
+Three of five machines got notices, the other two 24 s later, and replacements came just after the first three had gone. No shard had parked, so none could move, and all four were lost (`test/faults/last_two_not_parked.py`). `54dfc73` lost nothing.
+A wait is better than that loss. Not parking only where the last two outlast the third by a few seconds has not been tried.
 
-**Cost.** If a whole cell is taken within 30 s, its shards stop at their third deadline and not their last. A new machine that comes only after that, or a notice that is withdrawn then, finds no parked shard, and `recover` is needed.
+Nothing was built for the second cause, which needs three pools in a zone. A planner that never crowds a zone would leave voters on machines that a real wave takes. One that spreads them again once all machines are doomed would copy to machines that are leaving.
 
-**Test.** `TestAShutdownInALoopOutlastsAZone`, `TestNextConfig` and `test/faults/stop_all_in_a_loop.py`. `TestOpenBugAShutdownInALoopCrowdsAZone` shows what is left, as that script may with `NODES=9`.
+**Cost.** Those shards wait for the absent machines, or need `recover`.
+
+**Test.** `TestOpenBugAShutdownInALoopDoesNotOutlastAZone` and `test/faults/stop_all_in_a_loop.py`, which are expected to fail.

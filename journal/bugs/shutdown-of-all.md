@@ -6,7 +6,7 @@
 
 **Cause.** Each shard parked on the voter with the latest deadline, which gained it moments. That node had no witnesses left for a stop record, and a lone voter without a proof never counts.
 
-**Fix.** A shard is not left to one voter that has 30 s or less itself while no machine of the cell stays. It kept at least two, which elect a leader once all are back, and [now keeps all](shutdown-in-a-loop.md).
+**Fix.** A shard is not left to one voter that has 30 s or less itself while no machine of the cell stays. It keeps at least two, which elect a leader once all are back. [Keeping all](shutdown-in-a-loop.md) lost data in a wave.
 The process also waited only 2 s beyond its limit, though the stop record is allowed 8 s. It now waits for that.
 
 **What else was tried.** Nothing was built. Leaving machines as witnesses, or kept copies that vouch, would let a lone voter serve an old disk. For what is left, these were worked through:

@@ -96,6 +96,7 @@ var mutants = []struct {
 	}},
 	{"starting a lifetime by the leader's readings alone", notLinearizable, []edit{
 		{"base/cluster/clock.go", "return max(gatewayAgreed, min(gatewayWall, ownWall))", "return 0"},
+		{"core/node/node.go", "n.now.Wall), unstepped)", "n.now.Wall), 0*unstepped)"},
 	}},
 	{"a time that falls back when frames are late", notLinearizable, []edit{
 		{"base/cluster/clock.go", "agreed = max(heard, min(own, c.held))", "agreed = heard"},

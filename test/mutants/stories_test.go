@@ -173,6 +173,8 @@ var scriptedMutants = []struct {
 	// Rare bugs.
 	{"a slow voter that is passed over just after its snapshot", story("spool_feeds_a_slow_voter", "5 installs a snapshot"),
 		edit{"core/replica/catchup.go", "!f.move.Restoring() &&", "!f.move.Fetching() &&"}},
+	{"a write on a worker that overlooks a new lock", story("lock_taken_under_a_job", "'{a}k')) 1 a: 2"),
+		edit{"core/replica/steps.go", "\tl.noteLocks(s.Locks)\n", ""}},
 	{"a deadline that goes back with the clocks", catcher{"core/router", "TestADeadlineDoesNotGoBack", "behind the shard's time"},
 		edit{"core/router/stamp.go", "now = max(now, r.unstepped.Add(r.now.Mono))", "_ = now"}},
 	{"a demoted leader that steps down without a word", catcher{"core/replica", "TestALeaderThatAsksForALeader", "a leader that has stepped down"},

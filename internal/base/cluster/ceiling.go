@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -38,6 +40,8 @@ type ceiling struct {
 	held time.Duration
 	// back means that they had gone back.
 	back bool
+	// peak is the latest time by which keys are known to have expired. A shard's own time may stand there.
+	peak Millis
 }
 
 // Ceiling is what nodes tell each other of theirs.
@@ -78,6 +82,7 @@ func (c *Clock) Expiry(now Now) Millis {
 			top.held = back
 		}
 	}
+	top.peak = max(top.peak, min(reached, at))
 	return min(reached, at)
 }
 
@@ -112,14 +117,19 @@ func (c *Clock) Unstepped(now Now) (earliest, latest Millis) {
 // Held returns how much longer new lifetimes last as of the last Expiry, because most clocks have jumped ahead or back.
 func (c *Clock) Held() time.Duration { return c.ceiling.held }
 
-// Trust takes an operator's word that the cell's clocks are right. It reports false if no majority of them has been heard.
-func (c *Clock) Trust(now Now) bool {
-	if c.Time(now); c.settled {
-		c.ceiling.offset = 0
-		c.ceiling.trusts++
-		c.believe(now)
+// Trust takes an operator's word that the cell's clocks are right. A shard's time never goes back, so after a step back
+// it refuses until they have made that up. Neither deadlines nor lifetimes would pass meanwhile.
+func (c *Clock) Trust(now Now) error {
+	switch behind := c.ceiling.peak.Sub(c.Reached(now)); {
+	case !c.settled:
+		return errors.New("its planner has heard no majority of the clocks")
+	case behind > BelievedJump:
+		return fmt.Errorf("its clocks have gone back, and its shards' time cannot: try again in %v", behind.Round(time.Second))
 	}
-	return c.settled
+	c.ceiling.offset = 0
+	c.ceiling.trusts++
+	c.believe(now)
+	return nil
 }
 
 // believe raises the ceiling to the cell's clocks, once a majority of them has been heard.

@@ -116,6 +116,7 @@ func (c *Clock) Learn(now Now, expiry Millis) {
 		c.agreed = max(c.agreed, expiry.Add(-now.steady()))
 	}
 	c.ceiling.learn(now, expiry)
+	c.ceiling.peak = max(c.ceiling.peak, expiry)
 }
 
 // Settled reports whether a majority of the cell has ever been heard.

@@ -234,7 +234,7 @@ func TestExpiryFollowsOnlySmallJumpsOfMostClocks(t *testing.T) {
 			w.elapsed += hour
 			jump(w, hour)
 		}, BelievedJump + 1800*time.Millisecond},
-		"an operator trusts it": {func(w *watch) { jump(w, hour); w.Trust(w.now()) }, hour},
+		"an operator trusts it": {func(w *watch) { jump(w, hour); _ = w.Trust(w.now()) }, hour},
 		"a peer saw no such jump": {func(w *watch) {
 			jump(w, hour)
 			w.LearnCeiling(w.now(), 1, Ceiling{At: w.truth().Add(hour + BelievedJump)})
@@ -298,7 +298,16 @@ func TestOnlyAnOperatorLowersTheCeiling(t *testing.T) {
 			t.Fatalf("after a step back at %d, the time is from %d to %d, and held by %v", w.truth(), earliest, latest, w.Held())
 		}
 	}
-	planner.Trust(planner.now())
+	if planner.Trust(planner.now()) == nil {
+		t.Fatal("the clocks were trusted an hour short of the shards' time")
+	}
+	for _, w := range []*watch{&planner, &peer} {
+		w.elapsed += time.Hour
+		w.hear(1, 4, -time.Hour)
+	}
+	if err := planner.Trust(planner.now()); err != nil {
+		t.Fatal(err)
+	}
 	planner.LearnCeiling(planner.now(), 1, peer.Ceiling(peer.now()))
 	peer.LearnCeiling(peer.now(), 1, planner.Ceiling(planner.now()))
 	for _, w := range []*watch{&planner, &peer} {

@@ -141,10 +141,10 @@ func firstVoter(c *cluster.Config, conditions []Condition, match func(Condition)
 // park is the last resort before deadlines that would leave fewer than three
 // voters: those that will remain become the only ones, and so keep a majority.
 // Two would each be needed, so a doomed voter breaks their tie for as long as it answers.
-// A shard is not left to stranded voters alone: that gains moments, and it would need each of them to return.
+// A stranded voter is never left alone: that gains moments, and its word would not count after a reboot.
 func park(c *cluster.Config, conditions []Condition) {
 	remaining, staying, threatened, tieBreaker := 0, 0, false, -1
-	stranded := true
+	stranded := false
 	for i := range c.Members {
 		m, its := &c.Members[i], conditions[i]
 		was := m.TieBreaker
@@ -157,12 +157,12 @@ func park(c *cluster.Config, conditions []Condition) {
 				tieBreaker = i
 			}
 		case its.CaughtUp:
-			remaining, staying, stranded = remaining+1, staying+1, stranded && its.Stranded
+			remaining, staying, stranded = remaining+1, staying+1, its.Stranded
 		default:
 			remaining++
 		}
 	}
-	if !threatened || staying == 0 || stranded || remaining >= cluster.SavePools {
+	if !threatened || staying == 0 || (staying == 1 && stranded) || remaining >= cluster.SavePools {
 		return
 	}
 	for i := range c.Members {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -86,8 +85,8 @@ func (n *Node) learnTime(from cluster.NodeID, expiry cluster.Millis, ceiling clu
 // trustClocks has the whole cell expire keys by its clocks again. A node that misses this goes on asking.
 func (n *Node) trustClocks() error {
 	held := n.clock.Held()
-	if !n.clock.Trust(n.now) {
-		return errors.New("its planner has heard no majority of the clocks")
+	if err := n.clock.Trust(n.now); err != nil {
+		return err
 	}
 	n.env.Log.Warn("an operator trusts the clocks", "jump", held)
 	n.askTime(true)

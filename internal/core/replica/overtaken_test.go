@@ -74,7 +74,7 @@ func TestAGatewaysFastClockSendsNoOthersWritesBack(t *testing.T) {
 	w := newStory(t)
 	w.do("cluster", []string{"5", "5"})
 	ahead := w.attempt(1, "SET k ahead")
-	ahead.Sent = ahead.Sent.Add(time.Hour)
+	ahead.Sent, ahead.Deadline = ahead.Sent.Add(time.Hour), ahead.Deadline.Add(time.Hour)
 	w.machine("1").host.Wall = ahead.Sent // or it is refused as early
 	w.arrives("1", ahead, "OK")
 	w.run(time.Second)
@@ -109,5 +109,14 @@ func TestADeadlinePassesThoughTheClocksHaveGoneBack(t *testing.T) {
 	w.do("cluster", []string{"5", "5"})
 	q := w.attempt(1, "SET k old")
 	w.machine("1").host.Unstepped = q.Deadline + 1
+	w.arrives("1", q, statusNames[wire.Late])
+}
+
+func TestADeadlinePassesThoughItsGatewayAndItsLeaderAreBothAhead(t *testing.T) {
+	w := newStory(t)
+	w.do("cluster", []string{"5", "5"})
+	q := w.attempt(1, "SET k old")
+	q.Sent, q.Deadline = q.Sent.Add(time.Hour), q.Deadline.Add(time.Hour)
+	w.machine("1").host.Wall = q.Deadline + 1
 	w.arrives("1", q, statusNames[wire.Late])
 }

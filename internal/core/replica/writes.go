@@ -109,9 +109,9 @@ func (l *leader) admitsWrite(q *request) bool {
 		l.r.hold(q)
 	case l.config().Parked() && !despiteSeal:
 		l.r.refuse(q, wire.Parked)
-	case abandoned || q.Deadline < l.shardTime():
+	case abandoned || q.Deadline < l.timeFor(q):
 		l.refuseByTime(q, wire.Late)
-	case q.Lapses != 0 && q.Lapses < l.shardTime():
+	case q.Lapses != 0 && q.Lapses < l.timeFor(q):
 		l.refuseByTime(q, wire.Lapsed)
 	case q.Sent.Sub(max(l.shardTime(), l.r.host.Wall)) > wire.DatingSlack:
 		l.refuseByTime(q, wire.Early) // its deadline is as far off, and would not have passed when its gateway gives it up
@@ -133,6 +133,15 @@ func (l *leader) admitsWrite(q *request) bool {
 
 // shardTime is what a write's deadline is judged by.
 func (l *leader) shardTime() cluster.Millis { return max(l.tip.Time, l.r.host.requestTime()) }
+
+// timeFor returns the time by which to judge an attempt. One that is dated far ahead of the shard's is dated by
+// this machine's own clock, or else is early.
+func (l *leader) timeFor(q *request) cluster.Millis {
+	if now := l.shardTime(); q.Sent.Sub(now) <= cluster.BelievedJump {
+		return now
+	}
+	return max(l.shardTime(), l.r.host.Wall)
+}
 
 func (l *leader) refuseByTime(q *request, status wire.Status) {
 	l.r.host.reply(q, wire.Reply{Status: status, Term: l.term, Time: l.shardTime()})

@@ -40,8 +40,11 @@ type ShardChanges struct {
 }
 
 // ComputeBody returns a read that any shard can answer, since it runs the share's commands on an image alone.
-// Rounds is how often they have found gaps in it.
-func (s *Share) ComputeBody(proto resp.Proto, write bool, image []byte, rounds int) []byte {
+// Rounds is how often they have found gaps in it. Frugal rules out guesses at the keys that they will come to.
+func (s *Share) ComputeBody(proto resp.Proto, write bool, image []byte, rounds int, frugal bool) []byte {
+	if frugal {
+		rounds = ^rounds // which earlier releases take for few
+	}
 	return Append(AppendHeader(nil, proto, Whole), []byte("_compute"), strconv.AppendBool(nil, write), image, s.commands, strconv.AppendInt(nil, int64(rounds), 10))
 }
 
@@ -79,6 +82,9 @@ func compute(x *request, args Args) error {
 	rounds, counted := resp.ParseInt(args[4])
 	if err != nil || !counted || x.sharing != nil {
 		return errMalformed
+	}
+	if m.frugal = rounds < 0; m.frugal {
+		rounds = ^rounds
 	}
 	on := &eval.Call{Span: cluster.Spec{Shards: 1}.Span(0), Writable: Is(args[1], "true"), Format: x.Format, Clock: x.Clock, Lane: x.Lane}
 	earliest := cluster.Millis(math.MaxInt64)

@@ -120,7 +120,7 @@ func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 	}
 	collections := m.collections()
 	// Commands that read collections in turn find the gaps of one in a round. They get all, once that costs less than the rounds have.
-	if rounds >= spareRounds && len(collections) > loopKeys && !slices.ContainsFunc(m.misses, func(g miss) bool { return isHead(g.Lo) }) {
+	if rounds >= spareRounds && MayGuess(len(collections)) && !m.frugal && !slices.ContainsFunc(m.misses, func(g miss) bool { return isHead(g.Lo) }) {
 		if rest, lacking := m.rest(collections); lacking <= min(rounds*eachRound, room-MaxComputedBytes/4) {
 			gaps, room = rest, room-lacking
 			for _, g := range rest {

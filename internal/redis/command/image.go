@@ -45,6 +45,8 @@ type image struct {
 	shards []shardState
 	misses []miss
 	noted  map[string]bool
+	// frugal means that only the keys that commands have come to are fetched.
+	frugal bool
 	// used has the rows of collections that commands have looked up, other than on a guess.
 	used map[string]bool
 	// added has the bytes that each change has added, since each shard counts its own.

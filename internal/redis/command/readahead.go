@@ -20,6 +20,9 @@ const (
 	loopKeys, loopSteps, loopStepBytes = 3, 32, 16 << 10
 )
 
+// MayGuess reports whether rows may be fetched on a guess for commands with so many keys.
+func MayGuess(keys int) bool { return keys > loopKeys }
+
 // height returns how many nodes lie under the root on the way to an item.
 func (s *shape) height() int {
 	height, _ := binary.Uvarint(s.root)
@@ -108,7 +111,7 @@ type loopStep struct {
 // follow takes in a command that has run. If that is a step of a loop, and failed for lack of rows, its key's steps are tried on all keys.
 func (l *keyLoop) follow(x *request, spec *Spec, args Args, failed bool) {
 	at := spec.Keys.First
-	if at <= 0 || at >= len(args) || l.guessed || len(l.declared) <= loopKeys {
+	if at <= 0 || at >= len(args) || l.guessed || !MayGuess(len(l.declared)) {
 		return
 	}
 	if l.given == nil {
@@ -123,7 +126,7 @@ func (l *keyLoop) follow(x *request, spec *Spec, args Args, failed bool) {
 	if EncodedLen(args) <= loopStepBytes {
 		l.latest = append(l.latest[max(len(l.latest)+1-loopSteps, 0):], loopStep{spec, args})
 	}
-	if l.guessed = failed && x.lacksRows() && len(l.given[spec]) == loopKeys; !l.guessed {
+	if l.guessed = failed && x.lacksRows() && !x.image().frugal && len(l.given[spec]) == loopKeys; !l.guessed {
 		return
 	}
 	l.guess(x, slices.DeleteFunc(l.latest, func(s loopStep) bool { return !slices.Equal(s.args[s.spec.Keys.First], args[at]) }))

@@ -74,10 +74,23 @@ func (a *attempt) addToImage(p *part, reply []byte) {
 			a.image = command.CompactImage(a.image)
 		}
 		if len(a.image)+a.plan.all.Size() > command.MaxComputedBytes {
-			a.end()
-			a.declinedWith(command.ErrComputedSize)
+			a.overflowed()
 		}
 	}
+}
+
+// overflowed ends an attempt whose image is past the limit. That counts only for rows that the commands have wanted.
+func (a *attempt) overflowed() {
+	keys := 0
+	for _, p := range a.plan.parts {
+		keys += len(p.keys)
+	}
+	if a.end(); a.frugal || !command.MayGuess(keys) {
+		a.declinedWith(command.ErrComputedSize)
+		return
+	}
+	a.frugal = true
+	a.retry(nil)
 }
 
 // compute runs the commands, after so many earlier rounds.
@@ -92,7 +105,7 @@ func (a *attempt) compute(rounds int) {
 	}
 	var c command.Computed
 	home := a.plan.parts[0]
-	q := a.read(home, a.plan.all.ComputeBody(a.items[0].Proto, a.write, a.image, rounds), func(reply []byte) {
+	q := a.read(home, a.plan.all.ComputeBody(a.items[0].Proto, a.write, a.image, rounds, a.frugal), func(reply []byte) {
 		var err error
 		if c, err = a.plan.all.Computed(reply); err != nil {
 			if _, isReply := errors.AsType[resp.Error](err); !isReply {

@@ -273,3 +273,17 @@ func TestReadsOfManySmallCollectionsTakeFewRounds(t *testing.T) {
 		w.within(70, 24<<20, "90000", "local n = 0 for _, k in ipairs(KEYS) do n = n + #redis.call('hgetall', k) end return n", hashes...)
 	})
 }
+
+func TestNoGuessTakesAScriptPastItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		var queues []string
+		for i := range 35 {
+			if queues = append(queues, fmt.Sprint("q", i)); i >= 5 {
+				w.load("rpush", queues[i], 1, 500_000)
+			}
+			w.load("rpush", queues[i], 4000, 100)
+		}
+		w.want(one(append([]string{"eval", "local n = 0 for i = 1, 5 do n = n + #redis.call('lindex', KEYS[i], 0) end return n", "35"}, queues...)...), "500")
+	})
+}
