@@ -15,6 +15,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A hash's expired fields made reads slow](bugs/expired-fields-cost.md)
 - [A failed `WATCH` aborts the next caller's transaction](bugs/failed-watch-in-a-pool.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](bugs/forgotten-by-every-disk.md)
+- [Short of memory, a gateway started writes whose close was hidden](bugs/hidden-close-without-memory.md)
 - [A closed connection's writes overwrote later ones](bugs/hidden-close.md)
 - [Behind hundreds of gateways, transactions on two hot keys collapse to zero](bugs/hot-transactions-many-gateways.md)
 - [A reboot of the last old node closed an upgrade's way back](bugs/last-old-node-away.md)
@@ -30,8 +31,10 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A write that a library sends again applies twice](bugs/resent-write-applies-twice.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](bugs/shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](bugs/shutdown-of-all.md)
+- [`SIGUSR1` to all at once leaves some nodes without a stop record](bugs/stop-at-once-leaves-no-record.md)
 - [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](bugs/successor-ioredis.md)
 - [A long title in a password file is a password](bugs/title-is-a-password.md)
+- [Beside a twin, a parked shard's copies applied different entries](bugs/twin-votes-in-a-parked-shard.md)
 - [In a saturated cell some writes outlast their hold](bugs/unknown-under-overload.md)
 - [A wrong --advertise blinded the status, which advised recover](bugs/unreachable-planner.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice](bugs/writes-outlast-hold.md)
@@ -98,7 +101,6 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A script that read 500 bytes was refused as over 12 MiB](bugs/guess-fills-the-image.md)
 - [A script was refused for reading two tags of one shard in turn](bugs/guess-forgets-a-tag.md)
 - [A write that lost two nodes in turn got `UNKNOWN` before its deadline](bugs/harmful-unknown-early.md)
-- [Short of memory, a gateway started writes whose close was hidden](bugs/hidden-close-without-memory.md)
 - [A busy shard never got its standby back](bugs/hot-standby.md)
 - [Transactions on two hot keys collapsed to zero under a small overload](bugs/hot-transactions-collapse.md)
 - [A shard had no leader, though a voter reached a majority](bugs/hub-with-short-log.md)
@@ -222,4 +224,5 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [An overload of transactions collapsed a cell to zero, even if no two shared a key](bugs/wide-transactions-collapse.md)
 - [A write over many keys never ended while others wrote to some of them](bugs/wide-write-starves.md)
 - [Connections without a password stopped those with one](bugs/without-password.md)
+- [`INCRBYFLOAT` took `0e99999999999999999999ab` for zero](bugs/zero-with-a-tail.md)
 - [After a zone's loss, prompt replacements all missed one cell](bugs/zone-replaced-in-wrong-cells.md)

@@ -14,7 +14,6 @@ These were read as diffs, up to `1208cc0`, by a model that wrote none of them. N
 | `TestRecoveryTakesTheTwinWithTheLongerLog` | Wrong: it took the twins to have met after 6 s, and failed on 28 of 60 seeds. A change in the traffic's draws made its own seed one of those | Waits up to 6 s more for them to meet, and plays 8 seeds. Ignoring twins is caught in all 8. **Looser**, since the wait hid a real gap. The old timing is now an expected failure |
 | `TestAnOlderClusterTakesASecondRunOnlyIfItIsAskedTo` | Outdated: it began a run at format 2, which is now refused | `TestARunOfAnOlderReleaseIsFollowedOnlyIfThatIsAskedFor` stores the note of such a run, and asserts the same |
 | `TestOpenBugAStoppingGatewaysUnknownPrecedesTheDeadline` | It took any reply before the hold for the bug, which no gateway that stops in 15 s can avoid | `TestAStoppingGatewayFailsAWriteOnlyOnceItsAttemptsHaveLapsed` and `stopping_gateway_late_write.py` ask that no leader can take the write after the reply |
-| `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | It had no later command for the write to land behind | `TestWithoutMemoryNoWriteStartsBehindAnotherConnectionsCommand` has one. **Looser**: without one, a single write may start, which overwrites nothing |
 | `TestOpenBugAPipelineOfThreeStallsOutlastsItsClient` | Its bug is fixed | `TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends` has the same limit |
 | `TestAGatewaysFastClockSendsNoOthersWritesBack`, and the plant of a deadline that goes back | Outdated: a write that is dated ahead is now refused, and the planted line has moved | The leader's own clock is ahead too, and the assertions are the same. Both that plant and one of trusting the gateway's clock are caught |
 | The tests of datagrams | Wrong: they [took a UDP port to be free](bugs/udp-port-taken-in-tests.md) | Same assertions, and each catches a plant (below) |

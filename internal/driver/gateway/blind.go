@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"cmp"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -13,7 +11,6 @@ import (
 //
 // A blind connection's writes in flight are fenced. Further ones are fenced first, and start once a probe has shown that
 // the client was there after that. So another connection's command either waits for a write, or came before its client left.
-// Without memory for a probe, one command goes alone, and its reply is the probe. It must follow no other connection's on its tags.
 // journal/given-up-writes.md has the options.
 
 const (
@@ -33,8 +30,6 @@ type sight struct {
 	blind atomic.Bool
 	// watching means that awaitCalm is running, and probing that probe is.
 	watching, probing bool
-	// unseenSince is from when its close may have been hidden, since the server started, or zero.
-	unseenSince time.Duration
 	// next is how many of the queue's commands nextOps last returned.
 	next int
 	// checked is when its socket was last looked at, since the server started. It needs no lock.
@@ -57,7 +52,6 @@ func (t traffic) patience() time.Duration { return 2*t.roundTrip + probeSlack }
 func (p *pipeline) goBlind() {
 	if !p.sight.blind.Load() && !p.hungUp {
 		p.fenceWrites()
-		p.sight.unseenSince = cmp.Or(p.sight.unseenSince, time.Since(p.server.started))
 		p.sight.blind.Store(true)
 		p.watchForCalm()
 	}
@@ -96,7 +90,6 @@ func (p *pipeline) regainSight() {
 		return
 	}
 	p.sight.blind.Store(false)
-	p.sight.unseenSince = 0
 	if !p.hungUp {
 		p.liftFence()
 	}
@@ -112,7 +105,6 @@ func (p *pipeline) mustWait() bool {
 	case p.fence != nil || p.sight.probing:
 		return true
 	case !p.sight.blind.Load():
-		p.sight.unseenSince = 0
 		return false
 	case p.inFlight > 0:
 		return true
@@ -123,14 +115,8 @@ func (p *pipeline) mustWait() bool {
 	p.sight.probing = true
 	p.inFlight++
 	// Replies that the writer has already taken may have been read, with a close just after.
-	go p.probe(p.fence, len(p.out) > 0, p.mayGoUnseen(p.ops.Front()))
+	go p.probe(p.fence, len(p.out) > 0)
 	return true
-}
-
-// mayGoUnseen reports whether a command that is fenced would do no harm even if its client had closed.
-func (p *pipeline) mayGoUnseen(o *op) bool {
-	used := func(tag uint64) bool { return p.server.uses.byOthers(tag, p.session.id, p.sight.unseenSince) }
-	return !o.write || (!used(anyTag) && !used(o.hash) && !slices.ContainsFunc(o.others, used))
 }
 
 // nextOps returns the commands of a lane that may be in its next call. Fencing all of a queue that goes
@@ -159,28 +145,17 @@ func (p *pipeline) windowFull() bool {
 }
 
 // probe waits for a sign that the client is there, and then starts the calls that a fence was raised for.
-func (p *pipeline) probe(f *fence, byReplies, firstMayGo bool) {
-	began, noRoom := time.Since(p.server.started), false
+func (p *pipeline) probe(f *fence, byReplies bool) {
 	if byReplies {
 		p.awaitDelivery()
 	} else {
-		noRoom = p.awaitMoreInput(f, !firstMayGo)
+		p.awaitMoreInput(f)
 	}
 	p.server.look(nil, nil)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch p.sight.probing = false; { // calls start before the probe ends, which would lift the fence
-	case p.fence != f:
-	case !noRoom || p.hungUp:
-		p.sight.unseenSince = began
-		p.startCalls(false)
-	case firstMayGo:
-		p.startCalls(true)
-	default:
-		first := p.ops.Front()
-		p.refuse(first, errOverloaded)
-		first.lane.ops = slices.DeleteFunc(first.lane.ops, (*op).answered)
-		p.spreadBans()
+	if p.sight.probing = false; p.fence == f {
+		p.startCalls() // before the probe ends, which would lift the fence
 	}
 	p.noteEnd()
 	p.send()
@@ -202,8 +177,7 @@ func (p *pipeline) awaitDelivery() {
 }
 
 // awaitMoreInput waits until input is calm, which lifts the fence, or more has come than a closed socket could have held.
-// It reports whether it has ended for want of memory, which it does at once unless it is to wait for some.
-func (p *pipeline) awaitMoreInput(f *fence, awaitRoom bool) (noRoom bool) {
+func (p *pipeline) awaitMoreInput(f *fence) {
 	socket := p.session.socket
 	enough := trafficOf(socket).received + senderBytes
 	p.mu.Lock()
@@ -211,8 +185,7 @@ func (p *pipeline) awaitMoreInput(f *fence, awaitRoom bool) (noRoom bool) {
 	p.in.probes++
 	for range probeSteps {
 		t := trafficOf(socket)
-		known := p.fence != f || p.hungUp || t.received >= enough
-		if noRoom = !known && t.unread > 0 && !p.roomAhead(); known || (noRoom && !awaitRoom) {
+		if p.fence != f || p.hungUp || t.received >= enough || (t.unread > 0 && !p.roomAhead()) {
 			break
 		}
 		p.readAhead()
@@ -224,5 +197,4 @@ func (p *pipeline) awaitMoreInput(f *fence, awaitRoom bool) (noRoom bool) {
 		p.mu.Lock()
 	}
 	p.in.probes--
-	return noRoom
 }

@@ -122,11 +122,6 @@ func (p *pipeline) liftFence() {
 
 // awaitFences waits for the writes that other connections have fenced on some tags so far, and returns how long that took. It is for the reader.
 func (p *pipeline) awaitFences(first uint64, others []uint64) (took time.Duration) {
-	now := time.Since(p.server.started) // a fence that this misses is raised later, and its connection then finds the use
-	p.server.uses.note(first, p.session.id, now, p.sight.unseenSince)
-	for _, tag := range others {
-		p.server.uses.note(tag, p.session.id, now, p.sight.unseenSince)
-	}
 	if !p.server.fences.any.Load() {
 		return 0
 	}

@@ -189,12 +189,12 @@ func (p *pipeline) send() {
 		return
 	}
 	if p.recheck(); !p.mustWait() {
-		p.startCalls(false)
+		p.startCalls()
 	}
 }
 
-func (p *pipeline) startCalls(onlyFirst bool) {
-	if p.calls = p.takeCalls(p.calls[:0], onlyFirst); len(p.calls) > 0 {
+func (p *pipeline) startCalls() {
+	if p.calls = p.takeCalls(p.calls[:0]); len(p.calls) > 0 {
 		p.inFlight += len(p.calls)
 		p.server.calls.Add(int64(len(p.calls)))
 		p.server.backend.Submit(p.calls...)
@@ -399,18 +399,14 @@ func (p *pipeline) call(call router.Call) (result router.Result) {
 	call.Ticket, p.outside = new(router.Ticket), append(p.outside, &call)
 	defer func() { p.outside = slices.DeleteFunc(p.outside, func(c *router.Call) bool { return c == &call }) }()
 	p.inFlight++
-	noRoom := false
 	if p.recheck(); call.Write && call.Tag == anyTag && p.sight.blind.Load() { // the others change no key
 		p.fenceTags([]uint64{anyTag})
 		f := p.fence
-		p.unlocked(func() { noRoom = p.awaitMoreInput(f, true); p.server.look(nil, nil) })
+		p.unlocked(func() { p.awaitMoreInput(f); p.server.look(nil, nil) })
 	}
-	switch {
-	case p.over || (call.Write && p.hungUp):
+	if p.over || (call.Write && p.hungUp) {
 		result.Err = errLeft
-	case noRoom:
-		result.Err = errOverloaded
-	default:
+	} else {
 		p.server.backend.Submit(call)
 		p.unlocked(func() { result = <-done })
 	}

@@ -105,7 +105,6 @@ type server struct {
 	lookout     lookout
 	arrivals    arrivals
 	fences      fences
-	uses        uses
 	coordinator *txn.Coordinator
 	shortage    chan struct{} // see pressed
 	surveys     chan struct{} // has an item for each under way
@@ -205,19 +204,14 @@ func (s *server) now() cluster.Now {
 // accept waits for a connection. It returns no session for one that was turned away.
 func (s *server) accept(listener net.Listener) (c *session, err error) {
 	s.hangups.awaitArrival(&s.arrivals)
-	overtakenAt := s.arrivals.admit(func() {
+	overtaken := s.arrivals.admit(func() {
 		var conn net.Conn
 		if conn, err = listener.Accept(); err == nil {
 			c = s.admit(conn)
 		}
 	})
-	if overtakenAt != 0 {
+	if overtaken {
 		s.lastHeard.Store(0) // so its own close counts: see noticeHangups
-		if c != nil {
-			c.pipe.mu.Lock()
-			defer c.pipe.mu.Unlock()
-			c.pipe.sight.unseenSince = overtakenAt
-		}
 	}
 	return c, err
 }

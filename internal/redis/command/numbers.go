@@ -50,7 +50,9 @@ func parseFloat(text []byte) (*big.Float, bool) {
 	}
 	f, _, err := big.ParseFloat(numeral, base, floatPrecision, big.ToNearestEven)
 	// An extreme exponent gives an error, zero or infinity, whatever the digits are.
-	if digits, _, _ := strings.Cut(numeral, exponent); !strings.ContainsAny(digits, "123456789abcdef") && (err == nil || errors.Is(err, strconv.ErrRange)) {
+	digits, power, _ := strings.Cut(numeral, exponent)
+	_, whole := new(big.Int).SetString(power, 10) // the error for its range comes before the rest is read
+	if !strings.ContainsAny(digits, "123456789abcdef") && (err == nil || (errors.Is(err, strconv.ErrRange) && whole)) {
 		return new(big.Float).SetPrec(floatPrecision), true
 	}
 	return f, err == nil && (strings.HasSuffix(numeral, "inf") || (!f.IsInf() && !overflows(f) && !underflows(f)))

@@ -10,6 +10,7 @@ func TestAnIncrementIsReadAsCReadsIt(t *testing.T) {
 		"0x10": "$16", "-0X1p3": "$-8", "1E3": "$1000", "infinity": infinite, "-INF": infinite,
 		"0x1p-16445": "$0", "-1e-4950": "$0", "0x1.00000000000000001p-16446": "$0", "0x1p-16446": invalid, "1e-4951": invalid,
 		"1e-999999999": invalid, "1e999999999": invalid, "0e99999999999999999999": "$0", "0xe": "$14",
+		"0e99999999999999999999ab": invalid, "0e-99999999999999999999": "$0",
 	} {
 		s := newShard(t)
 		s.expect(want, "incrbyfloat", "absent", numeral)
