@@ -34,12 +34,12 @@ func (r *Router) clocksWentBack() bool {
 }
 
 // shardTime estimates the time by which a node judges a shard's deadlines. A leader corrects it either way, with Late or Early.
-func (r *Router) shardTime(s *shard, p *peer) cluster.Millis {
-	now := r.agreedTime() + s.lead
+func (r *Router) shardTime(c *call, p *peer) cluster.Millis {
+	now := r.agreedTime() + r.shards[c.Shard].lead
 	if r.clocksWentBack() {
 		now = max(now, r.unstepped.Add(r.now.Mono))
 	}
-	if now < r.now.Wall { // after a suspend, readings from before it hold the agreed time back
+	if now < r.now.Wall && !c.early { // after a suspend, readings from before it hold the agreed time back
 		now = max(now, r.clock.SharedWith(r.now, p.ID))
 	}
 	return now

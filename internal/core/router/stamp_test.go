@@ -117,3 +117,18 @@ func TestAWrongIdeaOfAShardsTimeIsCorrected(t *testing.T) {
 		}
 	}
 }
+
+// The node that it sends to shares its fast clock, but is only a relay to the leader that judges the date.
+func TestAWriteThatWasEarlyIsDatedByTheShardAlone(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(time.Second)
+	w.answer = func(q *wire.Request) *wire.Reply {
+		if now := w.clock().Wall.Add(-time.Second); q.Sent.Sub(now) > wire.DatingSlack {
+			return &wire.Reply{Status: wire.Early, Term: w.term, Time: now}
+		}
+		return &wire.Reply{Term: w.term}
+	}
+	write, _ := w.on(ownTag, true, "write")
+	w.run(time.Second)
+	write.want(t, nil, 5*ms)
+}
