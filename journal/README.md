@@ -34,7 +34,6 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [`SIGUSR1` to all at once leaves some nodes without a stop record](bugs/stop-at-once-leaves-no-record.md)
 - [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](bugs/successor-ioredis.md)
 - [A long title in a password file is a password](bugs/title-is-a-password.md)
-- [Beside a twin, a parked shard's copies applied different entries](bugs/twin-votes-in-a-parked-shard.md)
 - [In a saturated cell some writes outlast their hold](bugs/unknown-under-overload.md)
 - [A wrong --advertise blinded the status, which advised recover](bugs/unreachable-planner.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice](bugs/writes-outlast-hold.md)
@@ -208,6 +207,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A trace's `PREEMPTED` counted as stopped](bugs/trace-words.md)
 - [A transfer of leadership stalled its shard in three ways](bugs/transfer-stalls.md)
 - [A twin gave way on stale knowledge](bugs/twin-stale-knowledge.md)
+- [Beside a twin, a parked shard's copies applied different entries](bugs/twin-votes-in-a-parked-shard.md)
 - [A shard with two histories still lost the live one](bugs/two-histories-lose-one.md)
 - [Two inits founded two clusters, and init exited before anything was stored](bugs/two-inits.md)
 - [Two restores spliced a collection, hid a flush from each other, or shared an empty cluster](bugs/two-jobs-at-once.md)

@@ -42,6 +42,7 @@ func (t *Tally) AddDoubtful(i int, s Standing) {
 // its voters, or a majority that is left when one doubtful voter is taken away.
 // Voters on disks that are known to be old are taken away in either case. A lone
 // doubtful voter is never enough: its disk may be from before the shard grew again.
+// That holds for the only incoming voter too, which can leave the joint configuration by itself.
 func (c *Config) Carries(t Tally) bool {
 	if voters := c.Voting(); voters&(voters-1) == 0 {
 		return t.Admitted&voters != 0
@@ -54,7 +55,7 @@ func (c *Config) Carries(t Tally) bool {
 		admitted, all := c.count(t.Admitted, half)
 		unanimous := admitted+count(t.Doubtful) == all && 2*count(t.Old) <= all
 		trusted := admitted + max(count(t.Waited)-max(count(t.Waited&t.Old), 1), 0)
-		if !unanimous && 2*trusted <= all {
+		if alone := half == Incoming && all == 1; (alone || !unanimous) && 2*trusted <= all {
 			return false
 		}
 	}

@@ -56,3 +56,19 @@ func TestTwoOldDisksCannotCarryAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// The voter that a shard is parking on may have left the joint configuration, and gone on alone.
+func TestTheOnlyIncomingVoterMustBeAdmitted(t *testing.T) {
+	for _, tt := range []struct {
+		other  Role
+		voters string
+		want   bool
+	}{{Outgoing, "dA", false}, {Outgoing, "dd", false}, {Outgoing, "Ad", true}, {Incoming, "dA", true}} {
+		c := fiveVoters()
+		c.Members = c.Members[:2]
+		c.Members[1].Role = tt.other
+		if got := c.Carries(tallyOf(tt.voters)); got != tt.want {
+			t.Errorf("%s carries while the second is %v: %t", tt.voters, tt.other, got)
+		}
+	}
+}
