@@ -36,6 +36,7 @@ var releases = map[string]cluster.Format{
 	"19472a2ed691c723af52b32ff347a6524ab0640d": cluster.Format2,
 	"805eb723e418f52c8d1efacf8d25c509f472f3ad": cluster.Format3,
 	"54dfc730d56b6c265c6505908a8d4a7ca0af610e": cluster.Format4,
+	"3913ea9eb1602a7f0ed63327237d4ba86e0487c1": cluster.Format5,
 }
 
 func TestUpgradeFromEarlierReleases(t *testing.T) {
