@@ -20,6 +20,9 @@ Each cell has all three runs. Nothing was tuned, and no request failed in a wave
 | Peak at 100% writes, pipelined, thousands a second | 94, 89, 93 | 12, 13, 14 | 121, 99, 99 |
 
 The wave costs nothing more. The peaks of pipelines fell to about a seventh, because a pipeline now [keeps its order across keys](strict-order.md), which `19472a2` did not. Clients that opt out lose nothing that these runs can show:
-the search for a peak varies by more than the gap. The ordered peak is well under the 65,000 of [the benchmarks](../docs/benchmarks.md#order-and-transactions), which needed pipelines of 64. Whether this search stopped short of that depth, or the peak has fallen since, was not traced.
+the search for a peak varies by more than the gap.
+
+`3b3970b`, which was never released, recorded an ordered peak of 65,000 at pipelines of 64. No release reaches that. With `--measures mixed`, in turn, `805eb72` peaked at 18,600, 21,800 and 21,200, and `3913ea9` at 19,800, 22,700 and 23,200.
+At pipelines of 64 both carry about 40,000 with a p99 near 70 ms, which the search rejects. So the later fixes cost nothing here. Whether the rest went to the fixes before `805eb72`, or to another machine, was not traced.
 
 `cell-storm.yaml` ran five times each at `54dfc73` and `d16c10e`, on 8 cores of such a machine. Neither had a client error, and the p99 was 54 to 295 ms and 37 to 150 ms.
