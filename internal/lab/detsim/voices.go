@@ -144,7 +144,7 @@ func (s *stage) blackOutOnOldDisks() {
 	old := s.followers[:2]
 	images := []*image{old[0].image.clone(), old[1].image.clone()}
 	release := s.starve(s.followers[2:]...)
-	s.reachedIf(s.overwrite(), twoOldDisks)
+	written := s.overwrite()
 	machines := s.running()
 	s.note("fault: power loss everywhere", "%v return on old disks", old)
 	for _, m := range machines {
@@ -152,12 +152,27 @@ func (s *stage) blackOutOnOldDisks() {
 	}
 	release(false)
 	s.nemesis.everRolledBack = append(s.nemesis.everRolledBack, old...)
-	old[0].image, old[1].image = images[0], images[1]
+	for i, m := range old {
+		// Without one of its replicas it is a lost voter, and after a blackout that shard rightly waits.
+		if images[i].holdsReplicasOf(m.image) {
+			m.image = images[i]
+		}
+	}
+	s.reachedIf(written && old[0].image == images[0] && old[1].image == images[1], twoOldDisks)
 	for _, m := range machines {
 		if m != s.lead {
 			s.boot(m)
 		}
 	}
+}
+
+func (i *image) holdsReplicasOf(later *image) bool {
+	for shard := range later.States {
+		if _, held := i.States[shard]; !held {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *stage) returnTwoOldDisks() {
