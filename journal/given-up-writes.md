@@ -84,7 +84,7 @@ connections are queued, and those then heed their own close. Making readers wait
 
 **Fence the next writes.** A client that read its replies and closed sent no reset, and the next batch was not yet fenced. Now it is fenced before those replies leave. For that it must have been parsed, so a blind connection
 queues a second window. The fear had been that others would wait for a slow reader, but a probe ends after two round trips and 1 ms whatever the client does. Holding back the last byte of the replies until the next commands are parsed would be exact.
-It was not built, since a connection that is blind for want of memory may have no next command.
+It was not built then, since a connection that is blind for want of memory may have no next command. A [later fix](bugs/hidden-close-without-memory.md) holds it back until calm.
 The first version fenced a whole queue, even one that goes command by command. With 2,000 pipelines of 256, blind for want of memory, that served 12,500 commands a second against 15,900 before, and 19,700 once only the next call was fenced (one run each, on an overloaded machine).
 
 **No start during a backlog.** The guess was that the kernel's delay alone was left. The trace showed first batches starting with 70 KB to 1 MB unread, for two reasons. One short read passed for the end of a pipeline. And the

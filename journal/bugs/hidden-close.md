@@ -19,7 +19,7 @@ so every reader finds the others' backlogs (`look.go`). A blind connection's wri
 **What else was tried.** To trace the losses, the fixes of causes 1, 2 and 3 were undone one at a time, in one run of 150 tries for each case. Unordered pipelines of 22 MB then lost a write 2, 1 and 1 times.
 Beside them the code before had 6 ordered and 1 unordered, and the whole fix none. Causes 4 and 5 are from reading. No other design was built.
 
-A gateway that has [no memory to read ahead](hidden-close-without-memory.md) is still open to it.
+A gateway that has [no memory to read ahead](hidden-close-without-memory.md) has a fix of its own.
 
 Ordering writes by their arrival was built and run: a connection whose call had taken 100 ms fenced all its writes, queued ones too, until they were answered. `close_held_back.py` went from 5 of 5 keys overwritten to none.
 But with a proxy that also held the write back for 1.5 s, it was 5 of 5 again. And a write to a healthy shard took 2.25 s in place of 5 ms, because another connection had one on its key queued behind a shard that was away.

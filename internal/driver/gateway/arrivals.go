@@ -1,22 +1,26 @@
 package gateway
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // arrivals notes whether another connection was heard while new ones were waiting to be accepted. Their clients
 // may have closed them and gone on with that one, and nobody could have seen it, since they were not yet watched.
 type arrivals struct {
 	// steps is odd while a connection may be neither in the kernel's queue nor watched.
-	steps     atomic.Int64
-	overtaken atomic.Bool
+	steps atomic.Int64
+	// overtakenAt is when that first happened, since the server started, or zero.
+	overtakenAt atomic.Int64
 }
 
 // look is for a reader. It runs giveUpClosed, which reports whether the kernel has connections queued, so that
 // each new connection is either seen by it or taken to be overtaken.
-func (a *arrivals) look(giveUpClosed func() (queued bool)) {
+func (a *arrivals) look(started time.Time, giveUpClosed func() (queued bool)) {
 	for {
 		before := a.steps.Load()
 		if giveUpClosed() || before%2 == 1 {
-			a.overtaken.Store(true)
+			a.overtakenAt.CompareAndSwap(0, max(int64(time.Since(started)), 1))
 		}
 		if a.steps.Load() == before {
 			return
@@ -24,22 +28,22 @@ func (a *arrivals) look(giveUpClosed func() (queued bool)) {
 	}
 }
 
-// admit runs accept, which takes the first of the queue and watches it, and reports whether that one was overtaken.
-func (a *arrivals) admit(accept func()) (overtaken bool) {
+// admit runs accept, which takes the first of the queue and watches it, and returns from when that one may have been overtaken, or zero.
+func (a *arrivals) admit(accept func()) (overtakenAt time.Duration) {
 	a.steps.Add(1)
 	accept()
 	a.steps.Add(1)
-	return a.overtaken.Load()
+	return time.Duration(a.overtakenAt.Load())
 }
 
 // waiting passes on whether connections are queued. If none is, those to come have not been overtaken.
 func (a *arrivals) waiting(queued func() bool) bool {
-	overtaken := a.overtaken.Swap(false) // first, or a reader's word on a newer connection could be lost
+	at := a.overtakenAt.Swap(0) // first, or a reader's word on a newer connection could be lost
 	if !queued() {
 		return false
 	}
-	if overtaken {
-		a.overtaken.Store(true)
+	if at != 0 {
+		a.overtakenAt.Store(at)
 	}
 	return true
 }

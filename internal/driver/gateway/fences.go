@@ -81,6 +81,9 @@ func (p *pipeline) fenceWrites() { p.fenceOps(func(l *lane) []*op { return l.ops
 // fenceOps fences the writes outside the lanes, and those among some commands of each lane.
 func (p *pipeline) fenceOps(of func(*lane) []*op) {
 	var tags []uint64
+	if p.writesAnyKey {
+		tags = append(tags, anyTag)
+	}
 	for _, call := range p.outside {
 		if call.Write {
 			tags = append(tags, call.Tag)
@@ -122,6 +125,11 @@ func (p *pipeline) liftFence() {
 
 // awaitFences waits for the writes that other connections have fenced on some tags so far, and returns how long that took. It is for the reader.
 func (p *pipeline) awaitFences(first uint64, others []uint64) (took time.Duration) {
+	now := time.Since(p.server.started) // a fence that this misses is raised later, and its connection then finds the use
+	p.server.uses.note(first, p.session.id, now, p.sight.unseenSince)
+	for _, tag := range others {
+		p.server.uses.note(tag, p.session.id, now, p.sight.unseenSince)
+	}
 	if !p.server.fences.any.Load() {
 		return 0
 	}

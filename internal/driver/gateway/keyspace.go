@@ -103,10 +103,12 @@ func flush(do func(command.Keyspace) error) handler {
 			if err := c.pipe.banOnAny(); err != nil {
 				return err
 			}
-			if err := do(k); err != nil {
-				return resp.Error(unknown + "some keys may be left: " + reason(err))
-			}
-			return nil
+			return c.pipe.onAnyKey(func() error {
+				if err := do(k); err != nil {
+					return resp.Error(unknown + "some keys may be left: " + reason(err))
+				}
+				return nil
+			})
 		})
 	}
 }

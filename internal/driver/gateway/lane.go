@@ -74,8 +74,12 @@ func (p *pipeline) schedule(l *lane) {
 }
 
 // takeCalls starts a call for each ready lane that has something to send. The queue may start a batch instead.
-func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
-	now := time.Since(p.server.started)
+// With onlyFirst, it starts just the command that is next to be answered.
+func (p *pipeline) takeCalls(calls []router.Call, onlyFirst bool) []router.Call {
+	now, most, passed := time.Since(p.server.started), runOps, 0
+	if onlyFirst {
+		most, p.sight.next = 1, 1
+	}
 	for i := 0; i < len(p.ready); i++ { // spread adds to it
 		l := p.ready[i]
 		queue := l == &p.queue
@@ -94,11 +98,16 @@ func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
 			}
 		}
 		switch next := front && !p.backedUp(); {
+		case onlyFirst && !front:
+			if !p.backedUp() { // or the first may not start either, and probes would follow each other without end
+				l.scheduled, p.ready[passed] = true, l
+				passed++
+			}
 		case queue && !front, !next && (first.large || batched > 0): // advance schedules it again
 		case batched > 0:
 			p.startBatch(batched, now)
 		default:
-			body := l.takeRun(next && (first.large || p.server.finishes(lightBytes)))
+			body := l.takeRun(most, next && (first.large || p.server.finishes(lightBytes)))
 			l.hash, l.sentAt = first.hash, now
 			call := router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Tag: l.hash, Ticket: &l.ticket, Waited: first.waited(now), Within: p.within(first, l.write, now), Body: body, Done: l.done}
 			if first.lone && p.ops.Len() == 1 {
@@ -107,7 +116,7 @@ func (p *pipeline) takeCalls(calls []router.Call) []router.Call {
 			calls = append(calls, call)
 		}
 	}
-	p.ready = p.ready[:0]
+	p.ready = p.ready[:passed]
 	return calls
 }
 
@@ -124,11 +133,11 @@ func (p *pipeline) retire(l *lane) {
 // takeRun marks the first commands as sent, and returns their body. Only the
 // command that is next to be answered may be whole, with a reply of any size; else
 // a client could ask for gigabytes with one packet.
-func (l *lane) takeRun(whole bool) []byte {
+func (l *lane) takeRun(most int, whole bool) []byte {
 	first := l.ops[0]
 	size := len(first.body)
 	l.sent, l.write = 1, first.write
-	for _, o := range l.ops[1:min(len(l.ops), runOps)] {
+	for _, o := range l.ops[1:min(len(l.ops), most)] {
 		if first.large || !o.sharesTag(first) || o.proto != first.proto || size+len(o.body) > runBytes {
 			break
 		}

@@ -26,7 +26,7 @@ func (s *server) look(spare *session, then func()) {
 		l.spared.pipe.giveUpWrites()
 		l.spared = nil
 	}
-	s.arrivals.look(func() bool {
+	s.arrivals.look(s.started, func() bool {
 		return s.hangups.each(func(id int64, closed bool) {
 			s.mu.Lock()
 			c := s.sessions[id]

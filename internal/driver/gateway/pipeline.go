@@ -115,6 +115,8 @@ type pipeline struct {
 	over bool
 	// outside are the calls in flight outside the lanes, such as a FLUSHALL's to several shards.
 	outside []*router.Call
+	// writesAnyKey means that such calls, from onAnyKey, may start at any time.
+	writesAnyKey bool
 	// batch is what the queue has in flight at the coordinator, or nil.
 	batch  []txn.Request
 	stream *txn.Stream
@@ -189,12 +191,12 @@ func (p *pipeline) send() {
 		return
 	}
 	if p.recheck(); !p.mustWait() {
-		p.startCalls()
+		p.startCalls(false)
 	}
 }
 
-func (p *pipeline) startCalls() {
-	if p.calls = p.takeCalls(p.calls[:0]); len(p.calls) > 0 {
+func (p *pipeline) startCalls(onlyFirst bool) {
+	if p.calls = p.takeCalls(p.calls[:0], onlyFirst); len(p.calls) > 0 {
 		p.inFlight += len(p.calls)
 		p.server.calls.Add(int64(len(p.calls)))
 		p.server.backend.Submit(p.calls...)
@@ -221,7 +223,12 @@ func (p *pipeline) settle() {
 func (p *pipeline) awaitWritten() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.await(func() bool { return p.held > 0 })
+	p.await(func() bool {
+		if p.sight.keep = 0; len(p.out) > 0 {
+			p.output.Signal()
+		}
+		return p.held > 0
+	})
 }
 
 // add queues a command for a shard, or if it has a reply, only that.
@@ -295,6 +302,9 @@ func (p *pipeline) advance() {
 		if reply := p.out[start:]; len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure {
 			p.server.counts.countError(o.command, reply)
 		}
+		if len(p.out) > start {
+			p.sight.keep = keptBytes
+		}
 		p.charge(-o.bytes())
 		p.ops.PopFront()
 		*o = op{}
@@ -305,7 +315,7 @@ func (p *pipeline) advance() {
 	}
 	p.unread.set(len(p.out) + p.writing)
 	p.charge(len(p.out) + len(p.merge.items) - before)
-	if len(p.out) > 0 {
+	if len(p.out) > p.keptBack() {
 		p.output.Signal()
 	}
 	if p.ops.Len() <= window*3/4 || p.sight.blind.Load() { // so that the reader works in batches
@@ -336,14 +346,14 @@ func (p *pipeline) takeOutput(written []byte) []byte {
 	if p.slim(); cap(written) > command.PrefixReplyBytes || (p.lean && cap(written) > leanOutput) {
 		written = nil
 	}
-	for p.reportBans(); len(p.out) == 0; p.reportBans() {
+	for p.reportBans(); len(p.out) == p.keptBack(); p.reportBans() {
 		if p.ended {
 			return nil
 		}
 		p.output.Wait()
 	}
-	out := p.out
-	p.out, p.writing = written[:0], len(out)
+	out := p.out[:len(p.out)-p.keptBack()]
+	p.out, p.writing = append(written[:0], p.out[len(out):]...), len(out)
 	return out
 }
 
@@ -393,18 +403,13 @@ func (p *pipeline) call(call router.Call) (result router.Result) {
 	call.Done = func(r router.Result) { done <- r }
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if call.Write {
+	if call.Write && !p.writesAnyKey { // which has waited already, and may have a fence that others wait for
 		p.awaitFences(call.Tag, nil)
 	}
 	call.Ticket, p.outside = new(router.Ticket), append(p.outside, &call)
 	defer func() { p.outside = slices.DeleteFunc(p.outside, func(c *router.Call) bool { return c == &call }) }()
 	p.inFlight++
-	if p.recheck(); call.Write && call.Tag == anyTag && p.sight.blind.Load() { // the others change no key
-		p.fenceTags([]uint64{anyTag})
-		f := p.fence
-		p.unlocked(func() { p.awaitMoreInput(f); p.server.look(nil, nil) })
-	}
-	if p.over || (call.Write && p.hungUp) {
+	if p.recheck(); p.over || (call.Write && p.hungUp) {
 		result.Err = errLeft
 	} else {
 		p.server.backend.Submit(call)

@@ -32,6 +32,7 @@ type input struct {
 	failed bool
 	// probes counts those that wait for more input, which lift aheadBytes.
 	probes int
+	place  place
 	// watchingJam means that watchForJam has a timer.
 	watchingJam bool
 	// taken is when the reader last took any. While it goes on, it is only waiting its turn.
@@ -105,11 +106,6 @@ func (p *pipeline) hasReadAhead() bool {
 	return p.in.bytes > 0
 }
 
-func (p *pipeline) holdAhead(n int) {
-	p.in.bytes += n
-	p.server.held.Add(int64(n))
-}
-
 // beginWait says that the reader waits for something other than input, until endWait.
 func (p *pipeline) beginWait() {
 	if p.session.trusted {
@@ -143,7 +139,7 @@ func (p *pipeline) unlocked(wait func()) {
 // roomAhead reports whether more may be read ahead. That stops before the gateway is short of memory, so that it causes no refusal.
 func (p *pipeline) roomAhead() bool {
 	held, all := p.server.held.Load(), int64(p.server.Memory.Commands)
-	return (p.in.bytes < aheadBytes && held < all/4) || ((p.in.probes > 0 || len(p.bans.due)+len(p.bans.reported) > 0 || p.awaitsClient()) && held < all*3/8)
+	return p.in.place.hasRoom() || (p.in.bytes < aheadBytes && held < all/4) || ((p.in.probes > 0 || len(p.bans.due)+len(p.bans.reported) > 0 || p.awaitsClient()) && held < all*3/8)
 }
 
 // awaitsClient reports whether commands wait because replies are unread. Many clients read none until they have written a whole pipeline.

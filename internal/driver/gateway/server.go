@@ -105,6 +105,8 @@ type server struct {
 	lookout     lookout
 	arrivals    arrivals
 	fences      fences
+	uses        uses
+	reserve     *reserve
 	coordinator *txn.Coordinator
 	shortage    chan struct{} // see pressed
 	surveys     chan struct{} // has an item for each under way
@@ -169,7 +171,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	s := &server{
 		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), counts: newCommandCounts(), hangups: watch,
 		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{}, shortage: make(chan struct{}, 1),
-		surveys: make(chan struct{}, maxSurveys),
+		surveys: make(chan struct{}, maxSurveys), reserve: newReserve(&o),
 	}
 	defer s.look(nil, watch.close) // a connection may have a last look to come
 	s.coordinator = txn.New(backend, txn.Options{Session: rand.Uint64(), Now: s.now, Hold: o.Hold, WriteHold: o.WriteHold, ImageBytes: int(o.Memory.Commands / 2)})
@@ -204,14 +206,19 @@ func (s *server) now() cluster.Now {
 // accept waits for a connection. It returns no session for one that was turned away.
 func (s *server) accept(listener net.Listener) (c *session, err error) {
 	s.hangups.awaitArrival(&s.arrivals)
-	overtaken := s.arrivals.admit(func() {
+	overtakenAt := s.arrivals.admit(func() {
 		var conn net.Conn
 		if conn, err = listener.Accept(); err == nil {
 			c = s.admit(conn)
 		}
 	})
-	if overtaken {
+	if overtakenAt != 0 {
 		s.lastHeard.Store(0) // so its own close counts: see noticeHangups
+		if c != nil {
+			c.pipe.mu.Lock()
+			defer c.pipe.mu.Unlock()
+			c.pipe.sight.unseenSince = overtakenAt
+		}
 	}
 	return c, err
 }
