@@ -1,6 +1,7 @@
 package cloud
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -47,7 +48,7 @@ func (a amazon) get(ctx context.Context, path string) (item string, found bool, 
 	defer cancel()
 	out, err := a.client.GetMetadata(ctx, &imds.GetMetadataInput{Path: path})
 	// The client drops a rejected token, in an error that hides its status.
-	if err != nil && status(err) == 0 {
+	if unanswered(err) {
 		out, err = a.client.GetMetadata(ctx, &imds.GetMetadataInput{Path: path})
 	}
 	if status(err) == http.StatusNotFound {
@@ -68,10 +69,14 @@ func status(err error) int {
 	return 0
 }
 
+// unanswered reports whether a request failed without a status. To ask for further items could then delay the
+// next look for a notice by seconds. Any other error hides only its own item.
+func unanswered(err error) bool { return err != nil && status(err) == 0 }
+
 func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
-	action, spot, err := a.get(ctx, "spot/instance-action")
-	if err != nil {
-		return word, err
+	action, spot, spotErr := a.get(ctx, "spot/instance-action")
+	if unanswered(spotErr) {
+		return word, spotErr
 	}
 	if spot {
 		var parsed struct{ Time time.Time }
@@ -82,32 +87,33 @@ func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
 		}
 	}
 	// An Auto Scaling group that removes a machine names no time. Its lifecycle hook is to allow this long.
-	state, _, err := a.get(ctx, "autoscaling/target-lifecycle-state")
-	if err != nil {
-		return word, err
+	state, _, stateErr := a.get(ctx, "autoscaling/target-lifecycle-state")
+	if stateErr == nil {
+		word.Lasting = slices.Contains(removedStates, strings.TrimSpace(state))
 	}
-	word.Lasting = slices.Contains(removedStates, strings.TrimSpace(state))
+	err := cmp.Or(spotErr, stateErr)
 	switch {
-	case spot:
-		return word, nil
+	case spot || unanswered(stateErr) || (word.Doomed && spotErr != nil):
+		return word, err
 	case !word.Lasting:
 		word.Doomed, word.Deadline, word.Dated = false, time.Time{}, false
 	case !word.Doomed:
 		word.Doomed, word.Deadline = true, time.Now().Add(longestNotice)
-		return word, nil
+		return word, err
 	}
-	hint, err := a.hint(ctx)
-	if err == nil {
+	hint, hintErr := a.hint(ctx)
+	if hintErr == nil || hint != "" {
 		word.Hint = hint
 	}
-	return word, err
+	return word, cmp.Or(err, hintErr)
 }
 
 // hint tells of a retirement, stop or reboot that is near, or else of a rebalance recommendation.
+// With an error it returns any that it has found all the same.
 func (a amazon) hint(ctx context.Context) (string, error) {
-	scheduled, _, err := a.get(ctx, "events/maintenance/scheduled")
-	if err != nil {
-		return "", err
+	scheduled, _, scheduledErr := a.get(ctx, "events/maintenance/scheduled")
+	if unanswered(scheduledErr) {
+		return "", scheduledErr
 	}
 	var events []struct{ Code, State, NotBefore string }
 	_ = json.Unmarshal([]byte(scheduled), &events) // a garbled list announces nothing
@@ -118,10 +124,10 @@ func (a amazon) hint(ctx context.Context) (string, error) {
 		}
 	}
 	recommendation, found, err := a.get(ctx, "events/recommendations/rebalance")
-	if !found {
-		return "", err
+	if !found || err != nil {
+		return "", cmp.Or(scheduledErr, err)
 	}
-	return "rebalance " + recommendation, err
+	return "rebalance " + recommendation, scheduledErr
 }
 
 func (a amazon) Describe(ctx context.Context) (Place, error) {

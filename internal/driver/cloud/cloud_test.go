@@ -25,6 +25,8 @@ type mock struct {
 	header, value string
 	status        int // answers everything, if set
 	hang          bool
+	// broken is a path that gets a server error.
+	broken string
 	// delay comes before every answer. It is not changed while the service runs.
 	delay time.Duration
 }
@@ -39,6 +41,9 @@ func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m.mu.Lock()
 	item, found := m.items[r.URL.Path]
 	value, status, hang := m.value, m.status, m.hang
+	if r.URL.Path == m.broken {
+		status = http.StatusInternalServerError
+	}
 	m.mu.Unlock()
 	time.Sleep(m.delay)
 	switch {
@@ -119,6 +124,37 @@ func TestAWS(t *testing.T) {
 	tokenless := AWS(serve(t, &mock{status: http.StatusNotFound}))
 	if word, err := tokenless.Poll(t.Context(), noon); err == nil || word != noon {
 		t.Fatalf("a service without tokens withdrew a notice: %+v and %v", word, err)
+	}
+}
+
+func TestAnErrorOnOneAWSItemHidesNoOther(t *testing.T) {
+	const (
+		root                  = "/latest/meta-data/"
+		action, state         = root + "spot/instance-action", root + "autoscaling/target-lifecycle-state"
+		maintenance, moveAway = root + "events/maintenance/scheduled", root + "events/recommendations/rebalance"
+	)
+	hinted, removed := Word{Hint: "rebalance x"}, Word{Doomed: true, Lasting: true}
+	for i, c := range []struct {
+		broken     string
+		items      map[string]string
+		last, want Word
+	}{
+		{broken: action, items: map[string]string{moveAway: "x"}, want: hinted},
+		{broken: state, items: map[string]string{moveAway: "x"}, want: hinted},
+		{broken: maintenance, items: map[string]string{moveAway: "x"}, want: hinted},
+		{broken: action, items: map[string]string{state: "Terminated"}, want: removed},
+		{broken: state, last: noon},
+		// What the broken item has said stays.
+		{broken: action, last: noon, want: noon},
+		{broken: state, last: removed, want: removed},
+		{broken: maintenance, last: Word{Hint: "system-reboot"}, want: Word{Hint: "system-reboot"}},
+		{broken: moveAway, last: hinted, want: hinted},
+	} {
+		p := AWS(serve(t, &mock{header: "X-Aws-Ec2-Metadata-Token", value: "token", items: c.items, broken: c.broken}))
+		got, err := p.Poll(t.Context(), c.last)
+		if err == nil || got.Doomed != c.want.Doomed || got.Lasting != c.want.Lasting || got.Hint != c.want.Hint {
+			t.Errorf("case %d: got %+v and %v, want %+v", i, got, err, c.want)
+		}
 	}
 }
 
