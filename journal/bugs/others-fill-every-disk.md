@@ -1,18 +1,22 @@
-# `DEL` fails when another program has filled the disks (open)
+# `DEL` failed when another program had filled the disks
 
 **Found by** a model-made test of storage.
 
 **How it showed.** With no free byte on any of five disks, 768 and 2,067 keys with names of 500 bytes were deleted in two runs, and then `DEL` got `NOTAPPLIED`.
 Every key could be read, and writes returned once the other program's files were gone.
 
-**Cause.** A delete is a write. It needs the log, a checkpoint, and a merge of up to the shard's size before it frees anything. The node owns only its log's spare segments, and keeps the rest free by refusing its own writes.
+**Cause.** A delete is a write. It needs the log, a checkpoint, and a merge of up to the shard's size before it frees anything. The node kept that room only by refusing its own writes.
+It did own a reserve file of 64 MiB (`store/reserve.go`), but gave that up only to drop a replica, and took it only with 128 to 512 MiB free.
 
-**Fix.** None.
+**Fix.** A node without space gives the file up if it votes in a shard whose voters that are not ailing cannot save a write. It is then an ordinary full machine, whose shards take removals and keep the room for them.
+A store with 512 MiB of rows takes the file however empty its disk is, so that a disk which is filled in one step has one.
 
-**What else was tried.** The store's reserve file of 64 MiB (`store/reserve.go`) was given up at any shortage, not only while a drop waits. The check then passed in 2 of 2 runs, and failed without it after 2,368 keys.
-It was not kept, for reasons that were read from the code and not measured. The file is taken only with 128 to 512 MiB free, so a larger disk that fills at once has none. A later drop would find it spent. A program that is still writing takes that space too.
-And where one disk is filled, it would turn an `ailing` machine, which its shards pass over, into one that lets them take only removals. The common case would pay for the rare one. That did not show in the one run with one disk of five filled: 20,000 keys were deleted, and then all of 200 new ones were taken.
+On five disks of 450 MB with 100 MB of rows, one run each: with one disk filled, every file stayed and no write was refused. With four filled in turn, three nodes gave theirs up at the third.
+Then, and with all five filled at once, all 60,000 keys were deleted and new ones were taken again.
 
-**Cost.** None.
+**What else was tried.** Giving the file up at any shortage passed the check too. But where one disk is filled, that would turn an `ailing` machine, which its shards pass over, into a full one, which stops their growth. It would also leave nothing for the drops that empty it.
 
-**Test.** `test/faults/others_fill_every_disk.py`, which is expected to fail.
+**Cost.** 64 MiB of disk on each node with over 512 MiB of rows. A machine that gives the file up for one shard stops the growth of all its shards, until keys are deleted or the planner has relieved it.
+[A program that goes on writing](others-keep-filling.md) takes that space too.
+
+**Test.** `TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine`, `TestAStoreWithManyRowsTakesTheReserveOnAnEmptyDisk`, and `test/faults/others_fill_every_disk.py`.

@@ -56,6 +56,8 @@ type Env struct {
 	TimeRequests func(waits []time.Duration)
 	// EndRoutineSends breaks off the routine snapshots that the node is sending, and reports whether there were any. It may be nil.
 	EndRoutineSends func() bool
+	// SpendReserve has the disk give up the space that it keeps for deleting a replica. It may be nil.
+	SpendReserve func()
 	// LongestRead and LongestLogWrite return how long a single call to the disk has taken, among those
 	// that are under way or have just ended. They are nil where each job and each batch is one call.
 	LongestRead, LongestLogWrite func() time.Duration

@@ -110,5 +110,9 @@ func (n *Node) tickSpace() {
 	if full && n.now.Mono >= s.reclaimAt {
 		s.reclaimAt = n.now.Mono + fullCheckpointInterval
 		n.host.CheckpointSoon()
+		// With that space it is only full, and stops its shards' growth. So while they can pass it over, it stays ailing.
+		if n.outOfSpace() && n.env.SpendReserve != nil && n.host.NeededThoughAiling() {
+			n.env.SpendReserve()
+		}
 	}
 }

@@ -1,10 +1,17 @@
 package node
 
 import (
+	"log/slog"
+	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/core/replica"
 )
 
 type diskWith struct {
@@ -38,6 +45,43 @@ func TestRoutineSnapshotsEndBeforeAMachineIsFull(t *testing.T) {
 		d.free, sending = step.free, step.sending
 		if n.tickSpace(); n.Self().Full != step.full || sending {
 			t.Errorf("step %d: full: %t, still sending: %t", i, n.Self().Full, sending)
+		}
+	}
+}
+
+func TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine(t *testing.T) {
+	for name, c := range map[string]struct {
+		voters, ailing cluster.NodeID
+		free           int64
+		want           bool
+	}{
+		"one disk is filled":            {voters: 5, ailing: 1},
+		"two are":                       {voters: 5, ailing: 2},
+		"three are":                     {voters: 5, ailing: 3, want: true},
+		"its own is only full":          {voters: 5, ailing: 3, free: leastReserve / 2},
+		"the shard has three pools":     {voters: 3, ailing: 1, want: true},
+		"it can save nothing with them": {voters: 2, ailing: 1},
+	} {
+		var machines []cluster.Machine
+		for id := cluster.NodeID(1); id <= c.voters; id++ {
+			machines = append(machines, cluster.Machine{ID: id, Pool: cluster.PoolID(strconv.Itoa(int(id)))})
+		}
+		contents, spent := stoppedDisk(), false
+		state, _ := replica.DecodeState(contents.States[0])
+		state.Config = cluster.NewConfig(machines)
+		contents.States[0] = codec.Marshal(&state)
+		w := &seedWorld{}
+		env := Env{Network: w, Disk: &diskWith{w, c.free}, SpendReserve: func() { spent = true }, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+		n, err := New(Options{Machine: cluster.Machine{Pool: "1"}, Memory: budget.ForNode(32 << 20)}, env, contents, cluster.Now{Mono: time.Second, Wall: epoch})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for id := cluster.NodeID(1); id <= c.ailing; id++ {
+			n.roster.Get(id).Ailing = true
+		}
+		n.now.Mono += fullCheckpointInterval
+		if n.tickSpace(); spent != c.want {
+			t.Errorf("%s: spent: %t", name, spent)
 		}
 	}
 }

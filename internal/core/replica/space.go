@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/invariant"
@@ -47,6 +49,18 @@ func (l *leader) heldBackBy(short func(*cluster.Machine) bool) bool {
 	}
 	storing := l.members(func(f *follower) bool { return f.present() && !f.peer.Ailing })
 	return full&storing != 0 || !l.config().Saves(storing)
+}
+
+// NeededThoughAiling reports whether this machine votes in a shard that can save nothing without its ailing voters.
+func (h *Host) NeededThoughAiling() bool {
+	return slices.ContainsFunc(h.ordered, func(r *Replica) bool {
+		c := &r.state.Config
+		sound := c.Select(func(m *cluster.Member) bool {
+			p := h.Roster.Get(m.Node)
+			return p == nil || !p.Ailing
+		})
+		return slices.Contains(c.VoterNodes(), h.self().ID) && c.Saves(c.Voting()) && !c.Saves(sound)
+	})
 }
 
 // sizes is the bytes in all of a node's replicas, and in the largest. Entries keep it

@@ -92,8 +92,8 @@ func (v *version) garbage() int64 {
 type survey struct {
 	merges [2][]merge
 	// depth is the greatest of any shard, as deepest returns it.
-	depth   float64
-	garbage int64
+	depth         float64
+	rows, garbage int64
 }
 
 // surveyor judges shards by the state of the whole store.
@@ -113,7 +113,7 @@ func (s surveyor) survey(versions []*version) (found survey) {
 		rows, largest, garbage = rows+float64(v.rowBytes), max(largest, float64(v.rowBytes)), garbage+float64(v.garbage())
 	}
 	room, unused := float64(s.free)-largest, unusedBytes(versions)
-	found.garbage = int64(garbage) + unused
+	found.rows, found.garbage = int64(rows), int64(garbage)+unused
 	// Garbage may take half of the space that is otherwise spare.
 	spare := max(room-tightBelow-rows/disk.RowsPerGarbage+garbage, 0) / 2
 	s.allowed = min(max(spare/(rows+1), leastGarbage), mostGarbage)

@@ -263,6 +263,7 @@ func (s *Store) Free() int64 { return s.free.Load() }
 func (s *Store) measureFree() {
 	s.measuring.Lock()
 	defer s.measuring.Unlock()
+	s.reserve.spendIfAsked()
 	usage, err := s.fs.GetDiskUsage(s.dir.path)
 	if err == nil {
 		s.free.Store(int64(min(usage.AvailBytes, math.MaxInt64/2)) + s.merging.Load())

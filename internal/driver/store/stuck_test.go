@@ -58,6 +58,23 @@ func TestDropGoesThroughOnAFullDisk(t *testing.T) {
 	must(t, err)
 }
 
+func TestAStoreWithManyRowsTakesTheReserveOnAnEmptyDisk(t *testing.T) {
+	o := open(t, roomy{vfs.NewMem()})
+	defer o.close()
+	for _, rowBytes := range []int64{reserveBytes, rowsPerReserve * reserveBytes} {
+		shards := oneRowEach()
+		shards[0].RowBytes = rowBytes
+		o.do(func(done func()) { o.Checkpoint(nil, shards, done) })
+		o.catalog.mu.Lock()
+		o.review()
+		o.catalog.mu.Unlock()
+		o.measureFree()
+		if _, err := o.fs.Stat(o.reserve.path); (err == nil) != (rowBytes > reserveBytes) {
+			t.Errorf("with %d bytes of rows, looking for the reserve gives %v", rowBytes, err)
+		}
+	}
+}
+
 // If the node's thread waits for the disk, this test never ends.
 func TestHungDiskHoldsUpOnlyReads(t *testing.T) {
 	var hung, installing atomic.Bool
