@@ -71,6 +71,10 @@ type Inspection struct {
 	Time cluster.Millis
 	// Twin is the address of the last other process that has shown itself to run as this node. It may have stopped since.
 	Twin string `cbor:",omitempty"`
+	// Moved has two addresses for each node, this one included, that it has seen at more than one. A process may run at both.
+	Moved []cluster.Contact `cbor:",omitempty"`
+	// Boot tells such processes from one that has two addresses. An earlier release sends neither field.
+	Boot cluster.BootID `cbor:",omitempty"`
 	// Heard has how long ago each machine last sent it a frame, since it started or was last paused.
 	Heard map[cluster.NodeID]time.Duration `cbor:",omitempty"`
 	// Verifying means that it has not yet done all that Inspect.Verify asks.

@@ -38,3 +38,20 @@ func (r *Roster) TakeTwin() (twin cluster.Machine, found bool) {
 	twin, r.twin = r.twin, cluster.Machine{}
 	return twin, twin.ID != 0
 }
+
+func (p *Peer) noteAddr(addr string) {
+	if addr != "" && addr != p.Addr {
+		p.otherAddr = addr
+	}
+}
+
+// Moved returns the present and the last other address of each node, this one included, whose records
+// have had several. Its record on this node's disk counts, so a twin knows where its image was taken.
+func (r *Roster) Moved() (contacts []cluster.Contact) {
+	for _, p := range r.peers {
+		if p.otherAddr != "" {
+			contacts = append(contacts, p.Contact(), cluster.Contact{ID: p.ID, Addr: p.otherAddr})
+		}
+	}
+	return contacts
+}

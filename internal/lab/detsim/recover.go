@@ -131,13 +131,15 @@ func (w *world) planRecovery(cell cluster.CellID) []admin.Repair {
 	}
 	var survivors, twins []admin.Survivor
 	for _, m := range w.inCell(cell) {
-		// The command has one address for each node, and learns of a twin only from the process there.
+		// The command has one address for each node, and learns of a twin only from the survivors.
 		if m != w.homes[m.id] && m.twinned() && m.twin.up() {
 			continue
 		}
-		s := inspect(m)
-		if survivors = append(survivors, s); m.twinned() && m.twin.up() && m.twin.facts.Addr == s.Twin {
-			twins = append(twins, inspect(m.twin))
+		survivors = append(survivors, inspect(m))
+	}
+	for _, lead := range admin.TwinLeads(shards, survivors) {
+		for _, m := range w.machinesWhere(func(m *machine) bool { return m.up() && m.id == lead.ID && m.facts.Addr == lead.Addr }) {
+			twins = append(twins, inspect(m))
 		}
 	}
 	if refusal := (*admin.TwinsError)(nil); errors.As(admin.CheckTwins(shards, survivors, twins), &refusal) {

@@ -62,10 +62,10 @@ func TestRecoveryTakesTheTwinWithTheLongerLog(t *testing.T) {
 	}
 }
 
-func TestOpenBugARecoveryMissesATwinThatHasJustStarted(t *testing.T) {
+func TestRecoveryFindsATwinThatHasJustStarted(t *testing.T) {
 	for seed := range uint64(8) {
 		if wrong := recoverBesideTwins(t, seed+1, false); wrong != "" {
-			t.Skipf("expected to fail: in seed %d %s (journal/bugs/recover-sees-one-twin.md)", seed+1, wrong)
+			t.Errorf("seed %d: %s", seed+1, wrong)
 		}
 	}
 }

@@ -108,6 +108,8 @@ type cellRecovery struct {
 	unfenced     []cluster.NodeID
 	verified     verified
 	reading      func(cluster.CellID)
+	// vacant are the addresses at which no twin has answered. Each costs a timeout, so it is asked again only if one was met there.
+	vacant []cluster.Contact
 	// endsUpgrade means that a named machine holds up an upgrade until it is fenced.
 	endsUpgrade bool
 }
@@ -285,7 +287,7 @@ func (c *Client) gather(ctx context.Context, cell *cellRecovery) error {
 		}
 		survivors = append(survivors, Survivor{m.ID, m.Addr, m.Ailing, *answers[m.ID]})
 	}
-	twins, err := c.inspectTwins(ctx, cell.spec.ID, shards, survivors)
+	twins, err := c.inspectTwins(ctx, cell, shards, survivors)
 	if err != nil {
 		return fmt.Errorf("inspect the twins in cell %d: %w", cell.cell, err)
 	}
@@ -317,21 +319,36 @@ func (cell *cellRecovery) adopt(repairs []Repair) {
 	}
 }
 
-// inspectTwins asks at each address that a survivor gives for a twin. One that does not answer has stopped.
-func (c *Client) inspectTwins(ctx context.Context, id cluster.ID, shards []cluster.ShardID, survivors []Survivor) (twins []Survivor, err error) {
-	var contacts []cluster.Contact
-	for _, s := range survivors {
-		if s.Twin != "" {
-			contacts = append(contacts, cluster.Contact{ID: s.Node, Addr: s.Twin})
+// inspectTwins asks at each address where a survivor may have a twin. One that does not answer has stopped.
+func (c *Client) inspectTwins(ctx context.Context, cell *cellRecovery, shards []cluster.ShardID, survivors []Survivor) (twins []Survivor, err error) {
+	leads := slices.DeleteFunc(TwinLeads(shards, survivors), func(lead cluster.Contact) bool {
+		met := slices.ContainsFunc(survivors, func(s Survivor) bool { return s.Twin == lead.Addr })
+		return !met && slices.Contains(cell.vacant, lead)
+	})
+	for len(leads) > 0 {
+		// A session has one way to each node.
+		var round, later []cluster.Contact
+		for _, lead := range leads {
+			if slices.ContainsFunc(round, func(other cluster.Contact) bool { return other.ID == lead.ID }) {
+				later = append(later, lead)
+			} else {
+				round = append(round, lead)
+			}
 		}
-	}
-	answers, err := askAll[wire.Inspection](ctx, c, id, contacts, c.timeout, &wire.Inspect{Shards: shards})
-	for _, contact := range contacts {
-		if answer := answers[contact.ID]; answer != nil {
-			twins = append(twins, Survivor{Node: contact.ID, Addr: contact.Addr, Inspection: *answer})
+		answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, round, c.timeout, &wire.Inspect{Shards: shards})
+		if err != nil {
+			return nil, err
 		}
+		for _, lead := range round {
+			if answer := answers[lead.ID]; answer != nil {
+				twins = append(twins, Survivor{Node: lead.ID, Addr: lead.Addr, Inspection: *answer})
+			} else {
+				cell.vacant = append(cell.vacant, lead)
+			}
+		}
+		leads = later
 	}
-	return twins, err
+	return twins, nil
 }
 
 // hasPart reports whether a survivor has a copy of a shard that is to be rebuilt, or is to get one.

@@ -23,11 +23,35 @@ func (e *TwinsError) Error() string {
 	return strings.Join(append(lines, e.differences...), "\n  ")
 }
 
+// TwinLeads returns the addresses at which a survivor may have a twin: where it has met one and, if a shard
+// needs a repair, wherever else any survivor has seen it. Twins take seconds to meet, or for ever if nobody else is left.
+func TwinLeads(shards []cluster.ShardID, survivors []Survivor) (leads []cluster.Contact) {
+	var moved []cluster.Contact
+	for _, s := range survivors {
+		if moved = append(moved, s.Moved...); s.Twin != "" {
+			leads = append(leads, cluster.Contact{ID: s.Node, Addr: s.Twin})
+		}
+	}
+	if len(moved) == 0 || len(Plan(shards, survivors)) == 0 {
+		return leads
+	}
+	for _, c := range moved {
+		if !slices.Contains(leads, c) && slices.ContainsFunc(survivors, func(s Survivor) bool { return s.Node == c.ID && s.Addr != c.Addr }) {
+			leads = append(leads, c)
+		}
+	}
+	return leads
+}
+
 // CheckTwins returns a *TwinsError if a survivor has a twin, and some shard needs a repair
-// with either of the two as the survivor. twins are the answers from each Inspection.Twin.
+// with either of the two as the survivor. twins are the answers from TwinLeads.
 func CheckTwins(shards []cluster.ShardID, survivors, twins []Survivor) error {
 	for _, twin := range twins {
 		at := slices.IndexFunc(survivors, func(s Survivor) bool { return s.Node == twin.Node })
+		// One process may answer at two addresses. Of those that name no boot, only one that was met is known to be another.
+		if s := survivors[at]; twin.Boot == s.Boot && (s.Boot != 0 || twin.Addr != s.Twin) {
+			continue
+		}
 		others := slices.Delete(slices.Clone(survivors), at, at+1)
 		var lost []cluster.ShardID
 		for _, repair := range slices.Concat(Plan(shards, survivors), Plan(shards, append(slices.Clone(others), twin))) {

@@ -15,6 +15,7 @@ func TestWhichTwinToKeep(t *testing.T) {
 	// holding is a survivor with a replica of each of the first shards, whose logs end as given.
 	holding := func(node cluster.NodeID, addr string, ends []uint64) Survivor {
 		s := Survivor{Node: node, Addr: addr}
+		s.Boot = cluster.BootID(addr[0])
 		for shard, end := range ends {
 			s.Replicas = append(s.Replicas, wire.ReplicaFacts{Shard: cluster.ShardID(shard), Replica: cluster.ReplicaID(node), LastTerm: 1, LastIndex: end, Config: voters(5)})
 		}
@@ -78,4 +79,25 @@ func TestRecoverWaitsUntilATwinIsStopped(t *testing.T) {
 			t.Errorf("once it has stopped: got %v, and the nodes were told %q", err, f.commands)
 		}
 	})
+}
+
+func TestAnotherAddressIsATwinOnlyWithAnotherProcess(t *testing.T) {
+	shards := []cluster.ShardID{0}
+	at := func(node cluster.NodeID, addr string, boot cluster.BootID) Survivor {
+		facts := wire.ReplicaFacts{Replica: cluster.ReplicaID(node), LastTerm: 1, LastIndex: 5, Config: voters(5)}
+		return Survivor{Node: node, Addr: addr, Inspection: wire.Inspection{Boot: boot, Replicas: []wire.ReplicaFacts{facts}}}
+	}
+	witness := at(2, "b", 9)
+	witness.Moved = []cluster.Contact{{ID: 1, Addr: "a"}, {ID: 1, Addr: "before"}, {ID: 5, Addr: "lost"}, {ID: 5, Addr: "lost before"}}
+	if leads := TwinLeads(shards, []Survivor{at(1, "a", 1), witness}); !slices.Equal(leads, witness.Moved[1:2]) {
+		t.Errorf("the leads are %v", leads)
+	}
+	if leads := TwinLeads(shards, []Survivor{at(1, "a", 1), witness, at(3, "c", 1)}); leads != nil {
+		t.Errorf("with nothing to rebuild, the leads are %v", leads)
+	}
+	for boots, refused := range map[[2]cluster.BootID]bool{{1, 1}: false, {0, 0}: false, {1, 2}: true, {1, 0}: true, {0, 1}: true} {
+		if err := CheckTwins(shards, []Survivor{at(1, "a", boots[0]), witness}, []Survivor{at(1, "before", boots[1])}); (err != nil) != refused {
+			t.Errorf("with the boots %v: got %v", boots, err)
+		}
+	}
 }
