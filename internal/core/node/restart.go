@@ -79,11 +79,30 @@ func (n *Node) openReplicas(id *identity, contents disk.Contents) error {
 	return nil
 }
 
-// likeliestPeers returns the machines that answer, the likeliest to be there after this node's next start first.
+// stoppedAlongside returns the machines that have fallen silent since this node was told to restart, if the whole cell was told.
+// Those with a lead that nobody is left to take stop last, and must not lack witnesses for that.
+// While any machine carries on, the rest may stay away, and the witnesses are those that answer.
+func (n *Node) stoppedAlongside() (stopped []*roster.Peer) {
+	if !n.restart.stopped || n.health.atRiskUntil == 0 {
+		return nil
+	}
+	for _, p := range n.roster.Peers() {
+		switch {
+		case p == n.roster.Self() || p.Leaving():
+		case !p.Silent() && !p.AtRisk:
+			return nil
+		case p.AtRisk && p.Silent() && p.SilentSince >= n.health.atRiskUntil-hintFor:
+			stopped = append(stopped, p)
+		}
+	}
+	return stopped
+}
+
+// likeliestPeers returns the machines that answer or have stopped alongside, the likeliest to be there after this node's next start first.
 func (n *Node) likeliestPeers() []*roster.Peer {
-	self := n.roster.Self()
+	self, stopped := n.roster.Self(), n.stoppedAlongside()
 	peers := slices.DeleteFunc(slices.Clone(n.roster.Peers()), func(p *roster.Peer) bool {
-		return p == self || p.Silent() || !p.AnsweredSince(0) // soon after a start, the dead are not yet silent
+		return p == self || (p.Silent() && !slices.Contains(stopped, p)) || !p.AnsweredSince(0) // soon after a start, the dead are not yet silent
 	})
 	slices.SortFunc(peers, func(a, b *roster.Peer) int {
 		return cmp.Or(cmp.Compare(codec.Flag(b.OnDemand), codec.Flag(a.OnDemand)), cmp.Compare(a.ID-self.ID, b.ID-self.ID))
@@ -119,12 +138,13 @@ func (n *Node) fellowWitnesses() (ids []cluster.NodeID) {
 // It calls done once the process may end. Ending it earlier is safe too.
 func (n *Node) Stop(done func()) {
 	s := &n.restart
+	record := n.host != nil && !s.stopped && !n.Self().Ailing && !n.Empty()
+	s.stopped = true
 	witnesses := n.witnesses()
 	if grantsNeeded(len(witnesses)) > len(witnesses) && n.roster.Self().Doomed() {
 		witnesses = n.fellowWitnesses()
 	}
-	record := n.host != nil && !s.stopped && !n.Self().Ailing && !n.Empty()
-	switch s.stopped = true; {
+	switch {
 	case record && s.stop == nil && grantsNeeded(len(witnesses)) <= len(witnesses):
 		s.stop = &stopRecord{Mark: n.host.Stop(), Witnesses: witnesses}
 	case record && s.stop != nil && n.Format() >= cluster.Format5:

@@ -34,3 +34,45 @@ func TestTheWitnessesOfAShutdownOutlastAnyOtherZone(t *testing.T) {
 		}
 	}
 }
+
+// All are told to restart at once, and one takes seconds longer than the rest.
+func TestTheLastNodeToStopHasWitnesses(t *testing.T) {
+	hint := func(nodes ...*Node) {
+		for _, n := range nodes {
+			n.Notify(Notice{AtRisk: true})
+		}
+	}
+	for name, c := range map[string]struct {
+		othersTold, toldLate bool
+		carryOn, want        int
+	}{
+		"all were told at once":        {true, false, 0, maxWitnesses},
+		"two carry on":                 {true, false, 2, 2},
+		"the others crashed":           {false, false, 0, 0},
+		"the others had stopped first": {true, true, 0, 0},
+	} {
+		w, table := newTown(t), make([]cluster.Machine, 7)
+		for i := range table {
+			table[i] = citizen(cluster.NodeID(i+1), 0)
+		}
+		for _, m := range table {
+			w.start(m, table, atlasOf(cluster.Format4, table))
+		}
+		w.pass(3 * time.Second)
+		last := w.nodes[0]
+		if hint(last); c.othersTold {
+			hint(w.nodes[1+c.carryOn:]...)
+		}
+		w.pass(250 * time.Millisecond)
+		w.nodes = w.nodes[:1+c.carryOn]
+		if w.pass(4500 * time.Millisecond); len(last.witnesses()) > c.carryOn {
+			t.Fatalf("%s: not all the others are silent", name)
+		}
+		if c.toldLate {
+			hint(last)
+		}
+		if last.Stop(func() {}); len(last.witnesses()) != c.want {
+			t.Errorf("%s: its witnesses are %v", name, last.witnesses())
+		}
+	}
+}
