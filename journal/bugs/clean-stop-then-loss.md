@@ -3,7 +3,7 @@
 **Found by** a model-made reading of the cost of [the fix for two old disks](two-old-disks.md).
 
 **How it showed.** Five nodes were stopped, their machines rebooted, and four came back. 80 s later no key could be read. That held for `SIGTERM` at once, `SIGINT` at once, and graceful stops in turn.
-The changelog had said that `SIGINT` to all avoids it. It does not, since it writes no stop record. `SIGUSR1` to all at once did, in 9 of 9 runs with five nodes and 3 of 3 with nine, [but not with seven on a busy machine](stop-at-once-leaves-no-record.md).
+The changelog had said that `SIGINT` to all avoids it. It does not, since it writes no stop record. `SIGUSR1` to all at once did, in 9 of 9 runs with five nodes and 3 of 3 with nine, and with seven [since a later fix](stop-at-once-leaves-no-record.md).
 
 **Cause.** Two of the four have no proof, and with the fifth they are a majority. Below, C and D are those two, E is absent, and A and B are the others.
 The argument takes one thing as given: **nodes that restart without a reboot count at once**, so that C, D and E can serve by themselves.

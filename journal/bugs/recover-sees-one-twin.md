@@ -1,4 +1,4 @@
-# recover beside twins took the short log (open)
+# recover beside twins took the short log
 
 **Found by.** A model-made test of the documented limits.
 
@@ -8,11 +8,13 @@
 
 **Fix.** Each twin remembers the other's address and gives it with its inspection. `recover` inspects both, rebuilds nothing, and says which one to stop (`admin/twins.go`). The script then held in 12 of 12 rounds.
 
-**What else was tried.** Nothing.
+That left twins that had not met. In 60 simulated runs the later one heard of the other only 3 to 7 s after it started, and with no other survivor they never meet (test/faults/recover_beside_new_twin.py).
+So each node now also gives the last other address at which it has seen any node, itself included (`roster/twin.go`). A twin has its original's from its own disk, from its first step on.
+`recover` asks there, and takes an answer with another boot for a twin's. One process that answers at two addresses is none.
 
-**Cost.** The operator stops a twin and runs the command again.
+**What else was tried.** Having `recover` wait while a survivor is young was not built: it delays every recovery after a restart, and does nothing for twins that never meet.
 
-**What is left.** In 60 simulated runs, the later twin heard of the other about 3 to 7 s after it started. A `recover` before that still sees only one, and warns that a write could be missing.
-Having it wait while a survivor has only just started would cover that, and has not been tried.
+**Cost.** The operator stops a twin and runs the command again. Where a survivor has moved, a recovery waits 3 s more for its old address, once.
+It cannot find a process at an address that no survivor has seen since its own start, nor one that does not answer. The plan then warns that a write could be missing.
 
-**Test.** `TestRecoverWaitsUntilATwinIsStopped` in `internal/ops/admin`, and `TestRecoveryTakesTheTwinWithTheLongerLog`. `TestOpenBugARecoveryMissesATwinThatHasJustStarted` is expected to fail.
+**Test.** `TestRecoverWaitsUntilATwinIsStopped` and `TestAnotherAddressIsATwinOnlyWithAnotherProcess` in `internal/ops/admin`, `TestRecoveryTakesTheTwinWithTheLongerLog`, `TestRecoveryFindsATwinThatHasJustStarted`, and both scripts.
