@@ -11,9 +11,9 @@ A gateway that started while its own clock and its only seed's were ahead did th
 If an earlier attempt may have applied, the write must keep its distant deadline, so its later attempts lapse at the end of its hold.
 
 A model-made test of that fix put both the gateway's and the leader's clocks an hour ahead, and 140 of 140 writes landed late (`test/faults/unknown_lands_two_fast_clocks.py`).
-An attempt that is dated over a second ahead of the shard's time is now judged by the leader's own clock. Two clocks that are ahead by less still let a write land that much later.
+An attempt that was dated over a second ahead of the shard's time was then judged by the leader's own clock. [That was not enough](attempt-outlasts-its-hold.md).
 
-Another gave the gateway and a relaying voter one fast clock. Their shared time overrode the leader's correction, and every write was refused (`test/faults/relay_with_fast_clock.py`). A write that was early is now dated by the shard's time alone.
+Another gave the gateway and a relaying voter one fast clock. Their shared time overrode the leader's correction, and every write was refused (`test/faults/relay_with_fast_clock.py`). An attempt is now dated by the shard's time alone.
 
 **What else was considered.** A gateway cannot tell a mended jump from a step back, so it cannot drop the estimate by itself. Without the estimate, a write whose first attempt is lost after a step back ends as `UNKNOWN`.
 

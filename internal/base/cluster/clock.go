@@ -193,7 +193,7 @@ func (c *Clock) followMajority(own Millis) {
 }
 
 // Time returns the agreed time. On a node that has yet to hear a majority it is only
-// the sample's, which will do for a notice's deadline but not for expiry: see Reached.
+// the sample's, which will do for the deadline of a notice or a write but not for expiry: see Reached.
 func (c *Clock) Time(now Now) Millis {
 	if now.Mono >= c.tallyAt {
 		c.tally(now)
@@ -220,7 +220,7 @@ func (c *Clock) Time(now Now) Millis {
 	return agreed.Add(now.steady())
 }
 
-// Reached returns the time by which a node judges requests' deadlines. No minority of its cell's
+// Reached returns the time by which a node judges the deadlines of reads. No minority of its cell's
 // clocks can make it early. It is Time, once a majority has been heard.
 func (c *Clock) Reached(now Now) Millis {
 	t := c.Time(now)

@@ -57,7 +57,8 @@ type Request struct {
 	// if the leader has taken a write of its TagGroup that was sent over Leeway later. With no Leeway it never is.
 	Sent, Leeway cluster.Millis
 	TagGroup     uint16
-	// Lapses, unless zero, is the shard's time after which this attempt is refused as Lapsed. Another may have a later one.
+	// Lapses, unless zero, is the time after which this attempt is refused as Lapsed. Another may have a later one.
+	// It goes by the leader's agreed time, even while the shard's log is ahead of that.
 	Lapses cluster.Millis
 	Body   []byte
 }
@@ -119,7 +120,7 @@ const (
 	// Overtaken and Lapsed refuse one attempt at a write: see Request.Sent and Request.Lapses. Send it again if it is still wanted.
 	Overtaken
 	Lapsed
-	// Early refuses an attempt whose Sent has yet to come, by the shard's time and by its leader's own clock.
+	// Early refuses an attempt whose Sent has yet to come by the shard's time, unless it is good by its leader's own clock.
 	Early
 	// statuses counts those of this version.
 	statuses

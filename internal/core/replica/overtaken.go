@@ -26,15 +26,17 @@ func (l *leader) overtaken(q *request) bool {
 	if q.Sent == 0 || q.takenIn == l.term {
 		return false
 	}
-	h := l.r.host
-	group, latest := &h.sent[q.TagGroup%wire.TagGroups], l.sent.all
+	now, group := l.r.host.requestTime(), &l.r.host.sent[q.TagGroup%wire.TagGroups]
+	// The time falls when a jump is mended. Notes from the future would send back every slow write until it had caught up.
+	*group, l.sent = min(*group, now), sentInShard{min(l.sent.anyKey, now), min(l.sent.all, now)}
+	latest := l.sent.all
 	if q.TagGroup != 0 {
 		latest = max(*group, l.sent.anyKey)
 	}
-	if q.Leeway != 0 && q.Sent+q.Leeway < min(latest, h.requestTime()) {
+	if q.Leeway != 0 && q.Sent+q.Leeway < latest {
 		return true
 	}
-	sent := min(q.Sent, h.requestTime()) // or one clock that is ahead would send everybody's writes back
+	sent := min(q.Sent, now) // or one clock that is ahead would send everybody's writes back
 	if q.takenIn = l.term; q.TagGroup == 0 {
 		l.sent.note(sent)
 	} else {

@@ -83,6 +83,23 @@ func TestAGatewaysFastClockSendsNoOthersWritesBack(t *testing.T) {
 	w.arrives("1", slow, "OK")
 }
 
+func TestAMendedJumpDoesNotKeepSendingWritesBack(t *testing.T) {
+	for _, group := range []uint16{0, 1} {
+		w := newStory(t)
+		w.do("cluster", []string{"5", "5"})
+		ahead := w.attempt(group, "SET k ahead")
+		ahead.Sent, ahead.Deadline = ahead.Sent.Add(time.Hour), ahead.Deadline.Add(time.Hour)
+		w.machine("1").host.Sampled = ahead.Sent
+		w.arrives("1", ahead, "OK")
+		w.machine("1").host.Sampled = 0
+		w.arrives("1", w.attempt(1, "SET k prompt"), "OK")
+		w.run(time.Second)
+		slow := w.attempt(group, "SET k slow")
+		w.run(time.Second)
+		w.arrives("1", slow, "OK")
+	}
+}
+
 func TestAnAttemptLapsesBeforeItsWritesDeadline(t *testing.T) {
 	w := newStory(t)
 	w.do("cluster", []string{"5", "5"})
@@ -118,5 +135,23 @@ func TestADeadlinePassesThoughItsGatewayAndItsLeaderAreBothAhead(t *testing.T) {
 	q := w.attempt(1, "SET k old")
 	q.Sent, q.Deadline = q.Sent.Add(time.Hour), q.Deadline.Add(time.Hour)
 	w.machine("1").host.Wall = q.Deadline + 1
-	w.arrives("1", q, statusNames[wire.Late])
+	w.arrives("1", q, statusNames[wire.Early])
+	w.machine("1").host.Wall = q.Deadline - 1
+	w.arrives("1", q, "OK")
+}
+
+func TestAnAttemptLapsesThoughTheLogsTimeStandsStill(t *testing.T) {
+	w := newStory(t)
+	w.do("cluster", []string{"5", "5"})
+	w.machine("1").skew = time.Hour
+	ahead := w.attempt(1, "SET k ahead")
+	ahead.Sent, ahead.Deadline = ahead.Sent.Add(time.Hour), ahead.Deadline.Add(time.Hour)
+	w.arrives("1", ahead, "OK")
+	w.machine("1").skew = 0
+	q := w.attempt(1, "SET k old")
+	q.Sent, q.Deadline, q.Lapses = ahead.Sent, ahead.Deadline, w.wall().Add(time.Second)
+	w.run(2 * time.Second)
+	w.arrives("1", q, statusNames[wire.Lapsed])
+	q.Lapses = w.wall().Add(time.Second)
+	w.arrives("1", q, "OK")
 }

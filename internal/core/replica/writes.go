@@ -109,12 +109,12 @@ func (l *leader) admitsWrite(q *request) bool {
 		l.r.hold(q)
 	case l.config().Parked() && !despiteSeal:
 		l.r.refuse(q, wire.Parked)
-	case abandoned || q.Deadline < l.timeFor(q):
+	case abandoned || q.Deadline < l.shardTime():
 		l.refuseByTime(q, wire.Late)
-	case q.Lapses != 0 && q.Lapses < l.timeFor(q):
-		l.refuseByTime(q, wire.Lapsed)
-	case q.Sent.Sub(max(l.shardTime(), l.r.host.Wall)) > wire.DatingSlack:
-		l.refuseByTime(q, wire.Early) // its deadline is as far off, and would not have passed when its gateway gives it up
+	case q.Lapses != 0 && q.Lapses < l.r.host.requestTime(): // which runs on while the log's time stands still
+		l.r.host.reply(q, wire.Reply{Status: wire.Lapsed, Term: l.term, Time: l.r.host.requestTime()})
+	case l.early(q):
+		l.refuseByTime(q, wire.Early)
 	case !l.hasRoom(q.size()) || l.offerAwaitsSweep(q):
 		l.r.refuse(q, wire.Busy)
 	case len(l.batch) == 0 && !despiteSeal && !l.config().Saves(l.members((*follower).able)):
@@ -134,13 +134,11 @@ func (l *leader) admitsWrite(q *request) bool {
 // shardTime is what a write's deadline is judged by.
 func (l *leader) shardTime() cluster.Millis { return max(l.tip.Time, l.r.host.requestTime()) }
 
-// timeFor returns the time by which to judge an attempt. One that is dated far ahead of the shard's is dated by
-// this machine's own clock, or else is early.
-func (l *leader) timeFor(q *request) cluster.Millis {
-	if now := l.shardTime(); q.Sent.Sub(now) <= cluster.BelievedJump {
-		return now
-	}
-	return max(l.shardTime(), l.r.host.Wall)
+// early reports whether an attempt is dated so far ahead that it would still be good when its gateway gives it up.
+// The shard's time may only be trailing, so this machine's own clock excuses that, while the attempt is good by that clock too.
+func (l *leader) early(q *request) bool {
+	ahead, wall := q.Sent.Sub(l.shardTime()), l.r.host.Wall
+	return ahead > wire.DatingSlack && (q.Sent.Sub(wall) > wire.DatingSlack || cluster.Earliest(q.Deadline, q.Lapses) < wall)
 }
 
 func (l *leader) refuseByTime(q *request, status wire.Status) {

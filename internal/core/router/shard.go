@@ -31,8 +31,11 @@ type shard struct {
 	searched   uint16
 	routed     bool
 	// lead is how far the shard's time was last seen ahead of the agreed time.
-	lead   cluster.Millis
-	writes queue
+	lead cluster.Millis
+	// told is the time by which its leader last found an attempt lapsed, less the monotonic clock. It counts until toldUntil.
+	told      cluster.Millis
+	toldUntil time.Duration
+	writes    queue
 	// fence is nil unless a write that was given up may yet land.
 	fence *fence
 	// committed is the latest position that any reply has shown.

@@ -17,6 +17,8 @@ const (
 	leastLeeway = 10 * time.Millisecond
 	// leewayPerKiB is more for a large one, which small ones pass on any link.
 	leewayPerKiB = 250 * time.Microsecond
+	// toldLife is how long a leader's word for its time counts. That time falls when clocks are mended or trusted.
+	toldLife = 5 * time.Second
 )
 
 // LapseWritesAt has every attempt that is sent from now on lapse by a time on the monotonic clock. Zero is never.
@@ -34,36 +36,61 @@ func (r *Router) clocksWentBack() bool {
 }
 
 // shardTime estimates the time by which a node judges a shard's deadlines. A leader corrects it either way, with Late or Early.
-func (r *Router) shardTime(c *call, p *peer) cluster.Millis {
-	now := r.agreedTime() + r.shards[c.Shard].lead
+func (r *Router) shardTime(s *shard) cluster.Millis {
+	now := r.agreedTime() + s.lead
 	if r.clocksWentBack() {
 		now = max(now, r.unstepped.Add(r.now.Mono))
 	}
-	if now < r.now.Wall && !c.early { // after a suspend, readings from before it hold the agreed time back
+	return now
+}
+
+// deadlineStart returns the time that a deadline counts from. It errs late, since a write that may have applied gets no other.
+func (r *Router) deadlineStart(s *shard, p *peer) cluster.Millis {
+	now := r.shardTime(s)
+	if now < r.now.Wall { // after a suspend, readings from before it hold the agreed time back
 		now = max(now, r.clock.SharedWith(r.now, p.ID))
 	}
 	return now
 }
 
-// stamp completes an attempt at a write. Now is the shard's time.
-func (r *Router) stamp(c *call, q *wire.Request, now cluster.Millis) {
+// lapseStart returns the time that an attempt's life counts from. It errs early, which costs only another attempt.
+func (r *Router) lapseStart(s *shard) cluster.Millis {
+	now := r.agreedTime() + min(s.lead, 0)
+	if r.now.Mono < s.toldUntil {
+		now = max(now, s.told.Add(r.now.Mono))
+	}
+	return now
+}
+
+// noteTime takes in the time that a leader gave with Late, Lapsed or Early.
+func (r *Router) noteTime(s *shard, reply *wire.Reply) {
+	if s.lead = reply.Time - r.agreedTime(); reply.Status == wire.Early {
+		r.unstepped, s.toldUntil = 0, 0
+		return
+	}
+	if s.lead = max(s.lead, 0); reply.Status == wire.Lapsed { // less may only mean that the reply was slow
+		s.told, s.toldUntil = reply.Time.Add(-r.now.Mono), r.now.Mono+toldLife
+	}
+}
+
+// stamp completes an attempt at a write.
+func (r *Router) stamp(c *call, q *wire.Request) {
 	if c.empty() || c.Fencing == Unfenced {
 		return
 	}
+	s := &r.shards[c.Shard]
+	now := r.shardTime(s)
 	if q.Sent, q.TagGroup, c.stamped = now, wire.TagGroup(c.Tag), now; c.Fencing == AwaitsOnly {
 		return
 	}
 	// In a busy cell most writes are late, and sending them back would only add to its load.
 	leeway := max(leastLeeway, r.cellOf(c.Shard).typical.Late()/2) + time.Duration(len(c.Body)>>10)*leewayPerKiB
 	q.Leeway = cluster.Millis(0).Add(leeway + c.leeway)
-	life := AttemptLife
+	life := min(AttemptLife, r.timeToDeadline(c))
 	if r.lapseAt != 0 {
 		life = min(life, r.lapseAt-r.now.Mono)
 	}
-	if left := r.timeToDeadline(c); q.Deadline.Sub(now)-left > wire.DatingSlack {
-		life = min(life, left) // the deadline of an earlier attempt is kept, though it was set by a wrong time
-	}
-	if lapses := now.Add(life); lapses < q.Deadline {
+	if lapses := r.lapseStart(s).Add(life); lapses < q.Deadline {
 		q.Lapses = lapses
 	}
 }

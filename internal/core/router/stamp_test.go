@@ -132,3 +132,70 @@ func TestAWriteThatWasEarlyIsDatedByTheShardAlone(t *testing.T) {
 	w.run(time.Second)
 	write.want(t, nil, 5*ms)
 }
+
+// An attempt that arrives only after its hold no longer looks early, so no leader can make up for its date.
+func TestNoAttemptOutlastsItsHoldByTheAgreedTime(t *testing.T) {
+	for name, mislead := range map[string]func(*world){
+		"the gateway and its leader are ahead": func(w *world) {
+			now := w.clock()
+			now.Wall = now.Wall.Add(time.Second)
+			w.router.Advance(now)
+			w.router.clock.Observe(now, w.router.shards[0].leader, now.Wall)
+			w.router.Submit(Call{Write: true, Tag: ownTag, Body: []byte("write"), Done: func(Result) {}})
+		},
+		"the clocks jumped ahead, and were mended": func(w *world) {
+			w.setBack = -3 * time.Second
+			w.run(time.Minute)
+			w.setBack = 0
+			w.run(time.Minute)
+			w.on(ownTag, true, "write")
+		},
+		"the log's time is ahead of the clocks": func(w *world) {
+			w.script(wire.Late, lost)
+			w.on(ownTag, true, "write")
+		},
+		"its leader's time was ahead a while ago": func(w *world) {
+			w.script(wire.Lapsed, wire.OK, lost)
+			w.call(true).want(t, nil, 2*ms)
+			w.run(toldLife)
+			w.on(ownTag, true, "write")
+		},
+	} {
+		w := newWorld(t, 1)
+		w.run(time.Second)
+		w.call(true).want(t, nil, 2*ms)
+		w.script(lost)
+		mislead(w)
+		end := w.clock().Wall.Add(DefaultHold)
+		w.step(func() {})
+		w.run(DefaultHold)
+		if len(w.sent("write")) == 0 {
+			t.Errorf("%s: it had no attempt", name)
+		}
+		for _, q := range w.sent("write") {
+			if last := cluster.Earliest(q.Deadline, q.Lapses); last > end {
+				t.Errorf("%s: a leader may take attempt %d for %v after its hold", name, q.Attempt, last.Sub(end))
+			}
+		}
+	}
+}
+
+func TestClocksThatWentBackCostAWriteOneMoreAttemptNowAndThen(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(time.Second)
+	w.setBack = time.Hour
+	w.run(time.Minute)
+	w.answer = func(q *wire.Request) *wire.Reply {
+		if now := w.clock().Wall.Add(time.Hour); cluster.Earliest(q.Deadline, q.Lapses) < now {
+			return &wire.Reply{Status: wire.Lapsed, Term: w.term, Time: now}
+		}
+		return &wire.Reply{Term: w.term}
+	}
+	for _, attempts := range []int{2, 3, 4} {
+		write, _ := w.on(ownTag, true, "write")
+		w.run(time.Second)
+		if write.want(t, nil, 5*ms); len(w.sent("write")) != attempts {
+			t.Errorf("%d attempts so far, not %d", len(w.sent("write")), attempts)
+		}
+	}
+}

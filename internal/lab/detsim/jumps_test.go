@@ -249,3 +249,35 @@ func TestACellCreepsUpOnAJumpNoFasterThanOneNode(t *testing.T) {
 		}
 	})
 }
+
+// Nodes that start without a majority of their cell run on from their last write, so their time trails by the stop.
+func TestNoLeaderTakesAWriteAfterItsHoldThoughItsTimeTrails(t *testing.T) {
+	inIdleFleet(t, 1, func(w *world) {
+		w.setup.profile = scripted
+		s := (&stage{world: w, near: w.gateways[0]}).startSessions(t, time.Hour)
+		voters := w.voters(0)
+		for _, m := range w.running() {
+			w.kill(m)
+		}
+		w.pass(time.Second)
+		for _, m := range voters {
+			w.boot(m)
+		}
+		w.pass(5 * time.Second)
+		s.want(true, "after the start")
+		k := &key{name: "late", kind: session}
+		var resumes []func()
+		for _, m := range voters {
+			resumes = append(resumes, m.process.pause(false))
+		}
+		set := w.call(s.near, k, request{verb: "SET", value: "v", expires: w.now + time.Hour, lifetime: time.Hour})
+		w.pass(100 * time.Millisecond)
+		for _, resume := range resumes {
+			resume()
+		}
+		w.pass(5 * time.Second)
+		if get := w.call(s.near, k, k.read()); set.err == nil || get.err != nil || get.reply != null {
+			t.Errorf("%v, and then %v", set, get)
+		}
+	})
+}
