@@ -3,6 +3,15 @@
 A model-made review, by a model that wrote none of the changes. It asks whether each old test was wrong or outdated, and whether the new one is as strict.
 It covers `805eb72..625215a`, and the older changes named below. "Caught" means that the bug was planted for this review and the test failed. The scripts of `test/faults` were read, not run.
 
+## Since `3913ea9`
+
+These rows are by the model that made each change, unless they say otherwise.
+
+| Change | The old test | The new one |
+|---|---|---|
+| `TestADeadlinePassesThoughItsGatewayAndItsLeaderAreBothAhead` | Wrong: it wanted `Late`, [which got every retry refused too](bugs/attempt-outlasts-its-hold.md). It did fail with its fix taken out | Wants the refusal `Early`, and that the write is taken while it is good |
+| `unknown_lands_two_fast_clocks.py` | Three turns an hour ahead | The same, after four turns at 1 s and 3 s. It also counts late writes that overwrite nothing |
+
 ## Since `54dfc73`
 
 These were read as diffs, up to `1208cc0`, by a model that wrote none of them. No bug was planted unless a row says so. Each is as strict, unless its row says otherwise.
