@@ -19,6 +19,9 @@ const wholeBytes, allWholeBytes = 16 << 10, 256 << 10
 // guessedBytes bounds the keys that come along on a guess. If there are more, none does.
 const guessedBytes = 1 << 20
 
+// bareKeys, in the place of a guess, asks for no collection to come along. To earlier releases it is a guess that fits no key.
+const bareKeys = "-"
+
 // KeyRow returns the row of a key, for Share.Fetch.
 func KeyRow(db DB, key []byte) []byte {
 	h := head{hash: cluster.Hash(key), class: keyRows, db: db, name: key}
@@ -27,7 +30,11 @@ func KeyRow(db DB, key []byte) []byte {
 
 // Fetch adds a command whose reply is a bulk string: an image with some keys' rows.
 // With a guess, it also has the other keys whose rows start with that, unless they are many.
-func (s *Share) Fetch(keyRows [][]byte, guess []byte) {
+// Without one, bare leaves out the rows of small collections.
+func (s *Share) Fetch(keyRows [][]byte, guess []byte, bare bool) {
+	if bare && guess == nil {
+		guess = []byte(bareKeys)
+	}
 	var list []byte
 	for _, row := range keyRows {
 		list = codec.AppendBytes(list, row)
@@ -54,7 +61,7 @@ func fetchKeys(x *request, args Args) error {
 			return err
 		}
 		m = x.appendRow(m, row)
-		if s, _ := h.decodeShape(); s.allRows() > 0 && s.rowBytes() <= wholeBytes && len(m) < allWholeBytes {
+		if s, _ := h.decodeShape(); s.allRows() > 0 && s.rowBytes() <= wholeBytes && len(m) < allWholeBytes && string(args[2]) != bareKeys {
 			m = x.appendRows(m, s.id.span(h.hash, 0, parts), 2*wholeBytes)
 		}
 		if err := x.holdingImage(m); err != nil {

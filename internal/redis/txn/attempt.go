@@ -29,7 +29,9 @@ type attempt struct {
 	// homeSlow means that the prepare that is on its way to the home has taken long.
 	homeSlow bool
 	// keyRounds is how often its commands have lacked a key.
-	keyRounds  int
+	keyRounds int
+	// computing means that the image has had its declared keys, and the commands have run on it.
+	computing  bool
 	replyBytes int
 	image      []byte
 }

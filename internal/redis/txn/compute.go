@@ -22,6 +22,9 @@ const (
 	guessEvery = 4
 	// maxRounds bounds the rounds that fetch keys. The others end with the image's size, or with the hold.
 	maxRounds = 128
+	// Commands that miss rows for bareRounds take their small collections in turn, which are known not to fit together.
+	// They would only hold their keys until they timed out.
+	bareRounds = 16
 	// clockLag is how long an attempt keeps its locks for a shard whose clock is behind another's.
 	clockLag = 250 * time.Millisecond
 )
@@ -59,12 +62,14 @@ func (all *guesses) next(key *command.Gap) []byte {
 
 // fetch returns a call that adds some keys to the image, after what a share has already.
 func (a *attempt) fetch(p *part, share command.Share, keys [][]byte, guess []byte, alone bool) ask {
-	share.Fetch(keys, guess)
+	share.Fetch(keys, guess, a.bare)
 	return a.visit(p, &share, alone, func(replies [][]byte) { a.addToImage(p, replies[0]) })
 }
 
 func (a *attempt) addToImage(p *part, reply []byte) {
 	switch v, err := command.Reply(reply); {
+	case errors.Is(err, command.ErrComputedSize): // by this shard's rows alone
+		a.overflowed()
 	case err != nil:
 		a.failedWhole(p, reply, false)
 	case v.Kind == resp.Nil:
@@ -89,7 +94,7 @@ func (a *attempt) overflowed() {
 		a.declinedWith(command.ErrComputedSize)
 		return
 	}
-	a.frugal = true
+	a.frugal, a.bare = true, !a.computing
 	a.retry(nil)
 }
 
@@ -103,6 +108,7 @@ func (a *attempt) compute(rounds int) {
 	if len(a.image) > command.MaxComputedBytes/2 { // the home must know how much room is left
 		a.image = command.CompactImage(a.image)
 	}
+	a.computing = true
 	var c command.Computed
 	home := a.plan.parts[0]
 	q := a.read(home, a.plan.all.ComputeBody(a.items[0].Proto, a.write, a.image, rounds, a.frugal), func(reply []byte) {
@@ -132,6 +138,9 @@ func (a *attempt) compute(rounds int) {
 		case a.keyRounds > maxRounds:
 			a.end()
 			a.declinedWith(errRounds)
+		case a.bare && rounds >= bareRounds:
+			a.end()
+			a.declinedWith(command.ErrComputedSize)
 		case a.roomFor(len(a.image) + bytesOf(c.Gaps)):
 			a.round(a.fill(c.Gaps), func() { a.compute(rounds + 1) })
 		}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 // load adds n members of some bytes to a collection, each behind its number if the command takes pairs.
@@ -285,5 +287,38 @@ func TestNoGuessTakesAScriptPastItsLimit(t *testing.T) {
 			w.load("rpush", queues[i], 4000, 100)
 		}
 		w.want(one(append([]string{"eval", "local n = 0 for i = 1, 5 do n = n + #redis.call('lindex', KEYS[i], 0) end return n", "35"}, queues...)...), "500")
+	})
+}
+
+func TestNoGuessInOneShardTakesAScriptPastItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		var queues []string
+		for i := range 35 {
+			if queues = append(queues, fmt.Sprint("q", i)); i >= 5 {
+				queues[i] += "{shop}"
+				w.load("rpush", queues[i], 1, 500_000)
+			}
+			w.load("rpush", queues[i], 4000, 100)
+		}
+		w.want(one(append([]string{"eval", "local n = 0 for i = 1, 5 do n = n + #redis.call('lindex', KEYS[i], 0) end return n", "35"}, queues...)...), "500")
+	})
+}
+
+func TestSmallCollectionsThatComeWithTheirKeysTakeNoScriptPastItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 128)
+		var carts []string
+		for i := range 1200 {
+			carts = append(carts, fmt.Sprint("cart", i))
+			w.load("hset", carts[i], 13, 1000)
+		}
+		w.want(one(append([]string{"eval", "local n = 0 for _, k in ipairs(KEYS) do n = n + redis.call('hstrlen', k, 7) end return n", "1200"}, carts...)...), "1200000")
+		// One that reads them all is still refused for good, and does not time out.
+		w.calls.Store(0)
+		all := one(append([]string{"eval", "for _, k in ipairs(KEYS) do assert(#redis.call('hgetall', k) > 0) end", "1200"}, carts...)...)
+		if err := w.value(all).Err(); !errors.Is(err, command.ErrComputedSize) || w.calls.Load() > 1000 {
+			t.Errorf("after %d calls it got %v", w.calls.Load(), err)
+		}
 	})
 }

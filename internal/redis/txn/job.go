@@ -41,7 +41,8 @@ type job struct {
 	// largeReplies means that a shard's replies were over their limit. They now have none, and few shards are asked at once.
 	largeReplies bool
 	// frugal means that an image has overflowed, perhaps with rows that were only guessed at.
-	frugal bool
+	// bare means that the keys overflowed it, with the small collections that come along.
+	frugal, bare bool
 
 	// places are what it needs of the gate, in order. They include memory once it has had a large image, and some keys if it contends.
 	places   []*place
