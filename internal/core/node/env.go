@@ -100,6 +100,8 @@ type Notice struct {
 	Left   time.Duration
 	// At is the time that the cloud has named, or zero. Left then rests on the machine's own clock, which may be wrong.
 	At cluster.Millis
+	// Final means that the process has been told to end, so that to outlive the deadline is no false alarm.
+	Final bool
 	// AtRisk is a hint that a notice may follow. The node lets it expire.
 	AtRisk bool
 }

@@ -25,8 +25,11 @@ const (
 // health is what a node knows of its own prospects, on its monotonic clock.
 type health struct {
 	doomedAt, atRiskUntil time.Duration
-	// dated is Notice.At.
+	// countedTo is the end of Notice.Left, which no jump of a clock moves.
+	countedTo time.Duration
+	// dated is Notice.At, and final is Notice.Final.
 	dated cluster.Millis
+	final bool
 	// accurate is when the announced deadline was last right, or zero after a notice.
 	accurate time.Duration
 	// logged is what the log last said of its being slow, and long slow.
@@ -41,6 +44,7 @@ func (n *Node) Notify(notice Notice) {
 	n.health.doomedAt, n.health.dated, n.health.atRiskUntil, n.health.accurate = 0, 0, 0, 0
 	if notice.Doomed {
 		n.health.doomedAt, n.health.dated = n.now.Mono+max(notice.Left, 0), notice.At
+		n.health.countedTo, n.health.final = n.health.doomedAt, notice.Final
 	}
 	if notice.AtRisk {
 		n.health.atRiskUntil = n.now.Mono + hintFor
@@ -91,15 +95,19 @@ func (n *Node) tickSlowness() {
 	}
 }
 
-// timeNotice ends a notice that has been outlived. Either the machine's clock or the agreed time may be off,
-// so a time that the cloud has named is due by the first of the two, and is outlived only by both.
+// timeNotice ends a notice that has been outlived. The machine's clock and the agreed time may each be off, or jump.
+// So a time that the cloud has named is due by the first of the two. It is outlived only by both and by the count
+// since it came, and stands again if either goes back before it.
 func (n *Node) timeNotice() {
 	h := &n.health
+	past := min(n.now.Wall, n.time).Sub(h.dated)
 	if h.dated != 0 {
-		h.doomedAt = min(h.doomedAt, n.now.Mono+max(h.dated.Sub(n.time), 0))
+		if due := n.now.Mono + max(h.dated.Sub(n.time), 0); due < h.doomedAt || (h.doomedAt == 0 && past < 0) {
+			h.doomedAt = due
+		}
 	}
-	if n.now.Mono > h.doomedAt+outlivedAfter && (h.dated == 0 || min(n.now.Wall, n.time).Sub(h.dated) > outlivedAfter) {
-		h.doomedAt, h.dated = 0, 0
+	if !h.final && n.now.Mono > h.countedTo+outlivedAfter && (h.dated == 0 || past > outlivedAfter) {
+		h.doomedAt = 0
 	}
 }
 

@@ -73,12 +73,13 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 	defer ticker.Stop()
 	var last Word
 	var told, remindUntil time.Time
+	var due bool
 	for {
 		select {
 		case word := <-words:
 			if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
 				notice := node.Notice{Doomed: word.Doomed, AtRisk: word.Hint != ""}
-				told, remindUntil = time.Now(), time.Time{}
+				told, remindUntil, due = time.Now(), time.Time{}, false
 				if word.Dated && !word.Deadline.IsZero() {
 					notice.At = cluster.Millis(word.Deadline.UnixMilli())
 				}
@@ -92,7 +93,8 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 			last = word
 		case <-ticker.C:
 			now := time.Now()
-			if (now.Before(remindUntil) || (last.Lasting && now.After(last.Deadline))) && now.Sub(told) >= remindAfter {
+			due = last.Lasting && (due || now.After(last.Deadline)) // and stays so if the clock goes back
+			if (now.Before(remindUntil) || due) && now.Sub(told) >= remindAfter {
 				told = now
 				notify(node.Notice{Doomed: true})
 			}

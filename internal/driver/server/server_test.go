@@ -154,8 +154,8 @@ func TestTerminate(t *testing.T) {
 		if err := next(t, h.ended); err != nil || (holding && time.Since(began) < left) {
 			t.Fatalf("holding %v: stopped after %v with %v", holding, time.Since(began), err)
 		}
-		if notice, _ := h.Server.notices.current(); !notice.Doomed {
-			t.Fatal("the cloud withdrew a termination")
+		if notice, _ := h.Server.notices.current(); !notice.Doomed || !notice.Final {
+			t.Fatalf("a termination can be withdrawn or outlived: %+v", notice)
 		}
 	}
 }

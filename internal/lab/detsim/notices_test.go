@@ -139,3 +139,51 @@ func TestAShardDoesNotParkOnAVoterThatHasJustFallenSilent(t *testing.T) {
 		}
 	}
 }
+
+// Three of five voters have a notice. Neither a jump of all clocks past its time, nor SIGTERM at that time, makes it a false alarm.
+func TestANoticeThatStillStandsIsNotTakenForAFalseAlarm(t *testing.T) {
+	const notice = 30 * time.Second
+	for name, story := range map[string]func(w *world, notify func(final bool)){
+		"the clocks jump during it": func(w *world, notify func(bool)) {
+			notify(false)
+			w.pass(2 * time.Second)
+			w.setAllClocks(time.Minute)
+			w.pass(notice - 3*time.Second)
+		},
+		"it comes while the clocks are ahead": func(w *world, notify func(bool)) {
+			w.setAllClocks(time.Minute)
+			w.pass(2 * time.Second)
+			notify(false)
+			w.pass(8 * time.Second)
+			w.setAllClocks(0)
+			w.pass(notice - 11*time.Second)
+		},
+		"SIGTERM comes at its deadline": func(w *world, notify func(bool)) {
+			notify(false)
+			w.pass(notice)
+			notify(true)
+			w.pass(notice - time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, 1, 5, 1, 1, func(w *world) {
+				w.setup.onDemand, w.setup.pools = 0, 5
+				w.foundAndSettle()
+				w.setAllClocks(0)
+				doomed := w.voters(0)[:3]
+				at := doomed[0].process.clocks().Wall.Add(notice)
+				story(w, func(final bool) {
+					for _, m := range doomed {
+						m.process.post(func() {
+							m.node.Notify(node.Notice{Doomed: true, Left: at.Sub(m.process.clocks().Wall), At: at, Final: final})
+						})
+					}
+				})
+				if !w.ledger(0).newest().Parked() {
+					t.Error("a second before the machines go, the shard is not parked")
+				}
+			})
+		})
+	}
+}
