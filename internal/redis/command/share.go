@@ -59,6 +59,13 @@ func (s *Share) body(name string, proto resp.Proto) []byte {
 // Versions says what state some of a shard's keys were in. Those of one shard may be joined.
 type Versions []byte
 
+// ExpireBy reports whether a key or field that the first of them was read with has expired at some time.
+func (v Versions) ExpireBy(at cluster.Millis) bool {
+	r := codec.NewReader(v)
+	_, unexpired := r.Uint(), cluster.Millis(r.Uint())
+	return unexpired != 0 && unexpired <= at
+}
+
 // Replies splits the reply to either body into those of the commands. If it reports false, the share has
 // failed as a whole, and the reply is an error, or a nil because a watched key has changed.
 func (s *Share) Replies(reply []byte) (replies [][]byte, versions Versions, ok bool) {

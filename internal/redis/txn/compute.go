@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -131,6 +132,8 @@ func (a *attempt) compute(rounds int) {
 			a.keyRounds++
 		}
 		switch {
+		case len(c.Gaps) == 0 && a.watchesExpireBy(c.Expired):
+			a.changed()
 		case len(c.Gaps) == 0 && a.locking && c.Expired > c.Earliest:
 			a.awaitExpiry(&c, a.plan.parts, a.stream.c.mono()+clockLag)
 		case len(c.Gaps) == 0:
@@ -144,6 +147,14 @@ func (a *attempt) compute(rounds int) {
 		case a.roomFor(len(a.image) + bytesOf(c.Gaps)):
 			a.round(a.fill(c.Gaps), func() { a.compute(rounds + 1) })
 		}
+	})
+}
+
+// watchesExpireBy reports whether a watched key, or one of its fields, may have expired by some time.
+// Each was checked in its shard's first call, and the commands run at the latest time of any call.
+func (a *attempt) watchesExpireBy(at cluster.Millis) bool {
+	return slices.ContainsFunc(a.plan.parts, func(p *part) bool {
+		return len(p.share.Watches) > 0 && a.visits[p.index].versions.ExpireBy(at)
 	})
 }
 

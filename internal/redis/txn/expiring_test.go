@@ -2,7 +2,9 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 func TestAScriptIsServedWhileOtherFieldsExpire(t *testing.T) {
@@ -37,5 +40,43 @@ func TestAScriptIsServedWhileOtherFieldsExpire(t *testing.T) {
 			w.settled()
 			w.want(one("exists", keys[1]), map[bool]string{true: "1", false: "0"}[timeIsLogged])
 		})
+	}
+}
+
+func TestNoCommandFindsAWatchedKeyExpired(t *testing.T) {
+	// The script's undeclared key has the cart's shard asked again, at a later time.
+	for name, last := range map[string][]string{
+		"a move":   {"lmove", "{far}", "{near}held", "left", "right"},
+		"a script": {"eval", "return redis.call('get', KEYS[1] .. 'undeclared')", "2", "{near}", "{far}"},
+	} {
+		for _, lifetime := range [][]string{{"pexpire", "{near}cart", "5"}, {"hpexpire", "{near}cart", "5", "fields", "1", "tea"}} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 4)
+				keys := w.keysApart(2)
+				placed := func(words ...string) Request {
+					words = slices.Clone(words)
+					for i := range words {
+						words[i] = strings.NewReplacer("near", keys[0], "far", keys[1]).Replace(words[i])
+					}
+					return one(words...)
+				}
+				w.value(placed("rpush", "{far}", "slot"))
+				w.value(placed("hset", "{near}cart", "tea", "1", "user", "7"))
+				w.value(placed(lifetime...))
+				r := placed("hincrby", "{near}cart", "tea", "1")
+				r.Exec, r.Commands, r.Watches = true, append(r.Commands, placed(last...).Commands...), w.watch("{"+keys[0]+"}cart")
+				far := w.cluster.Spec().ShardOf(cluster.Hash([]byte(keys[1])))
+				w.fault = func(call router.Call, _ *wire.Step) (lands bool, err error) {
+					if call.Shard == far {
+						time.Sleep(10 * time.Millisecond)
+					}
+					return false, nil
+				}
+				if v := w.value(r); v.Kind != resp.Nil {
+					t.Errorf("after %s, a transaction with %s replied %v", lifetime[0], name, v)
+				}
+				time.Sleep(time.Second) // for the calls that are still on their way
+			})
+		}
 	}
 }

@@ -327,21 +327,26 @@ func moveOnlyUsedRows(t *testing.T) {
 	w.checkTotals()
 }
 
+// watch returns the tokens of some keys, joined.
+func (w *world) watch(keys ...string) []byte {
+	tokens, err := command.Watch(0, command.Words(keys...), func(tag uint64, write bool, body []byte) ([]byte, error) {
+		done := make(chan []byte)
+		w.cluster.Submit(router.Call{Shard: w.cluster.Spec().ShardOf(tag), Write: write, Body: body, Done: func(r router.Result) { done <- r.Body }})
+		return <-done, nil
+	})
+	if err != nil {
+		w.Fatal(err)
+	}
+	return slices.Concat(tokens...)
+}
+
 func TestAWatchInAnyShardStopsAllOfATransaction(t *testing.T) {
 	for changed := range 3 {
 		for _, last := range []string{"set %s new", "rename %s other"} {
 			w := newWorld(t, 8)
 			k := w.keysApart(3)
-			tokens, err := command.Watch(0, command.Words(k...), func(tag uint64, write bool, body []byte) ([]byte, error) {
-				done := make(chan []byte)
-				w.cluster.Submit(router.Call{Shard: w.cluster.Spec().ShardOf(tag), Write: write, Body: body, Done: func(r router.Result) { done <- r.Body }})
-				return <-done, nil
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
 			r := multi("set written new", fmt.Sprintf(last, k[1]))
-			r.Watches = slices.Concat(tokens...)
+			r.Watches = w.watch(k...)
 			w.value(one("set", k[changed], "old"))
 			if v := w.value(r); v.Kind != resp.Nil {
 				t.Errorf("key %d changed, and the transaction replied %v", changed, v)
