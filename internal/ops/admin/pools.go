@@ -48,7 +48,7 @@ type Pool struct {
 // SumPools returns the spot pools and then the on-demand ones, each by name.
 func (s *Status) SumPools(sizing Sizing) []Pool {
 	byName := map[cluster.PoolID]Pool{}
-	var all Pool
+	var all, ailing Pool
 	var ops float64
 	poolsOf := map[cluster.CellID]map[cluster.PoolID]bool{} // those in which a cell has a machine that stays
 	for _, m := range s.Machines {
@@ -70,13 +70,19 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 			}
 			poolsOf[m.Cell][name] = true
 		}
-		// Ailing machines count too: when every disk has run out, they are all there is to go by.
-		if space := float64(m.Bytes + m.Room); m.Room != 0 && space > 0 && !m.OnDemand && !m.Gone && !m.Fenced && !m.Silent {
+		switch space := float64(m.Bytes + m.Room); {
+		case m.Room == 0 || space <= 0 || m.OnDemand || m.Gone || m.Fenced || m.Silent:
+		case m.Ailing: // it has no room, and so seems to shrink as it is emptied
+			ailing.space, ailing.measured = ailing.space+space, ailing.measured+1
+		default:
 			p.space, p.measured = p.space+space, p.measured+1
 			all.space, all.measured = all.space+space, all.measured+1
 		}
 		p.Bytes, ops = p.Bytes+m.Bytes, ops+m.Load
 		byName[name] = p
+	}
+	if all.measured == 0 { // every disk has run out
+		all = ailing
 	}
 	pools := slices.AppendSeq([]Pool{}, maps.Values(byName))
 	rank := map[bool]int{true: 1}
