@@ -23,15 +23,18 @@ func TestMachinesWanted(t *testing.T) {
 		change      func(*wire.MachineStatus)
 		first, rest int
 	}{
-		"by bytes":            {7, func(*wire.MachineStatus) {}, 14, 14},
-		"by load":             {7, func(m *wire.MachineStatus) { m.Load = 3000 }, 35, 35},
-		"bigger machines":     {7, firstPool(func(m *wire.MachineStatus) { m.Room = 140 }), 7, 14},
-		"a pool is going":     {7, firstPool(func(m *wire.MachineStatus) { m.Deadline = 1 }), 17, 17},
-		"five pools":          {5, func(*wire.MachineStatus) {}, 12, 12},
-		"empty":               {7, func(m *wire.MachineStatus) { m.Bytes = 0 }, 1, 1},
-		"empty, five pools":   {5, func(m *wire.MachineStatus) { m.Bytes = 0 }, 2, 2},
-		"full":                {7, func(m *wire.MachineStatus) { m.Room = -1 }, 24, 24},
-		"out of space":        {7, func(m *wire.MachineStatus) { m.Room, m.Ailing = -1, true }, 29, 29},
+		"by bytes":          {7, func(*wire.MachineStatus) {}, 14, 14},
+		"by load":           {7, func(m *wire.MachineStatus) { m.Load = 3000 }, 35, 35},
+		"bigger machines":   {7, firstPool(func(m *wire.MachineStatus) { m.Room = 140 }), 7, 14},
+		"a pool is going":   {7, firstPool(func(m *wire.MachineStatus) { m.Deadline = 1 }), 17, 17},
+		"five pools":        {5, func(*wire.MachineStatus) {}, 12, 12},
+		"empty":             {7, func(m *wire.MachineStatus) { m.Bytes = 0 }, 1, 1},
+		"empty, five pools": {5, func(m *wire.MachineStatus) { m.Bytes = 0 }, 2, 2},
+		"full":              {7, func(m *wire.MachineStatus) { m.Room = -1 }, 24, 24},
+		"out of space":      {7, func(m *wire.MachineStatus) { m.Room, m.Ailing = -1, true }, 29, 29},
+		"one pool's disks were filled, and it is being emptied": {7, firstPool(func(m *wire.MachineStatus) {
+			m.Replicas, m.Bytes, m.Room, m.Ailing = 2, 2, -1, true
+		}), 17, 17},
 		"a pool is unmetered": {7, firstPool(func(m *wire.MachineStatus) { m.Room = 0 }), 14, 14},
 	} {
 		status := Status{Spec: cluster.Spec{Cells: 1}, Shards: wire.ShardCounts{Total: 10 * c.pools * 60 / 5}}
@@ -73,6 +76,16 @@ func TestMachinesWantedLeaveRoomForStandbys(t *testing.T) {
 		}
 		if got := status.SumPools(Sizing{Fill: c.fill, Ops: 1000})[0].Wanted; got != c.want {
 			t.Errorf("%s: wanted %d, not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestASilentMachineIsNotShownAsEmptyWhileShardsAreUnknown(t *testing.T) {
+	for unknown, want := range []string{"0 0 0 0 0.0", "0 ? 0 0 ?"} {
+		status := Status{Unknown: unknown, Machines: []wire.MachineStatus{{Machine: cluster.Machine{Name: "lost", Addr: "a:1"}, Silent: true}}}
+		var text strings.Builder
+		if err := status.WriteText(&text); err != nil || !strings.Contains(strings.Join(strings.Fields(text.String()), " "), "lost a:1 "+want) {
+			t.Errorf("with %d unknown shards: %v\n%s", unknown, err, &text)
 		}
 	}
 }

@@ -32,8 +32,12 @@ func (s *Status) WriteText(w io.Writer) error {
 	for _, m := range slices.SortedFunc(slices.Values(s.Machines), func(a, b wire.MachineStatus) int {
 		return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Name, b.Name))
 	}) {
-		fmt.Fprintf(out, "%s\t%s\t%d\t%s\t%s\t%d\t%d\t%d\t%.1f\t%.0f\t%.0f\t%s\t%s\n", Label(&m.Machine), Printable(m.Addr), m.Cell,
-			Printable(m.Pool), Printable(m.Zone), m.Replicas, m.Standbys, m.Leaders, float64(m.Bytes)/1e6, float64(m.DiskFree)/1e6, m.Load, Printable(cmp.Or(m.Release, "-")), s.state(&m))
+		replicas, megabytes := fmt.Sprint(m.Replicas), fmt.Sprintf("%.1f", float64(m.Bytes)/1e6)
+		if s.Unknown > 0 && m.Silent && m.Replicas == 0 && !m.Gone && !m.Fenced { // it may have copies of those shards
+			replicas, megabytes = "?", "?"
+		}
+		fmt.Fprintf(out, "%s\t%s\t%d\t%s\t%s\t%s\t%d\t%d\t%s\t%.0f\t%.0f\t%s\t%s\n", Label(&m.Machine), Printable(m.Addr), m.Cell,
+			Printable(m.Pool), Printable(m.Zone), replicas, m.Standbys, m.Leaders, megabytes, float64(m.DiskFree)/1e6, m.Load, Printable(cmp.Or(m.Release, "-")), s.state(&m))
 	}
 	if len(s.Troubles) > 0 {
 		fmt.Fprintln(out, "\nWORST SHARDS\tSTATE\tSAFE COPIES\tWHY")

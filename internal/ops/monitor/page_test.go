@@ -70,4 +70,12 @@ func TestPageInABrowser(t *testing.T) {
 	await(`$("#verdict") == "State unknown" && $("#problem").includes("<img") && all("main.stale") == 1 && all("img") == 0`)
 	s.status.Store(working)
 	await(`$("#verdict").includes("degraded") && all("main.stale") == 0 && all("#machines tbody tr") == 1`)
+
+	outage := func() *admin.Status {
+		status := wave(deadline)
+		status.Unknown, status.Machines[1234].Silent, status.Machines[1234].Replicas = 1, true, 0
+		return status
+	}
+	s.status.Store(&outage)
+	await(`$("#machines td:nth-child(7)") == "?"`)
 }

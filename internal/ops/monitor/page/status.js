@@ -113,12 +113,15 @@ function showTroubles(s) {
 function showMachines(s, machines) {
   const filter = $("#filter").value.trim().toLowerCase();
   const found = machines.filter((m) => [m.name, m.addr, m.pool, m.zone, m.state.name].some((field) => field.toLowerCase().includes(filter)));
-  // The dead need nobody's attention, and after a wave they would fill the table.
-  const shown = found.toSorted((a, b) => Boolean(a.silent && !a.replicas) - Boolean(b.silent && !b.replicas)).slice(0, maxMachines);
+  // The dead need nobody's attention, and after a wave they would fill the table. But they may have copies of shards that their planner does not know.
+  const blank = (m) => Boolean(m.silent && !m.replicas);
+  const held = (m, amount) => figure(s.unknown && blank(m) ? "?" : amount);
+  const shown = found.toSorted((a, b) => s.unknown ? 0 : blank(a) - blank(b)).slice(0, maxMachines);
   $("#machines-count").textContent = `${count(shown.length)} of ${count(found.length)}, those in trouble first`;
   fill($("#machines"), shown.map((m) => [
     text(m.name), text(m.state.name, m.state.tone), figure(m.silent ? "" : countdown(m.deadline, s.now), "bad"), text(m.pool), text(m.addr),
-    ...[m.cell, m.replicas, m.standbys, m.leaders, m.incoming].map((n) => figure(count(n))), figure(bytes(m.bytes)), figure(bytes(m.disk_free)), figure(count(m.load)), text(m.release ?? ""),
+    figure(count(m.cell)), held(m, count(m.replicas)), ...[m.standbys, m.leaders, m.incoming].map((n) => figure(count(n))),
+    held(m, bytes(m.bytes)), figure(bytes(m.disk_free)), figure(count(m.load)), text(m.release ?? ""),
   ]));
 }
 
