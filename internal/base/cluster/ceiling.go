@@ -49,6 +49,8 @@ type Ceiling struct {
 	// At is the latest time by which the node would expire keys now, or zero if it does not know yet.
 	At     Millis
 	Trusts uint32
+	// Peak is the latest time by which it knows keys to have expired. Older releases leave it zero.
+	Peak Millis
 }
 
 // elapsed is the hardware's count, with the time that the machine knows it was suspended.
@@ -146,11 +148,12 @@ func (c *Clock) Ceiling(now Now) Ceiling {
 	if !c.ceiling.known {
 		return Ceiling{}
 	}
-	return Ceiling{c.ceiling.offset.Add(now.elapsed()), c.ceiling.trusts}
+	return Ceiling{c.ceiling.offset.Add(now.elapsed()), c.ceiling.trusts, c.ceiling.peak}
 }
 
 // LearnCeiling takes what Ceiling returned on a peer.
 func (c *Clock) LearnCeiling(now Now, peer NodeID, theirs Ceiling) {
+	c.ceiling.peak = max(c.ceiling.peak, theirs.Peak)
 	switch top := &c.ceiling; {
 	case theirs.At == 0:
 		if !top.known && !slices.Contains(top.blind, peer) {

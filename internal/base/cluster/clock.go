@@ -76,6 +76,11 @@ type Clock struct {
 	// held is the highest that the time has been, which counts until heldUntil.
 	held      Millis
 	heldUntil time.Duration
+	// unjumped is as much of held as is not owed to a jump. Clocks that are mended after one, all but ours, look just like late frames.
+	unjumped Millis
+	// own is our wall clock's last offset, and doubtedUntil a holdover after it last jumped ahead.
+	own          Millis
+	doubtedUntil time.Duration
 
 	ceiling ceiling
 }
@@ -192,9 +197,18 @@ func (c *Clock) followMajority(own Millis) {
 	}
 }
 
-// Time returns the agreed time. On a node that has yet to hear a majority it is only
-// the sample's, which will do for the deadline of a notice or a write but not for expiry: see Reached.
+// Time returns the agreed time. On a node that has yet to hear a majority it is only the sample's, and after a mended
+// jump it may be our own clock's. That will do for the deadline of a notice or a write, but not for expiry: see Reached.
 func (c *Clock) Time(now Now) Millis {
+	agreed, unjumped := c.estimate(now)
+	if c.cell == 0 {
+		return unjumped // lifetimes start at a gateway's
+	}
+	return agreed
+}
+
+// estimate returns the time as held and unjumped each hold it up.
+func (c *Clock) estimate(now Now) (agreed, unjumped Millis) {
 	if now.Mono >= c.tallyAt {
 		c.tally(now)
 	}
@@ -210,20 +224,37 @@ func (c *Clock) Time(now Now) Millis {
 	if own.Sub(heard) <= clockSlack {
 		heard = max(own, heard)
 	}
-	agreed := heard
+	if c.own != 0 && own.Sub(c.own) > clockSlack {
+		c.doubtedUntil = now.Mono + holdover
+	}
+	c.own, agreed, unjumped = own, heard, heard
 	if now.Mono < c.heldUntil {
 		agreed = max(heard, min(own, c.held))
+		if c.ceiling.known || c.unjumped.Sub(heard) <= mostOwed {
+			unjumped = max(heard, min(agreed, c.unjumped))
+		}
 	}
 	if borneOut && agreed.Sub(heard) <= clockSlack {
-		c.held, c.heldUntil = agreed, now.Mono+holdover
+		c.held, c.unjumped, c.heldUntil = agreed, c.withoutJumps(now, agreed), now.Mono+holdover
 	}
-	return agreed.Add(now.steady())
+	return agreed.Add(now.steady()), unjumped.Add(now.steady())
+}
+
+// withoutJumps returns as much of an offset as is not owed to a jump. Without a ceiling, only our own clock tells of one.
+func (c *Clock) withoutJumps(now Now, offset Millis) Millis {
+	switch top := c.ceiling.offset.Add(now.Slept); {
+	case c.ceiling.known && offset > top:
+		return top.Add(-BelievedJump)
+	case !c.ceiling.known && now.Mono < c.doubtedUntil:
+		return min(offset, c.unjumped)
+	}
+	return offset
 }
 
 // Reached returns the time by which a node judges the deadlines of reads. No minority of its cell's
-// clocks can make it early. It is Time, once a majority has been heard.
+// clocks can make it early. It is Time, once a majority has been heard, but for a mended jump.
 func (c *Clock) Reached(now Now) Millis {
-	t := c.Time(now)
+	_, t := c.estimate(now)
 	if !c.settled {
 		return min(t, c.agreed.Add(now.steady()))
 	}

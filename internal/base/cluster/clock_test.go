@@ -259,10 +259,10 @@ func TestExpiryFollowsOnlySmallJumpsOfMostClocks(t *testing.T) {
 	}
 }
 
-// startCell has most of a cell of five start together, and hear each other with frames that are off by so much.
-func (w *watch) startCell(off time.Duration) {
+// startCell has most of a cell of five start together, and hear each other.
+func (w *watch) startCell() {
 	w.SetCell(5)
-	w.hear(1, 4, off)
+	w.hear(1, 4, 0)
 	w.LearnCeiling(w.now(), 1, Ceiling{})
 	w.LearnCeiling(w.now(), 2, Ceiling{})
 	w.Expiry(w.now())
@@ -277,7 +277,7 @@ func TestOneClockThatWasFastAtAStartVouchesForNoJump(t *testing.T) {
 		"a small error, and a big jump": {8 * time.Second, 8 * time.Second, time.Second, time.Hour},
 	} {
 		w := &watch{jumped: c.atStart}
-		w.startCell(0)
+		w.startCell()
 		w.jumped = c.atJump
 		w.run(c.after, func() { w.hear(1, 4, 0); w.Expiry(w.now()) })
 		w.hear(1, 4, c.jump)
@@ -287,10 +287,75 @@ func TestOneClockThatWasFastAtAStartVouchesForNoJump(t *testing.T) {
 	}
 }
 
+func TestOneClockThatIsLeftAheadAfterAJumpCountsForNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		onNode       bool
+		jump, length time.Duration
+	}{
+		"a node":                     {true, time.Hour, 4 * time.Second},
+		"a node, by little":          {true, 3 * time.Second, 4 * time.Second},
+		"a gateway":                  {false, time.Hour, 4 * time.Second},
+		"a gateway, by little":       {false, 3 * time.Second, 4 * time.Second},
+		"a gateway, after long":      {false, time.Hour, 2 * holdover},
+		"a gateway, for a short way": {false, 800 * time.Millisecond, time.Minute},
+	} {
+		w := &watch{}
+		if c.onNode {
+			w.startCell()
+		}
+		w.run(time.Second, func() { w.hear(1, 4, 0) })
+		w.jumped = c.jump
+		w.run(c.length, func() { w.hear(1, 4, c.jump) })
+		w.run(time.Second, func() { w.hear(1, 4, 0) })
+		if off := w.forLifetimes().Sub(w.truth()); off.Abs() > clockSlack {
+			t.Errorf("%s: the agreed time is off by %v", name, off)
+		}
+	}
+}
+
+// forLifetimes returns the time at which a gateway starts them, or that a node trusts and expires keys by.
+func (w *watch) forLifetimes() Millis {
+	if w.cell > 0 {
+		return w.Reached(w.now())
+	}
+	return w.Time(w.now())
+}
+
+func TestLateFramesDelayNoDeadlineAfterAJump(t *testing.T) {
+	w := &watch{}
+	w.startCell()
+	w.jumped = time.Hour
+	w.run(time.Minute, func() { w.hear(1, 4, time.Hour) })
+	w.run(time.Minute, func() { w.hear(1, 4, time.Hour-2*time.Second) })
+	if off := w.Time(w.now()).Sub(w.truth()) - time.Hour; off != 0 {
+		t.Errorf("the agreed time is off by %v", off)
+	}
+}
+
+func TestLateFramesDragNoTimeBackOnceAJumpIsBelieved(t *testing.T) {
+	for _, onNode := range []bool{false, true} {
+		w := &watch{}
+		if onNode {
+			w.startCell()
+		}
+		w.run(time.Second, func() { w.hear(1, 4, 0) })
+		w.jumped = time.Hour
+		w.run(holdover+2*time.Second, func() { w.hear(1, 4, time.Hour) })
+		if onNode {
+			_ = w.Trust(w.now())
+			w.Time(w.now())
+		}
+		w.run(time.Minute, func() { w.hear(1, 4, time.Hour-2*time.Second) })
+		if off := w.forLifetimes().Sub(w.truth()) - time.Hour; off.Abs() > clockSlack {
+			t.Errorf("on a node: %t: the agreed time is off by %v", onNode, off)
+		}
+	}
+}
+
 func TestOnlyAnOperatorLowersTheCeiling(t *testing.T) {
 	var planner, peer watch
 	for _, w := range []*watch{&planner, &peer} {
-		w.startCell(0)
+		w.startCell()
 		w.jumped = -time.Hour
 		w.hear(1, 4, -time.Hour)
 		w.Expiry(w.now())
@@ -300,6 +365,13 @@ func TestOnlyAnOperatorLowersTheCeiling(t *testing.T) {
 	}
 	if planner.Trust(planner.now()) == nil {
 		t.Fatal("the clocks were trusted an hour short of the shards' time")
+	}
+	newcomer := watch{jumped: -time.Hour}
+	newcomer.SetCell(5)
+	newcomer.hear(1, 4, -time.Hour)
+	newcomer.LearnCeiling(newcomer.now(), 1, peer.Ceiling(peer.now()))
+	if newcomer.Trust(newcomer.now()) == nil {
+		t.Error("a machine that joined after the step trusted them")
 	}
 	for _, w := range []*watch{&planner, &peer} {
 		w.elapsed += time.Hour

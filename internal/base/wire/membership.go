@@ -23,9 +23,10 @@ type Ping struct {
 	AskTime bool `cbor:"6,keyasint,omitempty"`
 	// ReplyTo asks for a Pong at that address too, since frames for the sender's id may all reach its twin.
 	ReplyTo string `cbor:"7,keyasint,omitempty"`
-	// Ceiling and Trusts go with AskTime, and are the sender's cluster.Ceiling.
+	// Ceiling, Trusts and Peak go with AskTime, and are the sender's cluster.Ceiling.
 	Ceiling cluster.Millis `cbor:"8,keyasint,omitempty"`
 	Trusts  uint32         `cbor:"9,keyasint,omitempty"`
+	Peak    cluster.Millis `cbor:"10,keyasint,omitempty"`
 }
 
 // Pong answers a Ping.
@@ -40,9 +41,10 @@ type Pong struct {
 	Latest *Lag `cbor:"5,keyasint,omitempty"`
 	// Admitted answers Ping.ReplyTo with the sender's replicas whose votes count.
 	Admitted []AdmittedReplica `cbor:"6,keyasint,omitempty"`
-	// Ceiling and Trusts go with Time, and are the sender's cluster.Ceiling.
+	// Ceiling, Trusts and Peak go with Time, and are the sender's cluster.Ceiling.
 	Ceiling cluster.Millis `cbor:"7,keyasint,omitempty"`
 	Trusts  uint32         `cbor:"8,keyasint,omitempty"`
+	Peak    cluster.Millis `cbor:"9,keyasint,omitempty"`
 }
 
 // AdmittedReplica is a replica that is not doubtful, with the version of the configuration that it has applied.

@@ -61,7 +61,7 @@ func (n *Node) tickCensus() {
 
 func (n *Node) askTime(everyone bool) {
 	ceiling := n.clock.Ceiling(n.now)
-	ping, asked := &wire.Ping{AskTime: true, Ceiling: ceiling.At, Trusts: ceiling.Trusts}, 0
+	ping, asked := &wire.Ping{AskTime: true, Ceiling: ceiling.At, Trusts: ceiling.Trusts, Peak: ceiling.Peak}, 0
 	for _, p := range n.roster.Peers() {
 		if p != n.roster.Self() && !p.Silent() && (everyone || n.clock.Lacks(n.now, p.ID)) {
 			n.out.Control(p.Contact(), ping)

@@ -238,6 +238,21 @@ func TestClocksThatWentBackRightlyCountOnceTheyAreTrusted(t *testing.T) {
 	})
 }
 
+func TestAPlannerThatStartsAfterAStepBackDoesNotTrustItYet(t *testing.T) {
+	inIdleFleet(t, 1, func(w *world) {
+		w.setEveryClock(-time.Hour)
+		w.pass(10 * time.Second)
+		_, planner := w.expiryHeld()
+		w.kill(planner)
+		w.boot(planner)
+		w.pass(20 * time.Second)
+		_, planner = w.expiryHeld()
+		if done := insist[*wire.Done](w, planner, &wire.TrustClocks{}); done.Error == "" {
+			t.Error("the clocks were trusted an hour short of the shards' time")
+		}
+	})
+}
+
 // Each node creeps toward the clocks, and takes the highest ceiling that it hears of.
 func TestACellCreepsUpOnAJumpNoFasterThanOneNode(t *testing.T) {
 	inIdleFleet(t, 8, func(w *world) {
