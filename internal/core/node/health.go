@@ -27,9 +27,9 @@ type health struct {
 	doomedAt, atRiskUntil time.Duration
 	// countedTo is the end of Notice.Left, which no jump of a clock moves.
 	countedTo time.Duration
-	// dated is Notice.At, and final is Notice.Final.
-	dated cluster.Millis
-	final bool
+	// dated is Notice.At, final is Notice.Final, and reclaimed is Notice.Reclaimed.
+	dated            cluster.Millis
+	final, reclaimed bool
 	// accurate is when the announced deadline was last right, or zero after a notice.
 	accurate time.Duration
 	// logged is what the log last said of its being slow, and long slow.
@@ -44,7 +44,7 @@ func (n *Node) Notify(notice Notice) {
 	n.health.doomedAt, n.health.dated, n.health.atRiskUntil, n.health.accurate = 0, 0, 0, 0
 	if notice.Doomed {
 		n.health.doomedAt, n.health.dated = n.now.Mono+max(notice.Left, 0), notice.At
-		n.health.countedTo, n.health.final = n.health.doomedAt, notice.Final
+		n.health.countedTo, n.health.final, n.health.reclaimed = n.health.doomedAt, notice.Final, notice.Reclaimed
 	}
 	if notice.AtRisk {
 		n.health.atRiskUntil = n.now.Mono + hintFor
@@ -116,6 +116,7 @@ func (n *Node) timeNotice() {
 func (n *Node) tickHealth() {
 	h, self := &n.health, n.roster.Self()
 	n.timeNotice()
+	n.roster.Reclaimed = h.reclaimed && h.doomedAt != 0
 	var deadline, own cluster.Millis
 	jumped := false // its wall clock has, so others misread its own deadline
 	if left := h.doomedAt - n.now.Mono; h.doomedAt != 0 {

@@ -35,7 +35,7 @@ func (n *notices) current() (notice node.Notice, stopAt time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	notice.AtRisk = n.atRisk || !n.restart.IsZero() // which sheds leadership and nothing else
-	notice.At, notice.Final = n.dated, !n.terminate.IsZero()
+	notice.At, notice.Final, notice.Reclaimed = n.dated, !n.terminate.IsZero(), !n.cloud.IsZero()
 	for _, deadline := range []time.Time{n.cloud, n.terminate} {
 		if left := max(time.Until(deadline), 0); !deadline.IsZero() && (!notice.Doomed || left < notice.Left) {
 			notice.Doomed, notice.Left = true, left

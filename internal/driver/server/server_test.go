@@ -121,7 +121,7 @@ func TestFencedNodeStartsAfreshAndKeepsItsNotice(t *testing.T) {
 	for len(h.notices) > 0 {
 		latest = <-h.notices
 	}
-	if !latest.Doomed {
+	if !latest.Doomed || !latest.Reclaimed {
 		t.Error("the new node was not told of the notice")
 	}
 	if _, err := os.Stat(filepath.Join(dir, "replicas.aside", "FORMAT")); err != nil {
@@ -154,7 +154,7 @@ func TestTerminate(t *testing.T) {
 		if err := next(t, h.ended); err != nil || (holding && time.Since(began) < left) {
 			t.Fatalf("holding %v: stopped after %v with %v", holding, time.Since(began), err)
 		}
-		if notice, _ := h.Server.notices.current(); !notice.Doomed || !notice.Final {
+		if notice, _ := h.Server.notices.current(); !notice.Doomed || !notice.Final || notice.Reclaimed {
 			t.Fatalf("a termination can be withdrawn or outlived: %+v", notice)
 		}
 	}
