@@ -11,7 +11,7 @@ Also, until the last signal comes, a loop is a wave that spares some machines. T
 
 **What was tried.** In `7254f30` a shard did not park if all its voters that would stay had 30 s or less, while no machine of the cell stayed. That mended the first cause, and was undone when a model-made test of it lost a cell's data.
 Three of five machines got notices, the other two 24 s later, and replacements came just after the first three had gone. No shard had parked, so none could move, and all four were lost (`test/faults/last_two_not_parked.py`). `54dfc73` lost nothing.
-A wait is better than that loss. Not parking only where the last two outlast the third by a few seconds has not been tried.
+A wait is better than that loss. Not parking only where the last two outlast the third by a few seconds was not built: it would give two voters [the loss that remains for one](last-voter-not-parked.md), and leave the second cause.
 
 Nothing was built for the second cause, which needs three pools in a zone. A planner that never crowds a zone would leave voters on machines that a real wave takes. One that spreads them again once all machines are doomed would copy to machines that are leaving.
 

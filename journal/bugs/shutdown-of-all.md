@@ -22,8 +22,8 @@ What is left must wait, given that a parked shard's voter counts after a restart
 it restarts on its mark, gains two new machines and saves a write with them. Then those two are cut off, and it starts on the image beside the four that it had demoted. The five have the same disks and hear the same in both runs,
 and the second has only one old disk. Nor can it refuse to park: until its own signal, it sees a wave that spares it.
 
-**Cost.** If a whole cell is taken within 30 s, a new machine that comes only between the last two deadlines no longer finds a parked shard to copy.
-A shard still parks on the last machine if that gets its signal over 27 s after the one before, since nothing tells that from a wave.
+**Cost.** A new machine that comes only between the last two deadlines finds no parked shard to copy. That [lost data in a wave](last-voter-not-parked.md), so the rule was narrowed.
+A shard parks on the last machine if that gets its signal over 5 s after the one before, since nothing tells that from a wave.
 
 **Test.** The story `parking_with_nowhere_to_go`, and two rows of `TestNextConfig`. The longer wait for the stop record has no test.
 `test/faults/shutdown_far_apart.py` shows what is left, and is expected to fail.
