@@ -14,4 +14,4 @@ Backups were thought to need a new rule, and do not. A commit that carries the c
 
 **Cost.** The keys stay locked until the transaction's patience is over. A backup that has already copied such a shard may start again. The entry is of an old kind, so it needs no new format.
 
-**Test.** The story `committing_while_parked`, and `TestNoLockOutlastsParking` in the simulation. No test has a backup meet such a commit.
+**Test.** The story `committing_while_parked`, and `TestNoLockOutlastsParking` in the simulation. `TestABackupCanTellOfACommitInAParkedShard` checks what replicas show a backup after such a commit. No backup on real processes has met one.

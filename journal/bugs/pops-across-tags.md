@@ -9,6 +9,7 @@
 **Fix.** A round also brings the absent nodes nearest to the one that was missed: three for each that was used, and at most 1 MiB that is unused (`command/readahead.go`). A draw by rank goes on past a missing node, so one run finds what all its picks lack. Only rounds that fetch a key count toward the 128. The others end with the image's limit or the hold.
 
 **Still open.** A script's steps at scattered places of a collection that does not fit an image take a round for each node: 100 `ZRANGE`s of 15,000 members of 400 bytes took 1,337 calls. Enough of them outlast the hold, and get `NOTAPPLIED`. The shard could walk down the order itself, which needs a new kind of gap. Draws from a large set or hash have [a fix of their own](draws-across-tags.md).
+A script that reads collections in turn gets them all at once only if they have under 9 MiB, and a sorted set comes with both its shares. So `ZRANGE` of 10, 30 or 200 whole sets with 6 MB of names in all got `NOTAPPLIED` on three busy cores, where three such sets took 1.5 s.
 
 **What else was tried.** Nothing.
 
