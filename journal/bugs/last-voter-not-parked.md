@@ -8,11 +8,11 @@
 
 **Fix.** That rule now holds only where the voter outlasts those that are due by at most 5 s, or where the deadlines look like a loop of signals: no notice from the leader's cloud, and no pause of over 5 s up to that voter's (`strandedUntil` in `replica/parking.go`).
 
-**What else was tried.** No code. These were worked through:
+**What else was tried.** The first was built and run, and the others only worked through:
 
 | Remedy | Why not |
 |---|---|
-| Always park | Every shutdown of a cell by `SIGTERM` would need `recover --accept-data-loss` after the reboot |
+| Always park | It mends what is left. But after a plain loop of `SIGTERM` and a reboot, all 32 shards stayed down (`test/faults/shutdown_all.py`). With the fix, loops with pauses of 0.3, 2 and 4 s came back by themselves |
 | The 5 s alone, without the series | So would a loop over a large cell, where a shard's last two voters can be far apart |
 | Copy a shard that has no majority from its last voter, for `recover` to use | It would cost no other run, but is a new kind of move |
 
