@@ -62,15 +62,23 @@ func TestClosedLoopsAreSlowedNotRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "--nodes", "6")
 	few, many := c.newLists("few", 512), c.newLists("many", 4096)
+	var tagged []string
+	for tag := range tags {
+		tagged = append(tagged, c.newLists(key(tag, "pairs"), 64)...)
+	}
 	undo := c.throttle(c.ids("spot"))
-	crowds := []*crowd{c.startCrowd(c.addr, "lone commands", few, 50, 1), c.startCrowd(c.addr, "pipelines", many, 4, 500)}
-	time.Sleep(15 * time.Second)
-	for _, w := range crowds {
-		w.end(t, replyTimeout)
-		if w.saved.Load() < 500 {
-			t.Errorf("%s were hardly served", w.name)
+	serve := func(crowds ...*crowd) {
+		time.Sleep(15 * time.Second)
+		for _, w := range crowds {
+			w.end(t, replyTimeout)
+			if w.saved.Load() < 500 {
+				t.Errorf("%s were hardly served", w.name)
+			}
 		}
 	}
+	serve(c.startCrowd(c.addr, "lone commands", few, 50, 1), c.startCrowd(c.addr, "pipelines", many, 4, 500))
+	// Only these have more calls in flight than the cell's window holds.
+	serve(c.startCrowd(c.addr, "short pipelines", tagged, 2000, 2))
 	undo()
 	c.judge(nil)
 }

@@ -238,17 +238,26 @@ func TestAHotShardTakesNothingFromOthers(t *testing.T) {
 }
 
 func TestALongPathIsNoCongestion(t *testing.T) {
-	for name, before := range map[string]time.Duration{"from the start": 80 * ms, "after a change": ms} {
-		w := newCrowd(5, crowdMessages/10)
-		w.gateways, w.path = 50, before
+	for name, c := range map[string]struct {
+		before time.Duration
+		share  float64
+	}{
+		"from the start": {80 * ms, 0.05},
+		"after a change": {ms, 0.05},
+		// Only these have more calls in flight than the least window holds.
+		"busy from the start": {80 * ms, 0.3},
+		"busy after a change": {ms, 0.3},
+	} {
+		w := newCrowd(5, time.Duration(2*c.share*crowdMessages))
+		w.gateways, w.path = 50, c.before
 		for _, r := range w.routers {
 			for _, p := range r.peers.byID {
 				p.path = path{}
 			}
 		}
-		load := w.openLoop(0.05*crowdCapacity, w.inCell(0))
+		load := w.openLoop(c.share*crowdCapacity, w.inCell(0))
 		w.run(2*time.Second, load)
-		if w.path = 80 * ms; before != w.path {
+		if w.path = 80 * ms; c.before != w.path {
 			w.run(longestDrift*pathDrift, load)
 		}
 		if _, p99, refused := summarize(t, w.run(2*time.Second, load), nil); p99 > 2*w.path || refused > 0 {

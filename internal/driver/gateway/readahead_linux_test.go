@@ -186,12 +186,17 @@ func TestABatchOfAClientThatOnlyEndsItsInputIsServed(t *testing.T) {
 		time.Sleep(time.Millisecond) // so that the end is seen first
 		return apply()
 	}), Options{})
-	eventually(t, "a batch that is served", func() bool {
+	// One may be late for its grace, and one may be over before its client has ended the input.
+	served := 0
+	eventually(t, "five batches in a row that are served", func() bool {
 		p := dial(t, addr)
 		p.send("mset a 1 b 2 c 3 d 4")
 		if err := p.Conn.(*net.TCPConn).CloseWrite(); err != nil {
 			t.Fatal(err)
 		}
-		return p.read().Err() == nil
+		if served++; p.read().Err() != nil {
+			served = 0
+		}
+		return served == 5
 	})
 }
