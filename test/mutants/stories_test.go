@@ -40,6 +40,8 @@ var scriptedMutants = []struct {
 	// Expiry.
 	{"keeping a script whose key has expired", story("job_runs_again_after_an_expiry", "GET k: alive"),
 		edit{"core/replica/concurrency.go", " || expiredBy(call, l.tip.Time) ||", " ||"}},
+	{"a lifetime that ignores its gateway's readings", catcher{"base/cluster", "TestLifetimeStartsWhenTheWriteWasSent", "the leader's clock stood still"},
+		edit{"base/cluster/clock.go", "return max(gatewayAgreed, min(gatewayWall, ownWall))", "return 0"}},
 	{"holding the time by a clock that a daemon slews",
 		catcher{"base/cluster", "TestAgreedTimeIsNeitherEarlyNorLate", "a daemon slews our clock ahead (on a node: true): the agreed time is off"},
 		edit{"base/cluster/clock.go", "return n.Mono - n.Slewed", "return n.Mono"}},

@@ -30,6 +30,9 @@ var transactionMutants = []struct {
 	{"no locks in a shard that is only read", "", notSerializable, []edit{
 		{shareFile, "\t\tx.Prepared = prepared\n", "if x.Prepared = prepared; s.staged == nil && !s.fetched {\nprepared.Locks = nil\n}\n"},
 	}},
+	{"a write on a worker that overlooks a new lock", "", "a shard miscounts its bytes", []edit{
+		{"core/replica/steps.go", "\tl.noteLocks(s.Locks)\n", ""},
+	}},
 	{"a poll that overlooks a prepare", "", notSerializable, []edit{
 		{"core/replica/reads/summary.go", "range step.Locks {", "range step.Locks[:0] {"},
 	}},

@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -36,11 +37,15 @@ func afterALoop(t *testing.T, machines int, gap time.Duration, down func(config 
 
 // Six machines leave no room for three voters in a zone, so there it is parking alone. Twelve crowd one too.
 func TestOpenBugAShutdownInALoopDoesNotOutlastAZone(t *testing.T) {
-	down := map[int]int{}
-	for _, machines := range []int{6, 12} {
-		afterALoop(t, machines, 300*time.Millisecond, func(*cluster.Config) { down[machines]++ })
-	}
-	if len(down) > 0 {
-		t.Skipf("expected to fail: of 16 shards, so many stay down for each number of machines: %v (journal/bugs/shutdown-in-a-loop.md)", down)
-	}
+	inBothModes(t, func(t *testing.T) {
+		down := map[string]int{}
+		for _, machines := range []int{6, 12} {
+			for _, gap := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
+				afterALoop(t, machines, gap, func(*cluster.Config) { down[fmt.Sprintf("%d machines %v apart", machines, gap)]++ })
+			}
+		}
+		if len(down) > 0 {
+			t.Skipf("expected to fail: of 16 shards, so many stay down: %v (journal/bugs/shutdown-in-a-loop.md)", down)
+		}
+	})
 }

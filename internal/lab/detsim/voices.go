@@ -151,11 +151,10 @@ func (s *stage) blackOutOnOldDisks() {
 		s.crash(m)
 	}
 	release(false)
-	s.nemesis.everRolledBack = append(s.nemesis.everRolledBack, old...)
 	for i, m := range old {
 		// Without one of its replicas it is a lost voter, and after a blackout that shard rightly waits.
 		if images[i].holdsReplicasOf(m.image) {
-			m.image = images[i]
+			m.image, s.nemesis.everRolledBack = images[i], append(s.nemesis.everRolledBack, m)
 		}
 	}
 	s.reachedIf(written && old[0].image == images[0] && old[1].image == images[1], twoOldDisks)
