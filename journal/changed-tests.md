@@ -5,12 +5,16 @@ It covers `805eb72..625215a`, and the older changes named below. "Caught" means 
 
 ## Since `3913ea9`
 
-These rows are by the model that made each change, unless they say otherwise.
+A model that made none of these changes has read each, and every other change to an existing test up to `63871a6`. Each is as strict or stricter, unless its row says otherwise. The scripts were read, not run.
 
 | Change | The old test | The new one |
 |---|---|---|
-| `TestADeadlinePassesThoughItsGatewayAndItsLeaderAreBothAhead` | Wrong: it wanted `Late`, [which got every retry refused too](bugs/attempt-outlasts-its-hold.md). It did fail with its fix taken out | Wants the refusal `Early`, and that the write is taken while it is good |
+| `TestADeadlinePassesThoughItsGatewayAndItsLeaderAreBothAhead` | Wrong: it wanted `Late`, [which got every retry refused too](bugs/attempt-outlasts-its-hold.md). It did fail with its fix taken out | Wants the refusal `Early`, and that the write is taken while it is good. A plant against each is caught |
 | `unknown_lands_two_fast_clocks.py` | Three turns an hour ahead | The same, after four turns at 1 s and 3 s. It also counts late writes that overwrite nothing |
+| The story `blackOutOnOldDisks` | Wrong: it [wanted a leader of a shard that had lost a voter and then all power](bugs/seed-image-before-a-replica.md) | **Looser** in the rare seed whose image lacks a replica: that disk is not put back, so answers there go unchecked too, and the manual now names that wait. The directed tests still need both disks back, and their plant is caught. A machine that kept its disk was also excused a second vote, and no longer is |
+| `TestOpenBugARecoveryMissesATwinThatHasJustStarted`, and the simulation's `recover` | Its bug is fixed | An ordinary test with the same seeds, which restores the timing that `TestRecoveryTakesTheTwinWithTheLongerLog` gave up. The simulation finds twins by the command's own code |
+| `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | Its bug is fixed | No write may start behind another connection's use of its key. One may start if nobody has used its key, which no client can tell from an earlier start |
+| `TestTerminate`, `TestFencedNodeStartsAfreshAndKeepsItsNotice`, the tests of clocks, `TestMachinesWanted`, `TestPageInABrowser`, `TestWhichTwinToKeep`, the test of a watch, `slow_clock_not_parked.py` | | A further assertion or case, or the same with a shared helper |
 
 ## Since `54dfc73`
 
@@ -29,9 +33,10 @@ These were read as diffs, up to `1208cc0`, by a model that wrote none of them. N
 | The simulation's earliest time for an expiry | Wrong: it [left out the 50 ms that the manual allows](bugs/check-omits-a-believed-clock.md) | **Looser** by 50 ms, only in a run in which some clocks jump ahead by under 250 ms. It matches the manual, but covers every key for the whole of such a run |
 | `TestOpenBugSeedsThatFailOnLiveness`, removed | It could not fail | Each of its three causes has a directed test |
 | `CheckSeeds` in `internal/ops/admin` | Outdated: the check is now in `dispatch.Dial`, which a restore uses | The test of that package catches a plant |
-| The plant "starting a lifetime by the leader's readings alone" | Outdated: the ceiling now covers a suspend too, so it planted no bug | It takes out both, and the same seeds must catch it. Not read by another |
-| The plant "a write on a worker that overlooks a new lock" | Wrong: whether 1,000 seeds meet it changes with any change of the code | A story catches it every time. **Looser**: random seeds no longer have to find it. Not read by another |
-| `TestOnlyAnOperatorLowersTheCeiling` | Wrong: it trusted clocks that were still behind the shards' time | Stricter: it requires a refusal until they have caught up. Not read by another |
+| The plant "starting a lifetime by the leader's readings alone" | Outdated: the ceiling now covers a suspend too, so it planted no bug | It takes out both, and the same seeds must catch it. Read by another: seed 109 does. The first edit alone was then planted nowhere, and now is, for `TestLifetimeStartsWhenTheWriteWasSent` |
+| The plant "a write on a worker that overlooks a new lock" | Wrong: whether 1,000 seeds meet it changes with any change of the code | A story catches it every time. Read by another: it was looser without need. The first history that shows it is now seed 1,566, but 11 of 500 seeds miscount a shard's bytes, and none of 1,000 does unplanted. Seeds must catch it again, by that check |
+| `TestOnlyAnOperatorLowersTheCeiling` | Wrong: it trusted clocks that were still behind the shards' time | Stricter: it requires a refusal until they have caught up. Read by another, and four plants are caught: no refusal, a ceiling that stays, a peer that keeps its own, and one that is raised again by a peer |
+| The tests of a shutdown in a loop | Outdated: their fix [was undone](bugs/shutdown-in-a-loop.md) | Read by another. One expected failure was left, with one gap in one mode, so it missed the shards that park at 2 s. It plays all three gaps in both modes again, and each still fails. **Looser**: parking at 12 machines is no error of its own |
 
 ## Since `805eb72`
 
@@ -82,13 +87,15 @@ That argument has the absent voter running after the others stopped. In the old 
 
 ## Tests that had never been seen to fail
 
+### A first part
+
 Each bug was planted once, through an overlay at `3a414cb`, on a loaded machine. No test was changed, and none was run beside it without a plant.
 
 | Tests | Planted | Result |
 |---|---|---|
 | The audit's `TestAcrossTags` | Locks are ignored | Caught: the accounts' total is wrong |
 | `TestGivenUpWrites` | No call waits at a fence | Caught: writes land late |
-| `TestCopiesOfTransfers` | Shards are copied as they are now, in two ways | It fails, but because the backup refuses such copies. **Its own check of a restored total has not been seen to fail** |
+| `TestCopiesOfTransfers` | Shards are copied as they are now, in two ways | It fails, but because the backup refuses such copies. See below for its own check |
 | The simulation's two tests of locks that outlive a gateway, and those of upset transactions and of backups | A long patience; no errand straight to a planner; a release after an unanswered decision; dropping all that is prepared | All four caught |
 | `TestConvoysKeepEachPipelineInOrder`, `TestContentionStarvesNobody` | Their plants in `test/mutants` | Caught in 10 and 9 seeds with `-all-seeds`, as CI plants them. The default seeds miss both |
 | The 8 tests of datagrams in `transport` | A replay; a datagram's own address believed; no resend; no limit of one; no flush; a repeated header; no check for a stuck connection; no datagrams | Each test fails for some plant. **None notices** gathered polls that leave before the flush, which costs only system calls |
@@ -98,5 +105,41 @@ Each bug was planted once, through an overlay at `3a414cb`, on a loaded machine.
 | The 3 tests that `d20df31` added to `router`, with that of a harmful write | Each one's fix, taken out | Caught |
 | Seeds of two clusters | No refusal | Caught in `dispatch`. No Go test of the restore command itself was found |
 
-**Not tried:** the audit's `TestPollsByUDP`, and the other tests that `3b3970b` added to it: the four of overload, `TestCheckOfAppendsBites`, `TestBackupsAmidFaults`, `TestGarbageDatagrams`,
-`TestLongPipelines`, `TestPowerCutsDropUnsyncedWrites`, `TestStaleRoutes` and `TestSwapsUnderATroubledPlanner`. Nor were the simulation's other new tests.
+### All that `3b3970b` added
+
+It added 186 test functions and 26 stories. Two of the functions have since been replaced, and 35 are above. Of the other 149, **148 have been seen to fail, and `TestBusyCell` has not**: it needs eight processors, and this review had four.
+All 26 stories have: 8 by their plants in `test/mutants`, and 18 here. Its other changes to tests that already existed were not tried, except for the five parts in the table.
+
+The bugs were planted at `3913ea9`, on a loaded machine. For 109 unit tests and the stories, a program forced one condition or dropped one statement at a time, among those that the test runs and few others do.
+A crash or a hang did not count, and each test had just passed unplanted. A model read each result, and chose a plant itself where there was none, or none that bore on the test's name. So each test notices some such bug, which does not show that each of its assertions can fail.
+
+**Three tests missed the bug that they are named for.** Each keeps its cases and limits, passes unplanted, and now catches the plant. The model that found this mended them, and no other has read that.
+
+| Test | Planted, and missed | Why | Now |
+|---|---|---|---|
+| `TestALongPathIsNoCongestion` | The whole round trip counts as queueing | Four calls were in flight, and the least window is eight | Also at six times the load, which catches a least trip that never rises too |
+| The audit's `TestClosedLoopsAreSlowedNotRefused` | Refusals after 800 ms, after 150 ms, or at once | Its clients never filled the window | 2,000 short pipelines follow. Refusals after 150 ms are caught |
+| `TestABatchOfAClientThatOnlyEndsItsInputIsServed` | No grace for such a batch | It tried until one was served, and in time one ends before its client's input does | Five in a row must be |
+
+| Tests | Planted | How it failed |
+|---|---|---|
+| `TestCopiesOfTransfers`, `TestBackupsAmidFaults` | Neither a replica nor the backup heeds the cut | The restored total is wrong, for a backup and for an export |
+| `TestOverloadRefusesCleanly` | One refused call in 100 is sent | Refused writes are applied |
+| `TestOverloadStaysInItsCell` | One cell's queue refuses another's calls | 3,142 requests to the others fail |
+| `TestOverloadDuringASilentLoss` | No promotion while the cell has queues | It does not heal. It passes unplanted |
+| `TestPollsByUDP` | A lost datagram is awaited for good | Polls never return to UDP. It passes unplanted. No wrong answer by UDP was planted |
+| `TestGarbageDatagrams` | Noise is answered | It sees the answer |
+| `TestLongPipelines` | No order across tags, and a close is ignored | Both its checks: of order, and of late writes |
+| `TestPowerCutsDropUnsyncedWrites` | An acknowledgement before the sync; no sync at all | Saved writes are lost; the cluster does not return |
+| `TestStaleRoutes` | A gateway keeps its first routes, and does not search | A woken gateway fails requests. It passes unplanted, and also if the gateway still takes the planner's word of who leads |
+| `TestSwapsUnderATroubledPlanner` | Relays are dropped | It does not heal. It passes unplanted |
+| `TestCheckOfAppendsBites` | Three rules taken out of the check | One case for each |
+| The 4 scenarios of a backup's cut | The cut is not heeded | Three restore a wrong total. That of parked shards passes, and fails if a backup insists on telling them |
+| 12 tests of the simulation: losses, twins, witnesses, a relay, a suspend, a slow machine, storms | Each one's rule, taken out | All caught. The storms need `-all-seeds` for a gateway with no window |
+| The other 115 unit tests | See above | All caught. Two plants were not: see below |
+| `TestStormMutants`, `TestTransactionMutants` | A plant that does no harm | Each says that nothing caught it |
+| Three parts of `TestSecuredCluster` | A tool checks no certificate; `SIGPIPE` ends a gateway; a restart is not logged | Each is caught |
+| Two workloads of `test/clients` | No command across tags | Both are refused |
+
+`TestAPipelineOfAnyLengthIsServed` fits in a connection's 64 MiB, so it notices a gateway that stops reading ahead only if that limit is lowered too. `TestAPipelineIsReadOnWhileItsRepliesAreUnread` catches it as it is.
+`TestCountedKeysAreNotTakenForSomeShards` catches a lower `leastSlotsMissed`, but passes without `leastSlotsUsed`.
