@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
 
 // Ordered commands take turns, and each has a hold from its turn, so that no pipeline is too long. But if each of
 // several waited for a shard that is away, the client would time out and send them all again, also those that were served.
@@ -49,20 +53,21 @@ func (p *pipeline) noteFailure(l *lane) {
 }
 
 // noteTime takes in how long a lane's call or batch took. Large ones, and those of a connection whose calls
-// are often slow, are no stalls: the next may need as long, and would fail for no fault. More stalls in one pipeline do not make them often.
+// are often slow, are no stalls: the next may need as long, and would fail for no fault. More stalls in one pipeline do not make them often,
+// but a second slow call that may have gone through a whole collection does.
 func (p *pipeline) noteTime(l *lane, took time.Duration) {
 	if took < stallTime {
 		return
 	}
-	h, size := &p.haste, 0
+	h, size, bulk := &p.haste, 0, false
 	for _, o := range l.ops[:l.sent] {
-		size += len(o.body)
+		size, bulk = size+len(o.body), bulk || command.IsBulk(o.command)
 	}
 	exception := size <= lightBytes && (h.slow == 0 || l.sentAt-h.slow > p.server.WriteHold)
 	switch h.slow = l.sentAt + took; {
 	case exception:
 		h.stall = h.slow
-	case size > lightBytes || !h.behindStall(l.ops[0]):
+	case size > lightBytes || bulk || !h.behindStall(l.ops[0]):
 		h.stall = 0
 	}
 }

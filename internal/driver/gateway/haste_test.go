@@ -134,3 +134,16 @@ func TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends(t *testing.T) 
 		})
 	}
 }
+
+func TestAPipelineOfBulkCommandsIsServedWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial, stop := servePipesOver(t, taking(600*time.Millisecond), Options{WriteHold: DefaultWriteHold})
+		defer stop()
+		defer time.Sleep(time.Minute) // for the calls that release keys
+		p := dial()
+		time.Sleep(time.Second)
+		unions := slices.Repeat([]string{"zunionstore {z}copy 1 {z}all"}, 6*runOps) // in six calls
+		p.send(unions...)
+		p.expect(slices.Repeat([]string{"0"}, len(unions))...)
+	})
+}

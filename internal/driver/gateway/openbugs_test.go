@@ -95,3 +95,18 @@ func TestOpenBugAReadFailsInALongOutage(t *testing.T) {
 		return dial().do("get", "session").Err() != nil
 	})
 }
+
+func TestOpenBugSlowScriptsInAPipelineAreTakenForStalls(t *testing.T) {
+	openBug(t, "a script that works alone failed for lack of time, with no fault", func(t *testing.T) bool {
+		dial, stop := servePipesOver(t, taking(600*time.Millisecond), Options{WriteHold: DefaultWriteHold})
+		defer stop()
+		defer time.Sleep(time.Minute) // for the calls that release keys
+		p, failed := dial(), false
+		time.Sleep(time.Second)
+		p.send(numbered(6*runOps, "eval return(1) 1 {t}k%d")...)
+		for range 6 * runOps {
+			failed = p.read().Err() != nil || failed
+		}
+		return failed
+	})
+}

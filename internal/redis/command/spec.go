@@ -28,6 +28,8 @@ const (
 	Script
 	// Guarded marks a command that an operator has to turn on.
 	Guarded
+	// bulk marks a command that may go through a whole collection, so that a short request can take long.
+	bulk
 	// internal marks a command that only gateways and the Go client send.
 	internal
 )
@@ -88,6 +90,9 @@ func init() {
 
 // All returns the commands that users can send, in the manual's order.
 func All() []*Spec { return slices.Clone(public) }
+
+// IsBulk reports whether the command with some Number can take long for the size of its collections alone.
+func IsBulk(number uint16) bool { return number != 0 && public[number-1].Has(bulk) }
 
 func lookup(name []byte) *Spec {
 	var lower [16]byte
