@@ -4,7 +4,9 @@ package admin
 
 import (
 	"errors"
+	"fmt"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,6 +49,9 @@ func Connect(seeds []string, secretFile string) (*Client, error) {
 	seeds, err := transport.ParseSeeds(seeds)
 	if err != nil {
 		return nil, err
+	}
+	if info, err := os.Stat(secretFile); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
+		return nil, fmt.Errorf("secret file %s is a pipe, but it is read again for each connection: save the secret in a file", secretFile)
 	}
 	c := &Client{seeds: seeds, secretFile: secretFile, timeout: 3 * time.Second}
 	s, err := c.open(0)

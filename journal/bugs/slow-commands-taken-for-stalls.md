@@ -1,0 +1,18 @@
+# Slow commands in a pipeline were taken for stalls (open)
+
+**Found by** a model-made test of the core, at `3913ea9`. It came with `6637f75`, a [fix for pipelines that meet several stalls](writes-outlast-hold.md).
+
+**How it showed.** On an idle cluster, a pipeline had 12 `ZUNIONSTORE`s of half a second each. The fifth and all behind it got `UNKNOWN`.
+
+**Cause.** After a slow call the gateway shortens the holds behind it, so that the client does not time out and send everything again. A second slow call used to end that. Since `6637f75` it counts as one more stall.
+
+**Fix.** The table of commands marks those that may go through a whole collection. A second slow call with one of them ends the haste again.
+
+**What is left.** Slow scripts and transactions, and small requests with large replies on a thin link, are still taken for stalls. The error is honest, and they work one at a time.
+
+**What else was tried.** Nothing was built. A stall need not take a second attempt: a leader that waits for paused followers looks to the gateway like one that computes. Only the node could say which, in a new field of its reply.
+Undoing `6637f75`, or marking scripts too, would let a client that resends count twice after two stalls, which is worse than an error.
+
+**Cost.** A pipeline whose second stall meets a marked command can outlast a client's 3 s, as at `54dfc73`.
+
+**Test.** `TestAPipelineOfBulkCommandsIsServedWhole`; `test/faults/slow_commands_in_a_pipeline.py`. `TestOpenBugSlowScriptsInAPipelineAreTakenForStalls` shows what is left.
