@@ -1,6 +1,6 @@
 # `EXEC` ran though its commands found a watched key expired
 
-**Found by** a model-made test of the clients.
+**Found by** a model-made test of the clients. Seed 4100001587 of the simulation also showed it at `3913ea9`.
 
 **How it showed.** A client watched a cart and saw its two fields. Its transaction had an `HINCRBY` of the cart and an `LMOVE` across tags, and came just as the cart expired. It ran, and left a cart with one field and no lifetime: 250 of 4,138 that were aimed so.
 

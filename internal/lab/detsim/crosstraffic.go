@@ -372,7 +372,12 @@ func (w *world) readEveryGroup() {
 func (w *world) overwriteWatched() {
 	for _, watched := range w.cross.watched {
 		g, key := watched.group, watched.key
-		if _, err := w.awaitWrite(g.shardOf(key), g.db, []string{"SET", key, ""}); err != nil {
+		var err error
+		// A gateway that has given a shard up asks afresh only after a second.
+		if !w.await(2*time.Second, func() bool {
+			_, err = w.awaitWrite(g.shardOf(key), g.db, []string{"SET", key, ""})
+			return err == nil
+		}) {
 			fail("a key cannot be written to a healthy cluster", "%s: %v", key, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/core/router"
 )
@@ -83,7 +84,11 @@ func (s *stage) fillDisks() {
 func (s *stage) shrinkDisks(machines []*machine) {
 	s.note("fault: small disks", "%v", machines)
 	for _, m := range machines {
-		m.health.size = m.image.size() + diskReserve + spareBytes
+		held := m.image.size()
+		m.health.size = held + diskReserve + spareBytes
+		if held > spareBytes/2 { // the room that a node keeps to compact this would leave it full after any deletes
+			m.health.size += held + held/disk.RowsPerGarbage
+		}
 		s.undoAfter(time.Hour, func() { m.health.size = 0 })
 	}
 }
