@@ -2,7 +2,9 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -234,8 +236,12 @@ func (c *collection) commit() error {
 	if err := c.err(); err != nil || !c.changed {
 		return err
 	}
-	if err := c.pack(); err != nil {
-		return err
+	err := c.pack()
+	for errors.Is(err, errCollectionSize) && c.makeRoom() {
+		err = c.pack()
+	}
+	if err != nil {
+		return cmp.Or(c.err(), err)
 	}
 	switch {
 	case c.exists():
@@ -250,6 +256,18 @@ func (c *collection) commit() error {
 		c.x.remove(&c.head)
 	}
 	return nil
+}
+
+// makeRoom removes expired fields that the sweep has not come to, while the hash is past a limit with them.
+// It reports whether it has removed any.
+func (c *collection) makeRoom() bool {
+	before := c.lapsed
+	for c.lapsed > 0 && c.checkSize() != nil && c.err() == nil && !c.x.lacksRows() {
+		if !c.drop(c.at(0)[scoreLen:]) {
+			break
+		}
+	}
+	return c.lapsed < before
 }
 
 // pack stores the changed nodes, and brings the head's kind and payload up to date.

@@ -1,8 +1,12 @@
 package command_test
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 func TestOpenBugAFieldThatNeverExpiresMakesAReadPassTheExpired(t *testing.T) {
@@ -34,6 +38,27 @@ func TestACopyLeavesExpiredFieldsBehind(t *testing.T) {
 		s.expect("*[-2 4000 4000 -1]", "hpttl", key, "fields", "4", "old0", "new0", "new299", "lasting")
 		s.expect("*[$v $1]", "hmget", key, "new7", "lasting")
 	}
+	if s.sweepAfter(time.Minute); s.storedBytes() != 0 || s.Bytes != 0 {
+		t.Errorf("%d bytes are left, and %d are counted", s.storedBytes(), s.Bytes)
+	}
+}
+
+func TestExpiredFieldsDoNotFillAHash(t *testing.T) {
+	s := newShard(t)
+	s.do("hset", "h", "lasting", "1")
+	for first := 0; first < 31_000; first += 1000 {
+		s.expect("1", repeat("hsetex h px 10 fields 1000", "old# "+strings.Repeat("v", 4<<10), 1000, first, 1)...)
+	}
+	s.now = s.now.Add(time.Second)
+	large := strings.Repeat("v", command.MaxValueBytes)
+	for i := range 31 {
+		s.expect("1", "hset", "h", strconv.Itoa(i), large)
+	}
+	s.expect("-ERR the key would exceed", "hset", "h", "more", large)
+	s.expect("32", "hlen", "h")
+	s.sweepAfter(time.Minute)
+	s.expect("32", "hlen", "h")
+	s.do("del", "h")
 	if s.sweepAfter(time.Minute); s.storedBytes() != 0 || s.Bytes != 0 {
 		t.Errorf("%d bytes are left, and %d are counted", s.storedBytes(), s.Bytes)
 	}
