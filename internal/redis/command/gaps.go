@@ -147,13 +147,24 @@ func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 			gaps, room = append(gaps, ahead...), room-added
 		}
 	}
+	sought := 0 // about what the lookups will add: each row, and its key twice more as a span
+	for _, miss := range m.misses {
+		if miss.scanned < 0 && !isHead(miss.Lo) && !whole[ownerOf(miss.Lo)] {
+			sought += 3*len(miss.Lo) + 2*imageRowOverhead
+		}
+	}
 	for _, miss := range m.misses {
 		switch {
 		case !isHead(miss.Lo) && whole[ownerOf(miss.Lo)]:
 		case miss.scanned < 0:
 			gaps = append(gaps, Gap{Span: miss.Span})
 		default:
-			gaps = append(gaps, Gap{miss.Span, max(min(scanGrowth*miss.scanned+leastScanBytes, room/(2*len(m.misses))), 1)})
+			share := room / (2 * len(m.misses))
+			if left := room - sought; sought > 0 && left > 0 {
+				// Each row of a scan may bring lookups, as in an intersection. It gets what would fill half of the room at the rate so far.
+				share = max(share, int(int64(left/2)*int64(miss.scanned)/int64(MaxComputedBytes-left)))
+			}
+			gaps = append(gaps, Gap{miss.Span, max(min(scanGrowth*miss.scanned+leastScanBytes, share), 1)})
 		}
 	}
 	return gaps

@@ -322,3 +322,18 @@ func TestSmallCollectionsThatComeWithTheirKeysTakeNoScriptPastItsLimit(t *testin
 		}
 	})
 }
+
+func TestLookupsInOneSetDoNotStarveTheScanOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.load("sadd", keys[0], 200_000, 36)
+		w.load("sadd", keys[1], 20_000, 36)
+		w.within(30, 64<<20, "20000", "return redis.call('sintercard', 2, KEYS[1], KEYS[2])", keys...)
+		// Nor does the scan run so far ahead that its lookups overflow the image.
+		w.load("sadd", keys[1], 100_000, 36)
+		for _, limit := range []string{"10000", "25000"} {
+			w.want(one("sintercard", "2", keys[0], keys[1], "limit", limit), limit)
+		}
+	})
+}
