@@ -205,6 +205,10 @@ func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 		t.cancel()
 		return nil, false
 	}
+	if l.overtaken(&t.request) {
+		t.end(func() { l.sendBack(&t.request) })
+		return nil, false
+	}
 	t.body = l.prepareRequest(&t.request, call)
 	if t.claim != nil && t.claim.holdsTime {
 		t.claim.time = call.Now
@@ -233,6 +237,8 @@ func (t *writeTask) finish(call *eval.Call) {
 		case row != nil || expiredBy(call, l.tip.Time) || l.claimed.spoils(q, call):
 			t.widenClaim(row, expiredBy(call, l.tip.Time))
 			l.offloadWrite(q, t.lane, row)
+		case t.lane == eval.Light && l.overtaken(q): // perhaps by a DEL that found nothing, and so changed no row
+			l.sendBack(q)
 		default:
 			l.finishWrite(q, call, t.reply)
 		}

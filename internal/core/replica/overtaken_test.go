@@ -155,3 +155,81 @@ func TestAnAttemptLapsesThoughTheLogsTimeStandsStill(t *testing.T) {
 	q.Lapses = w.wall().Add(time.Second)
 	w.arrives("1", q, "OK")
 }
+
+// slowScript is too much for a light job.
+const slowScript = "EVAL string.rep('x',2000000)return(redis.call('MSET',KEYS[1],'old',KEYS[2],'old'))"
+
+// Each old write is taken before the new one is sent, and then waits while that one lands.
+func TestAWriteThatIsOvertakenWhileItWaitsGoesBackToItsGateway(t *testing.T) {
+	const set, mset, unstall = "SET {t}k new", "MSET {t}cold old {t}k old", "unstall workers 1"
+	for name, tt := range map[string]struct{ before, old, fresh, reply, after string }{
+		"for a lock":   {"send 1 prepare P1 SET {t}a locked", "MSET {t}a old {t}k old", set, "OK", "send 1 commit P1"},
+		"for the disk": {"checkpoint 1; stall workers 1", mset, set, "OK", unstall},
+		"for the disk, by a write that changes nothing": {"send 1 DEL {t}k; stall workers 1", mset, "DEL {t}k", "0", unstall},
+		"for a worker": {"post 1 " + slowScript + " 2 {u}a {u}k; wait 1ms; stall workers 1", slowScript + " 2 {t}a {t}k", set, "OK", unstall},
+		"in its run":   {"stall workers 1", slowScript + " 2 {t}a {t}k", set, "OK", unstall},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newStory(t)
+			w.play("cluster 5 5; send 1 MSET {t}a 0 {t}k 0; wait 500ms; " + tt.before)
+			old := w.attempt(1, tt.old)
+			w.post(w.machine("1"), old)
+			w.run(20 * time.Millisecond)
+			if w.arrives("1", w.attempt(1, tt.fresh), tt.reply); old.answered {
+				t.Fatalf("the old write did not wait: %v", old.outcomes)
+			}
+			w.play(tt.after + "; wait 50ms")
+			if old.outcomes["refused, overtaken"] != 1 {
+				t.Fatalf("the old write got %v", old.outcomes)
+			}
+			old.Sent = w.wall()
+			w.arrives("1", old, "OK")
+		})
+	}
+}
+
+func (w *world) play(commands string) {
+	for command := range strings.SplitSeq(commands, ";") {
+		words := strings.Fields(command)
+		w.do(words[0], words[1:])
+	}
+}
+
+func TestASlowJobIsNotSentBackForWritesThatWaitBehindItOrSpareItsRows(t *testing.T) {
+	w := newStory(t)
+	w.play("cluster 5 5; send 1 MSET {t}a 0 {t}b 0 {t}k 0; stall workers 1")
+	waiting := []*storyRequest{w.attempt(1, slowScript+" 2 {t}a {t}b")}
+	w.post(w.machine("1"), waiting[0])
+	w.play("wait 2ms; unstall workers 1; wait 1ms; stall workers 1; wait 20ms") // its light run ends
+	w.arrives("1", w.attempt(1, "SET {t}k new"), "OK")
+	for range 3 {
+		waiting = append(waiting, w.attempt(1, "SET {t}a new"))
+		w.post(w.machine("1"), waiting[len(waiting)-1])
+		w.run(20 * time.Millisecond)
+	}
+	w.play("unstall workers 1; wait 50ms")
+	for _, q := range waiting {
+		if q.outcomes["OK"] != 1 {
+			t.Errorf("%s got %v", q.text, q.outcomes)
+		}
+	}
+}
+
+func TestAJobThatIsSentBackKeepsItsClaim(t *testing.T) {
+	w := newStory(t)
+	w.play("cluster 5 5; send 1 MSET {t}a 0 {t}b 0 {t}c 0 {t}d 0; stall workers 1")
+	slow := w.attempt(1, "EVAL return(redis.call('SET',KEYS[1],table.concat(redis.call('MGET',unpack(KEYS))))) 4 {t}a {t}b {t}c {t}d")
+	const endRun = "unstall workers 1; wait 1ms; stall workers 1"
+	w.post(w.machine("1"), slow)
+	w.play("wait 20ms; send 1 INCR {t}b; " + endRun)
+	w.arrives("1", w.attempt(1, "INCR {t}c"), "1")
+	if w.play(endRun + "; wait 10ms"); slow.outcomes["refused, overtaken"] != 1 {
+		t.Fatalf("after two lost runs it got %v", slow.outcomes)
+	}
+	slow.Sent = w.wall()
+	w.post(w.machine("1"), slow)
+	w.play("wait 20ms; post 1 INCR {t}d; wait 20ms; " + endRun + "; wait 20ms")
+	if slow.outcomes["OK"] != 1 {
+		t.Errorf("its next attempt lost a run too: %v", slow.outcomes)
+	}
+}

@@ -38,8 +38,6 @@ type request struct {
 	step *wire.Step
 	// wait is set once it has met a lock.
 	wait *lockWait
-	// takenIn is the term in which a leader found a write not to be overtaken, or zero.
-	takenIn uint64
 }
 
 // size returns the bytes of the body, whether it has come or is only offered.
@@ -64,6 +62,7 @@ func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 	if q.Write && h.Format >= cluster.Format3 {
 		q.step = wire.DecodeStep(q.Body)
 	}
+	h.returned.restore(&q)
 	if h.sample(&q); q.Suspect != 0 {
 		h.Roster.Check(q.Suspect)
 	}

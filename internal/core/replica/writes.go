@@ -63,6 +63,10 @@ func (l *leader) write(q *request) {
 	if !l.admitsWrite(q) {
 		return
 	}
+	if l.overtaken(q) {
+		l.sendBack(q)
+		return
+	}
 	call := l.r.host.inlineCall()
 	body := l.prepareRequest(q, call)
 	call.Tx.Begin(rows.Overlay{Top: l.gatheredRows(), Base: l.proposedRows()})
@@ -123,8 +127,6 @@ func (l *leader) admitsWrite(q *request) bool {
 		l.r.refuse(q, wire.Busy)
 	case q.Offer > 0:
 		l.r.refuse(q, wire.Wanted)
-	case l.overtaken(q):
-		l.r.host.reply(q, wire.Reply{Status: wire.Overtaken, Term: l.term, Time: l.r.host.requestTime()})
 	default:
 		return q.step == nil || l.admitsStep(q)
 	}
@@ -175,6 +177,7 @@ func (l *leader) finishWrite(q *request, call *eval.Call, reply []byte) {
 func (l *leader) recordReply(q *request, reply, kept []byte) {
 	done := dedup.Record{Session: q.from, Seq: q.Seq, Floor: q.Floor, Deadline: q.Deadline, Reply: dedup.Quote(kept, q.Body)}
 	l.tip.Add(done, l.last+1)
+	l.noteSent(q)
 	l.batch = entry.AppendRecord(l.batch, &done)
 	l.noteFlight(q.written)
 	l.answerOnceSaved(q, reply, l.last+1)
