@@ -65,6 +65,8 @@ type lag struct {
 	peaksSince time.Duration
 	// rate is the bytes a second of frames, in and out, smoothed.
 	rate int64
+	// rates are its latest values. A verdict ranks them as it does waits: a machine takes in less while it is starved.
+	rates [lagFigures]int64
 }
 
 // transit is what is known of the way to a peer and back.
@@ -209,6 +211,8 @@ func (r *Roster) endInterval() (latest wire.Lag) {
 		l.peaks[0][p] = max(l.peaks[0][p], l.series[p].worst(ownRank))
 	}
 	l.rate += (int64(float64(l.bytes)/(r.now-l.since).Seconds()) - l.rate) / 2
+	copy(l.rates[1:], l.rates[:])
+	l.rates[0] = l.rate
 	l.since, l.waits, l.bytes, l.watchful = r.now, [parts]time.Duration{}, 0, false
 	l.until = r.now + r.between(lagInterval*3/4, lagInterval*5/4)
 	return latest
