@@ -21,7 +21,7 @@ A [stopping gateway's `UNKNOWN`](stopping-gateway-unknown-early.md) has its own 
   Dating a first attempt from its arrival in the kernel was built, left 33 and 40 of 240 beside those 53, and was not kept.
   Alone on three cores of a shared machine, three runs had 0, 0 and 2 of 80, which were not traced. So `given_up_overwrites.py` is listed as open too.
 - The gateway repeats the write because it has not seen the close. That is [the hidden close](hidden-close.md).
-- The leader has begun on the write, which waits for a lock or a worker. Asking again after that wait would run every slow script on a busy tag twice.
+- A write that waits at its leader has [a fix of its own](overtaken-while-waiting.md), which leaves only a later write that changes nothing.
 
 **What is left for reads.** A read through another gateway can miss the write, which appears afterwards. That history is linearizable, since the write has no known end. A read leaves nothing at the leader that could overtake.
 Attempts that lapse after 60 ms were built and run. `closed`, `killed` and `closed-blip` then passed whole, with 0 of 80 keys each, but `UNKNOWN-split` still had 40 of 40. It was not kept: a write that needs over 60 ms is then never served,
