@@ -15,6 +15,7 @@ A model that made none of these changes has read each, and every other change to
 | `TestOpenBugARecoveryMissesATwinThatHasJustStarted`, and the simulation's `recover` | Its bug is fixed | An ordinary test with the same seeds, which restores the timing that `TestRecoveryTakesTheTwinWithTheLongerLog` gave up. The simulation finds twins by the command's own code |
 | `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | Its bug is fixed | No write may start behind another connection's use of its key. One may start if nobody has used its key, which no client can tell from an earlier start |
 | `TestTerminate`, `TestFencedNodeStartsAfreshAndKeepsItsNotice`, the tests of clocks, `TestMachinesWanted`, `TestPageInABrowser`, `TestWhichTwinToKeep`, the test of a watch, `slow_clock_not_parked.py` | | A further assertion or case, or the same with a shared helper |
+| `TestSmallCollectionsThatComeWithTheirKeysTakeNoScriptPastItsLimit` | Wrong: it allowed 1,000 calls of any kind. An attempt may meet the locks of the one before and be repeated, at 256 calls each: 423 to 1,085 in 40 runs | Stricter: it counts the script's runs, which were 17 in the five that were looked at, and allows no more. **It has had no second reading** |
 
 ## Since `54dfc73`
 

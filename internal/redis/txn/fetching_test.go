@@ -1,11 +1,13 @@
 package txn
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -315,10 +317,18 @@ func TestSmallCollectionsThatComeWithTheirKeysTakeNoScriptPastItsLimit(t *testin
 		}
 		w.want(one(append([]string{"eval", "local n = 0 for _, k in ipairs(KEYS) do n = n + redis.call('hstrlen', k, 7) end return n", "1200"}, carts...)...), "1200000")
 		// One that reads them all is still refused for good, and does not time out.
-		w.calls.Store(0)
+		var runs atomic.Int64
+		w.settled()
+		time.Sleep(time.Second) // for the last one's calls that are still on their way
+		w.fault = func(call router.Call, _ *wire.Step) (lands bool, err error) {
+			if bytes.Contains(call.Body, []byte("_compute")) {
+				runs.Add(1)
+			}
+			return false, nil
+		}
 		all := one(append([]string{"eval", "for _, k in ipairs(KEYS) do assert(#redis.call('hgetall', k) > 0) end", "1200"}, carts...)...)
-		if err := w.value(all).Err(); !errors.Is(err, command.ErrComputedSize) || w.calls.Load() > 1000 {
-			t.Errorf("after %d calls it got %v", w.calls.Load(), err)
+		if err := w.value(all).Err(); !errors.Is(err, command.ErrComputedSize) || runs.Load() > bareRounds+1 {
+			t.Errorf("after %d runs it got %v", runs.Load(), err)
 		}
 	})
 }
