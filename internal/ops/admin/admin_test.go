@@ -99,6 +99,9 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 		self.Draining = !q.Cancel
 		return &wire.Done{}
 	case *wire.TrustClocks:
+		if f.held[self.Cell] == stepBack {
+			return &wire.Done{Error: "its clocks have gone back"}
+		}
 		f.held[self.Cell], f.commands = 0, append(f.commands, self.Name+" trusts the clocks")
 		return &wire.Done{}
 	case *wire.Relay:

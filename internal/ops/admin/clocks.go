@@ -26,6 +26,7 @@ func (c CellStatus) expiryHeld() time.Duration {
 }
 
 // TrustClocks has keys expire by the clocks again in each cell where those have jumped, and returns these cells.
+// One that refuses holds up no other.
 func (c *Client) TrustClocks(ctx context.Context) (told []CellStatus, err error) {
 	status, err := c.status(ctx, fully)
 	if err != nil {
@@ -40,12 +41,12 @@ func (c *Client) TrustClocks(ctx context.Context) (told []CellStatus, err error)
 		}
 		at := slices.IndexFunc(status.Machines, func(m wire.MachineStatus) bool { return m.ID == cell.Planner })
 		if at < 0 {
-			return told, fmt.Errorf("the planner of cell %d has just started: try again", cell.Cell)
+			err = errors.Join(err, fmt.Errorf("the planner of cell %d has just started: try again", cell.Cell))
+		} else if failure := c.command(ctx, status.Spec.ID, status.Machines[at].Contact(), commandTimeouts*c.timeout, &wire.TrustClocks{}); failure != nil {
+			err = errors.Join(err, fmt.Errorf("tell cell %d: %w", cell.Cell, failure))
+		} else {
+			told = append(told, cell)
 		}
-		if err := c.command(ctx, status.Spec.ID, status.Machines[at].Contact(), commandTimeouts*c.timeout, &wire.TrustClocks{}); err != nil {
-			return told, fmt.Errorf("tell cell %d: %w", cell.Cell, err)
-		}
-		told = append(told, cell)
 	}
-	return told, nil
+	return told, err
 }

@@ -29,3 +29,14 @@ func TestOnlyClocksThatJumpedAreNamedAndTrusted(t *testing.T) {
 		}
 	})
 }
+
+// stepBack is the jump that the fleet's planners refuse to trust.
+const stepBack = 5 * time.Minute
+
+func TestOneCellsRefusalKeepsNoOtherFromTrustingItsClocks(t *testing.T) {
+	f := newFleet(t, twoCells)
+	f.change(func() { f.held[0], f.held[1] = stepBack, time.Minute })
+	if told, err := f.TrustClocks(t.Context()); err == nil || !strings.Contains(err.Error(), "cell 0") || len(told) != 1 || told[0].Cell != 1 {
+		t.Errorf("told %d cells: %v", len(told), err)
+	}
+}
