@@ -215,6 +215,7 @@ func (l *leader) prepareWrite(call *eval.Call) {
 
 func (r *Replica) prepareCall(call *eval.Call, at *ledger, now cluster.Millis) {
 	call.Span, call.Now, call.Keys, call.Due = r.span, max(at.Time, now), at.Keys, at.NextExpiry
+	r.clock.Pass(eval.MicrosOf(r.host.Unstepped)) // or an expiry that a script counts from TIME would come early at the mending
 	call.Clock, call.Format = &r.clock, r.host.Format
 	call.Locks, call.Index, call.Deleted = at.Txns.Locks(), r.Applied(), at.deleted
 	call.Stored = r.stored
