@@ -16,8 +16,10 @@
 | The 5 s alone, without the series | So would a loop over a large cell, where a shard's last two voters can be far apart |
 | Copy a shard that has no majority from its last voter, for `recover` to use | It would cost no other run, but is a new kind of move |
 
-**Cost.** A shutdown by `SIGTERM` with a pause of 5 to 27 s before a shard's last voter now leaves that shard to `recover` after a reboot, as a longer pause did. Nothing is lost by that.
+**Cost.** A shutdown by `SIGTERM` with a pause of 5 to 27 s before a shard's last voter now parks the shard on that voter, as a longer pause did.
+If it then reboots, or does not return, the shard needs `recover --accept-data-loss`, and in the second case `--nothing-else-runs` too. A model-made test of this fix showed that in 3 of 3 runs, where `3913ea9` served by itself. No write was missing.
+The fix stays: when the shard must decide, that run and the one that lost all data are the same, and differ only in which machines start afterwards.
 
 **What is left.** A shard is still lost if its whole cell goes for good, it has not parked by that rule, and new machines come only between its last two voters' deadlines. Until then the nodes see just what they see in a shutdown.
 
-**Test.** `TestAShardParksOnALastVoterThatHasTime` and `test/faults/last_one_not_parked.py`. `TestOpenBugAWaveOfSignalsIsTakenForAShutdown` is expected to fail.
+**Test.** `TestAShardParksOnALastVoterThatHasTime` and `test/faults/last_one_not_parked.py`. `TestOpenBugAWaveOfSignalsIsTakenForAShutdown` is expected to fail, and so is `test/faults/stop_all_last_lost.py`, which shows the cost.
