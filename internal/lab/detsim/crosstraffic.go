@@ -374,10 +374,11 @@ func (w *world) overwriteWatched() {
 		g, key := watched.group, watched.key
 		var err error
 		// A gateway that has given a shard up asks afresh only after a second.
-		if !w.await(2*time.Second, func() bool {
+		w.await(2*time.Second, func() bool {
 			_, err = w.awaitWrite(g.shardOf(key), g.db, []string{"SET", key, ""})
-			return err == nil
-		}) {
+			return !errors.Is(err, router.ErrNotApplied)
+		})
+		if err != nil {
 			fail("a key cannot be written to a healthy cluster", "%s: %v", key, err)
 		}
 	}
