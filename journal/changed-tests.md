@@ -5,7 +5,7 @@ It covers `805eb72..625215a`, and the older changes named below. "Caught" means 
 
 ## Since `3913ea9`
 
-A model that made none of these changes has read each, and every other change to an existing test up to `63871a6`. Each is as strict or stricter, unless its row says otherwise. The scripts were read, not run.
+A model that made none of these changes has read each, and every other change to an existing test up to `2d5a513`. Each is as strict or stricter, unless its row says otherwise. The scripts were read, not run.
 
 | Change | The old test | The new one |
 |---|---|---|
@@ -14,8 +14,10 @@ A model that made none of these changes has read each, and every other change to
 | The story `blackOutOnOldDisks` | Wrong: it [wanted a leader of a shard that had lost a voter and then all power](bugs/seed-image-before-a-replica.md) | **Looser** in the rare seed whose image lacks a replica: that disk is not put back, so answers there go unchecked too, and the manual now names that wait. The directed tests still need both disks back, and their plant is caught. A machine that kept its disk was also excused a second vote, and no longer is |
 | `TestOpenBugARecoveryMissesATwinThatHasJustStarted`, and the simulation's `recover` | Its bug is fixed | An ordinary test with the same seeds, which restores the timing that `TestRecoveryTakesTheTwinWithTheLongerLog` gave up. The simulation finds twins by the command's own code |
 | `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | Its bug is fixed | No write may start behind another connection's use of its key. One may start if nobody has used its key, which no client can tell from an earlier start |
-| `TestTerminate`, `TestFencedNodeStartsAfreshAndKeepsItsNotice`, the tests of clocks, `TestMachinesWanted`, `TestPageInABrowser`, `TestWhichTwinToKeep`, the test of a watch, `slow_clock_not_parked.py` | | A further assertion or case, or the same with a shared helper |
-| `TestSmallCollectionsThatComeWithTheirKeysTakeNoScriptPastItsLimit` | Wrong: it allowed 1,000 calls of any kind. An attempt may meet the locks of the one before and be repeated, at 256 calls each: 423 to 1,085 in 40 runs | Stricter: it counts the script's runs, which were 17 in the five that were looked at, and allows no more. **It has had no second reading** |
+| `TestTerminate`, `TestFencedNodeStartsAfreshAndKeepsItsNotice`, the tests of clocks, `TestMachinesWanted`, `TestPageInABrowser`, `TestWhichTwinToKeep`, the model fleet of `admin`, the test of a watch, `slow_clock_not_parked.py` | | A further assertion or case, or the same with a shared helper |
+| `TestSmallCollectionsThatComeWithTheirKeysTakeNoScriptPastItsLimit` | Wrong: it allowed 1,000 calls of any kind. An attempt may meet the locks of the one before and be repeated, at 256 calls each: 423 to 1,085 in 40 runs | It counts the script's runs, which were 17 in the five that were looked at, and allows no more. Twice the rounds are caught. **Looser** in that calls have no limit, and that of runs follows `bareRounds` |
+| The simulation's last write of a watched key | Wrong: it [had one try just after a recovery](bugs/seed-write-just-after-a-recovery.md), where the manual allows a second | **Looser** by 2 s. It tried again after any error, and now does only after `NOTAPPLIED`. Its seed fails before and passes after |
+| The story `fillDisks` | Wrong: it [made disks that were rightly full from the start](bugs/seed-disk-full-from-the-start.md) | The same checks. A disk that holds over 48 KiB gets more room, by all that it holds and not only its largest replica, so a very full one may not fill. Its seed fails before and passes after |
 
 ## Since `54dfc73`
 
@@ -144,3 +146,5 @@ A crash or a hang did not count, and each test had just passed unplanted. A mode
 
 `TestAPipelineOfAnyLengthIsServed` fits in a connection's 64 MiB, so it notices a gateway that stops reading ahead only if that limit is lowered too. `TestAPipelineIsReadOnWhileItsRepliesAreUnread` catches it as it is.
 `TestCountedKeysAreNotTakenForSomeShards` catches a lower `leastSlotsMissed`, but passes without `leastSlotsUsed`.
+
+Seed 675 fails unplanted, at `3913ea9` and since, with "a busy shard was copied again". No other of seeds 1 to 1,000 does. A learner had just got its copy when another voter got a notice, and it was dropped and added again on the same machine. That wastes a copy. It is not mended.
