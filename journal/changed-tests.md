@@ -12,6 +12,9 @@ A model that made none of these changes has read each, and every other change to
 | `TestADeadlinePassesThoughItsGatewayAndItsLeaderAreBothAhead` | Wrong: it wanted `Late`, [which got every retry refused too](bugs/attempt-outlasts-its-hold.md). It did fail with its fix taken out | Wants the refusal `Early`, and that the write is taken while it is good. A plant against each is caught |
 | `unknown_lands_two_fast_clocks.py` | Three turns an hour ahead | The same, after four turns at 1 s and 3 s. It also counts late writes that overwrite nothing |
 | The story `blackOutOnOldDisks` | Wrong: it [wanted a leader of a shard that had lost a voter and then all power](bugs/seed-image-before-a-replica.md) | **Looser** in the rare seed whose image lacks a replica: that disk is not put back, so answers there go unchecked too, and the manual now names that wait. The directed tests still need both disks back, and their plant is caught. A machine that kept its disk was also excused a second vote, and no longer is |
+| `TestASlowPathToAHotKeyCostsOneMoreAttempt` | Outdated: a path of 5 ms was within the leeway, [which let a given-up write land](bugs/late-write-other-gateway.md) | One attempt at 1 ms, and two at 5 ms. The other cases are the same. Not yet read by another |
+| The story `floodWithLargeWrites` | Wrong: it wanted one second of its flood to fill a node's memory, which 3 of 24 runs missed on other seeds | The flood goes on until it has, for 5 s at most. Its assertions hold throughout, and it must still fill. Not yet read by another |
+| `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | [Its bug is fixed](bugs/hidden-close-without-memory.md) | `TestWithoutMemoryAWriteBehindAnotherWaitsForRoomWithNoFence` and its neighbours. A write may still go first if nobody else has used its key. Not yet read by another |
 | `TestOpenBugARecoveryMissesATwinThatHasJustStarted`, and the simulation's `recover` | Its bug is fixed | An ordinary test with the same seeds, which restores the timing that `TestRecoveryTakesTheTwinWithTheLongerLog` gave up. The simulation finds twins by the command's own code |
 | `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | Its bug is fixed | No write may start behind another connection's use of its key. One may start if nobody has used its key, which no client can tell from an earlier start |
 | `TestTerminate`, `TestFencedNodeStartsAfreshAndKeepsItsNotice`, the tests of clocks, `TestMachinesWanted`, `TestPageInABrowser`, `TestWhichTwinToKeep`, the model fleet of `admin`, the test of a watch, `slow_clock_not_parked.py` | | A further assertion or case, or the same with a shared helper |

@@ -13,13 +13,24 @@ A hold counts from `Submit`. A write's deadline is 50 ms before its hold ends, a
 [sends it back](../../docs/replication.md#writes-that-were-given-up). A gateway that is dead, or has seen the close, does not repeat it. In the cases `closed`, `killed` and `closed-blip`, 96 of 120 confirmed writes were overwritten before, and 0 of 120 after.
 A [stopping gateway's `UNKNOWN`](stopping-gateway-unknown-early.md) has its own fix.
 
+**The third fix.** The leeway was 10 ms, or one and a half times the median round trip. On starved processors the case `closed`, whose client waits only 20 ms, met that in up to 53 of 240 keys.
+A write of up to 16 KiB now has 1 ms, whatever the load. With a client that waits 5 ms, 62 of 80 keys were overwritten before, and with 1 ms, 43 of 80. Both had 0 of 80 after, and so had three runs of `given_up_overwrites.py` on overloaded cores.
+Dating a first attempt from its arrival in the kernel had been built before, left 33 and 40 of 240 beside those 53, and was not kept.
+
+It costs further attempts. These are single runs with four gateways and five nodes, on four shared cores. Times varied too much to compare, and it has not been run across zones or at a cell's size.
+
+| `SET`s | Sent back before | After |
+|---|--:|--:|
+| 3,200 connections, uniform keys | 0.01% | 0.4% |
+| 3,200 connections, ten keys | 0.1% | 25% |
+| 20 connections, one key | 0 | 4% |
+
 **What is left of overwriting.** [The manual](../../docs/gateway.md#through-another-gateway) lists it. Each case ends a hold after the write started, at the latest.
 
-- The two writes are sent within the leeway of each other. To the leader that is just two clients of a hot key whose paths differ. With no leeway it would send the farther one's every attempt back, for as long as the nearer one writes.
-  To hold the nearer one's writes until the answer comes would have every hot key wait for dead gateways.
-  On starved processors the case `closed`, whose client waits only 20 ms, meets this: 1 of 80 with three clusters on three cores, and up to 53 of 240 with seven. Each traced write had waited in its gateway, or had a leeway that had grown with the load.
-  Dating a first attempt from its arrival in the kernel was built, left 33 and 40 of 240 beside those 53, and was not kept.
-  Alone on three cores of a shared machine, three runs had 0, 0 and 2 of 80, which were not traced. So `given_up_overwrites.py` is listed as open too.
+- The two writes are sent within the leeway of each other, or the gateways' clocks differ by as much. No leeway closes that. The client's close takes time to reach the first gateway, and its next write may be confirmed meanwhile.
+  The cluster then sees what it would if a second client had sent that write and the first still waited, in which case the first write must be served. Holding a tag while its leader asks the gateway would meet the same two runs.
+- The write was sent back once, and so has more leeway. Without that growth, the write of `TestASlowPathToAHotKeyCostsOneMoreAttempt` was not served: each attempt of the farther gateway is sent back for as long as the nearer one writes.
+- The write is large. With 1 ms for all sizes, 30 writes of 4 MiB on a busy tag took 82 attempts and offers in place of 30, on loopback. On a link that needs over half a hold for one, it would never be served. That was not kept.
 - The gateway repeats the write because it has not seen the close. That is [the hidden close](hidden-close.md).
 - A write that waits at its leader has [a fix of its own](overtaken-while-waiting.md), which leaves only a later write that changes nothing.
 
@@ -42,3 +53,4 @@ A write has about 10 more bytes on the wire, and a node 32 KiB more. One that is
 **Test.** `TestAGatewayThatStoodStillStartsNoClosedWrite`, `TestAWritesHoldCountsFromItsArrival`, `TestAWritesDeadlineHasPassedWhenItEndsAsUnknown`, `TestAHoldCountsFromWhenTheCallWasSubmitted`;
 `TestAWriteThatWasOvertakenGoesBackToItsGateway`, `TestARepeatOfATakenWriteIsNotOvertaken`, `TestAGatewaysFastClockSendsNoOthersWritesBack`, `TestAnOvertakenWriteIsRepeatedOnlyIfItsCallerWaits`, `TestASlowPathToAHotKeyCostsOneMoreAttempt`;
 `test/faults/stalled_gateway_late_write.py`, `given_up_overwrites.py`, and the case `UNKNOWN` of `given_up_other_gateway.py`. Its other cases show what is left for reads, and are expected to fail.
+`TestOpenBugAWriteOverwritesOneThatWasSentWithinItsLeeway` shows what is left of overwriting. `given_up_overwrites.py` can still meet it, when a starved gateway sends a write late, and so stays listed as open.

@@ -233,3 +233,17 @@ func TestAJobThatIsSentBackKeepsItsClaim(t *testing.T) {
 		t.Errorf("its next attempt lost a run too: %v", slow.outcomes)
 	}
 }
+
+func TestOpenBugAWriteOverwritesOneThatWasSentWithinItsLeeway(t *testing.T) {
+	w := newStory(t)
+	w.play("cluster 5 5")
+	old := w.attempt(1, "SET k old")
+	old.Leeway = 1
+	w.run(time.Millisecond) // in which its client gives it up
+	w.arrives("1", w.attempt(1, "SET k new"), "OK")
+	w.post(w.machine("1"), old)
+	if w.run(answerWait); old.outcomes["OK"] == 1 {
+		t.Skip("a write that was given up landed after a later one")
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}

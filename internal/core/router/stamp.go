@@ -13,8 +13,11 @@ import (
 const (
 	// AttemptLife is how long a leader may take an attempt, however long its hold is.
 	AttemptLife = 12 * time.Second
-	// leastLeeway is by how much an attempt may be overtaken in any case. Clocks and paths differ by less, so hot keys seldom pay.
-	leastLeeway = 10 * time.Millisecond
+	// leastLeeway is by how much an attempt may be overtaken in any case: the least that its field can say.
+	// Any more is time in which a client can give a write up, and have it overwrite its next.
+	leastLeeway = time.Millisecond
+	// bulkyLeeway is the same for one that costs much to send again. Clocks and paths differ by less.
+	bulkyLeeway = 10 * time.Millisecond
 	// leewayPerKiB is more for a large one, which small ones pass on any link.
 	leewayPerKiB = 250 * time.Microsecond
 	// toldLife is how long a leader's word for its time counts. That time falls when clocks are mended or trusted.
@@ -83,8 +86,11 @@ func (r *Router) stamp(c *call, q *wire.Request) {
 	if q.Sent, q.TagGroup, c.stamped = now, wire.TagGroup(c.Tag), now; c.Fencing == AwaitsOnly {
 		return
 	}
-	// In a busy cell most writes are late, and sending them back would only add to its load.
-	leeway := max(leastLeeway, r.cellOf(c.Shard).typical.Late()/2) + time.Duration(len(c.Body)>>10)*leewayPerKiB
+	leeway := leastLeeway
+	if c.bulky { // in a busy cell most are late, and sending them back would fill its links
+		leeway = max(bulkyLeeway, r.cellOf(c.Shard).typical.Late()/2)
+	}
+	leeway += time.Duration(len(c.Body)>>10) * leewayPerKiB
 	q.Leeway = cluster.Millis(0).Add(leeway + c.leeway)
 	life := min(AttemptLife, r.timeToDeadline(c))
 	if r.lapseAt != 0 {

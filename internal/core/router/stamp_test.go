@@ -30,7 +30,7 @@ func TestAnOvertakenWriteIsRepeatedOnlyIfItsCallerWaits(t *testing.T) {
 }
 
 func TestASlowPathToAHotKeyCostsOneMoreAttempt(t *testing.T) {
-	for way, attempts := range map[time.Duration]int{5 * ms: 1, 20 * ms: 2, time.Second: 2} {
+	for way, attempts := range map[time.Duration]int{ms: 1, 5 * ms: 2, 20 * ms: 2, time.Second: 2} {
 		w := newWorld(t, 1)
 		w.onAHotKey(way)
 		write, _ := w.on(ownTag, true, "write")

@@ -247,7 +247,7 @@ func (s *stage) floodWithLargeWrites() {
 		}
 	}
 	watch()
-	for end := s.now + time.Second; s.now < end; {
+	for end := s.now + time.Second; s.now < end || (!filled && s.now < end+4*time.Second); {
 		if op := s.call(s.near, s.key, s.drawWrite(s.key)); op.err != nil || op.end-op.start > maxStall {
 			fail("large writes starved a small one", "%v", op)
 		}
