@@ -6,11 +6,12 @@
 
 **Cause.** A machine's size is its bytes plus its room. An ailing machine has no room, so it seemed to shrink to one replica as the planner emptied it.
 
-**Fix.** Ailing machines are not measured, unless no other spot machine is (`admin/pools.go`).
+**Fix.** Machines that are ailing or have no room are not measured, unless no other spot machine is (`admin/pools.go`). A pool whose machines are all full wants at least one more, which then shows their size.
+The first fix left out only ailing ones. A model-made test of it left 40 MiB free, so that the machine was only full, and the figure still rose to 172.
 
 **What else was considered.** A floor under a pool's size, as a share of the other pools'. That would understate what a pool of really small machines needs.
-So a machine whose disk is nearly filled, and which is not yet ailing, still counts as the little that it can hold. In a pool of one machine that raises the figure too. This was read from the code, and not run.
+So a machine whose disk is mostly filled, and which has some room left, still counts as the little that it can hold. In a pool of one machine that raises the figure too. This was read from the code, and not run.
 
-**Cost.** None.
+**Cost.** A full pool of machines that are much smaller than the others first asks for too few.
 
-**Test.** A case of `TestMachinesWanted`, and `test/faults/wanted_explodes.py`.
+**Test.** Three cases of `TestMachinesWanted`; `test/faults/wanted_explodes.py`, `wanted_explodes_when_full.py`.

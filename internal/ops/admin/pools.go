@@ -43,12 +43,16 @@ type Pool struct {
 
 	// space is what the measured machines could hold.
 	space, measured float64
+	// full means that one that is staying has no room.
+	full bool
 }
 
 // SumPools returns the spot pools and then the on-demand ones, each by name.
 func (s *Status) SumPools(sizing Sizing) []Pool {
 	byName := map[cluster.PoolID]Pool{}
-	var all, ailing Pool
+	// A machine without room seems to shrink as it is emptied. Such ones count only if they are all there is to go by.
+	anyRoom := slices.ContainsFunc(s.Machines, func(m wire.MachineStatus) bool { return measurable(&m) && hasRoom(&m) })
+	var all Pool
 	var ops float64
 	poolsOf := map[cluster.CellID]map[cluster.PoolID]bool{} // those in which a cell has a machine that stays
 	for _, m := range s.Machines {
@@ -70,19 +74,13 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 			}
 			poolsOf[m.Cell][name] = true
 		}
-		switch space := float64(m.Bytes + m.Room); {
-		case m.Room == 0 || space <= 0 || m.OnDemand || m.Gone || m.Fenced || m.Silent:
-		case m.Ailing: // it has no room, and so seems to shrink as it is emptied
-			ailing.space, ailing.measured = ailing.space+space, ailing.measured+1
-		default:
+		p.full = p.full || (m.Room < 0 && stayingSpot(&m) && !m.Gone && !m.Fenced)
+		if space := float64(m.Bytes + m.Room); measurable(&m) && (hasRoom(&m) || !anyRoom) {
 			p.space, p.measured = p.space+space, p.measured+1
 			all.space, all.measured = all.space+space, all.measured+1
 		}
 		p.Bytes, ops = p.Bytes+m.Bytes, ops+m.Load
 		byName[name] = p
-	}
-	if all.measured == 0 { // every disk has run out
-		all = ailing
 	}
 	pools := slices.AppendSeq([]Pool{}, maps.Values(byName))
 	rank := map[bool]int{true: 1}
@@ -128,6 +126,9 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 			need = max(need, poolBytes/usable)
 		}
 		p.Wanted = max(int(math.Ceil(need)), least)
+		if p.full && p.measured == 0 { // its machines may be smaller than the others, which one more will show
+			p.Wanted = max(p.Wanted, p.Staying+1)
+		}
 		// No machine changes its cell, so one cell's surplus does not make up for another's lack.
 		lacking := 0
 		for _, has := range poolsOf {
@@ -144,6 +145,13 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 	}
 	return pools
 }
+
+// measurable reports whether a machine says what a spot machine of its pool could hold.
+func measurable(m *wire.MachineStatus) bool {
+	return m.Room != 0 && m.Bytes+m.Room > 0 && !m.OnDemand && !m.Gone && !m.Fenced && !m.Silent
+}
+
+func hasRoom(m *wire.MachineStatus) bool { return m.Room > 0 && !m.Ailing }
 
 // meanReplica returns the mean bytes of the replicas that have arrived.
 func meanReplica(machines []wire.MachineStatus) float64 {

@@ -35,6 +35,12 @@ func TestMachinesWanted(t *testing.T) {
 		"one pool's disks were filled, and it is being emptied": {7, firstPool(func(m *wire.MachineStatus) {
 			m.Replicas, m.Bytes, m.Room, m.Ailing = 2, 2, -1, true
 		}), 17, 17},
+		"the same, and they are only full": {7, firstPool(func(m *wire.MachineStatus) { m.Replicas, m.Bytes, m.Room = 2, 2, -1 }), 14, 14},
+		"a pool of small machines is full": {7, func(m *wire.MachineStatus) {
+			if m.Room = 540; m.Pool == "0" {
+				m.Room = -1
+			}
+		}, 11, 3},
 		"a pool is unmetered": {7, firstPool(func(m *wire.MachineStatus) { m.Room = 0 }), 14, 14},
 	} {
 		status := Status{Spec: cluster.Spec{Cells: 1}, Shards: wire.ShardCounts{Total: 10 * c.pools * 60 / 5}}
