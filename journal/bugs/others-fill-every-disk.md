@@ -9,6 +9,7 @@ Every key could be read, and writes returned once the other program's files were
 It did own a reserve file of 64 MiB (`store/reserve.go`), but gave that up only to drop a replica, and took it only with 128 to 512 MiB free.
 
 **Fix.** A node without space gives the file up if it votes in a shard whose voters that are not ailing cannot save a write. It is then an ordinary full machine, whose shards take removals and keep the room for them.
+Voters that have been silent for 5 s do not count: a model-made test of the first fix filled two disks beside a dead voter, and neither file was given up.
 A store with 512 MiB of rows takes the file however empty its disk is, so that a disk which is filled in one step has one.
 
 On five disks of 450 MB with 100 MB of rows, one run each: with one disk filled, every file stayed and no write was refused. With four filled in turn, three nodes gave theirs up at the third.
@@ -19,4 +20,4 @@ Then, and with all five filled at once, all 60,000 keys were deleted and new one
 **Cost.** 64 MiB of disk on each node with over 512 MiB of rows. A machine that gives the file up for one shard stops the growth of all its shards, until keys are deleted or the planner has relieved it.
 [A program that goes on writing](others-keep-filling.md) takes that space too.
 
-**Test.** `TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine`, `TestAStoreWithManyRowsTakesTheReserveOnAnEmptyDisk`, and `test/faults/others_fill_every_disk.py`.
+**Test.** `TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine`, `TestAStoreWithManyRowsTakesTheReserveOnAnEmptyDisk`, `test/faults/others_fill_every_disk.py`, `filled_beside_a_dead_voter.py`.

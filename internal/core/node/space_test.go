@@ -53,14 +53,20 @@ func TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine(t *testing.
 	for name, c := range map[string]struct {
 		voters, ailing cluster.NodeID
 		free           int64
-		want           bool
+		// The last absent voters have been silent for so long.
+		absent  cluster.NodeID
+		silence time.Duration
+		want    bool
 	}{
-		"one disk is filled":            {voters: 5, ailing: 1},
-		"two are":                       {voters: 5, ailing: 2},
-		"three are":                     {voters: 5, ailing: 3, want: true},
-		"its own is only full":          {voters: 5, ailing: 3, free: leastReserve / 2},
-		"the shard has three pools":     {voters: 3, ailing: 1, want: true},
-		"it can save nothing with them": {voters: 2, ailing: 1},
+		"two are, and a third voter is dead": {voters: 5, ailing: 2, absent: 1, silence: time.Minute, want: true},
+		"the third has just gone silent":     {voters: 5, ailing: 2, absent: 1, silence: time.Second},
+		"it is cut off itself":               {voters: 5, ailing: 1, absent: 4, silence: time.Minute},
+		"one disk is filled":                 {voters: 5, ailing: 1},
+		"two are":                            {voters: 5, ailing: 2},
+		"three are":                          {voters: 5, ailing: 3, want: true},
+		"its own is only full":               {voters: 5, ailing: 3, free: leastReserve / 2},
+		"the shard has three pools":          {voters: 3, ailing: 1, want: true},
+		"it can save nothing with them":      {voters: 2, ailing: 1},
 	} {
 		var machines []cluster.Machine
 		for id := cluster.NodeID(1); id <= c.voters; id++ {
@@ -70,16 +76,23 @@ func TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine(t *testing.
 		state, _ := replica.DecodeState(contents.States[0])
 		state.Config = cluster.NewConfig(machines)
 		contents.States[0] = codec.Marshal(&state)
+		contents.Identity = codec.Marshal(&identity{
+			Format: identityFormat, Self: machines[0], Spec: cluster.Spec{ID: 7, Shards: 1, Cells: 1}, Machines: machines, Atlas: cluster.Atlas{{}},
+		})
 		w := &seedWorld{}
 		env := Env{Network: w, Disk: &diskWith{w, c.free}, SpendReserve: func() { spent = true }, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
 		n, err := New(Options{Machine: cluster.Machine{Pool: "1"}, Memory: budget.ForNode(32 << 20)}, env, contents, cluster.Now{Mono: time.Second, Wall: epoch})
 		if err != nil {
 			t.Fatal(err)
 		}
-		for id := cluster.NodeID(1); id <= c.ailing; id++ {
-			n.roster.Get(id).Ailing = true
+		n.now.Mono += time.Hour
+		n.host.Advance(n.now.Mono, epoch, epoch)
+		for id := cluster.NodeID(1); id <= c.voters; id++ {
+			p := n.roster.Get(id)
+			if p.Ailing, p.SilentSince = id <= c.ailing, 0; id > c.voters-c.absent {
+				p.SilentSince = n.now.Mono - c.silence
+			}
 		}
-		n.now.Mono += fullCheckpointInterval
 		if n.tickSpace(); spent != c.want {
 			t.Errorf("%s: spent: %t", name, spent)
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
@@ -51,15 +52,22 @@ func (l *leader) heldBackBy(short func(*cluster.Machine) bool) bool {
 	return full&storing != 0 || !l.config().Saves(storing)
 }
 
-// NeededThoughAiling reports whether this machine votes in a shard that can save nothing without its ailing voters.
+// absentAfter keeps a voter's restart or brief pause from making an ailing one needed.
+const absentAfter = 5 * time.Second
+
+// NeededThoughAiling reports whether this machine votes in a shard that can save a write with its ailing voters, and none without.
 func (h *Host) NeededThoughAiling() bool {
 	return slices.ContainsFunc(h.ordered, func(r *Replica) bool {
 		c := &r.state.Config
-		sound := c.Select(func(m *cluster.Member) bool {
+		there := c.Select(func(m *cluster.Member) bool {
 			p := h.Roster.Get(m.Node)
-			return p == nil || !p.Ailing
+			return p != nil && (!p.Silent() || h.now-p.SilentSince < absentAfter)
 		})
-		return slices.Contains(c.VoterNodes(), h.self().ID) && c.Saves(c.Voting()) && !c.Saves(sound)
+		ailing := c.Select(func(m *cluster.Member) bool {
+			p := h.Roster.Get(m.Node)
+			return p != nil && p.Ailing
+		})
+		return slices.Contains(c.VoterNodes(), h.self().ID) && c.Saves(there) && !c.Saves(there&^ailing)
 	})
 }
 
