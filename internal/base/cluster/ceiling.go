@@ -125,6 +125,8 @@ func (c *Clock) Trust(now Now) error {
 	switch behind := c.ceiling.peak.Sub(c.Reached(now)); {
 	case !c.settled:
 		return errors.New("its planner has heard no majority of the clocks")
+	case !c.mostHaveReached(now, c.Reached(now).Add(-BelievedJump)):
+		return errors.New("too few of its clocks agree: bring back its silent machines, or mend the clocks that differ")
 	case behind > BelievedJump:
 		return fmt.Errorf("its clocks have gone back, and its shards' time cannot: try again in %v", behind.Round(time.Second))
 	}

@@ -197,8 +197,14 @@ func (c *Clock) followMajority(own Millis) {
 	}
 }
 
+// mostHaveReached reports whether fresh readings of a majority of the cell show a time. The agreed time may rest on older ones.
+func (c *Clock) mostHaveReached(now Now, t Millis) bool {
+	spare := len(c.fresh) - c.cell/2
+	return spare >= 0 && ranked(c.fresh, now.Wall.Add(-now.steady()), spare).Add(now.steady()) >= t
+}
+
 // Time returns the agreed time. On a node that has yet to hear a majority it is only the sample's, and after a mended
-// jump it may be our own clock's. That will do for the deadline of a notice or a write, but not for expiry: see Reached.
+// jump it may be our own clock's. That will do to act on a deadline, but not for expiry or to outlive a notice: see Reached.
 func (c *Clock) Time(now Now) Millis {
 	agreed, unjumped := c.estimate(now)
 	if c.cell == 0 {

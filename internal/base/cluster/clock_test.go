@@ -389,3 +389,19 @@ func TestOnlyAnOperatorLowersTheCeiling(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATimeThatMostClocksStillShowIsTrusted(t *testing.T) {
+	w := &watch{}
+	w.startCell()
+	w.jumped = time.Hour
+	w.run(4*time.Second, func() { w.hear(1, 4, time.Hour) })
+	w.jumped = 0
+	w.run(time.Minute, func() { w.hear(1, 1, 0); w.hear(2, 2, time.Hour) })
+	if w.Trust(w.now()) == nil {
+		t.Error("one clock of five was trusted")
+	}
+	w.hear(1, 3, time.Hour)
+	if err := w.Trust(w.now()); err != nil {
+		t.Errorf("three clocks of five: %v", err)
+	}
+}

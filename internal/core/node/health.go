@@ -100,7 +100,11 @@ func (n *Node) tickSlowness() {
 // since it came, and stands again if either goes back before it.
 func (n *Node) timeNotice() {
 	h := &n.health
-	past := min(n.now.Wall, n.time).Sub(h.dated)
+	surely := min(n.now.Wall, n.time)
+	if n.clock.Settled() {
+		surely = min(surely, n.expiry) // after a jump, all of the others may be this machine's one wrong clock
+	}
+	past := surely.Sub(h.dated)
 	if h.dated != 0 {
 		if due := n.now.Mono + max(h.dated.Sub(n.time), 0); due < h.doomedAt || (h.doomedAt == 0 && past < 0) {
 			h.doomedAt = due

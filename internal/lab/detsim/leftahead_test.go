@@ -1,0 +1,28 @@
+package detsim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/core/node"
+)
+
+func TestClocksThatJumpedBeforeANoticeDoNotOutliveIt(t *testing.T) {
+	const notice, jump = 30 * time.Second, 20 * time.Second
+	inFleet(t, 1, 5, 1, 1, func(w *world) {
+		w.setup.onDemand, w.setup.pools = 0, 5
+		w.foundAndSettle()
+		w.setAllClocks(jump)
+		w.pass(10 * time.Second)
+		for _, m := range w.voters(0)[:3] {
+			at := m.process.clocks().Wall.Add(notice - jump)
+			m.process.post(func() { m.node.Notify(node.Notice{Doomed: true, Left: notice - jump, At: at}) })
+		}
+		if w.pass(notice - time.Second); !w.ledger(0).newest().Parked() {
+			t.Error("a second before the deadline the shard is not parked")
+		}
+		if w.pass(20 * time.Second); w.ledger(0).newest().Parked() {
+			t.Error("the false alarm has not ended")
+		}
+	})
+}
