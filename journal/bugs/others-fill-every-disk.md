@@ -10,6 +10,7 @@ It did own a reserve file of 64 MiB (`store/reserve.go`), but gave that up only 
 
 **Fix.** A node without space gives the file up if it votes in a shard whose voters that are not ailing cannot save a write. It is then an ordinary full machine, whose shards take removals and keep the room for them.
 Voters that have been silent for 5 s do not count: a model-made test of the first fix filled two disks beside a dead voter, and neither file was given up.
+A node that has given it up is ailing again once its shards can save without any full voter. Before that, a third disk that was full for 4 s left two machines full, and refused every new key for good.
 A store with 512 MiB of rows takes the file however empty its disk is, so that a disk which is filled in one step has one.
 
 On five disks of 450 MB with 100 MB of rows, one run each: with one disk filled, every file stayed and no write was refused. With four filled in turn, three nodes gave theirs up at the third.
@@ -17,7 +18,7 @@ Then, and with all five filled at once, all 60,000 keys were deleted and new one
 
 **What else was tried.** Giving the file up at any shortage passed the check too. But where one disk is filled, that would turn an `ailing` machine, which its shards pass over, into a full one, which stops their growth. It would also leave nothing for the drops that empty it.
 
-**Cost.** 64 MiB of disk on each node with over 512 MiB of rows. A machine that gives the file up for one shard stops the growth of all its shards, until keys are deleted or the planner has relieved it.
+**Cost.** 64 MiB of disk on each node with over 512 MiB of rows. A machine that gives the file up for one shard stops the growth of all its shards, until keys are deleted, other voters have room, or the planner has relieved it. If it is then passed over, writes use that space up, and a later drop has no reserve.
 [A program that goes on writing](others-keep-filling.md) takes that space too.
 
-**Test.** `TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine`, `TestAStoreWithManyRowsTakesTheReserveOnAnEmptyDisk`, `test/faults/others_fill_every_disk.py`, `filled_beside_a_dead_voter.py`.
+**Test.** `TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine`, `TestAStoreWithManyRowsTakesTheReserveOnAnEmptyDisk`, `test/faults/others_fill_every_disk.py`, `filled_beside_a_dead_voter.py`, `brief_third_spends_the_reserve.py`.

@@ -55,19 +55,19 @@ func (l *leader) heldBackBy(short func(*cluster.Machine) bool) bool {
 // absentAfter keeps a voter's restart or brief pause from making an ailing one needed.
 const absentAfter = 5 * time.Second
 
-// NeededThoughAiling reports whether this machine votes in a shard that can save a write with its ailing voters, and none without.
-func (h *Host) NeededThoughAiling() bool {
+// Needs reports whether this machine votes in a shard that can save a write with its impaired voters, and none without.
+func (h *Host) Needs(impaired func(*cluster.Machine) bool) bool {
 	return slices.ContainsFunc(h.ordered, func(r *Replica) bool {
 		c := &r.state.Config
 		there := c.Select(func(m *cluster.Member) bool {
 			p := h.Roster.Get(m.Node)
 			return p != nil && (!p.Silent() || h.now-p.SilentSince < absentAfter)
 		})
-		ailing := c.Select(func(m *cluster.Member) bool {
+		without := c.Select(func(m *cluster.Member) bool {
 			p := h.Roster.Get(m.Node)
-			return p != nil && p.Ailing
+			return p != nil && impaired(&p.Machine)
 		})
-		return slices.Contains(c.VoterNodes(), h.self().ID) && c.Saves(there) && !c.Saves(there&^ailing)
+		return slices.Contains(c.VoterNodes(), h.self().ID) && c.Saves(there) && !c.Saves(there&^without)
 	})
 }
 
