@@ -27,6 +27,10 @@ func (w *world) recoverLostShards() {
 	}
 	shard := w.shards()[slices.IndexFunc(w.shards(), w.pastPromise)]
 	if w.setup.profile != beyond {
+		// Twins and voters with a bad block count as lost, though they serve. Such a shard must heal with no operator.
+		if !slices.ContainsFunc(w.shards(), func(s cluster.ShardID) bool { return w.pastPromise(s) && w.leader(s) == nil }) {
+			return
+		}
 		fail("faults within the promise cost a shard its majority", "shard %s: %s", shardName(shard), configText(w.ledger(shard).newest()))
 	}
 	pick(w, (*world).recoverOnce, (*world).recoverAndLoseTheCopy, (*world).recoverAndLoseAll)(w, shard)
