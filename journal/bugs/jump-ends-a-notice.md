@@ -11,6 +11,7 @@ And the watcher's reminders of a notice that names only an earliest time stopped
 
 **What else was tried.** Nothing was built. Moving the deadline back out when the clocks are mended would spare an early parking, but the node cannot tell which step was the wrong one.
 
-**Cost.** After such a jump shards park early, and stay so until the real deadline. A false alarm that came on a slow clock lasts as much longer as the clock was slow, even if it is mended.
+**Cost.** After such a jump shards park early, and stay so until the real deadline. A false alarm that came on a slow clock lasts up to 2 minutes from then.
+The first fix had no such bound, and a model-made attempt to break it kept shards parked for as long as the clock had been slow, though it was mended.
 
-**Test.** `TestANoticeThatStillStandsIsNotTakenForAFalseAlarm`; `test/faults/jump_ends_a_notice.py`. Only that script, with `REMOVED=1`, covers the watcher: its Go tests have no clock that goes back.
+**Test.** `TestANoticeThatStillStandsIsNotTakenForAFalseAlarm`; `TestAFalseAlarmThatCameOnSlowClocksEndsAfterTheLongestNotice`; `test/faults/jump_ends_a_notice.py`. Only that script, with `REMOVED=1`, covers the watcher: its Go tests have no clock that goes back.

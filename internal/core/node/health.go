@@ -9,6 +9,8 @@ import (
 const (
 	// outlivedAfter is how long past its deadline a machine takes the notice for a false alarm.
 	outlivedAfter = 5 * time.Second
+	// LongestNotice is what AWS gives, the most of any cloud whose notices can be outlived.
+	LongestNotice = 2 * time.Minute
 	// provenAfter is how long a restarted node leaves planning to others. It is several times a planner's wait for an absent machine.
 	provenAfter = 20 * time.Second
 	// hintFor is how long a cloud's hint is heeded. Most lead nowhere.
@@ -25,8 +27,8 @@ const (
 // health is what a node knows of its own prospects, on its monotonic clock.
 type health struct {
 	doomedAt, atRiskUntil time.Duration
-	// countedTo is the end of Notice.Left, which no jump of a clock moves.
-	countedTo time.Duration
+	// came is when the notice did, and countedTo the end of Notice.Left. No jump of a clock moves them.
+	came, countedTo time.Duration
 	// dated is Notice.At, final is Notice.Final, and reclaimed is Notice.Reclaimed.
 	dated            cluster.Millis
 	final, reclaimed bool
@@ -44,7 +46,8 @@ func (n *Node) Notify(notice Notice) {
 	n.health.doomedAt, n.health.dated, n.health.atRiskUntil, n.health.accurate = 0, 0, 0, 0
 	if notice.Doomed {
 		n.health.doomedAt, n.health.dated = n.now.Mono+max(notice.Left, 0), notice.At
-		n.health.countedTo, n.health.final, n.health.reclaimed = n.health.doomedAt, notice.Final, notice.Reclaimed
+		n.health.came, n.health.countedTo = n.now.Mono, n.health.doomedAt
+		n.health.final, n.health.reclaimed = notice.Final, notice.Reclaimed
 	}
 	if notice.AtRisk {
 		n.health.atRiskUntil = n.now.Mono + hintFor
@@ -96,12 +99,13 @@ func (n *Node) tickSlowness() {
 }
 
 // timeNotice ends a notice that has been outlived. The machine's clock and the agreed time may each be off, or jump.
-// So a time that the cloud has named is due by the first of the two. It is outlived only by both and by the count
-// since it came, and stands again if either goes back before it.
+// So a time that the cloud has named is due by the first of the two. It is outlived only by both and stands again
+// if either goes back before it. For as long as any notice lasts, the count since it came and the time of expiry must agree.
 func (n *Node) timeNotice() {
 	h := &n.health
 	surely := min(n.now.Wall, n.time)
-	if n.clock.Settled() {
+	old := h.dated != 0 && n.now.Mono > h.came+LongestNotice+outlivedAfter
+	if !old && n.clock.Settled() {
 		surely = min(surely, n.expiry) // after a jump, all of the others may be this machine's one wrong clock
 	}
 	past := surely.Sub(h.dated)
@@ -110,7 +114,7 @@ func (n *Node) timeNotice() {
 			h.doomedAt = due
 		}
 	}
-	if !h.final && n.now.Mono > h.countedTo+outlivedAfter && (h.dated == 0 || past > outlivedAfter) {
+	if !h.final && (old || n.now.Mono > h.countedTo+outlivedAfter) && (h.dated == 0 || past > outlivedAfter) {
 		h.doomedAt = 0
 	}
 }

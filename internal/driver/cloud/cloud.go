@@ -18,7 +18,7 @@ const (
 	// hintAhead is how long before announced maintenance its hint begins. It may be announced weeks ahead.
 	hintAhead = 2 * time.Minute
 	// longestNotice is how long a machine may live after a notice without a usable time.
-	longestNotice = 2 * time.Minute
+	longestNotice = node.LongestNotice
 	// A node takes a deadline that passed 5 s ago for a false alarm, so it is reminded sooner.
 	remindAfter = 2 * time.Second
 )

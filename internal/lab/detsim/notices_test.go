@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/node"
 )
 
@@ -173,17 +174,42 @@ func TestANoticeThatStillStandsIsNotTakenForAFalseAlarm(t *testing.T) {
 				w.setAllClocks(0)
 				doomed := w.voters(0)[:3]
 				at := doomed[0].process.clocks().Wall.Add(notice)
-				story(w, func(final bool) {
-					for _, m := range doomed {
-						m.process.post(func() {
-							m.node.Notify(node.Notice{Doomed: true, Left: at.Sub(m.process.clocks().Wall), At: at, Final: final})
-						})
-					}
-				})
+				story(w, func(final bool) { notifyDated(doomed, at, final) })
 				if !w.ledger(0).newest().Parked() {
 					t.Error("a second before the machines go, the shard is not parked")
 				}
 			})
+		})
+	}
+}
+
+func TestAFalseAlarmThatCameOnSlowClocksEndsAfterTheLongestNotice(t *testing.T) {
+	inFleet(t, 1, 5, 1, 1, func(w *world) {
+		w.setup.onDemand, w.setup.pools = 0, 5
+		w.foundAndSettle()
+		w.setAllClocks(0)
+		doomed := w.voters(0)[:3]
+		at := doomed[0].process.clocks().Wall.Add(30 * time.Second)
+		for _, m := range doomed {
+			m.jump = -time.Hour
+		}
+		notifyDated(doomed, at, false)
+		w.pass(3 * time.Second)
+		w.setAllClocks(0)
+		if w.pass(30 * time.Second); !w.ledger(0).newest().Parked() {
+			t.Error("the shard has not parked")
+		}
+		if w.pass(node.LongestNotice - 15*time.Second); w.ledger(0).newest().Parked() {
+			t.Error("the false alarm has not ended")
+		}
+	})
+}
+
+// notifyDated turns the cloud's time into a span by each machine's own clock, as the driver does.
+func notifyDated(machines []*machine, at cluster.Millis, final bool) {
+	for _, m := range machines {
+		m.process.post(func() {
+			m.node.Notify(node.Notice{Doomed: true, Left: at.Sub(m.process.clocks().Wall), At: at, Final: final})
 		})
 	}
 }
