@@ -251,10 +251,12 @@ func (c *Clock) withoutJumps(now Now, offset Millis) Millis {
 	switch top := c.ceiling.offset.Add(now.Slept); {
 	case c.ceiling.known && offset > top:
 		return top.Add(-BelievedJump)
-	case !c.ceiling.known && now.Mono < c.doubtedUntil:
+	case c.ceiling.known:
+		return offset
+	case now.Mono < c.doubtedUntil:
 		return min(offset, c.unjumped)
 	}
-	return offset
+	return min(offset, c.own) // the others may have jumped first
 }
 
 // Reached returns the time by which a node judges the deadlines of reads. No minority of its cell's

@@ -405,3 +405,16 @@ func TestOnlyATimeThatMostClocksStillShowIsTrusted(t *testing.T) {
 		t.Errorf("three clocks of five: %v", err)
 	}
 }
+
+func TestAGatewayHoldsNoJumpThatItsClockJoinedLate(t *testing.T) {
+	const jump = 8 * time.Second
+	w := &watch{}
+	w.run(time.Second, func() { w.hear(1, 4, 0) })
+	w.run(2*time.Second, func() { w.hear(1, 4, jump) })
+	w.jumped = jump
+	w.run(2*time.Second, func() { w.hear(1, 4, jump) })
+	w.run(time.Second, func() { w.hear(1, 4, 0) })
+	if off := w.Time(w.now()).Sub(w.truth()); off != 0 {
+		t.Errorf("the agreed time is off by %v", off)
+	}
+}
