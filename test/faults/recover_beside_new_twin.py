@@ -2,6 +2,7 @@
 """Four of five voters are lost. A twin of the fifth starts on an older image, and `recover` is run at once, with the twin as its seed.
 
 Only the original has the last write. In a second case the survivor has no twin, and has merely restarted at another address.
+In a third the twin has been restarted once.
 
 Right: `recover` refuses beside the twin, and the write is there once the twin is stopped and it is run again. It does not refuse in the second case.
 Control: no twin starts.
@@ -9,7 +10,7 @@ Control: no twin starts.
 from lib import *
 
 
-def story(twin):
+def story(twin, restarted=False):
     fleet, client = small_cluster(1, nodes=5)
     with fleet:
         *lost, e = fleet.awake()
@@ -25,6 +26,10 @@ def story(twin):
         time.sleep(4)
         if twin:
             fleet.node("twin", *fleet.place[e], seeds=fleet.addresses(lost))
+            if restarted:
+                time.sleep(2)
+                fleet.kill("twin")
+                fleet.node("twin", *fleet.place[e], at=fleet.address["twin"], seeds=fleet.addresses(lost))
         else:
             fleet.kill(e)
             fleet.restart(e, at=free_address())
@@ -43,4 +48,4 @@ def story(twin):
         return "the last write is there"
 
 
-check(lambda: every_case({"a twin": lambda: story(not CONTROL), "a new address": lambda: story(False)}))
+check(lambda: every_case({"a twin": lambda: story(not CONTROL), "a new address": lambda: story(False), "a restarted twin": lambda: story(not CONTROL, True)}))

@@ -75,7 +75,7 @@ type keeper struct {
 // save writes the identity, and then calls done unless it is nil.
 func (n *Node) save(done func()) {
 	n.keeper = keeper{saving: n.keeper.saving + 1, majority: n.roster.Majority()}
-	id := identity{Format: identityFormat, Self: n.Self(), Spec: n.spec, Machines: n.roster.Machines(), Atlas: n.cells.atlas, Founders: n.founding.founders}
+	id := identity{Format: identityFormat, Self: n.Self(), Spec: n.spec, Machines: n.roster.ToStore(), Atlas: n.cells.atlas, Founders: n.founding.founders}
 	id.FirstStandbys = n.founding.standbys
 	id.Stop, id.OldDisk, id.SinceOld, id.Testimony = n.restart.stop, n.restart.oldDisk, n.restart.sinceOld, n.currentTestimony()
 	n.env.Disk.SaveIdentity(codec.Marshal(&id), func() {

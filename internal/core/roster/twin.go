@@ -1,6 +1,10 @@
 package roster
 
-import "github.com/spotkv/spotkv/internal/base/cluster"
+import (
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
 
 // refute deals with a record of this node that it did not write in this run. One
 // that has outbid this very boot was written while this process ran, so it is a
@@ -54,4 +58,13 @@ func (r *Roster) Moved() (contacts []cluster.Contact) {
 		}
 	}
 	return contacts
+}
+
+// ToStore returns the table for a later process to Merge. This node's last other address comes first, in a
+// record without a version, which changes nothing else. A twin would otherwise forget its original at a restart.
+func (r *Roster) ToStore() []cluster.Machine {
+	if r.self.otherAddr == "" {
+		return r.Machines()
+	}
+	return slices.Insert(r.Machines(), 0, cluster.Machine{ID: r.self.ID, Cell: r.self.Cell, Addr: r.self.otherAddr})
 }

@@ -70,6 +70,26 @@ func TestRecoveryFindsATwinThatHasJustStarted(t *testing.T) {
 	}
 }
 
+func TestANodeRemembersItsLastOtherAddressThroughARestart(t *testing.T) {
+	inFleet(t, 1, 7, 1, 1, func(w *world) {
+		w.foundAndSettle()
+		m := w.voters(0)[0]
+		old, addr := m.image.clone(), m.node.Self().Addr
+		w.vanish(slices.DeleteFunc(w.running(), func(other *machine) bool { return other == m })...)
+		w.kill(m) // so that the twin has only its disk to go by
+		twin := w.addTwin(m, old)
+		for range 3 {
+			w.pass(operatorDelay)
+			moved := insist[*wire.Inspection](w, twin, &wire.Inspect{}).Moved
+			if !slices.ContainsFunc(moved, func(c cluster.Contact) bool { return c.Addr == addr }) {
+				t.Fatalf("it knows of %v, and its image was taken at %s", moved, addr)
+			}
+			w.kill(twin)
+			w.boot(twin)
+		}
+	})
+}
+
 // recoverBesideTwins says what is wrong with the plan, if anything.
 func recoverBesideTwins(t *testing.T, seed uint64, onceTheyHaveMet bool) (wrong string) {
 	inFleet(t, seed, 7, 1, 1, func(w *world) {
