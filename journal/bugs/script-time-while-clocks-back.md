@@ -10,6 +10,6 @@
 
 **What else was tried.** Nothing.
 
-**Cost.** After a true correction, `TIME` stays ahead by the step until `spotkv trust-clocks`, and then stands still for as long, since it never goes back. Before, it stood still for that long at once. Writes take nine more bytes meanwhile.
+**Cost.** After a true correction, `TIME` stays ahead by the step until `spotkv trust-clocks`, and then stands still for as long, since it never goes back. Before, it stood still for that long at once, in shards that had been written. [The others were right](time-after-a-fast-start.md). Writes take nine more bytes meanwhile.
 
 **Test.** `TestAScriptsTimeRunsOnThoughTheClocksHaveGoneBack`, and `test/faults/script_time_while_clocks_back.py`.

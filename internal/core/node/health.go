@@ -110,7 +110,8 @@ func (n *Node) timeNotice() {
 	}
 	past := surely.Sub(h.dated)
 	if h.dated != 0 {
-		if due := n.now.Mono + max(h.dated.Sub(n.time), 0); due < h.doomedAt || (h.doomedAt == 0 && past < 0) {
+		unstepped, _ := n.clock.Unstepped(n.now) // most clocks may have gone back, and the cloud's has not
+		if due := n.now.Mono + max(h.dated.Sub(max(n.time, unstepped)), 0); due < h.doomedAt || (h.doomedAt == 0 && past < 0) {
 			h.doomedAt = due
 		}
 	}

@@ -30,8 +30,9 @@ type shard struct {
 	leaderless uint8
 	searched   uint16
 	routed     bool
-	// lead is how far the shard's time was last seen ahead of the agreed time.
-	lead cluster.Millis
+	// lead is how far the shard's time was last seen ahead of the agreed time, and leadAt when.
+	lead   cluster.Millis
+	leadAt time.Duration
 	// told is the time by which its leader last found an attempt lapsed, less the monotonic clock. It counts until toldUntil.
 	told      cluster.Millis
 	toldUntil time.Duration

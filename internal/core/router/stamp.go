@@ -38,9 +38,21 @@ func (r *Router) clocksWentBack() bool {
 	return r.unstepped.Add(r.now.Mono).Sub(r.agreedTime()) > cluster.BelievedJump
 }
 
+// leadOf returns a shard's lead. One that is too small to make a write early is never corrected, so it counts only for a while.
+func (r *Router) leadOf(s *shard) cluster.Millis {
+	life := toldLife
+	if s.lead > 0 {
+		life = wire.DatingSlack // in which a time that stands still has lost it
+	}
+	if s.lead.Sub(0) <= wire.DatingSlack && r.now.Mono-s.leadAt >= life {
+		return 0
+	}
+	return s.lead
+}
+
 // shardTime estimates the time by which a node judges a shard's deadlines. A leader corrects it either way, with Late or Early.
 func (r *Router) shardTime(s *shard) cluster.Millis {
-	now := r.agreedTime() + s.lead
+	now := r.agreedTime() + r.leadOf(s)
 	if r.clocksWentBack() {
 		now = max(now, r.unstepped.Add(r.now.Mono))
 	}
@@ -58,7 +70,7 @@ func (r *Router) deadlineStart(s *shard, p *peer) cluster.Millis {
 
 // lapseStart returns the time that an attempt's life counts from. It errs early, which costs only another attempt.
 func (r *Router) lapseStart(s *shard) cluster.Millis {
-	now := r.agreedTime() + min(s.lead, 0)
+	now := r.agreedTime() + min(r.leadOf(s), 0)
 	if r.now.Mono < s.toldUntil {
 		now = max(now, s.told.Add(r.now.Mono))
 	}
@@ -67,7 +79,7 @@ func (r *Router) lapseStart(s *shard) cluster.Millis {
 
 // noteTime takes in the time that a leader gave with Late, Lapsed or Early.
 func (r *Router) noteTime(s *shard, reply *wire.Reply) {
-	if s.lead = reply.Time - r.agreedTime(); reply.Status == wire.Early {
+	if s.lead, s.leadAt = reply.Time-r.agreedTime(), r.now.Mono; reply.Status == wire.Early {
 		r.unstepped, s.toldUntil = 0, 0
 		return
 	}

@@ -199,3 +199,22 @@ func TestClocksThatWentBackCostAWriteOneMoreAttemptNowAndThen(t *testing.T) {
 		}
 	}
 }
+
+// No leader refuses a write that is dated a little ahead, or any way behind. But the first is never overtaken, and the second overtakes nothing.
+func TestALeadThatNoLeaderWouldCorrectIsForgotten(t *testing.T) {
+	for lead, life := range map[time.Duration]time.Duration{90 * ms: wire.DatingSlack, -500 * ms: toldLife} {
+		w := newWorld(t, 1)
+		w.run(time.Second)
+		w.answer = func(*wire.Request) *wire.Reply {
+			w.judgeByTheClocks()
+			return &wire.Reply{Status: wire.Early, Term: w.term, Time: w.clock().Wall.Add(lead)}
+		}
+		w.call(true).want(t, nil, 5*ms)
+		w.run(life)
+		now := w.clock().Wall
+		w.on(ownTag, true, "write")
+		if w.run(time.Second); w.sent("write")[0].Sent.Sub(now).Abs() > 2*ms {
+			t.Errorf("after a lead of %v, a write is dated %v off", lead, w.sent("write")[0].Sent.Sub(now))
+		}
+	}
+}

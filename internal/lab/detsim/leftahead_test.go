@@ -26,3 +26,22 @@ func TestClocksThatJumpedBeforeANoticeDoNotOutliveIt(t *testing.T) {
 		}
 	})
 }
+
+func TestANoticeThatComesWhileTheClocksAreBackIsHeededInTime(t *testing.T) {
+	const notice, step = 30 * time.Second, time.Minute
+	inFleet(t, 1, 5, 1, 1, func(w *world) {
+		w.setup.onDemand, w.setup.pools = 0, 5
+		w.foundAndSettle()
+		w.setAllClocks(-step)
+		w.pass(10 * time.Second)
+		doomed := w.voters(0)[:3]
+		notifyDated(doomed, doomed[0].process.clocks().Wall.Add(step+notice), false)
+		if w.pass(notice - time.Second); !w.ledger(0).newest().Parked() {
+			t.Error("a second before the deadline the shard is not parked")
+		}
+		w.setAllClocks(0)
+		if w.pass(2 * time.Minute); w.ledger(0).newest().Parked() {
+			t.Error("the false alarm has not ended")
+		}
+	})
+}
