@@ -104,10 +104,12 @@ func (m *image) has(span rows.Span) bool {
 
 // gaps returns what to fetch after some rounds, given the bytes that the image has room for.
 func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
-	lookups := map[ownerName]int{}
+	// cost is about what a collection's lookups would add: each row, and its key twice more as a span.
+	lookups, cost := map[ownerName]int{}, map[ownerName]int{}
 	for _, miss := range m.misses {
 		if miss.scanned < 0 && !isHead(miss.Lo) {
 			lookups[ownerOf(miss.Lo)]++
+			cost[ownerOf(miss.Lo)] += 3*len(miss.Lo) + 2*imageRowOverhead
 		}
 	}
 	used := map[ownerName]int{}
@@ -140,17 +142,17 @@ func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 		}
 		switch {
 		case lacking < room && size < MaxComputedBytes &&
-			(size <= n*missBytes || (own >= spareRounds && lacking <= own*eachRound/len(lookups)) || own >= spareRounds+waysDown*s.height()):
+			(size <= n*missBytes || lacking <= cost[owner] || (own >= spareRounds && lacking <= own*eachRound/len(lookups)) || own >= spareRounds+waysDown*s.height()):
 			gaps, whole[owner], room = append(gaps, Gap{span, size}), true, room-lacking
 		case n <= fewMisses && s.height() > 0:
 			ahead, added := m.ahead(x, owner.hash, &s, room)
 			gaps, room = append(gaps, ahead...), room-added
 		}
 	}
-	sought := 0 // about what the lookups will add: each row, and its key twice more as a span
-	for _, miss := range m.misses {
-		if miss.scanned < 0 && !isHead(miss.Lo) && !whole[ownerOf(miss.Lo)] {
-			sought += 3*len(miss.Lo) + 2*imageRowOverhead
+	sought := 0
+	for owner, bytes := range cost {
+		if !whole[owner] {
+			sought += bytes
 		}
 	}
 	for _, miss := range m.misses {

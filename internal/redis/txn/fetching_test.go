@@ -347,3 +347,19 @@ func TestLookupsInOneSetDoNotStarveTheScanOfAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestLookupsOfLongMembersTakeNoScriptPastItsLimit(t *testing.T) {
+	const lookUp = "for _, m in ipairs(page[2]) do n = n + redis.call('sismember', KEYS[2], m) end"
+	for count, script := range map[int]string{
+		4000: "local n, page = 0, {0, redis.call('smembers', KEYS[1])} " + lookUp + " return n",
+		5000: "local n, page = 0, {'0'} repeat page = redis.call('sscan', KEYS[1], page[1], 'count', 1000) " + lookUp + " until page[1] == '0' return n",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 4)
+			keys := w.keysApart(2)
+			w.load("sadd", keys[0], count, 1000)
+			w.load("sadd", keys[1], count, 1000)
+			w.want(one("eval", script, "2", keys[0], keys[1]), strconv.Itoa(count))
+		})
+	}
+}
