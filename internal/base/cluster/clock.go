@@ -253,7 +253,7 @@ func (c *Clock) withoutJumps(now Now, offset Millis) Millis {
 		return top.Add(-BelievedJump)
 	case c.ceiling.known:
 		return offset
-	case now.Mono < c.doubtedUntil:
+	case now.Mono < c.doubtedUntil, c.own.Sub(offset) > clockSlack: // a clock that is ahead vouches for nothing
 		return min(offset, c.unjumped)
 	}
 	return min(offset, c.own) // the others may have jumped first

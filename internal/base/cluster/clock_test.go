@@ -418,3 +418,13 @@ func TestAGatewayHoldsNoJumpThatItsClockJoinedLate(t *testing.T) {
 		t.Errorf("the agreed time is off by %v", off)
 	}
 }
+
+func TestAGatewayWhoseClockIsAheadAllAlongHoldsNoJump(t *testing.T) {
+	w := &watch{jumped: time.Hour}
+	w.run(time.Second, func() { w.hear(1, 4, 0) })
+	w.run(4*time.Second, func() { w.hear(1, 4, 8*time.Second) })
+	w.run(time.Second, func() { w.hear(1, 4, 0) })
+	if off := w.Time(w.now()).Sub(w.truth()); off != 0 {
+		t.Errorf("the agreed time is off by %v", off)
+	}
+}

@@ -70,7 +70,7 @@ func (r *Router) deadlineStart(s *shard, p *peer) cluster.Millis {
 
 // lapseStart returns the time that an attempt's life counts from. It errs early, which costs only another attempt.
 func (r *Router) lapseStart(s *shard) cluster.Millis {
-	now := r.agreedTime() + min(r.leadOf(s), 0)
+	now := r.agreedTime() + min(s.lead, 0)
 	if r.now.Mono < s.toldUntil {
 		now = max(now, s.told.Add(r.now.Mono))
 	}

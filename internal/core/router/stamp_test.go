@@ -218,3 +218,21 @@ func TestALeadThatNoLeaderWouldCorrectIsForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAttemptLapsesByAShardThatWasBehindHoweverLongAgo(t *testing.T) {
+	const behind = 2 * time.Second
+	w := newWorld(t, 1)
+	w.run(time.Second)
+	w.answer = func(*wire.Request) *wire.Reply {
+		w.judgeByTheClocks()
+		return &wire.Reply{Status: wire.Early, Term: w.term, Time: w.clock().Wall.Add(-behind)}
+	}
+	w.call(true).want(t, nil, 5*ms)
+	w.run(2 * toldLife)
+	end := w.clock().Wall.Add(DefaultHold - behind)
+	w.on(ownTag, true, "write")
+	w.run(time.Second)
+	if q := w.sent("write")[0]; cluster.Earliest(q.Lapses, q.Deadline) > end {
+		t.Errorf("it is good for %v after its hold", cluster.Earliest(q.Lapses, q.Deadline).Sub(end))
+	}
+}

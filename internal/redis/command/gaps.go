@@ -149,9 +149,13 @@ func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 			gaps, room = append(gaps, ahead...), room-added
 		}
 	}
-	sought := 0
+	// While all collections would fit whole, a scan must not run ahead: its lookups would take the room for that.
+	sought, size := 0, 0
+	for _, c := range collections {
+		size += c.size
+	}
 	for owner, bytes := range cost {
-		if !whole[owner] {
+		if !whole[owner] && size >= MaxComputedBytes {
 			sought += bytes
 		}
 	}

@@ -363,3 +363,13 @@ func TestLookupsOfLongMembersTakeNoScriptPastItsLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestAnIntersectionThatFitsIsNotRefusedForItsLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.load("sadd", keys[0], 2000, 2000)
+		w.load("sadd", keys[1], 3500, 2000)
+		w.want(one("sintercard", "2", keys[0], keys[1]), "2000")
+	})
+}
