@@ -10,6 +10,8 @@
 
 **What else was tried.** Dividing by the number of scans alone. The scan then ran so far ahead that its lookups overflowed the image, and `SINTERCARD` with `LIMIT 10000` was refused where it had been served.
 
+The first fix also let a scan run ahead when both sets would fit whole. A model-made attempt to break it had intersections of 10 MB refused, since the lookups took the room for that. Turning it off in the frugal attempt did not help. It now applies only to collections that do not fit together.
+
 **Cost.** None measured. A lookup takes three times its row's key in the image, so 50,000 members of 36 bytes are past the limit. That error took about 3.6 s on three cores, where the request used to time out.
 
-**Test.** `TestLookupsInOneSetDoNotStarveTheScanOfAnother`, and `test/faults/intersection_of_a_large_set.py`.
+**Test.** `TestLookupsInOneSetDoNotStarveTheScanOfAnother`, `TestAnIntersectionThatFitsIsNotRefusedForItsLookups`; `test/faults/intersection_of_a_large_set.py` and `intersection_under_limit_refused.py`.

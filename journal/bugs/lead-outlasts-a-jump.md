@@ -8,9 +8,11 @@
 so that gateway's writes seemed newer than those that followed them. A lead that a slow reply had made negative stayed too.
 
 **Fix.** A lead that no leader would correct is forgotten: a small one after 100 ms, and a negative one after 5 s. The gateway then dates its writes as a new one would.
+Attempts still lapse by a negative lead, however old.
 
-**What else was tried.** Nothing was built. Forgetting every lead would cost all writes in flight an attempt every 5 s while a shard's time stands far ahead.
+**What else was tried.** The first fix forgot it for that too. A model-made attempt to break it then had 20 of 20 writes land after their `UNKNOWN`, through a gateway that was 2 s ahead.
+Forgetting every lead would cost all writes in flight an attempt every 5 s while a shard's time stands far ahead.
 
 **Cost.** A gateway whose time is over 100 ms ahead of a shard's pays one more round trip to it every 5 s.
 
-**Test.** `TestALeadThatNoLeaderWouldCorrectIsForgotten`; `test/faults/lead_outlasts_a_jump.py`.
+**Test.** `TestALeadThatNoLeaderWouldCorrectIsForgotten`; `TestAnAttemptLapsesByAShardThatWasBehindHoweverLongAgo`; `test/faults/lead_outlasts_a_jump.py` and `correction_forgotten.py`.

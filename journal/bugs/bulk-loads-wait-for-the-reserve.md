@@ -1,0 +1,16 @@
+# Bulk loads of small commands on shared keys wait, and are refused in part (open)
+
+**Found by** a model-made attempt to break [the fix for hidden closes without memory](hidden-close-without-memory.md), which caused it.
+
+**How it showed.** At default settings, 40 clients each streamed 8 MB of `INCR`s on the same 200 counters. 14 or 15 of them waited 15 to 30 s for a first reply, which was `NOTAPPLIED`, as were their later writes of that key.
+`3913ea9` answers all within a second. So does this code if each client has counters of its own.
+
+**Cause.** By reading: a connection keeps its place in the reserve until it has run all that it read into it. With small commands that is hundreds of thousands, and the others' wait ends first.
+
+**Fix.** None. The other fix was kept, since without it a confirmed write can be overwritten. These refusals are clean.
+
+**What else was tried.** Nothing was built. Handing a place on as its probe ends would let the input that is read ahead grow with the number of clients, past the gateway's memory.
+
+**Cost.** The wait and the refusals.
+
+**Test.** `test/faults/small_commands_wait_for_reserve.py`, which is expected to fail.
