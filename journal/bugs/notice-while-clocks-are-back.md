@@ -1,4 +1,4 @@
-# A notice that came while most clocks were back was acted on late
+# A notice that came while most clocks were back was acted on late (open)
 
 **Found by** a model-made attempt to break the fixes for clocks. `3913ea9` has it.
 
@@ -6,10 +6,13 @@
 
 **Cause.** The cloud names a true time. The node compared it with its own clock and the agreed time, and both had gone back.
 
-**Fix.** The time is also due by the time as it ran before the step, which deadlines of writes already go by.
+**Fix.** If the time seems further away than AWS's 2 minutes, it is also due by the time as it ran before the step. That covers any step on AWS.
 
-**What else was tried.** Nothing.
+**What is left.** A shorter notice, such as Azure's 30 s, is still acted on late by a step of up to the difference. It looks like a longer notice after a true correction.
 
-**Cost.** After a true correction, and until the clocks are trusted, notices are due early by the step. A shard that would lose its majority then parks, and refuses writes, where it might have moved in time.
+**What else was tried.** `fb18059` went by the earlier time for every notice. A model-made attempt to break it corrected the clocks by a minute, which a cell remembers for 33 hours. Shards then parked as soon as a notice came,
+refused writes for 9 s, and were all lost when the one staying machine crashed. That needs no wrong clock at the time, so it was the worse bug.
 
-**Test.** `TestANoticeThatComesWhileTheClocksAreBackIsHeededInTime`; `test/faults/notice_while_clocks_are_back.py`.
+**Cost.** After a true correction, and until the clocks are trusted, a notice of over 2 minutes, as for Azure's `Terminate`, is due early by the step.
+
+**Test.** `TestANoticeThatComesWhileTheClocksAreBackIsHeededInTime`, `TestANoticeAfterATrueCorrectionIsNotDueEarly`; `test/faults/notice_after_a_correction.py`. `notice_while_clocks_are_back.py` shows what is left, and is expected to fail.

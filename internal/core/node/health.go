@@ -110,7 +110,10 @@ func (n *Node) timeNotice() {
 	}
 	past := surely.Sub(h.dated)
 	if h.dated != 0 {
-		unstepped, _ := n.clock.Unstepped(n.now) // most clocks may have gone back, and the cloud's has not
+		var unstepped cluster.Millis
+		if h.countedTo-h.came > LongestNotice+cluster.BelievedJump { // so clocks that have gone back are wrong, and no correction
+			unstepped, _ = n.clock.Unstepped(n.now)
+		}
 		if due := n.now.Mono + max(h.dated.Sub(max(n.time, unstepped)), 0); due < h.doomedAt || (h.doomedAt == 0 && past < 0) {
 			h.doomedAt = due
 		}

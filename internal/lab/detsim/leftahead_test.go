@@ -28,7 +28,7 @@ func TestClocksThatJumpedBeforeANoticeDoNotOutliveIt(t *testing.T) {
 }
 
 func TestANoticeThatComesWhileTheClocksAreBackIsHeededInTime(t *testing.T) {
-	const notice, step = 30 * time.Second, time.Minute
+	const notice, step = node.LongestNotice, time.Minute
 	inFleet(t, 1, 5, 1, 1, func(w *world) {
 		w.setup.onDemand, w.setup.pools = 0, 5
 		w.foundAndSettle()
@@ -42,6 +42,20 @@ func TestANoticeThatComesWhileTheClocksAreBackIsHeededInTime(t *testing.T) {
 		w.setAllClocks(0)
 		if w.pass(2 * time.Minute); w.ledger(0).newest().Parked() {
 			t.Error("the false alarm has not ended")
+		}
+	})
+}
+
+func TestANoticeAfterATrueCorrectionIsNotDueEarly(t *testing.T) {
+	inFleet(t, 1, 5, 1, 1, func(w *world) {
+		w.setup.onDemand, w.setup.pools = 0, 5
+		w.foundAndSettle()
+		w.setAllClocks(-5 * time.Minute)
+		w.pass(10 * time.Second)
+		doomed := w.voters(0)[:3]
+		notifyDated(doomed, doomed[0].process.clocks().Wall.Add(node.LongestNotice), false)
+		if w.pass(node.LongestNotice - 4*time.Second); w.ledger(0).newest().Parked() {
+			t.Error("the shard has parked early")
 		}
 	})
 }
