@@ -1,25 +1,28 @@
 # What the fixes since `19472a2` cost in all
 
-`19472a2` and `3a414cb` ran in turn, three times each, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. Each built its own load generator:
+`19472a2` and `decd5ea` ran in turn, three times each, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. Each built its own load generator:
 
 ```sh
 bench/compare --only spotkv --quick --rounds 1 --measures light,mixed,writes,wave
-bench/compare --only spotkv --quick --rounds 1 --measures mixed,writes --unordered   # 3a414cb only
+bench/compare --only spotkv --quick --rounds 1 --measures mixed,writes --unordered   # decd5ea only
 ```
 
 Each cell has all three runs. Nothing was tuned, and no request failed in a wave.
 
-| Measure | `19472a2` | `3a414cb` | With `--unordered` |
+| Measure | `19472a2` | `decd5ea` | With `--unordered` |
 |---|--:|--:|--:|
-| Worst 10 s p99 in a wave, reads, ms | 2.62, 2.98, 2.59 | 2.34, 2.40, 2.18 | |
-| The same, writes | 5.31, 5.50, 4.80 | 4.86, 4.42, 4.29 | |
-| Longest wait in the wave, ms | 17, 21, 14 | 14, 13, 19 | |
-| p99 at 5,000 a second, ms | 3.10, 2.94, 3.58 | 3.20, 2.82, 2.82 | |
-| CPU an operation at 5,000 a second, µs | 738, 719, 712 | 742, 687, 702 | |
-| Peak at 70% reads, pipelined, thousands a second | 120, 211, 185 | 22, 23, 24 | 141, 166, 146 |
-| Peak at 100% writes, pipelined, thousands a second | 94, 89, 93 | 12, 13, 14 | 121, 99, 99 |
+| Worst 10 s p99 in a wave, reads, ms | 52, 3.30, 2.59 | 80, 2.34, 2.30 | |
+| The same, writes | 61, 5.50, 5.70 | 94, 4.29, 4.06 | |
+| Longest wait in the wave, ms | 86, 15, 18 | 121, 15, 11 | |
+| p99 at 5,000 a second, ms | 61, 4.35, 3.90 | 52, 2.72, 3.49 | |
+| CPU an operation at 5,000 a second, µs | 1,188, 749, 716 | 1,206, 671, 806 | |
+| Peak at 70% reads, pipelined, thousands a second | 11, 202, 184 | 8, 24, 22 | 61, 156, 171 |
+| Peak at 100% writes, pipelined, thousands a second | 4, 91, 92 | 5, 13, 13 | 98, 94, 97 |
 
-The wave costs nothing more. The peaks of pipelines fell to about a seventh, because a pipeline now [keeps its order across keys](strict-order.md), which `19472a2` did not. Clients that opt out lose nothing that these runs can show:
+The host was busy during the first run of each: the machine's processors waited for it for 426 and 543 s in all, against 3 s or less in the others.
+Three earlier runs each, at `3a414cb`, agree with the quiet ones: writes' worst p99 in a wave was 4.3 to 4.9 ms against 4.8 to 5.5, and the peaks at 70% reads were 22 to 24 thousand, or 141 to 166 unordered, against 120 to 211.
+
+On a quiet host the wave costs nothing more. The peaks of pipelines fell to about a seventh, because a pipeline now [keeps its order across keys](strict-order.md), which `19472a2` did not. Clients that opt out lose nothing that these runs can show:
 the search for a peak varies by more than the gap.
 
 `3b3970b`, which was never released, recorded an ordered peak of 65,000 at pipelines of 64. No release reaches that. With `--measures mixed`, in turn, `805eb72` peaked at 18,600, 21,800 and 21,200, and `3913ea9` at 19,800, 22,700 and 23,200.
