@@ -104,7 +104,7 @@ func (m *image) has(span rows.Span) bool {
 
 // gaps returns what to fetch after some rounds, given the bytes that the image has room for.
 func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
-	// cost is about what a collection's lookups would add: each row, and its key twice more as a span.
+	// cost is about what a collection's lookups would add: each row, and its key twice more as a span. One that finds no row adds two thirds.
 	lookups, cost := map[ownerName]int{}, map[ownerName]int{}
 	for _, miss := range m.misses {
 		if miss.scanned < 0 && !isHead(miss.Lo) {
@@ -142,7 +142,7 @@ func (m *image) gaps(x *request, rounds, room int) (gaps []Gap) {
 		}
 		switch {
 		case lacking < room && size < MaxComputedBytes &&
-			(size <= n*missBytes || lacking <= cost[owner] || (own >= spareRounds && lacking <= own*eachRound/len(lookups)) || own >= spareRounds+waysDown*s.height()):
+			(size <= n*missBytes || lacking <= cost[owner]*2/3 || (own >= spareRounds && lacking <= own*eachRound/len(lookups)) || own >= spareRounds+waysDown*s.height()):
 			gaps, whole[owner], room = append(gaps, Gap{span, size}), true, room-lacking
 		case n <= fewMisses && s.height() > 0:
 			ahead, added := m.ahead(x, owner.hash, &s, room)

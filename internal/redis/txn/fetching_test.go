@@ -373,3 +373,15 @@ func TestAnIntersectionThatFitsIsNotRefusedForItsLookups(t *testing.T) {
 		w.want(one("sintercard", "2", keys[0], keys[1]), "2000")
 	})
 }
+
+func TestLookupsOfAbsentMembersFetchNoLargerSetWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(3)
+		w.load("sadd", keys[0], 1000, 1999)
+		w.load("sadd", keys[1], 2800, 2000)
+		w.load("sadd", keys[2], 2600, 2000)
+		const script = "for _, m in ipairs(redis.call('smembers', KEYS[1])) do redis.call('sismember', KEYS[2], m) end return #redis.call('smembers', KEYS[3])"
+		w.want(one("eval", script, "3", keys[0], keys[1], keys[2]), "2600")
+	})
+}
