@@ -1,0 +1,16 @@
+# A filled node that has been replaced keeps its files (open)
+
+**Found by** a model-made attempt to break [the fix for filled disks](others-fill-every-disk.md).
+
+**How it showed.** Another program filled one disk, 100 MB were written, and a sixth machine joined. The shards healed, but the filled machine stayed ailing, with no replica and over 100 MB of files. `3913ea9` does that too.
+A second form came with that fix: the node gives its reserve up during a pause of two others, and the disk is filled again.
+
+**Cause.** By reading: an ailing node goes on taking entries, and the jobs that are queued ahead of a deletion use the reserve up.
+
+**Fix.** None. A deletion could pass the jobs of replicas that are to be deleted too.
+
+**What else was tried.** Nothing.
+
+**Cost.** None.
+
+**Test.** `test/faults/spent_then_drop.py`, which is expected to fail. Its control fails too, unless `MB=1`.
