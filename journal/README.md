@@ -5,7 +5,9 @@ Where a fix left something, its file says so, and the README's [known issues](..
 
 ## Open bugs
 
+- [A write that is on its way while a jump is mended can land after its `UNKNOWN`](bugs/attempt-across-a-mending.md)
 - [Writes behind a failed one were applied](bugs/behind-failed-write.md)
+- [Bulk loads of small commands on shared keys wait, and are refused in part](bugs/bulk-loads-wait-for-the-reserve.md)
 - [On busy processors p99 is over 50 ms, and the full fleet has not carried its rate](bugs/busy-processors.md)
 - [A cell that starts on fast clocks deletes live keys](bugs/cell-starts-on-fast-clocks.md)
 - [`cjson.encode` gives another text than Valkey and release `16adb7a`](bugs/cjson-text-changes.md)
@@ -13,34 +15,46 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A survivor that was cut off says falsely that no saved write is missing](bugs/cut-off-voter-vouches.md)
 - [Django starts an empty session when a read fails](bugs/django-blank-cart.md)
 - [A hash's expired fields made reads slow](bugs/expired-fields-cost.md)
+- [Expired fields kept a hash full](bugs/expired-fields-fill-a-hash.md)
 - [A failed `WATCH` aborts the next caller's transaction](bugs/failed-watch-in-a-pool.md)
+- [A filled node that has been replaced keeps its files](bugs/filled-node-keeps-its-files.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](bugs/forgotten-by-every-disk.md)
-- [Short of memory, a gateway started writes whose close was hidden](bugs/hidden-close-without-memory.md)
 - [A closed connection's writes overwrote later ones](bugs/hidden-close.md)
+- [A starved leader of a hot shard called itself slow in a dip of its traffic](bugs/hot-leader-called-slow.md)
 - [Behind hundreds of gateways, transactions on two hot keys collapse to zero](bugs/hot-transactions-many-gateways.md)
 - [A reboot of the last old node closed an upgrade's way back](bugs/last-old-node-away.md)
+- [A wave that was taken for a shutdown lost a cell's data](bugs/last-voter-not-parked.md)
 - [A write that was given up overwrote one that another gateway confirmed](bugs/late-write-other-gateway.md)
+- [A learner that had its copy was dropped and added again](bugs/learner-added-again.md)
 - [Under an overload of large writes, not every move ends within the notice](bugs/moves-miss-notice.md)
+- [A notice that came while most clocks were back was acted on late](bugs/notice-while-clocks-are-back.md)
+- [One clock that was left ahead after a mended jump ruled for ten minutes](bugs/one-clock-left-ahead.md)
 - [One full machine refuses growing writes on all its shards](bugs/one-full-machine.md)
-- [`DEL` fails when another program has filled the disks](bugs/others-fill-every-disk.md)
+- [`DEL` fails while another program keeps filling the disks](bugs/others-keep-filling.md)
+- [A write that was given up while it waited at its leader overwrote a later one](bugs/overtaken-while-waiting.md)
 - [One more fault stops a parked shard](bugs/parked-then-one-fault.md)
 - [A password that worked alone was refused beside another](bugs/password-beside-another.md)
+- [phpredis turns errors into ordinary answers](bugs/phpredis-hides-errors.md)
 - [Many steps on a large collection across tags took a round for each row](bugs/pops-across-tags.md)
 - [After `recover`, a majority that was only cut off confirms writes that vanish](bugs/recover-cut-off-majority.md)
-- [recover beside twins took the short log](bugs/recover-sees-one-twin.md)
 - [A write that a library sends again applies twice](bugs/resent-write-applies-twice.md)
+- [A restart of a node whose disk another program filled stops all new keys](bugs/restart-of-a-filled-node.md)
+- [A script across tags is refused while one of its shards' times is ahead](bugs/script-between-shard-times.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](bugs/shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](bugs/shutdown-of-all.md)
-- [`SIGUSR1` to all at once leaves some nodes without a stop record](bugs/stop-at-once-leaves-no-record.md)
+- [Slow commands in a pipeline were taken for stalls](bugs/slow-commands-taken-for-stalls.md)
 - [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](bugs/successor-ioredis.md)
+- [After a start on fast clocks, a script's `TIME` is ahead](bugs/time-after-a-fast-start.md)
 - [A long title in a password file is a password](bugs/title-is-a-password.md)
 - [In a saturated cell some writes outlast their hold](bugs/unknown-under-overload.md)
 - [A wrong --advertise blinded the status, which advised recover](bugs/unreachable-planner.md)
+- [One filled disk made its pool want hundreds of machines](bugs/wanted-after-a-filled-disk.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice](bugs/writes-outlast-hold.md)
 
 ## Fixed bugs
 
 - [`test/ablation/build` failed](bugs/ablation-build.md)
+- [A leader took a write after its `UNKNOWN`, when its time and the gateway's differed](bugs/attempt-outlasts-its-hold.md)
 - [A large range could not be removed](bugs/backlog-removal.md)
 - [A backup said that the planner knew of no replica, when it had not answered](bugs/backup-blames-planner.md)
 - [A backup held a whole list in memory](bugs/backup-holds-a-list.md)
@@ -99,20 +113,26 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [Go client: abandoned reads blocked every shard, and the longest hold overflowed](bugs/go-client-hold.md)
 - [A script that read 500 bytes was refused as over 12 MiB](bugs/guess-fills-the-image.md)
 - [A script was refused for reading two tags of one shard in turn](bugs/guess-forgets-a-tag.md)
+- [Rows that a script never read still had it refused as over 12 MiB](bugs/guess-in-one-shard.md)
 - [A write that lost two nodes in turn got `UNKNOWN` before its deadline](bugs/harmful-unknown-early.md)
+- [Short of memory, a gateway started writes whose close was hidden](bugs/hidden-close-without-memory.md)
 - [A busy shard never got its standby back](bugs/hot-standby.md)
 - [Transactions on two hot keys collapsed to zero under a small overload](bugs/hot-transactions-collapse.md)
 - [A shard had no leader, though a voter reached a majority](bugs/hub-with-short-log.md)
 - [A replica's AOF base was imported as whole](bugs/import-replica-base.md)
 - [One SINTER took a majority of nodes past their memory](bugs/intersection-memory.md)
+- [An intersection with a large set of another shard was never served](bugs/intersection-of-a-large-set.md)
+- [A brief jump of the clocks withdrew a notice for good](bugs/jump-ends-a-notice.md)
 - [A large command beside a long script took a small node past its memory](bugs/large-beside-script.md)
 - [One large write on thin links stopped its shard for minutes](bugs/large-write-stops-shard.md)
 - [A delayed drain undid its cancel](bugs/late-drain-undoes-cancel.md)
 - [A leader whose time trailed did not park before a deadline](bugs/late-notice-deadline.md)
+- [After a mended jump a gateway dated its writes ahead for good](bugs/lead-outlasts-a-jump.md)
 - [The leader of a busy shard never handed over](bugs/leader-never-hands-over.md)
 - [A lost or stuck reader of the log stopped a cell](bugs/log-reader-gone.md)
 - [After one long wait, no node could start again](bugs/long-hold-stops-restart.md)
 - [A long pipeline hung for 31 s, and was cut](bugs/long-pipeline.md)
+- [Lookups of long members took a script past its limit](bugs/lookups-of-long-members.md)
 - [A transaction across tags was refused if it touched 130 members and then read the collection](bugs/lookups-then-a-scan.md)
 - [No log told of a notice, a loss or a drain](bugs/losses-unlogged.md)
 - [A damaged end of the manifest brought back an older replica, which voted](bugs/manifest-forgets-install.md)
@@ -122,15 +142,18 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [Rails kept stale values](bugs/mset-across-tags.md)
 - [New parents of the data directory were not synced](bugs/new-parents-unsynced.md)
 - [A new planner let a shard with two histories serve old values](bugs/new-planner-ends-a-halt.md)
+- [A new planner let `trust-clocks` through just after a step back](bugs/new-planner-trusts-a-step-back.md)
 - [A new machine expired no key for its first 2 s](bugs/newcomer-expires-nothing.md)
 - [A node's memory passed its bound in three ways](bugs/node-memory-kept.md)
 - [A slow metadata service hid notices, and a doomed machine forgot its own](bugs/notices-missed-or-forgotten.md)
 - [The second release's backup tore transactions, and exited 0](bugs/old-backup-tears.md)
 - [An old node that started for a moment deleted every standby](bugs/old-node-deletes-standbys.md)
+- [An error on one of AWS's items hid the others](bugs/one-aws-item-hides-others.md)
 - [A long script that outlasted one key held up short requests of other tags](bugs/one-expiry-holds-shard.md)
 - [One clock that was fast at a start let a later jump delete live keys](bugs/one-fast-clock-voids-ceiling.md)
 - [One pop across tags fetched the whole sorted set](bugs/one-pop-fetches-all.md)
 - [A secret that only one side refused was never named](bugs/one-sided-secret.md)
+- [`DEL` failed when another program had filled the disks](bugs/others-fill-every-disk.md)
 - [In an outage the machines with the last copies were shown as empty](bugs/outage-looks-empty.md)
 - [An export or a backup replaced another](bugs/output-overwritten.md)
 - [An overloaded shard was not parked](bugs/overload-not-parked.md)
@@ -150,6 +173,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [After a cell's loss, recover fenced only eight machines, and machines were wanted in a nameless pool](bugs/recover-fences-eight.md)
 - [`recover` fenced the machines that it told the operator to bring back](bugs/recover-fences-sound-copies.md)
 - [A shard rebuilt from a copy with a bad block stayed down](bugs/recover-from-bad-block.md)
+- [recover beside twins took the short log](bugs/recover-sees-one-twin.md)
 - [`recover` deleted a shard's last copies for one bad block each](bugs/recover-wipes-damaged.md)
 - [redis-py applied a transaction twice at the settings of the manual](bugs/redis-py-transaction-twice.md)
 - [A gateway refused a write to a shard that had been rebuilt](bugs/refused-by-an-old-route.md)
@@ -172,16 +196,24 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [Scripts in the same millisecond drew the same random numbers](bugs/script-random-repeats.md)
 - [A script on two shards got a TIME that another script had](bugs/script-time-across-shards.md)
 - [A script's `TIME` could repeat after a change of leader](bugs/script-time-repeats.md)
+- [Locks that ended some seconds after a script's `TIME` vanished when the clocks were mended](bugs/script-time-while-clocks-back.md)
 - [The scrub took away a backup's pace](bugs/scrub-stalls-backups.md)
 - [A second run with `overwrite` missed keys that were changed during the first](bugs/second-run-misses-changes.md)
 - [A second run of a restore overlooked a large hash](bugs/second-run-overlooks-a-hash.md)
 - [A restore or import that was run again revived deleted keys](bugs/second-run-revives-keys.md)
 - [A second run with another `--existing` undid writes, or ended half done](bugs/second-run-under-another-rule.md)
+- [A secret in a pipe gave misleading advice, or a long wait](bugs/secret-in-a-pipe.md)
 - [A seed said that the sweep held up a writer](bugs/seed-churn-of-another-type.md)
+- [The simulation expected room on a disk that it had made too small](bugs/seed-disk-full-from-the-start.md)
+- [The simulation expected a leader after a blackout and a lost replica](bugs/seed-image-before-a-replica.md)
 - [A seed said that a large value was sent again](bugs/seed-large-value-detour.md)
+- [The simulation called a shard lost that was serving](bugs/seed-serving-shard-called-lost.md)
+- [The simulation expected a write to be served just after a recovery](bugs/seed-write-just-after-a-recovery.md)
 - [Given seeds of two clusters, a program took whichever answered first](bugs/seeds-of-two-clusters.md)
 - [Commands of many short words took a gateway past its memory](bugs/short-words.md)
 - [A zero in a script had the wrong sign](bugs/sign-of-zero.md)
+- [`SIGTERM` near a notice's deadline was withdrawn with the notice](bugs/sigterm-after-a-notice.md)
+- [In an outage the silent machines were shown as empty](bugs/silent-machines-look-empty.md)
 - [One silent name server stopped joins and repairs](bugs/silent-name-server.md)
 - [Deep pipelines crawled for up to 15 s after a stall](bugs/slow-after-stall.md)
 - [A few slow clients made a gateway refuse the others](bugs/slow-clients.md)
@@ -197,6 +229,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A half-built standby started again when it was called up](bugs/standby-starts-again.md)
 - [A machine that missed `standbys on` or `off` undid it](bugs/standbys-undone.md)
 - [A script across tags that took one step on each of many collections was never served](bugs/step-on-each-of-many.md)
+- [`SIGUSR1` to all at once left some nodes without a stop record](bugs/stop-at-once-leaves-no-record.md)
 - [A stopping gateway answered `UNKNOWN` while a leader could still take the write](bugs/stopping-gateway-unknown-early.md)
 - [node-redis lost a `WATCH`, tore a `MULTI` or changed database at a move](bugs/successor-node-redis.md)
 - [One full or hung disk blocked recover](bugs/survivor-disk-blocks-recover.md)
@@ -221,6 +254,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [The manual's restart loop failed with its own AWS settings](bugs/wait-by-host.md)
 - [`wait --machine` succeeded for a node that kept crashing](bugs/wait-misses-restarts.md)
 - [`WATCH` of many absent keys took seconds](bugs/watch-many.md)
+- [`EXEC` ran though its commands found a watched key expired](bugs/watched-key-expires-in-exec.md)
 - [An overload of transactions collapsed a cell to zero, even if no two shared a key](bugs/wide-transactions-collapse.md)
 - [A write over many keys never ended while others wrote to some of them](bugs/wide-write-starves.md)
 - [Connections without a password stopped those with one](bugs/without-password.md)

@@ -21,6 +21,9 @@ A model that made none of these changes has read each, and every other change to
 | `TestSmallCollectionsThatComeWithTheirKeysTakeNoScriptPastItsLimit` | Wrong: it allowed 1,000 calls of any kind. An attempt may meet the locks of the one before and be repeated, at 256 calls each: 423 to 1,085 in 40 runs | It counts the script's runs, which were 17 in the five that were looked at, and allows no more. Twice the rounds are caught. **Looser** in that calls have no limit, and that of runs follows `bareRounds` |
 | The simulation's last write of a watched key | Wrong: it [had one try just after a recovery](bugs/seed-write-just-after-a-recovery.md), where the manual allows a second | **Looser** by 2 s. It tried again after any error, and now does only after `NOTAPPLIED`. Its seed fails before and passes after |
 | The story `fillDisks` | Wrong: it [made disks that were rightly full from the start](bugs/seed-disk-full-from-the-start.md) | The same checks. A disk that holds over 48 KiB gets more room, by all that it holds and not only its largest replica, so a very full one may not fill. Its seed fails before and passes after |
+| The simulation's check for a lost majority (`cb4dbfe`) | Wrong: it [called a shard lost that was serving](bugs/seed-serving-shard-called-lost.md) | **Looser**: a shard with a leader has the usual time to heal. **Not read by another** |
+
+Of the changes after `2d5a513`, a model that made none of them has read `floodWithLargeWrites`, `TestASlowPathToAHotKeyCostsOneMoreAttempt`, and the reviewer's own (`2189e9f`, `6ace9aa`, `b715c12`). They are as strict, or stricter. The others only add cases, but for the row above.
 
 ## Since `54dfc73`
 
@@ -150,4 +153,4 @@ A crash or a hang did not count, and each test had just passed unplanted. A mode
 `TestAPipelineOfAnyLengthIsServed` fits in a connection's 64 MiB, so it notices a gateway that stops reading ahead only if that limit is lowered too. `TestAPipelineIsReadOnWhileItsRepliesAreUnread` catches it as it is.
 `TestCountedKeysAreNotTakenForSomeShards` catches a lower `leastSlotsMissed`, but passes without `leastSlotsUsed`.
 
-Seed 675 fails unplanted, at `3913ea9` and since, with "a busy shard was copied again". No other of seeds 1 to 1,000 does. A learner had just got its copy when another voter got a notice, and it was dropped and added again on the same machine. That wastes a copy. It is not mended.
+Of seeds 1 to 1,000, only [675](bugs/learner-added-again.md) fails unplanted. Seed 4300004313 did at `12d510f`, with "the sweep held up a writer": its story begins 0.3 s after a long partition, while the gateway still refuses at once. That check is not mended.

@@ -1,4 +1,4 @@
-# A starved leader of a hot shard called itself slow in a dip of its traffic
+# A starved leader of a hot shard called itself slow in a dip of its traffic (open)
 
 **Found by** `TestAMachineThatAHotKeyOverloadsIsNotSlow`, after [another fix](overtaken-while-waiting.md) had changed the course of its one seed.
 
@@ -14,4 +14,4 @@ The highest of the ten left 0 of 16, but one burst then kept a slow machine's le
 
 **Cost.** A machine that turns slow just after lasting heavy traffic is found up to seven intervals later. A wrong verdict costs a change of leader.
 
-**Test.** `TestAMachineThatAHotKeyOverloadsIsNotSlow`, unchanged.
+**Test.** `TestAMachineThatAHotKeyOverloadsIsNotSlow`, unchanged. What is left has no expected failure.

@@ -1,4 +1,4 @@
-# A write that was given up while it waited at its leader overwrote a later one
+# A write that was given up while it waited at its leader overwrote a later one (open)
 
 **Found by** a model-made reading of the fix for [late writes through another gateway](late-write-other-gateway.md).
 
@@ -17,4 +17,4 @@ Counting the rows that such a write has read as changed was not built: claims do
 **Cost.** A write that waits while a later one of its group of tags lands takes one more round trip, and loses its place in the queue for a worker. A light job may be evaluated twice.
 Loads of scripts, transactions and `INCR`s on one tag through three gateways differed by no more than their runs did from each other, which was up to a factor of three on shared cores.
 
-**Test.** `TestAWriteThatIsOvertakenWhileItWaitsGoesBackToItsGateway`, `TestASlowJobIsNotSentBackForWritesThatWaitBehindItOrSpareItsRows`, `TestAJobThatIsSentBackKeepsItsClaim`, `test/faults/given_up_while_waiting.py`.
+**Test.** `TestAWriteThatIsOvertakenWhileItWaitsGoesBackToItsGateway`, `TestASlowJobIsNotSentBackForWritesThatWaitBehindItOrSpareItsRows`, `TestAJobThatIsSentBackKeepsItsClaim`, `test/faults/given_up_while_waiting.py`. `TestOpenBugARunningScriptLandsAfterALaterWriteThatChangesNothing` shows what is left.

@@ -1,4 +1,4 @@
-# One filled disk made its pool want hundreds of machines
+# One filled disk made its pool want hundreds of machines (open)
 
 **Found by** a model-made test of the operator's tools.
 
@@ -14,4 +14,4 @@ So a machine whose disk is mostly filled, and which has some room left, still co
 
 **Cost.** A full pool of machines that are much smaller than the others first asks for too few.
 
-**Test.** Three cases of `TestMachinesWanted`; `test/faults/wanted_explodes.py`, `wanted_explodes_when_full.py`.
+**Test.** Three cases of `TestMachinesWanted`; `test/faults/wanted_explodes.py`, `wanted_explodes_when_full.py`. `TestOpenBugAMostlyFilledDiskMakesItsPoolWantManyMachines` shows what is left.

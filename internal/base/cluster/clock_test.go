@@ -313,6 +313,34 @@ func TestOneClockThatIsLeftAheadAfterAJumpCountsForNothing(t *testing.T) {
 	}
 }
 
+func TestOpenBugOneClockThatIsLeftAheadAfterASmallJumpIsHeld(t *testing.T) {
+	for name, c := range map[string]struct {
+		onNode, startsDuringIt bool
+		jump, length           time.Duration
+	}{
+		"a node":                          {true, false, 800 * time.Millisecond, 4 * time.Second},
+		"a gateway that starts during it": {false, true, 8 * time.Second, 4 * time.Second},
+		"a gateway, after long":           {false, false, 8 * time.Second, 2 * holdover},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := &watch{}
+			if c.onNode {
+				w.startCell()
+			}
+			if !c.startsDuringIt {
+				w.run(time.Second, func() { w.hear(1, 4, 0) })
+			}
+			w.jumped = c.jump
+			w.run(c.length, func() { w.hear(1, 4, c.jump) })
+			w.run(time.Minute, func() { w.hear(1, 4, 0) })
+			if off := w.forLifetimes().Sub(w.truth()); off > clockSlack {
+				t.Skipf("expected to fail: a minute after the mending its time is %v ahead (journal/bugs/one-clock-left-ahead.md)", off)
+			}
+			t.Error("the bug no longer shows: make this an ordinary test")
+		})
+	}
+}
+
 // forLifetimes returns the time at which a gateway starts them, or that a node trusts and expires keys by.
 func (w *watch) forLifetimes() Millis {
 	if w.cell > 0 {

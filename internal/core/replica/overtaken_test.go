@@ -247,3 +247,19 @@ func TestOpenBugAWriteOverwritesOneThatWasSentWithinItsLeeway(t *testing.T) {
 	}
 	t.Error("the bug no longer shows: make this an ordinary test")
 }
+
+func TestOpenBugARunningScriptLandsAfterALaterWriteThatChangesNothing(t *testing.T) {
+	w := newStory(t)
+	w.play("cluster 5 5; send 1 MSET {t}a 0 {t}k 0; send 1 DEL {t}k; stall workers 1")
+	old := w.attempt(1, slowScript+" 2 {t}a {t}k")
+	w.post(w.machine("1"), old)
+	w.play("wait 2ms; unstall workers 1; wait 1ms; stall workers 1; wait 20ms") // its light run ends, and its client gives it up
+	w.arrives("1", w.attempt(1, "DEL {t}k"), "0")
+	if old.answered {
+		t.Fatalf("the script did not wait: %v", old.outcomes)
+	}
+	if w.play("unstall workers 1; wait 50ms"); old.outcomes["OK"] == 1 {
+		t.Skip("expected to fail: a script that was given up set a key after its DEL (journal/bugs/overtaken-while-waiting.md)")
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}

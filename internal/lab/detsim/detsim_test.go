@@ -47,6 +47,17 @@ func runSeeds(t *testing.T, from uint64, count int) []Result {
 	return results
 }
 
+func TestOpenBugALearnerThatHasItsCopyIsDroppedAndAddedAgain(t *testing.T) {
+	switch f := Run(675, Options{}).Failure; {
+	case f == nil:
+		t.Error("the seed no longer shows the bug: find another, or make this an ordinary test")
+	case f.Check == copiedAgain:
+		t.Skipf("expected to fail: %s: %s (journal/bugs/learner-added-again.md)", f.Check, f.Detail)
+	default:
+		t.Errorf("%s\n%s", f.Check, f.Detail)
+	}
+}
+
 // The second run is traced, since a trace is of no use if it changes the run.
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := uint64(1); seed <= 2*seeds(6); seed++ {

@@ -55,6 +55,21 @@ func TestMachinesWanted(t *testing.T) {
 	}
 }
 
+func TestOpenBugAMostlyFilledDiskMakesItsPoolWantManyMachines(t *testing.T) {
+	status := Status{Spec: cluster.Spec{Cells: 1}, Shards: wire.ShardCounts{Total: 84}}
+	for i := range 7 {
+		status.Machines = append(status.Machines, wire.MachineStatus{
+			Machine: cluster.Machine{Pool: cluster.PoolID(fmt.Sprint(i))}, Replicas: 60, Bytes: 60, Room: 10000,
+		})
+	}
+	filled := &status.Machines[0]
+	filled.Replicas, filled.Bytes, filled.Room = 2, 2, 1
+	if pools := status.SumPools(Sizing{Fill: 0.5, Ops: 1000}); pools[0].Wanted > 2*pools[1].Wanted {
+		t.Skipf("expected to fail: its pool wants %d machines, and the others %d (journal/bugs/wanted-after-a-filled-disk.md)", pools[0].Wanted, pools[1].Wanted)
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}
+
 func TestMachinesWantedLeaveRoomForStandbys(t *testing.T) {
 	// 1,000 shards of 10 bytes are on ten machines a pool, each with space for 2,000.
 	for name, c := range map[string]struct {
