@@ -40,6 +40,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A write that a library sends again applies twice](bugs/resent-write-applies-twice.md)
 - [A restart of a node whose disk another program filled stops all new keys](bugs/restart-of-a-filled-node.md)
 - [A script across tags is refused while one of its shards' times is ahead](bugs/script-between-shard-times.md)
+- [Keys expire late after half of a cell is lost and the rest restart](bugs/shrunk-cell-expires-late.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](bugs/shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](bugs/shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](bugs/slow-commands-taken-for-stalls.md)
@@ -47,7 +48,6 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [After a start on fast clocks, a script's `TIME` is ahead](bugs/time-after-a-fast-start.md)
 - [A long title in a password file is a password](bugs/title-is-a-password.md)
 - [In a saturated cell some writes outlast their hold](bugs/unknown-under-overload.md)
-- [A wrong --advertise blinded the status, which advised recover](bugs/unreachable-planner.md)
 - [One filled disk made its pool want hundreds of machines](bugs/wanted-after-a-filled-disk.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice](bugs/writes-outlast-hold.md)
 
@@ -249,6 +249,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [A restore took a failed, torn backup for whole](bugs/unconfirmed-backup-restores.md)
 - [A backup replaced the last copy of a shard](bugs/undecided-copy-replaced.md)
 - [A malformed RESTORE, or tiny scores, froze nodes](bugs/unmetered-parsing.md)
+- [A wrong --advertise blinded the status, which advised recover](bugs/unreachable-planner.md)
 - [A standby that its leader could not reach was called up](bugs/unreachable-standby.md)
 - [Sound nodes were unready after a large drain](bugs/unready-after-a-drain.md)
 - [The manual's restart loop failed with its own AWS settings](bugs/wait-by-host.md)

@@ -12,18 +12,19 @@ A model that made none of these changes has read each, and every other change to
 | `TestADeadlinePassesThoughItsGatewayAndItsLeaderAreBothAhead` | Wrong: it wanted `Late`, [which got every retry refused too](bugs/attempt-outlasts-its-hold.md). It did fail with its fix taken out | Wants the refusal `Early`, and that the write is taken while it is good. A plant against each is caught |
 | `unknown_lands_two_fast_clocks.py` | Three turns an hour ahead | The same, after four turns at 1 s and 3 s. It also counts late writes that overwrite nothing |
 | The story `blackOutOnOldDisks` | Wrong: it [wanted a leader of a shard that had lost a voter and then all power](bugs/seed-image-before-a-replica.md) | **Looser** in the rare seed whose image lacks a replica: that disk is not put back, so answers there go unchecked too, and the manual now names that wait. The directed tests still need both disks back, and their plant is caught. A machine that kept its disk was also excused a second vote, and no longer is |
-| `TestASlowPathToAHotKeyCostsOneMoreAttempt` | Outdated: a path of 5 ms was within the leeway, [which let a given-up write land](bugs/late-write-other-gateway.md) | One attempt at 1 ms, and two at 5 ms. The other cases are the same. Not yet read by another |
-| The story `floodWithLargeWrites` | Wrong: it wanted one second of its flood to fill a node's memory, which 3 of 24 runs missed on other seeds | The flood goes on until it has, for 5 s at most. Its assertions hold throughout, and it must still fill. Not yet read by another |
-| `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | [Its bug is fixed](bugs/hidden-close-without-memory.md) | `TestWithoutMemoryAWriteBehindAnotherWaitsForRoomWithNoFence` and its neighbours. A write may still go first if nobody else has used its key. Not yet read by another |
+| `TestASlowPathToAHotKeyCostsOneMoreAttempt` | Outdated: a path of 5 ms was within the leeway, [which let a given-up write land](bugs/late-write-other-gateway.md) | One attempt at 1 ms, and two at 5 ms. The other cases are the same |
+| The story `floodWithLargeWrites` | Wrong: it wanted one second of its flood to fill a node's memory, which 3 of 24 runs missed on other seeds | The flood goes on until it has, for 5 s at most. Its assertions hold throughout, and it must still fill |
+| `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | [Its bug is fixed](bugs/hidden-close-without-memory.md) | `TestWithoutMemoryAWriteBehindAnotherWaitsForRoomWithNoFence` and its neighbours. A write may still go first if nobody else has used its key |
 | `TestOpenBugARecoveryMissesATwinThatHasJustStarted`, and the simulation's `recover` | Its bug is fixed | An ordinary test with the same seeds, which restores the timing that `TestRecoveryTakesTheTwinWithTheLongerLog` gave up. The simulation finds twins by the command's own code |
 | `TestOpenBugWithoutMemoryAWriteStartsThoughItsCloseMayBeHidden` | Its bug is fixed | No write may start behind another connection's use of its key. One may start if nobody has used its key, which no client can tell from an earlier start |
 | `TestTerminate`, `TestFencedNodeStartsAfreshAndKeepsItsNotice`, the tests of clocks, `TestMachinesWanted`, `TestPageInABrowser`, `TestWhichTwinToKeep`, the model fleet of `admin`, the test of a watch, `slow_clock_not_parked.py` | | A further assertion or case, or the same with a shared helper |
 | `TestSmallCollectionsThatComeWithTheirKeysTakeNoScriptPastItsLimit` | Wrong: it allowed 1,000 calls of any kind. An attempt may meet the locks of the one before and be repeated, at 256 calls each: 423 to 1,085 in 40 runs | It counts the script's runs, which were 17 in the five that were looked at, and allows no more. Twice the rounds are caught. **Looser** in that calls have no limit, and that of runs follows `bareRounds` |
 | The simulation's last write of a watched key | Wrong: it [had one try just after a recovery](bugs/seed-write-just-after-a-recovery.md), where the manual allows a second | **Looser** by 2 s. It tried again after any error, and now does only after `NOTAPPLIED`. Its seed fails before and passes after |
 | The story `fillDisks` | Wrong: it [made disks that were rightly full from the start](bugs/seed-disk-full-from-the-start.md) | The same checks. A disk that holds over 48 KiB gets more room, by all that it holds and not only its largest replica, so a very full one may not fill. Its seed fails before and passes after |
-| The simulation's check for a lost majority (`cb4dbfe`) | Wrong: it [called a shard lost that was serving](bugs/seed-serving-shard-called-lost.md) | **Looser**: a shard with a leader has the usual time to heal. **Not read by another** |
+| The simulation's check for a lost majority (`cb4dbfe`) | Wrong: it [called a shard lost that was serving](bugs/seed-serving-shard-called-lost.md) | **Looser**: a shard with a leader has the usual 120 s to heal, so a loss of margin that heals goes unreported |
 
-Of the changes after `2d5a513`, a model that made none of them has read `floodWithLargeWrites`, `TestASlowPathToAHotKeyCostsOneMoreAttempt`, and the reviewer's own (`2189e9f`, `6ace9aa`, `b715c12`). They are as strict, or stricter. The others only add cases, but for the row above.
+Another such model has read the changes from there to `decd5ea`, and the first one's own (`2189e9f`, `6ace9aa`, `b715c12`). It found `cb4dbfe` looser, as above, and `floodWithLargeWrites` only in having 5 s to fill.
+No other has read those after `decd5ea`. They add tests, and give one new test of notices a notice of 2 minutes, since its first fix was narrowed.
 
 ## Since `54dfc73`
 
@@ -122,7 +123,7 @@ All 26 stories have: 8 by their plants in `test/mutants`, and 18 here. Its other
 The bugs were planted at `3913ea9`, on a loaded machine. For 109 unit tests and the stories, a program forced one condition or dropped one statement at a time, among those that the test runs and few others do.
 A crash or a hang did not count, and each test had just passed unplanted. A model read each result, and chose a plant itself where there was none, or none that bore on the test's name. So each test notices some such bug, which does not show that each of its assertions can fail.
 
-**Three tests missed the bug that they are named for.** Each keeps its cases and limits, passes unplanted, and now catches the plant. The model that found this mended them, and no other has read that.
+**Three tests missed the bug that they are named for.** Each keeps its cases and limits, passes unplanted, and now catches the plant. The model that found this mended them.
 
 | Test | Planted, and missed | Why | Now |
 |---|---|---|---|

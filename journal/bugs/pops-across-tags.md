@@ -15,4 +15,4 @@ A script that reads collections in turn gets them all at once only if they have 
 
 **Cost.** Up to about 1 MiB of a collection is fetched and not used, and counts toward the 12 MiB. A request that got the error at once may now keep its keys for its whole hold.
 
-**Test.** `TestManyPopsAndDrawsOfALargeCollectionTakeFewRounds`, `TestOnlyUndeclaredKeysCountTowardTheLimitOfFetches`, `TestDeepOrdersAnswerAcrossShardsAsInOne`; `test/faults/pops_across_tags.py`. `TestOpenBugScatteredStepsTakeARoundEach` shows what is open.
+**Test.** `TestManyPopsAndDrawsOfALargeCollectionTakeFewRounds`, `TestOnlyUndeclaredKeysCountTowardTheLimitOfFetches`, `TestDeepOrdersAnswerAcrossShardsAsInOne`; `test/faults/pops_across_tags.py`. `TestOpenBugScatteredStepsTakeARoundEach` and `test/faults/one_pop_fetches_all.py` show what is open.

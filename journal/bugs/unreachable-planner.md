@@ -1,4 +1,4 @@
-# A wrong --advertise blinded the status, which advised recover (open)
+# A wrong --advertise blinded the status, which advised recover
 
 **Found by.** A model-made test of founding, recovery and the status.
 
