@@ -44,6 +44,7 @@ Where a fix left something, its file says so, and the README's [known issues](..
 - [`SIGTERM` from a loop left shards that needed every last machine](bugs/shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](bugs/shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](bugs/slow-commands-taken-for-stalls.md)
+- [A shard was lost in a wave while its only staying voter was fetching a copy](bugs/staying-voter-still-fetching.md)
 - [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](bugs/successor-ioredis.md)
 - [After a start on fast clocks, a script's `TIME` is ahead](bugs/time-after-a-fast-start.md)
 - [A long title in a password file is a password](bugs/title-is-a-password.md)

@@ -87,3 +87,10 @@ var hazards = []string{
 	"state: unsynced records lost", "state: a node set its data aside", "state: cold election", "state: parked",
 	"fault: damaged log", "fault: damaged store", "fault: old disk", "fault: empty disk", "fault: power loss on three members",
 }
+
+func TestOpenBugAShardIsLostWhileItsOnlyStayingVoterFetchesACopy(t *testing.T) {
+	if f := Run(4400010069, Options{}).Failure; f != nil {
+		t.Skipf("expected to fail: %s: %s (journal/bugs/staying-voter-still-fetching.md)", f.Check, f.Detail)
+	}
+	t.Error("the seed no longer shows the bug: find another, or make this an ordinary test")
+}
