@@ -28,6 +28,10 @@ const Format4 Format = 4
 //   - a machine's word that it has just restarted, which ranks it lower as a planner
 const Format5 Format = 5
 
+// Format6 is the first format that release ce999f9 does not read. Every new kind of entry, row, status and
+// request field waits behind this one gate.
+const Format6 Format = 6
+
 // Formats is the range that a release can work in.
 type Formats struct {
 	Oldest Format `json:"oldest"`
@@ -35,7 +39,7 @@ type Formats struct {
 }
 
 // BuildFormats is this release's range.
-var BuildFormats = Formats{Oldest: 1, Newest: Format5}
+var BuildFormats = Formats{Oldest: 1, Newest: Format6}
 
 // A cluster moves to a format in two steps. When every cell can read it, each
 // cell requires it, which turns older machines away. When every cell requires it,
