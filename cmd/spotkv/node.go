@@ -26,8 +26,6 @@ import (
 )
 
 const (
-	// terminationNotice is what SIGTERM stands for.
-	terminationNotice = 30 * time.Second
 	// stepDownLimit is how long SIGUSR1 waits for leadership to be handed over.
 	stepDownLimit = 5 * time.Second
 	// closeWithin is how long after either limit the node may take to write its stop record and close.
@@ -53,7 +51,9 @@ type nodeCommand struct {
 	CapacityMB int64    `name:"capacity-mb" placeholder:"N" help:"Most MiB of replicas to hold. Defaults to what the disk allows."`
 	MemoryMB   int64    `name:"memory-mb" default:"1024" help:"MiB of memory to use. From 256 up, overload takes at most a quarter more."`
 	cloudFlags
-	GCPNotice time.Duration `name:"gcp-notice" placeholder:"DURATION" help:"Length of a notice on Google Cloud, if not 30s: 120s where the machine's preemptionNoticeDuration is set."`
+	GCPNotice  time.Duration `name:"gcp-notice" placeholder:"DURATION" help:"Length of a notice on Google Cloud, if not 30s: 120s where the machine's preemptionNoticeDuration is set."`
+	TermNotice time.Duration `default:"30s" help:"The notice that SIGTERM stands for. Keep it 10s under the time after which the process is killed."`
+	ReadyWhen  string        `default:"spare" enum:"spare,joined" help:"When /readyz first succeeds: once the cluster can spare a machine (spare), or once this node is in it (joined). With joined, a rollout can lose data."`
 	serviceFlags
 
 	DiskReadDelay time.Duration `hidden:"" help:"Added to every read that the node's own caches miss, to simulate a slow disk."`
@@ -76,6 +76,8 @@ func (c *nodeCommand) check() error {
 		return errors.New("--gcp-notice needs --cloud gcp")
 	case c.GCPNotice != 0 && (c.GCPNotice < time.Second || c.GCPNotice > time.Hour):
 		return errors.New("--gcp-notice must be from 1s to 1h")
+	case c.TermNotice < time.Second || c.TermNotice > time.Hour:
+		return errors.New("--term-notice must be from 1s to 1h")
 	case c.Cloud == "" && (c.Pool == "" || c.Zone == ""):
 		return errors.New("--pool and --zone are required without --cloud")
 	}
@@ -136,7 +138,7 @@ func (c *nodeCommand) Run() error {
 	s := server.New(server.Config{
 		Dir: c.Dir, Listen: c.Listen, SecretFile: c.SecretFile,
 		ReadDelay: c.DiskReadDelay, NewEvaluator: command.Evaluators(script.New), Log: log,
-		Node: node.Options{Seeds: c.Seed, Memory: memory, FirstKey: command.FirstKey, Machine: cluster.Machine{
+		Node: node.Options{Seeds: c.Seed, Memory: memory, AwaitSpare: c.ReadyWhen == "spare", FirstKey: command.FirstKey, Machine: cluster.Machine{
 			Name: c.Name, Addr: c.Advertise, Pool: cluster.PoolID(c.Pool), Zone: cluster.ZoneID(c.Zone), Family: c.Family,
 			OnDemand: c.OnDemand, LinkRate: int64(c.LinkMbit * 1e6 / 8), Capacity: c.CapacityMB << 20, Release: version(),
 		}},
@@ -156,11 +158,11 @@ func (c *nodeCommand) Run() error {
 	if provider != nil {
 		go cloud.Watch(ctx, cloud.Measured(provider, metrics), log, s.Notify)
 	}
-	return supervise(ctx, s, signals, log)
+	return supervise(ctx, s, signals, c.TermNotice, log)
 }
 
 // supervise runs the server until it ends, or a signal ends it.
-func supervise(ctx context.Context, s *server.Server, signals <-chan os.Signal, log *slog.Logger) error {
+func supervise(ctx context.Context, s *server.Server, signals <-chan os.Signal, notice time.Duration, log *slog.Logger) error {
 	ended := make(chan error, 1)
 	go func() { ended <- s.Run(ctx) }()
 	var overdue <-chan time.Time
@@ -180,9 +182,9 @@ func supervise(ctx context.Context, s *server.Server, signals <-chan os.Signal, 
 				s.StepDown(stepDownLimit)
 				overdue = time.After(stepDownLimit + closeWithin)
 			default:
-				log.Info("terminating; handing over the replicas first", "within", terminationNotice)
-				s.Terminate(terminationNotice)
-				overdue = time.After(terminationNotice + closeWithin)
+				log.Info("terminating; handing over the replicas first", "within", notice)
+				s.Terminate(notice)
+				overdue = time.After(notice + closeWithin)
 			}
 		}
 	}

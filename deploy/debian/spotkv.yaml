@@ -17,6 +17,8 @@ node:
   #zone: use1-az1
   # Keep this under three fifths of the machine's memory: an overloaded node can take a quarter more.
   #memory-mb: 1024
+  # The time that a stop gives the node to empty itself. Raise the unit's TimeoutStopSec with it.
+  #term-notice: 30s
 
 gateway:
   listen: 127.0.0.1:6379

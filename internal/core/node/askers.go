@@ -42,8 +42,9 @@ func (n *Node) answerAskers() {
 }
 
 func (a *askers) answer(n *Node, status *wire.CellStatus) {
-	for _, id := range a.ids {
+	ids := a.ids
+	a.ids = nil // this node may be one of them
+	for _, id := range ids {
 		n.send(id, status)
 	}
-	a.ids = nil
 }

@@ -23,7 +23,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 			n.send(n.reporting.to, &wire.StatusQuery{})
 		}
 	case *wire.CellStatus:
-		if from == n.reporting.to {
+		if n.readiness.hear(c, n.now.Mono); from == n.reporting.to {
 			n.planning.askers.answer(n, c)
 		}
 	case *wire.Create:

@@ -37,6 +37,8 @@ type Options struct {
 	// ReserveBytes of the disk are kept free for the log and checkpoints. Zero picks
 	// a figure that suits Memory.
 	ReserveBytes int64
+	// AwaitSpare keeps the node unready after its start, until its cluster can spare a machine. See Stats.Unready.
+	AwaitSpare bool
 	// FirstKey finds the key of a request's body. Without it the status lists no hot keys.
 	FirstKey func(body []byte) (db uint8, key []byte, ok bool)
 }

@@ -240,6 +240,9 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	n.founding.waiting, n.joining.next, n.joining.entered = nil, 0, n.now.Mono
 	n.roster = roster.New(self, n.out, n.env.Rand, n.now.Mono)
 	n.roster.Merge(machines)
+	if n.readiness = (readiness{roster: n.roster, log: n.env.Log}); n.options.AwaitSpare {
+		n.readiness.begin(len(n.cells.atlas), n.now.Mono)
+	}
 	for i := range n.cells.atlas {
 		n.heedRow(&n.cells.atlas[i])
 	}

@@ -24,6 +24,8 @@ type town struct {
 	now   cluster.Now
 	nodes []*Node
 	mail  []letter
+	// awaitSpare is an option of the nodes that start.
+	awaitSpare bool
 }
 
 type letter struct {
@@ -60,7 +62,7 @@ func atlasOf(format cluster.Format, cells ...[]cluster.Machine) (atlas cluster.A
 func (w *town) start(self cluster.Machine, table []cluster.Machine, atlas cluster.Atlas) *Node {
 	id := identity{Format: identityFormat, Self: self, Spec: cluster.Spec{ID: 7, Shards: 2, Cells: uint16(len(atlas))}, Machines: table, Atlas: atlas}
 	env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(uint64(self.ID), uint64(w.now.Mono))), Log: slog.New(slog.DiscardHandler)}
-	n, err := New(Options{Machine: self, Memory: budget.ForNode(32 << 20)}, env, disk.Contents{Identity: codec.Marshal(&id)}, w.now)
+	n, err := New(Options{Machine: self, AwaitSpare: w.awaitSpare, Memory: budget.ForNode(32 << 20)}, env, disk.Contents{Identity: codec.Marshal(&id)}, w.now)
 	if err != nil {
 		w.t.Fatal(err)
 	}

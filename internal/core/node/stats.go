@@ -15,6 +15,8 @@ type Stats struct {
 	Cluster cluster.ID
 	// Trouble says why the node is no working part of a cluster, if it is not.
 	Trouble error
+	// Unready says why an orchestrator must not go on to stop another machine, or is nil.
+	Unready error
 	// Format is the newest that its leaders may write, or zero outside a cluster.
 	Format            cluster.Format
 	Planning          bool
@@ -40,7 +42,7 @@ type Stats struct {
 // Stats visits every replica, so it is not for every step.
 func (n *Node) Stats() Stats {
 	s := Stats{Self: n.Self(), Cluster: n.spec.ID, Trouble: n.trouble(), FreeBytes: n.env.Disk.Free(), Sent: &n.out.Counters}
-	if n.host == nil {
+	if s.Unready = n.readiness.unready(&s.Self, n.host != nil, s.Trouble); n.host == nil {
 		return s
 	}
 	s.Format, s.Planning, s.ExpiryHeld = n.Format(), n.planning.planner != nil, n.clock.Held()

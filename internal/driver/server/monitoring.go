@@ -41,7 +41,9 @@ type counts struct {
 
 func (l *life) publish(now time.Time) {
 	stats := l.node.Stats()
-	stats.Trouble = l.network.Explain(stats.Trouble)
+	if stats.Trouble != nil {
+		stats.Trouble, stats.Unready = l.network.Explain(stats.Trouble), l.network.Explain(stats.Unready)
+	}
 	l.server.trouble.Note(l.server.config.Log, now, stats.Trouble)
 	l.server.reading.Store(&reading{stats, l.server.counts, l.store.Stats(), l.network.Closes(), l.snapshots.Waited(), l.snapshots.Spare(), now, l.network.Dials})
 }
@@ -78,15 +80,13 @@ func (s *Server) Healthy() error {
 	return nil
 }
 
-// Ready fails unless the node is a working member of a cluster, and is staying.
+// Ready fails while the node is node.Stats.Unready, or stuck.
 func (s *Server) Ready() error {
 	switch r := s.reading.Load(); {
 	case r == nil:
 		return errors.New("the node is opening its data")
-	case r.Trouble != nil:
-		return r.Trouble
-	case r.Self.Leaving():
-		return errors.New("the node is doomed, draining, ailing or long slow")
+	case r.Unready != nil:
+		return r.Unready
 	}
 	return s.Healthy()
 }
