@@ -158,9 +158,6 @@ func (c *Client) run(ctx context.Context, b *batch, args command.Args) (resp.Val
 }
 
 func (c *Client) runAcrossTags(ctx context.Context, r txn.Request, write bool) (resp.Value, error) {
-	if !c.txns.Available() {
-		return resp.Value{}, typed(command.ErrCrossSlot)
-	}
 	r.Proto, r.DB = resp.RESP2, c.db
 	stream := c.txns.NewStream()
 	reply, err := c.writes.await(&request{ctx: ctx, tag: anyTag, write: write, giveUp: stream.GiveUp}, func(done func([]byte, error)) {

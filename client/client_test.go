@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
@@ -118,11 +117,5 @@ func TestKeysOfAnyTagsOnceTheClusterHasFormat3(t *testing.T) {
 	}
 	if _, err := watch.Commit(t.Context(), []string{"del", "b", "c"}); !errors.Is(err, ErrConflict) {
 		t.Errorf("got %v after the watched keys changed", err)
-	}
-	backend = commandtest.NewCluster(1)
-	backend.Shard(0).Format = cluster.Format2
-	_, err = newClient(backend, 0).Do(t.Context(), "mget", "a", "b")
-	if refusal, ok := errors.AsType[*CommandError](err); !ok || refusal.Code != "CROSSSLOT" {
-		t.Errorf("an older cluster gave %v", err)
 	}
 }

@@ -32,7 +32,6 @@ type gatewayCommand struct {
 	TLSCert      string        `name:"tls-cert" and:"tls" placeholder:"FILE" help:"A PEM certificate chain, to serve clients over TLS."`
 	TLSKey       string        `name:"tls-key" and:"tls" placeholder:"FILE" help:"That certificate's PEM key."`
 	AllowFlush   bool          `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
-	SplitMSET    bool          `name:"split-mset" help:"Until every node is upgraded, run an MSET across hash tags key by key instead of refusing it. After that it is atomic in any case."`
 	Unordered    bool          `help:"Let a connection's commands on different hash tags take effect in any order, which makes pipelines faster."`
 	Hold         time.Duration `placeholder:"DURATION" help:"How long a command is retried before it gets NOTAPPLIED or UNKNOWN. By default 4s for a read, and 2.5s for a write."`
 	SlowlogOver  time.Duration `default:"20ms" help:"How long a command must take to enter SLOWLOG."`
@@ -136,7 +135,7 @@ func countCalls(metrics prometheus.Registerer, d *dispatch.Dispatcher) {
 
 func (c *gatewayCommand) options() (o gateway.Options, err error) {
 	o = gateway.Options{
-		AllowFlush: c.AllowFlush, SplitMSET: c.SplitMSET, Successor: c.Successor, SlowlogOver: c.SlowlogOver,
+		AllowFlush: c.AllowFlush, Successor: c.Successor, SlowlogOver: c.SlowlogOver,
 		Unordered: c.Unordered, Hold: c.Hold, WriteHold: c.writeHold(),
 		MaxClients: int(c.MaxClients), Memory: budget.ForGateway(int(c.MemoryMB) << 20), Log: c.logger(),
 	}

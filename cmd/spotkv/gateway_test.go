@@ -17,14 +17,13 @@ func TestAGatewayAnswersAWriteBeforeGoRedisSendsItAgain(t *testing.T) {
 	}
 }
 
-func TestSplitMSETAndUnorderedReachTheGateway(t *testing.T) {
+func TestUnorderedReachesTheGateway(t *testing.T) {
 	t.Setenv("SPOTKV_UNORDERED", "true")
-	t.Setenv("SPOTKV_SPLIT_MSET", "true")
 	c, err := parseWith(t, "", "gateway", "--seed", "a:1")
 	if err != nil {
 		t.Fatal(err)
 	}
-	if o, err := c.Gateway.options(); err != nil || !o.SplitMSET || !o.Unordered {
-		t.Errorf("SplitMSET is %t and Unordered %t, %v", o.SplitMSET, o.Unordered, err)
+	if o, err := c.Gateway.options(); err != nil || !o.Unordered {
+		t.Errorf("Unordered is %t, %v", o.Unordered, err)
 	}
 }

@@ -40,7 +40,7 @@ async def offer(port, order, rate, seconds):
 def story():
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     fleet, _ = small_cluster(256)
-    client, numbers = fleet.gateway("--split-mset"), itertools.count()  # which lets the third release run this too
+    client, numbers = fleet.gateway(), itertools.count()
     within(10, lambda: format_of(client) >= 3)
     order = lambda: ["MSET " + " ".join(f"key{next(numbers)} x" for _ in range(100))]
     served = lambda answers, since, until: sum(since <= t < until and reply == "ok" for t, reply in answers) / (until - since)

@@ -20,7 +20,7 @@ var stormMutants = []struct {
 	edits                 []edit
 }{
 	{"a gateway that sends all that it is offered", "burst", failedInStorm, []edit{
-		{"core/router/admission.go", "return a.window == 0 ||", "return true ||"},
+		{"core/router/admission.go", "return float64(a.inFlight.len+1) <= a.window", "return true"},
 	}},
 	{"hedges by a fixed time and without a budget", "burst", costMore, []edit{
 		{"core/router/poll.go", "max(cell.polls.typical.Late(), lateTrips*cell.delays.trip)", "5 * time.Millisecond"},

@@ -3,8 +3,6 @@ package router
 import (
 	"math"
 	"time"
-
-	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
 // A router keeps in flight only what a cell can answer: a window of calls, which shrinks while
@@ -55,7 +53,6 @@ var errCellOverloaded = &Error{ErrNotApplied, "the cluster is overloaded, so the
 
 // admission is one cell's window, and the calls that wait for it.
 type admission struct {
-	// window is zero, and no limit, while the cell's nodes may be too old to return stamps.
 	window, floor float64
 	// gateways is how many share the cell, as of counted.
 	gateways float64
@@ -74,18 +71,14 @@ type admission struct {
 	overloadedUntil time.Duration
 }
 
-// begin sets the first window, if there is none yet.
-func (a *admission) begin() {
-	if a.window == 0 {
-		a.gateways, a.floor, a.window = firstGateways, leastWindow, idleGrowth*leastWindow
-	}
+func newAdmission() admission {
+	return admission{gateways: firstGateways, floor: leastWindow, window: idleGrowth * leastWindow}
 }
 
 // share sets the floor of the window. Delay may have causes that no window mends, such as a starved
 // host, and must not bring service to a stop. All the gateways' floors together are less the more
 // gateways there are, since their calls then share no frames, and so cost more.
 func (a *admission) share(nodes, gateways int, now time.Duration) {
-	a.begin()
 	// After a pause, a node's count takes a moment to find all the gateways again.
 	a.gateways = max(float64(gateways), fade(a.gateways, min(now-a.counted, longestRound), countLife))
 	a.floor, a.counted = max(leastWindow, callsPerNode*float64(nodes)/(a.gateways*math.Sqrt(a.gateways))), now
@@ -95,9 +88,6 @@ func (a *admission) share(nodes, gateways int, now time.Duration) {
 // The one that it adds evens out the gateways' windows.
 func (a *admission) adjust(queueing, now time.Duration) {
 	a.calm, a.adjusted = fade(a.calm, now-a.adjusted, calmMemory), now
-	if a.window == 0 {
-		return
-	}
 	factor := min(max(math.Sqrt(float64(targetQueueing)/float64(queueing+1)), 0.5), 2)
 	if factor < 1 {
 		a.window = min(a.window, float64(a.peak))
@@ -107,14 +97,11 @@ func (a *admission) adjust(queueing, now time.Duration) {
 	a.peak = a.inFlight.len
 }
 
-func (a *admission) hasRoom() bool { return a.window == 0 || float64(a.inFlight.len+1) <= a.window }
+func (a *admission) hasRoom() bool { return float64(a.inFlight.len+1) <= a.window }
 
 // admit starts a call, or has it wait for a place in the window.
 func (r *Router) admit(c *call) {
 	a := &r.cellOf(c.Shard).admission
-	if r.cellOf(c.Shard).format >= cluster.Format3 {
-		a.begin()
-	}
 	switch {
 	case c.Patience >= Exempt:
 		r.start(c)

@@ -55,7 +55,7 @@ func crowdNode(cell cluster.CellID, i int) cluster.NodeID {
 }
 
 func (w *crowd) mapOf(cell cluster.CellID, q *wire.MapQuery) *wire.MapReply {
-	reply := &wire.MapReply{Spec: w.spec, Format: cluster.Format3, Cell: cell, Planner: crowdNode(cell, 9), Since: q.Since, Cursor: wire.MapCursor{Epoch: 1, Version: 1}, Atlas: make(cluster.Atlas, 2)}
+	reply := &wire.MapReply{Spec: w.spec, Cell: cell, Planner: crowdNode(cell, 9), Since: q.Since, Cursor: wire.MapCursor{Epoch: 1, Version: 1}, Atlas: make(cluster.Atlas, 2)}
 	for i := range reply.Atlas {
 		reply.Atlas[i].Contacts = []cluster.Contact{{ID: crowdNode(cluster.CellID(i), 9), Addr: "node"}}
 	}

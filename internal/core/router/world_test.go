@@ -39,7 +39,7 @@ type world struct {
 	// answer, if set, replaces the leader's part. A nil reply is none.
 	answer func(*wire.Request) *wire.Reply
 
-	// gateways is how many the nodes say that they have. Zero is what an older release says.
+	// gateways is how many the nodes say that they have.
 	gateways uint32
 
 	// unaware means that no other voter knows of the leader.
@@ -79,6 +79,13 @@ func newWorld(t testing.TB, shards uint32) *world {
 	if w.router.Spec() != w.spec {
 		t.Fatal("the router did not find the cluster")
 	}
+	return w
+}
+
+// withoutWindow lets any number of calls be in flight, for a test of what happens to those.
+func (w *world) withoutWindow() *world {
+	a := &w.router.cells[0].admission
+	a.window, a.floor = MaxCalls, MaxCalls
 	return w
 }
 

@@ -136,9 +136,7 @@ func (c *session) failedWrite(err error, args command.Args, whole bool) op {
 // forward queues a command for the shards of its keys.
 func (c *session) forward(spec *command.Spec, args command.Args) error {
 	var on tags
-	if on.add(spec, args); on.several() && !c.server.acrossTags() {
-		return c.split(spec, args)
-	}
+	on.add(spec, args)
 	c.submit(op{hash: on.first(), others: on.others, write: spec.Has(command.Write)}, args)
 	return nil
 }

@@ -2,12 +2,10 @@ package gateway
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/txn"
 )
@@ -24,16 +22,10 @@ const (
 	// batchGrace is how long a batch may go on after its client has closed its end. One that
 	// only ended its input, as `nc -N` does, is then still served.
 	batchGrace = 100 * time.Millisecond
-	// A node may learn of the cluster's format after the gateway. A batch that it refuses
-	// is tried again after formatPause, for formatWait in all.
-	formatPause, formatWait = 50 * time.Millisecond, DefaultWriteHold
 )
 
-// acrossTags reports whether the cluster can run a command on several tags as one.
-func (s *server) acrossTags() bool { return s.backend.Format() >= cluster.Format3 }
-
 // ordered reports whether the connection's next command must take effect after all before it.
-func (c *session) ordered() bool { return !c.optedOut && !c.server.Unordered && c.server.acrossTags() }
+func (c *session) ordered() bool { return !c.optedOut && !c.server.Unordered }
 
 func optsOut(name string) bool { return name[strings.LastIndexByte(name, ':')+1:] == unorderedName }
 
@@ -102,11 +94,6 @@ func (p *pipeline) finishBatch(results []txn.Result) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := &p.queue
-	unavailable := len(results) == 1 && errors.Is(results[0].Err, txn.ErrUnavailable)
-	if unavailable && time.Since(p.server.started)-l.sentAt < formatWait && !p.hungUp {
-		time.AfterFunc(formatPause, p.repeatBatch)
-		return
-	}
 	p.server.calls.Add(int64(-l.sent))
 	if slices.ContainsFunc(results, func(r txn.Result) bool { return r.Err != nil }) {
 		p.noteFailure(l)
@@ -116,12 +103,6 @@ func (p *pipeline) finishBatch(results []txn.Result) {
 	}
 	p.batch = nil
 	p.endCall(l)
-}
-
-func (p *pipeline) repeatBatch() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.stream.Run(p.batch, p.finishBatch)
 }
 
 func (p *pipeline) takeResult(o *op, result txn.Result) {

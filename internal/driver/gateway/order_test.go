@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
@@ -172,71 +171,6 @@ func TestWatchGuardsKeysOfSeveralTags(t *testing.T) {
 		p.send("multi", "incr order", "lpush queue 1", "exec")
 		p.expect("+OK", "+QUEUED", "+QUEUED", tt[1])
 	}
-}
-
-// upgrading is a cluster whose format the gateway may learn before its shards do.
-type upgrading struct {
-	*commandtest.Cluster
-	told, reached atomic.Bool
-	refusals      atomic.Int64
-}
-
-func newUpgrading(c *commandtest.Cluster) *upgrading { return &upgrading{Cluster: c} }
-
-func (b *upgrading) Format() cluster.Format {
-	if b.told.Load() {
-		return cluster.Format3
-	}
-	return cluster.Format2
-}
-
-func (b *upgrading) Submit(calls ...router.Call) {
-	for _, call := range calls {
-		if wire.IsStep(call.Body) && !b.reached.Load() {
-			b.refusals.Add(1)
-			go call.Done(router.Result{Body: []byte("-ERR request version 2 is unknown to this node\r\n")})
-		} else {
-			b.Cluster.Submit(call)
-		}
-	}
-}
-
-func TestBeforeTheUpgradeCommandsAcrossTagsAreSplitOrRefused(t *testing.T) {
-	backend := newUpgrading(troubled())
-	addr, _ := start(t, backend, Options{})
-	p := dial(t, addr)
-	p.send("mset a 1 b 2", "exists a b", "mset {t}a 1 {t}b 2", "mget {t}a {t}b a", "rename {t}a a", "del a {t}b")
-	p.expect("-CROSSSLOT MSET across hash tags", "0", "+OK", "*[$1 $2 nil]", "-CROSSSLOT", "1")
-	p.send("msetnx a 1 b 2", "eval return 2 a b", "watch a", "multi", "set b 1", "exec")
-	p.expect("-CROSSSLOT", "-CROSSSLOT", "+OK", "+OK", "-CROSSSLOT", "-EXECABORT")
-	p.send("multi", "incr a", "incr b", "exec", "watch a b", "multi", "incr a", "exec", "exists a")
-	p.expect("+OK", "+QUEUED", "-CROSSSLOT", "-EXECABORT", "-CROSSSLOT", "+OK", "+QUEUED", "-EXECABORT", "0")
-
-	addr, _ = start(t, backend, Options{SplitMSET: true})
-	p = dial(t, addr)
-	for _, tt := range [][2]string{
-		{"mget a down b", "-NOTAPPLIED"}, {"exists a lost", "-NOTAPPLIED"}, {"del down1 down2", "-NOTAPPLIED"},
-		{"mset a 1 down 1", "-UNKNOWN"}, {"del down lost", "-UNKNOWN"}, {"mget a parked", "*[$1 nil]"}, {"mset a 1 b 2", "+OK"},
-	} {
-		p.send(tt[0])
-		p.expect(tt[1])
-	}
-	if n := backend.refusals.Load(); n > 0 {
-		t.Errorf("%d steps of transactions were sent", n)
-	}
-}
-
-func TestNoCommandFailsWhileNodesLearnOfTheFormat(t *testing.T) {
-	backend := newUpgrading(commandtest.NewCluster(16))
-	addr, _ := start(t, backend, Options{})
-	p := dial(t, addr)
-	p.send(numbered(10, "set k%d v")...)
-	p.expect(slices.Repeat([]string{"+OK"}, 10)...)
-	backend.told.Store(true)
-	p.send("del "+strings.Join(numbered(10, "k%d"), " "), "incr a", "incr b", "incr c")
-	eventually(t, "a refusal", func() bool { return backend.refusals.Load() > 0 })
-	backend.reached.Store(true)
-	p.expect("10", "1", "1", "1")
 }
 
 func TestManyShortPipelinesTakeNoLocksButALongOneIsBatched(t *testing.T) {

@@ -33,7 +33,7 @@ const (
 	spareOps = 128
 )
 
-// op is one command, or one key's part of a command that spans shards.
+// op is one command.
 type op struct {
 	body  []byte // a whole request of this command alone
 	proto resp.Proto
@@ -55,7 +55,6 @@ type op struct {
 	large bool
 	// echo, on a GET, is the value that the SET just before it in the same call stores.
 	echo  []byte
-	part  part
 	reply []byte // nil until answered
 	// replied, if not nil, gets the reply too.
 	replied *[]byte
@@ -101,7 +100,6 @@ type pipeline struct {
 	queue    lane
 	lanes    map[uint64]*lane
 	ready    []*lane // have ops to send and none in flight
-	merge    merge
 	out      []byte
 	writing  int   // bytes that the writer has taken
 	unread   hoard // those two
@@ -160,10 +158,9 @@ func (p *pipeline) tooMuch(bytes int) bool {
 	return bytes > connectionBytes || (bytes > lightBytes && p.server.pressed()) || (bytes > leastBytes && !p.server.finishes(lightBytes))
 }
 
-// crowded reports whether the reader should wait. A half-merged reply does not
-// count, since only more commands can complete it.
+// crowded reports whether the reader should wait.
 func (p *pipeline) crowded() bool {
-	return p.windowFull() || (p.ops.Len() >= busyWindow && p.server.calls.Load() > busyCalls) || p.tooMuch(p.held-len(p.merge.items))
+	return p.windowFull() || (p.ops.Len() >= busyWindow && p.server.calls.Load() > busyCalls) || p.tooMuch(p.held)
 }
 
 // backedUp reports whether large replies should wait for the client to read.
@@ -278,7 +275,7 @@ func (p *pipeline) answer(o *op, reply []byte) {
 
 // advance moves the replies whose turn has come to the output.
 func (p *pipeline) advance() {
-	before := len(p.out) + len(p.merge.items)
+	before := len(p.out)
 	for p.ops.Len() > 0 {
 		o := p.ops.Front()
 		if o.reply == nil {
@@ -291,12 +288,9 @@ func (p *pipeline) advance() {
 		if o.ban != nil {
 			p.bans.due = append(p.bans.due, o.ban)
 		}
-		switch {
-		case o.part.kind != whole:
-			p.out = p.merge.add(p.out, o)
-		case len(p.out) == 0 && len(o.reply) > command.PrefixReplyBytes:
+		if len(p.out) == 0 && len(o.reply) > command.PrefixReplyBytes {
 			p.out = o.reply[:len(o.reply):len(o.reply)] // too large for takeOutput to reuse, so never written to
-		default:
+		} else {
 			p.out = append(p.out, o.reply...)
 		}
 		if reply := p.out[start:]; len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure {
@@ -314,7 +308,7 @@ func (p *pipeline) advance() {
 		p.out = nil
 	}
 	p.unread.set(len(p.out) + p.writing)
-	p.charge(len(p.out) + len(p.merge.items) - before)
+	p.charge(len(p.out) - before)
 	if len(p.out) > p.keptBack() {
 		p.output.Signal()
 	}

@@ -63,8 +63,6 @@ type Options struct {
 	Unordered bool
 	// Hold and WriteHold are the backend's, as in router.Options.
 	Hold, WriteHold time.Duration
-	// SplitMSET runs an MSET across hash tags key by key while the cluster is below cluster.Format3, where it would be refused.
-	SplitMSET bool
 	// Successor is the address that clients who ask are sent to when this gateway stops.
 	Successor  string
 	MaxClients int

@@ -24,8 +24,6 @@ func (t *tags) add(spec *command.Spec, args command.Args) {
 	}
 }
 
-func (t *tags) several() bool { return len(t.others) > 0 }
-
 // first returns the first key's. Commands without keys all get the same one.
 func (t *tags) first() uint64 {
 	if !t.set {

@@ -57,9 +57,7 @@ func (c *session) endTransaction() transaction {
 // admitTags adds a command's keys to the transaction's, unless the command is refused for them.
 func (c *session) admitTags(spec *command.Spec, args command.Args) error {
 	on := c.tx.tags
-	if on.add(spec, args); on.several() && !c.server.acrossTags() {
-		return errOneTag
-	} else if len(on.others) > command.MaxArgs {
+	if on.add(spec, args); len(on.others) > command.MaxArgs {
 		return command.ErrRequestSize
 	}
 	c.tx.tags = on

@@ -22,7 +22,7 @@ type Flags uint8
 const (
 	// Write marks a command that may change keys.
 	Write Flags = 1 << iota
-	// Spans marks a command whose keys may lie anywhere. A gateway splits it by key.
+	// Spans marks a command whose keys may lie anywhere. Across shards it is split by key.
 	Spans
 	// Script marks a command whose third word counts the keys that follow.
 	Script

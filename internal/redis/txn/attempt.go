@@ -147,7 +147,7 @@ func (a *attempt) visit(p *part, share *command.Share, alone bool, take func([][
 	evaluated := func(reply []byte) {
 		replies, versions, ok := share.Replies(reply)
 		if !ok {
-			a.failedWhole(p, reply, share.ReplyLimit != 0)
+			a.failedWhole(reply, share.ReplyLimit != 0)
 			return
 		}
 		v := &a.visits[p.index]
@@ -223,7 +223,7 @@ func (a *attempt) prepare(p *part, body []byte, alone bool, take func([]byte)) a
 			take(reply.Body)
 			a.stall()
 		case reply.Outcome == wire.StepDeclined:
-			a.failedWhole(p, reply.Body, a.plan.all == nil && a.replyLimit() != 0)
+			a.failedWhole(reply.Body, a.plan.all == nil && a.replyLimit() != 0)
 		default:
 			a.turnedAway(p, reply.Outcome)
 		}
@@ -281,16 +281,14 @@ func (a *attempt) turnedAway(p *part, outcome wire.Outcome) {
 		a.patience = min(2*a.patience, wire.MaxPatience)
 		a.retry(nil)
 	default:
-		a.refused(p.shard, ErrUnavailable)
+		a.refused(p.shard, errNotUnderstood)
 	}
 }
 
 // failedWhole ends an attempt for which a shard has one reply in place of its commands'.
-func (a *attempt) failedWhole(p *part, reply []byte, limited bool) {
+func (a *attempt) failedWhole(reply []byte, limited bool) {
 	a.end()
 	switch {
-	case command.IsUnknown(reply):
-		a.refused(p.shard, ErrUnavailable)
 	case limited && len(a.items) == 1 && bytes.Equal(reply, resp.AppendError(nil, command.ErrReplySize)):
 		a.largeReplies = true
 		a.retry(nil)

@@ -64,15 +64,15 @@ func (all *guesses) next(key *command.Gap) []byte {
 // fetch returns a call that adds some keys to the image, after what a share has already.
 func (a *attempt) fetch(p *part, share command.Share, keys [][]byte, guess []byte, alone bool) ask {
 	share.Fetch(keys, guess, a.bare)
-	return a.visit(p, &share, alone, func(replies [][]byte) { a.addToImage(p, replies[0]) })
+	return a.visit(p, &share, alone, func(replies [][]byte) { a.addToImage(replies[0]) })
 }
 
-func (a *attempt) addToImage(p *part, reply []byte) {
+func (a *attempt) addToImage(reply []byte) {
 	switch v, err := command.Reply(reply); {
 	case errors.Is(err, command.ErrComputedSize): // by this shard's rows alone
 		a.overflowed()
 	case err != nil:
-		a.failedWhole(p, reply, false)
+		a.failedWhole(reply, false)
 	case v.Kind == resp.Nil:
 		a.changed()
 	case a.roomFor(len(a.image) + len(v.Text)):
@@ -118,7 +118,7 @@ func (a *attempt) compute(rounds int) {
 			if _, isReply := errors.AsType[resp.Error](err); !isReply {
 				reply = resp.AppendError(nil, command.Errorf("%v", err))
 			}
-			a.failedWhole(home, reply, false)
+			a.failedWhole(reply, false)
 		}
 	})
 	q.AtLeader = true
@@ -192,7 +192,7 @@ func (a *attempt) fill(gaps []command.Gap) (asks []ask) {
 			asks = append(asks, a.fetch(p, command.Share{}, keys[i], prefixes[i], false))
 		}
 		if pages[i] != nil {
-			q := a.read(p, pages[i].Body(a.visits[i].versions), func(reply []byte) { a.addToImage(p, reply) })
+			q := a.read(p, pages[i].Body(a.visits[i].versions), func(reply []byte) { a.addToImage(reply) })
 			q.AtLeader = true
 			asks = append(asks, q)
 		}
@@ -235,7 +235,7 @@ func (a *attempt) stage(c *command.Computed) {
 		p := a.plan.byShard[a.stream.c.backend.Spec().ShardOf(changes.Hash)]
 		asks = append(asks, a.visit(p, &share, false, func(replies [][]byte) {
 			if _, err := command.Reply(replies[0]); err != nil {
-				a.failedWhole(p, replies[0], false)
+				a.failedWhole(replies[0], false)
 			}
 		}))
 	}

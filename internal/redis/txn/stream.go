@@ -147,8 +147,8 @@ func (s *Stream) batchLen(items []*item) int {
 	if len(live) == 0 {
 		return len(items)
 	}
-	n, _ := firstStep(live, s.c.Available())
-	if s.c.Available() && !quickInTurn(live) {
+	n, _ := firstStep(live)
+	if !quickInTurn(live) {
 		n = len(live)
 	}
 	for n = slices.Index(items, live[n-1]) + 1; n < len(items) && items[n].ended; {
@@ -158,8 +158,8 @@ func (s *Stream) batchLen(items []*item) int {
 }
 
 // firstStep returns how many of the first items can go together without making a transaction of them, and
-// how many reads' time they take. They are those on the first one's shard or, with acrossShards, reads only.
-func firstStep(items []*item, acrossShards bool) (n, took int) {
+// how many reads' time they take. They are those on the first one's shard, or reads only.
+func firstStep(items []*item) (n, took int) {
 	first, write := items[0], false
 	for ; n < len(items) && !items[n].spans() && items[n].shards[0] == first.shards[0]; n++ {
 		write = write || items[n].write
@@ -169,7 +169,7 @@ func firstStep(items []*item, acrossShards bool) (n, took int) {
 		reads = len(items)
 	}
 	switch {
-	case acrossShards && reads > 0 && (n == 0 || reads > n+1):
+	case reads > 0 && (n == 0 || reads > n+1):
 		return reads, 2
 	case n == 0:
 		return 1, transactionTime
@@ -183,7 +183,7 @@ func firstStep(items []*item, acrossShards bool) (n, took int) {
 func quickInTurn(items []*item) bool {
 	total := 0
 	for len(items) > 0 && total <= transactionTime {
-		n, took := firstStep(items, true)
+		n, took := firstStep(items)
 		items, total = items[n:], total+took
 	}
 	return total <= transactionTime

@@ -27,13 +27,12 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// ErrUnavailable means that a request on several shards was not run, since a leader takes the cluster to be below format 3.
-var ErrUnavailable = notApplied("commands across hash tags need every node to be upgraded")
+// errNotUnderstood is for a shard that answers a step with an outcome that is not known here.
+var errNotUnderstood = notApplied("the gateway and a node do not understand each other")
 
 // Backend carries calls to the shards. It never calls a Done or a Slow from within these methods.
 type Backend interface {
 	Spec() cluster.Spec
-	Format() cluster.Format
 	Submit(calls ...router.Call)
 	GiveUp(*router.Ticket)
 }
@@ -119,9 +118,6 @@ func New(b Backend, o Options) *Coordinator {
 	c.convoy.stream = c.NewStream()
 	return c
 }
-
-// Available reports whether the cluster has transactions across shards.
-func (c *Coordinator) Available() bool { return c.backend.Format() >= cluster.Format3 }
 
 // Counts returns the counts so far.
 func (c *Coordinator) Counts() Counts {

@@ -475,17 +475,3 @@ func TestRepliesAreBoundedOnlyInAll(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
-
-func TestAnOlderClusterRunsPipelinesInOrderAndNothingAcrossShards(t *testing.T) {
-	w := newWorld(t, 8)
-	for id := range cluster.ShardID(8) {
-		w.cluster.Shard(id).Format = cluster.Format2
-	}
-	k := w.keysApart(3)
-	results := w.pipeline(one("incr", k[0]), one("incr", k[1]), one("mset", k[0], "v", k[1], "v"), one("mget", k[0], k[1]), one("incr", k[2]), one("incr", k[0]))
-	for i, want := range []string{":1\r\n", ":1\r\n", "", "", ":1\r\n", ":2\r\n"} {
-		if r := results[i]; string(r.Reply) != want || errors.Is(r.Err, ErrUnavailable) != (want == "") {
-			t.Errorf("request %d: %q, %v", i, r.Reply, r.Err)
-		}
-	}
-}
