@@ -77,7 +77,7 @@ func revive(t *testing.T, disks string, nodes, pools int, at time.Time) *revived
 	for i := range nodes {
 		opened, contents := openSample(t, disks, i, r.post)
 		n, err := node.New(node.Options{Machine: sampleMachine(i, pools), Memory: budget.ForNode(32 << 20)}, node.Env{
-			Network: r, Disk: opened, UseFormat: opened.UseFormat, Fetcher: fetcher{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
+			Network: r, Disk: opened, Fetcher: fetcher{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
 			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler),
 		}, contents, now())
 		if err != nil {

@@ -1,4 +1,4 @@
-// Package upgrade runs two builds in one cluster, as real processes: each release from the second on and
+// Package upgrade runs two builds in one cluster, as real processes: the last release and
 // this tree, and this tree and a later release that is made out of it.
 package upgrade
 
@@ -30,24 +30,13 @@ const (
 	mixedFor = 12 * time.Second
 )
 
-// releases are commits, each with the newest format that it reads.
-var releases = map[string]cluster.Format{
-	"16adb7a6c778111ef38db608355e61d5e6091f4b": 1,
-	"19472a2ed691c723af52b32ff347a6524ab0640d": cluster.Format2,
-	"805eb723e418f52c8d1efacf8d25c509f472f3ad": cluster.Format3,
-	"54dfc730d56b6c265c6505908a8d4a7ca0af610e": cluster.Format4,
-	"3913ea9eb1602a7f0ed63327237d4ba86e0487c1": cluster.Format5,
-}
+// released is the commit from which a fleet is upgraded node by node.
+const released = "ce999f941f146b22b521b7b5a073903bd1e217c1"
 
-func TestUpgradeFromEarlierReleases(t *testing.T) {
-	for commit, format := range releases {
-		t.Run(commit[:7], func(t *testing.T) { upgradeFrom(t, commit, format) })
-	}
-}
-
-func upgradeFrom(t *testing.T, commit string, format cluster.Format) {
+func TestUpgradeFromTheLastRelease(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t)
-	zipped, err := exec.Command("git", "-C", thisTree, "archive", "--format=zip", commit).Output()
+	zipped, err := exec.Command("git", "-C", thisTree, "archive", "--format=zip", released).Output()
 	if err != nil {
 		t.Skipf("git does not find that release here (%v): use a clone with the whole history", err)
 	}
@@ -57,10 +46,11 @@ func upgradeFrom(t *testing.T, commit string, format cluster.Format) {
 	f.check(os.CopyFS(tree, archive))
 	f.build(older, tree, "-buildvcs=false")
 	f.build(newer, thisTree)
-	f.upgradeUnderLoad(format, cluster.BuildFormats.Newest)
+	f.upgradeUnderLoad(cluster.Format5, cluster.BuildFormats.Newest)
 }
 
 func TestUpgradeToALaterRelease(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t)
 	f.build(older, thisTree)
 	f.build(newer, thisTree, "-overlay", overlay.Write(t, later))
@@ -135,11 +125,7 @@ func (f *fleet) upgradeUnderLoad(from, to cluster.Format) {
 		f.reclaim(7, func() {})
 		f.operate(older, "backup", "--to", "upgraded")
 	})
-	step("the older release goes back only if the format is the same, and otherwise says why and leaves the data alone", to, func() {
-		if to == from {
-			f.restart(2, older)
-			return
-		}
+	step("the older release says why it cannot go back, and leaves the data alone", to, func() {
 		f.stop(2)
 		f.start(2, older)
 		f.awaitLog(2, "run a newer release|run the release that wrote it")

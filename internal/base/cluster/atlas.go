@@ -24,9 +24,9 @@ type CellSummary struct {
 	Required Format `json:"required,omitempty"`
 	// NoStandbys means that an operator has turned the cell's standbys off.
 	NoStandbys bool `json:"no_standbys,omitempty"`
-	// StandbysSet rises whenever an operator sets NoStandbys. It waits for Format3.
+	// StandbysSet rises whenever an operator sets NoStandbys.
 	StandbysSet Millis `json:"standbys_set,omitempty"`
-	// Fenced are all of its machines that a recovery has given up, in order. It waits for Format3.
+	// Fenced are all of its machines that a recovery has given up, in order.
 	Fenced []NodeID `json:"fenced,omitempty"`
 }
 
@@ -85,7 +85,7 @@ func (s CellSummary) Brief() CellSummary {
 type Atlas []CellSummary
 
 // Standbys reports whether a cell's shards should have standbys.
-func (a Atlas) Standbys(cell CellID) bool { return a.ActiveFormat() >= Format2 && !a[cell].NoStandbys }
+func (a Atlas) Standbys(cell CellID) bool { return !a[cell].NoStandbys }
 
 // Version rises whenever a row is replaced by a later one. It is never zero.
 func (a Atlas) Version() uint64 {

@@ -45,7 +45,7 @@ type Member struct {
 	// stay, in case one of those has just died. It votes, but saves no write.
 	TieBreaker bool `json:"tie_breaker,omitempty"`
 	// Standby marks the one learner that stays a learner until a voter is to be replaced. In a
-	// joint configuration it may mark an outgoing voter, which is to be that learner. It needs Format2.
+	// joint configuration it may mark an outgoing voter, which is to be that learner.
 	Standby bool `json:"standby,omitempty"`
 }
 
@@ -59,7 +59,7 @@ type Config struct {
 	// Sealed means that every write was saved before the shard was parked, so
 	// that it may serve reads with fewer than three voters.
 	Sealed bool `json:"sealed,omitempty"`
-	// Skipped has the ids that each recovery leapt over, the latest last. It needs Format4.
+	// Skipped has the ids that each recovery leapt over, the latest last.
 	Skipped IDRanges `json:"skipped,omitempty"`
 }
 

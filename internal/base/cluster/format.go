@@ -7,25 +7,14 @@ import "fmt"
 // node's Format has reached that number. Zero, in older records, means one.
 type Format uint16
 
-// Format2 is the first format that the second release (16adb7a) does not read. What is
-// new in it may be written, stored or sent only once the cluster has reached it.
-const Format2 Format = 2
+// Format2 and Format3 are left for the gateway's last gates.
+const (
+	Format2 Format = 2
+	Format3 Format = 3
+)
 
-// Format3 is the first format that the third release (19472a2) does not read. It adds transactions across shards,
-// and ranges that are detached from a list or sorted set.
-const Format3 Format = 3
-
-// Format4 is the first format that the fourth release (805eb72) does not read. It adds:
-//   - the claim of a restore on an empty cluster, its seal on each shard, and the receipts of its writes
-//   - rows of counts for the large and the long lane
-//   - the reading of a leader's eval.Clock, and the sweep's place in a large tag, in entries and in a replica's state
-//   - a seed's referral of a new machine to the node that chooses its cell
-//   - the ids that a recovery skipped, in a configuration
-const Format4 Format = 4
-
-// Format5 is the first format that the fifth release (54dfc73) does not read. It adds:
-//   - a stop record that hands on an open claim
-//   - a machine's word that it has just restarted, which ranks it lower as a planner
+// Format5 is that of release ce999f9, and the floor. Nodes write nothing older, and work with no machine that does
+// not read it. What an earlier release stored still opens, and counts as this format from then on.
 const Format5 Format = 5
 
 // Format6 is the first format that release ce999f9 does not read. Every new kind of entry, row, status and
@@ -39,7 +28,7 @@ type Formats struct {
 }
 
 // BuildFormats is this release's range.
-var BuildFormats = Formats{Oldest: 1, Newest: Format6}
+var BuildFormats = Formats{Oldest: Format5, Newest: Format6}
 
 // A cluster moves to a format in two steps. When every cell can read it, each
 // cell requires it, which turns older machines away. When every cell requires it,
@@ -75,11 +64,18 @@ func (a Atlas) lowest(of func(*CellSummary) Format) (lowest Format) {
 
 // Check says why a release with this range cannot be in a cluster.
 func (f Formats) Check(a Atlas) error {
-	switch required := a.RequiredFormat(); {
-	case f.Newest < required:
+	if required := a.RequiredFormat(); f.Newest < required {
 		return fmt.Errorf("the cluster has moved to format %d, and this release reads only up to %d: run a newer release", required, f.Newest)
-	case f.Oldest > required:
-		return fmt.Errorf("the cluster is at format %d, and this release needs at least %d: first upgrade every machine to a release that has both", required, f.Oldest)
+	}
+	return nil
+}
+
+// CheckPeer says why a release with this range cannot run beside a machine. The first release names
+// no formats, and is refused when it connects.
+func (f Formats) CheckPeer(m *Machine) error {
+	if newest := m.Formats.Newest; newest != 0 && newest < f.Oldest {
+		return fmt.Errorf("%s at %s reads only up to format %d, and this release needs %d: first upgrade every node to a release "+
+			"that has both, or stop all the old nodes before starting this release", m.Name, m.Addr, newest, f.Oldest)
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ func TestFormatsCheck(t *testing.T) {
 	if got := atlas.ActiveFormat(); got != 2 {
 		t.Errorf("format %d is active", got)
 	}
-	for formats, want := range map[Formats]string{{1, 2}: "newer release", {4, 5}: "first upgrade", {2, 3}: "", {3, 4}: ""} {
+	for formats, want := range map[Formats]string{{1, 2}: "newer release", {4, 5}: "", {2, 3}: "", {3, 4}: ""} {
 		if err := formats.Check(atlas); (err == nil) != (want == "") || (err != nil && !strings.Contains(err.Error(), want)) {
 			t.Errorf("%+v: got %v, want %q", formats, err, want)
 		}

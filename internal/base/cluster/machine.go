@@ -84,7 +84,7 @@ func (m *Machine) Choked() bool { return m.Full && m.later().Choked }
 // SetChoked is for the machine's owner.
 func (m *Machine) SetChoked(choked bool) { m.editLater(func(l *laterFields) { l.Choked = choked }) }
 
-// Restarted reports whether a node has run only briefly since a restart, and so may be crashing again and again. It needs Format5.
+// Restarted reports whether a node has run only briefly since a restart, and so may be crashing again and again.
 func (m *Machine) Restarted() bool { return m.later().Restarted }
 
 // SetRestarted is for the machine's owner.

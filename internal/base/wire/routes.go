@@ -72,7 +72,7 @@ type MapReply struct {
 	More          bool
 	// Wait answers PageNow. It is how long a gateway that has a map is to wait before it asks again.
 	Wait time.Duration `cbor:",omitempty"`
-	// Format is the newest that the sender's leaders may write. Releases before cluster.Format3 leave it out.
+	// Format is the newest that the sender's leaders may write.
 	Format cluster.Format `cbor:",omitempty"`
 	// Silent comes with the whole cell, and has the machines that do not answer the sender.
 	Silent []cluster.NodeID `cbor:",omitempty"`

@@ -137,7 +137,7 @@ type Outcome uint8
 
 // The outcomes. Only StepDone and StepRepeated have changed anything but the shard's Cut.
 const (
-	// StepUnsupported means that the cluster is below cluster.Format3.
+	// StepUnsupported means that the node did not take the request for a step.
 	StepUnsupported Outcome = iota
 	StepDone
 	// StepDeclined means that a Prepare's evaluation failed as a whole, or found a watched key changed. Body says which.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -63,7 +64,7 @@ func (n *Node) tickCells() {
 		return
 	}
 	c.next = n.now.Mono.Truncate(atlasInterval) + atlasInterval
-	n.useFormat()
+	n.host.Format = n.Format()
 	switch {
 	case n.planning.planner == nil:
 		c.links = nil
@@ -138,17 +139,12 @@ func (n *Node) writeRow() {
 // at once, so that whichever node plans next writes the same.
 func (n *Node) setStandbys(on bool) error {
 	c := &n.cells
-	switch {
-	case n.planning.planner == nil:
+	if n.planning.planner == nil {
 		return errors.New("this node no longer plans for its cell: try again")
-	case c.atlas.ActiveFormat() < cluster.Format2:
-		return errors.New("the cluster has no standbys until every machine is upgraded")
 	}
 	row := c.atlas[n.Self().Cell]
 	row.NoStandbys, row.Stamp = !on, max(row.Stamp+1, n.time)
-	if c.atlas.ActiveFormat() >= cluster.Format3 {
-		row.StandbysSet = row.Stamp
-	}
+	row.StandbysSet = row.Stamp
 	n.mergeAtlas([]cluster.CellSummary{row})
 	n.tellCell(row)
 	return nil
@@ -164,13 +160,6 @@ func (n *Node) mergeFirsthand(rows []cluster.CellSummary) {
 	before := n.cells.atlas.ActiveFormat()
 	if n.mergeAtlas(rows); n.cells.atlas.ActiveFormat() > before {
 		n.tellCell(n.cells.atlas...)
-	}
-}
-
-func (n *Node) useFormat() {
-	n.host.Format = n.Format()
-	if n.env.UseFormat != nil {
-		n.env.UseFormat(n.host.Format)
 	}
 }
 
@@ -244,9 +233,9 @@ func (n *Node) mergeAtlas(rows []cluster.CellSummary) {
 		if row = c.atlas[row.Cell].Merge(row); row.Stamp > c.atlas[row.Cell].Stamp {
 			c.atlas, n.keeper.stale = slices.Clone(c.atlas), true
 			c.atlas[row.Cell] = row
-			n.joining.refusal = n.Self().Formats.Check(c.atlas)
+			n.joining.refusal = cmp.Or(n.joining.refusal, n.Self().Formats.Check(c.atlas))
 			n.heedRow(&row)
-			n.useFormat()
+			n.host.Format = n.Format()
 		}
 	}
 }
@@ -264,5 +253,5 @@ func (n *Node) Format() cluster.Format {
 	if n.host != nil {
 		format = max(format, n.host.Format)
 	}
-	return format
+	return max(format, cluster.Format5)
 }

@@ -22,14 +22,14 @@ func TestANewcomerToALostCellNamesAllItsMachinesAtOnce(t *testing.T) {
 	for id := range cluster.NodeID(2 * cluster.BriefContacts) {
 		lost = append(lost, citizen(id+2, 0))
 	}
-	if d := newTown(t).start(citizen(1, 0), nil, atlasOf(cluster.Format3, lost)).describe(); len(d.Silent) != len(lost) {
+	if d := newTown(t).start(citizen(1, 0), nil, atlasOf(cluster.Format6, lost)).describe(); len(d.Silent) != len(lost) {
 		t.Errorf("it names %d of %d", len(d.Silent), len(lost))
 	}
 }
 
 func TestANodeFetchesTheStatusForOneWhoCannotReachThePlanner(t *testing.T) {
 	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0)}
-	atlas := atlasOf(cluster.Format3, table)
+	atlas := atlasOf(cluster.Format6, table)
 	w.start(table[0], table, atlas)
 	other := w.start(table[1], table, atlas)
 	w.pass(time.Second)

@@ -63,8 +63,6 @@ type Env struct {
 	// LongestRead and LongestLogWrite return how long a single call to the disk has taken, among those
 	// that are under way or have just ended. They are nil where each job and each batch is one call.
 	LongestRead, LongestLogWrite func() time.Duration
-	// UseFormat tells storage the cluster's format, every few seconds. It may be nil.
-	UseFormat func(cluster.Format)
 	// Packets returns what each connection has sent and lost since it was last called. It may be nil.
 	Packets func() []wire.Packets
 	// Marks is nil on a machine that has no memory to outlive a process.

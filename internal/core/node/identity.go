@@ -27,7 +27,7 @@ type identity struct {
 	Machines []cluster.Machine
 	Atlas    cluster.Atlas
 	Founders []cluster.Machine
-	// FirstStandbys is kept with Founders, and set only in a cluster founded at Format2.
+	// FirstStandbys is kept with Founders.
 	FirstStandbys bool `cbor:",omitempty"`
 	// Stop, OldDisk and SinceOld are about this disk, and Testimony about others'; see restart.go.
 	Stop      *stopRecord `cbor:",omitempty"`

@@ -151,7 +151,7 @@ func (n *Node) welcome(m *cluster.Machine, stamps []cluster.Millis) {
 // Those that may fill a gap must all be counted by one node, whichever seeds they ask.
 func (n *Node) refer(m *cluster.Machine) bool {
 	c := &n.cells
-	if len(c.atlas) == 1 || n.Format() < cluster.Format4 || (!planner.Needs(c.atlas, m.Pool) && !planner.MayReplace(c.atlas, c.silent, m.Pool)) {
+	if len(c.atlas) == 1 || (!planner.Needs(c.atlas, m.Pool) && !planner.MayReplace(c.atlas, c.silent, m.Pool)) {
 		return false
 	}
 	first := slices.IndexFunc(c.atlas, func(row cluster.CellSummary) bool {

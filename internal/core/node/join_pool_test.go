@@ -15,14 +15,10 @@ import (
 )
 
 func TestTheReplacementsOfAPoolJoinDifferentCells(t *testing.T) {
-	t.Run("format 3, at one seed", func(t *testing.T) { replaceAPool(t, cluster.Format3, 1) })
-	t.Run("format 4, at one seed or two", func(t *testing.T) { replaceAPool(t, cluster.Format4, 2) })
-}
-
-func replaceAPool(t *testing.T, format cluster.Format, mostSeeds uint64) {
-	for seed := range 20 * mostSeeds {
+	const mostSeeds = 2
+	for seed := range uint64(20 * mostSeeds) {
 		w := newTown(t)
-		w.startCells(2, format)
+		w.startCells(2, cluster.Format6)
 		w.pass(20 * time.Second)
 		seeds := []string{w.nodes[1].Self().Addr, w.nodes[1+seed/4%mostSeeds].Self().Addr}
 		lost := []*Node{w.nodes[3], w.nodes[8]}
@@ -48,7 +44,7 @@ func replaceAPool(t *testing.T, format cluster.Format, mostSeeds uint64) {
 
 func TestASeedChoosesTheCellItselfIfItsReferralsGoUnanswered(t *testing.T) {
 	w := newTown(t)
-	w.startCells(2, cluster.Format4)
+	w.startCells(2, cluster.Format6)
 	w.pass(20 * time.Second)
 	env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
 	options := Options{Machine: cluster.Machine{Addr: "new", Pool: "a", Formats: cluster.BuildFormats}, Seeds: []string{w.nodes[6].Self().Addr}, Memory: budget.ForNode(32 << 20)}

@@ -31,12 +31,10 @@ func (n *Node) fencedInCell() []cluster.Machine {
 	return slices.DeleteFunc(n.roster.Machines(), func(m cluster.Machine) bool { return !m.Fenced })
 }
 
-// fencedForRow returns their ids, once every release that may read this node's disk knows the field.
+// fencedForRow returns their ids.
 func (n *Node) fencedForRow() (ids []cluster.NodeID) {
-	if n.cells.atlas.ActiveFormat() >= cluster.Format3 {
-		for _, m := range n.fencedInCell() {
-			ids = append(ids, m.ID)
-		}
+	for _, m := range n.fencedInCell() {
+		ids = append(ids, m.ID)
 	}
 	return ids
 }
@@ -56,7 +54,13 @@ func (n *Node) turnAway(f *wire.Frame) bool {
 		return true
 	}
 	if !n.roster.Outdated(&peer.Machine) {
-		return false
+		// The cluster still admits it. If this release cannot, it is this node that stops, or one upgrade out of turn would stop a fleet.
+		err := n.Self().Formats.CheckPeer(&peer.Machine)
+		if err == nil || f.Boot != peer.Boot {
+			return false
+		}
+		n.joining.refusal = err
+		return true
 	}
 	// It may have been upgraded since.
 	for _, c := range f.Control {

@@ -34,7 +34,7 @@ const (
 type stopRecord struct {
 	Mark      wal.Mark
 	Witnesses []cluster.NodeID
-	// Batch and Claimant hand on a claim that was open at a later stop, and need cluster.Format5. Batch is claimed
+	// Batch and Claimant hand on a claim that was open at a later stop. Batch is claimed
 	// in place of the mark's. If there is a Claimant, that is done in its name, and the next batch in the successor's own.
 	Batch    uint64 `cbor:",omitempty"`
 	Claimant uint32 `cbor:",omitempty"`
@@ -147,7 +147,7 @@ func (n *Node) Stop(done func()) {
 	switch {
 	case record && s.stop == nil && grantsNeeded(len(witnesses)) <= len(witnesses):
 		s.stop = &stopRecord{Mark: n.host.Stop(), Witnesses: witnesses}
-	case record && s.stop != nil && n.Format() >= cluster.Format5:
+	case record && s.stop != nil:
 		claim := n.claim()
 		s.stop = &stopRecord{n.host.HandOn(s.stop.Mark), s.stop.Witnesses, claim.Batch, claim.Claimant}
 	default:

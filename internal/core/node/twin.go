@@ -50,9 +50,6 @@ func (r *rivalry) notePong(from cluster.NodeID, pong *wire.Pong) {
 // canCarry reports whether another node has said that it can vote in the shard of one of this node's replicas. One that
 // is behind does not count: it may be in a configuration that needs this process, and have nobody else to learn better from.
 func (n *Node) canCarry(id cluster.NodeID, own wire.AdmittedReplica) bool {
-	if p := n.roster.Get(id); p != nil && p.Formats.Newest < cluster.Format3 {
-		return n.rivalry.answered[id] // its release says no more
-	}
 	return slices.ContainsFunc(n.rivalry.admitted[id], func(a wire.AdmittedReplica) bool { return a.Shard == own.Shard && a.Version >= own.Version })
 }
 

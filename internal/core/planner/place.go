@@ -40,8 +40,6 @@ type dealer struct {
 	rnd      *rand.Rand
 	// mean is the replicas that a spot machine has so far.
 	mean float64
-	// zonesOnly spreads standbys as the builds before format 3 do. Each founder places for itself, and all must agree.
-	zonesOnly bool
 }
 
 func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, perMachine int, standbys bool) []Placement {
@@ -52,7 +50,6 @@ func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, p
 	spot := 0
 	for i := range machines {
 		d.founders = append(d.founders, &founder{Machine: &machines[i], site: names.site(&machines[i])})
-		d.zonesOnly = d.zonesOnly || machines[i].Formats.Newest < cluster.Format3
 		if !machines[i].OnDemand {
 			spot++
 		}
@@ -112,11 +109,11 @@ func (d *dealer) deal() []*founder {
 // addStandby draws the standby for a set, and then all six again in view of the other five.
 func (d *dealer) addStandby(set []*founder) ([]*founder, *founder) {
 	standby := d.drawStandby(set)
-	for i := 0; i < cluster.ReplicationFactor && standby != nil && !d.zonesOnly; i++ {
+	for i := 0; i < cluster.ReplicationFactor && standby != nil; i++ {
 		set = append(set[1:], d.draw(set[1:], standby))
 		standby = d.drawStandby(set)
 	}
-	for i := 0; i < cluster.ReplicationFactor && standby != nil && !d.zonesOnly; i++ {
+	for i := 0; i < cluster.ReplicationFactor && standby != nil; i++ {
 		// The machine with the most voters is the standby, if the voters' spread allows.
 		if others := sitesOf(set[1:]); set[0].replicas > standby.replicas && !set[0].OnDemand && others.crowding(standby.site) <= others.crowding(set[0].site) {
 			set[0], standby = standby, set[0]
@@ -165,9 +162,6 @@ func (d *dealer) drawStandby(set []*founder) (best *founder) {
 	var bestCost [2]int
 	for _, f := range d.founders {
 		cost := [...]int{voters.crowding(f.site), f.replicas + f.standbys}
-		if d.zonesOnly {
-			cost[0] /= zoneCrowded
-		}
 		if f.OnDemand || f.Leaving() || voters.hasPool(f.pool) || float64(cost[1]) >= cluster.SpreadCeiling*d.mean*withStandby {
 			continue
 		}

@@ -9,7 +9,7 @@ import (
 
 // A recovery that went by a stale disk leaves the shard alive on machines that it never knew. Its ids are the higher,
 // so it would replace or remove their replicas as any later configuration does, perhaps before a planner has seen both.
-// From Format4 on it leaves those alone for good: see cluster.Config.Foreign. This file guards against a recovery from before that.
+// Since release 54dfc73 it leaves those alone for good: see cluster.Config.Foreign. This file guards against a recovery from before that.
 
 // ledWithin is far longer than an election takes, or a restarted replica's search for its leader.
 const ledWithin = 10 * time.Second

@@ -24,11 +24,11 @@ type ledger struct {
 	// NextExpiry is no later than the first expiry of any key, or zero.
 	NextExpiry cluster.Millis
 	dedup.Table
-	// Txns is nil until the shard's first step of a transaction, and so below cluster.Format3.
+	// Txns is nil until the shard's first step of a transaction.
 	Txns *txns.Table `cbor:",omitempty"`
-	// Told is the last reading of a leader's clock while that is ahead of Time, or zero, as it is below cluster.Format4.
+	// Told is the last reading of a leader's clock while that is ahead of Time, or zero.
 	Told eval.Micros `cbor:",omitempty"`
-	// Place is how far the sweep has come within a large tag, or empty, as it is below cluster.Format4.
+	// Place is how far the sweep has come within a large tag, or empty.
 	Place []byte `cbor:",omitempty"`
 	// deleted is an index after which no entry has deleted a row.
 	deleted uint64

@@ -110,7 +110,7 @@ func (l *leader) answerConfirmed() {
 // evaluateRead answers a confirmed read from the applied rows, which hold every
 // write that any leader has acknowledged.
 func (l *leader) evaluateRead(q *request, now cluster.Millis) {
-	if wire.IsStep(q.Body) && l.r.host.Format >= cluster.Format3 {
+	if wire.IsStep(q.Body) {
 		l.answerCut(q)
 		return
 	}

@@ -53,7 +53,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	}
 	self := cluster.Member{ID: id, Node: h.self().ID, Pool: h.self().Pool, Role: cluster.Voter}
 	s := firstState(id, cluster.Config{Version: order.Version + cluster.RecoveryLeap, Members: []cluster.Member{self}, NextID: id + 1})
-	if h.Format >= cluster.Format4 && order.Unseen != 0 {
+	if order.Unseen != 0 {
 		s.Config.Skipped = append(slices.Clone(order.Replica.Config.Skipped), cluster.IDRange{From: order.Unseen, To: id})
 	}
 	if old != nil {

@@ -59,7 +59,7 @@ func (h *Host) release(q *request) {
 // Serve takes a gateway's request, from that gateway or from a node that passes it on.
 func (h *Host) Serve(from cluster.NodeID, w *wire.Request) {
 	q := request{Request: *w, from: cmp.Or(w.Trail.Origin(), from), sender: from, arrived: h.now}
-	if q.Write && h.Format >= cluster.Format3 {
+	if q.Write {
 		q.step = wire.DecodeStep(q.Body)
 	}
 	h.returned.restore(&q)

@@ -119,7 +119,7 @@ func (h *Host) TakeErrand(e *wire.Errand) (taken bool, leader cluster.NodeID) {
 	if l == nil {
 		return false, r.liveLeader()
 	}
-	if l.tip == nil || step == nil || h.Format < cluster.Format3 || !h.Memory.Waiting.Admits(h.waitingBytes, len(e.Step)) {
+	if l.tip == nil || step == nil || !h.Memory.Waiting.Admits(h.waitingBytes, len(e.Step)) {
 		return true, 0
 	}
 	q := &request{Request: wire.Request{Shard: e.To, Write: true, Deadline: l.shardTime().Add(waitFor)}, arrived: h.now, step: step}

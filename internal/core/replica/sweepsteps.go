@@ -137,7 +137,7 @@ func (l *leader) notePlace(from, next []byte) {
 	if len(from) < cluster.RowPrefixLen || !bytes.HasPrefix(next, from[:cluster.RowPrefixLen]) {
 		from = nil
 	}
-	if h.Format >= cluster.Format4 && !bytes.Equal(from, l.tip.Place) && (from == nil || h.now-s.placed >= placeEvery) {
+	if !bytes.Equal(from, l.tip.Place) && (from == nil || h.now-s.placed >= placeEvery) {
 		l.openBatch(l.tip.Time)
 		l.tip.Place, l.batch, s.placed = from, entry.AppendPlace(l.batch, from), h.now
 	}

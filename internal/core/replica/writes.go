@@ -195,7 +195,7 @@ func (l *leader) openBatch(now cluster.Millis) {
 		l.tip.advance(now)
 		l.batch = entry.AppendTime(l.batch, l.tip.Time)
 	}
-	if told := l.r.clock.Ahead(l.tip.Time); told > l.tip.Told && l.r.host.Format >= cluster.Format4 {
+	if told := l.r.clock.Ahead(l.tip.Time); told > l.tip.Told {
 		l.tip.Told, l.batch = told, entry.AppendTold(l.batch, told)
 	}
 }

@@ -17,10 +17,7 @@ import (
 const (
 	// pebbleFormat kept rows in a Pebble database. It is migrated at the start.
 	pebbleFormat = 1
-	// wholeKeysFormat has only tables in table.WholeKeys. A directory starts in it, and stays
-	// so until the cluster reaches cluster.Format2, since a node may go back a release till then.
-	wholeKeysFormat = 2
-	// Format may also have tables in table.SharedPrefixes.
+	// Format may have tables in table.SharedPrefixes. Format 2 had only table.WholeKeys, and is raised at the start.
 	Format = 3
 )
 
@@ -101,7 +98,7 @@ func (d *Dir) create() error {
 	if err := writeEmptyManifest(d.fs, d.fs.PathJoin(draft, manifestName)); err != nil {
 		return err
 	}
-	if err := writeFile(d.fs, d.fs.PathJoin(draft, formatName), formatText(wholeKeysFormat)); err != nil {
+	if err := writeFile(d.fs, d.fs.PathJoin(draft, formatName), formatText(Format)); err != nil {
 		return err
 	}
 	return publish(d.fs, d.data())
@@ -115,6 +112,15 @@ func (d *Dir) layOut() error {
 		}
 	}
 	return errors.Join(syncDir(d.fs, d.data()), syncDir(d.fs, d.path), syncDir(d.fs, d.fs.PathDir(d.fs.PathJoin(d.path))))
+}
+
+// raiseFormat comes before anything is written that an earlier release cannot read. That
+// release then refuses the whole directory, and takes nothing for damage.
+func (d *Dir) raiseFormat() error {
+	if err := replaceFile(d.fs, d.data(formatName), formatText(Format)); err != nil {
+		return fmt.Errorf("raise the data's format: %w", err)
+	}
+	return nil
 }
 
 // formatText has a checksum so that a flipped bit is not taken for another version.

@@ -135,7 +135,7 @@ func rowKey(shard cluster.ShardID, n int) []byte {
 // stage has a shard arrive, with its first row newer than its table.
 func stage(o *opened, shard cluster.ShardID, count int, value []byte) *Staged {
 	var stored storedBytes
-	w, newer := table.NewWriter(&stored, o.tableFormat(), nil), rows.NewLayer()
+	w, newer := table.NewWriter(&stored, table.Newest, nil), rows.NewLayer()
 	for i := range count {
 		if i == 0 {
 			newer.Set(rows.Change{Key: rowKey(shard, i), Value: value})
@@ -263,9 +263,6 @@ func (w *workload) plan(o *opened, finish func(func())) func() {
 // run does steps of work in bursts. Each change to progress goes through guard.
 func (w *workload) run(o *opened, steps int, guard func(func())) {
 	for i := range steps {
-		if i == steps/2 {
-			o.UseFormat(cluster.Format2)
-		}
 		var start func()
 		guard(func() { start = w.plan(o, guard) })
 		if start(); i%6 == 5 || i == steps-1 {
@@ -295,9 +292,6 @@ func (im image) without(shards []cluster.ShardID) image {
 }
 
 func (w *workload) explainBut(damaged []cluster.ShardID, o *opened, at progress) error {
-	if o.sharesPrefixes() && o.format.Load() != Format {
-		return errors.New("the directory's format hides its new tables")
-	}
 	found, job := o.image().without(damaged), at.jobsDone
 	for job <= at.jobsAsked && !maps.Equal(found, w.images[job].without(damaged)) {
 		job++

@@ -19,8 +19,6 @@ const dropDelay = time.Second
 type job struct {
 	done     func()
 	identity []byte
-	// raiseFormat asks for the directory's newest format.
-	raiseFormat bool
 
 	// A checkpoint waits until its batch of the log is durable.
 	logged   chan struct{}
@@ -103,13 +101,8 @@ func (s *Store) finish(jobs ...*job) {
 	}
 }
 
-// replace carries out installs, drops, saves of the identity and rises of the format.
+// replace carries out installs, drops and saves of the identity.
 func (s *Store) replace(jobs []*job) error {
-	if slices.ContainsFunc(jobs, func(j *job) bool { return j.raiseFormat }) {
-		if err := s.raiseFormat(); err != nil {
-			return err
-		}
-	}
 	newFiles := slices.ContainsFunc(jobs, func(j *job) bool { return j.staged != nil })
 	err := s.commit(newFiles, func(c *change) {
 		for _, j := range jobs {

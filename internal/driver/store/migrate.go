@@ -33,9 +33,6 @@ import (
 //
 // A start that finds the database goes on from the first shard that the catalog lacks,
 // or with the deletion if it has a mark. The log stays as it is: readRecords knows both forms.
-//
-// The tables are in the newest format, whatever the cluster's: the first release also shared
-// prefixes, and its fleet stops as a whole. A peer that cannot take them is sent their rows.
 const (
 	pebbleName  = "rows"
 	stagingName = "staging"
@@ -65,7 +62,7 @@ func (s *Store) beginMigration() error {
 	if err := writeEmptyManifest(s.fs, s.dir.data(manifestName)); err != nil {
 		return err
 	}
-	return s.raiseFormat()
+	return s.dir.raiseFormat()
 }
 
 func (s *Store) hasPebble() bool {
@@ -80,9 +77,6 @@ func (s *Store) finishMigration() error {
 	}
 	if s.catalog.mark == (logMark{}) {
 		s.options.Log.Info("migrating the data; the node starts when that is done", "format", Format)
-		if err := s.raiseFormat(); err != nil { // the second release may have begun it
-			return err
-		}
 		if err := s.withPebble(false, s.moveRows); err != nil {
 			return err
 		}

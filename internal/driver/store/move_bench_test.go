@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
 // BenchmarkMove sends a shard over TLS at full speed, installs it and drops it, and does
@@ -41,7 +43,7 @@ func BenchmarkMove(b *testing.B) {
 		}
 		measure("tables", func(w io.Writer) error {
 			out := NewOutgoing(from.Snapshot(span), nil, stored.rowBytes, nil)
-			return errors.Join(out.Send(w, to.tableFormat()), out.Close())
+			return errors.Join(out.Send(w, table.Newest), out.Close())
 		}, func(r io.Reader) {
 			staged := to.Stage()
 			state := must2(staged.Receive(r))

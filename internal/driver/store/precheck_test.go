@@ -115,7 +115,7 @@ func TestAMigrationThatWouldNotFitLeavesTheDataToTheFirstRelease(t *testing.T) {
 func TestAMigrationThatTheSecondReleaseBeganGoesOnWithSharedPrefixes(t *testing.T) {
 	on := oldRows(t, true, 1<<30)
 	dir := &Dir{fs: on, path: testDir}
-	must(t, errors.Join(writeEmptyManifest(on, dir.data(manifestName)), writeFile(on, dir.data(formatName), formatText(wholeKeysFormat))))
+	must(t, errors.Join(writeEmptyManifest(on, dir.data(manifestName)), writeFile(on, dir.data(formatName), formatText(Format-1))))
 	o := open(t, on)
 	defer o.close()
 	if rows, format := len(o.everything()), must2(dir.readFormat()); rows != 1+oldShards*(1+oldShardRows) || !o.sharesPrefixes() || format != Format {

@@ -55,9 +55,6 @@ type Store struct {
 	// post is Options.Post, once there is a node's thread.
 	post func(func())
 
-	// format is the directory's.
-	format atomic.Int32
-
 	log     *logWriter
 	catalog catalog
 	view    view
@@ -157,7 +154,6 @@ func (s *Store) open() (contents disk.Contents, err error) {
 	if err := s.reread(func() (err error) { format, err = s.dir.prepare(); return err }); err != nil {
 		return contents, err
 	}
-	s.format.Store(int32(format))
 	if format == pebbleFormat {
 		if err := s.beginMigration(); err != nil {
 			return contents, fmt.Errorf("migrate the data: %w", err)
@@ -166,6 +162,11 @@ func (s *Store) open() (contents disk.Contents, err error) {
 	// Without the reserve there is room to start, however full the disk.
 	if err := errors.Join(s.fs.RemoveAll(s.reserve.path), s.dir.layOut()); err != nil {
 		return contents, fmt.Errorf("lay out the data: %w", err)
+	}
+	if pebbleFormat < format && format < Format {
+		if err := s.dir.raiseFormat(); err != nil {
+			return contents, err
+		}
 	}
 	if err := s.openCatalog(); err != nil {
 		return contents, err

@@ -39,7 +39,6 @@ func (o Outgoing) Send(w io.Writer, newest table.Format) error {
 // which they will stay, so installing it moves no byte.
 type Staged struct {
 	file    *file
-	format  table.Format
 	content table.Snapshot
 }
 
@@ -50,15 +49,15 @@ func (s *Store) Stage() *Staged {
 	f := s.newFile(s.dir.fs)
 	// Filling the page cache with a wave's snapshots takes a sixth of a survivor's CPU, and evicts what is in use.
 	f.uncached = true
-	return &Staged{file: f, format: s.tableFormat()}
+	return &Staged{file: f}
 }
 
 // Format returns the newest that Receive takes.
-func (s *Staged) Format() table.Format { return s.format }
+func (*Staged) Format() table.Format { return table.Newest }
 
 // Receive checks a snapshot and makes it durable, ready for Install. It fails if the disk is full.
 func (s *Staged) Receive(r io.Reader) (state []byte, err error) {
-	content, err := table.NewWriter(s.file, s.format, s.file.store.cache).Receive(r)
+	content, err := table.NewWriter(s.file, table.Newest, s.file.store.cache).Receive(r)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func TestAMoveWritesEachByteOnce(t *testing.T) {
 	from.settle()
 	from.drop(0)
 	var stream bytes.Buffer
-	must(t, errors.Join(out.Send(&stream, to.tableFormat()), out.Close()))
+	must(t, errors.Join(out.Send(&stream, table.Newest), out.Close()))
 	staged := to.Stage()
 	state := must2(staged.Receive(&stream))
 	to.do(func(done func()) { to.Install(0, testSpec.Span(0), state, staged, done) })
@@ -48,7 +48,7 @@ func TestAFlippedBitNeverReachesTheNewReplica(t *testing.T) {
 	send := func() (stream []byte, err error) {
 		var b bytes.Buffer
 		out := NewOutgoing(from.Snapshot(testSpec.Span(0)), nil, 0, nil)
-		must(t, out.Send(&b, to.tableFormat()))
+		must(t, out.Send(&b, table.Newest))
 		return b.Bytes(), out.Close()
 	}
 	receive := func(stream []byte) error {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -101,45 +100,6 @@ func TestALateFounderPlacesAsTheOthersDid(t *testing.T) {
 			w.awaitStandbys()
 		})
 	}
-}
-
-func TestStandbysComeOnlyWithTheLastUpgrade(t *testing.T) {
-	t.Parallel()
-	inFleet(t, 1, 12, 2, 4, func(w *world) {
-		w.setup.standbys, w.setup.onDemand, w.setup.copyTime = true, 0, 100*time.Millisecond
-		w.gather()
-		restart := func(m *machine, formats cluster.Formats) {
-			w.crash(m)
-			m.facts.Formats = formats
-			w.boot(m)
-		}
-		old := w.machines[len(w.machines)-1]
-		restart(old, cluster.Formats{Oldest: 1, Newest: 1})
-		w.pass(3 * time.Second)
-		w.create()
-		w.awaitHealth("a new cluster", 20*time.Second)
-		for _, m := range w.running() {
-			if shard, ok := w.shardOn(m); ok {
-				w.deliverOrder(m, &wire.Order{Action: wire.AddReplica, Shard: shard, Node: w.lacking(shard).id, Standby: true})
-			}
-		}
-		w.pass(20 * time.Second)
-		for _, shard := range w.shards() {
-			if slices.ContainsFunc(w.ledger(shard).configs, func(c cluster.Config) bool { return c.Standby() >= 0 }) {
-				t.Errorf("shard %d had a standby beside an old machine", shard)
-			}
-		}
-		restart(old, cluster.BuildFormats)
-		w.awaitStandbys()
-		if w.reached[standbyBuilt] < w.setup.shards {
-			t.Errorf("only %d standbys were added", w.reached[standbyBuilt])
-		}
-	})
-}
-
-// lacking returns a machine of a shard's cell that is not among its members.
-func (w *world) lacking(shard cluster.ShardID) *machine {
-	return slices.DeleteFunc(w.inCell(w.spec.CellOf(shard)), func(m *machine) bool { return slices.Contains(w.members(shard), m) })[0]
 }
 
 // Standbys wait for a lost machine's replacement, but not until a deadline that is hours away.

@@ -16,7 +16,7 @@ const standbyPools = cluster.ReplicationFactor + 1
 
 // StandbyOutlook says how many standbys to expect. ShardCounts says how many are ready.
 type StandbyOutlook struct {
-	// StandbysOn is false if they are turned off or await an upgrade, in every cell that answered.
+	// StandbysOn is false if they are turned off in every cell that answered.
 	StandbysOn bool `json:"standbys_on"`
 	// StandbysWanted counts the shards of the cells that have them on, and have six spot pools.
 	StandbysWanted int `json:"standbys_wanted"`
@@ -28,20 +28,17 @@ type StandbyOutlook struct {
 
 func outlookOf(cell *wire.CellStatus) StandbyOutlook {
 	pools, replica := map[cluster.PoolID]bool{}, meanReplica(cell.Machines)
-	old, crowded := false, false
+	crowded := false
 	for i := range cell.Machines {
 		m := &cell.Machines[i]
-		old = old || (m.Formats.Newest < cluster.Format2 && !m.Gone && !m.Fenced)
 		if stayingSpot(m) {
 			pools[m.Pool] = true
 			crowded = crowded || m.Full || (m.Room != 0 && float64(m.Bytes) > standbySpace(float64(m.Bytes+m.Room), replica))
 		}
 	}
 	switch {
-	case old:
-		return StandbyOutlook{StandbysNote: "they come once every machine is upgraded"}
 	case cell.NoStandbys:
-		return StandbyOutlook{StandbysNote: "they are off, until `spotkv standbys on` or the end of an upgrade"}
+		return StandbyOutlook{StandbysNote: "they are off, until `spotkv standbys on`"}
 	case len(pools) < standbyPools:
 		return StandbyOutlook{StandbysOn: true, StandbysNote: fmt.Sprintf("they need %d spot pools, and %d have machines that are staying", standbyPools, len(pools))}
 	}
@@ -117,8 +114,8 @@ func (c *Client) SetStandbys(ctx context.Context, on bool) error {
 	}
 	for told, cell := range status.Cells {
 		at := slices.IndexFunc(status.Machines, func(m wire.MachineStatus) bool { return m.ID == cell.Planner })
-		if at < 0 || status.Machines[at].Formats.Newest < cluster.Format2 {
-			return fmt.Errorf("the planner of cell %d runs a release without standbys: finish the upgrade first", cell.Cell)
+		if at < 0 {
+			return fmt.Errorf("the planner of cell %d is not among its machines: try again", cell.Cell)
 		}
 		if err := c.tellPlanner(ctx, status, &status.Machines[at].Machine, &wire.SetStandbys{On: on}); err != nil {
 			return fmt.Errorf("tell cell %d, after %d others were told: %w", cell.Cell, told, err)

@@ -30,7 +30,6 @@ func TestStatusSaysWhyStandbysAreMissing(t *testing.T) {
 		"waiting":         {func(c *wire.CellStatus) { c.StandbyWaits = []wire.Wait{{Shards: 6, Why: "wait"}} }, true, 10, "ready; 6 wait.\n"},
 		"on their way":    {func(*wire.CellStatus) {}, true, 10, "4 of 10 shards have a standby ready.\n"},
 		"off":             {func(c *wire.CellStatus) { c.NoStandbys = true }, false, 0, "ready: they are off"},
-		"an old planner":  {func(c *wire.CellStatus) { c.Machines[0].Formats.Newest = 1 }, false, 0, "once every machine is upgraded"},
 		"a pool is going": {func(c *wire.CellStatus) { c.Machines[0].Deadline = 1 }, true, 0, "need 6 spot pools, and 5 have"},
 		"on-demand":       {func(c *wire.CellStatus) { c.Machines[0].OnDemand = true }, true, 0, "need 6 spot pools, and 5 have"},
 		"no room":         {func(c *wire.CellStatus) { c.Machines[0].Room = 40 }, true, 10, "only up to 75% of their space"},

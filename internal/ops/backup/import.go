@@ -43,7 +43,7 @@ func (f *RDBFiles) importIn(ctx context.Context, weight int, r *restore) (tally 
 		return tally, 0, err
 	}
 	err = over("imported", r.write)
-	return r.tally, r.skipped, r.finish(ctx, "import", over, err)
+	return r.tally, r.skipped, r.finish(ctx, "import", err)
 }
 
 // eachRound uses the rounds in turn, and reads each while the one before is in use.

@@ -9,13 +9,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -30,21 +28,15 @@ const (
 	// clockMargin is how far the cluster's time may be ahead of this machine's. If it is further,
 	// an expired key can pass for a deleted one.
 	clockMargin = time.Minute
-	// formatLag is how long a cluster may take to report a format that all its nodes read.
-	formatLag = 10 * time.Second
+	// receiptsFormat is the first in which a job that overwrites left receipts.
+	receiptsFormat cluster.Format = 4
 )
 
 // ErrCannotResume means that to go on from an interrupted run might undo what others have written since.
 var ErrCannotResume = errors.New("an earlier run was interrupted, and this one cannot go on from there")
 
-// errOldFormat means that the cluster cannot yet keep this job apart from another.
-var errOldFormat = errors.New("the cluster's upgrade is not finished")
-
-// errFormatLags is tried again, since a node hears of a format within seconds of another.
-var errFormatLags = &router.Error{Outcome: router.ErrNotApplied, Reason: "a node has not heard of the cluster's format yet"}
-
-// errVanished means that keys are gone, in a cluster that cannot tell a flush from its clients' deletions.
-var errVanished = errors.New("keys are missing")
+// errOldFormat means that the cluster cannot keep this job apart from another, nor tell it of a flush.
+var errOldFormat = errors.New("the cluster runs a release that is too old for this program")
 
 var (
 	errUnmarked   = fmt.Errorf("%w: the cluster has no record of which keys it wrote", ErrCannotResume)
@@ -70,7 +62,7 @@ func (n note) String() string {
 
 // traceable reports whether the shards can tell all that the job's rule needs to know of the keys that it wrote.
 func (n note) traceable(rule Existing) bool {
-	return n.marks != 0 && (rule != Overwrite || n.format >= cluster.Format4)
+	return n.marks != 0 && (rule != Overwrite || n.format >= receiptsFormat)
 }
 
 func parseNote(text string) (n note) {
@@ -83,8 +75,8 @@ func parseNote(text string) (n note) {
 
 // admit applies the rule for existing keys. It returns the note of an interrupted run to go on from, if there is one.
 func (r *restore) admit(ctx context.Context) (*note, error) {
-	if err := r.awaitFormat(ctx, cluster.Format3, "keep two restores or imports apart. Upgrade its last node first"); err != nil {
-		return nil, err
+	if format := r.to.Format(); format < cluster.Format5 {
+		return nil, fmt.Errorf("%w: it is at format %d, below %d. Upgrade it first. Nothing was changed", errOldFormat, format, cluster.Format5)
 	}
 	var keys int64
 	var text string
@@ -97,8 +89,6 @@ func (r *restore) admit(ctx context.Context) (*note, error) {
 	switch earlier := parseNote(text); {
 	case err != nil:
 		return nil, fmt.Errorf("see whether the cluster is empty: %w", err)
-	case keys == 0 && r.existing == Refuse:
-		return nil, r.awaitFormat(ctx, cluster.Format4, "be reserved for one restore or import. Upgrade its last node first, or pass --existing=keep")
 	case keys == 0:
 		return nil, nil
 	case earlier.id == r.note.id && !r.Afresh:
@@ -112,21 +102,6 @@ func (r *restore) admit(ctx context.Context) (*note, error) {
 		return nil, fmt.Errorf("%w: it holds %d keys, and a restore of another backup, %.64q, did not finish", ErrNotEmpty, keys, earlier.id)
 	}
 	return nil, fmt.Errorf("%w: it holds %d keys", ErrNotEmpty, keys)
-}
-
-// awaitFormat refuses a cluster that stays below a format, and says what it therefore cannot do.
-func (r *restore) awaitFormat(ctx context.Context, format cluster.Format, cannot string) error {
-	for end := time.Now().Add(min(r.Patience, formatLag)); r.to.Format() < format; {
-		if time.Now().After(end) {
-			return fmt.Errorf("%w: below format %d it cannot %s. Nothing was changed", errOldFormat, format, cannot)
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(firstPause):
-		}
-	}
-	return nil
 }
 
 // readNote returns the note of an unfinished run of this job, or else that of the last job.
@@ -163,9 +138,6 @@ func (r *restore) claimEmpty(ctx context.Context) (era command.Era, err error) {
 
 // release gives up the claim of this job, or of an earlier run of it.
 func (r *restore) release(ctx context.Context) error {
-	if r.to.Format() < cluster.Format4 {
-		return nil
-	}
 	return r.do(ctx, func(k command.Keyspace) error { return k.Release(r.note.id) })
 }
 
@@ -187,11 +159,8 @@ func (r *restore) begin(ctx context.Context, over pass) error {
 		}
 	}
 	// From here on no flush goes unnoticed.
-	r.sealing = r.to.Format() >= cluster.Format4
 	err = r.do(ctx, func(k command.Keyspace) (err error) {
-		if r.era, err = k.SetRestoreNote(r.note.String()); err == nil && r.era == 0 {
-			return errFormatLags
-		}
+		r.era, err = k.SetRestoreNote(r.note.String())
 		return err
 	})
 	if err != nil {
@@ -234,9 +203,6 @@ func (r *restore) writeNote(ctx context.Context, text string) error {
 
 // seal seals a shard, and fails with command.ErrFlushed if a flush has touched it since this run first did so.
 func (r *restore) seal(ctx context.Context, shard cluster.ShardID) error {
-	if !r.sealing {
-		return nil
-	}
 	return r.do(ctx, func(k command.Keyspace) error {
 		era, err := k.Seal(shard)
 		if err != nil {
@@ -249,30 +215,6 @@ func (r *restore) seal(ctx context.Context, shard cluster.ShardID) error {
 		}
 		return nil
 	})
-}
-
-// checkWhole fails if a flush may have taken a key. Without seals it has to look for every one.
-func (r *restore) checkWhole(ctx context.Context, over pass) error {
-	if r.sealing {
-		return r.checkSeals(ctx)
-	} else if r.refusals > 0 { // it fails anyway
-		return nil
-	}
-	var missing atomic.Int64
-	err := over("checked", func(ctx context.Context, shard cluster.ShardID, items []item) error {
-		s, _, _, err := r.split(ctx, shard, items)
-		if err != nil {
-			return err
-		}
-		fate, err := r.fateOf(ctx, s, items)
-		missing.Add(fate.Missing)
-		return err
-	})
-	if err == nil && missing.Load() > 0 {
-		// The note says whether it was a flush, unless that began earlier.
-		return cmp.Or(r.writeNote(ctx, r.note.String()), fmt.Errorf("%d %w", missing.Load(), errVanished))
-	}
-	return err
 }
 
 // checkSeals fails with command.ErrFlushed if a flush has touched any shard that this run has used.

@@ -170,14 +170,14 @@ func TestAWriteThatIsSentAgainUndoesNoWrite(t *testing.T) {
 	})
 }
 
-// The note of a run below cluster.Format3 names no marks.
+// The note of a run of the third release names no marks.
 func TestARunOfAnOlderReleaseIsFollowedOnlyIfThatIsAskedFor(t *testing.T) {
 	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
 		run, target := jobOf(numbered("key", 4000)), commandtest.NewCluster(1)
 		wantError(t, run(t.Context(), meddled(target, 1, func() error { return errors.ErrUnsupported }), Overwrite, Options{}), "incomplete")
 		text, err := keyspaceOf(t, target).RestoreNote()
 		must(t, err)
-		_, err = keyspaceOf(t, target).SetRestoreNote(note{id: parseNote(text).id, rule: Overwrite, began: time.Now().Unix(), format: cluster.Format2}.String())
+		_, err = keyspaceOf(t, target).SetRestoreNote(note{id: parseNote(text).id, rule: Overwrite, began: time.Now().Unix(), format: 2}.String())
 		must(t, err)
 		for _, existing := range []Existing{Refuse, Overwrite} {
 			if err := run(t.Context(), target, existing, Options{}); !errors.Is(err, ErrCannotResume) {
@@ -278,10 +278,10 @@ func TestNoStepOfAFlushGoesUnnoticed(t *testing.T) {
 	})
 }
 
-func TestAFlushThatIsCutShortFailsAJobInAnOlderCluster(t *testing.T) {
+func TestAFlushThatIsCutShortFailsAJob(t *testing.T) {
 	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
 		const shards = 512
-		target := clusterAt(cluster.Format3, shards)
+		target := commandtest.NewCluster(shards)
 		wantError(t, jobOf(numbered("key", 100))(t.Context(), meddled(target, 50, func() error {
 			var asked atomic.Bool
 			k := keyspaceOf(t, target)
@@ -297,64 +297,14 @@ func TestAFlushThatIsCutShortFailsAJobInAnOlderCluster(t *testing.T) {
 	})
 }
 
-func clusterAt(format cluster.Format, shards int) *commandtest.Cluster {
-	c := commandtest.NewCluster(shards)
-	for shard := range cluster.ShardID(shards) {
-		c.Shard(shard).Format = format
-	}
-	return c
-}
-
-// rising is a cluster whose format is the one that it is told.
-type rising struct {
-	Cluster
-	format atomic.Uint32
-}
-
-func (r *rising) Format() cluster.Format { return cluster.Format(r.format.Load()) }
-
-func TestAnOlderClusterMissesNoFlushThatBeganEarlier(t *testing.T) {
-	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
-		for _, then := range []cluster.Format{cluster.Format3, cluster.Format4} {
-			lost := 0
-			for writes := 1; writes <= 8; writes++ {
-				target, front := clusterAt(cluster.Format3, 2), &rising{}
-				withoutNote := 1 - target.Spec().ShardOf(cluster.Hash([]byte("restore")))
-				front.format.Store(uint32(cluster.Format3))
-				front.Cluster = meddled(target, writes, func() error {
-					_, err := ask(t.Context(), target, withoutNote, true, command.Words("_flush", "", "all"))
-					front.format.Store(uint32(then))
-					return err
-				})
-				run := jobOf(numbered("key", 100))
-				err := run(t.Context(), front, Keep, Options{})
-				if keys := countKeys(t, target); (err == nil) != (keys == 100) {
-					t.Errorf("ending at format %d with %d of 100 keys: %v", then, keys, err)
-				} else if keys < 100 {
-					lost++
-				}
-				if err := run(t.Context(), target, Keep, Options{}); err != nil || countKeys(t, target) != 100 {
-					t.Errorf("a second run left %d keys: %v", countKeys(t, target), err)
-				}
-			}
-			if lost == 0 {
-				t.Error("no flush took a key")
-			}
-		}
-	})
-}
-
 func TestAClusterThatCannotKeepJobsApartIsRefused(t *testing.T) {
 	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
-		run := jobOf(numbered("key", 100))
-		for existing, least := range map[Existing]cluster.Format{Refuse: cluster.Format4, Keep: cluster.Format3, Overwrite: cluster.Format3} {
-			target := clusterAt(least-1, 2)
-			if err := run(t.Context(), target, existing, Options{}); !errors.Is(err, errOldFormat) || countKeys(t, target) > 0 {
-				t.Errorf("with %s at format %d it wrote %d keys: %v", existing, least-1, countKeys(t, target), err)
+		for _, existing := range []Existing{Refuse, Keep, Overwrite} {
+			target := commandtest.NewCluster(2)
+			target.Shard(0).Format = cluster.Format5 - 1
+			if err := jobOf(numbered("key", 100))(t.Context(), target, existing, Options{}); !errors.Is(err, errOldFormat) || countKeys(t, target) > 0 {
+				t.Errorf("with %s it wrote %d keys: %v", existing, countKeys(t, target), err)
 			}
-			front := &rising{Cluster: clusterAt(least, 2)}
-			time.AfterFunc(50*time.Millisecond, func() { front.format.Store(uint32(least)) })
-			must(t, run(t.Context(), front, existing, Options{Patience: time.Minute}))
 		}
 	})
 }
@@ -378,12 +328,10 @@ func TestASecondRunSeesWhatChangedDuringTheFirst(t *testing.T) {
 	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
 		run := jobOf(numbered("key", 4000))
 		for _, c := range []struct {
-			format  cluster.Format
 			change  string
 			refused bool
-		}{{cluster.Format4, "get %s", false}, {cluster.Format4, "set %s spoilt", true}, {cluster.Format3, "set %s spoilt", true}} {
+		}{{"get %s", false}, {"set %s spoilt", true}} {
 			target := commandtest.NewCluster(1)
-			target.Shard(0).Format = c.format
 			changing := meddled(target, 1, func() error {
 				write(t, target, strings.Fields(fmt.Sprintf(c.change, keysOf(t, target)[0]))...)
 				return nil

@@ -83,7 +83,7 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 		return r.tally, err
 	}
 	err := over("restored", r.write, r.loadScript)
-	return r.tally, r.finish(ctx, "restore", overKeys, err)
+	return r.tally, r.finish(ctx, "restore", err)
 }
 
 type restore struct {
@@ -97,8 +97,6 @@ type restore struct {
 	era      command.Era
 	run      uint64
 	resumed  bool
-	// sealing means that the cluster was at cluster.Format4 when this run began.
-	sealing bool
 	// sealed is when all its seals were last renewed.
 	sealed time.Time
 
@@ -148,9 +146,9 @@ func (r *restore) do(ctx context.Context, step func(command.Keyspace) error) err
 
 // finish ends a job whose writing has ended with err, and says what the operator can do next.
 // After refusals the note stays, so that the same job is admitted again.
-func (r *restore) finish(ctx context.Context, job string, over pass, err error) error {
+func (r *restore) finish(ctx context.Context, job string, err error) error {
 	if err == nil {
-		err = r.checkWhole(ctx, over)
+		err = r.checkSeals(ctx)
 	}
 	if err == nil {
 		err = r.release(ctx)
@@ -163,9 +161,6 @@ func (r *restore) finish(ctx context.Context, job string, over pass, err error) 
 	switch {
 	case errors.Is(err, command.ErrFlushed):
 		return fmt.Errorf("the cluster was flushed during the %s, so keys are missing. Empty it, and run the same command again", job)
-	case errors.Is(err, errVanished):
-		return fmt.Errorf("%w, though the %s wrote or found them all. A flush or clients have deleted them, and below format %d the cluster cannot tell which. "+
-			"To bring them back, run it again with --existing=keep", err, job, cluster.Format4)
 	case err != nil:
 		return fmt.Errorf("%w\nThe %s is incomplete. Run the same command again to finish it", err, job)
 	case r.refusals > 0:

@@ -70,11 +70,11 @@ type shape struct {
 	id       ownerID    // zero until there are rows
 	rows     [parts]int // how many each part has
 	bytes    int        // in those rows, but for what names their owner
-	overhead int        // the part of bytes that is the order's structure; too low if written before cluster.Format2
+	overhead int        // the part of bytes that is the order's structure; too low if written by the first two releases
 	lastNode uint64     // the highest number that a node of the order has had
 	inline   []byte     // names and values behind their lengths, unless they have rows
 	root     []byte     // of the order
-	detached item       // the node over those that have left the order (detached.go); none before cluster.Format3
+	detached item       // the node over those that have left the order (detached.go)
 }
 
 func (s *shape) allRows() int { return s.rows[valuePart] + s.rows[scorePart] + s.rows[orderPart] }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 )
@@ -61,7 +60,7 @@ func selectDB(x *request, args Args) error {
 }
 
 // The replica counts a shard's keys. How many of them are in each database but the first is the sum of
-// up to three rows of counts, any of which may be negative. Quick requests share one. From cluster.Format4 the large
+// up to three rows of counts, any of which may be negative. Quick requests share one. The large
 // and the long lane each have their own, or a slow request would have to keep all others from making keys.
 var countsNames = [eval.Lanes][]byte{eval.Light: {0}, eval.Large: {0, 1}, eval.Long: {0, 2}}
 
@@ -141,9 +140,6 @@ var errSameKey = Errorf("source and destination objects are the same")
 
 // loadBoth loads a key of this database, and the place that it is to go to.
 func (x *request) loadBoth(source []byte, db DB, destination []byte) (from, to head, err error) {
-	if x.Format < cluster.Format3 && !bytes.Equal(cluster.Tag(source), cluster.Tag(destination)) {
-		return from, to, ErrCrossSlot
-	}
 	if from, err = x.load(source); err == nil {
 		to, err = x.loadIn(db, destination)
 	}

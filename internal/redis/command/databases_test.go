@@ -3,7 +3,6 @@ package command_test
 import (
 	"testing"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -11,21 +10,18 @@ import (
 )
 
 func TestASlowRequestSharesNoRowWithOthersThatMakeKeys(t *testing.T) {
-	set := func(format cluster.Format, lane eval.Lane) *rows.Tx {
+	set := func(lane eval.Lane) *rows.Tx {
 		call, _ := callOn(rows.Empty{}, lane)
-		call.Format = format
 		command.NewEvaluator(script.New).Evaluate(call, command.Body(command.DB(1).In(command.Words("set", string('a'+rune(lane)), "v"))))
 		return &call.Tx
 	}
-	for _, format := range []cluster.Format{cluster.Format3, cluster.Format4} {
-		for _, lanes := range [][2]eval.Lane{{eval.Long, eval.Inline}, {eval.Long, eval.Light}, {eval.Long, eval.Large}, {eval.Large, eval.Inline}} {
-			touched, shared := set(format, lanes[0]).Touched(), false
-			for _, change := range set(format, lanes[1]).Changes() {
-				shared = shared || touched.Contains(change.Key)
-			}
-			if shared != (format < cluster.Format4) { // older releases know one row
-				t.Errorf("in format %d, lanes %v share a row: %t", format, lanes, shared)
-			}
+	for _, lanes := range [][2]eval.Lane{{eval.Long, eval.Inline}, {eval.Long, eval.Light}, {eval.Long, eval.Large}, {eval.Large, eval.Inline}} {
+		touched, shared := set(lanes[0]).Touched(), false
+		for _, change := range set(lanes[1]).Changes() {
+			shared = shared || touched.Contains(change.Key)
+		}
+		if shared {
+			t.Errorf("lanes %v share a row", lanes)
 		}
 	}
 }

@@ -15,8 +15,6 @@ import (
 // dueAtOnce is the due of a collection that has detached nodes, by which the sweep finds it.
 const dueAtOnce cluster.Millis = 1
 
-func (c *collection) mayDetach() bool { return c.x.Format >= cluster.Format3 }
-
 func (s *shape) hasDetached() bool { return s.detached.count > 0 }
 
 // detach removes the members from one rank up to another, at a cost that does not grow with them.

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -67,8 +66,6 @@ func TestARangeOfAnySizeIsRemovedAtASmallCost(t *testing.T) {
 			t.Errorf("%s touched %d rows, and gave %q", line, touched, reply)
 		}
 	}
-	s.Format = cluster.Format2 // whose machines would take the detached scores for members
-	s.expect("-ERR the request exceeds", "zremrangebyscore", "z", "-inf", "159999")
 }
 
 func TestAFullListHasRoomAsSoonAsItIsTrimmed(t *testing.T) {

@@ -85,9 +85,7 @@ type request struct {
 func (e *Evaluator) begin(c *eval.Call) *request {
 	x := &e.x
 	x.Call, x.out, x.work, x.held, x.spills, x.refused, x.sharing = c, x.out[:0], 0, 0, 0, nil, nil
-	if x.counter = eval.Light; c.Format >= cluster.Format4 {
-		x.counter = max(c.Lane, eval.Light)
-	}
+	x.counter = max(c.Lane, eval.Light)
 	return x
 }
 

@@ -32,7 +32,7 @@ type Mark struct {
 	Position, Refused uint64
 }
 
-// Load says how Restore writes. A cluster below cluster.Format3 takes only Overwrite.
+// Load says how Restore writes.
 type Load struct {
 	// Overwrite replaces a key that exists.
 	Overwrite bool
@@ -77,7 +77,7 @@ func (x *request) loadMarkRow(name []byte) (head, error) {
 }
 
 // loadReceipt loads the row which says that the write with some stamp was a stream's.
-// A stream that overwrites leaves one for each of its writes, from cluster.Format4.
+// A stream that overwrites leaves one for each of its writes.
 func (x *request) loadReceipt(stream []byte, stamp uint64) (head, error) {
 	return x.loadMarkRow(codec.AppendUints(bytes.Clone(stream), stamp))
 }
@@ -102,7 +102,7 @@ func (x *request) advance(l *Load) (bool, error) {
 	}
 	h.kind, h.payload = stringKind, codec.AppendUints(nil, l.Mark.Position, l.Mark.Refused)
 	x.saveUntil(&h, x.Now.Add(markLife))
-	if l.Overwrite && x.Format >= cluster.Format4 {
+	if l.Overwrite {
 		receipt, err := x.loadReceipt(l.Stream.name(), h.stamp)
 		if err != nil {
 			return false, err
@@ -171,7 +171,7 @@ func restored(x *request, args Args) error {
 			fate.Missing++
 		case h.stamp > last.stamp:
 			fate.Changed++
-		case h.stamp != own && x.Format >= cluster.Format4:
+		case h.stamp != own:
 			if receipt, err := x.loadReceipt(args[1], h.stamp); err != nil {
 				return err
 			} else if receipt.exists() {

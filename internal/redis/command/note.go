@@ -15,7 +15,7 @@ import (
 // A flush deletes the note's row, and nothing else does before NoteLife. So a
 // job that finds the row gone, or made anew, knows that the keys it wrote may be gone too.
 //
-// That row has the note that was written last. From cluster.Format3 each unfinished job also has its note
+// That row has the note that was written last. Each unfinished job also has its note
 // in a row of its own, which no other job replaces. Its name has the era, so a flush ends it as well.
 const (
 	// NoteLife is how long a note lasts after it was written.
@@ -27,7 +27,7 @@ const (
 	ErrFlushed resp.Error = "ERR the cluster was flushed meanwhile"
 )
 
-// Era is the stamp of the write that made the note's row. It is zero below cluster.Format3.
+// Era is the stamp of the write that made the note's row.
 type Era int64
 
 func (k Keyspace) noteShard() cluster.ShardID { return k.Spec.ShardOf(cluster.Hash([]byte(noteName))) }
@@ -42,7 +42,7 @@ func (k Keyspace) RestoreNote() (string, error) {
 	return string(v.Text), err
 }
 
-// JobNote returns a job's own note, which is empty unless it is unfinished. It needs cluster.Format3.
+// JobNote returns a job's own note, which is empty unless it is unfinished.
 func (k Keyspace) JobNote(job string) (string, error) {
 	v, err := k.askNote(false, "_noted", job)
 	return string(v.Text), err
@@ -62,7 +62,7 @@ func (k Keyspace) UpdateRestoreNote(job, note string, era Era) error {
 }
 
 // Claim reserves the cluster for one job, unless it names a rival that has done so. The claim
-// lasts until Release, a flush or NoteLife. Both need cluster.Format4.
+// lasts until Release, a flush or NoteLife.
 func (k Keyspace) Claim(job string) (era Era, rival string, err error) {
 	v, err := k.askNote(true, "_claim", job)
 	return Era(v.Int), string(v.Text), err
@@ -167,9 +167,7 @@ func restoreNote(x *request, args Args) error {
 		h.stamp = x.Stamp
 	}
 	h.kind, h.payload, h.expiry = stringKind, args[1], x.Now.Add(NoteLife)
-	if x.putHead(&h); x.Format < cluster.Format3 { // an older leader would change the stamp
-		return x.ok()
-	}
+	x.putHead(&h)
 	return x.integer(int64(h.stamp))
 }
 

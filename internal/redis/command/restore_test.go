@@ -157,10 +157,9 @@ func TestHalfRestoredHashIsUnseenAndSwept(t *testing.T) {
 	}
 }
 
-// The earlier format counts the structure of a list too, which is larger after RPUSH than after LPUSH.
+// The structure of a list is larger after RPUSH than after LPUSH, and must not count.
 func TestAListAtItsLimitIsRestored(t *testing.T) {
 	from, to := newShard(t), newShard(t)
-	from.Format, to.Format = 1, 1
 	push := append([]string{"lpush", "jobs"}, slices.Repeat([]string{strings.Repeat("j", 400)}, 500)...)
 	for !strings.Contains(from.do(push...), "exceed the limit") {
 		continue

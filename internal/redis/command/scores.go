@@ -126,7 +126,7 @@ func (c *collection) removeRanks(lo, hi int) {
 	switch large := c.isLarge(lo, hi); {
 	case large && c.rebuildFrom(rankRange{0, lo}, rankRange{hi, c.ordered()}):
 		return
-	case large && c.mayDetach():
+	case large:
 		c.detach(lo, hi)
 		return
 	case c.rows[scorePart] > 0:
@@ -167,7 +167,7 @@ func (c *collection) rebuildFrom(stay ...rankRange) bool {
 	if c.family == sortedSetKind {
 		left /= 2 // each member is written twice
 	}
-	if left -= count * itemBytes; left < 0 || 2*count >= c.ordered() || (count > lightWork && c.mayDetach()) {
+	if left -= count * itemBytes; left < 0 || 2*count >= c.ordered() || count > lightWork {
 		return false
 	}
 	var items Args

@@ -79,9 +79,6 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 			return err
 		}
 		declared := tagsOf(keys)
-		if len(declared) > 1 && x.Format < cluster.Format3 {
-			return ErrCrossSlot
-		}
 		x.work += len(args[1]) / sourceBytesPerWork
 		if err := x.exceeded(); err != nil {
 			return err

@@ -2,7 +2,7 @@ package command
 
 import "github.com/spotkv/spotkv/internal/base/cluster"
 
-// A flush may have passed a job's note before the job began, and delete its keys all the same. So from cluster.Format4
+// A flush may have passed a job's note before the job began, and delete its keys all the same. So
 // a job also seals each shard that it uses, with a row that every step of a flush deletes.
 
 // Seal seals a shard, if it is not sealed. It returns the same era for as long as no flush has touched the shard.

@@ -18,9 +18,6 @@ import (
 // This file is a shard's side of a transaction across shards, which package txn drives.
 // The keys that a shard's commands have read are what it locks, or what is checked afterwards.
 
-// errBelowFormat3 starts as an older release's reply to a Share does.
-const errBelowFormat3 resp.Error = "ERR unknown command: the cluster is below format 3"
-
 // IsUnknown reports whether the reply to a Share says that the node runs none yet.
 func IsUnknown(reply []byte) bool { return bytes.HasPrefix(reply, []byte("-ERR unknown command")) }
 
@@ -151,8 +148,6 @@ func (x *request) runShare(args Args) (ran bool, err error) {
 	limit, err := parseInt(args[1])
 	if err != nil || x.sharing != nil {
 		return false, errMalformed
-	} else if x.Format < cluster.Format3 {
-		return false, errBelowFormat3
 	}
 	x.sharing = &sharing{replyLimit: int(limit), heads: map[string]uint64{}}
 	start := len(x.out)

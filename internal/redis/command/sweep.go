@@ -14,8 +14,8 @@ import (
 // leader decides when (replica/sweep.go).
 //
 // A large collection that is deleted leaves a head of garbageRows, named by its ownerID
-// and then its hash. All those lie at the shard's first hash, as a queue. Before
-// cluster.Format2 the name is only the ownerID, and the head lies at the collection's own
+// and then its hash. All those lie at the shard's first hash, as a queue. In the data of
+// the first two releases the name is only the ownerID, and the head lies at the collection's own
 // hash, where it is found as an expired key is.
 
 const (
@@ -42,11 +42,8 @@ func (x *request) discard(hash uint64, s *shape) {
 	if span := s.id.span(hash, 0, parts); small && x.atHand(span) && x.deleteRows(span, lightWork) == nil {
 		return
 	}
-	h := head{hash: hash, class: garbageRows, name: s.id[:], record: record{expiry: max(x.Now, 1)}}
-	if x.Format >= cluster.Format2 {
-		h = head{hash: x.firstHashOf(hash), class: garbageRows, name: binary.BigEndian.AppendUint64(s.id[:], hash)}
-		x.Dead = true
-	}
+	h := head{hash: x.firstHashOf(hash), class: garbageRows, name: binary.BigEndian.AppendUint64(s.id[:], hash)}
+	x.Dead = true
 	x.putHead(&h)
 	x.ExcusedBytes += s.rowBytes() + x.AddedBytes - before
 }

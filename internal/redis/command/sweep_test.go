@@ -14,20 +14,30 @@ import (
 
 func TestADeletedCollectionOfAnyFormatIsSweptWithoutReadingARowTwice(t *testing.T) {
 	const members = 20_000
-	for _, format := range []cluster.Format{1, cluster.Format2} {
+	// The first two releases left this row for the collection, in place of one in the queue.
+	oldHead := rows.Change{
+		Key:   []byte("\x02\xc3\xd3\x19\"\xc5\v\x1bc\x03\x00\x00\x00\x00\x00\x00\x00\x02\x00\x00\x01\x00"),
+		Value: []byte("\x00\x00\x80\xa0\x94\xa5\x8d\x1d\x00"),
+	}
+	for _, queued := range []bool{false, true} {
 		s := newShard(t)
-		s.Format = format
 		s.fillWith("set", "k", members)
-		if s.do("del", "k"); s.Last.Dead != (format == cluster.Format2) {
-			t.Errorf("format %d: queued is %t", format, s.Last.Dead)
+		if s.do("del", "k"); !s.Last.Dead {
+			t.Error("it was not queued")
+		}
+		if !queued {
+			for _, change := range s.Last.Tx.Changes() {
+				s.Rows.Set(rows.Change{Key: change.Key})
+			}
+			s.Rows.Set(oldHead)
 		}
 		e, w := command.NewEvaluator(script.New), &watched{Reader: &rows.Overlay{Top: s.Rows, Base: rows.Empty{}}}
 		step := func() *eval.Call {
-			call := &eval.Call{Span: s.Span, Writable: true, Format: cluster.Format2, Now: s.now, Lane: eval.Large}
+			call := &eval.Call{Span: s.Span, Writable: true, Now: s.now, Lane: eval.Large}
 			call.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: w})
 			return call
 		}
-		for left := e.FindGarbage(step(), eval.Search{Dead: s.Last.Dead}, 100).Garbage; len(left) > 0 && w.read < 2*members; {
+		for left := e.FindGarbage(step(), eval.Search{Dead: queued}, 100).Garbage; len(left) > 0 && w.read < 2*members; {
 			call := step()
 			left = e.RemoveGarbage(call, left, 100)
 			for _, change := range call.Tx.Changes() {
@@ -35,7 +45,7 @@ func TestADeletedCollectionOfAnyFormatIsSweptWithoutReadingARowTwice(t *testing.
 			}
 		}
 		if s.storedBytes() != 0 || w.read > members*11/10 {
-			t.Errorf("format %d: %d bytes are left after %d reads", format, s.storedBytes(), w.read)
+			t.Errorf("queued %t: %d bytes are left after %d reads", queued, s.storedBytes(), w.read)
 		}
 	}
 }
@@ -64,35 +74,32 @@ func TestTheSweepSparesWhatWasWrittenSinceItLooked(t *testing.T) {
 // A full machine refuses a write whose AddedBytes pass its ExcusedBytes.
 func TestWhatFreesSpaceNeedsNone(t *testing.T) {
 	long := strings.Repeat("m", 4000)
-	for _, format := range []cluster.Format{1, cluster.Format2} {
-		s := newShard(t)
-		s.Format = format
-		for _, family := range []string{"hash", "set", "zset", "list"} {
-			s.fillWith(family, "{t}"+family, 2000)
+	s := newShard(t)
+	for _, family := range []string{"hash", "set", "zset", "list"} {
+		s.fillWith(family, "{t}"+family, 2000)
+	}
+	// As each short member goes, a long one takes its place in the nodes above.
+	for i := range 40 {
+		s.do("zadd", "{t}uneven", "0", nth(i), "0", nth(i)+long)
+	}
+	commands := []string{
+		"ltrim {t}list 0 99", "lpop {t}list", "lrem {t}list 1 " + nth(5), "zremrangebyrank {t}zset 5 1500", "zpopmin {t}zset",
+		"spop {t}set", "set {t}set small", "hdel {t}hash " + nth(1), "rename {t}list {t}hash",
+	}
+	for i := range 40 {
+		commands = append(commands, "zrem {t}uneven "+nth(i))
+	}
+	grew := 0
+	for _, line := range commands {
+		if reply := s.do(strings.Fields(line)...); reply[0] == '-' || s.Last.AddedBytes > s.Last.ExcusedBytes {
+			t.Errorf("%s gave %.40s and needs %d bytes", line, reply, s.Last.AddedBytes-s.Last.ExcusedBytes)
 		}
-		// As each short member goes, a long one takes its place in the nodes above.
-		for i := range 40 {
-			s.do("zadd", "{t}uneven", "0", nth(i), "0", nth(i)+long)
+		if s.Last.AddedBytes > 0 {
+			grew++
 		}
-		commands := []string{
-			"ltrim {t}list 0 99", "lpop {t}list", "lrem {t}list 1 " + nth(5), "zremrangebyrank {t}zset 5 1500", "zpopmin {t}zset",
-			"spop {t}set", "set {t}set small", "hdel {t}hash " + nth(1), "rename {t}list {t}hash",
-		}
-		for i := range 40 {
-			commands = append(commands, "zrem {t}uneven "+nth(i))
-		}
-		grew := 0
-		for _, line := range commands {
-			if reply := s.do(strings.Fields(line)...); reply[0] == '-' || s.Last.AddedBytes > s.Last.ExcusedBytes {
-				t.Errorf("format %d: %s gave %.40s and needs %d bytes", format, line, reply, s.Last.AddedBytes-s.Last.ExcusedBytes)
-			}
-			if s.Last.AddedBytes > 0 {
-				grew++
-			}
-		}
-		if s.do("lpush", "{t}hash", long); grew < 3 || s.Last.ExcusedBytes != 0 {
-			t.Errorf("%d removals added bytes, and a push had %d excused", grew, s.Last.ExcusedBytes)
-		}
+	}
+	if s.do("lpush", "{t}hash", long); grew < 3 || s.Last.ExcusedBytes != 0 {
+		t.Errorf("%d removals added bytes, and a push had %d excused", grew, s.Last.ExcusedBytes)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
@@ -389,8 +388,7 @@ func (c *collection) flushChildren(n *node) {
 
 // resizeRow accounts for a node's row having some bytes now, of which some are members.
 func (c *collection) resizeRow(n *node, stored, members int) {
-	if c.bytes += stored - n.stored; c.x.Format >= cluster.Format2 {
-		c.overhead += (stored - members) - (n.stored - n.members)
-	}
+	c.bytes += stored - n.stored
+	c.overhead += (stored - members) - (n.stored - n.members)
 	n.stored, n.members = stored, members
 }

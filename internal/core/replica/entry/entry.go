@@ -26,9 +26,9 @@ const (
 	itemTotals            // added keys, added bytes, next expiry
 	itemRecord            // session, seq, floor, deadline, reply
 	itemSwept             // next expiry
-	itemStep              // a wire.Step; needs cluster.Format3
-	itemTold              // a reading of the leader's eval.Clock; needs cluster.Format4
-	itemPlace             // a row, or nothing; needs cluster.Format4
+	itemStep              // a wire.Step
+	itemTold              // a reading of the leader's eval.Clock
+	itemPlace             // a row, or nothing
 
 	// admissionTag starts an admission entry. Pairs of a replica id and a nonce follow.
 	admissionTag = 0x7f

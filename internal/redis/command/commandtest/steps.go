@@ -29,7 +29,7 @@ func (c *Cluster) run(call router.Call) {
 	s, now := c.shards[call.Shard], cluster.Millis(time.Now().UnixMilli())
 	var reply []byte
 	s.Last.Blocked = nil
-	if step := wire.DecodeStep(call.Body); step == nil || s.Format < cluster.Format3 {
+	if step := wire.DecodeStep(call.Body); step == nil {
 		reply = s.Evaluate(now, call.Write, bytes.Clone(call.Body))
 	} else if reply = c.step(call.Shard, now, step); s.Last.Blocked == nil {
 		again, c.blocked[call.Shard] = c.blocked[call.Shard], nil
