@@ -64,7 +64,7 @@ doubling to 3.2 s: each repeat costs the planner a page, and at a fixed 100 ms g
 
 ## Afterwards
 
-The whole fleet then loaded in a minute and went through its wave: see [scale](../docs/scale.md). One cell had predicted a worst p99 of 20 ms, and
+The whole fleet then loaded in a minute and went through its wave: see [scale](release-0.7/scale.md). One cell had predicted a worst p99 of 20 ms, and
 sixteen gave 52. A cell is not all that we took it for: among 256 boxes some are much slower, and every gateway hears all sixteen planners at once.
 
 ## The load itself

@@ -14,7 +14,7 @@ a routine copy 128 times the rate of a shard with two safe copies. The simulatio
 
 Feedback is a poor way to be invisible: it must let a queue form to see it. So the two jobs were split. **Invisibility comes from
 asking for little:** the lowest steady rate that meets the deadline, or a small fixed part of the machine where there is none. **Feedback only guards
-against saturation,** with one estimator for paths, the disk and the processors. [Snapshots](../docs/snapshots.md) has the rules.
+against saturation,** with one estimator for paths, the disk and the processors. [Snapshots](release-0.7/snapshots.md) has the rules.
 
 These choices were reasoned, and only the chosen side was built.
 

@@ -62,5 +62,5 @@ node got 2,760 requests a second instead of 1,430. Merging equal polls would not
 
 ## On separate machines
 
-One run each on the [fleet](../docs/benchmarks.md#on-separate-machines), while its hosts were quiet. Reads' p50 and p99 went from the first release's 3.6 and 10.1 ms to 2.1 and 7.0.
+One run each on the [fleet](release-0.7/benchmarks.md#on-separate-machines), while its hosts were quiet. Reads' p50 and p99 went from the first release's 3.6 and 10.1 ms to 2.1 and 7.0.
 Writes' went from 3.9 and 9.3 to about 4.5 and 12. A node's CPU stayed at a quarter of a core, and its machine's packets fell from 11,400 a second to 6,800.

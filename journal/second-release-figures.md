@@ -1,6 +1,6 @@
 # The second release's measurements
 
-These are of `16adb7a`, which had no standbys, on the [fleet of separate machines](../docs/benchmarks.md#on-separate-machines). They are kept to compare with.
+These are of `16adb7a`, which had no standbys, on the [fleet of separate machines](release-0.7/benchmarks.md#on-separate-machines). They are kept to compare with.
 
 The nodes had virtual machines of two cores and 2.5 GB of data each, and the load was 7,200 operations a second. These machines tunnel their network on
 their own cores, and **their hosts were busy with other tenants:** on quieter ones, calm p99 was about 7 ms for reads and 10 for writes. Each p99 is that of the worst

@@ -8,7 +8,7 @@ and 13% of a node was the transport's and the wire's own code, with its allocati
 
 ## The yardstick
 
-`bench/yardstick` runs builds and the floor [at the same moment](../docs/benchmarks.md#the-cost-of-an-operation). Two copies of one build agreed within 4% on an overloaded host,
+`bench/yardstick` runs builds and the floor [at the same moment](release-0.7/benchmarks.md#the-cost-of-an-operation). Two copies of one build agreed within 4% on an overloaded host,
 mostly within 2%. A gateway's figure is the steadier. Once the host was so overloaded that reads took 500 ms, even the counts of packets were of no use.
 
 ## Each change by itself

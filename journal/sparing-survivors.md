@@ -4,7 +4,7 @@
 
 With moves by whole files and a pace from the deadline, a wave on separate two-core machines still took the worst 10 s p99 of reads and writes
 from 7 and 10 ms to 25 and 55. A plain file copy at the same 42 MB/s gave 7.6 and 14.2. The same wave with no data to move gave 7.7 and 12.0, so it was
-the bytes, not the leadership transfers or the changes of membership. The fleet is that of [the benchmarks](../docs/benchmarks.md#on-separate-machines).
+the bytes, not the leadership transfers or the changes of membership. The fleet is that of [the benchmarks](release-0.7/benchmarks.md#on-separate-machines).
 
 ## Wrong guesses
 
@@ -63,5 +63,5 @@ The wave is still two to three times calm. These machines tunnel their network o
 as on one. A byte costs it TLS, a checksum and several wake-ups, at the priority of requests; the file copy had no TLS and ran at idle priority.
 A process of its own for snapshots, at that priority, is the design not yet tried. The governor of processors also switched seven times in 5 s of one trace, each a stop of the world.
 
-The final form was measured only after the hosts had become busier, with calm at twice its earlier p99 ([the figures](../docs/benchmarks.md#results)). Its wave was 2.4 to 2.9 times calm.
+The final form was measured only after the hosts had become busier, with calm at twice its earlier p99 ([the figures](release-0.7/benchmarks.md#results)). Its wave was 2.4 to 2.9 times calm.
 The first release, an hour earlier, had 10.1 and 9.3 ms when calm and 42 and 43 in the wave. The two were not run in turn.

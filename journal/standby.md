@@ -38,7 +38,7 @@ A fifth more disk. Peak throughput on six nodes is about a quarter under the fir
 
 ## Wrong guesses
 
-- We took a wave without bytes to be free. On one box it is. On [separate two-core machines](../docs/benchmarks.md#results) the promotions' packets alone tripled the writes' p99 for four seconds.
+- We took a wave without bytes to be free. On one box it is. On [separate two-core machines](release-0.7/benchmarks.md#results) the promotions' packets alone tripled the writes' p99 for four seconds.
 - We expected the destinations to limit a rebuild, since there are few of them. It was the sources.
 - We treated a machine whose disk hangs for 3 s as leaving, which was right when a replacement cost a copy and took long. Now its voters are replaced at once,
   and one hiccup uses up a machine's worth of standbys. Letting those voters change places, as silent ones do, is untried.

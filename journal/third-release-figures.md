@@ -13,4 +13,4 @@ Each p99 is that of the worst ten seconds, in ms. No request failed, and no writ
 | The same, begun with a quarter of the standbys missing | 17 | 61 | 37 | 178 | 612 | 18 | 244 |
 
 So on such machines writes exceed the promised 50 ms, during the promotions and again during the rebuild. The second row is from before promotions went in batches.
-The third's standbys went missing in the bulk load, probably because [disks hung](../docs/placement.md#standbys), as they did in a later run. In both, voters on the slow hosts later fell behind for a second or so.
+The third's standbys went missing in the bulk load, probably because [disks hung](release-0.7/placement.md#standbys), as they did in a later run. In both, voters on the slow hosts later fell behind for a second or so.

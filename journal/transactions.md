@@ -1,7 +1,7 @@
 # Transactions across shards
 
 Applications use a gateway as one Redis, and it was not one. `MGET` saw half of an `MSET`, until `MSET` across tags was refused instead. Rails' `write_multi` swallowed that refusal and kept the old
-prices. A pipeline that saved an order and then queued its id let a worker find the id first. [The protocol](../docs/replication.md#transactions) is the result. This entry has what else was possible.
+prices. A pipeline that saved an order and then queued its id let a worker find the id first. [The protocol](release-0.7/replication.md#transactions) is the result. This entry has what else was possible.
 
 Counts of calls and entries below are exact. Times are from one machine that other jobs kept two to four times oversubscribed: six nodes, 256 shards, disks in memory. Only their ratios within a run mean anything,
 and those vary by a third between runs.

@@ -24,7 +24,7 @@ In `cell-256.yaml` the processors were the limit, and a shard stalled for 4 s.
 Only the last was built. It is compared with the node's usual wait, since disks differ by more than a wave changes them.
 
 A node must also know how slowly it may go. Each safe voter of a shard counts an equal part of the bytes that the shard lacks. Those
-parts add up to the cell's backlog, so no message is needed. [Snapshots](../docs/snapshots.md) has the rules.
+parts add up to the cell's backlog, so no message is needed. [Snapshots](release-0.7/snapshots.md) has the rules.
 
 ## Steps and dead ends
 

@@ -20,8 +20,8 @@
 | A graceful restart | It counts once its witnesses answer | `node/witness.go` |
 | One replica a pool | One voter. A move within a pool has a learner there too | `membership.Target` |
 | On-demand machines | They outrank a pool under a wave | `planner/destination.go` |
-| `full` | It begins at 15/16 of `--capacity-mb` | [Storage](../../docs/storage.md#a-full-machine) |
-| The memory bound | It held in every measured load, and is not enforced for every mix | [Memory](../../docs/memory.md#figures) |
+| `full` | It begins at 15/16 of `--capacity-mb` | [Storage](../release-0.7/storage.md#a-full-machine) |
+| The memory bound | It held in every measured load, and is not enforced for every mix | [Memory](../release-0.7/memory.md#figures) |
 | Copies at a restart | None within 5 s, unless a shard is down to three | `planner/absence.go` |
 | `WAIT` | Three disks when a write is acknowledged, and fewer if its shard parks | The story `parking_on_two` |
 | `ShardsAtRisk` | Every reporter must agree | `deploy/alerts.yml` |

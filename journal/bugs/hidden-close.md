@@ -30,7 +30,7 @@ In the other, a second client sends `SET k old` after that `OK`, and waits. The 
 The old write starts no later than the close arrives, or the writes before it on its connection end, and lands within a hold of that.
 
 **Cost.** A write or pipeline with a backlog of 16 KiB starts about 1 ms and two round trips later. Looks take turns under one lock. A client that ends its input behind a write of over 16 KiB gets `NOTAPPLIED`.
-[What is left](../../docs/gateway.md#closed-connections).
+[What is left](../release-0.7/gateway.md#closed-connections).
 
 **Test.** `TestAnotherReaderFencesTheWritesInFlightAheadOfABacklog`, `TestNoWriteStartsUntilTheClientIsKnownToBeThere`, `TestABacklogHoldsWritesBackUntilInputIsCalm`, `TestACloseBehindALargeWriteCounts`;
 `test/faults/large_write_closed.py`, `closed_pipeline.py` and `closed_at_random.py`, which now has 0 of 150 in each case.

@@ -10,7 +10,7 @@
 A hold counts from `Submit`. A write's deadline is 50 ms before its hold ends, and a write that may have applied is never answered `UNKNOWN` sooner, unless its caller has left or two nodes have failed under it and its fence is saved.
 
 **The second fix.** A write that had left its gateway could still land for a whole hold, since nobody can recall it. So the leader now asks. Each attempt says when it was sent, and a leader that has taken a later one on its tag
-[sends it back](../../docs/replication.md#writes-that-were-given-up). A gateway that is dead, or has seen the close, does not repeat it. In the cases `closed`, `killed` and `closed-blip`, 96 of 120 confirmed writes were overwritten before, and 0 of 120 after.
+[sends it back](../release-0.7/replication.md#writes-that-were-given-up). A gateway that is dead, or has seen the close, does not repeat it. In the cases `closed`, `killed` and `closed-blip`, 96 of 120 confirmed writes were overwritten before, and 0 of 120 after.
 A [stopping gateway's `UNKNOWN`](stopping-gateway-unknown-early.md) has its own fix.
 
 **The third fix.** The leeway was 10 ms, or one and a half times the median round trip. On starved processors the case `closed`, whose client waits only 20 ms, met that in up to 53 of 240 keys.
@@ -25,7 +25,7 @@ It costs further attempts. These are single runs with four gateways and five nod
 | 3,200 connections, ten keys | 0.1% | 25% |
 | 20 connections, one key | 0 | 4% |
 
-**What is left of overwriting.** [The manual](../../docs/gateway.md#through-another-gateway) lists it. Each case ends a hold after the write started, at the latest.
+**What is left of overwriting.** [The manual](../release-0.7/gateway.md#through-another-gateway) lists it. Each case ends a hold after the write started, at the latest.
 
 - The two writes are sent within the leeway of each other, or the gateways' clocks differ by as much. No leeway closes that. The client's close takes time to reach the first gateway, and its next write may be confirmed meanwhile.
   The cluster then sees what it would if a second client had sent that write and the first still waited, in which case the first write must be served. Holding a tag while its leader asks the gateway would meet the same two runs.

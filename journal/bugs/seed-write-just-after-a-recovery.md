@@ -4,7 +4,7 @@
 
 **How it showed.** "A key cannot be written to a healthy cluster", with `NOTAPPLIED`, 0.8 s after a recovery began.
 
-**Cause.** The checker's. A gateway that has given a shard up [asks afresh after a second](../../docs/gateway.md). The other last reads and writes of a run have 10 s, but those of watched keys had one try.
+**Cause.** The checker's. A gateway that has given a shard up [asks afresh after a second](../release-0.7/gateway.md). The other last reads and writes of a run have 10 s, but those of watched keys had one try.
 
 **Fix.** They have 2 s.
 

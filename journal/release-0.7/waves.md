@@ -56,9 +56,9 @@ The promised p99 needs spare processors: on [busy two-core machines](benchmarks.
 spotkv sim run scenarios/wave.yaml --dir /var/tmp/wave --report wave.json    # two to six minutes and 20 GB
 ```
 
-These [scenarios](simulator.md) have 40 spot nodes on 50 Mbit/s links, 4,000 shards and 5,000 checked operations a second. Notices are 30 s.
+These scenarios have 40 spot nodes on 50 Mbit/s links, 4,000 shards and 5,000 checked operations a second. Notices are 30 s.
 All nodes, the gateway and the load share one machine's processors and disk, and every sync is real.
-They were last timed [on the first release](../journal/first-release-figures.md). `one-machine` and `thin-zones` measure copying, so they keep no standbys.
+They were last timed [on the first release](../../journal/first-release-figures.md). `one-machine` and `thin-zones` measure copying, so they keep no standbys.
 
 | Scenario | Event |
 |---|---|

@@ -27,7 +27,7 @@ at times of its own, and gets only what has changed (`router/cell.go`). While it
 
 1. It asks its seeds for the cluster, and each cell for its machines and routes.
 2. It pings the machines of each cell one after another, in a random order, which opens its connections (`router/ahead.go`). A machine that does not answer costs 100 ms, and those that are silent to the cell come last.
-3. It takes clients, and is [ready](monitoring.md). It does not wait for those last, for over 4 s of pings, or for a cell that has given no route for 3 s.
+3. It takes clients, and is ready. It does not wait for those last, for over 4 s of pings, or for a cell that has given no route for 3 s.
 
 Later it pings each machine that joins or restarts. The Go client and the commands skip step 2, and start as soon as a seed answers.
 

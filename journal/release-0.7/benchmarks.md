@@ -1,7 +1,7 @@
 # Benchmarks
 
 How spotkv's speed is measured. [Waves](waves.md) has the main job on one machine, [scale](scale.md) the large fleets,
-and [checking](checking.md#figures) the definition of each figure.
+and checking the definition of each figure.
 
 ## On separate machines
 
@@ -11,7 +11,7 @@ and [checking](checking.md#figures) the definition of each figure.
 |---|---|
 | 0 to 4 | On-demand nodes. The first three are the seeds |
 | 5 to 28 | Spot nodes, in nine pools over three zones. The pool `m6gd.a` is 5 to 10, a quarter of them |
-| 29 to 31 | A gateway for each zone, and beside it open-loop, [checked traffic](checking.md#traffic) |
+| 29 to 31 | A gateway for each zone, and beside it open-loop, checked traffic |
 
 There are 2,400 shards (`SHARDS`), or 500 replicas for each spot node, and the nodes are told of links of 1 Gbit/s. Zones are only labels: the script
 adds no delay and limits no link. Give each machine the binary, the cluster's secret and its own `INDEX`, and run the steps in order:
@@ -39,7 +39,7 @@ the longest stall and the errors. It also says whether each report passed its ch
 ### Results
 
 The nodes had virtual machines of two cores with real disks and 200 MB each, and the load was 7,200 operations a second. These machines tunnel their network on their own cores, and
-**their hosts were busy with other tenants.** The runs are `bench/fleet/wave.yaml` and `wave-silent.yaml`, played [across boxes](simulator.md#across-boxes) with `cpus: 2`. They have 20 s of calm, and end before any replacement comes.
+**their hosts were busy with other tenants.** The runs are `bench/fleet/wave.yaml` and `wave-silent.yaml`, played across boxes with `cpus: 2`. They have 20 s of calm, and end before any replacement comes.
 Each cell is the range of three runs, in turn with `19472a2`, and each p99 is that of the worst ten seconds, in ms. No request failed, and no write was lost.
 
 | A quarter of the spot nodes go | Build | Reads, calm | Whole run | Writes, calm | Whole run | Longest stall, ms | CPU an operation, µs | Packets |
@@ -68,7 +68,7 @@ So on such machines writes exceed the promised 50 ms, even in the calm. Five vot
 `--quick` samples for 1 s and confirms for 3 s, so it leaves out the cost of long compactions. **etcd does better in full-length runs:** in one, on another
 machine of this kind, it reached 89,000 at 70% reads and 43,000 at 100% writes. The pipelined peaks above are about three times those.
 
-**Today's peaks are lower than the table's,** by 14 to 31% in the median. [Three runs](../journal/node-path.md#the-peaks-old-against-new) of `bench/compare --only spotkv --quick --unordered`
+**Today's peaks are lower than the table's,** by 14 to 31% in the median. [Three runs](../../journal/node-path.md#the-peaks-old-against-new) of `bench/compare --only spotkv --quick --unordered`
 gave these, on another machine of this kind. Neither etcd nor the first release ran beside them, so part of the gap may be the machine's.
 
 | Measure | Median | Range |
@@ -112,7 +112,7 @@ the best sample. **CPU an operation** is the user and system time of all server 
 
 ## Order and transactions
 
-What [order and atomicity across hash tags](clients.md#pipelines) cost: the range of three runs on a virtual machine of 32 cores (AMD EPYC) that ran nothing else, with six nodes and 256 shards.
+What order and atomicity across hash tags cost: the range of three runs on a virtual machine of 32 cores (AMD EPYC) that ran nothing else, with six nodes and 256 shards.
 The last row is from `bench/compare --only spotkv --quick`, with and without `--unordered`. The others are from `bench/one-redis`, on one node-redis connection.
 
 | Work | Across tags, in order | On one tag, or unordered |
@@ -125,7 +125,7 @@ The last row is from `bench/compare --only spotkv --quick`, with and without `--
 | Peak of 32 pipelined connections with p99 under 50 ms, a second | 20,000 to 23,000 | 141,000 to 166,000 |
 
 The ordered peak comes at pipelines of 16 to 24. Deeper ones pass the 50 ms: in samples of 1 s, those of 32 gave 14,000 to 19,000 a second with a p99 of 90 to 125 ms, and those of 64,
-which the gateway [batches](clients.md#pipelines), 35,000 to 42,000 with a p99 of 67 to 95 ms.
+which the gateway batches, 35,000 to 42,000 with a p99 of 67 to 95 ms.
 
 ## Other scripts
 
@@ -168,9 +168,9 @@ spotkv bench --addr 127.0.0.1:6379 --rate 5000 --hot-connections 128       # the
 For a secured gateway, give `--password-file` and `--tls`. `--tls-ca FILE` names an authority other than the system's, and
 `--tls-server-name` the name in the certificate, if that is not the host of `--addr`.
 
-With a pipeline, a connection sends that many requests and waits for all their replies. Each is timed from the send. `--unordered` [opts out](clients.md#pipelines) of their order across keys.
+With a pipeline, a connection sends that many requests and waits for all their replies. Each is timed from the send. `--unordered` opts out of their order across keys.
 An open loop of over 10 s also prints its worst 10 s p99. `--uniform` chooses all keys equally often.
 
 Every answer is checked, and a failed request or a wrong answer makes the exit status 1. A value must be, byte for
 byte, one that this run wrote to that key, and must not have been overwritten before the read began. The hot key's
-counts must neither repeat nor skip. The full check of linearizability is in [`sim run`](checking.md).
+counts must neither repeat nor skip. The full check of linearizability is in `sim run`.

@@ -90,7 +90,7 @@ as the rules above allow. A wave's promotions go in batches of about 8 for each 
 | Had one that was refused, outrun by its writers or short of disk | After a minute |
 | Has no machine that can take one | Once a spot machine in a sixth pool would stay within 75% of its space, and under twice the cell's mean. In a thinning pool, only a new one counts |
 
-A standby is dropped when its machine is leaving or over 85% full, when a repair needs its pool, and when standbys are [turned off](operations.md#standbys).
+A standby is dropped when its machine is leaving or over 85% full, when a repair needs its pool, and when standbys are turned off.
 Both shares of a disk count room for the cell's largest shard, so no voter lacks room for a standby's sake.
 
 At rest, a standby changes places with a voter if that frees an on-demand or nearly full machine, mends the spread, or levels the machines' voters. No byte moves, so that is tried before a move.
@@ -137,7 +137,7 @@ two leaders. In a slow cell the 1.5 s and the 1 s grow by as much as the nodes' 
 | Reason | What to do |
 |---|---|
 | no machine in a pool that it lacks can take a replica | Add machines in another pool, or disk space |
-| a majority of its voters do not answer | Bring back the machines that it names, or run [`spotkv recover --all-silent`](operations.md#recover-from-a-lost-majority) |
+| a majority of its voters do not answer | Bring back the machines that it names, or run `spotkv recover --all-silent` |
 | too few of its voters can vouch for their disks | It has had no leader for 10 s. The same, if it still has none once the wait that the status counts down has ended |
 | no leader has reported it to this planner | After 10 s, the same |
 | its fifth copy would be the third in one zone; three of its voters are in one zone | Nothing, unless the zone is gone for good: then add machines in a third |

@@ -5,7 +5,7 @@ spotkv is designed for 2,000 spot nodes and 200,000 shards, in cells of about 12
 
 ## A full cell
 
-125 spot nodes, 12,500 shards and 256 gateways on 16 boxes of 8 cores, [across boxes](simulator.md#across-boxes). The files are `scenarios/cell-*.yaml`, with only 10 to 15 s of calm before the event, and overloads of 15 s.
+125 spot nodes, 12,500 shards and 256 gateways on 16 boxes of 8 cores, across boxes. The files are `scenarios/cell-*.yaml`, with only 10 to 15 s of calm before the event, and overloads of 15 s.
 Each row is the range of one run on each of three sets of boxes, which took turns with `19472a2`. At 37,500 operations a second the boxes are about 70% busy.
 
 The boxes were AMD EPYC virtual machines that tunnel their network on their own cores. **Their hosts were busy:** in the two worst runs with notice, a host took a third or more of a box's processor time.
@@ -31,7 +31,7 @@ In every run, gateways took a live node for dead some thousands of times. An ope
 
 ## The full fleet
 
-The scenarios run [across boxes](simulator.md#across-boxes), under checked traffic. In each, a pool with a quarter of the spot nodes is reclaimed at once.
+The scenarios run across boxes, under checked traffic. In each, a pool with a quarter of the spot nodes is reclaimed at once.
 
 | Scenario | Fleet, as measured | Operations a second | Runs on |
 |---|---|--:|---|

@@ -15,7 +15,7 @@ which side to upgrade.
 | A `Status` | Add it last | Takes it as uncertain |
 | A control message, or a field of one | Add it last in `controlTypes`; fields are CBOR | Drops or skips it |
 | A new list in a frame | A new section, of records | Skips it |
-| Anything that must not be ignored | Raise `wire.Spoken`, or wait for the cluster's [format](operations.md#upgrade-node-by-node) | |
+| Anything that must not be ignored | Raise `wire.Spoken`, or wait for the cluster's format | |
 
 A new kind of log entry is written only once `replica.Host.Format` has reached the format that adds it. So is a new field of the manifest, a replica's state or
 the node's identity. An older build refuses those as a later release's, since it would lose the field when it next writes. For the same reason no stored field is ever removed.
@@ -34,11 +34,11 @@ messages, four of them a checksum.
 
 A frame of text that a node or gateway sends to a node in another zone is compressed with a fixed Huffman code (`wire/compress.go`). JSON shrinks by about
 a third. Other values are recognised from 24 of their bytes and left alone, as are replies to gateways, large messages and snapshots.
-No byte's cost depends on any other, so [lengths under TLS](security.md#the-clusters-secret) do not show whether one text repeats another.
+No byte's cost depends on any other, so lengths under TLS do not show whether one text repeats another.
 
 ## Large messages
 
-A request, reply or append of 32 KiB or more travels in pieces of 16 KiB. Any request within the [limits](commands.md#limits) works on links
+A request, reply or append of 32 KiB or more travels in pieces of 16 KiB. Any request within the limits works on links
 that can carry it within the gateway's `--hold`: once to the leader, and from there to four followers and the standby. It normally crosses each link once.
 On links under 100 Mbit/s that takes `--link-mbit`, without which a full link can cause elections.
 
@@ -101,7 +101,7 @@ The first frame for a peer dials it. A process has at most 32 dials and handshak
 ## Datagrams
 
 A frame that holds one poll, or the answer to it, goes by UDP if it fits 1,200 bytes. Its header is the difference from the first on the connection that named a receiver. Over TCP each answer on a quiet connection would draw a bare acknowledgement.
-It goes to the node's own port, and is [sealed](security.md#the-clusters-secret) with a key from the connection's handshake (`transport/datagrams.go`). Only Linux sends datagrams.
+It goes to the node's own port, and is sealed with a key from the connection's handshake (`transport/datagrams.go`). Only Linux sends datagrams.
 
 | Rule | Why |
 |---|---|

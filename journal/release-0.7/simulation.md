@@ -75,7 +75,7 @@ So only a seed of the last profile may need a recovery, and any other that does 
 | Each restart (*inner*) | Every replica doubts its disk, unless its machine has kept a mark and the disk truly has every batch that the last process relied on |
 | Each vote and election (*inner*) | One vote and one leader a term. The votes sent make a majority even if one restarted voter has forgotten its promises |
 | After the faults | Within 120 s every shard has five admitted voters, the planners say so, and no stray replica remains. No machine installs a shard more than 8 times |
-| At the end | Every key can be read and written, and its history is linearizable by [the model](checking.md#checks) of strings, counters, hashes, sets, sorted sets and lists. A `NOTAPPLIED` write never shows, one that is `UNKNOWN` or given up never lands after its gateway's next write or read of the key, and expiry is neither early by the true time nor undone. In the steady and waves profiles, and under overload, it is not late either |
+| At the end | Every key can be read and written, and its history is linearizable by the model of strings, counters, hashes, sets, sorted sets and lists. A `NOTAPPLIED` write never shows, one that is `UNKNOWN` or given up never lands after its gateway's next write or read of the key, and expiry is neither early by the true time nor undone. In the steady and waves profiles, and under overload, it is not late either |
 | At the end, across keys | Each group of keys has a strictly serializable history (`check/serial.go`), in which a pipeline's commands keep their order, `EXEC` fails exactly if a watched key has changed, and the rules for `NOTAPPLIED` and `UNKNOWN` hold as above. Within 30 s no replica has a lock or a commit record |
 | When a gateway stops in a healthy cluster | Within 1 s its locks are gone, and the other gateway has read all their keys |
 | After a backup | The accounts in it sum to what they did |
@@ -98,7 +98,7 @@ go run ./cmd/detsim -storm loss -seed 1      # each second's traffic and message
 go run ./cmd/detsim -storm all -seeds 10     # a line for each
 ```
 
-The tables are those of [`sim seconds`](simulator.md#second-by-second), with `-kinds` and `-frames`. `-kinds queue` shows how busy the queues were, and what they dropped.
+The tables are those of `sim seconds`, with `-kinds` and `-frames`. `-kinds queue` shows how busy the queues were, and what they dropped.
 
 | Part | Model |
 |---|---|
@@ -168,7 +168,7 @@ The named check must fail within 1,000 seeds; a panic or any other check does no
 makes sure that each replacement still fits the code.
 
 Bugs that need one exact moment, such as each rule of [a quorum read](replication.md#reads), are listed in `stories_test.go` instead. Each names the
-[scripted story](../internal/core/replica/testdata/README.md) or direct test that must catch it, and the wrong line that it must print.
+[scripted story](../../internal/core/replica/testdata/README.md) or direct test that must catch it, and the wrong line that it must print.
 
 | Bug | Caught by |
 |---|---|

@@ -8,7 +8,7 @@ With `--on-demand`, the pool's type ends in `-on-demand`.
 |---|---|---|
 | `--cloud aws` | `spot/instance-action`, with IMDSv2 | Its `time` |
 | `--cloud aws` | A rebalance recommendation | None: a hint, on which the node sheds its leaders |
-| `--cloud aws` | `autoscaling/target-lifecycle-state` is `Terminated`, or a warm pool's state other than `Warmed:Running` | 2 min after it is first seen; see [AWS](deploy-aws.md) |
+| `--cloud aws` | `autoscaling/target-lifecycle-state` is `Terminated`, or a warm pool's state other than `Warmed:Running` | 2 min after it is first seen; see AWS |
 | `--cloud gcp` | `instance/preempted` | 30 s after it is first seen, or `--gcp-notice` |
 | `--cloud gcp` | `instance/maintenance-event` announces a live migration or a stop | None: a hint, for as long as it says so |
 | `--cloud azure` | A `Preempt`, `Terminate` or `Redeploy` event that names this machine | Its `NotBefore` |
@@ -32,7 +32,7 @@ All three clouds have been tested against mocks only.
 ## What a node does
 
 On a notice it tells its cell the deadline, and goes on serving. The planner [promotes standbys](placement.md#standbys) in the place of its voters,
-and copies only the shards that have none. Leaders count the time left by that machine's own clock too, so no wrong clock makes them act late, unless [most have gone back](../README.md#known-issues).
+and copies only the shards that have none. Leaders count the time left by that machine's own clock too, so no wrong clock makes them act late, unless most have gone back.
 
 | Time left | The node |
 |---|---|

@@ -27,7 +27,7 @@ state or as damaged, and either way the node catches up from its peers before it
 | 2 | Tables of format 1, with whole keys | The second release and later |
 | 3 | Also tables of format 2, which share prefixes | This release |
 
-A new directory is in format 2, and becomes 3 once [the cluster's format](operations.md#upgrade-node-by-node) is 2. Older tables stay until a merge rewrites them.
+A new directory is in format 2, and becomes 3 once the cluster's format is 2. Older tables stay until a merge rewrites them.
 A node refuses to start on a later format, or on any field or row that passes its checksum and that it does not know. It never takes those for damage.
 
 A node migrates format 1 to 3 when it starts, before it serves. It rewrites the rows a shard or 4 MiB at a time and cuts each step out of the database, so the disk need not hold both.
@@ -97,7 +97,7 @@ Both ends check every block. A bad one ends the transfer, and the source [is men
 
 An expired key or field reads as missing at once, and so does a deleted collection. The shard's leader then deletes its rows through the log, in steps of 512.
 A collection of up to 256 rows and 1 MiB goes with its key. A larger one joins a queue in its shard, which a new leader takes over. Expired keys and
-fields are found by a pass over the shard's keys, and so are collections that were deleted before [the cluster's format](operations.md#upgrade-node-by-node) was 2.
+fields are found by a pass over the shard's keys, and so are collections that were deleted before the cluster's format was 2.
 A new leader's first pass starts at a random hash. From format 4, a pass within a large tag logs its place once a second, and the next leader goes on from there.
 
 From cluster format 3, a range of over 4,000 members of a list or sorted set is *detached*: the nodes within it leave the order unread (`command/detached.go`). The same pass
@@ -154,7 +154,7 @@ of three checkpoints (64 MiB at least, 96 by default). It tells its cell at once
 | A write that would add bytes | Gets `NOTAPPLIED` at once |
 | Reads, deletes, pops, trims and removals of members, expiry, setting a key's lifetime, and overwrites that are no larger | Go on. [The sweep](#the-sweep) frees up to 100,000 rows a second on each leading node |
 | Backups, and snapshots to other machines | Go on |
-| The planner | Moves enough replicas away as it would repair them, in about 10 s a round, to on-demand machines if no spot machine has room. It counts the full ones in [machines wanted](monitoring.md) |
+| The planner | Moves enough replicas away as it would repair them, in about 10 s a round, to on-demand machines if no spot machine has room. It counts the full ones in machines wanted |
 
 Overwrites take space until a merge frees it. If they outrun merges, or another program takes space, until a third of the reserve is left, the machine's shards take only
 removals: a write that stores more than it frees gets `NOTAPPLIED`, and so does a new lifetime. That keeps the room to delete and to merge. The node logs `only_removals=true`,
@@ -215,7 +215,7 @@ between passes. 20 GB take about six hours. It reads through the kernel's cache,
 So a shard heals even if every replica is damaged, as long as each row is sound in one. A node mends one replica at a time, at about 80 MiB/s at least.
 A source of an earlier release must be sound in all that it is asked for.
 
-A damaged replica cannot be copied whole. If the same rows are bad in every replica, or in every one that is up to date, [recover](operations.md#recover-from-a-lost-majority)
+A damaged replica cannot be copied whole. If the same rows are bad in every replica, or in every one that is up to date, recover
 with their nodes stopped, and restore a backup.
 
 ## Figures

@@ -13,7 +13,7 @@ short of processor time, or its disk pauses. There is nothing to configure.
 
 `spotkv status` and the status page show the state, and the JSON has `slow` and `long_slow`. The node logs `speed changed`
 with its own figures and its neighbours', which say what is at fault.
-[Monitoring](monitoring.md) has the metrics and the alert. Replace a machine that stays slow.
+Monitoring has the metrics and the alert. Replace a machine that stays slow.
 
 ## How it is found
 
@@ -66,4 +66,4 @@ In the seeded simulation, with 19 machines at 300 operations a second each (`go 
 | A disk that pauses for 100 ms in every 200 | 0.44 to 0.88 s |
 | Silent death: the longest write, on one seed | 0.19 s |
 
-The scenarios `slow-packets`, `slow-loss`, `slow-cpu`, `slow-disk` and `leader-dies` play the same on [real processes](simulator.md#slow-machines).
+The scenarios `slow-packets`, `slow-loss`, `slow-cpu`, `slow-disk` and `leader-dies` play the same on real processes.

@@ -1,0 +1,263 @@
+# Bugs
+
+One file for each bug: how it showed, its cause, its fix, its cost and its test. The manual's [known issues](../../docs/known-issues.md) list what users can still meet.
+
+## Open
+
+- [A write that is on its way while a jump is mended can land after its `UNKNOWN`](attempt-across-a-mending.md)
+- [Writes behind a failed one were applied](behind-failed-write.md)
+- [Bulk loads of small commands on shared keys wait, and are refused in part](bulk-loads-wait-for-the-reserve.md)
+- [On busy processors p99 is over 50 ms, and the full fleet has not carried its rate](busy-processors.md)
+- [A cell that starts on fast clocks deletes live keys](cell-starts-on-fast-clocks.md)
+- [`cjson.encode` gives another text than Valkey and release `16adb7a`](cjson-text-changes.md)
+- [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
+- [A survivor that was cut off says falsely that no saved write is missing](cut-off-voter-vouches.md)
+- [Django starts an empty session when a read fails](django-blank-cart.md)
+- [A hash's expired fields made reads slow](expired-fields-cost.md)
+- [Expired fields kept a hash full](expired-fields-fill-a-hash.md)
+- [A failed `WATCH` aborts the next caller's transaction](failed-watch-in-a-pool.md)
+- [A filled node that has been replaced keeps its files](filled-node-keeps-its-files.md)
+- [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
+- [A closed connection's writes overwrote later ones](hidden-close.md)
+- [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
+- [Behind hundreds of gateways, transactions on two hot keys collapse to zero](hot-transactions-many-gateways.md)
+- [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
+- [A wave that was taken for a shutdown lost a cell's data](last-voter-not-parked.md)
+- [A write that was given up overwrote one that another gateway confirmed](late-write-other-gateway.md)
+- [A learner that had its copy was dropped and added again](learner-added-again.md)
+- [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
+- [A notice that came while most clocks were back was acted on late](notice-while-clocks-are-back.md)
+- [One clock that was left ahead after a mended jump ruled for ten minutes](one-clock-left-ahead.md)
+- [One full machine refuses growing writes on all its shards](one-full-machine.md)
+- [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
+- [A write that was given up while it waited at its leader overwrote a later one](overtaken-while-waiting.md)
+- [One more fault stops a parked shard](parked-then-one-fault.md)
+- [A password that worked alone was refused beside another](password-beside-another.md)
+- [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
+- [Many steps on a large collection across tags took a round for each row](pops-across-tags.md)
+- [After `recover`, a majority that was only cut off confirms writes that vanish](recover-cut-off-majority.md)
+- [A write that a library sends again applies twice](resent-write-applies-twice.md)
+- [A restart of a node whose disk another program filled stops all new keys](restart-of-a-filled-node.md)
+- [A script across tags is refused while one of its shards' times is ahead](script-between-shard-times.md)
+- [Keys expire late after half of a cell is lost and the rest restart](shrunk-cell-expires-late.md)
+- [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
+- [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
+- [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
+- [A shard was lost in a wave while its only staying voter was fetching a copy](staying-voter-still-fetching.md)
+- [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](successor-ioredis.md)
+- [After a start on fast clocks, a script's `TIME` is ahead](time-after-a-fast-start.md)
+- [A long title in a password file is a password](title-is-a-password.md)
+- [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
+- [One filled disk made its pool want hundreds of machines](wanted-after-a-filled-disk.md)
+- [Pipelines and transactions outlasted the hold, so clients counted twice](writes-outlast-hold.md)
+
+## Fixed
+
+- [`test/ablation/build` failed](ablation-build.md)
+- [A leader took a write after its `UNKNOWN`, when its time and the gateway's differed](attempt-outlasts-its-hold.md)
+- [A large range could not be removed](backlog-removal.md)
+- [A backup said that the planner knew of no replica, when it had not answered](backup-blames-planner.md)
+- [A backup held a whole list in memory](backup-holds-a-list.md)
+- [A backup gave up on shards that served](backup-patience.md)
+- [A bad block deleted a voter while its standby idled](bad-block-beside-standby.md)
+- [With a different bad block in each replica, two were deleted and a notice lost the shard](bad-block-everywhere.md)
+- [On a deep shared connection, bans began anew by themselves](ban-begins-anew.md)
+- [A client whose command filled its packets was refused for good](ban-on-a-full-packet.md)
+- [Brief blips a minute apart emptied a sound machine](blips-empty-a-machine.md)
+- [A brief shortage at a merge ended the node with "a table is corrupt"](brief-shortage-exits.md)
+- [A busy cell collapsed, and stayed down](busy-cell-collapses.md)
+- [With large rows written in many shards, some were neither moved nor parked](busy-shards-not-parked.md)
+- [Voters that fell behind caught up slowly](catch-up-tail.md)
+- [A cell crept up on a jump of its clocks several times as fast as promised](ceilings-creep-together.md)
+- [The simulation's check of expiry omitted the 50 ms that the manual allows](check-omits-a-believed-clock.md)
+- [The simulation's check of reach omitted a documented exception](check-omits-an-exception.md)
+- [The simulation expected a leader of a shard that rightly waited](checker-and-unwritten-shards.md)
+- [Large writes that contended for keys stopped the sweep](claims-starve-the-sweep.md)
+- [Many `CLIENT LIST`s kept new clients waiting](client-list-holds-up.md)
+- [Clocks that went back and were mended ended lifetimes early](clocks-back-then-mended.md)
+- [Clocks that jumped ahead together deleted live keys](clocks-jump-together.md)
+- [`EVALSHA` waited 4 s for another shard](cold-script-waits.md)
+- [`import --from` dropped white space beside a comma in a file's name](comma-in-file-name.md)
+- [A transaction that committed as its shard parked kept its locks](commit-as-a-shard-parks.md)
+- [A copy from a busy leader missed its deadline](copy-from-busy-leader.md)
+- [A planner in a crash loop replaced no lost machine](crash-looping-planner.md)
+- [In databases 1 to 15, a long script held up its shard's new keys](database-convoy.md)
+- [One wrong clock kept shards from parking](dated-notice-on-a-wrong-clock.md)
+- [Dead machines counted as clocks, so locks lasted too long](dead-count-as-clocks.md)
+- [After a mended jump of the clocks, a write landed after its `UNKNOWN`](deadline-dated-ahead.md)
+- [A machine that died as congestion ended was found seconds late](death-as-congestion-ends.md)
+- [A node whose directory was deleted confirmed writes](directory-deleted.md)
+- [A disk that hung briefly had its machine copied](disk-hiccup.md)
+- [`spotkv-disk` formatted a disk of another model](disk-of-another-model.md)
+- [Overwrites or a bulk load filled every disk for good](disks-filled-for-good.md)
+- [The documents contradicted each other in 15 places](documents-contradict.md)
+- [A drain called a machine empty that held another history's copies](drain-misses-kept-copies.md)
+- [A draw from a large set or hash across tags fetched most of it](draws-across-tags.md)
+- [A script across tags was never served while other fields of its hash expired](expiring-fields-across-tags.md)
+- [A write never ended while its hash's fields kept expiring](expiring-fields-starve.md)
+- [Failed reads at a start deleted a node's data, and one bad sector set all of it aside](failed-reads-at-a-start.md)
+- [The retry of a failed `WATCH` ended in `EXECABORT`](failed-watch-outlives-retry.md)
+- [False alarms about its disk delayed a slow machine's verdict on its network](false-alarms-delay-slow.md)
+- [A fence held up reads of other tags, and its own reads were slow to fail](fence-too-wide.md)
+- [Fenced machines that returned served old values and confirmed writes that vanished](fenced-cell-returns.md)
+- [A fenced machine whose seed was dead never joined again](fenced-stranded.md)
+- [recover said falsely that no saved write was missing](fenced-voter-vouches.md)
+- [A flapping machine got its leaders back each time](flapping-machine.md)
+- [`INCRBYFLOAT` read other numerals than Valkey, and a script could call `UNWATCH`](float-increments.md)
+- [A restore did not notice a flush that was given up, or had begun before it](flush-cut-short.md)
+- [A faultless upgrade refused MGET and DEL when the format rose](format-rise-refuses.md)
+- [A log that was damaged while the node was empty dropped all later writes](gap-on-empty-node.md)
+- [Commands across tags took a gateway to three times its memory](gateway-holds-images.md)
+- [`SCAN` and `DBSIZE` took a gateway past its memory](gateway-own-replies.md)
+- [Go client: a cancelled write overwrote a later one](go-client-cancel.md)
+- [Go client: abandoned reads blocked every shard, and the longest hold overflowed](go-client-hold.md)
+- [A script that read 500 bytes was refused as over 12 MiB](guess-fills-the-image.md)
+- [A script was refused for reading two tags of one shard in turn](guess-forgets-a-tag.md)
+- [Rows that a script never read still had it refused as over 12 MiB](guess-in-one-shard.md)
+- [A write that lost two nodes in turn got `UNKNOWN` before its deadline](harmful-unknown-early.md)
+- [Short of memory, a gateway started writes whose close was hidden](hidden-close-without-memory.md)
+- [A busy shard never got its standby back](hot-standby.md)
+- [Transactions on two hot keys collapsed to zero under a small overload](hot-transactions-collapse.md)
+- [A shard had no leader, though a voter reached a majority](hub-with-short-log.md)
+- [A replica's AOF base was imported as whole](import-replica-base.md)
+- [One SINTER took a majority of nodes past their memory](intersection-memory.md)
+- [An intersection with a large set of another shard was never served](intersection-of-a-large-set.md)
+- [A brief jump of the clocks withdrew a notice for good](jump-ends-a-notice.md)
+- [A large command beside a long script took a small node past its memory](large-beside-script.md)
+- [One large write on thin links stopped its shard for minutes](large-write-stops-shard.md)
+- [A delayed drain undid its cancel](late-drain-undoes-cancel.md)
+- [A leader whose time trailed did not park before a deadline](late-notice-deadline.md)
+- [After a mended jump a gateway dated its writes ahead for good](lead-outlasts-a-jump.md)
+- [The leader of a busy shard never handed over](leader-never-hands-over.md)
+- [A lost or stuck reader of the log stopped a cell](log-reader-gone.md)
+- [After one long wait, no node could start again](long-hold-stops-restart.md)
+- [A long pipeline hung for 31 s, and was cut](long-pipeline.md)
+- [Lookups of long members took a script past its limit](lookups-of-long-members.md)
+- [A transaction across tags was refused if it touched 130 members and then read the collection](lookups-then-a-scan.md)
+- [No log told of a notice, a loss or a drain](losses-unlogged.md)
+- [A damaged end of the manifest brought back an older replica, which voted](manifest-forgets-install.md)
+- [A pattern or key that is not UTF-8 was misread](match-binary-pattern.md)
+- [An MGET across shards gave nil for a key that existed](mget-misses-a-deletion.md)
+- [Plain MGETs took locks and failed, if anybody deleted other keys](mget-takes-locks.md)
+- [Rails kept stale values](mset-across-tags.md)
+- [New parents of the data directory were not synced](new-parents-unsynced.md)
+- [A new planner let a shard with two histories serve old values](new-planner-ends-a-halt.md)
+- [A new planner let `trust-clocks` through just after a step back](new-planner-trusts-a-step-back.md)
+- [A new machine expired no key for its first 2 s](newcomer-expires-nothing.md)
+- [A node's memory passed its bound in three ways](node-memory-kept.md)
+- [A slow metadata service hid notices, and a doomed machine forgot its own](notices-missed-or-forgotten.md)
+- [The second release's backup tore transactions, and exited 0](old-backup-tears.md)
+- [An old node that started for a moment deleted every standby](old-node-deletes-standbys.md)
+- [An error on one of AWS's items hid the others](one-aws-item-hides-others.md)
+- [A long script that outlasted one key held up short requests of other tags](one-expiry-holds-shard.md)
+- [One clock that was fast at a start let a later jump delete live keys](one-fast-clock-voids-ceiling.md)
+- [One pop across tags fetched the whole sorted set](one-pop-fetches-all.md)
+- [A secret that only one side refused was never named](one-sided-secret.md)
+- [`DEL` failed when another program had filled the disks](others-fill-every-disk.md)
+- [In an outage the machines with the last copies were shown as empty](outage-looks-empty.md)
+- [An export or a backup replaced another](output-overwritten.md)
+- [An overloaded shard was not parked](overload-not-parked.md)
+- [A parked shard refused reads of a key that had once got `UNKNOWN`](parked-fenced-read.md)
+- [A parked home left other shards' keys locked](parked-home-keeps-locks.md)
+- [A shard came to depend on a machine that had just died](parks-on-a-dead-machine.md)
+- [A change of leaders doubled the life of a dead gateway's locks](patience-begins-again.md)
+- [A worker found an id before its order](pipeline-out-of-order.md)
+- [One cut link to the planner ended repair](planner-link-cut.md)
+- [`precheck` ignored `SIGINT` and `SIGTERM`](precheck-ignores-signals.md)
+- [Probes of the disk made an emptied node's log grow](probes-grow-the-log.md)
+- [Promotions crowded a zone or a family](promotion-crowds.md)
+- [A range of few, long members could not be removed](range-of-long-members.md)
+- [Reads of many small collections across tags always timed out](reads-of-many-collections.md)
+- [A second graceful reboot left a parked shard to `recover`](reboot-twice-parked.md)
+- [`recover` deleted the only copy of the latest writes for a bad block](recover-drops-latest-copy.md)
+- [After a cell's loss, recover fenced only eight machines, and machines were wanted in a nameless pool](recover-fences-eight.md)
+- [`recover` fenced the machines that it told the operator to bring back](recover-fences-sound-copies.md)
+- [A shard rebuilt from a copy with a bad block stayed down](recover-from-bad-block.md)
+- [recover beside twins took the short log](recover-sees-one-twin.md)
+- [`recover` deleted a shard's last copies for one bad block each](recover-wipes-damaged.md)
+- [redis-py applied a transaction twice at the settings of the manual](redis-py-transaction-twice.md)
+- [A gateway refused a write to a shard that had been rebuilt](refused-by-an-old-route.md)
+- [A prompt replacement joined the wrong cell](replacement-in-wrong-cell.md)
+- [Three fast clocks of eight expired a key early](restart-after-growth.md)
+- [A restore of over seven days ended by saying that the cluster was flushed](restore-outlasts-seals.md)
+- [`backup --resume` passed off an older backup, or kept a short file](resume-trusts-the-place.md)
+- [A removed password went on working, and guesses were not slowed](revoked-password.md)
+- [A few thousand small changes were refused as 24 MiB written](rewrites-count-as-written.md)
+- [A deleted secret went on reading data](rotated-secret-copy.md)
+- [No backup could be written to an S3 directory bucket](s3-directory-bucket.md)
+- [No backup or restore worked with an HTTPS server that prefers HTTP/2](s3-http2.md)
+- [A shard's file of over 5 GB could not go to S3](s3-large-file.md)
+- [One passing failure of an S3 server ended a backup](s3-more-trouble.md)
+- [`--s3-machine-role` failed if the metadata service took 0.6 s](s3-slow-metadata.md)
+- [A full machine refused overwrites of the same size](same-size-refused.md)
+- [One SCAN of an empty database asked every shard](scan-empty-database.md)
+- [`SCAN` failed at one large hash tag](scan-large-tag.md)
+- [Ordinary scripts on keys of two shards never ended](script-across-shards-never-ends.md)
+- [Scripts in the same millisecond drew the same random numbers](script-random-repeats.md)
+- [A script on two shards got a TIME that another script had](script-time-across-shards.md)
+- [A script's `TIME` could repeat after a change of leader](script-time-repeats.md)
+- [Locks that ended some seconds after a script's `TIME` vanished when the clocks were mended](script-time-while-clocks-back.md)
+- [The scrub took away a backup's pace](scrub-stalls-backups.md)
+- [A second run with `overwrite` missed keys that were changed during the first](second-run-misses-changes.md)
+- [A second run of a restore overlooked a large hash](second-run-overlooks-a-hash.md)
+- [A restore or import that was run again revived deleted keys](second-run-revives-keys.md)
+- [A second run with another `--existing` undid writes, or ended half done](second-run-under-another-rule.md)
+- [A secret in a pipe gave misleading advice, or a long wait](secret-in-a-pipe.md)
+- [A seed said that the sweep held up a writer](seed-churn-of-another-type.md)
+- [The simulation expected room on a disk that it had made too small](seed-disk-full-from-the-start.md)
+- [The simulation expected a leader after a blackout and a lost replica](seed-image-before-a-replica.md)
+- [A seed said that a large value was sent again](seed-large-value-detour.md)
+- [The simulation called a shard lost that was serving](seed-serving-shard-called-lost.md)
+- [The simulation expected a write to be served just after a recovery](seed-write-just-after-a-recovery.md)
+- [Given seeds of two clusters, a program took whichever answered first](seeds-of-two-clusters.md)
+- [Commands of many short words took a gateway past its memory](short-words.md)
+- [A zero in a script had the wrong sign](sign-of-zero.md)
+- [`SIGTERM` near a notice's deadline was withdrawn with the notice](sigterm-after-a-notice.md)
+- [In an outage the silent machines were shown as empty](silent-machines-look-empty.md)
+- [One silent name server stopped joins and repairs](silent-name-server.md)
+- [Deep pipelines crawled for up to 15 s after a stall](slow-after-stall.md)
+- [A few slow clients made a gateway refuse the others](slow-clients.md)
+- [In a slow drought no standby was rebuilt](slow-drought.md)
+- [A gateway took a minute to stop](slow-gateway-stop.md)
+- [A slow prepare kept a sound shard's key locked for a whole hold](slow-prepare-keeps-lock.md)
+- [Cold reads or the sweep made sound machines ailing](slow-work-taken-for-a-hung-disk.md)
+- [`SLOWLOG` showed other clients' values](slowlog-shows-values.md)
+- [One stale seed made recover roll back a healthy cluster](stale-seed-recover.md)
+- [A machine that was off during the upgrade lowered the format](stale-table-stops-transactions.md)
+- [Building a standby filled the voters' disks](standby-fills-disk.md)
+- [A standby in a lost voter's pool kept its shard on four voters](standby-in-a-lost-voters-pool.md)
+- [A half-built standby started again when it was called up](standby-starts-again.md)
+- [A machine that missed `standbys on` or `off` undid it](standbys-undone.md)
+- [A script across tags that took one step on each of many collections was never served](step-on-each-of-many.md)
+- [`SIGUSR1` to all at once left some nodes without a stop record](stop-at-once-leaves-no-record.md)
+- [A stopping gateway answered `UNKNOWN` while a leader could still take the write](stopping-gateway-unknown-early.md)
+- [node-redis lost a `WATCH`, tore a `MULTI` or changed database at a move](successor-node-redis.md)
+- [One full or hung disk blocked recover](survivor-disk-blocks-recover.md)
+- [The sweep forgot an expiry if its time stepped back](sweep-forgets-an-expiry.md)
+- [Frequent elections kept the sweep from the end of a large tag](sweep-restarts-in-a-tag.md)
+- [`INCRBYFLOAT` differed from Valkey at the ends of its range](tiny-increments.md)
+- [`bench` and `traffic` could not use a gateway with TLS](tools-over-tls.md)
+- [A trace's `PREEMPTED` counted as stopped](trace-words.md)
+- [A transfer of leadership stalled its shard in three ways](transfer-stalls.md)
+- [A twin gave way on stale knowledge](twin-stale-knowledge.md)
+- [Beside a twin, a parked shard's copies applied different entries](twin-votes-in-a-parked-shard.md)
+- [A shard with two histories still lost the live one](two-histories-lose-one.md)
+- [Two inits founded two clusters, and init exited before anything was stored](two-inits.md)
+- [Two restores spliced a collection, hid a flush from each other, or shared an empty cluster](two-jobs-at-once.md)
+- [Two old disks outvoted the good one after 65 s](two-old-disks.md)
+- [The tests of datagrams failed by chance](udp-port-taken-in-tests.md)
+- [A restore took a failed, torn backup for whole](unconfirmed-backup-restores.md)
+- [A backup replaced the last copy of a shard](undecided-copy-replaced.md)
+- [A malformed RESTORE, or tiny scores, froze nodes](unmetered-parsing.md)
+- [A wrong --advertise blinded the status, which advised recover](unreachable-planner.md)
+- [A standby that its leader could not reach was called up](unreachable-standby.md)
+- [Sound nodes were unready after a large drain](unready-after-a-drain.md)
+- [The manual's restart loop failed with its own AWS settings](wait-by-host.md)
+- [`wait --machine` succeeded for a node that kept crashing](wait-misses-restarts.md)
+- [`WATCH` of many absent keys took seconds](watch-many.md)
+- [`EXEC` ran though its commands found a watched key expired](watched-key-expires-in-exec.md)
+- [An overload of transactions collapsed a cell to zero, even if no two shared a key](wide-transactions-collapse.md)
+- [A write over many keys never ended while others wrote to some of them](wide-write-starves.md)
+- [Connections without a password stopped those with one](without-password.md)
+- [`INCRBYFLOAT` took `0e99999999999999999999ab` for zero](zero-with-a-tail.md)
+- [After a zone's loss, prompt replacements all missed one cell](zone-replaced-in-wrong-cells.md)
