@@ -21,7 +21,7 @@ Arguments, replies and error texts follow Valkey 9. Any other command gets ~ERR 
 blocks, such as ~BLPOP~, an error that says so.
 [Clients](clients.md) lists what differs.
 
-A command, transaction or script may have keys of [any hash tags](clients.md#transactions-and-hash-tags), and is atomic.
+A command, transaction or script may have keys of [any hash tags](modelling.md), and is atomic.
 A gateway refuses the commands marked *off by default* unless it has ~--allow-flush~.
 
 ## Limits
@@ -45,7 +45,7 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 
 A member of a large hash, set or sorted set is a row, and so is each kilobyte of a list or of a sorted set's order. So one command
 copies, stores or pops at random about 100,000 members at most: do more in steps. To delete a key costs little at any size, and so does
-a trim or a removal by range, once every machine is upgraded to cluster format 3. Each change that a transaction or script makes to a large sorted set or list takes up to about 4 KiB of memory, as does each of one command's scattered changes.
+a trim or a removal by range. Each change that a transaction or script makes to a large sorted set or list takes up to about 4 KiB of memory, as does each of one command's scattered changes.
 `
 
 func manual() string {

@@ -193,7 +193,7 @@ func table() []group {
 			def("keys", 2, Guarded, none, nil, "pattern", "Lists all keys that fit a pattern."),
 		}},
 		{"transactions", []Spec{
-			def("multi", 1, 0, none, nil, "", "Starts a transaction, whose keys must share a hash tag."),
+			def("multi", 1, 0, none, nil, "", "Starts a transaction."),
 			def("exec", 1, 0, none, nil, "", "Runs the transaction. Replies nil if a watched key has changed."),
 			def("discard", 1, 0, none, nil, "", "Drops the transaction."),
 			def("watch", -2, 0, all, nil, "key [key ...]", "Makes the next EXEC depend on keys staying unchanged."),
