@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestOpenBugALearnerThatHasItsCopyIsDroppedAndAddedAgain`.
+**Test.** The check of every seed. Seed 675 draws another run since appends carry a floor, so its expected failure is gone.

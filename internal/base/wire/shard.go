@@ -60,6 +60,7 @@ type ShardMessage struct {
 	// and Token is the index of its admission.
 	Doubt, Token uint64
 	Standing     cluster.Standing
+	// In an Append, Hint is the index up to which every voter that answers has the log, or zero.
 	// In a Vote and its reply, Hint is the candidate's run. In a message that is like a Heartbeat, LogTerm is that of entry Commit.
 	Term, LogTerm, Index, Commit, Hint uint64
 	Entries                            []*raftpb.Entry

@@ -173,7 +173,9 @@ func (r *Replica) wantedFrom() (lagging, keep uint64) {
 	}
 	last := r.log.last()
 	lagging, keep = last, cmp.Or(r.log.keepFrom, last)
-	if l := r.leader; l != nil {
+	if l := r.leader; l == nil {
+		keep = r.log.floor.lower(keep, r.now())
+	} else {
 		for i := range l.followers {
 			f := &l.followers[i]
 			switch {

@@ -47,17 +47,6 @@ func runSeeds(t *testing.T, from uint64, count int) []Result {
 	return results
 }
 
-func TestOpenBugALearnerThatHasItsCopyIsDroppedAndAddedAgain(t *testing.T) {
-	switch f := Run(675, Options{}).Failure; {
-	case f == nil:
-		t.Error("the seed no longer shows the bug: find another, or make this an ordinary test")
-	case f.Check == copiedAgain:
-		t.Skipf("expected to fail: %s: %s (journal/bugs/learner-added-again.md)", f.Check, f.Detail)
-	default:
-		t.Errorf("%s\n%s", f.Check, f.Detail)
-	}
-}
-
 // The second run is traced, since a trace is of no use if it changes the run.
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := uint64(1); seed <= 2*seeds(6); seed++ {
@@ -86,11 +75,4 @@ var hazards = []string{
 	twinStarted, twinGaveWay, processKilled, gracefulStop,
 	"state: unsynced records lost", "state: a node set its data aside", "state: cold election", "state: parked",
 	"fault: damaged log", "fault: damaged store", "fault: old disk", "fault: empty disk", "fault: power loss on three members",
-}
-
-func TestOpenBugAShardIsLostWhileItsOnlyStayingVoterFetchesACopy(t *testing.T) {
-	if f := Run(4400010069, Options{}).Failure; f != nil {
-		t.Skipf("expected to fail: %s: %s (journal/bugs/staying-voter-still-fetching.md)", f.Check, f.Detail)
-	}
-	t.Error("the seed no longer shows the bug: find another, or make this an ordinary test")
 }

@@ -51,6 +51,7 @@ func TestBoundedLiveDataMeansBoundedStoredBytes(t *testing.T) {
 					s.churn(all[name], db)
 					s.awaitHealth("after a story", healTime)
 					s.awaitNoRows()
+					s.await(time.Second, func() bool { return s.leader(s.shard) != nil }) // it may be handing over
 					s.lead = s.leader(s.shard)
 				}
 			})
