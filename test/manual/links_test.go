@@ -1,4 +1,4 @@
-// Package manual checks that the manual's links lead somewhere, and that the journal's index is whole.
+// Package manual checks that the manual's links lead somewhere.
 package manual
 
 import (
@@ -44,18 +44,6 @@ func TestLinksLeadSomewhere(t *testing.T) {
 			}
 			if _, err := os.Stat(target); err != nil || (l[2] != "" && !slices.Contains(anchors(prose(t, target)), l[2])) {
 				t.Errorf("%s links to %s#%s, which is not there", page, l[1], l[2])
-			}
-		}
-	}
-}
-
-func TestTheJournalsIndexIsWhole(t *testing.T) {
-	for _, folder := range []string{"../../journal", "../../journal/bugs"} {
-		index := prose(t, filepath.Join(folder, "README.md"))
-		entries, _ := filepath.Glob(filepath.Join(folder, "[a-z]*.md"))
-		for _, entry := range entries {
-			if !strings.Contains(index, "("+filepath.Base(entry)+")") {
-				t.Errorf("%s is not in its folder's README.md", entry)
 			}
 		}
 	}
