@@ -35,6 +35,8 @@ func main() {
 	flag.StringVar(&trace.Node, "node", "", "with -trace: only this process, such as m4 or g0")
 	flag.DurationVar(&trace.Since, "since", 0, "with -trace: start at this simulated time")
 	flag.BoolVar(&options.PromisesOnly, "promises", false, "check only the promises, not the replicas' inner workings")
+	flag.BoolVar(&options.Rescues, "rescues", false, "make every eighth seed a siege, and check that no shard is parked or lost needlessly")
+	step := flag.Uint64("step", 1, "run every so many seeds: 8 from seed 8 gives only sieges")
 	until := flag.String("until", "", "end a sweep once a check with this text in its name has failed")
 	var storms stormFlags
 	storms.register()
@@ -59,9 +61,9 @@ func main() {
 	case *seed != 0:
 		passed = replay(*seed, *tracing, options)
 	case *length != 0:
-		passed = sweep(*from, cmp.Or(*seeds, math.MaxUint64), *length, *until, options)
+		passed = sweep(*from, *step, cmp.Or(*seeds, math.MaxUint64), *length, *until, options)
 	default:
-		passed = sweep(*from, cmp.Or(*seeds, 1000), math.MaxInt64, *until, options)
+		passed = sweep(*from, *step, cmp.Or(*seeds, 1000), math.MaxInt64, *until, options)
 	}
 	if !passed {
 		os.Exit(1)
@@ -84,7 +86,7 @@ func replay(seed uint64, tracing bool, options detsim.Options) (passed bool) {
 	return true
 }
 
-func sweep(from, count uint64, length time.Duration, until string, options detsim.Options) (passed bool) {
+func sweep(from, step, count uint64, length time.Duration, until string, options detsim.Options) (passed bool) {
 	start, results := time.Now(), make(chan detsim.Result)
 	var taken atomic.Uint64
 	var found atomic.Bool
@@ -92,7 +94,7 @@ func sweep(from, count uint64, length time.Duration, until string, options detsi
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= count && time.Since(start) < length && !found.Load(); n = taken.Add(1) {
-				results <- detsim.Run(from+n-1, options)
+				results <- detsim.Run(from+(n-1)*step, options)
 			}
 		})
 	}

@@ -254,6 +254,9 @@ func (w *world) checkConfig(m *machine, r *replica.Replica) {
 	}
 	if before.Version > 0 && config.Parked() != before.Parked() {
 		w.reached[map[bool]string{true: "state: parked", false: "state: unparked"}[config.Parked()]]++
+		if config.Parked() {
+			w.checkParking(shard)
+		}
 	}
 	down := w.machinesWhere(func(m *machine) bool { return !m.up() })
 	w.reachedIf(len(config.Members) < len(before.Members) && len(w.network.cuts) > 0 && len(down) > 0, removalAmidFaults)

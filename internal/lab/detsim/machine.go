@@ -33,6 +33,10 @@ type machine struct {
 	// deadline is the true time named by its notice, or zero.
 	deadline time.Duration
 	gone     bool
+	// hinted says that the cloud recommends a rebalance.
+	hinted bool
+	// space is the bytes that its replicas may take, by its disk or its capacity. Zero is plenty.
+	space int64
 
 	// These belong to the latest run of its node, and stay while that is down.
 	id       cluster.NodeID
@@ -162,7 +166,7 @@ func (w *world) notify(m *machine) {
 		return
 	}
 	m.process.post(func() {
-		var notice node.Notice
+		notice := node.Notice{AtRisk: m.hinted}
 		if m.deadline != 0 {
 			notice = node.Notice{Doomed: true, Left: max(m.deadline-w.now, 0)}
 		}

@@ -59,6 +59,8 @@ func (w *world) strike() {
 		w.keptWave(1, 30*time.Second)
 	case waves:
 		w.keptWave(1+w.rand.IntN(4), w.between(10*time.Second, 20*time.Second))
+	case siege:
+		w.laySiege()
 	case scripted:
 		w.tellStories()
 	case mixed:
@@ -72,11 +74,9 @@ func (w *world) strike() {
 // keptWave reclaims whole pools after a notice, whatever they still hold.
 func (w *world) keptWave(pools int, notice time.Duration) {
 	spread := pick(w, 0, 0, 3*time.Second)
+	w.watchRescues()
 	for _, m := range w.inPools(pools) {
-		w.after(w.between(0, spread), func() {
-			w.doom(m, notice)
-			w.after(notice, func() { w.reclaim(m) })
-		})
+		w.after(w.between(0, spread), func() { w.evict(m, notice, w.reclaim) })
 	}
 	w.pass(spread + notice + w.between(time.Second, 6*time.Second))
 }

@@ -26,6 +26,10 @@ func (w *world) recoverLostShards() {
 		return
 	}
 	shard := w.shards()[slices.IndexFunc(w.shards(), w.pastPromise)]
+	if w.setup.profile == siege && len(w.rescue.leaderless) > 0 {
+		w.recoverCells()
+		return
+	}
 	if w.setup.profile != beyond {
 		// Twins and voters with a bad block count as lost, though they serve. Such a shard must heal with no operator.
 		if !slices.ContainsFunc(w.shards(), func(s cluster.ShardID) bool { return w.pastPromise(s) && w.leader(s) == nil }) {
@@ -177,6 +181,7 @@ func (w *world) rebuild(repair *admin.Repair) {
 		w.awaitAnswers()
 		w.checkHistory()
 		w.traffic.keys = slices.DeleteFunc(w.traffic.keys, func(k *key) bool { return k.shard == shard })
+		w.ballast = slices.DeleteFunc(w.ballast, func(k *key) bool { return k.shard == shard })
 		w.forgetGroupsIn(shard)
 	}
 	l.rebuilds = append(l.rebuilds, max(repair.Rebuild.Version, l.newest().Version))

@@ -1,0 +1,240 @@
+package detsim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/core/node"
+)
+
+// A siege is a series of kept notices in which links, disks and destinations are scarce. The bound judges it.
+
+const (
+	// Each shard holds ballastValues values of ballastBytes, so that its copies take time and space.
+	ballastValues, ballastBytes = 4, 16 << 10
+	shardBytes                  = ballastValues * ballastBytes
+
+	shortNotice = 30 * time.Second
+
+	hintedFleet   = "fault: rebalance hints"
+	distantNotice = "fault: distant notice"
+	tightDisks    = "fault: little room for repairs"
+)
+
+// besiege turns a drawn setup into that of a siege.
+func (w *world) besiege(s *setup) {
+	s.profile, s.cells = siege, 1
+	s.pools, s.onDemand = 6+w.rand.IntN(3), pick(w, 0, 0, 0, 1)
+	s.spot = s.pools * pick(w, 1, 2)
+	s.shards = s.spot + 4 + w.rand.IntN(11)
+	s.clients, s.thinkTime = 2, 4*time.Second
+	s.checkpointBytes, s.copyTime = 32<<10, pick(w, 20*time.Millisecond, 100*time.Millisecond)
+	s.standbys = w.chance(0.4)
+}
+
+// siegeScript is the cloud's side of one siege.
+type siegeScript struct {
+	*world
+	// hints is the share of machines that have one, and delay how long after its notice a machine is replaced.
+	hints float64
+	delay time.Duration
+}
+
+func (w *world) laySiege() {
+	w.loadBallast()
+	// Replacements come as the notice does, soon after the machine has gone, or only when all is over.
+	s := &siegeScript{world: w, hints: pick(w, 0, 0, 0, 0.5, 1), delay: pick(w, 0, 35*time.Second, time.Hour, time.Hour)}
+	pick(w, s.poolAfterPool, s.poolAfterPool, s.mixedDeadlines, s.aftershock)()
+	w.pass(max(slices.Max(w.rescue.deadlines)-w.now, 0) + time.Second)
+}
+
+// poolAfterPool takes any pools but one. Some that stay have a notice that is minutes or days away.
+func (s *siegeScript) poolAfterPool() {
+	s.begin(s.linkFor(s.between(200*time.Millisecond, 2500*time.Millisecond)), pick(s.world, 0, 0, 0.7, 0.8))
+	pools, distant := s.shuffledPools(), pick(s.world, 0, 0, 1, 2)
+	for _, m := range slices.Concat(pools[:distant]...) {
+		s.postpone(m, pick(s.world, 15*time.Minute, 7*24*time.Hour))
+	}
+	gap, late := pick(s.world, 0, 0, 20*time.Second, 45*time.Second), pick(s.world, 0, 0.4)
+	pools = pools[max(distant, 1):]
+	for _, pool := range pools[:2+s.rand.IntN(len(pools)-1)] {
+		s.pass(pick(s.world, 0, gap))
+		if s.chance(late) {
+			s.take(pool, node.LongestNotice)
+		} else {
+			s.take(pool, shortNotice)
+		}
+	}
+}
+
+// mixedDeadlines gives some pools a short notice and others a long one, on the narrowest links that the bound allows.
+func (s *siegeScript) mixedDeadlines() {
+	pools := s.shuffledPools()
+	soon, later := slices.Concat(pools[:3]...), slices.Concat(pools[3:4+s.rand.IntN(len(pools)-4)]...)
+	s.begin(s.narrowestLink(soon), 0)
+	s.take(later, node.LongestNotice)
+	s.take(soon, shortNotice)
+}
+
+// narrowestLink returns about the lowest rate at which the bound would keep three pools if some machines got a short notice.
+func (s *siegeScript) narrowestLink(doomed []*machine) int64 {
+	for copyTime := shortNotice; ; copyTime = copyTime * 9 / 10 {
+		o := s.outlook()
+		for i, m := range s.inCell(0) {
+			if o.sites[i].rate = s.linkFor(copyTime); slices.Contains(doomed, m) {
+				o.sites[i].end = s.now + shortNotice
+			}
+		}
+		if copyTime < 200*time.Millisecond || (copyTime < 5*time.Second && len(o.survivable(promisedPools)) > 0) {
+			return s.linkFor(copyTime * 9 / 10)
+		}
+	}
+}
+
+// aftershock takes a quarter of the fleet, lets repairs fill the rest, and then takes voters of the weakest shard.
+func (s *siegeScript) aftershock() {
+	s.delay = time.Hour
+	s.begin(s.linkFor(s.between(200*time.Millisecond, time.Second)), pick(s.world, 0.75, 0.8, 0.85))
+	s.take(slices.Concat(s.shuffledPools()[:2]...), shortNotice)
+	for range 1 + s.rand.IntN(2) {
+		s.pass(s.between(shortNotice+time.Second, 2*shortNotice))
+		weakest := slices.MinFunc(s.shards(), func(a, b cluster.ShardID) int { return len(s.holders(a)) - len(s.holders(b)) })
+		voters := s.voters(weakest)
+		s.take(voters[:min(len(voters), 2)], shortNotice)
+	}
+}
+
+// shuffledPools returns the machines of each spot pool.
+func (w *world) shuffledPools() (pools [][]*machine) {
+	for _, pool := range w.rand.Perm(w.setup.pools) {
+		pools = append(pools, w.machinesWhere(func(m *machine) bool { return m.facts.Pool == spotMachine(pool).Pool }))
+	}
+	return pools
+}
+
+// linkFor returns the rate of a link that carries a shard in some time.
+func (*siegeScript) linkFor(copyTime time.Duration) int64 {
+	return int64(shardBytes / copyTime.Seconds())
+}
+
+func (s *siegeScript) begin(linkRate int64, fill float64) {
+	s.limitMachines(linkRate, fill)
+	for _, m := range s.running() {
+		s.mayHint(m)
+	}
+	s.watchRescues()
+}
+
+func (s *siegeScript) mayHint(m *machine) {
+	if !m.facts.OnDemand && s.chance(s.hints) {
+		s.hint(m)
+	}
+}
+
+func (s *siegeScript) take(machines []*machine, notice time.Duration) {
+	for _, m := range machines {
+		s.evict(m, notice, s.takeAway)
+		s.undoAfter(s.delay, func() { s.mayHint(s.replace(m)) })
+	}
+}
+
+func (w *world) takeAway(m *machine) {
+	w.note("fault: reclaimed at its deadline", "%s, with %d replicas", m.name, len(m.replicas))
+	w.vanish(m)
+}
+
+// replace boots a machine like another.
+func (w *world) replace(old *machine) *machine {
+	facts := old.facts
+	if !old.gone || !slices.Contains(w.seeds.fixed, facts.Addr) {
+		facts.Addr = ""
+	}
+	w.addMachine(facts)
+	m := w.machines[len(w.machines)-1]
+	m.space, m.health.size = old.space, old.health.size
+	return m
+}
+
+// hint gives a machine a rebalance recommendation until faults stop.
+func (w *world) hint(m *machine) {
+	w.note(hintedFleet, "%s", m.name)
+	m.hinted = true
+	w.notify(m)
+	w.undoAfter(time.Hour, func() {
+		m.hinted = false
+		w.notify(m)
+	})
+}
+
+// postpone gives a notice that is withdrawn when faults stop, long before it is due.
+func (w *world) postpone(m *machine, notice time.Duration) {
+	w.note(distantNotice, "%s", m.name)
+	w.doom(m, notice)
+	w.undoAfter(time.Hour, func() {
+		m.deadline = 0
+		w.notify(m)
+	})
+}
+
+// limitMachines restarts the fleet with narrow links. Unless fill is zero, the fullest machine then has
+// that share of its space taken, which is set by its disk or by its capacity.
+func (w *world) limitMachines(rate int64, fill float64) {
+	byCapacity := w.chance(0.5)
+	var most int64
+	for _, m := range w.running() {
+		most = max(most, m.image.size())
+	}
+	for _, m := range w.running() {
+		m.facts.LinkRate = rate
+		if fill > 0 {
+			m.space = int64(float64(most) / fill)
+			w.note(tightDisks, "%s has %d bytes for replicas", m.name, m.space)
+			if byCapacity {
+				m.facts.Capacity = m.space
+			} else { // a node also needs its reserve, and room to compact
+				m.health.size = m.space + diskReserve + 2*shardBytes + m.space/disk.RowsPerGarbage
+			}
+		}
+		w.kill(m)
+		w.boot(m)
+	}
+	w.awaitHealth("before a siege", healTime)
+}
+
+// loadBallast fills every shard, and waits until the rows are on its disks.
+func (w *world) loadBallast() {
+	for _, shard := range w.shards() {
+		tag := w.tagIn(shard)
+		for i := range ballastValues {
+			k := &key{name: fmt.Sprintf("{%s}%d", tag, i), shard: shard}
+			w.mustServe("a healthy cluster refused a write", 2*hold, w.gateways[0], k, func() request { return request{verb: "SET", value: ballastOf(k)} })
+			w.ballast = append(w.ballast, k)
+		}
+	}
+	w.pass(time.Second)
+}
+
+func (w *world) tagIn(shard cluster.ShardID) string {
+	for i := 0; ; i++ {
+		if tag := fmt.Sprint("b", i); w.spec.ShardOf(cluster.Hash([]byte(tag))) == shard {
+			return tag
+		}
+	}
+}
+
+func ballastOf(k *key) string { return k.name + strings.Repeat("b", ballastBytes-len(k.name)) }
+
+// dropBallast reads the ballast back and deletes it, which leaves room and time to heal.
+func (w *world) dropBallast() {
+	for _, k := range w.ballast {
+		w.mustServe("a shard stays away after a siege", healTime, w.gateways[0], k, func() request { return request{verb: "GET"} })
+		if last := k.history[len(k.history)-1]; last.reply != ballastOf(k) {
+			fail("a saved value is gone after a siege", "shard %d: %.100v", k.shard, last)
+		}
+		w.mustServe("a shard stays away after a siege", healTime, w.gateways[0], k, func() request { return request{verb: "DEL"} })
+	}
+}
