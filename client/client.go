@@ -69,6 +69,7 @@ type Options struct {
 
 type backend interface {
 	txn.Backend
+	Format() cluster.Format
 	Close() error
 }
 
@@ -79,6 +80,8 @@ type Client struct {
 	txns    *txn.Coordinator
 	writes  *writes
 	db      command.DB
+	// once is the ONCE that its writes carry, without a command, or nil.
+	once []string
 }
 
 func newClient(b backend, hold time.Duration) *Client {
@@ -92,7 +95,9 @@ func (c *Client) Database(number int) (*Client, error) {
 	if err != nil {
 		return nil, typed(err)
 	}
-	return &Client{c.backend, c.txns, c.writes, db}, nil
+	other := *c
+	other.db = db
+	return &other, nil
 }
 
 // Dial waits until a seed has described the cluster, or ctx ends. It then gives the other seeds
@@ -120,7 +125,7 @@ func (c *Client) Do(ctx context.Context, words ...string) (any, error) {
 
 func (c *Client) do(ctx context.Context, words ...string) (resp.Value, error) {
 	var b batch
-	args, err := b.admit(c.db, words)
+	args, err := c.admit(&b, c.withToken(words))
 	if err != nil {
 		return resp.Value{}, err
 	}
@@ -136,14 +141,17 @@ type batch struct {
 	write, manyTags bool
 }
 
-func (b *batch) admit(db command.DB, words []string) (command.Args, error) {
+func (c *Client) admit(b *batch, words []string) (command.Args, error) {
 	args := command.Words(words...)
 	spec, err := command.Find(args)
+	if err == nil && spec.Has(command.Wraps) {
+		err = c.admitOnce(args)
+	}
 	switch {
 	case err != nil:
 	case !spec.OnShard() || strings.HasPrefix(spec.Name, "evalsha"):
 		err = command.Errorf("'%s' works only through a gateway", spec.Name)
-	case spec.Name == "select" && !command.Is(args[1], strconv.Itoa(int(db))):
+	case spec.Name == "select" && !command.Is(args[1], strconv.Itoa(int(c.db))):
 		err = command.Errorf("SELECT would not last beyond this call: use Client.Database")
 	default:
 		b.write, b.manyTags = b.write || spec.Has(command.Write), b.manyTags || !b.place.Add(spec, args)

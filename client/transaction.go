@@ -21,7 +21,7 @@ type Watch struct {
 // then call Commit.
 func (c *Client) Watch(ctx context.Context, keys ...string) (*Watch, error) {
 	w := &Watch{client: c}
-	if _, err := w.batch.admit(c.db, append([]string{"exists"}, keys...)); err != nil {
+	if _, err := c.admit(&w.batch, append([]string{"exists"}, keys...)); err != nil {
 		return nil, err
 	}
 	tokens, err := command.Watch(c.db, command.Words(keys...), func(tag uint64, write bool, body []byte) ([]byte, error) {
@@ -36,11 +36,15 @@ func (c *Client) Watch(ctx context.Context, keys ...string) (*Watch, error) {
 
 // Commit is Transaction, but fails with ErrConflict if a watched key has changed.
 func (w *Watch) Commit(ctx context.Context, commands ...[]string) ([]any, error) {
+	asked := len(commands)
+	if w.client.once != nil {
+		commands = append(slices.Clip(commands), w.client.once)
+	}
 	b, encoded := w.batch, make([][]byte, len(commands))
 	request := txn.Request{Exec: true, Watches: w.tokens}
 	words, size := 0, len(w.tokens)
 	for i := range commands {
-		args, err := b.admit(w.client.db, commands[i])
+		args, err := w.client.admit(&b, commands[i])
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +67,7 @@ func (w *Watch) Commit(ctx context.Context, commands ...[]string) ([]any, error)
 		return nil, ErrConflict
 	}
 	replies, _ := plain(v).([]any)
-	return replies, nil
+	return replies[:min(asked, len(replies))], nil
 }
 
 // Transaction runs commands on any keys, with nothing in

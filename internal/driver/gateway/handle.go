@@ -53,6 +53,10 @@ func (c *session) handle(args command.Args) {
 		err = errUnselected
 	case spec.Has(command.Guarded) && !c.server.AllowFlush:
 		err = command.Errorf("%s is turned off; start the gateway with --allow-flush", strings.ToUpper(spec.Name))
+	case spec.Has(command.Wraps):
+		if err = c.admitOnce(args); err == nil {
+			err = c.route(spec, args)
+		}
 	case spec.Has(command.Script):
 		if spec, args, err = c.resolveScript(spec, args); err == nil {
 			err = c.route(spec, args)

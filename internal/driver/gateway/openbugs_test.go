@@ -76,18 +76,6 @@ func TestOpenBugAFailedWatchAbortsTheNextCallersTransaction(t *testing.T) {
 	})
 }
 
-func TestOpenBugAWriteThatIsSentAgainAppliesTwice(t *testing.T) {
-	openBug(t, "an INCR whose reply was lost counted twice", func(t *testing.T) bool {
-		dial, stop := servePipesOver(t, commandtest.NewCluster(1), Options{})
-		defer stop()
-		lost := dial()
-		lost.send("incr a")
-		synctest.Wait()
-		lost.Close()
-		return dial().do("incr", "a").Int == 2
-	})
-}
-
 func TestOpenBugAReadFailsInALongOutage(t *testing.T) {
 	openBug(t, "Django would have taken the failed read for a missing session", func(t *testing.T) bool {
 		dial, stop := servePipesOver(t, taking(5*time.Second), Options{WriteHold: DefaultWriteHold})

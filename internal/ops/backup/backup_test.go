@@ -60,7 +60,7 @@ func copyOf(entries []command.Entry) copyFunc {
 	return func(_ context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
 		c, err := Copied{Index: 1}, w.begin()
 		for i := range entries {
-			if sampleSpec.ShardOf(cluster.Hash(entries[i].Name)) == shard {
+			if sampleSpec.ShardOf(entries[i].Hash()) == shard {
 				c.add(contentsOf(&entries[i]))
 				err = errors.Join(err, w.add(&entries[i]))
 			}
@@ -138,7 +138,7 @@ func TestDamageIsNamedAndNothingIsRestored(t *testing.T) {
 		"short manifest":   {manifestName, func(b []byte) []byte { return b[:len(b)/2] }, "manifest.json is not JSON"},
 		"edited manifest":  {manifestName, replace(`"index": 1`, `"index": 2`), "manifest.json fails its checksum"},
 		"other JSON":       {manifestName, func([]byte) []byte { return []byte("{}") }, "manifest.json fails its checksum"},
-		"later format":     {manifestName, replace(`"format": 2`, `"format": 3`), "use a newer release"},
+		"later format":     {manifestName, replace(`"format": 2`, `"format": 4`), "use a newer release"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()

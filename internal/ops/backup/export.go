@@ -51,7 +51,7 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, pa
 				}
 				mu.Lock()
 				defer mu.Unlock()
-				c.Scripts, timedHashes = 0, timedHashes || w.timedHashes
+				c.Scripts, c.Tokens, timedHashes = 0, 0, timedHashes || w.timedHashes
 				total.add(c.Contents)
 				_, err = io.Copy(file, s)
 				return c.Contents, err
@@ -87,8 +87,8 @@ func (w *rdbEncoder) begin() error {
 }
 
 func (w *rdbEncoder) add(e *command.Entry) error {
-	if e.Kind == command.ScriptEntry {
-		return nil // to Redis, loaded scripts are a cache
+	if !e.IsKey() {
+		return nil // to Redis, loaded scripts are a cache, and it has no tokens
 	}
 	b := w.buffer.AvailableBuffer()
 	if e.DB != w.db {

@@ -21,9 +21,9 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-// Format is the version of everything in a backup. Format 1 is the same but for having
-// only strings and hashes of database 0, each in one record.
-const Format = 2
+// Format is the version of everything in a backup. One that has no request tokens is written as formatWithoutTokens,
+// which earlier releases read. Format 1 has only strings and hashes of database 0, each in one record.
+const Format, formatWithoutTokens = 3, 2
 
 const (
 	manifestName = "manifest.json"
@@ -102,12 +102,13 @@ func (m *Manifest) CheckWhole() error {
 type Contents struct {
 	Keys    int64 `json:"keys"`
 	Scripts int64 `json:"scripts"`
+	Tokens  int64 `json:"tokens,omitempty"`
 	// Bytes counts names and values, before compression.
 	Bytes int64 `json:"bytes"`
 }
 
 func (c *Contents) add(other Contents) {
-	c.Keys, c.Scripts, c.Bytes = c.Keys+other.Keys, c.Scripts+other.Scripts, c.Bytes+other.Bytes
+	c.Keys, c.Scripts, c.Tokens, c.Bytes = c.Keys+other.Keys, c.Scripts+other.Scripts, c.Tokens+other.Tokens, c.Bytes+other.Bytes
 }
 
 // Total sums the shards, and gives the size of their files.
@@ -150,7 +151,11 @@ func (m *Manifest) writeBy(ctx context.Context, put func(context.Context, string
 	if err != nil {
 		return err
 	}
-	text, err := json.MarshalIndent(envelope{Format, checksum(body), body}, "", " ")
+	format := Format
+	if total, _ := m.Total(); total.Tokens == 0 {
+		format = formatWithoutTokens
+	}
+	text, err := json.MarshalIndent(envelope{format, checksum(body), body}, "", " ")
 	if err != nil {
 		return err
 	}

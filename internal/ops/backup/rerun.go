@@ -301,7 +301,7 @@ func (r *restore) fateOf(ctx context.Context, s *stream, items []item) (fate com
 		if it.Offset == 0 {
 			s.sought = false
 		}
-		if end := it.End(); !s.sought && (end == 0 || end > by) {
+		if end := it.End(); it.IsKey() && !s.sought && (end == 0 || end > by) {
 			lasting, s.sought = append(lasting, it.Entry), true
 		}
 	}

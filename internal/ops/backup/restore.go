@@ -64,7 +64,7 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 					}
 					if e.Kind == command.ScriptEntry {
 						return script(ctx, &e)
-					} else if !o.matches(e.Name) {
+					} else if !r.takes(&e) {
 						return nil
 					}
 					return b.add(ctx, item{e, uint64(shard), position})
@@ -128,6 +128,14 @@ func (r *restore) name(source string) {
 	if r.note = (note{id: source, rule: r.existing}); len(r.Match) > 0 {
 		r.note.id = fmt.Sprintf("%s matching %q", source, r.Match)
 	}
+}
+
+// takes reports whether an entry of a backup is to be written. A token vouches for keys that a pattern may leave out.
+func (r *restore) takes(e *command.Entry) bool {
+	if e.Kind == command.TokenEntry {
+		return len(r.Match) == 0 && r.to.Format() >= cluster.Format6
+	}
+	return r.matches(e.Name)
 }
 
 // do runs a step that is safe to repeat, until it gets an answer.
@@ -204,7 +212,7 @@ func (r *restore) write(ctx context.Context, shard cluster.ShardID, items []item
 	}
 	r.mu.Lock()
 	for i := range sent {
-		if !sent[i].More {
+		if !sent[i].More && sent[i].IsKey() {
 			r.skipped++
 			r.tally.Kept++
 		}
@@ -288,7 +296,7 @@ type batch struct {
 }
 
 func (b *batch) add(ctx context.Context, e item) error {
-	shard, weight := b.spec.ShardOf(cluster.Hash(e.Name)), e.Weight()
+	shard, weight := b.spec.ShardOf(e.Hash()), e.Weight()
 	if shard != b.shard || b.weight+weight > command.RestoreWeight {
 		if err := b.flush(ctx); err != nil {
 			return err

@@ -91,6 +91,9 @@ func contentsOf(e *command.Entry) Contents {
 	if e.Kind == command.ScriptEntry {
 		return Contents{Scripts: 1, Bytes: int64(e.Size())}
 	}
+	if e.Kind == command.TokenEntry {
+		return Contents{Tokens: 1}
+	}
 	if e.Offset > 0 {
 		return Contents{Bytes: int64(e.Size() - len(e.Name))}
 	}

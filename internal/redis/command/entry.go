@@ -20,6 +20,7 @@ const (
 	SetEntry       EntryKind = 5 // member
 	SortedSetEntry EntryKind = 6 // member, and its score from ScoreValue
 	ListEntry      EntryKind = 7 // element
+	TokenEntry     EntryKind = 8 // the record of a request's token
 )
 
 // entryKinds has each kind's family and Stride.
@@ -28,7 +29,7 @@ var entryKinds = map[EntryKind]struct {
 	stride int
 }{
 	StringEntry: {stringKind, 1}, ScriptEntry: {stringKind, 1}, HashEntry: {hashKind, 2}, TimedHashEntry: {hashKind, 3},
-	SetEntry: {setKind, 1}, SortedSetEntry: {sortedSetKind, 2}, ListEntry: {listKind, 1},
+	SetEntry: {setKind, 1}, SortedSetEntry: {sortedSetKind, 2}, ListEntry: {listKind, 1}, TokenEntry: {stringKind, 1},
 }
 
 // Stride is how many values one member takes, or zero if the kind is unknown.
@@ -46,12 +47,12 @@ func TimeValue(at cluster.Millis) []byte { return binary.BigEndian.AppendUint64(
 // ValueTime reads what TimeValue wrote.
 func ValueTime(b []byte) cluster.Millis { return cluster.Millis(binary.BigEndian.Uint64(b)) }
 
-// Entry is a key or a loaded script, in a form that does not depend on rows. A large
+// Entry is a key, a loaded script or a token, in a form that does not depend on rows. A large
 // collection is several entries in a row, which differ only in Values, Offset and More.
 type Entry struct {
 	Kind EntryKind
 	DB   DB
-	// Name is the key, or a script's SHA-1.
+	// Name is the key, a script's SHA-1, or a hash and then a token.
 	Name []byte
 	// Expiry is zero for never.
 	Expiry cluster.Millis
@@ -64,6 +65,20 @@ type Entry struct {
 	Total int
 }
 
+// hashLen is that of the hash in the name of a TokenEntry.
+const hashLen = 8
+
+// Hash returns the entry's position.
+func (e *Entry) Hash() uint64 {
+	if e.Kind == TokenEntry {
+		return binary.BigEndian.Uint64(e.Name)
+	}
+	return cluster.Hash(e.Name)
+}
+
+// IsKey reports whether the entry is part of a key that users see.
+func (e *Entry) IsKey() bool { return e.Kind != ScriptEntry && e.Kind != TokenEntry }
+
 // Members counts the members in this entry.
 func (e *Entry) Members() int { return len(e.Values) / e.Kind.Stride() }
 
@@ -71,6 +86,9 @@ func (e *Entry) Members() int { return len(e.Values) / e.Kind.Stride() }
 func (e *Entry) Valid() bool {
 	stride := e.Kind.Stride()
 	if stride == 0 || len(e.Values) == 0 || len(e.Values)%stride != 0 || e.DB >= Databases || e.Offset < 0 {
+		return false
+	}
+	if e.Kind == TokenEntry && (len(e.Name) <= hashLen || e.Expiry <= 0) {
 		return false
 	}
 	if entryKinds[e.Kind].family == stringKind {

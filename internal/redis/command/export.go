@@ -108,6 +108,9 @@ func (e *Exporter) Add(key, value []byte) error {
 		return e.addHead(&h, StringEntry, value)
 	case h.class == sharedRows && len(h.name) == 2*sha1.Size:
 		return e.addHead(&h, ScriptEntry, value)
+	case h.isToken():
+		h.name = tokenEntryName(&h)
+		return e.addHead(&h, TokenEntry, value)
 	case h.class >= memberRows:
 		return errBadRow
 	}

@@ -12,7 +12,7 @@ import (
 type class byte
 
 const (
-	stagedRows class = 0 // a head, named by the database and key that a restore is building
+	stagedRows class = 0 // a head, named by the database and key that a restore is building, or a record (marks.go, once.go)
 	keyRows    class = 1 // a head, named by a key of database 0
 	// sharedRows are heads whose name's first byte tells what they are: 0 for the shard's
 	// counts, a database's number before its key, or else the start of a script's SHA-1.
@@ -91,6 +91,9 @@ type head struct {
 
 func (h *head) exists() bool { return h.kind != absent }
 
+// lockable reports whether a transaction across shards locks the head by reading it.
+func (h *head) lockable() bool { return h.class == keyRows || h.isToken() }
+
 func appendRowKey(dst []byte, hash uint64, c class, name []byte) []byte {
 	return append(append(cluster.AppendRowPrefix(dst, hash), byte(c)), name...)
 }
@@ -163,7 +166,7 @@ func (x *request) read(h *head) error {
 		return err
 	}
 	value, ok := x.get(x.rowKey)
-	if x.sharing != nil && h.class == keyRows {
+	if x.sharing != nil && h.lockable() {
 		x.sharing.note(x.rowKey, value)
 	}
 	if !ok {

@@ -108,7 +108,7 @@ func restoreStep(x *request, args Args) error {
 			return errMalformed
 		}
 		if !isNew {
-			r.Written += int64(codec.Flag(!e.More))
+			r.Written += int64(codec.Flag(!e.More && e.IsKey()))
 		} else if err := r.apply(&e); err != nil {
 			return err
 		}
@@ -128,6 +128,8 @@ func (r *restorer) apply(e *Entry) error {
 	switch {
 	case len(e.Name) > MaxKeyBytes:
 		return errKeySize
+	case e.Kind == TokenEntry:
+		return restoreToken(x, e)
 	case slices.ContainsFunc(e.Values, func(v []byte) bool { return len(v) > MaxValueBytes }):
 		return errValueSize
 	case e.Offset > 0 || e.More:

@@ -31,7 +31,7 @@ func (s *shard) export() map[string]command.Entry {
 		for _, v := range e.Values {
 			kept.Values = append(kept.Values, bytes.Clone(v))
 		}
-		if entries[name] = kept; e.Kind != command.ScriptEntry && !e.More {
+		if entries[name] = kept; e.IsKey() && !e.More {
 			keys++
 		}
 		return nil

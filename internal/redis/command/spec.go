@@ -28,6 +28,8 @@ const (
 	Script
 	// Guarded marks a command that an operator has to turn on.
 	Guarded
+	// Wraps marks ONCE, whose keys are those of the command that it carries.
+	Wraps
 	// bulk marks a command that may go through a whole collection, so that a short request can take long.
 	bulk
 	// internal marks a command that only gateways and the Go client send.
@@ -152,6 +154,8 @@ func (s *Spec) check(args Args) error {
 	}
 	if len(args) > MaxArgs || size > MaxRequestBytes {
 		return ErrRequestSize
+	} else if s.Has(Wraps) {
+		return checkOnce(args)
 	}
 	keys, step := s.KeysIn(args)
 	for i := 0; i < len(keys); i += step {
@@ -173,6 +177,8 @@ func (s *Spec) KeysIn(args Args) (keys Args, step int) {
 	case s.Has(Script):
 		keys, _, _ = scriptArgs(args)
 		return keys, 1
+	case s.Has(Wraps):
+		return wrappedKeys(args)
 	case k.First == 0 || k.First >= len(args):
 		return nil, 1
 	case k.Count > 0:

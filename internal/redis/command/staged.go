@@ -32,13 +32,19 @@ func (s *staged) add(c rows.Change, old []byte) {
 		h.record, _ = decodeRecord(c.Value)
 		s.addedKeys[h.db] += int64(codec.Flag(h.exists())) - int64(codec.Flag(h.stored.kind != absent))
 		s.effects.NextExpiry = cluster.Earliest(s.effects.NextExpiry, h.nextExpiry())
+	case stagedRows:
+		h.record, _ = decodeRecord(c.Value)
+		s.effects.NextExpiry = cluster.Earliest(s.effects.NextExpiry, h.expiry)
 	case garbageRows:
 		s.effects.Dead = true
 	}
 }
 
-// isHead reports whether a row is a key's own.
-func isHead(row []byte) bool { return parseHead(row).class == keyRows }
+// isHead reports whether a row is a key's own, or a token's.
+func isHead(row []byte) bool {
+	h := parseHead(row)
+	return h.lockable()
+}
 
 func (s *staged) encode() ([]byte, error) {
 	size := 0

@@ -198,6 +198,7 @@ func table() []group {
 			def("discard", 1, 0, none, nil, "", "Drops the transaction."),
 			def("watch", -2, 0, all, nil, "key [key ...]", "Makes the next EXEC depend on keys staying unchanged."),
 			def("unwatch", 1, 0, none, acknowledge, "", "Forgets the watched keys."),
+			def("once", -2, Write|Wraps, some, once, "token [EX seconds | PX ms] [command [arg ...]]", "Runs a write once for its token, and gives any repeat the first reply. Without a command, it does so for the transaction that it is in. It is spotkv's own."),
 		}},
 		{"scripting", []Spec{
 			def("eval", -3, Write|Script, none, scoped(evalScript(true)), "script"+script, "Runs a Lua script atomically."),

@@ -59,31 +59,64 @@ func WatchedKeys(tokens []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
+// WatchedRow returns the row of a token's key, for Share.Fetch.
+func WatchedRow(token []byte) []byte {
+	r := codec.NewReader(token)
+	key, db, _, _, _ := readToken(&r)
+	return KeyRow(DB(db), key)
+}
+
+// exec is "_exec watches command...". A ONCE comes before the watches, which its first run may have broken.
 func exec(x *request, args Args) error {
-	for r := codec.NewReader(args[1]); r.More(); {
+	run := func() (bool, error) {
+		if same, err := watchesHold(x, args[1]); !same {
+			return false, err
+		}
+		return true, runQueued(x, args[2:])
+	}
+	o, others, err := transactionOnce(args[2:])
+	if o != nil {
+		return o.apply(x, true, others, run)
+	} else if err == nil {
+		_, err = run()
+	}
+	return err
+}
+
+// watchesHold reports whether watched keys are unchanged. If one has changed, it replies nil.
+func watchesHold(x *request, tokens []byte) (bool, error) {
+	for r := codec.NewReader(tokens); r.More(); {
 		key, db, stamp, until, fields := readToken(&r)
 		if r.Err() != nil || db >= Databases {
-			return errMalformed
+			return false, errMalformed
 		}
 		h, err := x.loadIn(DB(db), key)
 		if err != nil {
-			return err
+			return false, err
 		}
 		if gone := !h.exists() && h.expiry == 0; gone && x.expired(until) {
 			// Nil would claim a change, of which there is no trace either way.
-			return resp.Error("EXECABORT Transaction discarded because the WATCH on an absent key is too old")
+			return false, resp.Error("EXECABORT Transaction discarded because the WATCH on an absent key is too old")
 		} else if gone || h.stamp != stamp || h.exists() != (until == 0) || x.fieldsLeft(&h) != fields {
 			x.out = x.proto.AppendNilArray(x.out)
-			return nil
+			return false, nil
 		}
 	}
-	x.out = resp.AppendArray(x.out, len(args)-2)
+	return true, nil
+}
+
+func runQueued(x *request, commands [][]byte) error {
+	x.out = resp.AppendArray(x.out, len(commands))
 	var queued Args
-	for _, encoded := range args[2:] {
+	for _, encoded := range commands {
 		var err error
 		r := codec.NewReader(encoded)
 		if queued, err = readArgs(&r, queued); err != nil {
 			return err
+		}
+		if standsAlone(queued) {
+			_ = x.ok()
+			continue
 		}
 		x.answer(Lookup(queued[0]), queued)
 		if err := x.exceeded(); err != nil {

@@ -75,7 +75,7 @@ func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []by
 	return next
 }
 
-// flushStep is "_flush from [all]", for this database or for all. It replies with
+// flushStep is "_flush from [all]", for this database, or for all and the tokens too. It replies with
 // where to go on, or an empty string.
 func flushStep(x *request, args Args) error {
 	x.deleteNote()
@@ -87,7 +87,7 @@ func flushStep(x *request, args Args) error {
 	}
 	var keys []head
 	next := x.walk(args[1], x.Span.Hi, stepKeys, func(h *head) {
-		if h.class == keyRows && h.stored.kind != absent && (h.db == x.db || len(args) > 2) {
+		if all := len(args) > 2; h.stored.kind != absent && ((h.class == keyRows && h.db == x.db) || (all && h.lockable())) {
 			keys = append(keys, h.detach())
 		}
 	})

@@ -189,8 +189,7 @@ func (j *job) window() int {
 // answer hands out the replies of all the commands.
 func (j *job) answer(replies [][]byte) {
 	for _, it := range j.items {
-		it.answerWith(replies[:len(it.commands)])
-		replies = replies[len(it.commands):]
+		replies = it.answerWith(replies)
 	}
 	j.succeed()
 }

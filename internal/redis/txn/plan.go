@@ -20,6 +20,8 @@ type item struct {
 	write  bool
 	// computed means that one of its commands needs keys of several shards together.
 	computed bool
+	// token is that of a whole transaction, which is then computed as one command, with its watches.
+	token []byte
 
 	ended  bool
 	result Result
@@ -33,6 +35,8 @@ type placed struct {
 	shards []cluster.ShardID
 	// spans means that those are not all the same.
 	spans bool
+	// token is that of its ONCE, or nil.
+	token []byte
 }
 
 // tagSet tells one hash tag from several.
@@ -83,6 +87,12 @@ func newItem(spec cluster.Spec, r *Request) *item {
 			p.shards = append(p.shards, shardOf(keys[k]))
 			p.spans = p.spans || p.shards[0] != p.shards[len(p.shards)-1]
 		}
+		if p.spec.Has(command.Wraps) {
+			o, _ := command.ParseOnce(args)
+			if p.token = o.Token; r.Exec && len(o.Command) == 0 {
+				it.token, it.computed = o.Token, true
+			}
+		}
 		if p.spec.Name == "select" {
 			if next, err := command.ParseDB(args[1]); err == nil {
 				db = next
@@ -119,13 +129,15 @@ func (it *item) whole() command.Args {
 
 func (it *item) answer(reply []byte) { it.ended, it.result = true, Result{Reply: reply} }
 
-// answerWith takes the reply of each command.
-func (it *item) answerWith(replies [][]byte) {
-	if it.Exec {
-		it.answer(bytes.Join(append([][]byte{resp.AppendArray(nil, len(replies))}, replies...), nil))
-	} else {
+// answerWith takes the reply of each of its commands, and returns the rest.
+func (it *item) answerWith(replies [][]byte) (rest [][]byte) {
+	if !it.Exec || it.token != nil {
 		it.answer(replies[0])
+		return replies[1:]
 	}
+	n := len(it.commands)
+	it.answer(bytes.Join(append([][]byte{resp.AppendArray(nil, n)}, replies[:n]...), nil))
+	return replies[n:]
 }
 
 func (it *item) fail(err error) {
@@ -170,13 +182,20 @@ func newPlan(spec cluster.Spec, items []*item) *plan {
 	for _, it := range items {
 		for key, token := range command.WatchedKeys(it.Watches) {
 			to := p.partOf(spec, cluster.Hash(key))
-			to.share.Watches = append(to.share.Watches, token...)
+			if it.token != nil {
+				to.keys = append(to.keys, command.WatchedRow(token))
+			} else {
+				to.share.Watches = append(to.share.Watches, token...)
+			}
 		}
 		if it.computed {
 			p.all = &command.Share{}
 		}
 		for i := range it.commands {
 			p.add(spec, it, &it.commands[i])
+		}
+		if it.token != nil {
+			p.all.Add(0, it.whole())
 		}
 	}
 	return p
@@ -204,9 +223,15 @@ func (p *plan) add(spec cluster.Spec, it *item, c *placed) {
 		to = p.partOf(spec, cluster.Hash(keys[i*step]))
 		if to.names = append(to.names, keys[i*step]); p.all != nil {
 			to.keys = append(to.keys, command.KeyRow(c.db, keys[i*step]))
+			for _, token := range [...][]byte{it.token, c.token} {
+				if token != nil {
+					to.keys = append(to.keys, command.TokenRow(token, keys[i*step]))
+				}
+			}
 		}
 	}
 	switch {
+	case it.token != nil:
 	case p.all != nil:
 		p.all.Add(c.db, c.args)
 	case c.spans:

@@ -125,7 +125,7 @@ func (w *world) checkTotals() (keys int64) {
 		}
 		var size, exported int64
 		exporter := command.Exporter{Rows: &rows.Overlay{Top: s.Rows, Base: rows.Empty{}}, Emit: func(e *command.Entry) error {
-			if e.Offset == 0 {
+			if e.Offset == 0 && e.IsKey() {
 				exported++
 			}
 			return nil

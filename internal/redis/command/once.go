@@ -1,0 +1,311 @@
+package command
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/scripting"
+)
+
+// A request that carries a token leaves a record: a digest of its commands, and its reply. The record is a head at the
+// hash of the first key. It is written along with the request's changes, so it is there exactly if they are, and it is
+// locked, moved, backed up and swept as a key is. A request looks for its token at every one of its tags, so the order
+// of its keys does not matter. journal/request-tokens.md has the options.
+
+const (
+	// TokenLife is how long a token is remembered, unless its request says otherwise.
+	TokenLife = 10 * time.Minute
+	// MaxTokenBytes bounds a token.
+	MaxTokenBytes = 256
+	// MaxRecordedBytes bounds the reply to a request with a token. It has room for the largest value.
+	MaxRecordedBytes = MaxValueBytes + 1<<20
+
+	// A record's payload is the digest, the protocol's number, and the reply.
+	digestLen = 16
+)
+
+// ErrNoTokens is the reply to ONCE in a cluster below cluster.Format6.
+const ErrNoTokens resp.Error = "ERR ONCE needs every node to be upgraded"
+
+const (
+	errTokenUsed    resp.Error = "TOKENUSED A different request has run with this token"
+	errTokenProto   resp.Error = "TOKENUSED This request has run, and its reply is in the other version of the protocol"
+	errTokenAlone   resp.Error = "ERR ONCE needs a command, unless it is inside MULTI"
+	errTokenNoWrite resp.Error = "ERR ONCE needs a command that writes to a key"
+	errTokenTwice   resp.Error = "EXECABORT Transaction discarded because it has two tokens"
+	errTokenNoKey   resp.Error = "EXECABORT Transaction discarded because it has a token and no key"
+)
+
+var (
+	errTokenSize    = Errorf("a token has 1 to %d bytes", MaxTokenBytes)
+	errRecordedSize = Errorf("the reply to a request with a token exceeds the limit of %d bytes; the request changed nothing", MaxRecordedBytes)
+)
+
+// Once is a parsed "ONCE token [EX seconds | PX ms] [command ...]".
+type Once struct {
+	Token []byte
+	// Command is a part of the arguments. Without one, the token is that of the transaction.
+	Command Args
+
+	life int64
+	unit timeUnit
+}
+
+// ParseOnce reads the words of a ONCE. It does not check the command.
+func ParseOnce(args Args) (o Once, err error) {
+	if len(args) < 2 {
+		return o, ArityError("once")
+	}
+	o = Once{Token: args[1], Command: args[2:], life: TokenLife.Milliseconds(), unit: millis}
+	if len(o.Token) == 0 || len(o.Token) > MaxTokenBytes {
+		return o, errTokenSize
+	}
+	if len(args) == 2 || (!Is(args[2], "ex") && !Is(args[2], "px")) {
+		return o, nil
+	} else if len(args) == 3 {
+		return o, ErrSyntax
+	}
+	if o.Command = args[4:]; Is(args[2], "ex") {
+		o.unit = seconds
+	}
+	if o.life, err = parseInt(args[3]); err == nil && o.life <= 0 {
+		err = expireTimeError("once")
+	}
+	return o, err
+}
+
+// checkOnce is the part of Spec.check for what a ONCE carries.
+func checkOnce(args Args) error {
+	o, err := ParseOnce(args)
+	if err != nil || len(o.Command) == 0 {
+		return err
+	}
+	if spec := Lookup(o.Command[0]); spec != nil && spec.Has(Wraps) {
+		return errTokenNoWrite
+	}
+	spec, err := Find(o.Command)
+	if err != nil {
+		return err
+	}
+	if spec.Has(Script) {
+		if _, _, err := scriptArgs(o.Command); err != nil {
+			return err
+		}
+	}
+	if keys, _ := spec.KeysIn(o.Command); !spec.Has(Write) || len(keys) == 0 {
+		return errTokenNoWrite
+	}
+	return nil
+}
+
+// wrappedKeys is Spec.KeysIn for a ONCE.
+func wrappedKeys(args Args) (keys Args, step int) {
+	if o, err := ParseOnce(args); err == nil && len(o.Command) > 0 {
+		if spec := Lookup(o.Command[0]); spec != nil && !spec.Has(Wraps) && fitsArity(o.Command, spec.Arity) {
+			return spec.KeysIn(o.Command)
+		}
+	}
+	return nil, 1
+}
+
+func tokenHead(token []byte, hash uint64) head {
+	return head{hash: hash, class: stagedRows, name: append([]byte{ofToken}, token...)}
+}
+
+func (h *head) isToken() bool {
+	return h.class == stagedRows && len(h.name) > 1 && h.name[0] == ofToken
+}
+
+// TokenRow returns the row in which a request on a key looks for its token, for Share.Fetch.
+func TokenRow(token, key []byte) []byte {
+	h := tokenHead(token, cluster.Hash(key))
+	return h.appendKey(nil)
+}
+
+// once is ONCE with a command.
+func once(x *request, args Args) error {
+	o, _ := ParseOnce(args)
+	if len(o.Command) == 0 {
+		return errTokenAlone
+	}
+	return o.apply(x, false, []Args{o.Command}, func() (bool, error) {
+		spec := Lookup(o.Command[0])
+		x.answer(spec, o.Command)
+		return spec.Name != "evalsha", nil // a library answers NOSCRIPT by sending the source
+	})
+}
+
+// transactionOnce returns the ONCE among a transaction's encoded commands, or nil, and then the others.
+func transactionOnce(encoded [][]byte) (found *Once, others []Args, err error) {
+	if !slices.ContainsFunc(encoded, func(b []byte) bool {
+		r := codec.NewReader(b)
+		return r.Uint() > 0 && Is(r.Bytes(), "once")
+	}) {
+		return nil, nil, nil
+	}
+	for _, b := range encoded {
+		switch args := firstIn(b); {
+		case args == nil:
+			return nil, nil, errMalformed
+		case !standsAlone(args):
+			others = append(others, args)
+		case found != nil:
+			return nil, nil, errTokenTwice
+		default:
+			o, _ := ParseOnce(args)
+			found = &o
+		}
+	}
+	return found, others, nil
+}
+
+// standsAlone reports whether a command is a ONCE that gives its token to its transaction.
+func standsAlone(args Args) bool {
+	if !Is(args[0], "once") {
+		return false
+	}
+	o, err := ParseOnce(args)
+	return err == nil && len(o.Command) == 0
+}
+
+// apply replies from the token's record, if there is one. Otherwise it calls run, and records the reply if that says so.
+func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (record bool, err error)) error {
+	expiry, ok := x.expiryOf(o.life, o.unit)
+	switch {
+	case x.Format < cluster.Format6:
+		return ErrNoTokens
+	case !x.Writable:
+		return errReadOnly
+	case !ok:
+		return expireTimeError("once")
+	}
+	h, err := o.find(x, commands)
+	if err != nil {
+		return err
+	}
+	digest, start := digestOf(x.db, transaction, commands), len(x.out)
+	if h.exists() {
+		return replay(x, h.payload, digest)
+	}
+	record, err := run()
+	if err != nil || !record {
+		return err
+	} else if len(x.out)-start > MaxRecordedBytes {
+		return errRecordedSize
+	} else if err := x.exceeded(); err != nil {
+		return err
+	}
+	h.kind, h.expiry, h.payload = stringKind, expiry, slices.Concat(digest, []byte{byte(x.proto)}, x.out[start:])
+	x.save(&h)
+	return x.exceeded()
+}
+
+// find returns the token's record at any tag of some commands, or else its place at the first.
+func (o *Once) find(x *request, commands []Args) (first head, err error) {
+	var keys Args
+	for _, args := range commands {
+		if spec, err := Find(args); err == nil {
+			some, step := spec.KeysIn(args)
+			if len(some)%step != 0 {
+				some = some[:1] // the command is wrong, and only that key was sent to its shard
+			}
+			for i := 0; i < len(some); i += step {
+				keys = append(keys, some[i])
+			}
+		}
+	}
+	if len(keys) == 0 {
+		return first, errTokenNoKey
+	}
+	// Other writes queue behind the first row that a request reads, which had better be the one that they share.
+	if _, err := x.load(keys[0]); err != nil {
+		return first, err
+	}
+	var last uint64
+	for i, key := range keys {
+		hash := cluster.Hash(key)
+		if i > 0 && hash == last {
+			continue
+		}
+		h, err := x.loadHead(tokenHead(o.Token, hash))
+		if err != nil || h.exists() {
+			return h, err
+		}
+		if last = hash; i == 0 {
+			first = h
+		}
+	}
+	return first, nil
+}
+
+// digestOf tells one request from another. A script counts as its SHA-1, since only some gateways may know its source.
+func digestOf(db DB, transaction bool, commands []Args) []byte {
+	sum := sha256.New()
+	b := codec.AppendUints(make([]byte, 0, 64), uint64(db), codec.Flag(transaction))
+	for _, args := range commands {
+		if Is(args[0], "once") { // which has a token of its own
+			if o, err := ParseOnce(args); err == nil && len(o.Command) > 0 {
+				b, args = codec.AppendBytes(append(b, 0), o.Token), o.Command
+			}
+		}
+		name, rest := strings.ToLower(string(args[0])), args[1:]
+		b = codec.AppendUints(b, uint64(len(args)))
+		if len(rest) > 0 && strings.HasPrefix(name, "evalsha") {
+			name, rest = strings.Replace(name, "sha", "", 1)+strings.ToLower(string(rest[0])), rest[1:]
+		} else if len(rest) > 0 && strings.HasPrefix(name, "eval") {
+			name, rest = name+scripting.SHA(rest[0]), rest[1:]
+		}
+		b = codec.AppendBytes(b, []byte(name))
+		for _, arg := range rest {
+			sum.Write(codec.AppendUints(b, uint64(len(arg))))
+			sum.Write(arg)
+			b = b[:0]
+		}
+	}
+	sum.Write(b)
+	return sum.Sum(nil)[:digestLen]
+}
+
+// replay replies from a record's payload.
+func replay(x *request, payload, digest []byte) error {
+	if len(payload) <= digestLen+1 {
+		return errBadRow
+	}
+	switch proto, reply := resp.Proto(payload[digestLen]), payload[digestLen+1:]; {
+	case !bytes.Equal(payload[:digestLen], digest):
+		return errTokenUsed
+	case proto != x.proto && !slices.Contains([]resp.Kind{resp.Simple, resp.Failure, resp.Integer}, resp.Kind(reply[0])):
+		return errTokenProto
+	default:
+		if err := x.holding(len(reply)); err != nil {
+			return err
+		}
+		x.out = append(x.out, reply...)
+		return nil
+	}
+}
+
+// tokenEntryName is the Name of a TokenEntry.
+func tokenEntryName(h *head) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, h.hash), h.name[1:]...)
+}
+
+// restoreToken writes a TokenEntry, unless the token has been used since.
+func restoreToken(x *request, e *Entry) error {
+	if x.Format < cluster.Format6 {
+		return ErrNoTokens
+	}
+	h, err := x.loadHead(tokenHead(e.Name[hashLen:], e.Hash()))
+	if err == nil && !h.exists() && !x.expired(e.Expiry) {
+		h.record = record{kind: stringKind, expiry: e.Expiry, payload: e.Values[0]}
+		x.save(&h)
+	}
+	return err
+}
