@@ -23,18 +23,22 @@ const maxItemBytes = 256 << 10
 // removedStates are the targets of an Auto Scaling group that end or stop a machine.
 var removedStates = []string{"Terminated", "Warmed:Terminated", "Warmed:Stopped", "Warmed:Hibernated"}
 
-type amazon struct{ client *imds.Client }
+type amazon struct {
+	client *imds.Client
+	dater  *dater
+}
 
 // AWS returns the instance metadata service at a URL, or at its usual address.
 func AWS(url string) Provider {
+	dater := &dater{client: unproxied().Freeze()} // or the library allows an answer only 500 ms
 	return amazon{imds.New(imds.Options{
 		Endpoint:          url,
-		HTTPClient:        unproxied().Freeze(), // or the library allows an answer only 500 ms
+		HTTPClient:        dater,
 		ClientEnableState: imds.ClientEnabled,
 		// With the fallback, one slow answer turns tokens off for good.
 		EnableFallback: aws.FalseTernary,
 		Retryer:        aws.NopRetryer{}, // the next poll is the retry
-	})}
+	}), dater}
 }
 
 // unproxied is the library's own client, which would otherwise obey HTTP_PROXY.
@@ -82,7 +86,7 @@ func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
 		var parsed struct{ Time time.Time }
 		_ = json.Unmarshal([]byte(action), &parsed) // a garbled notice is still a notice
 		if !word.Doomed || !word.Deadline.Equal(parsed.Time) {
-			word.Doomed, word.Deadline, word.Dated = true, parsed.Time, true
+			a.dater.doom(&word, parsed.Time)
 			return word, nil // asking for the rest could delay the notice
 		}
 	}
@@ -96,7 +100,7 @@ func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
 	case spot || unanswered(stateErr) || (word.Doomed && spotErr != nil):
 		return word, err
 	case !word.Lasting:
-		word.Doomed, word.Deadline, word.Dated = false, time.Time{}, false
+		word = Word{Hint: word.Hint}
 	case !word.Doomed:
 		word.Doomed, word.Deadline = true, time.Now().Add(longestNotice)
 		return word, err

@@ -23,7 +23,7 @@ type azure struct {
 
 // Azure returns the instance metadata service at a URL, or at its usual address.
 func Azure(url string) Provider {
-	return &azure{service: service{cmp.Or(url, "http://169.254.169.254"), "Metadata", "true"}, timeout: azureFirstCall}
+	return &azure{service: service{cmp.Or(url, "http://169.254.169.254"), "Metadata", "true", &dater{client: direct}}, timeout: azureFirstCall}
 }
 
 type azureCompute struct{ Name, VMSize, Location, Zone string }
@@ -76,7 +76,8 @@ func (a *azure) Poll(ctx context.Context, last Word) (Word, error) {
 			word.Hint = cmp.Or(word.Hint, maintenanceHint(e.EventType, notBefore))
 		case "Preempt", "Terminate", "Redeploy": // a redeployed machine loses its local disk
 			if !word.Doomed || notBefore.Before(word.Deadline) {
-				word.Doomed, word.Deadline, word.Dated, word.Lasting = true, notBefore, true, true
+				word.Lasting = true
+				a.dater.doom(&word, notBefore)
 			}
 		}
 	}

@@ -29,7 +29,9 @@ type Word struct {
 	// from a cloud that gave none or a garbled one, means now.
 	Doomed   bool
 	Deadline time.Time
-	// Dated means that the cloud has named Deadline, which is otherwise by this machine's clock.
+	// Ahead is how far the clock that Deadline goes by is ahead of this machine's.
+	Ahead time.Duration
+	// Dated means that the cloud has named Deadline, but not its own time, so that Ahead is not known.
 	Dated bool
 	// Lasting means that Deadline is only the earliest time, so that to outlive it is no false alarm.
 	Lasting bool
@@ -46,7 +48,7 @@ func maintenanceHint(kind string, notBefore time.Time) string {
 	return kind + " " + time.Now().Format("15:04")
 }
 
-// Provider is one cloud's metadata service.
+// Provider is one cloud's metadata service. It takes one call at a time.
 type Provider interface {
 	// Poll returns the latest word. What it fails to learn stays as in last, so
 	// that an outage withdraws nothing. It limits its own time.
@@ -72,28 +74,28 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	var last Word
-	var told, remindUntil time.Time
-	var due bool
+	var told, remindUntil, dueAt time.Time
 	for {
 		select {
 		case word := <-words:
 			if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
 				notice := node.Notice{Doomed: word.Doomed, AtRisk: word.Hint != ""}
-				told, remindUntil, due = time.Now(), time.Time{}, false
+				told, remindUntil = time.Now(), time.Time{}
 				if word.Dated && !word.Deadline.IsZero() {
 					notice.At = cluster.Millis(word.Deadline.UnixMilli())
 				}
 				if word.Doomed {
-					if notice.Left = max(time.Until(word.Deadline), 0); notice.Left == 0 {
+					if notice.Left = max(time.Until(word.Deadline.Add(-word.Ahead)), 0); notice.Left == 0 {
 						remindUntil = told.Add(longestNotice)
 					}
+					dueAt = told.Add(notice.Left)
 				}
 				notify(notice)
 			}
 			last = word
 		case <-ticker.C:
 			now := time.Now()
-			due = last.Lasting && (due || now.After(last.Deadline)) // and stays so if the clock goes back
+			due := last.Lasting && now.After(dueAt)
 			if (now.Before(remindUntil) || due) && now.Sub(told) >= remindAfter {
 				told = now
 				notify(node.Notice{Doomed: true})

@@ -18,7 +18,10 @@ const gcpNotice = 30 * time.Second
 var errNoItem = errors.New("the service has no such item")
 
 // service is a metadata service that needs only a header on each request.
-type service struct{ url, header, value string }
+type service struct {
+	url, header, value string
+	dater              *dater
+}
 
 // direct ignores any proxy, which could not reach a machine's own service.
 var direct = &http.Client{
@@ -32,7 +35,7 @@ func (s service) get(ctx context.Context, path string) (string, error) {
 		return "", err
 	}
 	request.Header.Set(s.header, s.value)
-	response, err := direct.Do(request)
+	response, err := s.dater.Do(request)
 	if err != nil {
 		return "", err
 	}
@@ -54,7 +57,7 @@ type google struct {
 // GCP returns Compute Engine's metadata server at a URL, or at its usual address. The server does
 // not say how long a notice is, so the caller does, or passes zero for Google's default.
 func GCP(url string, notice time.Duration) Provider {
-	return google{service{cmp.Or(url, "http://metadata.google.internal"), "Metadata-Flavor", "Google"}, cmp.Or(notice, gcpNotice)}
+	return google{service{cmp.Or(url, "http://metadata.google.internal"), "Metadata-Flavor", "Google", &dater{client: direct}}, cmp.Or(notice, gcpNotice)}
 }
 
 func (g google) Poll(ctx context.Context, last Word) (Word, error) {
