@@ -33,8 +33,8 @@ type machine struct {
 	// deadline is the true time named by its notice, or zero.
 	deadline time.Duration
 	gone     bool
-	// hinted says that the cloud recommends a rebalance.
-	hinted bool
+	// hinted says that the cloud recommends a rebalance, and signalled that its notice is only a SIGTERM.
+	hinted, signalled bool
 	// space is the bytes that its replicas may take, by its disk or its capacity. Zero is plenty.
 	space int64
 
@@ -95,7 +95,7 @@ func (w *world) boot(m *machine) {
 	m.node, m.drive, m.replicas, m.outbound = nil, newDrive(m), map[cluster.ShardID]*sighting{}, outbound{}
 	m.turns = newTurns(w, m.facts.LinkRate)
 	n, err := node.New(
-		node.Options{Machine: m.facts, Seeds: seeds, Memory: w.setup.memory(), ReserveBytes: diskReserve},
+		node.Options{Machine: m.facts, Seeds: seeds, Memory: w.setup.memory(), ReserveBytes: diskReserve, AwaitSpare: true},
 		node.Env{Marks: &m.marks, Network: p, Packets: m.takePackets, Disk: m.drive, Spool: m.drive, Fetcher: &fetcher{m, p, m.turns}, Steer: m.turns.steer, TimeRequests: m.turns.timeRequests, Evaluator: newWorkers(m), Rand: w.newRand(), Log: w.logger(&m.host)},
 		m.image.clone().Contents, p.clocks())
 	if err != nil {
@@ -168,7 +168,7 @@ func (w *world) notify(m *machine) {
 	m.process.post(func() {
 		notice := node.Notice{AtRisk: m.hinted}
 		if m.deadline != 0 {
-			notice = node.Notice{Doomed: true, Left: max(m.deadline-w.now, 0)}
+			notice = node.Notice{Doomed: true, Left: max(m.deadline-w.now, 0), Final: m.signalled, Reclaimed: !m.signalled}
 		}
 		m.node.Notify(notice)
 	})

@@ -34,6 +34,8 @@ type duty struct {
 
 // rescue is the state of the check.
 type rescue struct {
+	// unhurried means that the cluster itself says when the next machine may go.
+	unhurried      bool
 	watching       bool
 	serve, survive duty
 	// deadlines are all that were given.
@@ -103,6 +105,9 @@ func (w *world) extend(d *duty) {
 
 // owed returns the grounds of a duty if it covers every deadline that a shard may be acting on now, and otherwise "".
 func (w *world) owed(d *duty) (grounds string) {
+	if w.rescue.unhurried {
+		return "Each machine went only after the last new one had said that it was ready."
+	}
 	for _, deadline := range w.rescue.deadlines {
 		if deadline >= w.now && deadline <= w.now+spareTime {
 			if grounds = d.grounds[deadline]; grounds == "" {

@@ -18,6 +18,7 @@ func afterALoop(t *testing.T, machines int, gap time.Duration, down func(config 
 		w.foundAndSettle()
 		all := w.running()
 		for _, m := range all {
+			m.signalled = true
 			w.doom(m, 30*time.Second)
 			w.after(30*time.Second, func() { w.stop(m, false, func() {}) })
 			w.pass(gap)

@@ -19,9 +19,13 @@ const (
 	shardBytes                  = ballastValues * ballastBytes
 
 	shortNotice = 30 * time.Second
+	// A rollout takes enough machines to cost a shard its three pools. Each new one may take readyTime.
+	rolledMachines = 4
+	readyTime      = 10 * time.Minute
 
 	hintedFleet   = "fault: rebalance hints"
 	distantNotice = "fault: distant notice"
+	rolledOut     = "hazard: a rollout waits on readiness"
 	tightDisks    = "fault: little room for repairs"
 )
 
@@ -48,7 +52,7 @@ func (w *world) laySiege() {
 	w.loadBallast()
 	// Replacements come as the notice does, soon after the machine has gone, or only when all is over.
 	s := &siegeScript{world: w, hints: pick(w, 0, 0, 0, 0.5, 1), delay: pick(w, 0, 35*time.Second, time.Hour, time.Hour)}
-	pick(w, s.poolAfterPool, s.poolAfterPool, s.mixedDeadlines, s.aftershock)()
+	pick(w, s.poolAfterPool, s.poolAfterPool, s.poolAfterPool, s.mixedDeadlines, s.mixedDeadlines, s.aftershock, s.aftershock, s.rollOut)()
 	w.pass(max(slices.Max(w.rescue.deadlines)-w.now, 0) + time.Second)
 }
 
@@ -104,7 +108,30 @@ func (s *siegeScript) aftershock() {
 		s.pass(s.between(shortNotice+time.Second, 2*shortNotice))
 		weakest := slices.MinFunc(s.shards(), func(a, b cluster.ShardID) int { return len(s.holders(a)) - len(s.holders(b)) })
 		voters := s.voters(weakest)
-		s.take(voters[:min(len(voters), 2)], shortNotice)
+		s.take(voters[:min(len(voters), 2, len(s.inCell(0))-1)], shortNotice)
+	}
+}
+
+// rollOut replaces machines one by one as an orchestrator does: SIGTERM, a new empty node, and a wait until
+// that is ready. No link could empty a machine in its notice, but that wait leaves no excuse for any shard.
+func (s *siegeScript) rollOut() {
+	machines := slices.Concat(s.shuffledPools()...)
+	s.begin(s.linkFor(3*shortNotice/time.Duration(len(machines[0].replicas)+1)), 0)
+	s.rescue.unhurried = true
+	for _, old := range machines[:rolledMachines] {
+		old.signalled = true
+		s.evict(old, shortNotice, s.takeAway)
+		s.pass(shortNotice + time.Second)
+		s.awaitReady(s.replace(old))
+	}
+	s.reached[rolledOut]++
+}
+
+func (s *siegeScript) awaitReady(m *machine) {
+	for end := s.now + readyTime; m.node.Stats().Unready != nil; s.pass(time.Second) {
+		if s.now > end {
+			fail("a rollout waits for ever on a node that is not ready", "%s: %v", m.name, m.node.Stats().Unready)
+		}
 	}
 }
 
