@@ -3,7 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
+	"os/exec"
+	"strings"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/admin"
@@ -17,6 +20,7 @@ type recoverCommand struct {
 	DiscardDamaged  bool     `help:"Rebuild a shard even if its last or latest copies have bad blocks, and delete those."`
 	LeaveDamaged    bool     `help:"Leave such a shard down and rebuild the others, though that fences machines with copies of it."`
 	NothingElseRuns bool     `help:"Go ahead even if all survivors have been away: the cluster has not gone on among other machines."`
+	FenceCommand    string   `placeholder:"COMMAND" help:"A shell command that switches one lost machine off, and exits 0 once it is off. It runs for each before anything changes, with FENCE_NAME, FENCE_HOST, FENCE_ADDRESS, FENCE_POOL, FENCE_ZONE and FENCE_ID set."`
 	DryRun          bool     `help:"Print the plan and change nothing."`
 }
 
@@ -26,9 +30,13 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	var planned string
+	var switchOff func(context.Context, cluster.Machine) error
+	if strings.TrimSpace(c.FenceCommand) != "" {
+		switchOff = c.switchOff
+	}
 	done, err := client.Recover(ctx, admin.RecoverOptions{
 		Lost: c.Lost, AllSilent: c.AllSilent, AcceptDataLoss: c.AcceptDataLoss, NothingElseRuns: c.NothingElseRuns, DryRun: c.DryRun,
-		DiscardDamaged: c.DiscardDamaged, LeaveDamaged: c.LeaveDamaged,
+		DiscardDamaged: c.DiscardDamaged, LeaveDamaged: c.LeaveDamaged, SwitchOff: switchOff,
 		Reading: func(cell cluster.CellID) {
 			fmt.Fprintf(os.Stderr, "Reading the copies in cell %d for bad blocks.\n", cell)
 		},
@@ -44,4 +52,14 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		fmt.Println("Done. Each shard takes writes again once three pools hold a copy: see `spotkv status`.")
 	}
 	return err
+}
+
+// switchOff runs the fence command. A machine's facts go in variables, so that no name is ever read as shell code.
+func (c *recoverCommand) switchOff(ctx context.Context, m cluster.Machine) error {
+	host, _, _ := net.SplitHostPort(m.Addr)
+	command := exec.CommandContext(ctx, "sh", "-c", c.FenceCommand)
+	command.Env = append(os.Environ(), "FENCE_NAME="+m.Name, "FENCE_HOST="+host, "FENCE_ADDRESS="+m.Addr,
+		"FENCE_POOL="+string(m.Pool), "FENCE_ZONE="+string(m.Zone), "FENCE_ID="+m.ID.String())
+	command.Stdout, command.Stderr = os.Stderr, os.Stderr
+	return command.Run()
 }

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """As fenced_voter_vouches.py, but the node that the first recovery fences runs throughout, and is only cut off until the other is lost.
 
-Right: the second `recover` does not say that no saved write is missing. It cannot know what the first one's shard went on to save.
+Right: the second `recover` does not say that no saved write is missing. It cannot know what the first one's shard went on to save,
+so it warns, or states its premise.
 Control: the first recovery is left out, so it may say so.
 """
 import lib
@@ -35,6 +36,7 @@ def story():
     plan = recover(cut, "--dry-run").stdout
     need("Rebuild" in plan, "there is no plan")
     expect(CONTROL or "no saved write is missing" not in plan, "a survivor that missed a recovery vouches that no saved write is missing")
+    expect("COULD BE MISSING" in plan or "provided that each machine which an earlier `recover` gave up was off" in plan, "the plan hides its premise")
     return "the plan claims no more than is true"
 
 

@@ -22,7 +22,8 @@ type Loss uint8
 
 // The kinds of loss, from best to worst.
 const (
-	// NoLoss means that every quorum includes a survivor whose log can be trusted.
+	// NoLoss means that every quorum includes a survivor whose log can be trusted. One that was itself given up,
+	// while it ran and was cut off, cannot know that.
 	NoLoss Loss = iota
 	// Unwitnessed means that those survivors have all been off or paused since the shard last had a leader.
 	Unwitnessed
@@ -36,7 +37,7 @@ const (
 
 func (l Loss) String() string {
 	return [...]string{
-		NoLoss:         "no saved write is missing",
+		NoLoss:         "it has every saved write, provided that each machine which an earlier `recover` gave up was off",
 		Unwitnessed:    "a saved write COULD BE MISSING: only if `recover` was run while its survivors were off or paused, which they cannot know",
 		UnknownConfig:  "a saved write COULD BE MISSING: the lost or doubtful voters could have changed the membership by themselves",
 		SavedElsewhere: "a saved write COULD BE MISSING: the lost or doubtful voters could have saved one by themselves",

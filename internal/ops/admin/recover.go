@@ -38,6 +38,8 @@ type RecoverOptions struct {
 	LeaveDamaged bool
 	// NothingElseRuns is the operator's word that the cluster has not gone on among machines that no survivor knows.
 	NothingElseRuns bool
+	// SwitchOff, if set, returns nil once a lost machine is off and will stay so. It is called for several at once.
+	SwitchOff func(context.Context, cluster.Machine) error
 	// DryRun stops after the plan.
 	DryRun bool
 	// Planned, if set, is shown the plan before anything changes.
@@ -50,6 +52,9 @@ type RecoverOptions struct {
 type Recovery struct {
 	Fenced  []cluster.NodeID
 	Repairs []Repair
+	// Of the fenced machines, some are switched off first. The rest are taken to be off on the operator's word.
+	SwitchOff   []cluster.Machine
+	TakenForOff []cluster.NodeID
 	// Spared are the repairs that are left undone, since they would delete damaged copies that matter.
 	Spared []Repair
 	// Unfenced are the lost machines that are left unfenced for the sake of those shards, which holds up their cells' other repairs.
@@ -117,7 +122,7 @@ type cellRecovery struct {
 // Recover rebuilds the shards that cannot elect a leader without the lost
 // machines. It is safe to run again after a failure.
 func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery, error) {
-	cells, err := c.findLost(ctx, options)
+	cells, answering, err := c.findLost(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -143,6 +148,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		}
 	}
 	plan := summarize(cells)
+	plan.chooseSwitches(cells, answering, options.SwitchOff != nil)
 	if options.Planned != nil {
 		options.Planned(plan)
 	}
@@ -154,6 +160,9 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 	}
 	if plan.Risky() && !options.AcceptDataLoss {
 		return plan, ErrDataLoss
+	}
+	if err := plan.switchOff(ctx, options.SwitchOff); err != nil {
+		return plan, err
 	}
 	// Where nothing is rebuilt, the lost machines may yet return with sound copies.
 	for _, cell := range cells {
@@ -179,7 +188,8 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		}
 	}
 	shown := plan
-	if plan = summarize(cells); plan.Risky() && !options.AcceptDataLoss {
+	plan = summarize(cells)
+	if plan.SwitchOff, plan.TakenForOff = shown.SwitchOff, shown.TakenForOff; plan.Risky() && !options.AcceptDataLoss {
 		return plan, ErrDataLoss
 	}
 	if plan.worseThan(shown) {
@@ -196,27 +206,27 @@ func (cell *cellRecovery) onlySpares() bool {
 	return len(cell.spared) > 0 && len(cell.repairs) == 0 && !cell.endsUpgrade
 }
 
-// findLost returns the cells to look at. In each, every machine is a survivor or lost.
-func (c *Client) findLost(ctx context.Context, options RecoverOptions) ([]*cellRecovery, error) {
+// findLost returns the cells to look at, in each of which every machine is a survivor or lost, and the machines of all cells that answer.
+func (c *Client) findLost(ctx context.Context, options RecoverOptions) (cells []*cellRecovery, answering []cluster.Machine, err error) {
 	if len(options.Lost) == 0 && !options.AllSilent {
-		return nil, errors.New("name the lost machines, or pass --all-silent")
+		return nil, nil, errors.New("name the lost machines, or pass --all-silent")
 	}
 	v, err := c.survey(ctx, fully)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer v.close()
 	all, err := c.takeCensus(ctx, v)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, word := range options.Lost {
 		if err := checkLost(all, word); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	var cells []*cellRecovery
 	for _, census := range all {
+		answering = append(answering, census.answering...)
 		cell := &cellRecovery{census: census, spec: v.spec, discardDamaged: options.DiscardDamaged, mayBarCopies: options.LeaveDamaged, reading: options.Reading}
 		var unnamed []string
 		for _, m := range census.quiet {
@@ -234,12 +244,12 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) ([]*cellR
 		switch {
 		case len(cell.lost) == 0 && !options.AllSilent:
 		case len(unnamed) > 0 && len(census.answering) > 0:
-			return nil, fmt.Errorf("these machines do not answer either, and may hold newer copies: %s. Bring them back, or name them too", strings.Join(unnamed, ", "))
+			return nil, nil, fmt.Errorf("these machines do not answer either, and may hold newer copies: %s. Bring them back, or name them too", strings.Join(unnamed, ", "))
 		default:
 			cells = append(cells, cell)
 		}
 	}
-	return cells, nil
+	return cells, answering, nil
 }
 
 // checkLost refuses a name that no quiet machine has. A machine that came back

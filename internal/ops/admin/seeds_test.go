@@ -95,7 +95,7 @@ func TestRecoverEndsAnUpgradeThatWaitsForANamedMachine(t *testing.T) {
 	if plan, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true}); err != nil || len(plan.Fenced) > 0 {
 		t.Errorf("unnamed: got %v, %v", plan, err)
 	}
-	if plan, err := f.Recover(t.Context(), RecoverOptions{Lost: []string{"m4"}}); err != nil || plan.String() != "Fence for good: m4" {
+	if plan, err := f.Recover(t.Context(), RecoverOptions{Lost: []string{"m4"}}); err != nil || len(plan.Repairs) > 0 || !strings.HasPrefix(plan.String(), "Fence for good: m4\n") {
 		t.Errorf("named: got %v, %v", plan, err)
 	}
 }

@@ -72,6 +72,17 @@ func (r *Recovery) String() string {
 	if len(r.Fenced) > 0 {
 		lines = append(lines, "Fence for good: "+r.list(r.Fenced))
 	}
+	if len(r.SwitchOff) > 0 {
+		var ids []cluster.NodeID
+		for _, m := range r.SwitchOff {
+			ids = append(ids, m.ID)
+		}
+		lines = append(lines, "Switch off first: "+r.list(ids))
+	}
+	if len(r.TakenForOff) > 0 {
+		lines = append(lines, fmt.Sprintf("Take your word that these are off: %s. If they are only cut off, they can confirm writes that will be lost. "+
+			"--fence-command switches off each that has a name and address of its own.", r.list(r.TakenForOff)))
+	}
 	for _, repair := range r.Repairs {
 		from := repair.Rebuild.Replica
 		how := fmt.Sprintf("Rebuild %s from %s (term %d, index %d)", ShardLabel(from.Shard), r.Name(repair.Node), from.LastTerm, from.LastIndex)
