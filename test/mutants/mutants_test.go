@@ -55,7 +55,7 @@ var mutants = []struct {
 		{"core/planner/next.go", "case !p.standbys || !s.atRest():", "case true || !s.atRest():"},
 	}},
 	{"reading without confirming leadership", notLinearizable, []edit{
-		{"core/replica/readindex.go", "return f.confirmed >= round ||", "return true || f.confirmed >= round ||"},
+		{"core/replica/rounds.go", "return f.confirmed >= round ||", "return true || f.confirmed >= round ||"},
 	}},
 	{"a cell known only by its on-demand machines", "a cell was orphaned or split in two", []edit{
 		{"core/planner/cells.go", "slices.Concat(ranks[:]...)", "slices.Concat(ranks[self], ranks[firstOfPool])"},
@@ -64,13 +64,13 @@ var mutants = []struct {
 		{"core/replica/catchup.go", "return min(lagging, keep), keep", "return min(lagging, keep), last"},
 	}},
 	{"no deduplication", notLinearizable, []edit{
-		{"core/replica/writes.go", "case known != nil:", "case known != nil && false:"},
+		{"core/replica/serve/writes.go", "case known != nil:", "case known != nil && false:"},
 	}},
 	{"a write that overtakes one that was given up", notLinearizable, []edit{
 		{"core/router/fence.go", "return s.floor() > c.awaits && (c.Write ||", "return c.Write || s.floor() > c.awaits && (c.Write ||"},
 	}},
 	{"a request that takes the session of the node that passed it on", notLinearizable, []edit{
-		{"core/replica/requests.go", "from: cmp.Or(w.Trail.Origin(), from)", "from: cmp.Or(from, w.Trail.Origin())"},
+		{"core/replica/serve/requests.go", "from: cmp.Or(w.Trail.Origin(), from)", "from: cmp.Or(from, w.Trail.Origin())"},
 	}},
 	{"two voters in one pool", sharedPool, []edit{
 		{"base/cluster/config.go", "if m.Pool == other.Pool &&", "if false && m.Pool == other.Pool &&"},
@@ -83,7 +83,7 @@ var mutants = []struct {
 		{"base/cluster/tally.go", "return t.Admitted&voters != 0", "return (t.Admitted|t.Doubtful)&voters != 0"},
 	}},
 	{"keeping a script whose rows have changed", notLinearizable, []edit{
-		{"core/replica/concurrency.go", "case row != nil || ", "case "},
+		{"core/replica/serve/concurrency.go", "case row != nil || ", "case "},
 	}},
 	{"deleting the copies that a recovery did not choose", copyDropped, []edit{
 		{"core/replica/removal.go", "Reject: !spare", "Reject: !spare && false"},
@@ -105,7 +105,7 @@ var mutants = []struct {
 		{"base/cluster/clock.go", "c.cell/2+1", "len(c.fresh)/2+1"},
 	}},
 	{"a sweep that keeps to its own pace", "stored bytes outgrow the live data", []edit{
-		{"core/replica/sweep.go", "s.debt = max(s.debt+e.AddedBytes, 0)", "s.debt = 0"},
+		{"core/replica/serve/sweep.go", "s.debt = max(s.debt+e.AddedBytes, 0)", "s.debt = 0"},
 	}},
 	{"a set that keeps the member it popped", notLinearizable, []edit{
 		{"redis/command/sets.go", "c.unset(m.name)", ""},
@@ -117,7 +117,7 @@ var mutants = []struct {
 		{"redis/command/lists.go", "c.insert(c.ordered(), element)", "c.insert(max(c.ordered()-1, 0), element)"},
 	}},
 	{"answering nil before the expiry is in the log", notLinearizable, []edit{
-		{"core/replica/readindex.go", "case call.Expired <= t.logTime:", "case true:"},
+		{"core/replica/serve/readindex.go", "case call.Expired <= t.logTime:", "case true:"},
 	}},
 }
 

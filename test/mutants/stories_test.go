@@ -17,7 +17,8 @@ func story(name, wrongLine string) catcher {
 func staleIn(name string) catcher { return story(name, "GET k: old, by a quorum read") }
 
 const (
-	pollsFile   = "core/replica/polls.go"
+	attestFile  = "core/replica/attest.go"
+	pollsFile   = "core/replica/serve/polls.go"
 	tallyFile   = "core/router/tally.go"
 	summaryFile = "core/replica/reads/summary.go"
 )
@@ -29,17 +30,17 @@ var scriptedMutants = []struct {
 	edit     edit
 }{
 	// Damaged rows.
-	{"a failed read counts as a missing row", story("bad_block_on_the_leader", "INCR n: 1"), edit{"core/replica/jobs.go", "if err != nil {", "if err != nil && false {"}},
+	{"a failed read counts as a missing row", story("bad_block_on_the_leader", "INCR n: 1"), edit{"core/replica/serve/jobs.go", "if err != nil {", "if err != nil && false {"}},
 	{"a damaged voter goes although it is needed", story("bad_block_on_a_needed_voter", "SET other saved: refused"),
 		edit{"core/replica/damage.go", "!c.Saves(others)", "others == 0"}},
 
 	// The sweep.
 	{"a new leader that overlooks the queue of deleted collections", story("job_sweeps_what_an_earlier_leader_queued", "rows on 2: 301"),
-		edit{"core/replica/sweep.go", "!s.queueSeen && l.tip.Bytes > 0", "false"}},
+		edit{"core/replica/serve/sweep.go", "!s.queueSeen && l.tip.Bytes > 0", "false"}},
 
 	// Expiry.
 	{"keeping a script whose key has expired", story("job_runs_again_after_an_expiry", "GET k: alive"),
-		edit{"core/replica/concurrency.go", " || expiredBy(call, l.tip.Time) ||", " ||"}},
+		edit{"core/replica/serve/concurrency.go", " || expiredBy(call, l.tip.Time) ||", " ||"}},
 	{"a lifetime that ignores its gateway's readings", catcher{"base/cluster", "TestLifetimeStartsWhenTheWriteWasSent", "the leader's clock stood still"},
 		edit{"base/cluster/clock.go", "return max(gatewayAgreed, min(gatewayWall, ownWall))", "return 0"}},
 	{"holding the time by a clock that a daemon slews",
@@ -89,43 +90,43 @@ var scriptedMutants = []struct {
 
 	// The sweep.
 	{"a sweep that takes no latches", catcher{"lab/detsim", "TestTheSweepKeepsUpWithABusyHash", "refusals among"},
-		edit{"core/replica/sweepsteps.go", "t.rows = slices.Compact(t.rows);", "t.rows = nil;"}},
+		edit{"core/replica/serve/sweepsteps.go", "t.rows = slices.Compact(t.rows);", "t.rows = nil;"}},
 
 	// Who may attest.
-	{"a doubtful voter attests", staleIn("read_at_an_old_disk"), edit{pollsFile, "r.doubt != 0 || ", ""}},
-	{"a learner attests", staleIn("read_at_a_learner"), edit{pollsFile, "self.Role != cluster.Voter || ", ""}},
+	{"a doubtful voter attests", staleIn("read_at_an_old_disk"), edit{attestFile, "r.doubt != 0 || ", ""}},
+	{"a learner attests", staleIn("read_at_a_learner"), edit{attestFile, "self.Role != cluster.Voter || ", ""}},
 	{"either half of a joint configuration attests", staleIn("read_in_a_joint_configuration"),
-		edit{pollsFile, "self.Role != cluster.Voter || c.Joint()", "self.Role == cluster.Learner"}},
-	{"a voter of both halves attests", story("read_in_a_joint_configuration", "GET k: old"), edit{pollsFile, " || c.Joint()", ""}},
+		edit{attestFile, "self.Role != cluster.Voter || c.Joint()", "self.Role == cluster.Learner"}},
+	{"a voter of both halves attests", story("read_in_a_joint_configuration", "GET k: old"), edit{attestFile, " || c.Joint()", ""}},
 	{"three voters show a write that is not saved", story("gate_is_stricter_than_commit", "GET k: new, by a quorum read"),
-		edit{pollsFile, "2*cluster.SavePools - 2", "cluster.SavePools"}},
-	{"attesting with an admission still to apply", staleIn("read_with_an_admission_in_the_log"), edit{pollsFile, "s.Membership > r.Applied() || ", ""}},
+		edit{attestFile, "2*cluster.SavePools - 2", "cluster.SavePools"}},
+	{"attesting with an admission still to apply", staleIn("read_with_an_admission_in_the_log"), edit{attestFile, "s.Membership > r.Applied() || ", ""}},
 	{"attesting with a configuration still to apply", catcher{"core/replica/reads", "TestSummary", "membership changed at 14, want 15"},
 		edit{summaryFile, "entry.IsConfig(e) || ", ""}},
-	{"attesting before the cell has answered", story("read_after_a_restart", "GET k: old"), edit{pollsFile, "r.host.Inquiry.Checking || ", ""}},
+	{"attesting before the cell has answered", story("read_after_a_restart", "GET k: old"), edit{attestFile, "r.host.Inquiry.Checking || ", ""}},
 
 	// What an attestation says.
-	{"an epoch without its version", staleIn("read_in_an_old_configuration"), edit{pollsFile, "Version: c.Version, ", ""}},
-	{"an epoch without its token", staleIn("read_at_a_superseded_twin"), edit{pollsFile, ", Token: r.tokens.latestApplied", ""}},
+	{"an epoch without its version", staleIn("read_in_an_old_configuration"), edit{attestFile, "Version: c.Version, ", ""}},
+	{"an epoch without its token", staleIn("read_at_a_superseded_twin"), edit{attestFile, ", Token: r.tokens.latestApplied", ""}},
 	{"attesting what is applied, not what is logged", staleIn("read_behind_a_write"),
-		edit{pollsFile, "Written: s.Written[bucket]", "Written: min(s.Written[bucket], r.Applied())"}},
+		edit{attestFile, "Written: s.Written[bucket]", "Written: min(s.Written[bucket], r.Applied())"}},
 	{"a summary without the applied entries", staleIn("read_behind_a_write_at_the_first_poll"), edit{summaryFile, "s.Written[i] = index", "s.Written[i] = 0"}},
-	{"a summary without the replayed log", staleIn("read_after_a_restart"), edit{pollsFile, "r.logSummary.Add(r.log.after(r.Applied()))", ""}},
-	{"a summary without the entries that replace others", staleIn("read_after_a_log_is_cut"), edit{pollsFile, "r.logSummary = nil", ""}},
-	{"attesting no term", staleIn("read_at_a_deposed_leader"), edit{pollsFile, "Status: wire.Attested, Term: r.Term(),", "Status: wire.Attested,"}},
-	{"attesting no time", story("read_of_an_expired_key", "GET k: alive, by a quorum read"), edit{pollsFile, ", Time: s.Time", ""}},
+	{"a summary without the replayed log", staleIn("read_after_a_restart"), edit{attestFile, "r.logSummary.Add(r.log.after(r.Applied()))", ""}},
+	{"a summary without the entries that replace others", staleIn("read_after_a_log_is_cut"), edit{attestFile, "r.logSummary = nil", ""}},
+	{"attesting no term", staleIn("read_at_a_deposed_leader"), edit{pollsFile, "Status: wire.Attested, Term: s.group.Term(),", "Status: wire.Attested,"}},
+	{"attesting no time", story("read_of_an_expired_key", "GET k: alive, by a quorum read"), edit{attestFile, ", Time: s.Time", ""}},
 
 	// What a value may be.
 	{"a value from outside its bucket", story("read_across_buckets", `$"old"], by a quorum read`), edit{pollsFile, "t.Poll.Bucket != 0 && ", "false && "}},
 	{"a value from entries that have not committed", story("read_of_a_hot_key", "GET k: two, by a quorum read"),
-		edit{pollsFile, "call.Tx.Begin(rows.Overlay{Base: &r.recent})", "if call.Tx.Begin(rows.Overlay{Base: &r.recent}); r.leader != nil {\ncall.Tx.Begin(rows.Overlay{Base: r.leader.proposedRows()})\n}"}},
+		edit{pollsFile, "call.Tx.Begin(rows.Overlay{Base: &s.recent})", "if call.Tx.Begin(rows.Overlay{Base: &s.recent}); s.leader != nil {\ncall.Tx.Begin(rows.Overlay{Base: s.leader.proposedRows()})\n}"}},
 	{"a follower's clock expires a key", story("read_of_an_expired_key", "GET k: nil, by a quorum read"), edit{pollsFile, " || call.Expired > t.logTime", ""}},
 	{"a value without its expiry", story("read_of_an_expired_key", "GET k: alive, by a quorum read"),
 		edit{pollsFile, "t.reply.Attestation.Unexpired = call.Unexpired", ""}},
-	{"a leader's value before its first commit", staleIn("read_at_a_new_leader"), edit{pollsFile, " && r.leader.ready()", ""}},
+	{"a leader's value before its first commit", staleIn("read_at_a_new_leader"), edit{pollsFile, " && s.leader.tip != nil", ""}},
 	{"caching a row from before a checkpoint", story("job_across_a_checkpoint", "GET k: old"),
-		edit{"core/replica/jobs.go", "if r.stored == storedIndex {", "if r.stored >= storedIndex {"}},
-	{"a cache that checkpoints leave behind", story("job_for_rows_on_disk", "GET k: one"), edit{"core/replica/cache.go", "if len(c.rows) == 0 {", "if true {"}},
+		edit{"core/replica/serve/jobs.go", "if s.group.Stored() == storedIndex {", "if s.group.Stored() >= storedIndex {"}},
+	{"a cache that checkpoints leave behind", story("job_for_rows_on_disk", "GET k: one"), edit{"core/replica/serve/cache.go", "if len(c.rows) == 0 {", "if true {"}},
 
 	// How the gateway decides.
 	{"a value that lacks a write", staleIn("read_behind_a_write"), edit{tallyFile, "a.Written <= v.index && ", ""}},
@@ -141,21 +142,21 @@ var scriptedMutants = []struct {
 		edit{"core/router/call.go", "r.lastSeq++", "r.lastSeq = uint64(len(r.calls)) + 1"}},
 
 	// The gateway's word of a commit.
-	{"a commit taken whatever its term", story("read_with_a_commit_from_another_term", "k is lost on [5]"), edit{pollsFile, " && r.log.has(commit, p.Term)", ""}},
-	{"a commit that is never taken", story("read_with_the_gateways_commit", "by a leader read"), edit{pollsFile, "r.raft.Commit(commit)", ""}},
+	{"a commit taken whatever its term", story("read_with_a_commit_from_another_term", "k is lost on [5]"), edit{attestFile, " && r.log.has(commit, p.Term)", ""}},
+	{"a commit that is never taken", story("read_with_the_gateways_commit", "by a leader read"), edit{attestFile, "r.raft.Commit(commit)", ""}},
 	{"a follower's position passed on", catcher{"core/router", "TestOnlyALeadersPosition", "passes on a wrong position"}, edit{"core/router/poll.go", "if v.Leads {", "if true {"}},
 
 	// Leader reads.
 	{"a leader read before the first commit", story("read_at_a_new_leader", `MGET k: *[$"old"]`),
-		edit{"core/replica/requests.go", "l == nil || l.tip == nil:", "l == nil || (q.Write && l.tip == nil):"}},
+		edit{"core/replica/serve/requests.go", "l == nil || l.tip == nil:", "l == nil || (q.Write && l.tip == nil):"}},
 	{"an old confirmation for a later read", story("read_with_a_late_confirmation", `MGET k: *[$"old"]`),
-		edit{"core/replica/reads/rounds.go", "q.latest + 1}", "max(q.latest, 1)}"}},
+		edit{"core/replica/rounds.go", "return l.round + 1", "return max(l.round, 1)"}},
 	{"a doubtful voter confirms", story("read_confirmed_by_an_old_disk", "GET k: old"),
 		edit{"core/replica/followers.go", "if counts {\n\t\t\tl.onConfirmed", "if true {\n\t\t\tl.onConfirmed"}},
-	{"one half of a joint configuration confirms", story("read_confirmed_by_one_half", "GET k: one"), edit{"core/replica/readindex.go",
+	{"one half of a joint configuration confirms", story("read_confirmed_by_one_half", "GET k: one"), edit{"core/replica/rounds.go",
 		"Quorum(l.confirmedBy(round))", "Quorum(l.confirmedBy(round) | l.config().Select(func(m *cluster.Member) bool { return m.Role == cluster.Outgoing }))"}},
 	{"a leader read of a write that is not saved", story("gate_is_stricter_than_commit", "GET k: new, by a leader read"),
-		edit{"core/replica/readindex.go", "t.reply, t.lastWrite)", "t.reply, 0)"}},
+		edit{"core/replica/serve/readindex.go", "t.reply, t.lastWrite)", "t.reply, 0)"}},
 
 	// Writes that were given up.
 	{"a read that does not wait for its fence to be saved", catcher{"core/router", "TestOnlyItsOwnTagWaitsForAFence", "want not applied"},
@@ -170,13 +171,13 @@ var scriptedMutants = []struct {
 	{"a needed resend that is paid for", catcher{"core/router", "TestTheCallsOfABroken", "within 1s"}, edit{"core/router/resend.go", "c.overdue > 0 &&", "false &&"}},
 	{"polls of saturated nodes", catcher{"core/router", "TestSaturatedNodes", "under saturation"}, edit{"core/router/poll.go", "cell.polls.crowded() &&", "false &&"}},
 	{"tries that outlast the hold", catcher{"core/router", "TestTheLeaderGetsHalf", "want <nil>"}, edit{"core/router/poll.go", "min(wait, r.options.Hold/triesPerHold)", "wait"}},
-	{"a poll that is given up for queueing", story("read_that_waits_for_a_worker", "GET k: declined"), edit{pollsFile, ">= waitFor", ">= holdFor"}},
+	{"a poll that is given up for queueing", story("read_that_waits_for_a_worker", "GET k: declined"), edit{pollsFile, ">= WaitFor", ">= HoldFor"}},
 
 	// Rare bugs.
 	{"a slow voter that is passed over just after its snapshot", story("spool_feeds_a_slow_voter", "5 installs a snapshot"),
 		edit{"core/replica/catchup.go", "!f.move.Restoring() &&", "!f.move.Fetching() &&"}},
 	{"a write on a worker that overlooks a new lock", story("lock_taken_under_a_job", "'{a}k')) 1 a: 2"),
-		edit{"core/replica/steps.go", "\tl.noteLocks(s.Locks)\n", ""}},
+		edit{"core/replica/serve/steps.go", "\tl.noteLocks(s.Locks)\n", ""}},
 	{"a deadline that goes back with the clocks", catcher{"core/router", "TestADeadlineDoesNotGoBack", "behind the shard's time"},
 		edit{"core/router/stamp.go", "now = max(now, r.unstepped.Add(r.now.Mono))", "_ = now"}},
 	{"a demoted leader that steps down without a word", catcher{"core/replica", "TestALeaderThatAsksForALeader", "a leader that has stepped down"},

@@ -31,7 +31,7 @@ var transactionMutants = []struct {
 		{shareFile, "\t\tx.Prepared = prepared\n", "if x.Prepared = prepared; s.staged == nil && !s.fetched {\nprepared.Locks = nil\n}\n"},
 	}},
 	{"a write on a worker that overlooks a new lock", "", "a shard miscounts its bytes", []edit{
-		{"core/replica/steps.go", "\tl.noteLocks(s.Locks)\n", ""},
+		{"core/replica/serve/steps.go", "\tl.noteLocks(s.Locks)\n", ""},
 	}},
 	{"a poll that overlooks a prepare", "", notSerializable, []edit{
 		{"core/replica/reads/summary.go", "range step.Locks {", "range step.Locks[:0] {"},
@@ -74,7 +74,7 @@ var transactionMutants = []struct {
 		{rulesFile, "case txn.Prepared() && s.Kind == wire.Ask:\n\t\tr.Answer = nil", "case txn.Prepared() && s.Kind == wire.Ask:"},
 	}},
 	{"commits from a record that is not saved", upset, notSerializable, []edit{
-		{"core/replica/settle.go", " && l.saved >= t.index", ""},
+		{"core/replica/serve/settle.go", " && l.saved >= t.index", ""},
 	}},
 	{"no horizon", upset, notSerializable, []edit{
 		{rulesFile, " && s.Birth <= t.Horizon())", " && false)"},
@@ -83,7 +83,7 @@ var transactionMutants = []struct {
 		{"core/replica/txns/table.go", "\t\t\treturn found\n", "\t\t\treturn found || true\n"},
 	}},
 	{"a new leader that inherits no transactions to settle", "", neverSettled, []edit{
-		{"core/replica/settle.go", "\t\tl.restartPatience(txn.ID)\n", "\t\tl.restartPatience(txn.ID)\nl.settling.timers[txn.ID].next += time.Hour\n"},
+		{"core/replica/serve/settle.go", "\t\tl.restartPatience(txn.ID)\n", "\t\tl.restartPatience(txn.ID)\nl.settling.timers[txn.ID].next += time.Hour\n"},
 	}},
 	{"a patience of over a second", "TestNoLockOutlivesItsGateway", lockOutlived, []edit{
 		{"redis/txn/job.go", "= 400 * time.Millisecond", "= 1100 * time.Millisecond"},
@@ -94,7 +94,7 @@ var transactionMutants = []struct {
 		{"core/replica/cuts.go", "= r.kept[at].Snapshot", "= r.kept[at].Snapshot\nnow, _ := h.Snapshot(q.Shard, 0)\ns.Stored, s.Newer = now.Stored, now.Newer"},
 	}},
 	{"steps that carry no cut", "TestBackupHasWholeTransactions", halfInBackup, []edit{
-		{"core/replica/steps.go", "if q.step.Cut > l.tip.Txns.Cut() {", "if q.step.Cut > l.tip.Txns.Cut() && q.step.Kind == wire.Announce {"},
+		{"core/replica/serve/steps.go", "if q.step.Cut > l.tip.Txns.Cut() {", "if q.step.Cut > l.tip.Txns.Cut() && q.step.Kind == wire.Announce {"},
 	}},
 	{"a backup that drops all that is prepared", "TestBackupHasWholeTransactions", halfInBackup, []edit{
 		{"ops/backup/settle.go", "|| !decided(txn) {", "|| !decided(txn) || true {"},

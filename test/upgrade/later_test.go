@@ -24,8 +24,8 @@ var later = []overlay.Edit{
 	{File: "base/wire/planning.go", Old: "type Report struct {\n", New: "type Report struct {\n\tLater uint64 `cbor:\"999,keyasint\"`\n"},
 
 	// Every entry of changes gains an item, once the whole cluster can read it.
-	{File: "core/replica/writes.go", Old: "\t\tl.tip.advance(now)\n", New: `		l.tip.advance(now)
-		if l.r.host.Format >= cluster.BuildFormats.Newest {
+	{File: "core/replica/serve/writes.go", Old: "\t\tl.tip.advance(now)\n", New: `		l.tip.advance(now)
+		if l.front.host.ClusterFormat() >= cluster.BuildFormats.Newest {
 			l.batch = append(l.batch, 100, 7)
 		}
 `},

@@ -16,7 +16,7 @@ const maxErrandHops = 6
 
 // sendErrands starts those of this node's leaders on their way.
 func (n *Node) sendErrands() {
-	for _, e := range n.host.Errands() {
+	for _, e := range n.host.Serving.Errands() {
 		n.onErrand(&e)
 	}
 }
@@ -25,7 +25,7 @@ func (n *Node) onErrand(e *wire.Errand) {
 	if !n.spec.Has(e.To) {
 		return
 	}
-	taken, leader := n.host.TakeErrand(e)
+	taken, leader := n.host.Serving.TakeErrand(e)
 	if taken || e.Hops >= maxErrandHops {
 		return
 	}

@@ -63,7 +63,7 @@ func blame(wait time.Duration, longestCall func() time.Duration) time.Duration {
 }
 
 // readWait returns how long one read has kept a job waiting. A job may make thousands.
-func (n *Node) readWait() time.Duration { return blame(n.host.ReadWait(), n.env.LongestRead) }
+func (n *Node) readWait() time.Duration { return blame(n.host.Serving.ReadWait(), n.env.LongestRead) }
 
 // hung reports whether one read or one write to the log takes too long. A disk that works off a queue is at worst slow.
 func (n *Node) hung() bool {

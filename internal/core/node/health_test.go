@@ -48,11 +48,11 @@ func TestOnlyASingleLongCallMakesADiskHung(t *testing.T) {
 		n.host.Inquiry = replica.Inquiry{}
 		read := wire.Request{Body: []byte("a read of many cold rows")}
 		read.Poll.Want = wire.WantValue
-		n.host.Serve(9, &read)
+		n.host.Serving.Serve(9, &read)
 		n.host.Flush()
 		n.Advance(cluster.Now{Mono: time.Second + long, Wall: epoch})
-		if n.host.ReadWait() != long || n.host.DiskWait() != long {
-			t.Fatalf("a job has run for %v, and a batch has waited for %v", n.host.ReadWait(), n.host.DiskWait())
+		if n.host.Serving.ReadWait() != long || n.host.DiskWait() != long {
+			t.Fatalf("a job has run for %v, and a batch has waited for %v", n.host.Serving.ReadWait(), n.host.DiskWait())
 		}
 		if n.tickHealth(); n.Self().Ailing != (max(c.read, c.write) == long) {
 			t.Errorf("with single calls of %+v, ailing is %t", c, n.Self().Ailing)

@@ -56,7 +56,7 @@ func (n *Node) timeRequests() {
 		return
 	}
 	n.pacing.roundEnds = n.now.Mono.Truncate(scheduler.RequestRound) + scheduler.RequestRound
-	if waits := n.host.TakeWaits(); n.env.TimeRequests != nil {
+	if waits := n.host.Serving.TakeWaits(); n.env.TimeRequests != nil {
 		n.env.TimeRequests(waits)
 	}
 }

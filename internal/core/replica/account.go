@@ -17,7 +17,6 @@ type account struct {
 	bytes   int64
 	load    float64
 
-	requests int
 	measured float64 // requests a second, smoothed
 }
 
@@ -28,7 +27,7 @@ func (l *leader) service() wire.Service {
 		return wire.ServesNothing
 	case c.Saves(able):
 		return wire.ServesWrites
-	case l.saved >= l.lastWrite:
+	case l.saved >= l.serving.LastWrite():
 		return wire.ServesReads
 	}
 	return wire.ServesNothing
@@ -56,8 +55,7 @@ func (l *leader) updateAccount() {
 // measure notes the size and load, and has them reported if they have changed much.
 func (l *leader) measure(elapsed time.Duration) {
 	a := &l.account
-	a.measured += (float64(a.requests)/elapsed.Seconds() - a.measured) / 2
-	a.requests = 0
+	a.measured += (float64(l.serving.TakeRequests())/elapsed.Seconds() - a.measured) / 2
 	bytes := l.r.state.Ledger.Bytes
 	if math.Abs(a.measured-a.load) > 2+a.load/4 || math.Abs(float64(bytes-a.bytes)) > 1024+float64(a.bytes)/20 {
 		l.r.host.noteChange(l.r)
@@ -104,7 +102,7 @@ func (h *Host) Report(report *wire.Report) {
 		}
 	}
 	clear(h.unreported)
-	report.HotKeys, report.Resized = h.sampler.Take(h.now), h.resized.Take()
+	h.Serving.Report(report)
 }
 
 // Strays lists the replicas that have long been without a leader.

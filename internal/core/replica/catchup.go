@@ -104,9 +104,8 @@ func (l *leader) costsTooMuch(standby *follower) bool {
 
 // tickCatchUps lets waiting writes go on as the allowance rises.
 func (l *leader) tickCatchUps() {
-	if l.followCatchUps(); l.tip != nil && !l.paced(0) {
-		l.r.retryHeld()
-	}
+	l.followCatchUps()
+	l.serving.Unpace()
 }
 
 func (l *leader) countCatchUp(f *follower, m *cluster.Member) {
@@ -152,17 +151,13 @@ func (r *Replica) worthReplaying() int64 {
 // replaySlack is the most allowance that writers keep once a member is taking the log. With more
 // it would fall further behind before it began to gain. There is room for any write that waits.
 func (r *Replica) replaySlack() int64 {
-	largest := 0
-	for i := range r.held {
-		largest = max(largest, r.held[i].size())
-	}
-	return int64(r.host.Memory.Log/4 + largest)
+	return int64(r.host.Memory.Log/4 + r.serving.LargestHeld())
 }
 
 // paced reports whether a write of some bytes must wait for a member that is catching up.
 // A large one waits until it fits, or small ones would have to wait for its overdraft.
 func (l *leader) paced(bytes int) bool {
-	return l.r.log.appended+int64(l.batchBytes+bytes) >= l.allowance
+	return l.r.log.appended+int64(bytes) >= l.allowance
 }
 
 // wantedFrom returns the indexes after which other members need the log: lagging

@@ -10,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
 )
 
 // A backup needs each shard as it was before it crossed the backup's cut (txns.Cuts). So just before
@@ -99,12 +100,5 @@ func (h *Host) OpenSnapshot(q *wire.SnapshotRequest) (Snapshot, error) {
 	return s, nil
 }
 
-// answerCut answers a backup's read of the highest cut. Unlike a command on the whole shard, it waits for no lock.
-// StepDeclined says that the shard is parked, so that there is no use in telling it of another.
-func (l *leader) answerCut(q *request) {
-	reply := wire.StepReply{Outcome: wire.StepDone, Cut: l.r.state.Ledger.Txns.Cut()}
-	if l.config().Parked() {
-		reply.Outcome = wire.StepDeclined
-	}
-	l.answerOnceSaved(q, reply.Append(nil), l.lastWrite)
-}
+// Transactions returns those that are open as of the applied entries. The table must not be changed.
+func (r *Replica) Transactions() *txns.Table { return r.state.Ledger.Txns }

@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/stat"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"github.com/spotkv/spotkv/internal/core/replica/serve"
 	"github.com/spotkv/spotkv/internal/core/replica/wal"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -158,7 +159,7 @@ func (l *leader) sendAppend(f *follower, m *wire.ShardMessage) {
 	log, end := &l.r.log, min(f.relayed, m.Index)
 	for prev := max(f.match, f.direct, log.base()); prev < end; {
 		ahead := *m
-		ahead.RelayTo, ahead.Index, ahead.Entries = 0, prev, raftView{l.r}.Entries(prev+1, end+1, fullEntryBytes)
+		ahead.RelayTo, ahead.Index, ahead.Entries = 0, prev, raftView{l.r}.Entries(prev+1, end+1, serve.FullEntryBytes)
 		ahead.LogTerm, _ = log.term(prev)
 		l.r.send(&ahead)
 		prev += uint64(len(ahead.Entries))
@@ -205,7 +206,7 @@ func (h *Host) lateAfter(usual time.Duration) time.Duration { return max(usual, 
 // shareCommit has one follower hear at once that a client's write has committed. If this machine then dies, that one can
 // serve the keys just written. To the others they look pending until there is a new leader.
 func (l *leader) shareCommit() {
-	commit, now := l.answered, l.r.now()
+	commit, now := l.serving.Answered(), l.r.now()
 	var first *follower
 	for i := range l.followers {
 		switch f := &l.followers[i]; {
@@ -240,5 +241,22 @@ func (r *Replica) passOn(m *wire.ShardMessage) {
 		next := *m
 		next.To, next.Via, next.RelayTo, next.Leisurely = to.ID, r.ID(), 0, true
 		r.host.send(to.Node, &next)
+	}
+}
+
+// lightenProbe takes large entries off an append that only looks for the end of a follower's
+// log. Raft repeats those at every heartbeat, and sends the entries once one is accepted.
+func (l *leader) lightenProbe(m *wire.ShardMessage) {
+	if m.Payload() < wire.LargeBytes {
+		return
+	}
+	f := l.follower(m.To)
+	if _, probing := l.r.raft.Progress(m.To); probing {
+		m.Entries = nil
+	} else if f.relayed > f.match && f.match < l.r.log.base() {
+		// It may lack entries that have left memory, and so could not be sent ahead. To ask
+		// for the end of these instead draws a rejection at once, and Raft then probes.
+		last := m.Entries[len(m.Entries)-1]
+		m.Index, m.LogTerm, m.Entries = last.GetIndex(), last.GetTerm(), nil
 	}
 }

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/serve"
 )
 
 // A gateway learns where a shard has gone from the nodes that it asks. Each request says which
@@ -26,25 +28,41 @@ func (h *Host) noteMoved(r *Replica) {
 	h.moved[r.shard] = &route
 }
 
-// guide adds to a reply what this node knows better than the gateway of the way to the shard.
-func (h *Host) guide(q *request, reply *wire.Reply) {
-	if r := h.Replica(q.Shard); r != nil {
-		// Of the voters that answer a poll, one is enough.
-		spared := reply.Status == wire.Attested && q.Poll.Want != wire.WantValue
-		if q.Wants(r.state.Config.Version) && !spared {
-			reply.Route = new(r.route())
+// Detour returns the node through which a request may get to a leader that the gateway
+// cannot reach, or zero. That is the leader itself, if it answers this node and the gateway
+// has named it or is on a detour already. If this node has long had none though it hears a
+// quorum, the others may have one that it is cut off from, so it is one of them.
+func (g groupView) Detour(suspect cluster.NodeID, passedOn bool) cluster.NodeID {
+	r := g.r
+	if leader := r.liveLeader(); leader != 0 && (leader == suspect || passedOn) {
+		return leader
+	}
+	if r.withoutLeaderFor() < 2*serve.HoldFor || passedOn {
+		return 0
+	}
+	var heard cluster.MemberSet
+	var others []cluster.NodeID
+	for i, m := range r.state.Config.Members {
+		if m.Role != cluster.Learner && !r.host.Roster.Get(m.Node).Silent() {
+			if heard = heard.With(i); m.ID != r.ID() {
+				others = append(others, m.Node)
+			}
 		}
-		return
 	}
-	route := h.moved[q.Shard]
-	if route == nil || reply.Status != wire.NotLeader {
-		return
+	if len(others) == 0 || !r.state.Config.Quorum(heard) {
+		return 0
 	}
-	if q.Wants(route.Epoch) {
-		reply.Status, reply.Route = wire.Moved, route
+	return others[r.host.Rand.IntN(len(others))]
+}
+
+// withoutLeaderFor returns how long the replica has had no leader that it could ask. Entries
+// that come by relay name one again and again, though its machine is silent to this one.
+func (r *Replica) withoutLeaderFor() time.Duration {
+	if r.election.lead == 0 {
+		return r.now() - r.election.since
 	}
-	// A gateway that knows as late a route knows better. An older release's takes only this hint.
-	if (reply.Route != nil || q.WantedEpoch == 0) && !h.Roster.Get(route.Leader).Silent() {
-		reply.Term, reply.Leader = route.Term, route.Leader
+	if p := r.host.Roster.Get(r.nodeOf(r.election.lead)); p != nil && p.Silent() {
+		return r.now() - p.SilentSince
 	}
+	return 0
 }

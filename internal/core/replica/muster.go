@@ -28,8 +28,8 @@ func (l *leader) needsMuster(next *cluster.Config) bool {
 }
 
 func (l *leader) beginMuster(next cluster.Config) {
-	l.rounds.Begin()
-	l.muster = &muster{next: next, round: l.rounds.Latest(), began: l.r.now()}
+	l.round++
+	l.muster = &muster{next: next, round: l.round, began: l.r.now()}
 	if l.concludeMuster(); l.muster != nil {
 		l.callEnough()
 		l.r.wake()
@@ -68,7 +68,7 @@ func (l *leader) callAll() {
 	l.muster.asked = l.r.now()
 	for i := range l.followers {
 		if f := &l.followers[i]; f.id != l.r.ID() && f.able() && l.muster.absent(f) {
-			l.send(f, wire.ReadIndex, l.rounds.Latest())
+			l.send(f, wire.ReadIndex, l.round)
 		}
 	}
 }

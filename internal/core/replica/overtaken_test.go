@@ -75,7 +75,7 @@ func TestAGatewaysFastClockSendsNoOthersWritesBack(t *testing.T) {
 	w.do("cluster", []string{"5", "5"})
 	ahead := w.attempt(1, "SET k ahead")
 	ahead.Sent, ahead.Deadline = ahead.Sent.Add(time.Hour), ahead.Deadline.Add(time.Hour)
-	w.machine("1").host.Wall = ahead.Sent // or it is refused as early
+	w.machine("1").host.Serving.Wall = ahead.Sent // or it is refused as early
 	w.arrives("1", ahead, "OK")
 	w.run(time.Second)
 	slow := w.attempt(1, "SET k slow")
@@ -89,9 +89,9 @@ func TestAMendedJumpDoesNotKeepSendingWritesBack(t *testing.T) {
 		w.do("cluster", []string{"5", "5"})
 		ahead := w.attempt(group, "SET k ahead")
 		ahead.Sent, ahead.Deadline = ahead.Sent.Add(time.Hour), ahead.Deadline.Add(time.Hour)
-		w.machine("1").host.Sampled = ahead.Sent
+		w.machine("1").host.Serving.Sampled = ahead.Sent
 		w.arrives("1", ahead, "OK")
-		w.machine("1").host.Sampled = 0
+		w.machine("1").host.Serving.Sampled = 0
 		w.arrives("1", w.attempt(1, "SET k prompt"), "OK")
 		w.run(time.Second)
 		slow := w.attempt(group, "SET k slow")
@@ -125,7 +125,7 @@ func TestADeadlinePassesThoughTheClocksHaveGoneBack(t *testing.T) {
 	w := newStory(t)
 	w.do("cluster", []string{"5", "5"})
 	q := w.attempt(1, "SET k old")
-	w.machine("1").host.Unstepped = q.Deadline + 1
+	w.machine("1").host.Serving.Unstepped = q.Deadline + 1
 	w.arrives("1", q, statusNames[wire.Late])
 }
 
@@ -134,9 +134,9 @@ func TestADeadlinePassesThoughItsGatewayAndItsLeaderAreBothAhead(t *testing.T) {
 	w.do("cluster", []string{"5", "5"})
 	q := w.attempt(1, "SET k old")
 	q.Sent, q.Deadline = q.Sent.Add(time.Hour), q.Deadline.Add(time.Hour)
-	w.machine("1").host.Wall = q.Deadline + 1
+	w.machine("1").host.Serving.Wall = q.Deadline + 1
 	w.arrives("1", q, statusNames[wire.Early])
-	w.machine("1").host.Wall = q.Deadline - 1
+	w.machine("1").host.Serving.Wall = q.Deadline - 1
 	w.arrives("1", q, "OK")
 }
 

@@ -34,7 +34,7 @@ func TestABackupCanTellOfACommitInAParkedShard(t *testing.T) {
 		if !prepared {
 			t.Fatal("the transaction is not prepared")
 		}
-		w.machines[0].host.TakeErrand(&wire.Errand{Step: commit.Append(nil)})
+		w.machines[0].host.Serving.TakeErrand(&wire.Errand{Step: commit.Append(nil)})
 		w.run(time.Second)
 		for _, m := range w.machines[:2] {
 			if m.replica().state.Ledger.Txns.Get(commit.ID).Prepared() {

@@ -71,7 +71,7 @@ func (h *Host) strandedUntil() cluster.Millis {
 // parking, so each must first show with a fresh entry that it is alive.
 func (l *leader) prepareToPark(next *cluster.Config) bool {
 	if l.parking == 0 {
-		if next.Parked() && !l.settledForParking() {
+		if next.Parked() && !l.serving.SettledForParking() {
 			return false
 		}
 		l.parking = l.r.now()
@@ -85,7 +85,7 @@ func (l *leader) prepareToPark(next *cluster.Config) bool {
 		l.stayersLacked = l.r.now()
 		return false
 	}
-	next.Sealed = next.Sealed || (next.Parked() && l.r.Applied() == l.last && l.saved >= l.lastWrite)
+	next.Sealed = next.Sealed || (next.Parked() && l.r.Applied() == l.last && l.saved >= l.serving.LastWrite())
 	return next.Sealed || l.config().Parked() || l.r.now()-max(l.parking, l.stayersLacked) >= sealWait
 }
 

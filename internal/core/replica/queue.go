@@ -10,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"github.com/spotkv/spotkv/internal/core/replica/serve"
 )
 
 // A transfer, a change of members and parking all wait for the entries before them, and no entry
@@ -18,7 +19,7 @@ import (
 
 const (
 	// mostQueueAge is how long an entry may be on its way before no write is put behind it.
-	mostQueueAge = waitFor
+	mostQueueAge = serve.WaitFor
 	// mostQueueTime is the longest that the queue may need on the links. It is half of the shortest notice.
 	mostQueueTime = 15 * time.Second
 	// assumedLinkRate, in bytes a second, stands in for a link's that was not stated.
@@ -66,7 +67,7 @@ func (l *leader) forgetSlowness() {
 
 // fillsLink reports whether writes queue for the leader's link, so that a snapshot from here would crawl.
 func (l *leader) fillsLink() bool {
-	return l.queue.slowest > lastWrites && (l.unapplied >= fullEntryBytes || l.r.host.unsavedBytes >= fullEntryBytes)
+	return l.queue.slowest > lastWrites && (l.unapplied >= serve.FullEntryBytes || l.r.host.Serving.Unsaved() >= serve.FullEntryBytes)
 }
 
 // linkRate returns the bytes a second of new entries that the members' links are sure to carry.
@@ -113,10 +114,10 @@ func (l *leader) actsBy() cluster.Millis {
 	return min(own, deadlines[max(len(deadlines)-cluster.SavePools, 0)])
 }
 
-// hasTime reports whether the log may take a write of some bytes, and still leave time for what a notice calls for.
-func (l *leader) hasTime(bytes int) bool {
-	queued := l.unapplied + len(l.batch) + l.batchBytes
-	if l.queue.age(l.r.now()) > mostQueueAge || (queued > fullEntryBytes && l.crossing(queued) > mostQueueTime) {
+// hasTime reports whether the log may take a write, and still leave time for what a notice calls for.
+func (l *leader) hasTime(w serve.Load) bool {
+	queued := l.unapplied + w.Gathered
+	if l.queue.age(l.r.now()) > mostQueueAge || (queued > serve.FullEntryBytes && l.crossing(queued) > mostQueueTime) {
 		return false
 	}
 	if !slices.ContainsFunc(l.followers, func(f follower) bool { return l.r.host.deadline(f.peer) != noDeadline }) {
@@ -128,12 +129,12 @@ func (l *leader) hasTime(bytes int) bool {
 		return true
 	}
 	// A prepared transaction's rows are logged again when it commits.
-	queued = max(queued, lag) + l.tip.Txns.Memory() + bytes
+	queued = max(queued, lag) + w.Prepared + w.Bytes
 	if queued < wire.LargeBytes {
 		return true // which passes other shards' large entries on the links
 	}
 	left := max(deadline.Sub(h.time)-parkAhead, 0) + lastWrites
-	return l.crossing(max(queued, h.unsavedBytes+bytes))+2*l.queue.slowest <= left
+	return l.crossing(max(queued, h.Serving.Unsaved()+w.Bytes))+2*l.queue.slowest <= left
 }
 
 // leastLagBeyond returns the lag of the best voter that outlasts a deadline, and whether any member does.
@@ -155,11 +156,10 @@ func (l *leader) leastLagBeyond(deadline cluster.Millis) (lag int, outlasted boo
 	return l.lag(best), true
 }
 
-// hasTimeFor is hasTime for a request. A step that ends a transaction's locks was paid for by its prepare.
-func (l *leader) hasTimeFor(q *request, bytes int) bool {
-	if (q.step != nil && q.step.Kind != wire.Prepare) || (l.hasTime(bytes) && !l.yieldsLink(bytes)) {
+func (o office) HasTime(w serve.Load) bool {
+	if o.l.hasTime(w) && !o.l.yieldsLink(w.Bytes) {
 		return true
 	}
-	l.r.noteLoad(bytes)
+	o.l.r.noteLoad(w.Bytes)
 	return false
 }

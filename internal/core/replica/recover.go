@@ -69,7 +69,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	s.Life, s.Hard = h.draw(false), disk.HardState{Term: order.Term + cluster.RecoveryLeap, Commit: s.Applied}
 	r := h.newReplica(shard, s)
 	if old != nil {
-		r.recent.Top = old.recent.Top
+		r.serving.Inherit(old.serving)
 	}
 	r.admitAtBirth()
 	h.rebuilt[shard] = id

@@ -72,7 +72,7 @@ func TestCampaignsTakeTurnsUnlessARequestWaits(t *testing.T) {
 	if n.pass(10 * time.Millisecond); len(n.shardsThatSent(wire.PreVote)) > recoveryBurst {
 		t.Fatalf("%d campaigns at once", len(n.shardsThatSent(wire.PreVote)))
 	}
-	n.Serve(clientID, &wire.Request{Shard: manyShards, Seq: 1, Attempt: 1, Write: true})
+	n.Serving.Serve(clientID, &wire.Request{Shard: manyShards, Seq: 1, Attempt: 1, Write: true})
 	if n.pass(tickInterval); !slices.Contains(n.shardsThatSent(wire.PreVote), manyShards) {
 		t.Error("a request waits in line")
 	}

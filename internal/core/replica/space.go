@@ -5,32 +5,8 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/invariant"
-	"github.com/spotkv/spotkv/internal/base/wire"
 )
-
-// Deleting a key, or giving it a lifetime, can add a few bytes before it frees any.
-const (
-	deletedKeyBytes = 64
-	lifetimeBytes   = 8
-)
-
-// grows reports whether a write leaves its shard with more to store, once it has been swept.
-func grows(e *eval.Effects) bool {
-	added := e.AddedBytes - e.ExcusedBytes
-	switch {
-	case e.AddedKeys < 0:
-		return added > -e.AddedKeys*deletedKeyBytes
-	case e.AddedKeys == 0 && e.NextExpiry != 0:
-		return added > lifetimeBytes
-	}
-	return added > 0
-}
-
-// overwrites reports whether a write stores more than it frees, other than by removing members.
-// That takes space until the next merge, even if the shard does not grow.
-func overwrites(e *eval.Effects) bool { return e.StoredBytes > max(e.ExcusedBytes-e.AddedBytes, 0) }
 
 // lacksSpace reports whether the shard must not grow.
 func (l *leader) lacksSpace() bool {
@@ -104,36 +80,9 @@ func (h *Host) Unstored() int64 { return int64(h.checkpoints.backlog()) }
 // The disk frees a deleted row's space only after that.
 func (h *Host) CheckpointSoon() {
 	for _, r := range h.ordered {
-		if r.recent.Top != nil {
+		if r.serving.Changed() {
 			h.checkpoints.bytes = max(h.checkpoints.bytes, h.Memory.Checkpoint)
 			return
 		}
 	}
-}
-
-// offerAwaitsSweep reports whether the sweep's debt would refuse an offered write that adds as many bytes
-// as its body has. To ask for the body would have it cross the link for each refusal.
-func (l *leader) offerAwaitsSweep(q *request) bool {
-	return q.Offer > 0 && !l.debtLimit(false).Admits(int(l.sweep.debt), q.Offer)
-}
-
-// refusesGrowth takes back a write that was just evaluated, if there is no space for it,
-// or if the sweep must first catch up.
-func (l *leader) refusesGrowth(q *request, call *eval.Call) bool {
-	if call.AddedBytes <= 0 && !overwrites(&call.Effects) {
-		return false
-	}
-	full, status := l.lacksSpace(), wire.Full
-	switch {
-	case full && grows(&call.Effects):
-	case full && overwrites(&call.Effects) && l.heldBackBy((*cluster.Machine).Choked):
-	case call.AddedBytes > 0 && !l.debtLimit(full).Admits(int(l.sweep.debt), int(call.AddedBytes)):
-		status = wire.Busy
-		l.r.host.sweepSoon()
-	default:
-		return false
-	}
-	call.Tx.Rollback(0)
-	l.r.refuse(q, status)
-	return true
 }

@@ -10,10 +10,11 @@ import (
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"github.com/spotkv/spotkv/internal/core/replica/serve"
 )
 
 // runBytes is the size from which a run takes no more entries: about one message.
-const runBytes = fullEntryBytes
+const runBytes = serve.FullEntryBytes
 
 // run is consecutive entries of one term that have left memory for the spool.
 // They are applied, so only another replica can still want them.

@@ -7,6 +7,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/core/membership"
+	"github.com/spotkv/spotkv/internal/core/replica/serve"
 )
 
 // stateFormat is the version of State and of the log entries that follow it.
@@ -28,7 +29,7 @@ type State struct {
 	Applied, AppliedTerm uint64
 	Config               cluster.Config
 	Admissions           membership.Admissions `cbor:",omitempty"`
-	Ledger               ledger
+	Ledger               serve.Ledger
 }
 
 // DecodeState parses a stored or copied state.
@@ -45,10 +46,9 @@ func DecodeState(b []byte) (State, error) {
 	if s.Applied == 0 || s.AppliedTerm == 0 {
 		return State{}, fmt.Errorf("replica at no log position: %w", codec.ErrMalformed)
 	}
-	if !s.Ledger.Restore() {
+	if !s.Ledger.Reopen(s.Applied) {
 		return State{}, fmt.Errorf("replica with an empty session: %w", codec.ErrMalformed)
 	}
-	s.Ledger.deleted = s.Applied
 	return s, s.Config.Validate()
 }
 

@@ -58,7 +58,7 @@ func (w *world) do(verb string, args []string) {
 		w.found(w.number(args[0]), w.number(args[1]))
 		w.run(2 * time.Second)
 	case "errand":
-		w.machine(args[0]).host.TakeErrand(&wire.Errand{Step: w.parseStep(args[1:]).Append(nil)})
+		w.machine(args[0]).host.Serving.TakeErrand(&wire.Errand{Step: w.parseStep(args[1:]).Append(nil)})
 		w.run(20 * storyStep)
 	case "errands":
 		w.showErrands(w.machine(args[0]))

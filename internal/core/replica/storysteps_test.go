@@ -51,7 +51,7 @@ func stepReplyText(reply wire.StepReply) string {
 
 func (w *world) showErrands(m *machine) {
 	var texts []string
-	for _, e := range m.host.Errands() {
+	for _, e := range m.host.Serving.Errands() {
 		s := wire.DecodeStep(e.Step)
 		for name, kind := range stepKinds {
 			if kind == s.Kind {

@@ -246,10 +246,10 @@ func (w *world) receive(m *machine, f *wire.Frame) {
 		h.Receive(f.From, &f.Shard[i])
 	}
 	for i := range f.Replies {
-		h.PassBack(f.From, &f.Replies[i])
+		h.Serving.PassBack(f.From, &f.Replies[i])
 	}
 	for i := range f.Requests {
-		h.Serve(f.From, &f.Requests[i])
+		h.Serving.Serve(f.From, &f.Requests[i])
 	}
 }
 

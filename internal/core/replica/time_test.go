@@ -12,6 +12,6 @@ func TestAScriptsTimeRunsOnThoughTheClocksHaveGoneBack(t *testing.T) {
 	w.arrives("1", w.attempt(1, "SET k v"), "OK")
 	w.machine("1").skew = -time.Hour
 	w.run(25 * time.Second)
-	w.machine("1").host.Unstepped = w.wall()
+	w.machine("1").host.Serving.Unstepped = w.wall()
 	w.arrives("1", w.attempt(1, "EVAL return(redis.call('time')[1]) 0"), strconv.Itoa(int(w.wall()/1000)))
 }

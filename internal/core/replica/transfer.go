@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/serve"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
@@ -76,7 +77,7 @@ func (l *leader) bestSuccessor(floor cluster.Millis) *follower {
 		if !f.peer.OnDemand && !h.Roster.HasNotice(f.peer.Pool) {
 			luck++
 		}
-		if f.match < l.r.Applied() && l.r.log.bytesBetween(f.match, l.r.Applied()) > 4*fullEntryBytes {
+		if f.match < l.r.Applied() && l.r.log.bytesBetween(f.match, l.r.Applied()) > 4*serve.FullEntryBytes {
 			luck -= 2 // writes would wait for it to catch up
 		}
 		if best == nil || standing(f.peer) > standing(best.peer) || (standing(f.peer) == standing(best.peer) && luck > bestLuck) {
@@ -161,7 +162,7 @@ func (l *leader) onOfferReply(f *follower, accepted bool) {
 
 // passLead tells the successor to campaign, once every write has been answered.
 func (l *leader) passLead() {
-	if l.transfer.stage != draining || l.r.Applied() < l.end() {
+	if l.transfer.stage != draining || l.r.Applied() < l.serving.End() {
 		return
 	}
 	switch f := l.follower(l.transfer.to); {
@@ -196,7 +197,7 @@ func (l *leader) extendDraining() {
 	if t.stage != draining || f == nil || !f.able() || !l.config().Quorum(l.members((*follower).able)) {
 		return
 	}
-	if l.r.Applied() < l.end() || (f.match > t.match && (t.match == 0 || l.wantsSuccessor())) {
+	if l.r.Applied() < l.serving.End() || (f.match > t.match && (t.match == 0 || l.wantsSuccessor())) {
 		next := l.crossing(l.r.log.bytesBetween(f.match, f.match+1))
 		t.match, t.until = f.match, l.r.now()+l.patience()+t.patience(next)
 	}
@@ -212,7 +213,7 @@ func (l *leader) tickTransfer() {
 func (l *leader) abandonTransfer() {
 	l.endTransfer()
 	l.transfer.fail(l.r.now() + l.patience())
-	l.r.retryHeld()
+	l.r.serving.RetryHeld()
 	l.reconsider()
 }
 

@@ -11,37 +11,6 @@ import (
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
-func TestAReadNeedsARoundBegunAfterIt(t *testing.T) {
-	var q Rounds[string]
-	want := func(confirmed uint64, want string) {
-		t.Helper()
-		got := ""
-		q.Release(func(round uint64) bool { return round <= confirmed }, func(read string) { got += read })
-		if got != want {
-			t.Errorf("round %d releases %q, want %q", confirmed, got, want)
-		}
-	}
-	q.Add("a")
-	q.Add("b")
-	want(9, "") // no round has begun
-	due := q.Due()
-	if q.Begin(); !due || q.Due() {
-		t.Error("one round must be due for both, and be the only one")
-	}
-	q.Add("c")
-	due = q.Due()
-	if q.Begin(); !due || q.Latest() != 2 {
-		t.Error("a later read must get a second round beside the first")
-	}
-	want(0, "")
-	want(1, "ab")
-	q.Add("d")
-	want(2, "c")
-	if q.Len() != 1 || *q.Oldest() != "d" || q.Pop() != "d" || q.Due() {
-		t.Error("only the last read must be left")
-	}
-}
-
 func TestSummary(t *testing.T) {
 	change := func(index uint64, now cluster.Millis, hashes ...uint64) *raftpb.Entry {
 		changes := rows.NewLayer()

@@ -1,3 +1,4 @@
+// Package reads keeps a summary of a log, by which a voter shows that a quorum read is current.
 package reads
 
 import (

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/reads"
+)
+
+// This file is what a voter says of its log in a quorum read (serve/polls.go).
+
+// leastPolledVoters is the smallest configuration whose every majority is in three
+// pools, so that whatever has committed is saved.
+const leastPolledVoters = 2*cluster.SavePools - 2
+
+// summary returns the log's, which a replica keeps up from its first poll until its log is cut.
+func (r *Replica) summary() *reads.Summary {
+	if r.logSummary == nil {
+		r.logSummary = reads.NewSummary(r.Applied(), r.state.Ledger.Time)
+		r.logSummary.Add(r.log.after(r.Applied()))
+	}
+	return r.logSummary
+}
+
+// trackSummary takes in entries that were just added to the log. Cut means that they replaced others.
+func (r *Replica) trackSummary(entries []*raftpb.Entry, cut bool) {
+	if cut {
+		r.logSummary = nil
+	} else if r.logSummary != nil {
+		r.logSummary.Add(entries)
+	}
+}
+
+func (g groupView) Attest(bucket wire.Bucket) (wire.Attestation, bool) {
+	r, c := g.r, &g.r.state.Config
+	self, s := c.Member(r.ID()), r.summary()
+	if r.doubt != 0 || r.host.Inquiry.Checking || self == nil || self.Role != cluster.Voter || c.Joint() || c.Savers(cluster.Incoming) < leastPolledVoters ||
+		s.Membership > r.Applied() || int(bucket) >= len(s.Written) {
+		return wire.Attestation{}, false
+	}
+	return wire.Attestation{
+		Epoch:  wire.Epoch{Version: c.Version, Token: r.tokens.latestApplied},
+		Voters: uint8(c.Voters(cluster.Incoming)), Written: s.Written[bucket], Time: s.Time,
+	}, true
+}
+
+// LearnCommit is of use since the leader may not say so for a while.
+func (g groupView) LearnCommit(p wire.Position) bool {
+	r := g.r
+	// Any entry of the position's term is that leader's, and so are all before it.
+	commit := min(p.Index, r.log.last())
+	if r.leader == nil && r.election.lead != 0 && commit > r.state.Hard.Commit && r.log.has(commit, p.Term) {
+		r.raft.Commit(commit)
+		r.drain()
+	}
+	return r.phase == running
+}
+
+func (o office) ServerMayLack(p wire.Poll, index uint64) bool {
+	l := o.l
+	at := slices.IndexFunc(l.config().Members, func(m cluster.Member) bool { return uint16(m.Node) == p.Server })
+	if at < 0 {
+		return true
+	}
+	f, known := &l.followers[at], uint64(0)
+	if p.Committed.Term == l.term {
+		known = p.Committed.Index
+	}
+	if f.able() && min(f.match, max(f.knownCommit(l.r.now()), known)) >= index {
+		return false
+	}
+	if f.told >= index { // one small frame now spares the key's next readers a value across zones
+		l.r.host.Out.Hurry(f.peer.Contact())
+		f.tell(f.told, l.r.now(), false)
+	}
+	return true
+}

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
+)
+
+func (l *leader) proposeEmpty() {
+	l.serving.ProposeBatch()
+	l.noteProposal(l.r.raft.Propose(nil), 0)
+}
+
+func (l *leader) noteProposal(err error, bytes int) {
+	if err != nil {
+		// Later writes were evaluated on top of this one, so it cannot be skipped.
+		panic(fmt.Sprintf("shard %d: the leader's proposal was dropped: %v", l.r.shard, err))
+	}
+	if l.r.Applied() == l.last {
+		l.progressed = l.r.now()
+	}
+	l.last++
+	l.serving.Proposed(l.last)
+	l.unapplied += entry.Overhead + bytes
+	l.r.touch()
+	l.r.doze()
+}
+
+// answerSaved is the gate on every acknowledgement. Raft's commit is not
+// enough: a small or changing configuration commits on two disks, or one.
+// A doubtful member does not count, since its match may be an earlier incarnation's.
+func (l *leader) answerSaved() {
+	if !l.serving.Opened() {
+		return
+	}
+	applied := l.r.Applied()
+	if l.config().Sealed {
+		l.saved = applied // every write was saved before parking, and none came since
+	}
+	for i := 0; i < len(l.followers) && l.saved < applied; i++ {
+		index := min(l.followers[i].match, applied)
+		if index > l.saved && l.config().Saves(l.members(func(f *follower) bool { return f.match >= index && !f.trial.pending() })) {
+			l.saved = index
+			if l.config().Joint() {
+				l.reconsider() // a transfer may have waited for the new voters
+			}
+		}
+	}
+	l.serving.Saved(l.saved)
+}

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"iter"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/serve"
+)
+
+// This file is all that package serve sees of the host, a replica and a leader. Its interfaces have the contracts.
+
+type hostView Host
+
+func (h *hostView) Shard(id cluster.ShardID) *serve.Shard {
+	if r := (*Host)(h).Replica(id); r != nil {
+		return r.serving
+	}
+	return nil
+}
+
+func (h *hostView) Shards() iter.Seq[*serve.Shard] {
+	return func(yield func(*serve.Shard) bool) {
+		for _, r := range h.ordered {
+			if !yield(r.serving) {
+				return
+			}
+		}
+	}
+}
+
+func (h *hostView) Len() int                             { return len(h.ordered) }
+func (h *hostView) Moved(id cluster.ShardID) *wire.Route { return h.moved[id] }
+func (h *hostView) ClusterFormat() cluster.Format        { return h.Format }
+func (h *hostView) Backlog() int                         { return h.checkpoints.backlog() }
+func (h *hostView) Largest() int64                       { return h.sizes.largest }
+func (h *hostView) Skipped(rows int)                     { h.checkpoints.waste += skippedBytes * int64(rows) }
+
+type groupView struct{ r *Replica }
+
+func (g groupView) Term() uint64               { return g.r.Term() }
+func (g groupView) Applied() uint64            { return g.r.Applied() }
+func (g groupView) Stored() uint64             { return g.r.stored }
+func (g groupView) Config() *cluster.Config    { return &g.r.state.Config }
+func (g groupView) Route() wire.Route          { return g.r.route() }
+func (g groupView) LiveLeader() cluster.NodeID { return g.r.liveLeader() }
+func (g groupView) QuestionLeader()            { g.r.questionLeader() }
+func (g groupView) SeekRepair()                { g.r.seekRepair() }
+func (g groupView) Touch()                     { g.r.touch() }
+func (g groupView) Wake()                      { g.r.wake() }
+func (g groupView) Doze()                      { g.r.doze() }
+
+type office struct{ l *leader }
+
+func (o office) Propose(data []byte)  { o.l.noteProposal(o.l.r.raft.Propose(data), len(data)) }
+func (o office) Unapplied() int       { return o.l.unapplied }
+func (o office) HandingOver() bool    { return o.l.transfer.pausing() }
+func (o office) Parking() bool        { return o.l.parking != 0 }
+func (o office) Hurry()               { o.l.hurry() }
+func (o office) Saves() bool          { return o.l.config().Saves(o.l.members((*follower).able)) }
+func (o office) Full() bool           { return o.l.lacksSpace() }
+func (o office) Choked() bool         { return o.l.heldBackBy((*cluster.Machine).Choked) }
+func (o office) Paced(bytes int) bool { return o.l.paced(bytes) }
+func (o office) NoteWrite(bytes int)  { o.l.noteFlight(bytes) }

@@ -1,0 +1,81 @@
+package serve
+
+import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A node that passes a request on does not answer it, and passes it to one node only. So
+// an attempt still has one fate, and a refusal still means that it never takes effect.
+// The request keeps its session, so a write applies once whichever ways its attempts take.
+
+// forward passes a request on to another node, unless it has come too far already.
+func (f *Front) forward(q *request, to cluster.NodeID) bool {
+	next := q.Request
+	if to == 0 || !next.Trail.Push(q.sender) {
+		return false
+	}
+	f.Out.Request(f.Roster.Contact(to), &next)
+	return true
+}
+
+// PassBack takes the reply to a request that this node passed on.
+func (f *Front) PassBack(from cluster.NodeID, reply *wire.Reply) {
+	if reply.From == 0 {
+		reply.From = from
+	}
+	if to := reply.Trail.Pop(); to != 0 {
+		f.sendReply(to, reply)
+	}
+}
+
+func (f *Front) sendReply(to cluster.NodeID, reply *wire.Reply) {
+	if reply.Trail.Origin() == 0 {
+		f.Out.Reply(cluster.Contact{ID: to}, reply)
+	} else {
+		f.Out.Reply(f.Roster.Contact(to), reply)
+	}
+}
+
+// answerInquiry is for a request that this node does not hold. The inquiry follows it to a leader.
+func (f *Front) answerInquiry(q *request) {
+	s := f.host.Shard(q.Shard)
+	if s == nil || s.leader != nil || s.group.LiveLeader() != q.Suspect || !f.forward(q, q.Suspect) {
+		f.reply(q, wire.Reply{Status: wire.NotHeld})
+	}
+}
+
+// blamed reports whether both nodes that went silent under a request are silent to this one too, and have not been
+// since before the request began: its gateway may only have been the last to learn of a death. That
+// goes by an age which leaves out the way here, so it is no guide for a large request.
+func (f *Front) blamed(q *request) bool {
+	first, second := f.Roster.Get(q.Casualties[0]), f.Roster.Get(q.Casualties[1])
+	if q.Casualties[1] == 0 || !first.Silent() || !second.Silent() {
+		return false
+	}
+	began := q.arrived - q.Age.Sub(0) - f.Roster.SuspicionTimeout()
+	return q.Age == 0 || q.size() >= wire.LargeBytes || first == nil || first.SilentSince >= began
+}
+
+// guide adds to a reply what this node knows better than the gateway of the way to the shard.
+func (f *Front) guide(q *request, reply *wire.Reply) {
+	if s := f.host.Shard(q.Shard); s != nil {
+		// Of the voters that answer a poll, one is enough.
+		spared := reply.Status == wire.Attested && q.Poll.Want != wire.WantValue
+		if !spared && q.Wants(s.group.Config().Version) {
+			reply.Route = new(s.group.Route())
+		}
+		return
+	}
+	route := f.host.Moved(q.Shard)
+	if route == nil || reply.Status != wire.NotLeader {
+		return
+	}
+	if q.Wants(route.Epoch) {
+		reply.Status, reply.Route = wire.Moved, route
+	}
+	// A gateway that knows as late a route knows better. An older release's takes only this hint.
+	if (reply.Route != nil || q.WantedEpoch == 0) && !f.Roster.Get(route.Leader).Silent() {
+		reply.Term, reply.Leader = route.Term, route.Leader
+	}
+}

@@ -1,0 +1,102 @@
+package serve
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/hotspots"
+	"github.com/spotkv/spotkv/internal/core/roster"
+)
+
+// Env is what a node lends its Front.
+type Env struct {
+	Spec      cluster.Spec
+	Roster    *roster.Roster
+	Out       *wire.Outbox
+	Disk      disk.Disk
+	Evaluator eval.Pool
+	// FirstKey finds the key of a request's body. It may be nil.
+	FirstKey func(body []byte) (db uint8, key []byte, ok bool)
+	Rand     *rand.Rand
+	Log      *slog.Logger
+	Memory   budget.Node
+}
+
+// Front takes a node's requests, and has what its shards share in serving them.
+type Front struct {
+	Env
+	host Host
+
+	now time.Duration
+	// Deadlines go by time. The log and its keys go by expiry, which does not jump ahead with the clocks.
+	time, expiry cluster.Millis
+	// Wall is this machine's own clock. Unstepped, unless zero, is the time as it ran before most clocks went back.
+	// Sampled is what the clocks that it has heard say. Until they are a majority of the cell, time trails that.
+	Wall, Unstepped, Sampled cluster.Millis
+
+	// waitingBytes counts the requests that wait, and unsavedBytes the rows that they have written.
+	waitingBytes, unsavedBytes int
+	large                      largeRequests
+	throttle                   throttle
+	lanes                      lanes
+	cached                     cachedRows
+	sent                       sentByTag
+	returned                   returned
+	// errands are those that its leaders have sent and the node has yet to take.
+	errands   []wire.Errand
+	nextSweep time.Duration
+	// sweepTurns has the earliest time for the next step at each pace.
+	sweepTurns [paces]time.Duration
+
+	callers callers
+	waits   waits
+	sampler hotspots.Sampler
+	resized hotspots.Sizes
+
+	call    eval.Call
+	buffers [][]byte
+}
+
+// NewFront returns one with no requests.
+func NewFront(env Env, host Host, now time.Duration) *Front {
+	return &Front{Env: env, host: host, now: now}
+}
+
+// Advance sets the time: this node's own, and the cluster's.
+func (f *Front) Advance(now time.Duration, agreed, expiry cluster.Millis) {
+	f.now, f.time, f.expiry = now, agreed, expiry
+}
+
+// requestTime is the time that writes are dated by. Their deadlines must pass though the clocks go back, or too few answer.
+// If it is ahead, that only sends writes back to be dated again.
+func (f *Front) requestTime() cluster.Millis { return max(f.time, f.Sampled, f.Unstepped) }
+
+// Due returns when the front next has work of its own, and whether it wants every tick until then.
+func (f *Front) Due() (at time.Duration, alert bool) {
+	if len(f.errands) > 0 {
+		return f.now, false
+	}
+	return f.nextSweep, f.throttle.waiting.len() > 0
+}
+
+// Unsaved returns the bytes of the rows whose replies wait to be saved.
+func (f *Front) Unsaved() int { return f.unsavedBytes }
+
+// Usage is the bytes that a front counts against each of its reservations. Waiting and Unsaved return to zero once it is idle.
+type Usage struct{ Waiting, Unsaved, RowCache, Remembered int }
+
+// Usage visits every shard, so it is not for every step.
+func (f *Front) Usage() Usage {
+	return Usage{f.waitingBytes, f.unsavedBytes, f.cached.bytes, f.remembered()}
+}
+
+// Report fills in the hottest keys, and those whose sizes have changed.
+func (f *Front) Report(report *wire.Report) {
+	report.HotKeys, report.Resized = f.sampler.Take(f.now), f.resized.Take()
+}

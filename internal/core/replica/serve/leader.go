@@ -1,0 +1,107 @@
+package serve
+
+import "fmt"
+
+// Leader is the serving side of one term in office.
+type Leader struct {
+	front  *Front
+	shard  *Shard
+	office Office
+	// last is the index of the latest entry in the log.
+	term, last uint64
+
+	writes
+	// reads wait for their rounds.
+	reads    []waiter
+	locked   lockQueue
+	settling settling
+	sweep    sweep
+
+	// answered is the last entry with a write that it has acknowledged.
+	answered uint64
+	requests int
+}
+
+// Lead begins a term whose first entry has an index. Requests are held until that is applied.
+func (s *Shard) Lead(office Office, term, first uint64) *Leader {
+	s.leader = &Leader{front: s.front, shard: s, office: office, term: term, last: first, writes: writes{lastWrite: first}}
+	return s.leader
+}
+
+// Resign ends the term. Requests that it has not acted on wait for the next leader.
+func (l *Leader) Resign() {
+	l.shard.leader = nil
+	l.jobs.cancel()
+	for _, q := range l.locked.take(len(l.locked.waiting)) {
+		l.front.release(q)
+		l.shard.hold(q)
+	}
+	l.abandonWaiters(len(l.waiters))
+	for len(l.reads) > 0 {
+		q := l.popRead()
+		l.shard.hold(&q)
+	}
+}
+
+// Open begins to serve, once everything from earlier terms is applied.
+func (l *Leader) Open() {
+	l.tip = new(l.shard.ledger.clone())
+	l.shard.clock.Skip(l.tip.Time)
+	l.sent.note(l.front.requestTime()) // for the writes that earlier leaders took
+	l.inheritTransactions()
+	l.shard.RetryHeld()
+}
+
+// Opened reports whether Open has been called.
+func (l *Leader) Opened() bool { return l.tip != nil }
+
+// Proposed takes in every entry that joins the log. One that is not its own must follow ProposeBatch.
+func (l *Leader) Proposed(index uint64) { l.last, l.stamps = index, 0 }
+
+// Flush proposes what the step has gathered.
+func (l *Leader) Flush() {
+	l.resumeLocked()
+	if l.batchDue() {
+		l.ProposeBatch()
+	}
+}
+
+// FlushDue reports whether Flush has more to do in this step.
+func (l *Leader) FlushDue() bool { return l.batchDue() || l.locked.due }
+
+// Tick handles timeouts, and those that can wait only in a lazy tick.
+func (l *Leader) Tick(lazy bool) {
+	l.expireWaiters()
+	l.expireLocked()
+	if lazy {
+		l.settleOverdue()
+	}
+}
+
+// Wants reports whether it needs every tick, and whether it needs the lazy ones.
+func (l *Leader) Wants() (alert, lazy bool) {
+	return len(l.reads) > 0 || len(l.locked.waiting) > 0, len(l.waiters) > 0 || len(l.settling.timers) > 0
+}
+
+// Unpace lets held writes go on, if the allowance for them has risen.
+func (l *Leader) Unpace() {
+	if l.tip != nil && !l.paced(0) {
+		l.shard.RetryHeld()
+	}
+}
+
+// LastWrite returns the last applied entry that may hold a client's write.
+func (l *Leader) LastWrite() uint64 { return l.lastWrite }
+
+// Answered returns the last entry with a write that it has acknowledged.
+func (l *Leader) Answered() uint64 { return l.answered }
+
+// TakeRequests returns how many it has had since it was last asked.
+func (l *Leader) TakeRequests() (n int) {
+	n, l.requests = l.requests, 0
+	return n
+}
+
+func (l *Leader) String() string {
+	return fmt.Sprintf("waiters %d reads %d", len(l.waiters), len(l.reads))
+}

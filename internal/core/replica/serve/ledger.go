@@ -1,0 +1,100 @@
+package serve
+
+import (
+	"bytes"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/dedup"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
+)
+
+// Ledger is a shard's replicated state beside its rows. A leader keeps a second
+// one that runs ahead, as of the end of its log.
+type Ledger struct {
+	// Time is the latest time in any entry. Deadlines and expiry go by it.
+	Time        cluster.Millis
+	Keys, Bytes int64
+	// NextExpiry is no later than the first expiry of any key, or zero.
+	NextExpiry cluster.Millis
+	dedup.Table
+	// Txns is nil until the shard's first step of a transaction.
+	Txns *txns.Table `cbor:",omitempty"`
+	// Told is the last reading of a leader's clock while that is ahead of Time, or zero.
+	Told eval.Micros `cbor:",omitempty"`
+	// Place is how far the sweep has come within a large tag, or empty.
+	Place []byte `cbor:",omitempty"`
+	// deleted is an index after which no entry has deleted a row.
+	deleted uint64
+}
+
+// memory returns about how many bytes its replies and transactions take.
+func (l *Ledger) memory() int { return l.Memory() + l.Txns.Memory() }
+
+// Reopen makes a decoded ledger ready, as of an applied index. It reports false if that is malformed.
+func (l *Ledger) Reopen(applied uint64) bool {
+	l.deleted = applied
+	return l.Restore()
+}
+
+func (l *Ledger) clone() Ledger {
+	c := *l
+	c.Table, c.Txns = l.Clone(), l.Txns.Clone()
+	return c
+}
+
+// advance moves time on. Once a second it forgets the sessions whose every
+// write would now be refused as late.
+func (l *Ledger) advance(now cluster.Millis) {
+	const second = cluster.Millis(time.Second / time.Millisecond)
+	if now/second > l.Time/second {
+		l.Expire(now)
+	}
+	if l.Time = max(l.Time, now); l.Told < eval.MicrosOf(l.Time) {
+		l.Told = 0
+	}
+}
+
+func (l *Ledger) addTotals(e eval.Effects) {
+	l.Keys += e.AddedKeys
+	l.Bytes += e.AddedBytes
+	l.NextExpiry = cluster.Earliest(l.NextExpiry, e.NextExpiry)
+}
+
+// apply applies an entry of changes, and reports whether it held a client's write.
+// The rows keep parts of the entry.
+func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, err error) {
+	err = entry.ReadChanges(e.Data, entry.Visitor{
+		Time: l.advance, Totals: l.addTotals,
+		Row: func(c rows.Change) {
+			if setRow(c); c.Value == nil {
+				l.deleted = e.GetIndex()
+			}
+		},
+		Told:  func(told eval.Micros) { l.Told = told },
+		Place: func(row []byte) { l.Place = bytes.Clone(row) },
+		Step:  func(s *wire.Step) { l.Txns, write = l.Txns.Apply(s, e.GetIndex()), true },
+		Swept: func(next cluster.Millis) { l.NextExpiry = next },
+		Record: func(r dedup.Record) {
+			// A quiet shard keeps its last reply for long, so that must not pin the frame it came in.
+			r.Reply, write = bytes.Clone(r.Reply), true
+			l.Add(r, e.GetIndex())
+		},
+	})
+	return write, err
+}
+
+// ForgetReplies moves a quiet shard's time on, if that would free much. Otherwise
+// all five replicas would keep its last replies until its next write.
+func (l *Leader) ForgetReplies() {
+	f := l.front
+	if l.takesOwnWrites() && !l.claimed.holdsBack(f.expiry) && l.tip.Memory() > int(f.Memory.Remembered)/2/f.host.Len() && l.tip.AnyExpired(f.expiry) {
+		l.openBatch(f.expiry)
+	}
+}

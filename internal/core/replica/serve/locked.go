@@ -1,0 +1,178 @@
+package serve
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
+)
+
+// A request that meets a transaction's lock waits here, and is then evaluated afresh at the end of
+// the log. A prepare whose transaction holds other locks waits only for younger ones, so there is no deadlock.
+
+// lockedFor is how long a request waits for a lock before it goes back to its gateway, which sends it again.
+const lockedFor = 200 * time.Millisecond
+
+// lockWait is what a request has waited for so far.
+type lockWait struct {
+	rank wire.Rank
+	// rows are those that it has found locked. It goes on when all are free, and no younger prepare gets one meanwhile.
+	rows [][]byte
+	// A request over the whole shard waits for the transactions prepared up to the entry at before. Then it has outwaited them.
+	before    uint64
+	outwaited bool
+}
+
+// lockQueue is a leader's requests that wait for locks.
+type lockQueue struct {
+	// waiting has those outside transactions first, and then the prepares. Each kind is in order of rank.
+	waiting []*request
+	// due means that one of them may be able to go on.
+	due bool
+}
+
+func (k *lockQueue) add(q *request) {
+	at := len(k.waiting)
+	for at > 0 && goesBefore(q, k.waiting[at-1]) {
+		at--
+	}
+	k.waiting = slices.Insert(k.waiting, at, q)
+}
+
+func goesBefore(a, b *request) bool {
+	if (a.step == nil) != (b.step == nil) {
+		return a.step == nil
+	}
+	return a.wait.rank < b.wait.rank
+}
+
+// take removes the first n requests.
+func (k *lockQueue) take(n int) []*request {
+	taken := k.waiting[:n:n]
+	k.waiting = k.waiting[n:]
+	return taken
+}
+
+// stir notes that the locks or the queue have changed.
+func (k *lockQueue) stir() { k.due = len(k.waiting) > 0 }
+
+// awaitedBefore returns one of some sorted rows that a request of an older rank waits for, or nil.
+func (k *lockQueue) awaitedBefore(rank wire.Rank, sorted [][]byte) []byte {
+	for _, q := range k.waiting {
+		if q.wait.rank >= rank {
+			continue
+		}
+		for _, row := range q.wait.rows {
+			if _, found := slices.BinarySearchFunc(sorted, row, bytes.Compare); found {
+				return row
+			}
+		}
+	}
+	return nil
+}
+
+// block takes a request whose evaluation has met a lock, which may have ended since.
+func (l *Leader) block(q *request, row []byte) {
+	holder := l.tip.Txns.Holder(row)
+	l.queueOrYield(q, row, !l.mustYield(q) && (holder == nil || txns.MayWait(q.step, holder)))
+	if holder == nil {
+		l.locked.stir()
+		l.shard.group.Touch()
+	}
+}
+
+// mustYield reports whether an older transaction has taken a row that a prepare has waited for.
+func (l *Leader) mustYield(q *request) bool {
+	return q.wait != nil && slices.ContainsFunc(q.wait.rows, func(row []byte) bool {
+		holder := l.tip.Txns.Holder(row)
+		return holder != nil && !txns.MayWait(q.step, holder)
+	})
+}
+
+// queueOrYield has a request wait for a row, or else tells its transaction to give way.
+func (l *Leader) queueOrYield(q *request, row []byte, wait bool) {
+	if !wait {
+		l.endStepWith(q, &txns.Ruling{Outcome: wire.StepConflict}, nil)
+		return
+	}
+	if q.wait == nil {
+		if q.wait = (&lockWait{rank: wire.RankAt(l.front.time, 0)}); q.step != nil {
+			q.wait.rank = q.step.Rank
+		}
+	}
+	if w := q.wait; bytes.Equal(row, eval.AllLocks) {
+		w.before = l.End()
+	} else if at, known := slices.BinarySearchFunc(w.rows, row, bytes.Compare); !known {
+		w.rows = slices.Insert(w.rows, at, row)
+		q.latch(row) // which keeps its turn if it then needs a worker
+	}
+	l.front.retain(q)
+	l.locked.add(new(*q))
+	l.shard.group.Wake()
+}
+
+// mayResume reports whether a waiting request is to be evaluated again: to go on, or to give way to a new holder.
+func (l *Leader) mayResume(q *request) bool {
+	w := q.wait
+	free := !slices.ContainsFunc(w.rows, func(row []byte) bool { return l.tip.Txns.Holder(row) != nil })
+	if q.step != nil {
+		return l.mustYield(q) || (free && (!q.step.Alone || l.locked.awaitedBefore(w.rank, w.rows) == nil))
+	}
+	w.outwaited = w.before != 0 && !l.tip.Txns.PreparedBy(w.before)
+	return free && (w.before == 0 || w.outwaited)
+}
+
+// resumeLocked lets the waiting requests go on in turn, as far as they can.
+func (l *Leader) resumeLocked() {
+	k := &l.locked
+	if !k.due {
+		return
+	}
+	k.due = false
+	for _, q := range slices.Clone(k.waiting) {
+		if l.mayResume(q) {
+			at := slices.Index(k.waiting, q)
+			k.waiting = slices.Delete(k.waiting, at, at+1)
+			l.front.release(q)
+			l.write(q)
+		}
+	}
+}
+
+func (l *Leader) expireLocked() {
+	k := &l.locked
+	before := len(k.waiting)
+	k.waiting = slices.DeleteFunc(k.waiting, func(q *request) bool {
+		if l.front.now-q.arrived < lockedFor {
+			return false
+		}
+		l.front.release(q)
+		l.shard.refuse(q, wire.Locked)
+		return true
+	})
+	if len(k.waiting) < before {
+		k.stir()
+		l.shard.group.Touch()
+	}
+}
+
+// admitsReadAtEnd is admitsWrite for a read that has met a lock. A quorum has confirmed the term for it already.
+func (l *Leader) admitsReadAtEnd(q *request) bool {
+	if l.office.HandingOver() {
+		l.shard.hold(q)
+		return false
+	}
+	return true
+}
+
+// finishReadAtEnd answers such a read once all that it has seen is saved, the time of any expiry too.
+func (l *Leader) finishReadAtEnd(q *request, call *eval.Call, reply []byte) {
+	if call.Expired > l.tip.Time {
+		l.openBatch(l.claimed.loggedTime(call))
+	}
+	l.shard.logPanic(call)
+	l.answerOnceSaved(q, reply, l.End())
+}

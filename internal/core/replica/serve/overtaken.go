@@ -1,0 +1,78 @@
+package serve
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A client that gives a write up may go on through another gateway, which knows of no fence. So a leader sends an attempt back
+// if it has already logged a write on its tag that was sent later. Only a gateway whose client still waits repeats it.
+// The times decide nothing but that round trip. docs/replication.md has the argument.
+
+// sentByTag has, for each group of tags, when the latest write that a node's leaders have logged was sent.
+type sentByTag [wire.TagGroups]cluster.Millis
+
+// sentInShard is the same for a leader's writes that may change any key, and for all of its writes.
+type sentInShard struct{ anyKey, all cluster.Millis }
+
+// note takes in a write that may change any key.
+func (s *sentInShard) note(sent cluster.Millis) {
+	s.anyKey, s.all = max(s.anyKey, sent), max(s.all, sent)
+}
+
+// returned is what a job had gained towards ending when it was sent back. Its next attempt goes on from there.
+type returned struct {
+	from  cluster.NodeID
+	seq   uint64
+	lane  eval.Lane
+	rows  []string
+	lost  time.Duration
+	claim *claim
+}
+
+// overtaken reports whether a write must go back to its gateway. That is asked before each evaluation, since others may pass
+// a write that waits. A slow job is not asked after its run, which would then be
+// made twice on any busy tag. It runs again anyway if a write has changed its rows meanwhile.
+func (l *Leader) overtaken(q *request) bool {
+	if q.Sent == 0 {
+		return false
+	}
+	now, group := l.front.requestTime(), &l.front.sent[q.TagGroup%wire.TagGroups]
+	// The time falls when a jump is mended. Notes from the future would send back every slow write until it had caught up.
+	*group, l.sent = min(*group, now), sentInShard{min(l.sent.anyKey, now), min(l.sent.all, now)}
+	latest := l.sent.all
+	if q.TagGroup != 0 {
+		latest = max(*group, l.sent.anyKey)
+	}
+	return q.Leeway != 0 && q.Sent+q.Leeway < latest
+}
+
+// noteSent takes in a write that has its place in the log.
+func (l *Leader) noteSent(q *request) {
+	sent := min(q.Sent, l.front.requestTime()) // or one clock that is ahead would send everybody's writes back
+	if q.TagGroup == 0 {
+		l.sent.note(sent)
+	} else {
+		group := &l.front.sent[q.TagGroup%wire.TagGroups]
+		*group, l.sent.all = max(*group, sent), max(l.sent.all, sent)
+	}
+}
+
+func (l *Leader) sendBack(q *request) {
+	f := l.front
+	if q.claim != nil {
+		f.returned = returned{q.from, q.Seq, q.lane, q.rows, q.lost, q.claim}
+	}
+	f.reply(q, wire.Reply{Status: wire.Overtaken, Term: l.term, Time: f.requestTime()})
+}
+
+// restore gives a new attempt what its last one had.
+func (r *returned) restore(q *request) {
+	if r.claim != nil && r.from == q.from && r.seq == q.Seq && q.Offer == 0 && !q.Inquiry {
+		q.lane, q.rows, q.lost, q.claim = r.lane, r.rows, r.lost, r.claim
+		*r = returned{}
+	}
+}

@@ -1,0 +1,108 @@
+package serve
+
+import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/reads"
+)
+
+// This file is a voter's side of a quorum read, which its gateway decides
+// (router/poll.go). The rules, and why they hold, are in docs/replication.md.
+
+func (s *Shard) answerPoll(q *request) {
+	if !s.group.LearnCommit(q.Poll.Committed) {
+		return
+	}
+	if s.leader != nil {
+		s.leader.requests++
+	}
+	t, call := pollTask{shard: s, request: *q}, s.front.inlineCall()
+	switch {
+	case !t.look(call):
+	case q.Poll.Want == wire.WantValue || (q.Poll.Want == wire.WantValueIfStale && s.leader != nil && s.leader.office.ServerMayLack(q.Poll, t.reply.Attestation.Written)):
+		call.Tx.Begin(rows.Overlay{Base: &s.recent})
+		if t.evaluate(s.front.Evaluator, call); call.Unfinished && call.Blocked == nil && call.Needs == eval.Light {
+			s.front.retain(q)
+			s.offload(&s.jobs, &pollTask{shard: s, request: *q}, eval.Light)
+		} else {
+			t.conclude(call)
+		}
+	default:
+		s.front.reply(q, t.reply)
+	}
+}
+
+// pollTask is a poll that wants a value.
+type pollTask struct {
+	shard *Shard
+	request
+	reply   wire.Reply
+	logTime cluster.Millis
+}
+
+// look fixes the moment that the answer speaks of. If it reports false, it has declined the poll.
+func (t *pollTask) look(call *eval.Call) bool {
+	s := t.shard
+	attestation, ok := s.group.Attest(t.Poll.Bucket)
+	t.reply = wire.Reply{Status: wire.Attested, Term: s.group.Term(), Attestation: attestation}
+	if t.Poll.Want == wire.WantValueIfStale && s.leader == nil {
+		t.reply.Leader = s.group.LiveLeader()
+	}
+	if !ok {
+		if t.reply.Status = wire.Declined; s.leader != nil {
+			t.reply.Status = wire.LeaderOnly
+		}
+		s.front.reply(&t.request, t.reply)
+		return false
+	}
+	if t.Poll.Want != wire.WantAttestation {
+		t.reply.Index, t.reply.Attestation.Leads = s.group.Applied(), s.leader != nil && s.leader.tip != nil
+		t.logTime = s.ledger.Time
+		s.prepareCall(call, s.ledger, s.front.expiry)
+	}
+	return true
+}
+
+func (t *pollTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
+	if t.shard.front.now-t.arrived >= WaitFor {
+		t.cancel()
+		return nil, false
+	}
+	if !t.look(call) {
+		t.shard.front.release(&t.request)
+		return nil, false
+	}
+	return nil, true
+}
+
+func (t *pollTask) evaluate(e eval.Evaluator, call *eval.Call) {
+	t.reply.Body = e.Evaluate(call, t.Body)
+}
+
+func (t *pollTask) finish(call *eval.Call) {
+	t.shard.front.release(&t.request)
+	t.conclude(call)
+}
+
+func (t *pollTask) fail() {
+	t.shard.front.release(&t.request)
+	t.shard.front.reply(&t.request, wire.Reply{Status: wire.Declined, Term: t.reply.Term})
+}
+
+// cancel tells the gateway, which would otherwise wait for this voter's value.
+func (t *pollTask) cancel() {
+	t.shard.front.release(&t.request)
+	t.shard.front.reply(&t.request, wire.Reply{Status: wire.Declined})
+}
+
+func (t *pollTask) conclude(call *eval.Call) {
+	inBucket := func(key []byte) bool { return reads.BucketOf(key) == t.Poll.Bucket }
+	if call.Unfinished || call.Panic != "" || len(t.reply.Body) >= wire.LargeBytes || call.Expired > t.logTime ||
+		(t.Poll.Bucket != 0 && !call.Tx.ReadWithin(cluster.RowPrefixLen, inBucket)) {
+		t.reply = wire.Reply{Status: wire.LeaderOnly, Term: t.reply.Term}
+	}
+	t.reply.Attestation.Unexpired = call.Unexpired
+	t.shard.front.reply(&t.request, t.reply)
+}

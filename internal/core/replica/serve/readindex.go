@@ -1,0 +1,133 @@
+package serve
+
+import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/fifo"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A leader holds no lease. It answers a read only after a quorum has confirmed its term, in a round that began after the read arrived.
+
+func (l *Leader) read(q *request) {
+	l.requests++
+	l.front.retain(q)
+	round := l.office.NextRound()
+	l.reads = append(l.reads, waiter{request: *q, until: round})
+}
+
+// AwaitedRound returns the last round that a read waits for, or zero.
+func (l *Leader) AwaitedRound() uint64 {
+	if len(l.reads) == 0 {
+		return 0
+	}
+	return l.reads[len(l.reads)-1].until
+}
+
+// Confirmed answers the reads of the rounds that a quorum has confirmed, oldest first.
+func (l *Leader) Confirmed(confirmed func(round uint64) bool) {
+	for known := uint64(0); len(l.reads) > 0 && (l.reads[0].until == known || confirmed(l.reads[0].until)); {
+		known = l.reads[0].until
+		q := l.popRead()
+		l.evaluateRead(&q, l.front.expiry)
+	}
+}
+
+func (l *Leader) popRead() request {
+	q := l.reads[0].request
+	l.reads = fifo.Drop(l.reads, 1)
+	l.front.release(&q)
+	return q
+}
+
+// ExpireReads gives up on the reads that no quorum has confirmed in time.
+func (l *Leader) ExpireReads() {
+	for len(l.reads) > 0 && l.front.now-l.reads[0].arrived >= WaitFor {
+		q := l.popRead()
+		l.shard.refuse(&q, wire.Unsafe)
+	}
+}
+
+// evaluateRead answers a confirmed read from the applied rows, which hold every
+// write that any leader has acknowledged.
+func (l *Leader) evaluateRead(q *request, now cluster.Millis) {
+	if wire.IsStep(q.Body) {
+		l.answerCut(q)
+		return
+	}
+	t, call := readTask{leader: l, request: *q, now: now}, l.front.inlineCall()
+	t.look(call)
+	call.Tx.Begin(rows.Overlay{Base: &l.shard.recent})
+	t.evaluate(l.front.Evaluator, call)
+	t.conclude(call)
+}
+
+// readTask is a confirmed read.
+type readTask struct {
+	leader *Leader
+	request
+	now cluster.Millis
+	// logTime and lastWrite are those of the rows that it sees.
+	logTime   cluster.Millis
+	lastWrite uint64
+	reply     []byte
+}
+
+func (t *readTask) look(call *eval.Call) {
+	applied := t.leader.shard.ledger
+	t.leader.shard.prepareCall(call, applied, t.now)
+	t.logTime, t.lastWrite = applied.Time, t.leader.lastWrite
+}
+
+func (t *readTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
+	if s := t.leader.shard; s.front.now-t.arrived >= WaitFor {
+		s.front.release(&t.request)
+		s.refuse(&t.request, wire.Busy)
+		return nil, false
+	}
+	t.look(call)
+	return nil, true
+}
+
+func (t *readTask) evaluate(e eval.Evaluator, call *eval.Call) { t.reply = e.Evaluate(call, t.Body) }
+
+func (t *readTask) finish(call *eval.Call) {
+	t.leader.front.release(&t.request)
+	t.conclude(call)
+	t.leader.Saved(t.leader.saved) // the log may have passed an expiry meanwhile
+}
+
+func (t *readTask) fail() {
+	t.leader.front.release(&t.request)
+	t.leader.shard.refuse(&t.request, wire.Busy)
+}
+
+func (t *readTask) cancel() {
+	t.leader.front.release(&t.request)
+	t.leader.shard.hold(&t.request)
+}
+
+func (t *readTask) conclude(call *eval.Call) {
+	switch l, q := t.leader, &t.request; {
+	case call.Blocked != nil:
+		l.block(q, call.Blocked)
+	case call.Unfinished:
+		l.front.retain(q)
+		l.shard.offload(&l.jobs, &readTask{leader: l, request: *q, now: t.now}, call.Needs)
+	case call.Expired <= t.logTime:
+		l.shard.logPanic(call)
+		l.answerOnceSaved(q, t.reply, t.lastWrite)
+	case l.office.HandingOver():
+		l.shard.hold(q)
+	case l.claimed.holdsBack(call.Expired):
+		l.awaitClaim(q)
+	default:
+		// Until the log has passed the expiry, a leader with a slower clock could
+		// bring the key back, and so could a write already proposed.
+		if l.tip.Time < call.Expired {
+			l.openBatch(l.claimed.loggedTime(call))
+		}
+		l.wait(waiter{request: *q, until: l.End(), again: true})
+	}
+}

@@ -1,0 +1,175 @@
+package serve
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/fifo"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+const (
+	// HoldFor is how long a request waits for a leader before it is refused. A
+	// held request is served or redirected the moment there is one.
+	HoldFor = 200 * time.Millisecond
+	// requestOverhead is about what a waiting request takes beyond its body.
+	requestOverhead = 256
+)
+
+// request is one attempt by a gateway.
+type request struct {
+	wire.Request
+	// from is its session, and sender the process that it came from, which may have passed it on.
+	from, sender cluster.NodeID
+	arrived      time.Duration
+	// written is the size of a write's rows, once it is evaluated.
+	written int
+	// lane is the latest that a write has needed, and rows are those that it latches there.
+	lane eval.Lane
+	rows []string
+	// lost is when a worker's run of it was last thrown away, or zero. From then on it may have a claim.
+	lost  time.Duration
+	claim *claim
+	// sweeps marks no attempt, but the place of the leader's sweep in the queue for a latch.
+	sweeps bool
+	// step is set if the body is a step of a transaction. With no session, it came as an errand.
+	step *wire.Step
+	// wait is set once it has met a lock.
+	wait *lockWait
+}
+
+// size returns the bytes of the body, whether it has come or is only offered.
+func (q *request) size() int { return max(len(q.Body), q.Offer) }
+
+// retain and release count a request while it waits.
+func (f *Front) retain(q *request) {
+	f.waitingBytes += requestOverhead + len(q.Body)
+	f.unsavedBytes += q.written
+	f.large.add(q, 1)
+}
+
+func (f *Front) release(q *request) {
+	f.waitingBytes -= requestOverhead + len(q.Body)
+	f.unsavedBytes -= q.written
+	f.large.add(q, -1)
+}
+
+// Serve takes a gateway's request, from that gateway or from a node that passes it on.
+func (f *Front) Serve(from cluster.NodeID, w *wire.Request) {
+	q := request{Request: *w, from: cmp.Or(w.Trail.Origin(), from), sender: from, arrived: f.now}
+	if q.Write {
+		q.step = wire.DecodeStep(q.Body)
+	}
+	f.returned.restore(&q)
+	if f.sample(&q); q.Suspect != 0 {
+		f.Roster.Check(q.Suspect)
+	}
+	switch s := f.host.Shard(q.Shard); {
+	case f.large.has(&q):
+	case q.Inquiry:
+		f.answerInquiry(&q)
+	case s == nil:
+		f.reply(&q, wire.Reply{Status: wire.NotLeader})
+	case !f.Memory.Waiting.Admits(f.waitingBytes, q.size()):
+		s.refuse(&q, wire.Busy)
+	case q.Poll.Want != 0:
+		s.answerPoll(&q)
+	case s.dropsAbandoned(&q):
+	case s.leader == nil && q.Suspect != 0 && q.Suspect == s.group.LiveLeader():
+		s.group.QuestionLeader()
+		s.hold(&q)
+	case !q.Write || s.leader == nil || f.admitWrite(&q):
+		s.dispatch(&q)
+	}
+}
+
+// dropsAbandoned refuses a request whose caller gave up while it was queued, before it costs a round of
+// messages or an election. A leader's writes are left to admitsWrite, which may have a reply to repeat.
+func (s *Shard) dropsAbandoned(q *request) bool {
+	f := s.front
+	if q.Deadline == 0 || q.Deadline >= f.time || (q.Write && s.leader != nil) || q.isErrand() {
+		return false
+	}
+	// If it is only the gateway's clock that is behind, this tells it by how much.
+	f.reply(q, wire.Reply{Status: wire.Late, Term: s.group.Term(), Time: f.time})
+	return true
+}
+
+func (s *Shard) dispatch(q *request) {
+	switch l := s.leader; {
+	case l == nil && q.isErrand(): // its sender will try again
+	case l == nil && s.front.forward(q, s.group.Detour(q.Suspect, q.Trail.Len() > 0)):
+	case l == nil && s.group.LiveLeader() != 0:
+		if q.Attempt > 2 {
+			s.group.QuestionLeader() // the gateway may have been sent away by that very leader
+		}
+		s.refuse(q, wire.NotLeader)
+	case l == nil || l.tip == nil:
+		s.hold(q)
+	case s.front.blamed(q):
+		s.refuse(q, wire.Harmful)
+	case q.Write:
+		l.write(q)
+	default:
+		l.read(q)
+	}
+}
+
+func (s *Shard) hold(q *request) {
+	s.front.retain(q)
+	s.held = append(s.held, *q)
+	if s.leader != nil {
+		s.leader.office.Hurry() // it may be held for a follower that is only taking its time to acknowledge
+	}
+	s.group.Wake()
+}
+
+// RetryHeld dispatches the held requests again, after what held them has changed.
+func (s *Shard) RetryHeld() {
+	held := s.held
+	s.held = nil
+	for i := range held {
+		s.front.release(&held[i])
+		s.dispatch(&held[i])
+	}
+}
+
+// Tick refuses the requests that have been held for too long.
+func (s *Shard) Tick() {
+	status := wire.NotLeader
+	if s.leader != nil {
+		if status = wire.Unsafe; s.leader.paced(wire.MaxRequestBytes) {
+			status = wire.Busy
+		}
+	}
+	for len(s.held) > 0 && s.front.now-s.held[0].arrived >= HoldFor {
+		s.front.release(&s.held[0])
+		s.refuse(&s.held[0], status)
+		s.held = fifo.Drop(s.held, 1)
+	}
+}
+
+// refuse answers with a status and no body.
+func (s *Shard) refuse(q *request, status wire.Status) {
+	reply := wire.Reply{Status: status, Term: s.group.Term()}
+	if leader := s.group.LiveLeader(); leader != s.front.Roster.Self().ID {
+		reply.Leader = leader
+	}
+	s.front.reply(q, reply)
+}
+
+func (f *Front) reply(q *request, reply wire.Reply) {
+	if q.isErrand() {
+		f.answerErrand(&reply)
+		return
+	}
+	reply.Seq, reply.Attempt, reply.Trail = q.Seq, q.Attempt, q.Trail
+	if q.Stamp != 0 {
+		reply.Stamp, reply.Gateways = q.Stamp.Add(f.now-q.arrived), f.callers.note(q.from, f.now)
+	}
+	f.waits.note(q.arrived, f.now)
+	f.guide(q, &reply)
+	f.sendReply(q.sender, &reply)
+}

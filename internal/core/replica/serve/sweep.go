@@ -1,0 +1,196 @@
+package serve
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+)
+
+// Expired keys and deleted collections read as missing at once. The sweep frees their
+// space. This file decides when it takes a step, and sweepsteps.go takes it.
+//
+// A shard that may hold garbage runs up a debt as it grows, and the sweep pays that off
+// by going over sweepRatio times as many bytes. So a pass ends before the shard has grown
+// by more than a fraction, at any rate of writes: those that outrun the sweep are refused.
+
+const (
+	sweepRatio = 4
+	// sweepRows is the size of a step. It may be an entry, which costs as many packets as a write.
+	sweepRows = 512
+	// A step that removes richRows or richBytes suggests that there is more.
+	richRows  = sweepRows / 4
+	richBytes = 128 << 10
+	// sweepRest is the least time between two passes over a shard, unless it is in debt.
+	sweepRest = 5 * time.Second
+	// sweepTurn is how long a sweep that is in debt may keep writers from its rows.
+	sweepTurn = HoldFor / 4
+	// placeEvery is the least time between two entries that say how far a pass has come within a tag.
+	placeEvery = time.Second
+	// maxSweeps is how many of a node's steps may be under way, on its light workers.
+	maxSweeps = 4
+)
+
+// pace is how much a shard's next step presses.
+type pace uint8
+
+const (
+	// resting has nothing to do.
+	resting pace = iota
+	// slow looks for expired keys, of which there may be few.
+	slow
+	// quick has garbage at hand, or needs the space.
+	quick
+	// owed is in debt.
+	owed
+	paces
+)
+
+// interval returns the least time between two of a node's steps at a pace.
+func (p pace) interval() time.Duration {
+	return [paces]time.Duration{slow: 400 * time.Millisecond, quick: TickInterval}[p]
+}
+
+// sweep is a leader's work on its shard's garbage.
+type sweep struct {
+	// from is the row at which the pass over the keys goes on, or nil between passes.
+	from []byte
+	// nextExpiry is the earliest seen or written since the pass began.
+	nextExpiry cluster.Millis
+	// A leader's first pass is partial: it begins anywhere, or frequent elections
+	// would keep the sweep from the end of a large shard.
+	begun, partial bool
+	// queueFrom is the same as from, for the queue of deleted collections.
+	// Queued means that some have joined it since the last pass over it began. Until
+	// queueSeen is set, it may hold what an earlier leader left.
+	queueFrom         []byte
+	queued, queueSeen bool
+
+	// found is the garbage that the last search found and that is still there. It is from
+	// the queue if inQueue is set, and the last of its pass over the keys if endsPass is.
+	found             []eval.Garbage
+	inQueue, endsPass bool
+	// rich means that the last look at the keys found much.
+	rich bool
+	// debt is the bytes of growth that no step has paid for.
+	debt int64
+
+	// stepped is when the last step began, finished when the last pass ended, and placed when its place was last logged.
+	stepped, finished, placed time.Duration
+	// running means that a step is with a worker, or waits for a latch.
+	running bool
+}
+
+// queuePending reports whether the queue of deleted collections is still to be looked at.
+func (l *Leader) queuePending() bool {
+	s := &l.sweep
+	return s.queueFrom != nil || s.queued || (!s.queueSeen && l.tip.Bytes > 0)
+}
+
+// keysPending is the same for the keys.
+func (l *Leader) keysPending() bool {
+	return l.sweep.from != nil || (l.tip.NextExpiry != 0 && l.tip.NextExpiry <= max(l.tip.Time, l.front.expiry))
+}
+
+// mayHoldGarbage reports whether the leader has a reason to think so.
+func (l *Leader) mayHoldGarbage() bool {
+	s := &l.sweep
+	return len(s.found) > 0 || s.queueFrom != nil || s.queued || l.keysPending()
+}
+
+func (l *Leader) inDebt() bool { return l.sweep.debt > l.debtAllowance() }
+
+// debtAllowance is the debt that a shard may leave to the sweep's own pace. Together,
+// those of a node's replicas are at most a checkpoint's worth.
+func (l *Leader) debtAllowance() int64 {
+	f := l.front
+	return int64(f.Memory.Checkpoint / max(f.host.Len(), 16))
+}
+
+// debtLimit is the debt at which writes that add bytes are refused. Large ones are at half
+// of it, which is above the allowance, so no write waits for a sweep that takes its time.
+func (l *Leader) debtLimit(full bool) budget.Limit {
+	if full {
+		return budget.Limit(2*l.debtAllowance() + 2)
+	}
+	return budget.Limit(l.front.Memory.Checkpoint)
+}
+
+// noteForSweep takes in what a write or a removal has done.
+func (l *Leader) noteForSweep(e *eval.Effects) {
+	s := &l.sweep
+	s.nextExpiry = cluster.Earliest(s.nextExpiry, e.NextExpiry)
+	s.queued = s.queued || e.Dead
+	s.queueSeen = s.queueSeen || l.tip.Bytes == e.AddedBytes // the shard was empty
+	if l.mayHoldGarbage() {
+		s.debt = max(s.debt+e.AddedBytes, 0)
+	}
+	if e.Dead || l.inDebt() {
+		l.front.sweepSoon()
+	}
+}
+
+func (f *Front) sweepSoon() { f.nextSweep = min(f.nextSweep, f.now+TickInterval) }
+
+// pay counts bytes that a step has gone over.
+func (s *sweep) pay(bytes int64) { s.debt = max(s.debt-bytes/sweepRatio, 0) }
+
+func (l *Leader) sweepPace() pace {
+	switch s := &l.sweep; {
+	case !l.mayWrite():
+		return resting
+	case l.inDebt():
+		return owed
+	case len(s.found) > 0 || l.queuePending():
+		return quick
+	case !l.keysPending() || (s.from == nil && l.front.now-s.finished < sweepRest):
+		return resting
+	case s.rich || l.office.Full():
+		return quick
+	}
+	return slow
+}
+
+// Sweep starts a step at each pace whose turn it is, for the shard that has waited longest.
+func (f *Front) Sweep() {
+	if f.now < f.nextSweep {
+		return
+	}
+	var first [paces]*Leader
+	running := 0
+	for s := range f.host.Shards() {
+		if l := s.leader; l != nil && l.sweep.running {
+			running++
+		} else if l != nil {
+			if p := l.sweepPace(); first[p] == nil || l.sweep.stepped < first[p].sweep.stepped {
+				first[p] = l
+			}
+		}
+	}
+	f.nextSweep = f.now + SlowInterval // or when a step ends
+	for p := owed; p > resting && running < maxSweeps; p-- {
+		l := first[p]
+		if l == nil {
+			continue
+		}
+		if f.now >= f.sweepTurns[p] {
+			l.sweep.stepped, f.sweepTurns[p] = f.now, f.now+p.interval()
+			if l.hasRoomToSweep(p) {
+				l.startStep()
+				running++
+			} else {
+				f.sweepTurns[p] += TickInterval
+			}
+		}
+		f.nextSweep = min(f.nextSweep, f.sweepTurns[p])
+	}
+}
+
+// hasRoomToSweep leaves half of the memory for the log to clients, unless they wait for the sweep.
+func (l *Leader) hasRoomToSweep(p pace) bool {
+	if p == owed {
+		return l.hasRoom(0)
+	}
+	return l.hasRoom(budget.SmallBytes + 1)
+}

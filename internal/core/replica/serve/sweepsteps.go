@@ -1,0 +1,233 @@
+package serve
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
+)
+
+// The sweep has two kinds of step. A search reads much and writes nothing, so no write can
+// spoil it. A removal takes what a search has found, and latches those rows first, as a
+// write would that had lost a conflict. So it loses none, however busy the rows are.
+
+// startStep waits for the claim in force, but not for those that follow. So it costs a claim's job at most one run.
+func (l *Leader) startStep() {
+	if l.sweep.running = true; l.claimed == nil {
+		l.resumeStep()
+	} else {
+		latch := l.latches[claimLatch]
+		latch.waiting = append(latch.waiting, request{sweeps: true})
+	}
+}
+
+func (l *Leader) resumeStep() {
+	switch s := &l.sweep; {
+	case l.shard.leader != l:
+	case len(s.found) > 0:
+		l.startRemoval(0)
+	// The queue comes first, but in debt one that keeps filling takes turns with the keys.
+	case l.queuePending() && (!s.inQueue || !l.inDebt() || !l.keysPending()):
+		l.shard.offload(&l.jobs, &searchTask{leader: l, Search: eval.Search{Dead: true, From: s.queueFrom}}, eval.Light)
+	default:
+		if !s.begun && l.tip.Keys > sweepRows {
+			if s.from, s.partial = l.tip.Place, true; len(s.from) == 0 {
+				s.from = l.shard.randomRow()
+			}
+		}
+		s.begun = true
+		l.shard.offload(&l.jobs, &searchTask{leader: l, Search: eval.Search{From: s.from}}, eval.Light)
+	}
+}
+
+// randomRow returns a place in the shard.
+func (s *Shard) randomRow() []byte {
+	f := s.front
+	return cluster.AppendRowPrefix(nil, f.Spec.FirstHash(s.id)+f.Rand.Uint64N(math.MaxUint64/uint64(f.Spec.Shards)))
+}
+
+// prepareStep returns the size of a step, or zero if it must not run now.
+func (l *Leader) prepareStep(call *eval.Call) (limit int) {
+	if !l.takesOwnWrites() {
+		return 0
+	}
+	l.prepareWrite(call)
+	call.Lane = eval.Large // a step bounds itself
+	if l.inDebt() {
+		return 2 * sweepRows
+	}
+	return sweepRows
+}
+
+// endStep ends the pass too, if that was its last step.
+func (l *Leader) endStep() {
+	s, f := &l.sweep, l.front
+	s.running, f.nextSweep = false, f.now
+	if s.endsPass && len(s.found) == 0 {
+		l.openBatch(f.expiry)
+		l.tip.NextExpiry, s.finished, s.endsPass, s.debt = s.nextExpiry, f.now, false, 0
+		l.batch = entry.AppendSwept(l.batch, l.tip.NextExpiry)
+	} else if !l.mayHoldGarbage() {
+		s.debt = 0
+	}
+}
+
+// dropStep ends a step that came to nothing. The sweep's own pace brings it back.
+func (l *Leader) dropStep() {
+	l.sweep.running = false
+	l.front.sweepSoon()
+}
+
+// searchTask is a search as a job.
+type searchTask struct {
+	leader *Leader
+	eval.Search
+	limit int
+	found eval.Findings
+}
+
+func (t *searchTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
+	l, s := t.leader, &t.leader.sweep
+	if t.limit = l.prepareStep(call); t.limit == 0 {
+		l.dropStep()
+		return nil, false
+	}
+	// A pass begins with this view. What is written later tells of itself.
+	if t.From == nil && t.Dead {
+		s.queueFrom, s.queued, s.queueSeen = []byte{}, false, true
+	} else if t.From == nil {
+		s.nextExpiry, s.from = 0, []byte{}
+	}
+	return l.unappliedRows(), true
+}
+
+func (t *searchTask) evaluate(e eval.Evaluator, call *eval.Call) {
+	t.found = e.FindGarbage(call, t.Search, t.limit)
+}
+
+func (t *searchTask) finish(call *eval.Call) {
+	l, s := t.leader, &t.leader.sweep
+	if !l.mayWrite() {
+		l.dropStep()
+		return
+	}
+	if s.found, s.inQueue = t.found.Garbage, t.Dead; t.Dead {
+		s.queueFrom = t.found.Next
+	} else {
+		s.from = t.found.Next
+		s.endsPass, s.partial = s.from == nil && !s.partial, s.from != nil && s.partial
+		s.rich = !s.endsPass && t.found.KeptBytes == 0
+		l.notePlace(t.From, s.from)
+	}
+	l.noteForSweep(&call.Effects)
+	s.pay(t.found.KeptBytes)
+	l.endStep()
+}
+
+// notePlace logs now and then where a search has begun, as long as searches end in the tag in which they begin.
+// A random row would lead the next leader only to that tag's start.
+func (l *Leader) notePlace(from, next []byte) {
+	s, f := &l.sweep, l.front
+	if len(from) < cluster.RowPrefixLen || !bytes.HasPrefix(next, from[:cluster.RowPrefixLen]) {
+		from = nil
+	}
+	if !bytes.Equal(from, l.tip.Place) && (from == nil || f.now-s.placed >= placeEvery) {
+		l.openBatch(l.tip.Time)
+		l.tip.Place, l.batch, s.placed = from, entry.AppendPlace(l.batch, from), f.now
+	}
+}
+
+func (t *searchTask) fail()   { t.leader.dropStep() }
+func (*searchTask) cancel()   {}
+func (*searchTask) size() int { return 0 }
+
+// removalTask is a removal as a job. It holds the rows of its garbage.
+type removalTask struct {
+	leader  *Leader
+	garbage []eval.Garbage
+	// passed is the garbage that it left out, because writes held its rows.
+	passed  []eval.Garbage
+	rows    []string
+	latched time.Duration
+	limit   int
+	since   int
+	written rows.Footprint
+}
+
+// startRemoval waits its turn for the first garbage, and takes along all that needs no wait.
+// Latched is since when the sweep has held that garbage's rows, or zero.
+func (l *Leader) startRemoval(latched time.Duration) {
+	t := &removalTask{leader: l, latched: cmp.Or(latched, l.front.now)}
+	for i, g := range l.sweep.found {
+		if i > 0 && (l.held(g.Row) || l.held(g.Shared)) {
+			t.passed = append(t.passed, g)
+			continue
+		}
+		t.garbage, t.rows = append(t.garbage, g), append(t.rows, string(g.Row))
+		if g.Shared != nil {
+			t.rows = append(t.rows, string(g.Shared))
+		}
+	}
+	slices.Sort(t.rows)
+	if t.rows = slices.Compact(t.rows); l.acquire(&request{sweeps: true, rows: t.rows}) {
+		l.shard.offload(&l.jobs, t, eval.Light)
+	}
+}
+
+func (t *removalTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
+	l := t.leader
+	if t.limit = l.prepareStep(call); t.limit == 0 {
+		t.cancel()
+		return nil, false
+	}
+	t.since = l.watch()
+	return l.unappliedRows(), true
+}
+
+func (t *removalTask) evaluate(e eval.Evaluator, call *eval.Call) {
+	t.garbage = e.RemoveGarbage(call, t.garbage, t.limit)
+	t.written = call.Tx.Written()
+}
+
+func (t *removalTask) finish(call *eval.Call) {
+	l, s := t.leader, &t.leader.sweep
+	if l.conflict(t.since, &t.written) != nil || !l.mayWrite() {
+		t.cancel()
+		return
+	}
+	l.unlatch(t.rows, func() {
+		debt, removed, freed := s.debt, len(call.Tx.Changes()), max(-call.AddedBytes, 0)
+		if removed > 0 {
+			l.addChanges(call)
+		} else {
+			l.noteForSweep(&call.Effects) // it may have passed a locked key over
+		}
+		// Deleted collections pay in full, as a client's deletions do. If expired keys did,
+		// each pass could last as long as the one before, and then some.
+		if s.found = slices.Concat(t.passed, t.garbage); !s.inQueue {
+			s.debt, s.rich = debt, s.rich || removed >= richRows || freed >= richBytes
+			s.pay(freed)
+		}
+		l.endStep()
+		l.proposeIfFull()
+		// Those who write to a busy hash may add more in their turn than one step removes.
+		if l.inDebt() && len(t.passed) == 0 && len(s.found) > 0 && l.front.now-t.latched < sweepTurn {
+			s.running = true
+			l.startRemoval(t.latched)
+		}
+	}, l.resume)
+}
+
+func (t *removalTask) fail() {
+	t.leader.conflict(t.since, &t.written) // to end the watch
+	t.cancel()
+}
+
+func (t *removalTask) cancel() { t.leader.unlatch(t.rows, t.leader.dropStep, t.leader.resume) }
+func (*removalTask) size() int { return 0 }

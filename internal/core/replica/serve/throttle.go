@@ -1,0 +1,112 @@
+package serve
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
+)
+
+const (
+	// A node's writes are held to mostWriteRate bytes a second as soon as any backlog is a worry.
+	// They keep leastWriteRate however bad it gets: other rules then refuse them.
+	mostWriteRate  = 128 << 20
+	leastWriteRate = 1 << 20
+	// A node's leaders take fillTime to write its free space, at least. About five nodes'
+	// leaders write to each disk, and must hear that it is full before it has run out.
+	fillTime = 32 * time.Second
+)
+
+// backlogs is what a node's writes are getting ahead of.
+type backlogs struct {
+	// compaction is the rate that the disk asks for, or zero if compaction keeps up.
+	compaction int64
+	// free is the bytes left on the disk, beyond those for merging the largest replica.
+	free int64
+	// unstored is the share of its reservation that the log takes while it awaits a checkpoint.
+	unstored float64
+}
+
+// writeRate returns the bytes a second that the node's leaders may write, or zero for no limit.
+// Each backlog lowers it as it grows, so it settles where the slowest part keeps up.
+// A member that is catching up slows only its own shard (catchup.go).
+func (b backlogs) writeRate() int64 {
+	forSpace := float64(b.free) / fillTime.Seconds()
+	forMemory := 2 * (1 - b.unstored) * mostWriteRate // the first half of it is no worry
+	rate := min(int64(max(min(forSpace, forMemory), leastWriteRate)), cmp.Or(b.compaction, math.MaxInt64))
+	if rate > mostWriteRate {
+		return 0
+	}
+	return rate
+}
+
+func (f *Front) backlogs() backlogs {
+	return backlogs{f.Disk.WriteRate(), f.Disk.Free() - f.host.Largest(), float64(f.host.Backlog()) / float64(max(f.Memory.Backlog, 1))}
+}
+
+// throttle lets writes in no faster than the backlogs allow. Otherwise they would run
+// at full speed until checkpoints stall, and then stop for seconds. To the
+// replicas it is only more delay on the network.
+type throttle struct {
+	waiting bySize[request]
+	// owed is the bytes let in that the rate had not yet covered at paidUntil. It is
+	// kept in bytes so that a rate that rises shortens the wait.
+	owed      float64
+	paidUntil time.Duration
+}
+
+// admitWrite reports whether a write may go ahead, and otherwise queues it.
+func (f *Front) admitWrite(q *request) bool {
+	t := &f.throttle
+	if t.waiting.len() == 0 && f.payFor(q) {
+		return true
+	}
+	f.retain(q)
+	t.waiting.push(*q, q.size())
+	return false
+}
+
+func (f *Front) payFor(q *request) bool {
+	t, rate := &f.throttle, f.backlogs().writeRate()
+	if rate == 0 {
+		t.owed, t.paidUntil = 0, f.now
+		return true
+	}
+	// At most a tick's worth is saved up.
+	t.owed = max(t.owed-float64(rate)*(f.now-t.paidUntil).Seconds(), -float64(rate)*TickInterval.Seconds())
+	if t.paidUntil = f.now; t.owed > 0 {
+		return false
+	}
+	t.owed += float64(entry.Overhead + len(q.Body))
+	return true
+}
+
+// ReleaseWrites serves the writes whose turn has come, and refuses those that have waited too long.
+func (f *Front) ReleaseWrites() {
+	for i := range f.throttle.waiting {
+		f.releaseFrom(&f.throttle.waiting[i])
+	}
+}
+
+func (f *Front) releaseFrom(waiting *deque.Deque[request]) {
+	for waiting.Len() > 0 {
+		q := waiting.Front()
+		due := f.payFor(&q)
+		if !due && f.now-q.arrived < HoldFor {
+			return
+		}
+		waiting.PopFront()
+		f.release(&q)
+		if s := f.host.Shard(q.Shard); s == nil {
+			f.reply(&q, wire.Reply{Status: wire.NotLeader})
+		} else if due {
+			s.dispatch(&q)
+		} else {
+			s.refuse(&q, wire.Busy)
+		}
+	}
+}

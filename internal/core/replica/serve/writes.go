@@ -1,0 +1,345 @@
+package serve
+
+import (
+	"math"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/fifo"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/dedup"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
+)
+
+const (
+	// FullEntryBytes is the size at which an entry takes no more writes.
+	FullEntryBytes = 256 << 10
+	// busyBytes of waiting requests, about a hundred, mark a node as under load.
+	busyBytes = 32 << 10
+)
+
+// writes is a leader's state for writing. It evaluates each write at once, on
+// top of those it has proposed. That is sound because an entry commits only
+// with all the entries before it in this leader's log.
+type writes struct {
+	// tip is the ledger as of the last write evaluated, or nil until the leader is ready.
+	tip *Ledger
+	// proposed has the rows of each entry that is not yet applied, oldest first,
+	// each on top of the one before.
+	proposed []*proposal
+
+	// batch is the entry being gathered, which will be entry last+1. Its rows are
+	// added at the end, so that a row written many times is replicated once.
+	batch      []byte
+	batchRows  *rows.Layer
+	batchBytes int
+	// stamps counts those given out since the last entry.
+	stamps uint16
+
+	// saved is how far the applied log is durable on a majority in three pools.
+	// lastWrite is the last applied entry that may hold a client's write.
+	saved, lastWrite uint64
+	waiters          []waiter
+	sent             sentInShard
+
+	concurrency
+	jobs jobs
+}
+
+type proposal struct {
+	rows.Overlay
+	index uint64
+}
+
+// write tries a write on the event loop, and passes it to a worker if it needs one.
+// A read that has met a lock comes this way too, or a key that is locked again and again would starve it.
+func (l *Leader) write(q *request) {
+	l.requests++
+	if !l.admitsWrite(q) {
+		return
+	}
+	if l.overtaken(q) {
+		l.sendBack(q)
+		return
+	}
+	call := l.front.inlineCall()
+	body := l.prepareRequest(q, call)
+	call.Tx.Begin(rows.Overlay{Top: l.gatheredRows(), Base: l.proposedRows()})
+	switch reply := l.front.Evaluator.Evaluate(call, body); {
+	case call.Blocked != nil:
+		call.Tx.Rollback(0)
+		l.block(q, call.Blocked)
+	case call.Unfinished:
+		call.Tx.Rollback(0)
+		l.offloadWrite(q, call.Needs, call.Tx.FirstRead())
+	default:
+		l.finishWrite(q, call, reply)
+	}
+}
+
+// prepareRequest sets up a call for a request that is to see the end of the log, and returns what to evaluate.
+func (l *Leader) prepareRequest(q *request, call *eval.Call) (body []byte) {
+	l.prepareWrite(call)
+	call.Writable, call.Start, call.Outwaited = q.Write, q.Start, q.wait != nil && q.wait.outwaited
+	if q.step != nil {
+		call.Owner = txns.Owner(q.step.ID)
+		return l.rule(q).Evaluate
+	}
+	return q.Body
+}
+
+// admitsWrite reports whether a write may enter the log now, and otherwise answers or holds it.
+func (l *Leader) admitsWrite(q *request) bool {
+	if !q.Write {
+		return l.admitsReadAtEnd(q)
+	}
+	known, abandoned := l.tip.Recall(q.from, q.Seq)
+	// An empty write only bars those that its gateway gave up. Until a shard has logged one, that gateway cannot read their keys.
+	fence := len(q.Body) == 0 && q.Offer == 0 && q.step == nil
+	despiteSeal := l.shard.group.Config().Sealed && (fence || l.commitsPrepared(q))
+	switch {
+	case known != nil:
+		if reply, ok := dedup.Unquote(known.Reply, q.Body); ok {
+			l.answerOnceSaved(q, reply, known.Index)
+		} else {
+			l.shard.refuse(q, wire.Wanted)
+		}
+	case l.office.HandingOver() || l.office.Parking() || l.paced(len(q.Body)):
+		l.shard.hold(q)
+	case l.shard.group.Config().Parked() && !despiteSeal:
+		l.shard.refuse(q, wire.Parked)
+	case abandoned || q.Deadline < l.shardTime():
+		l.refuseByTime(q, wire.Late)
+	case q.Lapses != 0 && q.Lapses < l.front.requestTime(): // which runs on while the log's time stands still
+		l.front.reply(q, wire.Reply{Status: wire.Lapsed, Term: l.term, Time: l.front.requestTime()})
+	case l.early(q):
+		l.refuseByTime(q, wire.Early)
+	case !l.hasRoom(q.size()) || l.offerAwaitsSweep(q):
+		l.shard.refuse(q, wire.Busy)
+	case len(l.batch) == 0 && !despiteSeal && !l.office.Saves():
+		l.shard.refuse(q, wire.Unsafe)
+	case !l.hasTimeFor(q, q.size()):
+		l.shard.refuse(q, wire.Busy)
+	case q.Offer > 0:
+		l.shard.refuse(q, wire.Wanted)
+	default:
+		return q.step == nil || l.admitsStep(q)
+	}
+	return false
+}
+
+// shardTime is what a write's deadline is judged by.
+func (l *Leader) shardTime() cluster.Millis { return max(l.tip.Time, l.front.requestTime()) }
+
+// early reports whether an attempt is dated so far ahead that it would still be good when its gateway gives it up.
+// The shard's time may only be trailing, so this machine's own clock excuses that, while the attempt is good by that clock too.
+func (l *Leader) early(q *request) bool {
+	ahead, wall := q.Sent.Sub(l.shardTime()), l.front.Wall
+	return ahead > wire.DatingSlack && (q.Sent.Sub(wall) > wire.DatingSlack || cluster.Earliest(q.Deadline, q.Lapses) < wall)
+}
+
+func (l *Leader) refuseByTime(q *request, status wire.Status) {
+	l.front.reply(q, wire.Reply{Status: status, Term: l.term, Time: l.shardTime()})
+}
+
+// finishWrite adds an evaluated write to the entry being gathered, unless it must wait for a claim or a latch.
+func (l *Leader) finishWrite(q *request, call *eval.Call, reply []byte) {
+	if l.claimed.spoils(q, call) {
+		call.Tx.Rollback(0)
+		l.awaitClaim(q)
+		return
+	}
+	if !q.Write {
+		l.finishReadAtEnd(q, call, reply)
+		return
+	}
+	if row := l.latched(call.Tx.Changes(), call.Prepared); row != nil {
+		call.Tx.Rollback(0)
+		l.offloadWrite(q, eval.Light, row)
+		return
+	}
+	l.shard.logPanic(call)
+	if q.step != nil {
+		l.finishStep(q, call, reply)
+	} else if !l.refusesGrowth(q, call) && !l.refusesSize(q, call, reply) {
+		l.addChanges(call)
+		q.written = call.Tx.Size()
+		l.recordReply(q, reply, reply)
+	}
+}
+
+// recordReply ends a write in the entry being gathered. Kept is the reply to a repeat of it.
+func (l *Leader) recordReply(q *request, reply, kept []byte) {
+	done := dedup.Record{Session: q.from, Seq: q.Seq, Floor: q.Floor, Deadline: q.Deadline, Reply: dedup.Quote(kept, q.Body)}
+	l.tip.Add(done, l.last+1)
+	l.noteSent(q)
+	l.batch = entry.AppendRecord(l.batch, &done)
+	l.office.NoteWrite(q.written)
+	l.answerOnceSaved(q, reply, l.last+1)
+	l.proposeIfFull()
+}
+
+// openBatch makes sure that there is an entry to add to, and that it brings the
+// shard's time up to a moment.
+func (l *Leader) openBatch(now cluster.Millis) {
+	if len(l.batch) == 0 || now > l.tip.Time {
+		if len(l.batch) == 0 {
+			l.batch = l.front.takeBuffer()
+			l.shard.group.Touch()
+		}
+		l.tip.advance(now)
+		l.batch = entry.AppendTime(l.batch, l.tip.Time)
+	}
+	if told := l.shard.clock.Ahead(l.tip.Time); told > l.tip.Told {
+		l.tip.Told, l.batch = told, entry.AppendTold(l.batch, told)
+	}
+}
+
+// prepareWrite sets up a call that is to see the end of the log.
+func (l *Leader) prepareWrite(call *eval.Call) {
+	// A stamp names the next entry, which no later leader can replace once a write
+	// with that stamp has committed, in it or after it.
+	if l.stamps == math.MaxUint16 {
+		l.ProposeBatch()
+		l.office.Propose(nil)
+	}
+	l.stamps++
+	l.shard.clock.Pass(l.tip.Told)
+	l.shard.prepareCall(call, l.tip, l.front.expiry)
+	call.Writable, call.Stamp, call.Index = true, (l.last+1)<<16+uint64(l.stamps), l.last
+}
+
+func (s *Shard) prepareCall(call *eval.Call, at *Ledger, now cluster.Millis) {
+	call.Span, call.Now, call.Keys, call.Due = s.span, max(at.Time, now), at.Keys, at.NextExpiry
+	s.clock.Pass(eval.MicrosOf(s.front.Unstepped)) // or an expiry that a script counts from TIME would come early at the mending
+	call.Clock, call.Format = &s.clock, s.front.host.ClusterFormat()
+	call.Locks, call.Index, call.Deleted = at.Txns.Locks(), s.group.Applied(), at.deleted
+	call.Stored = s.group.Stored()
+}
+
+// inlineCall returns the event loop's one call, cleared.
+func (f *Front) inlineCall() *eval.Call {
+	f.call = eval.Call{Tx: f.call.Tx}
+	return &f.call
+}
+
+func (s *Shard) logPanic(call *eval.Call) {
+	if call.Panic != "" {
+		s.front.Log.Error("a request failed on a bug", "shard", s.id, "panic", call.Panic)
+	}
+}
+
+func (l *Leader) gatheredRows() *rows.Layer {
+	if l.batchRows == nil {
+		l.batchRows = rows.NewLayer()
+	}
+	return l.batchRows
+}
+
+// unappliedRows returns a fixed view of the rows that are written and not applied, newest first.
+func (l *Leader) unappliedRows() []*rows.Layer {
+	layers := []*rows.Layer{l.batchRows.Clone()}
+	for _, p := range slices.Backward(l.proposed) {
+		layers = append(layers, p.Top)
+	}
+	return layers
+}
+
+// addChanges puts what a call did in the entry being gathered.
+func (l *Leader) addChanges(call *eval.Call) {
+	l.openBatch(l.claimed.loggedTime(call))
+	if call.Lane != eval.Inline { // which wrote there directly
+		l.batchRows = rows.Merge(call.Tx.Top(), l.batchRows)
+	}
+	l.noteChanges(call.Tx.Changes())
+	if slices.ContainsFunc(call.Tx.Changes(), func(c rows.Change) bool { return c.Value == nil }) {
+		l.tip.deleted = l.last + 1
+	}
+	l.tip.addTotals(call.Effects)
+	l.front.resized.Note(l.shard.id, call.Resized)
+	l.noteForSweep(&call.Effects)
+	l.batch = entry.AppendTotals(l.batch, &call.Effects)
+	l.batchBytes += call.Tx.Size()
+}
+
+func (l *Leader) proposeIfFull() {
+	if len(l.batch)+l.batchBytes >= FullEntryBytes {
+		l.ProposeBatch()
+	}
+}
+
+// batchDue reports whether to propose the entry being gathered. Under load a
+// shard waits for its last entry first, since Raft's cost is mostly for each entry.
+func (l *Leader) batchDue() bool {
+	return len(l.batch) > 0 && (l.shard.group.Applied() == l.last || l.front.waitingBytes < busyBytes)
+}
+
+// ProposeBatch proposes the entry being gathered, if there is one.
+func (l *Leader) ProposeBatch() {
+	if len(l.batch) == 0 {
+		return
+	}
+	if l.batchBytes > FullEntryBytes { // so that a large entry is not copied again and again as it grows
+		l.batch = slices.Grow(l.batch, l.batchBytes+l.batchRows.Len()*entry.RowOverhead)
+	}
+	l.batch = entry.AppendRows(l.batch, l.batchRows)
+	l.office.Propose(l.batch)
+	if l.batchRows.Len() > 0 {
+		l.proposed = append(l.proposed, &proposal{rows.Overlay{Top: l.batchRows, Base: l.proposedRows()}, l.last})
+	}
+	l.front.returnBuffer(l.batch)
+	l.batch, l.batchRows, l.batchBytes = nil, nil, 0
+}
+
+func (l *Leader) proposedRows() rows.Reader {
+	if n := len(l.proposed); n > 0 {
+		return l.proposed[n-1]
+	}
+	return &l.shard.recent
+}
+
+// End returns the index of the last entry, counting the one being gathered.
+func (l *Leader) End() uint64 {
+	if len(l.batch) > 0 {
+		return l.last + 1
+	}
+	return l.last
+}
+
+// Applied drops the proposed rows that have been applied.
+func (l *Leader) Applied() {
+	for len(l.proposed) > 0 && l.proposed[0].index <= l.shard.group.Applied() {
+		if l.proposed = fifo.Drop(l.proposed, 1); len(l.proposed) > 0 {
+			l.proposed[0].Base = &l.shard.recent
+		}
+	}
+}
+
+// mayWrite reports whether the leader may add entries of its own, memory aside.
+func (l *Leader) mayWrite() bool {
+	return l.tip != nil && !l.office.HandingOver() && !l.office.Parking() && !l.shard.group.Config().Parked()
+}
+
+func (l *Leader) takesOwnWrites() bool {
+	return l.mayWrite() && l.hasRoom(0) && l.office.HasTime(l.load(0))
+}
+
+// takeBuffer lends memory for an entry, so that a quiet leader holds none.
+func (f *Front) takeBuffer() []byte {
+	n := len(f.buffers)
+	if n == 0 {
+		return make([]byte, 0, 2048)
+	}
+	b := f.buffers[n-1]
+	f.buffers = f.buffers[:n-1]
+	return b
+}
+
+func (f *Front) returnBuffer(b []byte) {
+	if cap(b) <= FullEntryBytes/4 && len(f.buffers) < 256 {
+		f.buffers = append(f.buffers, b[:0])
+	}
+}
