@@ -1,8 +1,9 @@
 package detsim
 
 import (
+	"bytes"
 	"errors"
-	"hash/crc32"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,10 +22,10 @@ const (
 
 var errBadBlock = errors.New("a block fails its check")
 
-// badBlock makes half of a replica's stored rows unreadable, until it is deleted or replaced.
+// badBlock makes the stored rows in a hole of a replica's span unreadable, until it is mended, deleted or replaced.
 type badBlock struct {
-	span  rows.Span
-	since time.Duration
+	span, hole rows.Span
+	since      time.Duration
 }
 
 // spoilBlocks gives one to three replicas of a shard a bad block. For the promise each is as good as lost.
@@ -35,11 +36,23 @@ func (w *world) spoilBlocks(m *machine) {
 	}
 	members := w.members(shard)
 	for _, m := range members[:min(len(members), pick(w, 1, 1, 3))] {
-		if _, stored := m.image.States[shard]; stored && w.mayLose(m) {
+		if _, stored := m.image.States[shard]; stored && m.image.badBlocks[shard] == nil && w.mayLose(m) {
 			w.note("fault: bad block", "%s, shard %s", m.name, shardName(shard))
-			m.image.badBlocks[shard] = &badBlock{w.spec.Span(shard), w.now}
+			m.image.badBlocks[shard] = &badBlock{w.spec.Span(shard), w.drawHole(m.image.rows, w.spec.Span(shard)), w.now}
 		}
 	}
+}
+
+// drawHole returns a part of a span that ends at rows, or at the span's own ends. It takes half of the rows on average.
+func (w *world) drawHole(t table, span rows.Span) rows.Span {
+	bounds := [][]byte{span.Lo}
+	t.Scan(span, func(key, _ []byte) bool {
+		bounds = append(bounds, key)
+		return true
+	})
+	bounds = slices.CompactFunc(append(bounds, span.Hi), bytes.Equal)
+	a, b := w.rand.IntN(len(bounds)-1), w.rand.IntN(len(bounds)-1)
+	return rows.Span{Lo: bounds[pick(w, 0, min(a, b))], Hi: bounds[max(a, b)+1]}
 }
 
 // spareLastCopies takes back the bad blocks of a shard that later losses have left with no
@@ -79,12 +92,15 @@ func (d *drive) Snapshot(span rows.Span) disk.Snapshot {
 	return d.clone()
 }
 
-// forgetBadBlock follows a durable change to a shard.
-func (d *drive) forgetBadBlock(shard cluster.ShardID, kind changeKind) {
-	if i := d.m.image; kind.moves() && i.badBlocks[shard] != nil {
-		d.p.w.reached[badBlockReplaced]++
-		delete(i.badBlocks, shard)
-	}
+// forgetBadBlocks follows a durable change.
+func (d *drive) forgetBadBlocks(c *change) {
+	maps.DeleteFunc(d.m.image.badBlocks, func(shard cluster.ShardID, bad *badBlock) bool {
+		_, touched := c.states[shard]
+		replaced := touched && c.kind.moves()
+		d.p.w.reachedIf(replaced, badBlockReplaced)
+		d.p.w.reachedIf(bad == c.mended, badBlockMended)
+		return replaced || bad == c.mended
+	})
 }
 
 // spoiltRows is a snapshot in which bad rows seem to be missing, as in the store. Only Close tells.
@@ -96,7 +112,7 @@ type spoiltRows struct {
 }
 
 func (s *spoiltRows) readable(key []byte) bool {
-	if crc32.ChecksumIEEE(key)%2 == 0 {
+	if s.bad.hole.Contains(key) {
 		s.drive.p.w.reached[badBlockRead]++
 		s.err, s.drive.found[s.bad] = errBadBlock, true
 		return false

@@ -67,7 +67,7 @@ var hazards = []string{
 	crashAfter + string(checkpoint), crashAfter + string(install), installedAfterRemoval, copyOverDivergence, deposedInTransfer,
 	healedUnderLoad, successorsLagged, copyOutlivedLog, idleFailover, idleEvacuation, leaderDiskHung, retryAtNewLeader,
 	loneVoterRolledBack, staleWitness, lastCopyRolledBack, expiryBeforeSetback, sidesGaveUp, poolAndOneLost, lastingCut,
-	badBlockRead, badBlockReplaced, largeValueCarried, servedByDetour, disksFilled, garbageMade,
+	badBlockRead, badBlockReplaced, badBlockMended, patchLacking, mendOverWrites, largeValueCarried, servedByDetour, disksFilled, garbageMade,
 	onDemandReplaced, addressesSwapped,
 	lossAfterRecovery, repeatedRecovery, expiryUnderOverload, lifetimeAtWakening, expiryUnderSlew, fastVotersCutOff,
 	standbyPromoted, standbyBuilt, standbysToggled, standbyLost, standbyCalledEarly, standbyPromotedAgain, standbyBesideParking, laggardOrdered,

@@ -128,8 +128,7 @@ func (t *transfer) progress() {
 	case t.image != nil && t.left <= 0 && t.unsent == 0:
 		// The rows are read last, so a snapshot that is not a fixed view shows.
 		w.witnessCopy(t)
-		staged := newTable()
-		staged.replace(t.image.Span, t.image.Rows())
+		staged := t.stage()
 		t.finish(node.Fetched{State: t.image.State, Rows: staged}, t.image.Stored.Close())
 	default:
 		w.after(interval, t.progress)

@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
 )
@@ -286,10 +287,14 @@ func (w *world) checkAgreement(m *machine, r *replica.Replica, from uint64) {
 	}
 }
 
-func (w *world) digestRows(m *machine, r *replica.Replica) (sum uint64) {
+func (w *world) digestRows(m *machine, r *replica.Replica) uint64 {
 	m.drive.inspected = true
 	defer func() { m.drive.inspected = false }()
-	r.Rows().Scan(m.node.Spec().Span(r.Shard()), func(key, value []byte) bool {
+	return digestOf(r.Rows(), m.node.Spec().Span(r.Shard()))
+}
+
+func digestOf(from rows.Reader, span rows.Span) (sum uint64) {
+	from.Scan(span, func(key, value []byte) bool {
 		sum = (sum*31+xxhash.Sum64(key))*31 + xxhash.Sum64(value)
 		return true
 	})
