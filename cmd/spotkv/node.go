@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"os/signal"
 	"runtime/debug"
 	"syscall"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/driver/cloud"
 	"github.com/spotkv/spotkv/internal/driver/server"
+	"github.com/spotkv/spotkv/internal/driver/signals"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/ops/monitor"
@@ -32,6 +32,7 @@ const (
 	closeWithin = server.RecordWithin + time.Second
 	// maxNodeThreads is more than a node can keep busy; further ones would only spin.
 	maxNodeThreads = 8
+	leastMTU       = 576
 	minMemoryMB    = 64
 	maxMB          = 1 << 32
 )
@@ -48,6 +49,7 @@ type nodeCommand struct {
 	Seed       []string `placeholder:"ADDR" help:"Nodes to join through. Without any, this node waits to be a seed."`
 	SecretFile string   `placeholder:"FILE" help:"The cluster's secret, required off loopback."`
 	LinkMbit   float64  `placeholder:"M" help:"The machine's bandwidth each way, in Mbit/s. Copies stay below it."`
+	MTU        uint16   `name:"mtu" default:"1280" help:"The largest packet on connections to this node. Raise it only if every path in the cluster carries that: 9001 saves about 5% of the link."`
 	CapacityMB int64    `name:"capacity-mb" placeholder:"N" help:"Most MiB of replicas to hold. Defaults to what the disk allows."`
 	MemoryMB   int64    `name:"memory-mb" default:"1024" help:"MiB of memory to use. From 256 up, overload takes at most a quarter more."`
 	cloudFlags
@@ -72,6 +74,8 @@ func (c *nodeCommand) check() error {
 		return fmt.Errorf("--capacity-mb must be from 0 to %d", int64(maxMB))
 	case c.LinkMbit != 0 && !(c.LinkMbit >= 0.1 && c.LinkMbit <= 1e7):
 		return errors.New("--link-mbit must be from 0.1 to 10000000")
+	case c.MTU < leastMTU:
+		return fmt.Errorf("--mtu must be at least %d", leastMTU)
 	case c.GCPNotice != 0 && c.Cloud != "gcp":
 		return errors.New("--gcp-notice needs --cloud gcp")
 	case c.GCPNotice != 0 && (c.GCPNotice < time.Second || c.GCPNotice > time.Hour):
@@ -119,8 +123,6 @@ func (c *nodeCommand) Run() error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	signals := make(chan os.Signal, 2)
-	signal.Notify(signals, os.Interrupt, syscall.SIGTERM, syscall.SIGUSR1)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	log := c.logger()
@@ -136,7 +138,7 @@ func (c *nodeCommand) Run() error {
 	debug.SetGCPercent(200)
 	c.useProcessors(maxNodeThreads)
 	s := server.New(server.Config{
-		Dir: c.Dir, Listen: c.Listen, SecretFile: c.SecretFile,
+		Dir: c.Dir, Listen: c.Listen, SecretFile: c.SecretFile, MTU: int(c.MTU),
 		ReadDelay: c.DiskReadDelay, NewEvaluator: command.Evaluators(script.New), Log: log,
 		Node: node.Options{Seeds: c.Seed, Memory: memory, AwaitSpare: c.ReadyWhen == "spare", FirstKey: command.FirstKey, Machine: cluster.Machine{
 			Name: c.Name, Addr: c.Advertise, Pool: cluster.PoolID(c.Pool), Zone: cluster.ZoneID(c.Zone), Family: c.Family,
@@ -158,11 +160,11 @@ func (c *nodeCommand) Run() error {
 	if provider != nil {
 		go cloud.Watch(ctx, cloud.Measured(provider, metrics), log, s.Notify)
 	}
-	return supervise(ctx, s, signals, c.TermNotice, log)
+	return supervise(ctx, s, c.TermNotice, log)
 }
 
 // supervise runs the server until it ends, or a signal ends it.
-func supervise(ctx context.Context, s *server.Server, signals <-chan os.Signal, notice time.Duration, log *slog.Logger) error {
+func supervise(ctx context.Context, s *server.Server, notice time.Duration, log *slog.Logger) error {
 	ended := make(chan error, 1)
 	go func() { ended <- s.Run(ctx) }()
 	var overdue <-chan time.Time
@@ -172,7 +174,7 @@ func supervise(ctx context.Context, s *server.Server, signals <-chan os.Signal, 
 			return err
 		case <-overdue:
 			return errors.New("the node did not stop in time; its disk may be hung or full")
-		case received := <-signals:
+		case received := <-signals.Stops:
 			switch {
 			case received == os.Interrupt:
 				return nil // stopping at any moment is safe, and a hung disk must not delay it

@@ -111,6 +111,7 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 		{gauge, "doomed", "1 if the machine has a reclamation notice.", flag[r.Self.Doomed()]},
 		{gauge, "full", "1 if the node's shards refuse writes that would grow them, for want of space on it.", flag[r.Self.Full]},
 		{gauge, "ailing", "1 if the disk is hung or takes no writes, or the node is out of inodes or file descriptors.", flag[r.Self.Ailing]},
+		{gauge, "dir_in_memory", "1 if the data directory is in memory, where nothing outlives a reboot.", flag[s.volatile]},
 		{gauge, "resource_low", "1 if the node is running out of inodes or file descriptors.", flag[r.store.ResourceLow]},
 		{gauge, "slow", "1 if the machine keeps others waiting much longer than its neighbours do.", flag[r.Self.Slow]},
 		{gauge, "round_trip_lag_seconds", "The long round trips by which the machine is compared with its neighbours.", r.Lag.Network.Seconds()},

@@ -24,6 +24,8 @@ import (
 // Config says how to run a node.
 type Config struct {
 	Dir, Listen, SecretFile string
+	// MTU is transport.Options.MTU.
+	MTU int
 	// Node.Machine.Addr defaults to the address that was bound, and Name to Addr.
 	Node node.Options
 	// ReadDelay is added to every read that the store's cache misses, to simulate a slow disk.
@@ -55,6 +57,8 @@ type Server struct {
 	counts  counts
 	reading atomic.Pointer[reading]
 	trouble transport.TroubleLog
+	// volatile means that Dir is in memory. It is set before the first reading.
+	volatile bool
 
 	fs      vfs.FS
 	newNode func(node.Options, node.Env, disk.Contents, cluster.Now) (machine, error)
@@ -78,6 +82,9 @@ func (s *Server) Run(ctx context.Context) error {
 		return err
 	}
 	defer dir.Close()
+	if s.volatile = inMemory(s.config.Dir); s.volatile {
+		s.config.Log.Warn("--dir is in memory, so a reboot loses this node's copies, and a power cut of several nodes loses saved writes: outside a trial, use a disk", "dir", s.config.Dir)
+	}
 	var restarted time.Time
 	seeds := s.config.Node.Seeds
 	for {

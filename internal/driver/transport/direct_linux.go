@@ -136,3 +136,8 @@ func (d *directIO) setOption(name string, option, value int) error {
 	err := d.raw.Control(func(fd uintptr) { refusal = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) })
 	return errors.Join(err, os.NewSyscallError("set "+name, refusal))
 }
+
+func setSegmentSize(fd uintptr, bytes int) error {
+	const most = 1<<15 - 1 // that the kernel takes
+	return unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, min(bytes, most))
+}

@@ -24,3 +24,5 @@ func (d *directIO) tryRead([]byte) int { return 0 }
 func (d *directIO) retransmitting() bool { return false }
 
 func (d *directIO) tally() (tally, bool) { return tally{}, false }
+
+func setSegmentSize(uintptr, int) error { return nil }

@@ -47,6 +47,9 @@ func (m *machine) command() *exec.Cmd {
 	args = append(args, "--dir", m.dataDir(), "--listen", m.addr(), "--name", m.spec.ID, "--pool", m.spec.Pool, "--zone", m.spec.Zone,
 		"--memory-mb", strconv.Itoa(cmp.Or(f.opts.MemoryMB, defaultMemoryMB)),
 		"--cloud", m.metadata.Cloud, "--metadata-url", "http://"+m.metadataHTTP.Addr)
+	if f.opts.Boxes.Several() && f.opts.Servers == "" { // the overlay pays for each packet, and carries the largest
+		args = append(args, "--mtu", "65535")
+	}
 	if m.spec.Family != "" {
 		args = append(args, "--family="+m.spec.Family)
 	}

@@ -1,0 +1,16 @@
+# A signal just after a start killed the process, or was lost
+
+**Found by** a model-made review of public incident reports.
+
+**How it showed.** For about 20 ms, `SIGHUP` killed a node or gateway, and systemd left it stopped. A node went on running after `SIGUSR1` or `SIGTERM`.
+
+**Cause.** Signals were caught only after 270 packages were initialized and the flags parsed. Until then `SIGTERM` went to a context that a node does not use.
+
+**Fix.** `driver/signals` imports almost nothing, so it is initialized early, and catches them. The units restart a process that `SIGHUP` has ended.
+
+**What else was tried.** Nothing. `Type=notify` would hold back a reload, but not a restart.
+
+**What is left.** Go's runtime starts before any package. On a machine with a load of 70, `SIGHUP` still killed up to 2 ms after the start, and `SIGUSR1` was lost up to 6 ms after it.
+Under systemd the first costs a second, and the second waits out `TimeoutStopSec`. Neither loses data.
+
+**Test.** `test/faults/early_signal.py`.
