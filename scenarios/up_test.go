@@ -50,7 +50,7 @@ func up(t *testing.T, dir string, flags ...string) *simulation {
 		t.Log(lines.Text())
 		if words := strings.Fields(lines.Text()); strings.HasPrefix(lines.Text(), "ready") {
 			// A second try could apply an INCR twice. The timeout outlasts the gateway's holds.
-			client := redis.NewClient(&redis.Options{Addr: words[len(words)-1], MaxRetries: -1, ReadTimeout: 5 * time.Second})
+			client := redis.NewClient(&redis.Options{Addr: words[len(words)-1], ClientName: "impatient", MaxRetries: -1, ReadTimeout: 5 * time.Second})
 			t.Cleanup(func() { client.Close() })
 			return &simulation{t, dir, cmd, client}
 		}

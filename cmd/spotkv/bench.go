@@ -52,6 +52,8 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 	dialer := bench.RedisOver(dial, c.Addr, password)
 	if c.Unordered {
 		dialer = bench.Unordered(dialer)
+	} else {
+		dialer = bench.Impatient(dialer)
 	}
 	b, err := bench.New(dialer, bench.Data{Prefix: c.Prefix, Keys: c.Keys, ValueBytes: c.ValueBytes, Uniform: c.Uniform})
 	if err != nil {

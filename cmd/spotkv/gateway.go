@@ -33,7 +33,7 @@ type gatewayCommand struct {
 	TLSKey       string        `name:"tls-key" and:"tls" placeholder:"FILE" help:"That certificate's PEM key."`
 	AllowFlush   bool          `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
 	Unordered    bool          `help:"Let a connection's commands on different hash tags take effect in any order, which makes pipelines faster."`
-	Hold         time.Duration `placeholder:"DURATION" help:"How long a command is retried before it gets NOTAPPLIED or UNKNOWN. By default 4s for a read, and 2.5s for a write."`
+	Hold         time.Duration `placeholder:"DURATION" help:"How long a command is retried before it gets NOTAPPLIED or UNKNOWN. By default 2.5s for a write and 4s for a read, and a read that is alone on its connection waits for as long as its client does."`
 	SlowlogOver  time.Duration `default:"20ms" help:"How long a command must take to enter SLOWLOG."`
 	Successor    string        `placeholder:"HOST:PORT" help:"Another gateway, to which willing clients are sent when this one stops."`
 	MaxClients   uint16        `default:"10000" help:"The most connections. Memory may allow fewer."`

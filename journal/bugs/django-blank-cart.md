@@ -1,15 +1,13 @@
-# Django starts an empty session when a read fails (open)
+# Django started an empty session when a read failed
 
-**Found by** a model-made reading of the project's records.
+**Found by** a model-made reading of the project's records. A later model-made review found that overload alone did it.
 
-**How it showed.** Django's cache sessions take any exception from a read for a missing session. So a cart goes blank if its shard is away for over the 4 s of a read's hold.
+**How it showed.** Django's cache sessions take any exception from a read for a missing session. So a cart went blank if its shard was away for over the 4 s of a read's hold. Under overload it went blank after 150 to 800 ms, whatever `--hold` said.
 
-**Cause.** The gateway answers `NOTAPPLIED`, never a nil, and the library drops the difference. It does the same with a timeout or a closed connection. Without a majority, the only other answers are a value that may be stale, and none.
+**Cause.** The gateway answered `NOTAPPLIED`, never a nil, and the library drops the difference. Without a majority, the only other answers are a value that may be stale, and none.
 
-**Fix.** None short of a feature, which is a session backend that raises. A longer `--hold` covers a longer outage. As a default it would only move the limit, and keep every application's threads waiting for that long.
+**Fix.** None it is: [a read that is alone on its connection waits](../lone-reads-wait.md) for as long as its client does.
 
-**What else was tried.** Nothing.
+**What is left.** The library does the same with its own timeout, or with a gateway that dies.
 
-**Cost.** None.
-
-**Test.** `TestOpenBugAReadFailsInALongOutage` shows the gateway's side.
+**Test.** `TestALoneReadOutlastsAnOutageOrOverload`; `test/faults/django_blank_cart.py` and `django_blank_in_overload.py`.

@@ -6,11 +6,11 @@
 
 **Cause.** The library's. The gateway sends `NOTAPPLIED` or `UNKNOWN`, and the library drops an error where it expects an array.
 
-**Fix.** None. The manual says how to check the results.
+**Fix.** [A lone read waits](../lone-reads-wait.md), which mends the scans and `hGetAll`. A write cannot wait for ever, so the empty `EXEC` is left, and the manual says how to check it.
 
 **What else was tried.** Nothing was built. The only other reply is a closed connection. This version sends no name of its library, so the gateway would have to close it for every client.
 That fails all other callers on a shared connection, and makes several libraries [send their writes again](resent-write-applies-twice.md).
 
 **Cost.** None.
 
-**Test.** `test/faults/phpredis_hides_errors.py`, which is expected to fail. It needs `php` and `php-redis`.
+**Test.** `test/faults/phpredis_hides_errors.py`, which is expected to fail. `phpredis_reads_wait.py` has its reads, which pass. Both need `php` and `php-redis`.

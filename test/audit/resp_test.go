@@ -50,7 +50,9 @@ func dial(addr string) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: c, in: bufio.NewReader(c)}, nil
+	named := &conn{Conn: c, in: bufio.NewReader(c)}
+	named.pipeline(cmd("CLIENT", "SETNAME", "impatient")) // or a lone read would wait, and show no refusal
+	return named, nil
 }
 
 func cmd(words ...string) []string { return words }

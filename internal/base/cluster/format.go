@@ -7,12 +7,6 @@ import "fmt"
 // node's Format has reached that number. Zero, in older records, means one.
 type Format uint16
 
-// Format2 and Format3 are left for the gateway's last gates.
-const (
-	Format2 Format = 2
-	Format3 Format = 3
-)
-
 // Format5 is that of release ce999f9, and the floor. Nodes write nothing older, and work with no machine that does
 // not read it. What an earlier release stored still opens, and counts as this format from then on.
 const Format5 Format = 5

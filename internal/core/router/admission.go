@@ -49,7 +49,7 @@ const (
 	leastPlace = 100 * time.Millisecond
 )
 
-var errCellOverloaded = &Error{ErrNotApplied, "the cluster is overloaded, so the request was not sent"}
+var errCellOverloaded = refusal(OnLoad, "the cluster is overloaded, so the request was not sent")
 
 // admission is one cell's window, and the calls that wait for it.
 type admission struct {

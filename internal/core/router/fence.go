@@ -176,7 +176,7 @@ func (r *Router) failForGood(c *call, why obstacle) {
 		r.fail(c, reason)
 	case left <= r.options.Hold: // or a herald would not last, and the write itself waits
 		done := c.Done
-		herald := r.open(Call{Shard: c.Shard, Tag: c.Tag, Ticket: c.Ticket, Within: left, Done: func(Result) { done(Result{Err: &Error{ErrUnknown, reason}}) }})
+		herald := r.open(Call{Shard: c.Shard, Tag: c.Tag, Ticket: c.Ticket, Within: left, Done: func(Result) { done(Result{Err: &Error{Outcome: ErrUnknown, Reason: reason, Blame: OnRequest}}) }})
 		herald.herald, herald.awaits, c.Done = true, c.seq, func(Result) {}
 		r.fail(c, reason)
 		r.awaitFence(herald)

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -33,5 +32,5 @@ func (r *Router) waitedOut(c *Call) error {
 	if o.at == 0 || c.Waited == 0 || o.at < r.now.Mono-c.Waited {
 		return nil
 	}
-	return &Error{ErrNotApplied, fmt.Sprintf("%s, as an earlier command has found", o.obstacle.describe(c.Shard))}
+	return &Error{Outcome: ErrNotApplied, Reason: o.obstacle.describe(c.Shard) + ", as an earlier command has found", Blame: OnShard, Shard: c.Shard}
 }

@@ -104,7 +104,7 @@ func (p *pipeline) banOnAny() error {
 // refuse answers a command with the gateway's own error, and if it is a write, bans its tags.
 func (p *pipeline) refuse(o *op, err error) {
 	p.answer(o, p.server.failure(err))
-	if o.write {
+	if o.unserved = true; o.write {
 		p.banTags(o, err)
 	}
 }

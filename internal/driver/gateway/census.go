@@ -28,10 +28,7 @@ type lastCount struct {
 
 func (c *session) dbsize(command.Args) ([]byte, error) {
 	census, err := c.countKeys()
-	if err != nil {
-		return nil, readFailure(err)
-	}
-	return resp.AppendInt(nil, census[c.tx.db].Keys), nil
+	return resp.AppendInt(nil, census[c.tx.db].Keys), err
 }
 
 func (c *session) census(expiring bool) (census command.Census, err error) {

@@ -13,6 +13,24 @@ import (
 
 const maxLabel = 1024
 
+// A client asks for other service by ending its name with these words, after colons.
+const (
+	// unorderedName lets its commands on different tags overtake each other.
+	unorderedName = "unordered"
+	// impatientName has its reads fail as soon as its writes would.
+	impatientName = "impatient"
+)
+
+func wishesOf(name string) (unordered, impatient bool) {
+	for _, word := range slices.Backward(strings.Split(name, ":")) {
+		if word != unorderedName && word != impatientName {
+			break
+		}
+		unordered, impatient = unordered || word == unorderedName, impatient || word == impatientName
+	}
+	return unordered, impatient
+}
+
 // labels are what a client says of itself.
 type labels struct {
 	name, library, version string
@@ -30,7 +48,9 @@ func (c *session) setLabel(label *string, what string, value []byte) error {
 	defer c.mu.Unlock()
 	*label = string(value)
 	c.name.Store(new(c.labels.name))
-	c.optedOut = optsOut(c.labels.name)
+	c.pipe.mu.Lock()
+	defer c.pipe.mu.Unlock()
+	c.optedOut, c.pipe.impatient = wishesOf(c.labels.name)
 	return nil
 }
 

@@ -83,6 +83,9 @@ func (p *pipeline) within(o *op, write bool, now time.Duration) time.Duration {
 	case o.spent > 0:
 		hold = max(hold-o.spent, firstGrace)
 	}
+	if p.vigil != nil {
+		hold = min(hold, max(p.timeToWait(), leastRest))
+	}
 	if write {
 		hold = p.server.beforeStop(hold, now)
 	}

@@ -87,10 +87,7 @@ func (c *session) randomKey(command.Args) (reply []byte, err error) {
 		}
 		return err
 	})
-	if err != nil {
-		return nil, readFailure(err)
-	}
-	return reply, nil
+	return reply, err
 }
 
 // flush returns FLUSHDB or FLUSHALL.

@@ -110,7 +110,7 @@ func (p *pipeline) takeCalls(calls []router.Call, onlyFirst bool) []router.Call 
 			body := l.takeRun(most, next && (first.large || p.server.finishes(lightBytes)))
 			l.hash, l.sentAt = first.hash, now
 			call := router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Tag: l.hash, Ticket: &l.ticket, Waited: first.waited(now), Within: p.within(first, l.write, now), Body: body, Done: l.done}
-			if first.lone && p.ops.Len() == 1 {
+			if first.lone && p.ops.Len() == 1 && p.vigil == nil {
 				call.Patience = router.Impatient
 			}
 			calls = append(calls, call)
@@ -173,9 +173,11 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch size := len(result.Body); {
+	case result.Err != nil && p.withholds(l, result.Err):
+		return
 	case result.Err != nil:
 		p.noteFailure(l)
-		p.fail(l, result.Err)
+		p.fail(l, p.firstCause(l, result.Err))
 	case !p.server.pressed():
 		p.distribute(l, result.Body)
 	case size == 0 && !p.server.finishes(lightBytes), size > opBytes && !l.write && !p.server.finishes(p.held+size):
@@ -195,6 +197,9 @@ func (p *pipeline) endCall(l *lane) {
 	took := time.Since(p.server.started) - l.sentAt
 	if p.server.callTimes.observe(l.write, took); took >= p.server.SlowlogOver {
 		p.server.slow.note(p.session, l.ops[0].body, took)
+	}
+	if v := p.vigil; v != nil && v.lane == l {
+		p.endVigil(!l.ops[0].unserved)
 	}
 	p.noteTime(l, took)
 	p.noteEnd()

@@ -76,14 +76,6 @@ func TestOpenBugAFailedWatchAbortsTheNextCallersTransaction(t *testing.T) {
 	})
 }
 
-func TestOpenBugAReadFailsInALongOutage(t *testing.T) {
-	openBug(t, "Django would have taken the failed read for a missing session", func(t *testing.T) bool {
-		dial, stop := servePipesOver(t, taking(5*time.Second), Options{WriteHold: DefaultWriteHold})
-		defer stop()
-		return dial().do("get", "session").Err() != nil
-	})
-}
-
 func TestOpenBugSlowScriptsInAPipelineAreTakenForStalls(t *testing.T) {
 	openBug(t, "a script that works alone failed for lack of time, with no fault", func(t *testing.T) bool {
 		dial, stop := servePipesOver(t, taking(600*time.Millisecond), Options{WriteHold: DefaultWriteHold})

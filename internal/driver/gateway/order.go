@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -15,8 +14,6 @@ import (
 // carries out in a few rounds however long it is. journal/one-redis.md has the options and figures.
 
 const (
-	// unorderedName, as a client's name or the part after its last colon, lets its commands on different tags overtake each other.
-	unorderedName = "unordered"
 	// batchBytes bounds the commands of a batch, unless it has only one.
 	batchBytes = 4 << 20
 	// batchGrace is how long a batch may go on after its client has closed its end. One that
@@ -26,8 +23,6 @@ const (
 
 // ordered reports whether the connection's next command must take effect after all before it.
 func (c *session) ordered() bool { return !c.optedOut && !c.server.Unordered }
-
-func optsOut(name string) bool { return name[strings.LastIndexByte(name, ':')+1:] == unorderedName }
 
 // spread moves the commands at the front of the queue that need no order to the lanes of their tags.
 func (p *pipeline) spread() {
@@ -95,13 +90,18 @@ func (p *pipeline) finishBatch(results []txn.Result) {
 	defer p.mu.Unlock()
 	l := &p.queue
 	p.server.calls.Add(int64(-l.sent))
+	if p.batch = nil; results[0].Err != nil {
+		if p.withholds(l, results[0].Err) {
+			return
+		}
+		results[0].Err = p.firstCause(l, results[0].Err)
+	}
 	if slices.ContainsFunc(results, func(r txn.Result) bool { return r.Err != nil }) {
 		p.noteFailure(l)
 	}
 	for i, result := range results {
 		p.takeResult(l.ops[i], result)
 	}
-	p.batch = nil
 	p.endCall(l)
 }
 

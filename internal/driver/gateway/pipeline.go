@@ -64,6 +64,8 @@ type op struct {
 	// failed means that it is a write that was refused or got UNKNOWN, and ban is what that has banned, or nil.
 	failed bool
 	ban    *ban
+	// unserved means that the gateway has answered it with an error.
+	unserved bool
 }
 
 func (o *op) bytes() int { return opBytes + len(o.body) + 8*len(o.others) + len(o.reply) }
@@ -122,6 +124,14 @@ type pipeline struct {
 	pipelining bool
 	fence      *fence
 	haste      haste
+	// company counts the commands for shards since none was unanswered, and came is when the first of them did.
+	company int
+	came    time.Duration
+	// impatient means that the client has asked that its reads do not wait.
+	impatient bool
+	vigil     *vigil
+	// ownRead means that the reader has a command in hand that company counts.
+	ownRead bool
 	// ended means that no more replies will come, and broken that none can be written.
 	ended, broken bool
 
@@ -212,8 +222,14 @@ func (p *pipeline) flush() {
 func (p *pipeline) settle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.await(func() bool { return p.ops.Len() > 0 || p.sight.probing })
+	if p.company > 0 && p.ops.Len() > 0 && !p.ownRead {
+		p.company++
+		p.cutVigil()
+	}
+	p.await(p.unsettled)
 }
+
+func (p *pipeline) unsettled() bool { return p.ops.Len() > 0 || p.sight.probing }
 
 // awaitWritten waits until every reply is written, so that a client who has not
 // authenticated cannot pile them up.
@@ -233,6 +249,10 @@ func (p *pipeline) awaitWritten() {
 func (p *pipeline) add(o op) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.company > 0 || (o.reply == nil && o.refusal == nil) {
+		p.noteCompany()
+	}
+	defer func() { p.ownRead = false }()
 	if o.reply == nil && o.refusal == nil {
 		o.spent += p.awaitFences(o.hash, o.others)
 	}
@@ -303,6 +323,9 @@ func (p *pipeline) advance() {
 		p.ops.PopFront()
 		*o = op{}
 		keep(&p.spareOps, o)
+	}
+	if p.ops.Len() == 0 && !p.ownRead {
+		p.company = 0
 	}
 	if p.broken {
 		p.out = nil
@@ -376,6 +399,7 @@ func (p *pipeline) hangUp() {
 		p.giveUpBatch()
 	}
 	p.hungUp = true
+	p.cutVigil()
 	for _, call := range p.outside {
 		if call.Write || p.over {
 			p.server.backend.GiveUp(call.Ticket)
@@ -416,9 +440,9 @@ func (p *pipeline) call(call router.Call) (result router.Result) {
 
 // end lets the writer finish, once every command is answered.
 func (p *pipeline) end() {
-	p.settle()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.await(p.unsettled)
 	p.ended = true
 	p.setPipelining(false)
 	p.in.chunks.Clear()

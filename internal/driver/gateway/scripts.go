@@ -31,13 +31,10 @@ func (c *session) findScript(name []byte) ([]byte, error) {
 	}
 	began := time.Now()
 	source, err := c.scriptStore().Script(sha)
-	if c.spent = time.Since(began); err != nil {
-		return nil, readFailure(err)
-	}
-	if source != nil {
+	if c.spent = time.Since(began); source != nil {
 		s.rememberScript(sha, source)
 	}
-	return source, nil
+	return source, err
 }
 
 // resolveScript turns EVALSHA into EVAL. An unknown script is left for the
@@ -48,7 +45,13 @@ func (c *session) resolveScript(spec *command.Spec, args command.Args) (*command
 		c.server.rememberScript(script.SHA(args[1]), args[1])
 		return spec, args, nil
 	}
-	source, err := c.findScript(args[1])
+	find := func() ([]byte, error) { return c.findScript(args[1]) }
+	source, err := find()
+	if err != nil && !spec.Has(command.Write) && !c.tx.open {
+		source, err = c.patiently(find)
+	} else if err != nil {
+		err = readFailure(err)
+	}
 	if source != nil {
 		args[0], args[1] = []byte(strings.Replace(spec.Name, "sha", "", 1)), source
 	}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -61,7 +62,7 @@ type Options struct {
 	AllowFlush bool
 	// Unordered lets a connection's commands on different hash tags take effect in any order.
 	Unordered bool
-	// Hold and WriteHold are the backend's, as in router.Options.
+	// Hold and WriteHold are the backend's, as in router.Options. A Hold that is given also bounds the wait of a lone read.
 	Hold, WriteHold time.Duration
 	// Successor is the address that clients who ask are sent to when this gateway stops.
 	Successor  string
@@ -105,6 +106,8 @@ type server struct {
 	fences      fences
 	uses        uses
 	reserve     *reserve
+	room        waitingRoom
+	longestWait time.Duration // of a lone read
 	coordinator *txn.Coordinator
 	shortage    chan struct{} // see pressed
 	surveys     chan struct{} // has an item for each under way
@@ -152,6 +155,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	if o.Memory.Heap == 0 {
 		o.Memory = budget.ForGateway(DefaultMemory)
 	}
+	longestWait := cmp.Or(o.Hold, math.MaxInt64)
 	o.Hold = cmp.Or(o.Hold, router.DefaultHold)
 	o.WriteHold = cmp.Or(o.WriteHold, o.Hold)
 	if o.Log == nil {
@@ -169,7 +173,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	s := &server{
 		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), counts: newCommandCounts(), hangups: watch,
 		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{}, shortage: make(chan struct{}, 1),
-		surveys: make(chan struct{}, maxSurveys), reserve: newReserve(&o),
+		surveys: make(chan struct{}, maxSurveys), reserve: newReserve(&o), longestWait: longestWait, room: waitingRoom{lines: map[cluster.ShardID]*line{}},
 	}
 	defer s.look(nil, watch.close) // a connection may have a last look to come
 	s.coordinator = txn.New(backend, txn.Options{Session: rand.Uint64(), Now: s.now, Hold: o.Hold, WriteHold: o.WriteHold, ImageBytes: int(o.Memory.Commands / 2)})

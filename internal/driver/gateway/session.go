@@ -138,7 +138,9 @@ func (c *session) readCommands() (left bool) {
 		}
 		c.limitWait()
 		midway := c.reader.Midway()
-		if err := c.reader.Fill(&c.pipe); err != nil {
+		if err := c.reader.Fill(&c.pipe); errors.Is(err, os.ErrDeadlineExceeded) && c.finishesTransaction() {
+			continue
+		} else if err != nil {
 			if secure, ok := c.conn.(*tls.Conn); ok && !secure.ConnectionState().HandshakeComplete {
 				c.server.handshakes.Note(c.socket.RemoteAddr(), err)
 			}
@@ -224,6 +226,8 @@ func (c *session) limitWait() {
 	defer c.mu.Unlock()
 	deadline := c.stopAt
 	switch {
+	case c.finishesTransaction():
+		deadline = c.server.started.Add(time.Duration(c.server.failsAt.Load()))
 	case !deadline.IsZero():
 	case !c.trusted:
 		deadline = c.greeted.Add(clientTimeout)

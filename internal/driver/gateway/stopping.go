@@ -52,7 +52,13 @@ func (s *server) beforeStop(hold, now time.Duration) time.Duration {
 	return hold
 }
 
-// stop ends the reading of commands. Those already read are still answered.
+// finishesTransaction reports whether a stopping gateway goes on reading a connection. A library that reconnects
+// by itself would send the rest of a transaction without its WATCH or MULTI. It is for the reader.
+func (c *session) finishesTransaction() bool {
+	return (c.tx.open || c.tx.doomed || len(c.tx.tokens) > 0) && time.Since(c.server.started) < time.Duration(c.server.failsAt.Load())
+}
+
+// stop ends the reading of commands, once no transaction is open. Those already read are still answered.
 func (c *session) stop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -62,6 +68,7 @@ func (c *session) stop() {
 		notice = resp.AppendInt(resp.AppendInt(notice, c.server.started.UnixMilli()), int64(moveGrace/time.Second))
 		c.pipe.push(resp.AppendBulk(notice, c.server.Successor))
 	}
+	c.deadline = c.stopAt
 	_ = c.socket.SetReadDeadline(c.stopAt)
 }
 

@@ -67,11 +67,7 @@ func (c *session) gather(run func(command.Keyspace) ([]byte, error)) ([]byte, er
 		held.Add(-int64(nameCost(name)))
 		s.held.Add(-int64(nameCost(name)))
 	}
-	reply, err := run(keyspace)
-	if err != nil {
-		return nil, readFailure(err)
-	}
-	return reply, nil
+	return run(keyspace)
 }
 
 func nameCost(name []byte) int { return nameBytes + 2*len(name) }

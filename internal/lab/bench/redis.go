@@ -35,7 +35,13 @@ func RedisOver(dial loadgen.DialFunc, addrs []string, password string) Dialer {
 }
 
 // Unordered has the connections of a Dialer from Redis or RedisOver opt out of a gateway's order across keys.
-func Unordered(dial Dialer) Dialer {
+// They are Impatient too.
+func Unordered(dial Dialer) Dialer { return named(dial, true) }
+
+// Impatient has them ask that reads be refused under overload, where a lone one would wait.
+func Impatient(dial Dialer) Dialer { return named(dial, false) }
+
+func named(dial Dialer, unordered bool) Dialer {
 	return func(ctx context.Context, n int) (Conn, error) {
 		conn, err := dial(ctx, n)
 		if err != nil {
@@ -43,7 +49,7 @@ func Unordered(dial Dialer) Dialer {
 		}
 		ctx, cancel := context.WithTimeout(ctx, redisTimeout)
 		defer cancel()
-		if err := conn.(*redisConn).Unorder(ctx); err != nil {
+		if err := conn.(*redisConn).Name(ctx, unordered); err != nil {
 			return nil, err
 		}
 		return conn, nil

@@ -49,10 +49,14 @@ func Dial(ctx context.Context, dial DialFunc, addr, password string, buffer int)
 	return c, nil
 }
 
-// Unorder lets a gateway apply this connection's commands on different keys in any order.
-// To other servers it is only a name. If it fails, the connection is closed.
-func (c *Conn) Unorder(ctx context.Context) error {
-	c.Command(3, "CLIENT").Text("SETNAME").Text("unordered")
+// Name asks a gateway to refuse this connection's reads as soon as its writes, so that refusals can be counted. With unordered, it
+// may also apply its commands on different keys in any order. To other servers it is only a name. If it fails, the connection is closed.
+func (c *Conn) Name(ctx context.Context, unordered bool) error {
+	name := "impatient"
+	if unordered {
+		name += ":unordered"
+	}
+	c.Command(3, "CLIENT").Text("SETNAME").Text(name)
 	if err := c.expectOK(ctx); err != nil {
 		return fmt.Errorf("name the connection to %s: %w", c.RemoteAddr(), err)
 	}

@@ -78,8 +78,8 @@ func (c *client) connect() error {
 		breaks, restarts := gw.breaks.Load(), gw.restarts.Load()
 		ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 		conn, err := loadgen.Dial(ctx, g.cfg.Dial, gw.addr, g.cfg.Password, replyBuffer)
-		if err == nil && c.unordered {
-			err = conn.Unorder(ctx)
+		if err == nil {
+			err = conn.Name(ctx, c.unordered)
 		}
 		cancel()
 		if err == nil {

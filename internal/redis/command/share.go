@@ -18,9 +18,6 @@ import (
 // This file is a shard's side of a transaction across shards, which package txn drives.
 // The keys that a shard's commands have read are what it locks, or what is checked afterwards.
 
-// IsUnknown reports whether the reply to a Share says that the node runs none yet.
-func IsUnknown(reply []byte) bool { return bytes.HasPrefix(reply, []byte("-ERR unknown command")) }
-
 // Share is one shard's part of a transaction.
 type Share struct {
 	// Watches are the tokens of its watched keys, joined.

@@ -186,7 +186,7 @@ func notApplied(reason string) error {
 // asNotApplied is for the failure of a call that cannot have changed a key.
 func asNotApplied(err error) error {
 	if e, ok := errors.AsType[*router.Error](err); ok && errors.Is(e, router.ErrUnknown) {
-		return notApplied(e.Reason)
+		return &router.Error{Outcome: router.ErrNotApplied, Reason: e.Reason, Blame: e.Blame, Shard: e.Shard}
 	}
 	return err
 }
