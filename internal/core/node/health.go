@@ -34,8 +34,6 @@ type health struct {
 	final, reclaimed bool
 	// accurate is when the announced deadline was last right, or zero after a notice.
 	accurate time.Duration
-	// logged is what the log last said of its being slow, and long slow.
-	logged [2]bool
 	// probing is when an empty write to the log began, until it is durable.
 	probing time.Duration
 }
@@ -76,25 +74,16 @@ func (n *Node) timeDisk() {
 	if n.health.probing != 0 {
 		wait = max(wait, n.now.Mono-n.health.probing)
 	}
-	n.roster.TimeDisk(wait)
+	n.slowness.TimeDisk(wait)
 	if n.env.Packets != nil {
-		n.roster.CountPackets(n.env.Packets)
+		n.slowness.CountPackets(n.env.Packets)
 	}
 }
 
-func (n *Node) tickSlowness() {
-	if n.roster.WantsDiskProbe() && n.health.probing == 0 {
+func (n *Node) probeDisk() {
+	if n.slowness.WantsDiskProbe() && n.health.probing == 0 {
 		n.health.probing = n.now.Mono
 		n.host.ProbeDisk(func() { n.health.probing = 0 })
-	}
-	self := n.roster.Self()
-	if state := [2]bool{self.Slow, self.LongSlow}; state != n.health.logged {
-		n.health.logged = state
-		own, usual := n.roster.Lag(), n.roster.UsualLag()
-		n.env.Log.Warn("speed changed", "slow", self.Slow, "giving_up_replicas", self.LongSlow,
-			"round_trip", own.Network, "neighbours_round_trip", usual.Network, "disk", own.Disk, "neighbours_disk", usual.Disk,
-			"processor", own.Processor, "neighbours_processor", usual.Processor,
-			"packets", own.Sent, "lost", own.Lost, "neighbours_packets", usual.Sent, "neighbours_lost", usual.Lost)
 	}
 }
 
@@ -142,7 +131,7 @@ func (n *Node) tickHealth() {
 		n.roster.Announce(func(m *cluster.Machine) { m.SetRestarted(false) })
 	}
 	n.tickSpace()
-	n.tickSlowness()
+	n.probeDisk()
 	shortage := n.env.Disk.Shortage()
 	ailing := n.hung() || n.outOfSpace() || shortage != nil
 	if deadline.Sub(self.Deadline).Abs() <= time.Second/2 {

@@ -10,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/planner"
 	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/core/roster"
+	"github.com/spotkv/spotkv/internal/core/slowness"
 )
 
 const (
@@ -239,6 +240,7 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	n.spec, n.out.Header.Cluster = spec, spec.ID
 	n.founding.waiting, n.joining.next, n.joining.entered = nil, 0, n.now.Mono
 	n.roster = roster.New(self, n.out, n.env.Rand, n.now.Mono)
+	n.slowness = slowness.New(n.roster, n.out, n.env.Log, n.now.Mono)
 	n.roster.Merge(machines)
 	if n.readiness = (readiness{roster: n.roster, log: n.env.Log}); n.options.AwaitSpare {
 		n.readiness.begin(len(n.cells.atlas), n.now.Mono)

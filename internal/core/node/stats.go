@@ -47,7 +47,7 @@ func (n *Node) Stats() Stats {
 	}
 	s.Format, s.Planning, s.ExpiryHeld = n.Format(), n.planning.planner != nil, n.clock.Held()
 	s.UsedBytes, s.DiskWait = n.host.Used(), n.host.DiskWait()
-	s.Memory, s.Lag = n.host.Usage(), n.roster.Lag()
+	s.Memory, s.Lag = n.host.Usage(), n.slowness.Lag()
 	s.Received = n.fetches.received
 	for _, r := range n.host.Replicas() {
 		if s.Replicas++; r.Leads() {

@@ -225,7 +225,7 @@ func (w *world) receive(m *machine, f *wire.Frame) {
 	for _, c := range f.Control {
 		switch c := c.(type) {
 		case *wire.Ping:
-			h.Roster.OnPing(f.From, c, 0, cluster.Ceiling{})
+			h.Roster.OnPing(f.From, c, wire.Pong{})
 		case *wire.Pong:
 			h.Roster.OnPong(f.From, c)
 		case *wire.Machines:

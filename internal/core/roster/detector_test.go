@@ -108,7 +108,7 @@ func (m *mesh) deliver(f *wire.Frame) {
 	for _, c := range f.Control {
 		switch c := c.(type) {
 		case *wire.Ping:
-			r.OnPing(f.From, c, 0, cluster.Ceiling{})
+			r.OnPing(f.From, c, wire.Pong{})
 		case *wire.Pong:
 			r.OnPong(f.From, c)
 		case *wire.Suspect:
@@ -191,7 +191,7 @@ func TestOneObserverIsEnough(t *testing.T) {
 
 func TestOneSuspectLeadsToItsWholePool(t *testing.T) {
 	m := newMesh()
-	m.run(watchInterval-m.now%watchInterval+10*ms, nil) // so that no watcher finds them
+	m.run(WatchInterval-m.now%WatchInterval+10*ms, nil) // so that no watcher finds them
 	m.run(230*ms, m.kill(pool(4)...)[:1])
 	m.wantVerdicts(t)
 }
@@ -327,7 +327,7 @@ func TestOneBurstOfLateFramesPutsOffNoVerdict(t *testing.T) {
 
 func TestPromptFramesSpareANodeItsRollCall(t *testing.T) {
 	m := newMesh()
-	m.run(watchInterval-m.now%watchInterval+10*ms, nil) // so that no watcher pings
+	m.run(WatchInterval-m.now%WatchInterval+10*ms, nil) // so that no watcher pings
 	r, pings := m.rosters[9], 0
 	r.OnSuspect(m.kill(20)[0])
 	for range 100 {

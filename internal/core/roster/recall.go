@@ -19,7 +19,7 @@ func (r *Roster) recall() {
 			return
 		}
 		if due := max(first.probe.nextPing, r.recallsSpent-(recallBurst-1)*recallGap); r.now < due {
-			if due-r.now < watchInterval/2 { // or it can share the next watch's wake-up
+			if due-r.now < WatchInterval/2 { // or it can share the next watch's wake-up
 				r.wake = min(r.wake, due)
 			}
 			return

@@ -1,6 +1,10 @@
 package roster
 
-import "time"
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/stat"
+)
 
 // When a queue fills, the answers that would show it are the ones still on their way. So round trips
 // say too late that the network is congested, or that this node is starved. A verdict therefore needs
@@ -47,7 +51,7 @@ func (r *Roster) othersAnswerSince(since time.Duration) bool {
 				asked = append(asked, p.promptAt)
 			}
 		}
-		c.passed, c.stale = nthLongest(asked, min(max((len(asked)-1)/2, 1), rollCallQuorum)), false
+		c.passed, c.stale = stat.NthLongest(asked, min(max((len(asked)-1)/2, 1), rollCallQuorum)), false
 	}
 	if c.passed >= since {
 		return true

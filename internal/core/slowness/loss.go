@@ -1,4 +1,4 @@
-package roster
+package slowness
 
 import (
 	"slices"
@@ -32,13 +32,13 @@ func (c packetCount) lossy() bool {
 }
 
 // CountPackets calls count at the end of each interval, for what each connection has carried since.
-func (r *Roster) CountPackets(count func() []wire.Packets) {
-	l := &r.lag
-	if r.now < l.until {
+func (j *Judge) CountPackets(count func() []wire.Packets) {
+	l := &j.lag
+	if j.now < l.until {
 		return
 	}
-	l.packets = slices.DeleteFunc(l.packets, func(c packetCount) bool { return r.now-c.at >= lossWindow })
-	l.packets = append(l.packets, packetCount{r.now, count()})
+	l.packets = slices.DeleteFunc(l.packets, func(c packetCount) bool { return j.now-c.at >= lossWindow })
+	l.packets = append(l.packets, packetCount{j.now, count()})
 }
 
 // sinceFirstLoss leaves out the packets from before a trouble began, which would make it look slighter.

@@ -1,4 +1,4 @@
-package roster
+package slowness
 
 import (
 	"testing"
@@ -47,11 +47,11 @@ func TestLossesAreNotJudgedBeforeMostNeighboursHaveAnswered(t *testing.T) {
 	for lost, wantSlow := range map[int64]bool{50: false, 0: true} {
 		c := counted(links...)
 		for peer := cluster.NodeID(3); peer <= 8; peer++ {
-			c.Get(peer).Zone = "elsewhere"
+			c.roster.Get(peer).Zone = "elsewhere"
 		}
 		c.judge()
 		for i, p := range c.nearest() {
-			c.onOpinion(p, &wire.Pong{Sent: c.Roster.now, Lag: &wire.Lag{Sent: 1000, Lost: lost}})
+			c.OnPong(p.ID, &wire.Pong{Sent: c.now, Lag: &wire.Lag{Sent: 1000, Lost: lost}})
 			if c.self.Slow && (i < 2 || !wantSlow) {
 				t.Fatalf("it is slow after %d answers of %d lost in 1000", i+1, lost)
 			}

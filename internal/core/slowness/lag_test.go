@@ -1,19 +1,40 @@
-package roster
+package slowness
 
 import (
+	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/roster"
 )
+
+// cell is the judge of one of eight machines.
+type cell struct{ *Judge }
+
+func (*cell) Send(cluster.Contact, *wire.Frame) {}
+
+func newCell() *cell {
+	c := &cell{}
+	out := wire.NewOutbox(c)
+	table := roster.New(cluster.Machine{ID: 1}, out, rand.New(rand.NewPCG(1, 1)), 2*time.Second)
+	for id := cluster.NodeID(2); id <= 8; id++ {
+		table.Merge([]cluster.Machine{{ID: id}})
+	}
+	c.Judge = New(table, out, slog.New(slog.DiscardHandler), 2*time.Second)
+	return c
+}
 
 func TestAPauseOfTheDiskCountsAtItsFullLength(t *testing.T) {
 	const ms, pause = time.Millisecond, 100 * time.Millisecond
 	for caught, want := range map[time.Duration][]time.Duration{40 * ms: {pause, pause}, 10 * ms: {10 * ms, pause}} {
 		c := newCell()
+		began := c.now
 		for _, waited := range []time.Duration{caught, pause} {
-			c.Advance(c.now + waited)
+			c.Advance(began + waited)
 			c.TimeDisk(waited)
 			c.endInterval()
 		}
@@ -34,12 +55,12 @@ func (c *cell) feel(wait time.Duration, intervals int) (asks int) {
 		c.Advance(c.lag.until)
 		c.noteWait(wait, disk)
 		c.judge()
-		if c.slowness.asked != c.Roster.now {
+		if c.asked != c.now {
 			continue
 		}
 		asks++
 		for _, p := range c.nearest() {
-			c.onOpinion(p, &wire.Pong{Sent: c.Roster.now, Latest: &wire.Lag{Disk: time.Millisecond}, Lag: &wire.Lag{Disk: 20 * time.Millisecond}})
+			c.OnPong(p.ID, &wire.Pong{Sent: c.now, Latest: &wire.Lag{Disk: time.Millisecond}, Lag: &wire.Lag{Disk: 20 * time.Millisecond}})
 		}
 	}
 	return asks
@@ -52,7 +73,7 @@ func TestAnExcusedMachineAsksAgainOnlyOnceItIsWorseThanItsExcuse(t *testing.T) {
 	}
 	c.feel(100*time.Millisecond, ownRank)
 	if !c.self.Slow {
-		t.Errorf("it is not slow: %+v", c.slowness)
+		t.Errorf("it is not slow: %+v", c.Judge)
 	}
 }
 
@@ -60,11 +81,11 @@ func TestAnExcusedMachineAsksAgainOnlyOnceItIsWorseThanItsExcuse(t *testing.T) {
 func TestAnswersToAnotherProcessDoNotHideLaterOnes(t *testing.T) {
 	c := newCell()
 	for _, p := range c.nearest() {
-		c.onOpinion(p, &wire.Pong{Sent: c.Roster.now + time.Hour, Lag: &wire.Lag{Disk: time.Second}})
+		c.OnPong(p.ID, &wire.Pong{Sent: c.now + time.Hour, Lag: &wire.Lag{Disk: time.Second}})
 	}
 	c.feel(100*time.Millisecond, 2*ownRank)
 	if !c.self.Slow {
-		t.Errorf("it is not slow: %+v", c.slowness)
+		t.Errorf("it is not slow: %+v", c.Judge)
 	}
 }
 
@@ -72,13 +93,13 @@ func TestFalseAlarmsOfOnePartDoNotDelayTheVerdictOnAnother(t *testing.T) {
 	c := newCell()
 	c.feel(60*time.Millisecond, 2*ownRank)
 	c.feel(0, 2*lagFigures)
-	c.slowness.restedAt = c.Roster.now + askBurst*askEvery // as if it had just used its last turn
+	c.restedAt = c.now + askBurst*askEvery // as if it had just used its last turn
 	for range ownRank {
 		c.Advance(c.lag.until)
 		c.noteWait(100*time.Millisecond, processor)
 		c.judge()
 	}
-	if c.slowness.asked != c.Roster.now {
-		t.Errorf("it has not asked its neighbours: %+v", c.slowness)
+	if c.asked != c.now {
+		t.Errorf("it has not asked its neighbours: %+v", c.Judge)
 	}
 }

@@ -1,18 +1,21 @@
-package roster
+// Package slowness is a node's judgement whether its own machine is slow.
+//
+// It is when its lag stands out from that of its neighbours, the next few in its
+// zone. It finds that out itself, since only it sees all its links, and says so in its record.
+// So the whole cell has one opinion, and a slow machine cannot blame the others. What slows a
+// zone or a cell slows the neighbours too, and then nothing is said.
+package slowness
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/roster"
 )
-
-// A machine is slow when its lag stands out from that of its neighbours, the next few in its
-// zone. It finds that out itself, since only it sees all its links, and says so in its record.
-// So the whole cell has one opinion, and a slow machine cannot blame the others. What slows a
-// zone or a cell slows the neighbours too, and then nothing is said.
 
 const (
 	neighbours = 5
@@ -62,8 +65,23 @@ type opinion struct {
 func latestOf(o *opinion) *wire.Lag { return &o.latest }
 func peakOf(o *opinion) *wire.Lag   { return &o.peak }
 
-// slowness is a node's judgement of itself.
-type slowness struct {
+// peer is what is known of another machine.
+type peer struct {
+	// trip is the shortest round trip in the interval of the last one, which a lost packet does not lengthen.
+	trip, tripAt time.Duration
+	opinion      opinion
+}
+
+// Judge measures a node, compares it with its neighbours, and says the verdict in its record.
+type Judge struct {
+	roster *roster.Roster
+	self   *roster.Peer
+	out    *wire.Outbox
+	log    *slog.Logger
+	now    time.Duration
+	known  map[cluster.NodeID]*peer
+	lag    lag
+
 	// suspected is since when its figures have stood out, or zero. Only opinions that
 	// were asked for since then can make it slow.
 	suspected time.Duration
@@ -83,79 +101,103 @@ type slowness struct {
 	due time.Duration
 }
 
-func (r *Roster) measuring() bool { return r.now < r.slowness.measureUntil }
+// New returns the judge of a table's own machine.
+func New(table *roster.Roster, out *wire.Outbox, log *slog.Logger, now time.Duration) *Judge {
+	return &Judge{roster: table, self: table.Self(), out: out, log: log, now: now, known: map[cluster.NodeID]*peer{}, lag: lag{since: now, until: now + lagInterval}}
+}
 
-// tickSlowness ends an interval if it is over, and returns when to call it next.
-func (r *Roster) tickSlowness() time.Duration {
-	s := &r.slowness
-	reached := s.due != 0 && r.now >= s.due
-	if reached {
-		r.timeWaking(r.now - s.due)
+// Advance sets the time.
+func (j *Judge) Advance(now time.Duration) { j.now = now }
+
+func (j *Judge) peer(id cluster.NodeID) *peer {
+	if j.known[id] == nil {
+		j.known[id] = &peer{}
 	}
-	if r.now >= r.lag.until {
-		r.judge()
+	return j.known[id]
+}
+
+// Answer adds to a pong the figures that a neighbour's ping asks for.
+func (j *Judge) Answer(from cluster.NodeID, ping *wire.Ping, pong *wire.Pong) {
+	if ping.Compare {
+		pong.Latest = new(j.lagFor(from))
+		pong.Lag = new(j.withPeaks(*pong.Latest))
+	}
+	if ping.Measure {
+		j.measureUntil = j.now + measureFor
+	}
+}
+
+func (j *Judge) measuring() bool { return j.now < j.measureUntil }
+
+// Tick ends an interval if it is over, and returns when to call it next.
+func (j *Judge) Tick() time.Duration {
+	reached := j.due != 0 && j.now >= j.due
+	if reached {
+		j.timeWaking(j.now - j.due)
+	}
+	if j.now >= j.lag.until {
+		j.judge()
 	}
 	switch {
-	case r.measuring() && (reached || s.due == 0 || s.due-r.now > 2*probeGap):
-		s.due = r.now + r.between(probeGap/10, 2*probeGap)
-	case r.measuring():
-	case r.lag.watchful:
-		s.due = r.lag.until
+	case j.measuring() && (reached || j.due == 0 || j.due-j.now > 2*probeGap):
+		j.due = j.now + j.between(probeGap/10, 2*probeGap)
+	case j.measuring():
+	case j.lag.watchful:
+		j.due = j.lag.until
 	default:
-		s.due = r.nextWatch
+		j.due = j.now.Truncate(roster.WatchInterval) + roster.WatchInterval
 	}
-	return s.due
+	return j.due
 }
 
 // WantsDiskProbe reports whether the node should time an empty write to its log.
-func (r *Roster) WantsDiskProbe() bool {
-	return r.measuring() && r.now-r.lag.diskBusy >= probeGap
+func (j *Judge) WantsDiskProbe() bool {
+	return j.measuring() && j.now-j.lag.diskBusy >= probeGap
 }
 
-func (r *Roster) judge() {
-	s := &r.slowness
-	latest := r.endInterval()
-	if s.usual = r.usualLag(latestOf, 0, opinionFor); r.self.Slow {
-		r.reviewSlowness()
+func (j *Judge) judge() {
+	latest := j.endInterval()
+	if j.usual = j.usualLag(latestOf, 0, opinionFor); j.self.Slow {
+		j.reviewSlowness()
 	}
-	own, waits := r.Lag(), waitsOf(s.usual)
+	own, waits := j.Lag(), waitsOf(j.usual)
 	if !standsOut(own, waits) {
-		s.suspected = 0
-	} else if s.suspected == 0 {
-		s.suspected = r.now
+		j.suspected = 0
+	} else if j.suspected == 0 {
+		j.suspected = j.now
 	}
-	pressing := r.self.Slow || s.suspected != 0
+	pressing := j.self.Slow || j.suspected != 0
 	if !pressing && !standsOut(latest, waits) {
 		return
 	}
 	// The network needs no work to be measured.
-	measure := r.self.Slow || standsOut(wire.Lag{Processor: max(own.Processor, latest.Processor), Disk: max(own.Disk, latest.Disk)}, waits)
+	measure := j.self.Slow || standsOut(wire.Lag{Processor: max(own.Processor, latest.Processor), Disk: max(own.Disk, latest.Disk)}, waits)
 	if measure {
-		s.measureUntil = r.now + measureFor
+		j.measureUntil = j.now + measureFor
 	}
 	// One bad figure has the neighbours start measuring too, unless that would use up what a verdict needs.
-	owed, about, turns := s.restedAt-r.now, partsStandingOut(own, waits), time.Duration(askBurst)
-	if about&^s.askedAbout != 0 {
+	owed, about, turns := j.restedAt-j.now, partsStandingOut(own, waits), time.Duration(askBurst)
+	if about&^j.askedAbout != 0 {
 		turns++ // or a part's false alarms would keep it from asking about another
 	}
-	if (!pressing && (owed > 0 || !measure)) || owed > (turns-1)*askEvery || r.now-s.asked < askGap || !r.hasRoomForSlow() {
+	if (!pressing && (owed > 0 || !measure)) || owed > (turns-1)*askEvery || j.now-j.asked < askGap || !j.hasRoomForSlow() {
 		return
 	}
-	s.lasting = s.suspected != 0 && r.now-s.suspected >= longestBurst && standsOut(latest, waits)
+	j.lasting = j.suspected != 0 && j.now-j.suspected >= longestBurst && standsOut(latest, waits)
 	// Where their peaks would excuse it, it keeps its turn for when the burst is over. They still measure then.
-	if s.suspected != 0 && !s.lasting && r.mayBeBurst(own, waitsOf(r.usualLag(peakOf, 0, measureFor-longestBurst))) {
+	if j.suspected != 0 && !j.lasting && j.mayBeBurst(own, waitsOf(j.usualLag(peakOf, 0, measureFor-longestBurst))) {
 		return
 	}
-	s.asked, s.restedAt, s.askedAbout = r.now, max(s.restedAt, r.now)+askEvery, about
-	for _, p := range r.nearest() {
-		r.out.Control(p.Contact(), &wire.Ping{Sent: r.now, Compare: true, Measure: measure})
+	j.asked, j.restedAt, j.askedAbout = j.now, max(j.restedAt, j.now)+askEvery, about
+	for _, p := range j.nearest() {
+		j.out.Control(p.Contact(), &wire.Ping{Sent: j.now, Compare: true, Measure: measure})
 	}
 }
 
 // mayBeBurst reports whether a trouble is one that the neighbours have had at their peaks, or came
-// amid large messages. Those of a bulk load upset the first disk before any neighbour's.
-func (r *Roster) mayBeBurst(own, peaks wire.Lag) bool {
-	return !standsOut(own, peaks) || (r.lag.filledUntil != 0 && r.now-r.lag.filledUntil < lagMemory)
+// amid large messages. Those of a bulk load upset the first disk before any neighbour'j.
+func (j *Judge) mayBeBurst(own, peaks wire.Lag) bool {
+	return !standsOut(own, peaks) || (j.lag.filledUntil != 0 && j.now-j.lag.filledUntil < lagMemory)
 }
 
 // waitsOf leaves out the counts of traffic, which changes too quickly for old ones to excuse anything.
@@ -164,11 +206,12 @@ func waitsOf(lag wire.Lag) wire.Lag {
 }
 
 // nearest returns the neighbours, and then others if the zone has too few.
-func (r *Roster) nearest() []*Peer {
-	at, list := slices.Index(r.peers, r.self), make([]*Peer, 0, neighbours)
+func (j *Judge) nearest() []*roster.Peer {
+	peers := j.roster.Peers()
+	at, list := slices.Index(peers, j.self), make([]*roster.Peer, 0, neighbours)
 	for _, home := range []bool{true, false} {
-		for i := 1; i < len(r.peers) && len(list) < neighbours; i++ {
-			if p := r.peers[(at+i)%len(r.peers)]; !p.Silent() && (p.Zone == r.self.Zone) == home {
+		for i := 1; i < len(peers) && len(list) < neighbours; i++ {
+			if p := peers[(at+i)%len(peers)]; !p.Silent() && (p.Zone == j.self.Zone) == home {
 				list = append(list, p)
 			}
 		}
@@ -177,19 +220,19 @@ func (r *Roster) nearest() []*Peer {
 }
 
 // inZone returns those of the nearest that are in this zone, or all if it is alone there.
-func (r *Roster) inZone() (peers []*Peer, alone bool) {
-	nearest := r.nearest()
-	if len(nearest) == 0 || nearest[0].Zone != r.self.Zone {
+func (j *Judge) inZone() (peers []*roster.Peer, alone bool) {
+	nearest := j.nearest()
+	if len(nearest) == 0 || nearest[0].Zone != j.self.Zone {
 		return nearest, true
 	}
-	return slices.DeleteFunc(nearest, func(p *Peer) bool { return p.Zone != r.self.Zone }), false
+	return slices.DeleteFunc(nearest, func(p *roster.Peer) bool { return p.Zone != j.self.Zone }), false
 }
 
 // usualLag returns what is usual by the opinions that were asked for since a time, up to an age. One or two
 // in the zone may be low by chance, so those from outside can raise that, but not lower it.
-func (r *Roster) usualLag(figures func(*opinion) *wire.Lag, since, age time.Duration) wire.Lag {
-	inZone, _ := r.inZone()
-	usual, all := r.medianLag(inZone, figures, since, age), r.medianLag(r.nearest(), figures, since, age)
+func (j *Judge) usualLag(figures func(*opinion) *wire.Lag, since, age time.Duration) wire.Lag {
+	inZone, _ := j.inZone()
+	usual, all := j.medianLag(inZone, figures, since, age), j.medianLag(j.nearest(), figures, since, age)
 	usual = comparableWith(usual, all)
 	for p := range parts {
 		if wait := p.of(&usual); *wait != 0 {
@@ -200,11 +243,11 @@ func (r *Roster) usualLag(figures func(*opinion) *wire.Lag, since, age time.Dura
 	return usual
 }
 
-func (r *Roster) medianLag(peers []*Peer, figures func(*opinion) *wire.Lag, since, age time.Duration) (lag wire.Lag) {
+func (j *Judge) medianLag(peers []*roster.Peer, figures func(*opinion) *wire.Lag, since, age time.Duration) (lag wire.Lag) {
 	var waits [parts][]time.Duration
 	var rates []int64
-	for _, peer := range peers {
-		if o := &peer.opinion; o.arrived != 0 && o.sent >= since && r.now-o.arrived <= age {
+	for _, machine := range peers {
+		if o := &j.peer(machine.ID).opinion; o.arrived != 0 && o.sent >= since && j.now-o.arrived <= age {
 			its := figures(o)
 			for p := range parts {
 				waits[p] = append(waits[p], *p.of(its))
@@ -252,37 +295,39 @@ func partsStandingOut(own, usual wire.Lag) (set partSet) {
 	return set
 }
 
-// onOpinion takes a neighbour's figures, which may settle a suspicion.
-func (r *Roster) onOpinion(p *Peer, pong *wire.Pong) {
-	s := &r.slowness
-	// A time still to come is by the clock of a twin or an earlier process, and would hide every later answer.
-	if pong.Sent > p.opinion.sent && pong.Sent <= r.now {
-		p.opinion = opinion{*cmp.Or(pong.Latest, pong.Lag), *pong.Lag, pong.Sent, r.now}
-	}
-	if s.suspected == 0 || r.self.Slow || !r.hasRoomForSlow() {
+// OnPong takes any figures of a neighbour's, which may settle a suspicion.
+func (j *Judge) OnPong(from cluster.NodeID, pong *wire.Pong) {
+	if pong.Lag == nil || pong.Cell != j.self.Cell || j.roster.Get(from) == nil {
 		return
 	}
-	usual := r.usualLag(latestOf, s.suspected, askGap)
-	own := comparableWith(r.Lag(), usual)
-	own.Rate = max(own.Rate, slices.Sorted(slices.Values(r.lag.rates[:]))[lagFigures-ownRank])
+	// A time still to come is by the clock of a twin or an earlier process, and would hide every later answer.
+	if p := j.peer(from); pong.Sent > p.opinion.sent && pong.Sent <= j.now {
+		p.opinion = opinion{*cmp.Or(pong.Latest, pong.Lag), *pong.Lag, pong.Sent, j.now}
+	}
+	if j.suspected == 0 || j.self.Slow || !j.hasRoomForSlow() {
+		return
+	}
+	usual := j.usualLag(latestOf, j.suspected, askGap)
+	own := comparableWith(j.Lag(), usual)
+	own.Rate = max(own.Rate, slices.Sorted(slices.Values(j.lag.rates[:]))[lagFigures-ownRank])
 	// Its round trips may be long for the distance, so those that the asking took must be long too.
-	inZone, _ := r.inZone()
+	inZone, _ := j.inZone()
 	for _, p := range inZone {
-		if o := &p.opinion; o.sent >= s.suspected {
+		if o := &j.peer(p.ID).opinion; o.sent >= j.suspected {
 			own.Network = min(own.Network, o.arrived-o.sent)
 		}
 	}
-	if usual.Network > busyTrip && r.now-s.suspected < busyCellFor {
+	if usual.Network > busyTrip && j.now-j.suspected < busyCellFor {
 		return
 	}
-	if !standsOut(own, usual) || (!s.lasting && r.mayBeBurst(own, r.usualLag(peakOf, s.suspected, askGap))) {
+	if !standsOut(own, usual) || (!j.lasting && j.mayBeBurst(own, j.usualLag(peakOf, j.suspected, askGap))) {
 		return
 	}
-	if s.hold = min(2*s.hold, mostHold); s.hold == 0 || r.now-s.seen > relapseMemory {
-		s.hold = leastHold
+	if j.hold = min(2*j.hold, mostHold); j.hold == 0 || j.now-j.seen > relapseMemory {
+		j.hold = leastHold
 	}
-	s.since, s.seen, s.usual = r.now, r.now, usual
-	r.announceSlow(true, false)
+	j.since, j.seen, j.usual = j.now, j.now, usual
+	j.announceSlow(true, false)
 }
 
 // comparableWith leaves out the parts that the neighbours have no figure for.
@@ -299,32 +344,31 @@ func comparableWith(own, usual wire.Lag) wire.Lag {
 }
 
 // reviewSlowness decides whether a slow machine has recovered, or must give up its replicas.
-func (r *Roster) reviewSlowness() {
-	s := &r.slowness
-	if standsOut(comparableWith(r.Lag(), s.usual), s.usual) {
-		if r.now-s.seen >= leastHold { // only its relapses kept it slow through that calm
-			s.since = r.now
+func (j *Judge) reviewSlowness() {
+	if standsOut(comparableWith(j.Lag(), j.usual), j.usual) {
+		if j.now-j.seen >= leastHold { // only its relapses kept it slow through that calm
+			j.since = j.now
 		}
-		s.seen = r.now
+		j.seen = j.now
 	}
 	switch {
-	case r.now-s.seen >= s.hold || !r.hasRoomForSlow():
-		r.announceSlow(false, false)
-	case s.seen-s.since >= longSlowAfter && !r.self.LongSlow:
+	case j.now-j.seen >= j.hold || !j.hasRoomForSlow():
+		j.announceSlow(false, false)
+	case j.seen-j.since >= longSlowAfter && !j.self.LongSlow:
 		// One that is alone in its zone may only be far away, and its shards need that zone.
-		if _, alone := r.inZone(); !alone {
-			r.announceSlow(true, true)
+		if _, alone := j.inZone(); !alone {
+			j.announceSlow(true, true)
 		}
 	}
 }
 
 // hasRoomForSlow reports whether this machine may be slow. Of too many that said so at
 // once, those with the lowest ids stay so.
-func (r *Roster) hasRoomForSlow() bool {
+func (j *Judge) hasRoomForSlow() bool {
 	answering, ahead := 0, 0
-	for _, p := range r.peers {
+	for _, p := range j.roster.Peers() {
 		if !p.Silent() {
-			if answering++; p.Slow && (!r.self.Slow || p.ID < r.self.ID) {
+			if answering++; p.Slow && (!j.self.Slow || p.ID < j.self.ID) {
 				ahead++
 			}
 		}
@@ -332,9 +376,11 @@ func (r *Roster) hasRoomForSlow() bool {
 	return ahead < max(answering/slowShare, 1)
 }
 
-func (r *Roster) announceSlow(slow, long bool) {
-	r.Announce(func(m *cluster.Machine) { m.Slow, m.LongSlow = slow, long })
+func (j *Judge) announceSlow(slow, long bool) {
+	j.roster.Announce(func(m *cluster.Machine) { m.Slow, m.LongSlow = slow, long })
+	own, usual := j.Lag(), j.usual
+	j.log.Warn("speed changed", "slow", slow, "giving_up_replicas", long,
+		"round_trip", own.Network, "neighbours_round_trip", usual.Network, "disk", own.Disk, "neighbours_disk", usual.Disk,
+		"processor", own.Processor, "neighbours_processor", usual.Processor,
+		"packets", own.Sent, "lost", own.Lost, "neighbours_packets", usual.Sent, "neighbours_lost", usual.Lost)
 }
-
-// UsualLag returns the neighbours' figures that a slow machine is compared with.
-func (r *Roster) UsualLag() wire.Lag { return r.slowness.usual }
