@@ -201,7 +201,7 @@ func TestScriptedMutants(t *testing.T) {
 func TestTriageMutant(t *testing.T) {
 	catcher{"core/planner", "^TestThreePoolsAtOnce$", "lost with triage alone"}.catch(t,
 		edit{"core/planner/assess.go", "return wire.ClassOf(", "return false && wire.ClassOf("},
-		edit{"base/wire/planning.go", "case u.Safe != other.Safe:", "case true:\nreturn 0\ncase u.Safe != other.Safe:"})
+		edit{"base/wire/planning.go", "return cmp.Or(cmp.Compare(u.stake()", "return 0 * cmp.Or(cmp.Compare(u.stake()"})
 }
 
 func (c catcher) catch(t *testing.T, edits ...edit) {

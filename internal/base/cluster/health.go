@@ -1,5 +1,7 @@
 package cluster
 
+import "math"
+
 // Health ranks machines by what their records say, the worst first. Whether a machine
 // is silent is no part of it, since each process finds that out for itself.
 type Health uint8
@@ -40,6 +42,37 @@ func (m *Machine) Leaving() bool { return m.Health() <= Draining }
 // Departing reports whether the machine is to give up its replicas for good.
 func (m *Machine) Departing() bool {
 	return m.Gone || m.Fenced || m.Doomed() || m.Draining || m.LongSlow
+}
+
+// These are the horizons that are no deadline.
+const (
+	// Past is that of a machine which stores nothing now.
+	Past Millis = 1
+	// Someday is that of a machine which is to be emptied, but is not taken.
+	Someday Millis = Never / 2
+	Never   Millis = math.MaxInt64
+)
+
+// Horizon returns until when the machine can keep a copy. A hint does not move it, since most lead nowhere.
+func (m *Machine) Horizon() Millis {
+	switch m.Health() {
+	case Gone, Ailing:
+		return Past
+	case Doomed:
+		return m.Deadline
+	case Draining:
+		return Someday
+	default:
+		return Never
+	}
+}
+
+// Lasts returns until when n copies are left, of some with these horizons in rising order.
+func Lasts(n int, horizons []Millis) Millis {
+	if n > len(horizons) {
+		return Past
+	}
+	return horizons[len(horizons)-n]
 }
 
 // FitToLead reports whether the machine should hold any leadership.

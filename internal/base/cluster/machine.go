@@ -30,9 +30,9 @@ type Machine struct {
 	// and disks keep it whole, while they would strip any field that they do not know.
 	Later codec.Opaque `json:"-" cbor:"later,omitempty"`
 
-	// Deadline is when the cloud takes the machine, in agreed time. Zero is never.
+	// Deadline is when the cloud takes the machine, in agreed time. It is zero until that is near enough to empty the machine.
 	Deadline Millis `json:"deadline,omitempty"`
-	// AtRisk is a hint from the cloud: shed leaders and take no new replicas.
+	// AtRisk is a hint from the cloud, or a distant notice: it leads nothing, and takes only the repairs that others cannot.
 	AtRisk bool `json:"at_risk,omitempty"`
 	// Draining means that an operator wants the machine emptied.
 	Draining bool `json:"draining,omitempty"`
@@ -101,7 +101,7 @@ func (m *Machine) SetDeadline(agreed, own Millis) {
 	m.editLater(func(l *laterFields) { l.OwnDeadline = own })
 }
 
-// Doomed reports whether the machine has a reclamation notice.
+// Doomed reports whether the machine has a reclamation notice whose deadline is near.
 func (m *Machine) Doomed() bool { return m.Deadline != 0 }
 
 // Contact is enough to reach a node. Either half may be missing: a seed has no

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -131,8 +133,23 @@ type Urgency struct {
 	// Safe counts the shard's copies, made or ahead of this one in line, that are
 	// on machines which are staying. At cluster.ReplicationFactor the snapshot is routine.
 	Safe int
-	// Deadline is the earliest of its machines' deadlines, or zero.
+	// Deadline is when the shard next loses something, or zero: with no safe copy its data,
+	// with one or two the third copy that its writes need, and otherwise any copy.
 	Deadline cluster.Millis
+}
+
+// UrgencyOf takes a shard's safe copies, and the horizons of its others. It sorts those.
+func UrgencyOf(safe int, horizons []cluster.Millis) Urgency {
+	slices.Sort(horizons)
+	u := Urgency{Safe: safe}
+	if safe >= cluster.SavePools {
+		if i := slices.IndexFunc(horizons, func(h cluster.Millis) bool { return h > cluster.Past && h < cluster.Someday }); i >= 0 {
+			u.Deadline = horizons[i]
+		}
+	} else if u.Deadline = cluster.Lasts(cluster.SavePools-safe, horizons); safe == 0 {
+		u.Deadline = cluster.Lasts(1, horizons)
+	}
+	return u
 }
 
 // Routine reports whether the snapshot only improves balance.
@@ -143,18 +160,20 @@ func (u Urgency) Routine() bool { return u.Safe >= cluster.ReplicationFactor }
 // A pool whose deadlines straddle a step goes in two groups.
 const deadlineGrain = 2000
 
-// Compare is negative if u goes first: fewest safe snapshots, then earliest deadline.
+// Compare is negative if u goes first. Shards with no safe copy lead, then those whose majority ends,
+// each by the moment at which that happens. The rest go by their safe copies, and then by deadline.
 func (u Urgency) Compare(other Urgency) int {
-	switch {
-	case u.Safe != other.Safe:
-		return u.Safe - other.Safe
-	case u.Deadline/deadlineGrain == other.Deadline/deadlineGrain && (u.Deadline == 0) == (other.Deadline == 0):
-		return 0
-	case other.Deadline == 0 || (u.Deadline != 0 && u.Deadline < other.Deadline):
-		return -1
-	}
-	return 1
+	return cmp.Or(cmp.Compare(u.stake(), other.stake()), cmp.Compare(u.moment(), other.moment()), cmp.Compare(u.Safe, other.Safe))
 }
+
+func (u Urgency) stake() int {
+	if u.Safe < cluster.SavePools {
+		return min(u.Safe, 1)
+	}
+	return u.Safe
+}
+
+func (u Urgency) moment() cluster.Millis { return cmp.Or(u.Deadline, cluster.Never) / deadlineGrain }
 
 // Fetch tells a member's node to get a snapshot of the shard. The leader repeats it
 // for as long as the snapshot is wanted.

@@ -17,6 +17,8 @@ type Condition struct {
 	Leaving, Expiring bool
 	// Departing ones are leaving by their machine's own word, and are not only silent.
 	Departing bool
+	// Horizon is until when its machine can keep it.
+	Horizon cluster.Millis
 	// Stranded ones are soon taken too, and have no machine to pass the shard on to.
 	Stranded bool
 	// Refused learners are on a node that will not take them, or are standbys that cost too much.
@@ -74,8 +76,7 @@ func leaveJoint(c *cluster.Config) {
 func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberSet) {
 	for i := range c.Members {
 		learner, its := &c.Members[i], conditions[i]
-		needed := c.Savers(cluster.Incoming) < cluster.SavePools
-		if learner.Role != cluster.Learner || learner.Retired || !its.CaughtUp || its.Expiring || (its.Leaving && !needed) {
+		if learner.Role != cluster.Learner || learner.Retired || !its.CaughtUp || its.Expiring {
 			continue
 		}
 		out, samePool := Target(c, i)
@@ -87,8 +88,12 @@ func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberS
 				out = expiring
 			}
 		}
+		// One that is leaving too is worth a voter that it outlasts, or the end of parking.
+		outlasts := out >= 0 && its.Horizon > conditions[out].Horizon
 		switch {
-		case samePool && (c.Members[out].Role == cluster.Incoming || its.Leaving):
+		case its.Leaving && !outlasts && (samePool || c.Savers(cluster.Incoming) >= cluster.SavePools):
+			continue
+		case samePool && c.Members[out].Role == cluster.Incoming:
 			continue
 		case samePool:
 		case c.Voters(cluster.Incoming) < cluster.ReplicationFactor:

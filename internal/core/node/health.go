@@ -120,13 +120,15 @@ func (n *Node) tickHealth() {
 	n.roster.Reclaimed = h.reclaimed && h.doomedAt != 0
 	var deadline, own cluster.Millis
 	jumped := false // its wall clock has, so others misread its own deadline
-	if left := h.doomedAt - n.now.Mono; h.doomedAt != 0 {
+	left := h.doomedAt - n.now.Mono
+	distant := h.doomedAt != 0 && !h.final && !self.Doomed() && left > leadFor(n.space.used, &self.Machine)
+	if h.doomedAt != 0 && !distant {
 		deadline, own = n.time.Add(left), n.now.Wall.Add(left)
 		n.roster.ReadClock(self, n.now.Wall)
 		announced, _ := n.roster.NoticeLeft(self)
 		jumped = (announced - left).Abs() > time.Second/2
 	}
-	atRisk := n.now.Mono < h.atRiskUntil
+	atRisk := n.now.Mono < h.atRiskUntil || distant
 	if n.now.Mono-n.restart.began >= provenAfter && self.Restarted() {
 		n.roster.Announce(func(m *cluster.Machine) { m.SetRestarted(false) })
 	}

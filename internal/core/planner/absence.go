@@ -129,12 +129,16 @@ func (p *Planner) findWave(g *group) {
 	g.waved = waved && g.thinning
 }
 
-// resort is zero for an ordinary spot pool. A group is used only if none with a lower resort has room.
-func (g *group) resort() int {
+// resort is zero for an ordinary spot machine. A repair goes to a machine only if none with a lower resort can take it in time.
+func (m *machine) resort() int {
 	switch {
-	case g.onDemand:
+	case m.cond == leaving:
+		return 4
+	case m.AtRisk:
+		return 3
+	case m.group.onDemand:
 		return 1
-	case g.waved:
+	case m.group.waved:
 		return 2
 	}
 	return 0

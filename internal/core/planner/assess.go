@@ -16,6 +16,8 @@ const (
 	lagCopies  = 100
 	// notCopying marks a member that is not waiting for a copy.
 	notCopying = -1
+	// leastGain is the time that a copy on a leaving machine must win. Deadlines that are closer are one event, such as a shutdown.
+	leastGain = 5 * time.Second
 )
 
 // needs is the assessment of a shard.
@@ -25,6 +27,11 @@ type needs struct {
 	safe  int
 	// deadline is the earliest of its machines', and due when that one should be empty.
 	deadline, due cluster.Millis
+	// bridges are the learners on leaving machines that put off the end of its majority.
+	bridges cluster.MemberSet
+	// urgency is its place in triage. Ends is when it is down to two copies, or now if that is past.
+	urgency wire.Urgency
+	ends    cluster.Millis
 	// vacancies and failing are the voters that are lacking and those that must go,
 	// where no learner is on its way to make up for them.
 	vacancies int
@@ -52,7 +59,7 @@ func (p *Planner) assess(s *shard) {
 		return
 	}
 	p.assessVoters(s)
-	var learners cluster.MemberSet
+	var learners, leavers cluster.MemberSet
 	for i, m := range s.nodes {
 		s.copying[i] = notCopying
 		switch member := &s.config.Members[i]; {
@@ -61,14 +68,14 @@ func (p *Planner) assess(s *shard) {
 			s.useless = s.useless.With(i)
 		case m.cond != leaving:
 			learners = learners.With(i)
-		case s.behind.Has(i) || s.safe >= cluster.SavePools:
-			// Otherwise it was demoted by parking, and is one of few sources.
-			s.useless = s.useless.With(i)
+		default:
+			leavers = leavers.With(i)
 		}
 	}
 	if learners != 0 {
 		s.assessLearners(learners)
 	}
+	s.assessHorizons(leavers, p.agreed)
 	if i := s.config.Standby(); i >= 0 {
 		p.assessStandby(s, i)
 	}
@@ -161,6 +168,61 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 	}
 }
 
+// assessHorizons works out how long the shard lasts, and which of the learners on leaving machines add to that.
+func (s *shard) assessHorizons(leavers cluster.MemberSet, now cluster.Millis) {
+	s.reckon(now)
+	for i, m := range s.nodes {
+		if !leavers.Has(i) {
+			continue
+		}
+		if voter, _ := membership.Target(&s.config, i); s.prolongedBy(m, voter) {
+			if s.bridges = s.bridges.With(i); voter >= 0 {
+				s.failing &^= only(voter)
+			}
+			s.expect(i, s.safe)
+			s.reckon(now)
+		} else if s.behind.Has(i) || s.safe >= cluster.SavePools { // otherwise it is one of few sources
+			s.useless = s.useless.With(i)
+		}
+	}
+}
+
+// reckon sets urgency and ends.
+func (s *shard) reckon(now cluster.Millis) {
+	horizons := make([]cluster.Millis, 0, cluster.MaxMembers)
+	for i, m := range s.nodes {
+		if s.bridges.Has(i) || (s.failing.Has(i) && !s.behind.Has(i)) {
+			horizons = append(horizons, m.horizon())
+		}
+	}
+	if s.urgency, s.ends = wire.UrgencyOf(s.safe, horizons), cluster.Never; s.safe < cluster.SavePools {
+		s.ends = max(cluster.Lasts(cluster.SavePools-s.safe, horizons), now)
+	}
+}
+
+// prolongedBy reports whether a copy on a leaving machine, in the place of a voter or at -1 of none, would be one of the three that last longest.
+func (s *shard) prolongedBy(m *machine, voter int) bool {
+	gains := func(over cluster.Millis) bool { return m.horizon()-over >= cluster.Millis(leastGain.Milliseconds()) }
+	if voter < 0 {
+		return gains(s.ends) && s.config.Parked()
+	}
+	return gains(s.ends) && s.failing.Has(voter) && gains(s.nodes[voter].horizon())
+}
+
+// replacedBy returns the position of the voter whose place a repair on a machine takes, or -1. A copy that
+// stays fills a vacancy first. One that does not is promoted only for a voter that it outlasts, or to end parking.
+func (s *shard) replacedBy(to *machine) int {
+	for i := range s.config.Members {
+		if s.votes(i) && s.config.Members[i].Pool == to.Pool {
+			return i
+		}
+	}
+	if s.failing == 0 || (s.vacancies > 0 && (to.cond != leaving || s.config.Parked())) {
+		return -1
+	}
+	return s.firstLost(s.failing)
+}
+
 // worsens reports whether a learner would be a worse place than the sound voter
 // that it is to replace, as a repair may be once the machine given up has returned.
 func (s *shard) worsens(voter, learner int) bool {
@@ -231,12 +293,9 @@ func (s *shard) urgent() bool {
 
 // firstLost returns the position of the member of a set that is lost soonest.
 func (s *shard) firstLost(members cluster.MemberSet) int {
-	end := func(m *machine) wire.Urgency {
-		return wire.Urgency{Safe: int(truth(!m.silent())), Deadline: m.Deadline}
-	}
 	worst := first(members)
 	for i, m := range s.nodes {
-		if members.Has(i) && end(m).Compare(end(s.nodes[worst])) < 0 {
+		if members.Has(i) && m.horizon() < s.nodes[worst].horizon() {
 			worst = i
 		}
 	}

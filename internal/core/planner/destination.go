@@ -64,8 +64,12 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (bes
 		if o.all.hasPool(g.pool) || (o.routine() && g.onDemand) {
 			continue
 		}
-		r, level := p.rank(g, s, o), math.Inf(1)
-		for _, m := range g.takers {
+		r, misses := p.rank(g, s, o)
+		level := math.Inf(1)
+		for _, m := range g.candidates(o) {
+			if !o.routine() {
+				r[missRank], r[resortRank], r[horizonRank] = 0, float64(m.resort()), -float64(m.Horizon()/cluster.Millis(leastGain.Milliseconds()))
+			}
 			if float64(m.weight) > level || (best != nil && slices.Compare(r[:closedRank], bestRank[:closedRank]) > 0) {
 				break
 			}
@@ -77,6 +81,7 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (bes
 				level = min(level, float64(m.weight)+weightSlack*p.meanWeight)
 				r[costRank] = weight + weightSlack*(closed-2*truth(m == usual))
 			} else { // the one that would have it soonest, leaning to those that hold less
+				r[missRank] = closed * truth(misses)
 				// Its copyset is worth a wait while there is time, and other work for every link.
 				r[closedRank] = closed * truth(m != usual || r[slowRank] > 0 || p.queue.due[repair] < maxWindow*len(p.machines))
 				r[costRank] = (m.queued(o.safe).weight() + float64(s.weight())) / m.rate() * (1 + weight) * truth(m != usual)
@@ -89,25 +94,28 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (bes
 	return best
 }
 
-// rank orders destinations, the lowest first. An earlier element outranks all later ones. Two are the machine's, and the rest its group's.
+// rank orders destinations, the lowest first. An earlier element outranks all later ones.
 type rank [costRank + 1]float64
 
-const slowRank, closedRank, costRank = 3, 5, 7
+// These elements are the machine's, but for slowRank. The rest are its group's.
+const missRank, resortRank, horizonRank, slowRank, closedRank, costRank = 0, 1, 2, 5, 7, 9
 
 // rank puts spread before speed for as long as there is time. A repair keeps to the best zone unless those links
 // would need over half of its notice, and to the best family unless they would also need over UndatedTime.
-func (p *Planner) rank(g *group, s *shard, o *opening) rank {
+// Misses says that a rescue cannot afford to wait for this group, so that any machine with an open window is better.
+func (p *Planner) rank(g *group, s *shard, o *opening) (r rank, misses bool) {
 	crowding := float64(o.crowding(g.site))
 	zone := math.Floor(crowding/(votersFirst*zoneCrowded)) + truth(g.thinning && !o.standby)/2
 	if o.routine() {
-		return rank{zone, crowding}
+		return rank{zone, crowding}, false
 	}
 	// However few the shards are, each waits for the copies before it and then uses only one link.
 	finish := (g.waiting[rescue] + g.waiting[repair] + g.inbound + float64(len(g.takers))*float64(s.weight())) / g.rate
 	allowed := min(s.deadline.Sub(p.agreed)/2, max(s.due.Sub(p.agreed), leastTime))
 	late := truth(o.safe < cluster.SavePools || (s.deadline != 0 && finish > allowed.Seconds()))
 	slow := max(late, truth(finish > UndatedTime.Seconds()))
-	return rank{float64(g.resort()), late, zone * (1 - late), slow, crowding * (1 - slow), 0, crowding}
+	misses = o.safe < cluster.SavePools && 2000*(g.waiting[rescue]+g.inbound)/g.rate > float64(s.ends-p.agreed)
+	return rank{3: late, zone * (1 - late), slow, crowding * (1 - slow), 0, crowding}, misses
 }
 
 func truth(b bool) float64 {
@@ -120,6 +128,8 @@ func truth(b bool) float64 {
 // fits reports whether a willing machine may fill an opening.
 func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 	switch {
+	case m.cond == leaving && !s.prolongedBy(m, s.replacedBy(m)):
+		return false
 	case o.routine() && float64(m.weight) >= cluster.SpreadCeiling*p.meanWeight:
 		return false // past that, the fleet does not allow a better spread
 	case o.standby && (m.Full || m.fill(s.bytes+p.largest) > cluster.StandbyFill || (m.group.thinning && !p.newcomer(m))):
@@ -143,10 +153,18 @@ func (s *shard) admits(m *machine, vacated cluster.MemberSet) bool {
 
 // intake sums up a group's willing machines.
 type intake struct {
-	// takers are those machines, the lightest first.
-	takers []*machine
-	// rate is the sum of their links, and inbound the weight of the repairs on their way.
+	// willing are those machines, the best resort first and then the lightest. Takers are the first of them, with no hint or notice.
+	willing, takers []*machine
+	// rate is the sum of the takers' links, and inbound the weight of the repairs on their way. Without takers they are the others'.
 	rate, inbound float64
+}
+
+// candidates leaves hinted and leaving machines to repairs.
+func (in *intake) candidates(o *opening) []*machine {
+	if o.routine() {
+		return in.takers
+	}
+	return in.willing
 }
 
 // survey sums up the fleet for the decisions of one Plan.
@@ -162,13 +180,20 @@ func (p *Planner) survey() {
 }
 
 func (p *Planner) surveyGroup(g *group) {
-	g.intake = intake{takers: g.takers[:0]}
+	g.intake = intake{willing: g.willing[:0]}
+	steady := 0
 	for _, m := range g.machines {
 		if p.willing(m) {
-			g.takers, g.rate, g.inbound = append(g.takers, m), g.rate+m.rate(), g.inbound+repairsTo(m)
+			g.willing, steady = append(g.willing, m), steady+int(truth(m.cond != leaving && !m.AtRisk))
 		}
 	}
-	slices.SortStableFunc(g.takers, func(a, b *machine) int { return cmp.Compare(a.weight, b.weight) })
+	slices.SortStableFunc(g.willing, func(a, b *machine) int {
+		return cmp.Or(cmp.Compare(a.resort(), b.resort()), cmp.Compare(b.Horizon(), a.Horizon()), cmp.Compare(a.weight, b.weight))
+	})
+	g.takers = g.willing[:steady]
+	for _, m := range g.willing[:cmp.Or(steady, len(g.willing))] {
+		g.rate, g.inbound = g.rate+m.rate(), g.inbound+repairsTo(m)
+	}
 }
 
 // newcomer reports whether a machine has joined lately, and is still below the cell's level.

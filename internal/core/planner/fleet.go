@@ -221,15 +221,23 @@ func (p *Planner) overdue(m *machine) bool { return m.Doomed() && m.Deadline <= 
 
 func (m *machine) silent() bool { return m.SilentSince != 0 }
 
+// horizon is Past for a machine that is absent.
+func (m *machine) horizon() cluster.Millis {
+	if m.absentSince() != 0 {
+		return cluster.Past
+	}
+	return m.Horizon()
+}
+
 // willing reports whether a machine could take a replica, now or in a moment.
 func (p *Planner) willing(m *machine) bool {
-	return m.listed && m.cond <= suspect && !m.AtRisk && p.now-m.heardAt < reportTimeout+p.slack &&
+	return m.listed && (m.cond <= suspect || m.horizon() > p.agreed) && p.now-m.heardAt < reportTimeout+p.slack &&
 		(m.refusals < patientRefusals || p.now >= m.avoidUntil)
 }
 
 // ready reports whether a machine could take a replica now.
 func (p *Planner) ready(m *machine) bool {
-	return m.cond == fit && m.reported && p.now >= m.avoidUntil && p.willing(m)
+	return m.absentSince() == 0 && m.reported && p.now >= m.avoidUntil && p.willing(m)
 }
 
 // free returns how many more bytes may be sent to a machine. Its own figure lags

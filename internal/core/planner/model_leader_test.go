@@ -60,6 +60,13 @@ func (m *model) quorate(s *replicaSet) bool { return s.config.Quorum(m.holders(s
 
 func (h *host) staying() bool { return h.up() && h.diesAt == 0 && !h.Leaving() }
 
+func (h *host) horizon() cluster.Millis {
+	if !h.up() {
+		return cluster.Past
+	}
+	return h.Horizon()
+}
+
 func (m *model) safe(s *replicaSet) (n int) {
 	for _, r := range s.config.Members {
 		if r.Role&cluster.Incoming != 0 && m.byID[r.Node].staying() {
@@ -158,7 +165,8 @@ func (m *model) addLearner(s *replicaSet, h *host, replaces cluster.ReplicaID, s
 			m.tb.Fatalf("a learner in %s to replace %d in %+v", pool, replaces, s.config)
 		}
 	}
-	if h.Leaving() || h.AtRisk || (standby && h.OnDemand) || (replaces == 0 && !standby && s.config.Voters(cluster.Incoming) == cluster.ReplicationFactor) {
+	unfit := (h.Leaving() && m.safe(s) >= cluster.SavePools) || (h.AtRisk && (standby || m.safe(s) == cluster.ReplicationFactor))
+	if unfit || (standby && h.OnDemand) || (replaces == 0 && !standby && s.config.Voters(cluster.Incoming) == cluster.ReplicationFactor) {
 		m.tb.Fatalf("a learner on %+v to replace %d in %+v", h.Machine, replaces, s.config)
 	}
 	next := s.config.Next()
@@ -221,7 +229,7 @@ func (m *model) conditions(s *replicaSet) []membership.Condition {
 	for i, r := range s.config.Members {
 		h := m.byID[r.Node]
 		conditions[i] = membership.Condition{
-			Able: holders.Has(i), CaughtUp: holders.Has(i), Leaving: !h.up() || h.Leaving(), Departing: h.Departing(),
+			Able: holders.Has(i), CaughtUp: holders.Has(i), Leaving: !h.up() || h.Leaving(), Departing: h.Departing(), Horizon: h.horizon(),
 			Expiring: !m.noParking && h.Doomed() && h.diesAt-m.now < parkBefore,
 		}
 	}
@@ -244,17 +252,18 @@ func (m *model) reconfigure(s *replicaSet) {
 }
 
 func (m *model) urgency(f *fetch) wire.Urgency {
-	u := wire.Urgency{Safe: m.safe(f.set)}
+	safe := m.safe(f.set)
+	var horizons []cluster.Millis
 	for _, r := range f.set.config.Members {
 		h := m.byID[r.Node]
-		if r.Role == cluster.Learner && !r.Retired && !r.Standby && r.ID < f.replica && h.staying() {
-			u.Safe++
-		}
-		if h.up() && h.Doomed() && (u.Deadline == 0 || h.Deadline < u.Deadline) {
-			u.Deadline = h.Deadline
+		ahead := r.Role == cluster.Learner && !r.Retired && !r.Standby && r.ID < f.replica
+		if ahead && h.staying() {
+			safe++
+		} else if (ahead || r.Role&cluster.Incoming != 0) && !h.staying() {
+			horizons = append(horizons, h.horizon())
 		}
 	}
-	return u
+	return wire.UrgencyOf(safe, horizons)
 }
 
 // copy moves every running fetch on by a tick. Each link is shared evenly.

@@ -85,7 +85,12 @@ func (p *Planner) replaceVoter(s *shard) step {
 	}
 	// A standby that cannot be promoted gives up its pool, unless it is one of few sources.
 	promotable, spare := s.promotable(), s.standby|s.lapsed
-	if promotable || (s.safe < cluster.SavePools && spare&^s.behind != 0 && s.nodes[first(spare)].cond == leaving) {
+	if promotable {
+		spare = 0
+	} else if s.safe < cluster.SavePools && spare&^s.behind != 0 && s.nodes[first(spare)].cond == leaving {
+		if m := s.nodes[first(spare)]; s.prolongedBy(m, s.replacedBy(m)) {
+			return p.promoteFor(s, s.replacedBy(m))
+		}
 		spare = 0
 	}
 	if promotable && (s.safe < cluster.ReplicationFactor-1 || voter < 0 || !s.promotionWorsens(voter)) {
@@ -98,7 +103,7 @@ func (p *Planner) replaceVoter(s *shard) step {
 	}
 	if promotable {
 		standby := s.nodes[first(s.standby)]
-		if to == nil || to.group.resort() > 0 || opening.asVoter(to) >= opening.asVoter(standby) {
+		if to == nil || to.resort() > 0 || opening.asVoter(to) >= opening.asVoter(standby) {
 			to = standby
 		}
 	}
@@ -122,12 +127,7 @@ func (p *Planner) replaceVoter(s *shard) step {
 	case len(s.nodes) == cluster.MaxMembers: // until a learner has caught up
 		return step{class: class}
 	}
-	for i, m := range s.config.Members {
-		if s.failing.Has(i) && m.Pool == to.Pool {
-			voter = i
-		}
-	}
-	return step{class: class, order: opening.order(to, s.idOf(voter))}
+	return step{class: class, order: opening.order(to, s.idOf(s.replacedBy(to)))}
 }
 
 // standbyInTheWay reports whether the standby shares a voter's pool, and so can never be promoted. Its machine may

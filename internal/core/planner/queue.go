@@ -11,8 +11,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Every order leaves through this queue. Steps are released in order of class, then of safe copies and
-// deadline. A step is passed only if its machines' windows are closed, and then not for those machines.
+// Every order leaves through this queue. Steps are released in order of class, then of
+// urgency. A step is passed only if its machines' windows are closed, and then not for those machines.
 
 const (
 	// scanBudget bounds the tickets looked at in one stretch of the queue, and orderBudget the orders of one Plan.
@@ -98,7 +98,7 @@ func (p *Planner) ticketFor(s *shard, next step) ticket {
 	if next.class == none {
 		return ticket{}
 	}
-	t := ticket{class: next.class, Urgency: wire.Urgency{Safe: s.safe, Deadline: s.deadline}, batch: s.copyset, shard: s, due: next.action != 0 || next.to != nil}
+	t := ticket{class: next.class, Urgency: s.urgency, batch: s.copyset, shard: s, due: next.action != 0 || next.to != nil}
 	copies := s.lacks()
 	switch {
 	case next.action == wire.Promote:
@@ -164,7 +164,7 @@ func (p *Planner) serve(from ticket, last class) (after ticket) {
 			return ticket{}
 		}
 		hasRoom := func(m *machine) bool { return p.open(m, t.shard, t.shard.step.safe) }
-		if t.group != nil && q.tickets.Len() > scanBudget && !slices.ContainsFunc(t.group.takers, hasRoom) {
+		if t.group != nil && q.tickets.Len() > scanBudget && !hasRoom(t.shard.step.to) && !slices.ContainsFunc(t.group.takers, hasRoom) {
 			continue // deciding it again is the costly part, and in a long queue others will fill the open windows
 		}
 		if next := p.decide(t.shard); t.shard.ticket.class <= t.class && !p.stale.Test(t.shard.index) && p.mayStart(t.shard, next) {

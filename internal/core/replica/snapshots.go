@@ -36,6 +36,14 @@ func (l *leader) orderSnapshots() {
 	}
 	order := wire.Fetch{Shard: l.r.shard, Leader: l.r.ID(), Bytes: l.r.state.Ledger.Bytes, Skipped: l.config().Skipped}
 	var sound cluster.MemberSet
+	var horizons []cluster.Millis
+	count := func(i int) {
+		if m, p := &l.config().Members[i], l.followers[i].peer; !p.Leaving() {
+			sound = sound.With(i)
+		} else if !m.Retired && !m.Standby {
+			horizons = append(horizons, p.Horizon())
+		}
+	}
 	standby := l.config().Select(func(m *cluster.Member) bool { return m.Standby })
 	for i := range l.followers {
 		f := &l.followers[i]
@@ -46,11 +54,7 @@ func (l *leader) orderSnapshots() {
 			l.send(f, wire.Committed, 0) // or its snapshot would be too old
 		}
 		order.Sources = append(order.Sources, f.peer.ID)
-		if !f.peer.Leaving() {
-			sound = sound.With(i)
-		} else if l.config().Members[i].Role != cluster.Learner {
-			order.Urgency.Deadline = cluster.Earliest(order.Urgency.Deadline, f.peer.Deadline)
-		}
+		count(i)
 	}
 	if l.fillsLink() && len(order.Sources) >= cluster.ReplicationFactor {
 		order.Sources = slices.DeleteFunc(order.Sources, func(id cluster.NodeID) bool { return id == l.r.host.self().ID })
@@ -62,15 +66,13 @@ func (l *leader) orderSnapshots() {
 		}
 		if f.move.TakeOrder(l.r.now()) {
 			own := order
-			own.Urgency.Safe = membership.CountSafe(l.config(), sound&^standby).Copies()
+			own.Urgency = wire.UrgencyOf(membership.CountSafe(l.config(), sound&^standby).Copies(), horizons)
 			if l.lacksSpace() && !standby.Has(i) {
 				own.Urgency.Safe = min(own.Urgency.Safe, cluster.ReplicationFactor-1) // writes wait for it, so it is a repair
 			}
 			own.Replica, own.MinIndex = f.id, max(f.move.Least(), f.match, l.r.log.prevIndex)
 			l.r.host.Out.Control(f.peer.Contact(), &own)
 		}
-		if !f.peer.Leaving() {
-			sound = sound.With(i)
-		}
+		count(i)
 	}
 }

@@ -170,7 +170,7 @@ func TestTheAtlasCostsLittleAtRestAndInAWave(t *testing.T) {
 			t.Errorf("%d rows were sent at rest", rows)
 		}
 		for _, m := range w.inPools(1) {
-			w.doom(m, time.Hour)
+			w.doom(m, 9*time.Minute)
 			w.pass(time.Second)
 		}
 		// Each cell changed 10 times in those 40 s.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
 )
 
 // withStandbysOn plays a test on a cell whose shards all have standbys. It must then settle and keep every promise.
@@ -114,7 +115,7 @@ func TestAFarDeadlineHoldsUpNoStandbys(t *testing.T) {
 				w.setup.standbys, w.setup.pools, w.setup.onDemand, w.setup.copyTime, w.setup.replaceTime = true, 7, 0, 100*time.Millisecond, 1000*time.Hour
 				w.foundAndSettle()
 				m := w.voters(0)[0]
-				w.doom(m, 20*time.Hour)
+				m.process.post(func() { m.node.Notify(node.Notice{Doomed: true, Final: true, Left: 20 * time.Hour}) })
 				w.pass(5 * time.Second)
 				then(w, m)
 				w.awaitStandbys()
