@@ -83,7 +83,11 @@ type s3Flags struct {
 }
 
 func (f *s3Flags) open(ctx context.Context, place string) (backup.Storage, error) {
-	return backup.OpenStorage(ctx, place, backup.S3Options{Endpoint: f.S3Endpoint, Region: f.S3Region, MachineRole: f.S3MachineRole})
+	return backup.OpenStorage(ctx, place, f.options())
+}
+
+func (f *s3Flags) options() backup.S3Options {
+	return backup.S3Options{Endpoint: f.S3Endpoint, Region: f.S3Region, MachineRole: f.S3MachineRole}
 }
 
 // transferFlags are the flags that backup, restore, export and import share.

@@ -3,10 +3,7 @@ package backup
 import (
 	"bufio"
 	"context"
-	"errors"
-	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"sync"
 
@@ -17,22 +14,16 @@ import (
 
 // Export writes a running cluster's keys to a new RDB file, each shard as of one moment after
 // the call, and each transaction whole or not at all. It returns what the file holds.
-func Export(ctx context.Context, from Source, path string, d rdb.Dialect, o Options) (total Contents, err error) {
+func Export(ctx context.Context, from Source, to NewFile, d rdb.Dialect, o Options) (total Contents, err error) {
 	err = o.atOneCut(ctx, from, &Cut{}, false, func(r *reader) (err error) {
-		total, err = o.export(ctx, from.Cluster.Spec(), r, path, d)
+		total, err = o.export(ctx, from.Cluster.Spec(), r, to, d)
 		return err
 	})
 	return total, err
 }
 
-func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, path string, d rdb.Dialect) (total Contents, err error) {
-	errTaken := fmt.Errorf("%s exists already: name a new file", path)
-	if _, err := os.Lstat(path); err == nil {
-		return total, errTaken
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return total, err
-	}
-	err = writeWhole(path, renameToNew, func(draft *os.File) error {
+func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to NewFile, d rdb.Dialect) (total Contents, err error) {
+	err = to.write(ctx, o, func(draft *os.File) error {
 		var mu sync.Mutex // over file, timedHashes and total
 		file, timedHashes := rdb.NewWriter(draft, d), false
 		err := o.eachShard(ctx, "exported", int(spec.Shards), func(s spool) (worker, error) {
@@ -65,9 +56,6 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, pa
 		}
 		return file.Finish(timedHashes)
 	})
-	if errors.Is(err, fs.ErrExist) {
-		return total, errTaken
-	}
 	return total, err
 }
 

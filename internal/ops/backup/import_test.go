@@ -51,7 +51,7 @@ func loadExport(t *testing.T, c *commandtest.Cluster, program string) *rdbtest.S
 			return true
 		})
 		return Copied{}, errors.Join(err, exporter.Finish())
-	}), path, dialect)
+	}), NewFile{path: path}, dialect)
 	must(t, err)
 	return rdbtest.Start(t, program, path)
 }
@@ -209,7 +209,7 @@ func TestBadFilesAreNamedAndNothingIsImported(t *testing.T) {
 	if wantError(t, err, "is a directory"); countKeys(t, target) != 0 {
 		t.Error("keys were imported")
 	}
-	_, err = testOptions.export(t.Context(), target.Spec(), nil, server.File, rdb.Valkey)
+	_, err = testOptions.export(t.Context(), target.Spec(), nil, NewFile{path: server.File}, rdb.Valkey)
 	wantError(t, err, "exists already")
 }
 

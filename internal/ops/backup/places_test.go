@@ -23,7 +23,7 @@ func TestAnExportReplacesNoFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "dump.rdb")
 	_, err := testOptions.export(t.Context(), sampleSpec, copyFunc(func(_ context.Context, _ cluster.ShardID, w encoder) (Copied, error) {
 		return Copied{}, errors.Join(os.WriteFile(path, []byte("another's"), 0o600), w.begin())
-	}), path, rdb.Valkey)
+	}), NewFile{path: path}, rdb.Valkey)
 	wantError(t, err, "exists already")
 	files, _ := os.ReadDir(filepath.Dir(path))
 	if content, _ := os.ReadFile(path); string(content) != "another's" || len(files) != 1 {

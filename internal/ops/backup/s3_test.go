@@ -99,6 +99,11 @@ func TestBadPlaces(t *testing.T) {
 		{"s3://bucket", "http://id:hunter2@127.0.0.1", "with no credentials"},
 		{"s3://bucket", "127.0.0.1", "an S3 endpoint is"},
 		{"s3:/bucket", "", "both slashes"},
+		{"S3:/bucket", "", "both slashes"},
+		{"gs:/bucket", "", "looks like an address"},
+		{"s3//bucket", "", "looks like an address"},
+		{"id:hunter2@host:backups", "", "looks like an address"},
+		{"10.0.0.11:9000/bucket", "", "looks like an address"},
 		{"bucket/prefix", "http://127.0.0.1", "is a directory"},
 	} {
 		_, err := OpenStorage(context.Background(), c.place, S3Options{Endpoint: c.endpoint})

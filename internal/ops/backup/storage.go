@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 )
 
 // Storage is the place of one backup. Names use slashes. It is safe for concurrent use.
@@ -68,23 +67,6 @@ func (o *Options) exists(ctx context.Context, in Storage, name string) (bool, er
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// OpenStorage takes a directory, or s3://bucket/prefix. It touches neither yet.
-func OpenStorage(ctx context.Context, place string, options S3Options) (Storage, error) {
-	switch scheme, path, isURL := strings.Cut(place, "://"); {
-	case place == "":
-		return nil, errors.New("name a directory or s3://BUCKET/PREFIX")
-	case isURL && strings.EqualFold(scheme, "s3"):
-		return openBucket(ctx, path, options)
-	case strings.HasPrefix(place, "s3:"):
-		return nil, errors.New("an S3 address starts with s3://, with both slashes")
-	case isURL:
-		return nil, fmt.Errorf("a backup's place is a directory or s3://BUCKET/PREFIX, not a %q URL", scheme)
-	case options != S3Options{}:
-		return nil, fmt.Errorf("the S3 options need s3://BUCKET/PREFIX, and %s is a directory", place)
-	}
-	return Dir(place), nil
 }
 
 // Dir is a directory as Storage. Only its owner can read what is put there.

@@ -70,8 +70,8 @@ const (
 	// The first versions in which fields expire. Valkey's own start at valkeyVersion.
 	redisVersion, valkeyVersion = 12, 80
 	// The last versions that are known. A later file is read for as long as it has nothing new.
-	newestRedisVersion, newestValkeyVersion = 14, 80
-	knownServers                            = "Redis 6 to 8.8 (RDB versions 9 to 14), but for arrays, and Valkey 7 to 9 (11 and 80)"
+	newestRedisVersion, newestValkeyVersion = 17, 81
+	knownServers                            = "Redis 6 to 8.12 (RDB versions 9 to 17) and Valkey 7 to 9.2 (11, 80 and 81), but for bitmaps, rate limiters and path hashes"
 	// checksumVersion is the first whose files end with a checksum.
 	checksumVersion = 5
 
@@ -102,14 +102,24 @@ const (
 
 	typeValkeyTimedHash = 22
 
-	typeRedisTimedHash     = 24
-	typeRedisTimedListpack = 25
-	typeRedisStream4       = 26
-	typeRedisStream5       = 27
+	typeRedisTimedHash         = 24
+	typeRedisTimedListpack     = 25
+	typeRedisStream4           = 26
+	typeRedisStream5           = 27
+	typeRedisArray             = 28
+	typeRedisTemplatedListpack = 30
+	typeRedisTemplatedHash     = 32
+	typeRedisTimedSetListpack  = 34
+	typeRedisTimedSet          = 35
 )
 
 // The bytes that start a file's other records.
 const (
+	// firstOp is below all of them, and far above any type.
+	firstOp = 224
+
+	opNoEviction    = 241 // Redis's
+	opTemplate      = 242 // Redis's
 	opSlotImport    = 243 // Valkey's
 	opSlotInfo      = 244
 	opFunction      = 245

@@ -58,6 +58,35 @@ func TestRareRecords(t *testing.T) {
 	}
 }
 
+// twoValues is a packed hash of template 7, with the values x and 5.
+const twoValues = "\x0e\x0e\x00\x00\x00\x03\x00\x07\x01\x81x\x02\x05\x01\xff"
+
+// The array is as Redis 8.8 wrote it. The rest follows what is published of the format of Redis 8.10 and 8.12.
+func TestRecordsOfTheNewestRedis(t *testing.T) {
+	file := sealed("REDIS0017\xf2\x07\x02\x01a\x02bc\xfe\x00" +
+		"\xfc\x09\x00\x00\x00\x00\x00\x00\x00\xf1\x1e\x06packed" + twoValues + "\x20\x05plain\x07\x01y\xc0\x06" +
+		"\x1c\x05array\x05\x01\x00\x00\x03\x01x\x05\x03\x05hello\x06\x01\x0c\x00\x00\x00\x00\x00\x00\x00\a\x02\x00\x00\x00\x00\x00\x00\xf8?\b\x00\x1aa-rather-long-string-value" +
+		"\x22\x05smallearliest" + twoValues + "\x23\x05largeearliest\x02\x00\x01m\x09\x01n" + "\x00\x04last\x01v")
+	r, err := rdb.NewReader(bytes.NewReader(file), int64(len(file)), 100)
+	var got []string
+	for err == nil {
+		var key rdb.Key
+		if key, err = r.Next(); err == nil && key.Type == rdb.Foreign {
+			got = append(got, fmt.Sprintf("%s is %s", key.Name, key.What))
+		} else if err == nil {
+			err = r.Members(func(m rdb.Member) error {
+				got = append(got, fmt.Sprintf("%s@%d %s=%s", key.Name, key.Expiry, m.Name, m.Value))
+				return nil
+			})
+		}
+	}
+	const want = "packed@9 a=x; packed@9 bc=5; plain@0 a=y; plain@0 bc=6; array is an array; " +
+		"small is a set whose members expire; large is a set whose members expire; last@0 v="
+	if text := strings.Join(got, "; "); text != want || !errors.Is(err, io.EOF) {
+		t.Errorf("got %q, %v", text, err)
+	}
+}
+
 func TestEveryCutAndEveryChangedByteIsNoticed(t *testing.T) {
 	s := rdbtest.Start(t, rdbtest.Valkey, "")
 	s.Do("rpush", "list", "a", 5000, bytes.Repeat([]byte("ab"), 100))
@@ -85,7 +114,7 @@ func TestEveryCutAndEveryChangedByteIsNoticed(t *testing.T) {
 
 // FuzzPayload gives any value a good checksum, as any client of RESTORE can.
 func FuzzPayload(f *testing.F) {
-	for number := range byte(28) {
+	for number := range byte(36) {
 		f.Add([]byte{number, 1, 1, 'a', 1, 'b'})
 		f.Add(append([]byte{number}, "\x0b\x0b\x00\x00\x00\x02\x00\x01\x01\x02\x01\xff"...))
 		f.Add(append([]byte{number}, "\x0d\x0d\x00\x00\x00\x0a\x00\x00\x00\x01\x00\x00\xf8\xff"...))
@@ -128,7 +157,13 @@ func TestFilesThatAreNotPlainSnapshots(t *testing.T) {
 		{string(sealed("REDIS0020" + key)), ""},
 		{string(sealed("REDIS0020" + unknown)), "RDB version 20, and this release reads the files of Redis 6 to"},
 		{string(sealed("VALKEY080" + unknown)), "this release cannot read"},
-		{"VALKEY081" + unknown + unsummed, "this release cannot read"},
+		{"VALKEY082" + unknown + unsummed, "this release cannot read"},
+		{string(sealed("REDIS0020\xf0" + key)), "a record of the unknown kind 240"},
+		{string(sealed("REDIS0015\x20\x01k\x07\x01v")), "the unknown template 7"},
+		{string(sealed("REDIS0015\xf2\x00\x01\x01a\xf2\x00\x01\x01b")), "the template 0 comes twice"},
+		{string(sealed("REDIS0015\xf2\x07\x01\x01a\x1e\x01k" + twoValues)), "does not fit its template"},
+		{string(sealed("REDIS0015\xf2\x07\x03\x01a\x01b\x01c\x1e\x01k" + twoValues)), "does not fit its template"},
+		{"VCS\x01\x01\x00\x01\x04\x22\x4d\x18", "rdbcompression"},
 		{"VALKEY080" + unknown + unsummed, "it is corrupt"},
 		{strings.Replace(string(sealed("REDIS0020"+key)), key, unknown, 1), "it is corrupt"},
 	} {

@@ -33,6 +33,7 @@ var mistakes = []struct{ start, advice string }{
 	{"\xfd7zXZ", "it is compressed with xz: unpack it first, with unxz"},
 	{"BZh", "it is compressed with bzip2: unpack it first, with bunzip2"},
 	{"PK\x03\x04", "it is a zip archive: unpack it first, with unzip"},
+	{"VCS", "it is compressed as a whole by Valkey: run CONFIG SET rdbcompression yes there, and take a new snapshot"},
 	{"*", "it is a log of commands (AOF), not an RDB file: load it into a server, and run SAVE"},
 	{"file ", "it is the manifest of a log of commands (AOF), not an RDB file: load that into a server, and run SAVE"},
 }
@@ -142,6 +143,9 @@ func (r *Reader) nextKey() (Key, error) {
 		case opFunction:
 			firstLine, _, _ := bytes.Cut(r.string(), []byte("\n"))
 			return Key{Name: firstLine, Type: Foreign, What: "a library of functions"}, r.err
+		case opNoEviction: // which holds for every key here
+		case opTemplate:
+			r.readTemplate()
 		case opEnd:
 			r.end()
 		default:
@@ -156,6 +160,10 @@ func (r *Reader) key(number byte, key Key) (Key, error) {
 		return key, errors.New("it was saved while its server was taking over slots from another, so it may have stale copies of their keys: " +
 			"wait until the resharding has ended, and take a new snapshot")
 	}
+	if number >= firstOp {
+		r.corrupt("it has a record of the unknown kind %d", number)
+		return key, r.err
+	}
 	known := r.expect(number)
 	key.DB, key.Type, key.Name = r.db, r.Type, r.string()
 	switch {
@@ -163,6 +171,10 @@ func (r *Reader) key(number byte, key Key) (Key, error) {
 		r.err = corruption(fmt.Sprintf("the key %.128q has the unknown type %d", key.Name, number))
 	case number == typeModule:
 		key.What = "a module's value"
+	case number == typeRedisArray:
+		key.What = "an array"
+	case number == typeRedisTimedSetListpack || number == typeRedisTimedSet:
+		key.What = "a set whose members expire"
 	case key.Type == Foreign:
 		key.What = "a stream"
 	}

@@ -43,10 +43,15 @@ var ownEncodings = map[Dialect]map[byte]encoding{
 		})},
 	},
 	Redis: {
-		typeRedisTimedHash:     {TimedHash, (*decoder).redisTimedHash},
-		typeRedisTimedListpack: {TimedHash, func(d *decoder) { d.skip(8); d.unpack(listpack) }},
-		typeRedisStream4:       {Foreign, skipStream(4)},
-		typeRedisStream5:       {Foreign, skipStream(5)},
+		typeRedisTimedHash:         {TimedHash, (*decoder).redisTimedHash},
+		typeRedisTimedListpack:     {TimedHash, func(d *decoder) { d.skip(8); d.unpack(listpack) }},
+		typeRedisStream4:           {Foreign, skipStream(4)},
+		typeRedisStream5:           {Foreign, skipStream(5)},
+		typeRedisArray:             {Foreign, (*decoder).skipArray},
+		typeRedisTemplatedListpack: {Hash, (*decoder).templatedListpack},
+		typeRedisTemplatedHash:     {Hash, (*decoder).templatedHash},
+		typeRedisTimedSetListpack:  {Foreign, func(d *decoder) { d.skip(timeLen); d.string() }},
+		typeRedisTimedSet:          {Foreign, func(d *decoder) { d.skip(timeLen); d.times(func() { d.length(); d.string() }) }},
 	},
 }
 
@@ -58,6 +63,8 @@ type decoder struct {
 	encoding
 	visit  func(Member) error
 	member Member // here so that it need not be allocated
+	// templates are those that a file has listed so far.
+	templates map[uint64]template
 }
 
 // expect reports whether it knows the encoding with a number, and prepares to read it.
