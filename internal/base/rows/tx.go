@@ -142,6 +142,9 @@ func (t *Tx) Rollback(keep int) {
 	t.changes = t.changes[:keep]
 }
 
+// Got yields the key of each Get, which is valid until the next Begin.
+func (t *Tx) Got(yield func(key []byte) bool) { t.got.all(yield) }
+
 // FirstRead returns the key of the first Get, or nil. It is valid until the next Begin.
 func (t *Tx) FirstRead() []byte {
 	for key := range t.got.all {

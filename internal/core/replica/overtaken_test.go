@@ -248,7 +248,7 @@ func TestOpenBugAWriteOverwritesOneThatWasSentWithinItsLeeway(t *testing.T) {
 	t.Error("the bug no longer shows: make this an ordinary test")
 }
 
-func TestOpenBugARunningScriptLandsAfterALaterWriteThatChangesNothing(t *testing.T) {
+func TestARunningScriptGoesBackForALaterWriteThatChangesNothing(t *testing.T) {
 	w := newStory(t)
 	w.play("cluster 5 5; send 1 MSET {t}a 0 {t}k 0; send 1 DEL {t}k; stall workers 1")
 	old := w.attempt(1, slowScript+" 2 {t}a {t}k")
@@ -258,8 +258,44 @@ func TestOpenBugARunningScriptLandsAfterALaterWriteThatChangesNothing(t *testing
 	if old.answered {
 		t.Fatalf("the script did not wait: %v", old.outcomes)
 	}
-	if w.play("unstall workers 1; wait 50ms"); old.outcomes["OK"] == 1 {
-		t.Skip("expected to fail: a script that was given up set a key after its DEL (journal/bugs/overtaken-while-waiting.md)")
+	if w.play("unstall workers 1; wait 50ms; stall workers 1"); old.outcomes["refused, overtaken"] != 1 {
+		t.Fatalf("the script got %v", old.outcomes)
 	}
-	t.Error("the bug no longer shows: make this an ordinary test")
+	w.arrives("1", w.attempt(1, "EXISTS {t}k"), "0")
+
+	// If its client still waits, such writes wait for its next run, so they cannot starve it.
+	old.Sent = w.wall()
+	w.post(w.machine("1"), old)
+	w.run(20 * time.Millisecond)
+	later := w.attempt(1, "DEL {t}k")
+	w.post(w.machine("1"), later)
+	if w.play("wait 20ms; unstall workers 1; wait 50ms"); old.outcomes["OK"] != 1 || later.outcomes["1"] != 1 {
+		t.Errorf("its next attempt got %v, and the DEL %v", old.outcomes, later.outcomes)
+	}
+}
+
+func TestJobsThatAreSentBackTogetherEachKeepTheirClaim(t *testing.T) {
+	w := newStory(t)
+	w.play("cluster 5 5; send 1 MSET {t}a 0 {t}k 0 {u}a 0 {u}k 0; send 1 DEL {t}k {u}k")
+	var scripts []*storyRequest
+	for _, tag := range []string{"{t}", "{u}"} {
+		old := w.attempt(1, slowScript+" 2 "+tag+"a "+tag+"k")
+		w.play("stall workers 1")
+		w.post(w.machine("1"), old)
+		w.play("wait 2ms; unstall workers 1; wait 1ms; stall workers 1; wait 20ms")
+		w.arrives("1", w.attempt(1, "DEL "+tag+"k"), "0")
+		w.play("unstall workers 1; wait 10ms")
+		scripts = append(scripts, old)
+	}
+	first := scripts[0]
+	w.play("stall workers 1")
+	first.Sent = w.wall()
+	w.post(w.machine("1"), first)
+	w.play("wait 2ms; unstall workers 1; wait 1ms; stall workers 1") // a job that had to begin anew would be in its slow run now
+	if first.outcomes["refused, overtaken"] != 1 || scripts[1].outcomes["refused, overtaken"] != 1 {
+		t.Fatalf("they got %v and %v", first.outcomes, scripts[1].outcomes)
+	}
+	if w.run(20 * time.Millisecond); first.outcomes["OK"] != 1 {
+		t.Errorf("the first needed more than one more run: %v", first.outcomes)
+	}
 }

@@ -19,6 +19,8 @@ type claim struct {
 	// rows may not change. With all, no row may: the job goes another way each time.
 	rows rows.Footprint
 	all  bool
+	// writes are those that a slow job changes. No write may read them meanwhile (looks.go).
+	writes rows.Footprint
 	// holdsTime keeps the log's time at time, which is that of the run, or zero before it.
 	holdsTime bool
 	time      cluster.Millis
@@ -31,7 +33,7 @@ func (c *claim) covers(row []byte) bool { return c.all || c.rows.Contains(row) }
 // No first loss holds the time: after a single expiry the next run wins anyway.
 func (t *writeTask) widenClaim(row []byte, expired bool) {
 	if t.lane > eval.Light || t.lost != 0 {
-		wider := &claim{rows: t.touched, holdsTime: expired && t.lost != 0}
+		wider := &claim{rows: t.touched, writes: t.writes, holdsTime: expired && t.lost != 0}
 		if old := t.claim; old != nil {
 			wider.all, wider.holdsTime = old.all || (row != nil && !old.covers(row)), old.holdsTime || expired
 		}
@@ -48,7 +50,16 @@ func (c *claim) spoils(q *request, call *eval.Call) bool {
 	}
 	return c.holdsBack(call.Expired) || ((q.step != nil || call.ToldTime) && c.holdsBack(call.Now)) ||
 		slices.ContainsFunc(call.Tx.Changes(), func(change rows.Change) bool { return c.covers(change.Key) }) ||
-		(call.Prepared != nil && slices.ContainsFunc(call.Prepared.Locks, c.covers))
+		(call.Prepared != nil && slices.ContainsFunc(call.Prepared.Locks, c.covers)) || (q.Write && c.readBy(&call.Tx))
+}
+
+func (c *claim) readBy(write *rows.Tx) bool {
+	for row := range write.Got {
+		if c.writes.Contains(row) {
+			return true
+		}
+	}
+	return false
 }
 
 // holdsBack reports whether the log may not reach a time yet.

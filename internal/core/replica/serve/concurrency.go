@@ -33,6 +33,7 @@ type concurrency struct {
 	changedBytes int
 	dropped      int
 	watchers     []int
+	lookouts     lookouts
 }
 
 // maxChangedBytes bounds what a leader remembers of the writes during its jobs. A key takes changedOverhead beyond its bytes.
@@ -193,6 +194,9 @@ type writeTask struct {
 	body    []byte
 	reply   []byte
 	touched rows.Footprint
+	// Only a slow job has these.
+	writes rows.Footprint
+	looks  *looks
 }
 
 func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
@@ -213,13 +217,17 @@ func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 	if t.claim != nil && t.claim.holdsTime {
 		t.claim.time = call.Now
 	}
-	t.since = l.watch()
+	if t.since = l.watch(); t.lane > eval.Light {
+		t.looks = l.lookouts.open()
+	}
 	return l.unappliedRows(), true
 }
 
 func (t *writeTask) evaluate(e eval.Evaluator, call *eval.Call) {
 	t.reply = e.Evaluate(call, t.body)
-	t.touched = call.Tx.Touched()
+	if t.touched = call.Tx.Touched(); t.lane > eval.Light {
+		t.writes = call.Tx.Written()
+	}
 }
 
 func (t *writeTask) finish(call *eval.Call) {
@@ -238,6 +246,9 @@ func (t *writeTask) finish(call *eval.Call) {
 			t.widenClaim(row, expiredBy(call, l.tip.Time))
 			l.offloadWrite(q, t.lane, row)
 		case t.lane == eval.Light && l.overtaken(q): // perhaps by a DEL that found nothing, and so changed no row
+			l.sendBack(q)
+		case t.lane > eval.Light && l.overtaken(q) && t.looks.meet(&t.writes):
+			t.widenClaim(nil, false)
 			l.sendBack(q)
 		default:
 			l.finishWrite(q, call, t.reply)
@@ -258,6 +269,7 @@ func (t *writeTask) end(decide func()) {
 	if t.claim != nil {
 		t.leader.claimed, t.claim.time = nil, 0
 	}
+	t.leader.lookouts.close(t.looks)
 	t.leader.unlatch(t.rows, decide, t.leader.resume)
 }
 

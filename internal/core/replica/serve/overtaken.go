@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -23,19 +24,22 @@ func (s *sentInShard) note(sent cluster.Millis) {
 	s.anyKey, s.all = max(s.anyKey, sent), max(s.all, sent)
 }
 
-// returned is what a job had gained towards ending when it was sent back. Its next attempt goes on from there.
-type returned struct {
-	from  cluster.NodeID
-	seq   uint64
-	lane  eval.Lane
-	rows  []string
-	lost  time.Duration
-	claim *claim
+// returned has what jobs had gained towards ending when they were sent back, oldest first. The next attempt of each
+// goes on from there. Each has cost a run and is kept for WaitFor, so they are few.
+type returned []gains
+
+type gains struct {
+	from     cluster.NodeID
+	seq      uint64
+	lane     eval.Lane
+	rows     []string
+	lost, at time.Duration
+	claim    *claim
 }
 
 // overtaken reports whether a write must go back to its gateway. That is asked before each evaluation, since others may pass
-// a write that waits. A slow job is not asked after its run, which would then be
-// made twice on any busy tag. It runs again anyway if a write has changed its rows meanwhile.
+// a write that waits. After its run a slow job goes back only
+// for a write that has used its rows (looks.go), or every run on a busy tag would be made twice.
 func (l *Leader) overtaken(q *request) bool {
 	if q.Sent == 0 {
 		return false
@@ -64,15 +68,21 @@ func (l *Leader) noteSent(q *request) {
 func (l *Leader) sendBack(q *request) {
 	f := l.front
 	if q.claim != nil {
-		f.returned = returned{q.from, q.Seq, q.lane, q.rows, q.lost, q.claim}
+		f.returned = append(f.returned, gains{q.from, q.Seq, q.lane, q.rows, q.lost, f.now, q.claim})
 	}
 	f.reply(q, wire.Reply{Status: wire.Overtaken, Term: l.term, Time: f.requestTime()})
 }
 
 // restore gives a new attempt what its last one had.
-func (r *returned) restore(q *request) {
-	if r.claim != nil && r.from == q.from && r.seq == q.Seq && q.Offer == 0 && !q.Inquiry {
-		q.lane, q.rows, q.lost, q.claim = r.lane, r.rows, r.lost, r.claim
-		*r = returned{}
+func (r *returned) restore(q *request, now time.Duration) {
+	if len(*r) == 0 || q.Offer != 0 || q.Inquiry {
+		return
 	}
+	*r = slices.DeleteFunc(*r, func(g gains) bool {
+		own := g.from == q.from && g.seq == q.Seq
+		if own {
+			q.lane, q.rows, q.lost, q.claim = g.lane, g.rows, g.lost, g.claim
+		}
+		return own || now-g.at > WaitFor
+	})
 }

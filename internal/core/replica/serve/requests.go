@@ -62,7 +62,7 @@ func (f *Front) Serve(from cluster.NodeID, w *wire.Request) {
 	if q.Write {
 		q.step = wire.DecodeStep(q.Body)
 	}
-	f.returned.restore(&q)
+	f.returned.restore(&q, f.now)
 	if f.sample(&q); q.Suspect != 0 {
 		f.Roster.Check(q.Suspect)
 	}

@@ -166,6 +166,7 @@ func (l *Leader) finishWrite(q *request, call *eval.Call, reply []byte) {
 		l.finishStep(q, call, reply)
 	} else if !l.refusesGrowth(q, call) && !l.refusesSize(q, call, reply) {
 		l.addChanges(call)
+		l.lookouts.note(&call.Tx)
 		q.written = call.Tx.Size()
 		l.recordReply(q, reply, reply)
 	}
