@@ -56,6 +56,7 @@ func Serializable(history []*Transaction, steps int) Verdict {
 	s := serialSearch{history: history, earlier: make([]callSet, len(history)), steps: steps, seed: maphash.MakeSeed(), tried: map[uint64]int{}}
 	guesses := 0
 	for i, t := range history {
+		s.effects = append(s.effects, t.effects())
 		if t.Outcome == Done {
 			s.required |= 1 << i
 		} else if t.Outcome == Unknown && !slices.ContainsFunc(history, t.showsIn) {
@@ -92,6 +93,7 @@ type serialSearch struct {
 	required, unseen callSet
 	// earlier has, for each call, those that cannot come after it.
 	earlier []callSet
+	effects [][MaxKeys]effect
 	steps   int
 	// tried has, by the hash of each point that leads nowhere, how many unseen calls were allowed from there.
 	seed  maphash.Seed
@@ -108,6 +110,9 @@ type serialPoint struct {
 func (s *serialSearch) from(p serialPoint, allowed int) bool {
 	if allowed < 0 || s.required&^p.passed == 0 {
 		return allowed >= 0
+	}
+	if s.contradicted(p, allowed) {
+		return false
 	}
 	hash := maphash.Comparable(s.seed, p)
 	if before, ok := s.tried[hash]; ok && before >= allowed {

@@ -91,3 +91,26 @@ func TestSerializable(t *testing.T) {
 		}
 	}
 }
+
+// An outage has left fourteen calls unknown, and only the last read tells their orders apart.
+func TestManyUnknownAppendsAreJudged(t *testing.T) {
+	const calls = `
+		1 2 RPUSH k2 a, -> ?
+		1 2 follows RPUSH k1 b, -> ?
+		1 2 follows RPUSH k0 c, -> ?
+		1 2 RPUSH k1 d,; COPY k2 k0; LMOVE k0 k1; RPUSH k0 e, -> ?
+		1 2 LMOVE k1 k2 -> ?
+		1 2 RPUSH k2 f,; RPUSH k1 g,; LMOVE k2 k0 -> ?
+		1 2 LMOVE k0 k1 -> ?
+		1 2 RPUSH k1 h, -> ?
+		1 2 RPUSH k1 i, -> ?
+		1 2 LMOVE k2 k1 -> ?
+		1 2 LMOVE k1 k0 -> ?
+		1 2 RPUSH k2 j, -> ?
+		1 2 LMOVE k2 k0 -> ?
+		1 2 RPUSH k1 k,; RPUSH k1 l, -> ?
+		3 4 LRANGE k0; LRANGE k1; LRANGE k2 -> c, d, b, f, g, e, h, i, a, k, l, j,`
+	if got := Serializable(parseCalls(calls), 300_000); got != Linearizable {
+		t.Errorf("the verdict is %v", got)
+	}
+}
