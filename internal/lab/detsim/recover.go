@@ -32,12 +32,20 @@ func (w *world) recoverLostShards() {
 	}
 	if w.setup.profile != beyond {
 		// Twins and voters with a bad block count as lost, though they serve. Such a shard must heal with no operator.
-		if !slices.ContainsFunc(w.shards(), func(s cluster.ShardID) bool { return w.pastPromise(s) && w.leader(s) == nil }) {
+		// Twins outbid each other in turns until one gives way, and a shard that needs one of them has no leader in the other's turns.
+		w.await(healTime, func() bool {
+			return len(w.machinesWhere((*machine).twinned)) == 0 || !slices.ContainsFunc(w.shards(), w.stopped)
+		})
+		if !slices.ContainsFunc(w.shards(), w.stopped) {
 			return
 		}
 		fail("faults within the promise cost a shard its majority", "shard %s: %s", shardName(shard), configText(w.ledger(shard).newest()))
 	}
 	pick(w, (*world).recoverOnce, (*world).recoverAndLoseTheCopy, (*world).recoverAndLoseAll)(w, shard)
+}
+
+func (w *world) stopped(shard cluster.ShardID) bool {
+	return w.pastPromise(shard) && w.leader(shard) == nil
 }
 
 func (w *world) recoverOnce(cluster.ShardID) { w.recoverCells() }
@@ -116,6 +124,7 @@ func (w *world) recoverCells() {
 		for tries := 6; tries > 0 && !w.await(10*time.Second, func() bool { return len(w.inCell(cell)) > 0 }); tries-- {
 			w.supplyMissingPools()
 		}
+		w.verifyCopies(w.planRecovery(cell))
 		var absent []cluster.NodeID
 		for _, repair := range w.planRecovery(cell) {
 			absent = append(absent, repair.Absent...)
@@ -127,6 +136,19 @@ func (w *world) recoverCells() {
 		}
 		for _, repair := range w.planRecovery(cell) {
 			w.rebuild(&repair)
+		}
+	}
+}
+
+// verifyCopies has the copies that some repairs would rebuild from or discard read through, and mended if they are damaged.
+func (w *world) verifyCopies(repairs []admin.Repair) {
+	token := w.rand.Uint64()
+	for _, repair := range repairs {
+		for _, id := range append(repair.Discards, repair.Node) {
+			question := &wire.Inspect{Verify: []cluster.ShardID{repair.Shard()}, Token: token}
+			if !w.await(time.Minute, func() bool { return !insist[*wire.Inspection](w, w.homes[id], question).Verifying }) {
+				fail("a recovery waits for ever on a copy that is read through", "%s, shard %s", w.homes[id].name, shardName(repair.Shard()))
+			}
 		}
 	}
 }

@@ -17,8 +17,8 @@ const (
 	starvedCPU  slowness = "5% of a processor"
 	pausingDisk slowness = "the disk pauses for 100 ms"
 
-	// quietRate, in bytes a second, is well under that of a hot key, whose machine is busy and so not slow.
-	quietRate = 256 << 10
+	// A machine with over busyRate, in bytes a second, may have a hot key, and is then busy and not slow. Stories keep to quietRate.
+	busyRate, quietRate = 512 << 10, 256 << 10
 
 	slowLeaderLeft = "hazard: a slow machine loses its leaders"
 	allWereSlow    = "hazard: every machine is slow"
@@ -132,7 +132,15 @@ func (s *stage) slowLeader() {
 	}
 	s.slowFor(time.Hour, kind, s.lead)
 	// The planner may have moved its leaders a moment before it finds that it is slow.
-	if !s.writeWhile(2*time.Second, func() bool { return s.lead.leadsAny() || !s.lead.saysSlow() }) {
+	calmSince := s.now
+	unfound := func() bool { return s.lead.leadsAny() || !s.lead.saysSlow() }
+	s.writeWhile(10*time.Second, func() bool {
+		if s.lead.node.Stats().Lag.Rate > busyRate { // a burst of the other clients, during which it need not be found
+			calmSince = s.now
+		}
+		return unfound() && s.now-calmSince < 2*time.Second
+	})
+	if unfound() {
 		fail("a slow machine kept its leaders", "%s: %s", s.lead.name, kind)
 	}
 	s.reached[slowLeaderLeft]++
