@@ -20,7 +20,7 @@ var voiceMutants = []struct {
 		{"core/replica/doubt.go", " && r.MayGiveUpOnAbsent() {", " {"},
 	}},
 	{"a clean stop that is forgotten", "a_clean_stop_of_all", "waited for good for one voter", []edit{
-		{"core/node/restart.go", "if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {", "if false {"},
+		{"core/node/inquiry.go", "if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {", "if false {"},
 	}},
 	{"witnesses that remember nothing", "three_old_disks", notLinearizable, []edit{
 		{"core/node/witness.go", "return earlier", "return 0"},

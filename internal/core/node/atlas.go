@@ -2,13 +2,13 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/planner"
 )
 
 // The atlas spreads by one exchange: a node sends the stamps of its rows, and
@@ -33,6 +33,12 @@ const (
 
 // cells is what a node knows of all cells.
 type cells struct {
+	*site
+	keeper   *keeper
+	relaying *relaying
+
+	// refusal says why this release cannot be in the cluster.
+	refusal error
 	// atlas is replaced, never changed, since queued messages share it.
 	atlas cluster.Atlas
 	// silent are the cells that do not answer this node's planner. That is no fact
@@ -58,118 +64,110 @@ type link struct {
 	turn, missed int
 }
 
-func (n *Node) tickCells() {
-	c := &n.cells
-	if n.now.Mono < c.next {
-		return
-	}
-	c.next = n.now.Mono.Truncate(atlasInterval) + atlasInterval
-	n.host.Format = n.Format()
+// exchange begins a round, when next has come. The planner is nil unless it is this node's.
+func (c *cells) exchange(p *planner.Planner, plannerID cluster.NodeID) {
+	c.next = c.now.Mono.Truncate(atlasInterval) + atlasInterval
+	c.host.Format = c.format()
 	switch {
-	case n.planning.planner == nil:
+	case p == nil:
 		c.links = nil
-		n.askPlanner()
+		c.askPlanner(plannerID)
 	case c.links == nil:
-		c.links, c.next = make([]link, len(c.atlas)), n.now.Mono+atlasInterval
+		c.links, c.next = make([]link, len(c.atlas)), c.now.Mono+atlasInterval
 	default:
-		if n.currentPlanner().AllServe() {
-			n.noteService()
-		}
-		n.meetStrangers()
-		n.writeRow()
-		n.askCells()
+		c.meetStrangers()
+		c.writeRow(p.Summary())
+		c.askCells()
 	}
 }
 
 // askPlanner starts an exchange with the planner. When most of a cell dies at once,
 // so do the machines that watch it and its successors, and only this shows it.
-func (n *Node) askPlanner() {
-	c := &n.cells
+func (c *cells) askPlanner(id cluster.NodeID) {
 	if c.unanswered > 0 {
-		n.roster.Check(n.reporting.to) // it may be heard here, and yet not hear this node
+		c.roster.Check(id) // it may be heard here, and yet not hear this node
 	}
 	if c.unanswered++; c.unanswered > plannerRounds {
 		c.unanswered = 1
-		n.roster.CheckQuiet(atlasInterval)
+		c.roster.CheckQuiet(atlasInterval)
 	}
-	n.send(n.reporting.to, n.atlasQuery())
+	c.relaying.send(id, c.query())
 }
 
-func (n *Node) atlasQuery() *wire.AtlasQuery {
-	return &wire.AtlasQuery{Stamps: n.cells.atlas.Stamps()}
+func (c *cells) query() *wire.AtlasQuery {
+	return &wire.AtlasQuery{Stamps: c.atlas.Stamps()}
+}
+
+// join is what a member sends to a machine that may have lost touch with it.
+func (c *cells) join() *wire.Join {
+	return &wire.Join{Machines: []cluster.Machine{c.Self()}, Stamps: c.atlas.Stamps()}
 }
 
 // strangers returns the machines in this cell's row that this node does not know.
-func (n *Node) strangers() []cluster.Contact {
-	return slices.DeleteFunc(slices.Clone(n.cells.atlas[n.Self().Cell].Contacts), func(c cluster.Contact) bool { return n.roster.Get(c.ID) != nil })
+func (c *cells) strangers() []cluster.Contact {
+	return slices.DeleteFunc(slices.Clone(c.atlas[c.Self().Cell].Contacts), func(m cluster.Contact) bool { return c.roster.Get(m.ID) != nil })
 }
 
 // meetStrangers joins up two parts of a cell that have lost touch, or never had it.
-func (n *Node) meetStrangers() {
-	strangers := n.strangers()
-	n.env.Rand.Shuffle(len(strangers), func(i, j int) { strangers[i], strangers[j] = strangers[j], strangers[i] })
+func (c *cells) meetStrangers() {
+	strangers := c.strangers()
+	c.env.Rand.Shuffle(len(strangers), func(i, j int) { strangers[i], strangers[j] = strangers[j], strangers[i] })
 	for _, contact := range strangers[:min(len(strangers), maxAsked)] {
-		n.out.Control(contact, n.join())
+		c.out.Control(contact, c.join())
 	}
 }
 
 // writeRow brings this cell's row up to date.
-func (n *Node) writeRow() {
-	c := &n.cells
-	old, row := c.atlas[n.Self().Cell], n.currentPlanner().Summary()
+func (c *cells) writeRow(row cluster.CellSummary) {
+	old := c.atlas[c.Self().Cell]
 	if row.Leaderless {
 		// The shards may be on the strangers, and this row the only way to them.
-		row.Contacts = append(row.Contacts, n.strangers()...)
+		row.Contacts = append(row.Contacts, c.strangers()...)
 		row.Contacts = row.Contacts[:min(len(row.Contacts), maxContacts)]
 		row.Readable = min(row.Readable, max(old.Readable, 1))
 	}
-	row.Readable = min(row.Readable, n.roster.Readable())
-	row.NoStandbys, row.StandbysSet, row.Fenced = old.NoStandbys, old.StandbysSet, n.fencedForRow()
+	row.Readable = min(row.Readable, c.roster.Readable())
+	row.NoStandbys, row.StandbysSet, row.Fenced = old.NoStandbys, old.StandbysSet, c.fencedForRow()
 	row.Required = max(c.atlas.RequiredFormat(), min(c.atlas.ReadableFormat(), row.Readable))
 	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) || len(row.Fenced) > len(old.Fenced) ||
 		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required || row.ShortOfPools() != old.ShortOfPools()
 	changed := !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
-	if urgent || (changed && n.now.Mono >= c.rowDue) {
-		row.Stamp, c.rowDue = max(old.Stamp+1, n.time), n.now.Mono+time.Duration(len(row.Contacts))*rowCost
-		n.mergeFirsthand([]cluster.CellSummary{row})
+	if urgent || (changed && c.now.Mono >= c.rowDue) {
+		row.Stamp, c.rowDue = max(old.Stamp+1, c.time), c.now.Mono+time.Duration(len(row.Contacts))*rowCost
+		c.mergeFirsthand([]cluster.CellSummary{row})
 	}
 }
 
 // setStandbys puts an operator's wish in this cell's row. The whole cell hears
 // at once, so that whichever node plans next writes the same.
-func (n *Node) setStandbys(on bool) error {
-	c := &n.cells
-	if n.planning.planner == nil {
-		return errors.New("this node no longer plans for its cell: try again")
-	}
-	row := c.atlas[n.Self().Cell]
-	row.NoStandbys, row.Stamp = !on, max(row.Stamp+1, n.time)
+func (c *cells) setStandbys(on bool) {
+	row := c.atlas[c.Self().Cell]
+	row.NoStandbys, row.Stamp = !on, max(row.Stamp+1, c.time)
 	row.StandbysSet = row.Stamp
-	n.mergeAtlas([]cluster.CellSummary{row})
-	n.tellCell(row)
-	return nil
+	c.merge([]cluster.CellSummary{row})
+	c.tellCell(row)
 }
 
-func (n *Node) tellCell(rows ...cluster.CellSummary) {
-	n.roster.Broadcast(&wire.AtlasNews{Cell: n.Self().Cell, Rows: rows, Silent: n.cells.silent})
+func (c *cells) tellCell(rows ...cluster.CellSummary) {
+	c.roster.Broadcast(&wire.AtlasNews{Cell: c.Self().Cell, Rows: rows, Silent: c.silent})
 }
 
 // mergeFirsthand takes rows that this node is the first of its cell to see. If they raise the format the
 // whole cell hears at once, since a gateway uses it with every leader as soon as one node has told of it.
-func (n *Node) mergeFirsthand(rows []cluster.CellSummary) {
-	before := n.cells.atlas.ActiveFormat()
-	if n.mergeAtlas(rows); n.cells.atlas.ActiveFormat() > before {
-		n.tellCell(n.cells.atlas...)
+func (c *cells) mergeFirsthand(rows []cluster.CellSummary) {
+	before := c.atlas.ActiveFormat()
+	if c.merge(rows); c.atlas.ActiveFormat() > before {
+		c.tellCell(c.atlas...)
 	}
 }
 
 // askCells starts an exchange with every other cell, and with a seed. That is
 // also how a seed that was replaced by an empty node finds the cluster.
-func (n *Node) askCells() {
-	c, query := &n.cells, n.atlasQuery()
+func (c *cells) askCells() {
+	query := c.query()
 	c.silent = nil
 	for cell, row := range c.atlas {
-		if row.Cell == n.Self().Cell {
+		if row.Cell == c.Self().Cell {
 			continue
 		}
 		l := &c.links[cell]
@@ -180,38 +178,32 @@ func (n *Node) askCells() {
 			if l.missed > 0 {
 				l.turn++
 			}
-			n.out.Control(row.Contacts[l.turn%len(row.Contacts)], query)
+			c.out.Control(row.Contacts[l.turn%len(row.Contacts)], query)
 		}
 		l.missed++
 	}
-	if seeds := n.options.Seeds; len(seeds) > 0 {
-		n.out.Control(cluster.Contact{Addr: seeds[n.env.Rand.IntN(len(seeds))]}, query)
+	if seeds := c.options.Seeds; len(seeds) > 0 {
+		c.out.Control(cluster.Contact{Addr: seeds[c.env.Rand.IntN(len(seeds))]}, query)
 	}
 }
 
-func (n *Node) onAtlasQuery(from cluster.NodeID, query *wire.AtlasQuery) {
-	c := &n.cells
-	news := &wire.AtlasNews{Cell: n.Self().Cell, Rows: c.atlas.Since(query.Stamps), Silent: c.silent}
-	news.Served = n.planning.planner != nil && n.allShardsServe()
+func (c *cells) onQuery(from cluster.NodeID, query *wire.AtlasQuery, served bool) {
+	news := &wire.AtlasNews{Cell: c.Self().Cell, Rows: c.atlas.Since(query.Stamps), Silent: c.silent, Served: served}
 	if c.atlas.Lacks(query.Stamps) {
 		news.Stamps = c.atlas.Stamps()
 	}
-	n.send(from, news)
+	c.relaying.send(from, news)
 }
 
-func (n *Node) onAtlasNews(from cluster.NodeID, news *wire.AtlasNews) {
-	c := &n.cells
-	if news.Cell == n.Self().Cell {
-		n.mergeAtlas(news.Rows)
+func (c *cells) onNews(from cluster.NodeID, news *wire.AtlasNews, fromPlanner bool) {
+	if news.Cell == c.Self().Cell {
+		c.merge(news.Rows)
 	} else {
 		c.heardOther = true
-		n.mergeFirsthand(news.Rows)
+		c.mergeFirsthand(news.Rows)
 	}
-	if from == n.reporting.to {
+	if fromPlanner {
 		c.silent, c.unanswered = news.Silent, 0
-		if news.Served {
-			n.noteService()
-		}
 	}
 	if int(news.Cell) < len(c.links) && c.links[news.Cell].missed > 0 {
 		// The first to answer in a round is asked in the next.
@@ -219,39 +211,38 @@ func (n *Node) onAtlasNews(from cluster.NodeID, news *wire.AtlasNews) {
 		c.links[news.Cell] = link{turn: max(turn, 0)}
 	}
 	if news.Stamps != nil {
-		n.send(from, &wire.AtlasNews{Cell: n.Self().Cell, Rows: c.atlas.Since(news.Stamps), Silent: c.silent})
+		c.relaying.send(from, &wire.AtlasNews{Cell: c.Self().Cell, Rows: c.atlas.Since(news.Stamps), Silent: c.silent})
 	}
 }
 
-// mergeAtlas takes in whatever is news in some rows.
-func (n *Node) mergeAtlas(rows []cluster.CellSummary) {
-	c := &n.cells
+// merge takes in whatever is news in some rows.
+func (c *cells) merge(rows []cluster.CellSummary) {
 	for _, row := range rows {
 		if int(row.Cell) >= len(c.atlas) {
 			continue
 		}
 		if row = c.atlas[row.Cell].Merge(row); row.Stamp > c.atlas[row.Cell].Stamp {
-			c.atlas, n.keeper.stale = slices.Clone(c.atlas), true
+			c.atlas, c.keeper.stale = slices.Clone(c.atlas), true
 			c.atlas[row.Cell] = row
-			n.joining.refusal = cmp.Or(n.joining.refusal, n.Self().Formats.Check(c.atlas))
-			n.heedRow(&row)
-			n.host.Format = n.Format()
+			c.refusal = cmp.Or(c.refusal, c.Self().Formats.Check(c.atlas))
+			c.heedRow(&row)
+			c.host.Format = c.format()
 		}
 	}
 }
 
-// Format returns the newest format that this node's leaders may write: every machine of the cluster reads it,
+// format returns the newest format that this node's leaders may write: every machine of the cluster reads it,
 // and no machine that does not can get in. It never falls, since what was begun in it must be finished.
-func (n *Node) Format() cluster.Format {
-	format := n.cells.atlas.ActiveFormat()
-	for _, p := range n.roster.Peers() {
+func (c *cells) format() cluster.Format {
+	format := c.atlas.ActiveFormat()
+	for _, p := range c.roster.Peers() {
 		// One may have slipped in while its cell closed the door. It is told to stop, and is soon silent.
 		if !p.Gone && !p.Silent() && p.AnsweredSince(0) {
 			format = min(format, max(p.Formats.Newest, 1))
 		}
 	}
-	if n.host != nil {
-		format = max(format, n.host.Format)
+	if c.host != nil {
+		format = max(format, c.host.Format)
 	}
 	return max(format, cluster.Format5)
 }

@@ -30,7 +30,7 @@ func (n *Node) allShardsServe() bool { return n.now.Mono < n.census.servedUntil 
 func (n *Node) countClocks() {
 	machines := n.roster.Clocks(n.clock.Settled(), n.allShardsServe())
 	if !n.clock.Settled() {
-		machines += len(n.strangers()) // a newcomer's table may be far from whole
+		machines += len(n.cells.strangers()) // a newcomer's table may be far from whole
 	}
 	n.clock.SetCell(machines)
 }

@@ -35,16 +35,20 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 	case *wire.Drain:
 		n.onDrain(from, c)
 	case *wire.SetStandbys:
-		err := n.setStandbys(c.On)
-		n.save(func() { n.done(from, 0, err) })
+		if n.planning.planner == nil {
+			n.done(from, 0, errors.New("this node no longer plans for its cell: try again"))
+			return
+		}
+		n.cells.setStandbys(c.On)
+		n.keeper.save(func() { n.done(from, 0, nil) })
 	case *wire.TrustClocks:
 		n.done(from, 0, n.trustClocks())
 	case *wire.Fence:
 		n.env.Log.Warn("fencing machines", "nodes", c.Nodes)
 		n.roster.Condemn(c.Nodes, true)
-		n.abandonClaim()
+		n.inquiry.abandonClaim()
 		n.cells.next = 0 // a planner tells the other cells at once
-		n.save(func() { n.done(from, 0, nil) })
+		n.keeper.save(func() { n.done(from, 0, nil) })
 	case *wire.Inspect:
 		n.inspect(from, c)
 	case *wire.Rebuild:
@@ -63,7 +67,7 @@ func (n *Node) onDrain(from cluster.NodeID, order *wire.Drain) {
 		n.drainedAt = n.Self().Version
 	}
 	if draining == n.Self().Draining {
-		n.save(func() { n.done(from, 0, nil) })
+		n.keeper.save(func() { n.done(from, 0, nil) })
 	}
 }
 
@@ -77,13 +81,13 @@ func (n *Node) done(to cluster.NodeID, shard cluster.ShardID, err error) {
 
 func (n *Node) describe() *wire.Description {
 	if n.host == nil {
-		return &wire.Description{Self: n.Self(), Machines: n.applicants(), Pledged: n.pledged()}
+		return &wire.Description{Self: n.Self(), Machines: n.founding.applicants(), Pledged: n.founding.pledged()}
 	}
 	d := &wire.Description{Spec: n.spec, Self: n.Self(), Planner: n.reporting.to, Machines: n.roster.Machines(), Atlas: n.cells.atlas.Brief()}
 	d.Founding = n.founding.founders != nil
 	if n.cells.atlas[d.Self.Cell].Leaderless || n.host.Empty() {
 		// They may hold the cell's shards, so a recovery must ask them, and fence them.
-		for _, c := range n.strangers() {
+		for _, c := range n.cells.strangers() {
 			d.Machines = append(d.Machines, cluster.Machine{ID: c.ID, Addr: c.Addr, Name: c.Addr, Cell: d.Self.Cell})
 			d.Silent = append(d.Silent, c.ID)
 		}

@@ -42,7 +42,6 @@ type fetches struct {
 	// busyUntil has the sources that have lately refused a routine snapshot for that reason.
 	busyUntil map[cluster.NodeID]time.Duration
 	received  wire.Received
-	mends     mends
 }
 
 type fetch struct {
@@ -94,7 +93,7 @@ func (n *Node) hasRoomFor(bytes int64) bool {
 // tickFetches keeps the most urgent snapshots running.
 func (n *Node) tickFetches() time.Duration {
 	n.timeRequests()
-	n.tickMends()
+	n.mends.tick()
 	q := &n.fetches
 	if n.now.Mono < q.next {
 		return q.next

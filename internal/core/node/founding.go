@@ -31,6 +31,10 @@ const (
 
 // founding is a node's part in the start of a cluster.
 type founding struct {
+	*site
+	keeper *keeper
+	cells  *cells
+
 	// waiting are the machines that asked this node before there was a cluster.
 	waiting []applicant
 	// pledge is the cluster that this machine last agreed to be kept for, at pledgedAt.
@@ -41,8 +45,8 @@ type founding struct {
 	at       time.Duration
 	// standbys is as in wire.Welcome. Every founder must compute the same placement, however late it hears.
 	standbys bool
-	// unwelcomed are the cells whose founders have yet to hear of the founding.
-	unwelcomed  []cluster.CellID
+	// untold counts the cells whose founders have yet to hear of the founding.
+	untold      int
 	nextWelcome time.Duration
 	// welcomed is when each founder was last sent its Welcome again.
 	welcomed map[cluster.NodeID]time.Duration
@@ -54,127 +58,116 @@ type applicant struct {
 }
 
 // applicants returns this machine and those that wait with it.
-func (n *Node) applicants() []cluster.Machine {
-	f := &n.founding
-	f.waiting = slices.DeleteFunc(f.waiting, func(a applicant) bool { return n.now.Mono-a.asked > rememberedFor })
-	machines := []cluster.Machine{n.Self()}
+func (f *founding) applicants() []cluster.Machine {
+	f.waiting = slices.DeleteFunc(f.waiting, func(a applicant) bool { return f.now.Mono-a.asked > rememberedFor })
+	machines := []cluster.Machine{f.Self()}
 	for _, a := range f.waiting {
-		if n.now.Mono-a.asked <= waitingFor {
+		if f.now.Mono-a.asked <= waitingFor {
 			machines = append(machines, a.Machine)
 		}
 	}
 	return machines
 }
 
-func (n *Node) noteApplicants(machines []cluster.Machine) {
-	f := &n.founding
+func (f *founding) noteApplicants(machines []cluster.Machine) {
 	for _, m := range machines {
 		// A new node at an address has taken the place of the one before.
 		i := slices.IndexFunc(f.waiting, func(a applicant) bool { return a.ID == m.ID || a.Addr == m.Addr })
 		switch {
-		case m.ID == 0 || m.ID == n.Self().ID || m.Addr == n.Self().Addr:
+		case m.ID == 0 || m.ID == f.Self().ID || m.Addr == f.Self().Addr:
 		case i < 0:
-			f.waiting = append(f.waiting, applicant{m, n.now.Mono})
+			f.waiting = append(f.waiting, applicant{m, f.now.Mono})
 		case m.Version > f.waiting[i].Version:
-			f.waiting[i] = applicant{m, n.now.Mono}
+			f.waiting[i] = applicant{m, f.now.Mono}
 		}
 	}
 }
 
 // pledged returns the cluster for whose founding this machine is kept, or zero.
-func (n *Node) pledged() cluster.ID {
-	if n.now.Mono-n.founding.pledgedAt >= pledgeFor {
+func (f *founding) pledged() cluster.ID {
+	if f.now.Mono-f.pledgedAt >= pledgeFor {
 		return 0
 	}
-	return n.founding.pledge
+	return f.pledge
 }
 
 // notePledges serves one command at a time. Machines may wait at several seeds, and each of those could found a cluster of them.
-func (n *Node) notePledges(frame *wire.Frame) {
+func (f *founding) notePledges(frame *wire.Frame) {
 	for _, c := range frame.Control {
 		q, ok := c.(*wire.Describe)
-		switch f, held := &n.founding, n.pledged(); {
+		switch held := f.pledged(); {
 		case !ok || q.Pledge == 0 || (held != 0 && held != q.Pledge):
 		case q.Release:
 			f.pledge = 0
 		default:
-			f.pledge, f.pledgedAt = q.Pledge, n.now.Mono
+			f.pledge, f.pledgedAt = q.Pledge, f.now.Mono
 		}
 	}
 }
 
 // checkPledge refuses a founding that another may have overtaken. An older command asks for no pledges.
-func (n *Node) checkPledge(id cluster.ID) error {
-	f := &n.founding
-	if (f.pledge == id && n.now.Mono-f.pledgedAt >= pledgeFor/2) || (f.pledge != id && n.pledged() != 0) {
+func (f *founding) checkPledge(id cluster.ID) error {
+	if (f.pledge == id && f.now.Mono-f.pledgedAt >= pledgeFor/2) || (f.pledge != id && f.pledged() != 0) {
 		return errors.New("another `spotkv init` may be founding a cluster of these machines: run this again")
 	}
 	return nil
 }
 
-// create founds a cluster of the machines that are waiting.
-func (n *Node) create(operator cluster.NodeID, order *wire.Create) {
-	spec, founders := order.Spec, n.applicants()
+// create founds a cluster of the machines that are waiting, and returns this one's Welcome.
+func (f *founding) create(order *wire.Create) (*wire.Welcome, error) {
+	spec, founders := order.Spec, f.applicants()
 	err := spec.Validate()
 	if err == nil && spec.ID == 0 {
 		err = errors.New("a cluster needs an id")
 	}
 	if err == nil {
-		err = n.checkPledge(spec.ID)
+		err = f.checkPledge(spec.ID)
 	}
 	if err == nil {
 		err = planner.Found(spec, founders)
 	}
 	if err != nil {
-		n.done(operator, 0, err)
-		return
+		return nil, err
 	}
-	n.spec = spec
+	f.spec = spec
 	for cell := range cluster.CellID(spec.Cells) {
-		n.cells.atlas = append(n.cells.atlas, n.summarize(cell, founders))
+		f.cells.atlas = append(f.cells.atlas, f.summarize(cell, founders))
 	}
-	for cell := range n.cells.atlas {
-		row := &n.cells.atlas[cell]
-		row.Required, row.NoStandbys = n.cells.atlas.ReadableFormat(), order.NoStandbys
+	for cell := range f.cells.atlas {
+		row := &f.cells.atlas[cell]
+		row.Required, row.NoStandbys = f.cells.atlas.ReadableFormat(), order.NoStandbys
 	}
-	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == n.Self().ID })]
-	n.founding.founders, n.founding.at = founders, n.now.Mono
-	n.founding.standbys = n.cells.atlas.Standbys(self.Cell)
-	n.onWelcome(n.foundingWelcome(founders, self.Cell))
-	n.save(func() {
-		for cell := range cluster.CellID(spec.Cells) {
-			n.founding.unwelcomed = append(n.founding.unwelcomed, cell)
-		}
-		n.done(operator, 0, nil)
-	})
+	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == f.Self().ID })]
+	f.founders, f.at = founders, f.now.Mono
+	f.standbys = f.cells.atlas.Standbys(self.Cell)
+	return f.welcome(founders, self.Cell), nil
 }
 
-// tickFounding tells the founders, a cell at a time. For 2,000 of them that is
+// tick tells the founders, a cell at a time. For 2,000 of them that is
 // tens of MB, which would overrun the seed's link if sent at once.
-func (n *Node) tickFounding() time.Duration {
-	f := &n.founding
-	if f.founders != nil && n.now.Mono-f.at > foundingFor {
-		*f, n.keeper.stale = founding{}, true
+func (f *founding) tick() time.Duration {
+	if f.founders != nil && f.now.Mono-f.at > foundingFor {
+		f.founders, f.standbys, f.welcomed, f.untold, f.keeper.stale = nil, false, nil, 0, true
 	}
-	if len(f.unwelcomed) > 0 && n.now.Mono >= f.nextWelcome {
-		welcome := n.foundingWelcome(f.founders, f.unwelcomed[0])
+	if f.untold > 0 && f.now.Mono >= f.nextWelcome {
+		welcome := f.welcome(f.founders, cluster.CellID(int(f.spec.Cells)-f.untold))
 		for _, m := range welcome.Machines {
-			if m.ID != n.Self().ID {
-				n.out.Control(m.Contact(), welcome)
+			if m.ID != f.Self().ID {
+				f.out.Control(m.Contact(), welcome)
 			}
 		}
-		f.unwelcomed = f.unwelcomed[1:]
-		f.nextWelcome = n.now.Mono + time.Duration(len(welcome.Machines))*welcomeCost/2
+		f.untold--
+		f.nextWelcome = f.now.Mono + time.Duration(len(welcome.Machines))*welcomeCost/2
 	}
-	if len(f.unwelcomed) == 0 {
+	if f.untold == 0 {
 		return never
 	}
 	return f.nextWelcome
 }
 
-func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluster.CellSummary {
-	p := planner.New(n.spec, cell, n.Self().ID, n.env.Rand)
-	p.Advance(n.now.Mono, n.time)
+func (f *founding) summarize(cell cluster.CellID, founders []cluster.Machine) cluster.CellSummary {
+	p := planner.New(f.spec, cell, f.Self().ID, f.env.Rand)
+	p.Advance(f.now.Mono, f.time)
 	machines := make([]planner.Machine, len(founders))
 	for i, m := range founders {
 		machines[i].Machine = m
@@ -186,34 +179,32 @@ func (n *Node) summarize(cell cluster.CellID, founders []cluster.Machine) cluste
 	return row
 }
 
-func (n *Node) foundingWelcome(founders []cluster.Machine, cell cluster.CellID) *wire.Welcome {
+func (f *founding) welcome(founders []cluster.Machine, cell cluster.CellID) *wire.Welcome {
 	inCell := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
-	return &wire.Welcome{Spec: n.spec, Cell: cell, Atlas: n.cells.atlas, Machines: inCell, Founding: true, Standbys: n.founding.standbys}
+	return &wire.Welcome{Spec: f.spec, Cell: cell, Atlas: f.cells.atlas, Machines: inCell, Founding: true, Standbys: f.standbys}
 }
 
 // answerFounder deals with a new machine's Join, and reports true, if it is a
 // founder or could be one of another cell.
-func (n *Node) answerFounder(m cluster.Machine) bool {
-	f := &n.founding
+func (f *founding) answerFounder(m cluster.Machine) bool {
 	if i := slices.IndexFunc(f.founders, func(founder cluster.Machine) bool { return founder.ID == m.ID }); i >= 0 {
-		n.welcomeAgain(m, f.founders[i].Cell)
+		f.welcomeAgain(m, f.founders[i].Cell)
 		return true
 	}
-	knowsAll := n.spec.Cells == 1 || slices.ContainsFunc(f.founders, func(founder cluster.Machine) bool { return founder.Cell != n.Self().Cell })
-	return !knowsAll && f.founders != nil && n.now.Mono-f.at < leaveToFounderFor
+	knowsAll := f.spec.Cells == 1 || slices.ContainsFunc(f.founders, func(founder cluster.Machine) bool { return founder.Cell != f.Self().Cell })
+	return !knowsAll && f.founders != nil && f.now.Mono-f.at < leaveToFounderFor
 }
 
 // welcomeAgain answers a founder that still asks to join. A Welcome is large, and
 // in a large fleet most such Joins left before the first one arrived, so the
 // gap between repeats grows with the fleet.
-func (n *Node) welcomeAgain(m cluster.Machine, cell cluster.CellID) {
-	f := &n.founding
-	if n.now.Mono-max(f.at, f.welcomed[m.ID]) < time.Duration(len(f.founders))*welcomeCost {
+func (f *founding) welcomeAgain(m cluster.Machine, cell cluster.CellID) {
+	if f.now.Mono-max(f.at, f.welcomed[m.ID]) < time.Duration(len(f.founders))*welcomeCost {
 		return
 	}
 	if f.welcomed == nil {
 		f.welcomed = map[cluster.NodeID]time.Duration{}
 	}
-	f.welcomed[m.ID] = n.now.Mono
-	n.out.Control(m.Contact(), n.foundingWelcome(f.founders, cell))
+	f.welcomed[m.ID] = f.now.Mono
+	f.out.Control(m.Contact(), f.welcome(f.founders, cell))
 }

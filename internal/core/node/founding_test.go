@@ -57,7 +57,7 @@ func TestASeedThatCrashesWhileFoundingWelcomesEveryCell(t *testing.T) {
 	before := &seedWorld{}
 	seed := start(before, nil)
 	apply(seed)
-	if seed.create(99, &wire.Create{Spec: cluster.Spec{ID: 7, Shards: 8, Cells: 2}}); len(before.identities) == 0 {
+	if seed.onCreate(99, &wire.Create{Spec: cluster.Spec{ID: 7, Shards: 8, Cells: 2}}); len(before.identities) == 0 {
 		t.Fatal("no cluster was founded")
 	}
 	for i, identity := range before.identities {
@@ -85,13 +85,13 @@ func TestAWaitingMachineIsKeptForOneFoundingAtATime(t *testing.T) {
 	if ask(&wire.Describe{Pledge: 7}) != 7 || ask(&wire.Describe{Pledge: 9}) != 7 || ask(&wire.Describe{Pledge: 9, Release: true}) != 7 {
 		t.Fatal("it is not kept for the first that asked")
 	}
-	if n.checkPledge(7) != nil || n.checkPledge(9) == nil {
+	if n.founding.checkPledge(7) != nil || n.founding.checkPledge(9) == nil {
 		t.Error("it would found another cluster than that")
 	}
 	if ask(&wire.Describe{Pledge: 7, Release: true}) != 0 || ask(&wire.Describe{Pledge: 9}) != 9 {
 		t.Fatal("it is not released")
 	}
-	if wait(pledgeFor / 2); n.checkPledge(9) == nil {
+	if wait(pledgeFor / 2); n.founding.checkPledge(9) == nil {
 		t.Error("it would found a cluster on pledges that are about to lapse")
 	}
 	if wait(pledgeFor / 2); ask(&wire.Describe{Pledge: 7}) != 7 {

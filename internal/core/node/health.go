@@ -129,7 +129,7 @@ func (n *Node) tickHealth() {
 		jumped = (announced - left).Abs() > time.Second/2
 	}
 	atRisk := n.now.Mono < h.atRiskUntil || distant
-	if n.now.Mono-n.restart.began >= provenAfter && self.Restarted() {
+	if n.now.Mono-n.inquiry.began >= provenAfter && self.Restarted() {
 		n.roster.Announce(func(m *cluster.Machine) { m.SetRestarted(false) })
 	}
 	n.tickSpace()

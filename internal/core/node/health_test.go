@@ -44,7 +44,7 @@ func TestOnlyASingleLongCallMakesADiskHung(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		n.host.Resume(n.restart.stop.Mark)
+		n.host.Resume(n.inquiry.stop.Mark)
 		n.host.Inquiry = replica.Inquiry{}
 		read := wire.Request{Body: []byte("a read of many cold rows")}
 		read.Poll.Want = wire.WantValue

@@ -29,7 +29,7 @@ type identity struct {
 	Founders []cluster.Machine
 	// FirstStandbys is kept with Founders.
 	FirstStandbys bool `cbor:",omitempty"`
-	// Stop, OldDisk and SinceOld are about this disk, and Testimony about others'; see restart.go.
+	// Stop, OldDisk and SinceOld are about this disk, and Testimony about others'; see inquiry.go.
 	Stop      *stopRecord `cbor:",omitempty"`
 	OldDisk   bool        `cbor:",omitempty"`
 	SinceOld  []uint32    `cbor:",omitempty"`
@@ -61,8 +61,19 @@ func loadIdentity(contents disk.Contents, machine cluster.Machine) (identity, er
 	return id, nil
 }
 
+func (n *Node) identity() *identity {
+	return &identity{
+		Format: identityFormat, Self: n.Self(), Spec: n.spec, Machines: n.roster.ToStore(), Atlas: n.cells.atlas,
+		Founders: n.founding.founders, FirstStandbys: n.founding.standbys,
+		Stop: n.inquiry.stop, OldDisk: n.inquiry.oldDisk, SinceOld: n.inquiry.sinceOld, Testimony: n.witness.current(),
+	}
+}
+
 // keeper saves the identity, lazily where only the table of machines has changed.
 type keeper struct {
+	*site
+	identity func() *identity
+
 	stale  bool
 	saving int
 	due    time.Duration
@@ -73,28 +84,26 @@ type keeper struct {
 }
 
 // save writes the identity, and then calls done unless it is nil.
-func (n *Node) save(done func()) {
-	n.keeper = keeper{saving: n.keeper.saving + 1, majority: n.roster.Majority()}
-	id := identity{Format: identityFormat, Self: n.Self(), Spec: n.spec, Machines: n.roster.ToStore(), Atlas: n.cells.atlas, Founders: n.founding.founders}
-	id.FirstStandbys = n.founding.standbys
-	id.Stop, id.OldDisk, id.SinceOld, id.Testimony = n.restart.stop, n.restart.oldDisk, n.restart.sinceOld, n.currentTestimony()
-	n.env.Disk.SaveIdentity(codec.Marshal(&id), func() {
-		if n.keeper.saving--; done != nil {
+func (k *keeper) save(done func()) {
+	k.stale, k.due, k.progressDue, k.majority = false, 0, 0, k.roster.Majority()
+	k.saving++
+	k.env.Disk.SaveIdentity(codec.Marshal(k.identity()), func() {
+		if k.saving--; done != nil {
 			done()
 		}
 	})
 }
 
-func (n *Node) tickKeeper() {
-	switch k := &n.keeper; {
-	case !k.stale && (k.progressDue == 0 || n.now.Mono < k.progressDue), k.saving > 0:
-	case n.roster.Majority() > k.majority:
+func (k *keeper) tick() {
+	switch {
+	case !k.stale && (k.progressDue == 0 || k.now.Mono < k.progressDue), k.saving > 0:
+	case k.roster.Majority() > k.majority:
 		// After a restart on the stored table, too few clocks would pass for a majority.
-		n.save(nil)
+		k.save(nil)
 	case k.due == 0:
 		// The whole cell hears of a change together, and should not write together.
-		k.due = n.now.Mono + time.Duration(n.env.Rand.Int64N(int64(saveWithin)))
-	case n.now.Mono >= k.due:
-		n.save(nil)
+		k.due = k.now.Mono + time.Duration(k.env.Rand.Int64N(int64(saveWithin)))
+	case k.now.Mono >= k.due:
+		k.save(nil)
 	}
 }

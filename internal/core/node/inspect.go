@@ -28,7 +28,7 @@ func (n *Node) notePause(now cluster.Now) {
 func (n *Node) inspect(operator cluster.NodeID, ask *wire.Inspect) {
 	inspection := &wire.Inspection{Time: n.time, Twin: n.rivalry.lastAddr, Heard: n.roster.HeardAfter(n.awakeSince)}
 	inspection.Moved, inspection.Boot = n.roster.Moved(), n.Self().Boot
-	if inspection.Verifying = n.verify(ask.Token, ask.Verify); inspection.Verifying && n.Self().Ailing {
+	if inspection.Verifying = n.mends.verify(ask.Token, ask.Verify); inspection.Verifying && n.Self().Ailing {
 		return // or the operator would wait for a hung disk without end
 	}
 	inTouch := func(m *cluster.Member) bool {

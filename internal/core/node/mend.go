@@ -22,6 +22,7 @@ const (
 
 // mends repairs the node's damaged replicas in place, one at a time. See replica/mend.go.
 type mends struct {
+	*site
 	next time.Duration
 	// current is nil between two.
 	current *mend
@@ -47,89 +48,87 @@ type mend struct {
 	deadline time.Duration
 }
 
-func (n *Node) tickMends() {
-	q := &n.fetches.mends
-	if n.now.Mono < q.next {
+func (q *mends) tick() {
+	if q.now.Mono < q.next {
 		return
 	}
-	q.next = n.now.Mono + mendInterval
+	q.next = q.now.Mono + mendInterval
 	if m := q.current; m != nil {
 		if m.patch != nil {
-			n.placePatch(m)
+			q.placePatch(m)
 		}
 		return
 	}
-	r := n.host.FindReplica(func(r *replica.Replica) bool { return r.NeedsMend() && n.now.Mono >= q.failed[r.Shard()].until })
+	r := q.host.FindReplica(func(r *replica.Replica) bool { return r.NeedsMend() && q.now.Mono >= q.failed[r.Shard()].until })
 	if r == nil {
 		return
 	}
 	m := &mend{replica: r, sources: r.PatchSources()}
-	n.env.Rand.Shuffle(len(m.sources), func(i, j int) { m.sources[i], m.sources[j] = m.sources[j], m.sources[i] })
+	q.env.Rand.Shuffle(len(m.sources), func(i, j int) { m.sources[i], m.sources[j] = m.sources[j], m.sources[i] })
 	q.current, m.least = m, r.Inspect(func(found disk.Mend) {
 		if m.rows, m.wanted = found, found.Holes(); len(m.wanted) == 0 {
-			found.Finish(nil, n.endMend) // the fault has passed, or the files have only lost their names
+			found.Finish(nil, q.endMend) // the fault has passed, or the files have only lost their names
 		} else {
-			n.fetchPatch(m, errors.New("no other replica answers"))
+			q.fetchPatch(m, errors.New("no other replica answers"))
 		}
 	})
 }
 
 // fetchPatch asks the next source, or gives up with the last one's error.
-func (n *Node) fetchPatch(m *mend, last error) {
-	m.sources = slices.DeleteFunc(m.sources, func(id cluster.NodeID) bool { return n.roster.Get(id).Silent() })
+func (q *mends) fetchPatch(m *mend, last error) {
+	m.sources = slices.DeleteFunc(m.sources, func(id cluster.NodeID) bool { return q.roster.Get(id).Silent() })
 	if len(m.sources) == 0 || !m.replica.NeedsMend() {
 		for _, patch := range m.placed {
 			patch.Discard()
 		}
 		m.rows.Abandon()
-		n.endMend(last)
+		q.endMend(last)
 		return
 	}
-	source := n.roster.Get(m.sources[0]).Machine
+	source := q.roster.Get(m.sources[0]).Machine
 	m.sources = m.sources[1:]
 	request := wire.SnapshotRequest{
-		Cluster: n.spec.ID, Source: source.ID, Shard: m.replica.Shard(), MinIndex: m.least, Only: m.wanted, Partly: true,
+		Cluster: q.spec.ID, Source: source.ID, Shard: m.replica.Shard(), MinIndex: m.least, Only: m.wanted, Partly: true,
 		Class: wire.Repair, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor - 1},
 	}
-	n.env.Fetcher.Fetch(source, request, func(c Fetched, err error) {
+	q.env.Fetcher.Fetch(source, request, func(c Fetched, err error) {
 		if err == nil {
 			if m.state, err = replica.DecodeState(c.State); err != nil {
 				c.Rows.Discard()
 			}
 		}
 		if err != nil {
-			n.fetchPatch(m, err)
+			q.fetchPatch(m, err)
 			return
 		}
-		m.patch, m.deadline = c.Rows.(disk.Patch), n.now.Mono+patchWait
-		n.placePatch(m)
+		m.patch, m.deadline = c.Rows.(disk.Patch), q.now.Mono+patchWait
+		q.placePatch(m)
 	})
 }
 
-func (n *Node) placePatch(m *mend) {
+func (q *mends) placePatch(m *mend) {
 	patch, wanted := m.patch, m.replica.NeedsMend()
 	reached, fits := m.replica.AwaitPatch(&m.state)
 	switch {
 	case wanted && reached && fits:
 		if m.patch, m.placed, m.wanted = nil, append(m.placed, patch), patch.Lacks(); len(m.wanted) == 0 {
-			m.rows.Finish(m.placed, n.endMend)
+			m.rows.Finish(m.placed, q.endMend)
 		} else {
-			n.fetchPatch(m, errors.New("some rows are damaged in every replica that answers"))
+			q.fetchPatch(m, errors.New("some rows are damaged in every replica that answers"))
 		}
-	case !wanted || reached || n.now.Mono >= m.deadline:
+	case !wanted || reached || q.now.Mono >= m.deadline:
 		m.patch = nil
 		patch.Discard()
-		n.fetchPatch(m, errors.New("the replica's log does not reach the rows that it was sent"))
+		q.fetchPatch(m, errors.New("the replica's log does not reach the rows that it was sent"))
 	}
 }
 
-func (n *Node) endMend(err error) {
-	q := &n.fetches.mends
+func (q *mends) endMend(err error) {
 	r, shard := q.current.replica, q.current.replica.Shard()
 	if q.current = nil; err == nil {
-		n.env.Log.Info("mended a damaged replica", "shard", shard)
+		q.env.Log.Info("mended a damaged replica", "shard", shard)
 	}
-	if err == nil || n.host.Replica(shard) != r {
+	if err == nil || q.host.Replica(shard) != r {
 		delete(q.failed, shard)
 		return
 	}
@@ -137,6 +136,6 @@ func (n *Node) endMend(err error) {
 		q.failed = map[cluster.ShardID]setback{}
 	}
 	pause := min(max(2*q.failed[shard].pause, leastMendPause), mostMendPause)
-	q.failed[shard] = setback{pause, n.now.Mono + pause}
-	n.env.Log.Warn("could not mend a damaged replica; it is kept as it is", "shard", shard, "error", err, "next_try", pause)
+	q.failed[shard] = setback{pause, q.now.Mono + pause}
+	q.env.Log.Warn("could not mend a damaged replica; it is kept as it is", "shard", shard, "error", err, "next_try", pause)
 }

@@ -44,7 +44,7 @@ func TestAPatchIsUsedOnlyOnceTheReplicaHasStoredItsEntry(t *testing.T) {
 		n := fetchingNode(t, fetcher)
 		d := &holedDisk{Disk: n.env.Disk}
 		n.host.Disk = d
-		n.tickMends()
+		n.mends.tick()
 		d.inspected(d)
 		fetcher.last.done(Fetched{}, errors.New("it is damaged there too"))
 		state, err := replica.DecodeState(stoppedDisk().States[0])
@@ -55,7 +55,7 @@ func TestAPatchIsUsedOnlyOnceTheReplicaHasStoredItsEntry(t *testing.T) {
 		fetcher.last.done(Fetched{State: codec.Marshal(&state), Rows: d}, nil)
 		if c.index > 1 {
 			n.now.Mono += patchWait
-			n.tickMends()
+			n.mends.tick()
 		}
 		if slices.Sort(fetcher.sources); !slices.Equal(d.events, c.want) || !slices.Equal(fetcher.sources, []cluster.NodeID{2, 3}) {
 			t.Errorf("a patch %s: %v after asking %v, want %v", name, d.events, fetcher.sources, c.want)
@@ -73,7 +73,7 @@ func TestWhatOneSourceLacksIsAskedOfTheNext(t *testing.T) {
 		n := fetchingNode(t, fetcher)
 		d := &holedDisk{Disk: n.env.Disk}
 		n.host.Disk = d
-		n.tickMends()
+		n.mends.tick()
 		d.inspected(d)
 		for _, d.lacks = range [][]rows.Span{gap, c.secondLacks} {
 			fetcher.last.done(Fetched{State: stoppedDisk().States[0], Rows: d}, nil)
@@ -100,7 +100,7 @@ func TestEachRecoveryHasACopyReadOnceAndWaitsForItsMend(t *testing.T) {
 	n.host.Disk = d
 	shards := []cluster.ShardID{0}
 	for recovery := range 2 {
-		pending := func() bool { return n.verify(uint64(recovery), shards) }
+		pending := func() bool { return n.mends.verify(uint64(recovery), shards) }
 		for range 2 {
 			if !pending() || len(d.verified) != recovery+1 {
 				t.Fatalf("recovery %d does not wait, or there were %d reads", recovery, len(d.verified))
@@ -112,9 +112,9 @@ func TestEachRecoveryHasACopyReadOnceAndWaitsForItsMend(t *testing.T) {
 				t.Fatalf("recovery %d does not wait for try %d at a mend", recovery, try)
 			}
 			n.now.Mono += leastMendPause
-			n.tickMends()
+			n.mends.tick()
 			d.inspected(d)
-			for n.fetches.mends.current != nil {
+			for n.mends.current != nil {
 				fetcher.last.done(Fetched{}, errors.New("it is damaged there too"))
 			}
 		}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"slices"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -11,75 +10,72 @@ import (
 // Two kinds of machine can start on a disk that says that they belong, when they no longer do: those that a recovery
 // has fenced, and those whose release does not read the cluster's format. No node believes them, and each tells them why.
 
-// askOtherCellsFor is how long a node that has started waits for any other cell, which would know if its own was recovered without it.
-const askOtherCellsFor = 10 * time.Second
-
 // heedRow shuts out the machines that a row of the atlas does.
-func (n *Node) heedRow(row *cluster.CellSummary) {
-	n.roster.Require(row.Required)
-	n.roster.Merge(row.FencedMachines())
+func (c *cells) heedRow(row *cluster.CellSummary) {
+	c.roster.Require(row.Required)
+	c.roster.Merge(row.FencedMachines())
 	for _, id := range row.Fenced {
-		if n.cells.fenced == nil {
-			n.cells.fenced = map[cluster.NodeID]cluster.CellID{}
+		if c.fenced == nil {
+			c.fenced = map[cluster.NodeID]cluster.CellID{}
 		}
-		n.cells.fenced[id] = row.Cell
+		c.fenced[id] = row.Cell
 	}
 }
 
 // fencedInCell returns the records of this cell's fenced machines.
-func (n *Node) fencedInCell() []cluster.Machine {
-	return slices.DeleteFunc(n.roster.Machines(), func(m cluster.Machine) bool { return !m.Fenced })
+func (c *cells) fencedInCell() []cluster.Machine {
+	return slices.DeleteFunc(c.roster.Machines(), func(m cluster.Machine) bool { return !m.Fenced })
 }
 
 // fencedForRow returns their ids.
-func (n *Node) fencedForRow() (ids []cluster.NodeID) {
-	for _, m := range n.fencedInCell() {
+func (c *cells) fencedForRow() (ids []cluster.NodeID) {
+	for _, m := range c.fencedInCell() {
 		ids = append(ids, m.ID)
 	}
 	return ids
 }
 
 // turnAway answers the frame of a machine that is shut out, and reports whether it was one.
-func (n *Node) turnAway(f *wire.Frame) bool {
-	peer := n.roster.Get(f.From)
+func (c *cells) turnAway(f *wire.Frame) bool {
+	peer := c.roster.Get(f.From)
 	if peer == nil {
-		cell, fenced := n.cells.fenced[f.From]
+		cell, fenced := c.fenced[f.From]
 		if fenced {
-			n.send(f.From, &wire.Machines{List: n.cells.atlas[cell].FencedMachines()})
+			c.relaying.send(f.From, &wire.Machines{List: c.atlas[cell].FencedMachines()})
 		}
 		return fenced
 	}
 	if peer.Fenced {
-		n.send(f.From, &wire.Machines{List: n.fencedInCell()})
+		c.relaying.send(f.From, &wire.Machines{List: c.fencedInCell()})
 		return true
 	}
-	if !n.roster.Outdated(&peer.Machine) {
+	if !c.roster.Outdated(&peer.Machine) {
 		// The cluster still admits it. If this release cannot, it is this node that stops, or one upgrade out of turn would stop a fleet.
-		err := n.Self().Formats.CheckPeer(&peer.Machine)
+		err := c.Self().Formats.CheckPeer(&peer.Machine)
 		if err == nil || f.Boot != peer.Boot {
 			return false
 		}
-		n.joining.refusal = err
+		c.refusal = err
 		return true
 	}
 	// It may have been upgraded since.
-	for _, c := range f.Control {
-		switch c := c.(type) {
+	for _, news := range f.Control {
+		switch news := news.(type) {
 		case *wire.Machines:
-			n.roster.Merge(c.List)
+			c.roster.Merge(news.List)
 		case *wire.Join:
-			n.roster.Merge(c.Machines)
+			c.roster.Merge(news.Machines)
 		}
 	}
-	if !n.roster.Outdated(&peer.Machine) {
+	if !c.roster.Outdated(&peer.Machine) {
 		return false
 	}
-	row := n.cells.atlas[n.Self().Cell]
+	row := c.atlas[c.Self().Cell]
 	if f.Boot == peer.Boot {
 		// It must take the row though it has written a later one. It then stops, so the stamp goes no further.
-		row.Stamp, row.Required = max(row.Stamp, f.Wall, n.time)+1, n.cells.atlas.RequiredFormat()
+		row.Stamp, row.Required = max(row.Stamp, f.Wall, c.time)+1, c.atlas.RequiredFormat()
 	}
-	n.send(f.From, &wire.AtlasNews{Cell: row.Cell, Rows: []cluster.CellSummary{row}})
+	c.relaying.send(f.From, &wire.AtlasNews{Cell: row.Cell, Rows: []cluster.CellSummary{row}})
 	return true
 }
 
@@ -95,19 +91,14 @@ func (n *Node) onMachines(news *wire.Machines) {
 	n.roster.Merge(news.List)
 }
 
-// awaitsOtherCell reports whether the inquiry after a start still lacks another cell's word.
-func (n *Node) awaitsOtherCell() bool {
-	return n.spec.Cells > 1 && !n.cells.heardOther && n.now.Mono-n.restart.began < askOtherCellsFor
-}
-
 // askOtherCells asks the seeds, and a few machines at random.
-func (n *Node) askOtherCells() {
-	query := n.atlasQuery()
-	n.tellSeeds(query)
+func (c *cells) askOtherCells() {
+	query := c.query()
+	c.tellSeeds(query)
 	for range cluster.BriefContacts / 2 {
-		other := (int(n.Self().Cell) + 1 + n.env.Rand.IntN(len(n.cells.atlas)-1)) % len(n.cells.atlas)
-		if contacts := n.cells.atlas[other].Contacts; len(contacts) > 0 {
-			n.out.Control(contacts[n.env.Rand.IntN(len(contacts))], query)
+		other := (int(c.Self().Cell) + 1 + c.env.Rand.IntN(len(c.atlas)-1)) % len(c.atlas)
+		if contacts := c.atlas[other].Contacts; len(contacts) > 0 {
+			c.out.Control(contacts[c.env.Rand.IntN(len(contacts))], query)
 		}
 	}
 }
@@ -121,14 +112,14 @@ type ExileError struct {
 
 func (e *ExileError) Unwrap() error { return e.error }
 
-func (n *Node) exile(cause error) error {
+func (c *cells) exile(cause error) error {
 	var others []string
 	for i := range 2 * cluster.BriefContacts { // each cell has one before any has two
-		for _, row := range n.cells.atlas {
-			if row.Cell != n.Self().Cell && i < len(row.Contacts) && len(others) < 2*cluster.BriefContacts {
+		for _, row := range c.atlas {
+			if row.Cell != c.Self().Cell && i < len(row.Contacts) && len(others) < 2*cluster.BriefContacts {
 				others = append(others, row.Contacts[i].Addr)
 			}
 		}
 	}
-	return &ExileError{cause, append(n.roster.LastHeard(2*cluster.BriefContacts), others...)}
+	return &ExileError{cause, append(c.roster.LastHeard(2*cluster.BriefContacts), others...)}
 }

@@ -209,8 +209,8 @@ func TestALeaderThatHearsOfItsFenceSaysWhereItsWritesAre(t *testing.T) {
 	tell := func(from cluster.NodeID, c wire.Control) {
 		n.Receive(&wire.Frame{Header: wire.Header{Cluster: 7, From: from, To: 1, Wall: w.now.Wall}, Control: []wire.Control{c}})
 	}
-	tell(2, &wire.ClaimReply{Claim: n.claim(), Granted: true})
-	tell(3, &wire.ClaimReply{Claim: n.claim(), Granted: true})
+	tell(2, &wire.ClaimReply{Claim: n.inquiry.claim(), Granted: true})
+	tell(3, &wire.ClaimReply{Claim: n.inquiry.claim(), Granted: true})
 	w.pass(3 * time.Second)
 	tell(2, &wire.Machines{List: []cluster.Machine{{ID: 1, Fenced: true}}})
 	if !errors.Is(n.Err(), ErrFenced) || !strings.Contains(log.String(), "while it still led shards") {

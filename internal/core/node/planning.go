@@ -27,7 +27,7 @@ type planning struct {
 
 // followPlanner notices a change of planner, and takes over or stands down.
 func (n *Node) followPlanner() {
-	p, self := n.roster.Planner(n.inTouch), n.roster.Self()
+	p, self := n.roster.Planner(n.relaying.inTouch), n.roster.Self()
 	if r := &n.reporting; p.ID != r.to || p.Boot != r.boot {
 		r.to, r.boot, r.full = p.ID, p.Boot, true
 	}
@@ -51,7 +51,7 @@ func (n *Node) currentPlanner() *planner.Planner {
 		machines := make([]planner.Machine, 0, len(n.roster.Peers()))
 		for _, peer := range n.roster.Peers() {
 			m := planner.Machine{Machine: peer.Machine}
-			if !n.inTouch(peer) {
+			if !n.relaying.inTouch(peer) {
 				m.SilentSince = peer.SilentSince
 			}
 			machines = append(machines, m)

@@ -23,6 +23,7 @@ const (
 
 // relaying is a node's ways round broken links.
 type relaying struct {
+	*site
 	detours   map[cluster.NodeID]detour
 	nextProbe time.Duration
 }
@@ -33,29 +34,25 @@ type detour struct {
 }
 
 // inTouch reports whether a machine answers, directly or by relay.
-func (n *Node) inTouch(p *roster.Peer) bool {
-	return !p.Silent() || (p != nil && n.relaying.detours[p.ID].via != 0)
+func (r *relaying) inTouch(p *roster.Peer) bool {
+	return !p.Silent() || (p != nil && r.detours[p.ID].via != 0)
 }
 
-// sendByRelay reports whether a message had to go that way, and could.
-func (n *Node) sendByRelay(to cluster.NodeID, c wire.Control) bool {
-	way, ok := n.relaying.detours[to]
-	if !ok || !n.roster.Get(to).Silent() {
-		return false
+// send sends a message to another process, by relay if it has to go that way and can.
+func (r *relaying) send(to cluster.NodeID, c wire.Control) {
+	if way, ok := r.detours[to]; ok && r.roster.Get(to).Silent() {
+		if relay := (&wire.Relay{From: r.Self().ID, To: to}); relay.Wrap(c) {
+			to, c = way.via, relay
+		}
 	}
-	relay := &wire.Relay{From: n.Self().ID, To: to}
-	if !relay.Wrap(c) {
-		return false
-	}
-	n.out.Control(n.roster.Contact(way.via), relay)
-	return true
+	r.tell(to, c)
 }
 
 func (n *Node) onRelay(sender cluster.NodeID, relay *wire.Relay) {
 	if relay.To != n.Self().ID {
 		forOperator := relay.MapReply != nil || relay.Done != nil
 		if relay.From == sender && (forOperator || !n.roster.Get(relay.To).Silent()) {
-			n.out.Control(n.roster.Contact(relay.To), relay)
+			n.tell(relay.To, relay)
 		}
 		return
 	}
@@ -63,74 +60,73 @@ func (n *Node) onRelay(sender cluster.NodeID, relay *wire.Relay) {
 		n.receiveCommand(relay.From, relay.Drain)
 		return
 	} else if relay.MapQuery != nil || relay.SetStandbys != nil {
-		n.noteDetour(relay.From, sender)
+		n.relaying.noteDetour(relay.From, sender)
 		n.receiveControl(&wire.Header{From: relay.From}, relay.Unwrap())
 		return
 	} else if m := relay.Applicant; m != nil {
-		if applicant := *m; n.assignCell(&applicant) {
-			n.welcome(&applicant, nil)
-		}
+		n.usher.place(*m, nil)
 		return
 	}
 	from := n.roster.Get(relay.From)
 	if from == nil || from.Fenced || from == n.roster.Self() || n.roster.Isolated() {
 		return
 	}
-	wasInTouch := n.inTouch(from)
-	if n.noteDetour(from.ID, sender); !wasInTouch {
+	wasInTouch := n.relaying.inTouch(from)
+	if n.relaying.noteDetour(from.ID, sender); !wasInTouch {
 		n.env.Log.Warn("a machine answers only through another", "machine", from.Name)
 		n.followPlanner()
 	}
 	if relay.Probe {
-		n.out.Control(n.roster.Contact(sender), &wire.Relay{From: relay.To, To: relay.From})
+		n.tell(sender, &wire.Relay{From: relay.To, To: relay.From})
 	}
 	if c := relay.Unwrap(); c != nil {
 		n.receiveControl(&wire.Header{From: from.ID}, c)
 	}
 }
 
-func (n *Node) noteDetour(to, via cluster.NodeID) {
-	if n.relaying.detours == nil {
-		n.relaying.detours = map[cluster.NodeID]detour{}
+func (r *relaying) noteDetour(to, via cluster.NodeID) {
+	if r.detours == nil {
+		r.detours = map[cluster.NodeID]detour{}
 	}
-	n.relaying.detours[to] = detour{via, n.now.Mono}
+	r.detours[to] = detour{via, r.now.Mono}
 }
 
-// tickRelay forgets the ways that have closed, and probes a silent machine that would be the planner if it answered.
+// forgetClosed forgets the ways that have closed when the next probes are due, and reports whether there were any.
+func (r *relaying) forgetClosed() bool {
+	open := len(r.detours)
+	if r.now.Mono >= r.nextProbe {
+		maps.DeleteFunc(r.detours, func(_ cluster.NodeID, way detour) bool { return r.now.Mono-way.heard > detourLife })
+	}
+	return len(r.detours) < open
+}
+
+// tick probes a silent machine that is the planner, or would be if it answered.
 // It needs no wake-up of its own, since reports are as frequent.
-func (n *Node) tickRelay() {
-	r := &n.relaying
-	if n.now.Mono < r.nextProbe {
+func (r *relaying) tick(planner *roster.Peer) {
+	if r.now.Mono < r.nextProbe {
 		return
 	}
-	r.nextProbe = n.now.Mono + probeInterval
-	open := len(r.detours)
-	maps.DeleteFunc(r.detours, func(_ cluster.NodeID, way detour) bool { return n.now.Mono-way.heard > detourLife })
-	if len(r.detours) < open {
-		n.followPlanner()
-	}
-	planner := n.roster.Get(n.reporting.to)
-	if planner.Silent() {
-		n.probe(planner)
+	if r.nextProbe = r.now.Mono + probeInterval; planner.Silent() {
+		r.probe(planner)
 	}
 	// Drawing one at random bounds the cost when many are dead.
-	if rivals := n.roster.SilentRivals(planner); len(rivals) > 0 {
-		n.probe(rivals[n.env.Rand.IntN(len(rivals))])
+	if rivals := r.roster.SilentRivals(planner); len(rivals) > 0 {
+		r.probe(rivals[r.env.Rand.IntN(len(rivals))])
 	}
 }
 
 // probe goes by the way that has just worked, or else through any machine that answers.
-func (n *Node) probe(p *roster.Peer) {
-	if p == nil || n.roster.Isolated() {
+func (r *relaying) probe(p *roster.Peer) {
+	if p == nil || r.roster.Isolated() {
 		return
 	}
-	way := n.relaying.detours[p.ID]
-	if way.via == 0 || n.now.Mono-way.heard > wire.ReportInterval {
-		others := slices.DeleteFunc(slices.Clone(n.roster.Peers()), func(other *roster.Peer) bool { return other.Silent() || other == n.roster.Self() })
+	way := r.detours[p.ID]
+	if way.via == 0 || r.now.Mono-way.heard > wire.ReportInterval {
+		others := slices.DeleteFunc(slices.Clone(r.roster.Peers()), func(other *roster.Peer) bool { return other.Silent() || other == r.roster.Self() })
 		if len(others) == 0 {
 			return
 		}
-		way.via = others[n.env.Rand.IntN(len(others))].ID
+		way.via = others[r.env.Rand.IntN(len(others))].ID
 	}
-	n.out.Control(n.roster.Contact(way.via), &wire.Relay{From: n.Self().ID, To: p.ID, Probe: true})
+	r.tell(way.via, &wire.Relay{From: r.Self().ID, To: p.ID, Probe: true})
 }

@@ -21,7 +21,7 @@ func TestTheWitnessesOfAShutdownOutlastAnyOtherZone(t *testing.T) {
 		}
 		w.pass(3 * time.Second)
 		for _, n := range w.nodes {
-			witnesses, lost := n.fellowWitnesses(), map[cluster.ZoneID]int{}
+			witnesses, lost := n.inquiry.fellowWitnesses(), map[cluster.ZoneID]int{}
 			for _, id := range witnesses {
 				zone := table[id-1].Zone
 				if lost[zone]++; zone != n.Self().Zone && len(witnesses)-lost[zone] < grantsNeeded(len(witnesses)) {
@@ -65,14 +65,14 @@ func TestTheLastNodeToStopHasWitnesses(t *testing.T) {
 		}
 		w.pass(250 * time.Millisecond)
 		w.nodes = w.nodes[:1+c.carryOn]
-		if w.pass(4500 * time.Millisecond); len(last.witnesses()) > c.carryOn {
+		if w.pass(4500 * time.Millisecond); len(last.inquiry.witnesses()) > c.carryOn {
 			t.Fatalf("%s: not all the others are silent", name)
 		}
 		if c.toldLate {
 			hint(last)
 		}
-		if last.Stop(func() {}); len(last.witnesses()) != c.want {
-			t.Errorf("%s: its witnesses are %v", name, last.witnesses())
+		if last.Stop(func() {}); len(last.inquiry.witnesses()) != c.want {
+			t.Errorf("%s: its witnesses are %v", name, last.inquiry.witnesses())
 		}
 	}
 }

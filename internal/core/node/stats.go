@@ -41,7 +41,7 @@ type Stats struct {
 
 // Stats visits every replica, so it is not for every step.
 func (n *Node) Stats() Stats {
-	s := Stats{Self: n.Self(), Cluster: n.spec.ID, Trouble: n.trouble(), FreeBytes: n.env.Disk.Free(), Sent: &n.out.Counters}
+	s := Stats{Self: n.Self(), Cluster: n.spec.ID, Trouble: n.joining.trouble(), FreeBytes: n.env.Disk.Free(), Sent: &n.out.Counters}
 	if s.Unready = n.readiness.unready(&s.Self, n.host != nil, s.Trouble); n.host == nil {
 		return s
 	}

@@ -26,6 +26,7 @@ var ErrTwin = errors.New("another process is running as this node, from a copy o
 
 // rivalry is a node's decision whether to give way to its twin.
 type rivalry struct {
+	*site
 	twin cluster.Machine
 	// answered has the machines that have answered a ping sent since began, and the node's own
 	// id if the twin has. It is nil while there is nothing to decide.
@@ -35,7 +36,7 @@ type rivalry struct {
 	began, nextAsk time.Duration
 	// lastAddr is that of the last twin to outbid or ping this process. It outlasts the decision, for a recovery to ask there.
 	lastAddr string
-	// err is the node's Err, once it has given way.
+	// err is set once it has given way.
 	err error
 }
 
@@ -49,61 +50,61 @@ func (r *rivalry) notePong(from cluster.NodeID, pong *wire.Pong) {
 
 // canCarry reports whether another node has said that it can vote in the shard of one of this node's replicas. One that
 // is behind does not count: it may be in a configuration that needs this process, and have nobody else to learn better from.
-func (n *Node) canCarry(id cluster.NodeID, own wire.AdmittedReplica) bool {
-	return slices.ContainsFunc(n.rivalry.admitted[id], func(a wire.AdmittedReplica) bool { return a.Shard == own.Shard && a.Version >= own.Version })
+func (r *rivalry) canCarry(id cluster.NodeID, own wire.AdmittedReplica) bool {
+	return slices.ContainsFunc(r.admitted[id], func(a wire.AdmittedReplica) bool { return a.Shard == own.Shard && a.Version >= own.Version })
 }
 
-func (n *Node) noteTwinAt(addr string) {
-	if addr != "" && addr != n.Self().Addr {
-		n.rivalry.lastAddr = addr
+func (r *rivalry) noteTwinAt(addr string) {
+	if addr != "" && addr != r.Self().Addr {
+		r.lastAddr = addr
 	}
 }
 
 // tellOutbid shows a process the record that has replaced its own. It goes by
 // the address alone, since frames for the id may all reach the twin.
-func (n *Node) tellOutbid(m *cluster.Machine) {
-	if p := n.roster.Get(m.ID); p != nil && p.Boot != m.Boot {
-		n.out.Control(cluster.Contact{Addr: m.Addr}, &wire.Machines{List: []cluster.Machine{p.Machine}})
+func (r *rivalry) tellOutbid(m *cluster.Machine) {
+	if p := r.roster.Get(m.ID); p != nil && p.Boot != m.Boot {
+		r.out.Control(cluster.Contact{Addr: m.Addr}, &wire.Machines{List: []cluster.Machine{p.Machine}})
 	}
 }
 
-func (n *Node) answerByAddress(ping *wire.Ping) {
+func (r *rivalry) answerByAddress(ping *wire.Ping) {
 	if ping.ReplyTo == "" {
 		return
 	}
-	pong := &wire.Pong{Cell: n.Self().Cell, Sent: ping.Sent}
-	if n.rivalry.answered == nil { // or it may be about to give way itself
-		pong.Admitted = n.host.Admitted()
+	pong := &wire.Pong{Cell: r.Self().Cell, Sent: ping.Sent}
+	if r.answered == nil { // or it may be about to give way itself
+		pong.Admitted = r.host.Admitted()
 	}
-	n.out.Control(cluster.Contact{Addr: ping.ReplyTo}, pong)
+	r.out.Control(cluster.Contact{Addr: ping.ReplyTo}, pong)
 }
 
 // receiveFromTwin takes a frame that bears this node's own id.
-func (n *Node) receiveFromTwin(f *wire.Frame) {
-	if n.host == nil || f.Cluster != n.spec.ID || f.Boot == n.Self().Boot {
+func (r *rivalry) receiveFromTwin(f *wire.Frame) {
+	if r.host == nil || f.Cluster != r.spec.ID || f.Boot == r.Self().Boot {
 		return
 	}
 	for _, c := range f.Control {
 		switch c := c.(type) {
 		case *wire.Ping:
-			n.noteTwinAt(c.ReplyTo)
-			if n.rivalry.answered == nil { // or each could give way to the other
-				n.answerByAddress(c)
+			r.noteTwinAt(c.ReplyTo)
+			if r.answered == nil { // or each could give way to the other
+				r.answerByAddress(c)
 			}
 		case *wire.Pong:
-			n.rivalry.notePong(f.From, c)
+			r.notePong(f.From, c)
 		}
 	}
 }
 
-// tickRivalry gives way to a twin that has outbid this process and answers, if every
+// tick gives way to a twin that has outbid this process and answers, if every
 // shard has a majority of admitted voters without it. It returns when to call it next.
-func (n *Node) tickRivalry() time.Duration {
-	r, self := &n.rivalry, n.roster.Self()
-	if twin, found := n.roster.TakeTwin(); found {
-		n.noteTwinAt(twin.Addr)
+func (r *rivalry) tick() time.Duration {
+	self := r.roster.Self()
+	if twin, found := r.roster.TakeTwin(); found {
+		r.noteTwinAt(twin.Addr)
 		if r.twin = twin; r.answered == nil {
-			r.answered, r.began, r.nextAsk = map[cluster.NodeID]bool{}, n.now.Mono, n.now.Mono
+			r.answered, r.began, r.nextAsk = map[cluster.NodeID]bool{}, r.now.Mono, r.now.Mono
 			r.admitted = map[cluster.NodeID][]wire.AdmittedReplica{}
 		}
 	}
@@ -111,27 +112,27 @@ func (n *Node) tickRivalry() time.Duration {
 		return never
 	}
 	switch twinAnswers := r.answered[self.ID]; {
-	case n.now.Mono-r.began >= answersWithin+n.roster.SuspicionTimeout():
+	case r.now.Mono-r.began >= answersWithin+r.roster.SuspicionTimeout():
 		if twinAnswers {
-			n.env.Log.Warn("another process is running as this node; this one stays, since a shard needs it", "other", r.twin.Addr)
+			r.env.Log.Warn("another process is running as this node; this one stays, since a shard needs it", "other", r.twin.Addr)
 		} else {
-			n.env.Log.Warn("another process has run as this node; this one stays, since that one does not answer", "other", r.twin.Addr)
+			r.env.Log.Warn("another process has run as this node; this one stays, since that one does not answer", "other", r.twin.Addr)
 		}
-		n.roster.Outbid(r.twin)
+		r.roster.Outbid(r.twin)
 		r.answered, r.admitted = nil, nil
 		return never
-	case twinAnswers && !n.host.Needed(n.canCarry):
-		r.err = n.exile(fmt.Errorf("%w, at %s", ErrTwin, r.twin.Addr))
-	case n.now.Mono >= r.nextAsk:
-		r.nextAsk = n.now.Mono + askAgainAfter
-		ping := &wire.Ping{Sent: n.now.Mono, ReplyTo: self.Addr}
-		for _, p := range n.roster.Peers() {
+	case twinAnswers && !r.host.Needed(r.canCarry):
+		r.err = fmt.Errorf("%w, at %s", ErrTwin, r.twin.Addr)
+	case r.now.Mono >= r.nextAsk:
+		r.nextAsk = r.now.Mono + askAgainAfter
+		ping := &wire.Ping{Sent: r.now.Mono, ReplyTo: self.Addr}
+		for _, p := range r.roster.Peers() {
 			switch {
 			case p.Gone: // the others are asked again, since their replicas may have caught up
 			case p == self:
-				n.out.Control(cluster.Contact{Addr: r.twin.Addr}, ping)
+				r.out.Control(cluster.Contact{Addr: r.twin.Addr}, ping)
 			default:
-				n.out.Control(p.Contact(), ping)
+				r.out.Control(p.Contact(), ping)
 			}
 		}
 	}

@@ -23,25 +23,23 @@ type verifier struct {
 }
 
 // verify reports whether any of some replicas is still to be read for a token, or may soon be mended.
-func (n *Node) verify(token uint64, shards []cluster.ShardID) (pending bool) {
+func (q *mends) verify(token uint64, shards []cluster.ShardID) (pending bool) {
 	if len(shards) == 0 {
 		return false
 	}
-	q := &n.fetches.mends
 	q.token, q.queue = token, shards
-	n.verifyNext()
+	q.verifyNext()
 	return slices.ContainsFunc(shards, func(shard cluster.ShardID) bool {
 		// The first try at a mend may come before its sources have applied what they need.
-		r := n.host.Replica(shard)
+		r := q.host.Replica(shard)
 		return r != nil && (!slices.Contains(q.read[shard], token) || (r.NeedsMend() && q.failed[shard].pause <= leastMendPause))
 	})
 }
 
-func (n *Node) verifyNext() {
-	q := &n.fetches.mends
+func (q *mends) verifyNext() {
 	for !q.reading && len(q.queue) > 0 {
 		shard, token := q.queue[0], q.token
-		r := n.host.Replica(shard)
+		r := q.host.Replica(shard)
 		if q.queue = q.queue[1:]; r == nil || slices.Contains(q.read[shard], token) {
 			continue
 		}
@@ -53,7 +51,7 @@ func (n *Node) verifyNext() {
 			earlier := q.read[shard]
 			q.read[shard], q.reading = append(earlier[max(len(earlier)+1-maxVerifiers, 0):], token), false
 			delete(q.failed, shard) // a source may have returned since
-			n.verifyNext()
+			q.verifyNext()
 		})
 	}
 }

@@ -93,31 +93,38 @@ func (t *testimony) grant(node cluster.NodeID, claim wire.Claim) bool {
 	return true
 }
 
-func (n *Node) onProgress(from cluster.NodeID, p *wire.Progress) {
-	if peer := n.roster.Get(from); peer == nil || (uint64(peer.Boot) != p.Run && !p.Ask) {
+// witness is a node's part in the inquiries of others.
+type witness struct {
+	*site
+	keeper    *keeper
+	testimony testimony
+}
+
+func (w *witness) onProgress(from cluster.NodeID, p *wire.Progress) {
+	if peer := w.roster.Get(from); peer == nil || (uint64(peer.Boot) != p.Run && !p.Ask) {
 		return // it may be a twin that has been outbid
 	}
-	earlier := n.testimony.hear(from, p)
+	earlier := w.testimony.hear(from, p)
 	if p.Ask {
-		n.send(from, &wire.Recollection{Run: p.Run, Batch: earlier})
-	} else if n.keeper.progressDue == 0 {
-		n.keeper.progressDue = n.now.Mono + saveProgressWithin
+		w.tell(from, &wire.Recollection{Run: p.Run, Batch: earlier})
+	} else if w.keeper.progressDue == 0 {
+		w.keeper.progressDue = w.now.Mono + saveProgressWithin
 	}
 }
 
-func (n *Node) onClaim(from cluster.NodeID, claim *wire.Claim) {
+func (w *witness) onClaim(from cluster.NodeID, claim *wire.Claim) {
 	switch {
-	case !n.testimony.grant(from, *claim):
-		n.send(from, &wire.ClaimReply{Claim: *claim})
-	case n.keeper.saving < 2: // or the claimant asks again
-		n.save(func() { n.send(from, &wire.ClaimReply{Claim: *claim, Granted: true}) })
+	case !w.testimony.grant(from, *claim):
+		w.tell(from, &wire.ClaimReply{Claim: *claim})
+	case w.keeper.saving < 2: // or the claimant asks again
+		w.keeper.save(func() { w.tell(from, &wire.ClaimReply{Claim: *claim, Granted: true}) })
 	}
 }
 
-// currentTestimony leaves out the progress of machines that the cell has forgotten.
-func (n *Node) currentTestimony() testimony {
-	forgotten := func(id cluster.NodeID, _ progress) bool { return n.roster.Get(id) == nil }
-	maps.DeleteFunc(n.testimony.Progress, forgotten)
-	maps.DeleteFunc(n.testimony.OnOld, forgotten)
-	return n.testimony
+// current leaves out the progress of machines that the cell has forgotten.
+func (w *witness) current() testimony {
+	forgotten := func(id cluster.NodeID, _ progress) bool { return w.roster.Get(id) == nil }
+	maps.DeleteFunc(w.testimony.Progress, forgotten)
+	maps.DeleteFunc(w.testimony.OnOld, forgotten)
+	return w.testimony
 }

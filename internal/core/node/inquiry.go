@@ -24,9 +24,11 @@ const (
 	// inquireFor is how long doubtful replicas wait for the cell's answers. Later ones still count.
 	// They wait all of it, since an old disk's table need not list the machines that know better.
 	inquireFor = time.Second
+	// askOtherCellsFor is how long it waits for any other cell, which would know if its own was recovered without it.
+	askOtherCellsFor = 10 * time.Second
 	// progressInterval is how often witnesses hear how far a busy log is durable.
 	progressInterval = 5 * time.Second
-	// maxSinceOld bounds restart.sinceOld. A replica whose lineage is forgotten counts as old again.
+	// maxSinceOld bounds inquiry.sinceOld. A replica whose lineage is forgotten counts as old again.
 	maxSinceOld = 16
 )
 
@@ -43,8 +45,12 @@ type stopRecord struct {
 // grantsNeeded is so many of some witnesses that two claims would share two. One of those may be on an old disk.
 func grantsNeeded(witnesses int) int { return (witnesses + 3) / 2 }
 
-// restart is a node's inquiry into its disk.
-type restart struct {
+// inquiry is a node's inquiry into its disk.
+type inquiry struct {
+	*site
+	keeper *keeper
+	cells  *cells
+
 	// stop is the record that is being claimed, or that Stop has made. Granted and refused are witnesses.
 	stop             *stopRecord
 	granted, refused []cluster.NodeID
@@ -60,20 +66,20 @@ type restart struct {
 	began, nextAsk, nextProgress time.Duration
 	// reported is the last batch that witnesses were told, and stamped the node's version at the last Host.Stamp.
 	reported, stamped uint64
-	stopped           bool
+	// stopped means that the node has stopped, and hinted is when it was then last told to shed its leaders, or zero.
+	stopped bool
+	hinted  time.Duration
 }
 
 // openReplicas starts the replicas, and the inquiry.
-func (n *Node) openReplicas(id *identity, contents disk.Contents) error {
-	s := &n.restart
-	*s = restart{oldDisk: id.OldDisk, sinceOld: id.SinceOld, asking: true, answered: map[cluster.NodeID]bool{}, began: n.now.Mono}
-	s.nextProgress = s.began + progressInterval
+func (s *inquiry) openReplicas(id *identity, contents disk.Contents) error {
+	s.oldDisk, s.sinceOld, s.asking, s.answered = id.OldDisk, id.SinceOld, true, map[cluster.NodeID]bool{}
+	s.began, s.nextProgress = s.now.Mono, s.now.Mono+progressInterval
 	if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {
 		s.stop = id.Stop
 	}
-	n.testimony = id.Testimony
-	n.host.Inquiry = replica.Inquiry{Checking: true, Claiming: s.stop != nil, Old: s.oldDisk, Since: s.sinceOld}
-	if err := n.host.Open(contents); err != nil {
+	s.host.Inquiry = replica.Inquiry{Checking: true, Claiming: s.stop != nil, Old: s.oldDisk, Since: s.sinceOld}
+	if err := s.host.Open(contents); err != nil {
 		return fmt.Errorf("open replicas: %w", err)
 	}
 	return nil
@@ -82,16 +88,16 @@ func (n *Node) openReplicas(id *identity, contents disk.Contents) error {
 // stoppedAlongside returns the machines that have fallen silent since this node was told to restart, if the whole cell was told.
 // Those with a lead that nobody is left to take stop last, and must not lack witnesses for that.
 // While any machine carries on, the rest may stay away, and the witnesses are those that answer.
-func (n *Node) stoppedAlongside() (stopped []*roster.Peer) {
-	if !n.restart.stopped || n.health.atRiskUntil == 0 {
+func (s *inquiry) stoppedAlongside() (stopped []*roster.Peer) {
+	if s.hinted == 0 {
 		return nil
 	}
-	for _, p := range n.roster.Peers() {
+	for _, p := range s.roster.Peers() {
 		switch {
-		case p == n.roster.Self() || p.Leaving():
+		case p == s.roster.Self() || p.Leaving():
 		case !p.Silent() && !p.AtRisk:
 			return nil
-		case p.AtRisk && p.Silent() && p.SilentSince >= n.health.atRiskUntil-hintFor:
+		case p.AtRisk && p.Silent() && p.SilentSince >= s.hinted:
 			stopped = append(stopped, p)
 		}
 	}
@@ -99,9 +105,9 @@ func (n *Node) stoppedAlongside() (stopped []*roster.Peer) {
 }
 
 // likeliestPeers returns the machines that answer or have stopped alongside, the likeliest to be there after this node's next start first.
-func (n *Node) likeliestPeers() []*roster.Peer {
-	self, stopped := n.roster.Self(), n.stoppedAlongside()
-	peers := slices.DeleteFunc(slices.Clone(n.roster.Peers()), func(p *roster.Peer) bool {
+func (s *inquiry) likeliestPeers() []*roster.Peer {
+	self, stopped := s.roster.Self(), s.stoppedAlongside()
+	peers := slices.DeleteFunc(slices.Clone(s.roster.Peers()), func(p *roster.Peer) bool {
 		return p == self || (p.Silent() && !slices.Contains(stopped, p)) || !p.AnsweredSince(0) // soon after a start, the dead are not yet silent
 	})
 	slices.SortFunc(peers, func(a, b *roster.Peer) int {
@@ -111,8 +117,8 @@ func (n *Node) likeliestPeers() []*roster.Peer {
 }
 
 // witnesses returns the likeliest of those that are staying.
-func (n *Node) witnesses() (ids []cluster.NodeID) {
-	for _, p := range n.likeliestPeers() {
+func (s *inquiry) witnesses() (ids []cluster.NodeID) {
+	for _, p := range s.likeliestPeers() {
 		if !p.Leaving() && len(ids) < maxWitnesses {
 			ids = append(ids, p.ID)
 		}
@@ -122,10 +128,10 @@ func (n *Node) witnesses() (ids []cluster.NodeID) {
 
 // fellowWitnesses are for a cell that is being shut down, whose machines may well return together, and without their memory.
 // A stop record costs the mark, which needs nobody's word. So there are none unless a claim could do without any other zone.
-func (n *Node) fellowWitnesses() (ids []cluster.NodeID) {
+func (s *inquiry) fellowWitnesses() (ids []cluster.NodeID) {
 	inZone := map[cluster.ZoneID]int{}
-	for _, p := range n.likeliestPeers() {
-		if inZone[p.Zone]++; p.Zone == n.Self().Zone || inZone[p.Zone] <= maxWitnesses-grantsNeeded(maxWitnesses) {
+	for _, p := range s.likeliestPeers() {
+		if inZone[p.Zone]++; p.Zone == s.Self().Zone || inZone[p.Zone] <= maxWitnesses-grantsNeeded(maxWitnesses) {
 			if ids = append(ids, p.ID); len(ids) == maxWitnesses {
 				return ids
 			}
@@ -134,149 +140,147 @@ func (n *Node) fellowWitnesses() (ids []cluster.NodeID) {
 	return nil
 }
 
-// Stop ends the node's work for a graceful restart, which may include a reboot.
-// It calls done once the process may end. Ending it earlier is safe too.
-func (n *Node) Stop(done func()) {
-	s := &n.restart
-	record := n.host != nil && !s.stopped && !n.Self().Ailing && !n.Empty()
-	s.stopped = true
-	witnesses := n.witnesses()
-	if grantsNeeded(len(witnesses)) > len(witnesses) && n.roster.Self().Doomed() {
-		witnesses = n.fellowWitnesses()
+// end leaves a stop record if it can, and then calls done.
+func (s *inquiry) end(hinted time.Duration, done func()) {
+	record := s.host != nil && !s.stopped && !s.Self().Ailing && !s.host.Empty()
+	s.stopped, s.hinted = true, hinted
+	witnesses := s.witnesses()
+	if grantsNeeded(len(witnesses)) > len(witnesses) && s.roster.Self().Doomed() {
+		witnesses = s.fellowWitnesses()
 	}
 	switch {
 	case record && s.stop == nil && grantsNeeded(len(witnesses)) <= len(witnesses):
-		s.stop = &stopRecord{Mark: n.host.Stop(), Witnesses: witnesses}
+		s.stop = &stopRecord{Mark: s.host.Stop(), Witnesses: witnesses}
 	case record && s.stop != nil:
-		claim := n.claim()
-		s.stop = &stopRecord{n.host.HandOn(s.stop.Mark), s.stop.Witnesses, claim.Batch, claim.Claimant}
+		claim := s.claim()
+		s.stop = &stopRecord{s.host.HandOn(s.stop.Mark), s.stop.Witnesses, claim.Batch, claim.Claimant}
 	default:
 		done() // and the mark in the machine's memory stays
 		return
 	}
-	n.save(done)
+	s.keeper.save(done)
 }
 
-func (n *Node) tickRestart() time.Duration {
-	s, now := &n.restart, n.now.Mono
-	run, batch := n.host.Progress()
-	if self := n.roster.Self(); self.Outbid != 0 && self.Version != s.stamped {
+func (s *inquiry) tick() time.Duration {
+	now := s.now.Mono
+	run, batch := s.host.Progress()
+	if self := s.roster.Self(); self.Outbid != 0 && self.Version != s.stamped {
 		s.stamped = self.Version
-		n.host.Stamp()
+		s.host.Stamp()
 	}
 	if now >= s.nextProgress && batch != s.reported {
 		s.nextProgress, s.reported = now+progressInterval, batch
-		for _, id := range n.witnesses() {
-			n.send(id, &wire.Progress{Run: run, Batch: batch, Old: s.oldDisk})
+		for _, id := range s.witnesses() {
+			s.tell(id, &wire.Progress{Run: run, Batch: batch, Old: s.oldDisk})
 		}
 	}
 	if !s.asking {
 		return never
 	}
 	if now >= s.nextAsk {
-		n.inquire(&wire.Progress{Run: run, Ask: true, Old: s.oldDisk})
+		s.inquire(&wire.Progress{Run: run, Ask: true, Old: s.oldDisk})
 	}
 	return s.nextAsk
 }
 
 // inquire asks the machines that have not answered, ever less often.
-func (n *Node) inquire(ask *wire.Progress) {
-	s, waited := &n.restart, n.now.Mono-n.restart.began
-	if !n.host.Doubtful() && !n.host.Inquiry.Checking {
-		n.keeper.stale = n.keeper.stale || s.oldDisk || s.stop != nil
+func (s *inquiry) inquire(ask *wire.Progress) {
+	waited := s.now.Mono - s.began
+	if !s.host.Doubtful() && !s.host.Inquiry.Checking {
+		s.keeper.stale = s.keeper.stale || s.oldDisk || s.stop != nil
 		if s.oldDisk {
 			s.reported = 0 // from now on its progress counts against any disk
 		}
 		s.asking, s.oldDisk, s.sinceOld, s.stop, s.answered = false, false, nil, nil, nil
 	} else {
-		if s.oldDisk && n.noteLineage() {
-			n.save(nil)
+		if s.oldDisk && s.noteLineage() {
+			s.keeper.save(nil)
 		}
-		s.nextAsk = n.now.Mono + min(max(waited-inquireFor, inquireFor/5), 2*time.Second)
-		for _, p := range n.roster.Peers() {
-			if p != n.roster.Self() && !p.Gone && !s.answered[p.ID] {
-				n.send(p.ID, ask)
+		s.nextAsk = s.now.Mono + min(max(waited-inquireFor, inquireFor/5), 2*time.Second)
+		for _, p := range s.roster.Peers() {
+			if p != s.roster.Self() && !p.Gone && !s.answered[p.ID] {
+				s.tell(p.ID, ask)
 			}
 		}
 	}
-	if s.asking && n.awaitsOtherCell() {
-		n.askOtherCells()
+	if s.asking && s.awaitsOtherCell() {
+		s.cells.askOtherCells()
 	}
 	if s.stop != nil {
-		claim := n.claim()
+		claim := s.claim()
 		for _, id := range s.stop.Witnesses {
 			if !slices.Contains(s.granted, id) && !slices.Contains(s.refused, id) {
-				n.send(id, &claim)
+				s.tell(id, &claim)
 			}
 		}
 	}
-	n.updateInquiry()
+	s.updateInquiry()
+}
+
+// awaitsOtherCell reports whether the inquiry after a start still lacks another cell's word.
+func (s *inquiry) awaitsOtherCell() bool {
+	return s.spec.Cells > 1 && !s.cells.heardOther && s.now.Mono-s.began < askOtherCellsFor
 }
 
 // noteLineage adds this run's lineage to sinceOld, and reports whether that is news. One
 // that an earlier run began is left out: its admissions may be from before what the disk lacks.
-func (n *Node) noteLineage() bool {
-	s := &n.restart
-	if !n.host.BeganLineage() || slices.Contains(s.sinceOld, n.host.Lineage()) {
+func (s *inquiry) noteLineage() bool {
+	if !s.host.BeganLineage() || slices.Contains(s.sinceOld, s.host.Lineage()) {
 		return false
 	}
-	s.sinceOld = append(s.sinceOld[max(len(s.sinceOld)+1-maxSinceOld, 0):], n.host.Lineage())
+	s.sinceOld = append(s.sinceOld[max(len(s.sinceOld)+1-maxSinceOld, 0):], s.host.Lineage())
 	return true
 }
 
-func (n *Node) claim() wire.Claim {
-	stop := n.restart.stop
-	return wire.Claim{Batch: cmp.Or(stop.Batch, stop.Mark.Batch), Claimant: cmp.Or(stop.Claimant, n.host.Lineage())}
+func (s *inquiry) claim() wire.Claim {
+	stop := s.stop
+	return wire.Claim{Batch: cmp.Or(stop.Batch, stop.Mark.Batch), Claimant: cmp.Or(stop.Claimant, s.host.Lineage())}
 }
 
 // claimInOwnName follows the grant of a claim that was handed on. Every start of this disk is granted that one, so they
 // compete for the next. A witness remembers only a node's last claim, so the disk should know first that the other is over.
-func (n *Node) claimInOwnName() {
-	s := &n.restart
+func (s *inquiry) claimInOwnName() {
 	s.stop.Batch, s.stop.Claimant, s.granted, s.refused = s.stop.Batch+1, 0, nil, nil
-	n.save(func() { s.nextAsk = n.now.Mono })
+	s.keeper.save(func() { s.nextAsk = s.now.Mono })
 }
 
 // abandonClaim keeps doubtful replicas so until a leader admits them. A recovery is about to
 // rebuild the shards that they cannot bring back, and none of those may then return beside it.
-func (n *Node) abandonClaim() {
-	n.restart.stop = nil
-	n.updateInquiry()
+func (s *inquiry) abandonClaim() {
+	s.stop = nil
+	s.updateInquiry()
 }
 
-func (n *Node) updateInquiry() {
-	s := &n.restart
-	checking := s.asking && (n.now.Mono-s.began < inquireFor || n.awaitsOtherCell())
+func (s *inquiry) updateInquiry() {
+	checking := s.asking && (s.now.Mono-s.began < inquireFor || s.awaitsOtherCell())
 	granted := func() bool { return s.stop != nil && len(s.granted) >= grantsNeeded(len(s.stop.Witnesses)) }
 	if granted() && s.stop.Claimant != 0 {
-		n.claimInOwnName()
+		s.claimInOwnName()
 	}
 	// The witnesses may all be on images as old as this one, so the rest of the cell has its say first.
 	if granted() && !checking {
-		n.env.Log.Info("resumed after a graceful stop", "replicas", n.host.Resume(s.stop.Mark))
-		s.stop, n.keeper.stale = nil, true
+		s.env.Log.Info("resumed after a graceful stop", "replicas", s.host.Resume(s.stop.Mark))
+		s.stop, s.keeper.stale = nil, true
 	}
-	n.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: checking && s.stop != nil, Old: s.oldDisk, Since: s.sinceOld}
+	s.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: checking && s.stop != nil, Old: s.oldDisk, Since: s.sinceOld}
 }
 
-func (n *Node) onRecollection(from cluster.NodeID, r *wire.Recollection) {
-	s := &n.restart
-	if run, _ := n.host.Progress(); r.Run != run || !s.asking {
+func (s *inquiry) onRecollection(from cluster.NodeID, r *wire.Recollection) {
+	if run, _ := s.host.Progress(); r.Run != run || !s.asking {
 		return
 	}
 	s.answered[from] = true
-	if n.host.Behind(r.Batch) && (!s.foundOld || s.stop != nil) {
-		n.env.Log.Warn("this disk is old: another machine remembers later writes of this node; its replicas will catch up before they count", "witness", from)
+	if s.host.Behind(r.Batch) && (!s.foundOld || s.stop != nil) {
+		s.env.Log.Warn("this disk is old: another machine remembers later writes of this node; its replicas will catch up before they count", "witness", from)
 		s.oldDisk, s.foundOld, s.sinceOld, s.stop = true, true, nil, nil
-		n.noteLineage()
-		n.save(nil)
+		s.noteLineage()
+		s.keeper.save(nil)
 	}
-	n.updateInquiry()
+	s.updateInquiry()
 }
 
-func (n *Node) onClaimReply(from cluster.NodeID, r *wire.ClaimReply) {
-	s := &n.restart
-	if s.stop == nil || r.Claim != n.claim() || !slices.Contains(s.stop.Witnesses, from) || slices.Contains(s.granted, from) || slices.Contains(s.refused, from) {
+func (s *inquiry) onClaimReply(from cluster.NodeID, r *wire.ClaimReply) {
+	if s.stop == nil || r.Claim != s.claim() || !slices.Contains(s.stop.Witnesses, from) || slices.Contains(s.granted, from) || slices.Contains(s.refused, from) {
 		return
 	}
 	if r.Granted {
@@ -285,25 +289,8 @@ func (n *Node) onClaimReply(from cluster.NodeID, r *wire.ClaimReply) {
 		s.refused = append(s.refused, from)
 	}
 	if all := len(s.stop.Witnesses); len(s.refused) > all-grantsNeeded(all) {
-		n.env.Log.Warn("this disk has been started before, since its graceful stop; its replicas will catch up before they count")
-		s.stop, n.keeper.stale = nil, true
+		s.env.Log.Warn("this disk has been started before, since its graceful stop; its replicas will catch up before they count")
+		s.stop, s.keeper.stale = nil, true
 	}
-	n.updateInquiry()
-}
-
-// receiveRestart takes the messages of inquiries, this node's and others', and reports whether c was one.
-func (n *Node) receiveRestart(from cluster.NodeID, c wire.Control) bool {
-	switch c := c.(type) {
-	case *wire.Progress:
-		n.onProgress(from, c)
-	case *wire.Recollection:
-		n.onRecollection(from, c)
-	case *wire.Claim:
-		n.onClaim(from, c)
-	case *wire.ClaimReply:
-		n.onClaimReply(from, c)
-	default:
-		return false
-	}
-	return true
+	s.updateInquiry()
 }
