@@ -171,7 +171,7 @@ var scriptedMutants = []struct {
 	{"a needed resend that is paid for", catcher{"core/router", "TestTheCallsOfABroken", "within 1s"}, edit{"core/router/resend.go", "c.overdue > 0 &&", "false &&"}},
 	{"polls of saturated nodes", catcher{"core/router", "TestSaturatedNodes", "under saturation"}, edit{"core/router/poll.go", "cell.polls.crowded() &&", "false &&"}},
 	{"tries that outlast the hold", catcher{"core/router", "TestTheLeaderGetsHalf", "want <nil>"}, edit{"core/router/poll.go", "min(wait, r.options.Hold/triesPerHold)", "wait"}},
-	{"a poll that is given up for queueing", story("read_that_waits_for_a_worker", "GET k: declined"), edit{pollsFile, ">= WaitFor", ">= HoldFor"}},
+	{"a poll that is given up for queueing", story("read_that_waits_for_a_worker", "GET k: declined"), edit{"core/replica/serve/room.go", "offloaded: WaitFor", "offloaded: HoldFor"}},
 
 	// Rare bugs.
 	{"a slow voter that is passed over just after its snapshot", story("spool_feeds_a_slow_voter", "5 installs a snapshot"),

@@ -105,10 +105,9 @@ func (l *leader) answerConfirmed() {
 	})
 }
 
-// tickReads asks everyone once a round is overdue, and gives up on old reads.
+// tickReads asks everyone once a round is overdue.
 func (l *leader) tickReads() {
 	now := l.r.now()
-	l.serving.ExpireReads()
 	if l.serving.AwaitedRound() == 0 || now-l.lastAsked < l.r.host.lateAfter(askAllAfter) || (l.askedAll && now-l.lastAsked < l.r.suspicionTimeout()/3) {
 		return
 	}

@@ -75,7 +75,5 @@ func (c *claim) loggedTime(call *eval.Call) cluster.Millis {
 
 // awaitClaim has a request evaluated again, at the end of the log, once the claim in force has ended.
 func (l *Leader) awaitClaim(q *request) {
-	l.front.retain(q)
-	latch := l.latches[claimLatch]
-	latch.waiting = append(latch.waiting, *q)
+	l.room.join(&l.latches[claimLatch].waiting, q, latched)
 }

@@ -22,6 +22,7 @@ import (
 
 // concurrency is a leader's record of the writes that are with workers.
 type concurrency struct {
+	room *room
 	// latches has a queue of waiting writes for each row that is held.
 	latches map[string]*latch
 	// claimed is the claim in force, or nil.
@@ -41,7 +42,7 @@ const maxChangedBytes, changedOverhead = 16 << 20, 32
 
 type latch struct {
 	held    bool
-	waiting []request
+	waiting line
 }
 
 // watch starts to record changes, and returns the position to pass to conflict.
@@ -129,7 +130,7 @@ func (c *concurrency) held(row []byte) bool {
 func (c *concurrency) acquire(q *request) bool {
 	for _, row := range q.rows {
 		if latch := c.latches[row]; latch != nil && latch.held {
-			latch.waiting = append(latch.waiting, *q)
+			c.room.join(&latch.waiting, q, latched)
 			return false
 		}
 	}
@@ -158,8 +159,7 @@ func (c *concurrency) unlatch(held []string, first func(), resume func(*request)
 	for _, row := range held {
 		latch := c.latches[row]
 		for !latch.held && len(latch.waiting) > 0 {
-			q := latch.waiting[0]
-			latch.waiting = fifo.Drop(latch.waiting, 1)
+			q := c.room.take(&latch.waiting, 0)
 			resume(&q)
 		}
 		if !latch.held {
@@ -172,7 +172,6 @@ func (c *concurrency) unlatch(held []string, first func(), resume func(*request)
 func (l *Leader) offloadWrite(q *request, lane eval.Lane, row []byte) {
 	q.lane = max(q.lane, lane)
 	q.latch(row)
-	l.front.retain(q)
 	if l.acquire(q) {
 		l.shard.offload(&l.jobs, &writeTask{leader: l, request: *q}, q.lane)
 	}
@@ -189,7 +188,9 @@ func (q *request) latch(row []byte) {
 type writeTask struct {
 	leader *Leader
 	request
-	since int
+	// since is where its watch began, if it is watching.
+	since    int
+	watching bool
 	// body is what it evaluates, which for a step is not the request's.
 	body    []byte
 	reply   []byte
@@ -201,10 +202,6 @@ type writeTask struct {
 
 func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 	l := t.leader
-	if l.front.now-max(t.arrived, t.lost) >= WaitFor {
-		t.end(func() { l.shard.refuse(&t.request, wire.Busy) })
-		return nil, false
-	}
 	if l.office.HandingOver() {
 		t.cancel()
 		return nil, false
@@ -217,7 +214,7 @@ func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 	if t.claim != nil && t.claim.holdsTime {
 		t.claim.time = call.Now
 	}
-	if t.since = l.watch(); t.lane > eval.Light {
+	if t.since, t.watching = l.watch(), true; t.lane > eval.Light {
 		t.looks = l.lookouts.open()
 	}
 	return l.unappliedRows(), true
@@ -257,15 +254,16 @@ func (t *writeTask) finish(call *eval.Call) {
 }
 
 func (t *writeTask) fail() {
-	t.leader.conflict(t.since, &t.touched) // to end the watch
-	t.end(func() { t.leader.shard.refuse(&t.request, wire.Busy) })
+	if t.watching {
+		t.leader.conflict(t.since, &t.touched) // to end the watch
+	}
+	t.end(func() { t.leader.shard.giveUp(&t.request) })
 }
 
 func (t *writeTask) cancel() { t.end(func() { t.leader.shard.hold(&t.request) }) }
 
-// end lets go of the request and its rows, and then decides what becomes of it.
+// end lets go of the request's rows, and then decides what becomes of it.
 func (t *writeTask) end(decide func()) {
-	t.leader.front.release(&t.request)
 	if t.claim != nil {
 		t.leader.claimed, t.claim.time = nil, 0
 	}
@@ -278,7 +276,7 @@ func (l *Leader) resume(q *request) {
 	s := l.shard
 	if q.sweeps {
 		l.resumeStep()
-	} else if s.front.release(q); s.leader == l {
+	} else if s.leader == l {
 		l.write(q)
 	} else {
 		s.hold(q)

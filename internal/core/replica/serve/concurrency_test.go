@@ -44,7 +44,7 @@ func TestAJobConflictsWithWhatChangedWhileItRan(t *testing.T) {
 }
 
 func TestWritesQueueBehindALatchInOrder(t *testing.T) {
-	var c concurrency
+	c := concurrency{room: &room{}}
 	write := func(seq uint64, held ...string) *request {
 		return &request{Request: wire.Request{Seq: seq}, rows: held}
 	}

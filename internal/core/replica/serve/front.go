@@ -40,14 +40,12 @@ type Front struct {
 	// Sampled is what the clocks that it has heard say. Until they are a majority of the cell, time trails that.
 	Wall, Unstepped, Sampled cluster.Millis
 
-	// waitingBytes counts the requests that wait, and unsavedBytes the rows that they have written.
-	waitingBytes, unsavedBytes int
-	large                      largeRequests
-	throttle                   throttle
-	lanes                      lanes
-	cached                     cachedRows
-	sent                       sentByTag
-	returned                   returned
+	room     room
+	throttle throttle
+	lanes    lanes
+	cached   cachedRows
+	sent     sentByTag
+	returned returned
 	// errands are those that its leaders have sent and the node has yet to take.
 	errands   []wire.Errand
 	nextSweep time.Duration
@@ -82,18 +80,18 @@ func (f *Front) Due() (at time.Duration, alert bool) {
 	if len(f.errands) > 0 {
 		return f.now, false
 	}
-	return f.nextSweep, f.throttle.waiting.len() > 0
+	return f.nextSweep, !f.throttle.idle()
 }
 
 // Unsaved returns the bytes of the rows whose replies wait to be saved.
-func (f *Front) Unsaved() int { return f.unsavedBytes }
+func (f *Front) Unsaved() int { return f.room.unsaved }
 
 // Usage is the bytes that a front counts against each of its reservations. Waiting and Unsaved return to zero once it is idle.
 type Usage struct{ Waiting, Unsaved, RowCache, Remembered int }
 
 // Usage visits every shard, so it is not for every step.
 func (f *Front) Usage() Usage {
-	return Usage{f.waitingBytes, f.unsavedBytes, f.cached.bytes, f.remembered()}
+	return Usage{f.room.waiting, f.room.unsaved, f.cached.bytes, f.remembered()}
 }
 
 // Report fills in the hottest keys, and those whose sizes have changed.

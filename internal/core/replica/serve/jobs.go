@@ -6,6 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gammazero/deque"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
@@ -33,12 +37,21 @@ type task interface {
 	evaluate(e eval.Evaluator, call *eval.Call)
 	// finish takes the result, on the event loop.
 	finish(call *eval.Call)
-	// fail is called instead of finish if stored rows could not be read. The result is then wrong.
+	// fail is called instead of finish if stored rows could not be read, and instead of prepare if the request is overdue.
 	fail()
 	// cancel is called instead of what is left, if the job's owner ends.
 	cancel()
-	// size is the bytes of its request.
-	size() int
+	// waiter returns its request, which is in the room until the job ends. The sweep has none.
+	waiter() *request
+}
+
+func (q *request) waiter() *request { return q }
+
+// bySize has two queues: small requests go before large ones, and each kind keeps its order.
+type bySize[Queue any] [2]Queue
+
+func (b *bySize[Queue]) of(q *request) *Queue {
+	return &b[codec.Flag(q != nil && q.size() > budget.SmallBytes)]
 }
 
 type job struct {
@@ -52,7 +65,7 @@ type job struct {
 // lanes is a node's jobs, by the lane that they run in.
 type lanes [eval.Lanes]struct {
 	running []*job // oldest first
-	waiting bySize[*job]
+	waiting bySize[deque.Deque[*job]]
 	// lastJob orders the lanes by when they last started one.
 	lastJob uint64
 }
@@ -72,12 +85,19 @@ func (s *Shard) offload(owner *jobs, t task, lane eval.Lane) {
 	}
 	owner.queued++
 	owner.places[j] = owner.queued
-	s.front.lanes[lane].waiting.push(j, t.size())
+	q := t.waiter()
+	if s.front.lanes[lane].waiting.of(q).PushBack(j); q != nil {
+		q.place = offloaded
+		s.front.room.count(q, 1)
+	}
 }
 
 // end forgets a job, and reports false if it was cancelled before.
 func (j *job) end() bool {
 	_, current := j.owner.places[j]
+	if q := j.waiter(); current && q != nil {
+		j.shard.front.room.count(q, -1)
+	}
 	delete(j.owner.places, j)
 	return current
 }
@@ -85,8 +105,8 @@ func (j *job) end() bool {
 // cancel ends every job, in the order in which they were queued.
 func (s *jobs) cancel() {
 	ordered := slices.SortedFunc(maps.Keys(s.places), func(a, b *job) int { return cmp.Compare(s.places[a], s.places[b]) })
-	s.places = nil
 	for _, j := range ordered {
+		j.end()
 		j.cancel()
 	}
 }
@@ -98,8 +118,8 @@ func (f *Front) StartJobs() {
 		order[1], order[2] = eval.Long, eval.Large
 	}
 	for _, i := range order {
-		for lane := &f.lanes[i]; lane.waiting.len() > 0 && f.hasWorker(i); {
-			if j := lane.waiting.pop(); j.owner.places[j] != 0 {
+		for lane := &f.lanes[i]; lane.waiting[0].Len()+lane.waiting[1].Len() > 0 && f.hasWorker(i); {
+			if j := lane.waiting[codec.Flag(lane.waiting[0].Len() == 0)].PopFront(); j.owner.places[j] != 0 {
 				lane.lastJob = max(f.lanes[eval.Large].lastJob, f.lanes[eval.Long].lastJob) + 1
 				f.startJob(j)
 			}
@@ -116,6 +136,11 @@ func (f *Front) hasWorker(lane eval.Lane) bool {
 }
 
 func (f *Front) startJob(j *job) {
+	if q := j.waiter(); q != nil && f.overdue(q) {
+		j.end()
+		j.fail()
+		return
+	}
 	s, call := j.shard, &eval.Call{Lane: j.lane}
 	over, ok := j.prepare(call)
 	if !ok {

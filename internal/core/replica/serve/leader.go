@@ -12,7 +12,7 @@ type Leader struct {
 
 	writes
 	// reads wait for their rounds.
-	reads    []waiter
+	reads    line
 	locked   lockQueue
 	settling settling
 	sweep    sweep
@@ -25,6 +25,7 @@ type Leader struct {
 // Lead begins a term whose first entry has an index. Requests are held until that is applied.
 func (s *Shard) Lead(office Office, term, first uint64) *Leader {
 	s.leader = &Leader{front: s.front, shard: s, office: office, term: term, last: first, writes: writes{lastWrite: first}}
+	s.leader.room = &s.front.room
 	return s.leader
 }
 
@@ -32,15 +33,9 @@ func (s *Shard) Lead(office Office, term, first uint64) *Leader {
 func (l *Leader) Resign() {
 	l.shard.leader = nil
 	l.jobs.cancel()
-	for _, q := range l.locked.take(len(l.locked.waiting)) {
-		l.front.release(q)
-		l.shard.hold(q)
-	}
-	l.abandonWaiters(len(l.waiters))
-	for len(l.reads) > 0 {
-		q := l.popRead()
-		l.shard.hold(&q)
-	}
+	l.shard.holdAll(&l.locked.waiting)
+	l.shard.giveUpAll(&l.waiters)
+	l.shard.holdAll(&l.reads)
 }
 
 // Open begins to serve, once everything from earlier terms is applied.
@@ -71,8 +66,12 @@ func (l *Leader) FlushDue() bool { return l.batchDue() || l.locked.due }
 
 // Tick handles timeouts, and those that can wait only in a lazy tick.
 func (l *Leader) Tick(lazy bool) {
-	l.expireWaiters()
-	l.expireLocked()
+	l.shard.expire(&l.reads)
+	l.shard.expire(&l.waiters)
+	if l.shard.expire(&l.locked.waiting) {
+		l.locked.stir()
+		l.shard.group.Touch()
+	}
 	if lazy {
 		l.settleOverdue()
 	}

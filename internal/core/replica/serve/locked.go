@@ -3,7 +3,6 @@ package serve
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -13,9 +12,6 @@ import (
 // A request that meets a transaction's lock waits here, and is then evaluated afresh at the end of
 // the log. A prepare whose transaction holds other locks waits only for younger ones, so there is no deadlock.
 
-// lockedFor is how long a request waits for a lock before it goes back to its gateway, which sends it again.
-const lockedFor = 200 * time.Millisecond
-
 // lockWait is what a request has waited for so far.
 type lockWait struct {
 	rank wire.Rank
@@ -24,22 +20,27 @@ type lockWait struct {
 	// A request over the whole shard waits for the transactions prepared up to the entry at before. Then it has outwaited them.
 	before    uint64
 	outwaited bool
+	// turn is the last pass that has looked at it, or during which it came.
+	turn uint64
 }
 
 // lockQueue is a leader's requests that wait for locks.
 type lockQueue struct {
 	// waiting has those outside transactions first, and then the prepares. Each kind is in order of rank.
-	waiting []*request
+	waiting line
 	// due means that one of them may be able to go on.
 	due bool
+	// turn counts the passes over them.
+	turn uint64
 }
 
-func (k *lockQueue) add(q *request) {
+func (k *lockQueue) add(r *room, q *request) {
 	at := len(k.waiting)
-	for at > 0 && goesBefore(q, k.waiting[at-1]) {
+	for at > 0 && goesBefore(q, &k.waiting[at-1]) {
 		at--
 	}
-	k.waiting = slices.Insert(k.waiting, at, q)
+	q.wait.turn = k.turn
+	r.insert(&k.waiting, at, q, locked)
 }
 
 func goesBefore(a, b *request) bool {
@@ -49,23 +50,17 @@ func goesBefore(a, b *request) bool {
 	return a.wait.rank < b.wait.rank
 }
 
-// take removes the first n requests.
-func (k *lockQueue) take(n int) []*request {
-	taken := k.waiting[:n:n]
-	k.waiting = k.waiting[n:]
-	return taken
-}
-
 // stir notes that the locks or the queue have changed.
 func (k *lockQueue) stir() { k.due = len(k.waiting) > 0 }
 
 // awaitedBefore returns one of some sorted rows that a request of an older rank waits for, or nil.
 func (k *lockQueue) awaitedBefore(rank wire.Rank, sorted [][]byte) []byte {
-	for _, q := range k.waiting {
-		if q.wait.rank >= rank {
+	for i := range k.waiting {
+		w := k.waiting[i].wait
+		if w.rank >= rank {
 			continue
 		}
-		for _, row := range q.wait.rows {
+		for _, row := range w.rows {
 			if _, found := slices.BinarySearchFunc(sorted, row, bytes.Compare); found {
 				return row
 			}
@@ -109,8 +104,7 @@ func (l *Leader) queueOrYield(q *request, row []byte, wait bool) {
 		w.rows = slices.Insert(w.rows, at, row)
 		q.latch(row) // which keeps its turn if it then needs a worker
 	}
-	l.front.retain(q)
-	l.locked.add(new(*q))
+	l.locked.add(l.room, q)
 	l.shard.group.Wake()
 }
 
@@ -132,30 +126,14 @@ func (l *Leader) resumeLocked() {
 		return
 	}
 	k.due = false
-	for _, q := range slices.Clone(k.waiting) {
-		if l.mayResume(q) {
-			at := slices.Index(k.waiting, q)
-			k.waiting = slices.Delete(k.waiting, at, at+1)
-			l.front.release(q)
-			l.write(q)
+	k.turn++
+	for at := 0; at < len(k.waiting); {
+		if w := k.waiting[at].wait; w.turn != k.turn && l.mayResume(&k.waiting[at]) {
+			q := l.room.take(&k.waiting, at)
+			l.write(&q)
+		} else {
+			w.turn, at = k.turn, at+1
 		}
-	}
-}
-
-func (l *Leader) expireLocked() {
-	k := &l.locked
-	before := len(k.waiting)
-	k.waiting = slices.DeleteFunc(k.waiting, func(q *request) bool {
-		if l.front.now-q.arrived < lockedFor {
-			return false
-		}
-		l.front.release(q)
-		l.shard.refuse(q, wire.Locked)
-		return true
-	})
-	if len(k.waiting) < before {
-		k.stir()
-		l.shard.group.Touch()
 	}
 }
 

@@ -41,7 +41,7 @@ func (f *Front) stagedFor(step *wire.Step) (bytes int) {
 // hasRoom reports whether the log may take a write of some bytes.
 func (l *Leader) hasRoom(bytes int) bool {
 	f := l.front
-	return f.Memory.Unsaved.Admits(max(f.unsavedBytes, l.office.Unapplied()), bytes) && f.Memory.Backlog.Admits(f.host.Backlog(), bytes)
+	return f.Memory.Unsaved.Admits(max(f.room.unsaved, l.office.Unapplied()), bytes) && f.Memory.Backlog.Admits(f.host.Backlog(), bytes)
 }
 
 // refusesSize takes back a write that was just evaluated, if its rows or its reply

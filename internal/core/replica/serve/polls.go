@@ -24,10 +24,9 @@ func (s *Shard) answerPoll(q *request) {
 	case q.Poll.Want == wire.WantValue || (q.Poll.Want == wire.WantValueIfStale && s.leader != nil && s.leader.office.ServerMayLack(q.Poll, t.reply.Attestation.Written)):
 		call.Tx.Begin(rows.Overlay{Base: &s.recent})
 		if t.evaluate(s.front.Evaluator, call); call.Unfinished && call.Blocked == nil && call.Needs == eval.Light {
-			s.front.retain(q)
 			s.offload(&s.jobs, &pollTask{shard: s, request: *q}, eval.Light)
 		} else {
-			t.conclude(call)
+			t.finish(call)
 		}
 	default:
 		s.front.reply(q, t.reply)
@@ -65,39 +64,16 @@ func (t *pollTask) look(call *eval.Call) bool {
 	return true
 }
 
-func (t *pollTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
-	if t.shard.front.now-t.arrived >= WaitFor {
-		t.cancel()
-		return nil, false
-	}
-	if !t.look(call) {
-		t.shard.front.release(&t.request)
-		return nil, false
-	}
-	return nil, true
-}
+func (t *pollTask) prepare(call *eval.Call) ([]*rows.Layer, bool) { return nil, t.look(call) }
 
 func (t *pollTask) evaluate(e eval.Evaluator, call *eval.Call) {
 	t.reply.Body = e.Evaluate(call, t.Body)
 }
 
+func (t *pollTask) fail()   { t.shard.giveUp(&t.request) }
+func (t *pollTask) cancel() { t.fail() }
+
 func (t *pollTask) finish(call *eval.Call) {
-	t.shard.front.release(&t.request)
-	t.conclude(call)
-}
-
-func (t *pollTask) fail() {
-	t.shard.front.release(&t.request)
-	t.shard.front.reply(&t.request, wire.Reply{Status: wire.Declined, Term: t.reply.Term})
-}
-
-// cancel tells the gateway, which would otherwise wait for this voter's value.
-func (t *pollTask) cancel() {
-	t.shard.front.release(&t.request)
-	t.shard.front.reply(&t.request, wire.Reply{Status: wire.Declined})
-}
-
-func (t *pollTask) conclude(call *eval.Call) {
 	inBucket := func(key []byte) bool { return reads.BucketOf(key) == t.Poll.Bucket }
 	if call.Unfinished || call.Panic != "" || len(t.reply.Body) >= wire.LargeBytes || call.Expired > t.logTime ||
 		(t.Poll.Bucket != 0 && !call.Tx.ReadWithin(cluster.RowPrefixLen, inBucket)) {

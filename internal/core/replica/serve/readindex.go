@@ -3,7 +3,6 @@ package serve
 import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
-	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -12,9 +11,8 @@ import (
 
 func (l *Leader) read(q *request) {
 	l.requests++
-	l.front.retain(q)
-	round := l.office.NextRound()
-	l.reads = append(l.reads, waiter{request: *q, until: round})
+	q.until = l.office.NextRound()
+	l.front.room.join(&l.reads, q, unconfirmed)
 }
 
 // AwaitedRound returns the last round that a read waits for, or zero.
@@ -29,23 +27,8 @@ func (l *Leader) AwaitedRound() uint64 {
 func (l *Leader) Confirmed(confirmed func(round uint64) bool) {
 	for known := uint64(0); len(l.reads) > 0 && (l.reads[0].until == known || confirmed(l.reads[0].until)); {
 		known = l.reads[0].until
-		q := l.popRead()
+		q := l.front.room.take(&l.reads, 0)
 		l.evaluateRead(&q, l.front.expiry)
-	}
-}
-
-func (l *Leader) popRead() request {
-	q := l.reads[0].request
-	l.reads = fifo.Drop(l.reads, 1)
-	l.front.release(&q)
-	return q
-}
-
-// ExpireReads gives up on the reads that no quorum has confirmed in time.
-func (l *Leader) ExpireReads() {
-	for len(l.reads) > 0 && l.front.now-l.reads[0].arrived >= WaitFor {
-		q := l.popRead()
-		l.shard.refuse(&q, wire.Unsafe)
 	}
 }
 
@@ -81,11 +64,6 @@ func (t *readTask) look(call *eval.Call) {
 }
 
 func (t *readTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
-	if s := t.leader.shard; s.front.now-t.arrived >= WaitFor {
-		s.front.release(&t.request)
-		s.refuse(&t.request, wire.Busy)
-		return nil, false
-	}
 	t.look(call)
 	return nil, true
 }
@@ -93,27 +71,18 @@ func (t *readTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 func (t *readTask) evaluate(e eval.Evaluator, call *eval.Call) { t.reply = e.Evaluate(call, t.Body) }
 
 func (t *readTask) finish(call *eval.Call) {
-	t.leader.front.release(&t.request)
 	t.conclude(call)
 	t.leader.Saved(t.leader.saved) // the log may have passed an expiry meanwhile
 }
 
-func (t *readTask) fail() {
-	t.leader.front.release(&t.request)
-	t.leader.shard.refuse(&t.request, wire.Busy)
-}
-
-func (t *readTask) cancel() {
-	t.leader.front.release(&t.request)
-	t.leader.shard.hold(&t.request)
-}
+func (t *readTask) fail()   { t.leader.shard.giveUp(&t.request) }
+func (t *readTask) cancel() { t.leader.shard.hold(&t.request) }
 
 func (t *readTask) conclude(call *eval.Call) {
 	switch l, q := t.leader, &t.request; {
 	case call.Blocked != nil:
 		l.block(q, call.Blocked)
 	case call.Unfinished:
-		l.front.retain(q)
 		l.shard.offload(&l.jobs, &readTask{leader: l, request: *q, now: t.now}, call.Needs)
 	case call.Expired <= t.logTime:
 		l.shard.logPanic(call)
@@ -128,6 +97,6 @@ func (t *readTask) conclude(call *eval.Call) {
 		if l.tip.Time < call.Expired {
 			l.openBatch(l.claimed.loggedTime(call))
 		}
-		l.wait(waiter{request: *q, until: l.End(), again: true})
+		l.awaitSaved(q, l.End(), true)
 	}
 }

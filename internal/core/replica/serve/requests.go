@@ -6,16 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
-	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
-)
-
-const (
-	// HoldFor is how long a request waits for a leader before it is refused. A
-	// held request is served or redirected the moment there is one.
-	HoldFor = 200 * time.Millisecond
-	// requestOverhead is about what a waiting request takes beyond its body.
-	requestOverhead = 256
 )
 
 // request is one attempt by a gateway.
@@ -24,6 +15,11 @@ type request struct {
 	// from is its session, and sender the process that it came from, which may have passed it on.
 	from, sender cluster.NodeID
 	arrived      time.Duration
+	// place is what it last waited for. Until is the round or the entry, if it is one of those.
+	place place
+	until uint64
+	// again marks a read that is to be evaluated anew once that entry is saved.
+	again bool
 	// written is the size of a write's rows, once it is evaluated.
 	written int
 	// lane is the latest that a write has needed, and rows are those that it latches there.
@@ -43,19 +39,6 @@ type request struct {
 // size returns the bytes of the body, whether it has come or is only offered.
 func (q *request) size() int { return max(len(q.Body), q.Offer) }
 
-// retain and release count a request while it waits.
-func (f *Front) retain(q *request) {
-	f.waitingBytes += requestOverhead + len(q.Body)
-	f.unsavedBytes += q.written
-	f.large.add(q, 1)
-}
-
-func (f *Front) release(q *request) {
-	f.waitingBytes -= requestOverhead + len(q.Body)
-	f.unsavedBytes -= q.written
-	f.large.add(q, -1)
-}
-
 // Serve takes a gateway's request, from that gateway or from a node that passes it on.
 func (f *Front) Serve(from cluster.NodeID, w *wire.Request) {
 	q := request{Request: *w, from: cmp.Or(w.Trail.Origin(), from), sender: from, arrived: f.now}
@@ -67,12 +50,12 @@ func (f *Front) Serve(from cluster.NodeID, w *wire.Request) {
 		f.Roster.Check(q.Suspect)
 	}
 	switch s := f.host.Shard(q.Shard); {
-	case f.large.has(&q):
+	case f.room.hasLarge(&q):
 	case q.Inquiry:
 		f.answerInquiry(&q)
 	case s == nil:
 		f.reply(&q, wire.Reply{Status: wire.NotLeader})
-	case !f.Memory.Waiting.Admits(f.waitingBytes, q.size()):
+	case !f.Memory.Waiting.Admits(f.room.waiting, q.size()):
 		s.refuse(&q, wire.Busy)
 	case q.Poll.Want != 0:
 		s.answerPoll(&q)
@@ -114,40 +97,6 @@ func (s *Shard) dispatch(q *request) {
 		l.write(q)
 	default:
 		l.read(q)
-	}
-}
-
-func (s *Shard) hold(q *request) {
-	s.front.retain(q)
-	s.held = append(s.held, *q)
-	if s.leader != nil {
-		s.leader.office.Hurry() // it may be held for a follower that is only taking its time to acknowledge
-	}
-	s.group.Wake()
-}
-
-// RetryHeld dispatches the held requests again, after what held them has changed.
-func (s *Shard) RetryHeld() {
-	held := s.held
-	s.held = nil
-	for i := range held {
-		s.front.release(&held[i])
-		s.dispatch(&held[i])
-	}
-}
-
-// Tick refuses the requests that have been held for too long.
-func (s *Shard) Tick() {
-	status := wire.NotLeader
-	if s.leader != nil {
-		if status = wire.Unsafe; s.leader.paced(wire.MaxRequestBytes) {
-			status = wire.Busy
-		}
-	}
-	for len(s.held) > 0 && s.front.now-s.held[0].arrived >= HoldFor {
-		s.front.release(&s.held[0])
-		s.refuse(&s.held[0], status)
-		s.held = fifo.Drop(s.held, 1)
 	}
 }
 

@@ -116,7 +116,7 @@ func (f *Front) TakeErrand(e *wire.Errand) (taken bool, leader cluster.NodeID) {
 	if l == nil {
 		return false, s.group.LiveLeader()
 	}
-	if l.tip == nil || step == nil || !f.Memory.Waiting.Admits(f.waitingBytes, len(e.Step)) {
+	if l.tip == nil || step == nil || !f.Memory.Waiting.Admits(f.room.waiting, len(e.Step)) {
 		return true, 0
 	}
 	q := &request{Request: wire.Request{Shard: e.To, Write: true, Deadline: l.shardTime().Add(WaitFor)}, arrived: f.now, step: step}

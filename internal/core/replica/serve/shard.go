@@ -6,7 +6,6 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
-	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // Shard is the serving side of one replica: its applied rows, and the requests that need no leader or wait for one.
@@ -25,7 +24,7 @@ type Shard struct {
 	// leader is nil unless the replica leads.
 	leader *Leader
 	// held are requests that wait for a leader, or for this one to be ready.
-	held []request
+	held line
 	// jobs are the polls that need the disk.
 	jobs jobs
 }
@@ -39,11 +38,7 @@ func (f *Front) NewShard(id cluster.ShardID, span rows.Span, group Group, ledger
 
 // Close refuses all that waits. The leader must have resigned.
 func (s *Shard) Close() {
-	for i := range s.held {
-		s.front.release(&s.held[i])
-		s.refuse(&s.held[i], wire.NotLeader)
-	}
-	s.held = nil
+	s.giveUpAll(&s.held)
 	s.jobs.cancel()
 	s.cache.clear()
 }

@@ -22,8 +22,7 @@ func (l *Leader) startStep() {
 	if l.sweep.running = true; l.claimed == nil {
 		l.resumeStep()
 	} else {
-		latch := l.latches[claimLatch]
-		latch.waiting = append(latch.waiting, request{sweeps: true})
+		l.awaitClaim(&request{sweeps: true})
 	}
 }
 
@@ -143,9 +142,9 @@ func (l *Leader) notePlace(from, next []byte) {
 	}
 }
 
-func (t *searchTask) fail()   { t.leader.dropStep() }
-func (*searchTask) cancel()   {}
-func (*searchTask) size() int { return 0 }
+func (t *searchTask) fail()          { t.leader.dropStep() }
+func (*searchTask) cancel()          {}
+func (*searchTask) waiter() *request { return nil }
 
 // removalTask is a removal as a job. It holds the rows of its garbage.
 type removalTask struct {
@@ -229,5 +228,5 @@ func (t *removalTask) fail() {
 	t.cancel()
 }
 
-func (t *removalTask) cancel() { t.leader.unlatch(t.rows, t.leader.dropStep, t.leader.resume) }
-func (*removalTask) size() int { return 0 }
+func (t *removalTask) cancel()        { t.leader.unlatch(t.rows, t.leader.dropStep, t.leader.resume) }
+func (*removalTask) waiter() *request { return nil }

@@ -5,8 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/gammazero/deque"
-
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
@@ -52,21 +50,22 @@ func (f *Front) backlogs() backlogs {
 // at full speed until checkpoints stall, and then stop for seconds. To the
 // replicas it is only more delay on the network.
 type throttle struct {
-	waiting bySize[request]
+	waiting bySize[line]
 	// owed is the bytes let in that the rate had not yet covered at paidUntil. It is
 	// kept in bytes so that a rate that rises shortens the wait.
 	owed      float64
 	paidUntil time.Duration
 }
 
+func (t *throttle) idle() bool { return len(t.waiting[0])+len(t.waiting[1]) == 0 }
+
 // admitWrite reports whether a write may go ahead, and otherwise queues it.
 func (f *Front) admitWrite(q *request) bool {
 	t := &f.throttle
-	if t.waiting.len() == 0 && f.payFor(q) {
+	if t.idle() && f.payFor(q) {
 		return true
 	}
-	f.retain(q)
-	t.waiting.push(*q, q.size())
+	f.room.join(t.waiting.of(q), q, throttled)
 	return false
 }
 
@@ -92,21 +91,19 @@ func (f *Front) ReleaseWrites() {
 	}
 }
 
-func (f *Front) releaseFrom(waiting *deque.Deque[request]) {
-	for waiting.Len() > 0 {
-		q := waiting.Front()
-		due := f.payFor(&q)
-		if !due && f.now-q.arrived < HoldFor {
+func (f *Front) releaseFrom(waiting *line) {
+	for len(*waiting) > 0 {
+		due := f.payFor(&(*waiting)[0])
+		if !due && !f.overdue(&(*waiting)[0]) {
 			return
 		}
-		waiting.PopFront()
-		f.release(&q)
+		q := f.room.take(waiting, 0)
 		if s := f.host.Shard(q.Shard); s == nil {
 			f.reply(&q, wire.Reply{Status: wire.NotLeader})
 		} else if due {
 			s.dispatch(&q)
 		} else {
-			s.refuse(&q, wire.Busy)
+			s.giveUp(&q)
 		}
 	}
 }

@@ -78,8 +78,8 @@ func TestTheThrottleKeepsOrderAndRateAndHoldsNothingForLong(t *testing.T) {
 			f.ReleaseWrites()
 			f.Out.Flush()
 		}
-		if len(node.answered) != c.want || f.waitingBytes != (writes-1-c.want)*(requestOverhead+size-entry.Overhead) {
-			t.Errorf("%s: %d let go, with %d bytes still waiting", c.name, len(node.answered), f.waitingBytes)
+		if len(node.answered) != c.want || f.room.waiting != (writes-1-c.want)*(requestOverhead+size-entry.Overhead) {
+			t.Errorf("%s: %d let go, with %d bytes still waiting", c.name, len(node.answered), f.room.waiting)
 		}
 		for i, seq := range node.answered {
 			if seq != uint64(i+1) {

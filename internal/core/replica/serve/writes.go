@@ -42,7 +42,7 @@ type writes struct {
 	// saved is how far the applied log is durable on a majority in three pools.
 	// lastWrite is the last applied entry that may hold a client's write.
 	saved, lastWrite uint64
-	waiters          []waiter
+	waiters          line
 	sent             sentInShard
 
 	concurrency
@@ -275,7 +275,7 @@ func (l *Leader) proposeIfFull() {
 // batchDue reports whether to propose the entry being gathered. Under load a
 // shard waits for its last entry first, since Raft's cost is mostly for each entry.
 func (l *Leader) batchDue() bool {
-	return len(l.batch) > 0 && (l.shard.group.Applied() == l.last || l.front.waitingBytes < busyBytes)
+	return len(l.batch) > 0 && (l.shard.group.Applied() == l.last || l.front.room.waiting < busyBytes)
 }
 
 // ProposeBatch proposes the entry being gathered, if there is one.
