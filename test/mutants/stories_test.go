@@ -36,7 +36,7 @@ var scriptedMutants = []struct {
 
 	// The sweep.
 	{"a new leader that overlooks the queue of deleted collections", story("job_sweeps_what_an_earlier_leader_queued", "rows on 2: 301"),
-		edit{"core/replica/serve/sweep.go", "!s.queueSeen && l.tip.Bytes > 0", "false"}},
+		edit{"core/replica/serve/sweep.go", "!s.queueSeen && s.leader.tip.Bytes > 0", "false"}},
 
 	// Expiry.
 	{"keeping a script whose key has expired", story("job_runs_again_after_an_expiry", "GET k: alive"),

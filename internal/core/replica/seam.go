@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"iter"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/serve"
@@ -19,16 +17,7 @@ func (h *hostView) Shard(id cluster.ShardID) *serve.Shard {
 	return nil
 }
 
-func (h *hostView) Shards() iter.Seq[*serve.Shard] {
-	return func(yield func(*serve.Shard) bool) {
-		for _, r := range h.ordered {
-			if !yield(r.serving) {
-				return
-			}
-		}
-	}
-}
-
+func (h *hostView) At(i int) *serve.Shard                { return h.ordered[i].serving }
 func (h *hostView) Len() int                             { return len(h.ordered) }
 func (h *hostView) Moved(id cluster.ShardID) *wire.Route { return h.moved[id] }
 func (h *hostView) ClusterFormat() cluster.Format        { return h.Format }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -34,7 +35,7 @@ func (s *Scheduler) Admit(j *Job) bool {
 	if j.Class == wire.RoutineMove {
 		limit = maxRoutineQueued
 	}
-	if queued >= limit || timeFor(backlog, s.out.rate) >= maxBacklog || len(s.sending) >= MaxSending {
+	if queued >= limit || budget.TimeFor(backlog, s.out.Rate) >= maxBacklog || len(s.sending) >= MaxSending {
 		return false
 	}
 	s.sending = append(s.sending, j)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -40,7 +41,7 @@ func (s *Scheduler) undatedPace() float64 {
 }
 
 // paceOf returns the meter of a job's class. Repairs share one, since the planner's pace is for them all.
-func (s *Scheduler) paceOf(j *Job) *bucket {
+func (s *Scheduler) paceOf(j *Job) *budget.Bucket {
 	if j.Work == Compact && j.Class == wire.Backup {
 		return &s.scrubPace
 	}
@@ -50,7 +51,7 @@ func (s *Scheduler) paceOf(j *Job) *bucket {
 // late reports whether an arriving snapshot's path holds it below its class's pace.
 func (s *Scheduler) late(j *Job) bool {
 	p := s.path(j.Zone)
-	return p.rate < s.paceOf(j).rate && s.now-p.since > lateAfter
+	return p.Rate < s.paceOf(j).Rate && s.now-p.since > lateAfter
 }
 
 // standing returns the class whose delay a job puts up with on its path: the next above its own while
@@ -72,17 +73,17 @@ func (s *Scheduler) untilPaced(j *Job) time.Duration {
 	if l := s.link(j); l != nil {
 		spare = &l.spare
 	}
-	return min(spare.wait(), s.paceOf(j).wait())
+	return min(spare.Wait(), s.paceOf(j).Wait())
 }
 
 // chargePace counts bytes against what is spare, whoever takes them, so that lesser work makes way.
 // Compaction does not count against snapshots: it lasts as long as the writes do, and would starve them.
 func (s *Scheduler) chargePace(j *Job, bytes float64) {
-	s.upkeep.charge(bytes)
+	s.upkeep.Charge(bytes)
 	if l := s.link(j); l != nil {
-		l.spare.charge(bytes)
+		l.spare.Charge(bytes)
 	}
 	if !j.pacedByPeer() {
-		s.paceOf(j).charge(bytes)
+		s.paceOf(j).Charge(bytes)
 	}
 }

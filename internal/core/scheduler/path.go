@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -42,7 +43,7 @@ var tolerances = [...]time.Duration{
 // rises while round trips stay near the shortest seen, and falls when even the best of
 // a round is late: a queue that stands, as opposed to a burst.
 type path struct {
-	bucket
+	budget.Bucket
 	// From probeAt on it grows fast: it has met no queue yet, or not for long.
 	probeAt time.Duration
 	// base is the shortest round trip, and nextBase the shortest since baseSince.
@@ -67,8 +68,8 @@ type round struct {
 
 // resume starts afresh after a long time without a sample.
 func (p *path) resume(now time.Duration) {
-	if p.rate == 0 || now-p.heard > idleTime {
-		*p = path{bucket: bucket{rate: firstRate, filled: now}, since: now, heard: now, round: round{began: now}}
+	if p.Rate == 0 || now-p.heard > idleTime {
+		*p = path{Bucket: budget.Bucket{Rate: firstRate, Filled: now}, since: now, heard: now, round: round{began: now}}
 	}
 }
 
@@ -115,19 +116,19 @@ func (p *path) endRound(now time.Duration) {
 	switch {
 	case delay > p.tolerance && p.best < p.lastBest:
 		// The queue is draining already.
-	case delay > p.tolerance && p.rate == leastRate && p.late:
+	case delay > p.tolerance && p.Rate == leastRate && p.late:
 		// Slowing down did not shorten it, so the queue is not this node's, and to yield more helps nobody.
-		p.base, p.rate, p.probeAt = p.best, firstRate, now
+		p.base, p.Rate, p.probeAt = p.best, firstRate, now
 	case delay > p.tolerance:
 		excess := float64(delay-p.tolerance) / float64(delay)
-		p.rate, p.probeAt = min(p.rate, max(achieved, p.rate*0.8))*(0.95-0.25*excess), now+calmTime
-	case achieved < p.rate/headroom && p.rate >= firstRate, delay > p.tolerance/2 && !probing:
+		p.Rate, p.probeAt = min(p.Rate, max(achieved, p.Rate*0.8))*(0.95-0.25*excess), now+calmTime
+	case achieved < p.Rate/headroom && p.Rate >= firstRate, delay > p.tolerance/2 && !probing:
 		// Something else is the limit, or a queue is forming.
 	case probing:
-		p.rate *= 1.2 // in a wave every receiver starts at once, and all overshoot together
+		p.Rate *= 1.2 // in a wave every receiver starts at once, and all overshoot together
 	default:
 		// A slow one gains more in proportion, so that paths which share a link even out.
-		p.rate += 50 * math.Pow(p.rate, 0.75) * min(elapsed, 4*minRound).Seconds()
+		p.Rate += 50 * math.Pow(p.Rate, 0.75) * min(elapsed, 4*minRound).Seconds()
 	}
-	p.rate, p.lastBest, p.round = min(max(p.rate, leastRate), unknownRate), p.best, round{began: now}
+	p.Rate, p.lastBest, p.round = min(max(p.Rate, leastRate), unknownRate), p.best, round{began: now}
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -57,11 +58,11 @@ type Scheduler struct {
 	paths   map[cluster.ZoneID]*path
 	spare   spareRate
 	// upkeep meters what snapshots leave of SpareRate, for compaction and the scrub.
-	upkeep bucket
+	upkeep budget.Bucket
 	// paces meter what each class needs when nothing is spare.
-	paces [wire.Classes]bucket
+	paces [wire.Classes]budget.Bucket
 	// scrubPace is the scrub's, which has the class of backups and not their floor.
-	scrubPace bucket
+	scrubPace budget.Bucket
 	// wake is what Grant last returned, and lateness a moving average of how long after that it was called.
 	wake, lateness time.Duration
 
@@ -77,9 +78,9 @@ type Scheduler struct {
 // New returns the scheduler of a machine with some bandwidth each way, or zero if that is unknown.
 func New(linkRate int64) *Scheduler {
 	s := &Scheduler{in: newLink(linkRate), out: newLink(linkRate), paths: map[cluster.ZoneID]*path{}, wake: Never}
-	s.spare.rate, s.upkeep.rate = SpareRate, SpareRate
+	s.spare.rate, s.upkeep.Rate = SpareRate, SpareRate
 	for class := range s.paces {
-		s.paces[class].rate = s.undatedPace()
+		s.paces[class].Rate = s.undatedPace()
 	}
 	return s
 }
@@ -87,7 +88,7 @@ func New(linkRate int64) *Scheduler {
 // SetPace takes the rate at which snapshots must arrive for repairs to end in time.
 func (s *Scheduler) SetPace(now time.Duration, rate float64) {
 	s.advance(now)
-	s.paces[wire.Repair].rate = max(rate, s.undatedPace())
+	s.paces[wire.Repair].Rate = max(rate, s.undatedPace())
 }
 
 // CountRequests takes the bytes of all other traffic so far, which comes first on the links.
@@ -111,7 +112,7 @@ func (s *Scheduler) Ask(now time.Duration, j *Job, bytes int) {
 	s.enqueue(j)
 	if j.Work == Compact { // merges share the pace of the most urgent
 		first := slices.IndexFunc(s.waiting, func(other *Job) bool { return other.Work == Compact })
-		s.paceOf(j).rate = s.waiting[first].pace
+		s.paceOf(j).Rate = s.waiting[first].pace
 	}
 }
 
@@ -201,14 +202,14 @@ func (s *Scheduler) advance(now time.Duration) {
 	s.now = now
 	// A pace makes up for late timers. A link does not, since the burst would go to lesser jobs too.
 	paceSlack := slack + 2*s.lateness
-	s.in.fill(now, slack)
-	s.out.fill(now, slack)
+	s.in.Fill(now, slack)
+	s.out.Fill(now, slack)
 	s.in.fillSpare(now, paceSlack, s.spare.rate)
 	s.out.fillSpare(now, paceSlack, s.spare.rate)
-	s.upkeep.fill(now, paceSlack)
-	s.scrubPace.fill(now, paceSlack)
+	s.upkeep.Fill(now, paceSlack)
+	s.scrubPace.Fill(now, paceSlack)
 	for class := range s.paces {
-		s.paces[class].fill(now, paceSlack)
+		s.paces[class].Fill(now, paceSlack)
 	}
 }
 
@@ -218,7 +219,7 @@ func (s *Scheduler) path(zone cluster.ZoneID) *path {
 		p = &path{}
 		s.paths[zone] = p
 	}
-	p.fill(s.now, slack)
+	p.Fill(s.now, slack)
 	p.resume(s.now)
 	return p
 }
@@ -230,9 +231,9 @@ func (s *Scheduler) link(j *Job) *link {
 
 func (s *Scheduler) networkRate(j *Job) float64 {
 	if j.Work == Send {
-		return s.out.rate
+		return s.out.Rate
 	}
-	return min(s.in.rate, s.path(j.Zone).rate)
+	return min(s.in.Rate, s.path(j.Zone).Rate)
 }
 
 // wait returns how long until a job can have the resource that it needs next.
@@ -244,9 +245,9 @@ func (s *Scheduler) wait(j *Job) time.Duration {
 		return 0
 	case j.needs == Path:
 		p := s.path(j.Zone)
-		return max(p.wait(), p.yieldFor(s.now, j))
+		return max(p.Wait(), p.yieldFor(s.now, j))
 	}
-	return s.link(j).wait()
+	return s.link(j).Wait()
 }
 
 func (s *Scheduler) charge(j *Job, r Resource, bytes float64) {
@@ -256,9 +257,9 @@ func (s *Scheduler) charge(j *Job, r Resource, bytes float64) {
 	case !j.uses(r):
 	case r == Path:
 		p := s.path(j.Zone)
-		p.charge(bytes)
+		p.Charge(bytes)
 		p.bytes += bytes
 	default:
-		s.link(j).charge(bytes)
+		s.link(j).Charge(bytes)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -36,7 +37,7 @@ type queue struct{ empty time.Duration }
 
 func (q *queue) add(now time.Duration, bytes int, rate float64) (wait time.Duration) {
 	if wait = max(q.empty-now, 0); rate > 0 {
-		q.empty = now + wait + timeFor(float64(bytes), rate)
+		q.empty = now + wait + budget.TimeFor(float64(bytes), rate)
 	}
 	return wait
 }

@@ -17,7 +17,7 @@ func TestTheScrubLeavesABackupItsPace(t *testing.T) {
 		}
 		s.Ask(0, backup, chunk)
 		for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
-			s.out.spare.charge(1 << 20)
+			s.out.spare.Charge(1 << 20)
 			granted := false
 			if s.Grant(now, func(j *Job) { granted = granted || j == backup }); granted {
 				bytes += chunk

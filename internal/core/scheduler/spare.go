@@ -68,8 +68,8 @@ func (s *spareRate) endRound(now time.Duration, waits []time.Duration, most floa
 // TimeRequests takes a sample of how long requests have waited in the last RequestRound, which may be empty.
 func (s *Scheduler) TimeRequests(now time.Duration, waits []time.Duration) {
 	s.advance(now)
-	s.spare.endRound(now, waits, max(s.in.rate, s.out.rate)*spareLink)
+	s.spare.endRound(now, waits, max(s.in.Rate, s.out.Rate)*spareLink)
 }
 
 // Spare returns the rate that snapshots without a deadline may send at.
-func (s *Scheduler) Spare() float64 { return s.out.spare.rate }
+func (s *Scheduler) Spare() float64 { return s.out.spare.Rate }

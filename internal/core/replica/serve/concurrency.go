@@ -273,13 +273,13 @@ func (t *writeTask) end(decide func()) {
 
 // resume takes up what has waited for a latch.
 func (l *Leader) resume(q *request) {
-	s := l.shard
-	if q.sweeps {
-		l.resumeStep()
-	} else if s.leader == l {
+	switch {
+	case q.sweeps:
+		l.sweep.resumeStep()
+	case l.shard.leader == l:
 		l.write(q)
-	} else {
-		s.hold(q)
+	default:
+		l.shard.hold(q)
 	}
 }
 

@@ -25,7 +25,7 @@ type Leader struct {
 // Lead begins a term whose first entry has an index. Requests are held until that is applied.
 func (s *Shard) Lead(office Office, term, first uint64) *Leader {
 	s.leader = &Leader{front: s.front, shard: s, office: office, term: term, last: first, writes: writes{lastWrite: first}}
-	s.leader.room = &s.front.room
+	s.leader.room, s.leader.sweep.leader = &s.front.room, s.leader
 	return s.leader
 }
 

@@ -10,7 +10,8 @@ import (
 // and of their open transactions.
 func (f *Front) remembered() int {
 	bytes := 0
-	for s := range f.host.Shards() {
+	for i := range f.host.Len() {
+		s := f.host.At(i)
 		if l := s.leader; l != nil && l.tip != nil {
 			bytes += max(l.tip.memory(), s.ledger.memory())
 		} else {
@@ -26,7 +27,8 @@ func (f *Front) stagedFor(step *wire.Step) (bytes int) {
 	if step == nil {
 		return 0
 	}
-	for s := range f.host.Shards() {
+	for i := range f.host.Len() {
+		s := f.host.At(i)
 		txn := s.ledger.Txns.Get(step.ID)
 		if l := s.leader; txn == nil && l != nil && l.tip != nil {
 			txn = l.tip.Txns.Get(step.ID)
@@ -36,27 +38,6 @@ func (f *Front) stagedFor(step *wire.Step) (bytes int) {
 		}
 	}
 	return bytes
-}
-
-// hasRoom reports whether the log may take a write of some bytes.
-func (l *Leader) hasRoom(bytes int) bool {
-	f := l.front
-	return f.Memory.Unsaved.Admits(max(f.room.unsaved, l.office.Unapplied()), bytes) && f.Memory.Backlog.Admits(f.host.Backlog(), bytes)
-}
-
-// refusesSize takes back a write that was just evaluated, if its rows or its reply
-// have turned out large and there is no memory for them.
-func (l *Leader) refusesSize(q *request, call *eval.Call, reply []byte) bool {
-	kept := len(reply)
-	if call.Prepared != nil {
-		kept = len(call.Prepared.Commit)
-	}
-	if size := call.Tx.Size() + kept; l.hasRoom(size) && l.hasTimeFor(q, size) && l.mayRemember(q, kept) {
-		return false
-	}
-	call.Tx.Rollback(0)
-	l.shard.refuse(q, wire.Busy)
-	return true
 }
 
 const (
@@ -90,16 +71,4 @@ func (l *Leader) mayRemember(q *request, bytes int) bool {
 	}
 	freed := l.tip.HeldBackBy(q.from, q.Seq)
 	return freed >= bytes || limit.Admits(used-freed, bytes)
-}
-
-// hasTimeFor reports whether the links have time for a write. A step that ends a transaction's locks was paid for by its prepare.
-func (l *Leader) hasTimeFor(q *request, bytes int) bool {
-	return (q.step != nil && q.step.Kind != wire.Prepare) || l.office.HasTime(l.load(bytes))
-}
-
-// paced reports whether a write of some bytes must wait for a member that is catching up.
-func (l *Leader) paced(bytes int) bool { return l.office.Paced(l.batchBytes + bytes) }
-
-func (l *Leader) load(bytes int) Load {
-	return Load{Bytes: bytes, Gathered: len(l.batch) + l.batchBytes, Prepared: l.tip.Txns.Memory()}
 }

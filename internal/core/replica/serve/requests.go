@@ -18,6 +18,8 @@ type request struct {
 	// place is what it last waited for. Until is the round or the entry, if it is one of those.
 	place place
 	until uint64
+	// hadTurn means that the throttle has let it through.
+	hadTurn bool
 	// again marks a read that is to be evaluated anew once that entry is saved.
 	again bool
 	// written is the size of a write's rows, once it is evaluated.
@@ -63,7 +65,7 @@ func (f *Front) Serve(from cluster.NodeID, w *wire.Request) {
 	case s.leader == nil && q.Suspect != 0 && q.Suspect == s.group.LiveLeader():
 		s.group.QuestionLeader()
 		s.hold(&q)
-	case !q.Write || s.leader == nil || f.admitWrite(&q):
+	default:
 		s.dispatch(&q)
 	}
 }

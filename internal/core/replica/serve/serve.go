@@ -11,7 +11,6 @@
 package serve
 
 import (
-	"iter"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -29,9 +28,9 @@ const (
 
 // Host is the node's replicas and their log, as a Front sees them.
 type Host interface {
-	// Shard returns a running one, or nil. Shards and Len cover those that have yet to start too.
+	// Shard returns a running one, or nil. At and Len cover those that have yet to start too.
 	Shard(cluster.ShardID) *Shard
-	Shards() iter.Seq[*Shard]
+	At(i int) *Shard
 	Len() int
 	// Moved returns where a shard was when its replica here was dropped, or nil.
 	Moved(cluster.ShardID) *wire.Route

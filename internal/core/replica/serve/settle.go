@@ -119,7 +119,7 @@ func (f *Front) TakeErrand(e *wire.Errand) (taken bool, leader cluster.NodeID) {
 	if l.tip == nil || step == nil || !f.Memory.Waiting.Admits(f.room.waiting, len(e.Step)) {
 		return true, 0
 	}
-	q := &request{Request: wire.Request{Shard: e.To, Write: true, Deadline: l.shardTime().Add(WaitFor)}, arrived: f.now, step: step}
+	q := &request{Request: wire.Request{Shard: e.To, Write: true, Deadline: l.shardTime().Add(WaitFor)}, arrived: f.now, step: step, hadTurn: true}
 	if ruling := l.rule(q); ruling.Log == nil {
 		l.endStepWith(q, &ruling, nil) // which a shard that takes no writes can do too
 	} else if l.dropsWhileParked(ruling.Log) {

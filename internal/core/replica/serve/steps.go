@@ -54,7 +54,7 @@ func (l *Leader) finishStep(q *request, call *eval.Call, reply []byte) {
 		}
 		q.written = len(call.Prepared.Commit)
 	}
-	if !l.refusesGrowth(q, call) && !l.refusesSize(q, call, reply) {
+	if !l.takesBack(q, call, reply) {
 		l.openBatch(call.Now)
 		l.endStepWith(q, &ruling, reply)
 	}

@@ -54,6 +54,7 @@ func (p pace) interval() time.Duration {
 
 // sweep is a leader's work on its shard's garbage.
 type sweep struct {
+	leader *Leader
 	// from is the row at which the pass over the keys goes on, or nil between passes.
 	from []byte
 	// nextExpiry is the earliest seen or written since the pass began.
@@ -83,50 +84,49 @@ type sweep struct {
 }
 
 // queuePending reports whether the queue of deleted collections is still to be looked at.
-func (l *Leader) queuePending() bool {
-	s := &l.sweep
-	return s.queueFrom != nil || s.queued || (!s.queueSeen && l.tip.Bytes > 0)
+func (s *sweep) queuePending() bool {
+	return s.queueFrom != nil || s.queued || (!s.queueSeen && s.leader.tip.Bytes > 0)
 }
 
 // keysPending is the same for the keys.
-func (l *Leader) keysPending() bool {
-	return l.sweep.from != nil || (l.tip.NextExpiry != 0 && l.tip.NextExpiry <= max(l.tip.Time, l.front.expiry))
+func (s *sweep) keysPending() bool {
+	l := s.leader
+	return s.from != nil || (l.tip.NextExpiry != 0 && l.tip.NextExpiry <= max(l.tip.Time, l.front.expiry))
 }
 
 // mayHoldGarbage reports whether the leader has a reason to think so.
-func (l *Leader) mayHoldGarbage() bool {
-	s := &l.sweep
-	return len(s.found) > 0 || s.queueFrom != nil || s.queued || l.keysPending()
+func (s *sweep) mayHoldGarbage() bool {
+	return len(s.found) > 0 || s.queueFrom != nil || s.queued || s.keysPending()
 }
 
-func (l *Leader) inDebt() bool { return l.sweep.debt > l.debtAllowance() }
+func (s *sweep) inDebt() bool { return s.debt > s.debtAllowance() }
 
 // debtAllowance is the debt that a shard may leave to the sweep's own pace. Together,
 // those of a node's replicas are at most a checkpoint's worth.
-func (l *Leader) debtAllowance() int64 {
-	f := l.front
+func (s *sweep) debtAllowance() int64 {
+	f := s.leader.front
 	return int64(f.Memory.Checkpoint / max(f.host.Len(), 16))
 }
 
 // debtLimit is the debt at which writes that add bytes are refused. Large ones are at half
 // of it, which is above the allowance, so no write waits for a sweep that takes its time.
-func (l *Leader) debtLimit(full bool) budget.Limit {
+func (s *sweep) debtLimit(full bool) budget.Limit {
 	if full {
-		return budget.Limit(2*l.debtAllowance() + 2)
+		return budget.Limit(2*s.debtAllowance() + 2)
 	}
-	return budget.Limit(l.front.Memory.Checkpoint)
+	return budget.Limit(s.leader.front.Memory.Checkpoint)
 }
 
-// noteForSweep takes in what a write or a removal has done.
-func (l *Leader) noteForSweep(e *eval.Effects) {
-	s := &l.sweep
+// note takes in what a write or a removal has done.
+func (s *sweep) note(e *eval.Effects) {
+	l := s.leader
 	s.nextExpiry = cluster.Earliest(s.nextExpiry, e.NextExpiry)
 	s.queued = s.queued || e.Dead
 	s.queueSeen = s.queueSeen || l.tip.Bytes == e.AddedBytes // the shard was empty
-	if l.mayHoldGarbage() {
+	if s.mayHoldGarbage() {
 		s.debt = max(s.debt+e.AddedBytes, 0)
 	}
-	if e.Dead || l.inDebt() {
+	if e.Dead || s.inDebt() {
 		l.front.sweepSoon()
 	}
 }
@@ -136,15 +136,16 @@ func (f *Front) sweepSoon() { f.nextSweep = min(f.nextSweep, f.now+TickInterval)
 // pay counts bytes that a step has gone over.
 func (s *sweep) pay(bytes int64) { s.debt = max(s.debt-bytes/sweepRatio, 0) }
 
-func (l *Leader) sweepPace() pace {
-	switch s := &l.sweep; {
+func (s *sweep) pace() pace {
+	l := s.leader
+	switch {
 	case !l.mayWrite():
 		return resting
-	case l.inDebt():
+	case s.inDebt():
 		return owed
-	case len(s.found) > 0 || l.queuePending():
+	case len(s.found) > 0 || s.queuePending():
 		return quick
-	case !l.keysPending() || (s.from == nil && l.front.now-s.finished < sweepRest):
+	case !s.keysPending() || (s.from == nil && l.front.now-s.finished < sweepRest):
 		return resting
 	case s.rich || l.office.Full():
 		return quick
@@ -157,27 +158,28 @@ func (f *Front) Sweep() {
 	if f.now < f.nextSweep {
 		return
 	}
-	var first [paces]*Leader
+	var first [paces]*sweep
 	running := 0
-	for s := range f.host.Shards() {
+	for i := range f.host.Len() {
+		s := f.host.At(i)
 		if l := s.leader; l != nil && l.sweep.running {
 			running++
 		} else if l != nil {
-			if p := l.sweepPace(); first[p] == nil || l.sweep.stepped < first[p].sweep.stepped {
-				first[p] = l
+			if p := l.sweep.pace(); first[p] == nil || l.sweep.stepped < first[p].stepped {
+				first[p] = &l.sweep
 			}
 		}
 	}
 	f.nextSweep = f.now + SlowInterval // or when a step ends
 	for p := owed; p > resting && running < maxSweeps; p-- {
-		l := first[p]
-		if l == nil {
+		s := first[p]
+		if s == nil {
 			continue
 		}
 		if f.now >= f.sweepTurns[p] {
-			l.sweep.stepped, f.sweepTurns[p] = f.now, f.now+p.interval()
-			if l.hasRoomToSweep(p) {
-				l.startStep()
+			s.stepped, f.sweepTurns[p] = f.now, f.now+p.interval()
+			if s.hasRoom(p) {
+				s.startStep()
 				running++
 			} else {
 				f.sweepTurns[p] += TickInterval
@@ -187,10 +189,11 @@ func (f *Front) Sweep() {
 	}
 }
 
-// hasRoomToSweep leaves half of the memory for the log to clients, unless they wait for the sweep.
-func (l *Leader) hasRoomToSweep(p pace) bool {
-	if p == owed {
-		return l.hasRoom(0)
+// hasRoom leaves half of the memory for the log to clients, unless they wait for the sweep.
+func (s *sweep) hasRoom(p pace) bool {
+	var c cost
+	if p != owed {
+		c.logged = budget.SmallBytes + 1
 	}
-	return l.hasRoom(budget.SmallBytes + 1)
+	return s.leader.admit(nil, c) == admitted
 }

@@ -18,22 +18,24 @@ import (
 // write would that had lost a conflict. So it loses none, however busy the rows are.
 
 // startStep waits for the claim in force, but not for those that follow. So it costs a claim's job at most one run.
-func (l *Leader) startStep() {
-	if l.sweep.running = true; l.claimed == nil {
-		l.resumeStep()
+func (s *sweep) startStep() {
+	l := s.leader
+	if s.running = true; l.claimed == nil {
+		s.resumeStep()
 	} else {
 		l.awaitClaim(&request{sweeps: true})
 	}
 }
 
-func (l *Leader) resumeStep() {
-	switch s := &l.sweep; {
+func (s *sweep) resumeStep() {
+	l := s.leader
+	switch {
 	case l.shard.leader != l:
 	case len(s.found) > 0:
-		l.startRemoval(0)
+		s.startRemoval(0)
 	// The queue comes first, but in debt one that keeps filling takes turns with the keys.
-	case l.queuePending() && (!s.inQueue || !l.inDebt() || !l.keysPending()):
-		l.shard.offload(&l.jobs, &searchTask{leader: l, Search: eval.Search{Dead: true, From: s.queueFrom}}, eval.Light)
+	case s.queuePending() && (!s.inQueue || !s.inDebt() || !s.keysPending()):
+		l.shard.offload(&l.jobs, &searchTask{sweep: s, Search: eval.Search{Dead: true, From: s.queueFrom}}, eval.Light)
 	default:
 		if !s.begun && l.tip.Keys > sweepRows {
 			if s.from, s.partial = l.tip.Place, true; len(s.from) == 0 {
@@ -41,7 +43,7 @@ func (l *Leader) resumeStep() {
 			}
 		}
 		s.begun = true
-		l.shard.offload(&l.jobs, &searchTask{leader: l, Search: eval.Search{From: s.from}}, eval.Light)
+		l.shard.offload(&l.jobs, &searchTask{sweep: s, Search: eval.Search{From: s.from}}, eval.Light)
 	}
 }
 
@@ -52,49 +54,51 @@ func (s *Shard) randomRow() []byte {
 }
 
 // prepareStep returns the size of a step, or zero if it must not run now.
-func (l *Leader) prepareStep(call *eval.Call) (limit int) {
+func (s *sweep) prepareStep(call *eval.Call) (limit int) {
+	l := s.leader
 	if !l.takesOwnWrites() {
 		return 0
 	}
 	l.prepareWrite(call)
 	call.Lane = eval.Large // a step bounds itself
-	if l.inDebt() {
+	if s.inDebt() {
 		return 2 * sweepRows
 	}
 	return sweepRows
 }
 
 // endStep ends the pass too, if that was its last step.
-func (l *Leader) endStep() {
-	s, f := &l.sweep, l.front
+func (s *sweep) endStep() {
+	l := s.leader
+	f := l.front
 	s.running, f.nextSweep = false, f.now
 	if s.endsPass && len(s.found) == 0 {
 		l.openBatch(f.expiry)
 		l.tip.NextExpiry, s.finished, s.endsPass, s.debt = s.nextExpiry, f.now, false, 0
 		l.batch = entry.AppendSwept(l.batch, l.tip.NextExpiry)
-	} else if !l.mayHoldGarbage() {
+	} else if !s.mayHoldGarbage() {
 		s.debt = 0
 	}
 }
 
 // dropStep ends a step that came to nothing. The sweep's own pace brings it back.
-func (l *Leader) dropStep() {
-	l.sweep.running = false
-	l.front.sweepSoon()
+func (s *sweep) dropStep() {
+	s.running = false
+	s.leader.front.sweepSoon()
 }
 
 // searchTask is a search as a job.
 type searchTask struct {
-	leader *Leader
+	sweep *sweep
 	eval.Search
 	limit int
 	found eval.Findings
 }
 
 func (t *searchTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
-	l, s := t.leader, &t.leader.sweep
-	if t.limit = l.prepareStep(call); t.limit == 0 {
-		l.dropStep()
+	l, s := t.sweep.leader, t.sweep
+	if t.limit = s.prepareStep(call); t.limit == 0 {
+		s.dropStep()
 		return nil, false
 	}
 	// A pass begins with this view. What is written later tells of itself.
@@ -111,9 +115,9 @@ func (t *searchTask) evaluate(e eval.Evaluator, call *eval.Call) {
 }
 
 func (t *searchTask) finish(call *eval.Call) {
-	l, s := t.leader, &t.leader.sweep
+	l, s := t.sweep.leader, t.sweep
 	if !l.mayWrite() {
-		l.dropStep()
+		s.dropStep()
 		return
 	}
 	if s.found, s.inQueue = t.found.Garbage, t.Dead; t.Dead {
@@ -122,17 +126,18 @@ func (t *searchTask) finish(call *eval.Call) {
 		s.from = t.found.Next
 		s.endsPass, s.partial = s.from == nil && !s.partial, s.from != nil && s.partial
 		s.rich = !s.endsPass && t.found.KeptBytes == 0
-		l.notePlace(t.From, s.from)
+		s.notePlace(t.From, s.from)
 	}
-	l.noteForSweep(&call.Effects)
+	s.note(&call.Effects)
 	s.pay(t.found.KeptBytes)
-	l.endStep()
+	s.endStep()
 }
 
 // notePlace logs now and then where a search has begun, as long as searches end in the tag in which they begin.
 // A random row would lead the next leader only to that tag's start.
-func (l *Leader) notePlace(from, next []byte) {
-	s, f := &l.sweep, l.front
+func (s *sweep) notePlace(from, next []byte) {
+	l := s.leader
+	f := l.front
 	if len(from) < cluster.RowPrefixLen || !bytes.HasPrefix(next, from[:cluster.RowPrefixLen]) {
 		from = nil
 	}
@@ -142,13 +147,13 @@ func (l *Leader) notePlace(from, next []byte) {
 	}
 }
 
-func (t *searchTask) fail()          { t.leader.dropStep() }
+func (t *searchTask) fail()          { t.sweep.dropStep() }
 func (*searchTask) cancel()          {}
 func (*searchTask) waiter() *request { return nil }
 
 // removalTask is a removal as a job. It holds the rows of its garbage.
 type removalTask struct {
-	leader  *Leader
+	sweep   *sweep
 	garbage []eval.Garbage
 	// passed is the garbage that it left out, because writes held its rows.
 	passed  []eval.Garbage
@@ -161,9 +166,10 @@ type removalTask struct {
 
 // startRemoval waits its turn for the first garbage, and takes along all that needs no wait.
 // Latched is since when the sweep has held that garbage's rows, or zero.
-func (l *Leader) startRemoval(latched time.Duration) {
-	t := &removalTask{leader: l, latched: cmp.Or(latched, l.front.now)}
-	for i, g := range l.sweep.found {
+func (s *sweep) startRemoval(latched time.Duration) {
+	l := s.leader
+	t := &removalTask{sweep: s, latched: cmp.Or(latched, l.front.now)}
+	for i, g := range s.found {
 		if i > 0 && (l.held(g.Row) || l.held(g.Shared)) {
 			t.passed = append(t.passed, g)
 			continue
@@ -180,8 +186,8 @@ func (l *Leader) startRemoval(latched time.Duration) {
 }
 
 func (t *removalTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
-	l := t.leader
-	if t.limit = l.prepareStep(call); t.limit == 0 {
+	l, s := t.sweep.leader, t.sweep
+	if t.limit = s.prepareStep(call); t.limit == 0 {
 		t.cancel()
 		return nil, false
 	}
@@ -195,7 +201,7 @@ func (t *removalTask) evaluate(e eval.Evaluator, call *eval.Call) {
 }
 
 func (t *removalTask) finish(call *eval.Call) {
-	l, s := t.leader, &t.leader.sweep
+	l, s := t.sweep.leader, t.sweep
 	if l.conflict(t.since, &t.written) != nil || !l.mayWrite() {
 		t.cancel()
 		return
@@ -205,7 +211,7 @@ func (t *removalTask) finish(call *eval.Call) {
 		if removed > 0 {
 			l.addChanges(call)
 		} else {
-			l.noteForSweep(&call.Effects) // it may have passed a locked key over
+			s.note(&call.Effects) // it may have passed a locked key over
 		}
 		// Deleted collections pay in full, as a client's deletions do. If expired keys did,
 		// each pass could last as long as the one before, and then some.
@@ -213,20 +219,22 @@ func (t *removalTask) finish(call *eval.Call) {
 			s.debt, s.rich = debt, s.rich || removed >= richRows || freed >= richBytes
 			s.pay(freed)
 		}
-		l.endStep()
+		s.endStep()
 		l.proposeIfFull()
 		// Those who write to a busy hash may add more in their turn than one step removes.
-		if l.inDebt() && len(t.passed) == 0 && len(s.found) > 0 && l.front.now-t.latched < sweepTurn {
+		if s.inDebt() && len(t.passed) == 0 && len(s.found) > 0 && l.front.now-t.latched < sweepTurn {
 			s.running = true
-			l.startRemoval(t.latched)
+			s.startRemoval(t.latched)
 		}
 	}, l.resume)
 }
 
 func (t *removalTask) fail() {
-	t.leader.conflict(t.since, &t.written) // to end the watch
+	t.sweep.leader.conflict(t.since, &t.written) // to end the watch
 	t.cancel()
 }
 
-func (t *removalTask) cancel()        { t.leader.unlatch(t.rows, t.leader.dropStep, t.leader.resume) }
+func (t *removalTask) cancel() {
+	t.sweep.leader.unlatch(t.rows, t.sweep.dropStep, t.sweep.leader.resume)
+}
 func (*removalTask) waiter() *request { return nil }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
@@ -51,37 +52,24 @@ func (f *Front) backlogs() backlogs {
 // replicas it is only more delay on the network.
 type throttle struct {
 	waiting bySize[line]
-	// owed is the bytes let in that the rate had not yet covered at paidUntil. It is
-	// kept in bytes so that a rate that rises shortens the wait.
-	owed      float64
-	paidUntil time.Duration
+	bucket  budget.Bucket
 }
 
 func (t *throttle) idle() bool { return len(t.waiting[0])+len(t.waiting[1]) == 0 }
 
-// admitWrite reports whether a write may go ahead, and otherwise queues it.
-func (f *Front) admitWrite(q *request) bool {
-	t := &f.throttle
-	if t.idle() && f.payFor(q) {
-		return true
-	}
-	f.room.join(t.waiting.of(q), q, throttled)
-	return false
-}
+// takesTurn reports whether a write has had its turn, or can have it now.
+func (f *Front) takesTurn(q *request) bool { return q.hadTurn || (f.throttle.idle() && f.payFor(q)) }
 
 func (f *Front) payFor(q *request) bool {
-	t, rate := &f.throttle, f.backlogs().writeRate()
-	if rate == 0 {
-		t.owed, t.paidUntil = 0, f.now
-		return true
+	b := &f.throttle.bucket
+	b.Rate = float64(f.backlogs().writeRate())
+	if b.Rate == 0 {
+		*b, q.hadTurn = budget.Bucket{Filled: f.now}, true
+	} else if b.Fill(f.now, TickInterval); b.Wait() == 0 {
+		b.Charge(float64(entry.Overhead + len(q.Body)))
+		q.hadTurn = true
 	}
-	// At most a tick's worth is saved up.
-	t.owed = max(t.owed-float64(rate)*(f.now-t.paidUntil).Seconds(), -float64(rate)*TickInterval.Seconds())
-	if t.paidUntil = f.now; t.owed > 0 {
-		return false
-	}
-	t.owed += float64(entry.Overhead + len(q.Body))
-	return true
+	return q.hadTurn
 }
 
 // ReleaseWrites serves the writes whose turn has come, and refuses those that have waited too long.

@@ -33,6 +33,11 @@ func (n *slowNode) Send(_ cluster.Contact, f *wire.Frame) {
 	}
 }
 
+// offer reports whether a write has its turn at once, and otherwise queues it.
+func (f *Front) offer(q *request) bool {
+	return f.takesTurn(q) || !(&Leader{front: f, writes: writes{concurrency: concurrency{room: &f.room}}}).turnsAway(q, cost{})
+}
+
 func TestTheWorstBacklogSetsTheRateOfWrites(t *testing.T) {
 	const mib, plenty = 1 << 20, 1 << 40
 	for name, c := range map[string]struct {
@@ -69,7 +74,7 @@ func TestTheThrottleKeepsOrderAndRateAndHoldsNothingForLong(t *testing.T) {
 		f := NewFront(Env{Disk: node, Out: wire.NewOutbox(node)}, node, start)
 		for seq := range uint64(writes) {
 			q := request{Request: wire.Request{Seq: seq, Write: true, Body: make([]byte, size-entry.Overhead)}, arrived: start}
-			if admitted := f.admitWrite(&q); admitted != (seq == 0) {
+			if admitted := f.offer(&q); admitted != (seq == 0) {
 				t.Fatalf("write %d: admitted is %t", seq, admitted)
 			}
 		}
@@ -94,9 +99,9 @@ func TestASmallWritePassesLargeOnesAtTheThrottle(t *testing.T) {
 	node, start := &slowNode{rate: 100 * size}, time.Second
 	f := NewFront(Env{Disk: node, Out: wire.NewOutbox(node)}, node, start)
 	for seq := range uint64(small) {
-		f.admitWrite(&request{Request: wire.Request{Seq: seq, Write: true, Body: make([]byte, size)}, arrived: start})
+		f.offer(&request{Request: wire.Request{Seq: seq, Write: true, Body: make([]byte, size)}, arrived: start})
 	}
-	f.admitWrite(&request{Request: wire.Request{Seq: small, Write: true}, arrived: start})
+	f.offer(&request{Request: wire.Request{Seq: small, Write: true}, arrived: start})
 	f.Advance(start+2*TickInterval, 0, 0)
 	f.ReleaseWrites()
 	if f.Out.Flush(); len(node.answered) == 0 || node.answered[0] != small {

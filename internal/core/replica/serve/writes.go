@@ -107,7 +107,7 @@ func (l *Leader) admitsWrite(q *request) bool {
 		} else {
 			l.shard.refuse(q, wire.Wanted)
 		}
-	case l.office.HandingOver() || l.office.Parking() || l.paced(len(q.Body)):
+	case l.office.HandingOver() || l.office.Parking():
 		l.shard.hold(q)
 	case l.shard.group.Config().Parked() && !despiteSeal:
 		l.shard.refuse(q, wire.Parked)
@@ -117,12 +117,9 @@ func (l *Leader) admitsWrite(q *request) bool {
 		l.front.reply(q, wire.Reply{Status: wire.Lapsed, Term: l.term, Time: l.front.requestTime()})
 	case l.early(q):
 		l.refuseByTime(q, wire.Early)
-	case !l.hasRoom(q.size()) || l.offerAwaitsSweep(q):
-		l.shard.refuse(q, wire.Busy)
 	case len(l.batch) == 0 && !despiteSeal && !l.office.Saves():
 		l.shard.refuse(q, wire.Unsafe)
-	case !l.hasTimeFor(q, q.size()):
-		l.shard.refuse(q, wire.Busy)
+	case l.turnsAway(q, estimate(q)):
 	case q.Offer > 0:
 		l.shard.refuse(q, wire.Wanted)
 	default:
@@ -164,7 +161,7 @@ func (l *Leader) finishWrite(q *request, call *eval.Call, reply []byte) {
 	l.shard.logPanic(call)
 	if q.step != nil {
 		l.finishStep(q, call, reply)
-	} else if !l.refusesGrowth(q, call) && !l.refusesSize(q, call, reply) {
+	} else if !l.takesBack(q, call, reply) {
 		l.addChanges(call)
 		l.lookouts.note(&call.Tx)
 		q.written = call.Tx.Size()
@@ -261,7 +258,7 @@ func (l *Leader) addChanges(call *eval.Call) {
 	}
 	l.tip.addTotals(call.Effects)
 	l.front.resized.Note(l.shard.id, call.Resized)
-	l.noteForSweep(&call.Effects)
+	l.sweep.note(&call.Effects)
 	l.batch = entry.AppendTotals(l.batch, &call.Effects)
 	l.batchBytes += call.Tx.Size()
 }
@@ -325,7 +322,7 @@ func (l *Leader) mayWrite() bool {
 }
 
 func (l *Leader) takesOwnWrites() bool {
-	return l.mayWrite() && l.hasRoom(0) && l.office.HasTime(l.load(0))
+	return l.mayWrite() && l.admit(nil, cost{}) == admitted
 }
 
 // takeBuffer lends memory for an entry, so that a quiet leader holds none.
