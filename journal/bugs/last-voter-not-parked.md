@@ -1,4 +1,4 @@
-# A wave that was taken for a shutdown lost a cell's data (open)
+# A wave that was taken for a shutdown lost a cell's data
 
 **Found by** a model-made test of replication and membership.
 
@@ -6,20 +6,11 @@
 
 **Cause.** The [fix for a shutdown of all](shutdown-of-all.md) kept a shard from parking on any last voter with 30 s or less, while no machine of the cell stayed.
 
-**Fix.** That rule now holds only where the voter outlasts those that are due by at most 5 s, or where the deadlines look like a loop of signals: no notice from the leader's cloud, and no pause of over 5 s up to that voter's (`strandedUntil` in `replica/parking.go`).
+**Fix.** The first narrowed that rule to deadlines at most 5 s apart, which left the loss for those, and made slower shutdowns need `recover`. Now the guess is gone.
+A leaving machine hands its copies to any machine that outlasts it, with no majority, and `recover` finds them. A cell in which every machine has only a signal never parks, and one with a cloud's notices always does.
 
-**What else was tried.** The first was built and run, and the others only worked through:
+**What else was tried.** See [the last copies of a shard](../last-copies.md).
 
-| Remedy | Why not |
-|---|---|
-| Always park | It mends what is left. But after a plain loop of `SIGTERM` and a reboot, all 32 shards stayed down (`test/faults/shutdown_all.py`). With the fix, loops with pauses of 0.3, 2 and 4 s came back by themselves |
-| The 5 s alone, without the series | So would a loop over a large cell, where a shard's last two voters can be far apart |
-| Copy a shard that has no majority from its last voter, for `recover` to use | It would cost no other run, but is a new kind of move |
+**Cost.** If every machine of a cell gets `SIGTERM` and none returns, the shards need `recover --accept-data-loss`, even where a long gap used to let them move by themselves.
 
-**Cost.** A shutdown by `SIGTERM` with a pause of 5 to 27 s before a shard's last voter now parks the shard on that voter, as a longer pause did.
-If it then reboots, or does not return, the shard needs `recover --accept-data-loss`, and in the second case `--nothing-else-runs` too. A model-made test of this fix showed that in 3 of 3 runs, where `3913ea9` served by itself. No write was missing.
-The fix stays: when the shard must decide, that run and the one that lost all data are the same, and differ only in which machines start afterwards.
-
-**What is left.** A shard is still lost if its whole cell goes for good, it has not parked by that rule, and new machines come only between its last two voters' deadlines. Until then the nodes see just what they see in a shutdown.
-
-**Test.** `TestAShardParksOnALastVoterThatHasTime` and `test/faults/last_one_not_parked.py`. `TestOpenBugAWaveOfSignalsIsTakenForAShutdown` is expected to fail, and so is `test/faults/stop_all_last_lost.py`, which shows the cost.
+**Test.** `TestAWaveOfSignalsLosesNoWrite`, `TestAShardParksOnALastVoterThatHasTime`, the story `salvage_after_a_wave_of_signals`, and in `test/faults`: `wave_of_signals`, `wave_24_s_apart`, `last_one_not_parked` and `stop_all_last_lost`.

@@ -7,7 +7,7 @@
 **Cause.** There are two. A shard is kept from parking on one voter that is about to go too, but not on two. That gains it moments, and it then needs both.
 Also, until the last signal comes, a loop is a wave that spares some machines. The planner moves voters to those, and puts three in a zone if they leave it no choice.
 
-**Fix.** None.
+**Fix.** For the first cause, a cell in which every machine has only a signal parks no shard, and [salvages its last copies](../last-copies.md) if it was a wave after all. None for the second.
 
 **What was tried.** In `7254f30` a shard did not park if all its voters that would stay had 30 s or less, while no machine of the cell stayed. That mended the first cause, and was undone when a model-made test of it lost a cell's data.
 Three of five machines got notices, the other two 24 s later, and replacements came just after the first three had gone. No shard had parked, so none could move, and all four were lost (`test/faults/last_two_not_parked.py`). `54dfc73` lost nothing.
@@ -17,4 +17,4 @@ Nothing was built for the second cause, which needs three pools in a zone. A pla
 
 **Cost.** Those shards wait for the absent machines, or need `recover`.
 
-**Test.** `TestOpenBugAShutdownInALoopDoesNotOutlastAZone` and `test/faults/stop_all_in_a_loop.py`, which are expected to fail.
+**Test.** `TestAShutdownInALoopParksNoShard` and `test/faults/stop_all_in_a_loop.py`. `TestOpenBugAShutdownInALoopDoesNotOutlastAZone` shows the second cause, and is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Each shard parked on the voter with the latest deadline, which gained it moments. That node had no witnesses left for a stop record, and a lone voter without a proof never counts.
 
-**Fix.** A shard is not left to one voter that has 30 s or less itself while no machine of the cell stays. It keeps at least two, which elect a leader once all are back. [Keeping all](shutdown-in-a-loop.md) lost data in a wave.
+**Fix.** No shard parks while every machine of the cell has a signal and none a cloud's notice. That first [lost data in a wave](last-voter-not-parked.md), until [last copies were salvaged](../last-copies.md).
 The process also waited only 2 s beyond its limit, though the stop record is allowed 8 s. It now waits for that.
 
 **What else was tried.** Nothing was built. Leaving machines as witnesses, or kept copies that vouch, would let a lone voter serve an old disk. For what is left, these were worked through:
@@ -22,8 +22,7 @@ What is left must wait, given that a parked shard's voter counts after a restart
 it restarts on its mark, gains two new machines and saves a write with them. Then those two are cut off, and it starts on the image beside the four that it had demoted. The five have the same disks and hear the same in both runs,
 and the second has only one old disk. Nor can it refuse to park: until its own signal, it sees a wave that spares it.
 
-**Cost.** A new machine that comes only between the last two deadlines finds no parked shard to copy. That [lost data in a wave](last-voter-not-parked.md), so the rule was narrowed.
-A shard parks on the last machine if that gets its signal over 5 s after the one before, since nothing tells that from a wave.
+**Cost.** A shard still parks on the last machine if that gets its signal only after the others have under 3 s left.
 
-**Test.** The story `parking_with_nowhere_to_go`, and two rows of `TestNextConfig`. The longer wait for the stop record has no test.
+**Test.** The story `parking_with_nowhere_to_go`. The longer wait for the stop record has no test.
 `test/faults/shutdown_far_apart.py` shows what is left, and is expected to fail.

@@ -13,6 +13,21 @@ var lastCopyMutants = []struct {
 	{"a follower trims the log that a voter lacks", []catcher{
 		story("floor_keeps_the_log_for_a_staying_voter", "GET k: refused"), simulated("TestANewLeaderHasTheLogThatAVoterLacks", "fetched the whole shard"),
 	}, edit{"core/replica/floor.go", "return min(keep, f.index)", "return keep"}},
+	{"the last copies leave", []catcher{
+		story("salvage_of_the_last_copies", "no replica [6 7]"), simulated("TestTheLastCopiesAreSalvaged", "a saved write died"),
+	}, edit{"core/replica/salvage.go", "if h.now < s.next ||", "if true ||"}},
+	{"a salvaged copy lacks the tail of the log", []catcher{simulated("TestTheLastCopiesAreSalvaged", "a saved write died")},
+		edit{"core/node/fetch.go", "Tail: f.Replica == cluster.Salvaged", "Tail: false"}},
+	{"a salvaged tail is not stored", []catcher{story("salvage_of_the_last_copies", "k is old on [6]")},
+		edit{"core/replica/install.go", "codec.Marshal(&s), staged", "codec.Marshal(&r.state), staged"}},
+	{"a salvaged copy replaces the log of a voter that has passed its term", []catcher{{"core/replica", "^TestWhoTakesASalvagedCopy$", "an earlier term"}},
+		edit{"core/replica/salvage.go", "r.Term() <= end.Term", "true"}},
+	{"a shutdown takes writes until its majority ends", []catcher{
+		story("salvage_after_a_wave_of_signals", "SET k refused: OK"), simulated("TestAWaveOfSignalsLosesNoWrite", "a saved write died"),
+	}, edit{"core/replica/reconfigure.go", "l.prepareToPark(&next) && (!loses || !shuttingDown(l.r.host))", "(!loses || !shuttingDown(l.r.host)) && l.prepareToPark(&next)"}},
+	{"voters that are known to be gone still count", []catcher{
+		story("demotion_before_a_crash", "members [1 2 3 4 5]"), simulated("TestAShardOutlivesTwoNoticesAndACrash", "cost the shard its majority"),
+	}, edit{"core/membership/next.go", "\tdemote(&next, conditions)\n", ""}},
 }
 
 func TestLastCopyMutants(t *testing.T) {

@@ -109,9 +109,9 @@ func (c *Config) Standby() int {
 	return slices.IndexFunc(c.Members, func(m Member) bool { return m.Standby })
 }
 
-// Removed reports whether id was once a member and no longer is.
+// Removed reports whether id is no member, and never will be.
 func (c *Config) Removed(id ReplicaID) bool {
-	return id < c.NextID && c.Member(id) == nil && !c.Foreign(id)
+	return id == Salvaged || (id < c.NextID && c.Member(id) == nil && !c.Foreign(id))
 }
 
 // Foreign reports whether id was given after all that some recovery of this history knew of. Such a

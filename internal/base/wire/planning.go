@@ -176,7 +176,7 @@ func (u Urgency) stake() int {
 func (u Urgency) moment() cluster.Millis { return cmp.Or(u.Deadline, cluster.Never) / deadlineGrain }
 
 // Fetch tells a member's node to get a snapshot of the shard. The leader repeats it
-// for as long as the snapshot is wanted.
+// for as long as the snapshot is wanted. If Replica is cluster.Salvaged, the sender is a replica without a leader.
 type Fetch struct {
 	Shard           cluster.ShardID
 	Replica, Leader cluster.ReplicaID
@@ -188,6 +188,16 @@ type Fetch struct {
 	Sources []cluster.NodeID
 	// Skipped is as in the shard's configuration. A replica with such an id is not replaced.
 	Skipped cluster.IDRanges `cbor:",omitempty"`
+	// End is that of the log which is to be salvaged.
+	End LogEnd `cbor:",omitzero"`
+}
+
+// LogEnd names the last entry of a log.
+type LogEnd struct{ Term, Index uint64 }
+
+// Before reports whether another log is the later one, as an election judges.
+func (e LogEnd) Before(other LogEnd) bool {
+	return e.Term < other.Term || (e.Term == other.Term && e.Index < other.Index)
 }
 
 // SnapshotRequest opens a connection of its own, asking a node for a snapshot of a shard.
@@ -207,4 +217,6 @@ type SnapshotRequest struct {
 	Only []rows.Span `cbor:",omitempty"`
 	// Partly asks a source that cannot read all of those to send the rest, and say what it lacks. Earlier releases fail instead.
 	Partly bool `cbor:",omitempty"`
+	// Tail asks for the entries that the source has not applied, too. It needs Format6.
+	Tail bool `cbor:",omitempty"`
 }

@@ -19,7 +19,7 @@ type Condition struct {
 	Departing bool
 	// Horizon is until when its machine can keep it.
 	Horizon cluster.Millis
-	// Stranded ones are soon taken too, and have no machine to pass the shard on to.
+	// Stranded ones are in a cell that is being shut down. They may all return.
 	Stranded bool
 	// Refused learners are on a node that will not take them, or are standbys that cost too much.
 	Refused bool
@@ -33,6 +33,7 @@ func Next(c *cluster.Config, leader cluster.ReplicaID, conditions []Condition) (
 		return next, next.Member(leader).Role == cluster.Voter // or it hands over first
 	}
 	surplus := promote(&next, conditions)
+	demote(&next, conditions)
 	park(&next, conditions)
 	next.Sealed = next.Sealed && next.Parked()
 	if !slices.Equal(next.Members, c.Members) && next.Quorum(able(conditions)) {
@@ -143,13 +144,32 @@ func firstVoter(c *cluster.Config, conditions []Condition, match func(Condition)
 	return -1
 }
 
+// demote makes the only voters of the three that a deadline leaves. As three of five or of four, each would be
+// needed for a majority, so that one crash would stop the shard for good. Every write needs all three either way.
+func demote(c *cluster.Config, conditions []Condition) {
+	var lost cluster.MemberSet
+	remaining, doomed := 0, false
+	for i, its := range conditions {
+		switch {
+		case c.Members[i].Role&cluster.Incoming == 0:
+		case its.Able && !its.Expiring:
+			remaining++
+		default:
+			lost, doomed = lost.With(i), doomed || (its.Expiring && !its.Stranded)
+		}
+	}
+	for i := range c.Members {
+		if doomed && remaining == cluster.SavePools && lost.Has(i) {
+			c.Members[i].Role = cluster.Outgoing
+		}
+	}
+}
+
 // park is the last resort before deadlines that would leave fewer than three
 // voters: those that will remain become the only ones, and so keep a majority.
 // Two would each be needed, so a doomed voter breaks their tie for as long as it answers.
-// A stranded voter is never left alone: that gains moments, and its word would not count after a reboot.
 func park(c *cluster.Config, conditions []Condition) {
 	remaining, staying, threatened, tieBreaker := 0, 0, false, -1
-	stranded := false
 	for i := range c.Members {
 		m, its := &c.Members[i], conditions[i]
 		was := m.TieBreaker
@@ -162,12 +182,12 @@ func park(c *cluster.Config, conditions []Condition) {
 				tieBreaker = i
 			}
 		case its.CaughtUp:
-			remaining, staying, stranded = remaining+1, staying+1, its.Stranded
+			remaining, staying = remaining+1, staying+1
 		default:
 			remaining++
 		}
 	}
-	if !threatened || staying == 0 || (staying == 1 && stranded) || remaining >= cluster.SavePools {
+	if !threatened || staying == 0 || remaining >= cluster.SavePools {
 		return
 	}
 	for i := range c.Members {

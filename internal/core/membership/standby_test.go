@@ -13,7 +13,7 @@ func TestALeaderPromotesItsStandbyOnlyAsALastCall(t *testing.T) {
 		{"and so is a death", "aV bV cV dV eVx fLs", ""},
 		{"a deadline is not", "aV bV cV! dV eV fLs", "aV bV cOr dV eV fI"},
 		{"nor is a vacancy", "aV bV cV dV fLs", "aV bV cV dV fI"},
-		{"it avoids parking", "aV bV cV! dV! eV! fLs", "aV bV cOr dV eV fI"},
+		{"it avoids parking", "aV bV cV! dV! eV! fLs", "aV bV cOr dO eO fI"},
 		{"or leaves two to park on", "aV bV! cV! dV! eV! fLs", "aV bOr cVt dO eO fI"},
 		{"one that lags is not promoted", "aV bV cV! dV! eV! fLs-", "aV bV cVt dO eO fLs"},
 		{"nor one that is about to go itself", "aV bV cV dV eV! fLs!", ""},

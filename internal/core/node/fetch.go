@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/core/replica/move"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
@@ -65,7 +66,7 @@ func (f *fetch) class() wire.Class { return wire.ClassOf(f.Urgency, len(f.Source
 func (n *Node) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 	q := &n.fetches
 	if i := slices.IndexFunc(q.queue, func(f *fetch) bool { return f.Shard == order.Shard }); i >= 0 {
-		if f := q.queue[i]; order.Replica >= f.Replica {
+		if f := q.queue[i]; f.yieldsTo(order, n.now.Mono) {
 			if order.Replica != f.Replica || order.Urgency != f.Urgency || !slices.Equal(order.Sources, f.Sources) {
 				q.next = 0 // most orders only repeat the last, and a long queue gets hundreds a second
 			}
@@ -73,14 +74,22 @@ func (n *Node) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 		}
 		return
 	}
-	if !n.host.Wants(order) {
-		return
-	}
-	if n.host.Replica(order.Shard) == nil && !n.hasRoomFor(order.Bytes) {
+	switch wanted := n.host.Wants(order); {
+	case wanted && (n.host.Replica(order.Shard) != nil || n.hasRoomFor(order.Bytes)):
+		q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: n.now.Mono}), 0
+	case wanted || (order.Replica == cluster.Salvaged && !replica.Covers(n.host, order)):
 		n.out.Shard(n.roster.Contact(leader), &wire.ShardMessage{Kind: wire.Missing, Reject: true, Shard: order.Shard, From: order.Replica, To: order.Leader})
-		return
 	}
-	q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: n.now.Mono}), 0
+}
+
+// yieldsTo reports whether another order takes the place of the one that is queued. A leader's goes before a salvage, and
+// of two salvages that of the later log. But a salvage takes over from any order that is no longer repeated.
+func (f *fetch) yieldsTo(order *wire.Fetch, now time.Duration) bool {
+	if order.Replica != cluster.Salvaged {
+		return order.Replica >= f.Replica || f.Replica == cluster.Salvaged
+	}
+	better := f.End.Before(order.End) || slices.Equal(f.Sources, order.Sources)
+	return (f.Replica == cluster.Salvaged && better) || now-f.ordered > fetchExpiry/2
 }
 
 func (n *Node) hasRoomFor(bytes int64) bool {
@@ -156,7 +165,7 @@ func (n *Node) startFetch(f *fetch) {
 	}
 	f.source, f.started = source.ID, n.now.Mono
 	request := wire.SnapshotRequest{Cluster: n.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: f.MinIndex,
-		Class: f.runsAs, Urgency: f.Urgency, Bytes: f.Bytes}
+		Class: f.runsAs, Urgency: f.Urgency, Bytes: f.Bytes, Tail: f.Replica == cluster.Salvaged}
 	f.transfer = n.env.Fetcher.Fetch(source, request, func(c Fetched, err error) {
 		if err == nil {
 			if err = n.host.Install(&f.Fetch, c.State, c.Rows); err != nil {

@@ -94,5 +94,5 @@ func (r *Replica) onRefusal(m *wire.ShardMessage) {
 
 // outrankedBy reports whether the log whose end a message names is longer than this replica's, as an election judges.
 func (r *Replica) outrankedBy(m *wire.ShardMessage) bool {
-	return m.LogTerm > r.log.lastTerm() || (m.LogTerm == r.log.lastTerm() && m.Index > r.log.last())
+	return r.log.end().Before(wire.LogEnd{Term: m.LogTerm, Index: m.Index})
 }

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
@@ -85,6 +86,11 @@ func (h *Host) OpenSnapshot(q *wire.SnapshotRequest) (Snapshot, error) {
 	s, err := h.Snapshot(q.Shard, q.MinIndex)
 	if err != nil {
 		return s, err
+	}
+	if q.Tail {
+		state := r.state
+		state.Tail = r.log.after(r.Applied())
+		s.State = codec.Marshal(&state)
 	}
 	crossed := q.Cut != 0 && r.state.Ledger.Txns.Cuts().Crossed >= q.Cut
 	at := slices.IndexFunc(r.kept, func(k keptSnapshot) bool { return k.after < q.Cut && q.Cut <= k.upTo })

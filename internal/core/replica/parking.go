@@ -17,10 +17,6 @@ const (
 	deadlineSlack = 100 * time.Millisecond
 	// noDeadline is that of a machine without a notice.
 	noDeadline = cluster.Millis(math.MaxInt64)
-	// shutdownNotice is the most that is left to a machine that is being shut down.
-	shutdownNotice = 30 * time.Second
-	// shutdownGap is the most that lies between two deadlines of one shutdown. In more, a new machine could come and take a copy.
-	shutdownGap = 5 * time.Second
 	// sealWait is how long parking waits for the writes in flight to be saved, once the voters that stay have them.
 	sealWait = 500 * time.Millisecond
 )
@@ -42,28 +38,11 @@ func (h *Host) takenWithin(p *roster.Peer, d time.Duration) bool {
 	return h.deadline(p) <= h.time.Add(d)
 }
 
-// strandedUntil returns the last deadline of a shutdown of the whole cell, or zero if any machine stays.
-// Signals from a loop give an unbroken series of deadlines. A cloud's notices may too, but its
-// machines are not expected back, so there only those count that go with the voters that are due now.
-func (h *Host) strandedUntil() cluster.Millis {
-	if slices.ContainsFunc(h.Roster.Peers(), func(p *roster.Peer) bool { return !p.Silent() && !p.Leaving() }) {
-		return 0
-	}
-	end := h.time.Add(parkAhead + shutdownGap)
-	if h.Roster.Reclaimed {
-		return end
-	}
-	var deadlines []cluster.Millis
-	for _, p := range h.Roster.Peers() {
-		deadlines = append(deadlines, h.deadline(p))
-	}
-	slices.Sort(deadlines)
-	for _, deadline := range deadlines {
-		if deadline <= end {
-			end = max(end, deadline.Add(shutdownGap))
-		}
-	}
-	return min(end, h.time.Add(shutdownNotice))
+// shuttingDown reports whether every machine is to stop, and this one on a mere signal. They may all return, and a shard
+// that was left to the last few would then depend on those. If they do not return, its last copies are salvaged.
+func shuttingDown(h *Host) bool {
+	stays := func(p *roster.Peer) bool { return !p.Silent() && !p.Doomed() }
+	return !h.Roster.Reclaimed && h.Format >= cluster.Format6 && !slices.ContainsFunc(h.Roster.Peers(), stays)
 }
 
 // prepareToPark stops writes, and reports whether those in flight are done with.

@@ -30,6 +30,17 @@ type State struct {
 	Config               cluster.Config
 	Admissions           membership.Admissions `cbor:",omitempty"`
 	Ledger               serve.Ledger
+	// Tail is the log after Applied, in a salvaged copy until its first checkpoint. It needs Format6.
+	Tail tail `cbor:",omitempty"`
+}
+
+// log returns the log that a state starts with.
+func (s *State) log() raftLog {
+	l := raftLog{prevIndex: s.Applied, prevTerm: s.AppliedTerm}
+	if len(s.Tail) > 0 {
+		l.append(s.Tail)
+	}
+	return l
 }
 
 // DecodeState parses a stored or copied state.
@@ -43,7 +54,7 @@ func DecodeState(b []byte) (State, error) {
 	if err != nil {
 		return State{}, fmt.Errorf("the replica is from a later release (%w): run a newer release", err)
 	}
-	if s.Applied == 0 || s.AppliedTerm == 0 {
+	if s.Applied == 0 || s.AppliedTerm == 0 || (len(s.Tail) > 0 && s.Tail[0].GetIndex() != s.Applied+1) {
 		return State{}, fmt.Errorf("replica at no log position: %w", codec.ErrMalformed)
 	}
 	if !s.Ledger.Reopen(s.Applied) {

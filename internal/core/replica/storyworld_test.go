@@ -260,7 +260,7 @@ func (w *world) fetch(m *machine, leader cluster.NodeID, order *wire.Fetch) {
 		w.sources = append(w.sources, w.machines[id-1].Addr)
 	}
 	p := m.process
-	image, err := w.machines[leader-1].host.Snapshot(0, order.MinIndex)
+	image, err := w.machines[leader-1].host.OpenSnapshot(&wire.SnapshotRequest{MinIndex: order.MinIndex, Tail: order.Replica == cluster.Salvaged})
 	if p.fetching || !p.host.Wants(order) || err != nil {
 		return
 	}

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // inStory tells a story on a few seeds, in a fleet of seven spot machines and no others. The usual checks judge it too.
@@ -50,6 +53,84 @@ func TestANewLeaderHasTheLogThatAVoterLacks(t *testing.T) {
 		release(false)
 		if s.pass(3 * time.Second); s.reached[fetches] > 0 {
 			t.Error("the voter fetched the whole shard")
+		}
+	})
+}
+
+// mustRecoverWhole plays the operator, and requires the shard to be rebuilt from a log with every acknowledged write.
+func (s *stage) mustRecoverWhole(t *testing.T) {
+	s.pass(operatorDelay)
+	repairs, acked := s.planRecovery(0), s.ledger(s.shard).acked
+	if len(repairs) != 1 {
+		t.Fatalf("a recovery would rebuild %d shards", len(repairs))
+	}
+	if from := repairs[0].Rebuild.Replica; (entryID{from.LastIndex, from.LastTerm}).before(acked) {
+		t.Fatalf("a saved write died: %+v was acknowledged, and a recovery finds %+v", acked, from)
+	}
+	s.recoverCells()
+}
+
+// takeWithNotice gives machines a notice, and takes them when it ends.
+func (s *stage) takeWithNotice(notice time.Duration, machines ...*machine) {
+	for _, m := range machines {
+		s.doom(m, notice)
+		s.after(notice, func() { s.reclaim(m) })
+	}
+}
+
+// The last write is saved on three voters, and the one of those that survives has not heard of its commit.
+func TestTheLastCopiesAreSalvaged(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		s.starve(s.followers[2:]...)
+		s.withhold(wire.Committed)
+		s.withhold(wire.Heartbeat)
+		if !s.write(s.near) {
+			t.Fatal("the write failed")
+		}
+		for _, m := range []*machine{s.lead, s.followers[0], s.followers[2]} {
+			s.destroy(m)
+		}
+		s.takeWithNotice(10*time.Second, s.followers[1], s.followers[3])
+		s.pass(10 * time.Second)
+		s.mustRecoverWhole(t)
+	})
+}
+
+// Every machine has a signal, so the shard does not park. Clients write until the end, and a new machine comes just in time.
+func TestAWaveOfSignalsLosesNoWrite(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		last := s.followers[0]
+		for _, m := range s.machines {
+			m.signalled = true
+		}
+		s.withhold(wire.Offer) // as the leader it would have every write anyway
+		s.takeWithNotice(6*time.Second, s.machinesWhere(func(m *machine) bool { return m != last })...)
+		s.takeWithNotice(14*time.Second, last)
+		s.traffic.resting = false
+		s.pass(5 * time.Second)
+		s.starve(last) // as if its entries were still riding on relays
+		s.pass(2 * time.Second)
+		if config := s.ledger(s.shard).newest(); config.Voters(cluster.Incoming) < cluster.ReplicationFactor {
+			t.Errorf("a shutdown would leave the shard with %s", configText(config))
+		}
+		s.seeds.fixed = []string{last.facts.Addr}
+		s.spare(s.lead)
+		s.pass(8 * time.Second)
+		s.mustRecoverWhole(t)
+	})
+}
+
+func TestAShardOutlivesTwoNoticesAndACrash(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		copyTime := s.setup.copyTime
+		s.setup.copyTime, s.traffic.resting = 20*time.Second, false
+		s.takeWithNotice(5*time.Second, s.lead, s.followers[0])
+		s.pass(6 * time.Second)
+		s.mustWrite("three voters take no writes", time.Second)
+		s.destroy(s.followers[1])
+		s.setup.copyTime = copyTime
+		if s.pass(2 * time.Second); s.leader(s.shard) == nil {
+			t.Fatalf("one crash cost the shard its majority: %s", configText(s.ledger(s.shard).newest()))
 		}
 	})
 }

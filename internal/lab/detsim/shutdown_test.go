@@ -36,14 +36,23 @@ func afterALoop(t *testing.T, machines int, gap time.Duration, down func(config 
 	})
 }
 
-// Six machines leave no room for three voters in a zone, so there it is parking alone. Twelve crowd one too.
+// Six machines leave no room for three voters in a zone.
+func TestAShutdownInALoopParksNoShard(t *testing.T) {
+	inBothModes(t, func(t *testing.T) {
+		for _, gap := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
+			afterALoop(t, 6, gap, func(config *cluster.Config) {
+				t.Errorf("%v apart: a shard stays down with %s", gap, configText(config))
+			})
+		}
+	})
+}
+
+// Until its last signal a loop is a wave that spares some machines, and twelve let the planner crowd a zone.
 func TestOpenBugAShutdownInALoopDoesNotOutlastAZone(t *testing.T) {
 	inBothModes(t, func(t *testing.T) {
 		down := map[string]int{}
-		for _, machines := range []int{6, 12} {
-			for _, gap := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
-				afterALoop(t, machines, gap, func(*cluster.Config) { down[fmt.Sprintf("%d machines %v apart", machines, gap)]++ })
-			}
+		for _, gap := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
+			afterALoop(t, 12, gap, func(*cluster.Config) { down[fmt.Sprint(gap, " apart")]++ })
 		}
 		if len(down) > 0 {
 			t.Skipf("expected to fail: of 16 shards, so many stay down: %v (journal/bugs/shutdown-in-a-loop.md)", down)

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+func (w *world) tell(lines ...string) {
+	for _, line := range lines {
+		words := strings.Fields(line)
+		w.do(words[0], words[1:])
+	}
+}
+
+func TestWhoTakesASalvagedCopy(t *testing.T) {
+	w := newStory(t)
+	w.tell("cluster 5 5")
+	voter := w.machine("5")
+	end := voter.replica().log.end()
+	wants := func(term, index uint64) bool {
+		return voter.host.Wants(&wire.Fetch{Replica: cluster.Salvaged, End: wire.LogEnd{Term: term, Index: index}})
+	}
+	if wants(end.Term, end.Index+1) {
+		t.Error("a voter whose shard has a leader and a majority takes a copy")
+	}
+	w.tell("crash 1 2 3", "wait 2s")
+	if wants(end.Term, end.Index) || !wants(end.Term, end.Index+1) {
+		t.Error("a voter must take a later log, and no other")
+	}
+	voter.replica().raft.LearnTerm(end.Term + 1)
+	if voter.replica().drain(); wants(end.Term, end.Index+1) {
+		t.Error("a voter takes entries from an earlier term than its own")
+	}
+}
+
+// Until the cluster has the format, a node may go back to a release that could not open such a copy. So every wave parks.
+func TestNothingIsSalvagedBeforeFormat6(t *testing.T) {
+	w := newStory(t)
+	w.tell("cluster 6 5")
+	for _, m := range w.machines {
+		m.host.Format = cluster.Format6 - 1
+	}
+	w.tell("notice 5s 1 2 3 6", "notice 30s 4 5", "wait 3s")
+	if config := w.machine("5").replica().Config(); !config.Parked() {
+		t.Errorf("the shard has not parked: %+v", config)
+	}
+	if w.tell("crash 1 2 3 4", "reprieve 6", "wait 5s"); w.machine("6").replica() != nil {
+		t.Error("a copy was salvaged")
+	}
+}
