@@ -161,7 +161,7 @@ func (c *Client) admit(b *batch, words []string) (command.Args, error) {
 
 func (c *Client) run(ctx context.Context, b *batch, args command.Args) (resp.Value, error) {
 	tag := b.place.Hash()
-	v, err := c.ask(ctx, router.Call{Shard: c.backend.Spec().ShardOf(tag), Tag: tag, Write: b.write, Patience: router.Impatient}, c.db.In(args))
+	v, err := c.ask(ctx, router.Call{Shard: c.backend.Map().ShardOf(tag), Tag: tag, Write: b.write, Patience: router.Impatient}, c.db.In(args))
 	return v, typed(err)
 }
 
@@ -196,7 +196,7 @@ func (c *Client) call(ctx context.Context, call router.Call) ([]byte, error) {
 }
 
 func (c *Client) keyspace(ctx context.Context) command.Keyspace {
-	return command.Keyspace{Spec: c.backend.Spec(), DB: c.db, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	return command.Keyspace{Map: c.backend.Map(), DB: c.db, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
 		return c.ask(ctx, router.Call{Shard: shard, Write: write}, args)
 	}}
 }

@@ -62,9 +62,6 @@ func (s Spec) FirstHash(shard ShardID) uint64 {
 	return first
 }
 
-// HashRange is the hashes from First to Last, with both.
-type HashRange struct{ First, Last uint64 }
-
 // CellOf returns the cell whose machines hold a shard.
 func (s Spec) CellOf(shard ShardID) CellID {
 	return CellID(uint32(shard) % uint32(s.Cells))

@@ -131,6 +131,8 @@ type Call struct {
 	Needs      Lane
 	// Blocked, in an Unfinished call, is a locked row that it must wait for instead, or AllLocks.
 	Blocked []byte
+	// Misrouted, in an Unfinished call, means that it needs a row outside Span, so no evaluation here can finish it.
+	Misrouted bool
 	// Prepared is set by a request that is to take effect later. It has changed no row, and Effects are those that it will have.
 	Prepared *Prepared
 	// Unexpired is the earliest expiry time of anything that the request took for

@@ -116,6 +116,7 @@ const (
 	// Locked means that the request has waited a while for a transaction's lock. It says nothing of the shard's load.
 	Locked
 	// Moved answers a request or a poll for a shard that has left the node. Reply.Route says where it went.
+	// If Reply.Leader is the sender, the shard is there, and does not own one of the keys.
 	Moved
 	// Overtaken and Lapsed refuse one attempt at a write: see Request.Sent and Request.Lapses. Send it again if it is still wanted.
 	Overtaken

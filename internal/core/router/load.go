@@ -33,7 +33,7 @@ func fade(sum float64, passed, life time.Duration) float64 {
 	return sum / (1 + float64(passed)/float64(life))
 }
 
-func (r *Router) cellOf(shard cluster.ShardID) *cell { return &r.cells[r.spec.CellOf(shard)] }
+func (r *Router) cellOf(shard cluster.ShardID) *cell { return &r.cells[r.owners.CellOf(shard)] }
 
 const (
 	// stampInterval spaces the stamps that go to one node.

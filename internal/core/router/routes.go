@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -20,15 +21,15 @@ func (r *Router) label(f *wire.Frame, to *peer) {
 	}
 }
 
-// learnFrom takes what a reply says of the way to its shard. It leaves Moved as the refusal that it is.
-func (r *Router) learnFrom(reply *wire.Reply) {
-	if reply.Status == wire.Moved {
+// learnFrom takes what a reply says of the way to its shard. Moved stays only if the shard is there, and a key is not.
+func (r *Router) learnFrom(sender *peer, reply *wire.Reply) {
+	if reply.Status == wire.Moved && reply.Leader != cmp.Or(reply.From, sender.ID) {
 		reply.Status = wire.NotLeader
 	}
 	if p := r.peers.byID[reply.From]; p != nil && p.silent {
 		r.cells[p.Cell].relayed[p.ID]++
 	}
-	if route := reply.Route; route != nil && r.spec.Has(route.Shard) && route.Epoch > r.shards[route.Shard].epoch {
+	if route := reply.Route; route != nil && r.owners.Has(route.Shard) && route.Epoch > r.shards[route.Shard].epoch {
 		r.takeRoute(route)
 	}
 }
@@ -38,7 +39,7 @@ func (r *Router) learnFrom(reply *wire.Reply) {
 func (r *Router) takePlanned(routes []wire.Route) {
 	for i := range routes {
 		route := &routes[i]
-		if !r.spec.Has(route.Shard) {
+		if !r.owners.Has(route.Shard) {
 			continue
 		}
 		if s := &r.shards[route.Shard]; route.Epoch == 0 || route.Epoch >= s.epoch || r.allRefused(s) {

@@ -12,7 +12,7 @@ import (
 
 // search returns the next machine to ask for a shard, or nil if the route is the better guide.
 func (r *Router) search(id cluster.ShardID, voterAnswers bool) *peer {
-	s, c := &r.shards[id], &r.cells[r.spec.CellOf(id)]
+	s, c := &r.shards[id], &r.cells[r.owners.CellOf(id)]
 	if voterAnswers && int(s.leaderless) < len(s.voters) {
 		return nil
 	}

@@ -74,7 +74,7 @@ func (bs *bans) expire(at uint64) {
 }
 
 func (p *pipeline) shardKey(tag uint64) uint64 {
-	return firstShardKey + uint64(p.server.spec.ShardOf(tag))
+	return firstShardKey + uint64(p.server.owners.ShardOf(tag))
 }
 
 func (p *pipeline) isBanned(tag uint64) bool {

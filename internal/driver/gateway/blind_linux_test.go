@@ -32,7 +32,7 @@ func unserved(t *testing.T) (*session, *peer, *heldBackend) {
 	backend := &heldBackend{Cluster: commandtest.NewCluster(1)}
 	s := &server{
 		Options: Options{MaxClients: 1, Unordered: true, SlowlogOver: time.Hour, WriteHold: time.Hour, Memory: budget.ForGateway(DefaultMemory)},
-		backend: backend, spec: backend.Spec(), hangups: watch, sessions: map[int64]*session{}, started: time.Now(), counts: newCommandCounts(),
+		backend: backend, owners: backend.Map(), hangups: watch, sessions: map[int64]*session{}, started: time.Now(), counts: newCommandCounts(),
 	}
 	s.reserve = &reserve{places: make(chan struct{}, 1)}
 	s.Log = slog.New(slog.DiscardHandler)

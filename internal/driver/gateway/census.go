@@ -41,7 +41,7 @@ func (c *session) census(expiring bool) (census command.Census, err error) {
 
 func (c *session) countKeys() (command.Census, error) {
 	last := &c.server.lastCount
-	if c.server.spec.Shards <= hugeShards {
+	if c.server.owners.Len() <= hugeShards {
 		return c.census(false)
 	}
 	c.pipe.settle()
@@ -61,7 +61,7 @@ func (c *session) countKeys() (command.Census, error) {
 
 // keyspaceSection is that part of INFO.
 func (c *session) keyspaceSection() ([]any, error) {
-	if c.server.spec.Shards > hugeShards {
+	if c.server.owners.Len() > hugeShards {
 		return nil, errHugeCensus
 	}
 	census, err := c.census(true)

@@ -25,7 +25,7 @@ func (c *session) info(args command.Args) ([]byte, error) {
 	s.mu.Unlock()
 	sections := [][]any{
 		{"Server", "redis_version", redisVersion, "server_name", "spotkv", "redis_mode", "standalone",
-			"process_id", os.Getpid(), "tcp_port", port, "uptime_in_seconds", int64(time.Since(s.started).Seconds()), "shards", s.spec.Shards,
+			"process_id", os.Getpid(), "tcp_port", port, "uptime_in_seconds", int64(time.Since(s.started).Seconds()), "shards", s.owners.Len(),
 			"cluster_format", s.backend.Format()},
 		{"Clients", "connected_clients", clients, "maxclients", s.MaxClients},
 		{"Memory", "mem_clients_normal", s.held.Load(), "maxmemory_policy", "noeviction"},

@@ -35,7 +35,7 @@ func (c *session) setDB(db command.DB) {
 
 // keyspaceOver returns a keyspace that makes its calls through a function.
 func (s *server) keyspaceOver(call func(router.Call) router.Result) command.Keyspace {
-	return command.Keyspace{Spec: s.spec, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	return command.Keyspace{Map: s.owners, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
 		result := call(router.Call{Shard: shard, Write: write, Body: command.Body(args)})
 		if result.Err != nil {
 			return resp.Value{}, result.Err

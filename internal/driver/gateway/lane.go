@@ -109,7 +109,7 @@ func (p *pipeline) takeCalls(calls []router.Call, onlyFirst bool) []router.Call 
 		default:
 			body := l.takeRun(most, next && (first.large || p.server.finishes(lightBytes)))
 			l.hash, l.sentAt = first.hash, now
-			call := router.Call{Shard: p.server.spec.ShardOf(l.hash), Write: l.write, Tag: l.hash, Ticket: &l.ticket, Waited: first.waited(now), Within: p.within(first, l.write, now), Body: body, Done: l.done}
+			call := router.Call{Shard: p.server.owners.ShardOf(l.hash), Write: l.write, Tag: l.hash, Ticket: &l.ticket, Waited: first.waited(now), Within: p.within(first, l.write, now), Body: body, Done: l.done}
 			if first.lone && p.ops.Len() == 1 && p.vigil == nil {
 				call.Patience = router.Impatient
 			}

@@ -41,7 +41,7 @@ const acceptPause = 50 * time.Millisecond
 
 // Backend carries calls to shards. A *dispatch.Dispatcher is one.
 type Backend interface {
-	Spec() cluster.Spec
+	Map() cluster.Map
 	// Submit neither blocks nor calls Done itself.
 	Submit(calls ...router.Call)
 	// GiveUp is router.Router.GiveUp, in order with Submit. It does not block.
@@ -96,7 +96,7 @@ func (o *Options) Check(addr net.Addr) error {
 type server struct {
 	Options
 	backend     Backend
-	spec        cluster.Spec
+	owners      cluster.Map
 	addr        net.Addr
 	started     time.Time
 	scripts     *scriptCache
@@ -171,7 +171,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 		return fmt.Errorf("watch for closed connections: %w", err)
 	}
 	s := &server{
-		Options: o, roomyLeft: roomy, backend: backend, spec: backend.Spec(), counts: newCommandCounts(), hangups: watch,
+		Options: o, roomyLeft: roomy, backend: backend, owners: backend.Map(), counts: newCommandCounts(), hangups: watch,
 		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{}, shortage: make(chan struct{}, 1),
 		surveys: make(chan struct{}, maxSurveys), reserve: newReserve(&o), longestWait: longestWait, room: waitingRoom{lines: map[cluster.ShardID]*line{}},
 	}

@@ -139,7 +139,7 @@ func (c *session) watch(args command.Args) ([]byte, error) {
 	}
 	c.pipe.settle()
 	tokens, err := command.Watch(c.tx.db, args[1:], func(tag uint64, write bool, body []byte) ([]byte, error) {
-		result := c.pipe.call(router.Call{Shard: c.server.spec.ShardOf(tag), Tag: tag, Write: write, Body: body})
+		result := c.pipe.call(router.Call{Shard: c.server.owners.ShardOf(tag), Tag: tag, Write: write, Body: body})
 		return result.Body, result.Err
 	})
 	if err != nil || c.tx.doomed {

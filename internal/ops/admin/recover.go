@@ -102,8 +102,9 @@ func (r *Recovery) Name(id cluster.NodeID) string {
 // cellRecovery is one cell's part.
 type cellRecovery struct {
 	census
-	spec cluster.Spec
-	lost []cluster.NodeID
+	spec   cluster.Spec
+	shards []cluster.ShardID
+	lost   []cluster.NodeID
 	// survivors are the machines that answer, in the same order.
 	survivors       []Survivor
 	repairs, spared []Repair
@@ -227,7 +228,7 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) (cells []
 	}
 	for _, census := range all {
 		answering = append(answering, census.answering...)
-		cell := &cellRecovery{census: census, spec: v.spec, discardDamaged: options.DiscardDamaged, mayBarCopies: options.LeaveDamaged, reading: options.Reading}
+		cell := &cellRecovery{census: census, spec: v.spec, shards: v.owners.ShardsIn(census.cell), discardDamaged: options.DiscardDamaged, mayBarCopies: options.LeaveDamaged, reading: options.Reading}
 		var unnamed []string
 		for _, m := range census.quiet {
 			idle := m.Gone || m.Fenced
@@ -271,7 +272,7 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 		if err := c.gather(ctx, cell); err != nil {
 			return err
 		}
-		repairs := Plan(cell.spec.ShardsIn(cell.cell), cell.survivors)
+		repairs := Plan(cell.shards, cell.survivors)
 		wanted := cell.verified.add(repairs)
 		if len(wanted) == 0 {
 			cell.adopt(repairs)
@@ -285,7 +286,7 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 
 // gather asks the survivors what they hold.
 func (c *Client) gather(ctx context.Context, cell *cellRecovery) error {
-	shards := cell.spec.ShardsIn(cell.cell)
+	shards := cell.shards
 	answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, cell.contacts(), commandTimeouts*c.timeout, &wire.Inspect{Shards: shards})
 	if err != nil {
 		return fmt.Errorf("inspect cell %d: %w", cell.cell, err)

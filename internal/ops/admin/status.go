@@ -94,20 +94,20 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 		return nil, fmt.Errorf("ask the planners: %w", err)
 	}
 	c.rememberPlanners(answers)
-	status := merge(v.spec, answers, slices.Collect(maps.Keys(heard))...)
+	status := merge(v.spec, v.owners, answers, slices.Collect(maps.Keys(heard))...)
 	status.Advice = slices.Concat(adviseOnSeeds(v.seeds), status.adviseOnPlanners(relayed), status.Advice, status.adviseOnUpgrade(v.seeds[0].Atlas.RequiredFormat()))
 	return status, nil
 }
 
 // merge sums the planners' answers. Heard are the cells of which any other machine has answered.
-func merge(spec cluster.Spec, cells []*wire.CellStatus, heard ...cluster.CellID) *Status {
+func merge(spec cluster.Spec, owners cluster.Map, cells []*wire.CellStatus, heard ...cluster.CellID) *Status {
 	status := &Status{Spec: spec, Directory: "healthy", Machines: []wire.MachineStatus{}}
 	for i, cell := range cells {
 		var outlook StandbyOutlook
 		if cell != nil {
 			outlook = outlookOf(cell)
 		} else {
-			n := (int(spec.Shards) - i + len(cells) - 1) / len(cells)
+			n := len(owners.ShardsIn(cluster.CellID(i)))
 			cell = &wire.CellStatus{Shards: wire.ShardCounts{Total: n, Unavailable: n}}
 			cell.Shards.BySafeCopies[0] = n
 		}
@@ -163,8 +163,8 @@ func (c *Client) Locate(ctx context.Context, key []byte) (*Location, error) {
 		return nil, err
 	}
 	defer v.close()
-	shard := v.spec.ShardOf(cluster.Hash(key))
-	cell := v.spec.CellOf(shard)
+	shard := v.owners.ShardOf(cluster.Hash(key))
+	cell := v.owners.CellOf(shard)
 	var route *wire.Route
 	err = v.followMap(ctx, c.timeout, cell, func(page *wire.MapReply) bool {
 		if i := slices.IndexFunc(page.Routes, func(r wire.Route) bool { return r.Shard == shard }); i >= 0 {

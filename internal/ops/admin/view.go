@@ -11,9 +11,10 @@ import (
 // view is a session, and what it has learned of the way to each cell's planner.
 type view struct {
 	*session
-	seeds hearing
-	spec  cluster.Spec
-	cells []cellView
+	seeds  hearing
+	spec   cluster.Spec
+	owners cluster.Map
+	cells  []cellView
 }
 
 type cellView struct {
@@ -35,7 +36,7 @@ func (c *Client) survey(ctx context.Context, wait patience) (*view, error) {
 		return nil, err
 	}
 	d := seeds[0]
-	v := &view{session: s, seeds: seeds, spec: d.Spec, cells: make([]cellView, d.Spec.Cells)}
+	v := &view{session: s, seeds: seeds, spec: d.Spec, owners: d.Spec.Map(), cells: make([]cellView, d.Spec.Cells)}
 	for i := range v.cells {
 		v.cells[i].machines = map[cluster.NodeID]cluster.Machine{}
 	}

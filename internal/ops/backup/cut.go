@@ -112,7 +112,7 @@ func together(shards []cluster.ShardID, do func(cluster.ShardID)) {
 }
 
 func (r *reader) allShards() []cluster.ShardID {
-	shards := make([]cluster.ShardID, r.cluster.Spec().Shards)
+	shards := make([]cluster.ShardID, r.cluster.Map().Len())
 	for i := range shards {
 		shards[i] = cluster.ShardID(i)
 	}

@@ -67,7 +67,7 @@ func (f *RDBFiles) eachRound(ctx context.Context, r *restore, weight int, use fu
 
 // readRounds cuts the keys into rounds.
 func (f *RDBFiles) readRounds(ctx context.Context, r *restore, weight int, rounds chan<- *round) error {
-	spec, next := r.to.Spec(), &round{shards: map[cluster.ShardID][]item{}}
+	owners, next := r.to.Map(), &round{shards: map[cluster.ShardID][]item{}}
 	send := func(end int64) error {
 		following := &round{shards: map[cluster.ShardID][]item{}, read: next.read}
 		next.end = end
@@ -84,7 +84,7 @@ func (f *RDBFiles) readRounds(ctx context.Context, r *restore, weight int, round
 		if !fits(key) || f.oversized[at] {
 			return nil
 		}
-		shard := spec.ShardOf(cluster.Hash(key.Name))
+		shard := owners.ShardOf(cluster.Hash(key.Name))
 		return eachEntry(reader, key, func(e command.Entry) error {
 			next.shards[shard], next.weight = append(next.shards[shard], item{Entry: e, position: uint64(at)}), next.weight+e.Weight()
 			if next.read.add(contentsOf(&e)); next.weight < weight {
@@ -126,7 +126,7 @@ func (r *restore) sendRound(ctx context.Context, next *round, send sender) error
 	group.SetLimit(max(r.Parallel, 1))
 	for _, entries := range next.shards {
 		group.Go(func() error {
-			b := batch{spec: r.to.Spec(), send: send}
+			b := batch{owners: r.to.Map(), send: send}
 			for i := range entries {
 				if err := b.add(ctx, entries[i]); err != nil {
 					return err

@@ -73,6 +73,7 @@ func (o *Options) report(p Progress) {
 // Cluster takes requests to shards, as a dispatch.Dispatcher does.
 type Cluster interface {
 	Spec() cluster.Spec
+	Map() cluster.Map
 	Format() cluster.Format
 	Submit(calls ...router.Call)
 }

@@ -66,7 +66,7 @@ func meddled(c Cluster, n int, meddle func() error) Cluster {
 
 func write(t *testing.T, c Cluster, words ...string) {
 	t.Helper()
-	if _, err := ask(t.Context(), c, c.Spec().ShardOf(cluster.Hash([]byte(words[1]))), true, command.Words(words...)); err != nil {
+	if _, err := ask(t.Context(), c, c.Map().ShardOf(cluster.Hash([]byte(words[1]))), true, command.Words(words...)); err != nil {
 		t.Error(err)
 	}
 }
@@ -285,7 +285,7 @@ func TestAFlushThatIsCutShortFailsAJob(t *testing.T) {
 		wantError(t, jobOf(numbered("key", 100))(t.Context(), meddled(target, 50, func() error {
 			var asked atomic.Bool
 			k := keyspaceOf(t, target)
-			cut := command.Keyspace{Spec: k.Spec, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+			cut := command.Keyspace{Map: k.Map, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
 				if asked.Swap(true) {
 					return resp.Value{}, context.Canceled
 				}

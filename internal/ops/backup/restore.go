@@ -57,7 +57,7 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 	over := func(pass string, send sender, script func(context.Context, *command.Entry) error) error {
 		return o.eachShard(ctx, pass, len(m.Shards), func(s spool) (worker, error) {
 			return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-				b, position := batch{spec: to.Spec(), send: send}, uint64(0)
+				b, position := batch{owners: to.Map(), send: send}, uint64(0)
 				err := m.readShard(ctx, from, shard, s, &o, func(e command.Entry) error {
 					if e.Offset == 0 {
 						position++
@@ -140,7 +140,7 @@ func (r *restore) takes(e *command.Entry) bool {
 
 // do runs a step that is safe to repeat, until it gets an answer.
 func (r *restore) do(ctx context.Context, step func(command.Keyspace) error) error {
-	keyspace := command.Keyspace{Spec: r.to.Spec(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	keyspace := command.Keyspace{Map: r.to.Map(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
 		if write {
 			if err := r.pace.wait(ctx, command.EncodedLen(args)); err != nil {
 				return resp.Value{}, err
@@ -288,7 +288,7 @@ type sender func(ctx context.Context, shard cluster.ShardID, items []item) error
 // batch gathers keys for one shard. A file is in hash order, so it meets the
 // shards of any cluster one after another.
 type batch struct {
-	spec   cluster.Spec
+	owners cluster.Map
 	send   sender
 	shard  cluster.ShardID
 	keys   []item
@@ -296,7 +296,7 @@ type batch struct {
 }
 
 func (b *batch) add(ctx context.Context, e item) error {
-	shard, weight := b.spec.ShardOf(e.Hash()), e.Weight()
+	shard, weight := b.owners.ShardOf(e.Hash()), e.Weight()
 	if shard != b.shard || b.weight+weight > command.RestoreWeight {
 		if err := b.flush(ctx); err != nil {
 			return err

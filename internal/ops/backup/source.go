@@ -137,7 +137,7 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 	}
 	defer file.Close()
 	request := wire.SnapshotRequest{Cluster: r.cluster.Spec().ID, Shard: shard, MinIndex: at.least, Class: wire.Backup, Cut: r.cut.Number, StateOnly: stateOnly}
-	cell := &r.cells[r.cluster.Spec().CellOf(shard)]
+	cell := &r.cells[r.cluster.Map().CellOf(shard)]
 	holding, err := r.locate(ctx, cell, shard)
 	err = cmp.Or(err, errors.New("the planner knows of no replica"))
 	notKept := 0
@@ -176,7 +176,7 @@ func (r *reader) locate(ctx context.Context, cell *cellMap, shard cluster.ShardI
 	defer cell.mu.Unlock()
 	if age := time.Since(cell.asked); age > mapLife || (cell.stale && age > staleMapLife) {
 		var holdings map[cluster.ShardID]admin.Holding
-		if holdings, cell.err = r.admin.Holdings(ctx, r.cluster.Spec().CellOf(shard)); cell.err == nil {
+		if holdings, cell.err = r.admin.Holdings(ctx, r.cluster.Map().CellOf(shard)); cell.err == nil {
 			cell.holdings = holdings
 		}
 		cell.asked, cell.stale = time.Now(), false
@@ -249,7 +249,7 @@ func (r *reader) encode(shard cluster.ShardID, from *received, w encoder) (c Cop
 	if err := w.begin(); err != nil {
 		return c, local(err)
 	}
-	span := r.cluster.Spec().Span(shard)
+	span := r.cluster.Map().Span(shard)
 	settled, keys, err := Settle(span, &from.state, from, r.decided)
 	if err != nil {
 		return c, err

@@ -86,7 +86,7 @@ func compute(x *request, args Args) error {
 	if m.frugal = rounds < 0; m.frugal {
 		rounds = ^rounds
 	}
-	on := &eval.Call{Span: cluster.Spec{Shards: 1}.Span(0), Writable: Is(args[1], "true"), Format: x.Format, Clock: x.Clock, Lane: x.Lane}
+	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: Is(args[1], "true"), Format: x.Format, Clock: x.Clock, Lane: x.Lane}
 	earliest := cluster.Millis(math.MaxInt64)
 	for _, shard := range m.shards {
 		on.Now, on.Start, earliest = max(on.Now, shard.now), max(on.Start, shard.start), min(earliest, shard.now)

@@ -110,12 +110,12 @@ func TestDeletedRowsCountAsWorkAndAreNotReadAgain(t *testing.T) {
 
 func TestRandomKeyIsFairHoweverKeysAreSpread(t *testing.T) {
 	c := commandtest.NewCluster(4)
-	k := command.Keyspace{Spec: c.Spec(), DB: 1}
+	k := command.Keyspace{Map: c.Map(), DB: 1}
 	k.Ask = func(id cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
 		return command.Reply(c.Shard(id).Evaluate(1e12, write, command.Body(args)))
 	}
 	do := func(db command.DB, words ...string) {
-		_, _ = k.Ask(c.Spec().ShardOf(cluster.Hash([]byte(words[1]))), true, db.In(command.Words(words...)))
+		_, _ = k.Ask(c.Map().ShardOf(cluster.Hash([]byte(words[1]))), true, db.In(command.Words(words...)))
 	}
 	listed := func() (names []string) {
 		keys, _ := k.Keys([]byte("*"))

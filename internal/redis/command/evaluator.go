@@ -194,6 +194,12 @@ func (x *request) needs(lane eval.Lane) error {
 	return errDeferred
 }
 
+// misrouted gives a request up for a row of another shard. No script can catch that.
+func misrouted(c *eval.Call) error {
+	c.Unfinished, c.Misrouted = true, true
+	return errDeferred
+}
+
 // exceeded returns an error if the request must not go on. Every loop that is not short calls it.
 func (x *request) exceeded() error {
 	switch {

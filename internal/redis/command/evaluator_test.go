@@ -26,7 +26,7 @@ type shard struct {
 	now cluster.Millis
 }
 
-func newShard(t testing.TB) *shard { return &shard{commandtest.NewShard(oneShard, 0), t, 1e12} }
+func newShard(t testing.TB) *shard { return &shard{commandtest.NewShard(cluster.AllHashes), t, 1e12} }
 
 func (s *shard) ask(_ cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
 	return command.Reply(s.Evaluate(s.now, write, command.Body(args)))
@@ -39,7 +39,7 @@ func (s *shard) watch(key string) ([]byte, error) {
 	return tokens[0], err
 }
 
-func (s *shard) keyspace() command.Keyspace { return command.Keyspace{Spec: oneShard, Ask: s.ask} }
+func (s *shard) keyspace() command.Keyspace { return command.Keyspace{Map: oneShard.Map(), Ask: s.ask} }
 
 func (s *shard) do(words ...string) string {
 	v, _ := s.ask(0, true, command.Words(words...))
@@ -342,7 +342,7 @@ func FuzzEvaluate(f *testing.F) {
 	}
 	f.Add([]byte{9, 2, 0, 1}, true)
 	f.Fuzz(func(t *testing.T, body []byte, write bool) {
-		s := commandtest.NewShard(cluster.Spec{Shards: 2}, 1)
+		s := commandtest.NewShard(cluster.HashRange{First: 1 << 63, Last: 1<<64 - 1})
 		if _, err := command.Replies(s.Evaluate(1e12, write, body)); err != nil {
 			t.Fatal(err)
 		}

@@ -141,7 +141,7 @@ func pageRows(x *request, args Args) error {
 	for r := codec.NewReader(args[2]); r.More(); {
 		span, most := rows.Span{Lo: r.Bytes(), Hi: r.Bytes()}, int(min(r.Uint(), MaxComputedBytes))
 		if !x.Span.Contains(span.Lo) || bytes.Compare(span.Hi, x.Span.Hi) > 0 {
-			return errMisrouted
+			return misrouted(x.Call)
 		}
 		if most == 0 {
 			m = x.appendRow(m, span.Lo)

@@ -160,7 +160,7 @@ func (x *request) loadHead(h head) (head, error) {
 func (x *request) read(h *head) error {
 	x.rowKey = h.appendKey(x.rowKey[:0])
 	if !x.Span.Contains(x.rowKey) {
-		return errMisrouted
+		return misrouted(x.Call)
 	}
 	if err := x.checkLock(x.rowKey); err != nil {
 		return err

@@ -35,7 +35,7 @@ func startsSlot(rowKey []byte) bool {
 
 // Keyspace carries out the commands that visit every shard, in bounded steps.
 type Keyspace struct {
-	Spec cluster.Spec
+	Map cluster.Map
 	// DB is the database of Scan, Keys, RandomKey and FlushDB.
 	DB DB
 	// Ask runs one command on a shard and waits. It returns an error reply as an
@@ -132,9 +132,9 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 	if p.lo >= slotParts {
 		return 0, nil, errCursor
 	}
-	shard, from := k.Spec.ShardOf(p.slot<<slotBits), slotStart(p.slot)
-	for first, left := shard, o.count; ; {
-		v, err := k.askScan(shard, from, args[1:])
+	shard, from := k.Map.At(p.slot<<slotBits), slotStart(p.slot)
+	for passed, left := 0, o.count; ; {
+		v, err := k.askScan(shard.Shard, from, args[1:])
 		if err != nil {
 			return 0, nil, err
 		}
@@ -147,15 +147,16 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 		}
 		from, left = v.Items[0].Text, left-int(v.Items[1].Int)
 		if len(from) == 0 {
-			if shard++; uint32(shard) == k.Spec.Shards {
+			if shard.Last == cluster.AllHashes.Last {
 				return p.endBefore(0)
 			}
+			shard, passed = k.Map.At(shard.Last+1), passed+1
 			// A slot may lie across two shards.
-			if from = k.Spec.Span(shard).Lo; left > 0 && shard-first < scanShards {
+			if from = shard.Span().Lo; left > 0 && passed < scanShards {
 				from = slotStart(slotOf(from))
 				continue
 			}
-		} else if left == o.count && shard-first < scanShards {
+		} else if left == o.count && passed < scanShards {
 			continue // past deleted rows, or a caller that starts anew after each page would get nowhere
 		}
 		if startsSlot(from) {
@@ -260,8 +261,11 @@ func (k Keyspace) flush(options ...[]byte) error {
 func (k Keyspace) eachShard(do func(cluster.ShardID) error) error {
 	group, failed := errgroup.WithContext(context.Background())
 	group.SetLimit(shardsAtOnce)
-	for shard := uint32(0); shard < k.Spec.Shards && failed.Err() == nil; shard++ {
-		group.Go(func() error { return do(cluster.ShardID(shard)) })
+	for _, r := range k.Map.Ranges() {
+		if failed.Err() != nil {
+			break
+		}
+		group.Go(func() error { return do(r.Shard) })
 	}
 	return group.Wait()
 }

@@ -55,7 +55,6 @@ const (
 	errNotFloat  resp.Error = "ERR value is not a valid float"
 	errOverflow  resp.Error = "ERR increment or decrement would overflow"
 	errMalformed resp.Error = "ERR malformed request"
-	errMisrouted resp.Error = "ERR the key belongs to another shard"
 	errReadOnly  resp.Error = "ERR a write came in a read-only request"
 	errBadRow    resp.Error = "ERR the key is stored in a format that this version cannot read"
 )

@@ -70,7 +70,7 @@ func TestARowThatIsWrittenAgainCountsOnce(t *testing.T) {
 func TestAScanOfAnEmptyDatabaseEndsItsPages(t *testing.T) {
 	c := commandtest.NewCluster(2001)
 	asked := 0
-	k := command.Keyspace{Spec: c.Spec(), Ask: func(shard cluster.ShardID, _ bool, args command.Args) (resp.Value, error) {
+	k := command.Keyspace{Map: c.Map(), Ask: func(shard cluster.ShardID, _ bool, args command.Args) (resp.Value, error) {
 		asked++
 		return command.Reply(c.Shard(shard).Evaluate(1, false, command.Body(args)))
 	}}

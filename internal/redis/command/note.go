@@ -30,7 +30,7 @@ const (
 // Era is the stamp of the write that made the note's row.
 type Era int64
 
-func (k Keyspace) noteShard() cluster.ShardID { return k.Spec.ShardOf(cluster.Hash([]byte(noteName))) }
+func (k Keyspace) noteShard() cluster.ShardID { return k.Map.ShardOf(cluster.Hash([]byte(noteName))) }
 
 func (k Keyspace) askNote(write bool, words ...string) (resp.Value, error) {
 	return k.Ask(k.noteShard(), write, Words(words...))
@@ -173,6 +173,9 @@ func restoreNote(x *request, args Args) error {
 
 // deleteNote deletes the note, if this is its shard.
 func (x *request) deleteNote() {
+	if !x.Span.Contains(cluster.AppendRowPrefix(nil, cluster.Hash([]byte(noteName)))) {
+		return
+	}
 	if h, err := x.loadNote(); err == nil {
 		x.saveUntil(&h, x.Now)
 	}

@@ -13,10 +13,10 @@ import (
 // RandomKey returns some key, or nil if there is none. It takes scanShards shards at
 // random, or all of a smaller cluster, and draws from their keys.
 func (k Keyspace) RandomKey(random *rand.Rand) ([]byte, error) {
-	for order := (shuffle{size: int(k.Spec.Shards), random: random}); order.size > 0; {
+	for order := (shuffle{size: k.Map.Len(), random: random}); order.size > 0; {
 		shards := make([]cluster.ShardID, min(order.size, scanShards))
 		for i := range shards {
-			shards[i] = cluster.ShardID(order.next())
+			shards[i] = k.Map.Ranges()[order.next()].Shard
 		}
 		counts, total, err := k.countIn(shards)
 		if err != nil {
@@ -67,10 +67,7 @@ func (k Keyspace) countIn(shards []cluster.ShardID) (counts []int, total int, er
 
 // population returns a shard's keys. Their positions are the slots that it has a part of.
 func (k Keyspace) population(shard cluster.ShardID, size int) population {
-	first, last := k.Spec.FirstHash(shard)>>slotBits, uint64(1<<cursorBits-1)
-	if uint32(shard)+1 < k.Spec.Shards {
-		last = k.Spec.FirstHash(shard+1) >> slotBits
-	}
+	first, last := k.Map.Range(shard).First>>slotBits, k.Map.Range(shard).Last>>slotBits
 	read := func(from, to uint64, offer offerFunc) error {
 		next := slotStart(first + from)
 		for count := 2 * windowItems; len(next) > 0 && slotOf(next) < first+to; count = min(8*count, stepKeys) {

@@ -228,7 +228,7 @@ func (x *request) matches(v Versions, throughout bool) (bool, error) {
 		for range r.Count(2) {
 			row, version := r.Bytes(), r.Uint()
 			if !x.Span.Contains(row) {
-				return false, errMisrouted
+				return false, misrouted(x.Call)
 			}
 			if throughout {
 				_ = x.checkLock(row) // which exceeded reports

@@ -82,7 +82,7 @@ func decodeStaged(b []byte, within rows.Span) (s staged, err error) {
 			c.Value = r.Bytes()
 		}
 		if len(c.Key) < nameOffset || !within.Contains(c.Key) {
-			return s, errMisrouted
+			return s, errMalformed
 		}
 		s.changes = append(s.changes, c)
 	}

@@ -168,12 +168,12 @@ func bytesOf(gaps []command.Gap) (n int) {
 
 // fill returns the calls that fill gaps in the image. A script's keys share their tags with those that it has declared, so each has a part.
 func (a *attempt) fill(gaps []command.Gap) (asks []ask) {
-	spec := a.stream.c.backend.Spec()
+	owners := a.stream.c.backend.Map()
 	keys, pages := make([][][]byte, len(a.visits)), make([]*command.Page, len(a.visits))
 	prefixes := make([][]byte, len(a.visits))
 	for i := range gaps {
 		g := &gaps[i]
-		at := a.plan.byShard[spec.ShardOf(g.Hash())].index
+		at := a.plan.byShard[owners.ShardOf(g.Hash())].index
 		if g.IsKey() {
 			if keys[at] == nil {
 				prefixes[at] = a.visits[at].guesses.next(g)
@@ -232,7 +232,7 @@ func (a *attempt) stage(c *command.Computed) {
 	for _, changes := range c.Changes {
 		var share command.Share
 		share.Stage(changes.Changes, c.Told)
-		p := a.plan.byShard[a.stream.c.backend.Spec().ShardOf(changes.Hash)]
+		p := a.plan.byShard[a.stream.c.backend.Map().ShardOf(changes.Hash)]
 		asks = append(asks, a.visit(p, &share, false, func(replies [][]byte) {
 			if _, err := command.Reply(replies[0]); err != nil {
 				a.failedWhole(replies[0], false)

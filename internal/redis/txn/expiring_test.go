@@ -24,7 +24,7 @@ func TestAScriptIsServedWhileOtherFieldsExpire(t *testing.T) {
 			for i := range 1000 {
 				w.value(one("hsetex", keys[0], "px", strconv.Itoa(i+1), "fields", "1", strconv.Itoa(i), "x"))
 			}
-			far, began := w.cluster.Spec().ShardOf(cluster.Hash([]byte(keys[1]))), time.Now()
+			far, began := w.cluster.Map().ShardOf(cluster.Hash([]byte(keys[1]))), time.Now()
 			w.fault = func(call router.Call, _ *wire.Step) (lands bool, err error) {
 				if call.Shard == far {
 					time.Sleep(3 * time.Millisecond)
@@ -65,7 +65,7 @@ func TestNoCommandFindsAWatchedKeyExpired(t *testing.T) {
 				w.value(placed(lifetime...))
 				r := placed("hincrby", "{near}cart", "tea", "1")
 				r.Exec, r.Commands, r.Watches = true, append(r.Commands, placed(last...).Commands...), w.watch("{"+keys[0]+"}cart")
-				far := w.cluster.Spec().ShardOf(cluster.Hash([]byte(keys[1])))
+				far := w.cluster.Map().ShardOf(cluster.Hash([]byte(keys[1])))
 				w.fault = func(call router.Call, _ *wire.Step) (lands bool, err error) {
 					if call.Shard == far {
 						time.Sleep(10 * time.Millisecond)

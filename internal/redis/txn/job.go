@@ -65,7 +65,7 @@ func (j *job) start() {
 		s.c.join(j)
 		return
 	}
-	j.plan = newPlan(j.stream.c.backend.Spec(), j.items)
+	j.plan = newPlan(j.stream.c.backend.Map(), j.items)
 	j.patience = leastPatience + time.Duration(len(j.plan.parts))*patiencePerShard + time.Duration(j.size>>10)*patiencePerKiB
 	j.arrive()
 }

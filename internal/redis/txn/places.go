@@ -18,9 +18,9 @@ const headroom = 4
 // arrive begins a job's first attempt, once the gate lets it. A convoy need not ask, since there is one at a time.
 func (j *job) arrive() {
 	if c := j.stream.c; !j.isConvoy() {
-		spec, cells := c.backend.Spec(), make([]int, 0, 4)
+		owners, cells := c.backend.Map(), make([]int, 0, 4)
 		for _, p := range j.plan.parts {
-			if cell := int(spec.CellOf(p.shard)); !slices.Contains(cells, cell) {
+			if cell := int(owners.CellOf(p.shard)); !slices.Contains(cells, cell) {
 				cells = append(cells, cell)
 			}
 		}
@@ -110,7 +110,7 @@ func (a *attempt) pace(q *ask) {
 	if q.Patience != router.Exempt {
 		submitted := c.mono()
 		q.take = func(r router.Result) {
-			c.gate.adjust(int(c.backend.Spec().CellOf(q.Shard)), r.Held, submitted, c.mono())
+			c.gate.adjust(int(c.backend.Map().CellOf(q.Shard)), r.Held, submitted, c.mono())
 			take(r)
 		}
 	}

@@ -65,13 +65,13 @@ func (t *tagSet) only() uint64 {
 	return t.hash
 }
 
-func newItem(spec cluster.Spec, r *Request) *item {
+func newItem(owners cluster.Map, r *Request) *item {
 	it := &item{Request: r, size: len(r.Watches), commands: make([]placed, len(r.Commands))}
 	shardOf := func(key []byte) cluster.ShardID {
 		hash := cluster.Hash(key)
 		it.tags.add(hash)
-		it.shards = append(it.shards, spec.ShardOf(hash))
-		return spec.ShardOf(hash)
+		it.shards = append(it.shards, owners.ShardOf(hash))
+		return owners.ShardOf(hash)
 	}
 	for key := range command.WatchedKeys(r.Watches) {
 		shardOf(key)
@@ -177,11 +177,11 @@ type source struct {
 	places        []int
 }
 
-func newPlan(spec cluster.Spec, items []*item) *plan {
+func newPlan(owners cluster.Map, items []*item) *plan {
 	p := &plan{byShard: map[cluster.ShardID]*part{}}
 	for _, it := range items {
 		for key, token := range command.WatchedKeys(it.Watches) {
-			to := p.partOf(spec, cluster.Hash(key))
+			to := p.partOf(owners, cluster.Hash(key))
 			if it.token != nil {
 				to.keys = append(to.keys, command.WatchedRow(token))
 			} else {
@@ -192,7 +192,7 @@ func newPlan(spec cluster.Spec, items []*item) *plan {
 			p.all = &command.Share{}
 		}
 		for i := range it.commands {
-			p.add(spec, it, &it.commands[i])
+			p.add(owners, it, &it.commands[i])
 		}
 		if it.token != nil {
 			p.all.Add(0, it.whole())
@@ -202,8 +202,8 @@ func newPlan(spec cluster.Spec, items []*item) *plan {
 }
 
 // partOf returns the part for a tag, which it notes.
-func (p *plan) partOf(spec cluster.Spec, hash uint64) *part {
-	to := p.partFor(spec.ShardOf(hash))
+func (p *plan) partOf(owners cluster.Map, hash uint64) *part {
+	to := p.partFor(owners.ShardOf(hash))
 	to.tags.add(hash)
 	return to
 }
@@ -216,11 +216,11 @@ func (p *plan) partFor(shard cluster.ShardID) *part {
 	return p.byShard[shard]
 }
 
-func (p *plan) add(spec cluster.Spec, it *item, c *placed) {
+func (p *plan) add(owners cluster.Map, it *item, c *placed) {
 	keys, step := c.spec.KeysIn(c.args)
 	to := (*part)(nil)
 	for i := range c.shards {
-		to = p.partOf(spec, cluster.Hash(keys[i*step]))
+		to = p.partOf(owners, cluster.Hash(keys[i*step]))
 		if to.names = append(to.names, keys[i*step]); p.all != nil {
 			to.keys = append(to.keys, command.KeyRow(c.db, keys[i*step]))
 			for _, token := range [...][]byte{it.token, c.token} {

@@ -73,9 +73,9 @@ func (c *Coordinator) NewStream() *Stream { return &Stream{c: c, most: batchRequ
 func (s *Stream) Run(requests []Request, done func([]Result)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	spec, r := s.c.backend.Spec(), &run{done: done, began: s.c.mono()}
+	owners, r := s.c.backend.Map(), &run{done: done, began: s.c.mono()}
 	for i, size := 0, 0; i < min(len(requests), s.most); i++ {
-		it := newItem(spec, &requests[i])
+		it := newItem(owners, &requests[i])
 		if size += it.size; i > 0 && (size > batchBytes || it.Proto != requests[0].Proto || it.alone() || r.items[0].alone()) {
 			break
 		}

@@ -32,7 +32,7 @@ var errNotUnderstood = notApplied("the gateway and a node do not understand each
 
 // Backend carries calls to the shards. It never calls a Done or a Slow from within these methods.
 type Backend interface {
-	Spec() cluster.Spec
+	Map() cluster.Map
 	Submit(calls ...router.Call)
 	GiveUp(*router.Ticket)
 }

@@ -33,8 +33,10 @@ type world struct {
 	fault func(call router.Call, step *wire.Step) (lands bool, err error)
 }
 
-func newWorld(t *testing.T, shards int) *world {
-	w, began := &world{T: t, cluster: commandtest.NewCluster(shards)}, time.Now()
+func newWorld(t *testing.T, shards int) *world { return worldOf(t, commandtest.NewCluster(shards)) }
+
+func worldOf(t *testing.T, shards *commandtest.Cluster) *world {
+	w, began := &world{T: t, cluster: shards}, time.Now()
 	w.cluster.Intercept = func(call router.Call, apply func() router.Result) router.Result {
 		w.calls.Add(1)
 		if w.fault != nil {
@@ -112,7 +114,7 @@ func (w *world) keysApart(n int) (keys []string) {
 }
 
 func (w *world) shardOf(key string) cluster.ShardID {
-	return w.cluster.Spec().ShardOf(cluster.Hash([]byte(key)))
+	return w.cluster.Map().ShardOf(cluster.Hash([]byte(key)))
 }
 
 // checkTotals compares each shard's totals with its rows, once the garbage is gone, and returns the number of keys.
@@ -211,7 +213,7 @@ func TestManyShardsAnswerAsOneDoes(t *testing.T) {
 			t.Errorf("seed %d: %d keys, want %d", seed, got, want)
 		}
 		census := func(w *world) string {
-			return fmt.Sprint(command.Keyspace{Spec: w.cluster.Spec(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+			return fmt.Sprint(command.Keyspace{Map: w.cluster.Map(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
 				return command.Reply(w.cluster.Shard(shard).Evaluate(cluster.Millis(time.Now().UnixMilli()), write, command.Body(args)))
 			}}.Census(false))
 		}
@@ -331,7 +333,7 @@ func moveOnlyUsedRows(t *testing.T) {
 func (w *world) watch(keys ...string) []byte {
 	tokens, err := command.Watch(0, command.Words(keys...), func(tag uint64, write bool, body []byte) ([]byte, error) {
 		done := make(chan []byte)
-		w.cluster.Submit(router.Call{Shard: w.cluster.Spec().ShardOf(tag), Write: write, Body: body, Done: func(r router.Result) { done <- r.Body }})
+		w.cluster.Submit(router.Call{Shard: w.cluster.Map().ShardOf(tag), Write: write, Body: body, Done: func(r router.Result) { done <- r.Body }})
 		return <-done, nil
 	})
 	if err != nil {

@@ -233,6 +233,8 @@ func (t *writeTask) finish(call *eval.Call) {
 	t.end(func() {
 		switch {
 		case !l.admitsWrite(q):
+		case call.Misrouted:
+			l.refuseMisrouted(q)
 		case call.Blocked != nil:
 			l.block(q, call.Blocked)
 		case row != nil && len(row) == 0:

@@ -80,6 +80,8 @@ func (t *readTask) cancel() { t.leader.shard.hold(&t.request) }
 
 func (t *readTask) conclude(call *eval.Call) {
 	switch l, q := t.leader, &t.request; {
+	case call.Misrouted:
+		l.refuseMisrouted(q)
 	case call.Blocked != nil:
 		l.block(q, call.Blocked)
 	case call.Unfinished:

@@ -69,6 +69,9 @@ func (l *Leader) write(q *request) {
 	body := l.prepareRequest(q, call)
 	call.Tx.Begin(rows.Overlay{Top: l.gatheredRows(), Base: l.proposedRows()})
 	switch reply := l.front.Evaluator.Evaluate(call, body); {
+	case call.Misrouted:
+		call.Tx.Rollback(0)
+		l.refuseMisrouted(q)
 	case call.Blocked != nil:
 		call.Tx.Rollback(0)
 		l.block(q, call.Blocked)

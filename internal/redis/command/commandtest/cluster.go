@@ -36,8 +36,8 @@ type Shard struct {
 }
 
 // NewShard returns an empty shard.
-func NewShard(spec cluster.Spec, id cluster.ShardID) *Shard {
-	return &Shard{Rows: rows.NewLayer(), Span: spec.Span(id), Format: cluster.BuildFormats.Newest, evaluator: command.NewEvaluator(script.New)}
+func NewShard(hashes cluster.HashRange) *Shard {
+	return &Shard{Rows: rows.NewLayer(), Span: hashes.Span(), Format: cluster.BuildFormats.Newest, evaluator: command.NewEvaluator(script.New)}
 }
 
 func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call {
@@ -59,6 +59,9 @@ func (s *Shard) end() {
 	s.due = cluster.Earliest(s.due, s.Last.NextExpiry)
 }
 
+// Moved stands for the status with which a leader refuses a key of another shard.
+const Moved = "-MOVED the key belongs to another shard\r\n"
+
 // Evaluate runs a request, in one lane after another as a leader does. One that meets a lock sets Last.Blocked.
 func (s *Shard) Evaluate(now cluster.Millis, write bool, body []byte) []byte {
 	return s.evaluate(now, write, body, nil)
@@ -71,6 +74,9 @@ func (s *Shard) evaluate(now cluster.Millis, write bool, body, owner []byte) []b
 		reply := s.evaluator.Evaluate(&s.Last, body)
 		if s.Last.Panic != "" {
 			panic(s.Last.Panic)
+		}
+		if s.Last.Misrouted {
+			return []byte(Moved)
 		}
 		if !s.Last.Unfinished || s.Last.Blocked != nil {
 			return reply
@@ -99,7 +105,7 @@ type Cluster struct {
 	// may call apply once. It runs on a goroutine for each call.
 	Intercept func(call router.Call, apply func() router.Result) router.Result
 
-	spec   cluster.Spec
+	owners cluster.Map
 	shards []*Shard
 	locks  []sync.Mutex
 	// blocked has each shard's calls that wait for a lock.
@@ -108,15 +114,26 @@ type Cluster struct {
 
 // NewCluster returns an empty cluster.
 func NewCluster(shards int) *Cluster {
-	c := &Cluster{spec: cluster.Spec{ID: 1, Shards: uint32(shards), Cells: 1}, locks: make([]sync.Mutex, shards), blocked: make([][]router.Call, shards)}
-	for id := range shards {
-		c.shards = append(c.shards, NewShard(c.spec, cluster.ShardID(id)))
+	return NewClusterOf(cluster.Spec{Shards: uint32(shards), Cells: 1}.Map())
+}
+
+// NewClusterOf returns an empty cluster of any map that has a shard 0.
+func NewClusterOf(owners cluster.Map) *Cluster {
+	ids := owners.IDs()
+	c := &Cluster{owners: owners, shards: make([]*Shard, ids), locks: make([]sync.Mutex, ids), blocked: make([][]router.Call, ids)}
+	for _, r := range owners.Ranges() {
+		c.shards[r.Shard] = NewShard(r.HashRange)
 	}
 	return c
 }
 
 // Spec returns the cluster's shape.
-func (c *Cluster) Spec() cluster.Spec { return c.spec }
+func (c *Cluster) Spec() cluster.Spec {
+	return cluster.Spec{ID: 1, Shards: uint32(c.owners.Len()), Cells: 1}
+}
+
+// Map returns which shard owns each hash.
+func (c *Cluster) Map() cluster.Map { return c.owners }
 
 // Format returns the first shard's. Change a shard's only while no call is under way.
 func (c *Cluster) Format() cluster.Format { return c.shards[0].Format }

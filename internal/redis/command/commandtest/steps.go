@@ -14,10 +14,10 @@ import (
 
 // Open returns how many transactions are prepared or recorded in all shards.
 func (c *Cluster) Open() (n int) {
-	for id, s := range c.shards {
-		c.locks[id].Lock()
-		n += s.txns.Len()
-		c.locks[id].Unlock()
+	for _, r := range c.owners.Ranges() {
+		c.locks[r.Shard].Lock()
+		n += c.shards[r.Shard].txns.Len()
+		c.locks[r.Shard].Unlock()
 	}
 	return n
 }
