@@ -31,6 +31,7 @@ var lastCopyMutants = []struct {
 }
 
 func TestLastCopyMutants(t *testing.T) {
+	t.Parallel()
 	for _, m := range lastCopyMutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()

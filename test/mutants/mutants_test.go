@@ -1,24 +1,10 @@
 // Package mutants shows that the deterministic simulation bites: it plants one
-// bug at a time, through the compiler's overlay, and requires a broken promise.
+// bug at a time, and requires a broken promise.
 //
 //	go test ./test/mutants -plant -v
 package mutants
 
-import (
-	"flag"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"strings"
-	"testing"
-
-	"github.com/spotkv/spotkv/test/overlay"
-)
-
-var plant = flag.Bool("plant", false, "build and run each mutant")
-
-// maxSeeds is how many seeds a mutant may survive.
-const maxSeeds = "1000"
+import "testing"
 
 // The checks of the promises, as the simulation names them.
 const (
@@ -27,9 +13,6 @@ const (
 	notLinearizable = "a key's history is not linearizable"
 	copyDropped     = "a copy was dropped while its shard needed it"
 )
-
-// edit replaces the one occurrence of a text in a file under internal/.
-type edit struct{ file, old, new string }
 
 var mutants = []struct {
 	name, caughtBy string
@@ -123,6 +106,7 @@ var mutants = []struct {
 
 // TestMutants without -plant only checks that each edit still fits the code.
 func TestMutants(t *testing.T) {
+	t.Parallel()
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
@@ -131,39 +115,4 @@ func TestMutants(t *testing.T) {
 			}
 		})
 	}
-}
-
-// catchInSeeds requires a check to fail in a sweep of the simulation.
-func catchInSeeds(t *testing.T, overlay, check string) {
-	out, err := exec.Command(buildSimulation(t, overlay), "-promises", "-seeds", maxSeeds, "-until", check).CombinedOutput()
-	caught := regexp.MustCompile(`FAILED in \d+ seeds: ` + regexp.QuoteMeta(check) + `\n.*`).Find(out)
-	if caught == nil {
-		t.Fatalf("%s seeds never showed %q (%v):\n%s", maxSeeds, check, err, out)
-	}
-	t.Logf("%s\nof %s", caught, regexp.MustCompile(`\d+ seeds, \d+ failed;.*`).Find(out))
-}
-
-// catchInTest requires a check to fail in the simulation's directed tests that some flags select.
-func catchInTest(t *testing.T, overlay, check string, flags ...string) {
-	out, err := exec.Command("go", append([]string{"test", "-vet=off", "-overlay", overlay, "../../internal/lab/detsim"}, flags...)...).CombinedOutput()
-	if !strings.Contains(string(out), check) {
-		t.Fatalf("the test never showed %q (%v):\n%.3000s", check, err, out)
-	}
-	t.Logf("caught in %d runs", strings.Count(string(out), check))
-}
-
-func buildSimulation(t *testing.T, overlay string) (program string) {
-	program = filepath.Join(t.TempDir(), "detsim")
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../../cmd/detsim").CombinedOutput(); err != nil {
-		t.Fatalf("build: %v\n%s", err, out)
-	}
-	return program
-}
-
-func writeOverlay(t *testing.T, edits []edit) (path string) {
-	var all []overlay.Edit
-	for _, e := range edits {
-		all = append(all, overlay.Edit{File: e.file, Old: e.old, New: e.new})
-	}
-	return overlay.Write(t, all)
 }

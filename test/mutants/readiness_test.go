@@ -3,6 +3,7 @@ package mutants
 import "testing"
 
 func TestReadinessMutants(t *testing.T) {
+	t.Parallel()
 	const file = "core/node/readiness.go"
 	for _, m := range []struct{ name, test, old, new string }{
 		{"ready by a status from before the last loss", "TestAStatusFromBefore", "r.began+statusLag+", "r.began+"},

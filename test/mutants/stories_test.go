@@ -1,13 +1,6 @@
 package mutants
 
-import (
-	"os/exec"
-	"strings"
-	"testing"
-)
-
-// catcher is a test of a package under internal, and what it must print as it fails.
-type catcher struct{ pkg, test, prints string }
+import "testing"
 
 // story is caught by a scripted story, which must come to print a line that it should not.
 func story(name, wrongLine string) catcher {
@@ -189,6 +182,7 @@ var scriptedMutants = []struct {
 }
 
 func TestScriptedMutants(t *testing.T) {
+	t.Parallel()
 	for _, m := range scriptedMutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
@@ -199,23 +193,8 @@ func TestScriptedMutants(t *testing.T) {
 
 // Triage is in two places, and either is enough for the test's wave.
 func TestTriageMutant(t *testing.T) {
+	t.Parallel()
 	catcher{"core/planner", "^TestThreePoolsAtOnce$", "lost with triage alone"}.catch(t,
 		edit{"core/planner/assess.go", "return wire.ClassOf(", "return false && wire.ClassOf("},
 		edit{"base/wire/planning.go", "return cmp.Or(cmp.Compare(u.stake()", "return 0 * cmp.Or(cmp.Compare(u.stake()"})
-}
-
-func (c catcher) catch(t *testing.T, edits ...edit) {
-	overlay := writeOverlay(t, edits)
-	if !*plant {
-		return
-	}
-	out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", c.test, "../../internal/"+c.pkg).CombinedOutput()
-	// A story's failure shows what was expected too, which must not count.
-	expected, found, isStory := strings.Cut(string(out), "found:")
-	if !isStory {
-		expected, found = "", expected
-	}
-	if err == nil || strings.Count(found, c.prints) <= strings.Count(expected, c.prints) {
-		t.Fatalf("%s never printed %q (%v):\n%.3000s", c.test, c.prints, err, out)
-	}
 }

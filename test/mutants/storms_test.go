@@ -1,7 +1,6 @@
 package mutants
 
 import (
-	"os/exec"
 	"regexp"
 	"testing"
 )
@@ -39,6 +38,7 @@ var stormMutants = []struct {
 
 // TestStormMutants plays the seed that detsim's own test shows to pass without them.
 func TestStormMutants(t *testing.T) {
+	t.Parallel()
 	for _, m := range stormMutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
@@ -46,7 +46,7 @@ func TestStormMutants(t *testing.T) {
 			if !*plant {
 				return
 			}
-			out, err := exec.Command(buildSimulation(t, overlay), "-storm", m.storm).CombinedOutput()
+			out, err := overlay.simulate(t, "-storm", m.storm)
 			if !regexp.MustCompile(`FAILED: ` + regexp.QuoteMeta(m.caughtBy)).Match(out) {
 				t.Fatalf("the storm never showed %q (%v):\n%s", m.caughtBy, err, out)
 			}

@@ -4,6 +4,7 @@ import "testing"
 
 // TestTokenMutants plants bugs in request tokens.
 func TestTokenMutants(t *testing.T) {
+	t.Parallel()
 	const onceFile = "redis/command/once.go"
 	for name, edits := range map[string][]edit{
 		"a token that is not recorded across shards": {{onceFile, "if err != nil || !record {", "if err != nil || !record || x.image() != nil {"}},

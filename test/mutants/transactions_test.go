@@ -102,6 +102,7 @@ var transactionMutants = []struct {
 }
 
 func TestTransactionMutants(t *testing.T) {
+	t.Parallel()
 	for _, m := range transactionMutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()

@@ -40,6 +40,7 @@ var voiceMutants = []struct {
 }
 
 func TestVoiceMutants(t *testing.T) {
+	t.Parallel()
 	for _, m := range voiceMutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
