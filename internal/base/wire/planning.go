@@ -18,7 +18,7 @@ type Report struct {
 	Seq uint64 `cbor:"1,keyasint"`
 	// Full means that Shards lists all that the node leads.
 	Full bool `cbor:"2,keyasint,omitempty"`
-	// Room is how many more bytes of replicas it would accept.
+	// Room is how many more bytes of replicas it would accept. Below zero, it is about how many too many it has.
 	Room int64 `cbor:"4,keyasint,omitempty"`
 	// Space is how many bytes of replicas it could hold in all, or zero if unknown.
 	Space int64 `cbor:"20,keyasint,omitempty"`
@@ -107,8 +107,8 @@ const (
 	// AddReplica adds a learner on Node, to replace Replica, or with no Replica
 	// to become one more voter. If a voter shares the new pool, it must be Replica.
 	AddReplica Action = iota + 1
-	// DropLearner removes the learner Replica.
-	DropLearner
+	// DropReplica removes Replica: a learner, or a voter that the shard can spare. Release 0.7 ignores it for a voter.
+	DropReplica
 	// MoveLeader hands leadership to the voter on Node.
 	MoveLeader
 	// Promote has the standby replace Replica, or with no Replica become one more voter.

@@ -19,6 +19,8 @@ type Condition struct {
 	Departing bool
 	// Horizon is until when its machine can keep it.
 	Horizon cluster.Millis
+	// Needed ones are retired, but may still hold the third copy of a saved write.
+	Needed bool
 	// Stranded ones are in a cell that is being shut down. They may all return.
 	Stranded bool
 	// Refused learners are on a node that will not take them, or are standbys that cost too much.
@@ -42,7 +44,7 @@ func Next(c *cluster.Config, leader cluster.ReplicaID, conditions []Condition) (
 	next = c.Next()
 	next.Members = next.Members[:0]
 	for i, m := range c.Members {
-		if m.Role != cluster.Learner || (!m.Retired && !conditions[i].Refused && !surplus.Has(i)) {
+		if m.Role != cluster.Learner || conditions[i].Needed || (!m.Retired && !conditions[i].Refused && !surplus.Has(i)) {
 			next.Members = append(next.Members, m)
 		}
 	}

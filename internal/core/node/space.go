@@ -30,8 +30,6 @@ type space struct {
 	measureAt, reclaimAt time.Duration
 	// releasedBy is when the space that routine snapshots held will be back. It is zero while the disk has some to spare.
 	releasedBy time.Duration
-	// spent means that it is full after giving up its reserve file, and dispensable that its shards can again do without it.
-	spent, dispensable bool
 }
 
 func (n *Node) reserve() int64 {
@@ -39,8 +37,8 @@ func (n *Node) reserve() int64 {
 }
 
 // outOfSpace reports whether the next write to the disk may fail. Something other
-// than this node must have taken the reserve. What its file gave back counts only while that is needed.
-func (n *Node) outOfSpace() bool { return n.env.Disk.Free() < n.reserve()/8 || n.space.dispensable }
+// than this node must have taken the reserve.
+func (n *Node) outOfSpace() bool { return n.env.Disk.Free() < n.reserve()/8 }
 
 // diskSpare leaves room to compact the largest replica, which takes its size again for
 // a moment, and for the garbage that gathers until that is worth it.
@@ -109,17 +107,12 @@ func (n *Node) tickSpace() {
 			m.SetChoked(choked)
 		})
 	}
-	if !full {
-		s.spent, s.dispensable = false, false
-	} else if n.now.Mono >= s.reclaimAt {
+	if full && n.now.Mono >= s.reclaimAt {
 		s.reclaimAt = n.now.Mono + fullCheckpointInterval
 		n.host.CheckpointSoon()
-		// With that space it is only full, and stops its shards' growth. So while they can pass it over, it stays ailing.
-		if n.outOfSpace() && n.env.SpendReserve != nil && n.host.Needs(func(m *cluster.Machine) bool { return m.Ailing }) {
-			s.spent = true
+		// The reserve is for dropping replicas, so it is kept for as long as the shards can pass this machine over.
+		if n.outOfSpace() && n.env.SpendReserve != nil && n.host.NeedsAiling() {
 			n.env.SpendReserve()
 		}
-		// Others may have spent theirs too, so none may count on a full one.
-		s.dispensable = s.spent && !n.host.Needs(func(m *cluster.Machine) bool { return m.Ailing || m.Full })
 	}
 }

@@ -96,20 +96,6 @@ func TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine(t *testing.
 		if n.tickSpace(); spent != c.want {
 			t.Errorf("%s: spent: %t", name, spent)
 		}
-		if !c.want || c.voters != 5 || c.absent > 0 {
-			continue
-		}
-		// All three have spent theirs. It is ailing again once one of them has room.
-		env.Disk.(*diskWith).free = leastReserve / 2
-		for _, thirdIsFull := range []bool{true, false, true} {
-			for id, full := range map[cluster.NodeID]bool{2: true, 3: thirdIsFull} {
-				n.roster.Get(id).Ailing, n.roster.Get(id).Full = false, full
-			}
-			n.now.Mono += fullCheckpointInterval
-			if n.tickSpace(); n.outOfSpace() == thirdIsFull {
-				t.Errorf("%s: with the third full (%t), it is out of space: %t", name, thirdIsFull, n.outOfSpace())
-			}
-		}
 	}
 }
 

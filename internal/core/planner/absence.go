@@ -67,6 +67,7 @@ func (p *Planner) review() {
 		}
 		p.noteLoss(m)
 		p.noteLapse(m)
+		p.makeRoom(m)
 	}
 	for _, g := range p.groups {
 		p.findWave(g)
@@ -132,9 +133,7 @@ func (p *Planner) findWave(g *group) {
 // resort is zero for an ordinary spot machine. A repair goes to a machine only if none with a lower resort can take it in time.
 func (m *machine) resort() int {
 	switch {
-	case m.cond == leaving:
-		return 4
-	case m.AtRisk:
+	case m.AtRisk || m.cond == leaving:
 		return 3
 	case m.group.onDemand:
 		return 1

@@ -46,6 +46,8 @@ type needs struct {
 	standby, lapsed cluster.MemberSet
 	// useless are the learners to drop.
 	useless cluster.MemberSet
+	// keeps is how many voters it would keep without each member, or zero if that one is not spare.
+	keeps [cluster.MaxMembers]int8
 	// copying is the urgency of the copy that each member waits for.
 	copying [cluster.MaxMembers]int8
 	// source is the machine that a routine copy comes from, as far as the planner can foresee.
@@ -83,6 +85,7 @@ func (p *Planner) assess(s *shard) {
 		s.source = s.sourceFor(s.order.to)
 	}
 	s.copyset = s.copysetOf(s.staying)
+	s.assessSpares()
 }
 
 func (p *Planner) assessStandby(s *shard, i int) {
@@ -129,7 +132,7 @@ func (s *shard) relyOn(member int) {
 
 // assessLearners foresees which place the leader will give each learner.
 func (s *shard) assessLearners(learners cluster.MemberSet) {
-	var routine, relieving, replaced cluster.MemberSet
+	var routine, replaced, relieving, relieved cluster.MemberSet
 	for i := range s.nodes {
 		if !learners.Has(i) {
 			continue
@@ -142,7 +145,7 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 		case voter >= 0 && s.staying.Has(voter) && !replaced.Has(voter) && !s.worsens(voter, i):
 			routine, replaced = routine.With(i), replaced.With(voter)
 			if s.nodes[voter].Full {
-				relieving = relieving.With(i)
+				relieving, relieved = relieving.With(i), relieved.With(voter)
 			}
 			continue
 		default:
@@ -154,8 +157,7 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 	}
 	if s.short() {
 		// A routine move would hold a pool and a link that the repair can use.
-		s.useless |= routine
-		return
+		s.useless, routine, replaced = s.useless|routine&^relieving, relieving, relieved
 	}
 	s.staying, s.missing = s.staying&^replaced, s.missing&^replaced
 	for i, m := range s.nodes {

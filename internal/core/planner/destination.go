@@ -12,8 +12,8 @@ import (
 const (
 	// weightSlack is the difference between two machines that is not worth a move.
 	weightSlack = 0.05
-	// Moves fill a machine to routineFill of its space at most, and above that it gives up its standbys.
-	// Above crampedFill it gives voters away even if others hold more. For standbys, room for the
+	// Moves and fifth copies fill a machine to routineFill of its space at most, and above that it gives up its standbys.
+	// Only a rescue fills it beyond crampedFill, where it gives voters away even if others hold more. For standbys, room for the
 	// cell's largest shard is counted in, so no voter ever lacks room for their sake.
 	routineFill = 0.85
 	crampedFill = 0.92
@@ -34,7 +34,8 @@ type opening struct {
 }
 
 func (s *shard) opening(vacated cluster.MemberSet, standby bool, safe int) opening {
-	return opening{s.company(vacated, standby), vacated, safe, 0, s.copysetOf(s.staying &^ vacated)}
+	fill := [...]float64{3: crampedFill, routineFill, routineFill}[safe]
+	return opening{s.company(vacated, standby), vacated, safe, fill, s.copysetOf(s.staying &^ vacated)}
 }
 
 func (o *opening) routine() bool { return o.safe == cluster.ReplicationFactor }
@@ -68,7 +69,8 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (bes
 		level := math.Inf(1)
 		for _, m := range g.candidates(o) {
 			if !o.routine() {
-				r[missRank], r[resortRank], r[horizonRank] = 0, float64(m.resort()), -float64(m.Horizon()/cluster.Millis(leastGain.Milliseconds()))
+				r[missRank], r[sacrificeRank], r[resortRank] = 0, 0, float64(m.resort())
+				r[horizonRank] = -float64(m.Horizon() / cluster.Millis(leastGain.Milliseconds()))
 			}
 			if float64(m.weight) > level || (best != nil && slices.Compare(r[:closedRank], bestRank[:closedRank]) > 0) {
 				break
@@ -81,6 +83,8 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (bes
 				level = min(level, float64(m.weight)+weightSlack*p.meanWeight)
 				r[costRank] = weight + weightSlack*(closed-2*truth(m == usual))
 			} else { // the one that would have it soonest, leaning to those that hold less
+				r[sacrificeRank] = float64(m.sacrifice(s.bytes))
+				closed = max(closed, truth(r[sacrificeRank] > 0))
 				r[missRank] = closed * truth(misses)
 				// Its copyset is worth a wait while there is time, and other work for every link.
 				r[closedRank] = closed * truth(m != usual || r[slowRank] > 0 || p.queue.due[repair] < maxWindow*len(p.machines))
@@ -98,7 +102,7 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (bes
 type rank [costRank + 1]float64
 
 // These elements are the machine's, but for slowRank. The rest are its group's.
-const missRank, resortRank, horizonRank, slowRank, closedRank, costRank = 0, 1, 2, 5, 7, 9
+const missRank, horizonRank, sacrificeRank, resortRank, slowRank, closedRank, costRank = 0, 1, 2, 3, 6, 8, 10
 
 // rank puts spread before speed for as long as there is time. A repair keeps to the best zone unless those links
 // would need over half of its notice, and to the best family unless they would also need over UndatedTime.
@@ -115,7 +119,7 @@ func (p *Planner) rank(g *group, s *shard, o *opening) (r rank, misses bool) {
 	late := truth(o.safe < cluster.SavePools || (s.deadline != 0 && finish > allowed.Seconds()))
 	slow := max(late, truth(finish > UndatedTime.Seconds()))
 	misses = o.safe < cluster.SavePools && 2000*(g.waiting[rescue]+g.inbound)/g.rate > float64(s.ends-p.agreed)
-	return rank{3: late, zone * (1 - late), slow, crowding * (1 - slow), 0, crowding}, misses
+	return rank{4: late, zone * (1 - late), slow, crowding * (1 - slow), 0, crowding}, misses
 }
 
 func truth(b bool) float64 {
@@ -134,10 +138,10 @@ func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 		return false // past that, the fleet does not allow a better spread
 	case o.standby && (m.Full || m.fill(s.bytes+p.largest) > cluster.StandbyFill || (m.group.thinning && !p.newcomer(m))):
 		return false
-	case o.fill > 0 && (m.Full || m.fill(s.bytes) > o.fill):
+	case o.fill > 0 && !m.takes(s.bytes, o.fill):
 		return false
 	}
-	return m.free() >= s.bytes && s.admits(m, o.vacated) && !slices.Contains(p.keepersOf(s), m)
+	return m.sacrifice(s.bytes) >= 0 && s.admits(m, o.vacated) && !slices.Contains(p.keepersOf(s), m)
 }
 
 // admits checks a machine against the configuration itself, which is what the
@@ -153,7 +157,7 @@ func (s *shard) admits(m *machine, vacated cluster.MemberSet) bool {
 
 // intake sums up a group's willing machines.
 type intake struct {
-	// willing are those machines, the best resort first and then the lightest. Takers are the first of them, with no hint or notice.
+	// willing are those machines, by horizon and resort and then the lightest first. Takers are the first of them, with no hint or notice.
 	willing, takers []*machine
 	// rate is the sum of the takers' links, and inbound the weight of the repairs on their way. Without takers they are the others'.
 	rate, inbound float64
@@ -188,7 +192,7 @@ func (p *Planner) surveyGroup(g *group) {
 		}
 	}
 	slices.SortStableFunc(g.willing, func(a, b *machine) int {
-		return cmp.Or(cmp.Compare(a.resort(), b.resort()), cmp.Compare(b.Horizon(), a.Horizon()), cmp.Compare(a.weight, b.weight))
+		return cmp.Or(cmp.Compare(b.Horizon(), a.Horizon()), cmp.Compare(a.resort(), b.resort()), cmp.Compare(a.weight, b.weight))
 	})
 	g.takers = g.willing[:steady]
 	for _, m := range g.willing[:cmp.Or(steady, len(g.willing))] {

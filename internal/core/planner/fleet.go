@@ -40,6 +40,7 @@ type machine struct {
 	lapsed             bool
 	lapsedAt, distrust time.Duration
 	loss
+	shortage
 
 	// seq and heardAt belong to its last report. While synced, none has been
 	// missed, and currentAt is the last time that was so.
@@ -72,6 +73,8 @@ type books struct {
 	// the moves under way are done, counting each replica's overhead. Standing is its standbys' part of that.
 	bytes, weight, standing int64
 	load                    float64
+	// spare is the bytes of its spare copies, by the voters that their shards would keep.
+	spare [cluster.ReplicationFactor + 1]int64
 	// inbound are the copies that it has yet to receive, by urgency.
 	inbound [cluster.ReplicationFactor + 1]transfers
 	// outbound are the routine copies that only it can send within their zone.

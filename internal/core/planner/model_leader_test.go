@@ -142,11 +142,14 @@ func (m *model) obey(o Order) {
 			m.tb.Fatalf("leadership of %+v sent to %v", s.config, o.Node)
 		}
 		m.elect(s, m.byID[o.Node])
-	case wire.DropLearner:
-		if s.config.Member(o.Replica).Role != cluster.Learner {
-			m.tb.Fatalf("voter %d of %+v dropped", o.Replica, s.config)
+	case wire.DropReplica:
+		next, ok := membership.Drop(&s.config, o.Replica, m.conditions(s))
+		if r := s.config.Member(o.Replica); r.Role != cluster.Learner && m.layout.fill == 0 {
+			m.tb.Fatalf("voter %d of %+v dropped, with room everywhere", o.Replica, s.config)
 		}
-		m.remove(s, o.Replica)
+		if ok {
+			m.commit(s, next)
+		}
 	case wire.AddReplica:
 		m.addLearner(s, m.byID[o.Node], o.Replica, o.Standby)
 	case wire.Promote:

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ type class uint8
 
 const (
 	none       class = iota // not in the queue
-	rescue                  // a promotion or a repair that the shard's majority depends on
+	rescue                  // a promotion or a repair that the shard's majority depends on, or a spare copy gives up its room
 	promotion               // the standby takes a voter's place
 	repair                  // a copy for a voter that is lacking, failing or on a full machine
 	leadership              // the leader moves to a cooler machine
@@ -36,6 +37,7 @@ type step struct {
 
 const (
 	whyNoPlace  = "no machine in a pool that it lacks can take a replica: add machines (`spotkv node`) or disk space"
+	whyNoRoom   = "it waits for other shards to give up spare copies, since no machine has room for it"
 	whyZoneAway = "its fifth copy would be the third in one zone, so it waits up to two minutes for a silent machine in another"
 	// These are about a standby, and follow a count of shards.
 	whyNoSixthPlace = "have no spot machine in a sixth pool that can take one"
@@ -54,6 +56,8 @@ func (p *Planner) next(s *shard) step {
 		return step{}
 	case p.now < s.retryAt || p.mayBeForked(s): // it has ignored orders, or must wait for reports
 		return step{class: s.ticket.class}
+	case s.yielding(p.now) != 0:
+		return step{class: rescue, order: s.drop(s.yielding(p.now))}
 	case s.short():
 		return p.replaceVoter(s)
 	case s.missing != 0 && p.mayStandIn(s):
@@ -121,13 +125,27 @@ func (p *Planner) replaceVoter(s *shard) step {
 	case to == nil && s.standbyInTheWay():
 		return step{class: class, order: s.drop(s.lapsed)}
 	case to == nil:
-		return step{class: class, why: whyNoPlace}
+		return cmp.Or(p.relieve(s), step{class: class, why: whyNoPlace})
+	case to.free() < s.bytes:
+		return step{class: class, order: order{to: to}, why: whyNoRoom}
 	case spare != 0 && (!s.admits(to, s.failing) || len(s.nodes) == cluster.MaxMembers):
 		return step{class: class, order: s.drop(spare)}
 	case len(s.nodes) == cluster.MaxMembers: // until a learner has caught up
 		return step{class: class}
 	}
 	return step{class: class, order: opening.order(to, s.idOf(s.replacedBy(to)))}
+}
+
+// relieve moves a voter off a full machine for a shard that stays short: the full machine's own pool may have room.
+func (p *Planner) relieve(s *shard) step {
+	for i, m := range s.nodes {
+		if s.staying.Has(i) && s.votes(i) && m.needsRelief() && len(s.nodes) < cluster.MaxMembers {
+			if move := p.move(s, i, classes); move.class != none {
+				return move.step
+			}
+		}
+	}
+	return step{}
 }
 
 // standbyInTheWay reports whether the standby shares a voter's pool, and so can never be promoted. Its machine may
@@ -268,7 +286,7 @@ func (p *Planner) move(s *shard, member int, before class) (g gain) {
 		safe = reliefUrgency
 	}
 	opening := s.opening(only(member), standby, safe)
-	if opening.fill = routineFill; from.OnDemand {
+	if from.OnDemand {
 		opening.fill = crampedFill // their space is kept for waves
 	}
 	if before <= refining && !from.OnDemand && !from.cramped() && opening.asVoter(from) < zoneCrowded {

@@ -152,7 +152,7 @@ func TestStalledCopyIsGivenUp(t *testing.T) {
 	m := newModel(t, dozen.with(func(l *layout) { l.pools = []int{2, 2, 2, 2, 2, 2, 2} }))
 	m.pool(0)[1].stalled = true
 	m.reclaim(30*time.Second, m.pool(0)[0])
-	if m.heal(2 * lagTimeout); m.orders[wire.DropLearner] == 0 {
+	if m.heal(2 * lagTimeout); m.orders[wire.DropReplica] == 0 {
 		t.Error("no learner was dropped")
 	}
 }

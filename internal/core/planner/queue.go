@@ -62,6 +62,9 @@ type ticket struct {
 	group           *group
 	weight, backlog float64
 	due             bool
+	// needy is the machine on which it waits for room, and bytes how much.
+	needy *machine
+	bytes int64
 }
 
 func (t ticket) before(u ticket) bool {
@@ -108,6 +111,9 @@ func (p *Planner) ticketFor(s *shard, next step) ticket {
 		t.batch = ^uint64(s.load) // the busiest shard does the most good
 	case next.to != nil:
 		t.group, t.weight = next.to.group, float64(s.weight())
+		if next.why == whyNoRoom {
+			t.needy, t.bytes = next.to, s.bytes
+		}
 		if next.class <= repair && s.bytes > scatterBytes {
 			t.batch = scatter(uint64(s.id))
 		}
@@ -123,6 +129,9 @@ func (q *queue) count(t ticket, sign int) {
 		if t.class == promotion && t.Deadline == 0 {
 			q.undated += sign
 		}
+	}
+	if t.needy != nil {
+		t.needy.wanted += int64(sign) * t.bytes
 	}
 	if t.group != nil {
 		t.group.waiting[t.class] += float64(sign) * t.weight

@@ -17,7 +17,8 @@ func TestAFullMachineIsRelievedAsByARepair(t *testing.T) {
 			r.SetMachines(r.table)
 			r.Observe(1, r.leads(1, 1, 1))
 			for id := cluster.NodeID(2); id <= 6; id++ {
-				r.Observe(id, &wire.Report{Seq: 1, Full: true})
+				// The other voters have no room either, so the shard cannot simply do without the full one.
+				r.Observe(id, &wire.Report{Seq: 1, Full: true, Room: -int64(truth(id < 6))})
 			}
 			orders := r.Plan()
 			full := r.config.On(3).ID

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -57,6 +58,10 @@ type shard struct {
 	// standbyAt is when it may be given a standby again, after its leader has dropped one.
 	standbyAt time.Duration
 
+	// yields is a machine that needs the room of its copy, until yieldsUntil.
+	yields      *machine
+	yieldsUntil time.Duration
+
 	needs
 	// step is as it was last decided, and ticket its place in the queue.
 	step   step
@@ -101,8 +106,10 @@ func (s *shard) idOf(i int) cluster.ReplicaID {
 	return s.config.Members[i].ID
 }
 
-func (s *shard) drop(learners cluster.MemberSet) order {
-	return order{action: wire.DropLearner, replica: s.idOf(first(learners))}
+func (s *shard) position(m *machine) int { return slices.Index(s.nodes, m) }
+
+func (s *shard) drop(members cluster.MemberSet) order {
+	return order{action: wire.DropReplica, replica: s.idOf(first(members))}
 }
 
 // update is the only way to change a shard: it keeps its assessment and the machines' books in step with it.
@@ -143,6 +150,7 @@ func (p *Planner) book(s *shard, sign int) {
 	for i, m := range s.nodes {
 		m.replicas += sign
 		m.bytes += bytes
+		m.spare[s.keeps[i]] += bytes
 		member := &s.config.Members[i]
 		named := member.ID == s.order.replica || (adding && s.order.standby && member.Standby)
 		if (s.staying | s.standby).Has(i) && (!adding || !named) {

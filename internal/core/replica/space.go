@@ -14,7 +14,7 @@ func (l *leader) lacksSpace() bool {
 }
 
 // heldBackBy reports whether the shard must spare machines that are short of space. One member is enough,
-// since left behind it could never catch up: the deletes come after the growth.
+// since left behind it could never catch up: the deletes come after the growth. Where the others have room, the planner drops it.
 // A member that is ailing too stores nothing anyway, and is being replaced.
 // A full standby is dropped instead.
 func (l *leader) heldBackBy(short func(*cluster.Machine) bool) bool {
@@ -28,11 +28,21 @@ func (l *leader) heldBackBy(short func(*cluster.Machine) bool) bool {
 	return full&storing != 0 || !l.config().Saves(storing)
 }
 
+func isRetired(m *cluster.Member) bool { return m.Retired }
+
+// needsRetired reports whether a former voter must keep its rows. Two of three voters commit the change
+// that drops a fourth, so until the third has it too, a write that the fourth saved may lack its third copy.
+func (l *leader) needsRetired(i int) bool {
+	c, f := l.config(), &l.followers[i]
+	return c.Members[i].Retired && c.Voters(cluster.Incoming) == cluster.SavePools && f.present() && !f.peer.Departing() &&
+		!c.Saves(l.members(func(f *follower) bool { return f.match >= max(l.configIndex, l.first) && !f.trial.pending() }))
+}
+
 // absentAfter keeps a voter's restart or brief pause from making an ailing one needed.
 const absentAfter = 5 * time.Second
 
-// Needs reports whether this machine votes in a shard that can save a write with its impaired voters, and none without.
-func (h *Host) Needs(impaired func(*cluster.Machine) bool) bool {
+// NeedsAiling reports whether this machine votes in a shard that can save a write with its ailing voters, and none without.
+func (h *Host) NeedsAiling() bool {
 	return slices.ContainsFunc(h.ordered, func(r *Replica) bool {
 		c := &r.state.Config
 		there := c.Select(func(m *cluster.Member) bool {
@@ -41,7 +51,7 @@ func (h *Host) Needs(impaired func(*cluster.Machine) bool) bool {
 		})
 		without := c.Select(func(m *cluster.Member) bool {
 			p := h.Roster.Get(m.Node)
-			return p != nil && impaired(&p.Machine)
+			return p != nil && p.Ailing
 		})
 		return slices.Contains(c.VoterNodes(), h.self().ID) && c.Saves(there) && !c.Saves(there&^without)
 	})

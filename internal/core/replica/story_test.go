@@ -246,7 +246,7 @@ func (w *world) order(verb string, args []string) {
 		case verb == "promote":
 			order.Action, order.Replica = wire.Promote, config.On(order.Node).ID
 		case verb == "unadd":
-			order.Action, order.Replica = wire.DropLearner, config.On(order.Node).ID
+			order.Action, order.Replica = wire.DropReplica, config.On(order.Node).ID
 		case lists["replacing"] != nil:
 			order.Replica = config.On(lists["replacing"][0]).ID
 		}

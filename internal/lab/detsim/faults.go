@@ -369,7 +369,7 @@ func (w *world) drain(m *machine) {
 func (w *world) misorder(m *machine) {
 	if shard, ok := w.shardOn(m); ok {
 		config := m.replicas[shard].replica.Config()
-		action := pick(w, wire.AddReplica, wire.AddReplica, wire.AddReplica, wire.DropLearner, wire.MoveLeader, wire.Promote)
+		action := pick(w, wire.AddReplica, wire.AddReplica, wire.AddReplica, wire.DropReplica, wire.MoveLeader, wire.Promote)
 		w.deliverOrder(m, &wire.Order{
 			Action: action, Shard: shard, Node: pick(w, w.running()...).id, Replica: pick(w, pick(w, config.Members...).ID, pick(w, config.Members...).ID, 0),
 			Standby: action == wire.AddReplica && w.chance(0.35),
@@ -381,7 +381,7 @@ func (w *world) misorder(m *machine) {
 func (w *world) dropLearner(m *machine) {
 	for _, shard := range w.shards() {
 		if member, leader := w.ledger(shard).newest().On(m.id), w.leader(shard); member != nil && !votes(member) && leader != nil {
-			w.sendOrder(leader, shard, wire.DropLearner, m.id, member.ID)
+			w.sendOrder(leader, shard, wire.DropReplica, m.id, member.ID)
 		}
 	}
 }

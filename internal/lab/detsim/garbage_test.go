@@ -157,8 +157,9 @@ func TestAFullMachineTakesATrimAndThenHasRoom(t *testing.T) {
 	onOneShard(t, func(s *stage) {
 		s.addKeys()
 		s.mustRun(numbered("RPUSH {t}queue", 1000, strings.Repeat("j", 400))...)
+		stored := s.storedBytes(s.lead, s.shard)
 		for _, m := range s.running() {
-			m.facts.Capacity = s.storedBytes(s.followers[0], s.shard)
+			m.facts.Capacity = stored
 			s.restartNow(m)
 			s.pass(time.Second)
 		}

@@ -76,9 +76,10 @@ func TestAFullFollowerStopsGrowthUntilItsReplicasHaveMoved(t *testing.T) {
 		if _, err := s.grow(); err == nil {
 			t.Error("the leader took a write that a follower has no room for")
 		}
-		s.mustGrow("writes stay refused though other machines have room", time.Minute)
-		if voters := s.ledger(s.shard).newest().Voters(cluster.Incoming); voters != cluster.ReplicationFactor {
-			t.Errorf("the shard has %d voters", voters)
+		s.mustGrow("writes stay refused though other machines have room", 10*time.Second)
+		voters := func() int { return s.ledger(s.shard).newest().Voters(cluster.Incoming) }
+		if !s.await(20*time.Second, func() bool { return voters() == cluster.ReplicationFactor && len(full.replicas) == 0 }) {
+			t.Errorf("the shard has %d voters, and the full machine %d replicas", voters(), len(full.replicas))
 		}
 		full.health.tight = false
 	})
