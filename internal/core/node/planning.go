@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -103,7 +104,11 @@ func (n *Node) tickPlanner() {
 		n.planning.kept = n.now.Mono
 		n.planning.events.Note(p, n.env.Log)
 		n.roster.CheckQuiet(2 * wire.ReportInterval)
-		if gone := p.Forgettable(); len(gone) > 0 {
+		gone := p.Forgettable()
+		if len(gone) > 0 && n.roster.Isolated() && !p.AllServe() { // it may be this side that is cut off
+			gone = slices.DeleteFunc(gone, func(id cluster.NodeID) bool { return !n.roster.Get(id).Departing() })
+		}
+		if len(gone) > 0 {
 			n.roster.Condemn(gone, false)
 		}
 	}
