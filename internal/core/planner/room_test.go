@@ -73,7 +73,7 @@ func TestAShardThatStaysShortStillLeavesAFullMachine(t *testing.T) {
 
 func TestRepairsLeaveRoomForWrites(t *testing.T) {
 	t.Parallel()
-	m := newModel(t, layout{pools: []int{2, 1, 1, 1, 1, 1, 1}, shards: 160, bytes: mb, linkRate: 100 * mbit, fill: 0.8})
+	m := newModel(t, layout{pools: []int{2, 1, 1, 1, 1, 1}, shards: 160, bytes: mb, linkRate: 100 * mbit, fill: 0.8})
 	m.reclaim(30*time.Second, m.pool(0)...)
 	m.run(time.Minute)
 	for _, h := range m.survivors() {
