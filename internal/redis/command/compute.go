@@ -94,7 +94,7 @@ func compute(x *request, args Args) error {
 	on.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: m})
 	start := len(x.out)
 	x.held += len(args[2]) + 2*sliceBytes*m.rows.Len()
-	changes, err := x.runOnImage(on, m, args[3])
+	changes, err := m.run(x, on, args[3])
 	replies := bytes.Clone(x.out[start:])
 	if x.out = x.out[:start]; on.Unfinished && len(m.misses) == 0 {
 		return x.needs(on.Needs)
@@ -122,8 +122,8 @@ func compute(x *request, args Args) error {
 	return x.bulk(result)
 }
 
-// runOnImage runs commands in a call of their own, and appends their replies.
-func (x *request) runOnImage(on *eval.Call, m *image, commands []byte) (changes []ShardChanges, err error) {
+// run runs commands on the image, in a call of their own, and appends their replies.
+func (m *image) run(x *request, on *eval.Call, commands []byte) (changes []ShardChanges, err error) {
 	outer := x.Call
 	defer func() {
 		if x.Call, x.sharing = outer, nil; len(m.misses) > 0 && recover() != nil {
@@ -143,7 +143,7 @@ func (x *request) runOnImage(on *eval.Call, m *image, commands []byte) (changes 
 		}
 		byShard[first].effects.AddedBytes += int64(m.added[i])
 	}
-	x.lastChanges().All(func(c rows.Change) bool {
+	takeBack(&x.Tx).All(func(c rows.Change) bool {
 		old, _ := m.rows.Get(c.Key)
 		byShard[m.shardOf(rowHash(c.Key)).first].add(c, old.Value)
 		return true

@@ -5,9 +5,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-
-	"github.com/spotkv/spotkv/internal/base/codec"
-	"github.com/spotkv/spotkv/internal/base/eval"
 )
 
 // Databases is how many numbered databases there are.
@@ -57,83 +54,6 @@ func selectDB(x *request, args Args) error {
 	}
 	x.db = db
 	return x.ok()
-}
-
-// The replica counts a shard's keys. How many of them are in each database but the first is the sum of
-// up to three rows of counts, any of which may be negative. Quick requests share one. The large
-// and the long lane each have their own, or a slow request would have to keep all others from making keys.
-var countsNames = [eval.Lanes][]byte{eval.Light: {0}, eval.Large: {0, 1}, eval.Long: {0, 2}}
-
-type counts [Databases]int64
-
-func (x *request) countsHead(lane eval.Lane) head {
-	return head{hash: rowHash(x.Span.Lo), class: sharedRows, name: countsNames[lane]}
-}
-
-// loadCounts returns a lane's row, and adds it to a sum.
-func (x *request) loadCounts(lane eval.Lane, sum *counts) head {
-	h := x.countsHead(lane)
-	_ = x.read(&h) // a row that cannot be read counts nothing
-	r := codec.NewReader(h.payload)
-	for db := range sum {
-		sum[db] += int64(r.Uint())
-	}
-	return h
-}
-
-func (x *request) loadAllCounts() (heads []head, sum counts) {
-	for lane := eval.Light; lane < eval.Lanes; lane++ {
-		heads = append(heads, x.loadCounts(lane, &sum))
-	}
-	return heads, sum
-}
-
-func (x *request) addKeys(db DB, n int64) {
-	if x.AddedKeys += n; db == 0 || n == 0 || x.sharing != nil { // a transaction's keys are counted when it commits
-		return
-	}
-	if x.count(db, n); x.Keys+x.AddedKeys == 0 {
-		x.clearCounts()
-	}
-}
-
-func (x *request) count(db DB, n int64) {
-	var own counts
-	h := x.loadCounts(x.counter, &own)
-	if own[db] += n; own == (counts{}) {
-		x.removeHead(&h)
-		return
-	}
-	h.kind, h.payload = stringKind, nil
-	for _, count := range own {
-		h.payload = codec.AppendUints(h.payload, uint64(count))
-	}
-	stored, added := x.StoredBytes, x.AddedBytes
-	x.putHead(&h)
-	if x.StoredBytes = stored; n < 0 { // a removal brings this too
-		x.ExcusedBytes += max(x.AddedBytes-added, 0)
-	}
-}
-
-// clearCounts removes the rows of counts if they cancel out.
-func (x *request) clearCounts() {
-	heads, sum := x.loadAllCounts()
-	for i := range heads {
-		if heads[i].exists() && sum == (counts{}) {
-			x.removeHead(&heads[i])
-		}
-	}
-}
-
-// storedKeys counts each database's keys, with those that have expired and are not yet swept.
-func (x *request) storedKeys() (c Census) {
-	_, sum := x.loadAllCounts()
-	c[0].Keys = x.Keys + x.AddedKeys
-	for db := 1; db < Databases; db++ {
-		c[db].Keys = sum[db]
-		c[0].Keys -= sum[db]
-	}
-	return c
 }
 
 var errSameKey = Errorf("source and destination objects are the same")

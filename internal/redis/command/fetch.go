@@ -49,9 +49,10 @@ func fetchKeys(x *request, args Args) error {
 	}
 	x.sharing.fetched = true
 	random := x.random()
-	m := codec.AppendUints(nil, imageShard, rowHash(x.Span.Lo), x.Stamp, uint64(x.Now), uint64(x.Start),
+	p := piece{x: x}
+	p.encoded = codec.AppendUints(nil, imageShard, rowHash(x.Span.Lo), x.Stamp, uint64(x.Now), uint64(x.Start),
 		uint64(x.Clock.Read(x.Now)), random.Uint64(), random.Uint64())
-	for r := codec.NewReader(append(x.rowsUnder(args[2]), args[1]...)); r.More(); {
+	for r := codec.NewReader(append(guessedRows(x, args[2]), args[1]...)); r.More(); {
 		row := r.Bytes()
 		if len(row) < nameOffset {
 			return errMalformed
@@ -60,19 +61,19 @@ func fetchKeys(x *request, args Args) error {
 		if err != nil {
 			return err
 		}
-		m = x.appendRow(m, row)
-		if s, _ := h.decodeShape(); s.allRows() > 0 && s.rowBytes() <= wholeBytes && len(m) < allWholeBytes && string(args[2]) != bareKeys {
-			m = x.appendRows(m, s.id.span(h.hash, 0, parts), 2*wholeBytes)
+		p.addRow(row)
+		if s, _ := h.decodeShape(); s.allRows() > 0 && s.rowBytes() <= wholeBytes && len(p.encoded) < allWholeBytes && string(args[2]) != bareKeys {
+			p.addRows(s.id.span(h.hash, 0, parts), 2*wholeBytes)
 		}
-		if err := x.holdingImage(m); err != nil {
+		if err := p.exceeded(); err != nil {
 			return err
 		}
 	}
-	return x.bulk(m)
+	return x.bulk(p.encoded)
 }
 
-// rowsUnder lists the rows of a tag's keys that have a prefix, each behind its length, or none if they are many.
-func (x *request) rowsUnder(prefix []byte) (list []byte) {
+// guessedRows lists the rows of a tag's keys that have a prefix, each behind its length, or none if they are many.
+func guessedRows(x *request, prefix []byte) (list []byte) {
 	if len(prefix) < nameOffset || !isHead(prefix) || !x.Span.Contains(prefix) {
 		return nil
 	}
@@ -89,33 +90,40 @@ func (x *request) rowsUnder(prefix []byte) (list []byte) {
 	return list
 }
 
-func (x *request) holdingImage(m []byte) error {
-	if len(m) > MaxComputedBytes {
+// piece is the part of an image that one request hands out.
+type piece struct {
+	x       *request
+	encoded []byte
+}
+
+// exceeded returns an error if the piece must not grow further.
+func (p *piece) exceeded() error {
+	if len(p.encoded) > MaxComputedBytes {
 		return ErrComputedSize
 	}
-	return x.holding(len(m))
+	return p.x.holding(len(p.encoded))
 }
 
-func (x *request) appendRow(m, row []byte) []byte {
-	if value, ok := x.get(row); ok {
-		m = appendImageRow(m, row, value)
+func (p *piece) addRow(row []byte) {
+	if value, ok := p.x.get(row); ok {
+		p.encoded = appendImageRow(p.encoded, row, value)
 	}
-	return appendImageSpan(m, only(row))
+	p.encoded = appendImageSpan(p.encoded, only(row))
 }
 
-// appendRows adds a span's rows to an image, until they have some bytes.
-func (x *request) appendRows(m []byte, span rows.Span, most int) []byte {
-	end := len(m) + most
-	x.scan(span, func(key, value []byte) bool {
-		if len(m) >= end {
+// addRows adds a span's rows, until they have some bytes.
+func (p *piece) addRows(span rows.Span, most int) {
+	end := len(p.encoded) + most
+	p.x.scan(span, func(key, value []byte) bool {
+		if len(p.encoded) >= end {
 			span.Hi = bytes.Clone(key)
 			return false
 		}
-		x.work++
-		m = appendImageRow(m, key, value)
-		return x.holding(len(m)) == nil
+		p.x.work++
+		p.encoded = appendImageRow(p.encoded, key, value)
+		return p.x.holding(len(p.encoded)) == nil
 	})
-	return appendImageSpan(m, span)
+	p.encoded = appendImageSpan(p.encoded, span)
 }
 
 // Page asks a shard for more rows of keys that have been fetched.
@@ -131,26 +139,26 @@ func (p *Page) Body(v Versions) []byte { return Body(Args{[]byte("_page"), v, p.
 
 // pageRows is "_page versions wanted".
 func pageRows(x *request, args Args) error {
-	if same, err := x.matches(args[1], false); err != nil {
+	if same, err := Versions(args[1]).hold(x, false); err != nil {
 		return err
 	} else if !same {
 		x.out = resp.RESP2.AppendNil(x.out)
 		return nil
 	}
-	var m []byte
+	p := piece{x: x}
 	for r := codec.NewReader(args[2]); r.More(); {
 		span, most := rows.Span{Lo: r.Bytes(), Hi: r.Bytes()}, int(min(r.Uint(), MaxComputedBytes))
 		if !x.Span.Contains(span.Lo) || bytes.Compare(span.Hi, x.Span.Hi) > 0 {
 			return misrouted(x.Call)
 		}
 		if most == 0 {
-			m = x.appendRow(m, span.Lo)
+			p.addRow(span.Lo)
 		} else {
-			m = x.appendRows(m, span, most)
+			p.addRows(span, most)
 		}
-		if err := cmp.Or(x.holdingImage(m), malformedIf(r.Err())); err != nil {
+		if err := cmp.Or(p.exceeded(), malformedIf(r.Err())); err != nil {
 			return err
 		}
 	}
-	return x.bulk(m)
+	return x.bulk(p.encoded)
 }

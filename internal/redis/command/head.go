@@ -276,7 +276,7 @@ func (x *request) removeHead(h *head) {
 // settle notes that a head's row now matches it.
 func (x *request) settle(h *head, size int) {
 	if h.class == keyRows {
-		x.addKeys(h.db, int64(codec.Flag(h.exists()))-int64(codec.Flag(h.stored.kind != absent)))
+		keyCounts{x}.add(h.db, int64(codec.Flag(h.exists()))-int64(codec.Flag(h.stored.kind != absent)))
 		x.noteResize(h, size)
 	}
 	h.stored, h.size = h.record, size

@@ -72,18 +72,21 @@ func (l *Load) stagedName(e *Entry) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{ofRun | byte(e.DB)}, l.Run), e.Name...)
 }
 
-func (x *request) loadMarkRow(name []byte) (head, error) {
-	return x.loadHead(head{hash: rowHash(x.Span.Lo), class: stagedRows, name: name})
+// marks is a request's use of the rows that restores keep at a shard's first hash.
+type marks struct{ x *request }
+
+func (m marks) row(name []byte) (head, error) {
+	return m.x.loadHead(head{hash: rowHash(m.x.Span.Lo), class: stagedRows, name: name})
 }
 
-// loadReceipt loads the row which says that the write with some stamp was a stream's.
+// receipt loads the row which says that the write with some stamp was a stream's.
 // A stream that overwrites leaves one for each of its writes.
-func (x *request) loadReceipt(stream []byte, stamp uint64) (head, error) {
-	return x.loadMarkRow(codec.AppendUints(bytes.Clone(stream), stamp))
+func (m marks) receipt(stream []byte, stamp uint64) (head, error) {
+	return m.row(codec.AppendUints(bytes.Clone(stream), stamp))
 }
 
-func (x *request) loadMark(name []byte) (head, Mark, error) {
-	h, err := x.loadMarkRow(name)
+func (m marks) load(name []byte) (head, Mark, error) {
+	h, err := m.row(name)
 	if !h.exists() {
 		return h, Mark{}, err
 	}
@@ -92,23 +95,23 @@ func (x *request) loadMark(name []byte) (head, Mark, error) {
 }
 
 // advance stores a load's mark, if it has one. It reports false if the stream has got so far already.
-func (x *request) advance(l *Load) (bool, error) {
+func (m marks) advance(l *Load) (bool, error) {
 	if l.Mark.Position == 0 {
 		return true, nil
 	}
-	h, stored, err := x.loadMark(l.Stream.name())
+	h, stored, err := m.load(l.Stream.name())
 	if err != nil || stored.Position >= l.Mark.Position {
 		return false, err
 	}
 	h.kind, h.payload = stringKind, codec.AppendUints(nil, l.Mark.Position, l.Mark.Refused)
-	x.saveUntil(&h, x.Now.Add(markLife))
+	m.x.saveUntil(&h, m.x.Now.Add(markLife))
 	if l.Overwrite {
-		receipt, err := x.loadReceipt(l.Stream.name(), h.stamp)
+		receipt, err := m.receipt(l.Stream.name(), h.stamp)
 		if err != nil {
 			return false, err
 		}
 		receipt.kind = stringKind
-		x.saveUntil(&receipt, x.Now.Add(markLife))
+		m.x.saveUntil(&receipt, m.x.Now.Add(markLife))
 	}
 	return true, nil
 }
@@ -157,7 +160,7 @@ func (k Keyspace) askRestored(shard cluster.ShardID, db DB, s Stream, keys Args)
 
 // restored is "_restored stream key...". It replies with a Mark and a Fate.
 func restored(x *request, args Args) error {
-	last, mark, err := x.loadMark(args[1])
+	last, mark, err := marks{x}.load(args[1])
 	if err != nil {
 		return err
 	}
@@ -172,7 +175,7 @@ func restored(x *request, args Args) error {
 		case h.stamp > last.stamp:
 			fate.Changed++
 		case h.stamp != own:
-			if receipt, err := x.loadReceipt(args[1], h.stamp); err != nil {
+			if receipt, err := (marks{x}).receipt(args[1], h.stamp); err != nil {
 				return err
 			} else if receipt.exists() {
 				own = h.stamp

@@ -79,7 +79,7 @@ func claimCluster(x *request, args Args) error {
 	if !x.Writable {
 		return errReadOnly
 	}
-	last, err := x.loadNote()
+	last, err := notes{x}.last()
 	if err != nil {
 		return err
 	}
@@ -93,31 +93,34 @@ func claimCluster(x *request, args Args) error {
 		last.stamp, last.kind, last.payload, last.expiry = x.Stamp, stringKind, nil, x.Now.Add(NoteLife)
 		x.putHead(&last)
 	}
-	if claim, err := x.loadJobNote(&last, nil); err != nil {
+	if claim, err := (notes{x}).ofJob(&last, nil); err != nil {
 		return err
 	} else if claim.exists() && !bytes.Equal(claim.payload, args[1]) {
 		return x.bulk(claim.payload)
 	}
-	if err := x.saveJobNote(&last, nil, holder); err != nil {
+	if err := (notes{x}).saveOfJob(&last, nil, holder); err != nil {
 		return err
 	}
 	return x.integer(int64(last.stamp))
 }
 
-func (x *request) loadNote() (head, error) { return x.loadRow(scriptRows, []byte(noteName)) }
+// notes is a request's use of those rows.
+type notes struct{ x *request }
 
-// loadJobNote loads a job's row in the era of the last note's.
-func (x *request) loadJobNote(last *head, job []byte) (head, error) {
+func (n notes) last() (head, error) { return n.x.loadRow(scriptRows, []byte(noteName)) }
+
+// ofJob loads a job's row in the era of the last note's.
+func (n notes) ofJob(last *head, job []byte) (head, error) {
 	sum := sha256.Sum256(job)
 	name := append(binary.BigEndian.AppendUint64([]byte{ofNote}, last.stamp), sum[:]...)
-	return x.loadHead(head{hash: last.hash, class: stagedRows, name: name})
+	return n.x.loadHead(head{hash: last.hash, class: stagedRows, name: name})
 }
 
 // jobNote is "_noted job".
 func jobNote(x *request, args Args) error {
-	h, err := x.loadNote()
+	h, err := notes{x}.last()
 	if err == nil && h.exists() {
-		h, err = x.loadJobNote(&h, args[1])
+		h, err = notes{x}.ofJob(&h, args[1])
 	}
 	if err != nil {
 		return err
@@ -127,24 +130,24 @@ func jobNote(x *request, args Args) error {
 	return x.bulk(h.payload)
 }
 
-// saveJobNote stores a job's own note, or deletes it if the text is empty.
-func (x *request) saveJobNote(last *head, job, text []byte) error {
-	h, err := x.loadJobNote(last, job)
+// saveOfJob stores a job's own note, or deletes it if the text is empty.
+func (n notes) saveOfJob(last *head, job, text []byte) error {
+	h, err := n.ofJob(last, job)
 	if err != nil {
 		return err
 	}
-	expiry := x.Now.Add(NoteLife)
+	expiry := n.x.Now.Add(NoteLife)
 	if len(text) == 0 {
-		expiry = x.Now
+		expiry = n.x.Now
 	}
 	h.kind, h.payload = stringKind, text
-	x.saveUntil(&h, expiry)
+	n.x.saveUntil(&h, expiry)
 	return nil
 }
 
 // restoreNote is "_note [text [xx [era [job]]]]". With xx, there must be a note already, and of that era unless it is zero.
 func restoreNote(x *request, args Args) error {
-	h, err := x.loadNote()
+	h, err := notes{x}.last()
 	switch {
 	case err != nil:
 		return err
@@ -158,7 +161,7 @@ func restoreNote(x *request, args Args) error {
 		if era, _ := resp.ParseInt(args[3]); era != 0 && uint64(era) != h.stamp {
 			return ErrFlushed
 		} else if era != 0 && len(args) > 4 {
-			if err := x.saveJobNote(&h, args[4], args[1]); err != nil {
+			if err := (notes{x}).saveOfJob(&h, args[4], args[1]); err != nil {
 				return err
 			}
 		}
@@ -171,12 +174,12 @@ func restoreNote(x *request, args Args) error {
 	return x.integer(int64(h.stamp))
 }
 
-// deleteNote deletes the note, if this is its shard.
-func (x *request) deleteNote() {
-	if !x.Span.Contains(cluster.AppendRowPrefix(nil, cluster.Hash([]byte(noteName)))) {
+// deleteLast deletes the note, if this is its shard.
+func (n notes) deleteLast() {
+	if !n.x.Span.Contains(cluster.AppendRowPrefix(nil, cluster.Hash([]byte(noteName)))) {
 		return
 	}
-	if h, err := x.loadNote(); err == nil {
-		x.saveUntil(&h, x.Now)
+	if h, err := n.last(); err == nil {
+		n.x.saveUntil(&h, n.x.Now)
 	}
 }

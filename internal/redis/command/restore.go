@@ -97,7 +97,7 @@ func restoreStep(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	isNew, err := x.advance(&how)
+	isNew, err := marks{x}.advance(&how)
 	if err != nil {
 		return err
 	}

@@ -11,12 +11,12 @@ func (k Keyspace) Seal(shard cluster.ShardID) (Era, error) {
 	return Era(v.Int), err
 }
 
-// loadSeal loads the row of the stream that no job has.
-func (x *request) loadSeal() (head, error) { return x.loadMarkRow(Stream{}.name()) }
+// seal loads the row of the stream that no job has.
+func (m marks) seal() (head, error) { return m.row(Stream{}.name()) }
 
 // seal is "_seal".
 func seal(x *request, _ Args) error {
-	h, err := x.loadSeal()
+	h, err := marks{x}.seal()
 	if err != nil {
 		return err
 	} else if !h.exists() {
@@ -27,10 +27,10 @@ func seal(x *request, _ Args) error {
 	return x.integer(int64(h.stamp))
 }
 
-func (x *request) breakSeal() error {
-	h, err := x.loadSeal()
+func (m marks) breakSeal() error {
+	h, err := m.seal()
 	if err == nil {
-		x.saveUntil(&h, x.Now)
+		m.x.saveUntil(&h, m.x.Now)
 	}
 	return err
 }

@@ -171,7 +171,7 @@ func (x *request) answerEach(commands []byte) (err error) {
 func readShare(x *request, args Args) error {
 	ran, err := x.runShare(args)
 	if ran && err == nil {
-		x.appendVersions()
+		x.out = x.sharing.appendVersions(x.out, x.Call)
 	}
 	return err
 }
@@ -187,7 +187,7 @@ func prepareShare(x *request, args Args) error {
 	}
 	s, prepared := x.sharing, &eval.Prepared{}
 	if len(x.Tx.Changes()) > 0 {
-		if s.staged, err = x.stageOwnChanges(); err != nil {
+		if s.staged, err = stageOwnChanges(x.Call); err != nil {
 			return err
 		}
 	}
@@ -198,7 +198,7 @@ func prepareShare(x *request, args Args) error {
 		prepared.Locks = append(prepared.Locks, []byte(row))
 	}
 	if s.fetched {
-		x.appendVersions()
+		x.out = s.appendVersions(x.out, x.Call)
 	}
 	if err = x.exceeded(); err == nil {
 		x.Prepared = prepared
@@ -207,18 +207,18 @@ func prepareShare(x *request, args Args) error {
 }
 
 // appendVersions ends a share's reply with the log position, the first expiry to come, and each key's row and version.
-func (x *request) appendVersions() {
-	heads := x.sharing.heads
-	x.out = codec.AppendUints(x.out, x.Index, uint64(x.Unexpired), uint64(len(heads)))
-	for _, row := range slices.Sorted(maps.Keys(heads)) {
-		x.out = codec.AppendUints(codec.AppendBytes(x.out, []byte(row)), heads[row])
+func (s *sharing) appendVersions(reply []byte, c *eval.Call) []byte {
+	reply = codec.AppendUints(reply, c.Index, uint64(c.Unexpired), uint64(len(s.heads)))
+	for _, row := range slices.Sorted(maps.Keys(s.heads)) {
+		reply = codec.AppendUints(codec.AppendBytes(reply, []byte(row)), s.heads[row])
 	}
-	x.sharing.replyLimit = 0
+	s.replyLimit = 0
+	return reply
 }
 
-// matches reports whether keys have the versions that they had. With throughout, it also
+// hold reports whether keys have the versions that they had. With throughout, it also
 // requires that they have had them all along, that none has expired since, and that none is locked.
-func (x *request) matches(v Versions, throughout bool) (bool, error) {
+func (v Versions) hold(x *request, throughout bool) (bool, error) {
 	r := codec.NewReader(v)
 	for r.More() {
 		index, unexpired := r.Uint(), cluster.Millis(r.Uint())
@@ -234,7 +234,7 @@ func (x *request) matches(v Versions, throughout bool) (bool, error) {
 				_ = x.checkLock(row) // which exceeded reports
 			}
 			value, _ := x.get(row)
-			if err := x.exceeded(); err != nil || versionOf(value) != version || (throughout && version == 0 && x.mayHaveGone(row, index)) {
+			if err := x.exceeded(); err != nil || versionOf(value) != version || (throughout && version == 0 && mayHaveGone(x.Call, row, index)) {
 				return false, err
 			}
 		}
@@ -243,8 +243,8 @@ func (x *request) matches(v Versions, throughout bool) (bool, error) {
 }
 
 // mayHaveGone reports whether an absent row may have been deleted after an entry of the log.
-func (x *request) mayHaveGone(row []byte, since uint64) bool {
-	return x.Deleted > since && (x.Stored > since || x.Tx.HasChange(row))
+func mayHaveGone(c *eval.Call, row []byte, since uint64) bool {
+	return c.Deleted > since && (c.Stored > since || c.Tx.HasChange(row))
 }
 
 func malformedIf(err error) error {
@@ -264,7 +264,7 @@ func CheckBody(v Versions, atLeast, before cluster.Millis) []byte {
 func checkVersions(x *request, args Args) error {
 	times := codec.NewReader(args[2])
 	atLeast, before := cluster.Millis(times.Uint()), cluster.Millis(times.Uint())
-	same, err := x.matches(args[1], true)
+	same, err := Versions(args[1]).hold(x, true)
 	if err = cmp.Or(err, malformedIf(times.Err())); err != nil {
 		return err
 	}

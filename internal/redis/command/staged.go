@@ -89,28 +89,28 @@ func decodeStaged(b []byte, within rows.Span) (s staged, err error) {
 	return s, malformedIf(r.Err())
 }
 
-// lastChanges returns each row's last change, and takes them all back.
-func (x *request) lastChanges() *rows.Layer {
+// takeBack returns each row's last change, and undoes them all.
+func takeBack(tx *rows.Tx) *rows.Layer {
 	last := rows.NewLayer()
-	for _, c := range x.Tx.Changes() {
+	for _, c := range tx.Changes() {
 		last.Set(c)
 	}
-	x.Tx.Rollback(0)
+	tx.Rollback(0)
 	return last
 }
 
-// stageOwnChanges turns what the request has written into staged changes.
-func (x *request) stageOwnChanges() ([]byte, error) {
+// stageOwnChanges turns what a call has written into staged changes.
+func stageOwnChanges(call *eval.Call) ([]byte, error) {
 	var s staged
-	x.lastChanges().All(func(c rows.Change) bool {
+	takeBack(&call.Tx).All(func(c rows.Change) bool {
 		var old []byte
 		if isHead(c.Key) {
-			old, _ = x.Tx.Get(c.Key)
+			old, _ = call.Tx.Get(c.Key)
 		}
 		s.add(c, old)
 		return true
 	})
-	s.effects.AddedBytes, s.effects.ExcusedBytes, s.effects.StoredBytes = x.AddedBytes, x.ExcusedBytes, x.StoredBytes
+	s.effects.AddedBytes, s.effects.ExcusedBytes, s.effects.StoredBytes = call.AddedBytes, call.ExcusedBytes, call.StoredBytes
 	return s.encode()
 }
 
@@ -129,7 +129,7 @@ func stageChanges(x *request, args Args) error {
 	told := codec.NewReader(args[2])
 	x.Clock.Pass(eval.Micros(told.Uint()))
 	x.sharing.staged = args[1]
-	x.addEffects(&s)
+	s.addEffectsTo(x)
 	return x.ok()
 }
 
@@ -141,7 +141,7 @@ func applyChanges(x *request, args Args) error {
 	} else if len(s.changes) > lightWork && x.Lane < eval.Large {
 		return x.needs(eval.Large)
 	}
-	x.addEffects(&s)
+	s.addEffectsTo(x)
 	for _, c := range s.changes {
 		if c.Value == nil {
 			x.Tx.Delete(c.Key)
@@ -152,9 +152,9 @@ func applyChanges(x *request, args Args) error {
 	return x.ok()
 }
 
-func (x *request) addEffects(s *staged) {
+func (s *staged) addEffectsTo(x *request) {
 	for db, n := range s.addedKeys {
-		x.addKeys(DB(db), n)
+		keyCounts{x}.add(DB(db), n)
 	}
 	e, put := &s.effects, int64(0)
 	for _, c := range s.changes {

@@ -126,7 +126,7 @@ func (x *request) sharedWith(h *head) []byte {
 	if h.db == 0 || !h.gone() {
 		return nil
 	}
-	counts := x.countsHead(eval.Light)
+	counts := keyCounts{x}.row(eval.Light)
 	return counts.appendKey(nil)
 }
 

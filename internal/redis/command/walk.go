@@ -78,11 +78,11 @@ func (x *request) walk(from, to []byte, limit int, visit func(*head)) (next []by
 // flushStep is "_flush from [all]", for this database, or for all and the tokens too. It replies with
 // where to go on, or an empty string.
 func flushStep(x *request, args Args) error {
-	x.deleteNote()
-	if err := x.breakSeal(); err != nil {
+	notes{x}.deleteLast()
+	if err := (marks{x}).breakSeal(); err != nil {
 		return err
 	}
-	if len(args) == 2 && x.storedKeys()[x.db].Keys == 0 {
+	if len(args) == 2 && (keyCounts{x}).census()[x.db].Keys == 0 {
 		return x.bulk(nil)
 	}
 	var keys []head
@@ -102,7 +102,7 @@ func flushStep(x *request, args Args) error {
 		x.remove(&keys[i])
 	}
 	if next == nil {
-		x.clearCounts()
+		keyCounts{x}.clear()
 	}
 	return x.bulk(next)
 }
@@ -138,7 +138,7 @@ func scanStep(x *request, args Args) error {
 			to = end
 		}
 	}
-	if x.storedKeys()[x.db].Keys == 0 {
+	if (keyCounts{x}).census()[x.db].Keys == 0 {
 		from = to // or it would page through the other databases
 	}
 	next := x.walk(from, to, o.count, func(h *head) {
@@ -168,7 +168,7 @@ func censusStep(x *request, args Args) error {
 	var next []byte
 	due := cluster.Earliest(x.Due, x.NextExpiry)
 	if len(args[1]) == 0 && (due == 0 || Is(args[2], "stored") || (due > x.Now && !Is(args[2], "true"))) {
-		c = x.storedKeys()
+		c = keyCounts{x}.census()
 	} else {
 		next = x.walk(args[1], x.Span.Hi, countKeysAtOnce, func(h *head) {
 			if h.class == keyRows && h.exists() {
