@@ -24,8 +24,6 @@ var scriptedMutants = []struct {
 }{
 	// Damaged rows.
 	{"a failed read counts as a missing row", story("bad_block_on_the_leader", "INCR n: 1"), edit{"core/replica/serve/jobs.go", "if err != nil {", "if err != nil && false {"}},
-	{"a damaged voter goes although it is needed", story("bad_block_on_a_needed_voter", "SET other saved: refused"),
-		edit{"core/replica/damage.go", "!c.Saves(others)", "others == 0"}},
 
 	// The sweep.
 	{"a new leader that overlooks the queue of deleted collections", story("job_sweeps_what_an_earlier_leader_queued", "rows on 2: 301"),

@@ -40,10 +40,9 @@ const (
 	Missing
 	// Settled tells a candidate that the entry at Index with LogTerm is committed. With Reject a damaged replica tells those that could mend it.
 	Settled
-	// Damaged tells a leader that some of the sender's stored rows cannot be read. Discard
-	// answers that the shard can spare it, so it is to delete itself and fetch a snapshot.
-	Damaged
-	Discard
+	// Two kinds are no longer used.
+	_
+	_
 
 	// Add kinds above this line. A build drops those from here on unread.
 	unknownShardKind

@@ -36,8 +36,6 @@ type follower struct {
 	catchUp catchUp
 	// outrun marks a standby that needs more log than it is worth.
 	outrun bool
-	// damaged marks a voter that is changing places with the standby, to be deleted then.
-	damaged bool
 }
 
 // contact is what a leader last knew of a member's replica.
@@ -180,8 +178,6 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 		if counts {
 			l.onConfirmed(f, m.Index)
 		}
-	case wire.Damaged:
-		l.onDamaged(f)
 	case wire.OfferReply:
 		l.onOfferReply(f, counts && !m.Reject)
 	default:

@@ -8,23 +8,33 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// A damaged replica keeps its log, its vote and the rows that it can read, and takes only the rest from
-// others. So no copy is given up, and a shard heals as long as each row is sound somewhere.
+// A damaged replica has stored rows that cannot be read. Only the requests that meet those are turned away.
+// It keeps its log, its vote and the rows that it can read, and takes only the rest from others.
+// So no copy is given up, and a shard heals as long as each row is sound somewhere.
 //
 // The rows that it keeps are as of some stored index, and each patch as of any later one of the same
 // log. Every row that differs between any two is in a later checkpoint, once one has passed the patches'
 // indexes, and those lie above all. The result is then exact. The node runs the steps (node/mend.go).
 
-// mendsInPlace reports whether the disk can write the replica's rows again beside the damaged ones, once it has room.
-func (r *Replica) mendsInPlace() bool {
-	_, able := r.host.Disk.(disk.Mender)
-	return able
+// Unreadable reports whether the disk has found damage in the replica's rows.
+func (r *Replica) Unreadable() bool { return r.host.Disk.Damaged(r.span) }
+
+// seekRepair takes a damaged replica's next step. Each upkeep repeats it, so its messages may be lost.
+func (r *Replica) seekRepair() {
+	if r.phase != running || !r.Unreadable() {
+		return
+	}
+	if l := r.leader; l == nil {
+		r.readySources()
+	} else if f := l.chooseSuccessor(); f != nil && l.mayChange() {
+		l.offerLead(f, false)
+	}
 }
 
 // NeedsMend reports whether the replica is running, is damaged, and can be mended now.
 // A machine that lacks the room is full, so the planner moves replicas away until it has some.
 func (r *Replica) NeedsMend() bool {
-	return r.phase == running && r.Unreadable() && r.mendsInPlace() && r.host.Disk.Free() > r.state.Ledger.Bytes
+	return r.phase == running && r.Unreadable() && r.host.Disk.Free() > r.state.Ledger.Bytes
 }
 
 // Damaged returns the shards of the replicas that are Unreadable, in order.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -22,18 +21,13 @@ func (d mendableDisk) Free() int64                                            { 
 func (mendableDisk) Drop(cluster.ShardID, rows.Span, func())                  {}
 func (mendableDisk) Checkpoint([]disk.LogRecord, []disk.ShardChanges, func()) {}
 
-func TestAReplicaThatCanBeMendedIsNotDeleted(t *testing.T) {
+func TestAMendWaitsForRoom(t *testing.T) {
 	for _, free := range []int64{1 << 40, 0} {
 		n := admittedLoneNode(t)
 		n.Host.Disk = mendableDisk{Disk: n.Host.Disk, free: free}
 		n.Replica(0).seekRepair()
-		if r := n.hear(wire.ShardMessage{Kind: wire.Discard, From: 5, Term: 2}); r == nil {
-			t.Errorf("with %d bytes free it has deleted itself", free)
-		} else if r.NeedsMend() != (free > 0) {
-			t.Errorf("with %d bytes free it is mended: %t", free, r.NeedsMend())
-		}
-		if slices.ContainsFunc(n.sent, func(m wire.ShardMessage) bool { return m.Kind == wire.Damaged }) {
-			t.Errorf("with %d bytes free it has asked to be deleted", free)
+		if n.settle(); n.Replica(0).NeedsMend() != (free > 0) {
+			t.Errorf("with %d bytes free it is mended: %t", free, free == 0)
 		}
 	}
 }
