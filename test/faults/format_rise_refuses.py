@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A node-by-node upgrade from 19472a2 ends as the manual says, with no fault, while clients use a gateway of the new release.
+"""A node-by-node upgrade from ce999f9 ends as the manual says, with no fault, while clients use a gateway of the new release.
 
 They send only what worked before the upgrade: MGET and DEL over several tags.
 Right: no call fails when the format rises. Up to three clusters are upgraded, since it depends on the nodes' timers.
-The control restarts the last node with the old release, so the format stays. PREVIOUS_SPOTKV names the release 19472a2.
+The control restarts the last node with the old release, so the format stays. PREVIOUS_SPOTKV names the release ce999f9.
 """
 import lib
 from lib import *
@@ -32,7 +32,7 @@ def upgrade(fleet, new, old):
         time.sleep(2)
         need(not load.errors(), "calls failed before the last node was restarted")
         restart(last, old if CONTROL else new)
-        need(within(15 if CONTROL else 40, lambda: format_of(client) >= 3) != CONTROL, "the format is not as expected")
+        need(within(15 if CONTROL else 40, lambda: format_of(client) >= 6) != CONTROL, "the format is not as expected")
         time.sleep(10)
     errors, longest = load.errors(), load.longest()
     say(f"{len(errors)} calls failed, and the longest took {longest:.1f} s")
@@ -42,7 +42,7 @@ def upgrade(fleet, new, old):
 
 def story():
     new, old = lib._binary, shutil.which(os.environ.get("PREVIOUS_SPOTKV", ""))
-    need(old, "PREVIOUS_SPOTKV must name the release 19472a2")
+    need(old, "PREVIOUS_SPOTKV must name the release ce999f9")
     for _ in range(3):
         with Fleet(memory_mb=128) as fleet:
             upgrade(fleet, new, old)

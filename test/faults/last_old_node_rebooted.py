@@ -3,7 +3,7 @@
 
 It starts again with the old release, 70 s after its node has ended.
 Right: it rejoins, and another node can go back to the old release too.
-Control: it is stopped with SIGUSR1. PREVIOUS_SPOTKV names the release 19472a2.
+Control: it is stopped with SIGUSR1. PREVIOUS_SPOTKV names the release ce999f9.
 """
 import lib
 from lib import *

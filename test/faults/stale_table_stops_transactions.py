@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""An on-demand machine is off during an upgrade from 19472a2, in which one old spot machine is reclaimed. The format rises.
+"""An on-demand machine is off during an upgrade from ce999f9, in which one old spot machine is reclaimed. The format rises.
 
 Over ten minutes later (AWAY seconds) the machine starts again, with the new release. No process of the old release runs.
 Right: the cluster goes on serving. No call fails, neither across tags nor a plain GET or SET.
-In the control no machine is reclaimed. PREVIOUS_SPOTKV names the release 19472a2. It takes about 13 minutes.
+In the control no machine is reclaimed. PREVIOUS_SPOTKV names the release ce999f9. It takes about 13 minutes.
 """
 import lib
 from lib import *
@@ -14,7 +14,7 @@ lib.TIME_LIMIT += AWAY
 
 def story():
     new, old = lib._binary, shutil.which(os.environ.get("PREVIOUS_SPOTKV", ""))
-    need(old, "PREVIOUS_SPOTKV must name the release 19472a2")
+    need(old, "PREVIOUS_SPOTKV must name the release ce999f9")
     fleet = Fleet(memory_mb=128)
 
     def start(name, binary):
@@ -37,7 +37,7 @@ def story():
         start(name, new)
         need(fleet.command("wait", "--machine", name, "--steady", "1s").returncode == 0, f"{name} did not come back")
     client = fleet.gateway()
-    need(within(100, lambda: format_of(client) >= 4), "the format did not rise")
+    need(within(100, lambda: format_of(client) >= 6), "the format did not rise")
     time.sleep(AWAY)
 
     across = Load(client.port, [("MSET", f"a{i}", 1, f"b{i}", 1) for i in range(8)], pause=0.002)
