@@ -154,6 +154,7 @@ func TestAWholeCellComesBackAtNewAddresses(t *testing.T) {
 }
 
 func TestTheAtlasCostsLittleAtRestAndInAWave(t *testing.T) {
+	costly(t)
 	inFleet(t, 1, 240, 4, 4, func(w *world) {
 		w.foundAndSettle()
 		w.startTraffic()

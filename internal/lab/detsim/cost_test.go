@@ -63,6 +63,7 @@ type bill struct {
 
 // inShop plays on 31 machines. With a skew of 0 keys are uniform, and with 0.99 as in the scenarios.
 func inShop(t *testing.T, rate, skew float64, play func(*shop)) {
+	costly(t)
 	t.Helper()
 	inFleet(t, 1, 24, 1, 480, func(w *world) {
 		w.setup.networkDelay, w.setup.checkpointBytes = 400*time.Microsecond, 4<<20

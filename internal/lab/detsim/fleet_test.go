@@ -16,7 +16,10 @@ const withStandbys = "/with_standbys"
 // inBothModes plays a test twice. Its fleets are founded with standbys in one of the two.
 func inBothModes(t *testing.T, test func(*testing.T)) {
 	t.Run(withStandbys[1:], test)
-	t.Run("without_standbys", test)
+	t.Run("without_standbys", func(t *testing.T) {
+		costly(t)
+		test(t)
+	})
 }
 
 // inFleet plays a test on a fleet larger than any that a seed draws. Nothing has started yet.
@@ -68,6 +71,7 @@ func (w *world) unmoved(cell cluster.CellID) (left, unplanned int) {
 func TestLosingAPlannerCostsNoDeadline(t *testing.T) { inBothModes(t, losePlannersInAWave) }
 
 func losePlannersInAWave(t *testing.T) {
+	costly(t)
 	const notice = 30 * time.Second
 	for name, victims := range map[string]func(*world) []*machine{
 		"every planner":           func(w *world) []*machine { return []*machine{w.plannerOf(0), w.plannerOf(1)} },

@@ -221,6 +221,7 @@ func TestAnIdleLeaderSweepsNothing(t *testing.T) {
 }
 
 func TestClaimsThatFollowEachOtherLeaveTheSweepItsTurn(t *testing.T) {
+	costly(t)
 	onOneShard(t, func(s *stage) {
 		wide := numbered("MSET", 2500, "{t}#", "v")
 		s.mustRun(wide...)

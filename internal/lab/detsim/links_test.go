@@ -96,6 +96,7 @@ func TestALargeValueFollowsRelayedEntries(t *testing.T) {
 }
 
 func TestAPartialPartitionCostsNoRequest(t *testing.T) {
+	costly(t)
 	// Hosts are the gateway, the leader, the planner, and the followers 0 to 3. Each word
 	// cuts its first host from the rest.
 	for name, words := range map[string][]string{

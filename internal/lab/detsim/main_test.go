@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// Without it each test plays a sample, so that the package takes about a minute of one core.
+// Without it each test plays a sample, so that the package takes about 90 s of one core.
 var allSeeds = flag.Bool("all-seeds", false, "play every seed and case of each test, and require every hazard")
 
 func TestMain(m *testing.M) {
@@ -27,5 +27,13 @@ func seeds(all uint64) uint64 {
 func onlyWithAllSeeds(t *testing.T) {
 	if !*allSeeds {
 		t.Skip("it needs -all-seeds")
+	}
+}
+
+// costly skips a test that takes seconds to measure a cost or a delay, or repeats another in a second mode,
+// unless -all-seeds or -run asks for it.
+func costly(t *testing.T) {
+	if flag.Lookup("test.run").Value.String() == "" {
+		onlyWithAllSeeds(t)
 	}
 }

@@ -45,6 +45,7 @@ func TestACopyOutlivesItsLeader(t *testing.T) {
 }
 
 func TestAVoterThatLagsCatchesUpWithoutASnapshot(t *testing.T) {
+	costly(t)
 	onQuietStage(t, "", func(s *stage) {
 		s.rest()
 		laggard := s.followers[0]

@@ -42,6 +42,7 @@ func underLoad(t *testing.T, play func(l *load, victim *machine)) { playUnderLoa
 
 // playUnderLoad plays on 19 machines with 96 shards, at 300 operations a second each.
 func playUnderLoad(t *testing.T, seed uint64, play func(l *load, victim *machine)) {
+	costly(t)
 	t.Parallel()
 	inFleet(t, seed, 12, 1, 96, func(w *world) {
 		w.found()
@@ -186,6 +187,7 @@ func TestNothingMovesWhenManyAreSlow(t *testing.T) {
 }
 
 func TestAMachineThatStaysSlowLosesItsReplicasUntilItRecovers(t *testing.T) {
+	costly(t)
 	for _, kind := range []slowness{latePackets, pausingDisk} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
@@ -232,6 +234,7 @@ func TestAMachineThatKeepsRelapsingStaysSlow(t *testing.T) {
 
 // Each disk in turn has a second of trouble, as under a bulk load. The first few cannot be told from slow ones.
 func TestDisksThatAreAllBurstyMoveNothing(t *testing.T) {
+	costly(t)
 	for name, large := range map[string]bool{"once that is known": false, "from the start of a bulk load": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -283,6 +286,7 @@ func TestNoiseCostsFewPings(t *testing.T) {
 }
 
 func TestAMachineAloneInItsZoneLosesOnlyItsLeaders(t *testing.T) {
+	costly(t)
 	for _, kind := range []slowness{latePackets, starvedCPU, pausingDisk} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()

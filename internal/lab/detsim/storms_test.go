@@ -6,6 +6,7 @@ import (
 )
 
 func TestABusyCellReturnsToCalm(t *testing.T) {
+	costly(t)
 	for _, storm := range Storms {
 		for seed := uint64(1); seed <= seeds(2); seed++ {
 			t.Run(fmt.Sprint(storm.Name, "/", seed), func(t *testing.T) {
