@@ -25,6 +25,8 @@ var lastCopyMutants = []struct {
 	{"a shutdown takes writes until its majority ends", []catcher{
 		story("salvage_after_a_wave_of_signals", "SET k refused: OK"), simulated("TestAWaveOfSignalsLosesNoWrite", "a saved write died"),
 	}, edit{"core/replica/reconfigure.go", "l.prepareToPark(&next) && (!loses || !shuttingDown(l.r.host))", "(!loses || !shuttingDown(l.r.host)) && l.prepareToPark(&next)"}},
+	{"all shards park in the last seconds", []catcher{simulated("TestEveryShardParksInTime", "lose their majority")},
+		edit{"core/replica/parkingline.go", "start -= p.rehearsal.pace", ""}},
 	{"voters that are known to be gone still count", []catcher{
 		story("demotion_before_a_crash", "members [1 2 3 4 5]"), simulated("TestAShardOutlivesTwoNoticesAndACrash", "cost the shard its majority"),
 	}, edit{"core/membership/next.go", "\tdemote(&next, conditions)\n", ""}},

@@ -1,0 +1,49 @@
+package detsim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// Four of five machines go with 30 s of notice, so every shard must park on the fifth. Its link needs
+// more than the last 3 s for that, and nobody has been told its rate.
+func TestEveryShardParksInTime(t *testing.T) {
+	for _, c := range []struct{ shards, linkRate int }{{300, 100_000}, {400, 200_000}} {
+		t.Run(fmt.Sprint(c.shards), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, 1, 5, 1, c.shards, func(w *world) {
+				w.setup.onDemand, w.setup.memoryBytes, w.setup.checkpointBytes, w.maxEvents = 0, 256<<20, 16<<20, math.MaxInt
+				w.gather()
+				for _, m := range w.machines {
+					m.process.sent, m.process.stepped = nil, nil // there are too many replicas to watch
+				}
+				w.create()
+				w.pass(10 * time.Second)
+				w.limitLinks(c.linkRate)
+				stayer := w.machines[0]
+				for _, m := range w.machines[1:] {
+					w.doom(m, 30*time.Second)
+				}
+				parked := func() (n int) {
+					for _, r := range stayer.node.Replicas() {
+						if config := r.Config(); slices.Equal(config.VoterNodes(), []cluster.NodeID{stayer.id}) {
+							n++
+						}
+					}
+					return n
+				}
+				if w.pass(10 * time.Second); parked() > 0 {
+					t.Errorf("%d shards refuse writes 20 s before the deadline", parked())
+				}
+				if w.pass(20 * time.Second); parked() < c.shards {
+					t.Errorf("%d shards lose their majority", c.shards-parked())
+				}
+			})
+		})
+	}
+}
