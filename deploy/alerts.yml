@@ -104,12 +104,6 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} has damaged a replica"
-      - alert: SpotkvClocksJumped
-        expr: max by (cluster) (spotkv_node_expiry_held_seconds) > 1
-        for: 1m
-        labels: {severity: page}
-        annotations:
-          summary: "Most clocks of a cell have jumped, so new lifetimes last too long"
       - alert: SpotkvMachineSlow
         expr: spotkv_node_slow == 1
         for: 5m

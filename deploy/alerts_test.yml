@@ -243,18 +243,6 @@ tests:
           - exp_labels: {cluster: a, instance: n1, severity: ticket}
             exp_annotations: {summary: "The disk of n1 has damaged a replica"}
       - {eval_time: 70m, alertname: SpotkvDiskDamaging}
-  - name: clocks that jump
-    interval: 1m
-    input_series:
-      - {series: 'spotkv_node_expiry_held_seconds{cluster="a", instance="n1"}', values: 0 7200x9}
-      - {series: 'spotkv_node_expiry_held_seconds{cluster="b", instance="n2"}', values: 0 20 0x8}
-    alert_rule_test:
-      - {eval_time: 1m, alertname: SpotkvClocksJumped}
-      - eval_time: 3m
-        alertname: SpotkvClocksJumped
-        exp_alerts:
-          - exp_labels: {cluster: a, severity: page}
-            exp_annotations: {summary: "Most clocks of a cell have jumped, so new lifetimes last too long"}
   - name: a slow machine
     interval: 1m
     input_series:

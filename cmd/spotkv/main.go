@@ -33,8 +33,6 @@ type commands struct {
 	Secret   secretCommand   `cmd:"" help:"Generate the secret that protects a cluster."`
 	Version  versionCommand  `cmd:"" help:"Show the release."`
 
-	TrustClocks trustClocksCommand `cmd:"" help:"Let keys expire by clocks that have jumped, if those are right."`
-
 	// Trying one out.
 	Bench   benchCommand   `cmd:"" help:"Measure throughput and latency, checking every answer."`
 	Traffic trafficCommand `cmd:"" help:"Send an application's traffic to a running cluster, and check every answer."`

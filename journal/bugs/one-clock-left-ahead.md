@@ -30,4 +30,4 @@ A second took all above a second below the ceiling for a jump. But a ceiling tha
 **Cost.** A gateway whose readings are over 10 s old, as after a pause, may need one more round trip for a write.
 A node that is left ahead after a jump of under a second, which the cell believes, still holds that for ten minutes. A gateway that is left up to 10 s ahead still lengthens lifetimes by that for ten minutes, if it started during the jump or the jump outlasted ten minutes.
 
-**Test.** `TestOneClockThatIsLeftAheadAfterAJumpCountsForNothing`, `TestOnlyATimeThatMostClocksStillShowIsTrusted`, `TestClocksThatJumpedBeforeANoticeDoNotOutliveIt`, and in `test/faults`, `one_clock_left_ahead.py`, `trust_with_bare_majority.py` and `left_ahead_drops_a_notice.py`. `TestOpenBugOneClockThatIsLeftAheadAfterASmallJumpIsHeld` shows what is left.
+**Test.** `TestOneClockThatIsLeftAheadAfterAJumpCountsForNothing`, `TestOnlyATimeThatMostClocksStillShowIsTrusted`, `TestClocksThatJumpedBeforeANoticeDoNotOutliveIt`, and in `test/faults`, `one_clock_left_ahead.py`, `left_ahead_bare_majority.py` and `left_ahead_drops_a_notice.py`. `TestOpenBugOneClockThatIsLeftAheadAfterASmallJumpIsHeld` shows what is left.

@@ -25,7 +25,7 @@ def story():
     fleet.clocks(-60, *fleet.processes)
     time.sleep(deadline - 1 - time.time())
     status = fleet.status()
-    say("1 s before the deadline:", status["shards"], "expiry_held_ms:", status["cells"][0].get("expiry_held_ms"))
+    say("1 s before the deadline:", status["shards"])
     time.sleep(max(deadline - time.time(), 0))
     fleet.kill(*doomed)
     expect_saved(client, saved, 15, "after the deadline")

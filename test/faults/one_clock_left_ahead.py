@@ -3,7 +3,7 @@
 
   gateway  the gateway's clock is left ahead. Right (docs/guarantees.md): locks of 2 s lapse, since no node's clock is wrong.
   node     the leader's is. Right (docs/guarantees.md): no key expires over 50 ms before its PXAT.
-  trust    the planner's is, and the operator runs `trust-clocks`, as four of five clocks are right. Right (docs/guarantees.md): keys with half an hour left stay.
+  planner  the planner's is. Right (docs/guarantees.md): keys with half an hour left stay.
 
 Control: that one clock jumps alone, so the clocks are the same from the mending on. CASES picks some.
 """
@@ -34,7 +34,7 @@ def gateway():
         need(client.insist("SET", "lock", "a", "NX", "PX", 2000) == "OK", "no lock")
         time.sleep(6)
         left = client("PTTL", "lock")
-        expect(left == -2, f"6 s into a lock of 2 s it has {left} ms left; expiry_held_ms is {fleet.status()['cells'][0].get('expiry_held_ms', 0)}")
+        expect(left == -2, f"6 s into a lock of 2 s it has {left} ms left")
         return "the lock lapsed"
 
 
@@ -51,18 +51,14 @@ def node():
         return f"early by {early} ms"
 
 
-def planner(fleet):
+def latest_planner(fleet):
     """The node that began to plan last."""
     return max((line, n) for n in fleet.address for line in open(fleet.path(n + ".log")) if "planning for the cell" in line)[1]
 
 
-def trust():
-    fleet, client, keys, one = prepare(planner, 10)
+def planner():
+    fleet, client, keys, one = prepare(latest_planner, 10)
     with fleet:
-        say(*[line for line in fleet.command("status").stdout.splitlines() if "clock" in line])
-        say("keys before:", sum(client.insist("GET", key) == b"v" for key in keys))
-        done = fleet.command("trust-clocks")
-        say("trust-clocks:", done.returncode, done.stdout, done.stderr)
         time.sleep(3)
         gone = sum(client.insist("GET", key) is None for key in keys)
         fleet.clocks(0, one)
@@ -72,4 +68,4 @@ def trust():
         return "every key is there"
 
 
-check(lambda: every_case({n: globals()[n] for n in os.environ.get("CASES", "gateway,node,trust").split(",")}))
+check(lambda: every_case({n: globals()[n] for n in os.environ.get("CASES", "gateway,node,planner").split(",")}))

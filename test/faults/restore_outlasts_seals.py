@@ -1,14 +1,13 @@
 #!/usr/bin/env python3
 """A restore takes eight days. (The brief's 40 TB take over nine at the default --rate-mb.) Nobody flushes anything.
 
-The days are passed by moving every wall clock, the command's too, in two steps of four days, each followed by
-`spotkv trust-clocks` and by time for the job to renew its note.
+The days are passed by suspending every machine, the command's too, in two steps of four days, each followed by time for the job to renew its note.
 
 Right: the restore exits with 0, and every key is there.
 Control: it takes six days.
 """
 from lib import *
-from skew import Clocks
+from skew import BOOTTIME, Counters
 
 STEP = (3 if CONTROL else 4) * 86400
 
@@ -20,7 +19,7 @@ def story():
     fleet.kill(*fleet.processes)
     backup = fleet.path("backup")
 
-    fleet = Clocks(memory_mb=128)
+    fleet = Counters(BOOTTIME, memory_mb=128)
     fleet.spot(range(1, 6))
     fleet.found(8)
     client = fleet.gateway()
@@ -28,10 +27,12 @@ def story():
     need(within(40, lambda: client("DBSIZE") > 250), "the restore did not get on")
     for step in 1, 2:
         need(fleet.running("restore"), "the restore ended too soon")
+        need(client.insist("SET", "witness", "x", "EX", STEP - 3600) == "OK", "SET failed")
+        fleet.freeze(*fleet.address)
         fleet.clocks(step * STEP, *fleet.processes)
-        time.sleep(3)
-        fleet.command("trust-clocks")  # which an older release neither has nor needs
-        time.sleep(14)
+        fleet.wake(*fleet.address)
+        time.sleep(17)
+        need(client.insist("GET", "witness") is None, "the days have not passed")
     need(fleet.running("restore"), "the restore ended too soon")
     code = fleet.processes["restore"].wait(90)
     with open(fleet.path("restore.log")) as log:

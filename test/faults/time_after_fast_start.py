@@ -35,7 +35,6 @@ def story():
     need(within(40, fleet.healthy), "the cluster did not come back")
     time.sleep(3)
     wrong.append(look(client, "after a restart of all"))
-    say("expiry_held_ms:", fleet.status()["cells"][0].get("expiry_held_ms", 0))
     expect(not any(wrong), "; ".join(filter(None, wrong)))
     return "TIME is right"
 

@@ -2,8 +2,8 @@
 """Every machine is replaced, and then all restart at once. The leader and two more voters are paused, a client sends SET k old,
 and they wake 0.3 s after its UNKNOWN.
 
-In one case the first machines' clocks were five minutes ahead. No node now remembers that, so the shard's time stands still.
-In the other all clocks are right, but the cell still counts the old machines. So it hears no majority, and its time trails by the stop.
+In one case the first machines' clocks were five minutes ahead. So the cell's running time is that far ahead of its date.
+In the other all clocks are right, but the cell still counts the old machines. So it hears no majority.
 
 Right (docs/gateway.md, "Through another gateway"): no leader takes a write after its hold.
 Control: the clocks are right, and the new machines are a majority.
@@ -33,9 +33,6 @@ def play(fleet, fast, newcomers):
     need(within(40, fleet.healthy), "the cluster did not come back")
     first, second = two_gateways(fleet, names)
     save(first, {"warm": "x"})
-    ahead = int(first("EVAL", "redis.call('SET', KEYS[1], 'x') return redis.call('TIME')[1]", 1, "warm")) - time.time()
-    say(f"the shard is {ahead:.0f} s ahead; expiry_held_ms:", fleet.status()["cells"][0].get("expiry_held_ms", 0))
-    need(not fast or ahead > 100, "the shard's time is not ahead")
     tried = late = 0
     for turn in range(6):
         need(within(30, fleet.healthy), "the shard is not healthy")

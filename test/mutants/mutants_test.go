@@ -77,15 +77,15 @@ var mutants = []struct {
 	{"numbering a recovery below an earlier one", "after a second recovery: a shard keeps a voter that has no replica", []edit{
 		{"ops/admin/plan.go", "perMillisecond = 1 << 10", "perMillisecond = 0"},
 	}},
-	{"starting a lifetime by the leader's readings alone", notLinearizable, []edit{
-		{"base/cluster/clock.go", "return max(gatewayAgreed, min(gatewayWall, ownWall))", "return 0"},
-		{"core/node/node.go", "n.now.Wall), unstepped)", "n.now.Wall), 0*unstepped)"},
+	{"starting a lifetime by a time that may trail", notLinearizable, []edit{
+		{"core/replica/serve/writes.go", "case l.front.unsure && !despiteSeal:", "case false:"},
+		{"core/replica/serve/writes.go", "case q.Sent.Sub(l.shardTime()) > wire.DatingSlack:", "case false:"},
 	}},
-	{"a time that falls back when frames are late", notLinearizable, []edit{
-		{"base/cluster/clock.go", "agreed = max(heard, min(own, c.held))", "agreed = heard"},
+	{"a gap that counts on one machine's word", notLinearizable, []edit{
+		{"base/cluster/clock.go", "c.gap += max(step, 0)", "c.time += max(step, 0)"},
 	}},
-	{"a time from the few clocks that were heard", notLinearizable, []edit{
-		{"base/cluster/clock.go", "c.cell/2+1", "len(c.fresh)/2+1"},
+	{"a date from the few clocks that were heard", notLinearizable, []edit{
+		{"base/cluster/clock.go", "majority := cell/2 + 1;", "majority := len(theirs.lows)/2 + 1;"},
 	}},
 	{"a sweep that keeps to its own pace", "stored bytes outgrow the live data", []edit{
 		{"core/replica/serve/sweep.go", "s.debt = max(s.debt+e.AddedBytes, 0)", "s.debt = 0"},

@@ -32,11 +32,14 @@ var scriptedMutants = []struct {
 	// Expiry.
 	{"keeping a script whose key has expired", story("job_runs_again_after_an_expiry", "GET k: alive"),
 		edit{"core/replica/serve/concurrency.go", " || expiredBy(call, l.tip.Time) ||", " ||"}},
-	{"a lifetime that ignores its gateway's readings", catcher{"base/cluster", "TestLifetimeStartsWhenTheWriteWasSent", "the leader's clock stood still"},
-		edit{"base/cluster/clock.go", "return max(gatewayAgreed, min(gatewayWall, ownWall))", "return 0"}},
-	{"holding the time by a clock that a daemon slews",
-		catcher{"base/cluster", "TestAgreedTimeIsNeitherEarlyNorLate", "a daemon slews our clock ahead (on a node: true): the agreed time is off"},
-		edit{"base/cluster/clock.go", "return n.Mono - n.Slewed", "return n.Mono"}},
+	{"a time that one peer moves", catcher{"lab/detsim", "TestNoClockOfOneMachineMovesTheTime", "live should be true"},
+		edit{"base/cluster/clock.go", "peers.agreed(2)", "peers.agreed(1)"}},
+	{"a downtime that counts by any wall clocks", catcher{"lab/detsim", "TestDowntimeCountsWhereItIsKnown", "live should be true"},
+		edit{"base/cluster/clock.go", "case kernel.Synchronized:", "default:"}},
+	{"a running time that is never steered", catcher{"lab/detsim", "TestCountersThatDriftAreSteered", "the lead was"},
+		edit{"base/cluster/clock.go", "within(off, 0, 2*clockSlack)", "false"}},
+	{"a write that a leader takes while unsure of the time", catcher{"core/replica", "TestALeaderThatIsUnsureOfTheTime", "OK"},
+		edit{"core/replica/serve/writes.go", "case l.front.unsure && !despiteSeal:", "case false:"}},
 
 	// Standbys.
 	{"a standby counts towards a commit", story("standby_counts_for_no_commit", "k is new on"), edit{"core/replica/followers.go",
@@ -170,7 +173,7 @@ var scriptedMutants = []struct {
 	{"a write on a worker that overlooks a new lock", story("lock_taken_under_a_job", "'{a}k')) 1 a: 2"),
 		edit{"core/replica/serve/steps.go", "\tl.noteLocks(s.Locks)\n", ""}},
 	{"a deadline that goes back with the clocks", catcher{"core/router", "TestADeadlineDoesNotGoBack", "behind the shard's time"},
-		edit{"core/router/stamp.go", "now = max(now, r.unstepped.Add(r.now.Mono))", "_ = now"}},
+		edit{"core/router/stamp.go", "if offset == 0 {", "if true {"}},
 	{"a demoted leader that steps down without a word", catcher{"core/replica", "TestALeaderThatAsksForALeader", "a leader that has stepped down"},
 		edit{"core/replica/messages.go", "case m.Kind == wire.AskLeader && ", "case false && "}},
 	{"a late report that hides later ones", catcher{"core/planner", "TestLateReportFromBeforeARestart", "a report was dropped"},

@@ -1,287 +1,312 @@
 package cluster
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 )
 
-// Millis is a wall-clock time in milliseconds since 1970.
-type Millis int64
-
-// Add returns the time d after t.
-func (t Millis) Add(d time.Duration) Millis { return t + Millis(d.Milliseconds()) }
-
-// Sub returns the time from u to t.
-func (t Millis) Sub(u Millis) time.Duration { return time.Duration(t-u) * time.Millisecond }
-
-// Now is one reading of a process's two clocks. Drivers pass it to the state
-// machines, which never read a clock themselves.
-type Now struct {
-	// Mono never goes back and is above zero. All timeouts use it.
-	Mono time.Duration
-	// Wall is the machine's own opinion, and may jump either way.
-	Wall Millis
-	// Slewed is how far a time daemon has moved Mono ahead of the hardware's count,
-	// from any fixed origin. A process that decides no expiry leaves it zero.
-	Slewed time.Duration
-	// Slept is how long the machine knows that it was suspended, which Mono misses, from any fixed origin.
-	Slept time.Duration
-}
-
-// steady returns the hardware's own count, which no time daemon speeds up.
-func (n Now) steady() time.Duration { return n.Mono - n.Slewed }
-
+// Bounds on clocks, in milliseconds.
 const (
-	// A peer's reading is fresh for readingLife.
-	readingLife = 5 * time.Second
-	// The sample keeps leastPeers readings however old they are. It takes no more than
-	// mostPeers, or than the cell has machines.
-	leastPeers, mostPeers = 4, 128
-	// Readings trail by the delay of their frames, so a clock that is at most
-	// clockSlack ahead of the others is believed.
-	clockSlack = 50 * time.Millisecond
-	// holdover is how long a time that the peers once bore out outweighs their later,
-	// lower readings. A quartz oscillator is off by under 60 ms in that time.
-	holdover = 10 * time.Minute
-	// tallyEvery spaces the sorting of readings while none of them changes much.
-	tallyEvery = 100 * time.Millisecond
+	// clockSlack is how far two times may differ and both be right.
+	clockSlack Millis = 50
+	// longestStep is more than lies between two steps of a node that runs.
+	longestStep Millis = 1000
+	// steerEvery is the time in which the clock is steered by a millisecond. That is 500 ppm, several times an oscillator's error.
+	steerEvery Millis = 2000
+	// The peers are asked once the wall clock has parted from the running time by over mostDrift. A single step of steering is mostSteered.
+	mostDrift, mostSteered Millis = 2, 10
+	// anchorSlack is how far a stored Anchor may drift.
+	anchorSlack Millis = 20
+	// unbounded is beyond any difference of two times.
+	unbounded Millis = math.MaxInt64 / 4
 )
 
-// Clock estimates the agreed time: a time that has surely come, as long as most
-// clocks are right.
+// Clock keeps a cell's running time on one of its nodes. Lifetimes, deadlines and the log go by that time.
+// It begins at the date of the cell's founding, and from then on no wall clock can do more than steer it.
 //
-// On a node (see SetCell) that time runs on by the hardware's count, and only fresh
-// readings from a majority of the cell move it. A gateway expires no key, so it goes by
-// its sample: the median of its own wall clock and those of the peers heard lately.
+// It runs by the machine's uptime, and Reckon compares it with the peers'. It moves up only to a time that two
+// of them have reached, and back only if none can have reached it. So no single machine moves it for the cell.
 //
-// Late frames drag either back, so the time does not fall behind what it once was
-// plus the time since, unless our own clock does too. The zero value is a gateway's.
+// A gap in the node's running, such as a pause or a restart, looks just like a leap of its counter. So a gap is left
+// out, and the node is unsure, until others bear it out: two that ran through it, or else most of those that answer.
+//
+// The date is the running time plus a lead, which only a majority of the cell's wall clocks changes.
+// While those are right, steering keeps the lead as it is, so a date that was stored comes back the same.
 type Clock struct {
-	// readings is in order of peer. All times below are offsets: a wall time less our steady count.
-	readings []reading
-	// sample has the offsets of all readings in rising order, and fresh those of the fresh ones.
-	sample, fresh []Millis
-	// tallyAt is when to sort them again.
-	tallyAt time.Duration
-
-	// cell is how many machines have a say, this one included. It is zero on a gateway.
-	cell int
-	// agreed is where a majority last put the time. Until one has settled it, it is only a lower bound.
-	agreed  Millis
-	settled bool
-	// disputed means that the sample says otherwise.
-	disputed bool
-
-	// held is the highest that the time has been, which counts until heldUntil.
-	held      Millis
-	heldUntil time.Duration
-	// unjumped is as much of held as is not owed to a jump. Clocks that are mended after one, all but ours, look just like late frames.
-	unjumped Millis
-	// own is our wall clock's last offset, and doubtedUntil a holdover after it last jumped ahead.
-	own          Millis
-	doubtedUntil time.Duration
-
-	ceiling ceiling
+	// uptime and wall are as of the last Advance.
+	uptime, wall Millis
+	// time has surely come. It is zero until the node has any.
+	time, lead Millis
+	// gap is what this machine has counted since, and missed what it may have failed to count. Both are zero while it is sure.
+	gap, missed Millis
+	sure        bool
+	// started means that it has been sure, and dated that it has heard a majority of the cell's wall clocks.
+	started, dated bool
+	// broken is when it last became unsure, on the monotonic clock.
+	broken time.Duration
+	// steered is the uptime up to which it has been, and apart the wall clock less the time after the last Reckon.
+	steered, apart Millis
 }
 
-// reading is what a peer's clock said.
-type reading struct {
-	peer   NodeID
-	offset Millis
-	heard  time.Duration
+// Anchor is what a node stores of its clock, to tell at its next start how long it was down.
+type Anchor struct {
+	Boot uint64
+	// Origin is the running time less the uptime of that boot.
+	Origin, Lead Millis
 }
 
-// SetCell makes this a node's clock, and says how many machines its cell has. Those
-// that do not answer count too, or a few that are cut off would be a majority.
-func (c *Clock) SetCell(machines int) { c.cell = max(machines, ReplicationFactor) }
-
-func (c *Clock) find(peer NodeID) (at int, known bool) {
-	return slices.BinarySearchFunc(c.readings, peer, func(r reading, id NodeID) int { return cmp.Compare(r.peer, id) })
+// Reading is what a node tells another of its clock.
+type Reading struct {
+	// Time has surely come. Count has the sender's gap in it too, or is zero if it cannot tell how long that was.
+	Time, Count Millis
+	Sure        bool
+	// Wall is zero from a node that has no running time, but goes by the wall clocks as it always has.
+	Wall, Lead Millis
 }
 
-// Observe notes the wall clock that a peer put on a frame.
-func (c *Clock) Observe(now Now, peer NodeID, wall Millis) {
-	r := reading{peer, wall.Add(-now.steady()), now.Mono}
-	switch at, known := c.find(peer); {
-	case known:
-		if old := c.readings[at]; r.offset.Sub(old.offset).Abs() > clockSlack || now.Mono-old.heard > readingLife {
-			c.tallyAt = 0
-		}
-		c.readings[at] = r
-	case len(c.readings) < max(mostPeers, c.cell):
-		c.readings, c.tallyAt = slices.Insert(c.readings, at, r), 0
+// Answer is a Reading as it was received.
+type Answer struct {
+	Reading
+	From NodeID
+	// The peer read its clock between these two moments.
+	Asked, Heard time.Duration
+}
+
+// NewClock returns the clock of a node that has no time yet.
+func NewClock(now Now) Clock {
+	return Clock{uptime: now.uptime(), wall: now.Wall, missed: unbounded, steered: now.uptime()}
+}
+
+// Resume goes on from the last time in a node's log. The anchor is nil if none was stored, as by an earlier release, whose log is in dates.
+func (c *Clock) Resume(logged Millis, anchor *Anchor, kernel Kernel) {
+	var count Millis
+	switch {
+	case anchor == nil && logged == 0:
+		return
+	case anchor == nil:
+		count = c.wall
+	case kernel.Boot != 0 && anchor.Boot == kernel.Boot:
+		count = anchor.Origin + c.uptime
+	case kernel.Synchronized:
+		count = c.wall - max(anchor.Lead, 0) // a negative lead may be from clocks that were behind
+	}
+	if c.time = logged; anchor != nil {
+		c.lead = anchor.Lead
+	}
+	if count != 0 {
+		c.gap, c.missed = max(count-logged, 0), 0
 	}
 }
 
-// Learn takes a time that Expiry once returned, here or on another node. A node
-// that has yet to hear a majority runs on from the latest of them.
-func (c *Clock) Learn(now Now, expiry Millis) {
-	if !c.settled {
-		c.agreed = max(c.agreed, expiry.Add(-now.steady()))
+// Anchor returns what to store, and whether that differs from what is stored. While the node is unsure it does not.
+func (c *Clock) Anchor(stored *Anchor, kernel Kernel) (anchor *Anchor, differs bool) {
+	origin := c.time - c.uptime
+	if !c.sure || (stored != nil && stored.Boot == kernel.Boot && stored.Lead == c.lead && within(stored.Origin, origin, anchorSlack)) {
+		return stored, false
 	}
-	c.ceiling.learn(now, expiry)
-	c.ceiling.peak = max(c.ceiling.peak, expiry)
+	return &Anchor{kernel.Boot, origin, c.lead}, true
 }
 
-// Settled reports whether a majority of the cell has ever been heard.
-func (c *Clock) Settled() bool { return c.settled }
+func within(a, b, slack Millis) bool { return a-b <= slack && b-a <= slack }
 
-// InDoubt reports whether the node should ask its cell for readings. In a large or
-// idle cell it hears no majority otherwise.
-func (c *Clock) InDoubt() bool { return !c.settled || c.disputed }
-
-// NeedsAnswers reports whether readings will not do: peers must say by which time they expire keys.
-func (c *Clock) NeedsAnswers() bool { return !c.settled || !c.ceiling.known || c.ceiling.held > 0 }
-
-// Lacks reports whether a peer has no reading that will still be fresh when others answer.
-func (c *Clock) Lacks(now Now, peer NodeID) bool {
-	at, known := c.find(peer)
-	return !known || now.Mono-c.readings[at].heard > readingLife/2
-}
-
-// SharedWith returns the time that both our own wall clock and a peer's have reached, or zero if the peer has not been heard.
-func (c *Clock) SharedWith(now Now, peer NodeID) Millis {
-	at, known := c.find(peer)
-	if !known {
-		return 0
+// Advance runs the clock on, and reports whether something has happened that the peers should be asked about.
+func (c *Clock) Advance(now Now) (disturbed bool) {
+	step := now.uptime() - c.uptime
+	stepOfWall := now.Wall - c.wall - step
+	c.uptime, c.wall = now.uptime(), now.Wall
+	switch {
+	case !within(step, 0, longestStep-1):
+		c.gap += max(step, 0)
+		c.sure, c.broken = false, now.Mono
+	case c.time != 0:
+		c.time += step
+	default:
+		c.gap += step
 	}
-	return min(now.Wall, c.readings[at].offset.Add(now.steady()))
-}
-
-// tally forgets the peers that have fallen silent, and sorts the rest.
-func (c *Clock) tally(now Now) {
-	c.tallyAt = now.Mono + tallyEvery
-	for len(c.readings) > leastPeers {
-		stalest := slices.MinFunc(c.readings, func(a, b reading) int { return cmp.Compare(a.heard, b.heard) })
-		if now.Mono-stalest.heard <= readingLife {
-			break
-		}
-		c.readings = slices.DeleteFunc(c.readings, func(r reading) bool { return r.peer == stalest.peer })
-	}
-	c.sample, c.fresh = c.sample[:0], c.fresh[:0]
-	for _, r := range c.readings {
-		c.sample = append(c.sample, r.offset)
-		if now.Mono-r.heard <= readingLife {
-			c.fresh = append(c.fresh, r.offset)
+	if stepOfWall >= longestStep { // as when a hypervisor has stopped the counter
+		if c.missed = min(c.missed+stepOfWall, unbounded); c.sure {
+			c.sure, c.broken = false, now.Mono
 		}
 	}
-	slices.Sort(c.sample)
-	slices.Sort(c.fresh)
+	return c.broken == now.Mono || !within(stepOfWall, 0, clockSlack)
 }
 
-// ranked returns the offset that has so many below it, among ours and the sorted others.
-func ranked(others []Millis, own Millis, below int) Millis {
-	switch at, _ := slices.BinarySearch(others, own); {
-	case below < at:
-		return others[below]
-	case below > at:
-		return others[below-1]
+// Time returns a running time that has surely come, or zero if the node has none yet.
+func (c *Clock) Time() Millis { return c.time }
+
+// Lead returns how far the date is ahead of the running time.
+func (c *Clock) Lead() Millis { return c.lead }
+
+// Date returns the cell's date. Until a majority has borne the lead out, the machine's own clock is the better guess.
+func (c *Clock) Date() Millis {
+	if !c.dated || !c.sure {
+		return c.wall
 	}
-	return own
+	return c.time + c.lead
 }
 
-// median returns the highest offset that most of the sample has reached, ours included.
-// Until leastPeers have been heard, those missing count as behind.
-func (c *Clock) median(own Millis) Millis {
-	return ranked(c.sample, own, max(len(c.sample)-max(len(c.sample)+1, leastPeers)/2, 0))
-}
+// Sure reports whether Time is the cell's. Otherwise it may trail by any amount.
+func (c *Clock) Sure() bool { return c.sure }
 
-// followMajority moves the time up to what a majority of the cell has reached, or down
-// to what a majority has not passed. Any majority has a right clock in it, so
-// neither move goes beyond the right clocks.
-func (c *Clock) followMajority(own Millis) {
-	if heard, majority := len(c.fresh)+1, c.cell/2+1; heard >= majority {
-		reached, notPassed := ranked(c.fresh, own, heard-majority), ranked(c.fresh, own, majority-1)
-		c.agreed, c.settled = min(max(c.agreed, reached), notPassed), true
+// Differs reports whether a time that a peer has just sent is not ours. Its frame may only be late.
+func (c *Clock) Differs(t Millis) bool { return !within(t, c.time, clockSlack) }
+
+// Drifted reports whether the wall clock has parted from the running time since the last Reckon.
+func (c *Clock) Drifted() bool { return !within(c.wall-c.time, c.apart, mostDrift) }
+
+// Disputes reports whether a wall clock is far from the date.
+func (c *Clock) Disputes(wall Millis) bool { return !within(wall, c.time+c.lead, longestStep) }
+
+// Current reports whether an answer can be used: no gap lies between its question and now.
+func (c *Clock) Current(a *Answer) bool { return a.Asked >= c.broken && a.Asked <= a.Heard }
+
+// Reading returns what to tell a peer.
+func (c *Clock) Reading() Reading {
+	r := Reading{Time: c.time, Sure: c.sure, Wall: c.wall, Lead: c.lead}
+	if c.missed != unbounded {
+		r.Count = c.time + c.gap
 	}
+	return r
 }
 
-// mostHaveReached reports whether fresh readings of a majority of the cell show a time. The agreed time may rest on older ones.
-func (c *Clock) mostHaveReached(now Now, t Millis) bool {
-	spare := len(c.fresh) - c.cell/2
-	return spare >= 0 && ranked(c.fresh, now.Wall.Add(-now.steady()), spare).Add(now.steady()) >= t
+// spans has what several clocks say at one moment, each between a low and a high bound.
+type spans struct{ lows, highs []Millis }
+
+func (s *spans) add(low, width Millis) {
+	s.lows, s.highs = append(s.lows, low), append(s.highs, low+width)
 }
 
-// Time returns the agreed time. On a node that has yet to hear a majority it is only the sample's, and after a mended
-// jump it may be our own clock's. That will do to act on a deadline, but not for expiry or to outlive a notice: see Reached.
-func (c *Clock) Time(now Now) Millis {
-	agreed, unjumped := c.estimate(now)
-	if c.cell == 0 {
-		return unjumped // lifetimes start at a gateway's
-	}
-	return agreed
+// agreed returns the time that so many have surely reached, and the one that so many have surely not passed.
+func (s *spans) agreed(quorum int) (reached, notPassed Millis) {
+	slices.Sort(s.lows)
+	slices.Sort(s.highs)
+	return s.lows[len(s.lows)-quorum], s.highs[quorum-1]
 }
 
-// estimate returns the time as held and unjumped each hold it up.
-func (c *Clock) estimate(now Now) (agreed, unjumped Millis) {
-	if now.Mono >= c.tallyAt {
-		c.tally(now)
-	}
-	own := now.Wall.Add(-now.steady())
-	heard, borneOut := c.median(own), len(c.sample) >= leastPeers
-	if c.cell > 0 {
-		c.followMajority(own)
-		c.disputed = heard.Sub(c.agreed).Abs() > clockSlack
-		if borneOut = c.settled; c.settled {
-			heard = c.agreed
+func (s *spans) most() (reached, notPassed Millis) { return s.agreed(len(s.lows)/2 + 1) }
+
+// bounds returns what to add to an answer's times for a low bound on them now, and how much higher they may be.
+func (a *Answer) bounds(now Now) (age, width Millis) {
+	return Millis(0).Add(now.Mono - a.Heard), Millis(2).Add(a.Heard - a.Asked)
+}
+
+// Reckon sets the clock by current answers, of which there must be two if two peers can be reached. Cell is how many machines
+// have a say in the date. It reports whether any answers dispute the date, so that the whole cell should be asked.
+func (c *Clock) Reckon(now Now, answers []Answer, cell int) (disputed bool) {
+	var sure spans
+	var leads []Millis
+	for i := range answers {
+		if a := &answers[i]; a.Sure {
+			age, width := a.bounds(now)
+			sure.add(a.Time+age, width)
+			if a.Wall != 0 {
+				leads = append(leads, a.Lead)
+			}
 		}
 	}
-	if own.Sub(heard) <= clockSlack {
-		heard = max(own, heard)
+	if len(sure.lows) >= 2 {
+		c.follow(&sure)
+	} else if !c.sure {
+		c.time = max(c.time, c.countGap(now, answers))
 	}
-	if c.own != 0 && own.Sub(c.own) > clockSlack {
-		c.doubtedUntil = now.Mono + holdover
+	if slices.Sort(leads); !c.started && len(leads) > 0 {
+		c.lead = leads[(len(leads)-1)/2]
 	}
-	c.own, agreed, unjumped = own, heard, heard
-	if now.Mono < c.heldUntil {
-		agreed = max(heard, min(own, c.held))
-		if c.ceiling.known || c.unjumped.Sub(heard) <= mostOwed {
-			unjumped = max(heard, min(agreed, c.unjumped))
+	c.gap, c.missed, c.sure, c.started = 0, 0, true, true
+	return c.reckonDate(now, answers, leads, cell)
+}
+
+// follow goes by peers that are sure. Small differences are left to steering: to take the higher side each time would speed the cell up.
+func (c *Clock) follow(peers *spans) {
+	reached, _ := peers.agreed(2)
+	own, furthest := c.time+c.gap, slices.Max(peers.highs)
+	switch {
+	case c.sure && own >= reached-clockSlack && own <= furthest+clockSlack:
+	case c.sure:
+		c.time = reached
+	case own <= furthest:
+		c.time = max(own, reached)
+	default:
+		c.time = max(c.time, reached)
+	}
+}
+
+// countGap returns the time for a node that has too few peers that are sure, as when all were down together.
+func (c *Clock) countGap(now Now, answers []Answer) (t Millis) {
+	var counts, walls spans
+	own := c.Reading().Count
+	if walls.add(c.wall, 0); own != 0 {
+		counts.add(own, 0)
+	}
+	for i := range answers {
+		a := &answers[i]
+		age, width := a.bounds(now)
+		if a.Time != 0 { // one peer's word counts as far as one of our own clocks bears it out
+			t = max(t, min(a.Time+age, c.time+c.gap+c.missed))
+		}
+		if a.Count != 0 {
+			counts.add(a.Count+age, width)
+		}
+		if a.Wall != 0 {
+			walls.add(a.Wall+age, width)
 		}
 	}
-	if borneOut && agreed.Sub(heard) <= clockSlack {
-		c.held, c.unjumped, c.heldUntil = agreed, c.withoutJumps(now, agreed), now.Mono+holdover
+	if len(counts.lows) > min(1, len(answers)) {
+		reached, notPassed := counts.most()
+		if t = max(t, reached); own <= notPassed {
+			t = max(t, own)
+		}
 	}
-	return agreed.Add(now.steady()), unjumped.Add(now.steady())
+	if max(t, c.time) == 0 { // the cell is new
+		t, _ = walls.most()
+	}
+	return max(t, 1)
 }
 
-// withoutJumps returns as much of an offset as is not owed to a jump. Without a ceiling, only our own clock tells of one.
-func (c *Clock) withoutJumps(now Now, offset Millis) Millis {
-	switch top := c.ceiling.offset.Add(now.Slept); {
-	case c.ceiling.known && offset > top:
-		return top.Add(-BelievedJump)
-	case c.ceiling.known:
-		return offset
-	case now.Mono < c.doubtedUntil, c.own.Sub(offset) > clockSlack: // a clock that is ahead vouches for nothing
-		return min(offset, c.unjumped)
+// Match takes a peer's lead if it is next to ours and nearer to zero, so that the whole cell comes to the very same.
+func (c *Clock) Match(lead Millis) {
+	if within(lead, c.lead, clockSlack) && max(lead, -lead) < max(c.lead, -c.lead) {
+		c.lead = lead
 	}
-	return min(offset, c.own) // the others may have jumped first
 }
 
-// Reached returns the time by which a node judges the deadlines of reads. No minority of its cell's
-// clocks can make it early. It is Time, once a majority has been heard, but for a mended jump.
-func (c *Clock) Reached(now Now) Millis {
-	_, t := c.estimate(now)
-	if !c.settled {
-		return min(t, c.agreed.Add(now.steady()))
+// reckonDate keeps the date to the wall clocks. Leads are the peers'.
+func (c *Clock) reckonDate(now Now, answers []Answer, leads []Millis, cell int) (disputed bool) {
+	// Both have wall clocks less a running time: ours, and where it is sure the peer's own, which no delay blurs.
+	var ours, theirs spans
+	ours.add(c.wall-c.time, 0)
+	theirs.add(c.wall-c.time, 0)
+	for i := range answers {
+		a := &answers[i]
+		if a.Wall == 0 {
+			continue
+		}
+		age, width := a.bounds(now)
+		if ours.add(a.Wall+age-c.time, width); a.Sure {
+			theirs.add(a.Wall-a.Time, 0)
+		} else {
+			theirs.add(a.Wall+age-c.time, width)
+		}
 	}
-	return t
-}
-
-// LifetimeStart returns a time that is not before a client sent a write, for a
-// lifetime to count from. The agreed time will not do: a machine that wakes from
-// a suspend has only old readings. It takes the gateway's agreed time, or the time
-// that the gateway's wall clock and ours have both reached, so that no one clock
-// lengthens a lifetime either.
-func LifetimeStart(gatewayAgreed, gatewayWall, ownWall Millis) Millis {
-	return max(gatewayAgreed, min(gatewayWall, ownWall))
-}
-
-// Earliest returns the earlier of two times, where zero is never.
-func Earliest(a, b Millis) Millis {
-	if a == 0 || (b != 0 && b < a) {
-		return b
+	holds := func(reached, notPassed Millis) bool {
+		return c.lead >= reached-clockSlack && c.lead <= notPassed+clockSlack
 	}
-	return a
+	if majority := cell/2 + 1; len(theirs.lows) >= majority {
+		c.dated = true
+		if reached, notPassed := theirs.agreed(majority); !holds(reached, notPassed) {
+			c.lead = min(max(c.lead, reached), notPassed)
+		}
+	}
+	for _, lead := range append(leads, 0) {
+		c.Match(lead)
+	}
+	reached, notPassed := ours.most()
+	most := max(c.uptime-c.steered, 0) / steerEvery
+	if off := min(max(c.lead, reached), notPassed) - c.lead; within(off, 0, 2*clockSlack) {
+		c.time += min(max(off, -most, -mostSteered), most, mostSteered)
+	}
+	c.steered, c.apart = c.steered+most*steerEvery, c.wall-c.time
+	odd := func(lead Millis) bool { return c.Disputes(c.time + lead) }
+	return !holds(theirs.most()) || slices.ContainsFunc(theirs.lows, odd) || slices.ContainsFunc(leads, func(lead Millis) bool { return lead != c.lead })
 }

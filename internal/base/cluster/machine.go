@@ -30,7 +30,7 @@ type Machine struct {
 	// and disks keep it whole, while they would strip any field that they do not know.
 	Later codec.Opaque `json:"-" cbor:"later,omitempty"`
 
-	// Deadline is when the cloud takes the machine, in agreed time. It is zero until that is near enough to empty the machine.
+	// Deadline is when the cloud takes the machine, in running time. It is zero until that is near enough to empty the machine.
 	Deadline Millis `json:"deadline,omitempty"`
 	// AtRisk is a hint from the cloud, or a distant notice: it leads nothing, and takes only the repairs that others cannot.
 	AtRisk bool `json:"at_risk,omitempty"`
@@ -92,7 +92,7 @@ func (m *Machine) SetRestarted(lately bool) {
 	m.editLater(func(l *laterFields) { l.Restarted = lately })
 }
 
-// OwnDeadline is Deadline by the machine's own wall clock, however wrong that is. Older releases leave it zero.
+// OwnDeadline is Deadline by the clock on the machine's own frames, however wrong that is. Older releases leave it zero.
 func (m *Machine) OwnDeadline() Millis { return m.later().OwnDeadline }
 
 // SetDeadline is for the machine's owner.

@@ -6,7 +6,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-// Micros is a time in microseconds since 1970.
+// Micros is a cluster.Millis in microseconds.
 type Micros int64
 
 // MicrosOf returns the first microsecond of a millisecond.

@@ -107,8 +107,8 @@ type Call struct {
 	Now cluster.Millis
 	// Clock refines Now for the TIME command. It is nil where there is no shard.
 	Clock *Clock
-	// Start is when a lifetime begins, if that is after Now, which may trail.
-	Start cluster.Millis
+	// Lead is how far the date is ahead of Now, which is in the cell's running time.
+	Lead cluster.Millis
 	// Stamp differs for every write to the shard, and only grows.
 	Stamp uint64
 	// Keys is the number of keys that the shard held before the request.

@@ -49,8 +49,8 @@ type Drain struct {
 // SetStandbys asks a cell's planner to turn its standbys on or off. Done answers it.
 type SetStandbys struct{ On bool }
 
-// TrustClocks tells a cell's planner that its clocks are right, though they have jumped ahead. Done answers it.
-type TrustClocks struct{}
+// trustClocks keeps the number of a command that earlier releases have.
+type trustClocks struct{}
 
 // Fence tells a node that machines of its cell are lost for good. Done answers
 // it, once the node has that on disk.
@@ -67,7 +67,7 @@ type Inspect struct {
 // Inspection answers Inspect.
 type Inspection struct {
 	Replicas []ReplicaFacts
-	// Time is the node's agreed time.
+	// Time is the date as the node knows it.
 	Time cluster.Millis
 	// Twin is the address of the last other process that has shown itself to run as this node. It may have stopped since.
 	Twin string `cbor:",omitempty"`

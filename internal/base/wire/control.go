@@ -22,7 +22,7 @@ var controlTypes = []Control{
 	(*Progress)(nil), (*Recollection)(nil), (*Claim)(nil), (*ClaimReply)(nil),
 	(*Pace)(nil), (*SetStandbys)(nil),
 	(*Errand)(nil), (*Relay)(nil),
-	(*TrustClocks)(nil),
+	(*trustClocks)(nil),
 }
 
 var controlNumbers = func() map[reflect.Type]uint64 {

@@ -19,14 +19,13 @@ type Ping struct {
 	Suspect cluster.NodeID `cbor:"4,keyasint,omitempty"`
 	// Measure has the receiver time its processor and disk for a while, even if it is idle.
 	Measure bool `cbor:"5,keyasint,omitempty"`
-	// AskTime asks for Pong.Time and Pong.Ceiling, since the sender's time is in doubt.
+	// AskTime asks for the receiver's cluster.Reading.
 	AskTime bool `cbor:"6,keyasint,omitempty"`
 	// ReplyTo asks for a Pong at that address too, since frames for the sender's id may all reach its twin.
 	ReplyTo string `cbor:"7,keyasint,omitempty"`
-	// Ceiling, Trusts and Peak go with AskTime, and are the sender's cluster.Ceiling.
-	Ceiling cluster.Millis `cbor:"8,keyasint,omitempty"`
-	Trusts  uint32         `cbor:"9,keyasint,omitempty"`
-	Peak    cluster.Millis `cbor:"10,keyasint,omitempty"`
+	// Wall and Lead go with AskTime, and are the sender's. Earlier releases use the keys 8 to 10.
+	Wall cluster.Millis `cbor:"20,keyasint,omitempty"`
+	Lead cluster.Millis `cbor:"21,keyasint,omitempty"`
 }
 
 // Pong answers a Ping.
@@ -35,16 +34,23 @@ type Pong struct {
 	Cell cluster.CellID `cbor:"1,keyasint,omitempty"`
 	Sent time.Duration  `cbor:"2,keyasint,omitempty"`
 	Lag  *Lag           `cbor:"3,keyasint,omitempty"`
-	// Time answers Ping.AskTime with the time by which the sender expires keys.
+	// Time answers Ping.AskTime with the time by which the sender expires keys. Clock is the rest of the answer.
 	Time cluster.Millis `cbor:"4,keyasint,omitempty"`
 	// Latest goes with Lag, which also has the worst of the last half minute in it.
 	Latest *Lag `cbor:"5,keyasint,omitempty"`
 	// Admitted answers Ping.ReplyTo with the sender's replicas whose votes count.
 	Admitted []AdmittedReplica `cbor:"6,keyasint,omitempty"`
-	// Ceiling, Trusts and Peak go with Time, and are the sender's cluster.Ceiling.
-	Ceiling cluster.Millis `cbor:"7,keyasint,omitempty"`
-	Trusts  uint32         `cbor:"8,keyasint,omitempty"`
-	Peak    cluster.Millis `cbor:"9,keyasint,omitempty"`
+	// Ceiling comes from earlier releases, in place of Clock, and is zero until their Time is their cell's. They use the keys 8 and 9 too.
+	Ceiling cluster.Millis   `cbor:"7,keyasint,omitempty"`
+	Clock   *cluster.Reading `cbor:"20,keyasint,omitempty"`
+}
+
+// Reading returns the answer to Ping.AskTime, if this is one.
+func (p *Pong) Reading() (r cluster.Reading, ok bool) {
+	if p.Clock != nil {
+		return *p.Clock, true
+	}
+	return cluster.Reading{Time: p.Time, Count: p.Time, Sure: p.Ceiling != 0}, p.Time != 0
 }
 
 // AdmittedReplica is a replica that is not doubtful, with the version of the configuration that it has applied.

@@ -32,8 +32,6 @@ type Request struct {
 	// Suspect is a node that left an attempt unanswered, for the receiver to check.
 	// If it still leads, the receiver passes the request on to it.
 	Suspect cluster.NodeID
-	// Start, on a write, is the gateway's agreed time. No lifetime begins before it.
-	Start cluster.Millis
 	// Inquiry asks only whether the node is still working on this Seq. It has no body, is
 	// no attempt of its own, and is answered NotHeld or not at all.
 	Inquiry bool
@@ -58,7 +56,7 @@ type Request struct {
 	Sent, Leeway cluster.Millis
 	TagGroup     uint16
 	// Lapses, unless zero, is the time after which this attempt is refused as Lapsed. Another may have a later one.
-	// It goes by the leader's agreed time, even while the shard's log is ahead of that.
+	// It goes by the leader's running time, even while the shard's log is ahead of that.
 	Lapses cluster.Millis
 	Body   []byte
 }
@@ -121,7 +119,7 @@ const (
 	// Overtaken and Lapsed refuse one attempt at a write: see Request.Sent and Request.Lapses. Send it again if it is still wanted.
 	Overtaken
 	Lapsed
-	// Early refuses an attempt whose Sent has yet to come by the shard's time, unless it is good by its leader's own clock.
+	// Early refuses an attempt whose Sent has yet to come by the shard's time.
 	Early
 	// statuses counts those of this version.
 	statuses
@@ -160,7 +158,7 @@ func (q *Request) append(dst []byte) []byte {
 	return codec.AppendRecord(dst, []uint64{
 		q.Seq, uint64(q.Shard), uint64(q.Attempt),
 		uint64(q.Poll.Want), uint64(q.Poll.Bucket), uint64(q.Poll.Server), q.Poll.Committed.Term, q.Poll.Committed.Index,
-		codec.Flag(q.Write), q.Floor, uint64(q.Deadline), uint64(q.Start), uint64(q.Suspect),
+		codec.Flag(q.Write), q.Floor, uint64(q.Deadline), 0, uint64(q.Suspect),
 		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualties[0]), uint64(q.Casualties[1]),
 		uint64(q.Offer), uint64(q.Stamp), q.WantedEpoch, uint64(q.Age),
 		uint64(q.Sent), uint64(q.Leeway), uint64(q.TagGroup), uint64(q.Lapses),
@@ -172,7 +170,7 @@ func (q *Request) read(r *codec.Reader) {
 	*q = Request{
 		Seq: f.Uint(), Shard: cluster.ShardID(f.Uint()), Attempt: uint32(f.Uint()),
 		Poll:  Poll{Want(f.Uint()), Bucket(f.Uint()), uint16(f.Uint()), Position{f.Uint(), f.Uint()}},
-		Write: f.Bool(), Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Start: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(f.Uint()),
+		Write: f.Bool(), Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(afterUnused(&f)),
 		Inquiry: f.Bool(), Trail: readTrail(&f), Casualties: [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())},
 		Offer: int(min(f.Uint(), MaxRequestBytes)), Stamp: Stamp(f.Uint()), WantedEpoch: f.Uint(), Age: cluster.Millis(f.Uint()),
 		Sent: cluster.Millis(f.Uint()), Leeway: cluster.Millis(f.Uint()), TagGroup: uint16(f.Uint()), Lapses: cluster.Millis(f.Uint()), Body: f.Bytes(),
@@ -180,6 +178,12 @@ func (q *Request) read(r *codec.Reader) {
 	if f.End(); len(q.Body) > MaxRequestBytes {
 		r.Fail()
 	}
+}
+
+// afterUnused passes over a field that only earlier releases use, and reads the next.
+func afterUnused(f *codec.Record) uint64 {
+	f.Uint()
+	return f.Uint()
 }
 
 func (p *Reply) append(dst []byte) []byte {

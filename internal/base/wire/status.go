@@ -41,8 +41,6 @@ type CellStatus struct {
 	Unknown int `json:"unknown,omitempty" cbor:",omitempty"`
 	// Stuck counts the shards that wait for their machines or for an operator.
 	Stuck int `json:"stuck"`
-	// ExpiryHeldMillis is how much longer new lifetimes last, because most clocks have jumped ahead or back.
-	ExpiryHeldMillis int64 `json:"expiry_held_ms,omitempty" cbor:",omitempty"`
 	// Troubles are some of the shards that are not healthy, the worst first.
 	Troubles []Trouble `json:"troubles,omitempty"`
 	Hotspots Hotspots  `json:"-" cbor:"hotspots"`

@@ -156,7 +156,7 @@ type StepReply struct {
 	Cut     Cut
 	// Horizon, with StepAborted, is the Birth that the next attempt must be after.
 	Horizon uint64
-	// Time is the shard's.
+	// Time is the shard's date.
 	Time cluster.Millis
 	// Body is the reply of a Prepare's evaluation.
 	Body []byte

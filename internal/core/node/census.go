@@ -1,94 +1,192 @@
 package node
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
-// A node asks its cell for the time at most once in leastCensusGap, and at most so
-// often that each ping has censusCost to itself. A wrong clock or an overload can
-// keep it in doubt for long.
 const (
-	leastCensusGap = 2 * time.Second
-	censusCost     = 100 * time.Millisecond
+	// censusPanel is how many peers are asked for the time, unless all must be.
+	censusPanel = 4
+	// censusPatience is how long a census waits for the last of its answers.
+	censusPatience = 200 * time.Millisecond
+	// A well cell needs next to no census. While wall clocks drift or dispute the date, one follows the last after censusEvery.
+	// While peers' frames differ from the running time, it follows after censusGap, or at once if the last has set the clock.
+	censusEvery, censusGap = 8 * time.Second, 2 * time.Second
+	// Each ping has censusCost to itself, since late frames or a lost majority can last. An unsure node is ten times as quick.
+	censusCost = 100 * time.Millisecond
 )
 
-// census gathers readings from a majority of the cell's clocks, which alone can move the agreed time.
+// census gathers peers' readings for the clock.
 type census struct {
-	next time.Duration
+	*site
+	clock  *cluster.Clock
+	keeper *keeper
+	cells  *cells
+
+	// The last one began at began, and asked so many. Each of the answers has been reckoned with, unless fresh.
+	began   time.Duration
+	asked   int
+	answers []cluster.Answer
+	fresh   bool
+	// wide means that it asked everyone, and widen that the next is to, since a panel has not settled the time or the date.
+	wide, widen bool
+	// The next begins at due, and no doubt brings that before soonest.
+	due, soonest time.Duration
+	// differing is the sender of the last frame, if its time was not ours.
+	differing cluster.NodeID
+	// anchor is the one that is being stored.
+	anchor *cluster.Anchor
 	// servedUntil is when the planner's word lapses that every shard of the cell serves.
 	servedUntil time.Duration
-	// held counts the censuses in a row that found expiry held back.
-	held int
 }
 
-func (n *Node) allShardsServe() bool { return n.now.Mono < n.census.servedUntil }
-
-// countClocks tells the clock how many machines have a say.
-func (n *Node) countClocks() {
-	machines := n.roster.Clocks(n.clock.Settled(), n.allShardsServe())
-	if !n.clock.Settled() {
-		machines += len(n.cells.strangers()) // a newcomer's table may be far from whole
+// hear takes the time on a peer's frame. One peer that differs is its own business.
+func (c *census) hear(peer cluster.NodeID, differs bool) {
+	switch {
+	case !differs:
+		c.differing = 0
+	case c.differing == 0:
+		c.differing = peer
+	case c.differing != peer:
+		c.due = min(c.due, c.soonest)
 	}
-	n.clock.SetCell(machines)
 }
+
+func (c *census) twoAreSure() bool {
+	sure := func(a cluster.Answer) bool { return a.Sure }
+	first := slices.IndexFunc(c.answers, sure)
+	return first >= 0 && slices.ContainsFunc(c.answers[first+1:], sure)
+}
+
+// repeat asks for another census, in no hurry.
+func (c *census) repeat() { c.due = min(c.due, c.began+censusEvery) }
+
+// disturb follows a jump of one of the node's own clocks, which spoils the answers so far.
+func (c *census) disturb() {
+	c.answers, c.fresh, c.due = c.answers[:0], false, min(c.due, c.began+censusPatience)
+}
+
+func (c *census) allShardsServe() bool { return c.now.Mono < c.servedUntil }
 
 // noteService takes the planner's word that every shard serves. It outlasts one lost answer.
-func (n *Node) noteService() {
-	n.census.servedUntil = n.now.Mono + 5*atlasInterval/2
-	n.roster.Forget(true)
-	n.countClocks()
+func (c *census) noteService() {
+	c.servedUntil = c.now.Mono + 5*atlasInterval/2
+	c.roster.Forget(true)
 }
 
-// tickCensus pings the machines that have not been heard lately, if the time is in doubt.
-// Any answer carries a reading, also from an older release.
-func (n *Node) tickCensus() {
-	if n.clock.Held() == 0 {
-		n.census.held = 0
-	}
-	if n.now.Mono < n.census.next || (!n.clock.InDoubt() && !n.clock.NeedsAnswers()) {
-		return
-	}
-	n.countClocks() // the table forgets machines without a change
-	n.askTime(n.clock.NeedsAnswers())
-	// One census ends it on a machine that was only paused.
-	if n.census.held++; n.census.held == 2 {
-		n.env.Log.Warn("most clocks have jumped, so new lifetimes last longer: mend them, or run `spotkv trust-clocks`", "by", n.clock.Held())
+// spreadTime tells the node and its shards the time. One that has none yet goes by its wall clock, but expires nothing.
+func (c *census) spreadTime() {
+	c.time = cmp.Or(c.clock.Time(), c.now.Wall)
+	c.out.Header.Wall = c.time
+	if c.host != nil {
+		t := cluster.Moment{Time: c.clock.Time(), Unsure: !c.clock.Sure()}
+		if c.host.Format >= cluster.Format6 { // until then, some replicas would take stored times for dates
+			t.Lead = c.clock.Lead()
+		}
+		c.host.Advance(c.now.Mono, t)
 	}
 }
 
-func (n *Node) askTime(everyone bool) {
-	ceiling := n.clock.Ceiling(n.now)
-	ping, asked := &wire.Ping{AskTime: true, Ceiling: ceiling.At, Trusts: ceiling.Trusts, Peak: ceiling.Peak}, 0
-	for _, p := range n.roster.Peers() {
-		if p != n.roster.Self() && !p.Silent() && (everyone || n.clock.Lacks(n.now, p.ID)) {
-			n.out.Control(p.Contact(), ping)
-			asked++
+// tick sets the clock by the answers so far, asks again when that is due, and returns when to call it next.
+func (c *census) tick() (wake time.Duration) {
+	now := c.now.Mono
+	if now >= c.began+censusPatience {
+		c.reckon()
+	}
+	if c.clock.Drifted() {
+		c.repeat()
+	}
+	if now >= c.due {
+		c.ask()
+	}
+	if c.host.Format >= cluster.Format6 {
+		c.keepAnchor()
+	}
+	if c.fresh && now < c.began+censusPatience {
+		return c.began + censusPatience
+	}
+	return c.due
+}
+
+func (c *census) keepAnchor() {
+	if anchor, differs := c.clock.Anchor(c.anchor, c.env.Kernel); differs {
+		first := c.anchor == nil // without one, a restart goes by the wall clocks
+		if c.anchor, c.keeper.stale = anchor, true; first {
+			c.keeper.save(nil)
 		}
 	}
-	n.census.next = n.now.Mono + max(leastCensusGap, time.Duration(asked)*censusCost)
-	if asked == 0 && ceiling.At == 0 { // a newcomer has yet to learn its table, and expires nothing until it is answered
-		n.census.next = n.now.Mono + censusCost
+}
+
+func (c *census) ask() {
+	now := c.now.Mono
+	peers := slices.DeleteFunc(slices.Clone(c.roster.Peers()), func(p *roster.Peer) bool { return p == c.roster.Self() || p.Silent() || p.Fenced })
+	if c.wide = c.widen || len(peers) <= censusPanel; !c.wide {
+		c.env.Rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+		peers = peers[:censusPanel]
+	}
+	ping := &wire.Ping{AskTime: true, Sent: now, Wall: c.now.Wall, Lead: c.clock.Lead()}
+	for _, p := range peers {
+		c.out.Control(p.Contact(), ping)
+	}
+	cost := time.Duration(len(peers)) * censusCost
+	c.began, c.asked, c.answers, c.fresh, c.widen = now, len(peers), c.answers[:0], false, false
+	c.due, c.soonest = now+censusEvery, now+max(censusGap, cost)
+	if !c.clock.Sure() {
+		c.widen, c.due = true, now+max(censusPatience, cost/10)
 	}
 }
 
-// learnTime takes what another node says of its time of expiry.
-func (n *Node) learnTime(from cluster.NodeID, expiry cluster.Millis, ceiling cluster.Ceiling) {
-	n.clock.Learn(n.now, expiry)
-	if n.roster.Get(from) != nil {
-		n.clock.LearnCeiling(n.now, from, ceiling)
+// answer completes the answer to a peer's census. Most wall clocks may have jumped though ours has not.
+func (c *census) answer(ping *wire.Ping, pong *wire.Pong) {
+	pong.Time, pong.Clock = c.clock.Time(), new(c.clock.Reading())
+	if c.clock.Match(ping.Lead); ping.Wall != 0 && c.clock.Disputes(ping.Wall) {
+		c.repeat()
 	}
 }
 
-// trustClocks has the whole cell expire keys by its clocks again. A node that misses this goes on asking.
-func (n *Node) trustClocks() error {
-	held := n.clock.Held()
-	if err := n.clock.Trust(n.now); err != nil {
-		return err
+// onAnswer takes a peer's answer. Two that are sure are all that an unsure node needs, and its writes are waiting.
+func (c *census) onAnswer(from cluster.NodeID, pong *wire.Pong) {
+	reading, ok := pong.Reading()
+	answer := cluster.Answer{Reading: reading, From: from, Asked: pong.Sent, Heard: c.now.Mono}
+	if p := c.roster.Get(from); !ok || p == nil || p.Fenced || pong.Cell != c.Self().Cell || !c.clock.Current(&answer) {
+		return
 	}
-	n.env.Log.Warn("an operator trusts the clocks", "jump", held)
-	n.askTime(true)
-	return nil
+	c.answers = append(slices.DeleteFunc(c.answers, func(a cluster.Answer) bool { return a.From == from }), answer)
+	c.fresh = true
+	if len(c.answers) >= c.asked || (!c.clock.Sure() && c.twoAreSure()) {
+		c.reckon()
+	}
+}
+
+func (c *census) reckon() {
+	if !c.fresh || len(c.answers) < min(c.asked, 2) {
+		return
+	}
+	was := c.clock.Reading()
+	if !was.Sure && !c.wide && !c.twoAreSure() { // others may have run through the gap
+		c.due, c.fresh = c.now.Mono, false
+		return
+	}
+	machines := c.roster.Clocks(c.allShardsServe()) + len(c.cells.strangers())
+	disputed := c.clock.Reckon(c.now, c.answers, max(machines, cluster.ReplicationFactor))
+	c.widen, c.fresh = (was.Sure && c.widen) || (disputed && !c.wide) || c.clock.Lead() != was.Lead, false // everyone is told of a new lead
+	if !was.Sure || c.due == c.began+censusEvery {                                                         // no new doubt has come up
+		c.due = never
+	}
+	if disputed {
+		c.repeat()
+	}
+	if c.widen || c.clock.Differs(was.Time) {
+		c.due, c.soonest = min(c.due, c.began+2*censusPatience), c.began+censusPatience
+	}
+	if by := (c.clock.Lead() - was.Lead).Sub(0); by.Abs() >= time.Second {
+		c.env.Log.Warn("the cell's date has moved, which changes no lifetime", "by", by)
+	}
+	c.spreadTime()
 }

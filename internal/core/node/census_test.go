@@ -24,8 +24,8 @@ func TestANewNodeSoonKnowsByWhatTimeKeysExpire(t *testing.T) {
 			t.Fatal(err)
 		}
 		w.nodes = append(w.nodes, n)
-		if w.pass(time.Second); n.host == nil || n.reached.Sub(n.expiry) != 0 || n.expiry.Sub(w.now.Wall).Abs() > time.Second {
-			t.Errorf("seed %d: a second after its start it expires keys by %d, at %d", seed, n.expiry, w.now.Wall)
+		if w.pass(time.Second); n.host == nil || !n.clock.Sure() || n.time.Sub(w.now.Wall).Abs() > time.Second {
+			t.Errorf("seed %d: a second after its start it expires keys by %d, at %d", seed, n.time, w.now.Wall)
 		}
 	}
 }

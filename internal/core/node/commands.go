@@ -41,8 +41,6 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 		}
 		n.cells.setStandbys(c.On)
 		n.keeper.save(func() { n.done(from, 0, nil) })
-	case *wire.TrustClocks:
-		n.done(from, 0, n.trustClocks())
 	case *wire.Fence:
 		n.env.Log.Warn("fencing machines", "nodes", c.Nodes)
 		n.roster.Condemn(c.Nodes, true)

@@ -91,7 +91,7 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	self := n.Self()
 	self.Cell = cell
 	n.spec, n.out.Header.Cluster = spec, spec.ID
-	n.founding.waiting, n.joining.next, n.joining.entered = nil, 0, n.now.Mono
+	n.founding.waiting, n.joining.next = nil, 0
 	n.beginTable(self, n.now.Mono)
 	n.roster.Merge(machines)
 	if n.readiness = (readiness{roster: n.roster, log: n.env.Log}); n.options.AwaitSpare {
@@ -105,7 +105,8 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 		Spec: spec, Roster: n.roster, Out: n.out, Disk: n.env.Disk, Evaluator: n.env.Evaluator, FirstKey: n.options.FirstKey,
 		Marks: n.env.Marks, Boot: self.Boot, Rand: n.env.Rand, Log: n.env.Log, Spool: n.env.Spool, Memory: n.options.Memory,
 	}, n.now.Mono)
-	n.host.Advance(n.now.Mono, n.reached, n.expiry)
+	n.census.widen = true
+	n.census.spreadTime()
 	n.spreadChanges()
 	n.env.Log.Info("in the cluster", "node", self.ID, "cell", cell, "machines", len(n.roster.Peers()))
 }

@@ -65,6 +65,7 @@ type Env struct {
 	LongestRead, LongestLogWrite func() time.Duration
 	// Packets returns what each connection has sent and lost since it was last called. It may be nil.
 	Packets func() []wire.Packets
+	Kernel  cluster.Kernel
 	// Marks is nil on a machine that has no memory to outlive a process.
 	Marks wal.MarkStore
 }

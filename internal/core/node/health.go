@@ -18,7 +18,7 @@ const (
 	// hungAfter is how long a read, or a write to the log, may take. It leaves time to
 	// hand over before a shard has been away for 2 s.
 	hungAfter = time.Second
-	// driftFor is how long an announced deadline may be off because the agreed time
+	// driftFor is how long an announced deadline may be off because the running time
 	// has moved. That also trails while frames are late, and an overloaded cell can
 	// least afford a broadcast from every doomed machine.
 	driftFor = time.Second
@@ -27,8 +27,9 @@ const (
 // health is what a node knows of its own prospects, on its monotonic clock.
 type health struct {
 	doomedAt, atRiskUntil time.Duration
-	// came is when the notice did, and countedTo the end of Notice.Left. No jump of a clock moves them.
-	came, countedTo time.Duration
+	// came is when the notice did, in running time, and left is Notice.Left.
+	came cluster.Millis
+	left time.Duration
 	// dated is Notice.At, final is Notice.Final, and reclaimed is Notice.Reclaimed.
 	dated            cluster.Millis
 	final, reclaimed bool
@@ -44,7 +45,7 @@ func (n *Node) Notify(notice Notice) {
 	n.health.doomedAt, n.health.dated, n.health.atRiskUntil, n.health.accurate = 0, 0, 0, 0
 	if notice.Doomed {
 		n.health.doomedAt, n.health.dated = n.now.Mono+max(notice.Left, 0), notice.At
-		n.health.came, n.health.countedTo = n.now.Mono, n.health.doomedAt
+		n.health.came, n.health.left = n.clock.Time(), max(notice.Left, 0)
 		n.health.final, n.health.reclaimed = notice.Final, notice.Reclaimed
 	}
 	if notice.AtRisk {
@@ -87,27 +88,27 @@ func (n *Node) probeDisk() {
 	}
 }
 
-// timeNotice ends a notice that has been outlived. The machine's clock and the agreed time may each be off, or jump.
-// So a time that the cloud has named is due by the first of the two. It is outlived only by both and stands again
-// if either goes back before it. For as long as any notice lasts, the count since it came and the time of expiry must agree.
+// timeNotice ends a notice that has been outlived, by the machine's own count and by the running time.
+// A time that the cloud has named without its own is due by the machine's clock or the cell's date, whichever is ahead. It is outlived only
+// by both, and stands again if either goes back before it. For as long as any notice lasts, it must have come as if no clock had ever jumped, too.
 func (n *Node) timeNotice() {
-	h := &n.health
-	surely := min(n.now.Wall, n.time)
-	old := h.dated != 0 && n.now.Mono > h.came+LongestNotice+outlivedAfter
-	if !old && n.clock.Settled() {
-		surely = min(surely, n.expiry) // after a jump, all of the others may be this machine's one wrong clock
+	h, date := &n.health, n.clock.Date()
+	surely := min(n.now.Wall, date)
+	old := h.dated != 0 && n.clock.Time() > h.came.Add(LongestNotice+outlivedAfter)
+	if !old {
+		surely = min(surely, n.time)
 	}
 	past := surely.Sub(h.dated)
 	if h.dated != 0 {
-		var unstepped cluster.Millis
-		if h.countedTo-h.came > LongestNotice+cluster.BelievedJump { // so clocks that have gone back are wrong, and no correction
-			unstepped, _ = n.clock.Unstepped(n.now)
+		if h.left > LongestNotice+time.Second { // so clocks that have gone back are wrong, and no correction
+			date = max(date, n.time)
 		}
-		if due := n.now.Mono + max(h.dated.Sub(max(n.time, unstepped)), 0); due < h.doomedAt || (h.doomedAt == 0 && past < 0) {
+		if due := n.now.Mono + max(h.dated.Sub(date), 0); due < h.doomedAt || (h.doomedAt == 0 && past < 0) {
 			h.doomedAt = due
 		}
 	}
-	if !h.final && (old || n.now.Mono > h.countedTo+outlivedAfter) && (h.dated == 0 || past > outlivedAfter) {
+	counted := n.now.Mono > h.doomedAt+outlivedAfter && (old || n.clock.Time() > h.came.Add(h.left+outlivedAfter))
+	if !h.final && counted && (h.dated == 0 || past > outlivedAfter) {
 		h.doomedAt = 0
 	}
 }
@@ -118,13 +119,13 @@ func (n *Node) tickHealth() {
 	h, self := &n.health, n.roster.Self()
 	n.timeNotice()
 	n.roster.Reclaimed = h.reclaimed && h.doomedAt != 0
-	var deadline, own cluster.Millis
-	jumped := false // its wall clock has, so others misread its own deadline
+	var deadline cluster.Millis
+	jumped := false // its time has, so others misread its own deadline
 	left := h.doomedAt - n.now.Mono
 	distant := h.doomedAt != 0 && !h.final && !self.Doomed() && left > leadFor(n.space.used, &self.Machine)
 	if h.doomedAt != 0 && !distant {
-		deadline, own = n.time.Add(left), n.now.Wall.Add(left)
-		n.roster.ReadClock(self, n.now.Wall)
+		deadline = n.time.Add(left)
+		n.roster.ReadClock(self, n.time)
 		announced, _ := n.roster.NoticeLeft(self)
 		jumped = (announced - left).Abs() > time.Second/2
 	}
@@ -144,7 +145,7 @@ func (n *Node) tickHealth() {
 			n.env.Log.Warn("disk health changed", "ailing", ailing, "waiting", n.host.DiskWait(), "free", n.env.Disk.Free(), "shortage", shortage)
 		}
 		n.roster.Announce(func(m *cluster.Machine) {
-			m.SetDeadline(deadline, own)
+			m.SetDeadline(deadline, deadline)
 			m.AtRisk, m.Ailing = atRisk, ailing
 		})
 		h.accurate = n.now.Mono

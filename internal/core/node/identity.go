@@ -34,6 +34,8 @@ type identity struct {
 	OldDisk   bool        `cbor:",omitempty"`
 	SinceOld  []uint32    `cbor:",omitempty"`
 	Testimony testimony
+	// Anchor needs Format6.
+	Anchor *cluster.Anchor `cbor:",omitempty"`
 }
 
 func loadIdentity(contents disk.Contents, machine cluster.Machine) (identity, error) {
@@ -64,7 +66,7 @@ func loadIdentity(contents disk.Contents, machine cluster.Machine) (identity, er
 func (n *Node) identity() *identity {
 	return &identity{
 		Format: identityFormat, Self: n.Self(), Spec: n.spec, Machines: n.roster.ToStore(), Atlas: n.cells.atlas,
-		Founders: n.founding.founders, FirstStandbys: n.founding.standbys,
+		Founders: n.founding.founders, FirstStandbys: n.founding.standbys, Anchor: n.census.anchor,
 		Stop: n.inquiry.stop, OldDisk: n.inquiry.oldDisk, SinceOld: n.inquiry.sinceOld, Testimony: n.witness.current(),
 	}
 }

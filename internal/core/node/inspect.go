@@ -26,7 +26,7 @@ func (n *Node) notePause(now cluster.Now) {
 
 // inspect answers an Inspect, unless one of the replicas is about to start: the operator asks again, and must not take it for absent.
 func (n *Node) inspect(operator cluster.NodeID, ask *wire.Inspect) {
-	inspection := &wire.Inspection{Time: n.time, Twin: n.rivalry.lastAddr, Heard: n.roster.HeardAfter(n.awakeSince)}
+	inspection := &wire.Inspection{Time: n.clock.Date(), Twin: n.rivalry.lastAddr, Heard: n.roster.HeardAfter(n.awakeSince)}
 	inspection.Moved, inspection.Boot = n.roster.Moved(), n.Self().Boot
 	if inspection.Verifying = n.mends.verify(ask.Token, ask.Verify); inspection.Verifying && n.Self().Ailing {
 		return // or the operator would wait for a hung disk without end

@@ -31,7 +31,7 @@ type joining struct {
 	*site
 	cells *cells
 
-	next, entered time.Duration
+	next time.Duration
 	// asked counts the rounds of asking seeds, and turn the contacts that were tried.
 	asked, turn      int
 	nextIntroduction time.Duration

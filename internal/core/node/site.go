@@ -13,7 +13,7 @@ type site struct {
 	env     Env
 	out     *wire.Outbox
 	now     cluster.Now
-	// time is the cluster's agreed time.
+	// time is the cell's running time.
 	time   cluster.Millis
 	spec   cluster.Spec
 	roster *roster.Roster

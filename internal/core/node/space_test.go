@@ -86,7 +86,7 @@ func TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine(t *testing.
 			t.Fatal(err)
 		}
 		n.now.Mono += time.Hour
-		n.host.Advance(n.now.Mono, epoch, epoch)
+		n.host.Advance(n.now.Mono, cluster.Moment{Time: epoch})
 		for id := cluster.NodeID(1); id <= c.voters; id++ {
 			p := n.roster.Get(id)
 			if p.Ailing, p.SilentSince = id <= c.ailing, 0; id > c.voters-c.absent {

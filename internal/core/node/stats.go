@@ -24,8 +24,6 @@ type Stats struct {
 	// Standbys counts those of its replicas that are standbys.
 	Standbys int
 	Received wire.Received
-	// ExpiryHeld is how much longer new lifetimes last, because most clocks have jumped.
-	ExpiryHeld time.Duration
 	// SnapshotsWaiting and SnapshotsArriving count the snapshots that it is to receive.
 	SnapshotsWaiting, SnapshotsArriving int
 	SilentPeers                         int
@@ -45,7 +43,7 @@ func (n *Node) Stats() Stats {
 	if s.Unready = n.readiness.unready(&s.Self, n.host != nil, s.Trouble); n.host == nil {
 		return s
 	}
-	s.Format, s.Planning, s.ExpiryHeld = n.Format(), n.planning.planner != nil, n.clock.Held()
+	s.Format, s.Planning = n.Format(), n.planning.planner != nil
 	s.UsedBytes, s.DiskWait = n.host.Used(), n.host.DiskWait()
 	s.Memory, s.Lag = n.host.Usage(), n.slowness.Lag()
 	s.Received = n.fetches.received

@@ -192,7 +192,7 @@ func TestResumedReplicaWaitsForItsCellBeforeItCampaigns(t *testing.T) {
 	n := startLoneNode(t, 2, before.log, before.mark)
 	for i, checking := range []bool{true, false} {
 		n.Inquiry.Checking = checking
-		n.Advance(time.Duration(i+1)*time.Minute, 0, 0)
+		n.Advance(time.Duration(i+1)*time.Minute, cluster.Moment{})
 		n.settle()
 		if campaigns := slices.ContainsFunc(n.sent, func(m wire.ShardMessage) bool { return m.Kind == wire.PreVote }); campaigns == checking {
 			t.Errorf("while checking is %t it campaigns: %t", checking, campaigns)
@@ -248,12 +248,12 @@ func TestOnlyALongerLogVetoesDoubtfulVotes(t *testing.T) {
 		before.hearAdmission(2, 0xbeef0, 2)
 		n := startLoneNode(t, 2, before.log, nil)
 		n.replicas[0].founder = true
-		n.Advance(2*absentFor, 0, 0)
+		n.Advance(2*absentFor, cluster.Moment{})
 		n.settle()
 		c.refusal.From = 5
 		n.hear(c.refusal)
 		if c.refusal.Term > 2 { // that ends the round, so wait for the next
-			n.Advance(2*absentFor+5*time.Second, 0, 0)
+			n.Advance(2*absentFor+5*time.Second, cluster.Moment{})
 			n.settle()
 		}
 		for _, from := range []cluster.ReplicaID{2, 3, 4} {

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/wal"
 )
@@ -27,7 +28,7 @@ func TestAnEntryThatCameAtLeisureWaitsForAnothersSync(t *testing.T) {
 			if wake > n.now+wal.MostWait {
 				t.Errorf("it would sleep for %v", wake-n.now)
 			}
-			n.Advance(n.now+wal.MostWait, 0, 0)
+			n.Advance(n.now+wal.MostWait, cluster.Moment{})
 			n.settle()
 		},
 	} {

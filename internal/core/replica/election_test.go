@@ -95,7 +95,7 @@ func TestASplitVoteIsRetriedAtThePaceOfItsRound(t *testing.T) {
 	n, r := candidate(t)
 	n.hearVotes(wire.PreVoteReply, 3)
 	r.campaignIn(3 * time.Second) // as after an overload
-	n.Advance(r.now()+50*time.Millisecond, 0, 0)
+	n.Advance(r.now()+50*time.Millisecond, cluster.Moment{})
 	n.hear(wire.ShardMessage{Kind: wire.VoteReply, From: 2, Term: 3, Reject: true})
 	if wait := r.election.due - r.now(); wait < 200*time.Millisecond || wait > 400*time.Millisecond {
 		t.Errorf("after a round of 50 ms it campaigns again in %v, want four to eight rounds", wait)
@@ -104,9 +104,9 @@ func TestASplitVoteIsRetriedAtThePaceOfItsRound(t *testing.T) {
 
 func TestVotesGetTheirFullTimeHoweverLateThePreVotesCame(t *testing.T) {
 	n, r := candidate(t)
-	n.Advance(r.election.due-time.Millisecond, 0, 0)
+	n.Advance(r.election.due-time.Millisecond, cluster.Moment{})
 	n.hearVotes(wire.PreVoteReply, 3)
-	n.Advance(r.now()+r.suspicionTimeout()-time.Millisecond, 0, 0)
+	n.Advance(r.now()+r.suspicionTimeout()-time.Millisecond, cluster.Moment{})
 	n.tickElection()
 	if n.hearVotes(wire.VoteReply, 3); !r.Leads() {
 		t.Errorf("with three votes it is %v", r)

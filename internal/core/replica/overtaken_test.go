@@ -74,10 +74,8 @@ func TestAGatewaysFastClockSendsNoOthersWritesBack(t *testing.T) {
 	w := newStory(t)
 	w.do("cluster", []string{"5", "5"})
 	ahead := w.attempt(1, "SET k ahead")
-	ahead.Sent, ahead.Deadline = ahead.Sent.Add(time.Hour), ahead.Deadline.Add(time.Hour)
-	w.machine("1").host.Serving.Wall = ahead.Sent // or it is refused as early
+	ahead.Sent, ahead.Deadline = ahead.Sent.Add(wire.DatingSlack), ahead.Deadline.Add(time.Hour) // any more is refused as early
 	w.arrives("1", ahead, "OK")
-	w.run(time.Second)
 	slow := w.attempt(1, "SET k slow")
 	w.run(time.Second)
 	w.arrives("1", slow, "OK")
@@ -89,12 +87,17 @@ func TestAMendedJumpDoesNotKeepSendingWritesBack(t *testing.T) {
 		w.do("cluster", []string{"5", "5"})
 		ahead := w.attempt(group, "SET k ahead")
 		ahead.Sent, ahead.Deadline = ahead.Sent.Add(time.Hour), ahead.Deadline.Add(time.Hour)
-		w.machine("1").host.Serving.Sampled = ahead.Sent
+		w.machine("1").skew = time.Hour
+		w.run(time.Millisecond)
 		w.arrives("1", ahead, "OK")
-		w.machine("1").host.Serving.Sampled = 0
-		w.arrives("1", w.attempt(1, "SET k prompt"), "OK")
+		w.machine("1").skew = 0
+		w.run(time.Millisecond)
+		prompt := w.attempt(1, "SET k prompt")
+		prompt.Deadline = ahead.Deadline // the log's time stands still
+		w.arrives("1", prompt, "OK")
 		w.run(time.Second)
 		slow := w.attempt(group, "SET k slow")
+		slow.Deadline = ahead.Deadline
 		w.run(time.Second)
 		w.arrives("1", slow, "OK")
 	}
@@ -118,25 +121,6 @@ func TestAWriteThatIsDatedAheadGoesBackToItsGateway(t *testing.T) {
 	q.Sent, q.Deadline = q.Sent.Add(time.Hour), q.Deadline.Add(time.Hour)
 	w.arrives("1", q, statusNames[wire.Early])
 	q.Sent = w.wall()
-	w.arrives("1", q, "OK")
-}
-
-func TestADeadlinePassesThoughTheClocksHaveGoneBack(t *testing.T) {
-	w := newStory(t)
-	w.do("cluster", []string{"5", "5"})
-	q := w.attempt(1, "SET k old")
-	w.machine("1").host.Serving.Unstepped = q.Deadline + 1
-	w.arrives("1", q, statusNames[wire.Late])
-}
-
-func TestADeadlinePassesThoughItsGatewayAndItsLeaderAreBothAhead(t *testing.T) {
-	w := newStory(t)
-	w.do("cluster", []string{"5", "5"})
-	q := w.attempt(1, "SET k old")
-	q.Sent, q.Deadline = q.Sent.Add(time.Hour), q.Deadline.Add(time.Hour)
-	w.machine("1").host.Serving.Wall = q.Deadline + 1
-	w.arrives("1", q, statusNames[wire.Early])
-	w.machine("1").host.Serving.Wall = q.Deadline - 1
 	w.arrives("1", q, "OK")
 }
 

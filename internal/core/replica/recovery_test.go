@@ -38,7 +38,7 @@ func newFollower5(t *testing.T) *follower5 {
 func (n *follower5) pass(d time.Duration) {
 	for end := n.now + d; n.now < end; {
 		n.Roster.Advance(n.now + time.Millisecond)
-		n.Advance(n.now+time.Millisecond, 0, 0)
+		n.Advance(n.now+time.Millisecond, cluster.Moment{})
 		for id := cluster.NodeID(2); id < 5 || (id == 5 && !n.dead); id++ {
 			n.Roster.OnPong(id, &wire.Pong{Sent: n.now})
 		}

@@ -71,6 +71,8 @@ type filter struct {
 type machine struct {
 	cluster.Machine
 	skew   time.Duration
+	lead   cluster.Millis
+	unsure bool
 	backup *diskImage
 	link   link
 	// process is the latest, even if it is down. Twin is another that is frozen meanwhile.
@@ -203,7 +205,7 @@ func (w *world) step() {
 func (w *world) stepMachine(m *machine, arrived []*wire.Frame) {
 	h := m.host
 	h.Roster.Advance(w.now)
-	h.Advance(w.now, w.wall().Add(m.skew), w.wall().Add(m.skew))
+	h.Advance(w.now, cluster.Moment{Time: w.wall().Add(m.skew), Lead: m.lead, Unsure: m.unsure})
 	h.Out.Header.Wall = w.wall()
 	m.finishWork()
 	for _, f := range arrived {

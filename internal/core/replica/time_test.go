@@ -4,14 +4,30 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-func TestAScriptsTimeRunsOnThoughTheClocksHaveGoneBack(t *testing.T) {
+func TestAScriptsTimeIsTheDate(t *testing.T) {
 	w := newStory(t)
 	w.do("cluster", []string{"5", "5"})
-	w.arrives("1", w.attempt(1, "SET k v"), "OK")
-	w.machine("1").skew = -time.Hour
+	w.machine("1").lead = -3600_000
 	w.run(25 * time.Second)
-	w.machine("1").host.Serving.Unstepped = w.wall()
-	w.arrives("1", w.attempt(1, "EVAL return(redis.call('time')[1]) 0"), strconv.Itoa(int(w.wall()/1000)))
+	w.arrives("1", w.attempt(1, "EVAL return(redis.call('time')[1]) 0"), strconv.Itoa(int(w.wall()/1000-3600)))
+}
+
+// A leader that wakes from a pause trails by its length, so an attempt from before it would still look good.
+func TestALeaderThatIsUnsureOfTheTimeTakesNoWriteYet(t *testing.T) {
+	w := newStory(t)
+	w.do("cluster", []string{"5", "5"})
+	q, m := w.attempt(1, "SET k old"), w.machine("1")
+	q.Lapses = w.wall().Add(time.Second)
+	w.run(2 * time.Second)
+	m.skew, m.unsure = -2*time.Second, true
+	w.post(m, q)
+	w.run(50 * time.Millisecond)
+	m.skew, m.unsure = 0, false
+	if w.run(50 * time.Millisecond); q.outcomes[statusNames[wire.Lapsed]] != 1 {
+		t.Errorf("got %v", q.outcomes)
+	}
 }

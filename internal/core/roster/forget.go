@@ -7,24 +7,20 @@ import (
 
 // A machine that does not answer may be dead, or this node may be the one that is cut off. If
 // the silent were dropped, the few on its side would pass for the whole cell, and decide its
-// time. If they never were, the dead would. So they count until there is a sign that this side
+// date. If they never were, the dead would. So they count until there is a sign that this side
 // is the cell: most of the table answers, or every shard has a leader and a majority here.
 
 const (
 	// forgetAfter is how long a silent machine counts in any case, and one that is Gone stays in the table.
 	forgetAfter = 10 * time.Minute
-	// restartedAfter takes its place for a node that has no time to run on from, and so cannot wait as long.
-	restartedAfter = time.Minute
 	// maxGone bounds the machines that are kept for lack of such a sign. They outnumber any cell.
 	maxGone = 512
 )
 
-// Clocks returns how many machines have a say in the agreed time, this one included.
-// Settled means that this node has heard a majority of them since it started, and served that every shard serves.
-func (r *Roster) Clocks(settled, served bool) (machines int) {
+// Clocks returns how many machines have a say in the date, this one included. Served means that every shard serves.
+func (r *Roster) Clocks(served bool) (machines int) {
 	for _, p := range r.peers {
-		lost := r.silentFor(p, forgetAfter) || (!settled && (r.silentFor(p, restartedAfter) || (p.Silent() && p.Gone)))
-		if !p.Fenced && (!lost || !served) {
+		if !p.Fenced && (!served || !r.silentFor(p, forgetAfter)) {
 			machines++
 		}
 	}

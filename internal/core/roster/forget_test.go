@@ -13,7 +13,7 @@ func TestANodeThatMayBeCutOffKeepsOnlySoManyOfTheGone(t *testing.T) {
 		r.RestoreGone([]cluster.Machine{{ID: id + 2, Gone: true}})
 	}
 	r.Advance(2 * forgetAfter)
-	if r.forget(); len(r.Peers()) != 1+maxGone || r.Clocks(true, false) != 1+maxGone || r.Clocks(false, false) != 1+maxGone {
-		t.Errorf("it lists %d machines, and counts %d clocks, or %d after a start", len(r.Peers()), r.Clocks(true, false), r.Clocks(false, false))
+	if r.forget(); len(r.Peers()) != 1+maxGone || r.Clocks(false) != 1+maxGone {
+		t.Errorf("it lists %d machines, and counts %d clocks", len(r.Peers()), r.Clocks(false))
 	}
 }

@@ -7,17 +7,17 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
-// notice times a machine's deadline against that machine's own wall clock. The error of
+// notice times a machine's deadline against the clock on that machine's frames. The error of
 // that clock cancels out, and no other has a say, so this holds where no time is agreed.
 type notice struct {
-	// clock is its wall clock less our monotonic one, or zero until it has been read.
+	// clock is that clock less our monotonic one, or zero until it has been read.
 	clock cluster.Millis
 	// deadline is the record's OwnDeadline, which was last decoded from encoded.
 	deadline cluster.Millis
 	encoded  codec.Opaque
 }
 
-// ReadClock notes what a machine's wall clock has just said. The machine may be this one.
+// ReadClock notes what a machine's clock has just said. The machine may be this one.
 func (r *Roster) ReadClock(p *Peer, wall cluster.Millis) { p.transit.notice.clock = wall.Add(-r.now) }
 
 // NoticeLeft returns how long a doomed machine has by its own word, if that is known.

@@ -58,7 +58,7 @@ func (r *Router) connectAhead(c *cell) time.Duration {
 		at := r.rand.IntN(len(*list))
 		p := (*list)[at]
 		*list = slices.Delete(*list, at, at+1)
-		if !p.Gone && !p.Fenced && (!p.Doomed() || r.agreedTime() < p.Deadline) {
+		if !p.Gone && !p.Fenced && (!p.Doomed() || r.timeAt(p) < p.Deadline) {
 			r.out.Control(p.Contact(), &wire.Ping{Sent: r.now.Mono})
 			a.last, a.sent = p, r.now.Mono
 		}

@@ -68,6 +68,7 @@ func (r *Router) timeAnswers(p *peer, f *wire.Frame) {
 
 // noteTrip takes in a round trip to a node, and the number of gateways that the node has, if it said.
 func (r *Router) noteTrip(p *peer, trip time.Duration, gateways uint32) {
+	p.clock.check(trip)
 	c := &r.cells[p.Cell]
 	c.delays.asked = max(c.delays.asked, r.now.Mono-trip-wire.StampUnit)
 	if gateways != 0 {

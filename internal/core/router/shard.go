@@ -30,13 +30,10 @@ type shard struct {
 	leaderless uint8
 	searched   uint16
 	routed     bool
-	// lead is how far the shard's time was last seen ahead of the agreed time, and leadAt when.
+	// lead is how far the shard's time was last seen ahead of its node's, and leadAt when.
 	lead   cluster.Millis
 	leadAt time.Duration
-	// told is the time by which its leader last found an attempt lapsed, less the monotonic clock. It counts until toldUntil.
-	told      cluster.Millis
-	toldUntil time.Duration
-	writes    queue
+	writes queue
 	// fence is nil unless a write that was given up may yet land.
 	fence *fence
 	// committed is the latest position that any reply has shown.

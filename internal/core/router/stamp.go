@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -20,81 +21,76 @@ const (
 	bulkyLeeway = 10 * time.Millisecond
 	// leewayPerKiB is more for a large one, which small ones pass on any link.
 	leewayPerKiB = 250 * time.Microsecond
-	// toldLife is how long a leader's word for its time counts. That time falls when clocks are mended or trusted.
-	toldLife = 5 * time.Second
+	// leadLife is how long a shard counts as behind its nodes for anything but lapses.
+	leadLife = 5 * time.Second
 )
 
 // LapseWritesAt has every attempt that is sent from now on lapse by a time on the monotonic clock. Zero is never.
 func (r *Router) LapseWritesAt(at time.Duration) { r.lapseAt = at }
 
-// followClocks keeps unstepped to the agreed time, unless that has gone back.
-func (r *Router) followClocks() {
-	if !r.clocksWentBack() {
-		r.unstepped = r.agreedTime().Add(-r.now.Mono)
+// peerClock follows a node's running time, in which no wall clock has a part. It keeps to
+// the promptest frame, so late ones do not drag it back, until a round trip shows that it is ahead.
+type peerClock struct {
+	// offset is that time less the monotonic clock, and latest the same by the last frame. Both are in microseconds.
+	offset, latest int64
+	boot           cluster.BootID
+}
+
+func offsetOf(t cluster.Millis, now time.Duration) int64 { return int64(t)*1000 - now.Microseconds() }
+
+func (c *peerClock) read(now time.Duration, h *wire.Header) {
+	if c.latest = offsetOf(h.Wall, now); c.latest > c.offset || c.boot != h.Boot {
+		c.offset, c.boot = c.latest, h.Boot
 	}
 }
 
-func (r *Router) clocksWentBack() bool {
-	return r.unstepped.Add(r.now.Mono).Sub(r.agreedTime()) > cluster.BelievedJump
+// check takes a round trip that the last frame has ended, which is the most that it can have been late by.
+func (c *peerClock) check(trip time.Duration) {
+	if c.offset > c.latest+(trip+time.Millisecond).Microseconds() {
+		c.offset = c.latest
+	}
 }
 
-// leadOf returns a shard's lead. One that is too small to make a write early is never corrected, so it counts only for a while.
-func (r *Router) leadOf(s *shard) cluster.Millis {
-	life := toldLife
+// timeAt returns a node's running time, to the nearest millisecond. One that has not been heard is taken to have its cell's.
+func (r *Router) timeAt(p *peer) cluster.Millis {
+	offset := cmp.Or(p.clock.offset, r.cells[p.Cell].clock)
+	if offset == 0 {
+		return r.now.Wall
+	}
+	way := min(cmp.Or(p.path.least, time.Millisecond)/2, bulkyLeeway) // a first trip has a handshake in it
+	return cluster.Millis((offset + (r.now.Mono + way + time.Millisecond/2).Microseconds()) / 1000)
+}
+
+// shardTime estimates the time by which a node judges a shard's deadlines. A leader corrects it either way, with Late or Early.
+// A lead that is too small to make a write early is never corrected, so it counts only for a while.
+func (r *Router) shardTime(s *shard, p *peer) cluster.Millis {
+	life := leadLife
 	if s.lead > 0 {
 		life = wire.DatingSlack // in which a time that stands still has lost it
 	}
 	if s.lead.Sub(0) <= wire.DatingSlack && r.now.Mono-s.leadAt >= life {
-		return 0
+		return r.timeAt(p)
 	}
-	return s.lead
+	return r.timeAt(p) + s.lead
 }
 
-// shardTime estimates the time by which a node judges a shard's deadlines. A leader corrects it either way, with Late or Early.
-func (r *Router) shardTime(s *shard) cluster.Millis {
-	now := r.agreedTime() + r.leadOf(s)
-	if r.clocksWentBack() {
-		now = max(now, r.unstepped.Add(r.now.Mono))
+// noteTime takes in the time that a leader gave with Late, Lapsed or Early, by way of some node.
+func (r *Router) noteTime(s *shard, p *peer, reply *wire.Reply) {
+	if reply.Status == wire.Lapsed {
+		p.clock.offset = max(p.clock.offset, offsetOf(reply.Time, r.now.Mono))
 	}
-	return now
-}
-
-// deadlineStart returns the time that a deadline counts from. It errs late, since a write that may have applied gets no other.
-func (r *Router) deadlineStart(s *shard, p *peer) cluster.Millis {
-	now := r.shardTime(s)
-	if now < r.now.Wall { // after a suspend, readings from before it hold the agreed time back
-		now = max(now, r.clock.SharedWith(r.now, p.ID))
-	}
-	return now
-}
-
-// lapseStart returns the time that an attempt's life counts from. It errs early, which costs only another attempt.
-func (r *Router) lapseStart(s *shard) cluster.Millis {
-	now := r.agreedTime() + min(s.lead, 0)
-	if r.now.Mono < s.toldUntil {
-		now = max(now, s.told.Add(r.now.Mono))
-	}
-	return now
-}
-
-// noteTime takes in the time that a leader gave with Late, Lapsed or Early.
-func (r *Router) noteTime(s *shard, reply *wire.Reply) {
-	if s.lead, s.leadAt = reply.Time-r.agreedTime(), r.now.Mono; reply.Status == wire.Early {
-		r.unstepped, s.toldUntil = 0, 0
-		return
-	}
-	if s.lead = max(s.lead, 0); reply.Status == wire.Lapsed { // less may only mean that the reply was slow
-		s.told, s.toldUntil = reply.Time.Add(-r.now.Mono), r.now.Mono+toldLife
+	if s.lead, s.leadAt = reply.Time-r.timeAt(p), r.now.Mono; reply.Status != wire.Early {
+		s.lead = max(s.lead, 0) // less may only mean that the reply was slow
 	}
 }
 
 // stamp completes an attempt at a write.
-func (r *Router) stamp(c *call, q *wire.Request) {
+func (r *Router) stamp(c *call, p *peer, q *wire.Request) {
 	if c.empty() || c.Fencing == Unfenced {
 		return
 	}
 	s := &r.shards[c.Shard]
-	now := r.shardTime(s)
+	now := r.shardTime(s, p)
 	if q.Sent, q.TagGroup, c.stamped = now, wire.TagGroup(c.Tag), now; c.Fencing == AwaitsOnly {
 		return
 	}
@@ -108,7 +104,8 @@ func (r *Router) stamp(c *call, q *wire.Request) {
 	if r.lapseAt != 0 {
 		life = min(life, r.lapseAt-r.now.Mono)
 	}
-	if lapses := r.lapseStart(s).Add(life); lapses < q.Deadline {
+	// A lapse errs early, which costs only another attempt. A write that may have applied gets no other deadline.
+	if lapses := (r.timeAt(p) + min(s.lead, 0)).Add(life); lapses < q.Deadline {
 		q.Lapses = lapses
 	}
 }

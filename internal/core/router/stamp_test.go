@@ -134,13 +134,12 @@ func TestAWriteThatWasEarlyIsDatedByTheShardAlone(t *testing.T) {
 }
 
 // An attempt that arrives only after its hold no longer looks early, so no leader can make up for its date.
-func TestNoAttemptOutlastsItsHoldByTheAgreedTime(t *testing.T) {
+func TestNoAttemptOutlastsItsHoldByTheRunningTime(t *testing.T) {
 	for name, mislead := range map[string]func(*world){
-		"the gateway and its leader are ahead": func(w *world) {
+		"the gateway is ahead": func(w *world) {
 			now := w.clock()
 			now.Wall = now.Wall.Add(time.Second)
 			w.router.Advance(now)
-			w.router.clock.Observe(now, w.router.shards[0].leader, now.Wall)
 			w.router.Submit(Call{Write: true, Tag: ownTag, Body: []byte("write"), Done: func(Result) {}})
 		},
 		"the clocks jumped ahead, and were mended": func(w *world) {
@@ -157,7 +156,7 @@ func TestNoAttemptOutlastsItsHoldByTheAgreedTime(t *testing.T) {
 		"its leader's time was ahead a while ago": func(w *world) {
 			w.script(wire.Lapsed, wire.OK, lost)
 			w.call(true).want(t, nil, 2*ms)
-			w.run(toldLife)
+			w.run(leadLife)
 			w.on(ownTag, true, "write")
 		},
 	} {
@@ -180,7 +179,7 @@ func TestNoAttemptOutlastsItsHoldByTheAgreedTime(t *testing.T) {
 	}
 }
 
-func TestClocksThatWentBackCostAWriteOneMoreAttemptNowAndThen(t *testing.T) {
+func TestClocksThatWentBackCostAWriteNothing(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(time.Second)
 	w.setBack = time.Hour
@@ -191,7 +190,7 @@ func TestClocksThatWentBackCostAWriteOneMoreAttemptNowAndThen(t *testing.T) {
 		}
 		return &wire.Reply{Term: w.term}
 	}
-	for _, attempts := range []int{2, 3, 4} {
+	for _, attempts := range []int{1, 2, 3} {
 		write, _ := w.on(ownTag, true, "write")
 		w.run(time.Second)
 		if write.want(t, nil, 5*ms); len(w.sent("write")) != attempts {
@@ -202,7 +201,7 @@ func TestClocksThatWentBackCostAWriteOneMoreAttemptNowAndThen(t *testing.T) {
 
 // No leader refuses a write that is dated a little ahead, or any way behind. But the first is never overtaken, and the second overtakes nothing.
 func TestALeadThatNoLeaderWouldCorrectIsForgotten(t *testing.T) {
-	for lead, life := range map[time.Duration]time.Duration{90 * ms: wire.DatingSlack, -500 * ms: toldLife} {
+	for lead, life := range map[time.Duration]time.Duration{90 * ms: wire.DatingSlack, -500 * ms: leadLife} {
 		w := newWorld(t, 1)
 		w.run(time.Second)
 		w.answer = func(*wire.Request) *wire.Reply {
@@ -228,7 +227,7 @@ func TestAnAttemptLapsesByAShardThatWasBehindHoweverLongAgo(t *testing.T) {
 		return &wire.Reply{Status: wire.Early, Term: w.term, Time: w.clock().Wall.Add(-behind)}
 	}
 	w.call(true).want(t, nil, 5*ms)
-	w.run(2 * toldLife)
+	w.run(2 * leadLife)
 	end := w.clock().Wall.Add(DefaultHold - behind)
 	w.on(ownTag, true, "write")
 	w.run(time.Second)

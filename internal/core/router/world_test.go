@@ -90,8 +90,11 @@ func (w *world) withoutWindow() *world {
 }
 
 func (w *world) clock() cluster.Now {
-	return cluster.Now{Mono: w.now, Wall: cluster.Millis(1e12).Add(w.now - w.setBack)}
+	return cluster.Now{Mono: w.now, Wall: w.running().Add(-w.setBack)}
 }
+
+// running is the nodes' time, which no step of the clocks moves.
+func (w *world) running() cluster.Millis { return cluster.Millis(1e12).Add(w.now) }
 
 // run steps the router only when it asked to be, or a frame arrives.
 func (w *world) run(d time.Duration) {
@@ -157,7 +160,7 @@ func (w *world) Send(to cluster.Contact, sent *wire.Frame) {
 	if w.dead[id] {
 		return
 	}
-	out := &wire.Frame{Header: wire.Header{Cluster: w.spec.ID, From: id, To: f.From, Wall: w.clock().Wall}}
+	out := &wire.Frame{Header: wire.Header{Cluster: w.spec.ID, From: id, To: f.From, Wall: w.running()}}
 	for _, c := range f.Control {
 		if q, ok := c.(*wire.MapQuery); ok && id == w.planner && w.slowMap > 0 {
 			page := &wire.Frame{Header: out.Header, Control: []wire.Control{w.mapReply(id, q)}}

@@ -10,6 +10,5 @@ var processStart = time.Now()
 
 // Now reads the process's clocks, for a state machine that runs on top of a Dispatcher.
 func Now() cluster.Now {
-	now := time.Now()
-	return cluster.Now{Mono: now.Sub(processStart), Wall: cluster.Millis(now.UnixMilli())}
+	return cluster.Now{Mono: time.Since(processStart), Wall: cluster.Millis(time.Now().UnixMilli())}
 }

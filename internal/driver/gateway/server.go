@@ -201,8 +201,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 }
 
 func (s *server) now() cluster.Now {
-	now := time.Now()
-	return cluster.Now{Mono: now.Sub(s.started), Wall: cluster.Millis(now.UnixMilli())}
+	return cluster.Now{Mono: time.Since(s.started), Wall: cluster.Millis(time.Now().UnixMilli())}
 }
 
 // accept waits for a connection. It returns no session for one that was turned away.

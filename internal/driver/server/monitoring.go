@@ -118,7 +118,6 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 		{gauge, "disk_lag_seconds", "The long waits for its disk by which it is compared.", r.Lag.Disk.Seconds()},
 		{gauge, "planning", "1 if the node is its cell's planner.", flag[r.Planning]},
 		{gauge, "format", "The newest format that every machine of the cluster reads, and so may be written.", float64(r.Format)},
-		{gauge, "expiry_held_seconds", "How much longer new lifetimes last, because most of the cell's clocks have jumped.", r.ExpiryHeld.Seconds()},
 		{gauge, "replicas", "Replicas that the node holds.", float64(r.Replicas)},
 		{gauge, "standbys", "Those of its replicas that are standbys.", float64(r.Standbys)},
 		{gauge, "leaders", "Shards that the node leads.", float64(r.Leaders)},

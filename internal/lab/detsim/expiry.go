@@ -11,7 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/lab/check"
 )
 
-// These stories upset the agreed time while most clocks are right. The model of a
+// These stories upset the clocks. The model of a
 // key judges them against the true time: see expiry.
 
 const (
@@ -20,6 +20,11 @@ const (
 	expiryUnderSlew     = "hazard: a key expires while its leader's clock is slewed"
 	fastVotersCutOff    = "hazard: most of a shard's voters have fast clocks, and are cut off"
 )
+
+// kernel vouches for a wall clock only while that is right.
+func (h *host) kernel() cluster.Kernel {
+	return cluster.Kernel{Boot: cluster.Hash([]byte(h.name)) + h.boots, Synchronized: h.jump == 0 && !h.unsynchronized}
+}
 
 // expiry returns the span of true time in which the key that a call writes expires.
 // Right clocks are off by maxSkew, and a lifetime is begun by one and ended by another.
@@ -110,7 +115,7 @@ func (s *stage) wakeToALifetime() {
 	var resumes []func()
 	for _, m := range s.running() {
 		resumes = append(resumes, m.process.pause(true))
-		m.process.slept += length // or no machine could tell it from a jump of the clocks
+		m.counter += length // its kernel knows of it
 	}
 	s.pass(length)
 	set := s.start(s.near, write())
@@ -135,7 +140,7 @@ func (s *stage) slewLeaderClock() {
 	s.undoAfter(time.Hour, func() { m.jump = 0 })
 	for s.now < set.expires+time.Second {
 		const step = 20 * time.Millisecond
-		m.jump, m.process.origin, m.process.slewed = m.jump+step, m.process.origin-step, m.process.slewed+step
+		m.jump, m.process.origin = m.jump+step, m.process.origin-step
 		s.readUntil(s.now + 12*step)
 	}
 	s.reachedIf(set.err == nil, expiryUnderSlew)
@@ -186,7 +191,7 @@ func (w *world) awaitTrueTime() {
 			return !ok || seen.Time.Sub(epoch.Add(w.now)).Abs() > time.Second
 		})
 	}) {
-		fail("the agreed time stays wrong after the clocks were put right", "")
+		fail("the date stays wrong after the clocks were put right", "")
 	}
 }
 

@@ -15,6 +15,7 @@ func TestKeysExpireByTheTrueTime(t *testing.T) {
 		expiryUnderOverload: (*stage).expireUnderOverload,
 		lifetimeAtWakening:  (*stage).wakeToALifetime,
 		expiryUnderSlew:     (*stage).slewLeaderClock,
+		expiryAfterALeap:    (*stage).leapLeaderCounter,
 		fastVotersCutOff:    (*stage).cutOffFastVoters,
 	} {
 		t.Run(hazard, func(t *testing.T) {

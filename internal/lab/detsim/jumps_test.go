@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // sessions are keys of one lifetime, all over a cell.
@@ -95,15 +94,6 @@ func (w *world) pauseAll(machines []*machine, length time.Duration) {
 	}
 }
 
-func (w *world) expiryHeld() (held time.Duration, planner *machine) {
-	for _, m := range w.running() {
-		if stats := m.node.Stats(); stats.Planning {
-			planner = m
-		}
-	}
-	return time.Duration(insist[*wire.CellStatus](w, planner, &wire.StatusQuery{}).ExpiryHeldMillis) * time.Millisecond, planner
-}
-
 func TestOneMachineThatStayedAwakeVouchesForTheTime(t *testing.T) {
 	inIdleFleet(t, 8, func(w *world) {
 		locks := (&stage{world: w, near: w.gateways[0]}).startSessions(t, time.Minute)
@@ -139,26 +129,6 @@ func TestALifetimeThatWaitsOutAPauseOfAllIsWhole(t *testing.T) {
 	})
 }
 
-func TestClocksThatJumpedRightlyCountOnceTheyAreTrusted(t *testing.T) {
-	inIdleFleet(t, 8, func(w *world) {
-		s := &stage{world: w, near: w.gateways[0]}
-		locks, carts := s.startSessions(t, 2*time.Minute), s.startSessions(t, time.Hour)
-		w.pauseAll(w.running(), 5*time.Minute)
-		w.pass(30 * time.Second)
-		held, planner := w.expiryHeld()
-		if (held - 5*time.Minute).Abs() > 2*time.Second {
-			t.Fatalf("the status says that expiry is %v behind", held)
-		}
-		w.order(planner, &wire.TrustClocks{})
-		w.pass(time.Second)
-		locks.want(false, "once the clocks are trusted")
-		carts.want(true, "once the clocks are trusted")
-		if held, _ := w.expiryHeld(); held != 0 {
-			t.Errorf("the status still says that expiry is %v behind", held)
-		}
-	})
-}
-
 // restartAll stops every machine, and starts them after so long.
 func (w *world) restartAll(down time.Duration) {
 	all := w.running()
@@ -180,15 +150,13 @@ func TestKeysExpireWhileTheWholeCellIsDown(t *testing.T) {
 	})
 }
 
-// The nodes see just what they do in the test above.
-func TestOpenBugACellThatStartsOnFastClocksDeletesLiveKeys(t *testing.T) {
+func TestACellThatStartsOnFastClocksDeletesNoLiveKey(t *testing.T) {
 	inIdleFleet(t, 8, func(w *world) {
+		w.pass(10 * time.Second) // for the cell to reach Format6
 		carts := (&stage{world: w, near: w.gateways[0]}).startSessions(t, 2*time.Minute)
 		w.setAllClocks(5 * time.Minute)
 		w.restartAll(0)
-		if k := carts.keys[0]; w.call(carts.near, k, k.read()).reply == null {
-			t.Skip("expected to fail: a key is gone before its time (journal/bugs/cell-starts-on-fast-clocks.md)")
-		}
+		carts.want(true, "after the start")
 	})
 }
 
@@ -212,56 +180,6 @@ func TestClocksThatGoBackAndAreMendedExpireNoKeyEarly(t *testing.T) {
 		locks.want(true, "once the clocks are mended")
 		w.pass(12 * time.Second)
 		locks.want(false, "at its end")
-	})
-}
-
-func TestClocksThatWentBackRightlyCountOnceTheyAreTrusted(t *testing.T) {
-	inIdleFleet(t, 8, func(w *world) {
-		s := &stage{world: w, near: w.gateways[0]}
-		w.setEveryClock(-time.Minute)
-		w.pass(2 * time.Minute)
-		held, planner := w.expiryHeld()
-		if (held - time.Minute).Abs() > 2*time.Second {
-			t.Fatalf("the status says that lifetimes last %v longer", held)
-		}
-		w.order(planner, &wire.TrustClocks{})
-		w.pass(time.Second)
-		for _, m := range w.running()[:2] {
-			w.kill(m)
-			w.boot(m)
-			w.pass(10 * time.Second)
-		}
-		locks := s.startSessions(t, 10*time.Second)
-		locks.want(true, "at the start of a lifetime")
-		w.pass(11 * time.Second)
-		locks.want(false, "at its end")
-	})
-}
-
-func TestAPlannerThatStartsAfterAStepBackDoesNotTrustItYet(t *testing.T) {
-	inIdleFleet(t, 1, func(w *world) {
-		w.setEveryClock(-time.Hour)
-		w.pass(10 * time.Second)
-		_, planner := w.expiryHeld()
-		w.kill(planner)
-		w.boot(planner)
-		w.pass(20 * time.Second)
-		_, planner = w.expiryHeld()
-		if done := insist[*wire.Done](w, planner, &wire.TrustClocks{}); done.Error == "" {
-			t.Error("the clocks were trusted an hour short of the shards' time")
-		}
-	})
-}
-
-// Each node creeps toward the clocks, and takes the highest ceiling that it hears of.
-func TestACellCreepsUpOnAJumpNoFasterThanOneNode(t *testing.T) {
-	inIdleFleet(t, 8, func(w *world) {
-		const jump, length, promised = 2 * time.Hour, 10 * time.Minute, time.Second + 300*time.Millisecond
-		w.setAllClocks(jump)
-		w.pass(length)
-		if held, _ := w.expiryHeld(); jump-held > promised+100*time.Millisecond {
-			t.Errorf("after %v keys expire %v early, not %v", length, jump-held, promised)
-		}
 	})
 }
 

@@ -27,9 +27,9 @@ func (s *markStore) Store(mark []byte) { s.mark = slices.Clone(mark) }
 
 // kill ends a machine's process, and leaves its memory.
 func (w *world) kill(m *machine) {
-	kept := m.marks
+	kept, boots, counter := m.marks, m.boots, m.counter
 	w.crash(m)
-	m.marks = kept
+	m.marks, m.boots, m.counter = kept, boots, counter
 }
 
 // stop ends a machine's process as SIGUSR1 does, and then calls stopped. Its disk is imaged at that point.

@@ -18,7 +18,7 @@ func allStories() []func(*stage) {
 		(*stage).restartBetweenRivals, (*stage).cutPowerInMove, (*stage).losePoolAndOne, (*stage).serveAroundCut,
 		(*stage).rollBackBesideStaleWitness, (*stage).rollBackAfterSecondParking,
 		(*stage).carryLargeValue, (*stage).cutAtRandom, (*stage).fillDisks, (*stage).churnAtRandom, (*stage).slowLeader, (*stage).slowEverywhere,
-		(*stage).expireUnderOverload, (*stage).wakeToALifetime, (*stage).slewLeaderClock, (*stage).cutOffFastVoters,
+		(*stage).expireUnderOverload, (*stage).wakeToALifetime, (*stage).slewLeaderClock, (*stage).cutOffFastVoters, (*stage).leapLeaderCounter,
 		(*stage).promoteLaggard, (*stage).loseVoterAndStandby, (*stage).stopGatewayHoldingLocks, (*stage).backUpAmidTransfers, (*stage).upsetTransactions, (*stage).crowdOneGateway,
 	}, voiceStories()...)
 }

@@ -25,7 +25,6 @@ type fleet struct {
 	dead     []cluster.NodeID
 	twins    map[cluster.NodeID]string
 	replicas int
-	held     [2]time.Duration
 	commands []string
 }
 
@@ -76,7 +75,6 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 			break
 		}
 		status := &wire.CellStatus{Cell: self.Cell, Shards: wire.ShardCounts{Total: 1, Healthy: 1}, Troubles: []wire.Trouble{{Nodes: []cluster.NodeID{2}, Why: "no pool has room"}}}
-		status.ExpiryHeldMillis = f.held[self.Cell].Milliseconds()
 		for _, m := range cell {
 			status.Machines = append(status.Machines, wire.MachineStatus{Machine: m, Replicas: f.replicas})
 		}
@@ -97,12 +95,6 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 		return &wire.Done{}
 	case *wire.Drain:
 		self.Draining = !q.Cancel
-		return &wire.Done{}
-	case *wire.TrustClocks:
-		if f.held[self.Cell] == stepBack {
-			return &wire.Done{Error: "its clocks have gone back"}
-		}
-		f.held[self.Cell], f.commands = 0, append(f.commands, self.Name+" trusts the clocks")
 		return &wire.Done{}
 	case *wire.Relay:
 		f.machines[q.To-1].Draining = !q.Drain.Cancel

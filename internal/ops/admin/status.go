@@ -47,8 +47,6 @@ type CellStatus struct {
 	StandbyOutlook
 	// PlannerText is Planner for readers of JSON that round large numbers.
 	PlannerText string `json:"planner_str"`
-	// ExpiryHeldMillis is how much longer new lifetimes last, because most clocks have jumped ahead or back.
-	ExpiryHeldMillis int64 `json:"expiry_held_ms,omitempty"`
 }
 
 // Status asks the planner of every cell.
@@ -111,7 +109,7 @@ func merge(spec cluster.Spec, owners cluster.Map, cells []*wire.CellStatus, hear
 			cell = &wire.CellStatus{Shards: wire.ShardCounts{Total: n, Unavailable: n}}
 			cell.Shards.BySafeCopies[0] = n
 		}
-		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards, outlook, cell.Planner.String(), cell.ExpiryHeldMillis})
+		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards, outlook, cell.Planner.String()})
 		sum := &status.Shards
 		sum.Total += cell.Shards.Total
 		sum.Healthy += cell.Shards.Healthy
@@ -144,7 +142,7 @@ func merge(spec cluster.Spec, owners cluster.Map, cells []*wire.CellStatus, hear
 	}
 	status.StandbyOutlook = mergeOutlooks(status.Cells)
 	status.Hotspots = mergeHotspots(cells, status.Machines)
-	status.Advice = append(status.advise(heard), status.adviseOnClocks()...)
+	status.Advice = status.advise(heard)
 	return status
 }
 

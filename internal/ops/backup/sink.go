@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"io"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/driver/table"
@@ -19,6 +20,8 @@ type received struct {
 	file   spool
 	tables table.Stack
 	state  replica.State
+	// lead turns its expiries into dates.
+	lead cluster.Millis
 	// err is the first failure to read the file.
 	err error
 }

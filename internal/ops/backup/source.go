@@ -18,6 +18,7 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/transport"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 const (
@@ -128,6 +129,10 @@ func (r *reader) copyShard(ctx context.Context, shard cluster.ShardID, w encoder
 // tryReplicas uses the first replica that will serve the shard, with its rows or without.
 func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOnly bool, use func(*received) error) error {
 	at, err := r.position(ctx, shard)
+	var lead resp.Value
+	if err == nil && !stateOnly && r.cluster.Format() >= cluster.Format6 {
+		lead, err = ask(ctx, r.cluster, shard, false, command.LeadArgs())
+	}
 	if err != nil {
 		return err
 	}
@@ -143,7 +148,7 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 	notKept := 0
 	var busy error
 	for _, m := range r.rank(holding) {
-		c := &received{file: file}
+		c := &received{file: file, lead: cluster.Millis(lead.Int)}
 		if err = r.receive(ctx, m, request, at, c); err == nil {
 			err = use(c)
 		}
@@ -254,7 +259,7 @@ func (r *reader) encode(shard cluster.ShardID, from *received, w encoder) (c Cop
 	if err != nil {
 		return c, err
 	}
-	exporter := &command.Exporter{Rows: settled, Emit: func(e *command.Entry) error {
+	exporter := &command.Exporter{Rows: settled, Lead: from.lead, Emit: func(e *command.Entry) error {
 		c.add(contentsOf(e))
 		return local(w.add(e))
 	}}

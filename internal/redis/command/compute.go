@@ -2,7 +2,8 @@ package command
 
 import (
 	"bytes"
-	"math"
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -31,6 +32,8 @@ type Computed struct {
 	Earliest cluster.Millis
 	// Told is the last time that TIME gave, or zero.
 	Told eval.Micros
+	// Shifts turns each of those times into a shard's own.
+	Shifts Shifts
 }
 
 // ShardChanges is the changes to the shard that starts at a hash.
@@ -73,12 +76,16 @@ func (s *Share) Computed(reply []byte) (c Computed, err error) {
 	if c.Replies, _, ok = s.Replies(r.Bytes()); !ok {
 		return c, resp.ErrMalformed
 	}
+	for c.Shifts = (Shifts{}); r.More(); {
+		hash := r.Uint()
+		c.Shifts[hash] = cluster.Millis(r.Int())
+	}
 	return c, nil
 }
 
 // compute is "_compute write image commands rounds".
 func compute(x *request, args Args) error {
-	m, err := decodeImage(args[2])
+	m, err := decodeImage(args[2], x.Format)
 	rounds, counted := resp.ParseInt(args[4])
 	if err != nil || !counted || x.sharing != nil {
 		return errMalformed
@@ -87,10 +94,8 @@ func compute(x *request, args Args) error {
 		rounds = ^rounds
 	}
 	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: Is(args[1], "true"), Format: x.Format, Clock: x.Clock, Lane: x.Lane}
-	earliest := cluster.Millis(math.MaxInt64)
-	for _, shard := range m.shards {
-		on.Now, on.Start, earliest = max(on.Now, shard.now), max(on.Start, shard.start), min(earliest, shard.now)
-	}
+	earliest := m.setTimes()
+	on.Now, on.Lead = m.now, m.lead
 	on.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: m})
 	start := len(x.out)
 	x.held += len(args[2]) + 2*sliceBytes*m.rows.Len()
@@ -117,6 +122,9 @@ func compute(x *request, args Args) error {
 			result = codec.AppendBytes(codec.AppendUints(result, c.Hash), c.Changes)
 		}
 		result = codec.AppendBytes(result, replies)
+		for _, hash := range slices.Sorted(maps.Keys(m.shifts)) {
+			result = codec.AppendUints(result, hash, codec.Signed(int64(m.shifts[hash])))
+		}
 	}
 	x.work, x.held = 0, 0
 	return x.bulk(result)

@@ -123,11 +123,20 @@ func copyKey(x *request, args Args) (err error) {
 
 // copyValue gives one head a copy of another's value and rows.
 func (x *request) copyValue(from, to *head) error {
-	if to.record = from.record; to.kind == stringKind {
+	x.enter(to.hash)
+	by := x.Now
+	x.enter(from.hash)
+	by -= x.Now
+	to.record = from.record
+	to.expiry = shifted(from.expiry, by)
+	if to.kind == stringKind {
 		x.save(to)
 		return nil
 	}
 	c := x.collectionOf(from, from.kind.family())
+	if by != 0 && from.kind == timedHash {
+		return c.copyAcross(to, by)
+	}
 	c.copyTo(to)
 	return c.commit()
 }

@@ -100,7 +100,7 @@ func dump(x *request, args Args) error {
 		err = add(&Entry{Kind: StringEntry, Values: Args{h.payload}})
 	default:
 		c := x.collectionOf(&h, h.kind.family())
-		err = c.export(newEntryWriter(c, add), func() {})
+		err = c.export(newEntryWriter(c, shifting(x.Lead, add)), func() {})
 	}
 	if err != nil {
 		return err
@@ -172,7 +172,7 @@ func restoreKey(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	if ttl != 0 {
+	if e.shift(-x.Lead); ttl != 0 {
 		if expiry <= x.Now {
 			// Nothing is kept, but only storing the value shows whether a member comes twice.
 			before, trial := x.mark(), h

@@ -207,18 +207,6 @@ func TestEveryReplyThatReliesOnAnExpirySaysSo(t *testing.T) {
 	}
 }
 
-func TestALifetimeIsNotCountedFromATimeThatTrails(t *testing.T) {
-	for _, words := range [][]string{{"set", "k", "v", "px", "1000"}, {"setex", "k", "1", "v"}, {"pexpire", "k", "1000"}, {"getex", "k", "ex", "1"}} {
-		s := newShard(t)
-		s.Start = s.now + 400
-		s.do("set", "k", "v")
-		s.do(words...)
-		s.expect(strconv.Itoa(int(s.Start+1000)), "pexpiretime", "k")
-		s.do("pexpire", "k", "0")
-		s.expect("0", "exists", "k")
-	}
-}
-
 func TestWatchAbortsOnlyOnAChange(t *testing.T) {
 	const ran, aborted = "*[]", "nil"
 	for _, tt := range []struct{ before, between, want string }{

@@ -79,6 +79,8 @@ type Exporter struct {
 	Emit func(*Entry) error
 	// Rows reads the same rows by key.
 	Rows rows.Reader
+	// Lead is the shard's eval.Call.Lead, which turns its expiries into dates.
+	Lead cluster.Millis
 
 	// waiting holds the collections whose rows are still to come. They follow all
 	// the heads of the same tag.
@@ -125,12 +127,12 @@ func (e *Exporter) addHead(h *head, ifString EntryKind, value []byte) error {
 	case h.kind == absent:
 		return nil
 	case h.kind == stringKind:
-		return e.Emit(&Entry{Kind: ifString, DB: h.db, Name: h.name, Expiry: h.expiry, Values: [][]byte{h.payload}, Total: 1})
+		return e.Emit(&Entry{Kind: ifString, DB: h.db, Name: h.name, Expiry: shifted(h.expiry, e.Lead), Values: [][]byte{h.payload}, Total: 1})
 	}
 	h.name, h.payload = bytes.Clone(h.name), bytes.Clone(h.payload)
 	x := &request{Call: &eval.Call{Lane: eval.Large}} // at time zero, nothing has expired
 	c := x.collectionOf(h, h.kind.family())
-	a := &awaited{c, newEntryWriter(c, e.Emit), c.allRows()}
+	a := &awaited{c, newEntryWriter(c, shifting(e.Lead, e.Emit)), c.allRows()}
 	if a.left == 0 {
 		return a.export(a.writer, func() {})
 	}

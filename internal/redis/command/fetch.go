@@ -50,7 +50,7 @@ func fetchKeys(x *request, args Args) error {
 	x.sharing.fetched = true
 	random := x.random()
 	p := piece{x: x}
-	p.encoded = codec.AppendUints(nil, imageShard, rowHash(x.Span.Lo), x.Stamp, uint64(x.Now), uint64(x.Start),
+	p.encoded = codec.AppendUints(nil, imageShard, rowHash(x.Span.Lo), x.Stamp, uint64(x.Now), codec.Signed(int64(x.Lead)),
 		uint64(x.Clock.Read(x.Now)), random.Uint64(), random.Uint64())
 	for r := codec.NewReader(append(guessedRows(x, args[2]), args[1]...)); r.More(); {
 		row := r.Bytes()

@@ -128,7 +128,7 @@ func onFields(mismatch error, answer func(c *collection, field []byte, at cluste
 }
 
 func httl(unit timeUnit) func(*request, Args) error {
-	return onFields(ErrSyntax, func(c *collection, _ []byte, at cluster.Millis) int64 { return unit.fromTime(at, c.x.Now) })
+	return onFields(ErrSyntax, func(c *collection, _ []byte, at cluster.Millis) int64 { return c.x.spell(at, unit) })
 }
 
 func hpersist(c *collection, field []byte, _ cluster.Millis) int64 {

@@ -158,6 +158,7 @@ func (x *request) loadHead(h head) (head, error) {
 
 // read completes a head from its row, if it has one.
 func (x *request) read(h *head) error {
+	x.enter(h.hash)
 	x.rowKey = h.appendKey(x.rowKey[:0])
 	if !x.Span.Contains(x.rowKey) {
 		return misrouted(x.Call)
@@ -220,11 +221,15 @@ func (x *request) scan(span rows.Span, visit func(key, value []byte) bool) {
 
 // expired reports whether a time has come, and notes that the reply relies on it.
 func (x *request) expired(expiry cluster.Millis) bool {
+	noted := expiry
+	if m := x.image(); m != nil {
+		noted = shifted(expiry, -m.shift)
+	}
 	if expiry == 0 || expiry > x.Now {
-		x.Unexpired = cluster.Earliest(x.Unexpired, expiry)
+		x.Unexpired = cluster.Earliest(x.Unexpired, noted)
 		return false
 	}
-	x.Expired = max(x.Expired, expiry)
+	x.Expired = max(x.Expired, noted)
 	return true
 }
 
@@ -263,6 +268,7 @@ func (x *request) remove(h *head) {
 }
 
 func (x *request) discardStored(h *head) {
+	x.enter(h.hash)
 	s, _ := h.stored.decodeShape()
 	x.discard(h.hash, &s)
 }

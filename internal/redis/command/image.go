@@ -55,6 +55,9 @@ type image struct {
 	// start from what the shards said when they were first asked. Told is the last time that was given, or zero.
 	instant, told eval.Micros
 	seed          [2]uint64
+	// now and lead are the image's own, and shift is that of the shard that the commands have come to: see setTimes.
+	now, lead, shift cluster.Millis
+	shifts           Shifts
 }
 
 // tell is to the commands on an image what eval.Clock.Read is to those of a shard.
@@ -66,10 +69,10 @@ func (m *image) tell() eval.Micros {
 // shardState is what a write needs to know of its shard.
 type shardState struct {
 	first, stamp uint64
-	now, start   cluster.Millis
+	now, lead    cluster.Millis
 }
 
-func decodeImage(b []byte) (*image, error) {
+func decodeImage(b []byte, format cluster.Format) (*image, error) {
 	m := &image{rows: rows.NewLayer(), noted: map[string]bool{}, used: map[string]bool{}}
 	var spans []rows.Span
 	asked := map[uint64]bool{}
@@ -77,8 +80,14 @@ func decodeImage(b []byte) (*image, error) {
 	for r.More() {
 		switch r.Uint() {
 		case imageShard:
-			s := shardState{r.Uint(), r.Uint(), cluster.Millis(r.Uint()), cluster.Millis(r.Uint())}
-			if instant, seed := eval.Micros(r.Uint()), [2]uint64{r.Uint(), r.Uint()}; !asked[s.first] {
+			s := shardState{r.Uint(), r.Uint(), cluster.Millis(r.Uint()), cluster.Millis(r.Int())}
+			if format < cluster.Format6 {
+				s.lead = 0 // earlier releases put a time there
+			}
+			if len(m.shards) == 0 {
+				m.lead = s.lead
+			}
+			if instant, seed := eval.Micros(r.Uint()), [2]uint64{r.Uint(), r.Uint()}; !asked[s.first] && s.lead == m.lead {
 				m.instant, m.seed, asked[s.first] = max(m.instant, instant), seed, true
 			}
 			m.shards = append(m.shards, s)

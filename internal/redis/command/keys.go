@@ -23,28 +23,22 @@ var (
 	unixMillis  = timeUnit{1, true}
 )
 
-func (u timeUnit) origin(now cluster.Millis) int64 {
-	if u.absolute {
-		return 0
-	}
-	return int64(now)
-}
-
-func (u timeUnit) toTime(n int64, now cluster.Millis) (at cluster.Millis, ok bool) {
-	ok = n >= math.MinInt64/u.millis && n <= (math.MaxInt64-u.origin(now))/u.millis
-	return cluster.Millis(n*u.millis + u.origin(now)), ok
-}
-
 // expiryOf reads a command's time. A lifetime of zero or less is over at once.
 func (x *request) expiryOf(n int64, u timeUnit) (at cluster.Millis, ok bool) {
-	if n <= 0 {
-		return u.toTime(n, x.Now)
+	at, ok = cluster.Millis(n*u.millis), n >= math.MinInt64/u.millis
+	if u.absolute {
+		return shifted(at, -x.Lead), ok && n <= math.MaxInt64/u.millis
 	}
-	return u.toTime(n, max(x.Now, x.Start))
+	return at + x.Now, ok && n <= (math.MaxInt64-int64(x.Now))/u.millis
 }
 
-func (u timeUnit) fromTime(at, now cluster.Millis) int64 {
-	return int64((uint64(int64(at)-u.origin(now)) + uint64(u.millis/2)) / uint64(u.millis))
+// spell is the opposite of expiryOf, for an expiry that has yet to come.
+func (x *request) spell(at cluster.Millis, u timeUnit) int64 {
+	n := at - x.Now
+	if u.absolute {
+		n = shifted(at, x.Lead)
+	}
+	return int64((uint64(n) + uint64(u.millis/2)) / uint64(u.millis))
 }
 
 func expireTimeError(name string) error { return Errorf("invalid expire time in '%s' command", name) }
@@ -92,7 +86,7 @@ func ttl(unit timeUnit) func(*request, Args) error {
 		case h.expiry == 0:
 			return x.integer(replyForever)
 		}
-		return x.integer(unit.fromTime(h.expiry, x.Now))
+		return x.integer(x.spell(h.expiry, unit))
 	})
 }
 
@@ -210,7 +204,11 @@ func acknowledge(x *request, _ Args) error { return x.ok() }
 // timeNow is TIME, which stands still during a script, as in Valkey.
 func timeNow(x *request, _ Args) error {
 	x.ToldTime = true
-	switch m := x.image(); {
+	m, lead := x.image(), x.Lead
+	if m != nil {
+		lead = m.lead
+	}
+	switch {
 	case x.instant != 0:
 	case m != nil:
 		x.instant = m.tell()
@@ -219,6 +217,7 @@ func timeNow(x *request, _ Args) error {
 	default:
 		x.instant = x.Clock.Read(x.Now)
 	}
-	x.out = resp.AppendCommand(x.out, strconv.FormatInt(int64(x.instant/1e6), 10), strconv.FormatInt(int64(x.instant%1e6), 10))
+	date := x.instant + eval.MicrosOf(lead)
+	x.out = resp.AppendCommand(x.out, strconv.FormatInt(int64(date/1e6), 10), strconv.FormatInt(int64(date%1e6), 10))
 	return nil
 }

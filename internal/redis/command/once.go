@@ -177,8 +177,7 @@ func standsAlone(args Args) bool {
 
 // apply replies from the token's record, if there is one. Otherwise it calls run, and records the reply if that says so.
 func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (record bool, err error)) error {
-	expiry, ok := x.expiryOf(o.life, o.unit)
-	switch {
+	switch _, ok := x.expiryOf(o.life, o.unit); {
 	case x.Format < cluster.Format6:
 		return ErrNoTokens
 	case !x.Writable:
@@ -190,6 +189,7 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 	if err != nil {
 		return err
 	}
+	expiry, _ := x.expiryOf(o.life, o.unit) // by the time of the record's shard
 	digest, start := digestOf(x.db, transaction, commands), len(x.out)
 	if h.exists() {
 		return replay(x, h.payload, digest)

@@ -241,6 +241,7 @@ func table() []group {
 			def("_scan", -2, internal, none, outwaiting(scanStep), "", ""),
 			def("_script", 2, internal, none, getScript, "", ""),
 			def("_load", 2, internal|Write, none, putScript, "", ""),
+			def("_lead", 1, internal, none, tellLead, "", ""),
 			def("_count", 1, internal, none, countStored, "", ""),
 			def("_census", 3, internal, none, outwaiting(censusStep), "", ""),
 			def("_flush", -2, internal|Write, none, outwaiting(flushStep), "", ""),

@@ -348,18 +348,18 @@ func (a *attempt) visited() {
 	for i := range a.visits {
 		ofParts[i] = a.visits[i].replies
 	}
-	a.conclude(a.plan.replies(ofParts), 0, 0)
+	a.conclude(a.plan.replies(ofParts), &command.Computed{})
 }
 
-// conclude makes replies final. They hold if each shard's time is at least one moment and before another, either of which may be zero.
-func (a *attempt) conclude(replies [][]byte, atLeast, before cluster.Millis) {
+// conclude makes replies final. They hold if each shard's time is within the bounds that the commands relied on.
+func (a *attempt) conclude(replies [][]byte, c *command.Computed) {
 	if a.locking {
 		a.decide(replies)
 		return
 	}
 	var asks []ask
 	for i, p := range a.plan.parts {
-		asks = append(asks, a.read(p, command.CheckBody(a.visits[i].versions, atLeast, before), func(reply []byte) {
+		asks = append(asks, a.read(p, command.CheckBody(a.visits[i].versions, a.timeIn(p, c, c.Expired), a.timeIn(p, c, c.Unexpired)), func(reply []byte) {
 			if v, _ := command.Reply(reply); v.Int != 1 {
 				a.changed()
 			}

@@ -132,7 +132,7 @@ func (a *attempt) compute(rounds int) {
 			a.keyRounds++
 		}
 		switch {
-		case len(c.Gaps) == 0 && a.watchesExpireBy(c.Expired):
+		case len(c.Gaps) == 0 && a.watchesExpire(&c):
 			a.changed()
 		case len(c.Gaps) == 0 && a.locking && c.Expired > c.Earliest:
 			a.awaitExpiry(&c, a.plan.parts, a.stream.c.mono()+clockLag)
@@ -150,12 +150,17 @@ func (a *attempt) compute(rounds int) {
 	})
 }
 
-// watchesExpireBy reports whether a watched key, or one of its fields, may have expired by some time.
+// watchesExpire reports whether a watched key, or one of its fields, may have expired by the time that the commands relied on.
 // Each was checked in its shard's first call, and the commands run at the latest time of any call.
-func (a *attempt) watchesExpireBy(at cluster.Millis) bool {
+func (a *attempt) watchesExpire(c *command.Computed) bool {
 	return slices.ContainsFunc(a.plan.parts, func(p *part) bool {
-		return len(p.share.Watches) > 0 && a.visits[p.index].versions.ExpireBy(at)
+		return len(p.share.Watches) > 0 && a.visits[p.index].versions.ExpireBy(a.timeIn(p, c, c.Expired))
 	})
+}
+
+// timeIn returns a time of the commands on the scale of a part's shard.
+func (a *attempt) timeIn(p *part, c *command.Computed, t cluster.Millis) cluster.Millis {
+	return c.Shifts.At(a.stream.c.backend.Map().Span(p.shard).Lo, t)
 }
 
 // bytesOf returns about how much some gaps will add to an image, as far as that is known.
@@ -206,7 +211,7 @@ func (a *attempt) awaitExpiry(c *command.Computed, parts []*part, until time.Dur
 	var asks []ask
 	var behind []*part
 	for _, p := range parts {
-		q := a.read(p, command.CheckBody(nil, c.Expired, 0), func(reply []byte) {
+		q := a.read(p, command.CheckBody(nil, a.timeIn(p, c, c.Expired), 0), func(reply []byte) {
 			if v, _ := command.Reply(reply); v.Int != 1 {
 				behind = append(behind, p)
 			}
@@ -231,7 +236,7 @@ func (a *attempt) stage(c *command.Computed) {
 	var asks []ask
 	for _, changes := range c.Changes {
 		var share command.Share
-		share.Stage(changes.Changes, c.Told)
+		share.Stage(changes.Changes, c.Shifts.Told(changes.Hash, c.Told))
 		p := a.plan.byShard[a.stream.c.backend.Map().ShardOf(changes.Hash)]
 		asks = append(asks, a.visit(p, &share, false, func(replies [][]byte) {
 			if _, err := command.Reply(replies[0]); err != nil {
@@ -239,5 +244,5 @@ func (a *attempt) stage(c *command.Computed) {
 			}
 		}))
 	}
-	a.round(asks, func() { a.conclude(c.Replies, c.Expired, c.Unexpired) })
+	a.round(asks, func() { a.conclude(c.Replies, c) })
 }

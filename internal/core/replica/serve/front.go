@@ -34,11 +34,9 @@ type Front struct {
 	host Host
 
 	now time.Duration
-	// Deadlines go by time. The log and its keys go by expiry, which does not jump ahead with the clocks.
-	time, expiry cluster.Millis
-	// Wall is this machine's own clock. Unstepped, unless zero, is the time as it ran before most clocks went back.
-	// Sampled is what the clocks that it has heard say. Until they are a majority of the cell, time trails that.
-	Wall, Unstepped, Sampled cluster.Millis
+	// These are a cluster.Moment. Transactions rank by the date, which all cells share.
+	time, lead cluster.Millis
+	unsure     bool
 
 	room     room
 	throttle throttle
@@ -66,14 +64,12 @@ func NewFront(env Env, host Host, now time.Duration) *Front {
 	return &Front{Env: env, host: host, now: now}
 }
 
-// Advance sets the time: this node's own, and the cluster's.
-func (f *Front) Advance(now time.Duration, agreed, expiry cluster.Millis) {
-	f.now, f.time, f.expiry = now, agreed, expiry
+// Advance sets the time: this node's own, and the cell's. It reports whether writes that were held for want of the time may go on.
+func (f *Front) Advance(now time.Duration, t cluster.Moment) (retry bool) {
+	retry = f.unsure && !t.Unsure
+	f.now, f.time, f.lead, f.unsure = now, t.Time, t.Lead, t.Unsure
+	return retry
 }
-
-// requestTime is the time that writes are dated by. Their deadlines must pass though the clocks go back, or too few answer.
-// If it is ahead, that only sends writes back to be dated again.
-func (f *Front) requestTime() cluster.Millis { return max(f.time, f.Sampled, f.Unstepped) }
 
 // Due returns when the front next has work of its own, and whether it wants every tick until then.
 func (f *Front) Due() (at time.Duration, alert bool) {

@@ -42,7 +42,7 @@ func (l *Leader) Resign() {
 func (l *Leader) Open() {
 	l.tip = new(l.shard.ledger.clone())
 	l.shard.clock.Skip(l.tip.Time)
-	l.sent.note(l.front.requestTime()) // for the writes that earlier leaders took
+	l.sent.note(l.front.time) // for the writes that earlier leaders took
 	l.inheritTransactions()
 	l.shard.RetryHeld()
 }

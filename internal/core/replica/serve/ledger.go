@@ -94,7 +94,7 @@ func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 // all five replicas would keep its last replies until its next write.
 func (l *Leader) ForgetReplies() {
 	f := l.front
-	if l.takesOwnWrites() && !l.claimed.holdsBack(f.expiry) && l.tip.Memory() > int(f.Memory.Remembered)/2/f.host.Len() && l.tip.AnyExpired(f.expiry) {
-		l.openBatch(f.expiry)
+	if l.takesOwnWrites() && !l.claimed.holdsBack(f.time) && l.tip.Memory() > int(f.Memory.Remembered)/2/f.host.Len() && l.tip.AnyExpired(f.time) {
+		l.openBatch(f.time)
 	}
 }

@@ -94,7 +94,7 @@ func (l *Leader) queueOrYield(q *request, row []byte, wait bool) {
 		return
 	}
 	if q.wait == nil {
-		if q.wait = (&lockWait{rank: wire.RankAt(l.front.time, 0)}); q.step != nil {
+		if q.wait = (&lockWait{rank: wire.RankAt(l.front.time+l.front.lead, 0)}); q.step != nil {
 			q.wait.rank = q.step.Rank
 		}
 	}

@@ -44,8 +44,8 @@ func (l *Leader) overtaken(q *request) bool {
 	if q.Sent == 0 {
 		return false
 	}
-	now, group := l.front.requestTime(), &l.front.sent[q.TagGroup%wire.TagGroups]
-	// The time falls when a jump is mended. Notes from the future would send back every slow write until it had caught up.
+	now, group := l.front.time, &l.front.sent[q.TagGroup%wire.TagGroups]
+	// The time falls when a fast counter is corrected. Notes from the future would send back every slow write until it had caught up.
 	*group, l.sent = min(*group, now), sentInShard{min(l.sent.anyKey, now), min(l.sent.all, now)}
 	latest := l.sent.all
 	if q.TagGroup != 0 {
@@ -56,7 +56,7 @@ func (l *Leader) overtaken(q *request) bool {
 
 // noteSent takes in a write that has its place in the log.
 func (l *Leader) noteSent(q *request) {
-	sent := min(q.Sent, l.front.requestTime()) // or one clock that is ahead would send everybody's writes back
+	sent := min(q.Sent, l.front.time) // or one clock that is ahead would send everybody's writes back
 	if q.TagGroup == 0 {
 		l.sent.note(sent)
 	} else {
@@ -70,7 +70,7 @@ func (l *Leader) sendBack(q *request) {
 	if q.claim != nil {
 		f.returned = append(f.returned, gains{q.from, q.Seq, q.lane, q.rows, q.lost, f.now, q.claim})
 	}
-	f.reply(q, wire.Reply{Status: wire.Overtaken, Term: l.term, Time: f.requestTime()})
+	f.reply(q, wire.Reply{Status: wire.Overtaken, Term: l.term, Time: f.time})
 }
 
 // restore gives a new attempt what its last one had.

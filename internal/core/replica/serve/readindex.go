@@ -28,7 +28,7 @@ func (l *Leader) Confirmed(confirmed func(round uint64) bool) {
 	for known := uint64(0); len(l.reads) > 0 && (l.reads[0].until == known || confirmed(l.reads[0].until)); {
 		known = l.reads[0].until
 		q := l.front.room.take(&l.reads, 0)
-		l.evaluateRead(&q, l.front.expiry)
+		l.evaluateRead(&q, l.front.time)
 	}
 }
 

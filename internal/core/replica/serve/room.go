@@ -116,7 +116,7 @@ func (f *Front) overdue(q *request) bool {
 // carrying reports whether a request is a large write in the log that its gateway still waits for.
 // To give up on it would only have it sent again.
 func (f *Front) carrying(q *request) bool {
-	return q.place == unsaved && q.Write && q.large() && f.requestTime() <= q.Deadline.Add(carrySlack)
+	return q.place == unsaved && q.Write && q.large() && f.time <= q.Deadline.Add(carrySlack)
 }
 
 // expire gives up on the overdue requests at the head of a line, and reports whether there were any.

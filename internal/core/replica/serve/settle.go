@@ -38,7 +38,7 @@ type settleTimer struct {
 func (l *Leader) inheritTransactions() {
 	for _, txn := range l.tip.Txns.All() {
 		l.restartPatience(txn.ID)
-		age := l.front.time.Sub(cluster.Millis(txn.Birth))
+		age := (l.front.time + l.front.lead).Sub(cluster.Millis(txn.Birth))
 		t, spent := l.settling.timers[txn.ID], min(max(age, 0), txn.Patience*3/4)
 		t.overdue, t.next = t.overdue-spent, t.next-spent
 	}

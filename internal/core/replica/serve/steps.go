@@ -73,17 +73,17 @@ func (l *Leader) endStepWith(q *request, ruling *txns.Ruling, evaluated []byte) 
 		l.proposeIfFull()
 		return
 	}
-	l.openBatch(l.front.expiry)
-	reply := l.tip.Txns.Reply(ruling, l.front.time, evaluated)
+	l.openBatch(l.front.time)
+	reply := l.tip.Txns.Reply(ruling, l.front.time+l.front.lead, evaluated)
 	kept := reply
 	if len(evaluated) > keptPrepareBytes && ruling.Outcome == wire.StepDone {
-		kept = l.tip.Txns.Reply(&txns.Ruling{Outcome: wire.StepRepeated}, l.front.time, nil)
+		kept = l.tip.Txns.Reply(&txns.Ruling{Outcome: wire.StepRepeated}, l.front.time+l.front.lead, nil)
 	}
 	l.recordReply(q, reply, kept)
 }
 
 func (l *Leader) logStep(s *wire.Step) {
-	l.openBatch(l.front.expiry)
+	l.openBatch(l.front.time)
 	l.batch = entry.AppendStep(l.batch, s)
 	l.tip.Txns = l.tip.Txns.Apply(s, l.last+1)
 	l.noteLocks(s.Locks)

@@ -79,7 +79,7 @@ func TestTheThrottleKeepsOrderAndRateAndHoldsNothingForLong(t *testing.T) {
 			}
 		}
 		for node.rate = c.rate; f.now < start+c.after; {
-			f.Advance(f.now+TickInterval, 0, 0)
+			f.Advance(f.now+TickInterval, cluster.Moment{})
 			f.ReleaseWrites()
 			f.Out.Flush()
 		}
@@ -102,7 +102,7 @@ func TestASmallWritePassesLargeOnesAtTheThrottle(t *testing.T) {
 		f.offer(&request{Request: wire.Request{Seq: seq, Write: true, Body: make([]byte, size)}, arrived: start})
 	}
 	f.offer(&request{Request: wire.Request{Seq: small, Write: true}, arrived: start})
-	f.Advance(start+2*TickInterval, 0, 0)
+	f.Advance(start+2*TickInterval, cluster.Moment{})
 	f.ReleaseWrites()
 	if f.Out.Flush(); len(node.answered) == 0 || node.answered[0] != small {
 		t.Fatalf("let go: %v", node.answered)

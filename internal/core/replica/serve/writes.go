@@ -86,7 +86,7 @@ func (l *Leader) write(q *request) {
 // prepareRequest sets up a call for a request that is to see the end of the log, and returns what to evaluate.
 func (l *Leader) prepareRequest(q *request, call *eval.Call) (body []byte) {
 	l.prepareWrite(call)
-	call.Writable, call.Start, call.Outwaited = q.Write, q.Start, q.wait != nil && q.wait.outwaited
+	call.Writable, call.Outwaited = q.Write, q.wait != nil && q.wait.outwaited
 	if q.step != nil {
 		call.Owner = txns.Owner(q.step.ID)
 		return l.rule(q).Evaluate
@@ -114,11 +114,13 @@ func (l *Leader) admitsWrite(q *request) bool {
 		l.shard.hold(q)
 	case l.shard.group.Config().Parked() && !despiteSeal:
 		l.shard.refuse(q, wire.Parked)
+	case l.front.unsure && !despiteSeal: // its deadline may have passed, and a lifetime would begin too early
+		l.shard.hold(q)
 	case abandoned || q.Deadline < l.shardTime():
 		l.refuseByTime(q, wire.Late)
-	case q.Lapses != 0 && q.Lapses < l.front.requestTime(): // which runs on while the log's time stands still
-		l.front.reply(q, wire.Reply{Status: wire.Lapsed, Term: l.term, Time: l.front.requestTime()})
-	case l.early(q):
+	case q.Lapses != 0 && q.Lapses < l.front.time: // which runs on while the log's time stands still
+		l.front.reply(q, wire.Reply{Status: wire.Lapsed, Term: l.term, Time: l.front.time})
+	case q.Sent.Sub(l.shardTime()) > wire.DatingSlack: // it would still be good when its gateway gives it up
 		l.refuseByTime(q, wire.Early)
 	case len(l.batch) == 0 && !despiteSeal && !l.office.Saves():
 		l.shard.refuse(q, wire.Unsafe)
@@ -132,14 +134,7 @@ func (l *Leader) admitsWrite(q *request) bool {
 }
 
 // shardTime is what a write's deadline is judged by.
-func (l *Leader) shardTime() cluster.Millis { return max(l.tip.Time, l.front.requestTime()) }
-
-// early reports whether an attempt is dated so far ahead that it would still be good when its gateway gives it up.
-// The shard's time may only be trailing, so this machine's own clock excuses that, while the attempt is good by that clock too.
-func (l *Leader) early(q *request) bool {
-	ahead, wall := q.Sent.Sub(l.shardTime()), l.front.Wall
-	return ahead > wire.DatingSlack && (q.Sent.Sub(wall) > wire.DatingSlack || cluster.Earliest(q.Deadline, q.Lapses) < wall)
-}
+func (l *Leader) shardTime() cluster.Millis { return max(l.tip.Time, l.front.time) }
 
 func (l *Leader) refuseByTime(q *request, status wire.Status) {
 	l.front.reply(q, wire.Reply{Status: status, Term: l.term, Time: l.shardTime()})
@@ -209,14 +204,13 @@ func (l *Leader) prepareWrite(call *eval.Call) {
 	}
 	l.stamps++
 	l.shard.clock.Pass(l.tip.Told)
-	l.shard.prepareCall(call, l.tip, l.front.expiry)
+	l.shard.prepareCall(call, l.tip, l.front.time)
 	call.Writable, call.Stamp, call.Index = true, (l.last+1)<<16+uint64(l.stamps), l.last
 }
 
 func (s *Shard) prepareCall(call *eval.Call, at *Ledger, now cluster.Millis) {
 	call.Span, call.Now, call.Keys, call.Due = s.span, max(at.Time, now), at.Keys, at.NextExpiry
-	s.clock.Pass(eval.MicrosOf(s.front.Unstepped)) // or an expiry that a script counts from TIME would come early at the mending
-	call.Clock, call.Format = &s.clock, s.front.host.ClusterFormat()
+	call.Clock, call.Lead, call.Format = &s.clock, s.front.lead, s.front.host.ClusterFormat()
 	call.Locks, call.Index, call.Deleted = at.Txns.Locks(), s.group.Applied(), at.deleted
 	call.Stored = s.group.Stored()
 }

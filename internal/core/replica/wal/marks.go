@@ -106,7 +106,7 @@ func (m *Marks) Open(log []disk.LogRecord) (last Mark) {
 	return last
 }
 
-// Time returns the agreed time at which the last batch was written, or zero.
+// Time returns the running time at which the last batch was written, or zero.
 func (m *Marks) Time() cluster.Millis { return cluster.Millis(m.issued >> timeShift) }
 
 // next returns the record that ends a new batch.

@@ -20,8 +20,8 @@ type Shard struct {
 	Rows        *rows.Layer
 	Span        rows.Span
 	Keys, Bytes int64
-	// Start and Format are given to every request.
-	Start  cluster.Millis
+	// Lead and Format are given to every request.
+	Lead   cluster.Millis
 	Format cluster.Format
 	// Last is what the latest request did.
 	Last eval.Call
@@ -42,7 +42,7 @@ func NewShard(hashes cluster.HashRange) *Shard {
 
 func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call {
 	s.stamp++
-	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Format: s.Format, Now: now, Clock: &s.clock, Start: s.Start, Stamp: s.stamp, Keys: s.Keys, Due: s.due, Lane: lane}
+	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Format: s.Format, Now: now, Clock: &s.clock, Lead: s.Lead, Stamp: s.stamp, Keys: s.Keys, Due: s.due, Lane: lane}
 	s.Last.Locks, s.Last.Index, s.Last.Deleted = s.txns.Locks(), s.stamp, s.deleted
 	s.Last.Tx.Begin(rows.Overlay{Top: s.Rows, Base: rows.Empty{}})
 	return &s.Last

@@ -26,7 +26,8 @@ func (c *Cluster) Open() (n int) {
 func (c *Cluster) run(call router.Call) {
 	var again []router.Call
 	c.locks[call.Shard].Lock()
-	s, now := c.shards[call.Shard], cluster.Millis(time.Now().UnixMilli())
+	s := c.shards[call.Shard]
+	now := cluster.Millis(time.Now().UnixMilli()) - s.Lead
 	var reply []byte
 	s.Last.Blocked = nil
 	if step := wire.DecodeStep(call.Body); step == nil {

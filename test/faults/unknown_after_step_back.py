@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""All clocks are corrected back by five minutes, and the operator runs `spotkv trust-clocks`, as the status and the manual advise.
+"""All clocks are corrected back by five minutes.
 The first gateway can reach only one follower, which passes its writes on. That follower is paused for 6 s. The gateway's clients
 get UNKNOWN for SET k old, and then confirm SET k new through a second gateway. Needs skew.py and nft.
 
 Right (docs/gateway.md, "Through another gateway"): a write that got UNKNOWN overwrites none that another gateway confirms.
-Control: the clocks go back just so, but `trust-clocks` is not run.
+Control: the clocks stay as they are.
 """
 from given_up_other_gateway import nft, ports_of
 from lib import *
@@ -18,12 +18,8 @@ def story():
     second, first = fleet.gateway(), Client(free_port())
     fleet.start("first", "gateway", "--listen", f"127.0.0.1:{first.port}", "--seed", fleet.addresses(names))
     save(first, {"warm": "x"})
-    fleet.clocks(-300, *fleet.processes)
-    time.sleep(8)
-    if not CONTROL:
-        say(fleet.command("trust-clocks").stdout.strip())
-    time.sleep(6)
-    say("expiry_held_ms:", fleet.status()["cells"][0].get("expiry_held_ms", 0))
+    fleet.clocks(0 if CONTROL else -300, *fleet.processes)
+    time.sleep(14)
     tried = lost = 0
     for turn in range(2):
         keys, confirmed = [f"k{turn}-{i}" for i in range(20)], []

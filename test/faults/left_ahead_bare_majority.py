@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """All clocks jump an hour ahead for 4 s. All are mended but one, which is not the planner's. Two other machines of the five were killed meanwhile.
-15 s later the operator follows the status and runs `trust-clocks`. Two of the three clocks that run are right. Needs skew.py.
+Two of the three clocks that run are right. Needs skew.py.
 
 Right (docs/guarantees.md): no minority of clocks expires a key early, so keys with half an hour left stay.
 Control: no machine is killed.
@@ -26,10 +26,6 @@ def story():
             fleet.kill(*down)
         fleet.clocks(0, *set(fleet.processes) - {ahead})
         time.sleep(15)
-    say(*[line for line in fleet.command("status").stdout.splitlines() if "clock" in line])
-    need(all(client.insist("GET", key) == b"v" for key in keys), "keys were gone before")
-    done = fleet.command("trust-clocks")
-    say("trust-clocks:", done.returncode, done.stdout, done.stderr)
     time.sleep(3)
     gone = sum(client.insist("GET", key) is None for key in keys)
     expect(not gone, f"{gone} of {len(keys)} keys with 29 minutes left are gone")

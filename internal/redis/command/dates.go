@@ -1,0 +1,100 @@
+package command
+
+import (
+	"math"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+)
+
+// Rows hold expiries in their cell's running time. Commands, payloads and backups have dates, which
+// are eval.Call.Lead ahead of that. Each is converted here, as it comes in or goes out.
+
+// shifted moves an expiry to another scale. Never stays never, and nothing else becomes that.
+func shifted(at, by cluster.Millis) cluster.Millis {
+	if at <= 0 {
+		return at
+	}
+	return max(min(at, math.MaxInt64-max(by, 0))+by, 1)
+}
+
+// shift moves an entry's expiries to another scale. It replaces values, and changes none.
+func (e *Entry) shift(by cluster.Millis) {
+	e.Expiry = shifted(e.Expiry, by)
+	for i := 2; i < len(e.Values) && e.Kind == TimedHashEntry && by != 0; i += 3 {
+		e.Values[i] = TimeValue(shifted(ValueTime(e.Values[i]), by))
+	}
+}
+
+// shifting returns an emit that passes a writer's entries on with their expiries moved.
+func shifting(by cluster.Millis, emit func(*Entry) error) func(*Entry) error {
+	return func(e *Entry) error {
+		moved := *e
+		moved.shift(by)
+		return emit(&moved)
+	}
+}
+
+// LeadArgs is a read that replies with the shard's eval.Call.Lead. It needs Format6, before which that is zero.
+func LeadArgs() Args { return Args{[]byte("_lead")} }
+
+func tellLead(x *request, _ Args) error { return x.integer(int64(x.Lead)) }
+
+// An image may span cells, whose running times can differ by any amount. Shards with the same lead have the same
+// scale, and those like the first share the image's own time, which is the latest of theirs. Any other keeps its own.
+
+// Shifts has how far a shard's time is ahead of an image's, by the shard's first hash. Most are left out, being zero.
+type Shifts map[uint64]cluster.Millis
+
+// At returns one of an image's times on the scale of the shard that starts at a row.
+func (s Shifts) At(first []byte, t cluster.Millis) cluster.Millis {
+	return shifted(t, s[rowHash(first)])
+}
+
+// Told does the same for a reading of TIME, and a shard that starts at a hash.
+func (s Shifts) Told(hash uint64, t eval.Micros) eval.Micros {
+	if t == 0 {
+		return 0
+	}
+	return t + eval.MicrosOf(s[hash])
+}
+
+// setTimes sets the image's own time, and returns the earliest of its shards' on that scale.
+func (m *image) setTimes() (earliest cluster.Millis) {
+	earliest = math.MaxInt64
+	for _, s := range m.shards {
+		if s.lead == m.lead {
+			m.now, earliest = max(m.now, s.now), min(earliest, s.now)
+		}
+	}
+	m.shifts = Shifts{}
+	for _, s := range m.shards {
+		if s.lead != m.lead {
+			m.shifts[s.first] = s.now - m.now
+		}
+	}
+	return earliest
+}
+
+// enter has commands on an image go by the time of the shard with some hash, until they come to another.
+func (x *request) enter(hash uint64) {
+	if m := x.image(); m != nil && len(m.shifts) > 0 {
+		s := m.shardOf(hash)
+		m.shift = m.shifts[s.first]
+		x.Now, x.Lead = m.now+m.shift, s.lead
+	}
+}
+
+// copyAcross copies a hash with expiring fields to a shard whose time is so far ahead.
+func (c *collection) copyAcross(to *head, by cluster.Millis) error {
+	var whole Entry
+	err := c.export(newEntryWriter(c, shifting(by, func(e *Entry) error {
+		whole.Kind, whole.Expiry, whole.Values = e.Kind, e.Expiry, append(whole.Values, e.Values...)
+		return c.x.exceeded()
+	})), func() {})
+	if err != nil {
+		return err
+	}
+	c.x.enter(to.hash)
+	return c.x.saveEntry(to, &whole)
+}

@@ -1,0 +1,48 @@
+package txn
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// The running times of three cells are hours apart, and their dates agree. Nothing that a client sees tells of that.
+func TestCommandsAcrossCellsGoByEachKeysOwnTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 3)
+		keys := w.keysApart(3)
+		w.cluster.Shard(w.shardOf(keys[1])).Lead, w.cluster.Shard(w.shardOf(keys[2])).Lead = 3*3600_000, -2*3600_000
+		for i := range 6 {
+			a, b := keys[i%3], keys[(i%3+1+i/3)%3]
+			script := func(text string, args ...string) Request {
+				return one(append([]string{"eval", text, "2", a, b}, args...)...)
+			}
+			at := strconv.FormatInt(time.Now().UnixMilli()+20_000, 10)
+			w.want(script("redis.call('set', KEYS[1], 'a', 'px', 10000) redis.call('set', KEYS[2], 'b', 'pxat', ARGV[1]) return redis.call('time')[1]+0", at), fmt.Sprint(time.Now().Unix()))
+			w.want(one("pttl", a), "10000")
+			w.want(one("pexpiretime", b), at)
+			w.want(script("return redis.call('pttl', KEYS[1]) + redis.call('pttl', KEYS[2]) + redis.call('exists', KEYS[1], KEYS[2])"), "30002")
+			time.Sleep(10 * time.Second)
+			w.want(script("return redis.call('exists', KEYS[1], KEYS[2])"), "1")
+			w.want(one("rename", b, a), `+"OK"`)
+			w.want(one("pexpiretime", a), at)
+
+			w.want(one("hset", b, "f", "1", "g", "2"), "2")
+			w.want(one("hpexpire", b, "5000", "fields", "1", "f"), "*[1]")
+			w.want(one("pexpire", b, "7000"), "1")
+			w.want(one("copy", b, a, "replace"), "1")
+			w.want(one("hpttl", a, "fields", "2", "f", "g"), "*[5000 -1]")
+			w.want(one("pttl", a), "7000")
+			w.want(one("restore", a, "0", string(w.value(one("dump", b)).Text), "replace"), `+"OK"`)
+			w.want(one("hpttl", a, "fields", "1", "f"), "*[5000]")
+
+			// A date that is past is no "never", and the last one does not wrap round.
+			w.want(one("set", a, "v", "pxat", "1"), `+"OK"`)
+			w.want(one("set", b, "v", "pxat", "9223372036854775807"), `+"OK"`)
+			w.want(one("del", a, b), "1")
+		}
+		w.settled()
+	})
+}
