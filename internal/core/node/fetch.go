@@ -38,6 +38,10 @@ var ErrBusy = errors.New("the source is busy")
 
 // fetches is the node's queue of snapshots to receive.
 type fetches struct {
+	*site
+	space  *space
+	pacing pacing
+
 	queue []*fetch
 	next  time.Duration
 	// busyUntil has the sources that have lately refused a routine snapshot for that reason.
@@ -63,22 +67,21 @@ type fetch struct {
 func (f *fetch) class() wire.Class { return wire.ClassOf(f.Urgency, len(f.Sources)) }
 
 // onFetch queues a snapshot, or brings its order up to date.
-func (n *Node) onFetch(leader cluster.NodeID, order *wire.Fetch) {
-	q := &n.fetches
+func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 	if i := slices.IndexFunc(q.queue, func(f *fetch) bool { return f.Shard == order.Shard }); i >= 0 {
-		if f := q.queue[i]; f.yieldsTo(order, n.now.Mono) {
+		if f := q.queue[i]; f.yieldsTo(order, q.now.Mono) {
 			if order.Replica != f.Replica || order.Urgency != f.Urgency || !slices.Equal(order.Sources, f.Sources) {
 				q.next = 0 // most orders only repeat the last, and a long queue gets hundreds a second
 			}
-			f.Fetch, f.ordered = *order, n.now.Mono
+			f.Fetch, f.ordered = *order, q.now.Mono
 		}
 		return
 	}
-	switch wanted := n.host.Wants(order); {
-	case wanted && (n.host.Replica(order.Shard) != nil || n.hasRoomFor(order.Bytes)):
-		q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: n.now.Mono}), 0
-	case wanted || (order.Replica == cluster.Salvaged && !replica.Covers(n.host, order)):
-		n.out.Shard(n.roster.Contact(leader), &wire.ShardMessage{Kind: wire.Missing, Reject: true, Shard: order.Shard, From: order.Replica, To: order.Leader})
+	switch wanted := q.host.Wants(order); {
+	case wanted && (q.host.Replica(order.Shard) != nil || q.hasRoomFor(order.Bytes)):
+		q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: q.now.Mono}), 0
+	case wanted || (order.Replica == cluster.Salvaged && !replica.Covers(q.host, order)):
+		q.out.Shard(q.roster.Contact(leader), &wire.ShardMessage{Kind: wire.Missing, Reject: true, Shard: order.Shard, From: order.Replica, To: order.Leader})
 	}
 }
 
@@ -92,25 +95,23 @@ func (f *fetch) yieldsTo(order *wire.Fetch, now time.Duration) bool {
 	return (f.Replica == cluster.Salvaged && better) || now-f.ordered > fetchExpiry/2
 }
 
-func (n *Node) hasRoomFor(bytes int64) bool {
-	for _, f := range n.fetches.queue {
+func (q *fetches) hasRoomFor(bytes int64) bool {
+	for _, f := range q.queue {
 		bytes += f.Bytes
 	}
-	return bytes <= n.room()
+	return bytes <= q.space.room()
 }
 
-// tickFetches keeps the most urgent snapshots running.
-func (n *Node) tickFetches() time.Duration {
-	n.timeRequests()
-	n.mends.tick()
-	q := &n.fetches
-	if n.now.Mono < q.next {
+// tick keeps the most urgent snapshots running.
+func (q *fetches) tick() time.Duration {
+	q.timeRequests()
+	if q.now.Mono < q.next {
 		return q.next
 	}
 	q.next = never
 	q.queue = slices.DeleteFunc(q.queue, func(f *fetch) bool {
-		unwanted := n.now.Mono-f.ordered > fetchExpiry || !n.host.Wants(&f.Fetch)
-		orphaned := n.now.Mono-f.started < youngFetch && !slices.Contains(f.Sources, f.source)
+		unwanted := q.now.Mono-f.ordered > fetchExpiry || !q.host.Wants(&f.Fetch)
+		orphaned := q.now.Mono-f.started < youngFetch && !slices.Contains(f.Sources, f.source)
 		switch {
 		case unwanted || orphaned:
 			f.stop()
@@ -120,14 +121,14 @@ func (n *Node) tickFetches() time.Duration {
 		}
 		return unwanted && f.transfer == nil
 	})
-	maps.DeleteFunc(q.busyUntil, func(_ cluster.NodeID, until time.Duration) bool { return n.now.Mono >= until })
-	n.steer()
+	maps.DeleteFunc(q.busyUntil, func(_ cluster.NodeID, until time.Duration) bool { return q.now.Mono >= until })
+	q.steer()
 	slices.SortStableFunc(q.queue, func(a, b *fetch) int {
 		return cmp.Or(cmp.Compare(a.class(), b.class()), a.Urgency.Compare(b.Urgency))
 	})
 	for _, f := range q.queue {
-		q.next = min(q.next, n.now.Mono+move.OrderInterval)
-		if f.transfer == nil && n.now.Mono < f.notBefore {
+		q.next = min(q.next, q.now.Mono+move.OrderInterval)
+		if f.transfer == nil && q.now.Mono < f.notBefore {
 			q.next = min(q.next, f.notBefore)
 		}
 	}
@@ -141,8 +142,8 @@ func (n *Node) tickFetches() time.Duration {
 		count(f)
 	}
 	for _, f := range q.queue {
-		if f.transfer == nil && n.now.Mono >= f.notBefore && running[f.class()] < maxFetches {
-			n.startFetch(f)
+		if f.transfer == nil && q.now.Mono >= f.notBefore && running[f.class()] < maxFetches {
+			q.startFetch(f)
 			count(f)
 		}
 	}
@@ -156,38 +157,37 @@ func (f *fetch) stop() {
 	}
 }
 
-func (n *Node) startFetch(f *fetch) {
-	f.tried, f.runsAs = cmp.Or(f.tried, n.now.Mono), f.class()
-	source, ok := n.chooseSource(f)
+func (q *fetches) startFetch(f *fetch) {
+	f.tried, f.runsAs = cmp.Or(f.tried, q.now.Mono), f.class()
+	source, ok := q.chooseSource(f)
 	if !ok {
-		n.putOff(f)
+		q.putOff(f)
 		return
 	}
-	f.source, f.started = source.ID, n.now.Mono
-	request := wire.SnapshotRequest{Cluster: n.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: f.MinIndex,
+	f.source, f.started = source.ID, q.now.Mono
+	request := wire.SnapshotRequest{Cluster: q.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: f.MinIndex,
 		Class: f.runsAs, Urgency: f.Urgency, Bytes: f.Bytes, Tail: f.Replica == cluster.Salvaged}
-	f.transfer = n.env.Fetcher.Fetch(source, request, func(c Fetched, err error) {
+	f.transfer = q.env.Fetcher.Fetch(source, request, func(c Fetched, err error) {
 		if err == nil {
-			if err = n.host.Install(&f.Fetch, c.State, c.Rows); err != nil {
+			if err = q.host.Install(&f.Fetch, c.State, c.Rows); err != nil {
 				c.Rows.Discard()
 			}
 		}
 		if err == nil {
-			n.countSnapshot(f.Bytes, source.Zone)
+			q.countSnapshot(f.Bytes, source.Zone)
 		}
-		n.endFetch(f, &source, err)
+		q.endFetch(f, &source, err)
 	})
 }
 
 // putOff ends a round in which no source was left to try, unless one is only busy.
-func (n *Node) putOff(f *fetch) {
-	q := &n.fetches
+func (q *fetches) putOff(f *fetch) {
 	if i := slices.IndexFunc(f.Sources, func(id cluster.NodeID) bool { return q.shuns(f, id) }); i >= 0 {
 		q.next = min(q.next, q.busyUntil[f.Sources[i]])
 		return
 	}
 	f.failed, f.rounds = nil, f.rounds+1
-	f.notBefore = n.now.Mono + min(time.Duration(f.rounds)*fetchRetry, move.OrderInterval)
+	f.notBefore = q.now.Mono + min(time.Duration(f.rounds)*fetchRetry, move.OrderInterval)
 	q.next = min(q.next, f.notBefore)
 }
 
@@ -196,20 +196,17 @@ func (q *fetches) shuns(f *fetch, source cluster.NodeID) bool {
 	return f.class() == wire.RoutineMove && q.busyUntil[source] != 0
 }
 
-func (n *Node) endFetch(f *fetch, source *cluster.Machine, err error) {
-	switch q := &n.fetches; {
+func (q *fetches) endFetch(f *fetch, source *cluster.Machine, err error) {
+	switch {
 	case err == nil || f.cancelled:
 		delete(q.busyUntil, source.ID) // it has room for one more
 	case f.runsAs == wire.RoutineMove && errors.Is(err, ErrBusy):
-		if q.busyUntil == nil {
-			q.busyUntil = map[cluster.NodeID]time.Duration{}
-		}
-		q.busyUntil[source.ID] = n.now.Mono + busyPause
+		q.busyUntil[source.ID] = q.now.Mono + busyPause
 	default:
-		n.env.Log.Debug("snapshot failed", "shard", f.Shard, "source", source.Name, "error", err)
+		q.env.Log.Debug("snapshot failed", "shard", f.Shard, "source", source.Name, "error", err)
 		f.failed = append(f.failed, source.ID)
 	}
-	f.transfer, f.cancelled, n.fetches.next = nil, false, 0
+	f.transfer, f.cancelled, q.next = nil, false, 0
 }
 
 // patient reports whether a snapshot would still rather wait than use a source that it does not prefer.
@@ -223,38 +220,38 @@ func (f *fetch) patient(now time.Duration) bool {
 // chooseSource picks at random among the best sources not yet tried: not about to vanish,
 // and then in this zone, since traffic between zones is scarce and paid for. A pace that
 // requests would feel puts a doomed source before that, since they have left it.
-func (n *Node) chooseSource(f *fetch) (source cluster.Machine, ok bool) {
+func (q *fetches) chooseSource(f *fetch) (source cluster.Machine, ok bool) {
 	const near, idle, lasting = 1, 1.5, 3
-	felt := f.class() == wire.Repair && n.pacing.told > scheduler.SpareRate
-	patient := f.patient(n.now.Mono)
+	felt := f.class() == wire.Repair && q.pacing.told > scheduler.SpareRate
+	patient := f.patient(q.now.Mono)
 	best, least := -1.0, 0.0
 	for _, id := range f.Sources {
-		p := n.roster.Get(id)
-		if p.Silent() || p == n.roster.Self() {
+		p := q.roster.Get(id)
+		if p.Silent() || p == q.roster.Self() {
 			continue
 		}
-		score := n.env.Rand.Float64() / 2
+		score := q.env.Rand.Float64() / 2
 		if felt && p.Doomed() {
 			score += idle
-		} else if p.Zone == n.roster.Self().Zone {
+		} else if p.Zone == q.roster.Self().Zone {
 			score += near
 		}
-		if !p.Ailing && (!p.Doomed() || p.Deadline.Sub(n.time) > 2*time.Second) {
+		if !p.Ailing && (!p.Doomed() || p.Deadline.Sub(q.time) > 2*time.Second) {
 			score += lasting
 		}
 		if patient && score >= near+lasting {
 			least = near + lasting
 		}
-		if score > best && !slices.Contains(f.failed, id) && !n.fetches.shuns(f, id) {
+		if score > best && !slices.Contains(f.failed, id) && !q.shuns(f, id) {
 			best, source = score, p.Machine
 		}
 	}
 	return source, best >= least
 }
 
-func (n *Node) countSnapshot(bytes int64, from cluster.ZoneID) {
-	n.fetches.received.Bytes += bytes
-	if from != n.Self().Zone {
-		n.fetches.received.FromOtherZones += bytes
+func (q *fetches) countSnapshot(bytes int64, from cluster.ZoneID) {
+	q.received.Bytes += bytes
+	if from != q.Self().Zone {
+		q.received.FromOtherZones += bytes
 	}
 }

@@ -50,8 +50,8 @@ func TestOnlyAYoungCopyLeavesASourceThatItsLeaderHasGivenUp(t *testing.T) {
 		fetcher := &stuckFetcher{}
 		n := fetchingNode(t, fetcher)
 		for _, source := range []cluster.NodeID{2, 3} {
-			n.onFetch(source, &wire.Fetch{Replica: 9, Sources: []cluster.NodeID{source}})
-			n.tickFetches()
+			n.fetches.onFetch(source, &wire.Fetch{Replica: 9, Sources: []cluster.NodeID{source}})
+			n.fetches.tick()
 			n.now.Mono += age
 		}
 		if !slices.Equal(fetcher.sources, want) {
@@ -64,8 +64,8 @@ func TestAStandbyThatBecomesARepairKeepsWhatHasArrived(t *testing.T) {
 	fetcher := &stuckFetcher{}
 	n := fetchingNode(t, fetcher)
 	for safe, want := range []wire.Class{wire.RoutineMove, wire.Repair, wire.UrgentRepair} {
-		n.onFetch(2, &wire.Fetch{Replica: 9, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor - safe}, Sources: []cluster.NodeID{2}})
-		if n.tickFetches(); len(fetcher.sources) != 1 || fetcher.last.class != want {
+		n.fetches.onFetch(2, &wire.Fetch{Replica: 9, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor - safe}, Sources: []cluster.NodeID{2}})
+		if n.fetches.tick(); len(fetcher.sources) != 1 || fetcher.last.class != want {
 			t.Errorf("it has started %d times and has class %d, want once and %d", len(fetcher.sources), fetcher.last.class, want)
 		}
 	}
@@ -85,9 +85,9 @@ func TestAFastRepairComesFromTheMachineThatIsLeaving(t *testing.T) {
 		fetcher := &stuckFetcher{}
 		n := fetchingNode(t, fetcher)
 		n.roster.Merge([]cluster.Machine{{ID: neighbour, Version: 9, Zone: "b"}, {ID: doomed, Version: 9, Zone: "a", Deadline: n.time.Add(c.notice)}})
-		n.onPace(&wire.Pace{Rate: c.pace})
-		n.onFetch(neighbour, &wire.Fetch{Replica: 9, Urgency: wire.Urgency{Safe: 4}, Sources: []cluster.NodeID{neighbour, doomed}})
-		if n.tickFetches(); !slices.Equal(fetcher.sources, []cluster.NodeID{c.want}) {
+		n.fetches.onPace(&wire.Pace{Rate: c.pace})
+		n.fetches.onFetch(neighbour, &wire.Fetch{Replica: 9, Urgency: wire.Urgency{Safe: 4}, Sources: []cluster.NodeID{neighbour, doomed}})
+		if n.fetches.tick(); !slices.Equal(fetcher.sources, []cluster.NodeID{c.want}) {
 			t.Errorf("%s: the sources are %v, want %v", name, fetcher.sources, c.want)
 		}
 	}
@@ -101,7 +101,7 @@ func TestAVoterThatFellBehindIsRepairedAsFastAsALostOne(t *testing.T) {
 		want   float64
 	}{{5, 5e6}, {10, 10e6}, {1, 10e6}, {0, 0}, {2, 2e6}} {
 		n.fetches.queue = slices.Repeat([]*fetch{{Fetch: wire.Fetch{Bytes: 10e6, Urgency: wire.Urgency{Safe: 4}}}}, step.queued)
-		if n.steer(); pace != step.want {
+		if n.fetches.steer(); pace != step.want {
 			t.Errorf("step %d: %d0 MB are paced at %.1f MB/s, want %.1f", i, step.queued, pace/1e6, step.want/1e6)
 		}
 	}
@@ -110,11 +110,11 @@ func TestAVoterThatFellBehindIsRepairedAsFastAsALostOne(t *testing.T) {
 func TestThePlannersPaceCoversOnlyNewReplicas(t *testing.T) {
 	n, pace := fetchingNode(t, nil), 0.0
 	n.env.Steer = func(rate float64) { pace = rate }
-	n.onPace(&wire.Pace{Rate: 1e6})
+	n.fetches.onPace(&wire.Pace{Rate: 1e6})
 	for shard := range cluster.ShardID(2) { // it holds the first
 		n.fetches.queue = append(n.fetches.queue, &fetch{Fetch: wire.Fetch{Shard: shard, Bytes: 100e6, Urgency: wire.Urgency{Safe: 4}}})
 	}
-	if n.steer(); pace != 11e6 {
+	if n.fetches.steer(); pace != 11e6 {
 		t.Errorf("the pace is %.1f MB/s, want the planner's 1 and 10 for the voter that lags", pace/1e6)
 	}
 }
@@ -142,13 +142,13 @@ func TestRoutineSnapshotsLeaveTheirZoneOnlyIfItFailsThem(t *testing.T) {
 		n.host.Spec.Shards = shards
 		n.roster.Merge([]cluster.Machine{{ID: neighbour, Version: 9, Zone: "b"}, {ID: far, Version: 9, Zone: "a"}})
 		for step := range seconds * 1000 {
-			n.onFetch(far, &wire.Fetch{Shard: cluster.ShardID(step % shards), Replica: 9,
+			n.fetches.onFetch(far, &wire.Fetch{Shard: cluster.ShardID(step % shards), Replica: 9,
 				Urgency: wire.Urgency{Safe: cluster.ReplicationFactor}, Sources: []cluster.NodeID{neighbour, far}})
 			for _, answer := range sources.pending {
 				answer()
 			}
 			sources.pending = nil
-			n.tickFetches()
+			n.fetches.tick()
 			n.now.Mono += time.Millisecond
 		}
 		switch busy, pauses := errors.Is(answer, ErrBusy), int(seconds*time.Second/busyPause); {
@@ -166,15 +166,15 @@ func TestASourceThatWasBusyIsAskedAgainOnceItHasRoom(t *testing.T) {
 	n := fetchingNode(t, sources)
 	n.host.Spec.Shards = 2
 	for shard := range cluster.ShardID(2) {
-		n.onFetch(source, &wire.Fetch{Shard: shard, Replica: 9, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor}, Sources: []cluster.NodeID{source}})
+		n.fetches.onFetch(source, &wire.Fetch{Shard: shard, Replica: 9, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor}, Sources: []cluster.NodeID{source}})
 	}
-	n.tickFetches()
+	n.fetches.tick()
 	first, second := n.fetches.queue[0], n.fetches.queue[1]
-	n.endFetch(second, &cluster.Machine{ID: source}, ErrBusy)
-	n.tickFetches()
+	n.fetches.endFetch(second, &cluster.Machine{ID: source}, ErrBusy)
+	n.fetches.tick()
 	waited := second.transfer == nil
-	n.endFetch(first, &cluster.Machine{ID: source}, nil)
-	n.tickFetches()
+	n.fetches.endFetch(first, &cluster.Machine{ID: source}, nil)
+	n.fetches.tick()
 	if !waited || second.transfer == nil {
 		t.Errorf("the refused snapshot waited: %t; and started when the other ended: %t", waited, second.transfer != nil)
 	}

@@ -147,7 +147,8 @@ func (f *founding) create(order *wire.Create) (*wire.Welcome, error) {
 // tens of MB, which would overrun the seed's link if sent at once.
 func (f *founding) tick() time.Duration {
 	if f.founders != nil && f.now.Mono-f.at > foundingFor {
-		f.founders, f.standbys, f.welcomed, f.untold, f.keeper.stale = nil, false, nil, 0, true
+		f.founders, f.standbys, f.untold, f.keeper.stale = nil, false, 0, true
+		clear(f.welcomed)
 	}
 	if f.untold > 0 && f.now.Mono >= f.nextWelcome {
 		welcome := f.welcome(f.founders, cluster.CellID(int(f.spec.Cells)-f.untold))
@@ -201,9 +202,6 @@ func (f *founding) answerFounder(m cluster.Machine) bool {
 func (f *founding) welcomeAgain(m cluster.Machine, cell cluster.CellID) {
 	if f.now.Mono-max(f.at, f.welcomed[m.ID]) < time.Duration(len(f.founders))*welcomeCost {
 		return
-	}
-	if f.welcomed == nil {
-		f.welcomed = map[cluster.NodeID]time.Duration{}
 	}
 	f.welcomed[m.ID] = f.now.Mono
 	f.out.Control(m.Contact(), f.welcome(f.founders, cell))

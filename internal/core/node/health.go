@@ -133,10 +133,10 @@ func (n *Node) tickHealth() {
 	if n.now.Mono-n.inquiry.began >= provenAfter && self.Restarted() {
 		n.roster.Announce(func(m *cluster.Machine) { m.SetRestarted(false) })
 	}
-	n.tickSpace()
+	n.space.tick()
 	n.probeDisk()
 	shortage := n.env.Disk.Shortage()
-	ailing := n.hung() || n.outOfSpace() || shortage != nil
+	ailing := n.hung() || n.space.outOfSpace() || shortage != nil
 	if deadline.Sub(self.Deadline).Abs() <= time.Second/2 {
 		h.accurate = n.now.Mono
 	}

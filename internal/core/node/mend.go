@@ -132,9 +132,6 @@ func (q *mends) endMend(err error) {
 		delete(q.failed, shard)
 		return
 	}
-	if q.failed == nil {
-		q.failed = map[cluster.ShardID]setback{}
-	}
 	pause := min(max(2*q.failed[shard].pause, leastMendPause), mostMendPause)
 	q.failed[shard] = setback{pause, q.now.Mono + pause}
 	q.env.Log.Warn("could not mend a damaged replica; it is kept as it is", "shard", shard, "error", err, "next_try", pause)

@@ -15,9 +15,6 @@ func (c *cells) heedRow(row *cluster.CellSummary) {
 	c.roster.Require(row.Required)
 	c.roster.Merge(row.FencedMachines())
 	for _, id := range row.Fenced {
-		if c.fenced == nil {
-			c.fenced = map[cluster.NodeID]cluster.CellID{}
-		}
 		c.fenced[id] = row.Cell
 	}
 }

@@ -22,18 +22,18 @@ type pacing struct {
 	roundEnds time.Duration
 }
 
-func (n *Node) onPace(pace *wire.Pace) {
-	n.pacing.planned, n.pacing.plannedEnds, n.fetches.next = float64(pace.Rate), n.now.Mono+paceLife, 0
+func (q *fetches) onPace(pace *wire.Pace) {
+	q.pacing.planned, q.pacing.plannedEnds, q.next = float64(pace.Rate), q.now.Mono+paceLife, 0
 }
 
 // steer works out the pace, and tells the scheduler of a change. The planner's covers the new replicas that it
 // has ordered, unless it is down. Other repairs, as of a voter that has fallen behind, get as long as a loss
 // without notice. That goes by their peak: a tenth of what is left would never end.
-func (n *Node) steer() {
-	p := &n.pacing
-	planned, bytes := n.now.Mono < p.plannedEnds, int64(0)
-	for _, f := range n.fetches.queue {
-		if f.class() != wire.RoutineMove && (!planned || n.host.Replica(f.Shard) != nil) {
+func (q *fetches) steer() {
+	p := &q.pacing
+	planned, bytes := q.now.Mono < p.plannedEnds, int64(0)
+	for _, f := range q.queue {
+		if f.class() != wire.RoutineMove && (!planned || q.host.Replica(f.Shard) != nil) {
 			bytes += f.Bytes
 		}
 	}
@@ -44,19 +44,19 @@ func (n *Node) steer() {
 	if planned {
 		pace += p.planned
 	}
-	if pace != p.told && n.env.Steer != nil {
-		n.env.Steer(pace)
+	if pace != p.told && q.env.Steer != nil {
+		q.env.Steer(pace)
 	}
 	p.told = pace
 }
 
 // timeRequests lets the scheduler see whether requests feel the snapshots. It needs no wake-up of its own, since reports are as frequent.
-func (n *Node) timeRequests() {
-	if n.now.Mono < n.pacing.roundEnds {
+func (q *fetches) timeRequests() {
+	if q.now.Mono < q.pacing.roundEnds {
 		return
 	}
-	n.pacing.roundEnds = n.now.Mono.Truncate(scheduler.RequestRound) + scheduler.RequestRound
-	if waits := n.host.Serving.TakeWaits(); n.env.TimeRequests != nil {
-		n.env.TimeRequests(waits)
+	q.pacing.roundEnds = q.now.Mono.Truncate(scheduler.RequestRound) + scheduler.RequestRound
+	if waits := q.host.Serving.TakeWaits(); q.env.TimeRequests != nil {
+		q.env.TimeRequests(waits)
 	}
 }

@@ -60,7 +60,7 @@ func (n *Node) onRelay(sender cluster.NodeID, relay *wire.Relay) {
 		n.receiveCommand(relay.From, relay.Drain)
 		return
 	} else if relay.MapQuery != nil || relay.SetStandbys != nil {
-		n.relaying.noteDetour(relay.From, sender)
+		n.relaying.detours[relay.From] = detour{sender, n.now.Mono}
 		n.receiveControl(&wire.Header{From: relay.From}, relay.Unwrap())
 		return
 	} else if m := relay.Applicant; m != nil {
@@ -72,7 +72,8 @@ func (n *Node) onRelay(sender cluster.NodeID, relay *wire.Relay) {
 		return
 	}
 	wasInTouch := n.relaying.inTouch(from)
-	if n.relaying.noteDetour(from.ID, sender); !wasInTouch {
+	n.relaying.detours[from.ID] = detour{sender, n.now.Mono}
+	if !wasInTouch {
 		n.env.Log.Warn("a machine answers only through another", "machine", from.Name)
 		n.followPlanner()
 	}
@@ -82,13 +83,6 @@ func (n *Node) onRelay(sender cluster.NodeID, relay *wire.Relay) {
 	if c := relay.Unwrap(); c != nil {
 		n.receiveControl(&wire.Header{From: from.ID}, c)
 	}
-}
-
-func (r *relaying) noteDetour(to, via cluster.NodeID) {
-	if r.detours == nil {
-		r.detours = map[cluster.NodeID]detour{}
-	}
-	r.detours[to] = detour{via, r.now.Mono}
 }
 
 // forgetClosed forgets the ways that have closed when the next probes are due, and reports whether there were any.

@@ -26,93 +26,93 @@ const (
 
 // space is what the node last found its replicas to take, in bytes.
 type space struct {
+	*site
 	used, largest        int64
 	measureAt, reclaimAt time.Duration
 	// releasedBy is when the space that routine snapshots held will be back. It is zero while the disk has some to spare.
 	releasedBy time.Duration
 }
 
-func (n *Node) reserve() int64 {
-	return cmp.Or(n.options.ReserveBytes, max(3*int64(n.options.Memory.Checkpoint), leastReserve))
+func (s *space) reserve() int64 {
+	return cmp.Or(s.options.ReserveBytes, max(3*int64(s.options.Memory.Checkpoint), leastReserve))
 }
 
 // outOfSpace reports whether the next write to the disk may fail. Something other
 // than this node must have taken the reserve.
-func (n *Node) outOfSpace() bool { return n.env.Disk.Free() < n.reserve()/8 }
+func (s *space) outOfSpace() bool { return s.env.Disk.Free() < s.reserve()/8 }
 
 // diskSpare leaves room to compact the largest replica, which takes its size again for
 // a moment, and for the garbage that gathers until that is worth it.
-func (n *Node) diskSpare() int64 {
-	return n.env.Disk.Free() - n.reserve() - n.space.largest - n.space.used/disk.RowsPerGarbage
+func (s *space) diskSpare() int64 {
+	return s.env.Disk.Free() - s.reserve() - s.largest - s.used/disk.RowsPerGarbage
 }
 
 // chokes reports whether one more write of any kind but a removal could leave too little to merge the largest
 // replica. Garbage could then only grow. What is left is for the removals, and for the writes that are under way.
-func (n *Node) chokes(already bool) bool {
-	left := n.env.Disk.Free() - n.space.largest - n.host.Unstored()
-	return left < n.reserve()/3 || (already && left < n.reserve()/2)
+func (s *space) chokes(already bool) bool {
+	left := s.env.Disk.Free() - s.largest - s.host.Unstored()
+	return left < s.reserve()/3 || (already && left < s.reserve()/2)
 }
 
 // spare returns how many bytes the replicas may grow by before the machine is full.
-func (n *Node) spare() int64 {
-	if capacity := n.roster.Self().Capacity; capacity > 0 {
-		return min(n.diskSpare(), capacity-capacity/slacksInCapacity-n.space.used)
+func (s *space) spare() int64 {
+	if capacity := s.roster.Self().Capacity; capacity > 0 {
+		return min(s.diskSpare(), capacity-capacity/slacksInCapacity-s.used)
 	}
-	return n.diskSpare()
+	return s.diskSpare()
 }
 
 // margin lies between being full and taking no more snapshots, so that no snapshot stops writes.
-func (n *Node) margin() int64 { return max(n.space.used+n.spare(), 0) / marginsInSpace }
+func (s *space) margin() int64 { return max(s.used+s.spare(), 0) / marginsInSpace }
 
 // limit returns how many bytes of replicas the node would hold in all.
-func (n *Node) limit() int64 { return n.space.used + n.spare() - n.margin() }
+func (s *space) limit() int64 { return s.used + s.spare() - s.margin() }
 
 // room returns how many bytes of snapshots the node would take now. They may be of one
 // replica, and what that has beyond the largest so far counts twice.
-func (n *Node) room() int64 {
-	return min(n.limit()-n.space.used, (n.diskSpare()-n.margin()+n.space.largest)/2)
+func (s *space) room() int64 {
+	return min(s.limit()-s.used, (s.diskSpare()-s.margin()+s.largest)/2)
 }
 
 // awaitsRelease reports whether a disk that has just run short may recover. A snapshot holds on to tables
 // that compaction has replaced, and one without a deadline is not worth refusing writes for.
-func (n *Node) awaitsRelease() bool {
-	s := &n.space
-	if n.diskSpare() >= 0 {
+func (s *space) awaitsRelease() bool {
+	if s.diskSpare() >= 0 {
 		s.releasedBy = 0
 	} else if s.releasedBy == 0 {
-		if s.releasedBy = n.now.Mono; n.env.EndRoutineSends != nil && n.env.EndRoutineSends() {
+		if s.releasedBy = s.now.Mono; s.env.EndRoutineSends != nil && s.env.EndRoutineSends() {
 			s.releasedBy += releaseTime
 		}
 	}
-	return n.now.Mono < s.releasedBy
+	return s.now.Mono < s.releasedBy
 }
 
-// tickSpace tells the cell when the machine becomes full, and when it no longer is.
-func (n *Node) tickSpace() {
-	s, wasFull, wasChoked := &n.space, n.roster.Self().Full, n.roster.Self().Choked()
-	if n.now.Mono < s.measureAt {
+// tick tells the cell when the machine becomes full, and when it no longer is.
+func (s *space) tick() {
+	wasFull, wasChoked := s.roster.Self().Full, s.roster.Self().Choked()
+	if s.now.Mono < s.measureAt {
 		return
 	}
-	s.measureAt = n.now.Mono + spaceInterval
-	s.used, s.largest = n.host.Sizes()
-	n.host.TidyKept(n.diskSpare() < n.margin())
-	n.host.SetRoom(n.diskSpare() - n.margin())
+	s.measureAt = s.now.Mono + spaceInterval
+	s.used, s.largest = s.host.Sizes()
+	s.host.TidyKept(s.diskSpare() < s.margin())
+	s.host.SetRoom(s.diskSpare() - s.margin())
 	// Half a margin keeps a machine at the limit from flooding its cell with news.
-	full := (!n.awaitsRelease() && n.spare() < 0) || (wasFull && n.spare() < n.margin()/2)
-	choked := n.diskSpare() < 0 && n.chokes(wasChoked)
+	full := (!s.awaitsRelease() && s.spare() < 0) || (wasFull && s.spare() < s.margin()/2)
+	choked := s.diskSpare() < 0 && s.chokes(wasChoked)
 	if full = full || choked; full != wasFull || choked != wasChoked {
-		n.env.Log.Warn("space changed", "full", full, "only_removals", choked, "replica_bytes", s.used, "disk_free", n.env.Disk.Free())
-		n.roster.Announce(func(m *cluster.Machine) {
+		s.env.Log.Warn("space changed", "full", full, "only_removals", choked, "replica_bytes", s.used, "disk_free", s.env.Disk.Free())
+		s.roster.Announce(func(m *cluster.Machine) {
 			m.Full = full
 			m.SetChoked(choked)
 		})
 	}
-	if full && n.now.Mono >= s.reclaimAt {
-		s.reclaimAt = n.now.Mono + fullCheckpointInterval
-		n.host.CheckpointSoon()
+	if full && s.now.Mono >= s.reclaimAt {
+		s.reclaimAt = s.now.Mono + fullCheckpointInterval
+		s.host.CheckpointSoon()
 		// The reserve is for dropping replicas, so it is kept for as long as the shards can pass this machine over.
-		if n.outOfSpace() && n.env.SpendReserve != nil && n.host.NeedsAiling() {
-			n.env.SpendReserve()
+		if s.outOfSpace() && s.env.SpendReserve != nil && s.host.NeedsAiling() {
+			s.env.SpendReserve()
 		}
 	}
 }

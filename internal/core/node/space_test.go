@@ -43,7 +43,7 @@ func TestRoutineSnapshotsEndBeforeAMachineIsFull(t *testing.T) {
 	} {
 		n.now.Mono += step.after + spaceInterval
 		d.free, sending = step.free, step.sending
-		if n.tickSpace(); n.Self().Full != step.full || sending {
+		if n.space.tick(); n.Self().Full != step.full || sending {
 			t.Errorf("step %d: full: %t, still sending: %t", i, n.Self().Full, sending)
 		}
 	}
@@ -93,7 +93,7 @@ func TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine(t *testing.
 				p.SilentSince = n.now.Mono - c.silence
 			}
 		}
-		if n.tickSpace(); spent != c.want {
+		if n.space.tick(); spent != c.want {
 			t.Errorf("%s: spent: %t", name, spent)
 		}
 	}
@@ -108,7 +108,7 @@ func TestThePlannerHearsOnlyOfALastingLossOfSpace(t *testing.T) {
 	for ; n.steadyLimit() == before && waited < time.Hour; waited += time.Second {
 		n.now.Mono += time.Second
 	}
-	if waited < spaceSpan || waited > 2*spaceSpan || n.steadyLimit() != n.limit() {
-		t.Errorf("after %v it reports %d of %d bytes", waited, n.steadyLimit(), n.limit())
+	if waited < spaceSpan || waited > 2*spaceSpan || n.steadyLimit() != n.space.limit() {
+		t.Errorf("after %v it reports %d of %d bytes", waited, n.steadyLimit(), n.space.limit())
 	}
 }

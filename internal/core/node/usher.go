@@ -99,9 +99,6 @@ func (u *usher) holdsBack(atlas cluster.Atlas, m *cluster.Machine) bool {
 // waited returns how long a new machine has been kept waiting, and begins to count if this is the first time.
 func (u *usher) waited(id cluster.NodeID) time.Duration {
 	if _, asked := u.held[id]; !asked {
-		if u.held == nil {
-			u.held = map[cluster.NodeID]time.Duration{}
-		}
 		maps.DeleteFunc(u.held, func(_ cluster.NodeID, since time.Duration) bool { return u.now.Mono-since > 2*deathKnownWithin })
 		u.held[id] = u.now.Mono
 	}

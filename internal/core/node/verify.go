@@ -45,9 +45,6 @@ func (q *mends) verifyNext() {
 		}
 		q.reading = true
 		r.Verify(func() {
-			if q.read == nil {
-				q.read = map[cluster.ShardID][]uint64{}
-			}
 			earlier := q.read[shard]
 			q.read[shard], q.reading = append(earlier[max(len(earlier)+1-maxVerifiers, 0):], token), false
 			delete(q.failed, shard) // a source may have returned since
