@@ -87,7 +87,7 @@ type Route struct {
 	Shard cluster.ShardID
 	// Epoch is the version of the configuration that Voters are from, or zero if that is not known.
 	Epoch uint64
-	// Range is the hashes that the shard holds. Zero means those that the cluster's Spec gives it. That is
+	// Range is the hashes that the shard holds. Zero means those that it was founded with. That is
 	// every shard's for now: a release that splits shards keeps the Spec, and says here what has changed.
 	Range cluster.HashRange
 	// Leader led in Term. It may be zero.

@@ -79,7 +79,7 @@ func (n *Node) onWelcome(w *wire.Welcome) {
 	n.keeper.save(nil)
 	// A founder that has restarted since has a new id, and so no part in the placement.
 	if w.Founding {
-		for _, p := range planner.Place(w.Spec, w.Cell, w.Machines, w.Standbys) {
+		for _, p := range planner.Place(w.Spec.ID, n.owners.ShardsIn(w.Cell), w.Cell, w.Machines, w.Standbys) {
 			n.host.Found(p.Shard, p.Config)
 		}
 	}
@@ -90,7 +90,7 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	n.out.Flush() // what was said before joining must not seem to come from a member
 	self := n.Self()
 	self.Cell = cell
-	n.spec, n.out.Header.Cluster = spec, spec.ID
+	n.spec, n.owners, n.out.Header.Cluster = spec, spec.Map(), spec.ID
 	n.founding.waiting, n.joining.next = nil, 0
 	n.beginTable(self, n.now.Mono)
 	n.roster.Merge(machines)
@@ -102,7 +102,7 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	}
 	n.roster.Announce(func(*cluster.Machine) {})
 	n.host = replica.NewHost(replica.Env{
-		Spec: spec, Roster: n.roster, Out: n.out, Disk: n.env.Disk, Evaluator: n.env.Evaluator, FirstKey: n.options.FirstKey,
+		Map: n.owners, Roster: n.roster, Out: n.out, Disk: n.env.Disk, Evaluator: n.env.Evaluator, FirstKey: n.options.FirstKey,
 		Marks: n.env.Marks, Boot: self.Boot, Rand: n.env.Rand, Log: n.env.Log, Spool: n.env.Spool, Memory: n.options.Memory,
 	}, n.now.Mono)
 	n.census.widen = true

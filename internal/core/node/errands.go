@@ -22,7 +22,7 @@ func (n *Node) sendErrands() {
 }
 
 func (n *Node) onErrand(e *wire.Errand) {
-	if !n.spec.Has(e.To) {
+	if !n.owners.Has(e.To) {
 		return
 	}
 	taken, leader := n.host.Serving.TakeErrand(e)
@@ -38,7 +38,7 @@ func (n *Node) onErrand(e *wire.Errand) {
 		n.out.Control(next, passed)
 	}
 	// This node cannot tell which machines of another cell are dead. The first in its row wrote that, so it ran lately.
-	if cell := n.spec.CellOf(e.To); cell != n.Self().Cell {
+	if cell := n.owners.CellOf(e.To); cell != n.Self().Cell {
 		if row := n.cells.atlas[cell].Contacts; len(row) > 0 && row[0].ID != next.ID {
 			n.out.Control(row[0], passed)
 		}
@@ -48,7 +48,7 @@ func (n *Node) onErrand(e *wire.Errand) {
 // towards returns the next machine for an errand whose leader this node does not know, or none.
 func (n *Node) towards(e *wire.Errand) cluster.Contact {
 	var choices []cluster.Contact
-	switch cell := n.spec.CellOf(e.To); {
+	switch cell := n.owners.CellOf(e.To); {
 	case cell != n.Self().Cell:
 		choices = n.cells.atlas[cell].Contacts
 	case n.planning.planner != nil:

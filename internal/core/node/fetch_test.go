@@ -139,7 +139,7 @@ func TestRoutineSnapshotsLeaveTheirZoneOnlyIfItFailsThem(t *testing.T) {
 	for _, answer := range []error{ErrBusy, errors.New("timeout")} {
 		sources := &slowSources{answers: map[cluster.NodeID]error{neighbour: answer}, asked: map[cluster.NodeID]int{}}
 		n := fetchingNode(t, sources)
-		n.host.Spec.Shards = shards
+		n.host.Map = cluster.Spec{Shards: shards, Cells: 1}.Map()
 		n.roster.Merge([]cluster.Machine{{ID: neighbour, Version: 9, Zone: "b"}, {ID: far, Version: 9, Zone: "a"}})
 		for step := range seconds * 1000 {
 			n.fetches.onFetch(far, &wire.Fetch{Shard: cluster.ShardID(step % shards), Replica: 9,
@@ -164,7 +164,7 @@ func TestASourceThatWasBusyIsAskedAgainOnceItHasRoom(t *testing.T) {
 	const source = 2
 	sources := &slowSources{asked: map[cluster.NodeID]int{}}
 	n := fetchingNode(t, sources)
-	n.host.Spec.Shards = 2
+	n.host.Map = cluster.Spec{Shards: 2, Cells: 1}.Map()
 	for shard := range cluster.ShardID(2) {
 		n.fetches.onFetch(source, &wire.Fetch{Shard: shard, Replica: 9, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor}, Sources: []cluster.NodeID{source}})
 	}

@@ -129,7 +129,7 @@ func (f *founding) create(order *wire.Create) (*wire.Welcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.spec = spec
+	f.spec, f.owners = spec, spec.Map()
 	for cell := range cluster.CellID(spec.Cells) {
 		f.cells.atlas = append(f.cells.atlas, f.summarize(cell, founders))
 	}
@@ -167,7 +167,7 @@ func (f *founding) tick() time.Duration {
 }
 
 func (f *founding) summarize(cell cluster.CellID, founders []cluster.Machine) cluster.CellSummary {
-	p := planner.New(f.spec, cell, f.Self().ID, f.env.Rand)
+	p := planner.New(f.owners.ShardsIn(cell), cell, f.Self().ID, f.env.Rand)
 	p.Advance(f.now.Mono, f.time)
 	machines := make([]planner.Machine, len(founders))
 	for i, m := range founders {

@@ -38,7 +38,7 @@ func (n *Node) followPlanner() {
 	}
 	if n.planning.planner == nil {
 		n.env.Log.Info("planning for the cell", "cell", self.Cell)
-		n.planning.planner = planner.New(n.spec, self.Cell, self.ID, n.env.Rand)
+		n.planning.planner = planner.New(n.owners.ShardsIn(self.Cell), self.Cell, self.ID, n.env.Rand)
 		n.planning.planner.Advance(n.now.Mono, n.time)
 	}
 	n.planning.machinesStale = true

@@ -16,6 +16,7 @@ type site struct {
 	// time is the cell's running time.
 	time   cluster.Millis
 	spec   cluster.Spec
+	owners cluster.Map
 	roster *roster.Roster
 	// host is nil until there is a cluster.
 	host *replica.Host

@@ -138,7 +138,7 @@ func newCellModel(tb testing.TB, l layout, cell cluster.CellID, cells int) *mode
 	if l.sets == 0 {
 		l.sets = setsPerMachine
 	}
-	for _, placed := range place(m.spec, cell, founders, l.sets, l.standbys) {
+	for _, placed := range place(m.spec.ID, m.spec.Map().ShardsIn(cell), cell, founders, l.sets, l.standbys) {
 		s := &replicaSet{id: placed.Shard, term: 1, config: placed.Config, leader: m.byID[placed.Config.Members[0].Node]}
 		s.bytes = int64(float64(l.bytes) * (0.8 + 0.4*m.rnd.Float64()))
 		for _, member := range s.config.Members {
@@ -176,7 +176,7 @@ func (m *model) join(pool, count int) (joined []*host) {
 
 // takeOver replaces the planner with one that the nodes do not know is new.
 func (m *model) takeOver() {
-	m.planner = New(m.spec, m.cell, 1, rand.New(rand.NewPCG(m.rnd.Uint64(), 0)))
+	m.planner = New(m.spec.Map().ShardsIn(m.cell), m.cell, 1, rand.New(rand.NewPCG(m.rnd.Uint64(), 0)))
 	m.planner.SetStandbys(m.layout.standbys)
 	m.tableAt = append(m.tableAt, m.now)
 }

@@ -23,8 +23,8 @@ type Placement struct {
 // Place returns the first placement of a cell's shards on those of the founders
 // that are in it, whatever their order. It returns nil if they lack five pools.
 // With standbys, each shard that has a sixth spot pool gets one.
-func Place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, standbys bool) []Placement {
-	return place(spec, cell, founders, setsPerMachine, standbys)
+func Place(id cluster.ID, shards []cluster.ShardID, cell cluster.CellID, founders []cluster.Machine, standbys bool) []Placement {
+	return place(id, shards, cell, founders, setsPerMachine, standbys)
 }
 
 // founder is a machine and what it has been dealt.
@@ -42,10 +42,10 @@ type dealer struct {
 	mean float64
 }
 
-func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, perMachine int, standbys bool) []Placement {
+func place(id cluster.ID, shards []cluster.ShardID, cell cluster.CellID, founders []cluster.Machine, perMachine int, standbys bool) []Placement {
 	machines := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
 	slices.SortFunc(machines, func(a, b cluster.Machine) int { return cmp.Compare(a.ID, b.ID) })
-	d := dealer{rnd: rand.New(rand.NewPCG(uint64(spec.ID), uint64(cell)))}
+	d := dealer{rnd: rand.New(rand.NewPCG(uint64(id), uint64(cell)))}
 	names := labels{}
 	spot := 0
 	for i := range machines {
@@ -55,7 +55,6 @@ func place(spec cluster.Spec, cell cluster.CellID, founders []cluster.Machine, p
 		}
 	}
 
-	shards := spec.ShardsIn(cell)
 	placements := make([]Placement, 0, len(shards))
 	perSet := max(len(shards)*cluster.ReplicationFactor/max(len(machines)*perMachine, 1), 1)
 	var set []*founder

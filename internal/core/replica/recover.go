@@ -41,7 +41,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	shard, id := order.Replica.Shard, order.NextID+cluster.RecoveryLeap
 	old := h.replicas[shard]
 	switch {
-	case !h.Spec.Has(shard):
+	case !h.Map.Has(shard):
 		return errors.New("no such shard")
 	case old != nil && old.phase != running:
 		return ErrRebuilding

@@ -78,7 +78,7 @@ func start(t *testing.T, dir string, holding bool, seeds ...string) *harness {
 		m, err := newNode(o, env, c, now)
 		if err == nil {
 			// This is done after any identity that the node asked to save.
-			env.Disk.Drop(0, cluster.Spec{Shards: 1}.Span(0), func() { h.started <- m.Self().ID })
+			env.Disk.Drop(0, cluster.AllHashes.Span(), func() { h.started <- m.Self().ID })
 		}
 		return &watched{machine: m, harness: h}, err
 	}

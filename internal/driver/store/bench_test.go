@@ -29,7 +29,7 @@ func checkpoint(o *opened) (bytes int64) {
 			layer.Set(rows.Change{Key: rowKey(shard, rand.IntN(benchRows)), Value: value})
 		}
 		size := int64(len(rowKey(0, 0)) + len(value))
-		shards[i] = disk.ShardChanges{Shard: shard, Span: testSpec.Span(shard), RowBytes: benchRows * size, Rows: layer}
+		shards[i] = disk.ShardChanges{Shard: shard, Span: testMap.Span(shard), RowBytes: benchRows * size, Rows: layer}
 		bytes += int64(layer.Len()) * size
 	}
 	o.do(func(done func()) { o.Checkpoint(nil, shards, done) })
@@ -57,7 +57,7 @@ func BenchmarkRows(b *testing.B) {
 func benchReads(b *testing.B, o *opened) {
 	spans := make([]rows.Span, testSpec.Shards)
 	for i := range spans {
-		spans[i] = testSpec.Span(cluster.ShardID(i))
+		spans[i] = testMap.Span(cluster.ShardID(i))
 	}
 	read := func(name string, among int, read func(disk.Snapshot, cluster.ShardID, int)) {
 		b.Run(name, func(b *testing.B) {

@@ -56,14 +56,14 @@ func (f *filler) write(shards cluster.ShardID, numbers []int, size int) {
 			f.written += int64(c.Size())
 			layer.Set(c)
 		}
-		all = append(all, disk.ShardChanges{Shard: shard, Span: testSpec.Span(shard), RowBytes: f.rowBytes[shard], Rows: layer})
+		all = append(all, disk.ShardChanges{Shard: shard, Span: testMap.Span(shard), RowBytes: f.rowBytes[shard], Rows: layer})
 	}
 	f.do(func(done func()) { f.Checkpoint(nil, all, done) })
 }
 
 func (f *filler) drop(shard cluster.ShardID) {
-	f.do(func(done func()) { f.Drop(shard, testSpec.Span(shard), done) })
-	maps.DeleteFunc(f.want, func(key, _ string) bool { return testSpec.Span(shard).Contains([]byte(key)) })
+	f.do(func(done func()) { f.Drop(shard, testMap.Span(shard), done) })
+	maps.DeleteFunc(f.want, func(key, _ string) bool { return testMap.Span(shard).Contains([]byte(key)) })
 	delete(f.rowBytes, shard)
 }
 
@@ -129,7 +129,7 @@ func TestMovesRewriteNothing(t *testing.T) {
 	f.drop(1)
 	f.drop(2)
 	f.do(func(done func()) {
-		f.Install(2, testSpec.Span(2), nil, stage(f.opened, 2, 2000, make([]byte, 1000)), done)
+		f.Install(2, testMap.Span(2), nil, stage(f.opened, 2, 2000, make([]byte, 1000)), done)
 	})
 	f.drop(2)
 	if overhead := f.overhead(); overhead > 1.02 || f.Stats().CompactedBytes != 0 {
@@ -235,9 +235,9 @@ func TestDeletionsThatScansKeepPassingAreMergedAway(t *testing.T) {
 	f.write(1, numbers, 10)
 	f.write(1, numbers[:1000], -1) // too few for their space to matter
 	scan := func() (deletions int) {
-		snapshot := f.Snapshot(testSpec.Span(0))
+		snapshot := f.Snapshot(testMap.Span(0))
 		defer snapshot.Close()
-		rows.ScanAll(snapshot, testSpec.Span(0), func(_, value []byte) bool {
+		rows.ScanAll(snapshot, testMap.Span(0), func(_, value []byte) bool {
 			if value == nil {
 				deletions++
 			}

@@ -19,7 +19,7 @@ import (
 
 func (o *opened) damagedShards() (shards []cluster.ShardID) {
 	for shard := range cluster.ShardID(testSpec.Shards) {
-		if o.Damaged(testSpec.Span(shard)) {
+		if o.Damaged(testMap.Span(shard)) {
 			shards = append(shards, shard)
 		}
 	}
@@ -57,15 +57,15 @@ func TestABadBlockCostsOnlyItsReplica(t *testing.T) {
 	f.write(3, between(0, 100), 1000) // in one file
 	f.harm(1, middle)
 	for shard := range cluster.ShardID(3) {
-		snapshot := f.Snapshot(testSpec.Span(shard))
-		snapshot.Scan(testSpec.Span(shard), func(_, _ []byte) bool { return true })
+		snapshot := f.Snapshot(testMap.Span(shard))
+		snapshot.Scan(testMap.Span(shard), func(_, _ []byte) bool { return true })
 		if err := snapshot.Close(); errors.Is(err, disk.ErrDamaged) != (shard == 1) {
 			t.Errorf("shard %d: %v", shard, err)
 		}
 	}
 	f.write(3, []int{0}, 10)
 	f.wantDamaged(1)
-	f.do(func(done func()) { f.Install(1, testSpec.Span(1), nil, stage(f.opened, 1, 1, []byte("new")), done) })
+	f.do(func(done func()) { f.Install(1, testMap.Span(1), nil, stage(f.opened, 1, 1, []byte("new")), done) })
 	f.wantDamaged()
 }
 
@@ -90,7 +90,7 @@ func TestALostFileCostsOnlyItsReplica(t *testing.T) {
 	fs := vfs.NewMem()
 	o := open(t, fs)
 	install := func(shard cluster.ShardID) {
-		o.do(func(done func()) { o.Install(shard, testSpec.Span(shard), nil, stage(o, shard, 5, []byte("v")), done) })
+		o.do(func(done func()) { o.Install(shard, testMap.Span(shard), nil, stage(o, shard, 5, []byte("v")), done) })
 	}
 	install(0)
 	install(1)
@@ -141,7 +141,7 @@ func TestAWaitingScrubHoldsNoSpace(t *testing.T) {
 	f := newFiller(t, roomy{fs}, options)
 	f.write(1, between(0, 20), 1000)
 	<-waiting
-	f.do(func(done func()) { f.Drop(0, testSpec.Span(0), done) })
+	f.do(func(done func()) { f.Drop(0, testMap.Span(0), done) })
 	f.settle()
 	if left := filesUnder(t, fs, f.dir.data(tablesName)); len(left) > 0 {
 		t.Errorf("%v is left", left)
@@ -159,8 +159,8 @@ func TestAFileSystemsOwnCheckCostsOnlyItsReplica(t *testing.T) {
 		}))}, smallStore)
 		f.write(2, between(0, 100), 1000)
 		broken.Store(true)
-		snapshot := f.Snapshot(testSpec.Span(1))
-		snapshot.Scan(testSpec.Span(1), func(_, _ []byte) bool { return true })
+		snapshot := f.Snapshot(testMap.Span(1))
+		snapshot.Scan(testMap.Span(1), func(_, _ []byte) bool { return true })
 		_ = snapshot.Close()
 		f.wantDamaged(1)
 	}

@@ -185,7 +185,7 @@ func TestTornTailIsNotDamageButAGapIs(t *testing.T) {
 	for index, damaged := range map[byte]bool{2: true, 3: false} {
 		fs := vfs.NewMem()
 		o := open(t, fs)
-		o.do(func(done func()) { o.Install(3, testSpec.Span(3), []byte("state"), nil, done) })
+		o.do(func(done func()) { o.Install(3, testMap.Span(3), []byte("state"), nil, done) })
 		for i := range uint64(3) {
 			o.do(func(done func()) { o.Append(record(i+1, 100), done) })
 		}

@@ -16,13 +16,13 @@ func TestAManifestThatLacksWhatTheLogRestsOnIsDamage(t *testing.T) {
 		fs := vfs.NewMem()
 		o := open(t, fs)
 		path := o.dir.data(manifestName)
-		o.do(func(done func()) { o.Install(3, testSpec.Span(3), []byte("old"), nil, done) })
+		o.do(func(done func()) { o.Install(3, testMap.Span(3), []byte("old"), nil, done) })
 		o.close()
 		earlierRun := must2(readFile(fs, path))
 		o = open(t, fs)
 		whole := len(must2(readFile(fs, path)))
 		o.do(func(done func()) { o.SaveIdentity([]byte("identity"), done) })
-		o.do(func(done func()) { o.Install(3, testSpec.Span(3), []byte("new"), nil, done) })
+		o.do(func(done func()) { o.Install(3, testMap.Span(3), []byte("new"), nil, done) })
 		o.do(func(done func()) { o.Append(record(1, 10), done) })
 		o.close()
 		must(t, writeFile(fs, path, harm(must2(readFile(fs, path)), earlierRun, whole)))
@@ -46,7 +46,7 @@ func TestAManifestThatLacksWhatTheLogRestsOnIsDamage(t *testing.T) {
 func TestAManifestOfAnEarlierReleaseIsNoDamage(t *testing.T) {
 	fs := vfs.NewMem()
 	o := open(t, fs)
-	o.do(func(done func()) { o.Install(3, testSpec.Span(3), []byte("state"), nil, done) })
+	o.do(func(done func()) { o.Install(3, testMap.Span(3), []byte("state"), nil, done) })
 	o.do(func(done func()) { o.Append(record(1, 10), done) })
 	o.catalog.mu.Lock()
 	o.catalog.manifest.salt -= 1 << 50 // it draws a new one
@@ -71,7 +71,7 @@ func TestAnEmptyNodeKeepsWhatItLogsAfterDamage(t *testing.T) {
 	if o = open(t, fs); !o.contents.LogDamaged {
 		t.Fatal("the damage went unnoticed")
 	}
-	o.do(func(done func()) { o.Install(3, testSpec.Span(3), []byte("state"), nil, done) })
+	o.do(func(done func()) { o.Install(3, testMap.Span(3), []byte("state"), nil, done) })
 	o.do(func(done func()) { o.Append(record(9, 100), done) })
 	o.close()
 	o = open(t, fs)

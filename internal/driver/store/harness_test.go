@@ -23,6 +23,8 @@ const testDir = "/node"
 
 var testSpec = cluster.Spec{ID: 1, Shards: 64, Cells: 1}
 
+var testMap = testSpec.Map()
+
 // opened is a store whose node's thread is the test's.
 type opened struct {
 	*Store
@@ -129,7 +131,7 @@ func record(index uint64, size int) []disk.LogRecord {
 }
 
 func rowKey(shard cluster.ShardID, n int) []byte {
-	return fmt.Appendf(cluster.AppendRowPrefix(nil, testSpec.FirstHash(shard)), "%06d", n)
+	return fmt.Appendf(cluster.AppendRowPrefix(nil, testMap.Range(shard).First), "%06d", n)
 }
 
 // stage has a shard arrive, with its first row newer than its table.
@@ -165,7 +167,7 @@ const identityKey = "identity"
 func stateKey(shard cluster.ShardID) string { return fmt.Sprint("state ", shard) }
 
 func (o *opened) get(shard cluster.ShardID, n int) ([]byte, bool) {
-	snapshot := o.Snapshot(testSpec.Span(shard))
+	snapshot := o.Snapshot(testMap.Span(shard))
 	defer snapshot.Close()
 	return snapshot.Get(rowKey(shard, n))
 }
@@ -173,8 +175,8 @@ func (o *opened) get(shard cluster.ShardID, n int) ([]byte, bool) {
 func (o *opened) image() image {
 	found := image{}
 	for shard := range cluster.ShardID(testSpec.Shards) {
-		snapshot := o.Snapshot(testSpec.Span(shard))
-		snapshot.Scan(testSpec.Span(shard), func(key, value []byte) bool {
+		snapshot := o.Snapshot(testMap.Span(shard))
+		snapshot.Scan(testMap.Span(shard), func(key, value []byte) bool {
 			found[string(key)] = string(value)
 			return true
 		})
@@ -220,7 +222,7 @@ func (w *workload) plan(o *opened, finish func(func())) func() {
 	w.jobsAsked++
 	done := func() { finish(func() { w.jobsDone++ }) }
 	shard := cluster.ShardID(w.random.IntN(4))
-	span, stamp := testSpec.Span(shard), fmt.Sprint("job ", w.jobsAsked)
+	span, stamp := testMap.Span(shard), fmt.Sprint("job ", w.jobsAsked)
 	empty := func() { maps.DeleteFunc(next, func(key, _ string) bool { return span.Contains([]byte(key)) }) }
 	var start func()
 	switch w.random.IntN(7) {
@@ -250,7 +252,7 @@ func (w *workload) plan(o *opened, finish func(func())) func() {
 			layer.Set(rows.Change{Key: set, Value: []byte(stamp)})
 			delete(next, string(gone))
 			next[string(set)], next[stateKey(s)] = stamp, stamp
-			shards = append(shards, disk.ShardChanges{Shard: s, Span: testSpec.Span(s), State: []byte(stamp), Rows: layer})
+			shards = append(shards, disk.ShardChanges{Shard: s, Span: testMap.Span(s), State: []byte(stamp), Rows: layer})
 		}
 		cut = w.recordsAsked
 		carry := w.nextRecord()
@@ -286,7 +288,7 @@ func (w *workload) explainUndamaged(o *opened, at progress) error {
 func (im image) without(shards []cluster.ShardID) image {
 	rest := maps.Clone(im)
 	for _, shard := range shards {
-		maps.DeleteFunc(rest, func(key, _ string) bool { return testSpec.Span(shard).Contains([]byte(key)) })
+		maps.DeleteFunc(rest, func(key, _ string) bool { return testMap.Span(shard).Contains([]byte(key)) })
 	}
 	return rest
 }

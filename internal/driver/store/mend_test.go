@@ -28,13 +28,13 @@ func alike(stores []*filler, numbers []int, size int) {
 	for _, f := range stores[1:] {
 		f.want, f.rowBytes = maps.Clone(first.want), maps.Clone(first.rowBytes)
 		f.do(func(done func()) {
-			f.Checkpoint(nil, []disk.ShardChanges{{Span: testSpec.Span(0), RowBytes: f.rowBytes[0], Rows: layer}}, done)
+			f.Checkpoint(nil, []disk.ShardChanges{{Span: testMap.Span(0), RowBytes: f.rowBytes[0], Rows: layer}}, done)
 		})
 	}
 }
 
 func (o *opened) inspect() (m disk.Mend) {
-	o.do(func(done func()) { o.Inspect(testSpec.Span(0), func(found disk.Mend) { m = found; done() }) })
+	o.do(func(done func()) { o.Inspect(testMap.Span(0), func(found disk.Mend) { m = found; done() }) })
 	return m
 }
 
@@ -45,7 +45,7 @@ func (o *opened) finishMend(m disk.Mend, patches ...disk.Patch) (err error) {
 
 func (o *opened) patchFrom(source *filler, holes []rows.Span) *Staged {
 	var stream bytes.Buffer
-	out, patch := NewOutgoing(source.Snapshot(testSpec.Span(0)), nil, 0, nil).Only(holes, true), o.Stage()
+	out, patch := NewOutgoing(source.Snapshot(testMap.Span(0)), nil, 0, nil).Only(holes, true), o.Stage()
 	must(o.t, errors.Join(out.Send(&stream, patch.Format()), out.Close()))
 	must2(patch.Receive(&stream))
 	return patch
@@ -146,7 +146,7 @@ func TestAReplicaIsMendedFromSeveralThatShareItsDamage(t *testing.T) {
 func TestVerifyFindsABlockThatNothingHasRead(t *testing.T) {
 	f := newFiller(t, roomy{vfs.NewMem()}, Options{segmentBytes: 2 * blockBytes})
 	f.write(1, between(0, 2000), 1000)
-	verify := func() { f.do(func(done func()) { f.Verify(testSpec.Span(0), done) }) }
+	verify := func() { f.do(func(done func()) { f.Verify(testMap.Span(0), done) }) }
 	verify()
 	f.wantDamaged()
 	f.harm(0, func(size int64) int64 { return size / 2 })

@@ -45,12 +45,12 @@ type oldData struct {
 	identity []byte
 	mark     logMark
 	states   map[cluster.ShardID][]byte
-	spec     cluster.Spec
+	owners   cluster.Map
 }
 
 // shards lists those to move, in order. Format 1 also had one outside the spec, with a copy of the map of cells.
 func (old *oldData) shards() []cluster.ShardID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(old.states)), func(shard cluster.ShardID) bool { return !old.spec.Has(shard) })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(old.states)), func(shard cluster.ShardID) bool { return !old.owners.Has(shard) })
 }
 
 // beginMigration takes the first two steps.
@@ -91,7 +91,7 @@ func (s *Store) moveRows(db *pebble.DB, old *oldData) error {
 		if err != nil {
 			return err
 		}
-		if err := db.Excise(context.Background(), cutUpTo(old.spec.Span(shards[moved-1]).Hi)); err != nil {
+		if err := db.Excise(context.Background(), cutUpTo(old.owners.Span(shards[moved-1]).Hi)); err != nil {
 			return damage(err)
 		}
 		shards = shards[moved:]
@@ -109,7 +109,7 @@ func (s *Store) moveShards(db *pebble.DB, old *oldData, shards []cluster.ShardID
 	moved := map[cluster.ShardID]*version{}
 	for size := int64(0); size < s.options.migrationBytes && len(moved) < len(shards); {
 		shard := shards[len(moved)]
-		v := &version{shard: shard, span: old.spec.Span(shard), state: old.states[shard], life: new(life)}
+		v := &version{shard: shard, span: old.owners.Span(shard), state: old.states[shard], life: new(life)}
 		estimate, err := db.EstimateDiskUsage(v.span.Lo, v.span.Hi)
 		if err != nil {
 			return 0, damage(err)
@@ -172,9 +172,10 @@ func readOldData(db *pebble.DB) (*oldData, error) {
 			return nil, unknown(err)
 		}
 	}
-	if old.spec = identity.Spec; old.spec.Validate() != nil {
+	if identity.Spec.Validate() != nil {
 		return nil, fmt.Errorf("%w: replicas of no cluster", disk.ErrDamaged)
 	}
+	old.owners = identity.Spec.Map()
 	return old, nil
 }
 

@@ -24,7 +24,7 @@ func BenchmarkMove(b *testing.B) {
 	server := httptest.NewTLSServer(nil) // for its certificate
 	defer server.Close()
 	for _, count := range []int{250, 38_000} {
-		from, to, span := openReal(b), openReal(b), testSpec.Span(0)
+		from, to, span := openReal(b), openReal(b), testMap.Span(0)
 		from.do(func(done func()) { from.Install(0, span, nil, stage(from, 0, count, make([]byte, 1040)), done) })
 		stored := from.view.versions[0]
 		size := stored.tables.Size()

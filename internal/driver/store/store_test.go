@@ -38,7 +38,7 @@ func TestRealFilesMatchTheModel(t *testing.T) {
 func TestSnapshotOutlivesItsShard(t *testing.T) {
 	o := open(t, vfs.NewMem())
 	defer o.close()
-	span := testSpec.Span(1)
+	span := testMap.Span(1)
 	for _, size := range []int{0, ownFileBytes} {
 		o.do(func(done func()) { o.Install(1, span, nil, stage(o, 1, 10, make([]byte, size)), done) })
 		snapshot := o.Snapshot(span)
@@ -86,9 +86,9 @@ func TestManyShardsInOneWave(t *testing.T) {
 		}
 		for shard := range cluster.ShardID(64) {
 			if left++; tables[shard] != nil {
-				o.Install(shard, testSpec.Span(shard), nil, tables[shard], func() { left-- })
+				o.Install(shard, testMap.Span(shard), nil, tables[shard], func() { left-- })
 			} else {
-				o.Drop(shard, testSpec.Span(shard), func() { left-- })
+				o.Drop(shard, testMap.Span(shard), func() { left-- })
 			}
 		}
 		if o.until(func() bool { return left == 0 }); !maps.Equal(o.image(), want) {
@@ -114,8 +114,8 @@ func TestDropThatIsPutOffGoesBeforeLaterWork(t *testing.T) {
 	o := open(t, vfs.NewMem())
 	defer o.close()
 	o.free.Store(tightBelow)
-	o.do(func(done func()) { o.Install(1, testSpec.Span(1), nil, stage(o, 1, 1, []byte("old")), done) })
-	o.Drop(1, testSpec.Span(1), nil)
+	o.do(func(done func()) { o.Install(1, testMap.Span(1), nil, stage(o, 1, 1, []byte("old")), done) })
+	o.Drop(1, testMap.Span(1), nil)
 	o.do(func(done func()) { o.SaveIdentity([]byte("me"), done) })
 	if value, ok := o.get(1, 0); ok {
 		t.Errorf("the dropped shard still has %q", value)
@@ -123,7 +123,7 @@ func TestDropThatIsPutOffGoesBeforeLaterWork(t *testing.T) {
 }
 
 func TestDropThatIsPutOffSparesTheShardsNextCopy(t *testing.T) {
-	mem, span := vfs.NewCrashableMem(), testSpec.Span(1)
+	mem, span := vfs.NewCrashableMem(), testMap.Span(1)
 	o := open(t, mem)
 	defer o.close()
 	afterCrash := func() image {
@@ -148,7 +148,7 @@ func TestALimitedSnapshotLoadsNoLargeRow(t *testing.T) {
 	const size = 100_000
 	o := open(t, vfs.NewMem())
 	defer o.close()
-	span := testSpec.Span(1)
+	span := testMap.Span(1)
 	o.do(func(done func()) { o.Install(1, span, nil, stage(o, 1, 3, make([]byte, size)), done) })
 	for limit, want := range map[int]int{size / 2: 0, 2 * size: 4 * size} {
 		snapshot, loaded, met := o.Snapshot(span), 0, 0

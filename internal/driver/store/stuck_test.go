@@ -27,7 +27,7 @@ func oneRowEach() (shards []disk.ShardChanges) {
 	for shard := range cluster.ShardID(3) {
 		layer := rows.NewLayer()
 		layer.Set(rows.Change{Key: rowKey(shard, 0), Value: []byte("value")})
-		shards = append(shards, disk.ShardChanges{Shard: shard, Span: testSpec.Span(shard), State: []byte("state"), Rows: layer})
+		shards = append(shards, disk.ShardChanges{Shard: shard, Span: testMap.Span(shard), State: []byte("state"), Rows: layer})
 	}
 	return shards
 }
@@ -49,7 +49,7 @@ func TestDropGoesThroughOnAFullDisk(t *testing.T) {
 	o.Checkpoint(nil, oneRowEach(), nil)
 	<-refused
 	<-refused // so a checkpoint alone does not get the reserve
-	o.do(func(done func()) { o.Drop(1, testSpec.Span(1), done) })
+	o.do(func(done func()) { o.Drop(1, testMap.Span(1), done) })
 	if found := o.image(); len(found) != 2 || found[string(rowKey(1, 0))] != "" {
 		t.Fatalf("the rows are %q", found)
 	}
@@ -92,15 +92,15 @@ func TestHungDiskHoldsUpOnlyReads(t *testing.T) {
 	})))
 	defer o.close()
 	o.do(func(done func()) { o.Checkpoint(nil, oneRowEach(), done) })
-	o.do(func(done func()) { o.Install(5, testSpec.Span(5), nil, stage(o, 5, 1, []byte("copy")), done) })
-	last := o.Snapshot(testSpec.Span(5)) // to hold its file
-	o.do(func(done func()) { o.Drop(5, testSpec.Span(5), done) })
+	o.do(func(done func()) { o.Install(5, testMap.Span(5), nil, stage(o, 5, 1, []byte("copy")), done) })
+	last := o.Snapshot(testMap.Span(5)) // to hold its file
+	o.do(func(done func()) { o.Drop(5, testMap.Span(5), done) })
 	unwanted, installed := stage(o, 1, 1, []byte("copy")), false
 	installing.Store(true)
-	o.Install(1, testSpec.Span(1), []byte("state"), stage(o, 1, 1, []byte("copy")), func() { installed = true })
+	o.Install(1, testMap.Span(1), []byte("state"), stage(o, 1, 1, []byte("copy")), func() { installed = true })
 	<-stuck
 
-	snapshot := o.Snapshot(testSpec.Span(0))
+	snapshot := o.Snapshot(testMap.Span(0))
 	must(t, last.Close())
 	o.Free()
 	o.WriteRate()

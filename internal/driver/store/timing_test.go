@@ -21,7 +21,7 @@ func TestACallThatHangsIsTimedUntilItReturns(t *testing.T) {
 	defer o.close()
 	o.do(func(done func()) { o.Checkpoint(nil, oneRowEach(), done) })
 	hung.Store(true)
-	snapshot := o.Snapshot(testSpec.Span(0))
+	snapshot := o.Snapshot(testMap.Span(0))
 	go func() {
 		defer close(read)
 		snapshot.Get(rowKey(0, 0))

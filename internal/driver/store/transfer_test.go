@@ -27,7 +27,7 @@ func TestAMoveWritesEachByteOnce(t *testing.T) {
 	to.want[string(rowKey(0, 60))] = ""
 
 	// The snapshot stays as it was, though its tables are merged and then dropped.
-	out := NewOutgoing(from.Snapshot(testSpec.Span(0)), []byte("state"), from.rowBytes[0], []*rows.Layer{newer})
+	out := NewOutgoing(from.Snapshot(testMap.Span(0)), []byte("state"), from.rowBytes[0], []*rows.Layer{newer})
 	from.write(1, between(0, 2000), 10)
 	from.settle()
 	from.drop(0)
@@ -35,7 +35,7 @@ func TestAMoveWritesEachByteOnce(t *testing.T) {
 	must(t, errors.Join(out.Send(&stream, table.Newest), out.Close()))
 	staged := to.Stage()
 	state := must2(staged.Receive(&stream))
-	to.do(func(done func()) { to.Install(0, testSpec.Span(0), state, staged, done) })
+	to.do(func(done func()) { to.Install(0, testMap.Span(0), state, staged, done) })
 	if left, written := from.overhead(), to.overhead(); left != 0 || written > 1.1 || to.Stats().CompactedBytes != 0 {
 		t.Errorf("the source keeps %v bytes; the copy takes %.2f times its rows, after merges of %d bytes", left, written, to.Stats().CompactedBytes)
 	}
@@ -47,7 +47,7 @@ func TestAFlippedBitNeverReachesTheNewReplica(t *testing.T) {
 	from.write(1, between(0, 500), 1000)
 	send := func() (stream []byte, err error) {
 		var b bytes.Buffer
-		out := NewOutgoing(from.Snapshot(testSpec.Span(0)), nil, 0, nil)
+		out := NewOutgoing(from.Snapshot(testMap.Span(0)), nil, 0, nil)
 		must(t, out.Send(&b, table.Newest))
 		return b.Bytes(), out.Close()
 	}
@@ -84,7 +84,7 @@ func TestSnapshotsOfAnySizeReachARealDisk(t *testing.T) {
 	value := bytes.Repeat([]byte("v"), 1001)
 	for shard, count := range map[cluster.ShardID]int{0: 3, 1: 1500} {
 		staged := stage(o, shard, count, value)
-		o.do(func(done func()) { o.Install(shard, testSpec.Span(shard), nil, staged, done) })
+		o.do(func(done func()) { o.Install(shard, testMap.Span(shard), nil, staged, done) })
 		for n := range count {
 			if got, _ := o.get(shard, n); !bytes.Equal(got, value) {
 				t.Fatalf("row %d of %d has %d bytes", n, count, len(got))

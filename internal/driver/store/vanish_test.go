@@ -72,8 +72,8 @@ func TestAnIdleStoreMissesItsFiles(t *testing.T) {
 	fs := vfs.NewMem()
 	o := open(t, fs)
 	defer o.close()
-	o.do(func(done func()) { o.Install(1, testSpec.Span(1), nil, stage(o, 1, 5, []byte("row")), done) })
-	o.do(func(done func()) { o.Install(2, testSpec.Span(2), nil, stage(o, 2, 5, []byte("row")), done) })
+	o.do(func(done func()) { o.Install(1, testMap.Span(1), nil, stage(o, 1, 5, []byte("row")), done) })
+	o.do(func(done func()) { o.Install(2, testMap.Span(2), nil, stage(o, 2, 5, []byte("row")), done) })
 	for i := range uint64(4) {
 		o.do(func(done func()) { o.Append(record(i+1, 6000), done) })
 	}

@@ -115,7 +115,7 @@ func (s *shop) send() {
 var shopValue = strings.Repeat("v", 1024)
 
 func (s *shop) shardOf(key int) cluster.ShardID {
-	return s.spec.ShardOf(cluster.Hash([]byte(shopKey(key))))
+	return s.owners.ShardOf(cluster.Hash([]byte(shopKey(key))))
 }
 
 func shopKey(key int) string { return fmt.Sprint("shop:", key) }

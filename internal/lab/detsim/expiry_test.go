@@ -77,7 +77,7 @@ func TestNoMinorityOfClocksMovesTheTime(t *testing.T) {
 				var keys []*key
 				for i := range 100 {
 					k := &key{name: fmt.Sprint("session", i), kind: session}
-					k.shard = w.spec.ShardOf(cluster.Hash([]byte(k.name)))
+					k.shard = w.owners.ShardOf(cluster.Hash([]byte(k.name)))
 					s.mustServe("a write", time.Second, s.near, k, func() request { return request{verb: "SET", value: "v", expires: expires} })
 					keys = append(keys, k)
 				}

@@ -57,7 +57,7 @@ func (w *world) plannerOf(cell cluster.CellID) *machine {
 // unmoved counts the shards that have a member other than a standby on a doomed machine,
 // and those of them that are yet to be given a destination or a promotion.
 func (w *world) unmoved(cell cluster.CellID) (left, unplanned int) {
-	for _, shard := range w.spec.ShardsIn(cell) {
+	for _, shard := range w.owners.ShardsIn(cell) {
 		members := slices.DeleteFunc(slices.Clone(w.ledger(shard).newest().Members), func(m cluster.Member) bool { return m.Standby })
 		if slices.ContainsFunc(members, func(m cluster.Member) bool { return w.homes[m.Node].deadline != 0 }) {
 			if left++; len(members) == cluster.ReplicationFactor {

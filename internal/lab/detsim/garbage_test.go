@@ -124,7 +124,7 @@ func TestDeletionsThatReadsKeepPassingReachTheDisk(t *testing.T) {
 		s.mustRun(numbered("SADD {t}set", 2000, "#")...)
 		s.mustRun(numbered("SREM {t}set", 1700, "#")...)
 		s.mustRun(numbered("SREM {t}set", 1900, "#")...)
-		onDisk := func() bool { return s.lead.image.rows.bytes(s.spec.Span(s.shard)) == s.storedBytes(s.lead, s.shard) }
+		onDisk := func() bool { return s.lead.image.rows.bytes(s.owners.Span(s.shard)) == s.storedBytes(s.lead, s.shard) }
 		if s.pass(time.Second); onDisk() {
 			t.Fatal("the last deletions were checkpointed unread")
 		}
@@ -198,7 +198,7 @@ func TestFrequentElectionsKeepNoKeyOfALargeTagFromTheSweep(t *testing.T) {
 			s.moveLeader(s.followers[i%len(s.followers)])
 			s.pass(4 * time.Second)
 		}
-		s.leader(s.shard).replicas[s.shard].replica.Rows().Scan(s.spec.Span(s.shard), func(key, _ []byte) bool {
+		s.leader(s.shard).replicas[s.shard].replica.Rows().Scan(s.owners.Span(s.shard), func(key, _ []byte) bool {
 			if strings.HasSuffix(string(key), "{t}last") {
 				t.Error("the expired key is left")
 			}

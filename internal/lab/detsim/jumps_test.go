@@ -19,7 +19,7 @@ func (s *stage) startSessions(t *testing.T, lifetime time.Duration) sessions {
 	all := sessions{stage: s, t: t}
 	for i := range 40 {
 		k := &key{name: fmt.Sprint("session", lifetime, i), kind: session}
-		k.shard = s.spec.ShardOf(cluster.Hash([]byte(k.name)))
+		k.shard = s.owners.ShardOf(cluster.Hash([]byte(k.name)))
 		s.mustServe("a session", 2*hold, s.near, k, func() request {
 			return request{verb: "SET", value: "v", expires: s.now + lifetime, lifetime: lifetime}
 		})

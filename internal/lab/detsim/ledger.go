@@ -290,7 +290,10 @@ func (w *world) checkAgreement(m *machine, r *replica.Replica, from uint64) {
 func (w *world) digestRows(m *machine, r *replica.Replica) uint64 {
 	m.drive.inspected = true
 	defer func() { m.drive.inspected = false }()
-	return digestOf(r.Rows(), m.node.Spec().Span(r.Shard()))
+	if w.owners.Len() == 0 { // the operator has yet to hear of the founding
+		w.owners = m.node.Spec().Map()
+	}
+	return digestOf(r.Rows(), w.owners.Span(r.Shard()))
 }
 
 func digestOf(from rows.Reader, span rows.Span) (sum uint64) {

@@ -40,7 +40,7 @@ func (w *world) stopAllFor(d time.Duration) {
 // lockLasts returns how long a key with a lifetime of a second stays.
 func (w *world) lockLasts() time.Duration {
 	s, k := &stage{world: w, near: w.gateways[0]}, &key{name: "lock", kind: session}
-	k.shard = w.spec.ShardOf(cluster.Hash([]byte(k.name)))
+	k.shard = w.owners.ShardOf(cluster.Hash([]byte(k.name)))
 	s.mustServe("a lock", 2*hold, s.near, k, func() request {
 		return request{verb: "SET", value: "v", expires: w.now + time.Second, lifetime: time.Second}
 	})

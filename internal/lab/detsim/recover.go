@@ -70,7 +70,7 @@ func (w *world) recoverAndLoseTheCopy(shard cluster.ShardID) {
 		return
 	}
 	var found entryID
-	for _, repair := range w.planRecovery(w.spec.CellOf(shard)) {
+	for _, repair := range w.planRecovery(w.owners.CellOf(shard)) {
 		if repair.Shard() == shard {
 			found = entryID{repair.Rebuild.Replica.LastIndex, repair.Rebuild.Replica.LastTerm}
 		}
@@ -106,7 +106,7 @@ func (w *world) recoverAndLoseAll(shard cluster.ShardID) {
 
 // loseForGood destroys some machines and waits for the operator, unless that would empty a shard's cell.
 func (w *world) loseForGood(shard cluster.ShardID, lost ...*machine) bool {
-	if len(w.inCell(w.spec.CellOf(shard))) <= len(lost) {
+	if len(w.inCell(w.owners.CellOf(shard))) <= len(lost) {
 		return false
 	}
 	for _, m := range lost {
@@ -155,7 +155,7 @@ func (w *world) verifyCopies(repairs []admin.Repair) {
 
 // planRecovery inspects a cell. If the command would refuse because of twins, the operator does as it says and tries again.
 func (w *world) planRecovery(cell cluster.CellID) []admin.Repair {
-	shards := slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return w.spec.CellOf(shard) != cell })
+	shards := slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return w.owners.CellOf(shard) != cell })
 	inspect := func(m *machine) admin.Survivor {
 		return admin.Survivor{Node: m.id, Addr: m.facts.Addr, Inspection: *insist[*wire.Inspection](w, m, &wire.Inspect{Shards: shards})}
 	}

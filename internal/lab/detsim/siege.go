@@ -247,7 +247,7 @@ func (w *world) loadBallast() {
 
 func (w *world) tagIn(shard cluster.ShardID) string {
 	for i := 0; ; i++ {
-		if tag := fmt.Sprint("b", i); w.spec.ShardOf(cluster.Hash([]byte(tag))) == shard {
+		if tag := fmt.Sprint("b", i); w.owners.ShardOf(cluster.Hash([]byte(tag))) == shard {
 			return tag
 		}
 	}

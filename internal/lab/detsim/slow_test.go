@@ -63,7 +63,7 @@ func (l *load) send() {
 		words, kind = []string{"SET", name, cmp.Or(l.value, "v")}, 1
 	}
 	g, start, hash := pick(l.world, l.gateways...), l.now, cluster.Hash([]byte(name))
-	call := router.Call{Shard: l.spec.ShardOf(hash), Write: kind == 1, Tag: hash, Body: command.Body(words), Done: func(r router.Result) {
+	call := router.Call{Shard: l.owners.ShardOf(hash), Write: kind == 1, Tag: hash, Body: command.Body(words), Done: func(r router.Result) {
 		if l.waits[kind] = append(l.waits[kind], l.now-start); r.Err != nil {
 			fail("a call failed", "%v: %v", words, r.Err)
 		}
@@ -349,7 +349,7 @@ func TestNoWriteWaits250MillisecondsForADeadLeader(t *testing.T) {
 func TestAMachineThatAHotKeyOverloadsIsNotSlow(t *testing.T) {
 	underLoad(t, func(l *load, _ *machine) {
 		hash := cluster.Hash([]byte("hot"))
-		shard, body := l.spec.ShardOf(hash), command.Body([]string{"SET", "hot", strings.Repeat("v", 2<<10)})
+		shard, body := l.owners.ShardOf(hash), command.Body([]string{"SET", "hot", strings.Repeat("v", 2<<10)})
 		victim, g := l.leader(shard), l.gateways[0]
 		for i := range 1000 {
 			if i == 100 {

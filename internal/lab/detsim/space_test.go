@@ -114,7 +114,7 @@ func TestDeletesFreeTheirSpaceWithNoFurtherWrite(t *testing.T) {
 		}
 		s.deleteAll(saved)
 		if !s.await(3*time.Second, func() bool {
-			return !slices.ContainsFunc(s.members(s.shard), func(m *machine) bool { return m.image.rows.bytes(s.spec.Span(s.shard)) > 4*fillerBytes })
+			return !slices.ContainsFunc(s.members(s.shard), func(m *machine) bool { return m.image.rows.bytes(s.owners.Span(s.shard)) > 4*fillerBytes })
 		}) {
 			t.Errorf("a full disk still has the rows of %d deleted keys", len(saved))
 		}

@@ -156,7 +156,7 @@ func (w *world) votesInPool(shard cluster.ShardID, pool cluster.PoolID) bool {
 // hasRoomForStandby reports whether a shard's cell has a spot machine in a pool without any of its voters.
 // One that holds twice the mean takes no standby.
 func (w *world) hasRoomForStandby(shard cluster.ShardID) bool {
-	spot, replicas := slices.DeleteFunc(w.inCell(w.spec.CellOf(shard)), func(m *machine) bool { return m.facts.OnDemand }), 0
+	spot, replicas := slices.DeleteFunc(w.inCell(w.owners.CellOf(shard)), func(m *machine) bool { return m.facts.OnDemand }), 0
 	for _, m := range spot {
 		replicas += len(m.replicas)
 	}

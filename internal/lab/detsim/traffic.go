@@ -64,7 +64,7 @@ func (w *world) startTraffic() {
 	w.traffic = traffic{writes: map[requestID]cluster.ShardID{}, traced: map[requestID]cluster.ShardID{}, empty: map[requestID]bool{}, acknowledgers: map[requestID]*machine{}}
 	for i := range w.setup.keys {
 		k := &key{name: fmt.Sprint("k", w.rand.IntN(1000), "-", i), kind: w.drawKind(i)}
-		k.shard = w.spec.ShardOf(cluster.Hash([]byte(k.name)))
+		k.shard = w.owners.ShardOf(cluster.Hash([]byte(k.name)))
 		w.traffic.keys = append(w.traffic.keys, k)
 	}
 	for i := range gateways {

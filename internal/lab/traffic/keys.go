@@ -35,6 +35,7 @@ const hotKey keyID = 0
 
 type keyspace struct {
 	cfg    *Config
+	owners cluster.Map
 	prefix string
 	// The traffic's keys end at active, the probes' at recorded and the archive's at all.
 	active, recorded, all keyID
@@ -42,7 +43,7 @@ type keyspace struct {
 }
 
 func newKeyspace(cfg *Config) (*keyspace, error) {
-	k := &keyspace{cfg: cfg, prefix: fmt.Sprintf(":%x:%d:", cfg.Seed, cfg.Index)}
+	k := &keyspace{cfg: cfg, owners: cfg.Spec.Map(), prefix: fmt.Sprintf(":%x:%d:", cfg.Seed, cfg.Index)}
 	k.active = keyID(max(cfg.Keys/cfg.Count, len(mix)))
 	spare := cfg.DataBytes / int64(cfg.Count)
 	for key := range k.active {
@@ -78,7 +79,7 @@ func (k *keyspace) probeNames() []string {
 func (k *keyspace) spell(f family, n int) string { return familyNames[f] + k.prefix + strconv.Itoa(n) }
 
 func (k *keyspace) shardOf(name string) cluster.ShardID {
-	return k.cfg.Spec.ShardOf(cluster.Hash([]byte(name)))
+	return k.owners.ShardOf(cluster.Hash([]byte(name)))
 }
 
 func (k *keyspace) name(key keyID) string {

@@ -12,7 +12,7 @@ import (
 )
 
 func callOn(base rows.Reader, lane eval.Lane) (*eval.Call, *rows.Layer) {
-	call, top := &eval.Call{Span: cluster.Spec{Shards: 1, Cells: 1}.Span(0), Writable: true, Now: 1, Stamp: 1, Lane: lane}, rows.NewLayer()
+	call, top := &eval.Call{Span: cluster.AllHashes.Span(), Writable: true, Now: 1, Stamp: 1, Lane: lane}, rows.NewLayer()
 	call.Tx.Begin(rows.Overlay{Top: top, Base: base})
 	return call, top
 }

@@ -16,7 +16,7 @@ import (
 
 // Env is what a node lends its Front.
 type Env struct {
-	Spec      cluster.Spec
+	Map       cluster.Map
 	Roster    *roster.Roster
 	Out       *wire.Outbox
 	Disk      disk.Disk

@@ -3,7 +3,6 @@ package serve
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -50,7 +49,8 @@ func (s *sweep) resumeStep() {
 // randomRow returns a place in the shard.
 func (s *Shard) randomRow() []byte {
 	f := s.front
-	return cluster.AppendRowPrefix(nil, f.Spec.FirstHash(s.id)+f.Rand.Uint64N(math.MaxUint64/uint64(f.Spec.Shards)))
+	own := f.Map.Range(s.id)
+	return cluster.AppendRowPrefix(nil, own.First+f.Rand.Uint64N(max(own.Last-own.First, 1)))
 }
 
 // prepareStep returns the size of a step, or zero if it must not run now.
