@@ -1,4 +1,4 @@
-# `cjson.encode` gives another text than Valkey and release `16adb7a` (open)
+# `cjson.encode` gives another text than Valkey and release `16adb7a` (a term)
 
 **Found by** a model-made test of the documented limits (`test/faults/cjson_text_changes.py`).
 

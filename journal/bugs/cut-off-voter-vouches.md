@@ -1,4 +1,4 @@
-# A survivor that was cut off says falsely that no saved write is missing (open)
+# A survivor that was cut off says falsely that no saved write is missing
 
 **Found by** a model's reading of [an earlier fix](fenced-voter-vouches.md).
 
@@ -6,10 +6,10 @@
 
 **Cause.** The survivor ran throughout, so it vouches, but nobody could tell it of its fence.
 
-**Fix.** None. It gets the same messages whether the others died, or were cut off, recovered the shard, saved writes and then died. So no rule can warn in the second case without warning in the first.
+**Fix.** The plan states its premise: every machine that an earlier `recover` gave up was off, which `--fence-command` can make true. It cannot know more. The survivor gets the same messages whether the others died, or were cut off, recovered the shard, saved writes and then died. So no rule can warn in the second case without warning in the first.
 
 **What else was tried.** Nothing was run. Always warning would make every such recovery need `--accept-data-loss`, which would then tell the operator nothing.
 
 **Cost.** The operator must turn off the machines that a recovery gives up.
 
-**Test.** `test/faults/cut_off_voter_vouches.py`, which is expected to fail.
+**Test.** `test/faults/cut_off_voter_vouches.py`.

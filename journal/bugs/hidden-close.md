@@ -1,4 +1,4 @@
-# A closed connection's writes overwrote later ones (open)
+# A closed connection's writes overwrote later ones (a term)
 
 **Found by** a model-made check of recorded histories (one large `SET`), and earlier fault tests (long pipelines).
 

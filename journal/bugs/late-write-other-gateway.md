@@ -1,4 +1,4 @@
-# A write that was given up overwrote one that another gateway confirmed (open)
+# A write that was given up overwrote one that another gateway confirmed (a term)
 
 **Found by** a model-made test of the documented limits.
 
@@ -32,7 +32,7 @@ It costs further attempts. These are single runs with four gateways and five nod
 - The write was sent back once, and so has more leeway. Without that growth, the write of `TestASlowPathToAHotKeyCostsOneMoreAttempt` was not served: each attempt of the farther gateway is sent back for as long as the nearer one writes.
 - The write is large. With 1 ms for all sizes, 30 writes of 4 MiB on a busy tag took 82 attempts and offers in place of 30, on loopback. On a link that needs over half a hold for one, it would never be served. That was not kept.
 - The gateway repeats the write because it has not seen the close. That is [the hidden close](hidden-close.md).
-- A write that waits at its leader has [a fix of its own](overtaken-while-waiting.md), which leaves only a later write that changes nothing.
+- A write that waits at its leader has [a fix of its own](overtaken-while-waiting.md).
 
 **What is left for reads.** A read through another gateway can miss the write, which appears afterwards. That history is linearizable, since the write has no known end. A read leaves nothing at the leader that could overtake.
 Attempts that lapse after 60 ms were built and run. `closed`, `killed` and `closed-blip` then passed whole, with 0 of 80 keys each, but `UNKNOWN-split` still had 40 of 40. It was not kept: a write that needs over 60 ms is then never served,

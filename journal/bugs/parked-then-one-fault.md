@@ -1,4 +1,4 @@
-# One more fault stops a parked shard (open)
+# One more fault stops a parked shard (a term)
 
 **Found by** a model-made test of the documented limits.
 

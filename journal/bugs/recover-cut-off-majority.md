@@ -1,4 +1,4 @@
-# After `recover`, a majority that was only cut off confirms writes that vanish (open)
+# After `recover`, a majority that was only cut off confirms writes that vanish (a term)
 
 **Found by** a model-made test of the documented limits.
 
@@ -15,6 +15,9 @@ logs that its writes since are lost. They stay in the fenced machines' `replicas
 **What else was tried.** A lease: a node took no write while it heard no more than half of its cell. The script then passed, with no write confirmed, also from 75 s after the recovery.
 But its control, in which nobody runs `recover`, confirmed none of 8 writes either, on a shard with a leader and three voters in three pools. Every cell that lost half its machines would stop so. The lease also does nothing for an operator on the smaller side.
 
-**Cost.** The operator must make sure that the machines are off.
+**From outside.** `recover --fence-command` runs the operator's command for each machine that it gives up, once the plan is accepted and before anything changes, and stops if one fails. Without it, the plan names the machines that it takes to be off.
+A machine is passed over, and named, if one that answers has its name or address: the command would switch off a survivor. Calling each cloud's API ourselves was not built, since it needs credentials and a name for each instance that nodes do not have.
 
-**Test.** `test/faults/recover_cut_off_majority.py`, which is expected to fail. `TestRecoverGoesByWhatTheOnlySurvivorHasHeard` in `internal/ops/admin`, and `TestALeaderThatHearsOfItsFenceSaysWhereItsWritesAre` in `internal/core/node`.
+**Cost.** The operator must give that command, or make sure that the machines are off.
+
+**Test.** `test/faults/recover_cut_off_majority.py`, which shows the term. `recover_switches_off.py` plays it with the command, and passes. `TestRecoverGoesByWhatTheOnlySurvivorHasHeard` in `internal/ops/admin`, and `TestALeaderThatHearsOfItsFenceSaysWhereItsWritesAre` in `internal/core/node`.
