@@ -10,7 +10,7 @@ Their checks are in `test/faults/terms.txt`. They show the term, so they fail, a
 | The same through any gateway | A proxy holds the close back, or there is none | Yes |
 | A write behind a failed one runs | It was held up, or is a retry by a client that has read the failure | Yes |
 | A resend applies twice | The same `INCR`, or the next | Yes, unless the request [has a token](request-tokens.md) |
-| Keys expire late after an outage | The cell was down for five minutes, or its clocks are five minutes fast | Yes, where no clock can be trusted |
+| Keys expire late after an outage | The cell was down for five minutes, or its clocks are five minutes fast | Only where no clock can be trusted. Downtime that is known now counts, so its check is no term |
 | Writes vanish after `recover` | The machines are dead, or cut off | Yes, from inside. `--fence-command` asks the outside |
 | `recover` cannot vouch without a condition | The survivor's peers died, or recovered the shard without it and then died | Yes. The plan now states the condition |
 | Disks drop synced data | The write was dropped, or never came | Yes |
