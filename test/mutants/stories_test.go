@@ -48,13 +48,13 @@ var scriptedMutants = []struct {
 		edit{"base/cluster/quorum.go", "m.Role&half != 0 && !m.TieBreaker", "(m.Role&half != 0 || m.Standby) && !m.TieBreaker"}},
 	{"a standby that is behind is swapped in", story("standby_promoted_while_behind", "SET k two: no answer yet"), edit{"core/membership/standby.go", "!its.CaughtUp || ", ""}},
 	{"a leader hands over before its new voters hold the log", story("standby_that_falls_behind_as_it_replaces_the_leader", "follower [1 "),
-		edit{"core/replica/transfer.go", "if l.awaitsNewVoters() {", "if false {"}},
+		edit{"core/replica/transfer.go", "if t.awaitsNewVoters() {", "if false {"}},
 	{"a full standby stops growth", story("standby_on_a_full_machine", "refused, full"), edit{"core/replica/space.go", " && !l.config().Member(f.id).Standby", ""}},
 	{"a standby that is outrun stays", story("standby_that_is_outrun", "6:learner:standby"), edit{"core/replica/reconfigure.go", "f.outrun || ", ""}},
 
 	// Doubtful voters.
 	{"no wait for the fifth voter of a new shard", story("admission_of_images_from_before_the_first_write", "k is nil"),
-		edit{"core/replica/doubt.go", "{ return r.founder }", "{ return r.founder || r.state.Ledger.Time == 0 }"}},
+		edit{"core/replica/doubt.go", "{ return r.voice.founder }", "{ return r.voice.founder || r.state.Ledger.Time == 0 }"}},
 	{"no veto by a longer log", catcher{"core/replica", "^TestOnlyALongerLogVetoesDoubtfulVotes$", "it asks for votes: true"},
 		edit{"core/replica/ballot.go", "vetoFor = absentFor", "vetoFor = 0"}},
 
@@ -62,15 +62,15 @@ var scriptedMutants = []struct {
 	{"a late TimeoutNow is obeyed", story("transfer_with_a_late_timeout_now", "leader [3]"),
 		edit{"core/replica/transferstages.go", " && now < s.until", ""}},
 	{"a leader ignores a refusal", story("transfer_with_a_refused_timeout_now", "SET k one: OK\n              leader"),
-		edit{"core/replica/transfer.go", "case l.transfer.isTo(f.id):", "case false:"}},
+		edit{"core/replica/transfer.go", "case t.isTo(f.id):", "case false:"}},
 	{"a leader that a late vote deposes waits its turn", story("transfer_with_a_late_vote", "leaderless"),
 		edit{"core/replica/election.go", "if led && ", "if false && led && "}},
 	{"a candidate calls off what it is winning", catcher{"core/replica", "TestVotesGetTheirFullTime", "with three votes"},
-		edit{"core/replica/messages.go", "r.awaitRound(r.suspicionTimeout())", ""}},
+		edit{"core/replica/messages.go", "r.election.awaitRound(r.suspicionTimeout())", ""}},
 	{"voters that are all to go hand the lead round for ever", story("transfer_when_every_voter_is_replaced", "6:learner"),
 		edit{"core/replica/transfer.go", "e.handedOver == next.Version", "e.handedOver == next.Version && false"}},
 	{"a standby refuses the offer that promotes it", story("transfer_to_a_promoted_standby", "outgoing"),
-		edit{"core/replica/transfer.go", "if r.doubt != 0 || r.host", "if !r.mayCampaign() || r.doubt != 0 || r.host"}},
+		edit{"core/replica/attest.go", "if r.voice.doubt != 0 || r.host", "if !r.election.mayCampaign() || r.voice.doubt != 0 || r.host"}},
 
 	// Failure detection and recovery.
 	{"a verdict needs no roll call", catcher{"core/roster", "TestSuddenCongestion", "verdicts"},
@@ -87,7 +87,7 @@ var scriptedMutants = []struct {
 		edit{"core/replica/serve/sweepsteps.go", "t.rows = slices.Compact(t.rows);", "t.rows = nil;"}},
 
 	// Who may attest.
-	{"a doubtful voter attests", staleIn("read_at_an_old_disk"), edit{attestFile, "r.doubt != 0 || ", ""}},
+	{"a doubtful voter attests", staleIn("read_at_an_old_disk"), edit{attestFile, "r.voice.doubt != 0 || ", ""}},
 	{"a learner attests", staleIn("read_at_a_learner"), edit{attestFile, "self.Role != cluster.Voter || ", ""}},
 	{"either half of a joint configuration attests", staleIn("read_in_a_joint_configuration"),
 		edit{attestFile, "self.Role != cluster.Voter || c.Joint()", "self.Role == cluster.Learner"}},
@@ -101,7 +101,7 @@ var scriptedMutants = []struct {
 
 	// What an attestation says.
 	{"an epoch without its version", staleIn("read_in_an_old_configuration"), edit{attestFile, "Version: c.Version, ", ""}},
-	{"an epoch without its token", staleIn("read_at_a_superseded_twin"), edit{attestFile, ", Token: r.tokens.latestApplied", ""}},
+	{"an epoch without its token", staleIn("read_at_a_superseded_twin"), edit{attestFile, ", Token: r.voice.tokens.latestApplied", ""}},
 	{"attesting what is applied, not what is logged", staleIn("read_behind_a_write"),
 		edit{attestFile, "Written: s.Written[bucket]", "Written: min(s.Written[bucket], r.Applied())"}},
 	{"a summary without the applied entries", staleIn("read_behind_a_write_at_the_first_poll"), edit{summaryFile, "s.Written[i] = index", "s.Written[i] = 0"}},
@@ -144,11 +144,11 @@ var scriptedMutants = []struct {
 	{"a leader read before the first commit", story("read_at_a_new_leader", `MGET k: *[$"old"]`),
 		edit{"core/replica/serve/requests.go", "l == nil || l.tip == nil:", "l == nil || (q.Write && l.tip == nil):"}},
 	{"an old confirmation for a later read", story("read_with_a_late_confirmation", `MGET k: *[$"old"]`),
-		edit{"core/replica/rounds.go", "return l.round + 1", "return max(l.round, 1)"}},
+		edit{"core/replica/rounds.go", "return l.rounds.round + 1", "return max(l.rounds.round, 1)"}},
 	{"a doubtful voter confirms", story("read_confirmed_by_an_old_disk", "GET k: old"),
-		edit{"core/replica/followers.go", "if counts {\n\t\t\tl.onConfirmed", "if true {\n\t\t\tl.onConfirmed"}},
+		edit{"core/replica/followers.go", "if counts {\n\t\t\tl.rounds.onConfirmed", "if true {\n\t\t\tl.rounds.onConfirmed"}},
 	{"one half of a joint configuration confirms", story("read_confirmed_by_one_half", "GET k: one"), edit{"core/replica/rounds.go",
-		"Quorum(l.confirmedBy(round))", "Quorum(l.confirmedBy(round) | l.config().Select(func(m *cluster.Member) bool { return m.Role == cluster.Outgoing }))"}},
+		"Quorum(q.confirmedBy(round))", "Quorum(q.confirmedBy(round) | q.l.config().Select(func(m *cluster.Member) bool { return m.Role == cluster.Outgoing }))"}},
 	{"a leader read of a write that is not saved", story("gate_is_stricter_than_commit", "GET k: new, by a leader read"),
 		edit{"core/replica/serve/readindex.go", "t.reply, t.lastWrite)", "t.reply, 0)"}},
 

@@ -11,13 +11,13 @@ var voiceMutants = []struct {
 		{"core/membership/admissions.go", "return a[id].Token > token", "return false"},
 	}},
 	{"a fence that waits for its entry to be applied", "woken_beside_its_twin", "replicas applied different entries at one index", []edit{
-		{"core/replica/doubt.go", "!r.admissions.Supersede(m.From, m.Token)", "!r.state.Admissions.Supersede(m.From, m.Token)"},
+		{"core/replica/doubt.go", "!v.admissions.Supersede(m.From, m.Token)", "!v.r.state.Admissions.Supersede(m.From, m.Token)"},
 	}},
 	{"admitting a twin that cannot be admitted", "twin_before_the_leader_knows", "a twin silenced a voter that its shard needs", []edit{
 		{"core/replica/admission.go", "f.trial.probe != 0 && l.holds(f.trial.probe)", "f.trial.probe != 0"},
 	}},
 	{"no wait for the fifth voter", "two_old_disks", notLinearizable, []edit{
-		{"core/replica/doubt.go", " && r.MayGiveUpOnAbsent() {", " {"},
+		{"core/replica/doubt.go", " && v.r.MayGiveUpOnAbsent() {", " {"},
 	}},
 	{"a clean stop that is forgotten", "a_clean_stop_of_all", "waited for good for one voter", []edit{
 		{"core/node/inquiry.go", "if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {", "if false {"},

@@ -11,6 +11,7 @@ import (
 
 // account is what a leader last had to say of its shard, kept to notice changes.
 type account struct {
+	seat
 	version uint64
 	service wire.Service
 	behind  cluster.MemberSet
@@ -20,14 +21,14 @@ type account struct {
 	measured float64 // requests a second, smoothed
 }
 
-func (l *leader) service() wire.Service {
-	able := l.members((*follower).able)
-	switch c := l.config(); {
-	case !c.Quorum(able) || l.saved < l.first:
+func (a *account) serves() wire.Service {
+	able := a.l.members((*follower).able)
+	switch c := a.l.config(); {
+	case !c.Quorum(able) || a.l.saved < a.l.first:
 		return wire.ServesNothing
 	case c.Saves(able):
 		return wire.ServesWrites
-	case l.saved >= l.serving.LastWrite():
+	case a.l.saved >= a.l.serving.LastWrite():
 		return wire.ServesReads
 	}
 	return wire.ServesNothing
@@ -35,41 +36,38 @@ func (l *leader) service() wire.Service {
 
 // accountable reports whether a leader knows enough to report. A new one gives
 // its slower followers a moment, or it would call them behind after every election.
-func (l *leader) accountable() bool {
-	return l.account.version != 0 || l.ready() && (l.r.now()-l.since >= lazyInterval || l.members(func(f *follower) bool { return f.able() && f.match < l.first }) == 0)
+func (a *account) accountable() bool {
+	return a.version != 0 || a.l.ready() && (a.r.now()-a.l.since >= lazyInterval || a.l.members(func(f *follower) bool { return f.able() && f.match < a.l.first }) == 0)
 }
 
-func (l *leader) updateAccount() {
-	if !l.accountable() {
+func (a *account) update() {
+	if !a.accountable() {
 		return
 	}
-	a := &l.account
-	version, service := l.config().Version, l.service()
-	behind := l.members(func(f *follower) bool { return !l.caughtUp(f) })
+	version, service := a.l.config().Version, a.serves()
+	behind := a.l.members(func(f *follower) bool { return !a.l.caughtUp(f) })
 	if version != a.version || service != a.service || behind != a.behind {
 		a.version, a.service, a.behind = version, service, behind
-		l.r.host.noteChange(l.r)
+		a.r.host.noteChange(a.r)
 	}
 }
 
 // measure notes the size and load, and has them reported if they have changed much.
-func (l *leader) measure(elapsed time.Duration) {
-	a := &l.account
-	a.measured += (float64(l.serving.TakeRequests())/elapsed.Seconds() - a.measured) / 2
-	bytes := l.r.state.Ledger.Bytes
+func (a *account) measure(elapsed time.Duration) {
+	a.measured += (float64(a.l.serving.TakeRequests())/elapsed.Seconds() - a.measured) / 2
+	bytes := a.r.state.Ledger.Bytes
 	if math.Abs(a.measured-a.load) > 2+a.load/4 || math.Abs(float64(bytes-a.bytes)) > 1024+float64(a.bytes)/20 {
-		l.r.host.noteChange(l.r)
+		a.r.host.noteChange(a.r)
 	}
 }
 
-func (l *leader) report() wire.ShardReport {
-	l.updateAccount()
-	a := &l.account
-	a.bytes, a.load = l.r.state.Ledger.Bytes, a.measured
-	report := wire.ShardReport{Shard: l.r.shard, Term: l.term, Config: *l.config(), Service: a.service, Bytes: a.bytes, Load: a.load}
-	for i := range l.followers {
+func (a *account) report() wire.ShardReport {
+	a.update()
+	a.bytes, a.load = a.r.state.Ledger.Bytes, a.measured
+	report := wire.ShardReport{Shard: a.r.shard, Term: a.l.term, Config: *a.l.config(), Service: a.service, Bytes: a.bytes, Load: a.load}
+	for i := range a.l.followers {
 		if a.behind.Has(i) {
-			report.Behind = append(report.Behind, l.followers[i].id)
+			report.Behind = append(report.Behind, a.l.followers[i].id)
 		}
 	}
 	return report
@@ -97,8 +95,8 @@ func (h *Host) Report(report *wire.Report) {
 	for _, shard := range shards {
 		if r := h.Replica(shard); r == nil || r.leader == nil {
 			report.Resigned = append(report.Resigned, shard)
-		} else if r.leader.accountable() {
-			report.Shards = append(report.Shards, r.leader.report())
+		} else if r.leader.account.accountable() {
+			report.Shards = append(report.Shards, r.leader.account.report())
 		}
 	}
 	clear(h.unreported)
@@ -111,8 +109,8 @@ func (h *Host) Strays() []wire.Stray {
 	for _, r := range h.awake {
 		if r.phase == running && r.election.lead == 0 && h.now-r.election.since > strayAfter {
 			self := r.state.Config.Member(r.ID())
-			votes := self != nil && self.Role != cluster.Learner && r.doubt&blankBit == 0
-			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID(), Waits: r.waitsForAbsent(), Votes: votes})
+			votes := self != nil && self.Role != cluster.Learner && r.voice.doubt&blankBit == 0
+			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID(), Waits: r.voice.waitsForAbsent(), Votes: votes})
 		}
 	}
 	return strays

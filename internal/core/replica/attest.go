@@ -37,12 +37,12 @@ func (r *Replica) trackSummary(entries []*raftpb.Entry, cut bool) {
 func (g groupView) Attest(bucket wire.Bucket) (wire.Attestation, bool) {
 	r, c := g.r, &g.r.state.Config
 	self, s := c.Member(r.ID()), r.summary()
-	if r.doubt != 0 || r.host.Inquiry.Checking || self == nil || self.Role != cluster.Voter || c.Joint() || c.Savers(cluster.Incoming) < leastPolledVoters ||
+	if r.voice.doubt != 0 || r.host.Inquiry.Checking || self == nil || self.Role != cluster.Voter || c.Joint() || c.Savers(cluster.Incoming) < leastPolledVoters ||
 		s.Membership > r.Applied() || int(bucket) >= len(s.Written) {
 		return wire.Attestation{}, false
 	}
 	return wire.Attestation{
-		Epoch:  wire.Epoch{Version: c.Version, Token: r.tokens.latestApplied},
+		Epoch:  wire.Epoch{Version: c.Version, Token: r.voice.tokens.latestApplied},
 		Voters: uint8(c.Voters(cluster.Incoming)), Written: s.Written[bucket], Time: s.Time,
 	}, true
 }

@@ -34,23 +34,23 @@ func (b *ballot) tally(c *cluster.Config) (t cluster.Tally) {
 }
 
 // onVoteReply hands Raft an admitted voter's vote at once, and doubtful ones only when they carry.
-func (r *Replica) onVoteReply(m *wire.ShardMessage) {
-	e, config := &r.election, &r.state.Config
-	if m.Reject || m.Term > r.Term()+1 {
-		if m.Kind == wire.PreVoteReply && (m.Term <= r.Term() || (m.Reject && r.outrankedBy(m))) {
-			r.onRefusal(m)
-		} else if m.Kind == wire.VoteReply && m.Term == r.Term() {
-			r.retrySplitVote()
+func (e *election) onVoteReply(m *wire.ShardMessage) {
+	config := &e.r.state.Config
+	if m.Reject || m.Term > e.r.Term()+1 {
+		if m.Kind == wire.PreVoteReply && (m.Term <= e.r.Term() || (m.Reject && e.outrankedBy(m))) {
+			e.onRefusal(m)
+		} else if m.Kind == wire.VoteReply && m.Term == e.r.Term() {
+			e.retrySplitVote()
 		}
-		r.raft.Step(m)
+		e.r.raft.Step(m)
 		return
 	}
-	current := m.Term == r.Term()+1 && !e.ballot.yielded
+	current := m.Term == e.r.Term()+1 && !e.ballot.yielded
 	if m.Kind == wire.VoteReply {
 		// A twin may be running for the same term, with another log.
-		current = m.Term == r.Term() && (m.From == r.ID() || m.Hint == r.host.wal.Marks.Run())
+		current = m.Term == e.r.Term() && (m.From == e.r.ID() || m.Hint == e.r.host.wal.Marks.Run())
 	}
-	if !current || r.leader != nil || r.fenced(m) {
+	if !current || e.r.leader != nil || e.r.voice.fenced(m) {
 		return
 	}
 	b := &e.ballot
@@ -63,16 +63,16 @@ func (r *Replica) onVoteReply(m *wire.ShardMessage) {
 	}
 	b.votes = append(slices.DeleteFunc(b.votes, func(vote wire.ShardMessage) bool { return vote.From == m.From }), *m)
 	if m.Doubt == 0 {
-		r.raft.Step(m)
+		e.r.raft.Step(m)
 	}
 	t := b.tally(config)
-	if r.now() < e.vetoedUntil {
+	if e.r.now() < e.vetoedUntil {
 		t.Waited = 0
 	}
 	if !config.Quorum(t.Admitted) && config.Carries(t) {
 		for i := range b.votes {
 			if b.votes[i].Standing&cluster.Checked != 0 {
-				r.raft.Step(&b.votes[i])
+				e.r.raft.Step(&b.votes[i])
 			}
 		}
 	}
@@ -81,18 +81,18 @@ func (r *Replica) onVoteReply(m *wire.ShardMessage) {
 // onRefusal leaves the election to a voter that refuses a pre-vote, if its log is longer or it
 // does not say. It may have refused only because the term had moved on. The voter may
 // not know of its own promotion, so it is told what has committed.
-func (r *Replica) onRefusal(m *wire.ShardMessage) {
-	if voter := r.state.Config.Member(m.From); voter == nil || voter.Role == cluster.Learner {
+func (e *election) onRefusal(m *wire.ShardMessage) {
+	if voter := e.r.state.Config.Member(m.From); voter == nil || voter.Role == cluster.Learner {
 		return
 	}
-	if m.LogTerm == 0 || r.outrankedBy(m) {
-		r.election.vetoedUntil = r.now() + vetoFor
+	if m.LogTerm == 0 || e.outrankedBy(m) {
+		e.vetoedUntil = e.r.now() + vetoFor
 	}
-	term, _ := r.log.term(r.Applied())
-	r.send(&wire.ShardMessage{Kind: wire.Settled, To: m.From, Term: r.Term(), Index: r.Applied(), LogTerm: term})
+	term, _ := e.r.log.term(e.r.Applied())
+	e.r.send(&wire.ShardMessage{Kind: wire.Settled, To: m.From, Term: e.r.Term(), Index: e.r.Applied(), LogTerm: term})
 }
 
 // outrankedBy reports whether the log whose end a message names is longer than this replica's, as an election judges.
-func (r *Replica) outrankedBy(m *wire.ShardMessage) bool {
-	return r.log.end().Before(wire.LogEnd{Term: m.LogTerm, Index: m.Index})
+func (e *election) outrankedBy(m *wire.ShardMessage) bool {
+	return e.r.log.end().Before(wire.LogEnd{Term: m.LogTerm, Index: m.Index})
 }

@@ -103,7 +103,7 @@ func (n *loneNode) campaign(t *testing.T) (request wire.ShardMessage) {
 func admittedLoneNode(t *testing.T) *loneNode {
 	t.Helper()
 	n := startLoneNode(t, 1, nil, nil)
-	if r := n.hearAdmission(1, n.Replica(0).doubt, 1); !r.Doubtful() {
+	if r := n.hearAdmission(1, n.Replica(0).voice.doubt, 1); !r.Doubtful() {
 		t.Fatalf("an entry that has not committed admits %v", r)
 	}
 	if r := n.hear(wire.ShardMessage{Kind: wire.Committed, From: 5, Term: 2, Commit: 2, LogTerm: 2}); r.Doubtful() {
@@ -205,7 +205,7 @@ func TestAnOldDiskThatWasAdmittedStaysCaughtUp(t *testing.T) {
 	first := admittedLoneNode(t)
 	n := startLoneNode(t, 2, first.log, nil)
 	n.Inquiry = Inquiry{Old: true, Since: []uint32{n.Lineage()}}
-	if r := n.hearAdmission(1, n.Replica(0).doubt, 2); !r.Facts().OldDisk {
+	if r := n.hearAdmission(1, n.Replica(0).voice.doubt, 2); !r.Facts().OldDisk {
 		t.Errorf("an admission that has not committed clears an old disk: %v", r)
 	}
 	n.Inquiry.Since = append(n.Inquiry.Since, first.Lineage())
@@ -247,7 +247,7 @@ func TestOnlyALongerLogVetoesDoubtfulVotes(t *testing.T) {
 		before := admittedLoneNode(t)
 		before.hearAdmission(2, 0xbeef0, 2)
 		n := startLoneNode(t, 2, before.log, nil)
-		n.replicas[0].founder = true
+		n.replicas[0].voice.founder = true
 		n.Advance(2*absentFor, cluster.Moment{})
 		n.settle()
 		c.refusal.From = 5

@@ -80,7 +80,7 @@ func (r *Replica) store(work *consensus.Work) {
 		cut := work.Entries[0].GetIndex() <= r.log.last()
 		r.log.append(work.Entries)
 		r.noteLoad(entry.Memory(work.Entries))
-		r.trackAdmissions(work.Entries, cut)
+		r.voice.trackAdmissions(work.Entries, cut)
 		r.trackSummary(work.Entries, cut)
 	}
 	if work.MustSync {
@@ -112,9 +112,9 @@ func (r *Replica) keepPromise() {
 	r.promises = fifo.Drop(r.promises, 1)
 	switch m := &p.message; {
 	case p.endsDoubt:
-		r.endDoubt(func(nonce uint64) bool { return nonce == r.doubt })
+		r.voice.endDoubt(func(nonce uint64) bool { return nonce == r.voice.doubt })
 	case m.To == r.ID():
-		r.sign(m)
+		r.voice.sign(m)
 		r.handle(m)
 	default:
 		r.send(m)
@@ -130,5 +130,5 @@ func (r *Replica) noteRole() {
 	if leads && r.leader == nil {
 		r.lead(term)
 	}
-	r.noteLeader(lead)
+	r.election.noteLeader(lead)
 }

@@ -47,7 +47,7 @@ func TestALateVoterWithAShortLogIsAskedAgainAtOnce(t *testing.T) {
 
 func (n *loneNode) tickElection() {
 	r := n.Replica(0)
-	r.tickElection()
+	r.election.tick()
 	n.tickRecovery()
 	r.touch()
 	n.settle()
@@ -94,7 +94,7 @@ func TestLateVotesDoNotStallTheNextRound(t *testing.T) {
 func TestASplitVoteIsRetriedAtThePaceOfItsRound(t *testing.T) {
 	n, r := candidate(t)
 	n.hearVotes(wire.PreVoteReply, 3)
-	r.campaignIn(3 * time.Second) // as after an overload
+	r.election.campaignIn(3 * time.Second) // as after an overload
 	n.Advance(r.now()+50*time.Millisecond, cluster.Moment{})
 	n.hear(wire.ShardMessage{Kind: wire.VoteReply, From: 2, Term: 3, Reject: true})
 	if wait := r.election.due - r.now(); wait < 200*time.Millisecond || wait > 400*time.Millisecond {

@@ -104,7 +104,7 @@ func (l *leader) fanOut(appends []wire.ShardMessage) {
 // promptVoters returns the members that get each entry at once.
 func (l *leader) promptVoters() cluster.MemberSet {
 	c, self := l.config(), l.r.host.self()
-	if c.Joint() || l.transfer.stage != 0 || l.parking != 0 || !l.ready() {
+	if c.Joint() || l.handover.stage != 0 || l.parking != 0 || !l.ready() {
 		return l.members(func(*follower) bool { return true })
 	}
 	candidates := make([]int, 0, cluster.MaxMembers)

@@ -44,61 +44,61 @@ func (r *Replica) noteLoad(bytes int) {
 }
 
 // noteFlight takes in a write that has joined the entry being gathered.
-func (l *leader) noteFlight(bytes int) {
+func (q *queue) noteFlight(bytes int) {
 	if bytes < wire.LargeBytes {
 		return
 	}
-	all, now := &l.r.host.flights, l.r.now()
+	all, now := &q.r.host.flights, q.r.now()
 	all.bytes += bytes
-	l.flights = append(l.flights, flight{l.last + 1, bytes, now, now + min(l.crossing(all.bytes), mostQueueTime)})
+	q.flights = append(q.flights, flight{q.l.last + 1, bytes, now, now + min(q.crossing(all.bytes), mostQueueTime)})
 }
 
 // trackFlights ends those that have arrived or are overdue. On a thin link each is followed by as long a rest, but not past its due time.
-func (l *leader) trackFlights() {
-	all, now := &l.r.host.flights, l.r.now()
-	for len(l.flights) > 0 {
-		first := l.flights[0]
+func (q *queue) trackFlights() {
+	all, now := &q.r.host.flights, q.r.now()
+	for len(q.flights) > 0 {
+		first := q.flights[0]
 		took, allowed := now-first.sent, first.due-first.sent
 		// Only one that is allowed a good while can tell, and only by being clearly slow or clearly quick.
 		tells := allowed > 4*lastWrites
 		all.thin = all.thin || (tells && took > allowed/4)
-		if took < allowed && l.awaitsVoter(first.index) {
+		if took < allowed && q.awaitsVoter(first.index) {
 			return
 		}
 		all.thin = all.thin && (!tells || took > allowed/16)
 		if all.thin && took > lastWrites {
 			all.restUntil = max(all.restUntil, min(now+took, first.due))
 		}
-		l.dropFlights(1)
+		q.dropFlights(1)
 	}
 }
 
 // awaitsVoter reports whether an entry is still on its way to a voter. One that is ill or being restored tells nothing of the link.
-func (l *leader) awaitsVoter(index uint64) bool {
-	return l.config().Voting()&l.members(func(f *follower) bool {
+func (q *queue) awaitsVoter(index uint64) bool {
+	return q.l.config().Voting()&q.l.members(func(f *follower) bool {
 		return f.match < index && f.able() && f.storing() && !f.passedOver() && !f.move.Restoring()
 	}) != 0
 }
 
-func (l *leader) dropFlights(n int) {
-	for _, f := range l.flights[:n] {
-		l.r.host.flights.bytes -= f.bytes
+func (q *queue) dropFlights(n int) {
+	for _, f := range q.flights[:n] {
+		q.r.host.flights.bytes -= f.bytes
 	}
-	l.flights = fifo.Drop(l.flights, n)
+	q.flights = fifo.Drop(q.flights, n)
 }
 
 // yieldsLink reports whether a write must wait, so that the links have room for what a notice calls for.
 // With no notice it waits only if commits are slow too, since one slow voter is no reason.
-func (l *leader) yieldsLink(bytes int) bool {
-	h, all := l.r.host, &l.r.host.flights
-	if bytes < wire.LargeBytes || h.now >= all.loadedUntil[l.r.shard] {
+func (q *queue) yieldsLink(bytes int) bool {
+	h, all := q.r.host, &q.r.host.flights
+	if bytes < wire.LargeBytes || h.now >= all.loadedUntil[q.r.shard] {
 		return false
 	}
-	needed, rate := l.crossing(all.bytes), l.linkRate()
-	if all.thin && needed > mostFlightTime && max(l.queue.slowest, l.queue.age(h.now)) > lastWrites {
+	needed, rate := q.crossing(all.bytes), q.linkRate()
+	if all.thin && needed > mostFlightTime && max(q.slowest, q.age(h.now)) > lastWrites {
 		return true
 	}
-	stated := slices.ContainsFunc(l.followers, func(f follower) bool { return f.peer != nil && float64(f.peer.LinkRate)/linkShares == rate })
+	stated := slices.ContainsFunc(q.l.followers, func(f follower) bool { return f.peer != nil && float64(f.peer.LinkRate)/linkShares == rate })
 	return (h.now < all.restUntil || (needed > mostQueueAge && (all.thin || stated))) && h.underNotice()
 }
 

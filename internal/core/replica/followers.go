@@ -105,7 +105,7 @@ func (l *leader) onConfig(old *cluster.Config) {
 			followers[i].move.Fetch(l.r.Applied()+1, 0)
 		}
 	}
-	l.followers, l.asked = followers, nil
+	l.followers, l.rounds.asked = followers, nil
 	l.followCatchUps()
 	if old.Joint() && !slices.ContainsFunc(l.config().Members, func(m cluster.Member) bool { return m.Retired }) {
 		// Members learn that the joint state is over only from a later entry, which
@@ -122,7 +122,7 @@ func (l *leader) onPeerChange(m *cluster.Member, outOfTouch bool) {
 	if outOfTouch && m.ID != l.r.ID() && f.contact == inTouch {
 		f.contact = unverified
 	}
-	l.asked = nil
+	l.rounds.asked = nil
 	l.reconsider()
 }
 
@@ -155,7 +155,7 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 		}
 		l.needSnapshot(f)
 		return
-	case l.r.fenced(m):
+	case l.r.voice.fenced(m):
 		return
 	case m.Kind == wire.AskLeader:
 		l.noteDoubt(f, m)
@@ -176,10 +176,10 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 		l.resend(f)
 	case wire.ReadIndexReply:
 		if counts {
-			l.onConfirmed(f, m.Index)
+			l.rounds.onConfirmed(f, m.Index)
 		}
 	case wire.OfferReply:
-		l.onOfferReply(f, counts && !m.Reject)
+		l.handover.onOfferReply(f, counts && !m.Reject)
 	default:
 	}
 }

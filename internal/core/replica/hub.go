@@ -29,42 +29,42 @@ func isVoteReply(kind wire.ShardKind) bool {
 
 // takesRelayed reports whether to take a message that came by way of another member. Answers go to
 // its first sender, so that must be known. And a hub is no way round a recovery's fence.
-func (r *Replica) takesRelayed(from cluster.NodeID, m *wire.ShardMessage) bool {
-	via, sender := r.state.Config.Member(m.Via), r.state.Config.Member(m.From)
-	if via == nil || via.Node != from || sender == nil || m.From == r.ID() {
+func (e *election) takesRelayed(from cluster.NodeID, m *wire.ShardMessage) bool {
+	via, sender := e.r.state.Config.Member(m.Via), e.r.state.Config.Member(m.From)
+	if via == nil || via.Node != from || sender == nil || m.From == e.r.ID() {
 		return false
 	}
 	if m.Kind == wire.PreVote || m.Kind == wire.Vote || isVoteReply(m.Kind) {
-		p := r.host.Roster.Get(sender.Node)
+		p := e.r.host.Roster.Get(sender.Node)
 		return p != nil && !p.Fenced
 	}
 	return m.Kind == wire.Append
 }
 
 // passOnRequest follows a request for a vote that this replica has taken in.
-func (r *Replica) passOnRequest(m *wire.ShardMessage) {
-	h, c := &r.election.hub, &r.state.Config
+func (e *election) passOnRequest(m *wire.ShardMessage) {
+	h, c := &e.hub, &e.r.state.Config
 	switch {
 	case m.Via != 0:
 		h.way.candidate, h.way.via, h.way.term = m.From, m.Via, m.Term
-	case m.Kind == wire.PreVote && !r.takesOn(m):
+	case m.Kind == wire.PreVote && !e.takesOn(m):
 	case h.client == m.From && h.term == m.Term:
 		for _, voter := range c.Members {
-			if voter.Role != cluster.Learner && voter.ID != m.From && voter.ID != r.ID() {
+			if voter.Role != cluster.Learner && voter.ID != m.From && voter.ID != e.r.ID() {
 				next := *m
-				next.To, next.Via = voter.ID, r.ID()
-				r.host.send(voter.Node, &next)
+				next.To, next.Via = voter.ID, e.r.ID()
+				e.r.host.send(voter.Node, &next)
 			}
 		}
 	}
 }
 
 // takesOn makes a candidate the hub's client if it has failed once, has a log that the hub lacks, and is in reach to give it.
-func (r *Replica) takesOn(m *wire.ShardMessage) bool {
-	h, c := &r.election.hub, &r.state.Config
-	reached := c.Select(func(member *cluster.Member) bool { return !r.host.Roster.Get(member.Node).Silent() })
+func (e *election) takesOn(m *wire.ShardMessage) bool {
+	h, c := &e.hub, &e.r.state.Config
+	reached := c.Select(func(member *cluster.Member) bool { return !e.r.host.Roster.Get(member.Node).Silent() })
 	candidate := reached & c.Select(func(member *cluster.Member) bool { return member.ID == m.From })
-	if candidate == 0 || r.election.lead != 0 || m.Term <= r.Term() || !r.outrankedBy(m) || !c.Quorum(reached) {
+	if candidate == 0 || e.lead != 0 || m.Term <= e.r.Term() || !e.outrankedBy(m) || !c.Quorum(reached) {
 		return false
 	}
 	if h.term != m.Term {
@@ -80,20 +80,20 @@ func (r *Replica) takesOn(m *wire.ShardMessage) bool {
 
 // answerByHub sends a copy of an answer the way that its request came. It still names the candidate
 // as its receiver, so that no hub of any release can take the vote for its own.
-func (r *Replica) answerByHub(m *wire.ShardMessage) {
-	way := r.election.hub.way
-	if via := r.state.Config.Member(way.via); via != nil && isVoteReply(m.Kind) && m.To == way.candidate && r.Term() <= way.term {
+func (e *election) answerByHub(m *wire.ShardMessage) {
+	way := e.hub.way
+	if via := e.r.state.Config.Member(way.via); via != nil && isVoteReply(m.Kind) && m.To == way.candidate && e.r.Term() <= way.term {
 		copied := *m
 		copied.Via = via.ID
-		r.host.send(via.Node, &copied)
+		e.r.host.send(via.Node, &copied)
 	}
 }
 
 // passOnAnswer takes what answerByHub sent.
-func (r *Replica) passOnAnswer(from cluster.NodeID, m *wire.ShardMessage) {
-	voter, candidate := r.state.Config.Member(m.From), r.state.Config.Member(m.To)
+func (e *election) passOnAnswer(from cluster.NodeID, m *wire.ShardMessage) {
+	voter, candidate := e.r.state.Config.Member(m.From), e.r.state.Config.Member(m.To)
 	if voter != nil && voter.Node == from && candidate != nil {
-		r.host.send(candidate.Node, m)
+		e.r.host.send(candidate.Node, m)
 	}
 }
 

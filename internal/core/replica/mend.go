@@ -26,8 +26,8 @@ func (r *Replica) seekRepair() {
 	}
 	if l := r.leader; l == nil {
 		r.readySources()
-	} else if f := l.chooseSuccessor(); f != nil && l.mayChange() {
-		l.offerLead(f, false)
+	} else if f := l.handover.chooseSuccessor(); f != nil && l.mayChange() {
+		l.handover.offerLead(f, false)
 	}
 }
 
@@ -86,7 +86,7 @@ func (r *Replica) PatchSources() (nodes []cluster.NodeID) {
 // of its own log, which after a recovery it need not be. It brings on the checkpoint that it waits for.
 func (r *Replica) AwaitPatch(s *State) (reached, fits bool) {
 	if r.phase == running && !r.state.Config.Predates(&s.Config) { // a recovery applies entries that had not committed
-		r.onSettled(&wire.ShardMessage{Index: s.Applied, LogTerm: s.AppliedTerm, Reject: true})
+		r.election.onSettled(&wire.ShardMessage{Index: s.Applied, LogTerm: s.AppliedTerm, Reject: true})
 		r.drain()
 	}
 	if r.Applied() >= s.Applied && r.drafted < s.Applied {

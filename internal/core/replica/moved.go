@@ -37,7 +37,7 @@ func (g groupView) Detour(suspect cluster.NodeID, passedOn bool) cluster.NodeID 
 	if leader := r.liveLeader(); leader != 0 && (leader == suspect || passedOn) {
 		return leader
 	}
-	if r.withoutLeaderFor() < 2*serve.HoldFor || passedOn {
+	if r.election.withoutLeaderFor() < 2*serve.HoldFor || passedOn {
 		return 0
 	}
 	var heard cluster.MemberSet
@@ -57,12 +57,12 @@ func (g groupView) Detour(suspect cluster.NodeID, passedOn bool) cluster.NodeID 
 
 // withoutLeaderFor returns how long the replica has had no leader that it could ask. Entries
 // that come by relay name one again and again, though its machine is silent to this one.
-func (r *Replica) withoutLeaderFor() time.Duration {
-	if r.election.lead == 0 {
-		return r.now() - r.election.since
+func (e *election) withoutLeaderFor() time.Duration {
+	if e.lead == 0 {
+		return e.r.now() - e.since
 	}
-	if p := r.host.Roster.Get(r.nodeOf(r.election.lead)); p != nil && p.Silent() {
-		return r.now() - p.SilentSince
+	if p := e.r.host.Roster.Get(e.r.nodeOf(e.lead)); p != nil && p.Silent() {
+		return e.r.now() - p.SilentSince
 	}
 	return 0
 }

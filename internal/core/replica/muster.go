@@ -28,8 +28,8 @@ func (l *leader) needsMuster(next *cluster.Config) bool {
 }
 
 func (l *leader) beginMuster(next cluster.Config) {
-	l.round++
-	l.muster = &muster{next: next, round: l.round, began: l.r.now()}
+	l.rounds.round++
+	l.muster = &muster{next: next, round: l.rounds.round, began: l.r.now()}
 	if l.concludeMuster(); l.muster != nil {
 		l.callEnough()
 		l.r.wake()
@@ -50,7 +50,7 @@ func (l *leader) callEnough() {
 		lacking--
 	}
 	var chosen []*follower
-	for _, i := range l.askingOrder() {
+	for _, i := range l.rounds.askingOrder() {
 		if f := &l.followers[i]; len(chosen) < lacking && l.caughtUp(f) && m.absent(f) && !f.peer.Suspect(l.r.now()) {
 			chosen = append(chosen, f)
 		}
@@ -68,7 +68,7 @@ func (l *leader) callAll() {
 	l.muster.asked = l.r.now()
 	for i := range l.followers {
 		if f := &l.followers[i]; f.id != l.r.ID() && f.able() && l.muster.absent(f) {
-			l.send(f, wire.ReadIndex, l.round)
+			l.send(f, wire.ReadIndex, l.rounds.round)
 		}
 	}
 }
@@ -85,7 +85,7 @@ func (l *leader) mustered(hopeful bool) bool {
 }
 
 func (l *leader) concludeMuster() {
-	if m := l.muster; m != nil && l.transfer.stage == 0 && l.mustered(false) {
+	if m := l.muster; m != nil && l.handover.stage == 0 && l.mustered(false) {
 		l.muster = nil
 		l.appendConfig(m.next)
 	}
@@ -95,7 +95,7 @@ func (l *leader) concludeMuster() {
 func (l *leader) tickMuster() {
 	switch m := l.muster; {
 	case m == nil:
-	case l.transfer.stage != 0 || !l.mustered(true) || l.r.now()-m.began >= max(stuckAfter, l.r.suspicionTimeout()):
+	case l.handover.stage != 0 || !l.mustered(true) || l.r.now()-m.began >= max(stuckAfter, l.r.suspicionTimeout()):
 		l.muster = nil
 		l.reconsider()
 	case l.r.now()-m.asked >= l.r.suspicionTimeout()/3:

@@ -27,37 +27,37 @@ const (
 )
 
 // questionLeader has the leader show itself, or be replaced.
-func (r *Replica) questionLeader() {
-	if r.election.due == 0 {
-		r.campaignIn(2*r.suspicionTimeout() + r.turn())
-		r.election.question.stage = toAsk
-		r.askLeader()
+func (e *election) questionLeader() {
+	if e.due == 0 {
+		e.campaignIn(2*e.r.suspicionTimeout() + e.turn())
+		e.question.stage = toAsk
+		e.askLeader()
 	}
 }
 
-func (r *Replica) askLeader() {
-	if leader := r.liveLeader(); leader != 0 && !r.host.Roster.Get(leader).Suspect(r.now()) {
-		r.send(&wire.ShardMessage{Kind: wire.AskLeader, To: r.election.lead, Term: r.Term()})
-		r.campaignIn(2*r.suspicionTimeout() + r.turn())
-		r.election.question.stage, r.election.question.asked = asked, r.now()
+func (e *election) askLeader() {
+	if leader := e.r.liveLeader(); leader != 0 && !e.r.host.Roster.Get(leader).Suspect(e.r.now()) {
+		e.r.send(&wire.ShardMessage{Kind: wire.AskLeader, To: e.lead, Term: e.r.Term()})
+		e.campaignIn(2*e.r.suspicionTimeout() + e.turn())
+		e.question.stage, e.question.asked = asked, e.r.now()
 	}
 }
 
 // pursueQuestion reports whether there is to be no campaign in this tick.
-func (r *Replica) pursueQuestion() bool {
-	q := &r.election.question
-	switch leader := r.liveLeader(); {
+func (e *election) pursueQuestion() bool {
+	q := &e.question
+	switch leader := e.r.liveLeader(); {
 	case leader == 0 && q.preVote != nil:
 		m := q.preVote
 		q.preVote = nil
-		r.onVoteRequest(m)
+		e.onVoteRequest(m)
 		return true
 	case leader == 0:
 	case q.stage == toAsk:
-		r.askLeader()
+		e.askLeader()
 		return true
-	case q.stage == asked && r.now() >= r.election.due && !r.host.Roster.Get(leader).AnsweredSince(q.asked):
-		r.host.Roster.Check(leader)
+	case q.stage == asked && e.r.now() >= e.due && !e.r.host.Roster.Get(leader).AnsweredSince(q.asked):
+		e.r.host.Roster.Check(leader)
 		return true
 	}
 	return false

@@ -32,11 +32,13 @@ const (
 
 // queue is a leader's record of its entries that are not yet applied.
 type queue struct {
+	seat
 	// proposedAt has the time of each, oldest first and up to the entry at last.
 	proposedAt []time.Duration
 	last       uint64
 	// slowest is the longest that one has lately taken. It tells of links that other shards keep full.
 	slowest time.Duration
+	flights []flight
 }
 
 func (q *queue) age(now time.Duration) time.Duration {
@@ -46,35 +48,35 @@ func (q *queue) age(now time.Duration) time.Duration {
 	return now - q.proposedAt[0]
 }
 
-// trackQueue notes the entries that have been proposed or applied since it was last called.
-func (l *leader) trackQueue() {
-	q, now := &l.queue, l.r.now()
-	for ; q.last < l.last; q.last++ {
+// track notes the entries that have been proposed or applied since it was last called.
+func (q *queue) track() {
+	now := q.r.now()
+	for ; q.last < q.l.last; q.last++ {
 		q.proposedAt = append(q.proposedAt, now)
 	}
-	if applied := len(q.proposedAt) - int(l.last-min(l.last, l.r.Applied())); applied > 0 {
+	if applied := len(q.proposedAt) - int(q.l.last-min(q.l.last, q.r.Applied())); applied > 0 {
 		q.slowest = max(q.slowest, q.age(now))
 		q.proposedAt = fifo.Drop(q.proposedAt, applied)
 	}
 }
 
 // forgetSlowness lets the memory of slow entries fade, unless a deadline still calls for it.
-func (l *leader) forgetSlowness() {
-	if l.actsBy() == noDeadline {
-		l.queue.slowest /= 2
+func (q *queue) forgetSlowness() {
+	if q.actsBy() == noDeadline {
+		q.slowest /= 2
 	}
 }
 
 // fillsLink reports whether writes queue for the leader's link, so that a snapshot from here would crawl.
-func (l *leader) fillsLink() bool {
-	return l.queue.slowest > lastWrites && (l.unapplied >= serve.FullEntryBytes || l.r.host.Serving.Unsaved() >= serve.FullEntryBytes)
+func (q *queue) fillsLink() bool {
+	return q.slowest > lastWrites && (q.l.unapplied >= serve.FullEntryBytes || q.r.host.Serving.Unsaved() >= serve.FullEntryBytes)
 }
 
 // linkRate returns the bytes a second of new entries that the members' links are sure to carry.
-func (l *leader) linkRate() float64 {
+func (q *queue) linkRate() float64 {
 	least := int64(math.MaxInt64)
-	for i := range l.followers {
-		if p := l.followers[i].peer; p != nil {
+	for i := range q.l.followers {
+		if p := q.l.followers[i].peer; p != nil {
 			least = min(least, cmp.Or(p.LinkRate, assumedLinkRate))
 		}
 	}
@@ -82,8 +84,8 @@ func (l *leader) linkRate() float64 {
 }
 
 // crossing returns how long some bytes of entries may take to reach the members.
-func (l *leader) crossing(bytes int) time.Duration {
-	return time.Duration(float64(bytes) / l.linkRate() * float64(time.Second))
+func (q *queue) crossing(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / q.linkRate() * float64(time.Second))
 }
 
 // bytesBetween returns the size of the entries after one index and up to another, as far as they are in memory.
@@ -96,17 +98,17 @@ func (l *raftLog) bytesBetween(after, until uint64) int {
 }
 
 // lag returns the bytes of the log that a follower has yet to acknowledge, or that are in memory at least.
-func (l *leader) lag(f *follower) int { return l.r.log.bytesBetween(f.match, l.last) }
+func (q *queue) lag(f *follower) int { return q.r.log.bytesBetween(f.match, q.l.last) }
 
 // actsBy returns the first deadline that takes the leader, or leaves fewer than three voters.
-func (l *leader) actsBy() cluster.Millis {
+func (q *queue) actsBy() cluster.Millis {
 	deadlines := make([]cluster.Millis, 0, cluster.MaxMembers)
-	for i := range l.followers {
-		if f := &l.followers[i]; f.able() && l.config().Members[i].Role&cluster.Incoming != 0 {
-			deadlines = append(deadlines, l.r.host.deadline(f.peer))
+	for i := range q.l.followers {
+		if f := &q.l.followers[i]; f.able() && q.l.config().Members[i].Role&cluster.Incoming != 0 {
+			deadlines = append(deadlines, q.r.host.deadline(f.peer))
 		}
 	}
-	own := l.r.host.deadline(l.follower(l.r.ID()).peer)
+	own := q.r.host.deadline(q.l.follower(q.r.ID()).peer)
 	if len(deadlines) == 0 {
 		return own
 	}
@@ -115,16 +117,16 @@ func (l *leader) actsBy() cluster.Millis {
 }
 
 // hasTime reports whether the log may take a write, and still leave time for what a notice calls for.
-func (l *leader) hasTime(w serve.Load) bool {
-	queued := l.unapplied + w.Gathered
-	if l.queue.age(l.r.now()) > mostQueueAge || (queued > serve.FullEntryBytes && l.crossing(queued) > mostQueueTime) {
+func (q *queue) hasTime(w serve.Load) bool {
+	queued := q.l.unapplied + w.Gathered
+	if q.age(q.r.now()) > mostQueueAge || (queued > serve.FullEntryBytes && q.crossing(queued) > mostQueueTime) {
 		return false
 	}
-	if !slices.ContainsFunc(l.followers, func(f follower) bool { return l.r.host.deadline(f.peer) != noDeadline }) {
+	if !slices.ContainsFunc(q.l.followers, func(f follower) bool { return q.r.host.deadline(f.peer) != noDeadline }) {
 		return true
 	}
-	h, deadline := l.r.host, l.actsBy()
-	lag, outlasted := l.leastLagBeyond(deadline)
+	h, deadline := q.r.host, q.actsBy()
+	lag, outlasted := q.leastLagBeyond(deadline)
 	if !outlasted {
 		return true
 	}
@@ -134,30 +136,30 @@ func (l *leader) hasTime(w serve.Load) bool {
 		return true // which passes other shards' large entries on the links
 	}
 	left := max(deadline.Sub(h.time)-parkAhead, 0) + lastWrites
-	return l.crossing(max(queued, h.Serving.Unsaved()+w.Bytes))+2*l.queue.slowest <= left
+	return q.crossing(max(queued, h.Serving.Unsaved()+w.Bytes))+2*q.slowest <= left
 }
 
 // leastLagBeyond returns the lag of the best voter that outlasts a deadline, and whether any member does.
-func (l *leader) leastLagBeyond(deadline cluster.Millis) (lag int, outlasted bool) {
+func (q *queue) leastLagBeyond(deadline cluster.Millis) (lag int, outlasted bool) {
 	var best *follower
-	for i := range l.followers {
-		f := &l.followers[i]
-		if !f.present() || l.r.host.deadline(f.peer) <= deadline {
+	for i := range q.l.followers {
+		f := &q.l.followers[i]
+		if !f.present() || q.r.host.deadline(f.peer) <= deadline {
 			continue
 		}
 		outlasted = true
-		if f.able() && l.config().Members[i].Role&cluster.Incoming != 0 && (best == nil || f.match > best.match) {
+		if f.able() && q.l.config().Members[i].Role&cluster.Incoming != 0 && (best == nil || f.match > best.match) {
 			best = f
 		}
 	}
 	if best == nil {
 		return 0, outlasted
 	}
-	return l.lag(best), true
+	return q.lag(best), true
 }
 
 func (o office) HasTime(w serve.Load) bool {
-	if o.l.hasTime(w) && !o.l.yieldsLink(w.Bytes) {
+	if o.l.queue.hasTime(w) && !o.l.queue.yieldsLink(w.Bytes) {
 		return true
 	}
 	o.l.r.noteLoad(w.Bytes)

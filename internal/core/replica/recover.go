@@ -14,8 +14,8 @@ import (
 func (r *Replica) Facts() wire.ReplicaFacts {
 	return wire.ReplicaFacts{
 		Shard: r.shard, Replica: r.ID(), Term: r.Term(), LastTerm: r.log.lastTerm(), LastIndex: r.log.last(), Config: r.state.Config,
-		Doubtful: r.doubt != 0, Damaged: r.doubt&blankBit != 0, HasLeader: r.leader != nil && r.leader.ready(),
-		OldDisk: r.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(), Later: r.laterConfigs(), Unled: !r.election.led,
+		Doubtful: r.voice.doubt != 0, Damaged: r.voice.doubt&blankBit != 0, HasLeader: r.leader != nil && r.leader.ready(),
+		OldDisk: r.voice.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(), Later: r.laterConfigs(), Unled: !r.election.led,
 	}
 }
 
@@ -71,7 +71,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	if old != nil {
 		r.serving.Inherit(old.serving)
 	}
-	r.admitAtBirth()
+	r.voice.admitAtBirth()
 	h.rebuilt[shard] = id
 	h.conceive(r)
 	return ErrRebuilding

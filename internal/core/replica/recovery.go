@@ -67,7 +67,7 @@ func (h *Host) noteUrgentCampaign(r *Replica) {
 
 // awaitCampaign puts the shards first in which this node is the first voter to try, so that nodes seldom pick the same.
 func (h *Host) awaitCampaign(r *Replica) {
-	place := r.election.due + time.Duration(r.votersAhead())*2*r.suspicionTimeout()
+	place := r.election.due + time.Duration(r.election.votersAhead())*2*r.suspicionTimeout()
 	h.recovery.campaigns = append(h.recovery.campaigns, waitingCampaign{r, place})
 }
 
@@ -99,7 +99,7 @@ func (h *Host) tickRecovery() {
 		first := slices.MinFunc(waiting, func(a, b waitingCampaign) int { return cmp.Compare(a.place, b.place) })
 		waiting = slices.DeleteFunc(waiting, func(w waitingCampaign) bool { return w == first })
 		if first.r.phase == running {
-			first.r.campaign()
+			first.r.election.campaign()
 			first.r.drain()
 		}
 	}

@@ -34,7 +34,7 @@ func (r *Replica) onOwnRemoval() {
 		return
 	}
 	r.setAside()
-	r.questionLeader() // and on, as a stray, until it may go
+	r.election.questionLeader() // and on, as a stray, until it may go
 }
 
 // setAside makes a kept replica blank, on its disk too: it never votes, and a
@@ -42,7 +42,7 @@ func (r *Replica) onOwnRemoval() {
 func (r *Replica) setAside() {
 	if r.state.Life&blankBit == 0 {
 		r.state.Life, r.changed = r.state.Life|blankBit, true
-		r.beginDoubt(true)
+		r.voice.beginDoubt(true)
 		r.writeRecord(nil)
 	}
 }

@@ -11,7 +11,7 @@ import (
 // other successor. The replicas that it had got admitted count again. It returns how many.
 func (h *Host) Resume(last wal.Mark) (resumed int) {
 	for _, r := range h.ordered {
-		r.endDoubt(func(nonce uint64) bool {
+		r.voice.endDoubt(func(nonce uint64) bool {
 			lineage := uint32(nonce >> 32)
 			if !slices.Contains(last.Lineages, lineage) {
 				return false

@@ -12,8 +12,9 @@ import (
 // askAllAfter is how long a round waits for the first followers asked, in a cell that is well.
 const askAllAfter = 3 * time.Millisecond
 
-// readIndex is a leader's rounds, in which a quorum confirms its term. They are numbered from 1, and never reused in a term.
-type readIndex struct {
+// rounds are those in which a quorum confirms a leader's term. They are numbered from 1, and never reused in a term.
+type rounds struct {
+	seat
 	// round is the last that was begun.
 	round uint64
 	// lastAsked is when a round was last sent, and askedAll whether to everyone.
@@ -26,28 +27,28 @@ type readIndex struct {
 func (o office) NextRound() uint64 {
 	l := o.l
 	if l.serving.AwaitedRound() == 0 {
-		l.lastAsked, l.askedAll = l.r.now(), false // here, since a tick may come before its round begins
+		l.rounds.lastAsked, l.rounds.askedAll = l.r.now(), false // here, since a tick may come before its round begins
 	}
 	l.r.touch()
 	l.r.wake()
-	return l.round + 1
+	return l.rounds.round + 1
 }
 
-// startRound asks just enough followers to confirm the reads of this step.
-func (l *leader) startRound() {
-	if l.serving.AwaitedRound() <= l.round {
+// start asks just enough followers to confirm the reads of this step.
+func (q *rounds) start() {
+	if q.l.serving.AwaitedRound() <= q.round {
 		return
 	}
-	l.round++
-	enough := l.confirmedBy(l.round)
-	if l.config().Quorum(enough) {
-		l.answerConfirmed()
+	q.round++
+	enough := q.confirmedBy(q.round)
+	if q.l.config().Quorum(enough) {
+		q.answerConfirmed()
 		return
 	}
-	for _, i := range l.askingOrder() {
-		if f := &l.followers[i]; f.able() && !l.config().Quorum(enough) {
-			l.send(f, wire.ReadIndex, l.round)
-			if !f.peer.Suspect(l.r.now()) {
+	for _, i := range q.askingOrder() {
+		if f := &q.l.followers[i]; f.able() && !q.l.config().Quorum(enough) {
+			q.l.send(f, wire.ReadIndex, q.round)
+			if !f.peer.Suspect(q.r.now()) {
 				enough = enough.With(i)
 			}
 		}
@@ -56,21 +57,21 @@ func (l *leader) startRound() {
 
 // askingOrder prefers machines that are staying, then the leader's zone. The
 // rest of the order is the same for all shards, so that their rounds share frames.
-func (l *leader) askingOrder() []int {
-	if l.asked != nil {
-		return l.asked
+func (q *rounds) askingOrder() []int {
+	if q.asked != nil {
+		return q.asked
 	}
-	self := l.r.host.self()
-	for i, m := range l.config().Members {
-		if m.Role != cluster.Learner && m.ID != l.r.ID() && l.followers[i].peer != nil {
-			l.asked = append(l.asked, i)
+	self := q.r.host.self()
+	for i, m := range q.l.config().Members {
+		if m.Role != cluster.Learner && m.ID != q.r.ID() && q.l.followers[i].peer != nil {
+			q.asked = append(q.asked, i)
 		}
 	}
-	slices.SortFunc(l.asked, func(i, j int) int {
-		a, b := l.followers[i].peer, l.followers[j].peer
+	slices.SortFunc(q.asked, func(i, j int) int {
+		a, b := q.l.followers[i].peer, q.l.followers[j].peer
 		return cmp.Or(falseFirst(a.Leaving(), b.Leaving()), falseFirst(a.Zone != self.Zone, b.Zone != self.Zone), cmp.Compare(a.ID-self.ID, b.ID-self.ID))
 	})
-	return l.asked
+	return q.asked
 }
 
 func falseFirst(a, b bool) int {
@@ -83,41 +84,41 @@ func falseFirst(a, b bool) int {
 	return 1
 }
 
-func (l *leader) confirmedBy(round uint64) cluster.MemberSet {
-	return l.members(func(f *follower) bool { return f.confirmed >= round || (f.id == l.r.ID() && l.r.doubt == 0) })
+func (q *rounds) confirmedBy(round uint64) cluster.MemberSet {
+	return q.l.members(func(f *follower) bool { return f.confirmed >= round || (f.id == q.r.ID() && q.r.voice.doubt == 0) })
 }
 
-func (l *leader) onConfirmed(f *follower, round uint64) {
-	if round > f.confirmed && round <= l.round {
+func (q *rounds) onConfirmed(f *follower, round uint64) {
+	if round > f.confirmed && round <= q.round {
 		f.confirmed = round
-		l.concludeMuster()
-		l.answerConfirmed()
+		q.l.concludeMuster()
+		q.answerConfirmed()
 	}
 }
 
-func (l *leader) answerConfirmed() {
-	l.serving.Confirmed(func(round uint64) bool {
-		if round > l.round || !l.config().Quorum(l.confirmedBy(round)) {
+func (q *rounds) answerConfirmed() {
+	q.l.serving.Confirmed(func(round uint64) bool {
+		if round > q.round || !q.l.config().Quorum(q.confirmedBy(round)) {
 			return false
 		}
-		l.lastAsked, l.askedAll = l.r.now(), false
+		q.lastAsked, q.askedAll = q.r.now(), false
 		return true
 	})
 }
 
-// tickReads asks everyone once a round is overdue.
-func (l *leader) tickReads() {
-	now := l.r.now()
-	if l.serving.AwaitedRound() == 0 || now-l.lastAsked < l.r.host.lateAfter(askAllAfter) || (l.askedAll && now-l.lastAsked < l.r.suspicionTimeout()/3) {
+// tick asks everyone once a round is overdue.
+func (q *rounds) tick() {
+	now := q.r.now()
+	if q.l.serving.AwaitedRound() == 0 || now-q.lastAsked < q.r.host.lateAfter(askAllAfter) || (q.askedAll && now-q.lastAsked < q.r.suspicionTimeout()/3) {
 		return
 	}
-	for n, i := range l.askingOrder() {
-		if f := &l.followers[i]; f.present() && f.confirmed < l.round {
-			l.send(f, wire.ReadIndex, l.round)
-			if l.askedAll || n < cluster.ReplicationFactor/2 {
-				l.r.host.Roster.Check(f.peer.ID)
+	for n, i := range q.askingOrder() {
+		if f := &q.l.followers[i]; f.present() && f.confirmed < q.round {
+			q.l.send(f, wire.ReadIndex, q.round)
+			if q.askedAll || n < cluster.ReplicationFactor/2 {
+				q.r.host.Roster.Check(f.peer.ID)
 			}
 		}
 	}
-	l.lastAsked, l.askedAll = now, true
+	q.lastAsked, q.askedAll = now, true
 }

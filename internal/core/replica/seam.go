@@ -33,7 +33,7 @@ func (g groupView) Stored() uint64             { return g.r.stored }
 func (g groupView) Config() *cluster.Config    { return &g.r.state.Config }
 func (g groupView) Route() wire.Route          { return g.r.route() }
 func (g groupView) LiveLeader() cluster.NodeID { return g.r.liveLeader() }
-func (g groupView) QuestionLeader()            { g.r.questionLeader() }
+func (g groupView) QuestionLeader()            { g.r.election.questionLeader() }
 func (g groupView) SeekRepair()                { g.r.seekRepair() }
 func (g groupView) Touch()                     { g.r.touch() }
 func (g groupView) Wake()                      { g.r.wake() }
@@ -43,11 +43,11 @@ type office struct{ l *leader }
 
 func (o office) Propose(data []byte)  { o.l.noteProposal(o.l.r.raft.Propose(data), len(data)) }
 func (o office) Unapplied() int       { return o.l.unapplied }
-func (o office) HandingOver() bool    { return o.l.transfer.pausing() }
+func (o office) HandingOver() bool    { return o.l.handover.pausing() }
 func (o office) Parking() bool        { return o.l.parking != 0 }
 func (o office) Hurry()               { o.l.hurry() }
 func (o office) Saves() bool          { return o.l.config().Saves(o.l.members((*follower).able)) }
 func (o office) Full() bool           { return o.l.lacksSpace() }
 func (o office) Choked() bool         { return o.l.heldBackBy((*cluster.Machine).Choked) }
 func (o office) Paced(bytes int) bool { return o.l.paced(bytes) }
-func (o office) NoteWrite(bytes int)  { o.l.noteFlight(bytes) }
+func (o office) NoteWrite(bytes int)  { o.l.queue.noteFlight(bytes) }

@@ -17,33 +17,32 @@ import (
 const leastDeposePause, mostDeposePause = 25 * time.Millisecond, time.Second
 
 // deposeAgain is for when a leader has become known.
-func (r *Replica) deposeAgain() {
-	e := &r.election
-	if !r.mayDepose() {
+func (e *election) deposeAgain() {
+	if !e.mayDepose() {
 		e.deposePause = 0
 		return
 	}
 	e.deposePause = min(max(2*e.deposePause, leastDeposePause), mostDeposePause)
-	r.campaignUrgentlyIn(e.deposePause + r.turn())
+	e.campaignUrgentlyIn(e.deposePause + e.turn())
 }
 
 // outranksSlowLeader reports whether the leader is slow, and a machine would be a better one.
-func (r *Replica) outranksSlowLeader(p *roster.Peer) bool {
-	leader := r.host.Roster.Get(r.nodeOf(r.election.lead))
+func (e *election) outranksSlowLeader(p *roster.Peer) bool {
+	leader := e.r.host.Roster.Get(e.r.nodeOf(e.lead))
 	return leader != nil && leader.Slow && p != nil && p.Health() > cluster.Slow
 }
 
 // mayDepose reports whether this replica should campaign though its leader lives.
-func (r *Replica) mayDepose() bool {
-	return r.outranksSlowLeader(r.host.self()) && r.doubt == 0 && r.mayCampaign()
+func (e *election) mayDepose() bool {
+	return e.outranksSlowLeader(e.r.host.self()) && e.r.voice.doubt == 0 && e.mayCampaign()
 }
 
 // shuns reports whether a message is from a slow leader that this replica has just given up on.
 // Any one of them would call the election off, and to Raft they are only lost.
-func (r *Replica) shuns(m *wire.ShardMessage) bool {
-	if e := &r.election; e.lead != 0 || r.now()-e.since >= r.suspicionTimeout()/5 || m.Term != r.Term() {
+func (e *election) shuns(m *wire.ShardMessage) bool {
+	if e.lead != 0 || e.r.now()-e.since >= e.r.suspicionTimeout()/5 || m.Term != e.r.Term() {
 		return false
 	}
-	sender := r.host.Roster.Get(r.nodeOf(m.From))
-	return (m.Kind == wire.Append || m.Kind == wire.Committed) && sender != nil && sender.Slow && r.host.self().Health() > cluster.Slow
+	sender := e.r.host.Roster.Get(e.r.nodeOf(m.From))
+	return (m.Kind == wire.Append || m.Kind == wire.Committed) && sender != nil && sender.Slow && e.r.host.self().Health() > cluster.Slow
 }

@@ -56,7 +56,7 @@ func (l *leader) orderSnapshots() {
 		order.Sources = append(order.Sources, f.peer.ID)
 		count(i)
 	}
-	if l.fillsLink() && len(order.Sources) >= cluster.ReplicationFactor {
+	if l.queue.fillsLink() && len(order.Sources) >= cluster.ReplicationFactor {
 		order.Sources = slices.DeleteFunc(order.Sources, func(id cluster.NodeID) bool { return id == l.r.host.self().ID })
 	}
 	for i := range l.followers {

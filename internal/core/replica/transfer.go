@@ -13,10 +13,18 @@ import (
 
 // This file chooses a successor and carries out what transferstages.go decides. transferpace.go says when.
 
+// handover is a leader's search for a successor.
+type handover struct {
+	seat
+	transfer
+	// outgoingSince is when it could first have handed over inside this joint configuration, or zero.
+	outgoingSince time.Duration
+}
+
 // transferPatience bounds each stage of a transfer, and so how long writes wait on a bad successor.
 func (r *Replica) transferPatience() time.Duration { return r.suspicionTimeout() * 2 / 3 }
 
-func (l *leader) patience() time.Duration { return l.transfer.patience(l.r.transferPatience()) }
+func (t *handover) stageTime() time.Duration { return t.patience(t.r.transferPatience()) }
 
 // leaveAfter is how long an outgoing leader tries to hand over, before it leaves its successor to an election.
 const leaveAfter = time.Second
@@ -35,49 +43,49 @@ func standing(p *roster.Peer) cluster.Millis {
 }
 
 // wantsSuccessor reports whether this replica should not be the one that leads.
-func (l *leader) wantsSuccessor() bool { return !l.r.host.self().FitToLead() || l.outgoing() }
+func (t *handover) wantsSuccessor() bool { return !t.r.host.self().FitToLead() || t.outgoing() }
 
-func (l *leader) outgoing() bool { return l.config().Member(l.r.ID()).Role&cluster.Incoming == 0 }
+func (t *handover) outgoing() bool { return t.l.config().Member(t.r.ID()).Role&cluster.Incoming == 0 }
 
 // awaitsNewVoters reports whether a majority of a joint configuration's new half has yet to acknowledge it.
 // A successor could commit nothing until then, and may have kept too little of the log to bring them there.
-func (l *leader) awaitsNewVoters() bool {
-	return l.config().Joint() && !l.config().Quorum(l.members(func(f *follower) bool { return f.match >= l.configIndex }))
+func (t *handover) awaitsNewVoters() bool {
+	return t.l.config().Joint() && !t.l.config().Quorum(t.l.members(func(f *follower) bool { return f.match >= t.l.configIndex }))
 }
 
 // chooseSuccessor returns the best voter that would be a better leader, or nil.
-func (l *leader) chooseSuccessor() *follower {
-	if l.awaitsNewVoters() {
+func (t *handover) chooseSuccessor() *follower {
+	if t.awaitsNewVoters() {
 		return nil
 	}
-	h := l.r.host
+	h := t.r.host
 	floor := standing(h.self())
 	switch {
-	case l.outgoing():
+	case t.outgoing():
 		floor = -1
 	case h.self().Doomed() && !h.takenWithin(h.self(), parkAhead):
 		floor = floor.Add(parkAhead) // one that is taken moments later is no gain
-	case l.r.Unreadable():
+	case t.r.Unreadable():
 		floor-- // an equal will do
 	}
-	return l.bestSuccessor(floor)
+	return t.bestSuccessor(floor)
 }
 
 // bestSuccessor returns the best of the voters that stand above a floor, or nil.
-func (l *leader) bestSuccessor(floor cluster.Millis) *follower {
-	h := l.r.host
+func (t *handover) bestSuccessor(floor cluster.Millis) *follower {
+	h := t.r.host
 	var best *follower
 	var bestLuck float64
-	for i := range l.followers {
-		f := &l.followers[i]
-		if !l.mayLead(i) || standing(f.peer) <= floor {
+	for i := range t.l.followers {
+		f := &t.l.followers[i]
+		if !t.mayLead(i) || standing(f.peer) <= floor {
 			continue
 		}
 		luck := h.Rand.Float64()
 		if !f.peer.OnDemand && !h.Roster.HasNotice(f.peer.Pool) {
 			luck++
 		}
-		if f.match < l.r.Applied() && l.r.log.bytesBetween(f.match, l.r.Applied()) > 4*serve.FullEntryBytes {
+		if f.match < t.r.Applied() && t.r.log.bytesBetween(f.match, t.r.Applied()) > 4*serve.FullEntryBytes {
 			luck -= 2 // writes would wait for it to catch up
 		}
 		if best == nil || standing(f.peer) > standing(best.peer) || (standing(f.peer) == standing(best.peer) && luck > bestLuck) {
@@ -87,139 +95,140 @@ func (l *leader) bestSuccessor(floor cluster.Millis) *follower {
 	return best
 }
 
-func (l *leader) mayLead(position int) bool {
-	f := &l.followers[position]
-	return f.id != l.r.ID() && l.config().Members[position].Role&cluster.Incoming != 0 && l.caughtUp(f) && !f.peer.Suspect(l.r.now())
+func (t *handover) mayLead(position int) bool {
+	f := &t.l.followers[position]
+	return f.id != t.r.ID() && t.l.config().Members[position].Role&cluster.Incoming != 0 && t.l.caughtUp(f) && !f.peer.Suspect(t.r.now())
 }
 
 // offerLead starts a leadership transfer, now or when the node has room for one more.
 // One that a change of members waits for is not spaced out, since those changes are already. Nor is one that has had its turn.
-func (l *leader) offerLead(f *follower, awaited bool) {
-	if h := l.r.host; l.transfer.mayBegin(h.now) && h.admitTransfer(l.r, awaited || l.transfer.failures > 0) {
-		l.transfer.offer(f.id, h.now, l.patience())
-		l.hurry()
-		l.sendOffer(f)
-		l.r.wake()
+func (t *handover) offerLead(f *follower, awaited bool) {
+	if h := t.r.host; t.mayBegin(h.now) && h.admitTransfer(t.r, awaited || t.failures > 0) {
+		t.offer(f.id, h.now, t.stageTime())
+		t.l.hurry()
+		t.sendOffer(f)
+		t.r.wake()
 	}
 }
 
 // sendOffer says for how many milliseconds an acceptance is to hold.
-func (l *leader) sendOffer(f *follower) { l.send(f, wire.Offer, uint64(l.patience().Milliseconds())) }
+func (t *handover) sendOffer(f *follower) {
+	t.l.send(f, wire.Offer, uint64(t.stageTime().Milliseconds()))
+}
 
 // leavesUnrelieved reports whether an outgoing leader is to end the joint configuration itself, and so its term.
 // Nothing else can be done for the shard until that has ended.
-func (l *leader) leavesUnrelieved() bool {
-	if !l.outgoing() || l.awaitsNewVoters() {
-		l.outgoingSince = 0
+func (t *handover) leavesUnrelieved() bool {
+	if !t.outgoing() || t.awaitsNewVoters() {
+		t.outgoingSince = 0
 		return false
 	}
-	l.outgoingSince = cmp.Or(l.outgoingSince, l.r.now())
-	return l.r.now()-l.outgoingSince >= leaveAfter
+	t.outgoingSince = cmp.Or(t.outgoingSince, t.r.now())
+	return t.r.now()-t.outgoingSince >= leaveAfter
 }
 
 // handsOverFirst reports whether a configuration would take this replica's vote, and is left to a successor. That one
 // gets the planner's order again, or finds the step by itself. So the shard is not joint while it changes leaders.
 // After a failed transfer, or with only worse leaders to turn to, it is the new voter that may have to take over.
 // So too if the lead has come back: voters that are all to go would otherwise hand it round for ever.
-func (l *leader) handsOverFirst(next *cluster.Config) bool {
-	e := &l.r.election
-	if self := next.Member(l.r.ID()); l.transfer.failures > 0 || e.handedOver == next.Version || self == nil || self.Role != cluster.Outgoing {
+func (t *handover) handsOverFirst(next *cluster.Config) bool {
+	e := &t.r.election
+	if self := next.Member(t.r.ID()); t.failures > 0 || e.handedOver == next.Version || self == nil || self.Role != cluster.Outgoing {
 		return false
 	}
-	return l.handOverBefore(next.Version)
+	return t.handOverBefore(next.Version)
 }
 
 // handOverBefore leaves a version of the configuration to a successor that is no worse, and reports whether there is one.
-func (l *leader) handOverBefore(version uint64) bool {
-	f := l.bestSuccessor(standing(l.r.host.self()) - 1)
+func (t *handover) handOverBefore(version uint64) bool {
+	f := t.bestSuccessor(standing(t.r.host.self()) - 1)
 	if f == nil {
 		return false
 	}
-	if l.offerLead(f, true); l.transfer.stage != 0 {
-		l.r.election.handedOver = version
+	if t.offerLead(f, true); t.stage != 0 {
+		t.r.election.handedOver = version
 	}
 	return true
 }
 
 // onOffer returns a follower's answer. The offer's commit index may be what promotes it, so its role is for the leader to judge.
-func (r *Replica) onOffer(m *wire.ShardMessage) (accepted bool) {
-	if r.doubt != 0 || r.host.Inquiry.Checking || r.host.self().Ailing {
+func (e *election) onOffer(m *wire.ShardMessage) (accepted bool) {
+	if e.r.voice.doubt != 0 || e.r.host.Inquiry.Checking || e.r.host.self().Ailing {
 		return false
 	}
-	r.election.succession.accept(m.Term, r.now()+max(r.transferPatience(), time.Duration(m.Index)*time.Millisecond))
+	e.succession.accept(m.Term, e.r.now()+max(e.r.transferPatience(), time.Duration(m.Index)*time.Millisecond))
 	return true
 }
 
-func (l *leader) onOfferReply(f *follower, accepted bool) {
+func (t *handover) onOfferReply(f *follower, accepted bool) {
 	switch {
 	case accepted:
-		l.transfer.onAccepted(f.id, l.r.now()+l.patience())
-		l.r.touch()
-	case l.transfer.isTo(f.id):
-		l.abandonTransfer()
+		t.onAccepted(f.id, t.r.now()+t.stageTime())
+		t.r.touch()
+	case t.isTo(f.id):
+		t.abandon()
 	}
 }
 
 // passLead tells the successor to campaign, once every write has been answered.
-func (l *leader) passLead() {
-	if l.transfer.stage != draining || l.r.Applied() < l.serving.End() {
+func (t *handover) passLead() {
+	if t.stage != draining || t.r.Applied() < t.l.serving.End() {
 		return
 	}
-	switch f := l.follower(l.transfer.to); {
-	case f == nil || f.match < l.last:
-	case l.r.now() > l.transfer.freshUntil:
-		l.transfer.renew(l.r.now() + l.patience())
-		l.sendOffer(f)
+	switch f := t.l.follower(t.to); {
+	case f == nil || f.match < t.l.last:
+	case t.r.now() > t.freshUntil:
+		t.renew(t.r.now() + t.stageTime())
+		t.sendOffer(f)
 	default:
 		// It will not campaign with a committed configuration still to apply.
-		l.send(f, wire.Committed, 0)
-		l.send(f, wire.TimeoutNow, 0)
-		l.transfer.pass(l.r.now() + l.patience())
+		t.l.send(f, wire.Committed, 0)
+		t.l.send(f, wire.TimeoutNow, 0)
+		t.pass(t.r.now() + t.stageTime())
 	}
 }
 
-func (r *Replica) onTimeoutNow(m *wire.ShardMessage) {
-	switch e := &r.election; {
-	case m.Term != r.Term() || r.leader != nil:
-	case e.succession.take(m.Term, r.now()) && r.doubt == 0:
-		e.ballot, e.began = ballot{}, r.now()
-		r.raft.Step(m)
+func (e *election) onTimeoutNow(m *wire.ShardMessage) {
+	switch {
+	case m.Term != e.r.Term() || e.r.leader != nil:
+	case e.succession.take(m.Term, e.r.now()) && e.r.voice.doubt == 0:
+		e.ballot, e.began = ballot{}, e.r.now()
+		e.r.raft.Step(m)
 	default:
-		r.send(&wire.ShardMessage{Kind: wire.OfferReply, To: m.From, Term: m.Term, Reject: true})
+		e.r.send(&wire.ShardMessage{Kind: wire.OfferReply, To: m.From, Term: m.Term, Reject: true})
 	}
 }
 
 // extendDraining gives the entries on their way the time that they need. Until they commit, a write that
 // was let in would only wait behind them. After that, only a leader that must go waits for a successor that lags.
-func (l *leader) extendDraining() {
-	t := &l.transfer
-	f := l.follower(t.to)
-	if t.stage != draining || f == nil || !f.able() || !l.config().Quorum(l.members((*follower).able)) {
+func (t *handover) extendDraining() {
+	f := t.l.follower(t.to)
+	if t.stage != draining || f == nil || !f.able() || !t.l.config().Quorum(t.l.members((*follower).able)) {
 		return
 	}
-	if l.r.Applied() < l.serving.End() || (f.match > t.match && (t.match == 0 || l.wantsSuccessor())) {
-		next := l.crossing(l.r.log.bytesBetween(f.match, f.match+1))
-		t.match, t.until = f.match, l.r.now()+l.patience()+t.patience(next)
+	if t.r.Applied() < t.l.serving.End() || (f.match > t.match && (t.match == 0 || t.wantsSuccessor())) {
+		next := t.l.queue.crossing(t.r.log.bytesBetween(f.match, f.match+1))
+		t.match, t.until = f.match, t.r.now()+t.stageTime()+t.patience(next)
 	}
 }
 
-func (l *leader) tickTransfer() {
-	l.extendDraining()
-	if l.transfer.expired(l.r.now()) {
-		l.abandonTransfer()
+func (t *handover) tick() {
+	t.extendDraining()
+	if t.expired(t.r.now()) {
+		t.abandon()
 	}
 }
 
-func (l *leader) abandonTransfer() {
-	l.endTransfer()
-	l.transfer.fail(l.r.now() + l.patience())
-	l.r.serving.RetryHeld()
-	l.reconsider()
+func (t *handover) abandon() {
+	t.end()
+	t.fail(t.r.now() + t.stageTime())
+	t.r.serving.RetryHeld()
+	t.l.reconsider()
 }
 
-func (l *leader) endTransfer() {
-	if l.transfer.stage != 0 {
-		l.transfer.stage = 0
-		l.r.host.transfers.running--
+func (t *handover) end() {
+	if t.stage != 0 {
+		t.stage = 0
+		t.r.host.transfers.running--
 	}
 }
