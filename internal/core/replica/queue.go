@@ -122,7 +122,7 @@ func (q *queue) hasTime(w serve.Load) bool {
 	if q.age(q.r.now()) > mostQueueAge || (queued > serve.FullEntryBytes && q.crossing(queued) > mostQueueTime) {
 		return false
 	}
-	if !slices.ContainsFunc(q.l.followers, func(f follower) bool { return q.r.host.deadline(f.peer) != noDeadline }) {
+	if q.l.members(func(f *follower) bool { return q.r.host.deadline(f.peer) != noDeadline }) == 0 {
 		return true
 	}
 	h, deadline := q.r.host, q.actsBy()
