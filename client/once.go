@@ -10,6 +10,7 @@ import (
 
 // Once returns a client for one write or transaction, which carries a token. However often that request is made, by any
 // client or through any gateway, it applies once and gets its first reply. So it may be repeated after [ErrUnknown].
+// [ErrNotApplied] then speaks only of that repeat.
 // Another request on the same hash tags with that token fails with the code TOKENUSED. [ErrConflict] leaves the token unused.
 //
 // The token is remembered for keep after the request has run. Zero means ten minutes. Reads do not carry it.

@@ -48,9 +48,19 @@ A reply is kept in the protocol of its first run. RESP3 cannot be made from RESP
 ## Cost
 
 One evaluator on rows in memory, three runs on a busy machine: an `INCR` takes 1.0 to 1.1 µs, and 4.0 to 4.7 µs with a token of 36 bytes. Its rows grow from 17 to 99 bytes.
-At 10,000 such writes a second and ten minutes, that is 0.5 GB for each copy. A write without a token pays nothing, but that `EXEC` looks at each command's name. End-to-end latency was not measured.
+At 10,000 such writes a second and ten minutes, that is 0.5 GB for each copy. A write without a token pays nothing, but that `EXEC` looks at each command's name.
+
+Six nodes and 32 connections on one overloaded machine, three runs in turn, in thousands of writes a second:
+
+| `INCR` | Plain | With a token |
+|---|--:|--:|
+| Of random keys | 11.3, 7.8, 8.8 | 9.3, 6.5, 7.4 |
+| Of one key | 12.3, 12.3, 11.3 | 4.3, 4.3, 4.9 |
+
+By reading, a new token is never in the cache, so each such write visits a worker while it holds its key's latch. One key's writes then go one after another. Looking the token up before taking the latch was not built.
 
 ## Tests
 
 `TestOrdersThatAreSentAgainApplyOnce` resends orders through both gateways of the simulation amid its stories. It caught a token that is not recorded across shards in 40 of 40 runs, a transaction that leaves no record in 40, and a life of one second in 12.
 It is a directed test: ordinary seeds send no tokens. `resent_orders.py` had 70,802 orders with a token apply once each.
+`tokens_outlast_their_machines.py` repeats orders after a restart, on new machines and after a restore. In an upgrade from `ce999f9`, run once, `ONCE` was refused and its `MULTI` discarded until the last node was new.
