@@ -20,7 +20,7 @@ var horizonMutants = []struct {
 		edit{"core/planner/room.go", "if m.wanted > 0 {", "if false {"}},
 	{"repairs fill a disk", planned("TestRepairsLeaveRoomForWrites", "share of a disk in use is"),
 		edit{"core/planner/destination.go", "{3: crampedFill, routineFill, routineFill}", "{5: routineFill}"}},
-	{"a full fleet gives up copies", planned("TestAFullMachineGivesUpVotersOnlyIfTheOthersHaveRoom", "gave up copies"),
+	{"a full fleet gives up copies", planned("TestAMachineOverItsSpaceGivesUpVotersOnlyIfTheOthersHaveRoom", "gave up copies"),
 		edit{"core/planner/room.go", " && m.takes(0, routineFill)", ""}},
 	{"a third voter is dropped", story("spare_voters_are_dropped", "members [1 2]"),
 		edit{"core/membership/drop.go", ".Voters >= cluster.SavePools", ".Voters >= cluster.SavePools-1"}},
@@ -29,6 +29,7 @@ var horizonMutants = []struct {
 }
 
 func TestHorizonMutants(t *testing.T) {
+	t.Parallel()
 	for _, m := range horizonMutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()

@@ -18,7 +18,7 @@ type Report struct {
 	Seq uint64 `cbor:"1,keyasint"`
 	// Full means that Shards lists all that the node leads.
 	Full bool `cbor:"2,keyasint,omitempty"`
-	// Room is how many more bytes of replicas it would accept. Below zero, it is about how many too many it has.
+	// Room is how many more bytes of replicas it would accept.
 	Room int64 `cbor:"4,keyasint,omitempty"`
 	// Space is how many bytes of replicas it could hold in all, or zero if unknown.
 	Space int64 `cbor:"20,keyasint,omitempty"`

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -32,7 +33,7 @@ func (s *shard) assessSpares() {
 	whole := s.wholeVoters()
 	for i, m := range s.nodes {
 		left := bits.OnesCount16(uint16(whole &^ only(i)))
-		if m.cond == fit && left >= cluster.SavePools && (s.votes(i) || (s.config.Members[i].Standby && !s.short())) {
+		if m.horizon() > cluster.Past && left >= cluster.SavePools && (s.votes(i) || (s.config.Members[i].Standby && !s.short())) {
 			s.keeps[i] = int8(left)
 		}
 	}
@@ -87,7 +88,10 @@ func (p *Planner) makeRoom(m *machine) {
 		p.giveUp(m, m.wanted-m.free(), func(*shard) bool { return true })
 	}
 	if m.overSince = p.since(m.overSince, m.Full || m.fill(0) > 1); m.overSince != 0 {
-		excess := max(-m.free(), 0) + int64((1-crampedFill)*float64(m.bytes)) + 1
+		excess := int64(math.MaxInt64) // a full machine stops every shard that it keeps
+		if !m.Full {
+			excess = int64(float64(m.bytes) * (1 - crampedFill/m.fill(0)))
+		}
 		p.giveUp(m, excess, func(s *shard) bool { return s.roomyVoters(m.overSince) >= cluster.SavePools })
 	}
 }

@@ -59,6 +59,18 @@ func TestSpareCopiesGiveUpTheirRoomToARescue(t *testing.T) {
 	}
 }
 
+func TestAFullMachineStopsNoShardForLong(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, layout{pools: []int{1, 1, 1, 1, 1}, shards: 100, bytes: mb, linkRate: 100 * mbit, fill: 0.5})
+	m.hosts[0].Full = true
+	m.changed()
+	m.run(time.Second)
+	atMost(t, "bytes on the full machine", used(m.hosts[0]), 0)
+	m.hosts[0].Full = false
+	m.changed()
+	m.heal(time.Minute)
+}
+
 func TestAShardThatStaysShortStillLeavesAFullMachine(t *testing.T) {
 	t.Parallel()
 	m := newModel(t, layout{pools: []int{1, 1, 1, 1, 1}, shards: 20, bytes: mb, linkRate: 100 * mbit, fill: 0.99})
@@ -81,7 +93,7 @@ func TestRepairsLeaveRoomForWrites(t *testing.T) {
 	}
 }
 
-func TestAFullMachineGivesUpVotersOnlyIfTheOthersHaveRoom(t *testing.T) {
+func TestAMachineOverItsSpaceGivesUpVotersOnlyIfTheOthersHaveRoom(t *testing.T) {
 	t.Parallel()
 	for _, fill := range []float64{0.5, 0.9} {
 		m := newModel(t, layout{pools: []int{1, 1, 1, 1, 1}, shards: 100, bytes: mb, linkRate: 100 * mbit, fill: fill})

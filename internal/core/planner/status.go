@@ -267,7 +267,7 @@ func (m *machine) name() string { return cmp.Or(m.Name, m.ID.String()) }
 // roomInAll can be more than a machine would take at once.
 func (m *machine) roomInAll() int64 {
 	if m.room <= 0 {
-		return max(m.room, -1)
+		return m.room
 	}
 	return max(m.room, m.space-m.bytes+m.queued(cluster.ReplicationFactor).bytes)
 }
