@@ -42,10 +42,10 @@ func (m *machine) absentSince() time.Duration {
 	return min(cmp.Or(m.SilentSince, m.ailingSince), cmp.Or(m.ailingSince, m.SilentSince))
 }
 
-func (p *Planner) conditionOf(m *machine) condition {
-	absence := p.now - cmp.Or(m.absentSince(), p.now)
+func (f *fleet) conditionOf(m *machine) condition {
+	absence := f.now - cmp.Or(m.absentSince(), f.now)
 	switch {
-	case m.Health() == cluster.Gone || (m.silent() && (absence >= deadAfter || p.overdue(m))):
+	case m.Health() == cluster.Gone || (m.silent() && (absence >= deadAfter || f.overdue(m))):
 		return dead
 	case m.Departing() || absence >= deadAfter:
 		return leaving
@@ -57,27 +57,25 @@ func (p *Planner) conditionOf(m *machine) condition {
 	return fit
 }
 
-// review applies the passing of time to machines and pools.
-func (p *Planner) review() {
-	p.reviewAt = p.now + reviewEvery
-	for _, m := range p.machines {
-		if cond := p.conditionOf(m); cond != m.cond {
+// review applies the passing of time to machines and pools. It calls changed for each machine whose condition is new.
+func (f *fleet) review(changed func(*machine)) {
+	for _, m := range f.machines {
+		if cond := f.conditionOf(m); cond != m.cond {
 			m.cond = cond
-			p.markStale(&m.holds)
+			changed(m)
 		}
-		p.noteLoss(m)
-		p.noteLapse(m)
-		p.makeRoom(m)
+		f.noteLoss(m)
+		f.noteLapse(m)
 	}
-	for _, g := range p.groups {
-		p.findWave(g)
-		g.away = slices.ContainsFunc(g.machines, p.absentWithItsZone)
+	for _, g := range f.groups {
+		f.findWave(g)
+		g.away = slices.ContainsFunc(g.machines, f.absentWithItsZone)
 	}
-	p.awaited = slices.DeleteFunc(p.awaited, func(m *machine) bool {
+	f.awaited = slices.DeleteFunc(f.awaited, func(m *machine) bool {
 		// It is awaited for twice the time that it would take to fill: with less data, moving
 		// it twice costs less than the wait. One that goes before its deadline is lost from then.
-		patience := time.Duration(2 * p.meanWeight / min(scheduler.SpareRate, m.rate()/2) * float64(time.Second))
-		return !m.lost || p.now-min(m.lostAt, cmp.Or(m.SilentSince, m.lostAt)) > patience || p.now-m.awaitedAt > longestWait
+		patience := time.Duration(2 * f.meanWeight / min(scheduler.SpareRate, m.rate()/2) * float64(time.Second))
+		return !m.lost || f.now-min(m.lostAt, cmp.Or(m.SilentSince, m.lostAt)) > patience || f.now-m.awaitedAt > longestWait
 	})
 }
 
@@ -92,30 +90,30 @@ type loss struct {
 	inWave bool
 }
 
-func (p *Planner) noteLoss(m *machine) {
+func (f *fleet) noteLoss(m *machine) {
 	wasLost := m.lost
 	switch {
 	case m.Draining || m.OnDemand:
 		m.loss = loss{}
 	case m.Doomed():
-		m.lost, m.lostAt = true, p.now+min(m.Deadline.Sub(p.agreed), 0)
+		m.lost, m.lostAt = true, f.now+min(m.Deadline.Sub(f.agreed), 0)
 	case m.cond >= leaving && m.absentSince() != 0 && !m.Gone:
 		m.lost, m.lostAt = true, m.absentSince()
 	case m.cond != dead:
 		m.loss = loss{}
 	}
 	if m.lost && !wasLost {
-		m.awaitedAt, p.awaited = p.now, append(p.awaited, m)
+		m.awaitedAt, f.awaited = f.now, append(f.awaited, m)
 	}
 }
 
 // awaitsReplacement goes by the machines that were lost before a shard lacked its standby, so later losses do not renew its wait.
-func (p *Planner) awaitsReplacement(s *shard) bool {
-	return len(p.awaited) > 0 && p.awaited[0].awaitedAt <= s.bareSince
+func (f *fleet) awaitsReplacement(s *shard) bool {
+	return len(f.awaited) > 0 && f.awaited[0].awaitedAt <= s.bareSince
 }
 
-func (p *Planner) findWave(g *group) {
-	recent := func(m *machine) bool { return m.lost && p.now-m.lostAt < waveMemory }
+func (f *fleet) findWave(g *group) {
+	recent := func(m *machine) bool { return m.lost && f.now-m.lostAt < waveMemory }
 	losses, atOnce, waved := 0, 0, false
 	for _, m := range g.machines {
 		if recent(m) {
@@ -145,8 +143,8 @@ func (m *machine) resort() int {
 
 // absentWithItsZone reports whether a machine is silent, and none in its zone has answered all that
 // time. One that goes silent among neighbours that do is most likely reclaimed, and not worth a wait.
-func (p *Planner) absentWithItsZone(m *machine) bool {
-	return m.silent() && !m.Departing() && !slices.ContainsFunc(p.machines, func(n *machine) bool {
+func (f *fleet) absentWithItsZone(m *machine) bool {
+	return m.silent() && !m.Departing() && !slices.ContainsFunc(f.machines, func(n *machine) bool {
 		return n.group.zone == m.group.zone && !n.silent() && n.answeringSince < m.SilentSince
 	})
 }

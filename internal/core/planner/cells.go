@@ -100,7 +100,7 @@ func (p *Planner) Summary() cluster.CellSummary {
 	// The first contacts must not die together, so each pool has one before any has two.
 	const self, firstOfSpotPool, firstOfPool, staying, other = 0, 1, 2, 3, 4
 	var ranks [other + 1][]cluster.Contact
-	for _, m := range p.machines {
+	for _, m := range p.fleet.machines {
 		if !m.listed || m.Gone || m.Fenced {
 			continue
 		}

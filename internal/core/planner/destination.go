@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -48,7 +47,7 @@ func (o *opening) order(to *machine, replaces cluster.ReplicaID) order {
 
 // usual returns the machine that the last copy for the same copyset went to, or nil. The fewer distinct
 // copysets a cell uses, the rarer it is that chance failures meet in one shard. So they move together.
-func (p *Planner) usual(o *opening) *machine { return p.byID[p.sentTo[o.copyset]] }
+func (p *Planner) usual(o *opening) *machine { return p.fleet.byID[p.sentTo[o.copyset]] }
 
 // destination returns the best machine for an opening, whose window may be closed, or nil.
 func (p *Planner) destination(s *shard, o *opening) *machine {
@@ -61,7 +60,7 @@ func (p *Planner) destination(s *shard, o *opening) *machine {
 func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (best *machine) {
 	var bestRank rank
 	usual := p.usual(o)
-	for _, g := range p.groups {
+	for _, g := range p.fleet.groups {
 		if o.all.hasPool(g.pool) || (o.routine() && g.onDemand) {
 			continue
 		}
@@ -78,16 +77,16 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (bes
 			if !p.fits(m, s, o) || slices.Contains(avoided, m) {
 				continue
 			}
-			closed, weight := truth(!p.open(m, s, o.safe)), float64(m.weight)/p.meanWeight
+			closed, weight := truth(!p.fleet.open(m, s, o.safe)), float64(m.weight)/p.fleet.meanWeight
 			if o.routine() { // the lightest, but one that is busy stands aside for another that is nearly as light
-				level = min(level, float64(m.weight)+weightSlack*p.meanWeight)
+				level = min(level, float64(m.weight)+weightSlack*p.fleet.meanWeight)
 				r[costRank] = weight + weightSlack*(closed-2*truth(m == usual))
 			} else { // the one that would have it soonest, leaning to those that hold less
 				r[sacrificeRank] = float64(m.sacrifice(s.bytes))
 				closed = max(closed, truth(r[sacrificeRank] > 0))
 				r[missRank] = closed * truth(misses)
 				// Its copyset is worth a wait while there is time, and other work for every link.
-				r[closedRank] = closed * truth(m != usual || r[slowRank] > 0 || p.queue.due[repair] < maxWindow*len(p.machines))
+				r[closedRank] = closed * truth(m != usual || r[slowRank] > 0 || p.queue.due[repair] < maxWindow*len(p.fleet.machines))
 				r[costRank] = (m.queued(o.safe).weight() + float64(s.weight())) / m.rate() * (1 + weight) * truth(m != usual)
 			}
 			if best == nil || slices.Compare(r[:], bestRank[:]) < 0 {
@@ -134,9 +133,9 @@ func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 	switch {
 	case m.cond == leaving && !s.prolongedBy(m, s.replacedBy(m)):
 		return false
-	case o.routine() && float64(m.weight) >= cluster.SpreadCeiling*p.meanWeight:
+	case o.routine() && float64(m.weight) >= cluster.SpreadCeiling*p.fleet.meanWeight:
 		return false // past that, the fleet does not allow a better spread
-	case o.standby && (m.Full || m.fill(s.bytes+p.largest) > cluster.StandbyFill || (m.group.thinning && !p.newcomer(m))):
+	case o.standby && (m.Full || m.fill(s.bytes+p.largest) > cluster.StandbyFill || (m.group.thinning && !p.fleet.newcomer(m))):
 		return false
 	case o.fill > 0 && !m.takes(s.bytes, o.fill):
 		return false
@@ -153,54 +152,4 @@ func (s *shard) admits(m *machine, vacated cluster.MemberSet) bool {
 		}
 	}
 	return true
-}
-
-// intake sums up a group's willing machines.
-type intake struct {
-	// willing are those machines, by horizon and resort and then the lightest first. Takers are the first of them, with no hint or notice.
-	willing, takers []*machine
-	// rate is the sum of the takers' links, and inbound the weight of the repairs on their way. Without takers they are the others'.
-	rate, inbound float64
-}
-
-// candidates leaves hinted and leaving machines to repairs.
-func (in *intake) candidates(o *opening) []*machine {
-	if o.routine() {
-		return in.takers
-	}
-	return in.willing
-}
-
-// survey sums up the fleet for the decisions of one Plan.
-func (p *Planner) survey() {
-	var weight, count float64
-	for _, g := range p.groups {
-		p.surveyGroup(g)
-		for _, m := range g.takers {
-			weight, count = weight+truth(!g.onDemand)*float64(m.weight), count+truth(!g.onDemand)
-		}
-	}
-	p.meanWeight, p.heat = max(weight/max(count, 1), 1), p.meanHeat()
-}
-
-func (p *Planner) surveyGroup(g *group) {
-	g.intake = intake{willing: g.willing[:0]}
-	steady := 0
-	for _, m := range g.machines {
-		if p.willing(m) {
-			g.willing, steady = append(g.willing, m), steady+int(truth(m.cond != leaving && !m.AtRisk))
-		}
-	}
-	slices.SortStableFunc(g.willing, func(a, b *machine) int {
-		return cmp.Or(cmp.Compare(b.Horizon(), a.Horizon()), cmp.Compare(a.resort(), b.resort()), cmp.Compare(a.weight, b.weight))
-	})
-	g.takers = g.willing[:steady]
-	for _, m := range g.willing[:cmp.Or(steady, len(g.willing))] {
-		g.rate, g.inbound = g.rate+m.rate(), g.inbound+repairsTo(m)
-	}
-}
-
-// newcomer reports whether a machine has joined lately, and is still below the cell's level.
-func (p *Planner) newcomer(m *machine) bool {
-	return m.joined != 0 && p.now-m.joined < 2*longestWait && float64(m.weight) < p.meanWeight
 }

@@ -35,8 +35,8 @@ func (e *EventLog) Note(p *Planner, log *slog.Logger) {
 	if first {
 		e.machines, e.recount = map[cluster.NodeID]loggedMachine{}, true
 	}
-	maps.DeleteFunc(e.machines, func(id cluster.NodeID, _ loggedMachine) bool { return p.byID[id] == nil })
-	for _, m := range p.machines {
+	maps.DeleteFunc(e.machines, func(id cluster.NodeID, _ loggedMachine) bool { return p.fleet.byID[id] == nil })
+	for _, m := range p.fleet.machines {
 		if m.listed {
 			e.noteMachine(p, m, first, log)
 		}

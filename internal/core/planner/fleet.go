@@ -97,8 +97,9 @@ type group struct {
 	intake
 }
 
-// fleet is the cell's machines.
+// fleet is the cell's machines, and judges them: which are absent or lost, which may take a copy or lead. It keeps no shards.
 type fleet struct {
+	*clock
 	byID map[cluster.NodeID]*machine
 	// machines is in order of id.
 	machines []*machine
@@ -114,33 +115,33 @@ type fleet struct {
 }
 
 // machine returns the record of a node. One that the table lacks starts out silent.
-func (p *Planner) machine(id cluster.NodeID) *machine {
-	m := p.byID[id]
+func (f *fleet) machine(id cluster.NodeID) *machine {
+	m := f.byID[id]
 	if m == nil {
-		m = &machine{cond: suspect, heardAt: p.now, group: &group{}}
-		m.ID, m.SilentSince = id, p.now
-		if p.tabled {
-			m.joined = p.now
+		m = &machine{cond: suspect, heardAt: f.now, group: &group{}}
+		m.ID, m.SilentSince = id, f.now
+		if f.tabled {
+			m.joined = f.now
 		}
-		p.byID[id] = m
-		at, _ := slices.BinarySearchFunc(p.machines, id, func(m *machine, id cluster.NodeID) int { return cmp.Compare(m.ID, id) })
-		p.machines = slices.Insert(p.machines, at, m)
+		f.byID[id] = m
+		at, _ := slices.BinarySearchFunc(f.machines, id, func(m *machine, id cluster.NodeID) int { return cmp.Compare(m.ID, id) })
+		f.machines = slices.Insert(f.machines, at, m)
 	}
 	return m
 }
 
 // SetMachines replaces the table. Call it when a row or a suspicion changes.
 func (p *Planner) SetMachines(table []Machine) {
-	for _, m := range p.machines {
+	for _, m := range p.fleet.machines {
 		m.listed = false
 	}
 	for i := range table {
 		if row := &table[i]; row.Cell == p.cell {
-			p.setMachine(p.machine(row.ID), row)
+			p.setMachine(p.fleet.machine(row.ID), row)
 		}
 	}
-	p.tabled = true
-	p.machines = slices.DeleteFunc(p.machines, func(m *machine) bool {
+	p.fleet.tabled = true
+	p.fleet.machines = slices.DeleteFunc(p.fleet.machines, func(m *machine) bool {
 		if m.listed {
 			return false
 		}
@@ -148,17 +149,17 @@ func (p *Planner) SetMachines(table []Machine) {
 		if m.replicas > 0 || m.leaders > 0 || m.leads.Any() || p.now-m.SilentSince < waveMemory {
 			return false
 		}
-		delete(p.byID, m.ID)
+		delete(p.fleet.byID, m.ID)
 		return true
 	})
-	p.regroup()
-	p.survey()
+	p.fleet.regroup()
+	p.fleet.survey()
 	p.review()
 }
 
 func (p *Planner) setMachine(m *machine, row *Machine) {
 	if m.Pool == "" && m.joined != 0 && !row.OnDemand {
-		p.awaited = p.awaited[min(len(p.awaited), 1):] // it is taken for the replacement of the first
+		p.fleet.awaited = p.fleet.awaited[min(len(p.fleet.awaited), 1):] // it is taken for the replacement of the first
 	}
 	if m.Boot != 0 && m.Boot != row.Boot {
 		m.seq, m.synced, m.received = 0, false, wire.Received{}
@@ -178,31 +179,31 @@ func (p *Planner) setMachine(m *machine, row *Machine) {
 }
 
 // regroup keeps the groups that there are, since tickets name them.
-func (p *Planner) regroup() {
-	for _, g := range p.groups {
+func (f *fleet) regroup() {
+	for _, g := range f.groups {
 		g.machines = nil
 	}
-	for _, m := range p.machines {
+	for _, m := range f.machines {
 		if m.Pool == "" {
 			continue
 		}
-		at := p.labels.site(&m.Machine.Machine)
-		i := slices.IndexFunc(p.groups, func(g *group) bool { return g.site == at })
+		at := f.labels.site(&m.Machine.Machine)
+		i := slices.IndexFunc(f.groups, func(g *group) bool { return g.site == at })
 		if i < 0 {
-			i, p.groups = len(p.groups), append(p.groups, &group{site: at})
+			i, f.groups = len(f.groups), append(f.groups, &group{site: at})
 		}
-		m.group = p.groups[i]
+		m.group = f.groups[i]
 		m.group.machines = append(m.group.machines, m)
 	}
-	p.groups = slices.DeleteFunc(p.groups, func(g *group) bool { return g.machines == nil })
+	f.groups = slices.DeleteFunc(f.groups, func(g *group) bool { return g.machines == nil })
 }
 
 // Forgettable returns the machines to mark as gone: those that have long been
 // silent, or are silent past their deadline, and that no shard names.
 func (p *Planner) Forgettable() []cluster.NodeID {
 	var ids []cluster.NodeID
-	for _, m := range p.machines {
-		if m.listed && !m.Gone && p.holdsNothing(m) && m.silent() && (p.now-m.SilentSince >= forgetAfter || p.overdue(m)) && !p.awaitsUpgrade(m) {
+	for _, m := range p.fleet.machines {
+		if m.listed && !m.Gone && p.holdsNothing(m) && m.silent() && (p.now-m.SilentSince >= forgetAfter || p.fleet.overdue(m)) && !p.awaitsUpgrade(m) {
 			ids = append(ids, m.ID)
 		}
 	}
@@ -211,7 +212,7 @@ func (p *Planner) Forgettable() []cluster.NodeID {
 
 // awaitsUpgrade reports whether an upgrade waits for a machine however long it is silent.
 func (p *Planner) awaitsUpgrade(m *machine) bool {
-	self := p.byID[p.self]
+	self := p.fleet.byID[p.self]
 	return self != nil && !m.Doomed() && m.KeepsWayBack(self.Formats.Newest)
 }
 
@@ -220,7 +221,7 @@ func (p *Planner) holdsNothing(m *machine) bool {
 	return m.replicas == 0 && (p.known == len(p.shards) || (m.reported && !m.holdsUnknown && m.heardAt-m.firstHeardAt >= straysReportedWithin))
 }
 
-func (p *Planner) overdue(m *machine) bool { return m.Doomed() && m.Deadline <= p.agreed }
+func (f *fleet) overdue(m *machine) bool { return m.Doomed() && m.Deadline <= f.agreed }
 
 func (m *machine) silent() bool { return m.SilentSince != 0 }
 
@@ -230,17 +231,6 @@ func (m *machine) horizon() cluster.Millis {
 		return cluster.Past
 	}
 	return m.Horizon()
-}
-
-// willing reports whether a machine could take a replica, now or in a moment.
-func (p *Planner) willing(m *machine) bool {
-	return m.listed && (m.cond <= suspect || m.horizon() > p.agreed) && p.now-m.heardAt < reportTimeout+p.slack &&
-		(m.refusals < patientRefusals || p.now >= m.avoidUntil)
-}
-
-// ready reports whether a machine could take a replica now.
-func (p *Planner) ready(m *machine) bool {
-	return m.absentSince() == 0 && m.reported && p.now >= m.avoidUntil && p.willing(m)
 }
 
 // free returns how many more bytes may be sent to a machine. Its own figure lags
@@ -293,3 +283,7 @@ func (m *machine) needsRelief() bool {
 
 // voting returns the weight of a machine's voters.
 func (m *machine) voting() int64 { return m.weight - m.standing }
+
+func (f *fleet) current(m *machine) bool {
+	return m.currentAt != 0 && f.now-m.currentAt < reportTimeout+f.slack
+}

@@ -67,26 +67,26 @@ func (p *Planner) forked(s *shard) bool {
 		return s.haltSeen != 0 && p.now-s.haltSeen < firstReportWithin && p.keepersOf(s) != nil
 	}
 	if slices.ContainsFunc(s.rival.config.Members, func(member cluster.Member) bool {
-		m := p.byID[member.Node]
+		m := p.fleet.byID[member.Node]
 		return s.config.Foreign(member.ID) && m != nil && !m.silent() && !m.Fenced
 	}) {
 		return true
 	}
 	ended := cmp.Or(s.rival.endedAt, s.rival.leader.SilentSince)
-	return (ended == 0 || p.now-ended < rivalLapse) && p.lives(&s.rival.config)
+	return (ended == 0 || p.now-ended < rivalLapse) && p.fleet.lives(&s.rival.config)
 }
 
 // lives reports whether a configuration may have a majority that answers and is not fenced.
-func (p *Planner) lives(c *cluster.Config) bool {
+func (f *fleet) lives(c *cluster.Config) bool {
 	return c.Quorum(c.Select(func(member *cluster.Member) bool {
-		m := p.byID[member.Node]
+		m := f.byID[member.Node]
 		return m == nil || (!m.silent() && !m.Fenced)
 	}))
 }
 
 // mayBeForked reports whether a rival could be about to show itself, on a machine that has only just appeared.
 func (p *Planner) mayBeForked(s *shard) bool {
-	return s.config.Rebuilt() && slices.ContainsFunc(p.machines, func(m *machine) bool {
+	return s.config.Rebuilt() && slices.ContainsFunc(p.fleet.machines, func(m *machine) bool {
 		return !m.silent() && !m.synced && p.now-m.answeringSince < firstReportWithin
 	})
 }
@@ -105,15 +105,15 @@ func (p *Planner) halted() (ids []cluster.ShardID) {
 func (p *Planner) resumed(halted []cluster.ShardID) (ids []cluster.ShardID) {
 	for _, id := range halted {
 		// A planner that is new may not have met the rival yet, and one without a leader does not show itself.
-		if s := p.shard(id); s != nil && p.vouched(s) && !p.forked(s) && (s.rival != nil || (!s.config.Rebuilt() && p.allHaveReported())) {
+		if s := p.shard(id); s != nil && p.vouched(s) && !p.forked(s) && (s.rival != nil || (!s.config.Rebuilt() && p.fleet.allHaveReported())) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
 }
 
-func (p *Planner) allHaveReported() bool {
-	return !slices.ContainsFunc(p.machines, func(m *machine) bool { return !m.silent() && !m.synced })
+func (f *fleet) allHaveReported() bool {
+	return !slices.ContainsFunc(f.machines, func(m *machine) bool { return !m.silent() && !m.synced })
 }
 
 // keeper is a machine that has a copy of another history than its shard's, and when it last said so.
@@ -154,7 +154,7 @@ func (p *Planner) whyForked(s *shard) string {
 		var list []string
 		for _, id := range c.VoterNodes() {
 			name := id.String()
-			if m := p.byID[id]; m != nil {
+			if m := p.fleet.byID[id]; m != nil {
 				name = m.name()
 			}
 			list = append(list, name)

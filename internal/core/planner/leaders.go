@@ -36,9 +36,9 @@ type heat struct{ perShard, mean, noise float64 }
 
 func (h heat) of(m *machine) float64 { return m.load + h.perShard*float64(m.leaders) }
 
-func (p *Planner) meanHeat() heat {
+func (f *fleet) meanHeat() heat {
 	var load, leaders, machines float64
-	for _, m := range p.machines {
+	for _, m := range f.machines {
 		// A machine with one voter, or none, cannot take a share.
 		if m.cond == fit && m.replicas-m.standbys > 1 {
 			load, leaders, machines = load+m.load, leaders+float64(m.leaders), machines+1
@@ -53,9 +53,9 @@ func (p *Planner) betterLeader(s *shard) (to *machine) {
 	if p.now < p.leaderAt || p.now-s.ledSince < leaderRest || !s.atRest() {
 		return nil
 	}
-	h := p.heat
+	h := p.fleet.heat
 	for i, m := range s.nodes {
-		if s.votes(i) && m != s.leader && p.trusted(m) && (to == nil || h.of(m) < h.of(to)) {
+		if s.votes(i) && m != s.leader && p.fleet.trusted(m) && (to == nil || h.of(m) < h.of(to)) {
 			to = m
 		}
 	}
@@ -71,21 +71,21 @@ func (p *Planner) betterLeader(s *shard) (to *machine) {
 }
 
 // trusted reports whether a machine is well, and has proved that since it joined or last lapsed.
-func (p *Planner) trusted(m *machine) bool {
-	return m.cond == fit && m.FitToLead() && !m.group.waved && (m.joined == 0 || p.now-m.joined >= probation) && p.now >= m.lapsedAt+m.distrust
+func (f *fleet) trusted(m *machine) bool {
+	return m.cond == fit && m.FitToLead() && !m.group.waved && (m.joined == 0 || f.now-m.joined >= probation) && f.now >= m.lapsedAt+m.distrust
 }
 
 // noteLapse makes a machine that flaps earn its leaders back ever more slowly.
-func (p *Planner) noteLapse(m *machine) {
+func (f *fleet) noteLapse(m *machine) {
 	lapsed := m.listed && (m.absentSince() != 0 || m.Slow)
 	if lapsed && !m.lapsed {
-		if p.now-m.lapsedAt > m.distrust+longestDistrust {
+		if f.now-m.lapsedAt > m.distrust+longestDistrust {
 			m.distrust = 0
 		}
 		m.distrust = min(max(2*m.distrust, firstDistrust), longestDistrust)
 	}
 	if lapsed || m.lapsed {
-		m.lapsedAt = p.now
+		m.lapsedAt = f.now
 	}
 	m.lapsed = lapsed
 }

@@ -179,7 +179,7 @@ func (p *Planner) mayAwaitZone(s *shard, o *opening) bool {
 	if s.safe < cluster.ReplicationFactor-1 || s.deadline != 0 || p.now-s.shortSince >= zoneWait {
 		return false
 	}
-	for _, g := range p.groups {
+	for _, g := range p.fleet.groups {
 		if g.away && o.voters.crowding(g.site) < zoneCrowded && !o.voters.hasPool(g.pool) {
 			return true
 		}
@@ -193,7 +193,7 @@ func (p *Planner) replaceStandby(s *shard) step {
 	if s.standby != 0 {
 		return step{}
 	}
-	build, waits := step{}, p.awaitsReplacement(s)
+	build, waits := step{}, p.fleet.awaitsReplacement(s)
 	switch {
 	case !p.standbys || !s.atRest():
 	case p.now < s.standbyAt:
@@ -202,7 +202,7 @@ func (p *Planner) replaceStandby(s *shard) step {
 		opening := s.opening(s.lapsed, true, cluster.ReplicationFactor)
 		if to := p.destination(s, &opening); to == nil {
 			build.why = whyNoSixthPlace
-		} else if waits && !p.newcomer(to) {
+		} else if waits && !p.fleet.newcomer(to) {
 			build = step{class: rebuild, order: order{to: to}, why: whyReplacements}
 		} else {
 			build = step{class: rebuild, order: opening.order(to, 0)}
@@ -272,7 +272,7 @@ func (p *Planner) swap(s *shard, voter int) (g gain) {
 		g.class = repair
 	case g.spread > 0 || (g.spread == 0 && from.cramped()) || (from.OnDemand && !to.group.thinning):
 		g.class = mending
-	case g.spread == 0 && from != s.leader && p.trusted(to) && !to.group.thinning && from.fill(p.largest) <= cluster.StandbyFill &&
+	case g.spread == 0 && from != s.leader && p.fleet.trusted(to) && !to.group.thinning && from.fill(p.largest) <= cluster.StandbyFill &&
 		g.gap > weightSlack*float64(from.voting()):
 		g.class = levelling
 	}
@@ -309,7 +309,7 @@ func (p *Planner) move(s *shard, member int, before class) (g gain) {
 	case to.group.thinning: // it might have to move again
 	case from.OnDemand || from.cramped():
 		g.class = mending
-	case from == s.leader && slices.ContainsFunc(s.nodes, func(m *machine) bool { return !p.trusted(m) }): // that one might take over
+	case from == s.leader && slices.ContainsFunc(s.nodes, func(m *machine) bool { return !p.fleet.trusted(m) }): // that one might take over
 	case g.spread > 0:
 		g.class = refining
 	case g.spread == 0 && g.gap > weightSlack*float64(from.weight):

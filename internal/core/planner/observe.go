@@ -18,11 +18,6 @@ const (
 	// that the node has started counting again.
 	renumberAfter = wire.ReportInterval * 3 / 2
 
-	// A machine that refuses a copy is avoided for refusalRest, doubling each time.
-	refusalRest    = 500 * time.Millisecond
-	maxRefusalRest = 16 * time.Second
-	// After patientRefusals in a row, shards no longer wait for it.
-	patientRefusals = 3
 	// standbyRest is a shard's pause after its standby was refused, or outrun by its writers.
 	standbyRest = time.Minute
 )
@@ -30,7 +25,7 @@ const (
 // Observe takes in a node's report, and returns the answer if one is needed. The
 // planner keeps the report's configurations, which must not be changed.
 func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
-	m := p.machine(from)
+	m := p.fleet.machine(from)
 	if m.seq != 0 && r.Seq <= m.seq && p.now-m.heardAt < renumberAfter {
 		// A repeat or a late one, unless the count was last set by a late report from
 		// before a restart. Then this is news, which only a full report brings back.
@@ -74,7 +69,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	// A machine that a recovery did not know to fence may still lead a shard's former self. That is kept while it has a majority.
 	for i := range r.Shards {
 		c, s := &r.Shards[i].Config, p.shard(r.Shards[i].Shard)
-		if leader := c.On(from); leader != nil && s != nil && (!c.Predates(&s.config) || !p.lives(c)) {
+		if leader := c.On(from); leader != nil && s != nil && (!c.Predates(&s.config) || !p.fleet.lives(c)) {
 			judge(wire.Stray{Shard: r.Shards[i].Shard, Replica: leader.ID})
 		}
 	}
@@ -201,28 +196,20 @@ func (p *Planner) reconfigure(s *shard, next *cluster.Config) {
 		case now != nil && now.Role != cluster.Learner:
 			m.refusals = 0
 		case now == nil && (s.staying.Has(i) || p.hopeless(s, i)):
-			p.refused(m)
+			p.fleet.refused(m)
 		case now == nil && s.standby.Has(i) && !s.ordered():
-			p.refused(m)
+			p.fleet.refused(m)
 			s.standbyAt = p.now + standbyRest
 		}
 	}
 	// One report may cover both the adding of a learner and its removal.
 	if o := s.order; o.action == wire.AddReplica && next.Removed(s.config.NextID) && next.On(o.to.ID) == nil {
-		p.refused(o.to)
+		p.fleet.refused(o.to)
 	}
 	s.config, s.nodes = *next, s.nodes[:0]
 	for i := range next.Members {
-		m := p.machine(next.Members[i].Node)
+		m := p.fleet.machine(next.Members[i].Node)
 		m.holds.Set(s.index)
 		s.nodes = append(s.nodes, m)
 	}
-}
-
-func (p *Planner) refused(m *machine) {
-	if p.now < m.avoidUntil {
-		return // the rest of a window that was sent before the first refusal
-	}
-	m.avoidUntil = p.now + min(refusalRest<<min(m.refusals, 8), maxRefusalRest)
-	m.refusals++
 }

@@ -80,7 +80,7 @@ func (p *Planner) setPace() {
 	earned := pace.moves * (p.now - pace.creditAt).Seconds()
 	backlog, links, staying := p.queue.backlog, 0.0, 0.0
 	var doomed []*machine
-	for _, m := range p.machines {
+	for _, m := range p.fleet.machines {
 		backlog += repairsTo(m)
 		switch {
 		case m.Doomed():
@@ -141,10 +141,10 @@ func (p *Planner) Paces() (paces []Pace) {
 		return nil
 	}
 	ordered := 0.0
-	for _, m := range p.machines {
+	for _, m := range p.fleet.machines {
 		ordered += repairsTo(m) * m.rate()
 	}
-	for _, m := range p.machines {
+	for _, m := range p.fleet.machines {
 		if own := repairsTo(m) * m.rate(); own > 0 && p.now-m.pacedAt >= PaceInterval {
 			m.pacedAt = p.now
 			paces = append(paces, Pace{m.ID, wire.Pace{Rate: int64(p.pacing.rate * own / ordered)}})

@@ -113,7 +113,7 @@ func TestLoneNoticeIsNoWave(t *testing.T) {
 	before := neighbour.used
 	m.reclaim(30*time.Second, m.pool(1)[0])
 	m.run(200 * time.Millisecond)
-	if slices.ContainsFunc(m.planner.groups, func(g *group) bool { return g.waved || g.thinning }) {
+	if slices.ContainsFunc(m.planner.fleet.groups, func(g *group) bool { return g.waved || g.thinning }) {
 		t.Error("one notice was taken for a wave")
 	}
 	if m.heal(time.Minute); neighbour.used <= before {
@@ -312,7 +312,7 @@ func checkBooks(t *testing.T, p *Planner) {
 		for i := range p.shards {
 			p.book(&p.shards[i], sign)
 		}
-		for _, m := range p.machines {
+		for _, m := range p.fleet.machines {
 			if rest := (books{load: m.load}); sign < 0 && (m.books != rest || m.load*m.load > 1e-6) {
 				t.Fatalf("left in the books of %v: %+v", m.ID, m.books)
 			}

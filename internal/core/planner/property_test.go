@@ -62,7 +62,7 @@ func (m *model) checkAtRest(t *testing.T) {
 	for _, s := range m.sets {
 		hosts := m.copies(s)
 		for _, h := range m.survivors() {
-			atCeiling := float64(m.planner.byID[h.ID].weight) >= cluster.SpreadCeiling*m.planner.meanWeight
+			atCeiling := float64(m.planner.fleet.byID[h.ID].weight) >= cluster.SpreadCeiling*m.planner.fleet.meanWeight
 			for i := range hosts {
 				if next := replaced(hosts, i, h); next != nil && !atCeiling && slices.Compare(both(next), both(hosts)) < 0 {
 					t.Fatalf("shard %d rests at %v, and would be at %v with %s for %s", s.id, both(hosts), both(next), h.Pool, hosts[i].Pool)

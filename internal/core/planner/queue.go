@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -18,11 +17,6 @@ const (
 	// scanBudget bounds the tickets looked at in one stretch of the queue, and orderBudget the orders of one Plan.
 	scanBudget  = 256
 	orderBudget = 256
-	// A machine is given minWindow copies at a time, and up to maxWindow while
-	// its link can take them in windowTime. Less urgent ones do not count.
-	minWindow  = 2
-	maxWindow  = 8
-	windowTime = 4 * time.Second
 	// The shards of a copyset stand together, but for repairs over scatterBytes: in a row those would swamp their few sources.
 	scatterBytes = 1 << 20
 	// promotionBatch is about how many a leader is given at once. Their messages share frames and syncs, which are most of their cost.
@@ -106,7 +100,7 @@ func (p *Planner) ticketFor(s *shard, next step) ticket {
 	switch {
 	case next.action == wire.Promote:
 		copies = max(copies-1, 0)
-		t.batch = uint64(int(s.index)/(promotionBatch*len(p.machines)))<<32 | scatter(uint64(s.leader.ID))>>32
+		t.batch = uint64(int(s.index)/(promotionBatch*len(p.fleet.machines)))<<32 | scatter(uint64(s.leader.ID))>>32
 	case next.action == wire.MoveLeader:
 		t.batch = ^uint64(s.load) // the busiest shard does the most good
 	case next.to != nil:
@@ -168,11 +162,11 @@ func (p *Planner) serve(from ticket, last class) (after ticket) {
 	var previous ticket
 	for _, t := range q.stretch {
 		inBatch := t.class == promotion && t.batch == previous.batch
-		inPace := p.pacing.credit >= 1 && float64(len(q.sent)) < changesPerMachine*float64(len(p.machines))
+		inPace := p.pacing.credit >= 1 && float64(len(q.sent)) < changesPerMachine*float64(len(p.fleet.machines))
 		if len(p.out) >= orderBudget || (t.class != rescue && !inBatch && !inPace) {
 			return ticket{}
 		}
-		hasRoom := func(m *machine) bool { return p.open(m, t.shard, t.shard.step.safe) }
+		hasRoom := func(m *machine) bool { return p.fleet.open(m, t.shard, t.shard.step.safe) }
 		if t.group != nil && q.tickets.Len() > scanBudget && !hasRoom(t.shard.step.to) && !slices.ContainsFunc(t.group.takers, hasRoom) {
 			continue // deciding it again is the costly part, and in a long queue others will fill the open windows
 		}
@@ -199,22 +193,7 @@ func (p *Planner) mayStart(s *shard, next step) bool {
 	case next.class > repair && (slices.Max(next.to.group.waiting[:next.class]) > 0 || (next.class == mending && p.now < p.calmAt)):
 		return false
 	}
-	return p.open(next.to, s, next.safe)
-}
-
-// open reports whether a machine's window has room for a copy of some urgency. A routine copy also takes a place in the
-// window of its source. After a wave those are a few machines of one zone, and a queue at one would leave the others idle.
-func (p *Planner) open(m *machine, s *shard, safe int) bool {
-	open := p.ready(m) && !m.swamped(m.queued(safe))
-	if !open || safe < cluster.ReplicationFactor {
-		return open
-	}
-	source := s.sourceFor(m)
-	return source == nil || !source.swamped(source.outbound)
-}
-
-func (m *machine) swamped(t transfers) bool {
-	return t.copies >= maxWindow || (t.copies >= minWindow && m.timeFor(t.bytes) >= windowTime)
+	return p.fleet.open(next.to, s, next.safe)
 }
 
 // send gives a shard's leader an order. The shard gets no other until this one is answered or its time is up.
@@ -234,7 +213,7 @@ func (p *Planner) send(s *shard, next step) {
 			clear(p.sentTo)
 		}
 		out.Node, out.Standby, p.sentTo[o.copyset] = o.to.ID, o.standby, o.to.ID
-		p.surveyGroup(o.to.group)
+		p.fleet.surveyGroup(o.to.group)
 	case wire.MoveLeader:
 		out.Node, p.leaderAt = o.to.ID, p.now+leaderGap
 	default:

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -121,14 +120,6 @@ func (p *Planner) update(s *shard, change func()) {
 	s.shortSince = p.since(s.shortSince, s.known() && s.safe < cluster.ReplicationFactor)
 	s.bareSince = p.since(s.bareSince, s.known() && s.standby == 0)
 	p.stale.Set(s.index)
-}
-
-// since returns when something began that holds now, or zero.
-func (p *Planner) since(began time.Duration, holds bool) time.Duration {
-	if !holds {
-		return 0
-	}
-	return cmp.Or(began, p.now)
 }
 
 // book adds a shard to its machines' books, or with a sign of -1 takes it out.

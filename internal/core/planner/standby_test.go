@@ -28,7 +28,7 @@ func (m *model) deniedStandby() int {
 	return m.count(func(s *replicaSet) bool {
 		return m.lacksStandby(s) && slices.ContainsFunc(m.survivors(), func(h *host) bool {
 			sharesPool := func(v cluster.Member) bool { return !v.Standby && v.Pool == h.Pool }
-			return !h.OnDemand && !slices.ContainsFunc(s.config.Members, sharesPool) && float64(m.planner.byID[h.ID].weight) < cluster.SpreadCeiling*m.planner.meanWeight
+			return !h.OnDemand && !slices.ContainsFunc(s.config.Members, sharesPool) && float64(m.planner.fleet.byID[h.ID].weight) < cluster.SpreadCeiling*m.planner.fleet.meanWeight
 		})
 	})
 }
@@ -293,7 +293,7 @@ func TestThePlannerForgetsARebuildThatHasEnded(t *testing.T) {
 	m.reclaim(30*time.Second, m.pool(0)[0])
 	m.rebuildStandbys(time.Hour)
 	m.settle(time.Hour)
-	atMost(t, "machines that it awaits", len(m.planner.awaited), 0)
+	atMost(t, "machines that it awaits", len(m.planner.fleet.awaited), 0)
 	atMost(t, "copysets that it remembers", len(m.planner.sentTo), m.layout.shards+1)
 }
 

@@ -91,7 +91,7 @@ func (p *Planner) vouched(s *shard) bool {
 	if m == nil {
 		return s.resignedAt != 0 && p.now-s.resignedAt < successionTime+p.slack
 	}
-	return !m.silent() && m.cond != dead && p.current(m)
+	return !m.silent() && m.cond != dead && p.fleet.current(m)
 }
 
 // AllServe reports whether every shard has a leader and a majority that answer. No other part of a split cell can say so too.
@@ -104,16 +104,12 @@ func (p *Planner) AllServe() bool {
 	return true
 }
 
-func (p *Planner) current(m *machine) bool {
-	return m.currentAt != 0 && p.now-m.currentAt < reportTimeout+p.slack
-}
-
 // Informed reports whether every machine that answers, and may lead a shard, has reported lately.
 // If not, the planner is new or was held up, or a report is on its way, and a Status
 // would call shards unavailable that serve.
 func (p *Planner) Informed() bool {
-	return !slices.ContainsFunc(p.machines, func(m *machine) bool {
-		return !m.silent() && m.cond != dead && !p.current(m) && (m.leads.Any() || p.known < len(p.shards))
+	return !slices.ContainsFunc(p.fleet.machines, func(m *machine) bool {
+		return !m.silent() && m.cond != dead && !p.fleet.current(m) && (m.leads.Any() || p.known < len(p.shards))
 	})
 }
 
@@ -124,7 +120,7 @@ func (p *Planner) Status() *wire.CellStatus {
 	byState := [...]*int{&counts.Unavailable, &counts.Parked, &counts.Degraded, &counts.Healthy}
 	var worst []finding
 	waits, mayBeKept := map[string]int{}, false
-	p.survey()
+	p.fleet.survey()
 	for i := range p.shards {
 		f := p.examine(&p.shards[i])
 		if f.state == healthy && (p.badlySpread(f.shard) || p.keepersOf(f.shard) != nil || f.shard.damagedVoters() != nil) {
@@ -161,7 +157,7 @@ func (p *Planner) Status() *wire.CellStatus {
 		}
 		status.Troubles = append(status.Troubles, trouble)
 	}
-	for _, m := range p.machines {
+	for _, m := range p.fleet.machines {
 		if m.listed {
 			status.Machines = append(status.Machines, wire.MachineStatus{
 				Machine: m.Machine.Machine, Silent: m.silent(),
@@ -255,7 +251,7 @@ func (p *Planner) badlySpread(s *shard) bool {
 		}
 		o := opening{safe: cluster.ReplicationFactor, fill: routineFill, vacated: ^voters}
 		takes := func(m *machine) bool { return m.cond == fit && (m.holds.Test(s.index) || p.fits(m, s, &o)) }
-		return slices.ContainsFunc(p.groups, func(g *group) bool {
+		return slices.ContainsFunc(p.fleet.groups, func(g *group) bool {
 			return !g.onDemand && others.crowding(g.site) < zoneCrowded && !others.hasPool(g.pool) && slices.ContainsFunc(g.takers, takes)
 		})
 	}

@@ -62,7 +62,7 @@ func (p *Planner) whyStuck(s *shard) string {
 	}
 	var down []string
 	for _, id := range s.config.VoterNodes() {
-		if m := p.byID[id]; m.silent() && !m.Fenced {
+		if m := p.fleet.byID[id]; m.silent() && !m.Fenced {
 			down = append(down, m.name())
 		}
 	}

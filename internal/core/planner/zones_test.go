@@ -181,7 +181,7 @@ func TestAShardTriesAnUnreachedMachineAgainBeforeItWaitsForAZone(t *testing.T) {
 	m.run(tick)
 	for i := range m.planner.shards { // as after orders that came to nothing
 		for _, h := range newcomers {
-			m.planner.shards[i].unreached = append(m.planner.shards[i].unreached, m.planner.byID[h.ID])
+			m.planner.shards[i].unreached = append(m.planner.shards[i].unreached, m.planner.fleet.byID[h.ID])
 		}
 	}
 	m.run(40 * time.Second)
