@@ -11,3 +11,5 @@
 | `TestAFullFollowerStopsGrowthUntilItsReplicasHaveMoved` allowed a minute of refusals, and wanted five voters at their end | 10 s of refusals, and five voters and an empty machine 20 s later | Writes now return before the copy is made. Both must happen in half the old time |
 | `TestAFullMachineTakesATrimAndThenHasRoom` read the capacity from one follower before each restart | From the leader, once | That follower now gives its replica up, after which the capacity was zero, which is no limit |
 | The end of `TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine`: a node that has spent its reserve is ailing again | None | The rule is gone. `brief_third_spends_the_reserve`, for which it was made, is unchanged and passes |
+| `choked_refuses_removals` left 16 MiB on one disk of five | On all five | With one, its shards now do without it, and the set-up rightly says that nothing is refused. The removals and the verdict are the same |
+| The planner's tests on 1,000 shards or more, and all but two seeds of `TestStorms` and `TestRandomFleets`, ran in every `go test` | They run with `-large`, which CI passes | Nothing in them has changed |

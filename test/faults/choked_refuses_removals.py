@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """A machine that takes "only removals" refuses some removals, which a full machine took before.
 
-Five nodes have disks of 400 MB. Another program leaves 16 MiB free on one of them. Then members are removed: by pops
+Five nodes have disks of 400 MB. Another program leaves 16 MiB free on each. Then members are removed: by pops
 over keys of several tags, by a script whose keys have several tags, and by a field's lifetime that has passed.
 
 Right: every removal is taken.
-Control: 50 MiB are left, so that the machine is only full.
+Control: 50 MiB are left, so that the machines are only full.
 """
 import sys
 
@@ -28,9 +28,10 @@ def story():
                         ("HSET", f"{{{tag}}}hash", *(w for m in members for w in (m, 1)))):
             need(client.insist(*command) == 20, f"{command[0]} failed")
     time.sleep(6)
-    disk = os.statvfs(fleet.path("n1"))
-    with open(fleet.path("n1/filler"), "w") as filler:
-        os.posix_fallocate(filler.fileno(), 0, disk.f_bavail * disk.f_frsize - ((50 if CONTROL else 16) << 20))
+    for i in range(1, 6):
+        disk = os.statvfs(fleet.path(f"n{i}"))
+        with open(fleet.path(f"n{i}/filler"), "w") as filler:
+            os.posix_fallocate(filler.fileno(), 0, disk.f_bavail * disk.f_frsize - ((50 if CONTROL else 16) << 20))
     time.sleep(3)
     need(isinstance(client("SET", "new", "x"), Err), "the machine is not full")
     need(client("LPOP", f"{{{a}}}list") == b"member0", "even a plain LPOP fails")

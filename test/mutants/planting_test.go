@@ -165,7 +165,7 @@ func (c catcher) catch(t *testing.T, edits ...edit) {
 	if !*plant {
 		return
 	}
-	out, err := b.test(t, c.pkg, c.test)
+	out, err := b.test(t, c.pkg, c.test, map[string][]string{"core/planner": {"-large"}}[c.pkg]...)
 	// A story's failure shows what was expected too, which must not count.
 	expected, found, isStory := strings.Cut(string(out), "found:")
 	if !isStory {

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +22,16 @@ const (
 	mb         = 1_000_000
 	mbit       = 125_000
 )
+
+var large = flag.Bool("large", false, "also run the fleets of 1,000 shards or more, and every seed")
+
+// seeds returns how many of a test's seeds to run: as many as its flag says, all with -large, and otherwise two.
+func seeds(flagged, all uint64) uint64 {
+	if !*large {
+		all = 2
+	}
+	return cmp.Or(flagged, all)
+}
 
 // layout describes a fleet and its data.
 type layout struct {
@@ -125,6 +137,9 @@ func newModel(tb testing.TB, l layout) *model { return newCellModel(tb, l, 0, 1)
 
 // newCellModel returns one cell of a cluster whose cells all have the same layout.
 func newCellModel(tb testing.TB, l layout, cell cluster.CellID, cells int) *model {
+	if t, ok := tb.(*testing.T); ok && l.shards >= coarse.shards && !*large {
+		t.Skip("it needs -large")
+	}
 	m := &model{
 		tb: tb, layout: l, cell: cell, now: time.Second, byID: map[cluster.NodeID]*host{},
 		spec: cluster.Spec{ID: cluster.ID(l.seed + 1), Shards: uint32(l.shards * cells), Cells: uint16(cells)},

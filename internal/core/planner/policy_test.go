@@ -320,11 +320,11 @@ func checkBooks(t *testing.T, p *Planner) {
 	}
 }
 
-var storms = flag.Uint64("storms", 25, "seeds for TestStorms")
+var storms = flag.Uint64("storms", 0, "seeds for TestStorms")
 
 func TestStorms(t *testing.T) {
 	t.Parallel()
-	for run := range 2 * *storms {
+	for run := range 2 * seeds(*storms, 25) {
 		seed, standbys := run/2, run%2 == 1
 		t.Run(fmt.Sprint(seed, " standbys ", standbys), func(t *testing.T) {
 			t.Parallel()

@@ -11,7 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-var fleets = flag.Uint64("fleets", 20, "seeds for TestRandomFleets")
+var fleets = flag.Uint64("fleets", 0, "seeds for TestRandomFleets")
 
 // score is how badly some hosts are spread, counted apart from the planner: by how much copies
 // pass two in a zone, and then in a family. It is compared element by element.
@@ -106,7 +106,7 @@ func (m *model) lose(t *testing.T, lost []*host, how func()) {
 
 func TestRandomFleets(t *testing.T) {
 	t.Parallel()
-	for seed := range *fleets {
+	for seed := range seeds(*fleets, 20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rnd := rand.New(rand.NewPCG(seed, 1))
