@@ -71,7 +71,7 @@ var hazards = []string{
 	onDemandReplaced, addressesSwapped,
 	lossAfterRecovery, repeatedRecovery, expiryUnderOverload, lifetimeAtWakening, expiryUnderSlew, fastVotersCutOff,
 	standbyPromoted, standbyBuilt, standbysToggled, standbyLost, standbyCalledEarly, standbyPromotedAgain, standbyBesideParking, laggardOrdered,
-	orphanedPrepare,
+	orphanedPrepare, rescueOwed, lastCopyOwed, rolledOut, hintedFleet, distantNotice, tightDisks,
 	twinStarted, twinGaveWay, processKilled, gracefulStop,
 	"state: unsynced records lost", "state: a node set its data aside", "state: cold election", "state: parked",
 	"fault: damaged log", "fault: damaged store", "fault: old disk", "fault: empty disk", "fault: power loss on three members",

@@ -99,10 +99,13 @@ func (t *transfer) open() {
 	t.checkpoints = w.machineAt(t.source.host).drive.checkpoints
 	image.State = bytes.Clone(image.State)
 	t.image, t.left = &image, w.between(w.setup.copyTime/4, w.setup.copyTime)
-	image.Rows().Scan(image.Span, func(key, value []byte) bool {
-		t.unsent += len(key) + len(value)
-		return true
-	})
+	spans, _ := t.spans()
+	for _, span := range spans {
+		image.Rows().Scan(span, func(key, value []byte) bool {
+			t.unsent += len(key) + len(value)
+			return true
+		})
+	}
 	if rate := w.setup.copyRate; rate != 0 {
 		t.left += time.Duration(t.unsent) * time.Second / time.Duration(rate)
 	}

@@ -33,7 +33,7 @@ type mend struct {
 	overtaken bool
 }
 
-// patch implements disk.Patch.
+// patch implements disk.Patch. A whole copy is one that has the shard's span.
 type patch struct {
 	table
 	has, lacks []rows.Span
@@ -118,20 +118,24 @@ func (m *mend) rebuild(patches []disk.Patch) table {
 	return t
 }
 
-// stage reads the rows that a snapshot was asked for.
-func (t *transfer) stage() disk.Staged {
-	staged := newTable()
-	if len(t.request.Only) == 0 {
-		staged.replace(t.image.Span, t.image.Rows())
-		return staged
+// spans returns those that a snapshot carries, and those that were asked for and that its source cannot read.
+func (t *transfer) spans() (has, lacks []rows.Span) {
+	if has = t.request.Only; len(has) == 0 {
+		return []rows.Span{t.image.Span}, nil
 	}
-	p := &patch{table: staged, has: t.request.Only}
 	if spoilt, ok := t.image.Stored.(*spoiltRows); ok && t.request.Partly {
-		p.lacks, p.has = rows.Part(p.has, []rows.Span{spoilt.bad.hole})
-		t.p.w.reachedIf(len(p.lacks) > 0, patchLacking)
+		lacks, has = rows.Part(has, []rows.Span{spoilt.bad.hole})
 	}
+	return has, lacks
+}
+
+// stage reads a snapshot's rows.
+func (t *transfer) stage() disk.Staged {
+	p := &patch{table: newTable()}
+	p.has, p.lacks = t.spans()
+	t.p.w.reachedIf(len(p.lacks) > 0, patchLacking)
 	for _, span := range p.has {
-		staged.replace(span, t.image.Rows())
+		p.replace(span, t.image.Rows())
 	}
 	return p
 }

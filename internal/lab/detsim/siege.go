@@ -77,6 +77,7 @@ func (s *siegeScript) poolAfterPool() {
 
 // mixedDeadlines gives some pools a short notice and others a long one, on the narrowest links that the bound allows.
 func (s *siegeScript) mixedDeadlines() {
+	s.delay = max(s.delay, shortNotice) // or new links would make it easy
 	pools := s.shuffledPools()
 	soon, later := slices.Concat(pools[:3]...), slices.Concat(pools[3:4+s.rand.IntN(len(pools)-4)]...)
 	s.begin(s.narrowestLink(soon), 0)
@@ -86,15 +87,15 @@ func (s *siegeScript) mixedDeadlines() {
 
 // narrowestLink returns about the lowest rate at which the bound would keep three pools if some machines got a short notice.
 func (s *siegeScript) narrowestLink(doomed []*machine) int64 {
-	for copyTime := shortNotice; ; copyTime = copyTime * 9 / 10 {
+	for copyTime := (shortNotice - spareTime) / linkSlack; ; copyTime = copyTime * 9 / 10 {
 		o := s.outlook()
 		for i, m := range s.inCell(0) {
 			if o.sites[i].rate = s.linkFor(copyTime); slices.Contains(doomed, m) {
 				o.sites[i].end = s.now + shortNotice
 			}
 		}
-		if copyTime < 200*time.Millisecond || (copyTime < 5*time.Second && len(o.survivable(promisedPools)) > 0) {
-			return s.linkFor(copyTime * 9 / 10)
+		if copyTime < 200*time.Millisecond || len(o.survivable(promisedPools)) > 0 {
+			return s.linkFor(copyTime * 95 / 100)
 		}
 	}
 }

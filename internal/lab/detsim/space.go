@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
-	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/core/router"
 )
 
@@ -33,7 +32,7 @@ func (i *image) size() int64 {
 			size += len(e.Data)
 		}
 	}
-	return int64(size) + i.rows.bytes(rows.Span{Hi: []byte{0xff}})
+	return int64(size) + i.rowBytes
 }
 
 // free returns the bytes left on a machine's disk.
