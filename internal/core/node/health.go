@@ -122,7 +122,8 @@ func (n *Node) tickHealth() {
 	var deadline cluster.Millis
 	jumped := false // its time has, so others misread its own deadline
 	left := h.doomedAt - n.now.Mono
-	distant := h.doomedAt != 0 && !h.final && !self.Doomed() && left > leadFor(n.space.used, &self.Machine)
+	// A date that the cloud names without its own time may only seem far off, by clocks that are behind.
+	distant := h.doomedAt != 0 && !h.final && h.dated == 0 && !self.Doomed() && left > leadFor(n.space.used, &self.Machine)
 	if h.doomedAt != 0 && !distant {
 		deadline = n.time.Add(left)
 		n.roster.ReadClock(self, n.time)

@@ -12,7 +12,7 @@ import (
 
 func TestADistantNoticeIsAHintUntilItIsNear(t *testing.T) {
 	const notice = time.Hour
-	for _, final := range []bool{false, true} {
+	for name, c := range map[string]Notice{"a cloud's": {}, "a signal": {Final: true}, "one that only the clocks make distant": {At: epoch.Add(notice)}} {
 		w := &endless{}
 		env := Env{Network: w, Disk: w, Evaluator: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
 		env.LongestLogWrite = func() time.Duration { return 0 }
@@ -20,12 +20,13 @@ func TestADistantNoticeIsAHintUntilItIsNear(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		n.Notify(Notice{Doomed: true, Left: notice, Final: final})
+		c.Doomed, c.Left = true, notice
+		n.Notify(c)
 		for _, passed := range []time.Duration{0, notice - leastLead - time.Second, notice - leastLead} {
 			n.Advance(cluster.Now{Mono: time.Second + passed, Wall: epoch.Add(passed)})
 			n.tickHealth()
-			if self, near := n.Self(), final || passed == notice-leastLead; self.Doomed() != near || self.AtRisk == near {
-				t.Errorf("after %v of a notice that is final: %t, doomed is %t and at risk %t", passed, final, self.Doomed(), self.AtRisk)
+			if self, near := n.Self(), c.Final || c.At != 0 || passed == notice-leastLead; self.Doomed() != near || self.AtRisk == near {
+				t.Errorf("%s: after %v, doomed is %t and at risk %t", name, passed, self.Doomed(), self.AtRisk)
 			}
 		}
 	}
