@@ -7,10 +7,10 @@ A second form came with that fix: the node gives its reserve up during a pause o
 
 **Cause.** By reading: an ailing node goes on taking entries, and the jobs that are queued ahead of a deletion use the reserve up.
 
-**Fix.** None. A deletion could pass the jobs of replicas that are to be deleted too.
+**Fix.** A node that has given its reserve up is only full, and its shards [drop it](../spare-copies.md) before the writes come. For one that stays ailing there is none. A deletion could pass the jobs of replicas that are to be deleted too.
 
 **What else was tried.** Nothing.
 
 **Cost.** None.
 
-**Test.** `test/faults/spent_then_drop.py`, which is expected to fail. Its control fails too, unless `MB=1`.
+**Test.** `test/faults/spent_then_drop.py` passes; its `REFILL=1` was not run again. `ailing_keeps_its_files.py` is expected to fail.

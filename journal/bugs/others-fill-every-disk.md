@@ -10,7 +10,7 @@ It did own a reserve file of 64 MiB (`store/reserve.go`), but gave that up only 
 
 **Fix.** A node without space gives the file up if it votes in a shard whose voters that are not ailing cannot save a write. It is then an ordinary full machine, whose shards take removals and keep the room for them.
 Voters that have been silent for 5 s do not count: a model-made test of the first fix filled two disks beside a dead voter, and neither file was given up.
-A node that has given it up is ailing again once its shards can save without any full voter. Before that, a third disk that was full for 4 s left two machines full, and refused every new key for good.
+A node that had given it up was ailing again once its shards could save without any full voter; now [they drop it](../spare-copies.md). Without either, a third disk that was full for 4 s left two machines full, and refused every new key for good.
 A store with 512 MiB of rows takes the file however empty its disk is, so that a disk which is filled in one step has one.
 
 On five disks of 450 MB with 100 MB of rows, one run each: with one disk filled, every file stayed and no write was refused. With four filled in turn, three nodes gave theirs up at the third.

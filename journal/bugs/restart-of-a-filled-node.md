@@ -1,4 +1,4 @@
-# A restart of a node whose disk another program filled stops all new keys (open)
+# A restart of a node whose disk another program filled stopped all new keys
 
 **Found by** a model-made attempt to break [the fix for filled disks](others-fill-every-disk.md). `3913ea9` has it.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A start removes the reserve file. The node is then [full](one-full-machine.md), and not ailing, so its shards wait for it. It does not remember that the space is only its reserve.
 
-**Fix.** None. It could count its reserve as spent if the disk had no room before the file went.
+**Fix.** Its shards now [do without a full machine](../spare-copies.md), so it need not remember.
 
 **What else was tried.** Nothing.
 
-**Cost.** None.
+**Cost.** They have four voters until there is room.
 
-**Test.** `test/faults/restart_of_a_filled_node.py`, which is expected to fail.
+**Test.** `test/faults/restart_of_a_filled_node.py`.

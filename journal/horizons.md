@@ -1,0 +1,57 @@
+# Horizons: destinations are ranked, and not barred
+
+## The problem
+
+Three checks on real processes lost data or majorities beside machines that could have kept them.
+
+| Check | At release 0.7 |
+|---|---|
+| `hinted_machines_take_nothing` | All 48 shards were lost beside 12 empty machines with a rebalance hint |
+| `distant_notice` | A machine with seven days of notice was emptied within 12 s, and took nothing when the other five went |
+| `triage_ignores_late_deadline` | 5 to 7 of 72 shards were parked, while the links copied shards that had 90 s more |
+
+The cause was one: the planner knew only "staying" and "not staying". A machine of the second kind took nothing, and all of a shard's copies on such machines counted as lost at the first of their deadlines.
+
+## The mechanism
+
+Each machine has a *horizon*, the time until which it can keep a copy (`cluster/health.go`): past, its deadline, "someday" if it is being drained, or never. A shard's copies' horizons say when it is down to two copies, and when to none.
+
+- **Triage** (`wire.UrgencyOf`). Shards with no safe copy go first, by the end of their last one. Then come those with one or two, by the end of their third. The planner, the leader and both ends of a snapshot use the same function.
+- **Destinations** (`planner/destination.go`). Every machine that answers is a candidate. A leaving one fits if its copy would be among the three that last longest. The order is: the latest horizon, the least sacrifice of [spare copies](spare-copies.md), then spot, on-demand, a pool under a wave, a hint.
+  A rescue waits for a better machine only while that pool's links would be done in half the time that is left.
+- **Promotion** (`membership.promote`). A learner on a leaving machine takes the place of a voter that it outlasts. Before, it was promoted only once the shard had parked, and a shard whose five voters all go never parks.
+- **A distant notice is a hint** (`node/lead.go`) until ten minutes before its deadline, plus the time to copy the machine's data at an eighth of a link.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Only drop the condition that bars hints | The stress test's remedy. It mends the first check, but puts hinted machines level with sound ones, and helps no machine with a later notice |
+| Rank doomed machines, and go on emptying any machine with a notice at once | Not enough. A machine that was emptied a week early has to be filled again in 30 s, through one link |
+| Let every reader of `Doomed()` compare the deadline with the time | Not built. It has some 20 readers in five packages, and release 0.7 would go on emptying the machine. The owner's withholding the deadline changes none of them |
+| Earliest deadline first for all shards | Rejected on paper. A parked shard's moment is past, so in an overload the parked would starve a shard that is about to lose its last copy |
+| Copy to any later deadline | A shutdown by a loop of signals would shuffle all data for seconds of gain. A copy must win 5 s (`TestAShutdownMovesNothing`) |
+
+## What each part gains
+
+These are from the planner's model, one run each. It has the fleet of the triage check: three pools get 30 s, a fourth 120 s, and links carry 2 Mbit/s. The figures are shard-seconds parked in the first 40 s.
+
+| Replica | Release 0.7 | All but the new order of triage | All |
+|---|--:|--:|--:|
+| 1.0 MB | 115 | 0 | 0 |
+| 1.1 MB | | 17 | 0 |
+| 1.25 MB | | 44 | 3 |
+| 1.3 MB | 147 | | 28 |
+| 2.0 MB | 295 | | 153 |
+
+**A wrong guess:** that the order of triage was the whole of that bug. Most of the gain comes from using more links: on-demand machines were idle as long as any spot machine had room, however late it would be.
+With that rule alone taken out, `TestARescueDoesNotWaitForLinksThatWouldBeLate` parks for 42 shard-seconds, against none.
+
+In the simulation's sieges, about 40% of seeds parked or lost a shard needlessly before. With horizons 14 of 200 did, all on tight disks, and with spare copies too none of 150.
+
+## Costs and limits
+
+- Four of the model's tests took 26 s of processor time against 21, in one run each on a busy machine: a rank is longer, and there are more candidates.
+- A machine that is being drained may get a rescue, and so be empty later than it would have been.
+- A machine with a distant notice leads nothing and gets no new standby until it goes.
+- A date that a cloud names without its own time is never taken for distant, since clocks that are behind would make two minutes look like that. Such a machine is emptied at once, and still takes rescues. So is one whose near notice is replaced by a distant one.
