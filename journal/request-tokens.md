@@ -62,5 +62,6 @@ By reading, a new token is never in the cache, so each such write visits a worke
 ## Tests
 
 `TestOrdersThatAreSentAgainApplyOnce` resends orders through both gateways of the simulation amid its stories. It caught a token that is not recorded across shards in 40 of 40 runs, a transaction that leaves no record in 40, and a life of one second in 12.
-It is a directed test: ordinary seeds send no tokens. `resent_orders.py` had 70,802 orders with a token apply once each.
+`TestOrdersApplyOnceAmidAnyFaults` does so under fleets and faults that are drawn as for any seed, and passed 400 runs. At first two of 400 failed a story's count of the bytes that a large value takes,
+since the customers did not rest for it as other clients do. No order was miscounted. Ordinary seeds send no tokens. `resent_orders.py` had 70,802 orders with a token apply once each.
 `tokens_outlast_their_machines.py` repeats orders after a restart, on new machines and after a restore. In an upgrade from `ce999f9`, run once, `ONCE` was refused and its `MULTI` discarded until the last node was new.

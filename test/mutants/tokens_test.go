@@ -9,7 +9,7 @@ func TestTokenMutants(t *testing.T) {
 	for name, edits := range map[string][]edit{
 		"a token that is not recorded across shards": {{onceFile, "if err != nil || !record {", "if err != nil || !record || x.image() != nil {"}},
 		"a transaction that leaves no record":        {{"redis/command/transaction.go", "return true, runQueued(", "return false, runQueued("}},
-		"a token that is forgotten after a second":   {{onceFile, "TokenLife = 10 * time.Minute", "TokenLife = time.Second"}},
+		"a token that is forgotten after a second":   {{onceFile, "life: TokenLife.Milliseconds(), unit", "life: 1000, unit"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -18,4 +18,16 @@ func TestTokenMutants(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestOvertakingMutants plants bugs in the return of slow jobs, which only the stories of package replica are slow enough for.
+func TestOvertakingMutants(t *testing.T) {
+	t.Parallel()
+	const running = "TestARunningScriptGoesBackForALaterWriteThatChangesNothing"
+	t.Run("a slow job that overlooks what later writes have read", func(t *testing.T) {
+		catcher{"core/replica", running, "the script got"}.catch(t, edit{"core/replica/serve/looks.go", "for _, l := range all {", "for _, l := range all[:0] {"})
+	})
+	t.Run("a claim that lets such writes pass", func(t *testing.T) {
+		catcher{"core/replica", running, "its next attempt got"}.catch(t, edit{"core/replica/serve/claims.go", "if c.writes.Contains(row) {", "if false && c.writes.Contains(row) {"})
+	})
 }
