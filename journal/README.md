@@ -39,6 +39,10 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Compactions and drops in a wave](disk-work-in-a-wave.md)
 - [A broken link to the planner](planner-link.md)
 - [Strict order, and fewer rules](strict-order.md)
+- [Horizons: destinations are ranked, and not barred](horizons.md)
+- [Spare copies give up their room](spare-copies.md)
+- [The last copies of a shard](last-copies.md)
+- [Parking in time](parking-in-time.md)
 
 ## Failure and overload
 
@@ -51,6 +55,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Reads under overload](reads-under-overload.md)
 - [Seeing a collapse](seeing-a-collapse.md)
 - [Keeping a node within its memory](memory.md)
+- [A read that is alone on its connection waits](lone-reads-wait.md)
 
 ## Time
 
@@ -70,6 +75,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Scripts and disk reads leave the event loop](evaluating-off-the-loop.md)
 - [A Lua interpreter for metered scripts](scripts.md)
 - [Small leads on commands and scripts](small-leads.md)
+- [Request tokens](request-tokens.md)
 
 ## Storage
 
@@ -91,6 +97,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Founding a large fleet through one seed](founding.md)
 - [What filled the network of a large fleet](large-cells.md)
 - [A thousand gateways, and a status that is right](many-gateways.md)
+- [Packets no larger than every path carries](packet-size.md)
+- [A map of shards](map-of-shards.md)
 
 ## Speed
 
@@ -111,6 +119,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [The cluster's metrics have a path of their own](cluster-metrics.md)
 - [Naming hot and large keys](hot-and-large-keys.md)
 - [What a password file may hold](password-files.md)
+- [A node is ready once a machine can be spared](readiness.md)
+- [Which losses are terms](terms.md)
 
 ## Testing
 
@@ -133,3 +143,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Trial figures since the first release](trial-figures.md)
 - [The third release on separate machines](third-release-figures.md)
 - [What the fixes since `19472a2` cost in all](cost-of-the-fixes.md)
+
+## Structure
+
+- [One format on the wire](one-format.md)
+- [Splitting the replica](splitting-the-replica.md)
