@@ -235,3 +235,19 @@ func TestAnAttemptLapsesByAShardThatWasBehindHoweverLongAgo(t *testing.T) {
 		t.Errorf("it is good for %v after its hold", cluster.Earliest(q.Lapses, q.Deadline).Sub(end))
 	}
 }
+
+// The router's own count is off from the nodes' from then on, either way.
+func TestOneReplyCorrectsAGatewayThatSleptOrLeapt(t *testing.T) {
+	for _, off := range []time.Duration{400 * ms, -90 * ms, -time.Hour} {
+		w := newWorld(t, 1)
+		w.run(time.Second)
+		w.call(true).want(t, nil, 2*ms)
+		w.missed = off
+		w.call(true).want(t, nil, 2*ms)
+		now := w.running()
+		w.on(ownTag, true, "write")
+		if w.run(time.Second); w.sent("write")[0].Sent.Sub(now).Abs() > ms {
+			t.Errorf("after it missed %v, a write is dated %v off", off, w.sent("write")[0].Sent.Sub(now))
+		}
+	}
+}

@@ -21,6 +21,9 @@ const (
 // world is a router and a model of one cell, on a simulated clock. Nodes 1 to 5
 // are the voters of every shard, and one of them leads all. Node 6 shares node 1's pool.
 type world struct {
+	// missed is how much time the router's monotonic clock has not counted.
+	missed time.Duration
+
 	t      testing.TB
 	router *Router
 	now    time.Duration
@@ -94,7 +97,7 @@ func (w *world) clock() cluster.Now {
 }
 
 // running is the nodes' time, which no step of the clocks moves.
-func (w *world) running() cluster.Millis { return cluster.Millis(1e12).Add(w.now) }
+func (w *world) running() cluster.Millis { return cluster.Millis(1e12).Add(w.now + w.missed) }
 
 // run steps the router only when it asked to be, or a frame arrives.
 func (w *world) run(d time.Duration) {
