@@ -1,5 +1,7 @@
 # The agreed time
 
+[Running time](running-time.md) has replaced it.
+
 ## The problem
 
 A node goes by the median of its clock and its peers', so that a clock that jumps expires nothing. A peer's reading is stamped

@@ -1,4 +1,6 @@
-# A write that is on its way while a jump is mended can land after its `UNKNOWN` (open)
+# A write that is on its way while a jump is mended can land after its `UNKNOWN`
+
+**Closed by** [running time](../running-time.md). No wall clock is left in a deadline. `test/faults/unknown_across_a_mending.py` passes. The rest is as it stood before.
 
 **Found by** a model's reading of [its own fix](attempt-outlasts-its-hold.md), and shown on real processes with stepped clocks.
 

@@ -1,4 +1,6 @@
-# A cell that starts on fast clocks deletes live keys (open)
+# A cell that starts on fast clocks deletes live keys
+
+**Closed by** [running time](../running-time.md). A downtime now counts only by the uptime, or by kernels that say that they are synchronized. `TestACellThatStartsOnFastClocksDeletesNoLiveKey`, `TestDowntimeCountsWhereItIsKnown`. The rest is as it stood before.
 
 **Found by** a model-made review of [the fix for clocks that jump](clocks-jump-together.md), and shown in the simulation.
 

@@ -1,4 +1,6 @@
-# A notice that came while most clocks were back was acted on late (open)
+# A notice that came while most clocks were back was acted on late
+
+**Closed by** [running time](../running-time.md). A notice now counts from the `Date` header of the cloud's reply. Without one, the rule below still applies. `test/faults/notice_while_clocks_are_back.py` passes, as does `TestANoticeCountsFromTheCloudsOwnClock`. The rest is as it stood before.
 
 **Found by** a model-made attempt to break the fixes for clocks. `3913ea9` has it.
 

@@ -1,4 +1,6 @@
-# One clock that was left ahead after a mended jump ruled for ten minutes (open)
+# One clock that was left ahead after a mended jump ruled for ten minutes
+
+**Closed by** [running time](../running-time.md). No time is held over any more, and no wall clock moves a lifetime. `test/faults/one_clock_left_ahead.py`, `TestOnlyAMajorityOfTheCellChangesTheDate`. The rest is as it stood before.
 
 **Found by** a model-made test of the core, which stepped the clocks of real processes.
 

@@ -1,4 +1,6 @@
-# A script across tags is refused while one of its shards' times is ahead (open)
+# A script across tags is refused while one of its shards' times is ahead
+
+**Closed by** [running time](../running-time.md). A cell's shards share one time that never goes back, and across cells each key is judged by its own. `test/faults/script_between_shard_times.py` passes, as does `TestCommandsAcrossCellsGoByEachKeysOwnTime`. The rest is as it stood before.
 
 **Found by** a model's reading of `awaitExpiry`, and shown on real processes with stepped clocks.
 

@@ -1,4 +1,6 @@
-# Keys expire late after half of a cell is lost and the rest restart (open)
+# Keys expire late after half of a cell is lost and the rest restart
+
+**Closed by** [running time](../running-time.md). The six count their downtime by their uptimes, and need no majority of the cell for that. `test/faults/shrunk_cell_expires_late.py` finds no late key. The rest is as it stood before.
 
 **Found by** `test/faults/history.py`, in the mode `shrink` with seed 637975. `3913ea9` has it too.
 

@@ -1,4 +1,6 @@
-# After a start on fast clocks, a script's `TIME` is ahead (open)
+# After a start on fast clocks, a script's `TIME` is ahead
+
+**Closed by** [running time](../running-time.md). `TIME` is the date, and a date is converted as it comes in, so both cases below are right. `test/faults/time_after_fast_start.py` passes. The rest is as it stood before.
 
 **Found by** a model-made attempt to break [the fix for `TIME` while clocks are back](script-time-while-clocks-back.md), which caused it.
 

@@ -85,7 +85,7 @@ var mutants = []struct {
 		{"base/cluster/clock.go", "c.gap += max(step, 0)", "c.time += max(step, 0)"},
 	}},
 	{"a date from the few clocks that were heard", notLinearizable, []edit{
-		{"base/cluster/clock.go", "majority := cell/2 + 1;", "majority := len(theirs.lows)/2 + 1;"},
+		{"base/cluster/clock.go", "majority := cell/2 + 1;", "majority := len(walls.lows)/2 + 1;"},
 	}},
 	{"a sweep that keeps to its own pace", "stored bytes outgrow the live data", []edit{
 		{"core/replica/serve/sweep.go", "s.debt = max(s.debt+e.AddedBytes, 0)", "s.debt = 0"},

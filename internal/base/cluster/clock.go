@@ -41,8 +41,8 @@ type Clock struct {
 	// gap is what this machine has counted since, and missed what it may have failed to count. Both are zero while it is sure.
 	gap, missed Millis
 	sure        bool
-	// started means that it has been sure, and dated that it has heard a majority of the cell's wall clocks.
-	started, dated bool
+	// dated means that it has heard a majority of the cell's wall clocks.
+	dated bool
 	// broken is when it last became unsure, on the monotonic clock.
 	broken time.Duration
 	// steered is the uptime up to which it has been, and apart the wall clock less the time after the last Reckon.
@@ -210,10 +210,10 @@ func (c *Clock) Reckon(now Now, answers []Answer, cell int) (disputed bool) {
 	} else if !c.sure {
 		c.time = max(c.time, c.countGap(now, answers))
 	}
-	if slices.Sort(leads); !c.started && len(leads) > 0 {
+	if slices.Sort(leads); !c.dated && len(leads) > 0 {
 		c.lead = leads[(len(leads)-1)/2]
 	}
-	c.gap, c.missed, c.sure, c.started = 0, 0, true, true
+	c.gap, c.missed, c.sure = 0, 0, true
 	return c.reckonDate(now, answers, leads, cell)
 }
 
@@ -253,8 +253,8 @@ func (c *Clock) countGap(now Now, answers []Answer) (t Millis) {
 		}
 	}
 	if len(counts.lows) > min(1, len(answers)) {
-		reached, notPassed := counts.most()
-		if t = max(t, reached); own <= notPassed {
+		reached, _ := counts.most()
+		if t = max(t, reached); own <= counts.highs[(len(counts.highs)-1)/2] { // most may have reached it
 			t = max(t, own)
 		}
 	}
@@ -273,40 +273,32 @@ func (c *Clock) Match(lead Millis) {
 
 // reckonDate keeps the date to the wall clocks. Leads are the peers'.
 func (c *Clock) reckonDate(now Now, answers []Answer, leads []Millis, cell int) (disputed bool) {
-	// Both have wall clocks less a running time: ours, and where it is sure the peer's own, which no delay blurs.
-	var ours, theirs spans
-	ours.add(c.wall-c.time, 0)
-	theirs.add(c.wall-c.time, 0)
+	var walls spans // each less our running time
+	walls.add(c.wall-c.time, 0)
 	for i := range answers {
-		a := &answers[i]
-		if a.Wall == 0 {
-			continue
-		}
-		age, width := a.bounds(now)
-		if ours.add(a.Wall+age-c.time, width); a.Sure {
-			theirs.add(a.Wall-a.Time, 0)
-		} else {
-			theirs.add(a.Wall+age-c.time, width)
+		if a := &answers[i]; a.Wall != 0 {
+			age, width := a.bounds(now)
+			walls.add(a.Wall+age-c.time, width)
 		}
 	}
 	holds := func(reached, notPassed Millis) bool {
 		return c.lead >= reached-clockSlack && c.lead <= notPassed+clockSlack
 	}
-	if majority := cell/2 + 1; len(theirs.lows) >= majority {
+	if majority := cell/2 + 1; len(walls.lows) >= majority {
 		c.dated = true
-		if reached, notPassed := theirs.agreed(majority); !holds(reached, notPassed) {
+		if reached, notPassed := walls.agreed(majority); !holds(reached, notPassed) {
 			c.lead = min(max(c.lead, reached), notPassed)
 		}
 	}
 	for _, lead := range append(leads, 0) {
 		c.Match(lead)
 	}
-	reached, notPassed := ours.most()
+	reached, notPassed := walls.most()
 	most := max(c.uptime-c.steered, 0) / steerEvery
 	if off := min(max(c.lead, reached), notPassed) - c.lead; within(off, 0, 2*clockSlack) {
 		c.time += min(max(off, -most, -mostSteered), most, mostSteered)
 	}
 	c.steered, c.apart = c.steered+most*steerEvery, c.wall-c.time
 	odd := func(lead Millis) bool { return c.Disputes(c.time + lead) }
-	return !holds(theirs.most()) || slices.ContainsFunc(theirs.lows, odd) || slices.ContainsFunc(leads, func(lead Millis) bool { return lead != c.lead })
+	return !holds(reached, notPassed) || slices.ContainsFunc(walls.lows, odd) || slices.ContainsFunc(leads, func(lead Millis) bool { return lead != c.lead })
 }

@@ -90,3 +90,11 @@ func TestAGapCountsOnlyOnceOthersBearItOut(t *testing.T) {
 		w.want(t, "after "+name, 0)
 	}
 }
+
+func TestALeapIsNotBorneOutByTheOnlyPeerThatAnswers(t *testing.T) {
+	w := newWatch()
+	w.now.Bias = time.Hour
+	w.Advance(w.now)
+	w.hear(0, 0)
+	w.want(t, "after the leap", 0)
+}

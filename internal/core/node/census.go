@@ -15,8 +15,8 @@ const (
 	censusPanel = 4
 	// censusPatience is how long a census waits for the last of its answers.
 	censusPatience = 200 * time.Millisecond
-	// A well cell needs next to no census. While wall clocks drift or dispute the date, one follows the last after censusEvery.
-	// While peers' frames differ from the running time, it follows after censusGap, or at once if the last has set the clock.
+	// A well cell needs next to no census. In doubt one follows the last soon, and the gaps double while none changes anything:
+	// up to censusGap while peers' frames differ from the running time, and up to censusEvery while wall clocks drift or dispute the date.
 	censusEvery, censusGap = 8 * time.Second, 2 * time.Second
 	// Each ping has censusCost to itself, since late frames or a lost majority can last. An unsure node is ten times as quick.
 	censusCost = 100 * time.Millisecond
@@ -36,8 +36,8 @@ type census struct {
 	fresh   bool
 	// wide means that it asked everyone, and widen that the next is to, since a panel has not settled the time or the date.
 	wide, widen bool
-	// The next begins at due, and no doubt brings that before soonest.
-	due, soonest time.Duration
+	// The next begins at due, which a doubt brings forward to gap after the last.
+	due, gap time.Duration
 	// differing is the sender of the last frame, if its time was not ours.
 	differing cluster.NodeID
 	// anchor is the one that is being stored.
@@ -54,7 +54,7 @@ func (c *census) hear(peer cluster.NodeID, differs bool) {
 	case c.differing == 0:
 		c.differing = peer
 	case c.differing != peer:
-		c.due = min(c.due, c.soonest)
+		c.repeat(censusGap)
 	}
 }
 
@@ -64,8 +64,10 @@ func (c *census) twoAreSure() bool {
 	return first >= 0 && slices.ContainsFunc(c.answers[first+1:], sure)
 }
 
-// repeat asks for another census, in no hurry.
-func (c *census) repeat() { c.due = min(c.due, c.began+censusEvery) }
+// repeat asks for another census, at most so long after the last unless that had many pings.
+func (c *census) repeat(within time.Duration) {
+	c.due = min(c.due, c.began+min(c.gap, max(within, time.Duration(c.asked)*censusCost)))
+}
 
 // disturb follows a jump of one of the node's own clocks, which spoils the answers so far.
 func (c *census) disturb() {
@@ -83,7 +85,7 @@ func (c *census) noteService() {
 // spreadTime tells the node and its shards the time. One that has none yet goes by its wall clock, but expires nothing.
 func (c *census) spreadTime() {
 	c.time = cmp.Or(c.clock.Time(), c.now.Wall)
-	c.out.Header.Wall = c.time
+	c.out.Header.Wall, c.out.Header.Unsure = c.time, !c.clock.Sure()
 	if c.host != nil {
 		t := cluster.Moment{Time: c.clock.Time(), Unsure: !c.clock.Sure()}
 		if c.host.Format >= cluster.Format6 { // until then, some replicas would take stored times for dates
@@ -100,7 +102,7 @@ func (c *census) tick() (wake time.Duration) {
 		c.reckon()
 	}
 	if c.clock.Drifted() {
-		c.repeat()
+		c.repeat(censusEvery)
 	}
 	if now >= c.due {
 		c.ask()
@@ -134,11 +136,10 @@ func (c *census) ask() {
 	for _, p := range peers {
 		c.out.Control(p.Contact(), ping)
 	}
-	cost := time.Duration(len(peers)) * censusCost
 	c.began, c.asked, c.answers, c.fresh, c.widen = now, len(peers), c.answers[:0], false, false
-	c.due, c.soonest = now+censusEvery, now+max(censusGap, cost)
+	c.due, c.gap = now+censusEvery, min(2*max(c.gap, censusPatience), 2*censusEvery)
 	if !c.clock.Sure() {
-		c.widen, c.due = true, now+max(censusPatience, cost/10)
+		c.widen, c.due = true, now+max(censusPatience, time.Duration(c.asked)*censusCost/10)
 	}
 }
 
@@ -146,7 +147,7 @@ func (c *census) ask() {
 func (c *census) answer(ping *wire.Ping, pong *wire.Pong) {
 	pong.Time, pong.Clock = c.clock.Time(), new(c.clock.Reading())
 	if c.clock.Match(ping.Lead); ping.Wall != 0 && c.clock.Disputes(ping.Wall) {
-		c.repeat()
+		c.repeat(censusEvery)
 	}
 }
 
@@ -175,15 +176,17 @@ func (c *census) reckon() {
 	}
 	machines := c.roster.Clocks(c.allShardsServe()) + len(c.cells.strangers())
 	disputed := c.clock.Reckon(c.now, c.answers, max(machines, cluster.ReplicationFactor))
-	c.widen, c.fresh = (was.Sure && c.widen) || (disputed && !c.wide) || c.clock.Lead() != was.Lead, false // everyone is told of a new lead
-	if !was.Sure || c.due == c.began+censusEvery {                                                         // no new doubt has come up
-		c.due = never
+	moved := c.clock.Lead() != was.Lead // which everyone is told of
+	if c.widen, c.fresh = (was.Sure && c.widen) || (disputed && !c.wide) || moved, false; !was.Sure || c.due == c.began+censusEvery {
+		c.due = never // no new doubt has come up
 	}
-	if disputed {
-		c.repeat()
+	if moved || c.clock.Differs(was.Time) {
+		c.gap = censusPatience
 	}
-	if c.widen || c.clock.Differs(was.Time) {
-		c.due, c.soonest = min(c.due, c.began+2*censusPatience), c.began+censusPatience
+	if c.widen {
+		c.due = min(c.due, c.began+2*censusPatience)
+	} else if disputed || c.clock.Differs(was.Time) {
+		c.repeat(censusEvery)
 	}
 	if by := (c.clock.Lead() - was.Lead).Sub(0); by.Abs() >= time.Second {
 		c.env.Log.Warn("the cell's date has moved, which changes no lifetime", "by", by)

@@ -39,7 +39,9 @@ type peerClock struct {
 func offsetOf(t cluster.Millis, now time.Duration) int64 { return int64(t)*1000 - now.Microseconds() }
 
 func (c *peerClock) read(now time.Duration, h *wire.Header) {
-	if c.latest = offsetOf(h.Wall, now); c.latest > c.offset || c.boot != h.Boot {
+	if h.Unsure { // a deadline that was too early could not be changed once an attempt may have applied
+		c.latest = c.offset
+	} else if c.latest = offsetOf(h.Wall, now); c.latest > c.offset || c.boot != h.Boot {
 		c.offset, c.boot = c.latest, h.Boot
 	}
 }

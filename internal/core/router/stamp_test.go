@@ -251,3 +251,18 @@ func TestOneReplyCorrectsAGatewayThatSleptOrLeapt(t *testing.T) {
 		}
 	}
 }
+
+// The node may die next, and the write then takes its deadline to another.
+func TestANodeThatIsUnsureOfTheTimeDatesNoWrite(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(time.Second)
+	w.call(true).want(t, nil, 2*ms)
+	header := wire.Header{Cluster: w.spec.ID, From: w.leader, To: session, Wall: w.running().Add(-time.Minute), Unsure: true}
+	w.step(func() {
+		w.router.Receive(&wire.Frame{Header: header, Control: []wire.Control{&wire.Pong{Sent: w.now}}})
+	})
+	w.on(ownTag, true, "write")
+	if q := w.sent("write")[0]; q.Deadline < w.running() {
+		t.Errorf("its deadline passed %v ago", w.running().Sub(q.Deadline))
+	}
+}

@@ -38,3 +38,12 @@ func (s *stage) leapLeaderCounter() {
 	s.readUntil(s.now + time.Second)
 	s.readUntil(s.call(s.near, s.key, write()).expires + time.Second)
 }
+
+// stopTimeDaemons leaves most kernels unsynchronized, so that a loss of power everywhere may go uncounted. The
+// date is then found anew from the wall clocks.
+func (w *world) stopTimeDaemons(*machine) {
+	w.note("fault: time daemons stop", "")
+	for _, m := range w.machinesWhere(func(*machine) bool { return w.chance(0.7) }) {
+		m.unsynchronized, w.earlyBy = true, believedLead
+	}
+}

@@ -20,7 +20,7 @@ func allFaults() []fault {
 		(*world).swapAddresses,
 		(*world).loseSilently, (*world).emptyDisk, (*world).oldDisk, (*world).damageLog, (*world).damageStore, (*world).spoilBlocks, (*world).ailDisk,
 		(*world).isolate, (*world).partition, (*world).cutLink, (*world).badWeather,
-		(*world).slowDown, (*world).pause, (*world).pauseGateway, (*world).jumpClock, (*world).hastenClocks, (*world).leapCounter,
+		(*world).slowDown, (*world).pause, (*world).pauseGateway, (*world).jumpClock, (*world).hastenClocks, (*world).leapCounter, (*world).stopTimeDaemons,
 		(*world).notice, (*world).wave, (*world).warn, (*world).drain,
 		(*world).killProcess, (*world).stopGracefully, (*world).startTwin,
 		(*world).misorder, (*world).swapStandby, (*world).toggleStandbys, (*world).readEverywhere,
