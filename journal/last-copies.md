@@ -25,6 +25,9 @@ A doomed machine hands each replica that no leader will move to a machine that o
 A voter takes a copy only if it has not passed the term of that copy's last entry. The copy is then just what that term's leader could have sent it, late. A first draft allowed any later log. That is safe too,
 but a leader of a later term could have counted entries that the copy replaces, and Raft never goes back before those.
 
+The sender also probes the machine that it has chosen, since verdicts spread slowly when most neighbours are dead too. In 150 runs of `salvageInAPartition`, which waits up to 3 s, that raised the salvages that ended in time from 98 to 115.
+It gained nothing where 65 of 67 machines died at once: the copy arrived after 6.7 s either way. In 500 runs of that story, 154 had a member take an unapplied tail before its shard's majority returned, and every history was linearizable.
+
 ## No guess about shutdowns
 
 | Rule | Wave of signals | Shutdown |

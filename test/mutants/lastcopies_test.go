@@ -22,6 +22,8 @@ var lastCopyMutants = []struct {
 		edit{"core/replica/install.go", "codec.Marshal(&s), staged", "codec.Marshal(&r.state), staged"}},
 	{"a salvaged copy replaces the log of a voter that has passed its term", []catcher{{"core/replica", "^TestWhoTakesASalvagedCopy$", "an earlier term"}},
 		edit{"core/replica/salvage.go", "r.Term() <= end.Term", "true"}},
+	{"a member takes the log of a salvaged copy for committed", []catcher{simulated("TestSalvageBesideAMajorityThatReturns", "replicas")},
+		edit{"core/replica/install.go", "s.Replica = old.ID()", "s.Replica, s.Hard.Commit = old.ID(), log.last()"}},
 	{"a shutdown takes writes until its majority ends", []catcher{
 		story("salvage_after_a_wave_of_signals", "SET k refused: OK"), simulated("TestAWaveOfSignalsLosesNoWrite", "a saved write died"),
 	}, edit{"core/replica/reconfigure.go", "l.prepareToPark(&next) && (!loses || !shuttingDown(l.r.host))", "(!loses || !shuttingDown(l.r.host)) && l.prepareToPark(&next)"}},

@@ -44,6 +44,7 @@ func (s *salvage) tick(r *Replica) {
 		p := h.Roster.Get(m.Node)
 		return m.Node == to.ID || p.Silent() || p.Leaving()
 	})
+	h.Roster.Check(to.ID) // after a mass loss it may be dead, with no neighbour left to say so
 	h.Out.Control(to.Contact(), &wire.Fetch{
 		Shard: r.shard, Replica: cluster.Salvaged, Leader: r.ID(), End: r.log.end(), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped,
 		Urgency: wire.Urgency{Safe: min(len(staying), cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID},

@@ -134,3 +134,42 @@ func TestAShardOutlivesTwoNoticesAndACrash(t *testing.T) {
 		}
 	})
 }
+
+func TestSalvageBesideAMajorityThatReturns(t *testing.T) {
+	reached := map[string]int{}
+	for seed := range uint64(12) {
+		inFleet(t, seed, 7, 1, 2, func(w *world) {
+			w.setup.profile, w.setup.copyTime, w.setup.standbys = scripted, 200*time.Millisecond, seed%2 == 0
+			w.foundAndSettle()
+			w.startTraffic()
+			w.tell((*stage).salvageInAPartition)
+			w.traffic.stopped = true
+			w.awaitAnswers()
+			w.heal()
+			w.useEveryKey()
+			w.checkHistory()
+			for _, what := range []string{copySalvaged, salvagedToMember} {
+				reached[what] += min(w.reached[what], 1)
+			}
+		})
+	}
+	if reached[copySalvaged] == 0 || reached[salvagedToMember] == 0 {
+		t.Errorf("the story has not reached both kinds of salvage: %v", reached)
+	}
+}
+
+// Nearly all of a large cell dies unannounced. Its few survivors watch only their neighbours, and take most of the dead for alive.
+func TestASalvageFindsTheOneMachineThatLives(t *testing.T) {
+	inFleet(t, 1, 60, 1, 1, func(w *world) {
+		w.setup.profile, w.setup.copyTime = scripted, 500*time.Millisecond
+		w.foundAndSettle()
+		last, idle := w.voters(0)[0], pick(w, w.machinesWhere(func(m *machine) bool { return len(m.replicas) == 0 })...)
+		for _, m := range w.machinesWhere(func(m *machine) bool { return m != last && m != idle }) {
+			w.vanish(m)
+		}
+		w.doom(last, 30*time.Second)
+		if !w.await(30*time.Second, func() bool { return idle.replicas[0] != nil }) {
+			t.Error("the last copy has left")
+		}
+	})
+}

@@ -112,6 +112,7 @@ func (w *world) stateSynced(m *machine, shard cluster.ShardID, kind changeKind, 
 	}
 	l := w.ledger(shard)
 	w.reachedIf(kind == install && l.newest().Removed(state.Replica), installedAfterRemoval)
+	w.witnessTail(m, l, &state)
 	l.checkpointed[m.id] = max(l.checkpointed[m.id], state.Applied)
 }
 

@@ -16,7 +16,7 @@ func allStories() []func(*stage) {
 		(*stage).noticeWithLaggards, (*stage).failIdleLeader, (*stage).evacuateIdle, (*stage).hangLeaderDisk,
 		(*stage).retryElsewhere, (*stage).renewAcrossExpiry, (*stage).setClocksBack, (*stage).partitionForLong,
 		(*stage).restartBetweenRivals, (*stage).cutPowerInMove, (*stage).losePoolAndOne, (*stage).serveAroundCut,
-		(*stage).rollBackBesideStaleWitness, (*stage).rollBackAfterSecondParking,
+		(*stage).rollBackBesideStaleWitness, (*stage).rollBackAfterSecondParking, (*stage).salvageInAPartition,
 		(*stage).carryLargeValue, (*stage).cutAtRandom, (*stage).fillDisks, (*stage).churnAtRandom, (*stage).slowLeader, (*stage).slowEverywhere,
 		(*stage).expireUnderOverload, (*stage).wakeToALifetime, (*stage).slewLeaderClock, (*stage).cutOffFastVoters, (*stage).leapLeaderCounter,
 		(*stage).promoteLaggard, (*stage).loseVoterAndStandby, (*stage).stopGatewayHoldingLocks, (*stage).backUpAmidTransfers, (*stage).upsetTransactions, (*stage).crowdOneGateway,
