@@ -19,14 +19,16 @@ The simulated runs are 5 machines of which 4 go in 30 s, on links whose rate the
 | At 32, or by the stated link if that is slower | Not run | 277 | 662 |
 | A pace measured by rehearsal, with no limit on how many run | Not run | 189 | 585 |
 | The same, 64 at once | Not run | 117 | None |
-| 32 at once, and twice the measured time | None | 57 | None, 59% of them over 18 s early |
-| **The same, by the better of the last two rehearsals** | None | None | None, 50% of them over 18 s early |
+| 32 at once, and 8 commits for each parking instead of 4 | None | 57 | None, 59% of them over 18 s early |
+| The same, by the better of the last two rehearsals | None, twice | None, but on another seed 25 parked over 20 s early | None, 50% of them over 18 s early |
+| **The same, without leaders that will hand over first** | None | None on four seeds, and none parked before 16 s | None on four seeds. On one, 28% parked over 16 s early |
 
-Three guesses were wrong.
+Four guesses were wrong.
 
 - **That the suspicion timeout says how fast a node can park.** It is a delay and not a rate. Before the burst it knows nothing, and during it the timeout rose tenfold while the rate stayed the same.
 - **That a schedule is enough.** A node that fell behind released everything. Entries then waited longer than the timeouts, and for seconds on end nothing finished.
 - **That one slow rehearsal should be believed.** It is usually queued behind leadership transfers, or behind the parkings that it has itself set off.
+- **That 8 commits were twice the work.** Where the link is the limit they are just the work, since a commit waits for only half of the copies. The slack is the last 2.5 s, and the rehearsals that queue behind real parkings.
 
 ## Chosen
 
@@ -37,4 +39,5 @@ A line of 32 or fewer never rehearses, and parks 3 s ahead as before, or earlier
 
 ## What it leaves
 
-A link that leadership transfers keep full for seconds makes some shards park much earlier than they had to. A machine that slows down only in the last seconds is not foreseen. No schedule helps if the work is longer than the notice.
+A link that leadership transfers keep full for seconds makes some shards park much earlier than they had to. A machine that slows down only in the last seconds is not foreseen. No schedule helps if the work is about as long as the notice:
+with 600 shards at 100 KB/s, 160 to all 600 did not park, on four seeds. In the run that was looked at, the survivor lost every leadership and transfers to it kept failing. Its copies remain, for `recover`.

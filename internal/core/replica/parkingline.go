@@ -19,7 +19,8 @@ const (
 	maxParkings = 32
 	// rehearsalGap is the time between rehearsals. Nodes take them at the same moments, as they will park.
 	rehearsalGap = 2 * time.Second
-	// parkingSteps is a parking's work in configurations: two of those, and three smaller rounds. Half of it is slack.
+	// parkingSteps is a parking's work in rehearsed commits. It has two configurations and three
+	// smaller rounds, which go to all members, while a commit waits for only half of those.
 	parkingSteps = 8
 	// parkedAhead is how long before its deadline the last should have ended. A short line in a
 	// cell that is well starts later than parkAhead, and so changes nothing.
@@ -98,7 +99,8 @@ func (p *parkingLine) add(l *leader) {
 			hope++
 		}
 	}
-	if hope > 0 {
+	// One that goes by then hands over first, and its successor lines up.
+	if hope > 0 && (h.deadline(h.self()) > due || l.handover.failures > 0) {
 		p.waiting = append(p.waiting, parkingTurn{l: l, at: h.now + due.Sub(h.time), hope: hope})
 	}
 }
