@@ -62,27 +62,19 @@ func (o *outlook) survivable(pools int) (deadlines []time.Duration) {
 	slices.Sort(deadlines)
 	deadlines = slices.Compact(deadlines)
 	for i := range deadlines {
-		if !o.keeps(pools, deadlines[:i+1]) {
+		if !o.keeps(pools, deadlines[:i+1], deadlines[i+1:]) {
 			return deadlines[:i]
 		}
 	}
 	return deadlines
 }
 
-// keeps reports whether the copies that some deadlines call for can be made, the earliest deadline's first.
-func (o *outlook) keeps(pools int, deadlines []time.Duration) bool {
-	p := schedule{outlook: *o, horizon: deadlines[len(deadlines)-1] + worthMoving, receiving: map[*site]time.Duration{}, sending: map[*site]time.Duration{}}
+// keeps reports whether every shard can keep so many pools through some deadlines. To go on
+// serving is worth no shard's data, so with more than one pool each must also survive the later ones.
+func (o *outlook) keeps(pools int, deadlines, later []time.Duration) bool {
+	p := schedule{outlook: *o, receiving: map[*site]time.Duration{}, sending: map[*site]time.Duration{}}
 	p.shards = slices.Clone(o.shards)
-	for _, deadline := range deadlines {
-		for i := range p.shards {
-			for len(poolsPast(p.shards[i].holders, deadline)) < pools {
-				if !p.copy(i, deadline) {
-					return false
-				}
-			}
-		}
-	}
-	return true
+	return p.meet(pools, deadlines) && (pools == 1 || len(later) == 0 || p.meet(1, later))
 }
 
 // poolsPast returns the pools of those machines that outlast a time.
@@ -102,6 +94,21 @@ type schedule struct {
 	horizon time.Duration
 	// receiving and sending say for how long from now each link is taken.
 	receiving, sending map[*site]time.Duration
+}
+
+// meet adds the copies that some deadlines call for, the earliest deadline's first, and reports whether all are in time.
+func (p *schedule) meet(pools int, deadlines []time.Duration) bool {
+	p.horizon = deadlines[len(deadlines)-1] + worthMoving
+	for _, deadline := range deadlines {
+		for i := range p.shards {
+			for len(poolsPast(p.shards[i].holders, deadline)) < pools {
+				if !p.copy(i, deadline) {
+					return false
+				}
+			}
+		}
+	}
+	return true
 }
 
 // copy gives a shard one more pool, over the links that are free soonest, and reports whether that is in time.

@@ -38,7 +38,7 @@ type rescue struct {
 	unhurried      bool
 	watching       bool
 	serve, survive duty
-	// deadlines are all that were given.
+	// deadlines are all that are kept.
 	deadlines []time.Duration
 	// leaderless are the shards that have lost their majority with an excuse, and extinct those with no copy left.
 	leaderless, extinct []cluster.ShardID
@@ -95,7 +95,7 @@ func (w *world) reckon() {
 func (w *world) extend(d *duty) {
 	o := w.outlook()
 	for _, deadline := range o.survivable(d.pools) {
-		if deadline >= w.now+spareTime && d.grounds[deadline] == "" && slices.Contains(w.rescue.deadlines, deadline) {
+		if deadline >= w.now+spareTime && d.grounds[deadline] == "" {
 			d.grounds[deadline] = w.describeOutlook()
 			w.note("bound", "every shard can keep %d pools through the deadline at %v", d.pools, deadline)
 			w.reachedIf(slices.ContainsFunc(o.shards, func(c cargo) bool { return len(poolsPast(c.holders, deadline)) < d.pools }), d.needsCopies)
@@ -131,7 +131,7 @@ func (w *world) outlook() *outlook {
 	o, sites := &outlook{now: w.now, copyTime: w.setup.copyTime}, map[*machine]*site{}
 	for _, m := range w.inCell(0) {
 		sites[m] = &site{pool: m.facts.Pool, end: never, rate: m.facts.LinkRate, space: m.space}
-		if m.deadline != 0 {
+		if slices.Contains(w.rescue.deadlines, m.deadline) { // a distant one is not due in this run
 			sites[m].end = m.deadline
 		}
 		o.sites = append(o.sites, sites[m])

@@ -38,6 +38,11 @@ func (w *world) besiege(s *setup) {
 	s.clients, s.thinkTime = 2, 4*time.Second
 	s.checkpointBytes, s.copyTime = 32<<10, pick(w, 20*time.Millisecond, 100*time.Millisecond)
 	s.standbys = w.chance(0.4)
+	s.script = pick(w, (*siegeScript).poolAfterPool, (*siegeScript).poolAfterPool, (*siegeScript).poolAfterPool,
+		(*siegeScript).aftershock, (*siegeScript).aftershock, (*siegeScript).rollOut)
+	if w.chance(0.25) { // the order of copies matters only where each link has several to carry
+		s.script, s.pools, s.spot, s.shards = (*siegeScript).mixedDeadlines, 8, 8, 24+w.rand.IntN(17)
+	}
 }
 
 // siegeScript is the cloud's side of one siege.
@@ -52,7 +57,7 @@ func (w *world) laySiege() {
 	w.loadBallast()
 	// Replacements come as the notice does, soon after the machine has gone, or only when all is over.
 	s := &siegeScript{world: w, hints: pick(w, 0, 0, 0, 0.5, 1), delay: pick(w, 0, 35*time.Second, time.Hour, time.Hour)}
-	pick(w, s.poolAfterPool, s.poolAfterPool, s.poolAfterPool, s.mixedDeadlines, s.mixedDeadlines, s.aftershock, s.aftershock, s.rollOut)()
+	w.setup.script(s)
 	w.pass(max(slices.Max(w.rescue.deadlines)-w.now, 0) + time.Second)
 }
 
@@ -79,7 +84,7 @@ func (s *siegeScript) poolAfterPool() {
 func (s *siegeScript) mixedDeadlines() {
 	s.delay = max(s.delay, shortNotice) // or new links would make it easy
 	pools := s.shuffledPools()
-	soon, later := slices.Concat(pools[:3]...), slices.Concat(pools[3:4+s.rand.IntN(len(pools)-4)]...)
+	soon, later := slices.Concat(pools[:3]...), slices.Concat(pools[3:pick(s.world, 4, 5, 5, 6)]...)
 	s.begin(s.narrowestLink(soon), 0)
 	s.take(later, node.LongestNotice)
 	s.take(soon, shortNotice)
@@ -258,11 +263,14 @@ func ballastOf(k *key) string { return k.name + strings.Repeat("b", ballastBytes
 
 // dropBallast reads the ballast back and deletes it, which leaves room and time to heal.
 func (w *world) dropBallast() {
+	// A parked shard takes no delete, and one link may have to carry two copies of each.
+	link := site{rate: w.machines[0].facts.LinkRate}
+	limit := healTime + link.timeFor(int64(2*w.setup.shards*shardBytes))
 	for _, k := range w.ballast {
 		w.mustServe("a shard stays away after a siege", healTime, w.gateways[0], k, func() request { return request{verb: "GET"} })
 		if last := k.history[len(k.history)-1]; last.reply != ballastOf(k) {
 			fail("a saved value is gone after a siege", "shard %d: %.100v", k.shard, last)
 		}
-		w.mustServe("a shard stays away after a siege", healTime, w.gateways[0], k, func() request { return request{verb: "DEL"} })
+		w.mustServe("a shard stays away after a siege", limit, w.gateways[0], k, func() request { return request{verb: "DEL"} })
 	}
 }
