@@ -32,7 +32,7 @@ func TestRescueMutants(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if b := writeOverlay(t, edits); *plant {
-				catchInSeeds(t, b, parkedNeedlessly, "-from", "8", "-step", "8", "-seeds", "200")
+				catchInSeeds(t, b, parkedNeedlessly, "-from", "8", "-step", "8", "-seeds", "400")
 			}
 		})
 	}

@@ -23,6 +23,8 @@ const (
 	// standbyTime is how long standbys may take to settle in an idle cluster. A planner
 	// leaves a shard whose standby was dropped alone for a minute, and so a pool that has lost machines.
 	standbyTime = 150 * time.Second
+	// replacementWait is how long standbys may wait for a lost machine to be replaced.
+	replacementWait = 10 * time.Minute
 )
 
 // standby returns the running machine of a shard's standby, or nil.
@@ -99,15 +101,19 @@ func (w *world) awaitStandbys() {
 	if w.nemesis.toggled {
 		w.setStandbys(w.chance(0.75)) // a command given amid faults may or may not have held
 	}
+	limit := standbyTime
+	if w.setup.profile == siege { // a replacement that came before its machine went is not taken for one
+		limit += replacementWait
+	}
 	var p problem
-	if !w.await(standbyTime, func() bool {
+	if !w.await(limit, func() bool {
 		if p = w.standbyProblem(); p.kind != "" {
 			w.cancelDrains()
 			w.pass(100 * time.Millisecond)
 		}
 		return p.kind == ""
 	}) {
-		fail("at rest: "+p.kind, "still so after %v: %s", standbyTime, p.detail)
+		fail("at rest: "+p.kind, "still so after %v: %s", limit, p.detail)
 	}
 }
 
