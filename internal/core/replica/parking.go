@@ -13,7 +13,7 @@ const (
 	// parkAhead is how long before a deadline its machine is written off. Parking
 	// takes milliseconds, but a cloud's deadline is only approximate.
 	parkAhead = 3 * time.Second
-	// deadlineSlack is how late a deadline in agreed time may be. Those are the same for all who compare them.
+	// deadlineSlack is how late a deadline in running time may be. Those are the same for all who compare them.
 	deadlineSlack = 100 * time.Millisecond
 	// noDeadline is that of a machine without a notice.
 	noDeadline = cluster.Millis(math.MaxInt64)

@@ -114,7 +114,7 @@ type rehearsal struct {
 	pending []*leader
 	size    int
 	began   time.Duration
-	// round numbers the latest by the agreed time.
+	// round numbers the latest by the running time.
 	round cluster.Millis
 	// took is the time for each parking by the last that ended, and pace what the line allows.
 	took, pace time.Duration
