@@ -1,0 +1,46 @@
+# A bound says which losses were needless
+
+## The problem
+
+Four bugs lost or parked shards beside machines that could have kept them: hints barred a rescue, so did a distant notice,
+fifth copies took the room, and triage went by the wrong deadline. Over 100,000 seeds had passed. No seed had a scarce link, disk or
+destination, and parking was always a right answer, since nothing said when it was needed.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One directed test for each bug | Kept, but it finds no fifth bug |
+| Ask the planner whether it had a way | It would share the planner's blind spots |
+| An optimal schedule, by flow or search | Not built. It needs foresight of later notices, and a real planner would miss it by any margin |
+| One plain schedule, with stated slack | Chosen: `detsim/bound.go`, 170 lines |
+
+The bound takes pools, deadlines, link rates, space and who holds what. It gives each shard the copies that it lacks, the earliest deadline first,
+on the links that are free soonest. It is asked every second, for three pools and for one. What it once finds is owed until a new notice could undo it.
+Its slack is 8 s before each deadline, links at half their rate, disks up to 80%, and 5 s to drop a spare copy.
+
+Every eighth seed is a siege (`siege.go`): shards of 64 KiB, links that need 0.2 to 10 s for one, and one of four scripts.
+
+## What it caught
+
+| Product | Sieges that failed |
+|---|---|
+| Before the fixes | 110 of 300. Of those without hints or distant notices, 21 of 58 with mixed deadlines and 7 of 61 with tight disks |
+| With horizons | 14 of 200, all with tight disks |
+| With spare copies giving up their room | 0 of 500 |
+
+Narrower links then found two new bugs: a standby that was called up for the wrong voter, and [a copy for an earlier replica](bugs/copy-for-an-earlier-replica.md).
+
+## What failed, and wrong guesses
+
+- **Random waves do not find bugs of room or order.** With pools, gaps and rates all drawn freely, tight disks alone failed in 0 of 43 sieges and mixed deadlines in 1 of 11.
+  Whole pools leave too little for the bound as well. So one script takes two voters of the weakest shard after repairs have filled the disks, and another sets the link to the narrowest that the bound allows.
+- **A time up to which all is owed** was the first form of a duty. Once the last deadline had passed, the bound found nothing hopeless and so owed everything. A duty is now a set of deadlines.
+- **Three pools were owed whatever came later.** That called the planner wrong for saving last copies with 120 s left before majorities with 30 s left, in fleets that could not do both.
+  Now the bound must also keep one copy of every shard through all later deadlines.
+- **The first plant of the triage bug seemed to be caught,** by a seed that failed for the standby's bug. With few shards each link has one copy, and order means nothing. That script now has 24 to 40 shards on eight machines.
+
+## Limits
+
+It judges only runs whose faults are all kept notices, in one cell. It owes all shards or none, so one hopeless shard excuses the rest.
+In a rollout it is not asked: the wait for readiness leaves no excuse.
