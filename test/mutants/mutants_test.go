@@ -60,7 +60,7 @@ var mutants = []struct {
 		{"core/membership/next.go", "case m.Pool == l.Pool:", "case false:"},
 	}},
 	{"an old disk that votes", notLinearizable, []edit{
-		{"core/replica/install.go", "h.Resume(last); resumed > 0 {", "h.Resume(last); resumed >= 0 {\nfor _, r := range h.ordered {\nr.endDoubt(func(uint64) bool { return true })\n}"},
+		{"core/replica/install.go", "h.Resume(last); resumed > 0 {", "h.Resume(last); resumed >= 0 {\nfor _, r := range h.ordered {\nr.voice.endDoubt(func(uint64) bool { return true })\n}"},
 	}},
 	{"a lone voter that elects itself after a restart", notLinearizable, []edit{
 		{"base/cluster/tally.go", "return t.Admitted&voters != 0", "return (t.Admitted|t.Doubtful)&voters != 0"},
