@@ -69,7 +69,13 @@ func (f *fetch) class() wire.Class { return wire.ClassOf(f.Urgency, len(f.Source
 // onFetch queues a snapshot, or brings its order up to date.
 func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 	if i := slices.IndexFunc(q.queue, func(f *fetch) bool { return f.Shard == order.Shard }); i >= 0 {
-		if f := q.queue[i]; f.yieldsTo(order, q.now.Mono) {
+		switch f := q.queue[i]; {
+		case f.Replica == cluster.Salvaged && order.Replica == cluster.Salvaged && f.End == order.End:
+			// Survivors with the same log share the work.
+			if f.ordered = q.now.Mono; !slices.Contains(f.Sources, leader) {
+				f.Sources = append(slices.Clip(f.Sources), leader)
+			}
+		case f.yieldsTo(order, q.now.Mono):
 			if order.Replica != f.Replica || order.Urgency != f.Urgency || !slices.Equal(order.Sources, f.Sources) {
 				q.next = 0 // most orders only repeat the last, and a long queue gets hundreds a second
 			}
@@ -94,8 +100,7 @@ func (f *fetch) yieldsTo(order *wire.Fetch, now time.Duration) bool {
 	if order.Replica != cluster.Salvaged {
 		return order.Replica >= f.Replica || f.Replica == cluster.Salvaged
 	}
-	better := f.End.Before(order.End) || slices.Equal(f.Sources, order.Sources)
-	return (f.Replica == cluster.Salvaged && better) || now-f.ordered > fetchExpiry/2
+	return (f.Replica == cluster.Salvaged && f.End.Before(order.End)) || now-f.ordered > fetchExpiry/2
 }
 
 func (q *fetches) hasRoomFor(bytes int64) bool {
