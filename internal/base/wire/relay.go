@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/spotkv/spotkv/internal/base/cluster"
+import (
+	"reflect"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
 
 // Relay goes between a node and its planner through a third node, while the link between the two is broken.
 // It carries one of their messages. With none, it shows that the way is open.
@@ -29,58 +33,28 @@ type Relay struct {
 	Done        *Done        `cbor:"33,keyasint,omitempty"`
 }
 
+// slots returns a pointer to each field that Wrap and Unwrap use.
+func (r *Relay) slots() []any {
+	return []any{&r.Report, &r.ReportAck, &r.Order, &r.Pace, &r.AtlasQuery, &r.AtlasNews, &r.MapQuery, &r.MapReply, &r.SetStandbys, &r.Done}
+}
+
 // Wrap puts a message in the relay, and reports whether that is of a kind which may be relayed.
 func (r *Relay) Wrap(c Control) bool {
-	switch c := c.(type) {
-	case *Report:
-		r.Report = c
-	case *ReportAck:
-		r.ReportAck = c
-	case *Order:
-		r.Order = c
-	case *Pace:
-		r.Pace = c
-	case *AtlasQuery:
-		r.AtlasQuery = c
-	case *AtlasNews:
-		r.AtlasNews = c
-	case *MapQuery:
-		r.MapQuery = c
-	case *MapReply:
-		r.MapReply = c
-	case *SetStandbys:
-		r.SetStandbys = c
-	case *Done:
-		r.Done = c
-	default:
-		return false
+	for _, slot := range r.slots() {
+		if field := reflect.ValueOf(slot).Elem(); field.Type() == reflect.TypeOf(c) {
+			field.Set(reflect.ValueOf(c))
+			return true
+		}
 	}
-	return true
+	return false
 }
 
 // Unwrap returns the message, or nil.
 func (r *Relay) Unwrap() Control {
-	switch {
-	case r.Report != nil:
-		return r.Report
-	case r.ReportAck != nil:
-		return r.ReportAck
-	case r.Order != nil:
-		return r.Order
-	case r.Pace != nil:
-		return r.Pace
-	case r.AtlasQuery != nil:
-		return r.AtlasQuery
-	case r.AtlasNews != nil:
-		return r.AtlasNews
-	case r.MapQuery != nil:
-		return r.MapQuery
-	case r.MapReply != nil:
-		return r.MapReply
-	case r.SetStandbys != nil:
-		return r.SetStandbys
-	case r.Done != nil:
-		return r.Done
+	for _, slot := range r.slots() {
+		if field := reflect.ValueOf(slot).Elem(); !field.IsNil() {
+			return field.Interface()
+		}
 	}
 	return nil
 }

@@ -127,7 +127,10 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 		row.Readable = min(row.Readable, max(old.Readable, 1))
 	}
 	row.Readable = min(row.Readable, c.roster.Readable())
-	row.NoStandbys, row.StandbysSet, row.Fenced = old.NoStandbys, old.StandbysSet, c.fencedForRow()
+	row.NoStandbys, row.StandbysSet, row.Fenced = old.NoStandbys, old.StandbysSet, nil
+	for _, m := range c.fencedInCell() {
+		row.Fenced = append(row.Fenced, m.ID)
+	}
 	row.Required = max(c.atlas.RequiredFormat(), min(c.atlas.ReadableFormat(), row.Readable))
 	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) || len(row.Fenced) > len(old.Fenced) ||
 		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required || row.ShortOfPools() != old.ShortOfPools()

@@ -88,13 +88,12 @@ func (n *Node) onWelcome(w *wire.Welcome) {
 // enter makes the node a member of a cell.
 func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.Machine) {
 	n.out.Flush() // what was said before joining must not seem to come from a member
-	self := n.Self()
+	self := n.roster.Self()
 	self.Cell = cell
 	n.spec, n.owners, n.out.Header.Cluster = spec, spec.Map(), spec.ID
 	n.founding.waiting, n.joining.next = nil, 0
-	n.beginTable(self, n.now.Mono)
 	n.roster.Merge(machines)
-	if n.readiness = (readiness{roster: n.roster, log: n.env.Log}); n.options.AwaitSpare {
+	if n.options.AwaitSpare {
 		n.readiness.begin(len(n.cells.atlas), n.now.Mono)
 	}
 	for i := range n.cells.atlas {

@@ -28,7 +28,14 @@ type mends struct {
 	current *mend
 	// failed has the shards whose last one did.
 	failed map[cluster.ShardID]setback
-	verifier
+
+	// The rest is for reading replicas through, one at a time. See verify.go.
+	// token and queue are of the latest question.
+	token   uint64
+	queue   []cluster.ShardID
+	reading bool
+	// read has the latest tokens for which each shard was read.
+	read map[cluster.ShardID][]uint64
 }
 
 type setback struct{ pause, until time.Duration }

@@ -24,14 +24,6 @@ func (c *cells) fencedInCell() []cluster.Machine {
 	return slices.DeleteFunc(c.roster.Machines(), func(m cluster.Machine) bool { return !m.Fenced })
 }
 
-// fencedForRow returns their ids.
-func (c *cells) fencedForRow() (ids []cluster.NodeID) {
-	for _, m := range c.fencedInCell() {
-		ids = append(ids, m.ID)
-	}
-	return ids
-}
-
 // turnAway answers the frame of a machine that is shut out, and reports whether it was one.
 func (c *cells) turnAway(f *wire.Frame) bool {
 	peer := c.roster.Get(f.From)

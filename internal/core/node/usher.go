@@ -82,18 +82,13 @@ func (u *usher) assignCell(m *cluster.Machine) bool {
 			row.Pools, pools[a.Pool] = pools, 1
 		}
 	}
-	if u.holdsBack(atlas, m) {
-		return false
+	if planner.MayReplace(atlas, u.cells.silent, m.Pool) && u.waited(m.ID) < deathKnownWithin {
+		return false // until the atlas shows whether some cell needs it
 	}
 	if m.Cell = planner.ChooseCell(atlas, u.cells.silent, m); atlas[m.Cell].Pools[m.Pool] == 0 {
 		u.sent = append(u.sent, arrival{*m, u.now.Mono})
 	}
 	return true
-}
-
-// holdsBack reports whether a new machine must wait for the atlas to show if some cell needs it.
-func (u *usher) holdsBack(atlas cluster.Atlas, m *cluster.Machine) bool {
-	return planner.MayReplace(atlas, u.cells.silent, m.Pool) && u.waited(m.ID) < deathKnownWithin
 }
 
 // waited returns how long a new machine has been kept waiting, and begins to count if this is the first time.

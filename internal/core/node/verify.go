@@ -12,16 +12,6 @@ import (
 // maxVerifiers is how many recoveries at once are remembered for a shard.
 const maxVerifiers = 4
 
-// verifier reads replicas through, one at a time.
-type verifier struct {
-	// token and queue are of the latest question.
-	token   uint64
-	queue   []cluster.ShardID
-	reading bool
-	// read has the latest tokens for which each shard was read.
-	read map[cluster.ShardID][]uint64
-}
-
 // verify reports whether any of some replicas is still to be read for a token, or may soon be mended.
 func (q *mends) verify(token uint64, shards []cluster.ShardID) (pending bool) {
 	if len(shards) == 0 {
