@@ -25,6 +25,8 @@ A node that its planner does not hear is not ready either. Otherwise a rollout o
 |---|---|
 | `ce999f9` | The third machine was to be stopped while 18 of 24 shards had four safe copies |
 | This change, replacing nodes of `ce999f9` | Five safe copies at every stop. Ready after 4, 11, 10, 10, 13 and 10 s |
+| The same with the review's 120 shards, 256 MB and notice of 30 s | Five safe copies at every stop, and all 32,000 keys read. Ready after 4, 134, 77, 98, 86 and 92 s |
+| Twelve nodes in two cells, eight of them replaced | Five safe copies at every stop. Ready after 17 or 18 s |
 
 **Cost.** A start takes about 3 s longer to be ready, and half a second for each further cell. A waiting node asks for one status a
 second at first, and one in 8 s after two minutes. That load was not measured in a large cell. One shard that stays degraded, in any cell, holds up
