@@ -32,5 +32,13 @@ So it costs 4.6% of a link with jumbo frames. Snapshots are paced to 91% of a li
 if need be; a real network card was not measured, and will lie between the two rows. The overlay between the simulator's boxes pays for each packet, so nodes there keep its full size.
 
 `scenarios/bandwidth.yaml`, a wave on narrow links with the default, held all ten limits in one run.
+These ran on a machine with a load of 40 to 60, where both scenarios miss their limits either way:
+
+| Scenario | `--mtu 9001` | Default |
+|---|---|---|
+| `calm-packets`, packets an operation, two runs each | 8.35 and 8.32 | 8.63 and 8.59 |
+| `move-large`, CPU for a MB moved, one run each | 5.0 ms | 8.9 ms |
+
+The second row may be noise, or the kernel's smaller batches on a slow link. It should be measured again on a quiet machine.
 
 **Limits.** A path that drops packets under 1280 bytes is still unseen, until `--mtu` is lowered. A node of `ce999f9` accepts connections with full packets until it is upgraded.
