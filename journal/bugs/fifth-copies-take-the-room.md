@@ -10,6 +10,6 @@
 
 **What else was tried.** See there.
 
-**Cost.** A fleet over 85% full keeps four copies.
+**Cost.** A fleet over 92% of its space does not get lost copies back.
 
 **Test.** `TestSpareCopiesGiveUpTheirRoomToARescue`, `TestRepairsLeaveRoomForWrites`; `test/faults/fifth_copies_take_the_room.py`, `repairs_fill_real_disks.py`.

@@ -13,3 +13,4 @@
 | The end of `TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine`: a node that has spent its reserve is ailing again | None | The rule is gone. `brief_third_spends_the_reserve`, for which it was made, is unchanged and passes |
 | `choked_refuses_removals` left 16 MiB on one disk of five | On all five | With one, its shards now do without it, and the set-up rightly says that nothing is refused. The removals and the verdict are the same |
 | The planner's tests on 1,000 shards or more, and all but two seeds of `TestStorms` and `TestRandomFleets`, ran in every `go test` | They run with `-large`, which CI passes | Nothing in them has changed |
+| The story `transfer_between_voters_that_are_both_replaced` gave its two leaders a later notice than the rest | They have none | Their learners would now replace the voters that go sooner. The expected output is the same, and it still fails if a leader may hand over twice |

@@ -90,6 +90,8 @@ func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberS
 			} else if !samePool {
 				out = expiring
 			}
+		} else if !samePool {
+			out = firstToGo(c, conditions, out)
 		}
 		// One that is leaving too is worth a voter that it outlasts, or the end of parking.
 		outlasts := out >= 0 && its.Horizon > conditions[out].Horizon
@@ -102,10 +104,8 @@ func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberS
 		case c.Voters(cluster.Incoming) < cluster.ReplicationFactor:
 			out = -1
 		case out < 0:
-			if out = firstVoter(c, conditions, func(its Condition) bool { return its.Leaving }); out < 0 {
-				surplus = surplus.With(i)
-				continue
-			}
+			surplus = surplus.With(i)
+			continue
 		}
 		swap(c, i, out)
 	}
@@ -135,6 +135,19 @@ func Target(c *cluster.Config, learner int) (voter int, samePool bool) {
 		}
 	}
 	return named, false
+}
+
+// firstToGo returns the voter whose place is worth most, given the one that a learner names, or -1. Notices may have come
+// since it was named, so a departing voter yields to one that departs sooner. Without a name any that is leaving will do.
+func firstToGo(c *cluster.Config, conditions []Condition, named int) int {
+	first := named
+	for i, its := range conditions {
+		rival := its.Leaving && (named < 0 || (its.Departing && conditions[named].Departing))
+		if c.Members[i].Role == cluster.Voter && rival && (first < 0 || its.Horizon < conditions[first].Horizon) {
+			first = i
+		}
+	}
+	return first
 }
 
 func firstVoter(c *cluster.Config, conditions []Condition, match func(Condition) bool) int {

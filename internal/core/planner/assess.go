@@ -137,7 +137,7 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 		if !learners.Has(i) {
 			continue
 		}
-		switch voter, samePool := membership.Target(&s.config, i); {
+		switch voter, samePool := s.target(i); {
 		case voter >= 0 && s.failing.Has(voter):
 			s.failing &^= only(voter)
 		case s.vacancies > 0 && !samePool:
@@ -170,6 +170,21 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 	}
 }
 
+// target returns the voter that a learner makes up for, or -1. Those for departing voters cover the first to go, whichever they name.
+func (s *shard) target(learner int) (voter int, samePool bool) {
+	voter, samePool = membership.Target(&s.config, learner)
+	named := voter
+	if (named < 0 && s.vacancies > 0) || (named >= 0 && (!s.nodes[named].Departing() || (samePool && s.failing.Has(named)))) {
+		return voter, samePool
+	}
+	for i, m := range s.nodes {
+		if s.failing.Has(i) && (named < 0 || m.Departing()) && (voter < 0 || !s.failing.Has(voter) || m.horizon() < s.nodes[voter].horizon()) {
+			voter = i
+		}
+	}
+	return voter, samePool
+}
+
 // assessHorizons works out how long the shard lasts, and which of the learners on leaving machines add to that.
 func (s *shard) assessHorizons(leavers cluster.MemberSet, now cluster.Millis) {
 	s.reckon(now)
@@ -177,7 +192,7 @@ func (s *shard) assessHorizons(leavers cluster.MemberSet, now cluster.Millis) {
 		if !leavers.Has(i) {
 			continue
 		}
-		if voter, _ := membership.Target(&s.config, i); s.prolongedBy(m, voter) {
+		if voter, _ := s.target(i); s.prolongedBy(m, voter) {
 			if s.bridges = s.bridges.With(i); voter >= 0 {
 				s.failing &^= only(voter)
 			}

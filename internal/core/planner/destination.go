@@ -11,7 +11,7 @@ import (
 const (
 	// weightSlack is the difference between two machines that is not worth a move.
 	weightSlack = 0.05
-	// Moves and fifth copies fill a machine to routineFill of its space at most, and above that it gives up its standbys.
+	// Moves fill a machine to routineFill of its space at most, and above that it gives up its standbys.
 	// Only a rescue fills it beyond crampedFill, where it gives voters away even if others hold more. For standbys, room for the
 	// cell's largest shard is counted in, so no voter ever lacks room for their sake.
 	routineFill = 0.85
@@ -33,7 +33,7 @@ type opening struct {
 }
 
 func (s *shard) opening(vacated cluster.MemberSet, standby bool, safe int) opening {
-	fill := [...]float64{3: crampedFill, routineFill, routineFill}[safe]
+	fill := [...]float64{3: crampedFill, crampedFill, routineFill}[safe]
 	return opening{s.company(vacated, standby), vacated, safe, fill, s.copysetOf(s.staying &^ vacated)}
 }
 

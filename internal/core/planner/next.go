@@ -286,7 +286,7 @@ func (p *Planner) move(s *shard, member int, before class) (g gain) {
 		safe = reliefUrgency
 	}
 	opening := s.opening(only(member), standby, safe)
-	if from.OnDemand {
+	if opening.fill = routineFill; from.OnDemand {
 		opening.fill = crampedFill // their space is kept for waves
 	}
 	if before <= refining && !from.OnDemand && !from.cramped() && opening.asVoter(from) < zoneCrowded {

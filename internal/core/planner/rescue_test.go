@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // six has no machine to spare, and no on-demand one.
@@ -102,4 +103,26 @@ func TestARescueDoesNotWaitForLinksThatWouldBeLate(t *testing.T) {
 	m.reclaim(30*time.Second, m.pool(0, 1, 2)...)
 	m.run(40 * time.Second)
 	atMost(t, "time parked", m.parkedTime, 0)
+}
+
+func TestACopyReplacesTheVoterThatGoesFirst(t *testing.T) {
+	t.Parallel()
+	for name, ownNotice := range map[string]bool{"on a machine that stays": false, "on one that leaves later": true} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, six.with(func(l *layout) { l.shards, l.bytes = 1, 50*mb }))
+			voters := m.copies(m.sets[0])
+			m.reclaim(time.Minute, voters[0])
+			m.run(2 * time.Second)
+			if len(m.sets[0].empty) != 1 {
+				t.Fatalf("no copy is under way: %+v", m.sets[0].config)
+			}
+			if ownNotice {
+				m.reclaim(voters[0].diesAt-m.now, m.byID[m.sets[0].config.Member(m.sets[0].empty[0]).Node])
+			}
+			m.reclaim(30*time.Second, voters[1:4]...)
+			m.run(40 * time.Second)
+			atMost(t, "time parked", m.parkedTime, 0)
+			atMost(t, "copies ordered", m.orders[wire.AddReplica], 1)
+		})
+	}
 }

@@ -88,9 +88,9 @@ func (p *Planner) makeRoom(m *machine) {
 		p.giveUp(m, m.wanted-m.free(), func(*shard) bool { return true })
 	}
 	if m.overSince = p.since(m.overSince, m.Full || m.fill(0) > 1); m.overSince != 0 {
-		excess := int64(math.MaxInt64) // a full machine stops every shard that it keeps
-		if !m.Full {
-			excess = int64(float64(m.bytes) * (1 - crampedFill/m.fill(0)))
+		excess := int64(math.MaxInt64) // something else takes its space, and nobody knows how much more
+		if m.fill(0) > routineFill {
+			excess = int64(float64(m.bytes) * (1 - crampedFill/max(m.fill(0), 1)))
 		}
 		p.giveUp(m, excess, func(s *shard) bool { return s.roomyVoters(m.overSince) >= cluster.SavePools })
 	}

@@ -89,7 +89,7 @@ func TestRepairsLeaveRoomForWrites(t *testing.T) {
 	m.reclaim(30*time.Second, m.pool(0)...)
 	m.run(time.Minute)
 	for _, h := range m.survivors() {
-		atMost(t, "share of a disk in use", used(h)/float64(h.Capacity), routineFill)
+		atMost(t, "share of a disk in use", used(h)/float64(h.Capacity), crampedFill)
 	}
 }
 
@@ -98,7 +98,10 @@ func TestAMachineOverItsSpaceGivesUpVotersOnlyIfTheOthersHaveRoom(t *testing.T) 
 	for _, fill := range []float64{0.5, 0.9} {
 		m := newModel(t, layout{pools: []int{1, 1, 1, 1, 1}, shards: 100, bytes: mb, linkRate: 100 * mbit, fill: fill})
 		h := m.hosts[0]
-		h.Capacity = h.used * 9 / 10
+		h.Capacity, h.Full = h.used*9/10, true
+		m.changed()
+		m.run(time.Second)
+		h.Full = h.used > h.Capacity
 		m.changed()
 		m.settle(10 * time.Minute)
 		if share := used(h) / float64(h.Capacity); fill < routineFill && (share > 1 || share < 0.8) {
@@ -108,4 +111,12 @@ func TestAMachineOverItsSpaceGivesUpVotersOnlyIfTheOthersHaveRoom(t *testing.T) 
 			t.Error("a fleet that is full all over gave up copies")
 		}
 	}
+}
+
+func TestAFleetThatIsNearlyFullGetsItsFifthCopiesBack(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, layout{pools: []int{1, 1, 1, 1, 1}, shards: 100, bytes: mb, linkRate: 100 * mbit, fill: 0.9})
+	m.reclaim(30*time.Second, m.hosts[1])
+	m.join(1, 1)
+	m.heal(time.Minute)
 }
