@@ -18,6 +18,7 @@ Each machine has a *horizon*, the time until which it can keep a copy (`cluster/
 
 - **Triage** (`wire.UrgencyOf`). Shards with no safe copy go first, by the end of their last one. Then come those with one or two, by the end of their third. The planner, the leader and both ends of a snapshot use the same function.
 - **Destinations** (`planner/destination.go`). Every machine that answers is a candidate. A leaving one fits if its copy would be among the three that last longest. The order is: the latest horizon, the least sacrifice of [spare copies](spare-copies.md), then spot, on-demand, a pool under a wave, a hint.
+  Before all that, it avoids the pool of a voter that outlasts its majority, since it would have to replace that one. One siege of 1,200 parked a shard for want of that.
   A rescue waits for a better machine only while that pool's links would be done in half the time that is left.
 - **Promotion** (`membership.promote`). A learner on a leaving machine takes the place of a voter that it outlasts. Before, it was promoted only once the shard had parked, and a shard whose five voters all go never parks.
   Any learner for a departing voter replaces the one that goes first, whichever it was ordered for. The simulation's bound found that: notices of 120 s and 30 s came in one instant, the planner heard the later first, and a finished copy sat unused while its shard parked.

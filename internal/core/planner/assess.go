@@ -219,12 +219,13 @@ func (s *shard) reckon(now cluster.Millis) {
 
 // prolongedBy reports whether a copy on a leaving machine, in the place of a voter or at -1 of none, would be one of the three that last longest.
 func (s *shard) prolongedBy(m *machine, voter int) bool {
-	gains := func(over cluster.Millis) bool { return m.horizon()-over >= cluster.Millis(leastGain.Milliseconds()) }
 	if voter < 0 {
-		return gains(s.ends) && s.config.Parked()
+		return outlasts(m.horizon(), s.ends) && s.config.Parked()
 	}
-	return gains(s.ends) && s.failing.Has(voter) && gains(s.nodes[voter].horizon())
+	return outlasts(m.horizon(), max(s.ends, s.nodes[voter].horizon())) && s.failing.Has(voter)
 }
+
+func outlasts(a, b cluster.Millis) bool { return a-b >= cluster.Millis(leastGain.Milliseconds()) }
 
 // replacedBy returns the position of the voter whose place a repair on a machine takes, or -1. A copy that
 // stays fills a vacancy first. One that does not is promoted only for a voter that it outlasts, or to end parking.

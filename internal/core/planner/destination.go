@@ -101,7 +101,7 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (bes
 type rank [costRank + 1]float64
 
 // These elements are the machine's, but for slowRank. The rest are its group's.
-const missRank, horizonRank, sacrificeRank, resortRank, slowRank, closedRank, costRank = 0, 1, 2, 3, 6, 8, 10
+const missRank, horizonRank, sacrificeRank, resortRank, slowRank, closedRank, costRank = 1, 2, 3, 4, 7, 9, 11
 
 // rank puts spread before speed for as long as there is time. A repair keeps to the best zone unless those links
 // would need over half of its notice, and to the best family unless they would also need over UndatedTime.
@@ -118,7 +118,11 @@ func (p *Planner) rank(g *group, s *shard, o *opening) (r rank, misses bool) {
 	late := truth(o.safe < cluster.SavePools || (s.deadline != 0 && finish > allowed.Seconds()))
 	slow := max(late, truth(finish > UndatedTime.Seconds()))
 	misses = o.safe < cluster.SavePools && 2000*(g.waiting[rescue]+g.inbound)/g.rate > float64(s.ends-p.agreed)
-	return rank{4: late, zone * (1 - late), slow, crowding * (1 - slow), 0, crowding}, misses
+	// In the pool of a voter that outlasts the majority, a copy must take that one's place, and wins no time.
+	idle := o.safe < cluster.SavePools && slices.ContainsFunc(s.nodes, func(m *machine) bool {
+		return m.group.pool == g.pool && outlasts(m.horizon(), s.ends) && s.failing.Has(s.position(m))
+	})
+	return rank{truth(idle), 5: late, zone * (1 - late), slow, crowding * (1 - slow), 0, crowding}, misses
 }
 
 func truth(b bool) float64 {

@@ -126,3 +126,23 @@ func TestACopyReplacesTheVoterThatGoesFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestARescueSparesThePoolOfAVoterThatLeavesLater(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, six.with(func(l *layout) { l.shards, l.bytes = 1, 50*mb }))
+	voters := m.copies(m.sets[0])
+	beside := voters[0].Machine
+	beside.ID = 2
+	m.addHost(beside)
+	for _, h := range m.hosts[:6] {
+		h.AtRisk = true // so that the one beside the later voter is the best but for its pool
+	}
+	m.reclaim(2*time.Minute, voters[0])
+	m.reclaim(30*time.Second, voters[1:4]...)
+	for len(m.sets[0].empty) == 0 {
+		m.step()
+	}
+	if first := m.sets[0].config.Member(m.sets[0].empty[0]); first.Pool == beside.Pool {
+		t.Error("the first copy replaces a voter that outlasts the majority")
+	}
+}
