@@ -18,7 +18,7 @@ var rescueMutants = map[string][]edit{
 	},
 	"spare copies keep their room": {
 		{"core/planner/room.go", "if m.wanted > 0 {", "if false {"},
-		{"core/planner/destination.go", "{3: crampedFill, routineFill, routineFill}", "{5: routineFill}"},
+		{"core/planner/destination.go", "{3: crampedFill, crampedFill, routineFill}", "{5: routineFill}"},
 	},
 	"triage by a shard's first deadline": {
 		{"base/wire/planning.go", "if safe >= cluster.SavePools {", "if true {"},
