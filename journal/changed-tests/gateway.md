@@ -4,8 +4,8 @@
 |---|---|---|
 | `TestBeforeTheUpgradeCommandsAcrossTagsAreSplitOrRefused`, `TestNoCommandFailsWhileNodesLearnOfTheFormat`, the end of the client's test of keys of any tags | Gone | They drove clusters below format 3, which a gateway no longer serves |
 | `wide_transactions_collapse.py` gave `--split-mset` | It gives no flag | The flag did nothing from format 3 on, which the check waits for |
-| Four tests of the router ran with no window, since their model named no format | They open the window themselves | The same calls are in flight, and the assertions are unchanged |
-| `lib.Client`, the audit's `dial`, the client of `scenarios`, `spotkv bench` and the scenarios' traffic gave no name, or `unordered` | They add `impatient` | Their lone reads are then refused exactly as before. Otherwise a refusal that they count would become a wait |
+| The router's plain model ran with no window, since it named no format | It opens the window itself | The same calls are in flight, and the assertions are unchanged |
+| `lib.Client`, the audit's `dial`, the client of `scenarios`, the loads of `history.py` and `cross_history.py`, `spotkv bench` and the scenarios' traffic gave no name, or `unordered` | They add `impatient` | Their lone reads are then refused exactly as before. Otherwise a refusal that they count would become a wait |
 | `TestFailuresSayWhatMayHaveHappened` | Its connection is `impatient` | The same |
 | `phpredis_hides_errors.py` saved two keys, and wanted a scan to find three or more | It wants exactly two | The old one failed in its own control, with no fault. `ce999f9` fails the new one too |
 | `TestOpenBugAReadFailsInALongOutage` | `TestALoneReadOutlastsAnOutageOrOverload` | It is the plain form, for ten kinds of read |

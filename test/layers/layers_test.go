@@ -81,6 +81,7 @@ func TestStateMachinesDoNoIO(t *testing.T) {
 	eachFile(t, "base", check)
 	eachFile(t, "core", check)
 	eachFile(t, "redis/txn", check)
+	eachFile(t, "redis/conn", check)
 }
 
 // A program that uses the client should not grow by an interpreter or a node.

@@ -129,7 +129,7 @@ func TestAWriteWithoutATagIsOrderedWithEveryKey(t *testing.T) {
 }
 
 func TestFencesTakeBoundedMemory(t *testing.T) {
-	w := pollWorld(t).withoutWindow()
+	w := pollWorld(t)
 	w.script(lost)
 	const tags = maxFencedTags + 1000
 	for first := uint64(1); first <= tags; first += 10_000 {

@@ -35,7 +35,7 @@ func (w *world) queueing(wait time.Duration) {
 }
 
 func TestQueuedWritesAreNotSentAgain(t *testing.T) {
-	w := newWorld(t, 1).withoutWindow()
+	w := newWorld(t, 1)
 	w.queueing(time.Second)
 	w.offer(true, 5, 3*time.Second)
 	w.requests = nil
@@ -117,7 +117,7 @@ func TestManySlowPollsMeanQueuesButEitherAloneDoesNot(t *testing.T) {
 		"a long way": {5 * ms, 100, 100},
 		"queues":     {5 * ms, 2000, 128},
 	} {
-		w := pollWorld(t).withoutWindow()
+		w := pollWorld(t)
 		w.router.cells[0].polls.typical.Observe(c.typical)
 		w.offer(false, c.reads, 10*ms)
 		if polled := c.reads - int(w.router.Counts().Unpolled); polled != c.polled {

@@ -249,7 +249,7 @@ func TestOverloadCausesNoStorm(t *testing.T) {
 }
 
 func TestLimits(t *testing.T) {
-	w := newWorld(t, 4).withoutWindow()
+	w := newWorld(t, 4)
 	w.submit(4, true).want(t, ErrNotApplied, 0)
 	w.submit(1<<32-1, true).want(t, ErrNotApplied, 0)
 	w.script(lost)

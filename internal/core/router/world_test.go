@@ -82,11 +82,7 @@ func newWorld(t testing.TB, shards uint32) *world {
 	if w.router.Spec() != w.spec {
 		t.Fatal("the router did not find the cluster")
 	}
-	return w
-}
-
-// withoutWindow lets any number of calls be in flight, for a test of what happens to those.
-func (w *world) withoutWindow() *world {
+	// Any number of calls may be in flight here. admission_test.go has a world for the window.
 	a := &w.router.cells[0].admission
 	a.window, a.floor = MaxCalls, MaxCalls
 	return w

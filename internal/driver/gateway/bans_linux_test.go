@@ -96,24 +96,6 @@ func TestABanOutlastsInputThatStopsWithinACommand(t *testing.T) {
 	}
 }
 
-func TestABannedConnectionsPausesSurviveReadingAhead(t *testing.T) {
-	p := &pipeline{session: &session{}, server: &server{}}
-	p.bans.open([]uint64{anyTag})
-	if p.in.bytes = aheadBytes; p.roomAhead() {
-		t.Fatal("there is room past the bound")
-	}
-	p.server.Memory.Commands, p.bans.reported = 64<<20, []*ban{{}}
-	if !p.roomAhead() {
-		t.Error("a backlog keeps the connection from ever being calm")
-	}
-	for _, c := range []chunk{{data: []byte("pi")}, {data: []byte("ng\r\n")}, {[]byte("ping\r\n"), arrival{gap: true}}} {
-		p.in.chunks.PushBack(c)
-	}
-	if n, _ := p.Read(make([]byte, 64)); n != len("ping\r\n") {
-		t.Errorf("a read of %d bytes passed the pause", n)
-	}
-}
-
 func TestAFailedLookupOfAScriptBansOnlyItsTags(t *testing.T) {
 	sha := strings.Repeat("ab", 20)
 	addr, _ := start(t, intercepted(func(call router.Call, apply applyFunc) router.Result {

@@ -325,7 +325,7 @@ func compare(random *rand.Rand, manyTags bool, valkey, ours *peer) error {
 			valkey.write(encoded)
 			x := exchange{args: args, want: valkey.raw()}
 			switch {
-			case bytes.Equal(x.want, queuedReply):
+			case bytes.Equal(x.want, []byte("+QUEUED\r\n")):
 				queued = append(queued, args[0])
 			case args[0] == "multi":
 				inTransaction = true
@@ -369,9 +369,6 @@ func TestEveryDataCommandIsCompared(t *testing.T) {
 		drawn := slices.ContainsFunc(slices.Concat(templates, collectionTemplates, outsideTemplates), func(s string) bool { return strings.Fields(s)[0] == spec.Name })
 		if !drawn && spec.Group != "connection" && spec.Group != "server" && !spec.Has(command.Wraps) { // Valkey has no ONCE
 			t.Errorf("no template draws %s", spec.Name)
-		}
-		if _, own := handlers[spec.Name]; !own && !spec.OnShard() {
-			t.Errorf("nothing answers %s", spec.Name)
 		}
 	}
 }

@@ -143,67 +143,9 @@ func TestAGapAfterFullPacketsIsTheNetworks(t *testing.T) {
 		afterCut bool
 	}{{1448, false}, {2 * 1448, true}, {100, true}, {100, false}} {
 		go near.Write(make([]byte, tt.size)) //nolint:errcheck // the read shows it
-		if _, a, err := m.readFrom(m, make([]byte, resp.BufferBytes)); err != nil || !a.gap || a.cut != tt.afterCut {
+		if _, a, err := m.readFrom(m, make([]byte, resp.BufferBytes)); err != nil || !a.Gap || a.Cut != tt.afterCut || a.Filled != (tt.size%m.segment == 0) {
 			t.Errorf("%+v came as %+v, %v", tt, a, err)
 		}
-	}
-}
-
-func TestAClientRestsIfItIsIdleMostlyBetweenCommands(t *testing.T) {
-	for _, tt := range []struct {
-		within, between time.Duration
-		rests           bool
-	}{{time.Millisecond, 19 * time.Millisecond, true}, {19 * time.Millisecond, time.Millisecond, false}} {
-		var f flow
-		var now time.Duration
-		rested := false
-		for now < 4*restTime {
-			f.noteCommand()
-			now += tt.within
-			f.arrive(arrival{at: now, gap: true}, bulkBytes, true)
-			f.noteCommand()
-			now += tt.between
-			rested = f.arrive(arrival{at: now, gap: true}, bulkBytes, false) || rested
-		}
-		if rested != tt.rests {
-			t.Errorf("idle for %v within commands and %v between them: rested is %v", tt.within, tt.between, rested)
-		}
-	}
-}
-
-// The input comes in two lumps every 20 ms. A pipeline whose client writes that fast looks the same.
-func TestOpenBugABanLastsOnASharedConnectionThatKeepsItsLinkBusy(t *testing.T) {
-	openBug(t, "a shared connection was taken for one pipeline", func(*testing.T) bool {
-		f, rested := flow{doubt: restTime}, false
-		for now := time.Duration(0); now < 4*restTime; now += 20 * time.Millisecond {
-			rested = f.arrive(arrival{at: now, gap: true}, 64<<10, false) || rested
-			f.noteCommand()
-			f.arrive(arrival{at: now + 12*time.Millisecond, gap: true, cut: true}, 32<<10, true)
-			f.noteCommand()
-		}
-		return !rested
-	})
-}
-
-func TestAClientWhoseCommandsFillTheirPacketsRests(t *testing.T) {
-	for _, awaitsReplies := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			near, far := net.Pipe()
-			defer near.Close()
-			m, f, began := &meter{Conn: far, segment: 1448}, flow{}, time.Now()
-			for i := range 5 {
-				go near.Write(make([]byte, m.segment)) //nolint:errcheck // the read shows it
-				n, a, _ := m.readFrom(m, make([]byte, resp.BufferBytes))
-				a.at = time.Since(began)
-				if rested := f.arrive(a, n, false); i > 0 && rested != awaitsReplies {
-					t.Fatalf("command %d of a client that awaits replies (%v): rested is %v", i, awaitsReplies, rested)
-				}
-				f.noteCommand()
-				if time.Sleep(12 * time.Millisecond); awaitsReplies { // a failure's is held until then
-					time.Sleep(time.Duration(f.restsAt.Load()) - time.Since(began))
-				}
-			}
-		})
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/spotkv/spotkv/internal/redis/conn"
 )
 
 // hangups asks the kernel which connections their clients have closed, even those with input unread, and which have new input.
@@ -69,16 +71,16 @@ func eventFor(id int64, events uint32) *unix.EpollEvent {
 }
 
 // watch lasts until the connection is closed at this end.
-func (h *hangups) watch(conn net.Conn, id int64) error {
-	return h.add(conn, eventFor(id, unix.EPOLLIN|unix.EPOLLRDHUP|unix.EPOLLET))
+func (h *hangups) watch(socket net.Conn, id int64) error {
+	return h.add(socket, eventFor(id, unix.EPOLLIN|unix.EPOLLRDHUP|unix.EPOLLET))
 }
 
-func (h *hangups) add(conn any, event *unix.EpollEvent) error {
-	socket, ok := conn.(syscall.Conn)
+func (h *hangups) add(socket any, event *unix.EpollEvent) error {
+	system, ok := socket.(syscall.Conn)
 	if !ok {
 		return nil
 	}
-	raw, err := socket.SyscallConn()
+	raw, err := system.SyscallConn()
 	if err != nil {
 		return err
 	}
@@ -110,27 +112,38 @@ func (h *hangups) each(visit func(id int64, closed bool)) (queued bool) {
 }
 
 // onSocket does nothing for a connection that is closed, or is not TCP.
-func onSocket(conn net.Conn, do func(fd int)) {
-	if tcp, ok := conn.(*net.TCPConn); ok {
+func onSocket(socket net.Conn, do func(fd int)) {
+	if tcp, ok := socket.(*net.TCPConn); ok {
 		raw, _ := tcp.SyscallConn() // fails only on a nil connection
 		_ = raw.Control(func(fd uintptr) { do(int(fd)) })
 	}
 }
 
 // unreadBytes returns how much input the kernel holds, or zero if it does not say.
-func unreadBytes(conn net.Conn) (n int) {
-	onSocket(conn, func(fd int) { n, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
+func unreadBytes(socket net.Conn) (n int) {
+	onSocket(socket, func(fd int) { n, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
 	return n
 }
 
-func trafficOf(conn net.Conn) (t traffic) {
-	onSocket(conn, func(fd int) {
+// segmentOf returns the payload of the largest packet that a socket has offered to take, or zero if the kernel does not say.
+func segmentOf(socket net.Conn) (n int) {
+	onSocket(socket, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			n = int(info.Advmss)
+		}
+	})
+	return n
+}
+
+// trafficOf asks whether the socket is closed last, so that no reset passes for an acknowledgement.
+func trafficOf(socket net.Conn) (t conn.Traffic) {
+	onSocket(socket, func(fd int) {
 		unread, inErr := unix.IoctlGetInt(fd, unix.SIOCINQ)
 		unacknowledged, outErr := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); errors.Join(err, inErr, outErr) == nil {
-			t = traffic{
-				known: true, closed: info.State != unix.BPF_TCP_ESTABLISHED, unread: unread, unacknowledged: unacknowledged, received: info.Bytes_received, segment: int(info.Advmss),
-				roundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, quiet: time.Duration(info.Last_data_recv) * time.Millisecond,
+			t = conn.Traffic{
+				Known: true, Closed: info.State != unix.BPF_TCP_ESTABLISHED, Unread: unread, Unacknowledged: unacknowledged, Received: info.Bytes_received,
+				RoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, Quiet: time.Duration(info.Last_data_recv) * time.Millisecond,
 			}
 		}
 	})

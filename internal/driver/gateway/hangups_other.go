@@ -2,7 +2,11 @@
 
 package gateway
 
-import "net"
+import (
+	"net"
+
+	"github.com/spotkv/spotkv/internal/redis/conn"
+)
 
 // Gateways run on Linux. Elsewhere a closed connection is noticed only by its own reader.
 type hangups struct{}
@@ -21,4 +25,6 @@ func (*hangups) each(func(int64, bool)) bool { return false }
 
 func unreadBytes(net.Conn) int { return 0 }
 
-func trafficOf(net.Conn) traffic { return traffic{} }
+func segmentOf(net.Conn) int { return 0 }
+
+func trafficOf(net.Conn) conn.Traffic { return conn.Traffic{} }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -61,4 +62,37 @@ func TestAPipelineThatIsBeingServedIsNotCut(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+func TestWithoutMemoryLongPipelinesOnSharedKeysAreServed(t *testing.T) {
+	inBothOrders(t, func(t *testing.T, o Options) {
+		const clients, rounds, keys = 4, 300, 50
+		o.Memory, o.WriteHold = budget.Gateway{Heap: 16 << 20, Connections: 16 << 20, Commands: 4 << 20}, patient
+		addr, _ := start(t, commandtest.NewCluster(16), o)
+		var round []byte
+		for _, c := range numbered(keys, "set k%d "+strings.Repeat("v", 1000)) {
+			round = resp.AppendCommand(round, strings.Fields(c)...)
+		}
+		var peers []*peer
+		for range clients {
+			p := dial(t, addr)
+			peers = append(peers, p)
+			_ = p.SetDeadline(time.Now().Add(patient))
+			go func() { _, _ = p.Write(bytes.Repeat(round, rounds)) }() // on failure, so will a read
+		}
+		for _, p := range peers {
+			p.expect(slices.Repeat([]string{"+OK"}, rounds*keys)...)
+		}
+	})
+}
+
+func TestWithoutMemoryAPipelineOnKeysOfItsOwnIsServed(t *testing.T) {
+	inBothOrders(t, func(t *testing.T, o Options) {
+		const commands = 8 * window
+		o.Memory = budget.Gateway{Heap: 16 << 20, Connections: 16 << 20, Commands: 1 << 20}
+		addr, _ := start(t, commandtest.NewCluster(16), o)
+		p := dial(t, addr)
+		p.send(numbered(commands, "set k%d "+strings.Repeat("v", 500))...)
+		p.expect(slices.Repeat([]string{"+OK"}, commands)...)
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/redis/conn"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -55,7 +56,7 @@ func TestMemoryLimitsTheClients(t *testing.T) {
 		}
 	}
 	dial(t, addr).expect("-ERR max number of clients")
-	if all, _ := connectionLimits(&Options{Memory: budget.ForGateway(DefaultMemory)}); all < DefaultMaxClients {
+	if all := conn.MostClients(budget.ForGateway(DefaultMemory), false); all < DefaultMaxClients {
 		t.Errorf("the default memory allows %d clients, want %d", all, DefaultMaxClients)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"net"
 	"sync/atomic"
+
+	"github.com/spotkv/spotkv/internal/redis/conn"
 )
 
 // meter watches the bytes that are read from a socket, below any TLS. Only one goroutine at a time reads.
@@ -38,11 +40,11 @@ func (m *meter) Read(b []byte) (int, error) {
 }
 
 // readFrom reads a connection that is over the meter, or is it.
-func (m *meter) readFrom(conn net.Conn, b []byte) (n int, a arrival, err error) {
+func (m *meter) readFrom(stream net.Conn, b []byte) (n int, a conn.Arrival, err error) {
 	before, emptied := m.to.Load(), !m.flowing
 	cut := m.inRecord() || m.afterFullPacket()
-	n, err = conn.Read(b)
-	return n, arrival{from: m.from.Load(), gap: emptied && m.to.Load() > before, cut: cut, filled: m.afterFullPacket() && !m.inRecord()}, err
+	n, err = stream.Read(b)
+	return n, conn.Arrival{From: m.from.Load(), Gap: emptied && m.to.Load() > before, Cut: cut, Filled: m.afterFullPacket() && !m.inRecord()}, err
 }
 
 func (m *meter) inRecord() bool { return m.records != nil && m.records.midway() }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,34 +12,48 @@ import (
 // callBuckets have edges at the 50 ms and 2 s that a notice must not exceed.
 var callBuckets = []float64{.00025, .0005, .001, .002, .005, .01, .02, .05, .1, .25, .5, 1, 2, 4}
 
-// callTimes is written by the dispatcher's one stepping goroutine, so it is uncontended.
-type callTimes struct{ reads, writes prometheus.Observer }
-
-func (t callTimes) observe(write bool, took time.Duration) {
+// Observe implements conn.Process.
+func (s *server) Observe(write bool, took time.Duration) {
 	if write {
-		t.writes.Observe(took.Seconds())
+		s.writes.Observe(took.Seconds())
 	} else {
-		t.reads.Observe(took.Seconds())
+		s.reads.Observe(took.Seconds())
 	}
+}
+
+var (
+	callsDesc  = prometheus.NewDesc("spotkv_gateway_command_calls_total", "Commands read from clients, by name.", []string{"command"}, nil)
+	errorsDesc = prometheus.NewDesc("spotkv_gateway_error_replies_total", "Error replies, by command and by their first word.", []string{"command", "code"}, nil)
+)
+
+func (s *server) collectCounts(out chan<- prometheus.Metric) {
+	s.shared.EachCount(func(command, code string, n int64) {
+		if code == "" {
+			out <- prometheus.MustNewConstMetric(callsDesc, prometheus.CounterValue, float64(n), command)
+		} else {
+			out <- prometheus.MustNewConstMetric(errorsDesc, prometheus.CounterValue, float64(n), command, code)
+		}
+	})
 }
 
 func (s *server) registerMetrics() {
 	metrics := promauto.With(s.Metrics)
 	if s.Metrics != nil {
-		s.Metrics.MustRegister(s.counts)
+		s.Metrics.MustRegister(prometheus.CollectorFunc(s.collectCounts))
 	}
 	calls := metrics.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "spotkv_gateway_call_seconds", Buckets: callBuckets,
-		Help: "Time from sending commands to a shard until its answer or a failure, retries included.",
+		Help: "Time from a command's arrival until its reply, with retries and its wait behind others of its connection.",
 	}, []string{"kind"})
-	s.callTimes = callTimes{calls.WithLabelValues("read"), calls.WithLabelValues("write")}
+	s.reads, s.writes = calls.WithLabelValues("read"), calls.WithLabelValues("write")
 
-	read := func(n *atomic.Int64) func() float64 { return func() float64 { return float64(n.Load()) } }
-	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "spotkv_gateway_commands_total", Help: "Commands read from clients."}, read(&s.commands))
+	totals := s.shared.Totals
+	counter := func(name, help string, labels prometheus.Labels, read func() int64) {
+		metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(read()) })
+	}
+	counter("spotkv_gateway_commands_total", "Commands read from clients.", nil, func() int64 { return totals().Commands })
 	for i, reply := range []string{"NOTAPPLIED", "UNKNOWN"} {
-		metrics.NewCounterFunc(prometheus.CounterOpts{
-			Name: "spotkv_gateway_failures_total", Help: "Commands that failed, by reply.", ConstLabels: prometheus.Labels{"reply": reply},
-		}, read(&s.failures[i]))
+		counter("spotkv_gateway_failures_total", "Commands that failed, by reply.", prometheus.Labels{"reply": reply}, func() int64 { return totals().Failures[i] })
 	}
 	for outcome, count := range map[string]func(txn.Counts) uint64{
 		"committed": func(c txn.Counts) uint64 { return c.Committed },
@@ -49,15 +62,10 @@ func (s *server) registerMetrics() {
 		"aborted":   func(c txn.Counts) uint64 { return c.Aborted },
 		"refused":   func(c txn.Counts) uint64 { return c.Refused },
 	} {
-		metrics.NewCounterFunc(prometheus.CounterOpts{
-			Name: "spotkv_gateway_transactions_total", Help: "Attempts at transactions and batches across shards, by outcome.", ConstLabels: prometheus.Labels{"outcome": outcome},
-		}, func() float64 { return float64(count(s.coordinator.Counts())) })
+		counter("spotkv_gateway_transactions_total", "Attempts at transactions and batches across shards, by outcome.", prometheus.Labels{"outcome": outcome},
+			func() int64 { return int64(count(totals().Transactions)) })
 	}
-	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "spotkv_gateway_dropped_clients_total", Help: "Slow or idle clients disconnected because memory was short."}, read(&s.dropped))
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "spotkv_gateway_held_bytes", Help: "Memory held for requests and unread replies."}, read(&s.held))
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "spotkv_gateway_clients", Help: "Open connections from clients."}, func() float64 {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return float64(len(s.sessions))
-	})
+	counter("spotkv_gateway_dropped_clients_total", "Slow or idle clients disconnected because memory was short.", nil, s.dropped.Load)
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "spotkv_gateway_held_bytes", Help: "Memory held for requests and unread replies."}, func() float64 { return float64(totals().HeldBytes) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "spotkv_gateway_clients", Help: "Open connections from clients."}, func() float64 { return float64(totals().Clients) })
 }

@@ -3,10 +3,12 @@ package gateway
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -14,7 +16,6 @@ func TestSlowlog(t *testing.T) {
 	p := connect(t, Options{SlowlogOver: time.Nanosecond})
 	p.send("client setname shop", "select 3", "set "+strings.Repeat("k", 200)+" secret", "slowlog len")
 	p.expect("+OK", "+OK", "+OK", "1")
-	time.Sleep(2 * slowlogGap)
 	p.do(strings.Fields("sadd many" + strings.Repeat(" m", 40))...)
 	got := strings.ReplaceAll(p.do("slowlog", "get", "-1").String(), "$", "")
 	many, cart := strings.Index(got, `"(1 bytes)" "... (11 more arguments)"`), strings.Index(got, `"set" "`+strings.Repeat("k", 128)+`... (72 more bytes)" "(6 bytes)"`)
@@ -60,4 +61,34 @@ func TestCountsByCommandAndError(t *testing.T) {
 	if got, want := strings.Join(got, " "), "eval get hget mget set unknown ERR get ERR unknown WRONGTYPE hget other eval"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
+}
+
+func TestAWaitBehindOtherCommandsIsMeasured(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const scripts, each = 50, 10 * time.Millisecond
+		registry := prometheus.NewRegistry()
+		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+			if call.Write {
+				time.Sleep(each)
+			}
+			return apply()
+		}), Options{Metrics: registry, SlowlogOver: scripts * each})
+		defer time.Sleep(time.Minute) // for the calls that release keys
+		defer stop()
+		p := dial()
+		p.send(append(numbered(scripts, "eval return(redis.call('incr',KEYS[2])) 2 x%[1]d y%[1]d"), "get a")...)
+		for range scripts + 1 {
+			p.raw()
+		}
+		if latest := p.do("slowlog", "get", "1").String(); !strings.Contains(latest, `"get"`) {
+			t.Errorf("the slow log has %s", latest)
+		}
+		families, _ := registry.Gather() // on failure, there is no such family
+		for families[0].GetName() != "spotkv_gateway_call_seconds" {
+			families = families[1:]
+		}
+		if reads := families[0].Metric[0].Histogram; reads.GetSampleCount() != 1 || reads.GetSampleSum() < (scripts*each).Seconds() {
+			t.Errorf("%d reads took %v s", reads.GetSampleCount(), reads.GetSampleSum())
+		}
+	})
 }

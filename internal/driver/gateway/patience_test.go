@@ -161,3 +161,33 @@ func TestAStoppingGatewayClosesOnlyBetweenTransactions(t *testing.T) {
 		})
 	}
 }
+
+func TestACommandThatEndsAReadsWaitHasItsOwnHoldAndOutcome(t *testing.T) {
+	inBothOrders(t, func(t *testing.T, o Options) {
+		for _, read := range []string{"get {t}away", "mget away1 away2 away3"} {
+			synctest.Test(t, func(t *testing.T) {
+				dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+					if time.Sleep(300 * time.Millisecond); mentions(call, "away") {
+						return failed(router.ErrNotApplied)
+					} else if mentions(call, "lost") || call.Within < time.Second {
+						return failed(router.ErrUnknown)
+					}
+					return apply()
+				}), o)
+				defer time.Sleep(time.Minute) // for the calls that release keys
+				defer stop()
+				for wait := time.Second; wait < 2*time.Second; wait += 50 * time.Millisecond {
+					p := dial()
+					p.send(read)
+					time.Sleep(wait)
+					p.send("set {t}k 1", "ping")
+					p.expect("-NOTAPPLIED injected", "+OK", "+PONG")
+					p.send(read)
+					time.Sleep(wait)
+					p.send("set lost 1")
+					p.expect("-NOTAPPLIED injected", "-UNKNOWN")
+				}
+			})
+		}
+	})
+}

@@ -112,7 +112,7 @@ func troubled() *commandtest.Cluster {
 func TestFailuresSayWhatMayHaveHappened(t *testing.T) {
 	addr, _ := start(t, troubled(), Options{})
 	p := dial(t, addr)
-	p.do("client", "setname", impatientName)
+	p.do("client", "setname", "impatient")
 	for _, tt := range [][2]string{
 		{"get down", "-NOTAPPLIED"}, {"set down 1", "-NOTAPPLIED"}, {"set lost 1", "-UNKNOWN"}, {"get lost", "-NOTAPPLIED"},
 		{"mget a down b", "-NOTAPPLIED"}, {"exists a lost", "-NOTAPPLIED"}, {"del down1 down2", "-NOTAPPLIED"},

@@ -1,18 +1,20 @@
 // Package gateway makes a cluster look like one standalone Redis. It keeps no
 // durable state: it reads commands, sends each to its shard, and copies the replies.
+// What a connection does is decided in package conn. This one has the sockets, the clocks and the goroutines.
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,16 +23,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
-	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/driver/credentials"
-	"github.com/spotkv/spotkv/internal/redis/txn"
+	"github.com/spotkv/spotkv/internal/redis/conn"
 )
 
 // Defaults for Options.
 const (
-	DefaultMaxClients = 10_000
-	DefaultMemory     = 1 << 30
+	DefaultMaxClients  = 10_000
+	DefaultMemory      = 1 << 30
+	DefaultSlowlogOver = 20 * time.Millisecond
 )
 
 // DefaultWriteHold is how long a gateway should have a write tried. It outlasts the 2 s for which a shard may be
@@ -40,17 +41,7 @@ const DefaultWriteHold = 2500 * time.Millisecond
 const acceptPause = 50 * time.Millisecond
 
 // Backend carries calls to shards. A *dispatch.Dispatcher is one.
-type Backend interface {
-	Map() cluster.Map
-	// Submit neither blocks nor calls Done itself.
-	Submit(calls ...router.Call)
-	// GiveUp is router.Router.GiveUp, in order with Submit. It does not block.
-	GiveUp(*router.Ticket)
-	// LapseWritesIn keeps leaders from taking any write after some time, which must be over router.AttemptLife.
-	LapseWritesIn(time.Duration)
-	// Format is the highest that a node has reported.
-	Format() cluster.Format
-}
+type Backend = conn.Backend
 
 // Options configure a gateway.
 type Options struct {
@@ -67,7 +58,7 @@ type Options struct {
 	// Successor is the address that clients who ask are sent to when this gateway stops.
 	Successor  string
 	MaxClients int
-	// SlowlogOver is how long a call must take to enter SLOWLOG.
+	// SlowlogOver is how long a command must take to enter SLOWLOG.
 	SlowlogOver time.Duration
 	// Memory bounds the connections, and what is held for them. It may lower MaxClients.
 	Memory budget.Gateway
@@ -93,54 +84,33 @@ func (o *Options) Check(addr net.Addr) error {
 	return nil
 }
 
+// server is a gateway's conn.Process.
 type server struct {
 	Options
-	backend     Backend
-	owners      cluster.Map
-	addr        net.Addr
-	started     time.Time
-	scripts     *scriptCache
-	hangups     *hangups
-	lookout     lookout
-	arrivals    arrivals
-	fences      fences
-	uses        uses
-	reserve     *reserve
-	room        waitingRoom
-	longestWait time.Duration // of a lone read
-	coordinator *txn.Coordinator
-	shortage    chan struct{} // see pressed
-	surveys     chan struct{} // has an item for each under way
+	shared *conn.Shared
+	// started is a second early, since a connection takes zero for no time.
+	started  time.Time
+	hangups  *hangups
+	lookout  lookout
+	arrivals arrivals
+	shortage chan struct{} // see Shortage
+	surveys  chan struct{} // has an item for each under way
 	// lastHeard is the connection that was last accepted or read from.
 	lastHeard atomic.Int64
-	// failsAt is when a stopping gateway gives up all calls, since it started, or zero.
-	failsAt atomic.Int64
 
-	calls      atomic.Int64 // in flight
-	pipelining atomic.Int64 // connections whose queue has had commands on several tags since it was empty
-	held       atomic.Int64 // bytes, as the pipelines last reported them
-	gathering  atomic.Int64 // commands in gather
-	commands   atomic.Int64
-	dropped    atomic.Int64    // clients, for hoarding
-	failures   [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
-	callTimes  callTimes
-	counts     *commandCounts
-	slow       slowlog
-	lastCount  lastCount
-	handshakes *credentials.HandshakeLog
+	dropped       atomic.Int64 // clients, for hoarding
+	reads, writes prometheus.Observer
+	handshakes    *credentials.HandshakeLog
 
-	listing  sync.Mutex // see listClients
-	mu       sync.Mutex
-	sessions map[int64]*session
-	lastID   int64
+	mu      sync.Mutex
+	clients map[int64]*client
+	lastID  int64
 	// strangers has the ids of connections that may never have given a password, oldest first.
 	strangers deque.Deque[int64]
-	// roomyLeft is how many more connections need not be lean.
-	roomyLeft int
 }
 
 // Serve answers clients until the context ends. It then finishes the commands
-// that it has read, and returns once their replies are out, or after drainLimit.
+// that it has read, and returns once their replies are out, or after conn.DrainLimit.
 func Serve(ctx context.Context, listener net.Listener, backend Backend, o Options) error {
 	defer listener.Close()
 	if err := o.Check(listener.Addr()); err != nil {
@@ -155,14 +125,10 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	if o.Memory.Heap == 0 {
 		o.Memory = budget.ForGateway(DefaultMemory)
 	}
-	longestWait := cmp.Or(o.Hold, math.MaxInt64)
-	o.Hold = cmp.Or(o.Hold, router.DefaultHold)
-	o.WriteHold = cmp.Or(o.WriteHold, o.Hold)
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
-	most, roomy := connectionLimits(&o)
-	if most < o.MaxClients {
+	if most := conn.MostClients(o.Memory, o.TLS != nil); most < o.MaxClients {
 		o.MaxClients = most
 		o.Log.Info("memory limits the number of clients", "max_clients", most)
 	}
@@ -171,12 +137,16 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 		return fmt.Errorf("watch for closed connections: %w", err)
 	}
 	s := &server{
-		Options: o, roomyLeft: roomy, backend: backend, owners: backend.Map(), counts: newCommandCounts(), hangups: watch,
-		addr: listener.Addr(), started: time.Now(), scripts: newScriptCache(), sessions: map[int64]*session{}, shortage: make(chan struct{}, 1),
-		surveys: make(chan struct{}, maxSurveys), reserve: newReserve(&o), longestWait: longestWait, room: waitingRoom{lines: map[cluster.ShardID]*line{}},
+		Options: o, started: time.Now().Add(-time.Second), hangups: watch, clients: map[int64]*client{},
+		shortage: make(chan struct{}, 1), surveys: make(chan struct{}, maxSurveys),
 	}
-	defer s.look(nil, watch.close) // a connection may have a last look to come
-	s.coordinator = txn.New(backend, txn.Options{Session: rand.Uint64(), Now: s.now, Hold: o.Hold, WriteHold: o.WriteHold, ImageBytes: int(o.Memory.Commands / 2)})
+	defer s.closeLookout()
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	s.shared = conn.New(s, conn.Options{
+		Backend: backend, Session: rand.Uint64(), NeedsPassword: o.Passwords != nil, AllowFlush: o.AllowFlush, Unordered: o.Unordered,
+		Hold: o.Hold, WriteHold: o.WriteHold, SlowlogOver: o.SlowlogOver, Successor: o.Successor, Memory: o.Memory,
+		MaxClients: o.MaxClients, PID: os.Getpid(), Port: port,
+	})
 	s.handshakes = credentials.NewHandshakeLog(o.Log, "clients")
 	s.registerMetrics()
 	defer context.AfterFunc(ctx, func() { listener.Close(); watch.stopListening() })()
@@ -200,68 +170,87 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	return nil
 }
 
-func (s *server) now() cluster.Now {
-	return cluster.Now{Mono: time.Since(s.started), Wall: cluster.Millis(time.Now().UnixMilli())}
+// drain returns once every connection has ended, or at the limit.
+func (s *server) drain(running *sync.WaitGroup) {
+	s.shared.Stop()
+	limit := time.After(conn.DrainLimit)
+	for _, c := range s.allClients() {
+		c.Post(c.conn.Stop)
+	}
+	ended := make(chan struct{})
+	go func() { running.Wait(); close(ended) }()
+	select {
+	case <-ended:
+	case <-limit:
+		for _, c := range s.allClients() {
+			c.socket.Close()
+		}
+	}
 }
 
-// accept waits for a connection. It returns no session for one that was turned away.
-func (s *server) accept(listener net.Listener) (c *session, err error) {
+// accept waits for a connection. It returns no client for one that was turned away.
+func (s *server) accept(listener net.Listener) (c *client, err error) {
 	s.hangups.awaitArrival(&s.arrivals)
 	overtakenAt := s.arrivals.admit(func() {
-		var conn net.Conn
-		if conn, err = listener.Accept(); err == nil {
-			c = s.admit(conn)
+		var socket net.Conn
+		if socket, err = listener.Accept(); err == nil {
+			c = s.admit(socket)
 		}
 	})
 	if overtakenAt != 0 {
 		s.lastHeard.Store(0) // so its own close counts: see noticeHangups
 		if c != nil {
-			c.pipe.mu.Lock()
-			defer c.pipe.mu.Unlock()
-			c.pipe.sight.unseenSince = overtakenAt
+			c.do(func() { c.conn.Unwatched(overtakenAt) })
 		}
 	}
 	return c, err
 }
 
-func (s *server) admit(conn net.Conn) *session {
+func (s *server) admit(socket net.Conn) *client {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.sessions) >= s.MaxClients && !s.dropStranger() {
+	if stranger := s.oldestStranger(); len(s.clients) >= s.MaxClients && stranger != nil {
+		delete(s.clients, stranger.id) // so that those without a password cannot keep others out
+		stranger.socket.Close()
+	} else if len(s.clients) >= s.MaxClients {
 		// A new socket has room for this much.
-		_, _ = io.WriteString(conn, "-ERR max number of clients reached\r\n")
-		conn.Close()
+		_, _ = io.WriteString(socket, "-ERR max number of clients reached\r\n")
+		socket.Close()
 		return nil
 	}
 	s.lastID++
 	s.lastHeard.Store(s.lastID)
-	if err := s.hangups.watch(conn, s.lastID); err != nil {
+	if err := s.hangups.watch(socket, s.lastID); err != nil {
 		s.Log.Warn("cannot watch a client's connection", "error", err)
-		conn.Close()
+		socket.Close()
 		return nil
 	}
-	c := newSession(s, s.lastID, conn)
-	if c.pipe.lean = s.roomyLeft == 0; !c.pipe.lean {
-		s.roomyLeft--
+	c := newClient(s, s.lastID, socket)
+	if s.clients[c.id] = c; s.Passwords != nil {
+		s.strangers.PushBack(c.id)
 	}
-	s.sessions[c.id] = c
-	s.noteStranger(c)
 	return c
 }
 
-func (s *server) forget(c *session) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.sessions, c.id)
-	if !c.pipe.lean {
-		s.roomyLeft++
+// oldestStranger returns the oldest connection that has never given a password, or nil. The lock must be held.
+func (s *server) oldestStranger() *client {
+	for ; s.strangers.Len() > 0; s.strangers.PopFront() {
+		if c := s.clients[s.strangers.Front()]; c != nil && !c.conn.Known() {
+			return c
+		}
 	}
+	return nil
 }
 
-func (s *server) eachSession(visit func(*session)) {
+func (s *server) forget(c *client) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, c := range s.sessions {
-		visit(c)
-	}
+	delete(s.clients, c.id)
+	c.conn.Close()
+}
+
+func (s *server) allClients() []*client {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.clients))
 }

@@ -58,16 +58,16 @@ type Reader struct {
 }
 
 // Name returns the first word of the command that Next last returned or refused,
-// or nil if that word was itself too large. It is valid until Fill.
+// or nil if that word was itself too large. It is valid until Space.
 func (r *Reader) Name() []byte { return r.name }
 
-// Begun returns the words that had arrived of a command that Next has just refused. They are valid until Fill.
+// Begun returns the words that had arrived of a command that Next has just refused. They are valid until Space.
 func (r *Reader) Begun() [][]byte { return r.appendWords(nil) }
 
-// Midway reports whether part of a command has been read, once Next needs Fill.
+// Midway reports whether part of a command has been read, once Next needs more input.
 func (r *Reader) Midway() bool { return r.left > 0 || r.pos < len(r.buf) }
 
-// Size returns the memory that the Reader holds, or will after the next Fill.
+// Size returns the memory that the Reader holds, or will after the next Space.
 func (r *Reader) Size() int {
 	need := len(r.buf) - r.start + 1
 	if !r.discarding {
@@ -103,11 +103,20 @@ func (r *Reader) Announced() int {
 	return len(r.words) + r.moreWords + r.left
 }
 
-// Full reports whether the last Fill took all that there was room for.
+// Full reports whether the last input took all that there was room for.
 func (r *Reader) Full() bool { return len(r.buf) > 0 && len(r.buf) == cap(r.buf) }
 
-// Fill reads once. It ends the life of the words that Next has returned.
+// Fill reads once, into the Space.
 func (r *Reader) Fill(src io.Reader) error {
+	n, err := src.Read(r.Space())
+	if r.Filled(n); n > 0 {
+		return nil
+	}
+	return err
+}
+
+// Space returns where the next input goes. It ends the life of the words that Next has returned.
+func (r *Reader) Space() []byte {
 	if size := r.Size(); size != cap(r.buf) {
 		r.buf, r.args, r.name = append(make([]byte, 0, size), r.buf[r.start:]...), nil, nil
 	} else if r.start > 0 {
@@ -117,15 +126,16 @@ func (r *Reader) Fill(src io.Reader) error {
 		r.args = nil
 	}
 	r.start, r.pos = 0, r.pos-r.start
-	n, err := src.Read(r.buf[len(r.buf):cap(r.buf)])
-	r.buf = r.buf[:len(r.buf)+n]
-	if r.flooded = len(r.buf) == cap(r.buf) || (r.flooded && n > BufferBytes/8); n > 0 {
-		return nil
-	}
-	return err
+	return r.buf[len(r.buf):cap(r.buf)]
 }
 
-// Next returns the next command, or nil if it needs Fill. After any error but
+// Filled takes in that the first bytes of the Space have input.
+func (r *Reader) Filled(n int) {
+	r.buf = r.buf[:len(r.buf)+n]
+	r.flooded = len(r.buf) == cap(r.buf) || (r.flooded && n > BufferBytes/8)
+}
+
+// Next returns the next command, or nil if it needs more input. After any error but
 // ErrTooLarge, the stream is beyond repair.
 func (r *Reader) Next() ([][]byte, error) {
 	for {

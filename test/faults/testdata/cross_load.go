@@ -159,7 +159,7 @@ func (c *client) connect() bool {
 	if err == nil {
 		c.c, c.r, c.conn = conn, bufio.NewReader(conn), conns.Add(1)
 		conn.SetDeadline(time.Now().Add(3 * time.Second))
-		name := map[bool]string{true: "unordered", false: "load"}[c.unordered]
+		name := map[bool]string{true: "impatient:unordered", false: "load:impatient"}[c.unordered]
 		conn.Write(encode(encode(encode(nil, words{"AUTH", *password}), words{"CLIENT", "SETNAME", name}), words{"INFO"}))
 		c.read()
 		c.read()

@@ -1,0 +1,260 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/driver/transport"
+	"github.com/spotkv/spotkv/internal/redis/conn"
+)
+
+const (
+	// writeBytes is how much of its replies a client must read within conn.ClientTimeout.
+	writeBytes = 256 << 10
+	// linger is how long a closing connection waits for the client to close its end.
+	linger = time.Second
+)
+
+// client drives one connection, and is its conn.Host. One goroutine reads its socket and another writes it.
+// Whoever has an event gives the connection its turn, so a command passes through no further goroutine.
+type client struct {
+	server *server
+	id     int64
+	socket net.Conn
+	meter  meter
+	stream net.Conn // the meter, or TLS over it
+	// writeBegan is when the write under way did, or zero.
+	writeBegan    atomic.Int64
+	writeDeadline time.Time
+
+	// turn guards the fields below it. reads and output are closed once the connection is done.
+	turn   sync.Mutex
+	conn   *conn.Conn
+	reads  chan conn.Read
+	output chan struct{}
+	done   bool
+	timer  *time.Timer
+	wakeAt time.Duration
+	spare  []func()
+
+	// mail has the events that were posted during another's turn. So the router's goroutine never waits for a connection.
+	mailLock sync.Mutex
+	mail     []func()
+	hasMail  atomic.Bool
+}
+
+func newClient(s *server, id int64, socket net.Conn) *client {
+	c := &client{server: s, id: id, socket: socket, reads: make(chan conn.Read, 1), output: make(chan struct{}, 1), wakeAt: conn.Never}
+	c.meter.Conn, c.meter.socket, c.meter.segment = transport.Direct(socket), socket, segmentOf(socket)
+	if c.stream = &c.meter; s.TLS != nil {
+		c.stream, c.meter.records = tls.Server(c.stream, s.TLS), &records{}
+	}
+	c.conn = s.shared.Open(id, c)
+	return c
+}
+
+// do runs an event in a turn.
+func (c *client) do(event func()) {
+	c.turn.Lock()
+	c.conn.Advance()
+	event()
+	c.endTurn()
+}
+
+// endTurn runs the mail, carries out what the connection wants, and lets go of it.
+func (c *client) endTurn() {
+	for {
+		if c.hasMail.Load() {
+			c.runMail()
+		}
+		c.carryOut(c.conn.Flush())
+		if c.turn.Unlock(); !c.hasMail.Load() || !c.turn.TryLock() {
+			return
+		}
+	}
+}
+
+func (c *client) runMail() {
+	c.mailLock.Lock()
+	mail := c.mail
+	c.mail, c.spare = c.spare[:0], mail
+	c.hasMail.Store(false)
+	c.mailLock.Unlock()
+	c.conn.Advance()
+	for _, event := range mail {
+		event()
+	}
+	clear(mail)
+}
+
+func (c *client) carryOut(state conn.State) {
+	switch {
+	case c.done:
+		return
+	case state.Done:
+		c.done = true
+		close(c.reads)
+		if close(c.output); c.timer != nil {
+			c.timer.Stop()
+		}
+		return
+	case state.Jammed && c.socket.Close() == nil: // which fails the write under way
+		c.server.Log.Warn("dropping a client that writes a pipeline too long to hold, and reads no reply", "addr", c.socket.RemoteAddr(), "name", c.conn.Name())
+	}
+	if state.Read.Space != nil {
+		c.reads <- state.Read
+	}
+	if state.Output && len(c.output) == 0 {
+		c.output <- struct{}{}
+	}
+	if state.Wake >= c.wakeAt {
+		return
+	}
+	if c.wakeAt = state.Wake; c.timer == nil {
+		c.timer = time.AfterFunc(state.Wake-c.server.Mono(), c.tick)
+	} else {
+		c.timer.Reset(state.Wake - c.server.Mono())
+	}
+}
+
+func (c *client) tick() {
+	c.do(func() {
+		c.wakeAt = conn.Never
+		c.conn.Handle()
+	})
+}
+
+// Post implements conn.Host.
+func (c *client) Post(event func()) {
+	c.mailLock.Lock()
+	c.mail = append(c.mail, event)
+	c.hasMail.Store(true)
+	if c.mailLock.Unlock(); c.turn.TryLock() {
+		c.endTurn()
+	}
+}
+
+// Wake implements conn.Host.
+func (c *client) Wake() { go c.tick() }
+
+// Work implements conn.Host.
+func (c *client) Work(job func(conn.Caller)) {
+	go job(func(call router.Call) router.Result {
+		done := make(chan router.Result, 1)
+		call.Done = func(r router.Result) { done <- r }
+		c.do(func() { c.conn.Call(call) })
+		return <-done
+	})
+}
+
+// Traffic implements conn.Host.
+func (c *client) Traffic() conn.Traffic {
+	t := trafficOf(c.socket)
+	t.Received, t.WriteBegan = max(t.Received, c.meter.to.Load()), time.Duration(c.writeBegan.Load())
+	return t
+}
+
+// Unread implements conn.Host.
+func (c *client) Unread() int { return unreadBytes(c.socket) }
+
+// Addresses implements conn.Host.
+func (c *client) Addresses() (remote, local string) {
+	return c.socket.RemoteAddr().String(), c.socket.LocalAddr().String()
+}
+
+// serve returns once the connection has ended.
+func (c *client) serve() {
+	defer c.server.forget(c)
+	defer c.socket.Close()
+	_ = transport.LimitUnsent(c.socket, writeBytes) // on failure, so will the first read
+	var reader sync.WaitGroup
+	reader.Go(c.readInput)
+	c.tick()
+	c.writeReplies()
+	// Closing with input unread resets the connection, and can destroy replies on their way.
+	ending, until, left := c.stream, time.Now(), false
+	if c.do(func() { left = c.conn.Left() }); c.server.TLS == nil {
+		ending = c.socket
+	}
+	if half, ok := ending.(interface{ CloseWrite() error }); ok && !left && half.CloseWrite() == nil {
+		until = time.Now().Add(linger)
+	}
+	_ = c.socket.SetReadDeadline(until)
+	reader.Wait()
+}
+
+func (c *client) readInput() {
+	for read := range c.reads {
+		n, arrival, err := c.meter.readFrom(c.stream, read.Space)
+		if arrival.At = c.server.Mono(); n == 0 && err != nil {
+			c.endInput(err)
+			continue
+		}
+		if n >= 2*conn.BacklogBytes && !c.conn.Blind() {
+			c.do(c.conn.Backlogged) // it may have emptied a full socket
+		}
+		c.noticeHangups(read.Amid)
+		c.do(func() {
+			c.conn.Receive(n, arrival)
+			c.conn.Handle()
+		})
+	}
+	_, _ = io.Copy(io.Discard, c.socket)
+}
+
+func (c *client) endInput(err error) {
+	if secure, ok := c.stream.(*tls.Conn); ok && !secure.ConnectionState().HandshakeComplete {
+		c.server.handshakes.Note(c.socket.RemoteAddr(), err)
+	}
+	c.do(func() {
+		if c.server.lastHeard.Load() != c.id { // see noticeHangups
+			c.conn.HangUp()
+		}
+		c.conn.EndInput()
+		c.conn.Handle()
+	})
+}
+
+func (c *client) writeReplies() {
+	for range c.output {
+		var out []byte
+		for c.do(func() { out = c.conn.Output() }); out != nil; {
+			err := c.write(out)
+			if err != nil {
+				c.server.Log.Debug("dropping a client", "addr", c.socket.RemoteAddr(), "error", err)
+				c.socket.Close()
+			}
+			c.do(func() {
+				if err != nil {
+					c.conn.Break()
+				}
+				c.conn.Wrote(out)
+				out = c.conn.Output()
+			})
+		}
+	}
+}
+
+func (c *client) write(out []byte) error {
+	for chunk := range slices.Chunk(out, writeBytes) {
+		// Moving the deadline for every reply costs a thirtieth of the gateway.
+		if time.Until(c.writeDeadline) < conn.ClientTimeout {
+			c.writeDeadline = time.Now().Add(conn.ClientTimeout + time.Second)
+			if err := c.socket.SetWriteDeadline(c.writeDeadline); err != nil {
+				return err
+			}
+		}
+		c.writeBegan.Store(int64(c.server.Mono()))
+		_, err := c.stream.Write(chunk)
+		if c.writeBegan.Store(0); err != nil {
+			return err
+		}
+	}
+	return nil
+}

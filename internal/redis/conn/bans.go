@@ -1,0 +1,181 @@
+package conn
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// A client sends the commands of a pipeline before it knows how the earlier ones went. So when a write fails, the connection's
+// later writes on its tags are refused, up to the first input that the client can have sent after reading the failure,
+// and that follows a rest: see flow.go.
+
+const (
+	// maxBannedTags bounds the tags that a connection keeps apart. Beyond it, a ban is on their whole shards.
+	maxBannedTags = 4 * window
+	// calmWait is how long the reply to a failed write waits for a blind connection to become calm, and restWait for its client to rest.
+	calmWait, restWait = 50 * time.Millisecond, 2 * restTime
+	// Keys of a ban that are no tags: one for input that is too old, and from firstShardKey on one for each shard.
+	staleKey, firstShardKey = anyTag + 1, anyTag + 2
+)
+
+// ban is a failure that the client may not have seen yet.
+type ban struct {
+	keys []uint64
+	// until is the place in the input where it ends, once it is sealed.
+	until uint64
+}
+
+// bans are a connection's.
+type bans struct {
+	counts map[uint64]int // by key
+	// A ban is due while its reply is in the output, reported once the writer has taken that, and then sealed.
+	due, reported []*ban
+	sealed        deque.Deque[*ban]
+	// dueSince is from when the output has waited for the end of a pipeline, or zero.
+	dueSince time.Duration
+	// spreading means that a write has failed, and those queued behind it have yet to.
+	spreading bool
+}
+
+func (bs *bans) open(keys []uint64) *ban {
+	if bs.counts == nil {
+		bs.counts = map[uint64]int{}
+	}
+	for _, key := range keys {
+		bs.counts[key]++
+	}
+	return &ban{keys: keys}
+}
+
+// sealReported is for when all that the client has sent so far has arrived.
+func (bs *bans) sealReported(host Host) {
+	if len(bs.reported) == 0 {
+		return
+	}
+	received := host.Traffic().Received
+	for _, b := range bs.reported {
+		b.until = received
+		bs.sealed.PushBack(b)
+	}
+	bs.reported = nil
+}
+
+// expire ends the bans that do not reach a place in the input.
+func (bs *bans) expire(at uint64) {
+	for bs.sealed.Len() > 0 && bs.sealed.Front().until <= at {
+		for _, key := range bs.sealed.PopFront().keys {
+			if bs.counts[key]--; bs.counts[key] == 0 {
+				delete(bs.counts, key)
+			}
+		}
+	}
+}
+
+func (p *pipeline) shardKey(tag uint64) uint64 {
+	return firstShardKey + uint64(p.shared.owners.ShardOf(tag))
+}
+
+func (p *pipeline) isBanned(tag uint64) bool {
+	counts := p.bans.counts
+	return tag == anyTag || counts[anyTag]+counts[tag]+counts[p.shardKey(tag)] > 0
+}
+
+// banOn returns why the command being read may not write some tags, or nil.
+func (p *pipeline) banOn(first uint64, others []uint64) error {
+	switch p.bans.expire(p.at); {
+	case len(p.bans.counts) == 0:
+	case p.bans.counts[staleKey] > 0:
+		return errStale
+	case p.isBanned(first) || slices.ContainsFunc(others, p.isBanned):
+		return errBehind
+	}
+	return nil
+}
+
+// refuse answers a command with the gateway's own error, and if it is a write, bans its tags.
+func (p *pipeline) refuse(o *op, err error) {
+	if o.unserved = true; o.job != nil { // which its session reports
+		o.job.err = err
+		p.answer(o, []byte{})
+		return
+	}
+	if p.answer(o, p.shared.failure(err)); o.write && !errors.Is(err, errLeft) {
+		p.banTags(o, err)
+	}
+}
+
+func (p *pipeline) banTags(o *op, err error) {
+	keys := append([]uint64{o.hash}, o.others...)
+	if coded, _ := err.(resp.Error); coded == errBehind || coded == errStale { //nolint:errorlint // never wrapped
+		// These lengthen no ban, or a client that always has a write under way would never be served again.
+		keys = slices.DeleteFunc(keys, p.isBanned)
+	}
+	if len(p.bans.counts)+len(keys) > maxBannedTags && o.hash != anyTag {
+		for i, tag := range keys {
+			keys[i] = p.shardKey(tag)
+		}
+	}
+	if o.failed, p.bans.spreading = true, true; len(keys) > 0 {
+		slices.Sort(keys)
+		o.ban = p.bans.open(slices.Clone(slices.Compact(keys)))
+	}
+}
+
+// spreadBans refuses the writes that are queued behind failed ones on their tags.
+func (p *pipeline) spreadBans() {
+	if !p.bans.spreading {
+		return
+	}
+	failed, lanes := map[uint64]bool{}, map[*lane]bool{}
+	for o := range p.ops.Iter() {
+		tags := append([]uint64{o.hash}, o.others...)
+		// A refusal can wait its turn for longer than its ban lasts. To refuse behind it then would begin the ban anew.
+		behind := slices.ContainsFunc(tags, func(tag uint64) bool { return (failed[anyTag] || failed[tag]) && p.isBanned(tag) })
+		if behind && o.write && !o.answered() && !slices.Contains(o.lane.ops[:o.lane.sent], o) {
+			p.refuse(o, errBehind)
+			lanes[o.lane] = true
+		}
+		for _, tag := range tags {
+			failed[tag] = failed[tag] || o.failed
+		}
+	}
+	for l := range lanes {
+		l.ops = slices.DeleteFunc(l.ops, (*op).answered)
+		p.schedule(l)
+	}
+	p.bans.spreading = false
+}
+
+// banStaleInput refuses the writes that have waited in the socket for longer than their hold.
+func (p *pipeline) banStaleInput() {
+	p.bans.due = append(p.bans.due, p.bans.open([]uint64{anyTag, staleKey}))
+}
+
+// awaitsRest reports whether the output, which has the reply to a failed write, should wait on for the end of its pipeline. A blind
+// connection's may go on in the client's kernel. A client that waits for this reply must not get it before that, or its retry would be refused.
+func (p *pipeline) awaitsRest() bool {
+	if len(p.bans.due) == 0 || p.hungUp {
+		return false
+	}
+	p.bans.dueSince = cmp.Or(p.bans.dueSince, p.now)
+	restsAt, waited := p.in.flow.restsAt, p.now-p.bans.dueSince
+	if p.in.bytes >= bulkBytes { // which the reader has yet to come to
+		restsAt = p.in.chunks.Back().At + restTime
+	} else if p.in.flow.restedAt > p.bans.dueSince {
+		restsAt = 0
+	}
+	return (p.now < restsAt && waited < restWait) || (p.sight.blind.Load() && waited < calmWait)
+}
+
+// reportBans is for just before the output is written. A blind connection's bans last until it is calm.
+func (p *pipeline) reportBans() {
+	if p.bans.reported, p.bans.due, p.bans.dueSince = append(p.bans.reported, p.bans.due...), nil, 0; !p.sight.blind.Load() {
+		p.bans.sealReported(p.host)
+	}
+}

@@ -1,0 +1,142 @@
+package conn
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+)
+
+// A connection is blind from when its socket is seen with a backlog until its input is calm. In between, its client
+// may have closed it, with the close still behind input in the client's own kernel. An empty socket does not rule that out:
+// the sender takes a round trip to hear that there is room.
+//
+// A blind connection's writes in flight are fenced. Further ones are fenced first, and start once a probe has shown that
+// the client was there after that. So another connection's command either waits for a write, or came before its client left.
+// journal/given-up-writes.md has the options.
+
+const (
+	// BacklogBytes is well below what a socket takes before it holds its sender back, and what a sender gets through in two round trips.
+	BacklogBytes = 16 << 10
+	// FreshFor is how long a look at a socket holds, and how old the input of a client that has only ended its input may be.
+	// After longer, the gateway may have stood still while its client gave up and went on through another.
+	FreshFor = 100 * time.Millisecond
+	// probeSlack is how long a reset or more input may take beyond two round trips.
+	probeSlack = time.Millisecond
+)
+
+// sight is what is known of a connection's close.
+type sight struct {
+	// blind may be read outside the turns.
+	blind atomic.Bool
+	// unseenSince is from when its close may have been hidden, or zero.
+	unseenSince time.Duration
+	// calmAt is when its input will be calm unless much more than calmFrom has come, or zero if its socket was not empty.
+	calmAt   time.Duration
+	calmFrom uint64
+	// checked is when its socket was last looked at.
+	checked time.Duration
+	// keep is how many bytes at the end of the output are for later probes.
+	keep int
+	// next is how many of the queue's commands nextOps last returned.
+	next int
+}
+
+func (t Traffic) patience() time.Duration { return 2*t.RoundTrip + probeSlack }
+
+// recheck looks at the connection's own socket before calls start, unless that was done just now.
+func (p *pipeline) recheck() {
+	if p.now = p.shared.Mono(); p.hungUp || p.now-p.sight.checked < FreshFor {
+		return
+	}
+	p.sight.checked = p.now
+	if t := p.host.Traffic(); t.Closed {
+		p.hangUp()
+	} else if t.Unread >= BacklogBytes {
+		p.goBlind()
+	}
+}
+
+func (p *pipeline) goBlind() {
+	if !p.sight.blind.Load() && !p.hungUp {
+		p.fenceOps(func(l *lane) []*op { return l.ops[:l.sent] })
+		p.sight.unseenSince = cmp.Or(p.sight.unseenSince, p.now)
+		p.sight.blind.Store(true)
+		p.watchForCalm()
+	}
+}
+
+// watchForCalm is for whenever the socket may have been emptied. Any unread input can pin a large packet's memory, and so hold the sender back.
+func (p *pipeline) watchForCalm() {
+	if s := &p.sight; s.blind.Load() && s.calmAt == 0 {
+		if t := p.host.Traffic(); t.Unread == 0 {
+			s.calmAt, s.calmFrom = p.shared.Mono()+t.patience(), t.Received
+		}
+	}
+}
+
+// checkCalm ends blindness if little has come since the socket was empty.
+func (p *pipeline) checkCalm() {
+	s := &p.sight
+	s.calmAt = 0
+	s.blind.Store(false) // before it looks, since the driver passes over a new backlog on a connection that is blind
+	t := p.host.Traffic()
+	if t.Closed && !p.hungUp {
+		p.hangUp()
+	}
+	if t.Received-s.calmFrom >= BacklogBytes || t.Unread >= BacklogBytes {
+		s.blind.Store(true)
+		p.watchForCalm()
+		return
+	}
+	if s.unseenSince, p.probe.due = 0, p.now; !p.hungUp {
+		p.liftFence()
+	}
+	p.bans.sealReported(p.host)
+	p.send()
+}
+
+// mustWait reports whether calls may not start yet. A fence is lifted only once no call is in flight,
+// so that none starts beside it. A probe counts as one.
+func (p *pipeline) mustWait() bool {
+	switch {
+	case p.hungUp:
+		return false
+	case p.fence != nil || p.probe.stage != idle:
+		return true
+	case !p.sight.blind.Load():
+		p.sight.unseenSince = 0
+		return false
+	case p.inFlight > 0:
+		return true
+	}
+	if p.fenceOps(p.nextOps); p.fence == nil {
+		return false // they only read
+	}
+	p.startProbe()
+	return true
+}
+
+// nextOps returns the commands of a lane that may be in its next call. Fencing all of a queue that goes
+// one by one would make every other connection wait, when many are blind.
+func (p *pipeline) nextOps(l *lane) []*op {
+	if l != &p.queue {
+		return l.ops
+	}
+	n := len(l.ops)
+	if n > 0 && l.ops[0].queues() && p.batchLen() == 0 {
+		for n = 1; n < len(l.ops) && l.ops[n].sharesTag(l.ops[0]); {
+			n++
+		}
+	}
+	p.sight.next = n
+	return l.ops[:n]
+}
+
+// windowFull reports whether enough commands have been added for now. A blind connection adds
+// a second window behind the calls in flight, for the next probe to fence, and none during that probe.
+func (p *pipeline) windowFull() bool {
+	if p.sight.blind.Load() && p.inFlight > 0 {
+		return p.probe.stage != idle || p.ops.Len() >= 2*window
+	}
+	return p.ops.Len() >= window
+}

@@ -1,0 +1,229 @@
+package conn
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const maxLabel = 1024
+
+// A client asks for other service by ending its name with these words, after colons.
+const (
+	// unorderedName lets its commands on different tags overtake each other.
+	unorderedName = "unordered"
+	// impatientName has its reads fail as soon as its writes would.
+	impatientName = "impatient"
+)
+
+func wishesOf(name string) (unordered, impatient bool) {
+	for _, word := range slices.Backward(strings.Split(name, ":")) {
+		if word != unorderedName && word != impatientName {
+			break
+		}
+		unordered, impatient = unordered || word == unorderedName, impatient || word == impatientName
+	}
+	return unordered, impatient
+}
+
+// labels are what CLIENT LIST shows of a client. Each change makes a copy, so that any goroutine may read them.
+type labels struct {
+	name, library, version string
+	db                     command.DB
+	opened                 time.Duration
+}
+
+func (c *session) relabel(change func(*labels)) {
+	l := *c.pipe.labels.Load()
+	change(&l)
+	c.pipe.labels.Store(&l)
+}
+
+func (c *session) setName(name []byte) error {
+	err := checkLabel("Client names", name)
+	if err == nil {
+		c.relabel(func(l *labels) { l.name = string(name) })
+		c.optedOut, c.impatient = wishesOf(string(name))
+	}
+	return err
+}
+
+func checkLabel(what string, value []byte) error {
+	if slices.ContainsFunc(value, func(b byte) bool { return b < '!' || b > '~' }) {
+		return command.Errorf("%s cannot contain spaces, newlines or special characters.", what)
+	}
+	if len(value) > maxLabel {
+		return command.Errorf("%s cannot exceed %d bytes.", what, maxLabel)
+	}
+	return nil
+}
+
+func (c *session) auth(args command.Args) ([]byte, error) {
+	user := []byte("default")
+	switch {
+	case len(args) > 3:
+		return nil, command.ErrSyntax
+	case len(args) == 3:
+		user = args[1]
+	case !c.shared.NeedsPassword:
+		return nil, command.Errorf("AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+	}
+	if !c.logIn(args, user, args[len(args)-1]) {
+		return nil, nil
+	}
+	return okReply, nil
+}
+
+func (c *session) hello(args command.Args) ([]byte, error) {
+	proto := c.proto
+	if len(args) > 1 {
+		n, ok := resp.ParseInt(args[1])
+		if !ok {
+			return nil, command.Errorf("Protocol version is not an integer or out of range")
+		}
+		if n != 2 && n != 3 {
+			return nil, resp.Error("NOPROTO unsupported protocol version")
+		}
+		proto = resp.Proto(n)
+	}
+	var login, name command.Args
+	for rest := args[min(len(args), 2):]; len(rest) > 0; {
+		switch {
+		case command.Is(rest[0], "auth") && len(rest) >= 3:
+			login, rest = rest[1:3], rest[3:]
+		case command.Is(rest[0], "setname") && len(rest) >= 2:
+			name, rest = rest[1:2], rest[2:]
+		default:
+			return nil, command.Errorf("Syntax error in HELLO option '%.128s'", rest[0])
+		}
+	}
+	if login != nil && !c.logIn(args, login[0], login[1]) {
+		return nil, nil
+	}
+	if !c.trusted {
+		return nil, resp.Error("NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> AUTH <user> <pass> option can be used to authenticate the client and select the RESP protocol version at the same time")
+	}
+	if name != nil {
+		if err := c.setName(name[0]); err != nil {
+			return nil, err
+		}
+	}
+	if c.proto = proto; proto == resp.RESP2 {
+		c.movable = false
+	}
+	out := appendBulks(proto.AppendMap(nil, 7), "server", "redis", "version", redisVersion, "proto")
+	out = resp.AppendInt(appendBulks(resp.AppendInt(out, int64(proto)), "id"), c.pipe.id)
+	return resp.AppendArray(appendBulks(out, "mode", "standalone", "role", "master", "modules"), 0), nil
+}
+
+func appendBulks(dst []byte, texts ...string) []byte {
+	for _, text := range texts {
+		dst = resp.AppendBulk(dst, text)
+	}
+	return dst
+}
+
+func (c *session) reset(command.Args) ([]byte, error) {
+	c.endTransaction()
+	c.setDB(0)
+	c.movable = false
+	if c.trusted {
+		c.greeted = c.pipe.now
+	}
+	c.proto, c.trusted = resp.RESP2, !c.shared.NeedsPassword
+	return resp.AppendSimple(nil, "RESET"), c.setName(nil)
+}
+
+func (c *session) quit(command.Args) ([]byte, error) {
+	c.quitting = true
+	return okReply, nil
+}
+
+// clientArity is the number of words in each subcommand, as in command.Spec.
+var clientArity = map[string]int{
+	"id": 2, "getname": 2, "setname": 3, "setinfo": 4, "info": 2, "list": -2,
+	"tracking": -3, "caching": 3, "maint_notifications": -3,
+}
+
+func (c *session) client(args command.Args) ([]byte, error) {
+	if command.Is(args[1], "caching") {
+		// The cached read follows in a transaction, which would otherwise succeed and never be invalidated.
+		c.tx.doomed = true
+	}
+	sub, err := command.Subcommand(args, clientArity)
+	switch sub {
+	case "id":
+		return resp.AppendInt(nil, c.pipe.id), nil
+	case "getname":
+		if name := c.pipe.labels.Load().name; name != "" {
+			return resp.AppendBulk(nil, name), nil
+		}
+		return c.proto.AppendNil(nil), nil
+	case "setname":
+		return okReply, c.setName(args[2])
+	case "setinfo":
+		set := func(l *labels) { l.library = string(args[3]) }
+		if command.Is(args[2], "lib-ver") {
+			set = func(l *labels) { l.version = string(args[3]) }
+		} else if !command.Is(args[2], "lib-name") {
+			return nil, command.Errorf("Unrecognized option '%.128s'", args[2])
+		}
+		if err = checkLabel(string(args[2]), args[3]); err == nil {
+			c.relabel(set)
+		}
+		return okReply, err
+	case "info":
+		return c.proto.AppendVerbatim(nil, describeClient(c.pipe, c.pipe.now)), nil
+	case "list":
+		if len(args) > 2 {
+			return nil, command.Errorf("CLIENT LIST takes no filters in spotkv")
+		}
+		s, proto := c.shared, c.proto
+		return c.aside(args, func() ([]byte, error) { return proto.AppendVerbatim(nil, s.listClients()), nil })
+	case "tracking":
+		// OPTIN tracks nothing until CLIENT CACHING, so accepting it promises nothing.
+		if (len(args) == 3 && command.Is(args[2], "off")) || (len(args) == 4 && command.Is(args[2], "on") && command.Is(args[3], "optin")) {
+			return okReply, nil
+		}
+		return nil, errNoCaching
+	case "caching":
+		return nil, errNoCaching
+	case "maint_notifications":
+		on := command.Is(args[2], "on")
+		if !on && !command.Is(args[2], "off") {
+			return nil, command.ErrSyntax
+		}
+		if on && (c.shared.Successor == "" || c.proto != resp.RESP3) {
+			return nil, command.Errorf("maintenance notifications need RESP3 and a gateway with --successor")
+		}
+		c.movable = on
+		return okReply, nil
+	}
+	return nil, err
+}
+
+const errNoCaching resp.Error = "ERR spotkv does not support client-side caching"
+
+// listClients lets new clients in meanwhile. One runs at a time, since each takes much memory.
+func (s *Shared) listClients() string {
+	s.listing.Lock()
+	defer s.listing.Unlock()
+	var lines []string
+	now := s.Mono()
+	for _, c := range s.Conns() {
+		lines = append(lines, describeClient(&c.pipe, now))
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "")
+}
+
+func describeClient(p *pipeline, now time.Duration) string {
+	l := p.labels.Load()
+	remote, local := p.host.Addresses()
+	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=%d user=default lib-name=%s lib-ver=%s\n",
+		p.id, remote, local, l.name, (now-l.opened)/time.Second, l.db, l.library, l.version)
+}

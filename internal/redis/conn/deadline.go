@@ -1,0 +1,108 @@
+package conn
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// Ordered commands take turns, and each has a hold from its turn, so that no pipeline is too long. But if each of
+// several waited for a shard that is away, the client would time out and send them all again, also those that were served.
+// So once one has failed after a long wait, those that were queued behind it have only the rest of their holds, counted from when they came.
+// The same holds behind one that was served after a stall, for as long as that can keep the client from timing out.
+
+// firstGrace is what such a command has in any case, so that a shard that serves can answer. It halves at each further failure.
+const firstGrace, leastGrace = 250 * time.Millisecond, firstGrace / 4
+
+// stallTime is how long a call may take without leaving the next too little of a client's patience for a whole hold.
+const stallTime = 400 * time.Millisecond
+
+// haste is what shortens a connection's holds. Its times may be zero.
+type haste struct {
+	// at is when the last such failure was.
+	at    time.Duration
+	grace time.Duration
+	// slow is when a call last ended that took stallTime, and stall is the same if it was an exception.
+	slow, stall time.Duration
+	// writing means that a write has come since no command was unanswered. If a read then outlasted its client, that write would be sent again.
+	writing bool
+}
+
+func (s *Shared) holdOf(write bool) time.Duration {
+	if write {
+		return s.WriteHold
+	}
+	return s.Hold
+}
+
+func (p *pipeline) holdOf(write bool) time.Duration { return p.shared.holdOf(write || p.haste.writing) }
+
+func (h haste) concerns(o *op) bool { return o.queued < h.at }
+
+func (h haste) behindStall(o *op) bool { return o.queued < h.stall }
+
+// noteFailure takes in that a lane's call or batch has failed a command.
+func (p *pipeline) noteFailure(l *lane) {
+	switch took, h := p.now-l.sentAt, p.haste; {
+	case h.concerns(l.ops[0]) && took >= h.grace/2:
+		p.haste.grace = max(h.grace/2, leastGrace)
+	case took >= p.holdOf(l.write)/2:
+		p.haste.at, p.haste.grace = p.now, firstGrace
+	}
+}
+
+// noteTime takes in how long a lane's call or batch took. Large ones, and those of a connection whose calls
+// are often slow, are no stalls: the next may need as long, and would fail for no fault. More stalls in one pipeline do not make them often,
+// but a second slow call that may have gone through a whole collection does.
+func (p *pipeline) noteTime(l *lane, took time.Duration) {
+	if took < stallTime {
+		return
+	}
+	h, size, bulk := &p.haste, 0, false
+	for _, o := range l.ops[:l.sent] {
+		size, bulk = size+len(o.body), bulk || command.IsBulk(o.command)
+	}
+	exception := size <= lightBytes && (h.slow == 0 || l.sentAt-h.slow > p.shared.WriteHold)
+	switch h.slow = l.sentAt + took; {
+	case exception:
+		h.stall = h.slow
+	case size > lightBytes || bulk || !h.behindStall(l.ops[0]):
+		h.stall = 0
+	}
+}
+
+// noteWait takes in that a command has waited for fences since some time.
+func (p *pipeline) noteWait(since time.Duration) {
+	if p.now-since >= stallTime {
+		p.haste.stall = p.now
+	}
+}
+
+// deadline returns when a command is to be answered, if it is sent now in a call that may write.
+func (p *pipeline) deadline(o *op, write bool) time.Duration {
+	hold := p.holdOf(write)
+	own, at := o.queued+hold, p.now+hold
+	switch {
+	case p.waits(o):
+		at = min(at, p.now+max(p.timeToWait(), leastRest))
+	case p.haste.concerns(o):
+		at = max(own, p.now+p.haste.grace)
+	case p.haste.behindStall(o) && p.now < own+firstGrace:
+		at = max(own, p.now+firstGrace)
+	}
+	// UNKNOWN must not come before a write's deadline, also from a gateway that stops.
+	if stop := time.Duration(p.shared.failsAt.Load()); stop != 0 && write {
+		at = min(at, max(stop-firstGrace, p.now+time.Millisecond))
+	}
+	return at
+}
+
+// within and waited return the router.Call's for a command.
+func (p *pipeline) within(o *op, write bool) time.Duration { return p.deadline(o, write) - p.now }
+
+func (p *pipeline) waited(o *op) time.Duration {
+	if o.lone || p.waits(o) {
+		return 0
+	}
+	return p.now - o.queued
+}

@@ -1,0 +1,172 @@
+package conn
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// redisVersion is what libraries read to decide which options they may send.
+// Valkey reports the same.
+const redisVersion = "7.2.4"
+
+func (c *session) info(args command.Args) ([]byte, error) {
+	s, proto := c.shared, c.proto
+	sections := [][]any{
+		{"Server", "redis_version", redisVersion, "server_name", "spotkv", "redis_mode", "standalone",
+			"process_id", s.PID, "tcp_port", s.Port, "uptime_in_seconds", int64((c.pipe.now - s.started.Mono).Seconds()), "shards", s.owners.Len(),
+			"cluster_format", s.Backend.Format()},
+		{"Clients", "connected_clients", s.open.Load(), "maxclients", s.MaxClients},
+		{"Memory", "mem_clients_normal", s.held.Load(), "maxmemory_policy", "noeviction"},
+		{"Persistence", "loading", 0},
+		{"Stats", "total_connections_received", s.accepted.Load(), "total_commands_processed", s.commands.Load(),
+			"notapplied_replies", s.failures[0].Load(), "unknown_replies", s.failures[1].Load()},
+		{"Replication", "role", "master"},
+		{"Cluster", "cluster_enabled", 0},
+	}
+	// Clients send a plain INFO as they connect, which must not depend on every shard.
+	if !slices.ContainsFunc(args[1:], func(arg []byte) bool { return command.Is(arg, "keyspace") }) {
+		return infoReply(proto, args, sections), nil
+	}
+	return c.visit(reading, args, func(k command.Keyspace) ([]byte, error) {
+		section, err := s.keyspaceSection(k)
+		if err != nil {
+			return nil, err
+		}
+		return infoReply(proto, args, append(sections, section)), nil
+	})
+}
+
+// infoReply has those of some sections that an INFO asks for.
+func infoReply(proto resp.Proto, args command.Args, sections [][]any) []byte {
+	var texts []string
+	for _, section := range sections {
+		title := fmt.Sprint(section[0])
+		if len(args) > 1 && !slices.ContainsFunc(args[1:], func(arg []byte) bool {
+			return command.Is(arg, strings.ToLower(title)) || command.Is(arg, "all") || command.Is(arg, "default") || command.Is(arg, "everything")
+		}) {
+			continue
+		}
+		text := "# " + title + "\r\n"
+		for pair := range slices.Chunk(section[1:], 2) {
+			text += fmt.Sprintf("%v:%v\r\n", pair...)
+		}
+		texts = append(texts, text)
+	}
+	return proto.AppendVerbatim(nil, strings.Join(texts, "\r\n"))
+}
+
+func (c *session) config(args command.Args) ([]byte, error) {
+	if _, err := command.Subcommand(args, map[string]int{"get": -3}); err != nil {
+		return nil, err
+	}
+	var found []string
+	for _, setting := range [][2]string{
+		{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", fmt.Sprint(command.Databases)},
+		{"maxclients", fmt.Sprint(c.shared.MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
+		{"notify-keyspace-events", ""}, {"proto-max-bulk-len", fmt.Sprint(command.MaxValueBytes)}, {"save", ""}, {"timeout", "0"},
+		{"slowlog-log-slower-than", fmt.Sprint(c.shared.SlowlogOver.Microseconds())}, {"slowlog-max-len", fmt.Sprint(slowlogEntries)},
+	} {
+		if slices.ContainsFunc(args[2:], func(pattern []byte) bool { return command.Match(bytes.ToLower(pattern), []byte(setting[0])) }) {
+			found = append(found, setting[:]...)
+		}
+	}
+	return appendBulks(c.proto.AppendMap(nil, len(found)/2), found...), nil
+}
+
+func (c *session) cluster(command.Args) ([]byte, error) {
+	return nil, command.Errorf("This instance has cluster support disabled")
+}
+
+// describe is COMMAND.
+func (c *session) describe(args command.Args) ([]byte, error) {
+	if len(args) == 1 {
+		args = command.Words("command", "info")
+	}
+	sub, err := command.Subcommand(args, map[string]int{"count": 2, "list": 2, "info": -2, "docs": -2, "getkeys": -3})
+	if err != nil {
+		return nil, err
+	}
+	specs := command.All()
+	if len(args) > 2 {
+		specs = specs[:0]
+		for _, name := range args[2:] {
+			specs = append(specs, command.Lookup(name))
+		}
+	}
+	out := resp.AppendArray(nil, len(specs))
+	switch sub {
+	case "count":
+		return resp.AppendInt(nil, int64(len(specs))), nil
+	case "getkeys":
+		return keysOf(args[2:])
+	case "list":
+		for _, spec := range specs {
+			out = resp.AppendBulk(out, spec.Name)
+		}
+	case "info":
+		for _, spec := range specs {
+			out = appendCommandInfo(out, c.proto, spec)
+		}
+	case "docs":
+		specs = slices.DeleteFunc(specs, func(spec *command.Spec) bool { return spec == nil })
+		out = c.proto.AppendMap(nil, len(specs))
+		for _, spec := range specs {
+			out = appendBulks(c.proto.AppendMap(resp.AppendBulk(out, spec.Name), 2), "summary", spec.Summary, "group", spec.Group)
+		}
+	}
+	return out, nil
+}
+
+func appendCommandInfo(out []byte, proto resp.Proto, spec *command.Spec) []byte {
+	if spec == nil {
+		return proto.AppendNil(out)
+	}
+	var flags []string
+	if spec.Has(command.Write) {
+		flags = append(flags, "write")
+	} else if spec.OnShard() && (spec.Keys.First > 0 || spec.Has(command.Script)) {
+		flags = append(flags, "readonly")
+	}
+	keys := spec.Keys
+	if keys.Count > 0 && keys.First > keys.Count {
+		keys = command.KeyRange{} // none has a fixed place
+	}
+	if spec.Has(command.Script) || spec.Keys.Count > 0 {
+		flags = append(flags, "movablekeys")
+	}
+	out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(out, 10), spec.Name), int64(spec.Arity))
+	out = proto.AppendSet(out, len(flags))
+	for _, flag := range flags {
+		out = resp.AppendSimple(out, flag)
+	}
+	for _, n := range []int{keys.First, keys.Last, keys.Step} {
+		out = resp.AppendInt(out, int64(n))
+	}
+	for range 4 { // ACL categories, tips, key specifications and subcommands
+		out = proto.AppendSet(out, 0)
+	}
+	return out
+}
+
+func keysOf(args command.Args) ([]byte, error) {
+	spec, err := command.Find(args)
+	if spec == nil {
+		return nil, command.Errorf("Invalid command specified")
+	} else if err != nil {
+		return nil, command.Errorf("Invalid number of arguments specified for command")
+	}
+	run, step := spec.KeysIn(args)
+	if len(run) == 0 && !spec.Has(command.Script) {
+		return nil, command.Errorf("The command has no key arguments")
+	}
+	var keys command.Args
+	for chunk := range slices.Chunk(run, step) {
+		keys = append(keys, chunk[0])
+	}
+	return resp.AppendCommand(nil, keys...), nil
+}

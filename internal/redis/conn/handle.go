@@ -1,0 +1,154 @@
+package conn
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const errNoAuth resp.Error = "NOAUTH Authentication required."
+
+var okReply = []byte(resp.OK)
+
+// handler answers a command at the gateway. It returns no reply if it has queued one, or has put the command off.
+type handler func(*session, command.Args) ([]byte, error)
+
+var handlers = map[string]handler{
+	"hello": (*session).hello, "auth": (*session).auth, "client": (*session).client,
+	"reset": (*session).reset, "quit": (*session).quit,
+	"multi": (*session).multi, "exec": (*session).exec, "discard": (*session).discard,
+	"watch": (*session).watch, "unwatch": (*session).unwatch,
+	"scan": (*session).scan, "keys": (*session).keys, "dbsize": (*session).dbsize,
+	"randomkey": (*session).randomKey, "select": (*session).selectDB,
+	"flushdb": flush(command.Keyspace.FlushDB), "flushall": flush(command.Keyspace.Flush),
+	"info": (*session).info, "command": (*session).describe, "config": (*session).config,
+	"cluster": (*session).cluster, "script": (*session).script, "slowlog": (*session).slowlog,
+	"hotspots": (*session).hotspots,
+}
+
+var (
+	beforeAuth = []string{"auth", "hello", "quit", "reset"}
+	notQueued  = []string{"exec", "discard", "quit", "reset"}
+)
+
+func (c *session) handle(args command.Args) {
+	spec, err := command.Find(args)
+	c.begin(spec)
+	switch {
+	case spec == nil && (command.Is(args[0], "post") || command.Is(args[0], "host:")):
+		// A web page can make a browser send commands to loopback, inside an HTTP request.
+		c.quitting = true
+	case err != nil:
+	case !c.trusted && !slices.Contains(beforeAuth, spec.Name):
+		err = errNoAuth
+	case c.revoked() && !slices.Contains(beforeAuth, spec.Name):
+		err, c.quitting = errRevoked, true
+	case c.tx.unselected && spec.UsesDatabase():
+		err = errUnselected
+	case spec.Has(command.Guarded) && !c.shared.AllowFlush:
+		err = command.Errorf("%s is turned off; start the gateway with --allow-flush", strings.ToUpper(spec.Name))
+	case spec.Has(command.Script):
+		err = c.routeScript(args, args)
+	case spec.Has(command.Wraps):
+		err = c.routeOnce(spec, args)
+	default:
+		err = c.route(spec, args)
+	}
+	c.conclude(args, nil, err)
+}
+
+// conclude answers the command in hand, unless there is neither a reply nor an error.
+func (c *session) conclude(args command.Args, reply []byte, err error) {
+	if err != nil {
+		c.refuse(err, args, true)
+	} else if reply != nil {
+		c.reply(reply)
+	}
+}
+
+// begin counts a command, which is nil if unknown, and has the ops that follow counted under it.
+func (c *session) begin(spec *command.Spec) {
+	if c.command = 0; spec != nil {
+		c.command = spec.Number
+	}
+	c.shared.counts.calls[c.pipe.id%countStripes][c.command].Add(1)
+}
+
+func (c *session) route(spec *command.Spec, args command.Args) error {
+	if spec.Name != "watch" && spec.Name != "ping" {
+		clear(c.tx.failedWatch[:]) // what it reads would not be guarded by a later WATCH
+	}
+	if c.tx.open && !slices.Contains(notQueued, spec.Name) {
+		return c.queue(spec, args)
+	}
+	if spec.OnShard() && (spec.Keys.First > 0 || spec.Has(command.Script)) {
+		return c.forward(spec, args)
+	}
+	own, ok := handlers[spec.Name]
+	if !ok {
+		c.reply(command.Answer(spec, args, c.proto, c.shared.Now().Wall))
+		return nil
+	}
+	reply, err := own(c, args)
+	if err == nil && reply != nil {
+		c.reply(reply)
+	}
+	return err
+}
+
+func (c *session) reply(reply []byte) { c.add(op{reply: reply}, nil) }
+
+// refuse answers the command last read with an error. Clients send on without
+// waiting, or ignore the reply, so whatever relied on that command is refused too.
+// Args are its words, or unless whole, the first of them.
+func (c *session) refuse(err error, args command.Args, whole bool) {
+	name, o := c.reader.Name(), c.failedWrite(err, args, whole)
+	if c.tx.open || command.Is(name, "watch") {
+		c.tx.doomed = true
+		clear(c.tx.failedWatch[:])
+	}
+	if command.Is(name, "select") {
+		c.tx.unselected = true
+	}
+	if c.tx.open && command.Is(name, "exec") {
+		c.endTransaction()
+		err = resp.Error("EXECABORT Transaction discarded because of: " + strings.TrimPrefix(err.Error(), "ERR "))
+	}
+	o.refusal = err
+	c.add(o, nil)
+}
+
+// failedWrite returns an op with the tags that a refused command was to write, unless it is refused for a mistake of the client's.
+func (c *session) failedWrite(err error, args command.Args, whole bool) op {
+	spec := command.Lookup(c.reader.Name())
+	coded, _ := errors.AsType[resp.Error](err)
+	switch mistake := coded != "" && !strings.HasPrefix(string(coded), notApplied) && !strings.HasPrefix(string(coded), unknown); {
+	case mistake || spec == nil || (!spec.Has(command.Write) && !c.tx.open):
+		return op{}
+	case c.tx.open:
+	case (whole && spec.OnShard()) || (len(args) > 1 && spec.Keys == command.KeyRange{First: 1, Last: 1, Step: 1}):
+		var on tags
+		on.add(spec, args)
+		return op{write: true, hash: on.first(), others: on.others}
+	}
+	return op{write: true, hash: anyTag}
+}
+
+// forward queues a command for the shards of its keys.
+func (c *session) forward(spec *command.Spec, args command.Args) error {
+	var on tags
+	on.add(spec, args)
+	c.submit(op{hash: on.first(), others: on.others, write: spec.Has(command.Write)}, args, nil)
+	return nil
+}
+
+// submit is enqueue for an op that has yet to get its body.
+func (c *session) submit(o op, args command.Args, then func()) {
+	args = c.tx.db.In(args)
+	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), c.proto, command.Prefix)
+	o.body, o.proto, o.ordered, o.patient = command.Append(body, args...), c.proto, c.ordered(), !o.write
+	c.enqueue(o, then)
+}

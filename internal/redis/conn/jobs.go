@@ -1,0 +1,89 @@
+package conn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// A command that takes many calls, or waits for something else, is a job. That runs outside the connection's turns, once the
+// earlier commands are answered, and no later one is taken meanwhile. To the pipeline it is an op like any other, but for having no reply.
+
+// noKeys is the tag of a job that names no key, and changes none.
+const noKeys = 1
+
+// job is an op's work and its outcome.
+type job struct {
+	// run must touch nothing of the connection. Within is what a write would have left of its hold.
+	run   func(call Caller, within time.Duration) ([]byte, error)
+	reply []byte
+	err   error
+}
+
+// work runs a job as an op, and then a function with its outcome.
+func (c *session) work(o op, run func(Caller, time.Duration) ([]byte, error), then func([]byte, error)) {
+	j := &job{run: run}
+	o.job, o.ordered = j, true
+	c.count()
+	c.await(c.pipe.settled, func() { c.enqueue(o, func() { then(j.reply, j.err) }) })
+}
+
+// answerBy is for a handler whose reply a job works out.
+func (c *session) answerBy(o op, args command.Args, run func(Caller, time.Duration) ([]byte, error)) ([]byte, error) {
+	c.work(o, run, func(reply []byte, err error) {
+		if err != nil && !o.write && o.patient {
+			err = readFailure(err)
+		}
+		c.conclude(args, reply, err)
+	})
+	return nil, nil
+}
+
+// aside is answerBy for a job that makes no call.
+func (c *session) aside(args command.Args, run func() ([]byte, error)) ([]byte, error) {
+	return c.answerBy(op{hash: noKeys}, args, func(Caller, time.Duration) ([]byte, error) { return run() })
+}
+
+func (p *pipeline) startJob(o *op) {
+	l, j, within := &p.queue, o.job, p.within(o, true)
+	l.sent, l.write, l.sentAt = 1, o.write, p.now
+	p.inFlight++
+	p.host.Work(func(call Caller) {
+		reply, err := j.run(call, within)
+		p.host.Post(func() {
+			if err != nil && p.withholds(l, err) {
+				return
+			}
+			j.reply, j.err = reply, err
+			o.unserved = err != nil
+			p.answer(o, []byte{})
+			p.endCall(l)
+		})
+	})
+}
+
+// call submits one of a job's calls.
+func (p *pipeline) call(call router.Call) {
+	done := call.Done
+	if p.recheck(); p.over || (call.Write && p.hungUp) {
+		done(router.Result{Err: errLeft})
+		return
+	}
+	call.Done = func(result router.Result) {
+		p.host.Post(func() { p.outside = slices.DeleteFunc(p.outside, func(c *router.Call) bool { return c == &call }) })
+		done(result)
+	}
+	call.Ticket, p.outside = new(router.Ticket), append(p.outside, &call)
+	p.shared.Backend.Submit(call)
+}
+
+// giveUpCalls gives up a job's writes that are in flight, and perhaps its reads.
+func (p *pipeline) giveUpCalls(reads bool) {
+	for _, call := range p.outside {
+		if call.Write || reads {
+			p.shared.Backend.GiveUp(call.Ticket)
+		}
+	}
+}

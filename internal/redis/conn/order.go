@@ -1,0 +1,125 @@
+package conn
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/txn"
+)
+
+// A connection's commands take effect in the order sent because they pass through one lane, its queue.
+// Commands on one tag leave it as a plain call. Any others leave as a batch, which the coordinator
+// carries out in a few rounds however long it is. journal/one-redis.md has the options and figures.
+
+const (
+	// batchBytes bounds the commands of a batch, unless it has only one.
+	batchBytes = 4 << 20
+	// batchGrace is how long a batch may go on after its client has closed its end. One that
+	// only ended its input, as `nc -N` does, is then still served.
+	batchGrace = 100 * time.Millisecond
+)
+
+// ordered reports whether the connection's next command must take effect after all before it.
+func (c *session) ordered() bool { return !c.optedOut && !c.shared.Unordered }
+
+// spread moves the commands at the front of the queue that need no order to the lanes of their tags.
+func (p *pipeline) spread() {
+	n := 0
+	for ; n < len(p.queue.ops) && !p.queue.ops[n].queues(); n++ {
+		p.join(p.laneOf(p.queue.ops[n].hash), p.queue.ops[n])
+	}
+	p.queue.ops = slices.Delete(p.queue.ops, 0, n)
+}
+
+// batchLen returns how many of the queue's commands go to the coordinator, or zero if the first goes as a plain call.
+//
+// A batch saves its connection time, but costs the cluster several times what plain calls do. Where many connections
+// pipeline, their plain calls keep the cluster busy anyway, so only a queue that is longer than their number is batched.
+// Nor is one while memory is short, since its replies are of unknown size.
+func (p *pipeline) batchLen() int {
+	ops := p.queue.ops
+	first := ops[0]
+	if first.job != nil {
+		return 0
+	}
+	if slices.ContainsFunc(ops[1:min(len(ops), runOps)], func(o *op) bool { return first.others != nil || !o.sharesTag(first) }) {
+		p.setPipelining(true)
+		if !first.large && int64(len(ops)) > p.shared.pipelining.Load() && p.shared.finishes(lightBytes) {
+			return len(ops)
+		}
+	}
+	return min(len(first.others), 1)
+}
+
+func (p *pipeline) setPipelining(is bool) {
+	if is && !p.pipelining {
+		p.shared.pipelining.Add(1)
+	} else if p.pipelining && !is {
+		p.shared.pipelining.Add(-1)
+	}
+	p.pipelining = is
+}
+
+// startBatch hands some of the queue to the coordinator, which answers as many of those as suits it.
+func (p *pipeline) startBatch(n int) {
+	l, size := &p.queue, 0
+	requests := make([]txn.Request, 0, n)
+	l.write, l.sentAt = false, p.now
+	for _, o := range l.ops[:n] {
+		if size += len(o.body); len(requests) > 0 && size > batchBytes {
+			break
+		}
+		u := command.Unpack(o.body)
+		requests = append(requests, txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Waited: p.waited(o)})
+		l.write = l.write || o.write
+	}
+	for i := range requests {
+		requests[i].Within = p.within(l.ops[i], l.write)
+	}
+	if p.stream == nil {
+		p.stream = p.shared.coordinator.NewStream()
+	}
+	l.sent, p.batched = len(requests), true
+	p.inFlight++
+	p.shared.calls.Add(int64(l.sent))
+	p.stream.Run(requests, func(results []txn.Result) { p.host.Post(func() { p.finishBatch(results) }) })
+}
+
+// finishBatch takes in the results of the first commands of a batch.
+func (p *pipeline) finishBatch(results []txn.Result) {
+	l := &p.queue
+	p.shared.calls.Add(int64(-l.sent))
+	if p.batched, p.giveUpAt = false, 0; results[0].Err != nil && p.withholds(l, results[0].Err) {
+		return
+	}
+	if slices.ContainsFunc(results, func(r txn.Result) bool { return r.Err != nil }) {
+		p.noteFailure(l)
+	}
+	for i, result := range results {
+		p.takeResult(l.ops[i], result)
+	}
+	p.endCall(l)
+}
+
+func (p *pipeline) takeResult(o *op, result txn.Result) {
+	size, err := len(result.Reply), result.Err
+	switch {
+	case err != nil || !p.shared.pressed():
+	case size > opBytes && !o.write && !p.shared.finishes(p.held+size):
+		err = errOverloaded
+	case size > opBytes && !p.shared.finishes(0):
+		err = errReplyDropped
+	case size <= command.PrefixReplyBytes:
+		result.Reply = bytes.Clone(result.Reply) // or it would pin its whole frame
+	}
+	switch {
+	case err == nil:
+		p.answer(o, result.Reply)
+	case o.write:
+		p.refuse(o, err)
+	default:
+		p.refuse(o, readFailure(err))
+	}
+}

@@ -1,0 +1,116 @@
+package conn
+
+import (
+	"slices"
+	"time"
+)
+
+// A probe waits for a sign that a blind connection's client is there. As a rule that is a reply which has drawn no reset, and
+// the end of the latest is kept back for this. Without one, it is more input than a closed socket could have held.
+// Without memory for that, one command goes alone, and its reply is the next probe. If another connection may have used that
+// one's tags meanwhile, it waits for room instead: see reserve.go.
+
+const (
+	// senderBytes is more than a kernel keeps of what a process has written to a socket, by default.
+	senderBytes = 5 << 20
+	// probeStep is how often a probe looks.
+	probeStep = 100 * time.Microsecond
+	// probeSteps bounds a probe that has no reply to send, on a link too slow to bring senderBytes. Unlike time, steps do not pass during a stall.
+	probeSteps = 2000
+	// keptBytes are those of the shortest reply. Each can be a probe, and not every probe leads to another reply.
+	keptBytes = 3
+)
+
+type probeStage uint8
+
+const (
+	idle probeStage = iota
+	awaitingDelivery
+	awaitingInput
+	awaitingRoom
+)
+
+type probe struct {
+	stage probeStage
+	// fence is on the writes that it is for. If that has been lifted, they wait for another.
+	fence      *fence
+	began, due time.Duration
+	// sent is when its replies were last seen unwritten.
+	sent time.Duration
+	// enough is the place in the input that is a sign.
+	enough     uint64
+	steps      int
+	firstMayGo bool
+}
+
+func (p *pipeline) startProbe() {
+	p.inFlight++
+	p.probe = probe{stage: awaitingDelivery, fence: p.fence, began: p.now, due: p.now + probeStep, sent: p.now}
+	// Replies that the writer has already taken may have been read, with a close just after.
+	if p.sight.keep = max(min(p.sight.keep, len(p.out)-1), 0); len(p.out) == 0 {
+		p.probe.stage, p.probe.enough, p.probe.firstMayGo = awaitingInput, p.host.Traffic().Received+senderBytes, p.mayGoUnseen(p.ops.Front())
+	}
+}
+
+// keptBack returns how much of the output the writer must leave for now. A connection that
+// has a place in the reserve may go blind again before there is room in that for another probe.
+func (p *pipeline) keptBack() int {
+	if p.hungUp || p.ended || (!p.sight.blind.Load() && !p.in.place.taken) {
+		return 0
+	}
+	return min(p.sight.keep, len(p.out))
+}
+
+// mayGoUnseen reports whether a command that is fenced would do no harm even if its client had closed.
+func (p *pipeline) mayGoUnseen(o *op) bool {
+	used := func(tag uint64) bool { return p.shared.uses.byOthers(tag, p.id, p.sight.unseenSince) }
+	return !o.write || (o.hash != anyTag && !used(anyTag) && !used(o.hash) && !slices.ContainsFunc(o.others, used))
+}
+
+// stepProbe looks for the sign, and starts the calls that waited for it. They start before the probe ends, which would lift the fence.
+func (p *pipeline) stepProbe() {
+	b, t := &p.probe, p.host.Traffic()
+	if b.due = p.now + probeStep; t.Closed && !p.hungUp {
+		p.hangUp()
+	}
+	switch {
+	case p.hungUp:
+	case b.stage == awaitingRoom:
+		if !p.seekRoom() {
+			return
+		}
+	case p.fence != b.fence:
+	case p.hasSign(t):
+		p.sight.unseenSince = b.began
+		p.startCalls(false)
+	case b.stage == awaitingDelivery || t.Unread == 0 || p.roomAhead():
+		return
+	case b.firstMayGo:
+		p.startCalls(true)
+	default:
+		p.liftFence() // since a connection that has a place may wait for it
+		b.stage, b.began, b.due = awaitingRoom, p.now, p.now
+		return
+	}
+	p.in.place.wanted = p.in.place.wanted && b.stage == awaitingRoom
+	p.probe = probe{}
+	p.noteEnd()
+	p.send()
+	p.in.place.wanted = p.in.place.wanted && p.probe.stage != idle
+	p.leavePlace()
+}
+
+// hasSign reports whether a close from before the probe would have shown by now. A client's kernel answers replies with
+// a reset if it has closed the connection, and one that leaves replies unread resets it as it closes.
+func (p *pipeline) hasSign(t Traffic) bool {
+	b := &p.probe
+	if b.stage == awaitingInput {
+		b.steps++
+		return t.Received >= b.enough || b.steps >= probeSteps
+	}
+	if unwritten := len(p.out)-p.keptBack()+p.writing > 0; unwritten && t.Known && (t.Unacknowledged == 0 || t.WriteBegan == 0) {
+		b.sent = p.now
+		return false
+	}
+	return t.Unacknowledged == 0 || p.now-b.sent > t.patience()
+}

@@ -1,0 +1,108 @@
+package conn
+
+import (
+	"bytes"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/script"
+)
+
+func (s *Shared) rememberScript(sha string, source []byte) {
+	if _, known := s.scripts.Get(sha); !known && len(source) <= script.MaxSourceBytes {
+		s.scripts.Add(sha, bytes.Clone(source), len(source))
+	}
+}
+
+// scriptStore is for stored scripts. Storing one changes no key, so it holds up none if its outcome is unknown.
+func (s *Shared) scriptStore(caller Caller, within time.Duration) command.Keyspace {
+	return s.keyspaceOver(0, func(call router.Call) router.Result {
+		if call.Within = within; call.Write {
+			call.Tag = noKeys
+		}
+		return caller(call)
+	})
+}
+
+// routeScript is route for a command whose words are, or end with, those of an EVAL or EVALSHA. It turns the latter into the former.
+// An unknown script is left for the shard to refuse, so that in a transaction the error comes in its turn.
+func (c *session) routeScript(args, eval command.Args) error {
+	s, spec := c.shared, command.Lookup(eval[0])
+	route := func(source []byte) error {
+		if source != nil {
+			eval[0], eval[1] = []byte(strings.Replace(spec.Name, "sha", "", 1)), source
+		}
+		return c.route(command.Lookup(args[0]), args)
+	}
+	if !strings.HasPrefix(spec.Name, "evalsha") {
+		// Clients that fall back on EVAL do so for each gateway, so it need not be shared.
+		s.rememberScript(script.SHA(eval[1]), eval[1])
+		return route(nil)
+	}
+	sha := strings.ToLower(string(eval[1]))
+	if source, ok := s.scripts.Get(sha); ok {
+		return route(source)
+	}
+	lookUp := func(call Caller, within time.Duration) ([]byte, error) {
+		return s.scriptStore(call, within).Script(sha)
+	}
+	c.work(op{hash: noKeys, patient: !command.Lookup(args[0]).Has(command.Write) && !c.tx.open}, lookUp, func(source []byte, err error) {
+		if err != nil {
+			c.refuse(readFailure(err), args, true)
+			return
+		} else if source != nil {
+			s.rememberScript(sha, source)
+		}
+		c.conclude(args, nil, route(source))
+	})
+	return nil
+}
+
+func (c *session) script(args command.Args) ([]byte, error) {
+	sub, err := command.Subcommand(args, map[string]int{"load": 3, "exists": -3})
+	if err != nil {
+		return nil, err
+	}
+	s := c.shared
+	return c.answerBy(op{hash: noKeys}, args, func(call Caller, within time.Duration) ([]byte, error) {
+		store := s.scriptStore(call, within)
+		if sub == "load" {
+			sha, err := store.LoadScript(args[2])
+			if err == nil {
+				s.rememberScript(sha, args[2])
+			}
+			return resp.AppendBulk(nil, sha), err
+		}
+		out := resp.AppendArray(nil, len(args)-2)
+		for _, name := range args[2:] {
+			exists, err := s.shareScript(store, strings.ToLower(string(name)))
+			if err != nil {
+				return nil, err
+			}
+			out = resp.AppendInt(out, int64(codec.Flag(exists)))
+		}
+		return out, nil
+	})
+}
+
+// shareScript reports whether EVALSHA can run a script. A client that is told so
+// will not load it, and may next reach another gateway. So a script that only
+// this gateway remembers is stored first.
+func (s *Shared) shareScript(store command.Keyspace, sha string) (bool, error) {
+	stored, err := store.Script(sha)
+	if err != nil {
+		return false, readFailure(err)
+	} else if stored != nil {
+		return true, nil
+	}
+	source, remembered := s.scripts.Get(sha)
+	if runs := remembered && script.Check(source) == nil; !runs {
+		return false, nil
+	}
+	_, err = store.LoadScript(source)
+	return err == nil, err
+}

@@ -1,0 +1,134 @@
+package conn
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// briefFence outlasts the fence of a large pipeline that has only just come. An ordered batch is not cut in two for such a wait.
+const briefFence = 5 * probeSlack
+
+var (
+	userLimits     = resp.Limits{Args: command.MaxArgs, Bytes: command.MaxRequestBytes}
+	pressedLimits  = resp.Limits{Args: lightBytes / 16, Bytes: lightBytes}
+	strangerLimits = resp.Limits{Args: 10, Bytes: resp.BufferBytes / 2, Line: resp.BufferBytes / 4}
+)
+
+// session takes a connection's commands one by one, and keeps what they have set.
+type session struct {
+	shared *Shared
+	pipe   *pipeline
+	reader *resp.Reader
+
+	proto               resp.Proto
+	trusted             bool
+	honoured            func() bool   // whether its password is still one, or nil
+	greeted             time.Duration // when the wait for a password began
+	known               atomic.Bool
+	quitting            bool
+	optedOut, impatient bool // by its name
+	// movable means that the client wants to be told of a successor.
+	movable bool
+	tx      transaction
+	queued  hoard // by an open transaction
+
+	// These are of the command in hand. It came at came, and was taken at began.
+	command     uint16
+	words       int
+	came, began time.Duration
+	// counted means that it is in the pipeline's company.
+	counted bool
+	// then, unless it is nil, goes on with it once ready. Until then its words stay, and no other is taken.
+	then        func()
+	ready       func() bool
+	pausedUntil time.Duration
+	// sendAt, unless zero, is how long the commands before it wait with it.
+	sendAt time.Duration
+}
+
+func (c *session) init(s *Shared, p *pipeline, r *resp.Reader) {
+	c.shared, c.pipe, c.reader, c.proto, c.trusted, c.greeted = s, p, r, resp.RESP2, !s.NeedsPassword, p.now
+	p.labels.Store(&labels{opened: p.now})
+}
+
+// limits returns those of the next command. Begun means that much of it has come.
+func (c *session) limits(begun bool) resp.Limits {
+	switch {
+	case !c.trusted:
+		return strangerLimits
+	case c.shared.pressed() && (!begun || !c.shared.finishes(lightBytes)):
+		return pressedLimits
+	}
+	return userLimits
+}
+
+// take handles what the reader has returned.
+func (c *session) take(args command.Args, err error, came time.Duration) {
+	if c.words, c.came, c.began, c.counted = len(args), came, c.pipe.now, false; err == nil {
+		c.handle(args)
+		return
+	}
+	switch c.begin(command.Lookup(c.reader.Name())); {
+	case !errors.Is(err, resp.ErrTooLarge):
+		c.quitting = true
+	case !c.trusted:
+		err = errNoAuth
+	case c.reader.Limits == pressedLimits:
+		err = errOverloaded
+	default:
+		err = command.ErrRequestSize
+	}
+	c.refuse(err, c.reader.Begun(), false)
+}
+
+// await puts off the rest of the command in hand.
+func (c *session) await(ready func() bool, then func()) { c.ready, c.then = ready, then }
+
+// resume goes on with a command that was put off, and reports whether there was one.
+func (c *session) resume() bool {
+	then := c.then
+	if c.then, c.ready, c.pausedUntil, c.sendAt = nil, nil, 0, 0; then != nil {
+		then()
+	}
+	return then != nil
+}
+
+// enqueue gives the pipeline an op for the shards, once the writes that other connections have fenced on its tags
+// so far have ended. A function, if given, runs when every command up to this one is answered.
+func (c *session) enqueue(o op, then func()) {
+	c.count()
+	o.came, o.queued, o.patient = c.came, c.began, o.patient && !c.impatient
+	if lifted := c.pipe.fencesOn(o.hash, o.others); lifted != nil {
+		c.enqueueAfter(lifted, o, then)
+	} else {
+		c.add(o, then)
+	}
+}
+
+func (c *session) enqueueAfter(lifted func() bool, o op, then func()) {
+	if o.ordered {
+		c.sendAt = c.pipe.now + briefFence
+	}
+	c.await(lifted, func() {
+		c.pipe.noteWait(c.began)
+		c.add(o, then)
+	})
+}
+
+func (c *session) add(o op, then func()) {
+	o.command = c.command
+	if c.pipe.add(o); then != nil {
+		c.await(c.pipe.settled, then)
+	}
+}
+
+func (c *session) count() {
+	if !c.counted {
+		c.counted = true
+		c.pipe.company++
+	}
+}

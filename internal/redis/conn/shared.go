@@ -1,0 +1,116 @@
+package conn
+
+import (
+	"cmp"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/script"
+	"github.com/spotkv/spotkv/internal/redis/txn"
+)
+
+// Backend carries calls to shards. It never calls a Done from within these methods, and none of them blocks.
+type Backend interface {
+	txn.Backend
+	// LapseWritesIn keeps leaders from taking any write after some time, which must be over router.AttemptLife.
+	LapseWritesIn(time.Duration)
+	// Format is the highest that a node has reported.
+	Format() cluster.Format
+}
+
+// Process is the driver's side of a whole gateway. It must be safe for concurrent use.
+type Process interface {
+	// Now reads the clocks, and Mono only the monotonic one, which is never zero.
+	Now() cluster.Now
+	Mono() time.Duration
+	// Grant checks a password, and returns a way to ask whether it is still one, or nil.
+	Grant(password []byte) (honoured func() bool)
+	// Observe takes in how long a command for the shards took, from its arrival to its reply.
+	Observe(write bool, took time.Duration)
+	// Shortage says that memory is short. It must not block.
+	Shortage()
+	// Conns, Survey and Hotspots are for jobs, and may wait. Survey runs a function once few others are running, and reports whether it did.
+	Conns() []*Conn
+	Survey(func()) bool
+	Hotspots() (string, error)
+}
+
+// Options are a gateway's, as its driver describes them.
+type Options struct {
+	Backend Backend
+	// Session must be random and new for each gateway.
+	Session                              uint64
+	NeedsPassword, AllowFlush, Unordered bool
+	// Hold and WriteHold are the backend's, as in router.Options. A Hold that is given also bounds the wait of a lone read.
+	Hold, WriteHold time.Duration
+	SlowlogOver     time.Duration
+	Successor       string
+	Memory          budget.Gateway
+	// MaxClients, PID and Port are only reported.
+	MaxClients, PID int
+	Port            string
+}
+
+// Shared is what a gateway's connections have in common. It is safe for concurrent use.
+type Shared struct {
+	Options
+	Process
+	owners      cluster.Map
+	started     cluster.Now
+	longestWait time.Duration // of a lone read
+	coordinator *txn.Coordinator
+	// scripts maps a SHA-1 to its script. A shard is always sent the source, so a script runs wherever its keys are.
+	scripts *script.Cache[[]byte]
+	fences  fences
+	uses    uses
+	reserve reserve
+	room    waitingRoom
+	// failsAt is when a stopping gateway gives up all calls, or zero.
+	failsAt atomic.Int64
+
+	calls      atomic.Int64 // in flight
+	pipelining atomic.Int64 // connections whose queue has had commands on several tags since it was empty
+	held       atomic.Int64 // bytes, as the pipelines last reported them
+	roomy      atomic.Int64 // how many more connections need not be lean
+	gathering  atomic.Int64 // commands in gather
+	draws      atomic.Uint64
+
+	open, accepted, commands atomic.Int64
+	failures                 [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
+	counts                   *commandCounts
+	slow                     slowlog
+	lastCount                lastCount
+	listing                  sync.Mutex // see listClients
+}
+
+// New returns a gateway without connections.
+func New(p Process, o Options) *Shared {
+	s := &Shared{
+		Options: o, Process: p, owners: o.Backend.Map(), started: p.Now(), longestWait: cmp.Or(o.Hold, math.MaxInt64),
+		scripts: script.NewCache[[]byte](), counts: newCommandCounts(), room: waitingRoom{lines: map[cluster.ShardID]*line{}},
+	}
+	s.Hold = cmp.Or(o.Hold, router.DefaultHold)
+	s.WriteHold = cmp.Or(o.WriteHold, s.Hold)
+	s.roomy.Store(int64(o.Memory.Connections / 4 / roomyBytes))
+	s.reserve.free.Store(max(int64(o.Memory.Commands)/8/placeBytes, 1))
+	s.coordinator = txn.New(o.Backend, txn.Options{Session: o.Session, Now: p.Now, Hold: s.Hold, WriteHold: s.WriteHold, ImageBytes: int(o.Memory.Commands / 2)})
+	return s
+}
+
+// Totals are a gateway's figures so far.
+type Totals struct {
+	Clients, HeldBytes, Commands int64
+	// Failures are the replies NOTAPPLIED and UNKNOWN.
+	Failures     [2]int64
+	Transactions txn.Counts
+}
+
+// Totals returns the present figures.
+func (s *Shared) Totals() Totals {
+	return Totals{s.open.Load(), s.held.Load(), s.commands.Load(), [2]int64{s.failures[0].Load(), s.failures[1].Load()}, s.coordinator.Counts()}
+}

@@ -1,0 +1,251 @@
+package conn
+
+import (
+	"flag"
+	"fmt"
+	"hash/fnv"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 60, "how many seeds TestSimulation plays")
+	firstSeed = flag.Uint64("first-seed", 1, "the first of them")
+)
+
+// caller is an application's thread. It pushes rising numbers on lists of its own, so each list shows the order in
+// which its writes have landed. It sends one batch of commands at a time, and often gives up and closes its connection.
+type caller struct {
+	w      *world
+	keys   []string
+	socket *socket
+	// rounds is how many more batches it sends.
+	rounds int
+	// batch is what is under way, since sent.
+	batch []*request
+	sent  time.Duration
+	// pushes are all that it has sent, by number less one.
+	pushes    []*request
+	impatient bool
+}
+
+type request struct {
+	text string
+	// keys are those that it pushes number on, or reads the last number of.
+	keys   []string
+	number int
+	write  bool
+	batch  []*request
+	// reply is empty if the caller did not wait for it.
+	reply string
+}
+
+func (r *request) failed() bool { return strings.HasPrefix(r.reply, "-") }
+
+func (r *request) confirmed() bool { return r.reply != "" && !r.failed() }
+
+func (c *caller) dial() {
+	c.socket = c.w.dial()
+	if c.impatient = c.w.random.IntN(3) == 0; c.impatient {
+		c.play(&request{text: "client setname " + []string{"impatient", "impatient:unordered"}[c.w.random.IntN(2)]})
+	} else {
+		c.next()
+	}
+}
+
+func (c *caller) push(padding int, keys ...string) (requests []*request) {
+	r := &request{keys: keys, number: len(c.pushes) + 1, write: true}
+	c.pushes = append(c.pushes, r)
+	for _, key := range keys {
+		requests = append(requests, &request{text: fmt.Sprintf("rpush %s %d:%s", key, r.number, strings.Repeat("v", padding))})
+	}
+	if len(keys) == 1 {
+		r.text = requests[0].text
+		return []*request{r}
+	}
+	r.text = "exec"
+	return slices.Concat([]*request{{text: "multi"}}, requests, []*request{r})
+}
+
+func (c *caller) next() {
+	if c.rounds--; c.rounds < 0 {
+		return
+	}
+	random := c.w.random
+	length, padding := []int{1, 1, 1, 4, 30, 300}[random.IntN(6)], []int{0, 0, 600}[random.IntN(3)]
+	if length == 1 {
+		padding *= 200
+	}
+	var batch []*request
+	for range length {
+		key := c.keys[random.IntN(len(c.keys))]
+		switch draw := random.IntN(100); {
+		case draw < 55:
+			batch = append(batch, c.push(padding, key)...)
+		case draw < 60:
+			batch = append(batch, c.push(padding, c.keys[:2]...)...)
+		case draw < 90:
+			batch = append(batch, &request{text: "lindex " + key + " -1", keys: []string{key}, number: len(c.pushes)})
+		default:
+			others := []string{"echo " + strconv.Itoa(draw), "exists " + strings.Join(c.keys, " "), "dbsize", "scan 0 count 1"}
+			batch = append(batch, &request{text: others[random.IntN(len(others))]})
+		}
+	}
+	c.play(batch...)
+	if s := c.socket; random.IntN(3) == 0 {
+		c.w.after(c.w.upTo([]time.Duration{0, 5 * ms, 100 * ms, 3 * time.Second}[random.IntN(4)]), func() {
+			if len(c.batch) > 0 && c.batch[0] == batch[0] {
+				c.batch = nil
+				s.close()
+				c.dial()
+			}
+		})
+	}
+}
+
+func (c *caller) play(batch ...*request) {
+	s, texts := c.socket, []string(nil)
+	for _, r := range batch {
+		r.batch, texts = batch, append(texts, r.text)
+	}
+	c.batch, c.sent, s.replies = batch, c.w.Mono(), nil
+	s.onReply = func() {
+		if len(s.replies) > len(c.batch) {
+			c.w.t.Fatal("a reply came for no command")
+		}
+		if c.judge(batch[len(s.replies)-1], s.replies[len(s.replies)-1]); len(s.replies) == len(batch) {
+			c.batch = nil
+			c.w.after(c.w.upTo(300*ms), c.next)
+		}
+	}
+	// Behind a read, the rest may come much later, as from another user of the connection.
+	if len(batch) > 1 && !batch[0].write && batch[0].keys != nil {
+		s.send(texts[0])
+		c.w.after(c.w.upTo(6*time.Second), func() {
+			if !s.closed {
+				s.send(texts[1:]...)
+			}
+		})
+	} else {
+		s.send(texts...)
+	}
+}
+
+func numberOf(v resp.Value) int {
+	digits, _, _ := strings.Cut(string(v.Text), ":")
+	n, _ := strconv.Atoi(digits)
+	return n
+}
+
+func (c *caller) judge(r *request, reply resp.Value) {
+	t, took := c.w.t, c.w.Mono()-c.sent
+	r.reply = fmt.Sprintf("%.60s", strings.ReplaceAll(reply.String(), `"`, ""))
+	word, echoes := strings.CutPrefix(r.text, "echo ")
+	switch alone := len(r.batch) == 1; {
+	case echoes && string(reply.Text) != word:
+		t.Fatalf("a reply is out of its place: %s got %s", r.text, r.reply)
+	case alone && !r.write && !c.impatient && r.failed():
+		t.Fatalf("a lone read has failed: %s got %s after %v", r.text, r.reply, took)
+	case alone && r.write && took > writeHold+time.Second/2:
+		t.Fatalf("a lone write has outlasted its hold: it got %s after %v", r.reply, took)
+	case r.keys == nil || r.write || r.failed():
+		return
+	}
+	// A read has every push that was confirmed before it, and none that was sent after it.
+	seen := numberOf(reply)
+	missed := func(p *request) bool { return p.confirmed() && slices.Contains(p.keys, r.keys[0]) }
+	if seen > r.number || slices.ContainsFunc(c.pushes[seen:r.number], missed) {
+		t.Fatalf("a read is out of order: %s gave %d after push %d", r.text, seen, r.number)
+	}
+}
+
+// check compares one of a caller's lists with what it was told.
+func (c *caller) check(key string, landed []int) {
+	for i := 1; i < len(landed); i++ {
+		if landed[i] <= landed[i-1] {
+			c.w.t.Fatalf("a write has landed after a later one: %s has %d after %d", key, landed[i], landed[i-1])
+		}
+	}
+	has := func(p *request) bool { _, there := slices.BinarySearch(landed, p.number); return there }
+	var failure *request
+	for _, p := range c.pushes {
+		if !slices.Contains(p.keys, key) {
+			continue
+		}
+		switch {
+		case has(p) && strings.HasPrefix(p.reply, "-NOTAPPLIED"), !has(p) && p.confirmed():
+			c.w.t.Fatalf("a reply is untrue: push %d on %s got %s", p.number, key, p.reply)
+		// Writes that travel together may share an UNKNOWN, and all land.
+		case has(p) && failure != nil && failure.batch[0] == p.batch[0] && (p.confirmed() || !has(failure)):
+			c.w.t.Fatalf("a write has landed behind a failed one: %s has %d, though %d got %s", key, p.number, failure.number, failure.reply)
+		case p.failed():
+			failure = p
+		}
+	}
+}
+
+// simulate plays a seed, and returns a digest of all that the callers were told.
+func simulate(t *testing.T, seed uint64) (digest uint64) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, seed, Options{Memory: budget.Gateway{Heap: 1 << 30, Connections: 2 << 20, Commands: 64 << 20}})
+		w.refusals = []float64{0, 0.01, 0.1}[w.random.IntN(3)]
+		for range w.random.IntN(6) {
+			w.after(w.upTo(5*time.Second), func() { w.awayUntil[w.random.IntN(shards)] = w.Mono() + w.upTo(8*time.Second) })
+		}
+		// Others may hold so much memory that no input is read ahead.
+		ballast := int64(w.random.IntN(2)) * int64(w.shared.Memory.Commands) * 3 / 8
+		w.shared.held.Add(ballast)
+		callers := make([]*caller, 4)
+		for i := range callers {
+			callers[i] = &caller{w: w, rounds: 12, keys: []string{fmt.Sprint("a", i), fmt.Sprint("b", i), fmt.Sprint("c", i)}}
+			callers[i].dial()
+		}
+		if !w.runUntil(10*time.Minute, func() bool { return !slices.ContainsFunc(callers, func(c *caller) bool { return c.rounds >= 0 }) }) {
+			t.Fatal("a command was never answered")
+		}
+		w.shared.held.Add(-ballast)
+		w.finish()
+		hash, s := fnv.New64a(), w.dial()
+		for _, c := range callers {
+			for _, key := range c.keys {
+				s.replies = nil
+				s.send("lrange " + key + " 0 -1")
+				w.runUntil(time.Minute, func() bool { return len(s.replies) > 0 })
+				var landed []int
+				for _, item := range s.replies[0].Items {
+					landed = append(landed, numberOf(item))
+				}
+				c.check(key, landed)
+			}
+			for _, p := range c.pushes {
+				fmt.Fprint(hash, p.reply)
+			}
+		}
+		digest = hash.Sum64()
+	})
+	return digest
+}
+
+func TestSimulation(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			simulate(t, seed)
+		})
+	}
+}
+
+func TestASeedRepeats(t *testing.T) {
+	for seed := range uint64(5) {
+		if first := simulate(t, seed); simulate(t, seed) != first {
+			t.Errorf("seed %d went two ways", seed)
+		}
+	}
+}

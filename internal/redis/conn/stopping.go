@@ -1,0 +1,62 @@
+package conn
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+const (
+	// DrainLimit is how long a stopping gateway waits for its clients. For the last answerTime of that, it only fails their commands.
+	DrainLimit, answerTime = 14 * time.Second, time.Second
+	// moveGrace is how long clients get to switch to the successor.
+	moveGrace = 5 * time.Second
+)
+
+// safeMovers are the libraries that are known to move to a successor safely. node-redis is not one: it loses a WATCH or a SELECT,
+// cuts a MULTI in two, and may never reconnect. It can also be set to give no name, so a list of the unsafe ones would not do.
+// Nor is ioredis: it cuts an open MULTI in two, and forgets for good the address that it was given.
+var safeMovers = []string{"go-redis", "redis-py"}
+
+func movesSafely(library string) bool {
+	name, _, _ := strings.Cut(library, "(") // after which a framework adds its own
+	return slices.Contains(safeMovers, name)
+}
+
+// Stop begins the end of a gateway. Each connection must then be told.
+func (s *Shared) Stop() {
+	s.failsAt.Store(int64(s.Mono() + DrainLimit - answerTime))
+	s.Backend.LapseWritesIn(DrainLimit - answerTime - firstGrace) // those under way may have later deadlines
+}
+
+// Stop ends the reading of commands, once no transaction is open. Those already read are still answered.
+func (c *Conn) Stop() {
+	p, s := &c.pipe, c.pipe.shared
+	p.failsAt = time.Duration(s.failsAt.Load())
+	if c.stopAt = p.now; c.session.movable && movesSafely(p.labels.Load().library) && !p.ended {
+		c.stopAt += moveGrace
+		notice := resp.AppendBulk([]byte(">4\r\n"), "MOVING")
+		notice = resp.AppendInt(resp.AppendInt(notice, int64(s.started.Wall)), int64(moveGrace/time.Second))
+		p.push(resp.AppendBulk(notice, s.Successor))
+	}
+}
+
+// stopsAt returns when no more input is read. A library that reconnects by itself would send the rest of a transaction without its WATCH or MULTI.
+func (c *Conn) stopsAt() time.Duration {
+	if tx := &c.session.tx; c.stopAt != 0 && (tx.open || tx.doomed || len(tx.tokens) > 0) {
+		return time.Duration(c.pipe.shared.failsAt.Load())
+	}
+	return orNever(c.stopAt)
+}
+
+func (c *Conn) stops() bool { return c.pipe.now >= c.stopsAt() }
+
+// failAll gives up reads as well as writes, and lets no further call start. Their errors are still written.
+func (p *pipeline) failAll() {
+	p.left, p.over, p.failsAt = true, true, 0
+	if p.hangUp(); p.batched {
+		p.stream.GiveUp()
+	}
+}

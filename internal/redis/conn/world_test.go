@@ -1,0 +1,214 @@
+package conn
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+)
+
+const (
+	ms        = time.Millisecond
+	writeHold = 2500 * ms
+	shards    = 4
+)
+
+// world is a gateway's connections between a model of the kernels (socket_test.go) and one of a router, over real shards.
+// One goroutine runs its events in order. It needs a synctest bubble, which tells it when jobs and shards have come to rest.
+type world struct {
+	*commandtest.Cluster
+	t      *testing.T
+	random *rand.Rand
+	began  time.Time
+	events []event
+	shared *Shared
+	socks  []*socket
+
+	// calls are unfinished, in the order submitted. A shard serves none while it is away.
+	calls     []*flight
+	submitted int
+	awayUntil [shards]time.Duration
+	// refusals is the share of calls that are turned away as by an overload.
+	refusals float64
+
+	// arrived has what other goroutines have left for this one.
+	mu      sync.Mutex
+	arrived []event
+}
+
+type event struct {
+	at time.Duration
+	// order ranks those that other goroutines have left.
+	order string
+	run   func()
+}
+
+type flight struct {
+	router.Call
+	number           int
+	expires          time.Duration
+	applied, givenUp bool
+}
+
+func newWorld(t *testing.T, seed uint64, o Options) *world {
+	w := &world{Cluster: commandtest.NewCluster(shards), t: t, random: rand.New(rand.NewPCG(seed, 0)), began: time.Now().Add(-time.Second)}
+	o.Backend, o.Session, o.WriteHold, o.SlowlogOver = w, seed, cmp.Or(o.WriteHold, writeHold), time.Hour
+	o.Memory = cmp.Or(o.Memory, budget.ForGateway(1<<30))
+	w.shared = New(w, o)
+	return w
+}
+
+func (w *world) Mono() time.Duration { return time.Since(w.began) }
+func (w *world) Now() cluster.Now {
+	return cluster.Now{Mono: w.Mono(), Wall: cluster.Millis(time.Now().UnixMilli())}
+}
+func (*world) Grant([]byte) func() bool    { return nil }
+func (*world) Observe(bool, time.Duration) {}
+func (*world) Shortage()                   {}
+func (*world) Conns() []*Conn              { return nil }
+func (*world) Survey(run func()) bool      { run(); return true }
+func (*world) Hotspots() (string, error)   { return "", nil }
+
+func (w *world) after(d time.Duration, run func()) {
+	e := event{at: w.Mono() + d, run: run}
+	i, _ := slices.BinarySearchFunc(w.events, e.at+1, func(e event, at time.Duration) int { return cmp.Compare(e.at, at) })
+	w.events = slices.Insert(w.events, i, e)
+}
+
+// leave is after for any goroutine.
+func (w *world) leave(order string, run func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.arrived = append(w.arrived, event{order: order, run: run})
+}
+
+func (w *world) upTo(most time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(most) + 1))
+}
+
+// runUntil runs events until a condition holds or some time has passed, and reports whether it holds.
+func (w *world) runUntil(limit time.Duration, holds func() bool) bool {
+	end := w.Mono() + limit
+	for atOnce := 0; !holds(); atOnce++ {
+		synctest.Wait()
+		slices.SortStableFunc(w.arrived, func(a, b event) int { return cmp.Compare(a.order, b.order) })
+		for _, e := range w.arrived {
+			w.after(0, e.run)
+		}
+		// A shard's own timers may leave events, so no sleep is long.
+		next := min(end, w.Mono()+50*ms)
+		if w.arrived = nil; len(w.events) > 0 {
+			next = min(next, w.events[0].at)
+		}
+		switch {
+		case next > w.Mono():
+			time.Sleep(next - w.Mono())
+			atOnce = 0
+		case len(w.events) == 0 || w.events[0].at > w.Mono():
+			return false
+		case atOnce > 100_000:
+			w.t.Fatal("a connection wants turn after turn, so its driver would spin")
+		default:
+			e := w.events[0]
+			w.events = w.events[1:]
+			e.run()
+		}
+	}
+	return true
+}
+
+func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false }) }
+
+// Submit implements Backend.
+func (w *world) Submit(calls ...router.Call) {
+	for _, call := range calls {
+		hold := map[bool]time.Duration{false: w.shared.Hold, true: w.shared.WriteHold}[call.Write]
+		w.submitted++
+		f := &flight{Call: call, number: w.submitted, expires: w.Mono() + min(hold, cmp.Or(call.Within, hold))}
+		if w.calls = append(w.calls, f); call.Patience != router.Exempt && w.random.Float64() < w.refusals {
+			w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "overloaded"}})
+		} else {
+			w.after(w.upTo(2*ms), func() { w.try(f) })
+		}
+	}
+}
+
+// try applies a call, unless it must wait for its shard, or as at a router's fence, for an earlier one that was given up.
+func (w *world) try(f *flight) {
+	fenced := slices.ContainsFunc(w.calls, func(g *flight) bool { return g.givenUp && g.Shard == f.Shard && g.number < f.number })
+	switch {
+	case f.applied || !slices.Contains(w.calls, f):
+	case f.Patience == router.Exempt || (!fenced && w.Mono() >= w.awayUntil[f.Shard]):
+		w.apply(f, nil)
+	case w.Mono() < f.expires:
+		w.after(min(5*ms+w.upTo(20*ms), f.expires-w.Mono()), func() { w.try(f) })
+	case f.Write && !fenced && !wire.IsStep(f.Body) && w.random.IntN(2) == 0:
+		f.givenUp = true
+		w.apply(f, &router.Error{Outcome: router.ErrUnknown, Reason: "away", Blame: router.OnShard, Shard: f.Shard})
+	default:
+		w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "away", Blame: router.OnShard, Shard: f.Shard}})
+	}
+}
+
+func (w *world) apply(f *flight, failure error) {
+	call := f.Call
+	call.Done = func(r router.Result) {
+		if failure != nil {
+			r = router.Result{Err: failure}
+		}
+		w.leave(fmt.Sprintf("%09d", f.number), func() { w.end(f, r) })
+	}
+	f.applied = true
+	w.Cluster.Submit(call)
+}
+
+func (w *world) end(f *flight, r router.Result) {
+	w.calls = slices.DeleteFunc(w.calls, func(g *flight) bool { return g == f })
+	w.after(w.upTo(ms), func() { f.Done(r) })
+}
+
+// GiveUp implements Backend. A write may already be on its way.
+func (w *world) GiveUp(t *router.Ticket) {
+	if i := slices.IndexFunc(w.calls, func(f *flight) bool { return f.Ticket == t }); i < 0 {
+		return
+	} else if f := w.calls[i]; f.applied || (f.Write && w.random.IntN(2) == 0) {
+		f.givenUp = f.Write
+	} else {
+		w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "given up", Blame: router.OnShard, Shard: f.Shard}})
+	}
+}
+
+// sent counts the unfinished calls that mention a word.
+func (w *world) sent(word string) (n int) {
+	for _, f := range w.calls {
+		n += min(bytes.Count(f.Body, []byte(word)), 1)
+	}
+	return n
+}
+
+// finish closes every connection, and checks that nothing is left of them.
+func (w *world) finish() {
+	w.awayUntil, w.refusals = [shards]time.Duration{}, 0
+	for _, s := range w.socks {
+		s.close()
+		s.pauseReader(false)
+	}
+	ended := w.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(w.socks, func(s *socket) bool { return !s.done }) })
+	w.run(5 * time.Second) // in which the shards settle their transactions
+	s := w.shared
+	left := []int64{s.open.Load(), s.held.Load(), s.calls.Load(), s.pipelining.Load(), int64(len(s.fences.byTag)), int64(len(s.room.lines))}
+	if !ended || slices.Max(left) > 0 || slices.Min(left) < 0 || s.reserve.free.Load() < 1 {
+		w.t.Fatalf("something is left after the end: %v connections, bytes, calls, pipelines, fences and lines, and %d free places", left, s.reserve.free.Load())
+	}
+}

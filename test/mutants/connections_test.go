@@ -1,0 +1,30 @@
+package mutants
+
+import "testing"
+
+// These are caught by the seeded simulation of a gateway's connections.
+var connectionMutants = []struct {
+	name, prints string
+	edit         edit
+}{
+	{"a close that gives no write up", "landed after a later one", edit{"redis/conn/pipeline.go", "l.sent > 0 && (l.write || p.over)", "l.sent > 0 && p.over"}},
+	{"a backlog that hides no close", "landed after a later one", edit{"redis/conn/blind.go", "!p.sight.blind.Load() && !p.hungUp", "false"}},
+	{"a command that passes fences", "landed after a later one", edit{"redis/conn/fences.go", "!s.fences.any.Load()", "true"}},
+	{"a probe that awaits no sign", "landed after a later one", edit{"redis/conn/probe.go", "case p.hasSign(t):", "case true:"}},
+	{"a first write that always goes unseen", "landed after a later one", edit{"redis/conn/probe.go", "case b.firstMayGo:", "case true:"}},
+	{"a failure that bans nothing", "behind a failed one", edit{"redis/conn/pipeline.go", "o.write && o.refusal == nil", "false"}},
+	{"a ban that spares what is queued", "behind a failed one", edit{"redis/conn/bans.go", "!p.bans.spreading", "true"}},
+	{"a lone read that does not wait", "a lone read has failed", edit{"redis/conn/patience.go", "|| !mayPass(err)", "|| true"}},
+	{"a write that waits as a read does", "outlasted its hold", edit{"redis/conn/handle.go", "c.ordered(), !o.write", "c.ordered(), true"}},
+	{"a seat that is never left", "never answered", edit{"redis/conn/waitingroom.go", "s.line.trying--", "_ = s"}},
+}
+
+func TestConnectionMutants(t *testing.T) {
+	t.Parallel()
+	for _, m := range connectionMutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			catcher{"redis/conn", "^TestSimulation$", m.prints}.catch(t, m.edit)
+		})
+	}
+}
