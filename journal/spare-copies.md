@@ -48,6 +48,7 @@ It also ended `restart_of_a_filled_node` and `spent_then_drop`, and the rule by 
 - The first version trusted the other voters' last reports. Under flat-out writes those were 400 ms old, and a fleet that filled evenly gave up a copy. Hence "reported since".
 - That shard then stayed at four voters, all full, beside new machines in the same four pools: relief was only for shards with five. `relieve` closes that hole, which release 0.7 had too.
 - Fifth copies first stopped at 85%, as moves do. But a machine's space is 91% of its `--capacity-mb`, so a fleet at 80% of that never got them back: the set-up of `fifth_copies_take_the_room` failed in one run of three. Once spare copies yield, nothing needs to be kept back for rescues, only for writes.
+- At 92% alone, one run of `repairs_fill_real_disks` ended with disks at 80 and 82%, where writes are about to be refused. A machine reports the most space that it has lately had, and a disk's use swings by a checkpoint. That is now kept back too, from all but rescues. It matters only on small disks.
 
 ## Costs
 

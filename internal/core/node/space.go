@@ -65,13 +65,16 @@ func (s *space) spare() int64 {
 // margin lies between being full and taking no more snapshots, so that no snapshot stops writes.
 func (s *space) margin() int64 { return max(s.used+s.spare(), 0) / marginsInSpace }
 
-// limit returns how many bytes of replicas the node would hold in all.
-func (s *space) limit() int64 { return s.used + s.spare() - s.margin() }
+// limit returns how many bytes of replicas the node would hold at rest. The use of a disk swings
+// by a checkpoint's worth, a third of the reserve, and writes must fit at the top of that too.
+func (s *space) limit() int64 {
+	return s.used + min(s.spare(), s.diskSpare()-s.reserve()/3) - s.margin()
+}
 
 // room returns how many bytes of snapshots the node would take now. They may be of one
 // replica, and what that has beyond the largest so far counts twice.
 func (s *space) room() int64 {
-	return min(s.limit()-s.used, (s.diskSpare()-s.margin()+s.largest)/2)
+	return min(s.spare()-s.margin(), (s.diskSpare()-s.margin()+s.largest)/2)
 }
 
 // awaitsRelease reports whether a disk that has just run short may recover. A snapshot holds on to tables
