@@ -12,7 +12,7 @@ A third loss was of majorities. Doomed voters were demoted only where fewer than
 
 ## Salvage
 
-A doomed machine hands each replica that no leader will move to a machine that outlasts it (`replica/salvage.go`). It sends the same order, and the receiver uses the same queue and transfer, as for any copy.
+A doomed machine hands each replica that no leader will move to machines that outlast it (`replica/salvage.go`). It sends the same order, and the receiver uses the same queue and transfer, as for any copy.
 
 | Question | Chosen | Otherwise |
 |---|---|---|
@@ -27,6 +27,19 @@ but a leader of a later term could have counted entries that the copy replaces, 
 
 The sender also probes the machine that it has chosen, since verdicts spread slowly when most neighbours are dead too. In 150 runs of `salvageInAPartition`, which waits up to 3 s, that raised the salvages that ended in time from 98 to 115.
 It gained nothing where 65 of 67 machines died at once: the copy arrived after 6.7 s either way. In 500 runs of that story, 154 had a member take an unapplied tail before its shard's majority returned, and every history was linearizable.
+
+### One receiver was not enough
+
+An independent, model-made test of the first version lost whole shards in three ways.
+
+| Check | What happened | Now |
+|---|---|---|
+| `salvage_keeps_one_copy` | Both survivors chose the same machine, so two copies became one. One more crash lost 7 of 16 shards | The order goes to as many machines as make three holders, in other pools where possible |
+| `salvage_heir_cannot_fetch` | The chosen machine answered but could not connect, so it never refused. 3 of 16 were lost | The same. No confirmation or timeout is needed, since a machine that has the copy ignores the order |
+| `salvage_finds_no_room` | Every machine refused for room, while another shard kept five copies | The holder tells the planner, which has spare copies give way on one machine (`planner/shelter.go`) |
+
+Further copies start a second apart, rank behind every shard's first, and are refused by a machine that is three quarters full. Otherwise they would take the room of a last copy, and no planner could have them give way.
+Having each machine that refuses make room was not built: a holder asks them all, so all would drop copies for one shard.
 
 ## No guess about shutdowns
 

@@ -21,7 +21,7 @@ The simulated runs are 5 machines of which 4 go in 30 s, on links whose rate the
 | The same, 64 at once | Not run | 117 | None |
 | 32 at once, and 8 commits for each parking instead of 4 | None | 57 | None, 59% of them over 18 s early |
 | The same, by the better of the last two rehearsals | None, twice | None, but on another seed 25 parked over 20 s early | None, 50% of them over 18 s early |
-| **The same, without leaders that will hand over first** | None | None on four seeds, and none parked before 16 s | None on four seeds. On one, 28% parked over 16 s early |
+| **The same, without leaders that will hand over first** | None in five runs. Two more, while the box's load was 400 to 600, showed 4 and 1 unavailable, and were not traced | None on four seeds, and none parked before 16 s | None on four seeds. On one, 28% parked over 16 s early |
 
 Four guesses were wrong.
 

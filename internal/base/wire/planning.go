@@ -84,6 +84,8 @@ type Stray struct {
 	Waits time.Duration `cbor:",omitempty"`
 	// Votes means that it is a voter by its own configuration, and not blank.
 	Votes bool `cbor:",omitempty"`
+	// Homeless is its size, if its machine is doomed and every other has refused to salvage it.
+	Homeless int64 `cbor:",omitempty"`
 }
 
 // ReportAck is the planner's answer to a Report, sent only if it has something to say.

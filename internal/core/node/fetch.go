@@ -75,6 +75,9 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 			if f.ordered = q.now.Mono; !slices.Contains(f.Sources, leader) {
 				f.Sources = append(slices.Clip(f.Sources), leader)
 			}
+			if order.Urgency.Safe < f.Urgency.Safe {
+				f.Urgency, q.next = order.Urgency, 0
+			}
 		case f.yieldsTo(order, q.now.Mono):
 			if order.Replica != f.Replica || order.Urgency != f.Urgency || !slices.Equal(order.Sources, f.Sources) {
 				q.next = 0 // most orders only repeat the last, and a long queue gets hundreds a second
@@ -87,7 +90,7 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 		return
 	}
 	switch wanted := q.host.Wants(order); {
-	case wanted && (q.host.Replica(order.Shard) != nil || q.hasRoomFor(order.Bytes)):
+	case wanted && (q.host.Replica(order.Shard) != nil || q.hasRoomFor(order)):
 		q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: q.now.Mono}), 0
 	case wanted || (order.Replica == cluster.Salvaged && !replica.Covers(q.host, order)):
 		q.out.Shard(q.roster.Contact(leader), &wire.ShardMessage{Kind: wire.Missing, Reject: true, Shard: order.Shard, From: order.Replica, To: order.Leader})
@@ -103,11 +106,14 @@ func (f *fetch) yieldsTo(order *wire.Fetch, now time.Duration) bool {
 	return (f.Replica == cluster.Salvaged && f.End.Before(order.End)) || now-f.ordered > fetchExpiry/2
 }
 
-func (q *fetches) hasRoomFor(bytes int64) bool {
+// hasRoomFor takes no room from a rescue for a salvaged copy that is not the last. No planner could have that give way.
+func (q *fetches) hasRoomFor(order *wire.Fetch) bool {
+	bytes := order.Bytes
 	for _, f := range q.queue {
 		bytes += f.Bytes
 	}
-	return bytes <= q.space.room()
+	spare := order.Replica == cluster.Salvaged && order.Urgency.Safe > 0
+	return bytes <= q.space.room() && (!spare || float64(q.space.used+bytes) <= cluster.StandbyFill*float64(q.space.limit()))
 }
 
 // tick keeps the most urgent snapshots running.

@@ -87,6 +87,7 @@ func (p *Planner) observeStray(from *machine, stray wire.Stray) {
 	if s.config.Foreign(stray.Replica) {
 		p.noteKeeper(s, from)
 	}
+	p.shelters.observe(s, from, stray, p.fleet.machines, p.now)
 	if stray.Waits > 0 {
 		s.waitSeen, s.waitEnds = p.now, max(s.waitEnds, p.now+stray.Waits)
 	}

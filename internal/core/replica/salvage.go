@@ -15,45 +15,67 @@ import (
 )
 
 // Only a majority can add a member, but anybody can make a copy. So a doomed machine hands each replica that no leader
-// will move to a machine that outlasts it, with the unapplied tail of its log. The copy has the id cluster.Salvaged.
+// will move to machines that outlast it, with the unapplied tail of its log. A copy has the id cluster.Salvaged.
 // It is blank and no member, so it never votes or answers. It waits for a recovery, and goes as any removed replica does.
 //
 // A member that gets one stays what it was. To Raft that is a late snapshot and a late append
 // from the leader that wrote the last entry, so it takes them only if it has not passed that term.
 
+// heirGap is how long each further copy waits, so that every shard's first has found its room before.
+const heirGap = time.Second
+
 // salvage is a replica's side of being handed on.
 type salvage struct {
-	next time.Duration
-	// refused has the machines that would not take it.
+	// since is when it began to ask, and next is when it asks again.
+	since, next time.Duration
+	// refused has the machines that would not take it. Pending means that none has since it last asked.
 	refused []cluster.NodeID
+	pending bool
+	// homeless is its size from when all have refused, until one does not.
+	homeless int64
 }
 
-// tick repeats the order to fetch the replica. Its receiver ignores that once it has as much.
+// tick repeats the order to fetch the replica, to enough machines that three will hold it. One that has
+// as much ignores that. So a machine that is slow, cannot connect or dies later costs no shard.
 func (s *salvage) tick(r *Replica) {
 	h, c := r.host, &r.state.Config
-	if h.now < s.next || !h.self().Doomed() || h.Format < cluster.Format6 || !abandoned(r) || r.Unreadable() {
+	if h.now < s.next {
 		return
 	}
-	s.next = h.now + move.OrderInterval
-	to := s.heir(h.Roster, r.shard, c)
-	if to == nil {
-		s.refused = nil
+	if !h.self().Doomed() || h.Format < cluster.Format6 || !abandoned(r) || r.Unreadable() {
+		*s = salvage{}
 		return
 	}
-	staying := slices.DeleteFunc(slices.Clone(c.Members), func(m cluster.Member) bool {
-		p := h.Roster.Get(m.Node)
-		return m.Node == to.ID || p.Silent() || p.Leaving()
-	})
-	h.Roster.Check(to.ID) // after a mass loss it may be dead, with no neighbour left to say so
-	h.Out.Control(to.Contact(), &wire.Fetch{
-		Shard: r.shard, Replica: cluster.Salvaged, Leader: r.ID(), End: r.log.end(), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped,
-		Urgency: wire.Urgency{Safe: min(len(staying), cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID},
-	})
+	if s.since, s.next = cmp.Or(s.since, h.now), h.now+move.OrderInterval; s.pending {
+		s.homeless = 0
+	}
+	heirs := s.heirs(h.Roster, r.shard, c, min(1+int((h.now-s.since)/heirGap), cluster.SavePools))
+	if len(heirs) == 0 {
+		*s = salvage{next: s.next, homeless: max(r.state.Ledger.Bytes, 1)}
+		return
+	}
+	s.pending = true
+	for i, to := range heirs {
+		safe := i
+		for _, m := range c.Members {
+			if p := h.Roster.Get(m.Node); !p.Silent() && !p.Leaving() && !slices.Contains(heirs[:i+1], p) {
+				safe++
+			}
+		}
+		if i > 0 && safe >= cluster.SavePools {
+			return
+		}
+		h.Roster.Check(to.ID) // after a mass loss it may be dead, with no neighbour left to say so
+		h.Out.Control(to.Contact(), &wire.Fetch{
+			Shard: r.shard, Replica: cluster.Salvaged, Leader: r.ID(), End: r.log.end(), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped,
+			Urgency: wire.Urgency{Safe: min(safe, cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID},
+		})
+	}
 }
 
 func (s *salvage) onRefusal(by cluster.NodeID) {
 	if !slices.Contains(s.refused, by) {
-		s.refused, s.next = append(s.refused, by), 0
+		s.refused, s.next, s.pending = append(s.refused, by), 0, false
 	}
 }
 
@@ -66,14 +88,14 @@ func abandoned(r *Replica) bool {
 	return !c.Quorum(answering) || (unled && c.Member(r.ID()) != nil)
 }
 
-// heir returns the best of the machines that outlast this one, or nil. All of a shard's
-// survivors choose the same, which then fetches only the latest of their copies.
-func (s *salvage) heir(table *roster.Roster, shard cluster.ShardID, c *cluster.Config) *roster.Peer {
-	heirs := slices.DeleteFunc(slices.Clone(table.Peers()), func(p *roster.Peer) bool {
+// heirs returns the best few of the machines that outlast this one, in order. All of
+// a shard's survivors choose the same, which then fetch only the latest of their copies.
+func (s *salvage) heirs(table *roster.Roster, shard cluster.ShardID, c *cluster.Config, most int) (chosen []*roster.Peer) {
+	rest := slices.DeleteFunc(slices.Clone(table.Peers()), func(p *roster.Peer) bool {
 		return p.Silent() || p.Horizon() <= table.Self().Deadline || slices.Contains(s.refused, p.ID)
 	})
-	if len(heirs) == 0 {
-		return nil
+	apart := func(p *roster.Peer) uint64 {
+		return codec.Flag(!slices.ContainsFunc(chosen, func(other *roster.Peer) bool { return other.Pool == p.Pool }))
 	}
 	// A learner has a copy, or one on its way. Any other machine but a voter's adds to the copies that stay.
 	fit := func(p *roster.Peer) uint64 {
@@ -83,10 +105,14 @@ func (s *salvage) heir(table *roster.Roster, shard cluster.ShardID, c *cluster.C
 	luck := func(p *roster.Peer) uint64 {
 		return (uint64(p.ID) ^ uint64(shard+1)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
 	}
-	return slices.MaxFunc(heirs, func(a, b *roster.Peer) int {
-		lasts := wire.Urgency{Deadline: a.Horizon()}.Compare(wire.Urgency{Deadline: b.Horizon()})
-		return cmp.Or(lasts, cmp.Compare(fit(a), fit(b)), cmp.Compare(luck(a), luck(b)))
-	})
+	for len(chosen) < most && len(rest) > 0 {
+		best := slices.MaxFunc(rest, func(a, b *roster.Peer) int {
+			lasts := wire.Urgency{Deadline: a.Horizon()}.Compare(wire.Urgency{Deadline: b.Horizon()})
+			return cmp.Or(lasts, cmp.Compare(fit(a), fit(b)), cmp.Compare(apart(a), apart(b)), cmp.Compare(luck(a), luck(b)))
+		})
+		chosen, rest = append(chosen, best), slices.DeleteFunc(rest, func(p *roster.Peer) bool { return p == best })
+	}
+	return chosen
 }
 
 // gainsBy reports whether a replica may give way to a salvaged copy whose log has some end.

@@ -173,3 +173,20 @@ func TestASalvageFindsTheOneMachineThatLives(t *testing.T) {
 		}
 	})
 }
+
+func TestSalvagedCopiesOutliveTwoOfTheirMachines(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		s.spare(s.lead)
+		s.pass(3 * time.Second)
+		for _, m := range []*machine{s.lead, s.followers[0], s.followers[1]} {
+			s.destroy(m)
+		}
+		s.takeWithNotice(10*time.Second, s.followers[2:]...)
+		s.pass(11 * time.Second)
+		holders := s.machinesWhere(func(m *machine) bool { return m.replicas[s.shard] != nil })
+		for _, m := range holders[:min(len(holders), 2)] {
+			s.destroy(m)
+		}
+		s.mustRecoverWhole(t)
+	})
+}

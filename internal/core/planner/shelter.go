@@ -1,0 +1,56 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A shard without a leader takes no order, and its last holders find a place for it themselves. If no machine
+// has the room, they say so, and the planner has spare copies give way on one. The holders keep asking them all.
+
+// shelterTime is how long one machine has to make the room, before the choice is made anew.
+const shelterTime = 2 * freeingTime
+
+// shelter is the room that is wanted on a machine for one such shard.
+type shelter struct {
+	shard *shard
+	on    *machine
+	bytes int64
+	until time.Duration
+}
+
+type shelters []shelter
+
+// observe takes a stray's word on whether it has found a place.
+func (list *shelters) observe(s *shard, from *machine, stray wire.Stray, machines []*machine, now time.Duration) {
+	same := func(other shelter) bool { return other.shard == s }
+	if stray.Homeless == 0 {
+		list.end(func(other shelter) bool { return same(other) && from.Doomed() })
+		return
+	}
+	if slices.ContainsFunc(*list, same) {
+		return
+	}
+	able := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool {
+		return m.horizon() <= from.horizon() || m.sacrifice(stray.Homeless) < 0
+	})
+	if len(able) > 0 {
+		on := slices.MinFunc(able, func(a, b *machine) int {
+			return cmp.Or(cmp.Compare(b.horizon(), a.horizon()), cmp.Compare(a.sacrifice(stray.Homeless), b.sacrifice(stray.Homeless)), cmp.Compare(a.wanted, b.wanted))
+		})
+		on.wanted += stray.Homeless
+		*list = append(*list, shelter{s, on, stray.Homeless, now + shelterTime})
+	}
+}
+
+func (list *shelters) end(over func(shelter) bool) {
+	*list = slices.DeleteFunc(*list, func(s shelter) bool {
+		if over(s) {
+			s.on.wanted -= s.bytes
+		}
+		return over(s)
+	})
+}
