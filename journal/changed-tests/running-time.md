@@ -21,3 +21,5 @@ The agreed time, its ceiling and `trust-clocks` are [gone](../running-time.md), 
 | In the router's tests a step of the clocks moved the nodes' frames too | It moves only the router's wall clock | Frames carry running time. Clocks that went back must now cost no attempt, where one was allowed. **Weaker in one point:** nodes of the last release still send wall clocks, which only `clocks_in_an_upgrade` tests |
 | `TestANewNodeSoonKnows…`, `TestANodeThatMayBeCutOff…` read fields that are gone | They read the new ones | The same limits |
 | Five planted bugs in the old clock, and one in the router | Seven in the new, and the router's moved | Each was run, and caught |
+| The first `dates_across_cells` and `clocks_in_an_upgrade` looked at locks after fixed sleeps, and failed in 3 of 6 runs at a load of up to 400 | They time each look against the write | A stall can no longer pass for an early expiry. They allow 0.1 s early and 0.5 s late, where they allowed 1 s or more early |
+| `TestNodesUnderstandEveryCloud` wanted a named time to rest on the machine's clock | It wants the service's own clock to be read | The mock sends a `Date` header, as the test now checks |

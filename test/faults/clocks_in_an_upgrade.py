@@ -2,13 +2,13 @@
 """A cell of the last release, with a gateway of each release, is upgraded node by node. Halfway all wall clocks jump an hour
 ahead for 6 s. Once the upgrade is over they jump again, and stay there.
 
-Right: at each stage, through either gateway, writes are taken, sessions from before the upgrade stay, and a lock of 2 s lapses within 2 s of its time.
+Right: at each stage, through either gateway, writes are taken, sessions from before the upgrade stay, and a lock of 1 s lasts its time.
 After the first jump is mended, a date that was stored by the last release comes back the same.
 Control: no clock jumps.
 """
 import lib
 from lib import *
-from skew import Clocks
+from skew import Clocks, expect_lifetimes
 
 
 def story():
@@ -25,13 +25,11 @@ def story():
     fleet.start("second", "gateway", "--listen", f"127.0.0.1:{second.port}", "--seed", fleet.addresses(names))
 
     def look(when, dates=True):
-        locks = {f"{{{key}}}lock{client.port}": client for key in keys for client in (first, second)}
-        expect(all(client.insist("SET", lock, "x", "PX", 2000) == "OK" for lock, client in locks.items()), f"{when}, a write failed")
-        time.sleep(0.5)
-        held = sum(client.insist("EXISTS", lock) for lock, client in locks.items())
-        time.sleep(3.5)
-        kept = sum(client.insist("EXISTS", lock) for lock, client in locks.items())
-        expect((held, kept) == (len(locks), 0), f"{when}, {held} of {len(locks)} locks of 2 s are held after 0.5 s, and {kept} after 4 s")
+        locks = ["{%s}lock" % key for key in keys]
+        for client in first, second:
+            def write():
+                return next((reply for lock in locks if (reply := client.insist("SET", lock, "x", "PX", 1000)) != "OK"), "OK")
+            expect_lifetimes(client, locks, 1, write, when)
         ends = {client.insist("PEXPIRETIME", key) for key in keys for client in (first, second)}
         expect(ends == {at} if dates else min(ends) > 0, f"{when}, the sessions end at {ends}, and were to at {at}")
 

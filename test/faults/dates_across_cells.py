@@ -6,7 +6,7 @@ Right: a date comes back as it was given, from either cell, from a script across
 Control: the clocks are right all along.
 """
 from lib import *
-from skew import Clocks
+from skew import Clocks, expect_lifetimes
 
 
 def look(client, keys, at, when):
@@ -32,11 +32,8 @@ def story():
     got = client.insist("EVAL", "local t = {} for i, k in ipairs(KEYS) do t[i] = redis.call('PEXPIRETIME', k) end return t", len(keys), *keys)
     expect(got == [at] * len(keys), f"a script across the cells reads {got}, not {at}")
     locks = ["{%s}lock" % key for key in keys]
-    need(client.insist("EVAL", "for _, k in ipairs(KEYS) do redis.call('SET', k, 'x', 'PX', 3000) end return 1", len(locks), *locks) == 1, "the script failed")
-    time.sleep(2)
-    held = client.insist("EXISTS", *locks)
-    time.sleep(1.5)
-    expect((held, kept := client.insist("EXISTS", *locks)) == (len(locks), 0), f"of {len(locks)} locks of 3 s, {held} are held after 2 s, and {kept} after 3.5 s")
+    script = "for _, k in ipairs(KEYS) do redis.call('SET', k, 'x', 'PX', 3000) end"
+    expect_lifetimes(client, locks, 3, lambda: client.insist("EVAL", script, len(locks), *locks), "after a script across the cells")
 
     need((done := fleet.command("backup", "--to", backup := fleet.path("backup"))).returncode == 0, f"the backup failed: {done.stderr}")
     fleet.kill(*fleet.processes)

@@ -27,7 +27,7 @@ func TestNodesUnderstandEveryCloud(t *testing.T) {
 				}
 				service.SetDeadline(deadline)
 				var err error
-				if word, err = provider.Poll(t.Context(), word); err != nil || word.Doomed != doomed || word.Dated != (doomed && name != GCP) || word.Deadline.Sub(deadline).Abs() > 10*time.Second {
+				if word, err = provider.Poll(t.Context(), word); err != nil || word.Doomed != doomed || word.Dated || word.Ahead.Abs() > time.Second || word.Deadline.Sub(deadline).Abs() > 10*time.Second {
 					t.Fatalf("with deadline %v: %+v, %v", deadline, word, err)
 				}
 			}
