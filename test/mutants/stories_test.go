@@ -131,7 +131,7 @@ var scriptedMutants = []struct {
 	{"two of five are a majority", staleIn("read_behind_a_write"), edit{tallyFile, "len(voters) > int", "len(voters) >= int"}},
 	{"a voter counts twice", catcher{"core/router", "TestTally", "one voter counts once"}, edit{tallyFile, "!slices.Contains(voters, a.from)", "true"}},
 	{"a gateway that hears fenced machines", catcher{"core/router", "TestFencedVoters", "on the word of fenced voters"},
-		edit{"core/router/cell.go", "was.Fenced || m.Fenced", "false"}},
+		edit{"core/router/fleet.go", "was.Fenced || m.Fenced", "false"}},
 	{"a sequence number that is used again", catcher{"core/router", "TestAnswersToAnEarlierRead", "settled a later read"},
 		edit{"core/router/call.go", "r.lastSeq++", "r.lastSeq = uint64(len(r.calls)) + 1"}},
 
@@ -159,8 +159,9 @@ var scriptedMutants = []struct {
 		edit{"core/router/call.go", "c.deadline = max(c.deadline, s.fence.deadline)", ""}},
 
 	// Overload.
-	{"hedges without a budget", catcher{"core/router", "TestSecondTriesKeep", "hedges: "}, edit{"core/router/poll.go", "&& r.mayReact(cell, need):", "&& need >= 0:"}},
+	{"hedges without a budget", catcher{"core/router", "TestSecondTriesKeep", "hedges: "}, edit{"core/router/poll.go", "&& r.fleet.mayReact(cell, need):", "&& need >= 0:"}},
 	{"resends without a budget", catcher{"core/router", "TestSecondTriesKeep", "resends: "}, edit{"core/router/resend.go", " && cell.reactions.allows(vital)", ""}},
+	{"overtaken writes without a budget", catcher{"core/router", "TestOvertakenWritesAreRepeated", "repeats of"}, edit{"core/router/call.go", "reactions.allows(useful)", "true"}},
 	{"resends of calls that only queue", catcher{"core/router", "TestQueuedWrites", "attempts for"}, edit{"core/router/resend.go", "c.typical.Late()", "0"}},
 	{"a needed resend that is paid for", catcher{"core/router", "TestTheCallsOfABroken", "within 1s"}, edit{"core/router/resend.go", "c.overdue > 0 &&", "false &&"}},
 	{"polls of saturated nodes", catcher{"core/router", "TestSaturatedNodes", "under saturation"}, edit{"core/router/poll.go", "cell.polls.crowded() &&", "false &&"}},

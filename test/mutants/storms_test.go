@@ -23,7 +23,7 @@ var stormMutants = []struct {
 	}},
 	{"hedges by a fixed time and without a budget", "burst", costMore, []edit{
 		{"core/router/poll.go", "max(cell.polls.typical.Late(), lateTrips*cell.delays.trip)", "5 * time.Millisecond"},
-		{"core/router/poll.go", "case overtaken && r.mayReact(cell, need):", "case overtaken || need >= 0:"},
+		{"core/router/poll.go", "case overtaken && r.fleet.mayReact(cell, need):", "case overtaken || need >= 0:"},
 	}},
 	{"resends by a fixed time and without a budget", "burst", costMore, []edit{
 		{"core/router/resend.go", ">= r.overdueAfter(cell) && cell.reactions.allows(vital)", ">= 25*time.Millisecond"},

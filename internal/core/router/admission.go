@@ -101,7 +101,7 @@ func (a *admission) hasRoom() bool { return float64(a.inFlight.len+1) <= a.windo
 
 // admit starts a call, or has it wait for a place in the window.
 func (r *Router) admit(c *call) {
-	a := &r.cellOf(c.Shard).admission
+	a := &r.routes.cellOf(c.Shard).admission
 	switch {
 	case c.Patience >= Exempt:
 		r.start(c)

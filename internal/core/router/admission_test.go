@@ -251,7 +251,7 @@ func TestALongPathIsNoCongestion(t *testing.T) {
 		w := newCrowd(5, time.Duration(2*c.share*crowdMessages))
 		w.gateways, w.path = 50, c.before
 		for _, r := range w.routers {
-			for _, p := range r.peers.byID {
+			for _, p := range r.fleet.byID {
 				p.path = path{}
 			}
 		}
@@ -296,7 +296,7 @@ func TestAnExemptCallDoesNotQueue(t *testing.T) {
 	load := w.openLoop(3*crowdCapacity, w.inCell(0))
 	w.run(2*time.Second, load)
 	start, took := w.now, time.Duration(0)
-	a := &w.routers[0].cellOf(0).admission
+	a := &w.routers[0].routes.cellOf(0).admission
 	queued := a.queued
 	w.submit(w.routers[0], Call{Write: true, Patience: Exempt}, func() { took = w.now - start })
 	if queued == 0 || a.queued > queued {
@@ -310,7 +310,7 @@ func TestAnExemptCallDoesNotQueue(t *testing.T) {
 func TestACallWithLittleTimeLeftMayStillWaitForTheWindow(t *testing.T) {
 	w := newWorld(t, 1)
 	w.call(true)
-	a := &w.router.cellOf(0).admission
+	a := &w.router.routes.cellOf(0).admission
 	a.window, a.floor = 1, 1
 	hasty := &ended{}
 	w.step(func() {

@@ -45,9 +45,9 @@ func (a *ahead) add(p *peer, now time.Duration, silent bool) {
 }
 
 // connectAhead pings the next machine if that is due, and returns when to call it again.
-func (r *Router) connectAhead(c *cell) time.Duration {
+func (fl *fleet) connectAhead(c *cell) time.Duration {
 	a := &c.ahead
-	if a.last != nil && (a.last.heard > a.sent || r.now.Mono >= a.sent+greetPatience) {
+	if a.last != nil && (a.last.heard > a.sent || fl.now.Mono >= a.sent+greetPatience) {
 		a.last = nil
 	}
 	for a.last == nil && len(a.waiting)+len(a.silent) > 0 {
@@ -55,12 +55,12 @@ func (r *Router) connectAhead(c *cell) time.Duration {
 		if a.awaited = len(a.waiting) > 0; !a.awaited {
 			list = &a.silent
 		}
-		at := r.rand.IntN(len(*list))
+		at := fl.rand.IntN(len(*list))
 		p := (*list)[at]
 		*list = slices.Delete(*list, at, at+1)
-		if !p.Gone && !p.Fenced && (!p.Doomed() || r.timeAt(p) < p.Deadline) {
-			r.out.Control(p.Contact(), &wire.Ping{Sent: r.now.Mono})
-			a.last, a.sent = p, r.now.Mono
+		if !p.Gone && !p.Fenced && (!p.Doomed() || fl.timeAt(p) < p.Deadline) {
+			fl.out.Control(p.Contact(), &wire.Ping{Sent: fl.now.Mono})
+			a.last, a.sent = p, fl.now.Mono
 		}
 	}
 	if a.last == nil {
@@ -72,11 +72,11 @@ func (r *Router) connectAhead(c *cell) time.Duration {
 // Ready reports whether the router has found its cluster and, with Options.ConnectAhead, whether it has
 // the routes of every cell and has connected to its machines. It does not wait for a cell that has stopped giving routes.
 func (r *Router) Ready() bool {
-	if r.spec.ID == 0 || !r.options.ConnectAhead {
-		return r.spec.ID != 0
+	if r.routes.spec.ID == 0 || !r.options.ConnectAhead {
+		return r.routes.spec.ID != 0
 	}
-	for i := range r.cells {
-		c := &r.cells[i]
+	for i := range r.fleet.cells {
+		c := &r.fleet.cells[i]
 		a := &c.ahead
 		greeting := (a.last != nil && a.awaited) || len(a.waiting) > 0
 		if (greeting && r.now.Mono-a.began < longestGreeting) || (!c.mapped && r.now.Mono-c.progressed < lostAfter) {

@@ -2,7 +2,7 @@ package router
 
 import "time"
 
-// A reaction is a message that is sent because an answer is late: a hedge, a resend, a ping, another try at
+// A reaction is a message that is sent because an answer is late: a hedge, a resend, the repeat of a write that was overtaken, a ping, another try at
 // a shard without a leader, a hurried map query. It helps when one machine is slow or a frame is lost.
 // When all are slow it is only more load, which makes them slower. So all reactions to one cell share a
 // budget, which only prompt answers fill: under overload an operation costs less than in the calm.
@@ -53,7 +53,7 @@ func (b *reactions) spend(reactions float64) { b.spent += reactions }
 func (b *reactions) earn(reactions float64) { b.spent -= reactions }
 
 // mayReact spends one reaction of a cell's budget, if one of that need is allowed.
-func (r *Router) mayReact(c *cell, n need) bool {
+func (fl *fleet) mayReact(c *cell, n need) bool {
 	allowed := c.reactions.allows(n)
 	if allowed {
 		c.reactions.spend(1)

@@ -18,7 +18,7 @@ type eagerness struct {
 }
 
 func (r *Router) beEager(id cluster.ShardID) {
-	e, f := &r.eager, r.shards[id].fence
+	e, f := &r.eager, r.routes.shards[id].fence
 	if len(e.shards) == 0 {
 		e.due = r.now.Mono + eagerEvery
 	}
@@ -34,14 +34,14 @@ func (r *Router) saveFences() {
 	if len(e.shards) > 0 && r.now.Mono >= e.due {
 		e.due = r.now.Mono + eagerEvery
 		e.shards = slices.DeleteFunc(e.shards, func(id cluster.ShardID) bool {
-			f := r.shards[id].fence
+			f := r.routes.shards[id].fence
 			if f != nil && (f.bars(f.unknown) || f.eagerUntil <= r.now.Mono) {
 				f.eagerUntil = 0
 			}
 			return f == nil || f.eagerUntil == 0
 		})
 		for _, id := range e.shards {
-			if r.shards[id].writes.first == nil { // any other would do as well
+			if r.routes.shards[id].writes.first == nil { // any other would do as well
 				c := r.open(emptyWrite(id))
 				c.eager = true
 				r.start(c)

@@ -97,7 +97,7 @@ func (r *Router) raiseFence(c *call, add givenUp) {
 	if c.Fencing >= AwaitsOnly {
 		return
 	}
-	s := &r.shards[c.Shard]
+	s := &r.routes.shards[c.Shard]
 	if s.fence == nil {
 		s.fence = &fence{byTag: map[uint64]givenUp{}}
 	}
@@ -153,15 +153,15 @@ func (f *fence) before(c *call) (all givenUp) {
 
 // noteRefused takes in that a shard has refused a write. If it has failed for a whole hold, the reads that wait for a write fail too.
 func (r *Router) noteRefused(id cluster.ShardID, why obstacle) {
-	s := &r.shards[id]
-	if f := s.fence; f != nil && f.waiting.first != nil && why != parked && max(s.failingUntil[0], s.failingUntil[1]) > r.now.Mono && r.conclusive(id, why) {
+	s := &r.routes.shards[id]
+	if f := s.fence; f != nil && f.waiting.first != nil && why != parked && max(s.failingUntil[0], s.failingUntil[1]) > r.now.Mono && r.routes.conclusive(id, why) {
 		f.hopeless, f.obstacle = true, why
 		r.reviewSoon(id)
 	}
 }
 
 func (r *Router) awaitFence(c *call) {
-	f := r.shards[c.Shard].fence
+	f := r.routes.shards[c.Shard].fence
 	c.obstacle, c.fence, c.fencedAt = fenced, f, r.now.Mono
 	f.waiting.push(placeLink, c)
 	r.reviewSoon(c.Shard)
@@ -190,7 +190,7 @@ func (r *Router) noteEnd(c *call, succeeded bool) {
 			r.beEager(c.Shard)
 		}
 	}
-	f := r.shards[c.Shard].fence
+	f := r.routes.shards[c.Shard].fence
 	if f == nil {
 		return
 	}
@@ -204,7 +204,7 @@ func (r *Router) noteEnd(c *call, succeeded bool) {
 }
 
 func (r *Router) reviewSoon(id cluster.ShardID) {
-	if f := r.shards[id].fence; !f.due {
+	if f := r.routes.shards[id].fence; !f.due {
 		f.due, r.fencesDue = true, append(r.fencesDue, id)
 	}
 }
@@ -219,7 +219,7 @@ func (r *Router) reviewFences() {
 
 // reviewFence lets through the calls that need wait no longer, and forgets the writes that are settled.
 func (r *Router) reviewFence(id cluster.ShardID) {
-	s := &r.shards[id]
+	s := &r.routes.shards[id]
 	f, wantsWrite := s.fence, false
 	hopeless := f.hopeless
 	f.due, f.hopeless = false, false

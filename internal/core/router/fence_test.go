@@ -35,7 +35,7 @@ func (w *world) sent(name string) []wire.Request {
 
 func (w *world) wantNoFence() {
 	w.t.Helper()
-	if w.router.fencedTags != 0 || w.router.shards[0].fence != nil {
+	if w.router.fencedTags != 0 || w.router.routes.shards[0].fence != nil {
 		w.t.Errorf("%d tags are still fenced", w.router.fencedTags)
 	}
 }
@@ -106,9 +106,9 @@ func TestAnAnswerSettlesAWriteThatWasGivenUp(t *testing.T) {
 // A shard forgets a floor at the deadline of the write that brought it.
 func TestAFenceOutlastsTheWriteThatItBars(t *testing.T) {
 	w := pollWorld(t)
-	w.router.shards[0].lead = 3_600_000
+	w.router.routes.shards[0].lead = 3_600_000
 	w.giveUpLost(ownTag)
-	w.router.shards[0].lead = 0
+	w.router.routes.shards[0].lead = 0
 	w.on(ownTag, true, "new")
 	w.run(time.Second)
 	if old, later := w.sent("old")[0], w.sent("new")[0]; later.Deadline < old.Deadline {
@@ -141,7 +141,7 @@ func TestFencesTakeBoundedMemory(t *testing.T) {
 		w.now += DefaultHold
 		w.step(func() {})
 	}
-	if n := len(w.router.shards[0].fence.byTag); n > maxFencedTags+1 {
+	if n := len(w.router.routes.shards[0].fence.byTag); n > maxFencedTags+1 {
 		t.Errorf("%d tags are fenced", n)
 	}
 	read, _ := w.on(tags, false, "read")

@@ -41,20 +41,20 @@ func (l *lane) join(c *call) {
 
 // hold makes a call wait, or fails it if waiting is known to be useless.
 func (r *Router) hold(c *call, why obstacle) {
-	s, kind := &r.shards[c.Shard], c.kind()
+	s, kind := &r.routes.shards[c.Shard], c.kind()
 	if c.obstacle = why; c.eager {
 		r.fail(c, why.describe(c.Shard))
 		return
 	}
 	if why != busy && why != parked {
-		r.hurryMap(c.Shard)
+		r.routes.hurryMap(c.Shard)
 	}
 	// A read that has long been behind other commands also takes the word of a write that found no leader.
 	failing := s.failingUntil[kind] > r.now.Mono || (c.Waited > SlowAfter && s.outages[kind].at != 0)
 	if failing {
 		s.failingUntil[kind] = r.now.Mono + failingMemory
 	}
-	hopeless := why == parked || (failing && r.conclusive(c.Shard, why))
+	hopeless := why == parked || (failing && r.routes.conclusive(c.Shard, why))
 	if c.Write {
 		r.noteRefused(c.Shard, why)
 	}
@@ -74,15 +74,6 @@ func (r *Router) hold(c *call, why obstacle) {
 	}
 }
 
-// conclusive reports whether an obstacle is more than one voter's ignorance, or than a route from before a recovery.
-func (r *Router) conclusive(id cluster.ShardID, why obstacle) bool {
-	s := &r.shards[id]
-	if why.leaderless() && s.unchecked && r.cellOf(id).missed <= 1 {
-		return false
-	}
-	return (why != noLeader && why != silentLeader) || r.allRefused(s)
-}
-
 // failEarly refuses a call for its obstacle, before its hold is over.
 func (r *Router) failEarly(c *call) {
 	if c.obstacle.leaderless() {
@@ -94,7 +85,7 @@ func (r *Router) failEarly(c *call) {
 // mayFailEarly reports whether a call may be refused before its hold is over. A fence's
 // write may not: it would only be made again, and the lane is what paces its attempts.
 func (r *Router) mayFailEarly(c *call) bool {
-	f := r.shards[c.Shard].fence
+	f := r.routes.shards[c.Shard].fence
 	return !c.mayApply() && (f == nil || f.emptyWrite != c)
 }
 
@@ -108,7 +99,7 @@ func (r *Router) schedule(l *lane) {
 	if l.polls > electionPolls {
 		need = optional
 	}
-	if r.mayReact(r.cellOf(l.shard), need) {
+	if r.fleet.mayReact(r.routes.cellOf(l.shard), need) {
 		l.due = r.now.Mono + min(minBackoff<<min(l.polls, 8), longest)
 	}
 	heap.Push(&r.lanes, l)
@@ -118,12 +109,12 @@ func (r *Router) schedule(l *lane) {
 func (r *Router) pollLanes() {
 	for len(r.lanes) > 0 && r.lanes[0].due <= r.now.Mono {
 		l := heap.Pop(&r.lanes).(*lane)
-		s := &r.shards[l.shard]
+		s := &r.routes.shards[l.shard]
 		l.polls++
 		// A leader that is cut off may have been replaced without knowing it.
 		var avoid *peer
 		if l.obstacle == unsafe && l.polls%4 == 0 {
-			avoid = r.peers.byID[s.leader]
+			avoid = r.fleet.byID[s.leader]
 		}
 		if l.hopeless {
 			r.failWaiting(l)
@@ -167,9 +158,19 @@ func (r *Router) resume(l *lane) {
 	}
 }
 
+// releaseAll gives all that wait for a shard another try.
+func (r *Router) releaseAll(s *shard) {
+	s.failingUntil, s.outages = [2]time.Duration{}, [2]outage{}
+	for _, l := range s.lanes {
+		if l != nil {
+			r.release(l)
+		}
+	}
+}
+
 // release sends all of a lane's calls. The empty lane leaves the heap when due.
 func (r *Router) release(l *lane) {
-	r.shards[l.shard].lanes[l.kind] = nil
+	r.routes.shards[l.shard].lanes[l.kind] = nil
 	for c := l.calls.first; c != nil; c = l.calls.first {
 		c.detach()
 		r.send(c, nil)

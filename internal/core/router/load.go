@@ -33,7 +33,9 @@ func fade(sum float64, passed, life time.Duration) float64 {
 	return sum / (1 + float64(passed)/float64(life))
 }
 
-func (r *Router) cellOf(shard cluster.ShardID) *cell { return &r.cells[r.owners.CellOf(shard)] }
+func (d *directory) cellOf(shard cluster.ShardID) *cell {
+	return &d.fleet.cells[d.owners.CellOf(shard)]
+}
 
 const (
 	// stampInterval spaces the stamps that go to one node.
@@ -43,40 +45,40 @@ const (
 )
 
 // request sends a node a request, and waits for a word from it.
-func (r *Router) request(p *peer, q *wire.Request) {
-	if r.now.Mono-p.stamped >= stampInterval && len(q.Body) < wire.LargeBytes {
-		p.stamped, q.Stamp = r.now.Mono, wire.StampAt(r.now.Mono)
+func (fl *fleet) request(p *peer, q *wire.Request) {
+	if fl.now.Mono-p.stamped >= stampInterval && len(q.Body) < wire.LargeBytes {
+		p.stamped, q.Stamp = fl.now.Mono, wire.StampAt(fl.now.Mono)
 	}
-	r.out.Request(p.Contact(), q)
-	r.watch(p)
+	fl.out.Request(p.Contact(), q)
+	fl.watch(p)
 }
 
 // timeAnswers takes in the round trips that a node's frame shows. A large
 // reply, or one that was passed on, had further to go.
-func (r *Router) timeAnswers(p *peer, f *wire.Frame) {
+func (fl *fleet) timeAnswers(p *peer, f *wire.Frame) {
 	for i := range f.Replies {
 		if reply := &f.Replies[i]; reply.Stamp != 0 && reply.From == 0 && len(reply.Body) < wire.LargeBytes {
-			r.noteTrip(p, reply.Stamp.Age(r.now.Mono), reply.Gateways)
+			fl.noteTrip(p, reply.Stamp.Age(fl.now.Mono), reply.Gateways)
 		}
 	}
 	for _, c := range f.Control {
-		if pong, ok := c.(*wire.Pong); ok && pong.Sent != 0 && pong.Sent <= r.now.Mono {
-			r.noteTrip(p, r.now.Mono-pong.Sent, 0)
+		if pong, ok := c.(*wire.Pong); ok && pong.Sent != 0 && pong.Sent <= fl.now.Mono {
+			fl.noteTrip(p, fl.now.Mono-pong.Sent, 0)
 		}
 	}
 }
 
 // noteTrip takes in a round trip to a node, and the number of gateways that the node has, if it said.
-func (r *Router) noteTrip(p *peer, trip time.Duration, gateways uint32) {
+func (fl *fleet) noteTrip(p *peer, trip time.Duration, gateways uint32) {
 	p.clock.check(trip)
-	c := &r.cells[p.Cell]
-	c.delays.asked = max(c.delays.asked, r.now.Mono-trip-wire.StampUnit)
+	c := &fl.cells[p.Cell]
+	c.delays.asked = max(c.delays.asked, fl.now.Mono-trip-wire.StampUnit)
 	if gateways != 0 {
-		c.admission.share(len(c.peers), int(gateways), r.now.Mono)
+		c.admission.share(len(c.peers), int(gateways), fl.now.Mono)
 	}
 	// A first contact, with its handshake, or a trip across the router's own pause only bounds the length of the way.
-	queueing := p.path.queueing(trip, r.now.Mono)
-	if p.heard != 0 && r.now.Mono-trip >= r.resumed && c.delays.observe(sample{p.ID, r.now.Mono, trip, queueing}) {
-		c.admission.adjust(c.delays.queueing, r.now.Mono)
+	queueing := p.path.queueing(trip, fl.now.Mono)
+	if p.heard != 0 && fl.now.Mono-trip >= fl.resumed && c.delays.observe(sample{p.ID, fl.now.Mono, trip, queueing}) {
+		c.admission.adjust(c.delays.queueing, fl.now.Mono)
 	}
 }

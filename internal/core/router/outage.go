@@ -16,7 +16,7 @@ type outage struct {
 
 // noteOutage takes in that a call has failed on such a shard.
 func (r *Router) noteOutage(c *call) {
-	s, o := &r.shards[c.Shard], outage{r.now.Mono, c.obstacle}
+	s, o := &r.routes.shards[c.Shard], outage{r.now.Mono, c.obstacle}
 	if c.obstacle.leaderless() {
 		s.outages = [2]outage{o, o}
 	} else if c.obstacle != locked { // which concerns only its keys
@@ -28,7 +28,7 @@ func (o obstacle) leaderless() bool { return o == noVoter || o == noLeader || o 
 
 // waitedOut returns an error if a new call's command has waited through an outage.
 func (r *Router) waitedOut(c *Call) error {
-	o := r.shards[c.Shard].outages[codec.Flag(c.Write)]
+	o := r.routes.shards[c.Shard].outages[codec.Flag(c.Write)]
 	if o.at == 0 || c.Waited == 0 || o.at < r.now.Mono-c.Waited {
 		return nil
 	}

@@ -101,8 +101,8 @@ func TestTheLeaderGetsHalfOfAReadsHold(t *testing.T) {
 	for _, spent := range []float64{0, 100 * baseReactions} {
 		w := pollWorld(t)
 		w.mute = true
-		w.router.cells[0].polls.typical.Observe(time.Second)
-		w.router.cells[0].reactions.spend(spent)
+		w.router.fleet.cells[0].polls.typical.Observe(time.Second)
+		w.router.fleet.cells[0].reactions.spend(spent)
 		_, e := w.poll()
 		e.want(t, nil, DefaultHold/2+10*ms)
 	}
@@ -118,7 +118,7 @@ func TestManySlowPollsMeanQueuesButEitherAloneDoesNot(t *testing.T) {
 		"queues":     {5 * ms, 2000, 128},
 	} {
 		w := pollWorld(t)
-		w.router.cells[0].polls.typical.Observe(c.typical)
+		w.router.fleet.cells[0].polls.typical.Observe(c.typical)
 		w.offer(false, c.reads, 10*ms)
 		if polled := c.reads - int(w.router.Counts().Unpolled); polled != c.polled {
 			t.Errorf("%s: %d of %d reads were polled, want %d", name, polled, c.reads, c.polled)

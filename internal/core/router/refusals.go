@@ -27,12 +27,21 @@ func (f *refusals) note(s *shard, from cluster.NodeID, now time.Duration) {
 }
 
 // allRefused reports whether no voter is left that might know the way to a leader.
-func (r *Router) allRefused(s *shard) bool {
-	fresh := r.now.Mono-s.refusals.last <= refusalMemory
+func (d *directory) allRefused(s *shard) bool {
+	fresh := d.fleet.now.Mono-s.refusals.last <= refusalMemory
 	for i, id := range s.voters {
-		if p := r.peers.byID[id]; p != nil && r.answers(p) && (!fresh || !s.refusals.by.Has(i)) {
+		if p := d.fleet.byID[id]; p != nil && d.fleet.answers(p) && (!fresh || !s.refusals.by.Has(i)) {
 			return false
 		}
 	}
 	return true
+}
+
+// conclusive reports whether an obstacle is more than one voter's ignorance, or than a route from before a recovery.
+func (d *directory) conclusive(id cluster.ShardID, why obstacle) bool {
+	s := &d.shards[id]
+	if why.leaderless() && s.unchecked && d.cellOf(id).missed <= 1 {
+		return false
+	}
+	return (why != noLeader && why != silentLeader) || d.allRefused(s)
 }

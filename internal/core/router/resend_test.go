@@ -77,8 +77,8 @@ func TestAReplyThatWasPassedOnNamesItsLeader(t *testing.T) {
 		t.Fatal("took a fenced node's reply")
 	}
 	w.hear(2, wire.Frame{Replies: []wire.Reply{{Seq: 1, Attempt: 1, Term: 2, From: 3}}})
-	if e.want(t, nil, 0); w.router.shards[0].leader != 3 {
-		t.Fatalf("the leader is taken to be %v", w.router.shards[0].leader)
+	if e.want(t, nil, 0); w.router.routes.shards[0].leader != 3 {
+		t.Fatalf("the leader is taken to be %v", w.router.routes.shards[0].leader)
 	}
 }
 
@@ -166,11 +166,11 @@ func TestGoingRoundALeaderChecksOnIt(t *testing.T) {
 		w := newWorld(t, 1)
 		w.call(true)
 		w.dead[1] = true
-		w.router.markSilent(w.router.peers.byID[1])
+		w.router.fleet.markSilent(w.router.fleet.byID[1])
 		w.step(func() {})
 		w.run(time.Second + phase)
 		w.dead[1] = false
-		w.run(w.router.pingAfter(w.router.peers.byID[1]))
+		w.run(w.router.fleet.pingAfter(w.router.fleet.byID[1]))
 		w.submit(0, true)
 		w.run(2 * ms)
 		w.requests = nil

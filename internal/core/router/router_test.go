@@ -120,7 +120,7 @@ func TestPoolMatesAreProbed(t *testing.T) {
 	w := newWorld(t, 4)
 	w.dead[1], w.dead[6] = true, true
 	w.call(false)
-	if !w.router.peers.byID[6].silent {
+	if !w.router.fleet.byID[6].silent {
 		t.Fatal("the pool-mate's death went unnoticed")
 	}
 }
@@ -173,7 +173,7 @@ func TestOnePausedNodeDoesNotStretchTheSuspicionTimeout(t *testing.T) {
 		w.dead[1] = false
 		w.run(50 * ms)
 	}
-	if got := w.router.cells[0].delays.suspicionTimeout(w.now); got != leastSuspicionTimeout {
+	if got := w.router.fleet.cells[0].delays.suspicionTimeout(w.now); got != leastSuspicionTimeout {
 		t.Errorf("the suspicion timeout is %v", got)
 	}
 }
@@ -340,7 +340,7 @@ func TestRandomFaults(t *testing.T) {
 				t.Fatalf("seed %d: write %d: applied %v, but ended as %+v", seed, i+1, took, e)
 			}
 		}
-		if w.router.bytes != 0 || slices.ContainsFunc(w.router.cells[0].peers, func(p *peer) bool { return p.bytes != 0 }) {
+		if w.router.bytes != 0 || slices.ContainsFunc(w.router.fleet.cells[0].peers, func(p *peer) bool { return p.bytes != 0 }) {
 			t.Fatalf("seed %d: bytes are still counted", seed)
 		}
 	}
@@ -361,20 +361,20 @@ func BenchmarkMapOf200000Shards(b *testing.B) {
 
 func TestLateNewsOfMachinesHidesNoneThatWasForgotten(t *testing.T) {
 	w := newWorld(t, 4)
-	c, newcomer := &w.router.cells[0], w.machines[5]
+	c, newcomer := &w.router.fleet.cells[0], w.machines[5]
 	hear := func(from cluster.NodeID, reply wire.MapReply) {
 		reply.Spec, reply.Planner = w.spec, w.planner
-		w.router.takeMap(from, &reply)
+		w.router.routes.takeMap(from, &reply)
 	}
 	hear(2, wire.MapReply{Digest: 11, Machines: w.machines})
 	// Both answer one query. The planner has yet to hear of the newcomer.
 	hear(w.planner, wire.MapReply{Digest: 13, Machines: w.machines[:5]})
 	hear(2, wire.MapReply{Base: 11, Digest: 15, Machines: w.machines[:1]})
-	if c.digest == 15 && w.router.peers.byID[newcomer.ID] == nil {
+	if c.digest == 15 && w.router.fleet.byID[newcomer.ID] == nil {
 		t.Error("the router claims a table with a machine that it has forgotten, so nobody will tell it again")
 	}
 	hear(w.planner, wire.MapReply{Base: 13, Digest: 15, Machines: []cluster.Machine{newcomer}})
-	if c.digest != 15 || w.router.peers.byID[newcomer.ID] == nil || len(c.peers) != len(w.machines) {
+	if c.digest != 15 || w.router.fleet.byID[newcomer.ID] == nil || len(c.peers) != len(w.machines) {
 		t.Errorf("after the planner's news it has digest %d and %d machines", c.digest, len(c.peers))
 	}
 }

@@ -14,80 +14,80 @@ import (
 //   - In the planner's pages (cell.go), which are slow but reach the shards that no call has asked for.
 
 // label adds to a frame that is leaving for a peer what the router knows of it, and of the routes that led to it.
-func (r *Router) label(f *wire.Frame, to *peer) {
-	f.ToNews = to.Version + r.cells[to.Cell].relayed[to.ID]
+func (d *directory) label(f *wire.Frame, to *peer) {
+	f.ToNews = to.Version + d.fleet.cells[to.Cell].relayed[to.ID]
 	for i := range f.Requests {
-		f.Requests[i].WantedEpoch = r.shards[f.Requests[i].Shard].epoch + 1
+		f.Requests[i].WantedEpoch = d.shards[f.Requests[i].Shard].epoch + 1
 	}
 }
 
 // learnFrom takes what a reply says of the way to its shard. Moved stays only if the shard is there, and a key is not.
-func (r *Router) learnFrom(sender *peer, reply *wire.Reply) {
+func (d *directory) learnFrom(sender *peer, reply *wire.Reply) {
 	if reply.Status == wire.Moved && reply.Leader != cmp.Or(reply.From, sender.ID) {
 		reply.Status = wire.NotLeader
 	}
-	if p := r.peers.byID[reply.From]; p != nil && p.silent {
-		r.cells[p.Cell].relayed[p.ID]++
+	if p := d.fleet.byID[reply.From]; p != nil && p.silent {
+		d.fleet.cells[p.Cell].relayed[p.ID]++
 	}
-	if route := reply.Route; route != nil && r.owners.Has(route.Shard) && route.Epoch > r.shards[route.Shard].epoch {
-		r.takeRoute(route)
+	if route := reply.Route; route != nil && d.owners.Has(route.Shard) && route.Epoch > d.shards[route.Shard].epoch {
+		d.takeRoute(route)
 	}
 }
 
 // takePlanned takes a planner's routes. An older one than the router's own is taken only in place of one
 // that leads nowhere, as after a recovery. An earlier release's planner gives no epochs, and is believed.
-func (r *Router) takePlanned(routes []wire.Route) {
+func (d *directory) takePlanned(routes []wire.Route) {
 	for i := range routes {
 		route := &routes[i]
-		if !r.owners.Has(route.Shard) {
+		if !d.owners.Has(route.Shard) {
 			continue
 		}
-		if s := &r.shards[route.Shard]; route.Epoch == 0 || route.Epoch >= s.epoch || r.allRefused(s) {
-			r.takeRoute(route)
+		if s := &d.shards[route.Shard]; route.Epoch == 0 || route.Epoch >= s.epoch || d.allRefused(s) {
+			d.takeRoute(route)
 		}
 	}
 }
 
-func (r *Router) takeRoute(route *wire.Route) {
-	s := &r.shards[route.Shard]
+func (d *directory) takeRoute(route *wire.Route) {
+	s := &d.shards[route.Shard]
 	if len(route.Voters) > 0 {
 		was := s.voters
 		if clear(s.voters[copy(s.voters[:], route.Voters):]); s.voters != was {
 			s.refusals, s.leaderless = refusals{}, 0
 		}
-		if c := r.cellOf(route.Shard); !s.routed {
-			s.routed, c.routed, c.progressed = true, c.routed+1, r.now.Mono
+		if c := d.cellOf(route.Shard); !s.routed {
+			s.routed, c.routed, c.progressed = true, c.routed+1, d.fleet.now.Mono
 		}
 		s.epoch = route.Epoch
 	}
 	// Within a term, what the replicas said is fresher than the planner's word.
 	if route.Leader != 0 && (route.Term > s.term || s.leader == 0) {
-		r.learnLeader(s, route.Term, route.Leader)
+		d.learnLeader(s, route.Term, route.Leader)
 	}
 }
 
 // hurryMap has the next query ask for the route of a shard that holds a call. That query is brought
 // forward only if no voter is left to ask, since any of them knows more than the planner, and only once.
-func (r *Router) hurryMap(id cluster.ShardID) {
-	s, c := &r.shards[id], r.cellOf(id)
+func (d *directory) hurryMap(id cluster.ShardID) {
+	s, c := &d.shards[id], d.cellOf(id)
 	if s.heldAt == 0 {
 		if len(c.held) == wire.MaxRoutesWanted {
 			return
 		}
 		c.held = append(c.held, id)
 	}
-	s.unchecked = s.unchecked || r.now.Mono-s.lastHeld > refusalMemory
-	s.heldAt, s.lastHeld = r.now.Mono, r.now.Mono
+	s.unchecked = s.unchecked || d.fleet.now.Mono-s.lastHeld > refusalMemory
+	s.heldAt, s.lastHeld = d.fleet.now.Mono, d.fleet.now.Mono
 	soon := c.asked + wire.MapInterval/mapHurry
-	if soon < c.next && r.allRefused(s) && !slices.Contains(c.named, id) && r.mayReact(c, vital) {
+	if soon < c.next && d.allRefused(s) && !slices.Contains(c.named, id) && d.fleet.mayReact(c, vital) {
 		c.askBy(soon)
 	}
 }
 
 // takeHeld returns the shards that have held a call since the last query, and served none after that.
-func (r *Router) takeHeld(c *cell) []cluster.ShardID {
+func (d *directory) takeHeld(c *cell) []cluster.ShardID {
 	c.named = slices.DeleteFunc(c.held, func(id cluster.ShardID) bool {
-		s := &r.shards[id]
+		s := &d.shards[id]
 		served := s.served[0] >= s.heldAt // any success counts as a read's
 		s.heldAt = 0
 		return served

@@ -75,7 +75,7 @@ func TestBetweenItsTurnsAGatewayLeavesThePlannerAlone(t *testing.T) {
 	w.run(time.Second)
 	w.mapQueries, w.news, w.machines[2].Slow, w.machines[2].Version = 0, 0, true, 1
 	w.run(wire.MapInterval * 3 / 2)
-	if !w.router.peers.byID[3].Slow {
+	if !w.router.fleet.byID[3].Slow {
 		t.Error("it has not heard that a machine is slow")
 	}
 	// A leader dies, and calls are held until the next is elected.
@@ -115,7 +115,7 @@ func TestOnlyALaterRouteReplacesOneThatWorks(t *testing.T) {
 		}
 		w.call(true).want(t, nil, ms)
 		w.run(3 * time.Second) // and the planner repeats its older one
-		if got := w.router.shards[0].voters[4]; got != step.want {
+		if got := w.router.routes.shards[0].voters[4]; got != step.want {
 			t.Errorf("after epoch %d the last voter is %v", step.epoch, got)
 		}
 	}
@@ -146,7 +146,7 @@ func TestAGatewayIsReadyOnceItHasConnectedToEachMachineInTurn(t *testing.T) {
 			t.Fatalf("after %v it has pinged %v", w.now-began, w.pinged)
 		}
 	}
-	if slices.Sort(w.pinged); !slices.Equal(w.pinged, []cluster.NodeID{1, 2, 3, 4, 5, 6}) || !w.router.shards[3].routed {
+	if slices.Sort(w.pinged); !slices.Equal(w.pinged, []cluster.NodeID{1, 2, 3, 4, 5, 6}) || !w.router.routes.shards[3].routed {
 		t.Errorf("it is ready, having pinged %v", w.pinged)
 	}
 	w.pinged, w.machines = nil, append(w.machines, cluster.Machine{ID: 7, Addr: "node7"})

@@ -11,8 +11,8 @@ import (
 // is cut off from the shard's leader, it finds the shard by asking the machines of its cell in turn.
 
 // search returns the next machine to ask for a shard, or nil if the route is the better guide.
-func (r *Router) search(id cluster.ShardID, voterAnswers bool) *peer {
-	s, c := &r.shards[id], &r.cells[r.owners.CellOf(id)]
+func (d *directory) search(id cluster.ShardID, voterAnswers bool) *peer {
+	s, c := &d.shards[id], &d.fleet.cells[d.owners.CellOf(id)]
 	if voterAnswers && int(s.leaderless) < len(s.voters) {
 		return nil
 	}
@@ -21,7 +21,7 @@ func (r *Router) search(id cluster.ShardID, voterAnswers bool) *peer {
 	}
 	for range c.peers {
 		s.searched++
-		if p := c.peers[(uint(id)+uint(s.searched))%uint(len(c.peers))]; !p.Gone && r.answers(p) {
+		if p := c.peers[(uint(id)+uint(s.searched))%uint(len(c.peers))]; !p.Gone && d.fleet.answers(p) {
 			return p
 		}
 	}
@@ -29,9 +29,9 @@ func (r *Router) search(id cluster.ShardID, voterAnswers bool) *peer {
 }
 
 // noteGuide takes in whether the node that was asked knew the way.
-func (r *Router) noteGuide(s *shard, c *call, asked *peer, reply *wire.Reply) {
+func (d *directory) noteGuide(s *shard, c *call, asked *peer, reply *wire.Reply) {
 	if reply.Status == wire.NotLeader && reply.Leader == 0 {
-		s.refusals.note(s, asked.ID, r.now.Mono)
+		s.refusals.note(s, asked.ID, d.fleet.now.Mono)
 		s.leaderless = min(s.leaderless+1, uint8(len(s.voters)))
 		return
 	}

@@ -49,9 +49,9 @@ type shard struct {
 }
 
 // choose returns the node to ask, or nil, and the leader that it is asked in place of.
-func (r *Router) choose(s *shard, avoid *peer) (target *peer, suspect cluster.NodeID) {
-	leader := r.peers.byID[s.leader]
-	leaderAnswers := leader != nil && r.answers(leader)
+func (d *directory) choose(s *shard, avoid *peer) (target *peer, suspect cluster.NodeID) {
+	leader := d.fleet.byID[s.leader]
+	leaderAnswers := leader != nil && d.fleet.answers(leader)
 	if leaderAnswers && leader != avoid {
 		return leader, 0
 	}
@@ -62,8 +62,8 @@ func (r *Router) choose(s *shard, avoid *peer) (target *peer, suspect cluster.No
 		s.nextTurn()
 	}
 	for range s.voters {
-		if p := r.peers.byID[s.voters[s.turn]]; p != nil && p != avoid && r.answers(p) {
-			if target = p; r.quiet(p) < r.pingAfter(p) {
+		if p := d.fleet.byID[s.voters[s.turn]]; p != nil && p != avoid && d.fleet.answers(p) {
+			if target = p; d.fleet.quiet(p) < d.fleet.pingAfter(p) {
 				break
 			}
 		}
@@ -72,7 +72,7 @@ func (r *Router) choose(s *shard, avoid *peer) (target *peer, suspect cluster.No
 	if target != nil {
 		return target, suspect
 	}
-	if avoid != nil && r.answers(avoid) {
+	if avoid != nil && d.fleet.answers(avoid) {
 		return avoid, 0
 	}
 	return nil, 0
@@ -81,27 +81,27 @@ func (r *Router) choose(s *shard, avoid *peer) (target *peer, suspect cluster.No
 func (s *shard) nextTurn() { s.turn = (s.turn + 1) % uint8(len(s.voters)) }
 
 // takeHint weighs what a node that does not lead says of the leader.
-func (r *Router) takeHint(s *shard, from cluster.NodeID, reply *wire.Reply) {
+func (d *directory) takeHint(s *shard, from cluster.NodeID, reply *wire.Reply) {
 	switch {
 	case reply.Term > s.term || (reply.Term == s.term && reply.Leader != 0):
-		r.learnLeader(s, reply.Term, reply.Leader)
+		d.learnLeader(s, reply.Term, reply.Leader)
 	case s.leader == from || s.leader == 0:
 		// Any opinion is better than none, even an old one.
 		s.leader = 0
 		if reply.Leader != 0 {
-			r.learnLeader(s, reply.Term, reply.Leader)
+			d.learnLeader(s, reply.Term, reply.Leader)
 		}
 	}
 	// A voter that is checking a silent leader will be the first to know more.
-	leader := r.peers.byID[reply.Leader]
-	checking := leader != nil && leader.silent && r.now.Mono-leader.silentSince < checkTimeout
+	leader := d.fleet.byID[reply.Leader]
+	checking := leader != nil && leader.silent && d.fleet.now.Mono-leader.silentSince < checkTimeout
 	if s.voters[s.turn] == from && !checking {
 		s.nextTurn()
 	}
 }
 
 // learnLeader takes an opinion unless the router has a newer one.
-func (r *Router) learnLeader(s *shard, term uint64, leader cluster.NodeID) {
+func (d *directory) learnLeader(s *shard, term uint64, leader cluster.NodeID) {
 	if term < s.term && s.leader != 0 {
 		return
 	}
@@ -110,10 +110,11 @@ func (r *Router) learnLeader(s *shard, term uint64, leader cluster.NodeID) {
 		return
 	}
 	// Only an election frees all that wait: hints within a term may form a loop.
-	s.ledTerm, s.failingUntil, s.outages = term, [2]time.Duration{}, [2]outage{}
-	for _, l := range s.lanes {
-		if l != nil {
-			r.release(l)
-		}
-	}
+	s.ledTerm = term
+	d.elected(s)
+}
+
+func (d *directory) leaderIsPrompt(s *shard) bool {
+	leader := d.fleet.byID[s.leader]
+	return leader != nil && !leader.Slow && d.fleet.answers(leader)
 }

@@ -54,34 +54,34 @@ func (c *peerClock) check(trip time.Duration) {
 }
 
 // timeAt returns a node's running time, to the nearest millisecond. One that has not been heard is taken to have its cell's.
-func (r *Router) timeAt(p *peer) cluster.Millis {
-	offset := cmp.Or(p.clock.offset, r.cells[p.Cell].clock)
+func (fl *fleet) timeAt(p *peer) cluster.Millis {
+	offset := cmp.Or(p.clock.offset, fl.cells[p.Cell].clock)
 	if offset == 0 {
-		return r.now.Wall
+		return fl.now.Wall
 	}
 	way := min(cmp.Or(p.path.least, time.Millisecond)/2, bulkyLeeway) // a first trip has a handshake in it
-	return cluster.Millis((offset + (r.now.Mono + way + time.Millisecond/2).Microseconds()) / 1000)
+	return cluster.Millis((offset + (fl.now.Mono + way + time.Millisecond/2).Microseconds()) / 1000)
 }
 
 // shardTime estimates the time by which a node judges a shard's deadlines. A leader corrects it either way, with Late or Early.
 // A lead that is too small to make a write early is never corrected, so it counts only for a while.
-func (r *Router) shardTime(s *shard, p *peer) cluster.Millis {
+func (d *directory) shardTime(s *shard, p *peer) cluster.Millis {
 	life := leadLife
 	if s.lead > 0 {
 		life = wire.DatingSlack // in which a time that stands still has lost it
 	}
-	if s.lead.Sub(0) <= wire.DatingSlack && r.now.Mono-s.leadAt >= life {
-		return r.timeAt(p)
+	if s.lead.Sub(0) <= wire.DatingSlack && d.fleet.now.Mono-s.leadAt >= life {
+		return d.fleet.timeAt(p)
 	}
-	return r.timeAt(p) + s.lead
+	return d.fleet.timeAt(p) + s.lead
 }
 
 // noteTime takes in the time that a leader gave with Late, Lapsed or Early, by way of some node.
-func (r *Router) noteTime(s *shard, p *peer, reply *wire.Reply) {
+func (d *directory) noteTime(s *shard, p *peer, reply *wire.Reply) {
 	if reply.Status == wire.Lapsed {
-		p.clock.offset = max(p.clock.offset, offsetOf(reply.Time, r.now.Mono))
+		p.clock.offset = max(p.clock.offset, offsetOf(reply.Time, d.fleet.now.Mono))
 	}
-	if s.lead, s.leadAt = reply.Time-r.timeAt(p), r.now.Mono; reply.Status != wire.Early {
+	if s.lead, s.leadAt = reply.Time-d.fleet.timeAt(p), d.fleet.now.Mono; reply.Status != wire.Early {
 		s.lead = max(s.lead, 0) // less may only mean that the reply was slow
 	}
 }
@@ -91,14 +91,14 @@ func (r *Router) stamp(c *call, p *peer, q *wire.Request) {
 	if c.empty() || c.Fencing == Unfenced {
 		return
 	}
-	s := &r.shards[c.Shard]
-	now := r.shardTime(s, p)
+	s := &r.routes.shards[c.Shard]
+	now := r.routes.shardTime(s, p)
 	if q.Sent, q.TagGroup, c.stamped = now, wire.TagGroup(c.Tag), now; c.Fencing == AwaitsOnly {
 		return
 	}
 	leeway := leastLeeway
 	if c.bulky { // in a busy cell most are late, and sending them back would fill its links
-		leeway = max(bulkyLeeway, r.cellOf(c.Shard).typical.Late()/2)
+		leeway = max(bulkyLeeway, r.routes.cellOf(c.Shard).typical.Late()/2)
 	}
 	leeway += time.Duration(len(c.Body)>>10) * leewayPerKiB
 	q.Leeway = cluster.Millis(0).Add(leeway + c.leeway)
@@ -107,7 +107,7 @@ func (r *Router) stamp(c *call, p *peer, q *wire.Request) {
 		life = min(life, r.lapseAt-r.now.Mono)
 	}
 	// A lapse errs early, which costs only another attempt. A write that may have applied gets no other deadline.
-	if lapses := (r.timeAt(p) + min(s.lead, 0)).Add(life); lapses < q.Deadline {
+	if lapses := (r.fleet.timeAt(p) + min(s.lead, 0)).Add(life); lapses < q.Deadline {
 		q.Lapses = lapses
 	}
 }

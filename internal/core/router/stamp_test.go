@@ -41,6 +41,21 @@ func TestASlowPathToAHotKeyCostsOneMoreAttempt(t *testing.T) {
 	}
 }
 
+func TestOvertakenWritesAreRepeatedWithinTheBudget(t *testing.T) {
+	w := newWorld(t, 1)
+	w.script(wire.Overtaken)
+	calls := w.offer(true, 1000, 100*ms)
+	w.run(time.Second)
+	if repeats := len(w.requests) - len(calls); repeats > 2*baseReactions {
+		t.Errorf("%d repeats of %d overtaken writes", repeats, len(calls))
+	}
+	w.script(wire.OK)
+	w.run(time.Second)
+	for _, e := range calls {
+		e.want(t, nil, 2*time.Second)
+	}
+}
+
 func TestNoAttemptOutlastsAStoppingRouter(t *testing.T) {
 	w := newWorld(t, 1)
 	w.router.options = New(Options{Session: session, Hold: time.Minute}, w, nil).options

@@ -83,7 +83,7 @@ func newWorld(t testing.TB, shards uint32) *world {
 		t.Fatal("the router did not find the cluster")
 	}
 	// Any number of calls may be in flight here. admission_test.go has a world for the window.
-	a := &w.router.cells[0].admission
+	a := &w.router.fleet.cells[0].admission
 	a.window, a.floor = MaxCalls, MaxCalls
 	return w
 }
