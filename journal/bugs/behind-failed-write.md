@@ -6,7 +6,7 @@
 
 **Cause.** A failure reached only the commands that were in its lane at that moment. Those still in the socket, and those behind a refusal that never entered a lane, started afresh.
 
-**Fix.** A failed write bans its tags on its connection (`gateway/bans.go`). Just before its reply is written, the gateway notes how many bytes the kernel has received. The ban ends at the first read that begins past that, and at the start of a command.
+**Fix.** A failed write bans its tags on its connection (`conn/bans.go`). Just before its reply is written, the gateway notes how many bytes the kernel has received. The ban ends at the first read that begins past that, and at the start of a command.
 So a retry that was sent after reading the reply is served. On a blind connection the place is noted only once input is calm, and the reply waits up to 50 ms for that. A batch stops after a failed write across shards.
 
 **What the first fix broke.** A model-made test of it found that a shared connection with a standing backlog was never calm, so its bans lasted 15 s and more (`test/faults/ban_outlasts_failure.py`).
@@ -15,7 +15,7 @@ The gateway now reads such a connection further ahead, until its client has no m
 **What else was tried.** Ending a ban at the first command that begins past its place, pause or none. `behind_failed_write.py` then lost a document in one run: its client had been held up in the middle of a `SET`, which was refused, and the `DEL` behind it was applied.
 The gateway cannot tell a pipeline that goes on after a pause from a client that has read the reply.
 
-**The second fix.** Input counted as calm below about 130 Mbit/s, so at 100 Mbit/s 60,000 of 100,000 `RPUSH`es behind a failed one were applied. The gateway now goes by where the gaps in the input fall, not by its rate (`gateway/flow.go`).
+**The second fix.** Input counted as calm below about 130 Mbit/s, so at 100 Mbit/s 60,000 of 100,000 `RPUSH`es behind a failed one were applied. The gateway now goes by where the gaps in the input fall, not by its rate (`conn/flow.go`).
 A link cuts a stream within commands, within TLS records or after full packets. A client that has run out stops between commands. After such a cut, or 4 KiB of several commands at once, a ban ends only once the client has paused between commands for 250 ms in all.
 A shared connection never pauses so long, so each such gap also counts for an eighth of that, or a 256th after a large burst. The failure's reply waits up to 0.5 s for the pause, so a retry is still served.
 At first that wait ignored input that had been read ahead, and `ban_outlasts_failure.py` had refusals for 17 s.

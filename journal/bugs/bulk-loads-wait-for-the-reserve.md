@@ -9,7 +9,7 @@
 
 **Fix.** None. The other fix was kept, since without it a confirmed write can be overwritten. These refusals are clean.
 
-**What else was tried.** Nothing was built. Handing a place on as its probe ends would let the input that is read ahead grow with the number of clients, past the gateway's memory.
+**What else was tried.** Without the reserve this check passes, but [a confirmed write is overwritten](../connection-state-machine.md#rules-that-could-not-be-deleted) in 20 of 20 tries. Handing a place on as its probe ends would let the input that is read ahead grow with the number of clients, past the gateway's memory.
 
 **Cost.** The wait and the refusals.
 

@@ -13,7 +13,7 @@ Reading ahead then made both scripts pass, but closing at a random moment of a 2
 4. A queue could be fenced for one call and then start as a batch.
 5. A reader spared its own close even when that had come behind earlier reads.
 
-**Fix.** A connection is *blind* from when anybody sees a backlog until its input has been calm for two round trips and 1 ms (`gateway/blind.go`). The `epoll` set reports new input too, once for each arrival,
+**Fix.** A connection is *blind* from when anybody sees a backlog until its input has been calm for two round trips and 1 ms (`conn/blind.go`). The `epoll` set reports new input too, once for each arrival,
 so every reader finds the others' backlogs (`look.go`). A blind connection's writes are fenced first, and start after a sign of life from after that: replies that had yet to leave, calm, or more input than a closed socket holds.
 
 **What else was tried.** To trace the losses, the fixes of causes 1, 2 and 3 were undone one at a time, in one run of 150 tries for each case. Unordered pipelines of 22 MB then lost a write 2, 1 and 1 times.

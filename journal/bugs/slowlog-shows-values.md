@@ -6,7 +6,7 @@
 
 **Cause.** The log copied Redis's.
 
-**Fix.** It keeps a command's name and keys, and only the lengths of its other words (`gateway/slowlog.go`). Keys stay, since the log is of little use without them and every client can list them with `SCAN`.
+**Fix.** It keeps a command's name and keys, and only the lengths of its other words (`conn/slowlog.go`). Keys stay, since the log is of little use without them and every client can list them with `SCAN`.
 
 **What else was tried.** Nothing. Keeping clients from each other's keys would take user accounts, and encrypting disks or backups is a feature too.
 

@@ -9,3 +9,6 @@
 | `TestFailuresSayWhatMayHaveHappened` | Its connection is `impatient` | The same |
 | `phpredis_hides_errors.py` saved two keys, and wanted a scan to find three or more | It wants exactly two | The old one failed in its own control, with no fault. `ce999f9` fails the new one too |
 | `TestOpenBugAReadFailsInALongOutage` | `TestALoneReadOutlastsAnOutageOrOverload` | It is the plain form, for ten kinds of read |
+| Nine tests of `blind_linux_test.go`, which reached into a session whose reader was never started | `redis/conn/blind_test.go` | The same stories and assertions, on a model socket and exact time. The flush is a case of the test of waiting for room, and the backlog that holds writes back is part of the test of a client's sign. Its two tests from outside moved unchanged to `longpipeline_linux_test.go` |
+| Three tests of `flow`, `TestABannedConnectionsPausesSurviveReadingAhead`, and the check that every command has a handler | The same, in `redis/conn` | They moved with their code. The one on full packets is given its arrivals, and `TestAGapAfterFullPacketsIsTheNetworks` now checks that the meter makes those |
+| `TestSlowlog` slept between two entries | It does not | The log no longer drops the second |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -33,6 +34,7 @@ type ban struct {
 
 // bans are a connection's.
 type bans struct {
+	owners *cluster.Map
 	counts map[uint64]int // by key
 	// A ban is due while its reply is in the output, reported once the writer has taken that, and then sealed.
 	due, reported []*ban
@@ -77,22 +79,21 @@ func (bs *bans) expire(at uint64) {
 	}
 }
 
-func (p *pipeline) shardKey(tag uint64) uint64 {
-	return firstShardKey + uint64(p.shared.owners.ShardOf(tag))
+func (bs *bans) shardKey(tag uint64) uint64 {
+	return firstShardKey + uint64(bs.owners.ShardOf(tag))
 }
 
-func (p *pipeline) isBanned(tag uint64) bool {
-	counts := p.bans.counts
-	return tag == anyTag || counts[anyTag]+counts[tag]+counts[p.shardKey(tag)] > 0
+func (bs *bans) covers(tag uint64) bool {
+	return tag == anyTag || bs.counts[anyTag]+bs.counts[tag]+bs.counts[bs.shardKey(tag)] > 0
 }
 
-// banOn returns why the command being read may not write some tags, or nil.
-func (p *pipeline) banOn(first uint64, others []uint64) error {
-	switch p.bans.expire(p.at); {
-	case len(p.bans.counts) == 0:
-	case p.bans.counts[staleKey] > 0:
+// refusal returns why a command at a place in the input may not write some tags, or nil.
+func (bs *bans) refusal(at, first uint64, others []uint64) error {
+	switch bs.expire(at); {
+	case len(bs.counts) == 0:
+	case bs.counts[staleKey] > 0:
 		return errStale
-	case p.isBanned(first) || slices.ContainsFunc(others, p.isBanned):
+	case bs.covers(first) || slices.ContainsFunc(others, bs.covers):
 		return errBehind
 	}
 	return nil
@@ -106,24 +107,25 @@ func (p *pipeline) refuse(o *op, err error) {
 		return
 	}
 	if p.answer(o, p.shared.failure(err)); o.write && !errors.Is(err, errLeft) {
-		p.banTags(o, err)
+		p.bans.add(o, err)
 	}
 }
 
-func (p *pipeline) banTags(o *op, err error) {
+// add bans the tags of a write that has failed.
+func (bs *bans) add(o *op, err error) {
 	keys := append([]uint64{o.hash}, o.others...)
 	if coded, _ := err.(resp.Error); coded == errBehind || coded == errStale { //nolint:errorlint // never wrapped
 		// These lengthen no ban, or a client that always has a write under way would never be served again.
-		keys = slices.DeleteFunc(keys, p.isBanned)
+		keys = slices.DeleteFunc(keys, bs.covers)
 	}
-	if len(p.bans.counts)+len(keys) > maxBannedTags && o.hash != anyTag {
+	if len(bs.counts)+len(keys) > maxBannedTags && o.hash != anyTag {
 		for i, tag := range keys {
-			keys[i] = p.shardKey(tag)
+			keys[i] = bs.shardKey(tag)
 		}
 	}
-	if o.failed, p.bans.spreading = true, true; len(keys) > 0 {
+	if o.failed, bs.spreading = true, true; len(keys) > 0 {
 		slices.Sort(keys)
-		o.ban = p.bans.open(slices.Clone(slices.Compact(keys)))
+		o.ban = bs.open(slices.Clone(slices.Compact(keys)))
 	}
 }
 
@@ -136,7 +138,7 @@ func (p *pipeline) spreadBans() {
 	for o := range p.ops.Iter() {
 		tags := append([]uint64{o.hash}, o.others...)
 		// A refusal can wait its turn for longer than its ban lasts. To refuse behind it then would begin the ban anew.
-		behind := slices.ContainsFunc(tags, func(tag uint64) bool { return (failed[anyTag] || failed[tag]) && p.isBanned(tag) })
+		behind := slices.ContainsFunc(tags, func(tag uint64) bool { return (failed[anyTag] || failed[tag]) && p.bans.covers(tag) })
 		if behind && o.write && !o.answered() && !slices.Contains(o.lane.ops[:o.lane.sent], o) {
 			p.refuse(o, errBehind)
 			lanes[o.lane] = true
@@ -152,9 +154,9 @@ func (p *pipeline) spreadBans() {
 	p.bans.spreading = false
 }
 
-// banStaleInput refuses the writes that have waited in the socket for longer than their hold.
-func (p *pipeline) banStaleInput() {
-	p.bans.due = append(p.bans.due, p.bans.open([]uint64{anyTag, staleKey}))
+// addStale refuses the writes that have waited in the socket for longer than their hold.
+func (bs *bans) addStale() {
+	bs.due = append(bs.due, bs.open([]uint64{anyTag, staleKey}))
 }
 
 // awaitsRest reports whether the output, which has the reply to a failed write, should wait on for the end of its pipeline. A blind

@@ -6,10 +6,10 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
-// Ordered commands take turns, and each has a hold from its turn, so that no pipeline is too long. But if each of
-// several waited for a shard that is away, the client would time out and send them all again, also those that were served.
-// So once one has failed after a long wait, those that were queued behind it have only the rest of their holds, counted from when they came.
-// The same holds behind one that was served after a stall, for as long as that can keep the client from timing out.
+// A command's deadline is its hold from when its session took it. But ordered commands take turns, and no pipeline may be too long.
+// So while those ahead of it are being served at their usual pace, it has a whole hold from its turn. Behind one that has
+// failed after a long wait it keeps to its own deadline, or the client would time out and send them all again, also those
+// that were served. So it does behind one that was served after a stall, for as long as that can keep the client from timing out.
 
 // firstGrace is what such a command has in any case, so that a shard that serves can answer. It halves at each further failure.
 const firstGrace, leastGrace = 250 * time.Millisecond, firstGrace / 4

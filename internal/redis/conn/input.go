@@ -103,7 +103,7 @@ func (c *Conn) Receive(n int, a Arrival) {
 		return
 	}
 	if stoodStill && p.shared.isStale(p.host.Traffic().Quiet, p.now) {
-		p.banStaleInput()
+		p.bans.addStale()
 	}
 	if p.watchForCalm(); p.ops.Len() == 0 && !in.stalled && !in.pending() {
 		p.company = 0

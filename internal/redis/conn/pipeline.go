@@ -115,7 +115,7 @@ type pipeline struct {
 	batched  bool
 	giveUpAt time.Duration
 	stream   *txn.Stream
-	// pipelining means that it counts in server.pipelining.
+	// pipelining means that it counts in Shared.pipelining.
 	pipelining bool
 	fence      *fence
 	haste      haste
@@ -137,6 +137,7 @@ type pipeline struct {
 
 func (p *pipeline) init(s *Shared, host Host, id int64, in *input) {
 	p.shared, p.host, p.id, p.in, p.lanes = s, host, id, in, map[uint64]*lane{}
+	p.bans.owners = &s.owners
 	p.initLane(&p.queue)
 	p.ops.SetBaseCap(spareOps)
 }
@@ -233,7 +234,7 @@ func (p *pipeline) add(o op) {
 	p.ops.PushBack(queued)
 	p.deepest = max(p.deepest, p.ops.Len())
 	if o.write && o.refusal == nil {
-		o.refusal = p.banOn(o.hash, o.others)
+		o.refusal = p.bans.refusal(p.at, o.hash, o.others)
 	}
 	switch {
 	case o.reply != nil:
@@ -271,7 +272,7 @@ func (p *pipeline) advance() {
 			p.bans.due = append(p.bans.due, o.ban)
 		}
 		if len(p.out) == 0 && len(o.reply) > command.PrefixReplyBytes {
-			p.out = o.reply[:len(o.reply):len(o.reply)] // too large for takeOutput to reuse, so never written to
+			p.out = o.reply[:len(o.reply):len(o.reply)] // too large for wrote to keep, so never written to
 		} else {
 			p.out = append(p.out, o.reply...)
 		}
