@@ -17,7 +17,7 @@ A doomed machine hands each replica that no leader will move to machines that ou
 | Question | Chosen | Otherwise |
 |---|---|---|
 | What is the copy? | A blank replica with the id `Salvaged`, which every configuration counts as removed. The rules for removed replicas then keep it, show it to `recover` and delete it | A store of its own would have needed all three again |
-| When? | When no majority answers, or a member has been leaderless for 2 s | The prototype had only the first. A majority of doubtful voters answers, and elects nobody |
+| When? | When no majority answers, or it has heard no leader for 2 s | The prototype had only the first. A majority of doubtful voters answers, and elects nobody |
 | The unapplied tail | It goes inside the state, and is stored with the rows in one step | The prototype had none. A follower often has not heard that the last saved write has committed: with the tail left out, `TestTheLastCopiesAreSalvaged` loses it. Applying it at the source would make a snapshot of entries that may never commit |
 | To whom? | The latest deadline. Then a learner, which has a copy or one on its way, then any other machine, and a voter last. Hints count for nothing | The prototype took only machines without any notice, and never tried a second one |
 | If only voters are left? | One whose log is shorter takes the copy and keeps its id, term and vote | Making it blank is plainly safe, but in a shutdown it would cost shards their majority. Leaving it alone loses a saved write that it lacks |
@@ -30,13 +30,14 @@ It gained nothing where 65 of 67 machines died at once: the copy arrived after 6
 
 ### One receiver was not enough
 
-An independent, model-made test of the first version lost whole shards in three ways.
+An independent, model-made test of the first version lost whole shards in four ways.
 
 | Check | What happened | Now |
 |---|---|---|
-| `salvage_keeps_one_copy` | Both survivors chose the same machine, so two copies became one. One more crash lost 7 of 16 shards | The order goes to as many machines as make three holders, in other pools where possible |
+| `salvage_keeps_one_copy` | Both survivors chose the same machine, so two copies became one. One more crash lost 7 of 16 shards | The order goes to three machines, in other pools where possible |
 | `salvage_heir_cannot_fetch` | The chosen machine answered but could not connect, so it never refused. 3 of 16 were lost | The same. No confirmation or timeout is needed, since a machine that has the copy ignores the order |
 | `salvage_finds_no_room` | Every machine refused for room, while another shard kept five copies | The holder tells the planner, which has spare copies give way on one machine (`planner/shelter.go`) |
+| `salvaged_copy_stays_behind` | A copy that was no member moved only if no majority answered. Three voters on old disks did, and elected nobody | It moves unless a leader has lately answered it. So the copies that a parked shard keeps on doomed machines still take no link from its rescue |
 
 Further copies start a second apart, rank behind every shard's first, and are refused by a machine that is three quarters full. Otherwise they would take the room of a last copy, and no planner could have them give way.
 Having each machine that refuses make room was not built: a holder asks them all, so all would drop copies for one shard.

@@ -13,14 +13,20 @@ import (
 func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
 	spare := r.leader != nil && r.state.Config.Saves(r.leader.members((*follower).able))
 	notice := &wire.ShardMessage{Kind: wire.Removed, Shard: r.shard, From: r.ID(), To: to, Reject: !spare}
+	if r.leader != nil {
+		notice.Term = r.Term()
+	}
 	if r.state.Config.Rebuilt() {
 		notice.Hint = uint64(r.ID())
 	}
 	return notice
 }
 
-func (r *Replica) onRemoved(keep bool) {
-	if !keep {
+func (r *Replica) onRemoved(notice *wire.ShardMessage) {
+	if notice.Term != 0 {
+		r.election.keptAt = r.now()
+	}
+	if !notice.Reject {
 		r.phase = removed
 	} else if r.setAside(); r.leader != nil {
 		r.raft.LearnTerm(r.Term() + 1)

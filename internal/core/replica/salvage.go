@@ -35,7 +35,7 @@ type salvage struct {
 	homeless int64
 }
 
-// tick repeats the order to fetch the replica, to enough machines that three will hold it. One that has
+// tick repeats the order to fetch the replica, to three machines. One that has
 // as much ignores that. So a machine that is slow, cannot connect or dies later costs no shard.
 func (s *salvage) tick(r *Replica) {
 	h, c := r.host, &r.state.Config
@@ -62,9 +62,6 @@ func (s *salvage) tick(r *Replica) {
 				safe++
 			}
 		}
-		if i > 0 && safe >= cluster.SavePools {
-			return
-		}
 		h.Roster.Check(to.ID) // after a mass loss it may be dead, with no neighbour left to say so
 		h.Out.Control(to.Contact(), &wire.Fetch{
 			Shard: r.shard, Replica: cluster.Salvaged, Leader: r.ID(), End: r.log.end(), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped,
@@ -79,13 +76,13 @@ func (s *salvage) onRefusal(by cluster.NodeID) {
 	}
 }
 
-// abandoned reports whether no leader will move a replica: no majority answers, or one does and elects nobody.
-// A replica that is no member hears from no leader in any case.
+// abandoned reports whether a replica's shard has no leader to move it: no majority answers, or one does and elects nobody.
+// A replica that is no member hears from a leader only when it asks, which may be a strayAfter apart.
 func abandoned(r *Replica) bool {
 	c := &r.state.Config
 	answering := c.Select(func(m *cluster.Member) bool { return !r.host.Roster.Get(m.Node).Silent() })
-	unled := r.election.lead == 0 && r.now()-r.election.since > strayAfter
-	return !c.Quorum(answering) || (unled && c.Member(r.ID()) != nil)
+	e := &r.election
+	return !c.Quorum(answering) || (e.lead == 0 && r.now()-e.since > strayAfter && r.now()-e.keptAt > 2*strayAfter)
 }
 
 // heirs returns the best few of the machines that outlast this one, in order. All of
