@@ -130,7 +130,11 @@ func (c *concurrency) held(row []byte) bool {
 func (c *concurrency) acquire(q *request) bool {
 	for _, row := range q.rows {
 		if latch := c.latches[row]; latch != nil && latch.held {
-			c.room.join(&latch.waiting, q, latched)
+			at := len(latch.waiting)
+			if q.first {
+				at = 0
+			}
+			c.room.insert(&latch.waiting, at, q, latched)
 			return false
 		}
 	}

@@ -31,7 +31,8 @@ type request struct {
 	lost  time.Duration
 	claim *claim
 	// sweeps marks no attempt, but the place of the leader's sweep in the queue for a latch.
-	sweeps bool
+	// With first, that place is at its head.
+	sweeps, first bool
 	// step is set if the body is a step of a transaction. With no session, it came as an errand.
 	step *wire.Step
 	// wait is set once it has met a lock.

@@ -24,7 +24,7 @@ const (
 	richBytes = 128 << 10
 	// sweepRest is the least time between two passes over a shard, unless it is in debt.
 	sweepRest = 5 * time.Second
-	// sweepTurn is how long a sweep that is in debt may keep writers from its rows.
+	// sweepTurn is how long a sweep that is in debt may keep writers from its rows, unless it is pressed.
 	sweepTurn = HoldFor / 4
 	// placeEvery is the least time between two entries that say how far a pass has come within a tag.
 	placeEvery = time.Second
@@ -100,6 +100,9 @@ func (s *sweep) mayHoldGarbage() bool {
 }
 
 func (s *sweep) inDebt() bool { return s.debt > s.debtAllowance() }
+
+// pressed reports whether the debt has begun to refuse writes. They then gain nothing by going before the sweep.
+func (s *sweep) pressed() bool { return !s.debtLimit(false).Admits(int(s.debt), budget.SmallBytes+1) }
 
 // debtAllowance is the debt that a shard may leave to the sweep's own pace. Together,
 // those of a node's replicas are at most a checkpoint's worth.

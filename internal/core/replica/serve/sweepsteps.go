@@ -164,7 +164,7 @@ type removalTask struct {
 	written rows.Footprint
 }
 
-// startRemoval waits its turn for the first garbage, and takes along all that needs no wait.
+// startRemoval waits its turn for the first garbage, unless the sweep is pressed, and takes along all that needs no wait.
 // Latched is since when the sweep has held that garbage's rows, or zero.
 func (s *sweep) startRemoval(latched time.Duration) {
 	l := s.leader
@@ -180,7 +180,7 @@ func (s *sweep) startRemoval(latched time.Duration) {
 		}
 	}
 	slices.Sort(t.rows)
-	if t.rows = slices.Compact(t.rows); l.acquire(&request{sweeps: true, rows: t.rows}) {
+	if t.rows = slices.Compact(t.rows); l.acquire(&request{sweeps: true, first: s.pressed(), rows: t.rows}) {
 		l.shard.offload(&l.jobs, t, eval.Light)
 	}
 }
@@ -222,7 +222,7 @@ func (t *removalTask) finish(call *eval.Call) {
 		s.endStep()
 		l.proposeIfFull()
 		// Those who write to a busy hash may add more in their turn than one step removes.
-		if s.inDebt() && len(t.passed) == 0 && len(s.found) > 0 && l.front.now-t.latched < sweepTurn {
+		if s.inDebt() && len(t.passed) == 0 && len(s.found) > 0 && (l.front.now-t.latched < sweepTurn || s.pressed()) {
 			s.running = true
 			s.startRemoval(t.latched)
 		}
