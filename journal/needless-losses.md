@@ -13,7 +13,7 @@ destination, and parking was always a right answer, since nothing said when it w
 | One directed test for each bug | Kept, but it finds no fifth bug |
 | Ask the planner whether it had a way | It would share the planner's blind spots |
 | An optimal schedule, by flow or search | Not built. It needs foresight of later notices, and a real planner would miss it by any margin |
-| One plain schedule, with stated slack | Chosen: `detsim/bound.go`, 170 lines |
+| One plain schedule, with stated slack | Chosen: `detsim/bound.go` |
 
 The bound takes pools, deadlines, link rates, space and who holds what. It gives each shard the copies that it lacks, the earliest deadline first,
 on the links that are free soonest. It is asked every second, for three pools and for one. What it once finds is owed until a new notice could undo it.
