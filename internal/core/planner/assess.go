@@ -74,10 +74,12 @@ func (p *Planner) assess(s *shard) {
 			leavers = leavers.With(i)
 		}
 	}
+	// A copy on a leaving machine was ordered first, so one that has only just begun does not make it useless.
+	s.assessHorizons(leavers, p.agreed)
 	if learners != 0 {
 		s.assessLearners(learners)
+		s.reckon(p.agreed)
 	}
-	s.assessHorizons(leavers, p.agreed)
 	if i := s.config.Standby(); i >= 0 {
 		p.assessStandby(s, i)
 	}

@@ -102,7 +102,7 @@ func (p *Planner) giveUp(m *machine, bytes int64, may func(*shard) bool) {
 			s := &p.shards[i]
 			if s.keeps[s.position(m)] == keeps && p.now >= s.yieldsUntil && s.orderable() && s.ignored < 2 && may(s) {
 				m.freeing, m.freedAt = m.freeing+s.bytes, p.now+freeingTime
-				s.yields, s.yieldsUntil, p.anyStale = m, m.freedAt, true
+				s.yields, s.yieldsUntil, p.anyStale = s.idOf(s.position(m)), m.freedAt, true
 				p.stale.Set(i)
 			}
 		}
@@ -111,8 +111,8 @@ func (p *Planner) giveUp(m *machine, bytes int64, may func(*shard) bool) {
 
 // yielding returns the copy that a shard is to give up, if that is still spare.
 func (s *shard) yielding(now time.Duration) cluster.MemberSet {
-	if now < s.yieldsUntil {
-		if i := s.position(s.yields); i >= 0 && s.keeps[i] != 0 {
+	for i := range s.config.Members {
+		if s.config.Members[i].ID == s.yields && now < s.yieldsUntil && s.keeps[i] != 0 {
 			return only(i)
 		}
 	}

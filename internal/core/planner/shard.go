@@ -57,8 +57,8 @@ type shard struct {
 	// standbyAt is when it may be given a standby again, after its leader has dropped one.
 	standbyAt time.Duration
 
-	// yields is a machine that needs the room of its copy, until yieldsUntil.
-	yields      *machine
+	// yields is a replica whose machine needs its room, until yieldsUntil.
+	yields      cluster.ReplicaID
 	yieldsUntil time.Duration
 
 	needs
