@@ -13,7 +13,7 @@ import (
 // It looks for one plain schedule of copies, and uses nothing of the product. It is no optimum: where it
 // finds none there may still be one, and nothing is required. These constants are all of its slack.
 const (
-	// A copy must end spareTime before the deadline that makes it necessary.
+	// A copy must end spareTime before the deadline that makes it necessary, even if one more like it gets in its way.
 	spareTime = 8 * time.Second
 	// Each link carries one copy at a time in each direction, at 1/linkSlack of its rate.
 	linkSlack = 2
@@ -69,12 +69,12 @@ func (o *outlook) survivable(pools int) (deadlines []time.Duration) {
 	return deadlines
 }
 
-// keeps reports whether every shard can keep so many pools through some deadlines. To go on
-// serving is worth no shard's data, so with more than one pool each must also survive the later ones.
+// keeps reports whether every shard can keep so many pools through some deadlines.
+// Data goes before service, so with more than one pool the last copies for the later deadlines are made first.
 func (o *outlook) keeps(pools int, deadlines, later []time.Duration) bool {
 	p := schedule{outlook: *o, receiving: map[*site]time.Duration{}, sending: map[*site]time.Duration{}}
 	p.shards = slices.Clone(o.shards)
-	return p.meet(pools, deadlines) && (pools == 1 || len(later) == 0 || p.meet(1, later))
+	return (pools == 1 || p.meet(1, slices.Concat(deadlines, later))) && p.meet(pools, deadlines)
 }
 
 // poolsPast returns the pools of those machines that outlast a time.
@@ -143,10 +143,11 @@ func (p *schedule) copy(shard int, deadline time.Duration) bool {
 		p.shards[i].holders = without(p.shards[i].holders, to)
 	}
 	c.holders = append(slices.Clone(c.holders), to)
-	done := max(start, p.sending[from]) + p.copyTime + linkSlack*max(from.timeFor(c.bytes), to.timeFor(c.bytes))
+	takes := p.copyTime + linkSlack*max(from.timeFor(c.bytes), to.timeFor(c.bytes))
+	done := max(start, p.sending[from]) + takes
 	p.sending[from], p.receiving[to] = done, done
 	p.sending[to] = max(p.sending[to], done) // it cannot pass on what it does not have yet
-	return p.now+done+spareTime <= deadline
+	return p.now+done+takes+spareTime <= deadline
 }
 
 // makeRoom returns the shards whose copies a machine must give up to take some bytes.

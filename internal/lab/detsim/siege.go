@@ -84,19 +84,22 @@ func (s *siegeScript) poolAfterPool() {
 func (s *siegeScript) mixedDeadlines() {
 	s.delay = max(s.delay, shortNotice) // or new links would make it easy
 	pools := s.shuffledPools()
-	soon, later := slices.Concat(pools[:3]...), slices.Concat(pools[3:pick(s.world, 4, 5, 5, 6)]...)
-	s.begin(s.narrowestLink(soon), 0)
-	s.take(later, node.LongestNotice)
+	soon, later := slices.Concat(pools[:3]...), slices.Concat(pools[3:pick(s.world, 4, 5, 5)]...)
+	long := pick(s.world, node.LongestNotice, node.LongestNotice, shortNotice+10*time.Second)
+	s.begin(s.narrowestLink(soon, later, long), 0)
+	s.take(later, long)
 	s.take(soon, shortNotice)
 }
 
-// narrowestLink returns about the lowest rate at which the bound would keep three pools if some machines got a short notice.
-func (s *siegeScript) narrowestLink(doomed []*machine) int64 {
+// narrowestLink returns about the lowest rate at which the bound would keep three pools through a short notice, beside a long one.
+func (s *siegeScript) narrowestLink(soon, later []*machine, long time.Duration) int64 {
 	for copyTime := (shortNotice - spareTime) / linkSlack; ; copyTime = copyTime * 9 / 10 {
 		o := s.outlook()
 		for i, m := range s.inCell(0) {
-			if o.sites[i].rate = s.linkFor(copyTime); slices.Contains(doomed, m) {
+			if o.sites[i].rate = s.linkFor(copyTime); slices.Contains(soon, m) {
 				o.sites[i].end = s.now + shortNotice
+			} else if slices.Contains(later, m) {
+				o.sites[i].end = s.now + long
 			}
 		}
 		if copyTime < 200*time.Millisecond || len(o.survivable(promisedPools)) > 0 {
