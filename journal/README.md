@@ -61,6 +61,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 
 - [The agreed time](agreed-time.md)
 - [TIME rises with each script](script-time.md)
+- [Running time](running-time.md)
 
 ## Commands and transactions
 
@@ -86,6 +87,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Slowing writes before storage stalls](slowing-writes.md)
 - [Refusing writes before a disk is full](full-disks.md)
 - [What a bad block may cost](bad-blocks.md)
+- [The sweep goes before writers once its debt refuses writes](sweep-before-writers.md)
 
 ## Network and large fleets
 
@@ -133,6 +135,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [The simulated provider's network](provider-network.md)
 - [Making one machine slow from outside it](slow-machines-in-the-provider.md)
 - [Changed tests: a second reading](changed-tests.md)
+- [A bound says which losses were needless](needless-losses.md)
+- [Planted bugs share one build](planting-in-one-build.md)
 
 ## Figures of earlier releases
 
@@ -148,3 +152,6 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 
 - [One format on the wire](one-format.md)
 - [Splitting the replica](splitting-the-replica.md)
+- [A gateway's connection is a state machine](connection-state-machine.md)
+- [The router's machines and routes are types of their own](router-parts.md)
+- [The parts of a node](node-parts.md)
