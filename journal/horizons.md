@@ -51,6 +51,14 @@ With that rule alone taken out, `TestARescueDoesNotWaitForLinksThatWouldBeLate` 
 
 In the simulation's sieges, about 40% of seeds parked or lost a shard needlessly before. With horizons 14 of 200 did, all on tight disks, and with spare copies too none of 150.
 
+## Copies that take a third of the notice
+
+Three sieges of 1,200 still parked a shard that the bound could keep, all on links where one copy takes 9.5 s of a notice of 30. In one, a copy on a machine that left later was dropped just before it was done, since one that stays had been ordered. Such copies are now judged before those that stay.
+In the one other that was traced, three rescues queued at one machine, because a window counts only copies that are as urgent.
+
+For that, a trial ranked machines first by how long their queued rescues need, once that passed half of the time left. All three seeds passed with that and a like fix of the first. In the model it was worse: over seven sizes of 16 to 48 shards and 12 seeds each, 1,347 shard-seconds were parked against 865.
+On six sizes of 12 to 72 shards it had looked better, by 1,459 against 1,590. It was not kept, and that case is [open](bugs/rescues-queue-at-one-machine.md).
+
 ## Costs and limits
 
 - Four of the model's tests took 26 s of processor time against 21, in one run each on a busy machine: a rank is longer, and there are more candidates.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -145,4 +146,20 @@ func TestARescueSparesThePoolOfAVoterThatLeavesLater(t *testing.T) {
 	if first := m.sets[0].config.Member(m.sets[0].empty[0]); first.Pool == beside.Pool {
 		t.Error("the first copy replaces a voter that outlasts the majority")
 	}
+}
+
+func TestACopyThatLeavesLaterIsKeptUntilOneThatStaysIsDone(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, six.with(func(l *layout) { l.shards, l.bytes = 1, 250*mb }))
+	voters := m.copies(m.sets[0])
+	for _, h := range m.hosts {
+		if !slices.Contains(voters, h) {
+			m.reclaim(2*time.Minute, h)
+		}
+	}
+	m.reclaim(30*time.Second, voters[:3]...)
+	m.run(15 * time.Second)
+	m.join(6, 1)
+	m.run(20 * time.Second)
+	atMost(t, "time parked", m.parkedTime, 0)
 }

@@ -1,0 +1,15 @@
+# Rescues that each take a third of the notice queue at one machine (open)
+
+**Found by** the simulation's bound: seeds 83784 and probably 86088 at `95269250`, of 1,200 sieges.
+
+**How it showed.** A shard parked with its copy unfinished, though another machine could have had it in time. No write was lost.
+
+**Cause.** A machine's window takes two copies, and counts none that is less urgent. Two shards with no safe copy were sent to a machine that already had one rescue, and went before it.
+
+**Fix.** None.
+
+**What else was tried.** [Ranking by the queue](../horizons.md#copies-that-take-a-third-of-the-notice), which parked more shards in the model.
+
+**Cost.** None.
+
+**Test.** The check of every siege. Seeds draw other runs as the code changes.
