@@ -20,7 +20,8 @@ A command that the reader ran itself, such as `FLUSHALL` or `SCAN`, needed its o
 ## The simulation
 
 Four callers push rising numbers on lists, in pipelines of up to 300, and often close and go on. The model has both kernels' buffers, resets, a router's fences, outages, refusals and a shortage of memory, over real shards.
-A seed takes about 0.1 s of CPU. It catches ten planted bugs (`test/mutants/connections_test.go`).
+A seed takes under 0.2 s of CPU. Each of ten planted bugs (`test/mutants/connections_test.go`) shows in 4 to 55 of the 60 default seeds.
+At first three showed in one seed or none. The model's readers and calls were so prompt that an old write was hardly ever overtaken, so both now lag at times, and a caller that has closed often rewrites all its keys at once.
 
 It does not cover TLS, passwords, stopping, or the driver's own races, which keep their tests on sockets. It also missed a bug that reading found: a write that came while a read's try was in flight could get that read's
 error and deadline. 600 seeds passed with it, so that has a directed test.
@@ -54,6 +55,9 @@ On a quiet machine of 32 cores, `bench/yardstick` ran the commits before and aft
 | 1,800 a second, mixed | 173 to 176 | 175 to 180 |
 | Peak, one request a connection | 105 to 113 | 110 to 113 |
 | Peak, pipelined | 24.7 to 27.5 | 25.7 to 26.3 |
+
+A second such comparison was of `ce999f9` with `acac7b99`, which also has the router's parts and the release's other changes. It gave 175 to 178 against 186 to 189, 107 to 110 against 113 to 115,
+and 25.0 to 26.4 against 25.4 to 26.8. So a gateway there cost 6%, 5% and 1% more. Which change that is due to was not found.
 
 ## Found on the way
 

@@ -20,6 +20,9 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first of them")
 )
 
+// longestPause is how long the gateway may leave a socket unread.
+const longestPause = 200 * ms
+
 // caller is an application's thread. It pushes rising numbers on lists of its own, so each list shows the order in
 // which its writes have landed. It sends one batch of commands at a time, and often gives up and closes its connection.
 type caller struct {
@@ -53,9 +56,12 @@ func (r *request) confirmed() bool { return r.reply != "" && !r.failed() }
 
 func (c *caller) dial() {
 	c.socket = c.w.dial()
-	if c.impatient = c.w.random.IntN(3) == 0; c.impatient {
+	switch c.impatient = c.w.random.IntN(4) == 0; {
+	case c.impatient:
 		c.play(&request{text: "client setname " + []string{"impatient", "impatient:unordered"}[c.w.random.IntN(2)]})
-	} else {
+	case c.w.random.IntN(2) == 0: // at once, on any key that it has just given up
+		c.play(slices.Concat(c.push(0, c.keys[0]), c.push(0, c.keys[1]), c.push(0, c.keys[2]))...)
+	default:
 		c.next()
 	}
 }
@@ -79,7 +85,7 @@ func (c *caller) next() {
 		return
 	}
 	random := c.w.random
-	length, padding := []int{1, 1, 1, 4, 30, 300}[random.IntN(6)], []int{0, 0, 600}[random.IntN(3)]
+	length, padding := []int{1, 1, 1, 4, 30, 300, 300}[random.IntN(7)], []int{0, 600}[random.IntN(2)]
 	if length == 1 {
 		padding *= 200
 	}
@@ -98,9 +104,13 @@ func (c *caller) next() {
 			batch = append(batch, &request{text: others[random.IntN(len(others))]})
 		}
 	}
-	c.play(batch...)
-	if s := c.socket; random.IntN(3) == 0 {
-		c.w.after(c.w.upTo([]time.Duration{0, 5 * ms, 100 * ms, 3 * time.Second}[random.IntN(4)]), func() {
+	s := c.socket
+	if random.IntN(2) == 0 { // its reader gets no processor for a while
+		s.pauseReader(true)
+		c.w.after(c.w.upTo(longestPause), func() { s.pauseReader(false) })
+	}
+	if c.play(batch...); random.IntN(2) == 0 {
+		c.w.after(c.w.upTo([]time.Duration{0, ms, 5 * ms, 100 * ms, 3 * time.Second}[random.IntN(5)]), func() {
 			if len(c.batch) > 0 && c.batch[0] == batch[0] {
 				c.batch = nil
 				s.close()
@@ -153,7 +163,7 @@ func (c *caller) judge(r *request, reply resp.Value) {
 		t.Fatalf("a reply is out of its place: %s got %s", r.text, r.reply)
 	case alone && !r.write && !c.impatient && r.failed():
 		t.Fatalf("a lone read has failed: %s got %s after %v", r.text, r.reply, took)
-	case alone && r.write && took > writeHold+time.Second/2:
+	case alone && r.write && took > writeHold+time.Second/2+longestPause:
 		t.Fatalf("a lone write has outlasted its hold: it got %s after %v", r.reply, took)
 	case r.keys == nil || r.write || r.failed():
 		return
@@ -196,15 +206,15 @@ func simulate(t *testing.T, seed uint64) (digest uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, seed, Options{Memory: budget.Gateway{Heap: 1 << 30, Connections: 2 << 20, Commands: 64 << 20}})
 		w.refusals = []float64{0, 0.01, 0.1}[w.random.IntN(3)]
-		for range w.random.IntN(6) {
-			w.after(w.upTo(5*time.Second), func() { w.awayUntil[w.random.IntN(shards)] = w.Mono() + w.upTo(8*time.Second) })
+		for range w.random.IntN(10) {
+			w.after(w.upTo(10*time.Second), func() { w.awayUntil[w.random.IntN(shards)] = w.Mono() + w.upTo(8*time.Second) })
 		}
 		// Others may hold so much memory that no input is read ahead.
 		ballast := int64(w.random.IntN(2)) * int64(w.shared.Memory.Commands) * 3 / 8
 		w.shared.held.Add(ballast)
 		callers := make([]*caller, 4)
 		for i := range callers {
-			callers[i] = &caller{w: w, rounds: 12, keys: []string{fmt.Sprint("a", i), fmt.Sprint("b", i), fmt.Sprint("c", i)}}
+			callers[i] = &caller{w: w, rounds: 20, keys: []string{fmt.Sprint("a", i), fmt.Sprint("b", i), fmt.Sprint("c", i)}}
 			callers[i].dial()
 		}
 		if !w.runUntil(10*time.Minute, func() bool { return !slices.ContainsFunc(callers, func(c *caller) bool { return c.rounds >= 0 }) }) {

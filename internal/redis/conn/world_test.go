@@ -139,7 +139,7 @@ func (w *world) Submit(calls ...router.Call) {
 		if w.calls = append(w.calls, f); call.Patience != router.Exempt && w.random.Float64() < w.refusals {
 			w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "overloaded"}})
 		} else {
-			w.after(w.upTo(2*ms), func() { w.try(f) })
+			w.after(w.upTo([]time.Duration{2 * ms, 2 * ms, 2 * ms, 50 * ms}[w.random.IntN(4)]), func() { w.try(f) })
 		}
 	}
 }
