@@ -56,6 +56,20 @@ The throttle ran before dispatch, and is now the first case of `admit`. So a rep
 | Mixed | 1.011, 0.985, 0.970 | 73 to 74, and 72 to 75 |
 | Mixed, at the peak | 1.003, 1.017, 1.028 | 46, both |
 
+With all four steps, and with the other changes of this release to nodes and gateways, on a busier machine:
+
+| Load | In all | Nodes alone | Gateways alone |
+|---|---|---|---|
+| Reads | 1.014, 1.017, 1.010 | 1.01, 0.98, 1.00 | 1.02, 1.06, 1.02 |
+| Writes | 0.989, 1.019, 1.003 | 0.99, 1.02, 1.00 | 1.01, 1.01, 1.04 |
+| Mixed | 1.031, 1.033, 0.986 | 1.02, 1.03, 0.96 | 1.05, 1.06, 1.05 |
+| Mixed, at the peak | 1.005, 1.025, 1.028 | 0.99, 1.01, 1.02 | 1.03, 1.05, 1.05 |
+
+## What went wrong
+
+A script moved the planted bugs with their code, by looking for their text. It left one that no longer compiled, and put another in the wrong
+file, where the same text occurred. The quick check that each text occurs once saw neither. Only planting them did.
+
 ## A wrong guess
 
 The review expected the package to lose 500 lines. It grew: the seams, their contracts and the new files' imports cost more than the room and `admit` saved.

@@ -70,7 +70,7 @@ var scriptedMutants = []struct {
 	{"voters that are all to go hand the lead round for ever", story("transfer_when_every_voter_is_replaced", "6:learner"),
 		edit{"core/replica/transfer.go", "e.handedOver == next.Version", "e.handedOver == next.Version && false"}},
 	{"a standby refuses the offer that promotes it", story("transfer_to_a_promoted_standby", "outgoing"),
-		edit{"core/replica/attest.go", "if r.voice.doubt != 0 || r.host", "if !r.election.mayCampaign() || r.voice.doubt != 0 || r.host"}},
+		edit{"core/replica/transfer.go", "if e.r.voice.doubt != 0 || e.r.host", "if !e.mayCampaign() || e.r.voice.doubt != 0 || e.r.host"}},
 
 	// Failure detection and recovery.
 	{"a verdict needs no roll call", catcher{"core/roster", "TestSuddenCongestion", "verdicts"},
