@@ -55,7 +55,7 @@ The last goes by what the node knows. A cell with one machine that has no deadli
 No rule can serve both kinds of signal: up to the decision the two runs are the same, and afterwards each needs a majority that leaves the other's machines out.
 
 The prototype's rule had a hole that its checks missed, since they wrote nothing near the deadline. A shard that does not park goes on taking writes, and its last voter may lack the latest.
-So the leader still stops writes as if to park, and only leaves the members alone. With that planted out, `TestAWaveOfSignalsLosesNoWrite` loses a write.
+So the leader still stops writes as if to park, and only leaves the members alone. With that planted out, `TestAWaveOfSignalsLosesNoWrite` lost a write, until [a later rule](bugs/writers-outrun-the-survivor.md) covered that run too.
 
 ## Demotion
 

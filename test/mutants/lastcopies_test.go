@@ -22,6 +22,11 @@ var lastCopyMutants = []struct {
 		edit{"core/replica/salvage.go", "e.lead == 0 &&", "e.lead == 0 && c.Member(r.ID()) != nil &&"}},
 	{"a parked shard's kept copies are salvaged", []catcher{story("salvage_spares_the_links_of_a_parked_shard", "6 installs")},
 		edit{"core/replica/removal.go", "notice.Term = r.Term()", ""}},
+	{"one holder's word ends the room that another wants", []catcher{{"core/planner", "^TestSpareCopiesGiveUpTheirRoomToASalvage$", "no machine has room"}},
+		edit{"core/planner/shelter.go", " && other.from == from", ""}},
+	{"writers outrun the last survivor", []catcher{
+		story("writers_wait_for_the_last_survivor", "SET c early: OK"), simulated("TestNoWriteIsSavedThatTheLastSurvivorCannotGet", "a saved write died"),
+	}, edit{"core/replica/survivors.go", "return outlasted &&", "return false && outlasted &&"}},
 	{"no spare copy gives way to a salvage", []catcher{{"core/planner", "^TestSpareCopiesGiveUpTheirRoomToASalvage$", "no machine has room"}},
 		edit{"core/planner/shelter.go", "if len(able) > 0 {", "if false {"}},
 	{"a salvaged copy lacks the tail of the log", []catcher{simulated("TestTheLastCopiesAreSalvaged", "a saved write died")},
@@ -32,9 +37,8 @@ var lastCopyMutants = []struct {
 		edit{"core/replica/salvage.go", "r.Term() <= end.Term", "true"}},
 	{"a member takes the log of a salvaged copy for committed", []catcher{simulated("TestSalvageBesideAMajorityThatReturns", "replicas")},
 		edit{"core/replica/install.go", "s.Replica = old.ID()", "s.Replica, s.Hard.Commit = old.ID(), log.last()"}},
-	{"a shutdown takes writes until its majority ends", []catcher{
-		story("salvage_after_a_wave_of_signals", "SET k refused: OK"), simulated("TestAWaveOfSignalsLosesNoWrite", "a saved write died"),
-	}, edit{"core/replica/reconfigure.go", "l.prepareToPark(&next) && (!loses || !shuttingDown(l.r.host))", "(!loses || !shuttingDown(l.r.host)) && l.prepareToPark(&next)"}},
+	{"a shutdown takes writes until its majority ends", []catcher{story("salvage_after_a_wave_of_signals", "SET k refused: OK")},
+		edit{"core/replica/reconfigure.go", "l.prepareToPark(&next) && (!loses || !shuttingDown(l.r.host))", "(!loses || !shuttingDown(l.r.host)) && l.prepareToPark(&next)"}},
 	{"all shards park in the last seconds", []catcher{simulated("TestEveryShardParksInTime", "lose their majority")},
 		edit{"core/replica/parkingline.go", "start -= p.rehearsal.pace", ""}},
 	{"voters that are known to be gone still count", []catcher{

@@ -17,9 +17,10 @@ const shelterTime = 2 * freeingTime
 // shelter is the room that is wanted on a machine for one such shard.
 type shelter struct {
 	shard *shard
-	on    *machine
-	bytes int64
-	until time.Duration
+	// from is the holder that has asked. Another may say that it has a place, which is that holder.
+	from, on *machine
+	bytes    int64
+	until    time.Duration
 }
 
 type shelters []shelter
@@ -28,7 +29,7 @@ type shelters []shelter
 func (list *shelters) observe(s *shard, from *machine, stray wire.Stray, machines []*machine, now time.Duration) {
 	same := func(other shelter) bool { return other.shard == s }
 	if stray.Homeless == 0 {
-		list.end(func(other shelter) bool { return same(other) && from.Doomed() })
+		list.end(func(other shelter) bool { return same(other) && other.from == from })
 		return
 	}
 	if slices.ContainsFunc(*list, same) {
@@ -42,7 +43,7 @@ func (list *shelters) observe(s *shard, from *machine, stray wire.Stray, machine
 			return cmp.Or(cmp.Compare(b.horizon(), a.horizon()), cmp.Compare(a.sacrifice(stray.Homeless), b.sacrifice(stray.Homeless)), cmp.Compare(a.wanted, b.wanted))
 		})
 		on.wanted += stray.Homeless
-		*list = append(*list, shelter{s, on, stray.Homeless, now + shelterTime})
+		*list = append(*list, shelter{s, from, on, stray.Homeless, now + shelterTime})
 	}
 }
 

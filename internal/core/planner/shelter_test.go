@@ -15,12 +15,12 @@ func TestSpareCopiesGiveUpTheirRoomToASalvage(t *testing.T) {
 		h.Capacity = h.used + mb/2
 	}
 	m.changed()
-	holder := m.hosts[0]
-	m.reclaim(time.Minute, holder)
+	holder, other := m.hosts[0], m.hosts[1]
+	m.reclaim(time.Minute, holder, other)
 	m.run(5 * time.Second)
 	const bytes = 10 * mb
 	roomy := func() []*host {
-		return slices.DeleteFunc(slices.Clone(m.hosts[1:]), func(h *host) bool { return h.Capacity-h.used < bytes })
+		return slices.DeleteFunc(slices.Clone(m.hosts[2:]), func(h *host) bool { return h.Capacity-h.used < bytes })
 	}
 	if len(roomy()) > 0 {
 		t.Fatal("there is room from the start")
@@ -29,6 +29,9 @@ func TestSpareCopiesGiveUpTheirRoomToASalvage(t *testing.T) {
 		report := m.report(holder)
 		report.Strays = []wire.Stray{{Homeless: bytes}}
 		m.deliver(holder, report)
+		report = m.report(other)
+		report.Strays = []wire.Stray{{}}
+		m.deliver(other, report)
 		m.run(400 * time.Millisecond)
 	}
 	if n := len(roomy()); n == 0 {

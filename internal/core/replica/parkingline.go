@@ -22,6 +22,8 @@ const (
 	// parkingSteps is a parking's work in rehearsed commits. It has two configurations and three
 	// smaller rounds, which go to all members, while a commit waits for only half of those.
 	parkingSteps = 8
+	// planEach is the time between two plans, for each shard that they look at. So planning takes a fixed share of the processor.
+	planEach = 200 * time.Microsecond
 	// parkedAhead is how long before its deadline the last should have ended. A short line in a
 	// cell that is well starts later than parkAhead, and so changes nothing.
 	parkedAhead = parkAhead - 500*time.Millisecond
@@ -32,6 +34,7 @@ type parkingLine struct {
 	// waiting are in order. The first few are due, and start as others finish.
 	waiting, due, running []parkingTurn
 	rehearsal             rehearsal
+	next                  time.Duration
 }
 
 type parkingTurn struct {
@@ -42,13 +45,17 @@ type parkingTurn struct {
 	hope int
 }
 
-// plan lines the leaders up, and finds those that could not start any later.
+// plan lines the leaders up, and finds those that cannot wait for the next plan.
 func (p *parkingLine) plan(h *Host) {
-	p.waiting, p.due = nil, nil
+	if h.now < p.next {
+		return
+	}
+	p.waiting, p.due, p.next = nil, nil, h.now
 	if slices.ContainsFunc(h.Roster.Peers(), func(peer *roster.Peer) bool { return !peer.Silent() && peer.Doomed() }) {
 		for _, r := range h.ordered {
 			if r.leader != nil {
 				p.add(r.leader)
+				p.next += planEach
 			}
 		}
 	}
@@ -56,7 +63,7 @@ func (p *parkingLine) plan(h *Host) {
 	slices.SortStableFunc(p.waiting, func(a, b parkingTurn) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.hope, b.hope)) })
 	start, takes := never, 2*h.Roster.SuspicionTimeout() // six round trips
 	for i, turn := range slices.Backward(p.waiting) {
-		if start = min(start, turn.at-parkedAhead-takes); start <= h.now {
+		if start = min(start, turn.at-parkedAhead-takes); start <= p.next {
 			p.due = p.waiting[:i+1]
 			return
 		}

@@ -125,6 +125,9 @@ func (q *queue) hasTime(w serve.Load) bool {
 	if q.l.members(func(f *follower) bool { return q.r.host.deadline(f.peer) != noDeadline }) == 0 {
 		return true
 	}
+	if outrunsSurvivors(q.l) {
+		return false
+	}
 	h, deadline := q.r.host, q.actsBy()
 	lag, outlasted := q.leastLagBeyond(deadline)
 	if !outlasted {

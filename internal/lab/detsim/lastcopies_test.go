@@ -190,3 +190,21 @@ func TestSalvagedCopiesOutliveTwoOfTheirMachines(t *testing.T) {
 		s.mustRecoverWhole(t)
 	})
 }
+
+// The one machine that stays gets entries only in the first half of the notice, and slowly. Clients write throughout.
+func TestNoWriteIsSavedThatTheLastSurvivorCannotGet(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		last := s.followers[0]
+		s.withhold(wire.Offer)
+		s.takeWithNotice(8*time.Second, s.machinesWhere(func(m *machine) bool { return m != last })...)
+		s.traffic.resting = false
+		release := s.starve(last)
+		s.pass(5500 * time.Millisecond)
+		backlog := s.ledger(s.shard).acked
+		release(true)
+		s.await(time.Second, func() bool { return last.replicas[s.shard].replica.Facts().LastIndex >= backlog.index })
+		s.starve(last)
+		s.pass(3 * time.Second)
+		s.mustRecoverWhole(t)
+	})
+}

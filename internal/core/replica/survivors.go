@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// If three voters are doomed, they can save writes that no survivor has. So writers may then be ahead of the best survivor
+// only by an amount that shrinks with the time left, to nothing when parking is due. It is the survivor's own
+// acknowledgements that let them go on, whether it is slow, a learner or still fetching, and no rate need be known.
+
+const (
+	// With leadTime left, they may be ahead by this share of the shard, or by leastLead bytes in a small one.
+	leadTime   = 30 * time.Second
+	leadsInAll = 16
+	leastLead  = 64 << 10
+)
+
+// outrunsSurvivors reports whether a write must wait for the members that outlast the shard's majority.
+func outrunsSurvivors(l *leader) bool {
+	h, deadlines := l.r.host, make([]cluster.Millis, 0, cluster.MaxMembers)
+	for i := range l.followers {
+		if f := &l.followers[i]; f.able() && l.config().Members[i].Role&cluster.Incoming != 0 {
+			deadlines = append(deadlines, h.deadline(f.peer))
+		}
+	}
+	if slices.Sort(deadlines); len(deadlines) < cluster.SavePools || deadlines[cluster.SavePools-1] == noDeadline {
+		return false
+	}
+	// By then, all the voters that have saved some write may be gone.
+	due := deadlines[cluster.SavePools-1]
+	if h.deadline(h.self()) > due.Add(parkAhead) {
+		return false // the leader has every write
+	}
+	var best uint64
+	outlasted := false
+	for i := range l.followers {
+		// One whose link is full may be taken for silent, and must not be left behind for that.
+		f := &l.followers[i]
+		lives := f.peer != nil && !f.peer.Ailing && (!f.peer.Silent() || h.now-f.peer.SilentSince < silenceBorne)
+		if lives && f.contact != refusing && h.deadline(f.peer) > due.Add(parkAhead) {
+			has := max(f.match, f.trial.claimed)
+			if f.move.Fetching() {
+				has = max(has, f.move.Least())
+			}
+			best, outlasted = max(best, has), true
+		}
+	}
+	left := max(due.Sub(h.time)-parkAhead, 0)
+	lead := float64(max(l.r.state.Ledger.Bytes/leadsInAll, leastLead)) * left.Seconds() / leadTime.Seconds()
+	return outlasted && float64(l.r.log.bytesAfter(best, l.r.Applied())) >= lead
+}
+
+// bytesAfter is bytesBetween with the spooled entries too.
+func (l *raftLog) bytesAfter(after, until uint64) int {
+	bytes := l.bytesBetween(after, until)
+	for _, run := range l.spilled[l.runAt(after+1):] {
+		bytes += run.bytes
+	}
+	return bytes
+}
