@@ -20,10 +20,6 @@ var rescueMutants = map[string][]edit{
 		{"core/planner/room.go", "if m.wanted > 0 {", "if false {"},
 		{"core/planner/destination.go", "{3: crampedFill, crampedFill, routineFill}", "{5: routineFill}"},
 	},
-	"triage by a shard's first deadline": {
-		{"base/wire/planning.go", "if safe >= cluster.SavePools {", "if true {"},
-		{"base/wire/planning.go", "return min(u.Safe, 1)", "return u.Safe"},
-	},
 }
 
 func TestRescueMutants(t *testing.T) {
@@ -35,6 +31,17 @@ func TestRescueMutants(t *testing.T) {
 				catchInSeeds(t, b, parkedNeedlessly, "-from", "8", "-step", "8", "-seeds", "400")
 			}
 		})
+	}
+}
+
+func TestFirstDeadlineMutant(t *testing.T) {
+	t.Parallel()
+	if b := writeOverlay(t, []edit{
+		{"base/wire/planning.go", "if safe >= cluster.SavePools {", "if true {"},
+		{"base/wire/planning.go", "return min(u.Safe, 1)", "return u.Safe"},
+		{"core/planner/assess.go", "cluster.Lasts(cluster.SavePools-s.safe, horizons)", "s.deadline"},
+	}); *plant {
+		catchInTest(t, b, parkedNeedlessly, "-run", "TestMixedDeadlinesAmongManyShards", "-all-seeds")
 	}
 }
 

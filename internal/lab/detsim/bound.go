@@ -72,7 +72,7 @@ func (o *outlook) survivable(pools int) (deadlines []time.Duration) {
 // keeps reports whether every shard can keep so many pools through some deadlines.
 // Data goes before service, so with more than one pool the last copies for the later deadlines are made first.
 func (o *outlook) keeps(pools int, deadlines, later []time.Duration) bool {
-	p := schedule{outlook: *o, receiving: map[*site]time.Duration{}, sending: map[*site]time.Duration{}}
+	p := schedule{outlook: *o, receiving: map[*site]time.Duration{}, sending: map[*site]time.Duration{}, good: map[delivery]time.Duration{}}
 	p.shards = slices.Clone(o.shards)
 	return (pools == 1 || p.meet(1, slices.Concat(deadlines, later))) && p.meet(pools, deadlines)
 }
@@ -94,6 +94,18 @@ type schedule struct {
 	horizon time.Duration
 	// receiving and sending say for how long from now each link is taken.
 	receiving, sending map[*site]time.Duration
+	// good has the first deadline that each of its copies is in time for.
+	good map[delivery]time.Duration
+}
+
+type delivery struct {
+	shard int
+	to    *site
+}
+
+// inTime returns the machines that will have a shard soon enough for a deadline.
+func (p *schedule) inTime(shard int, deadline time.Duration) []*site {
+	return slices.DeleteFunc(slices.Clone(p.shards[shard].holders), func(s *site) bool { return p.good[delivery{shard, s}] > deadline })
 }
 
 // meet adds the copies that some deadlines call for, the earliest deadline's first, and reports whether all are in time.
@@ -101,7 +113,7 @@ func (p *schedule) meet(pools int, deadlines []time.Duration) bool {
 	p.horizon = deadlines[len(deadlines)-1] + worthMoving
 	for _, deadline := range deadlines {
 		for i := range p.shards {
-			for len(poolsPast(p.shards[i].holders, deadline)) < pools {
+			for len(poolsPast(p.inTime(i, deadline), deadline)) < pools {
 				if !p.copy(i, deadline) {
 					return false
 				}
@@ -114,7 +126,7 @@ func (p *schedule) meet(pools int, deadlines []time.Duration) bool {
 // copy gives a shard one more pool, over the links that are free soonest, and reports whether that is in time.
 func (p *schedule) copy(shard int, deadline time.Duration) bool {
 	c := &p.shards[shard]
-	sources := slices.DeleteFunc(slices.Clone(c.holders), func(s *site) bool { return s.end < deadline })
+	sources := slices.DeleteFunc(p.inTime(shard, deadline), func(s *site) bool { return s.end < deadline })
 	if len(sources) == 0 {
 		return false
 	}
@@ -147,7 +159,8 @@ func (p *schedule) copy(shard int, deadline time.Duration) bool {
 	done := max(start, p.sending[from]) + takes
 	p.sending[from], p.receiving[to] = done, done
 	p.sending[to] = max(p.sending[to], done) // it cannot pass on what it does not have yet
-	return p.now+done+takes+spareTime <= deadline
+	p.good[delivery{shard, to}] = p.now + done + takes + spareTime
+	return p.good[delivery{shard, to}] <= deadline
 }
 
 // makeRoom returns the shards whose copies a machine must give up to take some bytes.

@@ -1,10 +1,12 @@
 package detsim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
 )
 
 // A copy that was begun for one replica is of no use to the next on the same machine.
@@ -66,4 +68,23 @@ func TestASpareCopyIsGivenUpOnce(t *testing.T) {
 			t.Errorf("it was sent %d copies", w.nemesis.installs[placement{m, 0}])
 		}
 	})
+}
+
+// A seed has too few shards for a wrong order of copies to cost more than the bound's slack.
+func TestMixedDeadlinesAmongManyShards(t *testing.T) {
+	for seed := uint64(1); seed <= seeds(8); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, seed, 8, 1, 100, func(w *world) {
+				w.setup.onDemand, w.setup.pools, w.setup.profile, w.setup.clients, w.setup.copyTime = 0, 8, siege, 0, 20*time.Millisecond
+				w.foundAndSettle()
+				w.startTraffic()
+				w.loadBallast()
+				(&siegeScript{world: w, delay: time.Hour}).takeSoonAndLater(3, node.LongestNotice)
+				if w.pass(shortNotice + time.Second); w.reached[rescueOwed] == 0 {
+					t.Skip("a replica has moved since the links were chosen, and the bound finds no way")
+				}
+			})
+		})
+	}
 }

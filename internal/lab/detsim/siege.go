@@ -80,12 +80,15 @@ func (s *siegeScript) poolAfterPool() {
 	}
 }
 
-// mixedDeadlines gives some pools a short notice and others a long one, on the narrowest links that the bound allows.
 func (s *siegeScript) mixedDeadlines() {
 	s.delay = max(s.delay, shortNotice) // or new links would make it easy
+	s.takeSoonAndLater(1+s.rand.IntN(3), pick(s.world, node.LongestNotice, node.LongestNotice, shortNotice+10*time.Second))
+}
+
+// takeSoonAndLater gives three pools a short notice and some more a long one, on the narrowest links that the bound allows.
+func (s *siegeScript) takeSoonAndLater(more int, long time.Duration) {
 	pools := s.shuffledPools()
-	soon, later := slices.Concat(pools[:3]...), slices.Concat(pools[3:pick(s.world, 4, 5, 5)]...)
-	long := pick(s.world, node.LongestNotice, node.LongestNotice, shortNotice+10*time.Second)
+	soon, later := slices.Concat(pools[:3]...), slices.Concat(pools[3:3+more]...)
 	s.begin(s.narrowestLink(soon, later, long), 0)
 	s.take(later, long)
 	s.take(soon, shortNotice)
