@@ -191,3 +191,29 @@ func TestACommandThatEndsAReadsWaitHasItsOwnHoldAndOutcome(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadDoesNotWaitBehindThoseThatFailForAnotherReason(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend, back := commandtest.NewCluster(1), time.Now().Add(10*time.Second)
+		backend.Intercept = func(call router.Call, apply applyFunc) router.Result {
+			if time.Now().Before(back) {
+				return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Blame: router.OnShard}}
+			} else if mentions(call, "elsewhere") {
+				time.Sleep(router.DefaultHold)
+				return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Blame: router.OnShard, Shard: call.Shard}}
+			}
+			return apply()
+		}
+		dial, stop := servePipesOver(t, backend, Options{})
+		defer stop()
+		for range 200 {
+			dial().send("get elsewhere")
+		}
+		time.Sleep(9 * time.Second)
+		p := dial()
+		p.send("get k")
+		if p.expect("nil"); time.Since(back) > 2*mostRest {
+			t.Errorf("it was served %v after its shard had returned", time.Since(back))
+		}
+	})
+}

@@ -101,7 +101,7 @@ func (bs *bans) refusal(at, first uint64, others []uint64) error {
 
 // refuse answers a command with the gateway's own error, and if it is a write, bans its tags.
 func (p *pipeline) refuse(o *op, err error) {
-	if o.unserved = true; o.job != nil { // which its session reports
+	if o.job != nil { // which its session reports
 		o.job.err = err
 		p.answer(o, []byte{})
 		return

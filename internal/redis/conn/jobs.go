@@ -57,7 +57,6 @@ func (p *pipeline) startJob(o *op) {
 				return
 			}
 			j.reply, j.err = reply, err
-			o.unserved = err != nil
 			p.answer(o, []byte{})
 			p.endCall(l)
 		})

@@ -212,7 +212,7 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 // endCall goes on with a lane, once the replies to its call or batch are handed out.
 func (p *pipeline) endCall(l *lane) {
 	if p.waits(l.ops[0]) {
-		p.endVigil(!l.ops[0].unserved)
+		p.endVigil()
 	}
 	p.noteTime(l, p.now-l.sentAt)
 	p.noteEnd()

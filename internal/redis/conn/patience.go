@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -17,10 +18,13 @@ const leastRest, mostRest = 20 * time.Millisecond, time.Second
 
 // vigil is a lone read's wait, from one failure to the end of its next try.
 type vigil struct {
-	failure error
-	seat    *seat
-	lane    *lane
-	// resting means that the try has yet to begin, and tryAt when it will, or zero until the seat is called.
+	failure  error
+	failedAt time.Duration
+	lane     *lane
+	// seat is nil unless it waits for a sign that its shard serves. Ping is the call that asks for one.
+	seat *seat
+	ping router.Ticket
+	// resting means that the try has yet to begin. tryAt is when that or a ping will, or zero until the seat is called.
 	resting bool
 	tryAt   time.Duration
 	// cut means that the try has been given up.
@@ -56,17 +60,40 @@ func (p *pipeline) withholds(l *lane, err error) bool {
 	} else if p.timeToWait() <= leastRest || !mayPass(err) {
 		return false
 	}
-	p.endVigil(false)
-	p.vigil = &vigil{failure: err, lane: l, resting: true, seat: p.shared.room.enter(err, p.host.Wake)}
+	p.vigil = &vigil{failure: err, failedAt: p.now, lane: l, resting: true}
+	// A call that was never sent needs no line, since another reaches no node until there is room.
+	if cause, ok := errors.AsType[*router.Error](err); ok && cause.Blame == router.OnShard {
+		p.vigil.seat = p.shared.room.enter(cause.Shard, p.host.Wake)
+	}
 	p.noteEnd()
 	return true
 }
 
-func (p *pipeline) endVigil(served bool) {
-	if p.vigil != nil {
-		p.shared.room.leave(p.vigil.seat, served)
-		p.vigil = nil
+func (p *pipeline) endVigil() {
+	if v := p.vigil; v.seat != nil {
+		p.shared.room.leave(v.seat, false)
+		p.shared.Backend.GiveUp(&v.ping)
 	}
+	p.vigil = nil
+}
+
+// pingShard is for a read whose seat has been called. The read itself would hold up the line whenever it failed for another reason, such as another shard.
+func (p *pipeline) pingShard() {
+	v, room := p.vigil, &p.shared.room
+	shard := v.seat.line.shard
+	v.tryAt = Never
+	take := func(served bool) {
+		if p.vigil != v {
+			return
+		}
+		room.leave(v.seat, served)
+		if v.seat, v.tryAt = nil, p.now; !served {
+			v.seat, v.tryAt = room.enter(shard, p.host.Wake), 0
+		}
+	}
+	p.shared.Backend.Submit(router.Call{Shard: shard, Ticket: &v.ping, Body: command.Body(command.Words("ping")), Done: func(r router.Result) {
+		p.host.Post(func() { take(r.Err == nil) })
+	}})
 }
 
 // yield ends a try, and gives the read the failure that was withheld. The commands behind it have not waited, so they go on.
@@ -81,11 +108,11 @@ func (p *pipeline) keepVigil() {
 	v := p.vigil
 	l, over := v.lane, p.timeToWait() == 0
 	if v.resting && v.tryAt == 0 {
-		switch v.seat.call.Load() {
-		case calledAfterSuccess:
-			v.tryAt = p.now
-		case calledAfterFailure:
-			v.tryAt = p.now + min(max((p.now-l.ops[0].came)/8, leastRest), mostRest)
+		switch rest := min(max((p.now-l.ops[0].came)/8, leastRest), mostRest); {
+		case v.seat == nil || v.seat.call.Load() == calledAfterFailure:
+			v.tryAt = p.now + rest
+		case v.seat.call.Load() == calledAfterSuccess:
+			v.tryAt = v.failedAt + rest
 		}
 	}
 	switch {
@@ -94,14 +121,17 @@ func (p *pipeline) keepVigil() {
 		p.inFlight++
 		p.yield()
 	case l.sent > 1: // it shares a call, and its fate
-		p.endVigil(false)
+		p.endVigil()
 	case over && !v.cut:
 		v.cut = true
 		p.giveUpCalls(true)
 		if p.shared.Backend.GiveUp(&l.ticket); p.batched {
 			p.stream.GiveUp()
 		}
-	case v.resting && v.tryAt != 0 && p.now >= v.tryAt:
+	case !v.resting || p.now < orNever(v.tryAt):
+	case v.seat != nil:
+		p.pingShard()
+	default:
 		v.resting, l.sent = false, 0
 		p.schedule(l)
 		p.send()

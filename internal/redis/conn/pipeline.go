@@ -65,8 +65,6 @@ type op struct {
 	// failed means that it is a write that was refused or got UNKNOWN, and ban is what that has banned, or nil.
 	failed bool
 	ban    *ban
-	// unserved means that the gateway has answered it with an error.
-	unserved bool
 }
 
 func (o *op) bytes() int { return opBytes + len(o.body) + 8*len(o.others) + len(o.reply) }
