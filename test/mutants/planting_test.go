@@ -145,16 +145,18 @@ func catchInSeeds(t *testing.T, b bug, check string, flags ...string) {
 	t.Logf("%s\nof %s", caught, regexp.MustCompile(`\d+ seeds, \d+ failed;.*`).Find(out))
 }
 
-// catchInTest requires a check to fail in the simulation's directed tests. The flags are -run, its pattern and perhaps -all-seeds.
+// catchInTest requires a check, or one of several that | divides, to fail in the simulation's directed tests.
+// The flags are -run, its pattern and perhaps -all-seeds.
 func catchInTest(t *testing.T, b bug, check string, flags ...string) {
+	wanted := regexp.MustCompile(strings.ReplaceAll(regexp.QuoteMeta(check), `\|`, "|"))
 	out, err := b.test(t, "lab/detsim", flags[1])
-	if !strings.Contains(string(out), check) && len(flags) > 2 {
+	if !wanted.Match(out) && len(flags) > 2 {
 		out, err = b.test(t, "lab/detsim", flags[1], flags[2:]...)
 	}
-	if !strings.Contains(string(out), check) {
+	if !wanted.Match(out) {
 		t.Fatalf("the test never showed %q (%v):\n%.3000s", check, err, out)
 	}
-	t.Logf("caught in %d runs", strings.Count(string(out), check))
+	t.Logf("caught in %d runs", len(wanted.FindAll(out, -1)))
 }
 
 // catcher is a test of a package under internal, and what it must print as it fails.

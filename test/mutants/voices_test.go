@@ -10,7 +10,7 @@ var voiceMutants = []struct {
 	{"no fence", "woken_beside_its_twin", notLinearizable, []edit{
 		{"core/membership/admissions.go", "return a[id].Token > token", "return false"},
 	}},
-	{"a fence that waits for its entry to be applied", "woken_beside_its_twin", "replicas applied different entries at one index", []edit{
+	{"a fence that waits for its entry to be applied", "woken_beside_its_twin", notLinearizable + "|replicas applied different entries at one index", []edit{
 		{"core/replica/doubt.go", "!v.admissions.Supersede(m.From, m.Token)", "!v.r.state.Admissions.Supersede(m.From, m.Token)"},
 	}},
 	{"admitting a twin that cannot be admitted", "twin_before_the_leader_knows", "a twin silenced a voter that its shard needs", []edit{

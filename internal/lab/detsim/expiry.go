@@ -182,6 +182,9 @@ func (s *stage) cutOffFastVoters() {
 			fail("time stood still without a majority of clocks", "%v", last)
 		}
 	}
+	// A date is turned into a lifetime here, so it shows what they take the date for.
+	s.call(s.near, s.key, request{verb: "SET", value: fmt.Sprint("v", s.traffic.clock), expires: s.now + time.Minute})
+	s.call(s.near, s.key, s.key.read())
 }
 
 func (w *world) awaitTrueTime() {
