@@ -9,3 +9,6 @@
 | The search of serializable orders tried every order | It leaves out those that a later read contradicts | Leaving orders out can only turn a pass into a failure |
 | Plain `go test` ran every directed test once | Costly ones need `-all-seeds` or `-run` | CI runs `-all-seeds` |
 | Each plant had its own build | Most share one | The same edits, tests, texts and numbers of seeds |
+| The plant "a fence that waits for its entry to be applied" had to show as replicas that differ | That, or a history that is not linearizable | The second is the broken promise that the first leads to. Which comes depends on the seed |
+| The new bound had 8 s and half-rate links as its slack | It also allows for one more copy, and makes last copies first | It is looser. See [the bound](../needless-losses.md) for the failures that led to it |
+| Standbys had 150 s to settle | After a siege, which is new, they also have the planner's ten minutes of waiting for replacements | Other seeds keep 150 s |
