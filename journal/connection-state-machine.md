@@ -23,6 +23,8 @@ Four callers push rising numbers on lists, in pipelines of up to 300, and often 
 A seed takes under 0.2 s of CPU. Each of ten planted bugs (`test/mutants/connections_test.go`) shows in 4 to 55 of the 60 default seeds.
 At first three showed in one seed or none. The model's readers and calls were so prompt that an old write was hardly ever overtaken, so both now lag at times, and a caller that has closed often rewrites all its keys at once.
 
+One seed in 3,000 found a bug of the move itself. A wait for a fence was counted as a stall, so one that outlasted the hold was followed by a whole new hold, and a lone write was answered after 5.5 s.
+
 It does not cover TLS, passwords, stopping, or the driver's own races, which keep their tests on sockets. It also missed a bug that reading found: a write that came while a read's try was in flight could get that read's
 error and deadline. 600 seeds passed with it, so that has a directed test.
 
@@ -36,7 +38,7 @@ A model-made review proposed deleting three sets of rules. All three were switch
 | `reserve.go` and `uses.go`, so that a first write always goes | `small_commands_wait_for_reserve` | `closed_without_memory`: a closed connection's write overwrote a confirmed one in 20 of 20 tries |
 | The whole hold from its turn, so that every deadline counts from arrival | | `slow_commands_in_a_pipeline`: 24 of 36 commands failed with no fault |
 
-Each trades a clean refusal for a wrong result, so they stay. The deadline is now worked out in one function, and waits for fences and scripts count as stalls in place of a field of their own.
+Each trades a clean refusal for a wrong result, so they stay. The deadline is now worked out in one function.
 
 So the code grew, where 600 fewer lines were expected: from 4,721 lines to 5367, of which 1077 are the driver. About 270 of the new ones are [the wait of a lone read](lone-reads-wait.md). `pipeline` went from 95 methods to 85.
 
@@ -57,7 +59,7 @@ On a quiet machine of 32 cores, `bench/yardstick` ran the commits before and aft
 | Peak, pipelined | 24.7 to 27.5 | 25.7 to 26.3 |
 
 A second such comparison was of `ce999f9` with `acac7b99`, which also has the router's parts and the release's other changes. It gave 175 to 178 against 186 to 189, 107 to 110 against 113 to 115,
-and 25.0 to 26.4 against 25.4 to 26.8. So a gateway there cost 6%, 5% and 1% more. Which change that is due to was not found.
+and 25.0 to 26.4 against 25.4 to 26.8. So a gateway there cost 6%, 5% and 1% more. Six more runs on a shared machine gave 3 to 6%. A profile at the peak did not show which change that is due to.
 
 ## Found on the way
 

@@ -195,3 +195,16 @@ func TestEveryCommandHasAnAnswer(t *testing.T) {
 		t.Errorf("nothing answers %s", command.All()[i].Name)
 	}
 }
+
+func TestALongWaitForAFenceLeavesAWriteNoNewHold(t *testing.T) {
+	play(t, func(t *testing.T, w *world, s *socket) {
+		f := new(fence)
+		w.shared.fences.raise(f, []uint64{anyTag})
+		s.hand("del key\r\n")
+		w.run(writeHold + 2*firstGrace)
+		w.shared.fences.lift(f)
+		if w.run(firstGrace + 50*ms); len(s.replies) != 1 {
+			t.Error("it is still being tried")
+		}
+	})
+}

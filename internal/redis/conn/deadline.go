@@ -71,13 +71,6 @@ func (p *pipeline) noteTime(l *lane, took time.Duration) {
 	}
 }
 
-// noteWait takes in that a command has waited for fences since some time.
-func (p *pipeline) noteWait(since time.Duration) {
-	if p.now-since >= stallTime {
-		p.haste.stall = p.now
-	}
-}
-
 // deadline returns when a command is to be answered, if it is sent now in a call that may write.
 func (p *pipeline) deadline(o *op, write bool) time.Duration {
 	hold := p.holdOf(write)
@@ -87,7 +80,7 @@ func (p *pipeline) deadline(o *op, write bool) time.Duration {
 		at = min(at, p.now+max(p.timeToWait(), leastRest))
 	case p.haste.concerns(o):
 		at = max(own, p.now+p.haste.grace)
-	case p.haste.behindStall(o) && p.now < own+firstGrace:
+	case o.fenced, p.haste.behindStall(o) && p.now < own+firstGrace:
 		at = max(own, p.now+firstGrace)
 	}
 	// UNKNOWN must not come before a write's deadline, also from a gateway that stops.

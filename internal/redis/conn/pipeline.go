@@ -46,6 +46,8 @@ type op struct {
 	lone bool
 	// came is when it was read from the socket, and queued when its session took it.
 	came, queued time.Duration
+	// fenced means that it has waited long for fences, and so keeps to its own deadline.
+	fenced bool
 	// patient means that it is a read which may wait, if it is alone.
 	patient bool
 	// job, if not nil, is in place of a body.

@@ -110,11 +110,12 @@ func (c *session) enqueue(o op, then func()) {
 }
 
 func (c *session) enqueueAfter(lifted func() bool, o op, then func()) {
+	began := c.pipe.now
 	if o.ordered {
-		c.sendAt = c.pipe.now + briefFence
+		c.sendAt = began + briefFence
 	}
 	c.await(lifted, func() {
-		c.pipe.noteWait(c.began)
+		o.fenced = c.pipe.now-began >= stallTime
 		c.add(o, then)
 	})
 }
