@@ -47,6 +47,10 @@ Most were decided by argument. Only what has a number was run.
 - **A restart in a cluster's first two seconds** had no anchor yet, and went by three fast wall clocks. The first anchor is now stored at once.
 - **With one peer left, a leap bore itself out.** The node's own count was among those that it was compared with. The new fault `leapCounter` showed it in 2 of 4,000 seeds.
 - **A gateway took the time of a node that had just woken,** 20 s behind. That node then died under a write, whose deadline could no longer change, so it was refused as late for its whole hold (1 of 4,000 seeds). Frames now say when their sender is unsure.
+- **New machines founded a time of their own.** A model-made test of the promises had five join at once, 200 ms from the others. They heard only each other, took
+  their wall clocks, and as two that were sure pulled the cell ahead: 40 of 40 sessions were deleted. Now a node begins one only if it holds replicas, or its whole cell has none,
+  and a gap counts by vote only once most of those asked have answered (`TestNewMachinesFoundNoTimeOfTheirOwn`).
+- **The last machine of a cell lost its pauses,** by the same test, since new machines had no count to bear them out. Their wall clocks now do.
 - **A gateway's dates trailed by one way,** so a write to a hot key 1 ms away was overtaken once more than before. It now adds half of its shortest round trip.
 
 ## Cost

@@ -193,7 +193,8 @@ func (a *Answer) bounds(now Now) (age, width Millis) {
 
 // Reckon sets the clock by current answers, of which there must be two if two peers can be reached. Cell is how many machines
 // have a say in the date. It reports whether any answers dispute the date, so that the whole cell should be asked.
-func (c *Clock) Reckon(now Now, answers []Answer, cell int) (disputed bool) {
+// If none of them has a time, a founder begins one, and any other node stays unsure.
+func (c *Clock) Reckon(now Now, answers []Answer, cell int, founder bool) (disputed bool) {
 	var sure spans
 	var leads []Millis
 	for i := range answers {
@@ -208,7 +209,9 @@ func (c *Clock) Reckon(now Now, answers []Answer, cell int) (disputed bool) {
 	if len(sure.lows) >= 2 {
 		c.follow(&sure)
 	} else if !c.sure {
-		c.time = max(c.time, c.countGap(now, answers))
+		if c.time = max(c.time, c.countGap(now, answers, founder)); c.time == 0 {
+			return false
+		}
 	}
 	if slices.Sort(leads); !c.dated && len(leads) > 0 {
 		c.lead = leads[(len(leads)-1)/2]
@@ -233,9 +236,9 @@ func (c *Clock) follow(peers *spans) {
 }
 
 // countGap returns the time for a node that has too few peers that are sure, as when all were down together.
-func (c *Clock) countGap(now Now, answers []Answer) (t Millis) {
+func (c *Clock) countGap(now Now, answers []Answer, founder bool) (t Millis) {
 	var counts, walls spans
-	own := c.Reading().Count
+	own, lead := c.Reading().Count, c.lead
 	if walls.add(c.wall, 0); own != 0 {
 		counts.add(own, 0)
 	}
@@ -247,21 +250,25 @@ func (c *Clock) countGap(now Now, answers []Answer) (t Millis) {
 		}
 		if a.Count != 0 {
 			counts.add(a.Count+age, width)
+			lead = a.Lead
 		}
 		if a.Wall != 0 {
 			walls.add(a.Wall+age, width)
 		}
 	}
-	if len(counts.lows) > min(1, len(answers)) {
+	date, _ := walls.most()
+	switch {
+	case len(counts.lows) > 1:
 		reached, _ := counts.most()
 		if t = max(t, reached); own <= counts.highs[(len(counts.highs)-1)/2] { // most may have reached it
 			t = max(t, own)
 		}
+	case len(counts.lows) == 1 && len(walls.lows) > 1: // one machine's count, as far as most wall clocks bear it out
+		t = max(t, min(counts.lows[0], date-lead))
+	case founder && max(t, c.time) == 0:
+		t = max(date, 1)
 	}
-	if max(t, c.time) == 0 { // the cell is new
-		t, _ = walls.most()
-	}
-	return max(t, 1)
+	return t
 }
 
 // Match takes a peer's lead if it is next to ours and nearer to zero, so that the whole cell comes to the very same.

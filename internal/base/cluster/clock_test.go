@@ -36,7 +36,7 @@ func (w *watch) hear(late time.Duration, walls ...Millis) {
 		t := w.truth().Add(-late)
 		answers = append(answers, Answer{Reading: Reading{Time: t, Count: t, Sure: true, Wall: t + ahead}, Asked: w.now.Mono - late, Heard: w.now.Mono})
 	}
-	w.Reckon(w.now, answers, 5)
+	w.Reckon(w.now, answers, 5, true)
 }
 
 func (w *watch) want(t *testing.T, when string, lead Millis) {
@@ -97,4 +97,23 @@ func TestALeapIsNotBorneOutByTheOnlyPeerThatAnswers(t *testing.T) {
 	w.Advance(w.now)
 	w.hear(0, 0)
 	w.want(t, "after the leap", 0)
+}
+
+// The last machine of a cell has a gap, and only new machines to ask. Either side may reckon first.
+func TestNewMachinesWallClocksBearOutALoneMachinesGap(t *testing.T) {
+	for name, leapt := range map[string]time.Duration{"a pause": 0, "a pause and a leap": time.Hour} {
+		w := newWatch()
+		w.now.Mono, w.now.Bias, w.now.Wall = w.now.Mono+time.Minute, leapt, w.now.Wall.Add(time.Minute)
+		w.Advance(w.now)
+		fresh := &watch{NewClock(w.now), w.now}
+		answer := func(from *watch) Answer { return Answer{Reading: from.Reading(), Asked: w.now.Mono, Heard: w.now.Mono} }
+		blank, lone := answer(fresh), answer(w)
+		if fresh.Reckon(w.now, []Answer{blank, blank}, 5, false); fresh.Sure() {
+			t.Error("new machines have found a time among themselves")
+		}
+		fresh.Reckon(w.now, []Answer{lone, blank}, 5, false)
+		fresh.want(t, "on a new machine after "+name, 0)
+		w.Reckon(w.now, []Answer{blank, blank}, 5, false)
+		w.want(t, "after "+name, 0)
+	}
 }

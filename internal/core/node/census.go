@@ -170,14 +170,20 @@ func (c *census) reckon() {
 		return
 	}
 	was := c.clock.Reading()
-	if !was.Sure && !c.wide && !c.twoAreSure() { // others may have run through the gap
-		c.due, c.fresh = c.now.Mono, false
+	if !was.Sure && !c.twoAreSure() && (!c.wide || 2*len(c.answers) < c.asked) { // others may have run through the gap
+		if c.fresh = false; !c.wide {
+			c.due = c.now.Mono
+		}
 		return
 	}
-	machines := c.roster.Clocks(c.allShardsServe()) + len(c.cells.strangers())
-	disputed := c.clock.Reckon(c.now, c.answers, max(machines, cluster.ReplicationFactor))
+	machines := max(c.roster.Clocks(c.allShardsServe())+len(c.cells.strangers()), cluster.ReplicationFactor)
+	// A cell has no time if all say so. Nor has it where a node that has heard none holds replicas, which a founding or a recovery made.
+	disputed := c.clock.Reckon(c.now, c.answers, machines, len(c.answers)+1 >= machines || !c.host.Empty())
+	if c.fresh = false; !c.clock.Sure() {
+		return
+	}
 	moved := c.clock.Lead() != was.Lead // which everyone is told of
-	if c.widen, c.fresh = (was.Sure && c.widen) || (disputed && !c.wide) || moved, false; !was.Sure || c.due == c.began+censusEvery {
+	if c.widen = (was.Sure && c.widen) || (disputed && !c.wide) || moved; !was.Sure || c.due == c.began+censusEvery {
 		c.due = never // no new doubt has come up
 	}
 	if moved || c.clock.Differs(was.Time) {

@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -155,5 +156,29 @@ func TestCountersThatDriftAreSteeredToTheWallClocks(t *testing.T) {
 		if r := lead().Clock; r.Lead != before || (r.Time+r.Lead).Sub(r.Wall).Abs() > 20*time.Millisecond {
 			t.Errorf("the lead was %d, and the clock now reads %+v", before, r)
 		}
+	})
+}
+
+// The new machines hear each other long before they hear the others.
+func TestNewMachinesFoundNoTimeOfTheirOwn(t *testing.T) {
+	inIdleFleet(t, 8, func(w *world) {
+		s := &stage{world: w, near: w.gateways[0]}
+		carts, old := s.startSessions(t, time.Hour), len(w.machines)
+		isOld := func(h *host) bool { return slices.Contains(w.machines[:old], s.machineAt(h)) }
+		slow := &snare{}
+		slow.match = func(from, to *host, f *wire.Frame) bool {
+			isAnswer := func(c wire.Control) bool { pong, ok := c.(*wire.Pong); return ok && pong.Clock != nil }
+			return isOld(from) && !isOld(to) && slices.ContainsFunc(f.Control, isAnswer)
+		}
+		w.network.snares = append(w.network.snares, slow)
+		w.setup.copyTime = time.Hour
+		for i := range old + 1 {
+			w.addMachine(anySpot(i))
+			w.machines[old+i].jump = 2 * time.Hour
+		}
+		w.pass(time.Second)
+		w.network.snares = nil
+		w.pass(10 * time.Second)
+		carts.want(true, "once they have joined")
 	})
 }
