@@ -9,7 +9,7 @@
 **Fix.** While three voters are doomed, writers may be ahead of the best survivor only by an amount that shrinks to nothing with the time left (`replica/survivors.go`).
 
 **What else was tried.** The first version counted only members that were present and answering. A learner that is still fetching is not present, so one check failed. A survivor whose link is full can be taken for silent,
-and the other check then failed once in two runs. A bound in time was not built: one second of writes can take a thin link ten. Nor was acknowledging only what a survivor holds: it stops all writes during a fetch, and as `UNKNOWN`.
+and the other check then failed once in two runs. A survivor that was restarting lost writes in the same way, so none is taken in the last 30 s while all are silent. Those of the moment before the verdict can still be lost, which takes four pools and a crash. A bound in time was not built: one second of writes can take a thin link ten. Nor was acknowledging only what a survivor holds: it stops all writes during a fetch, and as `UNKNOWN`.
 
 **Cost.** Such a shard refuses some writes as busy, unless a survivor leads it.
 

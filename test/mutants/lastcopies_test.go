@@ -26,7 +26,9 @@ var lastCopyMutants = []struct {
 		edit{"core/planner/shelter.go", " && other.from == from", ""}},
 	{"writers outrun the last survivor", []catcher{
 		story("writers_wait_for_the_last_survivor", "SET c early: OK"), simulated("TestNoWriteIsSavedThatTheLastSurvivorCannotGet", "a saved write died"),
-	}, edit{"core/replica/survivors.go", "return outlasted &&", "return false && outlasted &&"}},
+	}, edit{"core/replica/survivors.go", "l.r.Applied())) >= lead", "l.r.Applied())) >= lead && false"}},
+	{"doomed voters save writes while the last survivor is away", []catcher{story("writers_wait_for_the_last_survivor", "SET d lonely: OK")},
+		edit{"core/replica/survivors.go", "return away &&", "return false && away &&"}},
 	{"no spare copy gives way to a salvage", []catcher{{"core/planner", "^TestSpareCopiesGiveUpTheirRoomToASalvage$", "no machine has room"}},
 		edit{"core/planner/shelter.go", "if len(able) > 0 {", "if false {"}},
 	{"a salvaged copy lacks the tail of the log", []catcher{simulated("TestTheLastCopiesAreSalvaged", "a saved write died")},

@@ -10,6 +10,7 @@ import (
 // If three voters are doomed, they can save writes that no survivor has. So writers may then be ahead of the best survivor
 // only by an amount that shrinks with the time left, to nothing when parking is due. It is the survivor's own
 // acknowledgements that let them go on, whether it is slow, a learner or still fetching, and no rate need be known.
+// If every survivor is silent, nothing is written in the last leadTime.
 
 const (
 	// With leadTime left, they may be ahead by this share of the shard, or by leastLead bytes in a small one.
@@ -35,22 +36,24 @@ func outrunsSurvivors(l *leader) bool {
 		return false // the leader has every write
 	}
 	var best uint64
-	outlasted := false
+	var answers, away bool
 	for i := range l.followers {
-		// One whose link is full may be taken for silent, and must not be left behind for that.
-		f := &l.followers[i]
-		lives := f.peer != nil && !f.peer.Ailing && (!f.peer.Silent() || h.now-f.peer.SilentSince < silenceBorne)
-		if lives && f.contact != refusing && h.deadline(f.peer) > due.Add(parkAhead) {
-			has := max(f.match, f.trial.claimed)
-			if f.move.Fetching() {
-				has = max(has, f.move.Least())
-			}
-			best, outlasted = max(best, has), true
+		switch f := &l.followers[i]; {
+		case f.peer == nil || f.peer.Horizon() == cluster.Past || f.contact == refusing || h.deadline(f.peer) <= due.Add(parkAhead):
+		case f.peer.Silent(): // it may be restarting, or its link may be full
+			away = true
+		case f.move.Fetching():
+			best, answers = max(best, f.move.Least()), true
+		default:
+			best, answers = max(best, f.match, f.trial.claimed), true
 		}
 	}
 	left := max(due.Sub(h.time)-parkAhead, 0)
+	if !answers {
+		return away && left < leadTime
+	}
 	lead := float64(max(l.r.state.Ledger.Bytes/leadsInAll, leastLead)) * left.Seconds() / leadTime.Seconds()
-	return outlasted && float64(l.r.log.bytesAfter(best, l.r.Applied())) >= lead
+	return float64(l.r.log.bytesAfter(best, l.r.Applied())) >= lead
 }
 
 // bytesAfter is bytesBetween with the spooled entries too.
