@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -62,7 +61,8 @@ func (h *Host) transferGap() time.Duration {
 }
 
 func (h *Host) awaitTransfer(r *Replica) {
-	if !slices.Contains(h.transfers.waiting, r) {
+	if !r.awaitsTransfer {
+		r.awaitsTransfer = true
 		h.transfers.waiting = append(h.transfers.waiting, r)
 		h.transfers.mostWaiting = max(h.transfers.mostWaiting, len(h.transfers.waiting))
 	}
@@ -77,6 +77,7 @@ func (h *Host) resumeTransfers() {
 		line.next = min(line.next, h.now+h.transferGap())
 	}
 	for room := maxTransfers - line.running; room > 0 && len(line.waiting) > 0 && h.now >= line.next; room-- {
+		line.waiting[0].awaitsTransfer = false
 		if l := line.waiting[0].leader; l != nil {
 			l.reconsider()
 		}
