@@ -51,6 +51,7 @@ Most were decided by argument. Only what has a number was run.
   their wall clocks, and as two that were sure pulled the cell ahead: 40 of 40 sessions were deleted. Now a node begins one only if it holds replicas, or its whole cell has none,
   and a gap counts by vote only once most of those asked have answered (`TestNewMachinesFoundNoTimeOfTheirOwn`).
 - **The last machine of a cell lost its pauses,** by the same test, since new machines had no count to bear them out. Their wall clocks now do.
+- **A cell that was half upgraded lost its downtime** at a restart (`restart_halfway_through_an_upgrade`). Old nodes' logged times were taken for their counts, and they took new nodes' for wall clocks.
 - **A gateway's dates trailed by one way,** so a write to a hot key 1 ms away was overtaken once more than before. It now adds half of its shortest round trip.
 
 ## Cost

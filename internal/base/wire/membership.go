@@ -45,12 +45,15 @@ type Pong struct {
 	Clock   *cluster.Reading `cbor:"20,keyasint,omitempty"`
 }
 
-// Reading returns the answer to Ping.AskTime, if this is one.
-func (p *Pong) Reading() (r cluster.Reading, ok bool) {
-	if p.Clock != nil {
+// Reading returns the answer to Ping.AskTime, if this is one. A node of an earlier release counts its downtime by its wall clock, which its frame has.
+func (p *Pong) Reading(h *Header) (r cluster.Reading, ok bool) {
+	switch {
+	case p.Clock != nil:
 		return *p.Clock, true
+	case p.Ceiling == 0:
+		return cluster.Reading{Time: p.Time, Count: h.Wall}, p.Time != 0
 	}
-	return cluster.Reading{Time: p.Time, Count: p.Time, Sure: p.Ceiling != 0}, p.Time != 0
+	return cluster.Reading{Time: p.Time, Count: p.Time, Sure: true}, p.Time != 0
 }
 
 // AdmittedReplica is a replica that is not doubtful, with the version of the configuration that it has applied.

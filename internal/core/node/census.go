@@ -40,6 +40,8 @@ type census struct {
 	due, gap time.Duration
 	// differing is the sender of the last frame, if its time was not ours.
 	differing cluster.NodeID
+	// started means that the clock has been sure.
+	started bool
 	// anchor is the one that is being stored.
 	anchor *cluster.Anchor
 	// servedUntil is when the planner's word lapses that every shard of the cell serves.
@@ -74,6 +76,9 @@ func (c *census) disturb() {
 	c.answers, c.fresh, c.due = c.answers[:0], false, min(c.due, c.began+censusPatience)
 }
 
+// awaited reports whether peers are about to tell a node that has just started how long it was down. Its reads would show keys that have expired meanwhile.
+func (c *census) awaited() bool { return !c.started && c.asked > 0 && c.clock.Time() != 0 }
+
 func (c *census) allShardsServe() bool { return c.now.Mono < c.servedUntil }
 
 // noteService takes the planner's word that every shard serves. It outlasts one lost answer.
@@ -82,9 +87,14 @@ func (c *census) noteService() {
 	c.roster.Forget(true)
 }
 
-// spreadTime tells the node and its shards the time. One that has none yet goes by its wall clock, but expires nothing.
+// spreadTime tells the node and its shards the time. Until it is first sure, all but the shards go by its best guess:
+// earlier releases would take the time in its log, on its frames, for the present.
 func (c *census) spreadTime() {
-	c.time = cmp.Or(c.clock.Time(), c.now.Wall)
+	if c.time = c.clock.Time(); c.clock.Sure() {
+		c.started = true
+	} else if !c.started {
+		c.time = cmp.Or(c.clock.Reading().Count, c.time, c.now.Wall)
+	}
 	c.out.Header.Wall, c.out.Header.Unsure = c.time, !c.clock.Sure()
 	if c.host != nil {
 		t := cluster.Moment{Time: c.clock.Time(), Unsure: !c.clock.Sure()}
@@ -152,8 +162,9 @@ func (c *census) answer(ping *wire.Ping, pong *wire.Pong) {
 }
 
 // onAnswer takes a peer's answer. Two that are sure are all that an unsure node needs, and its writes are waiting.
-func (c *census) onAnswer(from cluster.NodeID, pong *wire.Pong) {
-	reading, ok := pong.Reading()
+func (c *census) onAnswer(h *wire.Header, pong *wire.Pong) {
+	from := h.From
+	reading, ok := pong.Reading(h)
 	answer := cluster.Answer{Reading: reading, From: from, Asked: pong.Sent, Heard: c.now.Mono}
 	if p := c.roster.Get(from); !ok || p == nil || p.Fenced || pong.Cell != c.Self().Cell || !c.clock.Current(&answer) {
 		return
