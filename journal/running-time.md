@@ -52,6 +52,8 @@ Most were decided by argument. Only what has a number was run.
   and a gap counts by vote only once most of those asked have answered (`TestNewMachinesFoundNoTimeOfTheirOwn`).
 - **The last machine of a cell lost its pauses,** by the same test, since new machines had no count to bear them out. Their wall clocks now do.
 - **A cell that was half upgraded lost its downtime** at a restart (`restart_halfway_through_an_upgrade`). Old nodes' logged times were taken for their counts, and they took new nodes' for wall clocks.
+- **A date was past on a shard whose log was ahead.** Most of a cell had rebooted unsynchronized, and set its one survivor back by 12 s (1 of 3,000 seeds). Lowering that shard's lead made `TIME` go back
+  between leaders, so only dates that come in are put off. Scripts across tags do not do that.
 - **A gateway's dates trailed by one way,** so a write to a hot key 1 ms away was overtaken once more than before. It now adds half of its shortest round trip.
 
 ## Cost

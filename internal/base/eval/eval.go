@@ -109,6 +109,9 @@ type Call struct {
 	Clock *Clock
 	// Lead is how far the date is ahead of Now, which is in the cell's running time.
 	Lead cluster.Millis
+	// Ahead, on a write, is how far Now stands ahead of the running time, as after that has been set back. A date
+	// that comes in is put off by as much, or it could be past before its time.
+	Ahead cluster.Millis
 	// Stamp differs for every write to the shard, and only grows.
 	Stamp uint64
 	// Keys is the number of keys that the shard held before the request.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -29,5 +30,18 @@ func TestALeaderThatIsUnsureOfTheTimeTakesNoWriteYet(t *testing.T) {
 	m.skew, m.unsure = 0, false
 	if w.run(50 * time.Millisecond); q.outcomes[statusNames[wire.Lapsed]] != 1 {
 		t.Errorf("got %v", q.outcomes)
+	}
+}
+
+func TestADateThatIsYetToComeIsNotPastOnAShardWhoseLogIsAhead(t *testing.T) {
+	w := newStory(t)
+	w.do("cluster", []string{"5", "5"})
+	m := w.machine("1")
+	m.skew, m.host.Format = time.Hour, cluster.Format6
+	for i, text := range []string{"SET k ahead", "EVAL redis.call('SET',KEYS[1],'v','PXAT',ARGV[1])return(redis.call('EXISTS',KEYS[1])) 1 k " + strconv.Itoa(int(w.wall().Add(time.Minute)))} {
+		q := w.attempt(1, text)
+		q.Sent, q.Deadline = 0, q.Deadline.Add(time.Hour)
+		w.arrives("1", q, []string{"OK", "1"}[i])
+		m.skew = 0
 	}
 }

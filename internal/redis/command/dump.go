@@ -172,7 +172,7 @@ func restoreKey(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	if e.shift(-x.Lead); ttl != 0 {
+	if e.shift(x.Ahead - x.Lead); ttl != 0 {
 		if expiry <= x.Now {
 			// Nothing is kept, but only storing the value shows whether a member comes twice.
 			before, trial := x.mark(), h

@@ -27,7 +27,7 @@ var (
 func (x *request) expiryOf(n int64, u timeUnit) (at cluster.Millis, ok bool) {
 	at, ok = cluster.Millis(n*u.millis), n >= math.MinInt64/u.millis
 	if u.absolute {
-		return shifted(at, -x.Lead), ok && n <= math.MaxInt64/u.millis
+		return shifted(at, x.Ahead-x.Lead), ok && n <= math.MaxInt64/u.millis
 	}
 	return at + x.Now, ok && n <= (math.MaxInt64-int64(x.Now))/u.millis
 }

@@ -125,7 +125,7 @@ type restorer struct {
 
 func (r *restorer) apply(e *Entry) error {
 	x := r.x
-	switch e.shift(-x.Lead); {
+	switch e.shift(x.Ahead - x.Lead); {
 	case len(e.Name) > MaxKeyBytes:
 		return errKeySize
 	case e.Kind == TokenEntry:

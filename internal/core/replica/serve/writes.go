@@ -205,6 +205,9 @@ func (l *Leader) prepareWrite(call *eval.Call) {
 	l.stamps++
 	l.shard.clock.Pass(l.tip.Told)
 	l.shard.prepareCall(call, l.tip, l.front.time)
+	if ahead := call.Now - l.front.time; ahead.Sub(0) > wire.DatingSlack && call.Format >= cluster.Format6 {
+		call.Ahead = ahead
+	}
 	call.Writable, call.Stamp, call.Index = true, (l.last+1)<<16+uint64(l.stamps), l.last
 }
 
