@@ -12,3 +12,5 @@
 | The plant "a fence that waits for its entry to be applied" had to show as replicas that differ | That, or a history that is not linearizable | The second is the broken promise that the first leads to. Which comes depends on the seed |
 | The new bound had 8 s and half-rate links as its slack | It also allows for one more copy, and makes last copies first | It is looser. See [the bound](../needless-losses.md) for the failures that led to it |
 | Standbys had 150 s to settle | After a siege, which is new, they also have the planner's ten minutes of waiting for replacements | Other seeds keep 150 s |
+| Plants were hunted in seeds 1 to 1,000 | In the first 1,000 odd seeds | The same number, with the same mix of profiles as before sieges came |
+| "A standby that is promoted before it has caught up" was hunted in seeds, and took 572 | In the test of the one story that shows it | The same story and the same check, in three runs at most |

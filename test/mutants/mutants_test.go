@@ -31,9 +31,6 @@ var mutants = []struct {
 			}
 		`},
 	}},
-	{"a standby that is promoted before it has caught up", "a standby that was behind stalled its shard", []edit{
-		{"core/membership/standby.go", "!its.CaughtUp || ", ""},
-	}},
 	{"a standby that is never rebuilt", "at rest: a shard lacks a standby", []edit{
 		{"core/planner/next.go", "case !p.standbys || !s.atRest():", "case true || !s.atRest():"},
 	}},
@@ -114,5 +111,13 @@ func TestMutants(t *testing.T) {
 				catchInSeeds(t, overlay, m.caughtBy)
 			}
 		})
+	}
+}
+
+// Only one story shows this bug, and seeds tell it too seldom.
+func TestEarlyStandbyMutant(t *testing.T) {
+	t.Parallel()
+	if b := writeOverlay(t, []edit{{"core/membership/standby.go", "!its.CaughtUp || ", ""}}); *plant {
+		catchInTest(t, b, "a standby that was behind stalled its shard", "-run", "TestStandbyStories/behind", "-all-seeds")
 	}
 }

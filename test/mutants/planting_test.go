@@ -135,9 +135,10 @@ func (b bug) test(t *testing.T, pkg, pattern string, flags ...string) ([]byte, e
 	return b.run(t, b.program(t, dir, "test", "-c", "-vet=off"), dir, append([]string{"-test.timeout=10m", "-test.run", pattern}, flags...)...)
 }
 
-// catchInSeeds requires a check to fail in a sweep of the simulation.
+// catchInSeeds requires a check to fail in a sweep of the simulation. Unless flags say otherwise
+// it takes odd seeds, since sieges cost more and have few kinds of fault.
 func catchInSeeds(t *testing.T, b bug, check string, flags ...string) {
-	out, err := b.simulate(t, append([]string{"-promises", "-seeds", maxSeeds, "-until", check}, flags...)...)
+	out, err := b.simulate(t, append([]string{"-promises", "-seeds", maxSeeds, "-step", "2", "-until", check}, flags...)...)
 	caught := regexp.MustCompile(`FAILED in \d+ seeds: ` + regexp.QuoteMeta(check) + `\n.*`).Find(out)
 	if caught == nil {
 		t.Fatalf("the seeds never showed %q (%v):\n%s", check, err, out)
