@@ -123,6 +123,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [What a password file may hold](password-files.md)
 - [A node is ready once a machine can be spared](readiness.md)
 - [Which losses are terms](terms.md)
+- [A manual for its readers](manual.md)
 
 ## Testing
 

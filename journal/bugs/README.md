@@ -4,56 +4,48 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 
 ## Open
 
-- [A write that is on its way while a jump is mended can land after its `UNKNOWN`](attempt-across-a-mending.md)
 - [Writes behind a failed one were applied](behind-failed-write.md)
 - [Bulk loads of small commands on shared keys wait, and are refused in part](bulk-loads-wait-for-the-reserve.md)
 - [On busy processors p99 is over 50 ms, and the full fleet has not carried its rate](busy-processors.md)
-- [A cell that starts on fast clocks deletes live keys](cell-starts-on-fast-clocks.md)
-- [`cjson.encode` gives another text than Valkey and release `16adb7a`](cjson-text-changes.md)
+- [`cell-storm` fails now and then](cell-storm-fails-now-and-then.md)
 - [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
-- [A survivor that was cut off says falsely that no saved write is missing](cut-off-voter-vouches.md)
-- [Django starts an empty session when a read fails](django-blank-cart.md)
 - [A hash's expired fields made reads slow](expired-fields-cost.md)
 - [Expired fields kept a hash full](expired-fields-fill-a-hash.md)
 - [A failed `WATCH` aborts the next caller's transaction](failed-watch-in-a-pool.md)
 - [A filled node that has been replaced keeps its files](filled-node-keeps-its-files.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
-- [A closed connection's writes overwrote later ones](hidden-close.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
 - [Behind hundreds of gateways, transactions on two hot keys collapse to zero](hot-transactions-many-gateways.md)
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
-- [A wave that was taken for a shutdown lost a cell's data](last-voter-not-parked.md)
-- [A write that was given up overwrote one that another gateway confirmed](late-write-other-gateway.md)
+- [A shard dies under a leader that cannot reach the last machine](leader-cannot-reach-the-last-machine.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
+- [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
-- [A notice that came while most clocks were back was acted on late](notice-while-clocks-are-back.md)
-- [One clock that was left ahead after a mended jump ruled for ten minutes](one-clock-left-ahead.md)
-- [One full machine refuses growing writes on all its shards](one-full-machine.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
-- [A write that was given up while it waited at its leader overwrote a later one](overtaken-while-waiting.md)
-- [One more fault stops a parked shard](parked-then-one-fault.md)
 - [A password that worked alone was refused beside another](password-beside-another.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
 - [Many steps on a large collection across tags took a round for each row](pops-across-tags.md)
-- [After `recover`, a majority that was only cut off confirms writes that vanish](recover-cut-off-majority.md)
-- [A write that a library sends again applies twice](resent-write-applies-twice.md)
-- [A restart of a node whose disk another program filled stops all new keys](restart-of-a-filled-node.md)
-- [A script across tags is refused while one of its shards' times is ahead](script-between-shard-times.md)
-- [Keys expire late after half of a cell is lost and the rest restart](shrunk-cell-expires-late.md)
+- [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
-- [A shard was lost in a wave while its only staying voter was fetching a copy](staying-voter-still-fetching.md)
-- [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](successor-ioredis.md)
-- [After a start on fast clocks, a script's `TIME` is ahead](time-after-a-fast-start.md)
 - [A long title in a password file is a password](title-is-a-password.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
 - [One filled disk made its pool want hundreds of machines](wanted-after-a-filled-disk.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice](writes-outlast-hold.md)
 
+## Terms of the guarantees
+
+- [`cjson.encode` gives another text than Valkey and release `16adb7a`](cjson-text-changes.md)
+- [A closed connection's writes overwrote later ones](hidden-close.md)
+- [A write that was given up overwrote one that another gateway confirmed](late-write-other-gateway.md)
+- [One more fault stops a parked shard](parked-then-one-fault.md)
+- [After `recover`, a majority that was only cut off confirms writes that vanish](recover-cut-off-majority.md)
+
 ## Fixed
 
 - [`test/ablation/build` failed](ablation-build.md)
+- [A write that is on its way while a jump is mended can land after its `UNKNOWN`](attempt-across-a-mending.md)
 - [A leader took a write after its `UNKNOWN`, when its time and the gateway's differed](attempt-outlasts-its-hold.md)
 - [A large range could not be removed](backlog-removal.md)
 - [A backup said that the planner knew of no replica, when it had not answered](backup-blames-planner.md)
@@ -69,6 +61,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [With large rows written in many shards, some were neither moved nor parked](busy-shards-not-parked.md)
 - [Voters that fell behind caught up slowly](catch-up-tail.md)
 - [A cell crept up on a jump of its clocks several times as fast as promised](ceilings-creep-together.md)
+- [A cell that starts on fast clocks deletes live keys](cell-starts-on-fast-clocks.md)
 - [The simulation's check of expiry omitted the 50 ms that the manual allows](check-omits-a-believed-clock.md)
 - [The simulation's check of reach omitted a documented exception](check-omits-an-exception.md)
 - [The simulation expected a leader of a shard that rightly waited](checker-and-unwritten-shards.md)
@@ -79,22 +72,28 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`EVALSHA` waited 4 s for another shard](cold-script-waits.md)
 - [`import --from` dropped white space beside a comma in a file's name](comma-in-file-name.md)
 - [A transaction that committed as its shard parked kept its locks](commit-as-a-shard-parks.md)
+- [A rescue waited behind a copy that could never be installed](copy-for-an-earlier-replica.md)
 - [A copy from a busy leader missed its deadline](copy-from-busy-leader.md)
 - [A planner in a crash loop replaced no lost machine](crash-looping-planner.md)
+- [A survivor that was cut off says falsely that no saved write is missing](cut-off-voter-vouches.md)
 - [In databases 1 to 15, a long script held up its shard's new keys](database-convoy.md)
 - [One wrong clock kept shards from parking](dated-notice-on-a-wrong-clock.md)
 - [Dead machines counted as clocks, so locks lasted too long](dead-count-as-clocks.md)
 - [After a mended jump of the clocks, a write landed after its `UNKNOWN`](deadline-dated-ahead.md)
 - [A machine that died as congestion ended was found seconds late](death-as-congestion-ends.md)
+- [A data directory in memory was taken without a word](dir-in-memory.md)
 - [A node whose directory was deleted confirmed writes](directory-deleted.md)
 - [A disk that hung briefly had its machine copied](disk-hiccup.md)
 - [`spotkv-disk` formatted a disk of another model](disk-of-another-model.md)
 - [Overwrites or a bulk load filled every disk for good](disks-filled-for-good.md)
+- [Django started an empty session when a read failed](django-blank-cart.md)
 - [The documents contradicted each other in 15 places](documents-contradict.md)
 - [A drain called a machine empty that held another history's copies](drain-misses-kept-copies.md)
 - [A draw from a large set or hash across tags fetched most of it](draws-across-tags.md)
+- [A signal just after a start killed the process, or was lost](early-signal.md)
 - [A script across tags was never served while other fields of its hash expired](expiring-fields-across-tags.md)
 - [A write never ended while its hash's fields kept expiring](expiring-fields-starve.md)
+- [An export to `s3://` wrote a local folder](export-to-a-local-folder.md)
 - [Failed reads at a start deleted a node's data, and one bad sector set all of it aside](failed-reads-at-a-start.md)
 - [The retry of a failed `WATCH` ended in `EXECABORT`](failed-watch-outlives-retry.md)
 - [False alarms about its disk delayed a slow machine's verdict on its network](false-alarms-delay-slow.md)
@@ -102,29 +101,37 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Fenced machines that returned served old values and confirmed writes that vanished](fenced-cell-returns.md)
 - [A fenced machine whose seed was dead never joined again](fenced-stranded.md)
 - [recover said falsely that no saved write was missing](fenced-voter-vouches.md)
+- [Repairs took the room of rescues and of writes](fifth-copies-take-the-room.md)
 - [A flapping machine got its leaders back each time](flapping-machine.md)
 - [`INCRBYFLOAT` read other numerals than Valkey, and a script could call `UNWATCH`](float-increments.md)
 - [A restore did not notice a flush that was given up, or had begun before it](flush-cut-short.md)
 - [A faultless upgrade refused MGET and DEL when the format rose](format-rise-refuses.md)
+- [Four seeds of `ce999f9` that failed and had not been traced](four-untraced-seeds.md)
 - [A log that was damaged while the node was empty dropped all later writes](gap-on-empty-node.md)
 - [Commands across tags took a gateway to three times its memory](gateway-holds-images.md)
 - [`SCAN` and `DBSIZE` took a gateway past its memory](gateway-own-replies.md)
 - [Go client: a cancelled write overwrote a later one](go-client-cancel.md)
 - [Go client: abandoned reads blocked every shard, and the longest hold overflowed](go-client-hold.md)
+- [The status called a live machine gone after the planner's zone returned](gone-after-a-zone-returns.md)
+- [One crash after two announced losses stopped shards](gone-voters-still-count.md)
 - [A script that read 500 bytes was refused as over 12 MiB](guess-fills-the-image.md)
 - [A script was refused for reading two tags of one shard in turn](guess-forgets-a-tag.md)
 - [Rows that a script never read still had it refused as over 12 MiB](guess-in-one-shard.md)
 - [A write that lost two nodes in turn got `UNKNOWN` before its deadline](harmful-unknown-early.md)
 - [Short of memory, a gateway started writes whose close was hidden](hidden-close-without-memory.md)
+- [Shards were lost beside machines with a hint or a later notice](hinted-machines-take-nothing.md)
 - [A busy shard never got its standby back](hot-standby.md)
 - [Transactions on two hot keys collapsed to zero under a small overload](hot-transactions-collapse.md)
 - [A shard had no leader, though a voter reached a majority](hub-with-short-log.md)
+- [Import refused files of the newest Redis and Valkey](import-newer-servers.md)
 - [A replica's AOF base was imported as whole](import-replica-base.md)
 - [One SINTER took a majority of nodes past their memory](intersection-memory.md)
 - [An intersection with a large set of another shard was never served](intersection-of-a-large-set.md)
 - [A brief jump of the clocks withdrew a notice for good](jump-ends-a-notice.md)
 - [A large command beside a long script took a small node past its memory](large-beside-script.md)
 - [One large write on thin links stopped its shard for minutes](large-write-stops-shard.md)
+- [A shard without a majority let its last copies leave](last-copies-leave.md)
+- [A wave that was taken for a shutdown lost a cell's data](last-voter-not-parked.md)
 - [A delayed drain undid its cancel](late-drain-undoes-cancel.md)
 - [A leader whose time trailed did not park before a deadline](late-notice-deadline.md)
 - [After a mended jump a gateway dated its writes ahead for good](lead-outlasts-a-jump.md)
@@ -145,20 +152,26 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A new planner let `trust-clocks` through just after a step back](new-planner-trusts-a-step-back.md)
 - [A new machine expired no key for its first 2 s](newcomer-expires-nothing.md)
 - [A node's memory passed its bound in three ways](node-memory-kept.md)
+- [A notice that came while most clocks were back was acted on late](notice-while-clocks-are-back.md)
 - [A slow metadata service hid notices, and a doomed machine forgot its own](notices-missed-or-forgotten.md)
 - [The second release's backup tore transactions, and exited 0](old-backup-tears.md)
 - [An old node that started for a moment deleted every standby](old-node-deletes-standbys.md)
 - [An error on one of AWS's items hid the others](one-aws-item-hides-others.md)
+- [One clock that was left ahead after a mended jump ruled for ten minutes](one-clock-left-ahead.md)
+- [One machine's clock deleted live keys](one-counter-leaps.md)
 - [A long script that outlasted one key held up short requests of other tags](one-expiry-holds-shard.md)
 - [One clock that was fast at a start let a later jump delete live keys](one-fast-clock-voids-ceiling.md)
+- [One full machine refused growing writes on all its shards](one-full-machine.md)
 - [One pop across tags fetched the whole sorted set](one-pop-fetches-all.md)
 - [A secret that only one side refused was never named](one-sided-secret.md)
 - [`DEL` failed when another program had filled the disks](others-fill-every-disk.md)
 - [In an outage the machines with the last copies were shown as empty](outage-looks-empty.md)
 - [An export or a backup replaced another](output-overwritten.md)
 - [An overloaded shard was not parked](overload-not-parked.md)
+- [A write that was given up while it waited at its leader overwrote a later one](overtaken-while-waiting.md)
 - [A parked shard refused reads of a key that had once got `UNKNOWN`](parked-fenced-read.md)
 - [A parked home left other shards' keys locked](parked-home-keeps-locks.md)
+- [An announced wave cost hundreds of shards their majority](parking-too-late.md)
 - [A shard came to depend on a machine that had just died](parks-on-a-dead-machine.md)
 - [A change of leaders doubled the life of a dead gateway's locks](patience-begins-again.md)
 - [A worker found an id before its order](pipeline-out-of-order.md)
@@ -178,7 +191,10 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [redis-py applied a transaction twice at the settings of the manual](redis-py-transaction-twice.md)
 - [A gateway refused a write to a shard that had been rebuilt](refused-by-an-old-route.md)
 - [A prompt replacement joined the wrong cell](replacement-in-wrong-cell.md)
+- [A rescue that was nearly done was given up for a copy that had just begun](rescue-given-up.md)
+- [A write that a library sends again applied twice, and nothing could prevent it](resent-write-applies-twice.md)
 - [Three fast clocks of eight expired a key early](restart-after-growth.md)
+- [A restart of a node whose disk another program filled stopped all new keys](restart-of-a-filled-node.md)
 - [A restore of over seven days ended by saying that the cluster was flushed](restore-outlasts-seals.md)
 - [`backup --resume` passed off an older backup, or kept a short file](resume-trusts-the-place.md)
 - [A removed password went on working, and guesses were not slowed](revoked-password.md)
@@ -193,6 +209,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [One SCAN of an empty database asked every shard](scan-empty-database.md)
 - [`SCAN` failed at one large hash tag](scan-large-tag.md)
 - [Ordinary scripts on keys of two shards never ended](script-across-shards-never-ends.md)
+- [A script across tags is refused while one of its shards' times is ahead](script-between-shard-times.md)
 - [Scripts in the same millisecond drew the same random numbers](script-random-repeats.md)
 - [A script on two shards got a TIME that another script had](script-time-across-shards.md)
 - [A script's `TIME` could repeat after a change of leader](script-time-repeats.md)
@@ -211,10 +228,12 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The simulation expected a write to be served just after a recovery](seed-write-just-after-a-recovery.md)
 - [Given seeds of two clusters, a program took whichever answered first](seeds-of-two-clusters.md)
 - [Commands of many short words took a gateway past its memory](short-words.md)
+- [Keys expire late after half of a cell is lost and the rest restart](shrunk-cell-expires-late.md)
 - [A zero in a script had the wrong sign](sign-of-zero.md)
 - [`SIGTERM` near a notice's deadline was withdrawn with the notice](sigterm-after-a-notice.md)
 - [In an outage the silent machines were shown as empty](silent-machines-look-empty.md)
 - [One silent name server stopped joins and repairs](silent-name-server.md)
+- [The simulation ran a repair that production never runs](simulated-disk-never-mended.md)
 - [Deep pipelines crawled for up to 15 s after a stall](slow-after-stall.md)
 - [A few slow clients made a gateway refuse the others](slow-clients.md)
 - [In a slow drought no standby was rebuilt](slow-drought.md)
@@ -222,23 +241,28 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A slow prepare kept a sound shard's key locked for a whole hold](slow-prepare-keeps-lock.md)
 - [Cold reads or the sweep made sound machines ailing](slow-work-taken-for-a-hung-disk.md)
 - [`SLOWLOG` showed other clients' values](slowlog-shows-values.md)
+- [A machine that had been full was sent a shard again and again](spare-copy-given-up-again.md)
 - [One stale seed made recover roll back a healthy cluster](stale-seed-recover.md)
 - [A machine that was off during the upgrade lowered the format](stale-table-stops-transactions.md)
 - [Building a standby filled the voters' disks](standby-fills-disk.md)
 - [A standby in a lost voter's pool kept its shard on four voters](standby-in-a-lost-voters-pool.md)
 - [A half-built standby started again when it was called up](standby-starts-again.md)
 - [A machine that missed `standbys on` or `off` undid it](standbys-undone.md)
+- [A shard was lost in a wave while its only staying voter was fetching a copy](staying-voter-still-fetching.md)
 - [A script across tags that took one step on each of many collections was never served](step-on-each-of-many.md)
 - [`SIGUSR1` to all at once left some nodes without a stop record](stop-at-once-leaves-no-record.md)
 - [A stopping gateway answered `UNKNOWN` while a leader could still take the write](stopping-gateway-unknown-early.md)
+- [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](successor-ioredis.md)
 - [node-redis lost a `WATCH`, tore a `MULTI` or changed database at a move](successor-node-redis.md)
 - [One full or hung disk blocked recover](survivor-disk-blocks-recover.md)
 - [The sweep forgot an expiry if its time stepped back](sweep-forgets-an-expiry.md)
 - [Frequent elections kept the sweep from the end of a large tag](sweep-restarts-in-a-tag.md)
+- [After a start on fast clocks, a script's `TIME` is ahead](time-after-a-fast-start.md)
 - [`INCRBYFLOAT` differed from Valkey at the ends of its range](tiny-increments.md)
 - [`bench` and `traffic` could not use a gateway with TLS](tools-over-tls.md)
 - [A trace's `PREEMPTED` counted as stopped](trace-words.md)
 - [A transfer of leadership stalled its shard in three ways](transfer-stalls.md)
+- [Triage went by a shard's first deadline](triage-by-first-deadline.md)
 - [A twin gave way on stale knowledge](twin-stale-knowledge.md)
 - [Beside a twin, a parked shard's copies applied different entries](twin-votes-in-a-parked-shard.md)
 - [A shard with two histories still lost the live one](two-histories-lose-one.md)
@@ -252,6 +276,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A wrong --advertise blinded the status, which advised recover](unreachable-planner.md)
 - [A standby that its leader could not reach was called up](unreachable-standby.md)
 - [Sound nodes were unready after a large drain](unready-after-a-drain.md)
+- [A wait behind other commands was in no metric](wait-behind-commands-unmeasured.md)
 - [The manual's restart loop failed with its own AWS settings](wait-by-host.md)
 - [`wait --machine` succeeded for a node that kept crashing](wait-misses-restarts.md)
 - [`WATCH` of many absent keys took seconds](watch-many.md)
@@ -259,5 +284,6 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [An overload of transactions collapsed a cell to zero, even if no two shared a key](wide-transactions-collapse.md)
 - [A write over many keys never ended while others wrote to some of them](wide-write-starves.md)
 - [Connections without a password stopped those with one](without-password.md)
+- [Doomed voters saved writes that the last survivor never got](writers-outrun-the-survivor.md)
 - [`INCRBYFLOAT` took `0e99999999999999999999ab` for zero](zero-with-a-tail.md)
 - [After a zone's loss, prompt replacements all missed one cell](zone-replaced-in-wrong-cells.md)

@@ -1,0 +1,16 @@
+# A manual for its readers
+
+**The problem.** The manual had 31 pages and 67,000 words, and known issues were 58% of the README. A model-made trial as a new user found its steps accurate, and many of its sentences riddles.
+It described every rule with its constants, so each fix made it longer, and 61 of the last 277 commits touched the README.
+
+| Option | Why not, or why |
+|---|---|
+| Shorten each page in place | The pages were cut by the code's parts, not by what a reader wants to do. Most words were rules that no user acts on |
+| Delete the rules | Their reasons are what keeps a later change from undoing a fix |
+| Move them into the packages' comments | They would be right beside the code, but most of that code was being moved at the same time |
+| **Write anew by task, and keep the old rules here** | The manual says what a user sees and does. [`release-0.7/`](release-0.7) keeps the tables of rules as a record, which nobody has to keep current |
+
+The argument for safety stayed in the manual, since every change of protocol must extend it. The reference for scenario files went beside those files.
+Metrics are no longer listed one by one, since each has its help text. A test follows every link.
+
+A test that every journal file is in the index was written and dropped: it failed for whoever landed next after a new entry, and guarded nothing that a user sees.
