@@ -24,6 +24,7 @@ A seed takes under 0.2 s of CPU. Each of ten planted bugs (`test/mutants/connect
 At first three showed in one seed or none. The model's readers and calls were so prompt that an old write was hardly ever overtaken, so both now lag at times, and a caller that has closed often rewrites all its keys at once.
 
 One seed in 3,000 found a bug of the move itself. A wait for a fence was counted as a stall, so one that outlasted the hold was followed by a whole new hold, and a lone write was answered after 5.5 s.
+Mending that left 3.3 s, in that seed and one of 4,000 more: nothing ended the wait itself, as in `ce999f9`. A lone write is now refused once it has waited for fences for a hold.
 
 It does not cover TLS, passwords, stopping, or the driver's own races, which keep their tests on sockets. It also missed a bug that reading found: a write that came while a read's try was in flight could get that read's
 error and deadline. 600 seeds passed with it, so that has a directed test.
@@ -40,7 +41,7 @@ A model-made review proposed deleting three sets of rules. All three were switch
 
 Each trades a clean refusal for a wrong result, so they stay. The deadline is now worked out in one function.
 
-So the code grew, where 600 fewer lines were expected: from 4,721 lines to 5367, of which 1077 are the driver. About 270 of the new ones are [the wait of a lone read](lone-reads-wait.md). `pipeline` went from 95 methods to 85.
+So the code grew, where 600 fewer lines were expected: from 4,721 lines to about 5,400, of which 1,080 are the driver. About 270 of the new ones are [the wait of a lone read](lone-reads-wait.md). `pipeline` went from 95 methods to 85.
 
 ## Speed
 

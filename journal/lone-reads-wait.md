@@ -31,6 +31,7 @@ One that blames the request is never repeated.
 - The rest between tries was first worked out when a read entered its line. Each then rested for the 20 ms that suited its first failure, and the test counted 625 tries.
 - At first the read at the head of a line tried its own command. A model-made test found `GET`s stuck for 37 to 40 s after their shard had returned, behind 60 `MGET`s that each spent a hold on another shard.
   So a line now moves by pings. The price is that reads which fail for their key alone, as behind a lock, each try again by themselves.
+- The gateway's ordinary bounds of memory seemed enough. In a model-made test, 300 waiting `MGET`s of 2,000 keys had every write of 100 kB refused. Large reads now wait only in an eighth of the memory for commands.
 - Letting the last read of a pipeline wait, once the others are answered, looked harmless. But if the pipeline had a write, a library that times out sends that again.
 - `WATCH` does not wait. Its failure aborts the transaction, which no library takes for an answer.
 

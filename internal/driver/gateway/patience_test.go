@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
@@ -214,6 +215,21 @@ func TestAReadDoesNotWaitBehindThoseThatFailForAnotherReason(t *testing.T) {
 		p.send("get k")
 		if p.expect("nil"); time.Since(back) > 2*mostRest {
 			t.Errorf("it was served %v after its shard had returned", time.Since(back))
+		}
+	})
+}
+
+func TestLargeReadsThatWaitLeaveRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memory = 4 << 20
+		dial, stop := servePipesOver(t, troubled(), Options{Memory: budget.Gateway{Heap: 32 * memory, Connections: 32 * memory, Commands: memory}})
+		defer stop()
+		for range 300 {
+			dial().send("hmget down" + strings.Repeat(" field", 1500))
+			synctest.Wait()
+		}
+		if err := dial().do("set", "k", strings.Repeat("v", 2*lightBytes)).Err(); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -197,14 +197,15 @@ func TestEveryCommandHasAnAnswer(t *testing.T) {
 }
 
 func TestALongWaitForAFenceLeavesAWriteNoNewHold(t *testing.T) {
-	play(t, func(t *testing.T, w *world, s *socket) {
-		f := new(fence)
-		w.shared.fences.raise(f, []uint64{anyTag})
-		s.hand("del key\r\n")
-		w.run(writeHold + 2*firstGrace)
-		w.shared.fences.lift(f)
-		if w.run(firstGrace + 50*ms); len(s.replies) != 1 {
-			t.Error("it is still being tried")
-		}
-	})
+	for input, within := range map[string]time.Duration{"del key\r\n": writeHold, "del key\r\nping\r\n": writeHold + 3*firstGrace} {
+		play(t, func(t *testing.T, w *world, s *socket) {
+			f := new(fence)
+			w.shared.fences.raise(f, []uint64{anyTag})
+			w.after(writeHold+2*firstGrace, func() { w.shared.fences.lift(f) })
+			s.hand(input)
+			if w.run(within + 50*ms); len(s.replies) == 0 || s.replies[0].Err() == nil {
+				t.Errorf("%q has got %v", input, s.replies)
+			}
+		})
+	}
 }

@@ -19,6 +19,7 @@ const (
 	errOverloaded resp.Error = notApplied + "the gateway is short of memory"
 	errBehind     resp.Error = notApplied + "an earlier command on this key could not be served"
 	errStale      resp.Error = notApplied + "the write waited for longer than its hold before the gateway could read it"
+	errFenced     resp.Error = notApplied + "a write of another connection on this key has not been settled"
 	errLeft       resp.Error = notApplied + "the connection was closed first"
 )
 

@@ -57,7 +57,9 @@ func (p *pipeline) withholds(l *lane, err error) bool {
 	if p.waits(l.ops[0]) && p.vigil.cut {
 		p.yield()
 		return true
-	} else if p.timeToWait() <= leastRest || !mayPass(err) {
+	}
+	// Large reads wait only in an eighth of the memory, so that they keep no other shard's large commands out.
+	if p.timeToWait() <= leastRest || !mayPass(err) || (p.held > leastBytes && p.shared.held.Load() > int64(p.shared.Memory.Commands)/8) {
 		return false
 	}
 	p.vigil = &vigil{failure: err, failedAt: p.now, lane: l, resting: true}

@@ -114,7 +114,14 @@ func (c *session) enqueueAfter(lifted func() bool, o op, then func()) {
 	if o.ordered {
 		c.sendAt = began + briefFence
 	}
-	c.await(lifted, func() {
+	// A fence can outlast a hold. A lone write must be answered before its client sends it again.
+	if o.write && c.pipe.company == 1 && !c.reader.Midway() {
+		c.pausedUntil = began + c.shared.WriteHold
+	}
+	c.await(func() bool { return lifted() || c.pipe.now >= orNever(c.pausedUntil) }, func() {
+		if !lifted() {
+			o.refusal = errFenced
+		}
 		o.fenced = c.pipe.now-began >= stallTime
 		c.add(o, then)
 	})
