@@ -37,6 +37,12 @@ Every 2 s, 32 of them commit a configuration that changes nothing. That takes th
 
 A line of 32 or fewer never rehearses, and parks 3 s ahead as before, or earlier if round trips are long.
 
+## On a starved core
+
+`many_shards_park.py` puts 8,000 shards and five nodes on one core. It passed four runs of four, and then failed two of three while the box's load was about 150. Two costs grew with the number of shards.
+The line was planned ten times a second, which now takes a fixed share of the time. And a doomed node reviewed every leader that waited to hand over ten times a second, about two thirds of its profile. Those now sleep.
+With both changes it passed three of three, at a load of 50 to 110, so the gain of each alone is not known. With four busy loops on the same core, before those changes, only about 250 shards parked: the cell could hardly hold its leaders even before the notice.
+
 ## What it leaves
 
 A link that leadership transfers keep full for seconds makes some shards park much earlier than they had to. A machine that slows down only in the last seconds is not foreseen. No schedule helps if the work is about as long as the notice:

@@ -29,6 +29,8 @@ var lastCopyMutants = []struct {
 	}, edit{"core/replica/survivors.go", "l.r.Applied())) >= lead", "l.r.Applied())) >= lead && false"}},
 	{"doomed voters save writes while the last survivor is away", []catcher{story("writers_wait_for_the_last_survivor", "SET d lonely: OK")},
 		edit{"core/replica/survivors.go", "return away &&", "return false && away &&"}},
+	{"a survivor that is far behind replays the log", []catcher{story("survivor_far_behind_fetches_the_shard", "k is nil on [5]")},
+		edit{"core/replica/leader.go", "shortenCatchUps(l)", ""}},
 	{"no spare copy gives way to a salvage", []catcher{{"core/planner", "^TestSpareCopiesGiveUpTheirRoomToASalvage$", "no machine has room"}},
 		edit{"core/planner/shelter.go", "if len(able) > 0 {", "if false {"}},
 	{"a salvaged copy lacks the tail of the log", []catcher{simulated("TestTheLastCopiesAreSalvaged", "a saved write died")},

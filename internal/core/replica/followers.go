@@ -34,6 +34,8 @@ type follower struct {
 	// move is how far it is from following the log, and catchUp what that costs writers.
 	move    move.Move
 	catchUp catchUp
+	// skipsUntil is how long it is sent no entries, since a snapshot is the shorter way: see survivors.go.
+	skipsUntil time.Duration
 	// outrun marks a standby that needs more log than it is worth.
 	outrun bool
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // If three voters are doomed, they can save writes that no survivor has. So writers may then be ahead of the best survivor
@@ -19,21 +20,48 @@ const (
 	leastLead  = 64 << 10
 )
 
-// outrunsSurvivors reports whether a write must wait for the members that outlast the shard's majority.
-func outrunsSurvivors(l *leader) bool {
-	h, deadlines := l.r.host, make([]cluster.Millis, 0, cluster.MaxMembers)
+// thirdDeadline returns when all the voters that have saved some write may be gone, or noDeadline.
+func thirdDeadline(l *leader) cluster.Millis {
+	deadlines := make([]cluster.Millis, 0, cluster.MaxMembers)
 	for i := range l.followers {
 		if f := &l.followers[i]; f.able() && l.config().Members[i].Role&cluster.Incoming != 0 {
-			deadlines = append(deadlines, h.deadline(f.peer))
+			deadlines = append(deadlines, l.r.host.deadline(f.peer))
 		}
 	}
-	if slices.Sort(deadlines); len(deadlines) < cluster.SavePools || deadlines[cluster.SavePools-1] == noDeadline {
-		return false
+	if slices.Sort(deadlines); len(deadlines) < cluster.SavePools {
+		return noDeadline
 	}
-	// By then, all the voters that have saved some write may be gone.
-	due := deadlines[cluster.SavePools-1]
-	if h.deadline(h.self()) > due.Add(parkAhead) {
-		return false // the leader has every write
+	return deadlines[cluster.SavePools-1]
+}
+
+// shortenCatchUps tells each survivor that lacks more log than the shard is worth to fetch the shard instead.
+// It is sent no entries meanwhile, which would keep its link full, and is only asked whether it has got there.
+func shortenCatchUps(l *leader) {
+	h, log, size := l.r.host, &l.r.log, l.r.state.Ledger.Bytes
+	due := thirdDeadline(l)
+	for i := 0; i < len(l.followers) && due != noDeadline; i++ {
+		f := &l.followers[i]
+		has := max(f.match, log.prevIndex)
+		if f.id == l.r.ID() || !f.present() || f.move.Fetching() || h.deadline(f.peer) <= due.Add(parkAhead) ||
+			int64(log.bytesAfter(has, l.r.Applied())) <= 2*max(size, leastLead) {
+			continue
+		}
+		f.skipsUntil = h.now + 3*lazyInterval
+		half := (has + l.r.Applied()) / 2
+		term, _ := log.term(half)
+		l.r.send(&wire.ShardMessage{Kind: wire.Append, To: f.id, Term: l.term, Index: half, LogTerm: term})
+		h.Out.Control(f.peer.Contact(), &wire.Fetch{
+			Shard: l.r.shard, Replica: f.id, Leader: l.r.ID(), MinIndex: half, Bytes: size, Skipped: l.config().Skipped,
+			Urgency: wire.Urgency{Deadline: due}, Sources: []cluster.NodeID{h.self().ID},
+		})
+	}
+}
+
+// outrunsSurvivors reports whether a write must wait for the members that outlast the shard's majority.
+func outrunsSurvivors(l *leader) bool {
+	h, due := l.r.host, thirdDeadline(l)
+	if due == noDeadline || h.deadline(h.self()) > due.Add(parkAhead) { // the leader has every write
+		return false
 	}
 	var best uint64
 	var answers, away bool
@@ -64,3 +92,5 @@ func (l *raftLog) bytesAfter(after, until uint64) int {
 	}
 	return bytes
 }
+
+func (f *follower) skips(now time.Duration) bool { return f != nil && now < f.skipsUntil }
