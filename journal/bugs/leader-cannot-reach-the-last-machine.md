@@ -8,6 +8,9 @@
 
 **Fix.** None yet. A receiver could take a salvage whenever it does not hear the shard's leader, since it alone knows that. Or a leader that sees no machine outlast it could pass the lead round.
 
-**What else was tried.** Nothing was built. To salvage every replica that no member outlasts fails on paper: a leader that saves writes has the copy deleted, so in a heavy wave it would be sent again and again, on the links that rescues need.
+**What else was tried.** Passing the lead round in the configuration's order, with all doomed voters as equals, was built and not kept: three runs lost 13, 0 and 16 shards.
+So the lead is not all of it. Probably the planner is then among the four, and orders no copy to a machine that it does not hear. That was not traced.
+
+To salvage every replica that no member outlasts fails on paper: a leader that saves writes has the copy deleted, so in a heavy wave it would be sent again and again, on the links that rescues need.
 
 **Test.** `test/faults/leader_cannot_reach_the_last_machine.py` is expected to fail, in most runs.
