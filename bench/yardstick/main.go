@@ -2,7 +2,7 @@
 
 // Yardstick runs several stores at the same moment under the same load, and prints what an operation
 // costs each. Whatever else the host does then slows them alike, so small differences show.
-// docs/benchmarks.md describes it.
+// journal/release-0.7/benchmarks.md describes it.
 package main
 
 import (

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Many clients each count what two sets of about 3 MB have in common. Each command and each reply is a few bytes.
 
-Right: the gateway, with --memory-mb 256, stays within one and a half times that, if need be by refusing some (docs/memory.md).
+Right: the gateway, with --memory-mb 256, stays within one and a half times that, if need be by refusing some (journal/release-0.7/memory.md).
 The control gives the sets one tag.
 """
 import collections

@@ -2,7 +2,7 @@
 """All clocks jump 20 s (JUMP) ahead for 4 s, as from a bad time source. All are mended but that of n5. 10 s later n3, n4 and n5,
 three of five machines, get a spot notice of 30 s from a mock of the metadata service. They go at its deadline. Needs skew.py.
 
-Right (docs/notices.md): one wrong clock hides no notice. The shards park, and saved keys stay readable.
+Right (journal/release-0.7/notices.md): one wrong clock hides no notice. The shards park, and saved keys stay readable.
 Control: n5's clock jumps alone, so the clocks are the same from the mending on. With UNMENDED=1 all clocks stay ahead, which the cell knows.
 """
 from aws import Metadata

@@ -9,7 +9,7 @@ import (
 // laterItem is what a node of the later release logs when it first applies the new item.
 const laterItem = "applied an item of the later format"
 
-// later makes the next release out of this one, in the ways that docs/protocol.md allows.
+// later makes the next release out of this one, in the ways that docs/formats.md allows.
 var later = []overlay.Edit{
 	{File: "base/cluster/format.go", Old: "var BuildFormats = ", New: "var BuildFormats = Formats{thisBuild.Oldest, thisBuild.Newest + 1}\nvar thisBuild = "},
 

@@ -17,7 +17,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-var shaped = flag.Bool("shaped", false, "shape the loopback device, in a network namespace of its own: see docs/snapshots.md")
+var shaped = flag.Bool("shaped", false, "shape the loopback device, in a network namespace of its own: see journal/release-0.7/snapshots.md")
 
 // BenchmarkShaped makes copies and small requests share one token bucket.
 func BenchmarkShaped(b *testing.B) {

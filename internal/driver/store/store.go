@@ -1,6 +1,6 @@
 // Package store keeps a node's data in real files: one group-committed log, a few
 // tables of rows for each shard, and a manifest that says which those are.
-// docs/storage.md describes the formats.
+// docs/formats.md describes the formats.
 package store
 
 import (

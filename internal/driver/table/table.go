@@ -3,7 +3,7 @@
 // share a file, and one moves between machines as it is.
 //
 // A table is a series of parts. A part is some blocks of rows, and then a block
-// with their index. Every block has a checksum. docs/storage.md has the bytes.
+// with their index. Every block has a checksum. docs/formats.md has the bytes.
 package table
 
 import (

@@ -10,7 +10,7 @@ import (
 )
 
 // A transaction that is partly done holds locks and memory, and all its work is lost if one call is late.
-// So jobs wait here, whole and holding no lock, for whatever is scarce. See docs/overload.md.
+// So jobs wait here, whole and holding no lock, for whatever is scarce. See journal/admission.md.
 
 const (
 	// contenders is how many jobs may go for a contended key at once: one holds it, and the next waits at its leader.
