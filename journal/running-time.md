@@ -54,6 +54,8 @@ Most were decided by argument. Only what has a number was run.
 - **A cell that was half upgraded lost its downtime** at a restart (`restart_halfway_through_an_upgrade`). Old nodes' logged times were taken for their counts, and they took new nodes' for wall clocks.
 - **A date was past on a shard whose log was ahead.** Most of a cell had rebooted unsynchronized, and set its one survivor back by 12 s (1 of 3,000 seeds). Lowering that shard's lead made `TIME` go back
   between leaders, so only dates that come in are put off. Scripts across tags do not do that.
+- **Reads showed keys that had expired in a pause or a downtime,** for the round trip in which the node was unsure. It now leaves those reads to be sent again, unless it has no peer to ask.
+- **A hypervisor's pause of 0.94 s left a leader sure,** and it began a lifetime that much early (1 of 250 seeds). Any step of its wall clock by over 0.1 s now makes it unsure.
 - **A gateway's dates trailed by one way,** so a write to a hot key 1 ms away was overtaken once more than before. It now adds half of its shortest round trip.
 
 ## Cost

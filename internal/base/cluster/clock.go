@@ -124,7 +124,7 @@ func (c *Clock) Advance(now Now) (disturbed bool) {
 	default:
 		c.gap += step
 	}
-	if stepOfWall >= longestStep { // as when a hypervisor has stopped the counter
+	if stepOfWall > 2*clockSlack { // as when a hypervisor has stopped the counter
 		if c.missed = min(c.missed+stepOfWall, unbounded); c.sure {
 			c.sure, c.broken = false, now.Mono
 		}

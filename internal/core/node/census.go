@@ -76,8 +76,11 @@ func (c *census) disturb() {
 	c.answers, c.fresh, c.due = c.answers[:0], false, min(c.due, c.began+censusPatience)
 }
 
-// awaited reports whether peers are about to tell a node that has just started how long it was down. Its reads would show keys that have expired meanwhile.
-func (c *census) awaited() bool { return !c.started && c.asked > 0 && c.clock.Time() != 0 }
+// awaited reports whether peers are about to tell the node how long it was down or paused. Its reads would show keys that have expired meanwhile.
+func (c *census) awaited() bool {
+	r := c.clock.Reading()
+	return !r.Sure && r.Count != r.Time && r.Time != 0 && c.asked > 0
+}
 
 func (c *census) allShardsServe() bool { return c.now.Mono < c.servedUntil }
 

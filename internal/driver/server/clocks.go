@@ -29,9 +29,9 @@ func newClocks() (clocks, error) {
 	return clocks{epoch: epoch}, nil
 }
 
-// now takes only the wall clock from t, which may have lost its monotonic reading since the start.
-func (c *clocks) now(t time.Time) cluster.Now {
-	now := cluster.Now{Mono: time.Since(c.epoch), Wall: cluster.Millis(t.UnixMilli()), Bias: c.last.Bias}
+// now reads Mono by itself, since Go's times may have lost their monotonic reading since the start.
+func (c *clocks) now() cluster.Now {
+	now := cluster.Now{Mono: time.Since(c.epoch), Wall: cluster.Millis(time.Now().UnixMilli()), Bias: c.last.Bias}
 	if now.Mono-c.last.Mono < biasEvery && now.Wall.Sub(c.last.Wall).Abs() < biasEvery { // the wall clock tells of a wakening at once
 		return now
 	}

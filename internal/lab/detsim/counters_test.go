@@ -182,3 +182,22 @@ func TestNewMachinesFoundNoTimeOfTheirOwn(t *testing.T) {
 		carts.want(true, "once they have joined")
 	})
 }
+
+func TestNoReadShowsAKeyThatExpiredWhileItsVotersWerePaused(t *testing.T) {
+	inIdleFleet(t, 1, func(w *world) {
+		s := (&stage{world: w, near: w.gateways[0]}).startSessions(t, 2*time.Second)
+		var resumes []func()
+		for _, m := range w.voters(0) {
+			resumes = append(resumes, m.process.pause(false))
+		}
+		w.pass(4 * time.Second)
+		get := w.submit(s.near, s.keys[0], s.keys[0].read(), func() {})
+		w.pass(10 * time.Millisecond)
+		for _, resume := range resumes {
+			resume()
+		}
+		if s.finish(get); get.err != nil || get.reply != null {
+			t.Errorf("two seconds after its end: %v", get)
+		}
+	})
+}
