@@ -11,7 +11,7 @@ The agreed time, its ceiling and `trust-clocks` are [gone](../running-time.md), 
 | `one_counter_jumps` waited for one node to lead | The node that leads most shards jumps. A third case is the year 2160 | The same verdict, and it always gives one |
 | All of `cluster/clock_test.go`: medians, holdover, the ceiling, trust, `LifetimeStart`, and the open test of a clock left ahead | Four tests of the new rules there. `TestNoClockOfOneMachineMovesTheTime`, `TestNoJumpOfAllWallClocksChangesALifetime` | They drove types that are gone. Late frames, slewing, minorities and jumps are each tested again, and jumps now may not lengthen a lifetime either |
 | `TestClocksThatJumpedRightly…`, `TestClocksThatWentBackRightly…`, `TestAPlannerThatStartsAfterAStepBack…`, `admin/clocks_test.go` | `TestNoJumpOfAllWallClocksChangesALifetime` | They drove the command. Lifetimes must now be right with none. **Weaker in one point:** after a hypervisor's pause of every machine, no command counts that time |
-| `TestACellCreepsUpOnAJump…` allowed 1.3 s early | The same test | It allows 0.3 s |
+| `TestACellCreepsUpOnAJump…` allowed 1.3 s early | `TestACellDoesNotCreepUpOnAJump` | It allows 0.3 s, after the same ten minutes |
 | `TestOpenBugACellThatStartsOnFastClocks…` | `TestACellThatStartsOnFastClocksDeletesNoLiveKey` | It fails instead of skipping. It waits 10 s first, for format 6 |
 | `TestALifetimeIsNotCountedFromATimeThatTrails`, `TestADeadlinePassesThoughTheClocksHaveGoneBack` | `TestALeaderThatIsUnsureOfTheTimeTakesNoWriteYet`, and the unchanged story `wakeToALifetime` | A leader whose time may trail now takes no write at all |
 | `TestADeadlinePassesThoughItsGatewayAndItsLeaderAreBothAhead` | `TestAWriteThatIsDatedAheadGoesBackToItsGateway`, unchanged | A leader's wall clock excuses no date any more |

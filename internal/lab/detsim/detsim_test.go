@@ -11,7 +11,8 @@ import (
 // which blunts a fault does not pass unseen. Each story is told only a few times in
 // a round, so further rounds follow while a hazard is missing. Their seeds must pass too.
 func TestSeeds(t *testing.T) {
-	const round, mostSeeds = 300, 1200
+	const round = 300 * siegeEvery / (siegeEvery - 1) // so that 300 are no sieges
+	const mostSeeds = 4 * round
 	if !*allSeeds {
 		runSeeds(t, 1, 30)
 		return

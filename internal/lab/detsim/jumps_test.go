@@ -82,6 +82,21 @@ func TestClocksThatJumpTogetherExpireNoKeyEarly(t *testing.T) {
 	}
 }
 
+// A time that crept toward the clocks would show only after minutes.
+func TestACellDoesNotCreepUpOnAJump(t *testing.T) {
+	inIdleFleet(t, 8, func(w *world) {
+		const length, slack = 10 * time.Minute, 300 * time.Millisecond
+		began := w.now
+		carts := (&stage{world: w, near: w.gateways[0]}).startSessions(t, length)
+		took := w.now - began
+		w.setAllClocks(2 * time.Hour)
+		w.pass(length - slack - 2*took)
+		carts.want(true, "just before their end")
+		w.pass(began + took + length + slack - w.now)
+		carts.want(false, "just after it")
+	})
+}
+
 // pauseAll stops machines as a hypervisor does, so that only their wall clocks tell of it.
 func (w *world) pauseAll(machines []*machine, length time.Duration) {
 	var resumes []func()

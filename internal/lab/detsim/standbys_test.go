@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
-	"github.com/spotkv/spotkv/internal/core/node"
 )
 
 // withStandbysOn plays a test on a cell whose shards all have standbys. It must then settle and keep every promise.
@@ -109,17 +108,20 @@ func TestAFarDeadlineHoldsUpNoStandbys(t *testing.T) {
 		"the machine dies":  func(w *world, m *machine) { w.destroy(m) },
 		"the machine stays": func(w *world, _ *machine) { w.pass(10 * time.Minute) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			inFleet(t, 1, 7, 1, 2, func(w *world) {
-				w.setup.standbys, w.setup.pools, w.setup.onDemand, w.setup.copyTime, w.setup.replaceTime = true, 7, 0, 100*time.Millisecond, 1000*time.Hour
-				w.foundAndSettle()
-				m := w.voters(0)[0]
-				m.process.post(func() { m.node.Notify(node.Notice{Doomed: true, Final: true, Left: 20 * time.Hour}) })
-				w.pass(5 * time.Second)
-				then(w, m)
-				w.awaitStandbys()
+		for from, signalled := range map[string]bool{" after a signal": true, " after a cloud's notice": false} {
+			t.Run(name+from, func(t *testing.T) {
+				t.Parallel()
+				inFleet(t, 1, 7, 1, 2, func(w *world) {
+					w.setup.standbys, w.setup.pools, w.setup.onDemand, w.setup.copyTime, w.setup.replaceTime = true, 7, 0, 100*time.Millisecond, 1000*time.Hour
+					w.foundAndSettle()
+					m := w.voters(0)[0]
+					m.signalled = signalled
+					w.doom(m, 20*time.Hour)
+					w.pass(5 * time.Second)
+					then(w, m)
+					w.awaitStandbys()
+				})
 			})
-		})
+		}
 	}
 }

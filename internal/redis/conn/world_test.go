@@ -102,13 +102,17 @@ func (w *world) runUntil(limit time.Duration, holds func() bool) bool {
 	end := w.Mono() + limit
 	for atOnce := 0; !holds(); atOnce++ {
 		synctest.Wait()
-		slices.SortStableFunc(w.arrived, func(a, b event) int { return cmp.Compare(a.order, b.order) })
-		for _, e := range w.arrived {
+		w.mu.Lock()
+		arrived := w.arrived
+		w.arrived = nil
+		w.mu.Unlock()
+		slices.SortStableFunc(arrived, func(a, b event) int { return cmp.Compare(a.order, b.order) })
+		for _, e := range arrived {
 			w.after(0, e.run)
 		}
 		// A shard's own timers may leave events, so no sleep is long.
 		next := min(end, w.Mono()+50*ms)
-		if w.arrived = nil; len(w.events) > 0 {
+		if len(w.events) > 0 {
 			next = min(next, w.events[0].at)
 		}
 		switch {
