@@ -2,7 +2,7 @@
 
 **Found by** [an independent, model-made test of waves](../waves-review.md).
 
-**How it showed.** All five machines got 30 s of notice. The only other machine was cut off from four of them. In two runs of three, 7 of 20 shards had no copy afterwards, though the fifth voter could reach it throughout. `ce999f9` lost 14.
+**How it showed.** All five machines got 30 s of notice. The only other machine was cut off from four of them. In two runs of three, 7 and 17 of 20 shards had no copy afterwards, though the fifth voter could reach it throughout. `ce999f9` lost 14.
 
 **Cause.** By reading: the leader takes no order for a machine that it cannot reach, and has no better voter to hand over to. The voter that can reach it [salvages](../last-copies.md) only a shard without a leader.
 
