@@ -27,7 +27,7 @@ These stories were drawn, kept checked writes running, and read everything back.
 
 | Story | Runs | Lost or wrong | Needed `recover` |
 |---|--:|--:|--:|
-| Three waves in a row, with hints, drains, withdrawn notices, signals, and a restart, pause or cut. Over a third began on `ce999f9`, and a quarter were short of room | 45 | 0 | 0 |
+| Three waves in a row, with hints, drains, withdrawn notices, signals, and a restart, pause or cut. Over a third began on `ce999f9`, and a quarter were short of room | 48 | 0 | 0 |
 | Two lost majorities in a row, with chains of salvages, restarts of either end, and `recover` during the notice | 20 | 0 | By design |
 | `SIGTERM` of a whole cell, with late replacements, and none, some or all returning | 18 | 0 | 0 |
 | Three partitions in a row, with notices on both sides | 12 | 0 | 0 |
