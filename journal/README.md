@@ -138,6 +138,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Changed tests: a second reading](changed-tests.md)
 - [A bound says which losses were needless](needless-losses.md)
 - [Planted bugs share one build](planting-in-one-build.md)
+- [An attempt to lose data in waves](waves-review.md)
+- [A review of running time, tokens and waiting reads](review-of-promises.md)
 
 ## Figures of earlier releases
 

@@ -21,6 +21,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
 - [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
+- [A shard that is left with one pool keeps one copy](one-pool-keeps-one-copy.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
 - [A password that worked alone was refused beside another](password-beside-another.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
