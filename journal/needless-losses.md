@@ -50,3 +50,12 @@ Narrower links and more seeds then found four new bugs: a standby that was calle
 
 It judges only runs whose faults are all kept notices, in one cell. It owes all shards or none, so one hopeless shard excuses the rest.
 In a rollout it is not asked: the wait for readiness leaves no excuse.
+
+## The sweep
+
+Each 2,000 seeds ran on the latest commit, with invariants.
+
+| Seeds from 7100000000 | Commits | Failed |
+|---|---|---|
+| The first 16,000 | `6c151654` to `10d982dd` | 16 parked needlessly, of which seven were read, all with mixed deadlines and 9.4 s a copy. One was sent a shard again and again. These led to the fixes and the slack above |
+| The next 12,000 | `24928ffe` to `7713613e` | One, which is [open](bugs/replay-given-up-for-a-slow-copy.md) |

@@ -1,0 +1,16 @@
+# A learner that had nearly caught up was told to fetch the shard again (open)
+
+**Found by** the simulation's bound on needless parking: seed 7100025711 at `690a7439`, one of the first 4,000 seeds since that commit.
+
+**How it showed.** In a wave, two learners each got their copy after 13 s and began to replay the log. One had taken 600 of 1,100 entries in 40 ms. Both were then told to fetch the shard again, and the shard parked 4 to 6 s later. No write was lost.
+
+**Cause.** `shortenCatchUps` (`replica/survivors.go`) chooses a snapshot whenever the missing log is over twice the shard, however fast the member is taking it, and sends no entries meanwhile.
+That is right where bytes are the cost. In this seed a snapshot takes up to 15 s whatever its size, as one might behind a busy source. It has not been shown on real processes.
+
+**Fix.** None. It could leave alone a member whose rate of replay will bring it there in time.
+
+**What else was tried.** Nothing.
+
+**Cost.** None.
+
+**Test.** The check of every seed.
