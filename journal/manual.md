@@ -14,3 +14,14 @@ The argument for safety stayed in the manual, since every change of protocol mus
 Metrics are no longer listed one by one, since each has its help text. A test follows every link.
 
 A test that every journal file is in the index was written and dropped: it failed for whoever landed next after a new entry, and guarded nothing that a user sees.
+
+## A first reader
+
+A model that had seen nothing else followed the manual on real processes. It founded a cluster, lost a pool under writes, restored into another cluster, used tokens, recovered a majority, and explained rightly why a write is safe.
+No flag, metric or path was wrong. The faults were in the examples, none of which had been run:
+
+- The checkout renamed a cart that had a lifetime, so the order's items expired with it. A repeat also reset a paid order.
+- Comments after Redis commands were stored as fields, since the command line has none.
+- The first cluster was restarted before its nodes had stopped, which takes five seconds.
+
+Those, and eleven sentences that it had to read twice, were rewritten.

@@ -32,7 +32,7 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 |---|---|
 | Key, field name, or member of a set or sorted set | %d KiB |
 | String, field value, list element or other argument | %d MiB |
-| Hash, set, sorted set or list | %d members and %d MiB, of which a sorted set's names take two shares |
+| Hash, set, sorted set or list | %d members and %d MiB, of which a sorted set's names count twice |
 | Command or transaction | %d words and %d MiB |
 | Shards of a command or transaction | No limit |
 | Rows that a script, or a command that moves or combines values, reads across shards, and again those that it writes | %d MiB |
@@ -41,8 +41,8 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 | ~MATCH~ pattern | %d bytes |
 | Script source | %d KiB |
 | Script run | %d steps, of about 10 ns, and %d MiB allocated |
-| ~WATCH~ on an absent key | at least %v; later, ~EXEC~ may get ~EXECABORT~ |
-| Token of ~ONCE~ | %d bytes. It is remembered for %v unless told otherwise, with a reply of up to %d MiB |
+| ~WATCH~ on an absent key | at least %v minutes; later, ~EXEC~ may get ~EXECABORT~ |
+| Token of ~ONCE~ | %d bytes. It is remembered for %v minutes unless told otherwise, with a reply of up to %d MiB |
 
 A member of a large hash, set or sorted set is a row, and so is each kilobyte of a list or of a sorted set's order. So one command
 copies, stores or pops at random about 100,000 members at most: do more in steps. To delete a key costs little at any size, and so does
@@ -52,7 +52,7 @@ a trim or a removal by range. Each change that a transaction or script makes to 
 func manual() string {
 	page := fmt.Sprintf(preface, MaxKeyBytes>>10, MaxValueBytes>>20, MaxMembers, MaxCollectionBytes>>20, MaxArgs, MaxRequestBytes>>20,
 		MaxComputedBytes>>20, MaxReplyBytes>>20, maxWork, workBytes, maxChanges, eval.MaxChangeBytes>>20, maxMemory>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
-		script.MaxSteps, script.MaxBytes>>20, WatchLife, MaxTokenBytes, TokenLife, MaxRecordedBytes>>20)
+		script.MaxSteps, script.MaxBytes>>20, WatchLife.Minutes(), MaxTokenBytes, TokenLife.Minutes(), MaxRecordedBytes>>20)
 	titles := map[string]string{"string": "Strings", "hash": "Hashes", "set": "Sets", "sorted-set": "Sorted sets", "list": "Lists",
 		"generic": "Keys", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}
 	group := ""
