@@ -1,7 +1,7 @@
 # An attempt to lose data in waves
 
 This is a model-made review, by a model that wrote none of the code. It ran real processes on a busy machine, while the fixes landed, and judged only losses, wrong answers and stuck states.
-The claim was that no saved write dies while a live machine could have kept it. **It does not yet hold in full:** of nine finds, seven were mended and two are open.
+The claim was that no saved write dies while a live machine could have kept it. **It does not yet hold in full:** of nine finds, eight were mended and one is open.
 
 ## Finds
 
@@ -16,7 +16,7 @@ Each is a check in `test/faults`, with a control that passes. The mended ones th
 | `salvage_heir_cannot_fetch` | 3 of 16 shards, sent to a machine that could not connect | Mended |
 | `salvage_keeps_one_copy` | 7 of 16 shards, whose two copies had become one | Mended |
 | `salvaged_copy_stays_behind` | The latest writes, beside a majority of old disks | Mended |
-| `leader_cannot_reach_the_last_machine` | 7 and 17 of 20 shards. `ce999f9` lost 14 | [Open](bugs/leader-cannot-reach-the-last-machine.md) |
+| `leader_cannot_reach_the_last_machine` | 7 and 17 of 20 shards. `ce999f9` lost 14 | [Mended](bugs/leader-cannot-reach-the-last-machine.md) |
 | `one_pool_keeps_one_copy` | 5 of 12 shards | [Open](bugs/one-pool-keeps-one-copy.md) |
 
 Eight came from reading a rule and asking what it takes for granted. Only the restart came from drawn stories.

@@ -17,7 +17,6 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
 - [Behind hundreds of gateways, transactions on two hot keys collapse to zero](hot-transactions-many-gateways.md)
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
-- [A shard dies under a leader that cannot reach the last machine](leader-cannot-reach-the-last-machine.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
 - [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
@@ -136,6 +135,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A delayed drain undid its cancel](late-drain-undoes-cancel.md)
 - [A leader whose time trailed did not park before a deadline](late-notice-deadline.md)
 - [After a mended jump a gateway dated its writes ahead for good](lead-outlasts-a-jump.md)
+- [A shard died under a leader that could not reach the last machine](leader-cannot-reach-the-last-machine.md)
 - [The leader of a busy shard never handed over](leader-never-hands-over.md)
 - [A lost or stuck reader of the log stopped a cell](log-reader-gone.md)
 - [After one long wait, no node could start again](long-hold-stops-restart.md)

@@ -1,16 +1,28 @@
-# A shard dies under a leader that cannot reach the last machine (open)
+# A shard died under a leader that could not reach the last machine
 
 **Found by** [an independent, model-made test of waves](../waves-review.md).
 
-**How it showed.** All five machines got 30 s of notice. The only other machine was cut off from four of them. In two runs of three, 7 and 17 of 20 shards had no copy afterwards, though the fifth voter could reach it throughout. `ce999f9` lost 14.
+**How it showed.** All five machines got 30 s of notice. The only other machine was cut off from four of them. In two runs of three, 7 of 20 shards had no copy afterwards, though the fifth voter could reach it throughout. `ce999f9` lost 14.
 
-**Cause.** By reading: the leader takes no order for a machine that it cannot reach, and has no better voter to hand over to. The voter that can reach it [salvages](../last-copies.md) only a shard without a leader.
+**Cause.** The idle machine becomes the planner for the fifth voter, and takes no relay from the others, since it hears too few. Those turn to a doomed machine. In the one recorded run none of the four planned, and the fifth had stood down.
+So a shard moved only if the fifth voter led it. In the simulation, a shard under another leader kept its first configuration to the end, and a shard under the fifth was copied and parked.
+A follower [salvaged](../last-copies.md) only a shard without a leader.
 
-**Fix.** None yet. A receiver could take a salvage whenever it does not hear the shard's leader, since it alone knows that. Or a leader that sees no machine outlast it could pass the lead round.
+**Fix.** A machine that hears only doomed ones says in its record when the last of those ends. A doomed follower that hears a later one is a *carrier* for the last 30 s of its notice (`replica/carrier.go`).
+The leader takes no writes, and the carrier salvages the shard to machines that the leader cannot reach. No planner has a part in it. The log stands still, and the leader cannot have the copy deleted, so it is sent once.
+A leader that hears any machine without a notice does as before, so no heavy wave changes, nor one in which it hears a voter that stays.
 
-**What else was tried.** Passing the lead round in the configuration's order, with all doomed voters as equals, was built and not kept: three runs lost 13, 0 and 16 shards.
-So the lead is not all of it. Probably the planner is then among the four, and orders no copy to a machine that it does not hear. That was not traced.
+**What else was tried.**
 
-To salvage every replica that no member outlasts fails on paper: a leader that saves writes has the copy deleted, so in a heavy wave it would be sent again and again, on the links that rescues need.
+| Attempt | Result |
+|---|---|
+| Passing the lead round, with all doomed voters as equals | Three runs lost 13, 0 and 16 shards. Why was not traced. The guess that the planner orders nothing under the fifth voter is wrong in the simulation |
+| Salvaging every replica that no member outlasts | Not built: a leader that saves writes has the copy deleted, so in a heavy wave it would be sent again and again |
+| Stopping writes while the carrier answers | The check held 3 runs of 3. But where the carrier went 10 s before the others, writes went on and died, in 3 seeds of 3 |
+| Stopping them while it is a member | 1 seed of 3, in which it was replaced by another doomed machine. So the stop is the machine's, and outlasts the carrier |
 
-**Test.** `test/faults/leader_cannot_reach_the_last_machine.py` is expected to fail, in most runs.
+**Cost.** Such a leader refuses writes as busy from then until it hears a machine that stays, or ends. The shard needs `recover --accept-data-loss`.
+
+**Left.** A leader that hears a machine which stays, but has no room, gets no carrier. A shard that takes more than about 27 s to copy is too late.
+
+**Test.** `TestTheLastCopiesLeaveByAnyVoterThatCanSendThem`, three planted bugs, and `test/faults/leader_cannot_reach_the_last_machine.py`.

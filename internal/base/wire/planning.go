@@ -178,7 +178,7 @@ func (u Urgency) stake() int {
 func (u Urgency) moment() cluster.Millis { return cmp.Or(u.Deadline, cluster.Never) / deadlineGrain }
 
 // Fetch tells a member's node to get a snapshot of the shard. The leader repeats it
-// for as long as the snapshot is wanted. If Replica is cluster.Salvaged, the sender is a replica without a leader.
+// for as long as the snapshot is wanted. If Replica is cluster.Salvaged, the sender is a replica that no leader will move.
 type Fetch struct {
 	Shard           cluster.ShardID
 	Replica, Leader cluster.ReplicaID

@@ -42,14 +42,21 @@ func (s *salvage) tick(r *Replica) {
 	if h.now < s.next {
 		return
 	}
-	if !h.self().Doomed() || h.Format < cluster.Format6 || !abandoned(r) || r.Unreadable() {
+	carrier := isCarrier(r)
+	if !h.self().Doomed() || h.Format < cluster.Format6 || (!carrier && !abandoned(r)) || r.Unreadable() {
 		*s = salvage{}
 		return
 	}
 	if s.since, s.next = cmp.Or(s.since, h.now), h.now+move.OrderInterval; s.pending {
 		s.homeless = 0
 	}
-	heirs := s.heirs(h.Roster, r.shard, c, min(1+int((h.now-s.since)/heirGap), cluster.SavePools))
+	beyond := h.self().Deadline
+	if carrier {
+		if beyond = outOfReach(h.Roster.Get(r.liveLeader())); h.now-s.since < heirGap {
+			return // the leader may be about to hear of a new machine, and has writes to finish
+		}
+	}
+	heirs := s.heirs(h.Roster, r.shard, c, beyond, min(1+int((h.now-s.since)/heirGap), cluster.SavePools))
 	if len(heirs) == 0 {
 		*s = salvage{next: s.next, homeless: max(r.state.Ledger.Bytes, 1)}
 		return
@@ -85,11 +92,11 @@ func abandoned(r *Replica) bool {
 	return !c.Quorum(answering) || (e.lead == 0 && r.now()-e.since > strayAfter && r.now()-e.keptAt > 2*strayAfter)
 }
 
-// heirs returns the best few of the machines that outlast this one, in order. All of
+// heirs returns the best few of the machines that last beyond a time, in order. All of
 // a shard's survivors choose the same, which then fetch only the latest of their copies.
-func (s *salvage) heirs(table *roster.Roster, shard cluster.ShardID, c *cluster.Config, most int) (chosen []*roster.Peer) {
+func (s *salvage) heirs(table *roster.Roster, shard cluster.ShardID, c *cluster.Config, beyond cluster.Millis, most int) (chosen []*roster.Peer) {
 	rest := slices.DeleteFunc(slices.Clone(table.Peers()), func(p *roster.Peer) bool {
-		return p.Silent() || p.Horizon() <= table.Self().Deadline || slices.Contains(s.refused, p.ID)
+		return p.Silent() || p.Horizon() <= beyond || slices.Contains(s.refused, p.ID)
 	})
 	apart := func(p *roster.Peer) uint64 {
 		return codec.Flag(!slices.ContainsFunc(chosen, func(other *roster.Peer) bool { return other.Pool == p.Pool }))
