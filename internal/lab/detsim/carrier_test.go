@@ -7,7 +7,7 @@ import (
 
 // All but one idle machine are doomed, and only one follower can reach that. Clients write throughout.
 func TestTheLastCopiesLeaveByAnyVoterThatCanSendThem(t *testing.T) {
-	const notice, lastSeconds = 20 * time.Second, 4 * time.Second
+	const notice, finale = 20 * time.Second, 4 * time.Second
 	for _, own := range []time.Duration{notice / 2, notice, notice + 5*time.Second} {
 		t.Run("it has "+own.String(), func(t *testing.T) {
 			inStory(t, func(t *testing.T, s *stage) {
@@ -19,11 +19,11 @@ func TestTheLastCopiesLeaveByAnyVoterThatCanSendThem(t *testing.T) {
 				s.takeWithNotice(notice, others...)
 				s.takeWithNotice(own, carrier)
 				s.traffic.resting = false
-				s.pass(notice - lastSeconds)
+				s.pass(notice - finale)
 				if copies := s.reached[copySalvaged]; copies > 1 {
 					t.Errorf("the shard was copied %d times", copies)
 				}
-				s.pass(max(own-notice, 0) + lastSeconds)
+				s.pass(max(own-notice, 0) + finale)
 				s.mend(apart)
 				if own <= notice {
 					s.mustRecoverWhole(t)
