@@ -56,6 +56,9 @@ Most were decided by argument. Only what has a number was run.
   between leaders, so only dates that come in are put off. Scripts across tags do not do that.
 - **Reads showed keys that had expired in a pause or a downtime,** for the round trip in which the node was unsure. It now leaves those reads to be sent again, unless it has no peer to ask.
 - **A hypervisor's pause of 0.94 s left a leader sure,** and it began a lifetime that much early (1 of 250 seeds). Any step of its wall clock by over 0.1 s now makes it unsure.
+- **Keys expired 2 to 20 ms early with right clocks.** Five tests of the black-box audit, which allows 2 ms, showed it beside other load. A node that joined or restarted took the low bound of
+  its peers' time, and so trailed by the answer's delay, which steering never closed. A lifetime that it began ended early on any other leader. No seed saw it, since the simulation's check allows more than that.
+  A time that has just been set now takes the node's wall clock, if that lies within the round trip (`TestARightWallClockMakesUpForTheRoundTrip`). To go by the wall clock at every step was not tried: small jumps would move lifetimes again.
 - **A gateway's dates trailed by one way,** so a write to a hot key 1 ms away was overtaken once more than before. It now adds half of its shortest round trip.
 
 ## Cost

@@ -197,9 +197,12 @@ func (a *Answer) bounds(now Now) (age, width Millis) {
 func (c *Clock) Reckon(now Now, answers []Answer, cell int, founder bool) (disputed bool) {
 	var sure spans
 	var leads []Millis
+	var blur Millis
+	was := *c
 	for i := range answers {
-		if a := &answers[i]; a.Sure {
-			age, width := a.bounds(now)
+		a := &answers[i]
+		age, width := a.bounds(now)
+		if blur = max(blur, min(width, clockSlack)); a.Sure {
 			sure.add(a.Time+age, width)
 			if a.Wall != 0 {
 				leads = append(leads, a.Lead)
@@ -215,6 +218,11 @@ func (c *Clock) Reckon(now Now, answers []Answer, cell int, founder bool) (dispu
 	}
 	if slices.Sort(leads); !c.dated && len(leads) > 0 {
 		c.lead = leads[(len(leads)-1)/2]
+	}
+	// A time that comes from peers is blurred by the round trip. A right wall clock says where in that it lies.
+	// Otherwise a lifetime that this node began would end that much early on another.
+	if (!was.sure || c.time != was.time) && within(c.wall-c.lead, c.time, blur) {
+		c.time = c.wall - c.lead
 	}
 	c.gap, c.missed, c.sure = 0, 0, true
 	return c.reckonDate(now, answers, leads, cell)

@@ -117,3 +117,13 @@ func TestNewMachinesWallClocksBearOutALoneMachinesGap(t *testing.T) {
 		w.want(t, "after "+name, 0)
 	}
 }
+
+func TestARightWallClockMakesUpForTheRoundTrip(t *testing.T) {
+	for ahead, want := range map[Millis]Millis{0: 0, 40: -20, 3600_000: -20, -3600_000: -20} {
+		w := &watch{now: Now{Mono: time.Hour, Wall: trueTime + ahead}}
+		w.Clock = NewClock(w.now)
+		if w.hear(20*time.Millisecond, 0, 0, 0, 0); !w.Sure() || w.Time()-w.truth() != want {
+			t.Errorf("with a wall clock %d ms ahead, a new node's time is off by %d, want %d", ahead, w.Time()-w.truth(), want)
+		}
+	}
+}
