@@ -203,6 +203,7 @@ func TestBackUpToS3AndRestore(t *testing.T) {
 }
 
 func TestUnfinishedBackupIsNoBackup(t *testing.T) {
+	long(t)
 	s, place := up(t, workDir(t), "--no-namespaces"), t.TempDir()
 	s.stock()
 	start := func(place string) *exec.Cmd {
@@ -224,6 +225,7 @@ func TestUnfinishedBackupIsNoBackup(t *testing.T) {
 }
 
 func TestBackUpInAnOutage(t *testing.T) {
+	long(t)
 	s, place := up(t, workDir(t), "--no-namespaces", "--nodes", "12"), filepath.Join(t.TempDir(), "backup")
 	s.stock()
 	var location struct{ Voters []string }

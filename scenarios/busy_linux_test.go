@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -16,9 +15,7 @@ import (
 // These fill 8 processors, so they run alone. Their limits are counts, and not times.
 func TestBusyCell(t *testing.T) {
 	const processors = 8
-	if os.Getenv("SPOTKV_SCENARIOS") != "1" {
-		t.Skip("these take two minutes: set SPOTKV_SCENARIOS=1")
-	}
+	long(t)
 	if runtime.NumCPU() < processors {
 		t.Skipf("a busy cell needs %d processors, and this machine has %d", processors, runtime.NumCPU())
 	}

@@ -95,6 +95,7 @@ func startedAgain(place string) bool {
 
 // One backup is interrupted, a second runs meanwhile, and the first is resumed long after its cut.
 func TestResumedBackupHasWholeTransactions(t *testing.T) {
+	long(t)
 	s, place := up(t, workDir(t), "--no-namespaces"), t.TempDir()
 	s.stock()
 	b := s.startTransfers()
@@ -111,6 +112,7 @@ func TestResumedBackupHasWholeTransactions(t *testing.T) {
 
 // Replicas keep snapshots for the four latest backups only.
 func TestBackupThatHasLostItsCutStartsAgain(t *testing.T) {
+	long(t)
 	s, place := up(t, workDir(t), "--no-namespaces"), t.TempDir()
 	s.stock()
 	b := s.startTransfers()
@@ -128,6 +130,7 @@ func TestBackupThatHasLostItsCutStartsAgain(t *testing.T) {
 
 // Some shards stop with transactions prepared. They hear of the cut only when they return.
 func TestBackupCompletedAfterAnOutageHasWholeTransactions(t *testing.T) {
+	long(t)
 	s, place := up(t, workDir(t), "--no-namespaces", "--nodes", "12"), filepath.Join(t.TempDir(), "backup")
 	b := s.startTransfers()
 	var location struct{ Voters []string }
@@ -146,6 +149,7 @@ func TestBackupCompletedAfterAnOutageHasWholeTransactions(t *testing.T) {
 
 // A parked shard cannot be told of a cut.
 func TestBackupOfParkedShardsHasWholeTransactions(t *testing.T) {
+	long(t)
 	s, place := up(t, workDir(t), "--no-namespaces"), t.TempDir()
 	b := s.startTransfers()
 	for _, m := range s.machines(func(m provider.Machine) bool { return m.Role == provider.Spot || m.Pool == "zone-c-on-demand" }) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -27,6 +26,7 @@ func (s *simulation) checkDigest(want string) {
 }
 
 func TestImportDuringAWaveAndExportTheSameDigest(t *testing.T) {
+	long(t)
 	valkey := rdbtest.Start(t, rdbtest.Valkey, "")
 	valkey.Fill()
 	valkey.Do("debug", "populate", 20_000, "session", 100)
@@ -83,9 +83,7 @@ func TestValkeyMigratesIntoAGateway(t *testing.T) {
 }
 
 func TestBackupAndRestoreRideOutThrottling(t *testing.T) {
-	if os.Getenv("SPOTKV_SCENARIOS") != "1" {
-		t.Skip("this takes over a minute: set SPOTKV_SCENARIOS=1")
-	}
+	long(t)
 	server, place := s3test.Start(t), "s3://"+s3test.Bucket+"/nightly"
 	// The trouble starts with the first of the shards' files.
 	throttled := func() string {

@@ -25,6 +25,13 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// long leaves a test out of a plain `go test`. CI runs it.
+func long(t *testing.T) {
+	if os.Getenv("SPOTKV_SCENARIOS") != "1" {
+		t.Skip("this one is long: set SPOTKV_SCENARIOS=1")
+	}
+}
+
 // workDir returns a directory that is kept if the test fails.
 func workDir(t *testing.T) string {
 	// Go reuses a test's result until something that it read changes, and it
@@ -47,9 +54,7 @@ func workDir(t *testing.T) string {
 }
 
 func TestSmallScenarios(t *testing.T) {
-	if os.Getenv("SPOTKV_SCENARIOS") != "1" {
-		t.Skip("these take several minutes: set SPOTKV_SCENARIOS=1")
-	}
+	long(t)
 	paths, _ := filepath.Glob("small/[a-z]*.yaml")
 	if len(paths) == 0 {
 		t.Fatal("found no scenarios")

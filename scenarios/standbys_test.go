@@ -88,6 +88,7 @@ func TestStandbysTakeOverAndReplacementsTakeTheStandbys(t *testing.T) {
 }
 
 func TestStandbysStayOffOrOn(t *testing.T) {
+	long(t)
 	dir := workDir(t)
 	s := up(t, dir, "--no-namespaces", "--no-standbys")
 	s.shop(0)

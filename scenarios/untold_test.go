@@ -15,6 +15,7 @@ import (
 // The record of progress is made to say that each shard was read before its first step, and could not be told of the cut.
 // Such a copy lacks its part of the transactions that the shard has had since.
 func TestBackupStartsAgainIfAnUntoldShardHasTakenSteps(t *testing.T) {
+	long(t)
 	s, place := up(t, workDir(t), "--no-namespaces"), t.TempDir()
 	s.stock()
 	b := s.startTransfers()
