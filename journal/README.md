@@ -136,6 +136,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [The simulated provider's network](provider-network.md)
 - [Making one machine slow from outside it](slow-machines-in-the-provider.md)
 - [Changed tests: a second reading](changed-tests.md)
+- [CI in ten minutes](ci.md)
 - [A bound says which losses were needless](needless-losses.md)
 - [Planted bugs share one build](planting-in-one-build.md)
 - [An attempt to lose data in waves](waves-review.md)

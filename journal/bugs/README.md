@@ -25,6 +25,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A password that worked alone was refused beside another](password-beside-another.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
 - [Many steps on a large collection across tags took a round for each row](pops-across-tags.md)
+- [A learner that had nearly caught up was told to fetch the shard again](replay-given-up-for-a-slow-copy.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)

@@ -4,7 +4,6 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -12,7 +11,7 @@ import (
 )
 
 func TestAHugeClusterIsCountedOnceAMinute(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		var calls atomic.Int64
 		backend := commandtest.NewCluster(hugeShards + 1)
 		backend.Intercept = func(_ router.Call, apply applyFunc) router.Result {

@@ -59,7 +59,7 @@ func TestABanLastsWhileItsPipelineIsArriving(t *testing.T) {
 		"from a library that is often held up": {20, 30, 6000, 10 * time.Millisecond, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
 				var o Options
 				if tt.secure {
 					o.TLS = &tls.Config{Certificates: issuer.TLS.Certificates}
@@ -93,7 +93,7 @@ func TestABanLastsWhileItsPipelineIsArriving(t *testing.T) {
 
 func TestABanEndsOnAConnectionThatNeverPauses(t *testing.T) {
 	for _, tt := range []struct{ commands, bursts int }{{1, smallBursts}, {30, largeBursts}} {
-		synctest.Test(t, func(t *testing.T) {
+		inBubble(t, func(t *testing.T) {
 			dial, stop := servePipesOver(t, troubled(), Options{})
 			defer stop()
 			p := dial()
@@ -116,7 +116,7 @@ func TestABanEndsOnAConnectionThatNeverPauses(t *testing.T) {
 }
 
 func TestALoneWritesFailureDoesNotWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		dial, stop := servePipesOver(t, troubled(), Options{})
 		defer stop()
 		p, began := dial(), time.Now()
@@ -150,7 +150,7 @@ func TestAGapAfterFullPacketsIsTheNetworks(t *testing.T) {
 }
 
 func TestARefusalThatWaitsItsTurnBeginsNoNewBan(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
 			if mentions(call, "slowest") {
 				time.Sleep(2 * time.Second)

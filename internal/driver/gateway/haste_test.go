@@ -30,7 +30,7 @@ func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
 		"a slow lookup, and then its shard":  {[]string{"evalsha " + sha + " 1 away"}, []string{"-NOTAPPLIED"}, 2 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
 				backend := intercepted(func(call router.Call, apply applyFunc) router.Result {
 					hold := map[bool]time.Duration{false: router.DefaultHold, true: DefaultWriteHold}[call.Write]
 					if hold = min(hold, cmp.Or(call.Within, hold)); mentions(call, "away") || tt.delay > hold {
@@ -58,7 +58,7 @@ func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
 }
 
 func TestAWaitForAFenceIsPartOfAWritesHold(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		dial, stop := servePipesOver(t, intercepted(func(call router.Call, _ applyFunc) router.Result {
 			time.Sleep(cmp.Or(call.Within, DefaultWriteHold))
 			return failed(router.ErrNotApplied)
@@ -78,7 +78,7 @@ func TestAWaitForAFenceIsPartOfAWritesHold(t *testing.T) {
 }
 
 func TestAPipelineOfSlowCommandsIsServedWhole(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		const each = time.Second
 		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
 			if call.Within != 0 && call.Within < each {
@@ -98,7 +98,7 @@ func TestAPipelineOfSlowCommandsIsServedWhole(t *testing.T) {
 }
 
 func TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		const hold = time.Minute
 		ends := make(chan time.Time, 2)
 		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
@@ -120,7 +120,7 @@ func TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt(t *testing.T) {
 
 func TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends(t *testing.T) {
 	for _, each := range []time.Duration{1000 * time.Millisecond, 1200 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		inBubble(t, func(t *testing.T) {
 			dial, stop := servePipesOver(t, taking(each), Options{WriteHold: DefaultWriteHold})
 			defer stop()
 			p, served := dial(), int(DefaultWriteHold/each)
@@ -136,7 +136,7 @@ func TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends(t *testing.T) 
 }
 
 func TestAPipelineOfBulkCommandsIsServedWhole(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		dial, stop := servePipesOver(t, taking(600*time.Millisecond), Options{WriteHold: DefaultWriteHold})
 		defer stop()
 		defer time.Sleep(time.Minute) // for the calls that release keys

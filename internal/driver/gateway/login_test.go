@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/driver/credentials"
@@ -74,7 +73,7 @@ func TestStrangersGiveWayToNewConnections(t *testing.T) {
 }
 
 func TestResetGivesAStrangerNoMoreTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		dial, stop := servePipesOver(t, commandtest.NewCluster(1), Options{Passwords: credentials.Fixed("sesame")})
 		defer stop()
 		p, began := dial(), time.Now()

@@ -3,7 +3,6 @@ package gateway
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,7 +63,7 @@ func TestCountsByCommandAndError(t *testing.T) {
 }
 
 func TestAWaitBehindOtherCommandsIsMeasured(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		const scripts, each = 50, 10 * time.Millisecond
 		registry := prometheus.NewRegistry()
 		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {

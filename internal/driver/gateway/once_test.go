@@ -10,7 +10,7 @@ import (
 )
 
 func TestAWriteWithATokenThatIsSentAgainAppliesOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		shards := commandtest.NewCluster(8)
 		first, stopFirst := servePipesOver(t, shards, Options{})
 		defer stopFirst()
@@ -40,7 +40,7 @@ func TestAWriteWithATokenThatIsSentAgainAppliesOnce(t *testing.T) {
 }
 
 func TestATokenDoomsItsTransactionUntilTheUpgradeEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		shards := commandtest.NewCluster(1)
 		shards.Shard(0).Format = cluster.Format6 - 1
 		dial, stop := servePipesOver(t, shards, Options{})

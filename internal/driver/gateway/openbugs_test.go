@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -13,7 +12,7 @@ import (
 // openBug plays a story with no real time, and skips the test for as long as the story shows its bug.
 func openBug(t *testing.T, what string, shows func(*testing.T) bool) {
 	var shown bool
-	if synctest.Test(t, func(t *testing.T) { shown = shows(t) }); shown {
+	if inBubble(t, func(t *testing.T) { shown = shows(t) }); shown {
 		t.Skip(what)
 	}
 	t.Error("the bug no longer shows: make this an ordinary test")

@@ -40,7 +40,7 @@ func TestALoneReadOutlastsAnOutageOrOverload(t *testing.T) {
 			"get k", "hscan k 0", "mget a b c d e", "scan 0", "keys *", "dbsize", "randomkey", "select 1;get k", "multi;get a;get b;get c;exec",
 			"evalsha_ro " + strings.Repeat("a", 40) + " 0",
 		} {
-			synctest.Test(t, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
 				dial, stop := servePipesOver(t, newOutage(lasts, blame), Options{AllowFlush: true})
 				defer stop()
 				p, began, commands := dial(), time.Now(), strings.Split(read, ";")
@@ -74,7 +74,7 @@ func TestAReadThatIsNotToWaitFails(t *testing.T) {
 		"one that awaits the earlier": {meanwhile: "slowlog len", blame: router.OnLoad, after: time.Second},
 	} {
 		for _, read := range []string{"get k", "mget a b c d e", "scan 0"} {
-			synctest.Test(t, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
 				dial, stop := servePipesOver(t, newOutage(time.Hour, tt.blame), Options{Hold: tt.hold})
 				defer stop()
 				p, began := dial(), time.Now()
@@ -95,7 +95,7 @@ func TestAReadThatIsNotToWaitFails(t *testing.T) {
 }
 
 func TestNoReadWaitsInAPipelineOrForAClientThatHasLeft(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		backend := newOutage(time.Hour, router.OnShard)
 		dial, stop := servePipesOver(t, backend, Options{})
 		defer stop()
@@ -117,7 +117,7 @@ func TestNoReadWaitsInAPipelineOrForAClientThatHasLeft(t *testing.T) {
 }
 
 func TestWaitingCostsAShardTheSameHoweverManyWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		const clients, lasts = 500, 30 * time.Second
 		backend := newOutage(lasts, router.OnShard)
 		dial, stop := servePipesOver(t, backend, Options{})
@@ -139,7 +139,7 @@ func TestWaitingCostsAShardTheSameHoweverManyWait(t *testing.T) {
 
 func TestAStoppingGatewayClosesOnlyBetweenTransactions(t *testing.T) {
 	for _, opening := range []string{"watch k", "multi"} {
-		synctest.Test(t, func(t *testing.T) {
+		inBubble(t, func(t *testing.T) {
 			dial, stop := servePipesOver(t, commandtest.NewCluster(1), Options{})
 			p, idle := dial(), dial()
 			for _, c := range []*peer{p, idle} {
@@ -166,7 +166,7 @@ func TestAStoppingGatewayClosesOnlyBetweenTransactions(t *testing.T) {
 func TestACommandThatEndsAReadsWaitHasItsOwnHoldAndOutcome(t *testing.T) {
 	inBothOrders(t, func(t *testing.T, o Options) {
 		for _, read := range []string{"get {t}away", "mget away1 away2 away3"} {
-			synctest.Test(t, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
 				dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
 					if time.Sleep(300 * time.Millisecond); mentions(call, "away") {
 						return failed(router.ErrNotApplied)
@@ -194,7 +194,7 @@ func TestACommandThatEndsAReadsWaitHasItsOwnHoldAndOutcome(t *testing.T) {
 }
 
 func TestAReadDoesNotWaitBehindThoseThatFailForAnotherReason(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		backend, back := commandtest.NewCluster(1), time.Now().Add(10*time.Second)
 		backend.Intercept = func(call router.Call, apply applyFunc) router.Result {
 			if time.Now().Before(back) {
@@ -220,7 +220,7 @@ func TestAReadDoesNotWaitBehindThoseThatFailForAnotherReason(t *testing.T) {
 }
 
 func TestLargeReadsThatWaitLeaveRoomForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		const memory = 4 << 20
 		dial, stop := servePipesOver(t, troubled(), Options{Memory: budget.Gateway{Heap: 32 * memory, Connections: 32 * memory, Commands: memory}})
 		defer stop()

@@ -63,7 +63,7 @@ func servePipes(t *testing.T) func() *peer {
 }
 
 func TestClientsThatNeverReadLeaveRoomForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		const clients, asked = 40, 10
 		dial := servePipes(t)
 		var deaf []*peer
@@ -96,7 +96,7 @@ func TestClientsThatNeverReadLeaveRoomForOthers(t *testing.T) {
 }
 
 func TestOnlyAClientThatStopsReadingIsDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		dial := servePipes(t)
 		slow, stopped := dial(), dial()
 		slow.send("get large")
@@ -130,7 +130,7 @@ func TestAFewSlowClientsDoNotKeepOthersRefused(t *testing.T) {
 		"a command that is not finished": func(p *peer) { p.write(resp.AppendCommand(nil, "set", "k", large)[:largeValueBytes]) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
 				dial := servePipes(t)
 				other, slow := dial(), 0
 				for ; other.do("set", "page", large[:2*lightBytes]).Err() == nil; slow++ {

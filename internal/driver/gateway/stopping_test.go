@@ -72,7 +72,7 @@ func servePipesOver(t *testing.T, backend Backend, o Options) (dial func() *peer
 }
 
 func TestAGatewayStopsInTimeWhateverItsHold(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		backend := &unanswering{Backend: commandtest.NewCluster(4), calls: map[*router.Ticket]router.Call{}}
 		dial, stop := servePipesOver(t, backend, Options{Hold: time.Hour})
 		var clients sync.WaitGroup
@@ -101,7 +101,7 @@ func (b *lapsing) LapseWritesIn(left time.Duration) {
 }
 
 func TestAStoppingGatewayFailsAWriteOnlyOnceItsAttemptsHaveLapsed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		backend := &lapsing{Backend: &unanswering{Backend: commandtest.NewCluster(1), calls: map[*router.Ticket]router.Call{}}}
 		dial, stop := servePipesOver(t, backend, Options{Hold: time.Minute})
 		p := dial()

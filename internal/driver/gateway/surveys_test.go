@@ -14,7 +14,7 @@ import (
 )
 
 func TestFewCommandsAskEveryShardAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		var calls atomic.Int64
 		release := make(chan struct{})
 		backend := intercepted(func(_ router.Call, apply applyFunc) router.Result {
@@ -40,7 +40,7 @@ func TestFewCommandsAskEveryShardAtOnce(t *testing.T) {
 }
 
 func TestScansAreRefusedRatherThanPassTheBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		const memory, keys, clients = 8 << 20, 10_000, 30
 		backend := intercepted(func(_ router.Call, apply applyFunc) router.Result {
 			time.Sleep(time.Millisecond) // so that all go in step

@@ -15,7 +15,7 @@ import (
 )
 
 func TestTheWordsOfACommandThatWaitsCountAsMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		const memory, clients, words = 2 << 20, 20, 9000
 		release := make(chan struct{})
 		backend := intercepted(func(_ router.Call, apply applyFunc) router.Result {

@@ -1,0 +1,25 @@
+# CI in ten minutes
+
+**The problem.** CI took 39 minutes on 32 cores. Its stages ran in series, several packages ran twice, and up to ten minutes went to checks that were expected to fail.
+
+**What each change gave.** The first row is from reading the old script. The others were measured, some beside other work.
+
+| Change | Gain |
+|---|---|
+| The open bugs leave the path of a landing | Up to 590 s |
+| `scenarios` runs once | About 240 s |
+| Upgrades start only from the last release, and run side by side | 527 s to 91 |
+| [Planted bugs share one build](planting-in-one-build.md) | Over 200 plants take 128 s, where 146 needed a build each |
+| All tests on real clusters run side by side | Their 1,130 s in all take 260 |
+
+The whole run took 579 s on an idle machine, and 677 s beside other work, both with Go's cache partly warm. It has three phases: what only computes, real clusters, and the busy cell alone.
+
+**What failed.**
+
+- The first form ran seeds and plants at idle priority beside the real clusters. On a machine that was already full the load passed 400, and the clusters failed with stalls of seconds.
+  Whether the idle priority made that worse was not traced. Once plants shared a build, that work took three minutes, so it now simply goes first.
+- The race detector crashed in the gateway's tests, with `ThreadSanitizer: CHECK failed`. Go 1.26 gives all timers of a `synctest` bubble one context of the detector (`runtime/time.go`), and two threads can use it at once.
+  Six of the tests, repeated 40 times, crashed in 6 runs of 6, and in none with one thread. So those tests have one thread under the detector.
+- [`cell-storm`](bugs/cell-storm-fails-now-and-then.md) still fails when it is short of processors.
+
+Running the audit beside the other clusters showed [keys that expired milliseconds early](running-time.md).
