@@ -30,6 +30,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
+- [The last writes die if the only survivor crashes just behind them](survivor-crashes-within-the-lead.md)
 - [A long title in a password file is a password](title-is-a-password.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
 - [One filled disk made its pool want hundreds of machines](wanted-after-a-filled-disk.md)
