@@ -25,6 +25,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A password that worked alone was refused beside another](password-beside-another.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
 - [Many steps on a large collection across tags took a round for each row](pops-across-tags.md)
+- [After a pool is replaced, a fifth copy may wait two minutes for a zone](replacement-waits-for-a-zone.md)
 - [A learner that had nearly caught up was told to fetch the shard again](replay-given-up-for-a-slow-copy.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
