@@ -59,3 +59,8 @@ Each 2,000 seeds ran on the latest commit, with invariants.
 |---|---|---|
 | The first 16,000 | `6c151654` to `10d982dd` | 16 parked needlessly, of which seven were read, all with mixed deadlines and 9.4 s a copy. One was sent a shard again and again. These led to the fixes and the slack above |
 | The next 12,000 | `24928ffe` to `7713613e` | One, which is [open](bugs/replay-given-up-for-a-slow-copy.md) |
+
+## A sweep at `d7314550`
+
+Of 22,035 fresh seeds from 8200000000, six failed, and none lost a write or gave a wrong answer. They have not been traced.
+Five parked a shard needlessly: 8200001385, 8200009794, 8200011605, 8200018090 and 8200020121. In 8200001408 a shard kept a learner before its siege began.
