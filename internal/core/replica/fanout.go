@@ -129,7 +129,7 @@ func (l *leader) promptVoters() cluster.MemberSet {
 			prompt = prompt.With(i)
 		}
 	}
-	return prompt
+	return prompt | survivorsOf(l).following
 }
 
 // mayWait reports whether an append is routine: small writes, for a voter or a standby that is keeping up.
@@ -188,7 +188,7 @@ func (l *leader) hurry() {
 func (h *Host) hurryWrites() time.Duration {
 	for q := &h.hurries; len(q.waiting) > 0; q.waiting = fifo.Drop(q.waiting, 1) {
 		w := q.waiting[0]
-		if w.leader.r.leader == w.leader && w.leader.saved < w.index {
+		if w.leader.r.leader == w.leader && w.leader.kept < w.index {
 			if due := w.sent + h.lateAfter(q.typical.Late()); h.now < due {
 				return due
 			}

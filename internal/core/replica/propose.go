@@ -46,5 +46,8 @@ func (l *leader) answerSaved() {
 			}
 		}
 	}
-	l.serving.Saved(l.saved)
+	if l.kept < l.saved {
+		l.kept = max(l.kept, keptUpTo(l))
+	}
+	l.serving.Saved(l.kept)
 }

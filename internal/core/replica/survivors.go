@@ -1,17 +1,20 @@
 package replica
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
-// If three voters are doomed, they can save writes that no survivor has. So writers may then be ahead of the best survivor
-// only by an amount that shrinks with the time left, to nothing when parking is due. It is the survivor's own
-// acknowledgements that let them go on, whether it is slow, a learner or still fetching, and no rate need be known.
-// If every survivor is silent, nothing is written in the last leadTime.
+// If three voters are doomed, they can make a write durable that dies with them. So it is then answered, and shown to
+// readers, only once a survivor has it too: a member that outlasts them.
+//
+// A survivor that is still being copied cannot be waited for, or writes would stop for the whole copy. Writers may be ahead
+// of the best one by an amount that shrinks with the time left, to nothing when parking is due. No rate need be known.
 
 const (
 	// With leadTime left, they may be ahead by this share of the shard, or by leastLead bytes in a small one.
@@ -24,14 +27,75 @@ const (
 func thirdDeadline(l *leader) cluster.Millis {
 	deadlines := make([]cluster.Millis, 0, cluster.MaxMembers)
 	for i := range l.followers {
-		if f := &l.followers[i]; f.able() && l.config().Members[i].Role&cluster.Incoming != 0 {
+		if f := &l.followers[i]; f.peer != nil && f.peer.Doomed() && (f.able() || f.match > l.kept) && l.config().Members[i].Role&cluster.Incoming != 0 {
 			deadlines = append(deadlines, l.r.host.deadline(f.peer))
 		}
 	}
-	if slices.Sort(deadlines); len(deadlines) < cluster.SavePools {
+	if len(deadlines) < cluster.SavePools {
 		return noDeadline
 	}
+	slices.Sort(deadlines)
 	return deadlines[cluster.SavePools-1]
+}
+
+// amongThreeDoomed reports whether a replica is one of three voters that could commit what no survivor has. It must not attest then.
+func amongThreeDoomed(r *Replica) bool {
+	return r.host.self().Doomed() && bits.OnesCount(uint(r.state.Config.Select(func(m *cluster.Member) bool {
+		return m.Role == cluster.Voter && r.host.deadline(r.host.Roster.Get(m.Node)) != noDeadline
+	}))) >= cluster.SavePools
+}
+
+// survivors is what a leader knows of the members that outlast three doomed voters. It is zero while fewer are doomed.
+type survivors struct {
+	due cluster.Millis
+	// Following ones take the log, and copying ones have yet to catch up from a snapshot.
+	// Those that are away may be restarting, or have a full link.
+	following, copying, away cluster.MemberSet
+	// durable is the most of the log that one has, and coming the most that one has or is fetching.
+	durable, coming uint64
+}
+
+func survivorsOf(l *leader) (s survivors) {
+	h, due := l.r.host, thirdDeadline(l)
+	if due == noDeadline {
+		return s
+	}
+	for i := range l.followers {
+		f := &l.followers[i]
+		if f.peer == nil || f.peer.Horizon() == cluster.Past || f.contact == refusing || h.deadline(f.peer) <= due.Add(parkAhead) {
+			continue
+		}
+		has := max(f.match, f.trial.claimed)
+		switch s.durable = max(s.durable, has); {
+		case !f.storing():
+			s.away = s.away.With(i)
+		case f.move.Fetching():
+			s.copying, s.coming = s.copying.With(i), max(s.coming, f.move.Least())
+		case f.move.Restoring() && !l.keepsUp(f):
+			s.copying, s.coming = s.copying.With(i), max(s.coming, has)
+		default:
+			s.following, s.coming = s.following.With(i), max(s.coming, has)
+		}
+	}
+	s.due = due
+	return s
+}
+
+func (s *survivors) timeLeft(h *Host) time.Duration { return max(s.due.Sub(h.time)-parkAhead, 0) }
+
+// missed reports whether all are away, and the shard must count on their return: no new copy is on its way,
+// and there is little time for one, or no machine.
+func (s *survivors) missed(h *Host) bool {
+	lasts := func(p *roster.Peer) bool { return !p.Silent() && p.Horizon() > s.due.Add(parkAhead) }
+	return s.away != 0 && s.following|s.copying == 0 && (s.timeLeft(h) < leadTime || !slices.ContainsFunc(h.Roster.Peers(), lasts))
+}
+
+// keptUpTo returns how much of the saved log may be answered.
+func keptUpTo(l *leader) uint64 {
+	if s := survivorsOf(l); !l.config().Sealed && (s.following != 0 || s.missed(l.r.host)) {
+		return min(l.saved, s.durable)
+	}
+	return l.saved
 }
 
 // shortenCatchUps tells each survivor that lacks more log than the shard is worth to fetch the shard instead.
@@ -59,29 +123,12 @@ func shortenCatchUps(l *leader) {
 
 // outrunsSurvivors reports whether a write must wait for the members that outlast the shard's majority.
 func outrunsSurvivors(l *leader) bool {
-	h, due := l.r.host, thirdDeadline(l)
-	if due == noDeadline || h.deadline(h.self()) > due.Add(parkAhead) { // the leader has every write
-		return false
+	h, s := l.r.host, survivorsOf(l)
+	if s.following|s.copying == 0 {
+		return s.missed(h)
 	}
-	var best uint64
-	var answers, away bool
-	for i := range l.followers {
-		switch f := &l.followers[i]; {
-		case f.peer == nil || f.peer.Horizon() == cluster.Past || f.contact == refusing || h.deadline(f.peer) <= due.Add(parkAhead):
-		case f.peer.Silent(): // it may be restarting, or its link may be full
-			away = true
-		case f.move.Fetching():
-			best, answers = max(best, f.move.Least()), true
-		default:
-			best, answers = max(best, f.match, f.trial.claimed), true
-		}
-	}
-	left := max(due.Sub(h.time)-parkAhead, 0)
-	if !answers {
-		return away && left < leadTime
-	}
-	lead := float64(max(l.r.state.Ledger.Bytes/leadsInAll, leastLead)) * left.Seconds() / leadTime.Seconds()
-	return float64(l.r.log.bytesAfter(best, l.r.Applied())) >= lead
+	lead := float64(max(l.r.state.Ledger.Bytes/leadsInAll, leastLead)) * s.timeLeft(h).Seconds() / leadTime.Seconds()
+	return !s.following.Has(l.position(l.r.ID())) && float64(l.r.log.bytesAfter(s.coming, l.r.Applied())) >= lead
 }
 
 // bytesAfter is bytesBetween with the spooled entries too.
