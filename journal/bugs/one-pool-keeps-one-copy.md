@@ -1,13 +1,19 @@
-# A shard that is left with one pool keeps one copy (open)
+# A shard that is left with one pool keeps one copy
 
 **Found by** [an independent, model-made test of waves](../waves-review.md).
 
 **How it showed.** All five pools got notice, beside three idle machines of a sixth. Each shard parked on one of the three. When one then died, 5 of 12 shards had no copy. That is far beyond one pool and one crash, but the other two had room and time.
 
-**Cause.** By reading: a shard has one member in a pool, and a parked shard has a leader, so nothing is [salvaged](../last-copies.md).
+**Cause.** A shard has one member in a pool, and a parked shard has a leader, so nothing was [salvaged](../last-copies.md).
 
-**Fix.** None yet. A shard that saves no writes keeps its salvaged copies, so a lone parked voter could hand one to another machine of its pool.
+**Fix.** A parked leader with no other member that stays salvages a *spare* copy to one more machine, of any pool (`replica/spare.go`). It repeats the order, so a spare that dies is made again.
+The copy has the class of a fifth voter's repair, behind every rescue. Its holder reports its bytes as room, and drops it when a snapshot or a write needs them (`node/spares.go`).
+It stops being spare, and so keeps its room, once its leader is silent or doomed.
 
-**What else was tried.** Nothing.
+**What else was weighed.** A learner of the same pool would stay current, but changes the rule that every release checks in a configuration.
+Three heirs, as in other salvages, would let one shard's third copy take the room of another's second. So one is asked at a time, and one that cannot fetch refuses.
+Refusing spares above three quarters full is not enough alone: without the dropping, the second test below loses shards.
 
-**Test.** `test/faults/one_pool_keeps_one_copy.py` is expected to fail.
+**What is left.** The copy starts when the shard has parked, so its voter is alone for as long as that takes.
+
+**Test.** `test/faults/one_pool_keeps_one_copy.py`, `TestAShardOnOnePoolOutlivesItsVoter`, `TestSpareCopiesGiveWayToARescue` and the story `salvage_of_a_spare_copy`, with plants in `test/mutants/spares_test.go`.

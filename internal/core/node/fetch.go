@@ -70,6 +70,8 @@ func (f *fetch) class() wire.Class { return wire.ClassOf(f.Urgency, len(f.Source
 func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 	if i := slices.IndexFunc(q.queue, func(f *fetch) bool { return f.Shard == order.Shard }); i >= 0 {
 		switch f := q.queue[i]; {
+		case replica.OrdersSpare(order) && f.rounds >= zoneOnlyRounds:
+			q.refuse(leader, order) // it cannot be fetched from here, and only one machine is asked at a time
 		case f.Replica == cluster.Salvaged && order.Replica == cluster.Salvaged && f.End == order.End:
 			// Survivors with the same log share the work.
 			if f.ordered = q.now.Mono; !slices.Contains(f.Sources, leader) {
@@ -90,11 +92,16 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 		return
 	}
 	switch wanted := q.host.Wants(order); {
+	case wanted && replica.OrdersSpare(order) && len(q.queue) >= maxQueuedForSpare:
 	case wanted && (q.host.Replica(order.Shard) != nil || q.hasRoomFor(order)):
 		q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: q.now.Mono}), 0
 	case wanted || (order.Replica == cluster.Salvaged && !replica.Covers(q.host, order)):
-		q.out.Shard(q.roster.Contact(leader), &wire.ShardMessage{Kind: wire.Missing, Reject: true, Shard: order.Shard, From: order.Replica, To: order.Leader})
+		q.refuse(leader, order)
 	}
+}
+
+func (q *fetches) refuse(leader cluster.NodeID, order *wire.Fetch) {
+	q.out.Shard(q.roster.Contact(leader), &wire.ShardMessage{Kind: wire.Missing, Reject: true, Shard: order.Shard, From: order.Replica, To: order.Leader})
 }
 
 // yieldsTo reports whether another order takes the place of the one that is queued. A leader's goes before a salvage, and
@@ -106,23 +113,17 @@ func (f *fetch) yieldsTo(order *wire.Fetch, now time.Duration) bool {
 	return (f.Replica == cluster.Salvaged && f.End.Before(order.End)) || now-f.ordered > fetchExpiry/2
 }
 
-// hasRoomFor takes no room from a rescue for a salvaged copy that is not the last. No planner could have that give way.
-func (q *fetches) hasRoomFor(order *wire.Fetch) bool {
-	bytes := order.Bytes
-	for _, f := range q.queue {
-		bytes += f.Bytes
-	}
-	spare := order.Replica == cluster.Salvaged && order.Urgency.Safe > 0
-	return bytes <= q.space.room() && (!spare || float64(q.space.used+bytes) <= cluster.StandbyFill*float64(q.space.limit()))
-}
-
 // tick keeps the most urgent snapshots running.
 func (q *fetches) tick() time.Duration {
 	q.timeRequests()
+	if q.space.spares > 0 {
+		q.next = min(q.next, q.now.Mono+move.OrderInterval)
+	}
 	if q.now.Mono < q.next {
 		return q.next
 	}
 	q.next = never
+	q.evictSpares()
 	q.queue = slices.DeleteFunc(q.queue, func(f *fetch) bool {
 		unwanted := q.now.Mono-f.ordered > fetchExpiry || !q.host.Wants(&f.Fetch)
 		orphaned := q.now.Mono-f.started < youngFetch && !slices.Contains(f.Sources, f.source)

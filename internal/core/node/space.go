@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/core/replica"
 )
 
 const (
@@ -29,6 +30,8 @@ type space struct {
 	*site
 	used, largest        int64
 	measureAt, reclaimAt time.Duration
+	// spares is the part of used that gives way to anything else.
+	spares int64
 	// releasedBy is when the space that routine snapshots held will be back. It is zero while the disk has some to spare.
 	releasedBy time.Duration
 }
@@ -90,6 +93,11 @@ func (s *space) awaitsRelease() bool {
 	return s.now.Mono < s.releasedBy
 }
 
+func (s *space) measure() {
+	s.used, s.largest = s.host.Sizes()
+	s.spares = replica.SpareBytes(s.host)
+}
+
 // tick tells the cell when the machine becomes full, and when it no longer is.
 func (s *space) tick() {
 	wasFull, wasChoked := s.roster.Self().Full, s.roster.Self().Choked()
@@ -97,7 +105,7 @@ func (s *space) tick() {
 		return
 	}
 	s.measureAt = s.now.Mono + spaceInterval
-	s.used, s.largest = s.host.Sizes()
+	s.measure()
 	s.host.TidyKept(s.diskSpare() < s.margin())
 	s.host.SetRoom(s.diskSpare() - s.margin())
 	// Half a margin keeps a machine at the limit from flooding its cell with news.

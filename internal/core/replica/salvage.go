@@ -96,7 +96,7 @@ func abandoned(r *Replica) bool {
 // a shard's survivors choose the same, which then fetch only the latest of their copies.
 func (s *salvage) heirs(table *roster.Roster, shard cluster.ShardID, c *cluster.Config, beyond cluster.Millis, most int) (chosen []*roster.Peer) {
 	rest := slices.DeleteFunc(slices.Clone(table.Peers()), func(p *roster.Peer) bool {
-		return p.Silent() || p.Horizon() <= beyond || slices.Contains(s.refused, p.ID)
+		return p == table.Self() || p.Silent() || p.Horizon() <= beyond || slices.Contains(s.refused, p.ID)
 	})
 	apart := func(p *roster.Peer) uint64 {
 		return codec.Flag(!slices.ContainsFunc(chosen, func(other *roster.Peer) bool { return other.Pool == p.Pool }))

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/move"
+	"github.com/spotkv/spotkv/internal/core/roster"
+)
+
+// A shard has one member in a pool, so a wave that leaves one pool parks it on one machine. That voter then salvages a
+// spare copy to one more, of any pool. A parked shard acknowledges no write, so the copy is made once, and has them all.
+// While its voter answers and stays, it ranks behind every rescue, and gives up its room to anything else.
+
+// spareOrderInterval is longer than that of other orders, since thousands of shards may repeat theirs for hours.
+const spareOrderInterval = 3 * move.OrderInterval
+
+// sparing is a lone voter's side of that.
+type sparing struct {
+	next time.Duration
+	// end is as far as the copy must go. Later entries that hold no write are not worth another.
+	end wire.LogEnd
+}
+
+// keeps reports whether a machine answers, and is not to be taken.
+func keeps(p *roster.Peer) bool { return !p.Silent() && p.Horizon() >= cluster.Someday }
+
+// isLone reports whether a replica leads a parked shard, and is its only member on a machine that keeps it.
+func isLone(r *Replica) bool {
+	h, c := r.host, &r.state.Config
+	return r.leader != nil && c.Voters(cluster.Incoming) < cluster.SavePools && !c.Joint() && h.Format >= cluster.Format6 && keeps(h.self()) &&
+		!slices.ContainsFunc(c.Members, func(m cluster.Member) bool { return m.ID != r.ID() && keeps(h.Roster.Get(m.Node)) })
+}
+
+// tick repeats the order to the best machine that has not refused, and returns how often it needs more.
+func (s *sparing) tick(r *Replica) activity {
+	h := r.host
+	if !isLone(r) {
+		*s = sparing{}
+		return quiesced
+	}
+	if h.now < s.next {
+		return dozing
+	}
+	if s.next == 0 || s.end.Index < r.leader.serving.LastWrite() {
+		s.end = r.log.end()
+	}
+	s.next = h.now + spareOrderInterval
+	heirs := r.salvage.heirs(h.Roster, r.shard, &r.state.Config, cluster.Someday-1, 1)
+	if len(heirs) == 0 {
+		r.salvage.refused = nil
+		return dozing
+	}
+	h.Roster.Check(heirs[0].ID)
+	h.Out.Control(heirs[0].Contact(), &wire.Fetch{
+		Shard: r.shard, Replica: cluster.Salvaged, Leader: r.ID(), End: s.end, Bytes: r.state.Ledger.Bytes, Skipped: r.state.Config.Skipped,
+		Urgency: wire.Urgency{Safe: spareUrgency}, Sources: []cluster.NodeID{h.self().ID},
+	})
+	return dozing
+}
+
+// spareUrgency is that of a shard which lacks only its fifth voter.
+const spareUrgency = cluster.ReplicationFactor - 1
+
+// OrdersSpare reports whether an order is for a spare copy.
+func OrdersSpare(order *wire.Fetch) bool {
+	return order.Replica == cluster.Salvaged && order.Urgency.Safe >= spareUrgency
+}
+
+// isSpare reports whether a replica is a salvaged copy of a parked shard whose leader answers it, and whose voters all stay.
+func isSpare(r *Replica) bool {
+	c, answered := &r.state.Config, r.election.keptAt
+	return r.ID() == cluster.Salvaged && r.phase == running && c.Parked() && answered != 0 && r.now()-answered <= 2*strayAfter &&
+		!slices.ContainsFunc(c.Members, func(m cluster.Member) bool {
+			return m.Role != cluster.Learner && !m.TieBreaker && !keeps(r.host.Roster.Get(m.Node))
+		})
+}
+
+// SpareBytes returns the bytes in a host's spare copies. A replica without a leader is always awake.
+func SpareBytes(h *Host) (bytes int64) {
+	for _, r := range h.awake {
+		if isSpare(r) {
+			bytes += r.state.Ledger.Bytes
+		}
+	}
+	return bytes
+}
+
+// DropSpares deletes spare copies until some bytes are freed, or none is left.
+func DropSpares(h *Host, bytes int64) {
+	for _, r := range h.awake {
+		if bytes > 0 && isSpare(r) {
+			bytes -= r.state.Ledger.Bytes
+			h.drop(r)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package detsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// leaveOnePool has a wave take every machine but some new ones, which are all of one pool. It returns those.
+func (s *stage) leaveOnePool(count int, capacity int64) []*machine {
+	old := s.running()
+	for range count {
+		facts := s.lead.facts
+		facts.Addr, facts.Pool, facts.Capacity = "", "last", capacity
+		s.addMachine(facts)
+	}
+	s.pass(3 * time.Second)
+	s.takeWithNotice(20*time.Second, old...)
+	s.pass(30 * time.Second)
+	s.seeds.fixed = nil
+	for _, m := range s.running() {
+		s.seeds.fixed = append(s.seeds.fixed, m.facts.Addr)
+	}
+	return s.running()
+}
+
+// Clients write until the shard parks. The first spare copy dies, and then the voter.
+func TestAShardOnOnePoolOutlivesItsVoter(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		s.traffic.resting = false
+		for _, m := range s.leaveOnePool(3, 0) {
+			if r := m.replicas[s.shard]; r != nil && r.replica.ID() == cluster.Salvaged {
+				s.destroy(m)
+			}
+		}
+		s.pass(5 * time.Second)
+		s.destroy(s.leader(s.shard))
+		s.mustRecoverWhole(t)
+	})
+}
+
+// Four machines of one pool hold the shards and their spare copies. Two get a notice, and the others have room only without those.
+func TestSpareCopiesGiveWayToARescue(t *testing.T) {
+	inFleet(t, 1, 7, 1, 12, func(w *world) {
+		w.setup.profile, w.setup.onDemand, w.setup.pools, w.setup.copyTime = scripted, 0, 7, 200*time.Millisecond
+		w.foundAndSettle()
+		w.startTraffic()
+		w.tell(func(s *stage) {
+			s.rest()
+			w.loadBallast()
+			last := s.leaveOnePool(4, shardBytes*25/3)
+			if s.reached[copySalvaged] == 0 {
+				t.Fatal("no spare copy was made")
+			}
+			leads := map[*machine]int{}
+			for _, shard := range w.shards() {
+				leads[s.leader(shard)]++
+			}
+			slices.SortStableFunc(last, func(a, b *machine) int { return leads[b] - leads[a] })
+			s.takeWithNotice(20*time.Second, last[:2]...)
+			s.pass(25 * time.Second)
+			for _, shard := range w.shards() {
+				if s.leader(shard) == nil {
+					t.Errorf("shard %d has lost its voter", shard)
+				}
+			}
+		})
+	})
+}

@@ -1,0 +1,27 @@
+package mutants
+
+import "testing"
+
+// These bugs leave a parked shard with one copy, or let its spare copy cost another shard its last.
+func TestSpareCopyMutants(t *testing.T) {
+	t.Parallel()
+	crowded := simulated("TestSpareCopiesGiveWayToARescue", "has lost its voter")
+	for name, m := range map[string]struct {
+		catcher
+		edit
+	}{
+		"a lone voter makes no spare copy": {simulated("TestAShardOnOnePoolOutlivesItsVoter", "a saved write died"),
+			edit{"core/replica/spare.go", "if !isLone(r) {", "if true {"}},
+		"a spare copy is made again for every entry": {story("salvage_of_a_spare_copy", "7 installs a snapshot"),
+			edit{"core/replica/spare.go", "if s.next == 0 || s.end.Index", "if true || s.end.Index"}},
+		"the planner takes spare copies for used room": {crowded,
+			edit{"core/node/report.go", "n.space.room() + n.space.spares", "n.space.room()"}},
+		"spare copies keep their room": {crowded,
+			edit{"core/node/space.go", "s.spares = replica.SpareBytes(s.host)", "s.spares = 0 * replica.SpareBytes(s.host)"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.catch(t, m.edit)
+		})
+	}
+}
