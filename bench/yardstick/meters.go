@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,10 +27,12 @@ type process struct {
 // usage is what some processes have used. CPU is in microseconds. What cannot be counted is zero.
 type usage struct{ CPU, Calls, Switches, Allocations float64 }
 
-// reading is what a store has used. Packets and Bytes include the clients'.
+// reading is what a store has used. Bytes include the clients', and the counts of packets do not.
 type reading struct {
 	Nodes, Gateways usage
 	Packets, Bytes  float64
+	// Datagrams and Segments are the packets that went by UDP, and those of TCP that carried data.
+	Datagrams, Segments float64
 }
 
 func (u usage) minus(v usage) usage {
@@ -37,7 +40,7 @@ func (u usage) minus(v usage) usage {
 }
 
 func (r reading) minus(q reading) reading {
-	return reading{r.Nodes.minus(q.Nodes), r.Gateways.minus(q.Gateways), r.Packets - q.Packets, r.Bytes - q.Bytes}
+	return reading{r.Nodes.minus(q.Nodes), r.Gateways.minus(q.Gateways), r.Packets - q.Packets, r.Bytes - q.Bytes, r.Datagrams - q.Datagrams, r.Segments - q.Segments}
 }
 
 func (s *store) read() (r reading, err error) {
@@ -45,6 +48,8 @@ func (s *store) read() (r reading, err error) {
 	if _, counts, ok := strings.Cut(string(devices), "lo:"); ok {
 		_, err = fmt.Sscan(counts, &r.Bytes, &r.Packets)
 	}
+	r.Datagrams, r.Segments = netCounter("snmp", "OutDatagrams"), netCounter("netstat", "TCPOrigDataSent")
+	r.leaveOutClients()
 	// The quick readings come first, so that they are nearly of one moment.
 	for _, add := range []func(*process, *usage) error{(*process).addCPU, (*process).addCalls, (*process).addSwitches, (*process).addAllocations} {
 		for _, p := range s.nodes {
@@ -55,6 +60,34 @@ func (s *store) read() (r reading, err error) {
 		}
 	}
 	return r, err
+}
+
+// leaveOutClients subtracts the packets of this process's connections to gateways.
+func (r *reading) leaveOutClients() {
+	entries, _ := os.ReadDir("/proc/self/fd")
+	for _, entry := range entries {
+		fd, _ := strconv.Atoi(entry.Name())
+		peer, _ := unix.Getpeername(fd)
+		if at, ok := peer.(*unix.SockaddrInet4); !ok || at.Port < gatewayPort || at.Port >= httpPort {
+			continue
+		}
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			r.Packets -= float64(info.Segs_in + info.Segs_out)
+			r.Segments -= float64(info.Data_segs_in + info.Data_segs_out)
+		}
+	}
+}
+
+// netCounter reads one from a file that has lines of names, each followed by a line of numbers.
+func netCounter(file, name string) (number float64) {
+	text, _ := os.ReadFile("/proc/self/net/" + file)
+	for pair := range slices.Chunk(strings.Split(string(text), "\n"), 2) {
+		if at := slices.Index(strings.Fields(pair[0]), name); at >= 0 {
+			_, _ = fmt.Sscan(strings.Fields(pair[1])[at], &number)
+			break
+		}
+	}
+	return number
 }
 
 func (p *process) threads() (ids []int) {

@@ -9,8 +9,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -38,7 +41,8 @@ func runSide(o *options, index int) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	s := &store{program: o.programs()[index], dir: dir}
+	words := strings.Split(o.programs()[index], "@")
+	s := &store{program: words[0], env: append(os.Environ(), words[1:]...), dir: dir}
 	defer s.stop()
 	start := s.startSpotkv
 	if o.Floor != "" && index == 0 {
@@ -51,7 +55,7 @@ func runSide(o *options, index int) error {
 	if err != nil {
 		return err
 	}
-	if err := b.Preload(ctx, max(8, o.Gateways), 16); err != nil {
+	if err := b.Preload(ctx, max(8, o.Gateways), 4); err != nil {
 		return err
 	}
 	for _, p := range append(s.nodes, s.gateways...) {
@@ -66,6 +70,9 @@ func runSide(o *options, index int) error {
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if o.Hook != "" {
+			time.AfterFunc(o.Warmup, func() { s.runHook(o.Hook, measure) })
 		}
 		if o.Profiles != "" {
 			name := filepath.Join(o.Profiles, filepath.Base(s.program)+"-"+measure)
@@ -94,6 +101,21 @@ func (s *store) measure(ctx context.Context, b *bench.Bench, load bench.Load) (r
 		reading: readings[1].minus(readings[0]), Operations: run.PerSecond * load.Duration.Seconds(),
 		PerSecond: run.PerSecond, P50: run.All.P50, P99: run.All.P99, Problem: run.Problem,
 	}, nil
+}
+
+func (s *store) runHook(program, measure string) {
+	ids := func(processes []*process) string {
+		var list []string
+		for _, p := range processes {
+			list = append(list, strconv.Itoa(p.PID))
+		}
+		return strings.Join(list, ",")
+	}
+	hook := exec.Command(program, filepath.Base(s.program), measure, ids(s.nodes), ids(s.gateways))
+	hook.Stdout, hook.Stderr = os.Stderr, os.Stderr
+	if err := hook.Run(); err != nil {
+		fmt.Fprintln(os.Stderr, "run the hook:", err)
+	}
 }
 
 func raiseLoopback() error {

@@ -23,11 +23,14 @@ const (
 	// The first port of each kind. A store has its network to itself.
 	nodePort, gatewayPort, httpPort = 9000, 11000, 13000
 	startTimeout                    = 2 * time.Minute
+	// floorDials is how long the floor may take to connect, once it listens.
+	floorDials = 1500 * time.Millisecond
 )
 
 // store is a running cluster.
 type store struct {
 	program, dir    string
+	env             []string
 	nodes, gateways []*process
 	addrs           []string // of the gateways
 	started         []*exec.Cmd
@@ -44,6 +47,7 @@ func (s *store) start(args ...string) (*process, error) {
 	}
 	defer log.Close()
 	cmd := exec.Command(s.program, args...)
+	cmd.Env = s.env
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	if err := cmd.Start(); err != nil {
 		return nil, err
@@ -91,7 +95,7 @@ func (s *store) startSpotkv(ctx context.Context, o *options) error {
 	s.nodes = slices.DeleteFunc(s.nodes, func(p *process) bool { return p.Role == "gateway" })
 	for i := range o.Gateways {
 		addr, http := loopback(gatewayPort+i), loopback(httpPort+i)
-		p, err := s.start("gateway", "--listen", addr, "--http", http, "--seed", s.nodes[0].Addr,
+		p, err := s.start("gateway", fmt.Sprint("--unordered=", o.Unordered), "--listen", addr, "--http", http, "--seed", s.nodes[0].Addr,
 			"--zone", fmt.Sprintf("zone-%c", 'a'+i%zones), "--secret-file", filepath.Join(dir, "cluster.secret"))
 		if err != nil {
 			return err
@@ -126,6 +130,7 @@ func (s *store) startFloor(ctx context.Context, o *options) error {
 		}
 		s.gateways, s.addrs = append(s.gateways, p), append(s.addrs, addr)
 	}
+	defer time.Sleep(floorDials)
 	return s.await(ctx, func(string) bool { return !slices.ContainsFunc(s.addrs, refuses) })
 }
 
