@@ -129,10 +129,7 @@ func (c *Client) do(ctx context.Context, words ...string) (resp.Value, error) {
 	if err != nil {
 		return resp.Value{}, err
 	}
-	if b.manyTags {
-		return c.runAcrossTags(ctx, txn.Request{Commands: []command.Args{args}}, b.write)
-	}
-	return c.run(ctx, &b, args)
+	return c.run(ctx, &b, args, txn.Request{Commands: []command.Args{args}})
 }
 
 // batch checks commands that are to run as one.
@@ -159,9 +156,19 @@ func (c *Client) admit(b *batch, words []string) (command.Args, error) {
 	return args, typed(err)
 }
 
-func (c *Client) run(ctx context.Context, b *batch, args command.Args) (resp.Value, error) {
+// run carries out a request, which is given also as one command for the shard of its tag.
+func (c *Client) run(ctx context.Context, b *batch, args command.Args, r txn.Request) (resp.Value, error) {
+	if b.manyTags {
+		return c.runAcrossTags(ctx, r, b.write)
+	}
 	tag := b.place.Hash()
-	v, err := c.ask(ctx, router.Call{Shard: c.backend.Map().ShardOf(tag), Tag: tag, Write: b.write, Patience: router.Impatient}, c.db.In(args))
+	reply, err := c.call(ctx, router.Call{Shard: c.backend.Map().ShardOf(tag), Tag: tag, Write: b.write, Patience: router.Impatient, Body: command.Body(c.db.In(args))})
+	if err != nil {
+		return resp.Value{}, typed(err)
+	} else if r.Strayed = command.Strayed(reply); r.Strayed {
+		return c.runAcrossTags(ctx, r, b.write)
+	}
+	v, err := command.Reply(reply)
 	return v, typed(err)
 }
 

@@ -53,13 +53,7 @@ func (w *Watch) Commit(ctx context.Context, commands ...[]string) ([]any, error)
 			return nil, typed(command.ErrRequestSize)
 		}
 	}
-	var v resp.Value
-	var err error
-	if b.manyTags {
-		v, err = w.client.runAcrossTags(ctx, request, b.write)
-	} else {
-		v, err = w.client.run(ctx, &b, command.Transaction(w.tokens, encoded))
-	}
+	v, err := w.client.run(ctx, &b, command.Transaction(w.tokens, encoded), request)
 	if err != nil {
 		return nil, err
 	}

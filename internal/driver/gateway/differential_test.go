@@ -78,6 +78,7 @@ var (
 
 		"type ANY", "del ANY", "rename ANY ANY", "pexpireat ANY U", "pexpiretime ANY", "set ANY V", "watch ANY", "multi", "exec", "exec",
 		"eval redis.setresp(3)return{redis.call('zscore',KEYS[1],ARGV[1]),redis.call('zrange',KEYS[1],0,1,'withscores')} 1 Z E",
+		"eval return(redis.pcall('zunionstore',ARGV[1],2,KEYS[1],ARGV[2])) 1 Z Z SET", "eval return(redis.pcall('rename',ARGV[1],ARGV[2])) 0 ANY ANY",
 		"eval redis.setresp(3)return(redis.call('smembers',KEYS[1]).set[ARGV[1]]) 1 SET E",
 		"eval return(redis.call('zscore',KEYS[1],ARGV[1])) 1 Z E", "eval redis.call('select',1)return(redis.call('type',KEYS[1])) 1 ANY",
 	}

@@ -64,6 +64,8 @@ return replies`
 type crossCall struct {
 	check.Transaction
 	wrapping wrapping
+	// undeclared is how many of its last keys a script leaves out of KEYS.
+	undeclared int
 	// token is what its WATCH returned.
 	token   []byte
 	gateway string
@@ -115,6 +117,7 @@ func (c *crossCall) request(g *group) txn.Request {
 			keys = append(keys, key)
 		}
 	}
+	keys = keys[:max(len(keys)-c.undeclared, 0)]
 	r.Commands = []command.Args{argsOf(slices.Concat([]string{"EVAL", runAll, fmt.Sprint(len(keys))}, keys, calls))}
 	return r
 }
@@ -187,6 +190,9 @@ func (w *world) drawCrossCall(g *group, how wrapping) *crossCall {
 	c, reads, commands := callOf(how), pick(w, 0, 0.4, 1), 1
 	if how != alone {
 		commands = 2 + w.rand.IntN(3)
+	}
+	if how == inScript {
+		c.undeclared = int(w.traffic.clock % 4)
 	}
 	for range commands {
 		if w.chance(reads) {

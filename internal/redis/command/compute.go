@@ -44,11 +44,16 @@ type ShardChanges struct {
 
 // ComputeBody returns a read that any shard can answer, since it runs the share's commands on an image alone.
 // Rounds is how often they have found gaps in it. Frugal rules out guesses at the keys that they will come to.
-func (s *Share) ComputeBody(proto resp.Proto, write bool, image []byte, rounds int, frugal bool) []byte {
+// With anyKeys no script strays, which needs cluster.Format6.
+func (s *Share) ComputeBody(proto resp.Proto, write bool, image []byte, rounds int, frugal, anyKeys bool) []byte {
+	name := "_compute"
+	if anyKeys {
+		name = "_run"
+	}
 	if frugal {
 		rounds = ^rounds // which earlier releases take for few
 	}
-	return Append(AppendHeader(nil, proto, Whole), []byte("_compute"), strconv.AppendBool(nil, write), image, s.commands, strconv.AppendInt(nil, int64(rounds), 10))
+	return Append(AppendHeader(nil, proto, Whole), []byte(name), strconv.AppendBool(nil, write), image, s.commands, strconv.AppendInt(nil, int64(rounds), 10))
 }
 
 // Computed reads the reply to a ComputeBody. An error reply is a resp.Error.
@@ -90,6 +95,7 @@ func compute(x *request, args Args) error {
 	if err != nil || !counted || x.sharing != nil {
 		return errMalformed
 	}
+	m.anyKeys = Is(args[0], "_run")
 	if m.frugal = rounds < 0; m.frugal {
 		rounds = ^rounds
 	}

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
@@ -73,6 +74,7 @@ type request struct {
 	instant   eval.Micros
 	scripts   scripting.Engine // made on first use
 	newEngine func() scripting.Engine
+	tether    tether
 	// sharing is nil outside a transaction across shards.
 	sharing *sharing
 
@@ -151,6 +153,9 @@ func (x *request) runBody(body []byte) (err error) {
 
 // stopsPrefix reports whether a Prefix body ends here. It takes back a command that went too far.
 func (x *request) stopsPrefix(before mark) bool {
+	if before.out == 0 && errors.Is(x.refused, errStrayed) {
+		return false // which fails the body
+	}
 	if len(x.out) > PrefixReplyBytes || x.overLimit() != nil {
 		x.undo(before)
 		return true

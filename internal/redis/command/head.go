@@ -151,6 +151,9 @@ func (x *request) loadRow(c class, name []byte) (head, error) {
 func (x *request) loadHead(h head) (head, error) {
 	err := x.exceeded()
 	if err == nil {
+		err = x.tether.check(x, h.hash)
+	}
+	if err == nil {
 		err = x.read(&h)
 	}
 	return h, err

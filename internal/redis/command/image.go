@@ -21,6 +21,7 @@ const (
 	imageShard = iota + 1 // first hash, stamp, time, start of lifetimes, a reading of its Clock, a seed of two numbers
 	imageSpan             // from, to: the image has every row of that span
 	imageRow              // key, value
+	imageFound            // the shards that follow were not declared
 )
 
 // imageRowOverhead is about the most that a row takes in an image beyond its key and value.
@@ -47,6 +48,8 @@ type image struct {
 	noted  map[string]bool
 	// frugal means that only the keys that commands have come to are fetched.
 	frugal bool
+	// anyKeys means that scripts may use any tag.
+	anyKeys bool
 	// used has the rows of collections that commands have looked up, other than on a guess.
 	used map[string]bool
 	// added has the bytes that each change has added, since each shard counts its own.
@@ -75,7 +78,7 @@ type shardState struct {
 func decodeImage(b []byte, format cluster.Format) (*image, error) {
 	m := &image{rows: rows.NewLayer(), noted: map[string]bool{}, used: map[string]bool{}}
 	var spans []rows.Span
-	asked := map[uint64]bool{}
+	asked, found := map[uint64]bool{}, false
 	r := codec.NewReader(b)
 	for r.More() {
 		switch r.Uint() {
@@ -87,10 +90,12 @@ func decodeImage(b []byte, format cluster.Format) (*image, error) {
 			if len(m.shards) == 0 {
 				m.lead = s.lead
 			}
-			if instant, seed := eval.Micros(r.Uint()), [2]uint64{r.Uint(), r.Uint()}; !asked[s.first] && s.lead == m.lead {
+			if instant, seed := eval.Micros(r.Uint()), [2]uint64{r.Uint(), r.Uint()}; !found && !asked[s.first] && s.lead == m.lead {
 				m.instant, m.seed, asked[s.first] = max(m.instant, instant), seed, true
 			}
 			m.shards = append(m.shards, s)
+		case imageFound:
+			found = true
 		case imageSpan:
 			spans = append(spans, rows.Span{Lo: r.Bytes(), Hi: r.Bytes()})
 		case imageRow:
@@ -109,6 +114,9 @@ func decodeImage(b []byte, format cluster.Format) (*image, error) {
 	return m, nil
 }
 
+// EndDeclared marks the end of an image's declared keys. No shard that is added later changes TIME or a random choice.
+func EndDeclared(image []byte) []byte { return append(image, imageFound) }
+
 // CompactImage returns an image that means the same, without the rows that it has twice. A malformed one stays as it is.
 func CompactImage(b []byte) []byte {
 	out, seen := make([]byte, 0, len(b)), map[string][]byte{}
@@ -118,6 +126,8 @@ func CompactImage(b []byte) []byte {
 		switch r.Uint() {
 		case imageShard:
 			out = codec.AppendUints(out, imageShard, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint())
+		case imageFound:
+			out = append(out, imageFound)
 		case imageSpan:
 			spans = append(spans, rows.Span{Lo: r.Bytes(), Hi: r.Bytes()})
 		case imageRow:

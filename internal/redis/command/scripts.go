@@ -1,11 +1,9 @@
 package command
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha1"
 	"errors"
-	"slices"
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -78,18 +76,21 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		if err != nil {
 			return err
 		}
-		declared := tagsOf(keys)
 		x.work += len(args[1]) / sourceBytesPerWork
 		if err := x.exceeded(); err != nil {
 			return err
 		}
 		x.instant = 0 // each script of a transaction has its own
+		if m := x.image(); m == nil || !m.anyKeys {
+			x.tether.tie(keys)
+			defer func() { x.tether.on = false }()
+		}
 		start, proto, loop := len(x.out), x.proto, keyLoop{declared: keys}
 		reply, steps, err := x.engine().Run(scripting.Run{
 			Source: args[1], Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
 			Call: func(call scripting.Command) []byte {
 				x.out, x.proto = x.out[:start], call.Proto
-				spec, err := findForScript(call.Args, declared, !call.NoWrites)
+				spec, err := findForScript(call.Args, !call.NoWrites)
 				if err = cmp.Or(err, x.exceeded()); err != nil {
 					return resp.AppendError(nil, err)
 				}
@@ -112,31 +113,8 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 	}
 }
 
-// tags is a sorted set of hash tags.
-type tags [][]byte
-
-func tagsOf(keys Args) tags {
-	all := make(tags, len(keys))
-	for i, key := range keys {
-		all[i] = cluster.Tag(key)
-	}
-	slices.SortFunc(all, bytes.Compare)
-	return slices.CompactFunc(all, bytes.Equal)
-}
-
-// cover reports whether all of a command's keys have one of the tags.
-func (t tags) cover(spec *Spec, args Args) bool {
-	keys, step := spec.KeysIn(args)
-	for i := 0; i < len(keys); i += step {
-		if _, found := slices.BinarySearchFunc(t, cluster.Tag(keys[i]), bytes.Compare); !found {
-			return false
-		}
-	}
-	return len(t) > 0
-}
-
-// findForScript is Find, for a script whose declared keys have some tags.
-func findForScript(args Args, declared tags, mayWrite bool) (*Spec, error) {
+// findForScript is Find, for a script.
+func findForScript(args Args, mayWrite bool) (*Spec, error) {
 	spec, err := Find(args)
 	switch {
 	case spec == nil:
@@ -149,8 +127,6 @@ func findForScript(args Args, declared tags, mayWrite bool) (*Spec, error) {
 		return nil, Errorf("This command is not allowed from script")
 	case spec.Has(Write) && !mayWrite:
 		return nil, Errorf("Write commands are not allowed from read-only scripts.")
-	case spec.Keys.First > 0 && !declared.cover(spec, args):
-		return nil, resp.Error("CROSSSLOT A script may use only keys that share a hash tag with those in KEYS")
 	}
 	return spec, nil
 }

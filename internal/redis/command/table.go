@@ -257,6 +257,7 @@ func table() []group {
 			def("_fetch", 3, internal, none, fetchKeys, "", ""),
 			def("_page", 3, internal, none, pageRows, "", ""),
 			def("_compute", 5, internal, none, compute, "", ""),
+			def("_run", 5, internal, none, compute, "", ""),
 			def("_stage", 3, internal|Write, none, stageChanges, "", ""),
 			def("_apply", 2, internal|Write, none, applyChanges, "", ""),
 		}},

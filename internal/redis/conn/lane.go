@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 // runOps and runBytes bound the commands that travel in one call.
@@ -34,6 +35,8 @@ type lane struct {
 	scheduled bool
 	sentAt    time.Duration
 	ticket    router.Ticket
+	// stream, if not nil, has its first command in place of a call.
+	stream *txn.Stream
 	// done is the Done of its calls. It posts finish, which takes in the result.
 	done   func(router.Result)
 	result router.Result
@@ -125,6 +128,8 @@ func (p *pipeline) takeCalls(calls []router.Call, onlyFirst bool) []router.Call 
 			p.startBatch(batched)
 		case first.job != nil:
 			p.startJob(first)
+		case first.strayed:
+			p.startStrayed(l)
 		default:
 			body := l.takeRun(most, next && (first.large || p.shared.finishes(lightBytes)))
 			l.hash, l.sentAt = first.hash, p.now
@@ -189,12 +194,15 @@ func (l *lane) takeRun(most int, whole bool) []byte {
 // finish takes in the result of a lane's call.
 func (p *pipeline) finish(l *lane, result router.Result) {
 	p.shared.calls.Add(-1)
+	l.stream = nil
 	switch size := len(result.Body); {
 	case result.Err != nil && p.withholds(l, result.Err):
 		return
 	case result.Err != nil:
 		p.noteFailure(l)
 		p.fail(l, result.Err)
+	case command.Strayed(result.Body):
+		l.ops[0].strayed, l.ops[0].others = true, []uint64{l.hash}
 	case !p.shared.pressed():
 		p.distribute(l, result.Body)
 	case size == 0 && !p.shared.finishes(lightBytes), size > opBytes && !l.write && !p.shared.finishes(p.held+size):

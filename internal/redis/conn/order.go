@@ -71,8 +71,7 @@ func (p *pipeline) startBatch(n int) {
 		if size += len(o.body); len(requests) > 0 && size > batchBytes {
 			break
 		}
-		u := command.Unpack(o.body)
-		requests = append(requests, txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Waited: p.waited(o)})
+		requests = append(requests, p.requestOf(o))
 		l.write = l.write || o.write
 	}
 	for i := range requests {
@@ -85,6 +84,11 @@ func (p *pipeline) startBatch(n int) {
 	p.inFlight++
 	p.shared.calls.Add(int64(l.sent))
 	p.stream.Run(requests, func(results []txn.Result) { p.host.Post(func() { p.finishBatch(results) }) })
+}
+
+func (p *pipeline) requestOf(o *op) txn.Request {
+	u := command.Unpack(o.body)
+	return txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Strayed: o.strayed, Waited: p.waited(o)}
 }
 
 // finishBatch takes in the results of the first commands of a batch.

@@ -56,6 +56,8 @@ type op struct {
 	command uint16
 	// large means that the reply is too big to fetch before its turn.
 	large bool
+	// strayed means that its script has come to a tag that it has not declared.
+	strayed bool
 	// echo, on a GET, is the value that the SET just before it in the same call stores.
 	echo  []byte
 	reply []byte // nil until answered
@@ -352,7 +354,9 @@ func (p *pipeline) hangUp() {
 	p.giveUpCalls(p.over)
 	for l := range p.allLanes {
 		if l.sent > 0 && (l.write || p.over) {
-			p.shared.Backend.GiveUp(&l.ticket)
+			if p.shared.Backend.GiveUp(&l.ticket); l.stream != nil {
+				l.stream.GiveUp()
+			}
 		}
 		p.dropRefused(l)
 	}

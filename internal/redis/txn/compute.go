@@ -109,10 +109,13 @@ func (a *attempt) compute(rounds int) {
 	if len(a.image) > command.MaxComputedBytes/2 { // the home must know how much room is left
 		a.image = command.CompactImage(a.image)
 	}
+	if !a.computing && a.items[0].strayed {
+		a.image = command.EndDeclared(a.image)
+	}
 	a.computing = true
 	var c command.Computed
 	home := a.plan.parts[0]
-	q := a.read(home, a.plan.all.ComputeBody(a.items[0].Proto, a.write, a.image, rounds, a.frugal), func(reply []byte) {
+	q := a.read(home, a.plan.all.ComputeBody(a.items[0].Proto, a.write, a.image, rounds, a.frugal, a.items[0].strayed), func(reply []byte) {
 		var err error
 		if c, err = a.plan.all.Computed(reply); err != nil {
 			if _, isReply := errors.AsType[resp.Error](err); !isReply {
@@ -171,9 +174,15 @@ func bytesOf(gaps []command.Gap) (n int) {
 	return n
 }
 
-// fill returns the calls that fill gaps in the image. A script's keys share their tags with those that it has declared, so each has a part.
+// fill returns the calls that fill gaps in the image. A key that was not declared may add a part.
 func (a *attempt) fill(gaps []command.Gap) (asks []ask) {
 	owners := a.stream.c.backend.Map()
+	for i := range gaps {
+		if gaps[i].IsKey() {
+			a.plan.partOf(owners, gaps[i].Hash())
+		}
+	}
+	a.visits = append(a.visits, make([]visit, len(a.plan.parts)-len(a.visits))...)
 	keys, pages := make([][][]byte, len(a.visits)), make([]*command.Page, len(a.visits))
 	prefixes := make([][]byte, len(a.visits))
 	for i := range gaps {

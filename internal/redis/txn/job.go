@@ -95,6 +95,9 @@ func (j *job) callShard(whole bool) {
 			switch {
 			case r.Err != nil:
 				j.refused(shard, r.Err)
+			case command.Strayed(r.Body):
+				j.items = j.items[:1]
+				j.declined(r.Body)
 			case whole:
 				j.items[0].answer(r.Body)
 				j.succeed()

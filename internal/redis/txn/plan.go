@@ -20,6 +20,8 @@ type item struct {
 	write  bool
 	// computed means that one of its commands needs keys of several shards together.
 	computed bool
+	// strayed means that it is computed, and that its scripts may use any key.
+	strayed bool
 	// token is that of a whole transaction, which is then computed as one command, with its watches.
 	token []byte
 
@@ -66,7 +68,7 @@ func (t *tagSet) only() uint64 {
 }
 
 func newItem(owners cluster.Map, r *Request) *item {
-	it := &item{Request: r, size: len(r.Watches), commands: make([]placed, len(r.Commands))}
+	it := &item{Request: r, size: len(r.Watches), commands: make([]placed, len(r.Commands)), computed: r.Strayed, strayed: r.Strayed}
 	shardOf := func(key []byte) cluster.ShardID {
 		hash := cluster.Hash(key)
 		it.tags.add(hash)
@@ -110,7 +112,7 @@ func newItem(owners cluster.Map, r *Request) *item {
 	return it
 }
 
-func (it *item) spans() bool { return len(it.shards) > 1 }
+func (it *item) spans() bool { return len(it.shards) > 1 || it.strayed }
 
 // alone reports whether the request cannot be part of a batch: it may fail as a whole, or does not run where its keys are.
 func (it *item) alone() bool { return len(it.Watches) > 0 || it.computed }
@@ -197,6 +199,9 @@ func newPlan(owners cluster.Map, items []*item) *plan {
 		if it.token != nil {
 			p.all.Add(0, it.whole())
 		}
+	}
+	if len(p.parts) == 0 {
+		p.partOf(owners, cluster.Hash(nil))
 	}
 	return p
 }

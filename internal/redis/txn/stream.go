@@ -10,6 +10,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -256,6 +257,10 @@ func (j *job) declined(reply []byte) {
 		j.fail(errLeft)
 	case len(j.items) > 1:
 		j.breakUp(len(j.items)/4, math.MaxInt64)
+	case command.Strayed(reply):
+		it := j.items[0]
+		it.computed, it.strayed, j.run.items = true, true, j.run.items[:slices.Index(j.run.items, it)+1]
+		s.start(j.run)
 	default:
 		j.items[0].answer(reply)
 		s.finish(j.run)

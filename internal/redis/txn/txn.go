@@ -59,6 +59,8 @@ type Request struct {
 	Exec bool
 	// Watches are tokens from command.Watch, joined.
 	Watches []byte
+	// Strayed means that its script is known to use tags that it has not declared: see command.Strayed.
+	Strayed bool
 	// Waited is how long it had been queued when Run was called.
 	Waited time.Duration
 	// Within, unless zero, is what it has left of its hold.
