@@ -19,7 +19,7 @@ func allStories() []func(*stage) {
 		(*stage).rollBackBesideStaleWitness, (*stage).rollBackAfterSecondParking, (*stage).salvageInAPartition,
 		(*stage).carryLargeValue, (*stage).cutAtRandom, (*stage).fillDisks, (*stage).churnAtRandom, (*stage).slowLeader, (*stage).slowEverywhere,
 		(*stage).expireUnderOverload, (*stage).wakeToALifetime, (*stage).slewLeaderClock, (*stage).cutOffFastVoters, (*stage).leapLeaderCounter,
-		(*stage).promoteLaggard, (*stage).loseVoterAndStandby, (*stage).stopGatewayHoldingLocks, (*stage).backUpAmidTransfers, (*stage).upsetTransactions, (*stage).crowdOneGateway,
+		(*stage).promoteLaggard, (*stage).loseVoterAndStandby, (*stage).stopGatewayHoldingLocks, (*stage).backUpAmidTransfers, (*stage).upsetTransactions, (*stage).crowdOneGateway, (*stage).countTogether,
 	}, voiceStories()...)
 }
 

@@ -130,3 +130,11 @@ func TestNoLockOutlastsParking(t *testing.T) {
 		w.stopFaults()
 	})
 }
+
+func TestOneOrderExplainsAllCounts(t *testing.T) {
+	acrossShards(t, 100, func(_ *testing.T, w *world) {
+		for range 3 {
+			w.tell((*stage).countTogether)
+		}
+	})
+}
