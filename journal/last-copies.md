@@ -17,7 +17,7 @@ A doomed machine hands each replica that no leader will move to machines that ou
 | Question | Chosen | Otherwise |
 |---|---|---|
 | What is the copy? | A blank replica with the id `Salvaged`, which every configuration counts as removed. The rules for removed replicas then keep it, show it to `recover` and delete it | A store of its own would have needed all three again |
-| When? | When no majority answers, it has heard no leader for 2 s, or [its leader hears no machine that stays](bugs/leader-cannot-reach-the-last-machine.md) | The prototype had only the first. A majority of doubtful voters answers, and elects nobody |
+| When? | When no majority answers, it has heard no leader for 2 s, or [its leader leaves a machine with room unused](bugs/leader-cannot-reach-the-last-machine.md) | The prototype had only the first. A majority of doubtful voters answers, and elects nobody |
 | The unapplied tail | It goes inside the state, and is stored with the rows in one step | The prototype had none. A follower often has not heard that the last saved write has committed: with the tail left out, `TestTheLastCopiesAreSalvaged` loses it. Applying it at the source would make a snapshot of entries that may never commit |
 | To whom? | The latest deadline. Then a learner, which has a copy or one on its way, then any other machine, and a voter last. Hints count for nothing | The prototype took only machines without any notice, and never tried a second one |
 | If only voters are left? | One whose log is shorter takes the copy and keeps its id, term and vote | Making it blank is plainly safe, but in a shutdown it would cost shards their majority. Leaving it alone loses a saved write that it lacks |

@@ -8,7 +8,7 @@
 So a shard moved only if the fifth voter led it. In the simulation, a shard under another leader kept its first configuration to the end, and a shard under the fifth was copied and parked.
 A follower [salvaged](../last-copies.md) only a shard without a leader.
 
-**Fix.** A machine that hears only doomed ones says in its record when the last of those ends. A doomed follower that hears a later one is a *carrier* for the last 30 s of its notice (`replica/carrier.go`).
+**First fix,** since replaced. A machine that hears only doomed ones says in its record when the last of those ends. A doomed follower that hears a later one is a *carrier* for the last 30 s of its notice (`replica/carrier.go`).
 The leader takes no writes, and the carrier salvages the shard to machines that the leader cannot reach. No planner has a part in it. The log stands still, and the leader cannot have the copy deleted, so it is sent once.
 A leader that hears any machine without a notice does as before, so no heavy wave changes, nor one in which it hears a voter that stays.
 
@@ -21,8 +21,18 @@ A leader that hears any machine without a notice does as before, so no heavy wav
 | Stopping writes while the carrier answers | The check held 3 runs of 3. But where the carrier went 10 s before the others, writes went on and died, in 3 seeds of 3 |
 | Stopping them while it is a member | 1 seed of 3, in which it was replaced by another doomed machine. So the stop is the machine's, and outlasts the carrier |
 
-**Cost.** Such a leader refuses writes as busy from then until it hears a machine that stays, or ends. The shard needs `recover --accept-data-loss`.
+**It still lost shards.** Reading the code showed two ways, and the simulation then did. A leader that heard a full machine got no carrier (3 seeds of 3).
+A copy of 22 to 90 s, with two minutes' notice, began too late (2 of 3). The cause was one: the follower guessed from the leader's record why no copy was made.
 
-**Left.** A leader that hears a machine which stays, but has no room, gets no carrier. A shard that takes more than about 27 s to copy is too late.
+**Fix.** Nobody asks why. While a shard's majority and its leader are doomed, each doomed replica *offers* a salvage (`replica/carrier.go`). The receiver decides (`node/offers.go`).
+It takes an offer that has stood for 2 s in which no leader ordered a last copy from it. In a heavy wave every machine with room has such orders, so offers take no link or room from the planner's rescues.
+Its request for the copy makes the shard *carried*. The members tell each other, any leader among them stops writes, and the copy opens a second later. The record's `Reach` and the 30 s are gone.
 
-**Test.** `TestTheLastCopiesLeaveByAnyVoterThatCanSendThem`, three planted bugs, and `test/faults/leader_cannot_reach_the_last_machine.py`.
+| Attempt | Result |
+|---|---|
+| Offering to every member that stays, which ignores it while it hears its leader | The offers filled the one survivor's link, and all 300 shards of `TestEveryShardParksInTime` lost their majority. Now a voter gets one only after it has asked for a leader |
+| Offering the whole log each time | An entry that only moved the time had the shard copied again, in 6 runs of 9. Now the leader says where its last write is |
+
+**Cost.** A carried shard refuses writes as busy until a member that stays has caught up. If none does, it needs `recover --accept-data-loss`. A copy starts about 3 to 4 s after the notice.
+
+**Test.** The four tests in `detsim/carrier_test.go`, `TestAnOfferIsTakenOnlyWhileNoLeaderUsesTheMachine`, planted bugs, and `test/faults/leader_cannot_reach_the_last_machine.py`.

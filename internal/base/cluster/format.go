@@ -14,7 +14,7 @@ const Format5 Format = 5
 // Format6 is the first format that release ce999f9 does not read. Every new kind of entry, row, status and
 // request field waits behind this one gate. It adds:
 //   - the command ONCE, and the rows that record its tokens
-//   - salvaged copies: their id, their orders, the tail of the log in their state, and the Reach of a machine
+//   - salvaged copies: their id, their orders and offers, the tail of the log in their state, and the message Carried
 //   - a date that differs from the running time, and the anchor of a node's clock in its identity
 const Format6 Format = 6
 

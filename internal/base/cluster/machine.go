@@ -32,8 +32,6 @@ type Machine struct {
 
 	// Deadline is when the cloud takes the machine, in running time. It is zero until that is near enough to empty the machine.
 	Deadline Millis `json:"deadline,omitempty"`
-	// Reach is zero, unless every machine that it hears is doomed. Then it is the last of their deadlines. It needs Format6.
-	Reach Millis `json:"-" cbor:"reach,omitempty"`
 	// AtRisk is a hint from the cloud, or a distant notice: it leads nothing, and takes only the repairs that others cannot.
 	AtRisk bool `json:"at_risk,omitempty"`
 	// Draining means that an operator wants the machine emptied.

@@ -192,6 +192,8 @@ type Fetch struct {
 	Skipped cluster.IDRanges `cbor:",omitempty"`
 	// End is that of the log which is to be salvaged.
 	End LogEnd `cbor:",omitzero"`
+	// Led makes a salvage a mere offer, since the shard has a leader that may yet move it.
+	Led bool `cbor:",omitempty"`
 }
 
 // LogEnd names the last entry of a log.

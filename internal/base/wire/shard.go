@@ -44,6 +44,8 @@ const (
 	// Two kinds are no longer used.
 	_
 	_
+	// Carried says that the shard is being salvaged, and is to take no more writes. It needs Format6.
+	Carried
 
 	// Add kinds above this line. A build drops those from here on unread.
 	unknownShardKind

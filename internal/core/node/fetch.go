@@ -41,6 +41,7 @@ type fetches struct {
 	*site
 	space  *space
 	pacing pacing
+	offers offers
 
 	queue []*fetch
 	next  time.Duration
@@ -68,6 +69,7 @@ func (f *fetch) class() wire.Class { return wire.ClassOf(f.Urgency, len(f.Source
 
 // onFetch queues a snapshot, or brings its order up to date.
 func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
+	q.offers.note(order, q.now.Mono)
 	if i := slices.IndexFunc(q.queue, func(f *fetch) bool { return f.Shard == order.Shard }); i >= 0 {
 		switch f := q.queue[i]; {
 		case replica.OrdersSpare(order) && f.rounds >= zoneOnlyRounds:
@@ -93,8 +95,10 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 	}
 	switch wanted := q.host.Wants(order); {
 	case wanted && replica.OrdersSpare(order) && len(q.queue) >= maxQueuedForSpare:
-	case wanted && (q.host.Replica(order.Shard) != nil || q.hasRoomFor(order)):
-		q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: q.now.Mono}), 0
+	case wanted && !q.offers.refuses(order, q.now.Mono) && (q.host.Replica(order.Shard) != nil || q.hasRoomFor(order)):
+		if !q.offers.putsOff(order, q.now.Mono) {
+			q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: q.now.Mono}), 0
+		}
 	case wanted || (order.Replica == cluster.Salvaged && !replica.Covers(q.host, order)):
 		q.refuse(leader, order)
 	}

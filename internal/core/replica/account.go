@@ -26,7 +26,7 @@ func (a *account) serves() wire.Service {
 	switch c := a.l.config(); {
 	case !c.Quorum(able) || a.l.saved < a.l.first:
 		return wire.ServesNothing
-	case c.Saves(able) && !hasCarrier(a.r.host): // or a planner would have the salvaged copies dropped
+	case c.Saves(able) && !carried(a.l): // or a planner would have the salvaged copies dropped
 		return wire.ServesWrites
 	case a.l.saved >= a.l.serving.LastWrite():
 		return wire.ServesReads

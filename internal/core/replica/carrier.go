@@ -1,56 +1,122 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/core/roster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// A leader can move its shard only to a machine that it hears. So a machine that hears none but doomed ones says in its
-// record when the last of those ends. A doomed follower that hears a later one is the shard's carrier for the last
-// leadTime of its notice: the leader takes no writes, and the carrier salvages the shard to where the leader cannot reach.
-// Both go by the same two records. The log stands still, so it is copied once, and has every acknowledged write.
+// A leader may be unable to move its shard, for reasons that nobody else can see. So every doomed replica of a shard that
+// could end with its leader offers a salvage, and a machine takes that only if no leader is using it (node/offers.go).
+// The shard is then carried: its members tell each other, and whichever leads takes no writes until one that stays has
+// caught up. The log stands still, so it is copied once, and has every acknowledged write.
 
-// announceReach keeps this machine's Reach current.
-func announceReach(h *Host) {
-	var last cluster.Millis
-	if h.self().Doomed() && h.Format >= cluster.Format6 {
-		for _, p := range h.Roster.Peers() {
-			if !p.Silent() {
-				last = max(last, p.Horizon())
+// carriage is what a replica knows of its shard being carried.
+type carriage struct {
+	// since is when it found that out, or zero. That outlasts the member that sent the copy, or later writes would die.
+	since time.Duration
+	// copied is where the log ended when this member sent it, and written the last entry with a write, as the leader says.
+	copied  wire.LogEnd
+	written uint64
+	// leaderless has until when each member that has asked for a leader is taken to have none.
+	leaderless map[cluster.NodeID]time.Duration
+}
+
+// imperilled reports whether a replica is doomed, and its shard can save writes on doomed machines alone.
+func imperilled(r *Replica) bool {
+	h, c := r.host, &r.state.Config
+	if !h.self().Doomed() || h.Format < cluster.Format6 || c.Member(r.ID()) == nil {
+		return false
+	}
+	doomed := func(node cluster.NodeID) bool { return h.deadline(h.Roster.Get(node)) != noDeadline }
+	return c.Quorum(c.Select(func(m *cluster.Member) bool { return doomed(m.Node) })) && (r.liveLeader() == 0 || doomed(r.liveLeader()))
+}
+
+// needless returns the machines that a shard with a leader is not offered to: those that outlast its members by moments
+// at most. A member is offered it if it has asked for a leader, or outlasts the voters and may have no replica to ask with.
+func (c *carriage) needless(r *Replica, refused []cluster.NodeID) (nodes []cluster.NodeID) {
+	var members, voters cluster.Millis
+	for _, m := range r.state.Config.Members {
+		if p := r.host.Roster.Get(m.Node); !p.Silent() && !slices.Contains(refused, p.ID) {
+			if members = max(members, p.Horizon()); m.Role != cluster.Learner {
+				voters = max(voters, p.Horizon())
 			}
 		}
 	}
-	if last >= cluster.Someday {
-		last = 0
+	for _, p := range r.host.Roster.Peers() {
+		last := members
+		if r.state.Config.On(p.ID) != nil {
+			last = voters
+		}
+		if p.Horizon().Add(-parkAhead) <= last && r.now() >= c.leaderless[p.ID] {
+			nodes = append(nodes, p.ID)
+		}
 	}
-	if h.self().Reach == 0 {
-		h.confinedAt = h.now
-	}
-	if last != h.self().Reach {
-		h.Roster.Announce(func(m *cluster.Machine) { m.Reach = last })
+	return nodes
+}
+
+// hear takes in any message from a member.
+func (c *carriage) hear(r *Replica, m *wire.ShardMessage) {
+	if m.Kind == wire.Carried {
+		c.written = max(c.written, m.Index)
+		c.begin(r)
+	} else if (m.Kind == wire.PreVote || m.Kind == wire.AskLeader) && r.leader == nil && imperilled(r) {
+		if c.leaderless == nil {
+			c.leaderless = map[cluster.NodeID]time.Duration{}
+		}
+		c.leaderless[r.nodeOf(m.From)] = r.now() + 2*strayAfter
 	}
 }
 
-// outOfReach returns the horizon beyond which a leader's machine hears none. One that is taken moments later is no gain.
-func outOfReach(leader *roster.Peer) cluster.Millis { return leader.Reach.Add(parkAhead) }
-
-// carries reports whether a follower's machine is the carrier for a leader's.
-func carries(h *Host, follower, leader *roster.Peer) bool {
-	return leader != nil && leader.Reach != 0 && cmp.Or(follower.Reach, cluster.Never) > outOfReach(leader) && h.takenWithin(follower, leadTime)
+// followsLeader reports whether a replica needs no offered copy, since its own leader can bring it up to date.
+func followsLeader(r *Replica, order *wire.Fetch) bool {
+	return order.Led && r.liveLeader() != 0 && r.state.Config.Member(r.ID()) != nil
 }
 
-// isCarrier reports whether a replica is one.
-func isCarrier(r *Replica) bool {
-	return r.leader == nil && carries(r.host, r.host.self(), r.host.Roster.Get(r.liveLeader()))
+// spread tells the other members, for as long as the peril lasts.
+func (c *carriage) spread(r *Replica) {
+	if c.since == 0 || !imperilled(r) {
+		c.since = 0
+		return
+	}
+	if r.leader != nil {
+		c.written = r.leader.serving.LastWrite()
+	}
+	for _, m := range r.state.Config.Members {
+		if m.ID != r.ID() {
+			r.send(&wire.ShardMessage{Kind: wire.Carried, To: m.ID, Term: r.Term(), Index: c.written})
+		}
+	}
 }
 
-// hasCarrier reports whether this machine's leaders must leave their logs as they are. That outlasts the carrier and its
-// membership, or later writes would die. But the record of one that went before this machine was confined says nothing.
-func hasCarrier(h *Host) bool {
-	return h.self().Reach != 0 && slices.ContainsFunc(h.Roster.Peers(), func(p *roster.Peer) bool {
-		return carries(h, p, h.self()) && (!p.Silent() || p.SilentSince > h.confinedAt+strayAfter)
-	})
+// begin takes in that a machine has asked this member or another for a copy.
+func (c *carriage) begin(r *Replica) {
+	if c.since == 0 {
+		c.since = r.now()
+		c.spread(r)
+	}
+}
+
+// opens is begin for the member that was asked. It reports whether the writes that were under way have had time to arrive.
+func (c *carriage) opens(r *Replica) bool {
+	if c.begin(r); c.since != 0 && r.now()-c.since < heirGap && (!abandoned(r) || r.liveLeader() != 0) {
+		return false
+	}
+	c.copied = c.end(r, true)
+	return true
+}
+
+// end returns how much of the log a salvaged copy needs. Under a leader, entries that only move the time are not worth another.
+func (c *carriage) end(r *Replica, led bool) wire.LogEnd {
+	if led && c.since != 0 && c.copied.Term == r.Term() && c.copied.Index >= c.written {
+		return c.copied
+	}
+	return r.log.end()
+}
+
+// carried reports whether a leader must leave its log as it is, and the salvaged copies where they are.
+func carried(l *leader) bool {
+	return l.r.carriage.since != 0 && !slices.ContainsFunc(l.followers, func(f follower) bool { return l.caughtUp(&f) && !f.peer.Doomed() })
 }

@@ -83,6 +83,9 @@ func (h *Host) OpenSnapshot(q *wire.SnapshotRequest) (Snapshot, error) {
 	if r != nil && r.Transactions() != nil && q.Class == wire.Backup && q.Cut == 0 {
 		return Snapshot{}, errors.New("a backup or export by this older program could tear a transaction: use the release that the nodes run")
 	}
+	if r != nil && q.Tail && !r.carriage.opens(r) {
+		return Snapshot{}, errors.New("the shard's leader may still be saving writes")
+	}
 	s, err := h.Snapshot(q.Shard, q.MinIndex)
 	if err != nil {
 		return s, err

@@ -125,7 +125,7 @@ func (q *queue) hasTime(w serve.Load) bool {
 	if q.l.members(func(f *follower) bool { return q.r.host.deadline(f.peer) != noDeadline }) == 0 {
 		return true
 	}
-	if outrunsSurvivors(q.l) || hasCarrier(q.r.host) {
+	if outrunsSurvivors(q.l) || carried(q.l) {
 		return false
 	}
 	h, deadline := q.r.host, q.actsBy()

@@ -11,7 +11,7 @@ import (
 
 // removalNotice tells a former member that it has been removed, and whether to keep its rows.
 func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
-	spare := r.leader != nil && r.state.Config.Saves(r.leader.members((*follower).able))
+	spare := r.leader != nil && r.state.Config.Saves(r.leader.members((*follower).able)) && !carried(r.leader)
 	notice := &wire.ShardMessage{Kind: wire.Removed, Shard: r.shard, From: r.ID(), To: to, Reject: !spare}
 	if r.leader != nil {
 		notice.Term = r.Term()

@@ -42,21 +42,24 @@ func (s *salvage) tick(r *Replica) {
 	if h.now < s.next {
 		return
 	}
-	carrier := isCarrier(r)
-	if !h.self().Doomed() || h.Format < cluster.Format6 || (!carrier && !abandoned(r)) || r.Unreadable() {
+	r.carriage.spread(r)
+	led := !h.self().Doomed() || !abandoned(r)
+	if (led && !imperilled(r)) || h.Format < cluster.Format6 {
 		*s = salvage{}
 		return
 	}
 	if s.since, s.next = cmp.Or(s.since, h.now), h.now+move.OrderInterval; s.pending {
 		s.homeless = 0
 	}
-	beyond := h.self().Deadline
-	if carrier {
-		if beyond = outOfReach(h.Roster.Get(r.liveLeader())); h.now-s.since < heirGap {
-			return // the leader may be about to hear of a new machine, and has writes to finish
-		}
+	if r.Unreadable() {
+		*s = salvage{next: s.next}
+		return
 	}
-	heirs := s.heirs(h.Roster, r.shard, c, beyond, min(1+int((h.now-s.since)/heirGap), cluster.SavePools))
+	choice := *s
+	if led {
+		choice.refused = append(r.carriage.needless(r, s.refused), s.refused...)
+	}
+	heirs := choice.heirs(h.Roster, r.shard, c, h.self().Deadline, min(1+int((h.now-s.since)/heirGap), cluster.SavePools))
 	if len(heirs) == 0 {
 		*s = salvage{next: s.next, homeless: max(r.state.Ledger.Bytes, 1)}
 		return
@@ -71,7 +74,7 @@ func (s *salvage) tick(r *Replica) {
 		}
 		h.Roster.Check(to.ID) // after a mass loss it may be dead, with no neighbour left to say so
 		h.Out.Control(to.Contact(), &wire.Fetch{
-			Shard: r.shard, Replica: cluster.Salvaged, Leader: r.ID(), End: r.log.end(), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped,
+			Shard: r.shard, Replica: cluster.Salvaged, Leader: r.ID(), End: r.carriage.end(r, led), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped, Led: led,
 			Urgency: wire.Urgency{Safe: min(safe, cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID},
 		})
 	}
@@ -127,7 +130,7 @@ func gainsBy(r *Replica, end wire.LogEnd) bool {
 // Covers reports whether a replica makes a salvaged copy needless, or soon will.
 func Covers(h *Host, order *wire.Fetch) bool {
 	r := h.replicas[order.Shard]
-	return r != nil && !r.log.end().Before(order.End) && !r.Unreadable()
+	return r != nil && (!r.log.end().Before(order.End) || followsLeader(r, order)) && !r.Unreadable()
 }
 
 // tail is the unapplied entries of a log. They are stored as part of the state, so no crash parts them from its rows.

@@ -3,6 +3,8 @@ package detsim
 import (
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // All but one idle machine are doomed, and only one follower can reach that. Clients write throughout.
@@ -37,4 +39,70 @@ func TestTheLastCopiesLeaveByAnyVoterThatCanSendThem(t *testing.T) {
 			})
 		})
 	}
+}
+
+// cutOffFromRoom leaves one idle machine that only one follower reaches, and another that all do. It returns both.
+func (s *stage) cutOffFromRoom() (last, other *machine, apart *cut) {
+	idle := s.machinesWhere(func(m *machine) bool { return m.replicas[s.shard] == nil })
+	rest := s.machinesWhere(func(m *machine) bool { return m != idle[0] && m != s.followers[0] })
+	apart = &cut{inside: []*host{&idle[0].host}, outside: hostsOf(rest), in: true, out: true}
+	s.network.cuts = append(s.network.cuts, apart)
+	s.pass(4 * time.Second)
+	return idle[0], idle[1], apart
+}
+
+// The leader hears a machine that stays, but that has no room.
+func TestTheLastCopiesLeaveThoughTheLeaderHearsAFullMachine(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		const notice = 20 * time.Second
+		last, full, apart := s.cutOffFromRoom()
+		full.facts.Capacity = 1
+		s.restartNow(full)
+		full.facts.Capacity = 0
+		s.pass(4 * time.Second)
+		s.takeWithNotice(notice, s.machinesWhere(func(m *machine) bool { return m != last && m != full })...)
+		s.traffic.resting = false
+		s.pass(notice)
+		s.mend(apart)
+		s.restartNow(full)
+		s.mustRecoverWhole(t)
+	})
+}
+
+// A copy takes up to three quarters of the notice, so it must begin at once, and cannot be made twice.
+func TestTheLastCopiesLeaveThoughACopyTakesMostOfTheNotice(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		const notice = 2 * time.Minute
+		last, _, apart := s.cutOffFromRoom()
+		copyTime := s.setup.copyTime
+		s.setup.copyTime = notice * 3 / 4
+		s.takeWithNotice(notice, s.machinesWhere(func(m *machine) bool { return m != last })...)
+		for range 60 {
+			s.start(s.near, s.drawWrite(s.key))
+			s.pass(notice / 60)
+		}
+		s.setup.copyTime = copyTime
+		s.mend(apart)
+		s.mustRecoverWhole(t)
+	})
+}
+
+// The one machine that stays is a voter, which the leader has lost touch with. No other is there to be added.
+func TestTheLastCopiesLeaveToAVoterThatTheLeaderCannotReach(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		const notice = 20 * time.Second
+		last, carrier := s.followers[0], s.followers[1]
+		rest := s.machinesWhere(func(m *machine) bool { return m != last && m != carrier })
+		apart := &cut{inside: []*host{&last.host}, outside: hostsOf(rest), in: true, out: true}
+		s.network.cuts = append(s.network.cuts, apart)
+		s.withhold(wire.Offer)    // or the carrier might lead
+		release := s.starve(last) // nor do relays reach it
+		s.pass(4 * time.Second)
+		s.write(s.near)
+		s.takeWithNotice(notice, append(rest, carrier)...)
+		s.pass(notice)
+		release(false)
+		s.mend(apart)
+		s.mustRecoverWhole(t)
+	})
 }
