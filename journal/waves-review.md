@@ -40,7 +40,7 @@ the drain or restart of a machine with a salvaged copy; and a full fleet under g
 
 ## Limits that were met
 
-- **Third copies never give way.** A full fleet that lost 9 or 10 of 15 machines lost 1 to 4 of 60 shards, in five runs of five. In one, three shards got a second or third copy while another got none. That was not traced.
+- **Third copies never give way.** A full fleet that lost 9 or 10 of 15 machines lost 1 to 4 of 60 shards, in five runs of five. In one, three shards got a second or third copy while another got none. That is [mended](bugs/second-copy-before-a-first.md).
 - **A copy stays in its cell.** A cell that lost every machine lost its data, beside a cell that was well. One newcomer saved it.
 - **A shard of three or four voters waits after two losses,** where five would not.
 - **A half-upgraded cell does not return by itself** after `SIGTERM` of every node and a reboot. In two runs of two all shards needed `recover`, and no write was missing. Either release alone returned.

@@ -126,6 +126,8 @@ type Order struct {
 	Version uint64
 	Node    cluster.NodeID
 	Replica cluster.ReplicaID
+	// ForFirst says that DropReplica makes room for a shard that has no copy which stays.
+	ForFirst bool `cbor:",omitempty"`
 	// Standby has AddReplica add a standby, in the place of any that the shard has.
 	Standby bool `cbor:",omitempty"`
 }

@@ -63,7 +63,12 @@ type fetch struct {
 	runsAs  wire.Class
 	source  cluster.NodeID
 	started time.Duration
+	// runsFirst means that it runs as its shard's first safe copy.
+	runsFirst bool
 }
+
+// first reports whether no other copy of the shard stays. Such a snapshot waits for no other kind.
+func (f *fetch) first() bool { return f.Urgency.Safe == 0 }
 
 func (f *fetch) class() wire.Class { return wire.ClassOf(f.Urgency, len(f.Sources)) }
 
@@ -134,8 +139,8 @@ func (q *fetches) tick() time.Duration {
 		switch {
 		case unwanted || orphaned:
 			f.stop()
-		case f.transfer != nil && f.class() < f.runsAs:
-			f.runsAs = f.class()
+		case f.transfer != nil && (f.class() < f.runsAs || (f.first() && !f.runsFirst)):
+			f.runsAs, f.runsFirst = f.class(), f.first()
 			f.transfer.Hurry(f.runsAs, f.Urgency)
 		}
 		return unwanted && f.transfer == nil
@@ -152,7 +157,11 @@ func (q *fetches) tick() time.Duration {
 		}
 	}
 	var running [wire.Classes]int
+	firsts := 0
 	count := func(f *fetch) {
+		if f.transfer != nil && f.first() {
+			firsts++
+		}
 		for class := f.runsAs; f.transfer != nil && class < wire.Classes; class++ {
 			running[class]++
 		}
@@ -161,7 +170,7 @@ func (q *fetches) tick() time.Duration {
 		count(f)
 	}
 	for _, f := range q.queue {
-		if f.transfer == nil && q.now.Mono >= f.notBefore && running[f.class()] < maxFetches {
+		if f.transfer == nil && q.now.Mono >= f.notBefore && (running[f.class()] < maxFetches || (f.first() && firsts < maxFetches)) {
 			q.startFetch(f)
 			count(f)
 		}
@@ -177,7 +186,7 @@ func (f *fetch) stop() {
 }
 
 func (q *fetches) startFetch(f *fetch) {
-	f.tried, f.runsAs = cmp.Or(f.tried, q.now.Mono), f.class()
+	f.tried, f.runsAs, f.runsFirst = cmp.Or(f.tried, q.now.Mono), f.class(), f.first()
 	source, ok := q.chooseSource(f)
 	if !ok {
 		q.putOff(f)

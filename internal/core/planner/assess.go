@@ -46,7 +46,7 @@ type needs struct {
 	standby, lapsed cluster.MemberSet
 	// useless are the learners to drop.
 	useless cluster.MemberSet
-	// keeps is how many voters it would keep without each member, or zero if that one is not spare.
+	// keeps is how many safe copies it would keep without each member, or zero if that one is not spare.
 	keeps [cluster.MaxMembers]int8
 	// copying is the urgency of the copy that each member waits for.
 	copying [cluster.MaxMembers]int8
@@ -87,7 +87,7 @@ func (p *Planner) assess(s *shard) {
 		s.source = s.sourceFor(s.order.to)
 	}
 	s.copyset = s.copysetOf(s.staying)
-	s.assessSpares()
+	s.assessSpares(p.agreed)
 }
 
 func (p *Planner) assessStandby(s *shard, i int) {
@@ -274,11 +274,13 @@ func (s *shard) misfiled(i int) bool {
 
 func only(i int) cluster.MemberSet { return cluster.MemberSet(0).With(i) }
 
+func size(set cluster.MemberSet) int { return bits.OnesCount16(uint16(set)) }
+
 // first returns the position of the first member of a set that is not empty.
 func first(set cluster.MemberSet) int { return bits.TrailingZeros16(uint16(set)) }
 
 // lacks returns how many more learners a shard needs.
-func (s *shard) lacks() int { return s.vacancies + bits.OnesCount16(uint16(s.failing)) }
+func (s *shard) lacks() int { return s.vacancies + size(s.failing) }
 
 // caughtUp reports whether a member has a whole copy on a machine that is well.
 func (s *shard) caughtUp(i int) bool { return s.nodes[i].cond == fit && !s.behind.Has(i) }

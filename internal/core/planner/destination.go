@@ -82,7 +82,7 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (bes
 				level = min(level, float64(m.weight)+weightSlack*p.fleet.meanWeight)
 				r[costRank] = weight + weightSlack*(closed-2*truth(m == usual))
 			} else { // the one that would have it soonest, leaning to those that hold less
-				r[sacrificeRank] = float64(m.sacrifice(s.bytes))
+				r[sacrificeRank] = float64(m.sacrifice(s.claim()))
 				closed = max(closed, truth(r[sacrificeRank] > 0))
 				r[missRank] = closed * truth(misses)
 				// Its copyset is worth a wait while there is time, and other work for every link.
@@ -144,7 +144,7 @@ func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 	case o.fill > 0 && !m.takes(s.bytes, o.fill):
 		return false
 	}
-	return m.sacrifice(s.bytes) >= 0 && s.admits(m, o.vacated) && !slices.Contains(p.keepersOf(s), m)
+	return m.sacrifice(s.claim()) >= 0 && s.admits(m, o.vacated) && !slices.Contains(p.keepersOf(s), m)
 }
 
 // admits checks a machine against the configuration itself, which is what the

@@ -143,7 +143,7 @@ func (m *model) obey(o Order) {
 		}
 		m.elect(s, m.byID[o.Node])
 	case wire.DropReplica:
-		next, ok := membership.Drop(&s.config, o.Replica, m.conditions(s))
+		next, ok := membership.Drop(&s.config, o.Replica, o.ForFirst, m.conditions(s))
 		if r := s.config.Member(o.Replica); r.Role != cluster.Learner && m.layout.fill == 0 {
 			m.tb.Fatalf("voter %d of %+v dropped, with room everywhere", o.Replica, s.config)
 		}

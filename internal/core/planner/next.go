@@ -57,7 +57,9 @@ func (p *Planner) next(s *shard) step {
 	case p.now < s.retryAt || p.mayBeForked(s): // it has ignored orders, or must wait for reports
 		return step{class: s.ticket.class}
 	case s.yielding(p.now) != 0:
-		return step{class: rescue, order: s.drop(s.yielding(p.now))}
+		drop := s.drop(s.yielding(p.now))
+		drop.forFirst = s.yieldsDownTo < cluster.SavePools
+		return step{class: rescue, order: drop}
 	case s.short():
 		return p.replaceVoter(s)
 	case s.missing != 0 && p.mayStandIn(s):
@@ -126,7 +128,7 @@ func (p *Planner) replaceVoter(s *shard) step {
 		return step{class: class, order: s.drop(s.lapsed)}
 	case to == nil:
 		return cmp.Or(p.relieve(s), step{class: class, why: whyNoPlace})
-	case to.free() < s.bytes:
+	case !to.hasRoom(s.claim()):
 		return step{class: class, order: order{to: to}, why: whyNoRoom}
 	case spare != 0 && (!s.admits(to, s.failing) || len(s.nodes) == cluster.MaxMembers):
 		return step{class: class, order: s.drop(spare)}

@@ -56,9 +56,9 @@ type ticket struct {
 	group           *group
 	weight, backlog float64
 	due             bool
-	// needy is the machine on which it waits for room, and bytes how much.
+	// needy is the machine on which it waits for room, and claim that room.
 	needy *machine
-	bytes int64
+	claim claim
 }
 
 func (t ticket) before(u ticket) bool {
@@ -106,7 +106,7 @@ func (p *Planner) ticketFor(s *shard, next step) ticket {
 	case next.to != nil:
 		t.group, t.weight = next.to.group, float64(s.weight())
 		if next.why == whyNoRoom {
-			t.needy, t.bytes = next.to, s.bytes
+			t.needy, t.claim = next.to, s.claim()
 		}
 		if next.class <= repair && s.bytes > scatterBytes {
 			t.batch = scatter(uint64(s.id))
@@ -125,7 +125,7 @@ func (q *queue) count(t ticket, sign int) {
 		}
 	}
 	if t.needy != nil {
-		t.needy.wanted += int64(sign) * t.bytes
+		t.needy.want(t.claim, sign)
 	}
 	if t.group != nil {
 		t.group.waiting[t.class] += float64(sign) * t.weight
@@ -206,7 +206,7 @@ func (p *Planner) send(s *shard, next step) {
 	p.update(s, func() { s.order = o })
 	p.decide(s)
 	p.queue.sent = append(p.queue.sent, sentOrder{s, p.now})
-	out := Order{s.leader.ID, wire.Order{Action: o.action, Shard: s.id, Version: s.config.Version, Replica: o.replica}}
+	out := Order{s.leader.ID, wire.Order{Action: o.action, Shard: s.id, Version: s.config.Version, Replica: o.replica, ForFirst: o.forFirst}}
 	switch o.action {
 	case wire.AddReplica:
 		if len(p.sentTo) > len(p.shards) {

@@ -57,9 +57,10 @@ type shard struct {
 	// standbyAt is when it may be given a standby again, after its leader has dropped one.
 	standbyAt time.Duration
 
-	// yields is a replica whose machine needs its room, until yieldsUntil.
-	yields      cluster.ReplicaID
-	yieldsUntil time.Duration
+	// yields is a replica whose machine needs its room, until yieldsUntil, if the shard keeps yieldsDownTo safe copies.
+	yieldsDownTo int8
+	yields       cluster.ReplicaID
+	yieldsUntil  time.Duration
 
 	needs
 	// step is as it was last decided, and ticket its place in the queue.
@@ -80,6 +81,8 @@ type order struct {
 	at      time.Duration
 	// standby marks an order that adds a standby, or has one change places with a sound voter.
 	standby bool
+	// forFirst marks a drop that makes room for another shard's first copy.
+	forFirst bool
 }
 
 func (s *shard) known() bool   { return len(s.nodes) > 0 }

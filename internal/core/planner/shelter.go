@@ -19,7 +19,7 @@ type shelter struct {
 	shard *shard
 	// from is the holder that has asked. Another may say that it has a place, which is that holder.
 	from, on *machine
-	bytes    int64
+	claim    claim
 	until    time.Duration
 }
 
@@ -35,22 +35,23 @@ func (list *shelters) observe(s *shard, from *machine, stray wire.Stray, machine
 	if slices.ContainsFunc(*list, same) {
 		return
 	}
+	room := claim{stray.Homeless, true}
 	able := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool {
-		return m.horizon() <= from.horizon() || m.sacrifice(stray.Homeless) < 0
+		return m.horizon() <= from.horizon() || m.sacrifice(room) < 0
 	})
 	if len(able) > 0 {
 		on := slices.MinFunc(able, func(a, b *machine) int {
-			return cmp.Or(cmp.Compare(b.horizon(), a.horizon()), cmp.Compare(a.sacrifice(stray.Homeless), b.sacrifice(stray.Homeless)), cmp.Compare(a.wanted, b.wanted))
+			return cmp.Or(cmp.Compare(b.horizon(), a.horizon()), cmp.Compare(a.sacrifice(room), b.sacrifice(room)), cmp.Compare(a.wanted, b.wanted))
 		})
-		on.wanted += stray.Homeless
-		*list = append(*list, shelter{s, from, on, stray.Homeless, now + shelterTime})
+		on.want(room, +1)
+		*list = append(*list, shelter{s, from, on, room, now + shelterTime})
 	}
 }
 
 func (list *shelters) end(over func(shelter) bool) {
 	*list = slices.DeleteFunc(*list, func(s shelter) bool {
 		if over(s) {
-			s.on.wanted -= s.bytes
+			s.on.want(s.claim, -1)
 		}
 		return over(s)
 	})

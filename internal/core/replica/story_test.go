@@ -95,7 +95,7 @@ func (w *world) do(verb string, args []string) {
 		w.callGateway(verb == "write", args)
 	case "send", "post", "poll", "again", "offer", "reoffer", "flood":
 		w.doRequest(verb, w.machine(args[0]), args[1:])
-	case "add", "unadd", "transfer", "standby", "promote":
+	case "add", "unadd", "evict", "transfer", "standby", "promote":
 		w.order(verb, args)
 	case "stall", "unstall":
 		for _, id := range w.ids(args[1:]) {
@@ -239,13 +239,13 @@ func (w *world) order(verb string, args []string) {
 			continue
 		}
 		config := r.Config()
-		order := &wire.Order{Action: wire.AddReplica, Version: config.Version, Node: lists[""][0], Standby: verb == "standby"}
+		order := &wire.Order{Action: wire.AddReplica, Version: config.Version, Node: lists[""][0], Standby: verb == "standby", ForFirst: verb == "evict"}
 		switch {
 		case verb == "transfer":
 			order.Action = wire.MoveLeader
 		case verb == "promote":
 			order.Action, order.Replica = wire.Promote, config.On(order.Node).ID
-		case verb == "unadd":
+		case verb == "unadd" || verb == "evict":
 			order.Action, order.Replica = wire.DropReplica, config.On(order.Node).ID
 		case lists["replacing"] != nil:
 			order.Replica = config.On(lists["replacing"][0]).ID
