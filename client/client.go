@@ -144,9 +144,13 @@ func (c *Client) admit(b *batch, words []string) (command.Args, error) {
 	if err == nil && spec.Has(command.Wraps) {
 		err = c.admitOnce(args)
 	}
+	var block *command.Block
+	if err == nil {
+		block, err = spec.Block(args)
+	}
 	switch {
 	case err != nil:
-	case !spec.OnShard() || strings.HasPrefix(spec.Name, "evalsha"):
+	case !spec.OnShard() || block != nil || strings.HasPrefix(spec.Name, "evalsha"):
 		err = command.Errorf("'%s' works only through a gateway", spec.Name)
 	case spec.Name == "select" && !command.Is(args[1], strconv.Itoa(int(c.db))):
 		err = command.Errorf("SELECT would not last beyond this call: use Client.Database")

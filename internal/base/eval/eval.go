@@ -143,6 +143,8 @@ type Call struct {
 	Unexpired cluster.Millis
 	// ToldTime means that the request has read the time itself, so the log must reach Now with it.
 	ToldTime bool
+	// Ready is set by the body of a watch, to how many of the things that it waits for there are.
+	Ready int
 	// Skipped counts the deleted rows that scans have stepped over.
 	Skipped int
 	// Panic describes a bug that failed the request, for the log.

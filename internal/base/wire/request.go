@@ -58,6 +58,7 @@ type Request struct {
 	// Lapses, unless zero, is the time after which this attempt is refused as Lapsed. Another may have a later one.
 	// It goes by the leader's running time, even while the shard's log is ahead of that.
 	Lapses cluster.Millis
+	Watch  Watch
 	Body   []byte
 }
 
@@ -161,7 +162,7 @@ func (q *Request) append(dst []byte) []byte {
 		codec.Flag(q.Write), q.Floor, uint64(q.Deadline), 0, uint64(q.Suspect),
 		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualties[0]), uint64(q.Casualties[1]),
 		uint64(q.Offer), uint64(q.Stamp), q.WantedEpoch, uint64(q.Age),
-		uint64(q.Sent), uint64(q.Leeway), uint64(q.TagGroup), uint64(q.Lapses),
+		uint64(q.Sent), uint64(q.Leeway), uint64(q.TagGroup), uint64(q.Lapses), uint64(q.Watch),
 	}, q.Body)
 }
 
@@ -173,7 +174,8 @@ func (q *Request) read(r *codec.Reader) {
 		Write: f.Bool(), Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(afterUnused(&f)),
 		Inquiry: f.Bool(), Trail: readTrail(&f), Casualties: [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())},
 		Offer: int(min(f.Uint(), MaxRequestBytes)), Stamp: Stamp(f.Uint()), WantedEpoch: f.Uint(), Age: cluster.Millis(f.Uint()),
-		Sent: cluster.Millis(f.Uint()), Leeway: cluster.Millis(f.Uint()), TagGroup: uint16(f.Uint()), Lapses: cluster.Millis(f.Uint()), Body: f.Bytes(),
+		Sent: cluster.Millis(f.Uint()), Leeway: cluster.Millis(f.Uint()), TagGroup: uint16(f.Uint()), Lapses: cluster.Millis(f.Uint()),
+		Watch: Watch(f.Uint()), Body: f.Bytes(),
 	}
 	if f.End(); len(q.Body) > MaxRequestBytes {
 		r.Fail()

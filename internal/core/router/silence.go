@@ -34,6 +34,7 @@ func (r *Router) check(p *peer) {
 		r.fleet.probePool(p)
 	}
 	if p.silent {
+		r.watches.abandon(p.ID)
 		r.moveCalls(p)
 		return
 	}

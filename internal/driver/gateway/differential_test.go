@@ -269,7 +269,7 @@ func startValkey(t *testing.T) *peer {
 	}
 	dir := t.TempDir()
 	socket := filepath.Join(dir, "s")
-	server := exec.CommandContext(t.Context(), program, "--port", "0", "--unixsocket", socket, "--save", "", "--dir", dir)
+	server := exec.CommandContext(t.Context(), program, "--port", "0", "--unixsocket", socket, "--save", "", "--hz", "500", "--dir", dir)
 	if err := server.Start(); err != nil {
 		t.Fatal(err)
 	}

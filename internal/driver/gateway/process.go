@@ -19,6 +19,9 @@ func (s *server) Now() cluster.Now {
 	return cluster.Now{Mono: s.Mono(), Wall: cluster.Millis(time.Now().UnixMilli())}
 }
 
+// After implements conn.Process.
+func (s *server) After(d time.Duration, f func()) { time.AfterFunc(d, f) }
+
 // Grant implements conn.Process.
 func (s *server) Grant(password []byte) (honoured func() bool) {
 	if grant, ok := s.Passwords.Grant(password); ok {

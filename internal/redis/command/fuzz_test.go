@@ -75,7 +75,7 @@ func (s *shard) fuzzWords(line string) []string {
 // fuzzSeeds returns, for each command on keys, a few lines that it accepts and one that it may not.
 func fuzzSeeds(t testing.TB) (lines []string) {
 	shapes := []string{
-		"K", "K f", "K 1", "K 1 2", "K 0 -1", "K 1 f", "K - +", "K K", "K K f", "K K 0 -1", "1 K", "K 1 K", "1 K left", "1 K min", "K K left right", "K before f 1",
+		"K", "K f", "K 1", "K 1 2", "K 0 -1", "K 1 f", "K - +", "K K", "K K f", "K K 0 -1", "1 K", "K 1 K", "1 K left", "1 K min", "0 1 K left", "0 1 K min", "K K left right", "K before f 1",
 		"K fields 1 f", "K fields 1 f 1", "K 9 fields 1 f", "encoding K", "usage K", "k 0 @K", "K f 9223372036854775807", "K -1 4194303",
 	}
 	for _, spec := range command.All() {

@@ -17,8 +17,7 @@ const preface = `# Commands
 
 <!-- Generated from internal/redis/command/table.go: go test ./internal/redis/command -update -->
 
-Arguments, replies and error texts follow Valkey 9. Any other command gets ~ERR unknown command~, and one that
-blocks, such as ~BLPOP~, an error that says so.
+Arguments, replies and error texts follow Valkey 9. Any other command gets ~ERR unknown command~.
 [Clients](clients.md) lists what differs.
 
 A command, transaction or script may have keys of [any hash tags](modelling.md), and is atomic.

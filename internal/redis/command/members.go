@@ -274,41 +274,52 @@ func (c *collection) pop(n int64, last bool) Args {
 }
 
 // multiPop returns LMPOP or ZMPOP, with the words for the two ends.
-func multiPop(family kind, first, last string) func(*request, Args) error {
+func multiPop(family kind) func(*request, Args) error {
 	return func(x *request, args Args) error {
-		n, err := parseAtLeast(args[1], 1, "numkeys should be greater than 0")
+		keys, fromLast, count, err := parseMultiPop(family, args)
 		if err != nil {
 			return err
 		}
-		if n >= int64(len(args)-2) {
-			return ErrSyntax
-		}
-		keys, rest, count := args[2:2+n], args[2+n:], int64(1)
-		fromLast, err := parseEither(rest[0], first, last)
-		if err != nil {
-			return err
-		}
-		if len(rest) > 2 && Is(rest[1], "count") {
-			if count, err = parseAtLeast(rest[2], 1, "count should be greater than 0"); err != nil {
-				return err
-			}
-			rest = rest[2:]
-		}
-		if len(rest) > 1 {
-			return ErrSyntax
-		}
-		for _, key := range keys {
-			c, err := x.open(key, family)
-			if err != nil {
-				return err
-			}
-			if c.exists() {
-				x.poppedFrom(c, c.pop(count, fromLast))
-				return c.commit()
-			}
-		}
-		return x.nullArray()
+		return popFirst(x, family, keys, func(c *collection) { x.poppedFrom(c, c.pop(count, fromLast)) })
 	}
+}
+
+func parseMultiPop(family kind, args Args) (keys Args, fromLast bool, count int64, err error) {
+	n, err := parseAtLeast(args[1], 1, "numkeys should be greater than 0")
+	if err != nil {
+		return nil, false, 0, err
+	} else if n >= int64(len(args)-2) {
+		return nil, false, 0, ErrSyntax
+	}
+	keys, rest, count := args[2:2+n], args[2+n:], 1
+	if family == listKind {
+		fromLast, err = parseEither(rest[0], "left", "right")
+	} else {
+		fromLast, err = parseEither(rest[0], "min", "max")
+	}
+	if err == nil && len(rest) > 2 && Is(rest[1], "count") {
+		count, err = parseAtLeast(rest[2], 1, "count should be greater than 0")
+		rest = rest[2:]
+	}
+	if err == nil && len(rest) > 1 {
+		err = ErrSyntax
+	}
+	return keys, fromLast, count, err
+}
+
+// popFirst pops from the first of some keys that exists, or else replies nil.
+func popFirst(x *request, family kind, keys Args, pop func(*collection)) error {
+	for _, key := range keys {
+		c, err := x.open(key, family)
+		if err != nil {
+			return err
+		}
+		if c.exists() {
+			pop(c)
+			return c.commit()
+		}
+	}
+	return x.nullArray()
 }
 
 func (x *request) poppedFrom(c *collection, items Args) {

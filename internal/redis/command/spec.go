@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -58,7 +57,8 @@ type Spec struct {
 	// Number is its place in All, counted from one.
 	Number uint16
 
-	run func(*request, Args) error // nil if a gateway answers
+	run   func(*request, Args) error // nil if a gateway answers
+	block func(Args) (*Block, error)
 }
 
 // Has reports whether the command has any of the flags.
@@ -81,7 +81,7 @@ func init() {
 	for _, group := range table() {
 		for i := range group.specs {
 			spec := &group.specs[i]
-			spec.Group, byName[spec.Name] = group.name, spec
+			spec.Group, spec.block, byName[spec.Name] = group.name, blockers[spec.Name], spec
 			if !spec.Has(internal) {
 				public = append(public, spec)
 				spec.Number = uint16(len(public))
@@ -124,14 +124,8 @@ func Find(args Args) (*Spec, error) {
 	return spec, spec.check(args)
 }
 
-// blocking has the commands that wait for a member. Without its B, each does not.
-var blocking = []string{"BLPOP", "BRPOP", "BLMPOP", "BLMOVE", "BRPOPLPUSH", "BZPOPMIN", "BZPOPMAX", "BZMPOP"}
-
 func (s *Spec) check(args Args) error {
 	if s == nil {
-		if name := strings.ToUpper(string(args[0][:min(len(args[0]), 16)])); slices.Contains(blocking, name) {
-			return Errorf("%s is not supported, since spotkv has no blocking commands: poll with %s", name, name[1:])
-		}
 		var shown []byte
 		for _, arg := range args[1:] {
 			if len(shown) < 128 {
@@ -190,7 +184,7 @@ func (s *Spec) KeysIn(args Args) (keys Args, step int) {
 		}
 		return keys, 1
 	case k.Last < 0:
-		return args[k.First:], k.Step
+		return args[k.First : len(args)+1+k.Last], k.Step
 	default:
 		return args[k.First : k.Last+1], k.Step
 	}

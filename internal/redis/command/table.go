@@ -18,6 +18,9 @@ func table() []group {
 		// some follow their number, which in oneAndSome follows one more.
 		some       = KeyRange{First: 2, Last: -1, Step: 1, Count: 1}
 		oneAndSome = KeyRange{First: 1, Last: 1, Step: 1, Count: 2}
+		// These have a timeout after them, or before their number.
+		allButLast = KeyRange{First: 1, Last: -2, Step: 1}
+		someLater  = KeyRange{First: 3, Last: -1, Step: 1, Count: 2}
 	)
 	def := func(name string, arity int, flags Flags, keys KeyRange, run func(*request, Args) error, syntax, summary string) Spec {
 		return Spec{Name: name, Arity: arity, Flags: flags, Keys: keys, Syntax: syntax, Summary: summary, run: run}
@@ -135,7 +138,10 @@ func table() []group {
 			def("zremrangebylex", 4, Write|bulk, one, removal(countRange(byLex, true)), "key min max", "Removes a range of names."),
 			def("zpopmin", -2, Write, one, removal(zpop(false)), "key [count]", "Removes and returns the members with the lowest scores."),
 			def("zpopmax", -2, Write, one, removal(zpop(true)), "key [count]", "Removes and returns the members with the highest scores."),
-			def("zmpop", -4, Write, some, removal(multiPop(sortedSetKind, "min", "max")), keys+" (MIN | MAX) [COUNT n]", "Pops from the first sorted set that exists."),
+			def("zmpop", -4, Write, some, removal(multiPop(sortedSetKind)), keys+" (MIN | MAX) [COUNT n]", "Pops from the first sorted set that exists."),
+			def("bzpopmin", -3, Write, allButLast, blockingPop(sortedSetKind, false), "key [key ...] seconds", "Waits for a sorted set, and pops its lowest member."),
+			def("bzpopmax", -3, Write, allButLast, blockingPop(sortedSetKind, true), "key [key ...] seconds", "Waits for a sorted set, and pops its highest member."),
+			def("bzmpop", -5, Write, someLater, blockingMultiPop(sortedSetKind), "seconds "+keys+" (MIN | MAX) [COUNT n]", "Is ZMPOP, but waits."),
 			def("zscan", -3, 0, one, scanMembers(sortedSetKind), page+" [NOSCORES]", "Lists members a page at a time."),
 			def("zrandmember", -2, 0, one, randomMembers(sortedSetKind, "withscores"), "key [count [WITHSCORES]]", "Returns members chosen at random."),
 			def("zunion", -3, bulk, some, combineSorted("zunion", union, listed), keys+weights+scores, "Returns the members of any of the sets."),
@@ -153,9 +159,14 @@ func table() []group {
 			def("rpushx", -3, Write, one, push(right, false), "key element [element ...]", "Is RPUSH if the list exists."),
 			def("lpop", -2, Write, one, removal(pop("lpop", left)), "key [count]", "Removes and returns the first elements."),
 			def("rpop", -2, Write, one, removal(pop("rpop", right)), "key [count]", "Removes and returns the last elements."),
-			def("lmpop", -4, Write, some, removal(multiPop(listKind, "left", "right")), keys+" (LEFT | RIGHT) [COUNT n]", "Pops from the first list that exists."),
+			def("lmpop", -4, Write, some, removal(multiPop(listKind)), keys+" (LEFT | RIGHT) [COUNT n]", "Pops from the first list that exists."),
 			def("lmove", 5, Write, two, lmove, "source destination (LEFT | RIGHT) (LEFT | RIGHT)", "Pops an element and pushes it."),
 			def("rpoplpush", 3, Write, two, rpoplpush, "source destination", "Is LMOVE with RIGHT LEFT."),
+			def("blpop", -3, Write, allButLast, blockingPop(listKind, left), "key [key ...] seconds", "Waits for a list, and pops its first element."),
+			def("brpop", -3, Write, allButLast, blockingPop(listKind, right), "key [key ...] seconds", "Waits for a list, and pops its last element."),
+			def("blmpop", -5, Write, someLater, blockingMultiPop(listKind), "seconds "+keys+" (LEFT | RIGHT) [COUNT n]", "Is LMPOP, but waits."),
+			def("blmove", 6, Write, two, unblocked(lmove), "source destination (LEFT | RIGHT) (LEFT | RIGHT) seconds", "Is LMOVE, but waits."),
+			def("brpoplpush", 4, Write, two, unblocked(rpoplpush), "source destination seconds", "Is RPOPLPUSH, but waits."),
 			def("llen", 2, 0, one, onList(countMembers), "key", "Counts the elements."),
 			def("lindex", 3, 0, one, onList(lindex), "key index", "Returns an element."),
 			def("lset", 4, Write, one, onList(lset), "key index element", "Replaces an element."),
@@ -237,6 +248,8 @@ func table() []group {
 		{"internal", []Spec{
 			def("_in", -3, internal, none, inDB, "", ""),
 			def("_watch", 2, internal, one, onKey(watch), "", ""),
+			def("_ready", -2, internal, none, ready, "", ""),
+			def("_members", 3, internal, one, countOfType, "", ""),
 			def("_exec", -2, internal, none, exec, "", ""),
 			def("_scan", -2, internal, none, outwaiting(scanStep), "", ""),
 			def("_script", 2, internal, none, getScript, "", ""),

@@ -20,7 +20,7 @@ func (c *session) info(args command.Args) ([]byte, error) {
 		{"Server", "redis_version", redisVersion, "server_name", "spotkv", "redis_mode", "standalone",
 			"process_id", s.PID, "tcp_port", s.Port, "uptime_in_seconds", int64((c.pipe.now - s.started.Mono).Seconds()), "shards", s.owners.Len(),
 			"cluster_format", s.Backend.Format()},
-		{"Clients", "connected_clients", s.open.Load(), "maxclients", s.MaxClients},
+		{"Clients", "connected_clients", s.open.Load(), "maxclients", s.MaxClients, "blocked_clients", s.blocked.Load()},
 		{"Memory", "mem_clients_normal", s.held.Load(), "maxmemory_policy", "noeviction"},
 		{"Persistence", "loading", 0},
 		{"Stats", "total_connections_received", s.accepted.Load(), "total_commands_processed", s.commands.Load(),
@@ -131,6 +131,9 @@ func appendCommandInfo(out []byte, proto resp.Proto, spec *command.Spec) []byte 
 		flags = append(flags, "write")
 	} else if spec.OnShard() && (spec.Keys.First > 0 || spec.Has(command.Script)) {
 		flags = append(flags, "readonly")
+	}
+	if spec.MayBlock() {
+		flags = append(flags, "blocking")
 	}
 	keys := spec.Keys
 	if keys.Count > 0 && keys.First > keys.Count {

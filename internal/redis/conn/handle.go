@@ -84,6 +84,9 @@ func (c *session) route(spec *command.Spec, args command.Args) error {
 	if c.tx.open && !slices.Contains(notQueued, spec.Name) {
 		return c.queue(spec, args)
 	}
+	if spec.MayBlock() {
+		return c.block(spec, args)
+	}
 	if spec.OnShard() && (spec.Keys.First > 0 || spec.Has(command.Script)) {
 		return c.forward(spec, args)
 	}

@@ -129,7 +129,11 @@ func (s *Shared) isStale(age, now time.Duration) bool {
 }
 
 // EndInput takes in that a read has met the end of the input, or an error.
-func (c *Conn) EndInput() { c.in.closed, c.in.ahead, c.in.lentAt = true, nil, 0 }
+func (c *Conn) EndInput() {
+	if c.in.closed, c.in.ahead, c.in.lentAt = true, nil, 0; c.session.blocking {
+		c.pipe.hangUp()
+	}
+}
 
 // Left reports whether the input has ended.
 func (c *Conn) Left() bool { return c.in.closed }

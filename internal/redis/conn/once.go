@@ -16,5 +16,10 @@ func (c *session) routeOnce(spec *command.Spec, args command.Args) error {
 	} else if len(o.Command) > 0 && command.Lookup(o.Command[0]).Has(command.Script) {
 		return c.routeScript(args, o.Command)
 	}
+	if len(o.Command) > 0 && !c.tx.open {
+		if block, _ := command.Lookup(o.Command[0]).Block(o.Command); block != nil {
+			return command.Errorf("ONCE cannot carry a command that blocks")
+		}
+	}
 	return c.route(spec, args)
 }

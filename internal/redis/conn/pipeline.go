@@ -63,7 +63,9 @@ type op struct {
 	reply []byte // nil until answered
 	// replied, if not nil, gets the reply too.
 	replied *[]byte
-	lane    *lane
+	// mutes, if not nil, sees the reply, and reports whether the client is not to get it.
+	mutes func(reply []byte) bool
+	lane  *lane
 	// refusal, on one that is being added, is its answer.
 	refusal error
 	// failed means that it is a write that was refused or got UNKNOWN, and ban is what that has banned, or nil.
@@ -252,6 +254,9 @@ func (p *pipeline) add(o op) {
 }
 
 func (p *pipeline) answer(o *op, reply []byte) {
+	if o.mutes != nil && o.mutes(reply) {
+		reply = []byte{}
+	}
 	if o.reply = reply; o.replied != nil {
 		*o.replied = reply
 	}

@@ -42,6 +42,8 @@ type session struct {
 	came, began time.Duration
 	// counted means that it is in the pipeline's company.
 	counted bool
+	// blocking means that it is a blocker's.
+	blocking bool
 	// then, unless it is nil, goes on with it once ready. Until then its words stay, and no other is taken.
 	then        func()
 	ready       func() bool

@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/script"
 	"github.com/spotkv/spotkv/internal/redis/txn"
+	"github.com/spotkv/spotkv/internal/redis/waiting"
 )
 
 // Backend carries calls to shards. It never calls a Done from within these methods, and none of them blocks.
@@ -28,6 +29,8 @@ type Process interface {
 	// Now reads the clocks, and Mono only the monotonic one, which is never zero.
 	Now() cluster.Now
 	Mono() time.Duration
+	// After calls a function later, on any goroutine.
+	After(time.Duration, func())
 	// Grant checks a password, and returns a way to ask whether it is still one, or nil.
 	Grant(password []byte) (honoured func() bool)
 	// Observe takes in how long a command for the shards took, from its arrival to its reply.
@@ -70,6 +73,7 @@ type Shared struct {
 	uses    uses
 	reserve reserve
 	room    waitingRoom
+	lines   *waiting.Lines
 	// failsAt is when a stopping gateway gives up all calls, or zero.
 	failsAt atomic.Int64
 
@@ -78,6 +82,7 @@ type Shared struct {
 	held       atomic.Int64 // bytes, as the pipelines last reported them
 	roomy      atomic.Int64 // how many more connections need not be lean
 	gathering  atomic.Int64 // commands in gather
+	blocked    atomic.Int64 // commands that may block
 	draws      atomic.Uint64
 
 	open, accepted, commands atomic.Int64
@@ -99,6 +104,7 @@ func New(p Process, o Options) *Shared {
 	s.roomy.Store(int64(o.Memory.Connections / 4 / roomyBytes))
 	s.reserve.free.Store(max(int64(o.Memory.Commands)/8/placeBytes, 1))
 	s.coordinator = txn.New(o.Backend, txn.Options{Session: o.Session, Now: p.Now, Hold: s.Hold, WriteHold: s.WriteHold, ImageBytes: int(o.Memory.Commands / 2)})
+	s.lines = waiting.New(waiting.Options{Submit: o.Backend.Submit, After: p.After, MaxBytes: int(o.Memory.Commands / 4)})
 	return s
 }
 

@@ -80,6 +80,8 @@ func (*world) Conns() []*Conn              { return nil }
 func (*world) Survey(run func()) bool      { run(); return true }
 func (*world) Hotspots() (string, error)   { return "", nil }
 
+func (w *world) After(d time.Duration, run func()) { w.after(d, run) }
+
 func (w *world) after(d time.Duration, run func()) {
 	e := event{at: w.Mono() + d, run: run}
 	i, _ := slices.BinarySearchFunc(w.events, e.at+1, func(e event, at time.Duration) int { return cmp.Compare(e.at, at) })

@@ -44,6 +44,8 @@ type Front struct {
 	cached   cachedRows
 	sent     sentByTag
 	returned returned
+	// watched is the bytes of its leaders' watches.
+	watched int
 	// errands are those that its leaders have sent and the node has yet to take.
 	errands   []wire.Errand
 	nextSweep time.Duration
@@ -87,7 +89,7 @@ type Usage struct{ Waiting, Unsaved, RowCache, Remembered int }
 
 // Usage visits every shard, so it is not for every step.
 func (f *Front) Usage() Usage {
-	return Usage{f.room.waiting, f.room.unsaved, f.cached.bytes, f.remembered()}
+	return Usage{f.room.waiting + f.watched, f.room.unsaved, f.cached.bytes, f.remembered()}
 }
 
 // Report fills in the hottest keys, and those whose sizes have changed.

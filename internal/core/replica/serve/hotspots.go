@@ -4,7 +4,7 @@ import "github.com/spotkv/spotkv/internal/core/hotspots"
 
 // sample counts a few of the requests to this node's leaders by their keys.
 func (f *Front) sample(q *request) {
-	if !hotspots.Picks(q.from, q.Seq) || f.FirstKey == nil {
+	if !hotspots.Picks(q.from, q.Seq) || f.FirstKey == nil || q.Watch != 0 {
 		return
 	}
 	if s := f.host.Shard(q.Shard); s != nil && s.leader != nil {

@@ -16,6 +16,7 @@ type Leader struct {
 	locked   lockQueue
 	settling settling
 	sweep    sweep
+	watches  watches
 
 	// answered is the last entry with a write that it has acknowledged.
 	answered uint64
@@ -26,6 +27,7 @@ type Leader struct {
 func (s *Shard) Lead(office Office, term, first uint64) *Leader {
 	s.leader = &Leader{front: s.front, shard: s, office: office, term: term, last: first, writes: writes{lastWrite: first}}
 	s.leader.room, s.leader.sweep.leader = &s.front.room, s.leader
+	s.leader.watches.leader = s.leader
 	return s.leader
 }
 
@@ -33,6 +35,7 @@ func (s *Shard) Lead(office Office, term, first uint64) *Leader {
 func (l *Leader) Resign() {
 	l.shard.leader = nil
 	l.jobs.cancel()
+	l.watches.resign()
 	l.shard.holdAll(&l.locked.waiting)
 	l.shard.giveUpAll(&l.waiters)
 	l.shard.holdAll(&l.reads)
@@ -59,10 +62,11 @@ func (l *Leader) Flush() {
 	if l.batchDue() {
 		l.ProposeBatch()
 	}
+	l.watches.review()
 }
 
 // FlushDue reports whether Flush has more to do in this step.
-func (l *Leader) FlushDue() bool { return l.batchDue() || l.locked.due }
+func (l *Leader) FlushDue() bool { return l.batchDue() || l.locked.due || len(l.watches.due) > 0 }
 
 // Tick handles timeouts, and those that can wait only in a lazy tick.
 func (l *Leader) Tick(lazy bool) {
@@ -74,12 +78,13 @@ func (l *Leader) Tick(lazy bool) {
 	}
 	if lazy {
 		l.settleOverdue()
+		l.watches.tick()
 	}
 }
 
 // Wants reports whether it needs every tick, and whether it needs the lazy ones.
 func (l *Leader) Wants() (alert, lazy bool) {
-	return len(l.reads) > 0 || len(l.locked.waiting) > 0, len(l.waiters) > 0 || len(l.settling.timers) > 0
+	return len(l.reads) > 0 || len(l.locked.waiting) > 0, len(l.waiters) > 0 || len(l.settling.timers) > 0 || len(l.watches.promising) > 0
 }
 
 // Unpace lets held writes go on, if the allowance for them has risen.

@@ -98,6 +98,8 @@ func (s *Shard) dispatch(q *request) {
 		s.refuse(q, wire.Harmful)
 	case q.Write:
 		l.write(q)
+	case q.Watch != 0:
+		l.watches.serve(q)
 	default:
 		l.read(q)
 	}

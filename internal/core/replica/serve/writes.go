@@ -288,6 +288,7 @@ func (l *Leader) ProposeBatch() {
 	if l.batchRows.Len() > 0 {
 		l.proposed = append(l.proposed, &proposal{rows.Overlay{Top: l.batchRows, Base: l.proposedRows()}, l.last})
 	}
+	l.watches.note(l.batchRows)
 	l.front.returnBuffer(l.batch)
 	l.batch, l.batchRows, l.batchBytes = nil, nil, 0
 }

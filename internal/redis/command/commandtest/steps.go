@@ -24,6 +24,10 @@ func (c *Cluster) Open() (n int) {
 
 // run carries a call out, now or once it meets no lock. After a step, it tries the calls that wait.
 func (c *Cluster) run(call router.Call) {
+	if call.Watch != 0 {
+		c.watch(call, wire.WatchLife)
+		return
+	}
 	var again []router.Call
 	c.locks[call.Shard].Lock()
 	s := c.shards[call.Shard]

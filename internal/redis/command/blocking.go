@@ -1,0 +1,187 @@
+package command
+
+import (
+	"math"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// No command waits on a shard. One that may block replies nil there if it finds nothing, as it must in a transaction
+// or script. Its gateway then waits for what its Block names, and sends it again.
+
+// Block is how a command waits.
+type Block struct {
+	// Timeout is zero for no limit.
+	Timeout time.Duration
+	Waits   []Wait
+	// Takes is the most things that it takes away. If that is zero, all such commands are woken together.
+	Takes int
+	// Look, unless it is nil, is a read that replies 0 if the command would block and change nothing.
+	Look Args
+}
+
+// Wait is one of the keys that a command waits for.
+type Wait struct {
+	Key []byte
+	// Ready is a read of that key. It replies how many things the command could take, or an error if that would fail.
+	// It is evaluated again whenever the key's own row changes.
+	Ready Args
+	// Pin, unless it is nil, is a read of that key whose reply replaces the word at PinAt before the first try.
+	Pin   Args
+	PinAt int
+}
+
+// Body returns the body of a watch.
+func (w *Wait) Body(db DB) []byte {
+	return Body(slices.Concat(Args{[]byte("_ready")}, db.In(w.Ready)))
+}
+
+// blockers parse the commands that may block. They return nil for a call that does not.
+var blockers = map[string]func(Args) (*Block, error){
+	"blpop": blockOnKeys(listKind), "brpop": blockOnKeys(listKind), "bzpopmin": blockOnKeys(sortedSetKind), "bzpopmax": blockOnKeys(sortedSetKind),
+	"blmpop": blockOnCounted(listKind), "bzmpop": blockOnCounted(sortedSetKind), "blmove": blockOnSource, "brpoplpush": blockOnSource,
+}
+
+// Block returns how a call of the command waits, or nil if it does not. The arguments must have passed Find.
+func (s *Spec) Block(args Args) (*Block, error) {
+	if s.block == nil {
+		return nil, nil
+	}
+	return s.block(args)
+}
+
+// MayBlock reports whether any call of the command waits.
+func (s *Spec) MayBlock() bool { return s.block != nil }
+
+// ready is "_ready command...", the body of a watch.
+func ready(x *request, args Args) error {
+	start := len(x.out)
+	if Is(args[1], "_ready") {
+		return errMalformed
+	}
+	x.answer(lookup(args[1]), args[1:])
+	if v, err := Reply(x.out[start:]); err != nil {
+		x.Ready = wire.MaxTakes
+	} else {
+		x.Ready = int(min(max(v.Int, 0), wire.MaxTakes))
+	}
+	x.out = x.out[:start]
+	return nil
+}
+
+// countOfType is "_members key type". A key of another type has none, and so wakes nobody.
+func countOfType(x *request, args Args) error {
+	h, err := x.load(args[1])
+	if err != nil {
+		return err
+	} else if !h.exists() || !Is(args[2], h.kind.String()) {
+		return x.integer(0)
+	}
+	return x.integer(int64(x.collectionOf(&h, h.kind.family()).len()))
+}
+
+func blockOn(family kind, keys Args, timeout []byte, takes int64) (*Block, error) {
+	limit, err := parseTimeout(timeout)
+	if err != nil {
+		return nil, err
+	}
+	b := &Block{Timeout: limit, Takes: int(min(takes, wire.MaxTakes)), Look: slices.Concat(Args{[]byte("exists")}, keys)}
+	for _, key := range keys {
+		b.Waits = append(b.Waits, Wait{Key: key, Ready: Args{[]byte("_members"), key, []byte(family.String())}})
+	}
+	return b, nil
+}
+
+// blockOnKeys parses "NAME key... timeout".
+func blockOnKeys(family kind) func(Args) (*Block, error) {
+	return func(args Args) (*Block, error) { return blockOn(family, args[1:len(args)-1], args[len(args)-1], 1) }
+}
+
+// blockOnCounted parses BLMPOP or BZMPOP.
+func blockOnCounted(family kind) func(Args) (*Block, error) {
+	return func(args Args) (*Block, error) {
+		keys, _, count, err := parseMultiPop(family, args[1:])
+		if err != nil {
+			return nil, err
+		}
+		return blockOn(family, keys, args[1], count)
+	}
+}
+
+// blockOnSource parses "NAME source destination [end end] timeout".
+func blockOnSource(args Args) (*Block, error) {
+	for _, end := range args[3 : len(args)-1] {
+		if _, err := parseEither(end, "left", "right"); err != nil {
+			return nil, err
+		}
+	}
+	return blockOn(listKind, args[1:2], args[len(args)-1], 1)
+}
+
+// parseTimeout reads seconds, and rounds them up to milliseconds.
+func parseTimeout(arg []byte) (time.Duration, error) {
+	millis, ok := resp.ParseInt(arg)
+	if ok && 0 <= millis && millis <= math.MaxInt32 {
+		return timeoutOf(millis * 1000)
+	}
+	seconds, ok := parseFloat(arg)
+	if !ok {
+		return 0, Errorf("timeout is not a float or out of range")
+	}
+	millis, accuracy := seconds.Mul(seconds, big.NewFloat(1000)).Int64()
+	if accuracy == big.Below && millis < math.MaxInt64 {
+		millis++
+	}
+	return timeoutOf(millis)
+}
+
+// timeoutOf takes over a century for no limit.
+func timeoutOf(millis int64) (time.Duration, error) {
+	const century = int64(100 * 365 * 24 * time.Hour / time.Millisecond)
+	switch {
+	case millis < 0:
+		return 0, Errorf("timeout is negative")
+	case millis > math.MaxInt64-century:
+		return 0, Errorf("timeout is out of range")
+	case millis > century:
+		return 0, nil
+	}
+	return time.Duration(millis) * time.Millisecond, nil
+}
+
+// unblocked adapts a command that may block, which is checked as its gateway would check it.
+func unblocked(run func(*request, Args) error) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		if _, err := lookup(args[0]).Block(args); err != nil {
+			return err
+		}
+		return run(x, args)
+	}
+}
+
+// blockingPop returns BLPOP, BRPOP, BZPOPMIN or BZPOPMAX.
+func blockingPop(family kind, fromLast bool) func(*request, Args) error {
+	return unblocked(removal(func(x *request, args Args) error {
+		return popFirst(x, family, args[1:len(args)-1], func(c *collection) {
+			for _, item := range c.pop(1, fromLast) {
+				if family == listKind {
+					x.out = resp.AppendBulk(resp.AppendArray(x.out, 2), c.name)
+					_ = x.bulk(item)
+				} else {
+					x.out = resp.AppendBulk(resp.AppendBulk(resp.AppendArray(x.out, 3), c.name), item[scoreLen:])
+					_ = x.double(scoreOf(item).float())
+				}
+			}
+		})
+	}))
+}
+
+// blockingMultiPop returns BLMPOP or BZMPOP.
+func blockingMultiPop(family kind) func(*request, Args) error {
+	run := removal(multiPop(family))
+	return unblocked(func(x *request, args Args) error { return run(x, args[1:]) })
+}

@@ -1,0 +1,200 @@
+package conn
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/waiting"
+)
+
+// A command that blocks is a series of ordinary tries, whose nil replies its client does not get. Between them it has a seat
+// in the lines of its keys, and nothing in flight. So a timeout or a close takes no job, and a try that has been sent is always answered.
+
+const errTooManyWaits resp.Error = notApplied + "the gateway's clients are waiting for as many keys as its memory allows"
+
+var errOldNodes = command.Errorf("this command needs cluster format %d: finish upgrading the nodes", cluster.Format6)
+
+// blocker is the command in hand, if it may block.
+type blocker struct {
+	*session
+	spec  *command.Spec
+	args  command.Args
+	block *command.Block
+	seat  waiting.Seat
+	// since is when the commands before it had been answered, and deadline when it times out.
+	since, deadline time.Duration
+	// sure means that its keys have been found empty since then. Only so may it reply nil.
+	sure bool
+}
+
+// block is forward for a command that may block.
+func (c *session) block(spec *command.Spec, args command.Args) error {
+	block, err := spec.Block(args)
+	switch {
+	case err != nil:
+		return err
+	case block == nil:
+		return c.forward(spec, args)
+	case c.shared.Backend.Format() < cluster.Format6:
+		return errOldNodes
+	}
+	b := &blocker{session: c, spec: spec, args: args, block: block, deadline: Never}
+	c.await(c.pipe.settled, func() {
+		if b.since = c.pipe.shared.Mono(); block.Timeout > 0 {
+			b.deadline = b.since + block.Timeout
+		}
+		c.shared.blocked.Add(1)
+		if c.blocking = true; c.pipe.in.closed {
+			c.pipe.hangUp()
+		}
+		b.pin(block.Waits)
+	})
+	return nil
+}
+
+// pin fixes the words that stand for a key's state at the start, and then begins.
+func (b *blocker) pin(waits []command.Wait) {
+	at := slices.IndexFunc(waits, func(w command.Wait) bool { return w.Pin != nil })
+	if at < 0 {
+		b.start()
+		return
+	}
+	b.ask(op{hash: cluster.Hash(waits[at].Key)}, waits[at].Pin, func(reply []byte) bool {
+		word, err := command.Reply(reply)
+		b.args[waits[at].PinAt] = bytes.Clone(word.Text)
+		return err == nil
+	}, func() {
+		var err error
+		if b.block, err = b.spec.Block(b.args); err != nil {
+			b.finish(nil, err)
+		} else {
+			b.pin(waits[at+1:])
+		}
+	})
+}
+
+// start spares an idle shard the write. It goes behind those that wait already, or else looks first if the keys are likely to be empty.
+func (b *blocker) start() {
+	b.seat.Takes, b.seat.Wake = b.block.Takes, b.pipe.host.Wake
+	for _, w := range b.block.Waits {
+		b.seat.Keys = append(b.seat.Keys, waiting.Key{Shard: b.shared.owners.ShardOf(cluster.Hash(w.Key)), Body: w.Body(b.tx.db)})
+	}
+	switch sight := b.shared.lines.Look(b.seat.Keys); {
+	case sight.Awaited && b.block.Look != nil:
+		b.wait()
+	case sight.Watched && b.block.Look != nil:
+		b.look()
+	default:
+		b.try()
+	}
+}
+
+// ask sends a command. Its reply goes to the client and ends the wait, unless it is muted.
+func (b *blocker) ask(o op, args command.Args, mutes func(reply []byte) bool, then func()) {
+	muted := false
+	o.mutes = func(reply []byte) bool {
+		muted = mutes(reply)
+		return muted
+	}
+	b.came, b.began = b.pipe.now, b.pipe.now // so the wait is not slowness, and uses up no hold
+	b.submit(o, args, func() {
+		if b.shared.lines.Leave(&b.seat); muted {
+			then()
+		} else {
+			b.finish(nil, nil)
+		}
+	})
+}
+
+func (b *blocker) op(write bool) op {
+	var on tags
+	on.add(b.spec, b.args)
+	return op{hash: on.first(), others: on.others, write: write}
+}
+
+func (b *blocker) try() {
+	o := b.op(b.spec.Has(command.Write))
+	b.ask(o, b.args, isNil, b.foundEmpty)
+	// A call on one tag gets to its leader before the line's next watch. Any other may not, until it is answered.
+	if b.pipe.send(); o.others == nil && b.pipe.inFlight > 0 {
+		b.shared.lines.Leave(&b.seat)
+	}
+}
+
+func isNil(reply []byte) bool {
+	return string(reply) == "_\r\n" || string(reply) == "*-1\r\n" || string(reply) == "$-1\r\n"
+}
+
+func (b *blocker) look() {
+	var found int64
+	b.ask(b.op(false), b.block.Look, func(reply []byte) bool {
+		v, err := command.Reply(reply)
+		found = v.Int
+		return err == nil
+	}, func() {
+		if found > 0 {
+			b.try()
+		} else {
+			b.foundEmpty()
+		}
+	})
+}
+
+func (b *blocker) foundEmpty() {
+	b.sure = true
+	b.shared.lines.FoundEmpty(b.seat.Keys, b.began)
+	b.wait()
+}
+
+// dismissed reports whether the client has left, or the gateway stops.
+func (b *blocker) dismissed() bool { return b.pipe.hungUp || b.pipe.failsAt != 0 }
+
+func (b *blocker) wait() {
+	until := b.deadline
+	if !b.sure { // a key of the wrong type wakes nobody
+		until = min(until, b.since+lookAfter)
+	}
+	over := func() bool { return b.seat.Called() || b.dismissed() || b.pipe.now >= until }
+	if !over() && !b.shared.lines.Sit(&b.seat) {
+		b.finish(nil, errTooManyWaits)
+		return
+	}
+	b.pausedUntil = until
+	b.await(over, b.waited)
+}
+
+// lookAfter is how long a command waits behind others before its keys must have been looked at.
+const lookAfter = 2 * time.Second
+
+func (b *blocker) waited() {
+	lines, timedOut := b.shared.lines, b.pipe.now >= b.deadline
+	if b.seat.Called() && !timedOut && !b.dismissed() && !b.revoked() {
+		b.try()
+		return
+	}
+	b.sure = b.sure || lines.Look(b.seat.Keys).EmptyAt > b.since
+	switch lines.Leave(&b.seat); {
+	case b.dismissed(): // libraries send it again on a new connection, where an error would reach the application
+		b.quitting = true
+		b.finish(nil, nil)
+	case b.revoked():
+		b.quitting = true
+		b.finish(nil, errRevoked)
+	case !b.sure:
+		b.look()
+	case timedOut:
+		b.finish(b.proto.AppendNilArray(nil), nil)
+	default:
+		b.wait()
+	}
+}
+
+func (b *blocker) finish(reply []byte, err error) {
+	b.blocking = false
+	b.shared.blocked.Add(-1)
+	b.conclude(b.args, reply, err)
+}

@@ -1,0 +1,240 @@
+// Package waiting has the lines in which a gateway's clients wait for keys. Each line has one watch at its key's leader,
+// however many wait in it, and calls its clients in the order in which they came. A call is only a hint to try again.
+//
+// It does no I/O and starts no goroutine.
+package waiting
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+)
+
+const (
+	// PlaceBytes is about what waiting for one key takes, beyond twice its watch's body.
+	PlaceBytes = 512
+	// rest is the pause after a watch has failed.
+	rest = 100 * time.Millisecond
+)
+
+// Options configure the lines. Neither function may call back from within itself.
+type Options struct {
+	Submit func(...router.Call)
+	After  func(time.Duration, func())
+	// MaxBytes bounds the memory of all lines.
+	MaxBytes int
+}
+
+// Key is something to wait for: a watch's shard and body.
+type Key struct {
+	Shard cluster.ShardID
+	Body  []byte
+}
+
+func (k *Key) bytes() int { return PlaceBytes/2 + len(k.Body) }
+
+// Lines are one gateway's. They are safe for concurrent use.
+type Lines struct {
+	options Options
+
+	mu    sync.Mutex
+	lines map[string]*line
+	// bytes counts each place in a line, and each line once more.
+	bytes   int
+	tickets uint64
+}
+
+// line is the clients that wait for one Key. It lasts as long as its watch.
+type line struct {
+	Key
+	// seats are in the order of their tickets, and takes is the sum of their Takes.
+	seats list.List
+	takes int
+	// coming counts those that it has called, and whose commands have yet to get to the leader. It has a watch unless there are any.
+	coming int
+	// promised means that the leader keeps things for it until its next watch.
+	promised bool
+	// emptyAt is when the latest command began that found nothing there.
+	emptyAt time.Duration
+}
+
+// Seat is one command's wait.
+type Seat struct {
+	Keys []Key
+	// Takes is that of its command.Block.
+	Takes int
+	// Wake is called, with no lock held, once Called is true.
+	Wake func()
+
+	// ticket is its turn, which it keeps if it sits down again.
+	ticket uint64
+	places []place
+	caller atomic.Pointer[line]
+}
+
+type place struct {
+	line *line
+	at   *list.Element
+}
+
+// Called reports whether it is the seat's turn to try. It is then in no line, and must Leave.
+func (s *Seat) Called() bool { return s.caller.Load() != nil }
+
+// New returns lines in which nobody waits.
+func New(o Options) *Lines { return &Lines{options: o, lines: map[string]*line{}} }
+
+// Sight is what the lines know of all of some keys.
+type Sight struct {
+	// Watched means that no leader has said that they have anything, and Awaited that others wait for them.
+	Watched, Awaited bool
+	// EmptyAt is a time after which each has been found empty, or zero.
+	EmptyAt time.Duration
+}
+
+// Look returns what is known of some keys.
+func (ls *Lines) Look(keys []Key) Sight {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	sight := Sight{Watched: true, Awaited: true}
+	for i := range keys {
+		l := ls.lines[string(keys[i].Body)]
+		if l == nil {
+			return Sight{}
+		}
+		sight.Watched, sight.Awaited = sight.Watched && !l.promised, sight.Awaited && l.seats.Len() > 0
+		if i == 0 || l.emptyAt < sight.EmptyAt {
+			sight.EmptyAt = l.emptyAt
+		}
+	}
+	return sight
+}
+
+// FoundEmpty takes in that a command which began at some time has found nothing.
+func (ls *Lines) FoundEmpty(keys []Key, began time.Duration) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for i := range keys {
+		if l := ls.lines[string(keys[i].Body)]; l != nil {
+			l.emptyAt = max(l.emptyAt, began)
+		}
+	}
+}
+
+// Sit puts a seat in the line of each of its keys, or reports that there is no memory for that.
+func (ls *Lines) Sit(s *Seat) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	needed := 0
+	for i := range s.Keys {
+		needed += 2 * s.Keys[i].bytes()
+	}
+	if ls.bytes+needed > ls.options.MaxBytes {
+		return false
+	}
+	if s.ticket == 0 {
+		ls.tickets++
+		s.ticket = ls.tickets
+	}
+	for _, key := range s.Keys {
+		l, known := ls.lines[string(key.Body)]
+		if !known {
+			l = &line{Key: key}
+			ls.lines[string(key.Body)], ls.bytes = l, ls.bytes+key.bytes()
+		}
+		s.places, ls.bytes = append(s.places, place{l, l.insert(s)}), ls.bytes+key.bytes()
+		if !known {
+			ls.watch(l)
+		}
+	}
+	return true
+}
+
+// insert is quick, since a seat is either new, or was called from the front.
+func (l *line) insert(s *Seat) *list.Element {
+	l.takes += s.Takes
+	if last := l.seats.Back(); last == nil || seatAt(last).ticket <= s.ticket {
+		return l.seats.PushBack(s)
+	}
+	next := l.seats.Front()
+	for seatAt(next).ticket < s.ticket {
+		next = next.Next()
+	}
+	return l.seats.InsertBefore(s, next)
+}
+
+func seatAt(e *list.Element) *Seat {
+	s, _ := e.Value.(*Seat)
+	return s
+}
+
+// Leave takes a seat out of its lines, if it is in any. One that was called must not leave before
+// its command is on its way to the leader, or another would be called for the same thing.
+func (ls *Lines) Leave(s *Seat) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.unseat(s)
+	if l := s.caller.Swap(nil); l != nil {
+		if l.coming--; l.coming == 0 {
+			ls.watch(l)
+		}
+	}
+}
+
+func (ls *Lines) unseat(s *Seat) {
+	for _, p := range s.places {
+		p.line.seats.Remove(p.at)
+		p.line.takes -= s.Takes
+		ls.bytes -= p.line.bytes()
+	}
+	s.places = s.places[:0]
+}
+
+// watch sends a line's next watch, or ends the line if nobody waits.
+func (ls *Lines) watch(l *line) {
+	call := router.Call{Shard: l.Shard, Body: l.Body, Watch: wire.WatchToTake(l.takes), Done: func(r router.Result) { ls.hear(l, r) }}
+	switch {
+	case l.seats.Len() == 0:
+		delete(ls.lines, string(l.Body))
+		if ls.bytes, call.Done = ls.bytes-l.bytes(), func(router.Result) {}; !l.promised {
+			return
+		}
+	case l.takes == 0:
+		call.Watch = wire.WatchToRead
+	}
+	l.promised = false
+	ls.options.Submit(call)
+}
+
+// hear takes the end of a line's watch.
+func (ls *Lines) hear(l *line, r router.Result) {
+	if r.Err != nil {
+		ls.options.After(rest, func() { ls.hear(l, router.Result{}) })
+		return
+	}
+	for _, s := range ls.call(l, wire.ReadReady(r.Body)) {
+		s.Wake()
+	}
+}
+
+// call returns the first seats of a line, as many as it takes for some things.
+func (ls *Lines) call(l *line, things int) (called []*Seat) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for l.promised = things > 0; things > 0 && l.seats.Len() > 0; {
+		s := seatAt(l.seats.Front())
+		ls.unseat(s)
+		s.caller.Store(l)
+		called, things = append(called, s), things-s.Takes
+	}
+	if l.coming = len(called); l.coming == 0 {
+		ls.watch(l)
+	} else if called[0].Takes == 0 {
+		l.promised = false
+	}
+	return called
+}
