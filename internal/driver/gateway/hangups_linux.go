@@ -121,14 +121,27 @@ func onSocket(socket net.Conn, do func(fd int)) {
 
 // unreadBytes returns how much input the kernel holds, or zero if it does not say.
 func unreadBytes(socket net.Conn) (n int) {
-	onSocket(socket, func(fd int) { n, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
+	onSocket(socket, func(fd int) { n, _ = queuedBytes(fd, unix.SIOCINQ) })
 	return n
+}
+
+// queuedBytes and tcpInfo never block, so Go's scheduler need not hear of them.
+func queuedBytes(fd int, queue uintptr) (int, bool) {
+	var n int32
+	_, _, errno := syscall.RawSyscall(unix.SYS_IOCTL, uintptr(fd), queue, uintptr(unsafe.Pointer(&n)))
+	return int(n), errno == 0
+}
+
+func tcpInfo(fd int) (info unix.TCPInfo, ok bool) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info, errno == 0
 }
 
 // segmentOf returns the payload of the largest packet that a socket has offered to take, or zero if the kernel does not say.
 func segmentOf(socket net.Conn) (n int) {
 	onSocket(socket, func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		if info, ok := tcpInfo(fd); ok {
 			n = int(info.Advmss)
 		}
 	})
@@ -138,9 +151,9 @@ func segmentOf(socket net.Conn) (n int) {
 // trafficOf asks whether the socket is closed last, so that no reset passes for an acknowledgement.
 func trafficOf(socket net.Conn) (t conn.Traffic) {
 	onSocket(socket, func(fd int) {
-		unread, inErr := unix.IoctlGetInt(fd, unix.SIOCINQ)
-		unacknowledged, outErr := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); errors.Join(err, inErr, outErr) == nil {
+		unread, inKnown := queuedBytes(fd, unix.SIOCINQ)
+		unacknowledged, outKnown := queuedBytes(fd, unix.SIOCOUTQ)
+		if info, ok := tcpInfo(fd); ok && inKnown && outKnown {
 			t = conn.Traffic{
 				Known: true, Closed: info.State != unix.BPF_TCP_ESTABLISHED, Unread: unread, Unacknowledged: unacknowledged, Received: info.Bytes_received,
 				RoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, Quiet: time.Duration(info.Last_data_recv) * time.Millisecond,

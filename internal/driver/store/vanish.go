@@ -43,6 +43,9 @@ func entryOf(path string, f vfs.File) (fileEntry, error) {
 
 // check fails unless the name still leads to the file.
 func (e fileEntry) check(fs vfs.FS) error {
+	if e.inode != 0 && rawInode(e.path) == e.inode {
+		return nil
+	}
 	info, err := fs.Stat(e.path)
 	if errors.Is(err, os.ErrNotExist) || (err == nil && inodeOf(info) != e.inode) {
 		return fmt.Errorf("%s %w", e.path, errVanished)
