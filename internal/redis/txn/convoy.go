@@ -14,7 +14,7 @@ const (
 	// convoyRequests bounds a convoy, as batchBytes does.
 	convoyRequests = 16 * batchRequests
 	// convoyConflicts is how often it gives way before it is dissolved.
-	convoyConflicts = 4
+	convoyConflicts = 2
 	// convoyReplyBytes bounds one shard's replies.
 	convoyReplyBytes = 16 * command.PrefixReplyBytes
 )

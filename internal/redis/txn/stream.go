@@ -20,9 +20,7 @@ const (
 	batchBytes    = 4 << 20
 	// Requests go one after another if that takes no longer than a transaction would. These are the times of each, in reads.
 	writeTime, transactionTime = 3, 10
-	// A crowded batch of up to smallBatch requests goes one by one, and a larger one in quarters.
-	smallBatch = 32
-	// Batches then stay smaller for smallerFor times as long as that one has taken, which bounds the time lost.
+	// After a batch that was too large, batches stay smaller for smallerFor times as long as it has taken, which bounds the time lost.
 	smallerFor = 8
 )
 
@@ -292,13 +290,10 @@ func (j *job) gaveWay(p *part) {
 	}
 }
 
-// thinOut breaks up a batch whose keys are crowded. Its time may have gone on a stall, which says nothing of how long they will be.
+// thinOut has a stream whose keys are crowded send its requests one by one for a while. Those take no locks, and so knock out no other gateway's batch.
 func (j *job) thinOut() {
-	if n := len(j.items); n > smallBatch {
-		j.breakUp(n/4, remembered)
-	} else {
-		j.breakUp(1, remembered)
-	}
+	j.stream.growAt = j.stream.c.mono() + remembered
+	j.breakUp(1, remembered)
 }
 
 func (j *job) declinedWith(err error) { j.declined(resp.AppendError(nil, err)) }
