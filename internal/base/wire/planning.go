@@ -115,6 +115,8 @@ const (
 	MoveLeader
 	// Promote has the standby replace Replica, or with no Replica become one more voter.
 	Promote
+	// Prefer puts Replica first among the members, which makes it prompt. Release 0.7 ignores it.
+	Prefer
 )
 
 // Order is a planner's advice to a shard's leader, which ignores it if the

@@ -113,8 +113,8 @@ func (l *leader) promptVoters() cluster.MemberSet {
 			candidates = append(candidates, i)
 		}
 	}
-	slices.SortFunc(candidates, func(i, j int) int {
-		return cluster.CompareInZone(l.r.shard, &l.followers[i].peer.Machine, &l.followers[j].peer.Machine)
+	slices.SortStableFunc(candidates, func(i, j int) int {
+		return cluster.CompareInZone(&l.followers[i].peer.Machine, &l.followers[j].peer.Machine)
 	})
 	prompt, served := cluster.MemberSet(0).With(l.position(l.r.ID())), append(make([]cluster.ZoneID, 0, cluster.ReplicationFactor), self.Zone)
 	for _, i := range candidates {
