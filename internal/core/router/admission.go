@@ -29,7 +29,7 @@ const (
 
 	burstWait    = 800 * time.Millisecond
 	overloadWait = 150 * time.Millisecond
-	// An overload is over when nothing has been refused for overloadMemory.
+	// An overload is over when no call has had to wait for overloadMemory.
 	overloadMemory = 2 * time.Second
 
 	// A lone gateway may always have callsPerNode in flight for each node, and any gateway leastWindow.
@@ -160,6 +160,9 @@ func (r *Router) admitWaiting(cell *cell) (wake time.Duration) {
 			a.leave(c)
 			r.place(a, c)
 		}
+	}
+	if a.queued > 0 && r.now.Mono < a.overloadedUntil {
+		a.overloadedUntil = r.now.Mono + overloadMemory
 	}
 	wake = never
 	for i := range a.waiting {
