@@ -17,6 +17,7 @@ const Format5 Format = 5
 //   - salvaged copies: their id, their orders and offers, the tail of the log in their state, and the message Carried
 //   - the commands that block, and their watches
 //   - a date that differs from the running time, and the anchor of a node's clock in its identity
+//   - keys that hold streams
 const Format6 Format = 6
 
 // Formats is the range that a release can work in.

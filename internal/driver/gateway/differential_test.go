@@ -198,7 +198,9 @@ func expand(random *rand.Rand, template string) (args []string) {
 	return args
 }
 
-// draw returns a command, now and then with a word missing.
+// A drawer returns the next command of one comparison.
+type drawer func(random *rand.Rand, inTransaction bool) []string
+
 func draw(random *rand.Rand, inTransaction bool) []string {
 	from := templates
 	if !inTransaction && random.IntN(25) == 0 {
@@ -206,6 +208,11 @@ func draw(random *rand.Rand, inTransaction bool) []string {
 	} else if random.IntN(3) > 0 {
 		from = collectionTemplates
 	}
+	return drawFrom(random, from)
+}
+
+// drawFrom returns a command, now and then with a word missing.
+func drawFrom(random *rand.Rand, from []string) []string {
 	args := expand(random, from[random.IntN(len(from))])
 	if len(args) > 1 && random.IntN(50) == 0 {
 		args = args[:len(args)-1]
@@ -220,6 +227,8 @@ func repeatable(args []string) bool {
 	switch args[0] {
 	case "object", "memory":
 		return len(args) > 2 // or Valkey refuses it at once, and we at EXEC
+	case "xgroup", "xinfo": // likewise
+		return len(args) >= map[string]int{"create": 5, "setid": 5, "createconsumer": 5, "delconsumer": 5, "destroy": 4, "consumers": 4, "groups": 3, "stream": 3}[args[1]]
 	case "restore":
 		return !slices.Contains(args, "9223372036854775807") || slices.Contains(args, "absttl") // or Valkey's sum overflows, and we refuse it
 	case "watch", "select":
@@ -251,6 +260,8 @@ func canonical(name string, v resp.Value) resp.Value {
 		}
 	case name == "object" && v.Kind == resp.Integer:
 		v.Int = 1 // Valkey also counts what a queued command refers to
+	case name == "xinfo" || name == "xpending":
+		return timeless(name, v)
 	case name == "randomkey" && v.Kind == resp.Bulk:
 		v.Text = nil
 	case slices.Contains(unordered, name):
@@ -283,10 +294,12 @@ func startValkey(t *testing.T) *peer {
 	}
 }
 
-func TestRepliesMatchValkey(t *testing.T) {
+func TestRepliesMatchValkey(t *testing.T) { compareSeeds(t, *seeds, func() drawer { return draw }) }
+
+func compareSeeds(t *testing.T, seeds uint64, newDrawer func() drawer) {
 	valkey := startValkey(t)
 	ours := dial(t, target(t))
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seeds; seed++ {
 		for _, proto := range []string{"2", "3"} {
 			for _, p := range []*peer{valkey, ours} {
 				p.do("reset")
@@ -294,7 +307,7 @@ func TestRepliesMatchValkey(t *testing.T) {
 				p.send("flushall")
 				p.expect("+OK")
 			}
-			if err := compare(rand.New(rand.NewPCG(seed, 0)), seed%2 == 1, valkey, ours); err != nil {
+			if err := compare(rand.New(rand.NewPCG(seed, 0)), newDrawer(), seed%2 == 1, valkey, ours); err != nil {
 				t.Errorf("-seed %d, RESP%s: %v", seed, proto, err)
 			}
 		}
@@ -302,7 +315,7 @@ func TestRepliesMatchValkey(t *testing.T) {
 }
 
 // compare asks Valkey one command at a time, and us in pipelines. With manyTags, each key has a tag of its own.
-func compare(random *rand.Rand, manyTags bool, valkey, ours *peer) error {
+func compare(random *rand.Rand, draw drawer, manyTags bool, valkey, ours *peer) error {
 	type exchange struct {
 		args, queued []string
 		want         []byte
@@ -341,6 +354,9 @@ func compare(random *rand.Rand, manyTags bool, valkey, ours *peer) error {
 			history = append(history, fmt.Sprintf("%.20q", x.args))
 			got := ours.raw()
 			if mismatch == nil && !agree(x.args[0], x.queued, got, x.want) {
+				for min(len(got), len(x.want)) > 400 && bytes.Equal(got[:300], x.want[:300]) { // to near where they part
+					got, x.want = got[100:], x.want[100:]
+				}
 				mismatch = fmt.Errorf("after\n%s\ngot  %.1000q\nwant %.1000q", strings.Join(history[max(len(history)-12, 0):], "\n"), got, x.want)
 			}
 		}
@@ -367,7 +383,7 @@ func agree(name string, queued []string, got, want []byte) bool {
 
 func TestEveryDataCommandIsCompared(t *testing.T) {
 	for _, spec := range command.All() {
-		drawn := slices.ContainsFunc(slices.Concat(templates, collectionTemplates, outsideTemplates), func(s string) bool { return strings.Fields(s)[0] == spec.Name })
+		drawn := slices.ContainsFunc(slices.Concat(templates, collectionTemplates, streamTemplates, outsideTemplates), func(s string) bool { return strings.Fields(s)[0] == spec.Name })
 		if !drawn && spec.Group != "connection" && spec.Group != "server" && !spec.Has(command.Wraps) { // Valkey has no ONCE
 			t.Errorf("no template draws %s", spec.Name)
 		}

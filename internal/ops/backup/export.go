@@ -24,8 +24,8 @@ func Export(ctx context.Context, from Source, to NewFile, d rdb.Dialect, o Optio
 
 func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to NewFile, d rdb.Dialect) (total Contents, err error) {
 	err = to.write(ctx, o, func(draft *os.File) error {
-		var mu sync.Mutex // over file, timedHashes and total
-		file, timedHashes := rdb.NewWriter(draft, d), false
+		var mu sync.Mutex // over file, age and total
+		file, age := rdb.NewWriter(draft, d), rdb.String.Age()
 		err := o.eachShard(ctx, "exported", int(spec.Shards), func(s spool) (worker, error) {
 			w := &rdbEncoder{spool: s, dialect: d, buffer: bufio.NewWriterSize(s, 256<<10)}
 			return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
@@ -42,7 +42,7 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to
 				}
 				mu.Lock()
 				defer mu.Unlock()
-				c.Scripts, c.Tokens, timedHashes = 0, 0, timedHashes || w.timedHashes
+				c.Scripts, c.Tokens, age = 0, 0, max(age, w.age)
 				total.add(c.Contents)
 				_, err = io.Copy(file, s)
 				return c.Contents, err
@@ -54,7 +54,7 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to
 		if err != nil {
 			return err
 		}
-		return file.Finish(timedHashes)
+		return file.Finish(age)
 	})
 	return total, err
 }
@@ -62,15 +62,16 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to
 // rdbEncoder writes one shard's keys as records that can follow any others.
 type rdbEncoder struct {
 	spool
-	dialect     rdb.Dialect
-	buffer      *bufio.Writer
-	db          command.DB // the last selected, or command.Databases
-	timedHashes bool
+	dialect rdb.Dialect
+	buffer  *bufio.Writer
+	db      command.DB // the last selected, or command.Databases
+	age     rdb.Age
+	streams rdb.StreamWriter
 }
 
 func (w *rdbEncoder) begin() error {
 	w.buffer.Reset(w.spool)
-	w.db, w.timedHashes = command.Databases, false
+	w.db, w.age, w.streams = command.Databases, rdb.String.Age(), rdb.StreamWriter{}
 	return w.reset()
 }
 
@@ -85,8 +86,8 @@ func (w *rdbEncoder) add(e *command.Entry) error {
 	if e.Offset == 0 {
 		b = w.dialect.AppendKey(b, rdb.Key{Name: e.Name, Type: e.Kind.RDBType(), Expiry: int64(e.Expiry)}, e.Total)
 	}
-	w.timedHashes = w.timedHashes || e.Kind == command.TimedHashEntry
-	_, err := w.buffer.Write(e.AppendMembers(b, w.dialect))
+	w.age = max(w.age, e.Kind.RDBType().Age())
+	_, err := w.buffer.Write(e.AppendMembers(b, w.dialect, &w.streams))
 	return err
 }
 

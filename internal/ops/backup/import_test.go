@@ -76,10 +76,17 @@ func TestRealServersFilesGoInAndComeOutTheSame(t *testing.T) {
 				t.Errorf("it skipped %v", skipped)
 			}
 			for _, why := range []string{
-				`"events" in database 0 cannot be imported: it is a stream`, `"far" in database 17`, "its name exceeds",
+				`"far" in database 17`, "its name exceeds",
 				`"too long" in database 0 cannot be imported: string exceeds`, `"long member" in database 0 cannot be imported: the key, field or member exceeds`,
 			} {
 				wantError(t, errors.Join(skipped...), why)
+			}
+			if server.Version < 7.02 { // which cannot load a stream as it is exported
+				server.Do("select", 17)
+				server.Do("flushdb")
+				server.Do("select", 0)
+				server.Do("del", "too long", "long member", strings.Repeat("k", 20_000))
+				program, want = rdbtest.Valkey, rdbtest.Start(t, rdbtest.Valkey, server.Save()).Digest()
 			}
 			if got := digestOf(t, target, program); got != want {
 				t.Errorf("the digest is\n%s, and was\n%s", got, want)
@@ -105,15 +112,19 @@ func TestPayloadsPassBothWays(t *testing.T) {
 				payload, err := run("dump", name)
 				if must(t, err); strings.HasPrefix(name, "timed:") && program != rdbtest.Valkey {
 					continue // the payload is Valkey's
+				} else if strings.HasPrefix(name, "stream:") && server.Version < 7.02 {
+					continue
 				}
 				server.Do("persist", key)
 				server.Do("restore", "copy", 0, payload, "replace")
 				if digests := server.Do("debug", "digest-value", key, "copy").([]any); digests[0] != digests[1] {
 					t.Errorf("%.40q came back changed", name)
+				} else if strings.HasPrefix(name, "stream:") && server.DescribeStream(key) != server.DescribeStream("copy") {
+					t.Errorf("%s came back with other groups or ids", name)
 				}
 			}
 			server.AddUnsupported()
-			for key, want := range map[string]string{"events": "a stream", "too long": "exceeds", "long member": "exceeds"} {
+			for key, want := range map[string]string{"too long": "exceeds", "long member": "exceeds"} {
 				_, err := run("restore", key, "0", server.Do("dump", key).(string))
 				wantError(t, err, want)
 			}

@@ -21,7 +21,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-// Format is the version of everything in a backup. One that has no request tokens is written as formatWithoutTokens,
+// Format is the version of everything in a backup. One that has no request tokens or streams is written as formatWithoutTokens,
 // which earlier releases read. Format 1 has only strings and hashes of database 0, each in one record.
 const Format, formatWithoutTokens = 3, 2
 
@@ -103,12 +103,15 @@ type Contents struct {
 	Keys    int64 `json:"keys"`
 	Scripts int64 `json:"scripts"`
 	Tokens  int64 `json:"tokens,omitempty"`
+	// Streams are among the Keys.
+	Streams int64 `json:"streams,omitempty"`
 	// Bytes counts names and values, before compression.
 	Bytes int64 `json:"bytes"`
 }
 
 func (c *Contents) add(other Contents) {
 	c.Keys, c.Scripts, c.Tokens, c.Bytes = c.Keys+other.Keys, c.Scripts+other.Scripts, c.Tokens+other.Tokens, c.Bytes+other.Bytes
+	c.Streams += other.Streams
 }
 
 // Total sums the shards, and gives the size of their files.
@@ -152,7 +155,7 @@ func (m *Manifest) writeBy(ctx context.Context, put func(context.Context, string
 		return err
 	}
 	format := Format
-	if total, _ := m.Total(); total.Tokens == 0 {
+	if total, _ := m.Total(); total.Tokens+total.Streams == 0 {
 		format = formatWithoutTokens
 	}
 	text, err := json.MarshalIndent(envelope{format, checksum(body), body}, "", " ")

@@ -35,11 +35,11 @@ func writeRDB(t *testing.T, entries []command.Entry) string {
 	var records []byte
 	for _, e := range entries {
 		records = rdb.Valkey.AppendKey(rdb.AppendSelect(records, uint64(e.DB)), rdb.Key{Name: e.Name, Type: e.Kind.RDBType(), Expiry: int64(e.Expiry)}, e.Members())
-		records = e.AppendMembers(records, rdb.Valkey)
+		records = e.AppendMembers(records, rdb.Valkey, nil)
 	}
 	w := rdb.NewWriter(file, rdb.Valkey)
 	_, err = w.Write(records)
-	must(t, errors.Join(err, w.Finish(false), file.Close()))
+	must(t, errors.Join(err, w.Finish(rdb.String.Age()), file.Close()))
 	return file.Name()
 }
 

@@ -97,6 +97,9 @@ func contentsOf(e *command.Entry) Contents {
 	if e.Offset > 0 {
 		return Contents{Bytes: int64(e.Size() - len(e.Name))}
 	}
+	if e.Kind == command.StreamEntry {
+		return Contents{Keys: 1, Streams: 1, Bytes: int64(e.Size())}
+	}
 	return Contents{Keys: 1, Bytes: int64(e.Size())}
 }
 

@@ -11,13 +11,14 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
-// Hashes, sets, sorted sets and lists are all collections, made of up to three parts:
+// Hashes, sets, sorted sets, lists and streams are all collections, made of up to three parts:
 //
 //	                values (names.go)   scores (scores.go)    order (tree.go)
 //	hash            field to value      field to its expiry   by expiry
 //	set             member to nothing
 //	sorted set                          member to score       by score
 //	list                                                      as pushed
+//	stream                                                    see stream.go
 //
 // A small collection lies wholly in its key's row. A part that outgrows that moves
 // into rows of its own, of which a command touches only the few that it needs.
@@ -65,7 +66,7 @@ func (x *request) newOwnerID(hash uint64) (id ownerID) {
 // shape is the payload of a collection's key.
 type shape struct {
 	// due is when the first of a hash's fields expires, and end when none will be
-	// left. Zero is never. A list's or sorted set's due is zero or dueAtOnce.
+	// left. Zero is never. Any other collection's due is zero or dueAtOnce.
 	due, end cluster.Millis
 	id       ownerID    // zero until there are rows
 	rows     [parts]int // how many each part has
@@ -148,6 +149,9 @@ type collection struct {
 	// ownsInline means that inline is a copy, which may be changed.
 	ownsInline       bool
 	changed, damaged bool
+	// browsing means that nothing will be changed, so searches need not keep every node that they load.
+	browsing bool
+	loaded   int // the memory of those nodes
 }
 
 // open loads a key that must be of a family, or absent.
@@ -206,10 +210,13 @@ func (x *request) with(key []byte, family kind, use func(*collection) error) err
 	return c.commit()
 }
 
-// len counts the members that a read would find.
+// len counts the members that a read would find, or a stream's items.
 func (c *collection) len() int {
-	if c.family == listKind || c.family == sortedSetKind {
+	switch c.family {
+	case listKind, sortedSetKind:
 		return c.ordered()
+	case streamKind:
+		return c.ordered() + streamFrame
 	}
 	return c.values() - c.lapsed
 }
@@ -328,7 +335,7 @@ func (c *collection) copyTo(to *head) {
 	}
 	if c.hasDetached() {
 		items := c.slice(0, c.ordered(), false)
-		c.head, c.shape, c.top = *to, shape{}, nil
+		c.head, c.shape, c.top = *to, shape{inline: c.inline}, nil
 		c.refill(items)
 		return
 	}

@@ -79,7 +79,7 @@ func (s *shard) try(w *watched, call *eval.Call, words []string) []byte {
 // tryIn is try in the call's lane.
 func (s *shard) tryIn(w *watched, call *eval.Call, words []string) []byte {
 	w.Reader = &rows.Overlay{Top: s.Rows, Base: rows.Empty{}}
-	*call = eval.Call{Span: s.Span, Writable: true, Now: s.now, Stamp: 1 << 40, Keys: s.Keys, Lane: call.Lane}
+	*call = eval.Call{Span: s.Span, Writable: true, Now: s.now, Stamp: 1 << 40, Keys: s.Keys, Lane: call.Lane, Format: s.Format}
 	call.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: w})
 	return command.NewEvaluator(script.New).Evaluate(call, command.Body(words))
 }
@@ -95,6 +95,7 @@ func (s *shard) shortCommands(n int) (all [][]string) {
 	}
 	s.now = s.now.Add(time.Duration(n) * time.Second / 4)
 	s.fillWith("zset", "{t}lex", n) // its names are in the order of its scores
+	s.fillStream("{t}stream", n, n*3/4)
 	s.do("sadd", "{t}few", nth(1), nth(2))
 	names := strings.NewReplacer("MEMBER", nth(n/2), "LATER", nth(n/2+9), "MID", strconv.Itoa(n/2), "NEAR", strconv.Itoa(n/2+9), "@", "{t}")
 	for line := range strings.SplitSeq(names.Replace(`hset @hash MEMBER v; hrandfield @hash 3; hscan @hash 2000000000; hexpire @hash 100 fields 1 MEMBER;
@@ -104,7 +105,11 @@ func (s *shard) shortCommands(n int) (all [][]string) {
 		zrangebyscore @zset MID NEAR; zrevrangebyscore @zset +inf -inf limit MID 10; zpopmin @zset; zpopmax @zset 5; zrandmember @zset 3;
 		zremrangebyscore @zset MID NEAR; zremrangebyrank @zset 0 -1; zinter 2 @zset @few; zrangebylex @lex [MEMBER [LATER; zremrangebylex @lex [MEMBER [LATER;
 		lpush @list e; rpush @list e; lpop @list; rpop @list 5; lindex @list MID; lset @list MID e; lrange @list MID NEAR; lrange @list -10 -1;
-		ltrim @list 3 -3; ltrim @list MID NEAR; lmove @list @list left right; rename @list {t}other; move @zset 1; memory usage @zset`), ";") {
+		ltrim @list 3 -3; ltrim @list MID NEAR; lmove @list @list left right; rename @list {t}other; move @zset 1; memory usage @zset;
+		xadd @stream * f v; xadd @stream minid 5 * f v; xlen @stream; xrange @stream MID NEAR; xrevrange @stream + - count 3; xread count 3 streams @stream MID;
+		xdel @stream 1 MID; xsetid @stream 9999999; xreadgroup group g ann count 3 streams @stream >; xreadgroup group g ann count 2 streams @stream MID;
+		xack @stream g MID; xpending @stream g; xpending @stream g MID + 3 ann; xclaim @stream g bob 0 MID; xautoclaim @stream g bob 0 MID count 2;
+		xinfo stream @stream; xinfo stream @stream full count 2; xinfo groups @stream; xinfo consumers @stream g; xgroup create @stream h $`), ";") {
 		all = append(all, strings.Fields(line))
 	}
 	return all
@@ -112,10 +117,11 @@ func (s *shard) shortCommands(n int) (all [][]string) {
 
 func TestAShortCommandDoesNotCostAWholeCollection(t *testing.T) {
 	s := newShard(t)
+	written := map[bool]int{false: 8 << 10, true: 12 << 10} // a claim changes a stream's tree in four places
 	for _, words := range s.shortCommands(50_000) {
 		var w watched
 		var call eval.Call
-		if reply := s.try(&w, &call, words); reply[0] == '-' || w.read > 40 || call.Tx.Size() > 8<<10 {
+		if reply := s.try(&w, &call, words); reply[0] == '-' || w.read > 40 || call.Tx.Size() > written[words[0][0] == 'x'] {
 			t.Errorf("%s read %d rows and wrote %d bytes: %.50q", words, w.read, call.Tx.Size(), reply)
 		}
 	}

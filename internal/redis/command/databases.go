@@ -134,7 +134,7 @@ func (x *request) copyValue(from, to *head) error {
 		return nil
 	}
 	c := x.collectionOf(from, from.kind.family())
-	if by != 0 && from.kind == timedHash {
+	if by != 0 && (from.kind == timedHash || from.kind == streamKind) {
 		return c.copyAcross(to, by)
 	}
 	c.copyTo(to)

@@ -18,11 +18,14 @@ func shifted(at, by cluster.Millis) cluster.Millis {
 	return max(min(at, math.MaxInt64-max(by, 0))+by, 1)
 }
 
-// shift moves an entry's expiries to another scale. It replaces values, and changes none.
+// shift moves an entry's times to another scale. It replaces values, and changes none.
 func (e *Entry) shift(by cluster.Millis) {
 	e.Expiry = shifted(e.Expiry, by)
 	for i := 2; i < len(e.Values) && e.Kind == TimedHashEntry && by != 0; i += 3 {
 		e.Values[i] = TimeValue(shifted(ValueTime(e.Values[i]), by))
+	}
+	for i := 1; i < len(e.Values) && e.Kind == StreamEntry && by != 0; i += 2 {
+		e.Values[i] = shiftStreamItem(e.Values[i], by)
 	}
 }
 
@@ -85,7 +88,7 @@ func (x *request) enter(hash uint64) {
 	}
 }
 
-// copyAcross copies a hash with expiring fields to a shard whose time is so far ahead.
+// copyAcross copies a stream, or a hash with expiring fields, to a shard whose time is so far ahead.
 func (c *collection) copyAcross(to *head, by cluster.Millis) error {
 	var whole Entry
 	err := c.export(newEntryWriter(c, shifting(by, func(e *Entry) error {

@@ -13,7 +13,7 @@ import (
 
 var rdbTypes = []rdb.Type{
 	StringEntry: rdb.String, HashEntry: rdb.Hash, TimedHashEntry: rdb.TimedHash,
-	SetEntry: rdb.Set, SortedSetEntry: rdb.SortedSet, ListEntry: rdb.List,
+	SetEntry: rdb.Set, SortedSetEntry: rdb.SortedSet, ListEntry: rdb.List, StreamEntry: rdb.Stream,
 }
 
 // RDBType is the kind's type in an RDB file. A script has none.
@@ -25,7 +25,7 @@ func EntryKindOf(t rdb.Type) EntryKind { return EntryKind(slices.Index(rdbTypes,
 // AddMember appends a member to Values.
 func (e *Entry) AddMember(m rdb.Member) {
 	switch e.Kind {
-	case HashEntry:
+	case HashEntry, StreamEntry:
 		e.Values = append(e.Values, m.Name, m.Value)
 	case TimedHashEntry:
 		e.Values = append(e.Values, m.Name, m.Value, TimeValue(cluster.Millis(m.Expiry)))
@@ -36,8 +36,8 @@ func (e *Entry) AddMember(m rdb.Member) {
 	}
 }
 
-// AppendMembers appends the entry's members as an RDB file has them.
-func (e *Entry) AppendMembers(dst []byte, d rdb.Dialect) []byte {
+// AppendMembers appends the entry's members as an RDB file has them. All of a key's entries must get the same StreamWriter.
+func (e *Entry) AppendMembers(dst []byte, d rdb.Dialect, streams *rdb.StreamWriter) []byte {
 	for v := range slices.Chunk(e.Values, e.Kind.Stride()) {
 		m := rdb.Member{Name: v[0]}
 		switch e.Kind {
@@ -47,6 +47,10 @@ func (e *Entry) AppendMembers(dst []byte, d rdb.Dialect) []byte {
 			m.Value, m.Expiry = v[1], int64(ValueTime(v[2]))
 		case SortedSetEntry:
 			m.Score = ValueScore(v[1])
+		case StreamEntry:
+			it, _ := rdb.StreamItemOf(rdb.Member{Name: v[0], Value: v[1]})
+			dst = streams.Append(dst, it)
+			continue
 		}
 		dst = d.AppendMember(dst, e.Kind.RDBType(), m)
 	}
@@ -69,13 +73,22 @@ func (g *Gauge) Add(t rdb.Type, m rdb.Member) error {
 	if t == rdb.SortedSet || m.Expiry != 0 {
 		g.Bytes += len(m.Name) + 2*scoreLen
 	}
-	switch {
-	case len(m.Name) > MaxKeyBytes && t != rdb.String && t != rdb.List:
+	family, isName := absent, t != rdb.String && t != rdb.List
+	if t == rdb.Stream {
+		it, _ := rdb.StreamItemOf(m)
+		if g.Bytes -= len(m.Value); it.Kind == rdb.StreamEntry { // which come first, and have the usual limits
+			isName = false
+		} else {
+			family = streamKind
+		}
+	}
+	switch members, bytes := limitsOf(family); {
+	case len(m.Name) > MaxKeyBytes && isName:
 		return errKeySize
 	case max(len(m.Name), len(m.Value)) > MaxValueBytes:
 		return errValueSize
-	case g.Members > MaxMembers || g.Bytes > MaxCollectionBytes+uncountedBytes:
-		return errCollectionSize
+	case g.Members > members || g.Bytes > bytes+uncountedBytes:
+		return errPastLimits(members, bytes)
 	}
 	return nil
 }
@@ -86,11 +99,12 @@ func dump(x *request, args Args) error {
 		return err
 	}
 	var payload []byte
+	var streams rdb.StreamWriter
 	add := func(e *Entry) error {
 		if e.Offset == 0 {
 			payload = rdb.StartPayload(e.Kind.RDBType(), e.Total)
 		}
-		payload = e.AppendMembers(payload, rdb.Valkey)
+		payload = e.AppendMembers(payload, rdb.Valkey, &streams)
 		return x.holding(len(payload))
 	}
 	switch h.kind {
@@ -203,7 +217,7 @@ func (x *request) unpack(payload []byte) (e Entry, err error) {
 	case err != nil:
 		return e, errFormat
 	case p.Type() == rdb.Foreign:
-		return e, Errorf("the payload is of a stream or a module's type, which spotkv lacks")
+		return e, Errorf("the payload is of a type that spotkv lacks, such as a module's")
 	}
 	e.Kind = EntryKindOf(p.Type())
 	p.Meter(func(size int) error {

@@ -21,6 +21,7 @@ const (
 	SortedSetEntry EntryKind = 6 // member, and its score from ScoreValue
 	ListEntry      EntryKind = 7 // element
 	TokenEntry     EntryKind = 8 // the record of a request's token
+	StreamEntry    EntryKind = 9 // the name and value of an rdb.StreamItem's Member
 )
 
 // entryKinds has each kind's family and Stride.
@@ -30,6 +31,7 @@ var entryKinds = map[EntryKind]struct {
 }{
 	StringEntry: {stringKind, 1}, ScriptEntry: {stringKind, 1}, HashEntry: {hashKind, 2}, TimedHashEntry: {hashKind, 3},
 	SetEntry: {setKind, 1}, SortedSetEntry: {sortedSetKind, 2}, ListEntry: {listKind, 1}, TokenEntry: {stringKind, 1},
+	StreamEntry: {streamKind, 2},
 }
 
 // Stride is how many values one member takes, or zero if the kind is unknown.
@@ -56,7 +58,7 @@ type Entry struct {
 	Name []byte
 	// Expiry is zero for never.
 	Expiry cluster.Millis
-	// Values has the members in turn. Only a list's are in a useful order.
+	// Values has the members in turn. Only a list's and a stream's are in a useful order.
 	Values [][]byte
 	// Offset counts the members in the key's earlier entries, and More says that it has a later one.
 	Offset int

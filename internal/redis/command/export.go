@@ -10,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
 
 // entryWriter cuts one collection into entries of about RestoreWeight.
@@ -20,14 +21,14 @@ type entryWriter struct {
 }
 
 func newEntryWriter(c *collection, emit func(*Entry) error) *entryWriter {
-	kinds := [...]EntryKind{hashKind: HashEntry, spilledHash: HashEntry, timedHash: TimedHashEntry, setKind: SetEntry, sortedSetKind: SortedSetEntry, listKind: ListEntry}
+	kinds := [...]EntryKind{hashKind: HashEntry, spilledHash: HashEntry, timedHash: TimedHashEntry, setKind: SetEntry, sortedSetKind: SortedSetEntry, listKind: ListEntry, streamKind: StreamEntry}
 	return &entryWriter{Entry: Entry{Kind: kinds[c.kind], DB: c.db, Name: c.name, Expiry: c.expiry, Total: c.len()}, emit: emit}
 }
 
 // add takes a member as scan gives it, or a list's element as a name, and copies it.
 func (w *entryWriter) add(name, value []byte, expiry cluster.Millis) error {
 	switch w.Values = append(w.Values, bytes.Clone(name)); w.Kind {
-	case HashEntry:
+	case HashEntry, StreamEntry:
 		w.Values = append(w.Values, bytes.Clone(value))
 	case TimedHashEntry:
 		w.Values = append(w.Values, bytes.Clone(value), TimeValue(expiry))
@@ -61,9 +62,12 @@ func (c *collection) export(w *entryWriter, rest func()) (err error) {
 		rest()
 		return err == nil
 	}
-	if c.family == listKind {
+	switch c.family {
+	case listKind:
 		c.each(0, c.ordered(), false, func(element []byte) bool { return add(0, element, nil) })
-	} else {
+	case streamKind:
+		streamOf(c).eachItem(func(it rdb.StreamItem) bool { return add(0, it.Text, it.Member().Value) })
+	default:
 		c.scan(add)
 	}
 	return cmp.Or(err, c.err(), w.checkWhole())
@@ -72,7 +76,7 @@ func (c *collection) export(w *entryWriter, rest func()) (err error) {
 // Exporter turns a shard's rows, given in order, into entries. It leaves out only
 // what users cannot see, and keeps expired keys and fields that are not yet swept.
 //
-// It holds one entry at a time. No row of a list, a hash with expiring fields or a sorted set
+// It holds one entry at a time. No row of a list, a stream, a hash with expiring fields or a sorted set
 // with detached nodes can be read by itself, so it looks those up when it meets their heads.
 type Exporter struct {
 	// Emit must not keep the entry.
@@ -136,7 +140,7 @@ func (e *Exporter) addHead(h *head, ifString EntryKind, value []byte) error {
 	if a.left == 0 {
 		return a.export(a.writer, func() {})
 	}
-	if c.kind == listKind || c.kind == timedHash || c.hasDetached() {
+	if c.kind == listKind || c.kind == streamKind || c.kind == timedHash || c.hasDetached() {
 		x.Tx.Begin(rows.Overlay{Base: e.Rows})
 		return a.export(a.writer, func() { // no request's limits apply, and no reads need be remembered
 			x.work = 0

@@ -48,7 +48,7 @@ func FuzzEval(f *testing.F) {
 }
 
 // fuzzKeys are one of each type, and of each collection one too large for a single row.
-var fuzzKeys = []string{"s", "hash", "set", "zset", "list", "Hash", "Set", "Zset", "List", "k"}
+var fuzzKeys = []string{"s", "hash", "set", "zset", "list", "Hash", "Set", "Zset", "List", "stream", "k"}
 
 func newFuzzShard(t testing.TB) *shard {
 	s := newShard(t)
@@ -57,6 +57,9 @@ func newFuzzShard(t testing.TB) *shard {
 		s.do(add, key, "1", "1", "2", "f")
 		s.do(add, strings.ToUpper(key[:1])+key[1:], "1", "1", "2", "f", "3", strings.Repeat("m", 5000))
 	}
+	s.do("xadd", "stream", "1", "f", strings.Repeat("m", 5000))
+	s.do("xgroup", "create", "stream", "f", "0")
+	s.do("xreadgroup", "group", "f", "f", "streams", "stream", ">")
 	return s
 }
 
@@ -77,6 +80,7 @@ func fuzzSeeds(t testing.TB) (lines []string) {
 	shapes := []string{
 		"K", "K f", "K 1", "K 1 2", "K 0 -1", "K 1 f", "K - +", "K K", "K K f", "K K 0 -1", "1 K", "K 1 K", "1 K left", "1 K min", "0 1 K left", "0 1 K min", "K K left right", "K before f 1",
 		"K fields 1 f", "K fields 1 f 1", "K 9 fields 1 f", "encoding K", "usage K", "k 0 @K", "K f 9223372036854775807", "K -1 4194303",
+		"K * f 1", "streams K 0", "K maxlen 0", "destroy K f", "group f f streams K 0", "K f 1", "K f c 0 1", "stream K full",
 	}
 	for _, spec := range command.All() {
 		lines = append(lines, spec.Name+" "+strings.ToLower(spec.Syntax))

@@ -38,6 +38,7 @@ const (
 	setKind       kind = 5
 	sortedSetKind kind = 6
 	listKind      kind = 7
+	streamKind    kind = 8
 )
 
 // family is the same for the kinds that users see as one type.
@@ -49,7 +50,7 @@ func (k kind) family() kind {
 }
 
 func (k kind) String() string {
-	return [...]string{absent: "none", stringKind: "string", hashKind: "hash", setKind: "set", sortedSetKind: "zset", listKind: "list"}[k.family()]
+	return [...]string{absent: "none", stringKind: "string", hashKind: "hash", setKind: "set", sortedSetKind: "zset", listKind: "list", streamKind: "stream"}[k.family()]
 }
 
 // record is the value of a head row.
@@ -65,7 +66,7 @@ func decodeRecord(value []byte) (rec record, ok bool) {
 	k := r.Uint()
 	rec = record{kind: kind(k), stamp: r.Uint(), expiry: cluster.Millis(r.Uint())}
 	rec.payload = r.Bytes()
-	return rec, r.Err() == nil && !r.More() && k <= uint64(listKind) && (rec.kind != spilledHash || len(rec.payload) == spillLen)
+	return rec, r.Err() == nil && !r.More() && k <= uint64(streamKind) && (rec.kind != spilledHash || len(rec.payload) == spillLen)
 }
 
 // owner returns what names the record's other rows, or zero.

@@ -59,6 +59,8 @@ func (h *head) encoding() string {
 		return "raw"
 	}
 	switch s, _ := h.decodeShape(); {
+	case h.kind == streamKind:
+		return "stream"
 	case s.allRows() == 0:
 		return "listpack"
 	case h.kind == listKind:

@@ -14,7 +14,7 @@ const (
 	MaxKeyBytes = 16 << 10
 	// MaxValueBytes bounds a string, a field's value and any other argument.
 	MaxValueBytes = 4 << 20
-	// MaxMembers and MaxCollectionBytes bound one hash, set, sorted set or list. All
+	// MaxMembers and MaxCollectionBytes bound one hash, set, sorted set, list or stream. All
 	// of it lies in one shard, which has to be small enough to move before a deadline.
 	MaxMembers         = 2_000_000
 	MaxCollectionBytes = 128 << 20
@@ -66,7 +66,7 @@ var (
 
 	errKeySize        = Errorf("the key, field or member exceeds the limit of %d bytes", MaxKeyBytes)
 	errValueSize      = Errorf("string exceeds maximum allowed size of %d bytes", MaxValueBytes)
-	errCollectionSize = Errorf("the key would exceed the limit of %d members or %d bytes", MaxMembers, MaxCollectionBytes)
+	errCollectionSize = errPastLimits(MaxMembers, MaxCollectionBytes)
 	errWork           = Errorf("the request exceeds the limit of %d rows touched, or of %d rows or %d bytes written", maxWork, maxChanges, eval.MaxChangeBytes)
 	errMemory         = Errorf("the request exceeds the limit of %d bytes of memory", maxMemory)
 )
@@ -75,19 +75,37 @@ var (
 // order, whose size depends on how the members came.
 func (s *shape) memberBytes() int { return s.bytes - s.overhead }
 
+// liveBytes is memberBytes without those that are detached, which are not known, and are taken to be their share.
+func (c *collection) liveBytes() int {
+	if !c.hasDetached() {
+		return c.memberBytes()
+	}
+	return int(int64(c.memberBytes()) * int64(c.ordered()) / int64(c.ordered()+c.detached.count))
+}
+
+// limitsOf returns what a collection may hold. XADD stops at the usual limits. A stream
+// has room beyond them for its groups' records, so that one that is full can still be worked off.
+func limitsOf(family kind) (members, bytes int) {
+	if family == streamKind {
+		return 4 * MaxMembers, 2 * MaxCollectionBytes
+	}
+	return MaxMembers, MaxCollectionBytes
+}
+
+func errPastLimits(members, bytes int) error {
+	return Errorf("the key would exceed the limit of %d members or %d bytes", members, bytes)
+}
+
 // checkSize refuses a change that grows a collection past a limit. One that is past it
 // may shrink, and a restore builds whatever a cluster once held.
 func (c *collection) checkSize() error {
-	if max(c.rows[valuePart], c.ordered()) > MaxMembers {
-		return errCollectionSize
+	members, bytes := limitsOf(c.family)
+	if max(c.rows[valuePart], c.ordered()) > members {
+		return errPastLimits(members, bytes)
 	}
-	size := c.memberBytes()
-	if c.hasDetached() { // whose bytes are not known, and are taken to be their share
-		size = int(int64(size) * int64(c.ordered()) / int64(c.ordered()+c.detached.count))
-	}
-	if size > MaxCollectionBytes && c.class != stagedRows {
+	if c.liveBytes() > bytes && c.class != stagedRows {
 		if before, _ := c.stored.decodeShape(); c.memberBytes() > before.memberBytes() {
-			return errCollectionSize
+			return errPastLimits(members, bytes)
 		}
 	}
 	return nil

@@ -32,6 +32,7 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 | Key, field name, or member of a set or sorted set | %d KiB |
 | String, field value, list element or other argument | %d MiB |
 | Hash, set, sorted set or list | %d members and %d MiB, of which a sorted set's names count twice |
+| Stream | As many entries and bytes, and one entry as large as a string. Its groups may take it to twice the bytes, and to four times the members, where a pending entry counts as two |
 | Command or transaction | %d words and %d MiB |
 | Shards of a command or transaction | No limit |
 | Rows that a script, or a command that moves or combines values, reads across shards, and again those that it writes | %d MiB |
@@ -43,16 +44,17 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 | ~WATCH~ on an absent key | at least %v minutes; later, ~EXEC~ may get ~EXECABORT~ |
 | Token of ~ONCE~ | %d bytes. It is remembered for %v minutes unless told otherwise, with a reply of up to %d MiB |
 
-A member of a large hash, set or sorted set is a row, and so is each kilobyte of a list or of a sorted set's order. So one command
+A member of a large hash, set or sorted set is a row, and so is each kilobyte of a list, a stream or a sorted set's order. So one command
 copies, stores or pops at random about 100,000 members at most: do more in steps. To delete a key costs little at any size, and so does
 a trim or a removal by range. Each change that a transaction or script makes to a large sorted set or list takes up to about 4 KiB of memory, as does each of one command's scattered changes.
 `
 
 func manual() string {
-	page := fmt.Sprintf(preface, MaxKeyBytes>>10, MaxValueBytes>>20, MaxMembers, MaxCollectionBytes>>20, MaxArgs, MaxRequestBytes>>20,
+	page := fmt.Sprintf(strings.ReplaceAll(preface, "~", "`"), MaxKeyBytes>>10, MaxValueBytes>>20, MaxMembers, MaxCollectionBytes>>20, MaxArgs, MaxRequestBytes>>20,
 		MaxComputedBytes>>20, MaxReplyBytes>>20, maxWork, workBytes, maxChanges, eval.MaxChangeBytes>>20, maxMemory>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
 		script.MaxSteps, script.MaxBytes>>20, WatchLife.Minutes(), MaxTokenBytes, TokenLife.Minutes(), MaxRecordedBytes>>20)
 	titles := map[string]string{"string": "Strings", "hash": "Hashes", "set": "Sets", "sorted-set": "Sorted sets", "list": "Lists",
+		"stream":  "Streams",
 		"generic": "Keys", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}
 	group := ""
 	for _, spec := range All() {
@@ -65,9 +67,9 @@ func manual() string {
 			summary += " *Off by default.*"
 		}
 		usage := strings.TrimSpace(strings.ToUpper(spec.Name) + " " + strings.ReplaceAll(spec.Syntax, "|", `\|`))
-		page += fmt.Sprintf("| ~%s~ | %s |\n", usage, summary)
+		page += fmt.Sprintf("| `%s` | %s |\n", usage, summary)
 	}
-	return strings.ReplaceAll(page, "~", "`")
+	return page
 }
 
 func TestManualIsCurrent(t *testing.T) {

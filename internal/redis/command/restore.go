@@ -148,7 +148,7 @@ func (x *request) saveEntry(h *head, e *Entry) error {
 	h.record = record{}
 	c := x.collectionOf(h, entryKinds[e.Kind].family)
 	c.expiry = e.Expiry
-	if err := c.addEntry(e); err != nil || c.len() == e.Members() {
+	if err := c.addEntry(e); err != nil || e.Kind == StreamEntry || c.len() == e.Members() {
 		return err
 	}
 	return errFormat // a member came twice
@@ -205,7 +205,11 @@ func (r *restorer) stage(e *Entry) error {
 		return r.write(e, func(*head) error { return nil })
 	}
 	c := x.collectionOf(&h, entryKinds[e.Kind].family)
-	switch n := c.len(); {
+	n := c.len()
+	if c.family == streamKind {
+		n = streamOf(c).building.taken
+	}
+	switch {
 	case (c.exists() && c.kind.family() != c.family) || n < e.Offset || (n > e.Offset && !e.More):
 		return Errorf("the key changed while it was being restored, or has a member twice: is another restore running?")
 	case n > e.Offset:
@@ -229,6 +233,12 @@ func (r *restorer) stage(e *Entry) error {
 
 // addEntry adds members, and commits. Fields that have expired are left to Sweep.
 func (c *collection) addEntry(e *Entry) (err error) {
+	if e.Kind == StreamEntry {
+		if err := streamOf(c).addItems(e); err != nil {
+			return err
+		}
+		return c.commit()
+	}
 	for m := range slices.Chunk(e.Values, e.Kind.Stride()) {
 		switch e.Kind {
 		case ListEntry:

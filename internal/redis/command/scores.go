@@ -185,10 +185,10 @@ func (c *collection) rebuildFrom(stay ...rankRange) bool {
 	return true
 }
 
-// refill puts items of the order, in that order, into an empty list or sorted set.
+// refill puts items of the order, in that order, into an empty list, stream or sorted set.
 func (c *collection) refill(items Args) {
 	_ = forEach(c.x, items, func(item []byte) error { // a limit fails the commit
-		if c.x.held += sliceBytes + len(item); c.family == listKind {
+		if c.x.held += sliceBytes + len(item); c.family != sortedSetKind {
 			c.push(item, right)
 			return nil
 		}

@@ -139,6 +139,10 @@ func miscounted(spec *Spec, args Args) bool {
 	switch spec.Name {
 	case "object":
 		return !fitsArity(args, objectArity[strings.ToLower(string(args[1]))])
+	case "xgroup":
+		return !fitsArity(args, xgroupArity[strings.ToLower(string(args[1]))])
+	case "xinfo":
+		return !fitsArity(args, xinfoArity[strings.ToLower(string(args[1]))])
 	case "memory":
 		return !fitsArity(args, memoryArity[strings.ToLower(string(args[1]))])
 	}

@@ -42,6 +42,8 @@ type KeyRange struct {
 	// Count, unless zero, is the argument that says how many keys follow it. Those
 	// come in addition to the ones from First to Last that lie before it.
 	Count int
+	// Streams means that the keys are the first half of what follows the word STREAMS.
+	Streams bool
 }
 
 // Spec defines one command.
@@ -173,6 +175,8 @@ func (s *Spec) KeysIn(args Args) (keys Args, step int) {
 		return keys, 1
 	case s.Has(Wraps):
 		return wrappedKeys(args)
+	case k.Streams:
+		return streamsIn(args), 1
 	case k.First == 0 || k.First >= len(args):
 		return nil, 1
 	case k.Count > 0:

@@ -21,6 +21,8 @@ func table() []group {
 		// These have a timeout after them, or before their number.
 		allButLast = KeyRange{First: 1, Last: -2, Step: 1}
 		someLater  = KeyRange{First: 3, Last: -1, Step: 1, Count: 2}
+		// streams follow the word STREAMS.
+		streams = KeyRange{First: 2, Streams: true}
 	)
 	def := func(name string, arity int, flags Flags, keys KeyRange, run func(*request, Args) error, syntax, summary string) Spec {
 		return Spec{Name: name, Arity: arity, Flags: flags, Keys: keys, Syntax: syntax, Summary: summary, run: run}
@@ -34,6 +36,8 @@ func table() []group {
 		keys      = "numkeys key [key ...]"
 		weights   = " [WEIGHTS weight ...] [AGGREGATE SUM | MIN | MAX]"
 		limit     = " [LIMIT offset n]"
+		trim      = "(MAXLEN | MINID) [= | ~] threshold [LIMIT n]"
+		reading   = "STREAMS key [key ...] id [id ...]"
 		scores    = " [WITHSCORES]"
 	)
 	on := func(family kind) func(func(*request, *collection, Args) error) func(*request, Args) error {
@@ -176,12 +180,30 @@ func table() []group {
 			def("lrem", 4, Write|bulk, one, removal(lrem), "key count element", "Searches for an element, and removes it."),
 			def("lpos", -3, bulk, one, lpos, "key element [RANK n] [COUNT n] [MAXLEN n]", "Searches for an element, and returns its index."),
 		}},
+		{"stream", []Spec{
+			def("xadd", -5, Write, one, xadd, "key [NOMKSTREAM] ["+trim+"] (* | id) field value [field value ...]", "Adds an entry, and returns its id."),
+			def("xlen", 2, 0, one, xlen, "key", "Counts the entries."),
+			def("xrange", -4, bulk, one, xrange(false), "key start end [COUNT n]", "Returns a range of entries."),
+			def("xrevrange", -4, bulk, one, xrange(true), "key end start [COUNT n]", "Returns a range of entries, the newest first."),
+			def("xread", -4, bulk, streams, xread, "[COUNT n] [BLOCK ms] "+reading, "Returns the entries after an id."),
+			def("xdel", -3, Write, one, removal(xdel), "key id [id ...]", "Deletes entries."),
+			def("xtrim", -4, Write|bulk, one, removal(xtrim), "key "+trim, "Deletes the oldest entries. With `~` it may leave up to 99 more, and has no limit unless one is given."),
+			def("xsetid", -3, Write, one, xsetid, "key id [ENTRIESADDED n] [MAXDELETEDID id]", "Sets the id that new entries must exceed."),
+			def("xgroup", -2, Write|bulk, second, xgroup, "CREATE key group (id | $) [MKSTREAM] [ENTRIESREAD n] | SETID key group (id | $) [ENTRIESREAD n] | "+
+				"DESTROY key group | (CREATECONSUMER | DELCONSUMER) key group consumer", "Makes, moves or deletes a consumer group, or one of its consumers."),
+			def("xreadgroup", -7, Write|bulk, streams, xread, "GROUP group consumer [COUNT n] [BLOCK ms] [NOACK] "+reading, "Takes new entries with the id >, or returns the consumer's pending ones."),
+			def("xack", -4, Write, one, removal(xack), "key group id [id ...]", "Acknowledges entries, so that they are no longer pending."),
+			def("xpending", -3, bulk, one, xpending, "key group [[IDLE ms] start end count [consumer]]", "Counts or lists the pending entries."),
+			def("xclaim", -6, Write, one, xclaim, "key group consumer min-idle-ms id [id ...] [IDLE ms] [TIME unix-ms] [RETRYCOUNT n] [FORCE] [JUSTID] [LASTID id]", "Takes over pending entries."),
+			def("xautoclaim", -6, Write|bulk, one, xautoclaim, "key group consumer min-idle-ms start [COUNT n] [JUSTID]", "Finds idle pending entries, and takes them over."),
+			def("xinfo", -2, bulk, second, xinfo, "STREAM key [FULL [COUNT n]] | GROUPS key | CONSUMERS key group", "Describes a stream, its groups or their consumers."),
+		}},
 		{"generic", []Spec{
 			def("del", -2, Write|Spans, all, countKeys(true), "key [key ...]", "Deletes keys."),
 			def("unlink", -2, Write|Spans, all, countKeys(true), "key [key ...]", "Is the same as DEL."),
 			def("exists", -2, Spans, all, countKeys(false), "key [key ...]", "Counts the keys that exist."),
 			def("touch", -2, Spans, all, countKeys(false), "key [key ...]", "Is the same as EXISTS, since nothing is evicted."),
-			def("type", 2, 0, one, onKey(typeOf), "key", "Returns string, hash, set, zset, list or none."),
+			def("type", 2, 0, one, onKey(typeOf), "key", "Returns string, hash, set, zset, list, stream or none."),
 			def("expire", -3, Write, one, expire("expire", seconds), "key seconds"+condition, "Sets a key's time to live."),
 			def("pexpire", -3, Write, one, expire("pexpire", millis), "key ms"+condition, "Sets a key's time to live."),
 			def("expireat", -3, Write, one, expire("expireat", unixSeconds), "key unix-seconds"+condition, "Sets when a key expires."),

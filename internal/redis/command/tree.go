@@ -14,10 +14,13 @@ import (
 // in a row named by its number.
 //
 // A node is its height, and then for each item of a leaf the item behind its length,
-// or for each child its number, count and first item. Lists leave that item empty.
+// or for each child its number, count and first item. Lists leave that item empty, and streams its value.
 //
 // nodeBytes is the size past which a node is split. A change logs one node of each height.
 const nodeBytes = 1024
+
+// browsedBytes is about the most memory that the nodes of a collection take while it is browsing.
+const browsedBytes = 256 << 10
 
 type node struct {
 	height  int // zero for a leaf
@@ -115,10 +118,13 @@ func (c *collection) peek(it *item) *node {
 func (c *collection) child(it *item) *node {
 	if it.child == nil {
 		it.child = c.peek(it)
-		c.x.held += it.child.memory()
+		c.keep(it.child)
 	}
 	return it.child
 }
+
+// keep accounts for a node that stays in memory.
+func (c *collection) keep(n *node) { c.x.held, c.loaded = c.x.held+n.memory(), c.loaded+n.memory() }
 
 // ordered counts the items. If there are any, top is set afterwards.
 func (c *collection) ordered() int {
@@ -127,7 +133,7 @@ func (c *collection) ordered() int {
 			return 0
 		}
 		c.top = c.decodeNode(c.root)
-		c.x.held += c.top.memory()
+		c.keep(c.top)
 		c.top.stored, c.top.members = 0, 0
 	}
 	return c.top.count()
@@ -135,14 +141,25 @@ func (c *collection) ordered() int {
 
 // rank counts the items that come before a point. Before must hold for the first
 // items, and for no others.
-func (c *collection) rank(before func(item []byte) bool) (rank int) {
-	if c.ordered() == 0 {
-		return 0
+func (c *collection) rank(before func(item []byte) bool) int {
+	rank, _ := c.seek(before)
+	return rank
+}
+
+// seek is rank, and also returns the last of those items, or nil.
+func (c *collection) seek(before func(item []byte) bool) (rank int, last []byte) {
+	if c.browsing && c.loaded > browsedBytes {
+		c.x.held, c.loaded, c.top = c.x.held-c.loaded, 0, nil
+	}
+	if c.top == nil && c.ordered() == 0 {
+		return 0, nil
 	}
 	for n := c.top; ; {
 		i := sort.Search(len(n.items), func(i int) bool { return !before(n.items[i].data) })
-		if n.height == 0 || i == 0 {
-			return rank + i
+		if i == 0 {
+			return rank, nil
+		} else if n.height == 0 {
+			return rank + i, n.items[i-1].data
 		}
 		for j := range i - 1 {
 			rank += n.items[j].count
@@ -233,6 +250,30 @@ func (c *collection) insertUnder(n *node, rank int, data []byte) {
 	c.split(n, i)
 }
 
+// overwrite replaces an item that seek has found. It keeps the new one until commit.
+func (c *collection) overwrite(rank int, data []byte) {
+	c.x.work++
+	c.overwriteUnder(c.top, rank, data)
+	c.mendRoot()
+}
+
+func (c *collection) overwriteUnder(n *node, rank int, data []byte) {
+	n.dirty = true
+	for i := range n.items {
+		switch it := &n.items[i]; {
+		case rank >= it.count:
+			rank -= it.count
+		case n.height == 0:
+			it.data = data
+			return
+		default:
+			c.overwriteUnder(c.child(it), rank, data)
+			c.split(n, i)
+			return
+		}
+	}
+}
+
 // cut removes the items from one rank up to another.
 func (c *collection) cut(lo, hi int) {
 	if lo < hi && c.ordered() > 0 {
@@ -278,7 +319,11 @@ func (c *collection) cutUnder(n *node, lo, hi int, bundle *node) {
 
 // summarize brings what a parent knows of a changed child up to date.
 func (c *collection) summarize(it *item) {
-	if it.count, it.child.dirty = it.child.count(), true; c.family != listKind {
+	switch it.count, it.child.dirty = it.child.count(), true; c.family {
+	case listKind:
+	case streamKind:
+		it.data = withoutValue(it.child.items[0].data)
+	default:
 		it.data = it.child.items[0].data
 	}
 }

@@ -136,10 +136,10 @@ func appendCommandInfo(out []byte, proto resp.Proto, spec *command.Spec) []byte 
 		flags = append(flags, "blocking")
 	}
 	keys := spec.Keys
-	if keys.Count > 0 && keys.First > keys.Count {
+	if keys.Streams || (keys.Count > 0 && keys.First > keys.Count) {
 		keys = command.KeyRange{} // none has a fixed place
 	}
-	if spec.Has(command.Script) || spec.Keys.Count > 0 {
+	if spec.Has(command.Script) || spec.Keys.Count > 0 || spec.Keys.Streams {
 		flags = append(flags, "movablekeys")
 	}
 	out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(out, 10), spec.Name), int64(spec.Arity))

@@ -27,11 +27,15 @@ func (c *cursor) take(n int) []byte {
 
 func (c *cursor) byte() int { return int(c.take(1)[0]) }
 
-// unpack reads the frame that ziplists and listpacks share: their size, a header that
-// ends with a count, the items, and an end mark.
+// Ziplists and listpacks share a frame: their size, a header that ends with a count, the items, and an end mark.
+const listpackHeaderLen, manyItems, endMark = 6, 0xffff, 0xff
+
+func framed(packed []byte, headerLen int) bool {
+	return len(packed) > headerLen && int(binary.LittleEndian.Uint32(packed)) == len(packed) && packed[len(packed)-1] == endMark
+}
+
 func unpack(packed []byte, headerLen int, next func(*cursor) []byte, item func([]byte) bool) bool {
-	const endMark, manyItems = 0xff, 0xffff
-	if len(packed) <= headerLen || int(binary.LittleEndian.Uint32(packed)) != len(packed) || packed[len(packed)-1] != endMark {
+	if !framed(packed, headerLen) {
 		return false
 	}
 	c, found := cursor{rest: packed[headerLen : len(packed)-1]}, 0
@@ -46,7 +50,7 @@ func unpack(packed []byte, headerLen int, next func(*cursor) []byte, item func([
 }
 
 func listpack(packed []byte, item func([]byte) bool) bool {
-	return unpack(packed, 6, listpackItem, item)
+	return unpack(packed, listpackHeaderLen, listpackItem, item)
 }
 
 func listpackItem(c *cursor) (b []byte) {

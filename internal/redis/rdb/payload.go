@@ -14,7 +14,10 @@ func StartPayload(t Type, members int) []byte {
 // FinishPayload completes one.
 func FinishPayload(payload []byte) []byte {
 	version := uint16(commonVersion)
-	if payload[0] == typeValkeyTimedHash {
+	switch payload[0] {
+	case typeStream3:
+		version = streamVersion
+	case typeValkeyTimedHash:
 		version = valkeyVersion
 	}
 	payload = binary.LittleEndian.AppendUint16(payload, version)

@@ -18,7 +18,9 @@ const (
 	SortedSet
 	Hash
 	TimedHash
-	// Foreign is anything else, such as a stream. It can only be passed over.
+	// Stream has members that are each a StreamItem.
+	Stream
+	// Foreign is anything else, such as a module's value. It can only be passed over.
 	Foreign
 )
 
@@ -29,7 +31,7 @@ type Key struct {
 	Type Type
 	// Expiry is in milliseconds since 1970, or zero for never.
 	Expiry int64
-	// What describes a Foreign key, as in "a stream".
+	// What describes a Foreign key, as in "an array".
 	What string
 }
 
@@ -67,6 +69,8 @@ var (
 const (
 	// commonVersion is that of Redis 5 and 6, which every later server reads.
 	commonVersion = 9
+	// streamVersion is that of Redis 7.2 and Valkey 7, the first to keep all that a stream has.
+	streamVersion = 11
 	// The first versions in which fields expire. Valkey's own start at valkeyVersion.
 	redisVersion, valkeyVersion = 12, 80
 	// The last versions that are known. A later file is read for as long as it has nothing new.
@@ -75,7 +79,7 @@ const (
 	// checksumVersion is the first whose files end with a checksum.
 	checksumVersion = 5
 
-	headerLen, checksumLen = 9, 8
+	headerLen, checksumLen, timeLen = 9, 8, 8
 )
 
 // The byte that starts a key says how its value is encoded.

@@ -175,8 +175,6 @@ func (r *Reader) key(number byte, key Key) (Key, error) {
 		key.What = "an array"
 	case number == typeRedisTimedSetListpack || number == typeRedisTimedSet:
 		key.What = "a set whose members expire"
-	case key.Type == Foreign:
-		key.What = "a stream"
 	}
 	return key, r.err
 }

@@ -28,9 +28,9 @@ var commonEncodings = map[byte]encoding{
 	typeHashZiplist:    {Hash, packed(ziplist)},
 	typeHashListpack:   {Hash, packed(listpack)},
 	typeModule:         {Foreign, (*decoder).skipModule},
-	typeStream1:        {Foreign, skipStream(1)},
-	typeStream2:        {Foreign, skipStream(2)},
-	typeStream3:        {Foreign, skipStream(3)},
+	typeStream1:        {Stream, stream(1)},
+	typeStream2:        {Stream, stream(2)},
+	typeStream3:        {Stream, stream(3)},
 }
 
 var ownEncodings = map[Dialect]map[byte]encoding{
@@ -45,8 +45,8 @@ var ownEncodings = map[Dialect]map[byte]encoding{
 	Redis: {
 		typeRedisTimedHash:         {TimedHash, (*decoder).redisTimedHash},
 		typeRedisTimedListpack:     {TimedHash, func(d *decoder) { d.skip(8); d.unpack(listpack) }},
-		typeRedisStream4:           {Foreign, skipStream(4)},
-		typeRedisStream5:           {Foreign, skipStream(5)},
+		typeRedisStream4:           {Stream, stream(4)},
+		typeRedisStream5:           {Stream, stream(5)},
 		typeRedisArray:             {Foreign, (*decoder).skipArray},
 		typeRedisTemplatedListpack: {Hash, (*decoder).templatedListpack},
 		typeRedisTemplatedHash:     {Hash, (*decoder).templatedHash},

@@ -27,12 +27,12 @@ func (d Dialect) number(t Type) byte {
 	if t == TimedHash && d == Redis {
 		return typeRedisTimedHash
 	}
-	return [...]byte{String: typeString, List: typeList, Set: typeSet, SortedSet: typeSortedSet, Hash: typeHash, TimedHash: typeValkeyTimedHash}[t]
+	return [...]byte{String: typeString, List: typeList, Set: typeSet, SortedSet: typeSortedSet, Hash: typeHash, TimedHash: typeValkeyTimedHash, Stream: typeStream3}[t]
 }
 
 func (d Dialect) appendCount(dst []byte, t Type, members int) []byte {
 	switch {
-	case t == String:
+	case t == String || t == Stream:
 		return dst
 	case t == TimedHash && d == Redis:
 		dst = binary.LittleEndian.AppendUint64(dst, 1) // so that the fields' expiries count from zero
@@ -54,7 +54,7 @@ func (d Dialect) AppendKey(dst []byte, key Key, members int) []byte {
 // lastRedisFieldExpiry is in the year 10889. Redis refuses a whole file in which a field lives longer.
 const lastRedisFieldExpiry = 1<<48 - 1
 
-// AppendMember appends one member of a key or payload.
+// AppendMember appends one member of a key or payload. Those of a Stream go to a StreamWriter instead.
 func (d Dialect) AppendMember(dst []byte, t Type, m Member) []byte {
 	if t == TimedHash && d == Redis {
 		dst = appendLength(dst, uint64(min(m.Expiry, lastRedisFieldExpiry)))
@@ -79,35 +79,43 @@ func (d Dialect) AppendMember(dst []byte, t Type, m Member) []byte {
 type Writer struct {
 	file    io.WriterAt
 	offset  int64
-	headers [2][]byte // without and with a TimedHash
-	sums    [2]uint64 // of the file under each
+	headers [ages][]byte
+	sums    [ages]uint64 // of the file under each
 }
+
+// Age orders the types by how new a server must be to read them.
+type Age int
+
+const commonAge, streamAge, timedHashAge, ages Age = 0, 1, 2, 3
+
+// Age returns the type's.
+func (t Type) Age() Age { return [Foreign + 1]Age{Stream: streamAge, TimedHash: timedHashAge}[t] }
 
 // NewWriter starts a file.
 func NewWriter(file io.WriterAt, d Dialect) *Writer {
 	w := &Writer{file: file, offset: headerLen}
-	w.headers = [2][]byte{fmt.Appendf(nil, "REDIS%04d", commonVersion), fmt.Appendf(nil, "VALKEY%03d", valkeyVersion)}
-	if d == Redis {
-		w.headers[1] = fmt.Appendf(nil, "REDIS%04d", redisVersion)
+	for age, version := range [ages]int{commonAge: commonVersion, streamAge: streamVersion, timedHashAge: redisVersion} {
+		if w.headers[age] = fmt.Appendf(nil, "REDIS%04d", version); d == Valkey && version == redisVersion {
+			w.headers[age] = fmt.Appendf(nil, "VALKEY%03d", valkeyVersion)
+		}
+		w.sums[age] = checksum(0, w.headers[age])
 	}
-	w.sums = [2]uint64{checksum(0, w.headers[0]), checksum(0, w.headers[1])}
 	return w
 }
 
 // Write takes what the Append functions made.
 func (w *Writer) Write(records []byte) (int, error) {
-	w.sums = [2]uint64{checksum(w.sums[0], records), checksum(w.sums[1], records)}
+	for age, sum := range w.sums {
+		w.sums[age] = checksum(sum, records)
+	}
 	n, err := w.file.WriteAt(records, w.offset)
 	w.offset += int64(n)
 	return n, err
 }
 
-// Finish completes the file, given whether any key was a TimedHash.
-func (w *Writer) Finish(timedHashes bool) error {
-	header, sum := w.headers[0], w.sums[0]
-	if timedHashes {
-		header, sum = w.headers[1], w.sums[1]
-	}
+// Finish completes the file, given the highest Age of its keys.
+func (w *Writer) Finish(age Age) error {
+	header, sum := w.headers[age], w.sums[age]
 	end := []byte{opEnd}
 	if _, err := w.Write(binary.LittleEndian.AppendUint64(end, checksum(sum, end))); err != nil {
 		return err

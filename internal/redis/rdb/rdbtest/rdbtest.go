@@ -125,6 +125,9 @@ func (s *Server) Digest() string {
 		}
 	}
 	s.Do("select", 0)
+	for _, key := range streams {
+		digest += " " + s.DescribeStream(key)
+	}
 	return digest
 }
 
@@ -171,6 +174,7 @@ func (s *Server) Fill() {
 		}
 	}
 	s.Do("select", 0)
+	s.addStreams(slices.Concat(items, long))
 	s.Do("config", "set", "list-compress-depth", 1)
 	s.add("compressed", numbered("compressed in memory ", 3000))
 	s.Do("config", "set", "list-max-ziplist-size", 100)
@@ -218,18 +222,6 @@ func (s *Server) add(name string, items []any) {
 
 // AddUnsupported adds what spotkv cannot hold, and returns how many things that is.
 func (s *Server) AddUnsupported() int {
-	for i := range 300 {
-		s.Do("xadd", "events", fmt.Sprint(i+1, "-1"), "n", i)
-	}
-	s.Do("xgroup", "create", "events", "workers", 0)
-	s.Do("xreadgroup", "group", "workers", "first", "count", 3, "streams", "events", ">")
-	s.Do("xdel", "events", "9-1")
-	if s.Version >= 8.06 {
-		s.Do("xadd", "events", "idmp", "producer", "once", "*", "n", 0)
-	}
-	if s.Version >= 8.08 {
-		s.Do("xnack", "events", "workers", "fail", "ids", 1, "1-1")
-	}
 	s.Do("setrange", "too long", 5<<20, "x")
 	s.Do("sadd", "long member", "fine", strings.Repeat("m", 20_000))
 	s.Do("set", strings.Repeat("k", 20_000), "long name")
@@ -237,12 +229,12 @@ func (s *Server) AddUnsupported() int {
 	s.Do("set", "far", "away")
 	s.Do("select", 0)
 	if s.Version < 7 {
-		return 5
+		return 4
 	}
 	s.Do("function", "load", "#!lua name=shop\nredis.register_function('one', function() return 1 end)")
 	if s.Version < 8 {
-		return 6
+		return 5
 	}
 	s.Do("vadd", "vectors", "values", 2, 1, 2, "e") // of a module that is built in
-	return 7
+	return 6
 }

@@ -1,0 +1,212 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// A stream keeps all that it has in a collection's order (tree.go), where an item is a key behind its length and then
+// a value, and items sort by key. So anything is found, counted or cut off along one path of the tree. A key is the
+// prefix of a section, and a name:
+//
+//	section     prefix                  name    value
+//	groups      0                       name    its number, last id delivered, entries read
+//	consumers   1, group, 0             name    its number, when it was last seen and last active
+//	pending     1, group, 1             id      when it was delivered, how often, and to whom
+//	owned       1, group, 2, consumer   id
+//	entries     2                       id      fields and values, each behind its length
+//
+// Entries come last, so that no other item lies behind a large one, in its node. The shape's inline has the streamState.
+const (
+	groupsSection, ofGroupSection, entriesSection  = 0, 1, 2
+	consumersSection, pendingSection, ownedSection = 0, 1, 2
+)
+
+var groupsPrefix, entriesPrefix = []byte{groupsSection}, []byte{entriesSection}
+
+const errNoStreams resp.Error = "ERR streams need every node to be upgraded"
+
+type streamState struct {
+	length int
+	// first is the id of the first entry if there is one, last the highest ever added, and deleted the highest that XDEL took.
+	first, last, deleted streamID
+	added                int64
+	// numbered is the last number that a group or a consumer was given.
+	numbered uint64
+	building streamBuilding
+}
+
+func decodeStreamState(b []byte) (s streamState, ok bool) {
+	if len(b) == 0 {
+		return s, true
+	}
+	r := codec.NewReader(b)
+	s = streamState{length: int(r.Uint()), first: readID(&r), last: readID(&r), deleted: readID(&r), added: int64(r.Uint()), numbered: r.Uint()}
+	if r.More() {
+		s.building = streamBuilding{taken: int(r.Uint()), unowned: r.Uint(), group: r.Bytes(), consumer: r.Bytes()}
+	}
+	return s, r.Err() == nil
+}
+
+func (s *streamState) encodeState() []byte {
+	b := codec.AppendUints(make([]byte, 0, 48), uint64(s.length), s.first.Millis, s.first.Seq, s.last.Millis, s.last.Seq,
+		s.deleted.Millis, s.deleted.Seq, uint64(s.added), s.numbered)
+	if u := &s.building; u.taken > 0 {
+		b = codec.AppendBytes(codec.AppendBytes(codec.AppendUints(b, uint64(u.taken), u.unowned), u.group), u.consumer)
+	}
+	return b
+}
+
+// stream is a key that is being read or changed. One that is absent comes to be if it is changed.
+type stream struct {
+	*collection
+	streamState
+}
+
+func streamOf(c *collection) *stream {
+	state, ok := decodeStreamState(c.inline)
+	c.damaged = c.damaged || !ok
+	return &stream{collection: c, streamState: state}
+}
+
+// withStream opens a stream, and commits it after use.
+func withStream(x *request, key []byte, use func(*stream) error) error {
+	return x.with(key, streamKind, func(c *collection) error {
+		s := streamOf(c)
+		if err := use(s); err != nil {
+			return cmp.Or(c.err(), err)
+		}
+		return s.close()
+	})
+}
+
+// close hands the state back to the collection.
+func (s *stream) close() error {
+	if s.changed && s.x.Format < cluster.Format6 {
+		return errNoStreams
+	} else if s.changed {
+		s.inline = s.encodeState()
+	}
+	return nil
+}
+
+// splitItem gives nothing of an item that is none, as one from a node that could not be read.
+func splitItem(item []byte) (key, value []byte) {
+	n, size := binary.Uvarint(item)
+	if size <= 0 || n > uint64(len(item)-size) {
+		return nil, nil
+	}
+	return item[size:][:n], item[size:][n:]
+}
+
+// withoutValue is all of an item that a search needs.
+func withoutValue(item []byte) []byte {
+	_, value := splitItem(item)
+	return item[:len(item)-len(value)]
+}
+
+// section is a stream's items with one prefix, in the order of their names.
+type section struct {
+	c      *collection
+	prefix []byte
+}
+
+func (s *stream) entries() section { return section{s.collection, entriesPrefix} }
+func (s *stream) groups() section  { return section{s.collection, groupsPrefix} }
+
+// place compares an item with the section, and if it is within returns its name and value.
+func (s section) place(item []byte) (order int, name, value []byte) {
+	key, value := splitItem(item)
+	n := min(len(key), len(s.prefix))
+	return bytes.Compare(key[:n], s.prefix), key[n:], value
+}
+
+// find returns a name's rank in the whole order, or the one that it would have.
+func (s section) find(name []byte) (rank int, value []byte, found bool) {
+	rank, last := s.c.seek(func(item []byte) bool {
+		order, other, _ := s.place(item)
+		return order < 0 || (order == 0 && bytes.Compare(other, name) <= 0)
+	})
+	if order, other, value := s.place(last); order == 0 && bytes.Equal(other, name) {
+		return rank - 1, value, true
+	}
+	return rank, nil, false
+}
+
+// all returns the ranks of the section's items.
+func (s section) all() rankRange {
+	lo, _, _ := s.find(nil)
+	return rankRange{lo, max(lo, s.c.rank(func(item []byte) bool { order, _, _ := s.place(item); return order <= 0 }))}
+}
+
+// between returns the ranks from one id to another, both included.
+func (s section) between(first, last streamID) rankRange {
+	lo, _, _ := s.find(first.name())
+	hi, _, found := s.find(last.name())
+	return rankRange{lo, max(lo, hi+int(codec.Flag(found)))}
+}
+
+// each visits names and values until visit returns false. It may keep them, and must not write.
+func (s section) each(r rankRange, backward bool, visit func(name, value []byte) bool) {
+	s.c.each(r.lo, r.hi, backward, func(item []byte) bool {
+		_, name, value := s.place(item)
+		return visit(name, value)
+	})
+}
+
+// list returns what each would visit.
+func (s section) list(r rankRange) []member {
+	items := s.c.slice(r.lo, r.hi, false)
+	members := make([]member, len(items))
+	for i, item := range items {
+		_, members[i].name, members[i].value = s.place(item)
+	}
+	return members
+}
+
+func (s section) item(name, value []byte) []byte {
+	keyLen := len(s.prefix) + len(name)
+	item := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen16+keyLen+len(value)), uint64(keyLen))
+	return append(append(append(item, s.prefix...), name...), value...)
+}
+
+// put gives a name a value, and reports whether it is new.
+func (s section) put(name, value []byte) (added bool) {
+	rank, old, found := s.find(name)
+	if !found {
+		s.c.insert(rank, s.item(name, value))
+	} else if !bytes.Equal(old, value) {
+		s.c.overwrite(rank, s.item(name, value))
+	}
+	return !found
+}
+
+// remove returns the value that a name had.
+func (s section) remove(name []byte) (value []byte, found bool) {
+	rank, value, found := s.find(name)
+	if found {
+		s.c.cut(rank, rank+1)
+	}
+	return value, found
+}
+
+// clear removes all the items, at a cost that does not grow with them.
+func (s section) clear() {
+	all := s.all()
+	s.c.removeRanks(all.lo, all.hi)
+}
+
+func (r rankRange) len() int { return r.hi - r.lo }
+
+// edge returns up to n of the ranks at the start, or at the end.
+func (r rankRange) edge(n int64, last bool) rankRange {
+	if n = min(n, int64(r.len())); last {
+		return rankRange{r.hi - int(n), r.hi}
+	}
+	return rankRange{r.lo, r.lo + int(n)}
+}
