@@ -17,6 +17,7 @@ import (
 type simUpCommand struct {
 	Dir           string         `required:"" placeholder:"DIR" help:"Directory for disks and logs. A cluster left there is resumed."`
 	Port          uint16         `required:"" help:"The gateway's port on 127.0.0.1. 0 picks a free one."`
+	ClusterPort   *uint16        `placeholder:"PORT" help:"Another port of the gateway, for clients in cluster mode. 0 picks a free one."`
 	Nodes         int            `default:"12" help:"Spot nodes."`
 	Pools         int            `default:"6" help:"Pools that they are spread over, at least 5."`
 	Shards        uint32         `default:"256" help:"Shards."`
@@ -68,7 +69,7 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 		})
 	}
 	sim, err := provider.Launch(ctx, provider.Options{
-		Dir: c.Dir, Binary: binary, Machines: machines, Shards: c.Shards, Cells: c.Cells, Port: int(c.Port), AllowFlush: c.AllowFlush,
+		Dir: c.Dir, Binary: binary, Machines: machines, Shards: c.Shards, Cells: c.Cells, Port: int(c.Port), ClusterPort: c.ClusterPort, AllowFlush: c.AllowFlush,
 		MemoryMB: cmp.Or(c.MemoryMB, c.share(768, 256, 2048)), CPUs: cmp.Or(c.CPUs, c.share(2, 2, 8)),
 		Cloud: c.Cloud, ZoneMbit: c.ZoneMbit, ReplaceAfter: c.ReplaceAfter, NoNamespaces: c.NoNamespaces,
 		ZoneDelay: c.ZoneDelay, DiskReadDelay: c.DiskReadDelay, SlowDisks: c.SlowDisk, NoStandbys: c.NoStandbys,
@@ -83,6 +84,9 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 		if snapshot, err := sim.Snapshot(); err == nil {
 			gateway := slices.IndexFunc(snapshot.Machines, func(m provider.Machine) bool { return m.Role == provider.Gateway })
 			fmt.Printf("status page: http://%s/\n", snapshot.Machines[gateway].HTTP)
+		}
+		if sim.ClusterAddr != "" {
+			fmt.Printf("clients in cluster mode connect to %s\n", sim.ClusterAddr)
 		}
 		fmt.Printf("ready: every shard is healthy, and the gateway is on %s\n", sim.Gateways[0])
 	}

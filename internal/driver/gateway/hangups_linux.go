@@ -18,22 +18,21 @@ import (
 type hangups struct {
 	epoll  int
 	events [128]unix.EpollEvent
-	// listener is a copy of the listening socket, or nil. A net.Listener cannot wait for a connection without accepting it.
-	listener *os.File
+	// ports have the ids -1, -2 and so on among those of connections.
+	ports []*port
 }
 
-// listenerID stands for the listening socket among the ids of connections.
-const listenerID = -1
-
-func newHangups(listener net.Listener) (*hangups, error) {
+func newHangups(ports []*port) (*hangups, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	h := &hangups{epoll: epoll}
-	if socket, ok := listener.(interface{ File() (*os.File, error) }); ok {
-		if h.listener, err = socket.File(); err == nil {
-			err = h.add(h.listener, eventFor(listenerID, unix.EPOLLIN))
+	h := &hangups{epoll: epoll, ports: ports}
+	for i, p := range ports {
+		if socket, ok := p.Listener.(interface{ File() (*os.File, error) }); ok && err == nil {
+			if p.file, err = socket.File(); err == nil {
+				err = h.add(p.file, eventFor(int64(^i), unix.EPOLLIN))
+			}
 		}
 	}
 	if err != nil {
@@ -43,19 +42,15 @@ func newHangups(listener net.Listener) (*hangups, error) {
 }
 
 func (h *hangups) close() {
-	h.stopListening()
 	unix.Close(h.epoll)
 	h.epoll = -1
 }
 
-// stopListening ends awaitArrival, and lets the listening socket close.
-func (h *hangups) stopListening() { h.listener.Close() }
-
 // awaitArrival returns once there is a connection to accept, or no more will come.
-func (h *hangups) awaitArrival(a *arrivals) {
-	if raw, err := h.listener.SyscallConn(); err == nil {
+func (p *port) awaitArrival() {
+	if raw, err := p.file.SyscallConn(); err == nil {
 		_ = raw.Read(func(fd uintptr) bool { // on failure, so will Accept
-			return a.waiting(func() bool {
+			return p.arrivals.waiting(func() bool {
 				for {
 					if n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); !errors.Is(err, unix.EINTR) {
 						return n != 0
@@ -90,25 +85,24 @@ func (h *hangups) add(socket any, event *unix.EpollEvent) error {
 }
 
 // each visits every connection that has been closed, or has input that came, since the last call.
-// It reports whether connections are waiting to be accepted.
-func (h *hangups) each(visit func(id int64, closed bool)) (queued bool) {
+// It sets queued for each port where connections are waiting to be accepted.
+func (h *hangups) each(visit func(id int64, closed bool)) {
 	events := &h.events
 	for n := len(events); n == len(events); {
 		// It never blocks, so Go's scheduler need not hear of it: see transport.Direct.
 		found, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(h.epoll), uintptr(unsafe.Pointer(events)), uintptr(len(events)), 0, 0, 0)
 		if errno != 0 {
-			return queued // which takes a bad descriptor, since nothing can interrupt it
+			return // which takes a bad descriptor, since nothing can interrupt it
 		}
 		n = int(found)
 		for _, e := range events[:n] {
-			if id := int64(e.Pad)<<32 | int64(uint32(e.Fd)); id == listenerID {
-				queued = true
+			if id := int64(e.Pad)<<32 | int64(uint32(e.Fd)); id < 0 {
+				h.ports[^id].queued = true
 			} else {
 				visit(id, e.Events != unix.EPOLLIN)
 			}
 		}
 	}
-	return queued
 }
 
 // onSocket does nothing for a connection that is closed, or is not TCP.

@@ -11,13 +11,11 @@ import (
 // Gateways run on Linux. Elsewhere a closed connection is noticed only by its own reader.
 type hangups struct{}
 
-func newHangups(net.Listener) (*hangups, error) { return &hangups{}, nil }
+func newHangups([]*port) (*hangups, error) { return &hangups{}, nil }
 
 func (*hangups) close() {}
 
-func (*hangups) stopListening() {}
-
-func (*hangups) awaitArrival(*arrivals) {}
+func (*port) awaitArrival() {}
 
 func (*hangups) watch(net.Conn, int64) error { return nil }
 

@@ -23,8 +23,8 @@ func (s *server) look(spare *client) {
 		l.spared.do(l.spared.conn.HangUp)
 		l.spared = nil
 	}
-	s.arrivals.look(s.started, func() bool {
-		return s.hangups.each(func(id int64, closed bool) {
+	s.lookPast(s.ports, func() {
+		s.hangups.each(func(id int64, closed bool) {
 			s.mu.Lock()
 			c := s.clients[id]
 			s.mu.Unlock()
@@ -38,6 +38,19 @@ func (s *server) look(spare *client) {
 				c.do(c.conn.Backlogged)
 			}
 		})
+	})
+}
+
+// lookPast is arrivals.look for several ports.
+func (s *server) lookPast(ports []*port, giveUpClosed func()) {
+	p := ports[0]
+	p.arrivals.look(s.started, func() bool {
+		if p.queued = false; len(ports) > 1 {
+			s.lookPast(ports[1:], giveUpClosed)
+		} else {
+			giveUpClosed()
+		}
+		return p.queued
 	})
 }
 

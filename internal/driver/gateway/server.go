@@ -6,7 +6,6 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -15,6 +14,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,8 +56,12 @@ type Options struct {
 	// Hold and WriteHold are the backend's, as in router.Options. A Hold that is given also bounds the wait of a lone read.
 	Hold, WriteHold time.Duration
 	// Successor is the address that clients who ask are sent to when this gateway stops.
-	Successor  string
-	MaxClients int
+	Successor string
+	// ClusterPort, if set, is where clients in cluster mode connect. They are told to reach it
+	// at ClusterAddress, or without one at the address on which their connection came in.
+	ClusterPort    net.Listener
+	ClusterAddress string
+	MaxClients     int
 	// SlowlogOver is how long a command must take to enter SLOWLOG.
 	SlowlogOver time.Duration
 	// Memory bounds the connections, and what is held for them. It may lower MaxClients.
@@ -81,6 +85,12 @@ func (o *Options) Check(addr net.Addr) error {
 			return fmt.Errorf("successor: %w", err)
 		}
 	}
+	if o.ClusterAddress != "" {
+		host, port, _ := net.SplitHostPort(o.ClusterAddress)
+		if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || host == "" || o.ClusterPort == nil {
+			return fmt.Errorf("--cluster-advertise is %q: it must be HOST:PORT, and needs --cluster-listen", o.ClusterAddress)
+		}
+	}
 	return nil
 }
 
@@ -92,7 +102,7 @@ type server struct {
 	started  time.Time
 	hangups  *hangups
 	lookout  lookout
-	arrivals arrivals
+	ports    []*port
 	shortage chan struct{} // see Shortage
 	surveys  chan struct{} // has an item for each under way
 	// lastHeard is the connection that was last accepted or read from.
@@ -112,9 +122,20 @@ type server struct {
 // Serve answers clients until the context ends. It then finishes the commands
 // that it has read, and returns once their replies are out, or after conn.DrainLimit.
 func Serve(ctx context.Context, listener net.Listener, backend Backend, o Options) error {
-	defer listener.Close()
-	if err := o.Check(listener.Addr()); err != nil {
-		return err
+	ports := []*port{{Listener: listener}}
+	if o.ClusterPort != nil {
+		ports = append(ports, &port{Listener: o.ClusterPort, clustered: true})
+	}
+	closePorts := func() {
+		for _, p := range ports {
+			p.close()
+		}
+	}
+	defer closePorts()
+	for _, p := range ports {
+		if err := o.Check(p.Addr()); err != nil {
+			return err
+		}
 	}
 	if o.MaxClients <= 0 {
 		o.MaxClients = DefaultMaxClients
@@ -132,12 +153,12 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 		o.MaxClients = most
 		o.Log.Info("memory limits the number of clients", "max_clients", most)
 	}
-	watch, err := newHangups(listener)
+	watch, err := newHangups(ports)
 	if err != nil {
 		return fmt.Errorf("watch for closed connections: %w", err)
 	}
 	s := &server{
-		Options: o, started: time.Now().Add(-time.Second), hangups: watch, clients: map[int64]*client{},
+		Options: o, started: time.Now().Add(-time.Second), hangups: watch, ports: ports, clients: map[int64]*client{},
 		shortage: make(chan struct{}, 1), surveys: make(chan struct{}, maxSurveys),
 	}
 	defer s.closeLookout()
@@ -145,27 +166,19 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	s.shared = conn.New(s, conn.Options{
 		Backend: backend, Session: rand.Uint64(), NeedsPassword: o.Passwords != nil, AllowFlush: o.AllowFlush, Unordered: o.Unordered,
 		Hold: o.Hold, WriteHold: o.WriteHold, SlowlogOver: o.SlowlogOver, Successor: o.Successor, Memory: o.Memory,
-		MaxClients: o.MaxClients, PID: os.Getpid(), Port: port,
+		MaxClients: o.MaxClients, PID: os.Getpid(), Port: port, ClusterAddress: o.ClusterAddress,
 	})
 	s.handshakes = credentials.NewHandshakeLog(o.Log, "clients")
 	s.registerMetrics()
-	defer context.AfterFunc(ctx, func() { listener.Close(); watch.stopListening() })()
+	defer context.AfterFunc(ctx, closePorts)()
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
 	go s.dropHoarders(serving)
-	var running sync.WaitGroup
-	for {
-		c, err := s.accept(listener)
-		if errors.Is(err, net.ErrClosed) {
-			break
-		}
-		if err != nil { // out of descriptors, most likely
-			s.Log.Warn("cannot accept a client", "error", err)
-			time.Sleep(acceptPause)
-		} else if c != nil {
-			running.Go(c.serve)
-		}
+	var accepting, running sync.WaitGroup
+	for _, p := range ports {
+		accepting.Go(func() { s.acceptAll(p, &running) })
 	}
+	accepting.Wait()
 	s.drain(&running)
 	return nil
 }
@@ -189,12 +202,12 @@ func (s *server) drain(running *sync.WaitGroup) {
 }
 
 // accept waits for a connection. It returns no client for one that was turned away.
-func (s *server) accept(listener net.Listener) (c *client, err error) {
-	s.hangups.awaitArrival(&s.arrivals)
-	overtakenAt := s.arrivals.admit(func() {
+func (s *server) accept(p *port) (c *client, err error) {
+	p.awaitArrival()
+	overtakenAt := p.arrivals.admit(func() {
 		var socket net.Conn
-		if socket, err = listener.Accept(); err == nil {
-			c = s.admit(socket)
+		if socket, err = p.Accept(); err == nil {
+			c = s.admit(socket, p.clustered)
 		}
 	})
 	if overtakenAt != 0 {
@@ -206,7 +219,7 @@ func (s *server) accept(listener net.Listener) (c *client, err error) {
 	return c, err
 }
 
-func (s *server) admit(socket net.Conn) *client {
+func (s *server) admit(socket net.Conn, clustered bool) *client {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if stranger := s.oldestStranger(); len(s.clients) >= s.MaxClients && stranger != nil {
@@ -226,6 +239,9 @@ func (s *server) admit(socket net.Conn) *client {
 		return nil
 	}
 	c := newClient(s, s.lastID, socket)
+	if clustered {
+		c.conn.ServeAsCluster()
+	}
 	if s.clients[c.id] = c; s.Passwords != nil {
 		s.strangers.PushBack(c.id)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 )
 
@@ -33,6 +34,10 @@ func newDoor(port int) (*door, error) {
 	defer listener.Close()
 	file, err := listener.File()
 	return &door{addr.String(), file}, err
+}
+
+func (m *machine) doors() []*door {
+	return slices.DeleteFunc([]*door{m.door, m.clusterDoor}, func(d *door) bool { return d == nil })
 }
 
 // shut refuses connections, as a dead gateway's port would. Where a listening

@@ -36,6 +36,10 @@ type fleet struct {
 
 // order adds the recorded machines, without booting them.
 func (f *fleet) order(doors []*door) error {
+	var clusterDoor *door
+	if f.opts.ClusterPort != nil {
+		clusterDoor, doors = doors[len(doors)-1], doors[:len(doors)-1]
+	}
 	for _, recorded := range f.record.Machines {
 		m, err := f.addLocked(recorded.Spec)
 		if err != nil {
@@ -45,6 +49,7 @@ func (f *fleet) order(doors []*door) error {
 		switch {
 		case m.spec.Role == Gateway && len(doors) > 0:
 			m.door, doors = doors[0], doors[1:]
+			m.clusterDoor, clusterDoor = clusterDoor, nil
 		case m.spec.Role == Gateway:
 			return fmt.Errorf("%s has no port", m.spec.ID)
 		case m.spec.Role == OnDemand && !m.gone && len(f.seeds) < OnDemandMachines:

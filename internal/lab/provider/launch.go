@@ -22,7 +22,7 @@ var ServeArgs = []string{"sim", "provider"}
 // closes, which happens however its parent ends.
 type order struct {
 	Options
-	// Doors are the addresses of the listeners it inherits. The porter's socket follows them.
+	// Doors are the addresses of the listeners it inherits: each gateway's, and then that of ClusterPort. The porter's socket follows them.
 	Doors    []string
 	Isolated bool
 }
@@ -43,6 +43,8 @@ type Sim struct {
 	*Client
 	// Gateways are their addresses on the host.
 	Gateways []string
+	// ClusterAddr is that of Options.ClusterPort, if there is one.
+	ClusterAddr string
 	// Unshaped says why the machines run on plain loopback. It is empty if they do not.
 	Unshaped string
 
@@ -67,22 +69,33 @@ func Launch(ctx context.Context, opts Options, say func(string)) (_ *Sim, err er
 			s.lock.Close()
 		}
 	}()
-	var doors []*os.File
+	var ports []int
 	for _, m := range opts.Machines {
-		if m.Role != Gateway {
-			continue
+		if m.Role == Gateway {
+			ports, opts.Port = append(ports, opts.Port), 0
 		}
-		d, err := newDoor(opts.Port)
+	}
+	gateways := len(ports)
+	if opts.ClusterPort != nil {
+		ports = append(ports, int(*opts.ClusterPort))
+	}
+	var doors []*os.File
+	var addrs []string
+	for _, port := range ports {
+		d, err := newDoor(port)
 		if err != nil {
 			return nil, err
 		}
 		defer d.file.Close()
-		doors, s.Gateways, opts.Port = append(doors, d.file), append(s.Gateways, d.addr), 0
+		doors, addrs = append(doors, d.file), append(addrs, d.addr)
+	}
+	if s.Gateways = addrs[:gateways]; opts.ClusterPort != nil {
+		s.ClusterAddr = addrs[gateways]
 	}
 	err = errRefused
 	for _, isolation := range network.Isolations() {
 		if errors.Is(err, errRefused) && !opts.NoNamespaces {
-			err = s.start(ctx, order{opts, s.Gateways, true}, isolation, doors, say)
+			err = s.start(ctx, order{opts, addrs, true}, isolation, doors, say)
 		}
 	}
 	if errors.Is(err, errRefused) {
@@ -95,7 +108,7 @@ func Launch(ctx context.Context, opts Options, say func(string)) (_ *Sim, err er
 		}
 		s.Unshaped = fmt.Sprintf("running unshaped on %s, with no link limits and no cuts: %v", where, err)
 		say(s.Unshaped)
-		err = s.start(ctx, order{opts, s.Gateways, false}, &syscall.SysProcAttr{}, doors, say)
+		err = s.start(ctx, order{opts, addrs, false}, &syscall.SysProcAttr{}, doors, say)
 	}
 	if err != nil {
 		return nil, err

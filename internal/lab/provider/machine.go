@@ -33,6 +33,7 @@ type machine struct {
 	mu           sync.Mutex
 	process      *process
 	door         *door // a gateway's listener on the host
+	clusterDoor  *door // and perhaps another, for clients in cluster mode
 	metadata     metadata.Service
 	metadataHTTP *http.Server
 	slowness     *Slowness // nil at full speed

@@ -42,6 +42,9 @@ func (m *machine) command() *exec.Cmd {
 		}
 		cmd := exec.Command(program, append([]string{"gateway"}, args...)...)
 		cmd.Env, cmd.ExtraFiles = cleanEnviron(), []*os.File{m.door.file}
+		if m.clusterDoor != nil {
+			cmd.Args, cmd.ExtraFiles = append(cmd.Args, "--cluster-listen-fd", strconv.Itoa(firstExtraFD+1)), append(cmd.ExtraFiles, m.clusterDoor.file)
+		}
 		return cmd
 	}
 	args = append(args, "--dir", m.dataDir(), "--listen", m.addr(), "--name", m.spec.ID, "--pool", m.spec.Pool, "--zone", m.spec.Zone,
@@ -85,8 +88,8 @@ func (m *machine) start() error {
 		return err
 	}
 	defer log.Close()
-	if m.door != nil {
-		if err := m.door.open(); err != nil {
+	for _, d := range m.doors() {
+		if err := d.open(); err != nil {
 			return err
 		}
 	}
@@ -174,8 +177,8 @@ func (m *machine) kill() {
 	_ = m.process.Kill() // it may have just ended
 	<-m.process.ended
 	m.process, m.paused = nil, false
-	if m.door != nil {
-		m.door.shut()
+	for _, d := range m.doors() {
+		d.shut()
 	}
 }
 

@@ -129,6 +129,8 @@ type Options struct {
 	Boxes Boxes
 	// Scratch marks a cluster that is never resumed.
 	Scratch bool
+	// ClusterPort, if set, is like Port, for clients in cluster mode.
+	ClusterPort *uint16 `json:",omitempty"`
 	// Port is the first gateway's, on the host's loopback. Zero picks a free one.
 	Port       int
 	AllowFlush bool

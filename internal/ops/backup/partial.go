@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
 
@@ -43,7 +43,7 @@ func inManifest(dir fs.FS, name string) bool {
 }
 
 const (
-	slotCount = 16384
+	slotCount = command.RedisSlots
 	// Keys that differ only in a counter fall in clumps, so fewer slots in use than this prove nothing.
 	leastSlotsUsed = 1000
 	// leastSlotsMissed is how many slots of an empty range would be in use, if it were like the rest.
@@ -57,30 +57,7 @@ var ErrShardMissing = errors.New("a shard's file seems to be missing")
 // server owned. But many keys spread over all of them, so a long empty range is a shard that was left out.
 type slotsUsed [slotCount]bool
 
-func (s *slotsUsed) add(key []byte) {
-	if _, rest, opened := bytes.Cut(key, []byte("{")); opened {
-		if tag, _, closed := bytes.Cut(rest, []byte("}")); closed && len(tag) > 0 {
-			key = tag
-		}
-	}
-	var sum uint16
-	for _, b := range key {
-		sum = sum<<8 ^ crc16[byte(sum>>8)^b]
-	}
-	s[sum%slotCount] = true
-}
-
-// crc16 is the table for XMODEM's checksum.
-var crc16 = func() (table [256]uint16) {
-	for i := range table {
-		sum := uint16(i) << 8
-		for range 8 {
-			sum = sum<<1 ^ (sum>>15)*0x1021
-		}
-		table[i] = sum
-	}
-	return table
-}()
+func (s *slotsUsed) add(key []byte) { s[command.RedisSlot(key)] = true }
 
 func (s *slotsUsed) check() error {
 	var used, empty, longest, last int

@@ -258,7 +258,7 @@ func table() []group {
 			def("hotspots", 1, 0, none, nil, "", "Lists the cluster's hottest shards and keys and its largest keys, as text. It is spotkv's own."),
 			def("slowlog", -2, 0, none, nil, "GET [count] | LEN | RESET", "Lists this gateway's latest slow commands."),
 			def("config", -2, 0, none, nil, "GET pattern [pattern ...]", "Returns the few settings that tools ask for."),
-			def("cluster", -2, 0, none, nil, "subcommand", "Fails, which tells clients to use standalone mode."),
+			def("cluster", -2, 0, none, nil, "SLOTS | SHARDS | NODES | INFO | MYID | MYSHARDID | KEYSLOT name | REPLICAS id", "On the port for cluster mode, names the gateway for every slot. On the usual port it fails, which tells clients to use standalone mode."),
 			def("time", 1, 0, none, timeNow, "", "Returns the time: the gateway's, or in a script or transaction the shard's."),
 			def("memory", -2, 0, second, memory, "USAGE key [SAMPLES n]", "Returns the bytes that a key takes in one replica."),
 			def("wait", 3, 0, none, wait, "replicas timeout", "Returns 2 at once: a write is on at least three disks when it is acknowledged."),

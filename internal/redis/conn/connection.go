@@ -117,7 +117,7 @@ func (c *session) hello(args command.Args) ([]byte, error) {
 	}
 	out := appendBulks(proto.AppendMap(nil, 7), "server", "redis", "version", redisVersion, "proto")
 	out = resp.AppendInt(appendBulks(resp.AppendInt(out, int64(proto)), "id"), c.pipe.id)
-	return resp.AppendArray(appendBulks(out, "mode", "standalone", "role", "master", "modules"), 0), nil
+	return resp.AppendArray(appendBulks(out, "mode", c.mode.String(), "role", "master", "modules"), 0), nil
 }
 
 func appendBulks(dst []byte, texts ...string) []byte {
@@ -197,8 +197,8 @@ func (c *session) client(args command.Args) ([]byte, error) {
 		if !on && !command.Is(args[2], "off") {
 			return nil, command.ErrSyntax
 		}
-		if on && (c.shared.Successor == "" || c.proto != resp.RESP3) {
-			return nil, command.Errorf("maintenance notifications need RESP3 and a gateway with --successor")
+		if on && (c.shared.Successor == "" || c.proto != resp.RESP3 || c.mode == clusterMode) {
+			return nil, command.Errorf("maintenance notifications need RESP3 and the usual port of a gateway with --successor")
 		}
 		c.movable = on
 		return okReply, nil

@@ -17,7 +17,7 @@ const redisVersion = "7.2.4"
 func (c *session) info(args command.Args) ([]byte, error) {
 	s, proto := c.shared, c.proto
 	sections := [][]any{
-		{"Server", "redis_version", redisVersion, "server_name", "spotkv", "redis_mode", "standalone",
+		{"Server", "redis_version", redisVersion, "server_name", "spotkv", "redis_mode", c.mode,
 			"process_id", s.PID, "tcp_port", s.Port, "uptime_in_seconds", int64((c.pipe.now - s.started.Mono).Seconds()), "shards", s.owners.Len(),
 			"cluster_format", s.Backend.Format()},
 		{"Clients", "connected_clients", s.open.Load(), "maxclients", s.MaxClients, "blocked_clients", s.blocked.Load()},
@@ -26,7 +26,7 @@ func (c *session) info(args command.Args) ([]byte, error) {
 		{"Stats", "total_connections_received", s.accepted.Load(), "total_commands_processed", s.commands.Load(),
 			"notapplied_replies", s.failures[0].Load(), "unknown_replies", s.failures[1].Load()},
 		{"Replication", "role", "master"},
-		{"Cluster", "cluster_enabled", 0},
+		{"Cluster", "cluster_enabled", int(c.mode)},
 	}
 	// Clients send a plain INFO as they connect, which must not depend on every shard.
 	if !slices.ContainsFunc(args[1:], func(arg []byte) bool { return command.Is(arg, "keyspace") }) {
@@ -76,10 +76,6 @@ func (c *session) config(args command.Args) ([]byte, error) {
 		}
 	}
 	return appendBulks(c.proto.AppendMap(nil, len(found)/2), found...), nil
-}
-
-func (c *session) cluster(command.Args) ([]byte, error) {
-	return nil, command.Errorf("This instance has cluster support disabled")
 }
 
 // describe is COMMAND.

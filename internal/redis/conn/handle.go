@@ -25,7 +25,7 @@ var handlers = map[string]handler{
 	"randomkey": (*session).randomKey, "select": (*session).selectDB,
 	"flushdb": flush(command.Keyspace.FlushDB), "flushall": flush(command.Keyspace.Flush),
 	"info": (*session).info, "command": (*session).describe, "config": (*session).config,
-	"cluster": (*session).cluster, "script": (*session).script, "slowlog": (*session).slowlog,
+	"cluster": describeCluster, "script": (*session).script, "slowlog": (*session).slowlog,
 	"hotspots": (*session).hotspots,
 }
 

@@ -20,6 +20,7 @@ var (
 
 // session takes a connection's commands one by one, and keeps what they have set.
 type session struct {
+	mode   mode
 	shared *Shared
 	pipe   *pipeline
 	reader *resp.Reader

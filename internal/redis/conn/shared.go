@@ -53,6 +53,7 @@ type Options struct {
 	Hold, WriteHold time.Duration
 	SlowlogOver     time.Duration
 	Successor       string
+	ClusterAddress  string
 	Memory          budget.Gateway
 	// MaxClients, PID and Port are only reported.
 	MaxClients, PID int

@@ -36,8 +36,8 @@ func (s *Server) addStreams(items []any) {
 	s.Do("xadd", "stream:emptied", "maxlen", 0, "5-5", "f", "v")
 }
 
-// packing is what XINFO says of how a stream is stored.
-var packing = regexp.MustCompile(`radix-tree-\w+ \d+`)
+// packing is what XINFO says of how a stream is stored. An empty one's first id depends on the file that it came from.
+var packing = regexp.MustCompile(`radix-tree-\w+ \d+|recorded-first-entry-id \S+ entries \[\]`)
 
 // DescribeStream sums up all of a stream. DEBUG DIGEST has only its entries.
 func (s *Server) DescribeStream(key any) string {
