@@ -46,7 +46,7 @@ func init() {
 		"TRIM":  {"maxlen 60", "maxlen = 40", "maxlen 80", "maxlen 50", "maxlen ~ 1000 ?LIMIT", "minid ~ 0", "minid 1", "LIMIT", "CUT"},
 		"CUT":   {"maxlen I", "minid ID", "minid = ID", "maxlen ~ 0", "maxlen 30"},
 		"SETID": {"entriesadded I", "entriesadded 5000", "maxdeletedid ID"}, "GROUPOPTION": {"entriesread I", "entriesread I", "zz"},
-		"READ": {"COUNT", "COUNT", "COUNT", "COUNT", "noack", "noack", "block x", "block -1", "group g ann", "zz"}, "IDLE": {"idle IDLETIME"},
+		"READ": {"COUNT", "COUNT", "COUNT", "COUNT", "noack", "noack", "block 1", "block x", "block -1", "group g ann", "zz"}, "IDLE": {"idle IDLETIME"},
 		"CLAIM": {"force", "justid", "idle 100000000", "idle I", "time 1000", "time 4000000000000", "time x", "retrycount I", "lastid ID", "zz"},
 		"SELDOM": {"multi", "multi", "type X", "object encoding {t}x1", "pexpireat X 4000000000000", "pexpiretime X", "xgroup destroy X G", "xgroup destroy X G",
 			"sadd {t}x3 V", "del {t}x3", "REPLACING"},

@@ -44,6 +44,7 @@ func (w *Wait) Body(db DB) []byte {
 var blockers = map[string]func(Args) (*Block, error){
 	"blpop": blockOnKeys(listKind), "brpop": blockOnKeys(listKind), "bzpopmin": blockOnKeys(sortedSetKind), "bzpopmax": blockOnKeys(sortedSetKind),
 	"blmpop": blockOnCounted(listKind), "bzmpop": blockOnCounted(sortedSetKind), "blmove": blockOnSource, "brpoplpush": blockOnSource,
+	"xread": blockOnStreams, "xreadgroup": blockOnStreams,
 }
 
 // Block returns how a call of the command waits, or nil if it does not. The arguments must have passed Find.

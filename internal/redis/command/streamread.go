@@ -1,9 +1,13 @@
 package command
 
 import (
+	"cmp"
+	"errors"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -12,10 +16,9 @@ type streamRead struct {
 	grouped         bool
 	group, consumer []byte
 	count           int64
-	// timeout is BLOCK's argument, or nil. A shard never waits.
-	timeout   []byte
-	noAck     bool
-	keys, ids Args
+	timeout         time.Duration
+	blocks, noAck   bool
+	keys, ids       Args
 }
 
 // streamsIn returns the keys of XREAD or XREADGROUP.
@@ -39,7 +42,9 @@ func parseStreamRead(args Args) (r streamRead, err error) {
 		switch {
 		case len(rest) > 1 && Is(rest[0], "block"):
 			rest = rest[1:]
-			r.timeout, err = rest[0], checkTimeout(rest[0])
+			millis, _ := parseInt(rest[0])
+			r.timeout, err = timeoutOf(millis)
+			r.blocks, err = true, cmp.Or(checkTimeout(rest[0]), err)
 		case len(rest) > 1 && Is(rest[0], "count"):
 			rest = rest[1:]
 			r.count, err = parseInt(rest[0])
@@ -179,4 +184,51 @@ func (c *consumer) readAgain(arg []byte, count int64) error {
 		c.take(d)
 		return nil
 	})
+}
+
+// blockOnStreams is how XREAD or XREADGROUP waits. "$" stands for the last id at the time of the call, so it is pinned.
+func blockOnStreams(args Args) (*Block, error) {
+	r, err := parseStreamRead(args)
+	if err != nil || !r.blocks {
+		return nil, err
+	}
+	b := &Block{Timeout: r.timeout}
+	for i, key := range r.keys {
+		w := Wait{Key: key}
+		switch id := r.ids[i]; {
+		case r.grouped && !Is(id, ">"):
+			return nil, nil
+		case r.grouped:
+			w.Ready, b.Takes = Args{[]byte("_xunread"), key, r.group}, int(min(r.count, wire.MaxTakes))
+		case Is(id, "$"):
+			w.Pin, w.PinAt = Args{[]byte("_xlast"), key}, len(args)-len(r.ids)+i
+			fallthrough
+		default:
+			w.Ready = Args{[]byte("_xafter"), key, id}
+		}
+		b.Waits = append(b.Waits, w)
+	}
+	return b, nil
+}
+
+// tellLastID is "_xlast key".
+func tellLastID(x *request, args Args) error {
+	return withStream(x, args[1], func(s *stream) error { return x.bulk(s.last.appendText(nil)) })
+}
+
+// countFollowing is "_xafter key id". A key of another type has none, and so wakes nobody.
+func countFollowing(x *request, args Args) error {
+	err := withStream(x, args[1], func(s *stream) error {
+		found, err := s.following(args[2])
+		return cmp.Or(err, x.integer(int64(found.len())))
+	})
+	if errors.Is(err, errWrongType) {
+		return x.integer(0)
+	}
+	return err
+}
+
+// countUnread is "_xunread key group".
+func countUnread(x *request, args Args) error {
+	return withGroup(x, args, func(g *streamGroup) error { return x.integer(int64(g.s.after(g.delivered).len())) })
 }
