@@ -210,9 +210,13 @@ func (w *world) stepMachine(m *machine, arrived []*wire.Frame) {
 	m.finishWork()
 	for _, f := range arrived {
 		if f.To == m.ID {
-			w.receive(m, f)
+			receiveFrame(h, f, func(order *wire.Fetch) { w.fetch(m, f.From, order) })
 		}
 	}
+	endStep(h)
+}
+
+func endStep(h *Host) {
 	h.Roster.Tick()
 	for _, c := range h.Roster.TakeChanges() {
 		h.OnPeerChange(c)
@@ -221,8 +225,7 @@ func (w *world) stepMachine(m *machine, arrived []*wire.Frame) {
 	h.Out.Flush()
 }
 
-func (w *world) receive(m *machine, f *wire.Frame) {
-	h := m.host
+func receiveFrame(h *Host, f *wire.Frame, fetch func(*wire.Fetch)) {
 	h.Roster.Heard(f.From)
 	for _, c := range f.Control {
 		switch c := c.(type) {
@@ -233,7 +236,7 @@ func (w *world) receive(m *machine, f *wire.Frame) {
 		case *wire.Machines:
 			h.Roster.Merge(c.List)
 		case *wire.Suspect:
-			if c.Node == m.ID {
+			if c.Node == h.self().ID {
 				h.AuditAll()
 			} else {
 				h.Roster.OnSuspect(c.Node)
@@ -241,7 +244,7 @@ func (w *world) receive(m *machine, f *wire.Frame) {
 		case *wire.Order:
 			h.Obey(c)
 		case *wire.Fetch:
-			w.fetch(m, f.From, c)
+			fetch(c)
 		}
 	}
 	for i := range f.Shard {
