@@ -62,6 +62,8 @@ func (w *world) do(verb string, args []string) {
 		w.run(20 * storyStep)
 	case "errands":
 		w.showErrands(w.machine(args[0]))
+	case "anchor":
+		w.anchor = args[0]
 	case "zones":
 		w.zones = args
 	case "crossings":

@@ -38,6 +38,8 @@ type world struct {
 	machines []*machine
 	// zones has each machine's. Without it, each has its own.
 	zones []string
+	// anchor names the machine that is on demand, if any.
+	anchor string
 	// crossed has the entries that were sent from one zone to another.
 	crossed [][]byte
 	boots   cluster.BootID
@@ -100,7 +102,7 @@ func (w *world) records() (list []cluster.Machine) {
 func (w *world) found(machines, voters int) {
 	for id := range cluster.NodeID(machines) {
 		name := fmt.Sprint(uint64(id + 1))
-		w.machines = append(w.machines, &machine{Machine: cluster.Machine{ID: id + 1, Addr: name, Pool: cluster.PoolID(name), Zone: cluster.ZoneID(name)}})
+		w.machines = append(w.machines, &machine{Machine: cluster.Machine{ID: id + 1, Addr: name, Pool: cluster.PoolID(name), Zone: cluster.ZoneID(name), OnDemand: name == w.anchor}})
 	}
 	for i, zone := range w.zones {
 		w.machines[i].Zone = cluster.ZoneID(zone)

@@ -81,12 +81,17 @@ func (t *handover) bestSuccessor(floor cluster.Millis) *follower {
 		if !t.mayLead(i) || standing(f.peer) <= floor {
 			continue
 		}
-		luck := h.Rand.Float64()
-		if !f.peer.OnDemand && !h.Roster.HasNotice(f.peer.Pool) {
+		luck := h.Rand.Float64() / 2
+		if i < cluster.SavePools && t.failures == 0 {
+			luck += 0.5 // so that the lead stays in the team
+		}
+		if f.peer.OnDemand {
+			luck--
+		} else if !h.Roster.HasNotice(f.peer.Pool) {
 			luck++
 		}
 		if f.match < t.r.Applied() && t.r.log.bytesBetween(f.match, t.r.Applied()) > 4*serve.FullEntryBytes {
-			luck -= 2 // writes would wait for it to catch up
+			luck -= 3 // writes would wait for it to catch up
 		}
 		if best == nil || standing(f.peer) > standing(best.peer) || (standing(f.peer) == standing(best.peer) && luck > bestLuck) {
 			best, bestLuck = f, luck
