@@ -167,23 +167,35 @@ func ReadEntries(r *codec.Reader) []*raftpb.Entry {
 	if n == 0 || r.Err() != nil {
 		return nil
 	}
-	// One allocation holds the entries and the numbers that they point to, and the list too if there is only one.
-	slab := make([]struct {
-		entry       raftpb.Entry
-		index, term uint64
-		kind        raftpb.EntryType
-		alone       [1]*raftpb.Entry
-	}, n)
+	slab := make([]entrySlot, n)
 	entries := slab[0].alone[:]
 	if n > 1 {
 		entries = make([]*raftpb.Entry, n)
 	}
 	first := r.Uint()
 	for i := range slab {
-		s := &slab[i]
-		s.index, s.term, s.kind = first+uint64(i), r.Uint(), raftpb.EntryType(r.Uint())
-		s.entry.Index, s.entry.Term, s.entry.Type, s.entry.Data = &s.index, &s.term, &s.kind, r.Bytes()
-		entries[i] = &s.entry
+		entries[i] = slab[i].fill(first+uint64(i), r.Uint(), raftpb.EntryType(r.Uint()), r.Bytes())
 	}
 	return entries
+}
+
+// entrySlot lets one allocation hold an entry, the numbers that it points to, and a list of it alone.
+type entrySlot struct {
+	entry       raftpb.Entry
+	index, term uint64
+	kind        raftpb.EntryType
+	alone       [1]*raftpb.Entry
+}
+
+func (s *entrySlot) fill(index, term uint64, kind raftpb.EntryType, data []byte) *raftpb.Entry {
+	s.index, s.term, s.kind = index, term, kind
+	s.entry.Index, s.entry.Term, s.entry.Type, s.entry.Data = &s.index, &s.term, &s.kind, data
+	return &s.entry
+}
+
+// OneEntry returns a list of one new entry.
+func OneEntry(index, term uint64, kind raftpb.EntryType, data []byte) []*raftpb.Entry {
+	s := new(entrySlot)
+	s.alone[0] = s.fill(index, term, kind, data)
+	return s.alone[:]
 }

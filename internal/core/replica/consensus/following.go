@@ -28,7 +28,7 @@ func (n *Node) takeRoutine(m *wire.ShardMessage) bool {
 		return false
 	}
 	_, last := n.log.Bounds()
-	commit := max(n.hard.Commit, n.routine.commit)
+	commit := n.commit()
 	switch {
 	case m.Kind == wire.Heartbeat && m.Commit <= last:
 		n.routine.commit = max(commit, m.Commit)
@@ -69,7 +69,7 @@ func (n *Node) nextRoutine() (w Work, ok bool) {
 		w.Committed = n.log.Entries(n.applied+1, n.hard.Commit+1, n.applyBytes)
 		n.applied = w.Committed[len(w.Committed)-1].GetIndex()
 	}
-	return w, w.acknowledge != 0 || len(w.Committed) > 0
+	return w, w.MustSync || w.acknowledge != 0 || len(w.Committed) > 0 || n.due != 0 || len(n.outbox) > 0
 }
 
 // handOver tells a new library node who leads, and gives it the routine that no Work has had yet.

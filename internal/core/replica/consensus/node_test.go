@@ -75,7 +75,7 @@ func (r *rig) drain() {
 		if work.MustSync {
 			r.syncs++
 		}
-		r.sent = slices.AppendSeq(r.sent, work.Messages())
+		r.sent = work.AppendMessages(r.sent)
 		work.Logged(func(m wire.ShardMessage) { r.promises = append(r.promises, m) })
 		r.applied = append(r.applied, work.Committed...)
 		work.Applied()
@@ -86,7 +86,7 @@ func (r *rig) drain() {
 func (r *rig) sync() {
 	for r.drain(); len(r.promises) > 0; r.drain() {
 		m := r.promises[0]
-		if r.promises = r.promises[1:]; m.To == 1 {
+		if r.promises = r.promises[1:]; m.To == r.id {
 			r.Step(&m)
 		} else {
 			r.sent = append(r.sent, m)

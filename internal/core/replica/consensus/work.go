@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"iter"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -11,7 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Work is what a node needs done. Put Hard and Entries in the log, send Messages, call
+// Work is what a node needs done. Put Hard and Entries in the log, send the messages, call
 // Logged, apply Committed and call Applied, all before the next call of Next.
 type Work struct {
 	// Hard is the new hard state, if its Term is not zero.
@@ -31,12 +29,16 @@ type Work struct {
 
 // Next returns the work that is ready, if there is any.
 func (n *Node) Next() (w Work, ok bool) {
-	if n.raw == nil {
-		return n.nextRoutine()
+	resigned := n.resigned
+	if n.resigned = false; n.raw == nil {
+		w, ok = n.nextRoutine()
+		return w, ok || resigned
 	}
 	if n.busy = n.busy && n.raw.HasReady(); !n.busy {
-		n.stepped = false
-		return w, false
+		if n.stepped = false; n.leads && !n.libraryOnly {
+			n.takeOver()
+		}
+		return Work{node: n}, resigned
 	}
 	ready := n.raw.Ready()
 	w = Work{node: n, messages: ready.Messages, Entries: ready.Entries, MustSync: ready.MustSync}
@@ -61,15 +63,20 @@ func (n *Node) Next() (w Work, ok bool) {
 	return w, true
 }
 
-// Messages may be sent at once. Answers to heartbeats are left out: see Follow.
-func (w *Work) Messages() iter.Seq[wire.ShardMessage] {
-	return func(yield func(wire.ShardMessage) bool) {
-		for _, m := range w.messages {
-			if m != w.toStore && m != w.toApply && m.GetType() != raftpb.MsgHeartbeatResp && !yield(fromRaft(m)) {
-				return
-			}
+// AppendMessages adds those to a list that may be sent at once. Answers to heartbeats are left out: see Follow.
+func (w *Work) AppendMessages(list []wire.ShardMessage) []wire.ShardMessage {
+	if w.node.inOffice() {
+		if len(w.Entries) > 0 {
+			w.node.due = everyone
+		}
+		return w.node.appendFeeds(list)
+	}
+	for _, m := range w.messages {
+		if m != w.toStore && m != w.toApply && m.GetType() != raftpb.MsgHeartbeatResp {
+			list = append(list, fromRaft(m))
 		}
 	}
+	return list
 }
 
 // Logged says that the entries can be read back from the Log. It gives promise each
