@@ -20,7 +20,6 @@ type importCommand struct {
 	SkipUnsupported bool     `help:"Leave out keys of a type that spotkv lacks or past its limits, and list them on standard error."`
 	Partial         bool     `help:"Import files that are of only some shards of a cluster."`
 	loadFlags
-	// A file's keys are in no order, so each shard has only a few at a time.
 	transferFlags `kong:"set='parallel=64',set='parallel_help=Requests to have under way at once.',set='patience_help=one shard'"`
 }
 
@@ -28,6 +27,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if err := errors.Join(c.loadFlags.check(), c.transferFlags.check()); err != nil {
 		return err
 	}
+	c.Parallel = new(given(c.Parallel, 64)) // a file's keys are in no order, so each shard has only a few at a time
 	var target backup.Cluster
 	if !c.VerifyOnly {
 		session, err := dialCluster(ctx, c.Seed, c.SecretFile)

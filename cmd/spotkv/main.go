@@ -27,6 +27,7 @@ type commands struct {
 	Recover  recoverCommand  `cmd:"" help:"Rebuild shards whose majority is lost for good."`
 	Backup   backupCommand   `cmd:"" help:"Copy a running cluster's data to a directory or to S3."`
 	Restore  restoreCommand  `cmd:"" help:"Check a backup, and write it into a cluster."`
+	Prune    pruneCommand    `cmd:"" help:"Delete the older backups of a series."`
 	Import   importCommand   `cmd:"" help:"Check an RDB file from Redis or Valkey, and write it into a cluster."`
 	Export   exportCommand   `cmd:"" help:"Copy a running cluster's keys to an RDB file."`
 	Precheck precheckCommand `cmd:"" help:"Check that a stopped node of the first release can be migrated."`

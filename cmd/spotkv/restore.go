@@ -9,7 +9,7 @@ import (
 )
 
 type restoreCommand struct {
-	From    string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where the backup is."`
+	From    string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where the backup is. Of a series it takes the newest, unless this names one of its folders."`
 	Partial bool   `help:"Take a backup that lacks some shards. The exit code is then still 1."`
 	loadFlags
 	transferFlags
@@ -29,13 +29,17 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		if c.Partial {
 			read = backup.ReadAnyManifest
 		}
+		storage, err := backup.Newest(ctx, storage, c.Partial, o)
+		if err != nil {
+			return err
+		}
 		manifest, err := read(ctx, storage, o)
 		if err != nil {
 			return err
 		}
 		fmt.Printf("The backup has %s.\n", describeBackup(manifest))
 		if c.VerifyOnly {
-			if err = manifest.Verify(ctx, storage, o); err == nil {
+			if err = c.verify(ctx, manifest, storage, o); err == nil {
 				fmt.Println("Every file is whole.")
 			}
 			return errors.Join(err, manifest.CheckWhole())
@@ -45,8 +49,23 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			return err
 		}
 		defer session.Close()
-		o.Afresh = c.Afresh
+		o.Afresh, o.Fleet = c.Afresh, c.fleet(c.Seed, c.SecretFile)
 		tally, err := manifest.Restore(ctx, storage, session, c.Existing, o)
 		return errors.Join(c.report("Restored", tally, err), manifest.CheckWhole())
 	})
+}
+
+// verify has the nodes read the files, if a seed is named and answers.
+func (c *restoreCommand) verify(ctx context.Context, manifest *backup.Manifest, from backup.Storage, o backup.Options) error {
+	if _, here := from.(backup.Dir); here || len(c.Seed) == 0 {
+		return manifest.Verify(ctx, from, o)
+	}
+	o.Fleet = c.fleet(c.Seed, c.SecretFile)
+	session, err := dialCluster(ctx, c.Seed, c.SecretFile)
+	if err != nil {
+		o.Fleet.Unable(err)
+		return manifest.Verify(ctx, from, o)
+	}
+	defer session.Close()
+	return manifest.VerifyOn(ctx, from, session, o)
 }

@@ -20,6 +20,8 @@ const (
 	progressInterval = 2 * time.Second
 	// seedTimeout is how long a transfer waits for a seed to answer.
 	seedTimeout = 10 * time.Second
+	// These are the defaults for data that passes through this process.
+	ownRateMB, ownParallel = 50, 8
 )
 
 // copyFlags are the flags of the commands that read a whole cluster.
@@ -45,7 +47,7 @@ type loadFlags struct {
 	Seed       []string `placeholder:"HOST:PORT" help:"Any nodes of the cluster to write into. Not needed with --verify-only."`
 	SecretFile string   `placeholder:"FILE" help:"The cluster's secret. Required off loopback."`
 	configFlag
-	VerifyOnly bool            `help:"Read and check everything, and touch no cluster."`
+	VerifyOnly bool            `help:"Read and check everything, and change no cluster."`
 	Existing   backup.Existing `default:"refuse" enum:"refuse,keep,overwrite" help:"If the cluster holds keys: refuse, keep them and add the rest, or overwrite those that both have."`
 	Match      []string        `sep:"none" placeholder:"PATTERN" help:"Take only keys that fit this pattern, as SCAN reads it, such as 'cart:*'. May be repeated."`
 	Afresh     bool            `help:"Start from the beginning, even if an earlier run was interrupted."`
@@ -92,16 +94,30 @@ func (f *s3Flags) options() backup.S3Options {
 
 // transferFlags are the flags that backup, restore, export and import share.
 type transferFlags struct {
-	RateMB   float64       `name:"rate-mb" default:"50" help:"Most MB a second to move to or from the cluster. 0 is no limit."`
-	Parallel int           `default:"${parallel=8}" help:"${parallel_help=Shards to work on at once.}"`
+	RateMB   *float64      `name:"rate-mb" placeholder:"50" help:"Most MB a second to move to or from the cluster. 0 is no limit. The default holds only for data that passes through this process."`
+	Parallel *int          `placeholder:"${parallel=8}" help:"${parallel_help=Shards to work on at once. The default holds only for data that passes through this process.}"`
 	Patience time.Duration `default:"5m" help:"How long ${patience_help=one shard, or S3,} may be unavailable before giving up."`
 }
 
+func given[T any](flag *T, otherwise T) T {
+	if flag == nil {
+		return otherwise
+	}
+	return *flag
+}
+
+// fleet lets the nodes move the data.
+func (f *transferFlags) fleet(seeds []string, secretFile string) *backup.Fleet {
+	return &backup.Fleet{Seeds: seeds, SecretFile: secretFile, Parallel: given(f.Parallel, 0), Rate: given(f.RateMB, 0) * 1e6, Unable: func(why error) {
+		fmt.Fprintf(os.Stderr, "All data will pass through this process, since the nodes cannot move it: %v\n", why)
+	}}
+}
+
 func (f *transferFlags) check() error {
-	switch {
-	case f.RateMB != 0 && !(f.RateMB >= 0.01 && f.RateMB <= 1e6):
+	switch rate, parallel := given(f.RateMB, 0), given(f.Parallel, 1); {
+	case rate != 0 && !(rate >= 0.01 && rate <= 1e6):
 		return errors.New("--rate-mb must be 0, or from 0.01 to 1000000")
-	case f.Parallel < 1 || f.Parallel > 256:
+	case parallel < 1 || parallel > 256:
 		return errors.New("--parallel must be from 1 to 256")
 	case f.Patience < 0:
 		return errors.New("--patience must not be negative")
@@ -116,7 +132,7 @@ func (f *transferFlags) showing(ctx context.Context, match []string, job func(ba
 	ended := make(chan error)
 	go func() {
 		ended <- job(backup.Options{
-			Parallel: f.Parallel, Rate: f.RateMB * 1e6, Patience: f.Patience, Match: match,
+			Parallel: given(f.Parallel, ownParallel), Rate: given(f.RateMB, ownRateMB) * 1e6, Patience: f.Patience, Match: match,
 			Progress: func(p backup.Progress) { latest.Store(&p); trouble.Store(nil) },
 			Retrying: func(err error) { trouble.Store(&err) },
 			Refused:  func(err error) { fmt.Fprintln(os.Stderr, "Refused:", err) },

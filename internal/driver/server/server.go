@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,9 @@ type Config struct {
 	// ReadDelay is added to every read that the store's cache misses, to simulate a slow disk.
 	ReadDelay    time.Duration
 	NewEvaluator func() eval.Evaluator
-	Log          *slog.Logger
+	// Tasks, if set, serves each connection from DialTask. It must return once the context ends.
+	Tasks func(context.Context, net.Conn, Host)
+	Log   *slog.Logger
 }
 
 // machine is what the server needs of a node.Node.

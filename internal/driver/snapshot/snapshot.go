@@ -109,6 +109,14 @@ func (s *Service) enter() bool {
 	return true
 }
 
+// Run does other work that uses the disk. Close ends its context, and waits for it.
+func (s *Service) Run(work func(context.Context)) {
+	if s.enter() {
+		defer s.running.Done()
+		work(s.ctx)
+	}
+}
+
 func (s *Service) now() time.Duration { return time.Since(s.epoch) }
 
 // waiter waits for events, and meanwhile tells the peer that this end is alive.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
@@ -69,6 +70,11 @@ func (s *Service) PaceCompaction(ctx context.Context, bytes int, urgency float64
 // PaceScrub blocks until the scrub may read some more bytes, or the context ends.
 func (s *Service) PaceScrub(ctx context.Context, bytes int) {
 	_ = s.takeTurn(scheduler.Scrub(), bytes, waiter{ctx: ctx})
+}
+
+// PaceBackup blocks until the link can be spared for some bytes of a backup or a restore.
+func (s *Service) PaceBackup(ctx context.Context, bytes int) error {
+	return s.takeTurn(&scheduler.Job{Work: scheduler.Send, Class: wire.Backup}, bytes, waiter{ctx: ctx})
 }
 
 // Waited returns how long snapshots have waited for each resource.

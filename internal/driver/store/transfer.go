@@ -28,6 +28,9 @@ func (o Outgoing) Only(spans []rows.Span, partly bool) Outgoing {
 	return o
 }
 
+// Content may be read from any goroutine until Close.
+func (o Outgoing) Content() table.Snapshot { return o.content }
+
 // Send writes what a Staged of some Format receives, and returns only the writer's errors.
 func (o Outgoing) Send(w io.Writer, newest table.Format) error {
 	writeErr, readErr := o.content.Send(w, newest)

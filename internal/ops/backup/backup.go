@@ -7,19 +7,18 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-// checkpoints is how often one backup records its progress, at most. Each record lists every shard.
-const checkpoints = 100
+// trialName is an empty file by which a node shows that it can write to the place.
+const trialName = "trial"
 
 // copier is a reader. The copies are of one cut only once it has confirmed them.
 type copier interface {
 	copyShard(context.Context, cluster.ShardID, encoder) (Copied, error)
+	storeShard(context.Context, Storage, filing, *Options) (ShardFile, error)
 	confirm(context.Context, *Options) error
 }
 
@@ -29,6 +28,10 @@ type copier interface {
 // copy only some shards fails with ErrPartial. With resume, the shards that the last
 // unfinished backup in that place had copied are kept.
 func Write(ctx context.Context, from Source, to Storage, resume bool, o Options) (*Manifest, error) {
+	to, bases, err := o.findPlace(ctx, to, from.Cluster.Spec(), resume)
+	if err != nil {
+		return nil, err
+	}
 	m, err := o.startManifest(ctx, from.Cluster.Spec(), to, resume)
 	if err != nil {
 		return nil, err
@@ -41,7 +44,8 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 			m = newManifest(m.Cluster)
 			m.Cut, m.Started = r.cut, r.began
 		}
-		return m.fill(ctx, r, to, &o)
+		m.Place, m.bases = to.String(), bases
+		return m.fill(ctx, r, to, o.withFleet(ctx, r.machines, to, reachOrder{Name: trialName, Write: true}))
 	})
 	if errors.Is(err, ErrPartial) {
 		return nil, fmt.Errorf("%w\nTo complete it, run the same command with --resume. To use it as it is, restore with --partial", err)
@@ -49,6 +53,20 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 		return nil, fmt.Errorf("%w\nNo backup was made. To keep the shards that were copied, run the same command with --resume", err)
 	}
 	return m, nil
+}
+
+// findPlace returns where in a place the backup goes, and in a series the files that each shard may borrow from.
+func (o *Options) findPlace(ctx context.Context, to Storage, spec cluster.Spec, resume bool) (Storage, [][]Base, error) {
+	if o.Incremental {
+		return series{to, o}.next(ctx, spec, resume)
+	}
+	switch found, err := o.exists(ctx, to, seriesName); {
+	case err != nil:
+		return nil, nil, fmt.Errorf("look for an earlier backup in %s: %w", to, err)
+	case found:
+		return nil, nil, fmt.Errorf("%s holds a series of backups: pass --incremental to add one, or name another place", to)
+	}
+	return to, nil, nil
 }
 
 func newManifest(spec cluster.Spec) *Manifest {
@@ -95,98 +113,45 @@ func (o *Options) startManifest(ctx context.Context, spec cluster.Spec, to Stora
 // fill copies the shards that the manifest lacks, and then writes it. A shard that cannot be
 // copied waits behind the others, so that in an outage those that still serve are saved first.
 func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options) error {
-	var mu sync.Mutex // over progress, copied, aside, lastCopy and lastFailure
-	var lastCopy time.Time
-	progress, copied := *m, 0
-	progress.Shards = slices.Clone(m.Shards)
-	record := func(ctx context.Context, shard cluster.ShardID) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if progress.Shards[shard] = m.Shards[shard]; !m.Shards[shard].Undecided {
-			lastCopy = time.Now()
+	p := newProgress(m, to, o)
+	err := o.eachShard(ctx, "copied", len(m.Shards), func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
+		file := &m.Shards[shard]
+		if file.saved() && !file.Undecided {
+			if err := o.verifyNear(ctx, to, m.part(shard), shard, false); !errors.Is(err, ErrDamaged) {
+				return file.Contents, err
+			}
+			*file = ShardFile{}
 		}
-		if copied++; copied%(len(m.Shards)/checkpoints+1) != 0 {
-			return nil
+		if err := p.tries[shard].wait(ctx); err != nil {
+			return Contents{}, err
 		}
-		return progress.write(ctx, to, progressName, o)
-	}
-	// An undecided copy is the last there is, if its shard has since been lost and made anew. So its
-	// replacement takes another name, and first the list that has it is set aside.
-	var aside *Manifest
-	asides := 0
-	keepListed := func(ctx context.Context, shard cluster.ShardID) (run string, err error) {
-		mu.Lock()
-		defer mu.Unlock()
-		if aside == nil || aside.Shards[shard] != progress.Shards[shard] {
-			list := progress
-			list.Shards = slices.Clone(progress.Shards)
-			if err := list.write(ctx, to, fmt.Sprintf("undecided-%s-%d.json", m.ID, asides+1), o); err != nil {
-				return "", err
-			}
-			aside, asides = &list, asides+1
+		f := filing{Shard: shard, run: func() string { return p.nextRun(shard) }}
+		if m.bases != nil {
+			f.Bases = m.bases[shard]
 		}
-		return fmt.Sprintf("%s-%d", m.ID, asides), nil
-	}
-	var lastFailure error
-	tries := make([]backoff, len(m.Shards))
-	putOff := func(shard cluster.ShardID, err error) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if tries[shard].failedAt.Before(lastCopy) { // it has waited behind others, and may have served meanwhile
-			tries[shard].failedAt = time.Time{}
+		stored, failure := from.storeShard(ctx, to, f, o)
+		if failure != nil && (isFinal(failure) || ctx.Err() != nil) {
+			return Contents{}, cmp.Or(ctx.Err(), failure)
+		} else if failure != nil && !stored.Undecided {
+			return Contents{}, p.putOff(shard, failure)
 		}
-		if err = tries[shard].fail(o, err); err == nil {
-			return errLater
+		if *file = stored; file.Run == m.ID {
+			file.Run = ""
 		}
-		lastFailure = err
-		return errLeftOut
-	}
-	err := o.eachShard(ctx, "copied", len(m.Shards), func(s spool) (worker, error) {
-		w, err := newShardWriter(s)
-		return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-			if file := &m.Shards[shard]; file.saved() && !file.Undecided {
-				if err := m.fetchShard(ctx, to, shard, s, o); !errors.Is(err, ErrDamaged) {
-					return file.Contents, err
-				}
-				*file = ShardFile{}
-			}
-			if err := tries[shard].wait(ctx); err != nil {
-				return Contents{}, err
-			}
-			c, failure := from.copyShard(ctx, shard, w)
-			if failure != nil && (isFinal(failure) || ctx.Err() != nil) {
-				return Contents{}, cmp.Or(ctx.Err(), failure)
-			} else if failure != nil && !c.Undecided {
-				return Contents{}, putOff(shard, failure)
-			}
-			file, content, err := w.finish()
-			if err != nil {
-				return Contents{}, local(err)
-			}
-			if file.Copied = c; m.Shards[shard].Undecided {
-				if file.Run, err = keepListed(ctx, shard); err != nil {
-					return Contents{}, err
-				}
-			}
-			m.Shards[shard] = file
-			if err := o.put(ctx, to, m.fileName(shard), content); err != nil {
-				return Contents{}, err
-			}
-			if err := record(ctx, shard); err != nil || failure == nil {
-				return c.Contents, err
-			}
-			return Contents{}, putOff(shard, failure) // the file serves a partial backup, if no better one follows
-		}, err
+		if err := p.record(ctx, shard, *file); err != nil || failure == nil {
+			return file.Contents, err
+		}
+		return Contents{}, p.putOff(shard, failure) // the file serves a partial backup, if no better one follows
 	})
-	if err == nil && lastFailure == nil {
+	if err == nil && p.lastFailure == nil {
 		err = from.confirm(ctx, o)
 	}
 	if err == nil {
-		err = m.finish(ctx, to, lastFailure, o)
+		err = m.finish(ctx, to, p.lastFailure, o)
 	}
 	if err == nil {
-		progress.Done, progress.Finished = true, time.Time{}
-		_ = progress.write(ctx, to, progressName, o) // the backup is whole without it
+		p.list.Done, p.list.Finished = true, time.Time{}
+		_ = p.list.write(ctx, to, progressName, o) // the backup is whole without it
 	}
 	return err
 }

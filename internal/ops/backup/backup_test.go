@@ -44,6 +44,10 @@ func (f copyFunc) copyShard(ctx context.Context, shard cluster.ShardID, w encode
 	return f(ctx, shard, w)
 }
 
+func (f copyFunc) storeShard(ctx context.Context, to Storage, as filing, o *Options) (ShardFile, error) {
+	return o.store(ctx, to, as, func(w encoder) (Copied, error) { return f(ctx, as.Shard, w) })
+}
+
 func (copyFunc) confirm(context.Context, *Options) error { return nil }
 
 func writeEntries(t *testing.T, to Storage, id string, entries []command.Entry) *Manifest {

@@ -169,9 +169,13 @@ func (r *reader) position(ctx context.Context, shard cluster.ShardID) (position,
 
 // stateBefore returns a shard's transactions as they were before the cut.
 func (r *reader) stateBefore(ctx context.Context, shard cluster.ShardID) (state replica.State, err error) {
-	err = r.tryReplicas(ctx, shard, true, func(c *received) error {
+	err = r.tryReplicas(ctx, shard, true, func(m *cluster.Machine, at moment) error {
+		c, err := r.receive(ctx, m, at.Request)
+		if err != nil {
+			return err
+		}
 		state = c.state
-		return nil
+		return errors.Join(r.accept(at, &state), c.file.Close())
 	})
 	return state, err
 }

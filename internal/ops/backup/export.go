@@ -26,27 +26,30 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to
 	err = to.write(ctx, o, func(draft *os.File) error {
 		var mu sync.Mutex // over file, age and total
 		file, age := rdb.NewWriter(draft, d), rdb.String.Age()
-		err := o.eachShard(ctx, "exported", int(spec.Shards), func(s spool) (worker, error) {
+		err := o.eachShard(ctx, "exported", int(spec.Shards), func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
+			s, err := newSpool()
+			if err != nil {
+				return Contents{}, err
+			}
+			defer s.Close()
 			w := &rdbEncoder{spool: s, dialect: d, buffer: bufio.NewWriterSize(s, 256<<10)}
-			return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-				var c Copied
-				err := o.retry(ctx, func(err error) bool { return !isFinal(err) }, func() (err error) {
-					c, err = from.copyShard(ctx, shard, w)
-					return err
-				})
-				if err != nil {
-					return Contents{}, err
-				}
-				if err := w.rewind(); err != nil {
-					return Contents{}, local(err)
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				c.Scripts, c.Tokens, age = 0, 0, max(age, w.age)
-				total.add(c.Contents)
-				_, err = io.Copy(file, s)
-				return c.Contents, err
-			}, nil
+			var c Copied
+			err = o.retry(ctx, func(err error) bool { return !isFinal(err) }, func() (err error) {
+				c, err = from.copyShard(ctx, shard, w)
+				return err
+			})
+			if err != nil {
+				return Contents{}, err
+			}
+			if err := w.rewind(); err != nil {
+				return Contents{}, local(err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			c.Scripts, c.Tokens, age = 0, 0, max(age, w.age)
+			total.add(c.Contents)
+			_, err = io.Copy(file, s)
+			return c.Contents, err
 		})
 		if err == nil {
 			err = from.confirm(ctx, o)

@@ -39,7 +39,7 @@ func (f *RDBFiles) importIn(ctx context.Context, weight int, r *restore) (tally 
 		})
 	}
 	r.name(f.id())
-	if err := r.begin(ctx, over); err != nil {
+	if err := r.begin(ctx, func() error { return over("compared", r.expect) }); err != nil {
 		return tally, 0, err
 	}
 	err = over("imported", r.write)

@@ -45,7 +45,15 @@ type Options struct {
 	Match []string
 	// Afresh has a restore or import take no notice of an earlier run that was interrupted.
 	Afresh bool
+	// Incremental makes a backup the next of a series, which sends only what the last one lacks.
+	Incremental bool
+	// Fleet may be nil.
+	Fleet *Fleet
 
+	// crew is set while the nodes do the work.
+	crew *crew
+	// scratch is the directory for spools, if not the system's.
+	scratch     string
 	overlapKeys int // in place of the constant
 }
 
@@ -85,7 +93,7 @@ type worker func(ctx context.Context, shard cluster.ShardID) (Contents, error)
 var errLater, errLeftOut = errors.New("later"), errors.New("left out")
 
 // eachShard makes one pass over the shards, and stops at the first other failure.
-func (o *Options) eachShard(ctx context.Context, pass string, shards int, hire func(spool) (worker, error)) error {
+func (o *Options) eachShard(ctx context.Context, pass string, shards int, work worker) error {
 	var mu sync.Mutex
 	progress := Progress{Pass: pass, AllShards: shards}
 	report := func(done int, contents Contents) {
@@ -103,15 +111,6 @@ func (o *Options) eachShard(ctx context.Context, pass string, shards int, hire f
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(max(o.Parallel, 1), shards) {
 		group.Go(func() error {
-			s, err := newSpool()
-			if err != nil {
-				return err
-			}
-			defer s.Close()
-			work, err := hire(s)
-			if err != nil {
-				return err
-			}
 			for ctx.Err() == nil {
 				var shard cluster.ShardID
 				select {
@@ -196,6 +195,9 @@ func (b *backoff) wait(ctx context.Context) error {
 func unanswered(err error) bool {
 	return errors.Is(err, router.ErrNotApplied) || errors.Is(err, router.ErrUnknown)
 }
+
+// paceFunc waits until some bytes may move.
+type paceFunc func(ctx context.Context, bytes int) error
 
 // pacer holds all the workers of a restore to one rate.
 type pacer struct{ limiter *rate.Limiter }

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -21,7 +22,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-// Format is the version of everything in a backup. One that has no request tokens or streams is written as formatWithoutTokens,
+// Format is the version of everything in a backup. One that has no request tokens, streams or bases is written as formatWithoutTokens,
 // which earlier releases read. Format 1 has only strings and hashes of database 0, each in one record.
 const Format, formatWithoutTokens = 3, 2
 
@@ -55,15 +56,46 @@ type Manifest struct {
 	Cut *Cut `json:"cut,omitempty"`
 	// Done marks the record of progress of a backup that got its manifest. It is not to be resumed, even if that is deleted.
 	Done bool `json:"done,omitempty"`
+
+	// Place is where Write has put it.
+	Place string `json:"-"`
+	// bases has, while it is being written, the files that each shard may borrow from. It may be nil.
+	bases [][]Base
 }
 
 // ShardFile describes one shard's file.
 type ShardFile struct {
 	Copied
+	Stored
+	// Bases have the records that it leaves out.
+	Bases []Base `json:"bases,omitempty"`
+}
+
+// Stored identifies a file.
+type Stored struct {
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256"`
 	// Run, if set, is its directory: that of the unfinished backup that it was taken over from, or one for second copies.
 	Run string `json:"run,omitempty"`
+	// In a series it ends with so many Digests, and Holds so many bytes of records.
+	Digests int64 `json:"digests,omitempty"`
+	Holds   int64 `json:"holds,omitempty"`
+}
+
+// Base is the same shard's file in an earlier backup of a series.
+type Base struct {
+	Stored
+	// Number is what loans call it, and Lends sums their bytes.
+	Number uint64 `json:"number"`
+	Lends  int64  `json:"lends"`
+}
+
+// inOtherFolder matches the Run of a Base.
+var inOtherFolder = regexp.MustCompile(`^\.\./\d+/[\w-]+$`)
+
+// strays reports whether it names a file outside its backup or series.
+func (f *ShardFile) strays() bool {
+	return (f.Run != "" && !fs.ValidPath(f.Run)) || slices.ContainsFunc(f.Bases, func(b Base) bool { return !inOtherFolder.MatchString(b.Run) })
 }
 
 func (f *ShardFile) saved() bool { return f.SHA256 != "" }
@@ -123,8 +155,10 @@ func (m *Manifest) Total() (total Contents, size int64) {
 	return total, size
 }
 
-func (m *Manifest) fileName(shard cluster.ShardID) string {
-	return fmt.Sprintf("%s/shard-%07d.zst", cmp.Or(m.Shards[shard].Run, m.ID), shard)
+func (m *Manifest) part(shard cluster.ShardID) *part {
+	p := &part{shard, m.Shards[shard]}
+	p.Run = cmp.Or(p.Run, m.ID)
+	return p
 }
 
 // envelope is the manifest's file. The checksum is of Backup without white
@@ -155,7 +189,7 @@ func (m *Manifest) writeBy(ctx context.Context, put func(context.Context, string
 		return err
 	}
 	format := Format
-	if total, _ := m.Total(); total.Tokens+total.Streams == 0 {
+	if total, _ := m.Total(); total.Tokens+total.Streams == 0 && !slices.ContainsFunc(m.Shards, func(f ShardFile) bool { return f.Bases != nil }) {
 		format = formatWithoutTokens
 	}
 	text, err := json.MarshalIndent(envelope{format, checksum(body), body}, "", " ")
@@ -218,7 +252,7 @@ func parseManifest(name string, text []byte) (*Manifest, error) {
 	}
 	var m Manifest
 	if json.Unmarshal(e.Backup, &m) != nil || !fs.ValidPath(m.ID) || m.Cluster.Validate() != nil || len(m.Shards) != int(m.Cluster.Shards) ||
-		slices.ContainsFunc(m.Shards, func(f ShardFile) bool { return f.Run != "" && !fs.ValidPath(f.Run) }) {
+		slices.ContainsFunc(m.Shards, func(f ShardFile) bool { return f.strays() }) {
 		return nil, fmt.Errorf("%w: %s does not describe a whole cluster", ErrDamaged, name)
 	}
 	return &m, nil

@@ -134,8 +134,8 @@ func TestResumingTakesNothingFromAnOlderBackup(t *testing.T) {
 func TestResumingCopiesADamagedFileAgain(t *testing.T) {
 	dir := t.TempDir()
 	first, _ := backUp(t, Dir(dir), false, 3)
-	must(t, os.Truncate(filepath.Join(dir, first.fileName(0)), 10))
-	must(t, os.WriteFile(filepath.Join(dir, first.fileName(1)), make([]byte, first.Shards[1].Size), 0o600))
+	must(t, os.Truncate(filepath.Join(dir, fileName(first.part(0).Run, 0)), 10))
+	must(t, os.WriteFile(filepath.Join(dir, fileName(first.part(1).Run, 1)), make([]byte, first.Shards[1].Size), 0o600))
 	m, copied := backUp(t, Dir(dir), true, 4)
 	if err := m.Verify(t.Context(), Dir(dir), testOptions); err != nil || copied != 3 {
 		t.Errorf("it copied %d shards: %v", copied, err)

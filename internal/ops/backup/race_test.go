@@ -23,6 +23,7 @@ func TestTwoBackupsDoNotGetOnePlaceInABucketWithoutConditions(t *testing.T) {
 
 // careless is a server that ignores conditions. Each request first calls a function, which may fail it.
 type careless struct {
+	Storage
 	files  map[string][]byte
 	before func(name string) error
 }
@@ -61,7 +62,7 @@ func TestABackupThatSucceedsKeepsItsPlaceInAnyOrderOfRequests(t *testing.T) {
 				m := newManifest(sampleSpec)
 				m.Started = m.Started.Add(1 << i)
 				go func() {
-					if m.publish(t.Context(), careless{files, func(string) error { <-turns[i]; return nil }}, &Options{}) == nil {
+					if m.publish(t.Context(), careless{nil, files, func(string) error { <-turns[i]; return nil }}, &Options{}) == nil {
 						winners = append(winners, m.ID)
 					}
 					left--
@@ -87,10 +88,10 @@ func TestABackupThatSucceedsKeepsItsPlaceInAnyOrderOfRequests(t *testing.T) {
 
 func TestAPlaceWithoutConditionsCanBeResumedAndUsedAgain(t *testing.T) {
 	files, o := map[string][]byte{}, &Options{Parallel: 1}
-	place := careless{files, func(string) error { return nil }}
+	place := careless{nil, files, func(string) error { return nil }}
 	m, err := o.startManifest(t.Context(), sampleSpec, place, false)
 	must(t, err)
-	err = m.fill(t.Context(), copyOf(nil), careless{files, func(name string) error {
+	err = m.fill(t.Context(), copyOf(nil), careless{nil, files, func(name string) error {
 		if name == manifestName && len(files[doorName]) > 0 {
 			return errors.ErrUnsupported
 		}

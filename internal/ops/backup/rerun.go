@@ -141,11 +141,8 @@ func (r *restore) release(ctx context.Context) error {
 	return r.do(ctx, func(k command.Keyspace) error { return k.Release(r.note.id) })
 }
 
-// A pass gives all of a source's keys to a sender, and reports its progress under a name.
-type pass func(name string, send sender) error
-
-// begin admits the job and records it. If it is to go on from an earlier run, it first makes a pass to see that it can.
-func (r *restore) begin(ctx context.Context, over pass) error {
+// begin admits the job and records it. If it is to go on from an earlier run, compare first gives all the keys to expect.
+func (r *restore) begin(ctx context.Context, compare func() error) error {
 	earlier, err := r.admit(ctx)
 	if err != nil {
 		return err
@@ -166,12 +163,12 @@ func (r *restore) begin(ctx context.Context, over pass) error {
 	if err != nil {
 		return fmt.Errorf("record the job in the cluster: %w", err)
 	} else if claimed != 0 && claimed != r.era { // a flush has taken the claim
-		return r.begin(ctx, over)
+		return r.begin(ctx, compare)
 	}
 	if r.resumed = earlier != nil; r.resumed && !r.note.traceable(r.existing) {
 		err = errUnmarked
 	} else if r.resumed {
-		err = over("compared", r.expect)
+		err = compare()
 	}
 	if errors.Is(err, ErrCannotResume) && r.existing == Keep { // which asks for every key that the cluster lacks
 		r.resumed, r.streams, err = false, map[streamKey]*stream{}, nil
@@ -258,14 +255,17 @@ func (r *restore) split(ctx context.Context, shard cluster.ShardID, items []item
 		r.streams[key] = s
 	}
 	r.mu.Unlock()
-	if !known {
+	if !known && !r.delegated {
 		err = r.seal(ctx, shard)
 	}
-	if !known && r.resumed && err == nil {
+	if !known && (r.resumed || r.again) && err == nil {
 		err = r.do(ctx, func(k command.Keyspace) (err error) {
 			s.earlier, err = k.MarkOf(shard, s.Stream)
 			return err
 		})
+		if !r.resumed { // which would offer those keys again
+			s.refused = s.earlier.Refused
+		}
 	}
 	at := slices.IndexFunc(items, func(it item) bool { return it.position > s.earlier.Position })
 	if at < 0 {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,11 +37,58 @@ const (
 
 // Verify reads every file of a backup, and checks it against the manifest.
 func (m *Manifest) Verify(ctx context.Context, from Storage, o Options) error {
-	return o.eachShard(ctx, "verified", len(m.Shards), func(s spool) (worker, error) {
-		return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-			return m.Shards[shard].Contents, m.readShard(ctx, from, shard, s, &o, func(command.Entry) error { return ctx.Err() })
-		}, nil
+	return m.verify(ctx, from, &o, false)
+}
+
+// VerifyOn is Verify by the nodes of any cluster, where they can do it.
+func (m *Manifest) VerifyOn(ctx context.Context, from Storage, on Cluster, o Options) error {
+	return m.withReaders(ctx, from, on, o, func(o *Options) error { return m.verify(ctx, from, o, false) })
+}
+
+func (m *Manifest) verify(ctx context.Context, from Storage, o *Options, hasty bool) error {
+	return m.eachPart(ctx, "verified", o, func(ctx context.Context, p *part, hashes cluster.HashRange) error {
+		var near cluster.ShardID
+		if o.crew != nil {
+			near = o.crew.cluster.Map().ShardOf(hashes.First)
+		}
+		return o.verifyNear(ctx, from, p, near, hasty)
 	})
+}
+
+// verifyNear has a voter of some shard do it, if there is a crew.
+func (o *Options) verifyNear(ctx context.Context, from Storage, p *part, shard cluster.ShardID, hasty bool) error {
+	if o.crew == nil {
+		return o.verify(ctx, from, p)
+	}
+	_, err := o.crew.runNear(ctx, shard, func() *task { return &task{Hasty: hasty, Part: p} }, listener{})
+	return err
+}
+
+// eachPart makes a pass over the shards that have a file.
+func (m *Manifest) eachPart(ctx context.Context, pass string, o *Options, do func(context.Context, *part, cluster.HashRange) error) error {
+	owners := m.Cluster.Map()
+	return o.eachShard(ctx, pass, len(m.Shards), func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
+		p := m.part(shard)
+		if !p.saved() {
+			return Contents{}, errLeftOut
+		}
+		return p.Contents, do(ctx, p, owners.Range(shard).HashRange)
+	})
+}
+
+// withReaders runs a job with a crew, if a cluster's nodes can read the backup.
+func (m *Manifest) withReaders(ctx context.Context, from Storage, on Cluster, o Options, job func(*Options) error) error {
+	some := slices.IndexFunc(m.Shards, func(f ShardFile) bool { return f.saved() })
+	if o.Fleet == nil || some < 0 {
+		return job(&o)
+	}
+	nodes, err := newMachines(Source{Cluster: on, Seeds: o.Fleet.Seeds, SecretFile: o.Fleet.SecretFile})
+	if err != nil {
+		return err
+	}
+	defer nodes.close()
+	p := m.part(cluster.ShardID(some))
+	return job(o.withFleet(ctx, nodes, from, reachOrder{Name: fileName(p.Run, p.Shard)}))
 }
 
 // Restore verifies a whole backup, and only then writes it into a cluster of any shape.
@@ -51,46 +99,36 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 	if _, err := r.admit(ctx); err != nil {
 		return r.tally, err
 	}
-	if err := m.Verify(ctx, from, o); err != nil {
-		return r.tally, err
-	}
-	over := func(pass string, send sender, script func(context.Context, *command.Entry) error) error {
-		return o.eachShard(ctx, pass, len(m.Shards), func(s spool) (worker, error) {
-			return func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-				b, position := batch{owners: to.Map(), send: send}, uint64(0)
-				err := m.readShard(ctx, from, shard, s, &o, func(e command.Entry) error {
-					if e.Offset == 0 {
-						position++
-					}
-					if e.Kind == command.ScriptEntry {
-						return script(ctx, &e)
-					} else if !r.takes(&e) {
-						return nil
-					}
-					return b.add(ctx, item{e, uint64(shard), position})
-				})
-				if err != nil {
-					return Contents{}, err
-				}
-				return m.Shards[shard].Contents, b.flush(ctx)
-			}, nil
+	over := func(pass string, compare bool) error {
+		return m.eachPart(ctx, pass, &r.Options, func(ctx context.Context, p *part, hashes cluster.HashRange) error {
+			if r.crew != nil {
+				return r.delegate(ctx, p, hashes, compare)
+			}
+			return r.load(ctx, from, p, compare)
 		})
 	}
-	overKeys := func(pass string, send sender) error {
-		return over(pass, send, func(context.Context, *command.Entry) error { return nil })
-	}
-	if err := r.begin(ctx, overKeys); err != nil {
-		return r.tally, err
-	}
-	err := over("restored", r.write, r.loadScript)
-	return r.tally, r.finish(ctx, "restore", err)
+	err := m.withReaders(ctx, from, to, o, func(o *Options) error {
+		r.Options = *o
+		if err := m.verify(ctx, from, o, r.hasty()); err != nil {
+			return err
+		}
+		if err := r.begin(ctx, func() error { return over("compared", true) }); err != nil {
+			return err
+		}
+		return r.finish(ctx, "restore", over("restored", false))
+	})
+	return r.tally, err
 }
 
 type restore struct {
 	Options
 	to       Cluster
 	existing Existing
-	pace     pacer
+	pace     paceFunc
+	// batchWeight is batch.limit.
+	batchWeight int
+	// delegated means that this is a node, with one part to do, and again is loadOrder.Again.
+	delegated, again bool
 
 	note     note
 	renewals rate.Sometimes
@@ -118,7 +156,7 @@ type keyName struct {
 
 func newRestore(to Cluster, existing Existing, o Options) *restore {
 	return &restore{
-		Options: o, to: to, existing: existing, pace: o.pacer(), renewals: rate.Sometimes{Interval: renewEvery},
+		Options: o, to: to, existing: existing, pace: o.pacer().wait, renewals: rate.Sometimes{Interval: renewEvery},
 		streams: map[streamKey]*stream{}, seals: map[cluster.ShardID]command.Era{}, abandoned: map[keyName]bool{},
 	}
 }
@@ -142,7 +180,7 @@ func (r *restore) takes(e *command.Entry) bool {
 func (r *restore) do(ctx context.Context, step func(command.Keyspace) error) error {
 	keyspace := command.Keyspace{Map: r.to.Map(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
 		if write {
-			if err := r.pace.wait(ctx, command.EncodedLen(args)); err != nil {
+			if err := r.pace(ctx, command.EncodedLen(args)); err != nil {
 				return resp.Value{}, err
 			}
 		}
@@ -184,27 +222,33 @@ func (r *restore) refuse(e *command.Entry, err error) error {
 		return err
 	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.refusals++; e.More {
+	if e.More {
 		r.abandoned[keyName{e.DB, string(e.Name)}] = true
 	}
+	r.mu.Unlock()
 	what := fmt.Sprintf("%.128q in database %d", e.Name, e.DB)
 	if e.Kind == command.ScriptEntry {
 		what = fmt.Sprintf("the script %.40s", e.Name)
 	}
-	if r.Refused != nil {
-		r.Refused(fmt.Errorf("%s: %w", what, reply))
-	}
+	r.noteRefusal(fmt.Errorf("%s: %w", what, reply))
 	return nil
+}
+
+func (r *restore) noteRefusal(why error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.refusals++; r.Refused != nil {
+		r.Refused(why)
+	}
 }
 
 // write is a sender. It leaves out what an earlier run has sent, unless some of that was refused.
 func (r *restore) write(ctx context.Context, shard cluster.ShardID, items []item) error {
 	s, sent, rest, err := r.split(ctx, shard, items)
-	if err == nil {
+	if err == nil && !r.delegated {
 		err = r.renew(ctx)
 	}
-	if err == nil && s.earlier.Refused > 0 {
+	if err == nil && r.resumed && s.earlier.Refused > 0 {
 		sent, err = nil, r.send(ctx, s, sent)
 	}
 	if err != nil {
@@ -293,11 +337,13 @@ type batch struct {
 	shard  cluster.ShardID
 	keys   []item
 	weight int
+	// limit, unless it is zero, replaces command.RestoreWeight.
+	limit int
 }
 
 func (b *batch) add(ctx context.Context, e item) error {
 	shard, weight := b.owners.ShardOf(e.Hash()), e.Weight()
-	if shard != b.shard || b.weight+weight > command.RestoreWeight {
+	if shard != b.shard || b.weight+weight > cmp.Or(b.limit, command.RestoreWeight) {
 		if err := b.flush(ctx); err != nil {
 			return err
 		}

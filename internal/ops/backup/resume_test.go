@@ -44,7 +44,7 @@ func TestBackupResumesOnlyWhenAsked(t *testing.T) {
 	run(true, 3, 2)
 	_, err := o.startManifest(t.Context(), cluster.Spec{ID: 2, Shards: 4, Cells: 1}, dir, true)
 	wantError(t, err, "of another cluster")
-	must(t, os.Remove(filepath.Join(string(dir), first.fileName(1))))
+	must(t, os.Remove(filepath.Join(string(dir), fileName(first.part(1).Run, 1))))
 	if last := run(true, 4, 1, 3); !last.Started.Equal(first.Started) {
 		t.Errorf("it claims the writes up to %v, with a shard from %v", last.Started, first.Started)
 	}

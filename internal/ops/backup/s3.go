@@ -78,11 +78,7 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 		config.WithRegion(options.Region),
 		config.WithEC2IMDSClientEnableState(metadata),
 		config.WithDefaultsMode(aws.DefaultsModeStandard), // "auto" would ask the metadata service
-		config.WithRetryer(func() aws.Retryer {
-			return retry.NewStandard(func(o *retry.StandardOptions) {
-				o.MaxAttempts, o.MaxBackoff, o.RateLimiter = s3Attempts, longestPause, ratelimit.None
-			})
-		}),
+		config.WithRetryer(newRetryer),
 		config.WithLogger(logging.Nop{}),
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTimeout(quietTime))) // for credentials
 	if err != nil {
@@ -103,16 +99,25 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 		if options.Endpoint != "" {
 			o.BaseEndpoint = &options.Endpoint
 		}
-		if o.BaseEndpoint != nil {
-			// Other servers seldom have a host name for each bucket, or take trailing checksums.
-			o.UsePathStyle, o.Region = true, cmp.Or(o.Region, "us-east-1")
-			o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
-		}
-	})
+	}, suitOtherServers)
 	if client.Options().Region == "" {
 		return nil, errors.New("the bucket's region is not known: pass --s3-region, or set AWS_REGION")
 	}
 	return &bucket{client, name, strings.Trim(prefix, "/"), cmp.Or(options.largestUpload, largestUpload)}, nil
+}
+
+func newRetryer() aws.Retryer {
+	return retry.NewStandard(func(o *retry.StandardOptions) {
+		o.MaxAttempts, o.MaxBackoff, o.RateLimiter = s3Attempts, longestPause, ratelimit.None
+	})
+}
+
+// suitOtherServers allows for those that have no host name for each bucket, or take no trailing checksums.
+func suitOtherServers(o *s3.Options) {
+	if o.BaseEndpoint != nil {
+		o.UsePathStyle, o.Region = true, cmp.Or(o.Region, "us-east-1")
+		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+	}
 }
 
 // watchForStalls makes a request fail when its connection has been quiet for some time.
@@ -245,7 +250,48 @@ func (b *bucket) classify(err error) error {
 }
 
 func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name)})
+	return b.download(ctx, name, nil)
+}
+
+func (b *bucket) OpenAt(ctx context.Context, name string, offset int64) (io.ReadCloser, error) {
+	file, err := b.download(ctx, name, aws.String(fmt.Sprintf("bytes=%d-", offset)))
+	if statusOf(err) == http.StatusRequestedRangeNotSatisfiable {
+		return http.NoBody, nil
+	}
+	return file, err
+}
+
+func (b *bucket) List(ctx context.Context) (names []string, err error) {
+	prefix := strings.TrimPrefix(b.prefix+"/", "/")
+	for pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix, Delimiter: aws.String("/")}); pages.HasMorePages(); {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, b.classify(err)
+		}
+		for _, folder := range page.CommonPrefixes {
+			names = append(names, strings.TrimSuffix(strings.TrimPrefix(aws.ToString(folder.Prefix), prefix), "/")+"/")
+		}
+		for _, object := range page.Contents {
+			names = append(names, strings.TrimPrefix(aws.ToString(object.Key), prefix))
+		}
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !fs.ValidPath(strings.TrimSuffix(name, "/")) || name == "./" }), nil
+}
+
+func (b *bucket) Delete(ctx context.Context, name string) error {
+	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.key(name)})
+	if statusOf(err) == http.StatusNotFound {
+		return nil
+	}
+	return b.classify(err)
+}
+
+func (b *bucket) Folder(name string) Storage {
+	return &bucket{b.client, b.name, *b.key(name), b.largestUpload}
+}
+
+func (b *bucket) download(ctx context.Context, name string, part *string) (io.ReadCloser, error) {
+	object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name), Range: part})
 	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
 		return nil, fs.ErrNotExist
 	} else if err != nil {

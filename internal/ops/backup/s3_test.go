@@ -41,7 +41,7 @@ func TestS3(t *testing.T) {
 	_, err = ReadManifest(t.Context(), open("s3://"+s3test.Bucket+"/typo"), testOptions)
 	wantError(t, err, "there is no backup there")
 	wantError(t, testOptions.checkVacant(t.Context(), open("s3://typo/nightly")), "NoSuchBucket")
-	must(t, os.Remove(filepath.Join(server.Dir, s3test.Bucket, "nightly/a b", m.fileName(2))))
+	must(t, os.Remove(filepath.Join(server.Dir, s3test.Bucket, "nightly/a b", fileName(m.part(2).Run, 2))))
 	wantError(t, m.Verify(t.Context(), storage, testOptions), "shard-0000002.zst is missing")
 
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "mistyped-secret")

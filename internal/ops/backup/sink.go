@@ -4,8 +4,8 @@ import (
 	"bufio"
 	"cmp"
 	"io"
+	"slices"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/driver/table"
@@ -14,14 +14,15 @@ import (
 // lookupCache is for the keys that are read row by row, such as lists.
 const lookupCache = 8 << 20
 
-// received takes a shard as nodes send it to each other, and is then a reader of its rows.
-// Merging the tables here, in a temporary file, spares the node that serves requests.
+// received takes a shard as nodes send it to each other, and is then a reader of its tables.
 type received struct {
 	file   spool
 	tables table.Stack
 	state  replica.State
-	// lead turns its expiries into dates.
-	lead cluster.Millis
+	// newer lies above the tables, the newest first, where a node reads its own replica.
+	newer []*rows.Layer
+	// rest is called each time that some bytes have been read. Its error ends the reading.
+	rest func(bytes int) error
 	// err is the first failure to read the file.
 	err error
 }
@@ -39,6 +40,15 @@ func (c *received) Receive(r io.Reader) (state []byte, err error) {
 	}
 	c.tables = snapshot.Tables
 	return snapshot.State, local(file.buffer.Flush())
+}
+
+// rows returns all of the shard's.
+func (c *received) rows() (all rows.Reader) {
+	all = c
+	for _, layer := range slices.Backward(c.newer) {
+		all = &rows.Overlay{Top: layer, Base: all}
+	}
+	return all
 }
 
 func (c *received) Get(key []byte) ([]byte, bool) {

@@ -19,6 +19,14 @@ type Storage interface {
 	Create(ctx context.Context, name string, content io.ReadSeeker) error
 	// Open fails with fs.ErrNotExist if there is no such file.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
+	// OpenAt is Open from some byte on. Past the end there is nothing to read.
+	OpenAt(ctx context.Context, name string, offset int64) (io.ReadCloser, error)
+	// List returns the names at the top of the place. Those of folders end with a slash.
+	List(ctx context.Context) ([]string, error)
+	// Delete succeeds also if there is no such file.
+	Delete(ctx context.Context, name string) error
+	// Folder returns a place within this one.
+	Folder(name string) Storage
 	fmt.Stringer
 }
 
@@ -48,8 +56,16 @@ func (o *Options) putBy(ctx context.Context, put func(context.Context, string, i
 
 // get hands a file to read, and with patience does so again if it breaks off.
 func (o *Options) get(ctx context.Context, from Storage, name string, read func(io.Reader) error) error {
+	return o.getBy(ctx, func() (io.ReadCloser, error) { return from.Open(ctx, name) }, name, read)
+}
+
+func (o *Options) getFrom(ctx context.Context, from Storage, name string, offset int64, read func(io.Reader) error) error {
+	return o.getBy(ctx, func() (io.ReadCloser, error) { return from.OpenAt(ctx, name, offset) }, name, read)
+}
+
+func (o *Options) getBy(ctx context.Context, open func() (io.ReadCloser, error), name string, read func(io.Reader) error) error {
 	return o.retry(ctx, isPassing, func() error {
-		file, err := from.Open(ctx, name)
+		file, err := open()
 		if err == nil {
 			defer file.Close()
 			err = read(file)
@@ -69,6 +85,25 @@ func (o *Options) exists(ctx context.Context, in Storage, name string) (bool, er
 	return err == nil, err
 }
 
+func (o *Options) list(ctx context.Context, in Storage) (names []string, err error) {
+	err = o.retry(ctx, isPassing, func() (err error) {
+		if names, err = in.List(ctx); err != nil {
+			return fmt.Errorf("list %s: %w", in, err)
+		}
+		return nil
+	})
+	return names, err
+}
+
+func (o *Options) remove(ctx context.Context, from Storage, name string) error {
+	return o.retry(ctx, isPassing, func() error {
+		if err := from.Delete(ctx, name); err != nil {
+			return fmt.Errorf("delete %s: %w", name, err)
+		}
+		return nil
+	})
+}
+
 // Dir is a directory as Storage. Only its owner can read what is put there.
 type Dir string
 
@@ -78,6 +113,43 @@ func (d Dir) String() string { return string(d) }
 func (d Dir) Open(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(filepath.Join(string(d), name))
 }
+
+// OpenAt implements Storage.
+func (d Dir) OpenAt(_ context.Context, name string, offset int64) (io.ReadCloser, error) {
+	file, err := os.Open(filepath.Join(string(d), name))
+	if err != nil {
+		return nil, err
+	}
+	if _, err := file.Seek(offset, io.SeekStart); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// List implements Storage.
+func (d Dir) List(context.Context) (names []string, err error) {
+	entries, err := os.ReadDir(string(d))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if names = append(names, entry.Name()); entry.IsDir() {
+			names[len(names)-1] += "/"
+		}
+	}
+	return names, err
+}
+
+// Delete implements Storage. It also takes an empty folder.
+func (d Dir) Delete(_ context.Context, name string) error {
+	if err := os.Remove(filepath.Join(string(d), name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Folder implements Storage.
+func (d Dir) Folder(name string) Storage { return Dir(filepath.Join(string(d), name)) }
 
 // Put implements Storage.
 func (d Dir) Put(_ context.Context, name string, content io.ReadSeeker) error {

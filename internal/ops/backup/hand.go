@@ -1,0 +1,214 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/replica/dedup"
+	"github.com/spotkv/spotkv/internal/driver/dispatch"
+	"github.com/spotkv/spotkv/internal/driver/server"
+	"github.com/spotkv/spotkv/internal/driver/snapshot"
+	"github.com/spotkv/spotkv/internal/driver/threads"
+)
+
+const (
+	// maxTasks bounds those of all commands together on one node.
+	maxTasks = 3 * tasksPerNode
+	// sessionIdle is how long a node stays a client of its cluster after it has restored a shard.
+	sessionIdle = 30 * time.Second
+	// paceBytes is how much a task moves or reads in one turn.
+	paceBytes = 32 << 10
+	// socketBytes bounds what S3 can send ahead of the pace, which requests would queue behind.
+	socketBytes = 64 << 10
+)
+
+// Hand does a node's share of backups and restores.
+type Hand struct {
+	secretFile string
+	web        aws.HTTPClient
+
+	mu      sync.Mutex
+	tasks   int
+	session *dispatch.Dispatcher
+	idle    *time.Timer
+}
+
+// NewHand returns a hand that costs nothing until it is given a task.
+func NewHand(secretFile string) *Hand {
+	return &Hand{secretFile: secretFile, web: awshttp.NewBuildableClient().WithTransportOptions(limitReadAhead, watchForStalls(quietTime))}
+}
+
+func limitReadAhead(t *http.Transport) {
+	dial := t.DialContext
+	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return conn, conn.(*net.TCPConn).SetReadBuffer(socketBytes)
+	}
+}
+
+// Serve does the task that comes on a connection. It is for server.Config.Tasks.
+func (h *Hand) Serve(ctx context.Context, conn net.Conn, node server.Host) {
+	l := newLine(ctx, conn)
+	defer l.close()
+	m, err := l.receive()
+	if err != nil {
+		return
+	}
+	done, err := h.do(l, node, m.Task)
+	if l.send(message{Outcome: &done, Failure: failureOf(err)}) == nil {
+		_, _ = l.receive() // to hang up first might destroy that message
+	}
+}
+
+func (h *Hand) do(l *line, node server.Host, t *task) (done outcome, err error) {
+	if t == nil || t.Version != taskVersion {
+		return done, errors.New("the node does not know this kind of task: use the release that the nodes run")
+	} else if !h.enter() {
+		return done, snapshot.ErrBusy
+	}
+	defer h.leave()
+	ctx, pace := l.ctx, node.PaceLink
+	if t.Hasty {
+		pace = func(ctx context.Context, _ int) error { return ctx.Err() }
+	}
+	place := t.Place.open(pacedClient{h.web, pace}, l)
+	o := &Options{Patience: t.Patience, Incremental: t.Incremental, scratch: node.Scratch()}
+	switch {
+	case t.Reach != nil && t.Reach.Write:
+		err = o.put(ctx, place, t.Reach.Name, strings.NewReader(""))
+	case t.Reach != nil:
+		err = o.get(ctx, place, t.Reach.Name, func(io.Reader) error { return nil })
+	case t.Copy != nil:
+		t.Copy.run = func() string { return t.Copy.Run }
+		done.File, err = o.store(ctx, place, t.Copy.filing, func(w encoder) (Copied, error) { return copyOwn(l, node, t.Copy.moment, w) })
+	case t.Part == nil:
+		err = codec.ErrMalformed
+	case t.Load == nil:
+		err = o.verify(ctx, place, t.Part)
+	default:
+		to, err := h.dial(ctx, node, t)
+		if err != nil {
+			return done, err
+		}
+		o.Refused = func(why error) { _, _ = l.ask(message{Refused: failureOf(why)}) } // if the line has broken, so has ctx
+		return t.Load.carryOut(ctx, place, t.Part, to, *o, pace)
+	}
+	return done, err
+}
+
+func (h *Hand) enter() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.tasks == maxTasks {
+		return false
+	}
+	h.tasks++
+	return true
+}
+
+func (h *Hand) leave() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.tasks--; h.session != nil {
+		h.idle.Reset(sessionIdle)
+	}
+}
+
+// dial returns the session that the node's tasks share.
+func (h *Hand) dial(ctx context.Context, node server.Host, t *task) (_ Cluster, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.session == nil {
+		if h.session, err = dispatch.Dial(ctx, dispatch.Options{Seeds: []string{node.Addr()}, SecretFile: h.secretFile, SeedTimeout: longestSilence}); err != nil {
+			return nil, err
+		}
+		h.idle = time.AfterFunc(sessionIdle, h.endSession)
+	}
+	if h.session.Spec().ID != t.Cluster {
+		return nil, errors.New("the node is in another cluster")
+	}
+	return h.session, nil
+}
+
+func (h *Hand) endSession() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.tasks == 0 && h.session != nil {
+		_ = h.session.Close()
+		h.session = nil
+	}
+}
+
+// copyOwn writes out one of the node's replicas, straight from its tables.
+func copyOwn(l *line, node server.Host, at moment, w encoder) (Copied, error) {
+	content, release, err := node.Open(at.Request)
+	if err != nil {
+		return Copied{}, fmt.Errorf("%w: %w", snapshot.ErrRefused, err)
+	}
+	defer release()
+	c := &received{tables: content.Tables, newer: content.Newer, rest: func(bytes int) error {
+		node.PaceDisk(l.ctx, bytes)
+		threads.Yield()
+		return context.Cause(l.ctx)
+	}}
+	if c.state, err = replica.DecodeState(content.State); err != nil {
+		return Copied{}, err
+	}
+	return at.encode(c, w, func(state replica.State) ([]wire.TxnID, error) {
+		state.Ledger.Table = dedup.Table{}
+		answer, err := l.ask(message{State: codec.Marshal(&state)})
+		if err != nil {
+			return nil, err
+		}
+		return answer.Committed, nil
+	})
+}
+
+// pacedClient has the bodies of requests and answers wait for their turns.
+type pacedClient struct {
+	aws.HTTPClient
+	pace paceFunc
+}
+
+func (c pacedClient) Do(r *http.Request) (*http.Response, error) {
+	if r.Body != nil && r.Body != http.NoBody {
+		r.Body = pacedBody{r.Body, r.Context(), c.pace}
+	}
+	answer, err := c.HTTPClient.Do(r)
+	if err == nil {
+		answer.Body = pacedBody{answer.Body, r.Context(), c.pace}
+	}
+	return answer, err
+}
+
+type pacedBody struct {
+	io.ReadCloser
+	ctx  context.Context
+	pace paceFunc
+}
+
+func (p pacedBody) Read(b []byte) (int, error) {
+	n, err := p.ReadCloser.Read(b[:min(len(b), paceBytes)])
+	if threads.Yield(); n > 0 {
+		if ended := p.pace(p.ctx, n); ended != nil {
+			return 0, ended
+		}
+	}
+	return n, err
+}

@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// This file restores one part of a backup, in the command or on a node.
+
+const (
+	// copiesMade is how many machines each restored byte goes to: the voters and the standby.
+	copiesMade = 6
+	// gentleWeight replaces command.RestoreWeight beside other traffic, which waits behind each write.
+	gentleWeight = 16 << 10
+)
+
+// loadOrder is what a node must know of a restore. The command keeps its note and its seals.
+type loadOrder struct {
+	Existing Existing
+	Match    [][]byte
+	Marks    uint64
+	// Compare is the pass that writes nothing.
+	Compare bool
+	Resumed bool
+	// Again means that another node may have done some of the part.
+	Again bool
+}
+
+// load makes one pass over a part.
+func (r *restore) load(ctx context.Context, from Storage, p *part, compare bool) error {
+	b, position := batch{owners: r.to.Map(), send: r.write, limit: r.batchWeight}, uint64(0)
+	if compare {
+		b.send = r.expect
+	}
+	err := r.read(ctx, from, p, func(e command.Entry) error {
+		if e.Offset == 0 {
+			position++
+		}
+		switch {
+		case e.Kind == command.ScriptEntry && !compare:
+			return r.loadScript(ctx, &e)
+		case e.Kind == command.ScriptEntry || !r.takes(&e):
+			return nil
+		}
+		return b.add(ctx, item{e, uint64(p.Shard), position})
+	})
+	if err != nil {
+		return err
+	}
+	return b.flush(ctx)
+}
+
+// hasty reports whether the nodes need not spare their requests: a cluster that was empty has none yet.
+func (r *restore) hasty() bool { return r.existing == Refuse }
+
+// delegate is load on a node that holds the first of the part's hashes.
+func (r *restore) delegate(ctx context.Context, p *part, hashes cluster.HashRange, compare bool) error {
+	owners := r.to.Map()
+	for hash, more := hashes.First, true; more; {
+		shard := owners.ShardOf(hash)
+		if err := r.seal(ctx, shard); err != nil {
+			return err
+		}
+		last := owners.Range(shard).Last
+		hash, more = last+1, last < hashes.Last
+	}
+	if !compare {
+		if err := r.renew(ctx); err != nil {
+			return err
+		}
+		if err := r.crew.pace.wait(ctx, int(p.Bytes)); err != nil {
+			return err
+		}
+	}
+	tries := 0
+	done, err := r.crew.runNear(ctx, owners.ShardOf(hashes.First), func() *task {
+		tries++
+		return &task{Hasty: r.hasty(), Part: p, Load: &loadOrder{r.existing, command.Words(r.Match...), r.note.marks, compare, r.resumed, tries > 1}}
+	}, listener{refused: r.noteRefusal})
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.tally.Add(done.Tally)
+	return nil
+}
+
+// carryOut is the node's end of delegate.
+func (l *loadOrder) carryOut(ctx context.Context, from Storage, p *part, to Cluster, o Options, pace paceFunc) (outcome, error) {
+	for _, pattern := range l.Match {
+		o.Match = append(o.Match, string(pattern))
+	}
+	r := newRestore(to, l.Existing, o)
+	r.pace = func(ctx context.Context, bytes int) error { return pace(ctx, copiesMade*bytes) }
+	r.delegated, r.again, r.resumed, r.note.marks, r.run = true, l.Again, l.Resumed, l.Marks, rand.Uint64()|1
+	if !r.hasty() {
+		r.batchWeight = gentleWeight
+	}
+	err := r.load(ctx, from, p, l.Compare)
+	if !l.Resumed { // what it skipped, the same job has written
+		r.tally.Add(command.Tally{Written: r.skipped, Kept: -r.skipped})
+	}
+	return outcome{Tally: r.tally}, err
+}
