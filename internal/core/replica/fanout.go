@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/fifo"
-	"github.com/spotkv/spotkv/internal/base/stat"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
 	"github.com/spotkv/spotkv/internal/core/replica/serve"
@@ -18,7 +16,7 @@ import (
 // A write waits for three voters, so only that many get it at once: the leader and one
 // primary in each other zone. The others get it on a frame that goes their way anyway, from
 // the leader or the primary of their own zone, and acknowledge it in the same way. So a value
-// crosses into each zone once. If the write is late, the leader hurries it to them all.
+// crosses into each zone once. prompt.go chooses the three.
 //
 // To Raft all of this is delay, loss and repetition, so it bears on no promise.
 
@@ -58,18 +56,6 @@ func (d *delivery) knownCommit(now time.Duration) uint64 {
 	return d.heard
 }
 
-// hurries is a node's writes that went to only some voters, in the order sent.
-type hurries struct {
-	waiting []hurry
-	typical stat.Median
-}
-
-type hurry struct {
-	leader *leader
-	index  uint64
-	sent   time.Duration
-}
-
 // fanOut sends the appends that Raft has made in one go.
 func (l *leader) fanOut(appends []wire.ShardMessage) {
 	appends = slices.DeleteFunc(appends, func(m wire.ShardMessage) bool {
@@ -101,37 +87,6 @@ func (l *leader) fanOut(appends []wire.ShardMessage) {
 	}
 }
 
-// promptVoters returns the members that get each entry at once.
-func (l *leader) promptVoters() cluster.MemberSet {
-	c, self := l.config(), l.r.host.self()
-	if c.Joint() || l.handover.stage != 0 || l.parking != 0 || !l.ready() {
-		return l.members(func(*follower) bool { return true })
-	}
-	candidates := make([]int, 0, cluster.MaxMembers)
-	for i := range l.followers {
-		if f := &l.followers[i]; f.id != l.r.ID() && f.able() && c.Members[i].Role == cluster.Voter {
-			candidates = append(candidates, i)
-		}
-	}
-	slices.SortStableFunc(candidates, func(i, j int) int {
-		return cluster.CompareInZone(&l.followers[i].peer.Machine, &l.followers[j].peer.Machine)
-	})
-	prompt, served := cluster.MemberSet(0).With(l.position(l.r.ID())), append(make([]cluster.ZoneID, 0, cluster.ReplicationFactor), self.Zone)
-	for _, i := range candidates {
-		if zone := l.followers[i].peer.Zone; !slices.Contains(served, zone) {
-			prompt, served = prompt.With(i), append(served, zone)
-		}
-	}
-	// With fewer than three zones, or a primary that is in trouble, more are needed.
-	sure := l.members(func(f *follower) bool { return !f.peer.Suspect(l.r.now()) && !f.peer.Slow })
-	for _, i := range candidates {
-		if !c.Saves(prompt & sure) {
-			prompt = prompt.With(i)
-		}
-	}
-	return prompt | survivorsOf(l).following
-}
-
 // mayWait reports whether an append is routine: small writes, for a voter or a standby that is keeping up.
 func (l *leader) mayWait(f *follower, m *wire.ShardMessage) bool {
 	member := l.config().Member(f.id)
@@ -146,7 +101,7 @@ func (l *leader) relay(m *wire.ShardMessage, appends []wire.ShardMessage) bool {
 	at := slices.IndexFunc(appends, func(via wire.ShardMessage) bool {
 		return !via.Leisurely && via.RelayTo == 0 && via.Index == m.Index && len(via.Entries) == len(m.Entries) && l.follower(via.To).peer.Zone == f.peer.Zone
 	})
-	if at < 0 || l.r.now() < f.directUntil {
+	if at < 0 || l.r.now() < f.directUntil || l.r.host.hurries.isLate(f.peer) {
 		return false
 	}
 	appends[at].RelayTo, f.relayed, f.leisurely = f.id, m.Index+uint64(len(m.Entries)), true
@@ -172,36 +127,6 @@ func (l *leader) sendAppend(f *follower, m *wire.ShardMessage) {
 	f.tell(min(m.Commit, f.direct), l.r.now(), m.Leisurely)
 	l.r.send(m)
 }
-
-// hurry has every voter that is taking its time acknowledge the whole log at once.
-func (l *leader) hurry() {
-	for i := range l.followers {
-		if f := &l.followers[i]; f.leisurely && f.present() && f.match < l.r.log.last() && !l.config().Members[i].Standby {
-			next, _ := l.r.raft.Progress(f.id)
-			term, _ := l.r.log.term(next - 1)
-			l.sendAppend(f, &wire.ShardMessage{Kind: wire.Append, To: f.id, Term: l.term, Index: next - 1, LogTerm: term, Commit: l.r.state.Hard.Commit})
-		}
-	}
-}
-
-// hurryWrites hurries the writes that are late, and returns when the next one will be.
-func (h *Host) hurryWrites() time.Duration {
-	for q := &h.hurries; len(q.waiting) > 0; q.waiting = fifo.Drop(q.waiting, 1) {
-		w := q.waiting[0]
-		if w.leader.r.leader == w.leader && w.leader.kept < w.index {
-			if due := w.sent + h.lateAfter(q.typical.Late()); h.now < due {
-				return due
-			}
-			w.leader.hurry()
-		}
-		q.typical.Observe(h.now - w.sent)
-	}
-	return never
-}
-
-// lateAfter returns when to ask more voters than are needed, given the wait in a cell that is well.
-// While round trips are long all over the cell the others would be no quicker, and asking adds to the load.
-func (h *Host) lateAfter(usual time.Duration) time.Duration { return max(usual, 2*h.Roster.SlowTrip()) }
 
 // shareCommit has one follower hear at once that a client's write has committed. If this machine then dies, that one can
 // serve the keys just written. To the others they look pending until there is a new leader.

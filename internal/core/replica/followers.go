@@ -173,6 +173,9 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 	}
 	switch m.Kind {
 	case wire.AppendReply:
+		if h := l.r.host; h.hurries.pardon(f.peer) {
+			h.Out.Hurry(f.peer.Contact()) // it serves its zone's reads
+		}
 		l.onAppendReply(f, m, counts)
 	case wire.HeartbeatReply:
 		l.resend(f)
