@@ -9,7 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-const manyShards = 60
+const manyShards = 5 * teamTurn
 
 // follower5 is a lone node with many shards, all led by machine 5. The other machines answer its pings.
 type follower5 struct {
@@ -69,14 +69,14 @@ func (n *follower5) shardsThatSent(kind wire.ShardKind) (shards []cluster.ShardI
 func TestCampaignsTakeTurnsUnlessARequestWaits(t *testing.T) {
 	n := newFollower5(t)
 	n.awaitVerdict()
-	if n.pass(10 * time.Millisecond); len(n.shardsThatSent(wire.PreVote)) > recoveryBurst {
+	if n.pass(10 * time.Millisecond); len(n.shardsThatSent(wire.PreVote)) > recoveryBurst*teamTurn {
 		t.Fatalf("%d campaigns at once", len(n.shardsThatSent(wire.PreVote)))
 	}
 	n.Serving.Serve(clientID, &wire.Request{Shard: manyShards, Seq: 1, Attempt: 1, Write: true})
 	if n.pass(tickInterval); !slices.Contains(n.shardsThatSent(wire.PreVote), manyShards) {
 		t.Error("a request waits in line")
 	}
-	if n.pass(manyShards * 110 * time.Millisecond); len(n.shardsThatSent(wire.PreVote)) != manyShards {
+	if n.pass(150 * time.Millisecond); len(n.shardsThatSent(wire.PreVote)) != manyShards {
 		t.Errorf("only %d shards have had a turn", len(n.shardsThatSent(wire.PreVote)))
 	}
 }
@@ -116,8 +116,10 @@ func TestPromotionsWaitForCampaigns(t *testing.T) {
 	for range 2 {
 		n.Obey(&wire.Order{Action: wire.Promote, Shard: 1})
 	}
-	if n.pass(200 * time.Millisecond); len(n.recovery.orders) != 2 || n.recovery.orders[0].Action != wire.Promote {
-		t.Errorf("%d orders wait beside the campaigns, want a promotion and then a standby", len(n.recovery.orders))
+	for ; len(n.shardsThatSent(wire.PreVote)) < manyShards; n.pass(time.Millisecond) {
+		if len(n.recovery.orders) != 2 || n.recovery.orders[0].Action != wire.Promote {
+			t.Fatalf("%d orders wait beside the campaigns, want a promotion and then a standby", len(n.recovery.orders))
+		}
 	}
 	for shard := cluster.ShardID(1); shard <= manyShards; shard++ {
 		n.Receive(2, &wire.ShardMessage{Kind: wire.Heartbeat, Shard: shard, From: 2, To: 1, Term: 3})

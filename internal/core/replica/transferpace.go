@@ -25,17 +25,23 @@ type transfers struct {
 	mostWaiting int
 	// next is when the node may start another.
 	next time.Duration
+	// turn is that of the last which had to wait for next. Its team may join it in the same step, and the next then waits for all their gaps.
+	turn   sharedTurn
+	turnAt time.Duration
 }
 
 // admitTransfer reports whether a leader may start one now, and otherwise has it reconsider when it may.
 func (h *Host) admitTransfer(r *Replica, awaited bool) bool {
 	line := &h.transfers
-	if line.running >= maxTransfers || (h.now < line.next && !awaited) {
+	if line.running >= maxTransfers || (h.now < line.next && !awaited && (h.now != line.turnAt || !line.turn.takes(r))) {
 		h.awaitTransfer(r)
 		return false
 	}
 	line.running++
 	if !awaited {
+		if h.now >= line.next {
+			line.turn, line.turnAt = turnOf(r), h.now
+		}
 		// An idle node wakes only for lazy ticks, and then catches up.
 		if h.now-line.next > lazyInterval {
 			line.next = h.now
