@@ -82,6 +82,7 @@ func TestStateMachinesDoNoIO(t *testing.T) {
 	eachFile(t, "core", check)
 	eachFile(t, "redis/txn", check)
 	eachFile(t, "redis/conn", check)
+	eachFile(t, "redis/pubsub", check)
 	eachFile(t, "redis/waiting", check)
 }
 

@@ -80,6 +80,8 @@ type Gateway struct {
 	Connections int
 	// Commands is the clients' unanswered requests and unread replies.
 	Commands Limit
+	// Waits is the lines of blocked clients, and Messages those that subscribers have yet to read.
+	Waits, Subscriptions, Messages int
 	Network
 }
 
@@ -87,7 +89,7 @@ type Gateway struct {
 func ForGateway(memory int) Gateway {
 	part := memory / 64
 	return Gateway{
-		Heap: 64 * part, Connections: 27 * part, Commands: Limit(16 * part),
+		Heap: 64 * part, Connections: 27 * part, Commands: Limit(16 * part), Waits: 3 * part / 2, Subscriptions: 3 * part / 2, Messages: 3 * part,
 		Network: Network{Receive: 4 * part, Inbox: 1 * part, Send: 8 * part},
 	}
 }

@@ -15,7 +15,7 @@ const Format5 Format = 5
 // request field waits behind this one gate. It adds:
 //   - the command ONCE, and the rows that record its tokens
 //   - salvaged copies: their id, their orders and offers, the tail of the log in their state, and the message Carried
-//   - the commands that block, and their watches
+//   - the commands that block, and their watches; pub/sub, and the rows of its exchanges
 //   - a date that differs from the running time, and the anchor of a node's clock in its identity
 //   - keys that hold streams
 const Format6 Format = 6

@@ -121,11 +121,11 @@ func TestAGatewayThatStopsClosesOnItsBlockedClients(t *testing.T) {
 }
 
 func TestWaitsPastTheirMemoryAreRefused(t *testing.T) {
-	const memory = 1 << 20
-	o := Options{Memory: budget.Gateway{Heap: 32 * memory, Connections: 32 * memory, Commands: memory}}
+	o := Options{Memory: budget.ForGateway(DefaultMemory)}
+	o.Memory.Waits = 24 << 10
 	withClients(t, commandtest.NewCluster(16), o, func(_ *testing.T, dial func() *peer, _ func()) {
 		wide := func(tag string) (command string) {
-			for i := range 300 {
+			for i := range 30 {
 				command += fmt.Sprint(" {", tag, "}", i)
 			}
 			return "blpop" + command + " 0.05"

@@ -105,7 +105,7 @@ func (c *client) carryOut(state conn.State) {
 		}
 		return
 	case state.Jammed && c.socket.Close() == nil: // which fails the write under way
-		c.server.Log.Warn("dropping a client that writes a pipeline too long to hold, and reads no reply", "addr", c.socket.RemoteAddr(), "name", c.conn.Name())
+		c.server.Log.Warn("dropping a client that writes a pipeline too long to hold, and reads no reply, or a subscriber that has missed a message", "addr", c.socket.RemoteAddr(), "name", c.conn.Name())
 	}
 	if state.Read.Space != nil {
 		c.reads <- state.Read

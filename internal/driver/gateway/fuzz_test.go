@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -27,8 +28,7 @@ func FuzzSession(f *testing.F) {
 		var packet []byte
 		sent := 0
 		for _, line := range strings.SplitN(lines, "\n", 16) {
-			// QUIT, and the first words of HTTP, close the connection.
-			if words := strings.Split(line, "\t"); command.Lookup([]byte(words[0])) != nil && !strings.EqualFold(words[0], "quit") {
+			if words := strings.Split(line, "\t"); hasOnePromptReply(command.Words(words...)) {
 				packet, sent = resp.AppendCommand(packet, words...), sent+1
 			}
 		}
@@ -40,4 +40,15 @@ func FuzzSession(f *testing.F) {
 		p.send("reset", "flushall", "echo end")
 		p.expect("+RESET", "+OK", "$end")
 	})
+}
+
+// QUIT, and the first words of HTTP, close the connection.
+func hasOnePromptReply(args command.Args) bool {
+	spec, err := command.Find(args)
+	if err == nil {
+		if block, _ := spec.Block(args); block != nil {
+			return block.Timeout == time.Millisecond
+		}
+	}
+	return spec != nil && spec.Name != "quit" && !strings.HasSuffix(spec.Name, "subscribe")
 }

@@ -191,7 +191,13 @@ func (s *server) drain(running *sync.WaitGroup) {
 		c.Post(c.conn.Stop)
 	}
 	ended := make(chan struct{})
-	go func() { running.Wait(); close(ended) }()
+	go func() {
+		running.Wait()
+		for until := time.Now().Add(linger); s.shared.Listening() && time.Now().Before(until); { // or its subscribers would count for a while
+			time.Sleep(time.Millisecond)
+		}
+		close(ended)
+	}()
 	select {
 	case <-ended:
 	case <-limit:

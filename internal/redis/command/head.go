@@ -93,7 +93,7 @@ type head struct {
 func (h *head) exists() bool { return h.kind != absent }
 
 // lockable reports whether a transaction across shards locks the head by reading it.
-func (h *head) lockable() bool { return h.class == keyRows || h.isToken() }
+func (h *head) lockable() bool { return h.class == keyRows || h.isToken() || h.inExchange() }
 
 func appendRowKey(dst []byte, hash uint64, c class, name []byte) []byte {
 	return append(append(cluster.AppendRowPrefix(dst, hash), byte(c)), name...)

@@ -55,7 +55,7 @@ func manual() string {
 		script.MaxSteps, script.MaxBytes>>20, WatchLife.Minutes(), MaxTokenBytes, TokenLife.Minutes(), MaxRecordedBytes>>20)
 	titles := map[string]string{"string": "Strings", "hash": "Hashes", "set": "Sets", "sorted-set": "Sorted sets", "list": "Lists",
 		"stream":  "Streams",
-		"generic": "Keys", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}
+		"generic": "Keys", "pubsub": "Pub/sub", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}
 	group := ""
 	for _, spec := range All() {
 		if spec.Group != group {

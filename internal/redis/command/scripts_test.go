@@ -79,7 +79,7 @@ func TestAScriptsBadCallHasValkeysWords(t *testing.T) {
 		"'object', 'ENCODING'": "-ERR Wrong number of args calling command from script",
 		"'memory', 'usage'":    "-ERR Wrong number of args calling command from script",
 		"'mset', 'k', 1, 'k'":  "-ERR wrong number of arguments for 'mset' command",
-		"'publish', 'a', 'b'":  "-ERR Unknown command called from script ('publish')",
+		"'pfmerge', 'a', 'b'":  "-ERR Unknown command called from script ('pfmerge')",
 	} {
 		s.expect(want, "eval", "return redis.call("+call+")", "1", "k")
 	}

@@ -44,6 +44,8 @@ type KeyRange struct {
 	Count int
 	// Streams means that the keys are the first half of what follows the word STREAMS.
 	Streams bool
+	// Channel means that the argument is a channel, for which the tag of its exchange stands.
+	Channel bool
 }
 
 // Spec defines one command.
@@ -179,6 +181,8 @@ func (s *Spec) KeysIn(args Args) (keys Args, step int) {
 		return streamsIn(args), 1
 	case k.First == 0 || k.First >= len(args):
 		return nil, 1
+	case k.Channel:
+		return exchangeOf(args[k.First]), 1
 	case k.Count > 0:
 		if n, ok := resp.ParseInt(args[k.Count]); ok && n > 0 && n < int64(len(args)-k.Count) {
 			keys = args[k.Count+1:][:n]

@@ -87,7 +87,7 @@ func flushStep(x *request, args Args) error {
 	}
 	var keys []head
 	next := x.walk(args[1], x.Span.Hi, stepKeys, func(h *head) {
-		if all := len(args) > 2; h.stored.kind != absent && ((h.class == keyRows && h.db == x.db) || (all && h.lockable())) {
+		if all := len(args) > 2; h.stored.kind != absent && ((h.class == keyRows && h.db == x.db) || (all && h.lockable() && !h.inExchange())) {
 			keys = append(keys, h.detach())
 		}
 	})

@@ -16,8 +16,6 @@ import (
 
 const errTooManyWaits resp.Error = notApplied + "the gateway's clients are waiting for as many keys as its memory allows"
 
-var errOldNodes = command.Errorf("this command needs cluster format %d: finish upgrading the nodes", cluster.Format6)
-
 // blocker is the command in hand, if it may block.
 type blocker struct {
 	*session
@@ -40,7 +38,7 @@ func (c *session) block(spec *command.Spec, args command.Args) error {
 	case block == nil:
 		return c.forward(spec, args)
 	case c.shared.Backend.Format() < cluster.Format6:
-		return errOldNodes
+		return command.ErrOldNodes
 	}
 	b := &blocker{session: c, spec: spec, args: args, block: block, deadline: Never}
 	c.await(c.pipe.settled, func() {
@@ -151,14 +149,14 @@ func (b *blocker) foundEmpty() {
 }
 
 // dismissed reports whether the client has left, or the gateway stops.
-func (b *blocker) dismissed() bool { return b.pipe.hungUp || b.pipe.failsAt != 0 }
+func (p *pipeline) dismissed() bool { return p.hungUp || p.in.closed || p.failsAt != 0 }
 
 func (b *blocker) wait() {
 	until := b.deadline
 	if !b.sure { // a key of the wrong type wakes nobody
 		until = min(until, b.since+lookAfter)
 	}
-	over := func() bool { return b.seat.Called() || b.dismissed() || b.pipe.now >= until }
+	over := func() bool { return b.seat.Called() || b.pipe.dismissed() || b.pipe.now >= until }
 	if !over() && !b.shared.lines.Sit(&b.seat) {
 		b.finish(nil, errTooManyWaits)
 		return
@@ -172,13 +170,13 @@ const lookAfter = 2 * time.Second
 
 func (b *blocker) waited() {
 	lines, timedOut := b.shared.lines, b.pipe.now >= b.deadline
-	if b.seat.Called() && !timedOut && !b.dismissed() && !b.revoked() {
+	if b.seat.Called() && !timedOut && !b.pipe.dismissed() && !b.revoked() {
 		b.try()
 		return
 	}
 	b.sure = b.sure || lines.Look(b.seat.Keys).EmptyAt > b.since
 	switch lines.Leave(&b.seat); {
-	case b.dismissed(): // libraries send it again on a new connection, where an error would reach the application
+	case b.pipe.dismissed(): // libraries send it again on a new connection, where an error would reach the application
 		b.quitting = true
 		b.finish(nil, nil)
 	case b.revoked():

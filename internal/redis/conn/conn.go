@@ -111,8 +111,9 @@ func (c *Conn) Flush() State {
 	if in.over && !p.ended && p.settled() {
 		p.end()
 	}
-	state := State{Read: c.nextRead(), Output: p.hasOutput(), Done: p.ended && len(p.out)+p.writing == 0, Jammed: c.jammed()}
-	state.Wake = min(p.wake(), c.inputWake())
+	cutOff := c.session.deliver()
+	state := State{Read: c.nextRead(), Output: p.hasOutput(), Done: p.ended && len(p.out)+p.writing == 0, Jammed: c.jammed() || cutOff}
+	state.Wake = min(p.wake(), c.inputWake(), orNever(c.session.mailbox.lookAt))
 	return state
 }
 

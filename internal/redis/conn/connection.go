@@ -129,6 +129,7 @@ func appendBulks(dst []byte, texts ...string) []byte {
 
 func (c *session) reset(command.Args) ([]byte, error) {
 	c.endTransaction()
+	c.closeMailbox()
 	c.setDB(0)
 	c.movable = false
 	if c.trusted {

@@ -132,7 +132,7 @@ func appendCommandInfo(out []byte, proto resp.Proto, spec *command.Spec) []byte 
 		flags = append(flags, "blocking")
 	}
 	keys := spec.Keys
-	if keys.Streams || (keys.Count > 0 && keys.First > keys.Count) {
+	if keys.Streams || keys.Channel || (keys.Count > 0 && keys.First > keys.Count) {
 		keys = command.KeyRange{} // none has a fixed place
 	}
 	if spec.Has(command.Script) || spec.Keys.Count > 0 || spec.Keys.Streams {
@@ -160,7 +160,7 @@ func keysOf(args command.Args) ([]byte, error) {
 		return nil, command.Errorf("Invalid number of arguments specified for command")
 	}
 	run, step := spec.KeysIn(args)
-	if len(run) == 0 && !spec.Has(command.Script) {
+	if (len(run) == 0 && !spec.Has(command.Script)) || spec.Group == "pubsub" {
 		return nil, command.Errorf("The command has no key arguments")
 	}
 	var keys command.Args

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -26,7 +27,9 @@ var handlers = map[string]handler{
 	"flushdb": flush(command.Keyspace.FlushDB), "flushall": flush(command.Keyspace.Flush),
 	"info": (*session).info, "command": (*session).describe, "config": (*session).config,
 	"cluster": describeCluster, "script": (*session).script, "slowlog": (*session).slowlog,
-	"hotspots": (*session).hotspots,
+	"hotspots": (*session).hotspots, "pubsub": (*session).describeTopics,
+	"subscribe": subscribe(command.Channel), "psubscribe": subscribe(command.Pattern), "ssubscribe": subscribe(command.ShardChannel),
+	"unsubscribe": unsubscribe(command.Channel), "punsubscribe": unsubscribe(command.Pattern), "sunsubscribe": unsubscribe(command.ShardChannel),
 }
 
 var (
@@ -46,6 +49,10 @@ func (c *session) handle(args command.Args) {
 		err = errNoAuth
 	case c.revoked() && !slices.Contains(beforeAuth, spec.Name):
 		err, c.quitting = errRevoked, true
+	case c.onlyListens(spec):
+		err = c.answerListener(spec, args)
+	case spec.Group == "pubsub" && c.shared.Backend.Format() < cluster.Format6:
+		err = command.ErrOldNodes
 	case c.tx.unselected && spec.UsesDatabase():
 		err = errUnselected
 	case spec.Has(command.Guarded) && !c.shared.AllowFlush:

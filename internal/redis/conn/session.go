@@ -36,6 +36,7 @@ type session struct {
 	movable bool
 	tx      transaction
 	queued  hoard // by an open transaction
+	mailbox mailbox
 
 	// These are of the command in hand. It came at came, and was taken at began.
 	command     uint16

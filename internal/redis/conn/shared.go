@@ -10,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/pubsub"
 	"github.com/spotkv/spotkv/internal/redis/script"
 	"github.com/spotkv/spotkv/internal/redis/txn"
 	"github.com/spotkv/spotkv/internal/redis/waiting"
@@ -75,6 +76,7 @@ type Shared struct {
 	reserve reserve
 	room    waitingRoom
 	lines   *waiting.Lines
+	hub     *pubsub.Hub
 	// failsAt is when a stopping gateway gives up all calls, or zero.
 	failsAt atomic.Int64
 
@@ -105,7 +107,11 @@ func New(p Process, o Options) *Shared {
 	s.roomy.Store(int64(o.Memory.Connections / 4 / roomyBytes))
 	s.reserve.free.Store(max(int64(o.Memory.Commands)/8/placeBytes, 1))
 	s.coordinator = txn.New(o.Backend, txn.Options{Session: o.Session, Now: p.Now, Hold: s.Hold, WriteHold: s.WriteHold, ImageBytes: int(o.Memory.Commands / 2)})
-	s.lines = waiting.New(waiting.Options{Submit: o.Backend.Submit, After: p.After, MaxBytes: int(o.Memory.Commands / 4)})
+	s.lines = waiting.New(waiting.Options{Submit: o.Backend.Submit, After: p.After, MaxBytes: o.Memory.Waits})
+	s.hub = pubsub.New(pubsub.Options{
+		Session: o.Session, Map: s.owners, Submit: o.Backend.Submit, Mono: p.Mono, After: p.After,
+		SubscribedBytes: o.Memory.Subscriptions, UnreadBytes: o.Memory.Messages,
+	})
 	return s
 }
 

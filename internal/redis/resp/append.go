@@ -81,6 +81,14 @@ func (p Proto) AppendSet(dst []byte, n int) []byte {
 	return AppendArray(dst, n)
 }
 
+// AppendPush starts a message of n items that answers no command.
+func (p Proto) AppendPush(dst []byte, n int) []byte {
+	if p == RESP3 {
+		return appendHeader(dst, Push, int64(n))
+	}
+	return AppendArray(dst, n)
+}
+
 // AppendNil appends a missing string.
 func (p Proto) AppendNil(dst []byte) []byte {
 	if p == RESP3 {

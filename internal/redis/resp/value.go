@@ -21,6 +21,7 @@ const (
 	Nil       Kind = '_'
 	Map       Kind = '%'
 	Set       Kind = '~'
+	Push      Kind = '>'
 	Verbatim  Kind = '='
 	Boolean   Kind = '#'
 	Double    Kind = ','
@@ -56,7 +57,7 @@ func (v Value) String() string {
 		return "nil"
 	case Integer:
 		return fmt.Sprint(v.Int)
-	case Array, Map, Set:
+	case Array, Map, Set, Push:
 		return fmt.Sprintf("%c%v", v.Kind, v.Items)
 	}
 	return fmt.Sprintf("%c%q", v.Kind, v.Text)
@@ -123,7 +124,7 @@ func Token(b []byte) (v Value, items int, rest []byte, err error) {
 	case n < 0:
 	case n > int64(len(rest)):
 		return v, 0, nil, io.ErrUnexpectedEOF
-	case v.Kind == Array || v.Kind == Set:
+	case v.Kind == Array || v.Kind == Set || v.Kind == Push:
 		return v, int(n), rest, nil
 	case v.Kind == Map:
 		return v, 2 * int(n), rest, nil

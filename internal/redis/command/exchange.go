@@ -1,0 +1,255 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+)
+
+// Messages pass through exchanges. An exchange is some hidden heads at one hash, which are locked, moved and swept as keys are.
+// So PUBLISH is an ordinary write, wherever it stands. Flushes and backups pass them over. journal/pubsub.md has the options.
+//
+//	channels   a hash from each channel to its audience: the gateways that listen, with their counts of subscribers
+//	patterns   the same for patterns, in one row
+//	log        a list of the latest messages that had an audience
+//	bells      one for each Listener, with the number of its latest message. Each message names the one before, for each of its listeners
+//
+// So a message costs in proportion to the gateways that want it, a gateway watches one row, and a gap always shows.
+const ofChannels, ofPatterns, ofLog, ofBell = 'c', 'p', 'l', 'b'
+
+const (
+	// ListenEvery is how often a gateway renews its bell. Its subscribers count for countedLife after that, and get messages for bellLife.
+	ListenEvery = 5 * time.Second
+	countedLife = 3 * ListenEvery
+	bellLife    = 5 * time.Minute
+
+	// MessageLife is how long an exchange keeps a message.
+	MessageLife = time.Minute
+	// MaxLogBytes bounds those that it keeps.
+	MaxLogBytes = 32 << 20
+	// MaxPatternsBytes bounds the patterns of all subscribers, with their audiences.
+	MaxPatternsBytes = 256 << 10
+	// trimEvery is how many messages pass between two looks at the oldest, which may need the disk.
+	trimEvery = 1024
+)
+
+// ErrOldNodes is the reply to a command that waits for cluster.Format6.
+var ErrOldNodes = Errorf("this command needs cluster format %d: finish upgrading the nodes", cluster.Format6)
+
+// Listener is a gateway's name at the exchanges.
+type Listener uint64
+
+// ListenerOf shortens a random number, since each message names its listeners.
+func ListenerOf(session uint64) Listener { return Listener(session%(1<<48) + 1) }
+
+func (h *head) inExchange() bool {
+	return h.class == stagedRows && len(h.name) > 1 && h.name[0] == ofExchange
+}
+
+// audience is listeners, each with a number: its subscribers, or in a message, its previous one.
+type audience []byte
+
+func (a audience) all(yield func(Listener, uint64) bool) {
+	for r := codec.NewReader(a); r.More() && yield(Listener(r.Uint()), r.Uint()); {
+		continue
+	}
+}
+
+// of returns a listener's number, or zero.
+func (a audience) of(listener Listener) uint64 {
+	for l, n := range a.all {
+		if l == listener {
+			return n
+		}
+	}
+	return 0
+}
+
+func (a audience) with(l Listener, n uint64) audience { return codec.AppendUints(a, uint64(l), n) }
+
+// Message is one that was published. They are numbered from one in each exchange.
+type Message struct {
+	Number uint64
+	// Kind is Channel or ShardChannel.
+	Kind             TopicKind
+	Channel, Payload []byte
+}
+
+func (m *Message) append(dst []byte) []byte {
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendUints(dst, m.Number, uint64(m.Kind)), m.Channel), m.Payload)
+}
+
+func readMessage(r *codec.Reader) Message {
+	return Message{r.Uint(), TopicKind(r.Uint()), r.Bytes(), r.Bytes()}
+}
+
+// logged is an element of a log.
+type logged struct {
+	at       cluster.Millis
+	previous audience
+	Message
+}
+
+func readLogged(element []byte) logged {
+	r := codec.NewReader(element)
+	return logged{cluster.Millis(r.Uint()), r.Bytes(), readMessage(&r)}
+}
+
+// exchange is one that a command has opened. Its changes count once commit is called.
+type exchange struct {
+	x             *request
+	hash          uint64
+	channels, log *collection
+	patterns      head
+	// bells are those that have been read, in the order of their listeners.
+	bells []*bell
+	err   error
+}
+
+// bell is absent if its listener has left, or has not renewed it.
+type bell struct {
+	head
+	listener Listener
+	latest   uint64
+	changed  bool
+}
+
+func openExchange(x *request, hash uint64) *exchange {
+	e := &exchange{x: x, hash: hash}
+	if x.Format < cluster.Format6 {
+		e.err = ErrOldNodes
+	}
+	e.channels, e.log, e.patterns = x.collectionOf(new(e.load(ofChannels)), hashKind), x.collectionOf(new(e.load(ofLog)), listKind), e.load(ofPatterns)
+	return e
+}
+
+// load returns an absent head after any error.
+func (e *exchange) load(name ...byte) head {
+	h := head{hash: e.hash, class: stagedRows, name: append([]byte{ofExchange}, name...)}
+	if e.err == nil {
+		h, e.err = e.x.loadHead(h)
+	}
+	return h
+}
+
+func (e *exchange) bellOf(l Listener) *bell {
+	at, known := slices.BinarySearchFunc(e.bells, l, func(b *bell, l Listener) int { return cmp.Compare(b.listener, l) })
+	if !known {
+		b := &bell{head: e.load(binary.BigEndian.AppendUint64([]byte{ofBell}, uint64(l))...), listener: l}
+		b.latest, _ = binary.Uvarint(b.payload)
+		e.bells = slices.Insert(e.bells, at, b)
+	}
+	return e.bells[at]
+}
+
+// count sums an audience's subscribers, but for those of gateways that seem to have died.
+func (e *exchange) count(a audience) (subscribers int64) {
+	for l, n := range a.all {
+		if b := e.bellOf(l); b.exists() && b.expiry.Add(countedLife-bellLife) > e.x.Now {
+			subscribers += int64(n)
+		}
+	}
+	return subscribers
+}
+
+func (e *exchange) eachPattern(yield func(pattern []byte, a audience) bool) {
+	for r := codec.NewReader(e.patterns.payload); r.More() && yield(r.Bytes(), r.Bytes()); {
+		continue
+	}
+}
+
+// publish returns how many subscribers a message has. With none, it stores nothing.
+func (e *exchange) publish(m Message) (subscribers int64) {
+	direct, _ := e.channels.get(append([]byte{byte(m.Kind)}, m.Channel...))
+	to := audience(slices.Clip(direct))
+	for pattern, a := range e.eachPattern {
+		if m.Kind == Channel && e.x.match(pattern, m.Channel) {
+			to = append(to, a...)
+		}
+	}
+	if len(to) == 0 {
+		return 0
+	}
+	m.Number = e.latest() + 1
+	var previous audience
+	for l := range to.all {
+		if b := e.bellOf(l); b.exists() && b.latest != m.Number {
+			previous, b.latest, b.changed = previous.with(l, b.latest), m.Number, true
+		}
+	}
+	if previous != nil {
+		if m.Number%trimEvery == 0 || e.log.bytes > MaxLogBytes {
+			e.trim(e.x.Now.Add(-MessageLife))
+		}
+		e.log.push(m.append(codec.AppendBytes(codec.AppendUints(nil, uint64(e.x.Now)), previous)), right)
+	}
+	return e.count(to)
+}
+
+// latest returns the number of the last message. Trimming leaves that one, and the log outlives every bell.
+func (e *exchange) latest() uint64 {
+	if e.log.ordered() == 0 {
+		return 0
+	}
+	return readLogged(e.log.at(e.log.ordered() - 1)).Number
+}
+
+// trim removes some of the messages that are from before a time, or past the limit.
+func (e *exchange) trim(before cluster.Millis) {
+	n, excess := 0, 0
+	if e.log.bytes > MaxLogBytes {
+		excess = e.log.bytes - MaxLogBytes + lightBytes/2
+	}
+	e.log.each(0, min(e.log.ordered()-1, 4*trimEvery), false, func(element []byte) bool {
+		if excess <= 0 && readLogged(element).at >= before {
+			return false
+		}
+		n, excess = n+1, excess-len(element)
+		return true
+	})
+	if n > 0 {
+		e.log.cut(0, n)
+	}
+}
+
+// outlast reports whether a head had to be given more time, to outlive every bell.
+func (e *exchange) outlast(h *head) bool {
+	short := h.expiry <= e.x.Now.Add(bellLife)
+	if short {
+		h.expiry = e.x.Now.Add(2 * bellLife)
+	}
+	return short
+}
+
+func (e *exchange) commit() error {
+	if e.err != nil {
+		return e.err
+	}
+	for _, b := range e.bells {
+		if b.changed {
+			b.kind, b.payload = stringKind, codec.AppendUints(nil, b.latest)
+			e.x.saveUntil(&b.head, b.expiry)
+		}
+	}
+	switch p := &e.patterns; {
+	case len(p.payload) > 0 && (e.outlast(p) || !bytes.Equal(p.payload, p.stored.payload)):
+		p.kind = stringKind
+		e.x.save(p)
+	case len(p.payload) == 0 && p.exists():
+		e.x.remove(p)
+	}
+	for _, c := range [...]*collection{e.channels, e.log} {
+		if c.changed || c.exists() {
+			c.changed = e.outlast(&c.head) || c.changed
+		}
+		if err := c.commit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

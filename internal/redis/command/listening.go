@@ -1,0 +1,228 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/codec"
+)
+
+// This file is what a gateway asks of an exchange. Each of its commands has one argument, which begins with a Tuning.
+
+const (
+	// hearBytes is about the most that one read of messages returns, unless the first is larger.
+	hearBytes = 4 << 20
+	// tidyChannels is how many channels each renewal clears of listeners that are gone.
+	tidyChannels = 32
+)
+
+// Tuning is a listener's place at the exchange with some hash.
+type Tuning struct {
+	Exchange uint64
+	Listener Listener
+	// Heard is the number of the last message that it has.
+	Heard uint64
+}
+
+// Interest is how many of a gateway's clients subscribe to a topic.
+type Interest struct {
+	Topic
+	Subscribers int
+}
+
+// News is an exchange's answer to a listener.
+type News struct {
+	// Whole means that the exchange knew the listener, and that no message after Heard is known to be gone.
+	Whole bool
+	// Latest is the number of the listener's last message.
+	Latest uint64
+	// Refused are the places of the interests that there was no room for.
+	Refused  []int
+	Messages []Message
+}
+
+func (t Tuning) encode() []byte {
+	return codec.AppendUints(nil, t.Exchange, uint64(t.Listener), t.Heard)
+}
+
+func readTuning(r *codec.Reader) Tuning { return Tuning{r.Uint(), Listener(r.Uint()), r.Uint()} }
+
+// WatchBody returns a watch for a message after Heard.
+func (t Tuning) WatchBody() []byte { return Body(Args{[]byte("_ready"), []byte("_rung"), t.encode()}) }
+
+// HearBody returns a read of the messages after Heard.
+func (t Tuning) HearBody() []byte { return Body(Args{[]byte("_hear"), t.encode()}) }
+
+// ListenBody returns a write that sets some interests, and renews the listener's bell or else removes it. It may be repeated.
+func (t Tuning) ListenBody(interests []Interest, stays bool) []byte {
+	b := codec.AppendUints(t.encode(), codec.Flag(stays))
+	for _, i := range interests {
+		b = codec.AppendBytes(codec.AppendUints(b, uint64(i.Subscribers), uint64(i.Kind)), []byte(i.Name))
+	}
+	return Body(Args{[]byte("_listen"), b})
+}
+
+func (n *News) encode() []byte {
+	b := codec.AppendUints(nil, codec.Flag(n.Whole), n.Latest, uint64(len(n.Refused)))
+	for _, at := range n.Refused {
+		b = codec.AppendUints(b, uint64(at))
+	}
+	for i := range n.Messages {
+		b = n.Messages[i].append(b)
+	}
+	return b
+}
+
+// ReadNews reads the reply to a HearBody or a ListenBody, and keeps parts of it.
+func ReadNews(reply []byte) (News, error) {
+	v, err := Reply(reply)
+	if err != nil {
+		return News{}, err
+	}
+	r := codec.NewReader(v.Text)
+	n := News{Whole: r.Bool(), Latest: r.Uint()}
+	for range r.Count(1) {
+		n.Refused = append(n.Refused, int(r.Uint()))
+	}
+	for r.More() {
+		n.Messages = append(n.Messages, readMessage(&r))
+	}
+	return n, r.Err()
+}
+
+// rung is "_rung". The bell is the only row that it reads.
+func rung(x *request, args Args) error {
+	r := codec.NewReader(args[1])
+	t := readTuning(&r)
+	e := exchange{x: x, hash: t.Exchange}
+	b := e.bellOf(t.Listener)
+	return cmp.Or(e.err, x.boolean(!b.exists() || b.latest != t.Heard))
+}
+
+// hear is "_hear". It goes back from the listener's latest message, and so reads no other's.
+func hear(x *request, args Args) error {
+	r := codec.NewReader(args[1])
+	t := readTuning(&r)
+	e := openExchange(x, t.Exchange)
+	b := e.bellOf(t.Listener)
+	news, size, last := News{Latest: b.latest}, 0, e.latest()
+	number, gone := b.latest, last-uint64(e.log.ordered())
+	for number > max(t.Heard, gone) && number <= last && e.log.err() == nil {
+		e.log.each(0, int(number-gone), true, func(element []byte) bool {
+			m := readLogged(element)
+			if m.Number <= number {
+				news.Messages, size, number = append(news.Messages, m.Message), size+m.size(), m.previous.of(t.Listener)
+			}
+			for size > hearBytes && len(news.Messages) > 1 {
+				news.Messages, size = news.Messages[1:], size-news.Messages[0].size()
+			}
+			return number > t.Heard && m.Number-number <= seekAfter
+		})
+	}
+	if err := cmp.Or(e.err, e.log.err(), x.holding(size)); err != nil {
+		return err
+	}
+	if news.Whole = b.exists() && number == t.Heard; !news.Whole {
+		news.Messages = nil
+	}
+	slices.Reverse(news.Messages)
+	return x.bulk(news.encode())
+}
+
+func (m *Message) size() int { return sliceBytes + len(m.Channel) + len(m.Payload) }
+
+// listen is "_listen".
+func listen(x *request, args Args) error {
+	r := codec.NewReader(args[1])
+	t, stays := readTuning(&r), r.Bool()
+	e := openExchange(x, t.Exchange)
+	b := e.bellOf(t.Listener)
+	news := News{Whole: b.exists() && b.latest >= t.Heard, Latest: b.latest}
+	if b.kind, b.expiry, b.changed = stringKind, x.Now, true; stays {
+		b.expiry = x.Now.Add(bellLife)
+	}
+	if !r.More() || x.random().IntN(tidyChannels) == 0 {
+		e.tidy()
+	}
+	for at := 0; r.More() && x.exceeded() == nil; at++ {
+		subscribers, kind, name := r.Uint(), TopicKind(r.Uint()), r.Bytes()
+		if !e.setInterest(kind, name, t.Listener, subscribers) {
+			news.Refused = append(news.Refused, at)
+		}
+	}
+	return cmp.Or(malformedIf(r.Err()), x.bulk(news.encode()), e.commit())
+}
+
+// revised returns an audience with a listener's new count, and without those that are gone.
+func (e *exchange) revised(old audience, listener Listener, subscribers uint64) (a audience) {
+	for l, n := range old.all {
+		if l != listener && e.bellOf(l).exists() {
+			a = a.with(l, n)
+		}
+	}
+	if subscribers > 0 {
+		a = a.with(listener, subscribers)
+	}
+	return a
+}
+
+// setInterest reports false if the listener is new to a topic, and the exchange is full.
+func (e *exchange) setInterest(kind TopicKind, name []byte, listener Listener, subscribers uint64) bool {
+	var old audience
+	var others []byte
+	field := append([]byte{byte(kind)}, name...)
+	full := e.channels.values() >= MaxMembers/2 || e.channels.bytes >= MaxCollectionBytes/2
+	if kind == Pattern {
+		old, others = e.cutPattern(name)
+		full = len(others)+len(name)+len(old) > MaxPatternsBytes
+	} else {
+		old, _ = e.channels.get(field)
+	}
+	switch a := e.revised(old, listener, subscribers); {
+	case full && subscribers > 0 && old.of(listener) == 0:
+		return false
+	case kind == Pattern:
+		e.patterns.payload = appendPattern(others, name, a)
+	default:
+		e.setChannel(field, a)
+	}
+	return true
+}
+
+// cutPattern returns one pattern's audience, and the row of the others without the listeners that are gone.
+func (e *exchange) cutPattern(name []byte) (own audience, others []byte) {
+	for pattern, a := range e.eachPattern {
+		if bytes.Equal(pattern, name) {
+			own = a
+		} else {
+			others = appendPattern(others, pattern, e.revised(a, 0, 0))
+		}
+	}
+	return own, others
+}
+
+func appendPattern(row, pattern []byte, a audience) []byte {
+	if len(a) == 0 {
+		return row
+	}
+	return codec.AppendBytes(codec.AppendBytes(row, pattern), a)
+}
+
+func (e *exchange) setChannel(field []byte, a audience) {
+	if len(a) == 0 {
+		e.channels.unset(field)
+	} else if _, err := e.channels.set(field, a); err != nil {
+		e.err = cmp.Or(e.err, err)
+	}
+}
+
+// tidy removes old messages, and some of what dead gateways have left.
+func (e *exchange) tidy() {
+	e.trim(e.x.Now.Add(-MessageLife))
+	for _, m := range e.channels.sample(tidyChannels) {
+		if a := e.revised(m.value, 0, 0); len(a) != len(m.value) {
+			e.setChannel(m.name, a)
+		}
+	}
+}

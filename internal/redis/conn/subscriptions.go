@@ -1,0 +1,199 @@
+package conn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/pubsub"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// mailPause is how long a message waits to be written before it looks for memory again.
+const mailPause = 10 * time.Millisecond
+
+// topicPrefixes begin the names of the commands and the messages of each kind of topic.
+var topicPrefixes = [...]string{command.Channel: "", command.Pattern: "p", command.ShardChannel: "s"}
+
+// whileSubscribed are the commands that a subscriber may send in RESP2.
+var whileSubscribed = []string{"subscribe", "psubscribe", "ssubscribe", "unsubscribe", "punsubscribe", "sunsubscribe", "quit", "reset"}
+
+// mailbox is a connection's place in the hub. It has none until it first subscribes.
+type mailbox struct {
+	*pubsub.Subscriber
+	// lookAt is when to look for memory again, or zero.
+	lookAt time.Duration
+}
+
+// onlyListens reports whether a command is one that a subscriber could not tell from a message.
+func (c *session) onlyListens(spec *command.Spec) bool {
+	return c.mailbox.Subscriber != nil && c.proto == resp.RESP2 && !slices.Contains(whileSubscribed, spec.Name) && c.mailbox.Subscribed()
+}
+
+func (c *session) answerListener(spec *command.Spec, args command.Args) error {
+	if spec.Name != "ping" {
+		return command.Errorf("Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", spec.Name)
+	} else if len(args) > 2 {
+		return command.ArityError(spec.Name)
+	}
+	c.reply(resp.AppendCommand(nil, []byte("pong"), slices.Concat(args[1:]...)))
+	return nil
+}
+
+func topicsOf(kind command.TopicKind, names command.Args) (topics []command.Topic) {
+	for _, name := range names {
+		topics = append(topics, command.Topic{Kind: kind, Name: string(name)})
+	}
+	return topics
+}
+
+// subscribe returns SUBSCRIBE or one of its kin. It waits for as long as its shards do not serve, since several libraries would miss an error.
+func subscribe(kind command.TopicKind) handler {
+	return func(c *session, args command.Args) ([]byte, error) {
+		if slices.ContainsFunc(args[1:], func(name []byte) bool {
+			return len(name) >= command.MaxKeyBytes || (kind == command.Pattern && len(name) > command.MaxPatternBytes)
+		}) {
+			return nil, command.ErrTopicSize
+		}
+		c.withMailbox(func(m *mailbox) {
+			topics := topicsOf(kind, args[1:])
+			if err := m.Subscribe(topics); err != nil {
+				c.conclude(args, nil, err)
+				return
+			}
+			c.await(func() bool { return m.Ready() || c.pipe.dismissed() }, func() {
+				if c.quitting = !m.Ready(); !c.quitting {
+					c.confirm(args, topics, true)
+				}
+			})
+		})
+		return nil, nil
+	}
+}
+
+// unsubscribe returns UNSUBSCRIBE or one of its kin. It waits only for a hold, and then takes effect at the gateway alone.
+func unsubscribe(kind command.TopicKind) handler {
+	return func(c *session, args command.Args) ([]byte, error) {
+		c.withMailbox(func(m *mailbox) {
+			topics := topicsOf(kind, args[1:])
+			if len(args) == 1 {
+				topics = m.Topics(kind)
+			}
+			if len(topics) == 0 {
+				none := c.proto.AppendNil(resp.AppendBulk(c.proto.AppendPush(nil, 3), topicPrefixes[kind]+"unsubscribe"))
+				c.reply(resp.AppendInt(none, int64(m.Count(kind))))
+				return
+			}
+			m.Unsubscribe(topics)
+			c.pausedUntil = c.pipe.now + c.shared.WriteHold
+			c.await(func() bool { return m.Ready() || c.pipe.now >= c.pausedUntil }, func() {
+				m.Mute(topics)
+				c.await(func() bool { return m.Flushed() || c.pipe.dismissed() }, func() { c.confirm(args, topics, false) })
+			})
+		})
+		return nil, nil
+	}
+}
+
+// withMailbox goes on once the earlier commands are answered.
+func (c *session) withMailbox(then func(*mailbox)) {
+	if c.mailbox.Subscriber == nil {
+		c.mailbox.Subscriber = c.shared.hub.NewSubscriber(c.pipe.host.Wake)
+	}
+	c.await(c.pipe.settled, func() { then(&c.mailbox) })
+}
+
+// confirm answers a change of subscriptions, ahead of any message that follows from it.
+func (c *session) confirm(args command.Args, topics []command.Topic, subscribing bool) {
+	counts, err := c.mailbox.Conclude(topics, subscribing)
+	var reply []byte
+	for i, count := range counts {
+		reply = resp.AppendInt(appendBulks(c.proto.AppendPush(reply, 3), command.Lookup(args[0]).Name, topics[i].Name), int64(count))
+	}
+	c.pipe.push(reply)
+	c.conclude(args, nil, err)
+}
+
+func (c *session) closeMailbox() {
+	if c.mailbox.Subscriber != nil {
+		c.mailbox.Close()
+		c.mailbox = mailbox{}
+	}
+}
+
+// deliver moves some messages to the output, once that is nearly written. Until then they share their memory with other subscribers'.
+// It reports whether the connection must be closed.
+func (c *session) deliver() (cutOff bool) {
+	p, m := c.pipe, &c.mailbox
+	switch m.lookAt = 0; {
+	case m.Subscriber == nil:
+		return false
+	case p.ended || p.broken:
+		m.Close()
+		return false
+	case m.CutOff() || (c.revoked() && m.Subscribed()):
+		return true
+	}
+	unwritten, taken := len(p.out)+p.writing, 0
+	letters, more := m.Take(func(bytes int) bool {
+		fits := unwritten+taken < lightBytes && c.shared.finishes(bytes-taken)
+		taken = bytes
+		return fits
+	})
+	before := len(p.out)
+	for _, l := range letters {
+		switch l.Topic.Kind {
+		case command.Pattern:
+			p.out = appendBulks(c.proto.AppendPush(p.out, 4), "pmessage", l.Topic.Name)
+		case command.ShardChannel:
+			p.out = resp.AppendBulk(c.proto.AppendPush(p.out, 3), "smessage")
+		default:
+			p.out = resp.AppendBulk(c.proto.AppendPush(p.out, 3), "message")
+		}
+		p.out = resp.AppendBulk(resp.AppendBulk(p.out, l.Channel), l.Payload)
+	}
+	p.charge(len(p.out) - before)
+	p.unread.set(len(p.out)+p.writing, p.now)
+	if more && len(p.out)+p.writing == 0 {
+		m.lookAt = p.now + mailPause
+	}
+	return false
+}
+
+// describeTopics is PUBSUB.
+func (c *session) describeTopics(args command.Args) ([]byte, error) {
+	sub, err := command.Subcommand(args, map[string]int{"channels": -2, "shardchannels": -2, "numsub": -2, "shardnumsub": -2, "numpat": 2})
+	if err != nil {
+		return nil, err
+	}
+	kind := map[string]command.TopicKind{"shardchannels": command.ShardChannel, "shardnumsub": command.ShardChannel, "numpat": command.Pattern}[sub]
+	if sub == "numsub" || sub == "shardnumsub" {
+		return c.visit(reading, args, func(k command.Keyspace) ([]byte, error) {
+			counts, err := k.Subscribers(kind, args[2:])
+			reply := resp.AppendArray(nil, 2*len(counts))
+			for i, count := range counts {
+				reply = resp.AppendInt(resp.AppendBulk(reply, args[2+i]), count)
+			}
+			return reply, err
+		})
+	}
+	pattern := []byte("*")
+	switch {
+	case len(args) > 3:
+		return nil, command.Errorf("unknown subcommand or wrong number of arguments for '%.128s'. Try PUBSUB HELP.", args[1])
+	case len(args) == 3 && len(args[2]) > command.MaxPatternBytes:
+		return nil, command.ErrTopicSize
+	case len(args) == 3:
+		pattern = args[2]
+	}
+	return c.visit(reading, args, c.shared.gather(func(k command.Keyspace) ([]byte, error) {
+		names, err := k.Topics(kind, pattern)
+		if kind == command.Pattern {
+			return resp.AppendInt(nil, int64(len(names))), err
+		}
+		return resp.AppendCommand(nil, names...), err
+	}))
+}
+
+// Listening reports whether some exchange may still count a subscriber of this gateway.
+func (s *Shared) Listening() bool { return !s.hub.Idle() }

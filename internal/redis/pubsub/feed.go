@@ -1,0 +1,318 @@
+package pubsub
+
+import (
+	"bytes"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/fifo"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+const (
+	// rest is the pause after a call has failed.
+	rest = 100 * time.Millisecond
+	// interestsAtOnce bounds those in one write.
+	interestsAtOnce = 256
+)
+
+// feed is the gateway as a listener at one exchange. It has one write or read under way at a time, and a watch beside that.
+// A change of subscriptions takes effect at its write's place among the messages. So a subscriber gets just those that counted it.
+type feed struct {
+	hub *Hub
+	command.Tuning
+	topics   map[command.Topic]*topic
+	patterns []*topic
+	// changed are the topics whose counts the exchange has yet to be told.
+	changed []*topic
+	// saved are the members whose change a write has carried. It takes effect once the message savedAfter has been heard.
+	saved      []change
+	savedAfter uint64
+
+	// known means that the exchange has its bell, and rung that this may have a later message than Heard.
+	known, rung    bool
+	busy, watching bool
+	// wrote means that its last call was a write.
+	wrote   bool
+	renewAt time.Duration
+}
+
+// topic is one that subscribers have at one exchange.
+type topic struct {
+	command.Interest
+	feed    *feed
+	members list.List
+	// moving are those of them that have begun to join or leave since its last write.
+	moving  []change
+	changed bool
+}
+
+// member is a subscription at one exchange.
+type member struct {
+	*subscription
+	topic *topic
+	at    *list.Element
+	stage stage
+}
+
+type stage uint8
+
+const (
+	gone stage = iota
+	joining
+	active
+	leaving
+)
+
+// change is a member, and the stage that it leaves once the exchange knows.
+type change struct {
+	*member
+	from stage
+}
+
+func (s stage) counted() bool { return s == joining || s == active }
+func (s stage) moving() bool  { return s == joining || s == leaving }
+func (s stage) hears() bool   { return s == active || s == leaving }
+
+func (f *feed) join(m *member) {
+	t := f.topics[m.Topic]
+	if t == nil {
+		t = &topic{Interest: command.Interest{Topic: m.Topic}, feed: f}
+		if f.topics[m.Topic] = t; t.Kind == command.Pattern {
+			f.patterns = append(f.patterns, t)
+		}
+	}
+	m.topic, m.at = t, t.members.PushBack(m)
+	m.become(joining)
+}
+
+func (m *member) become(next stage) {
+	t, s, was := m.topic, m.subscriber, m.stage
+	if was == next {
+		return
+	}
+	switch m.stage = next; {
+	case next.counted() && !was.counted():
+		t.count(1)
+	case was.counted() && !next.counted():
+		t.count(-1)
+	}
+	if next.moving() {
+		s.pending.Add(1)
+		t.moving = append(t.moving, change{m, next})
+	}
+	if was.moving() && s.pending.Add(-1) == 0 {
+		s.hub.woken = append(s.hub.woken, s)
+	}
+	if next == gone {
+		t.members.Remove(m.at)
+		if len(t.moving) > 2*t.members.Len() { // or clients that come and go during an outage would pile up
+			t.moving = slices.DeleteFunc(t.moving, func(c change) bool { return c.stage != c.from })
+		}
+	}
+}
+
+func (t *topic) count(by int) {
+	t.Subscribers += by
+	if !t.changed {
+		t.changed, t.feed.changed = true, append(t.feed.changed, t)
+		t.feed.hub.subscribed += t.changeBytes()
+	}
+}
+
+// changeBytes keeps the topics that nobody has any more within the limit, until the exchange has been told.
+func (t *topic) changeBytes() int { return MemberBytes/2 + len(t.Name) }
+
+// hearers allows for any member to go meanwhile.
+func (t *topic) hearers() (members []*member) {
+	for e := t.members.Front(); e != nil; e = e.Next() {
+		if m, _ := e.Value.(*member); m.stage.hears() {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// step starts whatever is due. Reads and writes take turns.
+func (f *feed) step() {
+	o := &f.hub.options
+	if f.busy || f.hub.feeds[f.Exchange] != f {
+		return
+	}
+	mustWrite := len(f.changed) > 0 || (f.known && (len(f.topics) == 0 || o.Mono() >= f.renewAt))
+	switch {
+	case f.known && f.rung && (f.wrote || !mustWrite || len(f.saved) > 0):
+		f.read()
+		return
+	case mustWrite:
+		f.write()
+	case len(f.topics) == 0:
+		delete(f.hub.feeds, f.Exchange)
+	}
+	if f.known && !f.rung && !f.watching {
+		f.watching = true
+		f.call(router.Call{Body: f.WatchBody(), Watch: wire.WatchToRead}, func(reply []byte) bool {
+			f.rung = f.rung || wire.ReadReady(reply) > 0
+			return true
+		}, func() { f.watching = false })
+	}
+}
+
+// call hands a reply to take. It then calls end and takes a step, after a rest if there was no reply or take reports false.
+func (f *feed) call(call router.Call, take func(reply []byte) bool, end func()) {
+	h := f.hub
+	call.Shard, call.Tag, call.Done = h.options.Map.ShardOf(f.Exchange), f.Exchange, func(r router.Result) {
+		h.mu.Lock()
+		defer h.unlock()
+		if r.Err == nil && take(r.Body) {
+			end()
+			f.step()
+			return
+		}
+		h.options.After(rest, func() {
+			h.mu.Lock()
+			defer h.unlock()
+			end()
+			f.step()
+		})
+	}
+	h.options.Submit(call)
+}
+
+func (f *feed) read() {
+	f.busy, f.wrote = true, false
+	f.call(router.Call{Body: f.HearBody()}, func(reply []byte) bool {
+		news, err := command.ReadNews(reply)
+		if err == nil {
+			f.take(&news)
+		}
+		return err == nil
+	}, func() { f.busy = false })
+}
+
+func (f *feed) write() {
+	topics := slices.Clone(f.changed[:min(len(f.changed), interestsAtOnce)])
+	interests, changes := make([]command.Interest, len(topics)), make([][]change, len(topics))
+	for i, t := range topics {
+		interests[i], changes[i], t.moving, t.changed = t.Interest, t.moving, nil, false
+		f.hub.subscribed -= t.changeBytes()
+	}
+	stays, saved, began := len(f.topics) > 0, false, f.hub.options.Mono()
+	f.busy, f.wrote, f.known, f.changed = true, true, f.known && stays, fifo.Drop(f.changed, len(topics))
+	f.call(router.Call{Write: true, Body: f.ListenBody(interests, stays)}, func(reply []byte) bool {
+		news, err := command.ReadNews(reply)
+		if saved = err == nil; !saved || !stays {
+			return saved
+		}
+		for _, i := range news.Refused {
+			for _, c := range changes[i] {
+				c.subscriber.refused = c.subscriber.refused || c.stage == joining
+			}
+		}
+		if !f.known {
+			news.Whole, f.Heard = true, news.Latest
+		}
+		f.saved, f.savedAfter, f.renewAt = slices.Concat(changes...), news.Latest, began+command.ListenEvery
+		f.take(&news)
+		f.known = true
+		return true
+	}, func() {
+		for i, t := range topics {
+			if !saved {
+				t.moving = append(changes[i], t.moving...)
+				t.count(0)
+			}
+			f.forgetIfUnused(t)
+		}
+		f.busy = false
+	})
+}
+
+func (f *feed) forgetIfUnused(t *topic) {
+	if t.members.Len() == 0 && !t.changed && f.topics[t.Topic] == t {
+		if delete(f.topics, t.Topic); t.Kind == command.Pattern {
+			f.patterns = slices.DeleteFunc(f.patterns, func(other *topic) bool { return other == t })
+		}
+	}
+}
+
+// take hands out the messages that have come.
+func (f *feed) take(news *command.News) {
+	if !news.Whole {
+		f.cutOffAll()
+		f.Heard, f.savedAfter, f.renewAt = news.Latest, 0, 0
+	}
+	f.settle()
+	audiences := map[*topic][]*member{}
+	for _, m := range news.Messages {
+		f.deliver(m, audiences)
+		if f.Heard = m.Number; f.settle() {
+			clear(audiences)
+		}
+	}
+	f.rung = f.Heard != news.Latest
+}
+
+// cutOffAll is for a gap. Nothing says whose messages were in it.
+func (f *feed) cutOffAll() {
+	var all []*subscription
+	for _, t := range f.topics {
+		for e := t.members.Front(); e != nil; e = e.Next() {
+			m, _ := e.Value.(*member)
+			all = append(all, m.subscription)
+		}
+	}
+	slices.SortFunc(all, byAge)
+	for _, sub := range all {
+		sub.subscriber.cutOff()
+	}
+}
+
+// settle lets the saved changes take effect if their place has come, and reports whether there were any.
+func (f *feed) settle() bool {
+	if len(f.saved) == 0 || f.Heard < f.savedAfter {
+		return false
+	}
+	for _, c := range f.saved {
+		switch {
+		case c.stage != c.from:
+		case c.stage == joining:
+			c.become(active)
+		default:
+			c.become(gone)
+		}
+		f.forgetIfUnused(c.topic)
+	}
+	f.saved = nil
+	return true
+}
+
+// deliver keeps each topic's hearers in a map, for the next message.
+func (f *feed) deliver(heard command.Message, audiences map[*topic][]*member) {
+	heard.Channel, heard.Payload = bytes.Clone(heard.Channel), bytes.Clone(heard.Payload) // or one would pin its whole frame
+	m := &message{Message: heard}
+	post := func(t *topic) {
+		if audiences[t] == nil {
+			audiences[t] = t.hearers()
+		}
+		for _, to := range audiences[t] {
+			if s := to.subscriber; s.backlog > MaxBacklogBytes {
+				s.cutOff()
+			} else if to.stage.hears() {
+				s.post(to.subscription, m)
+			}
+		}
+	}
+	if t := f.topics[command.Topic{Kind: m.Kind, Name: string(m.Channel)}]; t != nil {
+		post(t)
+	}
+	for _, t := range f.patterns {
+		if m.Kind == command.Channel && command.Match([]byte(t.Name), m.Channel) {
+			post(t)
+		}
+	}
+	f.hub.shed()
+}

@@ -1,0 +1,32 @@
+package mutants
+
+import "testing"
+
+// These are caught by the seeded simulation of consumers and subscribers.
+var waiterMutants = []struct {
+	name, prints string
+	edit         edit
+}{
+	{"a push that wakes nobody", "woken late", edit{"core/replica/serve/watches.go", "if len(w.byRow) == 0 {", "if true {"}},
+	{"a watch that is never renewed", "jobs are left", edit{"core/router/watches.go", "due: now + wire.WatchLife", "due: now + time.Hour"}},
+	{"a line that ends with a failed watch", "jobs are left", edit{"redis/waiting/lines.go", "ls.options.After(rest,", "ls.options.After(time.Hour,"}},
+	{"a watch that is never forgotten", "holds on to memory", edit{"core/replica/serve/watches.go", "v.arrived > watchMemory", "v.arrived > time.Hour"}},
+	{"a try whose nil is passed on", "without a timeout ended", edit{"redis/conn/blocking.go", "b.ask(o, b.args, isNil,", "b.ask(o, b.args, func(r []byte) bool { return isNil(r) && !b.sure },"}},
+	{"a timeout that abandons a try", "other jobs than it was told of", edit{"redis/conn/blocking.go", "b.ask(o, b.args, isNil,", "b.ask(o, b.args, func(r []byte) bool { return isNil(r) || b.pipe.now > b.deadline },"}},
+	{"a renewal that skips unheard messages", "a subscriber", edit{"redis/pubsub/feed.go", "if !f.known {", "if true {"}},
+	{"an unsubscribe that awaits no message", "missed a message", edit{"redis/pubsub/feed.go", "|| f.Heard < f.savedAfter", ""}},
+	{"a subscription that is confirmed unsaved", "missed a message", edit{"redis/pubsub/subscriber.go", "return s.pending.Load() == 0", "return true"}},
+	{"a message that names no earlier one", "closed a connection", edit{"redis/command/exchange.go", "previous.with(l, b.latest)", "previous.with(l, 0)"}},
+}
+
+func TestWaiterMutants(t *testing.T) {
+	t.Parallel()
+	for _, m := range waiterMutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			if overlay := writeOverlay(t, []edit{m.edit}); *plant {
+				catchInTest(t, overlay, m.prints, "-run", "TestWaitersAndSubscribersUnderFaults", "-all-seeds")
+			}
+		})
+	}
+}
