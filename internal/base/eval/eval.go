@@ -105,6 +105,8 @@ type Call struct {
 	Format cluster.Format
 	// Now is the shard's time.
 	Now cluster.Millis
+	// Unsure means that Now may trail, so that no lifetime may begin by it. It is never so for a write.
+	Unsure bool
 	// Clock refines Now for the TIME command. It is nil where there is no shard.
 	Clock *Clock
 	// Lead is how far the date is ahead of Now, which is in the cell's running time.

@@ -1,10 +1,8 @@
 package command
 
 import (
-	"bytes"
 	"maps"
 	"slices"
-	"strconv"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -21,8 +19,13 @@ var ErrComputedSize = Errorf("a script or command on keys of several shards exce
 
 // Computed is what commands have done on an image.
 type Computed struct {
-	// If there are Gaps, the rest is not set: the commands must run again once those are filled.
-	Gaps    []Gap
+	// If there are Gaps, the commands must run again. Rows is then what the shard has handed out, and
+	// Needed the bytes that they had read there before the first gap. Short means that those did not fit. The rest is set only without any.
+	Gaps   []Gap
+	Rows   []byte
+	Needed int
+	Short  bool
+
 	Replies [][]byte
 	// Changes are for Share.Stage.
 	Changes []ShardChanges
@@ -42,21 +45,27 @@ type ShardChanges struct {
 	Changes []byte
 }
 
-// ComputeBody returns a read that any shard can answer, since it runs the share's commands on an image alone.
-// Rounds is how often they have found gaps in it. Frugal rules out guesses at the keys that they will come to.
-// With anyKeys no script strays, which needs cluster.Format6.
-func (s *Share) ComputeBody(proto resp.Proto, write bool, image []byte, rounds int, frugal, anyKeys bool) []byte {
-	name := "_compute"
-	if anyKeys {
-		name = "_run"
-	}
-	if frugal {
-		rounds = ^rounds // which earlier releases take for few
-	}
-	return Append(AppendHeader(nil, proto, Whole), []byte(name), strconv.AppendBool(nil, write), image, s.commands, strconv.AppendInt(nil, int64(rounds), 10))
+// Gap is rows that an image lacks. Bytes is for a Page: about so many from the start of the span, or with zero its first row alone.
+type Gap struct {
+	rows.Span
+	Bytes int
 }
 
-// Computed reads the reply to a ComputeBody. An error reply is a resp.Error.
+// Hash returns the position of the gap's rows.
+func (g *Gap) Hash() uint64 { return rowHash(g.Lo) }
+
+// IsKey reports whether it is a whole key that is missing, which Share.Fetch gets.
+func (g *Gap) IsKey() bool { return isHead(g.Lo) }
+
+func appendGaps(dst []byte, gaps []Gap) []byte {
+	dst = codec.AppendUints(dst, uint64(len(gaps)))
+	for _, g := range gaps {
+		dst = codec.AppendUints(codec.AppendBytes(codec.AppendBytes(dst, g.Lo), g.Hi), uint64(g.Bytes))
+	}
+	return dst
+}
+
+// Computed reads the reply to a RunBody. An error reply is a resp.Error.
 func (s *Share) Computed(reply []byte) (c Computed, err error) {
 	v, err := Reply(reply)
 	if err != nil {
@@ -70,6 +79,9 @@ func (s *Share) Computed(reply []byte) (c Computed, err error) {
 		}
 	}
 	if len(c.Gaps) > 0 {
+		if r.More() {
+			c.Needed, c.Short, c.Rows = int(r.Uint()), r.Bool(), r.Bytes()
+		}
 		return c, r.Err()
 	}
 	c.Expired, c.Unexpired, c.Earliest = cluster.Millis(r.Uint()), cluster.Millis(r.Uint()), cluster.Millis(r.Uint())
@@ -88,63 +100,62 @@ func (s *Share) Computed(reply []byte) (c Computed, err error) {
 	return c, nil
 }
 
-// compute is "_compute write image commands rounds".
-func compute(x *request, args Args) error {
-	m, err := decodeImage(args[2], x.Format)
-	rounds, counted := resp.ParseInt(args[4])
-	if err != nil || !counted || x.sharing != nil {
+// compute runs commands on the image, and replies with what Computed reads. If they miss a row, that is whatever lacks returns.
+func (m *image) compute(x *request, write bool, replyLimit int, commands []byte, lacks func() []byte) error {
+	if x.sharing != nil {
 		return errMalformed
 	}
-	m.anyKeys = Is(args[0], "_run")
-	if m.frugal = rounds < 0; m.frugal {
-		rounds = ^rounds
-	}
-	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: Is(args[1], "true"), Format: x.Format, Clock: x.Clock, Lane: x.Lane}
+	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: x.Format, Clock: x.Clock, Lane: x.Lane}
 	earliest := m.setTimes()
 	on.Now, on.Lead = m.now, m.lead
 	on.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: m})
 	start := len(x.out)
-	x.held += len(args[2]) + 2*sliceBytes*m.rows.Len()
-	changes, err := m.run(x, on, args[3])
-	replies := bytes.Clone(x.out[start:])
-	if x.out = x.out[:start]; on.Unfinished && len(m.misses) == 0 {
+	x.held += m.size + 2*sliceBytes*m.rows.Len()
+	changes, err := m.run(x, on, replyLimit, commands)
+	replies := x.out[start:]
+	x.out, x.work, x.held = x.out[:start], 0, 0
+	switch {
+	case x.Unfinished:
+		return errDeferred
+	case on.Unfinished && (len(m.misses) == 0 || on.Needs < eval.Long): // a script that was misled may never end
 		return x.needs(on.Needs)
-	} else if len(m.misses) > 0 {
+	case len(m.misses) > 0:
+		result := lacks()
 		x.refused = nil // it ran on rows that are not there
-	} else if err != nil {
+		return x.bulk(result)
+	case err != nil:
 		return err
 	}
-	var gaps []Gap
-	if len(m.misses) > 0 {
-		gaps = m.gaps(x, int(rounds), MaxComputedBytes-len(args[2])-len(args[3]))
+	result := codec.AppendUints(appendGaps(nil, nil), uint64(on.Expired), uint64(on.Unexpired), uint64(earliest), uint64(m.told), uint64(len(changes)))
+	for _, c := range changes {
+		result = codec.AppendBytes(codec.AppendUints(result, c.Hash), c.Changes)
 	}
-	result := codec.AppendUints(nil, uint64(len(gaps)))
-	for _, g := range gaps {
-		result = codec.AppendUints(codec.AppendBytes(codec.AppendBytes(result, g.Lo), g.Hi), uint64(g.Bytes))
+	result = codec.AppendBytes(result, replies)
+	for _, hash := range slices.Sorted(maps.Keys(m.shifts)) {
+		result = codec.AppendUints(result, hash, codec.Signed(int64(m.shifts[hash])))
 	}
-	if len(m.misses) == 0 {
-		result = codec.AppendUints(result, uint64(on.Expired), uint64(on.Unexpired), uint64(earliest), uint64(m.told), uint64(len(changes)))
-		for _, c := range changes {
-			result = codec.AppendBytes(codec.AppendUints(result, c.Hash), c.Changes)
-		}
-		result = codec.AppendBytes(result, replies)
-		for _, hash := range slices.Sorted(maps.Keys(m.shifts)) {
-			result = codec.AppendUints(result, hash, codec.Signed(int64(m.shifts[hash])))
-		}
-	}
-	x.work, x.held = 0, 0
 	return x.bulk(result)
 }
 
-// run runs commands on the image, in a call of their own, and appends their replies.
-func (m *image) run(x *request, on *eval.Call, commands []byte) (changes []ShardChanges, err error) {
-	outer := x.Call
+// command runs one command on the image. Rows that seem to be missing can look like damage that no command expects.
+func (m *image) command(x *request, spec *Spec, args Args) (err error) {
 	defer func() {
-		if x.Call, x.sharing = outer, nil; len(m.misses) > 0 && recover() != nil {
-			x.scripts = nil // rows that seem to be missing can look like damage that no command expects
+		if (len(m.misses) > 0 || x.Unfinished) && recover() != nil {
+			err = errBadRow
 		}
 	}()
-	x.Call, x.sharing, x.out = on, &sharing{image: m}, append(x.out, shareRan...)
+	if m.lacking = false; len(m.shifts) > 0 { // a command may read its time before its key
+		if keys, _ := spec.KeysIn(args); len(keys) > 0 {
+			x.enter(cluster.Hash(keys[0]))
+		}
+	}
+	return spec.run(x, args)
+}
+
+// run runs commands on the image, in a call of their own, and appends their replies.
+func (m *image) run(x *request, on *eval.Call, replyLimit int, commands []byte) (changes []ShardChanges, err error) {
+	defer func(outer *eval.Call) { x.Call, x.sharing = outer, nil }(x.Call)
+	x.Call, x.sharing, x.out = on, &sharing{image: m, replyLimit: replyLimit}, append(x.out, shareRan...)
 	if err := x.answerEach(commands); err != nil || len(m.misses) > 0 {
 		return nil, err
 	}
@@ -158,8 +169,11 @@ func (m *image) run(x *request, on *eval.Call, commands []byte) (changes []Shard
 		byShard[first].effects.AddedBytes += int64(m.added[i])
 	}
 	takeBack(&x.Tx).All(func(c rows.Change) bool {
-		old, _ := m.rows.Get(c.Key)
-		byShard[m.shardOf(rowHash(c.Key)).first].add(c, old.Value)
+		var old []byte
+		if isHead(c.Key) {
+			old, _ = m.Get(c.Key)
+		}
+		byShard[m.shardOf(rowHash(c.Key)).first].add(c, old)
 		return true
 	})
 	size := 0

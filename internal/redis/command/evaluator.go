@@ -190,10 +190,8 @@ func (x *request) run(spec *Spec, args Args) error {
 		}
 		return x.needs(eval.Light)
 	}
-	if m := x.image(); m != nil && len(m.shifts) > 0 { // a command may read its time before its key
-		if keys, _ := spec.KeysIn(args); len(keys) > 0 {
-			x.enter(cluster.Hash(keys[0]))
-		}
+	if m := x.image(); m != nil {
+		return m.command(x, spec, args)
 	}
 	return spec.run(x, args)
 }

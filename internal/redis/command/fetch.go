@@ -2,8 +2,8 @@ package command
 
 import (
 	"bytes"
-	"cmp"
-	"slices"
+	"encoding/binary"
+	"strconv"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -11,16 +11,11 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// This file hands out a shard's rows, for an image.
+// This file hands out a shard's keys, for an image.
 
-// A collection comes along with its key if it has at most wholeBytes, until the reply has allWholeBytes.
-const wholeBytes, allWholeBytes = 16 << 10, 256 << 10
-
-// guessedBytes bounds the keys that come along on a guess. If there are more, none does.
-const guessedBytes = 1 << 20
-
-// bareKeys, in the place of a guess, asks for no collection to come along. To earlier releases it is a guess that fits no key.
-const bareKeys = "-"
+// A collection comes along with its key if it has at most wholeBytes, and otherwise the two ends of its order do.
+// That goes on until the reply has mostAlongBytes, or less if the request says so.
+const wholeBytes, mostAlongBytes = 16 << 10, 256 << 10
 
 // KeyRow returns the row of a key, for Share.Fetch.
 func KeyRow(db DB, key []byte) []byte {
@@ -28,31 +23,29 @@ func KeyRow(db DB, key []byte) []byte {
 	return h.appendKey(nil)
 }
 
-// Fetch adds a command whose reply is a bulk string: an image with some keys' rows.
-// With a guess, it also has the other keys whose rows start with that, unless they are many.
-// Without one, bare leaves out the rows of small collections.
-func (s *Share) Fetch(keyRows [][]byte, guess []byte, bare bool) {
-	if bare && guess == nil {
-		guess = []byte(bareKeys)
-	}
+// Fetch adds a command whose reply is a bulk string: an image with some keys' rows, and about so many bytes that come along.
+func (s *Share) Fetch(keyRows [][]byte, along int) {
 	var list []byte
 	for _, row := range keyRows {
 		list = codec.AppendBytes(list, row)
 	}
-	s.Add(0, Args{[]byte("_fetch"), list, guess})
+	s.Add(0, Args{[]byte("_fetch"), list, strconv.AppendInt(nil, int64(min(along, mostAlongBytes)), 10)})
 }
 
-// fetchKeys is "_fetch rows guess".
+// fetchKeys is "_fetch rows along". Release ce999f9 neither sends a number there, nor heeds one.
 func fetchKeys(x *request, args Args) error {
 	if x.sharing == nil {
 		return errMalformed
 	}
-	x.sharing.fetched = true
+	along, limited := resp.ParseInt(args[2])
+	if x.sharing.fetched = true; !limited {
+		along = mostAlongBytes
+	}
 	random := x.random()
 	p := piece{x: x}
 	p.encoded = codec.AppendUints(nil, imageShard, rowHash(x.Span.Lo), x.Stamp, uint64(x.Now), codec.Signed(int64(x.Lead)),
 		uint64(x.Clock.Read(x.Now)), random.Uint64(), random.Uint64())
-	for r := codec.NewReader(append(guessedRows(x, args[2]), args[1]...)); r.More(); {
+	for r := codec.NewReader(args[1]); r.More(); {
 		row := r.Bytes()
 		if len(row) < nameOffset {
 			return errMalformed
@@ -62,8 +55,8 @@ func fetchKeys(x *request, args Args) error {
 			return err
 		}
 		p.addRow(row)
-		if s, _ := h.decodeShape(); s.allRows() > 0 && s.rowBytes() <= wholeBytes && len(p.encoded) < allWholeBytes && string(args[2]) != bareKeys {
-			p.addRows(s.id.span(h.hash, 0, parts), 2*wholeBytes)
+		if s, _ := h.decodeShape(); s.allRows() > 0 && int64(len(p.encoded)) < along {
+			p.addAlong(h.hash, &s)
 		}
 		if err := p.exceeded(); err != nil {
 			return err
@@ -72,22 +65,32 @@ func fetchKeys(x *request, args Args) error {
 	return x.bulk(p.encoded)
 }
 
-// guessedRows lists the rows of a tag's keys that have a prefix, each behind its length, or none if they are many.
-func guessedRows(x *request, prefix []byte) (list []byte) {
-	if len(prefix) < nameOffset || !isHead(prefix) || !x.Span.Contains(prefix) {
-		return nil
+// Fetched is the reply to a Fetch, in its parts.
+type Fetched struct {
+	// State has the shard's time and the like, Keys their own rows, and Along what came with those. Each is an image.
+	State, Keys, Along []byte
+	// Stored is the bytes of the keys' collections.
+	Stored int
+}
+
+// ParseFetched takes a fetched image apart.
+func ParseFetched(image []byte) (f Fetched) {
+	r := codec.NewReader(image)
+	for range 1 + imageShardFields {
+		r.Uint()
 	}
-	size := 0
-	x.scan(rows.Span{Lo: prefix, Hi: append(slices.Clip(prefix), 0xff)}, func(key, value []byte) bool {
-		x.work++
-		if size += 3*len(key) + len(value); size > guessedBytes { // an image has the key also as a span
-			list = nil
-		} else if parseHead(key).class == keyRows {
-			list = codec.AppendBytes(list, key)
+	for f.State = image[:len(image)-r.Len()]; r.More(); {
+		start := len(image) - r.Len()
+		kind, key, value := r.Uint(), r.Bytes(), r.Bytes()
+		item := image[start : len(image)-r.Len()]
+		if len(key) < nameOffset || !isHead(key) {
+			f.Along = append(f.Along, item...)
+		} else if f.Keys = append(f.Keys, item...); kind == imageRow {
+			s := shapeIn(value)
+			f.Stored += s.imageBytes()
 		}
-		return size <= guessedBytes && x.exceeded() == nil
-	})
-	return list
+	}
+	return f
 }
 
 // piece is the part of an image that one request hands out.
@@ -107,8 +110,28 @@ func (p *piece) exceeded() error {
 func (p *piece) addRow(row []byte) {
 	if value, ok := p.x.get(row); ok {
 		p.encoded = appendImageRow(p.encoded, row, value)
+	} else {
+		p.encoded = appendImageSpan(p.encoded, only(row))
 	}
-	p.encoded = appendImageSpan(p.encoded, only(row))
+}
+
+// addAlong adds a small collection, or the nodes that a push or a pop of a large one needs.
+func (p *piece) addAlong(hash uint64, s *shape) {
+	if s.rowBytes() <= wholeBytes {
+		p.addRows(s.id.span(hash, 0, parts), 2*wholeBytes)
+		return
+	}
+	c, end := collection{x: p.x}, len(p.encoded)+wholeBytes
+	for side := range 2 {
+		for n := c.decodeNode(s.root); n.height > 0 && len(n.items) > 0; {
+			row := binary.AppendUvarint(s.id.appendKey(nil, hash, orderPart), n.items[side*(len(n.items)-1)].number)
+			value, ok := p.x.get(row)
+			if !ok || len(p.encoded)+len(value) > end {
+				break
+			}
+			p.encoded, n = appendImageRow(p.encoded, row, value), c.decodeNode(value)
+		}
+	}
 }
 
 // addRows adds a span's rows, until they have some bytes.
@@ -124,41 +147,4 @@ func (p *piece) addRows(span rows.Span, most int) {
 		return p.x.holding(len(p.encoded)) == nil
 	})
 	p.encoded = appendImageSpan(p.encoded, span)
-}
-
-// Page asks a shard for more rows of keys that have been fetched.
-type Page struct{ wanted []byte }
-
-// Add asks for a gap's rows.
-func (p *Page) Add(g *Gap) {
-	p.wanted = codec.AppendUints(codec.AppendBytes(codec.AppendBytes(p.wanted, g.Lo), g.Hi), uint64(g.Bytes))
-}
-
-// Body returns a read that replies with an image, or with nil if the keys no longer have their versions. It waits for no lock.
-func (p *Page) Body(v Versions) []byte { return Body(Args{[]byte("_page"), v, p.wanted}) }
-
-// pageRows is "_page versions wanted".
-func pageRows(x *request, args Args) error {
-	if same, err := Versions(args[1]).hold(x, false); err != nil {
-		return err
-	} else if !same {
-		x.out = resp.RESP2.AppendNil(x.out)
-		return nil
-	}
-	p := piece{x: x}
-	for r := codec.NewReader(args[2]); r.More(); {
-		span, most := rows.Span{Lo: r.Bytes(), Hi: r.Bytes()}, int(min(r.Uint(), MaxComputedBytes))
-		if !x.Span.Contains(span.Lo) || bytes.Compare(span.Hi, x.Span.Hi) > 0 {
-			return misrouted(x.Call)
-		}
-		if most == 0 {
-			p.addRow(span.Lo)
-		} else {
-			p.addRows(span, most)
-		}
-		if err := cmp.Or(p.exceeded(), malformedIf(r.Err())); err != nil {
-			return err
-		}
-	}
-	return x.bulk(p.encoded)
 }

@@ -19,13 +19,25 @@ import (
 // Encoded, it is items in any order, each a tag and its fields. So two are joined by appending.
 const (
 	imageShard = iota + 1 // first hash, stamp, time, start of lifetimes, a reading of its Clock, a seed of two numbers
-	imageSpan             // from, to: the image has every row of that span
+	imageSpan             // from, to: the image has every row of that span, or with an empty end of that one row
 	imageRow              // key, value
 	imageFound            // the shards that follow were not declared
 )
 
 // imageRowOverhead is about the most that a row takes in an image beyond its key and value.
 const imageRowOverhead = 5
+
+const imageShardFields = 7
+
+// shapeIn returns the shape in a key's row, which is empty unless that is a collection.
+func shapeIn(head []byte) shape {
+	rec, _ := decodeRecord(head)
+	s, _ := rec.decodeShape()
+	return s
+}
+
+// imageBytes is about what a collection's rows take in an image.
+func (s *shape) imageBytes() int { return int(s.rowBytes()) + imageRowOverhead*s.allRows() }
 
 func appendImageSpan(dst []byte, s rows.Span) []byte {
 	return codec.AppendBytes(codec.AppendBytes(append(dst, imageSpan), s.Lo), s.Hi)
@@ -46,12 +58,14 @@ type image struct {
 	shards []shardState
 	misses []miss
 	noted  map[string]bool
-	// frugal means that only the keys that commands have come to are fetched.
-	frugal bool
-	// anyKeys means that scripts may use any tag.
-	anyKeys bool
-	// used has the rows of collections that commands have looked up, other than on a guess.
-	used map[string]bool
+	// lacking means that the latest command has missed a row.
+	lacking bool
+	// here is the shard at which the commands run, or nil if they have the image alone. Only with it may scripts use any tag.
+	here *beside
+	// standIns is how many more of a script's calls may get one: see rehearsal.
+	standIns int
+	// size is that of its encoding.
+	size int
 	// added has the bytes that each change has added, since each shard counts its own.
 	added []int
 	// Every run must name the same rows, or the image would never be complete. So TIME and random choices
@@ -61,6 +75,12 @@ type image struct {
 	// now and lead are the image's own, and shift is that of the shard that the commands have come to: see setTimes.
 	now, lead, shift cluster.Millis
 	shifts           Shifts
+}
+
+// miss is rows that commands wanted. Scanned is the bytes that a scan had passed before them, or -1 for a lookup.
+type miss struct {
+	rows.Span
+	scanned int
 }
 
 // tell is to the commands on an image what eval.Clock.Read is to those of a shard.
@@ -76,7 +96,7 @@ type shardState struct {
 }
 
 func decodeImage(b []byte, format cluster.Format) (*image, error) {
-	m := &image{rows: rows.NewLayer(), noted: map[string]bool{}, used: map[string]bool{}}
+	m := &image{rows: rows.NewLayer(), noted: map[string]bool{}, size: len(b)}
 	var spans []rows.Span
 	asked, found := map[uint64]bool{}, false
 	r := codec.NewReader(b)
@@ -97,7 +117,11 @@ func decodeImage(b []byte, format cluster.Format) (*image, error) {
 		case imageFound:
 			found = true
 		case imageSpan:
-			spans = append(spans, rows.Span{Lo: r.Bytes(), Hi: r.Bytes()})
+			span := rows.Span{Lo: r.Bytes(), Hi: r.Bytes()}
+			if len(span.Hi) == 0 {
+				span = only(span.Lo)
+			}
+			spans = append(spans, span)
 		case imageRow:
 			m.rows.Set(rows.Change{Key: r.Bytes(), Value: r.Bytes()})
 		default:
@@ -117,37 +141,6 @@ func decodeImage(b []byte, format cluster.Format) (*image, error) {
 // EndDeclared marks the end of an image's declared keys. No shard that is added later changes TIME or a random choice.
 func EndDeclared(image []byte) []byte { return append(image, imageFound) }
 
-// CompactImage returns an image that means the same, without the rows that it has twice. A malformed one stays as it is.
-func CompactImage(b []byte) []byte {
-	out, seen := make([]byte, 0, len(b)), map[string][]byte{}
-	var spans []rows.Span
-	r := codec.NewReader(b)
-	for r.More() {
-		switch r.Uint() {
-		case imageShard:
-			out = codec.AppendUints(out, imageShard, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint())
-		case imageFound:
-			out = append(out, imageFound)
-		case imageSpan:
-			spans = append(spans, rows.Span{Lo: r.Bytes(), Hi: r.Bytes()})
-		case imageRow:
-			key, value := r.Bytes(), r.Bytes()
-			if last, ok := seen[string(key)]; !ok || !bytes.Equal(last, value) {
-				out, seen[string(key)] = appendImageRow(out, key, value), value
-			}
-		default:
-			r.Fail()
-		}
-	}
-	if r.Err() != nil {
-		return b
-	}
-	for _, span := range rows.Join(spans) {
-		out = appendImageSpan(out, span)
-	}
-	return out
-}
-
 // shardOf returns the shard of a hash. A hash of a shard that the image lacks has been missed anyway.
 func (m *image) shardOf(hash uint64) *shardState {
 	after := sort.Search(len(m.shards), func(i int) bool { return m.shards[i].first > hash })
@@ -156,7 +149,9 @@ func (m *image) shardOf(hash uint64) *shardState {
 
 // extent returns the end of the known rows from one on. If that row is not known, it returns nil.
 func (m *image) extent(row []byte) (end []byte) {
-	if class(row[nameOffset-1]) == memberRows && binary.BigEndian.Uint64(row[nameOffset:]) == m.shardOf(rowHash(row)).stamp {
+	if m.here.has(row) {
+		return m.here.call.Span.Hi
+	} else if class(row[nameOffset-1]) == memberRows && binary.BigEndian.Uint64(row[nameOffset:]) == m.shardOf(rowHash(row)).stamp {
 		return ownerID(row[nameOffset:]).appendKey(nil, rowHash(row), parts) // these commands have made its owner
 	}
 	after := sort.Search(len(m.known), func(i int) bool { return bytes.Compare(row, m.known[i].Lo) < 0 })
@@ -173,7 +168,7 @@ func (m *image) covers(span rows.Span) bool {
 
 // noteMiss does not end a span at the next known row, or a scan would take a round for each that was looked up before.
 func (m *image) noteMiss(span rows.Span, scanned int) {
-	if !m.noted[string(span.Lo)] {
+	if m.lacking = true; !m.noted[string(span.Lo)] {
 		m.noted[string(span.Lo)] = true
 		m.misses = append(m.misses, miss{rows.Span{Lo: bytes.Clone(span.Lo), Hi: bytes.Clone(span.Hi)}, scanned})
 	}
@@ -181,8 +176,8 @@ func (m *image) noteMiss(span rows.Span, scanned int) {
 
 // Get implements rows.Reader.
 func (m *image) Get(key []byte) ([]byte, bool) {
-	if class(key[nameOffset-1]) == memberRows {
-		m.used[string(key)] = true
+	if m.here.has(key) {
+		return m.here.get(key)
 	}
 	if c, ok := m.rows.Get(key); ok {
 		return c.Value, true
@@ -195,6 +190,15 @@ func (m *image) Get(key []byte) ([]byte, bool) {
 
 // Scan implements rows.Reader.
 func (m *image) Scan(span rows.Span, visit func(key, value []byte) bool) {
+	m.ScanAll(span, rows.Live(visit))
+}
+
+// ScanAll is for rows.ScanAll.
+func (m *image) ScanAll(span rows.Span, visit func(key, value []byte) bool) {
+	if m.here.has(span.Lo) {
+		m.here.scan(span, visit)
+		return
+	}
 	end := m.extent(span.Lo)
 	if end == nil {
 		end = span.Lo
@@ -219,6 +223,9 @@ func (x *request) image() *image {
 	}
 	return x.sharing.image
 }
+
+// lacksRows reports whether the running command has missed a row of its image, so that its result is thrown away.
+func (x *request) lacksRows() bool { return x.image() != nil && x.image().lacking }
 
 // stampFor returns the request's stamp in the shard of a hash.
 func (x *request) stampFor(hash uint64) uint64 {

@@ -163,9 +163,6 @@ func (c *collection) sample(count int64) []member {
 		return nil
 	}
 	picks, err := c.population(min(want, n)).draw(random, min(want, n))
-	if len(picks) < min(want, n) && c.x.lacksRows() {
-		picks = c.standIns(random, min(want, n))
-	}
 	if err != nil || c.damaged || len(picks) < min(want, n) {
 		c.damaged = c.damaged || c.x.exceeded() == nil
 		return nil

@@ -81,11 +81,11 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 			return err
 		}
 		x.instant = 0 // each script of a transaction has its own
-		if m := x.image(); m == nil || !m.anyKeys {
+		if m := x.image(); m == nil || m.here == nil {
 			x.tether.tie(keys)
 			defer func() { x.tether.on = false }()
 		}
-		start, proto, loop := len(x.out), x.proto, keyLoop{declared: keys}
+		start, proto, trial := len(x.out), x.proto, rehearsal{}
 		reply, steps, err := x.engine().Run(scripting.Run{
 			Source: args[1], Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
 			Call: func(call scripting.Command) []byte {
@@ -96,12 +96,14 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 				}
 				x.answer(spec, call.Args)
 				if x.image() != nil {
-					loop.follow(x, spec, call.Args, x.out[start] == '-')
+					return trial.follow(x, loopStep{spec, call.Args}, x.out[start:])
 				}
 				return x.out[start:]
 			},
 		})
-		if len(reply) > MaxReplyBytes { // before it is copied
+		if err != nil {
+			trial.finish(x, keys)
+		} else if len(reply) > MaxReplyBytes { // before it is copied
 			reply, err = nil, ErrReplySize
 		}
 		x.out, x.proto = append(x.out[:start], reply...), proto

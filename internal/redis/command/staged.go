@@ -114,7 +114,7 @@ func stageOwnChanges(call *eval.Call) ([]byte, error) {
 	return s.encode()
 }
 
-// Stage adds the changes that a Computed has for the share's shard, whose keys the transaction has locked.
+// Stage adds the changes that a Computed has for the share's shard, whose keys the transaction has locked or required.
 // The shard's later scripts get a later time than these commands were told.
 func (s *Share) Stage(changes []byte, told eval.Micros) {
 	s.Add(0, Args{[]byte("_stage"), changes, codec.AppendUints(nil, uint64(told))})
@@ -125,10 +125,15 @@ func stageChanges(x *request, args Args) error {
 	s, err := decodeStaged(args[1], x.Span)
 	if err != nil || x.sharing == nil {
 		return errMalformed
+	} else if len(s.changes) > lightWork && x.Lane < eval.Large {
+		return x.needs(eval.Large)
 	}
 	told := codec.NewReader(args[2])
 	x.Clock.Pass(eval.Micros(told.Uint()))
-	x.sharing.staged = args[1]
+	s.restamp(x)
+	if x.sharing.staged, err = s.encode(); err != nil {
+		return err
+	}
 	s.addEffectsTo(x)
 	return x.ok()
 }

@@ -27,13 +27,8 @@ type attempt struct {
 	// stalled means that it is over, and that the job goes on when its call to the home ends.
 	stalled bool
 	// homeSlow means that the prepare that is on its way to the home has taken long.
-	homeSlow bool
-	// keyRounds is how often its commands have lacked a key.
-	keyRounds int
-	// computing means that the image has had its declared keys, and the commands have run on it.
-	computing  bool
+	homeSlow   bool
 	replyBytes int
-	image      []byte
 }
 
 // visit is an attempt's dealings with one shard.
@@ -42,7 +37,6 @@ type visit struct {
 	locked, busy bool
 	replies      [][]byte
 	versions     command.Versions
-	guesses      guesses
 }
 
 // ask is a call that has yet to be submitted, and what to do with its result.
@@ -59,19 +53,28 @@ func (j *job) attempt(first *part) {
 	a.step = j.stream.c.newAttempt(j.plan.parts[0].shard)
 	j.rank = cmp.Or(j.rank, a.step.Rank)
 	a.step.Rank = j.rank
+	if j.plan.all != nil {
+		a.compute(first)
+	} else {
+		a.visitAll(first, a.begin, a.visited)
+	}
+}
+
+// visitAll makes the first call to every shard. It waits for one part alone before the others, unless that is nil.
+func (a *attempt) visitAll(first *part, begin func(p *part, alone bool) ask, then func()) {
 	visitRest := func() {
 		var asks []ask
-		for _, p := range j.plan.parts {
+		for _, p := range a.plan.parts {
 			if p != first {
-				asks = append(asks, a.begin(p, false))
+				asks = append(asks, begin(p, false))
 			}
 		}
-		a.round(asks, a.visited)
+		a.round(asks, then)
 	}
 	if first == nil {
 		visitRest()
 	} else {
-		a.round([]ask{a.begin(first, true)}, visitRest)
+		a.round([]ask{begin(first, true)}, visitRest)
 	}
 }
 
@@ -125,9 +128,6 @@ func (s *Stream) submit(asks []ask, window int, wanted func(*ask) bool, then fun
 
 // begin returns the first call to a part's shard.
 func (a *attempt) begin(p *part, alone bool) ask {
-	if a.plan.all != nil {
-		return a.fetch(p, p.share, p.keys, nil, alone)
-	}
 	share := p.share
 	share.ReplyLimit = a.replyLimit()
 	return a.visit(p, &share, alone, func(replies [][]byte) {
@@ -289,6 +289,8 @@ func (a *attempt) turnedAway(p *part, outcome wire.Outcome) {
 func (a *attempt) failedWhole(reply []byte, limited bool) {
 	a.end()
 	switch {
+	case command.Changed(reply):
+		a.changed()
 	case limited && len(a.items) == 1 && bytes.Equal(reply, resp.AppendError(nil, command.ErrReplySize)):
 		a.largeReplies = true
 		a.retry(nil)
@@ -311,7 +313,7 @@ func (a *attempt) changed() {
 
 // end gives the attempt up.
 func (a *attempt) end() {
-	a.over, a.image = true, nil
+	a.over = true
 	a.release()
 }
 
@@ -340,10 +342,6 @@ func (a *attempt) settling(kind wire.StepKind, to cluster.ShardID, shards []clus
 
 // visited goes on once every shard has answered.
 func (a *attempt) visited() {
-	if a.plan.all != nil {
-		a.compute(0)
-		return
-	}
 	ofParts := make([][][]byte, len(a.visits))
 	for i := range a.visits {
 		ofParts[i] = a.visits[i].replies

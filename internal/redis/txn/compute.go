@@ -2,211 +2,295 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// Commands that need keys of several shards run at the home, on an image of the rows that they touch.
-// Nobody knows those in advance, so they run again and again until they find no gap in it.
+// Commands that need keys of several shards together are computed. Their keys are fetched, with small values whole. They then run at
+// the host, which is the shard that has the most of their data. What they lack there is filled in, and they run again:
+// a key is fetched, and for the rows of a large collection they run at its shard too, which hands out what they read.
+// The first run that lacks nothing counts, wherever it is. journal/beside-the-data.md has the options and figures.
 
 const (
-	// An image of over slowImageBytes takes so long to move and to run on, that the shards are asked for imagePatience.
-	slowImageBytes = 256 << 10
-	imagePatience  = 2 * time.Second
-	// A script that fails without a key that it has not declared finds one a round. After every
-	// guessEvery such rounds, a shard is asked for all keys whose names start as those did.
-	guessEvery = 4
-	// maxRounds bounds the rounds that fetch keys. The others end with the image's size, or with the hold.
+	// A shard may at first hand out firstAllowance.
+	firstAllowance = 32 << 10
+	// Commands that still lack rows after spareLaps may be following a chain. From then on shards also hand out whole
+	// collections: at first firstWhole bytes of them.
+	spareLaps, firstWhole = 3, 64 << 10
+	// copiesBytes bounds the copies of an image that are sent at once.
+	copiesBytes = command.MaxComputedBytes / 4
+	// mostCramped is how many laps may go on with a full image.
+	mostCramped = 6
+	// maxRounds bounds the rounds that fetch keys.
 	maxRounds = 128
-	// Commands that miss rows for bareRounds take their small collections in turn, which are known not to fit together.
-	// They would only hold their keys until they timed out.
-	bareRounds = 16
-	// clockLag is how long an attempt keeps its locks for a shard whose clock is behind another's.
-	clockLag = 250 * time.Millisecond
 )
 
 var errRounds = command.Errorf("a script on keys of several shards exceeds the limit of %d fetches in turn: declare its keys in KEYS, or give them one {tag}", maxRounds)
 
-// guesses predicts, for each tag of a shard, which of its keys a script will go on to use.
-type guesses map[uint64]*guess
-
-type guess struct {
-	// prefix is what the rows of the keys that it has missed in one tag start with. Asked is how long that was when it was last tried.
-	prefix        []byte
-	misses, asked int
+// computation is an attempt whose commands are computed.
+type computation struct {
+	*attempt
+	image image
+	// held means that it locks its keys as it fetches them. Otherwise it checks them when it stages its changes.
+	held bool
+	// paged means that the cluster is below cluster.Format6.
+	paged bool
+	host  int
+	// keyRounds counts the rounds that have fetched missed keys, laps those that have asked for rows, and cramped those for which there was too little room.
+	keyRounds, laps, cramped int
+	// missed are the keys that runs have lacked, and lacking the parts whose rows they have.
+	missed  []command.Gap
+	lacking []int
+	result  *command.Computed
 }
 
-// next takes in a round's first missing key, and returns a prefix to try, or nil.
-func (all *guesses) next(key *command.Gap) []byte {
-	if *all == nil {
-		*all = guesses{}
-	}
-	g := (*all)[key.Hash()]
-	if g == nil {
-		g = &guess{prefix: key.Lo}
-		(*all)[key.Hash()] = g
-	}
-	for !bytes.HasPrefix(key.Lo, g.prefix) {
-		g.prefix = g.prefix[:len(g.prefix)-1]
-	}
-	if g.misses++; g.misses%guessEvery != 0 || g.asked == len(g.prefix) {
-		return nil
-	}
-	g.asked = len(g.prefix)
-	return g.prefix
+// compute carries out an attempt. It first waits for one part alone, unless that is nil.
+func (a *attempt) compute(first *part) {
+	c := &computation{attempt: a, paged: a.stream.c.backend.Format() < cluster.Format6 && !a.items[0].strayed}
+	c.held = a.locks || (a.write && (c.paged || a.conflicts > 0 || first != nil))
+	a.locking, c.image.pieces = c.held, make([]piece, len(a.plan.parts))
+	a.visitAll(first, func(p *part, alone bool) ask { return c.fetch(p, p.keys, alone) }, func() {
+		if !c.paged {
+			c.image.states = command.EndDeclared(c.image.states)
+			c.host = c.image.largest()
+		}
+		c.lap()
+	})
 }
 
-// fetch returns a call that adds some keys to the image, after what a share has already.
-func (a *attempt) fetch(p *part, share command.Share, keys [][]byte, guess []byte, alone bool) ask {
-	share.Fetch(keys, guess, a.bare)
-	return a.visit(p, &share, alone, func(replies [][]byte) { a.addToImage(replies[0]) })
+// room is how many bytes an image may have.
+func (c *computation) room() int { return command.MaxComputedBytes - c.plan.all.Size() }
+
+// fetch returns a call that adds some keys to the image.
+func (c *computation) fetch(p *part, keys [][]byte, alone bool) ask {
+	var share command.Share
+	if known := c.visits[p.index].versions; !c.held && !c.paged && (c.write || known != nil) {
+		share.Require(known, 0, 0)
+	}
+	share.Fetch(keys, max(c.room()/2-c.image.size(), 0)/len(c.plan.parts))
+	q := c.visit(p, &share, alone, func(replies [][]byte) {
+		if image, ok := c.imageIn(replies[len(replies)-1]); ok {
+			c.image.add(p.index, command.ParseFetched(image))
+			c.fits()
+		}
+	})
+	q.AtLeader = c.write // whose clock orders the shard's scripts
+	return q
 }
 
-func (a *attempt) addToImage(reply []byte) {
+// imageIn returns the image in a reply, or else ends the attempt.
+func (c *computation) imageIn(reply []byte) ([]byte, bool) {
 	switch v, err := command.Reply(reply); {
-	case errors.Is(err, command.ErrComputedSize): // by this shard's rows alone
-		a.overflowed()
 	case err != nil:
-		a.failedWhole(reply, false)
+		c.failedWhole(reply, false)
 	case v.Kind == resp.Nil:
-		a.changed()
-	case a.roomFor(len(a.image) + len(v.Text)):
-		if a.image = append(a.image, v.Text...); len(a.image)+a.plan.all.Size() > command.MaxComputedBytes {
-			a.image = command.CompactImage(a.image)
-		}
-		if len(a.image)+a.plan.all.Size() > command.MaxComputedBytes {
-			a.overflowed()
-		}
+		c.changed()
+	default:
+		return v.Text, true
+	}
+	return nil, false
+}
+
+// fits ends the attempt unless there is room for its image.
+func (c *computation) fits() {
+	if len(c.image.states)+c.image.keys > c.room() || (c.paged && c.image.size() > c.room()) {
+		c.refuse(command.ErrComputedSize)
+	} else {
+		c.roomFor(c.image.size())
 	}
 }
 
-// overflowed ends an attempt whose image is past the limit. That counts only for rows that the commands have wanted.
-func (a *attempt) overflowed() {
-	keys := 0
-	for _, p := range a.plan.parts {
-		keys += len(p.keys)
-	}
-	if a.end(); a.frugal || !command.MayGuess(keys) {
-		a.declinedWith(command.ErrComputedSize)
-		return
-	}
-	a.frugal, a.bare = true, !a.computing
-	a.retry(nil)
+func (c *computation) refuse(err error) {
+	c.end()
+	c.declinedWith(err)
 }
 
-// compute runs the commands, after so many earlier rounds.
-func (a *attempt) compute(rounds int) {
-	if err := a.obstacle(); err != nil {
-		a.end()
-		a.fail(err)
+// lap runs the commands at the host, and fills in what they lack.
+func (c *computation) lap() {
+	if err := c.obstacle(); err != nil {
+		c.end()
+		c.fail(err)
 		return
 	}
-	if len(a.image) > command.MaxComputedBytes/2 { // the home must know how much room is left
-		a.image = command.CompactImage(a.image)
+	if least, _ := c.image.sizeFor(c.host); least > c.room() {
+		c.image.dropRows() // whose allowances were for another host, or smaller needs
+		c.cramped++
 	}
-	if !a.computing && a.items[0].strayed {
-		a.image = command.EndDeclared(a.image)
-	}
-	a.computing = true
-	var c command.Computed
-	home := a.plan.parts[0]
-	q := a.read(home, a.plan.all.ComputeBody(a.items[0].Proto, a.write, a.image, rounds, a.frugal, a.items[0].strayed), func(reply []byte) {
-		var err error
-		if c, err = a.plan.all.Computed(reply); err != nil {
-			if _, isReply := errors.AsType[resp.Error](err); !isReply {
-				reply = resp.AppendError(nil, command.Errorf("%v", err))
-			}
-			a.failedWhole(reply, false)
+	c.lacking = c.lacking[:0]
+	c.round(append(c.bePatient(), c.run(c.host, false)), c.fill)
+}
+
+// run returns a call that runs the commands at a part's shard. A blind one sends no other shard's rows.
+func (c *computation) run(at int, blind bool) ask {
+	var body []byte
+	if c.paged {
+		body = c.plan.all.PagedBody(c.items[0].Proto, c.write, c.image.encodeAll(), c.laps)
+	} else {
+		r := command.Run{Proto: c.items[0].Proto, Write: c.write, Versions: c.visits[at].versions, Image: c.image.states}
+		if !blind {
+			r.Image = c.image.encodeFor(at, c.host, c.room())
 		}
-	})
+		if r.Allowance = min(c.wanted(), c.image.shareOf(at, c.host, c.room())); c.laps >= spareLaps {
+			r.Whole = min(grown(firstWhole, c.laps-spareLaps), r.Allowance*3/4)
+		}
+		body = c.plan.all.RunBody(&r)
+	}
+	q := c.read(c.plan.parts[at], body, func(reply []byte) { c.ran(at, blind, reply) })
 	q.AtLeader = true
-	asks := []ask{q}
-	if a.locking && len(a.image) > slowImageBytes && a.patience < imagePatience {
-		a.patience = imagePatience
-		asks = append(asks, a.prepare(home, nil, false, func([]byte) {}))
+	return q
+}
+
+func (c *computation) wanted() int { return grown(firstAllowance, c.laps) }
+
+// grown returns a number of bytes that is eight times as large with each lap.
+func grown(first, laps int) int { return min(first<<(3*min(laps, 3)), command.MaxComputedBytes) }
+
+// ran takes in the reply to a run.
+func (c *computation) ran(at int, blind bool, reply []byte) {
+	result, err := c.plan.all.Computed(reply)
+	if _, isReply := errors.AsType[resp.Error](err); err != nil && !isReply {
+		reply = resp.AppendError(nil, command.Errorf("%v", err))
 	}
-	a.round(asks, func() {
-		if slices.ContainsFunc(c.Gaps, func(g command.Gap) bool { return g.IsKey() }) {
-			a.keyRounds++
-		}
-		switch {
-		case len(c.Gaps) == 0 && a.watchesExpire(&c):
-			a.changed()
-		case len(c.Gaps) == 0 && a.locking && c.Expired > c.Earliest:
-			a.awaitExpiry(&c, a.plan.parts, a.stream.c.mono()+clockLag)
-		case len(c.Gaps) == 0:
-			a.stage(&c)
-		case a.keyRounds > maxRounds:
-			a.end()
-			a.declinedWith(errRounds)
-		case a.bare && rounds >= bareRounds:
-			a.end()
-			a.declinedWith(command.ErrComputedSize)
-		case a.roomFor(len(a.image) + bytesOf(c.Gaps)):
-			a.round(a.fill(c.Gaps), func() { a.compute(rounds + 1) })
-		}
-	})
-}
-
-// watchesExpire reports whether a watched key, or one of its fields, may have expired by the time that the commands relied on.
-// Each was checked in its shard's first call, and the commands run at the latest time of any call.
-func (a *attempt) watchesExpire(c *command.Computed) bool {
-	return slices.ContainsFunc(a.plan.parts, func(p *part) bool {
-		return len(p.share.Watches) > 0 && a.visits[p.index].versions.ExpireBy(a.timeIn(p, c, c.Expired))
-	})
-}
-
-// timeIn returns a time of the commands on the scale of a part's shard.
-func (a *attempt) timeIn(p *part, c *command.Computed, t cluster.Millis) cluster.Millis {
-	return c.Shifts.At(a.stream.c.backend.Map().Span(p.shard).Lo, t)
-}
-
-// bytesOf returns about how much some gaps will add to an image, as far as that is known.
-func bytesOf(gaps []command.Gap) (n int) {
-	for _, g := range gaps {
-		n += g.Bytes
-	}
-	return n
-}
-
-// fill returns the calls that fill gaps in the image. A key that was not declared may add a part.
-func (a *attempt) fill(gaps []command.Gap) (asks []ask) {
-	owners := a.stream.c.backend.Map()
-	for i := range gaps {
-		if gaps[i].IsKey() {
-			a.plan.partOf(owners, gaps[i].Hash())
-		}
-	}
-	a.visits = append(a.visits, make([]visit, len(a.plan.parts)-len(a.visits))...)
-	keys, pages := make([][][]byte, len(a.visits)), make([]*command.Page, len(a.visits))
-	prefixes := make([][]byte, len(a.visits))
-	for i := range gaps {
-		g := &gaps[i]
-		at := a.plan.byShard[owners.ShardOf(g.Hash())].index
-		if g.IsKey() {
-			if keys[at] == nil {
-				prefixes[at] = a.visits[at].guesses.next(g)
+	switch {
+	case c.result != nil:
+	case err != nil && !c.held && !c.paged && len(c.items) == 1 && !command.Changed(reply):
+		c.result = &command.Computed{Replies: [][]byte{reply}} // a limit counts only if the keys were ever in that state together
+	case err != nil:
+		c.failedWhole(reply, false)
+	case len(result.Gaps) == 0:
+		c.result = &result
+	case blind:
+		c.image.guess(at, result.Rows)
+		c.fits()
+	default:
+		c.image.replace(at, &result)
+		for _, g := range result.Gaps {
+			if g.IsKey() || c.paged {
+				c.missed = append(c.missed, g)
 			}
-			keys[at] = append(keys[at], slices.Clone(g.Lo))
-			continue
+			if at == c.host && !c.paged {
+				c.noteLacking(&g)
+			}
 		}
-		if pages[at] == nil {
-			pages[at] = &command.Page{}
-		}
-		pages[at].Add(g)
+		c.fits()
 	}
-	for i, p := range a.plan.parts {
-		if keys[i] != nil {
-			p.keys = append(p.keys, keys[i]...) // so that a later attempt waits its turn for them
-			asks = append(asks, a.fetch(p, command.Share{}, keys[i], prefixes[i], false))
+}
+
+// noteLacking has the commands run at the shard of a gap. For a key that pays only if they keep coming to new ones of one tag.
+func (c *computation) noteLacking(g *command.Gap) {
+	p := c.partAt(g.Hash())
+	if (!g.IsKey() || (c.keyRounds > 0 && p.tags.has(g.Hash()))) && !slices.Contains(c.lacking, p.index) {
+		c.lacking = append(c.lacking, p.index)
+	}
+}
+
+// partAt returns the part with a position. A key that was not declared may add one.
+func (c *computation) partAt(hash uint64) *part {
+	p := c.plan.partFor(c.stream.c.backend.Map().ShardOf(hash))
+	if p.index == len(c.visits) {
+		c.visits, c.image.pieces = append(c.visits, visit{}), append(c.image.pieces, piece{})
+	}
+	return p
+}
+
+// fill goes on after a run at the host.
+func (c *computation) fill() {
+	if c.result != nil {
+		c.finish()
+		return
+	}
+	if len(c.lacking) > 0 && !c.chooseHelpers() {
+		return
+	}
+	asks := c.fetchMissed()
+	for i, at := range c.lacking { // only the first is sure to be needed
+		asks = append(asks, c.run(at, i > 0 && (i+1)*c.image.size() > copiesBytes))
+	}
+	if len(c.lacking) > 0 || c.paged {
+		c.laps++
+	}
+	if c.keyRounds > maxRounds {
+		c.refuse(errRounds)
+		return
+	}
+	c.round(asks, func() {
+		if c.result != nil {
+			c.finish()
+			return
 		}
-		if pages[i] != nil {
-			q := a.read(p, pages[i].Body(a.visits[i].versions), func(reply []byte) { a.addToImage(reply) })
+		c.host = c.image.mostNeeded(c.host)
+		c.round(c.fetchMissed(), c.lap)
+	})
+}
+
+// chooseHelpers completes the parts at which the commands run next. If there is no room for more rows, it ends the attempt and reports false.
+func (c *computation) chooseHelpers() bool {
+	for at := range c.image.pieces {
+		p, lacked := &c.image.pieces[at], slices.Contains(c.lacking, at)
+		if !lacked && c.laps > 0 && at != c.host && p.stored > len(p.spare)+len(p.rows) { // a loop may stop at each shard in turn
+			c.lacking, lacked = append(c.lacking, at), true
+		}
+		p.large = p.large || lacked
+	}
+	_, all := c.image.sizeFor(c.host)
+	if all > c.room()*3/4 || (c.wanted() == command.MaxComputedBytes && c.image.short()) {
+		c.cramped++
+	}
+	if c.cramped > mostCramped {
+		c.refuse(command.ErrComputedSize)
+		return false
+	}
+	return c.roomFor(min(len(c.lacking)*c.image.size(), copiesBytes))
+}
+
+// fetchMissed returns the calls for the keys that runs have lacked.
+func (c *computation) fetchMissed() (asks []ask) {
+	keys := map[*part][][]byte{}
+	for _, g := range c.missed {
+		if g.IsKey() {
+			p := c.partAt(g.Hash())
+			p.tags.add(g.Hash())
+			keys[p] = append(keys[p], slices.Clone(g.Lo))
+		}
+	}
+	for _, p := range c.plan.parts {
+		if rows := distinct(keys[p]); rows != nil {
+			p.keys = append(p.keys, rows...) // so that a later attempt waits its turn for them
+			asks = append(asks, c.fetch(p, rows, false))
+		}
+	}
+	if asks != nil {
+		c.keyRounds++
+	}
+	if c.paged {
+		asks = append(asks, c.pages()...)
+	}
+	c.missed = nil
+	return asks
+}
+
+// pages returns the calls for the other rows that a run has lacked, below cluster.Format6.
+func (c *computation) pages() (asks []ask) {
+	pages := make([]*command.Page, len(c.visits))
+	for _, g := range c.missed {
+		if at := c.partAt(g.Hash()).index; !g.IsKey() {
+			pages[at] = cmp.Or(pages[at], &command.Page{})
+			pages[at].Add(&g)
+		}
+	}
+	for at, page := range pages {
+		if page != nil {
+			q := c.read(c.plan.parts[at], page.Body(c.visits[at].versions), func(reply []byte) {
+				if rows, ok := c.imageIn(reply); ok {
+					c.image.add(at, command.Fetched{Along: rows})
+					c.fits()
+				}
+			})
 			q.AtLeader = true
 			asks = append(asks, q)
 		}
@@ -214,44 +298,8 @@ func (a *attempt) fill(gaps []command.Gap) (asks []ask) {
 	return asks
 }
 
-// awaitExpiry stages once some shards have logged the latest expiry that the commands relied on. Until then the key's
-// own shard could bring it back. A new attempt would not do: it would meet the next expiry in the same way.
-func (a *attempt) awaitExpiry(c *command.Computed, parts []*part, until time.Duration) {
-	var asks []ask
-	var behind []*part
-	for _, p := range parts {
-		q := a.read(p, command.CheckBody(nil, a.timeIn(p, c, c.Expired), 0), func(reply []byte) {
-			if v, _ := command.Reply(reply); v.Int != 1 {
-				behind = append(behind, p)
-			}
-		})
-		q.AtLeader = true
-		asks = append(asks, q)
-	}
-	a.round(asks, func() {
-		switch {
-		case behind == nil:
-			a.stage(c)
-		case a.stream.c.mono() < until:
-			a.awaitExpiry(c, behind, until)
-		default:
-			a.changed()
-		}
-	})
-}
-
-// stage sends each shard its changes, and concludes.
-func (a *attempt) stage(c *command.Computed) {
-	var asks []ask
-	for _, changes := range c.Changes {
-		var share command.Share
-		share.Stage(changes.Changes, c.Shifts.Told(changes.Hash, c.Told))
-		p := a.plan.byShard[a.stream.c.backend.Map().ShardOf(changes.Hash)]
-		asks = append(asks, a.visit(p, &share, false, func(replies [][]byte) {
-			if _, err := command.Reply(replies[0]); err != nil {
-				a.failedWhole(replies[0], false)
-			}
-		}))
-	}
-	a.round(asks, func() { a.conclude(c.Replies, c) })
+// distinct sorts rows, and leaves each once.
+func distinct(rows [][]byte) [][]byte {
+	slices.SortFunc(rows, bytes.Compare)
+	return slices.CompactFunc(rows, bytes.Equal)
 }

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -208,21 +207,27 @@ func TestDeepOrdersAnswerAcrossShardsAsInOne(t *testing.T) {
 	})
 }
 
-// At a few milliseconds a round, some hundreds of these outlast the default hold.
-func TestOpenBugScatteredStepsTakeARoundEach(t *testing.T) {
-	var calls int64
+func TestScatteredStepsInLargeCollectionsTakeFewRounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 4)
 		keys := w.keysApart(2)
 		w.load("zadd", keys[0], 15_000, 400)
-		w.calls.Store(0)
-		w.want(one("eval", "for i = 1, 20 do redis.call('zrange', KEYS[1], i * 7919 % 15000, i * 7919 % 15000) end return 1", "2", keys[0], keys[1]), "1")
-		calls = w.calls.Load()
+		const loop = "for i = 1, 200 do local at = i * 7919 %% 15000 %s end return 1"
+		w.within(6, 64<<10, "1", fmt.Sprintf(loop, "redis.call('zrange', KEYS[1], at, at)"), keys...)
+		w.load("zadd", keys[1], 15_000, 400)
+		w.within(30, 16<<20, "1", fmt.Sprintf(loop, "redis.call('zadd', KEYS[1], at, i) redis.call('zadd', KEYS[2], at, i)"), keys...)
+		w.checkTotals()
 	})
-	if calls > 100 {
-		t.Skipf("open bug: 20 steps have taken %d calls", calls)
-	}
-	t.Error("the bug no longer shows: make this an ordinary test")
+}
+
+func TestAChainThroughTwoCollectionsTakesFewRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.load("hset", keys[0], 5000, 100)
+		w.load("hset", keys[1], 5000, 100)
+		w.within(30, 4<<20, "2000", "local at = 0 for i = 1, 2000 do at = redis.call('hget', KEYS[1 + i % 2], at) + 1 end return at", keys...)
+	})
 }
 
 // homeless holds a transaction's prepare at the home, and lets the others pass once that has been called slow.
@@ -317,18 +322,16 @@ func TestSmallCollectionsThatComeWithTheirKeysTakeNoScriptPastItsLimit(t *testin
 		}
 		w.want(one(append([]string{"eval", "local n = 0 for _, k in ipairs(KEYS) do n = n + redis.call('hstrlen', k, 7) end return n", "1200"}, carts...)...), "1200000")
 		// One that reads them all is still refused for good, and does not time out.
-		var runs atomic.Int64
+		var sent atomic.Int64
 		w.settled()
 		time.Sleep(time.Second) // for the last one's calls that are still on their way
 		w.fault = func(call router.Call, _ *wire.Step) (lands bool, err error) {
-			if bytes.Contains(call.Body, []byte("_compute")) {
-				runs.Add(1)
-			}
+			sent.Add(int64(len(call.Body)))
 			return false, nil
 		}
 		all := one(append([]string{"eval", "for _, k in ipairs(KEYS) do assert(#redis.call('hgetall', k) > 0) end", "1200"}, carts...)...)
-		if err := w.value(all).Err(); !errors.Is(err, command.ErrComputedSize) || runs.Load() > bareRounds+1 {
-			t.Errorf("after %d runs it got %v", runs.Load(), err)
+		if err := w.value(all).Err(); !errors.Is(err, command.ErrComputedSize) || sent.Load() > 17*command.MaxComputedBytes {
+			t.Errorf("after sending %d bytes it got %v", sent.Load(), err)
 		}
 	})
 }

@@ -40,9 +40,6 @@ type job struct {
 	locks, locksRefused bool
 	// largeReplies means that a shard's replies were over their limit. They now have none, and few shards are asked at once.
 	largeReplies bool
-	// frugal means that an image has overflowed, perhaps with rows that were only guessed at.
-	// bare means that the keys overflowed it, with the small collections that come along.
-	frugal, bare bool
 
 	// places are what it needs of the gate, in order. They include memory once it has had a large image, and some keys if it contends.
 	places   []*place
@@ -192,7 +189,7 @@ func (j *job) window() int {
 // answer hands out the replies of all the commands.
 func (j *job) answer(replies [][]byte) {
 	for _, it := range j.items {
-		replies = it.answerWith(replies)
+		replies = it.answerWith(replies, j.plan.all != nil)
 	}
 	j.succeed()
 }

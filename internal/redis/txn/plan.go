@@ -59,6 +59,8 @@ func (t *tagSet) add(hash uint64) {
 	t.hash, t.any = hash, true
 }
 
+func (t *tagSet) has(hash uint64) bool { return t.hash == hash || slices.Contains(t.all, hash) }
+
 // only returns what a router.Call has for its Tag.
 func (t *tagSet) only() uint64 {
 	if t.many {
@@ -131,9 +133,9 @@ func (it *item) whole() command.Args {
 
 func (it *item) answer(reply []byte) { it.ended, it.result = true, Result{Reply: reply} }
 
-// answerWith takes the reply of each of its commands, and returns the rest.
-func (it *item) answerWith(replies [][]byte) (rest [][]byte) {
-	if !it.Exec || it.token != nil {
+// answerWith takes the reply of each of its commands, or one for the whole, and returns the rest.
+func (it *item) answerWith(replies [][]byte, whole bool) (rest [][]byte) {
+	if !it.Exec || whole {
 		it.answer(replies[0])
 		return replies[1:]
 	}
@@ -156,7 +158,7 @@ type plan struct {
 	byShard map[cluster.ShardID]*part
 	// sources has, for each command of each item, where its reply comes from.
 	sources [][]source
-	// all has every command if they are computed. The parts then have only watches and keys.
+	// all has every command if they are computed. The parts then have only keys.
 	all *command.Share
 }
 
@@ -181,29 +183,51 @@ type source struct {
 
 func newPlan(owners cluster.Map, items []*item) *plan {
 	p := &plan{byShard: map[cluster.ShardID]*part{}}
+	if slices.ContainsFunc(items, func(it *item) bool { return it.computed }) {
+		p.compute(owners, items)
+		return p
+	}
 	for _, it := range items {
 		for key, token := range command.WatchedKeys(it.Watches) {
 			to := p.partOf(owners, cluster.Hash(key))
-			if it.token != nil {
-				to.keys = append(to.keys, command.WatchedRow(token))
-			} else {
-				to.share.Watches = append(to.share.Watches, token...)
-			}
-		}
-		if it.computed {
-			p.all = &command.Share{}
+			to.share.Watches = append(to.share.Watches, token...)
 		}
 		for i := range it.commands {
 			p.add(owners, it, &it.commands[i])
 		}
-		if it.token != nil {
-			p.all.Add(0, it.whole())
+	}
+	return p
+}
+
+// compute plans for commands that are computed. Each request is one of them.
+func (p *plan) compute(owners cluster.Map, items []*item) {
+	p.all = &command.Share{}
+	for _, it := range items {
+		p.all.Add(0, it.whole())
+		for key, token := range command.WatchedKeys(it.Watches) {
+			to := p.partOf(owners, cluster.Hash(key))
+			to.keys = append(to.keys, command.WatchedRow(token))
+		}
+		for _, c := range it.commands {
+			keys, step := c.spec.KeysIn(c.args)
+			for i := range c.shards {
+				key := keys[i*step]
+				to := p.partOf(owners, cluster.Hash(key))
+				to.names, to.keys = append(to.names, key), append(to.keys, command.KeyRow(c.db, key))
+				for _, token := range [...][]byte{it.token, c.token} {
+					if token != nil {
+						to.keys = append(to.keys, command.TokenRow(token, key))
+					}
+				}
+			}
 		}
 	}
 	if len(p.parts) == 0 {
 		p.partOf(owners, cluster.Hash(nil))
 	}
-	return p
+	for _, to := range p.parts {
+		to.keys = distinct(to.keys)
+	}
 }
 
 // partOf returns the part for a tag, which it notes.
@@ -226,19 +250,9 @@ func (p *plan) add(owners cluster.Map, it *item, c *placed) {
 	to := (*part)(nil)
 	for i := range c.shards {
 		to = p.partOf(owners, cluster.Hash(keys[i*step]))
-		if to.names = append(to.names, keys[i*step]); p.all != nil {
-			to.keys = append(to.keys, command.KeyRow(c.db, keys[i*step]))
-			for _, token := range [...][]byte{it.token, c.token} {
-				if token != nil {
-					to.keys = append(to.keys, command.TokenRow(token, keys[i*step]))
-				}
-			}
-		}
+		to.names = append(to.names, keys[i*step])
 	}
 	switch {
-	case it.token != nil:
-	case p.all != nil:
-		p.all.Add(c.db, c.args)
 	case c.spans:
 		p.sources = append(p.sources, p.cut(c, keys, step))
 	default:

@@ -34,6 +34,7 @@ func TestAScriptMayNameKeysByTimeOrChance(t *testing.T) {
 			place := "local order = KEYS[1] .. " + name + " redis.call('SET', order, 'placed') return redis.call('SADD', KEYS[2], order)"
 			for range 3 {
 				w.want(one("eval", place, "2", a, b), "1")
+				w.want(one("eval", place, "2", "untagged", b), "1")
 			}
 		})
 	}
@@ -46,10 +47,17 @@ func TestAScriptMayReadManyKeysThatItHasNotDeclared(t *testing.T) {
 			w.want(one("mset", fmt.Sprint(a, "small", i), "1", fmt.Sprint(a, "large", i), "1."+strings.Repeat("0", 2000)), `+"OK"`)
 		}
 		w.want(one("eval", sum, "2", a, b, "0", "1999", "1", "small"), "2000")
+		w.value(one("set", b, "which makes its shard the host"))
 		w.want(one("eval_ro", sum, "2", a, b, "1999", "0", "-1", "small"), "2000")
+		w.want(one("eval_ro", sum, "2", a, b, "0", "1999", "7", "large"), "286")
 		w.options.Hold = time.Hour
-		if got := w.value(one("eval_ro", sum, "2", a, b, "0", "1999", "7", "large")).String(); !strings.Contains(got, "declare") {
-			t.Errorf("with more keys than may be taken on a guess: %s", got)
+		for i := range 300 {
+			w.value(one("set", fmt.Sprint("link", i), strconv.Itoa(i+1)))
+		}
+		const chain = "local at = 0 for i = 1, ARGV[1] do at = redis.call('GET', 'link' .. at) end return at + 0"
+		w.want(one("eval_ro", chain, "0", "128"), "128")
+		if got := w.value(one("eval_ro", chain, "0", "300")).String(); !strings.Contains(got, "declare") {
+			t.Errorf("with more keys in turn than the limit: %s", got)
 		}
 	})
 }

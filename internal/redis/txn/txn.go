@@ -11,6 +11,8 @@
 //	places.go   which of those a job needs, and when
 //	attempt.go  one attempt's rounds
 //	compute.go  the rounds of an attempt whose commands need keys of several shards
+//	image.go    the rows that those have gathered
+//	stage.go    how their result takes effect
 package txn
 
 import (
@@ -33,6 +35,7 @@ var errNotUnderstood = notApplied("the gateway and a node do not understand each
 // Backend carries calls to the shards. It never calls a Done or a Slow from within these methods.
 type Backend interface {
 	Map() cluster.Map
+	Format() cluster.Format
 	Submit(calls ...router.Call)
 	GiveUp(*router.Ticket)
 }

@@ -273,9 +273,9 @@ func TestAReadNoticesAKeyThatCameAndWent(t *testing.T) {
 		defer turn.Unlock()
 		reads.Add(1)
 		if call.Shard == w.shardOf(k[0]) {
-			w.value(one("rename", k[0], k[1]))
+			w.value(multi("del "+k[0], "set "+k[1]+" v"))
 		} else {
-			w.value(one("rename", k[1], k[0]))
+			w.value(multi("del "+k[1], "set "+k[0]+" v"))
 		}
 		return run()
 	}
@@ -322,7 +322,7 @@ func moveOnlyUsedRows(t *testing.T) {
 	}
 	w.want(one("rename", k[2], k[3]), `+"OK"`)
 	w.want(multi("scard "+k[2], "scard "+k[3]), "*[0 60000]")
-	if err := w.value(one("rename", k[1], k[2])).Err(); !errors.Is(err, command.ErrComputedSize) {
+	if err := w.value(one("rename", k[1], k[2])).Err(); err == nil || !strings.Contains(err.Error(), "exceeds the limit") {
 		t.Errorf("a key of 50 MB was renamed: %v", err)
 	}
 	w.want(multi("scard "+k[1], "exists "+k[2]), "*[400000 0]")

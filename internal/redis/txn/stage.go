@@ -1,0 +1,95 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+const (
+	// An image of over slowImageBytes takes so long to move and to run on, that the shards are asked for imagePatience.
+	slowImageBytes = 256 << 10
+	imagePatience  = 2 * time.Second
+	// clockLag is how long an attempt keeps its locks for a shard whose clock is behind another's.
+	clockLag = 250 * time.Millisecond
+)
+
+// bePatient returns the call that asks for more time, if a large image needs that.
+func (c *computation) bePatient() []ask {
+	if c.image.size() <= slowImageBytes || c.patience >= imagePatience {
+		return nil
+	} else if c.patience = imagePatience; !c.held {
+		return nil
+	}
+	return []ask{c.prepare(c.plan.parts[0], nil, false, func([]byte) {})}
+}
+
+// finish makes the result of a run final. One that changes nothing, and has locked nothing, ends as a read.
+func (c *computation) finish() {
+	switch r := c.result; {
+	case !c.held && len(r.Changes) == 0 && (r.Told == 0 || !c.write):
+		c.conclude(r.Replies, r)
+	case c.held && r.Expired > r.Earliest:
+		c.awaitExpiry(c.plan.parts, c.stream.c.mono()+clockLag)
+	default:
+		c.stage()
+	}
+}
+
+// timeIn returns a time of the commands on the scale of a part's shard.
+func (a *attempt) timeIn(p *part, c *command.Computed, t cluster.Millis) cluster.Millis {
+	return c.Shifts.At(a.stream.c.backend.Map().Span(p.shard).Lo, t)
+}
+
+// awaitExpiry stages once some shards have logged the latest expiry that the commands relied on. Until then the key's
+// own shard could bring it back. A new attempt would not do: it would meet the next expiry in the same way.
+func (c *computation) awaitExpiry(parts []*part, until time.Duration) {
+	var asks []ask
+	var behind []*part
+	for _, p := range parts {
+		q := c.read(p, command.CheckBody(nil, c.timeIn(p, c.result, c.result.Expired), 0), func(reply []byte) {
+			if v, _ := command.Reply(reply); v.Int != 1 {
+				behind = append(behind, p)
+			}
+		})
+		q.AtLeader = true
+		asks = append(asks, q)
+	}
+	c.round(asks, func() {
+		switch {
+		case behind == nil:
+			c.stage()
+		case c.stream.c.mono() < until:
+			c.awaitExpiry(behind, until)
+		default:
+			c.changed()
+		}
+	})
+}
+
+// stage sends each shard its changes, and concludes. Keys that are not held are locked now, if they are still as they were fetched.
+func (c *computation) stage() {
+	r, shares := c.result, make([]command.Share, len(c.plan.parts))
+	for i, p := range c.plan.parts {
+		if !c.held {
+			shares[i].Require(c.visits[i].versions, c.timeIn(p, r, r.Expired), c.timeIn(p, r, r.Unexpired))
+		}
+	}
+	for _, changes := range r.Changes {
+		shares[c.partAt(changes.Hash).index].Stage(changes.Changes, r.Shifts.Told(changes.Hash, r.Told))
+		c.patience += time.Duration(len(changes.Changes)>>10) * patiencePerKiB
+	}
+	var asks []ask
+	c.locking = true
+	for i, p := range c.plan.parts {
+		if shares[i].Len() > 0 {
+			asks = append(asks, c.visit(p, &shares[i], false, func(replies [][]byte) {
+				if _, err := command.Reply(replies[len(replies)-1]); err != nil {
+					c.failedWhole(replies[len(replies)-1], false)
+				}
+			}))
+		}
+	}
+	c.round(asks, func() { c.conclude(r.Replies, r) })
+}
