@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +18,8 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
-// team is six hosts in three zones that share many shards. Its network and logs cost next to nothing, so that the hosts' own work shows.
+// team is three hosts that lead many shards, and threes of others that have their lazy copies.
+// Its network and logs cost next to nothing, so that the hosts' own work shows.
 type team struct {
 	tb      testing.TB
 	now     time.Duration
@@ -47,10 +49,10 @@ type forgetfulDisk struct {
 
 func (d *forgetfulDisk) Append([]disk.LogRecord, func()) { d.unsynced++ }
 
-func newTeam(tb testing.TB, shards int) *team {
+func newTeam(tb testing.TB, shards, lazySets int) *team {
 	t, spec := &team{tb: tb, now: time.Second}, cluster.Spec{ID: 7, Shards: uint32(shards), Cells: 1}
 	var machines []cluster.Machine
-	for i := range 6 {
+	for i := range 3 + 3*lazySets {
 		name := fmt.Sprint(i + 1)
 		machines = append(machines, cluster.Machine{
 			ID: cluster.NodeID(i + 1), Boot: cluster.BootID(i+1) << 40, Version: 1, Addr: name, Pool: cluster.PoolID(name), Zone: cluster.ZoneID(rune('a' + i%3)),
@@ -68,9 +70,12 @@ func newTeam(tb testing.TB, shards int) *team {
 		}, t.now)
 		h.Format = cluster.BuildFormats.Newest
 		for shard := range shards {
-			config := cluster.NewConfig(machines)
+			first, lazy := shard%3, 3+3*(shard/3%lazySets)
+			config := cluster.NewConfig(slices.Concat(machines[first:3], machines[:first], machines[lazy:lazy+3]))
 			config.Members[5].Role, config.Members[5].Standby = cluster.Learner, true
-			h.Found(cluster.ShardID(shard), config)
+			if config.On(m.ID) != nil {
+				h.Found(cluster.ShardID(shard), config)
+			}
 		}
 		t.members = append(t.members, &teamMember{Host: h, disk: d})
 	}
@@ -162,9 +167,10 @@ func (m *teamMember) begin(now time.Duration, wall cluster.Millis) {
 
 // BenchmarkAWrite is what six replicas spend on a write of 1 KiB, with no system call.
 func BenchmarkAWrite(b *testing.B) {
-	for _, perStep := range []int{1, 100} {
-		b.Run(fmt.Sprint(perStep*int(time.Second/storyStep), "_a_second"), func(b *testing.B) {
-			t := newTeam(b, 500)
+	for _, load := range []struct{ perSecond, lazySets int }{{500, 1}, {500, 12}, {100_000, 1}} {
+		b.Run(fmt.Sprintf("%+v", load), func(b *testing.B) {
+			t, steps := newTeam(b, 500, load.lazySets), int(time.Second/storyStep)
+			perStep := max(load.perSecond/steps, 1)
 			t.run(time.Second, 10)
 			t.run(time.Second, 0)
 			t.sent, t.messages = 0, 0
@@ -172,6 +178,7 @@ func BenchmarkAWrite(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				if i%perStep == 0 {
 					t.step(perStep)
+					t.run(time.Second/time.Duration(load.perSecond)-storyStep, 0)
 				}
 			}
 			b.ReportMetric(float64(t.sent)/float64(b.N), "frames/op")

@@ -6,7 +6,7 @@ import (
 )
 
 func TestWritesGoAroundAStoppedVoterAtNoCost(t *testing.T) {
-	team := newTeam(t, 20)
+	team := newTeam(t, 1, 1)
 	const steps = 20
 	cost := func() (frames, waiting int) {
 		before := team.sent
