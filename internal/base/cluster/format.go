@@ -18,6 +18,7 @@ const Format5 Format = 5
 //   - the commands that block, and their watches; pub/sub, and the rows of its exchanges
 //   - a date that differs from the running time, and the anchor of a node's clock in its identity
 //   - keys that hold streams
+//   - commits and acknowledgements that go by way of a relay
 const Format6 Format = 6
 
 // Formats is the range that a release can work in.

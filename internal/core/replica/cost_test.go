@@ -27,6 +27,8 @@ type team struct {
 	// frames are on their way, and arrived is the memory of the last step's.
 	frames, arrived []*wire.Frame
 	buffer          []byte
+	// spy, if set, sees each frame between members.
+	spy func(*wire.Frame)
 	// writes are sent in turn, each to its shard's leader.
 	writes                []wire.Request
 	seq                   uint64
@@ -98,6 +100,9 @@ func (t *team) Send(_ cluster.Contact, sent *wire.Frame) {
 			}
 		}
 		return
+	}
+	if t.spy != nil {
+		t.spy(sent)
 	}
 	var stream wire.Stream
 	t.buffer = sent.Append(t.buffer[:0])

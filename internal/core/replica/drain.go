@@ -44,7 +44,7 @@ func (r *Replica) drain() {
 			break
 		}
 	}
-	if r.host.draining, r.leisurely = false, false; r.phase == removed {
+	if r.host.draining, r.leisurely, r.via = false, false, 0; r.phase == removed {
 		r.host.drop(r)
 	}
 }
@@ -59,6 +59,8 @@ func (r *Replica) carryOut(work *consensus.Work) {
 		}
 		if m.Leisurely = r.leisurely && m.Kind == wire.AppendReply && !m.Reject; !m.Leisurely {
 			r.host.wal.Hurry(r.lastBatch)
+		} else {
+			m.Via = r.via
 		}
 		if len(r.promises) < maxPromises || m.To == r.ID() {
 			r.promises = append(r.promises, promise{batch: r.lastBatch, message: m})

@@ -15,13 +15,13 @@ import (
 
 // A write waits for three voters, so only that many get it at once: the leader and one
 // primary in each other zone. The others get it on a frame that goes their way anyway, from
-// the leader or the primary of their own zone, and acknowledge it in the same way. So a value
-// crosses into each zone once. prompt.go chooses the three.
+// the leader or the primary of their own zone, and its acknowledgement and commit go the same way. So a value
+// crosses into each zone once, and a lazy member speaks only within its zone. prompt.go chooses the three.
 //
 // To Raft all of this is delay, loss and repetition, so it bears on no promise.
 
 const (
-	// leisure is the longest that an entry and its acknowledgement may wait, for two frames and a sync.
+	// leisure is the longest that an entry and its acknowledgement may wait, for two frames and a sync. A relayed one has a frame more.
 	leisure = 2*wire.RideWait + wal.MostWait
 	// directFor is how long a follower is sent its entries directly after a relay has failed it.
 	directFor = 10 * time.Second
@@ -33,6 +33,8 @@ const (
 type delivery struct {
 	// relayed is the last entry that was sent by way of a primary, until one follows directly.
 	relayed uint64
+	// ward is the member to which it was asked to pass on the latest entries, or zero.
+	ward cluster.ReplicaID
 	// direct is the last entry that was sent directly, and large the last in a message that smaller ones could pass.
 	direct, large uint64
 	// leisurely means that its latest entries may wait for a frame, and their acknowledgement too.
@@ -122,7 +124,7 @@ func (l *leader) sendAppend(f *follower, m *wire.ShardMessage) {
 		prev += uint64(len(ahead.Entries))
 	}
 	l.lightenProbe(m)
-	f.relayed, f.direct, f.leisurely = 0, m.Index+uint64(len(m.Entries)), m.Leisurely
+	f.ward, f.relayed, f.direct, f.leisurely = m.RelayTo, 0, m.Index+uint64(len(m.Entries)), m.Leisurely
 	if m.Payload() >= wire.LargeBytes {
 		f.large = f.direct
 	}
@@ -149,7 +151,7 @@ func (l *leader) shareCommit() {
 		}
 	}
 	if first != nil {
-		l.send(first, wire.Committed, 0)
+		l.sendCommit(first, false)
 		l.r.host.nextShare = now + shareEvery
 	}
 }
@@ -161,15 +163,27 @@ func (l *leader) announceCommit(f *follower) {
 	if f.id == l.r.ID() || f.match < l.last || f.told >= commit {
 		return
 	}
-	atLeisure := f.told >= l.membership
-	term, _ := l.r.log.term(commit)
-	f.tell(commit, l.r.now(), atLeisure)
-	l.r.send(&wire.ShardMessage{Kind: wire.Committed, To: f.id, Term: l.term, Commit: commit, LogTerm: term, Leisurely: atLeisure})
+	l.sendCommit(f, f.told >= l.membership)
 }
 
-// passOn is a primary's part: it sends its leader's append on unchanged, to a voter in its zone.
+// sendCommit tells a follower's ward too. That takes the news only if it has the entry, which is ahead on the same way.
+func (l *leader) sendCommit(f *follower, atLeisure bool) {
+	m := wire.ShardMessage{Kind: wire.Committed, To: f.id, Term: l.term, Commit: min(f.match, l.r.state.Hard.Commit), Leisurely: atLeisure}
+	m.LogTerm, _ = l.r.log.term(m.Commit)
+	f.tell(m.Commit, l.r.now(), atLeisure)
+	if ward := l.follower(f.ward); ward != nil && ward.relayed >= m.Commit && ward.told >= l.membership && l.r.host.Format >= cluster.Format6 {
+		m.RelayTo = ward.id
+		ward.tell(m.Commit, l.r.now(), true)
+	}
+	l.r.send(&m)
+}
+
+// passOn is a primary's part: it sends its leader's message on unchanged, to a member in its zone.
 func (r *Replica) passOn(m *wire.ShardMessage) {
-	if to := r.state.Config.Member(m.RelayTo); to != nil && m.Via == 0 && m.Term >= r.Term() {
+	if m.RelayTo == 0 || m.Via != 0 || m.Term < r.Term() {
+		return
+	}
+	if to := r.state.Config.Member(m.RelayTo); to != nil {
 		next := *m
 		next.To, next.Via, next.RelayTo, next.Leisurely = to.ID, r.ID(), 0, true
 		r.host.send(to.Node, &next)

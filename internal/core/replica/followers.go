@@ -247,7 +247,9 @@ func (l *leader) tickFollowers() (busy bool) {
 			continue
 		}
 		busy = true
-		if f.owing == 0 {
+		if f.owing == 0 && f.relayed > f.match {
+			f.owing = now + wire.RideWait
+		} else if f.owing == 0 {
 			f.owing = now
 		}
 		due := max(f.owing, f.nudged) + l.r.suspicionTimeout()*2/3 + min((now-f.owing)/8, time.Second)

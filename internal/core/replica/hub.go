@@ -34,11 +34,11 @@ func (e *election) takesRelayed(from cluster.NodeID, m *wire.ShardMessage) bool 
 	if via == nil || via.Node != from || sender == nil || m.From == e.r.ID() {
 		return false
 	}
-	if m.Kind == wire.PreVote || m.Kind == wire.Vote || isVoteReply(m.Kind) {
+	if m.Kind == wire.PreVote || m.Kind == wire.Vote || isVoteReply(m.Kind) || m.Kind == wire.AppendReply {
 		p := e.r.host.Roster.Get(sender.Node)
 		return p != nil && !p.Fenced
 	}
-	return m.Kind == wire.Append
+	return m.Kind == wire.Append || m.Kind == wire.Committed
 }
 
 // passOnRequest follows a request for a vote that this replica has taken in.
@@ -89,7 +89,7 @@ func (e *election) answerByHub(m *wire.ShardMessage) {
 	}
 }
 
-// passOnAnswer takes what answerByHub sent.
+// passOnAnswer takes what answerByHub sent, or the acknowledgement of an append that this replica passed on.
 func (e *election) passOnAnswer(from cluster.NodeID, m *wire.ShardMessage) {
 	voter, candidate := e.r.state.Config.Member(m.From), e.r.state.Config.Member(m.To)
 	if voter != nil && voter.Node == from && candidate != nil {

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 func TestWritesGoAroundAStoppedVoterAtNoCost(t *testing.T) {
@@ -28,5 +31,31 @@ func TestWritesGoAroundAStoppedVoterAtNoCost(t *testing.T) {
 	team.members[4].stopped = true // its stand-in
 	if _, waiting := cost(); waiting > calmWaiting || len(team.members[0].hurries.late) > 0 || team.members[0].Replica(0).Term() != term {
 		t.Errorf("it is not back in its team: %d writes wait", waiting)
+	}
+}
+
+func TestLazyMembersSpeakOnlyWithinTheirZonesAndSeldom(t *testing.T) {
+	team := newTeam(t, 300, 1)
+	frames := 0
+	team.spy = func(f *wire.Frame) {
+		routine := slices.ContainsFunc(f.Shard, func(m wire.ShardMessage) bool {
+			return m.Kind == wire.Append || m.Kind == wire.AppendReply || m.Kind == wire.Committed
+		})
+		if routine && max(f.From, f.To) > 3 {
+			if frames++; f.From%3 != f.To%3 {
+				t.Fatalf("%d sent %d %+v", f.From, f.To, f.Shard)
+			}
+		}
+	}
+	team.run(time.Second, 1)
+	if team.run(time.Second, 0); frames > team.saved/8 {
+		t.Errorf("the lazy copies of %d writes took %d frames", team.saved, frames)
+	}
+	for _, m := range team.members {
+		for _, r := range m.Replicas() {
+			if l := team.leaderOf(r.shard).Replica(r.shard).leader; r.Applied() != l.last || l.follower(r.ID()).match != l.last {
+				t.Fatalf("%v is behind %v", r, l)
+			}
+		}
 	}
 }
