@@ -383,7 +383,7 @@ func agree(name string, queued []string, got, want []byte) bool {
 
 func TestEveryDataCommandIsCompared(t *testing.T) {
 	for _, spec := range command.All() {
-		drawn := slices.ContainsFunc(slices.Concat(templates, collectionTemplates, streamTemplates, outsideTemplates, subscriberTemplates, topicTemplates), func(s string) bool { return strings.Fields(s)[0] == spec.Name })
+		drawn := slices.ContainsFunc(slices.Concat(templates, collectionTemplates, streamTemplates, placeTemplates, outsideTemplates, subscriberTemplates, topicTemplates), func(s string) bool { return strings.Fields(s)[0] == spec.Name })
 		if !drawn && spec.Group != "connection" && spec.Group != "server" && !spec.Has(command.Wraps) { // Valkey has no ONCE
 			t.Errorf("no template draws %s", spec.Name)
 		}

@@ -211,7 +211,7 @@ func TestKeysWithoutTheirCommandsAreNamed(t *testing.T) {
 	files, err := OpenRDB(t.Context(), []string{server.Save()}, nil, testOptions)
 	must(t, err)
 	defer files.Close()
-	want := map[string]string{hyperLogLogs: "visitors", geoIndexes: "couriers", bitmaps: "seen"}
+	want := map[string]string{hyperLogLogs: "visitors", bitmaps: "seen"}
 	if !maps.EqualFunc(files.Useless, want, func(u Useless, name string) bool { return u.Keys == 1 && u.Examples[0] == name }) {
 		t.Errorf("got %v", files.Useless)
 	}

@@ -208,7 +208,7 @@ func measure(r *rdb.Reader, key rdb.Key) (size int64, useless, problem string) {
 	var refusal resp.Error
 	size = int64(len(key.Name))
 	err := r.Members(func(m rdb.Member) error {
-		if gauge.Members == 0 || useless != "" {
+		if gauge.Members == 0 {
 			useless = uselessKind(key.Type, m)
 		}
 		if size += int64(len(m.Name) + len(m.Value)); refusal == "" {

@@ -54,7 +54,7 @@ func manual() string {
 		MaxComputedBytes>>20, MaxReplyBytes>>20, maxWork, workBytes, maxChanges, eval.MaxChangeBytes>>20, maxMemory>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
 		script.MaxSteps, script.MaxBytes>>20, WatchLife.Minutes(), MaxTokenBytes, TokenLife.Minutes(), MaxRecordedBytes>>20)
 	titles := map[string]string{"string": "Strings", "hash": "Hashes", "set": "Sets", "sorted-set": "Sorted sets", "list": "Lists",
-		"stream":  "Streams",
+		"stream": "Streams", "geo": "Places",
 		"generic": "Keys", "pubsub": "Pub/sub", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}
 	group := ""
 	for _, spec := range All() {

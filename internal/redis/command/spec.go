@@ -46,7 +46,12 @@ type KeyRange struct {
 	Streams bool
 	// Channel means that the argument is a channel, for which the tag of its exchange stands.
 	Channel bool
+	// Options, unless zero, is where the options start, among which STORE or STOREDIST names a second key.
+	Options int
 }
+
+// Movable reports whether the places of some keys depend on other arguments.
+func (k KeyRange) Movable() bool { return k.Count > 0 || k.Streams || k.Options > 0 }
 
 // Spec defines one command.
 type Spec struct {
@@ -101,7 +106,7 @@ func All() []*Spec { return slices.Clone(public) }
 func IsBulk(number uint16) bool { return number != 0 && public[number-1].Has(bulk) }
 
 func lookup(name []byte) *Spec {
-	var lower [16]byte
+	var lower [20]byte
 	if len(name) > len(lower) {
 		return nil
 	}
@@ -177,6 +182,8 @@ func (s *Spec) KeysIn(args Args) (keys Args, step int) {
 		return keys, 1
 	case s.Has(Wraps):
 		return wrappedKeys(args)
+	case k.Options > 0:
+		return searchKeys(args, k.Options), 1
 	case k.Streams:
 		return streamsIn(args), 1
 	case k.First == 0 || k.First >= len(args):

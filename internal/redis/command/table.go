@@ -36,6 +36,10 @@ func table() []group {
 		keys      = "numkeys key [key ...]"
 		weights   = " [WEIGHTS weight ...] [AGGREGATE SUM | MIN | MAX]"
 		limit     = " [LIMIT offset n]"
+		unit      = " (M | KM | FT | MI)"
+		area      = " ((FROMMEMBER member | FROMLONLAT longitude latitude) (BYRADIUS radius | BYBOX width height)" + unit + " | BYPOLYGON n longitude latitude ...)"
+		nearest   = " [ASC | DESC] [COUNT n [ANY]]"
+		details   = nearest + " [WITHCOORD] [WITHDIST] [WITHHASH]"
 		trim      = "(MAXLEN | MINID) [= | ~] threshold [LIMIT n]"
 		reading   = "STREAMS key [key ...] id [id ...]"
 		scores    = " [WITHSCORES]"
@@ -155,6 +159,20 @@ func table() []group {
 			def("zinterstore", -4, Write|bulk, oneAndSome, combineSorted("zinterstore", intersection, stored), "destination "+keys+weights, "Stores the result of ZINTER."),
 			def("zdiffstore", -4, Write|bulk, oneAndSome, combineSorted("zdiffstore", difference, stored), "destination "+keys, "Stores the result of ZDIFF."),
 			def("zintercard", -3, bulk, some, combineSorted("zintercard", intersection, counted), keys+" [LIMIT n]", "Counts the result of ZINTER."),
+		}},
+		{"geo", []Spec{
+			def("geoadd", -5, Write, one, geoadd, "key [NX | XX] [CH] longitude latitude member [longitude latitude member ...]", "Adds places to a sorted set, or moves them."),
+			def("geopos", -2, 0, one, onSorted(geopos), "key [member ...]", "Returns places' longitudes and latitudes."),
+			def("geohash", -2, 0, one, onSorted(geohash), "key [member ...]", "Returns places' geohashes."),
+			def("geodist", -4, 0, one, geodist, "key member member [M | KM | FT | MI]", "Returns the distance between two places."),
+			def("geosearch", -7, bulk, one, searchPlaces(placeSearch{}), "key"+area+details, "Returns the places in an area, in no useful order unless one is asked for."),
+			def("geosearchstore", -8, Write|bulk, two, searchPlaces(placeSearch{stores: true}), "destination key"+area+nearest+" [STOREDIST]", "Stores the result of GEOSEARCH."),
+			def("georadius", -6, Write|bulk, KeyRange{First: 1, Last: 1, Step: 1, Options: 6}, searchPlaces(placeSearch{older: true, stores: true}),
+				"key longitude latitude radius"+unit+details+" [STORE key | STOREDIST key]", "Is GEOSEARCH or GEOSEARCHSTORE with FROMLONLAT and BYRADIUS."),
+			def("georadius_ro", -6, bulk, one, searchPlaces(placeSearch{older: true}), "key longitude latitude radius"+unit+details, "Is GEORADIUS that cannot store."),
+			def("georadiusbymember", -5, Write|bulk, KeyRange{First: 1, Last: 1, Step: 1, Options: 5}, searchPlaces(placeSearch{older: true, fromMember: true, stores: true}),
+				"key member radius"+unit+details+" [STORE key | STOREDIST key]", "Is GEORADIUS around a member."),
+			def("georadiusbymember_ro", -5, bulk, one, searchPlaces(placeSearch{older: true, fromMember: true}), "key member radius"+unit+details, "Is GEORADIUSBYMEMBER that cannot store."),
 		}},
 		{"list", []Spec{
 			def("lpush", -3, Write, one, push(left, true), "key element [element ...]", "Adds elements at the start."),

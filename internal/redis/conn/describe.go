@@ -135,7 +135,7 @@ func appendCommandInfo(out []byte, proto resp.Proto, spec *command.Spec) []byte 
 	if keys.Streams || keys.Channel || (keys.Count > 0 && keys.First > keys.Count) {
 		keys = command.KeyRange{} // none has a fixed place
 	}
-	if spec.Has(command.Script) || spec.Keys.Count > 0 || spec.Keys.Streams {
+	if spec.Has(command.Script) || spec.Keys.Movable() {
 		flags = append(flags, "movablekeys")
 	}
 	out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(out, 10), spec.Name), int64(spec.Arity))
