@@ -32,7 +32,7 @@ def story():
     added, taken, finished, audits, errors, stop = {}, [], [], [], [], threading.Event()
 
     def produce(run):
-        if id := run(ADD, 2, "q:id", "q:wait", data := os.urandom(8).hex()):
+        if id := run(ADD, 2, "q:id", "q:wait", data := os.urandom(8)):
             added[b"%d" % id] = data
 
     def work(run):

@@ -23,15 +23,13 @@ func (s *staged) restamp(x *request) {
 	}
 	for i := range s.changes {
 		c := &s.changes[i]
-		if !isHead(c.Key) { // so its name starts with an ownerID
-			if len(c.Key) >= partOffset {
-				c.Key = bytes.Clone(c.Key)
-				renamed(c.Key[nameOffset:])
-			}
+		if of := class(c.Key[nameOffset-1]); (of == memberRows || of == garbageRows) && len(c.Key) >= partOffset {
+			c.Key = bytes.Clone(c.Key)
+			renamed(c.Key[nameOffset:])
 			continue
 		}
 		rec, ok := decodeRecord(c.Value)
-		if !ok || rec.stamp != pendingStamp {
+		if !ok || !isHead(c.Key) || rec.stamp != pendingStamp {
 			continue
 		}
 		if shape, _ := rec.decodeShape(); shape.id != (ownerID{}) && renamed(shape.id[:]) {

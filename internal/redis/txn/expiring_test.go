@@ -80,3 +80,38 @@ func TestNoCommandFindsAWatchedKeyExpired(t *testing.T) {
 		}
 	}
 }
+
+func TestAScriptBringsBackNothingThatHasExpiredSinceItWasFetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		w.value(multi("hset "+keys[0]+" stays 1 goes 1", "hpexpire "+keys[0]+" 5 fields 1 goes"))
+		slow := make(chan struct{})
+		w.fault = func(call router.Call, _ *wire.Step) (lands bool, err error) {
+			if call.Write {
+				<-slow
+			}
+			return false, nil
+		}
+		go func() {
+			time.Sleep(10 * time.Millisecond)
+			w.want(one("hexists", keys[0], "goes"), "0")
+			close(slow)
+		}()
+		w.want(one("eval", "redis.call('incr', KEYS[2]) return redis.call('hpersist', KEYS[1], 'fields', 1, 'goes')[1]", "2", keys[0], keys[1]), "-2")
+		time.Sleep(time.Second) // for the calls that are still on their way
+	})
+}
+
+func TestNoLifetimeBeginsByATimeThatMayTrail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		keys := w.keysApart(2)
+		for _, key := range keys {
+			w.cluster.Shard(w.shardOf(key)).Trails = time.Hour
+		}
+		w.want(one("eval", "return redis.call('set', KEYS[1], 'v', 'ex', 60)", "2", keys[0], keys[1]), `+"OK"`)
+		w.want(one("ttl", keys[0]), "60")
+		time.Sleep(time.Second) // for the calls that are still on their way
+	})
+}

@@ -23,6 +23,8 @@ type Shard struct {
 	// Lead and Format are given to every request.
 	Lead   cluster.Millis
 	Format cluster.Format
+	// Trails is how far its time is behind. It is unsure meanwhile, which a write outwaits.
+	Trails time.Duration
 	// Last is what the latest request did.
 	Last eval.Call
 
@@ -41,9 +43,13 @@ func NewShard(hashes cluster.HashRange) *Shard {
 }
 
 func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call {
-	s.stamp++
+	if s.stamp++; write {
+		s.Trails = 0
+	}
+	now = now.Add(-s.Trails)
 	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Format: s.Format, Now: now, Clock: &s.clock, Lead: s.Lead, Stamp: s.stamp, Keys: s.Keys, Due: s.due, Lane: lane}
 	s.Last.Locks, s.Last.Index, s.Last.Deleted = s.txns.Locks(), s.stamp, s.deleted
+	s.Last.Unsure = s.Trails > 0
 	s.Last.Tx.Begin(rows.Overlay{Top: s.Rows, Base: rows.Empty{}})
 	return &s.Last
 }
