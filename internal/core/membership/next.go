@@ -41,8 +41,7 @@ func Next(c *cluster.Config, leader cluster.ReplicaID, conditions []Condition) (
 	if !slices.Equal(next.Members, c.Members) && next.Quorum(able(conditions)) {
 		return next, true
 	}
-	next = c.Next()
-	next.Members = next.Members[:0]
+	next.Members, next.Sealed = next.Members[:0], c.Sealed
 	for i, m := range c.Members {
 		if m.Role != cluster.Learner || conditions[i].Needed || (!m.Retired && !conditions[i].Refused && !surplus.Has(i)) {
 			next.Members = append(next.Members, m)

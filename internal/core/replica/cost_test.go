@@ -170,6 +170,16 @@ func (m *teamMember) begin(now time.Duration, wall cluster.Millis) {
 	m.inbox = m.inbox[:0]
 }
 
+func TestAWriteTakesFewAllocations(t *testing.T) {
+	team := newTeam(t, 100, 1)
+	team.run(2*time.Second, 1)
+	// Each replica keeps the entry, its data and the reply. The leader also evaluates it.
+	const most = 6*3 + 14
+	if n := testing.AllocsPerRun(2000, func() { team.step(1) }); n > most || team.saved < 3990 {
+		t.Errorf("%d writes were saved, with %v allocations each; want at most %d", team.saved, n, most)
+	}
+}
+
 // BenchmarkAWrite is what six replicas spend on a write of 1 KiB, with no system call.
 func BenchmarkAWrite(b *testing.B) {
 	for _, load := range []struct{ perSecond, lazySets int }{{500, 1}, {500, 12}, {100_000, 1}} {
