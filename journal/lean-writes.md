@@ -1,0 +1,40 @@
+# A lean write
+
+**Problem.** A write took 163 allocations in its six replicas, of which the Raft library took 130. It also took up to seven frames, where the three prompt voters need four.
+A profile of twelve nodes at 300 operations a second each showed both, and `BenchmarkAWrite` in `core/replica` counts them: six or more real hosts, 500 shards, values of 1 KiB, and no system call.
+
+**Roofline.** Two appends and two acknowledgements, less what shares a frame, and a frame each way for every batch of lazy copies. At 500 writes a second for a team that is about 3.5 frames with one set of lazy machines, and 4.1 with twelve.
+Each replica must keep the entry, so six allocations. Copying and encoding 1 KiB for six replicas is about 10 µs.
+
+## Each step by itself
+
+At 500 writes a second. Frames include the roster's pings. The counts repeat exactly. The times are ranges of three runs in turn on a crowded host.
+
+| Step | Allocations | Frames, one lazy set; twelve | Time, µs |
+|---|--:|--:|--:|
+| Before | 163 | 4.68; 6.89 | 75–86 |
+| The leader without the library | 36 | The same | 55–66 |
+| News of a commit rides with the next write | 36 | 3.74; 5.94 | Within the noise |
+| Lazy members answer by way of their primary | 34 | 3.79; 5.06 | The same |
+| A commit joins the waiting append, and 64 riders make a frame | 36 | 3.63; 5.05 | The same |
+| One review after a write, and not one a tick | 31 | The same | The same |
+
+The first two times, and the 163, were taken at 1,000 writes a second with one leader. The second step left 33 there.
+On real nodes it took an operation from 74 allocations to 33, and from 564 to 483 µs, in one run beside the old build. That run also had the fix of the monitor thread, which is worth 4 to 10%.
+
+## Choices
+
+- **The library still elects.** A whole Raft of our own would have deleted the hand-over between the two, and gained nothing on a write. Elections are where the subtle rules are, and the replica's rules for doubt were tuned against the library's.
+  So a leader drops the library once it has won, as a follower already did. `TestALeaderCommitsWhatTheLibraryWould` gives both the same acknowledgements, late, twice or never, through joint configurations and conflicting logs.
+- **A term ends as by a restart.** Proposals that no step has logged are forgotten. Handing them back to the library would have needed a second way into its state, for writes that get `UNKNOWN` anyway.
+- **No exact window.** The library records every append in flight. A feed records one mark for each 256 KiB, so a member that keeps up needs no memory.
+- **A commit's own frame is rationed, and not removed.** It lets one follower serve a key just written if the leader dies. A node now sends one in 100 ms at most. The cost: when a busy leader dies, reads of its last few keys wait for the election.
+- **Relayed answers cost two more messages a write,** and gain nothing with one lazy set. They are for cells, where a team's lazy copies are spread over dozens of machines, each of which spoke with all three leaders.
+
+## Not built
+
+- Our own type of entry in place of the library's. One allocation already holds an entry and its numbers, and fifty files would change.
+- A pool for the layers of proposed rows. The B-tree lets go of its root when emptied, so it saves two allocations of four.
+- Sharing equal replies. The comparison is a cache miss, which costs more than the tiny allocation.
+
+**What is left** is cache misses. No function takes over 7% of the benchmark, and each first touch of a replica, its members or its sessions shows in the profile.
