@@ -1,7 +1,7 @@
 # Teams in replication
 
 **Problem.** Two things got worse once a node's shards share their prompt voters.
-When one of those stands still, every write of the node waits to be hurried to the lazy voters, three medians later and with twice the frames.
+When one of those stands still, every write of the node waits to be hurried to the lazy voters, three medians later.
 And when one dies, some 220 shards need a leader, while a node began one campaign at a time, over 1.6 s.
 
 ## A late voter
