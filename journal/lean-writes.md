@@ -38,3 +38,5 @@ On real nodes it took an operation from 74 allocations to 33, and from 564 to 48
 - Sharing equal replies. The comparison is a cache miss, which costs more than the tiny allocation.
 
 **What is left** is cache misses. No function takes over 7% of the benchmark, and each first touch of a replica, its members or its sessions shows in the profile.
+
+**Idle upkeep** of 500 replicas is about 1.5 ms a second, spread over six walks, of the 17 ms that an idle node took in one run. Pings and wake-ups are most of the rest, and asking the metadata service eight times a second is over a fifth.

@@ -31,6 +31,13 @@ var mutants = []struct {
 			}
 		`},
 	}},
+	{"a relay that acknowledges for its ward", notSaved, []edit{
+		{"core/replica/fanout.go", "\t\tr.host.send(to.Node, &next)\n", `r.host.send(to.Node, &next)
+			r.host.send(r.nodeOf(m.From), &wire.ShardMessage{
+				Kind: wire.AppendReply, Shard: r.shard, From: to.ID, To: m.From, Via: r.ID(), Term: m.Term, Index: m.Index + uint64(len(m.Entries)), Token: r.Applied(),
+			})
+		`},
+	}},
 	{"a standby that is never rebuilt", "at rest: a shard lacks a standby", []edit{
 		{"core/planner/next.go", "case !p.standbys || !s.atRest():", "case true || !s.atRest():"},
 	}},
