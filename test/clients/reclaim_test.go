@@ -30,34 +30,11 @@ const (
 type workload func(t *testing.T, addr string, ready func(), stop <-chan struct{})
 
 func TestLibrariesRideOutAReclaimedPool(t *testing.T) {
+	if *onValkey {
+		t.Skip("-valkey was given")
+	}
 	sim := startSim(t)
-	workloads := map[string]workload{
-		"go-redis": rounds(goRedis), "valkey-go": rounds(valkeyGo), "redislock": rounds(locks), "redis_rate": rounds(rateLimits),
-		"session index": rounds(sessionIndex), "recent orders": rounds(recentOrders), "cli-scan": rounds(scan), "benchmark": rounds(benchmark),
-		"a lock on two resources": rounds(lockOnTwo), "a guest's cart": rounds(guestCart),
-	}
-	for _, name := range []string{"node-redis", "ioredis", "express-session", "rolling-rate-limiter"} {
-		workloads[name] = program("node", "node/workloads.js", name)
-	}
-	for _, name := range []string{"redis-py", "django", "limits"} {
-		workloads[name] = program("python", "python/workloads.py", name)
-	}
-
-	var starting, running sync.WaitGroup
-	stop := make(chan struct{})
-	finish := sync.OnceFunc(func() { close(stop); running.Wait() })
-	defer finish()
-	for name, work := range workloads {
-		starting.Add(1)
-		ready := sync.OnceFunc(starting.Done)
-		running.Go(func() {
-			defer ready()
-			t.Run(name, func(t *testing.T) { work(t, sim.addr, ready, stop) })
-		})
-	}
-	starting.Wait()
-	sim.reclaimPool()
-	finish()
+	runLibraries(t, sim.addr, sim.clusterAddr, sim.reclaimPool)
 
 	t.Run("the manual's loop for redis-py applies once", func(t *testing.T) {
 		t.Log(output(t, "python", "python/lost_exec.py", sim.addr))
@@ -67,8 +44,51 @@ func TestLibrariesRideOutAReclaimedPool(t *testing.T) {
 		t.Log(output(t, "node", "node/lost_watch.js", sim.addr))
 	})
 	t.Run("replies match Valkey's", func(t *testing.T) {
-		t.Log(output(t, "go", "-C", "../..", "test", "./internal/driver/gateway", "-count=1", "-run=TestRepliesMatchValkey", "-seeds=2", "-gateway="+sim.addr))
+		t.Log(output(t, "go", "-C", "../..", "test", "./internal/driver/gateway", "-count=1", "-run=^TestRepliesMatchValkey(OnStreams)?$", "-seeds=2", "-gateway="+sim.addr))
 	})
+}
+
+const inClusterMode = " in cluster mode"
+
+// runLibraries has every workload running from before meanwhile until after it.
+func runLibraries(t *testing.T, usual, clustered string, meanwhile func()) {
+	workloads := map[string]workload{
+		"go-redis": rounds(goRedis), "valkey-go": rounds(valkeyGo), "redislock": rounds(locks), "redis_rate": rounds(rateLimits),
+		"session index": rounds(sessionIndex), "recent orders": rounds(recentOrders), "cli-scan": rounds(scan), "benchmark": rounds(benchmark),
+		"a lock on two resources": rounds(lockOnTwo), "a guest's cart": rounds(guestCart), "asynq": rounds(asynqJobs),
+		"go-redis" + inClusterMode: rounds(goRedisCluster), "valkey-go" + inClusterMode: rounds(valkeyGo),
+		"celery": program("python", "python/celery_jobs.py"), "rq": program("python", "python/rq_jobs.py"),
+		"channels":           program("python", "python/channels_site.py", "core.RedisChannelLayer"),
+		"channels by pubsub": program("python", "python/channels_site.py", "pubsub.RedisPubSubChannelLayer"),
+		"sidekiq":            program("ruby/ruby", "ruby/sidekiq_jobs.rb"), "actioncable": program("ruby/ruby", "ruby/cable.rb"),
+	}
+	for _, name := range []string{
+		"node-redis", "ioredis", "express-session", "rolling-rate-limiter", "bullmq", "socket.io", "socket.io sharded", "socket.io streams",
+		"node-redis" + inClusterMode, "ioredis" + inClusterMode, "bullmq" + inClusterMode,
+	} {
+		workloads[name] = program("node", "node/workloads.js", name)
+	}
+	for _, name := range []string{"redis-py", "redis-py" + inClusterMode, "django", "limits"} {
+		workloads[name] = program("python", "python/workloads.py", name)
+	}
+
+	var starting, running sync.WaitGroup
+	stop := make(chan struct{})
+	defer func() { close(stop); running.Wait() }()
+	for name, work := range workloads {
+		addr := usual
+		if strings.HasSuffix(name, inClusterMode) {
+			addr = clustered
+		}
+		starting.Add(1)
+		ready := sync.OnceFunc(starting.Done)
+		running.Go(func() {
+			defer ready()
+			t.Run(name, func(t *testing.T) { work(t, addr, ready, stop) })
+		})
+	}
+	starting.Wait()
+	meanwhile()
 }
 
 // rounds makes a workload of a function that prepares to play round 1, 2 and so on.
@@ -105,21 +125,23 @@ func program(name string, args ...string) workload {
 }
 
 type sim struct {
-	t                 *testing.T
-	binary, dir, addr string
+	t                              *testing.T
+	binary, dir, addr, clusterAddr string
 }
 
 func startSim(t *testing.T) *sim {
 	s := &sim{t: t, binary: filepath.Join(t.TempDir(), "spotkv"), dir: t.TempDir()}
 	output(t, "go", "-C", "../..", "build", "-o", s.binary, "./cmd/spotkv")
-	up := exec.CommandContext(t.Context(), s.binary, "sim", "up", "--dir", s.dir, "--port", "0", "--allow-flush")
+	up := exec.CommandContext(t.Context(), s.binary, "sim", "up", "--dir", s.dir, "--port", "0", "--cluster-port", "0", "--allow-flush")
 	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
 	up.Stderr = os.Stderr
 	stdout, err := up.StdoutPipe()
 	check(t, errors.Join(err, up.Start()))
 	t.Cleanup(func() { _ = up.Wait() })
 	for lines := bufio.NewScanner(stdout); lines.Scan(); {
-		if words := strings.Fields(lines.Text()); strings.HasPrefix(lines.Text(), "ready") {
+		if words := strings.Fields(lines.Text()); strings.Contains(lines.Text(), inClusterMode) {
+			s.clusterAddr = words[len(words)-1]
+		} else if strings.HasPrefix(lines.Text(), "ready") {
 			s.addr = words[len(words)-1]
 			go func() { _, _ = io.Copy(os.Stdout, stdout) }()
 			return s

@@ -27,8 +27,16 @@ func connect(t *testing.T, addr string) *redis.Client {
 	return client
 }
 
-func goRedis(t *testing.T, addr string) func(int64) {
-	client, ctx := connect(t, addr), t.Context()
+func goRedis(t *testing.T, addr string) func(int64) { return shop(t, connect(t, addr)) }
+
+func goRedisCluster(t *testing.T, addr string) func(int64) {
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr}})
+	t.Cleanup(func() { client.Close() })
+	return shop(t, client)
+}
+
+func shop(t *testing.T, client redis.UniversalClient) func(int64) {
+	ctx := t.Context()
 	return func(round int64) {
 		pipe := client.Pipeline()
 		var counts []*redis.IntCmd
@@ -41,7 +49,7 @@ func goRedis(t *testing.T, addr string) func(int64) {
 			expect(t, countAfter(round, i))(count.Result())
 		}
 
-		order, cart := fmt.Sprintf("{%d}:order", round), fmt.Sprintf("{%d}:cart", round)
+		order, cart := fmt.Sprintf("{%d}:order:%s", round, t.Name()), fmt.Sprintf("{%d}:cart:%s", round, t.Name())
 		check(t, client.Watch(ctx, func(tx *redis.Tx) error {
 			_, err := tx.TxPipelined(ctx, func(pipe redis.Pipeliner) error {
 				pipe.Set(ctx, order, "placed", time.Hour)
@@ -59,7 +67,7 @@ func valkeyGo(t *testing.T, addr string) func(int64) {
 	client, err := valkey.NewClient(valkey.ClientOption{InitAddress: []string{addr}})
 	check(t, err)
 	t.Cleanup(client.Close)
-	if err := client.DoCache(ctx, client.B().Get().Key("cached").Cache(), time.Minute).Error(); err == nil || valkey.IsValkeyNil(err) {
+	if err := client.DoCache(ctx, client.B().Get().Key("cached").Cache(), time.Minute).Error(); !*onValkey && (err == nil || valkey.IsValkeyNil(err)) {
 		t.Fatal("a cached read succeeded, though nothing would invalidate it")
 	}
 	return func(round int64) {

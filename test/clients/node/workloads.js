@@ -8,8 +8,10 @@ import { RedisStore } from "connect-redis";
 import express from "express";
 import session from "express-session";
 import Redis from "ioredis";
-import { createClient } from "redis";
+import { createClient, createCluster } from "redis";
 import { IORedisRateLimiter } from "rolling-rate-limiter";
+
+import { queues } from "./queues.js";
 
 const [name, address] = process.argv.slice(2);
 const url = `redis://${address}`;
@@ -20,6 +22,26 @@ const countsAfter = (round) => counters.map((_, i) => 2 * round - 1 + (i % 2));
 
 // Each returns a function that plays round 1, 2 and so on.
 const workloads = {
+  ...queues,
+
+  async "node-redis in cluster mode"() {
+    const client = await createCluster({ rootNodes: [{ url }] }).connect();
+    return async (round) => {
+      assert.deepEqual(await Promise.all(counters.map((key) => client.incr(key))), countsAfter(round));
+      const cart = `${name}:cart:${round}`;
+      assert.deepEqual(await client.multi().hSet(cart, { tea: round }).hGet(cart, "tea").exec(), [1, `${round}`]);
+    };
+  },
+
+  async "ioredis in cluster mode"() {
+    const client = new Redis.Cluster([url]).on("error", assert.ifError).on("node error", assert.ifError);
+    client.defineCommand("bump", { numberOfKeys: 1, lua: "return redis.call('incr', KEYS[1])" });
+    return async (round) => {
+      assert.deepEqual(await Promise.all(counters.map((key) => client.incr(key))), countsAfter(round));
+      assert.equal(await client.bump(`${name}:scripted`), round);
+    };
+  },
+
   async "node-redis"() {
     const client = await createClient({ url }).connect();
     return async (round) => {
@@ -76,12 +98,14 @@ const workloads = {
 
 let running = true;
 process.stdin.on("end", () => (running = false)).resume();
-const play = await workloads[name]();
+const stuck = globalThis.setTimeout(() => assert.fail("a round has taken two minutes"), 120e3);
+const play = await workloads[name](url);
 let round = 0;
 while (running) {
   await play(++round);
   if (round === 1) console.log("ready");
-  await setTimeout(20);
+  stuck.refresh();
+  await setTimeout(name in queues ? 200 : 20);
 }
 console.log(`${round} rounds`);
 process.exit();

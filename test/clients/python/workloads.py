@@ -5,7 +5,6 @@ wrong answer is fatal. Each workload returns a function that plays round 1, 2
 and so on.
 """
 
-import select
 import sys
 
 import django
@@ -16,10 +15,7 @@ from django.http import HttpResponse
 from django.test import Client
 from django.urls import path
 
-
-def expect(got, want):
-    if got != want:
-        raise AssertionError(f"got {got!r}, want {want!r}")
+from rounds import expect, rounds
 
 
 def redis_py(url):
@@ -46,6 +42,27 @@ def redis_py(url):
         with client.lock(f"redis-py:lock:{n}", timeout=60) as lock:
             expect(client.lock(lock.name).acquire(blocking=False), False)
             lock.extend(60)
+
+    return play
+
+
+def redis_py_cluster(url):
+    client = redis.RedisCluster.from_url(url)
+    bump = client.register_script("return redis.call('incr', KEYS[1])")
+    client.xgroup_create("py-cluster:events", "workers", mkstream=True)
+
+    def play(n):
+        pipe = client.pipeline()
+        for i in range(64):
+            pipe.incr(f"py-cluster:count:{i // 2}")
+        expect(pipe.execute(), [2 * n - 1, 2 * n] * 32)
+        expect(client.mget_nonatomic("py-cluster:count:0", "py-cluster:count:1"), [b"%d" % (2 * n)] * 2)
+        cart = f"py-cluster:{{{n}}}:cart"
+        expect(client.pipeline(transaction=True).hset(cart, "tea", n).expire(cart, 600).execute(), [1, True])
+        expect(bump(["py-cluster:scripted"]), n)
+        # For this one, the library asks the server which arguments are keys.
+        added = client.xadd("py-cluster:events", {"order": n})
+        expect(client.xreadgroup("workers", "only", {"py-cluster:events": ">"}, block=1000)[0][1], [(added, {b"order": b"%d" % n})])
 
     return play
 
@@ -100,12 +117,8 @@ def django_sessions(url):
 
 
 def main(name, address):
-    play = {"redis-py": redis_py, "django": django_sessions, "limits": moving_window}[name](f"redis://{address}")
-    play(n := 1)
-    print("ready", flush=True)
-    while not select.select([sys.stdin], [], [], 0.02)[0]:
-        play(n := n + 1)
-    print(n, "rounds")
+    workloads = {"redis-py": redis_py, "redis-py in cluster mode": redis_py_cluster, "django": django_sessions, "limits": moving_window}
+    rounds(workloads[name](f"redis://{address}"), pause=0.02)
 
 
 if __name__ == "__main__":
