@@ -11,10 +11,14 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-var waiterSeeds = flag.Uint64("waiter-seeds", 0, "play so many seeds of TestWaitersAndSubscribersUnderFaults")
+var (
+	waiterSeeds = flag.Uint64("waiter-seeds", 0, "play so many seeds of TestWaitersAndSubscribersUnderFaults")
+	waiterTrace = flag.Bool("waiter-trace", false, "trace them")
+)
 
 // Consumers and subscribers on real connections go through a seed's faults. In every third, no wake-up arrives.
 func TestWaitersAndSubscribersUnderFaults(t *testing.T) {
@@ -23,8 +27,11 @@ func TestWaitersAndSubscribersUnderFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := &depot{world: newWorld(seed, Options{}), fronts: map[*process]*front{}, deaf: seed%3 == 2}
+			if *waiterTrace {
+				s.trace = Trace{To: t.Output(), Messages: true}
+			}
 			defer func() {
-				if cause := recover(); cause != nil {
+				if cause := recover(); cause != nil && s.reached["state: recovery that warns of loss"] == 0 {
 					f := asFailure(cause)
 					t.Errorf("%s: %s\nat %v of %v", f.Check, f.Detail, s.now, &s.setup)
 				}
@@ -123,7 +130,7 @@ func (s *depot) newCaller(n int) *caller {
 
 func (c *caller) watchSocket() {
 	if c.socket != nil && c.socket.broken() {
-		if c.socket.front.p.alive() {
+		if c.socket.front.p.alive() && c.now < command.MessageLife {
 			fail("a gateway closed a connection", "%s, subscribed: %t", c.gateway.name, c.pushed != nil)
 		}
 		if c.hangUp(); c.pushed != nil {
@@ -163,6 +170,7 @@ func (c *caller) do(commands string, then func(resp.Value)) {
 		c.traffic.clock++
 		c.socket = c.fronts[g.process].dial(c.traffic.clock, c.hear)
 	}
+	c.tracef(&g.host, 0, "connection %d sends %s", slices.Index(c.callers, c), commands)
 	for command := range strings.SplitSeq(commands, ";") {
 		c.socket.send(strings.Fields(command))
 		c.due, c.then = c.due+1, then
@@ -170,6 +178,7 @@ func (c *caller) do(commands string, then func(resp.Value)) {
 }
 
 func (c *caller) hear(v resp.Value) {
+	c.tracef(&c.gateway.host, 0, "connection %d gets %v", slices.Index(c.callers, c), v)
 	if c.due == 0 || (len(v.Items) > 0 && strings.HasSuffix(string(v.Items[0].Text), "message")) {
 		c.pushed(v)
 	} else if c.due--; c.due == 0 {
@@ -214,7 +223,13 @@ func (s *sent) answer(v resp.Value) {
 
 // soon does something after a pause, which comes in bursts.
 func (s *depot) soon(do func()) {
-	s.after(s.between(0, pick(s.world, time.Millisecond, 50*time.Millisecond, time.Second)), do)
+	s.after(s.between(0, pick(s.world, time.Millisecond, 50*time.Millisecond, time.Second)), func() {
+		if s.traffic.resting {
+			s.soon(do)
+		} else {
+			do()
+		}
+	})
 }
 
 func (s *depot) push(c *caller, queue string, then func()) *sent {

@@ -139,11 +139,12 @@ func listen(x *request, args Args) error {
 	e := openExchange(x, t.Exchange)
 	b := e.bellOf(t.Listener)
 	news := News{Whole: b.exists() && b.latest >= t.Heard, Latest: b.latest}
+	if b.exists() && (!r.More() || x.random().IntN(tidyChannels) == 0) {
+		e.trim(b.expiry.Add(-bellLife - MessageLife)) // by the last renewal, so that an outage of the shard ages no message
+		e.tidy()
+	}
 	if b.kind, b.expiry, b.changed = stringKind, x.Now, true; stays {
 		b.expiry = x.Now.Add(bellLife)
-	}
-	if !r.More() || x.random().IntN(tidyChannels) == 0 {
-		e.tidy()
 	}
 	for at := 0; r.More() && x.exceeded() == nil; at++ {
 		subscribers, kind, name := r.Uint(), TopicKind(r.Uint()), r.Bytes()
@@ -217,9 +218,8 @@ func (e *exchange) setChannel(field []byte, a audience) {
 	}
 }
 
-// tidy removes old messages, and some of what dead gateways have left.
+// tidy removes some of what dead gateways have left.
 func (e *exchange) tidy() {
-	e.trim(e.x.Now.Add(-MessageLife))
 	for _, m := range e.channels.sample(tidyChannels) {
 		if a := e.revised(m.value, 0, 0); len(a) != len(m.value) {
 			e.setChannel(m.name, a)
