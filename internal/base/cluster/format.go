@@ -16,6 +16,7 @@ const Format5 Format = 5
 //   - the command ONCE, and the rows that record its tokens
 //   - salvaged copies: their id, their orders and offers, the tail of the log in their state, and the message Carried
 //   - the commands that block, and their watches; pub/sub, and the rows of its exchanges
+//   - keyspace events: their item in entries, their errands, and the rows of alarms
 //   - a date that differs from the running time, and the anchor of a node's clock in its identity
 //   - keys that hold streams
 //   - commits and acknowledgements that go by way of a relay

@@ -75,6 +75,8 @@ type Evaluator interface {
 type Search struct {
 	// Dead confines it to the shard's queue of deleted collections.
 	Dead bool
+	// Alarms, unless zero, confines it to the keys whose alarms are due. None is before that time.
+	Alarms cluster.Millis
 	// From is the row to start at, or empty for the first.
 	From []byte
 }
@@ -94,6 +96,8 @@ type Garbage struct {
 	Row, Shared []byte
 	// Rest is the first of a deleted collection's rows that may be left, or nil.
 	Rest []byte
+	// Alarm is the row of the alarm by which it was found, or nil.
+	Alarm []byte
 }
 
 // Call is one request's view of its shard.
@@ -103,6 +107,9 @@ type Call struct {
 	Writable bool
 	// Format is the newest whose rows may be written.
 	Format cluster.Format
+	// Notify is the Kinds of the shard's Notifying. Parcel is nil unless the request is its Body.
+	Notify uint16
+	Parcel *Parcel
 	// Now is the shard's time.
 	Now cluster.Millis
 	// Unsure means that Now may trail, so that no lifetime may begin by it. It is never so for a write.
@@ -195,6 +202,11 @@ type Effects struct {
 	Expired cluster.Millis
 	// Resized has the keys written that are or were at least LargeKeyBytes, for the status.
 	Resized []Resize
+	// Events are for the shard's exchange, and may be joined. Notifying, unless nil, is the shard's new setting.
+	Events    []byte
+	Notifying *Notifying
+	// Alarm is the earliest time of an alarm that the request stored, or zero.
+	Alarm cluster.Millis
 }
 
 // LargeKeyBytes is the size from which the status may list a key among the largest.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
 )
 
 // A transaction across shards goes in steps. Each is the body of a write, or of an Errand.
@@ -182,5 +183,19 @@ type Errand struct {
 	To cluster.ShardID
 	// Hops counts the nodes that have passed it on.
 	Hops uint8
-	Step []byte
+	// It has either a Step or a Delivery.
+	Step     []byte
+	Delivery *Delivery `cbor:",omitempty"`
+	// Via, unless zero, is where its sender expects that leader. It does not travel.
+	Via cluster.Contact `cbor:"-"`
+}
+
+// Delivery takes a shard's events to their exchange, or the receipt back.
+type Delivery struct {
+	// Sender leads the shard Parcel.From.
+	Sender cluster.Contact
+	Parcel eval.Parcel
+	Body   []byte
+	// Received, in a receipt, is the last entry whose events are saved.
+	Received uint64
 }

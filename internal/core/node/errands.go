@@ -17,7 +17,11 @@ const maxErrandHops = 6
 // sendErrands starts those of this node's leaders on their way.
 func (n *Node) sendErrands() {
 	for _, e := range n.host.Serving.Errands() {
-		n.onErrand(&e)
+		if e.Via.ID != 0 && e.Via.ID != n.Self().ID {
+			n.out.Control(e.Via, &e)
+		} else {
+			n.onErrand(&e)
+		}
 	}
 }
 
@@ -33,7 +37,7 @@ func (n *Node) onErrand(e *wire.Errand) {
 	if leader == 0 {
 		next = n.towards(e)
 	}
-	passed := &wire.Errand{To: e.To, Hops: e.Hops + 1, Step: e.Step}
+	passed := &wire.Errand{To: e.To, Hops: e.Hops + 1, Step: e.Step, Delivery: e.Delivery}
 	if next.ID != 0 {
 		n.out.Control(next, passed)
 	}

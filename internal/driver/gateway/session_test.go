@@ -55,7 +55,7 @@ func TestRefusalsKeepTheConnection(t *testing.T) {
 	for _, tt := range [][2]string{
 		{"flushall", "-ERR FLUSHALL is turned off"}, {"keys *", "-ERR KEYS is turned off"}, {"_flush x", "-ERR unknown command"},
 		{"mset a 1 b", "-ERR wrong number"}, {"select 16", "-ERR DB index"},
-		{"script flush", "-ERR unknown subcommand"}, {"config set save x", "-ERR unknown subcommand"}, {"client tracking on", "-ERR spotkv does not"},
+		{"script flush", "-ERR unknown subcommand"}, {"config set save x", "-ERR CONFIG SET changes only"}, {"client tracking on", "-ERR spotkv does not"},
 		{"set k " + strings.Repeat("v", command.MaxValueBytes+1), "-ERR string exceeds"},
 		{"set k " + strings.Repeat("v", command.MaxRequestBytes), "-ERR the request exceeds"},
 		{"del" + strings.Repeat(" k", command.MaxArgs), "-ERR the request exceeds"},

@@ -73,13 +73,16 @@ func (s *depot) play() {
 		}
 	}
 	s.startChannels()
+	events := s.startEvents()
 	s.strike()
 	s.heal()
 	s.quiet = true
 	s.pass(2 * hold)
 	s.checkJobs()
 	s.checkMessages()
+	events.check()
 	s.checkPromptness()
+	events.checkPromptness()
 	s.closed = true
 	for _, c := range s.callers {
 		c.hangUp()
@@ -355,7 +358,8 @@ type subscriber struct {
 	// until is when it asked to unsubscribe, or zero. Lost means that its connection broke, or that its shard did not serve that in time.
 	from, until time.Duration
 	lost        bool
-	got         []string
+	// got has the messages, and on their channels.
+	got, on []string
 }
 
 func (s *depot) startChannels() {
@@ -403,6 +407,7 @@ func (s *depot) subscribe(c *caller, ch *channel, command string, restless bool)
 			if v.Err() != nil {
 				again(v)
 			} else {
+				sub.on = append(sub.on, string(v.Items[len(v.Items)-2].Text))
 				sub.got, s.heard = append(sub.got, string(v.Items[len(v.Items)-1].Text)), s.heard+1
 			}
 		}

@@ -48,10 +48,10 @@ type Topic struct {
 // Exchanges returns the hashes of those that must know of a subscription. A shard channel is also listed where a plain one would be, for PUBSUB.
 func (t Topic) Exchanges() (hashes []uint64) {
 	tags := exchangeOf([]byte(t.Name))
-	switch t.Kind {
-	case ShardChannel:
+	switch {
+	case t.Kind == ShardChannel:
 		tags = append(tags, []byte(t.Name))
-	case Pattern:
+	case t.Kind == Pattern || isEventChannel(t.Name):
 		tags = exchangeTags
 	}
 	for _, tag := range tags {

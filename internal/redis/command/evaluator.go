@@ -77,6 +77,8 @@ type request struct {
 	tether    tether
 	// sharing is nil outside a transaction across shards.
 	sharing *sharing
+	// keyChanges are those whose events have yet to be emitted.
+	keyChanges []keyChange
 
 	args    Args
 	rowKey  []byte
@@ -87,7 +89,7 @@ type request struct {
 func (e *Evaluator) begin(c *eval.Call) *request {
 	x := &e.x
 	x.Call, x.out, x.work, x.held, x.spills, x.refused, x.sharing = c, x.out[:0], 0, 0, 0, nil, nil
-	x.counter = max(c.Lane, eval.Light)
+	x.counter, x.keyChanges = max(c.Lane, eval.Light), nil
 	return x
 }
 
@@ -193,7 +195,14 @@ func (x *request) run(spec *Spec, args Args) error {
 	if m := x.image(); m != nil {
 		return m.command(x, spec, args)
 	}
-	return spec.run(x, args)
+	return spec.runOn(x, args)
+}
+
+func (s *Spec) runOn(x *request, args Args) error {
+	if x.Notify != 0 {
+		return events{x}.around(s, args)
+	}
+	return s.run(x, args)
 }
 
 // needs gives the request up for a later lane.

@@ -18,9 +18,10 @@ import (
 //	patterns   the same for patterns, in one row
 //	log        a list of the latest messages that had an audience
 //	bells      one for each Listener, with the number of its latest message. Each message names the one before, for each of its listeners
+//	sources    one for each shard that sends its keyspace events here, with how far those have come
 //
 // So a message costs in proportion to the gateways that want it, a gateway watches one row, and a gap always shows.
-const ofChannels, ofPatterns, ofLog, ofBell = 'c', 'p', 'l', 'b'
+const ofChannels, ofPatterns, ofLog, ofBell, ofSource = 'c', 'p', 'l', 'b', 's'
 
 const (
 	// ListenEvery is how often a gateway renews its bell. Its subscribers count for countedLife after that, and get messages for bellLife.

@@ -107,7 +107,7 @@ func TestFuzzSeedsReachEveryCommandOnKeys(t *testing.T) {
 		accepted[name]++
 	}
 	for _, spec := range command.All() {
-		if accepted[spec.Name] < 2 && strings.Contains(spec.Syntax, "key") && !spec.Has(command.Script) && spec.Name != "watch" { // a gateway's own
+		if accepted[spec.Name] < 2 && strings.Contains(spec.Syntax, "key") && !spec.Has(command.Script) && spec.OnShard() {
 			t.Errorf("no seed runs %s without an error", spec.Name)
 		}
 	}

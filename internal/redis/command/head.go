@@ -287,7 +287,9 @@ func (x *request) removeHead(h *head) {
 func (x *request) settle(h *head, size int) {
 	if h.class == keyRows {
 		keyCounts{x}.add(h.db, int64(codec.Flag(h.exists()))-int64(codec.Flag(h.stored.kind != absent)))
-		x.noteResize(h, size)
+		if x.noteResize(h, size); x.Notify != 0 {
+			events{x}.note(h)
+		}
 	}
 	h.stored, h.size = h.record, size
 }

@@ -16,8 +16,8 @@ import (
 // markLife outlasts the note of any job that may be resumed.
 const markLife = 2 * NoteLife
 
-// The names of heads of stagedRows start with a database, to which a Load with a Run adds ofRun, or with ofExchange, ofToken, ofNote or ofMark.
-const ofRun, ofExchange, ofToken, ofNote, ofMark = 0x80, 0xfc, 0xfd, 0xfe, 0xff
+// The names of heads of stagedRows start with a database, to which a Load with a Run adds ofRun, or with ofAlarm, ofEvent, ofExchange, ofToken, ofNote or ofMark.
+const ofRun, ofAlarm, ofEvent, ofExchange, ofToken, ofNote, ofMark = 0x80, 0xfa, 0xfb, 0xfc, 0xfd, 0xfe, 0xff
 
 // Stream names a sequence of keys for one shard.
 type Stream struct{ Job, Part uint64 }

@@ -33,7 +33,9 @@ func (s *staged) add(c rows.Change, old []byte) {
 		s.addedKeys[h.db] += int64(codec.Flag(h.exists())) - int64(codec.Flag(h.stored.kind != absent))
 		s.effects.NextExpiry = cluster.Earliest(s.effects.NextExpiry, h.nextExpiry())
 	case stagedRows:
-		h.record, _ = decodeRecord(c.Value)
+		if h.lockable() {
+			h.record, _ = decodeRecord(c.Value)
+		}
 		s.effects.NextExpiry = cluster.Earliest(s.effects.NextExpiry, h.expiry)
 	case garbageRows:
 		s.effects.Dead = true
@@ -150,7 +152,7 @@ func applyChanges(x *request, args Args) error {
 	for _, c := range s.changes {
 		if c.Value == nil {
 			x.Tx.Delete(c.Key)
-		} else {
+		} else if !(events{x}).unstage(c) {
 			x.Tx.Put(c.Key, c.Value)
 		}
 	}

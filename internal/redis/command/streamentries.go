@@ -144,6 +144,7 @@ func (s *stream) trim(t *trimming) int64 {
 	if n <= 0 {
 		return 0
 	}
+	events{s.x}.noteAside(&s.head, "xtrim")
 	gone := s.held().edge(n, false)
 	s.removeRanks(gone.lo, gone.hi)
 	s.length -= int(n)

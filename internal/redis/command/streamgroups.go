@@ -154,6 +154,7 @@ func (g *streamGroup) as(name []byte, use func(*consumer) error) error {
 	}
 	c := g.consumer(name)
 	if c == nil {
+		events{g.s.x}.noteAside(&g.s.head, "xgroup-createconsumer")
 		g.s.numbered++
 		c = &consumer{g: g, name: name, number: g.s.numbered}
 	}

@@ -101,6 +101,9 @@ func (h *head) gone() bool { return !h.exists() && h.expiry == 0 }
 // FindGarbage implements eval.Evaluator.
 func (e *Evaluator) FindGarbage(c *eval.Call, s eval.Search, limit int) (f eval.Findings) {
 	x := e.begin(c)
+	if s.Alarms != 0 {
+		return findAlarmed(x, s, limit)
+	}
 	from, to := s.From, x.Span.Hi
 	if first := rowHash(x.Span.Lo); s.Dead {
 		if to = appendRowKey(nil, first, garbageRows+1, nil); len(from) == 0 {
@@ -138,7 +141,10 @@ func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (
 		g := all[0]
 		if all = all[1:]; !s.remove(&g) {
 			left = append(left, g)
+		} else if g.Alarm != nil {
+			resetAlarm(s.x, &g)
 		}
+		events{s.x}.swept()
 	}
 	return slices.Concat(all, left)
 }

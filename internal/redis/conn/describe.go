@@ -1,7 +1,6 @@
 package conn
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -58,24 +57,6 @@ func infoReply(proto resp.Proto, args command.Args, sections [][]any) []byte {
 		texts = append(texts, text)
 	}
 	return proto.AppendVerbatim(nil, strings.Join(texts, "\r\n"))
-}
-
-func (c *session) config(args command.Args) ([]byte, error) {
-	if _, err := command.Subcommand(args, map[string]int{"get": -3}); err != nil {
-		return nil, err
-	}
-	var found []string
-	for _, setting := range [][2]string{
-		{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", fmt.Sprint(command.Databases)},
-		{"maxclients", fmt.Sprint(c.shared.MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
-		{"notify-keyspace-events", ""}, {"proto-max-bulk-len", fmt.Sprint(command.MaxValueBytes)}, {"save", ""}, {"timeout", "0"},
-		{"slowlog-log-slower-than", fmt.Sprint(c.shared.SlowlogOver.Microseconds())}, {"slowlog-max-len", fmt.Sprint(slowlogEntries)},
-	} {
-		if slices.ContainsFunc(args[2:], func(pattern []byte) bool { return command.Match(bytes.ToLower(pattern), []byte(setting[0])) }) {
-			found = append(found, setting[:]...)
-		}
-	}
-	return appendBulks(c.proto.AppendMap(nil, len(found)/2), found...), nil
 }
 
 // describe is COMMAND.

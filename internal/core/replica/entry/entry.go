@@ -106,6 +106,7 @@ type Visitor struct {
 	Record func(dedup.Record)
 	Swept  func(nextExpiry cluster.Millis)
 	Place  func(row []byte)
+	Outbox func(OutboxChange)
 	Step   func(*wire.Step)
 }
 
@@ -130,6 +131,8 @@ func ReadChanges(data []byte, visit Visitor) error {
 			})
 		case itemSwept:
 			give(visit.Swept, cluster.Millis(r.Uint()))
+		case itemOutbox:
+			give(visit.Outbox, readOutbox(&r))
 		case itemPlace:
 			give(visit.Place, r.Bytes())
 		case itemStep:

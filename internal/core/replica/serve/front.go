@@ -47,7 +47,9 @@ type Front struct {
 	// watched is the bytes of its leaders' watches.
 	watched int
 	// errands are those that its leaders have sent and the node has yet to take.
-	errands   []wire.Errand
+	errands []wire.Errand
+	// exchanges has the leaders that last took their events.
+	exchanges map[cluster.ShardID]cluster.Contact
 	nextSweep time.Duration
 	// sweepTurns has the earliest time for the next step at each pace.
 	sweepTurns [paces]time.Duration

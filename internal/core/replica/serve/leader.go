@@ -18,6 +18,8 @@ type Leader struct {
 	sweep    sweep
 	watches  watches
 
+	forwarding forwarding
+
 	// answered is the last entry with a write that it has acknowledged.
 	answered uint64
 	requests int
@@ -27,7 +29,7 @@ type Leader struct {
 func (s *Shard) Lead(office Office, term, first uint64) *Leader {
 	s.leader = &Leader{front: s.front, shard: s, office: office, term: term, last: first, writes: writes{lastWrite: first}}
 	s.leader.room, s.leader.sweep.leader = &s.front.room, s.leader
-	s.leader.watches.leader = s.leader
+	s.leader.watches.leader, s.leader.forwarding.leader = s.leader, s.leader
 	return s.leader
 }
 
@@ -47,6 +49,9 @@ func (l *Leader) Open() {
 	l.shard.clock.Skip(l.tip.Time)
 	l.sent.note(l.front.time) // for the writes that earlier leaders took
 	l.inheritTransactions()
+	if l.tip.Outbox.kinds() != 0 {
+		l.sweep.noteAlarm(1)
+	}
 	l.shard.RetryHeld()
 }
 
@@ -79,12 +84,13 @@ func (l *Leader) Tick(lazy bool) {
 	if lazy {
 		l.settleOverdue()
 		l.watches.tick()
+		l.forwarding.send()
 	}
 }
 
 // Wants reports whether it needs every tick, and whether it needs the lazy ones.
 func (l *Leader) Wants() (alert, lazy bool) {
-	return len(l.reads) > 0 || len(l.locked.waiting) > 0, len(l.waiters) > 0 || len(l.settling.timers) > 0 || len(l.watches.promising) > 0
+	return len(l.reads) > 0 || len(l.locked.waiting) > 0, len(l.waiters) > 0 || len(l.settling.timers) > 0 || len(l.watches.promising) > 0 || l.forwarding.pending()
 }
 
 // Unpace lets held writes go on, if the allowance for them has risen.

@@ -30,12 +30,14 @@ type Ledger struct {
 	Told eval.Micros `cbor:",omitempty"`
 	// Place is how far the sweep has come within a large tag, or empty.
 	Place []byte `cbor:",omitempty"`
+	// Outbox is nil unless keyspace events are wanted, or some are unsent.
+	Outbox *Outbox `cbor:",omitempty"`
 	// deleted is an index after which no entry has deleted a row.
 	deleted uint64
 }
 
-// memory returns about how many bytes its replies and transactions take.
-func (l *Ledger) memory() int { return l.Memory() + l.Txns.Memory() }
+// memory returns about how many bytes its replies, transactions and events take.
+func (l *Ledger) memory() int { return l.Memory() + l.Txns.Memory() + l.Outbox.memory() }
 
 // Reopen makes a decoded ledger ready, as of an applied index. It reports false if that is malformed.
 func (l *Ledger) Reopen(applied uint64) bool {
@@ -46,6 +48,7 @@ func (l *Ledger) Reopen(applied uint64) bool {
 func (l *Ledger) clone() Ledger {
 	c := *l
 	c.Table, c.Txns = l.Clone(), l.Txns.Clone()
+	c.Outbox = l.Outbox.clone()
 	return c
 }
 
@@ -80,6 +83,9 @@ func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 		Told:  func(told eval.Micros) { l.Told = told },
 		Place: func(row []byte) { l.Place = bytes.Clone(row) },
 		Step:  func(s *wire.Step) { l.Txns, write = l.Txns.Apply(s, e.GetIndex()), true },
+		Outbox: func(c entry.OutboxChange) {
+			l.Outbox = l.Outbox.apply(c, e.GetTerm(), e.GetIndex())
+		},
 		Swept: func(next cluster.Millis) { l.NextExpiry = next },
 		Record: func(r dedup.Record) {
 			// A quiet shard keeps its last reply for long, so that must not pin the frame it came in.

@@ -35,6 +35,8 @@ type request struct {
 	sweeps, first bool
 	// step is set if the body is a step of a transaction. With no session, it came as an errand.
 	step *wire.Step
+	// delivery is set if it is the write that takes another shard's events.
+	delivery *wire.Delivery
 	// wait is set once it has met a lock.
 	wait *lockWait
 }
@@ -115,6 +117,10 @@ func (s *Shard) refuse(q *request, status wire.Status) {
 }
 
 func (f *Front) reply(q *request, reply wire.Reply) {
+	if q.delivery != nil {
+		f.answerParcel(q, &reply)
+		return
+	}
 	if q.isErrand() {
 		f.answerErrand(&reply)
 		return

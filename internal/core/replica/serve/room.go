@@ -67,6 +67,9 @@ func (r *room) hasLarge(q *request) bool { return r.large[requestID{q.from, q.Se
 // count takes a request in if n is 1, and lets it go if n is -1.
 func (r *room) count(q *request, n int) {
 	r.waiting += n * (requestOverhead + len(q.Body))
+	if q.delivery != nil {
+		r.waiting += n * q.delivery.Parcel.Size()
+	}
 	r.unsaved += n * q.written
 	if !q.large() {
 		return

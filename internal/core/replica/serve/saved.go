@@ -41,6 +41,7 @@ func (l *Leader) Saved(index uint64) {
 			l.answer(&q, q.Body, q.until)
 		}
 	}
+	l.forwarding.send()
 }
 
 // AwaitsLargeWrite reports whether the next entry to commit has a large write that its gateway still waits for.

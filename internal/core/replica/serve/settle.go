@@ -116,6 +116,9 @@ func (f *Front) TakeErrand(e *wire.Errand) (taken bool, leader cluster.NodeID) {
 	if l == nil {
 		return false, s.group.LiveLeader()
 	}
+	if l.tip != nil && e.Delivery != nil {
+		l.forwarding.take(e.Delivery)
+	}
 	if l.tip == nil || step == nil || !f.Memory.Waiting.Admits(f.room.waiting, len(e.Step)) {
 		return true, 0
 	}

@@ -67,6 +67,7 @@ type sweep struct {
 	// queueSeen is set, it may hold what an earlier leader left.
 	queueFrom         []byte
 	queued, queueSeen bool
+	alarms            alarms
 
 	// found is the garbage that the last search found and that is still there. It is from
 	// the queue if inQueue is set, and the last of its pass over the keys if endsPass is.
@@ -124,6 +125,7 @@ func (s *sweep) debtLimit(full bool) budget.Limit {
 func (s *sweep) note(e *eval.Effects) {
 	l := s.leader
 	s.nextExpiry = cluster.Earliest(s.nextExpiry, e.NextExpiry)
+	s.noteAlarm(e.Alarm)
 	s.queued = s.queued || e.Dead
 	s.queueSeen = s.queueSeen || l.tip.Bytes == e.AddedBytes // the shard was empty
 	if s.mayHoldGarbage() {
@@ -146,7 +148,7 @@ func (s *sweep) pace() pace {
 		return resting
 	case s.inDebt():
 		return owed
-	case len(s.found) > 0 || s.queuePending():
+	case len(s.found) > 0 || s.queuePending() || s.alarmAt() <= l.front.now:
 		return quick
 	case !s.keysPending() || (s.from == nil && l.front.now-s.finished < sweepRest):
 		return resting
@@ -163,6 +165,7 @@ func (f *Front) Sweep() {
 	}
 	var first [paces]*sweep
 	running := 0
+	f.nextSweep = f.now + SlowInterval // or when a step ends
 	for i := range f.host.Len() {
 		s := f.host.At(i)
 		if l := s.leader; l != nil && l.sweep.running {
@@ -171,9 +174,11 @@ func (f *Front) Sweep() {
 			if p := l.sweep.pace(); first[p] == nil || l.sweep.stepped < first[p].stepped {
 				first[p] = &l.sweep
 			}
+			if at := l.sweep.alarmAt(); at > f.now {
+				f.nextSweep = min(f.nextSweep, at)
+			}
 		}
 	}
-	f.nextSweep = f.now + SlowInterval // or when a step ends
 	for p := owed; p > resting && running < maxSweeps; p-- {
 		s := first[p]
 		if s == nil {

@@ -32,6 +32,8 @@ func (s *sweep) resumeStep() {
 	case l.shard.leader != l:
 	case len(s.found) > 0:
 		s.startRemoval(0)
+	case s.alarmAt() <= l.front.now && (!s.inQueue || !s.inDebt()):
+		l.shard.offload(&l.jobs, &alarmTask{searchTask: searchTask{sweep: s}}, eval.Light)
 	// The queue comes first, but in debt one that keeps filling takes turns with the keys.
 	case s.queuePending() && (!s.inQueue || !s.inDebt() || !s.keysPending()):
 		l.shard.offload(&l.jobs, &searchTask{sweep: s, Search: eval.Search{Dead: true, From: s.queueFrom}}, eval.Light)

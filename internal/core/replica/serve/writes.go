@@ -86,6 +86,9 @@ func (l *Leader) write(q *request) {
 // prepareRequest sets up a call for a request that is to see the end of the log, and returns what to evaluate.
 func (l *Leader) prepareRequest(q *request, call *eval.Call) (body []byte) {
 	l.prepareWrite(call)
+	if q.delivery != nil {
+		call.Parcel = &q.delivery.Parcel
+	}
 	call.Writable, call.Outwaited = q.Write, q.wait != nil && q.wait.outwaited
 	if q.step != nil {
 		call.Owner = txns.Owner(q.step.ID)
@@ -213,6 +216,7 @@ func (l *Leader) prepareWrite(call *eval.Call) {
 
 func (s *Shard) prepareCall(call *eval.Call, at *Ledger, now cluster.Millis) {
 	call.Span, call.Now, call.Keys, call.Due = s.span, max(at.Time, now), at.Keys, at.NextExpiry
+	call.Notify = at.Outbox.kinds()
 	call.Clock, call.Lead, call.Format = &s.clock, s.front.lead, s.front.host.ClusterFormat()
 	call.Locks, call.Index, call.Deleted = at.Txns.Locks(), s.group.Applied(), at.deleted
 	call.Stored, call.Unsure = s.group.Stored(), s.front.unsure
@@ -259,6 +263,7 @@ func (l *Leader) addChanges(call *eval.Call) {
 	l.tip.addTotals(call.Effects)
 	l.front.resized.Note(l.shard.id, call.Resized)
 	l.sweep.note(&call.Effects)
+	l.forwarding.note(&call.Effects)
 	l.batch = entry.AppendTotals(l.batch, &call.Effects)
 	l.batchBytes += call.Tx.Size()
 }

@@ -44,7 +44,7 @@ func (c *Cluster) run(call router.Call) {
 		c.blocked[call.Shard] = append(c.blocked[call.Shard], call)
 	}
 	c.locks[call.Shard].Unlock()
-	if !blocked {
+	if c.forward(call.Shard); !blocked {
 		call.Done(router.Result{Body: reply})
 	}
 	for _, call := range again {

@@ -1,0 +1,189 @@
+package serve
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
+)
+
+// A write's events are logged with it, and stay in its shard's ledger until their exchange has saved them. The leader
+// sends them there as errands, one parcel at a time, and the exchange passes over those that it has had.
+// So an event is published once, after it is saved, and no write waits for another shard. See journal/keyspace-events.md.
+
+const (
+	// maxOutboxBytes bounds a shard's unsent events. Further ones are dropped.
+	maxOutboxBytes = 4 << 20
+	// parcelBytes is the size at which a parcel takes no further entry's events.
+	parcelBytes = 32 << 10
+	// entryEventsBytes is about what an entry's events take beyond their text.
+	entryEventsBytes = 48
+)
+
+// Outbox is the part of a Ledger that is about events.
+type Outbox struct {
+	eval.Notifying
+	Unsent []eval.EntryEvents
+	Bytes  int
+}
+
+func (o *Outbox) clone() *Outbox {
+	if o == nil {
+		return nil
+	}
+	return &Outbox{o.Notifying, slices.Clone(o.Unsent), o.Bytes}
+}
+
+func (o *Outbox) kinds() uint16 {
+	if o == nil {
+		return 0
+	}
+	return o.Kinds
+}
+
+func (o *Outbox) memory() int {
+	if o == nil {
+		return 0
+	}
+	return o.Bytes
+}
+
+// after returns the unsent events that follow an entry.
+func (o *Outbox) after(index uint64) []eval.EntryEvents {
+	if o == nil {
+		return nil
+	}
+	at, _ := slices.BinarySearchFunc(o.Unsent, index+1, func(e eval.EntryEvents, index uint64) int { return int(e.Index - index) })
+	return o.Unsent[at:]
+}
+
+// apply returns the outbox after a change in some entry, or nil if it is empty and switched off. It keeps nothing of the change.
+func (o *Outbox) apply(c entry.OutboxChange, term, index uint64) *Outbox {
+	if o == nil {
+		o = &Outbox{}
+	}
+	if s := c.Setting; s != nil {
+		o.Notifying = eval.Notifying{Kinds: s.Kinds, To: s.To, Body: bytes.Clone(s.Body)}
+	}
+	sent := len(o.Unsent) - len(o.after(c.Forwarded))
+	for _, e := range o.Unsent[:sent] {
+		o.Bytes -= entryEventsBytes + len(e.Events)
+	}
+	if o.Unsent = slices.Delete(o.Unsent, 0, sent); len(c.Events) > 0 {
+		if len(o.after(index-1)) == 0 {
+			o.Unsent, o.Bytes = append(o.Unsent, eval.EntryEvents{Term: term, Index: index}), o.Bytes+entryEventsBytes
+		}
+		last := &o.Unsent[len(o.Unsent)-1]
+		last.Events, o.Bytes = append(last.Events, c.Events...), o.Bytes+len(c.Events)
+	}
+	if o.Kinds == 0 && o.Bytes == 0 {
+		return nil
+	}
+	return o
+}
+
+// forwarding is a leader's work on its outbox.
+type forwarding struct {
+	leader *Leader
+	// received is the last entry whose events the exchange has saved.
+	received uint64
+	// resendAt is when the parcel on its way is taken for lost, or zero. Pause is how long that was given.
+	resendAt, pause time.Duration
+	// dropped counts the writes whose events found no room, since that was last logged.
+	dropped int
+}
+
+// note logs what a write or the sweep has to say.
+func (w *forwarding) note(e *eval.Effects) {
+	if len(e.Events) == 0 && e.Notifying == nil {
+		return
+	}
+	l, change := w.leader, entry.OutboxChange{Forwarded: w.received, Events: e.Events, Setting: e.Notifying}
+	// Large replies keep their half of the node's reservation.
+	if size := l.tip.Outbox.memory() + len(e.Events); size > maxOutboxBytes || (size > budget.SmallBytes && l.front.remembered() > int(l.front.Memory.Remembered)/2) {
+		change.Events = nil
+		w.dropped++
+	}
+	w.log(change)
+}
+
+func (w *forwarding) log(change entry.OutboxChange) {
+	l := w.leader
+	l.batch, l.tip.Outbox = entry.AppendOutbox(l.batch, change), l.tip.Outbox.apply(change, l.term, l.last+1)
+}
+
+func (w *forwarding) pending() bool { return len(w.leader.shard.ledger.Outbox.after(w.received)) > 0 }
+
+// send sends the first events that are saved, unless some are on their way. A repeat goes the long way, which finds any leader.
+func (w *forwarding) send() {
+	l, f := w.leader, w.leader.front
+	outbox := l.shard.ledger.Outbox
+	unsent, n := outbox.after(w.received), 0
+	if len(unsent) == 0 || f.now < w.resendAt {
+		return
+	}
+	for size := 0; n < len(unsent) && unsent[n].Index <= l.saved && size < parcelBytes; n++ {
+		size += entryEventsBytes + len(unsent[n].Events)
+	}
+	if n == 0 {
+		return
+	}
+	to := f.Map.ShardOf(outbox.To)
+	if w.resendAt != 0 {
+		delete(f.exchanges, to)
+	}
+	f.errands = append(f.errands, wire.Errand{To: to, Via: f.exchanges[to], Delivery: &wire.Delivery{
+		Sender: f.Roster.Self().Contact(), Body: outbox.Body, Parcel: eval.Parcel{From: l.shard.id, Entries: slices.Clone(unsent[:n])},
+	}})
+	w.pause = min(max(w.pause*3/2, LazyInterval), mostErrandPause)
+	w.resendAt = f.now + w.pause
+	l.shard.group.Doze()
+}
+
+// TidyOutbox has the replicas of a quiet shard forget the events that were sent.
+func (l *Leader) TidyOutbox() {
+	w := &l.forwarding
+	if w.dropped > 0 {
+		l.front.Log.Warn("keyspace events were dropped, since their exchange does not take them fast enough", "shard", l.shard.id, "writes", w.dropped)
+		w.dropped = 0
+	}
+	if l.tip != nil && len(l.tip.Outbox.after(0)) > len(l.tip.Outbox.after(w.received)) && l.takesOwnWrites() {
+		l.openBatch(l.tip.Time)
+		w.log(entry.OutboxChange{Forwarded: w.received})
+	}
+}
+
+// take takes another shard's parcel as a write, or the receipt for one of its own.
+func (w *forwarding) take(d *wire.Delivery) {
+	l, f := w.leader, w.leader.front
+	switch {
+	case d.Received == 0 && f.Memory.Waiting.Admits(f.room.waiting, parcelBytes):
+		const window = 256 << 16 // of stamps, after which the reply is forgotten
+		l.prepareWrite(f.inlineCall())
+		seq := f.call.Stamp
+		l.write(&request{
+			Request: wire.Request{Seq: seq, Floor: max(seq, window) - window, Shard: l.shard.id, Write: true, Deadline: l.shardTime().Add(WaitFor), Body: d.Body},
+			arrived: f.now, delivery: d,
+		})
+	case d.Received > w.received:
+		if f.exchanges == nil {
+			f.exchanges = map[cluster.ShardID]cluster.Contact{}
+		}
+		f.exchanges[d.Parcel.From], w.received, w.resendAt, w.pause = d.Sender, d.Received, 0, 0
+		w.send()
+	}
+}
+
+// answerParcel sends the receipt for one that is saved. A refusal is dropped.
+func (f *Front) answerParcel(q *request, reply *wire.Reply) {
+	if d := q.delivery; reply.Status == wire.OK && len(d.Parcel.Entries) > 0 {
+		f.errands = append(f.errands, wire.Errand{To: d.Parcel.From, Via: d.Sender, Delivery: &wire.Delivery{
+			Sender: f.Roster.Self().Contact(), Parcel: eval.Parcel{From: q.Shard}, Received: d.Parcel.Entries[len(d.Parcel.Entries)-1].Index,
+		}})
+	}
+}

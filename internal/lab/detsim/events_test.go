@@ -1,0 +1,88 @@
+package detsim
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// timeouts are keys that expire, and the keyspace events that subscribers get of them.
+type timeouts struct {
+	*depot
+	keys []*sent
+	// byEvent is their channel, which nobody publishes to.
+	byEvent channel
+}
+
+// startEvents has each key set once, alone or across shards, and some of the lifetimes lengthened.
+func (s *depot) startEvents() *timeouts {
+	kinds, _ := command.ParseEventKinds([]byte("K$x"))
+	for _, shard := range s.shards() {
+		done, g := false, s.gateways[0]
+		body := command.Body(command.Words("_notify", fmt.Sprint(uint16(kinds)), fmt.Sprintf("(exchange %d)", shard)))
+		if !s.await(time.Minute, func() bool {
+			coordinated{g.router, g.process}.Submit(router.Call{Shard: shard, Write: true, Body: body, Done: func(r router.Result) { done = done || string(r.Body) == resp.OK }})
+			s.pass(100 * time.Millisecond)
+			return done
+		}) {
+			fail("a healthy cluster does not answer", "_notify")
+		}
+	}
+	t := &timeouts{depot: s}
+	for n := range gateways {
+		s.subscribe(s.newCaller(n), &t.byEvent, "psubscribe __keyspace@0__:timeout:*", false)
+	}
+	t.set(s.newCaller(0))
+	return t
+}
+
+func (t *timeouts) set(c *caller) {
+	t.soon(func() {
+		if !t.quiet {
+			key := &sent{at: t.now}
+			commands := pick(t.world, "set @ v px #", "multi;set @ v px #;set other v;exec", "multi;set @ v px 50;pexpire @ #;exec")
+			commands = strings.NewReplacer("@", fmt.Sprint("timeout:", len(t.keys)), "#", fmt.Sprint(1+t.rand.IntN(2000))).Replace(commands)
+			t.keys = append(t.keys, key)
+			c.do(commands, func(v resp.Value) { key.answer(v); t.set(c) })
+		}
+	})
+}
+
+func (t *timeouts) check() {
+	for _, sub := range t.subscribers {
+		if sub.channel != &t.byEvent {
+			continue
+		}
+		events := make([]string, len(t.keys))
+		for i, event := range sub.got {
+			n, _ := strconv.Atoi(strings.TrimPrefix(sub.on[i], "__keyspace@0__:timeout:"))
+			events[n] += event + " "
+		}
+		for n, key := range t.keys {
+			const all = "set expired "
+			if due := key.saved && key.at > sub.from && !sub.lost; !strings.Contains(all, events[n]) || (key.refused && events[n] != "") || (due && events[n] != all) {
+				fail("a key's events did not come once and in order", "timeout:%d, %+v: %q", n, key, events[n])
+			}
+		}
+	}
+}
+
+// checkPromptness requires that in the calm an expiry is told of sooner than the sweep's passes would.
+func (t *timeouts) checkPromptness() {
+	slow := 0
+	for n := 0; n < 6 && !t.deaf; n++ {
+		t.ask("multi;set timeout:last v px 50;pexpire timeout:last 500;exec")
+		t.pass(250 * time.Millisecond)
+		if before := t.heard; !t.await(time.Second, func() bool { return t.heard >= before+gateways }) {
+			slow++
+		}
+	}
+	if slow > 1 { // a move may have met one
+		fail("expiries are told of late", "%d of 6", slow)
+	}
+}

@@ -1,0 +1,90 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
+)
+
+// An alarm is a head at its shard's first hash, named by a time, a stamp and a key's row. A key gets one only if its
+// expiry comes nearer, and an alarm that finds its key alive is set again. So to renew a lifetime costs nothing.
+
+const (
+	// longestAlarm bounds how long one can outlive its key.
+	longestAlarm = 24 * time.Hour
+	// alarmLife is when one that nobody has looked at becomes ordinary garbage, and snooze when a key that could not go is tried again.
+	alarmLife, snooze = time.Hour, 100 * time.Millisecond
+
+	alarmKeyOffset = 1 + 8 + idLen
+)
+
+func alarmName(at cluster.Millis) []byte {
+	return binary.BigEndian.AppendUint64([]byte{ofAlarm}, uint64(at))
+}
+
+func alarmTime(name []byte) cluster.Millis { return cluster.Millis(binary.BigEndian.Uint64(name[1:])) }
+
+// alarmDue returns when a key or one of its fields expires, or zero.
+func (rec *record) alarmDue() cluster.Millis {
+	switch rec.kind {
+	case absent:
+		return 0
+	case timedHash:
+		s, _ := rec.decodeShape()
+		return cluster.Earliest(rec.expiry, s.due)
+	}
+	return rec.expiry
+}
+
+// setAlarm stores one. A write's has a new id, and so needs no read. The sweep's have none, so that a key's alarms merge.
+func setAlarm(x *request, at cluster.Millis, id ownerID, keyRow []byte) {
+	at = min(at, x.Now.Add(longestAlarm))
+	h := head{hash: rowHash(x.Span.Lo), class: stagedRows, name: append(append(alarmName(at), id[:]...), keyRow...)}
+	if id == (ownerID{}) && x.read(&h) != nil {
+		return
+	}
+	added, stored := x.AddedBytes, x.StoredBytes
+	h.kind, h.expiry = stringKind, at.Add(alarmLife)
+	x.putHead(&h)
+	x.Alarm = cluster.Earliest(x.Alarm, at)
+	x.ExcusedBytes, x.StoredBytes = x.ExcusedBytes+x.AddedBytes-added, stored // or a full machine would refuse lifetimes
+}
+
+// findAlarmed is FindGarbage for the keys whose alarms are due. It sets Alarm to the time of the next.
+func findAlarmed(x *request, s eval.Search, limit int) (f eval.Findings) {
+	first, from := rowHash(x.Span.Lo), s.From
+	if from == nil {
+		from = appendRowKey(nil, first, stagedRows, alarmName(s.Alarms))
+	}
+	later := appendRowKey(nil, first, stagedRows, alarmName(x.Now+1))
+	f.Next = x.walk(from, later, limit, func(h *head) {
+		f.Garbage = append(f.Garbage, eval.Garbage{Row: bytes.Clone(h.name[alarmKeyOffset:]), Alarm: h.appendKey(nil)})
+	})
+	if f.Next == nil {
+		rest := x.walk(later, appendRowKey(nil, first, stagedRows, []byte{ofAlarm + 1}), 1, func(h *head) { f.Next = h.appendKey(nil) })
+		if f.Next == nil {
+			f.Next = rest
+		}
+	}
+	if f.Next != nil {
+		x.Alarm = alarmTime(f.Next[nameOffset:])
+	}
+	return f
+}
+
+// resetAlarm removes the alarm by which some garbage was found, and sets the next if the key still needs one.
+func resetAlarm(x *request, g *eval.Garbage) {
+	if alarm := parseHead(g.Alarm); x.read(&alarm) == nil && alarm.size > 0 {
+		x.removeHead(&alarm)
+	}
+	key, due := parseHead(g.Row), x.Now
+	if !x.lockedOut(g.Row) && x.read(&key) == nil {
+		due = key.stored.alarmDue()
+	}
+	if due != 0 && EventKinds(x.Notify)&expiredEvents != 0 {
+		setAlarm(x, max(due, x.Now.Add(snooze)), ownerID{}, g.Row)
+	}
+}

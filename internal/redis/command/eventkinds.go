@@ -1,0 +1,148 @@
+package command
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
+)
+
+// This file has the setting notify-keyspace-events, which each shard keeps, and the way of events into an exchange.
+
+// EventKinds is that setting, with a bit for each of eventLetters.
+type EventKinds uint16
+
+const eventLetters = "g$lshzxetdnKE"
+
+const (
+	genericEvents EventKinds = 1 << iota
+	stringEvents
+	listEvents
+	setEvents
+	hashEvents
+	sortedSetEvents
+	expiredEvents
+	_ // nothing is evicted
+	streamEvents
+	_ // there are no modules
+	newKeyEvents
+	byKey
+	byEvent
+
+	// allEvents is the letter A.
+	allEvents = newKeyEvents - 1
+)
+
+// parcelMemory is how long an exchange remembers which of a shard's events it has had.
+const parcelMemory = time.Hour
+
+// ParseEventKinds reads the setting.
+func ParseEventKinds(letters []byte) (kinds EventKinds, err error) {
+	const failed = "CONFIG SET failed (possibly related to argument 'notify-keyspace-events') - "
+	for _, letter := range letters {
+		switch at := strings.IndexByte(eventLetters, letter); {
+		case at >= 0:
+			kinds |= 1 << at
+		case letter == 'A':
+			kinds |= allEvents
+		case letter == 'm':
+			return 0, Errorf(failed + "spotkv has no events for missing keys")
+		default:
+			return 0, Errorf(failed + "Invalid event class character. Use 'Ag$lshzxeKEtmdn'.")
+		}
+	}
+	return kinds, nil
+}
+
+func (k EventKinds) String() string {
+	var letters []byte
+	if k&allEvents == allEvents {
+		letters, k = append(letters, 'A'), k&^allEvents
+	}
+	for at := range eventLetters {
+		if k&(1<<at) != 0 {
+			letters = append(letters, eventLetters[at])
+		}
+	}
+	return string(letters)
+}
+
+// EventKinds returns the setting, as the shard has it that gets it last.
+func (k Keyspace) EventKinds() (EventKinds, error) {
+	v, err := k.Ask(k.Map.ShardOf(0), false, Words("_notifying"))
+	return EventKinds(v.Int), err
+}
+
+// SetEventKinds changes it in every shard.
+func (k Keyspace) SetEventKinds(kinds EventKinds) error {
+	last := k.Map.ShardOf(0)
+	set := func(shard cluster.ShardID) error {
+		_, err := k.Ask(shard, true, Args{[]byte("_notify"), strconv.AppendUint(nil, uint64(kinds), 10), exchangeTags[shard%Exchanges]})
+		return err
+	}
+	if err := k.eachShard(func(shard cluster.ShardID) error {
+		if shard == last {
+			return nil
+		}
+		return set(shard)
+	}); err != nil {
+		return err
+	}
+	return set(last)
+}
+
+// tellEventKinds is "_notifying".
+func tellEventKinds(x *request, _ Args) error { return x.integer(int64(x.Notify)) }
+
+// setEventKinds is "_notify kinds exchange".
+func setEventKinds(x *request, args Args) error {
+	kinds, err := parseInt(args[1])
+	if x.Format < cluster.Format6 {
+		return ErrOldNodes
+	}
+	x.Notifying = &eval.Notifying{Kinds: uint16(kinds), To: cluster.Hash(args[2]), Body: Body(Args{[]byte("_events"), args[2]})}
+	return cmp.Or(err, x.ok())
+}
+
+// isEventChannel reports whether events may be published on a channel. They come through any exchange.
+func isEventChannel(name string) bool {
+	return strings.HasPrefix(name, "__keyspace@") || strings.HasPrefix(name, "__keyevent@")
+}
+
+// publishEvents is "_events exchange", which takes the call's Parcel.
+func publishEvents(x *request, args Args) error {
+	if x.Parcel == nil {
+		return errMalformed
+	}
+	e := openExchange(x, cluster.Hash(args[1]))
+	had := e.load(binary.BigEndian.AppendUint32([]byte{ofSource}, uint32(x.Parcel.From))...)
+	r := codec.NewReader(had.payload)
+	term, index := r.Uint(), r.Uint()
+	for _, entry := range x.Parcel.Entries {
+		if cmp.Or(cmp.Compare(entry.Term, term), cmp.Compare(entry.Index, index)) <= 0 {
+			continue
+		}
+		term, index = entry.Term, entry.Index
+		for r := codec.NewReader(entry.Events); r.More() && x.exceeded() == nil; {
+			kinds, db, name, key := EventKinds(r.Uint())*byKey, r.Uint(), r.Bytes(), r.Bytes()
+			if x.work++; kinds&byKey != 0 {
+				e.publish(Message{Channel: fmt.Appendf(nil, "__keyspace@%d__:%s", db, key), Payload: name})
+			}
+			if kinds&byEvent != 0 {
+				e.publish(Message{Channel: fmt.Appendf(nil, "__keyevent@%d__:%s", db, name), Payload: key})
+			}
+		}
+	}
+	if err := e.commit(); err != nil {
+		return err
+	}
+	had.kind, had.payload = stringKind, codec.AppendUints(nil, term, index)
+	x.saveUntil(&had, x.Now.Add(parcelMemory))
+	return x.ok()
+}

@@ -1,0 +1,68 @@
+package conn
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// eventsSetting is the one setting that can be changed. The shards keep it.
+const eventsSetting = "notify-keyspace-events"
+
+func (c *session) config(args command.Args) ([]byte, error) {
+	if sub, err := command.Subcommand(args, map[string]int{"get": -3, "set": -4}); err != nil {
+		return nil, err
+	} else if sub == "set" {
+		return c.setEvents(args)
+	}
+	asked := func(name string) bool {
+		return slices.ContainsFunc(args[2:], func(pattern []byte) bool { return command.Match(bytes.ToLower(pattern), []byte(name)) })
+	}
+	s, proto := c.shared, c.proto
+	reply := func(events command.EventKinds) []byte {
+		var found []string
+		for _, setting := range [][2]string{
+			{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", fmt.Sprint(command.Databases)},
+			{"maxclients", fmt.Sprint(s.MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
+			{eventsSetting, events.String()}, {"proto-max-bulk-len", fmt.Sprint(command.MaxValueBytes)}, {"save", ""}, {"timeout", "0"},
+			{"slowlog-log-slower-than", fmt.Sprint(s.SlowlogOver.Microseconds())}, {"slowlog-max-len", fmt.Sprint(slowlogEntries)},
+		} {
+			if asked(setting[0]) {
+				found = append(found, setting[:]...)
+			}
+		}
+		return appendBulks(proto.AppendMap(nil, len(found)/2), found...)
+	}
+	if !asked(eventsSetting) || s.Backend.Format() < cluster.Format6 {
+		return reply(0), nil
+	}
+	return c.visit(reading, args, func(k command.Keyspace) ([]byte, error) {
+		events, err := k.EventKinds()
+		return reply(events), err
+	})
+}
+
+func (c *session) setEvents(args command.Args) ([]byte, error) {
+	if len(args) > 4 || !command.Is(args[2], eventsSetting) {
+		return nil, command.Errorf("CONFIG SET changes only %s in spotkv", eventsSetting)
+	} else if c.shared.Backend.Format() < cluster.Format6 {
+		return nil, command.ErrOldNodes
+	}
+	kinds, err := command.ParseEventKinds(args[3])
+	if err != nil {
+		return nil, err
+	}
+	s := c.shared
+	return c.visit(op{hash: noKeys}, args, func(k command.Keyspace) ([]byte, error) {
+		return survey(s, func() ([]byte, error) {
+			if err := k.SetEventKinds(kinds); err != nil {
+				return nil, resp.Error(unknown + "some shards may have the old setting: " + reason(err))
+			}
+			return okReply, nil
+		})
+	})
+}
