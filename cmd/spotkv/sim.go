@@ -135,6 +135,7 @@ type simSlowCommand struct {
 	Delay     time.Duration `help:"How late the packets that it sends are."`
 	Loss      float64       `placeholder:"SHARE" help:"The share of them that is lost, such as 0.05."`
 	CPU       float64       `name:"cpu" placeholder:"SHARE" help:"The share of the time that its process runs."`
+	Stall     time.Duration `help:"Stop it at random, for about this long at a time."`
 	DiskDelay time.Duration `help:"Added to each read and sync."`
 	DiskIOPS  int           `name:"disk-iops" placeholder:"N" help:"Reads and syncs a second."`
 	DiskPause time.Duration `help:"How long reads and syncs stop at a time."`
@@ -144,7 +145,7 @@ type simSlowCommand struct {
 func (c *simSlowCommand) Run() error {
 	return c.with(func(client *provider.Client) error {
 		return client.Act(provider.Action{Do: provider.Slow, Machines: []string{c.Machine}, Slowness: provider.Slowness{
-			Delay: c.Delay, Loss: c.Loss, CPU: c.CPU,
+			Delay: c.Delay, Loss: c.Loss, CPU: c.CPU, Stall: c.Stall,
 			Disk: provider.DiskSlowness{Delay: c.DiskDelay, IOPS: c.DiskIOPS, Pause: c.DiskPause, Every: c.Every},
 		}})
 	})

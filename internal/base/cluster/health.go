@@ -1,6 +1,9 @@
 package cluster
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // Health ranks machines by what their records say, the worst first. Whether a machine
 // is silent is no part of it, since each process finds that out for itself.
@@ -77,6 +80,9 @@ func Lasts(n int, horizons []Millis) Millis {
 
 // FitToLead reports whether the machine should hold any leadership.
 func (m *Machine) FitToLead() bool { return m.Health() == Well }
+
+// SlowSilence is how long a slow machine may be quiet before it is taken for dead. Nothing waits for it, so there is no hurry.
+const SlowSilence = time.Second
 
 // Prompt reports whether a request may wait for the machine.
 func (m *Machine) Prompt() bool { return !m.Slow && !m.Ailing }

@@ -36,12 +36,23 @@ type Lag struct {
 	// Sent and Lost count its packets of the last second.
 	Sent int64 `cbor:"4,keyasint,omitempty"`
 	Lost int64 `cbor:"5,keyasint,omitempty"`
-	// Processor is how late its timers are.
-	Processor time.Duration `cbor:"6,keyasint,omitempty"`
+	// Stalled is the time that it has lost in that second. Key 6 is no longer used.
+	Stalled time.Duration `cbor:"7,keyasint,omitempty"`
 }
 
 // Packets counts what a connection has sent, and what it has lost in either direction.
 type Packets struct {
 	Peer       cluster.NodeID
 	Sent, Lost int64
+}
+
+// TimeLost is the share of its time that a node has lately lost to stalls. Zero means that it has not measured.
+type TimeLost uint16
+
+// TimeLostOf returns the share that some time is of a span.
+func TimeLostOf(lost, span time.Duration) TimeLost { return TimeLost(1 + 1000*min(lost, span)/span) }
+
+// In returns how much of a span is lost.
+func (t TimeLost) In(span time.Duration) time.Duration {
+	return span * time.Duration(max(t, 1)-1) / 1000
 }

@@ -32,7 +32,7 @@ func (g groupView) Applied() uint64            { return g.r.Applied() }
 func (g groupView) Stored() uint64             { return g.r.stored }
 func (g groupView) Config() *cluster.Config    { return &g.r.state.Config }
 func (g groupView) Route() wire.Route          { return g.r.route() }
-func (g groupView) LiveLeader() cluster.NodeID { return g.r.liveLeader() }
+func (g groupView) LiveLeader() cluster.NodeID { return g.r.election.leaderForRequests() }
 func (g groupView) QuestionLeader()            { g.r.election.questionLeader() }
 func (g groupView) SeekRepair()                { g.r.seekRepair() }
 func (g groupView) Touch()                     { g.r.touch() }

@@ -43,7 +43,10 @@ func standing(p *roster.Peer) cluster.Millis {
 }
 
 // wantsSuccessor reports whether this replica should not be the one that leads.
-func (t *handover) wantsSuccessor() bool { return !t.r.host.self().FitToLead() || t.outgoing() }
+func (t *handover) wantsSuccessor() bool {
+	health := t.r.host.self().Health()
+	return (health != cluster.Well && health != cluster.Slow) || t.outgoing() // see slow.go
+}
 
 func (t *handover) outgoing() bool { return t.l.config().Member(t.r.ID()).Role&cluster.Incoming == 0 }
 

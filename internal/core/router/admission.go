@@ -109,7 +109,7 @@ func (r *Router) admit(c *call) {
 		r.place(a, c)
 	default:
 		q := &a.waiting[c.Patience]
-		c.obstacle, c.queued, c.admitted = busy, q, r.now.Mono
+		c.obstacle, c.queued, c.admitted, c.stalled = busy, q, r.now.Mono, r.fleet.stalls.total
 		q.push(placeLink, c)
 		a.queued++
 	}
@@ -189,11 +189,12 @@ func (r *Router) refuseOverdue(a *admission) {
 // less than a quarter of its hold left could too easily end as ErrUnknown. One that began with little time may wait for half of it.
 func (r *Router) refusalTime(a *admission, c *call) time.Duration {
 	at := c.expires - min(r.holdOf(c.Write)/4, (c.expires-c.admitted)/2)
+	since := c.admitted + r.fleet.stalls.total - c.stalled
 	switch {
 	case c.Patience != Impatient:
 		return at
 	case r.now.Mono < a.overloadedUntil:
-		return min(at, c.admitted+overloadWait)
+		return min(at, since+overloadWait)
 	}
-	return min(at, c.admitted+burstWait)
+	return min(at, since+burstWait)
 }

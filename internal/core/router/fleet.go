@@ -12,11 +12,10 @@ import (
 // fleet is a router's machines: which there are, whether each answers (peer.go), how promptly (load.go), and what time it has
 // (stamp.go). It sends the pings that this takes, within each cell's budget (budget.go). It knows nothing of shards.
 type fleet struct {
-	out  *wire.Outbox
-	rand *rand.Rand
-	now  cluster.Now
-	// resumed is when the router last got a step after a pause.
-	resumed time.Duration
+	out    *wire.Outbox
+	rand   *rand.Rand
+	now    cluster.Now
+	stalls stalls
 	// connectsAhead is from the Options.
 	connectsAhead bool
 
@@ -32,9 +31,7 @@ type fleet struct {
 // advance begins a step that was due at some time.
 func (fl *fleet) advance(now cluster.Now, due time.Duration) {
 	fl.attention += min(now.Mono-fl.now.Mono, maxAttentionStep)
-	if now.Mono-max(due, fl.now.Mono) >= ownPause {
-		fl.resumed = now.Mono
-	}
+	fl.stalls.note(now.Mono-max(due, fl.now.Mono), now.Mono)
 	fl.now, fl.out.Header.Wall = now, now.Wall
 	for i := range fl.cells {
 		fl.cells[i].reactions.advance(now.Mono)

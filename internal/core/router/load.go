@@ -37,12 +37,8 @@ func (d *directory) cellOf(shard cluster.ShardID) *cell {
 	return &d.fleet.cells[d.owners.CellOf(shard)]
 }
 
-const (
-	// stampInterval spaces the stamps that go to one node.
-	stampInterval = time.Millisecond
-	// A step that comes ownPause late shows that the router's process was not running.
-	ownPause = 250 * time.Millisecond
-)
+// stampInterval spaces the stamps that go to one node.
+const stampInterval = time.Millisecond
 
 // request sends a node a request, and waits for a word from it.
 func (fl *fleet) request(p *peer, q *wire.Request) {
@@ -76,9 +72,9 @@ func (fl *fleet) noteTrip(p *peer, trip time.Duration, gateways uint32) {
 	if gateways != 0 {
 		c.admission.share(len(c.peers), int(gateways), fl.now.Mono)
 	}
-	// A first contact, with its handshake, or a trip across the router's own pause only bounds the length of the way.
+	// A first contact, with its handshake, only bounds the length of the way. A slow node says nothing of its cell.
 	queueing := p.path.queueing(trip, fl.now.Mono)
-	if p.heard != 0 && fl.now.Mono-trip >= fl.resumed && c.delays.observe(sample{p.ID, fl.now.Mono, trip, queueing}) {
+	if p.heard != 0 && !p.Slow && !fl.stalls.explain(trip, fl.now.Mono) && c.delays.observe(sample{p.ID, fl.now.Mono, trip, queueing}) {
 		c.admission.adjust(c.delays.queueing, fl.now.Mono)
 	}
 }

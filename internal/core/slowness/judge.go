@@ -3,7 +3,7 @@
 // It is when its lag stands out from that of its neighbours, the next few in its
 // zone. It finds that out itself, since only it sees all its links, and says so in its record.
 // So the whole cell has one opinion, and a slow machine cannot blame the others. What slows a
-// zone or a cell slows the neighbours too, and then nothing is said.
+// zone or a cell slows the neighbours too, and then nothing is said. A starved processor has a sign of its own: see stalls.go.
 package slowness
 
 import (
@@ -43,7 +43,7 @@ const (
 	// A machine with busyFactor times the traffic of its second busiest neighbour, and
 	// busyRate bytes a second, is not slow but busy. Its hot shard would only do the same to the next.
 	busyFactor, busyRate = 3, 512 << 10
-	// At most one machine in slowShare is slow, or one in a smaller cell.
+	// At most one machine in slowShare is slow, or one in a smaller cell. More are only while they are starved, and keep their replicas.
 	slowShare = 8
 
 	// A machine stays slow until it has not stood out for leastHold. That doubles with each
@@ -54,7 +54,7 @@ const (
 	longSlowAfter = time.Minute
 )
 
-var margins = [parts]time.Duration{network: 8 * time.Millisecond, processor: 8 * time.Millisecond, disk: 25 * time.Millisecond}
+var margins = [parts]time.Duration{network: 8 * time.Millisecond, disk: 25 * time.Millisecond}
 
 // opinion is a neighbour's figures, in answer to the ping that was sent at a time.
 type opinion struct {
@@ -81,6 +81,7 @@ type Judge struct {
 	now    time.Duration
 	known  map[cluster.NodeID]*peer
 	lag    lag
+	stalls stalls
 
 	// suspected is since when its figures have stood out, or zero. Only opinions that
 	// were asked for since then can make it slow.
@@ -90,6 +91,8 @@ type Judge struct {
 	// since is when its latest trouble began, and seen when it last stood out.
 	since, seen time.Duration
 	hold        time.Duration
+	// starvedAt is when it was last starved.
+	starvedAt time.Duration
 	// usual is the neighbours' figures, as last known.
 	usual wire.Lag
 	// asked is when it last asked for them. Each time puts off restedAt by askEvery.
@@ -101,13 +104,22 @@ type Judge struct {
 	due time.Duration
 }
 
-// New returns the judge of a table's own machine.
-func New(table *roster.Roster, out *wire.Outbox, log *slog.Logger, now time.Duration) *Judge {
-	return &Judge{roster: table, self: table.Self(), out: out, log: log, now: now, known: map[cluster.NodeID]*peer{}, lag: lag{since: now, until: now + lagInterval}}
+// New returns the judge of a table's own machine. ProcessorTime is as in node.Env.
+func New(table *roster.Roster, out *wire.Outbox, log *slog.Logger, processorTime func() time.Duration, now time.Duration) *Judge {
+	return &Judge{
+		roster: table, self: table.Self(), out: out, log: log, now: now, known: map[cluster.NodeID]*peer{},
+		lag: lag{since: now, until: now + lagInterval}, stalls: stalls{processorTime: processorTime, compared: map[cluster.NodeID]comparison{}},
+	}
 }
 
 // Advance sets the time.
-func (j *Judge) Advance(now time.Duration) { j.now = now }
+func (j *Judge) Advance(now time.Duration) {
+	j.now = now
+	if j.stalls.steps++; j.due != 0 && now >= j.due {
+		j.timeWaking(now - j.due)
+		j.due = 0
+	}
+}
 
 func (j *Judge) peer(id cluster.NodeID) *peer {
 	if j.known[id] == nil {
@@ -131,17 +143,12 @@ func (j *Judge) measuring() bool { return j.now < j.measureUntil }
 
 // Tick ends an interval if it is over, and returns when to call it next.
 func (j *Judge) Tick() time.Duration {
-	reached := j.due != 0 && j.now >= j.due
-	if reached {
-		j.timeWaking(j.now - j.due)
-	}
 	if j.now >= j.lag.until {
 		j.judge()
 	}
 	switch {
-	case j.measuring() && (reached || j.due == 0 || j.due-j.now > 2*probeGap):
-		j.due = j.now + j.between(probeGap/10, 2*probeGap)
-	case j.measuring():
+	case j.measuring() || j.now < j.stalls.until:
+		j.due = j.stalls.nextProbe(j.due, j.now)
 	case j.lag.watchful:
 		j.due = j.lag.until
 	default:
@@ -157,6 +164,12 @@ func (j *Judge) WantsDiskProbe() bool {
 
 func (j *Judge) judge() {
 	latest := j.endInterval()
+	if j.stalls.steps >= busySteps || j.self.Slow {
+		j.stalls.watch(j.now)
+	}
+	j.stalls.steps = 0
+	j.stalls.worked(j.now)
+	j.judgeStalls()
 	if j.usual = j.usualLag(latestOf, 0, opinionFor); j.self.Slow {
 		j.reviewSlowness()
 	}
@@ -167,11 +180,11 @@ func (j *Judge) judge() {
 		j.suspected = j.now
 	}
 	pressing := j.self.Slow || j.suspected != 0
-	if !pressing && !standsOut(latest, waits) {
+	if (!pressing && !standsOut(latest, waits)) || j.starvedAt == j.now {
 		return
 	}
 	// The network needs no work to be measured.
-	measure := j.self.Slow || standsOut(wire.Lag{Processor: max(own.Processor, latest.Processor), Disk: max(own.Disk, latest.Disk)}, waits)
+	measure := j.self.Slow || standsOut(wire.Lag{Disk: max(own.Disk, latest.Disk)}, waits)
 	if measure {
 		j.measureUntil = j.now + measureFor
 	}
@@ -202,7 +215,7 @@ func (j *Judge) mayBeBurst(own, peaks wire.Lag) bool {
 
 // waitsOf leaves out the counts of traffic, which changes too quickly for old ones to excuse anything.
 func waitsOf(lag wire.Lag) wire.Lag {
-	return wire.Lag{Network: lag.Network, Processor: lag.Processor, Disk: lag.Disk}
+	return wire.Lag{Network: lag.Network, Disk: lag.Disk}
 }
 
 // nearest returns the neighbours, and then others if the zone has too few.
@@ -323,10 +336,15 @@ func (j *Judge) OnPong(from cluster.NodeID, pong *wire.Pong) {
 	if !standsOut(own, usual) || (!j.lasting && j.mayBeBurst(own, j.usualLag(peakOf, j.suspected, askGap))) {
 		return
 	}
+	j.usual = usual
+	j.becomeSlow()
+}
+
+func (j *Judge) becomeSlow() {
 	if j.hold = min(2*j.hold, mostHold); j.hold == 0 || j.now-j.seen > relapseMemory {
 		j.hold = leastHold
 	}
-	j.since, j.seen, j.usual = j.now, j.now, usual
+	j.since, j.seen = j.now, j.now
 	j.announceSlow(true, false)
 }
 
@@ -345,16 +363,16 @@ func comparableWith(own, usual wire.Lag) wire.Lag {
 
 // reviewSlowness decides whether a slow machine has recovered, or must give up its replicas.
 func (j *Judge) reviewSlowness() {
-	if standsOut(comparableWith(j.Lag(), j.usual), j.usual) {
+	if j.starvedAt == j.now || standsOut(comparableWith(j.Lag(), j.usual), j.usual) {
 		if j.now-j.seen >= leastHold { // only its relapses kept it slow through that calm
 			j.since = j.now
 		}
 		j.seen = j.now
 	}
 	switch {
-	case j.now-j.seen >= j.hold || !j.hasRoomForSlow():
+	case j.now-j.seen >= j.hold || (!j.hasRoomForSlow() && j.now-j.starvedAt >= lagMemory):
 		j.announceSlow(false, false)
-	case j.seen-j.since >= longSlowAfter && !j.self.LongSlow:
+	case j.seen-j.since >= longSlowAfter && !j.self.LongSlow && j.hasRoomForSlow():
 		// One that is alone in its zone may only be far away, and its shards need that zone.
 		if _, alone := j.inZone(); !alone {
 			j.announceSlow(true, true)
@@ -381,6 +399,6 @@ func (j *Judge) announceSlow(slow, long bool) {
 	own, usual := j.Lag(), j.usual
 	j.log.Warn("speed changed", "slow", slow, "giving_up_replicas", long,
 		"round_trip", own.Network, "neighbours_round_trip", usual.Network, "disk", own.Disk, "neighbours_disk", usual.Disk,
-		"processor", own.Processor, "neighbours_processor", usual.Processor,
+		"stalled", own.Stalled,
 		"packets", own.Sent, "lost", own.Lost, "neighbours_packets", usual.Sent, "neighbours_lost", usual.Lost)
 }

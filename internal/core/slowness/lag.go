@@ -33,13 +33,12 @@ type part int
 
 const (
 	network part = iota
-	processor
 	disk
 	parts
 )
 
 func (p part) of(lag *wire.Lag) *time.Duration {
-	return [parts]*time.Duration{&lag.Network, &lag.Processor, &lag.Disk}[p]
+	return [parts]*time.Duration{&lag.Network, &lag.Disk}[p]
 }
 
 // lag is a node's figures of itself.
@@ -92,16 +91,10 @@ func (j *Judge) Count(f *wire.Frame) (large bool) {
 // TimeDisk takes in how long the oldest read or write has waited for the disk, or zero.
 func (j *Judge) TimeDisk(wait time.Duration) {
 	if wait > 0 {
+		wait = max(wait-j.stalls.within(wait, j.now), time.Microsecond)
 		j.lag.diskBusy = j.now
 		j.noteWait(wait, disk)
 		j.lag.series[disk].complete(j.now-wait, wait, margins[disk])
-	}
-}
-
-// timeWaking takes in how late a timer was. An odd one that was on time shows nothing.
-func (j *Judge) timeWaking(late time.Duration) {
-	if j.measuring() || late >= margins[processor] {
-		j.noteWait(max(late, time.Microsecond), processor)
 	}
 }
 
@@ -192,7 +185,7 @@ func (j *Judge) Lag() wire.Lag {
 	if l.packets.lossyIntervals() < ownRank {
 		lost = 0 // a single burst
 	}
-	own := wire.Lag{Rate: l.rate, Sent: sent, Lost: lost}
+	own := wire.Lag{Rate: l.rate, Sent: sent, Lost: lost, Stalled: j.stalls.own(j.now)}
 	for p := range parts {
 		*p.of(&own) = l.series[p].worst(ownRank)
 	}

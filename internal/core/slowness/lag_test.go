@@ -24,7 +24,7 @@ func newCell() *cell {
 	for id := cluster.NodeID(2); id <= 8; id++ {
 		table.Merge([]cluster.Machine{{ID: id}})
 	}
-	c.Judge = New(table, out, slog.New(slog.DiscardHandler), 2*time.Second)
+	c.Judge = New(table, out, slog.New(slog.DiscardHandler), nil, 2*time.Second)
 	return c
 }
 
@@ -96,7 +96,8 @@ func TestFalseAlarmsOfOnePartDoNotDelayTheVerdictOnAnother(t *testing.T) {
 	c.restedAt = c.now + askBurst*askEvery // as if it had just used its last turn
 	for range ownRank {
 		c.Advance(c.lag.until)
-		c.noteWait(100*time.Millisecond, processor)
+		c.NoteTrip(2, 100*time.Millisecond)
+		c.NoteTrip(3, 100*time.Millisecond)
 		c.judge()
 	}
 	if c.asked != c.now {

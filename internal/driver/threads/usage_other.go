@@ -4,5 +4,5 @@ package threads
 
 import "time"
 
-// Only the client package is built here, and it never calls Govern.
-func processorTime() time.Duration { return 0 }
+// ProcessorTime returns zero. Only the client package is built here, and it never calls Govern.
+func ProcessorTime() time.Duration { return 0 }

@@ -37,6 +37,10 @@ type task struct {
 	// cost is that of the present step, of which paid has been spent. owed is charged to the next.
 	cost, paid, owed time.Duration
 	departures       []departure
+	// used is all that it has spent.
+	used time.Duration
+	// resumes is when it is to take a step that a stall has put off.
+	resumes time.Duration
 }
 
 type departure struct {
@@ -74,7 +78,7 @@ func (b *box) runSlice(p *process) {
 	for ; len(t.departures) > 0 && t.departures[0].after <= t.paid+slice; t.departures = t.departures[1:] {
 		b.w.after(t.departures[0].after-t.paid, t.departures[0].leave)
 	}
-	t.paid, b.used = t.paid+slice, b.used+slice
+	t.paid, t.used, b.used = t.paid+slice, t.used+slice, b.used+slice
 	b.w.after(slice, func() {
 		if t.running = t.paid < t.cost || t.again; t.running {
 			b.ready.PushBack(p)

@@ -190,6 +190,7 @@ func (f *flow) deliver() {
 			frame := decode(encoded)
 			to.task.owed += receiveCost + processingCost(frame)
 			to.callers[frame.From] = f.from
+			to.w.traceFrame(f.from.host, to.host, frame, "")
 			to.logic.Receive(frame)
 		})
 	}
@@ -201,7 +202,7 @@ func carry(from, to *process, bytes int, arrived, lost func()) {
 		lost()
 		return
 	}
-	from.host.box.enqueue(bytes, hop, func() {
+	from.host.box.enqueue(bytes, hop+from.host.stalls.delay(), func() {
 		if to == nil || !to.alive() {
 			lost()
 		} else {

@@ -64,6 +64,8 @@ type busyCell struct {
 	// counted has the totals at the end of the last second.
 	counted    report.Sent
 	unanswered int
+	// slowSeconds sums the machines that said they were slow at each count.
+	slowSeconds int
 	// errors leaves out those of shards whose frozenVoters were a majority, and writes that a gateway held as it froze.
 	errors       []error
 	frozenVoters map[cluster.ShardID]int
@@ -228,7 +230,10 @@ func (c *busyCell) measure(g *busyGateway, shard cluster.ShardID, due time.Durat
 		s.Refused.Add(took)
 		return
 	}
-	if s.Stall = max(s.Stall, took); write {
+	if s.Stall = max(s.Stall, took); err == nil && g.stalls.starves() {
+		return // no cell can make that prompt
+	}
+	if write {
 		s.Writes.Add(took)
 	} else {
 		s.Reads.Add(took)
@@ -265,6 +270,8 @@ func (c *busyCell) totals() report.Sent {
 		totals["queue."+report.Messages+".percent_busy"] += 100 * b.queue.used.Seconds() / float64(len(c.boxes))
 		totals["queue."+report.Messages+".dropped"] += float64(b.queue.dropped)
 	}
+	c.slowSeconds += len(c.machinesWhere((*machine).saysSlow))
+	totals["cell."+report.Messages+".slow_machines"] = float64(c.slowSeconds)
 	return totals
 }
 

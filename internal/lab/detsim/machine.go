@@ -96,7 +96,7 @@ func (w *world) boot(m *machine) {
 	m.turns = newTurns(w, m.facts.LinkRate)
 	n, err := node.New(
 		node.Options{Machine: m.facts, Seeds: seeds, Memory: w.setup.memory(), ReserveBytes: diskReserve, AwaitSpare: true},
-		node.Env{Kernel: m.kernel(), Marks: &m.marks, Network: p, Packets: m.takePackets, Disk: m.drive, Spool: m.drive, Fetcher: &fetcher{m, p, m.turns}, Steer: m.turns.steer, TimeRequests: m.turns.timeRequests, Evaluator: newWorkers(m), Rand: w.newRand(), Log: w.logger(&m.host)},
+		node.Env{Kernel: m.kernel(), Marks: &m.marks, Network: p, Packets: m.takePackets, ProcessorTime: p.processorTime, Disk: m.drive, Spool: m.drive, Fetcher: &fetcher{m, p, m.turns}, Steer: m.turns.steer, TimeRequests: m.turns.timeRequests, Evaluator: newWorkers(m), Rand: w.newRand(), Log: w.logger(&m.host)},
 		m.image.clone().Contents, p.clocks())
 	if err != nil {
 		w.nodeStopped(m, err)

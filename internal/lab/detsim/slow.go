@@ -57,9 +57,9 @@ func (w *world) sendDelay(h, to *host, peer cluster.NodeID) time.Duration {
 	return 0
 }
 
-// untilRunning returns how long the host's processes must wait for their 1 ms in 20.
+// untilRunning returns how long the host's processes must wait for their 1 ms in 20, or the end of a stall.
 func (w *world) untilRunning(h *host) time.Duration {
-	return w.waitOut(h, starvedCPU, 19*time.Millisecond, 20*time.Millisecond)
+	return max(w.waitOut(h, starvedCPU, 19*time.Millisecond, 20*time.Millisecond), h.stalls.left())
 }
 
 // untilDiskRuns returns what is left of its disk's pause.

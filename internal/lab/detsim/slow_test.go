@@ -170,6 +170,7 @@ func TestNothingMovesWhenManyAreSlow(t *testing.T) {
 		troubles["everywhere, "+string(kind)] = func(l *load) { l.slowFor(time.Hour, kind, l.running()...) }
 		troubles["in a zone, "+string(kind)] = func(l *load) { l.slowFor(time.Hour, kind, inZone(l, "z1")...) }
 	}
+	delete(troubles, "in a zone, "+string(starvedCPU)) // see TestLeadersLeaveStarvedMachinesHoweverMany
 	for name, trouble := range troubles {
 		t.Run(name, func(t *testing.T) {
 			if strings.Contains(name, ", ") && !strings.HasSuffix(name, string(latePackets)) {
@@ -353,7 +354,7 @@ func TestAMachineThatAHotKeyOverloadsIsNotSlow(t *testing.T) {
 		victim, g := l.leader(shard), l.gateways[0]
 		for i := range 1000 {
 			if i == 100 {
-				victim.slow = starvedCPU
+				victim.slow, victim.overworked = starvedCPU, true
 			}
 			g.process.post(func() {
 				g.router.Submit(router.Call{Shard: shard, Write: true, Tag: hash, Body: body, Done: func(router.Result) {}})

@@ -56,6 +56,10 @@ var Storms = []Storm{
 	{"pause", (*busyCell).pauseBox, 5 * time.Second, 4 * time.Second, 0},
 	{"restart", (*busyCell).restartGateways, 5 * time.Second, 2 * time.Second, 0},
 	{"burst", (*busyCell).burst, 2 * time.Second, 2 * time.Second, 0},
+	{"starved-pools", (*busyCell).starvePools, 2 * time.Second, time.Second, 0},
+	{"starved-boxes", (*busyCell).starveBoxes, 2 * time.Second, 2 * time.Second, 0},
+	{"busy-hosts", (*busyCell).loseOnBusyHosts, 2 * time.Second, 2 * time.Second, 0},
+	{"peak-loss", (*busyCell).loseAtPeak, 2 * time.Second, 2 * time.Second, 0},
 }
 
 // StormResult is the outcome of one storm.
@@ -195,8 +199,9 @@ func (c *busyCell) judge(storm Storm) {
 func (c *busyCell) summary() string {
 	all, _ := c.span(0, len(c.report.Sent))
 	figures := &c.report.Headline.Overload
-	return fmt.Sprintf("%d errors, %d refusals, a stall of %v, %.0f false verdicts, and at most %.2f times the calm's frames",
-		all.Errors, all.Refused.Total, all.Stall.Round(time.Millisecond), *figures.FalseVerdicts, *figures.FramesOverCalm)
+	return fmt.Sprintf("%d errors, %d refusals, a p99 of %v for reads and %v for writes, a stall of %v, %.0f false verdicts, and at most %.2f times the calm's frames",
+		all.Errors, all.Refused.Total, all.Reads.Quantile(0.99).Round(time.Millisecond), all.Writes.Quantile(0.99).Round(time.Millisecond),
+		all.Stall.Round(time.Millisecond), *figures.FalseVerdicts, *figures.FramesOverCalm)
 }
 
 // StormsNamed returns the storms of some names, or with "all" every one.

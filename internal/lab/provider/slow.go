@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +19,8 @@ const (
 	// starvePeriod is the time in which a machine with a share of a CPU runs once.
 	starvePeriod = 20 * time.Millisecond
 	maxSlowness  = 10 * time.Second
+	// Stalls are drawn anew for each span of so many times their mean.
+	stallsInSpan = 256
 )
 
 // Slowness is the ways in which a machine is slow. The zero value is none.
@@ -26,8 +29,10 @@ type Slowness struct {
 	Delay time.Duration `json:"delay_ns,omitempty"`
 	Loss  float64       `json:"loss,omitempty"`
 	// CPU is the share of the time that its process runs.
-	CPU  float64      `json:"cpu,omitempty"`
-	Disk DiskSlowness `json:"disk,omitzero"`
+	CPU float64 `json:"cpu,omitempty"`
+	// Stall makes the stops random, of this mean length, and the same for all on its box, as a starved host does. CPU is then a half by default.
+	Stall time.Duration `json:"stall_ns,omitempty"`
+	Disk  DiskSlowness  `json:"disk,omitzero"`
 }
 
 // DiskSlowness meets every read and sync that a node asks of the kernel.
@@ -46,8 +51,8 @@ func (s Slowness) Validate() error {
 	switch d := s.Disk; {
 	case !(s.Loss >= 0 && s.Loss <= 1) || !(s.CPU >= 0 && s.CPU <= 1):
 		return errors.New("loss and cpu are shares, from 0 to 1")
-	case min(s.Delay, d.Delay, d.Pause) < 0 || max(s.Delay, d.Delay, d.Pause) > maxSlowness:
-		return fmt.Errorf("a delay or a pause must be from 0s to %s", maxSlowness)
+	case min(s.Delay, s.Stall, d.Delay, d.Pause) < 0 || max(s.Delay, s.Stall, d.Delay, d.Pause) > maxSlowness:
+		return fmt.Errorf("a delay, a stall or a pause must be from 0s to %s", maxSlowness)
 	case d.IOPS < 0:
 		return errors.New("a disk's operations a second cannot be negative")
 	case d.Every != 0 && (d.Pause == 0 || d.Every <= d.Pause):
@@ -66,6 +71,7 @@ func (s Slowness) String() string {
 	add(s.Delay > 0, "packets %s late", s.Delay)
 	add(s.Loss > 0, "%.3g%% of packets lost", 100*s.Loss)
 	add(s.CPU > 0, "%.3g%% of the CPU", 100*s.CPU)
+	add(s.Stall > 0, "stalls of about %s", s.Stall)
 	add(s.Disk.Delay > 0, "a disk that takes %s", s.Disk.Delay)
 	add(s.Disk.IOPS > 0, "a disk that does %d operations a second", s.Disk.IOPS)
 	add(s.Disk.Pause > 0, "a disk that pauses for %s every %s", s.Disk.Pause, s.Disk.period())
@@ -131,7 +137,7 @@ func (m *machine) slow(s Slowness) error {
 	if s != (Slowness{}) {
 		m.slowness = &s
 	}
-	if s.CPU > 0 && s.CPU < 1 {
+	if (s.CPU > 0 || s.Stall > 0) && s.CPU < 1 {
 		go m.starve(&s)
 	}
 	return nil
@@ -139,7 +145,6 @@ func (m *machine) slow(s Slowness) error {
 
 // starve stops and continues the machine's process for as long as s is its slowness.
 func (m *machine) starve(s *Slowness) {
-	running := time.Duration(s.CPU * float64(starvePeriod))
 	send := func(signal syscall.Signal) (current bool) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -149,11 +154,36 @@ func (m *machine) starve(s *Slowness) {
 		return m.slowness == s && !m.gone && !m.fleet.stopping.Load()
 	}
 	for {
-		send(syscall.SIGSTOP)
-		precise.SleepUntil(time.Now().Add(starvePeriod - running))
+		wakes, stops := s.cycleAt(time.Now(), m.fleet.opts.Boxes.Index)
+		if time.Now().Before(wakes) {
+			send(syscall.SIGSTOP)
+			precise.SleepUntil(wakes)
+		}
 		if !send(syscall.SIGCONT) {
 			return
 		}
-		precise.SleepUntil(time.Now().Add(running))
+		if s.Stall == 0 { // a late start must not use up so short a turn
+			stops = time.Now().Add(stops.Sub(wakes))
+		}
+		precise.SleepUntil(stops)
 	}
+}
+
+// cycleAt returns when the stop ends that a time is in or follows, and when the next begins.
+// Stalls depend only on the time and the box, so that its machines stop together.
+func (s *Slowness) cycleAt(now time.Time, box int) (wakes, stops time.Time) {
+	if s.Stall == 0 {
+		return now.Add(time.Duration((1 - s.CPU) * float64(starvePeriod))), now.Add(starvePeriod)
+	}
+	share, span := cmp.Or(s.CPU, 0.5), stallsInSpan*s.Stall
+	stops = now.Truncate(span)
+	end, draws := stops.Add(span), rand.New(rand.NewPCG(uint64(stops.UnixNano()), uint64(box)))
+	after := func(t time.Time, mean float64) time.Time {
+		return t.Add(time.Duration(min(draws.ExpFloat64()*mean*float64(s.Stall), float64(end.Sub(t)))))
+	}
+	for !stops.After(now) {
+		wakes = after(stops, 1)
+		stops = after(wakes, share/(1-share))
+	}
+	return wakes, stops
 }

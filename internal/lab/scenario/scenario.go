@@ -149,6 +149,7 @@ type Event struct {
 	Delay     time.Duration `yaml:"delay"`
 	Loss      float64       `yaml:"loss"`
 	CPU       float64       `yaml:"cpu"`
+	Stall     time.Duration `yaml:"stall"`
 	DiskDelay time.Duration `yaml:"disk_delay"`
 	DiskIOPS  int           `yaml:"disk_iops"`
 	DiskPause time.Duration `yaml:"disk_pause"`
@@ -164,7 +165,7 @@ type Event struct {
 
 func (e *Event) slowness() provider.Slowness {
 	return provider.Slowness{
-		Delay: e.Delay, Loss: e.Loss, CPU: e.CPU,
+		Delay: e.Delay, Loss: e.Loss, CPU: e.CPU, Stall: e.Stall,
 		Disk: provider.DiskSlowness{Delay: e.DiskDelay, IOPS: e.DiskIOPS, Pause: e.DiskPause, Every: e.Every},
 	}
 }

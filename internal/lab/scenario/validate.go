@@ -31,7 +31,7 @@ var eventFields = map[string]string{
 	"hint":      choosers + "over for",
 	"crash":     choosers + "over for disk",
 	"power-off": choosers + "over for",
-	"slow":      choosers + "over for delay loss cpu disk_delay disk_iops disk_pause every",
+	"slow":      choosers + "over for whole_box delay loss cpu stall disk_delay disk_iops disk_pause every",
 	"arrive":    "pool pools count over",
 	"backup":    "",
 	"hot-key":   "",
@@ -176,7 +176,7 @@ func (c *checker) event(i int) {
 		slowness := e.slowness()
 		err := slowness.Validate()
 		c.require(err == nil, at+"do", "%v", err)
-		c.require(slowness != provider.Slowness{}, at+"do", "slow needs delay, loss, cpu, disk_delay, disk_iops or disk_pause")
+		c.require(slowness != provider.Slowness{}, at+"do", "slow needs delay, loss, cpu, stall, disk_delay, disk_iops or disk_pause")
 		c.require(slowness.Disk == provider.DiskSlowness{} || e.Role != rolePlanner, at+"role", "a slow disk does not go with role planner")
 	case "arrive":
 		c.require(e.Count > 0 && e.Count <= maxNodes && (e.Pool == "") != (len(e.Pools) == 0), at+"do", "arrive needs a count of 1 to %d, and pool or pools", maxNodes)
@@ -184,8 +184,6 @@ func (c *checker) event(i int) {
 		c.require(c.Traffic.HotReads > 0, at+"do", "hot-key needs hot_reads in the traffic")
 	case "rate":
 		c.require(e.Times >= 0.01 && e.Times <= 100, at+"times", "rate needs times, from 0.01 to 100")
-	case "pause":
-		c.require(!e.WholeBox || e.Role != rolePlanner, at+"role", "whole_box does not go with role planner")
 	case "throttle":
 		c.require(e.Mbit > 0, at+"mbit", "throttle needs mbit")
 	case "metadata":
@@ -209,6 +207,7 @@ func (c *checker) machines(e Event, i int, at string) {
 	}
 	c.emptyOrOneOf(e.Family, at+"family", families)
 	c.emptyOrOneOf(e.Zone, at+"zone", provider.Zones)
+	c.require(!e.WholeBox || e.Role != rolePlanner, at+"role", "whole_box does not go with role planner")
 	c.require(e.Share <= 1, at+"share", "share is from 0 to 1")
 	c.require(e.Share == 0 || e.Count == 0, at+"share", "give count or share, not both")
 	c.require(!e.Same || i > 0, at+"same", "same needs an event before it")
