@@ -17,3 +17,6 @@ Refusing spares above three quarters full is not enough alone: without the dropp
 **What is left.** The copy starts when the shard has parked, so its voter is alone for as long as that takes.
 
 **Test.** `test/faults/one_pool_keeps_one_copy.py`, `TestAShardOnOnePoolOutlivesItsVoter`, `TestSpareCopiesGiveWayToARescue` and the story `salvage_of_a_spare_copy`, with plants in `test/mutants/spares_test.go`.
+
+**A loss that the fix brought.** A copy was spare if the voters of *its own* configuration stayed. Once its shard had been rescued elsewhere, that configuration was stale, so it never gave way, and shards without a spare found no room: in 4 seeds of 30 of `TestSpareCopiesGiveWayToARescue`.
+Now any member tells the copy who leads, and it is spare while that machine stays. Forty seeds of forty hold.

@@ -16,6 +16,9 @@ func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
 	if r.leader != nil {
 		notice.Term = r.Term()
 	}
+	if to == cluster.Salvaged && r.state.Config.Parked() {
+		notice.Index = uint64(r.liveLeader())
+	}
 	if r.state.Config.Rebuilt() {
 		notice.Hint = uint64(r.ID())
 	}
@@ -25,6 +28,9 @@ func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
 func (r *Replica) onRemoved(notice *wire.ShardMessage) {
 	if notice.Term != 0 {
 		r.election.keptAt = r.now()
+	}
+	if notice.Index != 0 {
+		r.sparing.keeper, r.sparing.told = cluster.NodeID(notice.Index), r.now()
 	}
 	if !notice.Reject {
 		r.phase = removed

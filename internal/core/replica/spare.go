@@ -17,11 +17,14 @@ import (
 // spareOrderInterval is longer than that of other orders, since thousands of shards may repeat theirs for hours.
 const spareOrderInterval = 3 * move.OrderInterval
 
-// sparing is a lone voter's side of that.
+// sparing is a replica's side of that.
 type sparing struct {
 	next time.Duration
 	// end is as far as the copy must go. Later entries that hold no write are not worth another.
 	end wire.LogEnd
+	// On the copy, keeper is the shard's leader, as it was last told.
+	keeper cluster.NodeID
+	told   time.Duration
 }
 
 // keeps reports whether a machine answers, and is not to be taken.
@@ -69,13 +72,10 @@ func OrdersSpare(order *wire.Fetch) bool {
 	return order.Replica == cluster.Salvaged && order.Urgency.Safe >= spareUrgency
 }
 
-// isSpare reports whether a replica is a salvaged copy of a parked shard whose leader answers it, and whose voters all stay.
+// isSpare reports whether a replica is a salvaged copy of a parked shard whose leader stays. That goes by a member's
+// recent word, since the shard may have moved after the copy was made.
 func isSpare(r *Replica) bool {
-	c, answered := &r.state.Config, r.election.keptAt
-	return r.ID() == cluster.Salvaged && r.phase == running && c.Parked() && answered != 0 && r.now()-answered <= 2*strayAfter &&
-		!slices.ContainsFunc(c.Members, func(m cluster.Member) bool {
-			return m.Role != cluster.Learner && !m.TieBreaker && !keeps(r.host.Roster.Get(m.Node))
-		})
+	return r.ID() == cluster.Salvaged && r.phase == running && keeps(r.host.Roster.Get(r.sparing.keeper)) && r.now()-r.sparing.told <= 2*strayAfter
 }
 
 // SpareBytes returns the bytes in a host's spare copies. A replica without a leader is always awake.

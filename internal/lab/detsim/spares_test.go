@@ -43,7 +43,13 @@ func TestAShardOnOnePoolOutlivesItsVoter(t *testing.T) {
 
 // Four machines of one pool hold the shards and their spare copies. Two get a notice, and the others have room only without those.
 func TestSpareCopiesGiveWayToARescue(t *testing.T) {
-	inFleet(t, 1, 7, 1, 12, func(w *world) {
+	for seed := range uint64(6) {
+		giveWayToARescue(t, seed+1)
+	}
+}
+
+func giveWayToARescue(t *testing.T, seed uint64) {
+	inFleet(t, seed, 7, 1, 12, func(w *world) {
 		w.setup.profile, w.setup.onDemand, w.setup.pools, w.setup.copyTime = scripted, 0, 7, 200*time.Millisecond
 		w.foundAndSettle()
 		w.startTraffic()
