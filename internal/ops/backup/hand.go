@@ -164,7 +164,7 @@ func copyOwn(l *line, node server.Host, at moment, w encoder) (Copied, error) {
 	defer release()
 	c := &received{tables: content.Tables, newer: content.Newer, rest: func(bytes int) error {
 		node.PaceDisk(l.ctx, bytes)
-		threads.Yield()
+		giveWay()
 		return context.Cause(l.ctx)
 	}}
 	if c.state, err = replica.DecodeState(content.State); err != nil {
@@ -205,10 +205,16 @@ type pacedBody struct {
 
 func (p pacedBody) Read(b []byte) (int, error) {
 	n, err := p.ReadCloser.Read(b[:min(len(b), paceBytes)])
-	if threads.Yield(); n > 0 {
+	if giveWay(); n > 0 {
 		if ended := p.pace(p.ctx, n); ended != nil {
 			return 0, ended
 		}
 	}
 	return n, err
+}
+
+// giveWay keeps long work off the processor that serves a node's requests.
+func giveWay() {
+	threads.Need()
+	threads.Yield()
 }

@@ -10,13 +10,9 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-const (
-	// checkpoints is how often one backup records its progress, at most. Each record lists every shard.
-	checkpoints = 100
-	// A record that takes over slowRecord is followed by none for recordPause times as long, since all shards wait for it.
-	slowRecord  = 250 * time.Millisecond
-	recordPause = 20
-)
+// Each record of progress lists every shard, and all wait for it. So a list of over
+// shortList shards is followed by no other for recordPause times as long as it took.
+const shortList, recordPause = 100, 50
 
 // progress follows a backup that is being written.
 type progress struct {
@@ -28,10 +24,10 @@ type progress struct {
 
 	mu sync.Mutex
 	// list is what is recorded, and aside the last copy of it that was set aside.
-	list, aside    *Manifest
-	copied, asides int
-	nextRecord     time.Time
-	lastCopy       time.Time
+	list, aside *Manifest
+	asides      int
+	nextRecord  time.Time
+	lastCopy    time.Time
 	// lastFailure is that of a shard which was given up.
 	lastFailure error
 }
@@ -70,12 +66,12 @@ func (p *progress) record(ctx context.Context, shard cluster.ShardID, file Shard
 	if p.list.Shards[shard] = file; !file.Undecided {
 		p.lastCopy = began
 	}
-	if p.copied++; p.copied%(len(p.list.Shards)/checkpoints+1) != 0 || began.Before(p.nextRecord) {
+	if began.Before(p.nextRecord) {
 		return nil
 	}
 	err := p.list.write(ctx, p.to, progressName, p.options)
-	if took := time.Since(began); took > slowRecord {
-		p.nextRecord = began.Add(recordPause * took)
+	if len(p.list.Shards) > shortList {
+		p.nextRecord = began.Add(recordPause * time.Since(began))
 	}
 	return err
 }

@@ -6,7 +6,6 @@ import (
 	"os"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/driver/threads"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -50,12 +49,12 @@ func (s spool) reset() error {
 }
 
 func (s spool) ReadAt(b []byte, at int64) (int, error) {
-	threads.Yield()
+	giveWay()
 	return s.File.ReadAt(b, at)
 }
 
 func (s spool) Write(b []byte) (int, error) {
-	threads.Yield()
+	giveWay()
 	return s.File.Write(b)
 }
 
