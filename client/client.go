@@ -85,7 +85,7 @@ type Client struct {
 }
 
 func newClient(b backend, hold time.Duration) *Client {
-	return &Client{backend: b, writes: newWrites(), txns: txn.New(b, txn.Options{Session: rand.Uint64(), Now: dispatch.Now, Hold: hold})}
+	return &Client{backend: b, writes: newWrites(), txns: txn.New(b, txn.Options{Session: rand.Uint64(), Now: dispatch.Now, After: after, Hold: hold})}
 }
 
 // Database returns a client for one of the databases 0 to 15; Dial's is for 0.
@@ -229,3 +229,5 @@ func plain(v resp.Value) any {
 	}
 	return string(v.Text)
 }
+
+func after(d time.Duration, do func()) { time.AfterFunc(d, do) }

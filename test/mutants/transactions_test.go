@@ -8,7 +8,12 @@ const (
 	neverSettled    = "a transaction stays open in a healthy cluster"
 	halfInBackup    = "a backup has half of a transaction"
 	upset           = "TestUpsetTransactionsStayWhole"
+	miscounted      = "no order explains what connections have counted"
+	refusals        = "trains do not take turns"
 
+	counts, settled, tickets = "TestOneOrderExplainsAllCounts", "TestATrainThatItsShardsSettleKeepsItsOrder", "TestTicketsEndRefusals"
+
+	recallFile, twoPhaseFile          = "redis/txn/recall.go", "redis/txn/twophase.go"
 	rulesFile, attemptFile, shareFile = "core/replica/txns/rules.go", "redis/txn/attempt.go", "redis/command/share.go"
 )
 
@@ -42,8 +47,56 @@ var transactionMutants = []struct {
 	{"locks that a snapshot or a restart forgets", upset, notSerializable, []edit{
 		{"core/replica/txns/table.go", "t.replace(nil, &Txn{*wire.ReadStep(&r), since})", "_ = &Txn{*wire.ReadStep(&r), since}"},
 	}},
-	{"a transaction that waits for an older one while it holds locks", "TestContentionStarvesNobody", "failed or stalled", []edit{
-		{rulesFile, "s.Alone || s.Rank <= holder.Rank", "true"},
+	{"transactions that wait for each other's locks, with no tickets", "TestContentionStarvesNobody", "failed or stalled", []edit{
+		{rulesFile, "return s.Ticket != 0 && turnOf(&holder.Step).compare(turnOf(s)) < 0", "return true"},
+		{attemptFile, "a.locking && !a.twoPhase && j.queued;", "false;"},
+	}},
+	{"a try with a ticket that passes the locks on its keys", counts, miscounted, []edit{
+		{"core/replica/serve/writes.go", "call.Owner = txns.Owner(q.step.ID)\n", "if call.Owner = txns.Owner(q.step.ID); q.step.Ticket != 0 {\ncall.Locks = nil\n}\n"},
+	}},
+	{"a plain command on several keys that heeds only the first one's lock", "", notSerializable, []edit{
+		{shareFile, "if x.Locks == nil || !x.lockedOut(row) {", "if x.Locks == nil || !x.lockedOut(row) || (x.sharing == nil && x.Tx.FirstRead() != nil) {"},
+	}},
+
+	// Tickets, on which no answer depends.
+	{"a ticket that is one shard's own counter", tickets, refusals, []edit{
+		{"redis/txn/queue.go", "max(ticket, reply.Ticket)", "1"},
+	}},
+	{"a ticket that is the gateway's clock", tickets, refusals, []edit{
+		{"redis/txn/queue.go", "max(ticket, reply.Ticket)", "wire.Ticket(a.step.Birth)"},
+	}},
+	{"a try that does not wait for the marks before it", tickets, refusals, []edit{
+		{"core/replica/txns/queue.go", "return s.Kind.Locks() && ", "return false && "},
+	}},
+
+	// Trains.
+	{"unlogged reads that go out with the tries", settled, miscounted, []edit{
+		{attemptFile, "a.round(reads, func", "a.round(reads[:0], func"},
+		{attemptFile, "if p != first && !a.visits[i].unlogged {", "if p != first && i >= 0 {"},
+	}},
+	{"unlogged reads that are not checked", counts, miscounted, []edit{
+		{attemptFile, "v.unlogged || !a.locking {", "!a.locking {"},
+	}},
+	{"a read whose proof was lost, and that is served all the same", settled, miscounted, []edit{
+		{recallFile, "v.unlogged || v.replies == nil {", "v.replies == nil {"},
+	}},
+	{"a shard that forgets a train when it shows it", counts, miscounted, []edit{
+		{rulesFile, "t.Is(wire.Try) || t.Is(wire.Show) }", "t.Is(wire.Try) }"},
+	}},
+	{"a train that its gateway drops with no recall", settled, miscounted, []edit{
+		{recallFile, "unwind() {\n\tif a.anyTry(noTry) {", "unwind() {\n\tif true {"},
+	}},
+	{"a frozen try that is recalled", settled, miscounted, []edit{
+		{rulesFile, "!txn.Prepared() || txn.Frozen", "!txn.Prepared()"},
+	}},
+	{"a shard that has said 'never', and still takes the try", counts, miscounted, []edit{
+		{rulesFile, "(shard == s.Home || s.Kind == wire.Try)", "shard == s.Home"},
+	}},
+	{"a home that aborts a try without asking", upset, notSerializable, []edit{
+		{rulesFile, "step.Kind, to = wire.Probe, txn.Unheard", "step.Kind = wire.Release"},
+	}},
+	{"NOTAPPLIED for a try that got no answer", upset, notSerializable, []edit{
+		{recallFile, "withOutcome(a.failed[0].err, router.ErrUnknown)", "a.failed[0].err"},
 	}},
 
 	// Deciding.
@@ -51,19 +104,21 @@ var transactionMutants = []struct {
 		{rulesFile, "if !txn.Prepared() {\n\t\t\treturn Ruling{Outcome: wire.StepAborted}", "if !txn.Prepared() {\n\t\t\treturn Ruling{Outcome: wire.StepDone}"},
 	}},
 	{"releasing after a decision that got no answer", upset, notSerializable, []edit{
-		{attemptFile, "a.over = true // and the locks stay until the shards have settled it", "a.end()"},
+		{twoPhaseFile, "a.refused(home.shard, r.Err) // and", "a.end()\na.refused(home.shard, r.Err) // and"},
 	}},
 	{"NOTAPPLIED for a decision that got no answer", upset, notSerializable, []edit{
-		{attemptFile, "have settled it\n\t\t\ta.refused(home.shard, r.Err)", "have settled it\n\t\t\ta.fail(asNotApplied(r.Err))"},
+		{twoPhaseFile, "a.refused(home.shard, r.Err) // and", "a.fail(asNotApplied(r.Err)) // and"},
 	}},
 	{"deciding for a caller that has left", "", notSerializable, []edit{
 		{"redis/txn/job.go", "case j.run.left():\n\t\treturn errLeft", "case false:\n\t\treturn errLeft"},
+		{attemptFile, "q.kind == wire.Try && a.run.left()", "false"},
 	}},
-	{"a convoy that decides for a member that has left", "TestConvoysKeepEachPipelineInOrder", notSerializable, []edit{
-		{"redis/txn/stream.go", "{ return j.run.left() }", "{ return len(r.members) == 1 && j.run.left() }"},
+	{"a train that goes on with a member that has left", "TestTrainsKeepEachPipelineInOrder", notSerializable, []edit{
+		{"redis/txn/train.go", "member.run.left() {", "false {"},
+		{"redis/txn/job.go", "member.obstacle(); err != nil {", "member.obstacle(); err != nil && !member.run.left() {"},
 	}},
 	{"a batch of a pipeline that runs backwards", "", notSerializable, []edit{
-		{"redis/txn/job.go", "j.plan = newPlan(", "if len(j.items) == 2 {\nslices.Reverse(j.items)\n}\nj.plan = newPlan("},
+		{"redis/txn/places.go", "j.plan = newPlan(", "if len(j.items) == 2 {\nslices.Reverse(j.items)\n}\nj.plan = newPlan("},
 	}},
 
 	// Settling.
@@ -71,7 +126,7 @@ var transactionMutants = []struct {
 		{rulesFile, "\tdefault:\n\t\tstep.Shards = []cluster.ShardID{shard}\n", "\tdefault:\n\t\tstep.Kind, to = wire.Release, []cluster.ShardID{shard}\n"},
 	}},
 	{"a home that answers release while it may still decide", upset, notSerializable, []edit{
-		{rulesFile, "case txn.Prepared() && s.Kind == wire.Ask:\n\t\tr.Answer = nil", "case txn.Prepared() && s.Kind == wire.Ask:"},
+		{rulesFile, "s.Kind == wire.Ask:\n\t\tr.Answer = nil", "s.Kind == wire.Ask:"},
 	}},
 	{"commits from a record that is not saved", upset, notSerializable, []edit{
 		{"core/replica/serve/settle.go", " && l.saved >= t.index", ""},
@@ -80,7 +135,7 @@ var transactionMutants = []struct {
 		{rulesFile, " && s.Birth <= t.Horizon())", " && false)"},
 	}},
 	{"a commit record that is forgotten with one shard's word", upset, notSerializable, []edit{
-		{"core/replica/txns/table.go", "\t\t\treturn found\n", "\t\t\treturn found || true\n"},
+		{"core/replica/txns/table.go", "old.Decided() && len(s.Shards) == 0:", "old.Decided():"},
 	}},
 	{"a new leader that inherits no transactions to settle", "", neverSettled, []edit{
 		{"core/replica/serve/settle.go", "\t\tl.restartPatience(txn.ID)\n", "\t\tl.restartPatience(txn.ID)\nl.settling.timers[txn.ID].next += time.Hour\n"},
@@ -95,6 +150,9 @@ var transactionMutants = []struct {
 	}},
 	{"steps that carry no cut", "TestBackupHasWholeTransactions", halfInBackup, []edit{
 		{"core/replica/serve/steps.go", "if q.step.Cut > l.tip.Txns.Cut() {", "if q.step.Cut > l.tip.Txns.Cut() && q.step.Kind == wire.Announce {"},
+	}},
+	{"a backup that goes by the home's record alone", "TestBackupHasWholeTransactions", halfInBackup, []edit{
+		{rulesFile, "home.Decided() || (home.Is(wire.Try) &&", "home.Decided() || (false &&"},
 	}},
 	{"a backup that drops all that is prepared", "TestBackupHasWholeTransactions", halfInBackup, []edit{
 		{"ops/backup/settle.go", "|| !decided(txn) {", "|| !decided(txn) || true {"},

@@ -20,6 +20,7 @@ const Format5 Format = 5
 //   - a date that differs from the running time, and the anchor of a node's clock in its identity
 //   - keys that hold streams
 //   - commits and acknowledgements that go by way of a relay
+//   - trains: the steps from Try on, those that ride on others, and the command _peek
 const Format6 Format = 6
 
 // Formats is the range that a release can work in.

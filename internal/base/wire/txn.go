@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -11,21 +13,30 @@ import (
 // A transaction across shards goes in steps. Each is the body of a write, or of an Errand.
 // docs/replication.md has the protocol.
 
-// stepVersion starts a step, and its reply. A body of commands starts with 1, so an
-// older node answers a step with an error reply and does nothing.
-const stepVersion = 2
+// A step and its reply start with one of these. A body of commands starts with 1, so an older
+// node answers a step with an error reply and does nothing. What needs trainVersion needs cluster.Format6.
+const stepVersion, trainVersion = 2, 3
 
 // TxnID names one attempt at a transaction.
 type TxnID struct{ Session, Number uint64 }
 
-// Rank orders the requests that want a lock. The lower is the older.
-type Rank uint64
-
-// RankAt returns the rank of a request that began at a time. The low bits of tie part those of one millisecond.
-func RankAt(now cluster.Millis, tie uint64) Rank {
-	const tieBits = 20
-	return Rank(uint64(now)<<tieBits | tie&(1<<tieBits-1))
+// Compare orders ids.
+func (id TxnID) Compare(other TxnID) int {
+	return cmp.Or(cmp.Compare(id.Session, other.Session), cmp.Compare(id.Number, other.Number))
 }
+
+// Ticket orders the transactions that want a lock. The lower goes first. One without a ticket waits for no lock.
+type Ticket uint64
+
+const tieBits = 20
+
+// TicketAt returns a dated ticket, which is all that there is before cluster.Format6. The low bits of tie part those of one millisecond.
+func TicketAt(now cluster.Millis, tie uint64) Ticket {
+	return Ticket(uint64(now)<<tieBits | tie&(1<<tieBits-1))
+}
+
+// Dated reports whether a ticket is from TicketAt. Those that are drawn count up from one, and never get so far.
+func (t Ticket) Dated() bool { return t >= 1<<(30+tieBits) }
 
 // Cut numbers the moment at which a backup takes the shards. A later one is higher.
 type Cut uint64
@@ -37,13 +48,13 @@ type StepKind uint8
 const (
 	// Prepare evaluates Body, locks its keys and stages its changes. A repeat adds locks, and replaces what is staged.
 	Prepare StepKind = iota + 1
-	// Decide commits at the home, and records that Shards have yet to.
+	// Decide commits at the home, and records that Shards, or those of its Try, have yet to.
 	Decide
 	// Commit applies what is staged, and ends the locks.
 	Commit
 	// Release drops what is staged, and ends the locks.
 	Release
-	// Forget tells the home that Shards have committed.
+	// Forget tells the home that Shards have committed, or without any, that all have.
 	Forget
 	// Ask has the home send the outcome to the one shard in Shards, once there is one.
 	Ask
@@ -53,11 +64,28 @@ const (
 	Announce
 	// Dismiss says that the backup with its Cut has ended.
 	Dismiss
+	// Try is a Prepare that needs no decision: the transaction has committed once all its shards have saved theirs,
+	// unless one is recalled. The home's names the others in Shards.
+	Try
+	// Show is a Commit that does not wait for the home's record. It leaves one of its own, until a Commit or a Release.
+	Show
+	// Recall drops a Try, unless that is Frozen. It ends as StepDone only if it did.
+	Recall
+	// Probe has a shard freeze its Try and Vouch for it, or else bar it for good and send the home a Release.
+	Probe
+	// Vouch tells the home that Shards have frozen their tries. The last one commits there, as Decide does.
+	Vouch
+	// Enqueue is a read, and is not logged. It marks Keys, or with none takes the mark away. Without a Ticket it is
+	// answered at once with the shard's next. With one it is answered when its turn is near, or after a while.
+	Enqueue
 	stepKinds
 )
 
 // OfTransaction tells the steps of transactions from those of backups.
 func (k StepKind) OfTransaction() bool { return k != Announce && k != Dismiss }
+
+// Locks reports whether a step evaluates a share and locks its keys.
+func (k StepKind) Locks() bool { return k == Prepare || k == Try }
 
 // Drops reports whether a step ends a transaction that has not committed.
 func (k StepKind) Drops() bool { return k == Abort || k == Release }
@@ -67,9 +95,9 @@ type Step struct {
 	Kind StepKind
 	ID   TxnID
 	Home cluster.ShardID
-	// Birth is compared with the home's horizon.
-	Birth uint64
-	Rank  Rank
+	// Birth is compared with a shard's horizon.
+	Birth  uint64
+	Ticket Ticket
 	// Alone, on a Prepare, means that the transaction holds no lock, and so may wait for any.
 	Alone bool
 	// Patience is how long the shards leave the transaction to its gateway.
@@ -80,42 +108,87 @@ type Step struct {
 	// Locks are the rows that a Prepare has locked. Only a log has them, and there Body is what its commit evaluates.
 	Locks [][]byte
 	Body  []byte
+	// Frozen, in a stored Try, means that a settler or a backup counts on it. Unheard are the Shards that have yet to Vouch.
+	Frozen  bool
+	Unheard []cluster.ShardID
+	// Ends ride along, and are taken first.
+	Ends []End
+	// Keys are hashes of keys, sorted.
+	Keys []uint64
+}
+
+// End is a Decide, Show, Commit or Forget for another transaction of the same session.
+type End struct {
+	Kind   StepKind
+	Number uint64
 }
 
 // IsStep reports whether a request's body is a Step.
-func IsStep(body []byte) bool { return len(body) > 0 && body[0] == stepVersion }
+func IsStep(body []byte) bool {
+	return len(body) > 0 && (body[0] == stepVersion || body[0] == trainVersion)
+}
 
 // Append encodes the step.
 func (s *Step) Append(dst []byte) []byte {
-	dst = codec.AppendUints(dst, stepVersion, uint64(s.Kind), s.ID.Session, s.ID.Number, uint64(s.Home), s.Birth, uint64(s.Rank),
-		codec.Flag(s.Alone), uint64(s.Patience/time.Millisecond), uint64(s.Cut), uint64(len(s.Shards)))
-	for _, shard := range s.Shards {
-		dst = codec.AppendUints(dst, uint64(shard))
-	}
-	dst = codec.AppendUints(dst, uint64(len(s.Locks)))
+	version := stepVersion + codec.Flag(s.Kind >= Try || len(s.Ends) > 0)
+	dst = codec.AppendUints(slices.Grow(dst, 64+len(s.Body)), version, uint64(s.Kind), s.ID.Session, s.ID.Number, uint64(s.Home), s.Birth, uint64(s.Ticket),
+		codec.Flag(s.Alone), uint64(s.Patience/time.Millisecond), uint64(s.Cut))
+	dst = codec.AppendUints(appendNumbers(dst, s.Shards), uint64(len(s.Locks)))
 	for _, row := range s.Locks {
 		dst = codec.AppendBytes(dst, row)
 	}
-	return codec.AppendBytes(dst, s.Body)
+	if dst = codec.AppendBytes(dst, s.Body); version == trainVersion {
+		dst = codec.AppendUints(appendNumbers(appendNumbers(dst, s.Unheard), s.Keys), codec.Flag(s.Frozen), uint64(len(s.Ends)))
+		for _, end := range s.Ends {
+			dst = codec.AppendUints(dst, uint64(end.Kind), end.Number)
+		}
+	}
+	return dst
 }
 
-// MaxPatience bounds a Step's Patience.
-const MaxPatience = 30 * time.Second
+func appendNumbers[T cluster.ShardID | uint64](dst []byte, list []T) []byte {
+	dst = codec.AppendUints(dst, uint64(len(list)))
+	for _, n := range list {
+		dst = codec.AppendUints(dst, uint64(n))
+	}
+	return dst
+}
+
+func readNumbers[T cluster.ShardID | uint64](r *codec.Reader) (list []T) {
+	for range r.Count(1) {
+		list = append(list, T(r.Uint()))
+	}
+	return list
+}
+
+const (
+	// MaxPatience bounds a Step's Patience.
+	MaxPatience = 30 * time.Second
+	// NearTurn is how many may be ahead of a transaction when it begins to take locks.
+	NearTurn = 4
+)
 
 // ReadStep takes a step off a reader. Its slices are parts of the input.
 func ReadStep(r *codec.Reader) *Step {
 	version, kind := r.Uint(), r.Uint()
 	s := &Step{
-		Kind: StepKind(kind), ID: TxnID{r.Uint(), r.Uint()}, Home: cluster.ShardID(r.Uint()), Birth: r.Uint(), Rank: Rank(r.Uint()),
+		Kind: StepKind(kind), ID: TxnID{r.Uint(), r.Uint()}, Home: cluster.ShardID(r.Uint()), Birth: r.Uint(), Ticket: Ticket(r.Uint()),
 		Alone: r.Bool(), Patience: time.Duration(min(r.Uint(), uint64(MaxPatience/time.Millisecond))) * time.Millisecond, Cut: Cut(r.Uint()),
-	}
-	for range r.Count(1) {
-		s.Shards = append(s.Shards, cluster.ShardID(r.Uint()))
+		Shards: readNumbers[cluster.ShardID](r),
 	}
 	for range r.Count(1) {
 		s.Locks = append(s.Locks, r.Bytes())
 	}
-	if s.Body = r.Bytes(); version != stepVersion || kind == 0 || kind >= uint64(stepKinds) {
+	if s.Body = r.Bytes(); version == trainVersion {
+		s.Unheard, s.Keys, s.Frozen = readNumbers[cluster.ShardID](r), readNumbers[uint64](r), r.Bool()
+		for range r.Count(2) {
+			end := End{StepKind(r.Uint()), r.Uint()}
+			if s.Ends = append(s.Ends, end); !slices.Contains([]StepKind{Decide, Show, Commit, Forget}, end.Kind) {
+				r.Fail()
+			}
+		}
+	}
+	if (version != stepVersion && version != trainVersion) || kind == 0 || kind >= uint64(stepKinds) {
 		r.Fail()
 	}
 	return s
@@ -143,9 +216,9 @@ const (
 	StepDone
 	// StepDeclined means that a Prepare's evaluation failed as a whole, or found a watched key changed. Body says which.
 	StepDeclined
-	// StepConflict means that an older request holds or awaits one of the keys.
+	// StepConflict means that another request holds or awaits one of the keys.
 	StepConflict
-	// StepAborted means that the home will never commit this attempt.
+	// StepAborted means that this attempt will never commit.
 	StepAborted
 	// StepRepeated means that an earlier attempt at this Prepare has succeeded, and that its reply was too large to keep.
 	StepRepeated
@@ -159,20 +232,33 @@ type StepReply struct {
 	Horizon uint64
 	// Time is the shard's date.
 	Time cluster.Millis
+	// Ended means that all the step's Ends are saved.
+	Ended bool
+	// Ticket and Ahead answer an Enqueue. Ahead counts the marks that come first on its keys, up to one more than NearTurn.
+	Ticket Ticket
+	Ahead  int
 	// Body is the reply of a Prepare's evaluation.
 	Body []byte
 }
 
 // Append encodes the reply.
 func (p *StepReply) Append(dst []byte) []byte {
-	return append(codec.AppendUints(dst, stepVersion, uint64(p.Outcome), uint64(p.Cut), p.Horizon, uint64(p.Time)), p.Body...)
+	version := stepVersion + codec.Flag(p.Ended || p.Ticket != 0)
+	dst = codec.AppendUints(slices.Grow(dst, 32+len(p.Body)), version, uint64(p.Outcome), uint64(p.Cut), p.Horizon, uint64(p.Time))
+	if version == trainVersion {
+		dst = codec.AppendUints(dst, codec.Flag(p.Ended), uint64(p.Ticket), uint64(p.Ahead))
+	}
+	return append(dst, p.Body...)
 }
 
 // DecodeStepReply reads a reply. Whatever else a node has answered is StepUnsupported.
 func DecodeStepReply(body []byte) StepReply {
 	r := codec.NewReader(body)
 	version, p := r.Uint(), StepReply{Outcome: Outcome(r.Uint()), Cut: Cut(r.Uint()), Horizon: r.Uint(), Time: cluster.Millis(r.Uint())}
-	if p.Body = r.Take(uint64(r.Len())); version != stepVersion || r.Err() != nil {
+	if version == trainVersion {
+		p.Ended, p.Ticket, p.Ahead = r.Bool(), Ticket(r.Uint()), int(r.Uint())
+	}
+	if p.Body = r.Take(uint64(r.Len())); !IsStep(body) || r.Err() != nil {
 		return StepReply{}
 	}
 	return p

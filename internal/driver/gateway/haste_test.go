@@ -8,9 +8,17 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 	"github.com/spotkv/spotkv/internal/redis/script"
 )
+
+// beforeTrains makes a cluster one that is being upgraded, where short pipelines go one command at a time.
+func beforeTrains(c *commandtest.Cluster) *commandtest.Cluster {
+	c.Shard(0).Format = cluster.Format5
+	return c
+}
 
 // go-redis sends its commands again after 3 s.
 func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
@@ -24,13 +32,16 @@ func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
 		"a pipeline on shards that are away": {[]string{"incr a", "incr away1", "incr away2"}, []string{"1", "-NOTAPPLIED", "-NOTAPPLIED"}, time.Millisecond},
 		"and on one that serves":             {[]string{"incr away1", "incr away2", "incr a"}, []string{"-NOTAPPLIED", "-NOTAPPLIED", "1"}, time.Millisecond},
 		"and behind one that stalled":        {[]string{"incr stalls", "incr away"}, []string{"1", "-NOTAPPLIED"}, time.Millisecond},
+		"the same before trains":             {[]string{"incr stalls", "incr away"}, []string{"1", "-NOTAPPLIED"}, time.Millisecond},
 		"a read that is behind a write":      {[]string{"incr a", "get away1"}, []string{"1", "-NOTAPPLIED"}, time.Millisecond},
-		"a transaction on slow shards":       {[]string{"mset a 1 b 2 c 3"}, []string{"-NOTAPPLIED"}, 2 * time.Second},
+		"a transaction on slow shards":       {[]string{"mset a 1 b 2 c 3"}, []string{"+OK"}, 2 * time.Second},
+		"such a transaction before trains":   {[]string{"mset a 1 b 2 c 3"}, []string{"-NOTAPPLIED"}, 2 * time.Second},
 		"a script on a shard that is away":   {[]string{"evalsha " + sha + " 1 a"}, []string{"-NOTAPPLIED"}, time.Hour},
 		"a slow lookup, and then its shard":  {[]string{"evalsha " + sha + " 1 away"}, []string{"-NOTAPPLIED"}, 2 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
+				stallsUntil := time.Now().Add(3 * time.Second)
 				backend := intercepted(func(call router.Call, apply applyFunc) router.Result {
 					hold := map[bool]time.Duration{false: router.DefaultHold, true: DefaultWriteHold}[call.Write]
 					if hold = min(hold, cmp.Or(call.Within, hold)); mentions(call, "away") || tt.delay > hold {
@@ -38,10 +49,13 @@ func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
 						return failed(router.ErrNotApplied)
 					}
 					if time.Sleep(tt.delay); mentions(call, "stalls") {
-						time.Sleep(2 * time.Second)
+						time.Sleep(time.Until(stallsUntil))
 					}
 					return apply()
 				})
+				if strings.HasSuffix(name, "before trains") {
+					beforeTrains(backend)
+				}
 				dial, stop := servePipesOver(t, backend, Options{WriteHold: DefaultWriteHold})
 				defer time.Sleep(time.Minute) // in which a transaction's locks are released
 				defer stop()
@@ -87,6 +101,7 @@ func TestAPipelineOfSlowCommandsIsServedWhole(t *testing.T) {
 			time.Sleep(each)
 			return apply()
 		}), Options{WriteHold: DefaultWriteHold})
+		defer time.Sleep(time.Minute)
 		defer stop()
 		p := dial()
 		time.Sleep(time.Second)
@@ -101,11 +116,11 @@ func TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		const hold = time.Minute
 		ends := make(chan time.Time, 2)
-		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+		dial, stop := servePipesOver(t, beforeTrains(intercepted(func(call router.Call, apply applyFunc) router.Result {
 			ends <- time.Now().Add(cmp.Or(call.Within, hold))
 			time.Sleep(time.Second)
 			return apply()
-		}), Options{Hold: hold})
+		})), Options{Hold: hold})
 		p := dial()
 		p.send("incr a", "incr b")
 		<-ends
@@ -121,7 +136,7 @@ func TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt(t *testing.T) {
 func TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends(t *testing.T) {
 	for _, each := range []time.Duration{1000 * time.Millisecond, 1200 * time.Millisecond} {
 		inBubble(t, func(t *testing.T) {
-			dial, stop := servePipesOver(t, taking(each), Options{WriteHold: DefaultWriteHold})
+			dial, stop := servePipesOver(t, beforeTrains(taking(each)), Options{WriteHold: DefaultWriteHold})
 			defer stop()
 			p, served := dial(), int(DefaultWriteHold/each)
 			time.Sleep(time.Second)

@@ -44,7 +44,7 @@ func taking(each time.Duration) *commandtest.Cluster {
 
 func TestOpenBugAPipelineOnASlowConnectionOutlastsItsClient(t *testing.T) {
 	openBug(t, "go-redis would have sent the pipeline again", func(t *testing.T) bool {
-		dial, stop := servePipesOver(t, taking(1200*time.Millisecond), Options{WriteHold: DefaultWriteHold})
+		dial, stop := servePipesOver(t, beforeTrains(taking(1200*time.Millisecond)), Options{WriteHold: DefaultWriteHold})
 		defer stop()
 		p := dial()
 		time.Sleep(time.Second)

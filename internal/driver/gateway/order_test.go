@@ -173,31 +173,6 @@ func TestWatchGuardsKeysOfSeveralTags(t *testing.T) {
 	}
 }
 
-func TestManyShortPipelinesTakeNoLocksButALongOneIsBatched(t *testing.T) {
-	const clients, depth = 64, 16
-	backend := &heldBackend{Cluster: commandtest.NewCluster(256)}
-	addr, _ := start(t, backend, Options{})
-	send := func(commands int) (p *peer, steps bool) {
-		before, p := backend.count(), dial(t, addr)
-		p.send(numbered(commands, fmt.Sprint("incr ", before, ":%d"))...)
-		eventually(t, "a call", func() bool { return backend.count() > before })
-		backend.mu.Lock()
-		defer backend.mu.Unlock()
-		return p, wire.IsStep(backend.calls[before].Body)
-	}
-	defer backend.release()
-	for i := range clients {
-		if _, steps := send(depth); steps != (i+1 < depth) {
-			t.Errorf("beside %d others, a pipeline of %d is batched: %t", i, depth, steps)
-		}
-	}
-	long, steps := send(4 * clients)
-	if backend.release(); !steps {
-		t.Error("the long pipeline is not batched")
-	}
-	long.expect(slices.Repeat([]string{"1"}, 4*clients)...)
-}
-
 func TestCallsSayHowLongTheirCommandsHaveWaited(t *testing.T) {
 	const stall = 20 * time.Millisecond
 	for _, behind := range [][]string{{"set late 1"}, numbered(20, "set late%d 1")} {

@@ -136,7 +136,7 @@ func (w *world) balancesIn(copies []node.Snapshot, accounts []string) (balances 
 	}}
 	for shard, c := range copies {
 		settled, _, err := backup.Settle(c.Span, &states[shard], c.Rows(), func(t *txns.Txn) bool {
-			decided := states[t.Home].Ledger.Txns.Get(t.ID).Decided()
+			decided := t.CommittedIn(func(shard cluster.ShardID) *txns.Txn { return states[shard].Ledger.Txns.Get(t.ID) })
 			w.reached[map[bool]string{true: committedInCopy, false: droppedFromCopy}[decided]]++
 			return decided
 		})

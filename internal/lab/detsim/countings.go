@@ -1,11 +1,14 @@
 package detsim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/lab/check"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -22,17 +25,18 @@ const (
 // counting is connections that send pipelines on counters without a pause. A group's history is searched, and so must be short. Theirs need not.
 type counting struct {
 	*world
-	prefix  string
-	keys    int
-	adds    float64
-	history []*check.Counting
-	stopped bool
+	prefix string
+	keys   int
+	// adds is the share of commands that write, and longer the chance that a pipeline has one more.
+	adds, longer float64
+	history      []*check.Counting
+	stopped      bool
 }
 
 // countTogether has them count through both gateways, or only write through one, while transactions are upset.
 func (s *stage) countTogether() {
 	s.rest()
-	c := &counting{world: s.world, prefix: fmt.Sprint("count:", s.traffic.clock, ":"), keys: pick(s.world, 4, 12, 100), adds: pick(s.world, 0.2, 0.6)}
+	c := &counting{world: s.world, prefix: fmt.Sprint("count:", s.traffic.clock, ":"), keys: pick(s.world, 4, 12, 100), adds: pick(s.world, 0.1, 0.5), longer: pick(s.world, 0.7, 0.95)}
 	s.traffic.clock++
 	quiet := s.chance(0.4) // the other gateway then sends no transactions
 	for i := range counterClients {
@@ -41,8 +45,8 @@ func (s *stage) countTogether() {
 	}
 	for range 3 {
 		s.pass(s.between(0, min(10*s.roundTrip(), time.Second)))
-		if length := s.between(0, time.Second); s.chance(0.5) {
-			s.upset(s.drawGroup(), length)
+		if length := s.between(0, 2*time.Second); s.chance(0.7) {
+			pick(s.world, s.upset, s.holdUpTrains, s.holdUpTrains)(s.drawGroup(), length)
 			s.pass(length)
 			s.stopFaults()
 		}
@@ -51,6 +55,25 @@ func (s *stage) countTogether() {
 	s.pass(2 * hold)
 	if err := check.Counters(c.history); err != nil {
 		fail(miscounted, "%s: %v", c.prefix, err)
+	}
+}
+
+// holdUpTrains delays some kinds of the near gateway's requests, so that the shards settle trains which it is still driving or recalling.
+func (s *stage) holdUpTrains(g *group, length time.Duration) {
+	s.note("fault: frames held back", "some of the trains of %s", s.near.name)
+	for _, match := range []func(wire.Request) bool{
+		func(q wire.Request) bool { return !q.Write && q.Shard == g.shards[0] },
+		func(q wire.Request) bool { return bytes.Contains(q.Body, []byte("_peek")) },
+		func(q wire.Request) bool { return isStep(q.Body, wire.Try) && q.Shard == g.shards[1] },
+		func(q wire.Request) bool { return isStep(q.Body, wire.Decide) },
+		func(q wire.Request) bool { return isStep(q.Body, wire.Recall) },
+		func(q wire.Request) bool {
+			return isStep(q.Body, wire.Recall) && wire.DecodeStep(q.Body).Home == q.Shard
+		},
+	} {
+		s.holdBack("requests", length, func(from, _ *host, f *wire.Frame) bool {
+			return from == &s.near.host && slices.ContainsFunc(f.Requests, match)
+		})
 	}
 }
 
@@ -72,12 +95,12 @@ func (c *counting) connect(g *gateway, lone bool) {
 
 // keepSending goes on after a connection's last request. Once the history is long, it does so slowly.
 func (c *counting) keepSending(p *process, stream *txn.Stream, last *check.Counting, lone bool) {
-	c.after(c.between(0, c.roundTrip()*time.Duration(1+len(c.history)/100)), func() {
+	c.after(c.between(0, c.roundTrip()*time.Duration(1+len(c.history)/300)), func() {
 		if c.stopped {
 			return
 		}
 		var batch []*check.Counting
-		for len(batch) == 0 || (!lone && c.chance(0.7)) {
+		for len(batch) == 0 || (!lone && c.chance(c.longer)) {
 			last = &check.Counting{Outcome: check.Unknown, Start: c.now, Follows: last}
 			for len(last.Counts) == 0 || (!lone && c.chance(0.2)) {
 				last.Counts = append(last.Counts, check.Count{Key: c.rand.IntN(1 + c.rand.IntN(c.keys)), Adds: c.chance(c.adds)})

@@ -77,9 +77,12 @@ func (c coordinated) Submit(calls ...router.Call) {
 
 func (c coordinated) GiveUp(t *router.Ticket) { c.p.post(func() { c.Router.GiveUp(t) }) }
 
+func (c coordinated) after(d time.Duration, do func()) { c.p.w.after(d, func() { c.p.post(do) }) }
+
 // bootCoordinator goes with a gateway's new session. The old one's pipeliners break.
 func (w *world) bootCoordinator(g *gateway) {
-	g.coordinator = txn.New(coordinated{g.router, g.process}, txn.Options{Session: uint64(g.session), Now: g.process.clocks, Hold: hold, WriteHold: hold})
+	backend := coordinated{g.router, g.process}
+	g.coordinator = txn.New(backend, txn.Options{Session: uint64(g.session), Now: g.process.clocks, After: backend.after, Hold: hold, WriteHold: hold})
 	for _, c := range w.cross.clients {
 		if c.gateway == g {
 			w.disconnect(c, errGatewayKilled)

@@ -24,7 +24,7 @@ func (s *stage) upsetTransactions() {
 		for _, key := range g.keys {
 			write.Commands = append(write.Commands, []string{map[bool]string{true: "RPUSH", false: "APPEND"}[g.lists], key, s.drawValue(g)})
 		}
-		at, length := pick(s.world, wire.Prepare, wire.Decide, wire.Decide, wire.Commit), pick(s.world, s.between(0, 2*time.Second), hold+time.Second)
+		at, length := pick(s.world, wire.Prepare, wire.Try, wire.Try, wire.Try, wire.Decide, wire.Decide, wire.Commit), pick(s.world, s.between(0, 2*time.Second), hold+time.Second)
 		sprung := false
 		disarm := s.ensnare(func(from, _ *host, f *wire.Frame) bool {
 			if !sprung && from == &s.near.host && slices.ContainsFunc(f.Requests, func(q wire.Request) bool { return isStep(q.Body, at) }) {
@@ -55,20 +55,13 @@ func isStep(body []byte, kind wire.StepKind) bool {
 func (s *stage) upset(g *group, length time.Duration) {
 	near, home := &s.near.host, g.shards[0]
 	s.note(stepUpset, "shards %v, for %v", g.shards, length)
-	holdBack := func(what string, match func(from, to *host, f *wire.Frame) bool) {
-		if s.chance(0.4) {
-			s.note("fault: frames held back", "%s", what)
-			release := s.ensnare(match)
-			s.undoAfter(pick(s.world, length, length, s.between(0, length)), func() { release(s.chance(0.5)) })
-		}
-	}
 	shunned, unreached := pick(s.world, g.shards...), pick(s.world, g.shards...)
-	holdBack("requests to one shard", func(from, _ *host, f *wire.Frame) bool {
+	s.holdBack("requests to one shard", length, func(from, _ *host, f *wire.Frame) bool {
 		return from == near && slices.ContainsFunc(f.Requests, func(q wire.Request) bool { return q.Shard == shunned })
 	})
-	holdBack("replies", func(_, to *host, f *wire.Frame) bool { return to == near && len(f.Replies) > 0 })
-	holdBack("errands to one shard", carriesErrand(func(to cluster.ShardID) bool { return to == unreached }))
-	holdBack("all errands", carriesErrand(func(cluster.ShardID) bool { return true }))
+	s.holdBack("replies", length, func(_, to *host, f *wire.Frame) bool { return to == near && len(f.Replies) > 0 })
+	s.holdBack("errands to one shard", length, carriesErrand(func(to cluster.ShardID) bool { return to == unreached }))
+	s.holdBack("all errands", length, carriesErrand(func(cluster.ShardID) bool { return true }))
 	if leader := s.leader(pick(s.world, home, home, shunned)); leader != nil && s.chance(0.4) {
 		s.deposeWithUnsavedEntries(leader, length)
 	}
@@ -76,6 +69,15 @@ func (s *stage) upset(g *group, length time.Duration) {
 		s.restartFromCheckpoint(g, pick(s.world, g.keys...), s.now+length)
 	}
 	s.after(s.between(0, s.roundTrip()), pick(s.world, func() {}, func() {}, func() { s.bootGateway(s.near) }, func() { s.pauseHost(near) }))
+}
+
+// holdBack may delay or lose some frames, for some time at most.
+func (s *stage) holdBack(what string, length time.Duration, match func(from, to *host, f *wire.Frame) bool) {
+	if s.chance(0.4) {
+		s.note("fault: frames held back", "%s", what)
+		release := s.ensnare(match)
+		s.undoAfter(pick(s.world, length, length, s.between(0, length)), func() { release(s.chance(0.5)) })
+	}
 }
 
 // restartFromCheckpoint writes enough beside a key to bring on a checkpoint, and then restarts its shard's leader and two more machines, unless a time has passed.

@@ -56,8 +56,8 @@ func TestUpsetTransactionsStayWhole(t *testing.T) {
 	})
 }
 
-func TestConvoysKeepEachPipelineInOrder(t *testing.T) {
-	acrossShards(t, 60, func(t *testing.T, w *world) { tellUntil(t, w, (*stage).crowdOneGateway, convoyed) })
+func TestTrainsKeepEachPipelineInOrder(t *testing.T) {
+	acrossShards(t, 60, func(t *testing.T, w *world) { tellUntil(t, w, (*stage).crowdOneGateway, merged) })
 }
 
 // The atlas goes on listing them, and errands between cells go by the atlas.
@@ -128,13 +128,5 @@ func TestNoLockOutlastsParking(t *testing.T) {
 		}
 		w.traffic.resting = false
 		w.stopFaults()
-	})
-}
-
-func TestOneOrderExplainsAllCounts(t *testing.T) {
-	acrossShards(t, 100, func(_ *testing.T, w *world) {
-		for range 3 {
-			w.tell((*stage).countTogether)
-		}
 	})
 }

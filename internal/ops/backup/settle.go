@@ -43,32 +43,45 @@ func homesOf(state *replica.State) (homes []cluster.ShardID) {
 	return homes
 }
 
-// noteDecisions remembers the commit records that a shard had before the cut.
+// decisions is what a shard had of each open transaction before the cut, without its rows.
+type decisions map[wire.TxnID]*txns.Txn
+
 func (r *reader) noteDecisions(shard cluster.ShardID, state *replica.State) {
-	var ids []wire.TxnID
+	open := decisions{}
 	for _, txn := range state.Ledger.Txns.All() {
-		if txn.Decided() {
-			ids = append(ids, txn.ID)
-		}
+		open[txn.ID] = &txns.Txn{Step: wire.Step{Kind: txn.Kind, Shards: txn.Shards}}
 	}
-	r.decisions.Store(shard, ids)
+	r.decisions.Store(shard, open)
 }
 
-// consult learns the decisions of some homes. It goes on past one that does not answer, and returns its error.
+func (r *reader) decisionsOf(shard cluster.ShardID) decisions {
+	known, _ := r.decisions.Load(shard)
+	open, _ := known.(decisions)
+	return open
+}
+
+// consult learns the decisions of some homes, and where one has only a try, those of that transaction's other shards.
+// It goes on past one that does not answer, and returns its error.
 func (r *reader) consult(ctx context.Context, homes []cluster.ShardID) (failure error) {
-	for _, home := range slices.Compact(slices.Sorted(slices.Values(homes))) {
-		if _, known := r.decisions.Load(home); known {
-			continue
+	learn := func(shards []cluster.ShardID) (others []cluster.ShardID) {
+		for _, shard := range slices.Compact(slices.Sorted(slices.Values(shards))) {
+			if r.decisionsOf(shard) == nil {
+				if _, err := r.stateBefore(ctx, shard); err != nil {
+					failure = fmt.Errorf("learn from shard %d whether a transaction has committed: %w", shard, err)
+				}
+			}
+			for _, txn := range r.decisionsOf(shard) {
+				if txn.Is(wire.Try) {
+					others = append(others, txn.Shards...)
+				}
+			}
 		}
-		if _, err := r.stateBefore(ctx, home); err != nil {
-			failure = fmt.Errorf("learn from shard %d whether a transaction has committed: %w", home, err)
-		}
+		return others
 	}
+	learn(learn(homes))
 	return failure
 }
 
 func (r *reader) decided(txn *txns.Txn) bool {
-	known, _ := r.decisions.Load(txn.Home)
-	ids, _ := known.([]wire.TxnID)
-	return slices.Contains(ids, txn.ID)
+	return txn.CommittedIn(func(shard cluster.ShardID) *txns.Txn { return r.decisionsOf(shard)[txn.ID] })
 }

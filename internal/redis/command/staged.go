@@ -124,6 +124,14 @@ func (s *Share) Stage(changes []byte, told eval.Micros) {
 
 // stageChanges is "_stage changes told".
 func stageChanges(x *request, args Args) error {
+	err := x.stage(args)
+	if err != nil && !x.Unfinished {
+		x.refused = err // or the try would count, and its transaction could commit without these changes
+	}
+	return err
+}
+
+func (x *request) stage(args Args) error {
 	s, err := decodeStaged(args[1], x.Span)
 	if err != nil || x.sharing == nil {
 		return errMalformed

@@ -328,6 +328,7 @@ func table() []group {
 			def("_claim", -2, internal|Write, none, claimCluster, "", ""),
 			def("_prepare", 4, internal|Write, none, prepareShare, "", ""),
 			def("_read", 4, internal, none, readShare, "", ""),
+			def("_peek", 2, internal, none, peek, "", ""),
 			def("_check", 3, internal, none, checkVersions, "", ""),
 			def("_fetch", 3, internal, none, fetchKeys, "", ""),
 			def("_page", 3, internal, none, pageRows, "", ""),

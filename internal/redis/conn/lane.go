@@ -146,9 +146,7 @@ func (p *pipeline) takeCalls(calls []router.Call, onlyFirst bool) []router.Call 
 
 // retire is for a lane that has no commands left.
 func (p *pipeline) retire(l *lane) {
-	if l == &p.queue {
-		p.setPipelining(false)
-	} else {
+	if l != &p.queue {
 		delete(p.lanes, l.hash)
 		keep(&p.spareLanes, l)
 	}

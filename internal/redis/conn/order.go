@@ -34,32 +34,18 @@ func (p *pipeline) spread() {
 }
 
 // batchLen returns how many of the queue's commands go to the coordinator, or zero if the first goes as a plain call.
-//
-// A batch saves its connection time, but costs the cluster several times what plain calls do. Where many connections
-// pipeline, their plain calls keep the cluster busy anyway, so only a queue that is longer than their number is batched.
-// Nor is one while memory is short, since its replies are of unknown size.
+// There is no batch while memory is short, since its replies are of unknown size.
 func (p *pipeline) batchLen() int {
 	ops := p.queue.ops
 	first := ops[0]
 	if first.job != nil {
 		return 0
 	}
-	if slices.ContainsFunc(ops[1:min(len(ops), runOps)], func(o *op) bool { return first.others != nil || !o.sharesTag(first) }) {
-		p.setPipelining(true)
-		if !first.large && int64(len(ops)) > p.shared.pipelining.Load() && p.shared.finishes(lightBytes) {
-			return len(ops)
-		}
+	mixed := slices.ContainsFunc(ops[1:min(len(ops), runOps)], func(o *op) bool { return first.others != nil || !o.sharesTag(first) })
+	if mixed && !first.large && p.shared.finishes(lightBytes) {
+		return len(ops)
 	}
 	return min(len(first.others), 1)
-}
-
-func (p *pipeline) setPipelining(is bool) {
-	if is && !p.pipelining {
-		p.shared.pipelining.Add(1)
-	} else if p.pipelining && !is {
-		p.shared.pipelining.Add(-1)
-	}
-	p.pipelining = is
 }
 
 // startBatch hands some of the queue to the coordinator, which answers as many of those as suits it.

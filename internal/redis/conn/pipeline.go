@@ -119,10 +119,8 @@ type pipeline struct {
 	batched  bool
 	giveUpAt time.Duration
 	stream   *txn.Stream
-	// pipelining means that it counts in Shared.pipelining.
-	pipelining bool
-	fence      *fence
-	haste      haste
+	fence    *fence
+	haste    haste
 	// company counts the commands for the shards since input last found none unanswered. followed means that more input waits.
 	company  int
 	followed bool
@@ -342,10 +340,7 @@ func (p *pipeline) wrote(written []byte) {
 }
 
 // end is for when every command is answered, and no more will come.
-func (p *pipeline) end() {
-	p.ended = true
-	p.setPipelining(false)
-}
+func (p *pipeline) end() { p.ended = true }
 
 // refuses reports whether a command that was not yet sent comes too late.
 func (p *pipeline) refuses(o *op) bool { return p.left || (p.hungUp && o.write) }

@@ -21,8 +21,6 @@ type Backend interface {
 	txn.Backend
 	// LapseWritesIn keeps leaders from taking any write after some time, which must be over router.AttemptLife.
 	LapseWritesIn(time.Duration)
-	// Format is the highest that a node has reported.
-	Format() cluster.Format
 }
 
 // Process is the driver's side of a whole gateway. It must be safe for concurrent use.
@@ -80,13 +78,12 @@ type Shared struct {
 	// failsAt is when a stopping gateway gives up all calls, or zero.
 	failsAt atomic.Int64
 
-	calls      atomic.Int64 // in flight
-	pipelining atomic.Int64 // connections whose queue has had commands on several tags since it was empty
-	held       atomic.Int64 // bytes, as the pipelines last reported them
-	roomy      atomic.Int64 // how many more connections need not be lean
-	gathering  atomic.Int64 // commands in gather
-	blocked    atomic.Int64 // commands that may block
-	draws      atomic.Uint64
+	calls     atomic.Int64 // in flight
+	held      atomic.Int64 // bytes, as the pipelines last reported them
+	roomy     atomic.Int64 // how many more connections need not be lean
+	gathering atomic.Int64 // commands in gather
+	blocked   atomic.Int64 // commands that may block
+	draws     atomic.Uint64
 
 	open, accepted, commands atomic.Int64
 	failures                 [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
@@ -106,7 +103,7 @@ func New(p Process, o Options) *Shared {
 	s.WriteHold = cmp.Or(o.WriteHold, s.Hold)
 	s.roomy.Store(int64(o.Memory.Connections / 4 / roomyBytes))
 	s.reserve.free.Store(max(int64(o.Memory.Commands)/8/placeBytes, 1))
-	s.coordinator = txn.New(o.Backend, txn.Options{Session: o.Session, Now: p.Now, Hold: s.Hold, WriteHold: s.WriteHold, ImageBytes: int(o.Memory.Commands / 2)})
+	s.coordinator = txn.New(o.Backend, txn.Options{Session: o.Session, Now: p.Now, After: p.After, Hold: s.Hold, WriteHold: s.WriteHold, ImageBytes: int(o.Memory.Commands / 2)})
 	s.lines = waiting.New(waiting.Options{Submit: o.Backend.Submit, After: p.After, MaxBytes: o.Memory.Waits})
 	s.hub = pubsub.New(pubsub.Options{
 		Session: o.Session, Map: s.owners, Submit: o.Backend.Submit, Mono: p.Mono, After: p.After,

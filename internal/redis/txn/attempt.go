@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -13,59 +13,132 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// attempt is one try at a job. It visits every shard, and then either decides, or checks that what it has read is unchanged.
+// attempt is one go at a job. It reads the shards that it does not lock, sends the others their tries, and checks that what it has read is unchanged.
 // No step is ever submitted twice under its id: only the router repeats one, and that applies once.
 type attempt struct {
 	*job
-	locking bool
+	retreat
+	// locking means that it takes locks, and holdsLocks that it has some.
+	locking, holdsLocks bool
+	// twoPhase means that the cluster has no trains yet.
+	twoPhase bool
 	// step has what all its steps share.
 	step wire.Step
 	// visits line up with the plan's parts.
 	visits []visit
-	// over means that it will never be decided, or has been.
-	over bool
-	// stalled means that it is over, and that the job goes on when its call to the home ends.
-	stalled bool
-	// homeSlow means that the prepare that is on its way to the home has taken long.
-	homeSlow   bool
+	// Its latest round began at roundBegan, and is followed by next.
+	inRound    bool
+	roundBegan time.Duration
+	next       func()
+	alarm      **attempt
 	replyBytes int
 }
 
 // visit is an attempt's dealings with one shard.
 type visit struct {
-	// locked means that the shard may hold its locks, and busy that a prepare is on its way there.
-	locked, busy bool
-	replies      [][]byte
-	versions     command.Versions
+	// unlogged means that the shard is only read, though others are locked.
+	unlogged bool
+	// The shard may hold its locks, or its mark. Busy means that a step which bears on those locks is on its way.
+	locked, marked, busy bool
+	try                  tryState
+	recalled             bool
+	// calls counts those of the round that are in flight.
+	calls    int
+	replies  [][]byte
+	versions command.Versions
 }
 
 // ask is a call that has yet to be submitted, and what to do with its result.
 type ask struct {
 	router.Call
-	// prepares is the part for which it is a prepare, or nil.
-	prepares *part
-	take     func(router.Result)
-	ticket   router.Ticket
+	// part is set in those of a round, and kind too if it is a Prepare or a Try.
+	part   *part
+	kind   wire.StepKind
+	take   func(router.Result)
+	ticket router.Ticket
+	// encode, if not nil, makes its Body at the last moment.
+	encode func() []byte
 }
 
 func (j *job) attempt(first *part) {
-	a := &attempt{job: j, locking: j.write || j.locks, visits: make([]visit, len(j.plan.parts))}
-	a.step = j.stream.c.newAttempt(j.plan.parts[0].shard)
-	j.rank = cmp.Or(j.rank, a.step.Rank)
-	a.step.Rank = j.rank
-	if j.plan.all != nil {
-		a.compute(first)
+	c := j.stream.c
+	a := &attempt{job: j, locking: j.write || j.locks, twoPhase: c.backend.Format() < cluster.Format6, visits: make([]visit, len(j.plan.parts))}
+	a.step = c.newAttempt()
+	a.arm(alarmPeriod)
+	if a.chooseLogged(); a.twoPhase {
+		j.dated = cmp.Or(j.dated, wire.TicketAt(cluster.Millis(a.step.Birth), a.step.ID.Session+a.step.ID.Number))
+		a.step.Ticket = j.dated
+	}
+	if j.queued = a.locking && !a.twoPhase && j.queued; j.queued {
+		a.enqueue(func() { a.proceed(nil) })
 	} else {
-		a.visitAll(first, a.begin, a.visited)
+		a.proceed(first)
 	}
 }
 
-// visitAll makes the first call to every shard. It waits for one part alone before the others, unless that is nil.
+// fewReads is how many shards an attempt locks though it only reads them. That costs them entries, and saves it two rounds.
+const fewReads = 8
+
+// chooseLogged decides which shards are locked, and which of those is the home.
+func (a *attempt) chooseLogged() {
+	c := a.stream.c
+	if a.step.Home = a.plan.parts[0].shard; !a.locking || a.twoPhase || a.plan.all != nil {
+		return
+	}
+	needed, reads := make([]bool, len(a.visits)), len(a.visits)
+	for _, it := range a.items {
+		for _, shard := range it.shards {
+			if p := a.plan.byShard[shard]; p != nil && (it.write || it.alone()) && !needed[p.index] {
+				needed[p.index], reads = true, reads-1
+			}
+		}
+	}
+	away := c.away.at(c.mono())
+	a.locking = false
+	for i, p := range a.plan.parts {
+		v := &a.visits[i]
+		v.unlogged = !needed[i] && !v.marked && (away(p.shard) || (!a.queued && a.write && reads > fewReads && !c.owesUnlocking(p.shard)))
+		if !v.unlogged && !a.locking {
+			a.locking, a.step.Home = true, p.shard
+		}
+	}
+	if !a.locking {
+		clear(a.visits)
+	}
+}
+
+// logged returns the shards that are locked, the home first.
+func (a *attempt) logged() []cluster.ShardID {
+	shards := make([]cluster.ShardID, 0, len(a.visits))
+	for i, p := range a.plan.parts {
+		if !a.visits[i].unlogged {
+			shards = append(shards, p.shard)
+		}
+	}
+	return shards
+}
+
+// proceed begins the work itself. The unlogged reads come before any try, so that they and their checks enclose the moment when the last is saved.
+func (a *attempt) proceed(first *part) {
+	if a.plan.all != nil {
+		a.compute(first)
+		return
+	}
+	var reads []ask
+	for i, p := range a.plan.parts {
+		if a.visits[i].unlogged {
+			reads = append(reads, a.begin(p, false))
+		}
+	}
+	a.round(reads, func() { a.visitAll(first, a.begin, a.visited) })
+}
+
+// visitAll makes the first call to every shard but the unlogged. It waits for one part alone before the others, unless that is nil.
 func (a *attempt) visitAll(first *part, begin func(p *part, alone bool) ask, then func()) {
 	visitRest := func() {
-		var asks []ask
-		for _, p := range a.plan.parts {
-			if p != first {
+		asks := make([]ask, 0, len(a.visits))
+		for i, p := range a.plan.parts {
+			if p != first && !a.visits[i].unlogged {
 				asks = append(asks, begin(p, false))
 			}
 		}
@@ -80,24 +153,49 @@ func (a *attempt) visitAll(first *part, begin func(p *part, alone bool) ask, the
 
 // round submits calls, and goes on once all have ended, unless the attempt is over by then.
 func (a *attempt) round(asks []ask, then func()) {
-	a.tickets = a.tickets[:0]
+	within := a.within()
+	a.tickets, a.inRound, a.roundBegan, a.next = a.tickets[:0], true, a.stream.c.mono(), then
 	a.stream.submit(asks, a.window(), func(q *ask) bool {
-		if !q.Write || q.prepares != nil {
-			q.Ticket, a.tickets = &q.ticket, append(a.tickets, &q.ticket)
+		if q.kind == wire.Try && a.run.left() {
+			a.giveUp(func() { a.fail(errLeft) })
 		}
-		if q.Within = a.within(); a.isConvoy() && q.Fencing != router.Unfenced {
-			q.Slow = func() { a.stream.enter(func() { a.heldUp(q.Shard) }) }
-		}
-		if a.pace(q); q.prepares != nil && !a.over {
-			a.visits[q.prepares.index].busy = true
+		if q.Within = within; !a.over {
+			a.send(q)
 		}
 		return !a.over
 	}, func() {
-		if !a.over {
+		if a.inRound = false; a.over {
+			a.unwind()
+		} else {
 			then()
 		}
 	})
 }
+
+// send takes note of a call of a round that is about to be submitted.
+func (a *attempt) send(q *ask) {
+	v, take := &a.visits[q.part.index], q.take
+	if v.calls++; q.kind == wire.Try {
+		v.try = trySent
+	}
+	if q.kind != 0 {
+		v.busy, q.Body = true, q.encode()
+	}
+	if !q.Write || q.kind != 0 {
+		a.track(q)
+	}
+	q.take = func(r router.Result) {
+		a.visits[q.part.index].calls--
+		a.failed.note(q.Shard, r.Err)
+		a.pace(q, r)
+		if take(r); a.over {
+			a.unwind()
+		}
+	}
+}
+
+// track lets a call be given up with its job.
+func (j *job) track(q *ask) { q.Ticket, j.tickets = &q.ticket, append(j.tickets, &q.ticket) }
 
 // submit has at most a window of calls in flight, and leaves out those that are no longer wanted when their turn comes.
 func (s *Stream) submit(asks []ask, window int, wanted func(*ask) bool, then func()) {
@@ -128,25 +226,31 @@ func (s *Stream) submit(asks []ask, window int, wanted func(*ask) bool, then fun
 
 // begin returns the first call to a part's shard.
 func (a *attempt) begin(p *part, alone bool) ask {
-	share := p.share
-	share.ReplyLimit = a.replyLimit()
-	return a.visit(p, &share, alone, func(replies [][]byte) {
+	p.share.ReplyLimit = a.replyLimit()
+	return a.call(wire.Try, p, &p.share, alone, func(replies [][]byte) {
 		for _, reply := range replies {
 			a.replyBytes += len(reply)
 		}
 		if a.visits[p.index].replies = replies; a.replyBytes > command.MaxReplyBytes {
-			a.end()
-			a.declinedWith(command.ErrReplySize)
+			a.visits[p.index].replies = nil
+			a.giveUp(func() { a.declinedWith(command.ErrReplySize) })
 		}
 	})
 }
 
-// visit returns a call that prepares or reads a share. Take gets its replies, if the attempt goes on.
+// visit returns a call that reads a share, or locks it for a try that is to follow. Take gets its replies, if the attempt goes on.
 func (a *attempt) visit(p *part, share *command.Share, alone bool, take func([][]byte)) ask {
+	return a.call(wire.Prepare, p, share, alone, take)
+}
+
+// call returns a Prepare or a Try of a share, or a read of it where nothing is to be locked. Every shard that is
+// locked must get its Try in the same round. The take of one may end the attempt only by giveUp.
+func (a *attempt) call(kind wire.StepKind, p *part, share *command.Share, alone bool, take func([][]byte)) ask {
 	proto := a.items[0].Proto
 	evaluated := func(reply []byte) {
 		replies, versions, ok := share.Replies(reply)
 		if !ok {
+			a.blame(p.shard)
 			a.failedWhole(reply, share.ReplyLimit != 0)
 			return
 		}
@@ -154,27 +258,29 @@ func (a *attempt) visit(p *part, share *command.Share, alone bool, take func([][
 		v.versions = append(v.versions, versions...)
 		take(replies)
 	}
-	if !a.locking {
+	switch {
+	case !a.locking || a.visits[p.index].unlogged:
 		return a.read(p, share.ReadBody(proto), evaluated)
+	case a.twoPhase:
+		kind = wire.Prepare
 	}
-	return a.prepare(p, share.PrepareBody(proto), alone, evaluated)
+	return a.lock(kind, p, share.PrepareBody(proto), alone, evaluated)
 }
 
-// read returns a read of a part's keys. Take gets its reply, if the attempt goes on.
+// read returns a read of a part's keys. Take gets its reply, unless the attempt has come to nothing.
 func (a *attempt) read(p *part, body []byte, take func([]byte)) ask {
-	q := ask{Call: router.Call{Shard: p.shard, Tag: p.tags.only(), Waited: a.waited(), Body: body}}
+	q := ask{Call: router.Call{Shard: p.shard, Tag: p.tags.only(), Waited: a.waited(), Body: body}, part: p}
 	if p.tags.many {
 		q.Fencing, q.Tags = router.AllTags, p.tags.all
 	}
-	if a.holdsLocks() {
+	if a.holdsLocks {
 		q.Patience, q.Fencing = router.Exempt, router.Unfenced
 	}
 	q.take = func(r router.Result) {
 		switch {
-		case a.over:
+		case a.over && a.anyTry(noTry):
 		case r.Err != nil:
-			a.end()
-			a.refused(p.shard, r.Err)
+			a.giveUp(func() { a.refused(p.shard, r.Err) })
 		default:
 			take(r.Body)
 		}
@@ -182,47 +288,39 @@ func (a *attempt) read(p *part, body []byte, take func([]byte)) ask {
 	return q
 }
 
-func (a *attempt) holdsLocks() bool {
-	return a.locking && slices.ContainsFunc(a.visits, func(v visit) bool { return v.locked })
-}
-
-// prepare returns a prepare. Take gets the reply of its evaluation, if the attempt goes on.
-func (a *attempt) prepare(p *part, body []byte, alone bool, take func([]byte)) ask {
-	step := a.step
-	step.Kind, step.Alone, step.Patience, step.Body = wire.Prepare, alone, a.patience, body
-	q := ask{Call: router.Call{Shard: p.shard, Write: true, Tag: p.tags.only(), Fencing: router.AwaitsOnly, Waited: a.waited(), Body: step.Append(nil)}, prepares: p}
+// lock returns a Prepare or a Try. Take gets the reply of its evaluation, unless the attempt has come to nothing.
+func (a *attempt) lock(kind wire.StepKind, p *part, body []byte, alone bool, take func([]byte)) ask {
+	q := ask{Call: router.Call{Shard: p.shard, Write: true, Tag: p.tags.only(), Waited: a.waited()}, part: p, kind: kind}
+	if kind == wire.Prepare {
+		q.Fencing = router.AwaitsOnly
+	}
 	if a.visits[p.index].locked {
 		q.Patience = router.Exempt
 	}
-	if !a.isConvoy() && p.index == 0 && a.patience < 2*leastPatience {
-		q.Slow = func() {
-			a.stream.enter(func() {
-				a.homeSlow = a.visits[0].busy
-				a.stall()
-			})
+	var rides []ride
+	q.encode = func() []byte {
+		step := a.step
+		if step.Kind, step.Alone, step.Patience, step.Body = kind, alone, a.patience, body; kind == wire.Try && p.shard == step.Home {
+			step.Shards = a.logged()[1:]
 		}
+		rides = a.stream.c.load(p.shard, &step)
+		return step.Append(nil)
 	}
 	q.take = func(r router.Result) {
-		v, reply := &a.visits[p.index], a.decode(r)
-		v.busy, v.locked = false, v.locked || reply.Outcome == wire.StepDone || reply.Outcome == wire.StepRepeated || errors.Is(r.Err, router.ErrUnknown)
-		a.homeSlow = a.homeSlow && p.index != 0
-		switch {
-		case a.over:
-			a.release()
-			if a.stalled && p.index == 0 {
-				a.resume(r.Err)
-			}
+		reply := a.decode(r, rides)
+		switch a.noteLocked(&a.visits[p.index], reply.Outcome, r.Err); {
+		case a.over && a.anyTry(noTry):
 		case r.Err != nil && !a.write:
-			a.end()
-			a.locks, a.locksRefused = false, true // a parked shard still serves reads
-			a.retry(nil)
+			a.giveUp(func() {
+				a.locks, a.locksRefused = false, true // a parked shard still serves reads
+				a.retry(nil)
+			})
 		case r.Err != nil:
-			a.end()
-			a.refused(p.shard, asNotApplied(r.Err))
+			a.giveUp(func() { a.refused(p.shard, asNotApplied(r.Err)) })
 		case reply.Outcome == wire.StepDone:
 			take(reply.Body)
-			a.stall()
 		case reply.Outcome == wire.StepDeclined:
+			a.blame(p.shard)
 			a.failedWhole(reply.Body, a.plan.all == nil && a.replyLimit() != 0)
 		default:
 			a.turnedAway(p, reply.Outcome)
@@ -231,191 +329,142 @@ func (a *attempt) prepare(p *part, body []byte, alone bool, take func([]byte)) a
 	return q
 }
 
+// noteLocked takes in how a Prepare or a Try has ended.
+func (a *attempt) noteLocked(v *visit, outcome wire.Outcome, err error) {
+	state := noTry
+	if errors.Is(err, router.ErrUnknown) {
+		state = tryLost
+	} else if outcome == wire.StepDone || outcome == wire.StepRepeated {
+		state = trySaved
+	}
+	if v.try == trySent {
+		v.try = state
+	}
+	v.busy, v.locked, v.marked = false, v.locked || state != noTry, v.marked && err != nil
+	a.holdsLocks = a.holdsLocks || v.locked
+}
+
 // decode reads the reply to a step, which is StepUnsupported if the call failed.
-func (a *attempt) decode(r router.Result) wire.StepReply {
-	reply := wire.DecodeStepReply(r.Body)
-	if a.step.Cut = max(a.step.Cut, reply.Cut); reply.Outcome != wire.StepUnsupported {
-		a.stream.c.learn(&reply)
-	}
+func (a *attempt) decode(r router.Result, rides []ride) wire.StepReply {
+	reply := a.stream.c.learn(r, rides)
+	a.step.Cut = max(a.step.Cut, reply.Cut)
 	return reply
-}
-
-// stall frees the other shards' keys while the home does not answer, since they could not ask it either.
-func (a *attempt) stall() {
-	if !a.over && a.homeSlow && a.holdsLocks() {
-		a.stalled = true
-		a.end()
-	}
-}
-
-// heldUp dissolves a convoy, whose other connections must not wait for one's shard or key.
-func (a *attempt) heldUp(shard cluster.ShardID) {
-	if !a.over {
-		a.end()
-		a.refused(shard, notApplied("a shard is slow"))
-	}
-}
-
-// resume goes on after a stall, given how the call to the home has ended.
-func (a *attempt) resume(err error) {
-	if a.stalled = false; err != nil {
-		a.refused(a.step.Home, asNotApplied(err))
-	} else {
-		a.patience *= 2
-		a.retry(a.plan.parts[0])
-	}
 }
 
 // turnedAway ends an attempt that a shard has answered with anything but its commands' replies.
 func (a *attempt) turnedAway(p *part, outcome wire.Outcome) {
-	a.end()
-	switch c := a.stream.c; outcome {
-	case wire.StepConflict:
-		c.update(func() { c.counts.Conflicts++ })
-		if len(a.items) == 1 {
-			a.contendFor(p.names...)
-		}
-		a.gaveWay(p)
-	case wire.StepAborted, wire.StepRepeated:
-		c.update(func() { c.counts.Aborted++ })
-		a.patience = min(2*a.patience, wire.MaxPatience)
-		a.retry(nil)
-	default:
-		a.refused(p.shard, errNotUnderstood)
+	c := a.stream.c
+	if outcome == wire.StepConflict {
+		c.crowded.keep(p.shard, c.mono()+remembered)
 	}
+	a.giveUp(func() {
+		switch outcome {
+		case wire.StepConflict:
+			a.gaveWay(p)
+		case wire.StepAborted, wire.StepRepeated:
+			c.update(func() { c.counts.Aborted++ })
+			a.patience = min(2*a.patience, wire.MaxPatience)
+			a.retry(nil)
+		default:
+			a.refused(p.shard, errNotUnderstood)
+		}
+	})
 }
 
 // failedWhole ends an attempt for which a shard has one reply in place of its commands'.
 func (a *attempt) failedWhole(reply []byte, limited bool) {
-	a.end()
-	switch {
-	case command.Changed(reply):
+	if command.Changed(reply) {
 		a.changed()
-	case limited && len(a.items) == 1 && bytes.Equal(reply, resp.AppendError(nil, command.ErrReplySize)):
-		a.largeReplies = true
-		a.retry(nil)
-	default:
-		a.declined(reply)
+		return
 	}
+	a.giveUp(func() {
+		if limited && len(a.items) == 1 && !a.isCarrier() && bytes.Equal(reply, resp.AppendError(nil, command.ErrReplySize)) {
+			a.largeReplies = true
+			a.retry(nil)
+		} else {
+			a.declined(reply)
+		}
+	})
 }
 
-// unlockedTries is how often a read is tried before it takes locks, which hold up other reads too.
+// unlockedTries is how often a lone read is tried before it takes locks, which hold up other reads too.
 const unlockedTries = 5
 
 // changed ends an attempt whose keys are no longer as it has read them.
 func (a *attempt) changed() {
-	a.end()
+	a.giveUp(func() {
+		a.locks = !a.locksRefused && (a.conflicts+1 >= unlockedTries || len(a.items) > 1)
+		a.gaveWay(nil)
+	})
+}
+
+// gaveWay goes on after a conflict in a part, or with nil after its reads have changed.
+func (a *attempt) gaveWay(p *part) {
 	c := a.stream.c
 	c.update(func() { c.counts.Conflicts++ })
-	a.locks = !a.locksRefused && a.conflicts+1 >= unlockedTries
-	a.gaveWay(nil)
-}
-
-// end gives the attempt up.
-func (a *attempt) end() {
-	a.over = true
-	a.release()
-}
-
-// release ends the locks in every shard that has no prepare on its way. The shards settle what this fails to.
-func (a *attempt) release() {
-	var asks []ask
-	for i := range a.visits {
-		if v := &a.visits[i]; v.locked && !v.busy {
-			v.locked = false
-			asks = append(asks, a.settling(wire.Release, a.plan.parts[i].shard, nil, func(router.Result) {}))
-		}
+	switch a.conflicts, a.queued = a.conflicts+1, true; {
+	case a.twoPhase && len(a.items) > 1 && !a.run.left():
+		a.thinOut()
+	case a.twoPhase:
+		a.retry(p)
+	case a.isCarrier() || a.class().alone:
+		a.retry(nil)
+	default:
+		a.unless(a.obstacle(), a.arrive) // and others that wait for its keys come along
 	}
-	a.stream.submit(asks, settlingWindow, always, func() {})
-}
-
-// settlingWindow is how many commits or releases of one attempt may be in flight.
-const settlingWindow = 4096
-
-func always(*ask) bool { return true }
-
-// settling returns a step that others may be waiting for.
-func (a *attempt) settling(kind wire.StepKind, to cluster.ShardID, shards []cluster.ShardID, take func(router.Result)) ask {
-	step := wire.Step{Kind: kind, ID: a.step.ID, Home: a.step.Home, Cut: a.step.Cut, Shards: shards}
-	return ask{Call: router.Call{Shard: to, Write: true, Patience: router.Exempt, Fencing: router.Unfenced, Body: step.Append(nil)}, take: take}
 }
 
 // visited goes on once every shard has answered.
-func (a *attempt) visited() {
+func (a *attempt) visited() { a.conclude(a.replies(), &command.Computed{}) }
+
+func (a *attempt) replies() [][]byte {
 	ofParts := make([][][]byte, len(a.visits))
 	for i := range a.visits {
 		ofParts[i] = a.visits[i].replies
 	}
-	a.conclude(a.plan.replies(ofParts), &command.Computed{})
+	return a.plan.replies(ofParts)
 }
 
 // conclude makes replies final. They hold if each shard's time is within the bounds that the commands relied on.
 func (a *attempt) conclude(replies [][]byte, c *command.Computed) {
-	if a.locking {
+	if a.locking && a.anyTry(noTry) {
 		a.decide(replies)
 		return
 	}
 	var asks []ask
 	for i, p := range a.plan.parts {
-		asks = append(asks, a.read(p, command.CheckBody(a.visits[i].versions, a.timeIn(p, c, c.Expired), a.timeIn(p, c, c.Unexpired)), func(reply []byte) {
-			if v, _ := command.Reply(reply); v.Int != 1 {
-				a.changed()
-			}
-		}))
+		if v := &a.visits[i]; v.unlogged || !a.locking {
+			asks = append(asks, a.check(p, command.CheckBody(v.versions, a.timeIn(p, c, c.Expired), a.timeIn(p, c, c.Unexpired))))
+		}
 	}
 	a.round(asks, func() {
-		c := a.stream.c
-		c.update(func() { c.counts.Read++ })
-		a.over = true
+		if c := a.stream.c; a.locking {
+			a.commit()
+		} else {
+			a.disarm()
+			c.update(func() { c.counts.Read++ })
+		}
 		a.answer(replies)
 	})
 }
 
-// decide is needed even if nothing is staged: only it shows that no lock was lost before the last was taken.
-func (a *attempt) decide(replies [][]byte) {
-	if err := a.obstacle(); err != nil {
-		a.end()
-		a.fail(err)
-		return
+// check returns a read that ends the attempt unless a part's keys are unchanged.
+func (a *attempt) check(p *part, body []byte) ask {
+	if a.locking {
+		body = command.Peek(body)
 	}
-	home, others := a.plan.parts[0], make([]cluster.ShardID, 0, len(a.plan.parts))
-	for _, p := range a.plan.parts[1:] {
-		others = append(others, p.shard)
-	}
-	a.round([]ask{a.settling(wire.Decide, home.shard, others, func(r router.Result) {
-		switch reply := a.decode(r); {
-		case errors.Is(r.Err, router.ErrUnknown):
-			a.over = true // and the locks stay until the shards have settled it
-			a.refused(home.shard, r.Err)
-		case r.Err != nil:
-			a.end()
-			a.refused(home.shard, r.Err)
-		case reply.Outcome == wire.StepDone:
-			a.over = true
-			a.commit(others)
-			a.answer(replies)
-		default:
-			a.turnedAway(home, reply.Outcome)
-		}
-	})}, func() {})
-}
-
-// commit tells the other shards of the decision, and then the home which of them have saved it.
-func (a *attempt) commit(others []cluster.ShardID) {
-	c := a.stream.c
-	c.update(func() { c.counts.Committed++ })
-	var done []cluster.ShardID
-	asks := make([]ask, len(others))
-	for i, shard := range others {
-		asks[i] = a.settling(wire.Commit, shard, nil, func(r router.Result) {
-			if a.decode(r).Outcome == wire.StepDone {
-				done = append(done, shard)
+	return a.read(p, body, func(reply []byte) {
+		if v, _ := command.Reply(reply); v.Int != 1 {
+			if c := a.stream.c; len(a.items) > 1 || a.conflicts+1 >= unlockedTries {
+				c.crowded.keep(p.shard, c.mono()+remembered)
 			}
-		})
-	}
-	a.stream.submit(asks, settlingWindow, always, func() {
-		if len(done) > 0 {
-			a.stream.submit([]ask{a.settling(wire.Forget, a.step.Home, done, func(router.Result) {})}, 1, always, func() {})
+			a.changed()
 		}
 	})
+}
+
+// commit ends an attempt whose tries are all saved.
+func (a *attempt) commit() {
+	a.disarm()
+	a.stream.c.owe(a.step.ID, a.logged(), a.queued || a.plan.all != nil)
 }

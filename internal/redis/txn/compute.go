@@ -52,7 +52,7 @@ type computation struct {
 // compute carries out an attempt. It first waits for one part alone, unless that is nil.
 func (a *attempt) compute(first *part) {
 	c := &computation{attempt: a, paged: a.stream.c.backend.Format() < cluster.Format6 && !a.items[0].strayed}
-	c.held = a.locks || (a.write && (c.paged || a.conflicts > 0 || first != nil))
+	c.held = a.locks || (a.write && (c.paged || a.queued || a.conflicts > 0 || first != nil))
 	a.locking, c.image.pieces = c.held, make([]piece, len(a.plan.parts))
 	a.visitAll(first, func(p *part, alone bool) ask { return c.fetch(p, p.keys, alone) }, func() {
 		if !c.paged {

@@ -239,7 +239,7 @@ type homeless struct {
 
 func (b *homeless) Submit(calls ...router.Call) {
 	for _, call := range calls {
-		if step := wire.DecodeStep(call.Body); step != nil && step.Kind == wire.Prepare && step.Home == call.Shard {
+		if step := wire.DecodeStep(call.Body); step != nil && step.Kind == wire.Try && step.Home == call.Shard {
 			b.held <- call
 		} else {
 			go func() { <-b.slow; b.Backend.Submit(call) }()
@@ -254,9 +254,9 @@ func TestALockThatIsGrantedAfterTheHomeHasStalledIsReleased(t *testing.T) {
 		var err error
 		New(b, w.options).NewStream().Run([]Request{one(strings.Fields("mset " + strings.Join(w.keysApart(2), " x ") + " x")...)}, func(r []Result) { err = r[0].Err })
 		home := <-b.held
-		home.Slow()
+		time.Sleep(router.SlowAfter)
 		close(b.slow)
-		if time.Sleep(time.Millisecond); w.cluster.Open() > 0 {
+		if time.Sleep(alarmPeriod); w.cluster.Open() > 0 {
 			t.Error("the other shard is still locked")
 		}
 		home.Done(router.Result{Err: router.ErrNotApplied})

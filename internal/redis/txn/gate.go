@@ -13,9 +13,6 @@ import (
 // So jobs wait here, whole and holding no lock, for whatever is scarce. See journal/admission.md.
 
 const (
-	// contenders is how many jobs may go for a contended key at once: one holds it, and the next waits at its leader.
-	contenders = 2
-
 	// A cell's window counts the shards of the jobs under way. It shrinks while the router holds their calls back for
 	// over longHeld, which is well within the shards' patience, and grows while it does for under half of that.
 	leastWindow, firstWindow, mostWindow = 16, 2048, 16384
@@ -29,20 +26,17 @@ const (
 type scarcity uint8
 
 const (
-	ofKey scarcity = iota
-	ofMemory
+	ofMemory scarcity = iota
 	ofCell
 )
 
 var refusals = [...]error{
-	ofKey:    notApplied("too many transactions wait for the same key"),
 	ofMemory: notApplied("too many large commands across hash tags are under way"),
 	ofCell:   notApplied("the cluster is overloaded, so the request was not sent"),
 }
 
 type lineID struct {
 	scarcity
-	key  string
 	cell int
 }
 
@@ -73,33 +67,24 @@ type waiter struct {
 	since, patience time.Duration
 }
 
-// gate is a Coordinator's lines. A key has one only while some job holds or awaits a place in it.
+// gate is a Coordinator's lines.
 type gate struct {
 	mu     sync.Mutex
 	memory int
 	lines  map[lineID]*line
 	// crowded are the lines that have waiters.
 	crowded []*line
-	// waiters and keys count those and the keys' lines, so that a calm gate need not be locked.
-	waiters, keys atomic.Int64
+	// waiters counts those, so that a calm gate need not be locked.
+	waiters atomic.Int64
 }
 
 func (g *gate) line(id lineID) *line {
 	l := g.lines[id]
 	if l == nil {
-		l = &line{lineID: id, size: [...]int{ofKey: contenders, ofMemory: g.memory, ofCell: firstWindow}[id.scarcity]}
-		if g.lines[id] = l; id.scarcity == ofKey {
-			g.keys.Add(1)
-		}
+		l = &line{lineID: id, size: [...]int{ofMemory: g.memory, ofCell: firstWindow}[id.scarcity]}
+		g.lines[id] = l
 	}
 	return l
-}
-
-func (g *gate) tidy(l *line) {
-	if l.scarcity == ofKey && l.used == 0 && l.empty() {
-		delete(g.lines, l.lineID)
-		g.keys.Add(-1)
-	}
 }
 
 func (l *line) empty() bool { return len(l.waiting[0])+len(l.waiting[1]) == 0 }
@@ -157,7 +142,6 @@ func (g *gate) vacate(places []*place) {
 		if p.held {
 			l := g.lines[p.lineID]
 			l.used, p.held = l.used-p.weight, false
-			g.tidy(l)
 		}
 	}
 }
@@ -170,7 +154,6 @@ func (g *gate) next(now time.Duration) (*job, error) {
 		if j, err := l.next(now); j != nil {
 			if g.waiters.Add(-1); l.empty() {
 				g.crowded = slices.Delete(g.crowded, i, i+1)
-				g.tidy(l)
 			}
 			return j, err
 		}
@@ -206,23 +189,6 @@ func (l *line) pop(kind int) *job {
 	j := l.waiting[kind][0].job
 	l.waiting[kind] = fifo.Drop(l.waiting[kind], 1)
 	return j
-}
-
-// contended returns the first of a plan's keys that has a line, and its part, or nil.
-func (g *gate) contended(plan *plan) (*part, []byte) {
-	if g.keys.Load() == 0 {
-		return nil, nil
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, p := range plan.parts {
-		for _, key := range p.names {
-			if g.lines[lineID{scarcity: ofKey, key: string(key)}] != nil {
-				return p, key
-			}
-		}
-	}
-	return nil, nil
 }
 
 // shrinking reports whether a line is a window that has lately had to shrink.

@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -54,8 +53,11 @@ func (w *world) offer(perSecond int, request func(n int) Request) (served int, l
 func (w *world) atRest() {
 	time.Sleep(time.Minute)
 	w.settled()
-	for id, l := range w.gate.lines {
-		if l.used != 0 || !l.empty() || id.scarcity == ofKey {
+	if y := &w.yard; len(y.last)+len(y.forming)+len(y.ready)+y.visits+len(w.ends.byShard) != 0 {
+		w.Errorf("the yard is left as %+v, and the ends as %+v", y, w.ends)
+	}
+	for _, l := range w.gate.lines {
+		if l.used != 0 || !l.empty() {
 			w.Errorf("a line is left as %+v", *l)
 		}
 	}
@@ -157,7 +159,7 @@ func TestTransactionsThatWaitForADeadShardHoldUpNoOthers(t *testing.T) {
 		w := newTimedWorld(t, 8)
 		k := w.keysApart(3)
 		w.cluster.Intercept = func(call router.Call, apply func() router.Result) router.Result {
-			if call.Shard != w.shardOf(k[0]) || wire.DecodeStep(call.Body).Kind != wire.Prepare {
+			if call.Shard != w.shardOf(k[0]) || call.Patience == router.Exempt {
 				return apply()
 			}
 			if time.Sleep(router.SlowAfter); call.Slow != nil {

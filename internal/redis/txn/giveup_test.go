@@ -36,7 +36,7 @@ func TestARequestThatIsGivenUpLeavesNoCallsWaiting(t *testing.T) {
 			if synctest.Wait(); !errors.Is(err, router.ErrNotApplied) {
 				t.Errorf("%s has ended with %v", name, err)
 			}
-			if len(c.refusing()) > 0 {
+			if len(c.refusing.until) > 0 {
 				t.Error("a shard is blamed")
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -16,6 +17,8 @@ const (
 	leastPatience    = 400 * time.Millisecond
 	patiencePerShard = 100 * time.Microsecond
 	patiencePerKiB   = 100 * time.Microsecond
+	// trainReplyBytes bounds one shard's replies to a train.
+	trainReplyBytes = 16 * command.PrefixReplyBytes
 	// lastCall is what a call has even at the end of its job's hold.
 	lastCall = 250 * time.Millisecond
 )
@@ -32,7 +35,7 @@ type job struct {
 	tickets []*router.Ticket
 
 	plan     *plan
-	rank     wire.Rank
+	dated    wire.Ticket
 	patience time.Duration
 	// conflicts counts the attempts that have given way, or whose reads have changed.
 	conflicts int
@@ -41,10 +44,18 @@ type job struct {
 	// largeReplies means that a shard's replies were over their limit. They now have none, and few shards are asked at once.
 	largeReplies bool
 
-	// places are what it needs of the gate, in order. They include memory once it has had a large image, and some keys if it contends.
-	places   []*place
-	memory   *place
-	contends bool
+	// queued means that its attempts draw tickets.
+	queued bool
+
+	// It came to the yard at joined. Trains are those whose keys it has, once it has left.
+	joined time.Duration
+	trains []*train
+	// suspect means that it may have spoilt a train, and so goes alone. In a carrier it means that all its members are, and otherwise those that use the blamed shards.
+	suspect bool
+	blamed  []cluster.ShardID
+	// places are what it needs of the gate, in order. They include memory once it has had a large image.
+	places []*place
+	memory *place
 	// first is the part that its next attempt begins with, while it waits at the gate.
 	first *part
 }
@@ -58,12 +69,6 @@ func (j *job) start() {
 		j.callShard(len(j.items) == 1)
 		return
 	}
-	if s := j.stream; len(j.items) > 1 && s.c.mono() < s.crowdedUntil {
-		s.c.join(j)
-		return
-	}
-	j.plan = newPlan(j.stream.c.backend.Map(), j.items)
-	j.patience = leastPatience + time.Duration(len(j.plan.parts))*patiencePerShard + time.Duration(j.size>>10)*patiencePerKiB
 	j.arrive()
 }
 
@@ -128,7 +133,7 @@ func (j *job) takePrefix(replies []byte) {
 
 // waited returns the Waited of a call that begins the job's work in a shard.
 func (j *job) waited() time.Duration {
-	if j.isConvoy() {
+	if j.isCarrier() {
 		return 0
 	}
 	return j.items[0].Waited + j.stream.c.mono() - j.run.began
@@ -136,19 +141,31 @@ func (j *job) waited() time.Duration {
 
 // within returns the Within of a call that the job waits for. Each having a whole hold, a request could outlast its client's patience.
 func (j *job) within() time.Duration {
+	if j.isCarrier() {
+		least := router.MaxHold
+		for _, member := range j.run.members {
+			least = min(least, member.within())
+		}
+		return least
+	}
 	c, began := j.stream.c, j.began
 	if j.run.overdue {
 		began = j.run.began
 	}
 	hold := c.hold(j.write)
-	if own := j.items[0].Within; own != 0 && !j.isConvoy() {
+	if own := j.items[0].Within; own != 0 {
 		hold = own
 	}
 	return max(hold-(c.mono()-began), min(lastCall, hold))
 }
 
-// obstacle returns why the job must not begin another attempt or decide one, if there is a reason.
+// obstacle returns why the job must not begin another attempt or commit one, if there is a reason.
 func (j *job) obstacle() error {
+	for _, member := range j.run.members {
+		if err := member.obstacle(); err != nil {
+			return err
+		}
+	}
 	switch c := j.stream.c; {
 	case j.run.left():
 		return errLeft
@@ -159,11 +176,14 @@ func (j *job) obstacle() error {
 }
 
 // retry begins another attempt, if there may be one. It first waits for one part alone, unless that is nil.
-func (j *job) retry(first *part) {
-	if err := j.obstacle(); err != nil {
+func (j *job) retry(first *part) { j.unless(j.obstacle(), func() { j.attemptInTurn(first) }) }
+
+// unless fails the job with an error, or with none does something.
+func (j *job) unless(err error, do func()) {
+	if err != nil {
 		j.fail(err)
 	} else {
-		j.attemptInTurn(first)
+		do()
 	}
 }
 
@@ -171,7 +191,7 @@ func (j *job) retry(first *part) {
 func (j *job) replyLimit() int {
 	switch {
 	case len(j.items) > 1:
-		return min(max(len(j.run.members), 1)*command.PrefixReplyBytes, convoyReplyBytes)
+		return min(max(len(j.run.members), 1)*command.PrefixReplyBytes, trainReplyBytes)
 	case j.largeReplies:
 		return 0
 	}
@@ -188,8 +208,12 @@ func (j *job) window() int {
 
 // answer hands out the replies of all the commands.
 func (j *job) answer(replies [][]byte) {
+	j.handOut(replies)
+	j.succeed()
+}
+
+func (j *job) handOut(replies [][]byte) {
 	for _, it := range j.items {
 		replies = it.answerWith(replies, j.plan.all != nil)
 	}
-	j.succeed()
 }

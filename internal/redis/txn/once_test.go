@@ -59,8 +59,8 @@ func TestARepeatAfterALostDecisionGetsTheFirstReplyDespiteItsWatch(t *testing.T)
 	w.settled()
 	r.Watches = w.watch(k...)
 	w.fault = func(_ router.Call, step *wire.Step) (bool, error) {
-		if step != nil && step.Kind == wire.Decide {
-			return true, errLost
+		if step != nil && (step.Kind == wire.Try || step.Kind == wire.Recall) {
+			return step.Kind == wire.Try, errLost
 		}
 		return false, nil
 	}

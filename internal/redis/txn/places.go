@@ -1,51 +1,35 @@
 package txn
 
 import (
-	"bytes"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
-// contendedKeys is how many of a part's keys a job queues for. A conflict does not say which it was over.
-const contendedKeys = 16
-
 // headroom is how many times its size an image waits for once it has outgrown its room, so that it starts over only a few times.
 const headroom = 4
 
-// arrive begins a job's first attempt, once the gate lets it. A convoy need not ask, since there is one at a time.
-func (j *job) arrive() {
-	if c := j.stream.c; !j.isConvoy() {
-		owners, cells := c.backend.Map(), make([]int, 0, 4)
-		for _, p := range j.plan.parts {
-			if cell := int(owners.CellOf(p.shard)); !slices.Contains(cells, cell) {
-				cells = append(cells, cell)
-			}
-		}
-		j.places = []*place{{lineID: c.gate.narrowest(cells), weight: len(j.plan.parts)}}
-		if j.write && len(j.items) == 1 {
-			if p, key := c.gate.contended(j.plan); p != nil {
-				j.contendFor(key)
-				j.attemptInTurn(p)
-				return
-			}
+// setOut begins an attempt at a job that has left the yard, once the gate lets it.
+func (j *job) setOut() {
+	c := j.stream.c
+	owners, cells := c.backend.Map(), make([]int, 0, 4)
+	if j.plan == nil {
+		j.plan = newPlan(owners, j.items)
+		j.patience = leastPatience + time.Duration(len(j.plan.parts))*patiencePerShard + time.Duration(j.size>>10)*patiencePerKiB
+	}
+	for _, p := range j.plan.parts {
+		if cell := int(owners.CellOf(p.shard)); !slices.Contains(cells, cell) {
+			cells = append(cells, cell)
 		}
 	}
+	if j.memory != nil {
+		j.places = append(j.places, j.memory)
+	}
+	j.places, j.queued = append(j.places, &place{lineID: c.gate.narrowest(cells), weight: len(j.plan.parts)}), j.queued || j.meetsCrowd()
 	j.attemptInTurn(nil)
-}
-
-// contendFor has a lone request take turns with this process's others that want some keys. It does so only once.
-func (j *job) contendFor(keys ...[]byte) {
-	if j.contends || j.isConvoy() {
-		return
-	}
-	j.contends = true
-	keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys[:min(len(keys), contendedKeys)]), bytes.Compare), bytes.Equal)
-	for i, key := range keys {
-		j.places = slices.Insert(j.places, i, &place{lineID: lineID{scarcity: ofKey, key: string(key)}, weight: 1})
-	}
 }
 
 // attemptInTurn begins an attempt once the job has its places.
@@ -59,7 +43,13 @@ func (j *job) attemptInTurn(first *part) {
 // admitWaiting goes on with the jobs whose wait is over. No stream's lock may be held.
 // It needs no timer: a job waits only behind one with a call in flight.
 func (c *Coordinator) admitWaiting() {
-	for c.gate.waiters.Load() > 0 {
+	for {
+		if t := c.yard.next(); t != nil {
+			c.depart(t)
+			continue
+		} else if c.gate.waiters.Load() == 0 {
+			return
+		}
 		j, err := c.gate.next(c.mono())
 		if j == nil {
 			return
@@ -75,21 +65,26 @@ func (c *Coordinator) admitWaiting() {
 	}
 }
 
-// leaveGate gives up the places of a job that makes no further attempt.
-func (j *job) leaveGate() {
-	if j != nil && len(j.places) > 0 {
+// leavePlaces gives up all that a job has of the yard and the gate.
+func (j *job) leavePlaces() {
+	if j.leaveYard(); len(j.places) > 0 {
 		j.stream.c.gate.leave(j.places)
 		j.places = nil
+	}
+}
+
+func (j *job) leaveYard() {
+	if j.trains != nil {
+		j.stream.c.yard.clear(j.trains)
+		j.trains = nil
 	}
 }
 
 // stepAside gives up the places of an attempt that is slow. It waits for something such as an election, which
 // must not hold up the others. It keeps its memory, and its place in a cell that is itself the likely cause.
 func (a *attempt) stepAside() {
-	if a.over {
-		return
-	}
 	c := a.stream.c
+	a.leaveYard()
 	a.places = slices.DeleteFunc(a.places, func(p *place) bool {
 		if p == a.memory || c.gate.shrinking(p.lineID, c.mono()) {
 			return false
@@ -99,20 +94,10 @@ func (a *attempt) stepAside() {
 	})
 }
 
-// pace has a call tell the gate how it has fared.
-func (a *attempt) pace(q *ask) {
-	c, slow, take := a.stream.c, q.Slow, q.take
-	q.Slow = func() {
-		if a.stream.enter(a.stepAside); slow != nil {
-			slow()
-		}
-	}
-	if q.Patience != router.Exempt {
-		submitted := c.mono()
-		q.take = func(r router.Result) {
-			c.gate.adjust(int(c.backend.Map().CellOf(q.Shard)), r.Held, submitted, c.mono())
-			take(r)
-		}
+// pace tells the gate how a call has fared.
+func (a *attempt) pace(q *ask, r router.Result) {
+	if c := a.stream.c; q.Patience != router.Exempt {
+		c.gate.adjust(int(c.backend.Map().CellOf(q.Shard)), r.Held, a.roundBegan, c.mono())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -22,7 +23,7 @@ func (c *computation) bePatient() []ask {
 	} else if c.patience = imagePatience; !c.held {
 		return nil
 	}
-	return []ask{c.prepare(c.plan.parts[0], nil, false, func([]byte) {})}
+	return []ask{c.lock(wire.Prepare, c.plan.parts[0], nil, false, func([]byte) {})}
 }
 
 // finish makes the result of a run final. One that changes nothing, and has locked nothing, ends as a read.
@@ -83,12 +84,8 @@ func (c *computation) stage() {
 	var asks []ask
 	c.locking = true
 	for i, p := range c.plan.parts {
-		if shares[i].Len() > 0 {
-			asks = append(asks, c.visit(p, &shares[i], false, func(replies [][]byte) {
-				if _, err := command.Reply(replies[len(replies)-1]); err != nil {
-					c.failedWhole(replies[len(replies)-1], false)
-				}
-			}))
+		if shares[i].Len() > 0 || !c.twoPhase {
+			asks = append(asks, c.call(wire.Try, p, &shares[i], false, func([][]byte) {}))
 		}
 	}
 	c.round(asks, func() { c.conclude(r.Replies, r) })

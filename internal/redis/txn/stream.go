@@ -19,7 +19,7 @@ const (
 	batchRequests = 1024
 	batchBytes    = 4 << 20
 	// Requests go one after another if that takes no longer than a transaction would. These are the times of each, in reads.
-	writeTime, transactionTime = 3, 10
+	writeTime, twoPhaseTime = 3, 10
 	// After a batch that was too large, batches stay smaller for smallerFor times as long as it has taken, which bounds the time lost.
 	smallerFor = 8
 )
@@ -36,9 +36,7 @@ type Stream struct {
 	// or their keys crowded, and grows again from growAt on.
 	most   int
 	growAt time.Duration
-	// crowdedUntil is how long its batches go in convoys.
-	crowdedUntil time.Duration
-	run          *run
+	run    *run
 	// ended is a run whose caller is to be told once mu is free.
 	ended *run
 }
@@ -50,18 +48,17 @@ type run struct {
 	results []Result
 	job     *job
 	givenUp atomic.Bool
-	// began is when Run was called. A convoy leaves it out.
+	// began is when Run was called. A carrier leaves it out.
 	began time.Duration
 	// overdue means that a job has failed some of its requests after a long wait, so the rest have no hold of their own.
 	overdue bool
-	// members is set in a convoy's.
+	// members is set in a carrier's, and carrier is the stream that has taken this one's job on, or nil.
 	members []*job
+	carrier atomic.Pointer[Stream]
 }
 
 // left reports whether any of the run's callers has given it up.
-func (r *run) left() bool {
-	return r.givenUp.Load() || slices.ContainsFunc(r.members, func(j *job) bool { return j.run.left() })
-}
+func (r *run) left() bool { return r.givenUp.Load() }
 
 // NewStream returns a stream with nothing under way.
 func (c *Coordinator) NewStream() *Stream { return &Stream{c: c, most: batchRequests} }
@@ -93,30 +90,43 @@ func (s *Stream) GiveUp() {
 		for _, ticket := range r.job.tickets {
 			s.c.backend.GiveUp(ticket)
 		}
+		if carrier := r.carrier.Load(); carrier != nil {
+			carrier.GiveUp()
+		}
 	}
 }
 
-// enter handles the end of a call.
+// enter handles the end of a call, or a timer. The next train leaves first, so that the shards need not wait for the last one's replies to be handed out.
 func (s *Stream) enter(event func()) {
-	s.handle(event)
+	if r := s.locked(event); r != nil {
+		s.c.admitWaiting()
+		r.done(r.results)
+	}
 	s.c.admitWaiting()
+	s.c.sendEnds()
 }
 
-// handle runs an event under the stream's lock, and then tells the caller of a run that it has ended.
+// handle is enter for an event that follows from another.
 func (s *Stream) handle(event func()) {
-	s.mu.Lock()
-	event()
-	r := s.ended
-	s.ended = nil
-	s.mu.Unlock()
-	if r != nil {
+	if r := s.locked(event); r != nil {
 		r.done(r.results)
 	}
 }
 
+// locked runs an event under the stream's lock. It returns the run that has ended, if any, whose caller must be told.
+func (s *Stream) locked(event func()) (ended *run) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	event()
+	ended, s.ended = s.ended, nil
+	return ended
+}
+
 // start begins a job for as many of a run's requests as should go together. Those that have failed already are passed over.
 func (s *Stream) start(r *run) {
-	r.job.leaveGate()
+	if r.job != nil {
+		r.job.leavePlaces()
+	}
 	r.items = r.items[:s.batchLen(r.items)]
 	batch := slices.DeleteFunc(slices.Clone(r.items), func(it *item) bool { return it.ended })
 	if len(batch) == 0 {
@@ -129,13 +139,13 @@ func (s *Stream) start(r *run) {
 
 // batchLen returns how many of the first items go together.
 func (s *Stream) batchLen(items []*item) int {
-	refusing := s.c.refusing()
+	refusing := s.c.refusing.at(s.c.mono())
 	var live []*item
 	for _, it := range items {
 		if it.ended {
 			continue
 		}
-		refused := it.touchesAny(refusing) // and so goes alone
+		refused := slices.ContainsFunc(it.shards, refusing) // and so goes alone
 		if !refused || len(live) == 0 {
 			live = append(live, it)
 		}
@@ -147,7 +157,7 @@ func (s *Stream) batchLen(items []*item) int {
 		return len(items)
 	}
 	n, _ := firstStep(live)
-	if !quickInTurn(live) {
+	if !quickInTurn(live, s.c.transactionTime(live)) {
 		n = len(live)
 	}
 	for n = slices.Index(items, live[n-1]) + 1; n < len(items) && items[n].ended; {
@@ -171,15 +181,26 @@ func firstStep(items []*item) (n, took int) {
 	case reads > 0 && (n == 0 || reads > n+1):
 		return reads, 2
 	case n == 0:
-		return 1, transactionTime
+		return 1, twoPhaseTime
 	case write:
 		return n, writeTime
 	}
 	return n, 1
 }
 
+// transactionTime returns that of some items. One that may be slow counts against a train, which would be recalled and run again.
+func (c *Coordinator) transactionTime(items []*item) int {
+	mayBeSlow := func(it *item) bool {
+		return slices.ContainsFunc(it.commands, func(c placed) bool { return c.spec.Has(command.Script) || command.IsBulk(c.spec.Number) })
+	}
+	if c.backend.Format() < cluster.Format6 || slices.ContainsFunc(items[:min(len(items), twoPhaseTime)], mayBeSlow) {
+		return twoPhaseTime
+	}
+	return writeTime
+}
+
 // quickInTurn reports whether items take no longer step by step than as one transaction, which makes more calls too.
-func quickInTurn(items []*item) bool {
+func quickInTurn(items []*item, transactionTime int) bool {
 	total := 0
 	for len(items) > 0 && total <= transactionTime {
 		n, took := firstStep(items)
@@ -188,13 +209,9 @@ func quickInTurn(items []*item) bool {
 	return total <= transactionTime
 }
 
-func (it *item) touchesAny(shards map[cluster.ShardID]time.Duration) bool {
-	return len(shards) > 0 && slices.ContainsFunc(it.shards, func(shard cluster.ShardID) bool { return shards[shard] != 0 })
-}
-
 // finish ends a run with its first requests that have results.
 func (s *Stream) finish(r *run) {
-	r.job.leaveGate()
+	r.job.leavePlaces()
 	for _, it := range r.items {
 		if !it.ended {
 			break
@@ -212,9 +229,9 @@ func (j *job) succeed() {
 	j.stream.finish(j.run)
 }
 
-// fail ends a job, and all its items with one error. A convoy that has had no effect is dissolved instead.
+// fail ends a job, and all its items with one error. A carrier that has had no effect is dissolved instead.
 func (j *job) fail(err error) {
-	if !j.isConvoy() || errors.Is(err, router.ErrUnknown) {
+	if !j.isCarrier() || errors.Is(err, router.ErrUnknown) {
 		for _, it := range j.items {
 			it.fail(err)
 		}
@@ -222,13 +239,18 @@ func (j *job) fail(err error) {
 	j.stream.finish(j.run)
 }
 
-// refused ends a job that a shard has failed. Unless it may have taken effect, the other shards' requests go on.
-func (j *job) refused(shard cluster.ShardID, err error) {
+func (j *job) refused(shard cluster.ShardID, err error) { j.refusedBy(failures{{shard, err}}) }
+
+// refusedBy ends a job that some shards have failed. Unless it may have taken effect, the other shards' requests go on.
+func (j *job) refusedBy(all failures) {
 	c := j.stream.c
-	if !j.run.left() {
-		c.noteRefusal(shard)
+	for _, f := range all {
+		if !j.run.left() {
+			j.blame(f.shard)
+			c.refusing.keep(f.shard, c.mono()+remembered)
+		}
 	}
-	if len(j.items) == 1 || j.isConvoy() || j.run.left() || errors.Is(err, router.ErrUnknown) {
+	if err := all[0].err; len(j.items) == 1 || j.isCarrier() || j.run.left() || errors.Is(err, router.ErrUnknown) {
 		j.fail(err)
 		return
 	}
@@ -236,8 +258,8 @@ func (j *job) refused(shard cluster.ShardID, err error) {
 	if c.mono()-j.began >= c.hold(j.write)/2 {
 		j.run.overdue = true
 		for _, it := range j.items {
-			if slices.Contains(it.shards, shard) {
-				it.fail(err)
+			if i := slices.IndexFunc(all, func(f failure) bool { return slices.Contains(it.shards, f.shard) }); i >= 0 {
+				it.fail(all[i].err)
 			}
 		}
 		// The caller decides what may follow a failed write in its other shards.
@@ -253,7 +275,7 @@ func (j *job) declined(reply []byte) {
 	switch s := j.stream; {
 	case j.run.left():
 		j.fail(errLeft)
-	case len(j.items) > 1:
+	case len(j.items) > 1 || j.isCarrier():
 		j.breakUp(len(j.items)/4, math.MaxInt64)
 	case command.Strayed(reply):
 		it := j.items[0]
@@ -268,32 +290,13 @@ func (j *job) declined(reply []byte) {
 // breakUp ends a job that has changed nothing, and starts on fewer of its requests. Batches stay that small for longest at most.
 func (j *job) breakUp(most int, longest time.Duration) {
 	s, now := j.stream, j.stream.c.mono()
-	if j.isConvoy() {
+	if j.isCarrier() {
+		j.suspect = j.blamed == nil
 		s.finish(j.run)
 		return
 	}
 	s.most, s.growAt = max(most, 1), now+min(max(s.growAt-now, 0)+smallerFor*(now-j.began), longest)
 	s.start(j.run)
-}
-
-// gaveWay goes on after a conflict in a part, or with nil after its reads have changed. A batch need not be atomic, so it does not wait its turn.
-func (j *job) gaveWay(p *part) {
-	j.conflicts++
-	switch s := j.stream; {
-	case len(j.items) == 1 || j.run.left() || (j.isConvoy() && j.conflicts < convoyConflicts):
-		j.retry(p)
-	case j.isConvoy() || s.c.mono() < s.growAt:
-		j.thinOut()
-	default:
-		s.crowdedUntil = s.c.mono() + remembered
-		s.c.join(j)
-	}
-}
-
-// thinOut has a stream whose keys are crowded send its requests one by one for a while. Those take no locks, and so knock out no other gateway's batch.
-func (j *job) thinOut() {
-	j.stream.growAt = j.stream.c.mono() + remembered
-	j.breakUp(1, remembered)
 }
 
 func (j *job) declinedWith(err error) { j.declined(resp.AppendError(nil, err)) }

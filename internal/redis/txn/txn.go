@@ -1,24 +1,29 @@
 // Package txn runs commands on keys of any shards atomically, and a connection's commands in order.
 // It is the gateway's side of the protocol in docs/replication.md, on top of a router's calls.
 //
-// It does no I/O, starts no goroutine and sets no timer: it moves on only when a call ends.
+// It does no I/O and starts no goroutine: it moves on only when a call ends, or a timer of its driver's.
 //
-//	stream.go   which of a connection's requests run together, and what follows a failure
-//	convoy.go   batches of several connections that want the same keys
-//	plan.go     how their commands are shared among shards, and their replies put together
-//	job.go      one batch, over as many attempts as it takes
-//	gate.go     the lines in which jobs wait for a cell, a contended key or memory
-//	places.go   which of those a job needs, and when
-//	attempt.go  one attempt's rounds
-//	compute.go  the rounds of an attempt whose commands need keys of several shards
-//	image.go    the rows that those have gathered
-//	stage.go    how their result takes effect
+//	stream.go    which of a connection's requests run together, and what follows a failure
+//	job.go       one batch, over as many attempts as it takes
+//	plan.go      how its commands are shared among shards, and their replies put together
+//	yard.go      where jobs that want the same keys wait, and are made up into trains
+//	train.go     how a train is run as one job
+//	gate.go      the lines in which jobs wait for a cell or for memory
+//	places.go    which of those a job needs, and when
+//	shards.go    the shards that are crowded, or do not answer
+//	attempt.go   one attempt's rounds
+//	queue.go     those that draw a ticket
+//	compute.go   those of an attempt whose commands need keys of several shards
+//	image.go     the rows that those have gathered
+//	stage.go     how their result takes effect
+//	recall.go    giving an attempt up
+//	ends.go      the steps that follow a commit
+//	twophase.go  how an attempt ends while a cluster is being upgraded
 package txn
 
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"sync"
 	"time"
 
@@ -35,6 +40,7 @@ var errNotUnderstood = notApplied("the gateway and a node do not understand each
 // Backend carries calls to the shards. It never calls a Done or a Slow from within these methods.
 type Backend interface {
 	Map() cluster.Map
+	// Format is the highest that a node has reported.
 	Format() cluster.Format
 	Submit(calls ...router.Call)
 	GiveUp(*router.Ticket)
@@ -45,7 +51,9 @@ type Options struct {
 	// Session must be random and new for each Coordinator.
 	Session uint64
 	Now     func() cluster.Now
-	// Hold and WriteHold are the router's. No attempt at a request begins, and none is decided, after so long.
+	// After calls a function later, on any goroutine.
+	After func(time.Duration, func())
+	// Hold and WriteHold are the router's. No attempt at a request begins, and none sends its tries, after so long.
 	Hold, WriteHold time.Duration
 	// ImageBytes bounds the rows that computed requests have fetched, all together. Each is held about three times. Zero means 128 MiB.
 	ImageBytes int
@@ -82,45 +90,43 @@ type Result struct {
 type Counts struct {
 	// Committed transactions took locks, and Read ones did without.
 	Committed, Read uint64
-	// Conflicts are the attempts that gave way to an older request, or whose reads had changed.
+	// Conflicts are the attempts that gave way to another request, or whose reads had changed.
 	// Aborted are those that the shards stopped waiting for.
 	Conflicts, Aborted uint64
-	// Convoys are the transactions that carried crowded batches together, and Convoyed are those batches.
-	Convoys, Convoyed uint64
+	// Trains are those that had a carrier, and Carried are their batches.
+	Trains, Carried uint64
 	// Refused are the requests and batches that waited too long for their turn.
 	Refused uint64
 }
-
-// remembered is how long a shard is taken to be refusing calls after it has failed one, and a stream's keys to be crowded.
-const remembered = time.Second
 
 // Coordinator is what a process's streams share. It is safe for concurrent use.
 type Coordinator struct {
 	backend Backend
 	options Options
+	yard    yard
 	gate    gate
+	// These shards have failed a call, have had keys that others wanted too, or have stalled an attempt.
+	refusing, crowded, away shardSet
 
 	mu       sync.Mutex
 	counts   Counts
 	attempts uint64
-	convoy   convoy
+	ends     ends
 	// horizon is the latest that a home has named.
 	horizon uint64
 	// cut is the highest that any shard has named.
 	cut wire.Cut
 	// skew is how far the cluster's time is ahead of the wall clock, if that is much.
 	skew time.Duration
-	// refusingUntil is on the monotonic clock.
-	refusingUntil map[cluster.ShardID]time.Duration
 }
 
 // New returns a Coordinator.
 func New(b Backend, o Options) *Coordinator {
 	o.Hold = cmp.Or(o.Hold, router.DefaultHold)
 	o.WriteHold = cmp.Or(o.WriteHold, o.Hold)
-	c := &Coordinator{backend: b, options: o, refusingUntil: map[cluster.ShardID]time.Duration{}}
+	c := &Coordinator{backend: b, options: o, ends: ends{byShard: map[cluster.ShardID][]*due{}}}
 	c.gate.memory, c.gate.lines = cmp.Or(o.ImageBytes, 128<<20), map[lineID]*line{}
-	c.convoy.stream = c.NewStream()
+	c.yard.last, c.yard.forming = map[uint64]*train{}, map[class]*train{}
 	return c
 }
 
@@ -146,42 +152,30 @@ func (c *Coordinator) update(change func()) {
 	change()
 }
 
-// newAttempt returns what an attempt's steps share. The rank is that of a transaction that begins with it.
-func (c *Coordinator) newAttempt(home cluster.ShardID) wire.Step {
+// newAttempt returns what an attempt's steps share.
+func (c *Coordinator) newAttempt() wire.Step {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.attempts++
 	now := max(c.options.Now().Wall.Add(c.skew), 1)
-	return wire.Step{
-		ID: wire.TxnID{Session: c.options.Session, Number: c.attempts}, Home: home, Cut: c.cut,
-		Birth: max(uint64(now), c.horizon+1), Rank: wire.RankAt(now, c.options.Session+c.attempts),
-	}
+	return wire.Step{ID: wire.TxnID{Session: c.options.Session, Number: c.attempts}, Cut: c.cut, Birth: max(uint64(now), c.horizon+1)}
 }
 
-// learn takes in a shard's reply. A gateway that ranked by a clock that is ahead would always give way.
-func (c *Coordinator) learn(reply *wire.StepReply) {
+// learn takes in how a step and its riders have fared, and returns its reply. One that was born by a clock that is ahead would raise horizons too far.
+func (c *Coordinator) learn(r router.Result, rides []ride) wire.StepReply {
+	reply := wire.DecodeStepReply(r.Body)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.horizon, c.cut = max(c.horizon, reply.Horizon), max(c.cut, reply.Cut)
-	if c.skew = reply.Time.Sub(c.options.Now().Wall); c.skew.Abs() < c.options.WriteHold {
-		c.skew = 0 // the reply may just be late
+	for _, ride := range rides {
+		c.ends.land(ride, reply.Ended)
 	}
-}
-
-func (c *Coordinator) noteRefusal(shard cluster.ShardID) {
-	c.update(func() { c.refusingUntil[shard] = c.mono() + remembered })
-}
-
-// refusing returns the shards that have lately failed a call, or nil.
-func (c *Coordinator) refusing() map[cluster.ShardID]time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.refusingUntil) == 0 {
-		return nil
+	if reply.Outcome != wire.StepUnsupported {
+		c.horizon, c.cut = max(c.horizon, reply.Horizon), max(c.cut, reply.Cut)
+		if c.skew = reply.Time.Sub(c.options.Now().Wall); c.skew.Abs() < c.options.WriteHold {
+			c.skew = 0 // the reply may just be late
+		}
 	}
-	now := c.mono()
-	maps.DeleteFunc(c.refusingUntil, func(_ cluster.ShardID, until time.Duration) bool { return until <= now })
-	return maps.Clone(c.refusingUntil)
+	return reply
 }
 
 func notApplied(reason string) error {
@@ -189,9 +183,11 @@ func notApplied(reason string) error {
 }
 
 // asNotApplied is for the failure of a call that cannot have changed a key.
-func asNotApplied(err error) error {
-	if e, ok := errors.AsType[*router.Error](err); ok && errors.Is(e, router.ErrUnknown) {
-		return &router.Error{Outcome: router.ErrNotApplied, Reason: e.Reason, Blame: e.Blame, Shard: e.Shard}
+func asNotApplied(err error) error { return withOutcome(err, router.ErrNotApplied) }
+
+func withOutcome(err, outcome error) error {
+	if e, ok := errors.AsType[*router.Error](err); ok && !errors.Is(e, outcome) {
+		return &router.Error{Outcome: outcome, Reason: e.Reason, Blame: e.Blame, Shard: e.Shard}
 	}
 	return err
 }

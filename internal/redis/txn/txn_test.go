@@ -51,9 +51,16 @@ func worldOf(t *testing.T, shards *commandtest.Cluster) *world {
 		w.moved.Add(int64(len(call.Body) + len(r.Body)))
 		return r
 	}
-	w.Coordinator = New(w.cluster, Options{Session: 1, Hold: time.Hour, Now: func() cluster.Now {
+	w.Coordinator = New(w.cluster, Options{Session: 1, Hold: time.Hour, After: func(d time.Duration, do func()) { time.AfterFunc(d, do) }, Now: func() cluster.Now {
 		return cluster.Now{Mono: time.Since(began), Wall: cluster.Millis(time.Now().UnixMilli())}
 	}})
+	return w
+}
+
+// newTwoPhaseWorld returns a cluster that is being upgraded.
+func newTwoPhaseWorld(t *testing.T, shards int) *world {
+	w := newWorld(t, shards)
+	w.cluster.Shard(0).Format = cluster.Format5
 	return w
 }
 
@@ -251,7 +258,7 @@ func TestContendingTransfersKeepTheTotal(t *testing.T) {
 		})
 	}
 	group.Wait()
-	if counts := w.Counts(); counts.Committed < 800 {
+	if counts := w.Counts(); counts.Committed+counts.Carried-counts.Trains < 800 {
 		t.Errorf("%+v", counts)
 	}
 	w.checkTotals()
@@ -381,7 +388,7 @@ func TestAFailedStepLeavesAllOrNothing(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("step %d %v %t", c.step, c.err, c.lands), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, 8)
+			w := newTwoPhaseWorld(t, 8)
 			k := w.keysApart(3)
 			w.fault = func(_ router.Call, step *wire.Step) (bool, error) {
 				if step != nil && step.ID.Number == 1 && (step.Kind == c.step || step.Kind == wire.Release) {
@@ -399,7 +406,7 @@ func TestAFailedStepLeavesAllOrNothing(t *testing.T) {
 }
 
 func TestAGatewayThatIsTooSlowTriesAgain(t *testing.T) {
-	w := newWorld(t, 8)
+	w := newTwoPhaseWorld(t, 8)
 	k := w.keysApart(2)
 	w.fault = func(_ router.Call, step *wire.Step) (bool, error) {
 		if step != nil && step.Kind == wire.Decide && step.ID.Number == 1 {
@@ -413,7 +420,7 @@ func TestAGatewayThatIsTooSlowTriesAgain(t *testing.T) {
 }
 
 func TestATransactionThatIsGivenUpIsNeverDecided(t *testing.T) {
-	w := newWorld(t, 8)
+	w := newTwoPhaseWorld(t, 8)
 	k, s, done := w.keysApart(2), w.NewStream(), make(chan []Result)
 	w.fault = func(router.Call, *wire.Step) (bool, error) {
 		s.GiveUp()

@@ -34,7 +34,7 @@ type Front struct {
 	host Host
 
 	now time.Duration
-	// These are a cluster.Moment. Transactions rank by the date, which all cells share.
+	// These are a cluster.Moment. Transactions age by the date, which all cells share.
 	time, lead cluster.Millis
 	unsure     bool
 

@@ -77,7 +77,7 @@ func (l *Leader) FlushDue() bool { return l.batchDue() || l.locked.due || len(l.
 func (l *Leader) Tick(lazy bool) {
 	l.shard.expire(&l.reads)
 	l.shard.expire(&l.waiters)
-	if l.shard.expire(&l.locked.waiting) {
+	if some := l.shard.expire(&l.locked.waiting); l.locked.turns.Expire(l.front.now) || some {
 		l.locked.stir()
 		l.shard.group.Touch()
 	}
@@ -90,7 +90,7 @@ func (l *Leader) Tick(lazy bool) {
 
 // Wants reports whether it needs every tick, and whether it needs the lazy ones.
 func (l *Leader) Wants() (alert, lazy bool) {
-	return len(l.reads) > 0 || len(l.locked.waiting) > 0, len(l.waiters) > 0 || len(l.settling.timers) > 0 || len(l.watches.promising) > 0 || l.forwarding.pending()
+	return len(l.reads) > 0 || len(l.locked.waiting) > 0, len(l.waiters) > 0 || len(l.settling.timers) > 0 || len(l.watches.promising) > 0 || l.forwarding.pending() || l.locked.turns.Len() > 0
 }
 
 // Unpace lets held writes go on, if the allowance for them has risen.

@@ -10,12 +10,12 @@ import (
 )
 
 // A request that meets a transaction's lock waits here, and is then evaluated afresh at the end of
-// the log. A prepare whose transaction holds other locks waits only for younger ones, so there is no deadlock.
+// the log. So does a step whose turn has not come. txns.MayWait keeps them from deadlock.
 
 // lockWait is what a request has waited for so far.
 type lockWait struct {
-	rank wire.Rank
-	// rows are those that it has found locked. It goes on when all are free, and no younger prepare gets one meanwhile.
+	ticket wire.Ticket
+	// rows are those that it has found locked. It goes on when all are free, and no later ticket gets one meanwhile.
 	rows [][]byte
 	// A request over the whole shard waits for the transactions prepared up to the entry at before. Then it has outwaited them.
 	before    uint64
@@ -26,8 +26,9 @@ type lockWait struct {
 
 // lockQueue is a leader's requests that wait for locks.
 type lockQueue struct {
-	// waiting has those outside transactions first, and then the prepares. Each kind is in order of rank.
+	// waiting has those outside transactions first, and then the steps, in the order of their tickets.
 	waiting line
+	turns   txns.Queue
 	// due means that one of them may be able to go on.
 	due bool
 	// turn counts the passes over them.
@@ -47,17 +48,17 @@ func goesBefore(a, b *request) bool {
 	if (a.step == nil) != (b.step == nil) {
 		return a.step == nil
 	}
-	return a.wait.rank < b.wait.rank
+	return a.wait.ticket < b.wait.ticket
 }
 
 // stir notes that the locks or the queue have changed.
 func (k *lockQueue) stir() { k.due = len(k.waiting) > 0 }
 
-// awaitedBefore returns one of some sorted rows that a request of an older rank waits for, or nil.
-func (k *lockQueue) awaitedBefore(rank wire.Rank, sorted [][]byte) []byte {
+// awaitedBefore returns one of some sorted rows that a request with a lower ticket waits for, or nil.
+func (k *lockQueue) awaitedBefore(ticket wire.Ticket, sorted [][]byte) []byte {
 	for i := range k.waiting {
 		w := k.waiting[i].wait
-		if w.rank >= rank {
+		if w.ticket >= ticket {
 			continue
 		}
 		for _, row := range w.rows {
@@ -72,35 +73,35 @@ func (k *lockQueue) awaitedBefore(rank wire.Rank, sorted [][]byte) []byte {
 // block takes a request whose evaluation has met a lock, which may have ended since.
 func (l *Leader) block(q *request, row []byte) {
 	holder := l.tip.Txns.Holder(row)
-	l.queueOrYield(q, row, !l.mustYield(q) && (holder == nil || txns.MayWait(q.step, holder)))
+	l.queueOrYield(q, row, !l.mustYield(q) && (holder == nil || txns.MayWait(q.step, q.riders, holder)))
 	if holder == nil {
 		l.locked.stir()
 		l.shard.group.Touch()
 	}
 }
 
-// mustYield reports whether an older transaction has taken a row that a prepare has waited for.
+// mustYield reports whether a row that a step has waited for has gone to a transaction that it may not wait for.
 func (l *Leader) mustYield(q *request) bool {
 	return q.wait != nil && slices.ContainsFunc(q.wait.rows, func(row []byte) bool {
 		holder := l.tip.Txns.Holder(row)
-		return holder != nil && !txns.MayWait(q.step, holder)
+		return holder != nil && !txns.MayWait(q.step, q.riders, holder)
 	})
 }
 
-// queueOrYield has a request wait for a row, or else tells its transaction to give way.
+// queueOrYield has a request wait for a row or, with nil, for its turn. Or else it tells its transaction to give way.
 func (l *Leader) queueOrYield(q *request, row []byte, wait bool) {
 	if !wait {
 		l.endStepWith(q, &txns.Ruling{Outcome: wire.StepConflict}, nil)
 		return
 	}
 	if q.wait == nil {
-		if q.wait = (&lockWait{rank: wire.RankAt(l.front.time+l.front.lead, 0)}); q.step != nil {
-			q.wait.rank = q.step.Rank
+		if q.wait = (&lockWait{}); q.step != nil {
+			q.wait.ticket = q.step.Ticket
 		}
 	}
-	if w := q.wait; bytes.Equal(row, eval.AllLocks) {
+	if w := q.wait; row != nil && bytes.Equal(row, eval.AllLocks) {
 		w.before = l.End()
-	} else if at, known := slices.BinarySearchFunc(w.rows, row, bytes.Compare); !known {
+	} else if at, known := slices.BinarySearchFunc(w.rows, row, bytes.Compare); row != nil && !known {
 		w.rows = slices.Insert(w.rows, at, row)
 		q.latch(row) // which keeps its turn if it then needs a worker
 	}
@@ -113,7 +114,7 @@ func (l *Leader) mayResume(q *request) bool {
 	w := q.wait
 	free := !slices.ContainsFunc(w.rows, func(row []byte) bool { return l.tip.Txns.Holder(row) != nil })
 	if q.step != nil {
-		return l.mustYield(q) || (free && (!q.step.Alone || l.locked.awaitedBefore(w.rank, w.rows) == nil))
+		return l.mustYield(q) || (free && !l.locked.turns.Holds(q.step) && (!q.step.Alone || l.locked.awaitedBefore(w.ticket, w.rows) == nil))
 	}
 	w.outwaited = w.before != 0 && !l.tip.Txns.PreparedBy(w.before)
 	return free && (w.before == 0 || w.outwaited)
@@ -129,13 +130,18 @@ func (l *Leader) resumeLocked() {
 	k.turn++
 	for at := 0; at < len(k.waiting); {
 		if w := k.waiting[at].wait; w.turn != k.turn && l.mayResume(&k.waiting[at]) {
-			q := l.room.take(&k.waiting, at)
-			l.write(&q)
+			if q := l.room.take(&k.waiting, at); q.enqueues() {
+				l.enqueue(&q)
+			} else {
+				l.write(&q)
+			}
 		} else {
 			w.turn, at = k.turn, at+1
 		}
 	}
 }
+
+func (q *request) enqueues() bool { return q.step != nil && !q.Write }
 
 // admitsReadAtEnd is admitsWrite for a read that has met a lock. A quorum has confirmed the term for it already.
 func (l *Leader) admitsReadAtEnd(q *request) bool {

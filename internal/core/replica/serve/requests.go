@@ -7,6 +7,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
 )
 
 // request is one attempt by a gateway.
@@ -37,6 +38,9 @@ type request struct {
 	step *wire.Step
 	// delivery is set if it is the write that takes another shard's events.
 	delivery *wire.Delivery
+	// riders came with the step. Ridden means that they have been taken, and rides that this is one.
+	riders        []wire.Step
+	ridden, rides bool
 	// wait is set once it has met a lock.
 	wait *lockWait
 }
@@ -47,8 +51,8 @@ func (q *request) size() int { return max(len(q.Body), q.Offer) }
 // Serve takes a gateway's request, from that gateway or from a node that passes it on.
 func (f *Front) Serve(from cluster.NodeID, w *wire.Request) {
 	q := request{Request: *w, from: cmp.Or(w.Trail.Origin(), from), sender: from, arrived: f.now}
-	if q.Write {
-		q.step = wire.DecodeStep(q.Body)
+	if step := wire.DecodeStep(q.Body); step != nil && (q.Write || step.Kind == wire.Enqueue) {
+		q.step, q.riders = step, txns.Riders(step)
 	}
 	f.returned.restore(&q, f.now)
 	if f.sample(&q); q.Suspect != 0 {
@@ -100,6 +104,8 @@ func (s *Shard) dispatch(q *request) {
 		s.refuse(q, wire.Harmful)
 	case q.Write:
 		l.write(q)
+	case q.step != nil:
+		l.enqueue(q)
 	case q.Watch != 0:
 		l.watches.serve(q)
 	default:

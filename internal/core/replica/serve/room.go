@@ -123,7 +123,7 @@ func (f *Front) carrying(q *request) bool {
 }
 
 // expire gives up on the overdue requests at the head of a line, and reports whether there were any.
-// The line for locks is in order of rank, so all of that one is looked at.
+// The line for locks is in the order of tickets, so all of that one is looked at.
 func (s *Shard) expire(l *line) (some bool) {
 	for at := 0; at < len(*l); {
 		if s.front.overdue(&(*l)[at]) {
@@ -146,6 +146,9 @@ func (s *Shard) giveUp(q *request) {
 		return
 	case q.place == held && l == nil:
 		status = wire.NotLeader
+	case q.place == locked && q.enqueues():
+		l.enqueue(q)
+		return
 	case q.place == locked:
 		status = wire.Locked
 	case q.place == unsaved && q.Write:

@@ -67,7 +67,7 @@ func (l *Leader) settleOverdue() {
 		// A commit record that is not saved may yet be lost, and the transaction aborted.
 		if t := l.settling.timers[txn.ID]; f.now >= t.next && l.saved >= t.index {
 			t.next = f.now + min(max((f.now-t.overdue)/8, leastErrandPause), mostErrandPause)
-			f.errands = append(f.errands, l.tip.Txns.Settle(l.shard.id, txn, false)...)
+			f.errands = append(f.errands, l.tip.Txns.Settle(l.shard.id, txn, false, l.shard.group.Config().Parked())...)
 		}
 	}
 }
@@ -87,7 +87,7 @@ func (l *Leader) SettledForParking() bool {
 	for _, txn := range l.tip.Txns.All() {
 		if t := l.settling.timers[txn.ID]; txn.Prepared() && (t.overdue > l.settling.closingSince || f.now >= t.next) {
 			t.overdue, t.next = l.settling.closingSince, f.now+leastErrandPause
-			f.errands = append(f.errands, l.tip.Txns.Settle(l.shard.id, txn, true)...)
+			f.errands = append(f.errands, l.tip.Txns.Settle(l.shard.id, txn, true, false)...)
 		}
 	}
 	return false
@@ -122,7 +122,10 @@ func (f *Front) TakeErrand(e *wire.Errand) (taken bool, leader cluster.NodeID) {
 	if l.tip == nil || step == nil || !f.Memory.Waiting.Admits(f.room.waiting, len(e.Step)) {
 		return true, 0
 	}
-	q := &request{Request: wire.Request{Shard: e.To, Write: true, Deadline: l.shardTime().Add(WaitFor)}, arrived: f.now, step: step, hadTurn: true}
+	if t := l.settling.timers[step.ID]; t != nil && step.Kind == wire.Abort {
+		t.next = f.now // a Try cannot just be aborted, but its probes need not wait
+	}
+	q := l.ownRequest(step)
 	if ruling := l.rule(q); ruling.Log == nil {
 		l.endStepWith(q, &ruling, nil) // which a shard that takes no writes can do too
 	} else if l.dropsWhileParked(ruling.Log) {
@@ -131,6 +134,11 @@ func (f *Front) TakeErrand(e *wire.Errand) (taken bool, leader cluster.NodeID) {
 		l.write(q)
 	}
 	return true, 0
+}
+
+// ownRequest returns a request for a step that no gateway waits for.
+func (l *Leader) ownRequest(step *wire.Step) *request {
+	return &request{Request: wire.Request{Shard: l.shard.id, Write: true, Deadline: l.shardTime().Add(WaitFor)}, arrived: l.front.now, step: step, hadTurn: true}
 }
 
 // dropsWhileParked reports whether a parked shard may log a step. One that only drops a transaction acknowledges

@@ -1,6 +1,10 @@
 package serve
 
 import (
+	"cmp"
+	"math"
+	"slices"
+
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
@@ -15,10 +19,10 @@ const keptPrepareBytes = 512
 
 func (l *Leader) rule(q *request) txns.Ruling { return l.tip.Txns.Rule(l.shard.id, q.step) }
 
-// commitsPrepared reports whether a request is a home's errand to commit a transaction that has locks here. A sealed
-// shard may apply that, since the prepare and the decision are both saved, and the home keeps its record until it is answered.
-func (l *Leader) commitsPrepared(q *request) bool {
-	return q.isErrand() && q.step.Kind == wire.Commit && l.tip.Txns.Get(q.step.ID).Prepared()
+// settlesWhileSealed reports whether a request is an errand that a sealed shard may take on the way to a commit. All that the
+// transaction needs is saved already, and the other shards keep their records until this one's is too.
+func (l *Leader) settlesWhileSealed(q *request) bool {
+	return q.isErrand() && slices.Contains([]wire.StepKind{wire.Commit, wire.Show, wire.Probe, wire.Vouch}, q.step.Kind) && l.tip.Txns.Get(q.step.ID).Prepared()
 }
 
 // admitsStep reports whether a step has something to evaluate, and otherwise ends or holds it.
@@ -27,9 +31,15 @@ func (l *Leader) admitsStep(q *request) bool {
 		l.logStep(&wire.Step{Kind: wire.Announce, Cut: q.step.Cut})
 		l.ProposeBatch() // a backup takes the shard as it is between two entries
 	}
+	if !q.ridden {
+		q.ridden = true
+		l.makeWay(q)
+	}
 	switch ruling := l.rule(q); {
-	case q.step.Kind == wire.Prepare && l.closing():
+	case q.step.Kind.Locks() && l.closing():
 		l.shard.hold(q)
+	case ruling.Log != nil && l.locked.turns.Holds(q.step):
+		l.queueOrYield(q, nil, true)
 	case len(ruling.Evaluate) > 0:
 		return true
 	default:
@@ -38,17 +48,47 @@ func (l *Leader) admitsStep(q *request) bool {
 	return false
 }
 
+// makeWay takes a step's riders, and lets those that waited for their locks go first.
+func (l *Leader) makeWay(q *request) {
+	for i := range q.riders {
+		if l.tip.Txns.Awaits(q.riders[i]) {
+			rider := l.ownRequest(&q.riders[i])
+			rider.rides = true
+			l.write(rider)
+		}
+	}
+	if q.step.Kind.Locks() {
+		if l.locked.turns.Take(q.step, l.front.now) {
+			l.locked.stir()
+		}
+		l.resumeLocked()
+	}
+}
+
+// enqueue answers an Enqueue, or has it wait. Nothing rests on the answer, so the term need not be confirmed.
+func (l *Leader) enqueue(q *request) {
+	if l.shard.group.Doze(); l.locked.turns.Take(q.step, l.front.now) {
+		l.locked.stir()
+		l.shard.group.Touch()
+	}
+	if l.locked.turns.Holds(q.step) && l.front.now-q.arrived < HoldFor {
+		l.queueOrYield(q, nil, true)
+	} else {
+		l.answer(q, l.locked.turns.Reply(q.step), 0)
+	}
+}
+
 // finishStep takes a step that has just been evaluated. Only a prepare can be refused now: it has claimed the space for its commit.
 func (l *Leader) finishStep(q *request, call *eval.Call, reply []byte) {
 	ruling := l.rule(q)
-	if q.step.Kind != wire.Prepare {
+	if !q.step.Kind.Locks() {
 		l.addChanges(call)
 		q.written = call.Tx.Size()
 		l.endStepWith(q, &ruling, nil)
 		return
 	}
 	if ruling.Evaluated(call.Prepared); call.Prepared != nil {
-		if row := l.locked.awaitedBefore(q.step.Rank, call.Prepared.Locks); row != nil {
+		if row := l.locked.awaitedBefore(cmp.Or(q.step.Ticket, math.MaxUint64), call.Prepared.Locks); row != nil {
 			l.queueOrYield(q, row, q.step.Alone)
 			return
 		}
@@ -65,19 +105,25 @@ func (l *Leader) endStepWith(q *request, ruling *txns.Ruling, evaluated []byte) 
 	if ruling.Log != nil {
 		l.logStep(ruling.Log)
 	}
+	if !l.tip.Txns.Get(q.step.ID).Prepared() && l.locked.turns.Leave(q.step.ID) {
+		l.locked.stir()
+		l.shard.group.Touch()
+	}
 	if q.isErrand() {
-		if q.step.Kind == wire.Commit && l.shard.group.Config().Parked() {
-			ruling.Answer = nil // the home repeats it, and may forget only what three pools hold
+		if l.shard.group.Config().Parked() && (q.step.Kind == wire.Commit || l.tip.Txns.Get(q.step.ID).Vouched()) {
+			ruling.Answer = nil // its sender repeats it, and may forget only what three pools hold
 		}
-		l.answerOnceSaved(q, l.encodeAnswer(ruling), l.End())
+		if !q.rides {
+			l.answerOnceSaved(q, l.encodeAnswer(ruling), l.End())
+		}
 		l.proposeIfFull()
 		return
 	}
 	l.openBatch(l.front.time)
-	reply := l.tip.Txns.Reply(ruling, l.front.time+l.front.lead, evaluated)
+	reply := l.tip.Txns.Reply(ruling.Outcome, q.riders, l.front.time+l.front.lead, evaluated)
 	kept := reply
 	if len(evaluated) > keptPrepareBytes && ruling.Outcome == wire.StepDone {
-		kept = l.tip.Txns.Reply(&txns.Ruling{Outcome: wire.StepRepeated}, l.front.time+l.front.lead, nil)
+		kept = l.tip.Txns.Reply(wire.StepRepeated, q.riders, l.front.time+l.front.lead, nil)
 	}
 	l.recordReply(q, reply, kept)
 }
@@ -85,12 +131,11 @@ func (l *Leader) endStepWith(q *request, ruling *txns.Ruling, evaluated []byte) 
 func (l *Leader) logStep(s *wire.Step) {
 	l.openBatch(l.front.time)
 	l.batch = entry.AppendStep(l.batch, s)
+	was := l.tip.Txns.Get(s.ID)
 	l.tip.Txns = l.tip.Txns.Apply(s, l.last+1)
 	l.noteLocks(s.Locks)
-	if s.Kind != wire.Forget {
+	if s.Kind.Locks() || (was != nil && !l.tip.Txns.Get(s.ID).Is(was.Kind)) {
 		l.restartPatience(s.ID)
-	} else if l.tip.Txns.Get(s.ID) == nil {
-		delete(l.settling.timers, s.ID)
 	}
 	l.locked.stir()
 	l.shard.group.Touch()

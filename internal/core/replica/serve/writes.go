@@ -105,7 +105,7 @@ func (l *Leader) admitsWrite(q *request) bool {
 	known, abandoned := l.tip.Recall(q.from, q.Seq)
 	// An empty write only bars those that its gateway gave up. Until a shard has logged one, that gateway cannot read their keys.
 	fence := len(q.Body) == 0 && q.Offer == 0 && q.step == nil
-	despiteSeal := l.shard.group.Config().Sealed && (fence || l.commitsPrepared(q))
+	despiteSeal := l.shard.group.Config().Sealed && (fence || l.settlesWhileSealed(q))
 	switch {
 	case known != nil:
 		if reply, ok := dedup.Unquote(known.Reply, q.Body); ok {

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -18,9 +19,9 @@ import (
 // txnOverhead and lockOverhead are about what a transaction and a lock take in memory beyond their bytes.
 const txnOverhead, lockOverhead = 256, 96
 
-// Txn is a transaction that is open in a shard. It never changes. Its Kind is Prepare while it has
-// locks, and Body is then what its commit evaluates. Otherwise it is Decide: a commit record,
-// whose Shards have yet to say that they have committed.
+// Txn is a transaction that is open in a shard. It never changes. Its Kind is Prepare or Try while it has
+// locks, and Body is then what its commit evaluates. Otherwise it has committed here. It is then the home's record,
+// a Decide whose Shards have yet to say that they have too, or another shard's, which is a Show.
 type Txn struct {
 	wire.Step
 	// Since is the index of the entry that first prepared it.
@@ -28,10 +29,13 @@ type Txn struct {
 }
 
 // Prepared reports whether the transaction, which may be nil, holds locks.
-func (t *Txn) Prepared() bool { return t != nil && t.Kind == wire.Prepare }
+func (t *Txn) Prepared() bool { return t != nil && t.Kind.Locks() }
 
-// Decided reports whether the transaction, which may be nil, is a commit record.
-func (t *Txn) Decided() bool { return t != nil && t.Kind == wire.Decide }
+// Is reports whether the transaction, which may be nil, is of a kind.
+func (t *Txn) Is(kind wire.StepKind) bool { return t != nil && t.Kind == kind }
+
+// Decided reports whether the transaction, which may be nil, is the home's record.
+func (t *Txn) Decided() bool { return t.Is(wire.Decide) }
 
 func (t *Txn) memory() int {
 	size := txnOverhead + len(t.Body) + 4*len(t.Shards)
@@ -43,7 +47,7 @@ func (t *Txn) memory() int {
 
 // Table is one shard's open transactions. A nil *Table reads as empty.
 type Table struct {
-	// horizon is the latest Birth that this shard has aborted as a home.
+	// horizon is the latest Birth that this shard has barred.
 	horizon uint64
 	cuts    Cuts
 	open    map[wire.TxnID]*Txn
@@ -74,7 +78,7 @@ func (t *Table) All() []*Txn {
 		return nil
 	}
 	return slices.SortedFunc(maps.Values(t.open), func(a, b *Txn) int {
-		return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.ID.Session, b.ID.Session), cmp.Compare(a.ID.Number, b.ID.Number))
+		return cmp.Or(cmp.Compare(a.Since, b.Since), a.ID.Compare(b.ID))
 	})
 }
 
@@ -115,7 +119,7 @@ func (t *Table) Holder(row []byte) *Txn {
 // Cut returns the highest that the shard has heard of.
 func (t *Table) Cut() wire.Cut { return t.Cuts().Heard }
 
-// Horizon returns the latest Birth that the shard has aborted as a home.
+// Horizon returns the latest Birth that the shard has barred.
 func (t *Table) Horizon() uint64 {
 	if t == nil {
 		return 0
@@ -150,8 +154,9 @@ func (t *Table) Apply(s *wire.Step, index uint64) *Table {
 	t.cuts.take(s, index)
 	old := t.open[s.ID]
 	switch {
-	case s.Kind == wire.Prepare:
+	case s.Kind.Locks():
 		next := &Txn{Step: *s, Since: index}
+		next.Shards, next.Unheard = slices.Clone(s.Shards), slices.Clone(s.Shards)
 		if next.Body, next.Locks = bytes.Clone(s.Body), nil; old != nil {
 			next.Since, next.Locks = old.Since, slices.Clip(old.Locks)
 		}
@@ -160,28 +165,57 @@ func (t *Table) Apply(s *wire.Step, index uint64) *Table {
 		}
 		t.replace(old, next)
 	case s.Kind == wire.Decide && old.Prepared():
-		t.replace(old, record(old, slices.Clone(s.Shards)))
+		t.replace(old, record(old, slices.Concat(old.Shards, s.Shards), old.Patience))
+	case s.Kind == wire.Forget && old.Decided() && len(s.Shards) == 0:
+		t.replace(old, nil)
 	case s.Kind == wire.Forget && old.Decided():
-		done := slices.Sorted(slices.Values(s.Shards))
-		t.replace(old, record(old, slices.DeleteFunc(slices.Clone(old.Shards), func(shard cluster.ShardID) bool {
-			_, found := slices.BinarySearch(done, shard)
-			return found
-		})))
+		t.replace(old, record(old, without(old.Shards, s.Shards), old.Patience))
+	case s.Kind == wire.Vouch && old.vouchedBy(s.Shards):
+		t.replace(old, record(old, old.Shards, 0))
+	case s.Kind == wire.Vouch && old.Is(wire.Try):
+		t.amend(old).Unheard = without(old.Unheard, s.Shards)
+	case s.Kind == wire.Probe && old.Is(wire.Try):
+		t.amend(old).Frozen = true
+	case s.Kind == wire.Announce:
+		for _, txn := range t.All() {
+			t.amend(txn).Frozen = txn.Is(wire.Try)
+		}
+	case s.Kind == wire.Show && old.Prepared():
+		t.replace(old, &Txn{wire.Step{Kind: wire.Show, ID: old.ID, Home: old.Home, Birth: old.Birth, Patience: old.Patience}, old.Since})
 	case s.Kind == wire.Abort && !old.Decided():
 		t.horizon = max(t.horizon, s.Birth)
 		t.replace(old, nil)
-	case (s.Kind == wire.Commit || s.Kind == wire.Release) && old.Prepared():
+	case (s.Kind == wire.Commit || s.Kind == wire.Release || s.Kind == wire.Recall) && !old.Decided():
 		t.replace(old, nil)
 	}
 	return t
 }
 
-// record returns a transaction's commit record, or nil if it waits for no shard.
-func record(of *Txn, waiting []cluster.ShardID) *Txn {
+// amend puts a copy of a transaction in its place, for a change that leaves its locks and its size.
+func (t *Table) amend(old *Txn) *Txn {
+	t.open[old.ID] = new(*old)
+	return t.open[old.ID]
+}
+
+// vouchedBy reports whether a transaction is a Try that lacks the word of no other shards than some.
+func (t *Txn) vouchedBy(shards []cluster.ShardID) bool {
+	return t.Is(wire.Try) && len(without(t.Unheard, shards)) == 0
+}
+
+func without(all, some []cluster.ShardID) []cluster.ShardID {
+	some = slices.Sorted(slices.Values(some))
+	return slices.DeleteFunc(slices.Clone(all), func(shard cluster.ShardID) bool {
+		_, found := slices.BinarySearch(some, shard)
+		return found
+	})
+}
+
+// record returns the home's record of a transaction, or nil if it waits for no shard.
+func record(of *Txn, waiting []cluster.ShardID, patience time.Duration) *Txn {
 	if len(waiting) == 0 {
 		return nil
 	}
-	return &Txn{wire.Step{Kind: wire.Decide, ID: of.ID, Home: of.Home, Birth: of.Birth, Patience: of.Patience, Shards: waiting}, of.Since}
+	return &Txn{wire.Step{Kind: wire.Decide, ID: of.ID, Home: of.Home, Birth: of.Birth, Patience: patience, Shards: waiting}, of.Since}
 }
 
 // replace puts one state of a transaction in the place of another. Either may be nil.

@@ -34,6 +34,7 @@ type Shard struct {
 	stamp     uint64
 	due       cluster.Millis
 	txns      *txns.Table
+	turns     txns.Queue
 	// deleted is the stamp of the last request that deleted a row.
 	deleted uint64
 }

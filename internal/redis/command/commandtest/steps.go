@@ -2,9 +2,11 @@ package commandtest
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/txns"
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -36,8 +38,20 @@ func (c *Cluster) run(call router.Call) {
 	s.Last.Blocked = nil
 	if step := wire.DecodeStep(call.Body); step == nil {
 		reply = s.Evaluate(now, call.Write, bytes.Clone(call.Body))
-	} else if reply = c.step(call.Shard, now, step); s.Last.Blocked == nil {
-		again, c.blocked[call.Shard] = c.blocked[call.Shard], nil
+	} else {
+		riders := txns.Riders(step)
+		moved := s.turns.Take(step, 0) || slices.ContainsFunc(riders, s.txns.Awaits)
+		for i := range riders {
+			c.step(call.Shard, now, &riders[i], nil)
+		}
+		if s.turns.Holds(step) {
+			s.Last.Blocked = eval.AllLocks
+		} else {
+			reply = c.step(call.Shard, now, step, riders)
+		}
+		if moved || s.Last.Blocked == nil {
+			again, c.blocked[call.Shard] = c.blocked[call.Shard], nil
+		}
 	}
 	blocked := s.Last.Blocked != nil
 	if blocked {
@@ -52,30 +66,37 @@ func (c *Cluster) run(call router.Call) {
 	}
 }
 
-func (c *Cluster) step(id cluster.ShardID, now cluster.Millis, step *wire.Step) (reply []byte) {
+func (c *Cluster) step(id cluster.ShardID, now cluster.Millis, step *wire.Step, riders []wire.Step) (reply []byte) {
 	s := c.shards[id]
+	if step.Kind == wire.Enqueue {
+		return s.turns.Reply(step)
+	}
 	ruling := s.txns.Rule(id, step)
 	if len(ruling.Evaluate) > 0 {
 		reply = s.evaluate(now, true, ruling.Evaluate, txns.Owner(step.ID))
 		switch holder := s.txns.Holder(s.Last.Blocked); {
-		case holder != nil && !txns.MayWait(step, holder):
+		case holder != nil && !txns.MayWait(step, riders, holder):
 			ruling, reply, s.Last.Blocked = txns.Ruling{Outcome: wire.StepConflict}, nil, nil
 		case holder != nil:
 			return nil
-		case step.Kind == wire.Prepare:
+		case step.Kind.Locks():
 			ruling.Evaluated(s.Last.Prepared)
 		}
 	}
 	if ruling.Log != nil {
 		s.txns = s.txns.Apply(ruling.Log, s.stamp)
 	}
-	if txn := s.txns.Get(step.ID); txn != nil && ruling.Log != nil {
+	txn := s.txns.Get(step.ID)
+	if txn != nil && ruling.Log != nil {
 		time.AfterFunc(txn.Patience, func() { c.settle(id, txn) })
+	}
+	if !txn.Prepared() {
+		s.turns.Leave(step.ID)
 	}
 	if ruling.Answer != nil && (step.Kind != wire.Commit || step.Birth != 0) { // only an errand's commit has a birth
 		c.send(wire.Errand{To: ruling.AnswerTo, Step: ruling.Answer.Append(nil)})
 	}
-	return s.txns.Reply(&ruling, now, reply)
+	return s.txns.Reply(ruling.Outcome, riders, now, reply)
 }
 
 // settle sends errands about a transaction until it has moved on.
@@ -83,7 +104,7 @@ func (c *Cluster) settle(id cluster.ShardID, txn *txns.Txn) {
 	c.locks[id].Lock()
 	defer c.locks[id].Unlock()
 	if table := c.shards[id].txns; table.Get(txn.ID) == txn {
-		for _, e := range table.Settle(id, txn, false) {
+		for _, e := range table.Settle(id, txn, false, false) {
 			c.send(e)
 		}
 		time.AfterFunc(50*time.Millisecond, func() { c.settle(id, txn) })

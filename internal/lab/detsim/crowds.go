@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	convoyed     = "hazard: pipelines of several connections go as one transaction"
+	merged       = "hazard: pipelines of several connections go as one transaction"
 	crowdClients = 6
 )
 
@@ -30,7 +30,7 @@ func (s *stage) crowdOneGateway() {
 	s.awaitAnswers()
 	s.cross.clients = s.cross.clients[:usual]
 	counts := s.near.coordinator.Counts()
-	s.reachedIf(counts.Convoyed > counts.Convoys, convoyed)
+	s.reachedIf(counts.Carried > counts.Trains, merged)
 }
 
 func (w *world) keepCrowding(c *pipeliner, end time.Duration) {

@@ -1,0 +1,86 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+)
+
+// Where several processes want the same keys, an attempt first draws a ticket: the highest of its shards' next ones.
+// Its steps then wait their turn, and are not refused. txns.Queue is the shards' side.
+
+// markedKeys bounds the keys of one mark.
+const markedKeys = 256
+
+// enqueue goes on once an attempt has a ticket, and its turn is near in all its shards. So it holds no lock while it waits for long.
+func (a *attempt) enqueue(then func()) {
+	c, ticket, far := a.stream.c, a.step.Ticket, false
+	var asks []ask
+	for _, p := range a.plan.parts {
+		if a.visits[p.index].unlogged {
+			continue
+		}
+		a.visits[p.index].marked = true
+		q := a.mark(p, markOf(p))
+		q.take = func(r router.Result) {
+			reply := wire.DecodeStepReply(r.Body)
+			if far = far || reply.Ahead > wire.NearTurn; a.step.Ticket == 0 {
+				ticket = max(ticket, reply.Ticket)
+			}
+			if reply.Ahead > 0 {
+				c.crowded.keep(p.shard, c.mono()+remembered)
+			}
+			if r.Err != nil {
+				a.giveUp(func() { a.refused(p.shard, r.Err) })
+			}
+		}
+		asks = append(asks, q)
+	}
+	a.round(asks, func() {
+		a.step.Ticket = ticket
+		if err := a.obstacle(); err != nil {
+			a.giveUp(func() { a.fail(err) })
+		} else if far {
+			a.enqueue(then)
+		} else {
+			a.board()
+			then()
+		}
+	})
+}
+
+func markOf(p *part) []uint64 {
+	keys := appendWatched(make([]uint64, 0, len(p.names)), p.share.Watches)
+	for _, name := range p.names {
+		keys = append(keys, xxhash.Sum64(name))
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	return keys[:min(len(keys), markedKeys)]
+}
+
+// mark returns an Enqueue.
+func (a *attempt) mark(p *part, keys []uint64) ask {
+	step := wire.Step{Kind: wire.Enqueue, ID: a.step.ID, Ticket: a.step.Ticket, Keys: keys}
+	q := ask{Call: router.Call{Shard: p.shard, AtLeader: true, Fencing: router.Unfenced, Waited: a.waited(), Body: step.Append(nil)}, part: p, take: func(router.Result) {}}
+	if keys == nil || step.Ticket != 0 {
+		q.Patience = router.Exempt // others wait for it
+	}
+	return q
+}
+
+// board has a carrier take on the jobs that have come to wait for it meanwhile.
+func (a *attempt) board() {
+	if !a.isCarrier() || len(a.trains) == 0 {
+		return
+	}
+	if t := a.stream.c.yard.couple(a.trains[0]); t != nil {
+		a.takeOn(t)
+		a.plan = newPlan(a.stream.c.backend.Map(), a.items) // which keeps the parts that it had in their places
+		a.visits = append(a.visits, make([]visit, len(a.plan.parts)-len(a.visits))...)
+		a.chooseLogged()
+	}
+}

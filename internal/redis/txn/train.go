@@ -1,0 +1,142 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// A train of several jobs is run by a carrier: a job on a stream of its own, whose items are all of theirs.
+// It either takes effect whole, or is dissolved. Those of its members that may be to blame then go alone, and the others back to the yard.
+
+var errCrowded = notApplied("too many transactions wait for the same key")
+
+func (j *job) isCarrier() bool { return j.run.members != nil }
+
+func (j *job) class() class {
+	return class{proto: j.items[0].Proto, locking: j.write || j.locks, alone: j.suspect || j.items[0].alone()}
+}
+
+func (j *job) load() *load {
+	l := &load{class: j.class(), requests: len(j.items), size: j.size, keys: make([]uint64, 0, len(j.items))}
+	for _, it := range j.items {
+		if !l.alone {
+			l.visits += len(it.shards)
+		}
+		if !l.locking {
+			continue
+		}
+		l.keys = appendWatched(l.keys, it.Watches)
+		for i := range it.commands {
+			c := &it.commands[i]
+			keys, step := c.spec.KeysIn(c.args)
+			for k := range c.shards {
+				l.keys = append(l.keys, xxhash.Sum64(keys[k*step]))
+			}
+		}
+	}
+	return l
+}
+
+func appendWatched(keys []uint64, tokens []byte) []uint64 {
+	for key := range command.WatchedKeys(tokens) {
+		keys = append(keys, xxhash.Sum64(key))
+	}
+	return keys
+}
+
+// arrive brings a job to the yard, once its shards are known to answer.
+func (j *job) arrive() {
+	j.leavePlaces()
+	j.awaitShards(func() {
+		if t, leaves := j.stream.c.yard.join(j, j.load(), j.stream.c.backend.Map().Len()); leaves && t.needsCarrier() {
+			s := j.stream.c.NewStream()
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.carry(t).setOut()
+		} else if leaves {
+			j.trains = []*train{t}
+			j.setOut()
+		}
+	})
+}
+
+// needsCarrier reports whether a train that has left has several jobs, or may take on more while it waits for its turn.
+func (t *train) needsCarrier() bool {
+	return len(t.members) > 1 || (!t.alone && t.locking && t.members[0].meetsCrowd())
+}
+
+// depart starts a train that has waited. No stream's lock may be held.
+func (c *Coordinator) depart(t *train) {
+	if j := t.members[0]; !t.needsCarrier() {
+		j.stream.handle(func() {
+			j.trains = []*train{t}
+			j.unless(j.staleness(), j.setOut)
+		})
+		return
+	}
+	s := c.NewStream()
+	s.handle(func() {
+		if j := s.carry(t); j.uses(c.away.at(c.mono())) {
+			s.finish(j.run) // a shard has stalled since they came
+		} else {
+			j.unless(j.obstacle(), j.setOut)
+		}
+	})
+}
+
+// staleness is obstacle for a job that has waited alone. Behind an overloaded key each would otherwise get its turn with no time left.
+func (j *job) staleness() error {
+	if c := j.stream.c; j.items[0].alone() && c.mono()-j.joined >= c.hold(j.write)/2 {
+		c.update(func() { c.counts.Refused++ })
+		return errCrowded
+	}
+	return j.obstacle()
+}
+
+// carry makes a new stream's job the carrier of a train.
+func (s *Stream) carry(t *train) *job {
+	r := &run{}
+	r.job = &job{stream: s, run: r, began: s.c.mono(), locks: t.locking}
+	r.done = func([]Result) {
+		for _, member := range r.members {
+			member.stream.handle(func() { member.alight(r.job) })
+		}
+	}
+	s.run = r
+	s.c.update(func() { s.c.counts.Trains++ })
+	r.job.takeOn(t)
+	return r.job
+}
+
+// takeOn adds a train's members to a carrier that holds no lock.
+func (j *job) takeOn(t *train) {
+	for _, member := range t.members {
+		j.items, j.write, j.size = append(j.items, member.items...), j.write || member.write, j.size+member.size
+		if member.run.carrier.Store(j.stream); member.run.left() {
+			j.run.givenUp.Store(true)
+		}
+	}
+	j.trains, j.run.members = append(j.trains, t), append(j.run.members, t.members...)
+	j.stream.c.update(func() { j.stream.c.counts.Carried += uint64(len(t.members)) })
+}
+
+// blame notes that a carrier's members which use a shard are to go alone.
+func (j *job) blame(shard cluster.ShardID) { j.blamed = append(j.blamed, shard) }
+
+// alight goes on with a job whose carrier has ended.
+func (j *job) alight(carrier *job) {
+	if j.run.carrier.Store(nil); j.items[0].ended {
+		j.succeed()
+		return
+	}
+	j.suspect = carrier.suspect || j.uses(func(shard cluster.ShardID) bool { return slices.Contains(carrier.blamed, shard) })
+	j.unless(j.obstacle(), j.arrive)
+}
+
+func (j *job) uses(some func(cluster.ShardID) bool) bool {
+	return slices.ContainsFunc(j.items, func(it *item) bool { return slices.ContainsFunc(it.shards, some) })
+}

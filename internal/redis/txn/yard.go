@@ -1,0 +1,168 @@
+package txn
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/spotkv/spotkv/internal/base/fifo"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// Jobs of one process that want the same key could only refuse each other. So a job waits in the yard for those ahead of it
+// on its keys, and all that wait meanwhile leave together, as one train. A job that meets nobody leaves at once.
+
+const (
+	// trainRequests bounds a train, as batchBytes does.
+	trainRequests = 16 * batchRequests
+	// leastRoom is that of a cluster with few shards.
+	leastRoom = 256
+)
+
+// class is what the jobs of a train have in common.
+type class struct {
+	proto   resp.Proto
+	locking bool
+	// alone means that it takes no second job.
+	alone bool
+}
+
+// load is what a job or a train asks of the yard.
+type load struct {
+	class
+	// keys are hashes of those that it locks.
+	keys                   []uint64
+	requests, size, visits int
+}
+
+func (l *load) fits(more *load) bool {
+	return l.class == more.class && !l.alone && l.requests+more.requests <= trainRequests && l.size+more.size <= batchBytes
+}
+
+// train is jobs that leave together. The yard's lock guards it.
+type train struct {
+	load
+	number  uint64
+	members []*job
+	// It waits for so many trains ahead, all of lower numbers. Behind are those that wait for it.
+	ahead  int
+	behind []*train
+	left   bool
+}
+
+// yard has a Coordinator's trains.
+type yard struct {
+	mu     sync.Mutex
+	trains uint64
+	// last has the latest train for each key, and forming the latest of each class, if it has yet to leave.
+	last    map[uint64]*train
+	forming map[class]*train
+	// ready have had no train ahead, and anyReady says whether there are some.
+	ready    []*train
+	anyReady atomic.Bool
+	// visits counts the calls that trains under way make in a round. Past room they come to each shard more than once, so that jobs gain by waiting for company.
+	visits, room int
+}
+
+func (y *yard) hasRoomFor(l *load) bool { return l.alone || y.visits < y.room }
+
+// join puts a job in a train, and reports whether that leaves now.
+func (y *yard) join(j *job, l *load, shards int) (t *train, leaves bool) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.room = max(2*shards, leastRoom)
+	var ahead []*train
+	for _, key := range l.keys {
+		if other := y.last[key]; other != nil && !slices.Contains(ahead, other) {
+			ahead = append(ahead, other)
+		}
+	}
+	t, leaves = y.forming[l.class], ahead == nil && y.hasRoomFor(l)
+	fresh := leaves || t == nil || !t.fits(l) || slices.ContainsFunc(ahead, func(other *train) bool { return other.number > t.number })
+	if fresh {
+		y.trains++
+		t = &train{load: load{class: l.class}, number: y.trains}
+	}
+	t.members, t.keys = append(t.members, j), append(t.keys, l.keys...)
+	t.requests, t.size, t.visits = t.requests+l.requests, t.size+l.size, min(t.visits+l.visits, y.room/2)
+	for _, key := range l.keys {
+		y.last[key] = t
+	}
+	for _, other := range ahead {
+		if other != t && !slices.Contains(other.behind, t) {
+			other.behind, t.ahead = append(other.behind, t), t.ahead+1
+		}
+	}
+	if leaves {
+		y.letGo(t)
+	} else if fresh {
+		y.forming[l.class] = t
+		y.review(t)
+	}
+	return t, leaves
+}
+
+func (y *yard) review(t *train) {
+	if t.ahead == 0 && !t.left {
+		y.ready = append(y.ready, t)
+		y.anyReady.Store(true)
+	}
+}
+
+func (y *yard) letGo(t *train) {
+	if t.left, y.visits = true, y.visits+t.visits; y.forming[t.class] == t {
+		delete(y.forming, t.class)
+	}
+}
+
+// next returns a train that leaves now, or nil.
+func (y *yard) next() *train {
+	if !y.anyReady.Load() {
+		return nil
+	}
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	for ; len(y.ready) > 0; y.ready = fifo.Drop(y.ready, 1) {
+		if t := y.ready[0]; t.ahead == 0 && !t.left {
+			if !y.hasRoomFor(&t.load) {
+				return nil
+			}
+			y.letGo(t)
+			return t
+		}
+	}
+	y.anyReady.Store(false)
+	return nil
+}
+
+// couple returns a train that has waited only for one under way, and now goes with it, or nil.
+func (y *yard) couple(t *train) *train {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	for _, other := range t.behind {
+		if other.ahead == 1 && !other.left && t.fits(&other.load) {
+			t.requests, t.size = t.requests+other.requests, t.size+other.size
+			y.letGo(other)
+			return other
+		}
+	}
+	return nil
+}
+
+// clear lets others have the keys of some trains.
+func (y *yard) clear(trains []*train) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	for _, t := range trains {
+		for _, key := range t.keys {
+			if y.last[key] == t {
+				delete(y.last, key)
+			}
+		}
+		for _, other := range t.behind {
+			other.ahead--
+			y.review(other)
+		}
+		y.visits, t.behind = y.visits-t.visits, nil
+	}
+}
