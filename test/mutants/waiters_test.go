@@ -34,3 +34,22 @@ func TestWaiterMutants(t *testing.T) {
 		})
 	}
 }
+
+func TestWatchMutants(t *testing.T) {
+	t.Parallel()
+	const file = "core/replica/serve/watches.go"
+	for name, m := range map[string]struct {
+		test, prints string
+		edit         edit
+	}{
+		"a job that wakes every gateway":   {"TestAJobWakesOneConsumerAndGatewaysTakeTurns", "in vain", edit{file, "share, stood := min(max(free, 0),", "share, stood := min(max(free, things),"}},
+		"a leader that resigns in silence": {"TestWaitersFollowALeaderThatHandsOver", "woken late", edit{file, "if v.woken == 0 {", "if false {"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if overlay := writeOverlay(t, []edit{m.edit}); *plant {
+				catchInTest(t, overlay, m.prints, "-run", m.test, "-all-seeds")
+			}
+		})
+	}
+}

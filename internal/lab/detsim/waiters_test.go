@@ -27,16 +27,7 @@ func TestWaitersAndSubscribersUnderFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := &depot{world: newWorld(seed, Options{}), fronts: map[*process]*front{}, deaf: seed%3 == 2}
-			if *waiterTrace {
-				s.trace = Trace{To: t.Output(), Messages: true}
-			}
-			defer func() {
-				if cause := recover(); cause != nil && s.reached["state: recovery that warns of loss"] == 0 {
-					f := asFailure(cause)
-					t.Errorf("%s: %s\nat %v of %v", f.Check, f.Detail, s.now, &s.setup)
-				}
-			}()
-			s.play()
+			s.judged(t, s.play)
 			t.Logf("%d jobs, %d messages heard", len(s.jobs), s.heard)
 		})
 	}
@@ -58,6 +49,20 @@ type depot struct {
 }
 
 var depotQueues = []string{"{mail}jobs", "orders"}
+
+// judged reports a broken check, unless an operator has recovered a shard without all its writes.
+func (s *depot) judged(t *testing.T, play func()) {
+	if *waiterTrace {
+		s.trace = Trace{To: t.Output(), Messages: true}
+	}
+	defer func() {
+		if cause := recover(); cause != nil && s.reached["state: recovery that warns of loss"] == 0 {
+			f := asFailure(cause)
+			t.Errorf("%s: %s\nat %v of %v", f.Check, f.Detail, s.now, &s.setup)
+		}
+	}()
+	play()
+}
 
 func (s *depot) play() {
 	if s.setup = s.drawSetup(); s.setup.profile == beyond {

@@ -28,10 +28,6 @@ func (l *Leader) Confirmed(confirmed func(round uint64) bool) {
 	for known := uint64(0); len(l.reads) > 0 && (l.reads[0].until == known || confirmed(l.reads[0].until)); {
 		known = l.reads[0].until
 		q := l.front.room.take(&l.reads, 0)
-		if q.Watch != 0 {
-			l.watches.confirmed(&q)
-			continue
-		}
 		l.evaluateRead(&q, l.front.time)
 	}
 }

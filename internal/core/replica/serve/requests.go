@@ -107,7 +107,7 @@ func (s *Shard) dispatch(q *request) {
 	case q.step != nil:
 		l.enqueue(q)
 	case q.Watch != 0:
-		l.watches.serve(q)
+		l.watches.add(q)
 	default:
 		l.read(q)
 	}

@@ -18,8 +18,6 @@ const (
 	promiseLife = LazyInterval / 2
 	// watchMemory is how long a watch is kept that its gateway has not renewed.
 	watchMemory = 2 * wire.WatchLife
-	// confirmEvery is how often a watch waits for a round of ReadIndex, so that gateways do not wait at a leader that was replaced.
-	confirmEvery = 5 * wire.WatchLife
 	// watcherBytes is about what a watcher takes beyond its body.
 	watcherBytes = 2 * requestOverhead
 )
@@ -31,8 +29,6 @@ type watches struct {
 	all, due, promising []*condition
 	byBody              map[string]*condition
 	byRow               map[string][]*condition
-	// confirmAt is when the term is next to be confirmed.
-	confirmAt time.Duration
 }
 
 // condition is what some gateways wait for. As a task, it counts that on a worker.
@@ -42,7 +38,9 @@ type condition struct {
 	// row is the first that its body reads, or empty until that has been evaluated.
 	row string
 	// watchers are in the order of their turns. A gateway has one at most.
-	watchers                 []watcher
+	watchers []watcher
+	// taking is the things whose gateways have come while a worker had the row. They are kept until it next changes.
+	taking                   int
 	due, counting, promising bool
 }
 
@@ -56,21 +54,6 @@ type watcher struct {
 	promised int
 	// missed means that the gateway did not come when it was last woken, so wake-ups may be getting lost.
 	missed bool
-}
-
-// serve takes a watch, and confirmed takes one that has waited for a round.
-func (w *watches) serve(q *request) {
-	if l := w.leader; l.front.now >= w.confirmAt {
-		q.until = l.office.NextRound()
-		l.front.room.join(&l.reads, q, unconfirmed)
-	} else {
-		w.add(q)
-	}
-}
-
-func (w *watches) confirmed(q *request) {
-	w.confirmAt = w.leader.front.now + confirmEvery
-	w.add(q)
 }
 
 // add replaces the gateway's last watch. One that was woken sends its clients' commands first, so its promise has been used.
@@ -95,7 +78,9 @@ func (w *watches) add(q *request) {
 	case c.watchers[at].woken == 0:
 		c.watchers[at] = next
 	default:
-		next.missed = c.watchers[at].promised == 0
+		if next.missed = c.watchers[at].promised == 0; w.leader.held([]byte(c.row)) {
+			c.taking += c.watchers[at].promised
+		}
 		c.watchers = append(slices.Delete(c.watchers, at, at+1), next)
 	}
 	c.stir()
@@ -119,6 +104,7 @@ func (w *watches) note(changes *rows.Layer) {
 	}
 	for change := range changes.All {
 		for _, c := range w.byRow[string(change.Key)] {
+			c.taking = 0
 			c.stir()
 		}
 	}
@@ -178,7 +164,7 @@ func (c *condition) waiter() *request { return nil }
 
 // wake shares some things among the watchers in turn, and gives each new one its first reply.
 func (c *condition) wake(things int) {
-	f, free := c.watches.leader.front, things
+	f, free := c.watches.leader.front, things-c.taking
 	for _, w := range c.watchers {
 		free -= w.promised
 	}
@@ -240,7 +226,10 @@ func (c *condition) forget(drop func(*watcher) bool) {
 // tick breaks the promises that gateways have not come for.
 func (w *watches) tick() {
 	w.promising = slices.DeleteFunc(w.promising, func(c *condition) bool {
-		c.promising = false
+		if c.promising = false; c.taking > 0 {
+			c.taking = 0
+			c.stir()
+		}
 		for i := range c.watchers {
 			switch v := &c.watchers[i]; {
 			case v.promised == 0:
