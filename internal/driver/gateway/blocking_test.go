@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
@@ -143,5 +144,24 @@ func TestBlockingCommandsWaitForTheUpgrade(t *testing.T) {
 	old.Shard(0).Format = cluster.Format5
 	withClients(t, old, Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
 		dial().block("blpop q 0").expect("-ERR this command needs cluster format 6")
+	})
+}
+
+func TestAPopFromTheFirstOfSeveralTagsNeedsNoTransaction(t *testing.T) {
+	var steps atomic.Int64
+	backend := intercepted(func(call router.Call, apply applyFunc) router.Result {
+		if wire.IsStep(call.Body) {
+			steps.Add(1)
+		}
+		return apply()
+	})
+	withClients(t, backend, Options{}, func(t *testing.T, dial func() *peer, _ func()) {
+		p := dial().block("blpop a b 0", "blmpop 0 2 a b left")
+		before := steps.Load()
+		dial().block("rpush a 1 2")
+		if p.expect("*[$a $1]", "*[$a *[$2]]"); steps.Load() != before {
+			t.Errorf("they took %d steps", steps.Load()-before)
+		}
+		p.block("rpush b 3", "blpop a b 0").expect("1", "*[$b $3]")
 	})
 }

@@ -20,8 +20,10 @@ type Block struct {
 	Waits   []Wait
 	// Takes is the most things that it takes away. If that is zero, all such commands are woken together.
 	Takes int
-	// Look, unless it is nil, is a read that replies 0 if the command would block and change nothing.
+	// Look, unless it is nil, is an EXISTS of its keys, which replies 0 if the command would block and change nothing.
 	Look Args
+	// First, unless it is nil, is the command for its first key alone. Any reply to that but nil is the whole command's.
+	First Args
 }
 
 // Wait is one of the keys that a command waits for.
@@ -99,7 +101,13 @@ func blockOn(family kind, keys Args, timeout []byte, takes int64) (*Block, error
 
 // blockOnKeys parses "NAME key... timeout".
 func blockOnKeys(family kind) func(Args) (*Block, error) {
-	return func(args Args) (*Block, error) { return blockOn(family, args[1:len(args)-1], args[len(args)-1], 1) }
+	return func(args Args) (*Block, error) {
+		b, err := blockOn(family, args[1:len(args)-1], args[len(args)-1], 1)
+		if err == nil && len(b.Waits) > 1 {
+			b.First = Args{args[0], args[1], args[len(args)-1]}
+		}
+		return b, err
+	}
 }
 
 // blockOnCounted parses BLMPOP or BZMPOP.
@@ -109,7 +117,11 @@ func blockOnCounted(family kind) func(Args) (*Block, error) {
 		if err != nil {
 			return nil, err
 		}
-		return blockOn(family, keys, args[1], count)
+		b, err := blockOn(family, keys, args[1], count)
+		if err == nil && len(keys) > 1 {
+			b.First = append(Args{args[0], args[1], []byte("1"), keys[0]}, args[3+len(keys):]...)
+		}
+		return b, err
 	}
 }
 

@@ -75,7 +75,8 @@ func (b *blocker) pin(waits []command.Wait) {
 	})
 }
 
-// start spares an idle shard the write. It goes behind those that wait already, or else looks first if the keys are likely to be empty.
+// start spares an idle shard the write. It goes behind those that wait already, or else looks first if the keys are likely
+// to be empty, or if the try would be a transaction.
 func (b *blocker) start() {
 	b.seat.Takes, b.seat.Wake = b.block.Takes, b.pipe.host.Wake
 	for _, w := range b.block.Waits {
@@ -84,7 +85,7 @@ func (b *blocker) start() {
 	switch sight := b.shared.lines.Look(b.seat.Keys); {
 	case sight.Awaited && b.block.Look != nil:
 		b.wait()
-	case sight.Watched && b.block.Look != nil:
+	case b.block.Look != nil && (sight.Watched || (opOf(b.args).others != nil && (b.block.First == nil || b.poppedLater))):
 		b.look()
 	default:
 		b.try()
@@ -108,15 +109,33 @@ func (b *blocker) ask(o op, args command.Args, mutes func(reply []byte) bool, th
 	})
 }
 
-func (b *blocker) op(write bool) op {
+func opOf(args command.Args) op {
 	var on tags
-	on.add(b.spec, b.args)
-	return op{hash: on.first(), others: on.others, write: write}
+	spec := command.Lookup(args[0])
+	on.add(spec, args)
+	return op{hash: on.first(), others: on.others, write: spec.Has(command.Write)}
 }
 
+// try sends the command. A pop on several tags is a transaction, unless its first key has something.
 func (b *blocker) try() {
-	o := b.op(b.spec.Has(command.Write))
-	b.ask(o, b.args, isNil, b.foundEmpty)
+	if b.block.First == nil || opOf(b.args).others == nil || (!b.seat.CalledByFirst() && (b.seat.Called() || b.poppedLater)) {
+		b.tryWhole()
+		return
+	}
+	b.send(b.block.First, func() { b.lookAt(slices.Delete(slices.Clone(b.block.Look), 1, 2), b.tryWhole, b.wait) })
+}
+
+func (b *blocker) tryWhole() { b.send(b.args, b.foundEmpty) }
+
+func (b *blocker) send(args command.Args, ifNil func()) {
+	o := opOf(args)
+	b.ask(o, args, func(reply []byte) bool {
+		if _, items, rest, _ := resp.Token(reply); items > 0 && b.block.First != nil {
+			key, _, _, _ := resp.Token(rest)
+			b.poppedLater = !bytes.Equal(key.Text, b.block.Waits[0].Key)
+		}
+		return isNil(reply)
+	}, ifNil)
 	// A call on one tag gets to its leader before the line's next watch. Any other may not, until it is answered.
 	if b.pipe.send(); o.others == nil && b.pipe.inFlight > 0 {
 		b.shared.lines.Leave(&b.seat)
@@ -127,17 +146,19 @@ func isNil(reply []byte) bool {
 	return string(reply) == "_\r\n" || string(reply) == "*-1\r\n" || string(reply) == "$-1\r\n"
 }
 
-func (b *blocker) look() {
+func (b *blocker) look() { b.lookAt(b.block.Look, b.try, b.foundEmpty) }
+
+func (b *blocker) lookAt(look command.Args, ifAny, ifNone func()) {
 	var found int64
-	b.ask(b.op(false), b.block.Look, func(reply []byte) bool {
+	b.ask(opOf(look), look, func(reply []byte) bool {
 		v, err := command.Reply(reply)
 		found = v.Int
 		return err == nil
 	}, func() {
 		if found > 0 {
-			b.try()
+			ifAny()
 		} else {
-			b.foundEmpty()
+			ifNone()
 		}
 	})
 }

@@ -37,6 +37,8 @@ type session struct {
 	tx      transaction
 	queued  hoard // by an open transaction
 	mailbox mailbox
+	// poppedLater means that its last pop of several keys found the first empty.
+	poppedLater bool
 
 	// These are of the command in hand. It came at came, and was taken at began.
 	command     uint16

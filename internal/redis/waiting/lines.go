@@ -5,6 +5,7 @@
 package waiting
 
 import (
+	"bytes"
 	"container/list"
 	"sync"
 	"sync/atomic"
@@ -84,6 +85,12 @@ type place struct {
 
 // Called reports whether it is the seat's turn to try. It is then in no line, and must Leave.
 func (s *Seat) Called() bool { return s.caller.Load() != nil }
+
+// CalledByFirst reports whether that is for its first key.
+func (s *Seat) CalledByFirst() bool {
+	l := s.caller.Load()
+	return l != nil && bytes.Equal(l.Body, s.Keys[0].Body)
+}
 
 // New returns lines in which nobody waits.
 func New(o Options) *Lines { return &Lines{options: o, lines: map[string]*line{}} }

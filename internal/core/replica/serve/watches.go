@@ -39,8 +39,9 @@ type condition struct {
 	row string
 	// watchers are in the order of their turns. A gateway has one at most.
 	watchers []watcher
-	// taking is the things whose gateways have come while a worker had the row. They are kept until it next changes.
+	// taking is the things whose gateways have come, last at cameAt, while a worker had the row. They are kept until it next changes.
 	taking                   int
+	cameAt                   time.Duration
 	due, counting, promising bool
 }
 
@@ -79,7 +80,7 @@ func (w *watches) add(q *request) {
 		c.watchers[at] = next
 	default:
 		if next.missed = c.watchers[at].promised == 0; w.leader.held([]byte(c.row)) {
-			c.taking += c.watchers[at].promised
+			c.taking, c.cameAt = c.taking+c.watchers[at].promised, q.arrived
 		}
 		c.watchers = append(slices.Delete(c.watchers, at, at+1), next)
 	}
@@ -226,7 +227,7 @@ func (c *condition) forget(drop func(*watcher) bool) {
 // tick breaks the promises that gateways have not come for.
 func (w *watches) tick() {
 	w.promising = slices.DeleteFunc(w.promising, func(c *condition) bool {
-		if c.promising = false; c.taking > 0 {
+		if c.promising = c.taking > 0 && w.leader.front.now-c.cameAt < promiseLife; c.taking > 0 && !c.promising {
 			c.taking = 0
 			c.stir()
 		}

@@ -27,7 +27,7 @@ func (c *Cluster) Open() (n int) {
 // run carries a call out, now or once it meets no lock. After a step, it tries the calls that wait.
 func (c *Cluster) run(call router.Call) {
 	if call.Watch != 0 {
-		c.watch(call, wire.WatchLife)
+		time.AfterFunc(time.Millisecond, func() { c.watch(call, wire.WatchLife) }) // behind the calls before it, as on a connection
 		return
 	}
 	var again []router.Call
