@@ -27,6 +27,7 @@ type Share struct {
 
 	commands []byte
 	count    int
+	sources  [][]byte
 }
 
 // Add appends a command.
@@ -90,6 +91,8 @@ type sharing struct {
 	staged  []byte
 	// image is set if the commands run on other shards' rows.
 	image *image
+	// sources are those of its scripts, by their numbers.
+	sources [][]byte
 }
 
 func (s *sharing) overLimit(reply []byte) bool { return s.replyLimit != 0 && len(reply) > s.replyLimit }

@@ -334,6 +334,7 @@ func table() []group {
 			def("_page", 3, internal, none, pageRows, "", ""),
 			def("_compute", 5, internal, none, runPaged, "", ""),
 			def("_run", 5, internal, none, runBeside, "", ""),
+			def("_eval", -3, internal, none, evalNumbered, "", ""),
 			def("_require", 3, internal, none, require, "", ""),
 			def("_stage", 3, internal|Write, none, stageChanges, "", ""),
 			def("_apply", 2, internal|Write, none, applyChanges, "", ""),

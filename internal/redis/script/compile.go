@@ -64,6 +64,11 @@ func (c *compiled) readShebang(line string) error {
 // programs holds compiled scripts by source, for all Engines.
 var programs = NewCache[*compiled]()
 
+func isCompiled(text []byte) bool {
+	_, ok := programs.Get(string(text))
+	return ok
+}
+
 func load(text []byte) (*compiled, error) {
 	if len(text) > MaxSourceBytes {
 		return nil, resp.Error(fmt.Sprintf("ERR the script exceeds the limit of %d bytes", MaxSourceBytes))

@@ -83,7 +83,7 @@ func Check(source []byte) error {
 func (e *Engine) Run(run Run) (reply []byte, steps int, err error) {
 	limits := lua.Limits{Steps: MaxSteps, Bytes: MaxBytes}
 	if run.Light {
-		if limits = (lua.Limits{Steps: lightSteps, Bytes: lightBytes}); len(run.Source) > lightSourceBytes {
+		if limits = (lua.Limits{Steps: lightSteps, Bytes: lightBytes}); len(run.Source) > lightSourceBytes && !isCompiled(run.Source) {
 			return nil, 0, ErrNotLight
 		}
 	}
