@@ -10,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/pubsub"
 	"github.com/spotkv/spotkv/internal/redis/script"
 	"github.com/spotkv/spotkv/internal/redis/txn"
@@ -103,7 +104,10 @@ func New(p Process, o Options) *Shared {
 	s.WriteHold = cmp.Or(o.WriteHold, s.Hold)
 	s.roomy.Store(int64(o.Memory.Connections / 4 / roomyBytes))
 	s.reserve.free.Store(max(int64(o.Memory.Commands)/8/placeBytes, 1))
-	s.coordinator = txn.New(o.Backend, txn.Options{Session: o.Session, Now: p.Now, After: p.After, Hold: s.Hold, WriteHold: s.WriteHold, ImageBytes: int(o.Memory.Commands / 2)})
+	s.coordinator = txn.New(o.Backend, txn.Options{
+		Session: o.Session, Now: p.Now, After: p.After, Hold: s.Hold, WriteHold: s.WriteHold,
+		ImageBytes: int(o.Memory.Commands / 2), Evaluator: command.NewEvaluator(script.New),
+	})
 	s.lines = waiting.New(waiting.Options{Submit: o.Backend.Submit, After: p.After, MaxBytes: o.Memory.Waits})
 	s.hub = pubsub.New(pubsub.Options{
 		Session: o.Session, Map: s.owners, Submit: o.Backend.Submit, Mono: p.Mono, After: p.After,

@@ -59,7 +59,7 @@ func (a *attempt) compute(first *part) {
 			c.image.states = command.EndDeclared(c.image.states)
 			c.host = c.image.largest()
 		}
-		c.lap()
+		c.lapHere()
 	})
 }
 

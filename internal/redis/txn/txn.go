@@ -15,6 +15,7 @@
 //	queue.go     those that draw a ticket
 //	compute.go   those of an attempt whose commands need keys of several shards
 //	image.go     the rows that those have gathered
+//	local.go     running them in this process
 //	stage.go     how their result takes effect
 //	recall.go    giving an attempt up
 //	ends.go      the steps that follow a commit
@@ -28,6 +29,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -57,6 +59,8 @@ type Options struct {
 	Hold, WriteHold time.Duration
 	// ImageBytes bounds the rows that computed requests have fetched, all together. Each is held about three times. Zero means 128 MiB.
 	ImageBytes int
+	// Evaluator, unless it is nil, runs short computed commands in this process.
+	Evaluator eval.Evaluator
 }
 
 // Request is one command, or one MULTI and its EXEC.
@@ -105,6 +109,7 @@ type Coordinator struct {
 	options Options
 	yard    yard
 	gate    gate
+	local   local
 	// These shards have failed a call, have had keys that others wanted too, or have stalled an attempt.
 	refusing, crowded, away shardSet
 
@@ -125,6 +130,7 @@ func New(b Backend, o Options) *Coordinator {
 	o.Hold = cmp.Or(o.Hold, router.DefaultHold)
 	o.WriteHold = cmp.Or(o.WriteHold, o.Hold)
 	c := &Coordinator{backend: b, options: o, ends: ends{byShard: map[cluster.ShardID][]*due{}}}
+	c.local.evaluator = o.Evaluator
 	c.gate.memory, c.gate.lines = cmp.Or(o.ImageBytes, 128<<20), map[lineID]*line{}
 	c.yard.last, c.yard.forming = map[uint64]*train{}, map[class]*train{}
 	return c
