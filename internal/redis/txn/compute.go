@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -26,6 +25,8 @@ const (
 	copiesBytes = command.MaxComputedBytes / 4
 	// mostCramped is how many laps may go on with a full image.
 	mostCramped = 6
+	// computedRequests bounds those of a batch or a train that is computed, since each run goes through them all.
+	computedRequests = 128
 	// maxRounds bounds the rounds that fetch keys.
 	maxRounds = 128
 )
@@ -51,7 +52,7 @@ type computation struct {
 
 // compute carries out an attempt. It first waits for one part alone, unless that is nil.
 func (a *attempt) compute(first *part) {
-	c := &computation{attempt: a, paged: a.stream.c.backend.Format() < cluster.Format6 && !a.items[0].strayed}
+	c := &computation{attempt: a, paged: len(a.items) == 1 && a.items[0].paged && !a.items[0].strayed}
 	c.held = a.locks || (a.write && (c.paged || a.queued || a.conflicts > 0 || first != nil))
 	a.locking, c.image.pieces = c.held, make([]piece, len(a.plan.parts))
 	a.visitAll(first, func(p *part, alone bool) ask { return c.fetch(p, p.keys, alone) }, func() {

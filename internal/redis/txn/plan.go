@@ -22,6 +22,8 @@ type item struct {
 	computed bool
 	// strayed means that it is computed, and that its scripts may use any key.
 	strayed bool
+	// paged means that the cluster was below cluster.Format6 when it came.
+	paged bool
 	// token is that of a whole transaction, which is then computed as one command, with its watches.
 	token []byte
 
@@ -116,8 +118,17 @@ func newItem(owners cluster.Map, r *Request) *item {
 
 func (it *item) spans() bool { return len(it.shards) > 1 || it.strayed }
 
-// alone reports whether the request cannot be part of a batch: it may fail as a whole, or does not run where its keys are.
-func (it *item) alone() bool { return len(it.Watches) > 0 || it.computed }
+// alone reports whether the request cannot be part of a batch: it may fail as a whole, or is computed and may move many rows.
+func (it *item) alone() bool {
+	return len(it.Watches) > 0 || (it.computed && (it.paged || it.has(func(s *command.Spec) bool { return command.IsBulk(s.Number) })))
+}
+
+// has reports whether one of its commands is of some kind.
+func (it *item) has(kind func(*command.Spec) bool) bool {
+	return slices.ContainsFunc(it.commands, func(c placed) bool { return kind(c.spec) })
+}
+
+func isComputed(it *item) bool { return it.computed }
 
 // whole returns the request as one command, for a shard that has all its keys.
 func (it *item) whole() command.Args {
@@ -183,7 +194,8 @@ type source struct {
 
 func newPlan(owners cluster.Map, items []*item) *plan {
 	p := &plan{byShard: map[cluster.ShardID]*part{}}
-	if slices.ContainsFunc(items, func(it *item) bool { return it.computed }) {
+	if slices.ContainsFunc(items, isComputed) {
+		p.all = &command.Share{}
 		p.compute(owners, items)
 		return p
 	}
@@ -199,11 +211,14 @@ func newPlan(owners cluster.Map, items []*item) *plan {
 	return p
 }
 
-// compute plans for commands that are computed. Each request is one of them.
+// compute adds requests to a plan whose commands are computed. Each is one of those.
 func (p *plan) compute(owners cluster.Map, items []*item) {
-	p.all = &command.Share{}
 	for _, it := range items {
-		p.all.Add(0, it.whole())
+		if it.Exec || it.paged {
+			p.all.Add(0, it.whole())
+		} else {
+			p.all.AddScript(it.DB, it.Commands[0])
+		}
 		for key, token := range command.WatchedKeys(it.Watches) {
 			to := p.partOf(owners, cluster.Hash(key))
 			to.keys = append(to.keys, command.WatchedRow(token))
@@ -224,6 +239,9 @@ func (p *plan) compute(owners cluster.Map, items []*item) {
 	}
 	if len(p.parts) == 0 {
 		p.partOf(owners, cluster.Hash(nil))
+	}
+	if p.all.Len() > 1 {
+		p.all.ReplyLimit = trainReplyBytes
 	}
 	for _, to := range p.parts {
 		to.keys = distinct(to.keys)

@@ -78,8 +78,12 @@ func (a *attempt) board() {
 		return
 	}
 	if t := a.stream.c.yard.couple(a.trains[0]); t != nil {
-		a.takeOn(t)
-		a.plan = newPlan(a.stream.c.backend.Map(), a.items) // which keeps the parts that it had in their places
+		owners, had := a.stream.c.backend.Map(), len(a.items)
+		if a.takeOn(t); a.plan.all != nil {
+			a.plan.compute(owners, a.items[had:])
+		} else {
+			a.plan = newPlan(owners, a.items) // which keeps the parts that it had in their places
+		}
 		a.visits = append(a.visits, make([]visit, len(a.plan.parts)-len(a.visits))...)
 		a.chooseLogged()
 	}

@@ -70,8 +70,10 @@ func (s *Stream) Run(requests []Request, done func([]Result)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	owners, r := s.c.backend.Map(), &run{done: done, began: s.c.mono()}
+	paged := s.c.backend.Format() < cluster.Format6
 	for i, size := 0, 0; i < min(len(requests), s.most); i++ {
 		it := newItem(owners, &requests[i])
+		it.paged = paged
 		if size += it.size; i > 0 && (size > batchBytes || it.Proto != requests[0].Proto || it.alone() || r.items[0].alone()) {
 			break
 		}
@@ -155,6 +157,9 @@ func (s *Stream) batchLen(items []*item) int {
 	}
 	if len(live) == 0 {
 		return len(items)
+	}
+	if first := slices.IndexFunc(live, isComputed); first >= 0 {
+		live = live[:min(len(live), max(first, computedRequests))]
 	}
 	n, _ := firstStep(live)
 	if !quickInTurn(live, s.c.transactionTime(live)) {
@@ -275,12 +280,10 @@ func (j *job) declined(reply []byte) {
 	switch s := j.stream; {
 	case j.run.left():
 		j.fail(errLeft)
+	case command.Strayed(reply):
+		j.followStray()
 	case len(j.items) > 1 || j.isCarrier():
 		j.breakUp(len(j.items)/4, math.MaxInt64)
-	case command.Strayed(reply):
-		it := j.items[0]
-		it.computed, it.strayed, j.run.items = true, true, j.run.items[:slices.Index(j.run.items, it)+1]
-		s.start(j.run)
 	default:
 		j.items[0].answer(reply)
 		s.finish(j.run)

@@ -23,7 +23,7 @@ func (j *job) class() class {
 func (j *job) load() *load {
 	l := &load{class: j.class(), requests: len(j.items), size: j.size, keys: make([]uint64, 0, len(j.items))}
 	for _, it := range j.items {
-		if !l.alone {
+		if l.computed = l.computed || it.computed; !l.alone {
 			l.visits += len(it.shards)
 		}
 		if !l.locking {

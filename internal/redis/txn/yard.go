@@ -33,10 +33,16 @@ type load struct {
 	// keys are hashes of those that it locks.
 	keys                   []uint64
 	requests, size, visits int
+	// computed means that some of its requests are, and so all will be.
+	computed bool
 }
 
 func (l *load) fits(more *load) bool {
-	return l.class == more.class && !l.alone && l.requests+more.requests <= trainRequests && l.size+more.size <= batchBytes
+	most := trainRequests
+	if l.computed || more.computed {
+		most = computedRequests
+	}
+	return l.class == more.class && !l.alone && l.requests+more.requests <= most && l.size+more.size <= batchBytes
 }
 
 // train is jobs that leave together. The yard's lock guards it.
@@ -83,7 +89,7 @@ func (y *yard) join(j *job, l *load, shards int) (t *train, leaves bool) {
 		y.trains++
 		t = &train{load: load{class: l.class}, number: y.trains}
 	}
-	t.members, t.keys = append(t.members, j), append(t.keys, l.keys...)
+	t.members, t.keys, t.computed = append(t.members, j), append(t.keys, l.keys...), t.computed || l.computed
 	t.requests, t.size, t.visits = t.requests+l.requests, t.size+l.size, min(t.visits+l.visits, y.room/2)
 	for _, key := range l.keys {
 		y.last[key] = t
@@ -140,7 +146,7 @@ func (y *yard) couple(t *train) *train {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	for _, other := range t.behind {
-		if other.ahead == 1 && !other.left && t.fits(&other.load) {
+		if other.ahead == 1 && !other.left && (t.computed || !other.computed) && t.fits(&other.load) {
 			t.requests, t.size = t.requests+other.requests, t.size+other.size
 			y.letGo(other)
 			return other
