@@ -1,4 +1,4 @@
-# Expired fields kept a hash full (open)
+# Expired fields kept a hash full
 
 **Found by** a model-made test of the clients.
 
@@ -12,7 +12,7 @@
 
 **Cost.** Such a write also does that much of the sweep's work. If it has to remove tens of thousands of tiny fields, it can meet the limit on work in place of the limit on size.
 
-**What is left.** A script across tags that adds 1.8 MB to such a hash runs out of time, and 200 KB are served. By reading, each round finds only a few of the fields to remove. No fix was tried.
-`test/faults/full_hash_script_across_tags.py` shows it, and is expected to fail.
+**Across tags.** A script that added 1.8 MB to such a hash ran out of time, since each round found only a few of the fields to remove.
+It now [runs at the hash's shard](../beside-the-data.md) (`test/faults/full_hash_script_across_tags.py`).
 
 **Test.** `TestExpiredFieldsDoNotFillAHash`, and `test/faults/expired_fields_fill_a_hash.py`.

@@ -15,6 +15,6 @@ That rule alone was too sparing. A model-made test of it found scripts that now 
 
 **Cost.** A script that does need much of a collection, row by row, takes three more rounds for each height before it gets all of it.
 
-A pop still takes a round for each height, with the key locked ([open](pops-across-tags.md)). On busy processors that is under 40 a second: of five runs of the script with the fix, two that shared their cores had errors.
+A pop still took a round for each height, with the key locked. These rules were then replaced: the commands [run beside their data](../beside-the-data.md).
 
 **Test.** `TestOnePopFetchesLittleOfADeepOrder`, `TestScatteredStepsFetchACollectionWholeIfItJustFits`, `TestALargeImageIsNotSentAgainForEachRowOfASmallerGap`; `test/faults/one_pop_fetches_all.py`.
