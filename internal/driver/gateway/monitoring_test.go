@@ -68,15 +68,15 @@ func TestAWaitBehindOtherCommandsIsMeasured(t *testing.T) {
 		registry := prometheus.NewRegistry()
 		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
 			if call.Write {
-				time.Sleep(each)
+				time.Sleep(scripts * each / 2)
 			}
 			return apply()
 		}), Options{Metrics: registry, SlowlogOver: scripts * each})
 		defer time.Sleep(time.Minute) // for the calls that release keys
 		defer stop()
 		p := dial()
-		p.send(append(numbered(scripts, "eval return(redis.call('incr',KEYS[2])) 2 x%[1]d y%[1]d"), "get a")...)
-		for range scripts + 1 {
+		p.send(append(numbered(scripts, "eval return(redis.call('incr',KEYS[2])) 2 x%[1]d y%[1]d"), "copy y1 z", "get a")...) // the COPY goes alone, and so does the GET
+		for range scripts + 2 {
 			p.raw()
 		}
 		if latest := p.do("slowlog", "get", "1").String(); !strings.Contains(latest, `"get"`) {

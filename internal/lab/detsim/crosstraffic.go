@@ -10,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/lab/check"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/script"
 	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
@@ -82,7 +83,11 @@ func (c coordinated) after(d time.Duration, do func()) { c.p.w.after(d, func() {
 // bootCoordinator goes with a gateway's new session. The old one's pipeliners break.
 func (w *world) bootCoordinator(g *gateway) {
 	backend := coordinated{g.router, g.process}
-	g.coordinator = txn.New(backend, txn.Options{Session: uint64(g.session), Now: g.process.clocks, After: backend.after, Hold: hold, WriteHold: hold})
+	options := txn.Options{Session: uint64(g.session), Now: g.process.clocks, After: backend.after, Hold: hold, WriteHold: hold}
+	if g.session%2 == 0 { // the others are like the Go client
+		options.Evaluator = command.NewEvaluator(script.New)
+	}
+	g.coordinator = txn.New(backend, options)
 	for _, c := range w.cross.clients {
 		if c.gateway == g {
 			w.disconnect(c, errGatewayKilled)

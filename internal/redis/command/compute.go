@@ -105,7 +105,7 @@ func (m *image) compute(x *request, write bool, replyLimit int, commands []byte,
 	if x.sharing != nil {
 		return errMalformed
 	}
-	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: x.Format, Notify: x.Notify, Clock: x.Clock, Lane: x.Lane}
+	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: x.Format, Notify: m.notify, Clock: x.Clock, Lane: x.Lane}
 	earliest := m.setTimes()
 	on.Now, on.Lead = m.now, m.lead
 	on.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: m})

@@ -45,6 +45,9 @@ func fetchKeys(x *request, args Args) error {
 	p := piece{x: x}
 	p.encoded = codec.AppendUints(nil, imageShard, rowHash(x.Span.Lo), x.Stamp, uint64(x.Now), codec.Signed(int64(x.Lead)),
 		uint64(x.Clock.Read(x.Now)), random.Uint64(), random.Uint64())
+	if x.Notify != 0 {
+		p.encoded = codec.AppendUints(p.encoded, imageNotify, uint64(x.Notify))
+	}
 	for r := codec.NewReader(args[1]); r.More(); {
 		row := r.Bytes()
 		if len(row) < nameOffset {
@@ -78,6 +81,9 @@ func ParseFetched(image []byte) (f Fetched) {
 	r := codec.NewReader(image)
 	for range 1 + imageShardFields {
 		r.Uint()
+	}
+	if r.More() && image[len(image)-r.Len()] == imageNotify {
+		_, _ = r.Uint(), r.Uint()
 	}
 	for f.State = image[:len(image)-r.Len()]; r.More(); {
 		start := len(image) - r.Len()

@@ -18,10 +18,11 @@ import (
 //
 // Encoded, it is items in any order, each a tag and its fields. So two are joined by appending.
 const (
-	imageShard = iota + 1 // first hash, stamp, time, start of lifetimes, a reading of its Clock, a seed of two numbers
-	imageSpan             // from, to: the image has every row of that span, or with an empty end of that one row
-	imageRow              // key, value
-	imageFound            // the shards that follow were not declared
+	imageShard  = iota + 1 // first hash, stamp, time, start of lifetimes, a reading of its Clock, a seed of two numbers
+	imageSpan              // from, to: the image has every row of that span, or with an empty end of that one row
+	imageRow               // key, value
+	imageFound             // the shards that follow were not declared
+	imageNotify            // a shard's EventKinds, unless it wants none
 )
 
 // imageRowOverhead is about the most that a row takes in an image beyond its key and value.
@@ -64,6 +65,7 @@ type image struct {
 	here *beside
 	// standIns is how many more of a script's calls may get one: see rehearsal.
 	standIns int
+	notify   uint16
 	// size is that of its encoding.
 	size int
 	// added has the bytes that each change has added, since each shard counts its own.
@@ -114,6 +116,8 @@ func decodeImage(b []byte, format cluster.Format) (*image, error) {
 				m.instant, m.seed, asked[s.first] = max(m.instant, instant), seed, true
 			}
 			m.shards = append(m.shards, s)
+		case imageNotify:
+			m.notify |= uint16(r.Uint())
 		case imageFound:
 			found = true
 		case imageSpan:

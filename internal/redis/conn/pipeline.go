@@ -349,6 +349,7 @@ func (p *pipeline) hangUp() {
 	if p.batched && p.queue.write && !p.hungUp {
 		p.fenceOps(func(l *lane) []*op { return l.ops[:l.sent] })
 		p.giveUpAt = p.now + batchGrace
+		p.stream.Leave()
 	}
 	p.hungUp, p.probe.due = true, p.now
 	p.giveUpCalls(p.over)

@@ -2,6 +2,7 @@ package script
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -129,12 +130,19 @@ func TestALightRunGivesUp(t *testing.T) {
 		strings.Repeat("do end ", 5000):                          ErrNotLight,
 	} {
 		r := echoing(source)
+		r.Source, r.Light = fmt.Appendf(r.Source, " -- %d", rand.Uint64()), true // so that it is not compiled yet
+		if _, _, err := NewEngine().Run(r); !errors.Is(err, want) {
+			t.Errorf("%.50s: got %v, want %v", source, err, want)
+		}
+		r.Light = false
 		if _, _, err := NewEngine().Run(r); err != nil {
 			t.Errorf("%.50s, with the full limits: %v", source, err)
 		}
-		r.Light = true
+		if r.Light = true; len(source) > lightSourceBytes {
+			want = nil
+		}
 		if _, _, err := NewEngine().Run(r); !errors.Is(err, want) {
-			t.Errorf("%.50s: got %v, want %v", source, err, want)
+			t.Errorf("%.50s, once compiled: got %v, want %v", source, err, want)
 		}
 	}
 }

@@ -267,6 +267,7 @@ func (c *computation) fetchMissed() (asks []ask) {
 	}
 	if asks != nil {
 		c.keyRounds++
+		c.roam()
 	}
 	if c.paged {
 		asks = append(asks, c.pages()...)

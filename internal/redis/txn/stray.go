@@ -21,3 +21,26 @@ func (j *job) followStray() {
 		j.stream.start(j.run)
 	}
 }
+
+// Leave is for a caller that will soon give up, and until then holds back others' commands on the keys that its requests name.
+// That does not cover a key that a script has not declared, so the Run under way is given up as soon as it has one.
+func (s *Stream) Leave() {
+	s.mu.Lock()
+	r := s.run
+	s.mu.Unlock()
+	if r != nil {
+		if r.leaving.Store(true); r.roams.Load() {
+			s.GiveUp()
+		}
+	}
+}
+
+// roam notes that a job uses keys that were not declared.
+func (j *job) roam() {
+	for _, member := range append([]*job{j}, j.run.members...) {
+		if member.run.roams.Store(true); member.run.leaving.Load() {
+			member.run.givenUp.Store(true)
+			j.run.givenUp.Store(true)
+		}
+	}
+}

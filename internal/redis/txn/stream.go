@@ -48,6 +48,8 @@ type run struct {
 	results []Result
 	job     *job
 	givenUp atomic.Bool
+	// leaving is set by Leave, and roams once its scripts may use keys that they have not declared.
+	leaving, roams atomic.Bool
 	// began is when Run was called. A carrier leaves it out.
 	began time.Duration
 	// overdue means that a job has failed some of its requests after a long wait, so the rest have no hold of their own.
