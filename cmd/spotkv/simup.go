@@ -31,6 +31,7 @@ type simUpCommand struct {
 	NoStandbys    bool           `help:"Found the cluster with its standbys turned off."`
 	AllowFlush    bool           `help:"Turn on FLUSHALL, FLUSHDB and KEYS."`
 	MemoryMB      int            `name:"memory-mb" placeholder:"N" help:"Each node's memory (default: its share of 768 for each of this box's processors, from 256 to 2048)."`
+	OnDemandMB    int            `name:"on-demand-mb" placeholder:"N" help:"What each on-demand machine may hold, which bounds the anchors (default: no limit)."`
 	CPUs          int            `name:"cpus" placeholder:"N" help:"Each node's processors (default: twice its share of this box's, from 2 to 8)."`
 	Cloud         string         `default:"aws" enum:"aws,gcp,azure" help:"Whose format the notices have: aws, gcp or azure."`
 	NoNamespaces  bool           `help:"Run on plain loopback, with no link limits and no cuts."`
@@ -45,8 +46,8 @@ func (c *simUpCommand) check() error {
 		return fmt.Errorf("--nodes is %d, but must be from %d, one for each pool, to %d", c.Nodes, c.Pools, most)
 	case !rate(c.LinkMbit) || !rate(c.ZoneMbit):
 		return errors.New("--link-mbit and --zone-mbit must be from 0.1 to 1000000")
-	case c.MemoryMB < 0 || c.CPUs < 0 || (c.ReplaceAfter != nil && *c.ReplaceAfter < 0):
-		return errors.New("--memory-mb, --cpus and --replace-after cannot be negative")
+	case c.MemoryMB < 0 || c.OnDemandMB < 0 || c.CPUs < 0 || (c.ReplaceAfter != nil && *c.ReplaceAfter < 0):
+		return errors.New("--memory-mb, --on-demand-mb, --cpus and --replace-after cannot be negative")
 	case min(c.ZoneDelay, c.DiskReadDelay) < 0 || max(c.ZoneDelay, c.DiskReadDelay) > time.Second:
 		return errors.New("--zone-delay and --disk-read-delay must be from 0s to 1s")
 	}
@@ -62,6 +63,11 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 		return err
 	}
 	machines := provider.SteadyMachines(provider.OnDemandMachines, 1)
+	for i := range machines {
+		if machines[i].Role == provider.OnDemand {
+			machines[i].CapacityMB = c.OnDemandMB
+		}
+	}
 	for i := range c.Nodes {
 		pool, zone := provider.EvenPool(i % c.Pools)
 		machines = append(machines, provider.Spec{

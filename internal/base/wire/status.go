@@ -23,6 +23,8 @@ type ShardCounts struct {
 	BySafeCopies [cluster.ReplicationFactor + 1]int `json:"by_safe_copies"`
 	// Standbys counts the shards whose standby is caught up. It is no part of their state.
 	Standbys int `json:"standbys"`
+	// Anchored counts those with a caught-up voter on an on-demand machine. Nor is that.
+	Anchored int `json:"anchored"`
 }
 
 // CellStatus is a planner's view of its cell.
@@ -37,6 +39,8 @@ type CellStatus struct {
 	NoStandbys bool `json:"no_standbys,omitempty"`
 	// StandbyWaits says why shards that lack a standby are not being given one now.
 	StandbyWaits []Wait `json:"standby_waits,omitempty" cbor:",omitempty"`
+	// AnchorsLack is the bytes of on-demand space that it would take to anchor every shard.
+	AnchorsLack int64 `json:"anchors_lack_bytes,omitempty" cbor:",omitempty"`
 	// Unknown counts the shards that no leader has reported.
 	Unknown int `json:"unknown,omitempty" cbor:",omitempty"`
 	// Stuck counts the shards that wait for their machines or for an operator.

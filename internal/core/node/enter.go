@@ -71,6 +71,11 @@ func (n *Node) onWelcome(w *wire.Welcome) {
 	if n.cells.refusal = n.Self().Formats.Check(w.Atlas); n.cells.refusal != nil {
 		return
 	}
+	if w.Founding {
+		if n.cells.refusal = planner.CheckFounders(w.Machines); n.cells.refusal != nil {
+			return
+		}
+	}
 	n.cells.atlas = w.Atlas
 	n.enter(w.Spec, w.Cell, w.Machines)
 	if w.Founding && n.founding.founders == nil { // the founding seed has those of all cells

@@ -50,7 +50,7 @@ func TestASeedThatCrashesWhileFoundingWelcomesEveryCell(t *testing.T) {
 	}
 	apply := func(n *Node) {
 		for id := cluster.NodeID(1); id <= applicants; id++ {
-			m := cluster.Machine{ID: id, Addr: id.String(), Pool: cluster.PoolID(fmt.Sprint(int(id) % 6))}
+			m := cluster.Machine{ID: id, Addr: id.String(), Pool: cluster.PoolID(fmt.Sprint(int(id) % 6)), Formats: cluster.BuildFormats}
 			n.Receive(&wire.Frame{Header: wire.Header{From: id}, Control: []wire.Control{&wire.Join{Machines: []cluster.Machine{m}}}})
 		}
 	}

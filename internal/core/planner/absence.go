@@ -16,6 +16,8 @@ const (
 	// After deadAfter the machine loses its replicas.
 	missingAfter = 1500 * time.Millisecond
 	deadAfter    = 5 * time.Second
+	// restartTime is ample for a reboot.
+	restartTime = 2 * time.Minute
 	// longestWait bounds the wait for a machine's replacement, from its notice on. Clouds take three to eight minutes.
 	longestWait = 10 * time.Minute
 
@@ -72,11 +74,22 @@ func (f *fleet) review(changed func(*machine)) {
 		g.away = slices.ContainsFunc(g.machines, f.absentWithItsZone)
 	}
 	f.awaited = slices.DeleteFunc(f.awaited, func(m *machine) bool {
-		// It is awaited for twice the time that it would take to fill: with less data, moving
-		// it twice costs less than the wait. One that goes before its deadline is lost from then.
-		patience := time.Duration(2 * f.meanWeight / min(scheduler.SpareRate, m.rate()/2) * float64(time.Second))
-		return !m.lost || f.now-min(m.lostAt, cmp.Or(m.SilentSince, m.lostAt)) > patience || f.now-m.awaitedAt > longestWait
+		// One that goes before its deadline is lost from then.
+		return !m.lost || f.now-min(m.lostAt, cmp.Or(m.SilentSince, m.lostAt)) > f.patience(m) || f.now-m.awaitedAt > longestWait
 	})
+}
+
+// patience is twice the time that a machine would take to fill: with less data, moving it twice costs less than a wait.
+func (f *fleet) patience(m *machine) time.Duration {
+	return time.Duration(2 * f.meanWeight / min(scheduler.SpareRate, m.rate()/2) * float64(time.Second))
+}
+
+// mayReturn reports whether a machine is away, and if it came back would need only the log.
+func (m *machine) mayReturn() bool { return m.absentSince() != 0 && !m.Departing() && !m.Full }
+
+// mayBeRestarting is true of a machine that has lately gone without a word, unless its pool is going with it.
+func (f *fleet) mayBeRestarting(m *machine) bool {
+	return m.mayReturn() && !m.group.waved && f.now-m.absentSince() < min(restartTime, f.patience(m))
 }
 
 // loss is what a machine's end says of its pool.

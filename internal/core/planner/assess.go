@@ -38,8 +38,6 @@ type needs struct {
 	failing   cluster.MemberSet
 	// staying are the members that will be voters once the moves under way are done.
 	staying cluster.MemberSet
-	// copyset is a digest of their machines.
-	copyset uint64
 	// missing are the voters that are absent, but may yet stay.
 	missing cluster.MemberSet
 	// standby is one that is staying, built or not, and lapsed one that is not.
@@ -86,14 +84,13 @@ func (p *Planner) assess(s *shard) {
 	if s.order.action == wire.AddReplica {
 		s.source = s.sourceFor(s.order.to)
 	}
-	s.copyset = s.copysetOf(s.staying)
 	s.assessSpares(p.agreed)
 }
 
 func (p *Planner) assessStandby(s *shard, i int) {
 	m := s.nodes[i]
 	_, sharesPool := membership.Target(&s.config, i)
-	unwanted := !p.standbys || m.OnDemand || m.Full || m.fill(s.bytes+p.largest) > routineFill
+	unwanted := (!p.standbys || m.OnDemand || m.Full || m.fill(s.bytes+p.largest) > routineFill) && !s.anchors(i) // that one votes again
 	if m.cond >= leaving || p.hopeless(s, i) || s.misfiled(i) || sharesPool || (unwanted && !s.short()) {
 		s.lapsed = only(i)
 	} else if s.standby = only(i); m.cond == fit && s.behind.Has(i) {
@@ -250,7 +247,8 @@ func (s *shard) worsens(voter, learner int) bool {
 	if from.cond != fit || s.behind.Has(voter) || from.OnDemand || from.Full || from.fill(s.bytes) > crampedFill {
 		return false
 	}
-	return to.OnDemand || s.crowdingAdded(voter, to) > 0
+	gathers := s.seated(to) && to.group.zone == from.group.zone // see keepsSpread
+	return (to.OnDemand && s.anchoredWithout(only(voter))) || (s.crowdingAdded(voter, to) > 0 && !gathers)
 }
 
 func (s *shard) expect(learner, safe int) {

@@ -124,10 +124,10 @@ func BenchmarkTriage(b *testing.B) {
 	}
 }
 
-// BenchmarkReplicaSets measures what the number of replica sets per machine costs
+// BenchmarkReplicaSets measures what the number of replica sets per team costs
 // and buys, at the start, after ten machines in turn, and after a whole pool.
 func BenchmarkReplicaSets(b *testing.B) {
-	for _, sets := range []int{4, 8, 16, 32, 64, 1000} {
+	for _, sets := range []int{1, 4, 8, 16, dealRounds} {
 		b.Run(fmt.Sprint("sets=", sets), func(b *testing.B) {
 			for b.Loop() {
 				m := newModel(b, larkfield.with(func(l *layout) { l.sets = sets }))

@@ -16,6 +16,9 @@ func Found(spec cluster.Spec, machines []cluster.Machine) error {
 	if err := spec.Validate(); err != nil {
 		return err
 	}
+	if err := CheckFounders(machines); err != nil {
+		return err
+	}
 	dealt := slices.Clone(machines)
 	slices.SortFunc(dealt, func(a, b cluster.Machine) int { return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.ID, b.ID)) })
 	cellOf := map[cluster.NodeID]cluster.CellID{}
@@ -38,6 +41,16 @@ func Found(spec cluster.Spec, machines []cluster.Machine) error {
 	}
 	for i := range machines {
 		machines[i].Cell = cellOf[machines[i].ID]
+	}
+	return nil
+}
+
+// CheckFounders refuses machines of an earlier release. Each founder works out the first placement, and theirs has no teams.
+func CheckFounders(machines []cluster.Machine) error {
+	for _, m := range machines {
+		if newest := m.Formats.Newest; min(newest, cluster.Format6) != min(machines[0].Formats.Newest, cluster.Format6) {
+			return fmt.Errorf("%s and %s run different releases: found a cluster on one release, with empty data directories", machines[0].Name, m.Name)
+		}
 	}
 	return nil
 }

@@ -28,13 +28,13 @@ type opening struct {
 	// safe is the copy's urgency, and fill how full it may make a machine, unless that is zero.
 	safe int
 	fill float64
-	// copyset is a digest of the other voters' machines.
-	copyset uint64
+	// anchor says that only an on-demand machine will do. Other routine copies go to none.
+	anchor bool
 }
 
 func (s *shard) opening(vacated cluster.MemberSet, standby bool, safe int) opening {
 	fill := [...]float64{3: crampedFill, crampedFill, routineFill}[safe]
-	return opening{s.company(vacated, standby), vacated, safe, fill, s.copysetOf(s.staying &^ vacated)}
+	return opening{s.company(vacated, standby), vacated, safe, fill, false}
 }
 
 func (o *opening) routine() bool { return o.safe == cluster.ReplicationFactor }
@@ -42,12 +42,8 @@ func (o *opening) routine() bool { return o.safe == cluster.ReplicationFactor }
 func (o *opening) asVoter(m *machine) int { return o.voters.crowding(m.group.site) }
 
 func (o *opening) order(to *machine, replaces cluster.ReplicaID) order {
-	return order{action: wire.AddReplica, to: to, replica: replaces, safe: o.safe, standby: o.standby, copyset: o.copyset}
+	return order{action: wire.AddReplica, to: to, replica: replaces, safe: o.safe, standby: o.standby}
 }
-
-// usual returns the machine that the last copy for the same copyset went to, or nil. The fewer distinct
-// copysets a cell uses, the rarer it is that chance failures meet in one shard. So they move together.
-func (p *Planner) usual(o *opening) *machine { return p.fleet.byID[p.sentTo[o.copyset]] }
 
 // destination returns the best machine for an opening, whose window may be closed, or nil.
 func (p *Planner) destination(s *shard, o *opening) *machine {
@@ -59,9 +55,8 @@ func (p *Planner) destination(s *shard, o *opening) *machine {
 
 func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (best *machine) {
 	var bestRank rank
-	usual := p.usual(o)
 	for _, g := range p.fleet.groups {
-		if o.all.hasPool(g.pool) || (o.routine() && g.onDemand) {
+		if o.all.hasPool(g.pool) || (o.routine() && g.onDemand != o.anchor) {
 			continue
 		}
 		r, misses := p.rank(g, s, o)
@@ -71,23 +66,22 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (bes
 				r[missRank], r[sacrificeRank], r[resortRank] = 0, 0, float64(m.resort())
 				r[horizonRank] = -float64(m.Horizon() / cluster.Millis(leastGain.Milliseconds()))
 			}
-			if float64(m.weight) > level || (best != nil && slices.Compare(r[:closedRank], bestRank[:closedRank]) > 0) {
+			if float64(m.burden()) > level || (best != nil && slices.Compare(r[:closedRank], bestRank[:closedRank]) > 0) {
 				break
 			}
 			if !p.fits(m, s, o) || slices.Contains(avoided, m) {
 				continue
 			}
-			closed, weight := truth(!p.fleet.open(m, s, o.safe)), float64(m.weight)/p.fleet.meanWeight
+			closed, weight := truth(!p.fleet.open(m, s, o.safe)), float64(m.burden())/p.fleet.meanWeight
 			if o.routine() { // the lightest, but one that is busy stands aside for another that is nearly as light
-				level = min(level, float64(m.weight)+weightSlack*p.fleet.meanWeight)
-				r[costRank] = weight + weightSlack*(closed-2*truth(m == usual))
-			} else { // the one that would have it soonest, leaning to those that hold less
+				level = min(level, float64(m.burden())+weightSlack*p.fleet.meanWeight)
+				r[costRank] = weight + weightSlack*(closed-2*truth(s.familiar(m) > 0))
+			} else { // the one that would have it soonest, leaning to those that hold less, and to its team's
 				r[sacrificeRank] = float64(m.sacrifice(s.claim()))
 				closed = max(closed, truth(r[sacrificeRank] > 0))
 				r[missRank] = closed * truth(misses)
-				// Its copyset is worth a wait while there is time, and other work for every link.
-				r[closedRank] = closed * truth(m != usual || r[slowRank] > 0 || p.queue.due[repair] < maxWindow*len(p.fleet.machines))
-				r[costRank] = (m.queued(o.safe).weight() + float64(s.weight())) / m.rate() * (1 + weight) * truth(m != usual)
+				r[closedRank] = closed
+				r[costRank] = (m.queued(o.safe).weight() + float64(s.weight())) / m.rate() * (1 + weight) / (1 + truth(s.familiar(m) > 0))
 			}
 			if best == nil || slices.Compare(r[:], bestRank[:]) < 0 {
 				best, bestRank = m, r
@@ -137,7 +131,9 @@ func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 	switch {
 	case m.cond == leaving && !s.prolongedBy(m, s.replacedBy(m)):
 		return false
-	case o.routine() && float64(m.weight) >= cluster.SpreadCeiling*p.fleet.meanWeight:
+	case o.anchor && !p.fleet.takesAnchor(m, s):
+		return false
+	case o.routine() && !o.anchor && float64(m.weight) >= cluster.SpreadCeiling*p.fleet.meanWeight:
 		return false // past that, the fleet does not allow a better spread
 	case o.standby && (m.Full || m.fill(s.bytes+p.largest) > cluster.StandbyFill || (m.group.thinning && !p.fleet.newcomer(m))):
 		return false

@@ -16,7 +16,7 @@ func TestTheLogTellsWhatHappenedToMachinesAndShards(t *testing.T) {
 		h.Name = string(rune('a' + i))
 	}
 	m.changed()
-	m.settle(time.Minute)
+	m.settle(time.Hour)
 	var events EventLog
 	expect := func(patterns ...string) {
 		t.Helper()

@@ -30,6 +30,8 @@ type machine struct {
 	listed bool
 	group  *group
 	cond   condition
+	// team is the one in which it has a seat, or nil.
+	team *team
 	// joined is when it appeared, or zero if it was here before the planner.
 	joined time.Duration
 	// ailingSince is zero unless it is ailing.
@@ -105,9 +107,14 @@ type fleet struct {
 	machines []*machine
 	groups   []*group
 	labels   labels
-	// meanWeight, of the willing spot machines, and heat are set by survey.
+	// meanWeight, of the willing spot machines, is set by survey.
 	meanWeight float64
-	heat       heat
+	// teams are none until adopted is set.
+	teams   []*team
+	adopted bool
+	// all sums up the known shards, of which teamless are in no team.
+	all      share
+	teamless int
 	// awaited are the lost machines for which no other has joined yet, the earliest first.
 	awaited []*machine
 	// tabled says that the table has been seen at least once.
@@ -270,14 +277,19 @@ func (m *machine) timeFor(bytes int64) time.Duration {
 
 // fill returns the share of its space that a machine would use with more bytes.
 func (m *machine) fill(more int64) float64 {
-	return float64(m.bytes+more) / float64(cmp.Or(m.space, m.Capacity, math.MaxInt64))
+	return float64(m.bytes+more) / float64(m.spaceInAll())
 }
+
+func (m *machine) spaceInAll() int64 { return cmp.Or(m.space, m.Capacity, math.MaxInt64) }
+
+// leavingBytes is what the moves under way will take off a machine.
+func (m *machine) leavingBytes() int64 { return m.bytes + int64(m.replicas)*replicaOverhead - m.weight }
 
 func (m *machine) cramped() bool { return m.Full || m.fill(0) > crampedFill }
 
 // needsRelief reports whether a machine is full, and the moves under way will not be enough.
 func (m *machine) needsRelief() bool {
-	leaving := m.bytes + int64(m.replicas)*replicaOverhead - m.weight
+	leaving := m.leavingBytes()
 	return m.Full && (leaving <= 0 || float64(m.bytes-leaving) > crampedFill*float64(m.space))
 }
 

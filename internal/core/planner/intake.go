@@ -48,7 +48,7 @@ func (f *fleet) survey() {
 			weight, count = weight+truth(!g.onDemand)*float64(m.weight), count+truth(!g.onDemand)
 		}
 	}
-	f.meanWeight, f.heat = max(weight/max(count, 1), 1), f.meanHeat()
+	f.meanWeight = max(weight/max(count, 1), 1)
 }
 
 func (f *fleet) surveyGroup(g *group) {
@@ -60,7 +60,7 @@ func (f *fleet) surveyGroup(g *group) {
 		}
 	}
 	slices.SortStableFunc(g.willing, func(a, b *machine) int {
-		return cmp.Or(cmp.Compare(b.Horizon(), a.Horizon()), cmp.Compare(a.resort(), b.resort()), cmp.Compare(a.weight, b.weight))
+		return cmp.Or(cmp.Compare(b.Horizon(), a.Horizon()), cmp.Compare(a.resort(), b.resort()), cmp.Compare(a.burden(), b.burden()))
 	})
 	g.takers = g.willing[:steady]
 	for _, m := range g.willing[:cmp.Or(steady, len(g.willing))] {

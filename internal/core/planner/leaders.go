@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -30,41 +32,46 @@ const (
 	heatSlack = 0.1
 )
 
-// heat is the cell's. A machine's heat is the load of the shards that it leads, plus perShard for each.
+// heat is a team's. A machine's heat is the load of the shards that it leads, plus perShard for each.
 // Noise is about how far that strays by chance.
 type heat struct{ perShard, mean, noise float64 }
 
 func (h heat) of(m *machine) float64 { return m.load + h.perShard*float64(m.leaders) }
 
-func (f *fleet) meanHeat() heat {
-	var load, leaders, machines float64
-	for _, m := range f.machines {
-		// A machine with one voter, or none, cannot take a share.
-		if m.cond == fit && m.replicas-m.standbys > 1 {
-			load, leaders, machines = load+m.load, leaders+float64(m.leaders), machines+1
-		}
+// heatOf returns the heat that each seat of a team should have.
+func heatOf(t *team) heat {
+	load := max(t.load, 0)
+	perShard := max(countShare*load/float64(t.shards), minCountLoad)
+	return heat{perShard, (load + perShard*float64(t.shards)) / teamSize, math.Sqrt(load / teamSize)}
+}
+
+// claimToLead is highest for a seat of the shard's team or a voter that stands in for a vacant one, and lowest for an anchor.
+func (s *shard) claimToLead(m *machine) float64 {
+	if m.OnDemand {
+		return -1
 	}
-	perShard, machines := max(countShare*load/max(leaders, 1), minCountLoad), max(machines, 1)
-	return heat{perShard, (load + perShard*leaders) / machines, math.Sqrt(max(load, 0) / machines)}
+	return truth(s.seated(m) || (len(s.team.seats) < teamSize && slices.Contains(s.trio(), m)))
 }
 
 // betterLeader returns the voter that a shard's leadership should move to now, or nil.
 func (p *Planner) betterLeader(s *shard) (to *machine) {
-	if p.now < p.leaderAt || p.now-s.ledSince < leaderRest || !s.atRest() {
+	if p.now < p.leaderAt || p.now-s.ledSince < leaderRest || !s.atRest() || s.team == nil {
 		return nil
 	}
-	h := p.fleet.heat
+	h := heatOf(s.team)
 	for i, m := range s.nodes {
-		if s.votes(i) && m != s.leader && p.fleet.trusted(m) && (to == nil || h.of(m) < h.of(to)) {
+		if s.votes(i) && m != s.leader && p.fleet.trusted(m) && (to == nil || cmp.Or(s.claimToLead(to)-s.claimToLead(m), h.of(m)-h.of(to)) < 0) {
 			to = m
 		}
 	}
-	if to == nil || !s.leader.FitToLead() {
+	if to == nil || !s.leader.FitToLead() || (s.leader.OnDemand && !to.OnDemand) {
 		return to
 	}
-	here, there := h.of(s.leader), h.of(to)
-	uneven := here > hotHeat*h.mean+h.noise || there < coolHeat*h.mean-h.noise
-	if uneven && here-there > s.load+h.perShard+heatSlack*h.mean {
+	here, there, hot := h.of(s.leader), h.of(to), hotHeat*h.mean+h.noise
+	switch claim := s.claimToLead(to) - s.claimToLead(s.leader); {
+	case claim > 0 && there < hot: // otherwise it stands in for a seat that is not yet trusted
+		return to
+	case claim == 0 && (here > hot || there < coolHeat*h.mean-h.noise) && here-there > s.load+h.perShard+heatSlack*h.mean:
 		return to
 	}
 	return nil

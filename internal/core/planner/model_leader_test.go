@@ -152,6 +152,10 @@ func (m *model) obey(o Order) {
 		}
 	case wire.AddReplica:
 		m.addLearner(s, m.byID[o.Node], o.Replica, o.Standby)
+	case wire.Prefer:
+		if next, ok := membership.Prefer(&s.config, o.Replica); ok {
+			m.commit(s, next)
+		}
 	case wire.Promote:
 		next, ok := membership.CallUp(&s.config, o.Replica, m.conditions(s))
 		if !ok {

@@ -46,7 +46,7 @@ func (m *model) crowded() int {
 				continue
 			}
 			together[string(m.byID[r.Node].Zone)]++
-			if len(m.layout.pools) > 6 { // two families cannot help it
+			if len(m.layout.pools) > 6 && !m.byID[r.Node].OnDemand { // two families cannot help it
 				together[m.byID[r.Node].Family]++
 			}
 		}
@@ -68,13 +68,16 @@ func peak(hosts []*host, value func(*host) float64) float64 {
 	return most * float64(len(hosts)) / sum
 }
 
+func (m *model) meanUsed() float64 { return held(m.survivors()) / float64(len(m.survivors())) }
+
 func used(h *host) float64 { return float64(h.used) }
 
-// poolSkew returns the most that a survivor holds over its pool's mean.
+// poolSkew returns the most that a survivor holds over its pool's mean, or the cell's if that is more:
+// a seat keeps its team's shards in a light pool too.
 func (m *model) poolSkew() (skew float64) {
 	for pool := range m.layout.pools {
 		if hosts := slices.DeleteFunc(m.pool(pool), func(h *host) bool { return !h.staying() }); len(hosts) > 0 {
-			skew = max(skew, peak(hosts, used))
+			skew = max(skew, peak(hosts, used)*min(held(hosts)/float64(len(hosts))/m.meanUsed(), 1))
 		}
 	}
 	return skew
@@ -88,20 +91,28 @@ func (m *model) led(value func(*replicaSet) float64) func(*host) float64 {
 	return func(h *host) float64 { return sums[h] }
 }
 
+// loadSkew is the most load on a machine, over a seat's even share.
 func (m *model) loadSkew() float64 {
-	return peak(m.survivors(), m.led(func(s *replicaSet) float64 { return s.load }))
+	seated := float64(teamSize*len(m.planner.fleet.teams)) / float64(len(m.survivors()))
+	return seated * peak(m.survivors(), m.led(func(s *replicaSet) float64 { return s.load }))
 }
 
 func (m *model) leaders() func(*host) float64 { return m.led(func(*replicaSet) float64 { return 1 }) }
 
+// onDemandShare is the share of all bytes that are on on-demand machines, besides one anchor for each shard.
 func (m *model) onDemandShare() float64 {
 	var share, all float64
-	for _, h := range m.hosts {
-		if h.up() {
-			all += used(h)
-		}
-		if h.OnDemand {
-			share += used(h)
+	for _, s := range m.sets {
+		holders, anchored := m.holders(s), false
+		for i, r := range s.config.Members {
+			if !holders.Has(i) {
+				continue
+			}
+			if all += float64(s.bytes); m.byID[r.Node].OnDemand && (anchored || r.Role == cluster.Learner) {
+				share += float64(s.bytes)
+			} else if m.byID[r.Node].OnDemand {
+				anchored = true
+			}
 		}
 	}
 	return share / all

@@ -43,7 +43,7 @@ type layout struct {
 	linkRate int64
 	// fill is the share of the fullest disk in use at the start. Zero is no limit.
 	fill float64
-	// sets overrides setsPerMachine.
+	// sets overrides setsPerTeam.
 	sets int
 	// standbys gives shards one each.
 	standbys bool
@@ -95,7 +95,7 @@ type model struct {
 	shortfall float64
 	noParking bool
 
-	orders [wire.Promote + 1]int
+	orders [wire.Prefer + 1]int
 	// copied is the bytes of all snapshots, and crossed of those that had no source in their own zone.
 	copied, crossed int64
 	parkedTime      time.Duration
@@ -151,7 +151,7 @@ func newCellModel(tb testing.TB, l layout, cell cluster.CellID, cells int) *mode
 		m.addHost(founders[i])
 	}
 	if l.sets == 0 {
-		l.sets = setsPerMachine
+		l.sets = setsPerTeam
 	}
 	for _, placed := range place(m.spec.ID, m.spec.Map().ShardsIn(cell), cell, founders, l.sets, l.standbys) {
 		s := &replicaSet{id: placed.Shard, term: 1, config: placed.Config, leader: m.byID[placed.Config.Members[0].Node]}

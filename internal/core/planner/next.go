@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -21,10 +22,10 @@ const (
 	promotion               // the standby takes a voter's place
 	repair                  // a copy for a voter that is lacking, failing or on a full machine
 	leadership              // the leader moves to a cooler machine
-	mending                 // a voter leaves a crowded zone, or an on-demand or nearly full machine
+	mending                 // a voter leaves a crowded zone, a nearly full machine, or on-demand room that is kept for rescues
 	rebuild                 // a standby is built, or dropped
 	refining                // a move for any other gain in spread
-	levelling               // a move to a lighter machine
+	levelling               // a move to an anchor, to the shard's team, or to a lighter machine
 	classes
 )
 
@@ -189,22 +190,23 @@ func (p *Planner) mayAwaitZone(s *shard, o *opening) bool {
 	return false
 }
 
-// replaceStandby is for a shard without a standby that is staying. Built on the survivors of a loss, one
-// would move again when the replacements came. So a shard waits for those of the losses that left it bare.
+// replaceStandby is for a shard without a standby that is staying. It gets one at once where its zone has room. Built in
+// another zone, one would cross back when the replacements came. So that waits for those of the losses that left the shard bare.
 func (p *Planner) replaceStandby(s *shard) step {
 	if s.standby != 0 {
 		return step{}
 	}
-	build, waits := step{}, p.fleet.awaitsReplacement(s)
+	restarting := s.lapsed != 0 && p.fleet.mayBeRestarting(s.nodes[first(s.lapsed)])
+	build, waits := step{}, restarting || p.fleet.awaitsReplacement(s)
 	switch {
 	case !p.standbys || !s.atRest():
 	case p.now < s.standbyAt:
 		build = step{class: rebuild, why: whyGivenUp}
 	default:
 		opening := s.opening(s.lapsed, true, cluster.ReplicationFactor)
-		if to := p.destination(s, &opening); to == nil {
+		if to := p.seatOr(s, &opening, p.destination(s, &opening)); to == nil {
 			build.why = whyNoSixthPlace
-		} else if waits && !p.fleet.newcomer(to) {
+		} else if (restarting || (waits && opening.crowding(to.group.site) >= zoneCrowded)) && !p.fleet.newcomer(to) {
 			build = step{class: rebuild, order: order{to: to}, why: whyReplacements}
 		} else {
 			build = step{class: rebuild, order: opening.order(to, 0)}
@@ -213,20 +215,32 @@ func (p *Planner) replaceStandby(s *shard) step {
 	if s.lapsed == 0 || p.mayStart(s, build) { // a new standby takes the old one's place in one step
 		return build
 	}
-	if old := s.nodes[first(s.lapsed)]; waits && p.standbys && old.absentSince() != 0 && !old.Departing() && !old.Full {
-		return build // if that returns, it needs only the log
+	if waits && p.standbys && s.nodes[first(s.lapsed)].mayReturn() {
+		return build
 	}
 	return step{class: rebuild, order: s.drop(s.lapsed)}
 }
 
-// bestMove returns the best improvement to a shard at rest, among the classes before some. Each lowers, in this order, the
-// use of on-demand and nearly full machines, the crowding of the voters, that of all six copies,
-// the sum of the squares of the machines' weights, or the same for voters alone. So the moves come to an end.
+// bestMove returns the best improvement to a shard at rest, among the classes before some. Each lowers, in this order, the use of
+// nearly full machines and of the room for rescues, the lack of an anchor, the crowding of the voters, that of all six copies, the distance
+// from its team, the sum of the squares of the machines' weights, or the same for voters alone. So the moves come to an end.
 func (p *Planner) bestMove(s *shard, before class) step {
-	var best gain
 	if !s.atRest() || (s.standby != 0 && !s.standbyReady()) {
 		return step{}
 	}
+	best := p.improvement(s, before)
+	if before > levelling && (best.class == none || best.class == levelling) {
+		for _, g := range [...]gain{p.anchor(s), p.gather(s)} {
+			if g.beats(best) {
+				best = g
+			}
+		}
+	}
+	return best.step
+}
+
+// improvement returns the best swap or move of any member.
+func (p *Planner) improvement(s *shard, before class) (best gain) {
 	for i := range s.nodes {
 		if s.lapsed.Has(i) {
 			continue
@@ -237,12 +251,23 @@ func (p *Planner) bestMove(s *shard, before class) step {
 			}
 		}
 	}
-	return best.step
+	return best
 }
+
+// aim ranks the steps of one class.
+type aim int8
+
+const (
+	forLater aim = iota - 1 // its machine is busy, and the shard may as well do something else
+	forBalance
+	forTeam
+	forAnchor
+)
 
 // gain is a step, what it takes off the crowding, and the gap in weight that it narrows.
 type gain struct {
 	step
+	aim    aim
 	spread int
 	gap    float64
 }
@@ -254,8 +279,10 @@ func (g gain) beats(h gain) bool {
 		return g.class != none
 	case g.class != h.class:
 		return g.class < h.class
+	case g.aim != h.aim:
+		return g.aim > h.aim
 	case g.action != h.action:
-		return g.action == wire.Promote
+		return g.action != wire.AddReplica
 	}
 	return g.spread > h.spread || (g.spread == h.spread && g.gap > h.gap)
 }
@@ -267,11 +294,14 @@ func (p *Planner) swap(s *shard, voter int) (g gain) {
 	}
 	from, to := s.nodes[voter], s.nodes[first(s.standby)]
 	g.order = order{action: wire.Promote, replica: s.idOf(voter), standby: true}
-	g.spread, g.gap = -s.crowdingAdded(voter, to), float64(from.voting()-to.voting()-s.weight())
+	g.spread, g.gap = -s.crowdingAdded(voter, to), s.gapFrom(from, from.voting()-to.voting())
 	switch {
 	case to.AtRisk:
 	case from.Full && g.spread >= 0:
 		g.class = repair
+	case to.OnDemand: // an anchor that was away
+		g.class, g.gap = mending, -truth(s.seated(from))
+	case from.OnDemand && !s.squats(voter):
 	case g.spread > 0 || (g.spread == 0 && from.cramped()) || (from.OnDemand && !to.group.thinning):
 		g.class = mending
 	case g.spread == 0 && from != s.leader && p.fleet.trusted(to) && !to.group.thinning && from.fill(p.largest) <= cluster.StandbyFill &&
@@ -288,34 +318,46 @@ func (p *Planner) move(s *shard, member int, before class) (g gain) {
 		safe = reliefUrgency
 	}
 	opening := s.opening(only(member), standby, safe)
-	if opening.fill = routineFill; from.OnDemand {
-		opening.fill = crampedFill // their space is kept for waves
+	squats := s.squats(member)
+	if opening.fill, opening.anchor = routineFill, from.OnDemand && !squats && !from.Full; squats {
+		opening.fill = crampedFill
 	}
-	if before <= refining && !from.OnDemand && !from.cramped() && opening.asVoter(from) < zoneCrowded {
-		return g // no destination could make it mending
+	mends := squats || from.cramped() || opening.asVoter(from) >= zoneCrowded
+	if (opening.anchor && standby) || (!mends && (before <= refining || (s.seated(from) && opening.crowding(from.group.site) == 0))) {
+		return g // no destination could make it worth while
 	}
 	to := p.destination(s, &opening)
 	if to == nil {
 		return g
 	}
 	g.order = opening.order(to, s.idOf(member))
-	g.spread, g.gap = opening.crowding(from.group.site)-opening.crowding(to.group.site), float64(from.weight-to.weight-s.weight())
-	if g.gap > 0 && p.usual(&opening) == to {
-		g.gap += weightSlack * float64(from.weight) // it follows its copyset
-	}
+	g.spread, g.gap = opening.spreadGained(from, to), s.gapFrom(from, from.weight-to.burden())
 	switch {
 	case safe == reliefUrgency:
 		g.class = repair
 	case opening.asVoter(from)/zoneCrowded > opening.asVoter(to)/zoneCrowded:
 		g.class = mending
 	case to.group.thinning: // it might have to move again
-	case from.OnDemand || from.cramped():
+	case squats || from.cramped():
 		g.class = mending
-	case from == s.leader && slices.ContainsFunc(s.nodes, func(m *machine) bool { return !p.fleet.trusted(m) }): // that one might take over
+	case p.fleet.mightLeadUntrusted(s, from):
 	case g.spread > 0:
 		g.class = refining
 	case g.spread == 0 && g.gap > weightSlack*float64(from.weight):
 		g.class = levelling
 	}
 	return g
+}
+
+// gapFrom returns by how much a step would narrow a difference in weight. A seat keeps its team's shards however heavy it is.
+func (s *shard) gapFrom(from *machine, difference int64) float64 {
+	if s.seated(from) {
+		return math.Inf(-1)
+	}
+	return float64(difference - s.weight())
+}
+
+// mightLeadUntrusted reports whether moving a copy off a machine could hand the lead to one that has not earned it.
+func (f *fleet) mightLeadUntrusted(s *shard, from *machine) bool {
+	return from == s.leader && slices.ContainsFunc(s.nodes, func(m *machine) bool { return !f.trusted(m) })
 }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -9,10 +10,13 @@ import (
 	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
-// setsPerMachine is about how many distinct replica sets a machine starts in.
-// Fewer make it rarer that chance failures meet in one shard; more give a lost
-// machine's replicas more sources.
-const setsPerMachine = 32
+const (
+	// A team's shards are dealt in dealRounds, each to one set of machines.
+	dealRounds = 64
+	// setsPerTeam is how many of those are drawn freely. The others lean to machines that the team has. Fewer
+	// make it rarer that chance failures meet in one shard; more give a lost machine's replicas more sources.
+	setsPerTeam = 8
+)
 
 // Placement is a shard's first configuration. Its first member leads it.
 type Placement struct {
@@ -22,157 +26,210 @@ type Placement struct {
 
 // Place returns the first placement of a cell's shards on those of the founders
 // that are in it, whatever their order. It returns nil if they lack five pools.
-// With standbys, each shard that has a sixth spot pool gets one.
+// With standbys, each shard that has a spot pool to spare gets one.
 func Place(id cluster.ID, shards []cluster.ShardID, cell cluster.CellID, founders []cluster.Machine, standbys bool) []Placement {
-	return place(id, shards, cell, founders, setsPerMachine, standbys)
+	return place(id, shards, cell, founders, setsPerTeam, standbys)
 }
 
 // founder is a machine and what it has been dealt.
 type founder struct {
 	*cluster.Machine
 	site
-	// replicas counts only its voters.
-	replicas, leaders, standbys int
+	voters, standbys int
+	seated           bool
+}
+
+// hand is a team and what it has been dealt.
+type hand struct {
+	seats, hosts []*founder
+	shards       []*Placement
 }
 
 type dealer struct {
 	founders []*founder
 	rnd      *rand.Rand
-	// mean is the replicas that a spot machine has so far.
+	// mean is the copies that a spot machine will have.
 	mean float64
+	// hosts count as lean copies lighter than they are.
+	hosts []*founder
+	lean  int
 }
 
-func place(id cluster.ID, shards []cluster.ShardID, cell cluster.CellID, founders []cluster.Machine, perMachine int, standbys bool) []Placement {
+func place(id cluster.ID, shards []cluster.ShardID, cell cluster.CellID, founders []cluster.Machine, sets int, standbys bool) []Placement {
 	machines := slices.DeleteFunc(slices.Clone(founders), func(m cluster.Machine) bool { return m.Cell != cell })
 	slices.SortFunc(machines, func(a, b cluster.Machine) int { return cmp.Compare(a.ID, b.ID) })
 	d := dealer{rnd: rand.New(rand.NewPCG(uint64(id), uint64(cell)))}
-	names := labels{}
-	spot := 0
+	names, anchors := labels{}, false
+	var spot []site
 	for i := range machines {
-		d.founders = append(d.founders, &founder{Machine: &machines[i], site: names.site(&machines[i])})
-		if !machines[i].OnDemand {
-			spot++
+		f := &founder{Machine: &machines[i], site: names.site(&machines[i])}
+		if d.founders, anchors = append(d.founders, f), anchors || f.OnDemand; !f.OnDemand && !f.Leaving() {
+			spot = append(spot, f.site)
 		}
 	}
+	d.mean = float64(len(shards)) * (cluster.ReplicationFactor + truth(standbys) - truth(anchors)) / float64(max(len(spot), 1))
 
-	placements := make([]Placement, 0, len(shards))
-	perSet := max(len(shards)*cluster.ReplicationFactor/max(len(machines)*perMachine, 1), 1)
-	var set []*founder
-	var standby *founder
+	placements := make([]Placement, len(shards))
+	hands := make([]hand, max(int(math.Ceil(teamsFor(spot, len(shards), standbys))), 1))
 	for i, id := range shards {
-		if i%perSet == 0 {
-			d.mean = float64((i+perSet)*cluster.ReplicationFactor) / float64(max(spot, 1))
-			if set = d.deal(); set == nil {
+		h := &hands[i%len(hands)]
+		placements[i].Shard, h.shards = id, append(h.shards, &placements[i])
+	}
+	for i := range hands {
+		d.seat(&hands[i])
+	}
+	for round := range dealRounds {
+		for i := range hands {
+			h := &hands[i]
+			if d.hosts, d.lean = h.hosts, 0; round >= sets {
+				d.lean = len(h.shards) * (dealRounds - 1 - round) / dealRounds / 4
+			}
+			if !d.deal(h, h.shards[len(h.shards)*round/dealRounds:len(h.shards)*(round+1)/dealRounds], standbys) {
 				return nil
 			}
-			if standbys {
-				set, standby = d.addStandby(set)
-			}
 		}
-		slices.SortStableFunc(set, func(a, b *founder) int { return cmp.Compare(a.leaders, b.leaders) })
-		set[0].leaders++
-		var hosts [cluster.ReplicationFactor]cluster.Machine
-		for j, f := range set {
-			f.replicas++
-			hosts[j] = *f.Machine
-		}
-		config := cluster.NewConfig(hosts[:])
-		if standby != nil {
-			standby.standbys++
-			config = membership.AddStandby(&config, standby.ID, standby.Pool)
-		}
-		placements = append(placements, Placement{id, config})
 	}
 	return placements
 }
 
-// deal draws a replica set, or returns nil if there are too few pools.
-func (d *dealer) deal() []*founder {
-	d.rnd.Shuffle(len(d.founders), func(i, j int) { d.founders[i], d.founders[j] = d.founders[j], d.founders[i] })
-	var set []*founder
-	// The second round draws each again in view of the other four, since an early
-	// choice can leave the last one no way to keep the spread.
-	for range 2 * cluster.ReplicationFactor {
-		if len(set) == cluster.ReplicationFactor {
-			set = set[1:]
+// best returns the founder of the lowest cost outside the pools of some others, or nil. Equals are drawn by lot.
+func (d *dealer) best(others []*founder, cost func(*founder) ([4]int, bool)) (best *founder) {
+	var bestCost [4]int
+	taken, equals := sitesOf(others), 0
+	for _, f := range d.founders {
+		if taken.hasPool(f.pool) {
+			continue
 		}
-		f := d.draw(set, nil)
-		if f == nil {
-			return nil
+		c, ok := cost(f)
+		if order := slices.Compare(c[:], bestCost[:]); ok && (best == nil || order < 0) {
+			best, bestCost, equals = f, c, 1
+		} else if ok && order == 0 {
+			if equals++; d.rnd.IntN(equals) == 0 {
+				best = f
+			}
 		}
-		set = append(set, f)
 	}
-	return set
+	return best
 }
 
-// addStandby draws the standby for a set, and then all six again in view of the other five.
-func (d *dealer) addStandby(set []*founder) ([]*founder, *founder) {
-	standby := d.drawStandby(set)
-	for i := 0; i < cluster.ReplicationFactor && standby != nil; i++ {
-		set = append(set[1:], d.draw(set[1:], standby))
-		standby = d.drawStandby(set)
-	}
-	for i := 0; i < cluster.ReplicationFactor && standby != nil; i++ {
-		// The machine with the most voters is the standby, if the voters' spread allows.
-		if others := sitesOf(set[1:]); set[0].replicas > standby.replicas && !set[0].OnDemand && others.crowding(standby.site) <= others.crowding(set[0].site) {
-			set[0], standby = standby, set[0]
+func (d *dealer) seat(h *hand) {
+	for range teamSize {
+		others, seats := sitesOf(h.seats), map[label]int{}
+		for _, f := range d.founders {
+			seats[f.pool] += int(truth(f.seated))
 		}
-		set = append(set[1:], set[0])
+		f := d.best(h.seats, func(f *founder) ([4]int, bool) {
+			return seatCost(&others, f.site, seats[f.pool]), !f.seated && !f.OnDemand && !f.Leaving()
+		})
+		if f != nil {
+			h.seats, f.seated, f.voters = append(h.seats, f), true, len(h.shards)
+		}
 	}
-	return set, standby
+}
+
+// deal puts some of a team's shards on one set of machines. It fails if there are too few pools.
+func (d *dealer) deal(h *hand, shards []*Placement, standbys bool) bool {
+	if len(shards) == 0 {
+		return true
+	}
+	lazy, standby := d.drawSet(h.seats, standbys)
+	if lazy == nil {
+		return false
+	}
+	for i := range shards {
+		if len(h.seats) > 0 {
+			h.seats = append(h.seats[1:], h.seats[0]) // they lead in turn
+		}
+		var hosts []cluster.Machine
+		for _, f := range slices.Concat(h.seats, lazy) {
+			hosts = append(hosts, *f.Machine)
+		}
+		if shards[i].Config = cluster.NewConfig(hosts); standby != nil {
+			shards[i].Config = membership.AddStandby(&shards[i].Config, standby.ID, standby.Pool)
+		}
+	}
+	for _, f := range lazy {
+		f.voters += len(shards)
+	}
+	if standby != nil {
+		standby.standbys += len(shards)
+		lazy = append(lazy, standby)
+	}
+	h.hosts = append(h.hosts, slices.DeleteFunc(lazy, func(f *founder) bool { return slices.Contains(h.hosts, f) })...)
+	return true
+}
+
+// drawSet returns lazy voters for some seats, or nil, and their standby if they can have one.
+func (d *dealer) drawSet(seats []*founder, standbys bool) (lazy []*founder, standby *founder) {
+	for len(seats)+len(lazy) < cluster.ReplicationFactor {
+		f := d.draw(slices.Concat(seats, lazy), nil)
+		if f == nil {
+			return nil, nil
+		}
+		lazy = append(lazy, f)
+	}
+	// Each is drawn again in view of the others, since an early choice can leave the last one no way to keep the spread.
+	for turn := range 2 * len(lazy) {
+		lazy = append(lazy[1:], d.draw(slices.Concat(seats, lazy[1:]), standby))
+		if standbys && turn >= len(lazy)-1 {
+			standby = d.drawStandby(slices.Concat(seats, lazy))
+		}
+	}
+	for i := 0; i < len(lazy) && standby != nil; i++ {
+		// The machine with the most voters is the standby, if the voters' spread allows.
+		f, others := lazy[0], sitesOf(slices.Concat(seats, lazy[1:]))
+		if f.voters > standby.voters && !f.OnDemand && others.crowding(standby.site) <= others.crowding(f.site) {
+			f, standby = standby, f
+		}
+		lazy = append(lazy[1:], f)
+	}
+	return lazy, standby
+}
+
+// burden is what a founder holds, less the lean to the team's own.
+func (d *dealer) burden(f *founder) int {
+	if slices.Contains(d.hosts, f) {
+		return f.voters + f.standbys - d.lean
+	}
+	return f.voters + f.standbys
+}
+
+func (d *dealer) below(f *founder, ceiling float64) bool {
+	return float64(f.voters+f.standbys) < ceiling*d.mean
 }
 
 // draw returns the best voter to add to a set.
-func (d *dealer) draw(set []*founder, standby *founder) (best *founder) {
-	others := company{voters: sitesOf(set), all: sitesOf(set)}
+func (d *dealer) draw(set []*founder, standby *founder) *founder {
+	anchored := slices.ContainsFunc(set, func(f *founder) bool { return f.OnDemand })
+	others := company{voters: sitesOf(set)}
 	if standby != nil {
-		others.all.add(standby.site)
+		set = append(set, standby)
 	}
-	var bestCost [4]int
-	for _, f := range d.founders {
-		held := f.replicas
-		if standby != nil {
-			held += f.standbys
-		}
-		outdone := best != nil && bestCost[0]+bestCost[1] == 0 && held > bestCost[2]
-		if outdone || others.all.hasPool(f.pool) {
-			continue
-		}
+	others.all = sitesOf(set)
+	return d.best(set, func(f *founder) ([4]int, bool) {
 		_, family := others.voters.sharing(f.site)
-		cost := [...]int{0, others.crowding(f.site), held, family}
+		cost := [...]int{0, others.crowding(f.site), d.burden(f), family}
 		switch {
 		case f.Leaving():
 			cost[0] = 3
+		case f.OnDemand && !anchored && d.below(f, anchorCeiling):
+			cost[0] = -1
 		case f.OnDemand:
 			cost[0] = 2
-		case float64(f.replicas) >= cluster.SpreadCeiling*d.mean:
+		case !d.below(f, cluster.SpreadCeiling):
 			cost[0] = 1
 		}
-		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
-			best, bestCost = f, cost
-		}
-	}
-	return best
+		return cost, true
+	})
 }
 
 // drawStandby returns the machine for the standbys of a set of voters, or nil.
-func (d *dealer) drawStandby(set []*founder) (best *founder) {
+func (d *dealer) drawStandby(set []*founder) *founder {
 	voters := sitesOf(set)
-	var bestCost [2]int
-	for _, f := range d.founders {
-		cost := [...]int{voters.crowding(f.site), f.replicas + f.standbys}
-		if f.OnDemand || f.Leaving() || voters.hasPool(f.pool) || float64(cost[1]) >= cluster.SpreadCeiling*d.mean*withStandby {
-			continue
-		}
-		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
-			best, bestCost = f, cost
-		}
-	}
-	return best
+	return d.best(set, func(f *founder) ([4]int, bool) {
+		return [4]int{voters.crowding(f.site), d.burden(f)}, !f.OnDemand && !f.Leaving() && d.below(f, cluster.SpreadCeiling)
+	})
 }
-
-// withStandby is a shard's copies over its voters.
-const withStandby = float64(cluster.ReplicationFactor+1) / cluster.ReplicationFactor
 
 func sitesOf(set []*founder) (all sites) {
 	for _, f := range set {

@@ -57,7 +57,7 @@ func TestPlace(t *testing.T) {
 			atMost(t, "share on demand", m.onDemandShare(), 0)
 			atMost(t, "bytes over the pool's mean", m.poolSkew(), 1.1)
 			atMost(t, "bytes over the cell's mean", peak(m.survivors(), used), 1.35)
-			atMost(t, "leaders over the mean", peak(m.survivors(), m.leaders()), 1.15)
+			atMost(t, "leaders over the mean", peak(m.seats(), m.leaders()), 1.15)
 			m.checkWhole(t)
 
 			founders := l.founders(m.rnd)

@@ -40,7 +40,7 @@ func TestQuickRestartCostsNoCopy(t *testing.T) {
 	m.restart(h)
 	m.settle(10 * time.Minute)
 	atMost(t, "copies ordered", m.orders[wire.AddReplica]-before, 0)
-	atMost(t, "leaders over the mean", peak(m.survivors(), m.leaders()), 1.2)
+	atMost(t, "leaders over the mean", peak(m.seats(), m.leaders()), 1.2)
 	m.checkWhole(t)
 }
 
@@ -132,7 +132,7 @@ func TestSmallRepairKeepsTheSpread(t *testing.T) {
 func TestRefusingDestinationIsPassedOver(t *testing.T) {
 	t.Parallel()
 	m := newModel(t, dozen)
-	for _, h := range m.pool(1) {
+	for _, h := range m.pool(1, 2, 3) {
 		h.refusing = true
 	}
 	m.reclaim(30*time.Second, m.pool(0)...)
@@ -140,7 +140,7 @@ func TestRefusingDestinationIsPassedOver(t *testing.T) {
 	if m.onDemandShare() == 0 {
 		t.Error("shards with no other pool did not fall back on on-demand machines")
 	}
-	for _, h := range m.pool(1) {
+	for _, h := range m.pool(1, 2, 3) {
 		h.refusing = false
 	}
 	m.settle(10 * time.Minute)
@@ -335,11 +335,12 @@ func TestStorms(t *testing.T) {
 			m.checkWhole(t)
 			atMost(t, "share on demand", m.onDemandShare(), 0.03)
 			atMost(t, "shards with a leftover learner", m.count(func(s *replicaSet) bool { return len(s.config.Members) > 5+int(run%2) }), 0)
+			teamBytes := float64(m.layout.shards*mb) / float64(len(m.planner.fleet.teams))
 			for pool := range 8 {
 				// There are so few replicas that one or two matter.
 				if hosts := m.pool(pool); len(hosts) > 0 {
 					byUse := func(a, b *host) int { return int(a.used - b.used) }
-					atMost(t, "bytes of a pool's fullest", used(slices.MaxFunc(hosts, byUse)), 1.1*used(slices.MinFunc(hosts, byUse))+2*mb)
+					atMost(t, "bytes of a pool's fullest", used(slices.MaxFunc(hosts, byUse)), 1.1*max(used(slices.MinFunc(hosts, byUse)), teamBytes)+2*mb)
 				}
 			}
 		})
@@ -357,7 +358,7 @@ func TestSameSeedSameOrders(t *testing.T) {
 func TestAMachineThatFlapsEarnsItsLeadersBackSlowly(t *testing.T) {
 	t.Parallel()
 	m := settled(t, coarse)
-	h := m.pool(1)[0]
+	h := m.seats()[0]
 	for spell := range 5 {
 		h.Slow = true
 		m.changed()

@@ -17,8 +17,6 @@ const (
 	// scanBudget bounds the tickets looked at in one stretch of the queue, and orderBudget the orders of one Plan.
 	scanBudget  = 256
 	orderBudget = 256
-	// The shards of a copyset stand together, but for repairs over scatterBytes: in a row those would swamp their few sources.
-	scatterBytes = 1 << 20
 	// promotionBatch is about how many a leader is given at once. Their messages share frames and syncs, which are most of their cost.
 	// Twice as many save a twentieth of the frames, but come in bursts that can overflow a busy network's queues.
 	promotionBatch = 8
@@ -95,7 +93,7 @@ func (p *Planner) ticketFor(s *shard, next step) ticket {
 	if next.class == none {
 		return ticket{}
 	}
-	t := ticket{class: next.class, Urgency: s.urgency, batch: s.copyset, shard: s, due: next.action != 0 || next.to != nil}
+	t := ticket{class: next.class, Urgency: s.urgency, shard: s, due: next.action != 0 || next.to != nil}
 	copies := s.lacks()
 	switch {
 	case next.action == wire.Promote:
@@ -108,9 +106,7 @@ func (p *Planner) ticketFor(s *shard, next step) ticket {
 		if next.why == whyNoRoom {
 			t.needy, t.claim = next.to, s.claim()
 		}
-		if next.class <= repair && s.bytes > scatterBytes {
-			t.batch = scatter(uint64(s.id))
-		}
+		t.batch = scatter(uint64(s.id)) // in a row, the copies of one team would swamp their few sources
 	}
 	t.backlog = float64(s.weight() * int64(copies))
 	return t
@@ -209,10 +205,7 @@ func (p *Planner) send(s *shard, next step) {
 	out := Order{s.leader.ID, wire.Order{Action: o.action, Shard: s.id, Version: s.config.Version, Replica: o.replica, ForFirst: o.forFirst}}
 	switch o.action {
 	case wire.AddReplica:
-		if len(p.sentTo) > len(p.shards) {
-			clear(p.sentTo)
-		}
-		out.Node, out.Standby, p.sentTo[o.copyset] = o.to.ID, o.standby, o.to.ID
+		out.Node, out.Standby = o.to.ID, o.standby
 		p.fleet.surveyGroup(o.to.group)
 	case wire.MoveLeader:
 		out.Node, p.leaderAt = o.to.ID, p.now+leaderGap

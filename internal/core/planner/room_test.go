@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,11 @@ func TestSpareCopiesGiveUpTheirRoomToARescue(t *testing.T) {
 			for _, h := range m.hosts {
 				h.Capacity = h.used + mb/2
 			}
-			m.reclaim(30*time.Second, m.pool(0, 1, 5)...)
+			for _, h := range m.hosts {
+				if slices.ContainsFunc(m.sets[0].config.Members[:3], func(r cluster.Member) bool { return r.Pool == h.Pool }) {
+					m.reclaim(30*time.Second, h)
+				}
+			}
 			if m.fewest() >= cluster.SavePools {
 				t.Fatal("no shard needs a rescue")
 			}

@@ -47,6 +47,9 @@ type shard struct {
 	// shortSince is when it last had five safe copies, and bareSince a standby. Each is zero while it has.
 	shortSince, bareSince time.Duration
 
+	// team is nil until the planner knows the cell.
+	team *team
+
 	order order
 	// ignored counts the orders in a row that came to nothing.
 	ignored int
@@ -75,10 +78,9 @@ type order struct {
 	action  wire.Action
 	to      *machine
 	replica cluster.ReplicaID
-	// safe and copyset are those of the opening that an AddReplica fills.
-	safe    int
-	copyset uint64
-	at      time.Duration
+	// safe is that of the opening that an AddReplica fills.
+	safe int
+	at   time.Duration
 	// standby marks an order that adds a standby, or has one change places with a sound voter.
 	standby bool
 	// forFirst marks a drop that makes room for another shard's first copy.
@@ -140,6 +142,18 @@ func (p *Planner) book(s *shard, sign int) {
 			s.source.outbound.bytes += bytes
 		}
 	}
+	hold := func(m *machine) {
+		if m.weight += weight; s.team != nil {
+			s.team.hold(m, weight)
+		}
+	}
+	if s.known() {
+		if p.fleet.all.add(s, sign); s.team != nil {
+			s.team.add(s, sign)
+		} else {
+			p.fleet.teamless += sign
+		}
+	}
 	adding, swapping := s.order.action == wire.AddReplica, s.order.action == wire.Promote && s.order.standby
 	for i, m := range s.nodes {
 		m.replicas += sign
@@ -148,7 +162,7 @@ func (p *Planner) book(s *shard, sign int) {
 		member := &s.config.Members[i]
 		named := member.ID == s.order.replica || (adding && s.order.standby && member.Standby)
 		if (s.staying | s.standby).Has(i) && (!adding || !named) {
-			m.weight += weight
+			hold(m)
 			if (swapping && named) || (!swapping && s.standby.Has(i)) {
 				m.standing += weight
 			}
@@ -162,7 +176,7 @@ func (p *Planner) book(s *shard, sign int) {
 	}
 	if m := s.order.to; adding {
 		m.bytes += bytes
-		m.weight += weight
+		hold(m)
 		if s.order.standby {
 			m.standing += weight
 		}

@@ -87,6 +87,11 @@ func (c *company) crowding(at site) int {
 	return votersFirst*c.voters.crowding(at) + c.all.crowding(at)
 }
 
+// spreadGained returns what a move between two machines takes off the crowding.
+func (c *company) spreadGained(from, to *machine) int {
+	return c.crowding(from.group.site) - c.crowding(to.group.site)
+}
+
 // company returns the members that are staying, but for some.
 func (s *shard) company(without cluster.MemberSet, standby bool) company {
 	c := company{standby: standby}
@@ -108,16 +113,6 @@ func (s *shard) crowdingAdded(voter int, to *machine) int {
 
 func (s *shard) promotionWorsens(voter int) bool {
 	return s.crowdingAdded(voter, s.nodes[first(s.standby)]) > 0
-}
-
-// copysetOf returns a digest of the machines of some members.
-func (s *shard) copysetOf(members cluster.MemberSet) (copyset uint64) {
-	for i, m := range s.nodes {
-		if members.Has(i) {
-			copyset += scatter(uint64(m.ID))
-		}
-	}
-	return copyset
 }
 
 // scatter spreads numbers that may be small and close together over all 64 bits.

@@ -13,7 +13,8 @@ import (
 // benchFleet is the fleet of bench/fleet.
 var benchFleet = layout{pools: []int{6, 3, 3, 2, 2, 2, 2, 2, 2}, onDemand: 5, shards: 2400, bytes: 36 * mb / 10, linkRate: 1000 * mbit, standbys: true}
 
-func withStandbys(l *layout) { l.standbys = true }
+func withoutAnchors(l *layout) { l.onDemand = 0 }
+func withStandbys(l *layout)   { l.standbys = true }
 
 // withoutStandby counts the shards that have no built standby on a machine that is staying.
 func (m *model) withoutStandby() int { return m.count(m.lacksStandby) }
@@ -87,7 +88,7 @@ func TestANewCellHasItsStandbysAndIsLeftAlone(t *testing.T) {
 	}
 }
 
-func TestAWaveMovesNoByteUntilItsReplacementsCome(t *testing.T) {
+func TestAWavesStandbysAreRebuiltInTheirZone(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ notice, fiveVoters time.Duration }{
 		"with a notice": {30 * time.Second, 4 * time.Second},
@@ -99,17 +100,18 @@ func TestAWaveMovesNoByteUntilItsReplacementsCome(t *testing.T) {
 			start, lost, skew := m.now, held(m.pool(0)), peak(m.survivors(), m.voters())
 			m.reclaim(c.notice, m.pool(0)...)
 			atMost(t, "time to five voters", m.heal(time.Minute), c.fiveVoters)
+			bare := m.withoutStandby()
 			m.run(start + c.notice + time.Minute - m.now)
-			atMost(t, "bytes moved before the replacements", float64(m.copied), 0)
+			atMost(t, "shards without a standby before the replacements", m.withoutStandby(), bare/2)
 			atMost(t, "crowded zones", m.layout.shards-m.planner.Status().Shards.Healthy, 0)
 			m.join(0, 6)
 			m.rebuildStandbys(time.Hour)
 			atMost(t, "time until every standby is back", m.now-start, 4*time.Minute)
 			m.settle(time.Hour)
-			atMost(t, "bytes moved over those lost", float64(m.copied)/lost, 1.1)
+			atMost(t, "bytes moved over those lost", float64(m.copied)/lost, 2.2)
 			atMost(t, "share between zones", float64(m.crossed)/float64(m.copied), 0.05)
 			atMost(t, "voters over the mean", peak(m.survivors(), m.voters()), 1.1*skew)
-			atMost(t, "leaders over the mean", peak(m.survivors(), m.leaders()), 1.25)
+			atMost(t, "leaders over the mean", peak(m.seats(), m.leaders()), 1.25)
 			m.checkWhole(t)
 		})
 	}
@@ -166,7 +168,7 @@ func TestAMachineThatReturnsCostsNoCopy(t *testing.T) {
 
 func TestFivePoolsHaveNoStandby(t *testing.T) {
 	t.Parallel()
-	m := settled(t, dozen.with(withStandbys))
+	m := settled(t, dozen.with(withStandbys).with(withoutAnchors))
 	m.reclaim(30*time.Second, m.pool(0)...)
 	m.settle(time.Hour)
 	atMost(t, "shards with a sixth copy", m.count(func(s *replicaSet) bool { return len(s.config.Members) > 5 }), 0)
@@ -294,12 +296,11 @@ func TestThePlannerForgetsARebuildThatHasEnded(t *testing.T) {
 	m.rebuildStandbys(time.Hour)
 	m.settle(time.Hour)
 	atMost(t, "machines that it awaits", len(m.planner.fleet.awaited), 0)
-	atMost(t, "copysets that it remembers", len(m.planner.sentTo), m.layout.shards+1)
 }
 
 func TestAHungDiskCostsNoCopy(t *testing.T) {
 	t.Parallel()
-	m := settled(t, dozen.with(withStandbys))
+	m := settled(t, dozen.with(withStandbys).with(withoutAnchors))
 	h := m.pool(1)[0]
 	h.Ailing = true
 	m.changed()

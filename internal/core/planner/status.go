@@ -119,6 +119,7 @@ func (p *Planner) Status() *wire.CellStatus {
 	counts := &status.Shards
 	byState := [...]*int{&counts.Unavailable, &counts.Parked, &counts.Degraded, &counts.Healthy}
 	var worst []finding
+	var unanchored int64
 	waits, mayBeKept := map[string]int{}, false
 	p.fleet.survey()
 	for i := range p.shards {
@@ -135,6 +136,11 @@ func (p *Planner) Status() *wire.CellStatus {
 		} else if why := f.shard.step.why; why != "" && !f.shard.short() {
 			waits[why]++
 		}
+		if f.shard.anchored() {
+			counts.Anchored++
+		} else {
+			unanchored += f.shard.bytes
+		}
 		counts.Total++
 		counts.BySafeCopies[f.safe]++
 		*byState[f.state]++
@@ -144,6 +150,7 @@ func (p *Planner) Status() *wire.CellStatus {
 			worst = worst[:min(len(worst), maxTroubles)]
 		}
 	}
+	status.AnchorsLack = p.fleet.anchorsLack(unanchored)
 	for _, why := range slices.Sorted(maps.Keys(waits)) {
 		status.StandbyWaits = append(status.StandbyWaits, wire.Wait{Why: why, Shards: waits[why]})
 	}

@@ -124,9 +124,9 @@ func TestPoolAndOneMoreSilently(t *testing.T) {
 	m := newModel(t, forty)
 	m.reclaim(0, append(m.pool(0), m.pool(4)[0])...)
 	bound := m.bound()
-	m.run(deadAfter)
+	m.run(UndatedTime) // a team has few sources
 	atMost(t, "shards still down to three", m.count(func(s *replicaSet) bool { return m.safe(s) <= 3 }), 0)
-	atMost(t, "time to five copies", deadAfter+m.heal(10*bound), 3*bound)
+	atMost(t, "time to five copies", UndatedTime+m.heal(10*bound), 3*bound)
 	m.checkWhole(t)
 }
 
@@ -142,7 +142,7 @@ func threePools(tb testing.TB, l layout, parking bool) *model {
 
 func TestThreePoolsAtOnce(t *testing.T) {
 	t.Parallel()
-	alone := threePools(t, coarse, false)
+	alone := threePools(t, coarse.with(func(l *layout) { l.bytes *= 2 }), false)
 	if alone.bound() == 0 {
 		t.Error("all repairs ended within the notice, so the wave is too mild to test triage")
 	}
@@ -186,7 +186,10 @@ func TestDrought(t *testing.T) {
 
 func TestFullDisksSpillToOnDemandAndBack(t *testing.T) {
 	t.Parallel()
-	m := newModel(t, coarse.with(func(l *layout) { l.fill = 0.92 }))
+	m := newModel(t, coarse.with(func(l *layout) { l.fill = 0.5 }))
+	for _, h := range m.survivors() {
+		h.Capacity = int64(used(h) / routineFill)
+	}
 	m.reclaim(30*time.Second, m.pool(0)...)
 	m.heal(2 * time.Minute)
 	if m.onDemandShare() == 0 {

@@ -134,7 +134,7 @@ func TestNoMachineOfAPoolLevelsWhileShardsWaitToBeMendedThere(t *testing.T) {
 	t.Parallel()
 	m := newModel(t, forty.with(func(l *layout) {
 		l.pools, l.bytes, l.linkRate = []int{10, 6, 6, 2, 6, 6, 1, 1, 1}, 10*mb, 1000*mbit
-	}))
+	}).with(withoutAnchors))
 	m.reclaim(20*time.Second, m.pool(0)...)
 	m.run(30*time.Second + waveMemory)
 	degraded := func() int { return m.planner.Status().Shards.Degraded }

@@ -80,7 +80,7 @@ func (h *Host) resumeTransfers() {
 		line.mostWaiting = 0
 	}
 	if h.now < line.next { // the node's prospects may have worsened since
-		line.next = min(line.next, h.now+h.transferGap())
+		line.next = min(line.next, h.now+maxTransfers*h.transferGap())
 	}
 	for room := maxTransfers - line.running; room > 0 && len(line.waiting) > 0 && h.now >= line.next; room-- {
 		line.waiting[0].awaitsTransfer = false

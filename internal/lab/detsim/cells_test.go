@@ -112,6 +112,7 @@ func TestEveryAddressIsDealtAfreshAndNoSeedIsLeft(t *testing.T) {
 		w.startTraffic()
 		w.pass(time.Second)
 		w.vanish(w.machinesWhere(func(m *machine) bool { return m.facts.OnDemand })...)
+		w.awaitHealth("without the anchors", healTime) // or four voters that lose power would wait for them
 		moved := w.running()
 		for _, m := range moved {
 			w.crash(m)

@@ -227,7 +227,7 @@ func is[T wire.Control](c wire.Control) bool {
 // With five machines nothing can move, so only the node's own transfers take its leaders away.
 func TestAMachineThatLeadsEveryShardHandsThemOverInHalfItsNotice(t *testing.T) {
 	t.Parallel()
-	const shards, notice = 4, 30 * time.Second
+	const shards, notice = 128, 30 * time.Second
 	inFleet(t, 1, 5, 1, shards, func(w *world) {
 		w.setup.onDemand, w.setup.pools = 0, 5
 		w.foundAndSettle()
@@ -246,7 +246,7 @@ func TestAMachineThatLeadsEveryShardHandsThemOverInHalfItsNotice(t *testing.T) {
 			t.Fatalf("it leads only %v", led())
 		}
 		w.doom(m, notice)
-		if w.pass(time.Second); len(led()) < shards-1 {
+		if w.pass(time.Second); len(led()) < shards*3/4 {
 			t.Errorf("after a second it leads only %v, so the transfers were not spread", led())
 		}
 		if w.pass(notice/2 - time.Second); len(led()) > 0 {

@@ -46,8 +46,7 @@ func TestANewLeaderHasTheLogThatAVoterLacks(t *testing.T) {
 		for range 20 {
 			s.write(s.near)
 		}
-		s.moveLeader(s.followers[1])
-		if !s.awaitSuccessor(time.Second) {
+		if !s.await(time.Second, func() bool { s.moveLeader(s.followers[1]); return s.leader(s.shard) == s.followers[1] }) {
 			t.Fatal("the leader has not handed over")
 		}
 		release(false)

@@ -34,7 +34,10 @@ func cutFromPlanner(t *testing.T, w *world, c cut, nextInLine bool) {
 	if nextInLine {
 		lead = line[1]
 	}
-	shard := w.shards()[slices.IndexFunc(w.shards(), func(s cluster.ShardID) bool { return w.leader(s) == lead })]
+	shard := w.shards()[slices.IndexFunc(w.shards(), func(s cluster.ShardID) bool { return slices.Contains(w.voters(s), lead) })]
+	if w.sendOrder(w.leader(shard), shard, wire.MoveLeader, lead.id, 0); !w.await(time.Second, func() bool { return w.leader(shard) == lead }) {
+		t.Fatalf("%s does not lead", lead.name)
+	}
 	c.inside, c.outside = []*host{&lead.host}, []*host{&planner.host}
 	w.network.cuts = append(w.network.cuts, &c)
 	w.pass(10 * time.Second)

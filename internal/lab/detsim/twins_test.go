@@ -37,6 +37,7 @@ func TestANodeDoesNotGiveWayToATwinThatHasDied(t *testing.T) {
 // The shard is idle, so its voter has no other reason to find out that two others are lost.
 func TestAVoterAsksTheOthersBeforeItGivesWayToItsTwin(t *testing.T) {
 	inFleet(t, 1, 7, 1, 1, func(w *world) {
+		w.setup.copyTime = time.Hour // so that no repair ends the need
 		w.foundAndSettle()
 		s := &stage{world: w}
 		followers := slices.DeleteFunc(w.voters(0), func(m *machine) bool { return m == w.leader(0) })

@@ -55,7 +55,7 @@ type Limits struct {
 	// MajorityKept wants no sample with a shard that has lost its majority.
 	MajorityKept bool `yaml:"majority_kept"`
 	// BytesOverMean bounds any spot node's bytes at the end over its pool's mean,
-	// and LoadOverMean its load over the mean of all spot nodes.
+	// and LoadOverMean its load over the mean of those that lead.
 	BytesOverMean float64 `yaml:"bytes_over_mean"`
 	LoadOverMean  float64 `yaml:"load_over_mean"`
 	// DiskUse bounds the share of its capacity that any node ever uses.

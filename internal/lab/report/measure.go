@@ -219,6 +219,8 @@ func (h *Headline) measureBalance(machines []Machine) {
 	for _, m := range machines {
 		if !m.OnDemand {
 			pools[m.Pool] = append(pools[m.Pool], float64(m.Bytes))
+		}
+		if !m.OnDemand && m.Load > 0 {
 			loads = append(loads, m.Load)
 		}
 	}

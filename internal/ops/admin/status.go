@@ -33,6 +33,8 @@ type Status struct {
 	Stuck int `json:"stuck"`
 	// Unknown counts the shards that no leader has reported to its planner. The load and the machines wanted leave them out.
 	Unknown int `json:"unknown,omitempty"`
+	// AnchorsLack is the bytes of on-demand space that it would take to anchor every shard.
+	AnchorsLack int64 `json:"anchors_lack_bytes"`
 	// Advice has a sentence or two, with the command, for each thing that needs an operator.
 	Advice []string `json:"advice,omitempty"`
 	Hotspots
@@ -114,6 +116,8 @@ func merge(spec cluster.Spec, owners cluster.Map, cells []*wire.CellStatus, hear
 		sum.Total += cell.Shards.Total
 		sum.Healthy += cell.Shards.Healthy
 		sum.Standbys += cell.Shards.Standbys
+		sum.Anchored += cell.Shards.Anchored
+		status.AnchorsLack += cell.AnchorsLack
 		sum.Degraded += cell.Shards.Degraded
 		sum.Parked += cell.Shards.Parked
 		sum.Unavailable += cell.Shards.Unavailable

@@ -37,6 +37,7 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	for copies, n := range s.Shards.BySafeCopies {
 		bySafeCopies(float64(n), strconv.Itoa(copies))
 	}
+	gauge("cluster_anchored", "Shards with a voter on an on-demand machine.")(float64(s.Shards.Anchored))
 	gauge("cluster_standbys", "Shards whose standby is caught up.")(float64(s.Shards.Standbys))
 	gauge("cluster_standbys_wanted", "Shards in cells that have standbys on, and six spot pools for them.")(float64(s.StandbysWanted))
 	gauge("cluster_standbys_on", "1 unless standbys are turned off, or await an upgrade.")(map[bool]float64{true: 1}[s.StandbysOn])

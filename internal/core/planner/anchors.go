@@ -1,0 +1,94 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// A shard's anchor is a lazy voter on an on-demand machine, so that no spot market can take its data. Anchors come only by
+// routine moves, since a wave's repairs would queue on those few links. See journal/anchors.md.
+
+const (
+	// An on-demand machine takes anchors up to anchorFill of its space, and gives them up above routineFill. The rest is for rescues.
+	anchorFill = cluster.StandbyFill
+	// anchorCeiling is the multiple of a spot machine's share that it takes at most, since it follows all their writes.
+	anchorCeiling = 8
+)
+
+// anchoredWithout reports whether a voter stays on an on-demand machine, besides some members.
+func (s *shard) anchoredWithout(members cluster.MemberSet) bool {
+	for i, m := range s.nodes {
+		if m.OnDemand && (s.staying &^ members).Has(i) {
+			return true
+		}
+	}
+	return false
+}
+
+// anchors reports whether a member is, or as a voter would be, the shard's only one on an on-demand machine that has room for it.
+// The shard must be out of the books.
+func (s *shard) anchors(member int) bool {
+	m := s.nodes[member]
+	return m.OnDemand && !m.Full && m.fill(s.bytes) <= routineFill && !s.anchoredWithout(only(member))
+}
+
+// squats reports whether a member takes on-demand room that is kept for rescues. Only so many anchors leave as must.
+func (s *shard) squats(member int) bool {
+	m := s.nodes[member]
+	return m.OnDemand && (s.anchoredWithout(only(member)) || m.fill(-m.leavingBytes()) > routineFill)
+}
+
+// anchored is what the status counts.
+func (s *shard) anchored() bool {
+	for i, m := range s.nodes {
+		if m.OnDemand && s.votes(i) && s.caughtUp(i) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *fleet) takesAnchor(m *machine, s *shard) bool {
+	return m.takes(s.bytes, anchorFill) && float64(m.weight) < anchorCeiling*f.meanWeight
+}
+
+// anchor returns the best move of a lazy voter to an on-demand machine, for a shard at rest that has none there.
+func (p *Planner) anchor(s *shard) (best gain) {
+	if slices.ContainsFunc(s.nodes, func(m *machine) bool { return m.OnDemand }) {
+		return best
+	}
+	for i, from := range s.nodes {
+		if !s.votes(i) || s.seated(from) || p.fleet.mightLeadUntrusted(s, from) {
+			continue
+		}
+		o := s.opening(only(i), false, cluster.ReplicationFactor)
+		o.anchor = true
+		to := p.destination(s, &o)
+		if to == nil || o.asVoter(to) > o.asVoter(from) {
+			continue
+		}
+		g := gain{step{class: levelling, order: o.order(to, s.idOf(i))}, forAnchor, o.spreadGained(from, to), float64(from.weight)}
+		if !p.fleet.open(to, s, o.safe) {
+			g.aim = forLater
+		}
+		if best.class == none || g.spread > best.spread || (g.spread == best.spread && g.beats(best)) {
+			best = g
+		}
+	}
+	return best
+}
+
+// anchorsLack returns how much more on-demand space it would take to anchor some more bytes.
+func (f *fleet) anchorsLack(bytes int64) int64 {
+	if bytes == 0 {
+		return 0
+	}
+	lack := float64(bytes) / anchorFill
+	for _, m := range f.machines {
+		if m.OnDemand && m.cond == fit {
+			lack -= float64(m.spaceInAll()) - float64(m.bytes-m.queued(cluster.ReplicationFactor).bytes)/anchorFill
+		}
+	}
+	return int64(max(lack, 0))
+}
