@@ -28,7 +28,8 @@ On real nodes it took an operation from 74 allocations to 33, and from 564 to 48
   So a leader drops the library once it has won, as a follower already did. `TestALeaderCommitsWhatTheLibraryWould` gives both the same acknowledgements, late, twice or never, through joint configurations and conflicting logs.
 - **A term ends as by a restart.** Proposals that no step has logged are forgotten. Handing them back to the library would have needed a second way into its state, for writes that get `UNKNOWN` anyway.
 - **No exact window.** The library records every append in flight. A feed records one mark for each 256 KiB, so a member that keeps up needs no memory.
-- **A commit's own frame is rationed, and not removed.** It lets one follower serve a key just written if the leader dies. A node now sends one in 100 ms at most. The cost: when a busy leader dies, reads of its last few keys wait for the election.
+- **A commit keeps its own frame.** Sending one in 100 ms at most saved a frame a write ([patch](lean-writes-rationed-commits.patch)), and the later rows of the table have it. But when a busy leader died, reads of its last keys
+  waited 181 ms for the election, against 12, and `TestNoSettledReadWaitsForADeadLeader` failed. The tail comes before packets, so it was taken back.
 - **Relayed answers cost two more messages a write,** and gain nothing with one lazy set. They are for cells, where a team's lazy copies are spread over dozens of machines, each of which spoke with all three leaders.
 
 ## Not built

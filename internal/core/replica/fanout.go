@@ -25,8 +25,6 @@ const (
 	leisure = 2*wire.RideWait + wal.MostWait
 	// directFor is how long a follower is sent its entries directly after a relay has failed it.
 	directFor = 10 * time.Second
-	// shareEvery is the least time between two of a node's frames that only tell of a commit.
-	shareEvery = lazyInterval
 )
 
 // delivery is a leader's record of how entries and commits get to one follower.
@@ -134,12 +132,8 @@ func (l *leader) sendAppend(f *follower, m *wire.ShardMessage) {
 
 // shareCommit has one follower hear at once that a client's write has committed. If this machine then dies, that one can
 // serve the keys just written. To the others they look pending until there is a new leader.
-// On a node that writes more often than shareEvery, the news rides with the next write instead.
 func (l *leader) shareCommit() {
 	commit, now := l.serving.Answered(), l.r.now()
-	if now < l.r.host.nextShare {
-		return
-	}
 	var first *follower
 	for i := range l.followers {
 		switch f := &l.followers[i]; {
@@ -152,7 +146,6 @@ func (l *leader) shareCommit() {
 	}
 	if first != nil {
 		l.sendCommit(first, false)
-		l.r.host.nextShare = now + shareEvery
 	}
 }
 
