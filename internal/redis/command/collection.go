@@ -149,6 +149,8 @@ type collection struct {
 	// ownsInline means that inline is a copy, which may be changed.
 	ownsInline       bool
 	changed, damaged bool
+	// prepending and appending hold while an item is being added at an end of a list or stream.
+	prepending, appending bool
 	// browsing means that nothing will be changed, so searches need not keep every node that they load.
 	browsing bool
 	loaded   int // the memory of those nodes

@@ -81,6 +81,7 @@ type request struct {
 	keyChanges []keyChange
 
 	args    Args
+	nodes   nodePool
 	rowKey  []byte
 	payload []byte
 	inline  []byte
@@ -90,6 +91,7 @@ func (e *Evaluator) begin(c *eval.Call) *request {
 	x := &e.x
 	x.Call, x.out, x.work, x.held, x.spills, x.refused, x.sharing = c, x.out[:0], 0, 0, 0, nil, nil
 	x.counter, x.keyChanges = max(c.Lane, eval.Light), nil
+	x.nodes.recall(0)
 	return x
 }
 
@@ -167,12 +169,13 @@ func (x *request) stopsPrefix(before mark) bool {
 
 // answer appends a command's reply. One that fails changes nothing.
 func (x *request) answer(spec *Spec, args Args) {
-	before, held := x.mark(), x.held
+	before, held, lent := x.mark(), x.held, x.nodes.lent
 	if err := x.run(spec, args); err != nil {
 		x.undo(before)
 		x.out = resp.AppendError(x.out, err)
 	}
 	x.held = held
+	x.nodes.recall(lent)
 }
 
 func (x *request) run(spec *Spec, args Args) error {

@@ -145,3 +145,30 @@ func TestAStreamThatContradictsItselfIsNotRestored(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkJob takes one job through a long queue of each type.
+func BenchmarkJob(b *testing.B) {
+	const n = 200_000
+	for _, steps := range [][]string{
+		{"list", "rpush k member:NEW", "lpop k"},
+		{"zset", "zadd k NEW member:NEW", "zpopmin k"},
+		{"stream", "xadd k NEW job member:NEW", "xreadgroup group g ann count 1 streams k >", "xack k g OLD"},
+	} {
+		b.Run(steps[0], func(b *testing.B) {
+			s := newShard(b)
+			if steps[0] == "stream" {
+				s.fillStream("k", n, n/2)
+			} else {
+				s.fillWith(steps[0], "k", n)
+			}
+			for i := 1; b.Loop(); i++ {
+				for _, step := range steps[1:] {
+					step = strings.ReplaceAll(strings.ReplaceAll(step, "NEW", strconv.Itoa(n+i)), "OLD", strconv.Itoa(i))
+					if reply := s.Evaluate(s.now, true, command.Body(strings.Fields(step))); len(s.Last.Tx.Changes()) == 0 {
+						b.Fatalf("%s: %s", step, reply)
+					}
+				}
+			}
+		})
+	}
+}

@@ -28,6 +28,8 @@ type node struct {
 	stored  int // bytes of its row's value, or zero if it has no row
 	members int // how many of those are a leaf's items
 	dirty   bool
+	// decoded is what it was decoded from, or nil if it has taken in items of another node.
+	decoded []byte
 }
 
 type item struct {
@@ -35,6 +37,8 @@ type item struct {
 	count  int    // one in a leaf
 	number uint64
 	child  *node // if it was loaded to be searched or changed
+	// from and to are where it lies in its node's decoded, or zero once it has changed.
+	from, to uint32
 }
 
 func (n *node) count() (total int) {
@@ -45,9 +49,9 @@ func (n *node) count() (total int) {
 }
 
 // itemBytes is the size of an item in memory.
-const itemBytes = 48
+const itemBytes = 56
 
-func (n *node) memory() int { return itemBytes*(2+cap(n.items)) + n.stored }
+func (n *node) memory() int { return itemBytes*(3+len(n.items)) + n.stored }
 
 // memberBytes is the length of a leaf's items.
 func (n *node) memberBytes() (total int) {
@@ -71,8 +75,15 @@ func (n *node) overfull() bool { return len(n.items) >= 2+2*min(n.height, 1) && 
 
 func (n *node) append(dst []byte) []byte {
 	dst = codec.AppendUints(dst, uint64(n.height))
-	for i := range n.items {
+	for i := 0; i < len(n.items); i++ {
 		it := &n.items[i]
+		if it.to > 0 && n.decoded != nil { // a run of items is copied as it was
+			for i+1 < len(n.items) && n.items[i+1].from == n.items[i].to {
+				i++
+			}
+			dst = append(dst, n.decoded[it.from:n.items[i].to]...)
+			continue
+		}
 		if n.height > 0 {
 			dst = codec.AppendUints(dst, it.number, uint64(it.count))
 		}
@@ -81,27 +92,45 @@ func (n *node) append(dst []byte) []byte {
 	return dst
 }
 
+// decodeNode is most of what a command on a large collection costs, so it does without a codec.Reader.
 func (c *collection) decodeNode(b []byte) *node {
-	r := codec.NewReader(b)
-	n := &node{height: int(r.Uint()), stored: len(b)}
-	var buffer [64]item
-	items := buffer[:0]
-	for r.More() {
-		it := item{count: 1}
-		if n.height > 0 {
-			it.number, it.count = r.Uint(), int(r.Uint())
+	n := c.x.nodes.borrow()
+	height, at := uvarintAt(b, 0)
+	items, members := c.x.nodes.scratch(n), 0
+	for at < len(b) {
+		from, number, count, size := at, uint64(0), uint64(1), uint64(0)
+		if height > 0 {
+			number, at = uvarintAt(b, at)
+			count, at = uvarintAt(b, at)
 		}
-		it.data = r.Bytes()
-		items = append(items, it)
+		size, at = uvarintAt(b, at)
+		start := at
+		if at += int(min(size, uint64(len(b)))); at <= len(b) {
+			items = append(items, item{})
+			it := &items[len(items)-1]
+			it.data, it.count, it.number, it.from, it.to = b[start:at:at], int(count), number, uint32(from), uint32(at)
+			members += at - start
+		}
 	}
-	if r.Err() != nil {
+	if c.x.nodes.fill(n, items); at > len(b) {
 		c.damaged = true
 		return &node{}
 	}
-	n.items = append(make([]item, 0, len(items)+1), items...)
-	n.members = n.memberBytes()
+	if n.height, n.stored, n.decoded = int(height), len(b), b; height == 0 {
+		n.members = members
+	}
 	c.x.work += len(items) / 16
 	return n
+}
+
+// uvarintAt returns the number at an offset, and the offset after it. That is past the end if the number is cut short.
+func uvarintAt(b []byte, at int) (n uint64, next int) {
+	for shift := uint(0); at < len(b); at, shift = at+1, shift+7 {
+		if n |= uint64(b[at]&0x7f) << (shift & 63); b[at] < 0x80 {
+			break
+		}
+	}
+	return n, at + 1
 }
 
 // peek returns a child without keeping it, so that a long read holds few nodes. One
@@ -198,8 +227,11 @@ func (c *collection) eachUnder(n *node, lo, hi int, backward, keep bool, visit f
 			if keep {
 				c.child(it)
 			}
-			if !c.eachUnder(c.peek(it), lo-start, hi-start, backward, keep, visit) {
+			child := c.peek(it)
+			if !c.eachUnder(child, lo-start, hi-start, backward, keep, visit) {
 				return false
+			} else if child != it.child {
+				c.x.nodes.release(child)
 			}
 		}
 	}
@@ -229,12 +261,16 @@ func (c *collection) at(rank int) (found []byte) {
 
 // insert puts an item before the one at a rank, or at the end. It keeps the item until commit.
 func (c *collection) insert(rank int, data []byte) {
-	if c.ordered(); c.top == nil {
+	total := c.ordered()
+	if c.top == nil {
 		c.top = &node{}
 	}
 	c.x.work, c.x.held = c.x.work+1, c.x.held+2*itemBytes // nodes may be half empty
+	byArrival := c.family == listKind || c.family == streamKind
+	c.prepending, c.appending = byArrival && rank == 0, byArrival && rank >= total
 	c.insertUnder(c.top, rank, data)
 	c.mendRoot()
+	c.prepending, c.appending = false, false
 }
 
 func (c *collection) insertUnder(n *node, rank int, data []byte) {
@@ -264,7 +300,7 @@ func (c *collection) overwriteUnder(n *node, rank int, data []byte) {
 		case rank >= it.count:
 			rank -= it.count
 		case n.height == 0:
-			it.data = data
+			*it = item{data: data, count: 1}
 			return
 		default:
 			c.overwriteUnder(c.child(it), rank, data)
@@ -319,6 +355,7 @@ func (c *collection) cutUnder(n *node, lo, hi int, bundle *node) {
 
 // summarize brings what a parent knows of a changed child up to date.
 func (c *collection) summarize(it *item) {
+	it.from, it.to = 0, 0
 	switch it.count, it.child.dirty = it.child.count(), true; c.family {
 	case listKind:
 	case streamKind:
@@ -335,12 +372,17 @@ func (c *collection) newChild(n *node) item {
 	return it
 }
 
-// split divides a changed child until its pieces fit.
+// split divides a changed child until its pieces fit. At the end of a list or stream, where the next item will come too, it leaves a full node behind.
 func (c *collection) split(n *node, i int) {
 	for child := n.items[i].child; child.overfull(); {
 		half := len(child.items) / 2
+		if fewest := 1 + min(child.height, 1); c.prepending {
+			half = fewest
+		} else if c.appending {
+			half = len(child.items) - fewest
+		}
 		n.items = slices.Insert(n.items, i+1, c.newChild(&node{height: child.height, items: slices.Clone(child.items[half:])}))
-		child.items = child.items[:half]
+		child.items = slices.Delete(child.items, half, len(child.items))
 		c.split(n, i+1)
 	}
 	c.summarize(&n.items[i])
@@ -360,7 +402,7 @@ func (c *collection) join(n *node, i int) {
 		}
 		left, right := c.child(&n.items[at]), c.child(&n.items[at+1])
 		if left.size()+right.size() <= nodeBytes {
-			left.items = append(left.items, right.items...)
+			left.items, left.decoded = append(left.items, right.items...), nil
 			c.summarize(&n.items[at])
 			c.freeNode(&n.items[at+1])
 			n.items = slices.Delete(n.items, at+1, at+2)
