@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/lab/provider"
+	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 func numberAfter(text []byte, label string) (number float64) {
@@ -53,8 +54,7 @@ func blockingLogWrites(t *testing.T, nodes []provider.Machine) (writes float64) 
 // An ordinary system call or a Go timer wakes the runtime's monitor thread, which then sleeps twice at least.
 // One such call on a request's way costs a tenth of its CPU: see journal/waking-threads.md.
 func TestRequestsWakeNoMonitorThread(t *testing.T) {
-	// A command that fills its buffer has the gateway ask the kernel for more.
-	const requests, valueBytes = 500, 17 << 10
+	const requests, valueBytes = 500, 1 << 10
 	s := up(t, workDir(t), "--nodes", "5", "--pools", "5", "--shards", "1", "--no-namespaces")
 	nodes := s.machines(func(m provider.Machine) bool { return m.Role == "spot" })
 	gateways := s.machines(func(m provider.Machine) bool { return m.Role == "gateway" })
@@ -69,6 +69,7 @@ func TestRequestsWakeNoMonitorThread(t *testing.T) {
 			if err := s.client.Set(t.Context(), "k", strings.Repeat("v", valueBytes), 0).Err(); err != nil || len(s.client.Get(t.Context(), "k").Val()) != valueBytes {
 				t.Fatal("a write or its reading failed:", err)
 			}
+			s.client.Echo(t.Context(), strings.Repeat("v", resp.BufferBytes)) // a full buffer has the gateway ask the kernel for more
 			time.Sleep(time.Millisecond)
 		}
 	})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/spotkv/spotkv/internal/driver/poller"
 	"github.com/spotkv/spotkv/internal/driver/threads"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/ops/monitor"
@@ -30,7 +31,10 @@ type serviceFlags struct {
 	HTTPPasswordFile string     `name:"http-password-file" placeholder:"FILE" help:"Their passwords, one a line, unless there is one in SPOTKV_HTTP_PASSWORD. Needed off loopback."`
 	HTTPTLSCert      string     `name:"http-tls-cert" and:"http-tls" placeholder:"FILE" help:"A PEM certificate chain, to serve them over TLS."`
 	HTTPTLSKey       string     `name:"http-tls-key" and:"http-tls" placeholder:"FILE" help:"That certificate's PEM key."`
-	FixedProcessors  bool       `help:"Never drop to one processor under light load. It costs CPU, but each change pauses the process briefly."`
+	// Ticking always takes about half the CPU and packets of a quiet cell, and adds some 8 ms to a request. That is why
+	// it is off. Turn it on, for nodes and gateways, where those cost more than latency: see journal/ticks.md.
+	Tick            string `enum:"when-short,always,never" default:"when-short" help:"When to gather work for a few milliseconds, which saves CPU and packets: ${enum}."`
+	FixedProcessors bool   `help:"Never drop to one processor under light load. It costs CPU, but each change pauses the process briefly."`
 	sizingFlags
 	configFlag
 }
@@ -45,6 +49,7 @@ func (f sizingFlags) sizing() admin.Sizing { return admin.Sizing{Fill: f.TargetF
 
 // useProcessors has the process use at most so many.
 func (f *serviceFlags) useProcessors(most int) {
+	poller.SetPolicy(map[string]poller.Policy{"when-short": poller.WhenShort, "always": poller.Always, "never": poller.Never}[f.Tick])
 	if !f.FixedProcessors {
 		threads.Govern(min(runtime.GOMAXPROCS(0), most))
 	} else if runtime.GOMAXPROCS(0) > most { // otherwise Go goes on following a container's limit

@@ -94,7 +94,7 @@ func TestTheClientLinksNoLuaAndNoServer(t *testing.T) {
 	}
 	allowed := []string{
 		"base/", "core/router/", "redis/command/", "redis/geo/", "redis/rdb/", "redis/resp/", "redis/scripting/", "redis/txn/",
-		"driver/credentials/", "driver/dispatch/", "driver/loop/", "driver/threads/", "driver/transport/",
+		"driver/credentials/", "driver/dispatch/", "driver/loop/", "driver/poller/", "driver/threads/", "driver/transport/",
 	}
 	for path := range strings.FieldsSeq(string(list)) {
 		pkg, ours := strings.CutPrefix(path, internalPath)

@@ -22,7 +22,7 @@ var stormMutants = []struct {
 		{"core/router/admission.go", "return float64(a.inFlight.len+1) <= a.window", "return true"},
 	}},
 	{"hedges by a fixed time and without a budget", "burst", costMore, []edit{
-		{"core/router/poll.go", "max(cell.polls.typical.Late(), lateTrips*cell.delays.trip)", "5 * time.Millisecond"},
+		{"core/router/poll.go", "max(cell.polls.typical.Late(), lateTrips*cell.delays.trip, pollTicks*c.poll.tick)", "5 * time.Millisecond"},
 		{"core/router/poll.go", "case overtaken && r.fleet.mayReact(cell, need):", "case overtaken || need >= 0:"},
 	}},
 	{"resends by a fixed time and without a budget", "burst", costMore, []edit{

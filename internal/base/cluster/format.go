@@ -22,6 +22,7 @@ const Format5 Format = 5
 //   - commands across shards that run beside their data, and scripts that use undeclared tags
 //   - commits and acknowledgements that go by way of a relay
 //   - trains: the steps from Try on, those that ride on others, and the command _peek
+//   - polls that one voter carries to two others
 const Format6 Format = 6
 
 // Formats is the range that a release can work in.

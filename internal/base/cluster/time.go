@@ -28,6 +28,8 @@ type Now struct {
 	// Bias turns Mono into the machine's uptime: the hardware's own count, which no time daemon
 	// speeds up, with the suspends that the kernel knows of. Only a node needs it.
 	Bias time.Duration
+	// Tick is for how long the process may have chosen to leave frames and timers waiting. Only a node needs it.
+	Tick time.Duration
 }
 
 func (n Now) uptime() Millis { return Millis(0).Add(n.Mono + n.Bias) }

@@ -163,6 +163,7 @@ func (q *Request) append(dst []byte) []byte {
 		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualties[0]), uint64(q.Casualties[1]),
 		uint64(q.Offer), uint64(q.Stamp), q.WantedEpoch, uint64(q.Age),
 		uint64(q.Sent), uint64(q.Leeway), uint64(q.TagGroup), uint64(q.Lapses), uint64(q.Watch),
+		uint64(q.Poll.Also[0]), uint64(q.Poll.Also[1]), codec.Flag(q.Poll.AlsoLeads),
 	}, q.Body)
 }
 
@@ -170,13 +171,15 @@ func (q *Request) read(r *codec.Reader) {
 	f := r.Record()
 	*q = Request{
 		Seq: f.Uint(), Shard: cluster.ShardID(f.Uint()), Attempt: uint32(f.Uint()),
-		Poll:  Poll{Want(f.Uint()), Bucket(f.Uint()), uint16(f.Uint()), Position{f.Uint(), f.Uint()}},
+		Poll:  Poll{Want: Want(f.Uint()), Bucket: Bucket(f.Uint()), Server: uint16(f.Uint()), Committed: Position{f.Uint(), f.Uint()}},
 		Write: f.Bool(), Floor: f.Uint(), Deadline: cluster.Millis(f.Uint()), Suspect: cluster.NodeID(afterUnused(&f)),
 		Inquiry: f.Bool(), Trail: readTrail(&f), Casualties: [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())},
 		Offer: int(min(f.Uint(), MaxRequestBytes)), Stamp: Stamp(f.Uint()), WantedEpoch: f.Uint(), Age: cluster.Millis(f.Uint()),
 		Sent: cluster.Millis(f.Uint()), Leeway: cluster.Millis(f.Uint()), TagGroup: uint16(f.Uint()), Lapses: cluster.Millis(f.Uint()),
-		Watch: Watch(f.Uint()), Body: f.Bytes(),
+		Watch: Watch(f.Uint()),
 	}
+	q.Poll.Also, q.Poll.AlsoLeads = [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())}, f.Bool()
+	q.Body = f.Bytes()
 	if f.End(); len(q.Body) > MaxRequestBytes {
 		r.Fail()
 	}

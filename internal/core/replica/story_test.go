@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,10 +31,21 @@ func newStory(t *testing.T) *world {
 }
 
 // TestStories runs each file in testdata/stories. The README in testdata lists the commands.
-func TestStories(t *testing.T) {
-	datadriven.Walk(t, "testdata/stories", func(t *testing.T, path string) {
+func TestStories(t *testing.T) { tellStories(t, "testdata/stories", false) }
+
+// A read ends the same whether its poll is carried or not.
+func TestStoriesOfReadsWithCarriedPolls(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/stories/read_*")
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { tellStories(t, path, true) })
+	}
+}
+
+func tellStories(t *testing.T, path string, ticks bool) {
+	datadriven.Walk(t, path, func(t *testing.T, path string) {
 		t.Parallel()
 		w := newStory(t)
+		w.ticks = ticks
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			w.narration.Reset()
 			first := d.Cmd
@@ -57,6 +69,10 @@ func (w *world) do(verb string, args []string) {
 		}
 		w.found(w.number(args[0]), w.number(args[1]))
 		w.run(2 * time.Second)
+	case "ticks":
+		w.ticks = true
+	case "polls":
+		w.say("%d carried, %d with a second try", w.gateway.Counts().Carried, w.gateway.Counts().Hedged)
 	case "errand":
 		w.machine(args[0]).host.Serving.TakeErrand(&wire.Errand{Step: w.parseStep(args[1:]).Append(nil)})
 		w.run(20 * storyStep)

@@ -53,6 +53,8 @@ type world struct {
 	gateway  *router.Router
 	gateways cluster.NodeID
 	route    wire.Route
+	// ticks has every machine tell the gateway that it ticks.
+	ticks bool
 	// learning lets the gateway take routes from replies. Without it, it keeps asking the voters that the story chose.
 	learning  bool
 	requests  []*storyRequest
@@ -297,6 +299,11 @@ func (w *world) startGateway(voters []cluster.NodeID, leader cluster.NodeID) {
 	options := router.Options{Session: clientID + w.gateways, Seeds: []string{"1"}, Hold: time.Second, Zone: w.machines[voters[0]-1].Zone}
 	w.gateway = router.New(options, gatewayNetwork{w}, rand.New(rand.NewPCG(1, 1)))
 	w.run(5 * storyStep)
+	for _, id := range voters {
+		if w.ticks {
+			w.gateway.Receive(&wire.Frame{Header: wire.Header{Cluster: storySpec.ID, From: id, To: options.Session, Wall: w.wall(), Tick: 4}})
+		}
+	}
 }
 
 // gatewayNetwork answers a gateway's queries for the map, in the name of the voter in its zone.
@@ -314,7 +321,7 @@ func (w gatewayNetwork) Send(to cluster.Contact, f *wire.Frame) {
 			w.frames = append(w.frames, &wire.Frame{
 				Header: wire.Header{Cluster: storySpec.ID, From: planner, To: f.From, Wall: w.wall()},
 				Control: []wire.Control{&wire.MapReply{
-					Spec: storySpec, Planner: planner, Machines: w.records(), Since: q.Since, Cursor: wire.MapCursor{Epoch: 1, Version: 1}, Routes: wire.Routes{w.route},
+					Spec: storySpec, Format: cluster.Format6, Planner: planner, Machines: w.records(), Since: q.Since, Cursor: wire.MapCursor{Epoch: 1, Version: 1}, Routes: wire.Routes{w.route},
 				}},
 			})
 		}
@@ -328,6 +335,9 @@ func (w *world) stepGateway(arrived []*wire.Frame) {
 	}
 	w.gateway.Advance(cluster.Now{Mono: w.now, Wall: w.wall()})
 	for _, f := range arrived {
+		if w.ticks {
+			f.Tick = 4
+		}
 		w.gateway.Receive(f)
 	}
 	w.gateway.Flush()

@@ -74,6 +74,9 @@ type peer struct {
 
 // Judge measures a node, compares it with its neighbours, and says the verdict in its record.
 type Judge struct {
+	// Excused is how late a timer may be by the node's own choice, and half as much as a round trip may. The node keeps it current.
+	Excused time.Duration
+
 	roster *roster.Roster
 	self   *roster.Peer
 	out    *wire.Outbox
@@ -116,7 +119,7 @@ func New(table *roster.Roster, out *wire.Outbox, log *slog.Logger, processorTime
 func (j *Judge) Advance(now time.Duration) {
 	j.now = now
 	if j.stalls.steps++; j.due != 0 && now >= j.due {
-		j.timeWaking(now - j.due)
+		j.timeWaking(now - j.due - j.Excused)
 		j.due = 0
 	}
 }

@@ -69,6 +69,7 @@ type lag struct {
 
 // NoteTrip takes in a round trip that a frame from a machine has shown.
 func (j *Judge) NoteTrip(id cluster.NodeID, trip time.Duration) {
+	trip = max(trip-2*j.Excused, min(trip, time.Microsecond))
 	p := j.peer(id)
 	if p.tripAt <= j.lag.since || trip < p.trip {
 		p.trip = trip

@@ -51,7 +51,7 @@ type client struct {
 
 func newClient(s *server, id int64, socket net.Conn) *client {
 	c := &client{server: s, id: id, socket: socket, reads: make(chan conn.Read, 1), output: make(chan struct{}, 1), wakeAt: conn.Never}
-	c.meter.Conn, c.meter.socket, c.meter.segment = transport.Direct(socket), socket, segmentOf(socket)
+	c.meter.Conn, c.meter.segment = socket, segmentOf(socket)
 	if c.stream = &c.meter; s.TLS != nil {
 		c.stream, c.meter.records = tls.Server(c.stream, s.TLS), &records{}
 	}

@@ -89,7 +89,7 @@ func (h *hangups) add(socket any, event *unix.EpollEvent) error {
 func (h *hangups) each(visit func(id int64, closed bool)) {
 	events := &h.events
 	for n := len(events); n == len(events); {
-		// It never blocks, so Go's scheduler need not hear of it: see transport.Direct.
+		// It never blocks, so Go's scheduler need not hear of it.
 		found, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(h.epoll), uintptr(unsafe.Pointer(events)), uintptr(len(events)), 0, 0, 0)
 		if errno != 0 {
 			return // which takes a bad descriptor, since nothing can interrupt it
@@ -107,7 +107,7 @@ func (h *hangups) each(visit func(id int64, closed bool)) {
 
 // onSocket does nothing for a connection that is closed, or is not TCP.
 func onSocket(socket net.Conn, do func(fd int)) {
-	if tcp, ok := socket.(*net.TCPConn); ok {
+	if tcp, ok := socket.(syscall.Conn); ok {
 		raw, _ := tcp.SyscallConn() // fails only on a nil connection
 		_ = raw.Control(func(fd uintptr) { do(int(fd)) })
 	}

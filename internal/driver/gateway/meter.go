@@ -11,7 +11,6 @@ import (
 // meter watches the bytes that are read from a socket, below any TLS. Only one goroutine at a time reads.
 type meter struct {
 	net.Conn
-	socket net.Conn
 	// segment is the payload of a full packet, or zero if that is unknown.
 	segment int
 	// records is nil without TLS.
@@ -32,7 +31,7 @@ func (m *meter) Read(b []byte) (int, error) {
 	if !m.flowing {
 		m.burst = 0
 	}
-	m.burst, m.flowing = m.burst+n, n == len(b) && unreadBytes(m.socket) > 0
+	m.burst, m.flowing = m.burst+n, n == len(b) && unreadBytes(m.Conn) > 0
 	if m.records != nil {
 		m.records.pass(b[:n])
 	}

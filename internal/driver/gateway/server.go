@@ -24,6 +24,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/driver/credentials"
+	"github.com/spotkv/spotkv/internal/driver/poller"
 	"github.com/spotkv/spotkv/internal/redis/conn"
 )
 
@@ -212,7 +213,7 @@ func (s *server) accept(p *port) (c *client, err error) {
 	p.awaitArrival()
 	overtakenAt := p.arrivals.admit(func() {
 		var socket net.Conn
-		if socket, err = p.Accept(); err == nil {
+		if socket, err = acceptPolled(p); err == nil {
 			c = s.admit(socket, p.clustered)
 		}
 	})
@@ -223,6 +224,15 @@ func (s *server) accept(p *port) (c *client, err error) {
 		}
 	}
 	return c, err
+}
+
+// acceptPolled moves a new connection to the process's poller.
+func acceptPolled(listener net.Listener) (net.Conn, error) {
+	socket, err := listener.Accept()
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		return poller.Take(tcp)
+	}
+	return socket, err
 }
 
 func (s *server) admit(socket net.Conn, clustered bool) *client {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/driver/poller"
 )
 
 func TestEveryCallThatIsTakenIsSteppedOrLeft(t *testing.T) {
@@ -43,7 +44,7 @@ func TestEveryCallThatIsTakenIsSteppedOrLeft(t *testing.T) {
 func TestStepsComeWhenTheyAreAskedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, start := New[int](1), time.Now()
-		l.newAlarm = goAlarm
+		l.newAlarm = poller.GoAlarm
 		time.AfterFunc(time.Second, func() { l.Post(1) })
 		wanted := []time.Duration{time.Minute, 2 * time.Second, 5 * time.Second, time.Hour}
 		var got []time.Duration
@@ -62,7 +63,7 @@ func TestStepsComeWhenTheyAreAskedFor(t *testing.T) {
 func TestATimeThatIsPutOffWakesNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, start, steps := New[int](1), time.Now(), 0
-		l.newAlarm = goAlarm
+		l.newAlarm = poller.GoAlarm
 		time.AfterFunc(time.Second, func() { l.Post(1) })
 		time.AfterFunc(time.Minute, l.Close)
 		l.Run(func(time.Time, *Mail[int]) time.Time {

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/driver/poller"
 )
 
 // biasEvery spaces the system calls. The fastest daemon slews by 8 ms in that time.
@@ -31,7 +32,7 @@ func newClocks() (clocks, error) {
 
 // now reads Mono by itself, since Go's times may have lost their monotonic reading since the start.
 func (c *clocks) now() cluster.Now {
-	now := cluster.Now{Mono: time.Since(c.epoch), Wall: cluster.Millis(time.Now().UnixMilli()), Bias: c.last.Bias}
+	now := cluster.Now{Mono: time.Since(c.epoch), Wall: cluster.Millis(time.Now().UnixMilli()), Bias: c.last.Bias, Tick: poller.Tick()}
 	if now.Mono-c.last.Mono < biasEvery && now.Wall.Sub(c.last.Wall).Abs() < biasEvery { // the wall clock tells of a wakening at once
 		return now
 	}

@@ -2,15 +2,16 @@ package store
 
 import (
 	"os"
-	"syscall"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/spotkv/spotkv/internal/driver/poller"
 )
 
 // directWriter has the kernel write and sync in the background, and hears of
-// the end through Go's poller. A thread that blocks in those calls sets off some
+// the end through the process's poller. A thread that blocks in those calls sets off some
 // ten others' wake-ups in Go's scheduler, which cost more than the write.
 type directWriter struct {
 	kernel
@@ -71,12 +72,9 @@ func (w *directWriter) write(f vfs.File, blocks []byte, offset int64) (done bool
 // linuxAIO has one request under way at a time.
 type linuxAIO struct {
 	context  uintptr
-	events   *os.File
+	events   *poller.Watch
 	eventFD  uint32
-	poller   syscall.RawConn
 	requests [3]*aioRequest
-	result   *aioResult
-	collect  func(uintptr) bool
 }
 
 // newDirectWriter returns nil where the kernel has no asynchronous writes to
@@ -86,21 +84,19 @@ func newDirectWriter() *directWriter {
 	if err != nil {
 		return nil
 	}
-	k := &linuxAIO{events: os.NewFile(uintptr(fd), "log events"), eventFD: uint32(fd)}
+	k := &linuxAIO{eventFD: uint32(fd)}
+	if k.events, err = poller.WatchInput(fd); err != nil {
+		_ = unix.Close(fd)
+		return nil
+	}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&k.context)), 0); errno != 0 {
-		_ = k.events.Close()
+		k.close()
 		return nil
 	}
 	// A kernel that ignores the flags, as gVisor does, would skip the sync and report success.
 	if _, errno := k.start(&aioRequest{writeFlags: noSuchFlag, opcode: aioWrite, fd: uint32(fd)}); errno != unix.EOPNOTSUPP {
 		k.close()
 		return nil
-	}
-	k.poller, _ = k.events.SyscallConn() // fails only on a nil file
-	k.collect = func(uintptr) bool {
-		var noWait unix.Timespec
-		n, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, k.context, 0, 1, uintptr(unsafe.Pointer(k.result)), uintptr(unsafe.Pointer(&noWait)), 0)
-		return n == 1
 	}
 	return &directWriter{kernel: k}
 }
@@ -140,11 +136,16 @@ func (k *linuxAIO) submit(r *aioRequest, f vfs.File, blocks []byte) bool {
 }
 
 func (k *linuxAIO) await(result *aioResult) error {
-	k.result = result
-	return k.poller.Read(k.collect)
+	for noWait := (unix.Timespec{}); ; {
+		<-k.events.Readable
+		if n, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, k.context, 0, 1, uintptr(unsafe.Pointer(result)), uintptr(unsafe.Pointer(&noWait)), 0); n == 1 {
+			return nil
+		}
+	}
 }
 
 func (k *linuxAIO) close() {
 	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, k.context, 0, 0)
-	_ = k.events.Close()
+	k.events.Close()
+	_ = unix.Close(int(k.eventFD))
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/driver/poller"
 )
 
 const (
@@ -69,12 +70,15 @@ func (c *conn) isRevoked() bool { return cause(c.closed.Load()) == revoked }
 
 // serve sends what was waiting, then delivers frames until the connection ends. It returns what ended the reading.
 func (t *Transport) serve(c *conn, s *socket, stream net.Conn) error {
+	if err := s.carryFrames(); err != nil {
+		t.warn(err)
+		return err
+	}
 	defer context.AfterFunc(t.ctx, func() { s.Close() })()
 	if secured, ok := stream.(*tls.Conn); ok {
 		c.peerKey = peerKey(secured.ConnectionState())
 		s.keep(nil)
 	}
-	s.readsAhead = true
 	if err := s.direct.tuneForFrames(); err != nil {
 		t.warn(err)
 	}
@@ -100,6 +104,13 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) error {
 	return err
 }
 
+// noteLateness leaves out large frames, whose time is that of their own bytes, and those of earlier releases.
+func noteLateness(path *poller.Path, f *wire.Frame) {
+	if f.Sent != 0 && !f.Arriving && f.Size() < wire.LargeBytes {
+		path.Arrived(time.Duration(f.Sent) * time.Microsecond)
+	}
+}
+
 func (t *Transport) deliverAll(c *conn) error {
 	size := readBufferBytes
 	if c.peerKey == nil {
@@ -108,6 +119,7 @@ func (t *Transport) deliverAll(c *conn) error {
 	in, packets := bufio.NewReaderSize(c.stream, size), wire.Receiver{Room: &t.receiving}
 	defer packets.Close()
 	var told time.Time
+	var path poller.Path
 	for t.ctx.Err() == nil && !c.isRevoked() {
 		f, err := packets.Next(in)
 		if err != nil {
@@ -115,6 +127,7 @@ func (t *Transport) deliverAll(c *conn) error {
 		}
 		c.used.Store(true)
 		c.heard.Store(true)
+		noteLateness(&path, f)
 		t.acks.heard(c)
 		c.unanswered.Store(0)
 		c.bypassed.Store(false)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
-	"github.com/spotkv/spotkv/internal/driver/loop"
+	"github.com/spotkv/spotkv/internal/driver/poller"
 )
 
 // A gateway among hundreds sends each node a few requests a second. Over TCP every answer then draws
@@ -45,7 +45,7 @@ type datagrams struct {
 	awaiting map[*conn]bool
 	checking bool
 	// alarm is for that check. It is nil before the first, and once closed.
-	alarm  loop.Alarm
+	alarm  poller.Alarm
 	closed bool
 	frame  []byte // the last that was encoded
 }
@@ -54,6 +54,7 @@ type datagrams struct {
 type shortcut struct {
 	envelope *envelope
 	to       sockaddr
+	path     poller.Path
 	// open means that a datagram may be sent: the last was answered or, on the side that was dialled, has come.
 	open bool
 	// seq names the last poll that went this way, and unanswered is its frame on the side that sent it.
@@ -119,15 +120,22 @@ func noteFirst(first *atomic.Pointer[wire.Header], f *wire.Frame) {
 	}
 }
 
-// lonePoll returns the Seq of a frame's only message, if that is a poll or the answer to one, and may fit a datagram.
+// lonePoll returns the Seq of a frame that has only a gateway's poll, or answers to one, and may fit a datagram.
 func lonePoll(f *wire.Frame) (seq uint64, ok bool) {
 	switch {
-	case len(f.Shard)+len(f.Control) > 0 || len(f.Requests)+len(f.Replies) != 1:
+	case len(f.Shard)+len(f.Control) > 0 || len(f.Requests)+min(len(f.Replies), 1) != 1:
 		return 0, false
 	case len(f.Requests) == 1:
-		return f.Requests[0].Seq, f.Requests[0].Poll.Want != 0 && len(f.Requests[0].Body) < datagramBytes
+		q := &f.Requests[0]
+		return q.Seq, q.Poll.Want != 0 && q.Trail.Origin() == 0 && len(q.Body) < datagramBytes
 	}
-	return f.Replies[0].Seq, f.Replies[0].Attempt == 0 && len(f.Replies[0].Body) < datagramBytes
+	seq = f.Replies[0].Seq
+	for i := range f.Replies {
+		if p := &f.Replies[i]; p.Seq != seq || p.Attempt != 0 || p.Trail.Origin() != 0 || len(p.Body) >= datagramBytes {
+			return 0, false
+		}
+	}
+	return seq, true
 }
 
 // sendDatagram reports whether it has sent a frame, which must otherwise go on the connection.
@@ -236,6 +244,7 @@ func (d *datagrams) take(datagram []byte, from *sockaddr) (*conn, *wire.Frame) {
 	if err != nil {
 		return nil, nil // it is sent again on the connection, which reports what is wrong with it
 	}
+	noteLateness(&s.path, f)
 	if !dialled {
 		s.seq, s.open = lonePoll(f)
 	}
@@ -263,7 +272,7 @@ func (t *Transport) checkLater() {
 		return
 	}
 	if d.checking = true; d.alarm == nil {
-		d.alarm = loop.NewAlarm(t.resendLost)
+		d.alarm = poller.NewAlarm(t.resendLost)
 	}
 	d.alarm.Reset(lostCheck)
 }

@@ -2,14 +2,14 @@ package transport
 
 import (
 	"encoding/binary"
-	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/spotkv/spotkv/internal/driver/poller"
 )
 
 // sockaddr is an address as the kernel takes it, for IPv4 or IPv6.
@@ -69,37 +69,21 @@ func (b *batch) transfer(socket syscall.RawConn, from, to int) int {
 	return b.done
 }
 
-// datagramSocket makes its system calls as directIO does, and for the same reason.
-//
-// Go's poller would also wake the process whenever a datagram has left the network card, to say that
-// there is room for more. So it does not watch the socket, but an epoll that asks only for input.
 type datagramSocket struct {
-	udp, epoll *os.File
-	raw        syscall.RawConn
-	in, out    batch
-	queued     int
+	udp     *poller.Socket
+	raw     syscall.RawConn
+	in, out batch
+	queued  int
 }
 
 func listenDatagrams(at *net.UDPAddr) (*datagramSocket, error) {
-	watched, err := net.ListenUDP("udp", at)
+	opened, err := net.ListenUDP("udp", at)
 	if err != nil {
 		return nil, err
 	}
-	defer watched.Close()
-	_ = watched.SetReadBuffer(datagramBuffer) // what does not fit is sent again
-
-	udp, epoll := -1, -1
-	raw, _ := watched.SyscallConn() // fails only on a nil connection
-	_ = raw.Control(func(fd uintptr) { udp, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	if err == nil {
-		epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	}
-	if err == nil { // Go watches only files that do not block
-		err = errors.Join(unix.SetNonblock(udp, false), unix.SetNonblock(epoll, true), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, udp, &unix.EpollEvent{Events: unix.EPOLLIN}))
-	}
-	s := &datagramSocket{udp: os.NewFile(uintptr(udp), "datagrams"), epoll: os.NewFile(uintptr(epoll), "datagrams' epoll")}
-	if err != nil {
-		s.close()
+	_ = opened.SetReadBuffer(datagramBuffer) // what does not fit is sent again
+	s := &datagramSocket{}
+	if s.udp, err = poller.TakeDatagrams(opened); err != nil {
 		return nil, err
 	}
 	s.raw, _ = s.udp.SyscallConn()
@@ -108,10 +92,7 @@ func listenDatagrams(at *net.UDPAddr) (*datagramSocket, error) {
 	return s, nil
 }
 
-func (s *datagramSocket) close() {
-	s.udp.Close()
-	go s.epoll.Close() // which waits for a frame that is being delivered
-}
+func (s *datagramSocket) close() { s.udp.Close() }
 
 // room returns the buffer for the next datagram, which queue then takes.
 func (s *datagramSocket) room() []byte { return s.out.data[s.queued][:0] }
@@ -135,15 +116,12 @@ func (s *datagramSocket) flush() {
 
 // receive calls take for each datagram until the socket is closed. Its arguments are reused.
 func (s *datagramSocket) receive(take func(datagram []byte, from *sockaddr)) {
-	epoll, _ := s.epoll.SyscallConn()
-	// Returning from Read would forget whether more has come, and take another system call to find out.
-	_ = epoll.Read(func(uintptr) (done bool) {
+	for ; !s.udp.Closed(); <-s.udp.Readable {
 		for n := batchDatagrams; n == batchDatagrams; {
 			n = s.in.transfer(s.raw, 0, batchDatagrams)
 			for i := range n {
 				take(s.in.data[i][:s.in.headers[i].size], &s.in.peers[i])
 			}
 		}
-		return false
-	})
+	}
 }

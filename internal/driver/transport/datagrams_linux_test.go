@@ -220,11 +220,12 @@ func TestADatagramKeepsItsHeaderWithoutRepeatingIt(t *testing.T) {
 	seq := uint64(0)
 	poll := func() {
 		seq++
-		gateway.Send(node.contact, &wire.Frame{Header: header, Requests: []wire.Request{{Seq: seq, Poll: wire.Poll{Want: wire.WantValue}}}})
+		sent := &wire.Frame{Header: header, Requests: []wire.Request{{Seq: seq, Poll: wire.Poll{Want: wire.WantValue}}}}
+		gateway.Send(node.contact, sent)
 		for f := node.next(t); ; f = node.next(t) {
 			if f.Requests[0].Seq < seq {
 				continue
-			} else if f.Header != header {
+			} else if header.Sent, header.Tick = sent.Sent, sent.Tick; f.Header != header {
 				t.Fatalf("sent %+v, and got %+v", header, f.Header)
 			}
 			break

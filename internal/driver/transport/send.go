@@ -103,7 +103,7 @@ func (c *conn) startWriting(shared *room) {
 	var unwritten *[]byte
 	if queued, _ := c.out.Backlog(); queued == 0 && c.busyFor == 0 {
 		unwritten, c.ready = c.seal(c.ready), nil
-		n, err := c.socket.direct.tryWrite(*unwritten)
+		n, err := c.socket.polled.TryWrite(*unwritten)
 		if err != nil {
 			c.close(causeOf(err))
 		}

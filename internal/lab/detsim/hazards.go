@@ -102,6 +102,7 @@ func (w *world) witnessMessage(from, to *machine, m *wire.ShardMessage) {
 
 func (w *world) witnessRequest(session cluster.NodeID, m *machine, q *wire.Request) {
 	s := m.replicas[q.Shard]
+	w.reachedIf(q.Poll.Also[0] != 0, pollCarried)
 	if q.Write {
 		first := w.traffic.acknowledgers[requestID{session, q.Seq}]
 		w.reachedIf(first != nil && first != m && s != nil && s.leads, retryAtNewLeader)

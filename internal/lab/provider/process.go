@@ -73,9 +73,9 @@ func (m *machine) command() *exec.Cmd {
 	return cmd
 }
 
-// cleanEnviron leaves out the user's settings, which are for a real cluster.
+// cleanEnviron leaves out the user's settings, which are for a real cluster. SPOTKV_TICK suits any.
 func cleanEnviron() []string {
-	return slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SPOTKV_") })
+	return slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SPOTKV_") && !strings.HasPrefix(v, "SPOTKV_TICK=") })
 }
 
 // start runs the machine's program on whatever its disk holds.

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/spotkv/spotkv/internal/driver/credentials"
+	"github.com/spotkv/spotkv/internal/driver/poller"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
@@ -55,6 +56,11 @@ func NewRegistry(version string) *prometheus.Registry {
 	build.Set(1)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(build, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	seconds := func(name, help string, read func() time.Duration) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read().Seconds() }))
+	}
+	seconds("spotkv_frame_lateness_seconds", "How long frames have lately waited for the network and for a processor, on average.", poller.Lateness)
+	seconds("spotkv_tick_seconds", "For how long the process gathers work, or 0.", poller.Tick)
 	return registry
 }
 

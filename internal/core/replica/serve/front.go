@@ -44,6 +44,7 @@ type Front struct {
 	cached   cachedRows
 	sent     sentByTag
 	returned returned
+	bundles  bundles
 	// watched is the bytes of its leaders' watches.
 	watched int
 	// errands are those that its leaders have sent and the node has yet to take.

@@ -1,0 +1,139 @@
+// Package poller is the one place where a process waits for its requests' sockets, its log and its timers.
+// So it can also choose not to: a process that is short of processors or of network looks at them only once
+// in a tick, and nothing wakes it in between. One wake-up, one sync and one frame to each peer then serve all that came.
+//
+// Like Go's own poller it belongs to the whole process. journal/ticks.md has the figures.
+package poller
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A tick is tickFactor times the mean lateness of frames, up to longestTick. One under
+	// shortestTick gathers too little to pay for its own wake-up.
+	tickFactor                = 10
+	shortestTick, longestTick = time.Millisecond, 4 * time.Millisecond
+	// Ticks begin above busyLateness. They relieve the machine, so they end only below calmLateness.
+	busyLateness, calmLateness = 300 * time.Microsecond, 100 * time.Microsecond
+	// mostLateness is all that one frame counts for. More is a pause or a lost packet.
+	mostLateness = 5 * time.Millisecond
+
+	// Each weighing takes in one part in memory of the lateness since the last.
+	weighInterval, memory = 50 * time.Millisecond, 16
+	// That is a mean over leastFrames or more, and counts for mostMean at most. So no single hiccup starts ticks, and they end soon after a rush.
+	leastFrames, mostMean = 16, time.Millisecond
+	// A tick gathers about fullBatch bytes at most, in which each event counts for eventBytes. More would save
+	// next to nothing, and hold up a large message, or clients that wait for their replies before they send.
+	fullBatch, eventBytes = 48 << 10, 1 << 10
+)
+
+// Policy says when a process ticks.
+type Policy int32
+
+// The policies.
+const (
+	WhenShort Policy = iota
+	Always
+	Never
+)
+
+var (
+	started = time.Now()
+	pace    pacer
+)
+
+// Now is the clock of this package. It is above zero.
+func Now() time.Duration { return time.Since(started) + 1 }
+
+// SetPolicy replaces WhenShort.
+func SetPolicy(p Policy) { pace.policy.Store(int32(p)) }
+
+// Tick returns the length of the process's tick, or zero if it looks at its sockets at once.
+func Tick() time.Duration { return time.Duration(pace.tick.Load()) }
+
+// Lateness returns the signal that the tick follows.
+func Lateness() time.Duration { return time.Duration(pace.lateness.Load()) }
+
+// pacer chooses the tick. It reads no clock.
+type pacer struct {
+	policy         atomic.Int32
+	tick, lateness atomic.Int64
+	// The latest tick that has ended was to last from napFrom to napUntil.
+	napFrom, napUntil atomic.Int64
+	// These count since the last weighing, but the bytes that were read or written since the last look.
+	frames, late, bytes atomic.Int64
+
+	// The rest is for whoever calls look.
+	weighed time.Duration
+	events  int
+	work    int64
+	short   bool
+}
+
+// look takes in that some events were found, and returns for how long not to look again.
+func (p *pacer) look(now time.Duration, events int) time.Duration {
+	bytes := p.bytes.Swap(0)
+	if p.events, p.work = p.events+events, p.work+bytes+eventBytes*int64(events); now-p.weighed >= weighInterval {
+		p.tick.Store(int64(p.weigh(now - p.weighed)))
+		p.weighed, p.events, p.work = now, 0, 0
+	}
+	if bytes >= fullBatch {
+		return 0
+	}
+	return time.Duration(p.tick.Load())
+}
+
+func (p *pacer) weigh(passed time.Duration) (tick time.Duration) {
+	lateness, latest := time.Duration(p.lateness.Load()), min(time.Duration(p.late.Swap(0)/max(p.frames.Swap(0), leastFrames)), mostMean)
+	lateness += latest/memory - lateness*min(passed/weighInterval, memory)/memory
+	p.lateness.Store(int64(lateness))
+	p.short = lateness > busyLateness || (p.short && lateness > calmLateness)
+	switch policy := Policy(p.policy.Load()); {
+	case policy == Always:
+		tick = longestTick
+	case policy == WhenShort && p.short:
+		tick = min(tickFactor*lateness, longestTick)
+	}
+	tick = min(tick, passed/time.Duration(max(p.work/fullBatch, 1)))
+	if tick < shortestTick || time.Duration(p.events)*tick < passed/2 { // most such ticks would find nothing
+		return 0
+	}
+	return tick
+}
+
+// Path follows how late one sender's frames are: by how much they took longer than at best, to be read here.
+// That is their wait in the network's queues, and then for a processor. It is for one goroutine at a time.
+type Path struct {
+	// least is the shortest time that one took, plus the difference of the two clocks, as of at.
+	least, at time.Duration
+}
+
+// pathDrift allows for clocks whose rates differ by one part in so many.
+const pathDrift = 1000
+
+// Arrived takes in a small frame that was sent at some time, by its sender's Now.
+func (p *Path) Arrived(sent time.Duration) { p.arrived(&pace, sent, Now()) }
+
+func (p *Path) arrived(pace *pacer, sent, now time.Duration) {
+	if p.least += (now - p.at) / pathDrift; p.at == 0 || now-sent < p.least {
+		p.least = now - sent
+	}
+	p.at = now
+	due := sent + p.least
+	if until := time.Duration(pace.napUntil.Load()); due >= time.Duration(pace.napFrom.Load()) {
+		due = max(due, until) // a tick must not be its own reason
+	}
+	pace.frames.Add(1)
+	pace.late.Add(int64(min(max(now-due, 0), mostLateness)))
+}
+
+// Alarm calls a function once, some time after it was last reset. A *time.Timer is one.
+type Alarm interface {
+	Reset(time.Duration) bool
+	Stop() bool
+}
+
+// GoAlarm returns one of Go's timers. Each wakes the process twice, and the runtime's monitor thread too.
+func GoAlarm(ring func()) Alarm { return time.AfterFunc(time.Hour, ring) }

@@ -1,0 +1,27 @@
+package mutants
+
+import "testing"
+
+// These bugs are in polls that one voter carries to the others.
+func TestCarriedPollMutants(t *testing.T) {
+	t.Parallel()
+	const carriedFile = "core/replica/serve/carried.go"
+	stale := catcher{"core/replica", "^TestStoriesOfReadsWithCarriedPolls$", "GET k: old, by a quorum read"}
+	for name, m := range map[string]struct {
+		catcher
+		edit
+	}{
+		"a carrier answers for the others": {stale, edit{carriedFile, "f.Out.Request(p.Contact(), &next)", `if s := f.host.Shard(q.Shard); s != nil {
+				own, _ := s.group.Attest(next.Poll.Bucket)
+				f.Out.Reply(cluster.Contact{ID: q.from}, &wire.Reply{Seq: q.Seq, From: to, Status: wire.Attested, Attestation: own})
+			}`}},
+		"a carrier asks about other keys": {stale, edit{carriedFile, "Bucket: q.Poll.Bucket}", "Bucket: q.Poll.Bucket%wire.Buckets + 1}"}},
+		"every answer counts as the carrier's": {story("carried_polls", "1 carried, 1 with a second try"),
+			edit{"core/router/call.go", "r.takeAnswer(c, cmp.Or(beyond, from), reply)", "r.takeAnswer(c, from, reply)"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.catch(t, m.edit)
+		})
+	}
+}
