@@ -23,6 +23,8 @@ const (
 	parcelBytes = 32 << 10
 	// entryEventsBytes is about what an entry's events take beyond their text.
 	entryEventsBytes = 48
+	// parcelSession is that of the writes which take parcels. A gateway's is odd, and a floor in session zero would bar errands.
+	parcelSession cluster.NodeID = 2
 )
 
 // Outbox is the part of a Ledger that is about events.
@@ -168,7 +170,7 @@ func (w *forwarding) take(d *wire.Delivery) {
 		seq := f.call.Stamp
 		l.write(&request{
 			Request: wire.Request{Seq: seq, Floor: max(seq, window) - window, Shard: l.shard.id, Write: true, Deadline: l.shardTime().Add(WaitFor), Body: d.Body},
-			arrived: f.now, delivery: d,
+			from:    parcelSession, arrived: f.now, delivery: d,
 		})
 	case d.Received > w.received:
 		if f.exchanges == nil {
