@@ -20,7 +20,7 @@ type stormFlags struct {
 }
 
 func (f *stormFlags) register() {
-	flag.StringVar(&f.names, "storm", "", "play these in a busy cell: all, or some of loss,two-losses,notice,pause,restart,burst,starved-pools,starved-boxes,busy-hosts,peak-loss")
+	flag.StringVar(&f.names, "storm", "", "play these in a busy cell: all, or some of loss,two-losses,notice,pause,restart,burst,starved-pools,starved-boxes,busy-hosts,short-loss,peak-loss")
 	flag.BoolVar(&f.full, "full", false, "with -storm: a full cell, of 125 spot nodes and 256 gateways")
 	flag.StringVar(&f.kinds, "kinds", "", "with -storm and -seed: show the kinds that match this pattern, not those that vary most")
 	flag.BoolVar(&f.frames, "frames", false, "with -storm and -seed: count frames by their first message, not messages")

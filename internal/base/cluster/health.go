@@ -86,3 +86,6 @@ const SlowSilence = time.Second
 
 // Prompt reports whether a request may wait for the machine.
 func (m *Machine) Prompt() bool { return !m.Slow && !m.Ailing }
+
+// MostOfPool reports whether so many quiet machines of a pool are more likely reclaimed than late. One or two may share a host.
+func MostOfPool(quiet, size int) bool { return quiet >= max(size/2+1, 3) }

@@ -271,7 +271,7 @@ func TestFalseAlarmsSpareTheCellEarlyOnesButNotVerdicts(t *testing.T) {
 	if m.run(220*ms, m.kill(23)); m.alarms == 0 {
 		t.Error("the cell was not told of a verdict")
 	}
-	m.run(alarmAge, nil)
+	m.run(leastSuspicionTimeout/2, nil)
 	m.wantVerdicts(t)
 	if m.run(2*time.Second, nil); lateOnce(24) == 0 {
 		t.Error("alarms stay late in a cell that is well again")

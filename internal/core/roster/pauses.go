@@ -1,6 +1,10 @@
 package roster
 
-import "time"
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
 
 // On shared hosts whole machines freeze for a few tenths of a second, while all others answer promptly. No roll
 // call can tell that from a death. But a cell in which it has just happened can expect more, and a leader that
@@ -11,8 +15,6 @@ const (
 	mostPatience = 400 * time.Millisecond
 	// Patience wears off patienceWear times slower than time passes: from the most to the least suspicion timeout in 10 s.
 	patienceWear = 40
-	// Fewer than leastReclaimed machines may share a host, even if they are a whole pool.
-	leastReclaimed = 3
 )
 
 type pauses struct {
@@ -21,11 +23,13 @@ type pauses struct {
 }
 
 // mayBePaused reports whether to put off the verdict on a machine that has been quiet so long.
-// Most of a pool does not pause at once, but it may well be reclaimed.
 func (r *Roster) mayBePaused(p *Peer, quiet time.Duration) bool {
-	if quiet >= (r.pauses.until-r.now)/patienceWear {
-		return false
-	}
+	return quiet < (r.pauses.until-r.now)/patienceWear && !r.goneWithPool(p)
+}
+
+// goneWithPool reports whether the cell has been told of most of a machine's pool.
+// So many do not pause or fall behind at once, but they may well be reclaimed.
+func (r *Roster) goneWithPool(p *Peer) bool {
 	size, missing := 0, 0
 	for _, other := range r.peers {
 		if other.Pool == p.Pool && !other.Gone {
@@ -34,7 +38,7 @@ func (r *Roster) mayBePaused(p *Peer, quiet time.Duration) bool {
 			}
 		}
 	}
-	return missing < max(size/2+1, leastReclaimed)
+	return cluster.MostOfPool(missing, size)
 }
 
 // notePause takes in the answer to a probe. Only those count that the whole cell has made, so

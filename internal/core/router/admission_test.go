@@ -28,6 +28,8 @@ type crowd struct {
 	arriving map[time.Duration][]*wire.Frame // by millisecond
 	messages int
 	ended    []endedCall
+	// late is added to some nodes' answers.
+	late map[cluster.NodeID]time.Duration
 }
 
 type endedCall struct {
@@ -60,7 +62,7 @@ func (w *crowd) mapOf(cell cluster.CellID, q *wire.MapQuery) *wire.MapReply {
 		reply.Atlas[i].Contacts = []cluster.Contact{{ID: crowdNode(cluster.CellID(i), 9), Addr: "node"}}
 	}
 	for i := range crowdNodes {
-		reply.Machines = append(reply.Machines, cluster.Machine{ID: crowdNode(cell, i), Addr: "node"})
+		reply.Machines = append(reply.Machines, cluster.Machine{ID: crowdNode(cell, i), Addr: "node", Pool: cluster.PoolID(rune('a' + i%5))})
 		route := wire.Route{Shard: cluster.ShardID(2*i + int(cell)), Term: 1, Leader: crowdNode(cell, i)}
 		for voter := range cluster.ReplicationFactor {
 			route.Voters = append(route.Voters, crowdNode(cell, i+voter))
@@ -97,7 +99,7 @@ func (w *crowd) Send(to cluster.Contact, f *wire.Frame) {
 		w.hotFree = max(w.hotFree, at) + time.Duration(n)*w.hotService
 		at = w.hotFree
 	}
-	due := (at + w.path).Truncate(ms)
+	due := (at + w.path + w.late[id]).Truncate(ms)
 	w.arriving[due] = append(w.arriving[due], out)
 }
 

@@ -56,6 +56,9 @@ func (r *Router) investigate(p *peer) {
 		// Another packet shows the kernel a lost one long before its own timeout would.
 		r.fleet.ping(p, max(pingAfter, p.pinged-p.challenged), optional)
 	}
+	if overtaken && !p.withPool {
+		r.fleet.checkPool(p)
+	}
 	ripe := quiet >= r.fleet.silentAfter(p)-pingAfter-watchInterval
 	if overtaken && ripe {
 		r.probeStandIns(p)

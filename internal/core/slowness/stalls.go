@@ -100,10 +100,11 @@ func (s *stalls) told(now time.Duration) wire.TimeLost {
 	return wire.TimeLostOf(all, min(now-s.since, stallMemory))
 }
 
-// timeWaking takes in how late a timer was. The node's own work is no stall: a hot shard would only do the same to the next.
+// timeWaking takes in how late a timer was. The node's own work is no stall, even at half speed:
+// a hot shard would only do the same to the next.
 func (j *Judge) timeWaking(late time.Duration) {
 	if late >= leastStall {
-		late -= j.stalls.worked(j.now)
+		late -= lagFactor * j.stalls.worked(j.now)
 	}
 	if late >= leastStall {
 		j.stalls.recent = append(j.stalls.recent, figure{j.now, late})

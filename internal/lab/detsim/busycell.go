@@ -70,6 +70,8 @@ type busyCell struct {
 	errors       []error
 	frozenVoters map[cluster.ShardID]int
 	failures     []Failure
+	// Latencies leave out the shards whose starvedVoters are a majority.
+	starvedVoters map[cluster.ShardID]int
 }
 
 type busyGateway struct {
@@ -94,7 +96,7 @@ type sharedCounter struct{ least, most int }
 
 func newBusyCell(w *world, size CellSize) *busyCell {
 	c := &busyCell{world: w, size: size, counters: make([]sharedCounter, 4*size.Shards), report: &report.Report{Traffic: &workload.Result{}}}
-	c.frozenVoters = map[cluster.ShardID]int{}
+	c.frozenVoters, c.starvedVoters = map[cluster.ShardID]int{}, map[cluster.ShardID]int{}
 	w.maxEvents = math.MaxInt
 	w.setup = setup{
 		shards: size.Shards, cells: 1, standbys: true, memoryBytes: 256 << 20, checkpointBytes: 16 << 20,
@@ -230,7 +232,7 @@ func (c *busyCell) measure(g *busyGateway, shard cluster.ShardID, due time.Durat
 		s.Refused.Add(took)
 		return
 	}
-	if s.Stall = max(s.Stall, took); err == nil && g.stalls.starves() {
+	if s.Stall = max(s.Stall, took); err == nil && (g.stalls.starves() || c.starvedVoters[shard] > cluster.ReplicationFactor/2) {
 		return // no cell can make that prompt
 	}
 	if write {

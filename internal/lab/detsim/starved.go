@@ -3,6 +3,7 @@ package detsim
 import (
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/lab/report"
 )
 
@@ -83,6 +84,14 @@ func (p *process) processorTime() time.Duration {
 	return p.task.used
 }
 
+func (m *machine) countVoters(voters map[cluster.ShardID]int) {
+	for _, r := range m.node.Replicas() {
+		if config := r.Config(); votes(config.Member(r.ID())) {
+			voters[r.Shard()]++
+		}
+	}
+}
+
 // hostGroup returns the nodes and gateways of one virtual machine.
 func (c *busyCell) hostGroup(group int) (hosts []*host) {
 	for i := group; i < len(c.machines); i += hostGroups {
@@ -124,6 +133,9 @@ func (c *busyCell) starveBoxes() {
 	for _, group := range c.rand.Perm(hostGroups)[:2] {
 		c.stallFor(starvedSeconds*time.Second, stalls{mean: 100 * time.Millisecond, stolen: 0.58, lag: 10 * time.Millisecond}, c.hostGroup(group)...)
 	}
+	for _, m := range c.machinesWhere(func(m *machine) bool { return m.stalls != nil }) {
+		m.countVoters(c.starvedVoters)
+	}
 	c.passOver()
 }
 
@@ -139,6 +151,18 @@ func (c *busyCell) loseOnBusyHosts() {
 	}
 	c.after(starvedSeconds*time.Second/2, func() { c.losePool(0) })
 	c.endure(0)
+}
+
+// loseWhileShort loses a pool while each process keeps waiting for a processor, as when all share too few.
+func (c *busyCell) loseWhileShort() {
+	c.event("every process is starved")
+	for group := range hostGroups {
+		for _, h := range c.hostGroup(group) {
+			c.stallFor(starvedSeconds*time.Second, stalls{mean: c.between(20*time.Millisecond, 100*time.Millisecond), stolen: 0.5}, h)
+		}
+	}
+	c.after(starvedSeconds*time.Second/2, func() { c.losePool(0) })
+	c.endure(0.05)
 }
 
 // loseAtPeak loses a pool at 2.2 times the rate, with networks to match. That is 90,000 a second in the full cell.

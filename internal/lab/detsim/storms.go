@@ -59,6 +59,7 @@ var Storms = []Storm{
 	{"starved-pools", (*busyCell).starvePools, 2 * time.Second, time.Second, 0},
 	{"starved-boxes", (*busyCell).starveBoxes, 2 * time.Second, 2 * time.Second, 0},
 	{"busy-hosts", (*busyCell).loseOnBusyHosts, 2 * time.Second, 2 * time.Second, 0},
+	{"short-loss", (*busyCell).loseWhileShort, 2 * time.Second, 3 * time.Second, 0},
 	{"peak-loss", (*busyCell).loseAtPeak, 2 * time.Second, 2 * time.Second, 0},
 }
 
@@ -124,11 +125,7 @@ func (c *busyCell) pauseBox() {
 	}
 	for _, m := range c.machinesWhere(func(m *machine) bool { return m.box == b }) {
 		c.after(seconds*time.Second, m.process.pause(false))
-		for _, r := range m.node.Replicas() {
-			if config := r.Config(); votes(config.Member(r.ID())) {
-				c.frozenVoters[r.Shard()]++
-			}
-		}
+		m.countVoters(c.frozenVoters)
 	}
 	c.serve(seconds)
 	c.event("it wakes")
