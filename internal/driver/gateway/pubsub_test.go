@@ -174,7 +174,7 @@ func TestAGatewayThatWasCutOffCatchesUpOrDropsItsSubscribers(t *testing.T) {
 }
 
 func TestSubscriptionsPastALimitAreRefusedAndLeaveTheOthers(t *testing.T) {
-	o := Options{Memory: budget.ForGateway(DefaultMemory)}
+	o := Options{Memory: budget.ForGateway(2 * DefaultMemory)}
 	withClients(t, commandtest.NewCluster(4), o, func(_ *testing.T, dial func() *peer, _ func()) {
 		patterns := func(n int) string {
 			var b strings.Builder
@@ -186,6 +186,8 @@ func TestSubscriptionsPastALimitAreRefusedAndLeaveTheOthers(t *testing.T) {
 		sub := dial().block("subscribe a", "psubscribe "+strings.Repeat("x", command.MaxPatternBytes+1))
 		sub.expect("*[$subscribe $a 1]", "-ERR the name exceeds")
 		sub.block(patterns(2000)).expect("-NOTAPPLIED the gateway's clients have as many subscriptions")
+		sub.block(patterns(command.MaxPatternsBytes / command.MaxPatternBytes)).expect("-ERR the cluster's subscriptions would exceed")
+		time.Sleep(10 * time.Millisecond)
 		dial().block("publish a 1", "pubsub numpat").expect("1", "0")
 		sub.expect("*[$message $a $1]")
 	})

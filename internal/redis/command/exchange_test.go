@@ -1,0 +1,83 @@
+package command_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// newsOf sends an exchange a body, and returns its news.
+func (s *shard) newsOf(write bool, body []byte) command.News {
+	s.t.Helper()
+	news, err := command.ReadNews(s.Evaluate(s.now, write, body))
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return news
+}
+
+func (s *shard) listenTo(listener command.Listener, channels ...string) command.Tuning {
+	var interests []command.Interest
+	for _, name := range channels {
+		interests = append(interests, command.Interest{Topic: command.Topic{Name: name}, Subscribers: 1})
+	}
+	t := command.Tuning{Exchange: interests[0].Exchanges()[0], Listener: listener}
+	t.Heard = s.newsOf(true, t.ListenBody(interests, true)).Latest
+	return t
+}
+
+func TestAListenerHearsOnlyItsOwnMessagesAmongMany(t *testing.T) {
+	s := newShard(t)
+	rare, often := s.listenTo(1, "{x}rare"), s.listenTo(2, "{x}often")
+	for i := range 3000 {
+		s.do("publish", []string{"{x}rare", "{x}often"}[min(i%100, 1)], fmt.Sprint(i))
+	}
+	news := s.newsOf(false, rare.HearBody())
+	if all := s.newsOf(false, often.HearBody()); !news.Whole || !all.Whole || len(news.Messages) != 30 || len(all.Messages) != 2970 {
+		t.Fatalf("they got %d and %d messages", len(news.Messages), len(all.Messages))
+	}
+	for i, m := range news.Messages {
+		if string(m.Payload) != fmt.Sprint(100*i) {
+			t.Errorf("message %d is %s", i, m.Payload)
+		}
+	}
+}
+
+func TestALogKeepsToItsLimitAndShowsTheGap(t *testing.T) {
+	s := newShard(t)
+	behind, prompt := s.listenTo(1, "a"), s.listenTo(2, "a")
+	for range command.MaxLogBytes>>20 + 8 {
+		s.do("publish", "a", strings.Repeat("x", 1<<20))
+		news := s.newsOf(false, prompt.HearBody())
+		if prompt.Heard = news.Latest; len(news.Messages) != 1 || s.Bytes > command.MaxLogBytes+2<<20 {
+			t.Fatalf("it got %d messages, and the shard has %d bytes", len(news.Messages), s.Bytes)
+		}
+	}
+	if s.newsOf(false, behind.HearBody()).Whole {
+		t.Error("a listener was not told of its gap")
+	}
+}
+
+func TestWhatADeadGatewayHasLeftAtAnExchangeGoes(t *testing.T) {
+	s := newShard(t)
+	for i := range 200 {
+		s.listenTo(1, fmt.Sprint("{x}", i))
+	}
+	live := s.listenTo(2, "{x}0")
+	for range 200 {
+		s.now = s.now.Add(command.ListenEvery)
+		s.newsOf(true, live.ListenBody(nil, true))
+	}
+	if s.do("publish", "{x}0", "m"); s.Bytes > 500 {
+		t.Errorf("beside a live one, %d bytes are left", s.Bytes)
+	}
+	for range 2 {
+		s.Sweep(s.now.Add(time.Hour), nil, 1000)
+	}
+	if s.Bytes != 0 {
+		t.Errorf("%d bytes are left", s.Bytes)
+	}
+}
