@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -18,7 +19,9 @@ func TestTheWordsOfACommandThatWaitsCountAsMemory(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		const memory, clients, words = 2 << 20, 20, 9000
 		release := make(chan struct{})
-		backend := intercepted(func(_ router.Call, apply applyFunc) router.Result {
+		var asked atomic.Int64
+		backend := intercepted(func(call router.Call, apply applyFunc) router.Result {
+			asked.Add(int64(bytes.Count(call.Body, []byte("_watch"))))
 			<-release
 			return apply()
 		})
@@ -30,12 +33,10 @@ func TestTheWordsOfACommandThatWaitsCountAsMemory(t *testing.T) {
 			peers[len(peers)-1].write(resp.AppendCommand(nil, slices.Concat([]string{"watch"}, make([]string, words))...))
 			synctest.Wait()
 		}
+		waited := int(asked.Load()) / words // any of which may yet find no room for its tokens
 		close(release)
-		waited := 0
 		for _, p := range peers {
-			if p.read().Kind != resp.Failure {
-				waited++
-			}
+			p.read()
 		}
 		if waited == 0 || waited*words*24 > memory {
 			t.Errorf("%d commands waited at once", waited)

@@ -168,6 +168,7 @@ func (e *exchange) eachPattern(yield func(pattern []byte, a audience) bool) {
 func (e *exchange) publish(m Message) (subscribers int64) {
 	direct, _ := e.channels.get(append([]byte{byte(m.Kind)}, m.Channel...))
 	to := audience(slices.Clip(direct))
+	e.x.work += len(e.patterns.payload) / workBytes
 	for pattern, a := range e.eachPattern {
 		if m.Kind == Channel && e.x.match(pattern, m.Channel) {
 			to = append(to, a...)
@@ -176,7 +177,7 @@ func (e *exchange) publish(m Message) (subscribers int64) {
 	if len(to) == 0 {
 		return 0
 	}
-	m.Number = e.latest() + 1
+	m.Number, e.x.work = e.latest()+1, e.x.work+len(to)/sliceBytes
 	var previous audience
 	for l := range to.all {
 		if b := e.bellOf(l); b.exists() && b.latest != m.Number {

@@ -1,8 +1,8 @@
 package command
 
 import (
-	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -146,17 +146,25 @@ func listen(x *request, args Args) error {
 	if b.kind, b.expiry, b.changed = stringKind, x.Now, true; stays {
 		b.expiry = x.Now.Add(bellLife)
 	}
+	patterns := patternTable{e: e}
 	for at := 0; r.More() && x.exceeded() == nil; at++ {
-		subscribers, kind, name := r.Uint(), TopicKind(r.Uint()), r.Bytes()
-		if !e.setInterest(kind, name, t.Listener, subscribers) {
+		var fits bool
+		if subscribers, kind, name := r.Uint(), TopicKind(r.Uint()), r.Bytes(); kind == Pattern {
+			fits = patterns.listen(name, t.Listener, subscribers)
+		} else {
+			fits = e.listenToChannel(append([]byte{byte(kind)}, name...), t.Listener, subscribers)
+		}
+		if !fits {
 			news.Refused = append(news.Refused, at)
 		}
 	}
+	patterns.store()
 	return cmp.Or(malformedIf(r.Err()), x.bulk(news.encode()), e.commit())
 }
 
 // revised returns an audience with a listener's new count, and without those that are gone.
 func (e *exchange) revised(old audience, listener Listener, subscribers uint64) (a audience) {
+	e.x.work += 1 + len(old)/sliceBytes
 	for l, n := range old.all {
 		if l != listener && e.bellOf(l).exists() {
 			a = a.with(l, n)
@@ -168,46 +176,58 @@ func (e *exchange) revised(old audience, listener Listener, subscribers uint64) 
 	return a
 }
 
-// setInterest reports false if the listener is new to a topic, and the exchange is full.
-func (e *exchange) setInterest(kind TopicKind, name []byte, listener Listener, subscribers uint64) bool {
-	var old audience
-	var others []byte
-	field := append([]byte{byte(kind)}, name...)
-	full := e.channels.values() >= MaxMembers/2 || e.channels.bytes >= MaxCollectionBytes/2
-	if kind == Pattern {
-		old, others = e.cutPattern(name)
-		full = len(others)+len(name)+len(old) > MaxPatternsBytes
-	} else {
-		old, _ = e.channels.get(field)
-	}
-	switch a := e.revised(old, listener, subscribers); {
-	case full && subscribers > 0 && old.of(listener) == 0:
+// listenToChannel reports false if the listener is new to the channel, and the exchange is full.
+func (e *exchange) listenToChannel(field []byte, listener Listener, subscribers uint64) bool {
+	old, _ := e.channels.get(field)
+	if subscribers > 0 && audience(old).of(listener) == 0 && (e.channels.values() >= MaxMembers/2 || e.channels.bytes >= MaxCollectionBytes/2) {
 		return false
-	case kind == Pattern:
-		e.patterns.payload = appendPattern(others, name, a)
-	default:
-		e.setChannel(field, a)
 	}
+	e.setChannel(field, e.revised(old, listener, subscribers))
 	return true
 }
 
-// cutPattern returns one pattern's audience, and the row of the others without the listeners that are gone.
-func (e *exchange) cutPattern(name []byte) (own audience, others []byte) {
-	for pattern, a := range e.eachPattern {
-		if bytes.Equal(pattern, name) {
-			own = a
-		} else {
-			others = appendPattern(others, pattern, e.revised(a, 0, 0))
-		}
-	}
-	return own, others
+// patternTable is an exchange's patterns while they are being changed.
+type patternTable struct {
+	e         *exchange
+	audiences map[string]audience
+	bytes     int
 }
 
-func appendPattern(row, pattern []byte, a audience) []byte {
-	if len(a) == 0 {
-		return row
+// listen is listenToChannel for a pattern.
+func (t *patternTable) listen(pattern []byte, listener Listener, subscribers uint64) bool {
+	if t.audiences == nil {
+		t.audiences = map[string]audience{}
+		for pattern, a := range t.e.eachPattern {
+			t.set(pattern, t.e.revised(a, 0, 0))
+		}
 	}
-	return codec.AppendBytes(codec.AppendBytes(row, pattern), a)
+	old := t.audiences[string(pattern)]
+	if subscribers > 0 && old.of(listener) == 0 && t.bytes+len(pattern) > MaxPatternsBytes {
+		return false
+	}
+	t.set(pattern, t.e.revised(old, listener, subscribers))
+	return true
+}
+
+func (t *patternTable) set(pattern []byte, a audience) {
+	if old, known := t.audiences[string(pattern)]; known {
+		t.bytes -= len(pattern) + len(old)
+	}
+	if delete(t.audiences, string(pattern)); len(a) > 0 {
+		t.audiences[string(pattern)], t.bytes = a, t.bytes+len(pattern)+len(a)
+	}
+}
+
+// store brings the exchange's row up to date, if any pattern was named.
+func (t *patternTable) store() {
+	if t.audiences == nil {
+		return
+	}
+	var row []byte
+	for _, pattern := range slices.Sorted(maps.Keys(t.audiences)) {
+		row = codec.AppendBytes(codec.AppendBytes(row, []byte(pattern)), t.audiences[pattern])
+	}
+	t.e.patterns.payload = row
 }
 
 func (e *exchange) setChannel(field []byte, a audience) {
