@@ -2,10 +2,13 @@ package detsim
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -85,4 +88,33 @@ func (t *timeouts) checkPromptness() {
 	if slow > 1 { // a move may have met one
 		fail("expiries are told of late", "%d of 6", slow)
 	}
+}
+
+func TestEventsThatCannotLeaveHoldUpNoWriteAndFillNoNode(t *testing.T) {
+	s := &depot{world: newWorld(1, Options{}), fronts: map[*process]*front{}}
+	s.judged(t, func() {
+		s.setup = s.drawSetup()
+		s.setup.profile, s.setup.clients, s.setup.shards, s.quiet = mixed, 0, 6, true
+		s.found()
+		s.startTraffic()
+		s.startEvents()
+		release := s.ensnare(func(_, _ *host, f *wire.Frame) bool {
+			return slices.ContainsFunc(f.Control, func(c wire.Control) bool { e, ok := c.(*wire.Errand); return ok && e.Delivery != nil })
+		})
+		limit, most := int(s.setup.memory().Remembered), func() (bytes int) {
+			for _, m := range s.running() {
+				bytes = max(bytes, m.node.Stats().Memory.Remembered)
+			}
+			return bytes
+		}
+		for n := range 3 * limit / command.MaxKeyBytes {
+			s.ask(fmt.Sprintf("set %0*d v", command.MaxKeyBytes, n%20))
+		}
+		if most() < limit/4 || most() > limit {
+			fail("events are kept past their limit, or not at all", "%d of %d bytes", most(), limit)
+		}
+		if release(false); !s.await(time.Minute, func() bool { return most() < limit/10 }) {
+			fail("events stay after their exchange is back", "%d bytes", most())
+		}
+	})
 }
