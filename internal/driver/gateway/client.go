@@ -33,11 +33,10 @@ type client struct {
 	writeBegan    atomic.Int64
 	writeDeadline time.Time
 
-	// turn guards the fields below it. reads and output are closed once the connection is done.
+	// turn guards the fields below it. reads is closed once the connection is done.
 	turn   sync.Mutex
 	conn   *conn.Conn
 	reads  chan conn.Read
-	output chan struct{}
 	done   bool
 	timer  *time.Timer
 	wakeAt time.Duration
@@ -47,6 +46,9 @@ type client struct {
 	mailLock sync.Mutex
 	mail     []func()
 	hasMail  atomic.Bool
+	// output wakes the writer, and writerWaits means that it is in no write, and will take a turn before its next.
+	output      chan struct{}
+	writerWaits atomic.Bool
 }
 
 func newClient(s *server, id int64, socket net.Conn) *client {
@@ -62,7 +64,11 @@ func newClient(s *server, id int64, socket net.Conn) *client {
 // do runs an event in a turn.
 func (c *client) do(event func()) {
 	c.turn.Lock()
-	c.conn.Advance()
+	if c.hasMail.Load() {
+		c.runMail()
+	} else {
+		c.conn.Advance()
+	}
 	event()
 	c.endTurn()
 }
@@ -100,7 +106,7 @@ func (c *client) carryOut(state conn.State) {
 	case state.Done:
 		c.done = true
 		close(c.reads)
-		if close(c.output); c.timer != nil {
+		if c.wakeWriter(); c.timer != nil {
 			c.timer.Stop()
 		}
 		return
@@ -110,8 +116,8 @@ func (c *client) carryOut(state conn.State) {
 	if state.Read.Space != nil {
 		c.reads <- state.Read
 	}
-	if state.Output && len(c.output) == 0 {
-		c.output <- struct{}{}
+	if state.Output {
+		c.wakeWriter()
 	}
 	if state.Wake >= c.wakeAt {
 		return
@@ -123,6 +129,13 @@ func (c *client) carryOut(state conn.State) {
 	}
 }
 
+func (c *client) wakeWriter() {
+	select {
+	case c.output <- struct{}{}:
+	default:
+	}
+}
+
 func (c *client) tick() {
 	c.do(func() {
 		c.wakeAt = conn.Never
@@ -130,12 +143,14 @@ func (c *client) tick() {
 	})
 }
 
-// Post implements conn.Host.
+// Post implements conn.Host. Most events end in a reply, so a writer that waits takes the turn. The router's one goroutine is spared it.
 func (c *client) Post(event func()) {
 	c.mailLock.Lock()
 	c.mail = append(c.mail, event)
 	c.hasMail.Store(true)
-	if c.mailLock.Unlock(); c.turn.TryLock() {
+	if c.mailLock.Unlock(); c.writerWaits.Load() {
+		c.wakeWriter()
+	} else if c.turn.TryLock() {
 		c.endTurn()
 	}
 }
@@ -222,9 +237,12 @@ func (c *client) endInput(err error) {
 }
 
 func (c *client) writeReplies() {
-	for range c.output {
+	for done := false; !done; {
+		c.writerWaits.Store(true)
+		<-c.output
+		c.writerWaits.Store(false)
 		var out []byte
-		for c.do(func() { out = c.conn.Output() }); out != nil; {
+		for c.do(func() { out, done = c.conn.Output(), c.done }); out != nil; {
 			err := c.write(out)
 			if err != nil {
 				c.server.Log.Debug("dropping a client", "addr", c.socket.RemoteAddr(), "error", err)

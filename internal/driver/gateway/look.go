@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/spotkv/spotkv/internal/redis/conn"
 )
@@ -11,17 +12,23 @@ type lookout struct {
 	sync.Mutex
 	// spared is a connection whose close only its own reader has seen, or nil.
 	spared *client
+	// begun counts the looks. One that begins after a read serves that read too, so readers that queue here share it.
+	begun atomic.Uint64
 }
 
 // look gives up the writes of every connection that its client has closed, except one, and
 // blinds those on which a close may be hidden.
 func (s *server) look(spare *client) {
 	l := &s.lookout
+	before := l.begun.Load()
 	l.Lock()
 	defer l.Unlock()
 	if l.spared != nil && l.spared != spare {
 		l.spared.do(l.spared.conn.HangUp)
 		l.spared = nil
+	}
+	if !l.begun.CompareAndSwap(before, before+1) {
+		return
 	}
 	s.lookPast(s.ports, func() {
 		s.hangups.each(func(id int64, closed bool) {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,7 @@ const (
 	// recordBytes bounds a TLS record, since the receiver keeps a buffer for the largest that it ever got.
 	recordBytes = 4 << 10
 	// A frame of busyItems or more is the sign of a loaded sender, which has better
-	// things to do than to encrypt and write it, and the next busyFrames.
+	// things to do than to encrypt and write it, and the next busyFrames, if it has another processor.
 	busyItems, busyFrames = 8, 8
 )
 
@@ -79,7 +80,7 @@ func (c *conn) send(f *wire.Frame, shared *room, own *link, handOff bool) {
 		return queued < limit && (copies < wire.LargeBytes || (copied < ownLimit && shared.used.Load() < shared.limit))
 	})
 	c.account(shared)
-	if c.busyFor = max(c.busyFor-1, 0); len(f.Shard)+len(f.Requests)+len(f.Replies) >= busyItems {
+	if c.busyFor = max(c.busyFor-1, 0); len(f.Shard)+len(f.Requests)+len(f.Replies) >= busyItems && runtime.GOMAXPROCS(0) > 1 {
 		c.busyFor = busyFrames
 	} else if handOff {
 		c.busyFor = max(c.busyFor, 1)
