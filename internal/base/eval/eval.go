@@ -105,6 +105,8 @@ type Call struct {
 	Tx       rows.Tx
 	Span     rows.Span
 	Writable bool
+	// Room is empty. A reply that fits its capacity is put there, and any other is new memory.
+	Room []byte
 	// Format is the newest whose rows may be written.
 	Format cluster.Format
 	// Notify is the Kinds of the shard's Notifying. Parcel is nil unless the request is its Body.

@@ -14,9 +14,9 @@ const mostRecycled = 32
 
 var spareFrames = sync.Pool{New: func() any { return new(Frame) }}
 
-// Recycle ends the use of a frame and its lists. What its messages point to stays good: bodies, entries, routes and control messages.
+// Recycle ends the use of a frame and its lists. What its messages point to stays good: entries, routes, control messages, and all bodies but those of polls.
 func (f *Frame) Recycle() {
-	*f = Frame{Shard: recycled(f.Shard), Requests: recycled(f.Requests), Replies: recycled(f.Replies)}
+	*f = Frame{Shard: recycled(f.Shard), Requests: recycled(f.Requests), Replies: recycled(f.Replies), pollBody: f.pollBody[:0]}
 	spareFrames.Put(f)
 }
 
@@ -24,6 +24,12 @@ func (f *Frame) Recycle() {
 func (f *Frame) Keep() *Frame {
 	kept := *f
 	kept.Shard, kept.Requests, kept.Replies = slices.Clone(f.Shard), slices.Clone(f.Requests), slices.Clone(f.Replies)
+	for i := range kept.Requests {
+		if q := &kept.Requests[i]; q.Poll.Want != 0 {
+			q.Body = bytes.Clone(q.Body)
+		}
+	}
+	kept.pollBody = nil
 	return &kept
 }
 
@@ -46,7 +52,12 @@ func (s *Stream) DecodeCopy(b []byte) (*Frame, error) {
 		}
 	}
 	for i := range f.Requests {
-		f.Requests[i].Body = bytes.Clone(f.Requests[i].Body)
+		if q := &f.Requests[i]; i == 0 && q.Poll.Want != 0 && q.Body != nil {
+			f.pollBody = append(f.pollBody, q.Body...)
+			q.Body = f.pollBody
+		} else {
+			q.Body = bytes.Clone(q.Body)
+		}
 	}
 	for i := range f.Replies {
 		f.Replies[i].Body = bytes.Clone(f.Replies[i].Body)

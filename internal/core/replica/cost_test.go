@@ -29,6 +29,8 @@ type team struct {
 	buffer          []byte
 	// spy, if set, sees each frame between members.
 	spy func(*wire.Frame)
+	// polled, if set, sees each reply that is not OK.
+	polled func(*wire.Reply)
 	// writes are sent in turn, each to its shard's leader.
 	writes                []wire.Request
 	seq                   uint64
@@ -97,6 +99,8 @@ func (t *team) Send(_ cluster.Contact, sent *wire.Frame) {
 		for i := range sent.Replies {
 			if sent.Replies[i].Status == wire.OK {
 				t.saved++
+			} else if t.polled != nil {
+				t.polled(&sent.Replies[i])
 			}
 		}
 		return

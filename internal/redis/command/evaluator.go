@@ -112,6 +112,9 @@ func (e *Evaluator) Evaluate(c *eval.Call, body []byte) []byte {
 			return reply
 		}
 	}
+	if len(reply) > 0 && len(reply) <= cap(c.Room) {
+		return append(c.Room, reply...)
+	}
 	return bytes.Clone(reply)
 }
 

@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"bytes"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
@@ -22,16 +24,28 @@ func (s *Shard) answerPoll(q *request) {
 	switch {
 	case !t.look(call):
 	case q.Poll.Want == wire.WantValue || (q.Poll.Want == wire.WantValueIfStale && s.leader != nil && s.leader.office.ServerMayLack(q.Poll, t.reply.Attestation.Written)):
-		call.Tx.Begin(rows.Overlay{Base: &s.recent})
+		if call.Tx.Begin(rows.Overlay{Base: &s.recent}); q.Poll.Also[0] == 0 {
+			call.Room = s.front.values.rest()
+		}
 		if t.evaluate(s.front.Evaluator, call); call.Unfinished && call.Blocked == nil && call.Needs == eval.Light {
+			q.Body = bytes.Clone(q.Body)
 			s.offload(&s.jobs, &pollTask{shard: s, request: *q}, eval.Light)
 		} else {
+			s.front.values.used += len(t.reply.Body)
 			t.finish(call)
 		}
 	default:
 		s.front.reply(q, t.reply)
 	}
 }
+
+// stepRoom has the values of the polls that are answered within one step.
+type stepRoom struct {
+	bytes [16 << 10]byte
+	used  int
+}
+
+func (r *stepRoom) rest() []byte { return r.bytes[min(r.used, len(r.bytes)):][:0] }
 
 // pollTask is a poll that wants a value.
 type pollTask struct {
