@@ -37,6 +37,7 @@ func pair(t *testing.T) (near *Conn, far *net.TCPConn) {
 
 func tickAlways(t *testing.T) {
 	SetPolicy(Always)
+	AllowLongTicks()
 	t.Cleanup(func() { SetPolicy(WhenShort) })
 }
 

@@ -14,7 +14,7 @@ const (
 	// A tick is tickFactor times the mean lateness of frames, up to longestTick. One under
 	// shortestTick gathers too little to pay for its own wake-up.
 	tickFactor                = 10
-	shortestTick, longestTick = time.Millisecond, 4 * time.Millisecond
+	shortestTick, longestTick = time.Millisecond, 3 * time.Millisecond
 	// Ticks begin above busyLateness. They relieve the machine, so they end only below calmLateness.
 	busyLateness, calmLateness = 300 * time.Microsecond, 100 * time.Microsecond
 	// mostLateness is all that one frame counts for. More is a pause or a lost packet.
@@ -50,6 +50,9 @@ func Now() time.Duration { return time.Since(started) + 1 }
 // SetPolicy replaces WhenShort.
 func SetPolicy(p Policy) { pace.policy.Store(int32(p)) }
 
+// AllowLongTicks is for a node. Any other process holds up a request twice and gathers less, so it keeps to the shortest.
+func AllowLongTicks() { pace.long.Store(true) }
+
 // Tick returns the length of the process's tick, or zero if it looks at its sockets at once.
 func Tick() time.Duration { return time.Duration(pace.tick.Load()) }
 
@@ -59,6 +62,7 @@ func Lateness() time.Duration { return time.Duration(pace.lateness.Load()) }
 // pacer chooses the tick. It reads no clock.
 type pacer struct {
 	policy         atomic.Int32
+	long           atomic.Bool
 	tick, lateness atomic.Int64
 	// The latest tick that has ended was to last from napFrom to napUntil.
 	napFrom, napUntil atomic.Int64
@@ -96,8 +100,11 @@ func (p *pacer) weigh(passed time.Duration) (tick time.Duration) {
 	case policy == WhenShort && p.short:
 		tick = min(tickFactor*lateness, longestTick)
 	}
+	if !p.long.Load() {
+		tick = min(tick, shortestTick)
+	}
 	tick = min(tick, passed/time.Duration(max(p.work/fullBatch, 1)))
-	if tick < shortestTick || time.Duration(p.events)*tick < passed/2 { // most such ticks would find nothing
+	if tick < shortestTick || time.Duration(p.events)*tick < passed { // such ticks would wake it more often than its events do
 		return 0
 	}
 	return tick

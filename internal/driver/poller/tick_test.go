@@ -67,6 +67,7 @@ func TestAProcessTicksOnlyWhileItIsShort(t *testing.T) {
 		"busy, but told never to":      {weather: weather{500 * us, 0, 1000 * us}, policy: Never},
 	} {
 		l := &listener{now: time.Second, random: rand.New(rand.NewPCG(1, 2)), fast: c.fast}
+		l.long.Store(true)
 		l.policy.Store(int32(c.policy))
 		if l.pass(time.Second, quiet); c.length == 0 {
 			c.length = 20 * time.Second
