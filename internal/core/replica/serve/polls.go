@@ -24,7 +24,8 @@ func (s *Shard) answerPoll(q *request) {
 	switch {
 	case !t.look(call):
 	case q.Poll.Want == wire.WantValue || (q.Poll.Want == wire.WantValueIfStale && s.leader != nil && s.leader.office.ServerMayLack(q.Poll, t.reply.Attestation.Written)):
-		if call.Tx.Begin(rows.Overlay{Base: &s.recent}); q.Poll.Also[0] == 0 {
+		call.Tx.Begin(rows.Overlay{Base: &s.recent})
+		if q.Poll.Also[0] == 0 {
 			call.Room = s.front.values.rest()
 		}
 		if t.evaluate(s.front.Evaluator, call); call.Unfinished && call.Blocked == nil && call.Needs == eval.Light {
