@@ -62,7 +62,7 @@ async function socketIO(newAdapter) {
 const connect = (url) => createClient({ url }).connect();
 
 export const queues = {
-  bullmq: (url) => bullmq("{bills}", { url }),
+  bullmq: (url) => bullmq("bills", { url }),
   "bullmq in cluster mode": (url) => bullmq("{orders}", new Redis.Cluster([url])),
   "socket.io": (url) => socketIO(async () => createAdapter(await connect(url), await connect(url))),
   "socket.io sharded": (url) => socketIO(async () => createShardedAdapter(await connect(url), await connect(url))),
