@@ -78,6 +78,8 @@ const (
 	// Enqueue is a read, and is not logged. It marks Keys, or with none takes the mark away. Without a Ticket it is
 	// answered at once with the shard's next. With one it is answered when its turn is near, or after a while.
 	Enqueue
+	// Glance is a read of Body for which the leader need not confirm its term. Its reply is that of Body, and may be stale.
+	Glance
 	stepKinds
 )
 

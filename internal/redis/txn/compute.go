@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -80,8 +81,17 @@ func (c *computation) fetch(p *part, keys [][]byte, alone bool) ask {
 			c.fits()
 		}
 	})
-	q.AtLeader = c.write // whose clock orders the shard's scripts
+	if c.write && !c.held { // the leader's clock orders the shard's scripts
+		c.glance(&q)
+	}
 	return q
+}
+
+// glance sends a read to the leader, and lets it be stale. Its keys are locked already, or are checked later.
+func (c *computation) glance(q *ask) {
+	if q.AtLeader = true; !c.paged {
+		q.Body = (&wire.Step{Kind: wire.Glance, Body: q.Body}).Append(nil)
+	}
 }
 
 // imageIn returns the image in a reply, or else ends the attempt.
@@ -142,7 +152,7 @@ func (c *computation) run(at int, blind bool) ask {
 		body = c.plan.all.RunBody(&r)
 	}
 	q := c.read(c.plan.parts[at], body, func(reply []byte) { c.ran(at, blind, reply) })
-	q.AtLeader = true
+	c.glance(&q)
 	return q
 }
 

@@ -11,6 +11,11 @@ import (
 
 func (l *Leader) read(q *request) {
 	l.requests++
+	if step := wire.DecodeStep(q.Body); step != nil && step.Kind == wire.Glance {
+		q.Body = step.Body
+		l.evaluateRead(q, l.front.time)
+		return
+	}
 	q.until = l.office.NextRound()
 	l.front.room.join(&l.reads, q, unconfirmed)
 }

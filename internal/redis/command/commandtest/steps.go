@@ -36,6 +36,9 @@ func (c *Cluster) run(call router.Call) {
 	now := cluster.Millis(time.Now().UnixMilli()) - s.Lead
 	var reply []byte
 	s.Last.Blocked = nil
+	if step := wire.DecodeStep(call.Body); step != nil && step.Kind == wire.Glance {
+		call.Body = step.Body
+	}
 	if step := wire.DecodeStep(call.Body); step == nil {
 		reply = s.Evaluate(now, call.Write, bytes.Clone(call.Body))
 	} else {
