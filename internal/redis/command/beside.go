@@ -57,10 +57,14 @@ func runBeside(x *request, args Args) error {
 		lacking := map[uint64]bool{}
 		for _, miss := range m.misses {
 			if first := m.shardOf(rowHash(miss.Lo)).first; isHead(miss.Lo) || !lacking[first] {
-				gaps, lacking[first] = append(gaps, Gap{Span: rows.Span{Lo: miss.Lo}}), lacking[first] || !isHead(miss.Lo)
+				gaps, lacking[first] = append(gaps, Gap{Span: rows.Span{Lo: miss.Lo}, By: miss.by}), lacking[first] || !isHead(miss.Lo)
 			}
 		}
-		return codec.AppendBytes(codec.AppendUints(appendGaps(nil, gaps), uint64(here.needed), codec.Flag(here.needed > allowance)), here.rows)
+		reply := codec.AppendBytes(codec.AppendUints(appendGaps(nil, gaps), uint64(here.needed), codec.Flag(here.needed > allowance)), here.rows)
+		for _, g := range gaps {
+			reply = codec.AppendUints(reply, uint64(g.By))
+		}
+		return reply
 	})
 }
 

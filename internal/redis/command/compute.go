@@ -49,6 +49,8 @@ type ShardChanges struct {
 type Gap struct {
 	rows.Span
 	Bytes int
+	// By, after a Run, is the number of the first command that has lacked them.
+	By int
 }
 
 // Hash returns the position of the gap's rows.
@@ -73,7 +75,7 @@ func (s *Share) Computed(reply []byte) (c Computed, err error) {
 	}
 	r := codec.NewReader(v.Text)
 	for range r.Count(nameOffset) {
-		g := Gap{rows.Span{Lo: r.Bytes(), Hi: r.Bytes()}, int(r.Uint())}
+		g := Gap{Span: rows.Span{Lo: r.Bytes(), Hi: r.Bytes()}, Bytes: int(r.Uint())}
 		if c.Gaps = append(c.Gaps, g); len(g.Lo) < nameOffset {
 			return c, resp.ErrMalformed
 		}
@@ -81,6 +83,9 @@ func (s *Share) Computed(reply []byte) (c Computed, err error) {
 	if len(c.Gaps) > 0 {
 		if r.More() {
 			c.Needed, c.Short, c.Rows = int(r.Uint()), r.Bool(), r.Bytes()
+			for i := range c.Gaps {
+				c.Gaps[i].By = int(min(r.Uint(), uint64(s.count-1)))
+			}
 		}
 		return c, r.Err()
 	}

@@ -59,6 +59,8 @@ type image struct {
 	shards []shardState
 	misses []miss
 	noted  map[string]bool
+	// answered counts the commands that have run.
+	answered int
 	// lacking means that the latest command has missed a row.
 	lacking bool
 	// here is the shard at which the commands run, or nil if they have the image alone. Only with it may scripts use any tag.
@@ -83,6 +85,8 @@ type image struct {
 type miss struct {
 	rows.Span
 	scanned int
+	// by is the number of the first command that wanted them.
+	by int
 }
 
 // tell is to the commands on an image what eval.Clock.Read is to those of a shard.
@@ -174,7 +178,7 @@ func (m *image) covers(span rows.Span) bool {
 func (m *image) noteMiss(span rows.Span, scanned int) {
 	if m.lacking = true; !m.noted[string(span.Lo)] {
 		m.noted[string(span.Lo)] = true
-		m.misses = append(m.misses, miss{rows.Span{Lo: bytes.Clone(span.Lo), Hi: bytes.Clone(span.Hi)}, scanned})
+		m.misses = append(m.misses, miss{rows.Span{Lo: bytes.Clone(span.Lo), Hi: bytes.Clone(span.Hi)}, scanned, m.answered})
 	}
 }
 

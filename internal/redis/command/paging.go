@@ -49,7 +49,7 @@ func (m *image) pages(whole bool, room int) (gaps []Gap) {
 		s := shapeIn(c.Value)
 		span := s.id.span(rowHash(c.Key), 0, parts)
 		if size := s.imageBytes(); size < room && slices.ContainsFunc(m.misses, func(g miss) bool { return span.Contains(g.Lo) }) {
-			gaps, room = append(gaps, Gap{span, size}), room-size
+			gaps, room = append(gaps, Gap{Span: span, Bytes: size}), room-size
 		}
 	}
 	for _, miss := range slices.DeleteFunc(m.misses, func(g miss) bool { return taken(g.Lo) }) {

@@ -164,7 +164,9 @@ func (x *request) answerEach(commands []byte) (err error) {
 		if args, err = readArgs(&r, args); err == nil {
 			x.db = 0
 			x.answer(lookup(args[0]), args)
-			err = x.exceeded()
+			if err = x.exceeded(); x.image() != nil {
+				x.image().answered++
+			}
 		}
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -93,5 +94,24 @@ func TestAScriptWhoseCallerLeavesUsesNoUndeclaredKey(t *testing.T) {
 			}
 		}
 		w.want(one("llen", "outbox"), "1")
+	})
+}
+
+func TestOnlyTheScriptThatComesToARefusingShardFails(t *testing.T) {
+	asGatewayAndClient(t, func(w *world) {
+		k, calls := w.keysApart(4), new(atomic.Int64)
+		w.fault = func(call router.Call, _ *wire.Step) (bool, error) {
+			if call.Shard == w.shardOf(k[3]) && calls.Add(1) < 100 {
+				return false, errRefused
+			}
+			return false, nil
+		}
+		count := func(undeclared string) Request {
+			return one("eval", "redis.call('incr', ARGV[1]) return redis.call('incr', KEYS[1])", "2", k[0], k[1], undeclared)
+		}
+		got := w.pipeline(count(k[2]), count(k[3]), count(k[3]), count(k[2]))
+		if string(got[0].Reply) != ":1\r\n" || got[1].Err == nil || got[2].Err == nil || string(got[3].Reply) != ":2\r\n" {
+			w.Errorf("after %d calls to that shard: %q", calls.Load(), got)
+		}
 	})
 }

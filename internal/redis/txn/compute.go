@@ -265,7 +265,9 @@ func (c *computation) fetchMissed() (asks []ask) {
 	for _, g := range c.missed {
 		if g.IsKey() {
 			p := c.partAt(g.Hash())
-			p.tags.add(g.Hash())
+			if p.tags.add(g.Hash()); !c.paged {
+				c.items[g.By].strayTo(p.shard)
+			}
 			keys[p] = append(keys[p], slices.Clone(g.Lo))
 		}
 	}

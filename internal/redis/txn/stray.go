@@ -22,6 +22,13 @@ func (j *job) followStray() {
 	}
 }
 
+// strayTo notes a shard that a request's script has come to. So it is the one to wait or to fail, if that shard does not serve.
+func (it *item) strayTo(shard cluster.ShardID) {
+	if at, known := slices.BinarySearch(it.shards, shard); !known {
+		it.shards, it.computed, it.strayed = slices.Insert(it.shards, at, shard), true, true
+	}
+}
+
 // Leave is for a caller that will soon give up, and until then holds back others' commands on the keys that its requests name.
 // That does not cover a key that a script has not declared, so the Run under way is given up as soon as it has one.
 func (s *Stream) Leave() {
