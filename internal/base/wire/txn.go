@@ -113,7 +113,7 @@ type Step struct {
 	// Frozen, in a stored Try, means that a settler or a backup counts on it. Unheard are the Shards that have yet to Vouch.
 	Frozen  bool
 	Unheard []cluster.ShardID
-	// Ends ride along, and are taken first.
+	// Ends ride along, and are taken first. On an Enqueue they are only hints: nobody is told that they are saved.
 	Ends []End
 	// Keys are hashes of keys, sorted.
 	Keys []uint64

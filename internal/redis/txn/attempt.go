@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -20,6 +21,8 @@ type attempt struct {
 	retreat
 	// locking means that it takes locks, and holdsLocks that it has some.
 	locking, holdsLocks bool
+	// follows means that the ends of other trains have ridden with it.
+	follows bool
 	// twoPhase means that the cluster has no trains yet.
 	twoPhase bool
 	// step has what all its steps share.
@@ -97,7 +100,7 @@ func (a *attempt) chooseLogged() {
 	a.locking = false
 	for i, p := range a.plan.parts {
 		v := &a.visits[i]
-		v.unlogged = !needed[i] && !v.marked && (away(p.shard) || (!a.queued && a.write && reads > fewReads && !c.owesUnlocking(p.shard)))
+		v.unlogged = !needed[i] && !v.marked && (away(p.shard) || (!a.queued && a.write && reads > fewReads && !a.dense() && !c.owesUnlocking(p.shard)))
 		if !v.unlogged && !a.locking {
 			a.locking, a.step.Home = true, p.shard
 		}
@@ -107,13 +110,15 @@ func (a *attempt) chooseLogged() {
 	}
 }
 
-// logged returns the shards that are locked, the home first.
-func (a *attempt) logged() []cluster.ShardID {
-	shards := make([]cluster.ShardID, 0, len(a.visits))
-	for i, p := range a.plan.parts {
-		if !a.visits[i].unlogged {
-			shards = append(shards, p.shard)
-		}
+// logged returns the parts that are locked, the home's first.
+func (a *attempt) logged() []*part {
+	return slices.DeleteFunc(slices.Clone(a.plan.parts), func(p *part) bool { return a.visits[p.index].unlogged })
+}
+
+// others returns the shards that are locked, but for the home.
+func (a *attempt) others() (shards []cluster.ShardID) {
+	for _, p := range a.logged()[1:] {
+		shards = append(shards, p.shard)
 	}
 	return shards
 }
@@ -301,9 +306,10 @@ func (a *attempt) lock(kind wire.StepKind, p *part, body []byte, alone bool, tak
 	q.encode = func() []byte {
 		step := a.step
 		if step.Kind, step.Alone, step.Patience, step.Body = kind, alone, a.patience, body; kind == wire.Try && p.shard == step.Home {
-			step.Shards = a.logged()[1:]
+			step.Shards = a.others()
 		}
 		rides = a.stream.c.load(p.shard, &step)
+		a.follows = a.follows || rides != nil
 		return step.Append(nil)
 	}
 	q.take = func(r router.Result) {
@@ -402,7 +408,7 @@ func (a *attempt) changed() {
 func (a *attempt) gaveWay(p *part) {
 	c := a.stream.c
 	c.update(func() { c.counts.Conflicts++ })
-	switch a.conflicts, a.queued = a.conflicts+1, true; {
+	switch a.conflicts, a.queued = a.conflicts+1, a.locking; {
 	case a.twoPhase && len(a.items) > 1 && !a.run.left():
 		a.thinOut()
 	case a.twoPhase:
@@ -455,7 +461,7 @@ func (a *attempt) check(p *part, body []byte) ask {
 	}
 	return a.read(p, body, func(reply []byte) {
 		if v, _ := command.Reply(reply); v.Int != 1 {
-			if c := a.stream.c; len(a.items) > 1 || a.conflicts+1 >= unlockedTries {
+			if c := a.stream.c; a.locking {
 				c.crowded.keep(p.shard, c.mono()+remembered)
 			}
 			a.changed()
@@ -463,8 +469,15 @@ func (a *attempt) check(p *part, body []byte) ask {
 	})
 }
 
+// dense reports whether a train visits so many of the shards that another soon follows it to each.
+func (a *attempt) dense() bool {
+	return len(a.visits) > max(fewReads, a.stream.c.backend.Map().Len()/3)
+}
+
 // commit ends an attempt whose tries are all saved.
 func (a *attempt) commit() {
+	c := a.stream.c
+	crowded, everywhere := c.crowded.at(c.mono()), a.plan.all != nil || (a.follows && a.dense())
 	a.disarm()
-	a.stream.c.owe(a.step.ID, a.logged(), a.queued || a.plan.all != nil)
+	c.owe(a.step.ID, a.logged(), func(shard cluster.ShardID) bool { return everywhere || crowded(shard) })
 }

@@ -12,6 +12,9 @@ import (
 // A train's clients are answered once its tries are saved. Its shards are then owed steps: the home a Decide, the others a Commit once that
 // is saved, and the home a Forget once those are. Each rides on the next step to its shard, and goes alone only if none comes in time.
 // A step that cannot wait for the Decide brings a Show. Whatever fails here, the shards settle.
+//
+// Where others may want the keys soon, a shard that gets no step is sent the Show as a hint. That ends the locks at once, and
+// costs no entry: the leader logs it with its next write, whoever sends that.
 
 // linger is the longest that a step waits for a ride.
 const linger = 100 * time.Millisecond
@@ -22,9 +25,8 @@ type ending struct {
 	// dues has the home's first.
 	dues        []due
 	uncommitted int
-	// hurried means that its locks are to end without waiting for the Decide, overdue that
-	// nothing is to wait for a ride any longer, and broken that a step has failed.
-	hurried, overdue, broken bool
+	// overdue means that nothing is to wait for a ride any longer, and broken that a step has failed.
+	overdue, broken bool
 }
 
 // due is what one shard is owed.
@@ -32,8 +34,9 @@ type due struct {
 	*ending
 	shard cluster.ShardID
 	// flying counts the calls that carry it.
-	flying           int
-	unlocked, closed bool
+	flying int
+	// hurried means that it gets a hint.
+	hurried, hinted, unlocked, closed bool
 }
 
 // ride is a due on its way.
@@ -67,7 +70,7 @@ func (d *due) step() wire.StepKind {
 
 func (d *due) goesAlone() bool {
 	kind := d.step()
-	return kind != 0 && d.flying == 0 && (d.overdue || (!d.unlocked && (kind != wire.Show || d.hurried)))
+	return kind != 0 && d.flying == 0 && (d.overdue || kind == wire.Decide || (kind == wire.Commit && !d.unlocked && !d.hurried))
 }
 
 func (e *ends) reviewAll(of *ending) {
@@ -94,6 +97,17 @@ func (e *ends) load(shard cluster.ShardID, step *wire.Step) (rides []ride) {
 	return rides
 }
 
+// hint adds to an Enqueue the ends of its shard's locks that are not on their way yet.
+func (e *ends) hint(shard cluster.ShardID, step *wire.Step) {
+	for _, d := range e.byShard[shard] {
+		if d.wantsHint() {
+			d.hinted, step.Ends = true, append(step.Ends, wire.End{Kind: d.step(), Number: d.number})
+		}
+	}
+}
+
+func (d *due) wantsHint() bool { return !d.hinted && !d.unlocked && !d.closed && d.flying == 0 }
+
 // land takes in whether a step was saved.
 func (e *ends) land(r ride, saved bool) {
 	r.flying--
@@ -115,13 +129,13 @@ func (e *ends) land(r ride, saved bool) {
 }
 
 // owe takes over a train that has committed in some shards, of which the first is its home.
-func (c *Coordinator) owe(id wire.TxnID, shards []cluster.ShardID, hurried bool) {
-	e := &ending{number: id.Number, dues: make([]due, len(shards)), uncommitted: len(shards) - 1, hurried: hurried}
+func (c *Coordinator) owe(id wire.TxnID, parts []*part, hurried func(cluster.ShardID) bool) {
+	e := &ending{number: id.Number, dues: make([]due, len(parts)), uncommitted: len(parts) - 1}
 	c.update(func() {
 		c.counts.Committed++
-		for i, shard := range shards {
-			e.dues[i] = due{ending: e, shard: shard}
-			c.ends.byShard[shard] = append(c.ends.byShard[shard], &e.dues[i])
+		for i, p := range parts {
+			e.dues[i] = due{ending: e, shard: p.shard, hurried: hurried(p.shard)}
+			c.ends.byShard[p.shard] = append(c.ends.byShard[p.shard], &e.dues[i])
 		}
 		c.ends.reviewAll(e)
 	})
@@ -149,15 +163,28 @@ func (c *Coordinator) load(shard cluster.ShardID, step *wire.Step) []ride {
 	return c.ends.load(shard, step)
 }
 
+// hint is that of ends, with the cut as for load.
+func (c *Coordinator) hint(shard cluster.ShardID, step *wire.Step) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	step.Cut = c.cut
+	c.ends.hint(shard, step)
+}
+
 // sendEnds sends the steps that cannot wait for a ride.
 func (c *Coordinator) sendEnds() {
 	var calls []router.Call
 	c.mu.Lock()
 	for _, d := range c.ends.changed {
-		if d.broken && d.unlocked {
+		switch {
+		case d.broken && d.unlocked:
 			c.ends.close(d)
-		} else if d.goesAlone() {
+		case d.goesAlone():
 			calls = append(calls, c.callFor(d))
+		case d.hurried && d.wantsHint():
+			step := wire.Step{Kind: wire.Enqueue, ID: wire.TxnID{Session: c.options.Session}, Cut: c.cut}
+			c.ends.hint(d.shard, &step)
+			calls = append(calls, enqueueCall(d.shard, &step))
 		}
 	}
 	clear(c.ends.changed)
@@ -178,7 +205,7 @@ func (c *Coordinator) callFor(d *due) router.Call {
 		saved := c.learn(r, rides).Outcome != wire.StepUnsupported
 		c.update(func() {
 			if c.ends.land(own, saved); !saved {
-				d.broken, d.hurried = true, true
+				d.broken, d.overdue = true, true
 				c.ends.close(d)
 				c.ends.reviewAll(d.ending)
 			}

@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 )
@@ -65,11 +67,27 @@ func markOf(p *part) []uint64 {
 // mark returns an Enqueue.
 func (a *attempt) mark(p *part, keys []uint64) ask {
 	step := wire.Step{Kind: wire.Enqueue, ID: a.step.ID, Ticket: a.step.Ticket, Keys: keys}
-	q := ask{Call: router.Call{Shard: p.shard, AtLeader: true, Fencing: router.Unfenced, Waited: a.waited(), Body: step.Append(nil)}, part: p, take: func(router.Result) {}}
-	if keys == nil || step.Ticket != 0 {
-		q.Patience = router.Exempt // others wait for it
+	a.stream.c.hint(p.shard, &step)
+	q := ask{Call: enqueueCall(p.shard, &step), part: p, take: func(router.Result) {}}
+	if keys != nil && step.Ticket == 0 && step.Ends == nil { // nobody else waits for it yet
+		q.Patience, q.Waited = 0, a.waited()
 	}
 	return q
+}
+
+func enqueueCall(to cluster.ShardID, step *wire.Step) router.Call {
+	return router.Call{Shard: to, AtLeader: true, Patience: router.Exempt, Fencing: router.Unfenced, Body: step.Append(nil), Done: func(router.Result) {}}
+}
+
+// covers reports whether an attempt has marked all of a job's keys in crowded shards. Later tickets may have taken any other.
+func (a *attempt) covers(j *job) bool {
+	crowded := a.stream.c.crowded.at(a.stream.c.mono())
+	for shard, key := range j.keys {
+		if p := a.plan.byShard[shard]; crowded(shard) && (p == nil || !slices.ContainsFunc(p.names, func(name []byte) bool { return bytes.Equal(name, key) })) {
+			return false
+		}
+	}
+	return true
 }
 
 // board has a carrier take on the jobs that have come to wait for it meanwhile.
@@ -77,7 +95,7 @@ func (a *attempt) board() {
 	if !a.isCarrier() || len(a.trains) == 0 {
 		return
 	}
-	if t := a.stream.c.yard.couple(a.trains[0]); t != nil {
+	if t := a.stream.c.yard.couple(a.trains[0], a.covers); t != nil {
 		owners, had := a.stream.c.backend.Map(), len(a.items)
 		if a.takeOn(t); a.plan.all != nil {
 			a.plan.compute(owners, a.items[had:])

@@ -26,19 +26,29 @@ func (j *job) load() *load {
 		if l.computed = l.computed || it.computed; !l.alone {
 			l.visits += len(it.shards)
 		}
-		if !l.locking {
-			continue
-		}
-		l.keys = appendWatched(l.keys, it.Watches)
-		for i := range it.commands {
-			c := &it.commands[i]
-			keys, step := c.spec.KeysIn(c.args)
-			for k := range c.shards {
-				l.keys = append(l.keys, xxhash.Sum64(keys[k*step]))
-			}
+	}
+	if l.locking {
+		l.keys = appendWatched(l.keys, j.items[0].Watches)
+		for _, key := range j.keys {
+			l.keys = append(l.keys, xxhash.Sum64(key))
 		}
 	}
 	return l
+}
+
+// keys yields those that a job's commands name, with their shards.
+func (j *job) keys(yield func(cluster.ShardID, []byte) bool) {
+	for _, it := range j.items {
+		for i := range it.commands {
+			c := &it.commands[i]
+			keys, step := c.spec.KeysIn(c.args)
+			for k, shard := range c.shards {
+				if !yield(shard, keys[k*step]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func appendWatched(keys []uint64, tokens []byte) []uint64 {
@@ -51,6 +61,9 @@ func appendWatched(keys []uint64, tokens []byte) []uint64 {
 // arrive brings a job to the yard, once its shards are known to answer.
 func (j *job) arrive() {
 	j.leavePlaces()
+	if !j.write && !j.locksRefused && len(j.items) > 1 && j.stream.c.yard.holdsAny(j) {
+		j.locks = true // by itself it would find that key changed
+	}
 	j.awaitShards(func() {
 		if t, leaves := j.stream.c.yard.join(j, j.load(), j.stream.c.backend.Map().Len()); leaves && t.needsCarrier() {
 			s := j.stream.c.NewStream()

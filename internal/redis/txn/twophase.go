@@ -16,7 +16,7 @@ func (a *attempt) decide(replies [][]byte) {
 		a.giveUp(func() { a.fail(err) })
 		return
 	}
-	home, others := a.plan.parts[0], a.logged()[1:]
+	home, others := a.plan.parts[0], a.others()
 	q := a.settling(wire.Decide, home.shard, others, func(r router.Result) {
 		switch reply := a.decode(r, nil); {
 		case errors.Is(r.Err, router.ErrUnknown):

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -71,6 +73,18 @@ type yard struct {
 }
 
 func (y *yard) hasRoomFor(l *load) bool { return l.alone || y.visits < y.room }
+
+// holdsAny reports whether a train has or awaits one of a job's keys.
+func (y *yard) holdsAny(j *job) bool {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	for _, key := range j.keys {
+		if y.last[xxhash.Sum64(key)] != nil {
+			return true
+		}
+	}
+	return false
+}
 
 // join puts a job in a train, and reports whether that leaves now.
 func (y *yard) join(j *job, l *load, shards int) (t *train, leaves bool) {
@@ -142,11 +156,12 @@ func (y *yard) next() *train {
 }
 
 // couple returns a train that has waited only for one under way, and now goes with it, or nil.
-func (y *yard) couple(t *train) *train {
+func (y *yard) couple(t *train, mayBoard func(*job) bool) *train {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	for _, other := range t.behind {
-		if other.ahead == 1 && !other.left && (t.computed || !other.computed) && t.fits(&other.load) {
+		if other.ahead == 1 && !other.left && (t.computed || !other.computed) && t.fits(&other.load) &&
+			!slices.ContainsFunc(other.members, func(j *job) bool { return !mayBoard(j) }) {
 			t.requests, t.size = t.requests+other.requests, t.size+other.size
 			y.letGo(other)
 			return other

@@ -81,6 +81,10 @@ func (l *Leader) Tick(lazy bool) {
 		l.locked.stir()
 		l.shard.group.Touch()
 	}
+	if lazy && l.hinted > 0 {
+		l.hinted = 0
+		l.shard.group.Touch()
+	}
 	if lazy {
 		l.settleOverdue()
 		l.watches.tick()
@@ -90,7 +94,7 @@ func (l *Leader) Tick(lazy bool) {
 
 // Wants reports whether it needs every tick, and whether it needs the lazy ones.
 func (l *Leader) Wants() (alert, lazy bool) {
-	return len(l.reads) > 0 || len(l.locked.waiting) > 0, len(l.waiters) > 0 || len(l.settling.timers) > 0 || len(l.watches.promising) > 0 || l.forwarding.pending() || l.locked.turns.Len() > 0
+	return len(l.reads) > 0 || len(l.locked.waiting) > 0, len(l.waiters) > 0 || len(l.settling.timers) > 0 || len(l.watches.promising) > 0 || l.forwarding.pending() || l.locked.turns.Len()+l.hinted > 0
 }
 
 // Unpace lets held writes go on, if the allowance for them has risen.

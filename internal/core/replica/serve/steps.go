@@ -32,7 +32,6 @@ func (l *Leader) admitsStep(q *request) bool {
 		l.ProposeBatch() // a backup takes the shard as it is between two entries
 	}
 	if !q.ridden {
-		q.ridden = true
 		l.makeWay(q)
 	}
 	switch ruling := l.rule(q); {
@@ -50,6 +49,7 @@ func (l *Leader) admitsStep(q *request) bool {
 
 // makeWay takes a step's riders, and lets those that waited for their locks go first.
 func (l *Leader) makeWay(q *request) {
+	q.ridden = true
 	for i := range q.riders {
 		if l.tip.Txns.Awaits(q.riders[i]) {
 			rider := l.ownRequest(&q.riders[i])
@@ -67,6 +67,11 @@ func (l *Leader) makeWay(q *request) {
 
 // enqueue answers an Enqueue, or has it wait. Nothing rests on the answer, so the term need not be confirmed.
 func (l *Leader) enqueue(q *request) {
+	if unwanted := len(l.batch) == l.hinted; !q.ridden {
+		if l.makeWay(q); unwanted && len(l.watches.all)+len(l.tip.Outbox.after(l.forwarding.received)) == 0 {
+			l.hinted = len(l.batch)
+		}
+	}
 	if l.shard.group.Doze(); l.locked.turns.Take(q.step, l.front.now) {
 		l.locked.stir()
 		l.shard.group.Touch()

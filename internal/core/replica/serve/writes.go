@@ -36,6 +36,8 @@ type writes struct {
 	batch      []byte
 	batchRows  *rows.Layer
 	batchBytes int
+	// hinted is the length of the entry if it has only what gateways have hinted at.
+	hinted int
 	// stamps counts those given out since the last entry.
 	stamps uint16
 
@@ -277,6 +279,9 @@ func (l *Leader) proposeIfFull() {
 // batchDue reports whether to propose the entry being gathered. Under load a
 // shard waits for its last entry first, since Raft's cost is mostly for each entry.
 func (l *Leader) batchDue() bool {
+	if n := len(l.waiters); len(l.batch) == l.hinted && (n == 0 || l.waiters[n-1].until <= l.last) && !l.office.HandingOver() {
+		return false // nobody waits for it, so it waits for the next write, or the next lazy tick
+	}
 	return len(l.batch) > 0 && (l.shard.group.Applied() == l.last || l.front.room.waiting < busyBytes)
 }
 
@@ -295,7 +300,7 @@ func (l *Leader) ProposeBatch() {
 	}
 	l.watches.note(l.batchRows)
 	l.front.returnBuffer(l.batch)
-	l.batch, l.batchRows, l.batchBytes = nil, nil, 0
+	l.batch, l.batchRows, l.batchBytes, l.hinted = nil, nil, 0, 0
 }
 
 func (l *Leader) proposedRows() rows.Reader {

@@ -51,9 +51,10 @@ type Table struct {
 	horizon uint64
 	cuts    Cuts
 	open    map[wire.TxnID]*Txn
-	// locks has the id of each locked row's holder.
-	locks *rows.Layer
-	bytes int
+	// locks has the id of each locked row's holder, but for those of the unlisted. A follower is seldom asked before they have ended.
+	locks    *rows.Layer
+	unlisted []wire.TxnID
+	bytes    int
 }
 
 // Get returns an open transaction, or nil.
@@ -97,7 +98,19 @@ func (t *Table) PreparedBy(index uint64) bool {
 
 // Locks returns the locked rows, or nil if there are none. The layer changes with the table.
 func (t *Table) Locks() *rows.Layer {
-	if t == nil || t.locks.Len() == 0 {
+	if t == nil {
+		return nil
+	}
+	if t.locks == nil {
+		t.locks = rows.NewLayer()
+	}
+	for _, id := range t.unlisted {
+		holder := Owner(id)
+		for _, row := range t.open[id].Locks {
+			t.locks.Set(rows.Change{Key: row, Value: holder})
+		}
+	}
+	if t.unlisted = t.unlisted[:0]; t.locks.Len() == 0 {
 		return nil
 	}
 	return t.locks
@@ -141,12 +154,12 @@ func (t *Table) Clone() *Table {
 		return nil
 	}
 	c := *t
-	c.open, c.locks = maps.Clone(t.open), t.locks.Clone()
+	c.open, c.locks, c.unlisted = maps.Clone(t.open), t.locks.Clone(), slices.Clone(t.unlisted)
 	return &c
 }
 
 // Apply takes in a step of the entry at an index, and returns the table, which it makes if t is nil.
-// It keeps nothing of the step's.
+// It keeps the step's slices while the transaction has locks.
 func (t *Table) Apply(s *wire.Step, index uint64) *Table {
 	if t == nil {
 		t = &Table{}
@@ -156,12 +169,8 @@ func (t *Table) Apply(s *wire.Step, index uint64) *Table {
 	switch {
 	case s.Kind.Locks():
 		next := &Txn{Step: *s, Since: index}
-		next.Shards, next.Unheard = slices.Clone(s.Shards), slices.Clone(s.Shards)
-		if next.Body, next.Locks = bytes.Clone(s.Body), nil; old != nil {
-			next.Since, next.Locks = old.Since, slices.Clip(old.Locks)
-		}
-		for _, row := range s.Locks {
-			next.Locks = append(next.Locks, bytes.Clone(row))
+		if next.Unheard = s.Shards; old != nil {
+			next.Since, next.Locks = old.Since, slices.Concat(old.Locks, s.Locks)
 		}
 		t.replace(old, next)
 	case s.Kind == wire.Decide && old.Prepared():
@@ -221,8 +230,12 @@ func record(of *Txn, waiting []cluster.ShardID, patience time.Duration) *Txn {
 // replace puts one state of a transaction in the place of another. Either may be nil.
 func (t *Table) replace(old, next *Txn) {
 	if old != nil {
-		for _, row := range old.Locks {
-			t.locks.Forget(row)
+		if at := slices.Index(t.unlisted, old.ID); at >= 0 {
+			t.unlisted = slices.Delete(t.unlisted, at, at+1)
+		} else {
+			for _, row := range old.Locks {
+				t.locks.Forget(row)
+			}
 		}
 		delete(t.open, old.ID)
 		t.bytes -= old.memory()
@@ -233,12 +246,8 @@ func (t *Table) replace(old, next *Txn) {
 	if t.open == nil {
 		t.open = map[wire.TxnID]*Txn{}
 	}
-	if t.locks == nil {
-		t.locks = rows.NewLayer()
-	}
-	holder := Owner(next.ID)
-	for _, row := range next.Locks {
-		t.locks.Set(rows.Change{Key: row, Value: holder})
+	if len(next.Locks) > 0 {
+		t.unlisted = append(t.unlisted, next.ID)
 	}
 	t.open[next.ID] = next
 	t.bytes += next.memory()
