@@ -38,6 +38,7 @@ func TestAVoterAnswersAPollWithNoAllocation(t *testing.T) {
 			voter.Serving.Serve(clientID, &frames[i].Requests[0])
 		}
 		voter.Out.Flush()
+		voter.Serving.Sent()
 		for _, f := range frames {
 			f.Recycle()
 		}

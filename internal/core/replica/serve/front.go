@@ -73,7 +73,6 @@ func NewFront(env Env, host Host, now time.Duration) *Front {
 // Advance sets the time: this node's own, and the cell's. It reports whether writes that were held for want of the time may go on.
 func (f *Front) Advance(now time.Duration, t cluster.Moment) (retry bool) {
 	retry = f.unsure && !t.Unsure
-	f.values.used = 0
 	f.now, f.time, f.lead, f.unsure = now, t.Time, t.Lead, t.Unsure
 	return retry
 }

@@ -46,6 +46,9 @@ type stepRoom struct {
 	used  int
 }
 
+// Sent says that every answer so far has left the outbox. Advance does not show that, since it may come in the middle of a step.
+func (f *Front) Sent() { f.values.used = 0 }
+
 func (r *stepRoom) rest() []byte { return r.bytes[min(r.used, len(r.bytes)):][:0] }
 
 // pollTask is a poll that wants a value.
