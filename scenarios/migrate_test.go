@@ -47,7 +47,7 @@ func TestImportDuringAWaveAndExportTheSameDigest(t *testing.T) {
 		return len(s.machines(func(m provider.Machine) bool { return m.Pool == spot[0].Pool && m.State != provider.Gone })) == 0
 	})
 	t.Logf("the wave ended with %d keys in database 0", s.client.DBSize(t.Context()).Val())
-	s.ends(importing, 0, `Skipped: "events"`)
+	s.ends(importing, 0, `Skipped: "far"`)
 	s.checkDigest(want)
 }
 
