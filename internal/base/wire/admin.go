@@ -99,6 +99,8 @@ type ReplicaFacts struct {
 	Unreadable bool `cbor:",omitempty"`
 	// Unled means that it has had no leader since its node started, or has not heard a majority since that was paused.
 	Unled bool `cbor:",omitempty"`
+	// AsOf is the date of its last applied entry. It has every write that was acknowledged before then.
+	AsOf cluster.Millis `cbor:",omitempty"`
 	// HasLeader means that it leads. A follower's word on that may be stale.
 	HasLeader bool
 }

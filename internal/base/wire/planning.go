@@ -90,6 +90,8 @@ type Stray struct {
 
 // ReportAck is the planner's answer to a Report, sent only if it has something to say.
 type ReportAck struct {
+	// Seq is that of the report, if the planner wants a full one. A full one that was sent after it will do.
+	Seq uint64 `cbor:",omitempty"`
 	// WantFull asks for a full report.
 	WantFull bool
 	// Removed are the strays that their shards' configurations have removed.

@@ -38,6 +38,9 @@ func (n *Node) inspect(operator cluster.NodeID, ask *wire.Inspect) {
 	for _, shard := range ask.Shards {
 		if r := n.host.Replica(shard); r != nil {
 			facts := r.Facts()
+			if facts.AsOf != 0 {
+				facts.AsOf += inspection.Time - n.time
+			}
 			facts.Unled = facts.Unled || (n.awakeSince != 0 && !facts.Config.Quorum(facts.Config.Select(inTouch)))
 			inspection.Replicas = append(inspection.Replicas, facts)
 		} else if n.host.Starting(shard) {

@@ -55,7 +55,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	}
 	ack := wire.ReportAck{Halted: p.halted(), Resumed: p.resumed(r.Halted)}
 	if !m.synced && (m.askedAt == 0 || p.now-m.askedAt >= askAgainAfter+p.slack) {
-		ack.WantFull, m.askedAt = true, p.now
+		ack.WantFull, ack.Seq, m.askedAt = true, r.Seq, p.now
 	}
 	judge := func(stray wire.Stray) {
 		// It is kept while its shard takes no writes: a recovery may need it.

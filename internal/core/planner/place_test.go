@@ -119,3 +119,11 @@ func TestJoinersGoWhereTheirPoolIsShort(t *testing.T) {
 		t.Errorf("with no atlas, cell %d", cell)
 	}
 }
+
+func TestFoundersMustRunOneRelease(t *testing.T) {
+	machines := dozen.founders(rand.New(rand.NewPCG(1, 1)))
+	machines[3].Formats.Newest = cluster.Format5
+	if err := Found(cluster.Spec{Shards: 8, Cells: 1}, machines); err == nil || !strings.Contains(err.Error(), "different releases") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -10,10 +10,10 @@ import (
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
-// Facts returns what an operator's recovery needs to know of the replica.
+// Facts returns what an operator's recovery needs to know of the replica. AsOf is left in running time.
 func (r *Replica) Facts() wire.ReplicaFacts {
 	return wire.ReplicaFacts{
-		Shard: r.shard, Replica: r.ID(), Term: r.Term(), LastTerm: r.log.lastTerm(), LastIndex: r.log.last(), Config: r.state.Config,
+		Shard: r.shard, Replica: r.ID(), Term: r.Term(), LastTerm: r.log.lastTerm(), LastIndex: r.log.last(), Config: r.state.Config, AsOf: r.state.Ledger.Time,
 		Doubtful: r.voice.doubt != 0, Damaged: r.voice.doubt&blankBit != 0, HasLeader: r.leader != nil && r.leader.ready(),
 		OldDisk: r.voice.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(), Later: r.laterConfigs(), Unled: !r.election.led,
 	}

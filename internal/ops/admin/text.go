@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -86,6 +87,9 @@ func (r *Recovery) String() string {
 	for _, repair := range r.Repairs {
 		from := repair.Rebuild.Replica
 		how := fmt.Sprintf("Rebuild %s from %s (term %d, index %d)", ShardLabel(from.Shard), r.Name(repair.Node), from.LastTerm, from.LastIndex)
+		if from.AsOf != 0 && repair.Loss != NoLoss {
+			how += ", which has the writes up to " + time.UnixMilli(int64(from.AsOf)).UTC().Format(time.RFC3339)
+		}
 		if repair.Loss == AllLost {
 			how = fmt.Sprintf("Recreate %s empty on %s", ShardLabel(from.Shard), r.Name(repair.Node))
 		}

@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""Every spot machine goes at once, under checked traffic and on links too thin to copy the data. New ones come later.
+
+Right: after 30 s of notice every shard serves reads from its anchor, and takes writes again by itself. With NOTICE=0, `recover` needs only the anchors.
+SHARDS, ANCHORS, NODES and MBIT set the size."""
+from market import *
+
+lib.TIME_LIMIT = 500
+POOLS = "a1", "a2", "b1", "b2", "c1", "c2"
+
+
+def story():
+    shards, notice, each = int(E("SHARDS", 300)), int(E("NOTICE", 30)), int(E("NODES", 6)) // len(POOLS)
+    m = Market(dict.fromkeys(POOLS, each), shards, on_demand=int(E("ANCHORS", 1)), mbit=int(E("MBIT", 4)), gateways=1)
+    m.traffic("-carts", 5 * shards, "-size", 16384, "-scale", 0.1)
+    need(m.status()["shards"]["anchored"] == shards, "not every shard has an anchor")
+    spot = m.machines(*POOLS)
+    for name in set(m.machines()) - set(spot):
+        m.unlimit(name)
+    time.sleep(5)
+    m.reclaim(spot, notice)
+    time.sleep(notice + 8)
+    m.seeds = m.some_seeds()
+    if notice:
+        expect(within(10, lambda: m.status()["shards"]["unavailable"] == 0), f"after the deadline: {m.health()}")
+    m.note(m.status()["shards"])
+    m.mbit, m.flags = 0, m.flags[:2]
+    for pool in POOLS * each:
+        m.add(pool)
+    if not notice:
+        done = m.spotkv("recover", "--seed", m.seeds, "--all-silent", "--accept-data-loss", seconds=120)
+        expect(done.returncode == 0 and "ALL ITS DATA IS LOST" not in done.stdout, f"recover says: {(done.stdout + done.stderr)[-400:]}")
+        m.note(done.stdout[:600])
+    began = time.time()
+    expect(within(150, m.healthy), f"150 s after the new machines came: {m.health()}")
+    outcome = f"all {shards} shards outlived spot, and were healthy after {time.time() - began:.0f} s"
+    return f"{outcome}; {m.seen()}; {m.verdict()}" if notice else outcome
+
+
+check(story, private=True)
