@@ -11,19 +11,18 @@ import (
 )
 
 const (
-	// A tick is tickFactor times the mean lateness of frames, up to longestTick. One under
-	// shortestTick gathers too little to pay for its own wake-up.
-	tickFactor                = 10
+	// A tick under shortestTick gathers too little to pay for its own wake-up.
 	shortestTick, longestTick = time.Millisecond, 3 * time.Millisecond
 	// Ticks begin above busyLateness. They relieve the machine, so they end only below calmLateness.
-	busyLateness, calmLateness = 300 * time.Microsecond, 100 * time.Microsecond
+	// That is more than a quiet virtual machine takes to wake from a tick.
+	busyLateness, calmLateness = 500 * time.Microsecond, 300 * time.Microsecond
 	// mostLateness is all that one frame counts for. More is a pause or a lost packet.
 	mostLateness = 5 * time.Millisecond
 
 	// Each weighing takes in one part in memory of the lateness since the last.
 	weighInterval, memory = 50 * time.Millisecond, 16
 	// That is a mean over leastFrames or more, and counts for mostMean at most. So no single hiccup starts ticks, and they end soon after a rush.
-	leastFrames, mostMean = 16, time.Millisecond
+	leastFrames, mostMean = 16, 1500 * time.Microsecond
 	// A tick gathers about fullBatch bytes at most, in which each event counts for eventBytes. More would save
 	// next to nothing, and hold up a large message, or clients that wait for their replies before they send.
 	fullBatch, eventBytes = 48 << 10, 1 << 10
@@ -94,11 +93,8 @@ func (p *pacer) weigh(passed time.Duration) (tick time.Duration) {
 	lateness += latest/memory - lateness*min(passed/weighInterval, memory)/memory
 	p.lateness.Store(int64(lateness))
 	p.short = lateness > busyLateness || (p.short && lateness > calmLateness)
-	switch policy := Policy(p.policy.Load()); {
-	case policy == Always:
+	if policy := Policy(p.policy.Load()); policy == Always || (policy == WhenShort && p.short) {
 		tick = longestTick
-	case policy == WhenShort && p.short:
-		tick = min(tickFactor*lateness, longestTick)
 	}
 	if !p.long.Load() {
 		tick = min(tick, shortestTick)

@@ -59,12 +59,12 @@ func TestAProcessTicksOnlyWhileItIsShort(t *testing.T) {
 		"quiet":                        {weather: quiet},
 		"quiet, beside a fast clock":   {weather: quiet, fast: 500 * us},
 		"quiet, beside a slow clock":   {weather: quiet, fast: -500 * us},
-		"busy processors":              {weather: weather{500 * us, 0, 1000 * us}, ticks: true},
-		"a busy network":               {weather: weather{500 * us, 1000 * us, 0}, ticks: true},
+		"busy processors":              {weather: weather{500 * us, 0, 1600 * us}, ticks: true},
+		"a busy network":               {weather: weather{500 * us, 1600 * us, 0}, ticks: true},
 		"a hiccup":                     {weather: weather{500 * us, 0, 20_000 * us}, length: 200 * time.Millisecond},
 		"busy, with nothing to gather": {weather: weather{20_000 * us, 0, 8000 * us}},
-		"busy, with full batches":      {weather: weather{10 * us, 0, 1000 * us}},
-		"busy, but told never to":      {weather: weather{500 * us, 0, 1000 * us}, policy: Never},
+		"busy, with full batches":      {weather: weather{10 * us, 0, 1600 * us}},
+		"busy, but told never to":      {weather: weather{500 * us, 0, 1600 * us}, policy: Never},
 	} {
 		l := &listener{now: time.Second, random: rand.New(rand.NewPCG(1, 2)), fast: c.fast}
 		l.long.Store(true)
