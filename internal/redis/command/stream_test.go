@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
@@ -170,5 +171,41 @@ func BenchmarkJob(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestADamagedPayloadGivesASoundStreamOrNone(t *testing.T) {
+	from := newShard(t)
+	from.fillStream("k", 3, 50)
+	payload, restored := from.fuzzWords("@k")[0], 0
+	for at := 1; at < len(payload)-10; at++ {
+		for _, flip := range []byte{1, 2, 0x40, 0x80, 0xff} {
+			s, value := newShard(t), []byte(payload[:len(payload)-10])
+			value[at] ^= flip
+			if s.checked("restore", "k", "0", string(rdb.FinishPayload(value))) == nil {
+				restored++
+				s.expect("+OK", s.fuzzWords("restore again 0 @k")...)
+				s.do("xautoclaim", "k", "g", "bob", "0", "0")
+			}
+			if s.Last.Panic != "" {
+				t.Fatalf("byte %d: %s", at, s.Last.Panic)
+			}
+			s.export()
+		}
+	}
+	if restored == 0 {
+		t.Error("none was restored")
+	}
+}
+
+func TestCountingManyConsumersLeavesTheEventLoop(t *testing.T) {
+	s := newShard(t)
+	s.fillStream("k", 50, 50)
+	for i := range 5000 {
+		s.do("xgroup", "createconsumer", "k", "g", strconv.Itoa(i))
+	}
+	var call eval.Call
+	if s.try(&watched{}, &call, strings.Fields("xpending k g")); !call.Unfinished {
+		t.Error("it was answered there")
 	}
 }

@@ -177,6 +177,7 @@ func (c *collection) rank(before func(item []byte) bool) int {
 
 // seek is rank, and also returns the last of those items, or nil.
 func (c *collection) seek(before func(item []byte) bool) (rank int, last []byte) {
+	c.x.work += int(codec.Flag(c.browsing)) // any other search leads to a change, which counts
 	if c.browsing && c.loaded > browsedBytes {
 		c.x.held, c.loaded, c.top = c.x.held-c.loaded, 0, nil
 	}
