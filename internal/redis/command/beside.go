@@ -21,11 +21,13 @@ type Run struct {
 	Image    []byte
 	// Allowance bounds the bytes of rows that it hands out. Up to Whole of those may go on whole collections.
 	Allowance, Whole int
+	// Echoes lets earlier replies stand in for those that a script lacks. That finds all the keys of a loop, but misleads other scripts.
+	Echoes bool
 }
 
 // RunBody returns a read whose reply is for Computed, unless it is Changed. It needs cluster.Format6, and waits for no lock.
 func (s *Share) RunBody(r *Run) []byte {
-	numbers := codec.AppendUints(nil, codec.Flag(r.Write), uint64(s.ReplyLimit), uint64(r.Allowance), uint64(r.Whole))
+	numbers := codec.AppendUints(nil, codec.Flag(r.Write), uint64(s.ReplyLimit), uint64(r.Allowance), uint64(r.Whole), codec.Flag(r.Echoes))
 	return Append(AppendHeader(nil, r.Proto, Whole), []byte("_run"), numbers, r.Versions, r.Image, s.commands)
 }
 
@@ -33,7 +35,7 @@ func (s *Share) RunBody(r *Run) []byte {
 func runBeside(x *request, args Args) error {
 	r, versions := codec.NewReader(args[1]), Versions(args[2])
 	size := func() int { return int(min(r.Uint(), MaxReplyBytes)) }
-	write, replyLimit, allowance, whole := r.Bool(), size(), size(), size()
+	write, replyLimit, allowance, whole, echoes := r.Bool(), size(), size(), size(), r.Bool()
 	m, err := decodeImage(args[3], x.Format)
 	if err != nil || r.Err() != nil {
 		return errMalformed
@@ -50,7 +52,7 @@ func runBeside(x *request, args Args) error {
 	for i := range m.shards {
 		m.shards[i].stamp = pendingStamp
 	}
-	m.here, m.standIns = here, allowance/standInBytes
+	m.here, m.standIns, m.echoes = here, allowance/standInBytes, echoes
 	return m.compute(x, write, replyLimit, args[4], func() []byte {
 		here.addCollections(versions, whole)
 		var gaps []Gap

@@ -67,6 +67,7 @@ type image struct {
 	here *beside
 	// standIns is how many more of a script's calls may get one: see rehearsal.
 	standIns int
+	echoes   bool
 	notify   uint16
 	// size is that of its encoding.
 	size int

@@ -115,3 +115,15 @@ func TestOnlyTheScriptThatComesToARefusingShardFails(t *testing.T) {
 		}
 	})
 }
+
+func TestALoopOverUndeclaredKeysOfManyTagsTakesFewRounds(t *testing.T) {
+	asGatewayAndClient(t, func(w *world) {
+		const fill = "for i = 1, 3000 do redis.call('sadd', 'ids', i) redis.call('set', 'order' .. i, cjson.encode{total = i}) end"
+		const sum = "local n = 0 for _, i in ipairs(redis.call('smembers', KEYS[1])) do n = n + cjson.decode(redis.call('get', 'order' .. i)).total end return n"
+		w.value(one("eval", fill, "0"))
+		began := time.Now()
+		if w.want(one("eval", sum, "1", "ids"), "4501500"); time.Since(began) > 30*time.Millisecond {
+			w.Errorf("it took %v", time.Since(began))
+		}
+	})
+}

@@ -142,7 +142,7 @@ func (c *computation) run(at int, blind bool) ask {
 	if c.paged {
 		body = c.plan.all.PagedBody(c.items[0].Proto, c.write, c.image.encodeAll(), c.laps)
 	} else {
-		r := command.Run{Proto: c.items[0].Proto, Write: c.write, Versions: c.visits[at].versions, Image: c.image.states}
+		r := command.Run{Proto: c.items[0].Proto, Write: c.write, Versions: c.visits[at].versions, Image: c.image.states, Echoes: c.loops()}
 		if !blind {
 			r.Image = c.image.encodeFor(at, c.host, c.room())
 		}
@@ -155,6 +155,9 @@ func (c *computation) run(at int, blind bool) ask {
 	c.glance(&q)
 	return q
 }
+
+// loops reports whether the commands have lacked rows so often that they seem to be in a loop.
+func (c *computation) loops() bool { return c.keyRounds+c.laps >= 2 }
 
 func (c *computation) wanted() int { return grown(firstAllowance, c.laps) }
 
