@@ -125,9 +125,10 @@ var scriptedMutants = []struct {
 	// How the gateway decides.
 	{"a value that lacks a write", staleIn("read_behind_a_write"), edit{tallyFile, "a.Written <= v.index && ", ""}},
 	{"a value that a log has seen expire", story("read_of_an_expired_key", "GET k: alive, by a quorum read"), edit{tallyFile, " && (v.Unexpired == 0 || a.Time < v.Unexpired)", ""}},
-	{"a follower's value by terms alone", staleIn("read_behind_a_write"), edit{tallyFile, "v.Leads && ", ""}},
-	{"a deposed leader's value", staleIn("read_at_a_deposed_leader"), edit{tallyFile, "a.term <= v.term", "true"}},
-	{"a hot key that chases the newest index", story("read_of_a_hot_key", "by a leader read"), edit{tallyFile, "v.Leads && ", "false && "}},
+	{"a follower's value by terms alone", staleIn("read_behind_a_write"), edit{tallyFile, "l.Leads && ", ""}},
+	{"a leader vouches for a value that is behind it", catcher{"core/router", "TestTally", "a value behind its leader"}, edit{tallyFile, "l.index <= v.index && ", ""}},
+	{"a deposed leader's value", staleIn("read_at_a_deposed_leader"), edit{tallyFile, "a.term <= l.term", "true"}},
+	{"a hot key that chases the newest index", story("read_of_a_hot_key", "by a leader read"), edit{tallyFile, "l.Leads && ", "false && "}},
 	{"two of five are a majority", staleIn("read_behind_a_write"), edit{tallyFile, "len(voters) > int", "len(voters) >= int"}},
 	{"a voter counts twice", catcher{"core/router", "TestTally", "one voter counts once"}, edit{tallyFile, "!slices.Contains(voters, a.from)", "true"}},
 	{"a gateway that hears fenced machines", catcher{"core/router", "TestFencedVoters", "on the word of fenced voters"},

@@ -46,7 +46,7 @@ func BucketOf(hash uint64) Bucket { return Bucket(hash%Buckets) + 1 }
 type Epoch struct{ Version, Token uint64 }
 
 // Attestation describes a voter's log at a moment after a poll was sent. Its term
-// is in Reply.Term. If the reply has a body, Reply.Index is the entry that it reflects.
+// is in Reply.Term. Unless only this was wanted, Reply.Index is the last entry applied, which any body reflects.
 type Attestation struct {
 	Epoch  Epoch
 	Voters uint8
@@ -54,7 +54,7 @@ type Attestation struct {
 	Written uint64
 	// Time is the latest in any entry.
 	Time cluster.Millis
-	// Leads means that the body is from the leader of the term, which has applied all earlier terms.
+	// Leads means that the reply is from the leader of the term, which has applied all earlier terms.
 	Leads bool
 	// Unexpired is when the body stops being true by itself, or zero.
 	Unexpired cluster.Millis

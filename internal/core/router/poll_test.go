@@ -35,6 +35,8 @@ func TestTally(t *testing.T) {
 		"a log that is past the expiry":      {[]answer{attest(1, value), attest(2), attest(3, pastExpiry)}, false},
 		"a later term without a write":       {[]answer{attest(1, value), attest(2), attest(3, laterTerm)}, true},
 		"a leader of a hot key":              {[]answer{attest(1, value, leads, laterWrite), attest(2, laterWrite), attest(3, laterWrite)}, true},
+		"a value as new as its leader":       {[]answer{attest(1, value), attest(2, leads, laterWrite, func(a *answer) { a.index = 10 }), attest(3, laterWrite)}, true},
+		"a value behind its leader":          {[]answer{attest(1, value), attest(2, leads, laterWrite, func(a *answer) { a.index = 11 }), attest(3, laterWrite)}, false},
 		"a deposed leader":                   {[]answer{attest(1, value, leads), attest(2), attest(3, laterWrite, laterTerm)}, false},
 		"another configuration":              {[]answer{attest(1, value, leads), attest(2), attest(3, func(a *answer) { a.Epoch.Version++ })}, false},
 		"a voter from before an admission":   {[]answer{attest(1, value, leads), attest(2), attest(3, func(a *answer) { a.Epoch.Token-- })}, false},

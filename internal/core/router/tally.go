@@ -32,8 +32,11 @@ func (t *tally) add(a answer) *answer {
 
 func (t *tally) confirms(v *answer) bool {
 	includesEveryWrite := func(a *answer) bool { return a.Written <= v.index && (v.Unexpired == 0 || a.Time < v.Unexpired) }
-	stillLed := func(a *answer) bool { return a.term <= v.term }
-	return t.majority(v, includesEveryWrite) || (v.Leads && t.majority(v, stillLed))
+	// A leader that still leads has applied every write that was acknowledged. So has a value that is no older.
+	vouches := func(l answer) bool {
+		return l.Leads && l.index <= v.index && l.Epoch == v.Epoch && t.majority(v, func(a *answer) bool { return a.term <= l.term })
+	}
+	return t.majority(v, includesEveryWrite) || slices.ContainsFunc(t.answers, vouches)
 }
 
 // majority reports whether most voters of a value's epoch pass a test. A voter that
