@@ -26,3 +26,12 @@ A message kind that lists shards was not built. It would save some 20 bytes a sh
 ## Anchors
 
 An on-demand voter campaigns after the spot voters, succeeds a leader only if no spot voter stands as high, and is prompt only if the spot voters cannot save a write without it.
+
+## A hot key's value stays in its zone
+
+**Problem.** In the simulation's shop, 105 of an operation's 1,490 bytes between zones were values. While a write to a key is on its way, every voter attests to it, so only the leader's own value could settle a read.
+
+The leader's answer already says how far it has applied. A gateway now takes any value that is no older, on the same terms as the leader's, and the leader sends its own only if the zone's voter may be behind that.
+Four seeds went from 1,517, 1,474, 1,518 and 1,460 bytes to 1,439, 1,467, 1,465 and 1,451, with the same p99. The share of writes in a run moves that figure by about 25. An older gateway needs a second try for such a read.
+
+The new timing showed an old gap. A read whose voter was waiting for its disk, and whose leader died just after attesting, asked nobody else for the value, and took 21 ms. The last try now asks every voter.

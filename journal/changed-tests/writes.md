@@ -7,3 +7,4 @@
 | Stories that print a successor | Any of the equal voters, by the seed | One of the team | Only the number differs |
 | `TestCampaignsTakeTurnsUnlessARequestWaits` | Of 60 shards, two campaign at once and all within 6.6 s | Of 320, two turns of a team at once, and all within 150 ms | A turn is now a team's. It still bounds the turns, and demands more speed |
 | `TestPromotionsWaitForCampaigns` | The orders still wait after 200 ms | They wait in every millisecond until the last campaign has begun | Campaigns now end sooner than 200 ms |
+| The story `read_at_a_deposed_leader` | The new value, by a leader read | The new value, by a quorum read | The last try now finds it. The plant that takes the deposed leader's value is still caught |
