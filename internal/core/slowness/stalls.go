@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
 // A starved machine stops and starts. Its timers show how much time it loses, and the header of each frame says so. It is
@@ -19,6 +20,7 @@ const (
 	stallMemory = time.Second
 	// lossMargin is the margin for the time that is lost in one stallMemory.
 	lossMargin = 50 * time.Millisecond
+	usualSpan  = 5 * time.Second
 	// A machine gives a figure once it has watched for leastWatch, and is judged by those of leastHeard others.
 	leastWatch = 150 * time.Millisecond
 	leastHeard = 3
@@ -31,6 +33,7 @@ type stalls struct {
 	recent []figure
 	// compared has the machines that were lately heard while this one was over the margin.
 	compared map[cluster.NodeID]comparison
+	usual    usualLoss
 	// It has watched since a time, and goes on until another. A timer is then never more than probeGap away.
 	since, until time.Duration
 	// steps counts those of the present interval.
@@ -38,6 +41,14 @@ type stalls struct {
 	// processorTime may be nil. It last said used, at usedAt.
 	processorTime func() time.Duration
 	used, usedAt  time.Duration
+}
+
+// usualLoss is the mean of other machines' figures over about usualSpan. In a cell whose machines take turns at stalling, none stands out from it.
+type usualLoss struct{ mean, at time.Duration }
+
+func (u *usualLoss) add(lost, now time.Duration) {
+	u.mean += time.Duration(float64(lost-u.mean) * float64(min(now-u.at, stallMemory/2)) / float64(usualSpan))
+	u.at = now
 }
 
 func (s *stalls) watch(now time.Duration) {
@@ -117,13 +128,16 @@ func (j *Judge) timeWaking(late time.Duration) {
 type comparison struct{ its, own, at time.Duration }
 
 // NoteLost takes in the figure in a frame that is at most so old. One that loses time needs this machine's to compare with.
-func (j *Judge) NoteLost(from cluster.NodeID, lost wire.TimeLost, age time.Duration) {
+func (j *Judge) NoteLost(from *roster.Peer, lost wire.TimeLost, age time.Duration) {
 	its := lost.In(stallMemory)
+	if lost != 0 && !from.Slow {
+		j.stalls.usual.add(its, j.now)
+	}
 	if its >= lossMargin {
 		j.stalls.watch(j.now)
 	}
 	if own := j.stalls.own(j.now - age); lost != 0 && own >= lossMargin {
-		if j.stalls.compared[from] = (comparison{its, own, j.now}); len(j.stalls.compared) == leastHeard {
+		if j.stalls.compared[from.ID] = (comparison{its, own, j.now}); len(j.stalls.compared) == leastHeard {
 			j.judgeStalls()
 		}
 	}
@@ -131,13 +145,18 @@ func (j *Judge) NoteLost(from cluster.NodeID, lost wire.TimeLost, age time.Durat
 
 // starved reports whether the machine loses much more time than most others, or once it is slow, still more.
 func (j *Judge) starved() bool {
-	better := 0
+	better, factor := 0, time.Duration(lagFactor)
+	if len(j.stalls.compared) < leastHeard {
+		return false
+	} else if !j.hasRoomForSlow() { // so the cell may be short of processors, and moving leaders would only add to that
+		factor *= lagFactor
+	}
 	for _, c := range j.stalls.compared {
-		if c.own >= lagFactor*c.its+lossMargin || (j.self.Slow && c.own >= c.its+lossMargin) {
+		if c.own >= factor*max(c.its, j.stalls.usual.mean)+lossMargin || (j.self.Slow && c.own >= c.its+lossMargin) {
 			better++
 		}
 	}
-	return len(j.stalls.compared) >= leastHeard && 2*better > len(j.stalls.compared)
+	return 2*better > len(j.stalls.compared)
 }
 
 func (j *Judge) judgeStalls() {
