@@ -57,13 +57,14 @@ func (r *Roster) othersAnswerSince(since time.Duration) bool {
 		return true
 	}
 	if c.awaited = true; r.now-c.sent >= r.SuspicionTimeout()/3 {
-		r.callRoll()
+		r.CallRoll()
 	}
 	r.wake = min(r.wake, c.sent+r.SuspicionTimeout()/3)
 	return false
 }
 
-func (r *Roster) callRoll() {
+// CallRoll pings a few machines at random.
+func (r *Roster) CallRoll() {
 	r.rollCall.sent = r.now
 	at, left := r.rand.IntN(len(r.peers)), rollCallSize
 	for i := 0; i < len(r.peers) && left > 0; i++ {

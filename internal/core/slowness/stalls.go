@@ -12,7 +12,7 @@ import (
 
 // A starved machine stops and starts. Its timers show how much time it loses, and the header of each frame says so. It is
 // starved when it loses much more than most of those that it hears. So any number up to half of a cell can be, in
-// whichever zones, and nobody need be asked.
+// whichever zones.
 
 const (
 	// A timer that is late by leastStall shows a stall, which counts for stallMemory.
@@ -25,7 +25,7 @@ const (
 	leastWatch = 150 * time.Millisecond
 	leastHeard = 3
 	// A node that takes busySteps in an interval always watches, since it seldom has to wake for that.
-	busySteps = 40
+	busySteps = 20
 )
 
 // stalls is a node's record of the time that it has lost.
@@ -36,6 +36,8 @@ type stalls struct {
 	usual    usualLoss
 	// It has watched since a time, and goes on until another. A timer is then never more than probeGap away.
 	since, until time.Duration
+	// widened is when it last asked for more frames.
+	widened time.Duration
 	// steps counts those of the present interval.
 	steps int
 	// processorTime may be nil. It last said used, at usedAt.
@@ -81,8 +83,8 @@ func (s *stalls) nextProbe(due, now time.Duration) time.Duration {
 // lost returns the time that stalls had lately taken at some moment, and the longest of them.
 func (s *stalls) lost(at time.Duration) (all, longest time.Duration) {
 	for _, f := range s.recent {
-		if f.at <= at && at-f.at <= stallMemory {
-			all, longest = all+f.wait, max(longest, f.wait)
+		if soFar := f.wait - max(f.at-at, 0); soFar > 0 && at-f.at <= stallMemory {
+			all, longest = all+soFar, max(longest, soFar)
 		}
 	}
 	return all, longest
@@ -121,6 +123,15 @@ func (j *Judge) timeWaking(late time.Duration) {
 		j.stalls.recent = append(j.stalls.recent, figure{j.now, late})
 		j.stalls.watch(j.now)
 		j.judgeStalls()
+		j.widenSample()
+	}
+}
+
+// widenSample draws frames from a few more machines. A node talks mostly to its team, which may be starved with it.
+func (j *Judge) widenSample() {
+	if s := &j.stalls; !j.self.Slow && j.now-s.widened >= askEvery && s.own(j.now) >= lossMargin {
+		s.widened = j.now
+		j.roster.CallRoll()
 	}
 }
 
@@ -137,7 +148,8 @@ func (j *Judge) NoteLost(from *roster.Peer, lost wire.TimeLost, age time.Duratio
 		j.stalls.watch(j.now)
 	}
 	if own := j.stalls.own(j.now - age); lost != 0 && own >= lossMargin {
-		if j.stalls.compared[from.ID] = (comparison{its, own, j.now}); len(j.stalls.compared) == leastHeard {
+		_, known := j.stalls.compared[from.ID]
+		if j.stalls.compared[from.ID] = (comparison{its, own, j.now}); !known {
 			j.judgeStalls()
 		}
 	}
@@ -152,7 +164,7 @@ func (j *Judge) starved() bool {
 		factor *= lagFactor
 	}
 	for _, c := range j.stalls.compared {
-		if c.own >= factor*max(c.its, j.stalls.usual.mean)+lossMargin || (j.self.Slow && c.own >= c.its+lossMargin) {
+		if c.own >= max(lagFactor*c.its, factor*j.stalls.usual.mean)+lossMargin || (j.self.Slow && c.own >= c.its+lossMargin) {
 			better++
 		}
 	}
