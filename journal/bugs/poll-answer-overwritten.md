@@ -8,4 +8,6 @@
 
 **Fix.** The buffer is freed once the outbox has been flushed.
 
+**Why it got in.** The change was taken for too small to need seeds or a scenario, and its own test had one fixed time. `busy.yaml` showed it too, with 9 violated keys in one run.
+
 **Test.** `TestACorrectionOfTheTimeOverwritesNoAnswer`, and that storm's seeds 2 and 5.

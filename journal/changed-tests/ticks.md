@@ -1,0 +1,7 @@
+# Tests changed for ticks
+
+| Test | Old | New | Why it is as strict |
+|---|---|---|---|
+| `TestADatagramKeepsItsHeaderWithoutRepeatingIt` | The header arrives as it was given | With the `Sent` and `Tick` that the transport has set | Every field is still compared |
+| The plant "hedges by a fixed time and without a budget" | | Follows its line, which has one more term | It replaces the whole expression, as before |
+| The simulation's seeds | No process ticks | In a third of them, each does for two thirds of the time | No draw, check or limit has changed |
