@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+
+	"github.com/spotkv/spotkv/internal/base/invariant"
 )
 
 // Most frames hold one short message, and are done with within a step. New memory for each would
@@ -16,6 +18,7 @@ var spareFrames = sync.Pool{New: func() any { return new(Frame) }}
 
 // Recycle ends the use of a frame and its lists. What its messages point to stays good: entries, routes, control messages, and all bodies but those of polls.
 func (f *Frame) Recycle() {
+	invariant.Spoil(f.pollBody)
 	*f = Frame{Shard: recycled(f.Shard), Requests: recycled(f.Requests), Replies: recycled(f.Replies), pollBody: f.pollBody[:0]}
 	spareFrames.Put(f)
 }

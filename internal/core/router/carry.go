@@ -26,17 +26,41 @@ func panelOf(voters []*peer, leader cluster.NodeID) panel {
 	return p
 }
 
-func (p *panel) tick() time.Duration { return max(p[0].tick, p[1].tick, p[2].tick) }
-
-// carries reports whether the first is to ask the others. One that ticks alone is a slow machine, and no busy cell.
-func (p *panel) carries(c *cell) bool {
-	return c.format >= cluster.Format6 && p[0].tick > 0 && p[1].tick+p[2].tick > 0
+// teamOf returns the first of some voters, with the leader and then the first of other zones. Those
+// get each entry at once, so they are the ones with frames between them. It reports false without three zones.
+func teamOf(voters []*peer, leader cluster.NodeID) (p panel, ok bool) {
+	team := p[:0]
+	for _, voter := range voters {
+		if len(team) < len(p) && !slices.ContainsFunc(team, func(other *peer) bool { return other.Zone == voter.Zone }) {
+			team = append(team, voter)
+		}
+	}
+	if len(team) < len(p) {
+		return p, false
+	}
+	return panelOf(team, leader), true
 }
+
+// choosePanel returns the voters of a first try, and whether that is carried. Direct polls keep to the gateway's zone where they can.
+func (fl *fleet) choosePanel(c *cell, voters []*peer, leader cluster.NodeID) (p panel, carried bool) {
+	if voters[0].tick > 0 && c.format >= cluster.Format6 {
+		// One that ticks alone is a slow machine, and no busy cell.
+		if team, ok := teamOf(voters, leader); ok && team[1].tick+team[2].tick > 0 && !fl.lags(team[1]) && !fl.lags(team[2]) {
+			return team, true
+		}
+	}
+	return panelOf(voters, leader), false
+}
+
+// lags reports whether polls are to pass a voter over.
+func (fl *fleet) lags(p *peer) bool { return !p.Prompt() || fl.quiet(p) > fl.lateAfter(p) }
+
+func (p *panel) tick() time.Duration { return max(p[0].tick, p[1].tick, p[2].tick) }
 
 // askPanel makes a first try.
 func (r *Router) askPanel(c *call, p panel) {
 	s := &r.routes.shards[c.Shard]
-	if c.poll.carried = p.carries(r.routes.cellOf(c.Shard)); c.poll.carried {
+	if c.poll.carried {
 		q := c.pollFor(s, wire.WantValue, 0)
 		q.Poll.Also, q.Poll.AlsoLeads = [2]cluster.NodeID{p[1].ID, p[2].ID}, p[1].ID == s.leader
 		r.fleet.request(p[0], &q)

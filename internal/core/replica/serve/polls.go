@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/invariant"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/reads"
@@ -47,7 +48,10 @@ type stepRoom struct {
 }
 
 // Sent says that every answer so far has left the outbox. Advance does not show that, since it may come in the middle of a step.
-func (f *Front) Sent() { f.values.used = 0 }
+func (f *Front) Sent() {
+	invariant.Spoil(f.values.bytes[:min(f.values.used, len(f.values.bytes))])
+	f.values.used = 0
+}
 
 func (r *stepRoom) rest() []byte { return r.bytes[min(r.used, len(r.bytes)):][:0] }
 
