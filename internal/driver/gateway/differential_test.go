@@ -227,7 +227,9 @@ func repeatable(args []string) bool {
 	switch args[0] {
 	case "object", "memory":
 		return len(args) > 2 // or Valkey refuses it at once, and we at EXEC
-	case "xgroup", "xinfo": // likewise
+	case "xread": // see streamTemplates
+		return !slices.Contains(args, "+")
+	case "xgroup", "xinfo": // as for OBJECT
 		return len(args) >= map[string]int{"create": 5, "setid": 5, "createconsumer": 5, "delconsumer": 5, "destroy": 4, "consumers": 4, "groups": 3, "stream": 3}[args[1]]
 	case "restore":
 		return !slices.Contains(args, "9223372036854775807") || slices.Contains(args, "absttl") // or Valkey's sum overflows, and we refuse it
