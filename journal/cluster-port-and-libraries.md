@@ -20,6 +20,6 @@ An earlier count of working libraries flattered, since its jobs only sent. Now e
 `test/clients/run -valkey` is the control. ActionCable failed there as it did here, so the test was at fault: it expected an order that the library's threads do not keep.
 
 None needed a command or a piece of Lua beyond blocking, pub/sub, streams and undeclared keys. One failed on spotkv alone: BullMQ with a queue that has no tag, where every step is a script across about ten shards.
-It got `NOTAPPLIED` for a locked key in one run of two. Since trains and the batching of scripts it has passed in every run, at about half the pace of a tagged queue.
+It got `NOTAPPLIED` for a locked key in one run of two. Since trains and the batching of scripts it has passed in every run, at 40 to 50% of the pace of a tagged queue.
 
 Sidekiq 6.4, ActionCable 6.1 and channels_redis 4.0 are Debian's, since no later ones could be installed.

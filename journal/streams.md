@@ -28,7 +28,7 @@ A backup took 12 s, an export 13 s and a restore 41 s. Valkey, loading the expor
 
 ## Making the tree cheaper
 
-The worst gap was in single writes to a long key. Half of a command's time went on decoding the nodes of its path into fresh memory, and a fifth on encoding them again.
+Writes to a long key were the first gap to show. Half of a command's time went on decoding the nodes of its path into fresh memory, and a fifth on encoding them again.
 `BenchmarkJob` takes one job through a queue of 200,000. Microseconds in three runs, with each change added to those above:
 
 | Change | List | Sorted set | Stream | KB allocated |
@@ -40,3 +40,27 @@ The worst gap was in single writes to a long key. Half of a command's time went 
 
 Sorted sets gained no time beyond the noise. The last change was kept only for lists and streams, whose rows it halves: it made a sorted set larger after a restore than before.
 What is left is flat: a quarter is the layers of rows, and a fifth decoding. To go much further, a stream's hot ends would have to leave the tree.
+
+## Beside Valkey
+
+Three runs in turn of `bench/streams -large 200000 -for 0.6s`, with 64 callers on one key. Valkey 9.1 has `appendfsync always`.
+spotkv's nine nodes, its gateway and the load share the same eight cores, on a host whose disk was busy. Thousands a second:
+
+| Work | Key's size | Valkey | Before those changes | After |
+|---|--:|--:|--:|--:|
+| `XADD` in pipelines | To 200,000 | 122–211 | 29–37 | 46–60 |
+| `XADD` | 2,000 | 35–54 | 19–36 | 20–29 |
+| | 200,000 | 41–54 | 22–34 | 21–26 |
+| `XADD`, `XREADGROUP` and `XACK` of one job | 2,000 | 8.7–15 | 5.0–7.3 | 4.9–6.9 |
+| | 200,000 | 11–14 | 4.5–6.1 | 5.4–5.9 |
+| `XRANGE` of 100 | 200,000 | 18–20 | 10–15 | 11–16 |
+| `XAUTOCLAIM` of 10, anywhere | 200,000 | 6.7–7.5 | 2.3–2.4 | 1.8–2.9 |
+| `XPENDING`, with 128 consumers | 200,000 | 32–37 | 2.4–3.7 | 2.8–3.9 |
+| `GEOSEARCH` for 10 | 2,000 | 48–62 | 20–33 | 18–32 |
+| | 200,000 | 24–30 | 14–17 | 12–27 |
+| `GEOADD` that moves a place | 2,000 | 32–71 | 11–21 | 10–19 |
+| | 200,000 | 20–32 | 3.2–3.8 | 3.8–4.1 |
+
+So the guess that the tree limits single writes was wrong: only pipelines gained beyond the noise.
+Two gaps stay. `XPENDING` searches twice for each consumer; a stored count would make every `XACK` write one more path.
+And a move in a large sorted set rewrites two paths at random, as `ZADD` always has. That one was not profiled.
